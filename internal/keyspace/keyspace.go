@@ -1,0 +1,53 @@
+// Package keyspace names the pieces of a cluster: nodes, stores, spans of
+// keys, and the descriptors that say which replicas hold a span.
+//
+// Descriptors are immutable once shared. Every split and every change of
+// members raises the epoch, and a split's child starts from its parent's, so
+// of two descriptors that share a key the one with the higher epoch is newer.
+package keyspace
+
+import "fmt"
+
+// NodeID names a node for as long as it keeps its address. Zero is no node.
+type NodeID uint32
+
+// RangeID names a range. Ids are never reused.
+type RangeID uint64
+
+// ReplicaID names one replica within its range. Ids only grow, so a replica
+// that has forgotten its votes can never be mistaken for its predecessor.
+type ReplicaID uint64
+
+const (
+	// DirectoryRange holds the cluster's own records. It covers no user key and never splits.
+	DirectoryRange RangeID = 1
+	// FirstRange covers every user key when a cluster is founded.
+	FirstRange RangeID = 2
+)
+
+// StoreID names the contents of a node's data folder.
+type StoreID struct {
+	// Disk is drawn when the folder is first used. An emptied folder gets another.
+	Disk uint64
+	// Era is drawn whenever the node starts without evidence that the folder is
+	// current. A replica added in the present era cannot have been forgotten.
+	Era uint64
+}
+
+// Span is the keys from Start up to, but not including, End.
+// An empty End means no upper bound.
+type Span struct{ Start, End string }
+
+// Contains reports whether key lies in s.
+func (s Span) Contains(key string) bool { return key >= s.Start && (s.End == "" || key < s.End) }
+
+// Overlaps reports whether s and o share a key.
+func (s Span) Overlaps(o Span) bool { return s.Contains(o.Start) || o.Contains(s.Start) }
+
+// String shows the span in interval notation.
+func (s Span) String() string {
+	if s.End == "" {
+		return fmt.Sprintf("[%q, end)", s.Start)
+	}
+	return fmt.Sprintf("[%q, %q)", s.Start, s.End)
+}

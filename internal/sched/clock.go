@@ -1,0 +1,40 @@
+package sched
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// ClusterClock is a process's reading of cluster time, by which commands are
+// dated. It runs with the local monotonic clock and jumps forward to any later
+// reading that it hears of, so all connected processes agree on it to within a
+// message's delay, whatever their wall clocks say.
+//
+// Safety never rests on that agreement: a wrong reading can get a command
+// refused, but not applied twice.
+type ClusterClock struct {
+	rt     Runtime
+	offset atomic.Int64 // cluster time less local time
+}
+
+// NewClusterClock returns a clock that reads zero.
+func NewClusterClock(rt Runtime) *ClusterClock {
+	c := &ClusterClock{rt: rt}
+	c.Reset(0)
+	return c
+}
+
+// Now returns cluster time.
+func (c *ClusterClock) Now() time.Duration { return c.rt.Now() + time.Duration(c.offset.Load()) }
+
+// Observe moves the clock forward to t, if it is behind.
+func (c *ClusterClock) Observe(t time.Duration) {
+	heard := int64(t - c.rt.Now())
+	for old := c.offset.Load(); heard > old && !c.offset.CompareAndSwap(old, heard); {
+		old = c.offset.Load()
+	}
+}
+
+// Reset sets the clock to t, even backwards. Only clients do that, when told
+// that they are ahead: a cluster's time stands still while all of it is down.
+func (c *ClusterClock) Reset(t time.Duration) { c.offset.Store(int64(t - c.rt.Now())) }

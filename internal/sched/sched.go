@@ -1,0 +1,83 @@
+// Package sched is where time, chance and concurrency enter a node.
+//
+// Code below the doors starts no goroutine, reads no clock and draws no random
+// number of its own: it asks a Runtime. A server passes System; the simulator
+// passes a runtime that runs one task at a time in an order drawn from a seed.
+// For that to work a task may wait for its disk, and briefly for a mutex, but
+// never for another task, and nothing it does may depend on map order.
+package sched
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// Runtime gives one node its clock, timers, randomness and workers.
+type Runtime interface {
+	// Now is monotonic time since an arbitrary moment. Larch never reads the wall clock.
+	Now() time.Duration
+	// After calls f once, no sooner than d from now. f must not wait for a disk.
+	After(d time.Duration, f func())
+	// Random returns 64 random bits.
+	Random() uint64
+	// Pool starts a fixed number of workers.
+	Pool(name string, workers int) Pool
+}
+
+// Pool runs tasks, roughly in the order submitted.
+type Pool interface {
+	// Submit never blocks. Callers bound the queue, usually by going through a Serial.
+	Submit(Task)
+}
+
+// Task is a piece of work for a Pool.
+type Task interface{ Run() }
+
+// Func makes a function a Task.
+type Func func()
+
+// Run calls f.
+func (f Func) Run() { f() }
+
+// Every calls f each period until the runtime stops. Calls do not overlap.
+func Every(rt Runtime, period time.Duration, f func()) {
+	var tick func()
+	tick = func() {
+		f()
+		rt.After(period, tick)
+	}
+	rt.After(period, tick)
+}
+
+// Jitter returns a duration between d and 2d.
+func Jitter(rt Runtime, d time.Duration) time.Duration {
+	return d + time.Duration(rt.Random()%uint64(d+1))
+}
+
+// Serial runs one function on a pool, on one worker at a time, at least once
+// after every Wake. It occupies at most one place in the pool's queue.
+type Serial struct {
+	pool  Pool
+	run   func()
+	wakes atomic.Int64 // wakes that no finished run has covered
+}
+
+// NewSerial returns an idle Serial.
+func NewSerial(pool Pool, run func()) *Serial { return &Serial{pool: pool, run: run} }
+
+// Wake asks for a run that starts after this call.
+func (s *Serial) Wake() {
+	if s.wakes.Add(1) == 1 {
+		s.pool.Submit(s)
+	}
+}
+
+// Run is for the pool. A Serial woken meanwhile goes to the back of the queue,
+// so that a busy one cannot starve the rest.
+func (s *Serial) Run() {
+	covered := s.wakes.Load()
+	s.run()
+	if s.wakes.Add(-covered) > 0 {
+		s.pool.Submit(s)
+	}
+}
