@@ -1,0 +1,167 @@
+package command
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/larchkv/larch/internal/keyspace"
+)
+
+// Limits on one request.
+const (
+	MaxCommands     = 256
+	MaxRequestBytes = 3 << 20
+)
+
+// Token identifies a request across our own retries of it. Senders draw Sender
+// at random and count Serial up.
+type Token struct{ Sender, Serial uint64 }
+
+// Request is commands on one key that take effect together and in order.
+//
+// Most requests hold one command. A longer one is some writes followed by some
+// reads, so that a repeat, which finds the writes done, still answers the reads
+// from a state that follows them. Scan, Holds and system commands travel alone.
+type Request struct {
+	Key      string
+	Commands []Command
+
+	// The rest matters only for writes.
+
+	Token Token
+	// Born is the cluster time just before the first copy was sent. It is the
+	// same in every copy, which is how a range knows one that was held up.
+	Born time.Duration
+	// Resent says that an earlier copy may still be on its way. The range then
+	// remembers this one's answer whatever it is, so that the other does nothing.
+	Resent bool
+}
+
+// Writes reports whether q goes through the log.
+func (q *Request) Writes() bool { return q.Commands[0].Op.Writes() }
+
+// System reports whether q addresses the directory range.
+func (q *Request) System() bool { return q.Commands[0].Op.System() }
+
+// Size is an upper bound on the length of q's encoding.
+func (q *Request) Size() int {
+	const requestFields, commandFields = 40, 36
+	n := requestFields + len(q.Key)
+	for i := range q.Commands {
+		c := &q.Commands[i]
+		n += commandFields + len(c.ID) + len(c.Value) + len(c.Expect) + len(c.End)
+	}
+	return n
+}
+
+// Validate says what is wrong with q, in words for the caller.
+func (q *Request) Validate() error {
+	if len(q.Commands) == 0 || len(q.Commands) > MaxCommands || q.Size() > MaxRequestBytes {
+		return fmt.Errorf("a request must hold 1 to %d commands, of at most %d bytes in all", MaxCommands, MaxRequestBytes)
+	}
+	for i := range q.Commands {
+		c := &q.Commands[i]
+		if err := c.Validate(q.Key); err != nil {
+			return err
+		}
+		if len(q.Commands) > 1 && (c.Op == Scan || c.Op == Holds || c.Op.System()) {
+			return errors.New("a scan or a listing of holds needs a request of its own")
+		}
+		if i > 0 && c.Op.Writes() && !q.Commands[i-1].Op.Writes() {
+			return errors.New("a request's writes must come before its reads")
+		}
+	}
+	return nil
+}
+
+// Status is the fate of one copy of a request. The numbers are part of the wire format.
+type Status uint8
+
+const (
+	// Done means that there is a result for each command.
+	Done Status = iota
+	// Unknown means that this copy may have been applied, or may yet be.
+	Unknown
+	// Stale means that this copy was older than the id window and was not applied.
+	// An earlier one may have been.
+	Stale
+
+	// After any of the following, this copy was not applied and never will be.
+
+	// Elsewhere means that another node should be asked; Range and Leader may say which.
+	Elsewhere
+	// Unavailable means that the range has no leader with a majority just now.
+	Unavailable
+	// Overloaded means that the node has more work than it can do in time.
+	Overloaded
+	// DiskFull means that the node takes no writes until it has room.
+	DiskFull
+	// Early means that the request was dated in the cluster's future.
+	Early
+	// Invalid means that the request failed Validate; Reason says how.
+	Invalid
+	// Unauthenticated means that the caller has no valid token.
+	Unauthenticated
+	// Forbidden means that the caller's token does not allow the request.
+	Forbidden
+)
+
+var statusNames = [...]string{
+	"done", "unknown", "stale", "elsewhere", "unavailable", "overloaded",
+	"disk full", "early", "invalid", "unauthenticated", "forbidden",
+}
+
+// String names s.
+func (s Status) String() string { return statusNames[s] }
+
+// Retryable reports whether s is a refusal that may pass by itself.
+func (s Status) Retryable() bool { return s >= Elsewhere && s <= Early }
+
+// Reply is the answer to one copy of a request.
+type Reply struct {
+	Status  Status
+	Results []Result // if Done
+
+	Reason string               // optional words for a person
+	Range  *keyspace.Descriptor // with Elsewhere: the key's range, if the node knows it
+	Leader keyspace.NodeID      // with Elsewhere: its leader, or zero
+}
+
+// Call is a request on its way to an answer. Whoever it is submitted to owns it
+// until Finish; Results may arrive with spare capacity, to be filled in place.
+type Call struct {
+	Request
+	Reply
+
+	Caller Caller
+	Tag    uint64 // for the Caller's own use
+}
+
+// Caller receives finished calls.
+type Caller interface {
+	// Answer is called once for each call, on any goroutine, possibly before
+	// Submit has returned. It must not block.
+	Answer(*Call)
+}
+
+// CallerFunc makes a function a Caller.
+type CallerFunc func(*Call)
+
+// Answer calls f.
+func (f CallerFunc) Answer(c *Call) { f(c) }
+
+// Finish hands c back to its caller.
+func (c *Call) Finish(s Status) {
+	c.Status = s
+	if s != Done {
+		c.Results = c.Results[:0]
+	}
+	c.Caller.Answer(c)
+}
+
+// Submitter takes calls and finishes each of them in bounded time.
+type Submitter interface {
+	// Submit never blocks, and does not keep the slice.
+	Submit(calls []*Call)
+}

@@ -1,0 +1,188 @@
+// Package command is what callers can ask of Larch and what they are told: the
+// commands, their limits, their results, and the one encoding that carries them
+// on client streams, between nodes and in the log.
+//
+// Decoded strings share memory with their input; see package wire.
+package command
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Limits on what a command may carry or ask for.
+const (
+	MaxKeyBytes   = 1 << 10
+	MaxValueBytes = 1 << 20
+	MaxIDBytes    = 128
+	MaxTTLMillis  = 10 * 365 * 24 * 60 * 60 * 1000
+
+	// A Scan or Holds stops early, with More set, at either of these.
+	MaxPageItems = 10_000
+	MaxPageBytes = 1 << 20
+)
+
+// Op says what a command does. The numbers are part of the disk and wire formats.
+type Op uint8
+
+// Each op lists the fields of Command that it uses, then those of Result that it fills.
+const (
+	Get      Op = 1 // → Found, Value
+	Exists   Op = 2 // → Found
+	Scan     Op = 3 // from the key up to End, at most N → Items, More, Value (the key to go on from)
+	StockGet Op = 4 // → N (on hand), Held
+	Holds    Op = 5 // after ID, at most N → Items, More
+	Lookup   Op = 6 // the directory record named by the key → Found, N (epoch), Value
+
+	Set  Op = 16 // Value, If, Expect → Found (the value was stored)
+	Del  Op = 17 // → Found
+	Incr Op = 18 // by N → N
+
+	StockAdd Op = 32 // ID, N (delta) → N (on hand)
+	StockSet Op = 33 // ID, N (count), If, M (expected on hand)
+	Reserve  Op = 34 // ID (hold), N (quantity), M (ttl in ms) → N (available)
+	Commit   Op = 35 // ID (hold)
+	Release  Op = 36 // ID (hold)
+
+	// Publish stores Value as the directory record named by the key, at epoch N.
+	// Repeating it is harmless. If another value has that epoch or a later one,
+	// it is refused with Mismatch → N (epoch), Value.
+	Publish Op = 48
+)
+
+// Writes reports whether the op goes through the log.
+func (o Op) Writes() bool { return o >= Set }
+
+// Plain reports whether the op writes a plain value, and so has no id from its caller.
+func (o Op) Plain() bool { return o >= Set && o < StockAdd }
+
+// System reports whether the op addresses the directory. Only nodes may send those.
+func (o Op) System() bool { return o == Lookup || o == Publish }
+
+// Condition guards a Set or a StockSet.
+type Condition uint8
+
+// StockSet knows only Always and IfEqual.
+const (
+	Always Condition = iota
+	IfAbsent
+	IfPresent
+	IfEqual
+)
+
+// Command is one operation on a request's key. See Op for the meaning of its fields.
+type Command struct {
+	Op     Op
+	If     Condition
+	N, M   int64
+	ID     string
+	Value  string
+	Expect string
+	End    string
+}
+
+// Validate says what is wrong with c as a command on key, in words for the caller.
+func (c *Command) Validate(key string) error {
+	if len(key) > MaxKeyBytes+1 || c.Op != Scan && (key == "" || len(key) > MaxKeyBytes) {
+		return fmt.Errorf("a key must be 1 to %d bytes long, not %d", MaxKeyBytes, len(key))
+	}
+	if len(c.Value) > MaxValueBytes || len(c.Expect) > MaxValueBytes {
+		return fmt.Errorf("a value may be at most %d bytes long", MaxValueBytes)
+	}
+	needsID := c.Op >= StockAdd && c.Op <= Release
+	if len(c.ID) > MaxIDBytes || needsID && c.ID == "" {
+		return fmt.Errorf("an id or hold must be 1 to %d bytes long, not %d", MaxIDBytes, len(c.ID))
+	}
+	if len(c.End) > MaxKeyBytes+1 {
+		return fmt.Errorf("the end of a range may be at most %d bytes long", MaxKeyBytes)
+	}
+	return c.validateArguments()
+}
+
+func (c *Command) validateArguments() error {
+	switch c.Op {
+	case Get, Exists, StockGet, Lookup, Del, Incr, StockAdd, Commit, Release, Publish:
+	case Scan, Holds:
+		if c.N < 1 {
+			return errors.New("the limit must be at least 1")
+		}
+	case Set:
+		if c.If > IfEqual {
+			return errors.New("the condition must be NX, XX or IFEQ")
+		}
+	case StockSet:
+		if c.N < 0 {
+			return errors.New("the count must not be negative")
+		}
+		if c.If != Always && c.If != IfEqual {
+			return errors.New("the only condition on a stock-take is IFEQ")
+		}
+	case Reserve:
+		if c.N < 1 {
+			return errors.New("the quantity must be at least 1")
+		}
+		if c.M < 1 || c.M > MaxTTLMillis {
+			return fmt.Errorf("the ttl must be 1 to %d milliseconds", int64(MaxTTLMillis))
+		}
+	default:
+		return fmt.Errorf("unknown operation %d: the client may be newer than this node", c.Op)
+	}
+	return nil
+}
+
+// Code is a command's definite answer. The numbers are part of the disk and wire formats.
+type Code uint8
+
+// Every code but OK is a refusal: the command changed no count and no value.
+const (
+	OK Code = iota
+	Insufficient
+	Mismatch
+	Conflict
+	Expired
+	Released
+	Committed
+	NoHold
+	WrongType
+	NotInteger
+	Overflow
+)
+
+var codeTexts = [...]struct{ word, advice string }{
+	OK:           {"OK", ""},
+	Insufficient: {"INSUFFICIENT", "not enough stock that is not already held"},
+	Mismatch:     {"MISMATCH", "the count is not the one expected; read it again"},
+	Conflict:     {"CONFLICT", "this id was used with other arguments; choose a new id"},
+	Expired:      {"EXPIRED", "the hold ran out; reserve again under a new hold"},
+	Released:     {"RELEASED", "the hold was released; reserve again under a new hold"},
+	Committed:    {"COMMITTED", "the hold was already sold"},
+	NoHold:       {"NOHOLD", "no such hold on this key"},
+	WrongType:    {"WRONGTYPE", "the key holds the other kind of value; use stock commands on stock and plain commands on plain values"},
+	NotInteger:   {"ERR", "value is not an integer or out of range"},
+	Overflow:     {"ERR", "increment or decrement would overflow"},
+}
+
+// String returns the word by which the Redis port reports c.
+func (c Code) String() string { return codeTexts[c].word }
+
+// Advice explains a refusal to a person.
+func (c Code) Advice() string { return codeTexts[c].advice }
+
+// Result is the answer to one command. See Op for the meaning of its fields.
+type Result struct {
+	Code    Code
+	Found   bool
+	More    bool
+	N, Held int64
+	Value   string
+	Items   []Item
+}
+
+// Item is a row of a Scan, or a hold of a Holds.
+type Item struct {
+	Key   string // or the hold's id
+	Stock bool   // a stock record rather than a plain Value
+	Value string
+	N     int64 // on hand, or the hold's quantity
+	M     int64 // held, or the milliseconds that the hold has left
+}

@@ -1,0 +1,263 @@
+// Package liveness tells a node which of its neighbours it can talk to.
+//
+// Nodes exchange beats so that ranges need not. A neighbour is live while it
+// echoes our recent beats, so a link that works one way only counts as dead at
+// both ends. All of this is a hint: it decides when to hold an election, never
+// who may win one.
+package liveness
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/peer"
+	"github.com/larchkv/larch/internal/sched"
+	"github.com/larchkv/larch/internal/wire"
+)
+
+const (
+	beatPeriod = 200 * time.Millisecond
+	// silenceLimit is how old an echo may be. A healthy one is up to two periods old.
+	silenceLimit = 1300 * time.Millisecond
+	// interestLasts is how long one Watch, by either side, keeps beats flowing.
+	interestLasts = 15 * time.Second
+)
+
+// Report is what a node says of itself in every beat.
+type Report struct {
+	Store     keyspace.StoreID
+	Stalled   bool   // its disk has stopped answering
+	Leaving   bool   // it is shutting down and wants no leaderships
+	Full      bool   // its disk is nearly full
+	Directory uint64 // the version up to which it has the directory
+	Load      string // for package placement, in that package's encoding
+}
+
+// Neighbour is what we know of another node.
+type Neighbour struct {
+	Report
+	Live bool
+	// Since is the local time at which Live last changed, or we began to watch.
+	Since time.Duration
+	// Boot differs for each run of the node's process. Zero means never heard from.
+	Boot uint64
+}
+
+// Fit reports whether the node can be relied on to lead or to store.
+func (n Neighbour) Fit() bool { return n.Live && !n.Stalled }
+
+// Config is what a Tracker needs.
+type Config struct {
+	Runtime sched.Runtime
+	Clock   *sched.ClusterClock // beats keep it in step with the neighbours'
+	Network peer.Network
+	Mux     *peer.Mux
+}
+
+// Tracker exchanges beats with the nodes that are watched, or that watch us.
+type Tracker struct {
+	cfg       Config
+	boot      uint64
+	report    func() Report
+	listeners []func(keyspace.NodeID)
+
+	// known is replaced, never changed, so the hot path reads it without a lock.
+	known atomic.Pointer[map[keyspace.NodeID]Neighbour]
+
+	mu       sync.Mutex
+	links    map[keyspace.NodeID]*link
+	lastTick time.Duration
+}
+
+type link struct {
+	Neighbour
+	wantedUntil time.Duration // we watch it
+	wantsUntil  time.Duration // it watches us
+	theirStamp  time.Duration // of its newest beat, to be echoed
+	liveUntil   time.Duration
+	resetAt     time.Duration // echoes of beats sent before this prove nothing
+}
+
+type beat struct {
+	Report
+	boot, echoBoot uint64
+	stamp, echo    time.Duration
+	cluster        time.Duration
+	watching       bool
+	hurry          bool // the sender does not yet count us live: answer at once
+}
+
+// New returns a Tracker that is silent until Start.
+func New(cfg Config) *Tracker {
+	t := &Tracker{cfg: cfg, boot: cfg.Runtime.Random() | 1, links: map[keyspace.NodeID]*link{}}
+	t.publish()
+	cfg.Mux.Handle(peer.Beat, t.receive)
+	cfg.Mux.OnReset(t.reset)
+	return t
+}
+
+// OnChange registers f to be told when a neighbour dies, returns, restarts,
+// stalls or recovers. It must be called before Start, and f must not block.
+func (t *Tracker) OnChange(f func(keyspace.NodeID)) { t.listeners = append(t.listeners, f) }
+
+// Start begins beating, before the network starts. report is asked for each beat.
+func (t *Tracker) Start(report func() Report) {
+	t.report = report
+	t.lastTick = t.cfg.Runtime.Now()
+	sched.Every(t.cfg.Runtime, beatPeriod, t.tick)
+}
+
+// Watch keeps beats flowing with node for some seconds. Callers repeat it while they care.
+func (t *Tracker) Watch(node keyspace.NodeID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := t.cfg.Runtime.Now()
+	t.link(node, now).wantedUntil = now + interestLasts
+}
+
+// Get returns what is known of node: the zero Neighbour, if neither watches the other.
+func (t *Tracker) Get(node keyspace.NodeID) Neighbour { return (*t.known.Load())[node] }
+
+// All returns every neighbour. The map must not be changed.
+func (t *Tracker) All() map[keyspace.NodeID]Neighbour { return *t.known.Load() }
+
+// link finds or makes a link. A new one is presumed live for one silenceLimit,
+// so that meeting a node is not taken for its failure.
+func (t *Tracker) link(node keyspace.NodeID, now time.Duration) *link {
+	l := t.links[node]
+	if l == nil {
+		l = &link{Neighbour: Neighbour{Live: true, Since: now}, liveUntil: now + silenceLimit}
+		t.links[node] = l
+		t.publish()
+	}
+	return l
+}
+
+func (t *Tracker) publish() {
+	known := make(map[keyspace.NodeID]Neighbour, len(t.links))
+	for node, l := range t.links {
+		known[node] = l.Neighbour
+	}
+	t.known.Store(&known)
+}
+
+func (t *Tracker) tick() {
+	report := t.report()
+	t.mu.Lock()
+	now := t.cfg.Runtime.Now()
+	// If this process was the one that stood still, the silence is not the neighbours' fault.
+	paused := now-t.lastTick > silenceLimit/2
+	t.lastTick = now
+	var changed []keyspace.NodeID
+	for _, node := range slices.Sorted(maps.Keys(t.links)) {
+		l := t.links[node]
+		if now > max(l.wantedUntil, l.wantsUntil) && !paused {
+			delete(t.links, node)
+			continue
+		}
+		if paused && l.Live {
+			l.liveUntil = max(l.liveUntil, now+silenceLimit/2)
+		}
+		if l.Live && now > l.liveUntil {
+			l.Live, l.Since = false, now
+			changed = append(changed, node)
+		}
+		t.send(node, l, report, now, !l.Live)
+	}
+	t.publish()
+	t.mu.Unlock()
+	t.announce(changed...)
+}
+
+func (t *Tracker) send(node keyspace.NodeID, l *link, report Report, now time.Duration, hurry bool) {
+	b := beat{
+		Report: report, boot: t.boot, echoBoot: l.Boot, stamp: now, echo: l.theirStamp,
+		cluster: t.cfg.Clock.Now(), watching: now <= l.wantedUntil, hurry: hurry,
+	}
+	t.cfg.Network.Send(node, peer.Beat, b.append(nil))
+}
+
+func (t *Tracker) receive(from keyspace.NodeID, message []byte) error {
+	b, err := readBeat(message)
+	if err != nil {
+		return err
+	}
+	t.cfg.Clock.Observe(b.cluster)
+	report := t.report()
+
+	t.mu.Lock()
+	now := t.cfg.Runtime.Now()
+	l := t.link(from, now)
+	if b.boot == l.Boot && b.stamp < l.theirStamp {
+		t.mu.Unlock()
+		return nil // overtaken
+	}
+	before := l.Neighbour
+	l.Report, l.Boot, l.theirStamp = b.Report, b.boot, b.stamp
+	if b.watching {
+		l.wantsUntil = now + interestLasts
+	}
+	if b.echoBoot == t.boot && b.echo >= l.resetAt {
+		l.liveUntil = max(l.liveUntil, b.echo+silenceLimit)
+	}
+	if !l.Live && now <= l.liveUntil {
+		l.Live, l.Since = true, now
+	}
+	if b.hurry || l.Boot != before.Boot {
+		t.send(from, l, report, now, !l.Live && l.Boot != before.Boot)
+	}
+	if l.Neighbour != before {
+		t.publish()
+	}
+	changed := l.Live != before.Live || l.Boot != before.Boot || l.Stalled != before.Stalled
+	t.mu.Unlock()
+	if changed {
+		t.announce(from)
+	}
+	return nil
+}
+
+func (t *Tracker) reset(node keyspace.NodeID) {
+	t.mu.Lock()
+	l := t.links[node]
+	died := l != nil && l.Live
+	if died {
+		now := t.cfg.Runtime.Now()
+		l.Live, l.Since, l.resetAt, l.liveUntil = false, now, now, now-1
+		t.publish()
+	}
+	t.mu.Unlock()
+	if died {
+		t.announce(node)
+	}
+}
+
+func (t *Tracker) announce(nodes ...keyspace.NodeID) {
+	for _, node := range nodes {
+		for _, f := range t.listeners {
+			f(node)
+		}
+	}
+}
+
+func (b *beat) append(out []byte) []byte {
+	out = wire.Fixed(wire.Fixed(out, b.boot), b.echoBoot)
+	out = wire.Int(wire.Int(wire.Int(out, b.stamp), b.echo), b.cluster)
+	out = b.Store.Append(wire.Bool(wire.Bool(out, b.watching), b.hurry))
+	out = wire.Bool(wire.Bool(wire.Bool(out, b.Stalled), b.Leaving), b.Full)
+	return wire.Bytes(wire.Uint(out, b.Directory), b.Load)
+}
+
+func readBeat(message []byte) (beat, error) {
+	r := wire.Read(message)
+	b := beat{boot: r.Fixed(), echoBoot: r.Fixed()}
+	b.stamp, b.echo, b.cluster = time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int())
+	b.watching, b.hurry, b.Store = r.Bool(), r.Bool(), keyspace.ReadStoreID(&r)
+	b.Stalled, b.Leaving, b.Full = r.Bool(), r.Bool(), r.Bool()
+	b.Directory, b.Load = r.Uint(), string(r.Bytes())
+	return b, r.Err()
+}
