@@ -1,0 +1,81 @@
+// Command larch runs a Larch node, and operates and uses a cluster of them.
+//
+// Each verb lives in a file of its own and registers itself there. A verb is a
+// struct of flags with a Run method, which may ask for a context.Context that
+// ends at the first SIGINT or SIGTERM. A second signal ends the process.
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"slices"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// A group is a heading in the help. The verbs are listed in the groups' order.
+type group int
+
+const (
+	running group = iota
+	operating
+	using
+	measuring
+)
+
+var groupTitles = [...]string{
+	running:   "Run Larch:",
+	operating: "Operate a cluster:",
+	using:     "Read and write:",
+	measuring: "Measure and doubt:",
+}
+
+type verb struct {
+	group      group
+	name, help string
+	flags      any
+}
+
+var verbs []verb
+
+// register adds a verb. flags points to the struct that kong fills in and runs.
+func register(g group, name, help string, flags any) {
+	verbs = append(verbs, verb{g, name, help, flags})
+}
+
+func newParser() *kong.Kong {
+	options := []kong.Option{
+		kong.Name("larch"),
+		kong.Description("Larch is a replicated key-value store for stock counts and reservations."),
+		kong.DefaultEnvars("LARCH"),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.ShortUsageOnError(),
+	}
+	slices.SortStableFunc(verbs, func(a, b verb) int { return cmp.Compare(a.group, b.group) })
+	for _, v := range verbs {
+		options = append(options, kong.DynamicCommand(v.name, v.help, groupTitles[v.group], v.flags))
+	}
+	return kong.Must(&struct{}{}, options...)
+}
+
+func main() {
+	args := os.Args[1:]
+	if len(args) == 0 {
+		args = []string{"--help"}
+	}
+	parser := newParser()
+	chosen, err := parser.Parse(args)
+	parser.FatalIfErrorf(err)
+
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	chosen.BindTo(ctx, (*context.Context)(nil))
+	if err := chosen.Run(); err != nil {
+		fmt.Fprintln(os.Stderr, "larch:", err)
+		os.Exit(1)
+	}
+}
