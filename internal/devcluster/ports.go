@@ -1,0 +1,104 @@
+package devcluster
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+)
+
+// Free ports are drawn from below those that the kernel gives to outgoing
+// connections, one of which could otherwise take a port while its node is down.
+const (
+	firstFreePort = 10_000
+	lastFreePort  = 32_000
+	portDraws     = 1000
+)
+
+// ports are a node's addresses. A node is known by them, so they are kept for as long as its data.
+type ports struct {
+	Addr string `json:"addr"`
+	Resp string `json:"resp"`
+	HTTP string `json:"http"`
+}
+
+// layOut returns the ports of the cluster in the folder, or chooses them for a new one.
+func (c *Cluster) layOut() ([]ports, error) {
+	var all []ports
+	text, err := os.ReadFile(filepath.Join(c.cfg.Dir, portsFile))
+	if err == nil {
+		if err := json.Unmarshal(text, &all); err != nil || len(all) == 0 {
+			return nil, fmt.Errorf("%s in %s is damaged: start again in an empty folder", portsFile, c.cfg.Dir)
+		}
+		for _, p := range all {
+			c.claim(p.Addr)
+			c.claim(p.Resp)
+			c.claim(p.HTTP)
+		}
+		return all, nil
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	nodes := cmp.Or(c.cfg.Nodes, 3)
+	if nodes < max(1, c.cfg.Replicas) {
+		return nil, fmt.Errorf("%d nodes are too few: ask for at least %d", nodes, max(1, c.cfg.Replicas))
+	}
+	for i := range nodes {
+		p, err := c.choosePorts(i)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, p)
+	}
+	return all, c.writeJSON(portsFile, all)
+}
+
+func (c *Cluster) choosePorts(index int) (p ports, err error) {
+	for i, addr := range []*string{&p.Addr, &p.Resp, &p.HTTP} {
+		if c.cfg.BasePort == 0 {
+			*addr, err = c.freePort()
+		} else if *addr = loopback(c.cfg.BasePort + 3*index + i); !unused(*addr) {
+			err = fmt.Errorf("%s is taken or is no port: choose another base port, or none", *addr)
+		}
+		if err != nil {
+			return ports{}, err
+		}
+	}
+	return p, nil
+}
+
+func (c *Cluster) freePort() (string, error) {
+	for range portDraws {
+		if addr := loopback(firstFreePort + rand.IntN(lastFreePort-firstFreePort)); c.claim(addr) && unused(addr) {
+			return addr, nil
+		}
+	}
+	return "", errors.New("found no free port on loopback")
+}
+
+// claim keeps other local clusters off a TCP port, even while its node is
+// down, by holding the UDP port of the same number.
+func (c *Cluster) claim(addr string) bool {
+	claim, err := net.ListenPacket("udp", addr)
+	if err == nil {
+		c.held = append(c.held, claim)
+	}
+	return err == nil
+}
+
+func unused(addr string) bool {
+	l, err := net.Listen("tcp", addr)
+	if err == nil {
+		l.Close()
+	}
+	return err == nil
+}
+
+func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
