@@ -1,0 +1,30 @@
+# Go and make are all that these targets need.
+
+GO ?= go
+
+.PHONY: build demo test lint test-unit test-processes clean
+
+build: ## Build bin/larch, one static binary
+	CGO_ENABLED=0 $(GO) build -trimpath -o bin/larch ./cmd/larch
+
+demo: build ## Sell stock on a local cluster while ranges split and a node dies
+	bin/larch demo
+
+test: lint test-unit test-processes ## Everything that must pass before a change lands
+
+lint: ## gofmt, vet and staticcheck
+	@unformatted=$$($$($(GO) env GOROOT)/bin/gofmt -l .); \
+		if [ -n "$$unformatted" ]; then echo "run gofmt -w on:" $$unformatted; exit 1; fi
+	$(GO) vet ./...
+	$(GO) vet -tags failpoints ./...
+	$(GO) tool staticcheck ./...
+
+test-unit: ## Tests that start no process, under the race detector
+	$(GO) test -race -short -timeout 20m ./...
+
+# A test's result depends on the binary that it builds, which Go's cache cannot see.
+test-processes: ## Tests that -short leaves out: those on real processes above all
+	$(GO) test -count 1 -p 2 -timeout 30m ./...
+
+clean: ## Remove what was built
+	rm -rf bin out
