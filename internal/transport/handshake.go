@@ -1,0 +1,171 @@
+package transport
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/wire"
+)
+
+// A dialler sends the magic and a hello, and is answered with a frame that is
+// empty or says why it is refused. With TLS that first hello says only so, and
+// the real one follows the TLS handshake. Speaking in the clear first lets a
+// node explain a mismatch of formats or of TLS, which TLS itself could not.
+const (
+	// magic begins differently from both HTTP/2 and TLS.
+	magic = "larch\n"
+	// format is the version of everything that nodes say to each other.
+	format = 1
+
+	maxHelloBytes    = 1 << 10
+	handshakeTimeout = 3 * time.Second
+)
+
+type hello struct {
+	format   uint64
+	secure   bool
+	cluster  uint64
+	from, to keyspace.NodeID
+	address  string // where from listens
+}
+
+func (h hello) append(b []byte) []byte {
+	b = wire.Fixed(wire.Bool(wire.Uint(b, h.format), h.secure), h.cluster)
+	return wire.Bytes(wire.Uint(wire.Uint(b, h.from), h.to), h.address)
+}
+
+// readHello decodes no more than the number of a format that it does not know.
+func readHello(from io.Reader) (hello, error) {
+	body, err := (&frameReader{from: from, limit: maxHelloBytes}).next()
+	if err != nil {
+		return hello{}, err
+	}
+	r := wire.Read(body)
+	h := hello{format: r.Uint()}
+	if h.format == format {
+		h.secure, h.cluster = r.Bool(), r.Fixed()
+		h.from, h.to, h.address = keyspace.NodeID(r.Uint()), keyspace.NodeID(r.Uint()), r.Text()
+	}
+	return h, r.Err()
+}
+
+// PeekDialler tells a proxy whether a connection comes from a peer, and unless
+// TLS hides that, from which. It consumes nothing.
+func PeekDialler(r *bufio.Reader) (from keyspace.NodeID, isPeer bool) {
+	if first, err := r.Peek(1); err != nil || first[0] != magic[0] {
+		return 0, false
+	}
+	head, err := r.Peek(len(magic) + headerBytes)
+	if err != nil {
+		return 0, false
+	}
+	size := min(binary.LittleEndian.Uint32(head[len(magic):]), maxHelloBytes)
+	whole, err := r.Peek(len(head) + int(size))
+	if err != nil {
+		return 0, false
+	}
+	h, err := readHello(bytes.NewReader(whole[len(magic):]))
+	return h.from, err == nil
+}
+
+// refusal is a node's reason for turning a dialler away, in words for an operator.
+type refusal string
+
+func (r refusal) Error() string { return string(r) }
+
+// notJoined is the one refusal that passes by itself.
+const notJoined refusal = "the node at this address has not joined a cluster yet"
+
+// greet is the dialler's half of the handshake. It returns the connection to use from then on.
+func (n *Network) greet(conn net.Conn, to keyspace.NodeID) (net.Conn, error) {
+	conn.SetDeadline(time.Now().Add(handshakeTimeout))
+	defer conn.SetDeadline(time.Time{})
+	h := hello{format: format, cluster: n.cfg.Cluster, from: n.cfg.Node, to: to, address: n.cfg.Advertise}
+	if n.cfg.DialTLS == nil {
+		return conn, offer(conn, magic, h)
+	}
+	if err := offer(conn, magic, hello{format: format, secure: true}); err != nil {
+		return nil, err
+	}
+	secured := tls.Client(conn, n.cfg.DialTLS)
+	err := offer(secured, "", h)
+	if err != nil && !timedOut(err) {
+		return nil, refusal(fmt.Sprintf("over TLS, which needs node certificates from one authority on both: %v", err))
+	}
+	return secured, err
+}
+
+func offer(conn net.Conn, prefix string, h hello) error {
+	if _, err := conn.Write(appendFrame([]byte(prefix), h.append(nil))); err != nil {
+		return err
+	}
+	reason, err := (&frameReader{from: conn, limit: maxHelloBytes}).next()
+	if err == nil && len(reason) > 0 {
+		return refusal(reason)
+	}
+	return err
+}
+
+// welcome is the listener's half of the handshake, after the first hello.
+func (n *Network) welcome(conn net.Conn, h hello) (net.Conn, hello, error) {
+	if reason := n.checkManner(h); reason != "" {
+		return nil, h, answer(conn, reason)
+	}
+	if h.secure {
+		if err := answer(conn, ""); err != nil {
+			return nil, h, err
+		}
+		conn = tls.Server(conn, n.cfg.AcceptTLS)
+		var err error
+		if h, err = readHello(conn); err != nil {
+			return nil, h, err
+		}
+	}
+	return conn, h, answer(conn, n.checkIdentity(h))
+}
+
+func answer(conn net.Conn, reason refusal) error {
+	_, err := conn.Write(appendFrame(nil, []byte(reason)))
+	if reason != "" {
+		return reason
+	}
+	return err
+}
+
+func (n *Network) checkManner(h hello) refusal {
+	switch {
+	case h.format != format:
+		return refusal(fmt.Sprintf("the dialler speaks wire format %d and the listener %d: run the same release of Larch on both", h.format, format))
+	case h.secure != (n.cfg.AcceptTLS != nil):
+		return "only one of the two nodes uses TLS: start every node with --certs, or none"
+	}
+	return ""
+}
+
+func (n *Network) checkIdentity(h hello) refusal {
+	switch {
+	case h.cluster != n.cfg.Cluster:
+		return refusal(fmt.Sprintf("the dialler belongs to cluster %016x and the listener to %016x: "+
+			"give one of them another address, or empty its data folder and join it again", h.cluster, n.cfg.Cluster))
+	case h.to != n.cfg.Node:
+		return refusal(fmt.Sprintf("the dialler wanted node %d, but node %d listens at that address: "+
+			"start each data folder with the --advertise address that it joined with", h.to, n.cfg.Node))
+	case h.from == 0:
+		return "the dialler gave no node id: it must join first"
+	}
+	return ""
+}
+
+// timedOut tells silence, which liveness finds for itself, from a refusal or a break.
+func timedOut(err error) bool {
+	var e net.Error
+	return errors.As(err, &e) && e.Timeout()
+}

@@ -1,0 +1,287 @@
+package transport
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchkv/larch/internal/peer"
+)
+
+const (
+	// maxQueuedBytes bounds what waits for one link. Beyond it, messages are dropped.
+	maxQueuedBytes = 2 * peer.MaxMessageBytes
+	// hurryBytes is enough for a write of its own, whatever the gap.
+	hurryBytes = 64 << 10
+	// keptBytes is the largest buffer that a link reuses.
+	keptBytes = 1 << 20
+
+	// dialTimeout allows TCP one repeat of its first packet. The next would come 2 s later.
+	dialTimeout = 1300 * time.Millisecond
+	minBackOff  = 10 * time.Millisecond
+	maxBackOff  = 250 * time.Millisecond
+	// failureLasts is how long a failed dial is taken to mean that the node is unreachable.
+	failureLasts = 2 * time.Second
+
+	watchPeriod = 250 * time.Millisecond
+	// silenceLimit is how long sent bytes may go without a receipt.
+	silenceLimit = 2 * time.Second
+)
+
+var (
+	errNoAddress = errors.New("the node's address is not known")
+	errSilent    = errors.New("the connection has gone silent")
+	errIdle      = errors.New("the connection is idle")
+)
+
+// link is the sending side of one lane to one node. It has a goroutine only
+// while it has a connection or is making one.
+type link struct {
+	network *Network
+	to      *remote
+	lane    peer.Lane
+	wake    *time.Timer // fires when queue is due to be written
+
+	mu       sync.Mutex
+	queue    batch
+	pacer    pacer
+	running  bool
+	backOff  time.Duration // zero unless the last dial failed
+	failedAt time.Duration
+}
+
+func newLink(n *Network, to *remote, lane peer.Lane) *link {
+	l := &link{network: n, to: to, lane: lane, wake: time.NewTimer(0), pacer: pacer{gap: n.cfg.Gap, lastWrite: -n.cfg.Gap}}
+	l.wake.Stop()
+	return l
+}
+
+func (l *link) send(topic peer.Topic, message []byte) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	before := len(l.queue.buf)
+	if !l.reachable() || before+len(message) > maxQueuedBytes {
+		return false
+	}
+	l.queue.add(topic, message)
+	switch {
+	case before < hurryBytes && len(l.queue.buf) >= hurryBytes:
+		l.wake.Reset(0)
+	case before == 0:
+		l.wake.Reset(l.pacer.delay(l.network.now()))
+	}
+	return true
+}
+
+// reachable starts a dial if one is due, and reports whether messages should queue.
+// After a failure they do not, so that senders learn at once that nothing was sent.
+func (l *link) reachable() bool {
+	if l.running {
+		return l.backOff == 0
+	}
+	since := l.network.now() - l.failedAt
+	if since < l.backOff || !l.network.enter() {
+		return false
+	}
+	if since > failureLasts {
+		l.backOff = 0
+	}
+	l.running = true
+	go l.run()
+	return l.backOff == 0
+}
+
+// forgive forgets failed dials.
+func (l *link) forgive() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.backOff = 0
+}
+
+// run makes one connection and writes to it until it ends.
+func (l *link) run() {
+	n := l.network
+	defer n.running.Done()
+	select {
+	case <-n.started:
+	case <-n.ctx.Done():
+	}
+	s, err := l.dial()
+	if err == nil {
+		l.forgive()
+		err = l.pump(s)
+	}
+	if err == errIdle {
+		return
+	}
+	l.fail(s == nil)
+
+	var refused refusal
+	if errors.As(err, &refused) && refused != notJoined {
+		n.complain("cannot connect to a peer", "peer", l.to.id, "error", err)
+	}
+	if l.lane != peer.Bulk && err != errSilent && err != errNoAddress && !timedOut(err) && n.ctx.Err() == nil {
+		n.cfg.Mux.Reset(l.to.id)
+	}
+}
+
+// fail drops what is queued: its senders may already have tried elsewhere.
+func (l *link) fail(dialling bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.running, l.queue = false, batch{}
+	if dialling {
+		l.backOff, l.failedAt = min(max(2*l.backOff, minBackOff), maxBackOff), l.network.now()
+	}
+}
+
+func (l *link) dial() (*session, error) {
+	n := l.network
+	if err := n.ctx.Err(); err != nil {
+		return nil, err
+	}
+	address := l.to.address()
+	if address == "" {
+		return nil, errNoAddress
+	}
+	dialling, cancel := context.WithTimeout(n.ctx, dialTimeout)
+	defer cancel()
+	raw, err := n.cfg.Dial(dialling, address)
+	if err != nil {
+		return nil, err
+	}
+	s := &session{}
+	s.ctx, s.end = context.WithCancelCause(n.ctx)
+	context.AfterFunc(s.ctx, func() { abort(raw) })
+	if s.conn, err = n.greet(raw, l.to.id); err != nil {
+		s.end(err)
+		return nil, err
+	}
+	return s, nil
+}
+
+// abort closes a connection and discards what the kernel has not sent, which
+// would otherwise arrive long after its time when a partition heals.
+func abort(conn net.Conn) {
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		tcp.SetLinger(0)
+	}
+	conn.Close()
+}
+
+// pump writes the queue whenever it is due, and returns why the session ended.
+func (l *link) pump(s *session) error {
+	var watchers sync.WaitGroup
+	defer watchers.Wait()
+	watchers.Go(s.readReceipts)
+	idle := make(chan struct{}, 1)
+	watchers.Go(func() { s.watch(l.network.cfg.IdleTimeout, idle) })
+
+	var spare []byte
+	for {
+		select {
+		case <-l.wake.C:
+			spare = s.write(l.take(spare))
+		case <-idle:
+			if s.sent.Load() == s.received.Load() && l.retire() {
+				s.end(errIdle)
+				return errIdle
+			}
+		case <-s.ctx.Done():
+			return context.Cause(s.ctx)
+		}
+	}
+}
+
+// take swaps the queue for an empty one that is built on spare.
+func (l *link) take(spare []byte) batch {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	b := l.queue
+	l.queue = batch{buf: spare}
+	if b.messages > 0 {
+		l.pacer.wrote(l.network.now(), b.messages)
+	}
+	return b
+}
+
+// retire gives up the link, unless a message has just come.
+func (l *link) retire() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.queue.messages > 0 {
+		return false
+	}
+	l.running, l.queue = false, batch{}
+	return true
+}
+
+// session is one connection of a link.
+type session struct {
+	conn net.Conn
+	ctx  context.Context
+	end  context.CancelCauseFunc // closes the connection; the first cause counts
+
+	sent, received atomic.Uint64 // bytes given to conn; bytes that the other end has read
+}
+
+// write sends b and returns its buffer for reuse.
+func (s *session) write(b batch) []byte {
+	if b.messages > 0 {
+		s.sent.Add(uint64(len(b.buf)))
+		if _, err := s.conn.Write(b.seal()); err != nil {
+			s.end(err)
+		}
+	}
+	if cap(b.buf) > keptBytes {
+		return nil
+	}
+	return b.buf[:0]
+}
+
+// readReceipts is also how the death of the other process is noticed at once.
+func (s *session) readReceipts() {
+	receipt := make([]byte, receiptBytes)
+	for {
+		if _, err := io.ReadFull(s.conn, receipt); err != nil {
+			s.end(err)
+			return
+		}
+		s.received.Store(max(s.received.Load(), binary.LittleEndian.Uint64(receipt)))
+	}
+}
+
+// watch ends a silent session and reports an idle one. It counts ticks rather
+// than time, so that a pause of this process is not blamed on the other.
+func (s *session) watch(idleTimeout time.Duration, idle chan<- struct{}) {
+	ticker := time.NewTicker(watchPeriod)
+	defer ticker.Stop()
+	var seen uint64
+	var silentFor, idleFor time.Duration
+	for {
+		select {
+		case <-ticker.C:
+		case <-s.ctx.Done():
+			return
+		}
+		switch received := s.received.Load(); {
+		case received != seen:
+			seen, silentFor, idleFor = received, 0, 0
+		case s.sent.Load() > received:
+			silentFor, idleFor = silentFor+watchPeriod, 0
+		default:
+			idleFor += watchPeriod
+		}
+		if silentFor >= silenceLimit {
+			s.end(errSilent)
+		}
+		if idleFor >= idleTimeout && len(idle) == 0 {
+			idle <- struct{}{}
+		}
+	}
+}

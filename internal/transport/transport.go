@@ -1,0 +1,161 @@
+// Package transport carries package peer's messages over TCP.
+//
+// A node dials one connection for each peer and lane that it sends on, and only
+// sends on it; all that comes back is a receipt for the bytes read. Many messages
+// share a checksummed frame and a system call.
+//
+// A message is written to at most one connection, once, so none is ever
+// repeated. When a connection ends, what it had queued is dropped. Send never
+// waits, and the bytes queued for each connection are bounded.
+//
+// A connection that is broken or refused is reported as a Reset, since it is
+// the first sign of a dead process. One that only goes silent is replaced
+// without a Reset: by then liveness has drawn its own conclusion.
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/peer"
+)
+
+const (
+	// DefaultGap suits a server; see journal/send-policy.md.
+	DefaultGap = 500 * time.Microsecond
+
+	defaultIdleTimeout = 30 * time.Second
+	// complaintPeriod keeps a misconfigured or hostile peer from flooding the log.
+	complaintPeriod = 5 * time.Second
+)
+
+// Config is what a Network needs.
+type Config struct {
+	Cluster   uint64
+	Node      keyspace.NodeID
+	Advertise string // where others can reach this node
+	// Address says where a node listens, or "" if it does not know.
+	// The address that the node gave when it last dialled us is then used.
+	Address func(keyspace.NodeID) string
+	Mux     *peer.Mux
+	Logger  *slog.Logger
+
+	// Gap is the least time between two writes on a busy connection; zero means none.
+	// In an otherwise idle process Go rounds a wait up to a whole millisecond.
+	Gap time.Duration
+	// IdleTimeout closes a connection that carries nothing. Zero means 30 seconds.
+	IdleTimeout time.Duration
+	// Dial, if set, replaces plain TCP.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// DialTLS and AcceptTLS are set together or not at all. Each must refuse any certificate but a node's.
+	DialTLS, AcceptTLS *tls.Config
+}
+
+// Network is a peer.Network over TCP.
+type Network struct {
+	cfg     Config
+	born    time.Time
+	started chan struct{}
+	remotes sync.Map // keyspace.NodeID to *remote
+
+	ctx      context.Context
+	stop     context.CancelFunc
+	stopping sync.Mutex // orders enter and stop
+	running  sync.WaitGroup
+
+	quietUntil atomic.Int64
+}
+
+// New returns a Network that queues what it is sent until Start.
+func New(cfg Config) *Network {
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	cfg.IdleTimeout = cmp.Or(cfg.IdleTimeout, defaultIdleTimeout)
+	if cfg.Dial == nil {
+		cfg.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}
+	}
+	n := &Network{cfg: cfg, born: time.Now(), started: make(chan struct{})}
+	n.ctx, n.stop = context.WithCancel(context.Background())
+	return n
+}
+
+// Start begins to dial, and to take the peers that arrive at port.
+// Every handler must have been registered with the Mux by now.
+func (n *Network) Start(port *Port) {
+	close(n.started)
+	port.network.Store(n)
+}
+
+// Close ends every connection. Once it returns, the Mux is not called again.
+func (n *Network) Close() {
+	n.stopping.Lock()
+	n.stop()
+	n.stopping.Unlock()
+	n.running.Wait()
+}
+
+// Send implements peer.Network.
+func (n *Network) Send(to keyspace.NodeID, topic peer.Topic, message []byte) bool {
+	return len(message) <= peer.MaxMessageBytes && n.remote(to).links[topic.Lane()].send(topic, message)
+}
+
+func (n *Network) now() time.Duration { return time.Since(n.born) }
+
+// enter counts a goroutine that Close must wait for, unless it is too late.
+func (n *Network) enter() bool {
+	n.stopping.Lock()
+	defer n.stopping.Unlock()
+	if n.ctx.Err() != nil {
+		return false
+	}
+	n.running.Add(1)
+	return true
+}
+
+func (n *Network) complain(message string, attributes ...any) {
+	now, until := n.now(), n.quietUntil.Load()
+	if n.ctx.Err() == nil && int64(now) >= until && n.quietUntil.CompareAndSwap(until, int64(now+complaintPeriod)) {
+		n.cfg.Logger.Warn(message, attributes...)
+	}
+}
+
+// remote is another node.
+type remote struct {
+	id      keyspace.NodeID
+	book    func(keyspace.NodeID) string
+	claimed atomic.Value // string: the address in its latest hello
+	links   [peer.Lanes]*link
+}
+
+func (n *Network) remote(id keyspace.NodeID) *remote {
+	known, ok := n.remotes.Load(id)
+	if !ok {
+		r := &remote{id: id, book: n.cfg.Address}
+		for lane := range peer.Lanes {
+			r.links[lane] = newLink(n, r, lane)
+		}
+		known, _ = n.remotes.LoadOrStore(id, r)
+	}
+	return known.(*remote)
+}
+
+func (r *remote) address() string {
+	claimed, _ := r.claimed.Load().(string)
+	return cmp.Or(r.book(r.id), claimed)
+}
+
+// heardFrom notes that the node has dialled us. It is up, so our answers should not wait for a back-off.
+func (r *remote) heardFrom(address string) {
+	r.claimed.Store(address)
+	for _, l := range r.links {
+		l.forgive()
+	}
+}
