@@ -1,0 +1,91 @@
+// Package disk is a file system in memory that can lose power.
+//
+// It promises no more than POSIX does. A file's bytes are safe once the file is
+// synced, and its name once its directory is. A power cut keeps any part of the
+// rest: writes are torn anywhere, and only changes to one name stay in order.
+//
+// What a cut keeps of each file depends on the cut's seed and the file's path
+// alone, so it makes no difference whether Pebble's cleaner, which runs on a
+// goroutine of its own, has yet got round to removing some other file.
+package disk
+
+import (
+	"hash/crc32"
+	"maps"
+	"math/rand/v2"
+	"path"
+	"slices"
+)
+
+// Disk is a machine's storage together with its page cache.
+type Disk struct {
+	// Size and Free are what the disk says of itself. They are set, not measured.
+	Size, Free uint64
+
+	root    *inode
+	mounted *FS
+}
+
+// New returns an empty disk.
+func New() *Disk { return &Disk{Size: 1 << 40, Free: 1 << 39, root: newDir()} }
+
+// Mount gives the disk to a process. hook may be nil.
+func (d *Disk) Mount(hook Hook) *FS {
+	d.mounted = &FS{disk: d, root: d.root, hook: hook}
+	return d.mounted
+}
+
+// Unmount takes the disk from a process that has died, as it is at this instant.
+// The FS goes on working, on files that nobody else will see.
+func (d *Disk) Unmount() {
+	d.root, d.mounted = d.Copy().root, nil
+}
+
+// Copy returns a disk with the same contents, synced and unsynced.
+func (d *Disk) Copy() *Disk {
+	if d.mounted != nil {
+		d.mounted.mu.Lock()
+		defer d.mounted.mu.Unlock()
+	}
+	return &Disk{Size: d.Size, Free: d.Free, root: d.root.clone(map[*inode]*inode{})}
+}
+
+// LosePower drops or tears what was not synced. The disk must not be mounted.
+func (d *Disk) LosePower(seed uint64) { d.root.losePower("/", seed) }
+
+// LoseUnsynced is the power cut that keeps nothing it need not.
+func (d *Disk) LoseUnsynced() { d.root.losePower("/", 0) }
+
+// Files lists the paths of all files that are not empty, in order. The disk must not be mounted.
+func (d *Disk) Files() []string {
+	var paths []string
+	var walk func(string, *inode)
+	walk = func(at string, n *inode) {
+		if len(n.data) > 0 {
+			paths = append(paths, at)
+		}
+		for _, name := range slices.Sorted(maps.Keys(n.entries)) {
+			walk(path.Join(at, name), n.entries[name])
+		}
+	}
+	walk("/", d.root)
+	return paths
+}
+
+// FlipBit damages one of Files, somewhere before any zeroes at its end.
+func (d *Disk) FlipBit(file string, seed uint64) {
+	n := d.root.lookup(file)
+	used := len(n.data)
+	for used > 1 && n.data[used-1] == 0 {
+		used--
+	}
+	bit := dice(seed, file).IntN(8 * used)
+	n.data[bit/8] ^= 1 << (bit % 8)
+	if bit/8 < len(n.durable) {
+		n.durable[bit/8] ^= 1 << (bit % 8)
+	}
+}
+
+func dice(seed uint64, at string) *rand.Rand {
+	return rand.New(rand.NewPCG(seed, uint64(crc32.ChecksumIEEE([]byte(at)))))
+}
