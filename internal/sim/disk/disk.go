@@ -1,8 +1,9 @@
 // Package disk is a file system in memory that can lose power.
 //
-// It promises no more than POSIX does. A file's bytes are safe once the file is
-// synced, and its name once its directory is. A power cut keeps any part of the
-// rest: writes are torn anywhere, and only changes to one name stay in order.
+// A file's bytes are safe once the file is synced, and its name once its
+// directory is. A power cut keeps any part of the other bytes, torn anywhere.
+// Of the other names in a directory it keeps the earlier ones, as a journalling
+// file system does; Pebble relies on that.
 //
 // What a cut keeps of each file depends on the cut's seed and the file's path
 // alone, so it makes no difference whether Pebble's cleaner, which runs on a

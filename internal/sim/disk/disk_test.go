@@ -77,7 +77,7 @@ func TestPebbleSurvivesAPowerCutAtEveryWrite(t *testing.T) {
 			}
 			return nil
 		})
-		db := must(pebble.Open("/db", &pebble.Options{FS: fs, DisableWAL: true}))
+		db := must(pebble.Open("/db", &pebble.Options{FS: fs, DisableWAL: true, Logger: quiet{pebble.DefaultLogger}}))
 		for i := 1; i <= 3; i++ {
 			check(db.Set(fmt.Append(nil, i), nil, pebble.NoSync))
 			if check(db.Flush()); !cut {
@@ -88,7 +88,7 @@ func TestPebbleSurvivesAPowerCutAtEveryWrite(t *testing.T) {
 		d.Unmount()
 		d.LosePower(uint64(cutAt))
 
-		db = must(pebble.Open("/db", &pebble.Options{FS: d.Mount(nil), DisableWAL: true}))
+		db = must(pebble.Open("/db", &pebble.Options{FS: d.Mount(nil), DisableWAL: true, Logger: quiet{pebble.DefaultLogger}}))
 		for i := 1; i <= flushed; i++ {
 			_, closer, err := db.Get(fmt.Append(nil, i))
 			if err != nil {
@@ -99,3 +99,7 @@ func TestPebbleSurvivesAPowerCutAtEveryWrite(t *testing.T) {
 		check(db.Close())
 	}
 }
+
+type quiet struct{ pebble.Logger }
+
+func (quiet) Infof(string, ...any) {}

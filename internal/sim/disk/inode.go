@@ -85,18 +85,32 @@ func (n *inode) losePower(at string, seed uint64) {
 		n.tear(at, seed)
 		return
 	}
-	lost := map[string]bool{}
-	for _, r := range n.renames {
-		if seed == 0 || lost[r.from] || lost[r.to] || dice(seed, path.Join(at, r.from+">"+r.to)).IntN(2) == 0 {
-			lost[r.from], lost[r.to] = true, true
-			delete(lost, "")
-		} else {
-			r.apply(n.durableEntries)
-		}
+	if seed != 0 {
+		n.keepSomeRenames(at, seed)
 	}
 	n.entries, n.renames = maps.Clone(n.durableEntries), nil
 	for _, name := range slices.Sorted(maps.Keys(n.entries)) {
 		n.entries[name].losePower(path.Join(at, name), seed)
+	}
+}
+
+// keepSomeRenames keeps a directory's changes up to a random one. Removals are
+// not counted in drawing it, and those that come last are each drawn for apart.
+func (n *inode) keepSomeRenames(at string, seed uint64) {
+	names := len(slices.DeleteFunc(slices.Clone(n.renames), func(r rename) bool { return r.to == "" }))
+	left := dice(seed, at).IntN(names + 1)
+	for _, r := range n.renames {
+		switch {
+		case left > 0:
+			r.apply(n.durableEntries)
+			if r.to != "" {
+				left--
+			}
+		case r.to != "":
+			return
+		case dice(seed, path.Join(at, r.from)).IntN(2) == 0:
+			r.apply(n.durableEntries)
+		}
 	}
 }
 
