@@ -1,0 +1,81 @@
+package check
+
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/command"
+)
+
+// judgeLedger does by addition what the search does by trial, so that a lost or
+// doubled count is named as such, and is found even where the search gives up.
+func (k *keyHistory) judgeLedger(v *Verdict) {
+	var last *event
+	for _, e := range k.events {
+		onHand, held, ok := e.counts()
+		if !ok {
+			continue
+		}
+		if held < 0 || held > onHand {
+			v.Failf("%q: %s breaks 0 <= held <= on hand", k.key, e)
+		}
+		if last == nil || e.Call > last.Call {
+			last = e
+		}
+	}
+	if last == nil {
+		return
+	}
+	least, most, ok := k.balance(last.Call)
+	if !ok {
+		return
+	}
+	v.Cases++
+	if onHand, _, _ := last.counts(); onHand < least || onHand > most {
+		v.Failf("%q: %d on hand at the end, but deliveries less sales come to between %d and %d", k.key, onHand, least, most)
+	}
+}
+
+// counts returns the stock record that e read, if it read one.
+func (e *event) counts() (onHand, held int64, ok bool) {
+	switch res := &e.Result; {
+	case e.Command.Op == command.StockGet && res.Code == command.OK:
+		return res.N, res.Held, true
+	case e.Command.Op == command.Scan && len(res.Items) == 1 && res.Items[0].Stock:
+		return res.Items[0].N, res.Items[0].M, true
+	}
+	return 0, 0, false
+}
+
+// balance bounds the count that a read sent at the given time may find. A
+// stock-take, or an id that may have been forgotten, leaves no sum to make.
+func (k *keyHistory) balance(at time.Duration) (least, most int64, ok bool) {
+	reserved := map[string]int64{}
+	for _, e := range k.events {
+		if e.Command.Op == command.Reserve && e.mayHaveSucceeded() {
+			reserved[e.Command.ID] = max(reserved[e.Command.ID], e.Command.N)
+		}
+	}
+	for _, e := range k.events {
+		if !e.mayHaveSucceeded() {
+			continue
+		}
+		if e.repeat || e.Command.Op == command.StockSet {
+			return 0, 0, false
+		}
+		var delta int64
+		switch e.Command.Op {
+		case command.StockAdd:
+			delta = e.Command.N
+		case command.Commit:
+			delta = -reserved[e.Command.ID]
+		}
+		if e.Return < at {
+			least, most = least+delta, most+delta
+		} else {
+			least, most = least+min(delta, 0), most+max(delta, 0)
+		}
+	}
+	return least, most, true
+}
+
+func (e *event) mayHaveSucceeded() bool { return e.unsure || e.Result.Code == command.OK }
