@@ -1,0 +1,131 @@
+package forward
+
+import (
+	"sync"
+
+	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/frame"
+	"github.com/larchkv/larch/internal/route"
+	"github.com/larchkv/larch/internal/sched"
+)
+
+// scratch is the memory that handling one message needs.
+type scratch struct {
+	calls []*command.Call
+	queue frame.Queue
+}
+
+var spareScratch = sync.Pool{New: func() any { return new(scratch) }}
+
+func (s *scratch) release() {
+	clear(s.calls)
+	s.calls = s.calls[:0]
+	s.queue.Reset()
+	spareScratch.Put(s)
+}
+
+// asker sends calls to one node. Its lock is never held while a call is
+// finished or a message sent, since either may lead back here.
+type asker struct {
+	post post
+
+	mu     sync.Mutex
+	ledger *frame.Ledger
+}
+
+func (a *asker) ask(calls []*command.Call) {
+	for len(calls) > 0 {
+		calls = calls[a.askSome(calls):]
+	}
+}
+
+// askSome sends as many calls as fit in one message, and returns how many.
+func (a *asker) askSome(calls []*command.Call) (n int) {
+	s := spareScratch.Get().(*scratch)
+	defer s.release()
+	var last uint64
+	a.mu.Lock()
+	for ; n < len(calls) && !s.queue.Full(); n++ {
+		last = a.ledger.Add(calls[n], &s.queue)
+	}
+	a.mu.Unlock()
+	if a.post.send(s.queue.Frames()[0]) {
+		return n
+	}
+	a.mu.Lock()
+	for tag := last + 1 - uint64(n); tag <= last; tag++ {
+		if c := a.ledger.Take(tag); c != nil {
+			s.calls = append(s.calls, c)
+		}
+	}
+	a.mu.Unlock()
+	for _, c := range s.calls {
+		route.Unsent(c)
+	}
+	return n
+}
+
+func (a *asker) settle(entries []byte) (err error) {
+	s := spareScratch.Get().(*scratch)
+	defer s.release()
+	a.mu.Lock()
+	s.calls, err = a.ledger.Settle(entries, s.calls)
+	a.mu.Unlock()
+	for _, c := range s.calls {
+		c.Finish(c.Status)
+	}
+	return err
+}
+
+func (a *asker) lose(take func(*frame.Ledger) []*command.Call) {
+	a.mu.Lock()
+	calls := take(a.ledger)
+	a.mu.Unlock()
+	for _, c := range calls {
+		route.Lost(c)
+	}
+}
+
+// server answers one node. Replies that come while it is sending share the next message.
+type server struct {
+	post    post
+	sender  *sched.Serial
+	sending frame.Queue // belongs to sender
+
+	mu      sync.Mutex
+	replies frame.Queue
+}
+
+func (v *server) serve(entries []byte) (err error) {
+	s := spareScratch.Get().(*scratch)
+	defer s.release()
+	if s.calls, err = frame.ReadCalls(entries, v, s.calls); len(s.calls) > 0 {
+		v.post.cfg.Host.Submit(s.calls)
+	}
+	return err
+}
+
+// Answer takes a call back from the Host.
+func (v *server) Answer(c *command.Call) {
+	if locate := v.post.cfg.Locate; c.Status == command.Elsewhere && c.Range == nil && locate != nil {
+		c.Range = locate(&c.Request)
+	}
+	v.mu.Lock()
+	first := v.replies.Bytes() == 0
+	v.replies.Answer(c)
+	v.mu.Unlock()
+	if first {
+		v.sender.Wake()
+	}
+}
+
+// flush sends the replies. If the network drops them, the asker's router tries again.
+func (v *server) flush() {
+	v.mu.Lock()
+	v.sending, v.replies = v.replies, v.sending
+	v.mu.Unlock()
+	for _, entries := range v.sending.Frames() {
+		v.post.send(entries)
+	}
+	v.sending.Reset()
+}

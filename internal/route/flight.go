@@ -1,0 +1,304 @@
+package route
+
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/sched"
+)
+
+const (
+	// quickTries is how many copies of a call go out with no pause between them:
+	// enough to miss a split, find a follower and be sent on.
+	quickTries = 4
+	// Pauses grow from minPause to maxPause, and jitter doubles them at most.
+	minPause = 5 * time.Millisecond
+	maxPause = 60 * time.Millisecond
+	// Every strayPeriod-th copy goes to any node, in case the range has left all its known members.
+	strayPeriod = 8
+
+	// A node that says it is overloaded is pressed at most maxPresses more times
+	// for one call, and once for each pressCost calls that have succeeded.
+	maxPresses = 2
+	pressCost  = 10
+	maxCredit  = 100 * pressCost
+
+	maxSpareFlights = 1 << 14
+)
+
+// flight is a call from its admission to its end.
+type flight struct {
+	call     *command.Call // nil while the flight is spare
+	place    int           // in Router.flights
+	serial   uint64
+	bytes    int
+	started  time.Duration
+	deadline time.Duration
+
+	attempt *attempt      // kept between copies, to be used again
+	out     bool          // attempt is with the links
+	due     time.Duration // if not out: when to send the next copy
+	hint    keyspace.NodeID
+	tries   int
+	presses int
+	doubt   bool
+
+	// The last refusal, which is the outcome if time runs out.
+	status command.Status
+	reason string
+}
+
+// attempt is one copy of a call. It shares no slice with the call, because the
+// call may end, and its caller reuse it, while a slow link still has the copy.
+type attempt struct {
+	command.Call
+	router *Router
+	flight *flight // nil for a probe, or once the flight has stopped waiting for it
+	node   *node
+	target *target // nil if the range is unknown
+	sent   time.Duration
+
+	oneCommand [1]command.Command
+	oneResult  [1]command.Result
+}
+
+func (r *Router) newAttempt() *attempt {
+	a := &attempt{router: r}
+	a.Caller, a.Commands, a.Results = a, a.oneCommand[:0], a.oneResult[:0]
+	return a
+}
+
+func (r *Router) admit(w *work, c *command.Call, timeout time.Duration) Ticket {
+	if err := c.Validate(); err != nil {
+		w.finish(c, command.Invalid, err.Error())
+		return Ticket{}
+	}
+	bytes, resumed := c.Size(), c.Writes() && c.Token != command.Token{}
+	if r.closed || len(r.flights) >= r.cfg.MaxCalls || r.bytes+bytes > r.cfg.MaxBytes {
+		status, reason := command.Overloaded, "too many commands are waiting for an answer"
+		if r.closed {
+			status, reason = command.Unavailable, "shutting down"
+		}
+		if resumed {
+			status = command.Unknown
+		}
+		w.finish(c, status, reason)
+		return Ticket{}
+	}
+
+	now, f := r.now(w), r.spareFlight()
+	r.token.Serial++
+	*f = flight{
+		call: c, place: len(r.flights), serial: r.token.Serial, bytes: bytes, started: now, deadline: now + timeout,
+		attempt: f.attempt, doubt: resumed, status: command.Unavailable,
+	}
+	r.flights, r.bytes = append(r.flights, f), r.bytes+bytes
+	if c.Writes() && !resumed {
+		c.Token, c.Born = r.token, r.cfg.Clock.Now()
+	}
+	r.dispatch(w, f)
+	r.tickBy(w, now+watchPeriod)
+	return Ticket{f, f.serial}
+}
+
+func (r *Router) spareFlight() *flight {
+	last := len(r.spare) - 1
+	if last < 0 {
+		return new(flight)
+	}
+	f := r.spare[last]
+	r.spare = r.spare[:last]
+	return f
+}
+
+// dispatch sends f's next copy, or has it wait if there is nobody to ask just now.
+func (r *Router) dispatch(w *work, f *flight) {
+	to := r.table.find(&f.call.Request)
+	if to != nil && !to.admits(r.now(w)) {
+		r.pause(w, f)
+		return
+	}
+	n := r.choose(w, f, to)
+	if n == nil {
+		r.pause(w, f)
+		return
+	}
+	if f.attempt == nil {
+		f.attempt = r.newAttempt()
+	}
+	a := f.attempt
+	commands := append(a.Commands[:0], f.call.Commands...)
+	a.Request, a.Reply = f.call.Request, command.Reply{Results: a.Results[:0]}
+	a.Commands, a.Resent = commands, f.doubt
+	a.flight, a.node, a.target, a.sent = f, n, to, r.now(w)
+	f.out, f.hint = true, 0
+	f.tries++
+	w.send(n.id, &a.Call)
+}
+
+func (r *Router) choose(w *work, f *flight, to *target) *node {
+	if n := r.usable(w, f.hint); n != nil {
+		return n
+	}
+	if to != nil && f.tries%strayPeriod != strayPeriod-1 {
+		for range len(to.Members) + 1 {
+			if n := r.usable(w, to.leader); n != nil {
+				return n
+			}
+			to.passOver(to.leader)
+		}
+	}
+	return r.anyNode(w)
+}
+
+// Answer takes the reply to a copy.
+func (a *attempt) Answer(*command.Call) {
+	r := a.router
+	w := r.begin()
+	if a.Reason == unreachable {
+		a.node.avoided = true
+	} else {
+		a.node.avoided, a.node.spoke = false, true
+	}
+	if f := a.flight; f != nil {
+		f.out = false
+		r.judge(w, f, a)
+	}
+	r.end(w)
+}
+
+func (r *Router) judge(w *work, f *flight, a *attempt) {
+	switch a.Status {
+	case command.Done:
+		r.credit = min(r.credit+1, maxCredit)
+		if a.target != nil {
+			a.target.leader, a.target.troubled = a.node.id, false
+		}
+		f.call.Results = append(f.call.Results[:0], a.Results...)
+		r.land(w, f, command.Done, "")
+	case command.Stale, command.Invalid:
+		r.land(w, f, a.Status, a.Reason)
+	case command.Unauthenticated, command.Forbidden:
+		f.status, f.reason = a.Status, a.Reason
+		r.giveUp(w, f)
+	case command.Overloaded, command.DiskFull:
+		f.status, f.reason = a.Status, a.Reason
+		if r.mayPress(f) {
+			r.pause(w, f)
+		} else {
+			r.giveUp(w, f)
+		}
+	case command.Early:
+		if !f.doubt {
+			f.call.Born = r.cfg.Clock.Now() - (r.now(w) - f.started)
+		}
+		f.status, f.reason = command.Unavailable, "the command was dated ahead of the cluster's clock"
+		r.retry(w, f, nil)
+	default:
+		f.doubt = f.doubt || a.Status == command.Unknown && a.Writes()
+		f.status, f.reason = command.Unavailable, a.Reason
+		r.retry(w, f, r.redirect(f, a))
+	}
+}
+
+// mayPress decides whether to ask an overloaded node again. The credit keeps
+// such retries to a tenth of the useful work, so they ride out a burst but
+// cannot feed an overload.
+func (r *Router) mayPress(f *flight) bool {
+	if f.presses == maxPresses || r.credit < pressCost {
+		return false
+	}
+	f.presses++
+	r.credit -= pressCost
+	return true
+}
+
+// redirect learns what it can from a node that did not serve a copy, and
+// returns the range as it is now known.
+func (r *Router) redirect(f *flight, a *attempt) *target {
+	if a.Range != nil {
+		r.table.learn(a.Range)
+	}
+	if a.Leader != a.node.id {
+		f.hint = a.Leader
+	}
+	to := r.table.find(&a.Request)
+	switch {
+	case to == nil:
+	case f.hint != 0 && !r.nodes.get(f.hint).avoided:
+		to.leader = f.hint
+	default:
+		to.passOver(a.node.id)
+	}
+	return to
+}
+
+func (r *Router) retry(w *work, f *flight, to *target) {
+	switch {
+	case r.now(w) >= f.deadline:
+		r.giveUp(w, f)
+	case f.tries < quickTries, f.hint != 0 && f.tries%2 == 1:
+		// After a pause, one redirect is followed at once.
+		r.dispatch(w, f)
+	default:
+		if to != nil {
+			to.troubled = true
+		}
+		r.pause(w, f)
+	}
+}
+
+// pause has f wait about a quarter as long as it has lived, within limits.
+func (r *Router) pause(w *work, f *flight) {
+	now := r.now(w)
+	f.due = now + sched.Jitter(r.cfg.Runtime, min(max((now-f.started)/4, minPause), maxPause))
+	r.tickBy(w, now+retryPeriod)
+}
+
+// abandon stops waiting for the copy that is out. The links still own it.
+func (f *flight) abandon() {
+	f.doubt = f.doubt || f.call.Writes()
+	f.status, f.reason = command.Unavailable, "no answer came in time"
+	f.attempt.flight = nil
+	f.attempt, f.out = nil, false
+}
+
+func (r *Router) giveUp(w *work, f *flight) {
+	if f.out {
+		f.abandon()
+	}
+	if f.doubt {
+		f.status = command.Unknown
+	}
+	r.land(w, f, f.status, f.reason)
+}
+
+// land ends f, which has no copy out.
+func (r *Router) land(w *work, f *flight, status command.Status, reason string) {
+	c := f.call
+	if c.Resent = status == command.Unknown; !c.Resent {
+		c.Token, c.Born = command.Token{}, 0
+	}
+	w.finish(c, status, reason)
+
+	last := len(r.flights) - 1
+	r.flights[last].place = f.place
+	r.flights[f.place], r.flights[last] = r.flights[last], nil
+	r.flights, r.bytes = r.flights[:last], r.bytes-f.bytes
+
+	f.call, f.reason = nil, ""
+	if a := f.attempt; a != nil { // let go of the buffers that its strings lie in
+		a.Key, a.Reason = "", ""
+		clear(a.Commands)
+		clear(a.Results)
+	}
+	if len(r.spare) < maxSpareFlights {
+		r.spare = append(r.spare, f)
+	}
+}
+
+func (w *work) finish(c *command.Call, status command.Status, reason string) {
+	c.Reply = command.Reply{Status: status, Results: c.Results, Reason: reason}
+	w.finished = append(w.finished, c)
+}

@@ -1,0 +1,220 @@
+// Package route finds the leader for a request and retries until it has an answer.
+//
+// One Router serves the Go client, a node's own doors and the simulator, so the
+// rules that make our retries safe exist once:
+//
+//   - Every copy of a write has the same Token and the same Born.
+//   - A copy that was not definitely refused is in doubt. Later copies say so,
+//     and the call can then end only Done, Stale or Unknown.
+//   - Born changes only after Early, and only if no copy is in doubt.
+//
+// A read changes nothing, so it is never in doubt. What the Router believes
+// about ranges, leaders and nodes affects only how soon it finds the answer.
+package route
+
+import (
+	"cmp"
+	"sync"
+	"time"
+
+	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/sched"
+)
+
+// Defaults for Config.
+const (
+	DefaultTimeout  = 5 * time.Second
+	DefaultMaxCalls = 1 << 18
+	DefaultMaxBytes = 256 << 20
+)
+
+// Links carries calls to nodes.
+type Links interface {
+	// Send is command.Submitter's Submit, at one node. A call that fails for want
+	// of a connection, and not by that node's word, is finished with Unsent or Lost.
+	Send(node keyspace.NodeID, calls []*command.Call)
+}
+
+// unreachable is the Reason by which a Router knows that no node made a reply.
+const unreachable = "the node cannot be reached"
+
+// Unsent finishes a call that never left this process.
+func Unsent(c *command.Call) {
+	c.Reason = unreachable
+	c.Finish(command.Unavailable)
+}
+
+// Lost finishes a call that was sent, and whose reply will not come.
+func Lost(c *command.Call) {
+	c.Reason = unreachable
+	c.Finish(command.Unknown)
+}
+
+// Config is what a Router needs. Zero limits stand for the defaults.
+type Config struct {
+	Runtime sched.Runtime
+	Clock   *sched.ClusterClock // dates writes; it must have heard cluster time by the first
+	Links   Links
+
+	Timeout time.Duration // how long Submit keeps trying
+	// Beyond this many unfinished calls, or bytes in them, new ones end Overloaded.
+	MaxCalls, MaxBytes int
+}
+
+// Router is a command.Submitter for every key. Its methods never block.
+type Router struct {
+	cfg Config
+
+	mu      sync.Mutex
+	table   table
+	nodes   nodes
+	token   command.Token // the last one given out
+	flights []*flight     // every unfinished call
+	bytes   int           // in them
+	spare   []*flight
+	credit  int // see mayPress
+	closed  bool
+
+	ticking bool
+	tickAt  time.Duration // if ticking: when the next tick is due
+}
+
+// New returns a Router that knows no nodes and no ranges.
+func New(cfg Config) *Router {
+	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
+	cfg.MaxCalls = cmp.Or(cfg.MaxCalls, DefaultMaxCalls)
+	cfg.MaxBytes = cmp.Or(cfg.MaxBytes, DefaultMaxBytes)
+	return &Router{cfg: cfg, token: command.Token{Sender: cfg.Runtime.Random() | 1}, credit: maxCredit}
+}
+
+// SetNodes says whom to ask about a key whose range is unknown or out of reach.
+func (r *Router) SetNodes(ids []keyspace.NodeID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.nodes.all = append(r.nodes.all[:0], ids...)
+}
+
+// Learn takes in a range, the directory's included, for those keys of which nothing newer is known.
+func (r *Router) Learn(d *keyspace.Descriptor) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.table.learn(d)
+}
+
+// Locate returns the range that q addresses, or nil if it is unknown.
+func (r *Router) Locate(q *command.Request) *keyspace.Descriptor {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if to := r.table.find(q); to != nil {
+		return to.Descriptor
+	}
+	return nil
+}
+
+// Submit finishes each call within about Config.Timeout, and never as Elsewhere
+// or Early. A Scan or Holds yields one page; see Gather.
+//
+// A write that ends Unknown is handed back with its Token, Born and Resent set,
+// and any other with them cleared. Submitting it again as it is therefore
+// carries on where it stopped, and cannot apply it twice.
+func (r *Router) Submit(calls []*command.Call) {
+	w := r.begin()
+	for _, c := range calls {
+		r.admit(w, c, r.cfg.Timeout)
+	}
+	r.end(w)
+}
+
+// Start is Submit for one call with a timeout of its own, which can be cancelled.
+func (r *Router) Start(c *command.Call, timeout time.Duration) Ticket {
+	w := r.begin()
+	ticket := r.admit(w, c, timeout)
+	r.end(w)
+	return ticket
+}
+
+// Ticket names a call that was started.
+type Ticket struct {
+	flight *flight
+	serial uint64 // flights are reused
+}
+
+// Cancel ends a call now, as its timeout would, unless it has ended already.
+func (r *Router) Cancel(t Ticket) {
+	w := r.begin()
+	if f := t.flight; f != nil && f.call != nil && f.serial == t.serial {
+		r.giveUp(w, f)
+	}
+	r.end(w)
+}
+
+// Close cancels every call, and refuses any more.
+func (r *Router) Close() {
+	w := r.begin()
+	r.closed = true
+	for len(r.flights) > 0 {
+		r.giveUp(w, r.flights[len(r.flights)-1])
+	}
+	r.end(w)
+}
+
+// work is what was decided under the lock and must be done outside it, since
+// links and callers may call back.
+type work struct {
+	batches  []batch
+	finished []*command.Call
+
+	now     time.Duration // read on first use: a successful call needs no time
+	nowRead bool
+}
+
+type batch struct {
+	node  keyspace.NodeID
+	calls []*command.Call
+}
+
+var spareWork = sync.Pool{New: func() any { return new(work) }}
+
+func (r *Router) begin() *work {
+	w := spareWork.Get().(*work)
+	r.mu.Lock()
+	return w
+}
+
+func (r *Router) now(w *work) time.Duration {
+	if !w.nowRead {
+		w.now, w.nowRead = r.cfg.Runtime.Now(), true
+	}
+	return w.now
+}
+
+func (r *Router) end(w *work) {
+	r.mu.Unlock()
+	for i := range w.batches {
+		b := &w.batches[i]
+		r.cfg.Links.Send(b.node, b.calls)
+		clear(b.calls)
+		b.calls = b.calls[:0]
+	}
+	for _, c := range w.finished {
+		c.Finish(c.Status)
+	}
+	clear(w.finished)
+	*w = work{batches: w.batches[:0], finished: w.finished[:0]}
+	spareWork.Put(w)
+}
+
+func (w *work) send(node keyspace.NodeID, c *command.Call) {
+	i := 0
+	for i < len(w.batches) && w.batches[i].node != node {
+		i++
+	}
+	if i == cap(w.batches) {
+		w.batches = append(w.batches, batch{})
+	} else if i == len(w.batches) {
+		w.batches = w.batches[:i+1] // with the capacity that its calls had last time
+	}
+	w.batches[i].node = node
+	w.batches[i].calls = append(w.batches[i].calls, c)
+}
