@@ -1,0 +1,164 @@
+// Package engine assembles the deterministic part of a node: everything below
+// the doors and above the sockets. A server gives it real clocks, disks and
+// connections; the simulator gives it its own.
+//
+// An Engine starts as no more than an open data folder. It becomes a Member,
+// once, by being founded, by being welcomed, or on opening a folder that has
+// been either. Nothing is sent, and no message must be delivered, before that.
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/larchkv/larch/internal/directory"
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/multiraft"
+	"github.com/larchkv/larch/internal/observe"
+	"github.com/larchkv/larch/internal/peer"
+	"github.com/larchkv/larch/internal/steward"
+	"github.com/larchkv/larch/internal/store"
+)
+
+// Config is what an Engine needs.
+type Config struct {
+	// Config has the disk, and the Runtime, Observer and Logger of the whole node.
+	store.Config
+	Addr, Zone string // Addr is where others reach the node
+
+	Host    multiraft.Tuning
+	Steward steward.Tuning
+
+	Mux *peer.Mux
+	// Connect returns the node's network, once it knows who it is. The network
+	// must take messages at once, and must deliver none until OnMember.
+	// address returns "" for a node that the directory does not know.
+	Connect func(self store.Identity, address func(keyspace.NodeID) string) peer.Network
+	// OnMember is called once, from Open, Found or Join, when every handler is registered with Mux.
+	OnMember func(*Member)
+}
+
+// ErrNotMember is the answer of a node that has joined no cluster yet.
+var ErrNotMember = errors.New("this node is not part of a cluster yet: run larch init, or start it with --join")
+
+// Engine is a node, member or not. Its methods wait for the disk.
+type Engine struct {
+	cfg    Config
+	store  *store.Store
+	member atomic.Pointer[Member]
+
+	mu sync.Mutex // orders pledging, founding and joining
+}
+
+// Open recovers a data folder, and starts the node if it is a member of a cluster.
+func Open(cfg Config) (*Engine, error) {
+	if cfg.Observer == nil {
+		cfg.Observer = observe.Nobody{}
+	}
+	if cfg.Logger == nil {
+		cfg.Logger = slog.New(slog.DiscardHandler)
+	}
+	s, err := store.Open(cfg.Config)
+	if err != nil {
+		return nil, err
+	}
+	e := &Engine{cfg: cfg, store: s}
+	if s.Identity().Cluster != 0 {
+		// The store stays open after a failure here, since workers may be using it.
+		if err := e.start(); err != nil {
+			return nil, err
+		}
+	}
+	return e, nil
+}
+
+// Close releases the data folder. The runtime must have stopped.
+func (e *Engine) Close() error { return e.store.Close() }
+
+// Member returns the running node, or nil if it has not joined a cluster. It does not wait.
+func (e *Engine) Member() *Member { return e.member.Load() }
+
+// Profile implements directory.Founder. It is also what a node sends when it asks to join.
+func (e *Engine) Profile() (directory.Profile, error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.profile()
+}
+
+func (e *Engine) profile() (directory.Profile, error) {
+	id := e.store.Identity()
+	pledge, err := directory.Pledged(e.store)
+	return directory.Profile{
+		Addr: e.cfg.Addr, Zone: e.cfg.Zone, Store: id.Store, Cluster: id.Cluster, Node: id.Node, Pledge: pledge,
+	}, err
+}
+
+// Pledge implements directory.Founder.
+func (e *Engine) Pledge(c directory.Charter) error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	self, err := e.profile()
+	if err != nil {
+		return err
+	}
+	return directory.Pledge(e.store, self, c)
+}
+
+// Found implements directory.Founder.
+func (e *Engine) Found(cluster uint64) error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	self, err := e.profile()
+	switch {
+	case err != nil || self.Cluster == cluster:
+		return err
+	case self.Cluster != 0:
+		return fmt.Errorf("%w: %s is of cluster %x", directory.ErrOtherCluster, self.Addr, self.Cluster)
+	case self.Pledge == nil || self.Pledge.Cluster != cluster:
+		return fmt.Errorf("%s is not pledged to cluster %x", self.Addr, cluster)
+	}
+	id, err := self.Pledge.Place(self)
+	if err != nil {
+		return err
+	}
+	return e.adopt(cluster, id)
+}
+
+// Join takes the answer that some member's Directory.Admit gave to this node's Profile.
+func (e *Engine) Join(w directory.Welcome) error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if m := e.Member(); m != nil {
+		if m.Cluster != w.Cluster {
+			return fmt.Errorf("%w: %s is of cluster %x, not %x", directory.ErrOtherCluster, e.cfg.Addr, m.Cluster, w.Cluster)
+		}
+		m.Directory.Greet(w)
+		return nil
+	}
+	if err := w.Save(e.store); err != nil {
+		return err
+	}
+	return e.adopt(w.Cluster, w.Node)
+}
+
+func (e *Engine) adopt(cluster uint64, id keyspace.NodeID) error {
+	if err := e.store.Adopt(cluster, id); err != nil {
+		return err
+	}
+	return e.start()
+}
+
+func (e *Engine) start() error {
+	m, err := assemble(e.cfg, e.store)
+	if err != nil {
+		return err
+	}
+	e.member.Store(m)
+	if e.cfg.OnMember != nil {
+		e.cfg.OnMember(m)
+	}
+	return nil
+}
