@@ -1,0 +1,144 @@
+package bench
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchkv/larch/internal/command"
+)
+
+// counts is what happened in some stretch of a trial.
+type counts struct {
+	reads, writes       Histogram
+	unanswered, retries int64
+	backlog             int64 // at the stretch's end
+}
+
+func newCounts() *counts { return &counts{reads: newHistogram(), writes: newHistogram()} }
+
+func (c *counts) add(o *counts) {
+	c.reads.Merge(o.reads.Histogram)
+	c.writes.Merge(o.writes.Histogram)
+	c.unanswered += o.unanswered
+	c.retries += o.retries
+	c.backlog += o.backlog
+}
+
+// tally is one lane's counts for the present second. A nil tally counts nothing.
+type tally struct {
+	*counts
+	rec    *recorder
+	lane   int
+	second int // from the end of the warm-up
+}
+
+// timed leaves out the warm-up's commands once the warm-up is over.
+func (t *tally) timed(o *op) bool { return t != nil && (t.second < 0 || o.due >= t.rec.schedule.begin) }
+
+func (t *tally) retried(o *op) {
+	if t.timed(o) {
+		t.retries++
+	}
+}
+
+func (t *tally) finished(o *op) {
+	switch {
+	case !t.timed(o):
+	case o.call.Status != command.Done:
+		t.unanswered++
+	case o.command[0].Op.Writes():
+		t.writes.record(o.answered - o.due)
+	default:
+		t.reads.record(o.answered - o.due)
+	}
+}
+
+// advance hands in every second that has ended.
+func (t *tally) advance(now time.Duration, backlog int64) {
+	for t.backlog = backlog; t.second < t.rec.schedule.second(now); {
+		t.handIn(t.second + 1)
+		t.backlog = backlog
+	}
+}
+
+func (t *tally) close() { t.handIn(math.MaxInt) }
+
+func (t *tally) handIn(next int) {
+	t.rec.take(t, next)
+	t.reads.Reset()
+	t.writes.Reset()
+	t.unanswered, t.retries, t.second = 0, 0, next
+}
+
+func (s *schedule) second(now time.Duration) int { return int(math.Floor((now - s.begin).Seconds())) }
+
+// recorder joins the lanes' tallies into a timeline and totals.
+type recorder struct {
+	schedule *schedule
+	watcher  Watcher
+	meter    *metering
+
+	mu       sync.Mutex
+	reached  []int           // the second that each lane is in
+	open     map[int]*counts // seconds that some lane has not left
+	next     int             // the first of those
+	total    *counts
+	timeline []Second
+}
+
+func newRecorder(s *schedule, lanes int, watcher Watcher, meter *metering) *recorder {
+	first := s.second(s.start)
+	return &recorder{
+		schedule: s, watcher: watcher, meter: meter,
+		reached: slices.Repeat([]int{first}, lanes), open: map[int]*counts{}, next: first, total: newCounts(),
+	}
+}
+
+func (r *recorder) newTally(lane int) *tally {
+	return &tally{counts: newCounts(), rec: r, lane: lane, second: r.schedule.second(r.schedule.start)}
+}
+
+func (r *recorder) take(t *tally, next int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.open[t.second] == nil {
+		r.open[t.second] = newCounts()
+	}
+	r.open[t.second].add(t.counts)
+	r.reached[t.lane] = next
+	for ; r.next < slices.Min(r.reached) && r.open[r.next] != nil; r.next++ {
+		r.finish(r.next, r.open[r.next])
+		delete(r.open, r.next)
+	}
+}
+
+func (r *recorder) finish(second int, c *counts) {
+	s := Second{
+		At: second, Reads: c.reads.latency(), Writes: c.writes.latency(),
+		Retries: c.retries, Backlog: c.backlog, MemoryBytes: r.meter.memoryBytes(),
+	}
+	if second >= 0 {
+		r.total.add(c)
+		r.timeline = append(r.timeline, s)
+	}
+	if time.Duration(second)*time.Second < r.schedule.Duration || c.backlog > 0 {
+		r.watcher.Second(r.schedule.Rate, s)
+	}
+}
+
+// trial returns the record so far, not yet judged. The lanes must have ended.
+func (r *recorder) trial() Trial {
+	s := r.schedule
+	elapsed := clock() - s.begin
+	if !s.overrun.Load() {
+		elapsed = max(elapsed, s.Duration)
+	}
+	return Trial{
+		Rate: s.Rate, Began: epoch.Add(s.begin).UTC(), Seconds: s.Duration.Seconds(),
+		ElapsedSeconds: max(0, elapsed.Seconds()), Overrun: s.overrun.Load(),
+		Unanswered: r.total.unanswered, Retries: r.total.retries, Timeline: r.timeline,
+		ReadHistogram: r.total.reads, WriteHistogram: r.total.writes,
+	}
+}

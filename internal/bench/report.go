@@ -1,0 +1,230 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+)
+
+// What a rate must meet to hold.
+const (
+	MaxP99Millis  = 20
+	maxUnanswered = 0.001
+)
+
+// Report is the outcome of a benchmark, on one machine or merged from several.
+type Report struct {
+	Catalogue   Catalogue `json:"catalogue"`
+	Profile     Profile   `json:"profile"`
+	Shards      []int     `json:"shards"` // those that this report covers
+	OfShards    int       `json:"of_shards"`
+	LoadSeconds float64   `json:"load_seconds"`
+	Ledger      Ledger    `json:"ledger"`
+	// Best is the fastest of the longest trials to have held, without its timeline.
+	Best   *Trial  `json:"best"`
+	Trials []Trial `json:"trials"`
+}
+
+// Ledger is what checking found, over loading, all trials and the audit.
+type Ledger struct {
+	Checked     int64    `json:"answers_checked"`
+	Wrong       int64    `json:"wrong"`
+	Examples    []string `json:"examples,omitempty"`
+	Audited     bool     `json:"audited"`
+	KeysAudited int64    `json:"keys_audited"`
+	// Unsettled counts writes whose fate was never learned. The checks allow them either.
+	Unsettled int64 `json:"unsettled"`
+
+	Added    int64 `json:"units_added"`
+	Sold     int64 `json:"units_sold"`
+	Reserves int64 `json:"reserves"`
+	Refused  int64 `json:"reserves_refused"`
+	Repeats  int64 `json:"repeats"`
+	Expired  int64 `json:"holds_expired"`
+	// ExpiredLate counts holds still alive 2 s after their ttl, which a fault may excuse.
+	ExpiredLate int64 `json:"holds_expired_late"`
+}
+
+func (g *Ledger) add(o Ledger) {
+	g.Checked += o.Checked
+	g.Wrong += o.Wrong
+	g.Examples = slices.Concat(g.Examples, o.Examples)
+	g.KeysAudited += o.KeysAudited
+	g.Unsettled += o.Unsettled
+	g.Added += o.Added
+	g.Sold += o.Sold
+	g.Reserves += o.Reserves
+	g.Refused += o.Refused
+	g.Repeats += o.Repeats
+	g.Expired += o.Expired
+	g.ExpiredLate += o.ExpiredLate
+}
+
+// Err is nil if no answer was wrong.
+func (g Ledger) Err() error {
+	if g.Wrong == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d wrong answers, the first being: %s", g.Wrong, g.Examples[0])
+}
+
+// Trial is the outcome of traffic at one rate. It leaves out the warm-up, except for wrong answers.
+type Trial struct {
+	Rate           float64   `json:"rate"`  // offered by all shards together
+	Share          float64   `json:"share"` // of that, by the shards covered here
+	Began          time.Time `json:"began"`
+	Seconds        float64   `json:"seconds"`         // planned
+	ElapsedSeconds float64   `json:"elapsed_seconds"` // until the last answer
+	Overrun        bool      `json:"overrun"`         // it was ended early for its backlog
+	Apart          bool      `json:"apart"`           // its shards did not begin together
+
+	Held     bool    `json:"held"`
+	Why      string  `json:"why_not,omitempty"`
+	Achieved float64 `json:"achieved"` // answers a second
+	Reads    Latency `json:"reads"`
+	Writes   Latency `json:"writes"`
+	// Unanswered counts commands that never got a definite answer, or were never sent.
+	Unanswered int64 `json:"unanswered"`
+	Retries    int64 `json:"retries"`
+	Wrong      int64 `json:"wrong"`
+	Cost       Cost  `json:"cost"`
+
+	Timeline       []Second  `json:"timeline,omitempty"`
+	ReadHistogram  Histogram `json:"read_histogram"`
+	WriteHistogram Histogram `json:"write_histogram"`
+}
+
+// Second describes the commands that were answered in one second of a trial.
+type Second struct {
+	At          int     `json:"at"` // negative during the warm-up
+	Reads       Latency `json:"reads"`
+	Writes      Latency `json:"writes"`
+	Retries     int64   `json:"retries"`
+	Backlog     int64   `json:"backlog"` // due and not answered, at the second's end
+	MemoryBytes int64   `json:"memory_bytes,omitempty"`
+}
+
+// judge fills in what follows from the histograms and counts.
+func (t *Trial) judge() {
+	t.Reads, t.Writes = t.ReadHistogram.latency(), t.WriteHistogram.latency()
+	if answered := float64(t.Reads.Count + t.Writes.Count); answered > 0 {
+		t.Achieved = answered / t.ElapsedSeconds
+		t.Cost.ServerMicros = t.Cost.ServerCores * 1e6 / (t.Achieved / t.Share)
+	}
+	t.Why = t.shortcoming()
+	t.Held = t.Why == ""
+}
+
+func (t *Trial) shortcoming() string {
+	switch due := t.Reads.Count + t.Writes.Count + t.Unanswered; {
+	case t.Wrong > 0:
+		return fmt.Sprintf("%d wrong answers", t.Wrong)
+	case t.Apart:
+		return "the shards did not begin together"
+	case t.Overrun || t.backlogGrew():
+		return "the backlog grew"
+	case float64(t.Unanswered) > maxUnanswered*float64(due):
+		return fmt.Sprintf("%d of %d commands got no definite answer", t.Unanswered, due)
+	case t.Writes.P99 > MaxP99Millis:
+		return fmt.Sprintf("write p99 above %d ms", MaxP99Millis)
+	case t.Reads.P99 > MaxP99Millis:
+		return fmt.Sprintf("read p99 above %d ms", MaxP99Millis)
+	}
+	return ""
+}
+
+// backlogGrew reports whether more was waiting, at the end of each of the last
+// three seconds, than the latency limit accounts for. A passing stall does not do that.
+func (t *Trial) backlogGrew() bool {
+	const lastSeconds, fewCommands = 3, 10
+	whole := t.Timeline[:min(len(t.Timeline), int(t.Seconds))]
+	if len(whole) < lastSeconds {
+		return false
+	}
+	allowed := int64(math.Max(t.Rate*t.Share*MaxP99Millis/1000, fewCommands))
+	return !slices.ContainsFunc(whole[len(whole)-lastSeconds:], func(s Second) bool { return s.Backlog <= allowed })
+}
+
+func (r *Report) pickBest() {
+	r.Best = nil
+	longest := 0.0
+	for _, t := range r.Trials {
+		longest = max(longest, t.Seconds)
+	}
+	for _, t := range r.Trials {
+		if t.Held && t.Seconds == longest && (r.Best == nil || t.Rate > r.Best.Rate) {
+			t.Timeline = nil
+			r.Best = &t
+		}
+	}
+}
+
+// Merge joins the reports of all the shards of one benchmark, and judges each trial anew.
+func Merge(reports []Report) (Report, error) {
+	if len(reports) == 0 {
+		return Report{}, errors.New("there are no reports to merge")
+	}
+	first := reports[0]
+	all := Report{Catalogue: first.Catalogue, Profile: first.Profile, OfShards: first.OfShards, Ledger: Ledger{Audited: true}}
+	for _, t := range first.Trials {
+		all.Trials = append(all.Trials, Trial{
+			Rate: t.Rate, Began: t.Began, Seconds: t.Seconds, ReadHistogram: newHistogram(), WriteHistogram: newHistogram(),
+		})
+	}
+	samePlan := func(a, b Trial) bool { return a.Rate == b.Rate && a.Seconds == b.Seconds }
+	for _, r := range reports {
+		if r.Catalogue != all.Catalogue || r.Profile != all.Profile || r.OfShards != all.OfShards ||
+			!slices.EqualFunc(r.Trials, all.Trials, samePlan) {
+			return Report{}, fmt.Errorf("shard %v ran another catalogue, profile or list of rates than shard %v", r.Shards, first.Shards)
+		}
+		all.Shards = append(all.Shards, r.Shards...)
+		all.LoadSeconds = max(all.LoadSeconds, r.LoadSeconds)
+		all.Ledger.add(r.Ledger)
+		all.Ledger.Audited = all.Ledger.Audited && r.Ledger.Audited
+		for i := range r.Trials {
+			if err := all.Trials[i].merge(&r.Trials[i]); err != nil {
+				return Report{}, fmt.Errorf("shard %v: %w", r.Shards, err)
+			}
+		}
+	}
+	slices.Sort(all.Shards)
+	if len(all.Shards) != all.OfShards || len(slices.Compact(slices.Clone(all.Shards))) != all.OfShards {
+		return Report{}, fmt.Errorf("need each of %d shards once, but have %v", all.OfShards, all.Shards)
+	}
+	for i := range all.Trials {
+		all.Trials[i].judge()
+	}
+	all.pickBest()
+	return all, nil
+}
+
+func (t *Trial) merge(o *Trial) error {
+	if o.ReadHistogram.Histogram == nil || o.WriteHistogram.Histogram == nil {
+		return errors.New("a trial has no histograms")
+	}
+	// Shards that ran at different times never offered their rates together.
+	if apart := o.Began.Sub(t.Began).Abs(); apart.Seconds() > max(1, t.Seconds/20) {
+		t.Apart = true
+	}
+	t.Share += o.Share
+	t.ElapsedSeconds = max(t.ElapsedSeconds, o.ElapsedSeconds)
+	t.Overrun = t.Overrun || o.Overrun
+	t.Unanswered += o.Unanswered
+	t.Retries += o.Retries
+	t.Wrong += o.Wrong
+	t.Cost.merge(o.Cost)
+	t.ReadHistogram.Merge(o.ReadHistogram.Histogram)
+	t.WriteHistogram.Merge(o.WriteHistogram.Histogram)
+	for i, s := range o.Timeline {
+		if i == len(t.Timeline) {
+			t.Timeline = append(t.Timeline, Second{At: s.At})
+		}
+		sum := &t.Timeline[i]
+		sum.Reads, sum.Writes = sum.Reads.worst(s.Reads), sum.Writes.worst(s.Writes)
+		sum.Retries, sum.Backlog = sum.Retries+s.Retries, sum.Backlog+s.Backlog
+		sum.MemoryBytes = max(sum.MemoryBytes, s.MemoryBytes)
+	}
+	return nil
+}

@@ -1,0 +1,180 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync/atomic"
+	"time"
+)
+
+// Plan is one trial: traffic at a fixed rate.
+type Plan struct {
+	// Rate is in commands a second, over all shards.
+	Rate float64
+	// Warmup is offered first, and checked but not timed.
+	Warmup   time.Duration
+	Duration time.Duration
+	// Start is when the warm-up begins, so that shards can begin together. Zero means now.
+	Start time.Time
+	// MaxBacklog, if set, ends the trial early once this much of its traffic is waiting.
+	MaxBacklog time.Duration
+}
+
+// lateGrace is how long after a trial's end a lane goes on sending commands that it had no room for.
+const lateGrace = 5 * time.Second
+
+// schedule is a Plan on the package's clock, shared by the lanes.
+type schedule struct {
+	Plan
+	start, begin, end time.Duration // begin is the end of the warm-up
+	overrun           atomic.Bool   // MaxBacklog was reached
+}
+
+// Run offers traffic by plan, and returns when all of it has been answered or given up.
+func (b *Bench) Run(ctx context.Context, plan Plan) (Trial, error) {
+	if plan.Rate <= 0 || plan.Duration <= 0 {
+		return Trial{}, errors.New("a trial needs a rate and a duration above zero")
+	}
+	fill := func(ctx context.Context, i int) error { return b.lanes[i].pump(ctx, b.lanes[i].fillHolds) }
+	if err := b.inLanes(ctx, fill); err != nil {
+		return Trial{}, err
+	}
+	s := &schedule{Plan: plan, start: clock() + max(0, time.Until(plan.Start))}
+	s.begin = s.start + plan.Warmup
+	s.end = s.begin + plan.Duration
+
+	wrongBefore, _ := b.wrong.summary()
+	meter := startMetering(ctx, b.cfg.Meter, s.begin)
+	rec := newRecorder(s, len(b.lanes), b.cfg.Watcher, meter)
+	err := b.inLanes(ctx, func(ctx context.Context, i int) error {
+		return b.lanes[i].offer(ctx, s, rec.newTally(i))
+	})
+	t := rec.trial()
+	t.Cost = meter.stop()
+	wrong, _ := b.wrong.summary()
+	t.Wrong = wrong - wrongBefore
+	for _, l := range b.lanes {
+		t.Share += l.picker.share
+	}
+	t.judge()
+	if err != nil {
+		return t, err
+	}
+	b.report.Trials = append(b.report.Trials, t)
+	b.cfg.Watcher.Trial(t)
+	return t, nil
+}
+
+// offer sends the lane's share of a trial, at the moments of a Poisson process.
+func (l *lane) offer(ctx context.Context, s *schedule, t *tally) error {
+	l.tally = t
+	defer func() { l.tally = nil; t.close() }()
+	if l.picker.share == 0 {
+		return nil
+	}
+	meanGap := float64(time.Second) / (s.Rate * l.picker.share)
+	due, end := float64(s.start)+l.rng.ExpFloat64()*meanGap, float64(s.end)
+	room := maxInFlight / l.cfg.Lanes
+	for ctx.Err() == nil {
+		l.collect()
+		now := float64(l.now)
+		for burst := 0; due <= now && due < end && l.inFlight < room && burst < maxBurst; burst++ {
+			l.next(time.Duration(due), time.Duration(due)-s.start)
+			due += l.rng.ExpFloat64() * meanGap
+		}
+		l.flush()
+
+		backlog := float64(l.inFlight) + max(0, min(now, end)-due)/meanGap
+		t.advance(l.now, int64(backlog))
+		if s.MaxBacklog > 0 && backlog > maxBurst && backlog*meanGap > float64(s.MaxBacklog) {
+			s.overrun.Store(true)
+		}
+		if due < end && (s.overrun.Load() || l.now > s.end+lateGrace) {
+			t.unanswered += int64(max(0, min(now, end)-max(due, float64(s.begin))) / meanGap)
+			due = end
+		}
+		switch {
+		case due >= end && l.inFlight == 0:
+			return nil
+		case due >= end || l.inFlight >= room:
+			nap(time.Millisecond)
+		case due > now:
+			nap(min(max(time.Duration(due)-clock(), tick), retryDelay/4))
+		}
+	}
+	return ctx.Err()
+}
+
+// SearchPlan is a search for the highest rate that holds.
+type SearchPlan struct {
+	// From is the first rate to try.
+	From   float64
+	Warmup time.Duration
+	// Probe is the length of the short trials that find the rate.
+	Probe time.Duration
+	// Duration is the length of the trial that confirms it. It is left out if no longer than Probe.
+	Duration time.Duration
+	// Precision is how near, as a share, a rate that holds must be to one that does not.
+	Precision float64
+}
+
+const (
+	// A search that finds nothing above minRate gives up, and so does one that
+	// fails maxConfirmations long trials, each confirmStep of the one before.
+	minRate          = 100
+	maxConfirmations = 6
+	confirmStep      = 0.85
+	searchBacklog    = time.Second
+)
+
+// Search doubles the rate until it fails, bisects, and confirms the result with
+// a longer trial, stepping down if that fails. The outcome is Report().Best.
+func (b *Bench) Search(ctx context.Context, plan SearchPlan) error {
+	if b.cfg.Shards > 1 {
+		return errors.New("shards cannot search, since none sees the whole result: give them a list of rates")
+	}
+	return search(plan, func(rate float64, d time.Duration) (bool, error) {
+		t, err := b.Run(ctx, Plan{Rate: rate, Warmup: plan.Warmup, Duration: d, MaxBacklog: searchBacklog})
+		if err == nil && t.Wrong > 0 {
+			err = errors.New("the search stopped at a wrong answer")
+		}
+		return t.Held, err
+	})
+}
+
+func search(plan SearchPlan, holds func(rate float64, d time.Duration) (bool, error)) error {
+	good, bad := 0.0, math.Inf(1)
+	for rate := plan.From; rate >= minRate && bad > good*(1+plan.Precision) && rate != good && rate != bad; {
+		held, err := holds(rate, plan.Probe)
+		if err != nil {
+			return err
+		}
+		if held {
+			good = rate
+		} else {
+			bad = rate
+		}
+		switch {
+		case good == 0:
+			rate = roundRate(bad / 2)
+		case math.IsInf(bad, 1):
+			rate = roundRate(good * 2)
+		default:
+			rate = roundRate(math.Sqrt(good * bad))
+		}
+	}
+	for try := 0; try < maxConfirmations && good >= minRate && plan.Duration > plan.Probe; try++ {
+		if held, err := holds(good, plan.Duration); held || err != nil {
+			return err
+		}
+		good = roundRate(good * confirmStep)
+	}
+	return nil
+}
+
+// roundRate keeps three digits.
+func roundRate(rate float64) float64 {
+	unit := math.Pow(10, math.Floor(math.Log10(rate))-2)
+	return math.Round(rate/unit) * unit
+}
