@@ -74,7 +74,7 @@ func (r *Router) admit(w *work, c *command.Call, timeout time.Duration) Ticket {
 		w.finish(c, command.Invalid, err.Error())
 		return Ticket{}
 	}
-	bytes, resumed := c.Size(), c.Writes() && c.Token != command.Token{}
+	bytes, resumed := c.Size(), c.Writes() && (c.Resent || c.Token != command.Token{})
 	if r.closed || len(r.flights) >= r.cfg.MaxCalls || r.bytes+bytes > r.cfg.MaxBytes {
 		status, reason := command.Overloaded, "too many commands are waiting for an answer"
 		if r.closed {
@@ -94,8 +94,11 @@ func (r *Router) admit(w *work, c *command.Call, timeout time.Duration) Ticket {
 		attempt: f.attempt, doubt: resumed, status: command.Unavailable,
 	}
 	r.flights, r.bytes = append(r.flights, f), r.bytes+bytes
-	if c.Writes() && !resumed {
-		c.Token, c.Born = r.token, r.cfg.Clock.Now()
+	if c.Writes() && c.Token == (command.Token{}) {
+		c.Token = r.token
+		if c.Born == 0 {
+			c.Born = r.cfg.Clock.Now()
+		}
 	}
 	r.dispatch(w, f)
 	r.tickBy(w, now+watchPeriod)

@@ -115,8 +115,9 @@ func (r *Router) Locate(q *command.Request) *keyspace.Descriptor {
 // Submit finishes each call within about Config.Timeout, and never as Elsewhere
 // or Early. A Scan or Holds yields one page; see Gather.
 //
-// A write that ends Unknown is handed back with its Token, Born and Resent set,
-// and any other with them cleared. Submitting it again as it is therefore
+// A write is dated now, unless its caller has set Born to an earlier moment.
+// If it ends Unknown it is handed back with its Token, Born and Resent set, and
+// otherwise with them cleared. Submitting it again as it is therefore
 // carries on where it stopped, and cannot apply it twice.
 func (r *Router) Submit(calls []*command.Call) {
 	w := r.begin()

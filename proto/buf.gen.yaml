@@ -1,0 +1,9 @@
+version: v2
+plugins:
+  # Pinned in go.mod, so that it always matches the protobuf runtime.
+  - local: [go, tool, protoc-gen-go]
+    out: .
+    opt: paths=source_relative
+  - local: [go, tool, -modfile=../tools/go.mod, protoc-gen-go-grpc]
+    out: .
+    opt: paths=source_relative
