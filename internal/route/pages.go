@@ -5,6 +5,20 @@ import "github.com/larchkv/larch/internal/command"
 // itemOverhead is roughly what an item takes in memory besides its strings.
 const itemOverhead = 64
 
+// TurnPage makes a Scan or a Holds ask for what follows a page, and reports
+// whether anything may. The limit goes down by the page's length, perhaps to zero.
+func TurnPage(key *string, c *command.Command, page *command.Result) (more bool) {
+	c.N -= int64(len(page.Items))
+	if c.Op == command.Scan {
+		*key = page.Value
+		return page.More && (c.End == "" || page.Value < c.End)
+	}
+	if len(page.Items) > 0 {
+		c.ID = page.Items[len(page.Items)-1].Key
+	}
+	return page.More
+}
+
 // Gather runs a Scan or a Holds on s, page after page and range after range, and
 // finishes c with one result. It stops at the command's limit, at the end, or
 // after the page that takes it past maxBytes. Unless it reached the end, More is
@@ -38,13 +52,7 @@ func (g *gatherer) Answer(page *command.Call) {
 	for _, it := range res.Items {
 		g.room -= itemOverhead + len(it.Key) + len(it.Value)
 	}
-	next.N -= int64(len(res.Items))
-	if next.Op == command.Scan {
-		page.Key = res.Value
-		res.More = res.More && (next.End == "" || res.Value < next.End)
-	} else if len(g.items) > 0 {
-		next.ID = g.items[len(g.items)-1].Key
-	}
+	res.More = TurnPage(&page.Key, next, &res)
 	if res.Code == command.OK && res.More && next.N > 0 && g.room > 0 {
 		page.Reply = command.Reply{}
 		g.submitter.Submit([]*command.Call{page})

@@ -1,0 +1,79 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Line is one product in a cart.
+type Line struct {
+	Key      string
+	Quantity int64
+}
+
+// Cart is holds on several keys, under one name. Each key stands alone: others
+// can see some lines held or sold before the rest are.
+type Cart struct {
+	Hold  string
+	Lines []Line
+}
+
+// ReserveCart reserves every line, or fails and releases them all. Each key may
+// appear once. An empty hold stands for a new one.
+//
+// The error joins those of the lines that failed. The releases go on even if ctx
+// has ended, for up to the Client's timeout; a hold that they miss expires by
+// itself. After an error the hold's name is spent: try again under another.
+func (c *Client) ReserveCart(ctx context.Context, hold string, ttl time.Duration, lines ...Line) (Cart, error) {
+	cart := Cart{Hold: orNewID(hold), Lines: slices.Clone(lines)}
+	seen := make(map[string]bool, len(lines))
+	for _, l := range lines {
+		if seen[l.Key] {
+			return Cart{}, &Error{Op: "reserve", Key: l.Key, ID: cart.Hold, Err: ErrInvalid, detail: "the cart has two lines for this key; add them up"}
+		}
+		seen[l.Key] = true
+	}
+	errs := c.eachLine(ctx, cart, func(l Line) Op { return Reserve(l.Key, cart.Hold, l.Quantity, ttl) })
+	err := errors.Join(errs...)
+	if err == nil {
+		return cart, nil
+	}
+	// A line whose outcome is unknown is released too, which stops it even if it
+	// is still on its way. One that was refused is not: the hold may be another's.
+	undo := Cart{Hold: cart.Hold}
+	for i, l := range lines {
+		if errs[i] == nil || errors.Is(errs[i], ErrUnknown) || errors.Is(errs[i], ErrStale) {
+			undo.Lines = append(undo.Lines, l)
+		}
+	}
+	if undoErr := c.ReleaseCart(context.WithoutCancel(ctx), undo); undoErr != nil {
+		// Not wrapped: errors.Is should say why the cart failed.
+		err = fmt.Errorf("%w\nsome lines may stay held until they expire: %v", err, undoErr)
+	}
+	return Cart{}, err
+}
+
+// CommitCart sells every line. It is not atomic: the error joins those of the
+// lines that failed, and the others are sold. It is safe to repeat.
+func (c *Client) CommitCart(ctx context.Context, cart Cart) error {
+	return errors.Join(c.eachLine(ctx, cart, func(l Line) Op { return Commit(l.Key, cart.Hold) })...)
+}
+
+// ReleaseCart gives up every line. It is safe to repeat.
+func (c *Client) ReleaseCart(ctx context.Context, cart Cart) error {
+	return errors.Join(c.eachLine(ctx, cart, func(l Line) Op { return Release(l.Key, cart.Hold) })...)
+}
+
+func (c *Client) eachLine(ctx context.Context, cart Cart, op func(Line) Op) []error {
+	errs := make([]error, len(cart.Lines))
+	var running sync.WaitGroup
+	for i, l := range cart.Lines {
+		running.Go(func() { _, errs[i] = c.Do(ctx, op(l)) })
+	}
+	running.Wait()
+	return errs
+}

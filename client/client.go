@@ -1,0 +1,202 @@
+// Package client is the Go client for Larch.
+//
+// A Client sends each command straight to the node that leads its key, packs
+// concurrent commands into shared frames, and retries through splits, elections
+// and dead nodes. Its retries never apply a command twice. One Client serves a
+// whole program: all its methods are safe for concurrent use.
+//
+// Commands that overlap in time may take effect in any order.
+//
+// # Errors
+//
+// Every error is of one of these kinds, told apart with errors.Is:
+//
+//   - [ErrRefused], and a particular one such as [ErrInsufficient]: the answer is no.
+//   - [ErrTryAgain]: not applied, and never will be. Retry when you like.
+//   - [ErrUnknown]: a write may have been applied. Retry with the same id.
+//   - [ErrStale]: a write may have been applied, too long ago to tell. Do not retry.
+//   - [ErrInvalid], [ErrUnauthenticated], [ErrForbidden], [ErrClosed]: mend the program.
+//
+// That holds too when a context ends: the error says whether the command can
+// have been applied, besides matching the context's own.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/route"
+	"github.com/larchkv/larch/internal/sched"
+)
+
+// DefaultTimeout is how long a command is retried if nothing says otherwise.
+const DefaultTimeout = 10 * time.Second
+
+// Option adjusts a Client.
+type Option func(*options)
+
+type options struct {
+	tls        *tls.Config
+	token      string
+	timeout    time.Duration
+	maxPending int
+}
+
+// WithTLS encrypts every connection. Without it they are in the clear.
+func WithTLS(config *tls.Config) Option { return func(o *options) { o.tls = config } }
+
+// WithToken presents a token to every node.
+func WithToken(token string) Option { return func(o *options) { o.token = token } }
+
+// WithTimeout sets how long to keep trying when there is no context, or it has no deadline.
+func WithTimeout(d time.Duration) Option { return func(o *options) { o.timeout = d } }
+
+// WithMaxPending bounds the commands that await an answer, by default 262,144.
+// Any more fail at once with ErrTryAgain.
+func WithMaxPending(n int) Option { return func(o *options) { o.maxPending = n } }
+
+// Client is a connection to a cluster.
+type Client struct {
+	options
+	seeds   []string
+	runtime *sched.System
+	clock   *sched.ClusterClock
+	router  *route.Router
+	links   links
+
+	ctx     context.Context // ends at Close
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+	refresh chan struct{} // asks for the topology ahead of time
+}
+
+// Dial finds a cluster through any of its nodes, given as host:port. It returns
+// once one has answered, and keeps trying until ctx or the timeout ends.
+// Connections to the others are opened when a command needs them.
+func Dial(ctx context.Context, addrs []string, opts ...Option) (*Client, error) {
+	if len(addrs) == 0 {
+		return nil, errors.New("larch: give the address of at least one node")
+	}
+	c := &Client{options: options{timeout: DefaultTimeout}, seeds: append([]string(nil), addrs...)}
+	for _, opt := range opts {
+		opt(&c.options)
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.refresh = make(chan struct{}, 1)
+	c.runtime = sched.NewSystem()
+	c.clock = sched.NewClusterClock(c.runtime)
+	c.links.client = c
+	c.router = route.New(route.Config{Runtime: c.runtime, Clock: c.clock, Links: &c.links, MaxCalls: c.maxPending})
+
+	// No command exists before this succeeds, so none is dated before cluster time is heard.
+	t := &topology{client: c}
+	if err := t.first(ctx); err != nil {
+		c.Close()
+		return nil, err
+	}
+	c.running.Go(t.follow)
+	return c, nil
+}
+
+// Close ends the commands that are under way, with ErrUnknown or ErrClosed, and
+// closes all connections. It must not be called from a callback.
+func (c *Client) Close() error {
+	c.links.close()
+	c.router.Close()
+	c.running.Wait()
+	c.runtime.Stop()
+	return nil
+}
+
+// Do runs op and waits for its answer.
+func (c *Client) Do(ctx context.Context, op Op) (Result, error) {
+	res, err := c.run(ctx, op)
+	return resultOf(op.command.Op, &res), err
+}
+
+// Go starts op and returns at once. It costs no goroutine and no allocation, so
+// one caller can keep hundreds of thousands of commands under way.
+//
+// done is called once, within about the Client's timeout, on any goroutine and
+// perhaps before Go returns. Other answers wait for it, so it must not block.
+// It may call Go.
+func (c *Client) Go(op Op, done func(Result, error)) {
+	p := newPending(op)
+	p.client, p.done = c, done
+	c.router.Start(&p.Call, c.timeout)
+}
+
+func (c *Client) run(ctx context.Context, op Op) (command.Result, error) {
+	p := newPending(op)
+	defer p.release()
+	if err := ctx.Err(); err != nil {
+		p.Status = command.Unavailable
+		return command.Result{}, c.failure(&p.Call, err)
+	}
+	timeout := c.timeout
+	if deadline, ok := ctx.Deadline(); ok {
+		// Let the context end first, so that the error matches it.
+		timeout = min(time.Until(deadline), maxTimeout) + time.Second
+	}
+	if p.finished == nil {
+		p.finished = make(chan struct{}, 1)
+	}
+	ticket := c.router.Start(&p.Call, timeout)
+	select {
+	case <-p.finished:
+	case <-ctx.Done():
+		c.router.Cancel(ticket)
+		<-p.finished
+	}
+	if err := c.failure(&p.Call, ctx.Err()); err != nil {
+		return command.Result{}, err
+	}
+	return p.Results[0], nil
+}
+
+// maxTimeout keeps the sums of distant deadlines from overflowing.
+const maxTimeout = 365 * 24 * time.Hour
+
+// pending is a command on its way. It ends in done if that is set, and otherwise in finished.
+type pending struct {
+	command.Call
+	command [1]command.Command
+	result  [1]command.Result
+
+	client   *Client
+	done     func(Result, error)
+	finished chan struct{}
+}
+
+var sparePending = sync.Pool{New: func() any { return new(pending) }}
+
+func newPending(op Op) *pending {
+	p := sparePending.Get().(*pending)
+	p.command[0] = op.command
+	p.Key, p.Commands, p.Results, p.Caller = op.key, p.command[:], p.result[:0], p
+	return p
+}
+
+func (p *pending) release() {
+	*p = pending{finished: p.finished}
+	sparePending.Put(p)
+}
+
+// Answer takes the call back from the router.
+func (p *pending) Answer(*command.Call) {
+	if p.done == nil {
+		p.finished <- struct{}{}
+		return
+	}
+	var res Result
+	done, err := p.done, p.client.failure(&p.Call, nil)
+	if err == nil {
+		res = resultOf(p.command[0].Op, &p.result[0])
+	}
+	p.release()
+	done(res, err)
+}

@@ -1,0 +1,160 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/route"
+)
+
+// StockGet reads a key's counts. Both are zero for a missing key.
+func (c *Client) StockGet(ctx context.Context, key string) (Stock, error) {
+	res, err := c.Do(ctx, StockGet(key))
+	return res.Stock, err
+}
+
+// StockAdd changes the count on hand, once for each id, and returns the new
+// count. It is refused with ErrInsufficient if that would be below the count
+// held. An empty id stands for a new one.
+func (c *Client) StockAdd(ctx context.Context, key string, delta int64, id string) (onHand int64, err error) {
+	res, err := c.Do(ctx, StockAdd(key, delta, id))
+	return res.N, err
+}
+
+// StockSet records a stock-take, once for each id. It is refused with
+// ErrInsufficient if count is below the count held. An empty id stands for a new one.
+func (c *Client) StockSet(ctx context.Context, key string, count int64, id string) error {
+	_, err := c.Do(ctx, StockSet(key, count, id))
+	return err
+}
+
+// StockSetIf is StockSet, refused with ErrMismatch unless onHand is the present count.
+func (c *Client) StockSetIf(ctx context.Context, key string, count int64, id string, onHand int64) error {
+	_, err := c.Do(ctx, StockSetIf(key, count, id, onHand))
+	return err
+}
+
+// Reservation is a hold that was granted.
+type Reservation struct {
+	Hold      string
+	Available int64 // on hand less held, just afterwards
+}
+
+// Reserve holds stock for at least ttl, unless the hold is committed or released
+// sooner. It is refused with ErrInsufficient, or with ErrReleased if the hold's
+// release came first. Repeating it returns its first answer, even if the hold
+// has ended since. An empty hold stands for a new one.
+func (c *Client) Reserve(ctx context.Context, key, hold string, quantity int64, ttl time.Duration) (Reservation, error) {
+	op := Reserve(key, hold, quantity, ttl)
+	res, err := c.Do(ctx, op)
+	return Reservation{Hold: op.ID(), Available: res.N}, err
+}
+
+// Commit turns a hold into a sale. It is refused with ErrExpired, ErrReleased or ErrNoHold.
+func (c *Client) Commit(ctx context.Context, key, hold string) error {
+	_, err := c.Do(ctx, Commit(key, hold))
+	return err
+}
+
+// Release gives a hold up, also one that has expired, was refused or has not yet
+// arrived. It is refused with ErrCommitted.
+func (c *Client) Release(ctx context.Context, key, hold string) error {
+	_, err := c.Do(ctx, Release(key, hold))
+	return err
+}
+
+// Get reads a plain value.
+func (c *Client) Get(ctx context.Context, key string) (value []byte, found bool, err error) {
+	res, err := c.Do(ctx, Get(key))
+	return res.Value, res.Found, err
+}
+
+// Exists reports whether a key holds anything.
+func (c *Client) Exists(ctx context.Context, key string) (bool, error) {
+	res, err := c.Do(ctx, Exists(key))
+	return res.Found, err
+}
+
+// Set stores a plain value.
+func (c *Client) Set(ctx context.Context, key string, value []byte) error {
+	_, err := c.Do(ctx, Set(key, value))
+	return err
+}
+
+// SetIf stores a plain value if a condition holds.
+func (c *Client) SetIf(ctx context.Context, key string, value []byte, condition Condition) (stored bool, err error) {
+	res, err := c.Do(ctx, SetIf(key, value, condition))
+	return res.Found, err
+}
+
+// Delete removes a key, and reports whether it was there.
+func (c *Client) Delete(ctx context.Context, key string) (bool, error) {
+	res, err := c.Do(ctx, Delete(key))
+	return res.Found, err
+}
+
+// Increment adds to a plain value that is a decimal integer, or missing. It has
+// no id, so after ErrUnknown a second call may add a second time.
+func (c *Client) Increment(ctx context.Context, key string, delta int64) (int64, error) {
+	res, err := c.Do(ctx, Increment(key, delta))
+	return res.N, err
+}
+
+// Row is a key and what it holds.
+type Row struct {
+	Key   string
+	Value []byte // if Stock is nil
+	Stock *Stock
+}
+
+// Scan yields the keys from start up to, but not including, end, in order.
+// An empty end means no bound, and so does a limit of zero. It reads a page at a
+// time: each key is read linearizably, but not all at one moment. An error is
+// the last thing yielded.
+func (c *Client) Scan(ctx context.Context, start, end string, limit int) iter.Seq2[Row, error] {
+	return list(ctx, c, Op{start, command.Command{Op: command.Scan, End: end}}, limit, func(it command.Item) Row {
+		if it.Stock {
+			return Row{Key: strings.Clone(it.Key), Stock: &Stock{OnHand: it.N, Held: it.M}}
+		}
+		return Row{Key: strings.Clone(it.Key), Value: []byte(it.Value)}
+	})
+}
+
+// Hold is a live hold.
+type Hold struct {
+	Hold     string
+	Quantity int64
+	Left     time.Duration
+}
+
+// Holds yields a key's live holds whose names come after a given one, in order.
+// Pages, limit and errors are as for Scan.
+func (c *Client) Holds(ctx context.Context, key, after string, limit int) iter.Seq2[Hold, error] {
+	return list(ctx, c, Op{key, command.Command{Op: command.Holds, ID: after}}, limit, func(it command.Item) Hold {
+		return Hold{Hold: strings.Clone(it.Key), Quantity: it.N, Left: time.Duration(it.M) * time.Millisecond}
+	})
+}
+
+func list[T any](ctx context.Context, c *Client, first Op, limit int, convert func(command.Item) T) iter.Seq2[T, error] {
+	first.command.N = cmp.Or(int64(limit), math.MaxInt64)
+	return func(yield func(T, error) bool) {
+		for op, more := first, true; more; {
+			page, err := c.run(ctx, op)
+			if err != nil {
+				yield(*new(T), err)
+				return
+			}
+			for _, it := range page.Items {
+				if !yield(convert(it), nil) {
+					return
+				}
+			}
+			more = route.TurnPage(&op.key, &op.command, &page) && op.command.N > 0
+		}
+	}
+}

@@ -1,0 +1,136 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/larchkv/larch/internal/command"
+)
+
+// A command that got no answer fails with one of these.
+var (
+	// ErrTryAgain means that the command was not applied and never will be. Retry.
+	ErrTryAgain = errors.New("not applied; try again")
+	// ErrUnknown means that a write may have been applied, or may yet be. A stock
+	// command is safe to retry with the same id, which is in Error.ID.
+	ErrUnknown = errors.New("the outcome is unknown")
+	// ErrStale means that a write was held up for longer than the cluster's id
+	// window. An earlier copy may have been applied. Do not retry.
+	ErrStale = errors.New("held up for longer than the id window; it may have been applied, so do not retry")
+
+	// ErrInvalid means bad input. Nothing changed.
+	ErrInvalid = errors.New("invalid command")
+	// ErrUnauthenticated means that the cluster wants a token, or another one. Nothing changed.
+	ErrUnauthenticated = errors.New("not authenticated")
+	// ErrForbidden means that the token does not allow the command. Nothing changed.
+	ErrForbidden = errors.New("not allowed")
+	// ErrClosed means that the Client was closed before the command was applied.
+	ErrClosed = errors.New("the client is closed")
+)
+
+// ErrRefused matches each of the definite refusals below. They change no count
+// and no value, and asking again with the same id gets the same answer.
+var ErrRefused = errors.New("refused")
+
+// The refusals.
+var (
+	// ErrInsufficient means that too little stock is free of holds.
+	ErrInsufficient error = refusal(command.Insufficient)
+	// ErrMismatch means that the count was not the one that StockSetIf expected.
+	ErrMismatch error = refusal(command.Mismatch)
+	// ErrConflict means that the id or hold was used before with other arguments.
+	ErrConflict error = refusal(command.Conflict)
+	// ErrExpired means that the hold ran out before its commit.
+	ErrExpired error = refusal(command.Expired)
+	// ErrReleased means that the hold was released.
+	ErrReleased error = refusal(command.Released)
+	// ErrCommitted means that the hold was sold before its release.
+	ErrCommitted error = refusal(command.Committed)
+	// ErrNoHold means that the key has no such hold.
+	ErrNoHold error = refusal(command.NoHold)
+	// ErrWrongType means a stock command on a plain value, or the reverse.
+	ErrWrongType error = refusal(command.WrongType)
+	// ErrNotInteger means that Increment found something other than a decimal integer.
+	ErrNotInteger error = refusal(command.NotInteger)
+	// ErrOverflow means that a count would not fit in 64 bits.
+	ErrOverflow error = refusal(command.Overflow)
+)
+
+type refusal command.Code
+
+func (r refusal) Error() string { return command.Code(r).String() + " " + command.Code(r).Advice() }
+
+func (r refusal) Is(target error) bool { return target == ErrRefused }
+
+// Error is how every command fails. Match it with errors.Is against the errors
+// above. If a context ended the command, it matches that context's error too.
+type Error struct {
+	Op  string // such as "reserve"
+	Key string
+	ID  string // the id or hold, whether given or made by the Client
+	Err error  // one of the errors above
+
+	detail string
+	cause  error
+}
+
+// Error implements error.
+func (e *Error) Error() string {
+	text := fmt.Sprintf("larch: %s %.100q: %v", e.Op, e.Key, e.Err)
+	if e.Err == ErrUnknown && e.ID != "" {
+		text += fmt.Sprintf("; retry with id %q", e.ID)
+	}
+	if e.detail != "" {
+		text += " (" + e.detail + ")"
+	}
+	if e.cause != nil {
+		text += ": " + e.cause.Error()
+	}
+	return text
+}
+
+// Unwrap lets errors.Is see Err, and the context's error if there was one.
+func (e *Error) Unwrap() []error {
+	if e.cause == nil {
+		return []error{e.Err}
+	}
+	return []error{e.Err, e.cause}
+}
+
+var opNames = map[command.Op]string{
+	command.Get: "get", command.Exists: "exists", command.Scan: "scan", command.StockGet: "stock get",
+	command.Holds: "holds", command.Set: "set", command.Del: "delete", command.Incr: "increment",
+	command.StockAdd: "stock add", command.StockSet: "stock set", command.Reserve: "reserve",
+	command.Commit: "commit", command.Release: "release",
+}
+
+// failure returns how a finished call failed, or nil. cause is what cut it short, if anything did.
+func (c *Client) failure(call *command.Call, cause error) error {
+	if call.Status == command.Done && call.Results[0].Code == command.OK {
+		return nil
+	}
+	cmd := &call.Commands[0]
+	e := &Error{Op: opNames[cmd.Op], Key: call.Key, ID: cmd.ID, detail: call.Reason}
+	switch call.Status {
+	case command.Done:
+		e.Err = refusal(call.Results[0].Code)
+	case command.Unknown:
+		e.Err, e.cause = ErrUnknown, cause
+	case command.Stale:
+		e.Err = ErrStale
+	case command.Invalid:
+		e.Err = ErrInvalid
+	case command.Unauthenticated:
+		e.Err = ErrUnauthenticated
+	case command.Forbidden:
+		e.Err = ErrForbidden
+	default:
+		e.Err, e.cause = ErrTryAgain, cause
+		if c.ctx.Err() != nil {
+			e.Err, e.detail = ErrClosed, ""
+		} else if e.detail == "" && cause == nil {
+			e.detail = call.Status.String()
+		}
+	}
+	return e
+}

@@ -1,0 +1,104 @@
+package client
+
+import (
+	"context"
+	"sync"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/route"
+)
+
+// A fixed window turns off gRPC's bandwidth probing, which costs a ping for each frame of thin traffic.
+const windowBytes = 4 << 20
+
+// links is the Client's route.Links: at most one stream to each node, opened on demand.
+type links struct {
+	client *Client
+
+	mu        sync.RWMutex
+	addresses map[keyspace.NodeID]string
+	streams   map[keyspace.NodeID]*stream
+}
+
+// Send implements route.Links.
+func (l *links) Send(node keyspace.NodeID, calls []*command.Call) {
+	l.mu.RLock()
+	s := l.streams[node]
+	l.mu.RUnlock()
+	if s == nil {
+		s = l.open(node)
+	}
+	if s == nil || !s.add(calls) {
+		for _, c := range calls {
+			route.Unsent(c)
+		}
+	}
+}
+
+// open returns the stream to a node, which may not have connected yet, or nil if there can be none.
+func (l *links) open(node keyspace.NodeID) *stream {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	c := l.client
+	if s := l.streams[node]; s != nil || c.ctx.Err() != nil {
+		return s
+	}
+	addr, known := l.addresses[node]
+	if !known {
+		c.refreshSoon()
+		return nil
+	}
+	if l.streams == nil {
+		l.streams = map[keyspace.NodeID]*stream{}
+	}
+	s := newStream(c)
+	l.streams[node] = s
+	c.running.Go(func() {
+		err := s.run(addr)
+		l.mu.Lock()
+		delete(l.streams, node)
+		l.mu.Unlock()
+		s.end(err)
+	})
+	return s
+}
+
+func (l *links) setAddresses(addresses map[keyspace.NodeID]string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.addresses = addresses
+}
+
+// close ends every stream. None is opened after it returns.
+func (l *links) close() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.client.cancel()
+}
+
+// connect makes a connection for one use. When to try again is the router's
+// decision, and a kept connection would impose gRPC's own, slower back-off.
+func (c *Client) connect(addr string) (*grpc.ClientConn, error) {
+	security := insecure.NewCredentials()
+	if c.tls != nil {
+		security = credentials.NewTLS(c.tls)
+	}
+	return grpc.NewClient("passthrough:///"+addr,
+		grpc.WithTransportCredentials(security),
+		grpc.WithDisableRetry(),
+		grpc.WithStaticStreamWindowSize(windowBytes),
+		grpc.WithStaticConnWindowSize(windowBytes))
+}
+
+func (c *Client) withToken(ctx context.Context) context.Context {
+	if c.token == "" {
+		return ctx
+	}
+	return metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+c.token)
+}

@@ -1,0 +1,133 @@
+package client
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"math/rand/v2"
+	"time"
+
+	"github.com/larchkv/larch/internal/command"
+)
+
+// Op is a command for Client.Do or Client.Go. Each function that makes one is
+// described at the Client method of the same name, and lists here the fields of
+// Result that it fills. An Op may be run again: it keeps its id.
+type Op struct {
+	key     string
+	command command.Command
+}
+
+// Result is the answer to an Op.
+type Result struct {
+	Found bool
+	Value []byte
+	N     int64
+	Stock Stock
+}
+
+// Stock is a key's counts. Always, 0 <= Held <= OnHand.
+type Stock struct{ OnHand, Held int64 }
+
+// Available is how much can be reserved.
+func (s Stock) Available() int64 { return s.OnHand - s.Held }
+
+// NewID returns an id, or a name for a hold, made of 128 random bits.
+func NewID() string {
+	var random [16]byte
+	binary.LittleEndian.PutUint64(random[:], rand.Uint64())
+	binary.LittleEndian.PutUint64(random[8:], rand.Uint64())
+	return base64.RawURLEncoding.EncodeToString(random[:])
+}
+
+func orNewID(id string) string {
+	if id == "" {
+		return NewID()
+	}
+	return id
+}
+
+// ID returns the op's id or hold, which was made for it if none was given.
+func (op Op) ID() string { return op.command.ID }
+
+// StockGet fills Stock.
+func StockGet(key string) Op { return Op{key, command.Command{Op: command.StockGet}} }
+
+// StockAdd fills N, with the count on hand.
+func StockAdd(key string, delta int64, id string) Op {
+	return Op{key, command.Command{Op: command.StockAdd, N: delta, ID: orNewID(id)}}
+}
+
+// StockSet fills nothing.
+func StockSet(key string, count int64, id string) Op {
+	return Op{key, command.Command{Op: command.StockSet, N: count, ID: orNewID(id)}}
+}
+
+// StockSetIf fills nothing.
+func StockSetIf(key string, count int64, id string, onHand int64) Op {
+	op := StockSet(key, count, id)
+	op.command.If, op.command.M = command.IfEqual, onHand
+	return op
+}
+
+// Reserve fills N, with the count still available.
+func Reserve(key, hold string, quantity int64, ttl time.Duration) Op {
+	millis := ttl.Milliseconds()
+	if ttl%time.Millisecond > 0 {
+		millis++ // a hold never expires early
+	}
+	return Op{key, command.Command{Op: command.Reserve, ID: orNewID(hold), N: quantity, M: millis}}
+}
+
+// Commit fills nothing.
+func Commit(key, hold string) Op { return Op{key, command.Command{Op: command.Commit, ID: hold}} }
+
+// Release fills nothing.
+func Release(key, hold string) Op { return Op{key, command.Command{Op: command.Release, ID: hold}} }
+
+// Get fills Found and Value.
+func Get(key string) Op { return Op{key, command.Command{Op: command.Get}} }
+
+// Exists fills Found.
+func Exists(key string) Op { return Op{key, command.Command{Op: command.Exists}} }
+
+// Set fills nothing.
+func Set(key string, value []byte) Op { return SetIf(key, value, Condition{}) }
+
+// SetIf fills Found, with whether the value was stored.
+func SetIf(key string, value []byte, c Condition) Op {
+	return Op{key, command.Command{Op: command.Set, Value: string(value), If: c.kind, Expect: c.expect}}
+}
+
+// Delete fills Found.
+func Delete(key string) Op { return Op{key, command.Command{Op: command.Del}} }
+
+// Increment fills N.
+func Increment(key string, delta int64) Op {
+	return Op{key, command.Command{Op: command.Incr, N: delta}}
+}
+
+// Condition guards a SetIf. The zero Condition always holds.
+type Condition struct {
+	kind   command.Condition
+	expect string
+}
+
+// IfAbsent holds if the key has no value.
+func IfAbsent() Condition { return Condition{kind: command.IfAbsent} }
+
+// IfPresent holds if the key has a value.
+func IfPresent() Condition { return Condition{kind: command.IfPresent} }
+
+// IfEqual holds if the key has this value.
+func IfEqual(value []byte) Condition { return Condition{command.IfEqual, string(value)} }
+
+func resultOf(op command.Op, res *command.Result) Result {
+	switch {
+	case op == command.StockGet:
+		return Result{Stock: Stock{OnHand: res.N, Held: res.Held}}
+	case op == command.Get && res.Found:
+		return Result{Found: true, Value: []byte(res.Value)}
+	default:
+		return Result{Found: res.Found, N: res.N}
+	}
+}

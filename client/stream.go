@@ -1,0 +1,192 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/frame"
+	"github.com/larchkv/larch/internal/route"
+	larchpb "github.com/larchkv/larch/proto"
+)
+
+const (
+	// A stream is looked at each watchPeriod. It is pinged if it has been silent
+	// for one, and closed after silentPeriods, or idlePeriods without a command.
+	watchPeriod   = time.Second
+	silentPeriods = 4
+	idlePeriods   = 300
+	sweepPeriods  = int(route.AttemptLimit / watchPeriod)
+
+	// maxUnsentBytes bounds the requests that wait for one node. Any more are refused.
+	maxUnsentBytes = 64 << 20
+)
+
+// stream is one Batch call to one node, from dialling to its end. Requests that
+// arrive while a frame is being sent share the next, which is all the batching
+// there is: a lone command never waits for company.
+type stream struct {
+	client  *Client
+	wake    chan struct{} // there is something to send
+	heard   atomic.Bool   // since the last look
+	greeted bool          // by the node; nothing is sent before that
+
+	mu     sync.Mutex
+	ledger *frame.Ledger
+	unsent frame.Queue
+	used   bool // since the last look
+	ended  bool
+}
+
+func newStream(c *Client) *stream {
+	return &stream{client: c, wake: make(chan struct{}, 1), ledger: frame.NewLedger(0)}
+}
+
+// add queues calls, or reports that it cannot.
+func (s *stream) add(calls []*command.Call) bool {
+	s.mu.Lock()
+	waiting := s.unsent.Bytes()
+	if s.ended || waiting > maxUnsentBytes {
+		s.mu.Unlock()
+		return false
+	}
+	for _, c := range calls {
+		s.ledger.Add(c, &s.unsent)
+	}
+	s.used = true
+	s.mu.Unlock()
+	if waiting == 0 {
+		signal(s.wake)
+	}
+	return true
+}
+
+// run connects, and then reads replies until the stream breaks.
+func (s *stream) run(addr string) error {
+	conn, err := s.client.connect(addr)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	ctx, cancel := context.WithCancel(s.client.withToken(s.client.ctx))
+	defer cancel()
+	helpers.Go(func() {
+		s.watch(ctx)
+		cancel()
+	})
+	batch, err := larchpb.NewLarchClient(conn).Batch(ctx)
+	if err != nil {
+		return err
+	}
+	var calls []*command.Call
+	for {
+		in, err := batch.Recv()
+		if err != nil {
+			return err
+		}
+		if calls, err = s.receive(in, calls[:0]); err != nil {
+			return err
+		}
+		if !s.greeted {
+			s.greeted = true
+			helpers.Go(func() { s.write(ctx, batch) })
+		}
+	}
+}
+
+func (s *stream) receive(in *larchpb.Frame, calls []*command.Call) ([]*command.Call, error) {
+	clock, now := s.client.clock, time.Duration(in.GetClusterTimeNs())
+	clock.Observe(now)
+	s.heard.Store(true)
+	s.mu.Lock()
+	calls, err := s.ledger.Settle(in.GetEntries(), calls)
+	s.mu.Unlock()
+	for _, c := range calls {
+		if c.Status == command.Early {
+			clock.Reset(now)
+		}
+		c.Finish(c.Status)
+	}
+	return calls, err
+}
+
+// write sends what is queued whenever it is woken. If nothing is, that is a ping.
+func (s *stream) write(ctx context.Context, batch larchpb.Larch_BatchClient) {
+	var sending frame.Queue
+	for {
+		select {
+		case <-s.wake:
+		case <-ctx.Done():
+			return
+		}
+		s.mu.Lock()
+		sending, s.unsent = s.unsent, sending
+		s.mu.Unlock()
+		frames := sending.Frames()
+		if len(frames) == 0 {
+			frames = [][]byte{nil}
+		}
+		for _, entries := range frames {
+			if batch.Send(&larchpb.Frame{Entries: entries}) != nil {
+				return // the reader learns why
+			}
+		}
+		sending.Reset()
+	}
+}
+
+// watch returns when the stream should end. It counts periods and reads no
+// clock, so a pause of this process does not look like the node's silence.
+func (s *stream) watch(ctx context.Context) {
+	for period, silent, idle := 1, 0, 0; silent < silentPeriods && idle < idlePeriods; period++ {
+		if sleep(ctx, watchPeriod); ctx.Err() != nil {
+			return
+		}
+		if silent++; s.heard.Swap(false) {
+			silent = 0
+		} else {
+			signal(s.wake)
+		}
+		var overdue []*command.Call
+		s.mu.Lock()
+		if idle++; s.used {
+			idle, s.used = 0, false
+		}
+		if period%sweepPeriods == 0 {
+			overdue = s.ledger.Sweep()
+		}
+		s.mu.Unlock()
+		for _, c := range overdue {
+			route.Lost(c)
+		}
+	}
+}
+
+// end finishes the calls that are left, after run has returned err.
+func (s *stream) end(err error) {
+	s.mu.Lock()
+	s.ended = true
+	calls := s.ledger.Drain()
+	s.mu.Unlock()
+	if len(calls) > 0 {
+		s.client.refreshSoon()
+	}
+	for _, c := range calls {
+		switch {
+		case s.greeted:
+			route.Lost(c)
+		case status.Code(err) == codes.Unauthenticated:
+			c.Reason = status.Convert(err).Message()
+			c.Finish(command.Unauthenticated)
+		default:
+			route.Unsent(c)
+		}
+	}
+}

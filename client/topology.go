@@ -1,0 +1,149 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/sched"
+	larchpb "github.com/larchkv/larch/proto"
+)
+
+const (
+	// Redirects correct a route as soon as it matters, so the topology is fetched
+	// rarely, and otherwise only when a node is unknown or out of reach.
+	refreshPeriod = 30 * time.Second
+	refreshGap    = 200 * time.Millisecond
+	pageTimeout   = 2 * time.Second
+)
+
+// topology keeps a Client's nodes and ranges up to date.
+type topology struct {
+	client  *Client
+	version uint64
+	nodes   map[keyspace.NodeID]string // their addresses
+}
+
+// first tries the seeds until one tells of some nodes.
+func (t *topology) first(ctx context.Context) error {
+	c := t.client
+	if _, ok := ctx.Deadline(); !ok {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, c.timeout)
+		defer cancel()
+	}
+	t.nodes = map[keyspace.NodeID]string{}
+	last := errors.New("no answer")
+	for i := rand.IntN(len(c.seeds)); ctx.Err() == nil; i++ {
+		err := t.fetch(ctx, c.seeds[i%len(c.seeds)])
+		switch {
+		case err == nil && len(t.nodes) > 0:
+			return nil
+		case status.Code(err) == codes.Unauthenticated:
+			return fmt.Errorf("larch: %w: %s", ErrUnauthenticated, status.Convert(err).Message())
+		case err != nil && ctx.Err() == nil:
+			last = errors.New(status.Convert(err).Message())
+		}
+		sleep(ctx, refreshGap/time.Duration(len(c.seeds)))
+	}
+	return &dialError{addrs: c.seeds, last: last, cause: ctx.Err()}
+}
+
+type dialError struct {
+	addrs       []string
+	last, cause error
+}
+
+func (e *dialError) Error() string {
+	return fmt.Sprintf("larch: no cluster answers at %s: %v", strings.Join(e.addrs, ", "), e.last)
+}
+
+func (e *dialError) Unwrap() []error { return []error{ErrTryAgain, e.cause} }
+
+// follow refreshes the topology, from a node drawn at random, until the Client closes.
+func (t *topology) follow() {
+	c := t.client
+	for c.ctx.Err() == nil {
+		select {
+		case <-c.refresh:
+		case <-time.After(sched.Jitter(c.runtime, refreshPeriod)):
+		case <-c.ctx.Done():
+			return
+		}
+		addrs := slices.AppendSeq(slices.Clone(c.seeds), maps.Values(t.nodes))
+		if t.fetch(c.ctx, addrs[rand.IntN(len(addrs))]) != nil {
+			c.refreshSoon()
+		}
+		sleep(c.ctx, sched.Jitter(c.runtime, refreshGap))
+	}
+}
+
+func (c *Client) refreshSoon() { signal(c.refresh) }
+
+// fetch takes in all that one node knows and we do not.
+func (t *topology) fetch(ctx context.Context, addr string) error {
+	conn, err := t.client.connect(addr)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	for more := true; more; {
+		ctx, cancel := context.WithTimeout(t.client.withToken(ctx), pageTimeout)
+		page, err := larchpb.NewLarchClient(conn).Topology(ctx, &larchpb.TopologyRequest{Since: t.version})
+		cancel()
+		if err != nil {
+			return err
+		}
+		t.take(page)
+		more = page.GetMore()
+	}
+	return nil
+}
+
+func (t *topology) take(page *larchpb.TopologyResponse) {
+	c := t.client
+	c.clock.Observe(time.Duration(page.GetClusterTimeNs()))
+	t.version = page.GetVersion()
+	for _, n := range page.GetNodes() {
+		if id := keyspace.NodeID(n.GetId()); n.GetRemoved() {
+			delete(t.nodes, id)
+		} else {
+			t.nodes[id] = n.GetAddress()
+		}
+	}
+	if len(page.GetNodes()) > 0 {
+		c.links.setAddresses(maps.Clone(t.nodes))
+		c.router.SetNodes(slices.Sorted(maps.Keys(t.nodes)))
+	}
+	for _, r := range page.GetRanges() {
+		d := &keyspace.Descriptor{ID: keyspace.RangeID(r.GetId()), Epoch: r.GetEpoch()}
+		d.Start, d.End = string(r.GetStart()), string(r.GetEnd())
+		for _, node := range r.GetVoters() {
+			d.Members = append(d.Members, keyspace.Member{Node: keyspace.NodeID(node)})
+		}
+		c.router.Learn(d)
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

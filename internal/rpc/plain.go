@@ -1,0 +1,147 @@
+package rpc
+
+import (
+	"cmp"
+	"context"
+
+	"google.golang.org/grpc/status"
+
+	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/route"
+	"github.com/larchkv/larch/internal/wire"
+	larchpb "github.com/larchkv/larch/proto"
+)
+
+// gatherBytes is where a listing stops. With the page that passes it, a
+// response stays within the 4 MiB that gRPC clients accept by default.
+const gatherBytes = 1 << 20
+
+// run takes one command through the router. Its result is zero if it fails.
+func (s *service) run(ctx context.Context, key []byte, cmd command.Command) (command.Result, error) {
+	v, err := s.enter(ctx)
+	if err != nil {
+		return command.Result{}, err
+	}
+	done := make(chan struct{})
+	c := &command.Call{Caller: command.CallerFunc(func(*command.Call) { close(done) })}
+	c.Key, c.Commands = wire.View(key), []command.Command{cmd}
+	if verdict, reason := v.judge(&c.Request); verdict != command.Done {
+		return command.Result{}, failure(verdict, reason)
+	}
+	var ticket route.Ticket
+	if cmd.Op == command.Scan || cmd.Op == command.Holds {
+		route.Gather(v.Router, c, gatherBytes)
+	} else {
+		ticket = v.Router.Start(c, route.DefaultTimeout)
+	}
+	select {
+	case <-done:
+	case <-ctx.Done():
+		v.Router.Cancel(ticket)
+		return command.Result{}, status.FromContextError(ctx.Err()).Err()
+	}
+	if c.Status != command.Done {
+		return command.Result{}, failure(c.Status, c.Reason)
+	}
+	if code := c.Results[0].Code; code != command.OK {
+		return command.Result{}, refusal(code)
+	}
+	return c.Results[0], nil
+}
+
+func (s *service) StockGet(ctx context.Context, in *larchpb.KeyRequest) (*larchpb.Stock, error) {
+	res, err := s.run(ctx, in.GetKey(), command.Command{Op: command.StockGet})
+	return &larchpb.Stock{OnHand: res.N, Held: res.Held}, err
+}
+
+func (s *service) StockAdd(ctx context.Context, in *larchpb.StockAddRequest) (*larchpb.StockAddResponse, error) {
+	res, err := s.run(ctx, in.GetKey(), command.Command{Op: command.StockAdd, ID: wire.View(in.GetId()), N: in.GetDelta()})
+	return &larchpb.StockAddResponse{OnHand: res.N}, err
+}
+
+func (s *service) StockSet(ctx context.Context, in *larchpb.StockSetRequest) (*larchpb.Done, error) {
+	cmd := command.Command{Op: command.StockSet, ID: wire.View(in.GetId()), N: in.GetCount()}
+	if in.IfOnHand != nil {
+		cmd.If, cmd.M = command.IfEqual, in.GetIfOnHand()
+	}
+	_, err := s.run(ctx, in.GetKey(), cmd)
+	return &larchpb.Done{}, err
+}
+
+func (s *service) Reserve(ctx context.Context, in *larchpb.ReserveRequest) (*larchpb.ReserveResponse, error) {
+	cmd := command.Command{Op: command.Reserve, ID: wire.View(in.GetHold()), N: in.GetQuantity(), M: in.GetTtlMs()}
+	res, err := s.run(ctx, in.GetKey(), cmd)
+	return &larchpb.ReserveResponse{Available: res.N}, err
+}
+
+func (s *service) Commit(ctx context.Context, in *larchpb.HoldRequest) (*larchpb.Done, error) {
+	_, err := s.run(ctx, in.GetKey(), command.Command{Op: command.Commit, ID: wire.View(in.GetHold())})
+	return &larchpb.Done{}, err
+}
+
+func (s *service) Release(ctx context.Context, in *larchpb.HoldRequest) (*larchpb.Done, error) {
+	_, err := s.run(ctx, in.GetKey(), command.Command{Op: command.Release, ID: wire.View(in.GetHold())})
+	return &larchpb.Done{}, err
+}
+
+func (s *service) Holds(ctx context.Context, in *larchpb.HoldsRequest) (*larchpb.HoldsResponse, error) {
+	cmd := command.Command{Op: command.Holds, ID: wire.View(in.GetAfter()), N: cmp.Or(in.GetLimit(), command.MaxPageItems)}
+	res, err := s.run(ctx, in.GetKey(), cmd)
+	out := &larchpb.HoldsResponse{More: res.More}
+	for _, it := range res.Items {
+		out.Holds = append(out.Holds, &larchpb.Hold{Hold: []byte(it.Key), Quantity: it.N, MsLeft: it.M})
+	}
+	return out, err
+}
+
+func (s *service) Get(ctx context.Context, in *larchpb.KeyRequest) (*larchpb.GetResponse, error) {
+	res, err := s.run(ctx, in.GetKey(), command.Command{Op: command.Get})
+	return &larchpb.GetResponse{Found: res.Found, Value: []byte(res.Value)}, err
+}
+
+func (s *service) Exists(ctx context.Context, in *larchpb.KeyRequest) (*larchpb.FoundResponse, error) {
+	res, err := s.run(ctx, in.GetKey(), command.Command{Op: command.Exists})
+	return &larchpb.FoundResponse{Found: res.Found}, err
+}
+
+func (s *service) Set(ctx context.Context, in *larchpb.SetRequest) (*larchpb.SetResponse, error) {
+	cmd := command.Command{Op: command.Set, Value: wire.View(in.GetValue())}
+	switch condition := in.GetCondition().(type) {
+	case *larchpb.SetRequest_IfEqual:
+		cmd.If, cmd.Expect = command.IfEqual, wire.View(condition.IfEqual)
+	case *larchpb.SetRequest_IfExists:
+		cmd.If = command.IfAbsent
+		if condition.IfExists {
+			cmd.If = command.IfPresent
+		}
+	}
+	res, err := s.run(ctx, in.GetKey(), cmd)
+	return &larchpb.SetResponse{Stored: res.Found}, err
+}
+
+func (s *service) Delete(ctx context.Context, in *larchpb.KeyRequest) (*larchpb.FoundResponse, error) {
+	res, err := s.run(ctx, in.GetKey(), command.Command{Op: command.Del})
+	return &larchpb.FoundResponse{Found: res.Found}, err
+}
+
+func (s *service) Increment(ctx context.Context, in *larchpb.IncrementRequest) (*larchpb.IncrementResponse, error) {
+	res, err := s.run(ctx, in.GetKey(), command.Command{Op: command.Incr, N: in.GetDelta()})
+	return &larchpb.IncrementResponse{Value: res.N}, err
+}
+
+func (s *service) Scan(ctx context.Context, in *larchpb.ScanRequest) (*larchpb.ScanResponse, error) {
+	cmd := command.Command{Op: command.Scan, End: wire.View(in.GetEnd()), N: cmp.Or(in.GetLimit(), command.MaxPageItems)}
+	res, err := s.run(ctx, in.GetStart(), cmd)
+	out := &larchpb.ScanResponse{}
+	if res.More {
+		out.Next = []byte(res.Value)
+	}
+	for _, it := range res.Items {
+		row := &larchpb.Row{Key: []byte(it.Key), Content: &larchpb.Row_Value{Value: []byte(it.Value)}}
+		if it.Stock {
+			row.Content = &larchpb.Row_Stock{Stock: &larchpb.Stock{OnHand: it.N, Held: it.M}}
+		}
+		out.Rows = append(out.Rows, row)
+	}
+	return out, err
+}

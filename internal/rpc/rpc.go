@@ -1,0 +1,145 @@
+// Package rpc is a node's gRPC door for data.
+//
+// Plain calls go through the node's router, so any node answers for any key.
+// A Batch stream goes straight to the ranges led here, and leaves retries to
+// its client. No request from either reaches the directory range, and a client
+// that stops reading costs a bounded amount of memory.
+package rpc
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/reflection"
+
+	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/directory"
+	"github.com/larchkv/larch/internal/frame"
+	"github.com/larchkv/larch/internal/route"
+	"github.com/larchkv/larch/internal/sched"
+	larchpb "github.com/larchkv/larch/proto"
+)
+
+const (
+	maxStreamsPerConnection = 1024
+	// A fixed window turns off gRPC's bandwidth probing, which costs a ping for each frame of thin traffic.
+	windowBytes = 4 << 20
+
+	topologyPageBytes = 512 << 10
+)
+
+// Node is the parts of a member of a cluster that the door leads to.
+type Node struct {
+	Host      command.Submitter
+	Router    *route.Router
+	Directory *directory.Cache
+	Clock     *sched.ClusterClock
+}
+
+// Permit judges one request: command.Done lets it in, and Unauthenticated or
+// Forbidden keeps it out, for the reason given. The request is valid.
+type Permit func(*command.Request) (status command.Status, reason string)
+
+// Config is what the door needs.
+type Config struct {
+	// Node returns nil until the node has joined a cluster.
+	Node func() *Node
+	// Authorize finds out who makes a call or opens a stream, and fails if it is
+	// nobody known. If it is nil, anyone may do anything.
+	Authorize func(context.Context) (Permit, error)
+}
+
+// ServerOptions returns the limits that the door expects of its server.
+func ServerOptions() []grpc.ServerOption {
+	return []grpc.ServerOption{
+		grpc.MaxRecvMsgSize(frame.MaxBytes + 1<<10),
+		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
+		grpc.StaticStreamWindowSize(windowBytes),
+		grpc.StaticConnWindowSize(windowBytes),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 20 * time.Second}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+	}
+}
+
+// Register adds the Larch service to s, and reflection for all of s's services.
+func Register(s *grpc.Server, cfg Config) {
+	larchpb.RegisterLarchServer(s, &service{cfg: cfg})
+	reflection.Register(s)
+}
+
+type service struct {
+	larchpb.UnimplementedLarchServer
+	cfg Config
+}
+
+// visit is one caller's way in.
+type visit struct {
+	*Node
+	permit Permit // nil allows everything
+}
+
+func (s *service) enter(ctx context.Context) (v visit, err error) {
+	if s.cfg.Authorize != nil {
+		if v.permit, err = s.cfg.Authorize(ctx); err != nil {
+			return v, failure(command.Unauthenticated, err.Error())
+		}
+	}
+	if v.Node = s.cfg.Node(); v.Node == nil {
+		return v, failure(command.Unavailable, "this node has not joined a cluster yet; a new cluster needs `larch init`")
+	}
+	return v, nil
+}
+
+// judge returns command.Done if q may be submitted.
+func (v visit) judge(q *command.Request) (status command.Status, reason string) {
+	if err := q.Validate(); err != nil {
+		return command.Invalid, err.Error()
+	}
+	if q.System() {
+		return command.Forbidden, "only nodes may address the directory"
+	}
+	if v.permit == nil {
+		return command.Done, ""
+	}
+	return v.permit(q)
+}
+
+// Topology shows a client the directory's nodes and ranges, and nothing else of it.
+func (s *service) Topology(ctx context.Context, in *larchpb.TopologyRequest) (*larchpb.TopologyResponse, error) {
+	v, err := s.enter(ctx)
+	if err != nil {
+		return nil, err
+	}
+	records, through := v.Directory.Changes(in.GetSince(), topologyPageBytes)
+	out := &larchpb.TopologyResponse{
+		Version:       max(through, in.GetSince()),
+		More:          through > in.GetSince() && through < v.Directory.Version(),
+		ClusterTimeNs: int64(v.Clock.Now()),
+	}
+	if in.GetSince() == 0 {
+		// Just after a founding, the nodes are known before any has a version.
+		for _, n := range v.Directory.Fleet().Nodes {
+			out.Nodes = append(out.Nodes, nodeMessage(n))
+		}
+	}
+	for _, rec := range records {
+		if n, ok := directory.ParseNode(rec); ok && in.GetSince() > 0 {
+			out.Nodes = append(out.Nodes, nodeMessage(n))
+		} else if d, ok := directory.ParseRange(rec); ok && !d.IsDirectory() {
+			r := &larchpb.Range{Id: uint64(d.ID), Epoch: d.Epoch, Start: []byte(d.Start), End: []byte(d.End)}
+			for _, m := range d.Members {
+				if !m.Learner {
+					r.Voters = append(r.Voters, uint32(m.Node))
+				}
+			}
+			out.Ranges = append(out.Ranges, r)
+		}
+	}
+	return out, nil
+}
+
+func nodeMessage(n directory.Node) *larchpb.Node {
+	return &larchpb.Node{Id: uint32(n.ID), Address: n.Addr, Removed: n.State == directory.Removed}
+}
