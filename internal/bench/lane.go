@@ -128,14 +128,14 @@ func (l *lane) send(due time.Duration, slot int64, a *account, c command.Command
 	if a != nil {
 		o.before = a.sure
 	}
+	o.call.Request = command.Request{Key: l.key(slot), Commands: o.command[:]}
 	l.inFlight++
-	l.attempt(o, l.key(slot))
+	l.attempt(o)
 	return o
 }
 
-func (l *lane) attempt(o *op, key string) {
-	o.call = command.Call{Caller: o}
-	o.call.Key, o.call.Commands, o.call.Results = key, o.command[:], o.result[:0]
+func (l *lane) attempt(o *op) {
+	o.call.Reply, o.call.Caller = command.Reply{Results: o.result[:0]}, o
 	l.outbox = append(l.outbox, &o.call)
 }
 
@@ -157,8 +157,7 @@ func (l *lane) collect() {
 		l.settle(o)
 	}
 	for l.retries.len() > 0 && l.retries.front().answered+retryDelay <= l.now {
-		o := l.retries.pop()
-		l.attempt(o, o.call.Key)
+		l.attempt(l.retries.pop())
 	}
 }
 

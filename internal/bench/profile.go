@@ -33,6 +33,7 @@ type habits struct {
 	reads     float64       // share of all commands
 	abandon   float64       // share of holds that are left to expire
 	ttl       time.Duration // of every hold
+	grace     time.Duration // after the ttl, by when a healthy cluster has expired it
 	think     time.Duration // between a reserve's answer and its ending
 	liveHolds int           // no hold is ended while there are this few
 }
@@ -41,7 +42,7 @@ func (p Profile) habits() habits {
 	if p == HotKey {
 		return habits{ttl: 10 * time.Minute, liveHolds: 100_000}
 	}
-	return habits{reads: 0.75, abandon: 0.05, ttl: 5 * time.Second, think: 500 * time.Millisecond}
+	return habits{reads: 0.75, abandon: 0.05, ttl: 5 * time.Second, grace: 2 * time.Second, think: 500 * time.Millisecond}
 }
 
 // picker chooses among one partition's keys.

@@ -13,9 +13,6 @@ const (
 	maxQuantity  = 3
 	wellStocked  = 1000
 
-	// expiryGrace is how long after its ttl an abandoned hold is looked at. A
-	// healthy cluster promises to have expired it by then.
-	expiryGrace = 2 * time.Second
 	// maxRepeatAge keeps repeats well inside any id window.
 	maxRepeatAge = 2 * time.Second
 )
@@ -101,7 +98,7 @@ func (l *lane) reserveOrRestock(due time.Duration, slot int64) {
 // granted decides what will become of a hold.
 func (l *lane) granted(h *hold) {
 	if h.abandoned = l.rng.Float64() < l.habits.abandon; h.abandoned {
-		h.next = l.now + l.habits.ttl + expiryGrace
+		h.next = l.now + l.habits.ttl + l.habits.grace
 		l.abandoned.push(h)
 	} else {
 		h.next = l.now + l.habits.think
