@@ -184,7 +184,7 @@ func (n *Node) Spawn() error {
 func (n *Node) AwaitReady(ctx context.Context) error {
 	return n.await(ctx, "ready", func(who admin.Identity) bool {
 		if who.Ready {
-			n.id.Store(uint32(who.ID))
+			n.id.Store(uint32(who.Node))
 		}
 		return who.Ready
 	})
