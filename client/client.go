@@ -90,7 +90,9 @@ func Dial(ctx context.Context, addrs []string, opts ...Option) (*Client, error) 
 	c.runtime = sched.NewSystem()
 	c.clock = sched.NewClusterClock(c.runtime)
 	c.links.client = c
-	c.router = route.New(route.Config{Runtime: c.runtime, Clock: c.clock, Links: &c.links, MaxCalls: c.maxPending})
+	c.router = route.New(route.Config{
+		Runtime: c.runtime, Clock: c.clock, Links: &c.links, Timeout: c.timeout, MaxCalls: c.maxPending,
+	})
 
 	// No command exists before this succeeds, so none is dated before cluster time is heard.
 	t := &topology{client: c}
@@ -118,16 +120,30 @@ func (c *Client) Do(ctx context.Context, op Op) (Result, error) {
 	return resultOf(op.command.Op, &res), err
 }
 
-// Go starts op and returns at once. It costs no goroutine and no allocation, so
+// Go starts op and returns at once. It costs no goroutine and no timer, so
 // one caller can keep hundreds of thousands of commands under way.
 //
 // done is called once, within about the Client's timeout, on any goroutine and
 // perhaps before Go returns. Other answers wait for it, so it must not block.
 // It may call Go.
 func (c *Client) Go(op Op, done func(Result, error)) {
-	p := newPending(op)
-	p.client, p.done = c, done
-	c.router.Start(&p.Call, c.timeout)
+	c.GoAll([]Op{op}, func(_ int, res Result, err error) { done(res, err) })
+}
+
+// GoAll is Go for many ops at once, which is cheaper still. done is called for
+// each, with its place in ops. The slice is not kept, and the ops are
+// independent: they take effect in any order.
+func (c *Client) GoAll(ops []Op, done func(i int, res Result, err error)) {
+	var room [128]*command.Call
+	calls := room[:0]
+	for i := range ops {
+		p := newPending(ops[i])
+		p.client, p.done, p.Tag = c, done, uint64(i)
+		if calls = append(calls, &p.Call); len(calls) == len(room) || i == len(ops)-1 {
+			c.router.Submit(calls)
+			calls = calls[:0]
+		}
+	}
 }
 
 func (c *Client) run(ctx context.Context, op Op) (command.Result, error) {
@@ -168,7 +184,7 @@ type pending struct {
 	result  [1]command.Result
 
 	client   *Client
-	done     func(Result, error)
+	done     func(int, Result, error)
 	finished chan struct{}
 }
 
@@ -193,10 +209,10 @@ func (p *pending) Answer(*command.Call) {
 		return
 	}
 	var res Result
-	done, err := p.done, p.client.failure(&p.Call, nil)
+	done, i, err := p.done, int(p.Tag), p.client.failure(&p.Call, nil)
 	if err == nil {
 		res = resultOf(p.command[0].Op, &p.result[0])
 	}
 	p.release()
-	done(res, err)
+	done(i, res, err)
 }
