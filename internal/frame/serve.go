@@ -29,6 +29,10 @@ var spareCalls = sync.Pool{New: func() any {
 func ReadCalls(frame []byte, caller command.Caller, calls []*command.Call) ([]*command.Call, error) {
 	r, before := wire.Read(frame), len(calls)
 	for r.More() {
+		if len(frame)-len(r.Rest()) >= fullBytes {
+			r.Fail() // a call is much larger than its entry, so their number must be bounded too
+			break
+		}
 		c := spareCalls.Get().(*command.Call)
 		c.Caller, c.Tag = caller, r.Uint()
 		c.Request.Read(&r)
