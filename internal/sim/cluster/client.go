@@ -1,0 +1,134 @@
+package cluster
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/engine"
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/route"
+	"github.com/larchkv/larch/internal/sched"
+)
+
+// clientTimeout is how long a client waits for a call.
+const clientTimeout = 3 * time.Second
+
+// NewClient returns what the Go client is below its streams: a router of its
+// own, which sends to any node's Host. It reaches nodes that are cut off from
+// each other, and its messages are lost and held up like theirs.
+func (c *Cluster) NewClient() command.Submitter {
+	process := c.Spawn(c.Config.Drift * (2*c.Float64() - 1))
+	s := &streams{cluster: c, clock: sched.NewClusterClock(process), open: map[*life][]*exchange{}}
+	router := route.New(route.Config{Runtime: process, Clock: s.clock, Links: s, Timeout: clientTimeout})
+	var nodes []keyspace.NodeID
+	for _, m := range c.Machines {
+		if nodes = append(nodes, m.ID); m.Member() != nil {
+			s.clock.Observe(m.Member().Clock.Now())
+		}
+	}
+	router.SetNodes(nodes)
+	return router
+}
+
+// streams is a client's route.Links.
+type streams struct {
+	cluster *Cluster
+	clock   *sched.ClusterClock
+	open    map[*life][]*exchange // unanswered
+}
+
+// exchange is one sending of a call. The router uses the same call again for the next.
+type exchange struct{ *command.Call }
+
+func (s *streams) Send(node keyspace.NodeID, calls []*command.Call) {
+	c := s.cluster
+	l := c.Machine(node).life
+	for _, call := range calls {
+		if l == nil || l.member == nil {
+			c.After(c.Net.Transit(), func() { route.Unsent(call) })
+			continue
+		}
+		if _, known := s.open[l]; !known {
+			l.mourn = append(l.mourn, func() { s.lose(l, s.open[l]...) })
+		}
+		x := &exchange{call}
+		s.open[l] = append(s.open[l], x)
+		sent := copyOf(call, func(answer *command.Call) { s.reply(l, x, answer) })
+		l.process.Post(c.Net.Transit()+c.Net.Lag(), func() { l.member.Host.Submit([]*command.Call{sent}) })
+		if c.Chance(c.Net.Loss) {
+			s.lose(l, x) // the connection breaks, though the request is on its way
+		}
+	}
+}
+
+func copyOf(call *command.Call, answer command.CallerFunc) *command.Call {
+	sent := &command.Call{Request: call.Request, Caller: answer}
+	sent.Commands = slices.Clone(call.Commands)
+	return sent
+}
+
+func (s *streams) reply(l *life, x *exchange, answer *command.Call) {
+	if !l.process.Alive() {
+		return
+	}
+	c, now := s.cluster, l.member.Clock.Now()
+	c.After(c.Net.Transit()+c.Net.Lag(), func() {
+		if s.clock.Observe(now); answer.Status == command.Early {
+			s.clock.Reset(now)
+		}
+		if s.take(l, x) {
+			x.Reply = answer.Reply
+			x.Finish(answer.Status)
+		}
+	})
+}
+
+func (s *streams) lose(l *life, exchanges ...*exchange) {
+	for _, x := range slices.Clone(exchanges) {
+		s.take(l, x)
+		s.cluster.After(s.cluster.Net.Transit(), func() { route.Lost(x.Call) })
+	}
+}
+
+func (s *streams) take(l *life, x *exchange) bool {
+	i := slices.Index(s.open[l], x)
+	if i >= 0 {
+		s.open[l] = slices.Delete(s.open[l], i, i+1)
+	}
+	return i >= 0
+}
+
+// Door returns what a Redis client has: one node, which routes for it. It sends each call once.
+func (m *Machine) Door() command.Submitter { return door{m} }
+
+type door struct{ *Machine }
+
+func (d door) Submit(calls []*command.Call) {
+	for _, call := range calls {
+		d.submit(call)
+	}
+}
+
+func (d door) submit(call *command.Call) {
+	c, l, finished := d.cluster, d.life, false
+	finish := func(after time.Duration, reply command.Reply) {
+		c.After(after, func() {
+			if !finished {
+				finished, call.Reply = true, reply
+				call.Finish(reply.Status)
+			}
+		})
+	}
+	if d.Member() == nil || !l.process.Running() {
+		finish(c.Net.Transit(), command.Reply{Status: command.Unavailable})
+		return
+	}
+	finish(clientTimeout, command.Reply{Status: command.Unknown})
+	sent := copyOf(call, func(answer *command.Call) {
+		if l.process.Alive() {
+			finish(c.Net.Transit(), answer.Reply)
+		}
+	})
+	d.Do(func(m *engine.Member) { m.Router.Submit([]*command.Call{sent}) })
+}

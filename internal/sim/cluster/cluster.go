@@ -1,0 +1,138 @@
+// Package cluster runs Larch's engine on simulated machines, and audits it as it runs.
+//
+// It decides nothing: what to ask of the cluster and what to break is up to a
+// seed or a scenario. Whatever they do, a broken invariant fails the world.
+package cluster
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/larchkv/larch/internal/directory"
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/multiraft"
+	"github.com/larchkv/larch/internal/observe"
+	"github.com/larchkv/larch/internal/sim/disk"
+	"github.com/larchkv/larch/internal/sim/network"
+	"github.com/larchkv/larch/internal/sim/world"
+	"github.com/larchkv/larch/internal/steward"
+)
+
+// Config describes a cluster and its machines.
+type Config struct {
+	Nodes, Replicas, Zones int
+
+	Host         multiraft.Tuning
+	Steward      steward.Tuning
+	SegmentBytes int64
+
+	Weather  network.Weather
+	Latency  time.Duration // see world.Process
+	SyncTime time.Duration // the longest that a healthy disk takes over a sync of the log
+	Drift    float64       // the most by which a clock's rate is off
+}
+
+// Cluster is some machines in a world of their own.
+type Cluster struct {
+	*world.World
+	Config   Config
+	Net      *network.Network
+	Machines []*Machine // Machines[i] is node i+1
+	Events   map[observe.Event]int
+
+	audit    audit
+	founding bool // the disks are being used from outside any process
+}
+
+// Found starts cfg.Nodes machines, makes a cluster of them, and waits until all can serve.
+func Found(w *world.World, cfg Config) *Cluster {
+	c := &Cluster{World: w, Config: cfg, Net: network.New(w, cfg.Weather), Events: map[observe.Event]int{}}
+	c.audit.start(c)
+	for range cfg.Nodes {
+		c.Add().Start()
+	}
+	c.Require("the machines start", time.Second, func() bool {
+		return c.all(func(m *Machine) bool { return m.life != nil && m.life.engine != nil })
+	})
+	c.After(0, c.init)
+	c.Require("a new cluster serves", 30*time.Second, func() bool {
+		return c.all(func(m *Machine) bool { return m.Member() != nil && m.Member().Ready() })
+	})
+	return c
+}
+
+func (c *Cluster) init() {
+	c.founding = true
+	defer func() { c.founding = false }()
+	var founders []directory.Founder
+	for _, m := range c.Machines {
+		founders = append(founders, m.life.engine)
+	}
+	if _, err := directory.Init(founders, directory.Settings{Replicas: c.Config.Replicas}, c.Uint64()); err != nil {
+		c.Failf("init: %w", err)
+	}
+}
+
+// Add makes a machine with an empty disk. Once started, it asks to join. It must have before the next is added.
+func (c *Cluster) Add() *Machine {
+	m := &Machine{ID: keyspace.NodeID(len(c.Machines) + 1), Disk: disk.New(), cluster: c, marks: marks{}}
+	m.zone = fmt.Sprint("zone", len(c.Machines)%c.Config.Zones)
+	c.Machines = append(c.Machines, m)
+	return m
+}
+
+// Machine returns a node's machine.
+func (c *Cluster) Machine(id keyspace.NodeID) *Machine { return c.Machines[id-1] }
+
+// Any draws a machine.
+func (c *Cluster) Any() *Machine { return world.Pick(c.World, c.Machines...) }
+
+// Isolate cuts a machine off from the rest, both ways.
+func (c *Cluster) Isolate(m *Machine) (mend func()) {
+	return c.Cut(func(from, to *Machine) bool { return from == m || to == m })
+}
+
+// Cut cuts each link for which cuts is true.
+func (c *Cluster) Cut(cuts func(from, to *Machine) bool) (mend func()) {
+	var mends []func()
+	for _, from := range c.Machines {
+		for _, to := range c.Machines {
+			if from != to && cuts(from, to) {
+				c.Logf("cut %v > %v", from, to)
+				mends = append(mends, c.Net.Cut(from.ID, to.ID))
+			}
+		}
+	}
+	return func() {
+		for _, mend := range mends {
+			mend()
+		}
+	}
+}
+
+// Require fails the world unless what comes true within limit.
+func (c *Cluster) Require(what string, limit time.Duration, done func() bool) {
+	if !c.Await(10*time.Millisecond, limit, done) {
+		c.Failf("not true within %v: %s\n%s", limit, what, c.Describe())
+	}
+}
+
+// Close frees what the machines hold. After a failure it cannot, since a panic may have left locks held.
+func (c *Cluster) Close() {
+	if c.Failure() != nil {
+		return
+	}
+	for _, m := range c.Machines {
+		m.Kill()
+	}
+	c.World.Close()
+}
+
+func (c *Cluster) all(ok func(*Machine) bool) bool {
+	for _, m := range c.Machines {
+		if !ok(m) {
+			return false
+		}
+	}
+	return true
+}

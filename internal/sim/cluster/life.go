@@ -1,0 +1,216 @@
+package cluster
+
+import (
+	"errors"
+	"log/slog"
+	"math"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larchkv/larch/internal/directory"
+	"github.com/larchkv/larch/internal/engine"
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/observe"
+	"github.com/larchkv/larch/internal/peer"
+	"github.com/larchkv/larch/internal/sched"
+	"github.com/larchkv/larch/internal/sim/disk"
+	"github.com/larchkv/larch/internal/sim/network"
+	"github.com/larchkv/larch/internal/sim/world"
+	"github.com/larchkv/larch/internal/store"
+)
+
+const (
+	dataDir   = "/data"
+	logDir    = dataDir + "/log/"
+	joinRetry = 500 * time.Millisecond
+)
+
+// ErrSync is for traps that fail a sync. A node may stop because of it.
+var ErrSync = errors.New("injected sync failure")
+
+// life is one run of a machine's process. It does what package node does for a real one.
+//
+// A killed process runs on to the end of its tasks, so each way out of it
+// (the disk, the marks, the network, the observer) is closed when it dies.
+type life struct {
+	machine *Machine
+	cluster *Cluster
+	process *world.Process
+	main    sched.Pool // opens and joins
+	engine  *engine.Engine
+	member  *engine.Member
+	mourn   []func() // told when the process dies
+}
+
+func begin(m *Machine) *life {
+	c := m.cluster
+	l := &life{machine: m, cluster: c, process: c.Spawn(c.Config.Drift * world.Pick(c.World, -1, 1, 2*c.Float64()-1))}
+	l.process.Latency = c.Config.Latency
+	l.main = l.process.Pool("main", 1)
+	l.main.Submit(sched.Func(l.open))
+	return l
+}
+
+func (l *life) open() {
+	c, m := l.cluster, l.machine
+	mux := new(peer.Mux)
+	var port *network.Port
+	e, err := engine.Open(engine.Config{
+		Config: store.Config{
+			FS: m.Disk.Mount(l.useDisk), Dir: dataDir, Marks: l, Runtime: l.process, Observer: l, Logger: l.logger(),
+			Fatal: l.fatal, MemoryBytes: c.Config.Host.MemoryBytes, SegmentBytes: c.Config.SegmentBytes, TunePebble: tame,
+		},
+		Addr: m.String(), Zone: m.zone, Host: c.Config.Host, Steward: c.Config.Steward, Mux: mux,
+		Connect: func(self store.Identity, _ func(keyspace.NodeID) string) peer.Network {
+			if self.Node != m.ID {
+				c.Failf("%v came up as n%d", m, self.Node)
+			}
+			port = c.Net.Port(m.ID, l.process, mux)
+			return port
+		},
+		OnMember: func(member *engine.Member) {
+			if l.process.Alive() {
+				l.member = member
+				port.Listen()
+			}
+		},
+	})
+	if err != nil {
+		l.fatal(err)
+		return
+	}
+	l.engine = e
+	l.process.After(joinRetry, l.askToJoin)
+}
+
+// tame leaves Pebble nothing to do in the background but delete files, so that
+// it works only while a task waits for it.
+func tame(o *pebble.Options) {
+	o.DisableAutomaticCompactions, o.DisableTableStats = true, true
+	o.L0StopWritesThreshold = math.MaxInt32
+}
+
+// askToJoin asks any node to admit this one, until it is a member.
+func (l *life) askToJoin() {
+	if l.member != nil {
+		return
+	}
+	l.process.After(joinRetry, l.askToJoin)
+	l.main.Submit(sched.Func(func() {
+		profile, err := l.engine.Profile()
+		if err != nil {
+			l.fatal(err)
+			return
+		}
+		l.cluster.Any().Do(func(sponsor *engine.Member) { sponsor.Directory.Admit(profile, l.welcomed) })
+	}))
+}
+
+func (l *life) welcomed(w directory.Welcome, err error) {
+	if err != nil {
+		return
+	}
+	l.main.Submit(sched.Func(func() {
+		if err := l.engine.Join(w); err != nil {
+			l.fatal(err)
+		}
+	}))
+}
+
+// fatal stops the process, which something restarts after a while, as a service manager would.
+func (l *life) fatal(err error) {
+	if !l.process.Alive() {
+		return
+	}
+	c, m := l.cluster, l.machine
+	if !errors.Is(err, ErrSync) && !m.Damaged {
+		c.Failf("%v stopped on a sound disk: %w", m, err)
+	}
+	c.Logf("%v stops: %v", m, err)
+	m.Kill()
+	c.After(c.Spread(10*time.Millisecond, 2*time.Second), m.Start)
+}
+
+func (l *life) end() {
+	l.process.Kill(func() {
+		if l.engine != nil {
+			_ = l.engine.Close() // only to free Pebble's memory: the files are no longer the disk's
+		}
+	})
+	for _, f := range l.mourn {
+		f()
+	}
+}
+
+// Event implements observe.Observer.
+func (l *life) Event(e observe.Event, id keyspace.RangeID) {
+	if !l.process.Alive() {
+		return
+	}
+	if l.cluster.Tracing() && e != observe.ApplyStarting {
+		l.cluster.Logf("%v r%d %s", l.machine, id, e)
+	}
+	l.cluster.Events[e]++
+	l.cluster.audit.event(l.machine, e, id)
+	_ = l.machine.reach(e, id) // only a sync can fail
+}
+
+// Took implements observe.Observer.
+func (*life) Took(observe.Stage, time.Duration) {}
+
+// useDisk is the process's disk.Hook.
+func (l *life) useDisk(op disk.Op, path string) error {
+	inLog := strings.HasPrefix(path, logDir)
+	if !inLog && (op == disk.Read || op == disk.Remove) {
+		return nil // Pebble does these at times of its own choosing
+	}
+	c, m := l.cluster, l.machine
+	if !l.process.Alive() || c.founding {
+		return nil
+	}
+	if c.Working() == nil {
+		c.Failf("%v waited for its disk (%s %s) in a timer or a network reader", m, op, path)
+		return nil
+	}
+	if op == disk.Read {
+		return nil
+	}
+	_ = m.reach(DiskOp, 0) // only a sync can fail
+	if !inLog || !l.process.Alive() || c.Working() == l.main {
+		return nil
+	}
+	switch op {
+	case disk.Sync:
+		c.Sleep(max(m.SlowSync, c.Spread(c.Config.SyncTime/10, c.Config.SyncTime)))
+		if l.process.Alive() {
+			return m.reach(LogSync, 0)
+		}
+	case disk.Synced:
+		return m.reach(LogSynced, 0)
+	}
+	return nil
+}
+
+func (l *life) logger() *slog.Logger {
+	if !l.cluster.Tracing() {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(l, &slog.HandlerOptions{
+		ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+			if a.Key == slog.TimeKey {
+				return slog.Attr{}
+			}
+			return a
+		},
+	}))
+}
+
+// Write puts the process's log into the trace.
+func (l *life) Write(line []byte) (int, error) {
+	if l.process.Alive() {
+		l.cluster.Logf("%v %s", l.machine, strings.TrimSpace(string(line)))
+	}
+	return len(line), nil
+}

@@ -1,0 +1,190 @@
+package cluster
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/larchkv/larch/internal/engine"
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/multiraft"
+	"github.com/larchkv/larch/internal/observe"
+	"github.com/larchkv/larch/internal/sim/disk"
+	"github.com/larchkv/larch/internal/sim/world"
+	"github.com/larchkv/larch/internal/store"
+)
+
+// Machine is a disk, a page cache and at most one process.
+type Machine struct {
+	ID keyspace.NodeID
+	// Disk may be harmed or replaced while there is no process.
+	Disk *disk.Disk
+	// Damaged excuses the process for stopping over what it finds on the disk.
+	Damaged bool
+	// SlowSync, unless zero, is how long a sync of the log takes.
+	SlowSync time.Duration
+
+	cluster *Cluster
+	zone    string
+	marks   marks
+	life    *life // nil while there is no process
+	traps   []*Trap
+}
+
+func (m *Machine) String() string { return fmt.Sprint("n", m.ID) }
+
+// Process returns the machine's process, or nil.
+func (m *Machine) Process() *world.Process {
+	if m.life == nil {
+		return nil
+	}
+	return m.life.process
+}
+
+// Member returns the node that the machine runs, or nil if it is down or has yet to join.
+func (m *Machine) Member() *engine.Member {
+	if m.life == nil {
+		return nil
+	}
+	return m.life.member
+}
+
+// Replicas describes the machine's replicas, of which it has none while it is down.
+func (m *Machine) Replicas() []multiraft.Status {
+	if m.Member() == nil {
+		return nil
+	}
+	return m.Member().Host.Replicas()
+}
+
+// Replica describes one of Replicas.
+func (m *Machine) Replica(id keyspace.RangeID) (multiraft.Status, bool) {
+	if m.Member() == nil {
+		return multiraft.Status{}, false
+	}
+	return m.Member().Host.Replica(id)
+}
+
+// Do calls f within the machine's process, as a door would, if it has one that is a member.
+func (m *Machine) Do(f func(*engine.Member)) {
+	if member := m.Member(); member != nil {
+		m.Process().Post(0, func() { f(member) })
+	}
+}
+
+// Start starts the process, if there is none.
+func (m *Machine) Start() {
+	if m.life == nil {
+		m.cluster.Logf("%v starts", m)
+		m.cluster.Net.Refuse(m.ID)
+		m.life = begin(m)
+	}
+}
+
+// Kill ends the process at this very instruction. The page cache and the marks stay.
+func (m *Machine) Kill() {
+	if m.life != nil {
+		m.cluster.Logf("%v is killed", m)
+		m.stop()
+		m.cluster.Net.Refuse(m.ID)
+	}
+}
+
+// LosePower ends the process without a word to anyone, tears what is not synced, and loses the marks.
+func (m *Machine) LosePower() {
+	m.reboot()
+	m.Disk.LosePower(m.cluster.Uint64())
+}
+
+// LoseUnsynced is LosePower at its harshest.
+func (m *Machine) LoseUnsynced() {
+	m.reboot()
+	m.Disk.LoseUnsynced()
+}
+
+func (m *Machine) reboot() {
+	m.cluster.Logf("%v loses power", m)
+	if m.life != nil {
+		m.stop()
+	}
+	m.marks = marks{}
+}
+
+func (m *Machine) stop() {
+	m.Disk.Unmount()
+	m.life.end()
+	m.life = nil
+}
+
+// Points in the use of a disk, at which a Trap can be set as at any other event.
+const (
+	// DiskOp comes before any write, sync or change of name, and after any sync. Locks may be held.
+	DiskOp observe.Event = "disk-op"
+	// LogSync comes before a sync of a log segment, and LogSynced after it. No lock is held.
+	LogSync   observe.Event = "log-sync"
+	LogSynced observe.Event = "log-synced"
+)
+
+// Trap waits for an event on one machine, through restarts.
+type Trap struct {
+	Event observe.Event
+	Range keyspace.RangeID // zero for any
+	Skip  int              // that many are let by first
+	// Spring is called where the event is raised. An error from it fails a LogSync.
+	Spring func() error
+	Again  bool // it stays set
+}
+
+// Set sets a trap.
+func (m *Machine) Set(t *Trap) (remove func()) {
+	m.traps = append(m.traps, t)
+	return func() { m.remove(t) }
+}
+
+// remove leaves the old slice as it was, since a task may be waiting in the middle of it.
+func (m *Machine) remove(t *Trap) {
+	m.traps = slices.DeleteFunc(slices.Clone(m.traps), func(o *Trap) bool { return o == t })
+}
+
+func (m *Machine) reach(e observe.Event, id keyspace.RangeID) error {
+	for _, t := range m.traps {
+		if t.Event != e || t.Range != 0 && t.Range != id {
+			continue
+		}
+		if t.Skip--; t.Skip >= 0 {
+			continue
+		}
+		if !t.Again {
+			m.remove(t)
+		}
+		m.cluster.Logf("%v springs a trap at %s", m, e)
+		return t.Spring()
+	}
+	return nil
+}
+
+// marks is a machine's memory of its stores.
+type marks map[uint64]*[2]uint64
+
+// mark is one process's handle on one of them.
+type mark struct {
+	value   *[2]uint64
+	process *world.Process
+}
+
+func (m mark) Get() (era, syncs uint64) { return m.value[0], m.value[1] }
+func (mark) Close() error               { return nil }
+
+func (m mark) Set(era, syncs uint64) {
+	if m.process.Alive() {
+		*m.value = [2]uint64{era, syncs}
+	}
+}
+
+// Open implements store.Marks.
+func (l *life) Open(disk uint64) (store.Mark, error) {
+	if l.machine.marks[disk] == nil {
+		l.machine.marks[disk] = new([2]uint64)
+	}
+	return mark{l.machine.marks[disk], l.process}, nil
+}

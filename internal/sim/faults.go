@@ -1,0 +1,195 @@
+package sim
+
+import (
+	"sync"
+	"time"
+
+	"github.com/larchkv/larch/internal/engine"
+	"github.com/larchkv/larch/internal/observe"
+	"github.com/larchkv/larch/internal/sim/cluster"
+	"github.com/larchkv/larch/internal/sim/world"
+)
+
+// faultKinds may strike in any number and combination: none of them loses what was synced.
+var faultKinds = []func(*run){
+	(*run).crashNow, (*run).crashAtWrite, (*run).crashAtEvent, (*run).blackout, (*run).failSync, (*run).shutDown,
+	(*run).pause, (*run).freezeClock, (*run).stallPool, (*run).stallAtEvent, (*run).slowDisk, (*run).fillDisk,
+	(*run).isolate, (*run).cutOneWay, (*run).cutAtRandom, (*run).resetLink, (*run).squall,
+}
+
+// stallPoints are where a task holds no lock that another needs.
+var stallPoints = []observe.Event{
+	observe.ApplyStarting, observe.SplitStarting, observe.SplitStaged, observe.SplitCommitted, observe.SplitPublished,
+	cluster.LogSync, cluster.LogSynced,
+}
+
+// crashPoints lie between two steps that recovery must reconcile.
+var crashPoints = append([]observe.Event{
+	observe.StateSaved, observe.SnapshotIngested, observe.SnapshotInstalled, observe.LogTrimmed, observe.LogOverwritten,
+	observe.LogCarried, observe.Campaigned, observe.Elected, observe.MembersChanged, observe.ReplicaRemoved,
+}, stallPoints...)
+
+// strike starts a fault, with requests in the air.
+func (r *run) strike() {
+	r.load.Burst(r.IntN(8))
+	r.After(r.Spread(100*time.Microsecond, 20*time.Millisecond), func() {
+		if r.storm {
+			world.Pick(r.World, r.plan.faultKinds...)(r)
+		}
+	})
+}
+
+// fault counts a fault, and undoes it after a while or when the storm ends.
+func (r *run) fault(undo func(), format string, args ...any) {
+	r.faults++
+	lasts := r.Spread(20*time.Millisecond, 8*time.Second)
+	r.Logf("FAULT for %v: "+format, append([]any{lasts.Round(time.Millisecond)}, args...)...)
+	undo = sync.OnceFunc(undo)
+	r.After(lasts, undo)
+	r.undos = append(r.undos, undo)
+}
+
+// victim draws a machine, with a liking for leaders.
+func (r *run) victim() *cluster.Machine {
+	if leader, _ := r.Leader(world.Pick(r.World, r.Ranges()...).ID); leader != nil && r.Chance(0.4) {
+		return leader
+	}
+	return r.Any()
+}
+
+// trap sets a trap on one machine or on all, to be sprung once.
+func (r *run) trap(e observe.Event, skip int, spring func(*cluster.Machine) error) {
+	machines := world.Pick(r.World, r.Machines, []*cluster.Machine{r.victim()})
+	var removes []func()
+	remove := func() {
+		for _, remove := range removes {
+			remove()
+		}
+	}
+	for _, m := range machines {
+		removes = append(removes, m.Set(&cluster.Trap{Event: e, Skip: skip, Spring: func() error {
+			remove()
+			return spring(m)
+		}}))
+	}
+	r.undos = append(r.undos, remove)
+}
+
+func (r *run) crash(m *cluster.Machine) error {
+	r.fault(m.Start, "%v crashes", m)
+	world.Pick(r.World, m.Kill, m.Kill, m.LosePower, m.LoseUnsynced)()
+	return nil
+}
+
+func (r *run) crashNow()     { _ = r.crash(r.victim()) }
+func (r *run) crashAtWrite() { r.trap(cluster.DiskOp, r.IntN(world.Pick(r.World, 10, 200)), r.crash) }
+func (r *run) crashAtEvent() { r.trap(world.Pick(r.World, crashPoints...), r.IntN(2), r.crash) }
+
+// blackout cuts every machine's power, after which only what was synced is left anywhere.
+func (r *run) blackout() {
+	for _, m := range r.Machines {
+		r.fault(m.Start, "%v is in a blackout", m)
+		world.Pick(r.World, m.LosePower, m.LoseUnsynced)()
+	}
+}
+
+func (r *run) failSync() {
+	r.trap(cluster.LogSync, r.IntN(5), func(m *cluster.Machine) error {
+		r.fault(func() {}, "%v fails to sync", m)
+		return cluster.ErrSync
+	})
+}
+
+// shutDown is SIGTERM.
+func (r *run) shutDown() {
+	m := r.victim()
+	m.Do(func(member *engine.Member) {
+		member.Leave(func() {
+			if m.Member() != member {
+				return
+			}
+			m.Kill()
+			if r.storm {
+				r.fault(m.Start, "%v is shut down", m)
+			} else {
+				r.After(0, m.Start)
+			}
+		})
+	})
+}
+
+// pause stops a process. Its clock leaps, as after SIGSTOP, or stands still, as in a suspended machine.
+func (r *run) pause() {
+	m := r.victim()
+	if p := m.Process(); p != nil {
+		frozen := r.Chance(0.5)
+		p.Pause()
+		p.FreezeClock(frozen)
+		r.fault(func() { p.FreezeClock(false); p.Resume() }, "%v is paused (clock frozen: %v)", m, frozen)
+	}
+}
+
+func (r *run) freezeClock() {
+	m := r.victim()
+	if p := m.Process(); p != nil {
+		p.FreezeClock(true)
+		r.fault(func() { p.FreezeClock(false) }, "%v's clock is frozen", m)
+	}
+}
+
+func (r *run) stallPool() {
+	m := r.victim()
+	if p := m.Process(); p != nil {
+		pool := world.Pick(r.World, p.Pools()...)
+		r.fault(pool.Stall(), "%v's %s workers are stalled", m, pool.Name)
+	}
+}
+
+func (r *run) stallAtEvent() {
+	e := world.Pick(r.World, stallPoints...)
+	r.trap(e, r.IntN(2), func(m *cluster.Machine) error {
+		r.Wait(func(wake func()) { r.fault(wake, "a worker of %v is stalled at %s", m, e) })
+		return nil
+	})
+}
+
+func (r *run) slowDisk() {
+	m := r.victim()
+	m.SlowSync = r.Spread(20*time.Millisecond, time.Second)
+	r.fault(func() { m.SlowSync = 0 }, "%v's syncs take %v", m, m.SlowSync)
+}
+
+func (r *run) fillDisk() {
+	m := r.victim()
+	m.Disk.Free = 1 << 20
+	r.fault(func() { m.Disk.Free = m.Disk.Size / 2 }, "%v's disk is nearly full", m)
+}
+
+func (r *run) isolate() {
+	m := r.victim()
+	r.fault(r.Isolate(m), "%v is cut off", m)
+}
+
+func (r *run) cutOneWay() {
+	m, deaf := r.victim(), r.Chance(0.5)
+	mend := r.Cut(func(from, to *cluster.Machine) bool { return deaf && to == m || !deaf && from == m })
+	r.fault(mend, "%v is cut off one way", m)
+}
+
+func (r *run) cutAtRandom() {
+	a, b, others := r.victim(), r.Any(), world.Pick(r.World, 0, 0.3)
+	r.fault(r.Cut(func(from, to *cluster.Machine) bool {
+		return from == a && to == b || from == b && to == a || r.Chance(others)
+	}), "a partial partition")
+}
+
+func (r *run) resetLink() {
+	from, to := r.victim(), r.Any()
+	r.Net.Reset(from.ID, to.ID)
+	r.fault(func() {}, "%v's connection from %v is reset", to, from)
+}
+
+func (r *run) squall() {
+	r.Net.Loss, r.Net.Repeat, r.Net.Straggle = r.Float64()/3, r.Float64()/3, r.Float64()/3
+	r.fault(func() { r.Net.Weather = r.plan.Weather }, "a squall: %+v", r.Net.Weather)
+}

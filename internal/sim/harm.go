@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larchkv/larch/internal/engine"
+	"github.com/larchkv/larch/internal/sim/cluster"
+	"github.com/larchkv/larch/internal/sim/disk"
+	"github.com/larchkv/larch/internal/sim/world"
+)
+
+// planHarm picks the one machine whose disk will come back empty, old or
+// damaged. A second could take a write's last copy, which no promise covers.
+func (r *run) planHarm() {
+	m := r.Any()
+	r.harmed = m
+	var old *disk.Disk
+	copyAt := r.Between(0, r.plan.length*3/4)
+	r.After(copyAt, func() { old = m.Disk.Copy() })
+	for range 1 + r.IntN(2) {
+		r.After(r.Between(copyAt, r.plan.length-time.Millisecond), func() { r.harm(m, old) })
+	}
+}
+
+func (r *run) harm(m *cluster.Machine, old *disk.Disk) {
+	world.Pick(r.World, m.Kill, m.LosePower)()
+	switch files := m.Disk.Files(); r.IntN(4) {
+	case 0:
+		m.Disk = disk.New()
+		r.fault(m.Start, "%v's disk is emptied", m)
+	case 1:
+		if len(files) > 0 {
+			file := world.Pick(r.World, files...)
+			m.Damaged = true
+			m.Disk.FlipBit(file, r.Uint64())
+			r.fault(m.Start, "%v has a bit flipped in %s", m, file)
+			break
+		}
+		fallthrough
+	default:
+		m.Disk = old.Copy()
+		m.Disk.Free = m.Disk.Size / 2
+		r.fault(m.Start, "%v's disk is put back to an old copy", m)
+	}
+}
+
+// excuseLostWitness acts as the operator in the one case that needs one. A
+// machine that lost power cannot know that its disk is current until its peers
+// vouch, and one whose disk was harmed may never be able to.
+func (r *run) excuseLostWitness() {
+	const patience = 20 * time.Second
+	if r.harmed == nil || r.Now() < r.calm+patience {
+		return
+	}
+	for _, m := range r.Machines {
+		for _, s := range m.Replicas() {
+			if m != r.harmed && slices.Contains(s.Waiting, r.harmed.ID) {
+				r.Logf("the operator tells %v not to wait in r%d", m, s.Range.ID)
+				r.Events[OperatorNeeded]++
+				m.Do(func(member *engine.Member) { member.Host.StopWaiting(s.Range.ID, func(error) {}) })
+			}
+		}
+	}
+}

@@ -1,0 +1,153 @@
+// Package network carries peer messages between simulated processes, as badly
+// as package peer allows: it loses, delays, reorders and repeats them, and cuts
+// links in either direction.
+package network
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/peer"
+	"github.com/larchkv/larch/internal/sim/world"
+)
+
+// MaxNodes bounds node ids.
+const MaxNodes = 15
+
+// Weather is how the network treats messages on links that are not cut.
+type Weather struct {
+	Delay time.Duration // a message takes between a half of this and all of it
+
+	// The chances that a message is lost, sent twice, or held up and overtaken.
+	Loss, Repeat, Straggle float64
+	// StraggleFor is the longest that a straggler or a repeat is held up.
+	StraggleFor time.Duration
+}
+
+// Network joins the nodes of one world.
+type Network struct {
+	Weather
+
+	world *world.World
+	ports [MaxNodes + 1]*Port
+	links [MaxNodes + 1][MaxNodes + 1]link
+}
+
+// link is one direction between two nodes.
+type link struct {
+	cuts    int
+	arrival [peer.Lanes]time.Duration // of the last message that kept its place
+	holding bool
+	held    []func() // deliveries
+}
+
+// New returns a network with no nodes.
+func New(w *world.World, weather Weather) *Network { return &Network{Weather: weather, world: w} }
+
+// Port is one process's peer.Network.
+type Port struct {
+	network  *Network
+	node     keyspace.NodeID
+	process  *world.Process
+	mux      *peer.Mux
+	refusing bool // the process is dead, and its machine says so
+}
+
+// Port returns a port that can send. It receives once it is told to Listen.
+func (n *Network) Port(node keyspace.NodeID, p *world.Process, mux *peer.Mux) *Port {
+	return &Port{network: n, node: node, process: p, mux: mux}
+}
+
+// Listen makes p the receiver of its node's messages, those on their way included.
+func (p *Port) Listen() { p.network.ports[p.node] = p }
+
+// Refuse is a machine's answer once its process is dead: it breaks the connections and accepts no more.
+func (n *Network) Refuse(node keyspace.NodeID) {
+	if p := n.ports[node]; p != nil && !p.refusing {
+		p.refusing = true
+		for other := range n.ports {
+			n.Reset(node, keyspace.NodeID(other))
+		}
+	}
+}
+
+// Reset tells node to that its connection with from has broken, if word can reach it.
+func (n *Network) Reset(from, to keyspace.NodeID) {
+	if p := n.ports[to]; p != nil && from != to && n.links[from][to].cuts == 0 {
+		p.process.Post(n.Transit(), func() { p.mux.Reset(from) })
+	}
+}
+
+// Cut loses all that from sends to to, until mend is called.
+func (n *Network) Cut(from, to keyspace.NodeID) (mend func()) {
+	n.links[from][to].cuts++
+	return func() { n.links[from][to].cuts-- }
+}
+
+// Hold keeps back all that from sends to to, and delivers it on release, even over a cut.
+func (n *Network) Hold(from, to keyspace.NodeID) (release func()) {
+	l := &n.links[from][to]
+	l.holding = true
+	return func() {
+		for _, deliver := range l.held {
+			n.world.After(0, deliver)
+		}
+		l.holding, l.held = false, nil
+	}
+}
+
+// Transit draws the time that a message takes if nothing holds it up.
+func (n *Network) Transit() time.Duration { return n.world.Between(n.Delay/2, n.Delay) }
+
+// Lag draws the further time for which a message is held up, which is usually none.
+func (n *Network) Lag() time.Duration {
+	if !n.world.Chance(n.Straggle) {
+		return 0
+	}
+	return n.world.Spread(n.Delay, n.StraggleFor)
+}
+
+// Send implements peer.Network.
+func (p *Port) Send(to keyspace.NodeID, topic peer.Topic, message []byte) bool {
+	n, w := p.network, p.network.world
+	if !p.process.Alive() {
+		return false
+	}
+	if to == 0 || to == p.node || len(message) > peer.MaxMessageBytes {
+		w.Failf("n%d sent %d bytes on topic %d to n%d", p.node, len(message), topic, to)
+	}
+	w.Witness(message)
+	l := &n.links[p.node][to]
+	if l.cuts > 0 || w.Chance(n.Loss) {
+		return true
+	}
+	if receiver := n.ports[to]; receiver != nil && receiver.refusing {
+		return false
+	}
+	message = slices.Clone(message)
+	deliver := func() { n.deliver(p.node, to, topic, message) }
+	if l.holding {
+		l.held = append(l.held, deliver)
+		return true
+	}
+	arrival := &l.arrival[topic.Lane()]
+	*arrival = max(*arrival, w.Now()+n.Transit())
+	w.After(*arrival-w.Now()+n.Lag(), deliver)
+	if topic.Lane() != peer.Forward && w.Chance(n.Repeat) {
+		w.After(w.Spread(n.Delay, n.StraggleFor), deliver)
+	}
+	return true
+}
+
+func (n *Network) deliver(from, to keyspace.NodeID, topic peer.Topic, message []byte) {
+	p := n.ports[to]
+	if p == nil {
+		return
+	}
+	p.process.Post(0, func() {
+		if err := p.mux.Deliver(from, topic, message); err != nil {
+			n.world.Failf("n%d could not read a message from n%d on topic %d: %w", to, from, topic, err)
+		}
+	})
+}

@@ -1,0 +1,87 @@
+package workload
+
+import (
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/sim/world"
+)
+
+// LongestHold is the greatest ttl that a customer asks for.
+const LongestHold = 4 * time.Second
+
+// draw makes up a request.
+func (w *Workload) draw(k *key) []command.Command {
+	switch roll := w.c.IntN(100); {
+	case roll < 3:
+		return []command.Command{{Op: command.Scan, N: 1 + w.c.Int64N(8), End: world.Pick(w.c.World, "", k.name+"~")}}
+	case roll < 6 && k.stock:
+		return []command.Command{{Op: command.Holds, N: 10}}
+	case roll < 35 || k.unknown >= maxUnknown:
+		return []command.Command{k.read()}
+	case roll < 42 && k.unknown == 0:
+		return []command.Command{w.write(k), w.write(k), k.read()}
+	}
+	return []command.Command{w.write(k)}
+}
+
+func (k *key) read() command.Command {
+	if k.stock {
+		return command.Command{Op: command.StockGet}
+	}
+	return command.Command{Op: command.Get}
+}
+
+func (w *Workload) write(k *key) command.Command {
+	if !k.stock {
+		return w.plainWrite()
+	}
+	c := w.stockWrite(k)
+	k.sent = append(k.sent, sent{c, w.c.Now()})
+	return c
+}
+
+func (w *Workload) plainWrite() command.Command {
+	switch roll := w.c.IntN(100); {
+	case roll < 60:
+		return command.Command{Op: command.Incr, N: 1 + w.c.Int64N(100)}
+	case roll < 70:
+		return command.Command{Op: command.Del}
+	case roll < 75:
+		return command.Command{Op: command.Set, Value: w.newID() + strings.Repeat(".", w.c.IntN(600))}
+	}
+	return command.Command{
+		Op: command.Set, Value: strconv.Itoa(w.c.IntN(1e6)), If: world.Pick(w.c.World, command.Always, command.IfAbsent, command.IfPresent),
+	}
+}
+
+func (w *Workload) stockWrite(k *key) command.Command {
+	roll := w.c.IntN(100)
+	if earlier, ok := w.recall(k); ok && roll < 45 {
+		if earlier.Op == command.Reserve && roll < 35 {
+			return command.Command{Op: world.Pick(w.c.World, command.Commit, command.Commit, command.Release), ID: earlier.ID}
+		}
+		if roll%3 == 0 {
+			return earlier
+		}
+	}
+	switch roll = w.c.IntN(100); {
+	case roll < 45:
+		ttl := w.c.Spread(20*time.Millisecond, LongestHold)
+		return command.Command{Op: command.Reserve, ID: w.newID(), N: 1 + w.c.Int64N(20), M: ttl.Milliseconds()}
+	case roll < 47:
+		return command.Command{Op: command.StockSet, ID: w.newID(), N: w.c.Int64N(200)}
+	}
+	return command.Command{Op: command.StockAdd, ID: w.newID(), N: w.c.Int64N(80) - 25}
+}
+
+// recall draws one of the key's last few writes, unless its id may have been forgotten.
+func (w *Workload) recall(k *key) (command.Command, bool) {
+	if len(k.sent) == 0 {
+		return command.Command{}, false
+	}
+	s := k.sent[len(k.sent)-1-w.c.IntN(min(len(k.sent), 4))]
+	return s.Command, w.c.Now()-s.at < w.c.Config.Host.IDWindow/2
+}
