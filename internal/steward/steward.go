@@ -1,18 +1,198 @@
-// Package steward tends the ranges that a node leads.
+// Package steward tends the ranges that a node leads: it publishes, repairs,
+// splits, moves and checks them, as package placement decides.
+//
+// No node tends another's ranges, and a steward hears only from its neighbours
+// and from a few nodes that it asks, so its work does not grow with the cluster.
+// It keeps nothing that matters: whoever leads a range next sees from the
+// descriptor what is half done.
+//
+// All its state belongs to one worker. Timers, callbacks and messages only post to that worker.
 package steward
 
-import "time"
+import (
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchkv/larch/internal/directory"
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/liveness"
+	"github.com/larchkv/larch/internal/multiraft"
+	"github.com/larchkv/larch/internal/peer"
+	"github.com/larchkv/larch/internal/placement"
+	"github.com/larchkv/larch/internal/sched"
+)
+
+const (
+	// A round looks at every replica, so rounds grow rarer as replicas grow many.
+	roundPeriod           = 500 * time.Millisecond
+	roundPeriodPerReplica = 25 * time.Microsecond
+
+	// maxInbox bounds the messages waiting for the worker. More are dropped, and their senders ask again.
+	maxInbox = 4096
+)
 
 // Tuning holds the sizes and periods by which ranges are split, moved and checked.
 type Tuning struct {
-	SplitBytes        int64         // a larger range is halved
-	SplitRate         float64       // commands a second that make a range hot; zero means never
-	ReplaceAfter      time.Duration // a node absent for this long has its replicas rebuilt elsewhere
-	VerifyBytesPerSec int64         // pace of background checksums on each node; zero means none
-	Still             bool          // make no move or transfer for the sake of balance
+	SplitBytes   int64         // a larger range is halved; zero means never
+	SplitRate    float64       // commands a second below which no range is hot; zero means none ever is
+	ReplaceAfter time.Duration // a node absent for this long has its replicas rebuilt elsewhere; zero means never
+
+	// Each range's checksums are compared once a VerifyPeriod, or as often as
+	// VerifyBytesPerSec allows its leader. Zero for either means never.
+	VerifyPeriod      time.Duration
+	VerifyBytesPerSec int64
+
+	Still bool // make no move or transfer for the sake of balance
 }
 
 // DefaultTuning suits a server.
 func DefaultTuning() Tuning {
-	return Tuning{SplitBytes: 128 << 20, ReplaceAfter: 10 * time.Minute}
+	return Tuning{
+		SplitBytes: 128 << 20, ReplaceAfter: 10 * time.Minute,
+		VerifyPeriod: 10 * time.Minute, VerifyBytesPerSec: 2 << 20,
+	}
+}
+
+// Host is the part of a multiraft.Host that a steward uses.
+type Host interface {
+	Replicas() []multiraft.Status
+	Replica(keyspace.RangeID) (multiraft.Status, bool)
+	Health() multiraft.Health
+	Sample(keyspace.RangeID) []string
+	Split(key string, child keyspace.RangeID, done func(error))
+	Change(id keyspace.RangeID, epoch uint64, c keyspace.Change, done func(error))
+	Transfer(id keyspace.RangeID, to keyspace.NodeID)
+	Survey(id keyspace.RangeID, done func(middle string, err error))
+	Verify(id keyspace.RangeID, done func(multiraft.Verdict, error))
+}
+
+// Config is what a Steward needs.
+type Config struct {
+	Node      keyspace.NodeID
+	Store     keyspace.StoreID
+	Runtime   sched.Runtime
+	Network   peer.Network
+	Mux       *peer.Mux
+	Liveness  *liveness.Tracker
+	Directory *directory.Directory
+	Host      Host
+	Logger    *slog.Logger
+	Tuning
+}
+
+// Steward is one node's steward.
+type Steward struct {
+	cfg    Config
+	worker *sched.Serial
+	report atomic.Pointer[string]
+
+	mu    sync.Mutex
+	inbox []func()
+
+	// The rest belongs to the worker.
+
+	period     time.Duration // between rounds
+	view       *placement.View
+	wards      map[keyspace.RangeID]*ward
+	publishing bool
+
+	lookout   lookout
+	receiver  receiver
+	mover     mover
+	splitter  splitter
+	verifier  verifier
+	registrar registrar
+}
+
+// New returns a Steward that has registered with Mux and does nothing until Start.
+func New(cfg Config) *Steward {
+	s := &Steward{cfg: cfg, period: roundPeriod, wards: map[keyspace.RangeID]*ward{}}
+	s.worker = sched.NewSerial(cfg.Runtime.Pool("steward", 1), s.work)
+	s.report.Store(new(string))
+	s.lookout = lookout{Steward: s, told: map[keyspace.NodeID]told{}}
+	s.receiver = receiver{Steward: s}
+	s.mover = mover{Steward: s}
+	s.splitter = splitter{Steward: s}
+	s.verifier = verifier{Steward: s}
+	s.registrar = registrar{Steward: s, suspects: map[keyspace.NodeID]suspicion{}}
+	cfg.Mux.Handle(peer.Placement, s.receive)
+	return s
+}
+
+// Start begins the rounds.
+func (s *Steward) Start() { s.post(s.round) }
+
+// Load returns the node's load, encoded for its beats.
+func (s *Steward) Load() string { return *s.report.Load() }
+
+// post has the worker run f. What is posted is bounded by the operations under way, and by maxInbox.
+func (s *Steward) post(f func()) {
+	s.mu.Lock()
+	s.inbox = append(s.inbox, f)
+	s.mu.Unlock()
+	s.worker.Wake()
+}
+
+func (s *Steward) after(d time.Duration, f func()) { s.cfg.Runtime.After(d, func() { s.post(f) }) }
+
+func (s *Steward) now() time.Duration { return s.cfg.Runtime.Now() }
+
+func (s *Steward) work() {
+	s.mu.Lock()
+	posted := s.inbox
+	s.inbox = nil
+	s.mu.Unlock()
+	for _, f := range posted {
+		f()
+	}
+}
+
+// round looks at everything afresh, and starts what is needed, the most pressing first.
+func (s *Steward) round() {
+	replicas := s.cfg.Host.Replicas()
+	s.period = roundPeriod + time.Duration(len(replicas))*roundPeriodPerReplica
+	// The jitter keeps neighbours from acting in step on the same stale figures.
+	s.after(s.period*3/4+time.Duration(s.cfg.Runtime.Random()%uint64(s.period/2)), s.round)
+
+	led := s.enrol(replicas)
+	s.receiver.weigh(replicas, led)
+	s.view = s.lookout.look()
+	s.publish(led)
+	s.registrar.round()
+	if len(led) == 0 || len(s.view.Sets) == 0 {
+		return
+	}
+	s.cfg.Directory.StockRangeIDs()
+	s.mover.repair(led)
+	balancer := placement.NewBalancer(s.view)
+	s.splitter.round(led)
+	if !s.cfg.Still && !s.cfg.Host.Health().Leaving {
+		s.mover.balance(led, balancer)
+	}
+	s.mover.admit()
+	s.verifier.round(led)
+}
+
+// publish brings the directory up to date with the ranges led here. One that is
+// moving changes a dozen times, and is left until it has arrived or is slow to.
+func (s *Steward) publish(led []*ward) {
+	if s.publishing {
+		return
+	}
+	var behind []*keyspace.Descriptor
+	for _, w := range led {
+		switch {
+		case w.published == w.Epoch:
+		case !s.cfg.Directory.Behind(w.Descriptor):
+			w.published = w.Epoch
+		case w.move == nil || w.IsDirectory() || s.now()-w.move.began > s.period:
+			behind = append(behind, w.Descriptor)
+		}
+	}
+	if len(behind) > 0 {
+		s.publishing = true
+		s.cfg.Directory.PublishRanges(behind, func() { s.post(func() { s.publishing = false }) })
+	}
 }

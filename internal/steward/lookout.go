@@ -1,0 +1,120 @@
+package steward
+
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/placement"
+	"github.com/larchkv/larch/internal/wire"
+)
+
+const (
+	// settleTime is how long a node that has come back is left to catch up before it is given more.
+	settleTime = 2 * time.Second
+	// shunTime is how long a stranger that left an offer unanswered counts as down.
+	shunTime = 20 * time.Second
+
+	// While it finds moves to make, a steward asks after this many copysets a round.
+	eagerProbes = 8
+	eagerTime   = 5 * time.Second
+	// Otherwise it asks after one now and then, in case all its neighbours are as overloaded as itself.
+	idleProbePeriod = 20 * time.Second
+)
+
+// lookout builds the steward's view: from the beats of its neighbours, and
+// from the answers of some strangers, drawn at random, which let a range go
+// straight to a distant copyset instead of seeping there.
+type lookout struct {
+	*Steward
+	layout     *placement.Layout
+	told       map[keyspace.NodeID]told
+	eagerUntil time.Duration
+	nextProbe  time.Duration
+}
+
+// told is what a stranger said of itself.
+type told struct {
+	placement.Node
+	until time.Duration
+}
+
+func (l *lookout) look() *placement.View {
+	if fleet := l.cfg.Directory.Fleet(); l.layout == nil || l.layout.Fleet != fleet {
+		l.layout = placement.NewLayout(fleet)
+	}
+	for _, set := range l.layout.Of(l.cfg.Node) {
+		for _, id := range set {
+			if id != l.cfg.Node {
+				l.cfg.Liveness.Watch(id)
+			}
+		}
+	}
+	now := l.now()
+	v := &placement.View{Layout: l.layout, Self: l.cfg.Node, Nodes: map[keyspace.NodeID]*placement.Node{}}
+	for id, t := range l.told {
+		if now > t.until {
+			delete(l.told, id)
+		} else {
+			v.Nodes[id] = &t.Node
+		}
+	}
+	for id, n := range l.cfg.Liveness.All() {
+		if load, ok := readLoad(n.Load); ok || !n.Fit() {
+			v.Nodes[id] = &placement.Node{Down: !n.Fit(), Closed: n.Leaving || n.Full || l.justBack(id), Load: load}
+		}
+	}
+	v.Nodes[v.Self] = &placement.Node{Closed: !l.receiver.open(), Load: l.receiver.load()}
+	return v
+}
+
+func readLoad(encoded string) (placement.Load, bool) {
+	r := wire.ReadString(encoded)
+	load := placement.ReadLoad(&r)
+	return load, r.Err() == nil
+}
+
+// justBack reports whether a node was down a moment ago. One that we have only just met was not.
+func (l *lookout) justBack(id keyspace.NodeID) bool {
+	if l.view == nil || l.view.Nodes[id] == nil {
+		return false
+	}
+	was := l.view.Nodes[id]
+	return (was.Down || was.Closed) && l.wellFor(id) < settleTime
+}
+
+// wellFor returns for how long a neighbour has been live, if it is fit.
+func (l *lookout) wellFor(id keyspace.NodeID) time.Duration {
+	if n := l.cfg.Liveness.Get(id); n.Fit() && !n.Full {
+		return l.now() - n.Since
+	}
+	return 0
+}
+
+// probe asks strangers for their loads, for the next round.
+func (l *lookout) probe(moving bool) {
+	now, sets := l.now(), 0
+	if moving {
+		l.eagerUntil = now + eagerTime
+	}
+	switch {
+	case now < l.eagerUntil:
+		sets = eagerProbes
+	case now >= l.nextProbe:
+		sets, l.nextProbe = 1, now+idleProbePeriod
+	}
+	for range sets {
+		for _, id := range l.layout.Sets[l.cfg.Runtime.Random()%uint64(len(l.layout.Sets))] {
+			if id != l.cfg.Node && l.cfg.Liveness.Get(id).Boot == 0 {
+				l.send(id, message{kind: ask})
+			}
+		}
+	}
+}
+
+func (l *lookout) hear(id keyspace.NodeID, n placement.Node) {
+	l.told[id] = told{Node: n, until: l.now() + l.period*5/4}
+}
+
+func (l *lookout) shun(id keyspace.NodeID) {
+	l.told[id] = told{Node: placement.Node{Down: true}, until: l.now() + shunTime}
+}

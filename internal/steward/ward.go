@@ -1,0 +1,89 @@
+package steward
+
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/multiraft"
+	"github.com/larchkv/larch/internal/placement"
+)
+
+// silenceLimit is how long a follower may ignore its leader, on a node that is
+// well, before it is replaced. It leaves time to rebuild it within the minute.
+const silenceLimit = 30 * time.Second
+
+// ward is a range that is led here.
+type ward struct {
+	placement.Range
+	estimated bool // its size is a guess
+
+	seen      time.Duration // the round in which it was last led
+	changed   time.Duration // when it was first led, or its descriptor last changed
+	restUntil time.Duration // it is not to be moved before
+	published uint64        // an epoch that the directory is known to have
+
+	move        *move   // under way
+	splitting   bool    // being surveyed or split
+	indivisible float64 // a size at which it was found to have no middle
+}
+
+// enrol brings the wards up to date, and returns them in order of id.
+func (s *Steward) enrol(replicas []multiraft.Status) (led []*ward) {
+	now := s.now()
+	for i := range replicas {
+		status := &replicas[i]
+		if !status.Leading {
+			continue
+		}
+		w := s.wards[status.Range.ID]
+		if w == nil {
+			w = &ward{}
+			s.wards[status.Range.ID] = w
+		}
+		w.seen = now
+		s.refresh(w, status)
+		led = append(led, w)
+	}
+	if len(led) < len(s.wards) {
+		for id, w := range s.wards {
+			if w.seen != now && w.move == nil {
+				delete(s.wards, id)
+			}
+		}
+	}
+	return led
+}
+
+func (s *Steward) refresh(w *ward, status *multiraft.Status) {
+	if w.Descriptor == nil || w.Epoch != status.Range.Epoch {
+		w.changed = s.now()
+	}
+	w.Descriptor, w.estimated = status.Range, status.Estimated
+	w.Weight[placement.Count], w.Weight[placement.Bytes] = 1, float64(max(status.Bytes, 0))
+	w.Lagging, w.Broken = w.Lagging[:0], w.Broken[:0]
+	for _, m := range w.Members {
+		f := follower(status, m.Node)
+		switch {
+		case m.Node == s.cfg.Node:
+		case f.Lost || f.Silent > silenceLimit && s.lookout.wellFor(m.Node) > silenceLimit:
+			w.Broken = append(w.Broken, m.Node)
+		case !f.Current:
+			w.Lagging = append(w.Lagging, m.Node)
+		}
+	}
+}
+
+// follower returns the leader's view of a member, which is blank for one that Raft has yet to hear of.
+func follower(status *multiraft.Status, node keyspace.NodeID) multiraft.Follower {
+	for _, f := range status.Followers {
+		if f.Node == node {
+			return f
+		}
+	}
+	return multiraft.Follower{}
+}
+
+// busy reports whether the steward is doing something to w.
+func (w *ward) busy() bool { return w.move != nil || w.splitting }
+
+func (w *ward) bytes() float64 { return w.Weight[placement.Bytes] }
