@@ -161,7 +161,7 @@ func (c *Cache) hear(records ...command.Record) {
 	c.Apply(records, 0)
 }
 
-// put keeps rec unless it is out of date, and reports whether its content is news.
+// put keeps rec unless it is no news.
 func (c *Cache) put(rec command.Record) bool {
 	old := c.get(rec.Name)
 	if rec.Epoch < old.Epoch || rec.Epoch == old.Epoch && rec.Version <= old.Version {
@@ -176,5 +176,5 @@ func (c *Cache) put(rec command.Record) bool {
 	} else {
 		c.ranges[rec.Name] = rec
 	}
-	return rec.Epoch != old.Epoch || rec.Value != old.Value
+	return true
 }

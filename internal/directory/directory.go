@@ -53,6 +53,7 @@ type Directory struct {
 	blocks  blocks
 	sponsor sponsor
 
+	charter *Charter // if the node was named to init
 	// founding is the charter's records, until the directory is known to have them.
 	founding   []command.Record
 	announcing turn
@@ -71,7 +72,7 @@ func Open(cfg Config) (*Directory, error) {
 		return nil, err
 	}
 	if charter != nil && charter.Cluster == cfg.Cluster {
-		d.founding = charter.records()
+		d.charter, d.founding = charter, charter.records()
 		d.hear(d.founding...)
 	}
 	cfg.Mux.Handle(peer.Directory, d.gossip.receive)
@@ -89,22 +90,20 @@ func (d *Directory) Start(router command.Submitter) {
 }
 
 // Founding returns the ranges that this node is to found, or has: none unless it was named to init.
-func (d *Directory) Founding() ([]*keyspace.Descriptor, error) {
-	charter, err := Pledged(d.cfg.Files)
-	if err != nil || charter == nil || charter.Cluster != d.cfg.Cluster {
-		return nil, err
+func (d *Directory) Founding() (mine []*keyspace.Descriptor) {
+	if d.charter == nil {
+		return nil
 	}
-	var mine []*keyspace.Descriptor
-	for _, r := range charter.ranges() {
-		if _, member := r.On(d.cfg.Self.ID); member {
+	for _, r := range d.charter.ranges() {
+		if m, member := r.On(d.cfg.Self.ID); member && m.Store.Disk == d.cfg.Self.Store.Disk {
 			mine = append(mine, r)
 		}
 	}
-	return mine, nil
+	return mine
 }
 
 // Established reports whether the directory range has been seen to take writes.
-func (d *Directory) Established() bool { return d.Version() > 0 }
+func (d *Directory) Established() bool { return d.Record(settingsName).Version > 0 }
 
 func (d *Directory) upkeep() {
 	d.gossip.tick()

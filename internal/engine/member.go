@@ -1,14 +1,24 @@
 package engine
 
 import (
+	"sync"
+	"time"
+
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/directory"
+	"github.com/larchkv/larch/internal/forward"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/liveness"
 	"github.com/larchkv/larch/internal/multiraft"
+	"github.com/larchkv/larch/internal/peer"
+	"github.com/larchkv/larch/internal/route"
 	"github.com/larchkv/larch/internal/sched"
+	"github.com/larchkv/larch/internal/steward"
 	"github.com/larchkv/larch/internal/store"
 )
+
+// clockPatience is how long a starting node waits to hear the cluster's time before it goes by its own.
+const clockPatience = 2 * time.Second
 
 // Member is a node that is part of a cluster. Its methods never block.
 type Member struct {
@@ -17,38 +27,112 @@ type Member struct {
 	Liveness  *liveness.Tracker
 	Host      *multiraft.Host
 	Directory *directory.Directory
-	// Router runs calls wherever their ranges are led.
-	Router command.Submitter
+	Router    *route.Router // runs calls wherever their ranges are led
+
+	rt      sched.Runtime
+	started time.Duration
+	steward *steward.Steward
+
+	mu     sync.Mutex
+	routed *directory.Fleet // whose nodes the router has
 }
 
 func assemble(cfg Config, s *store.Store) (*Member, error) {
-	m := &Member{Identity: s.Identity(), Clock: sched.NewClusterClock(cfg.Runtime)}
+	rt := cfg.Runtime
+	m := &Member{Identity: s.Identity(), Clock: sched.NewClusterClock(rt), rt: rt}
 	network := cfg.Connect(m.Identity, m.address)
-	m.Liveness = liveness.New(liveness.Config{Runtime: cfg.Runtime, Clock: m.Clock, Network: network, Mux: cfg.Mux})
-	var err error
-	m.Directory, err = directory.Open(directory.Config{
-		Cluster: m.Cluster, Self: directory.Node{ID: m.Node, Addr: cfg.Addr, Zone: cfg.Zone, Store: m.Store},
-		Runtime: cfg.Runtime, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Files: s, Logger: cfg.Logger,
-	})
-	if err != nil {
+	m.Liveness = liveness.New(liveness.Config{Runtime: rt, Clock: m.Clock, Network: network, Mux: cfg.Mux})
+	m.Router = route.New(route.Config{Runtime: rt, Clock: m.Clock, Links: forward.New(forward.Config{
+		Self: m.Node, Runtime: rt, Clock: m.Clock, Network: network, Mux: cfg.Mux, Host: local{m}, Locate: local{m}.locate,
+	})})
+	if err := m.open(cfg, s, network); err != nil {
 		return nil, err
 	}
-	m.Host, err = multiraft.Open(multiraft.Config{
-		Store: s, Runtime: cfg.Runtime, Clock: m.Clock, Network: network, Mux: cfg.Mux, Liveness: m.Liveness,
-		Observer: cfg.Observer, Logger: cfg.Logger, Tuning: cfg.Host,
-		OnRange: func(*keyspace.Descriptor) {}, OnRecords: m.Directory.Apply,
+	m.steward = steward.New(steward.Config{
+		Node: m.Node, Store: m.Store, Runtime: rt, Network: network, Mux: cfg.Mux,
+		Liveness: m.Liveness, Directory: m.Directory, Host: m.Host, Logger: cfg.Logger, Tuning: cfg.Steward,
 	})
-	if err != nil {
-		return nil, err
+
+	m.Directory.OnChange(m.learn)
+	m.learnNodes()
+	for _, d := range m.Directory.Ranges() {
+		m.learnRange(d)
 	}
-	m.Router = m.Host
+	m.started = rt.Now()
 	m.Liveness.Start(m.report)
 	m.Directory.Start(m.Router)
+	m.steward.Start()
 	return m, nil
+}
+
+// open loads the directory and the replicas, and founds those that the node's charter gives it.
+func (m *Member) open(cfg Config, s *store.Store, network peer.Network) (err error) {
+	m.Directory, err = directory.Open(directory.Config{
+		Cluster: m.Cluster, Self: directory.Node{ID: m.Node, Addr: cfg.Addr, Zone: cfg.Zone, Store: m.Store},
+		Runtime: m.rt, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Files: s, Logger: cfg.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	m.Host, err = multiraft.Open(multiraft.Config{
+		Store: s, Runtime: m.rt, Clock: m.Clock, Network: network, Mux: cfg.Mux, Liveness: m.Liveness,
+		Observer: cfg.Observer, Logger: cfg.Logger, Tuning: cfg.Host,
+		OnRange: m.Router.Learn, OnRecords: m.Directory.Apply,
+	})
+	if err != nil {
+		return err
+	}
+	for _, d := range m.Directory.Founding() {
+		if err := m.Host.Found(d); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// local unties a knot: the router needs its links, they need the host, and the host tells the router of its ranges.
+type local struct{ *Member }
+
+func (l local) Submit(calls []*command.Call) { l.Host.Submit(calls) }
+
+func (l local) locate(q *command.Request) *keyspace.Descriptor { return l.Router.Locate(q) }
+
+func (m *Member) learn(records []command.Record) {
+	m.learnNodes()
+	for _, rec := range records {
+		if d, ok := directory.ParseRange(rec); ok {
+			m.learnRange(d)
+		}
+	}
+}
+
+func (m *Member) learnRange(d *keyspace.Descriptor) {
+	m.Router.Learn(d)
+	m.Host.Learn(d)
+}
+
+func (m *Member) learnNodes() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	fleet := m.Directory.Fleet()
+	if fleet == m.routed {
+		return
+	}
+	m.routed = fleet
+	var ids []keyspace.NodeID
+	for _, n := range fleet.Nodes {
+		if n.State != directory.Removed {
+			ids = append(ids, n.ID)
+		}
+	}
+	m.Router.SetNodes(ids)
 }
 
 func (m *Member) address(id keyspace.NodeID) string {
 	n, _ := m.Directory.Fleet().Node(id)
+	if n.State == directory.Removed {
+		return "" // another node may have it by now
+	}
 	return n.Addr
 }
 
@@ -56,12 +140,19 @@ func (m *Member) report() liveness.Report {
 	health := m.Host.Health()
 	return liveness.Report{
 		Store: m.Store, Stalled: health.Stalled, Leaving: health.Leaving, Full: health.Full,
-		Directory: m.Directory.Version(),
+		Directory: m.Directory.Version(), Load: m.steward.Load(),
 	}
 }
 
-// Ready reports whether the node has a map of a working cluster, and so can route commands.
-func (m *Member) Ready() bool { return m.Directory.Established() }
+// Ready reports whether the node can route commands: it has a map of a cluster
+// that has worked, and has heard the time by which to date them.
+func (m *Member) Ready() bool {
+	heard := len(m.Directory.Fleet().Nodes) == 1 || m.rt.Now()-m.started > clockPatience
+	for _, n := range m.Liveness.All() {
+		heard = heard || n.Boot != 0
+	}
+	return heard && m.Directory.Established()
+}
 
 // Split divides the range that holds key, if it is led here; see multiraft.Host.Split.
 func (m *Member) Split(key string, done func(error)) {
