@@ -1,30 +1,148 @@
-// Package resp is the Redis port.
+// Package resp is the Redis port: any key, for an ordinary Redis client.
+//
+// A connection's commands run concurrently and are answered in order. Those on
+// one key take effect in the order sent, because the connection has at most one
+// request for a key in flight or in doubt; see pipeline.
+//
+// Each connection has two goroutines, one that reads and one that writes, and
+// nothing else is spent per command. What a connection holds in memory is
+// metered: beyond its share it is first read no further, and at last closed.
 package resp
 
 import (
+	"cmp"
+	"crypto/tls"
+	"errors"
 	"log/slog"
 	"net"
+	"sync"
+	"time"
 
+	"github.com/larchkv/larch/internal/auth"
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/sched"
 )
 
-// Config is what a Server needs.
+// Defaults for Config.
+const (
+	DefaultMaxConnections = 10_000
+	DefaultMemoryBytes    = 256 << 20
+	DefaultPatience       = 30 * time.Second
+)
+
+// acceptRetry is the wait after a failed accept, which usually means that file descriptors ran out.
+const acceptRetry = 50 * time.Millisecond
+
+// Config is what a Server needs. Zero limits stand for the defaults.
 type Config struct {
+	// Submitter must hand back a write that ended Unknown in such a state that
+	// submitting it again cannot apply it twice, as a route.Router does.
 	Submitter command.Submitter
-	Clock     *sched.ClusterClock
+	Clock     *sched.ClusterClock // dates writes when they are read
+	Gate      *auth.Gate          // nil lets everyone in
+	TLS       *tls.Config         // nil for plain TCP
 	Logger    *slog.Logger
-	Version   string
+	Version   string // Larch's own, for INFO
+
+	MaxConnections int
+	// MemoryBytes is shared by the connections that hold more than a small allowance.
+	MemoryBytes int64
+	// Patience is how long a client may take to authenticate, to go on with a
+	// command that it has begun, or to take some of its replies.
+	Patience time.Duration
 }
 
 // Server serves Redis clients.
-type Server struct{}
+type Server struct {
+	cfg           Config
+	started       time.Time
+	budget        budget
+	running       sync.WaitGroup
+	largeListings chan struct{} // a semaphore
 
-// New returns a Server.
-func New(Config) *Server { return &Server{} }
+	mu        sync.Mutex
+	listeners []net.Listener
+	conns     map[*conn]struct{}
+	accepted  int64
+	closed    bool
+}
 
-// Serve serves l until Close.
-func (s *Server) Serve(l net.Listener) error { return nil }
+// New returns a Server with no listener.
+func New(cfg Config) *Server {
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	cfg.MaxConnections = cmp.Or(cfg.MaxConnections, DefaultMaxConnections)
+	cfg.MemoryBytes = cmp.Or(cfg.MemoryBytes, DefaultMemoryBytes)
+	cfg.Patience = cmp.Or(cfg.Patience, DefaultPatience)
+	return &Server{
+		cfg: cfg, started: time.Now(), budget: budget{limit: cfg.MemoryBytes},
+		largeListings: make(chan struct{}, maxLargeListings), conns: map[*conn]struct{}{},
+	}
+}
 
-// Close closes the listeners and every connection.
-func (s *Server) Close() {}
+// Serve accepts from l until it or the Server is closed, and then returns nil.
+func (s *Server) Serve(l net.Listener) error {
+	s.mu.Lock()
+	s.listeners = append(s.listeners, l)
+	if s.closed {
+		l.Close()
+	}
+	s.mu.Unlock()
+	for failing := false; ; {
+		raw, err := l.Accept()
+		switch {
+		case err == nil:
+			s.admit(raw)
+		case errors.Is(err, net.ErrClosed):
+			return nil
+		default:
+			if !failing {
+				s.cfg.Logger.Warn("the Redis port cannot accept connections", "error", err)
+			}
+			time.Sleep(acceptRetry)
+		}
+		failing = err != nil
+	}
+}
+
+func (s *Server) admit(raw net.Conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed || len(s.conns) >= s.cfg.MaxConnections {
+		if !s.closed && s.cfg.TLS == nil {
+			// A new socket's buffer is empty, so this does not wait.
+			raw.Write([]byte("-ERR max number of clients reached; use fewer connections, or another node\r\n"))
+		}
+		raw.Close()
+		return
+	}
+	s.accepted++
+	c := newConn(s, raw, s.accepted)
+	s.conns[c] = struct{}{}
+	s.running.Go(func() {
+		c.serve()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.conns, c)
+	})
+}
+
+// Connections counts the open connections.
+func (s *Server) Connections() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.conns)
+}
+
+// Close closes the listeners and every connection. Commands in flight may still take effect.
+func (s *Server) Close() {
+	s.mu.Lock()
+	s.closed = true
+	for _, l := range s.listeners {
+		l.Close()
+	}
+	for c := range s.conns {
+		c.close()
+	}
+	s.mu.Unlock()
+	s.running.Wait()
+}

@@ -1,0 +1,109 @@
+// Package auth decides who a caller is and what it may do. All three doors ask
+// it, so a token means the same at each.
+//
+// A token is a name and 130 random bits. The directory keeps only its SHA-256,
+// which needs no salt or stretching at that strength. No error or log line ever
+// holds a token. A Session checks its record again whenever it is used, so a
+// revocation reaches open connections as soon as the node's cache has it.
+package auth
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/larchkv/larch/internal/command"
+)
+
+// Role is how much a caller may do; each includes those before it. The numbers are part of the disk format.
+type Role uint8
+
+// The roles.
+const (
+	Read  Role = iota + 1 // read keys
+	Write                 // and change them
+	Admin                 // and inspect and operate the cluster, tokens included
+	Node                  // and found or join it; only a node's certificate confers this
+)
+
+var roleNames = [...]string{"none", Read: "read", Write: "write", Admin: "admin", Node: "node"}
+
+// String names r.
+func (r Role) String() string { return roleNames[r] }
+
+// ParseRole returns the role of that name, if a token can have it.
+func ParseRole(name string) (Role, error) {
+	for r := Read; r <= Admin; r++ {
+		if name == r.String() {
+			return r, nil
+		}
+	}
+	return 0, fmt.Errorf("the role must be read, write or admin, not %q", name)
+}
+
+// Errors that say why a caller is not known.
+var (
+	ErrNoToken  = errors.New("this cluster needs a token; an admin makes one with `larch token create`")
+	ErrBadToken = errors.New("the token is wrong or has been revoked")
+)
+
+// Grant is what a caller may do.
+type Grant struct {
+	Role   Role
+	Prefix string // every key that it touches must start with this
+}
+
+// Require says why g falls short of a role, if it does.
+func (g Grant) Require(role Role) error {
+	switch {
+	case g.Role >= role:
+		return nil
+	case role == Node:
+		return errors.New("only a node's certificate allows this")
+	}
+	return fmt.Errorf("this needs the %s role, and the token has the %s role", role, g.Role)
+}
+
+// Permit says why g does not allow a command on key, if it does not. A scan
+// must lie wholly within the prefix: a refusal is plainer than a shortened answer.
+func (g Grant) Permit(key string, c *command.Command) error {
+	needs := Read
+	if c.Op.System() {
+		needs = Node
+	} else if c.Op.Writes() {
+		needs = Write
+	}
+	if err := g.Require(needs); err != nil || g.Prefix == "" {
+		return err
+	}
+	if !strings.HasPrefix(key, g.Prefix) {
+		return fmt.Errorf("the token allows only keys that start with %q", g.Prefix)
+	}
+	if c.Op == command.Scan {
+		if limit := prefixEnd(g.Prefix); limit != "" && (c.End == "" || c.End > limit) {
+			return fmt.Errorf("the token allows only keys that start with %q: end the range at %q or before", g.Prefix, limit)
+		}
+	}
+	return nil
+}
+
+// PermitRequest is Permit for every command of q.
+func (g Grant) PermitRequest(q *command.Request) error {
+	for i := range q.Commands {
+		if err := g.Permit(q.Key, &q.Commands[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// prefixEnd returns the first key after all those that start with prefix, or "" if there is none.
+func prefixEnd(prefix string) string {
+	end := []byte(prefix)
+	for i := len(end) - 1; i >= 0; i-- {
+		if end[i]++; end[i] != 0 {
+			return string(end[:i+1])
+		}
+	}
+	return ""
+}

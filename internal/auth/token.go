@@ -1,0 +1,104 @@
+package auth
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+
+	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/wire"
+)
+
+// RecordPrefix, followed by a token's name, names its record in the directory.
+// The record of a revoked token is empty.
+const RecordPrefix = "token/"
+
+// A token reads larch.NAME.SECRET. The fixed start lets scanners find one that has leaked.
+const tokenPrefix = "larch."
+
+var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,63}$`)
+
+// Issue makes a token, and the value of the record by which it will be known.
+func Issue(name string, g Grant) (token, record string, err error) {
+	switch {
+	case !validName.MatchString(name):
+		return "", "", errors.New("a token's name must be 1 to 64 letters, digits, dashes or underscores, and start with a letter or digit")
+	case g.Role < Read || g.Role > Admin:
+		return "", "", errors.New("the role must be read, write or admin")
+	case g.Role == Admin && g.Prefix != "":
+		return "", "", errors.New("an admin token cannot have a prefix, since it could make itself a token without one")
+	case len(g.Prefix) > command.MaxKeyBytes:
+		return "", "", fmt.Errorf("a prefix may be at most %d bytes long", command.MaxKeyBytes)
+	}
+	token = tokenPrefix + name + "." + rand.Text()
+	hash := sha256.Sum256([]byte(token))
+	return token, string(wire.Bytes(wire.Bytes([]byte{byte(g.Role)}, g.Prefix), hash[:])), nil
+}
+
+// Describe returns what a record's token grants, and false if there is no such token.
+func Describe(record string) (Grant, bool) {
+	g, hash := readRecord(record)
+	return g, hash != nil
+}
+
+func readRecord(record string) (g Grant, hash []byte) {
+	r := wire.ReadString(record)
+	g, hash = Grant{Role: Role(r.Byte()), Prefix: r.Text()}, r.Bytes()
+	if r.Err() != nil || g.Role < Read || g.Role > Admin || len(hash) != sha256.Size {
+		return Grant{}, nil
+	}
+	return g, hash
+}
+
+// Gate checks tokens. A nil Gate is an open one: it lets everyone do everything.
+type Gate struct {
+	// Record returns the value of a directory record, or "". It must be cheap.
+	Record func(name string) string
+}
+
+// Login checks a token.
+func (g *Gate) Login(token string) (Session, error) {
+	if g == nil {
+		return Vouch(Node), nil
+	}
+	if token == "" {
+		return Session{}, ErrNoToken
+	}
+	name, _, _ := strings.Cut(strings.TrimPrefix(token, tokenPrefix), ".")
+	if !validName.MatchString(name) {
+		return Session{}, ErrBadToken
+	}
+	s := Session{gate: g, name: RecordPrefix + name}
+	s.record = g.Record(s.name)
+	grant, want := readRecord(s.record)
+	if got := sha256.Sum256([]byte(token)); subtle.ConstantTimeCompare(got[:], want) != 1 {
+		return Session{}, ErrBadToken
+	}
+	s.grant = grant
+	return s, nil
+}
+
+// Session is a caller's standing. The zero Session has none.
+type Session struct {
+	grant        Grant
+	gate         *Gate // nil if the session does not rest on a token
+	name, record string
+}
+
+// Vouch returns the session of a caller that has proved its role in another way.
+func Vouch(role Role) Session { return Session{grant: Grant{Role: role}} }
+
+// Grant returns what the caller may do now. Doors ask once for each batch of commands.
+func (s Session) Grant() (Grant, error) {
+	switch {
+	case s.grant.Role == 0:
+		return Grant{}, ErrNoToken
+	case s.gate != nil && s.gate.Record(s.name) != s.record:
+		return Grant{}, ErrBadToken
+	}
+	return s.grant, nil
+}

@@ -1,0 +1,285 @@
+package resp
+
+import (
+	"sync"
+	"time"
+
+	"github.com/larchkv/larch/internal/command"
+)
+
+const (
+	// A connection is read no further while it has this many parts without a
+	// reply, or this many bytes in them and in the values that it expects for them.
+	maxPendingParts = 4096
+	maxPendingBytes = 16 << 20
+	// partBytes is what a part costs in memory besides its strings, its lane included.
+	partBytes = 768
+	// firstValueGuess is the size expected of a value until the connection has seen some.
+	firstValueGuess = 128 << 10
+	// maxDoubtBytes bounds the unsettled writes of a connection. Beyond it, new writes are refused.
+	maxDoubtBytes = 4 << 20
+)
+
+// Reasons for TRYAGAIN that arise in a connection itself.
+const (
+	behindDoubt   = "an earlier write to this key on this connection is not settled yet"
+	behindFailure = "an earlier command on this key did not get through"
+	tooManyDoubts = "too many earlier writes on this connection are not settled yet"
+)
+
+// task is one Redis command, from its parsing to its reply.
+type task struct {
+	parts   []part // one for each key
+	one     [1]part
+	waiting int           // parts without an outcome
+	born    time.Duration // the cluster time at which it was read
+	resp3   bool
+	lenient bool                       // a key of the wrong type counts as missing, as it does for MGET in Redis
+	render  func([]byte, *task) []byte // if nil, the reply is text
+	text    []byte
+	next    *task
+}
+
+// part is what a task does to one key.
+type part struct {
+	task    *task
+	key     string
+	command command.Command
+	next    *part // in its lane
+	slot    int   // its place in the request that carries it
+	bytes   int   // as counted in pipeline.bytes
+
+	status command.Status
+	reason string
+	result command.Result
+}
+
+var (
+	spareTasks = sync.Pool{New: func() any { return new(task) }}
+	spareLanes = sync.Pool{New: func() any { return new(lane) }}
+)
+
+// add gives t a part. All must be added before t enters a pipeline.
+func (t *task) add(key string, c command.Command) {
+	if t.parts == nil {
+		t.parts = t.one[:0]
+	}
+	t.parts = append(t.parts, part{task: t, key: key, command: c})
+}
+
+func (t *task) release() {
+	*t = task{}
+	spareTasks.Put(t)
+}
+
+// lane is a key with work outstanding on a connection.
+type lane struct {
+	command.Call
+	inbox      *inbox
+	head, tail *part // in the order sent
+	flying     int   // how many of them, from the head, the call carries
+	doubtBytes int   // not zero while the call is a write whose outcome is unknown
+}
+
+// Answer implements command.Caller.
+func (l *lane) Answer(*command.Call) { l.inbox.put(l) }
+
+// pipeline orders the commands of one connection. It does no I/O and takes no lock.
+//
+// A key has one lane, and a lane has one call. What queues behind that call goes
+// next as one request, so a hot key is not held to one command a round trip.
+// A write that ends Unknown could still apply after a later one, so its lane
+// stays, refusing all commands, until submitting it again has settled it.
+type pipeline struct {
+	inbox      *inbox
+	head, tail *task // awaiting their replies, in the order sent
+	lanes      map[string]*lane
+	ready      []*lane // with parts queued and no call out
+	doubted    []*lane // to be submitted again
+
+	parts, bytes int
+	expected     int // values that Gets have yet to bring
+	valueGuess   int
+	doubtBytes   int
+}
+
+func newPipeline(in *inbox) pipeline {
+	return pipeline{inbox: in, lanes: map[string]*lane{}, valueGuess: firstValueGuess}
+}
+
+// full reports whether the connection should wait before it adds a task.
+func (p *pipeline) full(maxBytes int) bool {
+	return p.head != nil && (p.parts >= maxPendingParts || p.bytes+p.expected*p.valueGuess >= maxBytes)
+}
+
+func (p *pipeline) add(t *task) {
+	if p.head == nil {
+		p.head = t
+	} else {
+		p.tail.next = t
+	}
+	p.tail, t.waiting = t, len(t.parts)
+	p.parts += max(len(t.parts), 1)
+	p.bytes += len(t.text)
+	for i := range t.parts {
+		p.enqueue(&t.parts[i])
+	}
+}
+
+func (p *pipeline) enqueue(part *part) {
+	c := &part.command
+	part.bytes = partBytes + len(part.key) + len(c.ID) + len(c.Value) + len(c.Expect)
+	p.bytes += part.bytes
+	if c.Op == command.Get {
+		p.expected++
+	}
+	l := p.lanes[part.key]
+	switch {
+	case l != nil && l.doubtBytes > 0:
+		p.finish(part, command.Unavailable, behindDoubt)
+	case p.doubtBytes > maxDoubtBytes && c.Op.Writes():
+		p.finish(part, command.Overloaded, tooManyDoubts)
+	case l != nil:
+		l.tail.next, l.tail = part, part
+	default:
+		l = spareLanes.Get().(*lane)
+		l.Key, l.Caller, l.inbox, l.head, l.tail = part.key, l, p.inbox, part, part
+		p.lanes[part.key] = l
+		p.ready = append(p.ready, l)
+	}
+}
+
+// dispatch appends a call for each ready lane.
+func (p *pipeline) dispatch(calls []*command.Call) []*command.Call {
+	for _, l := range p.ready {
+		l.pack()
+		calls = append(calls, &l.Call)
+	}
+	clear(p.ready)
+	p.ready = p.ready[:0]
+	return calls
+}
+
+// redispatch appends the calls that are in doubt and not already out, just as they were.
+func (p *pipeline) redispatch(calls []*command.Call) []*command.Call {
+	for _, l := range p.doubted {
+		calls = append(calls, &l.Call)
+	}
+	p.doubted = nil
+	return calls
+}
+
+// pack makes a request of as many queued parts as can share one: writes, then
+// reads. Those reads all see one state, so equal ones share a command.
+func (l *lane) pack() {
+	clear(l.Commands)
+	l.Request = command.Request{Key: l.Key, Commands: l.Commands[:0], Born: l.head.task.born}
+	writes, bytes := 0, 0
+	for part := l.head; part != nil && len(l.Commands) < command.MaxCommands; part = part.next {
+		op := part.command.Op
+		if op.Writes() {
+			bytes += part.bytes
+			if writes < len(l.Commands) || writes > 0 && bytes > command.MaxRequestBytes/2 {
+				return
+			}
+			writes++
+		}
+		for part.slot = min(writes, len(l.Commands)); part.slot < len(l.Commands) && l.Commands[part.slot].Op != op; {
+			part.slot++
+		}
+		if part.slot == len(l.Commands) {
+			l.Commands = append(l.Commands, part.command)
+		}
+		l.flying++
+	}
+}
+
+// settle takes a lane whose call has been answered.
+func (p *pipeline) settle(l *lane) {
+	if l.doubtBytes > 0 {
+		p.settleDoubt(l)
+		return
+	}
+	for ; l.flying > 0; l.flying-- {
+		if l.Status == command.Done {
+			l.head.result = l.Results[l.head.slot]
+		}
+		p.finish(l.head, l.Status, l.Reason)
+		l.head = l.head.next
+	}
+	// What queued behind a failure has waited long enough, and would most likely share it.
+	for ; l.Status != command.Done && l.head != nil; l.head = l.head.next {
+		p.finish(l.head, command.Unavailable, behindFailure)
+	}
+	switch {
+	case l.Status == command.Unknown && l.Writes():
+		l.tail, l.doubtBytes = nil, partBytes+l.Size()
+		p.doubtBytes += l.doubtBytes
+		p.doubted = append(p.doubted, l)
+	case l.head != nil:
+		p.ready = append(p.ready, l)
+	default:
+		p.retire(l)
+	}
+}
+
+// settleDoubt needs an answer that binds every copy. A refusal speaks only for its own.
+func (p *pipeline) settleDoubt(l *lane) {
+	if l.Status != command.Done && l.Status != command.Stale {
+		p.doubted = append(p.doubted, l)
+		return
+	}
+	p.doubtBytes -= l.doubtBytes
+	p.retire(l)
+}
+
+func (p *pipeline) retire(l *lane) {
+	delete(p.lanes, l.Key)
+	clear(l.Commands)
+	clear(l.Results)
+	commands, results := l.Commands[:0], l.Results[:0]
+	*l = lane{}
+	l.Commands, l.Results = commands, results
+	spareLanes.Put(l)
+}
+
+func (p *pipeline) finish(part *part, status command.Status, reason string) {
+	part.status, part.reason = status, reason
+	part.task.waiting--
+	if part.command.Op == command.Get {
+		size := len(part.result.Value)
+		p.expected--
+		p.valueGuess = max(size, p.valueGuess-p.valueGuess/8)
+		part.bytes += size
+		p.bytes += size
+	}
+}
+
+// answerable reports whether the oldest task has its outcome.
+func (p *pipeline) answerable() bool { return p.head != nil && p.head.waiting == 0 }
+
+// reply appends the reply to the oldest task, and forgets it.
+func (p *pipeline) reply(out []byte) []byte {
+	t := p.head
+	if p.head = t.next; p.head == nil {
+		p.tail = nil
+	}
+	out = t.appendReply(out)
+	p.parts -= max(len(t.parts), 1)
+	p.bytes -= len(t.text)
+	for i := range t.parts {
+		p.bytes -= t.parts[i].bytes
+	}
+	t.release()
+	return out
+}
+
+// inDoubt reports whether a write is unsettled on any key that covers says yes to.
+func (p *pipeline) inDoubt(covers func(key string) bool) bool {
+	for key, l := range p.lanes {
+		if l.doubtBytes > 0 && covers(key) {
+			return true
+		}
+	}
+	return false
+}
