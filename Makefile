@@ -2,13 +2,20 @@
 
 GO ?= go
 
-.PHONY: build demo test lint test-unit test-processes clean
+.PHONY: build demo sim test lint test-unit test-processes clean
 
 build: ## Build bin/larch, one static binary
 	CGO_ENABLED=0 $(GO) build -trimpath -o bin/larch ./cmd/larch
 
 demo: build ## Sell stock on a local cluster while ranges split and a node dies
 	bin/larch demo
+
+SEEDS ?= 1000
+FROM ?= 1
+
+sim: ## Simulate SEEDS seeds starting at FROM, or replay one with its trace: make sim SEED=7
+	CGO_ENABLED=0 $(GO) build -trimpath -o bin/sim ./internal/sim/cmd/sim
+	bin/sim $(if $(SEED),seed $(SEED),span --from $(FROM) --count $(SEEDS))
 
 test: lint test-unit test-processes ## Everything that must pass before a change lands
 

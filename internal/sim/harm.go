@@ -57,7 +57,7 @@ func (r *run) excuseLostWitness() {
 		for _, s := range m.Replicas() {
 			if m != r.harmed && slices.Contains(s.Waiting, r.harmed.ID) {
 				r.Logf("the operator tells %v not to wait in r%d", m, s.Range.ID)
-				r.Events[OperatorNeeded]++
+				m.Events[OperatorNeeded]++
 				m.Do(func(member *engine.Member) { member.Host.StopWaiting(s.Range.ID, func(error) {}) })
 			}
 		}

@@ -74,7 +74,12 @@ func Run(seed uint64, trace io.Writer) Result {
 
 	result := Result{
 		Seed: seed, Digest: w.Digest(), Commands: r.load.Answered, Faults: r.faults,
-		Elapsed: w.Now(), Recovery: recovery, Events: r.Events,
+		Elapsed: w.Now(), Recovery: recovery, Events: map[observe.Event]int{},
+	}
+	for _, m := range r.Machines {
+		for e, n := range m.Events {
+			result.Events[e] += n
+		}
 	}
 	if r.Close(); w.Failure() != nil {
 		result.Failure = w.Failure().Error()
@@ -167,7 +172,7 @@ func (r *run) inspect() {
 	if r.load.Answered-answered != r.load.Sent()-sent {
 		r.Failf("a healthy cluster refused a read\n%s", r.Describe())
 	}
-	r.verifyAll()
+	r.VerifyAll(r.Now() + recoveryLimit)
 	if r.Failure() == nil {
 		if err := r.load.Check(); err != nil {
 			r.Failf("%w", err)
@@ -182,23 +187,4 @@ func (r *run) liveHolds() error {
 		}
 	}
 	return nil
-}
-
-// verifyAll requires every member of every range to give the same checksum.
-func (r *run) verifyAll() {
-	asked, pending := map[keyspace.RangeID]bool{}, 0
-	r.Settle(r.Now()+recoveryLimit, func() error {
-		var unverified error
-		for _, d := range r.Ranges() {
-			if !asked[d.ID] {
-				asked[d.ID], unverified = true, fmt.Errorf("not every member of %v gives a checksum", d)
-				pending++
-				r.Verify(d.ID, func(complete bool) { asked[d.ID], pending = complete, pending-1 })
-			}
-		}
-		if pending > 0 {
-			return errors.New("a comparison of checksums does not end")
-		}
-		return unverified
-	})
 }

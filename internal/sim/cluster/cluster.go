@@ -38,7 +38,6 @@ type Cluster struct {
 	Config   Config
 	Net      *network.Network
 	Machines []*Machine // Machines[i] is node i+1
-	Events   map[observe.Event]int
 
 	audit    audit
 	founding bool // the disks are being used from outside any process
@@ -46,7 +45,7 @@ type Cluster struct {
 
 // Found starts cfg.Nodes machines, makes a cluster of them, and waits until all can serve.
 func Found(w *world.World, cfg Config) *Cluster {
-	c := &Cluster{World: w, Config: cfg, Net: network.New(w, cfg.Weather), Events: map[observe.Event]int{}}
+	c := &Cluster{World: w, Config: cfg, Net: network.New(w, cfg.Weather)}
 	c.audit.start(c)
 	for range cfg.Nodes {
 		c.Add().Start()
@@ -75,8 +74,10 @@ func (c *Cluster) init() {
 
 // Add makes a machine with an empty disk. Once started, it asks to join. It must have before the next is added.
 func (c *Cluster) Add() *Machine {
-	m := &Machine{ID: keyspace.NodeID(len(c.Machines) + 1), Disk: disk.New(), cluster: c, marks: marks{}}
-	m.zone = fmt.Sprint("zone", len(c.Machines)%c.Config.Zones)
+	m := &Machine{
+		ID: keyspace.NodeID(len(c.Machines) + 1), Disk: disk.New(), Events: map[observe.Event]int{},
+		cluster: c, zone: fmt.Sprint("zone", len(c.Machines)%c.Config.Zones), marks: marks{},
+	}
 	c.Machines = append(c.Machines, m)
 	return m
 }

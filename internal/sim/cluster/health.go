@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -108,6 +109,25 @@ func (c *Cluster) Verify(id keyspace.RangeID, done func(complete bool)) {
 			}
 			done(err == nil && len(v.Sums) == len(v.Range.Members))
 		})
+	})
+}
+
+// VerifyAll requires every member of every range to give the same checksum.
+func (c *Cluster) VerifyAll(deadline time.Duration) {
+	asked, pending := map[keyspace.RangeID]bool{}, 0
+	c.Settle(deadline, func() error {
+		var unverified error
+		for _, d := range c.Ranges() {
+			if !asked[d.ID] {
+				asked[d.ID], unverified = true, fmt.Errorf("not every member of %v gives a checksum", d)
+				pending++
+				c.Verify(d.ID, func(complete bool) { asked[d.ID], pending = complete, pending-1 })
+			}
+		}
+		if pending > 0 {
+			return errors.New("a comparison of checksums does not end")
+		}
+		return unverified
 	})
 }
 

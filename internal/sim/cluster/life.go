@@ -152,7 +152,7 @@ func (l *life) Event(e observe.Event, id keyspace.RangeID) {
 	if l.cluster.Tracing() && e != observe.ApplyStarting {
 		l.cluster.Logf("%v r%d %s", l.machine, id, e)
 	}
-	l.cluster.Events[e]++
+	l.machine.Events[e]++
 	l.cluster.audit.event(l.machine, e, id)
 	_ = l.machine.reach(e, id) // only a sync can fail
 }

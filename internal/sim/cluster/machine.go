@@ -23,6 +23,8 @@ type Machine struct {
 	Damaged bool
 	// SlowSync, unless zero, is how long a sync of the log takes.
 	SlowSync time.Duration
+	// Events counts what the machine's processes have raised.
+	Events map[observe.Event]int
 
 	cluster *Cluster
 	zone    string

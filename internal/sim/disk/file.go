@@ -59,7 +59,7 @@ func (f *file) Sync() error {
 	err := f.fs.tell(Sync, f.path)
 	f.fs.mu.Lock()
 	if err != nil {
-		f.inode.tear(f.path, uint64(len(f.inode.data)))
+		f.inode.dirty = nil
 		f.fs.mu.Unlock()
 		return err
 	}

@@ -28,8 +28,8 @@ const (
 )
 
 // Hook is told of each Op, on the goroutine that does it. It may wait, or
-// unmount the disk. An error from a Sync fails it, and what it should have
-// saved is then gone from the cache as well.
+// unmount the disk. An error from a Sync fails it as Linux does: the cache
+// still shows the writes, but no later sync will save them.
 type Hook func(op Op, path string) error
 
 // FS is a process's view of a Disk. It is a vfs.FS.

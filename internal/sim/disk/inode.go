@@ -117,9 +117,6 @@ func (n *inode) keepSomeRenames(at string, seed uint64) {
 // tear keeps none of a file's unsynced writes, all of them, their beginning, or scattered pieces.
 func (n *inode) tear(at string, seed uint64) {
 	const none, all, beginning, pieces, longestPiece = 0, 1, 2, 3, 512
-	if len(n.dirty) == 0 {
-		return
-	}
 	r := dice(seed, at)
 	keep := r.IntN(4)
 	if seed == 0 {

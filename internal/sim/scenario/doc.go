@@ -1,0 +1,33 @@
+// Package scenario tells the races that we fear as stories, and runs them in the simulator.
+//
+// Each file in testdata is one story: a command, a line of dashes, and what
+// came of it. The audit of package cluster runs throughout. What is printed
+// leaves out exact indexes and terms, so that a story changes only when
+// behaviour does. Run with -v for the trace, or -rewrite to accept new output.
+//
+// Nodes are n1, n2 and so on. key= picks a range by a key in it, and is "k" if left out.
+//
+//	cluster [nodes=3] [trim-entries=N] ...  found one; see newStory for the settings
+//	add delta=N [id=X] [repeat=N] [via=n1]  STOCK.ADD, one at a time; via asks only that node's Host
+//	reserve id=X qty=N ttl=D                STOCK.RESERVE
+//	get [via=n1]                            STOCK.GET
+//	  ... background                        with any of the three: do not wait; see answers
+//	answers                                 wait for what was sent in the background
+//	split KEY... | split-many N             divide ranges
+//	lead n1                                 hand a range's leadership over
+//	change n4 step=add|promote|demote|remove
+//
+//	kill n1... | power-off n1... | start n1... | pause n1 | resume n1
+//	isolate n1 | cut n1 n2 | heal           cut is one way
+//	hold n1 n2 | release n1 n2              keep messages back, and deliver them late
+//	stall n1 at=EVENT|pool=NAME | unstall n1
+//	crash n1 at=EVENT [power]               set a trap
+//	slow-disk n1 D | fail-sync n1
+//	copy-disk n1 | restore-disk n1 | empty-disk n1 | flip-bit n1 PATH-PREFIX
+//
+//	run D                                   let time pass
+//	await n1 EVENT | count n1 EVENT         since the last time that either asked
+//	await-leader                            until some node leads
+//	show                                    each replica's standing
+//	converge                                require that all are current within 60 s, with equal checksums
+package scenario

@@ -1,0 +1,291 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/engine"
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/observe"
+	"github.com/larchkv/larch/internal/sim/cluster"
+	"github.com/larchkv/larch/internal/sim/disk"
+)
+
+// verbs are described in the package comment. An empty answer is printed as "ok".
+var verbs = map[string]func(*story, line) string{
+	"cluster": func(*story, line) string { return "" },
+	"add":     (*story).add, "reserve": (*story).reserve, "get": (*story).get, "answers": (*story).answers,
+	"split": (*story).split, "split-many": (*story).splitMany, "lead": (*story).lead, "change": (*story).change,
+
+	"kill":      each(func(_ *story, m *cluster.Machine) { m.Kill() }),
+	"power-off": each(func(_ *story, m *cluster.Machine) { m.LoseUnsynced() }),
+	"start":     each(func(s *story, m *cluster.Machine) { m.Start(); s.Run(time.Millisecond) }),
+	"pause":     each(func(_ *story, m *cluster.Machine) { m.Process().Pause() }),
+	"resume":    each(func(_ *story, m *cluster.Machine) { m.Process().Resume() }),
+	"isolate":   each(func(s *story, m *cluster.Machine) { s.mends = append(s.mends, s.Isolate(m)) }),
+	"cut":       (*story).cut, "heal": (*story).heal, "hold": (*story).hold, "release": (*story).release,
+	"stall": (*story).stall, "unstall": each((*story).unstall), "crash": (*story).crash,
+
+	"slow-disk":    func(s *story, l line) string { s.machine(l, 0).SlowSync = l.parseDuration(l.word(1)); return "" },
+	"fail-sync":    each(failSync),
+	"copy-disk":    each(func(s *story, m *cluster.Machine) { s.copies[m] = m.Disk.Copy() }),
+	"restore-disk": each(func(s *story, m *cluster.Machine) { m.Disk = s.copies[m] }),
+	"empty-disk":   each(func(_ *story, m *cluster.Machine) { m.Disk = disk.New() }),
+	"flip-bit":     (*story).flipBit,
+
+	"run":   func(s *story, l line) string { s.Run(l.parseDuration(l.word(0))); return "" },
+	"await": (*story).await, "count": (*story).count, "await-leader": (*story).awaitLeader,
+	"show": (*story).show, "converge": (*story).converge,
+}
+
+func (s *story) add(l line) (answer string) {
+	for range arg(l, "repeat", 1) {
+		s.ids++
+		answer = s.send(l, command.Command{Op: command.StockAdd, N: arg[int64](l, "delta", 1), ID: arg(l, "id", strconv.Itoa(s.ids))})
+	}
+	return answer
+}
+
+func (s *story) reserve(l line) string {
+	return s.send(l, command.Command{
+		Op: command.Reserve, ID: arg(l, "id", "hold"), N: arg[int64](l, "qty", 1), M: l.duration("ttl", time.Hour).Milliseconds(),
+	})
+}
+
+func (s *story) get(l line) string { return s.send(l, command.Command{Op: command.StockGet}) }
+
+func (s *story) send(l line, c command.Command) string {
+	answer := new(string)
+	call := &command.Call{Request: command.Request{Key: l.key(), Commands: []command.Command{c}}}
+	call.Caller = command.CallerFunc(func(*command.Call) { *answer = describe(call) })
+	if via := s.named(arg(l, "via", "")); via != nil {
+		via.Do(func(m *engine.Member) {
+			call.Token, call.Born = command.Token{Sender: 1, Serial: s.Uint64()}, m.Clock.Now()
+			m.Host.Submit([]*command.Call{call})
+		})
+	} else {
+		s.client.Submit([]*command.Call{call})
+	}
+	if l.HasArg("background") {
+		s.background = append(s.background, answer)
+		s.Run(5 * time.Millisecond)
+		return ""
+	}
+	s.Require("an answer comes", limit, func() bool { return *answer != "" })
+	return *answer
+}
+
+func describe(c *command.Call) string {
+	switch {
+	case c.Status.Retryable():
+		return "TRYAGAIN"
+	case c.Status != command.Done:
+		return strings.ToUpper(c.Status.String())
+	case c.Results[0].Code != command.OK:
+		return c.Results[0].Code.String()
+	case c.Commands[0].Op == command.Reserve:
+		return fmt.Sprint("available=", c.Results[0].N)
+	case c.Commands[0].Op == command.StockGet && c.Results[0].Held > 0:
+		return fmt.Sprint("on_hand=", c.Results[0].N, " held=", c.Results[0].Held)
+	}
+	return fmt.Sprint("on_hand=", c.Results[0].N)
+}
+
+func (s *story) answers(line) string {
+	var answers []string
+	for _, answer := range s.background {
+		s.Require("an answer comes", limit, func() bool { return *answer != "" })
+		answers = append(answers, *answer)
+	}
+	s.background = nil
+	return strings.Join(answers, "\n")
+}
+
+// insist gives an order to a range's leader until it succeeds.
+func (s *story) insist(id func() keyspace.RangeID, order func(*engine.Member, *keyspace.Descriptor, func(error))) {
+	err, out := errors.New("the range has no leader"), false
+	if !s.Await(10*time.Millisecond, limit, func() bool {
+		if leader, status := s.Leader(id()); leader != nil && !out && err != nil {
+			out = true
+			leader.Do(func(m *engine.Member) { order(m, status.Range, func(e error) { err, out = e, false }) })
+		}
+		return err == nil
+	}) {
+		s.Failf("an order was not carried out: %w\n%s", err, s.Describe())
+	}
+}
+
+func (s *story) splitAt(key string) {
+	s.insist(func() keyspace.RangeID { return s.RangeOf(key).ID },
+		func(m *engine.Member, _ *keyspace.Descriptor, done func(error)) { m.Split(key, done) })
+}
+
+func (s *story) split(l line) string {
+	for i := range l.CmdArgs {
+		s.splitAt(l.word(i))
+	}
+	return ""
+}
+
+func (s *story) splitMany(l line) string {
+	n, _ := strconv.Atoi(l.word(0))
+	for i := range n {
+		s.splitAt(fmt.Sprintf("k%03d", i))
+	}
+	return ""
+}
+
+func (s *story) lead(l line) string {
+	to, id := s.machine(l, 0), s.rangeID(l)
+	s.Settle(s.Now()+limit, func() error {
+		leader, status := s.Leader(id)
+		if leader == to && status.Applied == status.Last {
+			return nil
+		}
+		if leader != nil && leader != to {
+			leader.Do(func(m *engine.Member) { m.Host.Transfer(id, to.ID) })
+		}
+		return fmt.Errorf("%v does not lead r%d", to, id)
+	})
+	return ""
+}
+
+func (s *story) change(l line) string {
+	steps := []string{"add", "promote", "demote", "remove"}
+	node := s.machine(l, 0)
+	change := keyspace.Change{Step: keyspace.AddLearner + keyspace.Step(slices.Index(steps, arg(l, "step", ""))), Node: node.ID}
+	if node.Member() != nil {
+		change.Store = node.Member().Store
+	}
+	s.insist(func() keyspace.RangeID { return s.rangeID(l) },
+		func(m *engine.Member, d *keyspace.Descriptor, done func(error)) {
+			m.Host.Change(d.ID, d.Epoch, change, done)
+		})
+	return ""
+}
+
+func (s *story) cut(l line) string {
+	s.mends = append(s.mends, s.Net.Cut(s.machine(l, 0).ID, s.machine(l, 1).ID))
+	return ""
+}
+
+func (s *story) heal(line) string {
+	for _, mend := range s.mends {
+		mend()
+	}
+	s.mends = nil
+	return ""
+}
+
+func (s *story) hold(l line) string {
+	from, to := s.machine(l, 0).ID, s.machine(l, 1).ID
+	s.holds[[2]keyspace.NodeID{from, to}] = s.Net.Hold(from, to)
+	return ""
+}
+
+func (s *story) release(l line) string {
+	s.holds[[2]keyspace.NodeID{s.machine(l, 0).ID, s.machine(l, 1).ID}]()
+	s.Run(10 * time.Millisecond)
+	return ""
+}
+
+// trap is set for the line's range, if it names one.
+func (s *story) trap(l line, spring func()) {
+	t := &cluster.Trap{Event: observe.Event(arg(l, "at", "")), Spring: func() error { spring(); return nil }}
+	if l.HasArg("key") {
+		t.Range = s.rangeID(l)
+	}
+	m := s.machine(l, 0)
+	s.unstalls[m] = append(s.unstalls[m], m.Set(t))
+}
+
+func (s *story) stall(l line) string {
+	m := s.machine(l, 0)
+	if l.HasArg("at") {
+		s.trap(l, func() { s.Wait(func(wake func()) { s.unstalls[m] = append(s.unstalls[m], wake) }) })
+		return ""
+	}
+	for _, pool := range m.Process().Pools() {
+		if pool.Name == arg(l, "pool", "") {
+			s.unstalls[m] = append(s.unstalls[m], pool.Stall())
+			return ""
+		}
+	}
+	return "no such pool"
+}
+
+func (s *story) unstall(m *cluster.Machine) {
+	for _, unstall := range s.unstalls[m] {
+		unstall()
+	}
+	delete(s.unstalls, m)
+}
+
+func (s *story) crash(l line) string {
+	if m := s.machine(l, 0); l.HasArg("power") {
+		s.trap(l, m.LoseUnsynced)
+	} else {
+		s.trap(l, m.Kill)
+	}
+	return ""
+}
+
+func failSync(_ *story, m *cluster.Machine) {
+	m.Set(&cluster.Trap{Event: cluster.LogSync, Spring: func() error { return cluster.ErrSync }})
+}
+
+// flipBit damages every file whose path begins with the second word.
+func (s *story) flipBit(l line) string {
+	m := s.machine(l, 0)
+	m.Damaged = true
+	for _, file := range m.Disk.Files() {
+		if strings.HasPrefix(file, l.word(1)) {
+			m.Disk.FlipBit(file, s.Uint64())
+		}
+	}
+	return ""
+}
+
+func (s *story) await(l line) string {
+	m, e := s.machine(l, 0), observe.Event(l.word(1))
+	s.Require(fmt.Sprint(m, " raises ", e), limit, func() bool { return m.Events[e] > 0 })
+	m.Events[e] = 0
+	return ""
+}
+
+func (s *story) count(l line) string {
+	m, e := s.machine(l, 0), observe.Event(l.word(1))
+	defer delete(m.Events, e)
+	return strconv.Itoa(m.Events[e])
+}
+
+func (s *story) awaitLeader(l line) string {
+	var leader *cluster.Machine
+	s.Require("a leader is elected", limit, func() bool {
+		leader, _ = s.Leader(s.rangeID(l))
+		return leader != nil && leader != s.named(arg(l, "not", ""))
+	})
+	return ""
+}
+
+func (s *story) converge(l line) string {
+	s.Settle(s.Now()+limit, s.Lagging)
+	if l.HasArg("tidy") {
+		s.Settle(s.Now()+limit, s.Untidy)
+	}
+	s.VerifyAll(s.Now() + limit)
+	ranges := s.Ranges()[1:]
+	if len(ranges) > 4 {
+		return fmt.Sprint(len(ranges), " ranges: every replica is current, and the checksums match")
+	}
+	var out strings.Builder
+	for _, d := range ranges {
+		fmt.Fprintf(&out, "%v: %d replicas are current, and their checksums match\n", d.Span, len(d.Members))
+	}
+	return out.String()
+}
