@@ -1,0 +1,239 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/client"
+	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/keyspace"
+)
+
+// wantKinds checks that err matches those kinds of error, and no other.
+func wantKinds(t *testing.T, err error, want ...error) {
+	t.Helper()
+	for _, kind := range []error{
+		client.ErrTryAgain, client.ErrUnknown, client.ErrStale, client.ErrInvalid, client.ErrUnauthenticated,
+		client.ErrForbidden, client.ErrClosed, client.ErrRefused, client.ErrInsufficient, client.ErrConflict,
+		context.Canceled, context.DeadlineExceeded,
+	} {
+		if errors.Is(err, kind) != slices.Contains(want, kind) {
+			t.Fatalf("got %v; want it to match just %q", err, want)
+		}
+	}
+}
+
+func TestKindsOfError(t *testing.T) {
+	c := newFake(t, func(_ keyspace.NodeID, c *command.Call) {
+		switch {
+		case c.Key == "short":
+			answer(c, command.Result{Code: command.Insufficient})
+		case c.Key == "stale":
+			c.Finish(command.Stale)
+		case c.Key == "secret":
+			c.Finish(command.Forbidden)
+		case c.Key == "lost" && !c.Resent:
+			c.Finish(command.Unknown)
+		default:
+			c.Finish(command.Overloaded)
+		}
+	}).dial(t)
+	for key, want := range map[string][]error{
+		"short": {client.ErrRefused, client.ErrInsufficient}, "stale": {client.ErrStale}, "": {client.ErrInvalid},
+		"secret": {client.ErrForbidden}, "lost": {client.ErrUnknown}, "busy": {client.ErrTryAgain},
+	} {
+		r, err := c.Reserve(t.Context(), key, "", 1, time.Minute)
+		wantKinds(t, err, want...)
+		if e, ok := errors.AsType[*client.Error](err); !ok || e.Key != key || e.ID == "" || e.ID != r.Hold {
+			t.Errorf("%#v does not name the hold %q", err, r.Hold)
+		}
+	}
+}
+
+func TestDial(t *testing.T) {
+	f := newFake(t, nil)
+	_, err := client.Dial(t.Context(), f.addrs, client.WithToken("wrong"))
+	wantKinds(t, err, client.ErrUnauthenticated)
+
+	f.servers[0].Stop()
+	_, err = client.Dial(t.Context(), f.addrs[:1], client.WithTimeout(100*time.Millisecond))
+	wantKinds(t, err, client.ErrTryAgain, context.DeadlineExceeded)
+
+	c, err := client.Dial(t.Context(), f.addrs, client.WithToken(fakeToken), client.WithTimeout(time.Minute))
+	check(t, err)
+	check(t, c.Close())
+}
+
+func TestEndingACommandTellsWhetherItCanHaveApplied(t *testing.T) {
+	arrived := make(chan struct{}, 100)
+	c := newFake(t, func(keyspace.NodeID, *command.Call) { arrived <- struct{}{} }).dial(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() {
+		<-arrived
+		cancel()
+	}()
+	wantKinds(t, c.Set(ctx, "k", nil), client.ErrUnknown, context.Canceled)
+	wantKinds(t, c.Set(ctx, "k", nil), client.ErrTryAgain, context.Canceled)
+
+	ctx, cancel = context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	_, _, err := c.Get(ctx, "k")
+	wantKinds(t, err, client.ErrTryAgain, context.DeadlineExceeded)
+
+	ended := make(chan error, 1)
+	c.Go(client.Delete("k"), func(_ client.Result, err error) { ended <- err })
+	check(t, c.Close())
+	if err := <-ended; !errors.Is(err, client.ErrUnknown) && !errors.Is(err, client.ErrClosed) {
+		t.Fatalf("Close ended a write with %v", err)
+	}
+	wantKinds(t, c.Set(t.Context(), "k", nil), client.ErrClosed)
+}
+
+func TestAClientAheadOfTheClusterIsSetBack(t *testing.T) {
+	var f *fake
+	f = newFake(t, func(_ keyspace.NodeID, c *command.Call) {
+		if c.Born > f.clock.Now()+time.Minute {
+			c.Finish(command.Early)
+		} else {
+			answer(c, command.Result{N: int64(c.Born)})
+		}
+	})
+	c := f.dial(t)
+	if born, err := c.Increment(t.Context(), "k", 1); err != nil || time.Duration(born) < time.Hour {
+		t.Fatalf("the first write was dated %v: %v", time.Duration(born), err)
+	}
+	f.clock.Reset(0)
+	_, err := c.Increment(t.Context(), "k", 1)
+	check(t, err)
+}
+
+func TestEveryWriteAppliesOnceThroughALeadersDeath(t *testing.T) {
+	const writes = 20_000
+	applied, leader, dying := map[command.Token]int64{}, keyspace.NodeID(2), make(chan struct{})
+	f := newFake(t, func(node keyspace.NodeID, c *command.Call) {
+		if node != leader {
+			c.Leader = leader
+			c.Finish(command.Elsewhere)
+			return
+		}
+		if applied[c.Token] != 0 && !c.Resent {
+			t.Errorf("a second copy of %v admits no doubt", c.Token)
+		}
+		if applied[c.Token] == 0 {
+			applied[c.Token] = int64(len(applied) + 1)
+		}
+		if node == 2 && len(applied) == writes/2 { // applied, but never answered
+			leader = 3
+			close(dying)
+			return
+		}
+		answer(c, command.Result{N: applied[c.Token]})
+	})
+	answers := make([]int64, writes)
+	var waiting sync.WaitGroup
+	waiting.Add(writes)
+	f.dial(t).GoAll(slices.Repeat([]client.Op{client.Increment("k", 1)}, writes), func(i int, res client.Result, err error) {
+		if answers[i] = res.N; err != nil {
+			t.Error(err)
+		}
+		waiting.Done()
+	})
+	<-dying
+	f.servers[1].Stop()
+	waiting.Wait()
+	slices.Sort(answers)
+	for i, n := range answers {
+		if n != int64(i+1) {
+			t.Fatalf("the answers have %d where %d belongs", n, i+1)
+		}
+	}
+}
+
+func TestAFailedCartReleasesWhatItMayHold(t *testing.T) {
+	var released []string
+	f := newFake(t, func(_ keyspace.NodeID, c *command.Call) {
+		switch {
+		case c.Commands[0].Op == command.Release:
+			released = append(released, c.Key)
+			answer(c, command.Result{})
+		case c.Key == "taken":
+			answer(c, command.Result{Code: command.Conflict})
+		case c.Key == "lost" && !c.Resent:
+			c.Finish(command.Unknown)
+		case c.Key == "lost":
+			c.Finish(command.Overloaded)
+		default:
+			answer(c, command.Result{})
+		}
+	})
+	c := f.dial(t)
+	line := func(key string) client.Line { return client.Line{Key: key, Quantity: 1} }
+	_, err := c.ReserveCart(t.Context(), "", time.Minute, line("good"), line("good"))
+	wantKinds(t, err, client.ErrInvalid)
+	_, err = c.ReserveCart(t.Context(), "", time.Minute, line("good"), line("lost"), line("taken"))
+	wantKinds(t, err, client.ErrUnknown, client.ErrRefused, client.ErrConflict)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if slices.Sort(released); !slices.Equal(slices.Compact(released), []string{"good", "lost"}) {
+		t.Fatalf("released %q", released)
+	}
+}
+
+func TestListingsTurnPages(t *testing.T) {
+	// Both listings hold "1" to "5", one to a page.
+	c := newFake(t, func(_ keyspace.NodeID, c *command.Call) {
+		n, _ := strconv.Atoi(c.Key)
+		if c.Commands[0].Op == command.Holds {
+			n, _ = strconv.Atoi(c.Commands[0].ID)
+			n++
+		}
+		answer(c, command.Result{Items: []command.Item{{Key: strconv.Itoa(n)}}, More: n < 5, Value: strconv.Itoa(n + 1)})
+	}).dial(t)
+	got := ""
+	for row, err := range c.Scan(t.Context(), "2", "", 0) {
+		check(t, err)
+		got += row.Key
+	}
+	for hold, err := range c.Holds(t.Context(), "k", "", 3) {
+		check(t, err)
+		got += hold.Hold
+	}
+	if got != "2345"+"123" {
+		t.Fatalf("got %q", got)
+	}
+}
+
+// BenchmarkGoAll measures both ends of the stream, with nothing behind the door.
+func BenchmarkGoAll(b *testing.B) {
+	const batch, window = 100, 32
+	c := newFake(b, func(_ keyspace.NodeID, c *command.Call) { answer(c, command.Result{N: 100}) }).dial(b)
+	ops := make([]client.Op, batch)
+	for i := range ops {
+		ops[i] = client.StockGet(fmt.Sprintf("store/0042/product/%08d", i))
+		if i%4 == 0 {
+			ops[i] = client.Reserve(fmt.Sprintf("store/0042/product/%08d", i), "", 1, time.Minute)
+		}
+	}
+	var answers atomic.Int64
+	underWay := make(chan struct{}, window)
+	b.ReportAllocs()
+	b.ResetTimer()
+	for range b.N / batch {
+		underWay <- struct{}{}
+		c.GoAll(ops, func(int, client.Result, error) {
+			if answers.Add(1)%batch == 0 {
+				<-underWay
+			}
+		})
+	}
+	for range window {
+		underWay <- struct{}{}
+	}
+}

@@ -1,0 +1,102 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/larchkv/larch/client"
+	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/directory"
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/route"
+	"github.com/larchkv/larch/internal/rpc"
+	"github.com/larchkv/larch/internal/sched"
+	"github.com/larchkv/larch/internal/wire"
+)
+
+const fakeToken = "sesame"
+
+// fake is three real gRPC doors in front of a script.
+type fake struct {
+	addrs   []string
+	servers []*grpc.Server
+	clock   *sched.ClusterClock
+
+	mu     sync.Mutex // held while script runs
+	script func(keyspace.NodeID, *command.Call)
+}
+
+type fakeHost struct {
+	*fake
+	id keyspace.NodeID
+}
+
+func (h fakeHost) Submit(calls []*command.Call) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, c := range calls {
+		h.script(h.id, c)
+	}
+}
+
+func newFake(t testing.TB, script func(keyspace.NodeID, *command.Call)) *fake {
+	rt := sched.NewSystem()
+	f := &fake{script: script, clock: sched.NewClusterClock(rt)}
+	f.clock.Observe(time.Hour)
+	cache := directory.NewCache()
+	publish := func(name string, value []byte) {
+		version := cache.Version() + 1
+		cache.Apply([]command.Record{{Name: name, Epoch: 1, Version: version, Value: string(value)}}, version)
+	}
+	members := []keyspace.Member{{Node: 1}, {Node: 2}, {Node: 3}}
+	publish("range/2", keyspace.Founding(keyspace.FirstRange, members).Append(nil))
+	for _, m := range members {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		check(t, err)
+		addr, server := listener.Addr().String(), grpc.NewServer(rpc.ServerOptions()...)
+		entry := m.Store.Append(wire.Bytes(wire.Bytes(wire.Uint(nil, m.Node), addr), "zone"))
+		publish(fmt.Sprint("node/", m.Node), wire.Bool(wire.Uint(entry, directory.Active), false))
+
+		node := &rpc.Node{Host: fakeHost{f, m.Node}, Directory: cache, Clock: f.clock, Router: route.New(route.Config{Runtime: rt})}
+		rpc.Register(server, rpc.Config{Node: func() *rpc.Node { return node }, Authorize: authorize})
+		go server.Serve(listener)
+		t.Cleanup(server.Stop)
+		f.addrs, f.servers = append(f.addrs, addr), append(f.servers, server)
+	}
+	return f
+}
+
+func authorize(ctx context.Context) (rpc.Permit, error) {
+	if !slices.Contains(metadata.ValueFromIncomingContext(ctx, "authorization"), "Bearer "+fakeToken) {
+		return nil, errors.New("no such token")
+	}
+	return nil, nil
+}
+
+func (f *fake) dial(t testing.TB) *client.Client {
+	c, err := client.Dial(t.Context(), f.addrs[:1], client.WithToken(fakeToken), client.WithTimeout(time.Minute))
+	check(t, err)
+	t.Cleanup(func() { c.Close() })
+	return c
+}
+
+func answer(c *command.Call, res command.Result) {
+	c.Results = append(c.Results, res)
+	c.Finish(command.Done)
+}
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

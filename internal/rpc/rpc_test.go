@@ -1,0 +1,287 @@
+package rpc_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/directory"
+	"github.com/larchkv/larch/internal/frame"
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/route"
+	"github.com/larchkv/larch/internal/rpc"
+	"github.com/larchkv/larch/internal/sched"
+	larchpb "github.com/larchkv/larch/proto"
+)
+
+// host is a node's Host, and its router's way to it.
+type host func(*command.Call)
+
+func (h host) Submit(calls []*command.Call) {
+	for _, c := range calls {
+		h(c)
+	}
+}
+
+func (h host) Send(_ keyspace.NodeID, calls []*command.Call) { h.Submit(calls) }
+
+func answer(c *command.Call, res command.Result) {
+	c.Results = append(c.Results, res)
+	c.Finish(command.Done)
+}
+
+func newNode(t *testing.T, h host) *rpc.Node {
+	rt := sched.NewSystem()
+	t.Cleanup(rt.Stop)
+	n := &rpc.Node{Host: h, Directory: directory.NewCache(), Clock: sched.NewClusterClock(rt)}
+	n.Clock.Observe(time.Hour)
+	n.Router = route.New(route.Config{Runtime: rt, Clock: n.Clock, Links: h})
+	n.Router.SetNodes([]keyspace.NodeID{1})
+	return n
+}
+
+func serve(t *testing.T, n *rpc.Node, authorize func(context.Context) (rpc.Permit, error)) larchpb.LarchClient {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	server := grpc.NewServer(rpc.ServerOptions()...)
+	rpc.Register(server, rpc.Config{Node: func() *rpc.Node { return n }, Authorize: authorize})
+	go server.Serve(listener)
+	t.Cleanup(server.Stop)
+	conn, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	check(t, err)
+	t.Cleanup(func() { conn.Close() })
+	return larchpb.NewLarchClient(conn)
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestPlainCalls(t *testing.T) {
+	asked := make(chan command.Command, 1)
+	door := serve(t, newNode(t, func(c *command.Call) {
+		asked <- c.Commands[0]
+		items := []command.Item{{Key: "a", Value: "v"}, {Key: "b", Stock: true, N: 2, M: 1}}
+		answer(c, command.Result{Found: true, More: true, N: 5, Held: 3, Value: "c", Items: items})
+	}), nil)
+	ctx, k, id := t.Context(), []byte("k"), []byte("id")
+	key, hold := &larchpb.KeyRequest{Key: k}, &larchpb.HoldRequest{Key: k, Hold: id}
+	type cmd = command.Command
+	expect := func(got proto.Message, err error) func(cmd, proto.Message) {
+		return func(sent cmd, want proto.Message) {
+			t.Helper()
+			check(t, err)
+			if c := <-asked; c != sent || !proto.Equal(got, want) {
+				t.Errorf("%+v gave {%v}; want %+v to give {%v}", c, got, sent, want)
+			}
+		}
+	}
+	expect(door.StockGet(ctx, key))(cmd{Op: command.StockGet}, &larchpb.Stock{OnHand: 5, Held: 3})
+	expect(door.StockAdd(ctx, &larchpb.StockAddRequest{Key: k, Delta: -2, Id: id}))(
+		cmd{Op: command.StockAdd, N: -2, ID: "id"}, &larchpb.StockAddResponse{OnHand: 5})
+	expect(door.StockSet(ctx, &larchpb.StockSetRequest{Key: k, Count: 4, Id: id, IfOnHand: new(int64)}))(
+		cmd{Op: command.StockSet, N: 4, ID: "id", If: command.IfEqual}, &larchpb.Done{})
+	expect(door.Reserve(ctx, &larchpb.ReserveRequest{Key: k, Hold: id, Quantity: 2, TtlMs: 9}))(
+		cmd{Op: command.Reserve, ID: "id", N: 2, M: 9}, &larchpb.ReserveResponse{Available: 5})
+	expect(door.Commit(ctx, hold))(cmd{Op: command.Commit, ID: "id"}, &larchpb.Done{})
+	expect(door.Release(ctx, hold))(cmd{Op: command.Release, ID: "id"}, &larchpb.Done{})
+	expect(door.Holds(ctx, &larchpb.HoldsRequest{Key: k, After: id, Limit: 2}))(
+		cmd{Op: command.Holds, ID: "id", N: 2},
+		&larchpb.HoldsResponse{More: true, Holds: []*larchpb.Hold{{Hold: []byte("a")}, {Hold: []byte("b"), Quantity: 2, MsLeft: 1}}})
+	expect(door.Get(ctx, key))(cmd{Op: command.Get}, &larchpb.GetResponse{Found: true, Value: []byte("c")})
+	expect(door.Exists(ctx, key))(cmd{Op: command.Exists}, &larchpb.FoundResponse{Found: true})
+	expect(door.Delete(ctx, key))(cmd{Op: command.Del}, &larchpb.FoundResponse{Found: true})
+	expect(door.Increment(ctx, &larchpb.IncrementRequest{Key: k, Delta: 2}))(cmd{Op: command.Incr, N: 2}, &larchpb.IncrementResponse{Value: 5})
+	expect(door.Set(ctx, &larchpb.SetRequest{Key: k, Value: k, Condition: &larchpb.SetRequest_IfExists{}}))(
+		cmd{Op: command.Set, Value: "k", If: command.IfAbsent}, &larchpb.SetResponse{Stored: true})
+	expect(door.Set(ctx, &larchpb.SetRequest{Key: k, Condition: &larchpb.SetRequest_IfEqual{IfEqual: id}}))(
+		cmd{Op: command.Set, If: command.IfEqual, Expect: "id"}, &larchpb.SetResponse{Stored: true})
+	expect(door.Scan(ctx, &larchpb.ScanRequest{End: k, Limit: 2}))(cmd{Op: command.Scan, End: "k", N: 2},
+		&larchpb.ScanResponse{Next: []byte("c"), Rows: []*larchpb.Row{
+			{Key: []byte("a"), Content: &larchpb.Row_Value{Value: []byte("v")}},
+			{Key: []byte("b"), Content: &larchpb.Row_Stock{Stock: &larchpb.Stock{OnHand: 2, Held: 1}}},
+		}})
+}
+
+// guard forbids keys that start with "secret".
+func guard(context.Context) (rpc.Permit, error) {
+	return func(q *command.Request) (command.Status, string) {
+		if strings.HasPrefix(q.Key, "secret") {
+			return command.Forbidden, "not that key"
+		}
+		return command.Done, ""
+	}, nil
+}
+
+func TestCodesTellRefusedFromUnknown(t *testing.T) {
+	node := newNode(t, func(c *command.Call) {
+		switch {
+		case c.Key == "wrong":
+			answer(c, command.Result{Code: command.WrongType})
+		case c.Key == "stale":
+			c.Finish(command.Stale)
+		case c.Key == "lost" && !c.Resent:
+			c.Finish(command.Unknown)
+		default:
+			c.Finish(command.Overloaded)
+		}
+	})
+	door := serve(t, node, guard)
+	nobody := func(context.Context) (rpc.Permit, error) { return nil, errors.New("no token") }
+	for _, c := range []struct {
+		door      larchpb.LarchClient
+		key, word string
+		code      codes.Code
+	}{
+		{door, "wrong", "WRONGTYPE", codes.FailedPrecondition},
+		{door, "stale", "STALE", codes.OutOfRange},
+		{door, "lost", "UNKNOWN", codes.Unknown},
+		{door, "busy", "TRYAGAIN", codes.Aborted},
+		{door, "", "ERR", codes.InvalidArgument},
+		{door, "secret", "NOPERM", codes.PermissionDenied},
+		{serve(t, node, nobody), "k", "NOAUTH", codes.Unauthenticated},
+		{serve(t, nil, nil), "k", "TRYAGAIN", codes.Aborted},
+	} {
+		_, err := c.door.Increment(t.Context(), &larchpb.IncrementRequest{Key: []byte(c.key)})
+		if s := status.Convert(err); s.Code() != c.code || !strings.HasPrefix(s.Message(), c.word+" ") || len(s.Details()) != 1 {
+			t.Errorf("%q: %v; want %v %s", c.key, err, c.code, c.word)
+		}
+	}
+}
+
+func TestTopologyComesInPages(t *testing.T) {
+	const ranges = 2000
+	node := newNode(t, nil)
+	records := []command.Record{{Name: "tokens", Epoch: 1, Version: 1, Value: "secret"}}
+	for id := range keyspace.RangeID(ranges + 1) {
+		d := keyspace.Founding(keyspace.DirectoryRange+id, []keyspace.Member{{Node: 1}})
+		d.Start = strings.Repeat("k", 1000)
+		records = append(records, command.Record{
+			Name: fmt.Sprint("range/", d.ID), Epoch: 1, Version: uint64(len(records) + 1), Value: string(d.Append(nil)),
+		})
+	}
+	node.Directory.Apply(records, uint64(len(records)))
+	door := serve(t, node, nil)
+	got, pages := 0, 0
+	for page := (&larchpb.TopologyResponse{More: true}); page.More; pages++ {
+		var err error
+		page, err = door.Topology(t.Context(), &larchpb.TopologyRequest{Since: page.Version})
+		check(t, err)
+		got += len(page.Ranges)
+	}
+	if got != ranges || pages < 2 {
+		t.Fatalf("%d ranges in %d pages", got, pages)
+	}
+	// A client may have heard from a node that is further on.
+	ahead, err := door.Topology(t.Context(), &larchpb.TopologyRequest{Since: 1 << 40})
+	if check(t, err); ahead.More || ahead.Version != 1<<40 {
+		t.Fatalf("a client that is ahead was told {%v}", ahead)
+	}
+}
+
+func TestBatch(t *testing.T) {
+	node := newNode(t, func(c *command.Call) {
+		if c.Key == "far" {
+			c.Finish(command.Elsewhere)
+		} else {
+			go answer(c, command.Result{})
+		}
+	})
+	node.Router.Learn(keyspace.Founding(keyspace.FirstRange, []keyspace.Member{{Node: 2}}))
+	stream, err := serve(t, node, guard).Batch(t.Context())
+	check(t, err)
+	for range 2 { // the greeting, and the answer to a ping
+		in, err := stream.Recv()
+		if check(t, err); len(in.Entries) > 0 || time.Duration(in.ClusterTimeNs) < time.Hour {
+			t.Fatalf("got {%v}", in)
+		}
+		check(t, stream.Send(&larchpb.Frame{}))
+	}
+
+	var requests frame.Queue
+	ledger, want := frame.NewLedger(0), map[*command.Call]command.Status{}
+	ask := func(status command.Status, key string, commands ...command.Command) *command.Call {
+		c := &command.Call{Request: command.Request{Key: key, Commands: commands}}
+		ledger.Add(c, &requests)
+		want[c] = status
+		return c
+	}
+	get := command.Command{Op: command.Get}
+	ask(command.Done, "k", get)
+	ask(command.Forbidden, "secret", get)
+	ask(command.Forbidden, "k", command.Command{Op: command.Lookup})
+	ask(command.Forbidden, "k", command.Command{Op: command.Publish})
+	ask(command.Invalid, "k", command.Command{Op: command.Del}, command.Command{Op: command.Publish})
+	far := ask(command.Elsewhere, "far", get)
+	check(t, stream.Send(&larchpb.Frame{Entries: requests.Frames()[0]}))
+	check(t, stream.CloseSend())
+	for in, err := stream.Recv(); err != io.EOF; in, err = stream.Recv() {
+		check(t, err)
+		_, err = ledger.Settle(in.Entries, nil)
+		check(t, err)
+	}
+	for c, status := range want {
+		if c.Status != status {
+			t.Errorf("%+v is %v, want %v", c.Request, c.Status, status)
+		}
+	}
+	if ledger.Len() > 0 || far.Range == nil {
+		t.Fatalf("%d calls were left unanswered; the redirect names %v", ledger.Len(), far.Range)
+	}
+}
+
+func TestAMalformedFrameEndsItsStream(t *testing.T) {
+	stream, err := serve(t, newNode(t, nil), nil).Batch(t.Context())
+	check(t, err)
+	check(t, stream.Send(&larchpb.Frame{Entries: []byte{1, 2, 3}}))
+	for err == nil {
+		_, err = stream.Recv()
+	}
+	if status.Code(err) != codes.InvalidArgument {
+		t.Fatal(err)
+	}
+}
+
+func TestAClientThatDoesNotReadIsNotRead(t *testing.T) {
+	const frames = 200
+	var served atomic.Int64
+	large := command.Result{Value: strings.Repeat("v", command.MaxValueBytes)}
+	stream, err := serve(t, newNode(t, func(c *command.Call) {
+		served.Add(1)
+		answer(c, large)
+	}), nil).Batch(t.Context())
+	check(t, err)
+	var requests frame.Queue
+	requests.AddRequest(0, &command.Request{Key: "k", Commands: []command.Command{{Op: command.Get}}})
+	for range frames {
+		check(t, stream.Send(&larchpb.Frame{Entries: requests.Frames()[0]}))
+	}
+	check(t, stream.CloseSend())
+	time.Sleep(time.Second) // a slower machine only makes this easier to pass
+	// One backlog may be on its way out while another gathers, and gRPC has a window.
+	if n := served.Load(); n > 4*frame.MaxBacklogBytes/command.MaxValueBytes {
+		t.Fatalf("%d megabytes of replies were made for a client that reads none", n)
+	}
+	for err == nil {
+		_, err = stream.Recv()
+	}
+	if err != io.EOF || served.Load() != frames {
+		t.Fatalf("once it read, %d of %d were served: %v", served.Load(), frames, err)
+	}
+}
