@@ -47,6 +47,9 @@ const (
 	OnlyRetryable Promise = "errors are retryable"
 )
 
+// Promises lists them, in the order of a report.
+var Promises = []Promise{Linearizable, ScansInOrder, ExactlyOnce, Conserved, HoldsLast, PipelineOrder, OnlyRetryable}
+
 // Options says how the cluster was set up, and how hard to look.
 type Options struct {
 	IDWindow time.Duration // ten minutes if zero
@@ -67,7 +70,7 @@ func History(ops []Op, opts Options) *Report {
 	opts.IDWindow = cmp.Or(opts.IDWindow, defaultIDWindow)
 	opts.Budget = cmp.Or(opts.Budget, defaultBudget)
 	r := new(Report)
-	for _, p := range []Promise{Linearizable, ScansInOrder, ExactlyOnce, Conserved, HoldsLast, PipelineOrder, OnlyRetryable} {
+	for _, p := range Promises {
 		r.Of(p)
 	}
 	judgeErrors(r.Of(OnlyRetryable), ops, opts.IDWindow)

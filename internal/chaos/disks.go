@@ -1,0 +1,91 @@
+package chaos
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+// reboot is a power cut as far as a node can tell: the machine forgets how far
+// its disk was synced. Unsynced writes survive it, as they would not a real one.
+func reboot(m *member) error {
+	m.Kill()
+	return os.RemoveAll(m.marks())
+}
+
+func wipe(m *member) error { return os.RemoveAll(m.Data) }
+
+// onDisk kills a node and harms its data folder.
+func (s *strike) onDisk(harm blow) error {
+	return s.onOne(s.aimed(), func(m *member) error {
+		m.Kill()
+		m.harmed.Store(true)
+		return harm(m)
+	})
+}
+
+// oldDisk puts back a copy from a few seconds ago, or one that an earlier round
+// left. Half the time the machine reboots too, and so cannot tell that it is old.
+func (s *strike) oldDisk() error {
+	m := s.claimOne(s.aimed())
+	if m == nil {
+		return nil
+	}
+	if _, err := os.Stat(m.backup()); err != nil || s.random.IntN(2) == 0 {
+		m.Kill()
+		if err := copyFolder(m.backup(), m.Data); err != nil {
+			return err
+		}
+		s.start(m)
+		sleep(s.ctx, between(s.random, 2*time.Second, 8*time.Second))
+	}
+	rebooted := s.random.IntN(2) == 0
+	return s.deal(func(m *member) error {
+		m.Kill()
+		m.harmed.Store(true)
+		if rebooted {
+			return errors.Join(reboot(m), copyFolder(m.Data, m.backup()))
+		}
+		return copyFolder(m.Data, m.backup())
+	}, m)
+}
+
+func copyFolder(to, from string) error {
+	if err := os.RemoveAll(to); err != nil {
+		return err
+	}
+	return os.CopyFS(to, os.DirFS(from))
+}
+
+// flipIn flips a bit in each of a few files in a part of the data folder.
+func (s *strike) flipIn(part string) blow {
+	const files = 3
+	return func(m *member) error {
+		s.flipped.Store(true)
+		var paths []string
+		err := filepath.WalkDir(filepath.Join(m.Data, part), func(path string, d fs.DirEntry, err error) error {
+			if err == nil && d.Type().IsRegular() {
+				paths = append(paths, path)
+			}
+			return err
+		})
+		for _, i := range s.random.Perm(len(paths))[:min(files, len(paths))] {
+			err = errors.Join(err, s.flip(paths[i]))
+		}
+		return err
+	}
+}
+
+// flip spares the zeros at a file's end, where it would do no harm.
+func (s *strike) flip(path string) error {
+	content, err := os.ReadFile(path)
+	used := len(bytes.TrimRight(content, "\x00"))
+	if err != nil || used == 0 {
+		return err
+	}
+	content[s.random.IntN(used)] ^= 1 << s.random.IntN(8)
+	return os.WriteFile(path, content, 0o644)
+}
