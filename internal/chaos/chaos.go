@@ -65,7 +65,7 @@ type run struct {
 	clients []*client.Client
 	watcher *watcher
 
-	// settled is every row that earlier rounds left behind, in order.
+	// settled is every row that earlier rounds left behind.
 	settled []command.Item
 
 	mu    sync.Mutex
@@ -111,7 +111,7 @@ func (r *run) open(ctx context.Context, abort context.CancelCauseFunc) (err erro
 		return err
 	}
 	for range goClients {
-		c, err := dial(ctx, addrs)
+		c, err := client.Dial(ctx, addrs)
 		if err != nil {
 			return err
 		}

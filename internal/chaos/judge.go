@@ -213,7 +213,7 @@ func (r *run) verify(ctx context.Context) (replicas int, err error) {
 // compare scans a span, across however many ranges it now lies in, and expects what was read key by key.
 func (r *run) compare(ctx context.Context, span keyspace.Span, want []command.Item) error {
 	var got []command.Item
-	if err := insist(ctx, func() (err error) { got, err = traffic.ScanAll(ctx, r.clients[0], span); return err }); err != nil {
+	if err := insist(ctx, func() (err error) { got, err = traffic.Scan(ctx, r.clients[0], span.Start, span.End, 0); return err }); err != nil {
 		return err
 	}
 	return differences(got, want)

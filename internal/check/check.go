@@ -22,8 +22,8 @@ type Op struct {
 	Client  int // from zero; only lays out the picture
 	Key     string
 	Command command.Command
-	// Status is Unknown if no answer came, and Result matters only if it is Done.
-	// A refusal claims that the attempt was never applied.
+	// Status is Unknown if no answer came, and a refusal claims that the attempt was
+	// never applied. Unless it is Done, Result is at most an error's words, in Value.
 	Status command.Status
 	Result command.Result
 	// Call and Return are read from one true clock, before sending and after the answer.
@@ -99,7 +99,7 @@ func judgeErrors(v *Verdict, ops []Op, window time.Duration) {
 		switch took := o.Return - o.Call; {
 		case o.Status == command.Unknown || o.Status.Retryable():
 		case o.Status != command.Stale:
-			v.Failf("%q: %s was refused as %v", o.Key, describeCommand(&o.Command), o.Status)
+			v.Failf("%q: %s was refused as %v %s", o.Key, describeCommand(&o.Command), o.Status, o.Result.Value)
 		case took < window-window/100:
 			v.Failf("%q: %s was refused as stale after only %v", o.Key, describeCommand(&o.Command), took)
 		}

@@ -100,7 +100,7 @@ func (r *Round) BusyKey() string {
 // SplitKey names the place before the keys in one of the Slots.
 func (r *Round) SplitKey(slot int) string { return fmt.Sprintf("%s%06d", r.cfg.Prefix, slot) }
 
-// ReadBack reads each key of a stopped round until it answers, and returns those that exist, in order.
+// ReadBack reads each key of a stopped round until it answers, and returns those that exist.
 func (r *Round) ReadBack(ctx context.Context) ([]command.Item, error) {
 	keys := r.keys.all
 	rows := make([]command.Item, len(keys))
@@ -123,7 +123,6 @@ func (r *Round) ReadBack(ctx context.Context) ([]command.Item, error) {
 	}
 	err := readers.Wait()
 	rows = slices.DeleteFunc(rows, func(row command.Item) bool { return row.Key == "" })
-	slices.SortFunc(rows, byKey)
 	return rows, err
 }
 

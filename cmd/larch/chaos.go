@@ -1,0 +1,69 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/larchkv/larch/internal/chaos"
+)
+
+func init() {
+	register(measuring, "chaos", "Inject faults under load, and check every promise.", &chaosCmd{})
+}
+
+type chaosCmd struct {
+	Dir      string        `help:"Folder for the report and the nodes. By default, a new temporary one." placeholder:"DIR" env:"-"`
+	Duration time.Duration `help:"How long to go on. The last round is finished." default:"2m"`
+	Round    time.Duration `help:"How long faults go on before the cluster is healed and judged." default:"40s"`
+	Seed     uint64        `help:"Chooses the faults, their timing and the commands. By default, a random one." placeholder:"N"`
+	Rate     int           `help:"Commands a second, roughly." default:"2000"`
+	Splits   float64       `help:"Splits a second." default:"1"`
+	Nodes    int           `help:"Nodes to start." default:"5"`
+	Faults   []string      `help:"Inject only these faults, which the help lists." placeholder:"NAME"`
+
+	// A stray LARCH_ADDR must not turn a local run on somebody's cluster.
+	Addr     []string      `help:"Attach to this cluster and inject no faults. Its own must have ended by --duration." placeholder:"HOST:PORT" env:"-"`
+	IDWindow time.Duration `help:"The nodes' id window. With --addr, say what they were started with." default:"12s" name:"id-window"`
+
+	MinFaults    int `help:"Fail with fewer faults than this." default:"1"`
+	MinSplits    int `help:"Fail with fewer splits than this." placeholder:"N"`
+	MinSnapshots int `help:"Fail with fewer snapshots than this." placeholder:"N"`
+	outputFlags
+}
+
+func (c *chaosCmd) Help() string {
+	return "The faults are " + strings.Join(chaos.FaultNames(), ", ") + "."
+}
+
+func (c *chaosCmd) Validate() error {
+	if c.Nodes < 3 || c.Rate < 1 || c.Round <= 0 || c.Splits < 0 {
+		return errors.New("chaos needs at least three --nodes, and a positive --rate and --round")
+	}
+	return nil
+}
+
+func (c *chaosCmd) Run(ctx context.Context) (err error) {
+	if c.Dir == "" {
+		if c.Dir, err = os.MkdirTemp("", "larch-chaos-"); err != nil {
+			return err
+		}
+	}
+	if c.Seed == 0 {
+		c.Seed = uint64(rand.Uint32())
+	}
+	fmt.Fprintf(os.Stderr, "seed %d, in %s\n", c.Seed, c.Dir)
+	report, err := chaos.Run(ctx, chaos.Config{
+		Dir: c.Dir, Seed: c.Seed, Duration: c.Duration, Round: c.Round, Rate: c.Rate, Splits: c.Splits, IDWindow: c.IDWindow,
+		AtLeast: chaos.Counts{Faults: c.MinFaults, Splits: c.MinSplits, Snapshots: c.MinSnapshots},
+		Addrs:   c.Addr, Nodes: c.Nodes, Faults: c.Faults, Progress: os.Stderr,
+	})
+	if err != nil {
+		return err
+	}
+	return errors.Join(c.print(report, func() { report.Print(os.Stdout) }), report.Err())
+}
