@@ -2,7 +2,7 @@
 
 GO ?= go
 
-.PHONY: build demo sim test lint test-unit test-processes clean
+.PHONY: build demo sim test lint test-unit test-processes soak clean
 
 build: ## Build bin/larch, one static binary
 	CGO_ENABLED=0 $(GO) build -trimpath -o bin/larch ./cmd/larch
@@ -32,6 +32,10 @@ test-unit: ## Tests that start no process, under the race detector
 # A test's result depends on the binary that it builds, which Go's cache cannot see.
 test-processes: ## Tests that -short leaves out: those on real processes above all
 	$(GO) test -count 1 -p 2 -timeout 30m ./...
+
+soak: build ## An hour of faults on real processes; see docs/chaos.md
+	rm -rf out/soak
+	bin/larch chaos --dir out/soak --duration 1h --min-faults 500 --min-splits 2000 --min-snapshots 200
 
 clean: ## Remove what was built
 	rm -rf bin out
