@@ -20,6 +20,9 @@ const (
 	verifyTimeout     = 5 * time.Minute
 )
 
+// ChecksumsDiffer begins the account of the one problem that no outage explains.
+const ChecksumsDiffer = "checksums differ"
+
 // Verification is the outcome of Verify. Its counts leave out the directory range, which is checked too.
 type Verification struct {
 	OK       bool      `json:"ok"`
@@ -128,7 +131,7 @@ func (a audit) record(asked *adminpb.Range, v *adminpb.Verdict) {
 		for _, node := range slices.Sorted(maps.Keys(v.Sums)) {
 			sums = append(sums, fmt.Sprintf("n%d has %016x", node, v.Sums[node]))
 		}
-		f.why = fmt.Sprintf("checksums differ at index %d: %s", v.Index, strings.Join(sums, ", "))
+		f.why = fmt.Sprintf("%s at index %d: %s", ChecksumsDiffer, v.Index, strings.Join(sums, ", "))
 	} else if len(missing) > 0 {
 		f.why = "no checksum from " + names(missing)
 	}

@@ -162,7 +162,7 @@ func (r *run) awaitWhole(ctx context.Context) error {
 			}
 		}
 		for _, t := range status.Troubled {
-			troubles = append(troubles, fmt.Sprintf("r%d: %s", t.Range, t.Why))
+			troubles = append(troubles, t.String())
 		}
 		return problems(troubles)
 	})
@@ -195,17 +195,19 @@ func (r *run) judgeAtRest(ctx context.Context, prefix string, rows []command.Ite
 	judge(HoldsExpire, 1, r.awaitExpiry(patient, "chaos/expiry/"+prefix))
 }
 
-// verify tolerates one thing: that reading everything is how a node with
-// flipped bits finds them. That node must then be rebuilt, and pass.
+// verify compares checksums. Reading everything is also how a node finds
+// flipped bits, so after those it may once fail to answer, and is then rebuilt.
 func (r *run) verify(ctx context.Context) (replicas int, err error) {
 	found, err := r.admin.Verify(ctx)
-	if err == nil && found.Err() != nil && r.lab != nil && r.lab.flipped.Swap(false) {
-		if err = r.awaitWhole(ctx); err == nil {
-			found, err = r.admin.Verify(ctx)
-		}
-	}
 	if err != nil {
 		return 0, err
+	}
+	differs := func(t admin.Trouble) bool { return strings.HasPrefix(t.Why, admin.ChecksumsDiffer) }
+	if r.lab != nil && r.lab.flipped.Swap(false) && !slices.ContainsFunc(found.Problems, differs) {
+		if err := r.awaitWhole(ctx); err != nil {
+			return 0, err
+		}
+		return r.verify(ctx)
 	}
 	return found.Replicas, found.Err()
 }
