@@ -112,8 +112,8 @@ func (s *stream) receive(in *larchpb.Frame, calls []*command.Call) ([]*command.C
 		if c.Status == command.Early {
 			clock.Reset(now)
 		}
-		c.Finish(c.Status)
 	}
+	route.FinishAll(calls)
 	return calls, err
 }
 

@@ -71,9 +71,7 @@ func (a *asker) settle(entries []byte) (err error) {
 	a.mu.Lock()
 	s.calls, err = a.ledger.Settle(entries, s.calls)
 	a.mu.Unlock()
-	for _, c := range s.calls {
-		c.Finish(c.Status)
-	}
+	route.FinishAll(s.calls)
 	return err
 }
 

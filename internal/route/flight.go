@@ -157,8 +157,37 @@ func (r *Router) choose(w *work, f *flight, to *target) *node {
 
 // Answer takes the reply to a copy.
 func (a *attempt) Answer(*command.Call) {
-	r := a.router
-	w := r.begin()
+	w := a.router.begin()
+	a.router.take(w, a)
+	a.router.end(w)
+}
+
+// FinishAll finishes calls whose replies are filled in. Links use it for the
+// calls of one frame, since a Router then takes its lock once for them all.
+func FinishAll(calls []*command.Call) {
+	var r *Router
+	var w *work
+	for _, c := range calls {
+		a, ours := c.Caller.(*attempt)
+		if r != nil && (!ours || a.router != r) {
+			r.end(w)
+			r = nil
+		}
+		if !ours {
+			c.Finish(c.Status)
+			continue
+		}
+		if r == nil {
+			r, w = a.router, a.router.begin()
+		}
+		r.take(w, a)
+	}
+	if r != nil {
+		r.end(w)
+	}
+}
+
+func (r *Router) take(w *work, a *attempt) {
 	if a.Reason == unreachable {
 		a.node.avoided = true
 	} else {
@@ -168,7 +197,6 @@ func (a *attempt) Answer(*command.Call) {
 		f.out = false
 		r.judge(w, f, a)
 	}
-	r.end(w)
 }
 
 func (r *Router) judge(w *work, f *flight, a *attempt) {
