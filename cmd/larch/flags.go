@@ -1,17 +1,29 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"os"
 
 	"github.com/dustin/go-humanize"
+
+	"github.com/larchkv/larch/client"
+	"github.com/larchkv/larch/internal/admin"
 )
 
 // clusterFlags are embedded by every verb that talks to a cluster.
 type clusterFlags struct {
 	Addr []string `help:"Addresses of some of the cluster's nodes." default:"127.0.0.1:7400" placeholder:"HOST:PORT"`
 	outputFlags
+}
+
+// admin returns an admin client, which the caller must close.
+func (f clusterFlags) admin() *admin.Client { return admin.NewClient(f.Addr) }
+
+// dial returns a data client, which the caller must close.
+func (f clusterFlags) dial(ctx context.Context, options ...client.Option) (*client.Client, error) {
+	return client.Dial(ctx, f.Addr, options...)
 }
 
 // outputFlags are embedded by every verb that prints a result.

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 
 	"github.com/larchkv/larch/internal/admin/adminpb"
@@ -36,6 +37,22 @@ func (c *Client) Identify(ctx context.Context, addr string) (Identity, error) {
 	}
 	profile, err := decodeProfile(reply.Profile)
 	return Identity{Profile: profile, PID: int(reply.Pid), Ready: reply.Ready}, err
+}
+
+// AwaitListening waits until each of the client's nodes answers, member or not.
+func (c *Client) AwaitListening(ctx context.Context) error {
+	for _, addr := range c.seeds {
+		for {
+			_, err := c.Identify(ctx, addr)
+			if err == nil {
+				break
+			}
+			if errors.Is(err, ErrRefused) || pause(ctx) != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // Init founds a cluster on the client's nodes, or finishes a founding that was interrupted.

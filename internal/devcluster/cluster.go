@@ -22,10 +22,10 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchkv/larch/internal/admin"
+	"github.com/larchkv/larch/internal/node"
 )
 
 const (
@@ -140,8 +140,7 @@ func (cfg *Config) fillDefaults(nodes int) (err error) {
 		cfg.Cores = max(minCores, (runtime.GOMAXPROCS(0)+nodes-1)/nodes)
 	}
 	if cfg.MemoryBytes == 0 {
-		total, _ := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
-		cfg.MemoryBytes = min(max(int64(total)/2/int64(nodes), minMemoryBytes), maxMemoryBytes)
+		cfg.MemoryBytes = min(max(node.MachineMemory()/2/int64(nodes), minMemoryBytes), maxMemoryBytes)
 	}
 	if cfg.Binary == "" {
 		cfg.Binary, err = os.Executable()

@@ -1,0 +1,82 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/larchkv/larch/internal/devcluster"
+)
+
+func init() {
+	register(running, "dev", "Run a local cluster, one process a node, until interrupted.", &devCmd{})
+}
+
+// localStartTimeout is generous because a large cluster shares few cores.
+const localStartTimeout = 5 * time.Minute
+
+type devCmd struct {
+	Dir      string   `help:"Folder for the cluster. One that holds a cluster is resumed." required:"" placeholder:"DIR"`
+	Nodes    int      `help:"Nodes in a new cluster." default:"3"`
+	Replicas int      `help:"Replicas of each range in a new cluster: 1, 3 or 5. The default is 3, or 1 with fewer nodes." placeholder:"N"`
+	BasePort int      `help:"First of three consecutive ports a node. The default is to find free ones." placeholder:"PORT"`
+	Zones    int      `help:"Deal the nodes out among this many zones." placeholder:"N"`
+	Memory   byteSize `help:"Memory budget of each node. The default is to share out half the machine's." placeholder:"SIZE"`
+	Cores    int      `help:"Cores for each node. The default is to share out the machine's." placeholder:"N"`
+	policyFlags
+	StartFlags []string `arg:"" optional:"" help:"Further flags of larch start for every node, after --."`
+}
+
+func (c *devCmd) Run(ctx context.Context) error {
+	if c.Nodes < 1 {
+		return errors.New("--nodes must be at least 1")
+	}
+	if err := c.validate(); err != nil {
+		return err
+	}
+	cluster, err := startLocal(ctx, devcluster.Config{
+		Dir: c.Dir, Nodes: c.Nodes, Replicas: c.Replicas, BasePort: c.BasePort,
+		MemoryBytes: int64(c.Memory), Cores: c.Cores, Flags: append(c.args(), c.StartFlags...),
+		Customize: func(index int, spec *devcluster.Spec) {
+			if c.Zones > 0 {
+				spec.Zone = fmt.Sprintf("zone%d", index%c.Zones+1)
+			}
+		},
+	})
+	if err != nil {
+		return err
+	}
+	defer cluster.Stop()
+
+	printLocal(cluster)
+	addrs := cluster.Addrs()
+	fmt.Printf("\nReady; see %s. Press Ctrl-C to stop. To try it:\n\n", filepath.Join(cluster.Dir(), "cluster.json"))
+	fmt.Printf("  export LARCH_ADDR=%s\n", strings.Join(addrs[:min(3, len(addrs))], ","))
+	fmt.Printf("  larch stock add store1/kettle 10\n  redis-cli -u redis://%s STOCK.GET store1/kettle\n", cluster.Node(0).Resp)
+	for _, n := range cluster.Nodes() {
+		go func() {
+			if <-n.Exited(); ctx.Err() == nil {
+				fmt.Printf("n%d has ended, and stays dead. Its log is %s; its command is in cluster.json.\n", n.ID(), n.Log)
+			}
+		}()
+	}
+	<-ctx.Done()
+	return nil
+}
+
+func startLocal(ctx context.Context, cfg devcluster.Config) (*devcluster.Cluster, error) {
+	ctx, cancel := context.WithTimeout(ctx, localStartTimeout)
+	defer cancel()
+	return devcluster.Start(ctx, cfg)
+}
+
+func printLocal(cluster *devcluster.Cluster) {
+	t := newTable("NODE", "PID", "ADDRESS", "REDIS", "HTTP")
+	for _, n := range cluster.Nodes() {
+		t.row(nodeName(n.ID()), n.PID(), n.Addr, n.Resp, "http://"+n.HTTP)
+	}
+	t.flush()
+}

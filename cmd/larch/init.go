@@ -1,0 +1,51 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/larchkv/larch/internal/admin"
+)
+
+func init() {
+	register(running, "init", "Found a cluster on the started nodes that --addr names, once.", &initCmd{})
+}
+
+type initCmd struct {
+	clusterFlags
+	Replicas int           `help:"Replicas of each range: 1, 3 or 5." default:"3"`
+	Timeout  time.Duration `help:"How long to wait for the nodes to listen, and for the cluster to serve." default:"30s"`
+}
+
+func (c *initCmd) Run(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	cluster := c.admin()
+	defer cluster.Close()
+	if err := cluster.AwaitListening(ctx); err != nil {
+		return err
+	}
+	charter, err := cluster.Init(ctx, c.Replicas)
+	if errors.Is(err, admin.ErrFounded) {
+		return fmt.Errorf("%w, so nothing changed; to add a node, start it with --join", err)
+	} else if err != nil {
+		return err
+	}
+	if err := cluster.AwaitAvailable(ctx, len(charter.Nodes)); err != nil {
+		return fmt.Errorf("the cluster is founded, but does not serve yet; see larch status: %w", err)
+	}
+	founded := struct {
+		Cluster  string `json:"cluster"`
+		Nodes    int    `json:"nodes"`
+		Replicas int    `json:"replicas"`
+	}{fmt.Sprintf("%x", charter.Cluster), len(charter.Nodes), charter.Settings.Replicas}
+	return c.print(founded, func() {
+		fmt.Printf("Founded cluster %s on %s, with %s of each range.\n",
+			founded.Cluster, plural(founded.Nodes, "node"), plural(founded.Replicas, "replica"))
+		if founded.Nodes < founded.Replicas {
+			fmt.Printf("Ranges are short of replicas until more nodes start with --join %s.\n", c.Addr[0])
+		}
+	})
+}

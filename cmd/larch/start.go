@@ -1,0 +1,133 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/larchkv/larch/internal/multiraft"
+	"github.com/larchkv/larch/internal/node"
+	"github.com/larchkv/larch/internal/steward"
+)
+
+func init() { register(running, "start", "Run one node.", &startCmd{}) }
+
+// minIDWindow leaves a command time to be retried through an election.
+const minIDWindow = time.Second
+
+type startCmd struct {
+	Data      string   `help:"Folder for the node's data; created if need be." required:"" placeholder:"DIR"`
+	Listen    string   `help:"Address for other nodes, gRPC clients and the larch command." default:"127.0.0.1:7400"`
+	Resp      string   `help:"Address for Redis clients." default:"127.0.0.1:7401"`
+	HTTP      string   `help:"Address for health probes, metrics and profiles." default:"127.0.0.1:7402" name:"http"`
+	Advertise string   `help:"Address at which others reach --listen, if it differs." placeholder:"HOST:PORT"`
+	Join      []string `help:"Nodes to ask for admission to their cluster." placeholder:"HOST:PORT"`
+	Zone      string   `help:"Failure zone; a range's replicas are spread over zones." placeholder:"NAME"`
+	Memory    byteSize `help:"Memory budget, such as 8GiB. The default is a quarter of the machine's." placeholder:"SIZE"`
+	Cores     int      `help:"Cores to use. The default is all that the process may." placeholder:"N"`
+	Insecure  bool     `help:"Serve off loopback without TLS or tokens."`
+	policyFlags
+
+	LogLevel slog.Level `help:"Least level to log: debug, info, warn or error." default:"info"`
+	LogJSON  bool       `help:"Log in JSON." name:"log-json"`
+
+	Marks string            `help:"Folder, emptied at reboot, for the proof that a disk is current." hidden:"" placeholder:"DIR"`
+	Tune  map[string]string `help:"Set an internal size or period, for tests." hidden:"" placeholder:"NAME=VALUE"`
+}
+
+// policyFlags should be the same on every node of a cluster.
+type policyFlags struct {
+	IDWindow     time.Duration `help:"How long an id is remembered after it settles." default:"10m" name:"id-window"`
+	SplitSize    byteSize      `help:"A range larger than this is split." default:"128MiB"`
+	ReplaceAfter time.Duration `help:"A node absent for this long has its replicas rebuilt elsewhere." default:"10m"`
+}
+
+// args returns the flags that give another process the same policy.
+func (p policyFlags) args() []string {
+	return []string{
+		"--id-window", p.IDWindow.String(), "--split-size", strconv.FormatInt(int64(p.SplitSize), 10),
+		"--replace-after", p.ReplaceAfter.String(),
+	}
+}
+
+func (p policyFlags) validate() error {
+	switch {
+	case p.IDWindow < minIDWindow:
+		return fmt.Errorf("--id-window must be at least %v", minIDWindow)
+	case p.SplitSize <= 0 || p.ReplaceAfter <= 0:
+		return fmt.Errorf("--split-size and --replace-after must be more than zero")
+	}
+	return nil
+}
+
+func (c *startCmd) Run(ctx context.Context) error {
+	if err := c.validate(); err != nil {
+		return err
+	}
+	memory := int64(c.Memory)
+	if memory == 0 {
+		memory = max(node.MachineMemory()/4, node.MinMemoryBytes)
+	} else if memory < node.MinMemoryBytes {
+		return fmt.Errorf("--memory %v is too little: give at least %v", c.Memory, byteSize(node.MinMemoryBytes))
+	}
+	cfg := node.Config{
+		Dir: c.Data, Listen: c.Listen, Resp: c.Resp, HTTP: c.HTTP, Advertise: c.Advertise, Join: c.Join,
+		Zone: c.Zone, Insecure: c.Insecure, MarksDir: c.Marks, Version: version(), Logger: c.logger(),
+		Host: multiraft.DefaultTuning(node.FitProcess(c.Cores, memory), memory), Steward: steward.DefaultTuning(),
+	}
+	cfg.Host.IDWindow, cfg.Steward.SplitBytes, cfg.Steward.ReplaceAfter = c.IDWindow, int64(c.SplitSize), c.ReplaceAfter
+	if err := tune(&cfg, c.Tune); err != nil {
+		return err
+	}
+	return node.Run(ctx, cfg)
+}
+
+func (c *startCmd) logger() *slog.Logger {
+	options := &slog.HandlerOptions{Level: c.LogLevel}
+	if c.LogJSON {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options))
+}
+
+// tune applies --tune, with which tests make rare events common.
+func tune(cfg *node.Config, settings map[string]string) error {
+	knobs := map[string]any{
+		"trim-entries":           &cfg.Host.TrimEntries,
+		"log-bytes":              &cfg.Host.LogBytes,
+		"follower-patience":      &cfg.Host.FollowerPatience,
+		"save-bytes":             &cfg.Host.SaveBytes,
+		"save-period":            &cfg.Host.SavePeriod,
+		"flush-period":           &cfg.Host.FlushPeriod,
+		"snapshot-chunk-bytes":   &cfg.Host.SnapshotChunkBytes,
+		"snapshot-bytes-per-sec": &cfg.Host.SnapshotBytesPerSec,
+		"segment-bytes":          &cfg.SegmentBytes,
+		"split-rate":             &cfg.Steward.SplitRate,
+		"verify-bytes-per-sec":   &cfg.Steward.VerifyBytesPerSec,
+		"still":                  &cfg.Steward.Still,
+	}
+	for name, value := range settings {
+		var err error
+		switch knob := knobs[name].(type) {
+		case nil:
+			return fmt.Errorf("--tune knows no %q; it knows %s", name, strings.Join(slices.Sorted(maps.Keys(knobs)), ", "))
+		case *time.Duration:
+			*knob, err = time.ParseDuration(value)
+		default:
+			var rest string
+			if n, _ := fmt.Sscanf(value, "%v%s", knob, &rest); n != 1 {
+				err = fmt.Errorf("%q is not a plain number, true or false", value)
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("--tune %s: %w", name, err)
+		}
+	}
+	return nil
+}

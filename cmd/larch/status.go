@@ -1,0 +1,68 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/larchkv/larch/internal/admin"
+)
+
+func init() {
+	register(operating, "status", "Show the nodes, and name each troubled range and why.", &statusCmd{})
+}
+
+// troublesFlags limit a list that one dead node can make thousands of lines long.
+type troublesFlags struct {
+	All bool `help:"List every troubled range, not only the first 50."`
+}
+
+func (f troublesFlags) limit() int {
+	if f.All {
+		return math.MaxInt
+	}
+	return 50
+}
+
+type statusCmd struct {
+	clusterFlags
+	troublesFlags
+}
+
+func (c *statusCmd) Run(ctx context.Context) error {
+	cluster := c.admin()
+	defer cluster.Close()
+	s, err := cluster.Status(ctx)
+	if err != nil {
+		return err
+	}
+	return c.print(s, func() {
+		printNodes(s.Nodes)
+		fmt.Printf("\n%d of %s live. %s: %d unavailable, %d under-replicated.\n",
+			s.Live(), plural(len(s.Nodes), "node"), plural(s.Ranges, "range"), s.Unavailable, s.UnderReplicated)
+		worstFirst := slices.Concat(
+			slices.DeleteFunc(slices.Clone(s.Troubled), func(t admin.Trouble) bool { return !t.Unavailable }),
+			slices.DeleteFunc(s.Troubled, func(t admin.Trouble) bool { return t.Unavailable }))
+		printTroubles(worstFirst, c.limit())
+	})
+}
+
+func printNodes(nodes []admin.NodeStatus) {
+	t := newTable("NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADERS", "LOG", "DATA", "MEMORY")
+	for _, n := range nodes {
+		if !n.Live {
+			t.row(nodeName(n.ID), n.Addr, cmp.Or(n.Zone, "-"), "DOWN", "-", "-", "-", "-", "-")
+			continue
+		}
+		t.row(nodeName(n.ID), n.Addr, cmp.Or(n.Zone, "-"), n.State, n.Replicas, n.Leaders,
+			byteSize(n.LogBytes), byteSize(n.StateBytes), byteSize(n.MemoryBytes))
+	}
+	t.flush()
+	for _, n := range nodes {
+		if n.Note != "" {
+			fmt.Printf("  %s: %s\n", nodeName(n.ID), n.Note)
+		}
+	}
+}

@@ -1,0 +1,136 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/larchkv/larch/client"
+)
+
+func init() { register(using, "stock", "Count, reserve and sell stock.", &stockCmd{}) }
+
+type stockCmd struct {
+	Get     stockGetCmd     `cmd:"" help:"Show how many are on hand, and how many of them are held."`
+	Add     stockAddCmd     `cmd:"" help:"Change the count on hand."`
+	Set     stockSetCmd     `cmd:"" help:"Record a stock-take."`
+	Reserve stockReserveCmd `cmd:"" help:"Hold stock for a time."`
+	Commit  stockCommitCmd  `cmd:"" help:"Turn a hold into a sale."`
+	Release stockReleaseCmd `cmd:"" help:"Give a hold up."`
+	Holds   stockHoldsCmd   `cmd:"" help:"List a key's live holds."`
+}
+
+type keyArg struct {
+	Key string `arg:"" help:"The key."`
+}
+
+type holdArg struct {
+	Hold string `arg:"" help:"Your name for the hold; repeating a command with it changes nothing."`
+}
+
+type idArg struct {
+	ID string `arg:"" optional:"" help:"Your id for this change; repeating it changes nothing. The default is a new one."`
+}
+
+type stockGetCmd struct {
+	dataFlags
+	keyArg
+}
+
+func (c *stockGetCmd) Run(ctx context.Context) error {
+	return c.do(ctx, client.StockGet(c.Key), func(r client.Result) (fields, string) {
+		return fields{"on_hand": r.Stock.OnHand, "held": r.Stock.Held}, describeStock(r.Stock)
+	})
+}
+
+func describeStock(s client.Stock) string {
+	return fmt.Sprintf("%d on hand, %d held, %d available", s.OnHand, s.Held, s.Available())
+}
+
+type stockAddCmd struct {
+	dataFlags
+	keyArg
+	Delta int64 `arg:"" help:"How many to add; negative to take away."`
+	idArg
+}
+
+func (c *stockAddCmd) Run(ctx context.Context) error {
+	op := client.StockAdd(c.Key, c.Delta, c.ID)
+	return c.do(ctx, op, func(r client.Result) (fields, string) {
+		return fields{"on_hand": r.N, "id": op.ID()}, fmt.Sprintf("%d on hand", r.N)
+	})
+}
+
+type stockSetCmd struct {
+	dataFlags
+	keyArg
+	Count int64 `arg:"" help:"How many are on hand."`
+	idArg
+	IfEq *int64 `help:"Only if the count on hand is this." placeholder:"N"`
+}
+
+func (c *stockSetCmd) Run(ctx context.Context) error {
+	op := client.StockSet(c.Key, c.Count, c.ID)
+	if c.IfEq != nil {
+		op = client.StockSetIf(c.Key, c.Count, c.ID, *c.IfEq)
+	}
+	return c.do(ctx, op, func(client.Result) (fields, string) {
+		return fields{"on_hand": c.Count, "id": op.ID()}, fmt.Sprintf("%d on hand", c.Count)
+	})
+}
+
+type stockReserveCmd struct {
+	dataFlags
+	keyArg
+	holdArg
+	Quantity int64         `arg:"" help:"How many to hold."`
+	TTL      time.Duration `help:"How long the hold lasts unless it is committed or released." default:"15m" name:"ttl"`
+}
+
+func (c *stockReserveCmd) Run(ctx context.Context) error {
+	op := client.Reserve(c.Key, c.Hold, c.Quantity, c.TTL)
+	return c.do(ctx, op, func(r client.Result) (fields, string) {
+		return fields{"available": r.N, "hold": op.ID()}, fmt.Sprintf("reserved %d as %s; %d available", c.Quantity, legible(op.ID()), r.N)
+	})
+}
+
+type stockCommitCmd struct {
+	dataFlags
+	keyArg
+	holdArg
+}
+
+func (c *stockCommitCmd) Run(ctx context.Context) error {
+	return c.do(ctx, client.Commit(c.Key, c.Hold), func(client.Result) (fields, string) { return fields{"committed": true}, "committed" })
+}
+
+type stockReleaseCmd struct {
+	dataFlags
+	keyArg
+	holdArg
+}
+
+func (c *stockReleaseCmd) Run(ctx context.Context) error {
+	return c.do(ctx, client.Release(c.Key, c.Hold), func(client.Result) (fields, string) { return fields{"released": true}, "released" })
+}
+
+type stockHoldsCmd struct {
+	dataFlags
+	keyArg
+	After string `help:"List only the holds whose names come after this." placeholder:"HOLD"`
+	Limit int    `help:"List at most this many; 0 for all." default:"0"`
+}
+
+func (c *stockHoldsCmd) Run(ctx context.Context) error {
+	return c.with(ctx, func(db *client.Client) error {
+		holds, t := []fields{}, newTable("HOLD", "QUANTITY", "LEFT")
+		for h, err := range db.Holds(ctx, c.Key, c.After, c.Limit) {
+			if err != nil {
+				return err
+			}
+			holds = append(holds, fields{"hold": h.Hold, "qty": h.Quantity, "ms_left": h.Left.Milliseconds()})
+			t.row(legible(h.Hold), h.Quantity, h.Left)
+		}
+		return c.print(holds, t.flush)
+	})
+}

@@ -1,0 +1,72 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/larchkv/larch/internal/admin"
+)
+
+// The wait between rounds of asking doubles from the first of these to the second.
+const (
+	minJoinDelay = 50 * time.Millisecond
+	maxJoinDelay = time.Second
+	// joinQuiet is how long a node waits to be admitted before it says so.
+	joinQuiet = 10 * time.Second
+)
+
+// join asks the nodes named by --join to admit this one, until one does or ctx
+// ends. A member asks too, while it serves: that tells the cluster of a new
+// address, and tells the member if it was removed or pointed at the wrong cluster.
+func (n *node) join(ctx context.Context) error {
+	seeds := slices.DeleteFunc(slices.Clone(n.cfg.Join), func(addr string) bool {
+		return addr == n.cfg.Advertise || addr == n.cfg.Listen
+	})
+	if len(seeds) == 0 {
+		if n.engine.Member() == nil {
+			n.cfg.Logger.Info("waiting for larch init")
+		}
+		return nil
+	}
+	client := admin.NewClient(nil)
+	defer client.Close()
+	complainAt := time.Now().Add(joinQuiet)
+	for delay := minJoinDelay; ; delay = min(2*delay, maxJoinDelay) {
+		final, err := n.askSeeds(ctx, client, seeds)
+		if final {
+			return err
+		}
+		if time.Now().After(complainAt) && n.engine.Member() == nil {
+			n.cfg.Logger.Warn("not admitted to a cluster yet: run larch init, or check --join", "error", err)
+			complainAt = time.Now().Add(6 * joinQuiet)
+		}
+		select {
+		case <-time.After(delay/2 + rand.N(delay/2)):
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// askSeeds makes one round. One seed's refusal is final only if no other admits the node.
+func (n *node) askSeeds(ctx context.Context, client *admin.Client, seeds []string) (final bool, err error) {
+	self, err := n.engine.Profile()
+	if err != nil {
+		return true, err
+	}
+	var refusal error
+	for _, i := range rand.Perm(len(seeds)) {
+		welcome, failure := client.Join(ctx, seeds[i], self)
+		if failure == nil {
+			return true, n.engine.Join(welcome)
+		}
+		if err = failure; errors.Is(err, admin.ErrRefused) {
+			refusal = err
+		}
+	}
+	return refusal != nil, cmp.Or(refusal, err)
+}

@@ -1,0 +1,222 @@
+// Package node runs one Larch process: an engine, with real sockets, disks and
+// clocks below it and the doors above.
+//
+// A node takes its ports before it touches its folder, so a start that is
+// refused changes nothing. It never founds a cluster by itself. It may be
+// killed at any moment; a stop in good order only spares the clients a delay.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc"
+
+	"github.com/larchkv/larch/internal/admin"
+	"github.com/larchkv/larch/internal/engine"
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/pause"
+	"github.com/larchkv/larch/internal/peer"
+	"github.com/larchkv/larch/internal/resp"
+	"github.com/larchkv/larch/internal/rpc"
+	"github.com/larchkv/larch/internal/sched"
+	"github.com/larchkv/larch/internal/store"
+	"github.com/larchkv/larch/internal/transport"
+)
+
+const (
+	// drainPeriod is how long answers in flight have to go out once the leaderships are gone.
+	drainPeriod = 300 * time.Millisecond
+	// stopTimeout bounds a stop, which a stalled disk could otherwise hold up for ever.
+	stopTimeout = 10 * time.Second
+)
+
+type node struct {
+	cfg     Config
+	runtime *sched.System
+	metrics *metrics
+	engine  *engine.Engine
+
+	listeners struct{ main, resp, http net.Listener }
+	port      *transport.Port
+	grpc      *grpc.Server
+	http      *http.Server
+
+	// These are set when the node becomes a member, and may be read once door is not nil.
+	network *transport.Network
+	redis   *resp.Server
+	door    atomic.Pointer[rpc.Node]
+
+	leaving atomic.Bool
+}
+
+// Run runs a node until ctx ends, or until it turns out to be unwelcome in its cluster.
+func Run(ctx context.Context, cfg Config) error {
+	cfg.Advertise = cmp.Or(cfg.Advertise, cfg.Listen)
+	if err := cfg.validate(); err != nil {
+		return err
+	}
+	n := &node{cfg: cfg, runtime: sched.NewSystem(), metrics: newMetrics()}
+	if err := n.listen(); err != nil {
+		return err
+	}
+	if err := n.open(); err != nil {
+		n.closeListeners()
+		return err
+	}
+	n.serve()
+	err := n.join(ctx)
+	if err == nil {
+		<-ctx.Done()
+	}
+	return errors.Join(err, n.stop())
+}
+
+func (n *node) listen() error {
+	for i, l := range []*net.Listener{&n.listeners.main, &n.listeners.resp, &n.listeners.http} {
+		d := n.cfg.doors()[i]
+		var err error
+		if *l, err = net.Listen("tcp", d.addr); err == nil {
+			continue
+		}
+		n.closeListeners()
+		if errors.Is(err, syscall.EADDRINUSE) {
+			return fmt.Errorf("the address %s is already in use: stop the process that has it, or choose another with %s", d.addr, d.flag)
+		}
+		return fmt.Errorf("%w: choose an address of this machine with %s", err, d.flag)
+	}
+	// A command that waited in a socket for half the id window must not be dated as new.
+	n.listeners.main = pause.Guard(n.listeners.main, n.cfg.Host.IDWindow/2)
+	n.listeners.resp = pause.Guard(n.listeners.resp, n.cfg.Host.IDWindow/2)
+	n.port = transport.Split(n.listeners.main)
+	return nil
+}
+
+func (n *node) closeListeners() {
+	for _, l := range []net.Listener{n.listeners.main, n.listeners.resp, n.listeners.http} {
+		if l != nil {
+			l.Close()
+		}
+	}
+}
+
+func (n *node) open() (err error) {
+	cfg, mux := &n.cfg, &peer.Mux{}
+	n.engine, err = engine.Open(engine.Config{
+		Config: store.Config{
+			FS: vfs.Default, Dir: cfg.Dir, Marks: store.MachineMarks(cfg.MarksDir),
+			Runtime: n.runtime, Observer: observer(n.metrics), Logger: cfg.Logger, Fatal: n.fatal,
+			MemoryBytes: cfg.Host.MemoryBytes, SegmentBytes: cfg.SegmentBytes,
+		},
+		Addr: cfg.Advertise, Zone: cfg.Zone, Host: cfg.Host, Steward: cfg.Steward, Mux: mux,
+		Connect: func(self store.Identity, address func(keyspace.NodeID) string) peer.Network {
+			n.network = transport.New(transport.Config{
+				Cluster: self.Cluster, Node: self.Node, Advertise: cfg.Advertise, Address: address,
+				Mux: mux, Logger: cfg.Logger, Gap: transport.DefaultGap,
+			})
+			return n.network
+		},
+		OnMember: n.becomeMember,
+	})
+	return err
+}
+
+// fatal ends the process at once: after a failed sync, nothing more may be acknowledged.
+func (n *node) fatal(err error) {
+	n.cfg.Logger.Error("storage failed; check the disk, then start the node again", "dir", n.cfg.Dir, "error", err)
+	os.Exit(1)
+}
+
+func (n *node) becomeMember(m *engine.Member) {
+	n.network.Start(n.port)
+	n.redis = resp.New(resp.Config{Submitter: m.Router, Clock: m.Clock, Logger: n.cfg.Logger, Version: n.cfg.Version})
+	n.door.Store(&rpc.Node{Host: m.Host, Router: m.Router, Directory: m.Directory.Cache, Clock: m.Clock})
+	n.cfg.Logger.Info("member of a cluster", "cluster", fmt.Sprintf("%x", m.Cluster), "node", m.Node)
+}
+
+// serve opens the doors. Each server runs until stop closes it.
+func (n *node) serve() {
+	n.grpc = grpc.NewServer(rpc.ServerOptions()...)
+	rpc.Register(n.grpc, rpc.Config{Node: n.door.Load})
+	admin.Register(n.grpc, admin.Node{
+		Engine: n.engine, Resp: n.advertised(n.listeners.resp), HTTP: n.advertised(n.listeners.http),
+		Ready: func() bool { return n.unready() == nil },
+	})
+	n.http = n.newHTTPServer()
+	go n.grpc.Serve(n.port)
+	go n.http.Serve(n.listeners.http)
+	go n.serveRedis()
+	n.cfg.Logger.Info("started", "version", n.cfg.Version, "dir", n.cfg.Dir, "listen", n.cfg.Listen,
+		"resp", n.cfg.Resp, "http", n.cfg.HTTP, "cores", n.cfg.Host.Cores, "memory_mib", n.cfg.Host.MemoryBytes>>20)
+}
+
+// advertised returns where others can reach a listener.
+func (n *node) advertised(l net.Listener) string {
+	addr := l.Addr().(*net.TCPAddr)
+	if !addr.IP.IsUnspecified() {
+		return addr.String()
+	}
+	host, _, _ := net.SplitHostPort(n.cfg.Advertise)
+	return net.JoinHostPort(host, fmt.Sprint(addr.Port))
+}
+
+// unready says why the node should be sent no commands, if it should not.
+func (n *node) unready() error {
+	switch m := n.engine.Member(); {
+	case n.door.Load() == nil:
+		return engine.ErrNotMember
+	case n.leaving.Load():
+		return errors.New("this node is shutting down")
+	case m == nil || !m.Ready():
+		return errors.New("this node has not yet heard from its cluster's directory")
+	}
+	return nil
+}
+
+func (n *node) stop() error {
+	n.leaving.Store(true)
+	stopped := make(chan error, 1)
+	go func() {
+		n.handOver()
+		n.closeDoors()
+		n.runtime.Stop()
+		stopped <- n.engine.Close()
+	}()
+	select {
+	case err := <-stopped:
+		n.cfg.Logger.Info("stopped")
+		return err
+	case <-time.After(stopTimeout):
+		return fmt.Errorf("the node did not stop within %v: check its disk; the next start will recover", stopTimeout)
+	}
+}
+
+func (n *node) handOver() {
+	if m := n.engine.Member(); m != nil {
+		var left sync.WaitGroup
+		left.Add(1)
+		m.Leave(left.Done)
+		left.Wait()
+		time.Sleep(drainPeriod)
+	}
+}
+
+func (n *node) closeDoors() {
+	n.grpc.Stop()
+	n.http.Close()
+	n.closeListeners()
+	if n.door.Load() != nil {
+		n.redis.Close()
+		n.network.Close()
+	}
+}
