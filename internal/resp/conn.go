@@ -195,6 +195,9 @@ func (c *conn) read() error {
 
 // fill waits for more input, and dates it.
 func (c *conn) fill() error {
+	if c.server.budget.scarce() {
+		c.parser.chunk = minChunkBytes
+	}
 	space, patience := c.parser.space(), c.server.cfg.Patience
 	if !c.meter.set(input, c.parser.held()) {
 		return protocolError("the node has no memory to spare for so large a command; try again later")

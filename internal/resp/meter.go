@@ -47,7 +47,7 @@ func (m *meter) set(h holding, bytes int) bool {
 		return true
 	}
 	m.excess = excess
-	return m.budget.used.Add(growth) <= m.budget.limit || growth < 0
+	return m.budget.used.Add(growth) <= m.budget.limit || growth < 0 || bytes <= allowanceBytes
 }
 
 // scarce reports whether a connection should keep to its allowance.

@@ -29,7 +29,7 @@ import (
 
 const (
 	// DefaultGap suits a server; see journal/send-policy.md.
-	DefaultGap = 500 * time.Microsecond
+	DefaultGap = time.Millisecond
 
 	defaultIdleTimeout = 30 * time.Second
 	// complaintPeriod keeps a misconfigured or hostile peer from flooding the log.

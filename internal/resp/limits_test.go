@@ -1,0 +1,148 @@
+package resp
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/auth"
+)
+
+func TestGarbageGetsAnErrorAndAClose(t *testing.T) {
+	s := serve(t, Config{Submitter: new(fake)})
+	for _, garbage := range []string{
+		"*1\r\n$-5\r\n", "*1\r\n$9999999999999\r\n", "*99999999999\r\n", "*-1\r\n", "*\r\n", "*1\r\n+x\r\n", "*1\r\n$1\r\nxyz\r\n",
+		"*" + strings.Repeat("0", 100), "$5 hello\r\n", "GET \"a\r\n", strings.Repeat("x", 1<<20), "POST / HTTP/1.1\r\n\r\nSET a 1\r\n",
+		string(encode("SET a " + strings.Repeat("v", 2*maxCommandBytes))),
+	} {
+		c := s.dial(t)
+		c.Write([]byte("PING\r\n" + garbage))
+		c.expect("PONG", "-ERR", "closed")
+	}
+}
+
+func TestRepliesFollowAHalfClose(t *testing.T) {
+	c := serve(t, Config{Submitter: new(fake)}).dial(t)
+	c.send("INCR a", "INCR a")
+	c.Conn.(*net.TCPConn).CloseWrite()
+	c.expect("1", "2", "closed")
+}
+
+func TestClientMaySendALongPipelineBeforeReading(t *testing.T) {
+	c := serve(t, Config{Submitter: new(fake)}).dial(t)
+	key, value := strings.Repeat("k", 1000), strings.Repeat("v", 1000)
+	c.script("SET " + key + " " + value + " => OK")
+	c.script(slices.Repeat([]string{"GET " + key + " => " + value}, 15_000)...) // more than the sockets hold, each way
+}
+
+func TestClientsThatNeverReadAreBounded(t *testing.T) {
+	const limit = 16 << 20
+	s := serve(t, Config{Submitter: new(fake), MemoryBytes: limit, Patience: 2 * time.Second})
+	modest := s.dial(t)
+	modest.script("SET big " + strings.Repeat("v", 1<<20) + " => OK")
+	flood := encode(slices.Repeat([]string{"GET big"}, 1000)...)
+	for range 8 {
+		c := s.dial(t)
+		c.script("PING => PONG")
+		go func() {
+			for err := error(nil); err == nil; {
+				_, err = c.Write(flood)
+			}
+		}()
+	}
+	eventually(t, "they are all closed", func() bool {
+		modest.script("SET small 1 => OK")
+		return s.Connections() == 1
+	})
+}
+
+func TestStalledClientsAreClosedAndIdleOnesAreNot(t *testing.T) {
+	const patience = 300 * time.Millisecond
+	s := serve(t, Config{Submitter: new(fake), Patience: patience})
+	idle, stalled := s.dial(t), s.dial(t)
+	idle.script("PING => PONG")
+	stalled.Write([]byte("*2\r\n$3\r\nGET\r\n$1000000\r\n"))
+	stalled.expect("closed")
+	serve(t, Config{Submitter: new(fake), Patience: patience, Gate: new(auth.Gate)}).dial(t).expect("closed")
+	idle.script("PING => PONG")
+}
+
+func TestConnectionsAreBounded(t *testing.T) {
+	s := serve(t, Config{Submitter: new(fake), MaxConnections: 2})
+	first := s.dial(t)
+	first.script("PING => PONG")
+	s.dial(t).script("PING => PONG")
+	s.dial(t).expect("-ERR", "closed")
+	first.Close()
+	eventually(t, "there is room", func() bool { return s.Connections() == 1 })
+	s.dial(t).script("PING => PONG")
+}
+
+// parseAll feeds a parser that many bytes at a time.
+func parseAll(t *testing.T, input []byte, step int) (commands []string) {
+	var p parser
+	for total := len(input); ; {
+		args, err := p.next(maxCommandBytes)
+		switch {
+		case err != nil:
+			return append(commands, "error")
+		case len(args) > 0:
+			commands = append(commands, fmt.Sprintf("%q", args))
+		case len(input) == 0:
+			return commands
+		default:
+			n := copy(p.space(), input[:min(step, len(input))])
+			p.filled(n)
+			if input = input[n:]; p.held() > 2*maxChunkBytes+32*total {
+				t.Fatalf("%d bytes held for %d of input", p.held(), total)
+			}
+		}
+	}
+}
+
+var seeds = []string{
+	string(encode("SET a 1 IFEQ 2", "MGET a b", `RANGE "" z LIMIT 1`, "STOCK.RESERVE k h 1 1", "HELLO 3 AUTH a b SETNAME c")),
+	"get 'a b'\r\n\r\nCLIENT SETNAME x\nSTOCK.HOLDS k AFTER h\nCONFIG GET *\nCOMMAND\nINFO\n*0\r\n", "*2\r\n$4000000\r\n",
+}
+
+func FuzzParser(f *testing.F) {
+	for _, seed := range seeds {
+		f.Add([]byte(seed), uint8(0))
+	}
+	f.Fuzz(func(t *testing.T, input []byte, step uint8) {
+		if whole, cut := parseAll(t, input, len(input)), parseAll(t, input, int(step)+1); !slices.Equal(whole, cut) {
+			t.Errorf("read whole: %v\nread in pieces: %v", whole, cut)
+		}
+	})
+}
+
+// FuzzConnection runs input through a whole connection. The fake panics on a request that is not valid.
+func FuzzConnection(f *testing.F) {
+	for _, seed := range seeds {
+		f.Add([]byte(seed))
+	}
+	s := serve(f, Config{Submitter: new(fake)})
+	f.Fuzz(func(t *testing.T, input []byte) {
+		near, far := net.Pipe()
+		go io.Copy(io.Discard, near)
+		go func() {
+			near.Write(input)
+			near.Close()
+		}()
+		newConn(s.Server, promptPipe{far}, 1).serve()
+	})
+}
+
+// promptPipe returns from an empty read at once, as a socket does.
+type promptPipe struct{ net.Conn }
+
+func (p promptPipe) Read(b []byte) (int, error) {
+	if len(b) == 0 {
+		return 0, nil
+	}
+	return p.Conn.Read(b)
+}
