@@ -1,0 +1,184 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/larchkv/larch/internal/bench"
+	"github.com/larchkv/larch/internal/bench/target"
+)
+
+func init() {
+	register(measuring, "bench", "Offer checkout traffic, time it, and check every answer.", &benchCmd{})
+}
+
+type benchCmd struct {
+	benchClusterFlags
+
+	Keys      int64  `group:"Catalogue" help:"Number of stock keys." default:"1000000"`
+	Ranges    int    `group:"Catalogue" help:"Split the keys into this many ranges before loading." default:"48"`
+	Catalogue string `group:"Catalogue" help:"The keys' prefix. By default each run makes a new one." placeholder:"NAME"`
+	LoadOnly  bool   `group:"Catalogue" help:"Load the catalogue, and stop." xor:"load"`
+	Reuse     bool   `group:"Catalogue" help:"Do not split or load: an earlier run left this --catalogue of as many --keys." xor:"load"`
+	Audit     string `group:"Catalogue" help:"Which keys to read back at the end: ${enum}." enum:"all,written" default:"all"`
+
+	Profile    string        `group:"Traffic" help:"One of ${enum}." enum:"ordinary,uniform,sale,hot" default:"ordinary"`
+	SalePeriod time.Duration `group:"Traffic" help:"How long a sale stays on the same keys." default:"30s"`
+	Rate       []float64     `group:"Traffic" help:"Commands a second, or several rates to run in turn. Without it, search for the highest that holds." placeholder:"N"`
+	Duration   time.Duration `group:"Traffic" help:"Length of each trial at a given rate, or of the one that confirms a search." default:"20s"`
+	Warmup     time.Duration `group:"Traffic" help:"Untimed traffic before each trial." default:"2s"`
+	From       float64       `group:"Traffic" help:"The first rate of a search." default:"50000"`
+	Probe      time.Duration `group:"Traffic" help:"Length of a search's short trials." default:"5s"`
+
+	Via         string `group:"Generator" help:"The Go client, or the Redis port with or without pipelining: ${enum}." enum:"client,redis,redis-unpipelined" default:"client"`
+	Connections int    `group:"Generator" help:"Connections to the Redis ports. The default is 16 a node, or 2,000 in all unpipelined."`
+	Lanes       int    `group:"Generator" help:"Goroutines that make and check traffic. The default is one for three cores."`
+	Quiet       bool   `group:"Generator" help:"Print no line for each second."`
+
+	Shard   int      `group:"Several machines" help:"This machine's number, from 0."`
+	Shards  int      `group:"Several machines" help:"How many machines share the load. Rates are for all of them together." default:"1"`
+	StartAt int64    `group:"Several machines" help:"When all begin their first trial, in Unix seconds." placeholder:"TIME"`
+	Merge   bool     `group:"Several machines" help:"Send nothing; join the shards' JSON reports into one."`
+	Reports []string `arg:"" optional:"" help:"The files to --merge." type:"existingfile"`
+}
+
+const (
+	searchPrecision = 0.05
+	// shardGap separates the trials of shards, so that all are ready for the next together.
+	shardGap = 5 * time.Second
+	unpipelinedConnections = 2000
+	connectionsPerNode     = 16
+)
+
+// Validate is called by kong.
+func (c *benchCmd) Validate() error {
+	switch {
+	case c.Merge != (len(c.Reports) > 0):
+		return errors.New("--merge takes the shards' report files, and nothing else takes files")
+	case (c.Reuse || c.Shards > 1) && c.Catalogue == "":
+		return errors.New("with --reuse or --shards, name the keys with --catalogue")
+	case c.Shards > 1 && !c.LoadOnly && (len(c.Rate) == 0 || c.StartAt == 0):
+		return errors.New("shards cannot search, and must begin together: give them --rate and --start-at")
+	}
+	return nil
+}
+
+func (c *benchCmd) Run(ctx context.Context) error {
+	if c.Merge {
+		return c.merge()
+	}
+	cluster, err := c.open(ctx)
+	if err != nil {
+		return err
+	}
+	defer cluster.close()
+	to, err := c.dial(ctx, cluster)
+	if err != nil {
+		return err
+	}
+	defer to.Close()
+	b, err := bench.New(to, bench.Config{
+		Catalogue: bench.Catalogue{Name: c.Catalogue, Keys: c.Keys},
+		Profile:   bench.Profile(c.Profile), SalePeriod: c.SalePeriod,
+		Shard: c.Shard, Shards: c.Shards, Lanes: c.Lanes, IDWindow: c.IDWindow,
+		Meter: cluster.meter, Watcher: bench.Printer{To: os.Stderr, Brief: c.Quiet},
+	})
+	if err != nil {
+		return err
+	}
+	if !c.Reuse {
+		if err := c.load(ctx, cluster, b); err != nil {
+			return errors.Join(err, cluster.crashed())
+		}
+	}
+	if !c.LoadOnly {
+		if err = c.offer(ctx, b); err == nil {
+			err = b.Audit(ctx, bench.Scope(c.Audit))
+		}
+	}
+	return errors.Join(err, c.conclude(b.Report()), cluster.crashed())
+}
+
+type closableTarget interface {
+	bench.Target
+	Close()
+}
+
+func (c *benchCmd) dial(ctx context.Context, cluster *benchCluster) (closableTarget, error) {
+	if c.Via == "client" {
+		return target.Dial(ctx, cluster.addrs)
+	}
+	ports, err := cluster.redisPorts(ctx)
+	if err != nil {
+		return nil, err
+	}
+	connections, depth := unpipelinedConnections, 1
+	if c.Via == "redis" {
+		connections, depth = connectionsPerNode*len(ports), target.PipelineDepth
+	}
+	if c.Connections > 0 {
+		connections = c.Connections
+	}
+	return target.DialRESP(ports, connections, depth), nil
+}
+
+// load has every shard split, which is harmless to repeat, so that none loads into ranges that are not yet there.
+func (c *benchCmd) load(ctx context.Context, cluster *benchCluster, b *bench.Bench) error {
+	fmt.Fprintf(os.Stderr, "splitting catalogue %s into %d ranges\n", b.Catalogue().Name, c.Ranges)
+	if err := splitAndSpread(ctx, cluster.admin, b.Catalogue().SplitKeys(c.Ranges)); err != nil {
+		return err
+	}
+	return b.Load(ctx)
+}
+
+func (c *benchCmd) offer(ctx context.Context, b *bench.Bench) error {
+	if len(c.Rate) == 0 {
+		return b.Search(ctx, bench.SearchPlan{
+			From: c.From, Warmup: c.Warmup, Probe: min(c.Probe, c.Duration), Duration: c.Duration, Precision: searchPrecision,
+		})
+	}
+	for i, rate := range c.Rate {
+		plan := bench.Plan{Rate: rate, Warmup: c.Warmup, Duration: c.Duration}
+		if c.StartAt != 0 {
+			plan.Start = time.Unix(c.StartAt, 0).Add(time.Duration(i) * (c.Warmup + c.Duration + shardGap))
+		}
+		if _, err := b.Run(ctx, plan); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *benchCmd) merge() error {
+	reports := make([]bench.Report, len(c.Reports))
+	for i, path := range c.Reports {
+		if err := readJSON(path, &reports[i]); err != nil {
+			return err
+		}
+	}
+	all, err := bench.Merge(reports)
+	if err != nil {
+		return err
+	}
+	return c.conclude(all)
+}
+
+// conclude prints a report. A wrong answer is a failure; a rate that did not hold is only a result.
+func (c *benchCmd) conclude(r bench.Report) error {
+	return errors.Join(c.print(r, func() { r.Print(os.Stdout) }), r.Ledger.Err())
+}
+
+func readJSON(path string, v any) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(text, v); err != nil {
+		return fmt.Errorf("reading %s: %w", path, err)
+	}
+	return nil
+}

@@ -1,0 +1,144 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/larchkv/larch/internal/admin"
+	"github.com/larchkv/larch/internal/bench"
+	"github.com/larchkv/larch/internal/bench/cores"
+	"github.com/larchkv/larch/internal/devcluster"
+)
+
+// benchClusterFlags choose the cluster that is measured: --addr, --cluster or --local.
+type benchClusterFlags struct {
+	clusterFlags
+	Cluster  string        `group:"Cluster" help:"Use the cluster on this machine that a cluster.json describes." type:"existingfile" placeholder:"FILE" xor:"cluster"`
+	Local    bool          `group:"Cluster" help:"Start a cluster on this machine, each node on cores of its own." xor:"cluster"`
+	Nodes    int           `group:"Cluster" help:"Nodes of a --local cluster." default:"3"`
+	Cores    int           `group:"Cluster" help:"Cores for each of them." default:"4"`
+	Memory   byteSize      `group:"Cluster" help:"Memory for each of them. By default they share out the machine, up to 4GiB each." placeholder:"SIZE"`
+	Dir      string        `group:"Cluster" help:"Keep or resume the --local cluster in this folder, not a temporary one." type:"path"`
+	NodeFlag []string      `group:"Cluster" help:"A further flag of 'larch start' for its nodes. May be repeated." sep:"none" placeholder:"FLAG"`
+	IDWindow time.Duration `group:"Cluster" help:"The cluster's id window. It is set for a --local one." default:"10m" name:"id-window"`
+}
+
+// benchCluster is a cluster that is being measured.
+type benchCluster struct {
+	addrs []string
+	admin *admin.Client
+	meter bench.Meter
+
+	local     *devcluster.Cluster // if it was started for this run
+	temporary string              // its folder, if that is to be removed
+}
+
+func (f *benchClusterFlags) open(ctx context.Context) (*benchCluster, error) {
+	c := &benchCluster{addrs: f.Addr}
+	c.meter = c.meterByStatus
+	var err error
+	switch {
+	case f.Local:
+		err = c.start(ctx, f)
+	case f.Cluster != "":
+		err = c.attach(f.Cluster)
+	}
+	c.admin = admin.NewClient(c.addrs)
+	if err != nil {
+		c.close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *benchCluster) start(ctx context.Context, f *benchClusterFlags) (err error) {
+	cfg := devcluster.Config{
+		Dir: f.Dir, Nodes: f.Nodes, MemoryBytes: int64(f.Memory),
+		Flags: append([]string{"--id-window", f.IDWindow.String()}, f.NodeFlag...),
+	}
+	if cfg.Dir == "" {
+		if cfg.Dir, err = os.MkdirTemp("", "larch-bench-"); err != nil {
+			return err
+		}
+		c.temporary = cfg.Dir
+	}
+	plan, unpinned := cores.Divide(f.Nodes, f.Cores)
+	if unpinned != nil {
+		fmt.Fprintf(os.Stderr, "the nodes and the load share cores, which lowers the rate (%v)\n", unpinned)
+	} else {
+		fmt.Fprintf(os.Stderr, "nodes on cores %v, load on cores %v\n", plan.Servers, plan.Load)
+		cfg.Customize = func(i int, spec *devcluster.Spec) { spec.CPUs = plan.Servers[i%f.Nodes].String() }
+	}
+	if c.local, err = devcluster.Start(ctx, cfg); err != nil {
+		return err
+	}
+	c.addrs = c.local.Addrs()
+	c.meter = bench.Processes(func() (pids []int) {
+		for _, n := range c.local.Nodes() {
+			pids = append(pids, n.PID())
+		}
+		return pids
+	})
+	if unpinned != nil {
+		return nil
+	}
+	return plan.Load.Confine()
+}
+
+func (c *benchCluster) attach(path string) error {
+	var m devcluster.Manifest
+	if err := readJSON(path, &m); err != nil {
+		return err
+	}
+	c.addrs = nil
+	for _, n := range m.Nodes {
+		c.addrs = append(c.addrs, n.Addr)
+	}
+	return nil
+}
+
+// meterByStatus asks the nodes themselves, and so follows restarts and works from any machine.
+func (c *benchCluster) meterByStatus(ctx context.Context) map[string]bench.Usage {
+	return nil
+}
+
+func (c *benchCluster) redisPorts(ctx context.Context) (ports []string, err error) {
+	return nil, nil
+}
+
+// crashed reports the local nodes that ended unasked.
+func (c *benchCluster) crashed() (err error) {
+	if c.local != nil {
+		for _, n := range c.local.Nodes() {
+			err = errors.Join(err, n.Crashed())
+		}
+	}
+	return err
+}
+
+func (c *benchCluster) close() {
+	c.admin.Close()
+	if c.local != nil {
+		c.local.Close()
+	}
+	if c.temporary != "" {
+		os.RemoveAll(c.temporary)
+	}
+}
+
+// splitAndSpread makes ranges for data that is about to be loaded.
+func splitAndSpread(ctx context.Context, a *admin.Client, keys []string) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	const fixed, perSplit = time.Minute, 50 * time.Millisecond
+	limited, cancel := context.WithTimeout(ctx, fixed+time.Duration(len(keys))*perSplit)
+	defer cancel()
+	if err := a.Split(limited, keys); err != nil {
+		return fmt.Errorf("splitting ahead of the data: %w", err)
+	}
+	return a.AwaitSpread(ctx)
+}

@@ -1,0 +1,107 @@
+package target
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchkv/larch/client"
+	"github.com/larchkv/larch/internal/command"
+)
+
+// Client drives a cluster through the public Go client, as an application would.
+type Client struct {
+	clients []*client.Client
+	turn    atomic.Uint32
+}
+
+// Dial connects to a cluster. It opens a client for every three cores, because
+// each has one lock and one stream to a node, which no more cores could share.
+func Dial(ctx context.Context, addrs []string, options ...client.Option) (*Client, error) {
+	const unlimited = 1 << 30 // the generator bounds what is in flight
+	options = append([]client.Option{client.WithMaxPending(unlimited)}, options...)
+	t := &Client{}
+	for range (runtime.GOMAXPROCS(0) + 2) / 3 {
+		c, err := client.Dial(ctx, addrs, options...)
+		if err != nil {
+			t.Close()
+			return nil, err
+		}
+		t.clients = append(t.clients, c)
+	}
+	return t, nil
+}
+
+// Close ends the calls that are under way.
+func (t *Client) Close() {
+	for _, c := range t.clients {
+		c.Close()
+	}
+}
+
+// Submit implements bench.Target.
+func (t *Client) Submit(calls []*command.Call) {
+	c := t.clients[t.turn.Add(1)%uint32(len(t.clients))]
+	for _, call := range calls {
+		c.Go(opOf(call), func(res client.Result, err error) { finish(call, &res, err) })
+	}
+}
+
+func opOf(call *command.Call) client.Op {
+	switch c := &call.Commands[0]; c.Op {
+	case command.StockAdd:
+		return client.StockAdd(call.Key, c.N, c.ID)
+	case command.StockSet:
+		return client.StockSet(call.Key, c.N, c.ID)
+	case command.Reserve:
+		return client.Reserve(call.Key, c.ID, c.N, time.Duration(c.M)*time.Millisecond)
+	case command.Commit:
+		return client.Commit(call.Key, c.ID)
+	case command.Release:
+		return client.Release(call.Key, c.ID)
+	default:
+		return client.StockGet(call.Key)
+	}
+}
+
+var (
+	refusals = map[error]command.Code{
+		client.ErrInsufficient: command.Insufficient, client.ErrMismatch: command.Mismatch,
+		client.ErrConflict: command.Conflict, client.ErrExpired: command.Expired,
+		client.ErrReleased: command.Released, client.ErrCommitted: command.Committed,
+		client.ErrNoHold: command.NoHold, client.ErrWrongType: command.WrongType,
+		client.ErrOverflow: command.Overflow,
+	}
+	failures = map[error]command.Status{
+		client.ErrTryAgain: command.Unavailable, client.ErrUnknown: command.Unknown, client.ErrStale: command.Stale,
+		client.ErrUnauthenticated: command.Unauthenticated, client.ErrForbidden: command.Forbidden,
+	}
+)
+
+func finish(call *command.Call, res *client.Result, err error) {
+	if err == nil {
+		if call.Commands[0].Op == command.StockGet {
+			res.N = res.Stock.OnHand
+		}
+		Answer(call, command.Result{N: res.N, Held: res.Stock.Held})
+		return
+	}
+	kind := err
+	if e, ok := errors.AsType[*client.Error](err); ok {
+		kind = e.Err
+	}
+	if code, ok := refusals[kind]; ok {
+		Answer(call, command.Result{Code: code})
+		return
+	}
+	status, ok := failures[kind]
+	if !ok {
+		status = command.Invalid
+	}
+	if status != command.Unavailable { // those come in floods, and words for each would slow the generator
+		call.Reason = err.Error()
+	}
+	call.Finish(status)
+}

@@ -1,0 +1,101 @@
+package bulk
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/larchkv/larch/client"
+)
+
+// RecordPrefix begins the plain keys that record imports, one for each file's contents.
+const RecordPrefix = "~larch/import/"
+
+// progress is how far an import has come, in blocks. Those before Done have all
+// been answered, and none from Claimed on has been sent. Any between are in doubt.
+type progress struct {
+	ID      string `json:"id"` // of every row
+	Done    int    `json:"done"`
+	Claimed int    `json:"claimed"`
+	// Since is no later than the first sending of any block in doubt.
+	Since time.Time `json:"since"`
+}
+
+// record is an import's progress as the cluster keeps it. It lives there, not
+// beside the file, so that it is lost only together with the rows.
+type record struct {
+	progress
+	cluster Cluster
+	key     string
+	stored  []byte     // nil if there is none
+	claims  []progress // those that cover blocks in doubt, oldest first
+	inherit int        // an earlier run may have sent the blocks before this one
+}
+
+func openRecord(ctx context.Context, cluster Cluster, digest string, afresh bool) (*record, error) {
+	r := &record{cluster: cluster, key: RecordPrefix + digest}
+	res, err := cluster.Do(ctx, client.Get(r.key))
+	if err != nil {
+		return nil, fmt.Errorf("looking for an earlier import: %w", err)
+	}
+	r.stored = res.Value
+	if !res.Found || afresh {
+		r.ID = client.NewID()[:11] // 64 bits, since every key stores a copy for a while
+		return r, nil
+	}
+	if err := json.Unmarshal(res.Value, &r.progress); err != nil || r.Done < 0 || r.ID == "" {
+		return nil, fmt.Errorf("%s is not a record of an import: delete it", r.key)
+	}
+	r.claims, r.inherit = []progress{r.progress}, r.Claimed
+	return r, nil
+}
+
+// claim records that blocks up to a given one are about to be sent.
+func (r *record) claim(done, claimed int) error {
+	r.claims = append(r.claims, progress{Claimed: claimed, Since: time.Now().UTC()})
+	for r.claims[0].Claimed <= done {
+		r.claims = r.claims[1:]
+	}
+	r.Done, r.Claimed, r.Since = done, claimed, r.claims[0].Since
+	return r.save()
+}
+
+// release records the end of a run, giving back the blocks that it claimed and never sent.
+func (r *record) release(done, sent int) error {
+	r.Done, r.Claimed = done, max(sent, r.inherit)
+	return r.save()
+}
+
+// save takes no context: an interrupted import needs it most.
+func (r *record) save() error {
+	value, err := json.Marshal(r.progress)
+	if err != nil {
+		return err
+	}
+	condition := client.IfAbsent()
+	if r.stored != nil {
+		condition = client.IfEqual(r.stored)
+	}
+	for began := time.Now(); ; time.Sleep(retryDelay) {
+		res, err := r.cluster.Do(context.Background(), client.SetIf(r.key, value, condition))
+		if err == nil && !res.Found { // an earlier attempt of ours may be what changed it
+			res, err = r.cluster.Do(context.Background(), client.Get(r.key))
+			if err == nil && string(res.Value) != string(value) {
+				return errors.New("another import of the same file is running")
+			}
+		}
+		if err == nil {
+			r.stored = value
+			return nil
+		}
+		if !passing(err) || time.Since(began) > maxPatience {
+			return fmt.Errorf("recording the import's progress: %w", err)
+		}
+	}
+}
+
+func passing(err error) bool {
+	return errors.Is(err, client.ErrTryAgain) || errors.Is(err, client.ErrUnknown)
+}
