@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"time"
 
@@ -102,11 +103,35 @@ func (c *benchCluster) attach(path string) error {
 
 // meterByStatus asks the nodes themselves, and so follows restarts and works from any machine.
 func (c *benchCluster) meterByStatus(ctx context.Context) map[string]bench.Usage {
-	return nil
+	status, err := c.admin.Status(ctx)
+	if err != nil {
+		return nil // the next sample makes up for this one
+	}
+	usage := map[string]bench.Usage{}
+	for _, n := range status.Nodes {
+		if n.Live {
+			usage[n.Addr] = bench.Usage{CPU: time.Duration(n.CPUSeconds * float64(time.Second)), MemoryBytes: n.MemoryBytes}
+		}
+	}
+	return usage
 }
 
+// redisPorts joins each node's Redis port to the host that it advertises, since it may listen on all.
 func (c *benchCluster) redisPorts(ctx context.Context) (ports []string, err error) {
-	return nil, nil
+	status, err := c.admin.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, n := range status.Nodes {
+		host, _, _ := net.SplitHostPort(n.Addr)
+		if _, port, err := net.SplitHostPort(n.Resp); err == nil {
+			ports = append(ports, net.JoinHostPort(host, port))
+		}
+	}
+	if len(ports) == 0 {
+		return nil, errors.New("no live node has a Redis port")
+	}
+	return ports, nil
 }
 
 // crashed reports the local nodes that ended unasked.

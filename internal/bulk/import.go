@@ -24,12 +24,6 @@ const (
 	maxPatience = time.Minute
 )
 
-// Cluster is the part of client.Client that an import uses.
-type Cluster interface {
-	Do(context.Context, client.Op) (client.Result, error)
-	Go(client.Op, func(client.Result, error))
-}
-
 // Options adjust an import.
 type Options struct {
 	// IDWindow is the cluster's. It is required.
@@ -58,7 +52,7 @@ type Outcome struct {
 
 // importer is one run of an import.
 type importer struct {
-	cluster Cluster
+	cluster *client.Client
 	source  *Source
 	Options
 	id        string
@@ -72,7 +66,7 @@ type importer struct {
 // Import sets each key's count, going on from where an earlier import of the same
 // contents stopped. If ctx ends, it waits for the rows on their way, so that none
 // is left in doubt. Rows that the cluster refuses are in the Outcome, not the error.
-func Import(ctx context.Context, cluster Cluster, source *Source, opts Options) (Outcome, error) {
+func Import(ctx context.Context, cluster *client.Client, source *Source, opts Options) (Outcome, error) {
 	rec, err := openRecord(ctx, cluster, source.digest, opts.Again)
 	if err != nil {
 		return Outcome{}, err
@@ -167,19 +161,18 @@ func (m *importer) send(i int) error {
 
 // attempt sends rows once. Ids are scoped to the key, so one serves for all.
 func (m *importer) attempt(rows []row, cautious bool) []error {
-	errs := make([]error, len(rows))
+	ops, errs := make([]client.Op, len(rows)), make([]error, len(rows))
+	for i, r := range rows {
+		if ops[i] = client.StockSet(r.key, r.count, m.id); cautious {
+			ops[i] = client.StockSetIf(r.key, r.count, m.id, 0)
+		}
+	}
 	var wg sync.WaitGroup
 	wg.Add(len(rows))
-	for i, r := range rows {
-		op := client.StockSet(r.key, r.count, m.id)
-		if cautious {
-			op = client.StockSetIf(r.key, r.count, m.id, 0)
-		}
-		m.cluster.Go(op, func(_ client.Result, err error) {
-			errs[i] = err
-			wg.Done()
-		})
-	}
+	m.cluster.GoAll(ops, func(i int, _ client.Result, err error) {
+		errs[i] = err
+		wg.Done()
+	})
 	wg.Wait()
 	return errs
 }

@@ -27,14 +27,14 @@ type progress struct {
 // beside the file, so that it is lost only together with the rows.
 type record struct {
 	progress
-	cluster Cluster
+	cluster *client.Client
 	key     string
 	stored  []byte     // nil if there is none
 	claims  []progress // those that cover blocks in doubt, oldest first
 	inherit int        // an earlier run may have sent the blocks before this one
 }
 
-func openRecord(ctx context.Context, cluster Cluster, digest string, afresh bool) (*record, error) {
+func openRecord(ctx context.Context, cluster *client.Client, digest string, afresh bool) (*record, error) {
 	r := &record{cluster: cluster, key: RecordPrefix + digest}
 	res, err := cluster.Do(ctx, client.Get(r.key))
 	if err != nil {

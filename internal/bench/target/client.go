@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -44,8 +45,12 @@ func (t *Client) Close() {
 // Submit implements bench.Target.
 func (t *Client) Submit(calls []*command.Call) {
 	c := t.clients[t.turn.Add(1)%uint32(len(t.clients))]
-	for _, call := range calls {
-		c.Go(opOf(call), func(res client.Result, err error) { finish(call, &res, err) })
+	var room [128]client.Op
+	for batch := range slices.Chunk(slices.Clone(calls), len(room)) {
+		for i, call := range batch {
+			room[i] = opOf(call)
+		}
+		c.GoAll(room[:len(batch)], func(i int, res client.Result, err error) { finish(batch[i], &res, err) })
 	}
 }
 

@@ -1,0 +1,173 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/larchkv/larch/client"
+	"github.com/larchkv/larch/internal/admin"
+	"github.com/larchkv/larch/internal/bench"
+	"github.com/larchkv/larch/internal/bulk"
+)
+
+func init() {
+	register(using, "import", "Set stock counts from a CSV file. It can be interrupted and run again.", &importCmd{})
+}
+
+type importCmd struct {
+	File string `arg:"" help:"Rows of key,on_hand; or - for standard input."`
+	clusterFlags
+	Ranges   int           `help:"Split the keys into this many ranges first. By default it follows from the rows and nodes."`
+	Again    bool          `help:"Set every count afresh, although these contents were imported before."`
+	IDWindow time.Duration `help:"The cluster's id window." default:"10m" name:"id-window"`
+}
+
+func (c *importCmd) Run(ctx context.Context) error {
+	file, size, err := c.open()
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	source, err := bulk.Check(ctx, file, size)
+	if err != nil {
+		return fmt.Errorf("%s: %w; nothing was imported", c.File, err)
+	}
+	cluster, err := client.Dial(ctx, c.Addr)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+
+	bar := newProgressBar(source.Rows)
+	outcome, err := bulk.Import(ctx, cluster, source, bulk.Options{
+		IDWindow: c.IDWindow, Again: c.Again, Progress: bar.show,
+		Prepare: func(ctx context.Context) error { return c.split(ctx, source) },
+	})
+	bar.clear()
+	if errors.Is(err, context.Canceled) {
+		err = errors.New("interrupted")
+	}
+	if err != nil {
+		err = fmt.Errorf("%w; run the same command again to go on", err)
+	} else if outcome.Refused > 0 {
+		err = fmt.Errorf("%d rows were refused", outcome.Refused)
+	}
+	return errors.Join(c.print(outcome, func() { printImport(outcome, bar.rate()) }), err)
+}
+
+// open copies a pipe to a file without a name, since an import reads its rows twice.
+func (c *importCmd) open() (file *os.File, size int64, err error) {
+	if file = os.Stdin; c.File != "-" {
+		if file, err = os.Open(c.File); err != nil {
+			return nil, 0, err
+		}
+	}
+	if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+		return file, info.Size(), nil
+	}
+	defer file.Close()
+	spool, err := os.CreateTemp("", "larch-import-")
+	if err != nil {
+		return nil, 0, err
+	}
+	os.Remove(spool.Name())
+	if size, err = io.Copy(spool, file); err != nil {
+		spool.Close()
+		return nil, 0, err
+	}
+	return spool, size, nil
+}
+
+// split gives every node several ranges to work on, and leaves each range room to grow.
+func (c *importCmd) split(ctx context.Context, source *bulk.Source) error {
+	const fewestRows, mostRows, rangesPerNode = 20_000, 500_000, 16
+	operator := admin.NewClient(c.Addr)
+	defer operator.Close()
+	ranges := int64(c.Ranges)
+	if ranges == 0 {
+		status, err := operator.Status(ctx)
+		if err != nil {
+			return err
+		}
+		ranges = max(source.Rows/mostRows, min(source.Rows/fewestRows, int64(rangesPerNode*status.Live())))
+	}
+	keys := source.SplitKeys(int(ranges))
+	if len(keys) > 0 {
+		fmt.Fprintf(os.Stderr, "splitting into %d ranges ahead of the data\n", len(keys)+1)
+	}
+	return splitAndSpread(ctx, operator, keys)
+}
+
+func printImport(o bulk.Outcome, rate float64) {
+	for _, p := range o.Problems {
+		fmt.Println(p)
+	}
+	fmt.Printf("Imported %s of %s rows", bench.Grouped(o.Imported), bench.Grouped(o.Rows))
+	if rate > 0 {
+		fmt.Printf(", %s a second", bench.Grouped(rate))
+	}
+	fmt.Println(".")
+	switch {
+	case o.Earlier == o.Rows && o.Rows > 0:
+		fmt.Println("These contents were imported before. To set every count afresh, add --again.")
+	case o.Earlier > 0:
+		fmt.Printf("An earlier run had done %s.\n", bench.Grouped(o.Earlier))
+	}
+	if o.Doubtful > 0 {
+		fmt.Printf("%s were on their way when an earlier run was killed, and were left as they are.\n", bench.Grouped(o.Doubtful))
+	}
+}
+
+// progressBar draws on standard error: in place on a terminal, and otherwise a line now and then.
+type progressBar struct {
+	total        int64
+	terminal     bool
+	first, last  int64
+	began, shown time.Time
+	elapsed      time.Duration
+}
+
+func newProgressBar(total int64) *progressBar {
+	info, err := os.Stderr.Stat()
+	return &progressBar{total: total, terminal: err == nil && info.Mode()&os.ModeCharDevice != 0}
+}
+
+func (b *progressBar) show(done int64) {
+	const width = 30
+	now := time.Now()
+	if b.began.IsZero() {
+		b.first, b.began, b.shown = done, now, now
+	}
+	b.last, b.elapsed = done, now.Sub(b.began)
+	period, layout := 2*time.Second, "%s\n"
+	if b.terminal {
+		period, layout = 100*time.Millisecond, "\r%s\x1b[K"
+	}
+	if now.Sub(b.shown) < period {
+		return
+	}
+	b.shown = now
+	filled := int(width * done / b.total)
+	fmt.Fprintf(os.Stderr, layout, fmt.Sprintf("[%s%s] %3d%%  %s of %s rows, %s a second",
+		strings.Repeat("=", filled), strings.Repeat(" ", width-filled), 100*done/b.total,
+		bench.Grouped(done), bench.Grouped(b.total), bench.Grouped(b.rate())))
+}
+
+// rate is in rows a second, or zero if it is too early to tell.
+func (b *progressBar) rate() float64 {
+	if b.elapsed < 100*time.Millisecond {
+		return 0
+	}
+	return float64(b.last-b.first) / b.elapsed.Seconds()
+}
+
+func (b *progressBar) clear() {
+	if b.terminal {
+		fmt.Fprint(os.Stderr, "\r\x1b[K")
+	}
+}
