@@ -14,8 +14,6 @@ import (
 	"github.com/larchkv/larch/internal/devcluster/devtest"
 )
 
-func TestMain(m *testing.M) { devtest.Main(m) }
-
 func check(t *testing.T, text string) *Source {
 	t.Helper()
 	s, err := Check(t.Context(), strings.NewReader(text), int64(len(text)))
