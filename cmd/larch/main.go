@@ -54,6 +54,7 @@ func newParser() *kong.Kong {
 		kong.DefaultEnvars("LARCH"),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.ShortUsageOnError(),
+		kong.WithHyphenPrefixedParameters(true),
 	}
 	slices.SortStableFunc(verbs, func(a, b verb) int { return cmp.Compare(a.group, b.group) })
 	for _, v := range verbs {
@@ -68,7 +69,7 @@ func main() {
 		args = []string{"--help"}
 	}
 	parser := newParser()
-	chosen, err := parser.Parse(args)
+	chosen, err := parser.Parse(allowNegatives(parser.Model, args))
 	parser.FatalIfErrorf(err)
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

@@ -1,0 +1,192 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchkv/larch/internal/admin"
+	"github.com/larchkv/larch/internal/bench"
+	"github.com/larchkv/larch/internal/bench/target"
+	"github.com/larchkv/larch/internal/devcluster"
+)
+
+func init() {
+	register(running, "demo", "Sell stock on a local cluster while ranges split and a node dies, and check every count.", &demoCmd{})
+}
+
+const (
+	// The catalogue is loaded into demoRanges ranges. Each is cut in demoCuts under traffic.
+	demoRanges = 8
+	demoCuts   = 8
+
+	demoRatePerCore = 2500
+	demoMaxRate     = 20_000
+	demoMemoryBytes = 512 << 20
+	// catchUpLimit is how long Larch promises that a returning replica may take.
+	catchUpLimit = time.Minute
+)
+
+type demoCmd struct {
+	Keys     int64         `help:"Stock records in the catalogue." default:"100000"`
+	Rate     float64       `help:"Commands a second. The default depends on the number of cores." placeholder:"N"`
+	Duration time.Duration `help:"How long the traffic lasts." default:"15s"`
+}
+
+// demo is one run of the demonstration.
+type demo struct {
+	*demoCmd
+	cluster *devcluster.Cluster
+	admin   *admin.Client
+	bench   *bench.Bench
+}
+
+func (c *demoCmd) Run(ctx context.Context) error {
+	if c.Rate == 0 {
+		c.Rate = float64(min(demoRatePerCore*runtime.GOMAXPROCS(0), demoMaxRate))
+	}
+	dir, err := os.MkdirTemp("", "larch-demo-")
+	if err != nil {
+		return err
+	}
+	if err := c.runIn(ctx, dir); err != nil && ctx.Err() == nil {
+		return fmt.Errorf("FAIL: %w\nThe nodes' data and logs are kept in %s", err, dir)
+	}
+	return errors.Join(ctx.Err(), os.RemoveAll(dir))
+}
+
+func (c *demoCmd) runIn(ctx context.Context, dir string) (err error) {
+	d := &demo{demoCmd: c}
+	announce("Starting three nodes in %s", dir)
+	if d.cluster, err = startLocal(ctx, devcluster.Config{Dir: dir, MemoryBytes: demoMemoryBytes}); err != nil {
+		return err
+	}
+	defer d.cluster.Close()
+	printLocal(d.cluster)
+	d.admin = d.cluster.Admin()
+	defer d.admin.Close()
+
+	shop, err := target.Dial(ctx, d.cluster.Addrs())
+	if err != nil {
+		return err
+	}
+	defer shop.Close()
+	d.bench, err = bench.New(shop, bench.Config{Catalogue: bench.NewCatalogue(c.Keys), Watcher: demoPrinter{bench.Printer{To: os.Stdout}}})
+	if err != nil {
+		return err
+	}
+	for _, act := range []func(context.Context) error{d.load, d.trade, d.judge} {
+		err := act(ctx)
+		for _, n := range d.cluster.Nodes() {
+			err = errors.Join(err, n.Crashed())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// demoPrinter leaves out the verdict on speed, which a run with a dead node is not meant to pass.
+type demoPrinter struct{ bench.Printer }
+
+func (demoPrinter) Trial(bench.Trial) {}
+
+func announce(format string, args ...any) { fmt.Printf("\n==> "+format+"\n", args...) }
+
+func (d *demo) load(ctx context.Context) error {
+	announce("Loading a catalogue of %s into %d ranges", plural(int(d.Keys), "stock record"), demoRanges)
+	if err := d.admin.Split(ctx, d.bench.Catalogue().SplitKeys(demoRanges)); err != nil {
+		return err
+	}
+	return d.bench.Load(ctx)
+}
+
+func (d *demo) trade(ctx context.Context) error {
+	announce("Checkout traffic for %v: read, reserve, sell, release, restock; every answer is checked", d.Duration)
+	both, ctx := errgroup.WithContext(ctx)
+	both.Go(func() error {
+		_, err := d.bench.Run(ctx, bench.Plan{Rate: d.Rate, Duration: d.Duration})
+		return err
+	})
+	both.Go(func() error { return d.disturb(ctx) })
+	return both.Wait()
+}
+
+// disturb splits, kills and restarts, a fifth of the run apart.
+func (d *demo) disturb(ctx context.Context) error {
+	var victim *devcluster.Node
+	split := func(ranges int) error {
+		announce("Splitting into %d ranges", ranges)
+		return d.admin.Split(ctx, d.bench.Catalogue().SplitKeys(ranges))
+	}
+	steps := []func() error{
+		func() error { return split(demoRanges * demoCuts / 2) },
+		func() (err error) { victim, err = d.killBusiest(ctx); return err },
+		func() error { return split(demoRanges * demoCuts) },
+		func() error {
+			announce("Starting n%d again; it has writes and splits to catch up on", victim.ID())
+			return victim.Start(ctx)
+		},
+	}
+	began := time.Now()
+	for i, step := range steps {
+		select {
+		case <-time.After(time.Until(began.Add(d.Duration * time.Duration(i+1) / 5))):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *demo) killBusiest(ctx context.Context) (*devcluster.Node, error) {
+	s, err := d.admin.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	busiest := slices.MaxFunc(s.Nodes, func(a, b admin.NodeStatus) int { return a.Leaders - b.Leaders })
+	nodes := d.cluster.Nodes()
+	victim := nodes[slices.IndexFunc(nodes, func(n *devcluster.Node) bool { return n.ID() == busiest.ID })]
+	announce("Killing n%d with SIGKILL; it leads %d of the %d ranges", busiest.ID, busiest.Leaders, s.Ranges)
+	victim.Kill()
+	return victim, nil
+}
+
+func (d *demo) judge(ctx context.Context) error {
+	announce("Reading every count back, and comparing the replicas")
+	if err := d.bench.Audit(ctx, bench.AllKeys); err != nil {
+		return err
+	}
+	ledger := d.bench.Report().Ledger
+	if err := ledger.Err(); err != nil {
+		return err
+	}
+	if ledger.KeysAudited != d.Keys || ledger.Unsettled > 0 {
+		return fmt.Errorf("only %d of %d counts could be checked, and the fate of %d writes is unknown", ledger.KeysAudited, d.Keys, ledger.Unsettled)
+	}
+	catchingUp, cancel := context.WithTimeout(ctx, catchUpLimit)
+	defer cancel()
+	if err := d.admin.AwaitHealthy(catchingUp); err != nil {
+		return err
+	}
+	v, err := d.admin.Verify(ctx)
+	if err != nil {
+		return err
+	} else if err := v.Err(); err != nil {
+		return err
+	}
+	fmt.Printf("\n%s checked, none wrong; %s sold.\n", plural(int(ledger.Checked), "answer"), plural(int(ledger.Sold), "unit"))
+	fmt.Printf("All %s equal what was added less what was sold.\n", plural(int(ledger.KeysAudited), "count"))
+	fmt.Printf("All checksums are equal, across %s of %s.\n\nPASS\n", plural(v.Replicas, "replica"), plural(v.Ranges, "range"))
+	return nil
+}

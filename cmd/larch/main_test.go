@@ -1,0 +1,48 @@
+package main
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/alecthomas/kong"
+)
+
+func TestEveryFlagHasHelpAndAVariable(t *testing.T) {
+	withoutVariable := []string{"help", "yes"}
+	_ = kong.Visit(newParser().Model, func(node kong.Visitable, next kong.Next) error {
+		if flag, ok := node.(*kong.Flag); ok {
+			if flag.Help == "" {
+				t.Errorf("--%s has no help", flag.Name)
+			}
+			want := []string{"LARCH_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))}
+			if slices.Contains(withoutVariable, flag.Name) {
+				want = nil
+			}
+			if !slices.Equal(flag.Envs, want) {
+				t.Errorf("--%s is read from %v, not from %v", flag.Name, flag.Envs, want)
+			}
+		}
+		return next(nil)
+	})
+}
+
+func TestNegativeNumbersAreArguments(t *testing.T) {
+	for given, want := range map[string]string{
+		"stock add k 3 id --json":              "stock add k 3 id --json",
+		"stock add k -3 id":                    "stock add k -- -3 id",
+		"stock add k -3 --addr a:1 id --json":  "stock add k --addr a:1 --json -- -3 id",
+		"stock add --json k -3 --timeout=1s":   "stock add --json k --timeout=1s -- -3",
+		"stock set k 3 --if-eq -1":             "stock set k 3 --if-eq -1",
+		"put --addr a:1 -- --strange-key -100": "put --addr a:1 -- --strange-key -100",
+	} {
+		parser := newParser()
+		args := allowNegatives(parser.Model, strings.Fields(given))
+		if got := strings.Join(args, " "); got != want {
+			t.Errorf("%q became %q, not %q", given, got, want)
+		}
+		if _, err := parser.Parse(args); err != nil {
+			t.Errorf("%q: %v", given, err)
+		}
+	}
+}
