@@ -1,0 +1,99 @@
+package e2e
+
+import (
+	"fmt"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/larchkv/larch/internal/devcluster"
+)
+
+func TestRepeatsGetTheirFirstAnswer(t *testing.T) {
+	c := start(t, devcluster.Config{})
+	const story = `
+		STOCK.ADD m 10 a               -> 10
+		STOCK.RESERVE m sold 3 600000  -> 7
+		STOCK.RESERVE m big 9 600000   -> INSUFFICIENT
+		STOCK.COMMIT m sold            -> OK
+		STOCK.RESERVE m live 2 600000  -> 5
+		STOCK.SET m 100 s IFEQ 7       -> OK
+		STOCK.ADD m 1 a                -> CONFLICT
+		STOCK.GET m                    -> [100 2]
+	`
+	c.script(story)
+	c.verb("split m").prints()
+	c.script(story)
+	for i, n := range c.Nodes() {
+		n.Kill()
+		c.script(story)
+		c.verb(fmt.Sprintf("split m%d", i)).prints()
+		must(t, n.Start(bounded(t)))
+	}
+	for _, n := range c.Nodes() {
+		n.Kill()
+	}
+	for _, n := range c.Nodes() {
+		must(t, n.Spawn())
+	}
+	c.script(story)
+	c.verify()
+}
+
+// shoppers sell one unit after another of a key each, and know what every answer must be.
+type shoppers struct {
+	stop    atomic.Bool
+	sales   atomic.Int64
+	running sync.WaitGroup
+}
+
+func (s *shoppers) shop(c *cluster, key string) {
+	const stocked = 1_000_000
+	c.script(fmt.Sprintf("STOCK.ADD %s %d first -> %[2]d", key, stocked))
+	left := stocked
+	for ; !s.stop.Load() && !c.t.Failed(); s.sales.Add(1) {
+		left--
+		c.script(fmt.Sprintf(`
+			STOCK.RESERVE %[1]s h%[2]d 1 600000 -> %[2]d
+			STOCK.COMMIT %[1]s h%[2]d           -> OK
+			STOCK.GET %[1]s                     -> [%[2]d 0]
+		`, key, left))
+	}
+}
+
+// sell waits for more sales, so that each fault meets traffic.
+func (s *shoppers) sell(t *testing.T, more int64) {
+	t.Helper()
+	goal := s.sales.Load() + more
+	eventually(t, func() error {
+		if s.sales.Load() < goal && !t.Failed() {
+			return fmt.Errorf("sales have stopped at %d", s.sales.Load())
+		}
+		return nil
+	})
+}
+
+func TestEverySaleCountsOnceThroughKillsAndSplits(t *testing.T) {
+	// Short logs, so that a node that was away needs snapshots.
+	c := start(t, devcluster.Config{Flags: []string{"--tune", "trim-entries=50;follower-patience=100ms;flush-period=200ms;save-period=100ms"}})
+	var s shoppers
+	defer s.running.Wait()
+	defer s.stop.Store(true)
+	for i := range 16 {
+		s.running.Go(func() { s.shop(c, "key"+strconv.Itoa(10+i)) })
+	}
+	for round := range 6 {
+		n := c.Node(round % 3)
+		s.sell(t, 200)
+		if round < 3 {
+			n.Kill()
+		} else {
+			n.Stop()
+		}
+		c.verb(fmt.Sprintf("split key%d key%d", 11+round, 24-round)).prints()
+		s.sell(t, 500)
+		must(t, n.Start(bounded(t)))
+	}
+	c.verify()
+}
