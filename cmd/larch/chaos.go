@@ -17,7 +17,7 @@ func init() {
 }
 
 type chaosCmd struct {
-	Dir      string        `help:"Folder for the report and the nodes. By default, a new temporary one." placeholder:"DIR" env:"-"`
+	Dir      string        `help:"Folder for the report and the nodes. By default, a new temporary one." placeholder:"DIR" env:"LARCH_CHAOS_DIR"`
 	Duration time.Duration `help:"How long to go on. The last round is finished." default:"2m"`
 	Round    time.Duration `help:"How long faults go on before the cluster is healed and judged." default:"40s"`
 	Seed     uint64        `help:"Chooses the faults, their timing and the commands. By default, a random one." placeholder:"N"`
@@ -27,7 +27,7 @@ type chaosCmd struct {
 	Faults   []string      `help:"Inject only these faults, which the help lists." placeholder:"NAME"`
 
 	// A stray LARCH_ADDR must not turn a local run on somebody's cluster.
-	Addr     []string      `help:"Attach to this cluster and inject no faults. Its own must have ended by --duration." placeholder:"HOST:PORT" env:"-"`
+	Addr     []string      `help:"Attach to this cluster and inject no faults. Its own must have ended by --duration." placeholder:"HOST:PORT" env:"LARCH_CHAOS_ADDR"`
 	IDWindow time.Duration `help:"The nodes' id window. With --addr, say what they were started with." default:"12s" name:"id-window"`
 
 	MinFaults    int `help:"Fail with fewer faults than this." default:"1"`

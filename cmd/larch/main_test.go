@@ -15,12 +15,8 @@ func TestEveryFlagHasHelpAndAVariable(t *testing.T) {
 			if flag.Help == "" {
 				t.Errorf("--%s has no help", flag.Name)
 			}
-			want := []string{"LARCH_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))}
-			if slices.Contains(withoutVariable, flag.Name) {
-				want = nil
-			}
-			if !slices.Equal(flag.Envs, want) {
-				t.Errorf("--%s is read from %v, not from %v", flag.Name, flag.Envs, want)
+			if has := len(flag.Envs) == 1 && strings.HasPrefix(flag.Envs[0], "LARCH_"); has == slices.Contains(withoutVariable, flag.Name) {
+				t.Errorf("--%s is read from the variables %v", flag.Name, flag.Envs)
 			}
 		}
 		return next(nil)

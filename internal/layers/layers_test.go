@@ -14,7 +14,7 @@ const module = "github.com/larchkv/larch/"
 var layers = []string{
 	"cmd e2e layers mutants",
 	"bench chaos sim",
-	"check devcluster",
+	"bulk check devcluster",
 	"node",
 	"admin client console resp rpc", // the doors, and the way to them
 	"auth certs pause proto transport",
