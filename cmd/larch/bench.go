@@ -49,9 +49,8 @@ type benchCmd struct {
 const (
 	searchPrecision = 0.05
 	// shardGap separates the trials of shards, so that all are ready for the next together.
-	shardGap = 5 * time.Second
+	shardGap               = 5 * time.Second
 	unpipelinedConnections = 2000
-	connectionsPerNode     = 16
 )
 
 // Validate is called by kong.
@@ -110,7 +109,7 @@ type closableTarget interface {
 
 func (c *benchCmd) dial(ctx context.Context, cluster *benchCluster) (closableTarget, error) {
 	if c.Via == "client" {
-		return target.Dial(ctx, cluster.addrs)
+		return target.DialWith(ctx, cluster.flags.dial)
 	}
 	ports, err := cluster.redisPorts(ctx)
 	if err != nil {
@@ -118,7 +117,7 @@ func (c *benchCmd) dial(ctx context.Context, cluster *benchCluster) (closableTar
 	}
 	connections, depth := unpipelinedConnections, 1
 	if c.Via == "redis" {
-		connections, depth = connectionsPerNode*len(ports), target.PipelineDepth
+		connections, depth = target.PipelinesPerNode*len(ports), target.PipelineDepth
 	}
 	if c.Connections > 0 {
 		connections = c.Connections

@@ -29,7 +29,7 @@ type benchClusterFlags struct {
 
 // benchCluster is a cluster that is being measured.
 type benchCluster struct {
-	addrs []string
+	flags clusterFlags // with its addresses
 	admin *admin.Client
 	meter bench.Meter
 
@@ -38,7 +38,7 @@ type benchCluster struct {
 }
 
 func (f *benchClusterFlags) open(ctx context.Context) (*benchCluster, error) {
-	c := &benchCluster{addrs: f.Addr}
+	c := &benchCluster{flags: f.clusterFlags}
 	c.meter = c.meterByStatus
 	var err error
 	switch {
@@ -47,7 +47,7 @@ func (f *benchClusterFlags) open(ctx context.Context) (*benchCluster, error) {
 	case f.Cluster != "":
 		err = c.attach(f.Cluster)
 	}
-	c.admin = admin.NewClient(c.addrs)
+	c.admin = c.flags.admin()
 	if err != nil {
 		c.close()
 		return nil, err
@@ -76,7 +76,7 @@ func (c *benchCluster) start(ctx context.Context, f *benchClusterFlags) (err err
 	if c.local, err = devcluster.Start(ctx, cfg); err != nil {
 		return err
 	}
-	c.addrs = c.local.Addrs()
+	c.flags.Addr = c.local.Addrs()
 	c.meter = bench.Processes(func() (pids []int) {
 		for _, n := range c.local.Nodes() {
 			pids = append(pids, n.PID())
@@ -94,9 +94,9 @@ func (c *benchCluster) attach(path string) error {
 	if err := readJSON(path, &m); err != nil {
 		return err
 	}
-	c.addrs = nil
+	c.flags.Addr = nil
 	for _, n := range m.Nodes {
-		c.addrs = append(c.addrs, n.Addr)
+		c.flags.Addr = append(c.flags.Addr, n.Addr)
 	}
 	return nil
 }

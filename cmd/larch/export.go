@@ -25,7 +25,7 @@ type exportCmd struct {
 }
 
 func (c *exportCmd) Run(ctx context.Context) error {
-	cluster, err := client.Dial(ctx, c.Addr)
+	cluster, err := c.dial(ctx)
 	if err != nil {
 		return err
 	}

@@ -9,8 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/larchkv/larch/client"
-	"github.com/larchkv/larch/internal/admin"
 	"github.com/larchkv/larch/internal/bench"
 	"github.com/larchkv/larch/internal/bulk"
 )
@@ -37,7 +35,7 @@ func (c *importCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w; nothing was imported", c.File, err)
 	}
-	cluster, err := client.Dial(ctx, c.Addr)
+	cluster, err := c.dial(ctx)
 	if err != nil {
 		return err
 	}
@@ -86,7 +84,7 @@ func (c *importCmd) open() (file *os.File, size int64, err error) {
 // split gives every node several ranges to work on, and leaves each range room to grow.
 func (c *importCmd) split(ctx context.Context, source *bulk.Source) error {
 	const fewestRows, mostRows, rangesPerNode = 20_000, 500_000, 16
-	operator := admin.NewClient(c.Addr)
+	operator := c.admin()
 	defer operator.Close()
 	ranges := int64(c.Ranges)
 	if ranges == 0 {

@@ -167,21 +167,24 @@ func (b *Bench) Report() Report {
 
 // step has every lane walk its keys, and reports how far they are.
 func (b *Bench) step(ctx context.Context, name string, walk func(*lane, context.Context) error) error {
-	tell := func() {
-		var done, total int64
-		for _, l := range b.lanes {
-			done, total = done+l.walked.Load(), total+l.own.slots
-		}
-		b.cfg.Watcher.Step(name, done, total)
-	}
+	var total int64
 	for _, l := range b.lanes {
+		total += l.own.slots
 		l.walked.Store(0)
 	}
-	stop := every(time.Second, tell)
+	stop := every(time.Second, func() {
+		var done int64
+		for _, l := range b.lanes {
+			done += l.walked.Load()
+		}
+		if done < total {
+			b.cfg.Watcher.Step(name, done, total)
+		}
+	})
 	err := b.inLanes(ctx, func(ctx context.Context, i int) error { return walk(b.lanes[i], ctx) })
 	stop()
 	if err == nil {
-		tell()
+		b.cfg.Watcher.Step(name, total, total)
 	}
 	return err
 }

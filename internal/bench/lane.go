@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -33,8 +34,13 @@ var epoch = time.Now()
 func clock() time.Duration { return time.Since(epoch) }
 
 // nap sleeps in the kernel, because an idle Go process rounds its timers up to
-// a millisecond, and that would be charged to the store as latency.
-func nap(d time.Duration) {
+// a millisecond, and that would be charged to the store as latency. But such a
+// sleeper keeps its processor from other goroutines, so there must be one to spare.
+func (l *lane) nap(d time.Duration) {
+	if l.crowded {
+		time.Sleep(d)
+		return
+	}
 	timeout := unix.NsecToTimeval(int64(d))
 	_, _ = unix.Select(0, nil, nil, nil, &timeout) // waking early does no harm
 }
@@ -71,11 +77,12 @@ type inbox struct {
 
 // lane sends the commands for one partition of the keys and checks their answers.
 type lane struct {
-	cfg    *Config
-	target Target
-	own    partition
-	rng    *rand.Rand
-	wrong  *wrongAnswers
+	cfg     *Config
+	target  Target
+	own     partition
+	rng     *rand.Rand
+	wrong   *wrongAnswers
+	crowded bool // the lanes could occupy every processor
 	shop
 
 	now      time.Duration // as of the last collect
@@ -97,6 +104,7 @@ type lane struct {
 
 func newLane(target Target, cfg *Config, own partition, wrong *wrongAnswers, seed uint64) *lane {
 	l := &lane{cfg: cfg, target: target, own: own, wrong: wrong, rng: rand.New(rand.NewPCG(seed, 0))}
+	l.crowded = cfg.Lanes >= runtime.GOMAXPROCS(0)
 	l.idPrefix = strconv.FormatUint(l.rng.Uint64()>>24, 32) + "-"
 	l.shop = shop{
 		habits: cfg.Profile.habits(),
@@ -198,7 +206,7 @@ func (l *lane) giveUp(o *op) {
 func (l *lane) pump(ctx context.Context, next func() bool) error {
 	l.failure = nil
 	window := walkInFlight / l.cfg.Lanes
-	for more := true; more || l.inFlight > 0; nap(tick) {
+	for more := true; more || l.inFlight > 0; l.nap(tick) {
 		l.collect()
 		for burst := 0; more && l.inFlight < window && burst < maxBurst; burst++ {
 			more = next()

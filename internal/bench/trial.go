@@ -98,9 +98,9 @@ func (l *lane) offer(ctx context.Context, s *schedule, t *tally) error {
 		case due >= end && l.inFlight == 0:
 			return nil
 		case due >= end || l.inFlight >= room:
-			nap(time.Millisecond)
+			l.nap(time.Millisecond)
 		case due > now:
-			nap(min(max(time.Duration(due)-clock(), tick), retryDelay/4))
+			l.nap(min(max(time.Duration(due)-clock(), tick), retryDelay/4))
 		}
 	}
 	return ctx.Err()
@@ -135,12 +135,22 @@ func (b *Bench) Search(ctx context.Context, plan SearchPlan) error {
 		return errors.New("shards cannot search, since none sees the whole result: give them a list of rates")
 	}
 	return search(plan, func(rate float64, d time.Duration) (bool, error) {
-		t, err := b.Run(ctx, Plan{Rate: rate, Warmup: plan.Warmup, Duration: d, MaxBacklog: searchBacklog})
+		trial := Plan{Rate: rate, Warmup: plan.Warmup, Duration: d, MaxBacklog: searchBacklog}
+		t, err := b.Run(ctx, trial)
+		// One hiccup spoils a probe, and would cap the whole search. If the store kept
+		// up it gets a second one; the long trial, which has no second, still decides.
+		if err == nil && d < plan.Duration && t.keptUpButSlow() {
+			t, err = b.Run(ctx, trial)
+		}
 		if err == nil && t.Wrong > 0 {
 			err = errors.New("the search stopped at a wrong answer")
 		}
 		return t.Held, err
 	})
+}
+
+func (t *Trial) keptUpButSlow() bool {
+	return !t.Held && !t.Overrun && t.Wrong == 0 && t.Writes.P50 < MaxP99Millis/2
 }
 
 func search(plan SearchPlan, holds func(rate float64, d time.Duration) (bool, error)) error {

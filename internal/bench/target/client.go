@@ -20,12 +20,18 @@ type Client struct {
 
 // Dial connects to a cluster. It opens a client for every three cores, because
 // each has one lock and one stream to a node, which no more cores could share.
-func Dial(ctx context.Context, addrs []string, options ...client.Option) (*Client, error) {
+func Dial(ctx context.Context, addrs []string) (*Client, error) {
+	return DialWith(ctx, func(ctx context.Context, options ...client.Option) (*client.Client, error) {
+		return client.Dial(ctx, addrs, options...)
+	})
+}
+
+// DialWith is Dial for a caller that has options of its own, such as credentials.
+func DialWith(ctx context.Context, dial func(context.Context, ...client.Option) (*client.Client, error)) (*Client, error) {
 	const unlimited = 1 << 30 // the generator bounds what is in flight
-	options = append([]client.Option{client.WithMaxPending(unlimited)}, options...)
 	t := &Client{}
 	for range (runtime.GOMAXPROCS(0) + 2) / 3 {
-		c, err := client.Dial(ctx, addrs, options...)
+		c, err := dial(ctx, client.WithMaxPending(unlimited))
 		if err != nil {
 			t.Close()
 			return nil, err

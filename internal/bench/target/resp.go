@@ -16,8 +16,10 @@ import (
 const (
 	// PipelineDepth is the most commands that a pipelining connection sends at once.
 	PipelineDepth = 512
-	replyTimeout  = 10 * time.Second
-	redialDelay   = 100 * time.Millisecond
+	// PipelinesPerNode is enough connections that one is nearly always free to send.
+	PipelinesPerNode = 16
+	replyTimeout     = 10 * time.Second
+	redialDelay      = 100 * time.Millisecond
 )
 
 // RESP is a server that speaks the Redis protocol and answers as Larch's Redis port does.
