@@ -59,9 +59,9 @@ func (g Grant) Require(role Role) error {
 	case g.Role >= role:
 		return nil
 	case role == Node:
-		return errors.New("only a node's certificate allows this")
+		return errors.New("only a node's certificate allows this: give a node's folder as --certs")
 	}
-	return fmt.Errorf("this needs the %s role, and the token has the %s role", role, g.Role)
+	return fmt.Errorf("this needs the %s role, and the caller has the %s role", role, g.Role)
 }
 
 // Permit says why g does not allow a command on key, if it does not. A scan

@@ -4,11 +4,13 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"regexp"
 	"strings"
 
+	"github.com/larchkv/larch/internal/certs"
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/wire"
 )
@@ -22,17 +24,25 @@ const tokenPrefix = "larch."
 
 var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,63}$`)
 
-// Issue makes a token, and the value of the record by which it will be known.
-func Issue(name string, g Grant) (token, record string, err error) {
+// Validate says why there can be no token of that name and grant, if there cannot.
+func Validate(name string, g Grant) error {
 	switch {
 	case !validName.MatchString(name):
-		return "", "", errors.New("a token's name must be 1 to 64 letters, digits, dashes or underscores, and start with a letter or digit")
+		return errors.New("a token's name must be 1 to 64 letters, digits, dashes or underscores, and start with a letter or digit")
 	case g.Role < Read || g.Role > Admin:
-		return "", "", errors.New("the role must be read, write or admin")
+		return errors.New("the role must be read, write or admin")
 	case g.Role == Admin && g.Prefix != "":
-		return "", "", errors.New("an admin token cannot have a prefix, since it could make itself a token without one")
+		return errors.New("an admin token cannot have a prefix, since it could make itself a token without one")
 	case len(g.Prefix) > command.MaxKeyBytes:
-		return "", "", fmt.Errorf("a prefix may be at most %d bytes long", command.MaxKeyBytes)
+		return fmt.Errorf("a prefix may be at most %d bytes long", command.MaxKeyBytes)
+	}
+	return nil
+}
+
+// Issue makes a token, and the value of the record by which it will be known.
+func Issue(name string, g Grant) (token, record string, err error) {
+	if err := Validate(name, g); err != nil {
+		return "", "", err
 	}
 	token = tokenPrefix + name + "." + rand.Text()
 	hash := sha256.Sum256([]byte(token))
@@ -60,14 +70,23 @@ type Gate struct {
 	Record func(name string) string
 }
 
-// Login checks a token.
-func (g *Gate) Login(token string) (Session, error) {
-	if g == nil {
-		return Vouch(Node), nil
+// Login judges a caller by its token or, if it gives none, by the certificate
+// that it showed on its connection. state is nil without TLS.
+func (g *Gate) Login(state *tls.ConnectionState, token string) (Session, error) {
+	switch holder := certs.Holder(state); {
+	case g == nil:
+		return Session{grant: Grant{Role: Node}}, nil
+	case token != "":
+		return g.checkToken(token)
+	case holder == certs.Node:
+		return Session{grant: Grant{Role: Node}}, nil
+	case holder == certs.Admin:
+		return Session{grant: Grant{Role: Admin}}, nil
 	}
-	if token == "" {
-		return Session{}, ErrNoToken
-	}
+	return Session{}, ErrNoToken
+}
+
+func (g *Gate) checkToken(token string) (Session, error) {
 	name, _, _ := strings.Cut(strings.TrimPrefix(token, tokenPrefix), ".")
 	if !validName.MatchString(name) {
 		return Session{}, ErrBadToken
@@ -88,9 +107,6 @@ type Session struct {
 	gate         *Gate // nil if the session does not rest on a token
 	name, record string
 }
-
-// Vouch returns the session of a caller that has proved its role in another way.
-func Vouch(role Role) Session { return Session{grant: Grant{Role: role}} }
 
 // Grant returns what the caller may do now. Doors ask once for each batch of commands.
 func (s Session) Grant() (Grant, error) {

@@ -124,11 +124,28 @@ func newConn(s *Server, raw net.Conn, id int64) *conn {
 	c.inbox = inbox{conn: c, writer: make(chan struct{}, 1), reader: make(chan struct{}, 1)}
 	c.pipeline = newPipeline(&c.inbox)
 	c.session = session{id: id, opened: time.Now()}
-	c.login, _ = s.cfg.Gate.Login("") // succeeds if the gate is open
-	if s.cfg.TLS != nil {
-		c.stream = tls.Server(raw, s.cfg.TLS)
-	}
 	return c
+}
+
+// greet sets up TLS, and lets the client in if the gate is open or its certificate is enough.
+func (c *conn) greet() bool {
+	cfg := &c.server.cfg
+	var state tls.ConnectionState
+	if cfg.TLS != nil {
+		secured := tls.Server(c.raw, cfg.TLS)
+		c.raw.SetDeadline(c.opened.Add(cfg.Patience))
+		var plain tls.RecordHeaderError
+		if err := secured.Handshake(); errors.As(err, &plain) && plain.Conn != nil {
+			c.raw.Write([]byte("-ERR this port needs TLS; with redis-cli, add --tls --cacert ca.crt\r\n"))
+			c.linger()
+			return false
+		} else if err != nil {
+			return false
+		}
+		c.stream, state, c.deadline = secured, secured.ConnectionState(), true
+	}
+	c.login, _ = cfg.Gate.Login(&state, "")
+	return true
 }
 
 func (c *conn) close() {
@@ -143,7 +160,9 @@ func (c *conn) serve() {
 	defer c.meter.close()
 	defer writer.Wait()
 	defer c.close()
-	c.raw.SetWriteDeadline(time.Now().Add(c.server.cfg.Patience)) // for a TLS handshake
+	if !c.greet() {
+		return
+	}
 	writer.Go(c.write)
 
 	err := c.read()

@@ -88,7 +88,7 @@ func appendTexts(b []byte, texts ...string) []byte {
 
 // auth ignores the user's name: a token says whose it is. A failure leaves the connection as it was.
 func (c *conn) auth(args []string) ([]byte, error) {
-	login, err := c.server.cfg.Gate.Login(args[len(args)-1])
+	login, err := c.server.cfg.Gate.Login(nil, args[len(args)-1])
 	if err != nil {
 		return nil, fmt.Errorf("NOAUTH %w", err)
 	}

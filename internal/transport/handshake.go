@@ -85,17 +85,19 @@ func (r refusal) Error() string { return string(r) }
 const notJoined refusal = "the node at this address has not joined a cluster yet"
 
 // greet is the dialler's half of the handshake. It returns the connection to use from then on.
-func (n *Network) greet(conn net.Conn, to keyspace.NodeID) (net.Conn, error) {
+func (n *Network) greet(conn net.Conn, to keyspace.NodeID, address string) (net.Conn, error) {
 	conn.SetDeadline(time.Now().Add(handshakeTimeout))
 	defer conn.SetDeadline(time.Time{})
 	h := hello{format: format, cluster: n.cfg.Cluster, from: n.cfg.Node, to: to, address: n.cfg.Advertise}
-	if n.cfg.DialTLS == nil {
+	if n.cfg.TLS == nil {
 		return conn, offer(conn, magic, h)
 	}
 	if err := offer(conn, magic, hello{format: format, secure: true}); err != nil {
 		return nil, err
 	}
-	secured := tls.Client(conn, n.cfg.DialTLS)
+	config := n.cfg.TLS()
+	config.ServerName, _, _ = net.SplitHostPort(address)
+	secured := tls.Client(conn, config)
 	err := offer(secured, "", h)
 	if err != nil && !timedOut(err) {
 		return nil, refusal(fmt.Sprintf("over TLS, which needs node certificates from one authority on both: %v", err))
@@ -123,7 +125,7 @@ func (n *Network) welcome(conn net.Conn, h hello) (net.Conn, hello, error) {
 		if err := answer(conn, ""); err != nil {
 			return nil, h, err
 		}
-		conn = tls.Server(conn, n.cfg.AcceptTLS)
+		conn = tls.Server(conn, n.cfg.TLS())
 		var err error
 		if h, err = readHello(conn); err != nil {
 			return nil, h, err
@@ -144,7 +146,7 @@ func (n *Network) checkManner(h hello) refusal {
 	switch {
 	case h.format != format:
 		return refusal(fmt.Sprintf("the dialler speaks wire format %d and the listener %d: run the same release of Larch on both", h.format, format))
-	case h.secure != (n.cfg.AcceptTLS != nil):
+	case h.secure != (n.cfg.TLS != nil):
 		return "only one of the two nodes uses TLS: start every node with --certs, or none"
 	}
 	return ""

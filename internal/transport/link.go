@@ -158,7 +158,7 @@ func (l *link) dial() (*session, error) {
 	s := &session{}
 	s.ctx, s.end = context.WithCancelCause(n.ctx)
 	context.AfterFunc(s.ctx, func() { abort(raw) })
-	if s.conn, err = n.greet(raw, l.to.id); err != nil {
+	if s.conn, err = n.greet(raw, l.to.id, address); err != nil {
 		s.end(err)
 		return nil, err
 	}

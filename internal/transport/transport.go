@@ -54,8 +54,9 @@ type Config struct {
 	IdleTimeout time.Duration
 	// Dial, if set, replaces plain TCP.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
-	// DialTLS and AcceptTLS are set together or not at all. Each must refuse any certificate but a node's.
-	DialTLS, AcceptTLS *tls.Config
+	// TLS, if set, makes the settings for either end of one connection.
+	// They must refuse any certificate but a node's.
+	TLS func() *tls.Config
 }
 
 // Network is a peer.Network over TCP.

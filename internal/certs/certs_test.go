@@ -1,0 +1,145 @@
+package certs
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+const host = "127.0.0.1"
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newAuthority(t *testing.T) string {
+	dir := t.TempDir()
+	must(t, NewAuthority(dir, time.Hour))
+	return dir
+}
+
+func newNode(t *testing.T, authority string) *Ring {
+	dir := t.TempDir()
+	must(t, IssueNode(authority, dir, []string{host}, time.Hour))
+	r, err := Open(dir, host)
+	must(t, err)
+	return r
+}
+
+func client(t *testing.T, dir string) *tls.Config {
+	config, err := Client(dir)
+	must(t, err)
+	return config
+}
+
+// shake returns what the server makes of the client, or why either gave up.
+func shake(t *testing.T, client, server *tls.Config) (Kind, error) {
+	l, err := net.Listen("tcp", host+":0")
+	must(t, err)
+	defer l.Close()
+	dialled := make(chan error)
+	go func() {
+		conn, err := tls.Dial("tcp", l.Addr().String(), client)
+		if err == nil {
+			defer conn.Close()
+		}
+		dialled <- err
+	}()
+	raw, err := l.Accept()
+	must(t, err)
+	defer raw.Close()
+	conn := tls.Server(raw, server)
+	err = conn.Handshake()
+	state := conn.ConnectionState()
+	return Holder(&state), errors.Join(err, <-dialled)
+}
+
+func TestOnlyANodePassesForANode(t *testing.T) {
+	authority, adminDir, forgedDir := newAuthority(t), t.TempDir(), t.TempDir()
+	must(t, IssueAdmin(authority, adminDir, host, time.Hour))
+	// Another issuer's mistake: a client's certificate with a node's unit.
+	must(t, issue(authority, forgedDir, Node, &x509.Certificate{ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}, time.Hour))
+	node := newNode(t, authority)
+
+	for want, config := range map[Kind][]*tls.Config{
+		Node:   {newNode(t, authority).Peer()},
+		Admin:  {client(t, adminDir)},
+		Nobody: {client(t, authority), client(t, forgedDir)},
+	} {
+		for _, c := range config {
+			if got, err := shake(t, c, node.Door()); got != want || err != nil {
+				t.Errorf("at a door, %q was taken for %q: %v", want, got, err)
+			}
+			if _, err := shake(t, c, node.Peer()); (err == nil) != (want == Node) {
+				t.Errorf("%q, dialling as a peer: %v", want, err)
+			}
+			if _, err := shake(t, node.Peer(), c); (err == nil) != (want == Node) {
+				t.Errorf("%q, listening as a peer: %v", want, err)
+			}
+		}
+	}
+
+	stranger := newNode(t, newAuthority(t)).Peer()
+	stranger.RootCAs = node.Peer().RootCAs
+	if _, err := shake(t, stranger, node.Peer()); err == nil {
+		t.Error("another authority's node was let in")
+	}
+}
+
+func TestReload(t *testing.T) {
+	first, second := newAuthority(t), newAuthority(t)
+	node := newNode(t, first)
+	door := node.Door()
+	if changed, err := node.Reload(); changed || err != nil {
+		t.Errorf("with nothing new: %v, %v", changed, err)
+	}
+
+	must(t, os.WriteFile(filepath.Join(node.dir, "node.crt"), []byte("half a file"), 0o644))
+	if _, err := node.Reload(); err == nil {
+		t.Error("a damaged certificate was loaded")
+	}
+	_, err := shake(t, client(t, first), door)
+	must(t, err)
+
+	must(t, IssueNode(second, node.dir, []string{host}, time.Hour))
+	if changed, err := node.Reload(); !changed || err != nil {
+		t.Fatalf("after a renewal: %v, %v", changed, err)
+	}
+	_, err = shake(t, client(t, second), door)
+	must(t, err)
+}
+
+func TestMistakesAreExplained(t *testing.T) {
+	authority, adminDir := newAuthority(t), t.TempDir()
+	must(t, IssueAdmin(authority, adminDir, "ann", time.Hour))
+	must(t, os.Rename(filepath.Join(adminDir, "admin.crt"), filepath.Join(adminDir, "node.crt")))
+	must(t, os.Rename(filepath.Join(adminDir, "admin.key"), filepath.Join(adminDir, "node.key")))
+	open := func(dir, host string) error {
+		_, err := Open(dir, host)
+		return err
+	}
+	for advice, err := range map[string]error{
+		"another folder":           NewAuthority(authority, time.Hour),
+		"larch cert ca":            IssueNode(t.TempDir(), t.TempDir(), []string{host}, time.Hour),
+		"without ports":            IssueNode(authority, t.TempDir(), []string{"a:7400"}, time.Hour),
+		"larch cert node`":         open(t.TempDir(), host),
+		"larch cert node 10.1.1.1": open(newNode(t, authority).dir, "10.1.1.1"),
+		"not a node's":             open(adminDir, host),
+	} {
+		if err == nil || !strings.Contains(err.Error(), advice) {
+			t.Errorf("got %v, want an error with %q", err, advice)
+		}
+	}
+	if info, err := os.Stat(filepath.Join(authority, authorityKeyFile)); err != nil || info.Mode().Perm() != 0o600 {
+		t.Errorf("the authority's key: %v, %v", info, err)
+	}
+}

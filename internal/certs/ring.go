@@ -1,0 +1,99 @@
+package certs
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"sync/atomic"
+	"time"
+)
+
+// Ring is a node's certificate and the authorities that it trusts, as last read
+// from its folder. A Reload affects every later handshake, and no open connection.
+type Ring struct {
+	dir, host string
+	current   atomic.Pointer[keys]
+}
+
+type keys struct {
+	own   tls.Certificate
+	roots *x509.CertPool
+}
+
+// Open reads the folder of the node that others reach at host.
+func Open(dir, host string) (*Ring, error) {
+	r := &Ring{dir: dir, host: host}
+	_, err := r.Reload()
+	return r, err
+}
+
+// Reload reads the folder again. Files that would not work, such as those of a
+// renewal that is half copied, are an error and leave the Ring as it was.
+func (r *Ring) Reload() (changed bool, err error) {
+	var k keys
+	if k.own, err = readPair(r.dir, Node); err != nil {
+		return false, err
+	}
+	if k.roots, err = readRoots(r.dir); err != nil {
+		return false, err
+	}
+	if old := r.current.Load(); old != nil && old.roots.Equal(k.roots) && bytes.Equal(old.own.Leaf.Raw, k.own.Leaf.Raw) {
+		return false, nil
+	}
+	if err := k.check(r.host); err != nil {
+		certificate, _ := Node.files(r.dir)
+		return false, fmt.Errorf("%s: %w; make another with `larch cert node %s`", certificate, err, r.host)
+	}
+	r.current.Store(&k)
+	return true, nil
+}
+
+// check judges the node's own certificate as its peers will.
+func (k *keys) check(host string) error {
+	if kindOf(k.own.Leaf) != Node {
+		return fmt.Errorf("it is not a node's certificate, which has the unit %s and may serve", Node.unit())
+	}
+	between := x509.NewCertPool()
+	for _, raw := range k.own.Certificate[1:] {
+		if c, err := x509.ParseCertificate(raw); err == nil {
+			between.AddCert(c)
+		}
+	}
+	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
+		options := x509.VerifyOptions{DNSName: host, Roots: k.roots, Intermediates: between, KeyUsages: []x509.ExtKeyUsage{usage}}
+		if _, err := k.own.Leaf.Verify(options); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Expires returns when the node's certificate runs out.
+func (r *Ring) Expires() time.Time { return r.current.Load().own.Leaf.NotAfter }
+
+// config has no resumption, so each connection is judged by the authorities of its own time.
+func (r *Ring) config() *tls.Config {
+	k := r.current.Load()
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, SessionTicketsDisabled: true,
+		Certificates: []tls.Certificate{k.own}, RootCAs: k.roots, ClientCAs: k.roots,
+	}
+}
+
+// Peer returns the settings for either end of one connection between nodes.
+func (r *Ring) Peer() *tls.Config {
+	c := r.config()
+	c.ClientAuth, c.VerifyConnection = tls.RequireAndVerifyClientCert, requireNode
+	return c
+}
+
+// Door returns the settings for a port that clients use, with or without a
+// certificate of their own. They follow reloads.
+func (r *Ring) Door() *tls.Config {
+	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		c := r.config()
+		c.MinVersion, c.ClientAuth = tls.VersionTLS12, tls.VerifyClientCertIfGiven
+		return c, nil
+	}}
+}
