@@ -86,6 +86,13 @@ func (c *Cache) Range(id keyspace.RangeID) *keyspace.Descriptor {
 	return d
 }
 
+// RangeCount returns the number of user ranges.
+func (c *Cache) RangeCount() int {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return len(c.ranges)
+}
+
 // Ranges returns every published descriptor, the directory's own included, in
 // order of id. Leaders publish each by itself, so after a split they may overlap for a moment.
 func (c *Cache) Ranges() []*keyspace.Descriptor {

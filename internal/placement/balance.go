@@ -20,11 +20,11 @@ var (
 	leastUnit = Weight{Count: 1, Bytes: 16 << 20, Rate: 500}
 )
 
-// caution is how many times over a Balancer counts its own decisions, since
-// other leaders are looking at the same gap.
-const caution = 3
-
 // Balancer makes one round of a node's decisions for the sake of balance. It writes them into its View.
+//
+// The View is a little old, and other leaders are looking at the same gaps, so
+// a decision is only a proposal. It must be checked, with WorthMoving or
+// WorthTransferring, against loads that count what the others have proposed.
 type Balancer struct {
 	*View
 	heldUnit, ledUnit Weight
@@ -65,6 +65,17 @@ func gain(w Weight, times float64, gap, unit, friction Weight) (sum float64) {
 	return sum
 }
 
+// WorthMoving reports whether a range should change that many of its nodes,
+// given by how much those that it leaves hold more than those that it enters.
+func (b *Balancer) WorthMoving(w Weight, copies int, gap Weight) bool {
+	return gain(w, float64(copies), gap, b.heldUnit, moveFriction) > 0
+}
+
+// WorthTransferring reports whether a range should go to a leader that leads gap less than its own.
+func (b *Balancer) WorthTransferring(w Weight, gap Weight) bool {
+	return gain(w.Leading(), 1, gap, b.ledUnit, transferFriction) > 0
+}
+
 // Move returns a copyset to which a Sound range had better move, or nil.
 func (b *Balancer) Move(r *Range) (best Copyset) {
 	var held Weight
@@ -73,6 +84,9 @@ func (b *Balancer) Move(r *Range) (best Copyset) {
 			return nil
 		}
 		held = held.Plus(1, b.Nodes[m.Node].Held)
+	}
+	if b.filling(held[Count]) {
+		return nil
 	}
 	bestGain := 0.0
 	for _, set := range b.open {
@@ -88,21 +102,30 @@ func (b *Balancer) Move(r *Range) (best Copyset) {
 		}
 	}
 	if best != nil {
-		b.Shift(r, best, caution)
+		b.Shift(r, best)
 	}
 	return best
 }
 
-// Shift counts a range, that many times, on a copyset instead of on its members.
-func (v *View) Shift(r *Range, to Copyset, times float64) {
+// filling reports whether a copyset's nodes, with that many replicas between them,
+// are far short of their share. What they gave to emptier ones would only be made up again.
+func (b *Balancer) filling(replicas float64) bool {
+	const part, leastShare = 0.8, 10
+	size := float64(len(b.Sets[0]))
+	share := float64(b.Ranges) * size / float64(len(b.byNode))
+	return share >= leastShare && replicas < part*share*size
+}
+
+// Shift counts a range on a copyset instead of on its members.
+func (v *View) Shift(r *Range, to Copyset) {
 	for _, m := range r.Members {
 		if n := v.Nodes[m.Node]; n != nil {
-			n.Held = n.Held.Plus(-times, r.Weight)
+			n.Held = n.Held.Plus(-1, r.Weight)
 		}
 	}
 	for _, id := range to {
 		if n := v.Nodes[id]; n != nil {
-			n.Held = n.Held.Plus(times, r.Weight)
+			n.Held = n.Held.Plus(1, r.Weight)
 		}
 	}
 }
@@ -121,7 +144,7 @@ func (b *Balancer) Transfer(r *Range) (best keyspace.NodeID) {
 	}
 	if best != 0 {
 		b.Nodes[b.Self].Led = b.Nodes[b.Self].Led.Plus(-1, w)
-		b.Nodes[best].Led = b.Nodes[best].Led.Plus(caution, w)
+		b.Nodes[best].Led = b.Nodes[best].Led.Plus(1, w)
 	}
 	return best
 }

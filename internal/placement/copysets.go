@@ -12,6 +12,9 @@ import (
 // slow a rebuild; more would thin out frames and let more triple failures lose a range.
 const neighbours = 8
 
+// leastQuota is the fewest sets a node can be in and still have its load evened out.
+const leastQuota = 4
+
 // Copysets returns a fleet's copysets, mended for its present nodes. Each is
 // spread over as many zones as can be, and every node in service is in a few.
 //
@@ -59,7 +62,7 @@ func newDraft(f *directory.Fleet) *draft {
 	ids := int(f.Nodes[len(f.Nodes)-1].ID) + 1
 	d := &draft{size: min(f.Replicas, len(nodes)), zone: make([]int, ids), of: make([][]*Copyset, ids), quota: 1}
 	if d.size > 1 {
-		d.quota = neighbours / (d.size - 1)
+		d.quota = max(neighbours/(d.size-1), leastQuota)
 	}
 	numbers, sizes := map[string]int{}, []int{}
 	for _, n := range nodes {
@@ -132,7 +135,34 @@ func (d *draft) adopt(old []Copyset) {
 	}
 }
 
-func (d *draft) addSet(id keyspace.NodeID) bool { return d.complete(Copyset{id}) }
+// addSet makes a set for a node: with others that lack sets or else, so that
+// ranges can come to it by a single copy, like an existing set but for one node.
+func (d *draft) addSet(id keyspace.NodeID) bool {
+	if slices.ContainsFunc(d.pool, func(other keyspace.NodeID) bool { return other != id && len(d.of[other]) < d.quota }) {
+		return d.complete(Copyset{id})
+	}
+	var best Copyset
+	var bestRank [3]uint64
+	for i, set := range d.sets {
+		for _, other := range *set {
+			rest := without(*set, other)
+			if !d.fits(rest, id) || d.shared(with(rest, id)) > 0 {
+				continue
+			}
+			rank := [3]uint64{0, d.acquaintance(*set, id), scramble(other, int(id)+i<<16)}
+			for _, kept := range rest {
+				rank[0] += uint64(len(d.of[kept]))
+			}
+			if best == nil || slices.Compare(rank[:], bestRank[:]) < 0 {
+				best, bestRank = with(rest, id), rank
+			}
+		}
+	}
+	if best == nil {
+		return d.complete(Copyset{id})
+	}
+	return d.insert(best)
+}
 
 // complete fills a set with the nodes that are in fewest, and adds it if it is new.
 func (d *draft) complete(set Copyset) bool {

@@ -57,6 +57,20 @@ func (l *Layout) Published() bool { return slices.EqualFunc(l.Sets, l.Fleet.Copy
 // Of returns the copysets that a node is in.
 func (l *Layout) Of(node keyspace.NodeID) []Copyset { return l.byNode[node] }
 
+// Around returns the copysets whose nodes a node should keep in touch with: its
+// own or, if ranges have one replica and so nodes share none, a few others.
+func (l *Layout) Around(node keyspace.NodeID) []Copyset {
+	own := l.Of(node)
+	if len(own) != 1 || len(own[0]) != 1 {
+		return own
+	}
+	at, around := slices.IndexFunc(l.Sets, func(set Copyset) bool { return set[0] == node }), slices.Clone(own)
+	for step := 1; step < len(l.Sets) && len(around) <= neighbours/2; step *= 3 {
+		around = append(around, l.Sets[(at+step)%len(l.Sets)])
+	}
+	return around
+}
+
 // Node is what one node has lately heard from another.
 type Node struct {
 	Down   bool // silent, or its disk is
@@ -67,8 +81,9 @@ type Node struct {
 // View is what a node knows when it decides.
 type View struct {
 	*Layout
-	Self  keyspace.NodeID
-	Nodes map[keyspace.NodeID]*Node // itself included; of the others nothing is known
+	Self   keyspace.NodeID
+	Ranges int                       // in the cluster
+	Nodes  map[keyspace.NodeID]*Node // itself included; of the others nothing is known
 }
 
 func (v *View) down(id keyspace.NodeID) bool { return v.Nodes[id] != nil && v.Nodes[id].Down }

@@ -42,7 +42,7 @@ func (l *lookout) look() *placement.View {
 	if fleet := l.cfg.Directory.Fleet(); l.layout == nil || l.layout.Fleet != fleet {
 		l.layout = placement.NewLayout(fleet)
 	}
-	for _, set := range l.layout.Of(l.cfg.Node) {
+	for _, set := range l.layout.Around(l.cfg.Node) {
 		for _, id := range set {
 			if id != l.cfg.Node {
 				l.cfg.Liveness.Watch(id)
@@ -50,7 +50,9 @@ func (l *lookout) look() *placement.View {
 		}
 	}
 	now := l.now()
-	v := &placement.View{Layout: l.layout, Self: l.cfg.Node, Nodes: map[keyspace.NodeID]*placement.Node{}}
+	v := &placement.View{
+		Layout: l.layout, Self: l.cfg.Node, Ranges: l.cfg.Directory.RangeCount(), Nodes: map[keyspace.NodeID]*placement.Node{},
+	}
 	for id, t := range l.told {
 		if now > t.until {
 			delete(l.told, id)
@@ -63,7 +65,7 @@ func (l *lookout) look() *placement.View {
 			v.Nodes[id] = &placement.Node{Down: !n.Fit(), Closed: n.Leaving || n.Full || l.justBack(id), Load: load}
 		}
 	}
-	v.Nodes[v.Self] = &placement.Node{Closed: !l.receiver.open(), Load: l.receiver.load()}
+	v.Nodes[v.Self] = &placement.Node{Closed: !l.receiver.open(), Load: l.receiver.current}
 	return v
 }
 

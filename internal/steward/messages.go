@@ -13,15 +13,26 @@ type kind uint8
 const (
 	ask      kind = iota + 1 // how loaded are you?
 	tell                     // yes (it takes replicas), load
-	offer                    // rangeID, weight, yes (the range is in danger): will you take a replica?
-	consent                  // rangeID, yes, store
+	offer                    // rangeID, role, weight, yes (the range is in danger)
+	consent                  // rangeID, role, yes, store, load (without this range's change)
 	withdraw                 // rangeID: the offer is off
 	missing                  // node: to the directory's leader, of a neighbour long absent
+)
+
+// role is a node's part in a move or a transfer.
+type role uint8
+
+const (
+	take  role = iota + 1 // a replica
+	shed                  // its replica
+	lead                  // the range
+	yield                 // the leadership
 )
 
 // message has the fields of every kind. They are few and the messages rare, so all are always sent.
 type message struct {
 	kind    kind
+	role    role
 	yes     bool
 	rangeID keyspace.RangeID
 	node    keyspace.NodeID
@@ -31,13 +42,18 @@ type message struct {
 }
 
 func (s *Steward) send(to keyspace.NodeID, m message) {
-	b := wire.Uint(wire.Uint(wire.Bool(wire.Uint(nil, m.kind), m.yes), m.rangeID), m.node)
+	if to == s.cfg.Node {
+		s.post(func() { s.handle(to, m) })
+		return
+	}
+	b := wire.Uint(wire.Uint(wire.Bool([]byte{byte(m.kind), byte(m.role)}, m.yes), m.rangeID), m.node)
 	s.cfg.Network.Send(to, peer.Placement, m.load.Append(m.weight.Append(m.store.Append(b))))
 }
 
 func (s *Steward) receive(from keyspace.NodeID, data []byte) error {
 	r := wire.Read(data)
-	m := message{kind: kind(r.Uint()), yes: r.Bool(), rangeID: keyspace.RangeID(r.Uint()), node: keyspace.NodeID(r.Uint())}
+	m := message{kind: kind(r.Byte()), role: role(r.Byte()), yes: r.Bool()}
+	m.rangeID, m.node = keyspace.RangeID(r.Uint()), keyspace.NodeID(r.Uint())
 	m.store, m.weight, m.load = keyspace.ReadStoreID(&r), placement.ReadWeight(&r), placement.ReadLoad(&r)
 	s.mu.Lock()
 	full := len(s.inbox) >= maxInbox
@@ -54,12 +70,11 @@ func (s *Steward) handle(from keyspace.NodeID, m message) {
 	}
 	switch m.kind {
 	case ask:
-		s.send(from, message{kind: tell, yes: s.receiver.open(), load: s.receiver.load()})
+		s.send(from, message{kind: tell, yes: s.receiver.open(), load: s.receiver.current})
 	case tell:
 		s.lookout.hear(from, placement.Node{Closed: !m.yes, Load: m.load})
 	case offer:
-		yes := s.receiver.consider(m.rangeID, m.weight, m.yes)
-		s.send(from, message{kind: consent, rangeID: m.rangeID, yes: yes, store: s.cfg.Store})
+		s.send(from, s.receiver.consider(m))
 	case consent:
 		s.mover.answered(from, m)
 	case withdraw:

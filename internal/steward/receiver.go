@@ -26,22 +26,24 @@ const (
 	maxShares = 24
 )
 
-// receiver keeps the node's own load, and decides whether it takes more.
-// Its consent is what stops many leaders from picking on one empty node.
+// receiver keeps the node's own load, and answers offers. The load counts every
+// change that the node has agreed to, so of two leaders that want to close the
+// same gap, the second finds it closed.
 type receiver struct {
 	*Steward
-	weighed  placement.Load // in the last round, with the replicas that have come since
-	promises []promise
+	current   placement.Load // as last weighed, with promises
+	announced bool
+	promises  map[keyspace.RangeID]promise // bounded by the budgets of the leaders that asked
+	arriving  []keyspace.RangeID           // the promises to take
 }
 
 type promise struct {
-	id     keyspace.RangeID
+	role   role
 	weight placement.Weight
 	until  time.Duration
 }
 
 func (r *receiver) weigh(replicas []multiraft.Status, led []*ward) {
-	r.settle()
 	var load placement.Load
 	for i := range replicas {
 		load.Held = load.Held.Plus(1, placement.Weight{placement.Count: 1, placement.Bytes: float64(max(replicas[i].Bytes, 0))})
@@ -64,8 +66,8 @@ func (r *receiver) weigh(replicas []multiraft.Status, led []*ward) {
 		return cmp.Or(cmp.Compare(b.Rate, a.Rate), cmp.Compare(a.Follower, b.Follower))
 	})
 	load.Shares = load.Shares[:min(len(load.Shares), maxShares)]
-	r.weighed = load
-	r.announce()
+	r.current, r.announced = load, false
+	r.recount(replicas)
 }
 
 // followedRate adds up what the neighbours say of the ranges that they lead and this node follows.
@@ -82,59 +84,91 @@ func (r *receiver) followedRate() (rate float64) {
 	return rate
 }
 
-// load returns the node's load, with what it has promised to take.
-func (r *receiver) load() placement.Load {
-	load := r.weighed
-	for _, p := range r.promises {
-		load.Held = load.Held.Plus(1, p.weight)
+// recount drops the promises that have been kept or have lapsed, and adds the rest to a fresh load.
+func (r *receiver) recount(replicas []multiraft.Status) {
+	now := r.now()
+	for _, id := range slices.Sorted(maps.Keys(r.promises)) {
+		p := r.promises[id]
+		i, held := slices.BinarySearchFunc(replicas, id, func(s multiraft.Status, id keyspace.RangeID) int {
+			return cmp.Compare(s.Range.ID, id)
+		})
+		led := held && replicas[i].Leading
+		kept := p.role == take && held || p.role == shed && !held || p.role == lead && led || p.role == yield && !led
+		if kept || now > p.until {
+			delete(r.promises, id)
+		} else {
+			r.count(p, 1)
+		}
 	}
-	return load
 }
 
+func (r *receiver) count(p promise, times float64) {
+	if p.role == shed || p.role == yield {
+		times = -times
+	}
+	if p.role == take || p.role == shed {
+		r.current.Held = r.current.Held.Plus(times, p.weight)
+	} else {
+		r.current.Led = r.current.Led.Plus(times, p.weight.Leading())
+	}
+	r.announced = false
+}
+
+// announce makes the current load the one that beats carry.
 func (r *receiver) announce() {
-	encoded := string(r.load().Append(nil))
-	r.report.Store(&encoded)
+	if !r.announced {
+		encoded := string(r.current.Append(nil))
+		r.report.Store(&encoded)
+		r.announced = true
+	}
 }
 
-// open reports whether the node takes replicas at all.
+// open reports whether the node takes on anything at all.
 func (r *receiver) open() bool {
 	h := r.cfg.Host.Health()
 	return !h.Stalled && !h.Leaving && !h.Full
 }
 
-// consider answers an offer. Asked again, it keeps its word.
-func (r *receiver) consider(id keyspace.RangeID, w placement.Weight, endangered bool) bool {
-	r.forget(id)
-	r.settle()
-	budget, coming := float64(receiveBudgetBytes), 0.0
+// consider answers an offer, which replaces any earlier one about its range.
+func (r *receiver) consider(o message) message {
+	r.forget(o.rangeID)
+	answer := message{kind: consent, rangeID: o.rangeID, role: o.role, store: r.cfg.Store}
+	answer.load = placement.Load{Held: r.current.Held, Led: r.current.Led}
+	bytes := o.weight[placement.Bytes]
+	if (o.role == take || o.role == lead) && !r.open() || o.role == take && !r.hasRoom(bytes, o.yes) {
+		return answer
+	}
+	p := promise{role: o.role, weight: o.weight, until: r.now() + restTime}
+	if o.role == take || o.role == shed {
+		p.until += promiseTime + seconds(bytes/promiseBytesPerSec)
+	}
+	if o.role == take {
+		r.arriving = append(r.arriving, o.rangeID)
+	}
+	r.promises[o.rangeID] = p
+	r.count(p, 1)
+	answer.yes = true
+	return answer
+}
+
+func (r *receiver) hasRoom(bytes float64, endangered bool) bool {
+	r.arriving = slices.DeleteFunc(r.arriving, func(id keyspace.RangeID) bool {
+		_, come := r.cfg.Host.Replica(id)
+		return come || r.promises[id].role != take
+	})
+	budget := float64(receiveBudgetBytes)
 	if endangered {
 		budget *= 2
 	}
-	for _, p := range r.promises {
-		coming += p.weight[placement.Bytes] + copyOverheadBytes
+	for _, id := range r.arriving {
+		budget -= r.promises[id].weight[placement.Bytes] + copyOverheadBytes
 	}
-	bytes := w[placement.Bytes]
-	if !r.open() || coming > 0 && coming+bytes+copyOverheadBytes > budget {
-		return false
-	}
-	patience := promiseTime + time.Duration(bytes/promiseBytesPerSec*float64(time.Second))
-	r.promises = append(r.promises, promise{id: id, weight: w, until: r.now() + patience})
-	r.announce()
-	return true
+	return len(r.arriving) == 0 || bytes+copyOverheadBytes <= budget
 }
 
 func (r *receiver) forget(id keyspace.RangeID) {
-	r.promises = slices.DeleteFunc(r.promises, func(p promise) bool { return p.id == id })
-}
-
-// settle drops the promises that have been kept or have lapsed.
-func (r *receiver) settle() {
-	now := r.now()
-	r.promises = slices.DeleteFunc(r.promises, func(p promise) bool {
-		_, come := r.cfg.Host.Replica(p.id)
-		if come {
-			r.weighed.Held = r.weighed.Held.Plus(1, p.weight)
-		}
-		return come || now > p.until
-	})
+	if p, ok := r.promises[id]; ok {
+		r.count(p, -1)
+		delete(r.promises, id)
+	}
 }

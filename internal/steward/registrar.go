@@ -54,11 +54,7 @@ func (r *registrar) reportMissing() {
 			continue
 		}
 		for _, m := range seat.Members {
-			if m.Node == r.cfg.Node {
-				r.suspect(id)
-			} else {
-				r.send(m.Node, message{kind: missing, node: id})
-			}
+			r.send(m.Node, message{kind: missing, node: id})
 		}
 	}
 }

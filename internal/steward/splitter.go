@@ -67,7 +67,7 @@ func (p *splitter) survey() {
 				p.refresh(w, &status)
 				p.surveyed(w, middle)
 			}
-			gap := leastSurveyGap + time.Duration(w.bytes()/surveyBytesPerSec*float64(time.Second))
+			gap := leastSurveyGap + seconds(w.bytes()/surveyBytesPerSec)
 			p.notBefore = p.now() + gap
 			p.after(gap, p.survey)
 			p.survey()

@@ -95,6 +95,7 @@ type Steward struct {
 
 	period     time.Duration // between rounds
 	view       *placement.View
+	balancer   *placement.Balancer
 	wards      map[keyspace.RangeID]*ward
 	publishing bool
 
@@ -112,7 +113,7 @@ func New(cfg Config) *Steward {
 	s.worker = sched.NewSerial(cfg.Runtime.Pool("steward", 1), s.work)
 	s.report.Store(new(string))
 	s.lookout = lookout{Steward: s, told: map[keyspace.NodeID]told{}}
-	s.receiver = receiver{Steward: s}
+	s.receiver = receiver{Steward: s, promises: map[keyspace.RangeID]promise{}}
 	s.mover = mover{Steward: s}
 	s.splitter = splitter{Steward: s}
 	s.verifier = verifier{Steward: s}
@@ -147,6 +148,7 @@ func (s *Steward) work() {
 	for _, f := range posted {
 		f()
 	}
+	s.receiver.announce()
 }
 
 // round looks at everything afresh, and starts what is needed, the most pressing first.
@@ -166,10 +168,10 @@ func (s *Steward) round() {
 	}
 	s.cfg.Directory.StockRangeIDs()
 	s.mover.repair(led)
-	balancer := placement.NewBalancer(s.view)
+	s.balancer = placement.NewBalancer(s.view)
 	s.splitter.round(led)
 	if !s.cfg.Still && !s.cfg.Host.Health().Leaving {
-		s.mover.balance(led, balancer)
+		s.mover.balance(led)
 	}
 	s.mover.admit()
 	s.verifier.round(led)
@@ -196,3 +198,5 @@ func (s *Steward) publish(led []*ward) {
 		s.cfg.Directory.PublishRanges(behind, func() { s.post(func() { s.publishing = false }) })
 	}
 }
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }

@@ -30,7 +30,7 @@ func (v *verifier) round(led []*ward) {
 		// A node that always began at its first range, and restarted often, would never reach its last.
 		v.last, v.lastAt = led[v.cfg.Runtime.Random()%uint64(len(led))].ID, v.now()
 	}
-	paced := time.Duration(v.bytes / float64(v.cfg.VerifyBytesPerSec) * float64(time.Second))
+	paced := seconds(v.bytes / float64(v.cfg.VerifyBytesPerSec))
 	if v.now()-v.lastAt < max(paced, v.cfg.VerifyPeriod/time.Duration(len(led)), leastVerifyGap) {
 		return
 	}

@@ -1,0 +1,154 @@
+package steward
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/placement"
+)
+
+const (
+	offerPeriod   = 500 * time.Millisecond
+	offerPatience = 2 * time.Second
+)
+
+// move is a range on its way to a copyset or, if heir is set, to another leader.
+// It begins with an offer to each node concerned. Nothing is done until they agree.
+type move struct {
+	ward       *ward
+	epoch      uint64           // of the range, when the move was planned
+	weight     placement.Weight // likewise
+	to         placement.Copyset
+	heir       keyspace.NodeID
+	optional   bool // only for balance, and so only if the parties' own figures bear it out
+	endangered bool
+	parties    []party
+	copies     int // the parties that take a replica
+	agreed     bool
+
+	began, offered, stepped time.Duration
+	changing                bool // a change of members awaits its outcome
+}
+
+// party is a node whose load a move changes.
+type party struct {
+	node     keyspace.NodeID
+	role     role
+	answered bool
+	store    keyspace.StoreID
+	load     placement.Load
+}
+
+func newMove(w *ward, to placement.Copyset) *move {
+	m := &move{ward: w, epoch: w.Epoch, weight: w.Weight, to: to}
+	for _, id := range placement.Newcomers(&w.Range, to) {
+		m.parties = append(m.parties, party{node: id, role: take})
+		m.copies++
+	}
+	for _, member := range w.Members {
+		if !slices.Contains(to, member.Node) {
+			m.parties = append(m.parties, party{node: member.Node, role: shed})
+		}
+	}
+	return m
+}
+
+func newTransfer(w *ward, self, heir keyspace.NodeID) *move {
+	return &move{
+		ward: w, epoch: w.Epoch, weight: w.Weight, heir: heir, optional: true,
+		parties: []party{{node: heir, role: lead}, {node: self, role: yield}},
+	}
+}
+
+// cost is what m counts against the sender's budget.
+func (m *move) cost() float64 {
+	if m.heir != 0 {
+		return 0
+	}
+	return copyOverheadBytes + float64(m.copies)*m.weight[placement.Bytes]
+}
+
+func (m *move) party(id keyspace.NodeID) *party {
+	if i := slices.IndexFunc(m.parties, func(p party) bool { return p.node == id }); i >= 0 {
+		return &m.parties[i]
+	}
+	return nil
+}
+
+// awaits reports whether m cannot begin without p's answer. A repair does not
+// wait for the nodes that it leaves, which are often the trouble.
+func (m *move) awaits(p party) bool { return !p.answered && (m.optional || p.role == take) }
+
+// worthwhile checks an optional move against the loads that its parties have just given.
+func (m *move) worthwhile(b *placement.Balancer) bool {
+	var gap placement.Weight
+	for _, p := range m.parties {
+		switch p.role {
+		case take:
+			gap = gap.Plus(-1, p.load.Held)
+		case shed:
+			gap = gap.Plus(1, p.load.Held)
+		case lead:
+			gap = gap.Plus(-1, p.load.Led)
+		case yield:
+			gap = gap.Plus(1, p.load.Led)
+		}
+	}
+	if m.heir != 0 {
+		return b.WorthTransferring(m.weight, gap)
+	}
+	return b.WorthMoving(m.weight, m.copies, gap)
+}
+
+func (v *mover) offer(m *move) {
+	m.offered = v.now()
+	for _, p := range m.parties {
+		if !p.answered {
+			v.send(p.node, message{kind: offer, rangeID: m.ward.ID, role: p.role, weight: m.weight, yes: m.endangered})
+		}
+	}
+}
+
+func (v *mover) answered(from keyspace.NodeID, answer message) {
+	w := v.wards[answer.rangeID]
+	if w == nil || w.move == nil {
+		return
+	}
+	m := w.move
+	p := m.party(from)
+	if p == nil || p.answered || p.role != answer.role {
+		return
+	}
+	if !answer.yes {
+		v.abandon(m)
+		// Its budget is spent, so the round's other plans for it would fare no better.
+		v.dropPlans(func(plan *move) bool {
+			other := plan.party(from)
+			return plan.endangered == m.endangered && other != nil && other.role == p.role
+		})
+		return
+	}
+	p.answered, p.store, p.load = true, answer.store, answer.load
+	v.advance(m)
+}
+
+// negotiate sets m.agreed once it is so. Until then it chases the parties, or gives up.
+func (v *mover) negotiate(m *move) {
+	switch now, waiting := v.now(), slices.ContainsFunc(m.parties, m.awaits); {
+	case !waiting && (!m.optional || m.worthwhile(v.balancer)):
+		m.agreed = true
+	case !waiting:
+		v.abandon(m)
+		v.dropPlans(func(plan *move) bool { return plan.optional && slices.Equal(plan.to, m.to) })
+	case now-m.began > offerPatience:
+		for _, p := range m.parties {
+			if m.awaits(p) {
+				v.lookout.shun(p.node)
+			}
+		}
+		v.abandon(m)
+	case now-m.offered > offerPeriod:
+		v.offer(m)
+	}
+}
