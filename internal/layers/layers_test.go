@@ -17,7 +17,8 @@ var layers = []string{
 	"bulk check devcluster",
 	"node",
 	"admin client console resp rpc", // the doors, and the way to them
-	"auth certs pause proto transport",
+	"auth",
+	"certs pause proto transport",
 	"engine", // from here down, the simulator runs it
 	"forward steward",
 	"placement route",
