@@ -2,7 +2,7 @@
 
 GO ?= go
 
-.PHONY: build demo sim test lint test-unit test-processes soak clean
+.PHONY: build demo sim test lint test-unit test-processes soak compare clean
 
 build: ## Build bin/larch, one static binary
 	CGO_ENABLED=0 $(GO) build -trimpath -o bin/larch ./cmd/larch
@@ -36,6 +36,13 @@ test-processes: ## Tests that -short leaves out: those on real processes above a
 soak: build ## An hour of faults on real processes; see docs/chaos.md
 	rm -rf out/soak
 	bin/larch chaos --dir out/soak --duration 1h --min-faults 500 --min-splits 2000 --min-snapshots 200
+
+ROUNDS ?= 1
+
+# -mod=mod lets that module follow this one's dependencies.
+compare: build ## Larch, Redis and etcd in turn, ROUNDS times; see docs/benchmarking.md
+	cd bench && CGO_ENABLED=0 $(GO) build -mod=mod -trimpath -o ../bin/compare .
+	bin/compare --rounds $(ROUNDS) $(FLAGS)
 
 clean: ## Remove what was built
 	rm -rf bin out

@@ -31,10 +31,10 @@ type settings struct {
 	Probe    time.Duration `json:"probe_ns" help:"Length of the trials that search for a rate, and that fill in the curve." default:"3s"`
 	Duration time.Duration `json:"duration_ns" help:"Length of the trial that confirms a rate." default:"15s"`
 
-	Larch    string `json:"-" help:"The larch binary." default:"../bin/larch" type:"path"`
+	Larch    string `json:"-" help:"The larch binary." default:"bin/larch" type:"path"`
 	Baseline string `json:"-" help:"An earlier larch binary, for the system called baseline." type:"path"`
 	Data     string `json:"-" help:"Where to put the servers' data; by default, the temporary folder." type:"path"`
-	Out      string `json:"-" help:"Where to write results.json, summary.md and latency.svg." default:"../out/compare" type:"path"`
+	Out      string `json:"-" help:"Where to write results.json, summary.md and latency.svg." default:"out/compare" type:"path"`
 }
 
 const machines = 3
