@@ -60,7 +60,7 @@ func (all *results) panel(title string, p99 func(bench.Trial) float64) (*plot.Pl
 
 	points := func(runs ...run) (xys plotter.XYs) {
 		for _, r := range runs {
-			for _, t := range r.Report.Trials {
+			for _, t := range slices.Backward(r.Report.Trials) { // so that the line takes the last trial at each rate
 				xys = append(xys, plotter.XY{X: t.Rate, Y: min(max(p99(t), floorMillis), ceilingMillis)})
 			}
 		}
@@ -76,7 +76,7 @@ func (all *results) panel(title string, p99 func(bench.Trial) float64) (*plot.Pl
 		if err != nil {
 			return nil, err
 		}
-		line, err := plotter.NewLine(points(*median(runs)))
+		line, err := plotter.NewLine(slices.CompactFunc(points(*median(runs)), func(a, b plotter.XY) bool { return a.X == b.X }))
 		if err != nil {
 			return nil, err
 		}
