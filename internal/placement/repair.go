@@ -143,6 +143,8 @@ func (v *View) leave(r *Range, to Copyset) Action {
 	for _, m := range r.Members {
 		switch {
 		case slices.Contains(to, m.Node):
+		case r.Voters() <= v.Fleet.Replicas && !v.removed(m.Node):
+			// The copyset is too small, perhaps only because this node has yet to hear of others.
 		case v.down(m.Node) && v.workingVoters(r) >= r.Majority():
 			return Action{Change, keyspace.Demote, m.Node}
 		case leaver == 0 || leaver == v.Self:

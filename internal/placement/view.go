@@ -41,14 +41,19 @@ type Layout struct {
 
 // NewLayout indexes a fleet.
 func NewLayout(f *directory.Fleet) *Layout {
-	l := &Layout{Fleet: f, Sets: Copysets(f), valid: map[setKey]bool{}, byNode: map[keyspace.NodeID][]Copyset{}}
-	for _, set := range l.Sets {
+	l := &Layout{Fleet: f}
+	l.index(Copysets(f))
+	return l
+}
+
+func (l *Layout) index(sets []Copyset) {
+	l.Sets, l.valid, l.byNode = sets, map[setKey]bool{}, map[keyspace.NodeID][]Copyset{}
+	for _, set := range sets {
 		l.valid[keyOf(set)] = true
 		for _, id := range set {
 			l.byNode[id] = append(l.byNode[id], set)
 		}
 	}
-	return l
 }
 
 // Published reports whether the directory has l's copysets.
@@ -87,6 +92,11 @@ type View struct {
 }
 
 func (v *View) down(id keyspace.NodeID) bool { return v.Nodes[id] != nil && v.Nodes[id].Down }
+
+func (v *View) removed(id keyspace.NodeID) bool {
+	entry, _ := v.Fleet.Node(id)
+	return entry.State == directory.Removed
+}
 
 // refuses reports whether a node is known to be unable to take on more.
 func (v *View) refuses(id keyspace.NodeID) bool {
