@@ -169,7 +169,7 @@ func (c *testCluster) checkCurrent() {
 	for id, n := range c.nodes {
 		for name, want := range c.records {
 			if got := n.Record(name); got != want && !n.dead {
-				c.t.Fatalf("n%d has %+v, not %+v", id, got, want)
+				c.t.Fatalf("n%d has %s at version %d, not %d", id, name, got.Version, want.Version)
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/peer"
+	"github.com/larchkv/larch/internal/sched"
 	"github.com/larchkv/larch/internal/wire"
 )
 
@@ -16,6 +17,8 @@ const (
 	guidePatience = time.Second
 	// guideTerm is the least time for which a live guide is kept.
 	guideTerm = time.Minute
+	// standInTerm is the same for one drawn after a failure, with which a node may be on an island.
+	standInTerm = 3 * time.Second
 )
 
 // The kinds of message on peer.Directory.
@@ -59,7 +62,7 @@ func (g *gossip) watchGuide(now time.Duration) {
 	if g.guide == 0 || failed || now > g.guideUntil {
 		var candidates []keyspace.NodeID
 		for _, n := range g.d.Fleet().Nodes {
-			if n.State != Removed && n.ID != cfg.Self.ID && (failed || n.ID < cfg.Self.ID) {
+			if n.State != Removed && (!n.Gone || failed) && n.ID != cfg.Self.ID && (failed || n.ID < cfg.Self.ID) {
 				candidates = append(candidates, n.ID)
 			}
 		}
@@ -68,7 +71,11 @@ func (g *gossip) watchGuide(now time.Duration) {
 			return
 		}
 		g.guide = candidates[cfg.Runtime.Random()%uint64(len(candidates))]
-		g.guideUntil = now + guideTerm + time.Duration(cfg.Runtime.Random()%uint64(guideTerm))
+		term := guideTerm
+		if failed {
+			term = standInTerm
+		}
+		g.guideUntil = now + sched.Jitter(cfg.Runtime, term)
 	}
 	cfg.Liveness.Watch(g.guide)
 }
