@@ -1,16 +1,34 @@
 // Package store opens a node's data folder and decides how far to trust it.
+//
+// Raft assumes that a voter remembers, and an old copy of a folder looks just
+// like the real one. So the machine keeps a mark outside the folder, advanced
+// after each sync of the log and before anything is acknowledged. A log that
+// has reached the mark is current. With no mark, as after a reboot, nothing is
+// proven; a log that falls short of it has forgotten. In both cases every
+// replica is marked as doubted, durably, before the mark is set again.
+//
+// What is damaged is set aside, never deleted: a log by itself, in which case
+// the replicas are forgetful, or else everything, and the store starts anew.
 package store
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
+	"io"
 	"log/slog"
+	"slices"
+	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/observe"
+	"github.com/larchkv/larch/internal/raftlog"
 	"github.com/larchkv/larch/internal/sched"
+	"github.com/larchkv/larch/internal/state"
 )
 
 // Config is what Open needs. Zero sizes take their defaults.
@@ -24,53 +42,210 @@ type Config struct {
 	// Fatal stops the node after a storage failure. It need not return.
 	Fatal func(error)
 
-	MemoryBytes  int64 // the node's whole budget
+	MemoryBytes  int64 // the node's whole budget, of which Pebble gets a quarter
 	SegmentBytes int64
 	TunePebble   func(*pebble.Options)
 }
 
-// Marks is the machine's memory of its stores: kept outside the data folder, and lost at reboot.
-type Marks interface {
-	// Open returns the mark for a disk id, blank if there is none.
-	Open(disk uint64) (Mark, error)
-}
+const (
+	defaultMemoryBytes  = 1 << 30
+	defaultSegmentBytes = 16 << 20
+	syncGap             = 500 * time.Microsecond
 
-// Mark remembers how far one store's log has been synced.
-type Mark interface {
-	Get() (era, syncs uint64)
-	Set(era, syncs uint64)
-	Close() error
-}
-
-// MachineMarks keeps marks in dir, which must not outlive a reboot. Empty means the default.
-func MachineMarks(dir string) Marks { return nil }
-
-// Identity is who a store belongs to. Cluster and Node are zero until it has joined.
-type Identity struct {
-	Cluster uint64
-	Node    keyspace.NodeID
-	Store   keyspace.StoreID
-}
+	logDir, stateDir, stagingDir, asideDir = "log", "state", "staging", "aside"
+	lockFile, damagedFile                  = "LOCK", "DAMAGED"
+)
 
 // Store is an open data folder.
-type Store struct{}
+type Store struct {
+	Log   *raftlog.Log
+	State *state.Store
 
-var errUnbuilt = errors.New("the store is not built yet")
+	// Metas and Logs are what Open found, in order of range id. Every Meta has a
+	// log. A log without one belongs to a replica whose state is still to come.
+	Metas []state.Meta
+	Logs  []*raftlog.Range
+
+	cfg  Config
+	lock io.Closer
+	mark Mark
+
+	mu    sync.Mutex
+	label label
+}
 
 // Open locks and recovers a data folder, creating it if need be.
-func Open(Config) (*Store, error) { return nil, errUnbuilt }
+func Open(cfg Config) (*Store, error) {
+	cfg.MemoryBytes = cmp.Or(cfg.MemoryBytes, defaultMemoryBytes)
+	cfg.SegmentBytes = cmp.Or(cfg.SegmentBytes, defaultSegmentBytes)
+	s := &Store{cfg: cfg}
+	if err := cfg.FS.MkdirAll(cfg.Dir, 0o750); err != nil {
+		return nil, fmt.Errorf("cannot create the data folder: %w", err)
+	}
+	lock, err := cfg.FS.Lock(s.path(lockFile))
+	if err != nil {
+		return nil, fmt.Errorf("the data folder %s is in use by another process; stop that one, or give this node a folder of its own (%w)", cfg.Dir, err)
+	}
+	s.lock = lock
+	if err := s.recover(); err != nil {
+		return nil, errors.Join(fmt.Errorf("opening %s: %w", cfg.Dir, err), s.Close())
+	}
+	return s, nil
+}
 
-// Identity returns who the store belongs to.
-func (s *Store) Identity() Identity { return Identity{} }
+func (s *Store) recover() error {
+	fresh, err := s.openState()
+	if err != nil {
+		return err
+	}
+	if s.mark, err = s.cfg.Marks.Open(s.label.Store.Disk); err != nil {
+		return err
+	}
+	damaged, err := s.openLog()
+	if err != nil {
+		return err
+	}
+	doubt := raftlog.Trusted
+	switch era, serial := s.mark.Get(); {
+	case fresh:
+	case damaged || era != 0 && (era != s.label.Store.Era || serial > s.Log.Serial()):
+		doubt = raftlog.Forgetful
+		s.cfg.Logger.Warn("this disk has lost writes, or is an old copy; its replicas will catch up before they vote")
+	case era == 0:
+		doubt = raftlog.Unproven
+	}
+	if doubt != raftlog.Trusted {
+		s.label.Store.Era, s.label.Doubt = s.cfg.Runtime.Random()|1, doubt
+		if err := s.writeLabel(s.label); err != nil {
+			return err
+		}
+	}
+	s.markReplicas(doubt)
+	if err := errors.Join(s.syncDir(s.cfg.Dir), s.syncDir(s.cfg.FS.PathDir(s.cfg.Dir))); err != nil {
+		return err
+	}
+	era := s.label.Store.Era
+	return s.Log.Start(func(serial uint64) { s.mark.Set(era, serial) })
+}
 
-// Adopt durably records the cluster and node that the store has joined as.
-func (s *Store) Adopt(cluster uint64, node keyspace.NodeID) error { return errUnbuilt }
+// openState reads the label and the state, and reports whether the store is new.
+func (s *Store) openState() (fresh bool, err error) {
+	found, err := s.readLabel()
+	if err != nil {
+		return false, err
+	}
+	if found && !s.exists(damagedFile) {
+		if err = s.loadState(); err == nil || !s.stateIsDamaged(err) {
+			return false, err
+		}
+	}
+	if found || s.exists(stateDir) {
+		s.cfg.Logger.Error("the data folder is damaged; setting it aside and starting as a new store", "error", err)
+	}
+	// The label goes last, so that a crash leaves us to do all this again.
+	if err := errors.Join(s.writeFile(damagedFile, nil), s.closeState(), s.setAside(stateDir, logDir)); err != nil {
+		return false, err
+	}
+	s.label.Format, s.label.Doubt = format, raftlog.Trusted
+	s.label.Store = keyspace.StoreID{Disk: s.cfg.Runtime.Random() | 1, Era: s.cfg.Runtime.Random() | 1}
+	if err := s.writeLabel(s.label); err != nil {
+		return false, err
+	}
+	if err := s.cfg.FS.Remove(s.path(damagedFile)); err != nil {
+		return false, err
+	}
+	return true, s.loadState()
+}
 
-// WriteFile durably and atomically replaces a small file of the node's own.
-func (s *Store) WriteFile(name string, data []byte) error { return errUnbuilt }
+// stateIsDamaged tells a store that will never open from a machine that cannot
+// open it just now, for want of space, memory or permission.
+func (s *Store) stateIsDamaged(err error) bool { return state.Damaged(err) || !environmental(err) }
 
-// ReadFile returns what WriteFile wrote, or nil if it never did.
-func (s *Store) ReadFile(name string) ([]byte, error) { return nil, errUnbuilt }
+func (s *Store) loadState() (err error) {
+	s.State, err = state.Open(state.Config{
+		FS: s.cfg.FS, Dir: s.path(stateDir), StagingDir: s.path(stagingDir),
+		MemoryBytes: s.cfg.MemoryBytes / 4, Logger: s.cfg.Logger, Fatal: s.Fail, Tune: s.cfg.TunePebble,
+	})
+	if err == nil {
+		s.Metas, err = s.State.Metas()
+	}
+	return err
+}
+
+func (s *Store) closeState() error {
+	st := s.State
+	if s.State, s.Metas = nil, nil; st == nil {
+		return nil
+	}
+	return st.Close()
+}
+
+func (s *Store) openLog() (damaged bool, err error) {
+	cfg := raftlog.Config{
+		FS: s.cfg.FS, Dir: s.path(logDir), Salt: s.label.Store.Disk, SegmentBytes: s.cfg.SegmentBytes,
+		SyncGap: syncGap, Runtime: s.cfg.Runtime, Observer: s.cfg.Observer, Fatal: s.Fail,
+	}
+	if s.Log, s.Logs, err = raftlog.Open(cfg); !errors.Is(err, raftlog.ErrDamaged) {
+		return false, err
+	}
+	s.cfg.Logger.Error("setting the log aside", "error", err)
+	if err := s.setAside(logDir); err != nil {
+		return true, err
+	}
+	s.Log, s.Logs, err = raftlog.Open(cfg)
+	return true, err
+}
+
+// markReplicas records a new doubt in every log, and gives a doubted log to any state that lacks one.
+func (s *Store) markReplicas(doubt raftlog.Doubt) {
+	logged := map[keyspace.RangeID]bool{}
+	for _, log := range s.Logs {
+		logged[log.ID()] = true
+		if doubt > log.Doubt {
+			log.Doubt = doubt
+			log.Append(nil, nil)
+		}
+	}
+	for _, meta := range s.Metas {
+		if self, _ := meta.Range.On(s.label.Node); !logged[meta.Range.ID] {
+			s.Logs = append(s.Logs, s.Log.NewRange(meta.Range.ID, self.Replica, meta.Applied, s.unproven()))
+		}
+	}
+	slices.SortFunc(s.Logs, func(a, b *raftlog.Range) int { return cmp.Compare(a.ID(), b.ID()) })
+}
+
+func (s *Store) unproven() raftlog.Doubt { return max(s.label.Doubt, raftlog.Unproven) }
+
+// DoubtOfNew says how far to trust a new, empty log for a member. One that was
+// added in an earlier era may have existed here before, and been forgotten.
+func (s *Store) DoubtOfNew(m keyspace.Member) raftlog.Doubt {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if m.Store == s.label.Store {
+		return raftlog.Trusted
+	}
+	return s.unproven()
+}
+
+// Fail stops the node. Damage to the state is noted first, so that the next start sets it aside.
+func (s *Store) Fail(err error) {
+	if state.Damaged(err) {
+		err = errors.Join(err, s.writeFile(damagedFile, []byte(err.Error())))
+	}
+	s.cfg.Fatal(err)
+}
+
+// DiskUsage describes the file system that holds the folder.
+func (s *Store) DiskUsage() (vfs.DiskUsage, error) { return s.cfg.FS.GetDiskUsage(s.cfg.Dir) }
 
 // Close releases the folder. The runtime must have stopped.
-func (s *Store) Close() error { return nil }
+func (s *Store) Close() error {
+	err := s.closeState()
+	if s.Log != nil {
+		err = errors.Join(err, s.Log.Close())
+	}
+	if s.mark != nil {
+		err = errors.Join(err, s.mark.Close())
+	}
+	return errors.Join(err, s.lock.Close())
+}

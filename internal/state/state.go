@@ -1,0 +1,237 @@
+// Package state lays out all of a node's ranges in one Pebble.
+//
+// Pebble's own log is off, since the Raft log can replay whatever a crash
+// loses. What survives a crash is therefore some prefix of the committed
+// batches, reaching at least to the last Flush. Every batch that changes a
+// range also writes its Meta, so rows and applied index survive together.
+package state
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/wire"
+)
+
+// Config is what Open needs.
+type Config struct {
+	FS          vfs.FS
+	Dir         string
+	StagingDir  string // for snapshots on their way in; emptied by Open
+	MemoryBytes int64  // for memtables and the block cache
+	Logger      *slog.Logger
+	Fatal       func(error) // told of failures in Pebble's background
+	Tune        func(*pebble.Options)
+}
+
+// Store is the state of all of a node's replicas.
+type Store struct {
+	cfg     Config
+	db      *pebble.DB
+	options *pebble.Options
+	views   views
+}
+
+// Damaged reports whether err means that the store's files cannot be trusted.
+func Damaged(err error) bool {
+	return pebble.IsCorruptionError(err) || errors.Is(err, wire.ErrMalformed)
+}
+
+// Open opens a store, or creates one.
+func Open(cfg Config) (*Store, error) {
+	if err := errors.Join(cfg.FS.RemoveAll(cfg.StagingDir), cfg.FS.MkdirAll(cfg.StagingDir, 0o750)); err != nil {
+		return nil, err
+	}
+	options := newOptions(cfg)
+	db, err := pebble.Open(cfg.Dir, options)
+	if err != nil {
+		return nil, err
+	}
+	return &Store{cfg: cfg, db: db, options: options}, nil
+}
+
+func newOptions(cfg Config) *pebble.Options {
+	memtable := min(max(cfg.MemoryBytes/8, 256<<10), 64<<20)
+	o := &pebble.Options{
+		FS:                          cfg.FS,
+		DisableWAL:                  true,
+		FormatMajorVersion:          pebble.FormatNewest,
+		CacheSize:                   cfg.MemoryBytes,
+		MemTableSize:                uint64(memtable),
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       4,
+		L0StopWritesThreshold:       1000, // a write stall would stop every range at once
+		LBaseMaxBytes:               512 << 20,
+		MaxOpenFiles:                8192,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
+		Logger:                      logger{cfg},
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) { cfg.Fatal(info.Details) },
+		},
+	}
+	o.TargetFileSizes[0] = 8 << 20
+	for i := range o.Levels {
+		o.Levels[i].FilterPolicy = bloom.FilterPolicy(10)
+		o.Levels[i].Compression = func() *sstable.CompressionProfile { return sstable.FastestCompression }
+	}
+	// Reads are served from our own cache, so Pebble's view of what is hot would mislead it.
+	o.Experimental.ReadSamplingMultiplier = -1
+	if cfg.Tune != nil {
+		cfg.Tune(o)
+	}
+	o.EnsureDefaults()
+	return o
+}
+
+type logger struct{ Config }
+
+func (l logger) Infof(string, ...any) {}
+func (l logger) Errorf(format string, args ...any) {
+	l.Logger.Error("state store: " + fmt.Sprintf(format, args...))
+}
+
+func (l logger) Fatalf(format string, args ...any) {
+	err := fmt.Errorf("state store: "+format, args...)
+	l.Fatal(err)
+	panic(err) // Pebble must not go on
+}
+
+// Flush makes every batch committed so far durable.
+func (s *Store) Flush() error { return s.db.Flush() }
+
+// Bytes is the store's size on disk.
+func (s *Store) Bytes() int64 { return int64(s.db.Metrics().DiskSpaceUsage()) }
+
+// Close closes the store without flushing it.
+func (s *Store) Close() error {
+	s.views.closeAll()
+	return s.db.Close()
+}
+
+// Get passes a key's value, if it has one, to use, which must not keep it.
+func (s *Store) Get(key []byte, use func(value []byte) error) error {
+	value, closer, err := s.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(use(value), closer.Close())
+}
+
+// Scan passes the pairs within b, in order, to visit until it returns false. It must not keep them.
+func (s *Store) Scan(b Bounds, visit func(key, value []byte) bool) error { return scan(s.db, b, visit) }
+
+func scan(from pebble.Reader, b Bounds, visit func(key, value []byte) bool) error {
+	if string(b.Lower) >= string(b.Upper) {
+		return nil
+	}
+	it, err := from.NewIter(&pebble.IterOptions{LowerBound: b.Lower, UpperBound: b.Upper})
+	if err != nil {
+		return err
+	}
+	for ok := it.First(); ok; ok = it.Next() {
+		value, err := it.ValueAndErr()
+		if err != nil {
+			return errors.Join(err, it.Close())
+		}
+		if !visit(it.Key(), value) {
+			break
+		}
+	}
+	return it.Close()
+}
+
+// Metas returns the Meta of every range, in order of id.
+func (s *Store) Metas() ([]Meta, error) {
+	var metas []Meta
+	var malformed error
+	err := s.Scan(whole(metaPrefix), func(_, value []byte) bool {
+		r := wire.Read(value)
+		metas = append(metas, ReadMeta(&r))
+		malformed = r.Err()
+		return malformed == nil
+	})
+	return metas, errors.Join(err, malformed)
+}
+
+// Tombstones returns, for each range that has left this store, the newest replica that it had here.
+func (s *Store) Tombstones() (map[keyspace.RangeID]keyspace.ReplicaID, error) {
+	tombstones := map[keyspace.RangeID]keyspace.ReplicaID{}
+	err := s.Scan(whole(tombstonePrefix), func(key, value []byte) bool {
+		r := wire.Read(value)
+		tombstones[keyspace.RangeID(binary.BigEndian.Uint64(key[1:]))] = keyspace.ReplicaID(r.Uint())
+		return true
+	})
+	return tombstones, err
+}
+
+// Erase deletes a range's state. A replica id other than zero is left on a tombstone.
+func (s *Store) Erase(d *keyspace.Descriptor, tombstone keyspace.ReplicaID) error {
+	b := s.NewBatch()
+	for _, bounds := range contents(d, d.Span) {
+		b.Clear(bounds)
+	}
+	b.Delete(rangeKey(metaPrefix, d.ID))
+	if tombstone != 0 {
+		b.Set(rangeKey(tombstonePrefix, d.ID), wire.Uint(nil, tombstone))
+	}
+	return b.Commit()
+}
+
+// Batch is changes that take effect, and survive a crash, all together or not at all.
+// Its first failure is reported by Commit.
+type Batch struct {
+	store *Store
+	batch *pebble.Batch
+	err   error
+}
+
+// NewBatch returns an empty batch.
+func (s *Store) NewBatch() *Batch { return &Batch{store: s, batch: s.db.NewBatch()} }
+
+func (b *Batch) note(err error) {
+	if b.err == nil {
+		b.err = err
+	}
+}
+
+// Set copies a pair into the batch. Pairs in key order are much the cheapest to commit.
+func (b *Batch) Set(key, value []byte) { b.note(b.batch.Set(key, value, nil)) }
+
+// Delete removes a key.
+func (b *Batch) Delete(key []byte) { b.note(b.batch.Delete(key, nil)) }
+
+// SetMeta records a range's Meta.
+func (b *Batch) SetMeta(m *Meta) { b.Set(rangeKey(metaPrefix, m.Range.ID), m.Append(nil)) }
+
+// Clear removes what the store now holds within bounds, where the batch must not yet have written.
+func (b *Batch) Clear(bounds Bounds) {
+	// Each range deletion slows every read of the memtable, so a few keys go one by one.
+	const fewKeys = 64
+	n := 0
+	b.note(b.store.Scan(bounds, func(key, _ []byte) bool {
+		b.Delete(key)
+		n++
+		return n < fewKeys
+	}))
+	if n == fewKeys {
+		b.note(b.batch.DeleteRange(bounds.Lower, bounds.Upper, nil))
+	}
+}
+
+// Commit makes the batch visible. It is durable after the next Flush.
+func (b *Batch) Commit() error {
+	if b.err == nil {
+		b.err = b.batch.Commit(pebble.NoSync)
+	}
+	return errors.Join(b.err, b.batch.Close())
+}
