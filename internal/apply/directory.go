@@ -1,0 +1,68 @@
+package apply
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/rules"
+	"github.com/larchkv/larch/internal/state"
+	"github.com/larchkv/larch/internal/wire"
+)
+
+// recordIn decodes a row of the directory range, which keeps each record as a plain value under its name.
+func recordIn(row rules.Row) (command.Record, error) {
+	if row.Kind == rules.Missing {
+		return command.Record{}, nil
+	}
+	r := wire.ReadString(row.Value)
+	return command.ReadRecord(&r), r.Err()
+}
+
+func (m *Machine) lookUp(name string) (command.Result, error) {
+	row, err := m.rows.get(name)
+	rec, malformed := recordIn(row)
+	return command.Result{Found: rec.Version != 0, N: rec.Epoch, Value: rec.Value}, errors.Join(err, malformed)
+}
+
+func (m *Machine) publish(call *command.Call) error {
+	c := &call.Commands[0]
+	old, err := m.rows.get(call.Key)
+	rec, malformed := recordIn(old)
+	if err := errors.Join(err, malformed); err != nil {
+		return err
+	}
+	var result command.Result
+	switch {
+	case rec.Version == 0 || c.N > rec.Epoch:
+		m.meta.Version++
+		encoded := command.Record{Name: call.Key, Epoch: c.N, Version: m.meta.Version, Value: c.Value}.Append(nil)
+		row := rules.Row{Kind: rules.Plain, Value: wire.View(encoded)}
+		m.rows.put(call.Key, old, row)
+		rec, err = recordIn(row) // a copy that pins no network buffer
+		m.env.OnRecords([]command.Record{rec}, m.meta.Version)
+	case c.N != rec.Epoch || c.Value != rec.Value:
+		result = command.Result{Code: command.Mismatch, N: rec.Epoch, Value: rec.Value}
+	}
+	call.Results = append(call.Results, result)
+	return err
+}
+
+func (m *Machine) announceRecords() error {
+	var records []command.Record
+	var malformed error
+	d := m.meta.Range
+	err := m.env.Store.Scan(state.RowBounds(d, d.Span), func(_, value []byte) bool {
+		row, rowErr := rules.DecodeRow(value)
+		rec, recErr := recordIn(row)
+		records, malformed = append(records, rec), errors.Join(rowErr, recErr)
+		return malformed == nil
+	})
+	if err := errors.Join(err, malformed); err != nil {
+		return err
+	}
+	slices.SortFunc(records, func(a, b command.Record) int { return cmp.Compare(a.Version, b.Version) })
+	m.env.OnRecords(records, m.meta.Version)
+	return nil
+}

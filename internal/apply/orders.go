@@ -1,0 +1,73 @@
+package apply
+
+import (
+	"slices"
+
+	"github.com/larchkv/larch/internal/entry"
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/observe"
+	"github.com/larchkv/larch/internal/state"
+)
+
+func (m *Machine) obey(o *entry.Order) (Effect, error) {
+	d := m.meta.Range
+	switch {
+	case o.Kind == entry.Checksum:
+		view, err := m.View()
+		return Effect{View: view, Asker: o.Asker}, err
+	case o.Epoch != d.Epoch:
+	case o.Kind == entry.Split && !d.IsDirectory() && d.Contains(o.Key) && o.Key != d.Start:
+		return m.split(o.Key, o.Child)
+	case o.Kind == entry.Change:
+		if next, err := d.With(o.Change); err == nil {
+			m.meta.Range = next
+			return Effect{Range: next}, m.Save()
+		}
+	case o.Kind == entry.Resize && m.meta.Estimated:
+		m.meta.Bytes += o.Bytes
+		m.meta.Estimated = false
+		return Effect{}, nil
+	}
+	return Effect{Refused: true}, nil
+}
+
+// split moves no rows. Both halves' Metas, the applied index and everything
+// unsaved go into one batch, so the split has either happened or will be replayed.
+func (m *Machine) split(key string, id keyspace.RangeID) (Effect, error) {
+	m.event(observe.SplitStarting)
+	left := m.meta
+	left.Estimated = left.Estimated || left.Bytes != 0
+	right := left
+	left.Range, right.Range = m.meta.Range.Split(key, id)
+	right.Applied, right.Generations = state.Birth, slices.Clone(left.Generations)
+	right.Bytes /= 2
+	left.Bytes -= right.Bytes
+
+	batch := m.stage()
+	batch.SetMeta(&right)
+	m.event(observe.SplitStaged)
+	if err := m.commit(batch, &left); err != nil {
+		return Effect{}, err
+	}
+	m.event(observe.SplitCommitted)
+
+	m.meta = left
+	child := newMachine(m.env, right, m.rows.owner)
+	child.holds = m.holds.split(key)
+	child.receipts = m.receipts.Split(&child.meta)
+	return Effect{Range: left.Range, Child: child}, nil
+}
+
+// Reform replaces the range's members with one of them, outside the log. It is
+// the operator's last resort, for a range whose majority is gone for good.
+func (m *Machine) Reform(survivor keyspace.Member) error {
+	// The lost majority may have made changes that we never saw. Leap past any that they could have made.
+	const leap = 1 << 20
+	d := *m.meta.Range
+	survivor.Learner = false
+	d.Members = []keyspace.Member{survivor}
+	d.Epoch += leap
+	d.NextReplica += leap
+	m.meta.Range = &d
+	return m.commit(m.stage(), &m.meta)
+}

@@ -1,0 +1,107 @@
+package apply
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/rules"
+	"github.com/larchkv/larch/internal/state"
+)
+
+// Read gives a call of reads its Status and Results from the applied state,
+// checking the range's bounds as it does. Whether that state is recent enough
+// to be shown is for the caller to establish.
+func (m *Machine) Read(call *command.Call) error {
+	call.Status, call.Results = command.Done, call.Results[:0]
+	if !m.owns(call) {
+		call.Status = command.Elsewhere
+		return nil
+	}
+	var result command.Result
+	var err error
+	switch c := &call.Commands[0]; c.Op {
+	case command.Scan:
+		result, err = m.scan(call.Key, c)
+	case command.Holds:
+		result, err = m.listHolds(call.Key, c)
+	case command.Lookup:
+		result, err = m.lookUp(call.Key)
+	default:
+		row, err := m.rows.get(call.Key)
+		call.Results = readRow(call.Results, call.Commands, row)
+		return err
+	}
+	call.Results = append(call.Results, result)
+	return err
+}
+
+// page gathers items up to a command's limit.
+type page struct {
+	command.Result
+	limit, bytes int
+}
+
+func newPage(c *command.Command) page { return page{limit: int(min(c.N, command.MaxPageItems))} }
+
+// add takes an item, or notes that there are more than fit.
+func (p *page) add(item command.Item) bool {
+	if p.More = len(p.Items) == p.limit || p.bytes >= command.MaxPageBytes; !p.More {
+		p.Items = append(p.Items, item)
+		p.bytes += len(item.Key) + len(item.Value)
+	}
+	return !p.More
+}
+
+func (m *Machine) scan(start string, c *command.Command) (command.Result, error) {
+	if len(m.rows.unsaved) > 0 {
+		if err := m.Save(); err != nil {
+			return command.Result{}, err
+		}
+	}
+	d := m.meta.Range
+	span := keyspace.Span{Start: start, End: c.End}
+	beyond := d.End != "" && (c.End == "" || c.End > d.End)
+	if beyond {
+		span.End = d.End
+	}
+	p := newPage(c)
+	var malformed error
+	err := m.env.Store.Scan(state.RowBounds(d, span), func(stored, value []byte) bool {
+		var row rules.Row
+		row, malformed = rules.DecodeRow(value)
+		p.Value = strings.Clone(state.KeyOfRow(stored))
+		item := command.Item{Key: p.Value, Stock: row.Kind == rules.Stock, Value: row.Value, N: row.OnHand, M: row.Held}
+		return malformed == nil && p.add(item)
+	})
+	if !p.More {
+		if p.More, p.Value = beyond, ""; beyond {
+			p.Value = d.End
+		}
+	}
+	return p.Result, errors.Join(err, malformed)
+}
+
+func (m *Machine) listHolds(key string, c *command.Command) (command.Result, error) {
+	row, err := m.rows.get(key)
+	if err != nil || row.Kind == rules.Plain {
+		return command.Result{Code: command.WrongType}, err
+	}
+	if row.Held == 0 {
+		return command.Result{}, nil
+	}
+	if err := m.Save(); err != nil {
+		return command.Result{}, err
+	}
+	bounds := state.HoldBounds(keyspace.Span{Start: key, End: key + "\x00"})
+	bounds.Lower = state.HoldKey(nil, string(state.Name(nil, key, c.ID+"\x00")))
+	clock := m.meta.Clock + m.env.Runtime.Now() - m.clockAt
+	p := newPage(c)
+	err = eachHold(m.env.Store, bounds, func(h *hold) bool {
+		_, id := state.SplitName(h.name)
+		left := min(max((h.expires-clock).Milliseconds(), 0), h.receipt.M)
+		return p.add(command.Item{Key: id, N: h.receipt.N, M: left})
+	})
+	return p.Result, err
+}

@@ -1,0 +1,191 @@
+package apply
+
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/observe"
+	"github.com/larchkv/larch/internal/receipts"
+	"github.com/larchkv/larch/internal/rules"
+	"github.com/larchkv/larch/internal/state"
+	"github.com/larchkv/larch/internal/wire"
+)
+
+// maxExpiries bounds the holds that one entry expires, so that a great many
+// falling due together delay no command for long.
+const maxExpiries = 2048
+
+func (m *Machine) writeAll(encoded *wire.Reader, calls []*command.Call) error {
+	for _, call := range calls {
+		if err := m.write(call); err != nil {
+			return err
+		}
+	}
+	for calls == nil && encoded.More() {
+		if m.replayed.Request.Read(encoded); encoded.Err() != nil {
+			return encoded.Err()
+		}
+		if err := m.write(&m.replayed); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// write applies one request, unless it has come to the wrong range or at the wrong time.
+func (m *Machine) write(call *command.Call) (err error) {
+	call.Status, call.Results = command.Done, call.Results[:0]
+	switch {
+	case !m.owns(call):
+		call.Status = command.Elsewhere
+		m.event(observe.OutOfBounds)
+	case call.System():
+		err = m.publish(call)
+	case call.Born < m.meta.Horizon:
+		call.Status = command.Stale
+		m.event(observe.StaleRefused)
+	case call.Born > m.meta.Now+receipts.Tolerance(m.window):
+		call.Status = command.Early
+	default:
+		err = m.writeOnce(call)
+	}
+	return err
+}
+
+func (m *Machine) owns(call *command.Call) bool {
+	d := m.meta.Range
+	return call.System() == d.IsDirectory() && d.Contains(call.Key)
+}
+
+// writeOnce runs a request's writes, unless another copy of it has, and then its reads.
+func (m *Machine) writeOnce(call *command.Call) error {
+	old, err := m.rows.get(call.Key)
+	if err != nil {
+		return err
+	}
+	row := old
+	sent := m.meta.Clock - (m.meta.Now - call.Born) // by the range's clock
+
+	answers, err := m.receipts.Find(m.nameToken(call), sent, m.window)
+	if err != nil {
+		return err
+	}
+	if answers != nil {
+		m.event(observe.RepeatAnswered)
+		recall(call, answers)
+	} else if err := m.runWrites(call, &row, sent); err != nil {
+		return err
+	}
+	if row != old {
+		m.rows.put(call.Key, old, row)
+	}
+	call.Results = readRow(call.Results, call.Commands[len(call.Results):], row)
+	return nil
+}
+
+func (m *Machine) nameToken(call *command.Call) []byte {
+	m.name = state.TokenName(m.name[:0], call.Key, call.Token.Sender, call.Token.Serial)
+	return m.name
+}
+
+func recall(call *command.Call, answers []byte) {
+	for r := wire.ReadString(string(answers)); r.More() && len(call.Results) < len(call.Commands); {
+		var result command.Result
+		result.Read(&r)
+		call.Results = append(call.Results, result)
+	}
+}
+
+func (m *Machine) runWrites(call *command.Call, row *rules.Row, sent time.Duration) error {
+	for i := 0; i < len(call.Commands) && call.Commands[i].Op.Writes(); i++ {
+		c := &call.Commands[i]
+		if c.Op.Plain() {
+			call.Results = append(call.Results, rules.WritePlain(c, row))
+			continue
+		}
+		result, err := m.writeStock(call.Key, c, row, sent)
+		if err != nil {
+			return err
+		}
+		call.Results = append(call.Results, result)
+	}
+
+	// The first copy of a lone stock command needs no token: if it did anything,
+	// its id says so, and if it did nothing, a later copy may as well try again.
+	lone := len(call.Results) == 1 && !call.Commands[0].Op.Plain() && !call.Resent
+	if !lone && call.Token != (command.Token{}) {
+		m.payload = m.payload[:0]
+		for i := range call.Results {
+			m.payload = call.Results[i].Append(m.payload)
+		}
+		m.receipts.File(m.nameToken(call), m.payload, m.window)
+	}
+	return nil
+}
+
+func (m *Machine) writeStock(key string, c *command.Command, row *rules.Row, sent time.Duration) (command.Result, error) {
+	m.name = state.Name(m.name[:0], key, c.ID)
+	live := m.holds.find(m.name)
+	before, err := m.receiptOf(live, sent)
+	if err != nil {
+		return command.Result{}, err
+	}
+	receipt := before
+	result := rules.WriteStock(c, row, &receipt)
+	switch {
+	case receipt == before:
+		if before.Op != 0 {
+			m.event(observe.RepeatAnswered)
+		}
+	case receipt.Fate == rules.Live:
+		// The range's clock never runs ahead of a leader's, but that may itself run 0.1% fast.
+		ttl := time.Duration(receipt.M) * (time.Millisecond + time.Microsecond)
+		m.holds.add(&hold{name: string(m.name), receipt: receipt, expires: m.meta.Clock + ttl})
+	default:
+		m.settle(live, receipt)
+	}
+	return result, nil
+}
+
+// receiptOf returns the receipt under m.name, whose live hold, if any, is given.
+func (m *Machine) receiptOf(live *hold, sent time.Duration) (rules.Receipt, error) {
+	if live != nil {
+		return live.receipt, nil
+	}
+	payload, err := m.receipts.Find(m.name, sent, m.window)
+	if payload == nil || err != nil {
+		return rules.Receipt{}, err
+	}
+	r := wire.Read(payload)
+	return rules.ReadReceipt(&r), r.Err()
+}
+
+// settle files a final receipt under m.name, and ends its hold if it had one.
+func (m *Machine) settle(live *hold, receipt rules.Receipt) {
+	if live != nil {
+		m.holds.remove(live)
+	}
+	m.payload = receipt.Append(m.payload[:0])
+	m.receipts.File(m.name, m.payload, m.window)
+}
+
+func (m *Machine) expireHolds() error {
+	for range maxExpiries {
+		h := m.holds.first()
+		if h == nil || h.expires >= m.meta.Clock {
+			break
+		}
+		key, _ := state.SplitName(h.name)
+		old, err := m.rows.get(key)
+		if err != nil {
+			return err
+		}
+		row, receipt := old, h.receipt
+		rules.Expire(&row, &receipt)
+		m.rows.put(key, old, row)
+		m.name = append(m.name[:0], h.name...)
+		m.settle(h, receipt)
+		m.event(observe.HoldExpired)
+	}
+	return nil
+}

@@ -1,0 +1,211 @@
+// Package receipts remembers, for one range, the ids that it has seen.
+//
+// Nearly every look-up misses and every receipt dies young, so receipts are
+// written in generations. Each generation has a filter in memory, which makes
+// a miss almost free, and a shelf of its own in the store, which is cleared in
+// one stroke. On a shelf receipts lie in key order, so they follow their keys
+// through splits, snapshots and checksums.
+//
+// Whether a receipt counts is judged as of when the request was first sent,
+// not when it arrives. So all copies of a request see the same receipts, and
+// since a copy may take a window to arrive, receipts are kept for two.
+package receipts
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/larchkv/larch/internal/state"
+	"github.com/larchkv/larch/internal/wire"
+)
+
+// Book is one range's receipts. Its generations are listed in the range's Meta,
+// whose Clock dates them; the rest is what a restart can rebuild.
+type Book struct {
+	store   *state.Store
+	meta    *state.Meta
+	seed    uint64
+	shelves [state.Shelves]shelf
+
+	// Receipts not yet saved: their keys and values in one buffer, out of the collector's way.
+	buffer  []byte
+	unsaved []unsaved
+	cleared []uint8 // shelves to empty when saving
+	scratch []byte
+}
+
+type shelf struct {
+	filter filter
+	// complete says that the filter knows all that is on the shelf. After a
+	// restart it does not, and look-ups go to the store while Warm catches up.
+	complete bool
+	resume   []byte // where Warm is to go on
+}
+
+type unsaved struct {
+	hash            uint64
+	key, value, end uint32 // offsets in the buffer
+}
+
+// Open returns the book of the range whose Meta is at meta.
+func Open(store *state.Store, meta *state.Meta, seed uint64) *Book {
+	return &Book{store: store, meta: meta, seed: seed}
+}
+
+// Tolerance is how far into the future a request may be dated.
+func Tolerance(window time.Duration) time.Duration { return min(window/8, time.Second) }
+
+// lifetime is the window, padded so that neither Tolerance nor a clock's drift can cut it short.
+func lifetime(window time.Duration) time.Duration { return window + Tolerance(window) + window/1000 }
+
+// Find returns the payload filed under name, if it still counted at the range time asOf.
+// The payload is valid until the next call on the book.
+func (b *Book) Find(name []byte, asOf, window time.Duration) (payload []byte, err error) {
+	hash := xxh3.HashSeed(name, b.seed)
+	oldest := asOf - lifetime(window)
+	for _, g := range slices.Backward(b.meta.Generations) {
+		if s := &b.shelves[g.Shelf]; g.Last < oldest || s.complete && !s.filter.mayHold(hash) {
+			continue
+		}
+		value, err := b.read(g.Shelf, name, hash)
+		if err != nil {
+			return nil, err
+		}
+		if value != nil {
+			r := wire.Read(value)
+			if settled := g.First + time.Duration(r.Uint())*time.Millisecond; settled < oldest {
+				return nil, nil
+			}
+			return r.Rest(), r.Err()
+		}
+	}
+	return nil, nil
+}
+
+func (b *Book) read(shelf uint8, name []byte, hash uint64) (value []byte, err error) {
+	b.scratch = state.ReceiptKey(b.scratch[:0], shelf, wire.View(name))
+	for _, u := range slices.Backward(b.unsaved) {
+		if u.hash == hash && bytes.Equal(b.buffer[u.key:u.value], b.scratch) {
+			return b.buffer[u.value:u.end], nil
+		}
+	}
+	err = b.store.Get(b.scratch, func(stored []byte) error {
+		value = bytes.Clone(stored)
+		return nil
+	})
+	return value, err
+}
+
+// File records a payload under name, as settled now.
+func (b *Book) File(name, payload []byte, window time.Duration) {
+	g := b.current(window)
+	// Rounding up to a millisecond keeps the receipt small, and never forgets it early.
+	age := (b.meta.Clock - g.First + time.Millisecond - 1) / time.Millisecond
+	g.Last = g.First + age*time.Millisecond
+
+	u := unsaved{hash: xxh3.HashSeed(name, b.seed), key: uint32(len(b.buffer))}
+	b.buffer = state.ReceiptKey(b.buffer, g.Shelf, wire.View(name))
+	u.value = uint32(len(b.buffer))
+	b.buffer = append(wire.Uint(b.buffer, uint64(age)), payload...)
+	u.end = uint32(len(b.buffer))
+	b.unsaved = append(b.unsaved, u)
+	b.shelves[g.Shelf].filter.add(u.hash)
+}
+
+// current returns the generation that takes new receipts. Each does so for half
+// a window, so no more than six are kept at once unless the window has changed.
+func (b *Book) current(window time.Duration) *state.Generation {
+	all := b.meta.Generations
+	next, expected := uint8(0), 0
+	if n := len(all); n > 0 {
+		newest := &all[n-1]
+		if b.meta.Clock < newest.First+window/2 || n == state.Shelves {
+			return newest
+		}
+		next, expected = (newest.Shelf+1)%state.Shelves, b.shelves[newest.Shelf].filter.added
+	}
+	b.shelves[next] = shelf{complete: true, filter: filter{first: expected + expected/4}}
+	b.meta.Generations = append(all, state.Generation{Shelf: next, First: b.meta.Clock})
+	return &b.meta.Generations[len(all)]
+}
+
+// Due returns the range time after which the oldest generation can be forgotten.
+func (b *Book) Due(window time.Duration) (at time.Duration, ok bool) {
+	if len(b.meta.Generations) == 0 {
+		return 0, false
+	}
+	return b.meta.Generations[0].Last + lifetime(window) + window, true
+}
+
+// Forget drops the generations that no request can see any more. If there were
+// any, the book must be saved before it is used again: their shelves are still full.
+func (b *Book) Forget(window time.Duration) bool {
+	for at, ok := b.Due(window); ok && b.meta.Clock > at; at, ok = b.Due(window) {
+		gone := b.meta.Generations[0].Shelf
+		b.cleared = append(b.cleared, gone)
+		b.shelves[gone] = shelf{}
+		b.meta.Generations = slices.Delete(b.meta.Generations, 0, 1)
+	}
+	return len(b.cleared) > 0
+}
+
+// UnsavedBytes is the size of what Save would write.
+func (b *Book) UnsavedBytes() int { return len(b.buffer) }
+
+// Save moves the book's changes into a batch, which must also carry the range's Meta.
+func (b *Book) Save(batch *state.Batch) {
+	for _, shelf := range b.cleared {
+		batch.Clear(state.ShelfBounds(b.meta.Range.Span, shelf))
+	}
+	slices.SortFunc(b.unsaved, func(x, y unsaved) int {
+		return cmp.Or(bytes.Compare(b.buffer[x.key:x.value], b.buffer[y.key:y.value]), cmp.Compare(x.key, y.key))
+	})
+	for _, u := range b.unsaved {
+		if key := b.buffer[u.key:u.value]; !slices.Contains(b.cleared, state.ShelfOfReceipt(key)) {
+			batch.Set(key, b.buffer[u.value:u.end])
+		}
+	}
+	b.buffer, b.unsaved, b.cleared = nil, nil, nil
+}
+
+// Warm reads a few more of the stored receipts into the filters, newest generation first.
+func (b *Book) Warm(window time.Duration) error {
+	// namesPerStep takes about as long as one look-up in each of a few dozen ranges.
+	const namesPerStep = 1024
+	for _, g := range slices.Backward(b.meta.Generations) {
+		s := &b.shelves[g.Shelf]
+		if s.complete || g.Last+lifetime(window) < b.meta.Clock {
+			continue
+		}
+		bounds := state.ShelfBounds(b.meta.Range.Span, g.Shelf)
+		if bytes.Compare(s.resume, bounds.Lower) > 0 {
+			bounds.Lower = s.resume
+		}
+		n := 0
+		err := b.store.Scan(bounds, func(key, _ []byte) bool {
+			if n++; n > namesPerStep {
+				s.resume = bytes.Clone(key)
+				return false
+			}
+			s.filter.add(xxh3.HashStringSeed(state.NameOfReceipt(key), b.seed))
+			return true
+		})
+		s.complete = n <= namesPerStep && err == nil
+		return err
+	}
+	return nil
+}
+
+// Split returns the book of the child whose Meta is at meta. The book must just have been saved.
+func (b *Book) Split(meta *state.Meta) *Book {
+	child := Open(b.store, meta, b.seed)
+	for i := range b.shelves {
+		child.shelves[i] = b.shelves[i]
+		child.shelves[i].filter = b.shelves[i].filter.share()
+	}
+	return child
+}

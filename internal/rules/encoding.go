@@ -1,0 +1,57 @@
+package rules
+
+import (
+	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/wire"
+)
+
+// Append encodes row.
+func (row Row) Append(b []byte) []byte {
+	b = append(b, byte(row.Kind))
+	if row.Kind == Stock {
+		return wire.Int(wire.Int(b, row.OnHand), row.Held)
+	}
+	return append(b, row.Value...)
+}
+
+// DecodeRow decodes a row, which shares no memory with the input.
+func DecodeRow(data []byte) (Row, error) {
+	r := wire.Read(data)
+	row := Row{Kind: Kind(r.Byte())}
+	if row.Kind == Stock {
+		row.OnHand, row.Held = r.Int(), r.Int()
+	} else {
+		row.Value = string(r.Rest())
+	}
+	return row, r.Err()
+}
+
+// Size is what a row counts towards its range's size. It does not vary with the counts.
+func (row Row) Size(key string) int64 {
+	const countsBytes = 16
+	switch row.Kind {
+	case Stock:
+		return int64(len(key)) + countsBytes
+	case Plain:
+		return int64(len(key) + len(row.Value))
+	}
+	return 0
+}
+
+// Append encodes r.
+func (r Receipt) Append(b []byte) []byte {
+	b = append(b, byte(r.Op), byte(r.If)<<4|byte(r.Fate), byte(r.Code))
+	return wire.Int(wire.Int(wire.Int(b, r.N), r.M), r.Answer)
+}
+
+// ReadReceipt decodes a receipt.
+func ReadReceipt(in *wire.Reader) Receipt {
+	op, packed, code := in.Byte(), in.Byte(), in.Byte()
+	r := Receipt{Op: command.Op(op), If: command.Condition(packed >> 4), Fate: Fate(packed & 15), Code: command.Code(code)}
+	r.N, r.M, r.Answer = in.Int(), in.Int(), in.Int()
+	if r.Fate > Expired {
+		in.Fail()
+		return Receipt{}
+	}
+	return r
+}
