@@ -1,0 +1,186 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/observe"
+	"github.com/larchkv/larch/internal/raftlog"
+	"github.com/larchkv/larch/internal/sched"
+)
+
+const (
+	// silenceLimit is how long a follower trusts a leader whose node is live but who says nothing: two sweeps, and slack.
+	silenceLimit = 35 * time.Second
+	// rumourLimit replaces it once another replica has lost faith in that leader.
+	rumourLimit = 2 * time.Second
+	// turn separates the followers' first attempts at an election, so that they rarely collide.
+	turn = 150 * time.Millisecond
+	// startupGrace is how long a replica that has just started waits to hear from a leader.
+	startupGrace = 500 * time.Millisecond
+	maxBackoff   = 1600 * time.Millisecond
+)
+
+// election is what a replica that does not lead knows of who does.
+type election struct {
+	leaderBoot   uint64        // of the leader's node, when we learnt that it led
+	trustUntil   time.Duration // with a leader
+	campaignAt   time.Duration // without one
+	backoff      time.Duration
+	leaderlessAt time.Duration
+	deposedAt    time.Duration
+}
+
+func (r *Replica) awaitLeader() {
+	r.leaderlessAt, r.backoff = r.now, turn
+	r.campaignAt = r.now + sched.Jitter(r.Runtime, startupGrace)
+	if r.desc.Voters() == 1 {
+		r.campaignAt = r.now
+	}
+}
+
+// Claim makes a new range's replica stand for election at once. No leader can
+// exist yet to be disturbed, so it does without the round of pre-votes.
+func (r *Replica) Claim() {
+	if r.inquiry == nil && r.log.Last() == r.applied && r.log.Term == r.applied.Term && r.mayLead() {
+		r.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(r.self))})
+		r.campaignAt = r.now + sched.Jitter(r.Runtime, 2*turn)
+	}
+}
+
+// becomes notes a change of role or of leader.
+func (r *Replica) becomes(role raft.StateType, leader keyspace.ReplicaID, appended []*pb.Entry) {
+	if leader == 0 && r.leader != 0 {
+		r.leaderlessAt, r.backoff = r.now, turn
+		switch {
+		case r.log.Vote != 0 && r.log.Vote != uint64(r.leader):
+			// We have just voted, or stand ourselves. That election needs time.
+			r.campaignAt = r.now + sched.Jitter(r.Runtime, 2*turn)
+		case r.leadership != nil:
+			r.campaignAt = r.now // if nobody has been elected, we are still the best placed
+		default:
+			r.campaignAt = r.now + r.myTurn()
+		}
+	}
+	if leader != 0 && leader != r.leader {
+		r.leaderBoot, r.trustUntil = 0, r.now+silenceLimit
+	}
+	r.role, r.leader = role, leader
+	if role != raft.StateLeader && r.leadership != nil {
+		r.leadership, r.deposedAt = nil, r.now
+	} else if role == raft.StateLeader && r.leadership == nil {
+		r.takeOffice(appended[len(appended)-1].GetIndex())
+	}
+}
+
+// myTurn ranks the voters in reach differently for each range, which spreads a dead node's leaderships.
+func (r *Replica) myTurn() time.Duration {
+	var live, rank uint64
+	for _, m := range r.desc.Members {
+		if m.Replica == r.self {
+			rank = live
+			live++
+		} else if !m.Learner && m.Replica != r.leader && r.host.Neighbour(m.Node).Fit() {
+			live++
+		}
+	}
+	return time.Duration((rank+uint64(r.desc.ID))%max(live, 1)) * turn
+}
+
+// heardAsFollower sees a message before raft does, and reports whether raft should.
+func (r *Replica) heardAsFollower(m *Message) bool {
+	switch m.Raft.GetType() {
+	case pb.MsgApp, pb.MsgHeartbeat:
+		if m.Raft.GetTerm() >= r.log.Term {
+			r.trustUntil, r.floor = r.now+silenceLimit, m.Number
+		}
+		if m.Raft.GetTerm() > r.log.Term {
+			r.leaderBoot = 0
+		}
+	case pb.MsgTimeoutNow:
+		return r.mayLead()
+	case pb.MsgPreVote, pb.MsgVote:
+		// Raft ignores candidates while it knows a leader, and never forgets one by itself.
+		if r.leader != 0 && m.Raft.GetTerm() > r.log.Term && (m.From == r.leader || !r.leaderSeemsWell()) {
+			r.forgetLeader()
+		}
+		r.trustUntil = min(r.trustUntil, r.now+rumourLimit)
+		// Give the candidate time to win, unless it cannot have our vote.
+		if end := (raftlog.EntryID{Index: m.Raft.GetIndex(), Term: m.Raft.GetLogTerm()}); !r.mayVoteFor(end) {
+			return false
+		} else if !end.Before(r.log.Last()) {
+			r.campaignAt = max(r.campaignAt, r.now+sched.Jitter(r.Runtime, turn))
+		}
+	}
+	return true
+}
+
+func (r *Replica) leaderSeemsWell() bool {
+	n := r.host.Neighbour(r.nodeOf(r.leader))
+	if r.leaderBoot == 0 {
+		r.leaderBoot = n.Boot
+	}
+	return n.Live && n.Boot == r.leaderBoot
+}
+
+func (r *Replica) forgetLeader() {
+	_ = r.raft.ForgetLeader() // it cannot fail
+	r.stirred = true
+	r.drain()
+}
+
+func (r *Replica) mayLead() bool { return !r.host.Unfit() && r.mayVoteFor(r.log.Last()) }
+
+func (r *Replica) follow() {
+	if r.leader != 0 {
+		if r.now <= r.trustUntil && r.leaderSeemsWell() {
+			return
+		}
+		r.forgetLeader()
+	}
+	if r.now < r.campaignAt {
+		return
+	}
+	r.backoff = min(2*r.backoff, maxBackoff)
+	r.campaignAt = r.now + sched.Jitter(r.Runtime, r.backoff)
+	if self, _ := r.desc.Member(r.self); self.Learner || !r.mayLead() {
+		r.askAround(0) // so that we hear from a leader, or of our removal
+	} else if r.majorityInReach() {
+		_ = r.raft.Campaign() // it cannot fail
+		r.stirred = true
+		r.event(observe.Campaigned)
+	} else if r.backoff == maxBackoff {
+		r.campaignAt = r.now + sweepPeriod // or sooner: see NeighbourChanged
+		r.askAround(0)
+	}
+}
+
+func (r *Replica) majorityInReach() bool {
+	n := 0
+	for _, m := range r.desc.Members {
+		if !m.Learner && (m.Replica == r.self || r.host.Neighbour(m.Node).Live) {
+			n++
+		}
+	}
+	return n >= r.desc.Majority()
+}
+
+// NeighbourChanged tells the replica that a member's node has died, returned or restarted.
+func (r *Replica) NeighbourChanged() {
+	if r.inquiry != nil {
+		r.inquiry.askAt = r.now
+	} else if r.leader == 0 && r.backoff > turn {
+		r.backoff = turn
+		r.campaignAt = min(r.campaignAt, r.now+turn+r.myTurn())
+	}
+}
+
+func (r *Replica) followerAlarm() time.Duration {
+	if r.leader != 0 {
+		return r.trustUntil + 1
+	}
+	return r.campaignAt
+}

@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/keyspace"
+)
+
+// handoverLimit is how long writes are held back for an heir that is not quite current.
+const handoverLimit = 200 * time.Millisecond
+
+// handover is a leader's attempt to pass its leadership on. Writes wait meanwhile, and are then redirected.
+type handover struct {
+	heir      keyspace.ReplicaID
+	heirSince time.Duration
+	handing   bool // raft has been told
+}
+
+// Transfer begins to hand leadership to the voter on a node, if that is keeping up.
+func (r *Replica) Transfer(to keyspace.NodeID) {
+	r.drain()
+	m, _ := r.desc.On(to)
+	if f := r.follower(m.Replica); f != nil && r.heir == 0 && r.eligible(f) {
+		r.nameHeir(f)
+	}
+}
+
+func (r *Replica) eligible(f *follower) bool {
+	n := r.host.Neighbour(f.Node)
+	return !f.Learner && n.Fit() && !n.Leaving && r.current(f)
+}
+
+// current reports whether a follower is within a few entries of the commit.
+func (r *Replica) current(f *follower) bool {
+	const slack = 64
+	silent := f.silentSince != 0 && r.now > f.silentSince+5*tick
+	return f.live && !f.lost && f.match > 0 && f.match+slack >= r.log.Commit && !silent && !r.sending[f.Replica]
+}
+
+func (r *Replica) nameHeir(f *follower) {
+	// A last entry flushes the queue, and gives the heir a fresh reading of the range's clock.
+	if r.proposeWrites() {
+		r.handover = handover{heir: f.Replica, heirSince: r.now}
+	}
+}
+
+// passOn carries a handover forward, and starts one if this node should not lead.
+func (r *Replica) passOn() {
+	if r.heir == 0 && r.host.Unfit() {
+		for i := range r.followers {
+			if f := &r.followers[(i+int(r.desc.ID%8))%len(r.followers)]; r.eligible(f) {
+				r.nameHeir(f)
+				break
+			}
+		}
+	}
+	switch heir := r.follower(r.heir); {
+	case r.heir == 0:
+	case r.handing:
+		if r.raft.BasicStatus().LeadTransferee == 0 {
+			r.handover = handover{} // raft has given up
+		}
+	case heir != nil && heir.match == r.log.Last().Index:
+		r.raft.TransferLeader(uint64(r.heir))
+		r.handing, r.stirred = true, true
+	case r.now > r.heirSince+handoverLimit:
+		r.handover = handover{}
+	}
+}

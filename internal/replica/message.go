@@ -1,0 +1,132 @@
+package replica
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/raftlog"
+	"github.com/larchkv/larch/internal/wire"
+)
+
+// Kind says what a Message is. The numbers are part of the wire format.
+type Kind uint8
+
+// Each kind lists the fields of Message that it uses.
+const (
+	Raft     Kind = iota + 1 // Raft; and Number, up to which a leader's followers may trim
+	Missing                  // the replica addressed has no state on its node
+	Removed                  // the recipient has been removed from the range
+	Ask                      // Number, to be echoed: will you vouch for me?
+	Vouch                    // Number, Term, End, Descriptor
+	Checksum                 // Number is the sum of the state at End
+	Diverged                 // the recipient's state differs from the majority's
+)
+
+// Message goes from one replica of a range to another.
+type Message struct {
+	Kind     Kind
+	Node     keyspace.NodeID // at the other end; not encoded
+	Range    keyspace.RangeID
+	From, To keyspace.ReplicaID
+
+	Raft       *pb.Message
+	Number     uint64
+	Term       uint64
+	End        raftlog.EntryID
+	Descriptor *keyspace.Descriptor
+}
+
+// Reply returns a message of the given kind that goes back the way m came.
+func (m *Message) Reply(kind Kind) Message {
+	return Message{Kind: kind, Range: m.Range, From: m.To, To: m.From, Node: m.Node}
+}
+
+// ExpectsReply reports whether m's sender is waiting to hear from its recipient.
+func (m *Message) ExpectsReply() bool {
+	t := m.Raft.GetType()
+	return m.Kind == Ask || t == pb.MsgApp || t == pb.MsgHeartbeat || t == pb.MsgPreVote || t == pb.MsgVote
+}
+
+// Append encodes m. Raft's messages get an encoding of our own, which decodes
+// with two allocations where protobuf takes a dozen.
+func (m *Message) Append(b []byte) []byte {
+	b = wire.Uint(wire.Uint(wire.Uint(append(b, byte(m.Kind)), m.Range), m.From), m.To)
+	b = wire.Uint(b, m.Number)
+	switch m.Kind {
+	case Raft:
+		return appendRaft(b, m.Raft)
+	case Vouch:
+		return m.Descriptor.Append(wire.Uint(wire.Uint(wire.Uint(b, m.Term), m.End.Index), m.End.Term))
+	case Checksum:
+		return wire.Uint(b, m.End.Index)
+	}
+	return b
+}
+
+func appendRaft(b []byte, m *pb.Message) []byte {
+	b = wire.Uint(wire.Uint(append(b, byte(m.GetType())), m.GetTerm()), m.GetLogTerm())
+	b = wire.Uint(wire.Uint(b, m.GetIndex()), m.GetCommit())
+	b = wire.Bytes(wire.Uint(wire.Bool(b, m.GetReject()), m.GetRejectHint()), m.Context)
+	b = wire.Len(b, len(m.Entries))
+	for _, e := range m.Entries {
+		b = wire.Bytes(wire.Bool(wire.Uint(b, e.GetTerm()), e.GetType() == pb.EntryConfChange), e.Data)
+	}
+	return b
+}
+
+// decoded is a message with room for all that raft's message points to.
+type decoded struct {
+	Message
+	raft                               pb.Message
+	term, logTerm, index, commit, hint uint64
+	kind                               pb.MessageType
+	reject                             bool
+	one                                [1]*pb.Entry
+}
+
+// Decode reads a message from a node. It shares memory with data.
+func Decode(from keyspace.NodeID, data []byte) (*Message, error) {
+	r := wire.Read(data)
+	d := &decoded{}
+	m := &d.Message
+	m.Kind, m.Range, m.Node = Kind(r.Byte()), keyspace.RangeID(r.Uint()), from
+	m.From, m.To, m.Number = keyspace.ReplicaID(r.Uint()), keyspace.ReplicaID(r.Uint()), r.Uint()
+	switch m.Kind {
+	case Raft:
+		d.readRaft(&r)
+	case Vouch:
+		m.Term, m.End.Index, m.End.Term, m.Descriptor = r.Uint(), r.Uint(), r.Uint(), keyspace.ReadDescriptor(&r)
+	case Checksum:
+		m.End.Index = r.Uint()
+	case Missing, Removed, Ask, Diverged:
+	default:
+		r.Fail()
+	}
+	return m, r.Err()
+}
+
+func (d *decoded) readRaft(r *wire.Reader) {
+	d.kind, d.term, d.logTerm, d.index, d.commit = pb.MessageType(r.Byte()), r.Uint(), r.Uint(), r.Uint(), r.Uint()
+	d.reject, d.hint = r.Bool(), r.Uint()
+	m := &d.raft
+	m.Type, m.From, m.To, m.Term, m.LogTerm = &d.kind, (*uint64)(&d.From), (*uint64)(&d.To), &d.term, &d.logTerm
+	m.Index, m.Commit, m.Reject, m.RejectHint = &d.index, &d.commit, &d.reject, &d.hint
+	m.Context, m.Entries, d.Raft = r.Bytes(), d.one[:0], m
+	for i, n := uint64(1), uint64(r.Len()); i <= n && r.Err() == nil; i++ {
+		id := raftlog.EntryID{Index: d.index + i, Term: r.Uint()}
+		change, data := r.Bool(), r.Bytes()
+		if len(data) > raftlog.MaxEntryBytes {
+			r.Fail()
+		}
+		m.Entries = append(m.Entries, raftlog.NewEntry(id, change, data))
+	}
+	switch d.kind {
+	case pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp, pb.MsgTimeoutNow,
+		pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgVote, pb.MsgVoteResp:
+		if d.term == 0 { // raft would take it for one of its own
+			r.Fail()
+		}
+	default:
+		r.Fail()
+	}
+}

@@ -1,0 +1,146 @@
+package replica
+
+import (
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/observe"
+	"github.com/larchkv/larch/internal/raftlog"
+	"github.com/larchkv/larch/internal/sched"
+)
+
+// A replica whose log is doubted may have voted, or acknowledged entries, and
+// forgotten. Until it knows the worst, it takes no part in Raft.
+//
+// It asks every other member for its term and the end of its log. Any vote that
+// it gave was asked for by one of them, in a term that was durable there; any
+// entry that it helped to commit is durable at one of them too. So it moves to
+// a term beyond all of theirs, which also voids whatever a leader believed of
+// it, and votes only for a log as up to date as the best of theirs. Once it has
+// applied an entry of a later term it has nothing left to have forgotten.
+//
+// Doubted replicas answer each other, so a range recovers from a total power
+// cut by itself. One that is known to have lost something does not answer: two
+// such could otherwise agree that a write never happened.
+
+const askPeriod = 500 * time.Millisecond
+
+// verdict is the worst that a doubted replica may have forgotten.
+type verdict struct {
+	term uint64
+	end  raftlog.EntryID
+}
+
+type inquiry struct {
+	verdict
+	number   uint64               // ties answers to this inquiry, and so to after our start
+	members  *keyspace.Descriptor // the newest that anyone has shown us
+	answered map[keyspace.ReplicaID]bool
+	askAt    time.Duration
+}
+
+func (r *Replica) inquire() {
+	r.inquiry = &inquiry{
+		verdict: verdict{term: r.log.Term, end: r.log.Last()},
+		number:  r.Runtime.Random() | 1, members: r.desc, answered: map[keyspace.ReplicaID]bool{}, askAt: r.now,
+	}
+}
+
+// unheard returns the members who have yet to vouch for us.
+func (r *Replica) unheard() (members []keyspace.Member) {
+	for _, m := range r.inquiry.members.Members {
+		if m.Replica != r.self && !r.inquiry.answered[m.Replica] {
+			members = append(members, m)
+		}
+	}
+	return members
+}
+
+func (r *Replica) pursueInquiry() {
+	q := r.inquiry
+	if r.desc.Epoch > q.members.Epoch {
+		q.members = r.desc
+	}
+	// With no other member, nothing can restore what is known to be lost. That is for an operator to accept.
+	hopeless := len(q.members.Members) == 1 && r.log.Doubt == raftlog.Forgetful
+	if len(r.unheard()) == 0 && !hopeless {
+		r.StopWaiting()
+	} else if r.now >= q.askAt {
+		q.askAt = r.now + sched.Jitter(r.Runtime, askPeriod)
+		// Even those who have answered: they may since have removed the one who has not.
+		r.askAround(q.number)
+	}
+}
+
+func (r *Replica) askAround(number uint64) {
+	d := r.desc
+	if r.inquiry != nil {
+		d = r.inquiry.members
+	}
+	for _, m := range d.Members {
+		if m.Replica != r.self {
+			r.host.Send(Message{Kind: Ask, Range: d.ID, From: r.self, To: m.Replica, Node: m.Node, Number: number})
+		}
+	}
+}
+
+func (r *Replica) testify(ask *Message) {
+	r.Poll()
+	if ask.Number != 0 && (r.inquiry == nil || r.log.Doubt != raftlog.Forgetful) {
+		answer := ask.Reply(Vouch)
+		answer.Number = ask.Number
+		r.testimony = append(r.testimony, answer)
+	}
+}
+
+// sendTestimony answers those who asked, once what it says is durable.
+func (r *Replica) sendTestimony() {
+	if len(r.testimony) == 0 {
+		return
+	}
+	end := r.log.Last()
+	if !r.mayVoteFor(end) {
+		end = r.vouched.end
+	}
+	for i := range r.testimony {
+		m := &r.testimony[i]
+		m.Term, m.End, m.Descriptor = r.log.Term, end, r.desc
+	}
+	r.log.Barrier(&Write{Replica: r, Messages: r.testimony})
+	r.testimony = nil
+}
+
+func (r *Replica) hear(m *Message) {
+	q := r.inquiry
+	if q == nil || m.Number != q.number {
+		return
+	}
+	q.answered[m.From] = true
+	q.term = max(q.term, m.Term)
+	if q.end.Before(m.End) {
+		q.end = m.End
+	}
+	if m.Descriptor.Epoch > q.members.Epoch {
+		q.members, q.askAt = m.Descriptor, r.now
+	}
+}
+
+// StopWaiting ends an inquiry with the answers that it has. Unless all are in, that risks acknowledged writes.
+func (r *Replica) StopWaiting() {
+	if r.inquiry == nil {
+		return
+	}
+	r.step(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: new(r.inquiry.term + 1)})
+	r.drain()
+	r.vouched, r.inquiry = &r.inquiry.verdict, nil
+	r.awaitLeader()
+	r.campaignAt = min(r.campaignAt, r.now+r.myTurn())
+	r.event(observe.ReplicaVouched)
+}
+
+// mayVoteFor reports whether a log that ends at end holds all that we may have acknowledged.
+func (r *Replica) mayVoteFor(end raftlog.EntryID) bool {
+	return r.vouched == nil || !end.Before(r.vouched.end)
+}
