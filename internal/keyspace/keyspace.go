@@ -44,6 +44,11 @@ func (s Span) Contains(key string) bool { return key >= s.Start && (s.End == "" 
 // Overlaps reports whether s and o share a key.
 func (s Span) Overlaps(o Span) bool { return s.Contains(o.Start) || o.Contains(s.Start) }
 
+// Covers reports whether every key of o lies in s.
+func (s Span) Covers(o Span) bool {
+	return s.Start <= o.Start && (s.End == "" || o.End != "" && o.End <= s.End)
+}
+
 // String shows the span in interval notation.
 func (s Span) String() string {
 	if s.End == "" {

@@ -1,17 +1,43 @@
 // Package multiraft runs all of a node's replicas on a few fixed pools of workers.
+//
+// Each replica is a group with two halves. Its step half feeds a
+// replica.Replica, and never waits for a disk. Its apply half feeds an
+// apply.Machine, and may. Each half runs on one worker at a time, and they
+// speak through queues, so a slow range holds up no other and the applied
+// index trails the commit.
+//
+//	calls ─▶ step ─▶ log writer ─▶ step ─▶ apply ─▶ answers
+//	          └─▶ peers                      └─▶ save ─▶ flush ─▶ trim
+//
+// Waiting runs one way: nothing to the left ever waits for anything to its
+// right. What cannot be taken on is refused at Submit, or dropped on arrival
+// for Raft to send again.
+//
+// No two groups, and no group and an arriving snapshot, ever share a key.
 package multiraft
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/larchkv/larch/internal/apply"
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/confirm"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/liveness"
 	"github.com/larchkv/larch/internal/observe"
 	"github.com/larchkv/larch/internal/peer"
+	"github.com/larchkv/larch/internal/raftlog"
+	"github.com/larchkv/larch/internal/replica"
+	"github.com/larchkv/larch/internal/rowcache"
 	"github.com/larchkv/larch/internal/sched"
+	"github.com/larchkv/larch/internal/snapshot"
 	"github.com/larchkv/larch/internal/store"
 )
 
@@ -47,132 +73,165 @@ type Tuning struct {
 	SavePeriod          time.Duration // or at this age
 	FlushPeriod         time.Duration
 	SnapshotChunkBytes  int
-	SnapshotBytesPerSec int64
+	SnapshotBytesPerSec int64 // and, separately, for followers catching up from the log
 }
 
 // DefaultTuning suits a node with that many cores and that much memory.
 func DefaultTuning(cores int, memoryBytes int64) Tuning {
-	return Tuning{Cores: cores, MemoryBytes: memoryBytes, IDWindow: 10 * time.Minute}
+	return Tuning{
+		Cores: cores, MemoryBytes: memoryBytes, IDWindow: 10 * time.Minute,
+		TrimEntries: 10_000, LogBytes: 2 << 30, FollowerPatience: 10 * time.Minute,
+		SaveBytes: 256 << 10, SavePeriod: 8 * time.Second, FlushPeriod: 30 * time.Second,
+		SnapshotChunkBytes: 512 << 10, SnapshotBytesPerSec: 64 << 20,
+	}
 }
 
-// Errors with which an operation on a range can end.
-var (
-	ErrNoReplica = errors.New("this node has no such replica")
-	ErrNotLeader = errors.New("this node does not lead the range")
-	ErrChanged   = errors.New("the range has changed meanwhile")
-	ErrBusy      = errors.New("the range is busy with another change")
-	ErrUnknown   = errors.New("leadership was lost; the change may yet happen")
-)
+// ErrNoReplica ends an operation on a range that is not here, or not running just now.
+// Package replica has the other errors with which one can end.
+var ErrNoReplica = errors.New("this node has no such replica")
 
 // Host is a node's replicas. Its methods never block unless they say so, and
 // callbacks run once, in bounded time, on any worker, and must not block.
-type Host struct{}
+type Host struct {
+	cfg      Config
+	self     store.Identity
+	settings replica.Settings
+	env      apply.Env
+
+	steppers, appliers, background sched.Pool
+
+	wheel     *sched.Wheel
+	confirm   *confirm.Service
+	snapshots *snapshot.Service
+	flusher   flusher
+	keeper    keeper
+	catchUp   catchUp
+	early     early
+	admission admission
+
+	leaders      atomic.Int64
+	applyBacklog atomic.Int64 // bytes of entries in the apply queues
+	leaving      atomic.Bool
+
+	// mu guards what follows. Nothing is called back while it is held.
+	mu         sync.RWMutex
+	groups     map[keyspace.RangeID]*group
+	byKey      keyspace.Map[*group]
+	arriving   map[keyspace.RangeID]*arrival
+	orphans    map[keyspace.RangeID]*raftlog.Range // logs whose state has yet to come, by a split or a snapshot
+	tombstones map[keyspace.RangeID]keyspace.ReplicaID
+}
 
 // Open loads the store's replicas, registers with Mux and Liveness, and starts them.
-func Open(Config) (*Host, error) { return &Host{}, nil }
+func Open(cfg Config) (*Host, error) {
+	tombstones, err := cfg.Store.State.Tombstones()
+	if err != nil {
+		return nil, err
+	}
+	h := newHost(cfg, tombstones)
+	var machines []*apply.Machine
+	for _, meta := range cfg.Store.Metas {
+		m, err := apply.Open(&h.env, meta)
+		if err != nil {
+			return nil, err
+		}
+		machines = append(machines, m)
+	}
+	for _, log := range cfg.Store.Logs {
+		if log.Replica <= tombstones[log.ID()] && log.Replica != 0 {
+			log.Drop() // its removal was flushed, and then we crashed
+		} else {
+			h.orphans[log.ID()] = log
+		}
+	}
+	cfg.Store.Metas, cfg.Store.Logs = nil, nil
 
-// Found creates this node's replica of a founding range, and returns once that
-// is durable. It does nothing if the replica has ever existed. A founding
-// member that never calls it is sent a snapshot instead.
-func (h *Host) Found(*keyspace.Descriptor) error { return nil }
-
-// Submit runs calls on the ranges led here, and answers the rest Elsewhere. It validates them.
-func (h *Host) Submit([]*command.Call) {}
-
-// Split divides the range led here that holds key; child must be an unused id.
-// A key that already starts a range is a success.
-func (h *Host) Split(key string, child keyspace.RangeID, done func(error)) {}
-
-// Change alters the members of a range led here, if it is still at epoch.
-// A learner is sent its snapshot unasked. A leader cannot demote itself.
-func (h *Host) Change(id keyspace.RangeID, epoch uint64, c keyspace.Change, done func(error)) {}
-
-// Transfer hands a range's leadership to the voter on another node, if that one is current.
-func (h *Host) Transfer(id keyspace.RangeID, to keyspace.NodeID) {}
-
-// Leave hands over every leadership, takes no more, and calls done when none is left or time is up.
-func (h *Host) Leave(done func()) {}
-
-// Survey reads through a range led here, corrects its size, and finds the key that halves it, if any does.
-func (h *Host) Survey(id keyspace.RangeID, done func(middle string, err error)) {}
-
-// Verify has every replica of a range led here checksum its state at one log
-// index. A replica that differs from a majority is set aside and then rebuilt.
-func (h *Host) Verify(id keyspace.RangeID, done func(Verdict, error)) {}
-
-// Learn tells the host of a descriptor from the directory. A local replica that it proves removed is destroyed.
-func (h *Host) Learn(*keyspace.Descriptor) {}
-
-// StopWaiting is an operator's decision that a Waiting replica shall trust the witnesses it has.
-func (h *Host) StopWaiting(id keyspace.RangeID, done func(error)) {}
-
-// Reform is an operator's decision that the local replica shall be its range's
-// only member, with whatever its log holds. Acknowledged writes may be lost.
-func (h *Host) Reform(id keyspace.RangeID, done func(error)) {}
-
-// Replicas describes every local replica, in order of range id.
-func (h *Host) Replicas() []Status { return nil }
-
-// Replica describes one local replica.
-func (h *Host) Replica(keyspace.RangeID) (Status, bool) { return Status{}, false }
-
-// Sample returns the keys of some recent requests to a range, oldest first, drawn evenly.
-func (h *Host) Sample(keyspace.RangeID) []string { return nil }
-
-// Health describes the host as a whole. It is cheap.
-func (h *Host) Health() Health { return Health{} }
-
-// Status describes a replica.
-type Status struct {
-	Range   *keyspace.Descriptor
-	Replica keyspace.ReplicaID
-	Term    uint64
-	Leader  keyspace.NodeID // zero if none is known
-	Leading bool            // this replica leads, and has a majority in reach
-
-	// The four log marks, in ascending order, and the log's end.
-	Truncated, Durable, Applied, Committed, Last uint64
-	LastTerm                                     uint64
-
-	// Waiting lists the nodes that must still vouch for a replica whose disk may be old.
-	Waiting   []keyspace.NodeID
-	Doubted   bool       // it is waiting, or has not yet caught up since
-	Followers []Follower // on a leader
-
-	Bytes     int64 // of keys and values
-	Estimated bool  // Bytes is a guess, after a split, until Survey
-	Holds     int
-
-	Reads, Writes uint64 // commands served here since the process started
+	// All must be in place before any replays a split or takes a snapshot.
+	var groups []*group
+	for _, m := range machines {
+		self, _ := m.Meta().Range.On(h.self.Node)
+		groups = append(groups, h.enrol(m, self.Replica, cfg.Store.DoubtOfNew(self), nil))
+	}
+	for _, g := range groups {
+		g.launch(true, false)
+	}
+	h.keeper.start(h)
+	return h, nil
 }
 
-// Follower is a leader's view of another member.
-type Follower struct {
-	Node    keyspace.NodeID
-	Match   uint64
-	Current bool          // it is keeping up through the log
-	Silent  time.Duration // for how long it has left the leader's messages unanswered
-	// Lost means that this replica will never work again: its disk was replaced,
-	// or its state was set aside. The member must be removed; the node may get another.
-	Lost bool
+func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Host {
+	rt := cfg.Runtime
+	h := &Host{
+		cfg: cfg, self: cfg.Store.Identity(), tombstones: tombstones,
+		groups: map[keyspace.RangeID]*group{}, arriving: map[keyspace.RangeID]*arrival{},
+		orphans: map[keyspace.RangeID]*raftlog.Range{},
+		settings: replica.Settings{
+			Runtime: rt, Clock: cfg.Clock, Observer: cfg.Observer,
+			Window: cfg.IDWindow, TrimEntries: cfg.TrimEntries, Patience: cfg.FollowerPatience,
+		},
+		env: apply.Env{
+			Store: cfg.Store.State, Cache: rowcache.New(cfg.MemoryBytes/4, rt.Random()),
+			Runtime: rt, Observer: cfg.Observer, Window: cfg.IDWindow, OnRecords: cfg.OnRecords,
+		},
+		steppers: rt.Pool("step", max(2, cfg.Cores)),
+		// Apply workers wait for the disk when a row is not cached, so there are more of them than cores.
+		appliers:   rt.Pool("apply", max(4, 2*cfg.Cores)),
+		background: rt.Pool("background", 2),
+		wheel:      sched.NewWheel(rt, 50*time.Millisecond),
+		admission:  admission{limit: int64(max(4, cfg.Cores)) * admissionBytesPerCore},
+	}
+	h.flusher.start(h)
+	h.catchUp = catchUp{host: h, line: sched.NewLine(rt.Pool("catch-up", 1)), pacer: sched.Pacer{BytesPerSec: cfg.SnapshotBytesPerSec}}
+	h.confirm = confirm.New(confirm.Config{
+		Runtime: rt, Network: cfg.Network, Mux: cfg.Mux, Observer: cfg.Observer, Check: h.checkClaims, Denied: h.denied,
+	})
+	h.snapshots = snapshot.New(snapshot.Config{
+		Runtime: rt, Network: cfg.Network, Mux: cfg.Mux, Store: cfg.Store.State, Receiver: (*landing)(h),
+		ChunkBytes: cfg.SnapshotChunkBytes, BytesPerSec: cfg.SnapshotBytesPerSec, Fatal: cfg.Store.Fail,
+	})
+	cfg.Mux.Handle(peer.Replica, h.receive)
+	cfg.Mux.Handle(peer.CatchUp, h.receive)
+	cfg.Liveness.OnChange(h.neighbourChanged)
+	return h
 }
 
-// Verdict is the outcome of Verify.
-type Verdict struct {
-	Range *keyspace.Descriptor // at Index
-	Index uint64
-	Sums  map[keyspace.NodeID]uint64 // lacks the members that did not answer
+func (h *Host) group(id keyspace.RangeID) *group {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return h.groups[id]
 }
 
-// Health describes a Host.
-type Health struct {
-	Stalled, Leaving, Full bool
+// allGroups returns the groups in order of range id.
+func (h *Host) allGroups() []*group {
+	h.mu.RLock()
+	groups := slices.AppendSeq(make([]*group, 0, len(h.groups)), maps.Values(h.groups))
+	h.mu.RUnlock()
+	slices.SortFunc(groups, func(a, b *group) int { return cmp.Compare(a.id, b.id) })
+	return groups
+}
 
-	Replicas, Leaders        int
-	LogBytes, StateBytes     int64
-	DiskFreeBytes, DiskBytes int64
-	ApplyBacklogBytes        int64
-	SnapshotsIn              int    // being received now
-	Reads, Writes            uint64 // commands served since the process started
-	Refused                  uint64 // requests turned away as Overloaded or DiskFull
+func (h *Host) neighbourChanged(node keyspace.NodeID) {
+	h.steppers.Submit(sched.Func(func() {
+		for _, g := range h.allGroups() {
+			if _, member := g.desc.Load().On(node); member || g.leaderNode() == node {
+				g.do((*replica.Replica).NeighbourChanged)
+			}
+		}
+	}))
+}
+
+func (h *Host) wakeLeaders() {
+	for _, g := range h.allGroups() {
+		if g.leaderNode() == h.self.Node {
+			g.stepper.Wake()
+		}
+	}
+}
+
+// failed stops the node if err is not nil, and reports whether it was.
+func (h *Host) failed(err error) bool {
+	if err != nil {
+		h.cfg.Store.Fail(err)
+	}
+	return err != nil
 }

@@ -24,6 +24,7 @@ const (
 	Placement                  // a receiver's consent to a move
 	Request                    // commands forwarded to a leader
 	Reply                      // and their answers
+	CatchUp // like Replica, for old entries that a follower missed
 	topics
 )
 
@@ -41,7 +42,7 @@ const (
 // Lane returns the lane on which t travels.
 func (t Topic) Lane() Lane {
 	switch t {
-	case Snapshot, Directory:
+	case Snapshot, Directory, CatchUp:
 		return Bulk
 	case Request, Reply:
 		return Forward

@@ -1,0 +1,203 @@
+package multiraft
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/larchkv/larch/internal/apply"
+	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/confirm"
+	"github.com/larchkv/larch/internal/observe"
+	"github.com/larchkv/larch/internal/raftlog"
+	"github.com/larchkv/larch/internal/replica"
+	"github.com/larchkv/larch/internal/sched"
+	"github.com/larchkv/larch/internal/state"
+)
+
+// applier is a group's apply half. Everything that touches the range's state
+// passes through its one queue, so a snapshot can never overtake an entry.
+type applier struct {
+	group  *group
+	serial *sched.Serial
+
+	mu   sync.Mutex
+	jobs []job
+
+	// These belong to the worker.
+	machine   *apply.Machine // nil once erased, or after a failure
+	spare     []job
+	read      []confirm.Read
+	saveSet   bool   // an alarm will save the machine
+	announced uint64 // the saved index that the flusher knows of
+
+	// Any goroutine may read these.
+	applied      atomic.Uint64
+	bytes, holds atomic.Int64
+	estimated    atomic.Bool
+}
+
+// job is committed entries, a read that the cache could not answer, or a task.
+type job struct {
+	work *replica.Work
+	read confirm.Read
+	task func() error
+}
+
+func (a *applier) queue(j job) {
+	a.mu.Lock()
+	a.jobs = append(a.jobs, j)
+	a.mu.Unlock()
+	a.serial.Wake()
+}
+
+// do runs f behind all that is queued. An error stops the node.
+func (a *applier) do(f func() error) { a.queue(job{task: f}) }
+
+// view passes use the range's state once all that is queued has been applied, or nil if it has none.
+func (a *applier) view(use func(*state.View)) {
+	a.do(func() (err error) {
+		var view *state.View
+		if a.machine != nil {
+			view, err = a.machine.View()
+		}
+		use(view)
+		return err
+	})
+}
+
+func (a *applier) run() {
+	a.mu.Lock()
+	jobs := a.jobs
+	a.jobs = a.spare
+	a.mu.Unlock()
+
+	h := a.group.host
+	for _, j := range jobs {
+		var err error
+		switch {
+		case j.work != nil:
+			err = a.apply(j.work)
+		case j.task != nil:
+			err = j.task()
+		default:
+			err = a.answer(j.read)
+		}
+		if h.failed(err) {
+			a.machine = nil // its memory may be half changed
+		}
+	}
+	h.confirm.Confirm(a.read)
+	a.spare, a.read = emptied(jobs), emptied(a.read)
+	if a.machine != nil && h.failed(a.tidy()) {
+		a.machine = nil
+	}
+}
+
+func (a *applier) answer(read confirm.Read) error {
+	g, call := a.group, read.Call
+	if call.Status = command.Elsewhere; a.machine != nil {
+		if err := a.machine.Read(call); err != nil {
+			return err
+		}
+	}
+	g.discharge(call)
+	if call.Status == command.Done {
+		a.read = append(a.read, read)
+	} else {
+		g.host.reroute(g, call)
+	}
+	return nil
+}
+
+func (a *applier) apply(w *replica.Work) (err error) {
+	g, h := a.group, a.group.host
+	defer h.applyBacklog.Add(-raftlog.Weight(w.Entries))
+	h.cfg.Observer.Event(observe.ApplyStarting, g.id)
+	entries, proposals := w.Entries, w.Proposals
+	if w.Fetch != nil {
+		entries, err = w.Fetch.Load()
+	}
+	if err != nil || a.machine == nil {
+		return err
+	}
+	for _, e := range entries {
+		var calls []*command.Call
+		if len(proposals) > 0 && proposals[0].Index == e.GetIndex() {
+			calls, proposals = proposals[0].Calls, proposals[1:]
+		}
+		effect, err := a.machine.Apply(e, calls)
+		if err != nil {
+			return err
+		}
+		if effect != (apply.Effect{}) {
+			a.carryOut(w, e.GetIndex(), effect)
+		}
+		g.finish(calls)
+		if calls != nil && replica.Sampled(e.GetIndex()) {
+			h.cfg.Observer.Took(observe.Apply, h.cfg.Runtime.Now()-w.Committed)
+		}
+	}
+	w.Due, w.Proposals = a.machine.Due(), nil
+	a.showProgress()
+	g.applied(w)
+	return a.machine.Warm()
+}
+
+func (a *applier) carryOut(w *replica.Work, index uint64, effect apply.Effect) {
+	g := a.group
+	switch {
+	case effect.Refused:
+		w.Refused = append(w.Refused, index)
+	case effect.View != nil:
+		g.checksum(effect.View, effect.Asker)
+	case effect.Child != nil:
+		child := g.host.enrol(effect.Child, g.self, w.Doubt, func() { g.occupy(effect.Range) })
+		g.host.cfg.Observer.Event(observe.SplitPublished, g.id)
+		child.launch(false, w.Leading)
+	default:
+		g.desc.Store(effect.Range)
+	}
+	if effect.Range != nil {
+		w.Ranges = append(w.Ranges, effect.Range)
+		g.host.announce(effect.Range)
+	}
+}
+
+func (a *applier) showProgress() {
+	meta := a.machine.Meta()
+	a.applied.Store(meta.Applied.Index)
+	a.bytes.Store(meta.Bytes)
+	a.holds.Store(int64(a.machine.Holds()))
+	a.estimated.Store(meta.Estimated)
+	if meta.Applied.Index%64 == 0 || meta.Applied.Index == a.machine.Saved() {
+		a.group.host.cfg.Clock.Observe(meta.Now) // this is how cluster time survives a restart of every node
+	}
+}
+
+// tidy saves the machine if it has gathered enough, sets an alarm if it has
+// gathered anything, and has the next flush report what has been saved.
+func (a *applier) tidy() error {
+	g, h, m := a.group, a.group.host, a.machine
+	if m.UnsavedBytes() >= h.cfg.SaveBytes {
+		if err := m.Save(); err != nil {
+			return err
+		}
+	}
+	if m.Saved() < m.Meta().Applied.Index && !a.saveSet {
+		a.saveSet = true
+		at := h.cfg.Runtime.Now() + sched.Jitter(h.cfg.Runtime, h.cfg.SavePeriod/2)
+		h.wheel.At(at, sched.Func(func() { a.do(a.save) }))
+	}
+	if saved := m.Saved(); saved > a.announced {
+		a.announced = saved
+		h.flusher.eventually(func() { g.durable.Store(saved) })
+	}
+	return nil
+}
+
+func (a *applier) save() error {
+	if a.saveSet = false; a.machine == nil {
+		return nil
+	}
+	return a.machine.Save()
+}

@@ -1,0 +1,231 @@
+package multiraft
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchkv/larch/internal/apply"
+	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/liveness"
+	"github.com/larchkv/larch/internal/raftlog"
+	"github.com/larchkv/larch/internal/replica"
+	"github.com/larchkv/larch/internal/sched"
+)
+
+// group is one replica, under one replica id, for as long as it is on this node.
+// This file is its step half.
+type group struct {
+	host *Host
+	id   keyspace.RangeID
+	self keyspace.ReplicaID
+	log  *raftlog.Range
+	// adopted says that the log was here before the state.
+	adopted bool
+
+	// Any goroutine may read these.
+	desc     atomic.Pointer[keyspace.Descriptor] // the keys that it occupies in the store
+	term     atomic.Uint64                       // see replica.Host.Publish
+	leader   atomic.Uint32
+	reign    atomic.Pointer[reign]
+	durable  atomic.Uint64
+	admitted atomic.Int64 // its share of the host's admission
+	traffic  traffic
+
+	mu      sync.Mutex
+	inbox   inbox
+	eager   bool // completions must wake the stepper
+	denied  bool // a voter refused to confirm a read
+	stepper *sched.Serial
+
+	// stepping is held while the group is stepped, and guards the rest.
+	stepping sync.Mutex
+	replica  *replica.Replica // nil while the state is being replaced or erased
+	cached   apply.Cached
+	spare    inbox
+	alarmAt  time.Duration
+	audits   map[uint64]*audit
+
+	applier applier
+}
+
+// reign is what a read needs to go ahead without visiting the step half.
+type reign struct {
+	*replica.Reign
+	cached apply.Cached
+}
+
+type inbox struct {
+	synced   []*replica.Write
+	applied  []*replica.Work
+	tasks    []func()
+	messages []*replica.Message
+	calls    []*command.Call
+}
+
+func (in *inbox) reset() {
+	in.synced, in.applied, in.tasks = emptied(in.synced), emptied(in.applied), emptied(in.tasks)
+	in.messages, in.calls = emptied(in.messages), emptied(in.calls)
+}
+
+// emptied returns s for reuse, unless a burst has made it too large to keep.
+func emptied[T any](s []T) []T {
+	if cap(s) > 1024 {
+		return nil
+	}
+	clear(s)
+	return s[:0]
+}
+
+// post runs f in the group's next step.
+func (g *group) post(f func()) {
+	g.mu.Lock()
+	g.inbox.tasks = append(g.inbox.tasks, f)
+	g.mu.Unlock()
+	g.stepper.Wake()
+}
+
+// do runs f in the group's next step, if its replica is then running.
+func (g *group) do(f func(*replica.Replica)) {
+	g.post(func() {
+		if g.replica != nil {
+			f(g.replica)
+		}
+	})
+}
+
+func (g *group) step() {
+	g.stepping.Lock()
+	defer g.stepping.Unlock()
+	g.mu.Lock()
+	in, denied := g.inbox, g.denied
+	g.inbox, g.eager, g.denied = g.spare, false, false
+	g.mu.Unlock()
+
+	now := g.host.cfg.Runtime.Now()
+	g.complete(&in, now)
+	for _, f := range in.tasks {
+		f()
+	}
+	for _, m := range in.messages {
+		g.take(m)
+	}
+	if r := g.replica; r == nil {
+		g.Refuse(in.calls, command.Elsewhere)
+	} else {
+		if denied {
+			r.Poll()
+		}
+		r.Submit(in.calls)
+		g.rest(r.Advance(), now)
+	}
+	in.reset()
+	g.spare = in
+}
+
+// complete gives the replica what the log and the apply half have finished.
+// Whatever was begun by a replica that has since been stopped is of no concern to its successor.
+func (g *group) complete(in *inbox, now time.Duration) {
+	r := g.replica
+	if r == nil {
+		return
+	}
+	r.SetTime(now)
+	for _, w := range in.synced {
+		if w.Replica == r {
+			r.Durable(w)
+		}
+	}
+	for _, w := range in.applied {
+		if w.Replica == r {
+			r.Applied(w)
+		}
+	}
+	r.Flushed(g.durable.Load())
+	if len(in.applied) > 0 && r.Range().Removed(g.self) {
+		g.remove()
+	}
+}
+
+// rest arranges for the next step.
+func (g *group) rest(alarm, now time.Duration) {
+	if alarm < g.alarmAt || g.alarmAt <= now {
+		g.alarmAt = alarm
+		g.host.wheel.At(alarm, g.stepper)
+	}
+	if !g.replica.Eager() {
+		return
+	}
+	g.mu.Lock()
+	g.eager = true
+	missed := len(g.inbox.synced)+len(g.inbox.applied) > 0
+	g.mu.Unlock()
+	if missed {
+		g.stepper.Wake()
+	}
+}
+
+// Synced implements replica.Host.
+func (g *group) Synced(w *replica.Write) {
+	for i := range w.Messages {
+		g.host.send(&w.Messages[i])
+	}
+	g.mu.Lock()
+	g.inbox.synced = append(g.inbox.synced, w)
+	eager := g.eager
+	g.mu.Unlock()
+	if eager {
+		g.stepper.Wake()
+	}
+}
+
+func (g *group) applied(w *replica.Work) {
+	g.mu.Lock()
+	g.inbox.applied = append(g.inbox.applied, w)
+	eager := g.eager || len(w.Ranges) > 0
+	g.mu.Unlock()
+	if eager {
+		g.stepper.Wake()
+	}
+}
+
+// Publish implements replica.Host.
+func (g *group) Publish(term uint64, leader keyspace.NodeID, r *replica.Reign) {
+	if r == nil {
+		g.reign.Store(nil)
+	} else {
+		g.reign.Store(&reign{r, g.cached})
+	}
+	g.term.Store(term)
+	switch was, self := keyspace.NodeID(g.leader.Swap(uint32(leader))), g.host.self.Node; {
+	case was != self && leader == self:
+		g.host.leaders.Add(1)
+	case was == self && leader != self:
+		g.host.leaders.Add(-1)
+	}
+}
+
+func (g *group) leaderNode() keyspace.NodeID { return keyspace.NodeID(g.leader.Load()) }
+
+// Neighbour implements replica.Host.
+func (g *group) Neighbour(node keyspace.NodeID) liveness.Neighbour {
+	return g.host.cfg.Liveness.Get(node)
+}
+
+// Unfit implements replica.Host.
+func (g *group) Unfit() bool { return g.host.leaving.Load() || g.host.keeper.stalled.Load() }
+
+// Crowded implements replica.Host.
+func (g *group) Crowded() bool {
+	return g.host.cfg.Store.Log.CachedBytes() > g.host.cfg.MemoryBytes/16
+}
+
+// Send implements replica.Host.
+func (g *group) Send(m replica.Message) { g.host.send(&m) }
+
+// Apply implements replica.Host.
+func (g *group) Apply(w *replica.Work) {
+	g.host.applyBacklog.Add(raftlog.Weight(w.Entries))
+	g.applier.queue(job{work: w})
+}

@@ -1,0 +1,212 @@
+package multiraft
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/observe"
+	"github.com/larchkv/larch/internal/replica"
+	"github.com/larchkv/larch/internal/sched"
+)
+
+// flusher makes the state store durable, and tells those who were waiting for that.
+type flusher struct {
+	host   *Host
+	serial *sched.Serial
+
+	mu      sync.Mutex
+	waiting []func()
+
+	flushes atomic.Uint64
+}
+
+func (f *flusher) start(h *Host) {
+	f.host, f.serial = h, sched.NewSerial(h.cfg.Runtime.Pool("flush", 1), f.flush)
+}
+
+// eventually calls done, which must not block, once all that has been committed to the store so far is durable.
+func (f *flusher) eventually(done func()) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.waiting = append(f.waiting, done)
+}
+
+// soon is like eventually, and asks for a flush now.
+func (f *flusher) soon(done func()) {
+	f.eventually(done)
+	f.serial.Wake()
+}
+
+func (f *flusher) flush() {
+	f.mu.Lock()
+	waiting := f.waiting
+	f.waiting = nil
+	f.mu.Unlock()
+	cfg := &f.host.cfg
+	started := cfg.Runtime.Now()
+	if len(waiting) == 0 || f.host.failed(cfg.Store.State.Flush()) {
+		return
+	}
+	cfg.Observer.Took(observe.Flush, cfg.Runtime.Now()-started)
+	for _, done := range waiting {
+		done()
+	}
+	f.flushes.Add(1)
+}
+
+const (
+	keeperPeriod = 500 * time.Millisecond
+	watchPeriod  = 5 * time.Second
+	// stallLimit is how long one sync may take before the node gives up its leaderships.
+	stallLimit = 1500 * time.Millisecond
+)
+
+// keeper is the node's housekeeping: it watches the disk, and keeps the log within its budget.
+type keeper struct {
+	host *Host
+
+	stalled   atomic.Bool
+	full      atomic.Bool // leaders refuse writes
+	brimming  atomic.Bool // followers refuse entries too
+	overgrown atomic.Bool // the log is far beyond its budget
+
+	stateBytes, freeBytes, diskBytes atomic.Int64
+
+	// These belong to the round.
+	flushedAt   time.Duration
+	flushedHead uint32
+	vacatedAt   uint64 // the count of flushes
+	watchedAt   time.Duration
+}
+
+func (k *keeper) start(h *Host) {
+	rt := h.cfg.Runtime
+	k.host, k.flushedAt, k.flushedHead, k.watchedAt = h, rt.Now(), h.cfg.Store.Log.Head(), rt.Now()
+	round := sched.NewSerial(rt.Pool("keeper", 1), k.round)
+	round.Wake()
+	sched.Every(rt, keeperPeriod, func() {
+		// These must not wait behind a round that is itself waiting for the disk.
+		k.checkStall()
+		k.watchNeighbours()
+		h.early.age()
+		round.Wake()
+	})
+}
+
+func (k *keeper) checkStall() {
+	stalled := k.host.cfg.Store.Log.Stuck() > stallLimit
+	if k.stalled.Swap(stalled) != stalled && stalled {
+		k.host.cfg.Logger.Warn("the disk has stalled; handing over leaderships")
+		k.host.wakeLeaders()
+	}
+}
+
+func (k *keeper) watchNeighbours() {
+	h := k.host
+	if now := h.cfg.Runtime.Now(); now >= k.watchedAt+watchPeriod {
+		k.watchedAt = now
+		nodes := map[keyspace.NodeID]bool{}
+		h.mu.RLock()
+		for _, g := range h.groups {
+			for _, m := range g.desc.Load().Members {
+				nodes[m.Node] = true
+			}
+		}
+		h.mu.RUnlock()
+		delete(nodes, h.self.Node)
+		for _, node := range slices.Sorted(maps.Keys(nodes)) {
+			h.cfg.Liveness.Watch(node)
+		}
+	}
+}
+
+func (k *keeper) round() {
+	k.checkSpace()
+	h, log := k.host, k.host.cfg.Store.Log
+	now, head, budget := h.cfg.Runtime.Now(), log.Head(), h.cfg.LogBytes
+	if k.full.Load() {
+		budget = 0
+	}
+	pressed := log.Bytes() > budget
+	k.overgrown.Store(log.Bytes() > 2*h.cfg.LogBytes)
+
+	// Segments are freed some at a time: every idle range that is in the way must be rewritten.
+	stride := max(2, log.Segments(h.cfg.LogBytes/16))
+	if now >= k.flushedAt+h.cfg.FlushPeriod || head >= k.flushedHead+stride || pressed && now >= k.flushedAt+h.cfg.SavePeriod/2 {
+		k.flushedAt, k.flushedHead = now, head
+		h.flusher.serial.Wake()
+	}
+	if head > log.Tail() {
+		k.release(head)
+	}
+	if flushes := h.flusher.flushes.Load(); pressed && head > log.Tail() {
+		k.vacate(head-min(head, log.Segments(budget*3/4)), true)
+	} else if flushes != k.vacatedAt && head >= log.Tail()+stride {
+		k.vacatedAt = flushes
+		k.vacate(head, false)
+	}
+}
+
+// checkSpace keeps room for what was already promised: the log's next segments, a flush, a compaction.
+func (k *keeper) checkSpace() {
+	cfg := &k.host.cfg
+	k.stateBytes.Store(cfg.Store.State.Bytes())
+	usage, err := cfg.Store.DiskUsage()
+	if err != nil {
+		return // not every file system can say
+	}
+	free, reserve := int64(usage.AvailBytes), min(int64(usage.TotalBytes)/10, 1<<30)
+	k.freeBytes.Store(free)
+	k.diskBytes.Store(int64(usage.TotalBytes))
+	k.brimming.Store(free < reserve/4)
+	if full := free < reserve; k.full.Swap(full) != full && full {
+		cfg.Logger.Error("the disk is nearly full; refusing writes until there is room", "free_bytes", free)
+	}
+}
+
+// release frees the segments that nothing pins. A range made after head was read pins a later one.
+func (k *keeper) release(head uint32) {
+	h, oldest := k.host, head
+	h.mu.RLock()
+	for _, g := range h.groups {
+		oldest = min(oldest, g.log.Pin())
+	}
+	for _, log := range h.orphans {
+		oldest = min(oldest, log.Pin())
+	}
+	h.mu.RUnlock()
+	if log := h.cfg.Store.Log; oldest > log.Tail() {
+		log.Release(oldest)
+	}
+}
+
+// vacate asks every range to leave the segments before a number. Each trims
+// for itself, so neither an idle range nor an absent leader can pin the log.
+func (k *keeper) vacate(before uint32, pressed bool) {
+	h := k.host
+	for _, g := range h.allGroups() {
+		if g.log.Pin() < before {
+			g.do(func(r *replica.Replica) { h.failed(r.Vacate(before, pressed)) })
+		}
+	}
+	h.failed(k.carryOrphans(before))
+}
+
+// carryOrphans may read the disk with the host locked. Orphans that last this long are rare, and small.
+func (k *keeper) carryOrphans(before uint32) error {
+	h := k.host
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, id := range slices.Sorted(maps.Keys(h.orphans)) {
+		if log := h.orphans[id]; log.Pin() < before {
+			if err := log.Carry(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

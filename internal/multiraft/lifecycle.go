@@ -1,0 +1,180 @@
+package multiraft
+
+import (
+	"fmt"
+
+	"github.com/larchkv/larch/internal/apply"
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/observe"
+	"github.com/larchkv/larch/internal/raftlog"
+	"github.com/larchkv/larch/internal/replica"
+	"github.com/larchkv/larch/internal/sched"
+)
+
+// A group begins when its state enters the store: at a restart, by a split, or
+// by a snapshot. Until then nothing on this node speaks or votes for it.
+//
+// Its log may be older than that. A crash can forget a split that had not been
+// flushed while the child's votes and entries survive. Such a log waits as an
+// orphan, and is adopted unchanged when the state comes again.
+
+// enrol makes a group of a machine. makeRoom, if not nil, runs in the same
+// critical section, so that at no moment do the group's keys look free.
+func (h *Host) enrol(m *apply.Machine, self keyspace.ReplicaID, doubt raftlog.Doubt, makeRoom func()) *group {
+	meta := m.Meta()
+	g := &group{host: h, id: meta.Range.ID, self: self}
+	g.stepper = sched.NewSerial(h.steppers, g.step)
+	g.applier.group, g.applier.machine = g, m
+	g.applier.serial = sched.NewSerial(h.appliers, g.applier.run)
+
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.groups[g.id] != nil {
+		panic(fmt.Sprintf("%v: the range is here already", meta.Range))
+	}
+	if g.log = h.orphans[g.id]; g.log == nil || g.log.Replica < self {
+		g.log = h.cfg.Store.Log.NewRange(g.id, self, meta.Applied, doubt)
+	} else if g.log.Doubt < doubt && makeRoom != nil {
+		g.log.Doubt = doubt // a split replayed by a doubted parent
+		g.log.Append(nil, nil)
+	}
+	g.adopted = g.log == h.orphans[g.id]
+	delete(h.orphans, g.id)
+	if makeRoom != nil {
+		makeRoom()
+	}
+	h.groups[g.id] = g
+	g.occupy(meta.Range)
+	return g
+}
+
+// occupy makes d the group's descriptor, and its span the group's keys. The host must be locked.
+func (g *group) occupy(d *keyspace.Descriptor) {
+	g.vacateKeys()
+	g.desc.Store(d)
+	if !d.IsDirectory() {
+		g.host.byKey.Put(d.Span, g)
+	}
+}
+
+func (g *group) vacateKeys() {
+	if d := g.desc.Load(); d != nil && !d.IsDirectory() {
+		g.host.byKey.Clear(d.Span)
+	}
+}
+
+func (h *Host) announce(d *keyspace.Descriptor) {
+	for _, m := range d.Members {
+		if m.Node != h.self.Node {
+			h.cfg.Liveness.Watch(m.Node)
+		}
+	}
+	h.cfg.OnRange(d)
+}
+
+// launch starts a replica on the machine, which nothing else may be using.
+// flushed says that its state is durable; claim, that it should stand for election.
+func (g *group) launch(flushed, claim bool) {
+	h, m := g.host, g.applier.machine
+	start := replica.Start{Range: m.Meta().Range, Applied: m.Meta().Applied, Due: m.Due(), Log: g.log}
+	cached := m.Cached()
+	g.applier.showProgress()
+	if flushed {
+		g.durable.Store(start.Applied.Index)
+	} else if g.adopted {
+		h.cfg.Observer.Event(observe.SplitReplayed, g.id)
+	}
+	h.announce(start.Range)
+	g.post(func() {
+		switch {
+		case start.Range.Removed(g.self):
+			g.erase(true)
+		case g.log.Replica != g.self || g.log.Base().Index > start.Applied.Index:
+			h.cfg.Logger.Warn("a replica's state is older than its log; it will need a snapshot", "range", g.id)
+			g.erase(false)
+		default:
+			g.cached, g.replica = cached, replica.New(&h.settings, g, start)
+			if claim {
+				g.replica.Claim()
+			}
+		}
+	})
+	for _, m := range h.early.take(g.id) {
+		h.deliver(m)
+	}
+}
+
+// stop ends the group's replica, and reports whether it was running.
+func (g *group) stop() bool {
+	r := g.replica
+	if r != nil {
+		g.replica = nil
+		r.Stop()
+	}
+	return r != nil
+}
+
+// remove destroys a replica that has left its range.
+func (g *group) remove() {
+	if g.stop() {
+		g.erase(true)
+	}
+}
+
+// erase deletes a stopped group's state, behind whatever is still to be applied.
+// Its keys stay occupied, and its log whole, until that is durable. Then, if it
+// is gone for good, a tombstone keeps any old snapshot from bringing it back
+// without its votes; otherwise its log becomes an orphan.
+func (g *group) erase(forGood bool) {
+	h, a := g.host, &g.applier
+	var tombstone keyspace.ReplicaID
+	if forGood {
+		tombstone = g.self
+	}
+	a.do(func() error {
+		if a.machine == nil {
+			return nil
+		}
+		d := a.machine.Meta().Range
+		a.machine = nil
+		if err := h.cfg.Store.State.Erase(d, tombstone); err != nil {
+			return err
+		}
+		h.flusher.soon(func() { g.post(func() { h.strike(g, forGood) }) })
+		return nil
+	})
+}
+
+func (h *Host) strike(g *group, forGood bool) {
+	h.mu.Lock()
+	g.vacateKeys()
+	delete(h.groups, g.id)
+	if forGood {
+		h.tombstones[g.id] = max(h.tombstones[g.id], g.self)
+		g.log.Drop()
+	} else {
+		h.orphans[g.id] = g.log
+	}
+	h.mu.Unlock()
+	h.cfg.Observer.Event(observe.ReplicaRemoved, g.id)
+}
+
+// Learn tells the host of a descriptor from the directory. A local replica that it proves removed is destroyed.
+func (h *Host) Learn(d *keyspace.Descriptor) {
+	h.mu.RLock()
+	g, orphan := h.groups[d.ID], h.orphans[d.ID]
+	h.mu.RUnlock()
+	if g != nil && d.Removed(g.self) {
+		g.post(g.remove)
+	}
+	if orphan != nil {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		// While a parent may yet replay the split, the child could come back without its votes.
+		if _, covered := h.byKey.Find(d.Start); h.orphans[d.ID] == orphan && d.Removed(orphan.Replica) && !covered {
+			h.tombstones[d.ID] = max(h.tombstones[d.ID], orphan.Replica)
+			delete(h.orphans, d.ID)
+			orphan.Drop()
+		}
+	}
+}

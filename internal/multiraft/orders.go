@@ -1,0 +1,142 @@
+package multiraft
+
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/apply"
+	"github.com/larchkv/larch/internal/entry"
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/replica"
+	"github.com/larchkv/larch/internal/sched"
+	"github.com/larchkv/larch/internal/state"
+)
+
+// outside returns a done that runs on a later task. Called from within a step, it could not ask for the group's status.
+func (h *Host) outside(done func(error)) func(error) {
+	return func(err error) { h.steppers.Submit(sched.Func(func() { done(err) })) }
+}
+
+// within runs f in the step of a group whose replica is running, or else ends with ErrNoReplica.
+func within(g *group, done func(error), f func(*replica.Replica)) {
+	if g == nil {
+		done(ErrNoReplica)
+		return
+	}
+	g.post(func() {
+		if g.replica == nil {
+			done(ErrNoReplica)
+		} else {
+			f(g.replica)
+		}
+	})
+}
+
+// Split divides the range led here that holds key; child must be an unused id.
+// A key that already starts a range is a success.
+func (h *Host) Split(key string, child keyspace.RangeID, done func(error)) {
+	done = h.outside(done)
+	h.mu.RLock()
+	g, _ := h.byKey.Find(key)
+	h.mu.RUnlock()
+	within(g, done, func(r *replica.Replica) {
+		if d := r.Range(); d.Start == key {
+			done(nil)
+		} else {
+			r.Order(entry.Order{Kind: entry.Split, Epoch: d.Epoch, Key: key, Child: child}, done)
+		}
+	})
+}
+
+// Change alters the members of a range led here, if it is still at epoch.
+// A learner is sent its snapshot unasked. A leader cannot demote itself.
+func (h *Host) Change(id keyspace.RangeID, epoch uint64, c keyspace.Change, done func(error)) {
+	done = h.outside(done)
+	within(h.group(id), done, func(r *replica.Replica) {
+		if _, err := r.Range().With(c); r.Range().Epoch == epoch && (err != nil || c.Node == h.self.Node) {
+			done(keyspace.ErrBadChange)
+		} else {
+			r.Order(entry.Order{Kind: entry.Change, Epoch: epoch, Change: c}, done)
+		}
+	})
+}
+
+// Transfer hands a range's leadership to the voter on another node, if that one is current.
+func (h *Host) Transfer(id keyspace.RangeID, to keyspace.NodeID) {
+	if g := h.group(id); g != nil {
+		g.do(func(r *replica.Replica) { r.Transfer(to) })
+	}
+}
+
+// Leave hands over every leadership, takes no more, and calls done when none is left or time is up.
+func (h *Host) Leave(done func()) {
+	const patience, period = 3 * time.Second, 20 * time.Millisecond
+	h.leaving.Store(true)
+	deadline := h.cfg.Runtime.Now() + patience
+	var check func()
+	check = func() {
+		if h.leaders.Load() == 0 || h.cfg.Runtime.Now() > deadline {
+			done()
+			return
+		}
+		h.wakeLeaders()
+		h.cfg.Runtime.After(period, check)
+	}
+	check()
+}
+
+// Survey reads through a range led here, corrects its size, and finds the key that halves it, if any does.
+func (h *Host) Survey(id keyspace.RangeID, done func(middle string, err error)) {
+	g := h.group(id)
+	if g == nil {
+		done("", ErrNoReplica)
+		return
+	}
+	g.applier.view(func(view *state.View) {
+		if view == nil {
+			done("", ErrNoReplica)
+			return
+		}
+		h.background.Submit(sched.Func(func() {
+			bytes, middle, err := view.Measure(apply.RowSize)
+			view.Close()
+			finish := h.outside(func(err error) { done(middle, err) })
+			if h.failed(err) || !view.Meta.Estimated {
+				finish(err)
+				return
+			}
+			within(g, finish, func(r *replica.Replica) {
+				r.Order(entry.Order{Kind: entry.Resize, Epoch: view.Meta.Range.Epoch, Bytes: bytes - view.Meta.Bytes}, finish)
+			})
+		}))
+	})
+}
+
+// StopWaiting is an operator's decision that a Waiting replica shall trust the witnesses it has.
+func (h *Host) StopWaiting(id keyspace.RangeID, done func(error)) {
+	done = h.outside(done)
+	within(h.group(id), done, func(r *replica.Replica) {
+		r.StopWaiting()
+		done(nil)
+	})
+}
+
+// Reform is an operator's decision that the local replica shall be its range's
+// only member, with whatever its log holds. Acknowledged writes may be lost.
+func (h *Host) Reform(id keyspace.RangeID, done func(error)) {
+	done = h.outside(done)
+	g := h.group(id)
+	within(g, done, func(r *replica.Replica) {
+		h.cfg.Logger.Warn("reforming a range around this replica alone", "range", r.Range())
+		r.Concede()
+		g.replica = nil
+		g.applier.do(func() error {
+			if g.applier.machine == nil {
+				return nil
+			}
+			err := g.applier.machine.Reform(keyspace.Member{Replica: g.self, Node: h.self.Node, Store: h.self.Store})
+			// With no other member to ask, a doubted replica would now wait for this same decision.
+			g.relaunch(func() { h.StopWaiting(id, done) })
+			return err
+		})
+	})
+}

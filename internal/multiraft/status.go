@@ -1,0 +1,83 @@
+package multiraft
+
+import (
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/replica"
+)
+
+// Status describes a replica and its state.
+type Status struct {
+	replica.Status
+
+	Bytes     int64 // of keys and values
+	Estimated bool  // Bytes is a guess, after a split, until Survey
+	Holds     int
+
+	Reads, Writes uint64 // commands served here since the process started
+}
+
+// Replicas describes every local replica, in order of range id.
+func (h *Host) Replicas() []Status {
+	groups := h.allGroups()
+	all := make([]Status, len(groups))
+	for i, g := range groups {
+		all[i] = g.status()
+	}
+	return all
+}
+
+// Replica describes one local replica.
+func (h *Host) Replica(id keyspace.RangeID) (Status, bool) {
+	if g := h.group(id); g != nil {
+		return g.status(), true
+	}
+	return Status{}, false
+}
+
+func (g *group) status() Status {
+	a := &g.applier
+	s := Status{
+		Bytes: a.bytes.Load(), Estimated: a.estimated.Load(), Holds: int(a.holds.Load()),
+		Reads: g.traffic.reads.Load(), Writes: g.traffic.writes.Load(),
+	}
+	g.stepping.Lock()
+	defer g.stepping.Unlock()
+	if g.replica == nil {
+		s.Range, s.Replica = g.desc.Load(), g.self
+		return s
+	}
+	// The step half hears of progress only when it has other reasons to run.
+	s.Status = g.replica.Status()
+	s.Applied = max(s.Applied, min(a.applied.Load(), s.Committed))
+	s.Durable = max(s.Durable, min(g.durable.Load(), s.Applied))
+	return s
+}
+
+// Health describes a Host.
+type Health struct {
+	Stalled, Leaving, Full bool
+
+	Replicas, Leaders        int
+	LogBytes, StateBytes     int64
+	DiskFreeBytes, DiskBytes int64
+	ApplyBacklogBytes        int64
+	SnapshotsIn              int    // being received now
+	Reads, Writes            uint64 // commands served since the process started
+	Refused                  uint64 // requests turned away as Overloaded or DiskFull
+}
+
+// Health describes the host as a whole. It is cheap.
+func (h *Host) Health() Health {
+	h.mu.RLock()
+	replicas := len(h.groups)
+	h.mu.RUnlock()
+	k, a := &h.keeper, &h.admission
+	return Health{
+		Stalled: k.stalled.Load(), Leaving: h.leaving.Load(), Full: k.full.Load(),
+		Replicas: replicas, Leaders: int(h.leaders.Load()),
+		LogBytes: h.cfg.Store.Log.Bytes(), StateBytes: k.stateBytes.Load(),
+		DiskFreeBytes: k.freeBytes.Load(), DiskBytes: k.diskBytes.Load(),
+		ApplyBacklogBytes: h.applyBacklog.Load(), SnapshotsIn: h.snapshots.Receiving(),
+		Reads: a.reads.Load(), Writes: a.writes.Load(), Refused: a.refused.Load(),
+	}
+}

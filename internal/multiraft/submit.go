@@ -1,0 +1,254 @@
+package multiraft
+
+import (
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/confirm"
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/wire"
+)
+
+const (
+	// admissionBytesPerCore bounds the calls that wait in groups. With each
+	// counted as callBytes at least, that is some tens of milliseconds of work.
+	admissionBytesPerCore = 2 << 20
+	callBytes             = 512
+)
+
+type admission struct {
+	limit   int64
+	used    atomic.Int64
+	refused atomic.Uint64
+
+	reads, writes atomic.Uint64
+}
+
+func weight(c *command.Call) int64 { return callBytes + int64(c.Size()) }
+
+// admit books room for a call. One range may have half of it, so that a stuck one cannot shut out the rest.
+func (g *group) admit(c *command.Call) bool {
+	a, w := &g.host.admission, weight(c)
+	if a.used.Load() >= a.limit || g.admitted.Load() >= a.limit/2 {
+		return false
+	}
+	a.used.Add(w)
+	g.admitted.Add(w)
+	return true
+}
+
+func (g *group) discharge(c *command.Call) {
+	w := weight(c)
+	g.host.admission.used.Add(-w)
+	g.admitted.Add(-w)
+}
+
+// Submit runs calls on the ranges led here, and answers the rest Elsewhere. It validates them.
+func (h *Host) Submit(calls []*command.Call) {
+	const batch = 256
+	var groups [batch]*group
+	var reads []confirm.Read
+	for len(calls) > 0 {
+		n := min(len(calls), batch)
+		h.locate(calls[:n], groups[:n])
+		var served, written uint64
+		for i, c := range calls[:n] {
+			g := groups[i]
+			if !h.accept(g, c) {
+				continue
+			}
+			if g.traffic.count(c); c.Writes() {
+				written += uint64(len(c.Commands))
+			} else {
+				served += uint64(len(c.Commands))
+			}
+			if read, ok := g.dispatch(c); ok {
+				if reads == nil {
+					reads = make([]confirm.Read, 0, len(calls))
+				}
+				reads = append(reads, read)
+			}
+		}
+		h.admission.reads.Add(served)
+		h.admission.writes.Add(written)
+		calls = calls[n:]
+	}
+	h.confirm.Confirm(reads)
+}
+
+func (h *Host) locate(calls []*command.Call, groups []*group) {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	for i, c := range calls {
+		if len(c.Commands) > 0 && c.System() {
+			groups[i] = h.groups[keyspace.DirectoryRange]
+		} else {
+			groups[i], _ = h.byKey.Find(c.Key)
+		}
+	}
+}
+
+// accept finishes a call that has no business with g, and reports whether it has.
+func (h *Host) accept(g *group, c *command.Call) bool {
+	if err := c.Validate(); err != nil {
+		c.Reason = err.Error()
+		c.Finish(command.Invalid)
+	} else if g == nil {
+		c.Range, c.Leader = nil, 0
+		c.Finish(command.Elsewhere)
+	} else if leader := g.leaderNode(); leader != 0 && leader != h.self.Node {
+		g.redirect(c)
+	} else if c.Writes() && h.keeper.full.Load() && !c.System() {
+		h.turnAway(c, command.DiskFull)
+	} else {
+		return true
+	}
+	return false
+}
+
+func (h *Host) turnAway(c *command.Call, why command.Status) {
+	h.admission.refused.Add(1)
+	c.Finish(why)
+}
+
+func (g *group) redirect(c *command.Call) {
+	if c.Range, c.Leader = g.desc.Load(), g.leaderNode(); c.Leader == g.host.self.Node {
+		c.Leader = 0
+	}
+	c.Finish(command.Elsewhere)
+}
+
+// dispatch sends a call on its way. A read of a cached row needs no worker at
+// all: it is returned with its results, to be confirmed.
+func (g *group) dispatch(c *command.Call) (read confirm.Read, answered bool) {
+	if r := g.reign.Load(); r != nil && !c.Writes() && r.Range.Contains(c.Key) {
+		if read = (confirm.Read{Call: c, Reign: r.Reign}); r.cached.Read(c) {
+			return read, true
+		}
+	}
+	switch {
+	case !g.admit(c):
+		g.host.turnAway(c, command.Overloaded)
+	case read.Call != nil:
+		g.applier.queue(job{read: read})
+	default:
+		g.mu.Lock()
+		g.inbox.calls = append(g.inbox.calls, c)
+		g.mu.Unlock()
+		g.stepper.Wake()
+	}
+	return confirm.Read{}, false
+}
+
+// finish answers calls that have been applied.
+func (g *group) finish(calls []*command.Call) {
+	for _, c := range calls {
+		if g.discharge(c); c.Status == command.Elsewhere {
+			g.host.reroute(g, c)
+		} else {
+			c.Finish(c.Status)
+		}
+	}
+}
+
+// reroute takes a call whose key has left g. After a split it is most likely next door.
+func (h *Host) reroute(g *group, c *command.Call) {
+	calls, next := []*command.Call{c}, []*group{nil}
+	if h.locate(calls, next); next[0] == g {
+		g.redirect(c) // g's state is being replaced or erased
+	} else {
+		h.Submit(calls)
+	}
+}
+
+// Refuse implements replica.Host.
+func (g *group) Refuse(calls []*command.Call, why command.Status) {
+	for _, c := range calls {
+		if g.discharge(c); why == command.Elsewhere {
+			g.redirect(c)
+		} else {
+			c.Finish(why)
+		}
+	}
+}
+
+// Reroute implements replica.Host.
+func (g *group) Reroute(calls []*command.Call) {
+	for _, c := range calls {
+		g.discharge(c)
+	}
+	g.host.Submit(calls)
+}
+
+// checkClaims answers another node's leaders: see package confirm.
+func (h *Host) checkClaims(b []byte, claims []confirm.Claim) []byte {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	for _, c := range claims {
+		var term uint64
+		if g := h.groups[c.Range]; g != nil && g.self == c.Replica {
+			term = g.term.Load()
+		}
+		b = wire.Bool(b, term != 0 && term <= c.Term)
+	}
+	return b
+}
+
+func (h *Host) denied(id keyspace.RangeID) {
+	if g := h.group(id); g != nil {
+		g.mu.Lock()
+		g.denied = true
+		g.mu.Unlock()
+		g.stepper.Wake()
+	}
+}
+
+// traffic counts a range's commands, and keeps some of their keys to split it by.
+type traffic struct {
+	reads, writes atomic.Uint64
+
+	mu     sync.Mutex
+	keys   []string // a ring, once full
+	oldest int
+}
+
+const (
+	sampleEvery = 61 // a prime, so as not to fall into step with a client's pattern
+	sampleKeys  = 128
+)
+
+func (t *traffic) count(c *command.Call) {
+	counter, n := &t.reads, uint64(len(c.Commands))
+	if c.Writes() {
+		counter = &t.writes
+	}
+	if counter.Add(n)%sampleEvery >= n {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if key := strings.Clone(c.Key); len(t.keys) < sampleKeys {
+		t.keys = append(t.keys, key)
+	} else {
+		t.keys[t.oldest], t.oldest = key, (t.oldest+1)%sampleKeys
+	}
+}
+
+// Sample returns the keys of some recent requests to a range, oldest first, drawn evenly.
+func (h *Host) Sample(id keyspace.RangeID) (keys []string) {
+	g := h.group(id)
+	if g == nil {
+		return nil
+	}
+	t, d := &g.traffic, g.desc.Load()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for i := range t.keys {
+		if key := t.keys[(t.oldest+i)%len(t.keys)]; d.Contains(key) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}

@@ -1,0 +1,97 @@
+package sched
+
+import (
+	"sync"
+	"time"
+)
+
+// Line runs functions on a pool, one at a time, in the order given. State that
+// only a Line's functions touch needs no lock. Callers bound what they queue.
+type Line struct {
+	serial *Serial
+	mu     sync.Mutex
+	queue  []func()
+}
+
+// NewLine returns an empty Line.
+func NewLine(pool Pool) *Line {
+	l := &Line{}
+	l.serial = NewSerial(pool, l.run)
+	return l
+}
+
+// Do queues f.
+func (l *Line) Do(f func()) {
+	l.mu.Lock()
+	l.queue = append(l.queue, f)
+	l.mu.Unlock()
+	l.serial.Wake()
+}
+
+func (l *Line) run() {
+	l.mu.Lock()
+	queue := l.queue
+	l.queue = nil
+	l.mu.Unlock()
+	for _, f := range queue {
+		f()
+	}
+}
+
+// Wheel is one coarse timer that serves all of a node's ranges. What falls due
+// in the same slot runs together, so its messages share frames.
+type Wheel struct {
+	rt   Runtime
+	slot time.Duration
+
+	mu    sync.Mutex
+	next  int64 // the first slot that has not run
+	slots map[int64][]Waker
+}
+
+// Waker is something to be woken. Wake must not block.
+type Waker interface{ Wake() }
+
+// Wake calls f.
+func (f Func) Wake() { f() }
+
+// NewWheel starts a Wheel whose alarms are late by about one slot.
+func NewWheel(rt Runtime, slot time.Duration) *Wheel {
+	w := &Wheel{rt: rt, slot: slot, next: int64(rt.Now() / slot), slots: map[int64][]Waker{}}
+	Every(rt, slot, w.turn)
+	return w
+}
+
+// At wakes x, no sooner than t.
+func (w *Wheel) At(t time.Duration, x Waker) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	slot := max(w.next, int64((t+w.slot-1)/w.slot))
+	w.slots[slot] = append(w.slots[slot], x)
+}
+
+func (w *Wheel) turn() {
+	var due []Waker
+	w.mu.Lock()
+	for now := int64(w.rt.Now() / w.slot); w.next <= now; w.next++ {
+		due = append(due, w.slots[w.next]...)
+		delete(w.slots, w.next)
+	}
+	w.mu.Unlock()
+	for _, x := range due {
+		x.Wake()
+	}
+}
+
+// Pacer spaces work out to a number of bytes a second. One goroutine at a time may use it.
+type Pacer struct {
+	BytesPerSec int64
+	free        time.Duration // when all that was granted will have been paid for
+}
+
+// Delay books that many bytes, and returns how long to wait before using them.
+func (p *Pacer) Delay(now time.Duration, bytes int) time.Duration {
+	start := max(p.free, now)
+	p.free = start + time.Duration(int64(bytes)*int64(time.Second)/p.BytesPerSec)
+	return start - now
+}

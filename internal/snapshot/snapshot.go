@@ -1,0 +1,114 @@
+// Package snapshot moves a range's state from one node to another.
+//
+// The sender offers; the receiver reserves the range's keys, and then asks for
+// one chunk at a time. So each transfer holds a single chunk in memory at each
+// end, a slow disk slows its sender, and any lost message is simply sent again.
+// The state is captured only once the offer has been accepted.
+package snapshot
+
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/peer"
+	"github.com/larchkv/larch/internal/sched"
+	"github.com/larchkv/larch/internal/state"
+	"github.com/larchkv/larch/internal/wire"
+)
+
+const (
+	// maxTransfers bounds each direction. A sender queues more; a receiver refuses them.
+	maxTransfers = 32
+	resendPeriod = 500 * time.Millisecond
+	// senderPatience is how long a sender goes without an answer. A receiver waits
+	// longer, since the sender may be waiting for its apply queue or its turn.
+	senderPatience   = 4 * time.Second
+	receiverPatience = 15 * time.Second
+)
+
+// Outcome is how a transfer ended. The numbers are part of the wire format.
+type Outcome uint8
+
+const (
+	// Failed means that it may be worth trying again.
+	Failed Outcome = iota
+	// Installed means that the replica has this state or a later one, durably.
+	Installed
+	// Lost means that the member can never take a snapshot: its disk or its replica is gone.
+	Lost
+)
+
+// Receiver is the node at the receiving end.
+type Receiver interface {
+	// Reserve makes room for a member's state, or says why not.
+	Reserve(*keyspace.Descriptor, keyspace.ReplicaID) (Reservation, Outcome)
+}
+
+// Reservation keeps a range's keys free for it. Exactly one of its methods is called.
+type Reservation interface {
+	// Install installs the state, and calls done when it has finished with the staging.
+	Install(st *state.Staging, done func(Outcome))
+	Cancel()
+}
+
+// Config is what a Service needs.
+type Config struct {
+	Runtime     sched.Runtime
+	Network     peer.Network
+	Mux         *peer.Mux
+	Store       *state.Store
+	Receiver    Receiver
+	ChunkBytes  int
+	BytesPerSec int64
+	Fatal       func(error) // the store cannot be read
+}
+
+// Service sends and receives a node's snapshots, on one worker each way.
+type Service struct {
+	sender
+	receiver
+}
+
+// New starts a Service.
+func New(cfg Config) *Service {
+	s := &Service{
+		sender: sender{
+			cfg: cfg, line: sched.NewLine(cfg.Runtime.Pool("snapshots-out", 1)),
+			pacer: sched.Pacer{BytesPerSec: cfg.BytesPerSec}, active: map[uint64]*outgoing{},
+		},
+		receiver: receiver{
+			cfg: cfg, line: sched.NewLine(cfg.Runtime.Pool("snapshots-in", 1)), active: map[uint64]*incoming{},
+		},
+	}
+	cfg.Mux.Handle(peer.Snapshot, s.receive)
+	return s
+}
+
+// Every message is its kind, the transfer's random id, and a number.
+type kind uint8
+
+const (
+	offer     kind = iota + 1 // the replica id; then the descriptor
+	want                      // the number of the chunk wanted; also says "still here"
+	chunk                     // its number; then whether it is the last, the Meta if it is the first, and pairs
+	end                       // the Outcome
+	withdrawn                 // the sender has given up
+)
+
+func header(k kind, id, number uint64) []byte {
+	return wire.Uint(wire.Fixed([]byte{byte(k)}, id), number)
+}
+
+func (s *Service) receive(from keyspace.NodeID, message []byte) error {
+	r := wire.Read(message)
+	k, id, number := kind(r.Byte()), r.Fixed(), r.Uint()
+	if r.Err() != nil {
+		return r.Err()
+	}
+	if k == want || k == end {
+		s.sender.line.Do(func() { s.sender.hear(from, k, id, number) })
+	} else {
+		s.receiver.line.Do(func() { s.receiver.hear(from, k, id, number, r) })
+	}
+	return nil
+}
