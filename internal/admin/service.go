@@ -19,6 +19,7 @@ import (
 	"github.com/larchkv/larch/internal/engine"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/multiraft"
+	"github.com/larchkv/larch/internal/replica"
 )
 
 // maxBatch bounds the splits or checks that one call starts. More are refused.
@@ -185,7 +186,7 @@ func troubled(r multiraft.Status, wanted int) bool {
 	}
 	voters := r.Range.Voters()
 	return voters < wanted || voters < len(r.Range.Members) ||
-		slices.ContainsFunc(r.Followers, func(f multiraft.Follower) bool { return !f.Current || f.Lost })
+		slices.ContainsFunc(r.Followers, func(f replica.Follower) bool { return !f.Current || f.Lost })
 }
 
 func (s service) ListReplicas(ctx context.Context, filter *adminpb.ReplicaFilter) (*adminpb.ReplicaList, error) {

@@ -24,7 +24,7 @@ const (
 	Placement                  // a receiver's consent to a move
 	Request                    // commands forwarded to a leader
 	Reply                      // and their answers
-	CatchUp // like Replica, for old entries that a follower missed
+	CatchUp                    // like Replica, for old entries that a follower missed
 	topics
 )
 

@@ -6,6 +6,7 @@ import (
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/multiraft"
 	"github.com/larchkv/larch/internal/placement"
+	"github.com/larchkv/larch/internal/replica"
 )
 
 // silenceLimit is how long a follower may ignore its leader, on a node that is
@@ -74,13 +75,13 @@ func (s *Steward) refresh(w *ward, status *multiraft.Status) {
 }
 
 // follower returns the leader's view of a member, which is blank for one that Raft has yet to hear of.
-func follower(status *multiraft.Status, node keyspace.NodeID) multiraft.Follower {
+func follower(status *multiraft.Status, node keyspace.NodeID) replica.Follower {
 	for _, f := range status.Followers {
 		if f.Node == node {
 			return f
 		}
 	}
-	return multiraft.Follower{}
+	return replica.Follower{}
 }
 
 // busy reports whether the steward is doing something to w.
