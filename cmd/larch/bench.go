@@ -36,7 +36,7 @@ type benchCmd struct {
 
 	Via         string `group:"Generator" help:"The Go client, or the Redis port with or without pipelining: ${enum}." enum:"client,redis,redis-unpipelined" default:"client"`
 	Connections int    `group:"Generator" help:"Connections to the Redis ports. The default is 16 a node, or 2,000 in all unpipelined."`
-	Lanes       int    `group:"Generator" help:"Goroutines that make and check traffic. The default is one for three cores."`
+	Lanes       int    `group:"Generator" help:"Goroutines that make and check traffic. The default is one for two cores."`
 	Quiet       bool   `group:"Generator" help:"Print no line for each second."`
 
 	Shard   int      `group:"Several machines" help:"This machine's number, from 0."`

@@ -33,6 +33,15 @@ type Target interface {
 	Submit(calls []*command.Call)
 }
 
+// Laned is a Target that is cheaper if each lane keeps to its own part of it.
+type Laned interface {
+	Target
+	Lane(i int) Target
+}
+
+// DefaultLanes leaves half of the cores to the target's own goroutines.
+func DefaultLanes() int { return max(1, runtime.GOMAXPROCS(0)/2) }
+
 // Config says what traffic to offer. Only Catalogue.Keys is required.
 type Config struct {
 	Catalogue Catalogue
@@ -86,7 +95,7 @@ func New(target Target, cfg Config) (*Bench, error) {
 	cfg.Profile = cmp.Or(cfg.Profile, Ordinary)
 	cfg.SalePeriod = cmp.Or(cfg.SalePeriod, 30*time.Second)
 	cfg.Shards = cmp.Or(cfg.Shards, 1)
-	cfg.Lanes = cmp.Or(cfg.Lanes, (runtime.GOMAXPROCS(0)+2)/3)
+	cfg.Lanes = cmp.Or(cfg.Lanes, DefaultLanes())
 	cfg.IDWindow = cmp.Or(cfg.IDWindow, 10*time.Minute)
 	if cfg.Watcher == nil {
 		cfg.Watcher = unwatched{}
@@ -97,7 +106,11 @@ func New(target Target, cfg Config) (*Bench, error) {
 	b := &Bench{cfg: cfg}
 	for i := range cfg.Lanes {
 		own := newPartition(cfg.Catalogue.Keys, cfg.Shard+i*cfg.Shards, cfg.Lanes*cfg.Shards)
-		b.lanes = append(b.lanes, newLane(target, &b.cfg, own, &b.wrong, rand.Uint64()))
+		to := target
+		if laned, ok := target.(Laned); ok {
+			to = laned.Lane(i)
+		}
+		b.lanes = append(b.lanes, newLane(to, &b.cfg, own, &b.wrong, rand.Uint64()))
 	}
 	b.report = Report{
 		Catalogue: cfg.Catalogue, Profile: cfg.Profile, Shards: []int{cfg.Shard}, OfShards: cfg.Shards,

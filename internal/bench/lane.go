@@ -16,8 +16,10 @@ import (
 )
 
 const (
-	// tick is the shortest sleep. Waking more often costs more than the commands do.
-	tick = 100 * time.Microsecond
+	// A lane sleeps for at least a tick, since waking costs more than dozens of
+	// commands. The wait counts as latency, so the tick is short while traffic is thin.
+	minTick, maxTick = 100 * time.Microsecond, time.Millisecond
+	maxTickRate      = 150_000 // a lane's commands a second
 	// maxBurst bounds the commands that are sent between two looks at the answers.
 	maxBurst = 1024
 	// maxInFlight bounds a generator's unanswered commands. Further ones stay due, and are sent late.
@@ -37,7 +39,7 @@ func clock() time.Duration { return time.Since(epoch) }
 // a millisecond, and that would be charged to the store as latency. But such a
 // sleeper keeps its processor from other goroutines, so there must be one to spare.
 func (l *lane) nap(d time.Duration) {
-	if l.crowded {
+	if l.crowded || d <= 0 {
 		time.Sleep(d)
 		return
 	}
@@ -109,7 +111,7 @@ func newLane(target Target, cfg *Config, own partition, wrong *wrongAnswers, see
 	l.shop = shop{
 		habits: cfg.Profile.habits(),
 		picker: newPicker(cfg, own, l.rng),
-		ledger: ledger{seed: l.rng.Uint64(), rows: make([]row, own.slots)},
+		ledger: newLedger(l.rng.Uint64(), own.slots),
 	}
 	return l
 }
@@ -206,7 +208,7 @@ func (l *lane) giveUp(o *op) {
 func (l *lane) pump(ctx context.Context, next func() bool) error {
 	l.failure = nil
 	window := walkInFlight / l.cfg.Lanes
-	for more := true; more || l.inFlight > 0; l.nap(tick) {
+	for more := true; more || l.inFlight > 0; l.nap(minTick) {
 		l.collect()
 		for burst := 0; more && l.inFlight < window && burst < maxBurst; burst++ {
 			more = next()

@@ -84,6 +84,15 @@ type ledger struct {
 	spare    []*account
 }
 
+func newLedger(seed uint64, slots int64) ledger {
+	const rowsPerPage = 512
+	rows := make([]row, slots)
+	for i := 0; i < len(rows); i += rowsPerPage {
+		rows[i].count = 0 // takes the page fault now, not during a trial
+	}
+	return ledger{seed: seed, rows: rows}
+}
+
 // open returns a key's account with one more user.
 func (g *ledger) open(slot int64) *account {
 	r := &g.rows[slot]

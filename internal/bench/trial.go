@@ -75,6 +75,7 @@ func (l *lane) offer(ctx context.Context, s *schedule, t *tally) error {
 	}
 	meanGap := float64(time.Second) / (s.Rate * l.picker.share)
 	due, end := float64(s.start)+l.rng.ExpFloat64()*meanGap, float64(s.end)
+	tick := max(minTick, time.Duration(min(1, s.Rate*l.picker.share/maxTickRate)*float64(maxTick)))
 	room := maxInFlight / l.cfg.Lanes
 	for ctx.Err() == nil {
 		l.collect()
@@ -98,9 +99,9 @@ func (l *lane) offer(ctx context.Context, s *schedule, t *tally) error {
 		case due >= end && l.inFlight == 0:
 			return nil
 		case due >= end || l.inFlight >= room:
-			l.nap(time.Millisecond)
+			l.nap(maxTick)
 		case due > now:
-			l.nap(min(max(time.Duration(due)-clock(), tick), retryDelay/4))
+			l.nap(min(max(time.Duration(due), l.now+tick)-clock(), retryDelay/4))
 		}
 	}
 	return ctx.Err()

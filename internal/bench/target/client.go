@@ -3,54 +3,56 @@ package target
 import (
 	"context"
 	"errors"
-	"runtime"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/larchkv/larch/client"
+	"github.com/larchkv/larch/internal/bench"
 	"github.com/larchkv/larch/internal/command"
 )
 
 // Client drives a cluster through the public Go client, as an application would.
-type Client struct {
-	clients []*client.Client
-	turn    atomic.Uint32
-}
+type Client []single
 
-// Dial connects to a cluster. It opens a client for every three cores, because
-// each has one lock and one stream to a node, which no more cores could share.
-func Dial(ctx context.Context, addrs []string) (*Client, error) {
+type single struct{ *client.Client }
+
+// Dial connects to a cluster. It opens a client for each lane, because a client
+// has one lock, and passing that between cores would be the generator's main cost.
+func Dial(ctx context.Context, addrs []string) (Client, error) {
 	return DialWith(ctx, func(ctx context.Context, options ...client.Option) (*client.Client, error) {
 		return client.Dial(ctx, addrs, options...)
 	})
 }
 
 // DialWith is Dial for a caller that has options of its own, such as credentials.
-func DialWith(ctx context.Context, dial func(context.Context, ...client.Option) (*client.Client, error)) (*Client, error) {
+func DialWith(ctx context.Context, dial func(context.Context, ...client.Option) (*client.Client, error)) (Client, error) {
 	const unlimited = 1 << 30 // the generator bounds what is in flight
-	t := &Client{}
-	for range (runtime.GOMAXPROCS(0) + 2) / 3 {
+	var t Client
+	for range bench.DefaultLanes() {
 		c, err := dial(ctx, client.WithMaxPending(unlimited))
 		if err != nil {
 			t.Close()
 			return nil, err
 		}
-		t.clients = append(t.clients, c)
+		t = append(t, single{c})
 	}
 	return t, nil
 }
 
 // Close ends the calls that are under way.
-func (t *Client) Close() {
-	for _, c := range t.clients {
+func (t Client) Close() {
+	for _, c := range t {
 		c.Close()
 	}
 }
 
 // Submit implements bench.Target.
-func (t *Client) Submit(calls []*command.Call) {
-	c := t.clients[t.turn.Add(1)%uint32(len(t.clients))]
+func (t Client) Submit(calls []*command.Call) { t[0].Submit(calls) }
+
+// Lane implements bench.Laned.
+func (t Client) Lane(i int) bench.Target { return t[i%len(t)] }
+
+func (c single) Submit(calls []*command.Call) {
 	var room [128]client.Op
 	for batch := range slices.Chunk(slices.Clone(calls), len(room)) {
 		for i, call := range batch {
