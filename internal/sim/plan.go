@@ -67,6 +67,7 @@ func drawSteward(w *world.World) steward.Tuning {
 	t.SplitBytes = world.Pick(w, t.SplitBytes, t.SplitBytes, 4<<10)
 	t.SplitRate = world.Pick(w, 0, 0, 40.0)
 	t.ReplaceAfter = world.Pick(w, t.ReplaceAfter, w.Between(2*time.Second, 6*time.Second))
+	t.VerifyPeriod = world.Pick(w, t.VerifyPeriod, 5*time.Second)
 	t.Still = w.Chance(0.5)
 	return t
 }

@@ -1,0 +1,87 @@
+package sim
+
+import (
+	"bytes"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+)
+
+func TestOneSeedGivesOneTrace(t *testing.T) {
+	for seed := range uint64(4) {
+		var first, second bytes.Buffer
+		traced, again, untraced := Run(seed, &first), Run(seed, &second), Run(seed, nil)
+		if traced.Digest != again.Digest || traced.Digest != untraced.Digest {
+			t.Errorf("seed %d has digests %x, %x and, without a trace, %x", seed, traced.Digest, again.Digest, untraced.Digest)
+		}
+		a, b := strings.Split(first.String(), "\n"), strings.Split(second.String(), "\n")
+		for i := range min(len(a), len(b)) {
+			if a[i] != b[i] {
+				t.Fatalf("seed %d parts ways at line %d:\n%s\n%s", seed, i+1, a[i], b[i])
+			}
+		}
+	}
+}
+
+func TestBatch(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a batch large enough to reach every rare event is slow under the race detector")
+	}
+	var seeds []uint64
+	for seed := range uint64(200) {
+		seeds = append(seeds, seed+1)
+	}
+	batch := runAll(t, seeds)
+	batch.Print(t.Output())
+	if err := batch.Err(); err != nil {
+		t.Error(err)
+	}
+	if batch.Commands < minCommands*batch.Seeds || batch.Faults < 5*batch.Seeds {
+		t.Error("the seeds have become too easy")
+	}
+}
+
+func TestSeedsThatOnceFailed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow under the race detector")
+	}
+	list, err := os.ReadFile("testdata/failed-seeds")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var seeds []uint64
+	for line := range strings.Lines(string(list)) {
+		numbers, _, _ := strings.Cut(line, "#")
+		for number := range strings.FieldsSeq(numbers) {
+			seed, err := strconv.ParseUint(number, 10, 64)
+			if err != nil {
+				t.Fatal(err)
+			}
+			seeds = append(seeds, seed)
+		}
+	}
+	runAll(t, seeds)
+}
+
+func runAll(t *testing.T, seeds []uint64) *Batch {
+	const lanes = 4
+	results := make([]Result, len(seeds))
+	var running sync.WaitGroup
+	for lane := range lanes {
+		running.Go(func() {
+			for i := lane; i < len(seeds); i += lanes {
+				results[i] = Run(seeds[i], nil)
+			}
+		})
+	}
+	running.Wait()
+	batch := new(Batch)
+	for _, r := range results {
+		if batch.Add(r); r.Failure != "" {
+			t.Errorf("make sim SEED=%d fails %s", r.Seed, r.Failure)
+		}
+	}
+	return batch
+}
