@@ -16,6 +16,7 @@ const (
 	offer                    // rangeID, role, weight, yes (the range is in danger)
 	consent                  // rangeID, role, yes, store, load (without this range's change)
 	withdraw                 // rangeID: the offer is off
+	relieve                  // rangeID: you are about to lead it; finish its move by removing me
 	missing                  // node: to the directory's leader, of a neighbour long absent
 )
 
@@ -79,6 +80,8 @@ func (s *Steward) handle(from keyspace.NodeID, m message) {
 		s.mover.answered(from, m)
 	case withdraw:
 		s.receiver.forget(m.rangeID)
+	case relieve:
+		s.mover.inherit(m.rangeID, from, s.now()+restTime)
 	case missing:
 		s.registrar.suspect(m.node)
 	}

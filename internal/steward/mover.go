@@ -29,10 +29,11 @@ const (
 // mover takes ranges to other copysets and other leaders, a step at a time.
 type mover struct {
 	*Steward
-	plans   []*move // of this round, not yet begun
-	moves   []*move // under way, or just ended
-	sending float64 // the cost of those under way
-	polling bool
+	plans      []*move // of this round, not yet begun
+	moves      []*move // under way, or just ended
+	sending    float64 // the cost of those under way
+	polling    bool
+	inheriting map[keyspace.RangeID]bool
 }
 
 // repair plans a move for each range that is not as it should be: first those
@@ -41,7 +42,7 @@ func (v *mover) repair(led []*ward) {
 	var ranked [3][]*move
 	now := v.now()
 	for _, w := range led {
-		if w.busy() || now < w.restUntil || v.view.Settled(&w.Range) {
+		if w.busy() || now < w.restUntil || v.view.Settled(&w.Range) || v.inheriting[w.ID] {
 			continue
 		}
 		home := v.view.Home(&w.Range)
@@ -160,6 +161,9 @@ func (v *mover) advance(m *move) {
 	case next.Verb == placement.Stuck, unasked, v.now()-m.stepped > stepPatience+seconds(w.bytes()/stepBytesPerSec):
 		v.abandon(m)
 	case next.Verb == placement.HandOver:
+		if m.heir == 0 {
+			v.send(next.Node, message{kind: relieve, rangeID: w.ID})
+		}
 		v.cfg.Host.Transfer(w.ID, next.Node)
 		w.restUntil = v.now() + restTime // lest it look half done, and be undone
 		v.finish(m)
@@ -167,6 +171,30 @@ func (v *mover) advance(m *move) {
 		v.change(m, keyspace.Change{Step: next.Step, Node: next.Node, Store: p.store})
 	case next.Verb == placement.Change:
 		v.change(m, keyspace.Change{Step: next.Step, Node: next.Node})
+	}
+}
+
+// inherit finishes another node's move, once it has handed over the range. Home
+// would find a copyset among the voters too, but if there are two, perhaps not the one meant.
+func (v *mover) inherit(id keyspace.RangeID, from keyspace.NodeID, deadline time.Duration) {
+	delete(v.inheriting, id)
+	status, ok := v.cfg.Host.Replica(id)
+	if !ok || v.now() > deadline {
+		return
+	}
+	if !status.Leading {
+		v.inheriting[id] = true
+		v.after(pollPeriod, func() { v.inherit(id, from, deadline) })
+		return
+	}
+	var to placement.Copyset
+	for _, m := range status.Range.Members {
+		if m.Node != from {
+			to = append(to, m.Node)
+		}
+	}
+	if w := v.ward(&status); !w.busy() {
+		v.begin(newMove(w, to))
 	}
 }
 

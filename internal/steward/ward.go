@@ -36,13 +36,8 @@ func (s *Steward) enrol(replicas []multiraft.Status) (led []*ward) {
 		if !status.Leading {
 			continue
 		}
-		w := s.wards[status.Range.ID]
-		if w == nil {
-			w = &ward{}
-			s.wards[status.Range.ID] = w
-		}
+		w := s.ward(status)
 		w.seen = now
-		s.refresh(w, status)
 		led = append(led, w)
 	}
 	if len(led) < len(s.wards) {
@@ -53,6 +48,17 @@ func (s *Steward) enrol(replicas []multiraft.Status) (led []*ward) {
 		}
 	}
 	return led
+}
+
+// ward returns a range's ward, brought up to date.
+func (s *Steward) ward(status *multiraft.Status) *ward {
+	w := s.wards[status.Range.ID]
+	if w == nil {
+		w = &ward{}
+		s.wards[status.Range.ID] = w
+	}
+	s.refresh(w, status)
+	return w
 }
 
 func (s *Steward) refresh(w *ward, status *multiraft.Status) {

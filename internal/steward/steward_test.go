@@ -1,0 +1,304 @@
+package steward_test
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/directory"
+	"github.com/larchkv/larch/internal/engine"
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/multiraft"
+	"github.com/larchkv/larch/internal/observe"
+	"github.com/larchkv/larch/internal/sim/cluster"
+	"github.com/larchkv/larch/internal/sim/disk"
+	"github.com/larchkv/larch/internal/sim/network"
+	"github.com/larchkv/larch/internal/sim/world"
+	"github.com/larchkv/larch/internal/steward"
+)
+
+const replaceAfter = 20 * time.Second
+
+// fleet is whole nodes in the simulator. Every time in these tests is simulated.
+type fleet struct {
+	*cluster.Cluster
+	t      *testing.T
+	client command.Submitter
+}
+
+func newFleet(t *testing.T, nodes, zones int, tune func(*cluster.Config)) *fleet {
+	t.Parallel()
+	cfg := cluster.Config{
+		Nodes: nodes, Replicas: 3, Zones: zones, Host: multiraft.DefaultTuning(2, 64<<20), Steward: steward.DefaultTuning(),
+		SegmentBytes: 256 << 10, Weather: network.Weather{Delay: time.Millisecond},
+		Latency: 50 * time.Microsecond, SyncTime: time.Millisecond,
+	}
+	cfg.Steward.ReplaceAfter, cfg.Host.FollowerPatience = replaceAfter, replaceAfter
+	if tune != nil {
+		tune(&cfg)
+	}
+	w := world.New(1, nil)
+	if os.Getenv("LARCH_TRACE") != "" {
+		w = world.New(1, t.Output())
+	}
+	f := &fleet{Cluster: cluster.Found(w, cfg), t: t}
+	f.client = f.NewClient()
+	t.Cleanup(func() {
+		if err := f.Failure(); err != nil {
+			t.Error(err)
+		}
+		f.Close()
+	})
+	return f
+}
+
+func key(i int) string { return fmt.Sprintf("k%06d", i) }
+
+// within waits for the cluster to be tidy and for trouble, if given, to return nil.
+func (f *fleet) within(limit time.Duration, trouble func() error) {
+	f.t.Helper()
+	began := f.Now()
+	f.Settle(began+limit, func() error {
+		if err := f.Untidy(); err != nil || trouble == nil {
+			return err
+		}
+		return trouble()
+	})
+	if f.Failure() != nil {
+		f.t.FailNow()
+	}
+	f.t.Logf("settled in %v", f.Now()-began)
+}
+
+func (f *fleet) split(ranges int) {
+	for i := 1; i < ranges; i++ {
+		f.Require("a split", 10*time.Second, func() bool {
+			d := f.RangeOf(key(i))
+			if leader, _ := f.Leader(d.ID); leader != nil && d.Start != key(i) {
+				leader.Do(func(m *engine.Member) { m.Split(key(i), func(error) {}) })
+			}
+			return d.Start == key(i)
+		})
+	}
+}
+
+func (f *fleet) send(key string, c command.Command, done func(*command.Call)) {
+	f.client.Submit([]*command.Call{{Request: command.Request{Key: key, Commands: []command.Command{c}}, Caller: command.CallerFunc(done)}})
+}
+
+func (f *fleet) do(key string, c command.Command) {
+	answered := false
+	f.send(key, c, func(call *command.Call) { answered = call.Status == command.Done })
+	f.Require("an answer for "+key, 10*time.Second, func() bool { return answered })
+}
+
+func (f *fleet) setState(node keyspace.NodeID, state directory.State) {
+	f.Machine(1).Do(func(m *engine.Member) { m.SetState(node, state, func(error) {}) })
+}
+
+func (f *fleet) add() *cluster.Machine {
+	m := f.Add()
+	m.Start()
+	f.Require("a node joins", 10*time.Second, func() bool { return m.Member() != nil })
+	return m
+}
+
+// even is trouble unless these machines, or all, have within 15%, or one, of their mean of replicas and of leaders.
+func (f *fleet) even(machines ...*cluster.Machine) func() error {
+	return func() error {
+		if machines == nil {
+			machines = f.Machines
+		}
+		var counts [2][]float64
+		var means [2]float64
+		for _, m := range machines {
+			health := m.Member().Host.Health()
+			for i, n := range []int{health.Replicas, health.Leaders} {
+				counts[i], means[i] = append(counts[i], float64(n)), means[i]+float64(n)/float64(len(machines))
+			}
+		}
+		for i, mean := range means {
+			for _, n := range counts[i] {
+				if math.Abs(n-mean) > 0.15*mean+1 {
+					return fmt.Errorf("replicas %v, leaders %v", counts[0], counts[1])
+				}
+			}
+		}
+		return nil
+	}
+}
+
+func (f *fleet) without(node keyspace.NodeID) func() error {
+	return func() error {
+		for _, d := range f.Ranges() {
+			if _, member := d.On(node); member {
+				return fmt.Errorf("n%d is still in %v", node, d)
+			}
+		}
+		return nil
+	}
+}
+
+func (f *fleet) count(events ...observe.Event) (n int) {
+	for _, m := range f.Machines {
+		for _, e := range events {
+			n += m.Events[e]
+		}
+	}
+	return n
+}
+
+func (f *fleet) checkStill() {
+	f.t.Helper()
+	f.Run(10 * time.Second)
+	before := f.count(observe.MembersChanged, observe.Elected)
+	f.Run(30 * time.Second)
+	if after := f.count(observe.MembersChanged, observe.Elected); after != before {
+		f.t.Errorf("%d elections and changes of members in a cluster that should be still", after-before)
+	}
+}
+
+func TestRangesSpreadAndANewNodeTakesItsShare(t *testing.T) {
+	f := newFleet(t, 5, 1, nil)
+	f.split(50)
+	f.within(time.Minute, f.even())
+	f.add()
+	f.within(time.Minute, f.even())
+	f.checkStill()
+}
+
+func TestEveryRangeKeepsOneReplicaInEachZone(t *testing.T) {
+	f := newFleet(t, 9, 3, nil)
+	f.split(45)
+	f.within(time.Minute, f.even())
+	for _, d := range f.Ranges() {
+		zones := map[keyspace.NodeID]bool{}
+		for _, m := range d.Members {
+			zones[m.Node%3] = true
+		}
+		if len(zones) != 3 {
+			t.Errorf("%v is in %d zones", d, len(zones))
+		}
+	}
+}
+
+func TestAClusterFoundedOnOneNodeGrowsToThreeReplicas(t *testing.T) {
+	f := newFleet(t, 1, 1, nil)
+	f.split(6)
+	f.add()
+	f.add()
+	f.within(30*time.Second, f.even())
+}
+
+func TestSingleReplicasSpread(t *testing.T) {
+	f := newFleet(t, 4, 1, func(c *cluster.Config) { c.Replicas = 1 })
+	f.split(24)
+	f.within(time.Minute, f.even())
+}
+
+func TestAnEmptiedNodeIsRefilledWithNoSpare(t *testing.T) {
+	f := newFleet(t, 3, 1, nil)
+	f.split(10)
+	f.within(30*time.Second, nil)
+	m := f.Machine(2)
+	m.Kill()
+	m.Disk = disk.New()
+	m.Start()
+	f.Require("it joins again", 10*time.Second, func() bool { return m.Member() != nil })
+	f.within(15*time.Second, f.even())
+}
+
+func TestAnAbsentNodeIsReplacedInTimeAndNoSooner(t *testing.T) {
+	f := newFleet(t, 4, 1, nil)
+	f.split(20)
+	f.within(time.Minute, f.even())
+	f.Run(5 * time.Second)
+	m, changes := f.Machine(2), f.count(observe.MembersChanged)
+	m.LosePower()
+	f.Run(replaceAfter - time.Second)
+	if f.count(observe.MembersChanged) != changes {
+		t.Error("members changed before the node's time was up")
+	}
+	f.within(20*time.Second, f.without(2))
+	m.Start()
+	f.Require("it is back", 10*time.Second, func() bool { return m.Member() != nil })
+	f.within(time.Minute, f.even())
+}
+
+func TestALongPartitionCostsOnlyTheMinorityItsReplicas(t *testing.T) {
+	f := newFleet(t, 4, 1, nil)
+	f.split(20)
+	f.within(time.Minute, f.even())
+	mend := f.Isolate(f.Machine(1))
+	f.Run(2 * replaceAfter)
+	mend()
+	for range 100 {
+		f.Run(100 * time.Millisecond)
+		for _, n := range f.Machine(2).Member().Directory.Fleet().Nodes {
+			if n.Gone && n.ID != 1 {
+				t.Fatalf("n%d was taken for gone on the word of a node that was cut off", n.ID)
+			}
+		}
+	}
+	f.within(time.Minute, f.even())
+}
+
+func TestADrainedNodeEmptiesAndFillsAgain(t *testing.T) {
+	f := newFleet(t, 4, 1, nil)
+	f.split(20)
+	f.setState(1, directory.Draining)
+	f.within(30*time.Second, f.without(1))
+	f.setState(2, directory.Draining) // nobody can take over from this one too
+	f.Run(10 * time.Second)
+	f.within(30*time.Second, nil)
+	f.setState(1, directory.Active)
+	f.within(30*time.Second, f.without(2))
+}
+
+func TestLargeRangesSplit(t *testing.T) {
+	const splitBytes, values = 64 << 10, 200
+	f := newFleet(t, 3, 1, func(c *cluster.Config) { c.Steward.SplitBytes = splitBytes })
+	for i := range values {
+		f.do(key(i), command.Command{Op: command.Set, Value: strings.Repeat("x", 2<<10)})
+	}
+	f.within(30*time.Second, func() error {
+		for _, d := range f.Ranges() {
+			if _, s := f.Leader(d.ID); s.Bytes > splitBytes || s.Estimated {
+				return fmt.Errorf("%v has %d bytes", d, s.Bytes)
+			}
+		}
+		return nil
+	})
+	if n := len(f.Ranges()) - 1; n > 16 {
+		t.Errorf("400 KB were split into %d ranges", n)
+	}
+}
+
+func TestWorkGoesOnWithoutTheDirectoryAfterARestart(t *testing.T) {
+	f := newFleet(t, 6, 1, nil)
+	f.split(30)
+	f.within(time.Minute, f.even())
+	f.Run(10 * time.Second)
+	for _, m := range f.Machines {
+		m.Kill()
+	}
+	seat := f.Ranges()[0]
+	lost := []keyspace.NodeID{seat.Members[0].Node, seat.Members[1].Node}
+	for _, m := range f.Machines {
+		if m.ID != lost[0] && m.ID != lost[1] {
+			m.Start()
+		}
+	}
+	f.Run(5 * time.Second)
+	f.client = f.Machine(seat.Members[2].Node).Door()
+	for _, d := range f.Ranges()[2:] {
+		_, first := d.On(lost[0])
+		if _, second := d.On(lost[1]); !first || !second {
+			f.do(d.Start, command.Command{Op: command.Incr, N: 1})
+		}
+	}
+}
