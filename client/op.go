@@ -90,7 +90,7 @@ func Get(key string) Op { return Op{key, command.Command{Op: command.Get}} }
 // Exists fills Found.
 func Exists(key string) Op { return Op{key, command.Command{Op: command.Exists}} }
 
-// Set fills nothing.
+// Set fills Found, which is always true.
 func Set(key string, value []byte) Op { return SetIf(key, value, Condition{}) }
 
 // SetIf fills Found, with whether the value was stored.
