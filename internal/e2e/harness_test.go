@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/redis/go-redis/v9"
+	"github.com/redis/go-redis/v9/logging"
 
 	"github.com/larchkv/larch/internal/admin"
 	"github.com/larchkv/larch/internal/devcluster"
@@ -22,6 +23,8 @@ import (
 
 // patience is the longest that Larch promises anything to take.
 const patience = time.Minute
+
+func init() { logging.Disable() } // go-redis would report each dial to a node that we killed
 
 type cluster struct {
 	*devcluster.Cluster

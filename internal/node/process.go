@@ -38,7 +38,7 @@ func FitProcess(cores int, memoryBytes int64) int {
 		debug.SetGCPercent(gcPercent)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(memoryBytes / 100 * goSharePercent)
+		debug.SetMemoryLimit(memoryBytes / 100 * (goSharePercent - outsideHeapPercent))
 	}
 	return runtime.GOMAXPROCS(0)
 }
