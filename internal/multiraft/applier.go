@@ -169,9 +169,7 @@ func (a *applier) showProgress() {
 	a.bytes.Store(meta.Bytes)
 	a.holds.Store(int64(a.machine.Holds()))
 	a.estimated.Store(meta.Estimated)
-	if meta.Applied.Index%64 == 0 || meta.Applied.Index == a.machine.Saved() {
-		a.group.host.cfg.Clock.Observe(meta.Now) // this is how cluster time survives a restart of every node
-	}
+	a.group.host.cfg.Clock.Observe(meta.Now) // this is how cluster time survives a restart of every node
 }
 
 // tidy saves the machine if it has gathered enough, sets an alarm if it has

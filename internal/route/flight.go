@@ -208,7 +208,16 @@ func (r *Router) judge(w *work, f *flight, a *attempt) {
 		}
 		f.call.Results = append(f.call.Results[:0], a.Results...)
 		r.land(w, f, command.Done, "")
-	case command.Stale, command.Invalid:
+	case command.Stale:
+		if !r.cfg.Clock.LeaptSince(a.Born) {
+			r.land(w, f, a.Status, a.Reason)
+			break
+		}
+		// It was dated wrongly, or else the whole machine stood still. We cannot
+		// tell which, so we may neither date it again nor forbid the caller to retry.
+		f.status, f.reason = command.Unavailable, "the command was dated before this process knew the cluster's time"
+		r.giveUp(w, f)
+	case command.Invalid:
 		r.land(w, f, a.Status, a.Reason)
 	case command.Unauthenticated, command.Forbidden:
 		f.status, f.reason = a.Status, a.Reason
@@ -222,7 +231,7 @@ func (r *Router) judge(w *work, f *flight, a *attempt) {
 		}
 	case command.Early:
 		if !f.doubt {
-			f.call.Born = r.cfg.Clock.Now() - (r.now(w) - f.started)
+			f.call.Born = max(0, r.cfg.Clock.Now()-(r.now(w)-f.started))
 		}
 		f.status, f.reason = command.Unavailable, "the command was dated ahead of the cluster's clock"
 		r.retry(w, f, nil)

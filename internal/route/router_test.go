@@ -446,3 +446,17 @@ func TestGather(t *testing.T) {
 		}
 	}
 }
+
+func TestWriteDatedByAClockThatWasBehindMayBeRetried(t *testing.T) {
+	var w *world
+	w = newWorld(route.Config{}, func(_ keyspace.NodeID, c *command.Call) {
+		w.clock.Observe(2 * time.Hour)
+		c.Finish(command.Stale)
+	})
+	call := &command.Call{Request: command.Request{Key: "k", Commands: []command.Command{{Op: command.Del}}}}
+	call.Caller = command.CallerFunc(func(*command.Call) {})
+	w.Submit([]*command.Call{call})
+	if call.Status != command.Unavailable || len(w.copies) != 1 {
+		t.Errorf("ended %v after %d copies, want a retryable refusal after one", call.Status, len(w.copies))
+	}
+}

@@ -15,7 +15,11 @@ import (
 type ClusterClock struct {
 	rt     Runtime
 	offset atomic.Int64 // cluster time less local time
+	leapt  atomic.Int64 // the reading that the last leap reached
 }
+
+// leastLeap is more than readings differ by the delays of messages.
+const leastLeap = 20 * time.Millisecond
 
 // NewClusterClock returns a clock that reads zero.
 func NewClusterClock(rt Runtime) *ClusterClock {
@@ -30,11 +34,20 @@ func (c *ClusterClock) Now() time.Duration { return c.rt.Now() + time.Duration(c
 // Observe moves the clock forward to t, if it is behind.
 func (c *ClusterClock) Observe(t time.Duration) {
 	heard := int64(t - c.rt.Now())
-	for old := c.offset.Load(); heard > old && !c.offset.CompareAndSwap(old, heard); {
-		old = c.offset.Load()
+	for old := c.offset.Load(); heard > old; old = c.offset.Load() {
+		if c.offset.CompareAndSwap(old, heard) && heard-old > int64(leastLeap) {
+			c.leapt.Store(int64(t))
+		}
 	}
 }
 
+// LeaptSince reports whether the clock has turned out to be behind since it gave
+// a reading, as it is after a start. The reading then looks older than it is.
+func (c *ClusterClock) LeaptSince(reading time.Duration) bool { return int64(reading) < c.leapt.Load() }
+
 // Reset sets the clock to t, even backwards. Only clients do that, when told
 // that they are ahead: a cluster's time stands still while all of it is down.
-func (c *ClusterClock) Reset(t time.Duration) { c.offset.Store(int64(t - c.rt.Now())) }
+func (c *ClusterClock) Reset(t time.Duration) {
+	c.offset.Store(int64(t - c.rt.Now()))
+	c.leapt.Store(min(c.leapt.Load(), int64(t)))
+}

@@ -10,8 +10,6 @@ import (
 	"github.com/larchkv/larch/internal/steward"
 )
 
-const memoryBytes = 64 << 20
-
 // plan is what a seed settles before it starts.
 type plan struct {
 	cluster.Config
@@ -49,7 +47,7 @@ func drawPlan(w *world.World) plan {
 
 // drawHost draws thresholds so small that saves, flushes, trims and snapshots collide all the time.
 func drawHost(w *world.World) multiraft.Tuning {
-	t := multiraft.DefaultTuning(world.Pick(w, 1, 2, 4), memoryBytes)
+	t := multiraft.DefaultTuning(world.Pick(w, 1, 2, 4), world.Pick[int64](w, 4<<10, 256<<10))
 	t.IDWindow = world.Pick(w, t.IDWindow, w.Between(4*time.Second, 20*time.Second))
 	t.TrimEntries = world.Pick[uint64](w, 3, 10, 30, 200)
 	t.LogBytes = world.Pick[int64](w, 64<<10, 256<<10, 16<<20)

@@ -25,6 +25,8 @@ const (
 	dataDir   = "/data"
 	logDir    = dataDir + "/log/"
 	joinRetry = 500 * time.Millisecond
+
+	storeMemoryBytes = 16 << 20
 )
 
 // ErrSync is for traps that fail a sync. A node may stop because of it.
@@ -60,7 +62,7 @@ func (l *life) open() {
 	e, err := engine.Open(engine.Config{
 		Config: store.Config{
 			FS: m.Disk.Mount(l.useDisk), Dir: dataDir, Marks: l, Runtime: l.process, Observer: l, Logger: l.logger(),
-			Fatal: l.fatal, MemoryBytes: c.Config.Host.MemoryBytes, SegmentBytes: c.Config.SegmentBytes, TunePebble: tame,
+			Fatal: l.fatal, MemoryBytes: storeMemoryBytes, SegmentBytes: c.Config.SegmentBytes, TunePebble: tame,
 		},
 		Addr: m.String(), Zone: m.zone, Host: c.Config.Host, Steward: c.Config.Steward, Mux: mux,
 		Connect: func(self store.Identity, _ func(keyspace.NodeID) string) peer.Network {
@@ -90,6 +92,7 @@ func (l *life) open() {
 func tame(o *pebble.Options) {
 	o.DisableAutomaticCompactions, o.DisableTableStats = true, true
 	o.L0StopWritesThreshold = math.MaxInt32
+	o.MemTableSize = 64 << 20 // memtables start small whatever this is, and half of it would start a flush
 }
 
 // askToJoin asks any node to admit this one, until it is a member.

@@ -69,7 +69,7 @@ func newStory(l line) *story {
 	if testing.Verbose() {
 		trace = l.t.Output()
 	}
-	host := multiraft.DefaultTuning(2, 64<<20)
+	host := multiraft.DefaultTuning(2, 1<<20)
 	host.TrimEntries = arg(l, "trim-entries", host.TrimEntries)
 	host.LogBytes = arg(l, "log-bytes", host.LogBytes)
 	host.SaveBytes = arg(l, "save-bytes", host.SaveBytes)
