@@ -54,9 +54,6 @@ func NewBalancer(v *View) *Balancer {
 	return b
 }
 
-// MeanRate returns the commands a second that a node hereabouts serves.
-func (b *Balancer) MeanRate() float64 { return b.ledUnit[Rate] }
-
 // gain is how much better it is to shift w, that many times, down a gap.
 func gain(w Weight, times float64, gap, unit, friction Weight) (sum float64) {
 	for i := range w {

@@ -89,12 +89,23 @@ func (v *mover) balance(led []*ward) {
 }
 
 // candidates returns the ranges that may be moved for balance, from a random one on. The directory
-// is not among them, so that all know where it is; nor is a range that has just changed, and may split again.
+// is not among them, so that all know where it is; nor is a range that is yet to be measured, or is about to split.
 func (v *mover) candidates(led []*ward) []*ward {
 	now, start := v.now(), v.cfg.Runtime.Random()%uint64(len(led))
-	return slices.DeleteFunc(slices.Concat(led[start:], led[:start]), func(w *ward) bool {
-		return w.busy() || w.IsDirectory() || now < w.restUntil || now < w.changed+v.period/2 || !v.view.Settled(&w.Range)
+	free := slices.DeleteFunc(slices.Concat(led[start:], led[:start]), func(w *ward) bool {
+		unsettled := now < w.restUntil || w.meter.age == 0 || w.trial.key != "" || now < w.changed+v.period/2
+		return w.busy() || w.IsDirectory() || unsettled || !v.view.Settled(&w.Range)
 	})
+	// A few busy ranges can make all the difference, and would seldom be drawn.
+	if mean := v.receiver.current.Led[placement.Rate] / float64(len(led)); mean > 0 {
+		for i, front := 0, 0; i < len(free) && front < maxFruitless/2; i++ {
+			if free[i].meter.smooth > 4*mean {
+				free[i], free[front] = free[front], free[i]
+				front++
+			}
+		}
+	}
+	return free
 }
 
 func (v *mover) dropPlans(which func(*move) bool) { v.plans = slices.DeleteFunc(v.plans, which) }

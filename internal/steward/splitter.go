@@ -15,7 +15,7 @@ const (
 	maxSurveys = 512
 )
 
-// splitter halves the ranges that are too large, and measures those whose size is a guess.
+// splitter halves the ranges that are too large or too hot, and measures those whose size is a guess.
 type splitter struct {
 	*Steward
 	queue     []*ward
@@ -24,6 +24,7 @@ type splitter struct {
 }
 
 func (p *splitter) round(led []*ward) {
+	p.cool(led)
 	var guessed []*ward
 	p.queue = nil
 	for _, w := range led {

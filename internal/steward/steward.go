@@ -50,7 +50,7 @@ type Tuning struct {
 // DefaultTuning suits a server.
 func DefaultTuning() Tuning {
 	return Tuning{
-		SplitBytes: 128 << 20, ReplaceAfter: 10 * time.Minute,
+		SplitBytes: 128 << 20, SplitRate: 500, ReplaceAfter: 10 * time.Minute,
 		VerifyPeriod: 10 * time.Minute, VerifyBytesPerSec: 2 << 20,
 	}
 }

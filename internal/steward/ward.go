@@ -17,6 +17,8 @@ const silenceLimit = 30 * time.Second
 type ward struct {
 	placement.Range
 	estimated bool // its size is a guess
+	meter     meter
+	trial     trial
 
 	seen      time.Duration // the round in which it was last led
 	changed   time.Duration // when it was first led, or its descriptor last changed
@@ -38,6 +40,8 @@ func (s *Steward) enrol(replicas []multiraft.Status) (led []*ward) {
 		}
 		w := s.ward(status)
 		w.seen = now
+		w.meter.read(status.Reads+status.Writes, now)
+		w.Weight[placement.Rate] = w.meter.smooth
 		led = append(led, w)
 	}
 	if len(led) < len(s.wards) {
@@ -64,6 +68,9 @@ func (s *Steward) ward(status *multiraft.Status) *ward {
 func (s *Steward) refresh(w *ward, status *multiraft.Status) {
 	if w.Descriptor == nil || w.Epoch != status.Range.Epoch {
 		w.changed = s.now()
+	}
+	if w.Descriptor != nil && w.End != status.Range.End {
+		w.meter.halve()
 	}
 	w.Descriptor, w.estimated = status.Range, status.Estimated
 	w.Weight[placement.Count], w.Weight[placement.Bytes] = 1, float64(max(status.Bytes, 0))

@@ -1,0 +1,55 @@
+package placement
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/larchkv/larch/internal/keyspace"
+)
+
+func TestWhichTrafficIsWorthASplit(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 6))
+	hotKey := func(percent int) func(int) int {
+		return func(int) int {
+			if random.IntN(100) < percent {
+				return 500
+			}
+			return random.IntN(1000)
+		}
+	}
+	for _, c := range []struct {
+		name     string
+		key      func(i int) int
+		from, to int // where the split may be; nowhere if both are zero
+	}{
+		{"uniform", func(int) int { return random.IntN(1000) }, 400, 600},
+		{"crowded at the end", func(int) int { return 999 - random.IntN(1+random.IntN(100)) }, 970, 990},
+		{"two hot keys", func(i int) int { return 100 + i%2*700 }, 800, 800},
+		{"a warm key", hotKey(30), 500, 510},
+		{"a hot key", hotKey(90), 0, 0},
+		{"only one key", hotKey(100), 0, 0},
+		{"ascending", func(i int) int { return i + random.IntN(50) }, 0, 0},
+		{"descending", func(i int) int { return 999 - i }, 0, 0},
+	} {
+		var samples [2][]string
+		for i := range 512 {
+			samples[i/256] = append(samples[i/256], fmt.Sprintf("%03d", c.key(i)))
+		}
+		key := Halve(keyspace.Span{}, samples[0])
+		splits := key != "" && Divides(keyspace.Span{}, key, samples[1])
+		if splits != (c.to > 0) || splits && (key < fmt.Sprintf("%03d", c.from) || key > fmt.Sprintf("%03d", c.to)) {
+			t.Errorf("%s: splits=%v at %q", c.name, splits, key)
+		}
+	}
+}
+
+func TestABusyClusterIsNotHot(t *testing.T) {
+	v := viewOf(nil, Copyset{1, 2, 3})
+	for _, n := range v.Nodes {
+		n.Led[Rate] = 100_000
+	}
+	if b := NewBalancer(v); b.Hot(2000, 500) || !b.Hot(20_000, 500) {
+		t.Error("a range should be hot only if it stands out")
+	}
+}
