@@ -209,13 +209,13 @@ func (h *Host) denied(id keyspace.RangeID) {
 type traffic struct {
 	reads, writes atomic.Uint64
 
-	mu     sync.Mutex
-	keys   []string // a ring, once full
-	oldest int
+	sampling atomic.Bool
+	mu       sync.Mutex
+	keys     []string
 }
 
 const (
-	sampleEvery = 61 // a prime, so as not to fall into step with a client's pattern
+	sampleEvery = 13 // a prime, so as not to fall into step with a client's pattern
 	sampleKeys  = 128
 )
 
@@ -224,31 +224,26 @@ func (t *traffic) count(c *command.Call) {
 	if c.Writes() {
 		counter = &t.writes
 	}
-	if counter.Add(n)%sampleEvery >= n {
+	if counter.Add(n)%sampleEvery >= n || !t.sampling.Load() {
 		return
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if key := strings.Clone(c.Key); len(t.keys) < sampleKeys {
-		t.keys = append(t.keys, key)
-	} else {
-		t.keys[t.oldest], t.oldest = key, (t.oldest+1)%sampleKeys
-	}
+	t.keys = append(t.keys, strings.Clone(c.Key))
+	t.sampling.Store(len(t.keys) < sampleKeys)
 }
 
-// Sample returns the keys of some recent requests to a range, oldest first, drawn evenly.
+// Sample returns the keys of some of the requests to a range that followed the
+// last call. A range that nobody asks about keeps no keys, or no new ones.
 func (h *Host) Sample(id keyspace.RangeID) (keys []string) {
 	g := h.group(id)
 	if g == nil {
 		return nil
 	}
-	t, d := &g.traffic, g.desc.Load()
+	t := &g.traffic
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for i := range t.keys {
-		if key := t.keys[(t.oldest+i)%len(t.keys)]; d.Contains(key) {
-			keys = append(keys, key)
-		}
-	}
+	keys, t.keys = t.keys, nil
+	t.sampling.Store(true)
 	return keys
 }

@@ -1,7 +1,6 @@
 package steward
 
 import (
-	"strings"
 	"time"
 
 	"github.com/larchkv/larch/internal/placement"
@@ -10,8 +9,9 @@ import (
 const (
 	// rateMemory is about how far back the rate by which ranges are placed looks.
 	rateMemory = 10 * time.Second
-	// trialTime is how long a hot range's traffic must keep to both sides of a key before it is split there.
-	trialTime = time.Second
+	// A sample of a hot range's keys takes at least this long, and has at least this many.
+	sampleTime = 700 * time.Millisecond
+	sampleKeys = 32
 	// maxTrials bounds the hot ranges that are sampled in a round.
 	maxTrials = 64
 )
@@ -40,32 +40,46 @@ func (m *meter) read(commands uint64, now time.Duration) {
 // halve allows for a split, until the next reading.
 func (m *meter) halve() { *m = meter{smooth: m.smooth / 2} }
 
-// trial is a key at which a hot range may be split.
+// trial is the search for a key at which to split a hot range. One sample
+// suggests the key, and a second, taken afterwards, must bear it out.
 type trial struct {
-	key   string
-	since time.Duration
+	since  time.Duration // when the present sample began
+	sample []string
+	key    string
+	taken  int // samples so far
 }
 
-// cool splits the ranges that have been hot, on both sides of one key, for trialTime.
+// cool splits the ranges that stay hot on both sides of one key.
 func (p *splitter) cool(led []*ward) {
 	trials := 0
 	for _, w := range led {
-		if p.cfg.SplitRate == 0 || w.IsDirectory() || !p.balancer.Hot(w.meter.latest, p.cfg.SplitRate) {
-			w.trial = trial{}
-		} else if !w.busy() && trials < maxTrials {
-			trials++
+		rate := w.meter.latest
+		if w.trial != nil {
+			rate *= 2 // so that noise does not end a trial
+		}
+		if p.cfg.SplitRate == 0 || w.IsDirectory() || w.splitting || !p.balancer.Hot(rate, p.cfg.SplitRate) {
+			w.trial = nil
+		} else if trials++; trials <= maxTrials {
 			p.try(w)
 		}
 	}
 }
 
 func (p *splitter) try(w *ward) {
-	sample := p.cfg.Host.Sample(w.ID)
-	switch {
-	case w.trial.key == "" || !placement.Divides(w.Span, w.trial.key, sample):
-		w.trial = trial{key: strings.Clone(placement.Halve(w.Span, sample)), since: p.now()}
-	case p.now()-w.trial.since >= trialTime && p.divisible(w):
-		p.split(w, w.trial.key, "load")
-		w.trial = trial{}
+	keys, now, t := p.cfg.Host.Sample(w.ID), p.now(), w.trial
+	if t == nil {
+		w.trial = &trial{since: now} // those keys are from some earlier trial
+		return
+	}
+	if t.sample = append(t.sample, keys...); now-t.since < sampleTime || len(t.sample) < sampleKeys {
+		return
+	}
+	w.trial = &trial{since: now, key: placement.Halve(w.Span, t.sample), taken: t.taken + 1}
+	borneOut := t.key != "" && placement.Divides(w.Span, t.key, t.sample)
+	if borneOut && !w.busy() && p.divisible(w) && p.balancer.Hot(w.meter.latest, p.cfg.SplitRate) {
+		p.split(w, t.key, "load")
 	}
 }
+
+// cooling reports whether w is hot, and likely to be split in a moment.
+func (w *ward) cooling() bool { return w.trial != nil && w.trial.taken < 2 }

@@ -93,7 +93,7 @@ func (v *mover) balance(led []*ward) {
 func (v *mover) candidates(led []*ward) []*ward {
 	now, start := v.now(), v.cfg.Runtime.Random()%uint64(len(led))
 	free := slices.DeleteFunc(slices.Concat(led[start:], led[:start]), func(w *ward) bool {
-		unsettled := now < w.restUntil || w.meter.age == 0 || w.trial.key != "" || now < w.changed+v.period/2
+		unsettled := now < w.restUntil || w.meter.age == 0 || w.cooling() || now < w.changed+v.period/2
 		return w.busy() || w.IsDirectory() || unsettled || !v.view.Settled(&w.Range)
 	})
 	// A few busy ranges can make all the difference, and would seldom be drawn.

@@ -18,7 +18,7 @@ type ward struct {
 	placement.Range
 	estimated bool // its size is a guess
 	meter     meter
-	trial     trial
+	trial     *trial
 
 	seen      time.Duration // the round in which it was last led
 	changed   time.Duration // when it was first led, or its descriptor last changed

@@ -1,0 +1,70 @@
+package steward_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/command"
+)
+
+// read sends a thousand reads a second until the test ends.
+func (f *fleet) read(next func(i int) int) {
+	i := 0
+	var burst func()
+	burst = func() {
+		for range 20 {
+			i++
+			f.send(key(next(i)), command.Command{Op: command.Get}, func(c *command.Call) {
+				if c.Status != command.Done {
+					f.Failf("a read ended %v", c.Status)
+				}
+			})
+		}
+		f.After(20*time.Millisecond, burst)
+	}
+	burst()
+}
+
+func TestAHotRangeSplitsAtTheMiddleOfItsTraffic(t *testing.T) {
+	f := newFleet(t, 3, 1, nil)
+	f.within(10*time.Second, nil)
+	f.read(func(int) int { return 5000 + f.IntN(1000) })
+	f.within(5*time.Second, func() error {
+		if len(f.Ranges()) == 2 {
+			return fmt.Errorf("%v is whole", f.Ranges()[1])
+		}
+		return nil
+	})
+	if at := f.Ranges()[1].End; at < key(5300) || at > key(5700) {
+		t.Errorf("it split at %s", at)
+	}
+	f.Run(20 * time.Second)
+	f.checkStill()
+	if n := len(f.Ranges()) - 1; n > 4 {
+		t.Errorf("it went on to make %d ranges", n)
+	}
+}
+
+func TestNoUselessSplits(t *testing.T) {
+	for name, next := range map[string]func(int) int{
+		"one key": func(int) int { return 7 },
+		"mostly one key": func(i int) int {
+			if i%10 == 0 {
+				return i * 7 % 1000
+			}
+			return 500
+		},
+		"ascending": func(i int) int { return i },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, 3, 1, nil)
+			f.within(10*time.Second, nil)
+			f.read(next)
+			f.Run(30 * time.Second)
+			if len(f.Ranges()) != 2 {
+				t.Errorf("it split: %v", f.Ranges())
+			}
+		})
+	}
+}
