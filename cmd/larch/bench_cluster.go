@@ -57,7 +57,7 @@ func (f *benchClusterFlags) open(ctx context.Context) (*benchCluster, error) {
 
 func (c *benchCluster) start(ctx context.Context, f *benchClusterFlags) (err error) {
 	cfg := devcluster.Config{
-		Dir: f.Dir, Nodes: f.Nodes, MemoryBytes: int64(f.Memory),
+		Dir: f.Dir, Certs: f.Certs.dir, Nodes: f.Nodes, MemoryBytes: int64(f.Memory),
 		Flags: append([]string{"--id-window", f.IDWindow.String()}, f.NodeFlag...),
 	}
 	if cfg.Dir == "" {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -10,20 +11,41 @@ import (
 
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/admin"
+	"github.com/larchkv/larch/internal/certs"
 )
 
 // clusterFlags are embedded by every verb that talks to a cluster.
 type clusterFlags struct {
-	Addr []string `help:"Addresses of some of the cluster's nodes." default:"127.0.0.1:7400" placeholder:"HOST:PORT"`
+	Addr  []string    `help:"Addresses of some of the cluster's nodes." default:"127.0.0.1:7400" placeholder:"HOST:PORT"`
+	Certs certsFolder `help:"Use TLS, with this folder's ca.crt and any node's or admin's certificate in it." placeholder:"DIR"`
+	Token string      `help:"Token to present; it needs --certs. The variable keeps it out of the process list."`
 	outputFlags
 }
 
 // admin returns an admin client, which the caller must close.
-func (f clusterFlags) admin() *admin.Client { return admin.NewClient(f.Addr) }
+func (f clusterFlags) admin() *admin.Client {
+	return admin.NewClient(f.Addr, admin.Credentials(f.Certs.config, f.Token)...)
+}
 
 // dial returns a data client, which the caller must close.
 func (f clusterFlags) dial(ctx context.Context, options ...client.Option) (*client.Client, error) {
+	if f.Certs.config != nil {
+		options = append(options, client.WithTLS(f.Certs.config), client.WithToken(f.Token))
+	}
 	return client.Dial(ctx, f.Addr, options...)
+}
+
+// certsFolder is a flag that names a folder made by `larch cert`.
+type certsFolder struct {
+	dir    string
+	config *tls.Config // nil if there is none
+}
+
+func (f *certsFolder) UnmarshalText(text []byte) (err error) {
+	if *f = (certsFolder{dir: string(text)}); f.dir != "" {
+		f.config, err = certs.Client(f.dir)
+	}
+	return err
 }
 
 // outputFlags are embedded by every verb that prints a result.

@@ -22,6 +22,7 @@ type initCmd struct {
 func (c *initCmd) Run(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
+	c.Token = "" // none can exist yet; a secure cluster is founded with a node's certificate
 	cluster := c.admin()
 	defer cluster.Close()
 	if err := cluster.AwaitListening(ctx); err != nil {

@@ -31,6 +31,7 @@ type startCmd struct {
 	Zone      string   `help:"Failure zone; a range's replicas are spread over zones." placeholder:"NAME"`
 	Memory    byteSize `help:"Memory budget, such as 8GiB. The default is a quarter of the machine's." placeholder:"SIZE"`
 	Cores     int      `help:"Cores to use. The default is all that the process may." placeholder:"N"`
+	Certs     string   `help:"Folder made by 'larch cert node'. Every port then uses TLS, and clients need tokens." placeholder:"DIR"`
 	Insecure  bool     `help:"Serve off loopback without TLS or tokens."`
 	policyFlags
 
@@ -78,7 +79,7 @@ func (c *startCmd) Run(ctx context.Context) error {
 	}
 	cfg := node.Config{
 		Dir: c.Data, Listen: c.Listen, Resp: c.Resp, HTTP: c.HTTP, Advertise: c.Advertise, Join: c.Join,
-		Zone: c.Zone, Insecure: c.Insecure, MarksDir: c.Marks, Version: version(), Logger: c.logger(),
+		Zone: c.Zone, Certs: c.Certs, Insecure: c.Insecure, MarksDir: c.Marks, Version: version(), Logger: c.logger(),
 		Host: multiraft.DefaultTuning(node.FitProcess(c.Cores, memory), memory), Steward: steward.DefaultTuning(),
 	}
 	cfg.Host.IDWindow, cfg.Steward.SplitBytes, cfg.Steward.ReplaceAfter = c.IDWindow, int64(c.SplitSize), c.ReplaceAfter

@@ -163,7 +163,9 @@ func explain(addr string, err error) error {
 	case strings.Contains(s.Message(), "connection refused"):
 		return fmt.Errorf("nothing listens on %s: is the node running, and is that its --listen address?", addr)
 	case strings.Contains(s.Message(), "server preface"):
-		return fmt.Errorf("%s does not speak gRPC: name a node's --listen address, and use TLS if it does", addr)
+		return fmt.Errorf("%s does not speak gRPC: name a node's --listen address, and give --certs if it has them", addr)
+	case strings.Contains(s.Message(), "authentication handshake failed"):
+		return fmt.Errorf("TLS with %s failed; check that it runs with --certs, from the same authority, for that host: %s", addr, s.Message())
 	default:
 		return fmt.Errorf("%s: %s", addr, s.Message())
 	}

@@ -68,7 +68,8 @@ func toStatus(err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case errors.Is(err, directory.ErrOtherCluster), errors.Is(err, directory.ErrRemoved), errors.Is(err, directory.ErrNoNode):
+	case errors.Is(err, directory.ErrOtherCluster), errors.Is(err, directory.ErrRemoved), errors.Is(err, directory.ErrNoNode),
+		errors.Is(err, errTokenExists):
 		return refusal(err)
 	default:
 		return status.Error(codes.Unavailable, err.Error())

@@ -10,6 +10,7 @@ package devcluster
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -25,6 +26,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchkv/larch/internal/admin"
+	"github.com/larchkv/larch/internal/certs"
 	"github.com/larchkv/larch/internal/node"
 )
 
@@ -53,6 +55,9 @@ type Config struct {
 	MemoryBytes int64
 	Cores       int
 
+	// Certs makes the cluster a secure one. It is a folder with a certificate for 127.0.0.1, which all nodes share.
+	Certs string
+
 	Flags []string // further flags of `larch start`, for every node
 	Env   []string // further NAME=value pairs, for every node
 	// Customize may alter a node, numbered from zero, before it first starts.
@@ -62,6 +67,7 @@ type Config struct {
 // Cluster is a set of node processes. It is safe for concurrent use.
 type Cluster struct {
 	cfg Config
+	tls *tls.Config // nil without Certs
 
 	mu    sync.Mutex
 	nodes []*Node
@@ -95,6 +101,9 @@ func (c *Cluster) launch() error {
 	if err := c.claimFolder(); err != nil {
 		return err
 	}
+	if err := c.loadCerts(); err != nil {
+		return err
+	}
 	ports, err := c.layOut()
 	if err != nil {
 		return err
@@ -111,6 +120,20 @@ func (c *Cluster) launch() error {
 		}
 	}
 	return nil
+}
+
+func (c *Cluster) loadCerts() (err error) {
+	if c.cfg.Certs == "" {
+		// The operator's variable is meant for another cluster.
+		c.cfg.Env = append([]string{"LARCH_CERTS="}, c.cfg.Env...)
+		return nil
+	}
+	if c.cfg.Certs, err = filepath.Abs(c.cfg.Certs); err != nil {
+		return err
+	}
+	c.cfg.Flags = append([]string{"--certs", c.cfg.Certs}, c.cfg.Flags...)
+	c.tls, err = certs.Client(c.cfg.Certs)
+	return err
 }
 
 // claimFolder locks the folder, and removes the manifest of an earlier run.
@@ -247,7 +270,11 @@ func (c *Cluster) Addrs() []string {
 }
 
 // Admin returns a new admin client, which the caller must close.
-func (c *Cluster) Admin() *admin.Client { return admin.NewClient(c.Addrs()) }
+func (c *Cluster) Admin() *admin.Client { return c.adminOf(c.Addrs()...) }
+
+func (c *Cluster) adminOf(addrs ...string) *admin.Client {
+	return admin.NewClient(addrs, admin.Credentials(c.tls, "")...)
+}
 
 // Stop stops every node in good order, and then is like Close.
 func (c *Cluster) Stop() {

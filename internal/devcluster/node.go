@@ -195,7 +195,7 @@ func (n *Node) awaitListening(ctx context.Context) error {
 }
 
 func (n *Node) await(ctx context.Context, state string, reached func(admin.Identity) bool) error {
-	client := admin.NewClient([]string{n.Addr})
+	client := n.cluster.adminOf(n.Addr)
 	defer client.Close()
 	for {
 		// The pid tells our process from another that has taken its port.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -18,7 +19,8 @@ type Config struct {
 	Advertise          string // where others reach Listen, if not at that address
 	Join               []string
 	Zone               string
-	Insecure           bool // serve off loopback without TLS
+	Certs              string // a folder made by `larch cert node`; it turns on TLS and tokens
+	Insecure           bool   // serve off loopback without them
 
 	Host         multiraft.Tuning // with the node's cores and memory
 	Steward      steward.Tuning
@@ -37,14 +39,17 @@ func (c *Config) doors() []door {
 }
 
 func (c *Config) validate() error {
+	if c.Certs != "" && c.Insecure {
+		return errors.New("--certs and --insecure contradict each other: leave one out")
+	}
 	for _, d := range c.doors() {
 		host, _, err := net.SplitHostPort(d.addr)
 		if err != nil {
 			return fmt.Errorf("%s %q is not an address: write it as HOST:PORT", d.flag, d.addr)
 		}
-		if !isLoopback(host) && !c.Insecure {
+		if !isLoopback(host) && c.Certs == "" && !c.Insecure {
 			return fmt.Errorf("%s %s is open to the network, where anyone could read and write: "+
-				"set up TLS and tokens, or pass --insecure", d.flag, d.addr)
+				"turn on TLS and tokens with --certs (see larch cert --help), or pass --insecure", d.flag, d.addr)
 		}
 	}
 	host, port, err := net.SplitHostPort(c.Advertise)

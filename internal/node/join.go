@@ -32,11 +32,9 @@ func (n *node) join(ctx context.Context) error {
 		}
 		return nil
 	}
-	client := admin.NewClient(nil)
-	defer client.Close()
 	complainAt := time.Now().Add(joinQuiet)
 	for delay := minJoinDelay; ; delay = min(2*delay, maxJoinDelay) {
-		final, err := n.askSeeds(ctx, client, seeds)
+		final, err := n.askSeeds(ctx, seeds)
 		if final {
 			return err
 		}
@@ -53,7 +51,9 @@ func (n *node) join(ctx context.Context) error {
 }
 
 // askSeeds makes one round. One seed's refusal is final only if no other admits the node.
-func (n *node) askSeeds(ctx context.Context, client *admin.Client, seeds []string) (final bool, err error) {
+func (n *node) askSeeds(ctx context.Context, seeds []string) (final bool, err error) {
+	client := n.adminClient() // anew each round, since the certificates may have been mended
+	defer client.Close()
 	self, err := n.engine.Profile()
 	if err != nil {
 		return true, err

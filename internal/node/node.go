@@ -39,6 +39,8 @@ const (
 	drainPeriod = 300 * time.Millisecond
 	// stopTimeout bounds a stop, which a stalled disk could otherwise hold up for ever.
 	stopTimeout = 10 * time.Second
+	// minRedisBytes lets even a small node take a pipeline of large values.
+	minRedisBytes = 64 << 20
 )
 
 type node struct {
@@ -46,6 +48,8 @@ type node struct {
 	runtime *sched.System
 	metrics *metrics
 	engine  *engine.Engine
+	limits  connectionLimits
+	security
 
 	listeners struct{ main, resp, http net.Listener }
 	port      *transport.Port
@@ -66,7 +70,10 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := cfg.validate(); err != nil {
 		return err
 	}
-	n := &node{cfg: cfg, runtime: sched.NewSystem(), metrics: newMetrics()}
+	n := &node{cfg: cfg, runtime: sched.NewSystem(), metrics: newMetrics(), limits: limitConnections()}
+	if err := n.secure(); err != nil {
+		return err
+	}
 	if err := n.listen(); err != nil {
 		return err
 	}
@@ -98,7 +105,7 @@ func (n *node) listen() error {
 	// A command that waited in a socket for half the id window must not be dated as new.
 	n.listeners.main = pause.Guard(n.listeners.main, n.cfg.Host.IDWindow/2)
 	n.listeners.resp = pause.Guard(n.listeners.resp, n.cfg.Host.IDWindow/2)
-	n.port = transport.Split(n.listeners.main)
+	n.port = transport.Split(n.listeners.main, n.limits.port)
 	return nil
 }
 
@@ -122,7 +129,7 @@ func (n *node) open() (err error) {
 		Connect: func(self store.Identity, address func(keyspace.NodeID) string) peer.Network {
 			n.network = transport.New(transport.Config{
 				Cluster: self.Cluster, Node: self.Node, Advertise: cfg.Advertise, Address: address,
-				Mux: mux, Logger: cfg.Logger, Gap: transport.DefaultGap,
+				Mux: mux, Logger: cfg.Logger, Gap: transport.DefaultGap, TLS: n.peerTLS,
 			})
 			return n.network
 		},
@@ -138,26 +145,31 @@ func (n *node) fatal(err error) {
 }
 
 func (n *node) becomeMember(m *engine.Member) {
+	n.follow(m.Directory.Cache)
 	n.network.Start(n.port)
-	n.redis = resp.New(resp.Config{Submitter: m.Router, Clock: m.Clock, Logger: n.cfg.Logger, Version: n.cfg.Version})
+	n.redis = resp.New(resp.Config{
+		Submitter: m.Router, Clock: m.Clock, Gate: n.gate, TLS: n.doorTLS, Logger: n.cfg.Logger, Version: n.cfg.Version,
+		MaxConnections: n.limits.redis, MemoryBytes: min(max(n.cfg.Host.MemoryBytes/8, minRedisBytes), resp.DefaultMemoryBytes),
+	})
 	n.door.Store(&rpc.Node{Host: m.Host, Router: m.Router, Directory: m.Directory.Cache, Clock: m.Clock})
 	n.cfg.Logger.Info("member of a cluster", "cluster", fmt.Sprintf("%x", m.Cluster), "node", m.Node)
 }
 
 // serve opens the doors. Each server runs until stop closes it.
 func (n *node) serve() {
-	n.grpc = grpc.NewServer(rpc.ServerOptions()...)
-	rpc.Register(n.grpc, rpc.Config{Node: n.door.Load})
+	guard, authorize := n.grpcGuard()
+	n.grpc = grpc.NewServer(append(rpc.ServerOptions(), guard...)...)
+	rpc.Register(n.grpc, rpc.Config{Node: n.door.Load, Authorize: authorize})
 	admin.Register(n.grpc, admin.Node{
 		Engine: n.engine, Resp: n.advertised(n.listeners.resp), HTTP: n.advertised(n.listeners.http),
 		Ready: func() bool { return n.unready() == nil },
 	})
 	n.http = n.newHTTPServer()
 	go n.grpc.Serve(n.port)
-	go n.http.Serve(n.listeners.http)
+	go n.serveHTTP()
 	go n.serveRedis()
 	n.cfg.Logger.Info("started", "version", n.cfg.Version, "dir", n.cfg.Dir, "listen", n.cfg.Listen,
-		"resp", n.cfg.Resp, "http", n.cfg.HTTP, "cores", n.cfg.Host.Cores, "memory_mib", n.cfg.Host.MemoryBytes>>20)
+		"resp", n.cfg.Resp, "http", n.cfg.HTTP, "tls", n.ring != nil, "cores", n.cfg.Host.Cores, "memory_mib", n.cfg.Host.MemoryBytes>>20)
 }
 
 // advertised returns where others can reach a listener.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -25,7 +26,7 @@ func (n *node) serveRedis() {
 		case err != nil:
 			time.Sleep(acceptRetry)
 		case n.door.Load() == nil:
-			turnAway(conn)
+			n.turnAway(conn)
 		default:
 			n.redis.Serve(&primed{Listener: n.listeners.resp, first: conn})
 			return
@@ -33,8 +34,11 @@ func (n *node) serveRedis() {
 	}
 }
 
-func turnAway(conn net.Conn) {
+func (n *node) turnAway(conn net.Conn) {
 	defer conn.Close()
+	if n.doorTLS != nil {
+		conn = tls.Server(conn, n.doorTLS)
+	}
 	conn.SetDeadline(time.Now().Add(turnAwayTimeout))
 	fmt.Fprintf(conn, "-TRYAGAIN %v\r\n", engine.ErrNotMember)
 	io.Copy(io.Discard, conn) // closing with input unread would reset the connection, advice and all

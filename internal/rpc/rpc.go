@@ -27,6 +27,11 @@ const (
 	// A fixed window turns off gRPC's bandwidth probing, which costs a ping for each frame of thin traffic.
 	windowBytes = 4 << 20
 
+	// These keep a client that never makes a call from holding a connection, or much memory.
+	handshakeTimeout = 10 * time.Second
+	idleTimeout      = time.Minute
+	maxHeaderBytes   = 16 << 10
+
 	topologyPageBytes = 512 << 10
 )
 
@@ -55,10 +60,12 @@ type Config struct {
 func ServerOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{
 		grpc.MaxRecvMsgSize(frame.MaxBytes + 1<<10),
+		grpc.MaxHeaderListSize(maxHeaderBytes),
+		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
 		grpc.StaticStreamWindowSize(windowBytes),
 		grpc.StaticConnWindowSize(windowBytes),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 20 * time.Second}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: idleTimeout, Time: 30 * time.Second, Timeout: 20 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	}
 }

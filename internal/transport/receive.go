@@ -20,7 +20,7 @@ const (
 )
 
 // serve finishes the handshake, then delivers messages until the connection ends.
-func (n *Network) serve(raw net.Conn, first hello) {
+func (n *Network) serve(raw net.Conn, first hello, known func()) {
 	if !n.enter() {
 		return
 	}
@@ -32,6 +32,7 @@ func (n *Network) serve(raw net.Conn, first hello) {
 		n.complain("refused a connection from a peer", "from", raw.RemoteAddr().String(), "error", err)
 		return
 	}
+	known()
 	raw.SetDeadline(time.Time{})
 	n.remote(h.from).heardFrom(h.address)
 

@@ -21,6 +21,8 @@ import (
 // patience is how long a test waits for what should take milliseconds, or a few seconds.
 const patience = 20 * time.Second
 
+var testLimits = Limits{Strangers: 16, Clients: 2}
+
 type received struct {
 	from    keyspace.NodeID
 	message []byte
@@ -41,7 +43,7 @@ func listen(t testing.TB, address string) *Port {
 	if err != nil {
 		t.Fatal(err)
 	}
-	port := Split(l)
+	port := Split(l, testLimits)
 	t.Cleanup(func() { port.Close() })
 	return port
 }
@@ -323,6 +325,37 @@ func TestPortPassesClientsOn(t *testing.T) {
 	defer conn.Close()
 	if got, _ := io.ReadAll(conn); string(got) != preface {
 		t.Errorf("got %q", got)
+	}
+}
+
+func TestFloodDoesNotShutOutPeers(t *testing.T) {
+	t.Parallel()
+	a, b := startNode(t, 1), startNode(t, 2)
+	a.book.Store(keyspace.NodeID(2), b.address())
+	a.Send(2, peer.Replica, nil)
+	b.next(t)
+
+	const flood = 100
+	var closed atomic.Int64
+	for i := range flood {
+		conn, err := net.Dial("tcp", b.address())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		conn.Write([]byte([]string{"", "PRI", magic}[i%3]))
+		go func() {
+			io.ReadAll(conn)
+			closed.Add(1)
+		}()
+	}
+	a.Send(2, peer.Replica, nil) // on the old connection
+	a.Send(2, peer.Request, nil) // on a new one
+	b.next(t)
+	b.next(t)
+	eventually(t, "all but the clients allowed are closed", func() bool { return closed.Load() >= int64(flood-testLimits.Clients) })
+	if resets := a.resets.Load(); resets > 0 {
+		t.Errorf("%d resets", resets)
 	}
 }
 

@@ -1455,6 +1455,162 @@ func (x *NodeStateRequest) GetState() uint32 {
 	return 0
 }
 
+type TokenList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tokens        []*Token               `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenList) Reset() {
+	*x = TokenList{}
+	mi := &file_admin_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenList) ProtoMessage() {}
+
+func (x *TokenList) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenList.ProtoReflect.Descriptor instead.
+func (*TokenList) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *TokenList) GetTokens() []*Token {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
+type Token struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Role          string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	Prefix        []byte                 `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Token) Reset() {
+	*x = Token{}
+	mi := &file_admin_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Token) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Token) ProtoMessage() {}
+
+func (x *Token) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Token.ProtoReflect.Descriptor instead.
+func (*Token) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Token) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Token) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *Token) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+type PutTokenRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Record        []byte                 `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"` // the role, prefix and hash, as package auth encodes them; empty to revoke
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutTokenRequest) Reset() {
+	*x = PutTokenRequest{}
+	mi := &file_admin_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutTokenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutTokenRequest) ProtoMessage() {}
+
+func (x *PutTokenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutTokenRequest.ProtoReflect.Descriptor instead.
+func (*PutTokenRequest) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *PutTokenRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PutTokenRequest) GetRecord() []byte {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
 var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
@@ -1571,7 +1727,16 @@ const file_admin_proto_rawDesc = "" +
 	"\x06reform\x18\x02 \x01(\bR\x06reform\"<\n" +
 	"\x10NodeStateRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\rR\x05state2\xae\x05\n" +
+	"\x05state\x18\x02 \x01(\rR\x05state\":\n" +
+	"\tTokenList\x12-\n" +
+	"\x06tokens\x18\x01 \x03(\v2\x15.larch.admin.v1.TokenR\x06tokens\"G\n" +
+	"\x05Token\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
+	"\x06prefix\x18\x03 \x01(\fR\x06prefix\"=\n" +
+	"\x0fPutTokenRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record2\xb2\x06\n" +
 	"\x05Admin\x12;\n" +
 	"\bIdentify\x12\x15.larch.admin.v1.Empty\x1a\x18.larch.admin.v1.Identity\x12>\n" +
 	"\x06Pledge\x12\x1d.larch.admin.v1.PledgeRequest\x1a\x15.larch.admin.v1.Empty\x12<\n" +
@@ -1582,7 +1747,10 @@ const file_admin_proto_rawDesc = "" +
 	"\x05Split\x12\x1c.larch.admin.v1.SplitRequest\x1a\x1a.larch.admin.v1.SplitReply\x12D\n" +
 	"\x06Verify\x12\x1d.larch.admin.v1.VerifyRequest\x1a\x1b.larch.admin.v1.VerifyReply\x12@\n" +
 	"\aRecover\x12\x1e.larch.admin.v1.RecoverRequest\x1a\x15.larch.admin.v1.Empty\x12G\n" +
-	"\fSetNodeState\x12 .larch.admin.v1.NodeStateRequest\x1a\x15.larch.admin.v1.Empty2F\n" +
+	"\fSetNodeState\x12 .larch.admin.v1.NodeStateRequest\x1a\x15.larch.admin.v1.Empty\x12>\n" +
+	"\n" +
+	"ListTokens\x12\x15.larch.admin.v1.Empty\x1a\x19.larch.admin.v1.TokenList\x12B\n" +
+	"\bPutToken\x12\x1f.larch.admin.v1.PutTokenRequest\x1a\x15.larch.admin.v1.Empty2F\n" +
 	"\n" +
 	"Membership\x128\n" +
 	"\x04Join\x12\x17.larch.admin.v1.Profile\x1a\x17.larch.admin.v1.WelcomeB1Z/github.com/larchkv/larch/internal/admin/adminpbb\x06proto3"
@@ -1599,7 +1767,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_admin_proto_goTypes = []any{
 	(*Empty)(nil),            // 0: larch.admin.v1.Empty
 	(*Profile)(nil),          // 1: larch.admin.v1.Profile
@@ -1623,7 +1791,10 @@ var file_admin_proto_goTypes = []any{
 	(*Verdict)(nil),          // 19: larch.admin.v1.Verdict
 	(*RecoverRequest)(nil),   // 20: larch.admin.v1.RecoverRequest
 	(*NodeStateRequest)(nil), // 21: larch.admin.v1.NodeStateRequest
-	nil,                      // 22: larch.admin.v1.Verdict.SumsEntry
+	(*TokenList)(nil),        // 22: larch.admin.v1.TokenList
+	(*Token)(nil),            // 23: larch.admin.v1.Token
+	(*PutTokenRequest)(nil),  // 24: larch.admin.v1.PutTokenRequest
+	nil,                      // 25: larch.admin.v1.Verdict.SumsEntry
 }
 var file_admin_proto_depIdxs = []int32{
 	1,  // 0: larch.admin.v1.Identity.profile:type_name -> larch.admin.v1.Profile
@@ -1635,34 +1806,39 @@ var file_admin_proto_depIdxs = []int32{
 	9,  // 6: larch.admin.v1.Replica.range:type_name -> larch.admin.v1.Range
 	19, // 7: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
 	9,  // 8: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
-	22, // 9: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
-	0,  // 10: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
-	3,  // 11: larch.admin.v1.Admin.Pledge:input_type -> larch.admin.v1.PledgeRequest
-	4,  // 12: larch.admin.v1.Admin.Found:input_type -> larch.admin.v1.FoundRequest
-	6,  // 13: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
-	0,  // 14: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.Empty
-	12, // 15: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
-	15, // 16: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
-	17, // 17: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
-	20, // 18: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoverRequest
-	21, // 19: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
-	1,  // 20: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
-	2,  // 21: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
-	0,  // 22: larch.admin.v1.Admin.Pledge:output_type -> larch.admin.v1.Empty
-	0,  // 23: larch.admin.v1.Admin.Found:output_type -> larch.admin.v1.Empty
-	7,  // 24: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
-	11, // 25: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
-	13, // 26: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
-	16, // 27: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
-	18, // 28: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
-	0,  // 29: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
-	0,  // 30: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.Empty
-	5,  // 31: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
-	21, // [21:32] is the sub-list for method output_type
-	10, // [10:21] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	25, // 9: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
+	23, // 10: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
+	0,  // 11: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
+	3,  // 12: larch.admin.v1.Admin.Pledge:input_type -> larch.admin.v1.PledgeRequest
+	4,  // 13: larch.admin.v1.Admin.Found:input_type -> larch.admin.v1.FoundRequest
+	6,  // 14: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
+	0,  // 15: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.Empty
+	12, // 16: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
+	15, // 17: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
+	17, // 18: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
+	20, // 19: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoverRequest
+	21, // 20: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
+	0,  // 21: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
+	24, // 22: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
+	1,  // 23: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
+	2,  // 24: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
+	0,  // 25: larch.admin.v1.Admin.Pledge:output_type -> larch.admin.v1.Empty
+	0,  // 26: larch.admin.v1.Admin.Found:output_type -> larch.admin.v1.Empty
+	7,  // 27: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
+	11, // 28: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
+	13, // 29: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
+	16, // 30: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
+	18, // 31: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
+	0,  // 32: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
+	0,  // 33: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.Empty
+	22, // 34: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
+	0,  // 35: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.Empty
+	5,  // 36: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
+	24, // [24:37] is the sub-list for method output_type
+	11, // [11:24] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -1676,7 +1852,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

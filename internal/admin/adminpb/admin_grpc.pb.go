@@ -29,6 +29,8 @@ const (
 	Admin_Verify_FullMethodName       = "/larch.admin.v1.Admin/Verify"
 	Admin_Recover_FullMethodName      = "/larch.admin.v1.Admin/Recover"
 	Admin_SetNodeState_FullMethodName = "/larch.admin.v1.Admin/SetNodeState"
+	Admin_ListTokens_FullMethodName   = "/larch.admin.v1.Admin/ListTokens"
+	Admin_PutToken_FullMethodName     = "/larch.admin.v1.Admin/PutToken"
 )
 
 // AdminClient is the client API for Admin service.
@@ -41,6 +43,7 @@ const (
 // UNAVAILABLE may pass by itself. FAILED_PRECONDITION will not.
 type AdminClient interface {
 	// Identify, Pledge and Found work on a node that has joined no cluster.
+	// The last two need a node's certificate.
 	Identify(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Identity, error)
 	Pledge(ctx context.Context, in *PledgeRequest, opts ...grpc.CallOption) (*Empty, error)
 	Found(ctx context.Context, in *FoundRequest, opts ...grpc.CallOption) (*Empty, error)
@@ -55,6 +58,10 @@ type AdminClient interface {
 	// Recover acts on the node's replica of a range. It can lose acknowledged writes.
 	Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*Empty, error)
 	SetNodeState(ctx context.Context, in *NodeStateRequest, opts ...grpc.CallOption) (*Empty, error)
+	// ListTokens reads the node's copy, and so says which tokens this node accepts.
+	ListTokens(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*TokenList, error)
+	// PutToken is safe to repeat. It never replaces one token by another.
+	PutToken(ctx context.Context, in *PutTokenRequest, opts ...grpc.CallOption) (*Empty, error)
 }
 
 type adminClient struct {
@@ -165,6 +172,26 @@ func (c *adminClient) SetNodeState(ctx context.Context, in *NodeStateRequest, op
 	return out, nil
 }
 
+func (c *adminClient) ListTokens(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*TokenList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TokenList)
+	err := c.cc.Invoke(ctx, Admin_ListTokens_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) PutToken(ctx context.Context, in *PutTokenRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Admin_PutToken_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -175,6 +202,7 @@ func (c *adminClient) SetNodeState(ctx context.Context, in *NodeStateRequest, op
 // UNAVAILABLE may pass by itself. FAILED_PRECONDITION will not.
 type AdminServer interface {
 	// Identify, Pledge and Found work on a node that has joined no cluster.
+	// The last two need a node's certificate.
 	Identify(context.Context, *Empty) (*Identity, error)
 	Pledge(context.Context, *PledgeRequest) (*Empty, error)
 	Found(context.Context, *FoundRequest) (*Empty, error)
@@ -189,6 +217,10 @@ type AdminServer interface {
 	// Recover acts on the node's replica of a range. It can lose acknowledged writes.
 	Recover(context.Context, *RecoverRequest) (*Empty, error)
 	SetNodeState(context.Context, *NodeStateRequest) (*Empty, error)
+	// ListTokens reads the node's copy, and so says which tokens this node accepts.
+	ListTokens(context.Context, *Empty) (*TokenList, error)
+	// PutToken is safe to repeat. It never replaces one token by another.
+	PutToken(context.Context, *PutTokenRequest) (*Empty, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -228,6 +260,12 @@ func (UnimplementedAdminServer) Recover(context.Context, *RecoverRequest) (*Empt
 }
 func (UnimplementedAdminServer) SetNodeState(context.Context, *NodeStateRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetNodeState not implemented")
+}
+func (UnimplementedAdminServer) ListTokens(context.Context, *Empty) (*TokenList, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListTokens not implemented")
+}
+func (UnimplementedAdminServer) PutToken(context.Context, *PutTokenRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method PutToken not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -430,6 +468,42 @@ func _Admin_SetNodeState_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_ListTokens_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ListTokens(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ListTokens_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ListTokens(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_PutToken_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PutTokenRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).PutToken(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_PutToken_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).PutToken(ctx, req.(*PutTokenRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -476,6 +550,14 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetNodeState",
 			Handler:    _Admin_SetNodeState_Handler,
+		},
+		{
+			MethodName: "ListTokens",
+			Handler:    _Admin_ListTokens_Handler,
+		},
+		{
+			MethodName: "PutToken",
+			Handler:    _Admin_PutToken_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

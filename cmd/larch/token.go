@@ -1,0 +1,90 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/larchkv/larch/internal/auth"
+	"github.com/larchkv/larch/internal/keyspace"
+)
+
+func init() {
+	register(operating, "token", "Make, list and revoke the tokens that clients present.", &tokenCmd{})
+}
+
+type tokenCmd struct {
+	Create tokenCreateCmd `cmd:"" help:"Make a token and print it. It cannot be shown again."`
+	List   tokenListCmd   `cmd:"" help:"List the tokens' names, roles and prefixes."`
+	Revoke tokenRevokeCmd `cmd:"" help:"End a token, on open connections too."`
+}
+
+type tokenCreateCmd struct {
+	clusterFlags
+	Name   string `arg:"" help:"A name for it, such as that of the application."`
+	Role   string `help:"What it allows: read, write or admin." required:"" placeholder:"ROLE"`
+	Prefix string `help:"Allow only the keys that start with this."`
+}
+
+func (c *tokenCreateCmd) Run(ctx context.Context) error {
+	role, err := auth.ParseRole(c.Role)
+	if err != nil {
+		return err
+	}
+	cluster := c.admin()
+	defer cluster.Close()
+	token, behind, err := cluster.CreateToken(ctx, c.Name, auth.Grant{Role: role, Prefix: c.Prefix})
+	if err != nil {
+		return err
+	}
+	if c.Certs.config == nil {
+		fmt.Fprintln(os.Stderr, "This cluster runs without --certs, so it lets everyone in, token or not.")
+	}
+	warnBehind(behind, "refuse")
+	return c.print(fields{"name": c.Name, "role": c.Role, "prefix": c.Prefix, "token": token}, func() { fmt.Println(token) })
+}
+
+func warnBehind(nodes []keyspace.NodeID, verb string) {
+	var names []string
+	for _, id := range nodes {
+		names = append(names, nodeName(id))
+	}
+	if len(names) > 0 {
+		fmt.Fprintf(os.Stderr, "Not confirmed by %s, which may %s the token until back in touch with the cluster.\n", strings.Join(names, ", "), verb)
+	}
+}
+
+type tokenListCmd struct{ clusterFlags }
+
+func (c *tokenListCmd) Run(ctx context.Context) error {
+	cluster := c.admin()
+	defer cluster.Close()
+	tokens, err := cluster.Tokens(ctx)
+	if err != nil {
+		return err
+	}
+	return c.print(tokens, func() {
+		t := newTable("NAME", "ROLE", "PREFIX")
+		for _, token := range tokens {
+			t.row(token.Name, token.Role, legible(token.Prefix))
+		}
+		t.flush()
+	})
+}
+
+type tokenRevokeCmd struct {
+	clusterFlags
+	Name string `arg:"" help:"The token's name."`
+}
+
+func (c *tokenRevokeCmd) Run(ctx context.Context) error {
+	cluster := c.admin()
+	defer cluster.Close()
+	behind, err := cluster.RevokeToken(ctx, c.Name)
+	if err != nil {
+		return err
+	}
+	warnBehind(behind, "accept")
+	return c.print(fields{"name": c.Name, "unconfirmed": append([]keyspace.NodeID{}, behind...)}, func() { fmt.Printf("Revoked %s.\n", c.Name) })
+}

@@ -1,0 +1,136 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/larchkv/larch/internal/admin/adminpb"
+	"github.com/larchkv/larch/internal/auth"
+	"github.com/larchkv/larch/internal/keyspace"
+)
+
+// spreadPatience is how long a node may take to hear that a token was made or revoked.
+const spreadPatience = 10 * time.Second
+
+// Token describes a token. The cluster does not know the token itself.
+type Token struct {
+	Name   string `json:"name"`
+	Role   string `json:"role"`
+	Prefix string `json:"prefix"`
+}
+
+// Tokens lists the tokens in order of name.
+func (c *Client) Tokens(ctx context.Context) ([]Token, error) {
+	list, err := callAny(ctx, c, seedTimeout, adminpb.AdminClient.ListTokens, &adminpb.Empty{})
+	tokens := []Token{}
+	for _, t := range list.GetTokens() {
+		tokens = append(tokens, Token{Name: t.Name, Role: t.Role, Prefix: string(t.Prefix)})
+	}
+	return tokens, err
+}
+
+// CreateToken makes a token here, and sends the cluster only its hash. It waits
+// for every node to accept the token, and returns those that are not known to.
+func (c *Client) CreateToken(ctx context.Context, name string, g auth.Grant) (token string, behind []keyspace.NodeID, err error) {
+	token, record, err := auth.Issue(name, g)
+	if err != nil {
+		return "", nil, err
+	}
+	if behind, err = c.putToken(ctx, name, record); err != nil {
+		return "", nil, err
+	}
+	return token, behind, nil
+}
+
+// RevokeToken waits for every node to refuse a token, and returns those that are not known to.
+func (c *Client) RevokeToken(ctx context.Context, name string) (behind []keyspace.NodeID, err error) {
+	tokens, err := c.Tokens(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if !slices.ContainsFunc(tokens, func(t Token) bool { return t.Name == name }) {
+		return nil, errors.New("no token has that name; larch token list shows the names")
+	}
+	return c.putToken(ctx, name, "")
+}
+
+func (c *Client) putToken(ctx context.Context, name, record string) (behind []keyspace.NodeID, err error) {
+	// The roll comes first, in case the caller is revoking its own token.
+	r, err := c.callRoll(ctx, rollCallTimeout)
+	if err != nil {
+		return nil, err
+	}
+	request := &adminpb.PutTokenRequest{Name: name, Record: []byte(record)}
+	if _, err := callAny(ctx, c, callTimeout, adminpb.AdminClient.PutToken, request); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, spreadPatience)
+	defer cancel()
+	var mu sync.Mutex
+	inParallel(r.nodes, func(id uint32, _ *adminpb.Node) {
+		if r.present[id] == nil || !r.awaitToken(ctx, id, name, record != "") {
+			mu.Lock()
+			defer mu.Unlock()
+			behind = append(behind, keyspace.NodeID(id))
+		}
+	})
+	slices.Sort(behind)
+	return behind, nil
+}
+
+// awaitToken reports whether a node came to have a token, or to lack it.
+func (r *roll) awaitToken(ctx context.Context, node uint32, name string, wanted bool) bool {
+	for {
+		list, err := ask(ctx, r, node, seedTimeout, adminpb.AdminClient.ListTokens, &adminpb.Empty{})
+		has := slices.ContainsFunc(list.GetTokens(), func(t *adminpb.Token) bool { return t.Name == name })
+		// A node that answered the roll and now refuses us has heard that our own token is revoked.
+		if err == nil && has == wanted || !wanted && errors.Is(err, ErrRefused) {
+			return true
+		}
+		if pause(ctx) != nil {
+			return false
+		}
+	}
+}
+
+func (s service) ListTokens(ctx context.Context, _ *adminpb.Empty) (*adminpb.TokenList, error) {
+	m, err := member(ctx, s.Engine)
+	if err != nil {
+		return nil, err
+	}
+	list := &adminpb.TokenList{}
+	for _, rec := range m.Directory.Records(auth.RecordPrefix) {
+		if g, exists := auth.Describe(rec.Value); exists {
+			name := strings.TrimPrefix(rec.Name, auth.RecordPrefix)
+			list.Tokens = append(list.Tokens, &adminpb.Token{Name: name, Role: g.Role.String(), Prefix: []byte(g.Prefix)})
+		}
+	}
+	return list, nil
+}
+
+func (s service) PutToken(ctx context.Context, request *adminpb.PutTokenRequest) (*adminpb.Empty, error) {
+	m, err := member(ctx, s.Engine)
+	if err != nil {
+		return nil, err
+	}
+	record := string(request.Record)
+	if g, _ := auth.Describe(record); record != "" {
+		if err := auth.Validate(request.Name, g); err != nil {
+			return nil, refusal(err)
+		}
+	}
+	return &adminpb.Empty{}, await(ctx, func(done func(error)) {
+		m.Directory.Update(auth.RecordPrefix+request.Name, func(old string) (string, error) {
+			if old != "" && record != "" && old != record {
+				return "", errTokenExists
+			}
+			return record, nil
+		}, done)
+	})
+}
+
+var errTokenExists = errors.New("a token has that name already; revoke it first, or choose another name")

@@ -1,0 +1,205 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
+	grpcpeer "google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
+
+	"github.com/larchkv/larch/internal/admin"
+	"github.com/larchkv/larch/internal/admin/adminpb"
+	"github.com/larchkv/larch/internal/auth"
+	"github.com/larchkv/larch/internal/certs"
+	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/directory"
+	"github.com/larchkv/larch/internal/engine"
+	"github.com/larchkv/larch/internal/rpc"
+	"github.com/larchkv/larch/internal/sched"
+)
+
+// reloadPeriod is how often the folder of certificates is read again.
+const reloadPeriod = 2 * time.Second
+
+// security is what guards a node's doors. In a node without --certs every field is zero, and all is open.
+type security struct {
+	ring    *certs.Ring
+	gate    *auth.Gate
+	doorTLS *tls.Config
+	peerTLS func() *tls.Config
+
+	// tokens mirrors the directory's records of them, so that a check takes no lock.
+	tokens    sync.Map
+	mirroring sync.Mutex
+}
+
+// secure loads the node's certificates, if it has any, and keeps them fresh.
+func (n *node) secure() (err error) {
+	if n.cfg.Certs == "" {
+		return nil
+	}
+	s := &n.security
+	host, _, _ := net.SplitHostPort(n.cfg.Advertise)
+	if s.ring, err = certs.Open(n.cfg.Certs, host); err != nil {
+		return err
+	}
+	s.gate, s.doorTLS, s.peerTLS = &auth.Gate{Record: s.record}, s.ring.Door(), s.ring.Peer
+	n.metrics.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "larch_certificate_expiry_timestamp_seconds", Help: "When this node's certificate runs out.",
+	}, func() float64 { return float64(s.ring.Expires().Unix()) }))
+
+	failures := 0
+	sched.Every(n.runtime, reloadPeriod, func() {
+		changed, err := s.ring.Reload()
+		if failures++; err == nil {
+			failures = 0
+		} else if failures == 2 { // one may be a renewal caught half way
+			n.cfg.Logger.Warn("keeping the certificates in use, since the new ones would not work", "error", err)
+		}
+		if changed {
+			n.cfg.Logger.Info("reloaded the certificates", "expires", s.ring.Expires())
+		}
+	})
+	return nil
+}
+
+func (s *security) record(name string) string {
+	stored, _ := s.tokens.Load(name)
+	value, _ := stored.(string)
+	return value
+}
+
+// follow keeps tokens equal to what a cache holds.
+func (s *security) follow(cache *directory.Cache) {
+	mirror := func(records []command.Record) {
+		s.mirroring.Lock()
+		defer s.mirroring.Unlock()
+		for _, rec := range records {
+			if strings.HasPrefix(rec.Name, auth.RecordPrefix) {
+				s.tokens.Store(rec.Name, cache.Record(rec.Name).Value) // news may come out of order
+			}
+		}
+	}
+	cache.OnChange(mirror)
+	mirror(cache.Records(auth.RecordPrefix))
+}
+
+// adminClient returns a client that speaks as this node.
+func (s *security) adminClient() *admin.Client {
+	if s.ring == nil {
+		return admin.NewClient(nil)
+	}
+	return admin.NewClient(nil, admin.Credentials(s.ring.Peer(), "")...)
+}
+
+// roleFor returns the role that a gRPC method needs. Data calls are then judged command by command.
+func roleFor(method string) auth.Role {
+	switch {
+	case strings.HasPrefix(method, "/larch.v1.Larch/"), strings.HasPrefix(method, "/grpc.reflection."):
+		return auth.Read
+	case strings.HasPrefix(method, "/"+adminpb.Admin_ServiceDesc.ServiceName+"/") &&
+		method != adminpb.Admin_Pledge_FullMethodName && method != adminpb.Admin_Found_FullMethodName:
+		return auth.Admin
+	}
+	return auth.Node
+}
+
+type sessionKey struct{}
+
+// grpcGuard returns what a gRPC server, and the data service on it, need to keep strangers out.
+func (n *node) grpcGuard() ([]grpc.ServerOption, func(context.Context) (rpc.Permit, error)) {
+	if n.gate == nil {
+		return nil, nil
+	}
+	// A tap sees a call's headers before anything is spent on its body; an interceptor does not.
+	return []grpc.ServerOption{grpc.Creds(credentials.NewTLS(n.doorTLS)), grpc.InTapHandle(n.admitCall)}, permit
+}
+
+func (n *node) admitCall(ctx context.Context, call *tap.Info) (context.Context, error) {
+	var state tls.ConnectionState
+	if p, ok := grpcpeer.FromContext(ctx); ok {
+		info, _ := p.AuthInfo.(credentials.TLSInfo)
+		state = info.State
+	}
+	session, err := n.gate.Login(&state, tokenIn(call.Header))
+	if errors.Is(err, auth.ErrBadToken) && n.door.Load() == nil {
+		return ctx, status.Error(codes.Aborted, "TRYAGAIN "+engine.ErrNotMember.Error()) // it knows no tokens yet
+	}
+	var grant auth.Grant
+	if err == nil {
+		grant, err = session.Grant()
+	}
+	if err != nil {
+		return ctx, status.Error(codes.Unauthenticated, "NOAUTH "+err.Error())
+	}
+	if err := grant.Require(roleFor(call.FullMethodName)); err != nil {
+		return ctx, status.Error(codes.PermissionDenied, "NOPERM "+err.Error())
+	}
+	return context.WithValue(ctx, sessionKey{}, session), nil
+}
+
+func tokenIn(header metadata.MD) string {
+	if values := header.Get("authorization"); len(values) > 0 {
+		return strings.TrimPrefix(values[0], "Bearer ")
+	}
+	return ""
+}
+
+// permit asks the session afresh for each request, so that a revocation reaches open streams.
+func permit(ctx context.Context) (rpc.Permit, error) {
+	session, _ := ctx.Value(sessionKey{}).(auth.Session)
+	return func(q *command.Request) (command.Status, string) {
+		grant, err := session.Grant()
+		if err != nil {
+			return command.Unauthenticated, err.Error()
+		}
+		if err := grant.PermitRequest(q); err != nil {
+			return command.Forbidden, err.Error()
+		}
+		return command.Done, ""
+	}, nil
+}
+
+// guardHTTP leaves the probes open, shows metrics to any token, and keeps all else for admins.
+// A browser gives its token as the password of basic authentication.
+func (s *security) guardHTTP(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		needs := auth.Admin
+		switch r.URL.Path {
+		case "/healthz", "/readyz":
+			next.ServeHTTP(w, r)
+			return
+		case "/metrics":
+			needs = auth.Read
+		}
+		_, token, basic := r.BasicAuth()
+		if !basic {
+			token = strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
+		}
+		var grant auth.Grant
+		session, err := s.gate.Login(r.TLS, token)
+		if err == nil {
+			grant, err = session.Grant()
+		}
+		if err != nil {
+			w.Header().Set("WWW-Authenticate", `Basic realm="Larch: give a token as the password"`)
+			http.Error(w, "NOAUTH "+err.Error(), http.StatusUnauthorized)
+		} else if err := grant.Require(needs); err != nil {
+			http.Error(w, "NOPERM "+err.Error(), http.StatusForbidden)
+		} else {
+			next.ServeHTTP(w, r)
+		}
+	})
+}
