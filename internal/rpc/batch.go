@@ -14,7 +14,7 @@ import (
 // bound, or with frame.MaxBacklogBytes of replies unsent, the stream is not read.
 const maxOpenCalls = 1 << 16
 
-// stream serves one Batch call: one goroutine reads it, the handler's own
+// stream serves one Batch call: one goroutine reads it, another
 // writes it, and the host's workers leave replies in between.
 type stream struct {
 	visit
@@ -24,6 +24,8 @@ type stream struct {
 	mu      sync.Mutex
 	room    sync.Cond // for the reader
 	replies frame.Queue
+	sending int // bytes that the writer has taken from replies
+	backlog backlog
 	open    int
 	pinged  bool  // a frame is owed even if there are no replies
 	ended   error // why the reader stopped
@@ -37,12 +39,24 @@ func (s *service) Batch(grpc larchpb.Larch_BatchServer) error {
 	}
 	st := &stream{visit: v, grpc: grpc, wake: make(chan struct{}, 1), pinged: true}
 	st.room.L = &st.mu
-	defer st.update(func() { st.closed = true })
+	st.backlog = backlog{all: &s.backlogs, evicted: make(chan struct{})}
+	defer st.update(func() {
+		st.closed, st.replies = true, frame.Queue{}
+		st.backlog.set(0)
+	})
 	go func() {
 		err := st.read()
 		st.update(func() { st.ended = err })
 	}()
-	return st.write()
+	// Only the handler's return can free a writer whose client does not read.
+	written := make(chan error, 1)
+	go func() { written <- st.write() }()
+	select {
+	case err := <-written:
+		return err
+	case <-st.backlog.evicted:
+		return failure(command.Unknown, "replies were asked for faster than they were read")
+	}
 }
 
 // update changes the stream's state and has both goroutines look at it.
@@ -113,12 +127,23 @@ func (st *stream) Answer(c *command.Call) {
 		c.Range = st.Router.Locate(&c.Request)
 	}
 	st.mu.Lock()
+	if st.closed {
+		st.mu.Unlock()
+		return
+	}
 	first := st.replies.Bytes() == 0
 	st.replies.Answer(c)
+	st.account()
 	st.open--
 	st.mu.Unlock()
 	if first {
 		st.wakeWriter()
+	}
+}
+
+func (st *stream) account() {
+	if !st.closed {
+		st.backlog.set(st.replies.Bytes() + st.sending)
 	}
 }
 
@@ -129,6 +154,8 @@ func (st *stream) write() error {
 	for {
 		st.mu.Lock()
 		sending, st.replies = st.replies, sending
+		st.sending = sending.Bytes()
+		st.account()
 		pinged, ended, open := st.pinged, st.ended, st.open
 		st.pinged = false
 		st.mu.Unlock()
@@ -142,6 +169,9 @@ func (st *stream) write() error {
 			if err := st.grpc.Send(&larchpb.Frame{Entries: entries, ClusterTimeNs: int64(st.Clock.Now())}); err != nil {
 				return err
 			}
+		}
+		if sending.Bytes() > backlogAllowance {
+			st.wakeWriter() // to account for it
 		}
 		sending.Reset()
 

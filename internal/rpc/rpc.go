@@ -78,7 +78,8 @@ func Register(s *grpc.Server, cfg Config) {
 
 type service struct {
 	larchpb.UnimplementedLarchServer
-	cfg Config
+	cfg      Config
+	backlogs backlogs
 }
 
 // visit is one caller's way in.

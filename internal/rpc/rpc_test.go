@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -283,5 +284,38 @@ func TestAClientThatDoesNotReadIsNotRead(t *testing.T) {
 	}
 	if err != io.EOF || served.Load() != frames {
 		t.Fatalf("once it read, %d of %d were served: %v", served.Load(), frames, err)
+	}
+}
+
+func TestClientsThatDoNotReadShareOneBound(t *testing.T) {
+	const streams, calls = 24, frame.MaxBacklogBytes / command.MaxValueBytes
+	var served sync.WaitGroup
+	large := command.Result{Value: strings.Repeat("v", command.MaxValueBytes)}
+	door := serve(t, newNode(t, func(c *command.Call) {
+		answer(c, large)
+		served.Done()
+	}), nil)
+	var requests frame.Queue
+	for range calls {
+		requests.AddRequest(0, &command.Request{Key: "k", Commands: []command.Command{{Op: command.Get}}})
+	}
+	var stalled []larchpb.Larch_BatchClient
+	for range streams {
+		stream, err := door.Batch(t.Context())
+		check(t, err)
+		served.Add(calls)
+		check(t, stream.Send(&larchpb.Frame{Entries: requests.Frames()[0]}))
+		check(t, stream.CloseSend())
+		served.Wait()
+		stalled = append(stalled, stream)
+	}
+	ending := func(stream larchpb.Larch_BatchClient) (err error) {
+		for err == nil {
+			_, err = stream.Recv()
+		}
+		return err
+	}
+	if first, last := ending(stalled[0]), ending(stalled[streams-1]); status.Code(first) != codes.Unknown || last != io.EOF {
+		t.Errorf("the first stream ended with %v and the last with %v", first, last)
 	}
 }
