@@ -33,6 +33,15 @@ test-unit: ## Tests that start no process, under the race detector
 test-processes: ## Tests that -short leaves out: those on real processes above all
 	$(GO) test -count 1 -p 2 -timeout 30m ./...
 
+FUZZTIME ?= 20s
+
+fuzz: ## Run every fuzzer for FUZZTIME; the tests run only their seeds
+	@set -e; for file in $$(grep -rl --include '*_test.go' '^func Fuzz' .); do \
+		for name in $$(sed -n 's/^func \(Fuzz[A-Za-z0-9]*\).*/\1/p' $$file); do \
+			echo $$name; $(GO) test $$(dirname $$file) -run '^$$' -fuzz "^$$name$$" -fuzztime $(FUZZTIME); \
+		done; \
+	done
+
 soak: build ## An hour of faults on real processes; see docs/chaos.md
 	rm -rf out/soak
 	bin/larch chaos --dir out/soak --duration 1h --min-faults 500 --min-splits 2000 --min-snapshots 200
