@@ -2,7 +2,7 @@
 
 GO ?= go
 
-.PHONY: build demo sim test lint test-unit test-processes soak compare clean
+.PHONY: build fuzz demo sim test lint test-unit test-processes soak compare clean
 
 build: ## Build bin/larch, one static binary
 	CGO_ENABLED=0 $(GO) build -trimpath -o bin/larch ./cmd/larch
