@@ -67,7 +67,6 @@ type Config struct {
 // Cluster is a set of node processes. It is safe for concurrent use.
 type Cluster struct {
 	cfg Config
-	tls *tls.Config // nil without Certs
 
 	mu    sync.Mutex
 	nodes []*Node
@@ -101,7 +100,7 @@ func (c *Cluster) launch() error {
 	if err := c.claimFolder(); err != nil {
 		return err
 	}
-	if err := c.loadCerts(); err != nil {
+	if err := c.checkCerts(); err != nil {
 		return err
 	}
 	ports, err := c.layOut()
@@ -122,7 +121,7 @@ func (c *Cluster) launch() error {
 	return nil
 }
 
-func (c *Cluster) loadCerts() (err error) {
+func (c *Cluster) checkCerts() (err error) {
 	if c.cfg.Certs == "" {
 		// The operator's variable is meant for another cluster.
 		c.cfg.Env = append([]string{"LARCH_CERTS="}, c.cfg.Env...)
@@ -132,7 +131,7 @@ func (c *Cluster) loadCerts() (err error) {
 		return err
 	}
 	c.cfg.Flags = append([]string{"--certs", c.cfg.Certs}, c.cfg.Flags...)
-	c.tls, err = certs.Client(c.cfg.Certs)
+	_, err = certs.Client(c.cfg.Certs)
 	return err
 }
 
@@ -273,7 +272,11 @@ func (c *Cluster) Addrs() []string {
 func (c *Cluster) Admin() *admin.Client { return c.adminOf(c.Addrs()...) }
 
 func (c *Cluster) adminOf(addrs ...string) *admin.Client {
-	return admin.NewClient(addrs, admin.Credentials(c.tls, "")...)
+	var config *tls.Config
+	if c.cfg.Certs != "" {
+		config, _ = certs.Client(c.cfg.Certs) // afresh, since they may have been renewed
+	}
+	return admin.NewClient(addrs, admin.Credentials(config, "")...)
 }
 
 // Stop stops every node in good order, and then is like Close.
