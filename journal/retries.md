@@ -44,3 +44,15 @@ takes the lock once a frame. Alternating runs on four cores of a shared, busy ma
 
 That is still slower than one core. One `Client` tops out near 700,000 commands a second here, and a program that
 wants more should use several.
+
+## On a real cluster
+
+Three local nodes on a busy machine, with 128 writers. In three runs of a test that kills and then freezes each node
+in turn, no increment was lost or doubled, and the slowest took 1.55, 1.93 and 1.76 s.
+
+The first version of that test proved less than it seemed to. Its slowest write was too fast to have met a frozen
+leader: it froze a node that had only just restarted, and thawed it once the writers had made progress between
+them. It now freezes every node, until every writer has got on.
+
+In one profile of one node, with 90,000 commands a second offered to the cluster, the gRPC door took about 15% of the
+CPU. Both ends send as soon as they can; a gap between frames has not been tried.
