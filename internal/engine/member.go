@@ -17,8 +17,11 @@ import (
 	"github.com/larchkv/larch/internal/store"
 )
 
-// clockPatience is how long a starting node waits to hear the cluster's time before it goes by its own.
-const clockPatience = 2 * time.Second
+const (
+	// clockPatience is how long a starting node waits to hear the cluster's time before it calls itself ready anyway.
+	clockPatience = 2 * time.Second
+	clockPoll     = 20 * time.Millisecond
+)
 
 // Member is a node that is part of a cluster. Its methods never block.
 type Member struct {
@@ -45,6 +48,7 @@ func assemble(cfg Config, s *store.Store) (*Member, error) {
 	m.Router = route.New(route.Config{Runtime: rt, Clock: m.Clock, Links: forward.New(forward.Config{
 		Self: m.Node, Runtime: rt, Clock: m.Clock, Network: network, Mux: cfg.Mux, Host: local{m}, Locate: local{m}.locate,
 	})})
+	m.Router.AwaitTime()
 	if err := m.open(cfg, s, network); err != nil {
 		return nil, err
 	}
@@ -62,6 +66,7 @@ func assemble(cfg Config, s *store.Store) (*Member, error) {
 	m.Liveness.Start(m.report)
 	m.Directory.Start(m.Router)
 	m.steward.Start()
+	m.awaitTime()
 	return m, nil
 }
 
@@ -145,13 +150,31 @@ func (m *Member) report() liveness.Report {
 }
 
 // Ready reports whether the node can route commands: it has a map of a cluster
-// that has worked, and has heard the time by which to date them.
+// that has worked, and has heard the time by which to date them, or has nobody to hear it from.
 func (m *Member) Ready() bool {
-	heard := len(m.Directory.Fleet().Nodes) == 1 || m.rt.Now()-m.started > clockPatience
+	return (m.knowsTime() || m.rt.Now()-m.started > clockPatience) && m.Directory.Established()
+}
+
+// knowsTime lets the router take writes once there is a reason to believe the
+// clock: a neighbour's beat, or a range that this node can lead by itself.
+func (m *Member) knowsTime() bool {
+	if m.Router.KnowsTime() {
+		return true
+	}
+	heard := len(m.Directory.Fleet().Nodes) == 1 || m.Host.Health().Leaders > 0
 	for _, n := range m.Liveness.All() {
 		heard = heard || n.Boot != 0
 	}
-	return heard && m.Directory.Established()
+	if heard {
+		m.Router.TimeHeard()
+	}
+	return heard
+}
+
+func (m *Member) awaitTime() {
+	if !m.knowsTime() {
+		m.rt.After(clockPoll, m.awaitTime)
+	}
 }
 
 // Split divides the range that holds key, if it is led here; see multiraft.Host.Split.

@@ -87,6 +87,11 @@ func (r *Router) admit(w *work, c *command.Call, timeout time.Duration) Ticket {
 		return Ticket{}
 	}
 
+	if c.Writes() && !resumed && !c.System() && (r.earliest == never || c.Born != 0 && c.Born < r.earliest) {
+		w.finish(c, command.Unavailable, "this node has only just started, and had yet to hear from the others")
+		return Ticket{}
+	}
+
 	now, f := r.now(w), r.spareFlight()
 	r.token.Serial++
 	*f = flight{

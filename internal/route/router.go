@@ -14,6 +14,7 @@ package route
 
 import (
 	"cmp"
+	"math"
 	"sync"
 	"time"
 
@@ -27,6 +28,12 @@ const (
 	DefaultTimeout  = 5 * time.Second
 	DefaultMaxCalls = 1 << 18
 	DefaultMaxBytes = 256 << 20
+)
+
+const (
+	never = time.Duration(math.MaxInt64)
+	// harmlessLag is how far behind a clock may be, and still be well within any id window.
+	harmlessLag = 500 * time.Millisecond
 )
 
 // Links carries calls to nodes.
@@ -75,6 +82,8 @@ type Router struct {
 	spare   []*flight
 	credit  int // see mayPress
 	closed  bool
+	// earliest is the first date that the clock is known to have given rightly.
+	earliest time.Duration
 
 	ticking bool
 	tickAt  time.Duration // if ticking: when the next tick is due
@@ -85,7 +94,7 @@ func New(cfg Config) *Router {
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
 	cfg.MaxCalls = cmp.Or(cfg.MaxCalls, DefaultMaxCalls)
 	cfg.MaxBytes = cmp.Or(cfg.MaxBytes, DefaultMaxBytes)
-	return &Router{cfg: cfg, token: command.Token{Sender: cfg.Runtime.Random() | 1}, credit: maxCredit}
+	return &Router{cfg: cfg, token: command.Token{Sender: cfg.Runtime.Random() | 1}, credit: maxCredit, earliest: -never}
 }
 
 // SetNodes says whom to ask about a key whose range is unknown or out of reach.
@@ -93,6 +102,29 @@ func (r *Router) SetNodes(ids []keyspace.NodeID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.nodes.all = append(r.nodes.all[:0], ids...)
+}
+
+// AwaitTime makes the Router refuse users' writes until TimeHeard. A node that
+// has just started may be any amount behind the cluster's time, and what it
+// dated then would be taken for a command that had been held up.
+func (r *Router) AwaitTime() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.earliest = never
+}
+
+// TimeHeard ends AwaitTime, except for writes that were dated long before now.
+func (r *Router) TimeHeard() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.earliest = min(r.earliest, r.cfg.Clock.Now()-harmlessLag)
+}
+
+// KnowsTime reports whether the Router's clock is fit to date writes.
+func (r *Router) KnowsTime() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.earliest != never
 }
 
 // Learn takes in a range, the directory's included, for those keys of which nothing newer is known.

@@ -288,6 +288,21 @@ func TestEarlyRedatesOnlyWithoutDoubt(t *testing.T) {
 	}
 }
 
+func TestNoWriteIsDatedByAClockThatHasNotBeenSet(t *testing.T) {
+	w := newWorld(route.Config{}, func(_ keyspace.NodeID, c *command.Call) { done(c) })
+	w.AwaitTime()
+	w.submit("a", command.Incr).want(t, command.Unavailable)
+	w.submit("a", command.Get).want(t, command.Done)
+
+	queued := w.call("a", command.Incr)
+	queued.Born = w.clock.Now()
+	w.clock.Observe(2 * time.Hour)
+	w.TimeHeard()
+	w.Submit([]*command.Call{&queued.Call})
+	queued.want(t, command.Unavailable)
+	w.submit("a", command.Incr).want(t, command.Done)
+}
+
 func TestAFrozenNodeIsPaidForOnce(t *testing.T) {
 	frozen, leader := true, keyspace.NodeID(2)
 	w := newWorld(route.Config{}, func(n keyspace.NodeID, c *command.Call) {

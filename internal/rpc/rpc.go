@@ -120,6 +120,9 @@ func (s *service) Topology(ctx context.Context, in *larchpb.TopologyRequest) (*l
 	if err != nil {
 		return nil, err
 	}
+	if !v.Router.KnowsTime() { // and so would misdate a new client's writes
+		return nil, failure(command.Unavailable, "this node has not heard from the others since it started")
+	}
 	records, through := v.Directory.Changes(in.GetSince(), topologyPageBytes)
 	out := &larchpb.TopologyResponse{
 		Version:       max(through, in.GetSince()),
