@@ -50,12 +50,10 @@ func insist(ctx context.Context, f func() error) error {
 
 // judgeRecovery runs from the moment that the last fault ends, with traffic still flowing.
 func (r *run) judgeRecovery(ctx context.Context) {
-	healed := time.Now()
 	err := r.awaitCaughtUp(ctx)
 	if ctx.Err() != nil || !r.ledger.judge(CaughtUp, err) {
 		return
 	}
-	r.ledger.caughtUp(time.Since(healed))
 	if r.lab != nil {
 		r.lab.chores.Wait()
 	}
@@ -68,20 +66,28 @@ func (r *run) judgeRecovery(ctx context.Context) {
 func (r *run) awaitCaughtUp(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, catchUpLimit)
 	defer cancel()
+	healed := time.Now()
+	pursue := func(f func() error) error {
+		return insist(ctx, func() error {
+			err := f()
+			r.ledger.catchingUp(time.Since(healed), err)
+			return err
+		})
+	}
 	var ranges []admin.Range
-	if err := insist(ctx, func() (err error) { ranges, err = r.admin.Ranges(ctx); return err }); err != nil {
+	if err := pursue(func() (err error) { ranges, err = r.admin.Ranges(ctx); return err }); err != nil {
 		return err
 	}
 	var probes errgroup.Group
 	probes.SetLimit(probesAtOnce)
 	for _, rng := range ranges {
-		probes.Go(func() error { return insist(ctx, func() error { return r.probe(ctx, rng) }) })
+		probes.Go(func() error { return pursue(func() error { return r.probe(ctx, rng) }) })
 	}
 	if err := probes.Wait(); err != nil {
 		return err
 	}
 	targets := map[keyspace.RangeID]uint64{}
-	return insist(ctx, func() error {
+	return pursue(func() error {
 		ranges, err := r.admin.Ranges(ctx)
 		if err != nil {
 			return err

@@ -35,6 +35,7 @@ type Report struct {
 	check.Report
 	// SlowestCatchUp is the longest time from healing until every replica was current.
 	SlowestCatchUp float64               `json:"slowest_catch_up_seconds"`
+	LastToCatchUp  string                `json:"last_to_catch_up,omitempty"`
 	Events         map[observe.Event]int `json:"events"` // at least, summed over the nodes
 	Faults         []Fault               `json:"faults"`
 	Timeline       []Second              `json:"timeline"`
@@ -98,9 +99,10 @@ func (r *Report) summary() string {
 type ledger struct {
 	began time.Time
 
-	mu          sync.Mutex
-	report      Report
-	lastHistory []check.Op
+	mu           sync.Mutex
+	report       Report
+	lastHistory  []check.Op
+	latestBehind time.Duration
 }
 
 func newLedger(cfg Config) *ledger {
@@ -149,8 +151,14 @@ func (l *ledger) summary() (text string) {
 	return text
 }
 
-func (l *ledger) caughtUp(took time.Duration) {
-	l.with(func(r *Report) { r.SlowestCatchUp = max(r.SlowestCatchUp, took.Seconds()) })
+// catchingUp notes that some time after a healing, the cluster was found to be current or not.
+func (l *ledger) catchingUp(after time.Duration, behind error) {
+	l.with(func(r *Report) {
+		r.SlowestCatchUp = max(r.SlowestCatchUp, after.Seconds())
+		if behind != nil && after > l.latestBehind {
+			l.latestBehind, r.LastToCatchUp = after, fmt.Sprintf("at %.1f s, %.1f s after healing: %v", r.Seconds, after.Seconds(), behind)
+		}
+	})
 }
 
 func (l *ledger) countEvent(event observe.Event, n int) {
