@@ -43,6 +43,7 @@ type flight struct {
 	tries   int
 	presses int
 	doubt   bool
+	resumed bool // its caller was told Unknown before, and waits to hear that no copy can apply
 
 	// The last refusal, which is the outcome if time runs out.
 	status command.Status
@@ -96,7 +97,7 @@ func (r *Router) admit(w *work, c *command.Call, timeout time.Duration) Ticket {
 	r.token.Serial++
 	*f = flight{
 		call: c, place: len(r.flights), serial: r.token.Serial, bytes: bytes, started: now, deadline: now + timeout,
-		attempt: f.attempt, doubt: resumed, status: command.Unavailable,
+		attempt: f.attempt, doubt: resumed, resumed: resumed, status: command.Unavailable,
 	}
 	r.flights, r.bytes = append(r.flights, f), r.bytes+bytes
 	if c.Writes() && c.Token == (command.Token{}) {
@@ -214,7 +215,7 @@ func (r *Router) judge(w *work, f *flight, a *attempt) {
 		f.call.Results = append(f.call.Results[:0], a.Results...)
 		r.land(w, f, command.Done, "")
 	case command.Stale:
-		if !r.cfg.Clock.LeaptSince(a.Born) {
+		if f.resumed || !r.cfg.Clock.LeaptSince(a.Born) {
 			r.land(w, f, a.Status, a.Reason)
 			break
 		}

@@ -475,3 +475,15 @@ func TestWriteDatedByAClockThatWasBehindMayBeRetried(t *testing.T) {
 		t.Errorf("ended %v after %d copies, want a retryable refusal after one", call.Status, len(w.copies))
 	}
 }
+
+func TestAResumedWriteLearnsThatItIsStaleAfterALeap(t *testing.T) {
+	w := newWorld(route.Config{}, func(keyspace.NodeID, *command.Call) {})
+	o := w.call("a", command.Incr)
+	w.Cancel(w.Start(&o.Call, time.Minute))
+	o.want(t, command.Unknown)
+
+	w.clock.Observe(2 * time.Hour)
+	o.answers, w.serve = 0, script(command.Stale)
+	w.Submit([]*command.Call{&o.Call})
+	o.want(t, command.Stale) // or the Redis port would resubmit it for ever
+}
