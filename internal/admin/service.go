@@ -23,7 +23,7 @@ import (
 )
 
 // maxBatch bounds the splits or checks that one call starts. More are refused.
-const maxBatch = 512
+const maxBatch = 1024
 
 // addresseeKey is metadata that names the node a call is meant for, in case another has taken its address.
 const addresseeKey = "larch-addressee"

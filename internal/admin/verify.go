@@ -15,9 +15,8 @@ import (
 
 // Checksums read whole ranges, so one leader is asked for only so much at a time.
 const (
-	verifyBatchRanges = 128
-	verifyBatchBytes  = 128 << 20
-	verifyTimeout     = 5 * time.Minute
+	verifyBatchBytes = 128 << 20
+	verifyTimeout    = 5 * time.Minute
 )
 
 // ChecksumsDiffer begins the account of the one problem that no outage explains.
@@ -111,7 +110,7 @@ func (a audit) round(ctx context.Context, r *roll) {
 func nextBatch(views []*view) *adminpb.VerifyRequest {
 	request, bytes := &adminpb.VerifyRequest{}, int64(0)
 	for _, v := range views {
-		if len(request.Ranges) == verifyBatchRanges || bytes >= verifyBatchBytes {
+		if len(request.Ranges) == maxBatch || bytes >= verifyBatchBytes {
 			break
 		}
 		request.Ranges, bytes = append(request.Ranges, v.Id), bytes+v.leader.Bytes
