@@ -145,16 +145,16 @@ func (m *model) tend(v *View, led []*modelRange) {
 			m.move(r, v.Home(&r.Range))
 		} else if fruitless++; fruitless > 32 || m.copies > before+maxCopies {
 			continue
-		} else if to := b.Move(&r.Range); to != nil {
-			if b.WorthMoving(r.Weight, len(Newcomers(&r.Range, to)), m.gap(r, to)) {
-				m.move(r, to)
-			}
-			m.eager[v.Self], fruitless = 10, 0
 		} else if heir := b.Transfer(&r.Range); heir != 0 {
 			if b.WorthTransferring(r.Weight, m.loads[r.leader].Led.Plus(-1, m.loads[heir].Led)) {
 				m.lead(r, heir)
 			}
 			fruitless = 0
+		} else if to := b.Move(&r.Range); to != nil {
+			if b.WorthMoving(r.Weight, len(Newcomers(&r.Range, to)), m.gap(r, to)) {
+				m.move(r, to)
+			}
+			m.eager[v.Self], fruitless = 10, 0
 		}
 	}
 }

@@ -122,11 +122,7 @@ func (v *mover) answered(from keyspace.NodeID, answer message) {
 	}
 	if !answer.yes {
 		v.abandon(m)
-		// Its budget is spent, so the round's other plans for it would fare no better.
-		v.dropPlans(func(plan *move) bool {
-			other := plan.party(from)
-			return plan.endangered == m.endangered && other != nil && other.role == p.role
-		})
+		v.crowded[from] = v.now() + crowdedTime
 		return
 	}
 	p.answered, p.store, p.load = true, answer.store, answer.load

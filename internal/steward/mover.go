@@ -18,7 +18,8 @@ const (
 	maxFruitless = 32
 
 	// pollPeriod is how often a move that waits for a follower looks again.
-	pollPeriod = 20 * time.Millisecond
+	pollPeriod  = 20 * time.Millisecond
+	crowdedTime = 100 * time.Millisecond
 	// A move that makes no step in this time, and at this rate, is given up.
 	stepPatience    = time.Minute
 	stepBytesPerSec = 1 << 20
@@ -33,12 +34,14 @@ type mover struct {
 	moves      []*move // under way, or just ended
 	sending    float64 // the cost of those under way
 	polling    bool
+	crowded    map[keyspace.NodeID]time.Duration // until when a node that had no room is not asked again
 	inheriting map[keyspace.RangeID]bool
 }
 
 // repair plans a move for each range that is not as it should be: first those
 // that need no copying, then the directory and those in danger, then the rest.
 func (v *mover) repair(led []*ward) {
+	clear(v.crowded)
 	var ranked [3][]*move
 	now := v.now()
 	for _, w := range led {
@@ -71,17 +74,17 @@ func (v *mover) balance(led []*ward) {
 		if fruitless++; fruitless > maxFruitless {
 			break
 		}
-		if len(v.plans) < maxPlans && v.view.Sound(&w.Range) {
-			if to := v.balancer.Move(&w.Range); to != nil {
-				m := newMove(w, to)
-				m.optional, v.plans, fruitless = true, append(v.plans, m), 0
-				continue
-			}
-		}
 		if transfers < maxTransfers {
 			if heir := v.balancer.Transfer(&w.Range); heir != 0 {
 				v.begin(newTransfer(w, v.cfg.Node, heir))
 				transfers, fruitless = transfers+1, 0
+				continue
+			}
+		}
+		if len(v.plans) < maxPlans && v.view.Sound(&w.Range) {
+			if to := v.balancer.Move(&w.Range); to != nil {
+				m := newMove(w, to)
+				m.optional, v.plans, fruitless = true, append(v.plans, m), 0
 			}
 		}
 	}
@@ -110,27 +113,32 @@ func (v *mover) candidates(led []*ward) []*ward {
 
 func (v *mover) dropPlans(which func(*move) bool) { v.plans = slices.DeleteFunc(v.plans, which) }
 
-// admit begins as many of the planned moves as the budget allows.
+// admit begins as many of the planned moves as its own budget and the receivers' allow.
 func (v *mover) admit() {
-	for len(v.plans) > 0 && (v.sending == 0 || v.sending+v.plans[0].cost() <= sendBudgetBytes) {
-		m := v.plans[0]
-		v.plans = v.plans[1:]
+	now, blocked := v.now(), false
+	v.dropPlans(func(m *move) bool {
+		if blocked = blocked || v.sending > 0 && v.sending+m.cost() > sendBudgetBytes; blocked {
+			return false
+		}
+		if slices.ContainsFunc(m.parties, func(p party) bool { return p.role == take && now < v.crowded[p.node] }) {
+			return false
+		}
 		if !m.ward.busy() && m.ward.Epoch == m.epoch {
 			v.begin(m)
 		}
-	}
+		return true
+	})
 }
 
 func (v *mover) begin(m *move) {
 	m.ward.move, m.began, m.stepped = m, v.now(), v.now()
 	v.moves, v.sending = append(v.moves, m), v.sending+m.cost()
 	v.offer(m)
-	v.advance(m)
 	v.pollSoon()
 }
 
 func (v *mover) pollSoon() {
-	if v.polling || len(v.moves) == 0 {
+	if v.polling || len(v.moves)+len(v.plans) == 0 {
 		return
 	}
 	v.polling = true

@@ -114,7 +114,7 @@ func New(cfg Config) *Steward {
 	s.report.Store(new(string))
 	s.lookout = lookout{Steward: s, told: map[keyspace.NodeID]told{}}
 	s.receiver = receiver{Steward: s, promises: map[keyspace.RangeID]promise{}}
-	s.mover = mover{Steward: s, inheriting: map[keyspace.RangeID]bool{}}
+	s.mover = mover{Steward: s, crowded: map[keyspace.NodeID]time.Duration{}, inheriting: map[keyspace.RangeID]bool{}}
 	s.splitter = splitter{Steward: s}
 	s.verifier = verifier{Steward: s}
 	s.registrar = registrar{Steward: s, suspects: map[keyspace.NodeID]suspicion{}}
@@ -164,6 +164,7 @@ func (s *Steward) round() {
 	s.publish(led)
 	s.registrar.round()
 	if len(led) == 0 || len(s.view.Sets) == 0 {
+		s.mover.plans = nil
 		return
 	}
 	s.cfg.Directory.StockRangeIDs()
