@@ -34,8 +34,9 @@ answers at once, with 20 million keys and 500 ranges, on eight cores of a shared
 | | 700,000 | all | 21 | 5.9 |
 | | 1,000,000 | 703,000 | 1,200 | 6.0 |
 
-That is about 8 µs a command, spread thinly over cache misses: a command is touched by the lane, the router and the
-stream's reader, on different cores. At 30,000 a second, first touches of the ledger's pages had been 17% of all time.
+That is about 8 µs a command, and short of the million a second that eight cores were meant to give. (That server's
+answers were made up, so the figure includes counting about half of them as wrong.) The profile is flat, and looks like
+cache misses: a command is touched by the lane, the router and the stream's reader, on different cores. At 30,000 a second, first touches of the ledger's pages had been 17% of all time.
 
 ## The peers
 
