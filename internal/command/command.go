@@ -100,6 +100,9 @@ func (c *Command) Validate(key string) error {
 }
 
 func (c *Command) validateArguments() error {
+	if c.If != Always && c.Op != Set && c.Op != StockSet {
+		return errors.New("only a set or a stock-take can have a condition")
+	}
 	switch c.Op {
 	case Get, Exists, StockGet, Lookup, Del, Incr, StockAdd, Commit, Release, Publish:
 	case Scan, Holds:
