@@ -47,6 +47,8 @@ func (r *Replica) Status() Status {
 		for _, m := range r.unheard() {
 			s.Waiting = append(s.Waiting, m.Node)
 		}
+	} else if r.stranded() {
+		s.Waiting = []keyspace.NodeID{r.vouched.at}
 	}
 	if r.leadership == nil {
 		return s

@@ -31,6 +31,7 @@ const askPeriod = 500 * time.Millisecond
 type verdict struct {
 	term uint64
 	end  raftlog.EntryID
+	at   keyspace.NodeID // whose log ended there
 }
 
 type inquiry struct {
@@ -120,16 +121,27 @@ func (r *Replica) hear(m *Message) {
 	q.answered[m.From] = true
 	q.term = max(q.term, m.Term)
 	if q.end.Before(m.End) {
-		q.end = m.End
+		q.end, q.at = m.End, m.Node
 	}
 	if m.Descriptor.Epoch > q.members.Epoch {
 		q.members, q.askAt = m.Descriptor, r.now
 	}
 }
 
-// StopWaiting ends an inquiry with the answers that it has. Unless all are in, that risks acknowledged writes.
+// stranded reports whether we have long been without a leader, while holding out
+// for entries that we lack. The witness who had them may since have lost its disk.
+func (r *Replica) stranded() bool {
+	const patience = 5 * time.Second
+	return r.leader == 0 && !r.mayVoteFor(r.log.Last()) && r.Runtime.Now() > r.leaderlessAt+patience
+}
+
+// StopWaiting ends an inquiry with the answers that it has, or gives up on the entries
+// that a stranded replica holds out for. Unless all is in, that risks acknowledged writes.
 func (r *Replica) StopWaiting() {
 	if r.inquiry == nil {
+		if r.stranded() {
+			r.vouched.end = r.log.Last()
+		}
 		return
 	}
 	r.step(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: new(r.inquiry.term + 1)})

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"github.com/larchkv/larch/internal/engine"
@@ -55,7 +54,7 @@ func (r *run) excuseLostWitness() {
 	}
 	for _, m := range r.Machines {
 		for _, s := range m.Replicas() {
-			if m != r.harmed && slices.Contains(s.Waiting, r.harmed.ID) {
+			if m != r.harmed && len(s.Waiting) > 0 {
 				r.Logf("the operator tells %v not to wait in r%d", m, s.Range.ID)
 				m.Events[OperatorNeeded]++
 				m.Do(func(member *engine.Member) { member.Host.StopWaiting(s.Range.ID, func(error) {}) })

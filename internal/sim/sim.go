@@ -149,7 +149,6 @@ func (r *run) recover() {
 		}
 		return nil
 	})
-	r.Logf("every replica is current")
 }
 
 // inspect puts a healthy cluster through what checks are left.

@@ -24,6 +24,7 @@ const (
 	holdPrefix      = 'h'
 	receiptPrefix   = 'i'
 	metaPrefix      = 'm'
+	probePrefix     = 'p' // only ever deleted; see checkSequence
 	tombstonePrefix = 't'
 	valuePrefix     = 'v'
 )

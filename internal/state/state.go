@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -55,7 +56,30 @@ func Open(cfg Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := checkSequence(db); err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
 	return &Store{cfg: cfg, db: db, options: options}, nil
+}
+
+// checkSequence catches the one kind of damage to its manifest that Pebble
+// neither reports nor survives. It takes a bad record for a torn end, which
+// mostly leaves an older state, and that does no harm. But if only the first
+// record is left, it has its tables and not its sequence number: rows are then
+// hidden, and reappear later on top of newer ones.
+func checkSequence(db *pebble.DB) error {
+	probe := db.NewBatch()
+	defer probe.Close()
+	levels, err := db.SSTables()
+	if err := errors.Join(err, probe.Delete([]byte{probePrefix}, nil), probe.Commit(pebble.NoSync)); err != nil {
+		return err
+	}
+	for _, table := range slices.Concat(levels...) {
+		if table.LargestSeqNum >= probe.SeqNum() {
+			return fmt.Errorf("%w: table %v is newer than the manifest that lists it", pebble.ErrCorruption, table.FileNum)
+		}
+	}
+	return nil
 }
 
 func newOptions(cfg Config) *pebble.Options {

@@ -58,7 +58,7 @@ type workCmd struct{}
 func (workCmd) Run() error {
 	// A seed's live heap is small, and its garbage is not.
 	debug.SetGCPercent(-1)
-	debug.SetMemoryLimit(200 << 20)
+	debug.SetMemoryLimit(100 << 20)
 	in, out := json.NewDecoder(bufio.NewReader(os.Stdin)), json.NewEncoder(os.Stdout)
 	for seed := uint64(0); in.Decode(&seed) == nil; {
 		timer := watch()
