@@ -14,7 +14,7 @@ import (
 var faultKinds = []func(*run){
 	(*run).crashNow, (*run).crashAtWrite, (*run).crashAtEvent, (*run).blackout, (*run).failSync, (*run).shutDown,
 	(*run).pause, (*run).freezeClock, (*run).stallPool, (*run).stallAtEvent, (*run).slowDisk, (*run).fillDisk,
-	(*run).isolate, (*run).cutOneWay, (*run).cutAtRandom, (*run).resetLink, (*run).squall,
+	(*run).isolate, (*run).cutOneWay, (*run).cutAtRandom, (*run).resetLink, (*run).squall, (*run).leaveBehind,
 }
 
 // stallPoints are where a task holds no lock that another needs.
@@ -44,9 +44,14 @@ func (r *run) fault(undo func(), format string, args ...any) {
 	r.faults++
 	lasts := r.Spread(20*time.Millisecond, 8*time.Second)
 	r.Logf("FAULT for %v: "+format, append([]any{lasts.Round(time.Millisecond)}, args...)...)
+	r.After(lasts, r.undoLater(undo))
+}
+
+// undoLater has undo called when the storm ends, unless what it returns is called first.
+func (r *run) undoLater(undo func()) func() {
 	undo = sync.OnceFunc(undo)
-	r.After(lasts, undo)
 	r.undos = append(r.undos, undo)
+	return undo
 }
 
 // victim draws a machine, with a liking for leaders.
@@ -72,7 +77,7 @@ func (r *run) trap(e observe.Event, skip int, spring func(*cluster.Machine) erro
 			return spring(m)
 		}}))
 	}
-	r.undos = append(r.undos, remove)
+	r.undoLater(remove)
 }
 
 func (r *run) crash(m *cluster.Machine) error {
@@ -192,4 +197,31 @@ func (r *run) resetLink() {
 func (r *run) squall() {
 	r.Net.Loss, r.Net.Repeat, r.Net.Straggle = r.Float64()/3, r.Float64()/3, r.Float64()/3
 	r.fault(func() { r.Net.Weather = r.plan.Weather }, "a squall: %+v", r.Net.Weather)
+}
+
+// leaveBehind stalls a node's applying, and then cuts it off for long enough to need snapshots.
+// It comes back with the entries of before still queued.
+func (r *run) leaveBehind() {
+	m := r.Any()
+	var wakes []func()
+	remove := m.Set(&cluster.Trap{Event: observe.ApplyStarting, Skip: r.IntN(3), Spring: func() error {
+		r.Wait(func(wake func()) { wakes = append(wakes, wake) })
+		return nil
+	}})
+	unstall := r.undoLater(func() {
+		remove()
+		for _, wake := range wakes {
+			wake()
+		}
+	})
+	r.load.Burst(10)
+	r.After(200*time.Millisecond, func() {
+		if r.storm {
+			r.faults++
+			away := r.Between(2*time.Second, 6*time.Second)
+			r.Logf("FAULT for %v: %v is cut off with a worker stalled", away, m)
+			r.After(away, r.undoLater(r.Isolate(m)))
+			r.After(away+r.Between(0, 2*time.Second), unstall)
+		}
+	})
 }

@@ -36,6 +36,7 @@ type party struct {
 	node     keyspace.NodeID
 	role     role
 	answered bool
+	added    bool // its consent is spent: if the learner is lost, the store that it named is no more
 	store    keyspace.StoreID
 	load     placement.Load
 }

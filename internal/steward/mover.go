@@ -173,7 +173,7 @@ func (v *mover) advance(m *move) {
 		next = v.view.Next(&w.Range, m.to)
 	}
 	p := m.party(next.Node)
-	unasked := next.Step == keyspace.AddLearner && (p == nil || p.role != take)
+	unasked := next.Step == keyspace.AddLearner && (p == nil || p.role != take || p.added)
 	switch {
 	case next.Verb == placement.Arrived:
 		v.finish(m)
@@ -224,6 +224,9 @@ func (v *mover) change(m *move, c keyspace.Change) {
 			m.changing = false
 			if err == nil { // otherwise the next poll sees how things stand
 				m.stepped = v.now()
+				if c.Step == keyspace.AddLearner {
+					m.party(c.Node).added = true
+				}
 				v.advance(m)
 			}
 		})

@@ -72,6 +72,9 @@ func (s *streams) reply(l *life, x *exchange, answer *command.Call) {
 	if !l.process.Alive() {
 		return
 	}
+	if answer.Status == command.Elsewhere && answer.Range == nil {
+		answer.Range = l.member.Router.Locate(&answer.Request)
+	}
 	c, now := s.cluster, l.member.Clock.Now()
 	c.After(c.Net.Transit()+c.Net.Lag(), func() {
 		if s.clock.Observe(now); answer.Status == command.Early {

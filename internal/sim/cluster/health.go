@@ -102,12 +102,20 @@ func (c *Cluster) Verify(id keyspace.RangeID, done func(complete bool)) {
 		done(false)
 		return
 	}
+	ended := false
+	end := func(complete bool) {
+		if !ended {
+			ended = true
+			done(complete)
+		}
+	}
+	leader.life.mourn = append(leader.life.mourn, func() { end(false) })
 	leader.Do(func(m *engine.Member) {
 		m.Host.Verify(id, func(v multiraft.Verdict, err error) {
 			if len(slices.Compact(slices.Sorted(maps.Values(v.Sums)))) > 1 {
 				c.Failf("replicas of r%d differ at applied index %d: %x", id, v.Index, v.Sums)
 			}
-			done(err == nil && len(v.Sums) == len(v.Range.Members))
+			end(err == nil && len(v.Sums) == len(v.Range.Members))
 		})
 	})
 }
