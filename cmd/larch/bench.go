@@ -122,7 +122,7 @@ func (c *benchCmd) dial(ctx context.Context, cluster *benchCluster) (closableTar
 	if c.Connections > 0 {
 		connections = c.Connections
 	}
-	return target.DialRESP(ports, connections, depth), nil
+	return target.RESP{TLS: c.Certs.config, Token: c.Token}.DialAll(ports, connections, depth), nil
 }
 
 // load has every shard split, which is harmless to repeat, so that none loads into ranges that are not yet there.

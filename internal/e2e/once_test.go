@@ -1,11 +1,16 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
+	"io"
+	"net"
+	"os"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/larchkv/larch/internal/devcluster"
 )
@@ -96,4 +101,37 @@ func TestEverySaleCountsOnceThroughKillsAndSplits(t *testing.T) {
 		must(t, n.Start(bounded(t)))
 	}
 	c.verify()
+}
+
+// A Redis command says nothing of its age, so one that waited in a frozen node's socket must never run.
+func TestCommandsThatWaitedThroughAPauseAreDropped(t *testing.T) {
+	const window = 4 * time.Second
+	c := start(t, devcluster.Config{Flags: []string{"--id-window", window.String()}})
+	dial := func() net.Conn {
+		conn, err := net.Dial("tcp", c.Node(0).Resp)
+		must(t, err)
+		t.Cleanup(func() { conn.Close() })
+		must(t, conn.SetDeadline(time.Now().Add(patience)))
+		return conn
+	}
+	open := dial()
+	fmt.Fprint(open, "PING\r\n")
+	_, err := io.ReadFull(open, make([]byte, len("+PONG\r\n")))
+	must(t, err)
+
+	c.Node(0).Pause()
+	time.Sleep(time.Second) // for the signal to land
+	conns := []net.Conn{open, dial(), dial()}
+	for _, conn := range conns {
+		fmt.Fprint(conn, "STOCK.ADD sku 5 delivery\r\n")
+	}
+	time.Sleep(window)
+	c.Node(0).Resume()
+	for i, conn := range conns {
+		if reply, err := io.ReadAll(conn); len(reply) > 0 || errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("connection %d was not closed unread: %q, %v", i, reply, err)
+		}
+	}
+	eventually(t, func() error { return c.ports[0].Ping(t.Context()).Err() })
+	c.script("STOCK.GET sku -> [0 0]")
 }

@@ -3,6 +3,7 @@ package target
 import (
 	"bufio"
 	"bytes"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"strconv"
@@ -24,7 +25,9 @@ const (
 
 // RESP is a server that speaks the Redis protocol and answers as Larch's Redis port does.
 type RESP struct {
-	Addr string
+	Addr  string
+	TLS   *tls.Config // nil for plain TCP
+	Token string      // sent with AUTH, over TLS only
 	// Append encodes a call. The default is Larch's STOCK commands.
 	Append func([]byte, *command.Call) []byte
 	// Barrier, if set, is an encoded command that follows each batch. Unless it
@@ -35,9 +38,15 @@ type RESP struct {
 // DialRESP returns a target with that many connections, spread over the Redis
 // ports of some nodes. Each sends up to depth commands, and waits for their answers.
 func DialRESP(addrs []string, connections, depth int) *Queue {
+	return RESP{}.DialAll(addrs, connections, depth)
+}
+
+// DialAll is DialRESP for servers that are like s but for their addresses.
+func (s RESP) DialAll(addrs []string, connections, depth int) *Queue {
 	q := NewQueue()
 	for i := range connections {
-		RESP{Addr: addrs[i%len(addrs)]}.Serve(q, depth)
+		s.Addr = addrs[i%len(addrs)]
+		s.Serve(q, depth)
 	}
 	return q
 }
@@ -65,15 +74,39 @@ func (c *connection) close() {
 	}
 }
 
+func (c *connection) connect() error {
+	conn, err := net.DialTimeout("tcp", c.Addr, replyTimeout)
+	if err != nil {
+		return err
+	}
+	if c.TLS != nil {
+		config := c.TLS.Clone()
+		config.ServerName, _, _ = net.SplitHostPort(c.Addr)
+		conn = tls.Client(conn, config)
+	}
+	c.conn, c.in = conn, bufio.NewReader(conn)
+	if c.TLS == nil || c.Token == "" {
+		return nil
+	}
+	_ = conn.SetDeadline(time.Now().Add(replyTimeout)) // if it is closed, Write says so
+	if _, err := conn.Write(redcon.AppendAny(nil, []string{"AUTH", c.Token})); err != nil {
+		return err
+	}
+	line, err := c.readLine()
+	if err == nil && line[0] != '+' {
+		err = fmt.Errorf("AUTH was answered %q", line)
+	}
+	return err
+}
+
 func (c *connection) serve(batch []*command.Call) {
 	if c.conn == nil {
-		conn, err := net.DialTimeout("tcp", c.Addr, replyTimeout)
-		if err != nil {
+		if err := c.connect(); err != nil {
+			c.close()
 			Fail(batch, command.Unavailable, err.Error())
 			time.Sleep(redialDelay) // and leave the work to connections that have a server
 			return
 		}
-		c.conn, c.in = conn, bufio.NewReader(conn)
 	}
 	if finished, err := c.exchange(batch); err != nil {
 		c.close()
