@@ -19,6 +19,7 @@ const (
 type splitter struct {
 	*Steward
 	queue     []*ward
+	wanted    bool // the last round found some
 	surveying bool
 	notBefore time.Duration // for a paced survey
 }
@@ -37,6 +38,7 @@ func (p *splitter) round(led []*ward) {
 		}
 	}
 	p.queue = append(p.queue[:min(len(p.queue), maxSurveys)], guessed...)
+	p.wanted = len(p.queue) > 0
 	p.survey()
 }
 

@@ -28,6 +28,8 @@ const (
 	// A round looks at every replica, so rounds grow rarer as replicas grow many.
 	roundPeriod           = 500 * time.Millisecond
 	roundPeriodPerReplica = 25 * time.Microsecond
+	// While nothing happens on the node, they are rarer still.
+	quietPeriodPerReplica = 200 * time.Microsecond
 
 	// maxInbox bounds the messages waiting for the worker. More are dropped, and their senders ask again.
 	maxInbox = 4096
@@ -94,6 +96,8 @@ type Steward struct {
 	// The rest belongs to the worker.
 
 	period     time.Duration // between rounds
+	lastRound  time.Duration
+	lastHealth multiraft.Health
 	view       *placement.View
 	balancer   *placement.Balancer
 	wards      map[keyspace.RangeID]*ward
@@ -123,7 +127,7 @@ func New(cfg Config) *Steward {
 }
 
 // Start begins the rounds.
-func (s *Steward) Start() { s.post(s.round) }
+func (s *Steward) Start() { s.post(s.tick) }
 
 // Load returns the node's load, encoded for its beats.
 func (s *Steward) Load() string { return *s.report.Load() }
@@ -151,13 +155,29 @@ func (s *Steward) work() {
 	s.receiver.announce()
 }
 
+func (s *Steward) tick() {
+	health := s.cfg.Host.Health()
+	s.period = roundPeriod + time.Duration(health.Replicas)*roundPeriodPerReplica
+	// The jitter keeps neighbours from acting in step on the same stale figures.
+	s.after(s.period*3/4+time.Duration(s.cfg.Runtime.Random()%uint64(s.period/2)), s.tick)
+	if !s.quiet(health) || s.now()-s.lastRound > time.Duration(health.Replicas)*quietPeriodPerReplica {
+		s.lastRound, s.lastHealth = s.now(), health
+		s.round()
+	}
+}
+
+// quiet reports whether the last round left nothing to do, and little has happened since.
+func (s *Steward) quiet(now multiraft.Health) bool {
+	const few = 100 // commands
+	then := s.lastHealth
+	return s.view != nil && s.view.Fleet == s.cfg.Directory.Fleet() &&
+		now.Replicas == then.Replicas && now.Leaders == then.Leaders && now.Reads+now.Writes < then.Reads+then.Writes+few &&
+		len(s.receiver.promises)+len(s.mover.plans)+len(s.mover.moves) == 0 && !s.splitter.wanted
+}
+
 // round looks at everything afresh, and starts what is needed, the most pressing first.
 func (s *Steward) round() {
 	replicas := s.cfg.Host.Replicas()
-	s.period = roundPeriod + time.Duration(len(replicas))*roundPeriodPerReplica
-	// The jitter keeps neighbours from acting in step on the same stale figures.
-	s.after(s.period*3/4+time.Duration(s.cfg.Runtime.Random()%uint64(s.period/2)), s.round)
-
 	led := s.enrol(replicas)
 	s.receiver.weigh(replicas, led)
 	s.view = s.lookout.look()
