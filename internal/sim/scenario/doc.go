@@ -12,22 +12,23 @@
 //	reserve id=X qty=N ttl=D                STOCK.RESERVE
 //	get [via=n1]                            STOCK.GET
 //	  ... background                        with any of the three: do not wait; see answers
+//	add-everywhere [repeat=N]               STOCK.ADD in every range at once
 //	answers                                 wait for what was sent in the background
-//	split KEY... | split-many N             divide ranges
-//	lead n1                                 hand a range's leadership over
+//	split KEY [background] | split-many N   divide a range, or N times
+//	lead n1 [background]                    hand a range's leadership over
 //	change n4 step=add|promote|demote|remove
 //
 //	kill n1... | power-off n1... | start n1... | pause n1 | resume n1
 //	isolate n1 | cut n1 n2 | heal           cut is one way
 //	hold n1 n2 | release n1 n2              keep messages back, and deliver them late
 //	stall n1 at=EVENT|pool=NAME | unstall n1
-//	crash n1 at=EVENT [power]               set a trap
+//	crash n1 at=EVENT [power]               like stall, it takes key= and skip=N
 //	slow-disk n1 D | fail-sync n1
 //	copy-disk n1 | restore-disk n1 | empty-disk n1 | flip-bit n1 PATH-PREFIX
 //
 //	run D                                   let time pass
-//	await n1 EVENT | count n1 EVENT         since the last time that either asked
-//	await-leader                            until some node leads
-//	show                                    each replica's standing
-//	converge                                require that all are current within 60 s, with equal checksums
+//	await n1 EVENT | count n1 EVENT         since the start, or since forget-events
+//	await-leader [not=n1]
+//	show [leader] [tail]                    each replica's standing
+//	converge [tidy]                         require that all are current within 60 s, with equal checksums
 package scenario

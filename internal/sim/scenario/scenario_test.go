@@ -24,6 +24,10 @@ const limit = 60 * time.Second
 
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		if testing.Short() && strings.Contains(path, "failure-2") {
+			t.Skip("500 ranges are slow under the race detector")
+		}
+		t.Parallel()
 		var s *story
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 			l := line{t, d}
@@ -164,25 +168,25 @@ func (s *story) show(l line) string {
 		case !ok:
 			fmt.Fprintf(&out, "%v: no replica\n", m)
 		default:
-			fmt.Fprintf(&out, "%v: %v %s\n", m, status.Range.Span, standing(status, committed, l.HasArg("leader")))
+			fmt.Fprintf(&out, "%v: %v %s\n", m, status.Range.Span, standing(status, committed, l))
 		}
 	}
 	return out.String()
 }
 
-func standing(s multiraft.Status, committed uint64, leader bool) string {
+func standing(s multiraft.Status, committed uint64, l line) string {
 	var words []string
 	say := func(is bool, text string) {
 		if is {
 			words = append(words, text)
 		}
 	}
-	say(leader && s.Leading, "leads")
+	say(l.HasArg("leader") && s.Leading, "leads")
 	say(len(s.Waiting) > 0, fmt.Sprint("waits for ", s.Waiting))
 	say(s.Doubted && len(s.Waiting) == 0, "doubted")
 	say(s.Committed < committed, "behind")
 	say(s.Applied < s.Committed, "has entries to apply")
-	say(s.Committed < s.Last, "has uncommitted entries")
+	say(l.HasArg("tail") && s.Committed < s.Last, "has uncommitted entries")
 	say(len(words) == 0, "current")
 	return strings.Join(words, ", ")
 }

@@ -20,7 +20,8 @@ import (
 var verbs = map[string]func(*story, line) string{
 	"cluster": func(*story, line) string { return "" },
 	"add":     (*story).add, "reserve": (*story).reserve, "get": (*story).get, "answers": (*story).answers,
-	"split": (*story).split, "split-many": (*story).splitMany, "lead": (*story).lead, "change": (*story).change,
+	"add-everywhere": (*story).addEverywhere,
+	"split":          (*story).split, "split-many": (*story).splitMany, "lead": (*story).lead, "change": (*story).change,
 
 	"kill":      each(func(_ *story, m *cluster.Machine) { m.Kill() }),
 	"power-off": each(func(_ *story, m *cluster.Machine) { m.LoseUnsynced() }),
@@ -40,7 +41,8 @@ var verbs = map[string]func(*story, line) string{
 
 	"run":   func(s *story, l line) string { s.Run(l.parseDuration(l.word(0))); return "" },
 	"await": (*story).await, "count": (*story).count, "await-leader": (*story).awaitLeader,
-	"show": (*story).show, "converge": (*story).converge,
+	"forget-events": func(s *story, _ line) string { s.forgetEvents(); return "" },
+	"show":          (*story).show, "converge": (*story).converge,
 }
 
 func (s *story) add(l line) (answer string) {
@@ -49,6 +51,25 @@ func (s *story) add(l line) (answer string) {
 		answer = s.send(l, command.Command{Op: command.StockAdd, N: arg[int64](l, "delta", 1), ID: arg(l, "id", strconv.Itoa(s.ids))})
 	}
 	return answer
+}
+
+func (s *story) addEverywhere(l line) string {
+	sent, answered, done := 0, 0, 0
+	count := command.CallerFunc(func(c *command.Call) {
+		if answered++; c.Status == command.Done {
+			done++
+		}
+	})
+	for range arg(l, "repeat", 1) {
+		for _, d := range s.Ranges()[1:] {
+			sent++
+			s.ids++
+			add := command.Command{Op: command.StockAdd, N: 1, ID: strconv.Itoa(s.ids)}
+			s.client.Submit([]*command.Call{{Request: command.Request{Key: d.Start + "!", Commands: []command.Command{add}}, Caller: count}})
+		}
+		s.Require("every answer comes", limit, func() bool { return answered == sent })
+	}
+	return fmt.Sprintf("%d of %d were done", done, sent)
 }
 
 func (s *story) reserve(l line) string {
@@ -126,22 +147,30 @@ func (s *story) splitAt(key string) {
 }
 
 func (s *story) split(l line) string {
-	for i := range l.CmdArgs {
-		s.splitAt(l.word(i))
+	if !l.HasArg("background") {
+		s.splitAt(l.word(0))
+		return ""
 	}
+	leader, _ := s.Leader(s.RangeOf(l.word(0)).ID)
+	leader.Do(func(m *engine.Member) { m.Split(l.word(0), func(error) {}) })
+	s.Run(50 * time.Millisecond)
 	return ""
 }
 
 func (s *story) splitMany(l line) string {
 	n, _ := strconv.Atoi(l.word(0))
 	for i := range n {
-		s.splitAt(fmt.Sprintf("k%03d", i))
+		s.splitAt(fmt.Sprintf("k%03d", i+1))
 	}
 	return ""
 }
 
 func (s *story) lead(l line) string {
 	to, id := s.machine(l, 0), s.rangeID(l)
+	if leader, _ := s.Leader(id); l.HasArg("background") {
+		leader.Do(func(m *engine.Member) { m.Host.Transfer(id, to.ID) })
+		return ""
+	}
 	s.Settle(s.Now()+limit, func() error {
 		leader, status := s.Leader(id)
 		if leader == to && status.Applied == status.Last {
@@ -196,7 +225,8 @@ func (s *story) release(l line) string {
 
 // trap is set for the line's range, if it names one.
 func (s *story) trap(l line, spring func()) {
-	t := &cluster.Trap{Event: observe.Event(arg(l, "at", "")), Spring: func() error { spring(); return nil }}
+	t := &cluster.Trap{Event: observe.Event(arg(l, "at", "")), Skip: arg(l, "skip", 0)}
+	t.Spring = func() error { spring(); return nil }
 	if l.HasArg("key") {
 		t.Range = s.rangeID(l)
 	}
@@ -254,14 +284,17 @@ func (s *story) flipBit(l line) string {
 func (s *story) await(l line) string {
 	m, e := s.machine(l, 0), observe.Event(l.word(1))
 	s.Require(fmt.Sprint(m, " raises ", e), limit, func() bool { return m.Events[e] > 0 })
-	m.Events[e] = 0
 	return ""
 }
 
+func (s *story) forgetEvents() {
+	for _, m := range s.Machines {
+		clear(m.Events)
+	}
+}
+
 func (s *story) count(l line) string {
-	m, e := s.machine(l, 0), observe.Event(l.word(1))
-	defer delete(m.Events, e)
-	return strconv.Itoa(m.Events[e])
+	return strconv.Itoa(s.machine(l, 0).Events[observe.Event(l.word(1))])
 }
 
 func (s *story) awaitLeader(l line) string {
