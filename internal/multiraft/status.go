@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/replica"
 )
@@ -63,7 +64,6 @@ type Health struct {
 	ApplyBacklogBytes        int64
 	SnapshotsIn              int    // being received now
 	Reads, Writes            uint64 // commands served since the process started
-	Refused                  uint64 // requests turned away as Overloaded or DiskFull
 }
 
 // Health describes the host as a whole. It is cheap.
@@ -78,6 +78,9 @@ func (h *Host) Health() Health {
 		LogBytes: h.cfg.Store.Log.Bytes(), StateBytes: k.stateBytes.Load(),
 		DiskFreeBytes: k.freeBytes.Load(), DiskBytes: k.diskBytes.Load(),
 		ApplyBacklogBytes: h.applyBacklog.Load(), SnapshotsIn: h.snapshots.Receiving(),
-		Reads: a.reads.Load(), Writes: a.writes.Load(), Refused: a.refused.Load(),
+		Reads: a.reads.Load(), Writes: a.writes.Load(),
 	}
 }
+
+// Refused counts the requests that were turned away as Unavailable, Overloaded or DiskFull.
+func (h *Host) Refused(why command.Status) uint64 { return h.admission.refused[why].Load() }

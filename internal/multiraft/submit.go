@@ -1,8 +1,6 @@
 package multiraft
 
 import (
-	"strings"
-	"sync"
 	"sync/atomic"
 
 	"github.com/larchkv/larch/internal/command"
@@ -21,7 +19,7 @@ const (
 type admission struct {
 	limit   int64
 	used    atomic.Int64
-	refused atomic.Uint64
+	refused [command.DiskFull + 1]atomic.Uint64 // requests, by status
 
 	reads, writes atomic.Uint64
 }
@@ -109,7 +107,7 @@ func (h *Host) accept(g *group, c *command.Call) bool {
 }
 
 func (h *Host) turnAway(c *command.Call, why command.Status) {
-	h.admission.refused.Add(1)
+	h.admission.refused[why].Add(1)
 	c.Finish(why)
 }
 
@@ -169,7 +167,7 @@ func (g *group) Refuse(calls []*command.Call, why command.Status) {
 		if g.discharge(c); why == command.Elsewhere {
 			g.redirect(c)
 		} else {
-			c.Finish(why)
+			g.host.turnAway(c, why)
 		}
 	}
 }
@@ -203,47 +201,4 @@ func (h *Host) denied(id keyspace.RangeID) {
 		g.mu.Unlock()
 		g.stepper.Wake()
 	}
-}
-
-// traffic counts a range's commands, and keeps some of their keys to split it by.
-type traffic struct {
-	reads, writes atomic.Uint64
-
-	sampling atomic.Bool
-	mu       sync.Mutex
-	keys     []string
-}
-
-const (
-	sampleEvery = 13 // a prime, so as not to fall into step with a client's pattern
-	sampleKeys  = 128
-)
-
-func (t *traffic) count(c *command.Call) {
-	counter, n := &t.reads, uint64(len(c.Commands))
-	if c.Writes() {
-		counter = &t.writes
-	}
-	if counter.Add(n)%sampleEvery >= n || !t.sampling.Load() {
-		return
-	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.keys = append(t.keys, strings.Clone(c.Key))
-	t.sampling.Store(len(t.keys) < sampleKeys)
-}
-
-// Sample returns the keys of some of the requests to a range that followed the
-// last call. A range that nobody asks about keeps no keys, or no new ones.
-func (h *Host) Sample(id keyspace.RangeID) (keys []string) {
-	g := h.group(id)
-	if g == nil {
-		return nil
-	}
-	t := &g.traffic
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	keys, t.keys = t.keys, nil
-	t.sampling.Store(true)
-	return keys
 }

@@ -12,37 +12,61 @@ import (
 	"github.com/larchkv/larch/internal/observe"
 )
 
+// maxScrapes bounds the scrapes in progress, each of which visits every replica. More are refused.
+const maxScrapes = 4
+
+// earlyEvents have their counters from the start: some because they are too frequent to
+// look up under a lock, the rest because Prometheus cannot see a rise from nothing to one.
+var earlyEvents = []observe.Event{
+	observe.ApplyStarting, observe.StateSaved, observe.HoldExpired, observe.IDsForgotten, observe.RepeatAnswered,
+	observe.Campaigned, observe.Elected, observe.SplitPublished, observe.SnapshotSent, observe.SnapshotInstalled,
+	observe.MembersChanged, observe.StaleRefused, observe.ChecksumMismatch,
+}
+
 // metrics is the observe.Observer that Prometheus reads. No series is per range.
 type metrics struct {
 	registry *prometheus.Registry
 	events   *prometheus.CounterVec
-	stages   *prometheus.HistogramVec
+	// These never change.
+	early  map[observe.Event]prometheus.Counter
+	stages map[observe.Stage]prometheus.Histogram
 }
 
-func newMetrics() *metrics {
+func newMetrics(version string) *metrics {
 	m := &metrics{
 		registry: prometheus.NewRegistry(),
 		events: prometheus.NewCounterVec(prometheus.CounterOpts{
-			Name: "larch_events_total", Help: "Things that happened to this node's replicas.",
+			Name: "larch_events_total", Help: "Things that happened to this node's replicas: elections, splits, snapshots and more.",
 		}, []string{"event"}),
-		stages: prometheus.NewHistogramVec(prometheus.HistogramOpts{
-			Name: "larch_stage_seconds", Help: "Time spent in each stage of the pipeline; the busiest are sampled.",
-			Buckets: prometheus.ExponentialBuckets(50e-6, 2, 18),
-		}, []string{"stage"}),
+		early: map[observe.Event]prometheus.Counter{}, stages: map[observe.Stage]prometheus.Histogram{},
 	}
-	m.registry.MustRegister(m.events, m.stages,
-		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	for _, e := range earlyEvents {
+		m.early[e] = m.events.WithLabelValues(string(e))
+	}
+	for _, s := range observe.Stages {
+		m.stages[s] = prometheus.NewHistogram(prometheus.HistogramOpts{
+			Name: "larch_stage_seconds", Help: "Time spent in each stage of the pipeline; the busiest are sampled.",
+			ConstLabels: prometheus.Labels{"stage": string(s)}, Buckets: prometheus.ExponentialBuckets(25e-6, 2, 19),
+		})
+		m.registry.MustRegister(m.stages[s])
+	}
+	build := prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "larch_build_info", Help: "The version of this node's binary.", ConstLabels: prometheus.Labels{"version": version},
+	}, func() float64 { return 1 })
+	m.registry.MustRegister(m.events, build, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return m
 }
 
 func (m *metrics) Event(e observe.Event, _ keyspace.RangeID) {
-	m.events.WithLabelValues(string(e)).Inc()
+	counter := m.early[e]
+	if counter == nil {
+		counter = m.events.WithLabelValues(string(e))
+	}
+	counter.Inc()
 }
 
-func (m *metrics) Took(s observe.Stage, d time.Duration) {
-	m.stages.WithLabelValues(string(s)).Observe(d.Seconds())
-}
+func (m *metrics) Took(s observe.Stage, d time.Duration) { m.stages[s].Observe(d.Seconds()) }
 
 func (m *metrics) handler() http.Handler {
-	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{})
+	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes})
 }

@@ -70,7 +70,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := cfg.validate(); err != nil {
 		return err
 	}
-	n := &node{cfg: cfg, runtime: sched.NewSystem(), metrics: newMetrics(), limits: limitConnections()}
+	n := &node{cfg: cfg, runtime: sched.NewSystem(), metrics: newMetrics(cfg.Version), limits: limitConnections()}
 	if err := n.secure(); err != nil {
 		return err
 	}
@@ -151,6 +151,7 @@ func (n *node) becomeMember(m *engine.Member) {
 		Submitter: m.Router, Clock: m.Clock, Gate: n.gate, TLS: n.doorTLS, Logger: n.cfg.Logger, Version: n.cfg.Version,
 		MaxConnections: n.limits.redis, MemoryBytes: min(max(n.cfg.Host.MemoryBytes/8, minRedisBytes), resp.DefaultMemoryBytes),
 	})
+	n.metrics.registry.MustRegister(gauges{n, m})
 	n.door.Store(&rpc.Node{Host: m.Host, Router: m.Router, Directory: m.Directory.Cache, Clock: m.Clock})
 	n.cfg.Logger.Info("member of a cluster", "cluster", fmt.Sprintf("%x", m.Cluster), "node", m.Node)
 }

@@ -73,6 +73,9 @@ const (
 	Flush     Stage = "flush"     // one flush of the state store
 )
 
+// Stages lists the stages.
+var Stages = []Stage{Queue, Replicate, Apply, Confirm, Sync, Flush}
+
 // Observer watches one node. Its methods are called from many workers at once.
 type Observer interface {
 	Event(Event, keyspace.RangeID)

@@ -1,0 +1,106 @@
+package node
+
+import (
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/directory"
+	"github.com/larchkv/larch/internal/engine"
+)
+
+// gauges are the series that are read off a member when Prometheus asks, and cost nothing in between.
+type gauges struct {
+	node   *node
+	member *engine.Member
+}
+
+// Describe leaves the collector unchecked, so that each series is spelled out only once.
+func (gauges) Describe(chan<- *prometheus.Desc) {}
+
+func (g gauges) Collect(series chan<- prometheus.Metric) {
+	out := scrape(series)
+	out.gauge("ready", "Whether /readyz succeeds.", one(g.node.unready() == nil))
+	g.host(out)
+	g.replicas(out)
+	g.neighbours(out)
+}
+
+func (g gauges) host(out scrape) {
+	host := g.member.Host
+	h := host.Health()
+	out.gauge("replicas", "Replicas on this node.", int64(h.Replicas))
+	out.gauge("leaders", "Ranges that this node leads.", int64(h.Leaders))
+	out.gauge("apply_backlog_bytes", "Entries that wait for an apply worker.", h.ApplyBacklogBytes)
+	out.gauge("snapshots_receiving", "Snapshots on their way to this node.", int64(h.SnapshotsIn))
+	out.gauge("log_bytes", "Size of the Raft log on disk.", h.LogBytes)
+	out.gauge("log_budget_bytes", "Size beyond which the log is trimmed whoever needs it.", g.node.cfg.Host.LogBytes)
+	out.gauge("state_bytes", "Size of the state store on disk.", h.StateBytes)
+	out.gauge("disk_free_bytes", "Room left on the data folder's file system.", h.DiskFreeBytes)
+	out.gauge("disk_size_bytes", "Size of that file system.", h.DiskBytes)
+	out.gauge("disk_full", "Whether writes are refused for want of room.", one(h.Full))
+	out.gauge("disk_stalled", "Whether a sync of the log is overdue.", one(h.Stalled))
+
+	const served = "Commands that reached this node as their range's leader."
+	out.counter("commands_total", served, "kind", "read", h.Reads)
+	out.counter("commands_total", served, "kind", "write", h.Writes)
+	for _, why := range []command.Status{command.Unavailable, command.Overloaded, command.DiskFull} {
+		reason := strings.ReplaceAll(why.String(), " ", "-")
+		out.counter("refusals_total", "Requests that this node's replicas turned away.", "reason", reason, host.Refused(why))
+	}
+}
+
+func (g gauges) replicas(out scrape) {
+	var leaderless, doubted, short, holds, lag int64
+	wanted := g.member.Directory.Fleet().Replicas
+	for _, r := range g.member.Host.Replicas() {
+		// A leader without a majority in reach is no leader.
+		leaderless += one(r.Leader == 0 || r.Leader == g.member.Node && !r.Leading)
+		doubted += one(r.Doubted)
+		lag = max(lag, int64(r.Committed)-int64(r.Applied))
+		if r.Leading {
+			well := 1
+			for _, f := range r.Followers {
+				if m, _ := r.Range.On(f.Node); f.Current && !f.Lost && !m.Learner {
+					well++
+				}
+			}
+			short += one(well < wanted)
+			holds += int64(r.Holds)
+		}
+	}
+	out.gauge("replicas_leaderless", "Replicas here that know of no working leader.", leaderless)
+	out.gauge("replicas_doubted", "Replicas here that may not vote until their disk is proven current.", doubted)
+	out.gauge("ranges_under_replicated", "Ranges led here with fewer current voters than they should have.", short)
+	out.gauge("apply_lag_entries", "The most that a replica here has committed and not yet applied.", lag)
+	out.gauge("holds", "Live holds in the ranges led here.", holds)
+}
+
+func (g gauges) neighbours(out scrape) {
+	var silent int64
+	fleet := g.member.Directory.Fleet()
+	for id, n := range g.member.Liveness.All() {
+		entry, _ := fleet.Node(id)
+		silent += one(!n.Live && entry.State != directory.Removed)
+	}
+	out.gauge("neighbours_silent", "Nodes that this one works with and cannot reach.", silent)
+}
+
+type scrape chan<- prometheus.Metric
+
+func (s scrape) gauge(name, help string, value int64) {
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("larch_"+name, help, nil, nil), prometheus.GaugeValue, float64(value))
+}
+
+func (s scrape) counter(name, help, label, labelValue string, value uint64) {
+	desc := prometheus.NewDesc("larch_"+name, help, []string{label}, nil)
+	s <- prometheus.MustNewConstMetric(desc, prometheus.CounterValue, float64(value), labelValue)
+}
+
+func one(b bool) int64 {
+	if b {
+		return 1
+	}
+	return 0
+}
