@@ -86,18 +86,40 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 		return nil, err
 	}
 	suspects = append(suspects, unsound...)
+	views := r.examine(ctx, suspects, leaders, slices.Collect(maps.Keys(r.absent)))
+	return r.status(leaders, r.secondLook(ctx, views)), ctx.Err()
+}
 
-	questions, absent := map[uint32][]uint64{}, slices.Collect(maps.Keys(r.absent))
-	for _, d := range suspects {
+// examine gathers the replicas of some ranges, and of those with a member on some nodes.
+func (r *roll) examine(ctx context.Context, ranges []*adminpb.Range, leaders map[uint64]uint32, sharedWith []uint32) []*view {
+	questions := map[uint32][]uint64{}
+	for _, d := range ranges {
 		questions[leaders[d.Id]] = append(questions[leaders[d.Id]], d.Id)
 		for _, m := range d.Members {
 			questions[m.Node] = append(questions[m.Node], d.Id)
 		}
 	}
-	views := r.gather(ctx, suspects, func(node uint32) *adminpb.ReplicaFilter {
-		return &adminpb.ReplicaFilter{Ranges: questions[node], SharedWith: absent}
+	return r.gather(ctx, ranges, func(node uint32) *adminpb.ReplicaFilter {
+		return &adminpb.ReplicaFilter{Ranges: questions[node], SharedWith: sharedWith}
 	})
-	return r.status(leaders, views), ctx.Err()
+}
+
+// secondLook asks again about ranges that have a majority and no leader. Nodes
+// answer at different moments, so a leadership in transit can be seen at neither end.
+func (r *roll) secondLook(ctx context.Context, views []*view) []*view {
+	var doubtful []*adminpb.Range
+	place := map[uint64]int{}
+	for i, v := range views {
+		if v.leader == nil && plight(v) == electing {
+			doubtful, place[v.Id] = append(doubtful, v.Range), i
+		}
+	}
+	if len(doubtful) > 0 && pause(ctx) == nil {
+		for _, v := range r.examine(ctx, doubtful, nil, nil) {
+			views[place[v.Id]] = v
+		}
+	}
+	return views
 }
 
 func (r *roll) status(leaders map[uint64]uint32, views []*view) *Status {
