@@ -72,15 +72,16 @@ func (r *Range) replay(in *wire.Reader, end position) {
 	r.newest = end.segment()
 	if base.Index > r.base.Index {
 		r.forget(base)
-	} else if base.Index == r.base.Index {
-		r.base = base
 	}
-	r.recordedBase = base.Index
+	if count := in.Len(); count > 0 {
+		r.replayEntries(in, count, end)
+	}
+	if r.recordedBase = base.Index; base.Index == r.base.Index {
+		r.base = base // the entries alone could not tell its term
+	}
+}
 
-	count := in.Len()
-	if count == 0 {
-		return
-	}
+func (r *Range) replayEntries(in *wire.Reader, count int, end position) {
 	first := in.Uint()
 	if first <= r.base.Index || first > r.Last().Index+1 {
 		r.base, r.slots, r.terms = EntryID{Index: first - 1}, nil, nil
