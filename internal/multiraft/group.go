@@ -23,6 +23,8 @@ type group struct {
 	log  *raftlog.Range
 	// adopted says that the log was here before the state.
 	adopted bool
+	// buried is the range's tombstone when the group was made. A split can bring back a replica that has one.
+	buried keyspace.ReplicaID
 
 	// Any goroutine may read these.
 	desc     atomic.Pointer[keyspace.Descriptor] // the keys that it occupies in the store

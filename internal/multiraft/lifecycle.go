@@ -38,7 +38,7 @@ func (h *Host) enrol(m *apply.Machine, self keyspace.ReplicaID, doubt raftlog.Do
 		g.log.Doubt = doubt // a split replayed by a doubted parent
 		g.log.Append(nil, nil)
 	}
-	g.adopted = g.log == h.orphans[g.id]
+	g.adopted, g.buried = g.log == h.orphans[g.id], h.tombstones[g.id]
 	delete(h.orphans, g.id)
 	if makeRoom != nil {
 		makeRoom()
@@ -87,7 +87,7 @@ func (g *group) launch(flushed, claim bool) {
 	h.announce(start.Range)
 	g.post(func() {
 		switch {
-		case start.Range.Removed(g.self):
+		case g.self <= g.buried || start.Range.Removed(g.self):
 			g.erase(true)
 		case g.log.Replica != g.self || g.log.Base().Index > start.Applied.Index:
 			h.cfg.Logger.Warn("a replica's state is older than its log; it will need a snapshot", "range", g.id)
@@ -129,7 +129,8 @@ func (g *group) erase(forGood bool) {
 	h, a := g.host, &g.applier
 	var tombstone keyspace.ReplicaID
 	if forGood {
-		tombstone = g.self
+		// A state that has applied its own removal no longer says which replica it was. The log does.
+		tombstone = max(g.self, g.log.Replica, g.buried)
 	}
 	a.do(func() error {
 		if a.machine == nil {
@@ -140,17 +141,17 @@ func (g *group) erase(forGood bool) {
 		if err := h.cfg.Store.State.Erase(d, tombstone); err != nil {
 			return err
 		}
-		h.flusher.soon(func() { g.post(func() { h.strike(g, forGood) }) })
+		h.flusher.soon(func() { g.post(func() { h.strike(g, tombstone) }) })
 		return nil
 	})
 }
 
-func (h *Host) strike(g *group, forGood bool) {
+func (h *Host) strike(g *group, tombstone keyspace.ReplicaID) {
 	h.mu.Lock()
 	g.vacateKeys()
 	delete(h.groups, g.id)
-	if forGood {
-		h.tombstones[g.id] = max(h.tombstones[g.id], g.self)
+	if tombstone != 0 {
+		h.tombstones[g.id] = max(h.tombstones[g.id], tombstone)
 		g.log.Drop()
 	} else {
 		h.orphans[g.id] = g.log
@@ -170,11 +171,11 @@ func (h *Host) Learn(d *keyspace.Descriptor) {
 	if orphan != nil {
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		// While a parent may yet replay the split, the child could come back without its votes.
-		if _, covered := h.byKey.Find(d.Start); h.orphans[d.ID] == orphan && d.Removed(orphan.Replica) && !covered {
-			h.tombstones[d.ID] = max(h.tombstones[d.ID], orphan.Replica)
-			delete(h.orphans, d.ID)
-			orphan.Drop()
+		if h.orphans[d.ID] == orphan && d.Removed(orphan.Replica) && h.tombstones[d.ID] < orphan.Replica {
+			// This tombstone is only in memory. So the log stays, empty, to say that the
+			// replica has forgotten, should a split or an old snapshot bring it back.
+			h.tombstones[d.ID], orphan.Doubt = orphan.Replica, raftlog.Forgetful
+			orphan.Reset(orphan.Base())
 		}
 	}
 }
