@@ -95,6 +95,8 @@ func (s *sender) hear(from keyspace.NodeID, k kind, id, number uint64) {
 	case o == nil:
 	case k == end:
 		s.finish(o, Outcome(number))
+	case number+1 < o.wanted:
+		// Overtaken; or from a receiver that has begun again, whom waiting would not help.
 	case number != o.wanted || o.finished:
 		o.heardAt = s.cfg.Runtime.Now()
 	case number == 0:
