@@ -1,0 +1,180 @@
+package store
+
+import (
+	"errors"
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/observe"
+	"github.com/larchkv/larch/internal/raftlog"
+	"github.com/larchkv/larch/internal/sim/disk"
+	"github.com/larchkv/larch/internal/sim/world"
+	"github.com/larchkv/larch/internal/state"
+	"github.com/larchkv/larch/internal/wire"
+)
+
+// machine is a simulated disk with real marks, and a store on it that has one replica.
+type machine struct {
+	*world.World
+	*Store
+	t     *testing.T
+	disk  *disk.Disk
+	marks Marks
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newMachine(t *testing.T) *machine {
+	m := &machine{World: world.New(1, nil), t: t, disk: disk.New(), marks: MachineMarks(t.TempDir())}
+	must(t, m.start())
+	must(t, m.Adopt(7, 1))
+	d := keyspace.Founding(keyspace.FirstRange, []keyspace.Member{{Node: 1, Store: m.Identity().Store}})
+	must(t, m.State.Stage(0, state.Meta{Range: d, Applied: state.Birth}).Install(nil))
+	must(t, m.State.Flush())
+	m.Logs = append(m.Logs, m.Log.NewRange(d.ID, 1, state.Birth, raftlog.Trusted))
+	m.acknowledge("first")
+	m.acknowledge("second")
+	t.Cleanup(m.stop)
+	return m
+}
+
+func (m *machine) start() (err error) {
+	m.Store, err = Open(Config{
+		FS: m.disk.Mount(nil), Dir: "/data", Marks: m.marks, Runtime: m.Spawn(0), Observer: observe.Nobody{},
+		Logger: slog.New(slog.DiscardHandler), Fatal: func(error) {}, MemoryBytes: 8 << 20, SegmentBytes: 4 << 10,
+	})
+	return err
+}
+
+func (m *machine) stop() {
+	if m.Store != nil {
+		m.Run(time.Second)
+		must(m.t, m.Store.Close())
+		m.disk.Unmount()
+		m.Store = nil
+	}
+}
+
+func (m *machine) acknowledge(data string) {
+	log := m.Logs[0]
+	id := raftlog.EntryID{Index: log.Last().Index + 1, Term: log.Term}
+	log.Append([]*pb.Entry{raftlog.NewEntry(id, false, []byte(data))}, raftlog.WaiterFunc(func() {}))
+	m.Run(time.Second)
+}
+
+func (m *machine) reboot() {
+	m.disk.LoseUnsynced()
+	m.marks = MachineMarks(m.t.TempDir())
+}
+
+// overwrite damages the files under a path that hold some text.
+func (m *machine) overwrite(under, text string) {
+	fs := m.disk.Mount(nil)
+	for _, path := range m.disk.Files() {
+		f, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		must(m.t, err)
+		data := make([]byte, 1<<16)
+		_, _ = f.ReadAt(data, 0) // it ends early
+		if i := strings.Index(wire.View(data), text); i >= 0 && strings.HasPrefix(path, under) {
+			_, err = f.WriteAt([]byte("!!!!"), int64(i))
+			must(m.t, errors.Join(err, f.Sync()))
+		}
+	}
+}
+
+func (m *machine) restoreOldCopy() {
+	old := m.disk.Copy()
+	must(m.t, m.start())
+	m.acknowledge("forgotten")
+	m.stop()
+	m.disk = old
+}
+
+func TestEvidenceDecidesHowFarAReplicaIsTrusted(t *testing.T) {
+	cases := []struct {
+		name  string
+		event func(*machine)
+		want  raftlog.Doubt
+	}{
+		{"the process restarts", func(*machine) {}, raftlog.Trusted},
+		{"the machine reboots", (*machine).reboot, raftlog.Unproven},
+		{"an old copy", (*machine).restoreOldCopy, raftlog.Forgetful},
+		{"an old copy and a reboot", func(m *machine) { m.restoreOldCopy(); m.reboot() }, raftlog.Unproven},
+		{"a copy from an earlier era", func(m *machine) { m.reboot(); m.restoreOldCopy() }, raftlog.Forgetful},
+		{"damage within the log", func(m *machine) { m.overwrite("/data/log", "first"); m.reboot() }, raftlog.Forgetful},
+		{"damage that looks like a torn tail", func(m *machine) { m.overwrite("/data/log", "second") }, raftlog.Forgetful},
+		{"the log is deleted", func(m *machine) { must(t, m.disk.Mount(nil).RemoveAll("/data/log")) }, raftlog.Forgetful},
+	}
+	for _, c := range cases {
+		t.Run(c.name, func(t *testing.T) {
+			m := newMachine(t)
+			before := m.Identity()
+			m.stop()
+			c.event(m)
+			// The second start has a mark that agrees with the disk. That must not wash the doubt away.
+			for range 2 {
+				must(t, m.start())
+				if len(m.Metas) != 1 || len(m.Logs) != 1 || m.Logs[0].Doubt != c.want {
+					t.Fatalf("found %d states and %d logs, the first with %+v", len(m.Metas), len(m.Logs), m.Logs[0].State)
+				}
+				if got := m.DoubtOfNew(m.Metas[0].Range.Members[0]); got != c.want {
+					t.Errorf("a new log for an old member would have doubt %d", got)
+				}
+				if got := m.DoubtOfNew(keyspace.Member{Store: m.Identity().Store}); got != raftlog.Trusted {
+					t.Errorf("a member added from now on would have doubt %d", got)
+				}
+				if m.Identity().Store.Disk != before.Store.Disk {
+					t.Error("the disk has a new id")
+				}
+				m.stop()
+			}
+		})
+	}
+}
+
+func TestADamagedFolderIsSetAsideAndStartsAnew(t *testing.T) {
+	harms := map[string]func(*machine){
+		"label":    func(m *machine) { m.overwrite("/data/"+labelFile, "Cluster") },
+		"manifest": func(m *machine) { m.overwrite("/data/state/MANIFEST", "leveldb") },
+		"table":    func(m *machine) { m.overwrite("/data/state/000", "m\x00\x00\x00") },
+	}
+	for name, harm := range harms {
+		t.Run(name, func(t *testing.T) {
+			m := newMachine(t)
+			before := m.Identity()
+			m.stop()
+			harm(m)
+			must(t, m.start())
+			if len(m.Metas)+len(m.Logs) > 0 || m.Identity().Store.Disk == before.Store.Disk {
+				t.Errorf("the store is %+v, with %d states and %d logs", m.Identity(), len(m.Metas), len(m.Logs))
+			}
+			if kept, err := m.cfg.FS.List(m.path(asideDir)); len(kept) != 2 {
+				t.Errorf("kept %v aside: %v", kept, err)
+			}
+		})
+	}
+}
+
+func TestAnUnknownFormatIsRefusedAndLeftAlone(t *testing.T) {
+	m := newMachine(t)
+	must(t, m.writeLabel(label{Format: format + 1}))
+	m.stop()
+	files := len(m.disk.Files())
+	if err := m.start(); err == nil || !strings.Contains(err.Error(), "run the version of Larch that wrote it") {
+		t.Errorf("got %v", err)
+	}
+	if len(m.disk.Files()) != files {
+		t.Errorf("the folder now holds %v", m.disk.Files())
+	}
+}
