@@ -17,7 +17,7 @@ func (m *Machine) obey(o *entry.Order) (Effect, error) {
 		return Effect{View: view, Asker: o.Asker}, err
 	case o.Epoch != d.Epoch:
 	case o.Kind == entry.Split && !d.IsDirectory() && d.Contains(o.Key) && o.Key != d.Start:
-		return m.split(o.Key, o.Child)
+		return m.split(o)
 	case o.Kind == entry.Change:
 		if next, err := d.With(o.Change); err == nil {
 			m.meta.Range = next
@@ -33,12 +33,13 @@ func (m *Machine) obey(o *entry.Order) (Effect, error) {
 
 // split moves no rows. Both halves' Metas, the applied index and everything
 // unsaved go into one batch, so the split has either happened or will be replayed.
-func (m *Machine) split(key string, id keyspace.RangeID) (Effect, error) {
+func (m *Machine) split(o *entry.Order) (Effect, error) {
 	m.event(observe.SplitStarting)
 	left := m.meta
 	left.Estimated = left.Estimated || left.Bytes != 0
 	right := left
-	left.Range, right.Range = m.meta.Range.Split(key, id)
+	left.Range, right.Range = m.meta.Range.Split(o.Key, o.Child)
+	right.Range = right.Range.BornOn(o.Stores)
 	right.Applied, right.Generations = state.Birth, slices.Clone(left.Generations)
 	right.Bytes /= 2
 	left.Bytes -= right.Bytes
@@ -53,7 +54,7 @@ func (m *Machine) split(key string, id keyspace.RangeID) (Effect, error) {
 
 	m.meta = left
 	child := newMachine(m.env, right, m.rows.owner)
-	child.holds = m.holds.split(key)
+	child.holds = m.holds.split(o.Key)
 	child.receipts = m.receipts.Split(&child.meta)
 	return Effect{Range: left.Range, Child: child}, nil
 }

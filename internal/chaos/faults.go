@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/larchkv/larch/internal/admin"
 	"github.com/larchkv/larch/internal/chaos/links"
 	"github.com/larchkv/larch/internal/chaos/traffic"
 	"github.com/larchkv/larch/internal/keyspace"
@@ -261,7 +262,11 @@ func (s *strike) removeNode() error {
 	s.chores.Go(func() {
 		ctx, cancel := context.WithTimeout(s.ctx, rebuildPatience)
 		defer cancel()
-		if s.ledger.judge(Rebuilt, insist(ctx, func() error { return s.admin.Remove(ctx, m.ID()) })) {
+		err := insist(ctx, func() error { return s.admin.Drain(ctx, m.ID(), func(admin.DrainProgress) {}) })
+		if err == nil {
+			err = insist(ctx, func() error { return s.admin.Remove(ctx, m.ID()) })
+		}
+		if s.ledger.judge(Rebuilt, err) {
 			s.retire(m)
 		}
 	})

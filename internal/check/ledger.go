@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/larchkv/larch/internal/command"
@@ -49,12 +50,6 @@ func (e *event) counts() (onHand, held int64, ok bool) {
 // balance bounds the count that a read sent at the given time may find. A
 // stock-take, or an id that may have been forgotten, leaves no sum to make.
 func (k *keyHistory) balance(at time.Duration) (least, most int64, ok bool) {
-	reserved := map[string]int64{}
-	for _, e := range k.events {
-		if e.Command.Op == command.Reserve && e.mayHaveSucceeded() {
-			reserved[e.Command.ID] = max(reserved[e.Command.ID], e.Command.N)
-		}
-	}
 	for _, e := range k.events {
 		if !e.mayHaveSucceeded() {
 			continue
@@ -62,20 +57,35 @@ func (k *keyHistory) balance(at time.Duration) (least, most int64, ok bool) {
 		if e.repeat || e.Command.Op == command.StockSet {
 			return 0, 0, false
 		}
-		var delta int64
+		var low, high int64
 		switch e.Command.Op {
 		case command.StockAdd:
-			delta = e.Command.N
+			low, high = e.Command.N, e.Command.N
 		case command.Commit:
-			delta = -reserved[e.Command.ID]
+			smallest, largest := k.quantity(e.Command.ID)
+			low, high = -largest, -smallest
 		}
-		if e.Return < at {
-			least, most = least+delta, most+delta
-		} else {
-			least, most = least+min(delta, 0), most+max(delta, 0)
+		if e.Return >= at {
+			low, high = min(low, 0), max(high, 0)
 		}
+		least, most = least+low, most+high
 	}
 	return least, most, true
+}
+
+// quantity bounds what a hold is for. Several commands may have laid claim to
+// its id: the one that was granted decides, and failing that any unanswered one may.
+func (k *keyHistory) quantity(hold string) (smallest, largest int64) {
+	for _, e := range k.events {
+		switch c := &e.Command; {
+		case c.Op != command.Reserve || c.ID != hold || !e.mayHaveSucceeded():
+		case !e.unsure:
+			return c.N, c.N
+		default:
+			smallest, largest = min(cmp.Or(smallest, c.N), c.N), max(largest, c.N)
+		}
+	}
+	return smallest, largest
 }
 
 func (e *event) mayHaveSucceeded() bool { return e.unsure || e.Result.Code == command.OK }

@@ -82,7 +82,7 @@ func (m *Member) open(cfg Config, s *store.Store, network peer.Network) (err err
 	m.Host, err = multiraft.Open(multiraft.Config{
 		Store: s, Runtime: m.rt, Clock: m.Clock, Network: network, Mux: cfg.Mux, Liveness: m.Liveness,
 		Observer: cfg.Observer, Logger: cfg.Logger, Tuning: cfg.Host,
-		OnRange: m.Router.Learn, OnRecords: m.Directory.Apply,
+		StoreOf: m.storeOf, OnRange: m.Router.Learn, OnRecords: m.Directory.Apply,
 	})
 	if err != nil {
 		return err
@@ -139,6 +139,11 @@ func (m *Member) address(id keyspace.NodeID) string {
 		return "" // another node may have it by now
 	}
 	return n.Addr
+}
+
+func (m *Member) storeOf(id keyspace.NodeID) keyspace.StoreID {
+	n, _ := m.Directory.Fleet().Node(id)
+	return n.Store
 }
 
 func (m *Member) report() liveness.Report {

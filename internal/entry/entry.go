@@ -30,7 +30,7 @@ type Kind uint8
 // Each kind lists the fields of Order that it uses.
 const (
 	Writes   Kind = iota + 1 // none; with no requests, it only tells the time
-	Split                    // Epoch, Key, Child
+	Split                    // Epoch, Key, Child, Stores
 	Change                   // Epoch, Change
 	Checksum                 // Asker
 	Resize                   // Epoch, Bytes
@@ -42,6 +42,7 @@ type Order struct {
 	Epoch  uint64
 	Key    string
 	Child  keyspace.RangeID
+	Stores []keyspace.StoreID // the members' stores, as the leader last heard of them
 	Change keyspace.Change
 	Asker  keyspace.ReplicaID
 	Bytes  int64 // to add to the range's estimated size
@@ -74,7 +75,11 @@ func AppendWrites(b []byte, s Stamp, calls []*command.Call) []byte {
 func (o *Order) Append(b []byte, s Stamp) []byte {
 	b = wire.Uint(wire.Bytes(wire.Uint(header(b, o.Kind, s), o.Epoch), o.Key), o.Child)
 	b = o.Change.Store.Append(wire.Uint(wire.Uint(b, o.Change.Step), o.Change.Node))
-	return wire.Int(wire.Uint(b, o.Asker), o.Bytes)
+	b = wire.Int(wire.Uint(b, o.Asker), o.Bytes)
+	for _, store := range o.Stores {
+		b = store.Append(b)
+	}
+	return b
 }
 
 // MayBeStructural reports, without decoding, whether e is a split or a change of members.
@@ -103,6 +108,9 @@ func Decode(e *pb.Entry) (Entry, error) {
 		out.Epoch, out.Key, out.Child = r.Uint(), r.Text(), keyspace.RangeID(r.Uint())
 		out.Change = keyspace.Change{Step: keyspace.Step(r.Uint()), Node: keyspace.NodeID(r.Uint()), Store: keyspace.ReadStoreID(&r)}
 		out.Asker, out.Bytes = keyspace.ReplicaID(r.Uint()), r.Int()
+		for r.More() && r.Err() == nil {
+			out.Stores = append(out.Stores, keyspace.ReadStoreID(&r))
+		}
 	default:
 		r.Fail()
 	}

@@ -13,7 +13,7 @@ import (
 type Member struct {
 	Replica ReplicaID
 	Node    NodeID
-	Store   StoreID // as it was when the member was added
+	Store   StoreID // as it was when the member was added, or its range was born
 	Learner bool    // receives the log, but is part of no majority
 }
 
@@ -86,6 +86,20 @@ func (d *Descriptor) Split(key string, child RangeID) (left, right *Descriptor) 
 	l.End = strings.Clone(key)
 	r.ID, r.Start = child, l.End
 	return &l, &r
+}
+
+// BornOn returns a split's child with its members dated to their stores' present
+// eras. No earlier era can have known the child, so a member that is still in
+// that one has forgotten nothing of it, even if its state comes by snapshot.
+func (d *Descriptor) BornOn(stores []StoreID) *Descriptor {
+	next := *d
+	next.Members = slices.Clone(d.Members)
+	for i, m := range next.Members {
+		if j := slices.IndexFunc(stores, func(s StoreID) bool { return s.Disk == m.Store.Disk }); j >= 0 {
+			next.Members[i].Store = stores[j]
+		}
+	}
+	return &next
 }
 
 // Step is one move in a member's life, which runs through them in this order.

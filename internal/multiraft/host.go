@@ -53,6 +53,8 @@ type Config struct {
 	Logger   *slog.Logger
 	Tuning
 
+	// StoreOf returns a node's store as the directory has it. It must not block.
+	StoreOf func(keyspace.NodeID) keyspace.StoreID
 	// OnRange is told the descriptor of a local replica whenever one opens or changes.
 	OnRange func(*keyspace.Descriptor)
 	// OnRecords is fed by the local replica of the directory, if there is one,

@@ -42,9 +42,24 @@ func (h *Host) Split(key string, child keyspace.RangeID, done func(error)) {
 		if d := r.Range(); d.Start == key {
 			done(nil)
 		} else {
-			r.Order(entry.Order{Kind: entry.Split, Epoch: d.Epoch, Key: key, Child: child}, done)
+			r.Order(entry.Order{Kind: entry.Split, Epoch: d.Epoch, Key: key, Child: child, Stores: h.storesOf(d)}, done)
 		}
 	})
+}
+
+// storesOf says what was last heard of the members' stores. Old news only makes a member more careful.
+func (h *Host) storesOf(d *keyspace.Descriptor) (stores []keyspace.StoreID) {
+	for _, m := range d.Members {
+		switch n := h.cfg.Liveness.Get(m.Node); {
+		case m.Node == h.self.Node:
+			stores = append(stores, h.self.Store)
+		case n.Boot != 0:
+			stores = append(stores, n.Store)
+		default:
+			stores = append(stores, h.cfg.StoreOf(m.Node))
+		}
+	}
+	return stores
 }
 
 // Change alters the members of a range led here, if it is still at epoch.
