@@ -44,7 +44,7 @@ fuzz: ## Run every fuzzer for FUZZTIME; the tests run only their seeds
 
 soak: build ## An hour of faults on real processes; see docs/chaos.md
 	rm -rf out/soak
-	bin/larch chaos --dir out/soak --duration 1h --min-faults 500 --min-splits 2000 --min-snapshots 200
+	bin/larch chaos --dir out/soak --duration 1h --splits 1.3 --min-faults 500 --min-splits 2000 --min-snapshots 200
 
 ROUNDS ?= 1
 
