@@ -21,7 +21,7 @@ import (
 
 // settings are the flags, and part of the results.
 type settings struct {
-	Systems  []string      `json:"systems" help:"What to measure, in order: ${enum}." enum:"larch,larch-resp,baseline,redis,etcd,etcd-batched" default:"larch,redis,etcd,etcd-batched"`
+	Systems  []string      `json:"systems" help:"What to measure, in order: ${enum}." enum:"larch,larch-resp,baseline,redis,etcd,etcd-batched" default:"larch,redis,etcd-batched"`
 	Rounds   int           `json:"rounds" help:"How many times to measure each." default:"1"`
 	Cores    int           `json:"cores" help:"Cores for each of the three machines that a system gets." default:"4"`
 	Keys     int64         `json:"keys" help:"Stock keys in Larch and Redis." default:"20000000"`

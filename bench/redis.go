@@ -24,7 +24,7 @@ var stockFunctions string
 // Redis syncs once for each turn of its event loop, so a few deep pipelines
 // serve it better than many shallow ones. Reads have their own, to stay out
 // from behind a WAIT.
-const redisReaders, redisWriters = 1, 2
+const redisReaders, redisWriters, redisDepth = 1, 2, 4096
 
 const sweepPeriod = 20 * time.Millisecond
 
@@ -47,6 +47,7 @@ func startRedis(ctx context.Context, s *site) (bench.Target, error) {
 		argv := []string{
 			"redis-server", "--bind", host, "--port", port, "--save", "", "--appendonly", "yes", "--appendfsync", "always",
 			"--repl-diskless-sync-delay", "0", "--client-output-buffer-limit", "replica 0 0 0",
+			"--auto-aof-rewrite-min-size", "4gb", // or loading sets off rewrites that run on into the trials
 		}
 		if replica > 0 {
 			_, primary, _ := net.SplitHostPort(addrs[shard*machines])
@@ -64,11 +65,11 @@ func startRedis(ctx context.Context, s *site) (bench.Target, error) {
 		}
 		reads, writes := target.NewQueue(), target.NewQueue()
 		for range redisReaders {
-			target.RESP{Addr: addr, Append: appendRedis}.Serve(reads, target.PipelineDepth)
+			target.RESP{Addr: addr, Append: appendRedis}.Serve(reads, redisDepth)
 		}
 		for range redisWriters {
 			wait := target.Begin(nil, 3, "WAIT", "1", "5000")
-			target.RESP{Addr: addr, Append: appendRedis, Barrier: wait}.Serve(writes, target.PipelineDepth)
+			target.RESP{Addr: addr, Append: appendRedis, Barrier: wait}.Serve(writes, redisDepth)
 		}
 		t.queues[shard] = [2]*target.Queue{reads, writes}
 		s.atClose(reads.Close)

@@ -62,4 +62,4 @@ Few deep pipelines do best. Redis gets two for writes, so that a primary has wor
 
 Packing unrelated commands into one transaction is not how most applications use etcd, but it is what Larch's client
 does with frames, and at 30,000/s it cost 81 to 138 µs a command where a request for each cost 350 at 10,000/s. Leaving
-it out would have inflated the comparison, so both are measured.
+it out would have inflated the comparison, so both can be measured, and the batched one is the default.

@@ -174,10 +174,14 @@ func (l *lane) collect() {
 func (l *lane) settle(o *op) {
 	status := o.call.Status
 	passing := status == command.Unknown || status.Retryable()
+	patience := l.patience()
+	if op := o.command[0].Op; op == command.StockGet || op == command.StockSet {
+		patience = maxPatience // reading and loading can be repeated without an id
+	}
 	switch {
 	case status == command.Done:
 		l.check(o, &o.call.Results[0])
-	case passing && l.now-o.sent < l.patience():
+	case passing && l.now-o.sent < patience:
 		l.tally.retried(o)
 		l.retries.push(o)
 		return
