@@ -42,6 +42,9 @@ func drawPlan(w *world.World) plan {
 	if p.Nodes == 5 && w.Chance(0.4) {
 		p.Replicas = 5
 	}
+	if p.Nodes == 3 && !p.harms && w.Chance(0.08) {
+		p.Replicas = 1
+	}
 	return p
 }
 

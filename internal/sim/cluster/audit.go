@@ -52,7 +52,9 @@ func (a *audit) start(c *Cluster) {
 func (a *audit) event(m *Machine, e observe.Event, id keyspace.RangeID) {
 	switch e {
 	case observe.ChecksumMismatch:
-		a.c.Failf("replicas of r%d differ at one applied index, as seen on %v", id, m)
+		if !a.c.Tampered {
+			a.c.Failf("replicas of r%d differ at one applied index, as seen on %v", id, m)
+		}
 	case observe.Elected, observe.SplitPublished, observe.SnapshotInstalled, observe.MembersChanged:
 		if !a.due[m] {
 			a.due[m] = true

@@ -38,6 +38,8 @@ type Cluster struct {
 	Config   Config
 	Net      *network.Network
 	Machines []*Machine // Machines[i] is node i+1
+	// Tampered says that a replica's state was altered on purpose, so that checksums may differ.
+	Tampered bool
 
 	audit    audit
 	founding bool // the disks are being used from outside any process

@@ -72,6 +72,9 @@ func (c *Cluster) Untidy() error {
 		}
 		for _, m := range c.Machines {
 			_, member := d.On(m.ID)
+			if member && m.Member() == nil {
+				return fmt.Errorf("%v is down, and still a member of %v", m, d)
+			}
 			if _, has := m.Replica(d.ID); has && !member {
 				return fmt.Errorf("%v still has a replica of %v", m, d)
 			}
@@ -112,10 +115,11 @@ func (c *Cluster) Verify(id keyspace.RangeID, done func(complete bool)) {
 	leader.life.mourn = append(leader.life.mourn, func() { end(false) })
 	leader.Do(func(m *engine.Member) {
 		m.Host.Verify(id, func(v multiraft.Verdict, err error) {
-			if len(slices.Compact(slices.Sorted(maps.Values(v.Sums)))) > 1 {
+			differ := len(slices.Compact(slices.Sorted(maps.Values(v.Sums)))) > 1
+			if differ && !c.Tampered {
 				c.Failf("replicas of r%d differ at applied index %d: %x", id, v.Index, v.Sums)
 			}
-			end(err == nil && len(v.Sums) == len(v.Range.Members))
+			end(err == nil && !differ && len(v.Sums) == len(v.Range.Members))
 		})
 	})
 }

@@ -12,18 +12,22 @@
 //	reserve id=X qty=N ttl=D                STOCK.RESERVE
 //	get [via=n1]                            STOCK.GET
 //	  ... background                        with any of the three: do not wait; see answers
+//	  ... within=D                          with any of the three, or converge: fail if it takes longer
+//	flood n1                                more writes at once than a node has room for
 //	add-everywhere [repeat=N]               STOCK.ADD in every range at once
 //	answers                                 wait for what was sent in the background
 //	split KEY [background] | split-many N   divide a range, or N times
 //	lead n1 [background]                    hand a range's leadership over
 //	change n4 step=add|promote|demote|remove
+//	verify | remove-node n1                 as an operator would
+//	reform n1 | stop-waiting n1             what larch recover does, for all of a node's replicas
 //
-//	kill n1... | power-off n1... | start n1... | pause n1 | resume n1
+//	kill n1... | shut-down n1 | power-off n1... | start n1... | pause n1 | resume n1
 //	isolate n1 | cut n1 n2 | heal           cut is one way
 //	hold n1 n2 | release n1 n2              keep messages back, and deliver them late
 //	stall n1 at=EVENT|pool=NAME | unstall n1
 //	crash n1 at=EVENT [power]               like stall, it takes key= and skip=N
-//	slow-disk n1 D | fail-sync n1
+//	slow-disk n1 D | fail-sync n1 | fill-disk n1... | free-disk n1... | tamper n1
 //	copy-disk n1 | restore-disk n1 | empty-disk n1 | flip-bit n1 PATH-PREFIX
 //
 //	run D                                   let time pass

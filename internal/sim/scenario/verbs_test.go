@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/directory"
 	"github.com/larchkv/larch/internal/engine"
 	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/multiraft"
 	"github.com/larchkv/larch/internal/observe"
 	"github.com/larchkv/larch/internal/sim/cluster"
 	"github.com/larchkv/larch/internal/sim/disk"
@@ -20,9 +22,14 @@ import (
 var verbs = map[string]func(*story, line) string{
 	"cluster": func(*story, line) string { return "" },
 	"add":     (*story).add, "reserve": (*story).reserve, "get": (*story).get, "answers": (*story).answers,
-	"add-everywhere": (*story).addEverywhere,
-	"split":          (*story).split, "split-many": (*story).splitMany, "lead": (*story).lead, "change": (*story).change,
+	"add-everywhere": (*story).addEverywhere, "flood": (*story).flood,
+	"split": (*story).split, "split-many": (*story).splitMany, "lead": (*story).lead, "change": (*story).change,
 
+	"verify": func(s *story, l line) string { s.Verify(s.rangeID(l), func(bool) {}); return "" },
+	"reform": decide((*multiraft.Host).Reform), "stop-waiting": decide((*multiraft.Host).StopWaiting),
+	"remove-node": each((*story).removeNode),
+
+	"shut-down": each((*story).shutDown),
 	"kill":      each(func(_ *story, m *cluster.Machine) { m.Kill() }),
 	"power-off": each(func(_ *story, m *cluster.Machine) { m.LoseUnsynced() }),
 	"start":     each(func(s *story, m *cluster.Machine) { m.Start(); s.Run(time.Millisecond) }),
@@ -37,6 +44,9 @@ var verbs = map[string]func(*story, line) string{
 	"copy-disk":    each(func(s *story, m *cluster.Machine) { s.copies[m] = m.Disk.Copy() }),
 	"restore-disk": each(func(s *story, m *cluster.Machine) { m.Disk = s.copies[m] }),
 	"empty-disk":   each(func(_ *story, m *cluster.Machine) { m.Disk = disk.New() }),
+	"fill-disk":    each(func(_ *story, m *cluster.Machine) { m.Disk.Free = 1 << 20 }),
+	"free-disk":    each(func(_ *story, m *cluster.Machine) { m.Disk.Free = m.Disk.Size / 2 }),
+	"tamper":       (*story).tamper,
 	"flip-bit":     (*story).flipBit,
 
 	"run":   func(s *story, l line) string { s.Run(l.parseDuration(l.word(0))); return "" },
@@ -72,6 +82,24 @@ func (s *story) addEverywhere(l line) string {
 	return fmt.Sprintf("%d of %d were done", done, sent)
 }
 
+// flood sends one node more writes at once than it has room for.
+func (s *story) flood(l line) string {
+	const writes = 20_000
+	answered, answers := 0, map[command.Status]int{}
+	count := command.CallerFunc(func(c *command.Call) { answered++; answers[c.Status]++ })
+	s.machine(l, 0).Do(func(m *engine.Member) {
+		for i := range writes {
+			add := command.Command{Op: command.StockAdd, N: 1, ID: fmt.Sprint("flood", i)}
+			m.Host.Submit([]*command.Call{{Request: command.Request{Key: l.key(), Commands: []command.Command{add}, Born: m.Clock.Now()}, Caller: count}})
+		}
+	})
+	s.Run(0)
+	refused := answers[command.Overloaded]
+	s.Require("every answer comes", limit, func() bool { return answered == writes })
+	return fmt.Sprintf("some are refused at once: %v\nthe rest are done: %v\nthe count is what was done: %v", refused > 0,
+		answers[command.Done] == writes-refused, s.get(l) == fmt.Sprint("on_hand=", answers[command.Done]))
+}
+
 func (s *story) reserve(l line) string {
 	return s.send(l, command.Command{
 		Op: command.Reserve, ID: arg(l, "id", "hold"), N: arg[int64](l, "qty", 1), M: l.duration("ttl", time.Hour).Milliseconds(),
@@ -97,7 +125,7 @@ func (s *story) send(l line, c command.Command) string {
 		s.Run(5 * time.Millisecond)
 		return ""
 	}
-	s.Require("an answer comes", limit, func() bool { return *answer != "" })
+	s.Require("an answer comes", l.duration("within", limit), func() bool { return *answer != "" })
 	return *answer
 }
 
@@ -198,87 +226,21 @@ func (s *story) change(l line) string {
 	return ""
 }
 
-func (s *story) cut(l line) string {
-	s.mends = append(s.mends, s.Net.Cut(s.machine(l, 0).ID, s.machine(l, 1).ID))
-	return ""
-}
-
-func (s *story) heal(line) string {
-	for _, mend := range s.mends {
-		mend()
-	}
-	s.mends = nil
-	return ""
-}
-
-func (s *story) hold(l line) string {
-	from, to := s.machine(l, 0).ID, s.machine(l, 1).ID
-	s.holds[[2]keyspace.NodeID{from, to}] = s.Net.Hold(from, to)
-	return ""
-}
-
-func (s *story) release(l line) string {
-	s.holds[[2]keyspace.NodeID{s.machine(l, 0).ID, s.machine(l, 1).ID}]()
-	s.Run(10 * time.Millisecond)
-	return ""
-}
-
-// trap is set for the line's range, if it names one.
-func (s *story) trap(l line, spring func()) {
-	t := &cluster.Trap{Event: observe.Event(arg(l, "at", "")), Skip: arg(l, "skip", 0)}
-	t.Spring = func() error { spring(); return nil }
-	if l.HasArg("key") {
-		t.Range = s.rangeID(l)
-	}
-	m := s.machine(l, 0)
-	s.unstalls[m] = append(s.unstalls[m], m.Set(t))
-}
-
-func (s *story) stall(l line) string {
-	m := s.machine(l, 0)
-	if l.HasArg("at") {
-		s.trap(l, func() { s.Wait(func(wake func()) { s.unstalls[m] = append(s.unstalls[m], wake) }) })
-		return ""
-	}
-	for _, pool := range m.Process().Pools() {
-		if pool.Name == arg(l, "pool", "") {
-			s.unstalls[m] = append(s.unstalls[m], pool.Stall())
-			return ""
+// decide makes a verb of an operator's decision, which is taken for every replica on a node.
+func decide(decision func(*multiraft.Host, keyspace.RangeID, func(error))) func(*story, line) string {
+	return each(func(s *story, m *cluster.Machine) {
+		for _, status := range m.Replicas() {
+			m.Do(func(member *engine.Member) { decision(member.Host, status.Range.ID, func(error) {}) })
 		}
-	}
-	return "no such pool"
+		s.Run(100 * time.Millisecond)
+	})
 }
 
-func (s *story) unstall(m *cluster.Machine) {
-	for _, unstall := range s.unstalls[m] {
-		unstall()
-	}
-	delete(s.unstalls, m)
-}
-
-func (s *story) crash(l line) string {
-	if m := s.machine(l, 0); l.HasArg("power") {
-		s.trap(l, m.LoseUnsynced)
-	} else {
-		s.trap(l, m.Kill)
-	}
-	return ""
-}
-
-func failSync(_ *story, m *cluster.Machine) {
-	m.Set(&cluster.Trap{Event: cluster.LogSync, Spring: func() error { return cluster.ErrSync }})
-}
-
-// flipBit damages every file whose path begins with the second word.
-func (s *story) flipBit(l line) string {
-	m := s.machine(l, 0)
-	m.Damaged = true
-	for _, file := range m.Disk.Files() {
-		if strings.HasPrefix(file, l.word(1)) {
-			m.Disk.FlipBit(file, s.Uint64())
-		}
-	}
-	return ""
+func (s *story) removeNode(gone *cluster.Machine) {
+	s.insist(func() keyspace.RangeID { return keyspace.DirectoryRange },
+		func(m *engine.Member, _ *keyspace.Descriptor, done func(error)) {
+			m.SetState(gone.ID, directory.Removed, done)
+		})
 }
 
 func (s *story) await(l line) string {
@@ -307,7 +269,7 @@ func (s *story) awaitLeader(l line) string {
 }
 
 func (s *story) converge(l line) string {
-	s.Settle(s.Now()+limit, s.Lagging)
+	s.Settle(s.Now()+l.duration("within", limit), s.Lagging)
 	if l.HasArg("tidy") {
 		s.Settle(s.Now()+limit, s.Untidy)
 	}

@@ -1,0 +1,122 @@
+package scenario
+
+import (
+	"errors"
+	"log/slog"
+	"strings"
+	"time"
+
+	"github.com/larchkv/larch/internal/engine"
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/observe"
+	"github.com/larchkv/larch/internal/rules"
+	"github.com/larchkv/larch/internal/sim/cluster"
+	"github.com/larchkv/larch/internal/state"
+)
+
+func (s *story) cut(l line) string {
+	s.mends = append(s.mends, s.Net.Cut(s.machine(l, 0).ID, s.machine(l, 1).ID))
+	return ""
+}
+
+func (s *story) heal(line) string {
+	for _, mend := range s.mends {
+		mend()
+	}
+	s.mends = nil
+	return ""
+}
+
+func (s *story) hold(l line) string {
+	from, to := s.machine(l, 0).ID, s.machine(l, 1).ID
+	s.holds[[2]keyspace.NodeID{from, to}] = s.Net.Hold(from, to)
+	return ""
+}
+
+func (s *story) release(l line) string {
+	s.holds[[2]keyspace.NodeID{s.machine(l, 0).ID, s.machine(l, 1).ID}]()
+	s.Run(10 * time.Millisecond)
+	return ""
+}
+
+// trap is set for the line's range, if it names one.
+func (s *story) trap(l line, spring func()) {
+	t := &cluster.Trap{Event: observe.Event(arg(l, "at", "")), Skip: arg(l, "skip", 0)}
+	t.Spring = func() error { spring(); return nil }
+	if l.HasArg("key") {
+		t.Range = s.rangeID(l)
+	}
+	m := s.machine(l, 0)
+	s.unstalls[m] = append(s.unstalls[m], m.Set(t))
+}
+
+func (s *story) stall(l line) string {
+	m := s.machine(l, 0)
+	if l.HasArg("at") {
+		s.trap(l, func() { s.Wait(func(wake func()) { s.unstalls[m] = append(s.unstalls[m], wake) }) })
+		return ""
+	}
+	for _, pool := range m.Process().Pools() {
+		if pool.Name == arg(l, "pool", "") {
+			s.unstalls[m] = append(s.unstalls[m], pool.Stall())
+			return ""
+		}
+	}
+	return "no such pool"
+}
+
+func (s *story) unstall(m *cluster.Machine) {
+	for _, unstall := range s.unstalls[m] {
+		unstall()
+	}
+	delete(s.unstalls, m)
+}
+
+func (s *story) crash(l line) string {
+	if m := s.machine(l, 0); l.HasArg("power") {
+		s.trap(l, m.LoseUnsynced)
+	} else {
+		s.trap(l, m.Kill)
+	}
+	return ""
+}
+
+func failSync(_ *story, m *cluster.Machine) {
+	m.Set(&cluster.Trap{Event: cluster.LogSync, Spring: func() error { return cluster.ErrSync }})
+}
+
+// flipBit damages every file whose path begins with the second word.
+func (s *story) flipBit(l line) string {
+	m := s.machine(l, 0)
+	m.Damaged = true
+	for _, file := range m.Disk.Files() {
+		if strings.HasPrefix(file, l.word(1)) {
+			m.Disk.FlipBit(file, s.Uint64())
+		}
+	}
+	return ""
+}
+
+// tamper changes a count behind a stopped node's back, leaving every file sound.
+func (s *story) tamper(l line) string {
+	m := s.machine(l, 0)
+	s.Tampered = true
+	defer m.Disk.Unmount()
+	store, err := state.Open(state.Config{
+		FS: m.Disk.Mount(nil), Dir: "/data/state", StagingDir: "/data/staging", MemoryBytes: 1 << 20, Logger: slog.Default(),
+	})
+	if err != nil {
+		return err.Error()
+	}
+	batch := store.NewBatch()
+	batch.Set(state.RowKey(nil, s.RangeOf(l.key()), l.key()), rules.Row{Kind: rules.Stock, OnHand: 999}.Append(nil))
+	if err := errors.Join(batch.Commit(), store.Flush(), store.Close()); err != nil {
+		return err.Error()
+	}
+	return ""
+}
+
+func (s *story) shutDown(m *cluster.Machine) {
+	m.Do(func(member *engine.Member) { member.Leave(m.Kill) })
+	s.Require("the node shuts down", limit, func() bool { return m.Process() == nil })
+}
