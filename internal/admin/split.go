@@ -12,11 +12,17 @@ import (
 	"github.com/larchkv/larch/internal/admin/adminpb"
 )
 
+const (
+	sharesPerNode   = 6
+	scatterPatience = 30 * time.Second
+)
+
 // Split makes each key the start of a range, and returns once all those ranges
 // have leaders. A key that starts one already is no mistake, so it can be run again.
 //
 // A range splits at one key at a time. So each round halves every range's share
-// of the keys, and n keys take log n rounds instead of n.
+// of the keys, and n keys take log n rounds instead of n. When there are a few
+// shares for each node it lets them spread, so that most ranges are born where they belong.
 func (c *Client) Split(ctx context.Context, keys []string) error {
 	for _, key := range keys {
 		if err := validateKey(key); err != nil {
@@ -29,6 +35,7 @@ func (c *Client) Split(ctx context.Context, keys []string) error {
 		return err
 	}
 	var obstacle error
+	spread := len(r.present) <= r.wanted
 	for progress := time.Now(); ; {
 		before := len(pending)
 		var round map[uint32][][]byte
@@ -40,6 +47,13 @@ func (c *Client) Split(ctx context.Context, keys []string) error {
 		} else if time.Since(progress) > c.Patience {
 			obstacle = cmp.Or(obstacle, errors.New("its range has no leader; see larch status"))
 			return fmt.Errorf("%d splits are not done, the first at %q: %w", len(pending), pending[0], obstacle)
+		}
+		if shares := size(round); !spread && shares >= sharesPerNode*len(r.present) && len(pending) >= 3*shares {
+			spreading, cancel := context.WithTimeout(ctx, scatterPatience)
+			_ = c.AwaitSpread(spreading) // it only saves moves later
+			cancel()
+			spread, progress = true, time.Now()
+			continue
 		}
 		done, err := r.split(ctx, round)
 		if obstacle = cmp.Or(err, obstacle); errors.Is(err, ErrRefused) {
@@ -54,6 +68,13 @@ func (c *Client) Split(ctx context.Context, keys []string) error {
 			}
 		}
 	}
+}
+
+func size(round map[uint32][][]byte) (keys int) {
+	for _, some := range round {
+		keys += len(some)
+	}
+	return keys
 }
 
 // bisect drops the keys that start a range, and picks for each range's leader the middle one of those inside it.

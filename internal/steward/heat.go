@@ -37,6 +37,9 @@ func (m *meter) read(commands uint64, now time.Duration) {
 	m.commands, m.at = commands, now
 }
 
+// sure returns a rate that the range has now, and not by the luck of one reading.
+func (m *meter) sure() float64 { return max(min(m.latest, m.smooth), 0.8*m.latest) }
+
 // halve allows for a split, until the next reading.
 func (m *meter) halve() { *m = meter{smooth: m.smooth / 2} }
 
@@ -76,7 +79,7 @@ func (p *splitter) try(w *ward) {
 	}
 	w.trial = &trial{since: now, key: placement.Halve(w.Span, t.sample), taken: t.taken + 1}
 	borneOut := t.key != "" && placement.Divides(w.Span, t.key, t.sample)
-	if borneOut && !w.busy() && p.divisible(w) && p.balancer.Hot(w.meter.latest, p.cfg.SplitRate) {
+	if borneOut && !w.busy() && p.divisible(w) && p.balancer.Hot(w.meter.sure(), p.cfg.SplitRate) {
 		p.split(w, t.key, "load")
 	}
 }
