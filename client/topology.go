@@ -52,6 +52,9 @@ func (t *topology) first(ctx context.Context) error {
 			return fmt.Errorf("larch: %w: %s", ErrUnauthenticated, status.Convert(err).Message())
 		case err != nil && ctx.Err() == nil:
 			last = errors.New(status.Convert(err).Message())
+			if c.tls == nil && strings.Contains(last.Error(), "server preface") {
+				last = fmt.Errorf("%w; is that a node's --listen address, and does it want TLS?", last)
+			}
 		}
 		sleep(ctx, refreshGap/time.Duration(len(c.seeds)))
 	}

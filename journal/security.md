@@ -1,0 +1,29 @@
+# Who gets in
+
+**The first admin.** Tokens live in the directory, which does not exist before `init` and may be down when an operator
+needs to act. A password printed at the first start would end up in a log; one given by a flag, in a unit file. The
+cluster already has a secret, its authority, so certificates are the way in: a node's for founding, an admin's for
+making tokens. The price is that an admin's certificate cannot be revoked short of replacing the authority.
+
+**One port, and no ALPN.** Peers could have been told from gRPC by ALPN. Instead a peer begins with a few bytes in the
+clear and then starts TLS. The port is split the same way with or without TLS, each side keeps its own TLS settings
+(peers must show a node's certificate, clients need none), and a node can say in words that the other has another
+format or no TLS. It costs one round trip per connection. Identities are sent only inside TLS.
+
+**Checking before reading.** A gRPC interceptor runs after a plain call's message has been read, so a stranger could
+have had 1,024 messages of 3 MiB buffered on each connection. The check is in a tap, which sees only headers.
+
+**Revocation.** A stream or a Redis connection can live for months, so a session looks at its token's record again for
+each request or batch. That is one read of a map which takes no lock.
+
+**Floods.** One limit on the shared port would have let idle connections shut out peers. So connections that have not
+yet said what they are displace one another, oldest first, and only clients count towards a cap. On a node with a
+1 GiB budget, 6,300 idle or garbled connections across the three ports took it from 47 to 98 MiB resident. After
+200 MiB of values had been stored (peak 670 MiB), 60 Redis clients that each asked for 3 GB and read nothing, and 100
+that each left a 4 MB command unfinished, raised the peak to 686 MiB. Another client was served after each.
+
+**What the fuzzers found.** Runs of 6 to 50 seconds each found no crash. Writing the one for apply, which compares a
+steady replica with one that restarts after every request, exposed one fault: a reserve could carry a condition byte
+that was cut short on saving, so its repeat was answered differently after a restart. Such a command is now invalid.
+Messages between replicas are fuzzed only as far as their decoding, because Raft stops on purpose when a well-formed
+message contradicts its log.
