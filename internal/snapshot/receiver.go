@@ -70,9 +70,9 @@ func (r *receiver) ask(in *incoming) {
 }
 
 func (r *receiver) watch(in *incoming) {
-	r.cfg.Runtime.After(receiverPatience/4, func() {
+	r.cfg.Runtime.After(patience/4, func() {
 		r.line.Do(func() {
-			if in.reservation != nil && r.cfg.Runtime.Now() > in.heardAt+receiverPatience {
+			if in.reservation != nil && r.cfg.Runtime.Now() > in.heardAt+patience {
 				r.finish(in, Failed)
 			} else if in.reservation != nil {
 				r.watch(in)

@@ -75,13 +75,16 @@ func (s *sender) transmit(o *outgoing, message []byte) {
 func (s *sender) watch(o *outgoing) {
 	s.later(o, resendPeriod, func() {
 		now := s.cfg.Runtime.Now()
-		if o.message != nil && now > o.heardAt+senderPatience {
+		if o.message != nil && now > o.heardAt+patience {
 			s.finish(o, Failed)
 			return
 		}
 		if o.message != nil && now >= o.sentAt+resendPeriod {
 			o.sentAt = now
 			s.cfg.Network.Send(o.To.Node, peer.Snapshot, o.message)
+		}
+		if o.message == nil && now < o.sentAt+maxPreparing {
+			s.cfg.Network.Send(o.To.Node, peer.Snapshot, header(preparing, o.id, 0))
 		}
 		s.watch(o)
 	})

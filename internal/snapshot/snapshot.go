@@ -20,10 +20,11 @@ const (
 	// maxTransfers bounds each direction. A sender queues more; a receiver refuses them.
 	maxTransfers = 32
 	resendPeriod = 500 * time.Millisecond
-	// senderPatience is how long a sender goes without an answer. A receiver waits
-	// longer, since the sender may be waiting for its apply queue or its turn.
-	senderPatience   = 4 * time.Second
-	receiverPatience = 15 * time.Second
+	// patience is how long either end goes without a word from the other. It is
+	// short, since until then a dead sender's reservation shuts out every other.
+	patience = 4 * time.Second
+	// maxPreparing is for how long a sender that waits for its apply queue, or its turn, says so.
+	maxPreparing = 15 * time.Second
 )
 
 // Outcome is how a transfer ended. The numbers are part of the wire format.
@@ -93,6 +94,7 @@ const (
 	chunk                     // its number; then whether it is the last, the Meta if it is the first, and pairs
 	end                       // the Outcome
 	withdrawn                 // the sender has given up
+	preparing                 // the sender is still there, but has no chunk yet
 )
 
 func header(k kind, id, number uint64) []byte {
