@@ -22,9 +22,10 @@ import (
 )
 
 const (
-	dataDir   = "/data"
-	logDir    = dataDir + "/log/"
-	joinRetry = 500 * time.Millisecond
+	dataDir    = "/data"
+	logDir     = dataDir + "/log/"
+	stagingDir = dataDir + "/staging/"
+	joinRetry  = 500 * time.Millisecond
 
 	storeMemoryBytes = 16 << 20
 )
@@ -166,7 +167,7 @@ func (*life) Took(observe.Stage, time.Duration) {}
 // useDisk is the process's disk.Hook.
 func (l *life) useDisk(op disk.Op, path string) error {
 	inLog := strings.HasPrefix(path, logDir)
-	if !inLog && (op == disk.Read || op == disk.Remove) {
+	if !inLog && (op == disk.Read || op == disk.Remove) || op == disk.Write && strings.HasPrefix(path, stagingDir) {
 		return nil // Pebble does these at times of its own choosing
 	}
 	c, m := l.cluster, l.machine

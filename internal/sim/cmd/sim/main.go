@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -56,9 +57,9 @@ func watch() *time.Timer {
 type workCmd struct{}
 
 func (workCmd) Run() error {
-	// A seed's live heap is small, and its garbage is not.
-	debug.SetGCPercent(-1)
-	debug.SetMemoryLimit(100 << 20)
+	// A seed's live heap is small and its garbage is not, so without this the collector would never rest.
+	ballast := make([]byte, 100<<20)
+	defer runtime.KeepAlive(ballast)
 	in, out := json.NewDecoder(bufio.NewReader(os.Stdin)), json.NewEncoder(os.Stdout)
 	for seed := uint64(0); in.Decode(&seed) == nil; {
 		timer := watch()

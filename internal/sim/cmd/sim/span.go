@@ -15,6 +15,9 @@ import (
 	"github.com/larchkv/larch/internal/sim"
 )
 
+// seedsPerProcess bounds a leak: a Pebble that fails to open leaves goroutines behind, and they keep its whole world.
+const seedsPerProcess = 200
+
 type spanCmd struct {
 	From        uint64 `default:"1" help:"The first seed."`
 	Count       uint64 `default:"1000" help:"How many seeds."`
@@ -47,7 +50,7 @@ func (c *spanCmd) Run() error {
 	return c.batch.Err()
 }
 
-// serve feeds seeds to one process until a seed fails, and reports whether any may be left.
+// serve feeds seeds to one process for a while, and reports whether any may be left.
 func (c *spanCmd) serve(self string) bool {
 	var stderr bytes.Buffer
 	child := exec.Command(self, "work")
@@ -67,7 +70,11 @@ func (c *spanCmd) serve(self string) bool {
 	})
 	defer end()
 	results := json.NewDecoder(out)
-	for seed, ok := c.next(); ok; seed, ok = c.next() {
+	for range seedsPerProcess {
+		seed, ok := c.next()
+		if !ok {
+			return false
+		}
 		fmt.Fprintln(in, seed)
 		r := sim.Result{Seed: seed}
 		if results.Decode(&r) != nil {
@@ -75,10 +82,10 @@ func (c *spanCmd) serve(self string) bool {
 			r.Failure = "with its process: " + stderr.String()
 		}
 		if c.add(r); r.Failure != "" {
-			return true
+			break
 		}
 	}
-	return false
+	return true
 }
 
 func (c *spanCmd) next() (seed uint64, ok bool) {
