@@ -2,7 +2,7 @@
 
 GO ?= go
 
-.PHONY: build fuzz demo sim test lint test-unit test-processes soak compare clean
+.PHONY: build fuzz demo sim test lint test-unit test-processes full-size mutants soak compare clean
 
 build: ## Build bin/larch, one static binary
 	CGO_ENABLED=0 $(GO) build -trimpath -o bin/larch ./cmd/larch
@@ -32,6 +32,12 @@ test-unit: ## Tests that start no process, under the race detector
 # A test's result depends on the binary that it builds, which Go's cache cannot see.
 test-processes: ## Tests that -short leaves out: those on real processes above all
 	$(GO) test -count 1 -p 2 -timeout 30m ./...
+
+full-size: ## The three failures that bite at scale, at that scale, on real processes; see docs/prior-art.md
+	$(GO) test -tags failpoints -count 1 -timeout 2h -v ./internal/fullsize
+
+mutants: ## Put known bugs back one at a time, and require that the simulator catches each
+	$(GO) run ./internal/mutants $(MUTANTS)
 
 FUZZTIME ?= 20s
 

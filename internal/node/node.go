@@ -50,6 +50,7 @@ type node struct {
 	engine  *engine.Engine
 	limits  connectionLimits
 	security
+	failpoints failpoints
 
 	listeners struct{ main, resp, http net.Listener }
 	port      *transport.Port
@@ -121,8 +122,8 @@ func (n *node) open() (err error) {
 	cfg, mux := &n.cfg, &peer.Mux{}
 	n.engine, err = engine.Open(engine.Config{
 		Config: store.Config{
-			FS: vfs.Default, Dir: cfg.Dir, Marks: store.MachineMarks(cfg.MarksDir),
-			Runtime: n.runtime, Observer: observer(n.metrics), Logger: cfg.Logger, Fatal: n.fatal,
+			FS: n.failpoints.disk(vfs.Default), Dir: cfg.Dir, Marks: store.MachineMarks(cfg.MarksDir),
+			Runtime: n.runtime, Observer: n.failpoints.observer(n.metrics), Logger: cfg.Logger, Fatal: n.fatal,
 			MemoryBytes: cfg.Host.MemoryBytes, SegmentBytes: cfg.SegmentBytes,
 		},
 		Addr: cfg.Advertise, Zone: cfg.Zone, Host: cfg.Host, Steward: cfg.Steward, Mux: mux,
