@@ -1,0 +1,111 @@
+package main
+
+// A bug is a mistake that Larch could have, and the edits that put it in.
+type bug struct {
+	name  string
+	edits []edit
+	// unit names the package whose own tests must catch a bug that no whole cluster shows.
+	unit string
+}
+
+// An edit replaces text that occurs exactly once in a file under internal.
+type edit struct{ file, old, new string }
+
+func before(file, anchor, code string) edit { return edit{file, anchor, code + "\n" + anchor} }
+
+// Traps are numbered as in docs/prior-art.md.
+var bugs = []bug{
+	// The three failures.
+	{name: "term-survives-snapshot", edits: []edit{
+		{"raftlog/range.go", "Reset(base EntryID) {", "Reset(base EntryID) {\nif r.base.Index != 0 { base.Term = r.Last().Term }"},
+	}},
+	{name: "snapshot-overtakes-applies", edits: []edit{
+		{"multiraft/landing.go", "a.do(func() (err error) {", "func(f func() error) { h.appliers.Submit(sched.Func(func() { h.failed(f()) })) }(func() (err error) {"},
+	}},
+	{name: "appends-queue-behind-purges", edits: []edit{
+		{"raftlog/log.go", `l.cfg.Runtime.Pool("log", 1), l.drain)`, `l.cfg.Runtime.Pool("segments", 1), func() { _ = l.segments.tend(); l.drain() })`},
+		{"raftlog/log.go", "l.segments.start(l.cfg.Runtime)", "l.segments.keeper = l.writer"},
+	}},
+	{name: "purge-swallows-a-sync", edits: []edit{
+		{"raftlog/log.go", "Release(before uint32) {", "Release(before uint32) {\nl.mu.Lock(); l.called = true; l.mu.Unlock()"},
+	}},
+	{name: "network-reader-purges", edits: []edit{
+		before("raftlog/log.go", "// Close closes", "func (l *Log) Purge() { _ = l.segments.tend() }"),
+		{"multiraft/messages.go", "swamped(g *group) bool {", "swamped(g *group) bool {\nh.cfg.Store.Log.Purge()"},
+	}},
+	{name: "index-saved-before-split", edits: []edit{
+		before("apply/orders.go", "m.event(observe.SplitStarting)", "_ = m.Save()"),
+	}},
+	{name: "child-saved-before-parent", edits: []edit{
+		{"apply/orders.go", "batch.SetMeta(&right)", "alone := m.env.Store.NewBatch(); alone.SetMeta(&right); _ = alone.Commit()"},
+	}},
+
+	// Durability.
+	{name: "answer-before-sync", edits: []edit{
+		before("replica/ready.go", "if len(entries) > 0 || voted {",
+			"if waiter != nil && !voted { defer waiter.Synced(); waiter = raftlog.WaiterFunc(func() {}) }"),
+	}},
+	{name: "early-vote", edits: []edit{
+		{"replica/ready.go", "candidacy = append(candidacy, m)", "r.host.Send(r.wrap(m))"},
+	}},
+	{name: "voter-skips-vouching", edits: []edit{
+		{"replica/replica.go", "r.inquire()", "r.log.Doubt = raftlog.Trusted"},
+	}},
+	{name: "trim-to-undurable-index", edits: []edit{
+		before("multiraft/applier.go", "a.announced = saved", "g.durable.Store(saved)"),
+	}},
+	{name: "log-judged-by-its-length", edits: []edit{ // trap 5
+		{"replica/replica.go", "if !r.holds(s.Applied) {", "if r.log.Last().Index < s.Applied.Index {"},
+	}},
+	{name: "snapshot-counts-unflushed", edits: []edit{ // trap 6
+		{"multiraft/landing.go", "g.host.flusher.soon(func() {", "g.post(func() {"},
+	}},
+	{name: "ingest-overtakes-batches", unit: "state", edits: []edit{ // trap 6
+		{"state/staging.go", "st.store.Flush()", "error(nil)"},
+	}},
+	{name: "commit-below-applied", edits: []edit{ // trap 10
+		{"replica/replica.go", "r.log.Commit = max(r.log.Commit, s.Applied.Index)", ""},
+	}},
+	{name: "idle-range-pins-log", edits: []edit{ // trap 20
+		{"replica/trim.go", "if r.log.Pin() < before &&", "if false &&"},
+	}},
+	{name: "failed-sync-ignored", edits: []edit{ // trap 21
+		{"raftlog/segments.go", "return seg.SyncData()", "_ = seg.SyncData(); return nil"},
+	}},
+
+	// Splits and members.
+	{name: "ids-lost-in-split", edits: []edit{
+		{"apply/orders.go", "slices.Clone(left.Generations)", "slices.Clone(left.Generations[:0])"},
+	}},
+	{name: "holds-lost-in-split", edits: []edit{
+		{"apply/orders.go", "child.holds =", "_ ="},
+	}},
+	{name: "replayed-split-resets-child", edits: []edit{ // trap 11
+		{"multiraft/lifecycle.go", "g.log == nil ||", "g.log == nil || makeRoom != nil ||"},
+	}},
+	{name: "snapshots-overlap", edits: []edit{ // trap 13
+		{"multiraft/landing.go", "h.overlaps(a)", "false"},
+	}},
+	{name: "bounds-unchecked-at-apply", edits: []edit{ // trap 15
+		{"apply/write.go", "case !m.owns(call):", "case false:"},
+	}},
+	{name: "removed-replica-returns", edits: []edit{ // trap 17
+		{"multiraft/landing.go", "id <= h.tombstones[d.ID] ||", ""},
+		{"multiraft/lifecycle.go", "g.self <= g.buried ||", ""},
+	}},
+	{name: "leader-sleeps-on-laggard", edits: []edit{ // trap 19
+		{"replica/leader.go", "r.poll || n.Live,", "r.poll,"},
+		{"replica/leader.go", "return f.live && !f.lost && (f.match < last || f.commit < last)", "return false"},
+		{"replica/leader.go", "sweepPeriod = 15 * time.Second", "sweepPeriod = time.Hour"},
+		{"replica/follower.go", "silenceLimit = 35 * time.Second", "silenceLimit = time.Hour"},
+		{"replica/leader.go", "if kind == pb.MsgPreVote {", "if false {"},
+	}},
+
+	// Reads.
+	{name: "read-without-leadership-check", edits: []edit{
+		{"confirm/confirm.go", "read.Reign.Need == 0", "true"},
+	}},
+	{name: "read-ignores-pending-split", edits: []edit{ // trap 14
+		{"replica/propose.go", "r.barrier = id.Index", ""},
+	}},
+}
