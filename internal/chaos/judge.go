@@ -136,7 +136,8 @@ func laggards(ranges []admin.Range, targets map[keyspace.RangeID]uint64, exempt 
 		for _, replica := range rng.Replicas {
 			// A learner without state is one that is only now being made.
 			if replica.Applied < targets[rng.ID] && !exempt(replica.Node) && (!replica.Learner || replica.Applied > 0) {
-				behind = append(behind, fmt.Sprintf("r%d on n%d has applied %d of %d", rng.ID, replica.Node, replica.Applied, targets[rng.ID]))
+				behind = append(behind, fmt.Sprintf("r%d on n%d has applied %d of %d (led by n%d)",
+					rng.ID, replica.Node, replica.Applied, targets[rng.ID], rng.Leader))
 			}
 		}
 	}
