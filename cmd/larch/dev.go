@@ -79,4 +79,5 @@ func printLocal(cluster *devcluster.Cluster) {
 		t.row(nodeName(n.ID()), n.PID(), n.Addr, n.Resp, "http://"+n.HTTP)
 	}
 	t.flush()
+	fmt.Printf("\nConsole: http://%s, or any other node's HTTP address\n", cluster.Node(0).HTTP)
 }

@@ -25,7 +25,7 @@ type startCmd struct {
 	Data      string   `help:"Folder for the node's data; created if need be." required:"" placeholder:"DIR"`
 	Listen    string   `help:"Address for other nodes, gRPC clients and the larch command." default:"127.0.0.1:7400"`
 	Resp      string   `help:"Address for Redis clients." default:"127.0.0.1:7401"`
-	HTTP      string   `help:"Address for health probes, metrics and profiles." default:"127.0.0.1:7402" name:"http"`
+	HTTP      string   `help:"Address for the console, health probes, metrics and profiles." default:"127.0.0.1:7402" name:"http"`
 	Advertise string   `help:"Address at which others reach --listen, if it differs." placeholder:"HOST:PORT"`
 	Join      []string `help:"Nodes to ask for admission to their cluster." placeholder:"HOST:PORT"`
 	Zone      string   `help:"Failure zone; a range's replicas are spread over zones." placeholder:"NAME"`

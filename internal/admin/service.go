@@ -37,6 +37,7 @@ type Node struct {
 	Engine     *engine.Engine
 	Resp, HTTP string // its other addresses
 	Ready      func() bool
+	Pulse      func(*multiraft.Host) *adminpb.Pulse
 }
 
 // Register adds the Admin and Membership services to a server.
@@ -198,12 +199,33 @@ func (s service) ListReplicas(ctx context.Context, filter *adminpb.ReplicaFilter
 	ranges, nodes := setOf(filter.Ranges), setOf(filter.SharedWith)
 	shared := func(m keyspace.Member) bool { return nodes[uint32(m.Node)] }
 	reply := &adminpb.ReplicaList{}
-	for _, r := range m.Host.Replicas() {
+	for _, r := range candidates(m.Host, filter) {
 		if filter.All || filter.Leading && r.Leading || ranges[uint64(r.Range.ID)] || slices.ContainsFunc(r.Range.Members, shared) {
 			reply.Replicas = append(reply.Replicas, encodeReplica(m.Node, r))
 		}
 	}
 	return reply, nil
+}
+
+// candidates spares a node the look at every replica, if the filter only names a few.
+func candidates(host *multiraft.Host, filter *adminpb.ReplicaFilter) (some []multiraft.Status) {
+	if filter.All || filter.Leading || len(filter.SharedWith) > 0 {
+		return host.Replicas()
+	}
+	for id := range setOf(filter.Ranges) {
+		if r, ok := host.Replica(keyspace.RangeID(id)); ok {
+			some = append(some, r)
+		}
+	}
+	return some
+}
+
+func (s service) TakePulse(ctx context.Context, _ *adminpb.Empty) (*adminpb.Pulse, error) {
+	m, err := member(ctx, s.Engine)
+	if err != nil {
+		return nil, err
+	}
+	return s.Pulse(m.Host), nil
 }
 
 func (s service) Split(ctx context.Context, request *adminpb.SplitRequest) (*adminpb.SplitReply, error) {

@@ -16,7 +16,8 @@ var layers = []string{
 	"bench chaos sim",
 	"bulk check devcluster",
 	"node",
-	"admin client console resp rpc", // the doors, and the way to them
+	"console",
+	"admin client resp rpc", // the doors, and the way to them
 	"auth",
 	"certs pause proto transport",
 	"engine", // from here down, the simulator runs it

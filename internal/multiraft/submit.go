@@ -19,7 +19,7 @@ const (
 type admission struct {
 	limit   int64
 	used    atomic.Int64
-	refused [command.DiskFull + 1]atomic.Uint64 // requests, by status
+	refused [command.Forbidden + 1]atomic.Uint64 // requests, by status
 
 	reads, writes atomic.Uint64
 }

@@ -32,6 +32,7 @@ func (n *node) newHTTPServer() *http.Server {
 	mux.Handle("GET /healthz", probe(func() error { return nil }))
 	mux.Handle("GET /readyz", probe(n.unready))
 	mux.Handle("GET /metrics", n.metrics.handler())
+	n.console.Register(mux)
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)

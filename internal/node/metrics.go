@@ -7,7 +7,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	dto "github.com/prometheus/client_model/go"
 
+	"github.com/larchkv/larch/internal/admin/adminpb"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/observe"
 )
@@ -66,6 +68,21 @@ func (m *metrics) Event(e observe.Event, _ keyspace.RangeID) {
 }
 
 func (m *metrics) Took(s observe.Stage, d time.Duration) { m.stages[s].Observe(d.Seconds()) }
+
+// latencies returns every bucket of every stage, counted since the process started.
+func (m *metrics) latencies() (buckets []*adminpb.Bucket) {
+	for _, s := range observe.Stages {
+		var series dto.Metric
+		m.stages[s].Write(&series)
+		var below uint64
+		for _, b := range series.Histogram.Bucket {
+			buckets = append(buckets, &adminpb.Bucket{Stage: string(s), BoundSeconds: b.GetUpperBound(), Count: b.GetCumulativeCount() - below})
+			below = b.GetCumulativeCount()
+		}
+		buckets[len(buckets)-1].Count += series.Histogram.GetSampleCount() - below // those off the scale
+	}
+	return buckets
+}
 
 func (m *metrics) handler() http.Handler {
 	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes})

@@ -23,6 +23,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/larchkv/larch/internal/admin"
+	"github.com/larchkv/larch/internal/console"
 	"github.com/larchkv/larch/internal/engine"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/pause"
@@ -56,6 +57,7 @@ type node struct {
 	port      *transport.Port
 	grpc      *grpc.Server
 	http      *http.Server
+	console   *console.Console
 
 	// These are set when the node becomes a member, and may be read once door is not nil.
 	network *transport.Network
@@ -164,7 +166,10 @@ func (n *node) serve() {
 	rpc.Register(n.grpc, rpc.Config{Node: n.door.Load, Authorize: authorize})
 	admin.Register(n.grpc, admin.Node{
 		Engine: n.engine, Resp: n.advertised(n.listeners.resp), HTTP: n.advertised(n.listeners.http),
-		Ready: func() bool { return n.unready() == nil },
+		Ready: func() bool { return n.unready() == nil }, Pulse: console.NewMeter(n.runtime, n.metrics.latencies).Pulse,
+	})
+	n.console = console.New(console.Config{
+		Member: n.engine.Member, Connect: func() *admin.Client { return n.adminClient(n.cfg.Advertise) }, Version: n.cfg.Version,
 	})
 	n.http = n.newHTTPServer()
 	go n.grpc.Serve(n.port)
@@ -228,6 +233,7 @@ func (n *node) handOver() {
 func (n *node) closeDoors() {
 	n.grpc.Stop()
 	n.http.Close()
+	n.console.Close()
 	n.closeListeners()
 	if n.door.Load() != nil {
 		n.redis.Close()

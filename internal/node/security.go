@@ -97,11 +97,11 @@ func (s *security) follow(cache *directory.Cache) {
 }
 
 // adminClient returns a client that speaks as this node.
-func (s *security) adminClient() *admin.Client {
+func (s *security) adminClient(seeds ...string) *admin.Client {
 	if s.ring == nil {
-		return admin.NewClient(nil)
+		return admin.NewClient(seeds)
 	}
-	return admin.NewClient(nil, admin.Credentials(s.ring.Peer(), "")...)
+	return admin.NewClient(seeds, admin.Credentials(s.ring.Peer(), "")...)
 }
 
 // roleFor returns the role that a gRPC method needs. Data calls are then judged command by command.

@@ -1106,6 +1106,213 @@ func (x *Replica) GetHolds() int64 {
 	return 0
 }
 
+// Pulse is empty if the node has not been asked lately. Its rates are for one second.
+type Pulse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Refused float32                `protobuf:"fixed32,1,opt,name=refused,proto3" json:"refused,omitempty"`
+	// These three run in parallel, and leave out ranges without traffic.
+	Ranges        []uint64  `protobuf:"varint,2,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
+	Reads         []float32 `protobuf:"fixed32,3,rep,packed,name=reads,proto3" json:"reads,omitempty"`
+	Writes        []float32 `protobuf:"fixed32,4,rep,packed,name=writes,proto3" json:"writes,omitempty"`
+	Keys          []*HotKey `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"`
+	Latencies     []*Bucket `protobuf:"bytes,6,rep,name=latencies,proto3" json:"latencies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pulse) Reset() {
+	*x = Pulse{}
+	mi := &file_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pulse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pulse) ProtoMessage() {}
+
+func (x *Pulse) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pulse.ProtoReflect.Descriptor instead.
+func (*Pulse) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Pulse) GetRefused() float32 {
+	if x != nil {
+		return x.Refused
+	}
+	return 0
+}
+
+func (x *Pulse) GetRanges() []uint64 {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *Pulse) GetReads() []float32 {
+	if x != nil {
+		return x.Reads
+	}
+	return nil
+}
+
+func (x *Pulse) GetWrites() []float32 {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+func (x *Pulse) GetKeys() []*HotKey {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Pulse) GetLatencies() []*Bucket {
+	if x != nil {
+		return x.Latencies
+	}
+	return nil
+}
+
+type HotKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Range         uint64                 `protobuf:"varint,2,opt,name=range,proto3" json:"range,omitempty"`
+	Rate          float32                `protobuf:"fixed32,3,opt,name=rate,proto3" json:"rate,omitempty"` // estimated from a sample
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HotKey) Reset() {
+	*x = HotKey{}
+	mi := &file_admin_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HotKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HotKey) ProtoMessage() {}
+
+func (x *HotKey) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
+func (*HotKey) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *HotKey) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *HotKey) GetRange() uint64 {
+	if x != nil {
+		return x.Range
+	}
+	return 0
+}
+
+func (x *HotKey) GetRate() float32 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+// Bucket counts the timings of a stage that were between half of its bound and the whole.
+type Bucket struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stage         string                 `protobuf:"bytes,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	BoundSeconds  float64                `protobuf:"fixed64,2,opt,name=bound_seconds,json=boundSeconds,proto3" json:"bound_seconds,omitempty"`
+	Count         uint64                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bucket) Reset() {
+	*x = Bucket{}
+	mi := &file_admin_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bucket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bucket) ProtoMessage() {}
+
+func (x *Bucket) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
+func (*Bucket) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Bucket) GetStage() string {
+	if x != nil {
+		return x.Stage
+	}
+	return ""
+}
+
+func (x *Bucket) GetBoundSeconds() float64 {
+	if x != nil {
+		return x.BoundSeconds
+	}
+	return 0
+}
+
+func (x *Bucket) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 type SplitRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
@@ -1115,7 +1322,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1334,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1347,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{15}
+	return file_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SplitRequest) GetKeys() [][]byte {
@@ -1159,7 +1366,7 @@ type SplitReply struct {
 
 func (x *SplitReply) Reset() {
 	*x = SplitReply{}
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1378,7 @@ func (x *SplitReply) String() string {
 func (*SplitReply) ProtoMessage() {}
 
 func (x *SplitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1391,7 @@ func (x *SplitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitReply.ProtoReflect.Descriptor instead.
 func (*SplitReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{16}
+	return file_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SplitReply) GetErrors() []string {
@@ -1203,7 +1410,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1422,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1435,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{17}
+	return file_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *VerifyRequest) GetRanges() []uint64 {
@@ -1247,7 +1454,7 @@ type VerifyReply struct {
 
 func (x *VerifyReply) Reset() {
 	*x = VerifyReply{}
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1466,7 @@ func (x *VerifyReply) String() string {
 func (*VerifyReply) ProtoMessage() {}
 
 func (x *VerifyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1479,7 @@ func (x *VerifyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReply.ProtoReflect.Descriptor instead.
 func (*VerifyReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{18}
+	return file_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *VerifyReply) GetVerdicts() []*Verdict {
@@ -1294,7 +1501,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1513,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1526,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{19}
+	return file_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Verdict) GetError() string {
@@ -1361,7 +1568,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1580,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1593,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{20}
+	return file_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RecoverRequest) GetRange() uint64 {
@@ -1413,7 +1620,7 @@ type NodeStateRequest struct {
 
 func (x *NodeStateRequest) Reset() {
 	*x = NodeStateRequest{}
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1632,7 @@ func (x *NodeStateRequest) String() string {
 func (*NodeStateRequest) ProtoMessage() {}
 
 func (x *NodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1645,7 @@ func (x *NodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStateRequest.ProtoReflect.Descriptor instead.
 func (*NodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{21}
+	return file_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NodeStateRequest) GetNode() uint32 {
@@ -1464,7 +1671,7 @@ type TokenList struct {
 
 func (x *TokenList) Reset() {
 	*x = TokenList{}
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1683,7 @@ func (x *TokenList) String() string {
 func (*TokenList) ProtoMessage() {}
 
 func (x *TokenList) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1696,7 @@ func (x *TokenList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenList.ProtoReflect.Descriptor instead.
 func (*TokenList) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{22}
+	return file_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TokenList) GetTokens() []*Token {
@@ -1510,7 +1717,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1522,7 +1729,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1535,7 +1742,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{23}
+	return file_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Token) GetName() string {
@@ -1569,7 +1776,7 @@ type PutTokenRequest struct {
 
 func (x *PutTokenRequest) Reset() {
 	*x = PutTokenRequest{}
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1788,7 @@ func (x *PutTokenRequest) String() string {
 func (*PutTokenRequest) ProtoMessage() {}
 
 func (x *PutTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1801,7 @@ func (x *PutTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTokenRequest.ProtoReflect.Descriptor instead.
 func (*PutTokenRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{24}
+	return file_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PutTokenRequest) GetName() string {
@@ -1704,7 +1911,22 @@ const file_admin_proto_rawDesc = "" +
 	"\alagging\x18\x0e \x03(\rR\alagging\x12\x12\n" +
 	"\x04lost\x18\x0f \x03(\rR\x04lost\x12\x14\n" +
 	"\x05bytes\x18\x10 \x01(\x03R\x05bytes\x12\x14\n" +
-	"\x05holds\x18\x11 \x01(\x03R\x05holds\"\"\n" +
+	"\x05holds\x18\x11 \x01(\x03R\x05holds\"\xc9\x01\n" +
+	"\x05Pulse\x12\x18\n" +
+	"\arefused\x18\x01 \x01(\x02R\arefused\x12\x16\n" +
+	"\x06ranges\x18\x02 \x03(\x04R\x06ranges\x12\x14\n" +
+	"\x05reads\x18\x03 \x03(\x02R\x05reads\x12\x16\n" +
+	"\x06writes\x18\x04 \x03(\x02R\x06writes\x12*\n" +
+	"\x04keys\x18\x05 \x03(\v2\x16.larch.admin.v1.HotKeyR\x04keys\x124\n" +
+	"\tlatencies\x18\x06 \x03(\v2\x16.larch.admin.v1.BucketR\tlatencies\"D\n" +
+	"\x06HotKey\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05range\x18\x02 \x01(\x04R\x05range\x12\x12\n" +
+	"\x04rate\x18\x03 \x01(\x02R\x04rate\"Y\n" +
+	"\x06Bucket\x12\x14\n" +
+	"\x05stage\x18\x01 \x01(\tR\x05stage\x12#\n" +
+	"\rbound_seconds\x18\x02 \x01(\x01R\fboundSeconds\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\x04R\x05count\"\"\n" +
 	"\fSplitRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\"$\n" +
 	"\n" +
@@ -1736,14 +1958,15 @@ const file_admin_proto_rawDesc = "" +
 	"\x06prefix\x18\x03 \x01(\fR\x06prefix\"=\n" +
 	"\x0fPutTokenRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06record\x18\x02 \x01(\fR\x06record2\xb2\x06\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record2\xed\x06\n" +
 	"\x05Admin\x12;\n" +
 	"\bIdentify\x12\x15.larch.admin.v1.Empty\x1a\x18.larch.admin.v1.Identity\x12>\n" +
 	"\x06Pledge\x12\x1d.larch.admin.v1.PledgeRequest\x1a\x15.larch.admin.v1.Empty\x12<\n" +
 	"\x05Found\x12\x1c.larch.admin.v1.FoundRequest\x1a\x15.larch.admin.v1.Empty\x12M\n" +
 	"\tDirectory\x12 .larch.admin.v1.DirectoryRequest\x1a\x1e.larch.admin.v1.DirectoryReply\x12;\n" +
 	"\tSummarize\x12\x15.larch.admin.v1.Empty\x1a\x17.larch.admin.v1.Summary\x12J\n" +
-	"\fListReplicas\x12\x1d.larch.admin.v1.ReplicaFilter\x1a\x1b.larch.admin.v1.ReplicaList\x12A\n" +
+	"\fListReplicas\x12\x1d.larch.admin.v1.ReplicaFilter\x1a\x1b.larch.admin.v1.ReplicaList\x129\n" +
+	"\tTakePulse\x12\x15.larch.admin.v1.Empty\x1a\x15.larch.admin.v1.Pulse\x12A\n" +
 	"\x05Split\x12\x1c.larch.admin.v1.SplitRequest\x1a\x1a.larch.admin.v1.SplitReply\x12D\n" +
 	"\x06Verify\x12\x1d.larch.admin.v1.VerifyRequest\x1a\x1b.larch.admin.v1.VerifyReply\x12@\n" +
 	"\aRecover\x12\x1e.larch.admin.v1.RecoverRequest\x1a\x15.larch.admin.v1.Empty\x12G\n" +
@@ -1767,7 +1990,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_admin_proto_goTypes = []any{
 	(*Empty)(nil),            // 0: larch.admin.v1.Empty
 	(*Profile)(nil),          // 1: larch.admin.v1.Profile
@@ -1784,17 +2007,20 @@ var file_admin_proto_goTypes = []any{
 	(*ReplicaFilter)(nil),    // 12: larch.admin.v1.ReplicaFilter
 	(*ReplicaList)(nil),      // 13: larch.admin.v1.ReplicaList
 	(*Replica)(nil),          // 14: larch.admin.v1.Replica
-	(*SplitRequest)(nil),     // 15: larch.admin.v1.SplitRequest
-	(*SplitReply)(nil),       // 16: larch.admin.v1.SplitReply
-	(*VerifyRequest)(nil),    // 17: larch.admin.v1.VerifyRequest
-	(*VerifyReply)(nil),      // 18: larch.admin.v1.VerifyReply
-	(*Verdict)(nil),          // 19: larch.admin.v1.Verdict
-	(*RecoverRequest)(nil),   // 20: larch.admin.v1.RecoverRequest
-	(*NodeStateRequest)(nil), // 21: larch.admin.v1.NodeStateRequest
-	(*TokenList)(nil),        // 22: larch.admin.v1.TokenList
-	(*Token)(nil),            // 23: larch.admin.v1.Token
-	(*PutTokenRequest)(nil),  // 24: larch.admin.v1.PutTokenRequest
-	nil,                      // 25: larch.admin.v1.Verdict.SumsEntry
+	(*Pulse)(nil),            // 15: larch.admin.v1.Pulse
+	(*HotKey)(nil),           // 16: larch.admin.v1.HotKey
+	(*Bucket)(nil),           // 17: larch.admin.v1.Bucket
+	(*SplitRequest)(nil),     // 18: larch.admin.v1.SplitRequest
+	(*SplitReply)(nil),       // 19: larch.admin.v1.SplitReply
+	(*VerifyRequest)(nil),    // 20: larch.admin.v1.VerifyRequest
+	(*VerifyReply)(nil),      // 21: larch.admin.v1.VerifyReply
+	(*Verdict)(nil),          // 22: larch.admin.v1.Verdict
+	(*RecoverRequest)(nil),   // 23: larch.admin.v1.RecoverRequest
+	(*NodeStateRequest)(nil), // 24: larch.admin.v1.NodeStateRequest
+	(*TokenList)(nil),        // 25: larch.admin.v1.TokenList
+	(*Token)(nil),            // 26: larch.admin.v1.Token
+	(*PutTokenRequest)(nil),  // 27: larch.admin.v1.PutTokenRequest
+	nil,                      // 28: larch.admin.v1.Verdict.SumsEntry
 }
 var file_admin_proto_depIdxs = []int32{
 	1,  // 0: larch.admin.v1.Identity.profile:type_name -> larch.admin.v1.Profile
@@ -1804,41 +2030,45 @@ var file_admin_proto_depIdxs = []int32{
 	9,  // 4: larch.admin.v1.Summary.troubled:type_name -> larch.admin.v1.Range
 	14, // 5: larch.admin.v1.ReplicaList.replicas:type_name -> larch.admin.v1.Replica
 	9,  // 6: larch.admin.v1.Replica.range:type_name -> larch.admin.v1.Range
-	19, // 7: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
-	9,  // 8: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
-	25, // 9: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
-	23, // 10: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
-	0,  // 11: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
-	3,  // 12: larch.admin.v1.Admin.Pledge:input_type -> larch.admin.v1.PledgeRequest
-	4,  // 13: larch.admin.v1.Admin.Found:input_type -> larch.admin.v1.FoundRequest
-	6,  // 14: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
-	0,  // 15: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.Empty
-	12, // 16: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
-	15, // 17: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
-	17, // 18: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
-	20, // 19: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoverRequest
-	21, // 20: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
-	0,  // 21: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
-	24, // 22: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
-	1,  // 23: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
-	2,  // 24: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
-	0,  // 25: larch.admin.v1.Admin.Pledge:output_type -> larch.admin.v1.Empty
-	0,  // 26: larch.admin.v1.Admin.Found:output_type -> larch.admin.v1.Empty
-	7,  // 27: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
-	11, // 28: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
-	13, // 29: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
-	16, // 30: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
-	18, // 31: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
-	0,  // 32: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
-	0,  // 33: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.Empty
-	22, // 34: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
-	0,  // 35: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.Empty
-	5,  // 36: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
-	24, // [24:37] is the sub-list for method output_type
-	11, // [11:24] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	16, // 7: larch.admin.v1.Pulse.keys:type_name -> larch.admin.v1.HotKey
+	17, // 8: larch.admin.v1.Pulse.latencies:type_name -> larch.admin.v1.Bucket
+	22, // 9: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
+	9,  // 10: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
+	28, // 11: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
+	26, // 12: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
+	0,  // 13: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
+	3,  // 14: larch.admin.v1.Admin.Pledge:input_type -> larch.admin.v1.PledgeRequest
+	4,  // 15: larch.admin.v1.Admin.Found:input_type -> larch.admin.v1.FoundRequest
+	6,  // 16: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
+	0,  // 17: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.Empty
+	12, // 18: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
+	0,  // 19: larch.admin.v1.Admin.TakePulse:input_type -> larch.admin.v1.Empty
+	18, // 20: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
+	20, // 21: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
+	23, // 22: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoverRequest
+	24, // 23: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
+	0,  // 24: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
+	27, // 25: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
+	1,  // 26: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
+	2,  // 27: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
+	0,  // 28: larch.admin.v1.Admin.Pledge:output_type -> larch.admin.v1.Empty
+	0,  // 29: larch.admin.v1.Admin.Found:output_type -> larch.admin.v1.Empty
+	7,  // 30: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
+	11, // 31: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
+	13, // 32: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
+	15, // 33: larch.admin.v1.Admin.TakePulse:output_type -> larch.admin.v1.Pulse
+	19, // 34: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
+	21, // 35: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
+	0,  // 36: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
+	0,  // 37: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.Empty
+	25, // 38: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
+	0,  // 39: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.Empty
+	5,  // 40: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
+	27, // [27:41] is the sub-list for method output_type
+	13, // [13:27] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -1852,7 +2082,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

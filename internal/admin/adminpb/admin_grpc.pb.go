@@ -25,6 +25,7 @@ const (
 	Admin_Directory_FullMethodName    = "/larch.admin.v1.Admin/Directory"
 	Admin_Summarize_FullMethodName    = "/larch.admin.v1.Admin/Summarize"
 	Admin_ListReplicas_FullMethodName = "/larch.admin.v1.Admin/ListReplicas"
+	Admin_TakePulse_FullMethodName    = "/larch.admin.v1.Admin/TakePulse"
 	Admin_Split_FullMethodName        = "/larch.admin.v1.Admin/Split"
 	Admin_Verify_FullMethodName       = "/larch.admin.v1.Admin/Verify"
 	Admin_Recover_FullMethodName      = "/larch.admin.v1.Admin/Recover"
@@ -52,6 +53,8 @@ type AdminClient interface {
 	// Summarize is small however many replicas the node has, as long as they are well.
 	Summarize(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Summary, error)
 	ListReplicas(ctx context.Context, in *ReplicaFilter, opts ...grpc.CallOption) (*ReplicaList, error)
+	// TakePulse measures the node's traffic since it was last asked.
+	TakePulse(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Pulse, error)
 	// Split and Verify act on ranges that the node leads, all at once.
 	Split(ctx context.Context, in *SplitRequest, opts ...grpc.CallOption) (*SplitReply, error)
 	Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (*VerifyReply, error)
@@ -126,6 +129,16 @@ func (c *adminClient) ListReplicas(ctx context.Context, in *ReplicaFilter, opts 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReplicaList)
 	err := c.cc.Invoke(ctx, Admin_ListReplicas_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) TakePulse(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Pulse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Pulse)
+	err := c.cc.Invoke(ctx, Admin_TakePulse_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -211,6 +224,8 @@ type AdminServer interface {
 	// Summarize is small however many replicas the node has, as long as they are well.
 	Summarize(context.Context, *Empty) (*Summary, error)
 	ListReplicas(context.Context, *ReplicaFilter) (*ReplicaList, error)
+	// TakePulse measures the node's traffic since it was last asked.
+	TakePulse(context.Context, *Empty) (*Pulse, error)
 	// Split and Verify act on ranges that the node leads, all at once.
 	Split(context.Context, *SplitRequest) (*SplitReply, error)
 	Verify(context.Context, *VerifyRequest) (*VerifyReply, error)
@@ -248,6 +263,9 @@ func (UnimplementedAdminServer) Summarize(context.Context, *Empty) (*Summary, er
 }
 func (UnimplementedAdminServer) ListReplicas(context.Context, *ReplicaFilter) (*ReplicaList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListReplicas not implemented")
+}
+func (UnimplementedAdminServer) TakePulse(context.Context, *Empty) (*Pulse, error) {
+	return nil, status.Error(codes.Unimplemented, "method TakePulse not implemented")
 }
 func (UnimplementedAdminServer) Split(context.Context, *SplitRequest) (*SplitReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Split not implemented")
@@ -396,6 +414,24 @@ func _Admin_ListReplicas_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_TakePulse_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).TakePulse(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_TakePulse_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).TakePulse(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_Split_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SplitRequest)
 	if err := dec(in); err != nil {
@@ -534,6 +570,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListReplicas",
 			Handler:    _Admin_ListReplicas_Handler,
+		},
+		{
+			MethodName: "TakePulse",
+			Handler:    _Admin_TakePulse_Handler,
 		},
 		{
 			MethodName: "Split",
