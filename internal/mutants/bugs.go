@@ -63,6 +63,9 @@ var bugs = []bug{
 	{name: "ingest-overtakes-batches", unit: "state", edits: []edit{ // trap 6
 		{"state/staging.go", "st.store.Flush()", "error(nil)"},
 	}},
+	{name: "trim-outruns-snapshot", edits: []edit{ // trap 8
+		{"replica/trim.go", "!f.lost &&", "r.current(f) &&"},
+	}},
 	{name: "commit-below-applied", edits: []edit{ // trap 10
 		{"replica/replica.go", "r.log.Commit = max(r.log.Commit, s.Applied.Index)", ""},
 	}},
@@ -92,6 +95,10 @@ var bugs = []bug{
 	{name: "removed-replica-returns", edits: []edit{ // trap 17
 		{"multiraft/landing.go", "id <= h.tombstones[d.ID] ||", ""},
 		{"multiraft/lifecycle.go", "g.self <= g.buried ||", ""},
+	}},
+	{name: "crash-loses-tombstone", edits: []edit{ // trap 17
+		{"multiraft/lifecycle.go", "g.log.Replica, g.buried)", "g.buried)"},
+		{"multiraft/lifecycle.go", "if tombstone != 0 {", "if tombstone != 0 || g.self == 0 {"},
 	}},
 	{name: "leader-sleeps-on-laggard", edits: []edit{ // trap 19
 		{"replica/leader.go", "r.poll || n.Live,", "r.poll,"},
