@@ -32,6 +32,10 @@ type election struct {
 	backoff      time.Duration
 	leaderlessAt time.Duration
 	deposedAt    time.Duration
+	// A leader's summons to take over is ignored by raft while a change of members
+	// is still to be applied, so we repeat it for as long as that leader waits.
+	summonsTerm  uint64
+	summonsUntil time.Duration
 }
 
 func (r *Replica) awaitLeader() {
@@ -101,6 +105,7 @@ func (r *Replica) heardAsFollower(m *Message) bool {
 			r.leaderBoot = 0
 		}
 	case pb.MsgTimeoutNow:
+		r.summonsTerm, r.summonsUntil = m.Raft.GetTerm(), r.now+quorumTicks*tick
 		return r.mayLead()
 	case pb.MsgPreVote, pb.MsgVote:
 		// Raft ignores candidates while it knows a leader, and never forgets one by itself.
@@ -134,7 +139,12 @@ func (r *Replica) forgetLeader() {
 
 func (r *Replica) mayLead() bool { return !r.host.Unfit() && r.mayVoteFor(r.log.Last()) }
 
+func (r *Replica) summoned() bool { return r.summonsTerm == r.log.Term && r.now < r.summonsUntil }
+
 func (r *Replica) follow() {
+	if r.summoned() && r.mayLead() {
+		r.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(r.self))})
+	}
 	if r.leader != 0 {
 		if r.now <= r.trustUntil && r.leaderSeemsWell() {
 			return

@@ -140,6 +140,8 @@ func (r *Replica) heardFromFollower(m *Message) {
 	case kind == pb.MsgAppResp && m.Raft.GetIndex() > f.match:
 		f.match, f.acked = m.Raft.GetIndex(), true
 		f.silentSince, f.awaitUntil, r.idle = 0, 0, 0
+	case kind == pb.MsgAppResp:
+		f.awaitUntil = 0 // it had the fetched entries already
 	}
 }
 

@@ -269,7 +269,7 @@ func (r *Replica) Eager() bool {
 	if r.leadership != nil {
 		return r.leaderEager()
 	}
-	return r.leader == 0
+	return r.leader == 0 || r.summoned()
 }
 
 // Stop ends the replica, and answers all that was waiting for it.

@@ -302,3 +302,30 @@ func TestWorkGoesOnWithoutTheDirectoryAfterARestart(t *testing.T) {
 		}
 	}
 }
+
+func TestMovesHoldUpNoCommand(t *testing.T) {
+	const ranges, limit = 24, 150 * time.Millisecond // far less than any time-out
+	f := newFleet(t, 6, 1, func(c *cluster.Config) { c.Steward.SplitRate, c.Latency = 0, 2*time.Millisecond })
+	f.split(ranges)
+	f.within(time.Minute, f.even())
+	var slowest time.Duration
+	var traffic func()
+	traffic = func() {
+		k, sent := key(f.IntN(ranges)), f.Now()
+		f.send(k, command.Command{Op: world.Pick(f.World, command.Get, command.Incr), N: 1}, func(c *command.Call) {
+			took := f.Now() - sent
+			if slowest = max(slowest, took); c.Status != command.Done || took > limit {
+				f.Failf("a command on %v ended %v after %v", f.RangeOf(k), c.Status, took)
+			}
+		})
+		f.After(time.Millisecond, traffic)
+	}
+	traffic()
+	for node := range keyspace.NodeID(3) {
+		f.setState(node+1, directory.Draining)
+		f.Require("a drain", 30*time.Second, func() bool { return f.without(node+1)() == nil })
+		f.setState(node+1, directory.Active)
+		f.Run(4 * time.Second)
+	}
+	t.Log("the slowest command took", slowest)
+}
