@@ -79,9 +79,13 @@ func (c *Client) drainProgress(ctx context.Context, node keyspace.NodeID) (Drain
 	isMember := func(d *adminpb.Range) bool {
 		return slices.ContainsFunc(d.Members, func(m *adminpb.Member) bool { return m.Node == id })
 	}
-	// The directory may be behind the replicas either way, so a range counts while either has the node in it.
+	// The directory may be behind the replicas either way, so both are asked, and the later epoch counts.
 	published = slices.DeleteFunc(published, func(d *adminpb.Range) bool { return !isMember(d) })
-	views := r.gather(ctx, published, func(uint32) *adminpb.ReplicaFilter { return &adminpb.ReplicaFilter{SharedWith: []uint32{id}} })
+	filter := &adminpb.ReplicaFilter{SharedWith: []uint32{id}}
+	for _, d := range published {
+		filter.Ranges = append(filter.Ranges, d.Id)
+	}
+	views := r.gather(ctx, published, func(uint32) *adminpb.ReplicaFilter { return filter })
 	for _, v := range views {
 		if !isMember(v.Range) {
 			continue
@@ -127,7 +131,9 @@ func (r *roll) shortage(leaver uint32) string {
 
 // hindrance says what keeps a range from leaving a node, if anything does.
 func (r *roll) hindrance(v *view, leaver uint32) string {
-	if v.leader == nil && plight(v) != electing {
+	// A range that has only just left may be known from the leaver's stale replica alone. Its other nodes are up.
+	voterDown := slices.ContainsFunc(v.voters(), func(node uint32) bool { return r.present[node] == nil })
+	if v.leader == nil && voterDown && plight(v) != electing {
 		return r.diagnose(v).String()
 	}
 	for _, m := range v.Members {

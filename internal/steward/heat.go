@@ -10,7 +10,7 @@ const (
 	// rateMemory is about how far back the rate by which ranges are placed looks.
 	rateMemory = 10 * time.Second
 	// A sample of a hot range's keys takes at least this long, and has at least this many.
-	sampleTime = 700 * time.Millisecond
+	sampleTime = 300 * time.Millisecond
 	sampleKeys = 32
 	// maxTrials bounds the hot ranges that are sampled in a round.
 	maxTrials = 64

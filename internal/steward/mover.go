@@ -81,7 +81,7 @@ func (v *mover) balance(led []*ward) {
 				continue
 			}
 		}
-		if len(v.plans) < maxPlans && v.view.Sound(&w.Range) {
+		if len(v.plans) < maxPlans && !w.cooling() && v.view.Sound(&w.Range) {
 			if to := v.balancer.Move(&w.Range); to != nil {
 				m := newMove(w, to)
 				m.optional, v.plans, fruitless = true, append(v.plans, m), 0
@@ -92,11 +92,11 @@ func (v *mover) balance(led []*ward) {
 }
 
 // candidates returns the ranges that may be moved for balance, from a random one on. The directory
-// is not among them, so that all know where it is; nor is a range that is yet to be measured, or is about to split.
+// is not among them, so that all know where it is; nor is a range that is yet to be measured, or has just changed.
 func (v *mover) candidates(led []*ward) []*ward {
 	now, start := v.now(), v.cfg.Runtime.Random()%uint64(len(led))
 	free := slices.DeleteFunc(slices.Concat(led[start:], led[:start]), func(w *ward) bool {
-		unsettled := now < w.restUntil || w.meter.age == 0 || w.cooling() || now < w.changed+v.period/2
+		unsettled := now < w.restUntil || w.meter.age == 0 || now < w.changed+v.period/2
 		return w.busy() || w.IsDirectory() || unsettled || !v.view.Settled(&w.Range)
 	})
 	// A few busy ranges can make all the difference, and would seldom be drawn.
