@@ -84,6 +84,7 @@ func compare(ctx context.Context, s *settings) (err error) {
 	if err := errors.Join(all.Cores.Load.Confine(), os.MkdirAll(s.Out, 0o755)); err != nil {
 		return err
 	}
+	bench.CalmCollector()
 	held := map[string]float64{}
 	var failures error
 	for round := 1; round <= s.Rounds; round++ {

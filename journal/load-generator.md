@@ -38,6 +38,11 @@ That is about 8 µs a command, and short of the million a second that eight core
 answers were made up, so the figure includes counting about half of them as wrong.) The profile is flat, and looks like
 cache misses: a command is touched by the lane, the router and the stream's reader, on different cores. At 30,000 a second, first touches of the ledger's pages had been 17% of all time.
 
+Against the real cluster, two more faults showed. The generator's own collections, of 35 to 50 ms every 4 s, were in
+the store's p99; a ballast now makes them rare. And at 30,000 a second its four lanes used about three cores, mostly in
+waking up, and cut the traffic into tiny frames. Lanes now share a goroutine and a client until the rate calls for more,
+which brought that to 1.2 cores, on a busy machine.
+
 ## The peers
 
 Settings were chosen on three machines of two cores, on a noisy VM, from pairs of 2 s trials. They show directions only.

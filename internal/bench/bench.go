@@ -5,7 +5,7 @@
 // ones were answered, and latency counts from that moment, so a stall in the
 // store or in the generator is charged to every command that it delayed.
 //
-// Every key belongs to one lane: one goroutine on one machine. A lane alone
+// Every key belongs to one lane, which one goroutine runs at a time. A lane alone
 // writes its keys, so it knows, without locks or messages, between which bounds
 // each answer must lie. Lanes take the share of the rate that their keys have in
 // the whole distribution, so the number of lanes or machines does not change

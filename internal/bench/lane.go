@@ -16,10 +16,6 @@ import (
 )
 
 const (
-	// A lane sleeps for at least a tick, since waking costs more than dozens of
-	// commands. The wait counts as latency, so the tick is short while traffic is thin.
-	minTick, maxTick = 100 * time.Microsecond, time.Millisecond
-	maxTickRate      = 150_000 // a lane's commands a second
 	// maxBurst bounds the commands that are sent between two looks at the answers.
 	maxBurst = 1024
 	// maxInFlight bounds a generator's unanswered commands. Further ones stay due, and are sent late.

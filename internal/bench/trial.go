@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -20,9 +21,6 @@ type Plan struct {
 	// MaxBacklog, if set, ends the trial early once this much of its traffic is waiting.
 	MaxBacklog time.Duration
 }
-
-// lateGrace is how long after a trial's end a lane goes on sending commands that it had no room for.
-const lateGrace = 5 * time.Second
 
 // schedule is a Plan on the package's clock, shared by the lanes.
 type schedule struct {
@@ -47,9 +45,11 @@ func (b *Bench) Run(ctx context.Context, plan Plan) (Trial, error) {
 	wrongBefore, _ := b.wrong.summary()
 	meter := startMetering(ctx, b.cfg.Meter, s.begin)
 	rec := newRecorder(s, len(b.lanes), b.cfg.Watcher, meter)
-	err := b.inLanes(ctx, func(ctx context.Context, i int) error {
-		return b.lanes[i].offer(ctx, s, rec.newTally(i))
-	})
+	var wg sync.WaitGroup
+	for _, c := range formCrews(b.lanes, s, rec) {
+		wg.Go(func() { c.offer(ctx) })
+	}
+	wg.Wait()
 	t := rec.trial()
 	t.Cost = meter.stop()
 	wrong, _ := b.wrong.summary()
@@ -58,53 +58,12 @@ func (b *Bench) Run(ctx context.Context, plan Plan) (Trial, error) {
 		t.Share += l.picker.share
 	}
 	t.judge()
-	if err != nil {
+	if err := ctx.Err(); err != nil {
 		return t, err
 	}
 	b.report.Trials = append(b.report.Trials, t)
 	b.cfg.Watcher.Trial(t)
 	return t, nil
-}
-
-// offer sends the lane's share of a trial, at the moments of a Poisson process.
-func (l *lane) offer(ctx context.Context, s *schedule, t *tally) error {
-	l.tally = t
-	defer func() { l.tally = nil; t.close() }()
-	if l.picker.share == 0 {
-		return nil
-	}
-	meanGap := float64(time.Second) / (s.Rate * l.picker.share)
-	due, end := float64(s.start)+l.rng.ExpFloat64()*meanGap, float64(s.end)
-	tick := max(minTick, time.Duration(min(1, s.Rate*l.picker.share/maxTickRate)*float64(maxTick)))
-	room := maxInFlight / l.cfg.Lanes
-	for ctx.Err() == nil {
-		l.collect()
-		now := float64(l.now)
-		for burst := 0; due <= now && due < end && l.inFlight < room && burst < maxBurst; burst++ {
-			l.next(time.Duration(due), time.Duration(due)-s.start)
-			due += l.rng.ExpFloat64() * meanGap
-		}
-		l.flush()
-
-		backlog := float64(l.inFlight) + max(0, min(now, end)-due)/meanGap
-		t.advance(l.now, int64(backlog))
-		if s.MaxBacklog > 0 && backlog > maxBurst && backlog*meanGap > float64(s.MaxBacklog) {
-			s.overrun.Store(true)
-		}
-		if due < end && (s.overrun.Load() || l.now > s.end+lateGrace) {
-			t.unanswered += int64(max(0, min(now, end)-max(due, float64(s.begin))) / meanGap)
-			due = end
-		}
-		switch {
-		case due >= end && l.inFlight == 0:
-			return nil
-		case due >= end || l.inFlight >= room:
-			l.nap(maxTick)
-		case due > now:
-			l.nap(min(max(time.Duration(due), l.now+tick)-clock(), retryDelay/4))
-		}
-	}
-	return ctx.Err()
 }
 
 // SearchPlan is a search for the highest rate that holds.

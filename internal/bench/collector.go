@@ -1,0 +1,35 @@
+package bench
+
+import (
+	"os"
+	"runtime"
+	"sync"
+)
+
+// ballast is never touched, so it takes no memory. It only counts as live heap.
+var ballast [][]byte
+
+// CalmCollector lets this process gather much more garbage between collections.
+// A collection delays commands for tens of milliseconds, which is charged to the
+// store, and at the usual pace that is often enough to show in a p99.
+func CalmCollector() {
+	const bytesPerLane, maxLanes = 256 << 20, 6
+	ballast = make([][]byte, min(DefaultLanes(), maxLanes))
+	for i := range ballast {
+		ballast[i] = make([]byte, bytesPerLane)
+	}
+	// The room for that garbage is touched now, so that no trial pays for the page faults.
+	room := make([][]byte, len(ballast))
+	var wg sync.WaitGroup
+	for i := range room {
+		wg.Go(func() {
+			room[i] = make([]byte, bytesPerLane)
+			for at := 0; at < bytesPerLane; at += os.Getpagesize() {
+				room[i][at] = 1
+			}
+		})
+	}
+	wg.Wait()
+	clear(room)
+	runtime.GC()
+}

@@ -1,0 +1,110 @@
+package bench
+
+import (
+	"context"
+	"slices"
+	"time"
+)
+
+const (
+	// crewRate is the commands a second for which it is worth waking another goroutine.
+	crewRate = 80_000
+	// A crew sleeps for at least a tick, since waking costs more than dozens of
+	// commands. The wait counts as latency, so the tick is short while traffic is thin.
+	minTick, maxTick = 100 * time.Microsecond, time.Millisecond
+	maxTickRate      = 100_000
+	// lateGrace is how long after a trial's end a lane goes on sending commands that it had no room for.
+	lateGrace = 5 * time.Second
+)
+
+// crew is the lanes that one goroutine runs during a trial. They send through
+// the first one's target, so that thin traffic is not cut into thinner frames.
+type crew struct {
+	pacers []*pacer
+	rate   float64
+}
+
+// formCrews divides the lanes evenly among as few crews as the rate allows.
+func formCrews(lanes []*lane, s *schedule, rec *recorder) []crew {
+	rate := 0.0
+	for _, l := range lanes {
+		rate += s.Rate * l.picker.share
+	}
+	n := min(len(lanes), 1+int(rate/crewRate))
+	for len(lanes)%n != 0 {
+		n++
+	}
+	crews := make([]crew, n)
+	for i, l := range lanes {
+		c, rate := &crews[i%n], s.Rate*l.picker.share
+		if tally := rec.newTally(i); rate == 0 {
+			tally.close()
+		} else {
+			l.tally = tally
+			c.pacers, c.rate = append(c.pacers, newPacer(l, s, rate)), c.rate+rate
+		}
+	}
+	return slices.DeleteFunc(crews, func(c crew) bool { return c.rate == 0 })
+}
+
+// offer sends the crew's share of a trial, and waits for the answers.
+func (c crew) offer(ctx context.Context) {
+	first := c.pacers[0].lane
+	tick := max(minTick, time.Duration(min(1, c.rate/maxTickRate)*float64(maxTick)))
+	for busy := true; busy && ctx.Err() == nil; {
+		busy = false
+		wake := clock() + retryDelay/4
+		for _, p := range c.pacers {
+			wake = min(wake, p.step(tick))
+			busy = busy || p.due < p.end || p.inFlight > 0
+			if p.lane != first {
+				first.outbox, p.outbox = append(first.outbox, p.outbox...), p.outbox[:0]
+			}
+		}
+		first.flush()
+		first.nap(wake - clock())
+	}
+	for _, p := range c.pacers {
+		p.tally.close()
+		p.tally = nil
+	}
+}
+
+// pacer makes a lane's commands fall due at the moments of a Poisson process.
+type pacer struct {
+	*lane
+	schedule          *schedule
+	due, end, meanGap float64 // in nanoseconds
+}
+
+func newPacer(l *lane, s *schedule, rate float64) *pacer {
+	meanGap := float64(time.Second) / rate
+	return &pacer{lane: l, schedule: s, due: float64(s.start) + l.rng.ExpFloat64()*meanGap, end: float64(s.end), meanGap: meanGap}
+}
+
+// step takes in answers, queues the commands that are due, and says when to step again.
+func (p *pacer) step(tick time.Duration) time.Duration {
+	p.collect()
+	s, now, room := p.schedule, float64(p.now), maxInFlight/p.cfg.Lanes
+	for burst := 0; p.due <= now && p.due < p.end && p.inFlight < room && burst < maxBurst; burst++ {
+		p.next(time.Duration(p.due), time.Duration(p.due)-s.start)
+		p.due += p.rng.ExpFloat64() * p.meanGap
+	}
+
+	backlog := float64(p.inFlight) + max(0, min(now, p.end)-p.due)/p.meanGap
+	p.tally.advance(p.now, int64(backlog))
+	if s.MaxBacklog > 0 && backlog > maxBurst && backlog*p.meanGap > float64(s.MaxBacklog) {
+		s.overrun.Store(true)
+	}
+	if p.due < p.end && (s.overrun.Load() || p.now > s.end+lateGrace) {
+		p.tally.unanswered += int64(max(0, min(now, p.end)-max(p.due, float64(s.begin))) / p.meanGap)
+		p.due = p.end
+	}
+	switch {
+	case p.due >= p.end || p.inFlight >= room:
+		return p.now + maxTick
+	case p.due <= now:
+		return p.now
+	}
+	return max(time.Duration(p.due), p.now+tick)
+}
