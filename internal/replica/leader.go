@@ -203,6 +203,9 @@ func (r *Replica) sendingToLiveFollower() bool {
 // SnapshotEnded reports how SendSnapshot went. lost means that the member can never take one.
 func (r *Replica) SnapshotEnded(to keyspace.ReplicaID, installed, lost bool) {
 	delete(r.sending, to)
+	if r.inquiry != nil && lost {
+		r.inquiry.lost[to] = true
+	}
 	f := r.follower(to)
 	if f == nil {
 		return

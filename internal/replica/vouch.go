@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -39,20 +40,25 @@ type inquiry struct {
 	number   uint64               // ties answers to this inquiry, and so to after our start
 	members  *keyspace.Descriptor // the newest that anyone has shown us
 	answered map[keyspace.ReplicaID]bool
+	lost     map[keyspace.ReplicaID]bool // their nodes say that they are gone for good
 	askAt    time.Duration
 }
 
 func (r *Replica) inquire() {
 	r.inquiry = &inquiry{
 		verdict: verdict{term: r.log.Term, end: r.log.Last()},
-		number:  r.Runtime.Random() | 1, members: r.desc, answered: map[keyspace.ReplicaID]bool{}, askAt: r.now,
+		number:  r.Runtime.Random() | 1, members: r.desc, askAt: r.now,
+		answered: map[keyspace.ReplicaID]bool{}, lost: map[keyspace.ReplicaID]bool{},
 	}
 }
 
 // unheard returns the members who have yet to vouch for us.
+//
+// A learner that is gone for good is not waited for. Most likely its removal was
+// committed, and a power cut has made every voter forget that it was.
 func (r *Replica) unheard() (members []keyspace.Member) {
 	for _, m := range r.inquiry.members.Members {
-		if m.Replica != r.self && !r.inquiry.answered[m.Replica] {
+		if q := r.inquiry; m.Replica != r.self && !q.answered[m.Replica] && !(m.Learner && q.lost[m.Replica]) {
 			members = append(members, m)
 		}
 	}
@@ -64,8 +70,8 @@ func (r *Replica) pursueInquiry() {
 	if r.desc.Epoch > q.members.Epoch {
 		q.members = r.desc
 	}
-	// With no other member, nothing can restore what is known to be lost. That is for an operator to accept.
-	hopeless := len(q.members.Members) == 1 && r.log.Doubt == raftlog.Forgetful
+	// With no witness, nothing can restore what is known to be lost. That is for an operator to accept.
+	hopeless := len(q.answered) == 0 && r.log.Doubt == raftlog.Forgetful
 	if len(r.unheard()) == 0 && !hopeless {
 		r.StopWaiting()
 	} else if r.now >= q.askAt {
@@ -76,13 +82,19 @@ func (r *Replica) pursueInquiry() {
 }
 
 func (r *Replica) askAround(number uint64) {
-	d := r.desc
-	if r.inquiry != nil {
-		d = r.inquiry.members
+	members := r.desc.Members
+	if q := r.inquiry; q != nil {
+		// Every member that we know of may have left. Whoever has written to us since can say who is one now.
+		members = slices.Clip(q.members.Members)
+		for _, m := range r.strangers {
+			if m.Replica >= q.members.NextReplica {
+				members = append(members, m)
+			}
+		}
 	}
-	for _, m := range d.Members {
+	for _, m := range members {
 		if m.Replica != r.self {
-			r.host.Send(Message{Kind: Ask, Range: d.ID, From: r.self, To: m.Replica, Node: m.Node, Number: number})
+			r.host.Send(Message{Kind: Ask, Range: r.desc.ID, From: r.self, To: m.Replica, Node: m.Node, Number: number})
 		}
 	}
 }
