@@ -2,7 +2,7 @@
 
 GO ?= go
 
-.PHONY: build fuzz demo sim test lint test-unit test-processes full-size mutants soak compare clean
+.PHONY: build fuzz demo sim test lint test-unit test-processes test-racing-nodes full-size mutants soak compare clean
 
 build: ## Build bin/larch, one static binary
 	CGO_ENABLED=0 $(GO) build -trimpath -o bin/larch ./cmd/larch
@@ -17,7 +17,7 @@ sim: ## Simulate SEEDS seeds starting at FROM, or replay one with its trace: mak
 	CGO_ENABLED=0 $(GO) build -trimpath -o bin/sim ./internal/sim/cmd/sim
 	bin/sim $(if $(SEED),seed $(SEED),span --from $(FROM) --count $(SEEDS))
 
-test: lint test-unit test-processes ## Everything that must pass before a change lands
+test: lint test-unit test-processes test-racing-nodes ## Everything that must pass before a change lands
 
 lint: ## gofmt, vet and staticcheck
 	@unformatted=$$($$($(GO) env GOROOT)/bin/gofmt -l .); \

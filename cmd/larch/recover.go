@@ -78,7 +78,10 @@ func confirm(ctx context.Context, ranges int) bool {
 		"will never return with their data. Type %q to go on: ", plural(ranges, "range"), confirmation)
 	answer := make(chan string, 1)
 	go func() {
-		line, _ := bufio.NewReader(os.Stdin).ReadString('\n')
+		line, err := bufio.NewReader(os.Stdin).ReadString('\n')
+		if err != nil {
+			fmt.Fprintln(os.Stderr) // nobody pressed Enter
+		}
 		answer <- strings.TrimSpace(line)
 	}()
 	select {

@@ -151,7 +151,7 @@ func larch(t *testing.T, stdin string, args ...string) run {
 	cmd := exec.CommandContext(ctx, binary, args...)
 	var stdout, stderr bytes.Buffer
 	cmd.Stdin, cmd.Stdout, cmd.Stderr = strings.NewReader(stdin), &stdout, &stderr
-	cmd.Env = append(os.Environ(), "TMPDIR="+t.TempDir())
+	cmd.Env = append(os.Environ(), "TMPDIR="+t.TempDir(), "GORACE=halt_on_error=1 atexit_sleep_ms=0")
 	err := cmd.Run()
 	must(t, ctx.Err())
 	return run{t, args, stdout.String(), stderr.String(), err}

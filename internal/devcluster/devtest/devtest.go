@@ -97,7 +97,7 @@ func Launch(t testing.TB, cfg devcluster.Config) *devcluster.Cluster {
 	if cfg.Cores == 0 {
 		cfg.Cores = nodeCores
 	}
-	cfg.Env = append([]string{"GORACE=halt_on_error=1"}, cfg.Env...)
+	cfg.Env = append([]string{"GORACE=halt_on_error=1 atexit_sleep_ms=0"}, cfg.Env...)
 	c, err := devcluster.Launch(cfg)
 	if err != nil {
 		t.Fatal(err)
