@@ -17,26 +17,28 @@ var faultKinds = []func(*run){
 	(*run).isolate, (*run).cutOneWay, (*run).cutAtRandom, (*run).resetLink, (*run).squall, (*run).leaveBehind,
 }
 
-// stallPoints are where a task holds no lock that another needs.
-var stallPoints = []observe.Event{
-	observe.ApplyStarting, observe.SplitStarting, observe.SplitStaged, observe.SplitCommitted, observe.SplitPublished,
-	cluster.LogSync, cluster.LogSynced,
-}
-
 // crashPoints lie between two steps that recovery must reconcile.
 var crashPoints = append([]observe.Event{
-	observe.StateSaved, observe.SnapshotIngested, observe.SnapshotInstalled, observe.LogTrimmed, observe.LogOverwritten,
+	observe.ReplicaVouched, observe.SnapshotInstalled, observe.LogTrimmed, observe.LogOverwritten,
 	observe.LogCarried, observe.Campaigned, observe.Elected, observe.MembersChanged, observe.ReplicaRemoved,
-}, stallPoints...)
+}, cluster.StallPoints...)
 
-// strike starts a fault, with requests in the air.
+// strike starts a fault, with requests in the air: soon, or just after a machine has next taken some delicate step.
 func (r *run) strike() {
 	r.load.Burst(r.IntN(8))
-	r.After(r.Spread(100*time.Microsecond, 20*time.Millisecond), func() {
-		if r.storm {
-			world.Pick(r.World, r.plan.faultKinds...)(r)
-		}
-	})
+	start := func(mark *cluster.Machine) error {
+		r.After(r.Spread(50*time.Microsecond, 20*time.Millisecond), func() {
+			if r.mark = mark; r.storm {
+				world.Pick(r.World, r.plan.faultKinds...)(r)
+			}
+		})
+		return nil
+	}
+	if r.Chance(r.plan.ambushes) {
+		r.trap(world.Pick(r.World, crashPoints...), r.IntN(2), start)
+	} else {
+		_ = start(nil)
+	}
 }
 
 // fault counts a fault, and undoes it after a while or when the storm ends.
@@ -54,8 +56,11 @@ func (r *run) undoLater(undo func()) func() {
 	return undo
 }
 
-// victim draws a machine, with a liking for leaders.
+// victim draws a machine, with a liking for the one that was ambushed, and for leaders.
 func (r *run) victim() *cluster.Machine {
+	if r.mark != nil && r.Chance(0.7) {
+		return r.mark
+	}
 	if leader, _ := r.Leader(world.Pick(r.World, r.Ranges()...).ID); leader != nil && r.Chance(0.4) {
 		return leader
 	}
@@ -151,9 +156,11 @@ func (r *run) stallPool() {
 }
 
 func (r *run) stallAtEvent() {
-	e := world.Pick(r.World, stallPoints...)
+	e := world.Pick(r.World, cluster.StallPoints...)
 	r.trap(e, r.IntN(2), func(m *cluster.Machine) error {
-		r.Wait(func(wake func()) { r.fault(wake, "a worker of %v is stalled at %s", m, e) })
+		if r.CanStall() {
+			r.Wait(func(wake func()) { r.fault(wake, "a worker of %v is stalled at %s", m, e) })
+		}
 		return nil
 	})
 }

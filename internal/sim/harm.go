@@ -1,25 +1,50 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
+	"github.com/larchkv/larch/internal/directory"
 	"github.com/larchkv/larch/internal/engine"
 	"github.com/larchkv/larch/internal/sim/cluster"
 	"github.com/larchkv/larch/internal/sim/disk"
 	"github.com/larchkv/larch/internal/sim/world"
 )
 
-// planHarm picks the one machine whose disk will come back empty, old or
-// damaged. A second could take a write's last copy, which no promise covers.
+// planHarm picks the one machine whose disk will come back empty, old, damaged
+// or not at all. A second could take a write's last copy, which no promise covers.
 func (r *run) planHarm() {
 	m := r.Any()
 	r.harmed = m
+	if len(r.Machines) > r.Config.Replicas && r.Chance(0.25) {
+		r.drained = true // or the rest might be too few
+		r.After(r.Between(0, r.plan.length-time.Millisecond), func() { r.scrap(m) })
+		return
+	}
 	var old *disk.Disk
 	copyAt := r.Between(0, r.plan.length*3/4)
 	r.After(copyAt, func() { old = m.Disk.Copy() })
 	for range 1 + r.IntN(2) {
 		r.After(r.Between(copyAt, r.plan.length-time.Millisecond), func() { r.harm(m, old) })
 	}
+}
+
+// scrap loses a machine for good. The operators then keep saying so until it is on record.
+func (r *run) scrap(m *cluster.Machine) {
+	r.fault(func() {}, "%v is gone for good", m)
+	m.LosePower()
+	m.Scrapped = true
+	removed := false
+	var remove func()
+	remove = func() {
+		if !removed {
+			r.Any().Do(func(member *engine.Member) {
+				member.SetState(m.ID, directory.Removed, func(err error) { removed = removed || err == nil })
+			})
+			r.After(time.Second, remove)
+		}
+	}
+	r.After(r.Between(0, r.plan.length), remove)
 }
 
 func (r *run) harm(m *cluster.Machine, old *disk.Disk) {
@@ -54,7 +79,8 @@ func (r *run) excuseLostWitness() {
 	}
 	for _, m := range r.Machines {
 		for _, s := range m.Replicas() {
-			if m != r.harmed && len(s.Waiting) > 0 {
+			_, shared := s.Range.On(r.harmed.ID)
+			if m != r.harmed && (shared && len(s.Waiting) > 0 || slices.Contains(s.Waiting, r.harmed.ID)) {
 				r.Logf("the operator tells %v not to wait in r%d", m, s.Range.ID)
 				m.Events[OperatorNeeded]++
 				m.Do(func(member *engine.Member) { member.Host.StopWaiting(s.Range.ID, func(error) {}) })

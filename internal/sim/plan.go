@@ -14,11 +14,12 @@ import (
 type plan struct {
 	cluster.Config
 
-	length time.Duration // of the storm
-	keys   int
-	burst  int // the most requests that arrive together
-	orders int // about how many the operators give
-	faults int
+	length   time.Duration // of the storm
+	keys     int
+	burst    int // the most requests that arrive together
+	orders   int // about how many the operators give
+	faults   int
+	ambushes float64 // the share of faults that wait for an event
 	// Each seed knows only some kinds of fault and of order. A rare race needs
 	// several of one kind in a row, which an even mix of all would seldom give.
 	faultKinds, orderKinds []func(*run)
@@ -28,7 +29,8 @@ type plan struct {
 func drawPlan(w *world.World) plan {
 	p := plan{
 		length: w.Between(6*time.Second, 20*time.Second), keys: 24 + w.IntN(30), burst: world.Pick(w, 2, 8, 24),
-		orders: 5 + w.IntN(25), faults: 5 + w.IntN(12), harms: w.Chance(0.25),
+		orders: 5 + w.IntN(25), faults: 6 + w.IntN(world.Pick(w, 10, 10, 30)), ambushes: world.Pick(w, 0, 0.3, 0.7),
+		harms:      w.Chance(0.25),
 		faultKinds: someOf(w, faultKinds), orderKinds: append(someOf(w, orderKinds), (*run).split),
 	}
 	p.Config = cluster.Config{
@@ -37,6 +39,7 @@ func drawPlan(w *world.World) plan {
 		Weather:  drawWeather(w),
 		Latency:  w.Spread(10*time.Microsecond, 3*time.Millisecond),
 		SyncTime: w.Spread(200*time.Microsecond, 20*time.Millisecond),
+		Hiccups:  world.Pick(w, 0, 0.02, 0.2),
 		Drift:    0.0005, // so that any two clocks differ by at most 0.1%
 	}
 	if p.Nodes == 5 && w.Chance(0.4) {

@@ -54,6 +54,7 @@ type run struct {
 	faults int
 	calm   time.Duration // when the storm ended
 
+	mark    *cluster.Machine // the one that was ambushed, if the fault being started is an ambush
 	harmed  *cluster.Machine // nil if every disk is sound
 	drained bool
 }

@@ -29,6 +29,7 @@ type Config struct {
 	Weather  network.Weather
 	Latency  time.Duration // see world.Process
 	SyncTime time.Duration // the longest that a healthy disk takes over a sync of the log
+	Hiccups  float64       // the chance that a task is held up for a moment at each of StallPoints
 	Drift    float64       // the most by which a clock's rate is off
 }
 

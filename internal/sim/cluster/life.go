@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,6 +26,7 @@ const (
 	dataDir    = "/data"
 	logDir     = dataDir + "/log/"
 	stagingDir = dataDir + "/staging/"
+	mainPool   = "main"
 	joinRetry  = 500 * time.Millisecond
 
 	storeMemoryBytes = 16 << 20
@@ -51,7 +53,7 @@ func begin(m *Machine) *life {
 	c := m.cluster
 	l := &life{machine: m, cluster: c, process: c.Spawn(c.Config.Drift * world.Pick(c.World, -1, 1, 2*c.Float64()-1))}
 	l.process.Latency = c.Config.Latency
-	l.main = l.process.Pool("main", 1)
+	l.main = l.process.Pool(mainPool, 1)
 	l.main.Submit(sched.Func(l.open))
 	return l
 }
@@ -159,10 +161,24 @@ func (l *life) Event(e observe.Event, id keyspace.RangeID) {
 	l.machine.Events[e]++
 	l.cluster.audit.event(l.machine, e, id)
 	_ = l.machine.reach(e, id) // only a sync can fail
+	if slices.Contains(StallPoints, e) {
+		l.hiccup()
+	}
+}
+
+// hiccup may let other tasks overtake this one, as a preemption would.
+func (l *life) hiccup() {
+	if c := l.cluster; c.CanStall() && c.Chance(c.Config.Hiccups) {
+		c.Sleep(c.Spread(10*time.Microsecond, 30*time.Millisecond))
+	}
 }
 
 // Took implements observe.Observer.
-func (*life) Took(observe.Stage, time.Duration) {}
+func (l *life) Took(stage observe.Stage, _ time.Duration) {
+	if stage == observe.Flush {
+		l.hiccup()
+	}
+}
 
 // useDisk is the process's disk.Hook.
 func (l *life) useDisk(op disk.Op, path string) error {
@@ -182,7 +198,7 @@ func (l *life) useDisk(op disk.Op, path string) error {
 		return nil
 	}
 	_ = m.reach(DiskOp, 0) // only a sync can fail
-	if !inLog || !l.process.Alive() || c.Working() == l.main {
+	if !inLog || !l.process.Alive() || !c.CanStall() {
 		return nil
 	}
 	switch op {

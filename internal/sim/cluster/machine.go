@@ -21,6 +21,8 @@ type Machine struct {
 	Disk *disk.Disk
 	// Damaged excuses the process for stopping over what it finds on the disk.
 	Damaged bool
+	// Scrapped means that the machine will never start again.
+	Scrapped bool
 	// SlowSync, unless zero, is how long a sync of the log takes.
 	SlowSync time.Duration
 	// Events counts what the machine's processes have raised.
@@ -76,7 +78,7 @@ func (m *Machine) Do(f func(*engine.Member)) {
 
 // Start starts the process, if there is none.
 func (m *Machine) Start() {
-	if m.life == nil {
+	if m.life == nil && !m.Scrapped {
 		m.cluster.Logf("%v starts", m)
 		m.cluster.Net.Refuse(m.ID)
 		m.life = begin(m)
@@ -127,6 +129,15 @@ const (
 	LogSynced observe.Event = "log-synced"
 )
 
+// StallPoints are the events at which a task holds no lock that another needs.
+var StallPoints = []observe.Event{
+	observe.ApplyStarting, observe.SplitStarting, observe.SplitStaged, observe.SplitCommitted, observe.SplitPublished,
+	observe.StateSaved, observe.SnapshotIngested, LogSync, LogSynced,
+}
+
+// CanStall reports whether a task that has reached one of StallPoints may wait. One that opens or founds a node may not.
+func (c *Cluster) CanStall() bool { return c.Working() != nil && c.Working().Name != mainPool }
+
 // Trap waits for an event on one machine, through restarts.
 type Trap struct {
 	Event observe.Event
@@ -134,7 +145,6 @@ type Trap struct {
 	Skip  int              // that many are let by first
 	// Spring is called where the event is raised. An error from it fails a LogSync.
 	Spring func() error
-	Again  bool // it stays set
 }
 
 // Set sets a trap.
@@ -156,9 +166,7 @@ func (m *Machine) reach(e observe.Event, id keyspace.RangeID) error {
 		if t.Skip--; t.Skip >= 0 {
 			continue
 		}
-		if !t.Again {
-			m.remove(t)
-		}
+		m.remove(t)
 		m.cluster.Logf("%v springs a trap at %s", m, e)
 		return t.Spring()
 	}
