@@ -69,6 +69,9 @@ func (m *Machine) Reform(survivor keyspace.Member) error {
 	d.Members = []keyspace.Member{survivor}
 	d.Epoch += leap
 	d.NextReplica += leap
+	if d.IsDirectory() {
+		m.meta.Version += leap // or caches that saw the lost changes would skip as many new ones
+	}
 	m.meta.Range = &d
 	return m.commit(m.stage(), &m.meta)
 }

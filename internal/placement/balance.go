@@ -14,8 +14,8 @@ import (
 // zone's total, the least sum is the one in which the zone's nodes are equal.
 var (
 	// A friction is the gap, in means, that is left alone. Rates are noisy and get more room.
-	moveFriction     = Weight{Count: 0.05, Bytes: 0.05, Rate: 0.15}
-	transferFriction = Weight{Count: 0.04, Rate: 0.10}
+	moveFriction     = Weight{Count: 0.05, Bytes: 0.05, Rate: 0.12}
+	transferFriction = Weight{Count: 0.04, Rate: 0.06}
 	// leastUnit keeps trifles from being evened out.
 	leastUnit = Weight{Count: 1, Bytes: 16 << 20, Rate: 500}
 )

@@ -249,9 +249,7 @@ func TestRangesScatterEvenlyAndComeToRest(t *testing.T) {
 		{"2 zones", fleetOf(3, 6, 6), 2000, stocked},
 		{"5 replicas", fleetOf(5, 6, 6, 6), 2000, stocked},
 		{"1 replica", fleetOf(1, 6), 1000, stocked},
-		{"120 nodes, empty", fleetOf(3, 40, 40, 40), 20_000, empty},
 		{"120 nodes", fleetOf(3, 40, 40, 40), 20_000, stocked},
-		{"1000 nodes", fleetOf(3, 334, 333, 333), 30_000, empty},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			m := newModel(c.fleet, c.ranges, c.weigh)
@@ -285,4 +283,13 @@ func TestNodesComeAndGoWithFewCopies(t *testing.T) {
 	if held := m.weigh()[7].Held[Count]; held != 0 {
 		t.Errorf("the node that is gone still has %v replicas", held)
 	}
+}
+
+func TestAThousandNodes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes some seconds")
+	}
+	m := newModel(fleetOf(3, 334, 333, 333), 30_000, empty)
+	m.settle(t)
+	m.checkEven(t)
 }

@@ -30,6 +30,7 @@ const (
 	roundPeriodPerReplica = 25 * time.Microsecond
 	// While nothing happens on the node, they are rarer still.
 	quietPeriodPerReplica = 200 * time.Microsecond
+	maxQuietPeriod        = 5 * time.Second
 
 	// maxInbox bounds the messages waiting for the worker. More are dropped, and their senders ask again.
 	maxInbox = 4096
@@ -160,7 +161,7 @@ func (s *Steward) tick() {
 	s.period = roundPeriod + time.Duration(health.Replicas)*roundPeriodPerReplica
 	// The jitter keeps neighbours from acting in step on the same stale figures.
 	s.after(s.period*3/4+time.Duration(s.cfg.Runtime.Random()%uint64(s.period/2)), s.tick)
-	if !s.quiet(health) || s.now()-s.lastRound > time.Duration(health.Replicas)*quietPeriodPerReplica {
+	if !s.quiet(health) || s.now()-s.lastRound > min(time.Duration(health.Replicas)*quietPeriodPerReplica, maxQuietPeriod) {
 		s.lastRound, s.lastHealth = s.now(), health
 		s.round()
 	}
