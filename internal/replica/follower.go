@@ -162,6 +162,9 @@ func (r *Replica) follow() {
 		_ = r.raft.Campaign() // it cannot fail
 		r.stirred = true
 		r.event(observe.Campaigned)
+		if r.backoff == maxBackoff {
+			r.askAround(0) // the voters may be waiting for a learner that only we can give its state
+		}
 	} else if r.backoff == maxBackoff {
 		r.campaignAt = r.now + sweepPeriod // or sooner: see NeighbourChanged
 		r.askAround(0)
