@@ -33,6 +33,9 @@ test-unit: ## Tests that start no process, under the race detector
 test-processes: ## Tests that -short leaves out: those on real processes above all
 	$(GO) test -count 1 -p 2 -timeout 30m ./...
 
+test-racing-nodes: ## Kills and splits under traffic, with the nodes themselves under the race detector
+	GOFLAGS="$(GOFLAGS) -race" $(GO) test -count 1 -run TestEverySaleCountsOnce ./internal/e2e
+
 full-size: ## The three failures that bite at scale, at that scale, on real processes; see docs/prior-art.md
 	$(GO) test -tags failpoints -count 1 -timeout 2h -v ./internal/fullsize
 
