@@ -21,6 +21,7 @@ import (
 
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/entry"
+	"github.com/larchkv/larch/internal/holds"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/observe"
 	"github.com/larchkv/larch/internal/raftlog"
@@ -50,7 +51,7 @@ type Machine struct {
 	saved uint64 // the applied index in the store
 
 	rows     rows
-	holds    holds
+	holds    holds.Table
 	receipts *receipts.Book
 
 	window  time.Duration // of the entry being applied
@@ -63,11 +64,12 @@ type Machine struct {
 // Open loads the machine of a range whose Meta is in the store.
 func Open(env *Env, meta state.Meta) (*Machine, error) {
 	m := newMachine(env, meta, env.Cache.NewOwner())
-	m.receipts = receipts.Open(env.Store, &m.meta, env.Runtime.Random())
+	seed := env.Runtime.Random()
+	m.holds, m.receipts = holds.New(seed), receipts.Open(env.Store, &m.meta, seed)
 	if meta.Range.IsDirectory() {
 		return m, m.announceRecords()
 	}
-	return m, m.holds.load(env.Store, meta.Range.Span)
+	return m, m.holds.Load(env.Store, meta.Range.Span)
 }
 
 func newMachine(env *Env, meta state.Meta, owner rowcache.Owner) *Machine {
@@ -80,7 +82,7 @@ func newMachine(env *Env, meta state.Meta, owner rowcache.Owner) *Machine {
 func (m *Machine) Meta() *state.Meta { return &m.meta }
 
 // Holds counts the live holds.
-func (m *Machine) Holds() int { return len(m.holds.queue) }
+func (m *Machine) Holds() int { return m.holds.Len() }
 
 // Effect is what an entry did beyond the range's rows.
 type Effect struct {
@@ -137,8 +139,10 @@ func (m *Machine) Due() time.Duration {
 	// Waiting a little lets one entry expire many holds, and a busy range needs none at all.
 	const patience = 250 * time.Millisecond
 	at, ok := m.receipts.Due(m.env.Window)
-	if first := m.holds.first(); first != nil && (!ok || first.expires < at) {
-		at, ok = first.expires, true
+	if ref := m.holds.First(); ref != 0 {
+		if first, _ := m.holds.At(ref); !ok || first.Expires < at {
+			at, ok = first.Expires, true
+		}
 	}
 	switch {
 	case !ok:
@@ -157,7 +161,7 @@ func (m *Machine) Saved() uint64 { return m.saved }
 
 // UnsavedBytes is roughly the memory that Save would free.
 func (m *Machine) UnsavedBytes() int {
-	return m.rows.unsavedBytes + m.holds.unsavedBytes + m.receipts.UnsavedBytes()
+	return m.rows.unsaved.Bytes() + m.holds.UnsavedBytes() + m.receipts.UnsavedBytes()
 }
 
 // Save writes everything back to the store.
@@ -171,7 +175,7 @@ func (m *Machine) Save() error {
 // stage moves all unsaved changes into a batch, in the store's key order.
 func (m *Machine) stage() *state.Batch {
 	batch := m.env.Store.NewBatch()
-	m.holds.save(batch)
+	m.holds.Save(batch)
 	m.receipts.Save(batch)
 	m.rows.save(batch)
 	return batch

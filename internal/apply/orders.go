@@ -52,9 +52,9 @@ func (m *Machine) split(o *entry.Order) (Effect, error) {
 	}
 	m.event(observe.SplitCommitted)
 
-	m.meta = left
+	m.meta, m.rows.ceiling = left, nil
 	child := newMachine(m.env, right, m.rows.owner)
-	child.holds = m.holds.split(o.Key)
+	child.holds = m.holds.Split(o.Key)
 	child.receipts = m.receipts.Split(&child.meta)
 	return Effect{Range: left.Range, Child: child}, nil
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/holds"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/rules"
 	"github.com/larchkv/larch/internal/state"
@@ -55,7 +56,7 @@ func (p *page) add(item command.Item) bool {
 }
 
 func (m *Machine) scan(start string, c *command.Command) (command.Result, error) {
-	if len(m.rows.unsaved) > 0 {
+	if m.rows.unsaved.Bytes() > 0 {
 		if err := m.Save(); err != nil {
 			return command.Result{}, err
 		}
@@ -98,10 +99,10 @@ func (m *Machine) listHolds(key string, c *command.Command) (command.Result, err
 	bounds.Lower = state.HoldKey(nil, string(state.Name(nil, key, c.ID+"\x00")))
 	clock := m.meta.Clock + m.env.Runtime.Now() - m.clockAt
 	p := newPage(c)
-	err = eachHold(m.env.Store, bounds, func(h *hold) bool {
-		_, id := state.SplitName(h.name)
-		left := min(max((h.expires-clock).Milliseconds(), 0), h.receipt.M)
-		return p.add(command.Item{Key: id, N: h.receipt.N, M: left})
+	err = holds.Stored(m.env.Store, bounds, func(name string, h holds.Hold) bool {
+		_, id := state.SplitName(name)
+		left := min(max((h.Expires-clock).Milliseconds(), 0), h.Receipt.M)
+		return p.add(command.Item{Key: strings.Clone(id), N: h.Receipt.N, M: left})
 	})
 	return p.Result, err
 }

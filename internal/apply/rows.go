@@ -1,8 +1,9 @@
 package apply
 
 import (
-	"slices"
-	"strings"
+	"bytes"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/rowcache"
@@ -46,15 +47,11 @@ type rows struct {
 	store *state.Store
 	meta  *state.Meta
 
-	unsaved      []unsavedRow
-	index        map[string]int // into unsaved
-	unsavedBytes int
-	scratch      []byte
-}
-
-type unsavedRow struct {
-	key string
-	row rules.Row
+	unsaved state.Pending
+	// ceiling, once known, is no lower than any stored key. Keys that arrive in
+	// ascending order, as in an import, then need not be looked for.
+	ceiling    []byte
+	key, value []byte // scratch
 }
 
 func (rs *rows) get(key string) (rules.Row, error) {
@@ -69,51 +66,46 @@ func (rs *rows) get(key string) (rules.Row, error) {
 }
 
 func (rs *rows) load(key string) (row rules.Row, err error) {
-	if i, ok := rs.index[key]; ok {
-		return rs.unsaved[i].row, nil
+	d := rs.meta.Range
+	rs.key = state.RowKey(rs.key[:0], d, key)
+	if rs.ceiling != nil && bytes.Compare(rs.key, rs.ceiling) > 0 {
+		return row, nil
 	}
-	rs.scratch = state.RowKey(rs.scratch[:0], rs.meta.Range, key)
-	err = rs.store.Get(rs.scratch, func(value []byte) (err error) {
-		row, err = rules.DecodeRow(value)
+	decode := func(value []byte) (err error) {
+		if len(value) > 0 {
+			row, err = rules.DecodeRow(value)
+		}
 		return err
-	})
+	}
+	if value, ok := rs.unsaved.Find(tag(key), rs.key); ok {
+		err = decode(value)
+		return row, err
+	}
+	if err = rs.store.Get(rs.key, decode); err == nil && row.Kind == rules.Missing && rs.ceiling == nil && rs.unsaved.Bytes() == 0 {
+		rs.ceiling, err = rs.store.Ceiling(state.RowBounds(d, d.Span))
+	}
 	return row, err
 }
 
+func tag(key string) uint32 { return uint32(xxh3.HashString(key)) }
+
 // put replaces the row old, which get returned.
 func (rs *rows) put(key string, old, row rules.Row) {
-	const overheadBytes = 96
 	rs.meta.Bytes += row.Size(key) - old.Size(key)
 	rs.cache.Put(rs.owner, key, row)
-	row.Value = strings.Clone(row.Value)
-	rs.unsavedBytes += len(row.Value)
-	if i, ok := rs.index[key]; ok {
-		rs.unsavedBytes -= len(rs.unsaved[i].row.Value)
-		rs.unsaved[i].row = row
-		return
+	rs.key, rs.value = state.RowKey(rs.key[:0], rs.meta.Range, key), rs.value[:0]
+	if row.Kind != rules.Missing {
+		rs.value = row.Append(rs.value)
 	}
-	if rs.index == nil {
-		rs.index = map[string]int{}
+	rs.unsaved.Put(tag(key), rs.key, rs.value)
+	if old.Kind == rules.Missing && rs.ceiling != nil && bytes.Compare(rs.key, rs.ceiling) > 0 {
+		rs.ceiling = append(rs.ceiling[:0], rs.key...)
 	}
-	key = strings.Clone(key)
-	rs.index[key] = len(rs.unsaved)
-	rs.unsaved = append(rs.unsaved, unsavedRow{key, row})
-	rs.unsavedBytes += len(key) + overheadBytes
 }
 
 func (rs *rows) save(batch *state.Batch) {
-	slices.SortFunc(rs.unsaved, func(a, b unsavedRow) int { return strings.Compare(a.key, b.key) })
-	var value []byte
-	for _, u := range rs.unsaved {
-		rs.scratch = state.RowKey(rs.scratch[:0], rs.meta.Range, u.key)
-		if u.row.Kind == rules.Missing {
-			batch.Delete(rs.scratch)
-		} else {
-			value = u.row.Append(value[:0])
-			batch.Set(rs.scratch, value)
-		}
-	}
-	rs.unsaved, rs.index, rs.unsavedBytes = nil, nil, 0
+	rs.unsaved.Save(batch, nil)
+	rs.value = nil // it may have held a megabyte
 }
 
 // RowSize is the size of a stored row, as Meta.Bytes counts it.

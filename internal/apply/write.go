@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/holds"
 	"github.com/larchkv/larch/internal/observe"
 	"github.com/larchkv/larch/internal/receipts"
 	"github.com/larchkv/larch/internal/rules"
@@ -125,7 +126,7 @@ func (m *Machine) runWrites(call *command.Call, row *rules.Row, sent time.Durati
 
 func (m *Machine) writeStock(key string, c *command.Command, row *rules.Row, sent time.Duration) (command.Result, error) {
 	m.name = state.Name(m.name[:0], key, c.ID)
-	live := m.holds.find(m.name)
+	live := m.holds.Find(m.name)
 	before, err := m.receiptOf(live, sent)
 	if err != nil {
 		return command.Result{}, err
@@ -140,7 +141,7 @@ func (m *Machine) writeStock(key string, c *command.Command, row *rules.Row, sen
 	case receipt.Fate == rules.Live:
 		// The range's clock never runs ahead of a leader's, but that may itself run 0.1% fast.
 		ttl := time.Duration(receipt.M) * (time.Millisecond + time.Microsecond)
-		m.holds.add(&hold{name: string(m.name), receipt: receipt, expires: m.meta.Clock + ttl})
+		m.holds.Add(m.name, holds.Hold{Receipt: receipt, Expires: m.meta.Clock + ttl})
 	default:
 		m.settle(live, receipt)
 	}
@@ -148,9 +149,10 @@ func (m *Machine) writeStock(key string, c *command.Command, row *rules.Row, sen
 }
 
 // receiptOf returns the receipt under m.name, whose live hold, if any, is given.
-func (m *Machine) receiptOf(live *hold, sent time.Duration) (rules.Receipt, error) {
-	if live != nil {
-		return live.receipt, nil
+func (m *Machine) receiptOf(live holds.Ref, sent time.Duration) (rules.Receipt, error) {
+	if live != 0 {
+		h, _ := m.holds.At(live)
+		return h.Receipt, nil
 	}
 	payload, err := m.receipts.Find(m.name, sent, m.window)
 	if payload == nil || err != nil {
@@ -161,30 +163,32 @@ func (m *Machine) receiptOf(live *hold, sent time.Duration) (rules.Receipt, erro
 }
 
 // settle files a final receipt under m.name, and ends its hold if it had one.
-func (m *Machine) settle(live *hold, receipt rules.Receipt) {
-	if live != nil {
-		m.holds.remove(live)
+func (m *Machine) settle(live holds.Ref, receipt rules.Receipt) {
+	if live != 0 {
+		m.holds.End(live)
 	}
 	m.payload = receipt.Append(m.payload[:0])
 	m.receipts.File(m.name, m.payload, m.window)
 }
 
+// expireHolds never stops between holds that fall due together, since replicas may have those in different orders.
 func (m *Machine) expireHolds() error {
-	for range maxExpiries {
-		h := m.holds.first()
-		if h == nil || h.expires >= m.meta.Clock {
+	var previous time.Duration
+	for n, ref := 0, m.holds.First(); ref != 0; n, ref = n+1, m.holds.First() {
+		h, name := m.holds.At(ref)
+		if h.Expires >= m.meta.Clock || n >= maxExpiries && h.Expires != previous {
 			break
 		}
-		key, _ := state.SplitName(h.name)
+		previous, m.name = h.Expires, append(m.name[:0], name...)
+		key, _ := state.SplitName(wire.View(name))
 		old, err := m.rows.get(key)
 		if err != nil {
 			return err
 		}
-		row, receipt := old, h.receipt
+		row, receipt := old, h.Receipt
 		rules.Expire(&row, &receipt)
 		m.rows.put(key, old, row)
-		m.name = append(m.name[:0], h.name...)
-		m.settle(h, receipt)
+		m.settle(ref, receipt)
 		m.event(observe.HoldExpired)
 	}
 	return nil

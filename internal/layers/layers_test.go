@@ -28,13 +28,13 @@ var layers = []string{
 	"confirm snapshot",
 	"replica",
 	"apply",
-	"entry receipts rowcache store",
+	"entry holds receipts rowcache store",
 	"rules state",
 	"raftlog",
 	"liveness",
 	"command observe peer",
 	"keyspace",
-	"sched wire",
+	"hugepages sched wire",
 }
 
 func family(path string) string {

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/larchkv/larch/internal/apply"
 	"github.com/larchkv/larch/internal/command"
@@ -22,6 +23,8 @@ type applier struct {
 
 	mu   sync.Mutex
 	jobs []job
+
+	gatherUntil time.Duration // belongs to the step half
 
 	// These belong to the worker.
 	machine   *apply.Machine // nil once erased, or after a failure
@@ -48,6 +51,22 @@ func (a *applier) queue(j job) {
 	a.jobs = append(a.jobs, j)
 	a.mu.Unlock()
 	a.serial.Wake()
+}
+
+// gather queues entries that nobody is waiting for. Applying a few together
+// finds the range's memory in the processor's cache, and wakes fewer workers.
+func (a *applier) gather(w *replica.Work) {
+	const enough, patience = 8, 100 * time.Millisecond
+	a.mu.Lock()
+	a.jobs = append(a.jobs, job{work: w})
+	queued := len(a.jobs)
+	a.mu.Unlock()
+	if queued >= enough {
+		a.serial.Wake()
+	} else if w.Committed >= a.gatherUntil {
+		a.gatherUntil = w.Committed + patience
+		a.group.host.wheel.At(a.gatherUntil, a.serial)
+	}
 }
 
 // do runs f behind all that is queued. An error stops the node.

@@ -229,5 +229,9 @@ func (g *group) Send(m replica.Message) { g.host.send(&m) }
 // Apply implements replica.Host.
 func (g *group) Apply(w *replica.Work) {
 	g.host.applyBacklog.Add(raftlog.Weight(w.Entries))
-	g.applier.queue(job{work: w})
+	if w.Urgent {
+		g.applier.queue(job{work: w})
+	} else {
+		g.applier.gather(w)
+	}
 }

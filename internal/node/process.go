@@ -6,17 +6,19 @@ import (
 	"runtime/debug"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"github.com/larchkv/larch/internal/hugepages"
 )
 
 const (
 	// MinMemoryBytes is the least that a node can work in.
 	MinMemoryBytes = 128 << 20
 
-	// gcPercent lets the heap reach five times what is live, memory allowing:
+	// gcPercent lets the heap reach three times what is live, memory allowing:
 	// collection costs in proportion to how often it runs.
-	gcPercent = 400
-	// goSharePercent of the budget is the Go runtime's. The rest is for the binary and for overshoot.
-	goSharePercent = 90
+	gcPercent = 200
+	// goSharePercent of the budget is the Go runtime's. A quarter is the row cache's; the rest is for the binary and for overshoot.
+	goSharePercent = 65
 )
 
 // MachineMemory returns the memory of this machine, or of its container if that is less.
@@ -34,6 +36,7 @@ func FitProcess(cores int, memoryBytes int64) int {
 	if cores > 0 {
 		runtime.GOMAXPROCS(cores)
 	}
+	hugepages.AdviseHeap(memoryBytes / 100 * goSharePercent)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}

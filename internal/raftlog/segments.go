@@ -3,6 +3,7 @@ package raftlog
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -192,9 +193,13 @@ func (s *segments) zero(path string) error {
 	if err != nil {
 		return err
 	}
+	// Writing back as we go keeps one large sync from delaying the writer's small ones.
+	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: 256 << 10})
+	zeros := make([]byte, min(s.cfg.SegmentBytes, zeroBytes))
 	for left := s.cfg.SegmentBytes; left > 0 && err == nil; left -= zeroBytes {
-		// Some file systems use the buffer as scratch space, so each write gets its own.
-		_, err = f.Write(make([]byte, min(left, zeroBytes)))
+		clear(zeros) // a file may use the buffer as scratch space
+		_, err = f.Write(zeros[:min(left, zeroBytes)])
+		runtime.Gosched()
 	}
 	return errors.Join(err, f.Sync(), f.Close())
 }

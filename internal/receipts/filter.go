@@ -47,6 +47,9 @@ func (f *filter) mayHold(hash uint64) bool {
 	return false
 }
 
+// successor returns an empty filter for the next generation, which will likely be as busy.
+func (f *filter) successor() filter { return filter{first: f.added + f.added/4} }
+
 // share returns a filter for the other half of a split. From now on both only
 // read the parts that they have in common, so the split copies nothing.
 func (f *filter) share() filter {

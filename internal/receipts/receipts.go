@@ -13,7 +13,6 @@ package receipts
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 	"time"
 
@@ -31,24 +30,25 @@ type Book struct {
 	seed    uint64
 	shelves [state.Shelves]shelf
 
-	// Receipts not yet saved: their keys and values in one buffer, out of the collector's way.
-	buffer  []byte
-	unsaved []unsaved
-	cleared []uint8 // shelves to empty when saving
-	scratch []byte
+	unsaved    state.Pending
+	cleared    []uint8 // shelves to empty when saving
+	key, value []byte  // scratch
 }
 
 type shelf struct {
-	filter filter
-	// complete says that the filter knows all that is on the shelf. After a
-	// restart it does not, and look-ups go to the store while Warm catches up.
+	// Every write looks for its token, and few file one. In a filter of their own they are cheap to rule out.
+	ids, tokens filter
+	// complete says that the filters know all that is on the shelf. After a
+	// restart they do not, and look-ups go to the store while Warm catches up.
 	complete bool
 	resume   []byte // where Warm is to go on
 }
 
-type unsaved struct {
-	hash            uint64
-	key, value, end uint32 // offsets in the buffer
+func (s *shelf) filter(name string) *filter {
+	if state.LooksLikeToken(name) {
+		return &s.tokens
+	}
+	return &s.ids
 }
 
 // Open returns the book of the range whose Meta is at meta.
@@ -68,7 +68,7 @@ func (b *Book) Find(name []byte, asOf, window time.Duration) (payload []byte, er
 	hash := xxh3.HashSeed(name, b.seed)
 	oldest := asOf - lifetime(window)
 	for _, g := range slices.Backward(b.meta.Generations) {
-		if s := &b.shelves[g.Shelf]; g.Last < oldest || s.complete && !s.filter.mayHold(hash) {
+		if s := &b.shelves[g.Shelf]; g.Last < oldest || s.complete && !s.filter(wire.View(name)).mayHold(hash) {
 			continue
 		}
 		value, err := b.read(g.Shelf, name, hash)
@@ -87,13 +87,11 @@ func (b *Book) Find(name []byte, asOf, window time.Duration) (payload []byte, er
 }
 
 func (b *Book) read(shelf uint8, name []byte, hash uint64) (value []byte, err error) {
-	b.scratch = state.ReceiptKey(b.scratch[:0], shelf, wire.View(name))
-	for _, u := range slices.Backward(b.unsaved) {
-		if u.hash == hash && bytes.Equal(b.buffer[u.key:u.value], b.scratch) {
-			return b.buffer[u.value:u.end], nil
-		}
+	b.key = state.ReceiptKey(b.key[:0], shelf, wire.View(name))
+	if value, ok := b.unsaved.Find(uint32(hash), b.key); ok {
+		return value, nil
 	}
-	err = b.store.Get(b.scratch, func(stored []byte) error {
+	err = b.store.Get(b.key, func(stored []byte) error {
 		value = bytes.Clone(stored)
 		return nil
 	})
@@ -107,28 +105,26 @@ func (b *Book) File(name, payload []byte, window time.Duration) {
 	age := (b.meta.Clock - g.First + time.Millisecond - 1) / time.Millisecond
 	g.Last = g.First + age*time.Millisecond
 
-	u := unsaved{hash: xxh3.HashSeed(name, b.seed), key: uint32(len(b.buffer))}
-	b.buffer = state.ReceiptKey(b.buffer, g.Shelf, wire.View(name))
-	u.value = uint32(len(b.buffer))
-	b.buffer = append(wire.Uint(b.buffer, uint64(age)), payload...)
-	u.end = uint32(len(b.buffer))
-	b.unsaved = append(b.unsaved, u)
-	b.shelves[g.Shelf].filter.add(u.hash)
+	hash := xxh3.HashSeed(name, b.seed)
+	b.key = state.ReceiptKey(b.key[:0], g.Shelf, wire.View(name))
+	b.value = append(wire.Uint(b.value[:0], uint64(age)), payload...)
+	b.unsaved.Put(uint32(hash), b.key, b.value)
+	b.shelves[g.Shelf].filter(wire.View(name)).add(hash)
 }
 
 // current returns the generation that takes new receipts. Each does so for half
 // a window, so no more than six are kept at once unless the window has changed.
 func (b *Book) current(window time.Duration) *state.Generation {
 	all := b.meta.Generations
-	next, expected := uint8(0), 0
+	next, previous := uint8(0), &shelf{}
 	if n := len(all); n > 0 {
 		newest := &all[n-1]
 		if b.meta.Clock < newest.First+window/2 || n == state.Shelves {
 			return newest
 		}
-		next, expected = (newest.Shelf+1)%state.Shelves, b.shelves[newest.Shelf].filter.added
+		next, previous = (newest.Shelf+1)%state.Shelves, &b.shelves[newest.Shelf]
 	}
-	b.shelves[next] = shelf{complete: true, filter: filter{first: expected + expected/4}}
+	b.shelves[next] = shelf{complete: true, ids: previous.ids.successor(), tokens: previous.tokens.successor()}
 	b.meta.Generations = append(all, state.Generation{Shelf: next, First: b.meta.Clock})
 	return &b.meta.Generations[len(all)]
 }
@@ -154,22 +150,15 @@ func (b *Book) Forget(window time.Duration) bool {
 }
 
 // UnsavedBytes is the size of what Save would write.
-func (b *Book) UnsavedBytes() int { return len(b.buffer) }
+func (b *Book) UnsavedBytes() int { return b.unsaved.Bytes() }
 
 // Save moves the book's changes into a batch, which must also carry the range's Meta.
 func (b *Book) Save(batch *state.Batch) {
 	for _, shelf := range b.cleared {
 		batch.Clear(state.ShelfBounds(b.meta.Range.Span, shelf))
 	}
-	slices.SortFunc(b.unsaved, func(x, y unsaved) int {
-		return cmp.Or(bytes.Compare(b.buffer[x.key:x.value], b.buffer[y.key:y.value]), cmp.Compare(x.key, y.key))
-	})
-	for _, u := range b.unsaved {
-		if key := b.buffer[u.key:u.value]; !slices.Contains(b.cleared, state.ShelfOfReceipt(key)) {
-			batch.Set(key, b.buffer[u.value:u.end])
-		}
-	}
-	b.buffer, b.unsaved, b.cleared = nil, nil, nil
+	b.unsaved.Save(batch, func(key []byte) bool { return slices.Contains(b.cleared, state.ShelfOfReceipt(key)) })
+	b.cleared = nil
 }
 
 // Warm reads a few more of the stored receipts into the filters, newest generation first.
@@ -191,7 +180,8 @@ func (b *Book) Warm(window time.Duration) error {
 				s.resume = bytes.Clone(key)
 				return false
 			}
-			s.filter.add(xxh3.HashStringSeed(state.NameOfReceipt(key), b.seed))
+			name := state.NameOfReceipt(key)
+			s.filter(name).add(xxh3.HashStringSeed(name, b.seed))
 			return true
 		})
 		s.complete = n <= namesPerStep && err == nil
@@ -205,7 +195,7 @@ func (b *Book) Split(meta *state.Meta) *Book {
 	child := Open(b.store, meta, b.seed)
 	for i := range b.shelves {
 		child.shelves[i] = b.shelves[i]
-		child.shelves[i].filter = b.shelves[i].filter.share()
+		child.shelves[i].ids, child.shelves[i].tokens = b.shelves[i].ids.share(), b.shelves[i].tokens.share()
 	}
 	return child
 }

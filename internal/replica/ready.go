@@ -31,6 +31,7 @@ type Work struct {
 	Fetch     *raftlog.Fetch // if not nil, its entries replace Entries
 	Proposals []Proposal     // the entries that were proposed here, in order
 	Leading   bool
+	Urgent    bool          // if not, it may wait a little for company
 	Doubt     raftlog.Doubt // a split's child inherits it
 	Committed time.Duration
 
@@ -146,6 +147,7 @@ func (r *Replica) Durable(w *Write) {
 func (r *Replica) handOver(m *pb.Message) {
 	w := r.newWork(m.Entries)
 	w.ack, w.Proposals = m.Responses[0], r.takeCommitted()
+	w.Urgent = w.Urgent || w.Leading || w.Proposals != nil || r.handed < r.log.Commit || r.vouched != nil
 	r.host.Apply(w)
 }
 
@@ -159,6 +161,7 @@ func (r *Replica) newWork(entries []*pb.Entry) *Work {
 		// Record the commit ahead of anything that a child logs. If a crash then
 		// forgets the split, the parent replays it without needing a leader.
 		r.log.Append(nil, nil)
+		w.Urgent = true
 	}
 	r.handed = entries[len(entries)-1].GetIndex()
 	return w

@@ -14,6 +14,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/larchkv/larch/internal/hugepages"
 	"github.com/larchkv/larch/internal/rules"
 	"github.com/larchkv/larch/internal/wire"
 )
@@ -54,7 +55,9 @@ type Cache struct {
 // New returns a cache of about that size. A random seed keeps clients from choosing keys that collide.
 func New(bytes int64, seed uint64) *Cache {
 	n := max(1, int(bytes/(slotBytes*(ways+1))))
-	return &Cache{seed: seed, sets: make([]set, n), slots: make([][ways]slot, n)}
+	c := &Cache{seed: seed}
+	c.sets, c.slots = hugepages.Slice[set](c, n), hugepages.Slice[[ways]slot](c, n)
+	return c
 }
 
 // NewOwner returns an Owner with no rows.

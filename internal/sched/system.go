@@ -3,6 +3,7 @@ package sched
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"runtime/pprof"
 	"sync"
 	"time"
@@ -46,7 +47,9 @@ func (s *System) After(d time.Duration, f func()) {
 func (s *System) Pool(name string, workers int) Pool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	p := &workerPool{stopped: s.stopped}
+	p := &workerPool{clock: s, workers: workers, stopped: s.stopped}
+	p.watch = time.AfterFunc(time.Hour, p.check)
+	p.watch.Stop()
 	p.work.L = &p.mu
 	s.pools = append(s.pools, p)
 	for range workers {
@@ -69,46 +72,79 @@ func (s *System) Stop() {
 	s.active.Wait()
 }
 
-// workerPool wakes its workers one by one: each that finds more work behind
-// its own task wakes the next. A burst of short tasks then costs few wake-ups,
-// and a task that blocks still holds up no other.
+const (
+	// tasksPerWorker is the queue that one worker is left to get through before another is woken.
+	tasksPerWorker = 24
+	// patience is how long queued tasks wait behind one that is slow or blocked.
+	patience = 300 * time.Microsecond
+	// turn is how long a worker runs before it lets the goroutines that it has readied have a go.
+	turn = 250 * time.Microsecond
+)
+
+// workerPool keeps as few workers awake as will do. Waking one costs as much as
+// ten short tasks, so another is woken only when the queue is long or has stopped moving.
 type workerPool struct {
-	mu      sync.Mutex
-	work    sync.Cond
-	queue   []Task
-	head    int  // queue[:head] has been taken
-	idle    int  // workers waiting on work
-	waking  bool // one of them has been signalled and has not yet looked
-	stopped bool
+	clock   *System
+	workers int
+	watch   *time.Timer // notices a stopped queue when no new task comes to do so
+
+	mu       sync.Mutex
+	work     sync.Cond
+	queue    []Task
+	head     int           // queue[:head] has been taken
+	movedAt  time.Duration // when a task was last taken
+	idle     int           // workers waiting on work
+	waking   bool          // one of them has been signalled and has not yet looked
+	watching bool
+	stopped  bool
 }
 
 func (p *workerPool) Submit(t Task) {
 	p.mu.Lock()
 	if !p.stopped {
 		p.queue = append(p.queue, t)
-		p.wakeOne()
+		p.staff()
 	}
 	p.mu.Unlock()
 }
 
-func (p *workerPool) wakeOne() {
-	if p.idle > 0 && !p.waking {
+func (p *workerPool) staff() {
+	queued, awake := len(p.queue)-p.head, p.workers-p.idle
+	switch {
+	case queued == 0 || p.idle == 0 || p.waking:
+	case queued > awake*tasksPerWorker || p.clock.Now() > p.movedAt+patience:
 		p.waking = true
 		p.work.Signal()
+	case !p.watching:
+		p.watching = true
+		p.watch.Reset(2 * time.Millisecond)
 	}
 }
 
+func (p *workerPool) check() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.watching = false
+	p.staff()
+}
+
 func (p *workerPool) serve() {
-	for t := p.take(); t != nil; t = p.take() {
+	var running time.Duration // since when, without a break
+	for t := p.take(&running); t != nil; t = p.take(&running) {
 		t.Run()
+		if now := p.clock.Now(); now > running+turn {
+			runtime.Gosched()
+			running = p.clock.Now()
+		}
 	}
 }
 
 // take waits for a task. It returns nil once the pool has stopped.
-func (p *workerPool) take() Task {
+func (p *workerPool) take(running *time.Duration) Task {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for p.head == len(p.queue) && !p.stopped {
+	waited := false
+	for ; p.head == len(p.queue) && !p.stopped; waited = true {
 		p.idle++
 		p.work.Wait()
 		p.idle--
@@ -117,6 +153,9 @@ func (p *workerPool) take() Task {
 	if p.stopped {
 		return nil
 	}
+	if p.movedAt = p.clock.Now(); waited {
+		*running = p.movedAt
+	}
 	t := p.queue[p.head]
 	p.head++
 	if p.head*2 >= len(p.queue) {
@@ -124,15 +163,13 @@ func (p *workerPool) take() Task {
 		clear(p.queue[n:])
 		p.queue, p.head = p.queue[:n], 0
 	}
-	if p.head < len(p.queue) {
-		p.wakeOne()
-	}
+	p.staff()
 	return t
 }
 
 func (p *workerPool) stop() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.stopped = true
+	p.stopped, p.queue, p.head = true, nil, 0
 	p.work.Broadcast()
 }

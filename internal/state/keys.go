@@ -71,6 +71,12 @@ func TokenName(b []byte, key string, sender, serial uint64) []byte {
 	return wire.Uint(wire.Fixed(append(escape(b, key), 0, 2), sender), serial)
 }
 
+// LooksLikeToken tells a TokenName from a Name, unless the key has a zero byte in it.
+func LooksLikeToken(name string) bool {
+	i := strings.IndexByte(name, 0)
+	return i >= 0 && i+1 < len(name) && name[i+1] == 2
+}
+
 // SplitName undoes Name.
 func SplitName(name string) (key, id string) {
 	key, id, _ = strings.Cut(name, "\x00\x01")

@@ -7,6 +7,7 @@
 package state
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -85,13 +86,13 @@ func checkSequence(db *pebble.DB) error {
 func newOptions(cfg Config) *pebble.Options {
 	memtable := min(max(cfg.MemoryBytes/8, 256<<10), 64<<20)
 	o := &pebble.Options{
-		FS:                          cfg.FS,
+		FS:                          gentleFS{cfg.FS},
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatNewest,
 		CacheSize:                   cfg.MemoryBytes,
 		MemTableSize:                uint64(memtable),
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       4,
+		L0CompactionThreshold:       12,   // six layers: fewer would rewrite every row each few flushes
 		L0StopWritesThreshold:       1000, // a write stall would stop every range at once
 		LBaseMaxBytes:               512 << 20,
 		MaxOpenFiles:                8192,
@@ -108,11 +109,25 @@ func newOptions(cfg Config) *pebble.Options {
 	}
 	// Reads are served from our own cache, so Pebble's view of what is hot would mislead it.
 	o.Experimental.ReadSamplingMultiplier = -1
+	o.Experimental.SpanPolicyFunc = spanPolicy
 	if cfg.Tune != nil {
 		cfg.Tune(o)
 	}
 	o.EnsureDefaults()
 	return o
+}
+
+// spanPolicy ends each table where the kind of key changes, and at each shelf.
+// Then rows are not rewritten for the sake of receipts, and a shelf that is
+// cleared takes whole tables with it.
+func spanPolicy(start []byte) (policy pebble.SpanPolicy, end []byte, err error) {
+	switch {
+	case len(start) > 1 && start[0] == receiptPrefix && start[1] < Shelves:
+		return policy, whole(start[:2]...).Upper, nil
+	case len(start) > 0 && start[0] < valuePrefix:
+		return policy, whole(start[0]).Upper, nil
+	}
+	return policy, nil, nil
 }
 
 type logger struct{ Config }
@@ -172,6 +187,18 @@ func scan(from pebble.Reader, b Bounds, visit func(key, value []byte) bool) erro
 		}
 	}
 	return it.Close()
+}
+
+// Ceiling returns the highest key within b, or b's lower bound if there is none.
+func (s *Store) Ceiling(b Bounds) ([]byte, error) {
+	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: b.Lower, UpperBound: b.Upper})
+	if err != nil {
+		return nil, err
+	}
+	if it.Last() {
+		b.Lower = bytes.Clone(it.Key())
+	}
+	return b.Lower, it.Close()
 }
 
 // Metas returns the Meta of every range, in order of id.
