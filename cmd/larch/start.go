@@ -105,6 +105,7 @@ func tune(cfg *node.Config, settings map[string]string) error {
 		"follower-patience":      &cfg.Host.FollowerPatience,
 		"save-bytes":             &cfg.Host.SaveBytes,
 		"save-period":            &cfg.Host.SavePeriod,
+		"write-gap":              &cfg.Host.WriteGap,
 		"flush-period":           &cfg.Host.FlushPeriod,
 		"snapshot-chunk-bytes":   &cfg.Host.SnapshotChunkBytes,
 		"snapshot-bytes-per-sec": &cfg.Host.SnapshotBytesPerSec,

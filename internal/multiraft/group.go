@@ -27,19 +27,23 @@ type group struct {
 	buried keyspace.ReplicaID
 
 	// Any goroutine may read these.
-	desc     atomic.Pointer[keyspace.Descriptor] // the keys that it occupies in the store
-	term     atomic.Uint64                       // see replica.Host.Publish
-	leader   atomic.Uint32
-	reign    atomic.Pointer[reign]
+	desc   atomic.Pointer[keyspace.Descriptor] // the keys that it occupies in the store
+	term   atomic.Uint64                       // see replica.Host.Publish
+	leader atomic.Uint32
+	reign  atomic.Pointer[reign]
+	_      [64]byte // every read looks at the above, so it gets cache lines that writes leave alone
+
 	durable  atomic.Uint64
 	admitted atomic.Int64 // its share of the host's admission
 	traffic  traffic
 
-	mu      sync.Mutex
-	inbox   inbox
-	eager   bool // completions must wake the stepper
-	denied  bool // a voter refused to confirm a read
-	stepper *sched.Serial
+	mu       sync.Mutex
+	gathered []*command.Call // behind the gate
+	inbox    inbox
+	settled  uint64 // a follower's acknowledgement of this index can wait for the next step
+	eager    bool   // completions must wake the stepper
+	denied   bool   // a voter refused to confirm a read
+	stepper  *sched.Serial
 
 	// stepping is held while the group is stepped, and guards the rest.
 	stepping sync.Mutex
@@ -102,7 +106,7 @@ func (g *group) step() {
 	defer g.stepping.Unlock()
 	g.mu.Lock()
 	in, denied := g.inbox, g.denied
-	g.inbox, g.eager, g.denied = g.spare, false, false
+	g.inbox, g.eager, g.denied, g.settled = g.spare, false, false, 0
 	g.mu.Unlock()
 
 	now := g.host.cfg.Runtime.Now()
@@ -156,12 +160,10 @@ func (g *group) rest(alarm, now time.Duration) {
 		g.alarmAt = alarm
 		g.host.wheel.At(alarm, g.stepper)
 	}
-	if !g.replica.Eager() {
-		return
-	}
+	eager, settled := g.replica.Eager(), g.replica.Settled()
 	g.mu.Lock()
-	g.eager = true
-	missed := len(g.inbox.synced)+len(g.inbox.applied) > 0
+	g.eager, g.settled = eager, settled
+	missed := eager && len(g.inbox.synced)+len(g.inbox.applied) > 0
 	g.mu.Unlock()
 	if missed {
 		g.stepper.Wake()

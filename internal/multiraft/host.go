@@ -71,6 +71,7 @@ type Tuning struct {
 	TrimEntries         uint64        // a range is due for trimming after this many
 	LogBytes            int64         // beyond this, the log is trimmed whoever needs it
 	FollowerPatience    time.Duration // how long entries are kept for an absent follower
+	WriteGap            time.Duration // the longest that writes gather on a busy node
 	SaveBytes           int           // a range's changed rows are saved at this size
 	SavePeriod          time.Duration // or at this age
 	FlushPeriod         time.Duration
@@ -83,7 +84,7 @@ func DefaultTuning(cores int, memoryBytes int64) Tuning {
 	return Tuning{
 		Cores: cores, MemoryBytes: memoryBytes, IDWindow: 10 * time.Minute,
 		TrimEntries: 10_000, LogBytes: 2 << 30, FollowerPatience: 10 * time.Minute,
-		SaveBytes: 256 << 10, SavePeriod: 8 * time.Second, FlushPeriod: 30 * time.Second,
+		WriteGap: 6 * time.Millisecond, SaveBytes: 256 << 10, SavePeriod: 8 * time.Second, FlushPeriod: 30 * time.Second,
 		SnapshotChunkBytes: 512 << 10, SnapshotBytesPerSec: 64 << 20,
 	}
 }
@@ -110,6 +111,7 @@ type Host struct {
 	catchUp   catchUp
 	early     early
 	admission admission
+	gate      gate
 
 	leaders      atomic.Int64
 	applyBacklog atomic.Int64 // bytes of entries in the apply queues
@@ -182,6 +184,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 		wheel:      sched.NewWheel(rt, 50*time.Millisecond),
 		admission:  admission{limit: int64(max(4, cfg.Cores)) * admissionBytesPerCore},
 	}
+	h.gate = gate{rt: rt, cores: max(1, cfg.Cores), maxGap: cfg.WriteGap, writes: &h.admission.writes}
 	h.flusher.start(h)
 	h.catchUp = catchUp{host: h, line: sched.NewLine(rt.Pool("catch-up", 1)), pacer: sched.Pacer{BytesPerSec: cfg.SnapshotBytesPerSec}}
 	h.confirm = confirm.New(confirm.Config{

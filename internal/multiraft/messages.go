@@ -51,8 +51,11 @@ func (h *Host) deliver(m *replica.Message) {
 	if len(g.inbox.messages) < maxInboxMessages {
 		g.inbox.messages = append(g.inbox.messages, m)
 	}
+	idle := g.settled != 0 && m.Acknowledges(g.settled)
 	g.mu.Unlock()
-	g.stepper.Wake()
+	if !idle {
+		g.stepper.Wake()
+	}
 }
 
 // swamped reports whether a follower should take no more entries for now. Its

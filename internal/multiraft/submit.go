@@ -133,9 +133,12 @@ func (g *group) dispatch(c *command.Call) (read confirm.Read, answered bool) {
 		g.applier.queue(job{read: read})
 	default:
 		g.mu.Lock()
-		g.inbox.calls = append(g.inbox.calls, c)
+		g.gathered = append(g.gathered, c)
+		first := len(g.gathered) == 1
 		g.mu.Unlock()
-		g.stepper.Wake()
+		if first {
+			g.host.gate.hold(g)
+		}
 	}
 	return confirm.Read{}, false
 }

@@ -47,6 +47,11 @@ func (m *Message) ExpectsReply() bool {
 	return m.Kind == Ask || t == pb.MsgApp || t == pb.MsgHeartbeat || t == pb.MsgPreVote || t == pb.MsgVote
 }
 
+// Acknowledges reports whether m says only that its sender has the entries up to index.
+func (m *Message) Acknowledges(index uint64) bool {
+	return m.Raft.GetType() == pb.MsgAppResp && !m.Raft.GetReject() && m.Raft.GetIndex() == index
+}
+
 // Append encodes m. Raft's messages get an encoding of our own, which decodes
 // with two allocations where protobuf takes a dozen.
 func (m *Message) Append(b []byte) []byte {

@@ -272,6 +272,15 @@ func (r *Replica) Eager() bool {
 	return r.leader == 0 || r.summoned()
 }
 
+// Settled returns a leader's last index if that is committed and its next tick
+// is near, and otherwise zero. Further acknowledgements of it need no Advance.
+func (r *Replica) Settled() uint64 {
+	if r.leadership == nil || r.tickAt == 0 || r.heir != 0 || r.idle > 0 || r.log.Commit != r.log.Last().Index {
+		return 0
+	}
+	return r.log.Commit
+}
+
 // Stop ends the replica, and answers all that was waiting for it.
 func (r *Replica) Stop() {
 	r.host.Publish(r.published.term, 0, nil)
