@@ -42,3 +42,19 @@ func TestNegativeNumbersAreArguments(t *testing.T) {
 		}
 	}
 }
+
+func TestCompletion(t *testing.T) {
+	for line, want := range map[string]string{
+		"sta":                     "start status",
+		"stock re":                "reserve release",
+		"start --data d --ins":    "--insecure",
+		"start --data ":           "",
+		"start --tu":              "",
+		"bench --json --via redi": "redis redis-unpipelined",
+		"completion ":             "bash zsh fish",
+	} {
+		if got := strings.Join(complete(newParser().Model.Node, strings.Split(line, " ")), " "); got != want {
+			t.Errorf("%q is completed by %q, not %q", line, got, want)
+		}
+	}
+}

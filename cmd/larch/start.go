@@ -33,13 +33,13 @@ type startCmd struct {
 	Cores     int      `help:"Cores to use. The default is all that the process may." placeholder:"N"`
 	Certs     string   `help:"Folder made by 'larch cert node'. Every port then uses TLS, and clients need tokens." placeholder:"DIR"`
 	Insecure  bool     `help:"Serve off loopback without TLS or tokens."`
+	Marks     string   `help:"Folder for the proof that the disk is current. It should outlive the process, and not a reboot. The default is in /dev/shm." placeholder:"DIR"`
 	policyFlags
 
 	LogLevel slog.Level `help:"Least level to log: debug, info, warn or error." default:"info"`
 	LogJSON  bool       `help:"Log in JSON." name:"log-json"`
 
-	Marks string            `help:"Folder, emptied at reboot, for the proof that a disk is current." hidden:"" placeholder:"DIR"`
-	Tune  map[string]string `help:"Set an internal size or period, for tests." hidden:"" placeholder:"NAME=VALUE"`
+	Tune map[string]string `help:"Set an internal size or period, for tests." hidden:"" placeholder:"NAME=VALUE"`
 }
 
 // policyFlags should be the same on every node of a cluster.

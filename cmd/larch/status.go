@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/larchkv/larch/internal/admin"
 )
@@ -29,11 +30,19 @@ func (f troublesFlags) limit() int {
 type statusCmd struct {
 	clusterFlags
 	troublesFlags
+	Wait time.Duration `help:"Wait up to this long for every node to be live and no range troubled, and fail otherwise." placeholder:"DURATION"`
 }
 
 func (c *statusCmd) Run(ctx context.Context) error {
 	cluster := c.admin()
 	defer cluster.Close()
+	if c.Wait > 0 {
+		waiting, cancel := context.WithTimeout(ctx, c.Wait)
+		defer cancel()
+		if err := cluster.AwaitWhole(waiting); err != nil {
+			return err
+		}
+	}
 	s, err := cluster.Status(ctx)
 	if err != nil {
 		return err

@@ -240,13 +240,25 @@ func (c *Client) AwaitAvailable(ctx context.Context, nodes int) error {
 }
 
 // AwaitHealthy waits until no range is troubled.
-func (c *Client) AwaitHealthy(ctx context.Context) error {
+func (c *Client) AwaitHealthy(ctx context.Context) error { return c.await(ctx, untroubled) }
+
+// AwaitWhole waits until, besides, every node is live and has nothing wrong with it.
+func (c *Client) AwaitWhole(ctx context.Context) error {
 	return c.await(ctx, func(s *Status) error {
-		if len(s.Troubled) > 0 {
-			return fmt.Errorf("%d ranges are troubled; %v", len(s.Troubled), s.Troubled[0])
+		for _, n := range s.Nodes {
+			if n.Note != "" {
+				return fmt.Errorf("n%d: %s", n.ID, n.Note)
+			}
 		}
-		return nil
+		return untroubled(s)
 	})
+}
+
+func untroubled(s *Status) error {
+	if len(s.Troubled) > 0 {
+		return fmt.Errorf("%d ranges are troubled; %v", len(s.Troubled), s.Troubled[0])
+	}
+	return nil
 }
 
 // await polls until a status draws no objection. If ctx ends first, it returns the last one.

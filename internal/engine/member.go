@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"log/slog"
 	"sync"
 	"time"
 
@@ -45,6 +46,7 @@ func assemble(cfg Config, s *store.Store) (*Member, error) {
 	m := &Member{Identity: s.Identity(), Clock: sched.NewClusterClock(rt), rt: rt}
 	network := cfg.Connect(m.Identity, m.address)
 	m.Liveness = liveness.New(liveness.Config{Runtime: rt, Clock: m.Clock, Network: network, Mux: cfg.Mux})
+	m.Liveness.OnChange(m.logSilences(cfg.Logger))
 	m.Router = route.New(route.Config{Runtime: rt, Clock: m.Clock, Links: forward.New(forward.Config{
 		Self: m.Node, Runtime: rt, Clock: m.Clock, Network: network, Mux: cfg.Mux, Host: local{m}, Locate: local{m}.locate,
 	})})
@@ -144,6 +146,20 @@ func (m *Member) address(id keyspace.NodeID) string {
 func (m *Member) storeOf(id keyspace.NodeID) keyspace.StoreID {
 	n, _ := m.Directory.Fleet().Node(id)
 	return n.Store
+}
+
+// logSilences returns a listener that writes one line when a neighbour falls silent, and one when it is back.
+func (m *Member) logSilences(logger *slog.Logger) func(keyspace.NodeID) {
+	var silent sync.Map
+	return func(id keyspace.NodeID) {
+		if m.Liveness.Get(id).Live {
+			if _, was := silent.LoadAndDelete(id); was {
+				logger.Info("back in touch with a node", "peer", id)
+			}
+		} else if _, was := silent.LoadOrStore(id, true); !was {
+			logger.Warn("lost touch with a node", "peer", id)
+		}
+	}
 }
 
 func (m *Member) report() liveness.Report {
