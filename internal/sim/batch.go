@@ -28,7 +28,7 @@ type Batch struct {
 	Seeds, Commands, Faults int
 	Failed                  []uint64
 	Elapsed                 time.Duration // virtual
-	Slowest                 Result        // of the seeds that passed, the one that took longest to recover
+	Slowest                 Result        // of the seeds that passed without an operator, the one that took longest to recover
 
 	events, seedsWith map[observe.Event]int
 }
@@ -44,7 +44,7 @@ func (b *Batch) Add(r Result) {
 	b.Elapsed += r.Elapsed
 	if r.Failure != "" {
 		b.Failed = append(b.Failed, r.Seed)
-	} else if r.Recovery > b.Slowest.Recovery {
+	} else if r.Recovery > b.Slowest.Recovery && r.Events[OperatorNeeded] == 0 {
 		b.Slowest = r
 	}
 	for e, n := range r.Events {
@@ -78,5 +78,5 @@ func (b *Batch) Print(out io.Writer) {
 	n := float64(max(b.Seeds, 1))
 	fmt.Fprintf(out, "\n%d seeds, %d failed. A seed averages %.0f commands, %.1f faults and %.1f simulated seconds.\n",
 		b.Seeds, len(b.Failed), float64(b.Commands)/n, float64(b.Faults)/n, b.Elapsed.Seconds()/n)
-	fmt.Fprintf(out, "The slowest recovery took %v, in seed %d.\n", b.Slowest.Recovery.Round(100*time.Millisecond), b.Slowest.Seed)
+	fmt.Fprintf(out, "The slowest recovery without an operator took %v, in seed %d.\n", b.Slowest.Recovery.Round(100*time.Millisecond), b.Slowest.Seed)
 }
