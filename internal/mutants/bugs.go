@@ -51,6 +51,9 @@ var bugs = []bug{
 	{name: "voter-skips-vouching", edits: []edit{
 		{"replica/replica.go", "r.inquire()", "r.log.Doubt = raftlog.Trusted"},
 	}},
+	{name: "witness-hides-new-member", edits: []edit{
+		{"replica/vouch.go", "if r.log.HasChange(", "if false && r.log.HasChange("},
+	}},
 	{name: "trim-to-undurable-index", edits: []edit{
 		before("multiraft/applier.go", "a.announced = saved", "g.durable.Store(saved)"),
 	}},

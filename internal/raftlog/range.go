@@ -99,6 +99,11 @@ func (r *Range) TermAt(index uint64) (term uint64, ok bool) {
 	return r.base.Term, true
 }
 
+// HasChange reports whether an entry after one index, and up to another, is a change of members.
+func (r *Range) HasChange(after, upTo uint64) bool {
+	return slices.ContainsFunc(r.slots[after-r.base.Index:upTo-r.base.Index], func(s slot) bool { return s.size&changeBit != 0 })
+}
+
 // Append records State and entries, which replace any that they overlap. The
 // range shows them at once; w, if not nil, is told when they are durable.
 func (r *Range) Append(entries []*pb.Entry, w Waiter) {

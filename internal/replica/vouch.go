@@ -115,6 +115,11 @@ func (r *Replica) sendTestimony() {
 	if len(r.testimony) == 0 {
 		return
 	}
+	if r.log.HasChange(r.applied.Index, r.log.Commit) {
+		// Our descriptor may lack a member who alone has what was forgotten. They will ask again.
+		r.testimony = nil
+		return
+	}
 	end := r.log.Last()
 	if !r.mayVoteFor(end) {
 		end = r.vouched.end
