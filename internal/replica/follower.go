@@ -123,6 +123,16 @@ func (r *Replica) heardAsFollower(m *Message) bool {
 	return true
 }
 
+// doubtLeader hears that a replica which cannot stand for election has no leader.
+// Ours may be no more than a late message from a process that has since died. Or it
+// may be the asker, demoted while it led, and this is all that we shall hear of it.
+func (r *Replica) doubtLeader(asker keyspace.ReplicaID) {
+	if asker == r.leader {
+		r.forgetLeader()
+	}
+	r.trustUntil = min(r.trustUntil, r.now+rumourLimit)
+}
+
 func (r *Replica) leaderSeemsWell() bool {
 	n := r.host.Neighbour(r.nodeOf(r.leader))
 	if r.leaderBoot == 0 {

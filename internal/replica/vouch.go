@@ -101,8 +101,7 @@ func (r *Replica) askAround(number uint64) {
 
 func (r *Replica) testify(ask *Message) {
 	r.Poll()
-	// The asker has no leader. Ours may be no more than a late message from a process that has since died.
-	r.trustUntil = min(r.trustUntil, r.now+rumourLimit)
+	r.doubtLeader(ask.From)
 	if ask.Number != 0 && (r.inquiry == nil || r.log.Doubt != raftlog.Forgetful) {
 		answer := ask.Reply(Vouch)
 		answer.Number = ask.Number
