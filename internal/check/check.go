@@ -19,7 +19,7 @@ import (
 
 // Op is one attempt at one command, as its client saw it. A retry is another Op.
 type Op struct {
-	Client  int // from zero; only lays out the picture
+	Client  int // only for people to read
 	Key     string
 	Command command.Command
 	// Status is Unknown if no answer came, and a refusal claims that the attempt was

@@ -2,7 +2,9 @@ package check
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -65,9 +67,24 @@ func (k *keyHistory) search(m model) porcupine.CheckResult {
 func (k *keyHistory) operations(horizon time.Duration) []porcupine.Operation {
 	ops := make([]porcupine.Operation, len(k.events))
 	for i, e := range k.events {
-		ops[i] = porcupine.Operation{
-			ClientId: e.Client, Input: e, Call: int64(e.Call), Return: int64(min(e.Return, max(horizon+1, e.Call))),
+		ops[i] = porcupine.Operation{Input: e, Call: int64(e.Call), Return: int64(min(e.Return, max(horizon+1, e.Call)))}
+	}
+	return ops
+}
+
+// stack packs ops into as few rows as it can. With a row for each client, a picture is mostly empty.
+func stack(ops []porcupine.Operation) []porcupine.Operation {
+	byCall := make([]*porcupine.Operation, len(ops))
+	for i := range ops {
+		byCall[i] = &ops[i]
+	}
+	slices.SortStableFunc(byCall, func(a, b *porcupine.Operation) int { return cmp.Compare(a.Call, b.Call) })
+	var busyUntil []int64
+	for _, o := range byCall {
+		if o.ClientId = slices.IndexFunc(busyUntil, func(t int64) bool { return t < o.Call }); o.ClientId < 0 {
+			o.ClientId, busyUntil = len(busyUntil), append(busyUntil, 0)
 		}
+		busyUntil[o.ClientId], o.Metadata = o.Return, fmt.Sprint("client ", o.Input.(*event).Client)
 	}
 	return ops
 }
@@ -75,7 +92,7 @@ func (k *keyHistory) operations(horizon time.Duration) []porcupine.Operation {
 // explain draws a failed search, and names the first answer that its longest order could not reach.
 func (k *keyHistory) explain(m model) Failure {
 	rules := m.porcupine()
-	_, info := porcupine.CheckOperationsVerbose(rules, k.operations(m.horizon), 0)
+	_, info := porcupine.CheckOperationsVerbose(rules, stack(k.operations(m.horizon)), 0)
 	var stuck *event
 	longest := -1
 	for _, order := range append(info.PartialLinearizations()[0], nil) {
