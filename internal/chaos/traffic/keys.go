@@ -92,16 +92,16 @@ func (p *pool) give(k *key, commands int, unsettled bool) {
 	}
 }
 
-// some names up to n keys in use, of the kinds wanted.
-func (p *pool) some(n int, kinds ...kind) (names []string) {
+// some draws up to n keys in use, of the kinds wanted.
+func (p *pool) some(n int, kinds ...kind) (keys []*key) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, i := range p.random.Perm(keysInUse) {
-		if k := p.inUse[i]; k != nil && len(names) < n && slices.Contains(kinds, k.kind) {
-			names = append(names, k.name)
+		if k := p.inUse[i]; k != nil && len(keys) < n && slices.Contains(kinds, k.kind) {
+			keys = append(keys, k)
 		}
 	}
-	return names
+	return keys
 }
 
 func (k *key) read() command.Command {

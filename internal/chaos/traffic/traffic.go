@@ -48,7 +48,7 @@ type Config struct {
 
 // door is a way into the cluster. It leaves an op that got no answer as it found it, Unknown.
 type door interface {
-	// send runs ops on one key, in order, and calls answered as each one ends.
+	// send runs ops, those on one key in order, and calls answered as each one ends.
 	send(ctx context.Context, ops []check.Op, answered func(*check.Op))
 	// getMany runs Gets on several keys as one command.
 	getMany(ctx context.Context, ops []check.Op)
@@ -76,6 +76,10 @@ func Start(ctx context.Context, cfg Config) *Round {
 	for i := range clients {
 		r.running.Go(func() { r.newCaller(i).run(ctx) })
 	}
+	for i, addr := range cfg.Redis() {
+		c := &caller{Round: r, number: clients + i, door: &redisDoor{choose: func() string { return addr }}}
+		r.running.Go(func() { c.patrol(ctx) })
+	}
 	return r
 }
 
@@ -94,7 +98,10 @@ func (r *Round) History() []check.Op {
 
 // BusyKey names a key that is in use, or failing that one that might be.
 func (r *Round) BusyKey() string {
-	return append(r.keys.some(1, stockKey, valueKey, counterKey), r.cfg.Prefix)[0]
+	if keys := r.keys.some(1, stockKey, valueKey, counterKey); len(keys) > 0 {
+		return keys[0].name
+	}
+	return r.cfg.Prefix
 }
 
 // SplitKey names the place before the keys in one of the Slots.
@@ -165,6 +172,24 @@ func (c *caller) run(ctx context.Context) {
 	}
 }
 
+// patrol keeps reading through one node, however ill. Other callers soon leave
+// such a node, but a stale read is likeliest from one that has only just woken.
+func (c *caller) patrol(ctx context.Context) {
+	const period, patience, keys = 250 * time.Millisecond, 400 * time.Millisecond, 16
+	defer c.door.close()
+	for !c.stopped.Load() && ctx.Err() == nil {
+		var ops []check.Op
+		for _, k := range c.keys.some(keys, stockKey, valueKey, counterKey) {
+			ops = append(ops, c.begin(k.name, k.read()))
+		}
+		next := time.Now().Add(period)
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		c.door.send(ctx, ops, c.record)
+		cancel()
+		time.Sleep(time.Until(next))
+	}
+}
+
 func (c *caller) now() time.Duration { return time.Since(c.cfg.Began) }
 
 func (c *caller) useKey(ctx context.Context) {
@@ -225,8 +250,8 @@ func (c *caller) readWide(ctx context.Context, scan bool) {
 		return
 	}
 	var ops []check.Op
-	for _, key := range c.keys.some(4, valueKey, counterKey) {
-		ops = append(ops, c.begin(key, command.Command{Op: command.Get}))
+	for _, k := range c.keys.some(4, valueKey, counterKey) {
+		ops = append(ops, c.begin(k.name, k.read()))
 	}
 	if len(ops) == 0 {
 		return
