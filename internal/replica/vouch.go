@@ -37,10 +37,10 @@ type verdict struct {
 
 type inquiry struct {
 	verdict
-	number   uint64               // ties answers to this inquiry, and so to after our start
-	members  *keyspace.Descriptor // the newest that anyone has shown us
-	answered map[keyspace.ReplicaID]bool
-	lost     map[keyspace.ReplicaID]bool // their nodes say that they are gone for good
+	number   uint64                                 // ties answers to this inquiry, and so to after our start
+	members  *keyspace.Descriptor                   // the newest that anyone has shown us
+	answered map[keyspace.ReplicaID]raftlog.EntryID // where their logs end
+	lost     map[keyspace.ReplicaID]bool            // their nodes say that they are gone for good
 	askAt    time.Duration
 }
 
@@ -48,7 +48,7 @@ func (r *Replica) inquire() {
 	r.inquiry = &inquiry{
 		verdict: verdict{term: r.log.Term, end: r.log.Last()},
 		number:  r.Runtime.Random() | 1, members: r.desc, askAt: r.now,
-		answered: map[keyspace.ReplicaID]bool{}, lost: map[keyspace.ReplicaID]bool{},
+		answered: map[keyspace.ReplicaID]raftlog.EntryID{}, lost: map[keyspace.ReplicaID]bool{},
 	}
 }
 
@@ -58,7 +58,8 @@ func (r *Replica) inquire() {
 // committed, and a power cut has made every voter forget that it was.
 func (r *Replica) unheard() (members []keyspace.Member) {
 	for _, m := range r.inquiry.members.Members {
-		if q := r.inquiry; m.Replica != r.self && !q.answered[m.Replica] && !(m.Learner && q.lost[m.Replica]) {
+		_, answered := r.inquiry.answered[m.Replica]
+		if m.Replica != r.self && !answered && !(m.Learner && r.inquiry.lost[m.Replica]) {
 			members = append(members, m)
 		}
 	}
@@ -136,14 +137,27 @@ func (r *Replica) hear(m *Message) {
 	if q == nil || m.Number != q.number {
 		return
 	}
-	q.answered[m.From] = true
 	q.term = max(q.term, m.Term)
-	if q.end.Before(m.End) {
-		q.end, q.at = m.End, m.Node
+	if q.answered[m.From].Before(m.End) {
+		q.answered[m.From] = m.End
 	}
 	if m.Descriptor.Epoch > q.members.Epoch {
 		q.members, q.askAt = m.Descriptor, r.now
 	}
+}
+
+// conclude finds the best of the logs that could have made a majority with ours.
+//
+// A learner's does not count: it cannot be elected, so holding out for its
+// entries would stop the range for good. It may have been a voter lately, or be
+// one by now, but even then every majority had another of the voters in it, unless there are just two.
+func (q *inquiry) conclude() *verdict {
+	for _, m := range q.members.Members {
+		if end := q.answered[m.Replica]; q.end.Before(end) && (!m.Learner || q.members.Voters() == 2) {
+			q.end, q.at = end, m.Node
+		}
+	}
+	return &q.verdict
 }
 
 // stranded reports whether we have long been without a leader, while holding out
@@ -164,7 +178,7 @@ func (r *Replica) StopWaiting() {
 	}
 	r.step(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: new(r.inquiry.term + 1)})
 	r.drain()
-	r.vouched, r.inquiry = &r.inquiry.verdict, nil
+	r.vouched, r.inquiry = r.inquiry.conclude(), nil
 	r.awaitLeader()
 	r.campaignAt = min(r.campaignAt, r.now+r.myTurn())
 	r.event(observe.ReplicaVouched)
