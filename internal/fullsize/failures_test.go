@@ -10,7 +10,6 @@ import (
 
 	"github.com/larchkv/larch/internal/admin"
 	"github.com/larchkv/larch/internal/devcluster"
-	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/observe"
 )
 
@@ -99,19 +98,24 @@ func TestPurgesAndAppendsShareASlowDisk(t *testing.T) {
 	}
 }
 
-// stopDisk stops a node's disk altogether, and requires that all its replicas
-// still hear of new commits: neither its network readers nor its steps wait for the disk.
+// stopDisk stops a node's disk altogether, and requires that neither its network
+// readers nor its steps wait for it. It must give up the ranges that it led, and go on
+// hearing of commits in the rest, as it can until 256 appends are unacknowledged.
 func (c *cluster) stopDisk(n *devcluster.Node, l *load) {
+	before := c.ranges()
 	stopped := c.set(n, disk, when{Stall: true, Delay: 5 * time.Millisecond})
 	defer stopped.release()
 	stopped.await()
+	atStop := c.ranges()
 	l.advance(10)
-	before := map[keyspace.RangeID]uint64{}
-	for _, r := range c.ranges() {
-		before[r.ID] = replicaOn(n, r).Commit
-	}
 	c.await("a node without a disk hears from every range", func() bool {
-		return !slices.ContainsFunc(c.ranges(), func(r admin.Range) bool { return replicaOn(n, r).Commit <= before[r.ID] })
+		for i, r := range c.ranges() {
+			if r.Leader == n.ID() || r.Term == before[i].Term && replicaOn(n, r).Commit < replicaOn(n, atStop[i]).Commit+10 {
+				return false
+			}
+		}
+		status, err := c.admin.Status(c.bounded())
+		return err == nil && slices.ContainsFunc(status.Nodes, func(s admin.NodeStatus) bool { return s.ID == n.ID() && s.Live && s.Leaders == 0 })
 	})
 }
 
