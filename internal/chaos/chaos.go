@@ -24,7 +24,6 @@ import (
 	"github.com/larchkv/larch/internal/admin"
 	"github.com/larchkv/larch/internal/chaos/traffic"
 	"github.com/larchkv/larch/internal/check"
-	"github.com/larchkv/larch/internal/command"
 )
 
 // goClients is how many Go clients share the traffic. Each has its own idea of who leads.
@@ -65,8 +64,7 @@ type run struct {
 	clients []*client.Client
 	watcher *watcher
 
-	// settled is every row that earlier rounds left behind.
-	settled []command.Item
+	earlier *inventory // what earlier rounds left behind
 
 	mu    sync.Mutex
 	split []string // the keys of acknowledged splits
@@ -76,7 +74,7 @@ type run struct {
 func Run(ctx context.Context, cfg Config) (*Report, error) {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
-	r := &run{Config: cfg, ledger: newLedger(cfg), random: rand.New(rand.NewPCG(cfg.Seed, 0))}
+	r := &run{Config: cfg, ledger: newLedger(cfg), earlier: newInventory(nil), random: rand.New(rand.NewPCG(cfg.Seed, 0))}
 	r.prefix = fmt.Sprintf("chaos/%08x/", rand.Uint32()) // not from the seed: a cluster may see one seed twice
 	defer r.close()
 	if err := r.open(ctx, abort); err != nil {
@@ -151,11 +149,11 @@ func (r *run) round(ctx context.Context, number int) (last bool, err error) {
 		r.judgeRecovery(ctx)
 	}
 	load.Stop()
-	rows, err := r.readBack(ctx, load)
+	read, err := r.readBack(ctx, load)
 	if err == nil && healed && r.ledger.passing() {
-		r.judgeAtRest(ctx, prefix, rows)
+		r.judgeAtRest(ctx, load, prefix, read)
 	}
-	r.settled = append(r.settled, rows...)
+	r.earlier.add(read)
 
 	history := load.History()
 	r.ledger.addRound(history, check.History(history, check.Options{IDWindow: r.IDWindow}))

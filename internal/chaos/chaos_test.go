@@ -62,6 +62,9 @@ func TestDoctoredClustersFail(t *testing.T) {
 			{Node: 1, Commit: 9, Applied: 9}, {Node: 2, Commit: 9, Applied: applied},
 		}}}
 	}
+	differences := func(got, want []command.Item) error { return newInventory(want).compare(got, 0) }
+	late := newInventory(rows)
+	late.unsettled["a"] = 1
 	lag := func(ranges []admin.Range) error {
 		return laggards(ranges, map[keyspace.RangeID]uint64{}, func(keyspace.NodeID) bool { return false })
 	}
@@ -73,6 +76,8 @@ func TestDoctoredClustersFail(t *testing.T) {
 		{differences(rows[:1], rows), `"b" is lost`},
 		{differences([]command.Item{a, a, b}, rows), `"a" is there twice`},
 		{differences([]command.Item{a, {Key: "b", Stock: true, N: 4}}, rows), `"b" was 5`},
+		{late.compare([]command.Item{{Key: "a", Value: "y"}, b}, 2), ""},
+		{late.compare(rows, 3), `"a" was 0 "y"`},
 		{missingSplits(led(1, 9), []string{"m"}), ""},
 		{missingSplits(led(1, 9), []string{"n"}), `no range starts at "n"`},
 		{lag(led(1, 9)), ""},

@@ -34,7 +34,8 @@ const (
 	// rebuildPatience is for what is promised without a time limit.
 	rebuildPatience = 5 * time.Minute
 	pollPeriod      = 250 * time.Millisecond
-	probesAtOnce    = 32
+	// probesAtOnce is large, or a slow disk would spend the time limit on our own queue.
+	probesAtOnce = 1024
 )
 
 // insist repeats f until it succeeds, and otherwise returns its last error from before ctx ended.
@@ -175,18 +176,27 @@ func (r *run) awaitWhole(ctx context.Context) error {
 	})
 }
 
-func (r *run) readBack(ctx context.Context, load *traffic.Round) ([]command.Item, error) {
+func (r *run) readBack(ctx context.Context, load *traffic.Round) (*inventory, error) {
 	patience := rebuildPatience
 	if !r.ledger.passing() {
 		patience = watchPatience
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	return load.ReadBack(ctx)
+	began := r.ledger.now()
+	rows, err := load.ReadBack(ctx)
+	read := newInventory(rows)
+	for key, at := range load.Unsettled() {
+		// A write is taken for one window after it was sent. The second is for its way through the log.
+		if until := at + 2*r.IDWindow; until > began {
+			read.unsettled[key] = until
+		}
+	}
+	return read, err
 }
 
-// judgeAtRest looks at a healed cluster without traffic. rows is what this round's keys hold.
-func (r *run) judgeAtRest(ctx context.Context, prefix string, rows []command.Item) {
+// judgeAtRest looks at a healed cluster without traffic. read is what this round's keys hold.
+func (r *run) judgeAtRest(ctx context.Context, load *traffic.Round, prefix string, read *inventory) {
 	patient, cancel := context.WithTimeout(ctx, rebuildPatience)
 	defer cancel()
 	judge := func(p check.Promise, cases int, err error) {
@@ -196,8 +206,8 @@ func (r *run) judgeAtRest(ctx context.Context, prefix string, rows []command.Ite
 	}
 	replicas, err := r.verify(patient)
 	judge(ChecksumsEqual, replicas, err)
-	judge(Durable, len(r.settled), r.compare(patient, keyspace.Span{Start: r.prefix, End: prefix}, r.settled))
-	judge(SplitsExact, len(rows), r.compare(patient, keyspace.Span{Start: prefix, End: traffic.End(prefix)}, rows))
+	judge(Durable, len(r.earlier.rows), r.rescan(patient, prefix))
+	judge(SplitsExact, len(read.rows), r.scanBack(patient, load, read))
 	judge(SplitsExact, 1, r.findSplits(patient))
 	judge(HoldsExpire, 1, r.awaitExpiry(patient, "chaos/expiry/"+prefix))
 }
@@ -219,36 +229,24 @@ func (r *run) verify(ctx context.Context) (replicas int, err error) {
 	return found.Replicas, found.Err()
 }
 
-// compare scans a span, across however many ranges it now lies in, and expects what was read key by key.
-func (r *run) compare(ctx context.Context, span keyspace.Span, want []command.Item) error {
+// rescan compares the keys of all rounds before a prefix with what they held.
+func (r *run) rescan(ctx context.Context, before string) error {
+	began := r.ledger.now()
 	var got []command.Item
-	if err := insist(ctx, func() (err error) { got, err = traffic.Scan(ctx, r.clients[0], span.Start, span.End, 0); return err }); err != nil {
+	if err := insist(ctx, func() (err error) { got, err = traffic.Scan(ctx, r.clients[0], r.prefix, before, 0); return err }); err != nil {
 		return err
 	}
-	return differences(got, want)
+	return r.earlier.compare(got, began)
 }
 
-// differences leaves aside what is held, which falls as holds expire, and stock records with nothing in them.
-func differences(got, want []command.Item) error {
-	expected := map[string]command.Item{}
-	for _, row := range want {
-		expected[row.Key] = row
+// scanBack compares a scan, across however many ranges a round's keys now lie in, with what was read key by key.
+func (r *run) scanBack(ctx context.Context, load *traffic.Round, read *inventory) error {
+	began := r.ledger.now()
+	got, err := load.ScanBack(ctx)
+	if err != nil {
+		return err
 	}
-	var found []string
-	for _, row := range got {
-		was, ok := expected[row.Key]
-		delete(expected, row.Key)
-		switch was.M = row.M; {
-		case !ok && (!row.Stock || row.N > 0):
-			found = append(found, fmt.Sprintf("%q is there twice, or should not be there", row.Key))
-		case ok && was != row:
-			found = append(found, fmt.Sprintf("%q was %d %.40q and is %d %.40q", row.Key, was.N, was.Value, row.N, row.Value))
-		}
-	}
-	for key := range expected {
-		found = append(found, fmt.Sprintf("%q is lost", key))
-	}
-	return problems(found)
+	return read.compare(got, began)
 }
 
 func (r *run) findSplits(ctx context.Context) error {

@@ -37,7 +37,9 @@ type key struct {
 	name string
 	kind kind
 
-	users, commands int // guarded by the pool
+	// The pool guards these.
+	users, commands int
+	unsettledAt     time.Duration // when a write was last left with its outcome unknown
 
 	mu     sync.Mutex
 	serial int
@@ -83,12 +85,12 @@ func (p *pool) take() *key {
 }
 
 // give returns a key, and retires it if an outcome was left unknown.
-func (p *pool) give(k *key, commands int, unsettled bool) {
+func (p *pool) give(k *key, commands int, unsettledAt time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	k.users--
-	if k.commands += commands; unsettled {
-		k.commands = commandsPerKey
+	if k.commands += commands; unsettledAt != 0 {
+		k.commands, k.unsettledAt = commandsPerKey, max(k.unsettledAt, unsettledAt)
 	}
 }
 

@@ -9,6 +9,7 @@ package traffic
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -133,6 +134,23 @@ func (r *Round) ReadBack(ctx context.Context) ([]command.Item, error) {
 	return rows, err
 }
 
+// ScanBack reads all of a stopped round's keys with one scan, which joins the history.
+func (r *Round) ScanBack(ctx context.Context) ([]command.Item, error) {
+	res, err := r.newCaller(0).insist(ctx, r.cfg.Prefix, command.Command{Op: command.Scan, End: End(r.cfg.Prefix), N: math.MaxInt32})
+	return res.Items, err
+}
+
+// Unsettled returns the keys of a stopped round that have a write of unknown outcome, and when that was given up.
+func (r *Round) Unsettled() map[string]time.Duration {
+	keys := map[string]time.Duration{}
+	for _, k := range r.keys.all {
+		if k.unsettledAt != 0 {
+			keys[k.name] = k.unsettledAt
+		}
+	}
+	return keys
+}
+
 // caller is one client, which waits for each answer before it goes on.
 type caller struct {
 	*Round
@@ -204,16 +222,16 @@ func (c *caller) useKey(ctx context.Context) {
 	for i := range commands {
 		commands[i] = k.next(c.random, c.cfg.IDWindow/4)
 	}
-	unsettled := false
+	var unsettledAt time.Duration
 	for _, o := range c.attempt(ctx, k.name, commands...) {
 		switch {
 		case o.Status == command.Done && o.Command.Op == command.StockGet:
 			k.saw(o.Result.N)
-		case o.Status == command.Unknown && o.Command.Op.Writes():
-			unsettled = !c.settle(ctx, o) || unsettled
+		case o.Status == command.Unknown && o.Command.Op.Writes() && !c.settle(ctx, o):
+			unsettledAt = c.now()
 		}
 	}
-	c.keys.give(k, len(commands), unsettled)
+	c.keys.give(k, len(commands), unsettledAt)
 }
 
 // settle retries a command with an id, for as long as that is sure to be remembered.
