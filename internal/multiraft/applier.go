@@ -56,7 +56,7 @@ func (a *applier) queue(j job) {
 // gather queues entries that nobody is waiting for. Applying a few together
 // finds the range's memory in the processor's cache, and wakes fewer workers.
 func (a *applier) gather(w *replica.Work) {
-	const enough, patience = 8, 100 * time.Millisecond
+	const enough, patience = 8, 200 * time.Millisecond
 	a.mu.Lock()
 	a.jobs = append(a.jobs, job{work: w})
 	queued := len(a.jobs)

@@ -84,7 +84,7 @@ func DefaultTuning(cores int, memoryBytes int64) Tuning {
 	return Tuning{
 		Cores: cores, MemoryBytes: memoryBytes, IDWindow: 10 * time.Minute,
 		TrimEntries: 10_000, LogBytes: 2 << 30, FollowerPatience: 10 * time.Minute,
-		WriteGap: 6 * time.Millisecond, SaveBytes: 256 << 10, SavePeriod: 8 * time.Second, FlushPeriod: 30 * time.Second,
+		WriteGap: 4 * time.Millisecond, SaveBytes: 96 << 10, SavePeriod: 8 * time.Second, FlushPeriod: 30 * time.Second,
 		SnapshotChunkBytes: 512 << 10, SnapshotBytesPerSec: 64 << 20,
 	}
 }

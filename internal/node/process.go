@@ -4,6 +4,8 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	runtimemetrics "runtime/metrics"
+	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
@@ -14,9 +16,8 @@ const (
 	// MinMemoryBytes is the least that a node can work in.
 	MinMemoryBytes = 128 << 20
 
-	// gcPercent lets the heap reach three times what is live, memory allowing:
-	// collection costs in proportion to how often it runs.
-	gcPercent = 200
+	// maxGCPercent keeps a small heap from growing to the whole budget for no gain.
+	maxGCPercent = 1500
 	// goSharePercent of the budget is the Go runtime's. A quarter is the row cache's; the rest is for the binary and for overshoot.
 	goSharePercent = 65
 )
@@ -36,12 +37,29 @@ func FitProcess(cores int, memoryBytes int64) int {
 	if cores > 0 {
 		runtime.GOMAXPROCS(cores)
 	}
-	hugepages.AdviseHeap(memoryBytes / 100 * goSharePercent)
+	heapBytes := memoryBytes / 100 * (goSharePercent - outsideHeapPercent)
+	hugepages.AdviseHeap(heapBytes)
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
+		go paceCollector(heapBytes)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(memoryBytes / 100 * (goSharePercent - outsideHeapPercent))
+		debug.SetMemoryLimit(heapBytes)
 	}
 	return runtime.GOMAXPROCS(0)
+}
+
+// paceCollector aims each collection at four fifths of the heap's limit. Every
+// collection delays some commands, so they should be as rare as memory allows.
+// The limit alone would do that too, but a heap that lives at its limit keeps
+// returning pages to the kernel and faulting them in again.
+func paceCollector(limitBytes int64) {
+	live := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for percent := int64(100); ; time.Sleep(time.Second) {
+		runtimemetrics.Read(live)
+		wanted := min(max(limitBytes*80/int64(live[0].Value.Uint64()+1)-100, 50), maxGCPercent)
+		if wanted > percent*9/8 || wanted < percent*15/16 { // setting it stops the world
+			percent = wanted
+			debug.SetGCPercent(int(percent))
+		}
+	}
 }
