@@ -133,6 +133,20 @@ func (r *Replica) doubtLeader(asker keyspace.ReplicaID) {
 	r.trustUntil = min(r.trustUntil, r.now+rumourLimit)
 }
 
+// learnCommit takes an asker's word for what is committed, while there is no leader to say.
+//
+// A change of members can otherwise stop a range that has a majority: if only the
+// demoted voter knows of the commit, it may not stand, and the others need its
+// vote, which it refuses them if its log is longer.
+func (r *Replica) learnCommit(ask *Message) {
+	r.drain()
+	if r.leader == 0 && r.inquiry == nil && ask.End.Index > r.log.Commit && r.holds(ask.End) {
+		// Raft takes a commit index only from a leader, so the asker plays one for an instant.
+		r.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(uint64(ask.From)), Term: new(r.log.Term), Commit: &ask.End.Index})
+		r.forgetLeader()
+	}
+}
+
 func (r *Replica) leaderSeemsWell() bool {
 	n := r.host.Neighbour(r.nodeOf(r.leader))
 	if r.leaderBoot == 0 {

@@ -16,7 +16,7 @@ const (
 	Raft     Kind = iota + 1 // Raft; and Number, up to which a leader's followers may trim
 	Missing                  // the replica addressed has no state on its node
 	Removed                  // the recipient has been removed from the range
-	Ask                      // Number, to be echoed: will you vouch for me?
+	Ask                      // Number, to be echoed: will you vouch for me? End, which I have applied
 	Vouch                    // Number, Term, End, Descriptor
 	Checksum                 // Number is the sum of the state at End
 	Diverged                 // the recipient's state differs from the majority's
@@ -62,6 +62,8 @@ func (m *Message) Append(b []byte) []byte {
 		return appendRaft(b, m.Raft)
 	case Vouch:
 		return m.Descriptor.Append(wire.Uint(wire.Uint(wire.Uint(b, m.Term), m.End.Index), m.End.Term))
+	case Ask:
+		return wire.Uint(wire.Uint(b, m.End.Index), m.End.Term)
 	case Checksum:
 		return wire.Uint(b, m.End.Index)
 	}
@@ -101,9 +103,11 @@ func Decode(from keyspace.NodeID, data []byte) (*Message, error) {
 		d.readRaft(&r)
 	case Vouch:
 		m.Term, m.End.Index, m.End.Term, m.Descriptor = r.Uint(), r.Uint(), r.Uint(), keyspace.ReadDescriptor(&r)
+	case Ask:
+		m.End.Index, m.End.Term = r.Uint(), r.Uint()
 	case Checksum:
 		m.End.Index = r.Uint()
-	case Missing, Removed, Ask, Diverged:
+	case Missing, Removed, Diverged:
 	default:
 		r.Fail()
 	}

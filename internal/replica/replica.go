@@ -181,6 +181,7 @@ func (r *Replica) Step(m *Message) {
 	case Missing:
 		r.missed(m.From)
 	case Ask:
+		r.learnCommit(m)
 		r.testify(m)
 	case Vouch:
 		r.hear(m)

@@ -95,7 +95,7 @@ func (r *Replica) askAround(number uint64) {
 	}
 	for _, m := range members {
 		if m.Replica != r.self {
-			r.host.Send(Message{Kind: Ask, Range: r.desc.ID, From: r.self, To: m.Replica, Node: m.Node, Number: number})
+			r.host.Send(Message{Kind: Ask, Range: r.desc.ID, From: r.self, To: m.Replica, Node: m.Node, Number: number, End: r.applied})
 		}
 	}
 }

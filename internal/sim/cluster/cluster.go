@@ -78,7 +78,8 @@ func (c *Cluster) init() {
 // Add makes a machine with an empty disk. Once started, it asks to join. It must have before the next is added.
 func (c *Cluster) Add() *Machine {
 	m := &Machine{
-		ID: keyspace.NodeID(len(c.Machines) + 1), Disk: disk.New(), Events: map[observe.Event]int{},
+		ID: keyspace.NodeID(len(c.Machines) + 1), Disk: disk.New(),
+		Events: map[observe.Event]int{}, DirectoryEvents: map[observe.Event]int{},
 		cluster: c, zone: fmt.Sprint("zone", len(c.Machines)%c.Config.Zones), marks: marks{},
 	}
 	c.Machines = append(c.Machines, m)

@@ -158,7 +158,9 @@ func (l *life) Event(e observe.Event, id keyspace.RangeID) {
 	if l.cluster.Tracing() && e != observe.ApplyStarting {
 		l.cluster.Logf("%v r%d %s", l.machine, id, e)
 	}
-	l.machine.Events[e]++
+	if l.machine.Events[e]++; id == keyspace.DirectoryRange {
+		l.machine.DirectoryEvents[e]++
+	}
 	l.cluster.audit.event(l.machine, e, id)
 	_ = l.machine.reach(e, id) // only a sync can fail
 	if slices.Contains(StallPoints, e) {

@@ -27,6 +27,8 @@ type Machine struct {
 	SlowSync time.Duration
 	// Events counts what the machine's processes have raised.
 	Events map[observe.Event]int
+	// DirectoryEvents counts those of them that concerned the directory range.
+	DirectoryEvents map[observe.Event]int
 
 	cluster *Cluster
 	zone    string

@@ -18,7 +18,7 @@
 //	answers                                 wait for what was sent in the background
 //	split KEY [background] | split-many N   divide a range, or N times
 //	lead n1 [background]                    hand a range's leadership over
-//	change n4 step=add|promote|demote|remove [background]
+//	change n4 step=add|promote|demote|remove [background] [background]
 //	verify | remove-node n1                 as an operator would
 //	reform n1 | stop-waiting n1             what larch recover does, for all of a node's replicas
 //
@@ -31,7 +31,7 @@
 //	copy-disk n1 | restore-disk n1 | empty-disk n1 | flip-bit n1 PATH-PREFIX
 //
 //	run D                                   let time pass
-//	await n1 EVENT | count n1 EVENT         since the start, or since forget-events
+//	await n1 EVENT | count n1 EVENT         in any range but the directory, since forget-events
 //	await-leader [not=n1]
 //	show [leader] [tail]                    each replica's standing
 //	converge [tidy]                         require that all are current within 60 s, with equal checksums

@@ -221,6 +221,11 @@ func (s *story) change(l line) string {
 	}
 	if leader, status := s.Leader(s.rangeID(l)); l.HasArg("background") {
 		leader.Do(func(m *engine.Member) { m.Host.Change(status.Range.ID, status.Range.Epoch, change, func(error) {}) })
+		s.Run(10 * time.Millisecond)
+		return ""
+	}
+	if leader, status := s.Leader(s.rangeID(l)); l.HasArg("background") {
+		leader.Do(func(m *engine.Member) { m.Host.Change(status.Range.ID, status.Range.Epoch, change, func(error) {}) })
 		s.Run(50 * time.Millisecond)
 		return ""
 	}
@@ -250,18 +255,22 @@ func (s *story) removeNode(gone *cluster.Machine) {
 
 func (s *story) await(l line) string {
 	m, e := s.machine(l, 0), observe.Event(l.word(1))
-	s.Require(fmt.Sprint(m, " raises ", e), limit, func() bool { return m.Events[e] > 0 })
+	s.Require(fmt.Sprint(m, " raises ", e), limit, func() bool { return raised(m, e) > 0 })
 	return ""
 }
 
 func (s *story) forgetEvents() {
 	for _, m := range s.Machines {
 		clear(m.Events)
+		clear(m.DirectoryEvents)
 	}
 }
 
+// raised leaves out the directory, which has a life of its own.
+func raised(m *cluster.Machine, e observe.Event) int { return m.Events[e] - m.DirectoryEvents[e] }
+
 func (s *story) count(l line) string {
-	return strconv.Itoa(s.machine(l, 0).Events[observe.Event(l.word(1))])
+	return strconv.Itoa(raised(s.machine(l, 0), observe.Event(l.word(1))))
 }
 
 func (s *story) awaitLeader(l line) string {
