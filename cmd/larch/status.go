@@ -37,7 +37,7 @@ func (c *statusCmd) Run(ctx context.Context) error {
 	cluster := c.admin()
 	defer cluster.Close()
 	if c.Wait > 0 {
-		waiting, cancel := context.WithTimeout(ctx, c.Wait)
+		waiting, cancel := context.WithTimeoutCause(ctx, c.Wait, fmt.Errorf("the cluster is still not whole after %v", c.Wait))
 		defer cancel()
 		if err := cluster.AwaitWhole(waiting); err != nil {
 			return err

@@ -274,7 +274,7 @@ func (c *Client) await(ctx context.Context, object func(*Status) error) error {
 			objection = err
 		}
 		if err := pause(ctx); err != nil {
-			return fmt.Errorf("%w: %w", err, objection)
+			return fmt.Errorf("%w: %w", context.Cause(ctx), objection)
 		}
 	}
 }

@@ -79,7 +79,7 @@ type hotKey struct {
 }
 
 type health struct {
-	admin.Status        // with only the first of its troubles
+	admin.Status        // with only the first of its gravest troubles
 	Troubles     int    `json:"troubles"`
 	Failure      string `json:"failure"` // why the status is old, if it is
 
@@ -131,9 +131,8 @@ func (w *watch) checkHealth(ctx context.Context) {
 
 func (h health) next(s *admin.Status, at time.Time) health {
 	next := health{Status: *s, Troubles: len(s.Troubled), at: at, cores: map[keyspace.NodeID]float64{}}
-	gravity := func(t admin.Trouble) bool { return t.Unavailable }
-	if slices.ContainsFunc(s.Troubled, gravity) {
-		s.Troubled = slices.DeleteFunc(s.Troubled, func(t admin.Trouble) bool { return !gravity(t) })
+	if slices.ContainsFunc(s.Troubled, func(t admin.Trouble) bool { return t.Unavailable }) {
+		s.Troubled = slices.DeleteFunc(s.Troubled, func(t admin.Trouble) bool { return !t.Unavailable })
 	}
 	next.Troubled = slices.Clone(s.Troubled[:min(listed, len(s.Troubled))])
 	used := map[keyspace.NodeID]float64{}

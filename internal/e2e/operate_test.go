@@ -117,7 +117,7 @@ func TestStatusAndVerifyNameADeadNode(t *testing.T) {
 	c.verb("status").prints("DOWN", "the directory", `["m", end)`, fmt.Sprintf("n%d is down", dead.ID()))
 	c.verb("verify --timeout 1s").fails(fmt.Sprintf("no answer from n%d", dead.ID()))
 	c.verb("recover").prints("nothing to recover")
-	c.verb("status --wait 1s").fails()
+	c.verb("status --wait 1s").fails("still not whole")
 	must(t, dead.Start(bounded(t)))
 	c.verb("status --wait 1m").prints("3 of 3 nodes live")
 	c.verify()

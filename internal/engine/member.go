@@ -22,6 +22,8 @@ const (
 	// clockPatience is how long a starting node waits to hear the cluster's time before it calls itself ready anyway.
 	clockPatience = 2 * time.Second
 	clockPoll     = 20 * time.Millisecond
+	// notableSilence is longer than a neighbour's restart takes.
+	notableSilence = 3 * time.Second
 )
 
 // Member is a node that is part of a cluster. Its methods never block.
@@ -148,17 +150,23 @@ func (m *Member) storeOf(id keyspace.NodeID) keyspace.StoreID {
 	return n.Store
 }
 
-// logSilences returns a listener that writes one line when a neighbour falls silent, and one when it is back.
+// logSilences returns a listener that writes one line when a neighbour stays silent, and one when it is back.
 func (m *Member) logSilences(logger *slog.Logger) func(keyspace.NodeID) {
-	var silent sync.Map
+	var logged sync.Map
 	return func(id keyspace.NodeID) {
-		if m.Liveness.Get(id).Live {
-			if _, was := silent.LoadAndDelete(id); was {
+		was := m.Liveness.Get(id)
+		if was.Live {
+			if _, ok := logged.LoadAndDelete(id); ok {
 				logger.Info("back in touch with a node", "peer", id)
 			}
-		} else if _, was := silent.LoadOrStore(id, true); !was {
-			logger.Warn("lost touch with a node", "peer", id)
+			return
 		}
+		m.rt.After(notableSilence, func() {
+			if is := m.Liveness.Get(id); !is.Live && is.Since == was.Since && m.address(id) != "" {
+				logged.Store(id, true)
+				logger.Warn("lost touch with a node", "peer", id, "addr", m.address(id))
+			}
+		})
 	}
 }
 

@@ -141,7 +141,7 @@ func (h *Host) Reform(id keyspace.RangeID, done func(error)) {
 	done = h.outside(done)
 	g := h.group(id)
 	within(g, done, func(r *replica.Replica) {
-		h.cfg.Logger.Warn("reforming a range around this replica alone", "range", r.Range())
+		h.cfg.Logger.Warn("reforming a range around this replica alone", "range", r.Range().ID, "keys", r.Range().Span.String())
 		r.Concede()
 		g.replica = nil
 		g.applier.do(func() error {

@@ -59,19 +59,21 @@ function showHealth({health, self, version}) {
   $("troubles").hidden = !shown.length;
   $("troubles").replaceChildren(
     ...shown.map(t => h("p", {}, rangeLink(t.range), ` ${t.why}`)),
-    ...[...new Set(grave.map(t => t.advice).filter(Boolean))].map(advice => h("p.warn", {}, `What to do: ${advice}.`)),
-    troubles > shown.length ? h("p.dim", {}, `and ${whole(troubles - shown.length)} more, which larch status --all lists`) : "");
+    troubles > shown.length ? h("p.dim", {}, `and ${whole(troubles - shown.length)} more, which larch status --all lists`) : "",
+    ...[...new Set(grave.map(t => t.advice).filter(Boolean))].map(advice => h("p.warn", {}, `What to do: ${advice}.`)));
 }
 
 // latest returns a stage's most recent timings. Thin traffic is not sampled in every second.
 const latest = (moments, stage) => moments.slice(-5).findLast(m => m.stages[stage])?.stages[stage] ?? {};
 
-function showTiles({health, moments}) {
+function showTiles({health, moments, traffic}) {
   const now = moments.at(-1) ?? {reads: 0, writes: 0, refused: 0}, nodes = health.nodes ?? [];
   const live = nodes.filter(n => n.live).length, splits = moments.length && now.ranges - moments[0].ranges;
   const timing = (title, stage) => [title, duration(latest(moments, stage).p50), `99% within ${duration(latest(moments, stage).p99)}`];
+  const late = traffic ? nodes.filter(n => n.live && !traffic[n.id]).length : 0;
   const tiles = [
-    ["Commands a second", whole(now.reads + now.writes), `${brief(now.writes)} writes, ${brief(now.refused)} refused`],
+    ["Commands a second", whole(now.reads + now.writes),
+      late ? `without ${plural(late, "slow node")}` : `${brief(now.writes)} writes, ${brief(now.refused)} refused`],
     timing("Replicating a write", "replicate"), timing("Confirming a read", "confirm"),
     ["Ranges", whole(now.ranges ?? health.ranges), `${plural(splits, "split")} in ${moments.length} s`],
     ["Under-replicated", whole(health.under_replicated), `${whole(health.unavailable)} unavailable`],

@@ -88,7 +88,7 @@ export function drawHeat(canvas, {rows, columns, cells: encoded}, chosen) {
   const levels = cells.map(c => c & ~splitFlag).filter(Boolean).sort();
   const hottest = Math.max(levels.at(-1) ?? 0, 4 * levelsPerDoubling);
   const coolest = Math.min(levels[Math.floor(levels.length / 20)] ?? 0, hottest - 4 * levelsPerDoubling);
-  const shades = Array.from({length: splitFlag}, (_, level) => level ? shade((level - coolest) / (hottest - coolest)) : "#0f1319");
+  const shades = Array.from({length: splitFlag}, (_, level) => level ? shade((level - coolest) / (hottest - coolest)) : "#10151b");
   const begins = timeline(pen, left, width, bottom, columns), x = column => Math.round(begins(column));
   const tall = bottom / rows.length, y = row => Math.round(row * tall);
 
@@ -106,7 +106,7 @@ export function drawHeat(canvas, {rows, columns, cells: encoded}, chosen) {
       }
     }
     if (r > 0 && tall >= 3) { // the border between two ranges begins at their split
-      pen.fillStyle = tall >= 8 ? "#0c1014c0" : "#0c101470";
+      pen.fillStyle = tall >= 8 ? "#000a" : "#0005";
       pen.fillRect(bornAt, y(r), width - bornAt, 1);
     }
     if (row.first === chosen && row.ranges === 1) {
