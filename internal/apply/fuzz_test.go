@@ -99,6 +99,7 @@ func FuzzRequests(f *testing.F) {
 			{Op: command.Reserve, ID: "i", N: 1, M: command.MaxTTLMillis}, {Op: command.Commit, ID: "h"}, {Op: command.Release, ID: "i"}},
 		{{Op: command.StockSet, ID: "s", N: 9, If: command.IfEqual}, {Op: command.StockAdd, ID: "a", N: math.MinInt64}, {Op: command.StockGet}},
 		{{Op: command.StockAdd, ID: "a", N: 5}, {Op: command.Reserve, ID: "h", N: 1, M: 9000, If: 16}, {Op: command.Reserve, ID: "h", N: 1, M: 9000, If: 16}},
+		{{Op: command.StockAdd, ID: "a", N: 1}, {Op: command.StockGet}, {Op: command.StockAdd, ID: "b", N: 1}, {Op: command.Get}},
 		{{Op: command.Set, Value: "1"}, {Op: command.Incr, N: -1}, {Op: command.Scan, N: 1, End: "a"}, {Op: command.Get}, {Op: command.Del}},
 	} {
 		var singly []byte
@@ -107,7 +108,7 @@ func FuzzRequests(f *testing.F) {
 			singly = q.Append(singly)
 		}
 		f.Add(singly)
-		f.Add((&command.Request{Key: "k\x00", Commands: seed[:2], Token: command.Token{Sender: 1}}).Append(singly))
+		f.Add((&command.Request{Key: "k\x00", Commands: seed, Token: command.Token{Sender: 1}}).Append(singly))
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		steady, restless := newSubject(t), newSubject(t)

@@ -196,3 +196,21 @@ func TestAScanStopsAtTheRangesEndAndSaysWhereToGoOn(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+func TestReadsBetweenWritesAreAnsweredAsTheyFirstWere(t *testing.T) {
+	n := newNode(t, 1<<20)
+	q := n.request("k", add("first", 5))
+	q.Commands, q.Token = append(q.Commands, counts, add("second", 1), counts), command.Token{Sender: 1}
+	must(t, q.Validate())
+	answers := func() (got []int64) {
+		for _, result := range n.send(q).Results {
+			got = append(got, result.N)
+		}
+		return got
+	}
+	first := answers()
+	n.expect(n.request("k", add("third", 10)), "16")
+	if repeat := answers(); !slices.Equal(first, []int64{5, 5, 6, 6}) || !slices.Equal(repeat, []int64{5, 5, 6, 16}) {
+		t.Errorf("got %v, and for the repeat %v", first, repeat)
+	}
+}

@@ -97,16 +97,23 @@ func recall(call *command.Call, answers []byte) {
 	}
 }
 
-func (m *Machine) runWrites(call *command.Call, row *rules.Row, sent time.Duration) error {
-	for i := 0; i < len(call.Commands) && call.Commands[i].Op.Writes(); i++ {
-		c := &call.Commands[i]
-		if c.Op.Plain() {
-			call.Results = append(call.Results, rules.WritePlain(c, row))
-			continue
-		}
-		result, err := m.writeStock(call.Key, c, row, sent)
-		if err != nil {
-			return err
+// runWrites runs a request's commands up to its last write.
+func (m *Machine) runWrites(call *command.Call, row *rules.Row, sent time.Duration) (err error) {
+	last := len(call.Commands) - 1
+	for last > 0 && !call.Commands[last].Op.Writes() {
+		last--
+	}
+	for i := range last + 1 {
+		var result command.Result
+		switch c := &call.Commands[i]; {
+		case !c.Op.Writes():
+			result = rules.Read(c.Op, *row)
+		case c.Op.Plain():
+			result = rules.WritePlain(c, row)
+		default:
+			if result, err = m.writeStock(call.Key, c, row, sent); err != nil {
+				return err
+			}
 		}
 		call.Results = append(call.Results, result)
 	}

@@ -20,9 +20,10 @@ type Token struct{ Sender, Serial uint64 }
 
 // Request is commands on one key that take effect together and in order.
 //
-// Most requests hold one command. A longer one is some writes followed by some
-// reads, so that a repeat, which finds the writes done, still answers the reads
-// from a state that follows them. Scan, Holds and system commands travel alone.
+// Most requests hold one command. If a longer one has writes, it begins with one.
+// A repeat finds the answers remembered up to the last write, so the reads before
+// that must be Brief; those after it are answered afresh, from a state that follows
+// the writes. Scan, Holds and system commands travel alone.
 type Request struct {
 	Key      string
 	Commands []Command
@@ -60,6 +61,7 @@ func (q *Request) Validate() error {
 	if len(q.Commands) == 0 || len(q.Commands) > MaxCommands || q.Size() > MaxRequestBytes {
 		return fmt.Errorf("a request must hold 1 to %d commands, of at most %d bytes in all", MaxCommands, MaxRequestBytes)
 	}
+	writable := q.Writes()
 	for i := range q.Commands {
 		c := &q.Commands[i]
 		if err := c.Validate(q.Key); err != nil {
@@ -68,9 +70,10 @@ func (q *Request) Validate() error {
 		if len(q.Commands) > 1 && (c.Op == Scan || c.Op == Holds || c.Op.System()) {
 			return errors.New("a scan or a listing of holds needs a request of its own")
 		}
-		if i > 0 && c.Op.Writes() && !q.Commands[i-1].Op.Writes() {
-			return errors.New("a request's writes must come before its reads")
+		if c.Op.Writes() && !writable {
+			return errors.New("a request that writes must begin with a write, and have any get after its last")
 		}
+		writable = writable && (c.Op.Writes() || c.Op.Brief())
 	}
 	return nil
 }

@@ -53,6 +53,9 @@ const (
 // Writes reports whether the op goes through the log.
 func (o Op) Writes() bool { return o >= Set }
 
+// Brief reports whether the op is a read whose answer takes only a few bytes.
+func (o Op) Brief() bool { return o == Exists || o == StockGet }
+
 // Plain reports whether the op writes a plain value, and so has no id from its caller.
 func (o Op) Plain() bool { return o >= Set && o < StockAdd }
 

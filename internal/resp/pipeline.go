@@ -169,22 +169,23 @@ func (p *pipeline) redispatch(calls []*command.Call) []*command.Call {
 	return calls
 }
 
-// pack makes a request of as many queued parts as can share one: writes, then
-// reads. Those reads all see one state, so equal ones share a command.
+// pack makes a request of as many queued parts as command.Request lets share one.
+// Reads with no write between them see one state, so equal ones share a command.
 func (l *lane) pack() {
 	clear(l.Commands)
 	l.Request = command.Request{Key: l.Key, Commands: l.Commands[:0], Born: l.head.task.born}
-	writes, bytes := 0, 0
+	writable, reads, bytes := l.head.command.Op.Writes(), 0, 0 // reads is where those since the last write start
 	for part := l.head; part != nil && len(l.Commands) < command.MaxCommands; part = part.next {
 		op := part.command.Op
 		if op.Writes() {
-			bytes += part.bytes
-			if writes < len(l.Commands) || writes > 0 && bytes > command.MaxRequestBytes/2 {
+			if bytes += part.bytes; !writable || part != l.head && bytes > command.MaxRequestBytes/2 {
 				return
 			}
-			writes++
+			reads = len(l.Commands) + 1
+		} else {
+			writable = writable && op.Brief()
 		}
-		for part.slot = min(writes, len(l.Commands)); part.slot < len(l.Commands) && l.Commands[part.slot].Op != op; {
+		for part.slot = min(reads, len(l.Commands)); part.slot < len(l.Commands) && l.Commands[part.slot].Op != op; {
 			part.slot++
 		}
 		if part.slot == len(l.Commands) {

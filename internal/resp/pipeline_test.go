@@ -23,21 +23,21 @@ func TestKeysRunConcurrentlyAndAHotOneInRuns(t *testing.T) {
 	c := serve(t, Config{Submitter: f}).dial(t)
 	c.send("INCR hot")
 	first := next(t, held)
-	c.send("INCR hot", "INCR hot", "GET hot", "EXISTS hot", "GET hot", "INCR hot", "INCR cold")
+	c.send("INCR hot", "EXISTS hot", "INCR hot", "GET hot", "EXISTS hot", "GET hot", "INCR hot", "INCR cold")
 	if cold := next(t, held); cold.Key != "cold" {
 		t.Fatalf("a second call went out for %q", cold.Key)
 	} else {
 		f.finish(cold)
 	}
 	f.finish(first)
-	for _, want := range [][]command.Op{{command.Incr, command.Incr, command.Get, command.Exists}, {command.Incr}} {
+	for _, want := range [][]command.Op{{command.Incr, command.Exists, command.Incr, command.Get, command.Exists}, {command.Incr}} {
 		call := next(t, held)
 		if fmt.Sprint(ops(call)) != fmt.Sprint(want) {
 			t.Errorf("the request holds %v, want %v", ops(call), want)
 		}
 		f.finish(call)
 	}
-	c.expect("1", "2", "3", "3", "1", "3", "4", "1")
+	c.expect("1", "2", "1", "3", "3", "1", "3", "4", "1")
 }
 
 func TestNothingOvertakesAnUnknownWrite(t *testing.T) {
