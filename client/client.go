@@ -5,6 +5,9 @@
 // and dead nodes. Its retries never apply a command twice. One Client serves a
 // whole program: all its methods are safe for concurrent use.
 //
+// A busy Client holds commands for about a millisecond, so that they share a frame.
+// One that is quiet, or has only a few callers, sends at once.
+//
 // Commands that overlap in time may take effect in any order.
 //
 // # Errors
@@ -29,6 +32,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/route"
 	"github.com/larchkv/larch/internal/sched"
 )
@@ -64,6 +68,7 @@ type Client struct {
 	options
 	seeds   []string
 	runtime *sched.System
+	beat    *pace.Beat
 	clock   *sched.ClusterClock
 	router  *route.Router
 	links   links
@@ -87,7 +92,7 @@ func Dial(ctx context.Context, addrs []string, opts ...Option) (*Client, error) 
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.refresh = make(chan struct{}, 1)
-	c.runtime = sched.NewSystem()
+	c.runtime, c.beat = sched.NewSystem(), pace.New(pace.DefaultPeriod)
 	c.clock = sched.NewClusterClock(c.runtime)
 	c.links.client = c
 	c.router = route.New(route.Config{

@@ -11,6 +11,7 @@ import (
 
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/frame"
+	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/route"
 	larchpb "github.com/larchkv/larch/proto"
 )
@@ -27,14 +28,13 @@ const (
 	maxUnsentBytes = 64 << 20
 )
 
-// stream is one Batch call to one node, from dialling to its end. Requests that
-// arrive while a frame is being sent share the next, which is all the batching
-// there is: a lone command never waits for company.
+// stream is one Batch call to one node, from dialling to its end. A busy client's
+// requests share a frame on each beat; a lone command does not wait for company.
 type stream struct {
 	client  *Client
-	wake    chan struct{} // there is something to send
-	heard   atomic.Bool   // since the last look
-	greeted bool          // by the node; nothing is sent before that
+	alarm   *pace.Alarm // there is something to send
+	heard   atomic.Bool // since the last look
+	greeted bool        // by the node; nothing is sent before that
 
 	mu     sync.Mutex
 	ledger *frame.Ledger
@@ -44,24 +44,22 @@ type stream struct {
 }
 
 func newStream(c *Client) *stream {
-	return &stream{client: c, wake: make(chan struct{}, 1), ledger: frame.NewLedger(0)}
+	return &stream{client: c, alarm: c.beat.NewAlarm(), ledger: frame.NewLedger(0)}
 }
 
 // add queues calls, or reports that it cannot.
 func (s *stream) add(calls []*command.Call) bool {
 	s.mu.Lock()
-	waiting := s.unsent.Bytes()
-	if s.ended || waiting > maxUnsentBytes {
-		s.mu.Unlock()
+	defer s.mu.Unlock()
+	if s.ended || s.unsent.Bytes() > maxUnsentBytes {
 		return false
 	}
 	for _, c := range calls {
 		s.ledger.Add(c, &s.unsent)
 	}
 	s.used = true
-	s.mu.Unlock()
-	if waiting == 0 {
-		signal(s.wake)
+	if s.alarm.Queued(len(calls)); s.unsent.Full() {
+		s.alarm.Ring()
 	}
 	return true
 }
@@ -122,12 +120,13 @@ func (s *stream) write(ctx context.Context, batch larchpb.Larch_BatchClient) {
 	var sending frame.Queue
 	for {
 		select {
-		case <-s.wake:
+		case <-s.alarm.C:
 		case <-ctx.Done():
 			return
 		}
 		s.mu.Lock()
 		sending, s.unsent = s.unsent, sending
+		s.alarm.Taken()
 		s.mu.Unlock()
 		frames := sending.Frames()
 		if len(frames) == 0 {
@@ -152,7 +151,7 @@ func (s *stream) watch(ctx context.Context) {
 		if silent++; s.heard.Swap(false) {
 			silent = 0
 		} else {
-			signal(s.wake)
+			s.alarm.Ring()
 		}
 		var overdue []*command.Call
 		s.mu.Lock()

@@ -34,7 +34,7 @@ var layers = []string{
 	"liveness",
 	"command observe peer",
 	"keyspace",
-	"hugepages sched wire",
+	"hugepages pace sched wire",
 }
 
 func family(path string) string {

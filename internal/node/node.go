@@ -26,6 +26,7 @@ import (
 	"github.com/larchkv/larch/internal/console"
 	"github.com/larchkv/larch/internal/engine"
 	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/pause"
 	"github.com/larchkv/larch/internal/peer"
 	"github.com/larchkv/larch/internal/resp"
@@ -132,7 +133,7 @@ func (n *node) open() (err error) {
 		Connect: func(self store.Identity, address func(keyspace.NodeID) string) peer.Network {
 			n.network = transport.New(transport.Config{
 				Cluster: self.Cluster, Node: self.Node, Advertise: cfg.Advertise, Address: address,
-				Mux: mux, Logger: cfg.Logger, Gap: transport.DefaultGap, TLS: n.peerTLS,
+				Mux: mux, Logger: cfg.Logger, Beat: pace.New(pace.DefaultPeriod), TLS: n.peerTLS,
 			})
 			return n.network
 		},

@@ -31,9 +31,8 @@ var (
 
 // batch gathers messages into frames.
 type batch struct {
-	buf      []byte
-	open     int // where the last frame starts
-	messages int
+	buf  []byte
+	open int // where the last frame starts
 }
 
 func (b *batch) add(topic peer.Topic, message []byte) {
@@ -43,7 +42,6 @@ func (b *batch) add(topic peer.Topic, message []byte) {
 	}
 	b.buf = wire.Bytes(append(b.buf, byte(topic)), message)
 	binary.LittleEndian.PutUint32(b.buf[b.open:], uint32(len(b.buf)-b.open-headerBytes))
-	b.messages++
 }
 
 // seal fills in the checksums. It is apart from add so that it can run outside the senders' lock.

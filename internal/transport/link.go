@@ -10,14 +10,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/peer"
 )
 
 const (
 	// maxQueuedBytes bounds what waits for one link. Beyond it, messages are dropped.
 	maxQueuedBytes = 2 * peer.MaxMessageBytes
-	// hurryBytes is enough for a write of its own, whatever the gap.
-	hurryBytes = 64 << 10
 	// keptBytes is the largest buffer that a link reuses.
 	keptBytes = 1 << 20
 
@@ -33,6 +32,10 @@ const (
 	silenceLimit = 2 * time.Second
 )
 
+// hurryBytes is enough for a write of its own, whatever the beat. It is small for forwarded
+// commands because a pipeline that waits for a hot key pays for the wait again and again.
+var hurryBytes = [peer.Lanes]int{peer.Consensus: 4 << 10, peer.Bulk: 4 << 10, peer.Forward: 128}
+
 var (
 	errNoAddress = errors.New("the node's address is not known")
 	errSilent    = errors.New("the connection has gone silent")
@@ -45,35 +48,24 @@ type link struct {
 	network *Network
 	to      *remote
 	lane    peer.Lane
-	wake    *time.Timer // fires when queue is due to be written
+	alarm   *pace.Alarm
 
 	mu       sync.Mutex
 	queue    batch
-	pacer    pacer
 	running  bool
 	backOff  time.Duration // zero unless the last dial failed
 	failedAt time.Duration
 }
 
-func newLink(n *Network, to *remote, lane peer.Lane) *link {
-	l := &link{network: n, to: to, lane: lane, wake: time.NewTimer(0), pacer: pacer{gap: n.cfg.Gap, lastWrite: -n.cfg.Gap}}
-	l.wake.Stop()
-	return l
-}
-
 func (l *link) send(topic peer.Topic, message []byte) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	before := len(l.queue.buf)
-	if !l.reachable() || before+len(message) > maxQueuedBytes {
+	if !l.reachable() || len(l.queue.buf)+len(message) > maxQueuedBytes {
 		return false
 	}
 	l.queue.add(topic, message)
-	switch {
-	case before < hurryBytes && len(l.queue.buf) >= hurryBytes:
-		l.wake.Reset(0)
-	case before == 0:
-		l.wake.Reset(l.pacer.delay(l.network.now()))
+	if l.alarm.Queued(1); len(l.queue.buf) >= hurryBytes[l.lane] {
+		l.alarm.Ring()
 	}
 	return true
 }
@@ -135,6 +127,7 @@ func (l *link) fail(dialling bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.running, l.queue = false, batch{}
+	l.alarm.Taken()
 	if dialling {
 		l.backOff, l.failedAt = min(max(2*l.backOff, minBackOff), maxBackOff), l.network.now()
 	}
@@ -185,7 +178,7 @@ func (l *link) pump(s *session) error {
 	var spare []byte
 	for {
 		select {
-		case <-l.wake.C:
+		case <-l.alarm.C:
 			spare = s.write(l.take(spare))
 		case <-idle:
 			if s.sent.Load() == s.received.Load() && l.retire() {
@@ -204,9 +197,7 @@ func (l *link) take(spare []byte) batch {
 	defer l.mu.Unlock()
 	b := l.queue
 	l.queue = batch{buf: spare}
-	if b.messages > 0 {
-		l.pacer.wrote(l.network.now(), b.messages)
-	}
+	l.alarm.Taken()
 	return b
 }
 
@@ -214,7 +205,7 @@ func (l *link) take(spare []byte) batch {
 func (l *link) retire() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.queue.messages > 0 {
+	if len(l.queue.buf) > 0 {
 		return false
 	}
 	l.running, l.queue = false, batch{}
@@ -232,7 +223,7 @@ type session struct {
 
 // write sends b and returns its buffer for reuse.
 func (s *session) write(b batch) []byte {
-	if b.messages > 0 {
+	if len(b.buf) > 0 {
 		s.sent.Add(uint64(len(b.buf)))
 		if _, err := s.conn.Write(b.seal()); err != nil {
 			s.end(err)

@@ -2,7 +2,7 @@
 //
 // A node dials one connection for each peer and lane that it sends on, and only
 // sends on it; all that comes back is a receipt for the bytes read. Many messages
-// share a checksummed frame and a system call.
+// share a checksummed frame and a system call; package pace says when.
 //
 // A message is written to at most one connection, once, so none is ever
 // repeated. When a connection ends, what it had queued is dropped. Send never
@@ -24,13 +24,11 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/peer"
 )
 
 const (
-	// DefaultGap suits a server; see journal/send-policy.md.
-	DefaultGap = time.Millisecond
-
 	defaultIdleTimeout = 30 * time.Second
 	// complaintPeriod keeps a misconfigured or hostile peer from flooding the log.
 	complaintPeriod = 5 * time.Second
@@ -47,9 +45,8 @@ type Config struct {
 	Mux     *peer.Mux
 	Logger  *slog.Logger
 
-	// Gap is the least time between two writes on a busy connection; zero means none.
-	// In an otherwise idle process Go rounds a wait up to a whole millisecond.
-	Gap time.Duration
+	// Beat says when to write. Nil means at once.
+	Beat *pace.Beat
 	// IdleTimeout closes a connection that carries nothing. Zero means 30 seconds.
 	IdleTimeout time.Duration
 	// Dial, if set, replaces plain TCP.
@@ -141,7 +138,7 @@ func (n *Network) remote(id keyspace.NodeID) *remote {
 	if !ok {
 		r := &remote{id: id, book: n.cfg.Address}
 		for lane := range peer.Lanes {
-			r.links[lane] = newLink(n, r, lane)
+			r.links[lane] = &link{network: n, to: r, lane: lane, alarm: n.cfg.Beat.NewAlarm()}
 		}
 		known, _ = n.remotes.LoadOrStore(id, r)
 	}

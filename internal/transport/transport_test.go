@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/peer"
 )
 
@@ -50,7 +51,7 @@ func listen(t testing.TB, address string) *Port {
 
 func startNode(t testing.TB, id keyspace.NodeID, adjust ...func(*Config)) *testNode {
 	n := &testNode{port: listen(t, "127.0.0.1:0"), inbox: make(chan received, 1<<16)}
-	cfg := Config{Cluster: 7, Node: id, Advertise: n.address(), Mux: new(peer.Mux), Gap: DefaultGap}
+	cfg := Config{Cluster: 7, Node: id, Advertise: n.address(), Mux: new(peer.Mux), Beat: pace.New(pace.DefaultPeriod)}
 	cfg.Address = func(id keyspace.NodeID) string {
 		address, _ := n.book.LoadOrStore(id, "")
 		return address.(string)
@@ -356,29 +357,6 @@ func TestFloodDoesNotShutOutPeers(t *testing.T) {
 	eventually(t, "all but the clients allowed are closed", func() bool { return closed.Load() >= int64(flood-testLimits.Clients) })
 	if resets := a.resets.Load(); resets > 0 {
 		t.Errorf("%d resets", resets)
-	}
-}
-
-func TestPacer(t *testing.T) {
-	const gap = time.Millisecond
-	// waits counts the delayed writes among 1,000 that come close together and each gather that many messages.
-	waits := func(gathers int) (n int) {
-		p := pacer{gap: gap}
-		for now, i := gap, 0; i < 1000; now, i = now+gap/10, i+1 {
-			delay, messages := p.delay(now), 1
-			if delay > 0 {
-				n, messages = n+1, gathers
-			}
-			now += delay
-			p.wrote(now, messages)
-		}
-		return n
-	}
-	if n := waits(3); n != 999 {
-		t.Errorf("a busy link waited %d times", n)
-	}
-	if n := waits(1); n > 50 {
-		t.Errorf("a lone caller waited %d times", n)
 	}
 }
 

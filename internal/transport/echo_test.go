@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/peer"
 )
 
@@ -19,21 +20,21 @@ import (
 // CPU covers both ends and the pacing of arrivals.
 func BenchmarkEcho(b *testing.B) {
 	for _, load := range []struct{ rate, peers int }{{0, 1}, {20_000, 8}, {100_000, 2}} {
-		for _, gap := range []time.Duration{0, 200 * time.Microsecond, 500 * time.Microsecond, time.Millisecond, 2 * time.Millisecond} {
-			b.Run(fmt.Sprintf("rate=%d/peers=%d/gap=%v", load.rate, load.peers, gap), func(b *testing.B) {
-				benchmarkEcho(b, load.rate, load.peers, gap)
+		for _, period := range []time.Duration{0, time.Millisecond, 2 * time.Millisecond} {
+			b.Run(fmt.Sprintf("rate=%d/peers=%d/period=%v", load.rate, load.peers, period), func(b *testing.B) {
+				benchmarkEcho(b, load.rate, load.peers, period)
 			})
 		}
 	}
 }
 
-func benchmarkEcho(b *testing.B, rate, peers int, gap time.Duration) {
+func benchmarkEcho(b *testing.B, rate, peers int, period time.Duration) {
 	start := time.Now()
 	var mu sync.Mutex
 	var answered sync.WaitGroup
 	took := make([]time.Duration, 0, b.N)
 	asker := startNode(b, 100, func(c *Config) {
-		c.Gap = gap
+		c.Beat = pace.New(period)
 		c.Mux.Handle(peer.Replica, func(_ keyspace.NodeID, message []byte) error {
 			mu.Lock()
 			defer mu.Unlock()
@@ -45,7 +46,7 @@ func benchmarkEcho(b *testing.B, rate, peers int, gap time.Duration) {
 	for id := range keyspace.NodeID(peers) {
 		var n *testNode
 		n = startNode(b, id+1, func(c *Config) {
-			c.Gap = gap
+			c.Beat = pace.New(period)
 			c.Mux.Handle(peer.Replica, func(from keyspace.NodeID, message []byte) error {
 				n.Send(from, peer.Replica, message)
 				return nil
