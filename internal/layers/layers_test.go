@@ -19,7 +19,7 @@ var layers = []string{
 	"console",
 	"admin client resp rpc", // the doors, and the way to them
 	"auth",
-	"certs grpcnet pause proto transport",
+	"certs pause proto transport",
 	"engine", // from here down, the simulator runs it
 	"forward steward",
 	"placement route",

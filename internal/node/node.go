@@ -25,7 +25,6 @@ import (
 	"github.com/larchkv/larch/internal/admin"
 	"github.com/larchkv/larch/internal/console"
 	"github.com/larchkv/larch/internal/engine"
-	"github.com/larchkv/larch/internal/grpcnet"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/pause"
@@ -63,7 +62,6 @@ type node struct {
 
 	// These are set when the node becomes a member, and may be read once door is not nil.
 	network *transport.Network
-	streams grpcnet.Network
 	redis   *resp.Server
 	door    atomic.Pointer[rpc.Node]
 
@@ -137,10 +135,6 @@ func (n *node) open() (err error) {
 				Cluster: self.Cluster, Node: self.Node, Advertise: cfg.Advertise, Address: address,
 				Mux: mux, Logger: cfg.Logger, Beat: pace.New(pace.DefaultPeriod), TLS: n.peerTLS,
 			})
-			if os.Getenv("LARCH_PEERS_OVER_GRPC") != "" && n.gate == nil {
-				n.streams.Node, n.streams.Address, n.streams.Mux, n.streams.Beat = self.Node, address, mux, pace.New(pace.DefaultPeriod)
-				return &n.streams
-			}
 			return n.network
 		},
 		OnMember: n.becomeMember,
@@ -157,9 +151,6 @@ func (n *node) fatal(err error) {
 func (n *node) becomeMember(m *engine.Member) {
 	n.follow(m.Directory.Cache)
 	n.network.Start(n.port)
-	if n.streams.Mux != nil {
-		n.streams.Start()
-	}
 	n.redis = resp.New(resp.Config{
 		Submitter: m.Router, Clock: m.Clock, Gate: n.gate, TLS: n.doorTLS, Logger: n.cfg.Logger, Version: n.cfg.Version,
 		MaxConnections: n.limits.redis, MemoryBytes: min(max(n.cfg.Host.MemoryBytes/8, minRedisBytes), resp.DefaultMemoryBytes),
@@ -174,7 +165,6 @@ func (n *node) serve() {
 	guard, authorize := n.grpcGuard()
 	n.grpc = grpc.NewServer(append(rpc.ServerOptions(), guard...)...)
 	rpc.Register(n.grpc, rpc.Config{Node: n.door.Load, Authorize: authorize})
-	n.streams.Register(n.grpc)
 	admin.Register(n.grpc, admin.Node{
 		Engine: n.engine, Resp: n.advertised(n.listeners.resp), HTTP: n.advertised(n.listeners.http),
 		Ready: func() bool { return n.unready() == nil }, Pulse: console.NewMeter(n.runtime, n.metrics.latencies).Pulse,
