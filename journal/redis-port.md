@@ -3,8 +3,12 @@
 **Order on a key.** Pipelined commands must run concurrently, yet take effect on each key in the order sent, even
 around one that was answered `UNKNOWN`. Sequence numbers checked at apply would allow many in flight, at the price of
 replicated state for every connection. Instead a connection has one request per key in flight, and what queues behind
-it goes next as one request: a run of writes, then the reads that follow them. The cost is that a pipeline which
-strictly alternates writes and reads on one key moves two commands a round trip.
+it goes next as one request.
+
+At first a request was writes followed by reads, so a hot key took a round trip for each write that followed a read,
+and the whole pipeline waited. At 200,000 commands a second the p99 was 60 to 120 ms. Now `STOCK.GET` and `EXISTS` may sit
+between writes, and their answers are remembered with the writes' for a repeat: 22 to 28 ms. `GET` may not, since its answer can
+be a megabyte, so alternating `SET` and `GET` on one key still moves two commands a round trip.
 
 A write that ends `UNKNOWN` is submitted again, as the same request, until the range gives an answer that binds every
 copy. Until then its key answers `TRYAGAIN` on that connection, at once: by then the router has already tried for
@@ -29,3 +33,9 @@ a shared VM, one run each, profiler on:
 | 2,000 | 1 | 47,000 | 38 µs |
 
 System calls and futex wake-ups were the two largest items of the profile.
+
+**On a cluster** (three nodes of two cores, 50,000 keys, 5-second trials, the same on each of three idle eight-core VMs):
+pipelined Redis held 190,000 commands a second with p99s within 20 ms, and not 220,000. The Go client held 400,000, and
+not 450,000. That is 48%, and **misses the aim of 60%**. The limit is latency: a command crosses to the leader and back,
+replies come in order, and a hot key takes two or three round trips. The port answered 400,000 a second, at a p99 of 30 to 50 ms.
+2,000 unpipelined connections held 60,000 a second, the most that was tried, at a p99 of 10 ms and 58 µs a command.

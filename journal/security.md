@@ -22,6 +22,15 @@ yet said what they are displace one another, oldest first, and only clients coun
 200 MiB of values had been stored (peak 670 MiB), 60 Redis clients that each asked for 3 GB and read nothing, and 100
 that each left a 4 MB command unfinished, raised the peak to 686 MiB. Another client was served after each.
 
+**What TLS costs.** Nothing that we could measure. Five alternating pairs of 5-second runs of the main job, on three
+nodes of two cores with 500 ranges on an idle VM; server CPU in µs a command, median and range. The client showed a
+certificate, so the look-up of a token is not included.
+
+| Commands a second | Plain | TLS |
+|---|---|---|
+| 30,000 | 32 (25 to 37) | 29 (24 to 49) |
+| 300,000 | 9.7 (8.4 to 11.4) | 9.0 (8.0 to 10.4) |
+
 **What the fuzzers found.** Runs of 6 to 50 seconds each found no crash. Writing the one for apply, which compares a
 steady replica with one that restarts after every request, exposed one fault: a reserve could carry a condition byte
 that was cut short on saving, so its repeat was answered differently after a restart. Such a command is now invalid.
