@@ -19,7 +19,8 @@ The first attempt was the wrong guess. Some nine leaders act on each node, a rou
 quick with one of them and stable with nine. Asking costs two small messages for each node concerned, and a
 receiver's consent was needed anyway.
 
-**Where it ends**, as the furthest node from its zone's mean, in the model:
+**Where it ends**, as the furthest node from its zone's mean, in the model (the friction on rates has been lowered
+since, which took the last column at 120 nodes to 6.4%):
 
 | Cluster | Replicas | Bytes | Leaders | Commands served |
 |---|---|---|---|---|
@@ -31,7 +32,32 @@ receiver's consent was needed anyway.
 **Five replicas** first had two copysets a node, to keep to eight neighbours. That left too few ways to move
 load: 20% off the mean. With four it is 6%, at the price of up to 16 neighbours.
 
-**A miss.** A node that joins 30 others to take 200 replicas causes 690 to 1,027 copies, not 200. Its share comes
+**A miss.** A node that joins 30 others to take 200 replicas causes 623 to 938 copies, not 200. Its share comes
 from the four nodes whose copysets differ from its own by one member; they are then topped up from further away,
 and between unrelated copysets a move copies two or three replicas. Making the newcomer's sets near-copies of
-existing ones brought this down from 804 to 1,259. It is what few copysets cost.
+existing ones helped; it had been 804 to 1,259. It is what few copysets cost.
+
+## On real processes
+
+All on one machine that was busy with other work, so the times are upper bounds and no latency is quoted.
+
+| Run | Result |
+|---|---|
+| 12 nodes, 2,000 fresh ranges, first version | Even after 35 s and 8,747 copies. One refusal dropped all of a round's plans for that receiver, and one leader did all the sending. |
+| The same, leaders spread first, and plans kept for 100 ms later | Even after 7 s and 4,363 copies: replicas 481 to 520, leaders 163 to 170. Then nothing moved. |
+| 36 nodes, 6,000 fresh ranges | Not even after 48 s and 17,822 copies: three nodes had to send them all. |
+| The same, `larch split` pausing at six ranges a node | Even after 17 s and 3,419 copies: replicas 489 to 513, leaders 158 to 173. |
+| 12 nodes, 600 ranges, 20,000 commands a second, Zipf 0.99 | Eleven nodes within 15% of the mean rate, and one 36% over it; the hottest key alone is nearly a node's share. A few transfers a minute went on. |
+| 120 nodes and 20,000 ranges on 18 shared cores | Replicas 486 to 526 after 71 s. But the nodes were so starved that they kept losing touch; 25 splits were unfinished and one node led nothing. This proves little either way. |
+
+On 14 saturated cores the last run collapsed, with moves going on while liveness flapped. Since then balancing
+pauses for 3 s whenever several neighbours fail or return at once. That is a precaution, and was not measured alone.
+
+**The heir has to be told.** A leader that leaves a range hands it to a newcomer, which removes it. At first the
+heir worked out the move from the descriptor. Where two copysets fit, it dropped the more loaded node, and that was
+never the old leader, whose load already counted the range as gone. The move turned into another one, and its
+promises hung on for seconds. Now the old leader says what is left to do.
+
+**Moves stalled their ranges** for 0.2 to 1 s. In the simulator, with slow workers, a new replica that already
+had the entries fetched for it gave an answer that did not advance its match, and was then sent nothing for a
+second. With that mended the slowest command during three drains took 29 ms of simulated time.

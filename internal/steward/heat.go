@@ -28,6 +28,9 @@ type meter struct {
 func (m *meter) read(commands uint64, now time.Duration) {
 	if elapsed := now - m.at; m.at != 0 && elapsed > 0 && commands >= m.commands {
 		m.latest = float64(commands-m.commands) / elapsed.Seconds()
+		if expected := m.smooth * elapsed.Seconds(); expected > 20 && m.latest < m.smooth/4 {
+			m.age = 0 // a burst is over, and nothing should be moved on its account
+		}
 		m.age += elapsed
 		m.smooth += (m.latest - m.smooth) * min(1, float64(elapsed)/float64(min(m.age, rateMemory)))
 		if m.smooth < 0.01 {

@@ -11,6 +11,9 @@ import (
 const (
 	// settleTime is how long a node that has come back is left to catch up before it is given more.
 	settleTime = 2 * time.Second
+	// calmTime is how long balancing pauses when several neighbours fail or return at once.
+	// If the cause is overload, moves would only add to it.
+	calmTime = 3 * time.Second
 	// shunTime is how long a stranger that left an offer unanswered counts as down.
 	shunTime = 20 * time.Second
 
@@ -30,6 +33,7 @@ type lookout struct {
 	told       map[keyspace.NodeID]told
 	eagerUntil time.Duration
 	nextProbe  time.Duration
+	calmAt     time.Duration
 }
 
 // told is what a stranger said of itself.
@@ -60,10 +64,17 @@ func (l *lookout) look() *placement.View {
 			v.Nodes[id] = &t.Node
 		}
 	}
+	upsets := 0
 	for id, n := range l.cfg.Liveness.All() {
+		if l.view != nil && l.view.Nodes[id] != nil && l.view.Nodes[id].Down == n.Fit() {
+			upsets++
+		}
 		if load, ok := readLoad(n.Load); ok || !n.Fit() {
 			v.Nodes[id] = &placement.Node{Down: !n.Fit(), Closed: n.Leaving || n.Full || l.justBack(id), Load: load}
 		}
+	}
+	if upsets > 1 {
+		l.calmAt = now + calmTime
 	}
 	v.Nodes[v.Self] = &placement.Node{Closed: !l.receiver.open(), Load: l.receiver.current}
 	return v

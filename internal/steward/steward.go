@@ -192,7 +192,7 @@ func (s *Steward) round() {
 	s.mover.repair(led)
 	s.balancer = placement.NewBalancer(s.view)
 	s.splitter.round(led)
-	if !s.cfg.Still && !s.cfg.Host.Health().Leaving {
+	if !s.cfg.Still && s.now() >= s.lookout.calmAt && !s.cfg.Host.Health().Leaving {
 		s.mover.balance(led)
 	}
 	s.mover.admit()
