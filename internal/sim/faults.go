@@ -15,6 +15,7 @@ var faultKinds = []func(*run){
 	(*run).crashNow, (*run).crashAtWrite, (*run).crashAtEvent, (*run).blackout, (*run).failSync, (*run).shutDown,
 	(*run).pause, (*run).freezeClock, (*run).stallPool, (*run).stallAtEvent, (*run).slowDisk, (*run).fillDisk,
 	(*run).isolate, (*run).cutOneWay, (*run).cutAtRandom, (*run).resetLink, (*run).squall, (*run).leaveBehind,
+	(*run).holdUp,
 }
 
 // crashPoints lie between two steps that recovery must reconcile.
@@ -204,6 +205,16 @@ func (r *run) resetLink() {
 func (r *run) squall() {
 	r.Net.Loss, r.Net.Repeat, r.Net.Straggle = r.Float64()/3, r.Float64()/3, r.Float64()/3
 	r.fault(func() { r.Net.Weather = r.plan.Weather }, "a squall: %+v", r.Net.Weather)
+}
+
+// holdUp delays a few requests until long after they have been sent again: about when their ids are forgotten.
+func (r *run) holdUp() {
+	window := min(r.Config.Host.IDWindow, 10*time.Second)
+	r.faults++
+	r.HoldUp = r.Between(window*3/4, window*3/2)
+	r.Logf("FAULT: some requests are held up for %v", r.HoldUp)
+	r.load.Burst(4)
+	r.After(2*time.Millisecond, func() { r.HoldUp = 0 })
 }
 
 // leaveBehind stalls a node's applying, and then cuts it off for long enough to need snapshots.

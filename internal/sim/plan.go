@@ -54,7 +54,7 @@ func drawPlan(w *world.World) plan {
 // drawHost draws thresholds so small that saves, flushes, trims and snapshots collide all the time.
 func drawHost(w *world.World) multiraft.Tuning {
 	t := multiraft.DefaultTuning(world.Pick(w, 1, 2, 4), world.Pick[int64](w, 4<<10, 256<<10))
-	t.IDWindow = world.Pick(w, t.IDWindow, w.Between(4*time.Second, 20*time.Second))
+	t.IDWindow = world.Pick(w, t.IDWindow, w.Spread(4*time.Second, 12*time.Second))
 	t.TrimEntries = world.Pick[uint64](w, 3, 10, 30, 200)
 	t.LogBytes = world.Pick[int64](w, 64<<10, 256<<10, 16<<20)
 	t.FollowerPatience = w.Spread(100*time.Millisecond, 10*time.Second)

@@ -10,7 +10,11 @@ import (
 )
 
 func TestOneSeedGivesOneTrace(t *testing.T) {
-	for seed := range uint64(4) {
+	seeds := uint64(10)
+	if testing.Short() {
+		seeds = 1
+	}
+	for seed := range seeds {
 		var first, second bytes.Buffer
 		traced, again, untraced := Run(seed, &first), Run(seed, &second), Run(seed, nil)
 		if traced.Digest != again.Digest || traced.Digest != untraced.Digest {

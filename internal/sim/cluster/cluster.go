@@ -41,6 +41,8 @@ type Cluster struct {
 	Machines []*Machine // Machines[i] is node i+1
 	// Tampered says that a replica's state was altered on purpose, so that checksums may differ.
 	Tampered bool
+	// HoldUp is for how long each request that a client now sends is held up on its way.
+	HoldUp time.Duration
 
 	audit    audit
 	founding bool // the disks are being used from outside any process
