@@ -116,6 +116,7 @@ type request struct {
 	since    time.Duration // when this attempt was
 	attempts int
 	doubt    bool
+	resumed  bool
 }
 
 func (w *Workload) start(k *key, commands []command.Command, door bool) {
@@ -135,7 +136,7 @@ func (r *request) attempt() {
 	if r.door {
 		r.via = c.Any().Door()
 	}
-	r.Token, r.Born, r.Resent, r.since = command.Token{}, 0, false, c.Now()
+	r.Token, r.Born, r.Resent, r.resumed, r.since = command.Token{}, 0, false, false, c.Now()
 	r.submit()
 }
 
@@ -151,8 +152,13 @@ func (r *request) Answer(*command.Call) {
 	unsure := r.Writes() && (r.Status == command.Unknown || r.Status == command.Stale)
 	again := r.Status == command.Unknown && unsure && r.attempts < maxAttempts
 	if again && !r.door && (!r.key.stock || c.Chance(0.5)) {
-		c.After(0, r.submit) // the router goes on with the same attempt
+		// The router goes on with the same attempt, as it does for the Redis port.
+		r.resumed = true
+		c.After(0, r.submit)
 		return
+	}
+	if r.resumed && r.Status == command.Stale {
+		r.Status = command.Unknown // that tells the port to stop asking; its customer was told UNKNOWN before
 	}
 	r.record()
 	r.doubt = (r.doubt || unsure) && r.Status != command.Done
