@@ -105,7 +105,6 @@ var bugs = []bug{
 	}},
 	{name: "leader-sleeps-on-laggard", edits: []edit{ // trap 19
 		{"replica/leader.go", "r.poll || n.Live,", "r.poll,"},
-		{"replica/leader.go", "return f.live && !f.lost && (f.match < last || f.commit < last)", "return false"},
 		{"replica/leader.go", "sweepPeriod = 15 * time.Second", "sweepPeriod = time.Hour"},
 		{"replica/follower.go", "silenceLimit = 35 * time.Second", "silenceLimit = time.Hour"},
 		{"replica/leader.go", "if kind == pb.MsgPreVote {", "if false {"},
