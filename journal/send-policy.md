@@ -33,7 +33,7 @@ Thin traffic on a whole cluster was still dear: 70 to 80 µs a command at 30,000
 otherwise idle eight-core VMs. Cells are server CPU in µs a command, with the median write in brackets, from one
 5-second run each; repeats of one setting differed by up to 70%, so only large steps mean anything.
 
-| What waits | 3 nodes of 2 cores, 30,000/s | 6 nodes of 1 core, 24,000/s |
+| What waits | 3 nodes of 2 cores, 30,000/s | 6 nodes of 1 core, uniform keys, 24,000/s |
 |---|---|---|
 | nothing | 106 (1.5 ms) | 135 (1.4 ms) |
 | peers, a gap each (the first version; two runs) | 80, 72 (2.7, 2.2 ms) | 119, 112 (2.4, 2.1 ms) |
@@ -48,7 +48,7 @@ often a node is woken from outside: once requests arrive in bunches, each later 
 
 **Choice.** Peers and the Go client's requests wait for a 1 ms beat; replies to clients do not, since they already come
 in bunches. On three nodes that took 25 to 43 µs (ten runs) where the first version took 66 to 83 (four), and it made the
-median read 2 ms slower. On six nodes, in later runs on a slower VM, it took 122 and 129 against 156 and 158 with no
+median read 2 ms slower. On six nodes, in later runs on another VM, it took 122 and 129 against 156 and 158 with no
 waiting. A longer beat is cheaper still, but a write waits for three, and the latency is worth more. A few dozen callers
 that each wait for their answer pay this delay with throughput; that was not measured.
 
