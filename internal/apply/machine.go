@@ -172,6 +172,13 @@ func (m *Machine) Save() error {
 	return m.commit(m.stage(), &m.meta)
 }
 
+// Idle reports whether the machine has nothing to save, and nothing of the store's to let go of.
+func (m *Machine) Idle() bool { return m.saved == m.meta.Applied.Index && m.rows.reader == nil }
+
+// Release lets go of the store's tables. It must be called every few seconds
+// while the machine is not Idle, and before the machine is discarded.
+func (m *Machine) Release() { m.rows.closeReader() }
+
 // stage moves all unsaved changes into a batch, in the store's key order.
 func (m *Machine) stage() *state.Batch {
 	batch := m.env.Store.NewBatch()

@@ -6,6 +6,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/rowcache"
 	"github.com/larchkv/larch/internal/rules"
 	"github.com/larchkv/larch/internal/state"
@@ -48,6 +49,7 @@ type rows struct {
 	meta  *state.Meta
 
 	unsaved state.Pending
+	reader  *state.Reader // of the store since the last save, or nil
 	// ceiling, once known, is no lower than any stored key. Keys that arrive in
 	// ascending order, as in an import, then need not be looked for.
 	ceiling    []byte
@@ -71,20 +73,34 @@ func (rs *rows) load(key string) (row rules.Row, err error) {
 	if rs.ceiling != nil && bytes.Compare(rs.key, rs.ceiling) > 0 {
 		return row, nil
 	}
-	decode := func(value []byte) (err error) {
-		if len(value) > 0 {
-			row, err = rules.DecodeRow(value)
-		}
-		return err
+	value, ok := rs.unsaved.Find(tag(key), rs.key)
+	if !ok {
+		value, err = rs.stored(d)
 	}
-	if value, ok := rs.unsaved.Find(tag(key), rs.key); ok {
-		err = decode(value)
+	if len(value) == 0 || err != nil {
 		return row, err
 	}
-	if err = rs.store.Get(rs.key, decode); err == nil && row.Kind == rules.Missing && rs.ceiling == nil && rs.unsaved.Bytes() == 0 {
+	return rules.DecodeRow(value)
+}
+
+// stored reads the value of rs.key from the store.
+func (rs *rows) stored(d *keyspace.Descriptor) (value []byte, err error) {
+	if rs.reader == nil {
+		if rs.reader, err = rs.store.NewReader(state.RowBounds(d, d.Span)); err != nil {
+			return nil, err
+		}
+	}
+	if value, err = rs.reader.Get(rs.key); value == nil && err == nil && rs.ceiling == nil && rs.unsaved.Bytes() == 0 {
 		rs.ceiling, err = rs.store.Ceiling(state.RowBounds(d, d.Span))
 	}
-	return row, err
+	return value, err
+}
+
+func (rs *rows) closeReader() {
+	if rs.reader != nil {
+		rs.reader.Close()
+		rs.reader = nil
+	}
 }
 
 func tag(key string) uint32 { return uint32(xxh3.HashString(key)) }
@@ -104,6 +120,7 @@ func (rs *rows) put(key string, old, row rules.Row) {
 }
 
 func (rs *rows) save(batch *state.Batch) {
+	rs.closeReader()
 	rs.unsaved.Save(batch, nil)
 	rs.value = nil // it may have held a megabyte
 }

@@ -195,12 +195,12 @@ func (a *applier) showProgress() {
 // gathered anything, and has the next flush report what has been saved.
 func (a *applier) tidy() error {
 	g, h, m := a.group, a.group.host, a.machine
-	if m.UnsavedBytes() >= h.cfg.SaveBytes {
+	if int64(m.UnsavedBytes()) >= h.saveBytes.Load() {
 		if err := m.Save(); err != nil {
 			return err
 		}
 	}
-	if m.Saved() < m.Meta().Applied.Index && !a.saveSet {
+	if !m.Idle() && !a.saveSet {
 		a.saveSet = true
 		at := h.cfg.Runtime.Now() + sched.Jitter(h.cfg.Runtime, h.cfg.SavePeriod/2)
 		h.wheel.At(at, sched.Func(func() { a.do(a.save) }))
@@ -216,5 +216,6 @@ func (a *applier) save() error {
 	if a.saveSet = false; a.machine == nil {
 		return nil
 	}
+	a.machine.Release()
 	return a.machine.Save()
 }

@@ -115,6 +115,7 @@ type Host struct {
 
 	leaders      atomic.Int64
 	applyBacklog atomic.Int64 // bytes of entries in the apply queues
+	saveBytes    atomic.Int64 // SaveBytes, or less if all the ranges together could not have that much
 	leaving      atomic.Bool
 
 	// mu guards what follows. Nothing is called back while it is held.
@@ -185,6 +186,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 		admission:  admission{limit: int64(max(4, cfg.Cores)) * admissionBytesPerCore},
 	}
 	h.gate = gate{rt: rt, cores: max(1, cfg.Cores), maxGap: cfg.WriteGap, writes: &h.admission.writes}
+	h.saveBytes.Store(int64(cfg.SaveBytes))
 	h.flusher.start(h)
 	h.catchUp = catchUp{host: h, line: sched.NewLine(rt.Pool("catch-up", 1)), pacer: sched.Pacer{BytesPerSec: cfg.SnapshotBytesPerSec}}
 	h.confirm = confirm.New(confirm.Config{

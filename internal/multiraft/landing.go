@@ -158,6 +158,7 @@ func (g *group) replaceState(st *state.Staging, finish func(snapshot.Outcome)) {
 			return nil
 		}
 		old := a.machine.Meta().Range
+		a.machine.Release()
 		if old.End != st.Meta.Range.End {
 			h.cfg.Observer.Event(observe.SnapshotNarrowed, g.id)
 		}

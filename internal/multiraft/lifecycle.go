@@ -137,6 +137,7 @@ func (g *group) erase(forGood bool) {
 			return nil
 		}
 		d := a.machine.Meta().Range
+		a.machine.Release()
 		a.machine = nil
 		if err := h.cfg.Store.State.Erase(d, tombstone); err != nil {
 			return err

@@ -29,7 +29,7 @@ func probe(part []uint64, hash uint64) (word *uint64, mask uint64) {
 
 func (f *filter) add(hash uint64) {
 	if f.room == 0 {
-		f.room = max(minNames, f.first, 3*f.added)
+		f.room = max(minNames, f.first, 2*f.added)
 		f.parts = append(f.parts, make([]uint64, f.room*bitsPerName/64))
 	}
 	word, mask := probe(f.parts[len(f.parts)-1], hash)

@@ -36,10 +36,10 @@ type Config struct {
 
 // Store is the state of all of a node's replicas.
 type Store struct {
-	cfg     Config
-	db      *pebble.DB
-	options *pebble.Options
-	views   views
+	cfg      Config
+	db       *pebble.DB
+	options  *pebble.Options
+	borrowed borrowed
 }
 
 // Damaged reports whether err means that the store's files cannot be trusted.
@@ -151,7 +151,7 @@ func (s *Store) Bytes() int64 { return int64(s.db.Metrics().DiskSpaceUsage()) }
 
 // Close closes the store without flushing it.
 func (s *Store) Close() error {
-	s.views.closeAll()
+	s.borrowed.closeAll()
 	return s.db.Close()
 }
 

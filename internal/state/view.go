@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/zeebo/xxh3"
@@ -24,27 +23,10 @@ type View struct {
 	unread   []Bounds // what Next has yet to return
 }
 
-// views tracks open views, so that a store can close while work on them is abandoned.
-type views struct {
-	mu   sync.Mutex
-	open map[*View]struct{}
-}
-
-func (vs *views) closeAll() {
-	for v := range vs.open {
-		v.Close()
-	}
-}
-
 // View captures a range as last saved.
 func (s *Store) View(id keyspace.RangeID) (*View, error) {
 	v := &View{store: s, snapshot: s.db.NewSnapshot()}
-	s.views.mu.Lock()
-	if s.views.open == nil {
-		s.views.open = map[*View]struct{}{}
-	}
-	s.views.open[v] = struct{}{}
-	s.views.mu.Unlock()
+	s.borrowed.add(v)
 
 	value, closer, err := v.snapshot.Get(rangeKey(metaPrefix, id))
 	if err == nil {
@@ -62,9 +44,7 @@ func (s *Store) View(id keyspace.RangeID) (*View, error) {
 
 // Close releases the view.
 func (v *View) Close() {
-	v.store.views.mu.Lock()
-	delete(v.store.views.open, v)
-	v.store.views.mu.Unlock()
+	v.store.borrowed.remove(v)
 	_ = v.snapshot.Close() // it cannot fail
 }
 
