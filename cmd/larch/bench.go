@@ -84,7 +84,7 @@ func (c *benchCmd) Run(ctx context.Context) error {
 	b, err := bench.New(to, bench.Config{
 		Catalogue: bench.Catalogue{Name: c.Catalogue, Keys: c.Keys},
 		Profile:   bench.Profile(c.Profile), SalePeriod: c.SalePeriod,
-		Shard: c.Shard, Shards: c.Shards, Lanes: c.Lanes, IDWindow: c.IDWindow,
+		Shard: c.Shard, Shards: c.Shards, Lanes: c.Lanes, LoadOnly: c.LoadOnly, IDWindow: c.IDWindow,
 		Meter: cluster.meter, Watcher: bench.Printer{To: os.Stderr, Brief: c.Quiet},
 	})
 	if err != nil {

@@ -53,6 +53,8 @@ type Config struct {
 	Shard, Shards int
 	// Lanes is the number of goroutines that make and check traffic.
 	Lanes int
+	// LoadOnly promises that no traffic will follow the load, so lanes need no keys in every range.
+	LoadOnly bool
 	// IDWindow is how long the target remembers an id; nothing is sent again
 	// after half of it. The default is 10 minutes.
 	IDWindow time.Duration
@@ -106,6 +108,9 @@ func New(target Target, cfg Config) (*Bench, error) {
 	b := &Bench{cfg: cfg}
 	for i := range cfg.Lanes {
 		own := newPartition(cfg.Catalogue.Keys, cfg.Shard+i*cfg.Shards, cfg.Lanes*cfg.Shards)
+		if cfg.LoadOnly {
+			own = newPartition(cfg.Catalogue.Keys, 0, 1).stretch(cfg.Shard, cfg.Shards).stretch(i, cfg.Lanes)
+		}
 		to := target
 		if laned, ok := target.(Laned); ok {
 			to = laned.Lane(i)

@@ -69,6 +69,13 @@ func newPartition(keys int64, lane, lanes int) partition {
 	return partition{first: first, stride: stride, slots: (keys - first + stride - 1) / stride}
 }
 
+// stretch returns piece i of n, of adjacent slots. A load that is divided so fills each range
+// in key order, which is cheapest, and its lanes do not crowd into the same ranges and make them hot.
+func (p partition) stretch(i, n int) partition {
+	from, to := p.slots*int64(i)/int64(n), p.slots*int64(i+1)/int64(n)
+	return partition{first: p.key(from), stride: p.stride, slots: to - from}
+}
+
 func (p partition) key(slot int64) int64 { return p.first + slot*p.stride }
 
 // arena makes many short strings with few allocations. It never reuses memory,
