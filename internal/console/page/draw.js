@@ -87,7 +87,8 @@ export function drawHeat(canvas, {rows, columns, cells: encoded}, chosen) {
   const cells = Uint8Array.from(atob(encoded), c => c.charCodeAt(0)), at = (column, row) => cells[column * rows.length + row];
   const levels = cells.map(c => c & ~splitFlag).filter(Boolean).sort();
   const hottest = Math.max(levels.at(-1) ?? 0, 4 * levelsPerDoubling);
-  const coolest = Math.min(levels[Math.floor(levels.length / 20)] ?? 0, hottest - 4 * levelsPerDoubling);
+  const typical = levels[levels.length >> 1] ?? 0; // it is drawn dark, so that only heat stands out
+  const coolest = Math.max(0, Math.min(typical - levelsPerDoubling, hottest - 4 * levelsPerDoubling));
   const shades = Array.from({length: splitFlag}, (_, level) => level ? shade((level - coolest) / (hottest - coolest)) : "#10151b");
   const begins = timeline(pen, left, width, bottom, columns), x = column => Math.round(begins(column));
   const tall = bottom / rows.length, y = row => Math.round(row * tall);
@@ -101,8 +102,8 @@ export function drawHeat(canvas, {rows, columns, cells: encoded}, chosen) {
       pen.fillStyle = shades[at(c, r) & ~splitFlag];
       pen.fillRect(x(c), y(r), x(c + 1) - x(c), y(r + 1) - y(r));
       if (at(c, r) & splitFlag) {
-        const radius = Math.min(Math.max(tall / 2, 1.5), 3);
-        splits.roundRect((bornAt = x(c)) - radius, y(r) - radius, 2 * radius, 2 * radius, radius);
+        bornAt = x(c);
+        splits.roundRect(bornAt - 3, y(r) - 3, 6, 6, 3);
       }
     }
     if (r > 0 && tall >= 3) { // the border between two ranges begins at their split
@@ -114,7 +115,8 @@ export function drawHeat(canvas, {rows, columns, cells: encoded}, chosen) {
       pen.fillRect(left - 5, y(r), 3, Math.max(3, tall));
     }
   });
-  pen.fillStyle = colour("split");
+  [pen.fillStyle, pen.strokeStyle, pen.lineWidth] = [colour("split"), colour("page"), 2];
+  pen.stroke(splits);
   pen.fill(splits);
 
   pen.font = `11px ${colour("mono")}`;
