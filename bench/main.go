@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -30,6 +31,8 @@ type settings struct {
 	IDWindow time.Duration `json:"id_window_ns" help:"How long every system remembers an id." default:"30s" name:"id-window"`
 	Probe    time.Duration `json:"probe_ns" help:"Length of the trials that search for a rate, and that fill in the curve." default:"3s"`
 	Duration time.Duration `json:"duration_ns" help:"Length of the trial that confirms a rate." default:"15s"`
+
+	From map[string]float64 `json:"from,omitempty" help:"The rate at which a system's first search begins." placeholder:"SYSTEM=N"`
 
 	Larch    string `json:"-" help:"The larch binary." default:"bin/larch" type:"path"`
 	Baseline string `json:"-" help:"An earlier larch binary, for the system called baseline." type:"path"`
@@ -86,6 +89,7 @@ func compare(ctx context.Context, s *settings) (err error) {
 	}
 	bench.CalmCollector()
 	held := map[string]float64{}
+	maps.Copy(held, s.From)
 	var failures error
 	for round := 1; round <= s.Rounds; round++ {
 		for _, name := range s.Systems {
