@@ -52,7 +52,7 @@ alive, and under a memory limit the collector then never rests. What is left of 
 ## Bugs found
 
 None lost or doubled a write. Eight stopped a range or kept a replica out of it, one gave a wrong answer, and one
-corrupted a store. Most need a power cut in the middle of a move. Seeds are as they were at the time.
+corrupted a store. Three need a power cut in the middle of a move. Seeds are as they were at the time.
 
 | Seed | What happened | Fix | Scenario |
 |---|---|---|---|
