@@ -181,7 +181,6 @@ func standing(s multiraft.Status, committed uint64, l line) string {
 			words = append(words, text)
 		}
 	}
-	say(l.HasArg("leader") && s.Leading, "leads")
 	say(len(s.Waiting) > 0, fmt.Sprint("waits for ", s.Waiting))
 	say(s.Doubted && len(s.Waiting) == 0, "doubted")
 	say(s.Committed < committed, "behind")

@@ -52,6 +52,7 @@ var verbs = map[string]func(*story, line) string{
 	"run":   func(s *story, l line) string { s.Run(l.parseDuration(l.word(0))); return "" },
 	"await": (*story).await, "count": (*story).count, "await-leader": (*story).awaitLeader,
 	"forget-events": func(s *story, _ line) string { s.forgetEvents(); return "" },
+	"leader":        func(s *story, l line) string { m, _ := s.Leader(s.rangeID(l)); return fmt.Sprint(m) },
 	"show":          (*story).show, "converge": (*story).converge,
 }
 
