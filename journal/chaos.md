@@ -70,3 +70,6 @@ a reader that never leaves it. With that the bug was caught in two runs of three
 after three rounds.
 
 With the nodes under the race detector, 79 faults and 230 splits raised nothing.
+
+After these fixes, a 12-minute run at twenty splits a second (seed 23 again) kept every promise through 104 faults,
+5,387 splits and 46,099 snapshots. Its slowest catch-up took 5.1 s.
