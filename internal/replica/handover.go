@@ -27,7 +27,9 @@ func (r *Replica) Transfer(to keyspace.NodeID) {
 
 func (r *Replica) eligible(f *follower) bool {
 	n := r.host.Neighbour(f.Node)
-	return !f.Learner && n.Fit() && !n.Leaving && r.current(f)
+	// Writes will wait for the heir, so it must be no further behind than what is in flight.
+	abreast := f.match+2*maxUncommitted >= r.log.Commit && !f.fetching && r.now >= f.awaitUntil
+	return !f.Learner && n.Fit() && !n.Leaving && r.current(f) && abreast
 }
 
 // current reports whether a follower is within a few entries of the commit.

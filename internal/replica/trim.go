@@ -12,8 +12,11 @@ func (r *Replica) Flushed(index uint64) { r.durable = max(r.durable, min(index, 
 // tidyLog lets go of entries: from memory once nobody in reach needs them, and
 // from the log when enough are durable in the state.
 func (r *Replica) tidyLog() {
-	keep := r.handed
+	// A follower keeps the last few that another may lack, in case it is elected.
+	const spare = 8
+	keep := min(r.handed, max(r.floor, r.handed-spare))
 	if r.leadership != nil {
+		keep = r.handed
 		r.floor = r.log.Commit
 		for i := range r.followers {
 			f := &r.followers[i]

@@ -72,7 +72,9 @@ func (r *Replica) pursueInquiry() {
 		q.members = r.desc
 	}
 	// With no witness, nothing can restore what is known to be lost. That is for an operator to accept.
-	hopeless := len(q.answered) == 0 && r.log.Doubt == raftlog.Forgetful
+	// Nor can learners, if we were a majority by ourselves.
+	self, _ := q.members.Member(r.self)
+	hopeless := r.log.Doubt == raftlog.Forgetful && (len(q.answered) == 0 || q.members.Voters() == 1 && !self.Learner)
 	if len(r.unheard()) == 0 && !hopeless {
 		r.StopWaiting()
 	} else if r.now >= q.askAt {
