@@ -1,0 +1,39 @@
+# Ids, holds and the two clocks
+
+**Problem.** Every write leaves an id to be remembered for ten minutes, nearly every look-up misses, and ids must
+follow their keys through splits. Earlier micro-benchmarks put a reserve at 40 to 50 µs a replica with a plain layout.
+
+**Layouts considered.**
+
+| Layout | A miss | A split | Forgetting |
+|---|---|---|---|
+| Inside the key's row | free | free | rewrites the row |
+| In memory, journalled in pages | free | must sort every id | drops pages |
+| A row each, beside the key | a Pebble read | free | a delete each |
+| A row each, on a shelf for each generation, with a filter in memory | one cache miss a generation | free | one range deletion |
+
+The first fails on arithmetic: under Zipf 0.99, about four writes in five go to keys with more than eight ids in the
+window. The second cannot split a hot range in 20 ms. We built the last. Filters belong to a range and a generation,
+and after a split both halves read the old ones and write new ones, so nothing is copied.
+
+Our own retry tokens first shared the ids' filters. Every write looks for its token and almost none files one, so
+they now have filters of their own, which stay small enough to live in the processor's cache.
+
+**Holds** were at first a Go map of pointers and a `container/heap`. Together with the map of unsaved rows they were
+the largest part of applying, and most of what the collector had to mark. Both are now flat arrays (`holds`,
+`state.Pending`). In profiles on a busy machine the apply pool fell from 30% of a node's CPU to 19%, at 400,000
+commands/s against 300,000; huge pages went in at the same time, so the credit is shared.
+
+**A range's clock is a sum of intervals.** Each entry carries the time since the one before, as its leader saw it.
+A new leader needs only to know when it received the last entry in its log, and any error makes the clock late, never
+early. Absolute stamps would have had to be parsed out of the log's tail at every start and election.
+
+**How old is a copy?** An age carried in the message misses the time spent in a paused node's socket. Correcting for
+that hop by hop fails when a sender's own clock was frozen. So a request is dated once, in a cluster time that every
+process keeps as the highest reading it has heard. A range judges receipts as of that date, so all copies of a request
+see the same ones, and keeps receipts for two windows rather than one. That doubles their space on disk. Without it, a
+caller's repeat that was sent just inside the window could be answered once and then, on our retry, applied again.
+
+**Wrong guess.** We expected a node's cluster time to be right within milliseconds of its start, and harmless until
+then. Both the simulator and the chaos runs soon had fresh writes refused as `STALE`. A node now dates nothing until
+it has heard from another.
