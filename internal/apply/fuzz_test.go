@@ -159,7 +159,7 @@ func FuzzSnapshot(f *testing.F) {
 		if err != nil {
 			return
 		}
-		m.Warm()
+		m.Warm(0)
 		for _, op := range []command.Op{command.Scan, command.Holds, command.Get} {
 			m.Read(&command.Call{Request: command.Request{Key: "k", Commands: []command.Command{{Op: op, N: 100}}}})
 		}

@@ -153,8 +153,12 @@ func (m *Machine) Due() time.Duration {
 	return m.clockAt + at - m.meta.Clock + patience
 }
 
-// Warm does a little of the work that makes a reopened machine fast again.
-func (m *Machine) Warm() error { return m.receipts.Warm(m.window) }
+// Warm does some of the work that makes a reopened machine fast again, before
+// it applies that many bytes of entries: about as much as they would lose for want of it.
+func (m *Machine) Warm(entryBytes int64) error {
+	const leastNames, namesPerByte = 1024, 8
+	return m.receipts.Warm(leastNames+namesPerByte*int(entryBytes), m.window)
+}
 
 // Saved is the applied index that the store has.
 func (m *Machine) Saved() uint64 { return m.saved }

@@ -54,7 +54,7 @@ func TestSavesCrashesAndSplitsChangeNoAnswer(t *testing.T) {
 			case luck < 10:
 				must(t, m.Save())
 			case luck < 20:
-				must(t, m.Warm())
+				must(t, m.Warm(0))
 			case luck < 22:
 				must(t, n.env.Store.Flush())
 			case luck < 24:

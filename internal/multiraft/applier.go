@@ -130,13 +130,17 @@ func (a *applier) answer(read confirm.Read) error {
 
 func (a *applier) apply(w *replica.Work) (err error) {
 	g, h := a.group, a.group.host
-	defer h.applyBacklog.Add(-raftlog.Weight(w.Entries))
+	weight := raftlog.Weight(w.Entries)
+	defer h.applyBacklog.Add(-weight)
 	h.cfg.Observer.Event(observe.ApplyStarting, g.id)
 	entries, proposals := w.Entries, w.Proposals
 	if w.Fetch != nil {
 		entries, err = w.Fetch.Load()
 	}
 	if err != nil || a.machine == nil {
+		return err
+	}
+	if err := a.machine.Warm(weight); err != nil {
 		return err
 	}
 	for _, e := range entries {
@@ -159,7 +163,7 @@ func (a *applier) apply(w *replica.Work) (err error) {
 	w.Due, w.Proposals = a.machine.Due(), nil
 	a.showProgress()
 	g.applied(w)
-	return a.machine.Warm()
+	return nil
 }
 
 func (a *applier) carryOut(w *replica.Work, index uint64, effect apply.Effect) {

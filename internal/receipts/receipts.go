@@ -161,10 +161,8 @@ func (b *Book) Save(batch *state.Batch) {
 	b.cleared = nil
 }
 
-// Warm reads a few more of the stored receipts into the filters, newest generation first.
-func (b *Book) Warm(window time.Duration) error {
-	// namesPerStep takes about as long as one look-up in each of a few dozen ranges.
-	const namesPerStep = 1024
+// Warm reads up to that many of the stored receipts into the filters, newest generation first.
+func (b *Book) Warm(names int, window time.Duration) error {
 	for _, g := range slices.Backward(b.meta.Generations) {
 		s := &b.shelves[g.Shelf]
 		if s.complete || g.Last+lifetime(window) < b.meta.Clock {
@@ -174,9 +172,8 @@ func (b *Book) Warm(window time.Duration) error {
 		if bytes.Compare(s.resume, bounds.Lower) > 0 {
 			bounds.Lower = s.resume
 		}
-		n := 0
 		err := b.store.Scan(bounds, func(key, _ []byte) bool {
-			if n++; n > namesPerStep {
+			if names--; names < 0 {
 				s.resume = bytes.Clone(key)
 				return false
 			}
@@ -184,8 +181,10 @@ func (b *Book) Warm(window time.Duration) error {
 			s.filter(name).add(xxh3.HashStringSeed(name, b.seed))
 			return true
 		})
-		s.complete = n <= namesPerStep && err == nil
-		return err
+		if names < 0 || err != nil {
+			return err
+		}
+		s.complete = true
 	}
 	return nil
 }
