@@ -16,6 +16,10 @@ const (
 	maxTransfers = 512
 	// A round looks at ranges until this many in a row had best stay, so an even cluster costs next to nothing.
 	maxFruitless = 32
+	// Each replica that lands makes its node flush, and a heap of small flushes slows every uncached read.
+	// So a leader that serves busyRate commands a second begins one move for balance in each busyMoveGap.
+	busyRate    = 1000
+	busyMoveGap = 2 * time.Second
 
 	// pollPeriod is how often a move that waits for a follower looks again.
 	pollPeriod  = 20 * time.Millisecond
@@ -34,6 +38,7 @@ type mover struct {
 	moves      []*move // under way, or just ended
 	sending    float64 // the cost of those under way
 	polling    bool
+	calmUntil  time.Duration                     // no move for balance is planned before this
 	crowded    map[keyspace.NodeID]time.Duration // until when a node that had no room is not asked again
 	inheriting map[keyspace.RangeID]bool
 }
@@ -81,10 +86,13 @@ func (v *mover) balance(led []*ward) {
 				continue
 			}
 		}
-		if len(v.plans) < maxPlans && !w.cooling() && v.view.Sound(&w.Range) {
+		if len(v.plans) < maxPlans && v.now() >= v.calmUntil && !w.cooling() && v.view.Sound(&w.Range) {
 			if to := v.balancer.Move(&w.Range); to != nil {
 				m := newMove(w, to)
 				m.optional, v.plans, fruitless = true, append(v.plans, m), 0
+				if v.receiver.current.Led[placement.Rate] >= busyRate {
+					v.calmUntil = v.now() + busyMoveGap
+				}
 			}
 		}
 	}
