@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -97,7 +98,7 @@ func newOptions(cfg Config) *pebble.Options {
 		LBaseMaxBytes:               512 << 20,
 		MaxOpenFiles:                8192,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
-		Logger:                      logger{cfg},
+		Logger:                      logger{cfg, new(atomic.Uint64)},
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { cfg.Fatal(info.Details) },
 		},
@@ -130,11 +131,19 @@ func spanPolicy(start []byte) (policy pebble.SpanPolicy, end []byte, err error) 
 	return policy, nil, nil
 }
 
-type logger struct{ Config }
+type logger struct {
+	Config
+	errors *atomic.Uint64
+}
 
 func (l logger) Infof(string, ...any) {}
+
+// Errorf thins out as errors mount: on a full disk Pebble retries a flush thousands of times a second.
 func (l logger) Errorf(format string, args ...any) {
-	l.Logger.Error("state store: " + fmt.Sprintf(format, args...))
+	const early, every = 20, 10_000
+	if n := l.errors.Add(1); n <= early || n%every == 0 {
+		l.Logger.Error("state store: "+fmt.Sprintf(format, args...), "so_far", n)
+	}
 }
 
 func (l logger) Fatalf(format string, args ...any) {

@@ -18,6 +18,7 @@ const (
 	maxFruitless = 32
 	// Each replica that lands makes its node flush, and a heap of small flushes slows every uncached read.
 	// So a leader that serves busyRate commands a second begins one move for balance in each busyMoveGap.
+	// It also makes one transfer a round, since a new leader has none of the range's reads in its cache.
 	busyRate    = 1000
 	busyMoveGap = 2 * time.Second
 
@@ -74,15 +75,19 @@ func (v *mover) repair(led []*ward) {
 
 // balance plans moves, behind the repairs, and begins transfers that even out the load.
 func (v *mover) balance(led []*ward) {
-	repairs, transfers, fruitless := len(v.plans), 0, 0
+	repairs, transfers, fruitless := len(v.plans), maxTransfers, 0
+	busy := v.receiver.current.Led[placement.Rate] >= busyRate
+	if busy {
+		transfers = 1
+	}
 	for _, w := range v.candidates(led) {
 		if fruitless++; fruitless > maxFruitless {
 			break
 		}
-		if transfers < maxTransfers {
+		if transfers > 0 {
 			if heir := v.balancer.Transfer(&w.Range); heir != 0 {
 				v.begin(newTransfer(w, v.cfg.Node, heir))
-				transfers, fruitless = transfers+1, 0
+				transfers, fruitless = transfers-1, 0
 				continue
 			}
 		}
@@ -90,7 +95,7 @@ func (v *mover) balance(led []*ward) {
 			if to := v.balancer.Move(&w.Range); to != nil {
 				m := newMove(w, to)
 				m.optional, v.plans, fruitless = true, append(v.plans, m), 0
-				if v.receiver.current.Led[placement.Rate] >= busyRate {
+				if busy {
 					v.calmUntil = v.now() + busyMoveGap
 				}
 			}

@@ -22,6 +22,9 @@ const (
 	promiseTime        = 5 * time.Second
 	promiseBytesPerSec = 4 << 20
 
+	// A node with more than this waiting to be applied is catching up, or overloaded, and asks for no leaderships.
+	behindBytes = 256 << 10
+
 	// maxShares keeps beats small on a node that, for a while, follows many.
 	maxShares = 24
 )
@@ -136,6 +139,9 @@ func (r *receiver) consider(o message) message {
 	answer.load = placement.Load{Held: r.current.Held, Led: r.current.Led}
 	bytes := o.weight[placement.Bytes]
 	if (o.role == take || o.role == lead) && !r.open() || o.role == take && !r.hasRoom(bytes, o.yes) {
+		return answer
+	}
+	if o.role == lead && r.cfg.Host.Health().ApplyBacklogBytes > behindBytes {
 		return answer
 	}
 	p := promise{role: o.role, weight: o.weight, until: r.now() + restTime}
