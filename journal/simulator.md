@@ -70,9 +70,9 @@ corrupted a store. Three need a power cut in the middle of a move. Seeds are as 
 The last needs no disk fault or reboot, only one dead leader. Two of these seeds (13477, 20961) passed: we found them by reading
 the slowest recovery of each batch, which is why a batch prints it.
 
-Four failures were the simulator's own. Its client lacked the redirects that the real one gets. It waited for a
+Five failures were the simulator's own. Its client lacked the redirects that the real one gets. It waited for a
 checksum from a process that had died. It took the writes that Pebble's table writer makes on another goroutine for a blocked
-network reader. And it recorded as a customer's answer the `Stale` by which the router tells the Redis port to stop
+network reader. It timed a hold's expiry from before its held-up request had arrived. And it recorded as a customer's answer the `Stale` by which the router tells the Redis port to stop
 asking after a write that the customer was already told is `UNKNOWN`; the history now has what the customer saw.
 
 After the last of these fixes, seeds 100,000 to 119,999 passed. The slowest recovery that needed no operator took 16.9 s.

@@ -163,8 +163,8 @@ func (r *run) inspect() {
 	}
 	r.Require("every request ends", recoveryLimit, idle)
 
-	// The ttl is padded for the drift of clocks, and the leader's may be a slow one.
-	r.Settle(r.Now()+workload.LongestHold*101/100+expiryLimit, r.liveHolds)
+	// A reservation of unknown outcome may still be on its way. Its ttl is padded for the drift of clocks.
+	r.Settle(max(r.Now(), r.Net.LastRequest)+workload.LongestHold*101/100+expiryLimit, r.liveHolds)
 
 	answered, sent := r.load.Answered, r.load.Sent()
 	r.load.ReadAll()

@@ -55,7 +55,9 @@ func (s *streams) Send(node keyspace.NodeID, calls []*command.Call) {
 		x := &exchange{call}
 		s.open[l] = append(s.open[l], x)
 		sent := copyOf(call, func(answer *command.Call) { s.reply(l, x, answer) })
-		l.process.Post(c.Net.Transit()+c.Net.Lag()+c.HoldUp, func() { l.member.Host.Submit([]*command.Call{sent}) })
+		delay := c.Net.Transit() + c.Net.Lag() + c.HoldUp
+		c.Net.LastRequest = max(c.Net.LastRequest, c.Now()+delay)
+		l.process.Post(delay, func() { l.member.Host.Submit([]*command.Call{sent}) })
 		if c.Chance(c.Net.Loss) {
 			s.lose(l, x) // the connection breaks, though the request is on its way
 		}

@@ -28,6 +28,8 @@ type Weather struct {
 // Network joins the nodes of one world.
 type Network struct {
 	Weather
+	// LastRequest is when the last of the requests that have been sent so far will have arrived.
+	LastRequest time.Duration
 
 	world *world.World
 	ports [MaxNodes + 1]*Port
@@ -133,7 +135,11 @@ func (p *Port) Send(to keyspace.NodeID, topic peer.Topic, message []byte) bool {
 	}
 	arrival := &l.arrival[topic.Lane()]
 	*arrival = max(*arrival, w.Now()+n.Transit())
-	w.After(*arrival-w.Now()+n.Lag(), deliver)
+	at := *arrival + n.Lag()
+	if topic == peer.Request {
+		n.LastRequest = max(n.LastRequest, at)
+	}
+	w.After(at-w.Now(), deliver)
 	if topic.Lane() != peer.Forward && w.Chance(n.Repeat) {
 		w.After(w.Spread(n.Delay, n.StraggleFor), deliver)
 	}
