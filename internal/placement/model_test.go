@@ -275,7 +275,7 @@ func TestNodesComeAndGoWithFewCopies(t *testing.T) {
 	} {
 		t.Log(step.name)
 		m.publish(step.change(m.fleet))
-		if _, copies := m.settle(t); copies > 6*share {
+		if _, copies := m.settle(t); copies > 5*share {
 			t.Errorf("%s: %d replicas were copied for the sake of %d", step.name, copies, share)
 		}
 		m.checkEven(t)
