@@ -43,15 +43,16 @@ func TestKeysRunConcurrentlyAndAHotOneInRuns(t *testing.T) {
 func TestNothingOvertakesAnUnknownWrite(t *testing.T) {
 	for _, ending := range []command.Status{command.Done, command.Stale} {
 		f := new(fake)
-		held := f.hold(func(c *command.Call) bool { return c.Commands[0].Value == "doubtful" })
+		held := f.hold(func(c *command.Call) bool { return c.Commands[0].Value == "doubtful" || c.Key == "marker" })
 		c := serve(t, Config{Submitter: f}).dial(t)
 		c.send("SET k doubtful")
 		call := next(t, held)
-		c.send("SET k queued")
+		c.send("SET k queued", "SET marker 1")
+		f.finish(next(t, held)) // so the second write has been read, and waits behind the first
 		call.Token, call.Resent = command.Token{Sender: 1, Serial: 1}, true
 		sent := fmt.Sprint(call.Request)
 		call.Finish(command.Unknown)
-		if got := c.reply() + c.reply(); got != "-UNKNOWN-TRYAGAIN" {
+		if got := c.reply() + c.reply() + c.reply(); got != "-UNKNOWN-TRYAGAINOK" {
 			t.Fatalf("got %s", got)
 		}
 
@@ -68,6 +69,23 @@ func TestNothingOvertakesAnUnknownWrite(t *testing.T) {
 			return c.reply() == "OK"
 		})
 	}
+}
+
+func TestWritesInOneRequestShareItsDoubt(t *testing.T) {
+	f := new(fake)
+	held := f.hold(func(*command.Call) bool { return true })
+	c := serve(t, Config{Submitter: f}).dial(t)
+	c.send("SET k 1")
+	first := next(t, held)
+	c.send("SET k 2", "SET k 3", "SET marker 1")
+	f.finish(next(t, held))
+	f.finish(first)
+	next(t, held).Finish(command.Unknown)
+	c.expect("OK", "-UNKNOWN", "-UNKNOWN", "OK")
+	if again := next(t, held); len(again.Commands) != 2 {
+		t.Errorf("submitted again as %v", again.Request)
+	}
+	c.script("SET k 4 => -TRYAGAIN")
 }
 
 // Whatever order calls finish in, the replies must be those of a server that runs commands one by one.
