@@ -71,7 +71,8 @@ func (r *run) harm(m *cluster.Machine, old *disk.Disk) {
 
 // excuseLostWitness acts as the operator in the one case that needs one. A
 // machine that lost power cannot know that its disk is current until its peers
-// vouch, and one whose disk was harmed may never be able to.
+// vouch, and one whose disk was harmed may never be able to. What that one said
+// before is passed on as testimony, so a replica may be waiting for it through another.
 func (r *run) excuseLostWitness() {
 	const patience = 20 * time.Second
 	if r.harmed == nil || r.Now() < r.calm+patience {

@@ -18,7 +18,7 @@
 //	answers                                 wait for what was sent in the background
 //	split KEY [background] | split-many N   divide a range, or N times
 //	lead n1 [background]                    hand a range's leadership over
-//	change n4 step=add|promote|demote|remove [background] [background]
+//	change n4 step=add|promote|demote|remove [background]
 //	verify | remove-node n1                 as an operator would
 //	reform n1 | stop-waiting n1             what larch recover does, for all of a node's replicas
 //

@@ -225,11 +225,6 @@ func (s *story) change(l line) string {
 		s.Run(10 * time.Millisecond)
 		return ""
 	}
-	if leader, status := s.Leader(s.rangeID(l)); l.HasArg("background") {
-		leader.Do(func(m *engine.Member) { m.Host.Change(status.Range.ID, status.Range.Epoch, change, func(error) {}) })
-		s.Run(50 * time.Millisecond)
-		return ""
-	}
 	s.insist(func() keyspace.RangeID { return s.rangeID(l) },
 		func(m *engine.Member, d *keyspace.Descriptor, done func(error)) {
 			m.Host.Change(d.ID, d.Epoch, change, done)
