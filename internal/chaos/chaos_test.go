@@ -62,9 +62,16 @@ func TestDoctoredClustersFail(t *testing.T) {
 			{Node: 1, Commit: 9, Applied: 9}, {Node: 2, Commit: 9, Applied: applied},
 		}}}
 	}
-	differences := func(got, want []command.Item) error { return newInventory(want).compare(got, 0) }
-	late := newInventory(rows)
-	late.unsettled["a"] = 1
+	differences := func(got, want []command.Item) error { return newInventory(want).compare(got, 0, 0) }
+	unsettled := func() *inventory {
+		v := newInventory(rows)
+		v.unsettled["a"] = &doubt{until: 4, history: []check.Op{
+			{Key: "a", Command: command.Command{Op: command.Set, Value: "x"}, Status: command.Done, Result: command.Result{Found: true}, Return: 1},
+			{Key: "a", Command: command.Command{Op: command.Set, Value: "y"}, Status: command.Unknown, Call: 2, Return: 3},
+		}}
+		return v
+	}
+	late := unsettled()
 	lag := func(ranges []admin.Range) error {
 		return laggards(ranges, map[keyspace.RangeID]uint64{}, func(keyspace.NodeID) bool { return false })
 	}
@@ -76,8 +83,11 @@ func TestDoctoredClustersFail(t *testing.T) {
 		{differences(rows[:1], rows), `"b" is lost`},
 		{differences([]command.Item{a, a, b}, rows), `"a" is there twice`},
 		{differences([]command.Item{a, {Key: "b", Stock: true, N: 4}}, rows), `"b" was 5`},
-		{late.compare([]command.Item{{Key: "a", Value: "y"}, b}, 2), ""},
-		{late.compare(rows, 3), `"a" was 0 "y"`},
+		{late.compare([]command.Item{{Key: "a", Value: "y"}, b}, 5, 6), ""},
+		{late.compare(rows, 7, 8), `"a" was 0 "y"`},
+		{unsettled().compare(rows, 5, 6), ""},
+		{unsettled().compare(rows[1:], 5, 6), string(check.Linearizable)},
+		{unsettled().compare([]command.Item{{Key: "a", Value: "z"}, b}, 5, 6), string(check.Linearizable)},
 		{missingSplits(led(1, 9), []string{"m"}), ""},
 		{missingSplits(led(1, 9), []string{"n"}), `no range starts at "n"`},
 		{lag(led(1, 9)), ""},

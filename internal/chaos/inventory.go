@@ -5,19 +5,38 @@ import (
 	"maps"
 	"time"
 
+	"github.com/larchkv/larch/internal/check"
 	"github.com/larchkv/larch/internal/command"
 )
 
 // inventory is what some keys hold, now that nobody writes to them.
 type inventory struct {
-	rows map[string]command.Item
-	// unsettled says until when a write of unknown outcome may still change a key.
-	// Meanwhile only its history can judge it; after that it is held to what a scan has seen.
-	unsettled map[string]time.Duration
+	rows      map[string]command.Item
+	unsettled map[string]*doubt
+}
+
+// doubt is a key that a write of unknown outcome may still change. Meanwhile each scan
+// must fit the key's history; after that it is held to what a scan has seen.
+type doubt struct {
+	until, window time.Duration
+	history       []check.Op
+}
+
+// see judges what a scan found under a key. A row without a key is none.
+func (d *doubt) see(key string, row command.Item, began, ended time.Duration) error {
+	scan := check.Op{
+		Key: key, Command: command.Command{Op: command.Scan, End: key + "\x00", N: 2},
+		Status: command.Done, Call: began, Return: ended,
+	}
+	if row.Key != "" {
+		scan.Result.Items = []command.Item{row}
+	}
+	d.history = append(d.history, scan)
+	return check.History(d.history, check.Options{IDWindow: d.window}).Err()
 }
 
 func newInventory(rows []command.Item) *inventory {
-	v := &inventory{rows: map[string]command.Item{}, unsettled: map[string]time.Duration{}}
+	v := &inventory{rows: map[string]command.Item{}, unsettled: map[string]*doubt{}}
 	for _, row := range rows {
 		v.rows[row.Key] = row
 	}
@@ -29,9 +48,9 @@ func (v *inventory) add(other *inventory) {
 	maps.Copy(v.unsettled, other.unsettled)
 }
 
-// compare judges a scan that began at some time. It leaves aside what is held,
+// compare judges a scan that ran between two times. It leaves aside what is held,
 // which falls as holds expire, and stock records with nothing in them.
-func (v *inventory) compare(got []command.Item, began time.Duration) error {
+func (v *inventory) compare(got []command.Item, began, ended time.Duration) error {
 	var found []string
 	seen := map[string]command.Item{}
 	for _, row := range got {
@@ -39,6 +58,11 @@ func (v *inventory) compare(got []command.Item, began time.Duration) error {
 			found = append(found, fmt.Sprintf("%q is there twice", row.Key))
 		}
 		seen[row.Key] = row
+	}
+	for key, d := range v.unsettled {
+		if err := d.see(key, seen[key], began, ended); err != nil {
+			found = append(found, err.Error())
+		}
 	}
 	maps.DeleteFunc(seen, func(_ string, row command.Item) bool { return row.Stock && row.N == 0 })
 	v.settle(seen, began)
@@ -59,11 +83,11 @@ func (v *inventory) compare(got []command.Item, began time.Duration) error {
 }
 
 func (v *inventory) settle(seen map[string]command.Item, began time.Duration) {
-	for key, until := range v.unsettled {
+	for key, d := range v.unsettled {
 		if delete(v.rows, key); seen[key].Key != "" {
 			v.rows[key] = seen[key]
 		}
-		if until < began {
+		if d.until < began {
 			delete(v.unsettled, key)
 		}
 	}

@@ -189,7 +189,12 @@ func (r *run) readBack(ctx context.Context, load *traffic.Round) (*inventory, er
 	for key, at := range load.Unsettled() {
 		// A write is taken for one window after it was sent. The second is for its way through the log.
 		if until := at + 2*r.IDWindow; until > began {
-			read.unsettled[key] = until
+			read.unsettled[key] = &doubt{until: until, window: r.IDWindow}
+		}
+	}
+	for _, o := range load.History() {
+		if d := read.unsettled[o.Key]; d != nil && o.Command.Op != command.Scan {
+			d.history = append(d.history, o)
 		}
 	}
 	return read, err
@@ -236,7 +241,7 @@ func (r *run) rescan(ctx context.Context, before string) error {
 	if err := insist(ctx, func() (err error) { got, err = traffic.Scan(ctx, r.clients[0], r.prefix, before, 0); return err }); err != nil {
 		return err
 	}
-	return r.earlier.compare(got, began)
+	return r.earlier.compare(got, began, r.ledger.now())
 }
 
 // scanBack compares a scan, across however many ranges a round's keys now lie in, with what was read key by key.
@@ -246,7 +251,7 @@ func (r *run) scanBack(ctx context.Context, load *traffic.Round, read *inventory
 	if err != nil {
 		return err
 	}
-	return read.compare(got, began)
+	return read.compare(got, began, r.ledger.now())
 }
 
 func (r *run) findSplits(ctx context.Context) error {
