@@ -80,8 +80,9 @@ func (c *startCmd) Run(ctx context.Context) error {
 	cfg := node.Config{
 		Dir: c.Data, Listen: c.Listen, Resp: c.Resp, HTTP: c.HTTP, Advertise: c.Advertise, Join: c.Join,
 		Zone: c.Zone, Certs: c.Certs, Insecure: c.Insecure, MarksDir: c.Marks, Version: version(), Logger: c.logger(),
-		Host: multiraft.DefaultTuning(node.FitProcess(c.Cores, memory), memory), Steward: steward.DefaultTuning(),
+		Steward: steward.DefaultTuning(),
 	}
+	cfg.Host = multiraft.DefaultTuning(node.FitProcess(c.Cores, memory, cfg.Logger), memory)
 	cfg.Host.IDWindow, cfg.Steward.SplitBytes, cfg.Steward.ReplaceAfter = c.IDWindow, int64(c.SplitSize), c.ReplaceAfter
 	if err := tune(&cfg, c.Tune); err != nil {
 		return err

@@ -35,6 +35,7 @@ import (
 type Env struct {
 	Store    *state.Store
 	Cache    *rowcache.Cache
+	Filters  receipts.Budget
 	Runtime  sched.Runtime
 	Observer observe.Observer
 	// Window is the id window that this node would stamp on an entry. It only
@@ -65,7 +66,7 @@ type Machine struct {
 func Open(env *Env, meta state.Meta) (*Machine, error) {
 	m := newMachine(env, meta, env.Cache.NewOwner())
 	seed := env.Runtime.Random()
-	m.holds, m.receipts = holds.New(seed), receipts.Open(env.Store, &m.meta, seed)
+	m.holds, m.receipts = holds.New(seed), receipts.Open(env.Store, &m.meta, &env.Filters, seed)
 	if meta.Range.IsDirectory() {
 		return m, m.announceRecords()
 	}
@@ -83,6 +84,11 @@ func (m *Machine) Meta() *state.Meta { return &m.meta }
 
 // Holds counts the live holds.
 func (m *Machine) Holds() int { return m.holds.Len() }
+
+// Memory returns what the live holds take, and what the filters of ids do.
+func (m *Machine) Memory() (holdBytes, filterBytes int) {
+	return m.holds.Bytes(), m.receipts.FilterBytes()
+}
 
 // Effect is what an entry did beyond the range's rows.
 type Effect struct {

@@ -75,25 +75,26 @@ func (rs *rows) load(key string) (row rules.Row, err error) {
 	}
 	value, ok := rs.unsaved.Find(tag(key), rs.key)
 	if !ok {
-		value, err = rs.stored(d)
-	}
-	if len(value) == 0 || err != nil {
-		return row, err
+		return rs.stored(d)
+	} else if len(value) == 0 {
+		return row, nil
 	}
 	return rules.DecodeRow(value)
 }
 
-// stored reads the value of rs.key from the store.
-func (rs *rows) stored(d *keyspace.Descriptor) (value []byte, err error) {
+// stored reads the row of rs.key from the store.
+func (rs *rows) stored(d *keyspace.Descriptor) (row rules.Row, err error) {
 	if rs.reader == nil {
-		if rs.reader, err = rs.store.NewReader(state.RowBounds(d, d.Span)); err != nil {
-			return nil, err
-		}
+		rs.reader = rs.store.NewReader(state.RowBounds(d, d.Span))
 	}
-	if value, err = rs.reader.Get(rs.key); value == nil && err == nil && rs.ceiling == nil && rs.unsaved.Bytes() == 0 {
+	err = rs.reader.Get(rs.key, func(value []byte) (err error) {
+		row, err = rules.DecodeRow(value)
+		return err
+	})
+	if row.Kind == rules.Missing && err == nil && rs.ceiling == nil && rs.unsaved.Bytes() == 0 {
 		rs.ceiling, err = rs.store.Ceiling(state.RowBounds(d, d.Span))
 	}
-	return value, err
+	return row, err
 }
 
 func (rs *rows) closeReader() {

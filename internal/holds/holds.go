@@ -10,6 +10,7 @@ import (
 	"bytes"
 	"errors"
 	"time"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
@@ -56,6 +57,11 @@ func New(seed uint64) Table { return Table{seed: seed} }
 
 // Len counts the live holds.
 func (t *Table) Len() int { return t.live }
+
+// Bytes is the memory that the table takes.
+func (t *Table) Bytes() int {
+	return cap(t.slots)*int(unsafe.Sizeof(slot{})) + cap(t.names) + 8*len(t.index) + cap(t.queue)*int(unsafe.Sizeof(due{}))
+}
 
 // At returns a hold and its name. Both are valid for as long as ref is.
 func (t *Table) At(ref Ref) (h *Hold, name []byte) {
@@ -161,6 +167,8 @@ func (t *Table) Save(batch *state.Batch) {
 	t.changes.Save(batch, nil)
 	if t.saved = len(t.slots); t.live == 0 {
 		*t = New(t.seed)
+	} else if len(t.index) > 32*t.live {
+		t.rebuild(nil) // a crowd has left
 	}
 }
 

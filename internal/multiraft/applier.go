@@ -32,6 +32,7 @@ type applier struct {
 	read      []confirm.Read
 	saveSet   bool   // an alarm will save the machine
 	announced uint64 // the saved index that the flusher knows of
+	footprint footprint
 
 	// Any goroutine may read these.
 	applied      atomic.Uint64
@@ -110,6 +111,7 @@ func (a *applier) run() {
 	if a.machine != nil && h.failed(a.tidy()) {
 		a.machine = nil
 	}
+	h.memory.account(&a.footprint, a.machine)
 }
 
 func (a *applier) answer(read confirm.Read) error {
@@ -131,7 +133,7 @@ func (a *applier) answer(read confirm.Read) error {
 func (a *applier) apply(w *replica.Work) (err error) {
 	g, h := a.group, a.group.host
 	weight := raftlog.Weight(w.Entries)
-	defer h.applyBacklog.Add(-weight)
+	defer h.memory.applyBacklog.Add(-weight)
 	h.cfg.Observer.Event(observe.ApplyStarting, g.id)
 	entries, proposals := w.Entries, w.Proposals
 	if w.Fetch != nil {
@@ -199,7 +201,7 @@ func (a *applier) showProgress() {
 // gathered anything, and has the next flush report what has been saved.
 func (a *applier) tidy() error {
 	g, h, m := a.group, a.group.host, a.machine
-	if int64(m.UnsavedBytes()) >= h.saveBytes.Load() {
+	if int64(m.UnsavedBytes()) >= h.memory.saveBytes.Load() {
 		if err := m.Save(); err != nil {
 			return err
 		}

@@ -222,7 +222,7 @@ func (g *group) Unfit() bool { return g.host.leaving.Load() || g.host.keeper.sta
 
 // Crowded implements replica.Host.
 func (g *group) Crowded() bool {
-	return g.host.cfg.Store.Log.CachedBytes() > g.host.cfg.MemoryBytes/16
+	return g.host.cfg.Store.Log.CachedBytes() > g.host.cfg.MemoryBytes/entriesShare
 }
 
 // Send implements replica.Host.
@@ -230,7 +230,7 @@ func (g *group) Send(m replica.Message) { g.host.send(&m) }
 
 // Apply implements replica.Host.
 func (g *group) Apply(w *replica.Work) {
-	g.host.applyBacklog.Add(raftlog.Weight(w.Entries))
+	g.host.memory.applyBacklog.Add(raftlog.Weight(w.Entries))
 	if w.Urgent {
 		g.applier.queue(job{work: w})
 	} else {

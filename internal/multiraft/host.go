@@ -112,11 +112,10 @@ type Host struct {
 	early     early
 	admission admission
 	gate      gate
+	memory    memory
 
-	leaders      atomic.Int64
-	applyBacklog atomic.Int64 // bytes of entries in the apply queues
-	saveBytes    atomic.Int64 // SaveBytes, or less if all the ranges together could not have that much
-	leaving      atomic.Bool
+	leaders atomic.Int64
+	leaving atomic.Bool
 
 	// mu guards what follows. Nothing is called back while it is held.
 	mu         sync.RWMutex
@@ -175,7 +174,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 			Window: cfg.IDWindow, TrimEntries: cfg.TrimEntries, Patience: cfg.FollowerPatience,
 		},
 		env: apply.Env{
-			Store: cfg.Store.State, Cache: rowcache.New(cfg.MemoryBytes/4, rt.Random()),
+			Store: cfg.Store.State, Cache: rowcache.New(cfg.MemoryBytes/rowCacheShare, rt.Random()),
 			Runtime: rt, Observer: cfg.Observer, Window: cfg.IDWindow, OnRecords: cfg.OnRecords,
 		},
 		steppers: rt.Pool("step", max(2, cfg.Cores)),
@@ -186,7 +185,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 		admission:  admission{limit: int64(max(4, cfg.Cores)) * admissionBytesPerCore},
 	}
 	h.gate = gate{rt: rt, cores: max(1, cfg.Cores), maxGap: cfg.WriteGap, writes: &h.admission.writes}
-	h.saveBytes.Store(int64(cfg.SaveBytes))
+	h.memory.saveBytes.Store(int64(cfg.SaveBytes))
 	h.flusher.start(h)
 	h.catchUp = catchUp{host: h, line: sched.NewLine(rt.Pool("catch-up", 1)), pacer: sched.Pacer{BytesPerSec: cfg.SnapshotBytesPerSec}}
 	h.confirm = confirm.New(confirm.Config{

@@ -126,7 +126,7 @@ func (k *keeper) watchNeighbours() {
 
 func (k *keeper) round() {
 	k.checkSpace()
-	k.shareMemory()
+	k.host.shareMemory()
 	h, log := k.host, k.host.cfg.Store.Log
 	now, head, budget := h.cfg.Runtime.Now(), log.Head(), h.cfg.LogBytes
 	if k.full.Load() {
@@ -150,14 +150,6 @@ func (k *keeper) round() {
 		k.vacatedAt = flushes
 		k.vacate(head, false)
 	}
-}
-
-// shareMemory divides a thirty-second of the node's memory among the ranges, for their unsaved changes.
-func (k *keeper) shareMemory() {
-	const leastBytes = 4 << 10 // below that, saving costs more than the memory is worth
-	h := k.host
-	share := h.cfg.MemoryBytes / 32 / int64(h.Health().Replicas+1)
-	h.saveBytes.Store(min(int64(h.cfg.SaveBytes), max(share, leastBytes)))
 }
 
 // checkSpace keeps room for what was already promised: the log's next segments, a flush, a compaction.

@@ -79,6 +79,7 @@ func (g *group) launch(flushed, claim bool) {
 	start := replica.Start{Range: m.Meta().Range, Applied: m.Meta().Applied, Due: m.Due(), Log: g.log}
 	cached := m.Cached()
 	g.applier.showProgress()
+	h.memory.account(&g.applier.footprint, m)
 	if flushed {
 		g.durable.Store(start.Applied.Index)
 	} else if g.adopted {

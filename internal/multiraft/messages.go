@@ -63,8 +63,8 @@ func (h *Host) deliver(m *replica.Message) {
 func (h *Host) swamped(g *group) bool {
 	log := h.cfg.Store.Log
 	// Only a range that is far behind with applying can keep the log from being trimmed to its budget.
-	hoarding := h.keeper.overgrown.Load() && g.log.Pin() <= log.Tail() && g.applier.busy()
-	return hoarding || log.BacklogBytes() > maxLogBacklogBytes || h.keeper.brimming.Load()
+	hoarding := h.keeper.overgrown.Load() && g.log.Pin() <= log.Tail()
+	return (hoarding || h.backlogged()) && g.applier.busy() || log.BacklogBytes() > maxLogBacklogBytes || h.keeper.brimming.Load()
 }
 
 func (a *applier) busy() bool {

@@ -77,7 +77,7 @@ func (h *Host) Health() Health {
 		Replicas: replicas, Leaders: int(h.leaders.Load()),
 		LogBytes: h.cfg.Store.Log.Bytes(), StateBytes: k.stateBytes.Load(),
 		DiskFreeBytes: k.freeBytes.Load(), DiskBytes: k.diskBytes.Load(),
-		ApplyBacklogBytes: h.applyBacklog.Load(), SnapshotsIn: h.snapshots.Receiving(),
+		ApplyBacklogBytes: h.memory.applyBacklog.Load(), SnapshotsIn: h.snapshots.Receiving(),
 		Reads: a.reads.Load(), Writes: a.writes.Load(),
 	}
 }

@@ -100,6 +100,9 @@ func (h *Host) accept(g *group, c *command.Call) bool {
 		g.redirect(c)
 	} else if c.Writes() && h.keeper.full.Load() && !c.System() {
 		h.turnAway(c, command.DiskFull)
+	} else if h.wantsRoom(c) {
+		c.Reason = "the node has as many live holds as its memory allows"
+		h.turnAway(c, command.Overloaded)
 	} else {
 		return true
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"log/slog"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -20,6 +21,8 @@ const (
 	maxGCPercent = 1500
 	// goSharePercent of the budget is the Go runtime's. A quarter is the row cache's; the rest is for the binary and for overshoot.
 	goSharePercent = 65
+	// leastRoomPercent of the live heap is what the runtime needs to collect at a tolerable cost.
+	leastRoomPercent = 140
 )
 
 // MachineMemory returns the memory of this machine, or of its container if that is less.
@@ -33,7 +36,7 @@ func MachineMemory() int64 {
 
 // FitProcess confines the Go runtime to a node's budget, and returns its number
 // of cores. Zero cores means all. GOGC and GOMEMLIMIT, if set, have the last word.
-func FitProcess(cores int, memoryBytes int64) int {
+func FitProcess(cores int, memoryBytes int64, logger *slog.Logger) int {
 	if cores > 0 {
 		runtime.GOMAXPROCS(cores)
 	}
@@ -44,6 +47,7 @@ func FitProcess(cores int, memoryBytes int64) int {
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(heapBytes)
+		go relieveCollector(heapBytes, logger)
 	}
 	return runtime.GOMAXPROCS(0)
 }
@@ -60,6 +64,25 @@ func paceCollector(limitBytes int64) {
 		if wanted > percent*9/8 || wanted < percent*15/16 { // setting it stops the world
 			percent = wanted
 			debug.SetGCPercent(int(percent))
+		}
+	}
+}
+
+// relieveCollector lifts the heap's limit while too much is live to keep to it.
+// The collector would otherwise run without a pause and free nothing, and a node
+// that is starved like that falls behind, which takes more memory still.
+func relieveCollector(limitBytes int64, logger *slog.Logger) {
+	live := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for limit := limitBytes; ; time.Sleep(time.Second) {
+		runtimemetrics.Read(live)
+		liveBytes := int64(live[0].Value.Uint64())
+		wanted := max(limitBytes, liveBytes*leastRoomPercent/100)
+		if wanted > limitBytes && limit == limitBytes {
+			logger.Warn("this node holds more than its memory allows for; give it more --memory, or fewer ranges", "live_mib", liveBytes>>20)
+		}
+		if wanted != limit {
+			limit = wanted
+			debug.SetMemoryLimit(limit)
 		}
 	}
 }

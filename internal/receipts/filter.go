@@ -3,7 +3,32 @@ package receipts
 import (
 	"math/bits"
 	"slices"
+	"sync/atomic"
 )
+
+// Budget is the memory that a node's filters may still take. The zero Budget has no limit.
+//
+// A filter that cannot have more is dropped, and its look-ups go to the store
+// until its generation is over. So ids are never forgotten for want of memory:
+// a node that has too many for it gets slower.
+type Budget struct {
+	limited atomic.Bool
+	left    atomic.Int64
+}
+
+// Set says how much is left. Nothing is given back in between, so it should be called often.
+func (b *Budget) Set(bytes int64) {
+	b.left.Store(bytes)
+	b.limited.Store(true)
+}
+
+func (b *Budget) take(bytes int64) bool {
+	if b.limited.Load() && b.left.Load() < bytes {
+		return false
+	}
+	b.left.Add(-bytes)
+	return true
+}
 
 // filter is a Bloom filter that grows by adding parts. It answers for one
 // generation of one range, so it is dropped whole when that is forgotten.
@@ -12,6 +37,9 @@ type filter struct {
 	room  int // how many more names the last part can take
 	added int
 	first int // the capacity of the next part, if it is the first of this range's own
+
+	bytes   int  // of its parts; those that it shares count half
+	dropped bool // it knows nothing, and never will
 }
 
 const (
@@ -27,16 +55,29 @@ func probe(part []uint64, hash uint64) (word *uint64, mask uint64) {
 	return &part[i], mask
 }
 
-func (f *filter) add(hash uint64) {
-	if f.room == 0 {
-		f.room = max(minNames, f.first, 2*f.added)
-		f.parts = append(f.parts, make([]uint64, f.room*bitsPerName/64))
+func (f *filter) add(hash uint64, budget *Budget) {
+	if f.room == 0 && !f.dropped {
+		f.grow(budget)
+	}
+	if f.added++; f.dropped {
+		return
 	}
 	word, mask := probe(f.parts[len(f.parts)-1], hash)
 	*word |= mask
 	f.room--
-	f.added++
 }
+
+func (f *filter) grow(budget *Budget) {
+	f.room = max(minNames, f.first, 2*f.added)
+	words := f.room * bitsPerName / 64
+	if !budget.take(int64(8 * words)) {
+		f.drop()
+		return
+	}
+	f.parts, f.bytes = append(f.parts, make([]uint64, words)), f.bytes+8*words
+}
+
+func (f *filter) drop() { *f = filter{dropped: true, added: f.added} }
 
 func (f *filter) mayHold(hash uint64) bool {
 	for _, part := range f.parts {
@@ -44,7 +85,7 @@ func (f *filter) mayHold(hash uint64) bool {
 			return true
 		}
 	}
-	return false
+	return f.dropped
 }
 
 // successor returns an empty filter for the next generation, which will likely be as busy.
@@ -54,6 +95,6 @@ func (f *filter) successor() filter { return filter{first: f.added + f.added/4} 
 // read the parts that they have in common, so the split copies nothing.
 func (f *filter) share() filter {
 	f.parts = slices.Clip(f.parts)
-	f.room, f.first, f.added = 0, f.added/2, 0
+	f.room, f.first, f.added, f.bytes = 0, f.added/2, 0, f.bytes/2
 	return *f
 }

@@ -27,6 +27,7 @@ import (
 type Book struct {
 	store   *state.Store
 	meta    *state.Meta
+	budget  *Budget
 	seed    uint64
 	shelves [state.Shelves]shelf
 
@@ -52,8 +53,8 @@ func (s *shelf) filter(name string) *filter {
 }
 
 // Open returns the book of the range whose Meta is at meta.
-func Open(store *state.Store, meta *state.Meta, seed uint64) *Book {
-	return &Book{store: store, meta: meta, seed: seed}
+func Open(store *state.Store, meta *state.Meta, budget *Budget, seed uint64) *Book {
+	return &Book{store: store, meta: meta, budget: budget, seed: seed}
 }
 
 // Tolerance is how far into the future a request may be dated.
@@ -109,7 +110,7 @@ func (b *Book) File(name, payload []byte, window time.Duration) {
 	b.key = state.ReceiptKey(b.key[:0], g.Shelf, wire.View(name))
 	b.value = append(wire.Uint(b.value[:0], uint64(age)), payload...)
 	b.unsaved.Put(uint32(hash), b.key, b.value)
-	b.shelves[g.Shelf].filter(wire.View(name)).add(hash)
+	b.shelves[g.Shelf].filter(wire.View(name)).add(hash, b.budget)
 }
 
 // current returns the generation that takes new receipts. Each does so for half
@@ -146,7 +147,23 @@ func (b *Book) Forget(window time.Duration) bool {
 		b.shelves[gone] = shelf{}
 		b.meta.Generations = slices.Delete(b.meta.Generations, 0, 1)
 	}
+	// In its second window a generation is seen only by requests that were held up, and they can go to the store.
+	for _, g := range b.meta.Generations {
+		if b.meta.Clock <= g.Last+lifetime(window)+window/4 {
+			break
+		}
+		b.shelves[g.Shelf].ids.drop()
+		b.shelves[g.Shelf].tokens.drop()
+	}
 	return len(b.cleared) > 0
+}
+
+// FilterBytes is the memory that the book's filters take.
+func (b *Book) FilterBytes() (bytes int) {
+	for _, g := range b.meta.Generations {
+		bytes += b.shelves[g.Shelf].ids.bytes + b.shelves[g.Shelf].tokens.bytes
+	}
+	return bytes
 }
 
 // UnsavedBytes is the size of what Save would write.
@@ -178,7 +195,7 @@ func (b *Book) Warm(names int, window time.Duration) error {
 				return false
 			}
 			name := state.NameOfReceipt(key)
-			s.filter(name).add(xxh3.HashStringSeed(name, b.seed))
+			s.filter(name).add(xxh3.HashStringSeed(name, b.seed), b.budget)
 			return true
 		})
 		if names < 0 || err != nil {
@@ -191,7 +208,7 @@ func (b *Book) Warm(names int, window time.Duration) error {
 
 // Split returns the book of the child whose Meta is at meta. The book must just have been saved.
 func (b *Book) Split(meta *state.Meta) *Book {
-	child := Open(b.store, meta, b.seed)
+	child := Open(b.store, meta, b.budget, b.seed)
 	for i := range b.shelves {
 		child.shelves[i] = b.shelves[i]
 		child.shelves[i].ids, child.shelves[i].tokens = b.shelves[i].ids.share(), b.shelves[i].tokens.share()

@@ -37,10 +37,13 @@ type Config struct {
 
 // Store is the state of all of a node's replicas.
 type Store struct {
-	cfg      Config
-	db       *pebble.DB
-	options  *pebble.Options
-	borrowed borrowed
+	cfg     Config
+	db      *pebble.DB
+	options *pebble.Options
+
+	views   borrowed[*View]
+	readers borrowed[*Reader]
+	flushed atomic.Bool // since the last recall
 }
 
 // Damaged reports whether err means that the store's files cannot be trusted.
@@ -53,15 +56,17 @@ func Open(cfg Config) (*Store, error) {
 	if err := errors.Join(cfg.FS.RemoveAll(cfg.StagingDir), cfg.FS.MkdirAll(cfg.StagingDir, 0o750)); err != nil {
 		return nil, err
 	}
-	options := newOptions(cfg)
-	db, err := pebble.Open(cfg.Dir, options)
+	s := &Store{cfg: cfg, options: newOptions(cfg)}
+	s.options.EventListener.FlushEnd = func(pebble.FlushInfo) { s.flushed.Store(true) }
+	db, err := pebble.Open(cfg.Dir, s.options)
 	if err != nil {
 		return nil, err
 	}
 	if err := checkSequence(db); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
-	return &Store{cfg: cfg, db: db, options: options}, nil
+	s.db = db
+	return s, nil
 }
 
 // checkSequence catches the one kind of damage to its manifest that Pebble
@@ -160,7 +165,8 @@ func (s *Store) Bytes() int64 { return int64(s.db.Metrics().DiskSpaceUsage()) }
 
 // Close closes the store without flushing it.
 func (s *Store) Close() error {
-	s.borrowed.closeAll()
+	s.views.closeAll()
+	s.readers.closeAll()
 	return s.db.Close()
 }
 
@@ -290,6 +296,7 @@ func (b *Batch) Clear(bounds Bounds) {
 
 // Commit makes the batch visible. It is durable after the next Flush.
 func (b *Batch) Commit() error {
+	b.store.recall()
 	if b.err == nil {
 		b.err = b.batch.Commit(pebble.NoSync)
 	}

@@ -26,7 +26,7 @@ type View struct {
 // View captures a range as last saved.
 func (s *Store) View(id keyspace.RangeID) (*View, error) {
 	v := &View{store: s, snapshot: s.db.NewSnapshot()}
-	s.borrowed.add(v)
+	s.views.add(v, unlimited)
 
 	value, closer, err := v.snapshot.Get(rangeKey(metaPrefix, id))
 	if err == nil {
@@ -44,7 +44,7 @@ func (s *Store) View(id keyspace.RangeID) (*View, error) {
 
 // Close releases the view.
 func (v *View) Close() {
-	v.store.borrowed.remove(v)
+	v.store.views.remove(v)
 	_ = v.snapshot.Close() // it cannot fail
 }
 
