@@ -71,11 +71,11 @@ func (s *stream) run(addr string) error {
 		return err
 	}
 	defer conn.Close()
-	var helpers sync.WaitGroup
-	defer helpers.Wait()
+	var running sync.WaitGroup
+	defer running.Wait()
 	ctx, cancel := context.WithCancel(s.client.withToken(s.client.ctx))
 	defer cancel()
-	helpers.Go(func() {
+	running.Go(func() {
 		s.watch(ctx)
 		cancel()
 	})
@@ -94,7 +94,7 @@ func (s *stream) run(addr string) error {
 		}
 		if !s.greeted {
 			s.greeted = true
-			helpers.Go(func() { s.write(ctx, batch) })
+			running.Go(func() { s.write(ctx, batch) })
 		}
 	}
 }

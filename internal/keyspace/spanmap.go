@@ -67,6 +67,3 @@ func (m *Map[V]) Clear(s Span) {
 		}
 	}
 }
-
-// Len counts the entries.
-func (m *Map[V]) Len() int { return m.byStart.Len() }

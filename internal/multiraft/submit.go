@@ -88,7 +88,7 @@ func (h *Host) locate(calls []*command.Call, groups []*group) {
 	}
 }
 
-// accept finishes a call that has no business with g, and reports whether it has.
+// accept reports whether a call has business with g. If not, it finishes the call.
 func (h *Host) accept(g *group, c *command.Call) bool {
 	if err := c.Validate(); err != nil {
 		c.Reason = err.Error()

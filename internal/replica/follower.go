@@ -72,7 +72,7 @@ func (r *Replica) becomes(role raft.StateType, leader keyspace.ReplicaID, append
 	if leader != 0 && leader != r.leader {
 		r.leaderBoot, r.trustUntil = 0, r.now+silenceLimit
 	}
-	r.role, r.leader = role, leader
+	r.leader = leader
 	if role != raft.StateLeader && r.leadership != nil {
 		r.leadership, r.deposedAt = nil, r.now
 	} else if role == raft.StateLeader && r.leadership == nil {

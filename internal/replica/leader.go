@@ -165,7 +165,7 @@ func (r *Replica) sendAppend(m *pb.Message) {
 	}
 }
 
-// CaughtUp reports that the host is sending what CatchUp was given, or has given up.
+// CaughtUp reports that the host is sending what CatchUp was given.
 func (r *Replica) CaughtUp(to keyspace.ReplicaID) {
 	if f := r.follower(to); f != nil && f.fetching {
 		f.fetching, f.awaitUntil = false, r.now+catchUpTimeout

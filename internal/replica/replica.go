@@ -96,7 +96,6 @@ type Replica struct {
 	born    time.Duration
 	stirred bool // raft may have a Ready
 
-	role      raft.StateType
 	leader    keyspace.ReplicaID
 	strangers []keyspace.Member // who have written to us, but are not in desc yet
 

@@ -28,7 +28,6 @@ type Status struct {
 // Follower is a leader's view of another member.
 type Follower struct {
 	Node    keyspace.NodeID
-	Match   uint64
 	Current bool          // it is keeping up through the log
 	Silent  time.Duration // for how long it has left the leader's messages unanswered
 	// Lost means that this replica will never work again: its disk was replaced,
@@ -56,7 +55,7 @@ func (r *Replica) Status() Status {
 	s.Leading = r.quorate
 	for i := range r.followers {
 		f := &r.followers[i]
-		view := Follower{Node: f.Node, Match: f.match, Current: r.current(f), Lost: f.lost}
+		view := Follower{Node: f.Node, Current: r.current(f), Lost: f.lost}
 		if f.silentSince != 0 && !r.sending[f.Replica] {
 			view.Silent = r.Runtime.Now() - f.silentSince
 		}

@@ -35,9 +35,6 @@ func (p *Pool) Stall() (release func()) {
 	}
 }
 
-// Queued counts the tasks that no worker has taken.
-func (p *Pool) Queued() int { return len(p.queue) }
-
 func (p *Pool) dispatch() {
 	w := p.process.world
 	for p.stalls == 0 && p.free > 0 && len(p.queue) > 0 {
