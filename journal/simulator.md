@@ -1,6 +1,6 @@
 # The simulator
 
-The failures that the brief names need three or four unlikely things at once. Real processes meet them rarely and
+The [failures that bite at scale](../docs/prior-art.md#the-three-that-bite-at-scale) need three or four unlikely things at once. Real processes meet them rarely and
 never twice. [docs/simulator.md](../docs/simulator.md) says how to use what we built; this says why it is so, and
 what it found.
 
@@ -9,7 +9,7 @@ what it found.
 **Coroutines for tasks.** A scheduler that only orders whole tasks cannot hold a split between its batch and its
 publication, or cut the power during a sync. Each task therefore runs on a reused `iter.Pull` coroutine, and may be held
 at the events where it has no lock. Timers and network readers run on the bare thread, which gives a check for
-free: one that touches the disk fails the seed. That is the brief's second failure, tested in every run.
+free: one that touches the disk fails the seed. That is the second of those failures, tested in every run.
 
 **A killed process runs on.** Go cannot stop a function, and a panic would leave locks held, some of them Pebble's.
 So a kill copies the disk as it is at that instruction, and closes the process's every way out. Its tasks finish
