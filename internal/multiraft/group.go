@@ -48,6 +48,7 @@ type group struct {
 	// stepping is held while the group is stepped, and guards the rest.
 	stepping sync.Mutex
 	replica  *replica.Replica // nil while the state is being replaced or erased
+	stopped  *replica.Replica // the last one, meanwhile
 	cached   apply.Cached
 	spare    inbox
 	alarmAt  time.Duration

@@ -94,6 +94,7 @@ func (g *group) launch(flushed, claim bool) {
 			h.cfg.Logger.Warn("a replica's state is older than its log; it will need a snapshot", "range", g.id)
 			g.erase(false)
 		default:
+			start.After, g.stopped = g.stopped, nil
 			g.cached, g.replica = cached, replica.New(&h.settings, g, start)
 			if claim {
 				g.replica.Claim()
@@ -109,7 +110,7 @@ func (g *group) launch(flushed, claim bool) {
 func (g *group) stop() bool {
 	r := g.replica
 	if r != nil {
-		g.replica = nil
+		g.replica, g.stopped = nil, r
 		r.Stop()
 	}
 	return r != nil

@@ -187,12 +187,7 @@ func (r *Replica) Applied(w *Work) {
 	}
 	r.step(w.ack)
 	r.concludeOrders(w.Refused)
-	if r.vouched != nil && r.applied.Term > r.vouched.term {
-		// Whatever we may have forgotten was committed before this entry, or never will be.
-		r.vouched, r.log.Doubt = nil, raftlog.Trusted
-		r.drain()
-		r.log.Append(nil, raftlog.WaiterFunc(func() {}))
-	}
+	r.dispelDoubt()
 }
 
 // adopt takes on a descriptor that has been applied.

@@ -130,6 +130,7 @@ type Start struct {
 	Applied raftlog.EntryID
 	Due     time.Duration
 	Log     *raftlog.Range // its base must not be beyond Applied
+	After   *Replica       // the one that was stopped to replace the state, if any
 }
 
 // New starts a replica, first making its log agree with its state.
@@ -161,7 +162,10 @@ func New(settings *Settings, host Host, s Start) *Replica {
 	}
 	r.stirred = true
 	r.awaitLeader()
-	if r.log.Doubt != raftlog.Trusted {
+	if s.After != nil && s.After.vouched != nil {
+		r.vouched = s.After.vouched // a snapshot forgets nothing
+		r.dispelDoubt()
+	} else if r.log.Doubt != raftlog.Trusted {
 		r.inquire()
 	}
 	return r

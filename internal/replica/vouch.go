@@ -186,6 +186,16 @@ func (r *Replica) StopWaiting() {
 	r.event(observe.ReplicaVouched)
 }
 
+// dispelDoubt trusts the log again once an entry of a later term has been applied.
+// Whatever we may have forgotten was committed before that entry, or never will be.
+func (r *Replica) dispelDoubt() {
+	if r.vouched != nil && r.applied.Term > r.vouched.term {
+		r.vouched, r.log.Doubt = nil, raftlog.Trusted
+		r.drain()
+		r.log.Append(nil, raftlog.WaiterFunc(func() {}))
+	}
+}
+
 // mayVoteFor reports whether a log that ends at end holds all that we may have acknowledged.
 func (r *Replica) mayVoteFor(end raftlog.EntryID) bool {
 	return r.vouched == nil || !end.Before(r.vouched.end)
