@@ -10,7 +10,7 @@ import (
 
 const (
 	// gapPerWrite is how long the gate stays shut for each write a second that a core is offered.
-	gapPerWrite = 600 * time.Nanosecond
+	gapPerWrite = 300 * time.Nanosecond
 	// minGap is the shortest wait that a timer can keep to.
 	minGap = 500 * time.Microsecond
 	// ratePeriod is the time over which the gate measures the rate.

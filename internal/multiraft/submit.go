@@ -139,7 +139,9 @@ func (g *group) dispatch(c *command.Call) (read confirm.Read, answered bool) {
 		g.gathered = append(g.gathered, c)
 		first := len(g.gathered) == 1
 		g.mu.Unlock()
-		if first {
+		if len(c.Commands) > 1 {
+			g.letIn() // these have gathered already, behind another request, and more are waiting for them
+		} else if first {
 			g.host.gate.hold(g)
 		}
 	}
