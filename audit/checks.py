@@ -1,0 +1,303 @@
+"""Judges a record against each promise."""
+
+import bisect
+import collections
+import math
+from dataclasses import dataclass, field
+
+from cluster import ID_WINDOW
+from model import READS, GaveUp, Op, Search, Stock, Value, name_in
+from resp import Status
+from workload import is_stock, kind_of
+
+# Each check's name, and the fewest cases that a whole run must have given it.
+CHECKS = {
+    "linearizable": 30_000,     # definite answers
+    "durable": 1_000,           # written keys that were read back after the last fault
+    "first-answer": 1_000,      # repeats
+    "conserved": 300,           # keys whose sum was checked
+    "one-ending": 1_000,        # holds whose ending was reported
+    "never-early": 200,         # holds that outlived their ttl, or were looked at during it
+    "expires-in-2s": 30,        # holds on a healthy cluster
+    "pipeline-order": 5_000,    # commands sent behind an unanswered one on the same key
+    "tryagain": 200,            # writes refused with TRYAGAIN
+    "held-up": 20,              # writes that lay in a paused node for longer than the id window
+    "range": 1_000,             # scans
+    "tiling": 15,               # lists of ranges
+    "splits": 100,              # acknowledged splits
+    "checksums": 15,            # runs of larch verify
+    "catch-up": 15,             # recoveries
+    "majority-serves": 4,       # long faults of a minority
+    "old-disk-waits": 30,       # commands that had to be refused
+    "replies": 30_000,          # replies whose shape and code were checked
+    "contract": 150,            # scripted commands
+    "command-line": 30,         # facts about verbs and their JSON
+    "access": 10,               # facts about tokens
+    "no-crash": 10,             # nodes
+    "snapshots": 20,            # snapshots installed: not a promise, but the run must have had them
+    "ran": 5,                   # scenarios that came to their end, under load where they should be
+}
+PROBE = "\0probe"  # Ends the keys that are written only to see that a range works.
+REFUSALS = {
+    "STOCK.ADD": ("INSUFFICIENT", "CONFLICT"),
+    "STOCK.SET": ("INSUFFICIENT", "MISMATCH", "CONFLICT"),
+    "STOCK.RESERVE": ("INSUFFICIENT", "RELEASED", "CONFLICT"),
+    "STOCK.COMMIT": ("EXPIRED", "RELEASED", "NOHOLD"),
+    "STOCK.RELEASE": ("COMMITTED",),
+}
+
+
+@dataclass
+class Record:
+    calls: list = field(default_factory=list)
+    faults_ended: float = math.inf
+    recoveries: list = field(default_factory=list)  # (fault, seconds taken, seconds allowed)
+    listings: list = field(default_factory=list)    # (output of larch ranges, the splits acknowledged before it)
+    verifications: list = field(default_factory=list)  # (exit status, output) of larch verify
+    outages: list = field(default_factory=list)     # (fault, from, until) of a minority
+    forbidden: list = field(default_factory=list)   # calls that no node present could rightly answer
+    held_up: list = field(default_factory=list)     # calls sent to a node that stayed paused beyond the id window
+    expiries: list = field(default_factory=list)    # (a key's only RESERVE, a later STOCK.GET) on a healthy cluster
+
+
+class Verdicts:
+    def __init__(self):
+        self.cases = collections.Counter()
+        self.violations = collections.defaultdict(list)
+        self.slowest_recovery = 0
+
+    def expect(self, check, holds, *evidence):
+        self.cases[check] += 1
+        if not holds:
+            self.fail(check, *evidence)
+
+    def fail(self, check, *evidence):
+        self.violations[check].append(" ".join(map(str, evidence)))
+
+    def add(self, scenario, other):
+        self.cases.update(other.cases)
+        for check, violations in other.violations.items():
+            self.violations[check] += [f"{scenario}: {violation}" for violation in violations]
+
+    def outcome(self, check):
+        if self.violations.get(check):
+            return "VIOLATED"
+        return "kept" if self.cases[check] >= CHECKS[check] else "TOO FEW"
+
+
+def judge(record, verdicts):
+    calls = [call for call in record.calls if check_reply(call, verdicts)]
+    for key, ops in histories(calls, verdicts).items():
+        check_order(key, ops, record.faults_ended, verdicts)
+        check_sum(key, ops, record.faults_ended, verdicts)
+        if is_stock(key):
+            check_names(key, ops, verdicts)
+    check_expiries(record, verdicts)
+    check_cluster(record, verdicts)
+
+
+def check_reply(call, verdicts):
+    verb, code = call.command[0], call.code
+    if call.answered is None:
+        return True
+    if code == "STALE":
+        verdicts.expect("replies", call.answered - call.sent >= ID_WINDOW, "STALE within the id window:", call)
+        return True
+    good = code in ("TRYAGAIN", "UNKNOWN", *REFUSALS.get(verb, ())) if code else well_formed(call)
+    verdicts.expect("replies", good, call)
+    return good
+
+
+def well_formed(call):
+    verb, reply = call.command[0], call.reply
+    if verb in ("SET", "STOCK.SET", "STOCK.COMMIT", "STOCK.RELEASE"):
+        return type(reply) is Status and reply == "OK" or verb == "SET" and reply is None
+    if verb == "GET":
+        return reply is None or type(reply) is str
+    if verb == "STOCK.GET":
+        return types(reply) == [int, int] and 0 <= reply[1] <= reply[0]
+    if verb == "MGET":
+        return type(reply) is list and len(reply) == len(call.command) - 1
+    if verb == "STOCK.HOLDS":
+        return type(reply) is list and all(types(hold) == [str, int, int] and hold[2] >= 0 for hold in reply)
+    if verb == "RANGE":
+        return type(reply) is list and all(types(pair) in ([str, str], [str, list]) for pair in reply)
+    return type(reply) is int
+
+
+def types(reply):
+    return [type(item) for item in reply] if type(reply) is list else None
+
+
+def histories(calls, verdicts):
+    """Sorts the calls out by key."""
+    by_key = collections.defaultdict(list)
+    for call in calls:
+        verb, key, *arguments = call.command
+        if verb == "MGET" and call.definite:
+            for key, value in zip(call.command[1:], call.reply):
+                by_key[key].append(Op("GET", (), value, call))
+        elif verb == "STOCK.HOLDS" and call.definite:
+            by_key[key].append(Op(verb, (), [hold[:2] for hold in call.reply], call))
+        elif verb not in ("MGET", "RANGE"):
+            by_key[key].append(Op(verb, tuple(arguments), call.answer, call))
+    keys = sorted(by_key)
+    for call in calls:
+        if call.command[0] == "RANGE" and call.definite:
+            for key, op in scanned(call, keys, verdicts):
+                by_key[key].append(op)
+    return by_key
+
+
+def scanned(call, keys, verdicts):
+    """Checks a scan's form, and yields a read of every key that it passed, whether it listed it or not."""
+    _, start, end, *limit = call.command
+    limit = int(limit[1]) if limit else math.inf
+    listed, values = [key for key, _ in call.reply], dict(call.reply)
+    orderly = listed == sorted(values) and len(listed) <= limit and all(start <= key < end for key in listed)
+    if len(listed) == limit:
+        end = listed[-1] + "\0"
+    passed = keys[bisect.bisect_left(keys, start):bisect.bisect_left(keys, end)]
+    invented = {key for key in values if not key.endswith(PROBE)}.difference(passed)
+    verdicts.expect("range", orderly and not invented, call)
+    for key in passed:
+        verb, missing = ("STOCK.GET", [0, 0]) if is_stock(key) else ("GET", None)
+        yield key, Op(verb, (), values.get(key, missing), call)
+
+
+def check_order(key, ops, faults_ended, verdicts):
+    """One search holds the key to several promises. If it fails, the one whose removal helps gets the blame."""
+    count_cases(ops, faults_ended, verdicts.cases)
+    model = Stock() if is_stock(key) else Value()
+    try:
+        if Search(model, ops).succeeds():
+            return
+    except GaveUp:
+        verdicts.fail("linearizable", key, "is undecided: the search gave up")
+        return
+    suspects = {
+        "pipeline-order": Search(model, ops, pipelines=False),
+        "never-early": Search(model, ops, ttls=False),
+        "tryagain": Search(model, ops, refusals=False),
+        "range": Search(model, [op for op in ops if op.call.command[0] != "RANGE"]),
+        "durable": Search(model, [op for op in ops if op.call.sent < faults_ended]),
+    }
+    for check, search in suspects.items():
+        try:
+            if search.succeeds():
+                verdicts.fail(check, "no order explains", key)
+                return
+        except GaveUp:
+            pass
+    verdicts.fail("linearizable", "no order explains", key)
+
+
+def count_cases(ops, faults_ended, cases):
+    previous = {}
+    for op in ops:
+        call = op.call
+        if call.command[0] != "RANGE":
+            cases["linearizable"] += call.definite
+            cases["tryagain"] += call.code == "TRYAGAIN" and op.verb not in READS
+            cases["pipeline-order"] += call.definite and previous.get(call.connection, 0) > call.sent
+            previous[call.connection] = call.answered or math.inf
+    cases["never-early"] += len({name_in(op) for op in ops if op.answer == "EXPIRED"})
+    written = any(op.verb not in READS and not op.call.code and op.call.answered < faults_ended for op in ops)
+    cases["durable"] += written and last_read(ops, faults_ended) is not None
+
+
+def last_read(ops, faults_ended):
+    reads = [op for op in ops if op.verb in ("GET", "STOCK.GET") and op.call.definite and op.call.sent > faults_ended]
+    return max(reads, key=lambda op: op.call.sent, default=None)
+
+
+def check_sum(key, ops, faults_ended, verdicts):
+    """The last count is the sum of what was acknowledged, and of some of what is in doubt. It needs no search."""
+    read = last_read(ops, faults_ended)
+    if kind_of(key) not in ("ledger", "counter") or not read:
+        return
+    totals = {0}
+    for amounts in possible_changes(ops):
+        totals = {total + amount for total in totals for amount in amounts}
+    count = read.answer[0] if is_stock(key) else int(read.answer or 0)
+    verdicts.expect("conserved", count in totals, key, "ended at", count, "and not one of", sorted(totals)[:8])
+
+
+def possible_changes(ops):
+    """Yields, for each command however often it was sent, the amounts by which it may have changed the count."""
+    copies = collections.defaultdict(list)
+    for op in ops:
+        if op.verb in ("INCR", "DECR", "INCRBY", "DECRBY"):
+            copies["INCR", op].append(op)
+        elif op.verb in ("STOCK.ADD", "STOCK.RESERVE", "STOCK.COMMIT"):
+            copies[op.verb, name_in(op)].append(op)
+    for (verb, name), sent in copies.items():
+        applied, certain = perhaps_applied(sent)
+        if verb == "INCR":
+            amounts = {Value().step(None, op)[1] for op in applied}
+        elif verb == "STOCK.ADD":
+            amounts = {int(op.arguments[0]) for op in applied}
+        elif verb == "STOCK.COMMIT" and applied:
+            amounts = {-int(op.arguments[1]) for op in perhaps_applied(copies.get(("STOCK.RESERVE", name), []))[0]}
+        else:
+            continue
+        yield amounts if certain else amounts | {0}
+
+
+def perhaps_applied(copies):
+    acknowledged = [op for op in copies if not op.call.code]
+    return acknowledged or [op for op in copies if op.call.in_doubt], bool(acknowledged)
+
+
+def check_names(key, ops, verdicts):
+    firsts, endings = {}, collections.defaultdict(set)
+    for op in ops:
+        if not op.call.definite or op.verb in READS:
+            continue
+        if op.verb == "STOCK.COMMIT" and op.answer != "NOHOLD":
+            endings[name_in(op)].add("COMMITTED" if op.answer == "OK" else op.answer)
+        elif op.verb == "STOCK.RELEASE":
+            endings[name_in(op)].add("GIVEN UP" if op.answer == "OK" else op.answer)
+        elif op.verb != "STOCK.COMMIT" and op.answer != "CONFLICT":
+            first = firsts.setdefault(name_in(op), op)
+            if first is not op:
+                same = first.answer == op.answer and (first.arguments == op.arguments or op.answer == "RELEASED")
+                verdicts.expect("first-answer", same, first.call, "but", op.call)
+    for hold, told in endings.items():
+        single = told == {"COMMITTED"} or "COMMITTED" not in told and len(told - {"GIVEN UP"}) <= 1
+        verdicts.expect("one-ending", single, key, hold, "ended as", sorted(told))
+
+
+def check_expiries(record, verdicts):
+    for reserve, read in record.expiries:
+        if reserve.code or read.code:
+            continue
+        quantity, ttl = int(reserve.command[3]), int(reserve.command[4]) / 1000
+        if read.answered < reserve.sent + ttl:
+            verdicts.expect("never-early", read.reply[1] == quantity, reserve, "but", read)
+        if read.sent > reserve.answered + ttl + 2:
+            verdicts.expect("expires-in-2s", read.reply[1] == 0, reserve, "but", read)
+
+
+def check_cluster(record, verdicts):
+    for fault, taken, allowed in record.recoveries:
+        verdicts.expect("catch-up", taken <= allowed, f"{taken:.0f} s after {fault}")
+        verdicts.slowest_recovery = max(verdicts.slowest_recovery, taken)
+    for status, output in record.verifications:
+        verdicts.expect("checksums", status == 0, output)
+    for ranges, _ in record.listings:
+        starts, ends = [r["start"] for r in ranges], [r["end"] for r in ranges]
+        tiled = starts == [""] + ends[:-1] and ends[-1] == "" and starts == sorted(set(starts))
+        verdicts.expect("tiling", tiled and len({r["id"] for r in ranges}) == len(ranges), list(zip(starts, ends)))
+    for ranges, splits in record.listings[-1:]:
+        starts = {r["start"] for r in ranges}
+        for key in splits:
+            verdicts.expect("splits", key in starts, "no range starts at", key)
+    for fault, begin, end in record.outages:
+        served = any(begin < call.sent and not call.code and call.answered < end and call.command[0] == "STOCK.ADD"
+                     for call in record.calls)
+        verdicts.expect("majority-serves", served, "no write was acknowledged during", fault)
+    for call in record.forbidden:
+        verdicts.expect("old-disk-waits", not call.definite, call)
+    for call in record.held_up:
+        verdicts.expect("held-up", not call.definite, call)

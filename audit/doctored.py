@@ -1,0 +1,94 @@
+"""Shows that the checks can fail: an honest record passes, and each doctored one fails the check that it should."""
+
+import dataclasses
+
+import contract
+from checks import CHECKS, Record, Verdicts, judge
+from resp import Call, Error, Status
+
+OK = Status("OK")
+LEDGER, COUNTER, VALUE, IDLE = "a/ledger", "b/counter", "c/value", "d/ledger"
+FAULTS_ENDED = 100
+
+# name: (sent, answered, connection, command, reply)
+HONEST = {
+    "add": (1, 2, 1, f"STOCK.ADD {LEDGER} 10 a", 10),
+    "reserve": (3, 4, 1, f"STOCK.RESERVE {LEDGER} h 3 60000", 7),
+    "repeat": (5, 6, 2, f"STOCK.ADD {LEDGER} 10 a", 10),
+    "look": (7, 8, 2, f"STOCK.GET {LEDGER}", [10, 3]),
+    "commit": (70, 71, 1, f"STOCK.COMMIT {LEDGER} h", OK),
+    "release": (72, 73, 2, f"STOCK.RELEASE {LEDGER} h", Error("COMMITTED it was sold")),
+    "lost": (74, None, 3, f"STOCK.ADD {LEDGER} 100 b", None),
+    "lost again": (75, 90, 4, f"STOCK.ADD {LEDGER} 100 b", Error("STALE it was held up")),
+    "last count": (101, 102, 1, f"STOCK.GET {LEDGER}", [107, 0]),
+    "incr": (1, 2, 5, f"INCR {COUNTER}", 1),
+    "refused": (3, 4, 5, f"INCRBY {COUNTER} 5", Error("TRYAGAIN no majority")),
+    "last sum": (101, 102, 5, f"GET {COUNTER}", "1"),
+    "unknown": (1, 3, 6, f"SET {VALUE} 0", Error("UNKNOWN no answer")),
+    "first": (1, 3, 6, f"SET {VALUE} 1", OK),
+    "second": (1, 3, 6, f"SET {VALUE} 2", OK),
+    "get": (4, 5, 7, f"GET {VALUE}", "2"),
+    "scan": (6, 7, 7, "RANGE b d", [[COUNTER, "1"], [VALUE, "2"]]),
+    "third": (8, 9, 7, f"SET {VALUE} 3", OK),
+    "fresh": (10, 11, 8, f"GET {VALUE}", "3"),
+    "stock": (1, 2, 9, f"STOCK.ADD {IDLE} 5 a", 5),
+    "hold": (3, 4, 9, f"STOCK.RESERVE {IDLE} h 2 1000", 3),
+    "gone": (8, 9, 9, f"STOCK.GET {IDLE}", [5, 0]),
+}
+RANGES = [dict(id=1, start="", end="m"), dict(id=2, start="m", end="")]
+
+# (the check that must fail, other replies, other parts of the record)
+DOCTORED = [
+    ("linearizable", {"fresh": "2"}, {}),
+    ("durable", {"last sum": None}, {}),
+    ("first-answer", {"repeat": 20}, {}),
+    ("conserved", {"last count": [207, 0]}, {}),
+    ("one-ending", {"release": OK}, {}),
+    ("never-early", {"look": [10, 0], "commit": Error("EXPIRED ."), "release": OK, "last count": [110, 0]}, {}),
+    ("expires-in-2s", {"gone": [5, 2]}, {}),
+    ("pipeline-order", {"get": "1", "scan": [[COUNTER, "1"], [VALUE, "1"]]}, {}),
+    ("pipeline-order", {"fresh": "0"}, {}),
+    ("tryagain", {"last sum": "6"}, {}),
+    ("held-up", {"lost again": 107}, {}),
+    ("range", {"scan": [[COUNTER, "1"]]}, {}),
+    ("range", {"scan": [[COUNTER, "1"], [COUNTER, "1"], [VALUE, "2"]]}, {}),
+    ("range", {"scan": [[VALUE, "2"], [COUNTER, "1"]]}, {}),
+    ("old-disk-waits", {"refused": 6}, {}),
+    ("replies", {"look": [10, 11]}, {}),
+    ("replies", {"refused": Error("ERR internal")}, {}),
+    ("replies", {"refused": Error("STALE at once")}, {}),
+    ("tiling", {}, {"listings": [([RANGES[0], dict(id=2, start="n", end="")], [])]}),
+    ("tiling", {}, {"listings": [(RANGES[:1], [])]}),
+    ("splits", {}, {"listings": [(RANGES, ["g"])]}),
+    ("checksums", {}, {"verifications": [(1, "replicas differ")]}),
+    ("catch-up", {}, {"recoveries": [("a partition", 61, 60)]}),
+    ("majority-serves", {}, {"outages": [("a pause", 10, 60)]}),
+]
+
+
+def verdicts_on(replies, parts):
+    calls = {name: Call(tuple(command.split()), sent, connection, position, answered, replies.get(name, reply))
+             for position, (name, (sent, answered, connection, command, reply)) in enumerate(HONEST.items())}
+    record = Record(
+        calls=list(calls.values()), faults_ended=FAULTS_ENDED, recoveries=[("a partition", 5, 60)],
+        listings=[(RANGES, ["m"])], verifications=[(0, "")], outages=[("a pause", 0, 10)],
+        forbidden=[calls["refused"]], held_up=[calls["lost again"]], expiries=[(calls["hold"], calls["gone"])])
+    verdicts = Verdicts()
+    judge(dataclasses.replace(record, **parts), verdicts)
+    return verdicts
+
+
+def prove_checks():
+    """Returns the number of doctored records, or raises if one goes unnoticed."""
+    honest = verdicts_on({}, {})
+    assert not honest.violations, f"the honest record fails: {dict(honest.violations)}"
+    assert all(honest.outcome(check) == "TOO FEW" for check in CHECKS), "a check passes on next to nothing"
+    for check, replies, parts in DOCTORED:
+        assert verdicts_on(replies, parts).outcome(check) == "VIOLATED", f"{check} missed {replies or parts}"
+    for reply, expected in (("OK", OK), ("1", 1), (Error("ERR"), contract.ERR), (Error("ERR no"), contract.NOHOLD)):
+        assert not contract.matches(reply, expected), f"{reply!r} passes for {expected!r}"
+    return len(DOCTORED)
+
+
+if __name__ == "__main__":
+    print(f"The checks caught all {prove_checks()} doctored records.")

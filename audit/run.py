@@ -1,0 +1,74 @@
+#!/usr/bin/env python3
+"""A black-box audit of Larch's promises, on real clusters. See docs/guarantees.md."""
+
+import argparse
+import concurrent.futures
+import os
+import random
+import shutil
+import sys
+import tempfile
+import traceback
+
+import contract
+import doctored
+import scenarios
+from checks import CHECKS, Verdicts
+from cluster import Cluster
+
+SCENARIOS = {
+    "processes": scenarios.processes,
+    "network": scenarios.network,
+    "disks": scenarios.disks,
+    "churn": scenarios.churn,
+    "contract": contract.contract,
+}
+
+
+def play(name, binary, folder, seed):
+    verdicts = Verdicts()
+    try:
+        with Cluster(binary, f"{folder}/{name}") as cluster:
+            SCENARIOS[name](cluster, verdicts, f"{seed}/{name}")
+    except Exception as failure:
+        verdicts.fail("ran", traceback.format_exc(), getattr(failure, "stderr", ""))
+    return verdicts
+
+
+def report(verdicts):
+    """Prints the verdicts, and returns whether all is well."""
+    print(f"\n{'check':16} {'cases':>9} {'needed':>7}")
+    for check, needed in CHECKS.items():
+        print(f"{check:16} {verdicts.cases[check]:9,} {needed:7,}  {verdicts.outcome(check)}")
+    for check, violations in verdicts.violations.items():
+        print(f"\n{check}: {len(violations)} violations")
+        for violation in violations[:20]:
+            print(f"  {violation:.3000}")
+    return all(verdicts.outcome(check) == "kept" for check in CHECKS)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--binary", required=True, type=os.path.abspath, help="the larch to audit")
+    parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="for the faults' and clients' dice")
+    parser.add_argument("--only", choices=SCENARIOS, help="one scenario; this sees too little to pass")
+    options = parser.parse_args()
+
+    print(f"The checks caught all {doctored.prove_checks()} doctored records. Seed {options.seed}.", flush=True)
+    folder, total = tempfile.mkdtemp(prefix="larch-audit-"), Verdicts()
+    with concurrent.futures.ProcessPoolExecutor(len(SCENARIOS)) as pool:
+        names = [options.only] if options.only else SCENARIOS
+        running = {pool.submit(play, name, options.binary, folder, options.seed): name for name in names}
+        for future in concurrent.futures.as_completed(running):
+            name, verdicts = running[future], future.result()
+            violations = sum(map(len, verdicts.violations.values()))
+            print(f"{name}: {violations} violations, slowest recovery {verdicts.slowest_recovery:.1f} s", flush=True)
+            total.add(name, verdicts)
+    if not report(total):
+        sys.exit(f"\nFAIL. Histories, timelines, logs and data are in {folder}")
+    shutil.rmtree(folder)
+    print("\nPASS")
+
+
+if __name__ == "__main__":
+    main()
