@@ -138,8 +138,8 @@ class Cluster:
         return self.children[-1]
 
     def run(self, *arguments, stdin=""):
-        return subprocess.run([self.binary, *arguments], input=stdin, capture_output=True, text=True, timeout=180,
-                              env={**os.environ, "LARCH_ADDR": self.addresses})
+        return subprocess.run([self.binary, *arguments], input=stdin, capture_output=True, errors="replace",
+                              timeout=180, env={**os.environ, "LARCH_ADDR": self.addresses})
 
     def ask(self, *arguments):
         """What a verb prints with --json, or None if it fails."""

@@ -157,6 +157,8 @@ def check_verbs(cluster, verdicts, description):
     exits(False, "stock reserve cli h 4")
     exits(False, "get missing")
     play(cluster, verdicts, [("STOCK.ADD cli 3 a", 3), ("STOCK.GET cli", [3, 0])])
+    if cluster.run("stock", "add", b"cli\xff", "5", "a").returncode == 0:  # It may refuse the key, but not alter it.
+        play(cluster, verdicts, [(("STOCK.GET", "cli\xff"), [5, 0])])
     listen, resp, http = free_addresses(3)
     exposed = cluster.run("start", "--data", f"{cluster.folder}/exposed", "--listen", "192.0.2.1:7400")
     fact(exposed.returncode != 0 and "--insecure" in exposed.stderr, "off loopback:", exposed.stderr)
