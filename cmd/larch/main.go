@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"reflect"
 	"slices"
 	"strings"
 	"syscall"
@@ -56,12 +57,23 @@ func newParser() *kong.Kong {
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.ShortUsageOnError(),
 		kong.WithHyphenPrefixedParameters(true),
+		kong.KindMapper(reflect.String, kong.MapperFunc(verbatim)),
 	}
 	slices.SortStableFunc(verbs, func(a, b verb) int { return cmp.Compare(a.group, b.group) })
 	for _, v := range verbs {
 		options = append(options, kong.DynamicCommand(v.name, v.help, groupTitles[v.group], v.flags))
 	}
 	return kong.Must(&struct{}{}, options...)
+}
+
+// verbatim takes an argument's bytes as they are. Kong's own way is through
+// JSON, which would turn different keys that are not UTF-8 into the same one.
+func verbatim(ctx *kong.DecodeContext, target reflect.Value) error {
+	token, err := ctx.Scan.PopValue("string")
+	if err == nil {
+		target.SetString(token.String())
+	}
+	return err
 }
 
 func main() {

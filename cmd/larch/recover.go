@@ -33,12 +33,31 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if len(c.Range) > 0 {
-		plan = slices.DeleteFunc(plan, func(r admin.Remedy) bool { return !slices.Contains(c.Range, uint64(r.Range)) })
-	}
-	if err := c.print(plan, func() { printPlan(plan) }); err != nil || c.DryRun || len(plan) == 0 {
+	plan = c.chosen(plan)
+	if err := c.print(plan, func() { printPlan(plan) }); err != nil || c.DryRun {
 		return err
 	}
+	// A range that comes back may apply splits that it had missed, and its children need the same decision.
+	for len(plan) > 0 {
+		if err := c.carryOut(ctx, cluster, plan); err != nil || len(c.Range) > 0 {
+			return err
+		}
+		if plan, err = cluster.PlanFurtherRecovery(ctx); err != nil {
+			return err
+		}
+		if len(plan) > 0 && !c.JSON {
+			fmt.Println("\nThat has brought more ranges to light:")
+			printPlan(plan)
+		}
+	}
+	return nil
+}
+
+func (c *recoverCmd) chosen(plan []admin.Remedy) []admin.Remedy {
+	return slices.DeleteFunc(plan, func(r admin.Remedy) bool { return len(c.Range) > 0 && !slices.Contains(c.Range, uint64(r.Range)) })
+}
+
+func (c *recoverCmd) carryOut(ctx context.Context, cluster *admin.Client, plan []admin.Remedy) error {
 	possible := slices.DeleteFunc(slices.Clone(plan), func(r admin.Remedy) bool { return r.Action == admin.Nothing })
 	if len(possible) > 0 {
 		if !c.Yes && !confirm(ctx, len(possible)) {

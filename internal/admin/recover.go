@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -70,6 +71,19 @@ type Remedy struct {
 func (c *Client) PlanRecovery(ctx context.Context) ([]Remedy, error) {
 	_, plan, err := c.planRecovery(ctx)
 	return plan, err
+}
+
+// PlanFurtherRecovery follows Recover. It waits until every range has a leader,
+// or until those that have none have had time to show why, and plans for them.
+func (c *Client) PlanFurtherRecovery(ctx context.Context) ([]Remedy, error) {
+	const patience, period = 7 * time.Second, 500 * time.Millisecond
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline) && ctx.Err() == nil; {
+		time.Sleep(period)
+		if status, err := c.Status(ctx); err == nil && status.Unavailable == 0 {
+			break
+		}
+	}
+	return c.PlanRecovery(ctx)
 }
 
 func (c *Client) planRecovery(ctx context.Context) (*roll, []Remedy, error) {

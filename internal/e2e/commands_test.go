@@ -135,6 +135,9 @@ func TestDataVerbs(t *testing.T) {
 	c.verb("del a").prints("deleted")
 	c.verb("exists a").prints("false")
 	c.verb("get a").fails("no value")
+
+	c.verb("stock add k\xff 5 a1").prints("5 on hand")
+	c.verb("stock add k\xfe 7 a2").prints("7 on hand")
 }
 
 func TestHoldsExpireNoSoonerThanTheirTTL(t *testing.T) {
