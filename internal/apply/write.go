@@ -146,8 +146,10 @@ func (m *Machine) writeStock(key string, c *command.Command, row *rules.Row, sen
 			m.event(observe.RepeatAnswered)
 		}
 	case receipt.Fate == rules.Live:
-		// The range's clock never runs ahead of a leader's, but that may itself run 0.1% fast.
-		ttl := time.Duration(receipt.M) * (time.Millisecond + time.Microsecond)
+		// The range's clock never runs ahead of a leader's, but that may itself run
+		// 0.1% fast. We allow for it as far as the two seconds in which a hold must expire let us.
+		ttl := time.Duration(receipt.M) * time.Millisecond
+		ttl += min(ttl/1000, time.Second)
 		m.holds.Add(m.name, holds.Hold{Receipt: receipt, Expires: m.meta.Clock + ttl})
 	default:
 		m.settle(live, receipt)
