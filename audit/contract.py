@@ -75,7 +75,8 @@ BAD = [(command, WRONGTYPE) for command in (
     "STOCK.HOLDS s AFTER", "RANGE a", "RANGE a b LIMIT", "RANGE a b LIMIT -1",
 )]
 NOTHING_CHANGED = [("STOCK.GET s", [5, 1]), ("GET p", "-7"), ("STOCK.ADD s 1 x", 6), ("STOCK.ADD s -1 y", 5)]
-GARBAGE = (b"*1\r\n$-5\r\n", b"*99999999999\r\n", b"*1\r\n$99999999999\r\n", b"*2\r\n:1\r\n\xff\r\n", b"*1\r\n$1\r\nabc\r\n")
+GARBAGE = (b"*1\r\n$-5\r\n", b"*99999999999\r\n", b"*1\r\n$99999999999\r\n",
+           b"*2\r\n:1\r\n\xff\r\n", b"*1\r\n$1\r\nabc\r\n")
 
 
 def words(command):
