@@ -17,7 +17,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -184,7 +183,7 @@ func (s *Store) closeState() error {
 func (s *Store) openLog() (damaged bool, err error) {
 	cfg := raftlog.Config{
 		FS: s.cfg.FS, Dir: s.path(logDir), Salt: s.label.Store.Disk, SegmentBytes: s.cfg.SegmentBytes,
-		SyncGap: trySyncGap(), Runtime: s.cfg.Runtime, Observer: s.cfg.Observer, Fatal: s.Fail,
+		SyncGap: syncGap, Runtime: s.cfg.Runtime, Observer: s.cfg.Observer, Fatal: s.Fail,
 	}
 	if s.Log, s.Logs, err = raftlog.Open(cfg); !errors.Is(err, raftlog.ErrDamaged) {
 		return false, err
@@ -249,11 +248,4 @@ func (s *Store) Close() error {
 		err = errors.Join(err, s.mark.Close())
 	}
 	return errors.Join(err, s.lock.Close())
-}
-
-func trySyncGap() time.Duration {
-	if os.Getenv("LARCH_TRY") == "sync-at-once" {
-		return 0
-	}
-	return syncGap
 }
