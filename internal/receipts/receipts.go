@@ -22,8 +22,6 @@ import (
 	"github.com/larchkv/larch/internal/wire"
 )
 
-var plain = state.TryBeside || state.TryFlat
-
 // Book is one range's receipts. Its generations are listed in the range's Meta,
 // whose Clock dates them; the rest is what a restart can rebuild.
 type Book struct {
@@ -71,7 +69,7 @@ func (b *Book) Find(name []byte, asOf, window time.Duration) (payload []byte, er
 	hash := xxh3.HashSeed(name, b.seed)
 	oldest := asOf - lifetime(window)
 	for _, g := range slices.Backward(b.meta.Generations) {
-		if s := &b.shelves[g.Shelf]; g.Last < oldest || !plain && s.complete && !s.filter(wire.View(name)).mayHold(hash) {
+		if s := &b.shelves[g.Shelf]; g.Last < oldest || s.complete && !s.filter(wire.View(name)).mayHold(hash) {
 			continue
 		}
 		value, err := b.read(g.Shelf, name, hash)
@@ -112,9 +110,7 @@ func (b *Book) File(name, payload []byte, window time.Duration) {
 	b.key = state.ReceiptKey(b.key[:0], g.Shelf, wire.View(name))
 	b.value = append(wire.Uint(b.value[:0], uint64(age)), payload...)
 	b.unsaved.Put(uint32(hash), b.key, b.value)
-	if !plain {
-		b.shelves[g.Shelf].filter(wire.View(name)).add(hash, b.budget)
-	}
+	b.shelves[g.Shelf].filter(wire.View(name)).add(hash, b.budget)
 }
 
 // current returns the generation that takes new receipts. Each does so for half
@@ -124,7 +120,7 @@ func (b *Book) current(window time.Duration) *state.Generation {
 	next, previous := uint8(0), &shelf{}
 	if n := len(all); n > 0 {
 		newest := &all[n-1]
-		if plain || b.meta.Clock < newest.First+window/2 || n == state.Shelves {
+		if b.meta.Clock < newest.First+window/2 || n == state.Shelves {
 			return newest
 		}
 		next, previous = (newest.Shelf+1)%state.Shelves, &b.shelves[newest.Shelf]

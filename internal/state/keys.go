@@ -2,7 +2,6 @@ package state
 
 import (
 	"encoding/binary"
-	"os"
 	"strings"
 
 	"github.com/larchkv/larch/internal/keyspace"
@@ -47,15 +46,8 @@ func RowKey(b []byte, d *keyspace.Descriptor, key string) []byte {
 // HoldKey appends the store's key for a live hold, given its Name.
 func HoldKey(b []byte, name string) []byte { return append(append(b, holdPrefix), name...) }
 
-// TryBeside puts receipts next to their rows, and TryFlat on one shelf. Neither has
-// filters or forgets anything, and scans do not work with the first.
-var TryBeside, TryFlat = os.Getenv("LARCH_TRY") == "ids-beside", os.Getenv("LARCH_TRY") == "ids-flat"
-
 // ReceiptKey appends the store's key for a receipt, given its Name.
 func ReceiptKey(b []byte, shelf uint8, name string) []byte {
-	if TryBeside {
-		return append(append(b, valuePrefix), name...)
-	}
 	return append(append(b, receiptPrefix, shelf), name...)
 }
 
