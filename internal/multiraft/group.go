@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -56,7 +55,6 @@ type group struct {
 	audits   map[uint64]*audit
 
 	applier applier
-	toApply atomic.Bool
 }
 
 // reign is what a read needs to go ahead without visiting the step half.
@@ -102,16 +100,6 @@ func (g *group) do(f func(*replica.Replica)) {
 			f(g.replica)
 		}
 	})
-}
-
-// tryInline applies entries on the worker that stepped the group, before its next step.
-var tryInline = os.Getenv("LARCH_TRY") == "inline"
-
-func (g *group) stepAndApply() {
-	g.step()
-	if tryInline && g.toApply.Swap(false) {
-		g.applier.serial.RunHere()
-	}
 }
 
 func (g *group) step() {
@@ -244,12 +232,7 @@ func (g *group) Send(m replica.Message) { g.host.send(&m) }
 // Apply implements replica.Host.
 func (g *group) Apply(w *replica.Work) {
 	g.host.memory.applyBacklog.Add(raftlog.Weight(w.Entries))
-	if tryInline {
-		g.applier.mu.Lock()
-		g.applier.jobs = append(g.applier.jobs, job{work: w})
-		g.applier.mu.Unlock()
-		g.toApply.Store(true)
-	} else if w.Urgent {
+	if w.Urgent {
 		g.applier.queue(job{work: w})
 	} else {
 		g.applier.gather(w)

@@ -23,7 +23,7 @@ import (
 func (h *Host) enrol(m *apply.Machine, self keyspace.ReplicaID, doubt raftlog.Doubt, makeRoom func()) *group {
 	meta := m.Meta()
 	g := &group{host: h, id: meta.Range.ID, self: self}
-	g.stepper = sched.NewSerial(h.steppers, g.stepAndApply)
+	g.stepper = sched.NewSerial(h.steppers, g.step)
 	g.applier.group, g.applier.machine = g, m
 	g.applier.serial = sched.NewSerial(h.appliers, g.applier.run)
 

@@ -72,13 +72,6 @@ func (s *Serial) Wake() {
 	}
 }
 
-// RunHere is Wake, but an idle Serial runs on the caller's worker.
-func (s *Serial) RunHere() {
-	if s.wakes.Add(1) == 1 {
-		s.Run()
-	}
-}
-
 // Run is for the pool. A Serial woken meanwhile goes to the back of the queue,
 // so that a busy one cannot starve the rest.
 func (s *Serial) Run() {
