@@ -8,9 +8,7 @@
 package confirm
 
 import (
-	"os"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/larchkv/larch/internal/command"
@@ -29,12 +27,6 @@ const (
 
 	question, answer = 1, 2
 )
-
-// tryLease lets one answered round vouch for all of the node's reads for a while.
-// It is not safe: it measures the most that any lease could save.
-var tryLease = os.Getenv("LARCH_TRY") == "lease"
-
-const lease = 500 * time.Millisecond
 
 // Read is a call that has its results, taken during a reign.
 type Read struct {
@@ -64,8 +56,6 @@ type Config struct {
 // Service asks and answers the questions.
 type Service struct {
 	cfg Config
-
-	leasedUntil atomic.Int64
 
 	mu           sync.Mutex
 	rounds       map[uint64]*round
@@ -105,12 +95,6 @@ func New(cfg Config) *Service {
 // Confirm finishes each read: Done if its reign still stood, and with a refusal otherwise.
 func (s *Service) Confirm(reads []Read) {
 	if len(reads) == 0 {
-		return
-	}
-	if tryLease && int64(s.cfg.Runtime.Now()) < s.leasedUntil.Load() {
-		for _, read := range reads {
-			read.Call.Finish(command.Done)
-		}
 		return
 	}
 	r := &round{started: s.cfg.Runtime.Now(), reads: make([]pending, 0, len(reads))}
@@ -238,7 +222,6 @@ func (s *Service) count(from keyspace.NodeID, number uint64, verdicts []byte) (c
 	if r.open -= len(confirmed) + len(denied); r.open == 0 {
 		delete(s.rounds, number)
 		took = s.cfg.Runtime.Now() - r.started
-		s.leasedUntil.Store(int64(r.started + lease))
 	}
 	return confirmed, denied, took
 }
