@@ -23,3 +23,7 @@ that 3%, at the price of a timer and of a slower read whenever the chosen follow
 
 **Reads that miss the cache** go to Pebble on the range's apply worker. With six layers in the top level, over half of
 a `Get` went on opening a table at each. A range now keeps one iterator between saves (`state.Reader`).
+
+**A wrong guess: that "no" is one answer.** Whenever a node was down, a few reads took a whole second. Leadership had
+moved between the two that were left: the heir said no, and the round then waited out its timeout for the dead voter. A
+voter in a later term now ends the read at once, and only one that cannot say leaves it open.

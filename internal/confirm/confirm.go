@@ -41,13 +41,36 @@ type Claim struct {
 	Term    uint64
 }
 
+// Verdict is a voter's answer to a Claim. The numbers are part of the wire format.
+type Verdict byte
+
+const (
+	// CannotSay is the answer of a replica that is missing, or does not trust its disk.
+	CannotSay Verdict = iota
+	// Stands means that the voter is in no later term.
+	Stands
+	// Overtaken means that it is. The leader's time is up, so its read need not wait for the others.
+	Overtaken
+)
+
+// Judge returns the verdict of a replica in a term, or of none if that is zero.
+func (c Claim) Judge(term uint64) Verdict {
+	switch {
+	case term == 0:
+		return CannotSay
+	case term <= c.Term:
+		return Stands
+	}
+	return Overtaken
+}
+
 // Config is what a Service needs.
 type Config struct {
 	Runtime  sched.Runtime
 	Network  peer.Network
 	Mux      *peer.Mux
 	Observer observe.Observer
-	// Check appends to b, for each claim, whether the local replica is trusted and in no later term.
+	// Check appends to b, the local replica's Verdict on each claim.
 	Check func(b []byte, claims []Claim) []byte
 	// Denied is told of a range that may have another leader.
 	Denied func(keyspace.RangeID)
@@ -208,12 +231,13 @@ func (s *Service) count(from keyspace.NodeID, number uint64, verdicts []byte) (c
 	confirmed = make([]*command.Call, 0, min(r.open, len(verdicts)))
 	for i, read := range a.reads {
 		p := &r.reads[read]
-		if p.unheard--; verdicts[i] != 0 {
+		verdict := Verdict(verdicts[i])
+		if p.unheard--; verdict == Stands {
 			p.need--
 		}
 		if p.Call != nil && p.need == 0 {
 			confirmed, p.Call = append(confirmed, p.Call), nil
-		} else if p.Call != nil && p.need > p.unheard {
+		} else if p.Call != nil && (p.need > p.unheard || verdict == Overtaken) {
 			denied, p.Call = append(denied, p.Read), nil
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/confirm"
 	"github.com/larchkv/larch/internal/keyspace"
-	"github.com/larchkv/larch/internal/wire"
 )
 
 const (
@@ -197,7 +196,7 @@ func (h *Host) checkClaims(b []byte, claims []confirm.Claim) []byte {
 		if g := h.groups[c.Range]; g != nil && g.self == c.Replica {
 			term = g.term.Load()
 		}
-		b = wire.Bool(b, term != 0 && term <= c.Term)
+		b = append(b, byte(c.Judge(term)))
 	}
 	return b
 }
