@@ -1,0 +1,66 @@
+# On separate machines: power, clocks, disks and failover
+
+**The problem.** On one machine a killed process still has its page cache written out, there is one clock, and one
+disk. So these runs used VMs whose power could be cut, dropping all that was not synced. Their network is tunnelled
+through their own cores, with a round trip of about 1 ms, and their processors differ by up to a factor of two.
+
+## Faults under `larch chaos --addr`
+
+Five two-core nodes, with tiny thresholds so that they trim, flush and send snapshots all the time, and a sixth
+machine that recorded and judged. A power cut there does not reboot the kernel, so about half the restarts also
+removed the store's mark, as a reboot would.
+
+```
+larch start --id-window 30s --tune trim-entries=200 --tune save-period=1s --tune flush-period=3s \
+    --tune segment-bytes=1048576 --tune follower-patience=5s …
+larch chaos --addr a:7400,b:7400,c:7400,d:7400,e:7400 --id-window 30s --duration 230s
+```
+
+| Commit | Faults | Operations judged | Splits, snapshots | Verdict |
+|---|---|---|---|---|
+| c9046cb | 35 power cuts in 205 s: 12 of one node, 13 of two, 10 of all five | 456,841 | 199, 1,123 | all kept; current 0.9 s after |
+| c9046cb | wall clocks 5 and 7 hours forward and back, and a cut of all five meanwhile; 5% loss with 20 to 50 ms of delay, reordering and duplicates on all; 30% loss and 200 ms on two; two disks at 20 operations and 1 MiB a second; one disk nearly full, then all five; two with no byte left | 493,791 | 193, 1,091 | all kept; current 0.9 s after |
+
+With every disk nearly full, `larch status` said so of each node, writes were refused with `TRYAGAIN`, reads were
+answered, and writes went on by themselves once there was room. With no byte left, a node stayed up, but Pebble
+retried its flush without pause and we logged each failure: 35,355 lines in 20 s. The log is now thinned out. The
+retries still spin.
+
+## Failover, and a cluster that did not recover
+
+Five four-core nodes, 833 ranges (500 replicas a node), five million keys, default settings, and `larch bench` at 70%
+of the rate that they held: 455,000 of 651,000 a second in the first run, 441,000 of 630,000 in the second.
+
+The first run, at 470530d, gave no wrong answer in 94 million, and was a failure all the same. Losing a node cost
+under 2 s. *Getting it back* cost 13 s, and after the fourth fault the backlog grew to nine million commands and never
+cleared. There were two causes, both in balancing:
+
+- **Leaderships came back at once.** Two seconds after a restart a node had its full share again, with an empty row
+  cache, cold id filters and a log still to apply. It refused work, its rate looked low, and so it was given more.
+- **Every move is a flush.** A snapshot is made durable by flushing the whole state store. Moves that chased the
+  shifting rates made 2,900 flushes on five nodes, where the 30 s period accounts for some fifty. Each is a layer
+  that an uncached read must search. In a profile of a bulk load with the same trouble, half the CPU was in such
+  reads and a third in compactions.
+
+Refusing snapshots while Pebble has many layers would be the direct cure, but the count depends on compactions in the
+background, and would cost the simulator its determinism. Sharing one paced flush among all landings would change
+the order that makes a snapshot safe. So the steward was slowed instead: a busy leader hands over one range a round
+and begins one move every 2 s, and a node with a backlog to apply takes no leaderships. Loading 40 million keys on
+twelve nodes went from 92 s to 28 s, and from about 600 flushes a node to 70. The id filters were also made to warm
+faster (8a78e4b), and the second run has both changes.
+
+| Slowest command | Goal | 0a3d539 | On the node's return |
+|---|---|---|---|
+| Process killed | 1 s | 0.98 s | under 0.07 s |
+| Machine frozen for 6 s | 2 s | 1.85 s | 0.52 s |
+| Machine cut off for 60 s | 2 s | 1.70 s | 0.15 s; all replicas current in 4 s (goal: 15 s) |
+| Machine unpowered and silent, then rebooted | 2 s | 1.94 s | 0.08 s |
+| Disk frozen for 8 s | 3 s | 2.33 s | under 0.07 s |
+| SIGTERM | 0.1 s | **1.00 s** | 0.09 s |
+
+Each fault was tried once. 135 million answers were checked, none was wrong, and checksums were equal afterwards.
+
+The miss, and the stragglers after the kill, were a few reads, never writes, that took 0.75 to 1 s, for some seconds
+after a node had gone. That is the time-out of a read's confirmation. When a range changed leader, the heir said no,
+and the old leader went on waiting for the third voter, which was dead. It no longer waits for a voter that it knows to
+be down.
