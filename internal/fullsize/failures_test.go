@@ -76,10 +76,11 @@ func TestPurgesAndAppendsShareASlowDisk(t *testing.T) {
 	}
 	l := c.load(keys, replicas) // one writer a range, so one entry an add
 
+	heard := 0
 	for round, trimmed := 0, false; !trimmed; round++ {
 		l.advance(trimEntries / 10)
 		if round%4 == 1 {
-			c.stopDisk(c.Node(round%3), l)
+			heard += c.stopDisk(c.Node(round%3), l)
 		}
 		trimmed = !slices.ContainsFunc(c.ranges(), func(r admin.Range) bool {
 			return slices.ContainsFunc(r.Replicas, func(replica admin.Replica) bool { return replica.Truncated < trimEntries })
@@ -87,6 +88,9 @@ func TestPurgesAndAppendsShareASlowDisk(t *testing.T) {
 		if !trimmed && round > 30 {
 			t.Fatal("some replica does not trim its log")
 		}
+	}
+	if heard < replicas {
+		t.Errorf("the nodes without a disk followed only %d ranges between them", heard)
 	}
 	c.converge(keys[1:])
 	l.finish()
@@ -101,7 +105,8 @@ func TestPurgesAndAppendsShareASlowDisk(t *testing.T) {
 // stopDisk stops a node's disk altogether, and requires that neither its network
 // readers nor its steps wait for it. It must give up the ranges that it led, and go on
 // hearing of commits in the rest, as it can until 256 appends are unacknowledged.
-func (c *cluster) stopDisk(n *devcluster.Node, l *load) {
+// It returns in how many it did.
+func (c *cluster) stopDisk(n *devcluster.Node, l *load) (heard int) {
 	before := c.ranges()
 	stopped := c.set(n, disk, when{Stall: true, Delay: 5 * time.Millisecond})
 	defer stopped.release()
@@ -109,14 +114,27 @@ func (c *cluster) stopDisk(n *devcluster.Node, l *load) {
 	atStop := c.ranges()
 	l.advance(10)
 	c.await("a node without a disk hears from every range", func() bool {
+		followed := 0
+		heard = 0
 		for i, r := range c.ranges() {
-			if r.Leader == n.ID() || r.Term == before[i].Term && replicaOn(n, r).Commit < replicaOn(n, atStop[i]).Commit+10 {
+			advanced := replicaOn(n, r).Commit >= replicaOn(n, atStop[i]).Commit+10
+			if r.Leader == n.ID() || r.Term == before[i].Term && !advanced {
 				return false
 			}
+			if before[i].Leader != n.ID() {
+				if followed++; advanced {
+					heard++
+				}
+			}
+		}
+		// A new term excuses a range, as its leader only probes. That must stay the exception.
+		if heard < followed*9/10 {
+			return false
 		}
 		status, err := c.admin.Status(c.bounded())
 		return err == nil && slices.ContainsFunc(status.Nodes, func(s admin.NodeStatus) bool { return s.ID == n.ID() && s.Live && s.Leaders == 0 })
 	})
+	return heard
 }
 
 var splitSteps = []observe.Event{observe.SplitStarting, observe.SplitStaged, observe.SplitCommitted, observe.SplitPublished}
