@@ -34,9 +34,13 @@ func (l *links) Send(node keyspace.NodeID, calls []*command.Call) {
 	if s == nil {
 		s = l.open(node)
 	}
-	if s == nil || !s.add(calls) {
+	refuse := route.Unsent
+	if s != nil {
+		refuse = s.add(calls)
+	}
+	if refuse != nil {
 		for _, c := range calls {
-			route.Unsent(c)
+			refuse(c)
 		}
 	}
 }

@@ -38,6 +38,7 @@ type stream struct {
 
 	mu     sync.Mutex
 	ledger *frame.Ledger
+	window window
 	unsent frame.Queue
 	used   bool // since the last look
 	ended  bool
@@ -47,12 +48,16 @@ func newStream(c *Client) *stream {
 	return &stream{client: c, alarm: c.beat.NewAlarm(), ledger: frame.NewLedger(0)}
 }
 
-// add queues calls, or reports that it cannot.
-func (s *stream) add(calls []*command.Call) bool {
+// add queues calls. If it cannot, it returns the way to refuse them.
+func (s *stream) add(calls []*command.Call) (refuse func(*command.Call)) {
+	now := s.client.runtime.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.ended || s.unsent.Bytes() > maxUnsentBytes {
-		return false
+		return route.Unsent
+	}
+	if !s.window.admits(now, s.ledger.Next(), s.ledger.Len()) {
+		return shed
 	}
 	for _, c := range calls {
 		s.ledger.Add(c, &s.unsent)
@@ -61,7 +66,12 @@ func (s *stream) add(calls []*command.Call) bool {
 	if s.alarm.Queued(len(calls)); s.unsent.Full() {
 		s.alarm.Ring()
 	}
-	return true
+	return nil
+}
+
+func shed(c *command.Call) {
+	c.Reason = "the node is offered more than it can do"
+	c.Finish(command.Overloaded)
 }
 
 // run connects, and then reads replies until the stream breaks.
@@ -105,6 +115,7 @@ func (s *stream) receive(in *larchpb.Frame, calls []*command.Call) ([]*command.C
 	s.heard.Store(true)
 	s.mu.Lock()
 	calls, err := s.ledger.Settle(in.GetEntries(), calls)
+	s.window.reach(s.client.runtime.Now(), s.ledger.Reached())
 	s.mu.Unlock()
 	for _, c := range calls {
 		if c.Status == command.Early {

@@ -10,19 +10,26 @@ import (
 // Ledger is the asking side: the calls that await replies from one node.
 // Whoever takes a call out of it must finish that call. It has no lock of its own.
 type Ledger struct {
-	calls map[uint64]*command.Call
-	next  uint64 // the next tag
-	swept uint64 // what next was at the last Sweep
+	calls   map[uint64]*command.Call
+	next    uint64 // the next tag
+	swept   uint64 // what next was at the last Sweep
+	reached uint64 // the tag after the highest that has been answered
 }
 
 // NewLedger returns a Ledger whose tags count up from first. If replies meant
 // for an earlier ledger can reach this one, their tags must not meet.
 func NewLedger(first uint64) *Ledger {
-	return &Ledger{calls: map[uint64]*command.Call{}, next: first, swept: first}
+	return &Ledger{calls: map[uint64]*command.Call{}, next: first, swept: first, reached: first}
 }
 
 // Len counts the calls.
 func (l *Ledger) Len() int { return len(l.calls) }
+
+// Next is the tag that the next call will get.
+func (l *Ledger) Next() uint64 { return l.next }
+
+// Reached is the first tag of which no reply has shown that the node has read it.
+func (l *Ledger) Reached() uint64 { return l.reached }
 
 // Add enters c and queues its request.
 func (l *Ledger) Add(c *command.Call, q *Queue) (tag uint64) {
@@ -54,6 +61,7 @@ func (l *Ledger) Settle(frame []byte, settled []*command.Call) ([]*command.Call,
 			readReply(&r, new(command.Reply))
 			continue
 		}
+		l.reached = max(l.reached, tag+1)
 		readReply(&r, &c.Reply)
 		if c.Status == command.Done && len(c.Results) != len(c.Commands) {
 			r.Fail()

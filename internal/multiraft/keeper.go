@@ -171,16 +171,19 @@ func (k *keeper) checkSpace() {
 
 // release frees the segments that nothing pins. A range made after head was read pins a later one.
 func (k *keeper) release(head uint32) {
-	h, oldest := k.host, head
+	h, log := k.host, k.host.cfg.Store.Log
+	oldest, tail := head, log.Tail()
 	h.mu.RLock()
 	for _, g := range h.groups {
-		oldest = min(oldest, g.log.Pin())
+		if oldest = min(oldest, g.log.Pin()); oldest <= tail {
+			break // as it nearly always is, and there may be a great many more
+		}
 	}
-	for _, log := range h.orphans {
-		oldest = min(oldest, log.Pin())
+	for _, orphan := range h.orphans {
+		oldest = min(oldest, orphan.Pin())
 	}
 	h.mu.RUnlock()
-	if log := h.cfg.Store.Log; oldest > log.Tail() {
+	if oldest > tail {
 		log.Release(oldest)
 	}
 }

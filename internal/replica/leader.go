@@ -69,7 +69,9 @@ func (r *Replica) takeOffice(first uint64) {
 }
 
 func (r *Replica) nextSweep() time.Duration {
-	return r.now + sweepPeriod - time.Duration(r.Runtime.Random()%uint64(sweepPeriod/3))
+	// Sweeps that fall together share their frames and wake-ups, which are most of what an idle node costs.
+	const grid = 500 * time.Millisecond
+	return (r.now + sweepPeriod - time.Duration(r.Runtime.Random()%uint64(sweepPeriod/3))).Truncate(grid)
 }
 
 // muster brings the followers into line with the descriptor.
