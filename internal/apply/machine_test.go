@@ -214,3 +214,18 @@ func TestReadsBetweenWritesAreAnsweredAsTheyFirstWere(t *testing.T) {
 		t.Errorf("got %v, and for the repeat %v", first, repeat)
 	}
 }
+
+func TestFiltersWithoutMemoryChangeNoAnswer(t *testing.T) {
+	for seed := range uint64(3) {
+		want := work(newNode(t, 1<<20), seed, func() {})
+		n, r := newNode(t, 1<<20), rand.New(rand.NewPCG(seed, 1))
+		got := work(n, seed, func() {
+			if n.env.Filters.Set(r.Int64N(300)); r.IntN(10) == 0 {
+				must(t, n.machines[0].Save())
+			}
+		})
+		if !slices.Equal(got, want) {
+			t.Errorf("seed %d: the answers differ", seed)
+		}
+	}
+}

@@ -167,7 +167,7 @@ func (t *Table) Save(batch *state.Batch) {
 	t.changes.Save(batch, nil)
 	if t.saved = len(t.slots); t.live == 0 {
 		*t = New(t.seed)
-	} else if len(t.index) > 32*t.live {
+	} else if len(t.index) > 16*t.live {
 		t.rebuild(nil) // a crowd has left
 	}
 }

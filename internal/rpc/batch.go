@@ -3,6 +3,7 @@ package rpc
 import (
 	"errors"
 	"io"
+	"runtime"
 	"sync"
 
 	"github.com/larchkv/larch/internal/command"
@@ -13,6 +14,10 @@ import (
 // maxOpenCalls bounds a stream's unanswered calls, give or take a frame. At this
 // bound, or with frame.MaxBacklogBytes of replies unsent, the stream is not read.
 const maxOpenCalls = 1 << 16
+
+// crowdCalls in one frame mean that the node is behind, and that the next is already here.
+// The reader then gives way, or it would starve those who finish and answer what it has read.
+const crowdCalls = 1024
 
 // stream serves one Batch call: one goroutine reads it, another
 // writes it, and the host's workers leave replies in between.
@@ -93,6 +98,9 @@ func (st *stream) read() error {
 		}
 		st.submit(calls)
 		clear(calls)
+		if len(calls) >= crowdCalls {
+			runtime.Gosched()
+		}
 	}
 }
 

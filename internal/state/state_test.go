@@ -197,3 +197,33 @@ func TestAChecksumCoversEveryKindOfRow(t *testing.T) {
 		t.Errorf("three changes within the range and two beyond it gave %d checksums", len(seen))
 	}
 }
+
+func TestReadersAreFewAndLetGoOfFlushedMemtables(t *testing.T) {
+	s, d := open(t, disk.New()), describe(2, "", "")
+	fill(t, s, d, "v", 0)
+	most := int(s.cfg.MemoryBytes / bytesPerReader)
+	readers := make([]*Reader, 2*most)
+	for i := range readers {
+		readers[i] = s.NewReader(RowBounds(d, d.Span))
+	}
+	for range 2 {
+		for _, r := range readers {
+			var got string
+			must(t, r.Get(RowKey(nil, d, "a"), func(value []byte) error {
+				got = string(value)
+				return nil
+			}))
+			if got != "v" {
+				t.Fatalf("read %q", got)
+			}
+		}
+		if n := len(s.readers.all()); n != most {
+			t.Fatalf("%d readers have tables open, want %d", n, most)
+		}
+		must(t, s.Flush())
+		fill(t, s, d, "v", 0)
+		if n := s.db.Metrics().MemTable.ZombieCount; n > 1 || len(s.readers.all()) > 0 { // Pebble keeps one to use again
+			t.Fatalf("%d readers still hold %d flushed memtables", len(s.readers.all()), n)
+		}
+	}
+}
