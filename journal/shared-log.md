@@ -29,3 +29,7 @@ to 0.6 ms on average. At 30,000/s it took 11%.
 **Wrong guess.** Replay lost the term of a range's base when an overwrite began right after it and the older segments
 were gone. The replica would then have discarded acknowledged entries. A review found it; a model test that crashes
 at every write now holds it.
+
+**A ten-minute absence.** Three nodes took 30,000 commands/s, a fleet node's share of writes, on 500 ranges, while one
+was frozen for 590 s. The log grew to 449 MB. The node came back 165,000 entries behind on its busiest range and was
+current everywhere 10.4 s later, under the same load and without a snapshot. One run, on a shared machine, with data in memory.

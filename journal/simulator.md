@@ -82,3 +82,7 @@ After the last of these fixes, seeds 100,000 to 119,999 passed. The slowest reco
 A rebooted machine still needs an operator if a peer's disk is lost before that peer has vouched for it. That is the
 design, and 795 seeds of 20,000 met it. A replica that is told to stop waiting and then gets a snapshot waits
 afresh, and must be told again.
+
+Seed 84 later ran the checker out of steps: ten reads of one key had waited out an outage together, and each doubled
+the search. It was linearizable, as a budget twenty times larger showed. We left the budget alone, and the checker now
+drops a read that spans another with the same answer, which changes no verdict.

@@ -30,6 +30,7 @@ func (k *keyHistory) judgeOrder(r *Report, opts Options) {
 			r.Of(HoldsLast).Cases++
 		}
 	}
+	k = k.withoutEchoes()
 	switch k.search(strict) {
 	case porcupine.Ok:
 		return
@@ -51,6 +52,32 @@ func (k *keyHistory) judgeOrder(r *Report, opts Options) {
 	} else {
 		v.Failures++
 	}
+}
+
+// withoutEchoes leaves out each read that began no later and ended no sooner than
+// another with the same answer. Any order that explains the other explains it too,
+// right beside it; and each read that waited out an outage would double the search.
+func (k *keyHistory) withoutEchoes() *keyHistory {
+	free := func(e *event) bool {
+		return !e.unsure && e.pipeline.events <= 1 && (e.Command.Op == command.Get || e.Command.Op == command.StockGet)
+	}
+	reads := slices.DeleteFunc(slices.Clone(k.events), func(e *event) bool { return !free(e) })
+	slices.SortStableFunc(reads, func(a, b *event) int { return cmp.Or(cmp.Compare(a.Call, b.Call), cmp.Compare(b.Return, a.Return)) })
+	echo := map[*event]bool{}
+	for i, outer := range reads {
+		for _, inner := range reads[i+1:] {
+			if inner.Call > outer.Return {
+				break
+			}
+			if inner.Return <= outer.Return && inner.Command.Op == outer.Command.Op && sameAnswer(inner.Command.Op, &inner.Result, &outer.Result) {
+				echo[outer] = true
+				break
+			}
+		}
+	}
+	rest := *k
+	rest.events = slices.DeleteFunc(slices.Clone(k.events), func(e *event) bool { return echo[e] })
+	return &rest
 }
 
 func (k *keyHistory) search(m model) porcupine.CheckResult {
