@@ -1,5 +1,8 @@
 # The garbage collector's settings
 
+The settings below were the first. [wake-ups.md](wake-ups.md) says what replaced them once the tail was measured at
+high rates.
+
 **Problem.** `--memory` is a promise about the whole process, and collection should cost little within it.
 
 **Choice.** Go's memory limit is 90% of the budget. With cgo it is 65%, because Pebble then takes its quarter from

@@ -1,0 +1,51 @@
+# The journal
+
+One file for each decision: the problem, what was tried, the numbers, and what we got wrong.
+
+## The core
+
+| Decision | Wrong guess |
+|---|---|
+| [A snapshot is a restart](snapshot-is-a-restart.md), and no replica exists without state | That a flush for each snapshot was harmless |
+| [One log](shared-log.md), whose index belongs to the step worker | That replay always kept the term of a range's base |
+| [Read first, confirm afterwards](reads.md) | That a voter's "no" is one answer |
+| [Ids in generations, and two clocks](ids-and-time.md) | That a node knows cluster time as soon as it starts |
+| [A disk without evidence asks every member](old-disks.md) | That a witness's applied descriptor names all the members |
+
+## Speed
+
+| Decision | Wrong guess |
+|---|---|
+| [Fewer wake-ups, fuller entries, rarer collections](wake-ups.md) | That the state store would be the cost |
+| [The collector's first settings](garbage-collection.md) | That they would show in CPU |
+| [Connections write on a shared beat](send-policy.md) | That half a millisecond is half the delay of one |
+| [TCP frames between nodes, not gRPC](peer-protocol.md) | That gRPC would cost half as much again |
+
+## The doors
+
+| Decision | Wrong guess |
+|---|---|
+| [One router for every retry](retries.md) | That a lock for each reply was cheap |
+| [The Redis port keeps order by key](redis-port.md) | That any connection which grows over budget is the guilty one |
+| [Certificates for nodes, tokens for clients](security.md) | |
+| [Admin verbs ask every node](admin-verbs.md) | That `verify` should send a leader 128 ranges at a time |
+| [An import that can be run again](import.md) | |
+| [A console that aggregates on the nodes](console.md) | That a late node could be left out of a second's totals |
+
+## The fleet
+
+| Decision | Wrong guess |
+|---|---|
+| [A directory that spreads by gossip](directory.md) | |
+| [Balancing without a balancer](balance.md) | That a fixed caution could be both quick and stable |
+| [When a range is hot, and where to cut it](hot-ranges.md) | |
+
+## Doubt
+
+| Decision | Wrong guess |
+|---|---|
+| [The simulator](simulator.md), and the bugs that it found | That changes to a directory survive a power cut independently |
+| [Tests that can fail](tests-that-can-fail.md) | |
+| [Checking from outside](chaos.md), and what that found | |
+| [A load generator that checks every answer](load-generator.md) | |
+| [Power, clocks, disks and failover on separate machines](separate-machines.md) | That losing a node is harder than getting it back |
