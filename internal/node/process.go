@@ -22,7 +22,7 @@ const (
 	// goSharePercent of the budget is the Go runtime's. A quarter is the row cache's; the rest is for the binary and for overshoot.
 	goSharePercent = 65
 	// leastRoomPercent of the live heap is what the runtime needs to collect at a tolerable cost.
-	leastRoomPercent = 140
+	leastRoomPercent = 125
 )
 
 // MachineMemory returns the memory of this machine, or of its container if that is less.
