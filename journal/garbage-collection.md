@@ -21,3 +21,5 @@ on an overloaded machine. One node, about 14 s after it started:
 in it, already spaces collections out and costs nothing to mark. So at this rate 400 buys nothing that we could
 measure, for 0.2 GB. It stays because that memory is inside the budget and collections are a third as frequent; it has
 not been compared at the highest rate. One consequence: resident memory says little about what a node needs.
+
+**Since then** the collector has been paced against the limit, and the limit may give way: see [overload](overload.md).

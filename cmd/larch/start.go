@@ -11,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/larchkv/larch/internal/multiraft"
 	"github.com/larchkv/larch/internal/node"
 	"github.com/larchkv/larch/internal/steward"
 )
@@ -82,7 +81,7 @@ func (c *startCmd) Run(ctx context.Context) error {
 		Zone: c.Zone, Certs: c.Certs, Insecure: c.Insecure, MarksDir: c.Marks, Version: version(), Logger: c.logger(),
 		Steward: steward.DefaultTuning(),
 	}
-	cfg.Host = multiraft.DefaultTuning(node.FitProcess(c.Cores, memory, cfg.Logger), memory)
+	cfg.Host = node.FitProcess(c.Cores, memory, cfg.Logger)
 	cfg.Host.IDWindow, cfg.Steward.SplitBytes, cfg.Steward.ReplaceAfter = c.IDWindow, int64(c.SplitSize), c.ReplaceAfter
 	if err := tune(&cfg, c.Tune); err != nil {
 		return err

@@ -64,9 +64,10 @@ type Config struct {
 
 // Tuning holds the sizes and periods that shape a Host's work.
 type Tuning struct {
-	Cores       int
-	MemoryBytes int64
-	IDWindow    time.Duration
+	Cores         int
+	MemoryBytes   int64
+	RowCacheBytes int64
+	IDWindow      time.Duration
 
 	TrimEntries         uint64        // a range is due for trimming after this many
 	LogBytes            int64         // beyond this, the log is trimmed whoever needs it
@@ -82,7 +83,7 @@ type Tuning struct {
 // DefaultTuning suits a node with that many cores and that much memory.
 func DefaultTuning(cores int, memoryBytes int64) Tuning {
 	return Tuning{
-		Cores: cores, MemoryBytes: memoryBytes, IDWindow: 10 * time.Minute,
+		Cores: cores, MemoryBytes: memoryBytes, RowCacheBytes: memoryBytes / rowCacheShare, IDWindow: 10 * time.Minute,
 		TrimEntries: 10_000, LogBytes: 2 << 30, FollowerPatience: 10 * time.Minute,
 		WriteGap: 4 * time.Millisecond, SaveBytes: 96 << 10, SavePeriod: 8 * time.Second, FlushPeriod: 30 * time.Second,
 		SnapshotChunkBytes: 512 << 10, SnapshotBytesPerSec: 64 << 20,
@@ -174,7 +175,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 			Window: cfg.IDWindow, TrimEntries: cfg.TrimEntries, Patience: cfg.FollowerPatience,
 		},
 		env: apply.Env{
-			Store: cfg.Store.State, Cache: rowcache.New(cfg.MemoryBytes/rowCacheShare, rt.Random()),
+			Store: cfg.Store.State, Cache: rowcache.New(cfg.RowCacheBytes, rt.Random()),
 			Runtime: rt, Observer: cfg.Observer, Window: cfg.IDWindow, OnRecords: cfg.OnRecords,
 		},
 		steppers: rt.Pool("step", max(2, cfg.Cores)),

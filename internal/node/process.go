@@ -11,6 +11,7 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"github.com/larchkv/larch/internal/hugepages"
+	"github.com/larchkv/larch/internal/multiraft"
 )
 
 const (
@@ -21,8 +22,10 @@ const (
 	maxGCPercent = 1500
 	// goSharePercent of the budget is the Go runtime's. A quarter is the row cache's; the rest is for the binary and for overshoot.
 	goSharePercent = 65
+	// slackBytes come out of the row cache too, since neither the binary nor the overshoot shrinks with the budget.
+	slackBytes = 64 << 20
 	// leastRoomPercent of the live heap is what the runtime needs to collect at a tolerable cost.
-	leastRoomPercent = 125
+	leastRoomPercent = 140
 )
 
 // MachineMemory returns the memory of this machine, or of its container if that is less.
@@ -34,9 +37,9 @@ func MachineMemory() int64 {
 	return int64(total)
 }
 
-// FitProcess confines the Go runtime to a node's budget, and returns its number
-// of cores. Zero cores means all. GOGC and GOMEMLIMIT, if set, have the last word.
-func FitProcess(cores int, memoryBytes int64, logger *slog.Logger) int {
+// FitProcess confines the Go runtime to a node's budget, and returns the tuning
+// that suits it. Zero cores means all. GOGC and GOMEMLIMIT, if set, have the last word.
+func FitProcess(cores int, memoryBytes int64, logger *slog.Logger) multiraft.Tuning {
 	if cores > 0 {
 		runtime.GOMAXPROCS(cores)
 	}
@@ -49,7 +52,9 @@ func FitProcess(cores int, memoryBytes int64, logger *slog.Logger) int {
 		debug.SetMemoryLimit(heapBytes)
 		go relieveCollector(heapBytes, logger)
 	}
-	return runtime.GOMAXPROCS(0)
+	tuning := multiraft.DefaultTuning(runtime.GOMAXPROCS(0), memoryBytes)
+	tuning.RowCacheBytes -= min(tuning.RowCacheBytes/2, slackBytes)
+	return tuning
 }
 
 // paceCollector aims each collection at four fifths of the heap's limit. Every
@@ -77,7 +82,7 @@ func relieveCollector(limitBytes int64, logger *slog.Logger) {
 		runtimemetrics.Read(live)
 		liveBytes := int64(live[0].Value.Uint64())
 		wanted := max(limitBytes, liveBytes*leastRoomPercent/100)
-		if wanted > limitBytes && limit == limitBytes {
+		if wanted > limitBytes+slackBytes && limit <= limitBytes+slackBytes {
 			logger.Warn("this node holds more than its memory allows for; give it more --memory, or fewer ranges", "live_mib", liveBytes>>20)
 		}
 		if wanted != limit {
