@@ -14,7 +14,7 @@ iterator open for a few seconds, and an iterator keeps the memtables of its time
 cache, so there was no cache, and 40% of the CPU went on reading Bloom filters from disk again for each key.
 
 **Choice.** After a flush the store recalls every open iterator, and their number is bounded. The same load took
-11.2 to 11.7 s in three runs, which is what it takes with ample memory. Two runs beside the simulator's tests took 15 and 19 s.
+11.2 to 11.7 s in three runs, which is what it takes with ample memory. Three runs beside other tests took 15 to 19 s.
 
 Whatever else grew without a bound now has a share; [operations](../docs/operations.md#memory-and-overload) lists them.
 A filter of ids that cannot grow is dropped, since the store can answer in its place. Filters are also dropped for the
