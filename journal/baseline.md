@@ -1,0 +1,19 @@
+# The baseline
+
+The tag `baseline`, commit `e03535985f1c`, is the version from before the work on speed. Later figures are compared
+with it.
+
+Three nodes of four cores, 500 ranges, 2 million keys, a 30 s id window, trials of 10 s. Both builds were driven by the
+generator and client of `8088ee5`, in alternating runs on a quiet machine. No answer was wrong.
+
+| | Held/s, by round | CPU µs | p99 ms at a tenth, read / write | Loading, s |
+|---|---|---|---|---|
+| `e035359` | 367,000; 312,000; 312,000 | 25.8; 28.9; 28.1 | 5.3 to 5.5 / 6.6 to 6.7 | 8 to 9 |
+| `8088ee5` | 800,000; 578,000; 680,000 | 11.9; 16.3; 13.8 | 5.5 to 5.8 / 8.0 to 8.1 | 3 |
+
+At 400,000/s, the one rate that both were offered, the baseline's write p99 was 42 to 71 ms and `8088ee5`'s about 10.
+The price is in the median write, which went from about 4 ms to 5 to 7.
+
+**A surprise.** With its own generator the baseline had not held 300,000/s even for 4 s ([wake-ups](wake-ups.md), with
+more keys). The newer generator collects garbage rarely and its client sends fuller frames, and here the baseline gets
+the benefit of both. So the factor of two is the server's alone. [Performance](../docs/performance.md) has the commands.
