@@ -25,6 +25,7 @@ class Relays:
         self.size = len(routes)
         self.pids = multiprocessing.RawArray("i", self.size)
         self.cuts = multiprocessing.RawArray("b", self.size * self.size)
+        self.held = multiprocessing.RawValue("b")  # whether a cut has stopped any bytes
         self.servers = [multiprocessing.Process(target=self._serve, args=(index, *route), daemon=True)
                         for index, route in enumerate(routes)]
         for server in self.servers:
@@ -61,6 +62,7 @@ class Relays:
         with contextlib.suppress(OSError):
             while data := source.recv(1 << 16):
                 while None not in (sender, receiver) and self.cuts[sender * self.size + receiver]:
+                    self.held.value = 1
                     time.sleep(0.02)
                 sink.sendall(data)
         for sock in (source, sink):

@@ -306,6 +306,7 @@ def cut_off(trial, how, seconds):
         inside, outside = [leader, others[0]], others[1:]
     if how == "partly":
         outside = others[:2]
+    relays.held.value = 0
     if how != "deaf":
         relays.cut(inside, outside)
     if how != "mute":
@@ -314,6 +315,8 @@ def cut_off(trial, how, seconds):
     if how == "wholly":
         confirm_isolation(trial, trial.nodes[leader])
     relays.heal()
+    if not relays.held.value:
+        raise RuntimeError(f"a partition ({how}) stopped no traffic")
 
 
 def confirm_isolation(trial, node):
