@@ -7,7 +7,7 @@ through their own cores, with a round trip of about 1 ms, and their processors d
 ## Faults under `larch chaos --addr`
 
 Five two-core nodes, with tiny thresholds so that they trim, flush and send snapshots all the time, and a sixth
-machine that recorded and judged. A power cut there does not reboot the kernel, so about half the restarts also
+machine that recorded and judged. A power cut there does not reboot the kernel, so half or more of the restarts also
 removed the store's mark, as a reboot would.
 
 ```
@@ -19,6 +19,7 @@ larch chaos --addr a:7400,b:7400,c:7400,d:7400,e:7400 --id-window 30s --duration
 | Commit | Faults | Operations judged | Splits, snapshots | Verdict |
 |---|---|---|---|---|
 | c9046cb | 35 power cuts in 205 s: 12 of one node, 13 of two, 10 of all five | 456,841 | 199, 1,123 | all kept; current 0.9 s after |
+| 0cf79db | 35 power cuts in 145 s, on four-core nodes: 19 of all five, 16 of one, some of those while another was still down | 291,639 | 118, 630 | all kept; current 0.8 s after |
 | c9046cb | wall clocks 5 and 7 hours forward and back, and a cut of all five meanwhile; 5% loss with 20 to 50 ms of delay, reordering and duplicates on all; 30% loss and 200 ms on two; two disks at 20 operations and 1 MiB a second; one disk nearly full, then all five; two with no byte left | 493,791 | 193, 1,091 | all kept; current 0.9 s after |
 
 With every disk nearly full, `larch status` said so of each node, writes were refused with `TRYAGAIN`, reads were
@@ -62,5 +63,17 @@ Each fault was tried once. 135 million answers were checked, none was wrong, and
 
 The miss, and the stragglers after the kill, were a few reads, never writes, that took 0.75 to 1 s, for some seconds
 after a node had gone. That is the time-out of a read's confirmation. When a range changed leader, the heir said no,
-and the old leader went on waiting for the third voter, which was dead. It no longer waits for a voter that it knows to
-be down.
+and the old leader went on waiting for the third voter, which was dead. A voter in a later term now ends the read at once.
+
+At 0cf79db and the same rate, the slowest command was **0.14 s and 0.07 s for two kills, and 0.09 s for SIGTERM**. (In
+that run's quiet stretches it reached 0.28 s.) The other four faults were not timed again.
+
+## At the fleet's size
+
+[The page on scale](../docs/scale.md) has the figures. Two guesses about the load were wrong:
+
+- **That the generator's way of loading would do.** Every lane had keys in every range, so all walked the same ranges
+  together, made them hot, and had them split and moved: 240,000 keys a second on twelve nodes. With `--load-only` a
+  lane now has adjacent keys, and the load began at 1.6 million a second.
+- **That six load machines were enough**, since one drives 700,000 commands a second at five nodes. At 120 nodes a frame
+  holds one or two commands, and the limit is packets. It took 27.
