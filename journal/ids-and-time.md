@@ -34,6 +34,14 @@ process keeps as the highest reading it has heard. A range judges receipts as of
 see the same ones, and keeps receipts for two windows rather than one. That doubles their space on disk. Without it, a
 caller's repeat that was sent just inside the window could be answered once and then, on our retry, applied again.
 
+**The worst wrong guess.** We held that a wrong date could get a request refused, but never applied twice. One seed in
+100,000 (1002267) showed otherwise. Cluster time survives a restart of every node only through the log, so two blackouts
+in an idle spell set it back by more than the window. A write in doubt was then dated in the future, was refused as early
+until time caught up with it, and arrived looking new, just after the receipt of its caller's other copy had ceased to
+count. The router now moves such a date back, doubt or no doubt: a range that says "early" has applied no copy. What is
+left is a copy that no node gets to correct; see `docs/guarantees.md`. The cure is for nodes to save cluster time now
+and then, and for a client to date nothing later than the last reading that it heard.
+
 **Wrong guess.** We expected a node's cluster time to be right within milliseconds of its start, and harmless until
 then. Both the simulator and the chaos runs soon had fresh writes refused as `STALE`. A node now dates nothing until
 it has heard from another.

@@ -31,8 +31,8 @@ type Request struct {
 	// The rest matters only for writes.
 
 	Token Token
-	// Born is the cluster time just before the first copy was sent. It is the
-	// same in every copy, which is how a range knows one that was held up.
+	// Born is the cluster time just before the first copy was sent. No later
+	// copy has a later one, which is how a range knows one that was held up.
 	Born time.Duration
 	// Resent says that an earlier copy may still be on its way. The range then
 	// remembers this one's answer whatever it is, so that the other does nothing.

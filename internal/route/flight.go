@@ -236,9 +236,9 @@ func (r *Router) judge(w *work, f *flight, a *attempt) {
 			r.giveUp(w, f)
 		}
 	case command.Early:
-		if !f.doubt {
-			f.call.Born = max(0, r.cfg.Clock.Now()-(r.now(w)-f.started))
-		}
+		// The range's time never goes back, so it has applied no copy with this date. Left as
+		// it is, the date would ripen, and make a copy look new however long it had been held up.
+		f.call.Born = min(f.call.Born, max(0, r.cfg.Clock.Now()-(r.now(w)-f.started)))
 		f.status, f.reason = command.Unavailable, "the command was dated ahead of the cluster's clock"
 		r.retry(w, f, nil)
 	default:

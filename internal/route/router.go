@@ -3,10 +3,10 @@
 // One Router serves the Go client, a node's own doors and the simulator, so the
 // rules that make our retries safe exist once:
 //
-//   - Every copy of a write has the same Token and the same Born.
+//   - Every copy of a write has the same Token and, but for the last rule, the same Born.
 //   - A copy that was not definitely refused is in doubt. Later copies say so,
 //     and the call can then end only Done, Stale or Unknown.
-//   - Born changes only after Early, and only if no copy is in doubt.
+//   - Born changes only after Early, and then only backwards.
 //
 // A read changes nothing, so it is never in doubt. What the Router believes
 // about ranges, leaders and nodes affects only how soon it finds the answer.

@@ -269,22 +269,27 @@ func TestCopiesShareTokenAndDateAndAdmitDoubt(t *testing.T) {
 	}
 }
 
-func TestEarlyRedatesOnlyWithoutDoubt(t *testing.T) {
-	for _, resent := range []bool{false, true} {
-		var w *world
-		w = newWorld(route.Config{}, func(_ keyspace.NodeID, c *command.Call) {
+// A date in the cluster's future must not be left to ripen, in doubt or not, and the new one must keep the call's age.
+func TestEarlyRedatesACallAsOldAsItIs(t *testing.T) {
+	for _, refusal := range []command.Status{command.Unavailable, command.Unknown} {
+		const outage = 2 * time.Second
+		w := newWorld(route.Config{}, script(refusal))
+		o := w.submit("a", command.Incr)
+		w.pass(outage)
+		w.serve = func(_ keyspace.NodeID, c *command.Call) {
 			if c.Born <= time.Minute {
 				done(c)
 				return
 			}
 			w.clock.Reset(time.Minute)
 			c.Finish(command.Early)
-		})
-		o := w.call("a", command.Incr)
-		o.Resent = resent
-		w.Submit([]*command.Call{&o.Call})
-		w.pass(2 * route.DefaultTimeout)
-		o.want(t, map[bool]command.Status{false: command.Done, true: command.Unknown}[resent])
+		}
+		w.pass(route.DefaultTimeout)
+		o.want(t, command.Done)
+		first, last := w.copies[0], w.copies[len(w.copies)-1]
+		if last.Born > time.Minute-outage || last.Token != first.Token || last.Resent != (refusal == command.Unknown) {
+			t.Fatalf("after %v the last copy is %+v; the first was %+v", refusal, last, first)
+		}
 	}
 }
 

@@ -10,8 +10,8 @@ import (
 // reading that it hears of, so all connected processes agree on it to within a
 // message's delay, whatever their wall clocks say.
 //
-// Safety never rests on that agreement: a wrong reading can get a command
-// refused, but not applied twice.
+// A reading that is behind can only get a command refused. One that is ahead
+// makes a command look younger than it is, so ranges refuse dates in their future.
 type ClusterClock struct {
 	rt     Runtime
 	offset atomic.Int64 // cluster time less local time
