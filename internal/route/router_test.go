@@ -293,6 +293,25 @@ func TestEarlyRedatesACallAsOldAsItIs(t *testing.T) {
 	}
 }
 
+func TestAResubmittedCallIsRedatedTooButNeverForwards(t *testing.T) {
+	for _, born := range []time.Duration{time.Hour, time.Second} {
+		var w *world
+		w = newWorld(route.Config{}, func(_ keyspace.NodeID, c *command.Call) {
+			w.serve = script(command.Done)
+			w.clock.Reset(time.Minute)
+			c.Finish(command.Early)
+		})
+		o := w.call("a", command.Incr)
+		o.Token, o.Born, o.Resent = command.Token{Sender: 1, Serial: 1}, born, true
+		w.Submit([]*command.Call{&o.Call})
+		w.pass(time.Second)
+		o.want(t, command.Done)
+		if last := w.copies[len(w.copies)-1]; last.Born != min(born, time.Minute) || !last.Resent {
+			t.Fatalf("a call dated %v went out again as %+v", born, last)
+		}
+	}
+}
+
 func TestNoWriteIsDatedByAClockThatHasNotBeenSet(t *testing.T) {
 	w := newWorld(route.Config{}, func(_ keyspace.NodeID, c *command.Call) { done(c) })
 	w.AwaitTime()
