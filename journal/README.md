@@ -50,3 +50,13 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [Checking from outside](chaos.md), and what that found | |
 | [A load generator that checks every answer](load-generator.md) | |
 | [Power, clocks, disks and failover on separate machines](separate-machines.md) | That losing a node is harder than getting it back |
+
+## Speed, measured both ways
+
+| Decision | Wrong guess |
+|---|---|
+| [The baseline](baseline.md) | |
+| [Confirmed reads, not leases](leases.md) | |
+| [A pool for applying](inline-apply.md), for isolation and not for speed | |
+| [Shelves and filters for ids](plain-ids.md) | |
+| [Short delays before syncing and proposing](at-once.md) | |
