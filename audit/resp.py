@@ -136,6 +136,8 @@ class Connection:
             while not self.broken and (self.waiting or not self.abandoned):
                 try:
                     reply = decode(stream)
+                    if not self.waiting:
+                        raise RuntimeError(f"{self.sock.getpeername()} sent {self.sock.getsockname()} {reply!r} unasked")
                     self.waiting[0].reply = reply
                     self.waiting[0].answered = now()
                     self.waiting.popleft()
