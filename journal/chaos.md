@@ -73,3 +73,13 @@ With the nodes under the race detector, 79 faults and 230 splits raised nothing.
 
 After these fixes, a 12-minute run at twenty splits a second (seed 23 again) kept every promise through 104 faults,
 5,387 splits and 46,099 snapshots. Its slowest catch-up took 5.1 s.
+
+## The soaks
+
+Both ran on a busy shared machine, and kept every promise. Neither is the last commit: the work on overload and memory,
+and the fix for seed 1002267, came later.
+
+| Commit | Length | Answers | Faults | Splits | Snapshots | Slowest catch-up |
+|---|---|---|---|---|---|---|
+| `502940c`, with the seed of the soak that had failed | 60 min | 3,522,816 | 848 | 3,407 | 115,940 | 2.9 s |
+| `6d055da`, with most of the work on speed | 61 min | 3,668,355 | 841 | 3,371 | 122,582 | 4.8 s |
