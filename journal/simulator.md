@@ -51,7 +51,7 @@ alive, and under a memory limit the collector then never rests. What is left of 
 
 ## Bugs found
 
-None lost or doubled a write. Eight stopped a range or kept a replica out of it, one gave a wrong answer, and one
+None of these ten lost or doubled a write. Eight stopped a range or kept a replica out of it, one gave a wrong answer, and one
 corrupted a store. Three need a power cut in the middle of a move. Seeds are as they were at the time.
 
 | Seed | What happened | Fix | Scenario |
@@ -86,3 +86,9 @@ afresh, and must be told again.
 Seed 84 later ran the checker out of steps: ten reads of one key had waited out an outage together, and each doubled
 the search. It was linearizable, as a budget twenty times larger showed. We left the budget alone, and the checker now
 drops a read that spans another with the same answer, which changes no verdict.
+
+## A hundred thousand seeds
+
+Seeds 1,000,000 to 1,099,999 ran on `0cf79db`, and one failed: 1002267 applied a write twice, the only seed ever to do
+so ([ids and time](ids-and-time.md)). With its fix, `e9c1a20`, all 100,000 passed, at 127 simulated seconds a
+core-second. The slowest recovery that needed no operator took 37.9 s, in seed 1048060; we have not looked into why.
