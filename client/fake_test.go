@@ -68,7 +68,7 @@ func newFake(t testing.TB, script func(keyspace.NodeID, *command.Call)) *fake {
 
 		node := &rpc.Node{Host: fakeHost{f, m.Node}, Directory: cache, Clock: f.clock, Router: route.New(route.Config{Runtime: rt})}
 		rpc.Register(server, rpc.Config{Node: func() *rpc.Node { return node }, Authorize: authorize})
-		go server.Serve(listener)
+		go server.Serve(rpc.Meter(listener))
 		t.Cleanup(server.Stop)
 		f.addrs, f.servers = append(f.addrs, addr), append(f.servers, server)
 	}

@@ -23,6 +23,13 @@ So connections have a small allowance each and one budget between them. The firs
 grew while the budget was spent; the test with clients that never read showed it closing an innocent one, whose read
 buffer was still large from an earlier command. Now only the kind of holding that grew is judged.
 
+**A reply that nobody asked for.** An independent audit got one, once, and did not note what it was. Reading the pipeline
+showed nothing, and neither does a test that numbers every reply under failures, garbage, closes and a spent budget. The
+fault lay before the port: until a node had joined, a stand-in greeted each connection with `TRYAGAIN` and closed it
+100 ms later. A client that had sent nothing yet got a reply too many, and a pipeline got one for all its commands.
+Connecting to a new node and only reading showed it at the first try. Now the real server runs from the start, and answers each
+command `TRYAGAIN` until it is opened. One reply is still sent unasked, as by Redis: the error for a connection too many.
+
 **Cost of the port alone**, with a submitter that does nothing, redis-benchmark sending `STOCK.RESERVE`, four cores of
 a shared VM, one run each, profiler on:
 

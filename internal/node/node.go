@@ -57,12 +57,12 @@ type node struct {
 	listeners struct{ main, resp, http net.Listener }
 	port      *transport.Port
 	grpc      *grpc.Server
+	redis     *resp.Server
 	http      *http.Server
 	console   *console.Console
 
 	// These are set when the node becomes a member, and may be read once door is not nil.
 	network *transport.Network
-	redis   *resp.Server
 	door    atomic.Pointer[rpc.Node]
 
 	leaving atomic.Bool
@@ -81,6 +81,10 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := n.listen(); err != nil {
 		return err
 	}
+	n.redis = resp.New(resp.Config{
+		Gate: n.gate, TLS: n.doorTLS, Logger: cfg.Logger, Version: cfg.Version,
+		MaxConnections: n.limits.redis, MemoryBytes: min(max(cfg.Host.MemoryBytes/8, minRedisBytes), resp.DefaultMemoryBytes),
+	})
 	if err := n.open(); err != nil {
 		n.closeListeners()
 		return err
@@ -151,10 +155,7 @@ func (n *node) fatal(err error) {
 func (n *node) becomeMember(m *engine.Member) {
 	n.follow(m.Directory.Cache)
 	n.network.Start(n.port)
-	n.redis = resp.New(resp.Config{
-		Submitter: m.Router, Clock: m.Clock, Gate: n.gate, TLS: n.doorTLS, Logger: n.cfg.Logger, Version: n.cfg.Version,
-		MaxConnections: n.limits.redis, MemoryBytes: min(max(n.cfg.Host.MemoryBytes/8, minRedisBytes), resp.DefaultMemoryBytes),
-	})
+	n.redis.Open(resp.Node{Submitter: m.Router, Clock: m.Clock})
 	n.metrics.registry.MustRegister(gauges{n, m})
 	n.door.Store(&rpc.Node{Host: m.Host, Router: m.Router, Directory: m.Directory.Cache, Clock: m.Clock})
 	n.cfg.Logger.Info("member of a cluster", "cluster", fmt.Sprintf("%x", m.Cluster), "node", m.Node)
@@ -173,9 +174,9 @@ func (n *node) serve() {
 		Member: n.engine.Member, Connect: func() *admin.Client { return n.adminClient(n.cfg.Advertise) }, Version: n.cfg.Version,
 	})
 	n.http = n.newHTTPServer()
-	go n.grpc.Serve(n.port)
+	go n.grpc.Serve(rpc.Meter(n.port))
 	go n.serveHTTP()
-	go n.serveRedis()
+	go n.redis.Serve(n.listeners.resp)
 	n.cfg.Logger.Info("started", "version", n.cfg.Version, "dir", n.cfg.Dir, "listen", n.cfg.Listen,
 		"resp", n.cfg.Resp, "http", n.cfg.HTTP, "tls", n.ring != nil, "cores", n.cfg.Host.Cores, "memory_mib", n.cfg.Host.MemoryBytes>>20)
 }
@@ -236,8 +237,8 @@ func (n *node) closeDoors() {
 	n.http.Close()
 	n.console.Close()
 	n.closeListeners()
+	n.redis.Close()
 	if n.door.Load() != nil {
-		n.redis.Close()
 		n.network.Close()
 	}
 }

@@ -14,7 +14,7 @@ import (
 func TestGoRedis(t *testing.T) {
 	for _, protocol := range []int{2, 3} {
 		ctx := t.Context()
-		c := redis.NewClient(&redis.Options{Addr: serve(t, Config{Submitter: new(fake)}).address, Protocol: protocol})
+		c := redis.NewClient(&redis.Options{Addr: serve(t, new(fake), Config{}).address, Protocol: protocol})
 		defer c.Close()
 		if err := c.Get(ctx, "n").Err(); err != redis.Nil {
 			t.Errorf("RESP%d: a missing key gave %v", protocol, err)
@@ -33,7 +33,7 @@ func TestGoRedis(t *testing.T) {
 func TestRueidis(t *testing.T) {
 	for _, resp2 := range []bool{true, false} {
 		ctx := t.Context()
-		address := serve(t, Config{Submitter: new(fake)}).address
+		address := serve(t, new(fake), Config{}).address
 		c, err := rueidis.NewClient(rueidis.ClientOption{InitAddress: []string{address}, DisableCache: true, AlwaysRESP2: resp2})
 		if err != nil {
 			t.Fatal(err)
@@ -64,7 +64,7 @@ func runTool(t *testing.T, address, input, tool string, args ...string) string {
 }
 
 func TestRedisTools(t *testing.T) {
-	address := serve(t, Config{Submitter: new(fake)}).address
+	address := serve(t, new(fake), Config{}).address
 	runTool(t, address, "", "redis-benchmark", "-q", "-n", "1600", "-c", "10", "-P", "16", "-t", "ping,set,get,incr")
 	runTool(t, address, string(encode("INCR n", "INCR n")), "redis-cli", "--pipe")
 	if got := runTool(t, address, "GET n\nSTOCK.GET k\n", "redis-cli", "-3"); got != "2 0 0" {

@@ -49,6 +49,7 @@ type conn struct {
 	parsed   []*task
 	calls    []*command.Call
 	born     time.Duration // when the latest input was read
+	joined   bool          // the server was open by then
 	deadline bool          // a read deadline is set
 
 	mu       sync.Mutex
@@ -218,7 +219,8 @@ func (c *conn) fill() error {
 		c.parser.chunk = minChunkBytes
 	}
 	space, patience := c.parser.space(), c.server.cfg.Patience
-	if !c.meter.set(input, c.parser.held()) {
+	// Between commands the buffer is small, and there is no command to refuse.
+	if !c.meter.set(input, c.parser.held()) && c.parser.midCommand() {
 		return protocolError("the node has no memory to spare for so large a command; try again later")
 	}
 	switch {
@@ -236,7 +238,9 @@ func (c *conn) fill() error {
 		return err
 	}
 	c.parser.filled(n)
-	c.born = c.server.cfg.Clock.Now()
+	if node := c.server.node.Load(); node != nil {
+		c.joined, c.born = true, node.Clock.Now()
+	}
 	c.grant, c.denied = c.login.Grant()
 	// An empty read costs no system call, and lets package pause object if the
 	// process stood still between the real one and the look at the clock.
@@ -337,7 +341,7 @@ func (c *conn) resubmit() {
 // send submits calls and returns the slice for reuse.
 func (c *conn) send(calls []*command.Call) []*command.Call {
 	if len(calls) > 0 {
-		c.server.cfg.Submitter.Submit(calls)
+		c.server.node.Load().Submitter.Submit(calls)
 		clear(calls)
 	}
 	return calls[:0]

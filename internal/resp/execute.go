@@ -16,6 +16,7 @@ const (
 	// maxLargeListings bounds how many that outgrow a connection's allowance are gathered at once.
 	maxLargeListings = 8
 
+	notJoined      = "TRYAGAIN this node is not part of a cluster yet: run larch init, or start it with --join"
 	noTransactions = "ERR Larch has no transactions; send these commands in a plain pipeline"
 )
 
@@ -33,6 +34,8 @@ func (c *conn) execute(args []string) error {
 	case v == nil && (strings.EqualFold(name, "POST") || strings.EqualFold(name, "Host:")):
 		// A web page is trying to smuggle commands to us in the body of a request.
 		return protocolError("this is the Redis port, not the HTTP port")
+	case !c.joined: // so it knows no tokens either
+		t.refuse(notJoined)
 	case v == nil:
 		t.refuse(c.unknown(name))
 	case c.denied != nil && !v.open:
@@ -155,7 +158,7 @@ func (c *conn) gatherUpTo(p *part, maxBytes int) bool {
 	done := make(chan struct{})
 	call := &command.Call{Caller: command.CallerFunc(func(*command.Call) { close(done) })}
 	call.Key, call.Commands = p.key, []command.Command{p.command}
-	route.Gather(c.server.cfg.Submitter, call, maxBytes)
+	route.Gather(c.server.node.Load().Submitter, call, maxBytes)
 	select {
 	case <-done:
 	case <-c.closed:

@@ -130,12 +130,21 @@ type testServer struct {
 	address string
 }
 
-func serve(t testing.TB, cfg Config) testServer {
+func serve(t testing.TB, submitter command.Submitter, cfg Config) testServer {
+	s := serveUnopened(t, cfg)
+	s.open(submitter)
+	return s
+}
+
+func (s testServer) open(submitter command.Submitter) {
+	s.Open(Node{Submitter: submitter, Clock: sched.NewClusterClock(sched.NewSystem())})
+}
+
+func serveUnopened(t testing.TB, cfg Config) testServer {
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	cfg.Clock = sched.NewClusterClock(sched.NewSystem())
 	s := New(cfg)
 	go s.Serve(l)
 	t.Cleanup(func() {

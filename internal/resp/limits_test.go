@@ -13,7 +13,7 @@ import (
 )
 
 func TestGarbageGetsAnErrorAndAClose(t *testing.T) {
-	s := serve(t, Config{Submitter: new(fake)})
+	s := serve(t, new(fake), Config{})
 	for _, garbage := range []string{
 		"*1\r\n$-5\r\n", "*1\r\n$9999999999999\r\n", "*99999999999\r\n", "*-1\r\n", "*\r\n", "*1\r\n+x\r\n", "*1\r\n$1\r\nxyz\r\n",
 		"*" + strings.Repeat("0", 100), "$5 hello\r\n", "GET \"a\r\n", strings.Repeat("x", 1<<20), "POST / HTTP/1.1\r\n\r\nSET a 1\r\n",
@@ -26,14 +26,14 @@ func TestGarbageGetsAnErrorAndAClose(t *testing.T) {
 }
 
 func TestRepliesFollowAHalfClose(t *testing.T) {
-	c := serve(t, Config{Submitter: new(fake)}).dial(t)
+	c := serve(t, new(fake), Config{}).dial(t)
 	c.send("INCR a", "INCR a")
 	c.Conn.(*net.TCPConn).CloseWrite()
 	c.expect("1", "2", "closed")
 }
 
 func TestClientMaySendALongPipelineBeforeReading(t *testing.T) {
-	c := serve(t, Config{Submitter: new(fake)}).dial(t)
+	c := serve(t, new(fake), Config{}).dial(t)
 	key, value := strings.Repeat("k", 1000), strings.Repeat("v", 1000)
 	c.script("SET " + key + " " + value + " => OK")
 	c.script(slices.Repeat([]string{"GET " + key + " => " + value}, 15_000)...) // more than the sockets hold, each way
@@ -41,7 +41,7 @@ func TestClientMaySendALongPipelineBeforeReading(t *testing.T) {
 
 func TestClientsThatNeverReadAreBounded(t *testing.T) {
 	const limit = 16 << 20
-	s := serve(t, Config{Submitter: new(fake), MemoryBytes: limit, Patience: 2 * time.Second})
+	s := serve(t, new(fake), Config{MemoryBytes: limit, Patience: 2 * time.Second})
 	modest := s.dial(t)
 	modest.script("SET big " + strings.Repeat("v", 1<<20) + " => OK")
 	flood := encode(slices.Repeat([]string{"GET big"}, 1000)...)
@@ -62,17 +62,17 @@ func TestClientsThatNeverReadAreBounded(t *testing.T) {
 
 func TestStalledClientsAreClosedAndIdleOnesAreNot(t *testing.T) {
 	const patience = 300 * time.Millisecond
-	s := serve(t, Config{Submitter: new(fake), Patience: patience})
+	s := serve(t, new(fake), Config{Patience: patience})
 	idle, stalled := s.dial(t), s.dial(t)
 	idle.script("PING => PONG")
 	stalled.Write([]byte("*2\r\n$3\r\nGET\r\n$1000000\r\n"))
 	stalled.expect("closed")
-	serve(t, Config{Submitter: new(fake), Patience: patience, Gate: new(auth.Gate)}).dial(t).expect("closed")
+	serve(t, new(fake), Config{Patience: patience, Gate: new(auth.Gate)}).dial(t).expect("closed")
 	idle.script("PING => PONG")
 }
 
 func TestConnectionsAreBounded(t *testing.T) {
-	s := serve(t, Config{Submitter: new(fake), MaxConnections: 2})
+	s := serve(t, new(fake), Config{MaxConnections: 2})
 	first := s.dial(t)
 	first.script("PING => PONG")
 	s.dial(t).script("PING => PONG")
@@ -125,7 +125,7 @@ func FuzzConnection(f *testing.F) {
 	for _, seed := range seeds {
 		f.Add([]byte(seed))
 	}
-	s := serve(f, Config{Submitter: new(fake)})
+	s := serve(f, new(fake), Config{})
 	f.Fuzz(func(t *testing.T, input []byte) {
 		near, far := net.Pipe()
 		go io.Copy(io.Discard, near)

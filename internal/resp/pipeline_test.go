@@ -20,7 +20,7 @@ func ops(c *command.Call) (all []command.Op) {
 func TestKeysRunConcurrentlyAndAHotOneInRuns(t *testing.T) {
 	f := new(fake)
 	held := f.hold(func(*command.Call) bool { return true })
-	c := serve(t, Config{Submitter: f}).dial(t)
+	c := serve(t, f, Config{}).dial(t)
 	c.send("INCR hot")
 	first := next(t, held)
 	c.send("INCR hot", "EXISTS hot", "INCR hot", "GET hot", "EXISTS hot", "GET hot", "INCR hot", "INCR cold")
@@ -44,7 +44,7 @@ func TestNothingOvertakesAnUnknownWrite(t *testing.T) {
 	for _, ending := range []command.Status{command.Done, command.Stale} {
 		f := new(fake)
 		held := f.hold(func(c *command.Call) bool { return c.Commands[0].Value == "doubtful" || c.Key == "marker" })
-		c := serve(t, Config{Submitter: f}).dial(t)
+		c := serve(t, f, Config{}).dial(t)
 		c.send("SET k doubtful")
 		call := next(t, held)
 		c.send("SET k queued", "SET marker 1")
@@ -74,7 +74,7 @@ func TestNothingOvertakesAnUnknownWrite(t *testing.T) {
 func TestWritesInOneRequestShareItsDoubt(t *testing.T) {
 	f := new(fake)
 	held := f.hold(func(*command.Call) bool { return true })
-	c := serve(t, Config{Submitter: f}).dial(t)
+	c := serve(t, f, Config{}).dial(t)
 	c.send("SET k 1")
 	first := next(t, held)
 	c.send("SET k 2", "SET k 3", "SET marker 1")
@@ -105,7 +105,7 @@ func TestPipelineEqualsOneAtATime(t *testing.T) {
 			commands[i] = strings.Replace(commands[i], "K", fmt.Sprint("k", rand.N(1+rand.N(30))), 1)
 		}
 	}
-	pipelined, serial := serve(t, Config{Submitter: shuffling}).dial(t), serve(t, Config{Submitter: new(fake)}).dial(t)
+	pipelined, serial := serve(t, shuffling, Config{}).dial(t), serve(t, new(fake), Config{}).dial(t)
 	pipelined.send(commands...)
 	for i, line := range commands {
 		serial.send(line)
@@ -116,7 +116,7 @@ func TestPipelineEqualsOneAtATime(t *testing.T) {
 }
 
 func TestRunsStayWithinARequestsLimits(t *testing.T) {
-	c := serve(t, Config{Submitter: new(fake)}).dial(t) // the fake validates
+	c := serve(t, new(fake), Config{}).dial(t) // the fake validates
 	big := strings.Repeat("v", command.MaxValueBytes)
 	lines := []string{"SET k " + big + " => OK"}
 	for range 5 {

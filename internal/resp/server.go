@@ -4,6 +4,9 @@
 // one key take effect in the order sent, because the connection has at most one
 // request for a key in flight or in doubt; see pipeline.
 //
+// Every command gets one reply, and nothing else is ever sent, except for an
+// error that is the last thing on a connection which we are closing.
+//
 // Each connection has two goroutines, one that reads and one that writes, and
 // nothing else is spent per command. What a connection holds in memory is
 // metered: beyond its share it is first read no further, and at last closed.
@@ -16,6 +19,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchkv/larch/internal/auth"
@@ -33,16 +37,20 @@ const (
 // acceptRetry is the wait after a failed accept, which usually means that file descriptors ran out.
 const acceptRetry = 50 * time.Millisecond
 
-// Config is what a Server needs. Zero limits stand for the defaults.
-type Config struct {
+// Node is the parts of a member of a cluster that the port leads to.
+type Node struct {
 	// Submitter must hand back a write that ended Unknown in such a state that
 	// submitting it again cannot apply it twice, as a route.Router does.
 	Submitter command.Submitter
 	Clock     *sched.ClusterClock // dates writes when they are read
-	Gate      *auth.Gate          // nil lets everyone in
-	TLS       *tls.Config         // nil for plain TCP
-	Logger    *slog.Logger
-	Version   string // Larch's own, for INFO
+}
+
+// Config is what a Server needs. Zero limits stand for the defaults.
+type Config struct {
+	Gate    *auth.Gate  // nil lets everyone in
+	TLS     *tls.Config // nil for plain TCP
+	Logger  *slog.Logger
+	Version string // Larch's own, for INFO
 
 	MaxConnections int
 	// MemoryBytes is shared by the connections that hold more than a small allowance.
@@ -55,6 +63,7 @@ type Config struct {
 // Server serves Redis clients.
 type Server struct {
 	cfg           Config
+	node          atomic.Pointer[Node] // nil until Open
 	started       time.Time
 	budget        budget
 	running       sync.WaitGroup
@@ -78,6 +87,9 @@ func New(cfg Config) *Server {
 		largeListings: make(chan struct{}, maxLargeListings), conns: map[*conn]struct{}{},
 	}
 }
+
+// Open lets commands through. Until then each is answered TRYAGAIN.
+func (s *Server) Open(n Node) { s.node.Store(&n) }
 
 // Serve accepts from l until it or the Server is closed, and then returns nil.
 func (s *Server) Serve(l net.Listener) error {

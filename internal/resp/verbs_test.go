@@ -11,7 +11,7 @@ import (
 )
 
 func TestPlainValues(t *testing.T) {
-	serve(t, Config{Submitter: new(fake)}).dial(t).script(
+	serve(t, new(fake), Config{}).dial(t).script(
 		"GET a => nil", "set a 1 => OK", "SET a 2 NX => nil", "SET a 3 xx => OK", "SET a 4 IFEQ 9 => nil", "SET a 4 IFEQ 3 => OK",
 		"INCR a => 5", "DECRBY a 7 => -2", "INCRBY a 3 => 1", "DECR a => 0", "SETNX b x => 1", "SETNX b y => 0", `SET c "" => OK`,
 		"MGET a z stock b => [0 nil nil x]", "EXISTS a z a => 2", "GET stock => -WRONGTYPE",
@@ -26,7 +26,7 @@ func TestBadInputChangesNothing(t *testing.T) {
 		t.Errorf("submitted %+v", c.Request)
 		return false
 	}
-	c := serve(t, Config{Submitter: f}).dial(t)
+	c := serve(t, f, Config{}).dial(t)
 	for _, bad := range []string{
 		"FLUSHALL", "GET", "GET a b", `GET ""`, "DEL a " + strings.Repeat("k", 1025), "SET a " + strings.Repeat("v", 1<<20+1),
 		"SET a 1 EX 5", "SET a 1 NX XX", "INCRBY a 1.5", `INCRBY a ""`, "INCRBY a 9223372036854775808", "DECRBY a -9223372036854775808",
@@ -41,7 +41,7 @@ func TestBadInputChangesNothing(t *testing.T) {
 
 func TestStockCommands(t *testing.T) {
 	f := &fake{stock: command.Result{N: 7, Held: 2, Items: []command.Item{{Key: "h", N: 2, M: 900}}}}
-	c := serve(t, Config{Submitter: f}).dial(t)
+	c := serve(t, f, Config{}).dial(t)
 	for line, want := range map[string]command.Command{
 		"STOCK.GET k => [7 2]":                         {Op: command.StockGet},
 		"STOCK.ADD k -3 i => 7":                        {Op: command.StockAdd, N: -3, ID: "i"},
@@ -74,7 +74,7 @@ func TestErrorCodes(t *testing.T) {
 		}
 		return fails
 	}
-	s := serve(t, Config{Submitter: f})
+	s := serve(t, f, Config{})
 	for _, lines := range [][]string{
 		{"STOCK.ADD k -1 i => -INSUFFICIENT"},
 		{"INCR stale => -STALE", "INCR down => -TRYAGAIN", "INCR busy => -TRYAGAIN", "INCR full => -TRYAGAIN"},
@@ -88,7 +88,7 @@ func TestErrorCodes(t *testing.T) {
 }
 
 func TestHandshakes(t *testing.T) {
-	c := serve(t, Config{Submitter: new(fake)}).dial(t)
+	c := serve(t, new(fake), Config{}).dial(t)
 	c.script(
 		"GET a => nil", "HELLO 4 => -NOPROTO",
 		"HELLO 3 SETNAME me => [server larch version 7.0.0 proto 3 id 1 mode standalone role master modules []]",
@@ -109,7 +109,7 @@ func TestTokens(t *testing.T) {
 		records.Store(auth.RecordPrefix+name, record)
 		return token
 	}
-	s := serve(t, Config{Submitter: new(fake), Gate: &auth.Gate{Record: func(name string) string {
+	s := serve(t, new(fake), Config{Gate: &auth.Gate{Record: func(name string) string {
 		record, _ := records.LoadOrStore(name, "")
 		return record.(string)
 	}}})

@@ -12,20 +12,20 @@ const (
 	maxBacklogsBytes = 256 << 20
 )
 
-// backlogs bounds the replies that wait on all streams together. A client that
-// reads is behind only for a moment, so when there are too many, the stream that
-// has been behind the longest is ended.
+// backlogs bounds the replies that wait on all streams, or all connections, together.
+// A client that reads is behind only for a moment, so when there are too many, the
+// one that has been behind the longest is ended.
 type backlogs struct {
 	mu     sync.Mutex
 	behind []*backlog // the longest first
 	bytes  int
 }
 
-// backlog is one stream's account.
+// backlog is one stream's account, or one connection's.
 type backlog struct {
 	all     *backlogs
-	evicted chan struct{}
-	counted bool // the stream's own note that charged may not be zero
+	evict   func() // must not wait
+	counted bool   // the stream's own note that charged may not be zero
 
 	charged int // under all.mu
 	ended   bool
@@ -49,7 +49,7 @@ func (b *backlog) set(bytes int) {
 		oldest := all.behind[0]
 		all.charge(oldest, 0)
 		oldest.ended = true
-		close(oldest.evicted)
+		oldest.evict()
 	}
 }
 

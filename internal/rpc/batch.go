@@ -3,6 +3,7 @@ package rpc
 import (
 	"errors"
 	"io"
+	"math"
 	"runtime"
 	"sync"
 
@@ -24,6 +25,7 @@ const crowdCalls = 1024
 type stream struct {
 	visit
 	grpc larchpb.Larch_BatchServer
+	conn *conn
 	wake chan struct{} // there is something for the writer to do
 
 	mu      sync.Mutex
@@ -42,9 +44,10 @@ func (s *service) Batch(grpc larchpb.Larch_BatchServer) error {
 	if err != nil {
 		return err
 	}
-	st := &stream{visit: v, grpc: grpc, wake: make(chan struct{}, 1), pinged: true}
+	st := &stream{visit: v, grpc: grpc, conn: connOf(grpc.Context()), wake: make(chan struct{}, 1), pinged: true}
 	st.room.L = &st.mu
-	st.backlog = backlog{all: &s.backlogs, evicted: make(chan struct{})}
+	evicted := make(chan struct{})
+	st.backlog = backlog{all: &s.backlogs, evict: func() { close(evicted) }}
 	defer st.update(func() {
 		st.closed, st.replies = true, frame.Queue{}
 		st.backlog.set(0)
@@ -59,7 +62,7 @@ func (s *service) Batch(grpc larchpb.Larch_BatchServer) error {
 	select {
 	case err := <-written:
 		return err
-	case <-st.backlog.evicted:
+	case <-evicted:
 		return failure(command.Unknown, "replies were asked for faster than they were read")
 	}
 }
@@ -155,6 +158,15 @@ func (st *stream) account() {
 	}
 }
 
+// send returns while gRPC still has the frame, so a large one is charged to the connection.
+func (st *stream) send(entries []byte) error {
+	out := &larchpb.Frame{Entries: entries, ClusterTimeNs: int64(st.Clock.Now())}
+	if len(entries) < meteredBytes {
+		return st.grpc.Send(out)
+	}
+	return st.grpc.SendMsg(st.conn.charge(out, math.MaxInt))
+}
+
 // write sends what has gathered while it was sending, until the stream breaks or
 // the client has stopped asking and has all its answers.
 func (st *stream) write() error {
@@ -174,7 +186,7 @@ func (st *stream) write() error {
 			frames = [][]byte{nil}
 		}
 		for _, entries := range frames {
-			if err := st.grpc.Send(&larchpb.Frame{Entries: entries, ClusterTimeNs: int64(st.Clock.Now())}); err != nil {
+			if err := st.send(entries); err != nil {
 				return err
 			}
 		}

@@ -55,16 +55,24 @@ func newNode(t *testing.T, h host) *rpc.Node {
 }
 
 func serve(t *testing.T, n *rpc.Node, authorize func(context.Context) (rpc.Permit, error)) larchpb.LarchClient {
+	return larchpb.NewLarchClient(dial(t, listen(t, n, authorize)))
+}
+
+func listen(t *testing.T, n *rpc.Node, authorize func(context.Context) (rpc.Permit, error)) (address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	server := grpc.NewServer(rpc.ServerOptions()...)
 	rpc.Register(server, rpc.Config{Node: func() *rpc.Node { return n }, Authorize: authorize})
-	go server.Serve(listener)
+	go server.Serve(rpc.Meter(listener))
 	t.Cleanup(server.Stop)
-	conn, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	return listener.Addr().String()
+}
+
+func dial(t *testing.T, address string, options ...grpc.DialOption) *grpc.ClientConn {
+	conn, err := grpc.NewClient(address, append(options, grpc.WithTransportCredentials(insecure.NewCredentials()))...)
 	check(t, err)
 	t.Cleanup(func() { conn.Close() })
-	return larchpb.NewLarchClient(conn)
+	return conn
 }
 
 func check(t *testing.T, err error) {
