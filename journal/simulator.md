@@ -91,4 +91,10 @@ drops a read that spans another with the same answer, which changes no verdict.
 
 Seeds 1,000,000 to 1,099,999 ran on `0cf79db`, and one failed: 1002267 applied a write twice, the only seed ever to do
 so ([ids and time](ids-and-time.md)). With its fix, `e9c1a20`, all 100,000 passed, at 127 simulated seconds a
-core-second. The slowest recovery that needed no operator took 37.9 s, in seed 1048060; we have not looked into why.
+core-second. The slowest recovery that needed no operator took 37.9 s, in seed 1048060.
+
+In that seed a leader's machine came back as a new store, and both followers then waited out their full 35 s. A follower
+tied its leader to whichever process of that node was live when the leader spoke, so a message that outlived its sender
+vouched for the sender's successor. Seed 20961 had shown as much, and we had mended it by letting one follower's doubt
+spread to the other, on the guess that both would never be fooled at once. A leader's messages now name its process, at five
+bytes each. Scenario `late-word-from-a-dead-leader` fails without that.

@@ -25,6 +25,8 @@ const (
 	silenceLimit = 1300 * time.Millisecond
 	// interestLasts is how long one Watch, by either side, keeps beats flowing.
 	interestLasts = 15 * time.Second
+	// bootBits keeps a Boot to five bytes, since every append carries one.
+	bootBits = 35
 )
 
 // Report is what a node says of itself in every beat.
@@ -93,12 +95,15 @@ type beat struct {
 
 // New returns a Tracker that is silent until Start.
 func New(cfg Config) *Tracker {
-	t := &Tracker{cfg: cfg, boot: cfg.Runtime.Random() | 1, links: map[keyspace.NodeID]*link{}}
+	t := &Tracker{cfg: cfg, boot: cfg.Runtime.Random()>>(64-bootBits) | 1, links: map[keyspace.NodeID]*link{}}
 	t.publish()
 	cfg.Mux.Handle(peer.Beat, t.receive)
 	cfg.Mux.OnReset(t.reset)
 	return t
 }
+
+// Boot is what neighbours know as this process's Boot.
+func (t *Tracker) Boot() uint64 { return t.boot }
 
 // OnChange registers f to be told when a neighbour dies, returns, restarts,
 // stalls or recovers. It must be called before Start, and f must not block.

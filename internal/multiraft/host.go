@@ -171,7 +171,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 		groups: map[keyspace.RangeID]*group{}, arriving: map[keyspace.RangeID]*arrival{},
 		orphans: map[keyspace.RangeID]*raftlog.Range{},
 		settings: replica.Settings{
-			Runtime: rt, Clock: cfg.Clock, Observer: cfg.Observer,
+			Runtime: rt, Clock: cfg.Clock, Observer: cfg.Observer, Boot: cfg.Liveness.Boot(),
 			Window: cfg.IDWindow, TrimEntries: cfg.TrimEntries, Patience: cfg.FollowerPatience,
 		},
 		env: apply.Env{

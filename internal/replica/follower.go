@@ -26,7 +26,7 @@ const (
 
 // election is what a replica that does not lead knows of who does.
 type election struct {
-	leaderBoot   uint64        // of the leader's node, when we learnt that it led
+	leaderBoot   uint64        // of the process that last spoke as our leader
 	trustUntil   time.Duration // with a leader
 	campaignAt   time.Duration // without one
 	backoff      time.Duration
@@ -70,7 +70,7 @@ func (r *Replica) becomes(role raft.StateType, leader keyspace.ReplicaID, append
 		}
 	}
 	if leader != 0 && leader != r.leader {
-		r.leaderBoot, r.trustUntil = 0, r.now+silenceLimit
+		r.trustUntil = r.now + silenceLimit
 	}
 	r.leader = leader
 	if role != raft.StateLeader && r.leadership != nil {
@@ -99,10 +99,7 @@ func (r *Replica) heardAsFollower(m *Message) bool {
 	switch m.Raft.GetType() {
 	case pb.MsgApp, pb.MsgHeartbeat:
 		if m.Raft.GetTerm() >= r.log.Term {
-			r.trustUntil, r.floor = r.now+silenceLimit, m.Number
-		}
-		if m.Raft.GetTerm() > r.log.Term {
-			r.leaderBoot = 0
+			r.trustUntil, r.floor, r.leaderBoot = r.now+silenceLimit, m.Number, m.Boot
 		}
 	case pb.MsgTimeoutNow:
 		r.summonsTerm, r.summonsUntil = m.Raft.GetTerm(), r.now+quorumTicks*tick
@@ -124,8 +121,7 @@ func (r *Replica) heardAsFollower(m *Message) bool {
 }
 
 // doubtLeader hears that a replica which cannot stand for election has no leader.
-// Ours may be no more than a late message from a process that has since died. Or it
-// may be the asker, demoted while it led, and this is all that we shall hear of it.
+// Ours may be the asker, demoted while it led, and this is all that we shall hear of it.
 func (r *Replica) doubtLeader(asker keyspace.ReplicaID) {
 	if asker == r.leader {
 		r.forgetLeader()
@@ -147,12 +143,11 @@ func (r *Replica) learnCommit(ask *Message) {
 	}
 }
 
+// leaderSeemsWell asks after the very process that spoke as leader. Its last
+// messages can arrive when its node is already back, and leads nothing.
 func (r *Replica) leaderSeemsWell() bool {
 	n := r.host.Neighbour(r.nodeOf(r.leader))
-	if r.leaderBoot == 0 {
-		r.leaderBoot = n.Boot
-	}
-	return n.Live && n.Boot == r.leaderBoot
+	return n.Live && (n.Boot == r.leaderBoot || n.Boot == 0)
 }
 
 func (r *Replica) forgetLeader() {

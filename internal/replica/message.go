@@ -13,7 +13,7 @@ type Kind uint8
 
 // Each kind lists the fields of Message that it uses.
 const (
-	Raft     Kind = iota + 1 // Raft; and Number, up to which a leader's followers may trim
+	Raft     Kind = iota + 1 // Raft; from a leader also its Boot, and Number, up to which followers may trim
 	Missing                  // the replica addressed has no state on its node
 	Removed                  // the recipient has been removed from the range
 	Ask                      // Number, to be echoed: will you vouch for me? End, which I have applied
@@ -31,6 +31,7 @@ type Message struct {
 
 	Raft       *pb.Message
 	Number     uint64
+	Boot       uint64
 	Term       uint64
 	End        raftlog.EntryID
 	Descriptor *keyspace.Descriptor
@@ -59,7 +60,7 @@ func (m *Message) Append(b []byte) []byte {
 	b = wire.Uint(b, m.Number)
 	switch m.Kind {
 	case Raft:
-		return appendRaft(b, m.Raft)
+		return appendRaft(wire.Uint(b, m.Boot), m.Raft)
 	case Vouch:
 		return m.Descriptor.Append(wire.Uint(wire.Uint(wire.Uint(b, m.Term), m.End.Index), m.End.Term))
 	case Ask:
@@ -100,6 +101,7 @@ func Decode(from keyspace.NodeID, data []byte) (*Message, error) {
 	m.From, m.To, m.Number = keyspace.ReplicaID(r.Uint()), keyspace.ReplicaID(r.Uint()), r.Uint()
 	switch m.Kind {
 	case Raft:
+		m.Boot = r.Uint()
 		d.readRaft(&r)
 	case Vouch:
 		m.Term, m.End.Index, m.End.Term, m.Descriptor = r.Uint(), r.Uint(), r.Uint(), keyspace.ReadDescriptor(&r)

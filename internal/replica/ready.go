@@ -105,7 +105,7 @@ func (r *Replica) wrap(m *pb.Message) Message {
 	case pb.MsgHeartbeatResp:
 		m.Commit = new(r.log.Commit) // so that the leader knows when it may sleep
 	case pb.MsgApp, pb.MsgHeartbeat:
-		out.Number = r.floor
+		out.Number, out.Boot = r.floor, r.Boot
 	}
 	return out
 }

@@ -61,6 +61,7 @@ type Settings struct {
 	Runtime     sched.Runtime
 	Clock       *sched.ClusterClock
 	Observer    observe.Observer
+	Boot        uint64        // of this process; see liveness.Neighbour
 	Window      time.Duration // the id window
 	TrimEntries uint64
 	Patience    time.Duration // how long entries are kept for an absent follower

@@ -99,6 +99,9 @@ func (n *Network) Hold(from, to keyspace.NodeID) (release func()) {
 	}
 }
 
+// Overtake lets what from sends next pass what is held, as a new connection passes an old one.
+func (n *Network) Overtake(from, to keyspace.NodeID) { n.links[from][to].holding = false }
+
 // Transit draws the time that a message takes if nothing holds it up.
 func (n *Network) Transit() time.Duration { return n.world.Between(n.Delay/2, n.Delay) }
 

@@ -25,6 +25,7 @@
 //	kill n1... | shut-down n1 | power-off n1... | start n1... | pause n1 | resume n1
 //	isolate n1 | cut n1 n2 | heal           cut is one way
 //	hold n1 n2 | release n1 n2              keep messages back, and deliver them late
+//	overtake n1 n2                          let later messages pass those that are held
 //	stall n1 at=EVENT|pool=NAME | unstall n1
 //	crash n1 at=EVENT [power]               like stall, it takes key= and skip=N
 //	slow-disk n1 D | fail-sync n1 | fill-disk n1... | free-disk n1... | tamper n1

@@ -33,6 +33,11 @@ func (s *story) hold(l line) string {
 	return ""
 }
 
+func (s *story) overtake(l line) string {
+	s.Net.Overtake(s.machine(l, 0).ID, s.machine(l, 1).ID)
+	return ""
+}
+
 func (s *story) release(l line) string {
 	s.holds[[2]keyspace.NodeID{s.machine(l, 0).ID, s.machine(l, 1).ID}]()
 	s.Run(10 * time.Millisecond)

@@ -36,7 +36,8 @@ var verbs = map[string]func(*story, line) string{
 	"pause":     each(func(_ *story, m *cluster.Machine) { m.Process().Pause() }),
 	"resume":    each(func(_ *story, m *cluster.Machine) { m.Process().Resume() }),
 	"isolate":   each(func(s *story, m *cluster.Machine) { s.mends = append(s.mends, s.Isolate(m)) }),
-	"cut":       (*story).cut, "heal": (*story).heal, "hold": (*story).hold, "release": (*story).release,
+	"cut":       (*story).cut, "heal": (*story).heal,
+	"hold": (*story).hold, "overtake": (*story).overtake, "release": (*story).release,
 	"stall": (*story).stall, "unstall": each((*story).unstall), "crash": (*story).crash,
 
 	"slow-disk":    func(s *story, l line) string { s.machine(l, 0).SlowSync = l.parseDuration(l.word(1)); return "" },
