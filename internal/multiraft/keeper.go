@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/observe"
+	"github.com/larchkv/larch/internal/raftlog"
 	"github.com/larchkv/larch/internal/replica"
 	"github.com/larchkv/larch/internal/sched"
 )
@@ -200,17 +201,36 @@ func (k *keeper) vacate(before uint32, pressed bool) {
 	h.failed(k.carryOrphans(before))
 }
 
-// carryOrphans may read the disk with the host locked. Orphans that last this long are rare, and small.
+// carryOrphans does the same for the logs that no group owns.
 func (k *keeper) carryOrphans(before uint32) error {
 	h := k.host
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	for _, id := range slices.Sorted(maps.Keys(h.orphans)) {
-		if log := h.orphans[id]; log.Pin() < before {
-			if err := log.Carry(); err != nil {
-				return err
+	h.mu.RLock()
+	ids := slices.Sorted(maps.Keys(h.orphans))
+	h.mu.RUnlock()
+	for _, id := range ids {
+		var fetch *raftlog.Fetch
+		h.withOrphan(id, func(log *raftlog.Range) {
+			if log.Pin() < before {
+				fetch = log.FetchAll()
 			}
+		})
+		if fetch == nil {
+			continue
 		}
+		whole, err := fetch.Load() // unlocked: every call and message needs the host's lock
+		if err != nil {
+			return err
+		}
+		h.withOrphan(id, func(log *raftlog.Range) { log.Carry(whole) })
 	}
 	return nil
+}
+
+// withOrphan runs f, with the host locked, if a range's log is still an orphan.
+func (h *Host) withOrphan(id keyspace.RangeID, f func(*raftlog.Range)) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if log := h.orphans[id]; log != nil {
+		f(log)
+	}
 }

@@ -118,7 +118,9 @@ func (f *Fetch) Abandon() {
 	}
 }
 
-// load returns the entries from index on, waiting for the disk if need be.
-func (r *Range) load(index uint64) ([]*pb.Entry, error) {
-	return r.Fetch(r.Entries(index, r.Last().Index+1, math.MaxUint64)).Load()
+// FetchAll prepares to read every entry that the range holds.
+func (r *Range) FetchAll() *Fetch { return r.fetchFrom(r.base.Index + 1) }
+
+func (r *Range) fetchFrom(index uint64) *Fetch {
+	return r.Fetch(r.Entries(index, r.Last().Index+1, math.MaxUint64))
 }

@@ -41,7 +41,7 @@ func FuzzRecovery(f *testing.F) {
 			return
 		}
 		for _, r := range ranges {
-			if entries, err := r.load(r.base.Index + 1); err != nil || uint64(len(entries)) != r.Last().Index-r.base.Index {
+			if entries, err := r.FetchAll().Load(); err != nil || uint64(len(entries)) != r.Last().Index-r.base.Index {
 				t.Errorf("r%d has (%d, %d] but gives %d entries: %v", r.id, r.base.Index, r.Last().Index, len(entries), err)
 			}
 		}

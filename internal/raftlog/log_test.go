@@ -195,7 +195,7 @@ func TestAFetchNoticesDamage(t *testing.T) {
 	f.put(r, 11, "evicted")
 	r.Evict(11)
 	f.corrupt("evicted")
-	if _, err := r.load(11); !errors.Is(err, ErrDamaged) {
+	if _, err := r.fetchFrom(11).Load(); !errors.Is(err, ErrDamaged) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -253,7 +253,7 @@ func TestCarryingAnIdleRangeFreesItsSegments(t *testing.T) {
 	f.put(idle, 11, "uncommitted")
 	f.fill(busy, 20)
 	busy.Trim(busy.Commit)
-	must(t, idle.Carry())
+	carry(t, idle)
 	f.releaseUnpinned()
 	f.run(time.Second)
 	if f.log.Tail() < 20 {
@@ -265,6 +265,25 @@ func TestCarryingAnIdleRangeFreesItsSegments(t *testing.T) {
 	if r := f.ranges[2]; r.Vote != 3 || r.Last().Index != 11 {
 		t.Errorf("the idle range has %+v, and ends at %v", r.State, r.Last())
 	}
+}
+
+func TestEntriesThatWereReadBeforeAChangeAreNotCarried(t *testing.T) {
+	f, r := started(t)
+	f.put(r, 11, "old")
+	whole, err := r.FetchAll().Load()
+	must(t, err)
+	r.Term++
+	f.put(r, 11, "new")
+	r.Carry(whole)
+	if now, err := r.FetchAll().Load(); err != nil || string(now[0].Data) != "new" {
+		t.Errorf("the range holds %v: %v", now, err)
+	}
+}
+
+func carry(t *testing.T, r *Range) {
+	whole, err := r.FetchAll().Load()
+	must(t, err)
+	r.Carry(whole)
 }
 
 func TestAFetchOutlivesATrim(t *testing.T) {

@@ -41,7 +41,7 @@ func (all twins) String() string {
 func twinsOf(t *testing.T, ranges []*Range) twins {
 	all := twins{}
 	for _, r := range ranges {
-		entries, err := r.load(r.base.Index + 1)
+		entries, err := r.FetchAll().Load()
 		must(t, err)
 		all[r.id] = &twin{r.State, r.base, entries}
 	}
@@ -113,7 +113,7 @@ func (m *model) step(id keyspace.RangeID) {
 		}
 		r.Trim(to)
 	case n < 17:
-		must(m.t, r.Carry())
+		carry(m.t, r)
 	case n < 18:
 		r.Evict(tw.last())
 	case n < 19: // a snapshot

@@ -153,18 +153,19 @@ func (r *Range) Drop() {
 func (r *Range) Pin() uint32 { return r.pin.Load() }
 
 // Carry writes the whole range again at the head of the log, so that a range
-// which cannot be trimmed does not keep old segments alive. It alone may wait
-// for the disk, if the range still has committed entries.
-func (r *Range) Carry() error {
-	entries, err := r.load(r.base.Index + 1)
-	if err != nil {
-		return err
+// which cannot be trimmed does not keep old segments alive. whole is what
+// FetchAll loaded; if the range has changed since, Carry does nothing.
+func (r *Range) Carry(whole []*pb.Entry) {
+	if len(whole) != len(r.slots) {
+		return
+	}
+	if n := len(whole); n > 0 && r.Last() != (EntryID{Index: whole[n-1].GetIndex(), Term: whole[n-1].GetTerm()}) {
+		return
 	}
 	r.cut(r.base.Index + 1)
-	r.cache(entries)
-	r.write(replace, entries, nil)
+	r.cache(whole)
+	r.write(replace, whole, nil)
 	r.Evict(r.Commit)
-	return nil
 }
 
 // Evict drops from memory the entries up to index, as far as they are committed and durable.

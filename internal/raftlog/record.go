@@ -102,7 +102,7 @@ func (r *Range) finishRecovery() error {
 			ErrDamaged, r.id, r.base.Index, last, r.recordedBase, r.Commit)
 	}
 	r.repin()
-	entries, err := r.load(r.Commit + 1)
+	entries, err := r.fetchFrom(r.Commit + 1).Load()
 	r.cache(entries)
 	return err
 }

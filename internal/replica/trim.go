@@ -60,7 +60,11 @@ func (r *Replica) Vacate(before uint32, pressed bool) error {
 	// What remains of an idle range is its vote; of one without a majority, its uncommitted entries too.
 	if r.log.Pin() < before && r.log.Base().Index == r.log.Commit {
 		r.event(observe.LogCarried)
-		return r.log.Carry() // reads nothing: uncommitted entries are always in memory
+		whole, err := r.log.FetchAll().Load() // reads nothing: uncommitted entries are always in memory
+		if err != nil {
+			return err
+		}
+		r.log.Carry(whole)
 	}
 	return nil
 }
