@@ -24,8 +24,9 @@ larch chaos --addr a:7400,b:7400,c:7400,d:7400,e:7400 --id-window 30s --duration
 
 With every disk nearly full, `larch status` said so of each node, writes were refused with `TRYAGAIN`, reads were
 answered, and writes went on by themselves once there was room. With no byte left, a node stayed up, but Pebble
-retried its flush without pause and we logged each failure: 35,355 lines in 20 s. The log is now thinned out. The
-retries still spin.
+retried its flush without pause and we logged each failure: 35,355 lines in 20 s. The log is now thinned out, and a
+write that fails for want of space takes 100 ms to say so, which paces the retries. A test injects that error; the
+machines were not filled again.
 
 ## Failover, and a cluster that did not recover
 

@@ -1,10 +1,17 @@
 package state
 
 import (
+	"errors"
 	"runtime"
+	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// fullDiskPause is how long a write takes to fail for want of space. Pebble
+// retries a failed flush or compaction at once, and would otherwise spin.
+const fullDiskPause = 100 * time.Millisecond
 
 // gentleFS makes flushes and compactions give way after each block that they
 // write. Go lets a busy goroutine keep its processor for 10 ms, and a command
@@ -16,7 +23,7 @@ func (fs gentleFS) Unwrap() vfs.FS { return fs.FS }
 func (fs gentleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	f, err := fs.FS.Create(name, category)
 	if err != nil {
-		return nil, err
+		return nil, pauseIfFull(err)
 	}
 	return gentleFile{f}, nil
 }
@@ -25,5 +32,18 @@ type gentleFile struct{ vfs.File }
 
 func (f gentleFile) Write(p []byte) (int, error) {
 	runtime.Gosched()
-	return f.File.Write(p)
+	n, err := f.File.Write(p)
+	return n, pauseIfFull(err)
+}
+
+// Some file systems find that they are full only when they must sync.
+func (f gentleFile) Sync() error     { return pauseIfFull(f.File.Sync()) }
+func (f gentleFile) SyncData() error { return pauseIfFull(f.File.SyncData()) }
+
+// pauseIfFull sleeps in real time. The simulator's disk is never quite full.
+func pauseIfFull(err error) error {
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		time.Sleep(fullDiskPause)
+	}
+	return err
 }

@@ -143,9 +143,9 @@ type logger struct {
 
 func (l logger) Infof(string, ...any) {}
 
-// Errorf thins out as errors mount: on a full disk Pebble retries a flush thousands of times a second.
+// Errorf thins out as errors mount, since Pebble retries a failed flush for ever.
 func (l logger) Errorf(format string, args ...any) {
-	const early, every = 20, 10_000
+	const early, every = 20, 1000
 	if n := l.errors.Add(1); n <= early || n%every == 0 {
 		l.Logger.Error("state store: "+fmt.Sprintf(format, args...), "so_far", n)
 	}
