@@ -23,8 +23,21 @@ func (w *Workload) draw(k *key) []command.Command {
 		return []command.Command{k.read()}
 	case roll < 42 && k.unknown == 0:
 		return []command.Command{w.write(k), w.write(k), k.read()}
+	case roll < 49 && k.unknown == 0:
+		return w.mix(k)
 	}
 	return []command.Command{w.write(k)}
+}
+
+// mix makes up two writes with a read between them, as the Redis port does of a pipeline.
+// On a retry such a read is answered from the request's receipt, and one after the last write afresh.
+func (w *Workload) mix(k *key) []command.Command {
+	between := k.read()
+	if !between.Op.Brief() {
+		between.Op = command.Exists
+	}
+	commands := []command.Command{w.write(k), between, w.write(k), k.read()}
+	return commands[:3+w.c.IntN(2)]
 }
 
 func (k *key) read() command.Command {
