@@ -32,6 +32,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/dateline"
 	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/route"
 	"github.com/larchkv/larch/internal/sched"
@@ -66,12 +67,12 @@ func WithMaxPending(n int) Option { return func(o *options) { o.maxPending = n }
 // Client is a connection to a cluster.
 type Client struct {
 	options
-	seeds   []string
-	runtime *sched.System
-	beat    *pace.Beat
-	clock   *sched.ClusterClock
-	router  *route.Router
-	links   links
+	seeds    []string
+	runtime  *sched.System
+	beat     *pace.Beat
+	follower *dateline.Follower
+	router   *route.Router
+	links    links
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
@@ -93,10 +94,10 @@ func Dial(ctx context.Context, addrs []string, opts ...Option) (*Client, error) 
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.refresh = make(chan struct{}, 1)
 	c.runtime, c.beat = sched.NewSystem(), pace.New(pace.DefaultPeriod)
-	c.clock = sched.NewClusterClock(c.runtime)
+	c.follower = &dateline.Follower{Runtime: c.runtime, Clock: sched.NewClusterClock(c.runtime)}
 	c.links.client = c
 	c.router = route.New(route.Config{
-		Runtime: c.runtime, Clock: c.clock, Links: &c.links, Timeout: c.timeout, MaxCalls: c.maxPending,
+		Runtime: c.runtime, Clock: c.follower.Clock, Links: &c.links, Timeout: c.timeout, MaxCalls: c.maxPending,
 	})
 
 	// No command exists before this succeeds, so none is dated before cluster time is heard.

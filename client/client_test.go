@@ -96,22 +96,19 @@ func TestEndingACommandTellsWhetherItCanHaveApplied(t *testing.T) {
 	wantKinds(t, c.Set(t.Context(), "k", nil), client.ErrClosed)
 }
 
-func TestAClientAheadOfTheClusterIsSetBack(t *testing.T) {
+func TestAWriteIsDatedByTheClockOfTheNodeThatGetsIt(t *testing.T) {
 	var f *fake
-	f = newFake(t, func(_ keyspace.NodeID, c *command.Call) {
-		if c.Born > f.clock.Now()+time.Minute {
-			c.Finish(command.Early)
-		} else {
-			answer(c, command.Result{N: int64(c.Born)})
+	f = newFake(t, func(node keyspace.NodeID, c *command.Call) {
+		if node != 2 {
+			c.Leader = 2
+			c.Finish(command.Elsewhere)
+			return
 		}
+		answer(c, command.Result{N: int64(f.clocks[node].Now() - c.Born)})
 	})
-	c := f.dial(t)
-	if born, err := c.Increment(t.Context(), "k", 1); err != nil || time.Duration(born) < time.Hour {
-		t.Fatalf("the first write was dated %v: %v", time.Duration(born), err)
+	if age, err := f.dial(t).Increment(t.Context(), "k", 1); err != nil || age < 0 || time.Duration(age) > time.Minute {
+		t.Fatalf("to a node an hour behind the client, a new write looked %v old: %v", time.Duration(age), err)
 	}
-	f.clock.Reset(0)
-	_, err := c.Increment(t.Context(), "k", 1)
-	check(t, err)
 }
 
 func TestEveryWriteAppliesOnceThroughALeadersDeath(t *testing.T) {

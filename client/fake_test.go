@@ -15,6 +15,7 @@ import (
 
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/dateline"
 	"github.com/larchkv/larch/internal/directory"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/route"
@@ -29,7 +30,7 @@ const fakeToken = "sesame"
 type fake struct {
 	addrs   []string
 	servers []*grpc.Server
-	clock   *sched.ClusterClock
+	clocks  map[keyspace.NodeID]*sched.ClusterClock // the first node's is an hour ahead
 
 	mu     sync.Mutex // held while script runs
 	script func(keyspace.NodeID, *command.Call)
@@ -50,8 +51,11 @@ func (h fakeHost) Submit(calls []*command.Call) {
 
 func newFake(t testing.TB, script func(keyspace.NodeID, *command.Call)) *fake {
 	rt := sched.NewSystem()
-	f := &fake{script: script, clock: sched.NewClusterClock(rt)}
-	f.clock.Observe(time.Hour)
+	f := &fake{script: script, clocks: map[keyspace.NodeID]*sched.ClusterClock{}}
+	for id := range keyspace.NodeID(3) {
+		f.clocks[id+1] = sched.NewClusterClock(rt)
+	}
+	f.clocks[1].Observe(time.Hour)
 	cache := directory.NewCache()
 	publish := func(name string, value []byte) {
 		version := cache.Version() + 1
@@ -66,7 +70,8 @@ func newFake(t testing.TB, script func(keyspace.NodeID, *command.Call)) *fake {
 		entry := m.Store.Append(wire.Bytes(wire.Bytes(wire.Uint(nil, m.Node), addr), "zone"))
 		publish(fmt.Sprint("node/", m.Node), wire.Bool(wire.Uint(entry, directory.Active), false))
 
-		node := &rpc.Node{Host: fakeHost{f, m.Node}, Directory: cache, Clock: f.clock, Router: route.New(route.Config{Runtime: rt})}
+		desk := dateline.Desk{Clock: f.clocks[m.Node], Window: 4 * time.Second}
+		node := &rpc.Node{Host: fakeHost{f, m.Node}, Directory: cache, Desk: desk, Router: route.New(route.Config{Runtime: rt})}
 		rpc.Register(server, rpc.Config{Node: func() *rpc.Node { return node }, Authorize: authorize})
 		go server.Serve(rpc.Meter(listener))
 		t.Cleanup(server.Stop)

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/dateline"
 	"github.com/larchkv/larch/internal/frame"
 	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/route"
@@ -36,12 +37,13 @@ type stream struct {
 	heard   atomic.Bool // since the last look
 	greeted bool        // by the node; nothing is sent before that
 
-	mu     sync.Mutex
-	ledger *frame.Ledger
-	window window
-	unsent frame.Queue
-	used   bool // since the last look
-	ended  bool
+	mu      sync.Mutex
+	ledger  *frame.Ledger
+	window  window
+	bearing dateline.Bearing
+	unsent  frame.Queue
+	used    bool // since the last look
+	ended   bool
 }
 
 func newStream(c *Client) *stream {
@@ -110,18 +112,14 @@ func (s *stream) run(addr string) error {
 }
 
 func (s *stream) receive(in *larchpb.Frame, calls []*command.Call) ([]*command.Call, error) {
-	clock, now := s.client.clock, time.Duration(in.GetClusterTimeNs())
-	clock.Observe(now)
+	reading, now := time.Duration(in.GetClusterTimeNs()), s.client.runtime.Now()
+	s.client.follower.Observe(reading)
 	s.heard.Store(true)
 	s.mu.Lock()
 	calls, err := s.ledger.Settle(in.GetEntries(), calls)
-	s.window.reach(s.client.runtime.Now(), s.ledger.Reached())
+	s.window.reach(now, s.ledger.Reached())
+	s.bearing.Hear(reading, now)
 	s.mu.Unlock()
-	for _, c := range calls {
-		if c.Status == command.Early {
-			clock.Reset(now)
-		}
-	}
 	route.FinishAll(calls)
 	return calls, err
 }
@@ -138,13 +136,15 @@ func (s *stream) write(ctx context.Context, batch larchpb.Larch_BatchClient) {
 		s.mu.Lock()
 		sending, s.unsent = s.unsent, sending
 		s.alarm.Taken()
+		line := s.bearing.Line(s.client.follower.Clock, s.client.runtime)
 		s.mu.Unlock()
 		frames := sending.Frames()
 		if len(frames) == 0 {
 			frames = [][]byte{nil}
 		}
 		for _, entries := range frames {
-			if batch.Send(&larchpb.Frame{Entries: entries}) != nil {
+			out := &larchpb.Frame{Entries: entries, SentNs: int64(line.Sent), LeastNs: int64(line.Least), HeardNs: int64(line.Heard)}
+			if batch.Send(out) != nil {
 				return // the reader learns why
 			}
 		}

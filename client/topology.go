@@ -114,7 +114,8 @@ func (t *topology) fetch(ctx context.Context, addr string) error {
 
 func (t *topology) take(page *larchpb.TopologyResponse) {
 	c := t.client
-	c.clock.Observe(time.Duration(page.GetClusterTimeNs()))
+	c.follower.Observe(time.Duration(page.GetClusterTimeNs()))
+	c.router.SetWindow(time.Duration(page.GetIdWindowNs()))
 	t.version = page.GetVersion()
 	for _, n := range page.GetNodes() {
 		if id := keyspace.NodeID(n.GetId()); n.GetRemoved() {

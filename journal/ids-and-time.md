@@ -38,9 +38,20 @@ caller's repeat that was sent just inside the window could be answered once and 
 100,000 (1002267) showed otherwise. Cluster time survives a restart of every node only through the log, so two blackouts
 in an idle spell set it back by more than the window. A write in doubt was then dated in the future, was refused as early
 until time caught up with it, and arrived looking new, just after the receipt of its caller's other copy had ceased to
-count. The router now moves such a date back, doubt or no doubt: a range that says "early" has applied no copy. What is
-left is a copy that no node gets to correct; see `docs/guarantees.md`. The cure is for nodes to save cluster time now
-and then, and for a client to date nothing later than the last reading that it heard.
+count. Moving the date back when a range said "early" closed that path, but not the one of a copy already on its way.
+
+| Cure | Why not, or why |
+|---|---|
+| Nodes save cluster time, and clients date nothing later than they have heard | A node that outlives the others runs ahead just as a client does |
+| Count the outage by the wall clock | Wrong clocks and outages come together |
+| A new era of time after each blackout | Two islands begin two eras; and every write in flight ends `STALE` |
+| **Only a write's age crosses a link** | Chosen. The receiver counts it back from a reading that it gave itself, in this run |
+
+Our first version of it refused writes as `STALE` a little early, by the delay of the reply that had brought the reading;
+the simulator found that in six seeds. The router now believes "stale" only once its own clock agrees.
+
+No clock is ever set back now, and a write's date never changes at its sender, so the change took a rule away. It costs
+one more round trip for the first write that a node forwards to another after a quarter of a window of silence.
 
 **Wrong guess.** We expected a node's cluster time to be right within milliseconds of its start, and harmless until
 then. Both the simulator and the chaos runs soon had fresh writes refused as `STALE`. A node now dates nothing until

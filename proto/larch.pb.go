@@ -1261,6 +1261,8 @@ type TopologyResponse struct {
 	// Ask again at once, since this version.
 	More          bool  `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`
 	ClusterTimeNs int64 `protobuf:"varint,5,opt,name=cluster_time_ns,json=clusterTimeNs,proto3" json:"cluster_time_ns,omitempty"`
+	// For how long ids are remembered.
+	IdWindowNs    int64 `protobuf:"varint,6,opt,name=id_window_ns,json=idWindowNs,proto3" json:"id_window_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1326,6 +1328,13 @@ func (x *TopologyResponse) GetMore() bool {
 func (x *TopologyResponse) GetClusterTimeNs() int64 {
 	if x != nil {
 		return x.ClusterTimeNs
+	}
+	return 0
+}
+
+func (x *TopologyResponse) GetIdWindowNs() int64 {
+	if x != nil {
+		return x.IdWindowNs
 	}
 	return 0
 }
@@ -1476,6 +1485,10 @@ type Frame struct {
 	Entries []byte `protobuf:"bytes,1,opt,name=entries,proto3" json:"entries,omitempty"`
 	// From the node: its reading of the clock by which writes are dated.
 	ClusterTimeNs int64 `protobuf:"varint,2,opt,name=cluster_time_ns,json=clusterTimeNs,proto3" json:"cluster_time_ns,omitempty"`
+	// From the client: how to read the dates of these requests. See package internal/dateline.
+	SentNs        int64 `protobuf:"varint,3,opt,name=sent_ns,json=sentNs,proto3" json:"sent_ns,omitempty"`
+	LeastNs       int64 `protobuf:"varint,4,opt,name=least_ns,json=leastNs,proto3" json:"least_ns,omitempty"`
+	HeardNs       int64 `protobuf:"varint,5,opt,name=heard_ns,json=heardNs,proto3" json:"heard_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1520,6 +1533,27 @@ func (x *Frame) GetEntries() []byte {
 func (x *Frame) GetClusterTimeNs() int64 {
 	if x != nil {
 		return x.ClusterTimeNs
+	}
+	return 0
+}
+
+func (x *Frame) GetSentNs() int64 {
+	if x != nil {
+		return x.SentNs
+	}
+	return 0
+}
+
+func (x *Frame) GetLeastNs() int64 {
+	if x != nil {
+		return x.LeastNs
+	}
+	return 0
+}
+
+func (x *Frame) GetHeardNs() int64 {
+	if x != nil {
+		return x.HeardNs
 	}
 	return 0
 }
@@ -1602,13 +1636,15 @@ const file_larch_proto_rawDesc = "" +
 	"\x05stock\x18\x03 \x01(\v2\x0f.larch.v1.StockH\x00R\x05stockB\t\n" +
 	"\acontent\"'\n" +
 	"\x0fTopologyRequest\x12\x14\n" +
-	"\x05since\x18\x01 \x01(\x04R\x05since\"\xb7\x01\n" +
+	"\x05since\x18\x01 \x01(\x04R\x05since\"\xd9\x01\n" +
 	"\x10TopologyResponse\x12$\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x0e.larch.v1.NodeR\x05nodes\x12'\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x0f.larch.v1.RangeR\x06ranges\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04more\x18\x04 \x01(\bR\x04more\x12&\n" +
-	"\x0fcluster_time_ns\x18\x05 \x01(\x03R\rclusterTimeNs\"J\n" +
+	"\x0fcluster_time_ns\x18\x05 \x01(\x03R\rclusterTimeNs\x12 \n" +
+	"\fid_window_ns\x18\x06 \x01(\x03R\n" +
+	"idWindowNs\"J\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x18\n" +
@@ -1618,10 +1654,13 @@ const file_larch_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\fR\x03end\x12\x16\n" +
-	"\x06voters\x18\x05 \x03(\rR\x06voters\"I\n" +
+	"\x06voters\x18\x05 \x03(\rR\x06voters\"\x98\x01\n" +
 	"\x05Frame\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\fR\aentries\x12&\n" +
-	"\x0fcluster_time_ns\x18\x02 \x01(\x03R\rclusterTimeNs2\xda\x06\n" +
+	"\x0fcluster_time_ns\x18\x02 \x01(\x03R\rclusterTimeNs\x12\x17\n" +
+	"\asent_ns\x18\x03 \x01(\x03R\x06sentNs\x12\x19\n" +
+	"\bleast_ns\x18\x04 \x01(\x03R\aleastNs\x12\x19\n" +
+	"\bheard_ns\x18\x05 \x01(\x03R\aheardNs2\xda\x06\n" +
 	"\x05Larch\x121\n" +
 	"\bStockGet\x12\x14.larch.v1.KeyRequest\x1a\x0f.larch.v1.Stock\x12A\n" +
 	"\bStockAdd\x12\x19.larch.v1.StockAddRequest\x1a\x1a.larch.v1.StockAddResponse\x125\n" +

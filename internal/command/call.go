@@ -100,7 +100,7 @@ const (
 	Overloaded
 	// DiskFull means that the node takes no writes until it has room.
 	DiskFull
-	// Early means that the request was dated in the cluster's future.
+	// Early means that the request's date lay in the node's future, or could not be compared with its clock.
 	Early
 	// Invalid means that the request failed Validate; Reason says how.
 	Invalid

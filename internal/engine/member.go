@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/dateline"
 	"github.com/larchkv/larch/internal/directory"
 	"github.com/larchkv/larch/internal/forward"
 	"github.com/larchkv/larch/internal/keyspace"
@@ -30,6 +31,7 @@ const (
 type Member struct {
 	store.Identity
 	Clock     *sched.ClusterClock
+	Desk      dateline.Desk // for writes that others have dated
 	Liveness  *liveness.Tracker
 	Host      *multiraft.Host
 	Directory *directory.Directory
@@ -46,11 +48,13 @@ type Member struct {
 func assemble(cfg Config, s *store.Store) (*Member, error) {
 	rt := cfg.Runtime
 	m := &Member{Identity: s.Identity(), Clock: sched.NewClusterClock(rt), rt: rt}
+	m.Desk = dateline.Desk{Clock: m.Clock, Window: cfg.Host.IDWindow}
 	network := cfg.Connect(m.Identity, m.address)
 	m.Liveness = liveness.New(liveness.Config{Runtime: rt, Clock: m.Clock, Network: network, Mux: cfg.Mux})
 	m.Liveness.OnChange(m.logSilences(cfg.Logger))
-	m.Router = route.New(route.Config{Runtime: rt, Clock: m.Clock, Links: forward.New(forward.Config{
-		Self: m.Node, Runtime: rt, Clock: m.Clock, Network: network, Mux: cfg.Mux, Host: local{m}, Locate: local{m}.locate,
+	m.Router = route.New(route.Config{Runtime: rt, Clock: m.Clock, Window: m.Desk.Window, Links: forward.New(forward.Config{
+		Self: m.Node, Boot: m.Liveness.Boot(), Runtime: rt, Desk: m.Desk,
+		Network: network, Mux: cfg.Mux, Host: local{m}, Locate: local{m}.locate,
 	})})
 	m.Router.AwaitTime()
 	if err := m.open(cfg, s, network); err != nil {

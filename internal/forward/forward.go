@@ -2,7 +2,7 @@
 //
 // It never retries: that is the router's business. It sends each call at most
 // once, and says truly whether one that failed can have arrived. A message is
-// the sender's cluster time and one frame; see package frame.
+// a header and one frame; see package frame.
 package forward
 
 import (
@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/dateline"
 	"github.com/larchkv/larch/internal/frame"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/peer"
@@ -23,8 +24,9 @@ import (
 // Config is what Links need.
 type Config struct {
 	Self    keyspace.NodeID
+	Boot    uint64 // differs for each run of the process, and is not zero
 	Runtime sched.Runtime
-	Clock   *sched.ClusterClock
+	Desk    dateline.Desk
 	Network peer.Network
 	Mux     *peer.Mux
 	Host    command.Submitter // serves the ranges led here
@@ -103,16 +105,23 @@ func (l *Links) sweep() {
 	}
 }
 
-// open hands a message's frame to use. Hearing the sender's time first means
-// that no write from another node is ever dated in this one's future.
-func (l *Links) open(message []byte, use func([]byte) error) error {
+// header begins every message.
+type header struct {
+	dateline.Line // of a reply, only Sent
+	// boot is that of the node which serves, as it has last told the asker. A message can outlive it, and its clock.
+	boot uint64
+}
+
+// open hands a message's parts to use.
+func (l *Links) open(message []byte, use func(header, []byte) error) error {
 	r := wire.Read(message)
-	now := time.Duration(r.Int())
+	h := header{boot: r.Fixed()}
+	h.Sent, h.Least, h.Heard = time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int())
 	if r.Err() != nil {
 		return r.Err()
 	}
-	l.cfg.Clock.Observe(now)
-	return use(r.Rest())
+	l.cfg.Desk.Clock.Observe(h.Sent)
+	return use(h, r.Rest())
 }
 
 // post sends frames to one node on one topic.
@@ -124,9 +133,10 @@ type post struct {
 
 var spareMessages = sync.Pool{New: func() any { return new([]byte) }}
 
-func (p post) send(entries []byte) bool {
+func (p post) send(h header, entries []byte) bool {
 	message := spareMessages.Get().(*[]byte)
 	defer spareMessages.Put(message)
-	*message = append(wire.Int((*message)[:0], p.cfg.Clock.Now()), entries...)
+	b := wire.Int(wire.Int(wire.Int(wire.Fixed((*message)[:0], h.boot), h.Sent), h.Least), h.Heard)
+	*message = append(b, entries...)
 	return p.cfg.Network.Send(p.to, p.topic, *message)
 }

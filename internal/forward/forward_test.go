@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/dateline"
 	"github.com/larchkv/larch/internal/forward"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/peer"
@@ -39,7 +40,7 @@ func newNode(id keyspace.NodeID) *node {
 	n := &node{id: id}
 	n.clock = sched.NewClusterClock(n)
 	n.Links = forward.New(forward.Config{
-		Self: id, Runtime: n, Clock: n.clock, Network: network{n}, Mux: &n.mux, Host: host{n},
+		Self: id, Boot: n.Random() | 1, Runtime: n, Desk: dateline.Desk{Clock: n.clock, Window: time.Minute}, Network: network{n}, Mux: &n.mux, Host: host{n},
 		Locate: func(*command.Request) *keyspace.Descriptor { return known },
 	})
 	return n
@@ -105,9 +106,31 @@ func want(t *testing.T, got *[]command.Status, count int, status command.Status)
 	}
 }
 
+// meet has a learn b's time, which costs a write its first copy.
+func meet(t *testing.T, a, b *node) (_, _ *node) {
+	t.Helper()
+	got := a.ask(b.id, 1, "v")
+	a.deliver(t, b)
+	b.deliver(t, a)
+	want(t, got, 1, command.Early)
+	return a, b
+}
+
+func TestAWriteForAnEarlierRunIsTurnedBack(t *testing.T) {
+	a, _ := meet(t, newNode(1), newNode(2))
+	meet(t, a, newNode(2))
+}
+
+func TestAWriteFromALaterTimeIsTurnedBack(t *testing.T) {
+	a, b := meet(t, newNode(1), newNode(2))
+	a.clock.Observe(time.Hour)
+	meet(t, a, b)
+}
+
 func TestABatchTakesOneMessageEachWay(t *testing.T) {
 	a, b := newNode(1), newNode(2)
 	a.clock.Observe(time.Hour)
+	meet(t, a, b)
 	got := a.ask(2, 100, "v")
 	there := a.deliver(t, b)
 	b.answer()
@@ -118,7 +141,7 @@ func TestABatchTakesOneMessageEachWay(t *testing.T) {
 }
 
 func TestALargeBatchIsDivided(t *testing.T) {
-	a, b := newNode(1), newNode(2)
+	a, b := meet(t, newNode(1), newNode(2))
 	got := a.ask(2, 20, strings.Repeat("v", command.MaxValueBytes))
 	a.deliver(t, b)
 	b.answer()
@@ -134,7 +157,7 @@ func TestLocalCallsSkipTheNetwork(t *testing.T) {
 }
 
 func TestOnlyAnUnsentCallIsRefused(t *testing.T) {
-	a, b := newNode(1), newNode(2)
+	a, b := meet(t, newNode(1), newNode(2))
 	sent := a.ask(2, 2, "v")
 	a.refuse = true
 	want(t, a.ask(2, 3, "v"), 3, command.Unavailable)
@@ -158,6 +181,7 @@ func TestSilenceEndsInUnknown(t *testing.T) {
 
 func TestRepliesToAnEarlierRunMatchNothing(t *testing.T) {
 	before, after, b := newNode(1), newNode(1), newNode(2)
+	meet(t, before, b)
 	before.ask(2, 1, "v")
 	before.deliver(t, b)
 	got := after.ask(2, 1, "v")

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/dateline"
 	"github.com/larchkv/larch/internal/frame"
 	"github.com/larchkv/larch/internal/route"
 	"github.com/larchkv/larch/internal/sched"
@@ -29,8 +30,10 @@ func (s *scratch) release() {
 type asker struct {
 	post post
 
-	mu     sync.Mutex
-	ledger *frame.Ledger
+	mu      sync.Mutex
+	ledger  *frame.Ledger
+	boot    uint64 // of the node, to which bearing belongs
+	bearing dateline.Bearing
 }
 
 func (a *asker) ask(calls []*command.Call) {
@@ -48,8 +51,9 @@ func (a *asker) askSome(calls []*command.Call) (n int) {
 	for ; n < len(calls) && !s.queue.Full(); n++ {
 		last = a.ledger.Add(calls[n], &s.queue)
 	}
+	h := header{a.bearing.Line(a.post.cfg.Desk.Clock, a.post.cfg.Runtime), a.boot}
 	a.mu.Unlock()
-	if a.post.send(s.queue.Frames()[0]) {
+	if a.post.send(h, s.queue.Frames()[0]) {
 		return n
 	}
 	a.mu.Lock()
@@ -65,10 +69,14 @@ func (a *asker) askSome(calls []*command.Call) (n int) {
 	return n
 }
 
-func (a *asker) settle(entries []byte) (err error) {
+func (a *asker) settle(h header, entries []byte) (err error) {
 	s := spareScratch.Get().(*scratch)
 	defer s.release()
 	a.mu.Lock()
+	if a.boot != h.boot {
+		a.boot, a.bearing = h.boot, dateline.Bearing{}
+	}
+	a.bearing.Hear(h.Sent, a.post.cfg.Runtime.Now())
 	s.calls, err = a.ledger.Settle(entries, s.calls)
 	a.mu.Unlock()
 	route.FinishAll(s.calls)
@@ -94,11 +102,16 @@ type server struct {
 	replies frame.Queue
 }
 
-func (v *server) serve(entries []byte) (err error) {
+func (v *server) serve(h header, entries []byte) (err error) {
 	s := spareScratch.Get().(*scratch)
 	defer s.release()
-	if s.calls, err = frame.ReadCalls(entries, v, s.calls); len(s.calls) > 0 {
-		v.post.cfg.Host.Submit(s.calls)
+	s.calls, err = frame.ReadCalls(entries, v, s.calls)
+	calls := s.calls
+	if h.boot != v.post.cfg.Boot {
+		calls = dateline.TurnBack(calls)
+	}
+	if calls = v.post.cfg.Desk.Receive(h.Line, calls); len(calls) > 0 {
+		v.post.cfg.Host.Submit(calls)
 	}
 	return err
 }
@@ -123,7 +136,7 @@ func (v *server) flush() {
 	v.sending, v.replies = v.replies, v.sending
 	v.mu.Unlock()
 	for _, entries := range v.sending.Frames() {
-		v.post.send(entries)
+		v.post.send(header{dateline.Line{Sent: v.post.cfg.Desk.Clock.Now()}, v.post.cfg.Boot}, entries)
 	}
 	v.sending.Reset()
 }

@@ -23,7 +23,7 @@ var layers = []string{
 	"engine", // from here down, the simulator runs it
 	"forward steward",
 	"placement route",
-	"directory frame",
+	"directory frame dateline",
 	"multiraft",
 	"confirm snapshot",
 	"replica",

@@ -157,7 +157,7 @@ func (n *node) becomeMember(m *engine.Member) {
 	n.network.Start(n.port)
 	n.redis.Open(resp.Node{Submitter: m.Router, Clock: m.Clock})
 	n.metrics.registry.MustRegister(gauges{n, m})
-	n.door.Store(&rpc.Node{Host: m.Host, Router: m.Router, Directory: m.Directory.Cache, Clock: m.Clock})
+	n.door.Store(&rpc.Node{Host: m.Host, Router: m.Router, Directory: m.Directory.Cache, Desk: m.Desk})
 	n.cfg.Logger.Info("member of a cluster", "cluster", fmt.Sprintf("%x", m.Cluster), "node", m.Node)
 }
 

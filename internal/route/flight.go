@@ -43,6 +43,7 @@ type flight struct {
 	tries   int
 	presses int
 	doubt   bool
+	expired bool // the id window had passed when a copy was last refused as stale
 	resumed bool // its caller was told Unknown before, and waits to hear that no copy can apply
 
 	// The last refusal, which is the outcome if time runs out.
@@ -215,14 +216,7 @@ func (r *Router) judge(w *work, f *flight, a *attempt) {
 		f.call.Results = append(f.call.Results[:0], a.Results...)
 		r.land(w, f, command.Done, "")
 	case command.Stale:
-		if f.resumed || !r.cfg.Clock.LeaptSince(a.Born) {
-			r.land(w, f, a.Status, a.Reason)
-			break
-		}
-		// It was dated wrongly, or else the whole machine stood still. We cannot
-		// tell which, so we may neither date it again nor forbid the caller to retry.
-		f.status, f.reason = command.Unavailable, "the command was dated before this process knew the cluster's time"
-		r.giveUp(w, f)
+		r.judgeStale(w, f)
 	case command.Invalid:
 		r.land(w, f, a.Status, a.Reason)
 	case command.Unauthenticated, command.Forbidden:
@@ -236,15 +230,30 @@ func (r *Router) judge(w *work, f *flight, a *attempt) {
 			r.giveUp(w, f)
 		}
 	case command.Early:
-		// The range's time never goes back, so it has applied no copy with this date. Left as
-		// it is, the date would ripen, and make a copy look new however long it had been held up.
-		f.call.Born = min(f.call.Born, max(0, r.cfg.Clock.Now()-(r.now(w)-f.started)))
-		f.status, f.reason = command.Unavailable, "the command was dated ahead of the cluster's clock"
+		f.status, f.reason = command.Unavailable, "the node could not tell how old the command was"
 		r.retry(w, f, nil)
 	default:
 		f.doubt = f.doubt || a.Status == command.Unknown && a.Writes()
 		f.status, f.reason = command.Unavailable, a.Reason
 		r.retry(w, f, r.redirect(f, a))
+	}
+}
+
+// judgeStale deals with a copy that was refused for its age. A link may have made it look older than the call is.
+func (r *Router) judgeStale(w *work, f *flight) {
+	sentExpired := f.expired
+	f.expired = r.cfg.Clock.Now()-f.call.Born >= r.cfg.Window
+	f.status, f.reason = command.Unavailable, "the node could not tell how old the command was"
+	switch {
+	case !f.expired, f.resumed && !sentExpired:
+		// Only a copy that was sent after the window takes the range's time past the dates of all the others.
+		r.retry(w, f, nil)
+	case f.resumed || !r.cfg.Clock.LeaptSince(f.call.Born):
+		r.land(w, f, command.Stale, "")
+	default:
+		// It was dated wrongly, or else the whole machine stood still. We cannot
+		// tell which, so we may neither date it again nor forbid the caller to retry.
+		r.giveUp(w, f)
 	}
 }
 

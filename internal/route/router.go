@@ -3,10 +3,9 @@
 // One Router serves the Go client, a node's own doors and the simulator, so the
 // rules that make our retries safe exist once:
 //
-//   - Every copy of a write has the same Token and, but for the last rule, the same Born.
+//   - Every copy of a write has the same Token and the same Born, which Links must carry by package dateline.
 //   - A copy that was not definitely refused is in doubt. Later copies say so,
 //     and the call can then end only Done, Stale or Unknown.
-//   - Born changes only after Early, and then only backwards.
 //
 // A read changes nothing, so it is never in doubt. What the Router believes
 // about ranges, leaders and nodes affects only how soon it finds the answer.
@@ -62,6 +61,7 @@ func Lost(c *command.Call) {
 type Config struct {
 	Runtime sched.Runtime
 	Clock   *sched.ClusterClock // dates writes; it must have heard cluster time by the first
+	Window  time.Duration       // the id window; see also SetWindow
 	Links   Links
 
 	Timeout time.Duration // how long Submit keeps trying
@@ -102,6 +102,13 @@ func (r *Router) SetNodes(ids []keyspace.NodeID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.nodes.all = append(r.nodes.all[:0], ids...)
+}
+
+// SetWindow says what the id window is, for a Router that was made before that was known.
+func (r *Router) SetWindow(window time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.cfg.Window = window
 }
 
 // AwaitTime makes the Router refuse users' writes until TimeHeard. A node that

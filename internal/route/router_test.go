@@ -269,46 +269,20 @@ func TestCopiesShareTokenAndDateAndAdmitDoubt(t *testing.T) {
 	}
 }
 
-// A date in the cluster's future must not be left to ripen, in doubt or not, and the new one must keep the call's age.
-func TestEarlyRedatesACallAsOldAsItIs(t *testing.T) {
-	for _, refusal := range []command.Status{command.Unavailable, command.Unknown} {
-		const outage = 2 * time.Second
-		w := newWorld(route.Config{}, script(refusal))
-		o := w.submit("a", command.Incr)
-		w.pass(outage)
-		w.serve = func(_ keyspace.NodeID, c *command.Call) {
-			if c.Born <= time.Minute {
-				done(c)
-				return
-			}
-			w.clock.Reset(time.Minute)
-			c.Finish(command.Early)
-		}
-		w.pass(route.DefaultTimeout)
-		o.want(t, command.Done)
-		first, last := w.copies[0], w.copies[len(w.copies)-1]
-		if last.Born > time.Minute-outage || last.Token != first.Token || last.Resent != (refusal == command.Unknown) {
-			t.Fatalf("after %v the last copy is %+v; the first was %+v", refusal, last, first)
-		}
-	}
-}
-
-func TestAResubmittedCallIsRedatedTooButNeverForwards(t *testing.T) {
-	for _, born := range []time.Duration{time.Hour, time.Second} {
-		var w *world
-		w = newWorld(route.Config{}, func(_ keyspace.NodeID, c *command.Call) {
-			w.serve = script(command.Done)
-			w.clock.Reset(time.Minute)
-			c.Finish(command.Early)
-		})
+func TestStaleIsBelievedOnlyOnceTheWindowHasPassed(t *testing.T) {
+	const window = 2 * time.Second
+	for _, resumed := range []bool{false, true} {
+		w := newWorld(route.Config{Window: window}, script(command.Stale))
 		o := w.call("a", command.Incr)
-		o.Token, o.Born, o.Resent = command.Token{Sender: 1, Serial: 1}, born, true
-		w.Submit([]*command.Call{&o.Call})
-		w.pass(time.Second)
-		o.want(t, command.Done)
-		if last := w.copies[len(w.copies)-1]; last.Born != min(born, time.Minute) || !last.Resent {
-			t.Fatalf("a call dated %v went out again as %+v", born, last)
+		if resumed {
+			o.Token, o.Born, o.Resent = command.Token{Sender: 1, Serial: 1}, w.clock.Now(), true
 		}
+		w.Submit([]*command.Call{&o.Call})
+		if w.pass(window - time.Millisecond); o.answers != 0 {
+			t.Fatalf("within its window the call ended %v", o.Status)
+		}
+		w.pass(time.Second)
+		o.want(t, command.Stale)
 	}
 }
 

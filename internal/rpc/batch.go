@@ -6,8 +6,10 @@ import (
 	"math"
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/dateline"
 	"github.com/larchkv/larch/internal/frame"
 	larchpb "github.com/larchkv/larch/proto"
 )
@@ -99,7 +101,8 @@ func (st *stream) read() error {
 		if !st.awaitRoom(len(calls)) {
 			return io.ErrClosedPipe
 		}
-		st.submit(calls)
+		line := dateline.Line{Sent: time.Duration(in.SentNs), Least: time.Duration(in.LeastNs), Heard: time.Duration(in.HeardNs)}
+		st.submit(st.Desk.Receive(line, calls))
 		clear(calls)
 		if len(calls) >= crowdCalls {
 			runtime.Gosched()
@@ -160,7 +163,7 @@ func (st *stream) account() {
 
 // send returns while gRPC still has the frame, so a large one is charged to the connection.
 func (st *stream) send(entries []byte) error {
-	out := &larchpb.Frame{Entries: entries, ClusterTimeNs: int64(st.Clock.Now())}
+	out := &larchpb.Frame{Entries: entries, ClusterTimeNs: int64(st.Desk.Clock.Now())}
 	if len(entries) < meteredBytes {
 		return st.grpc.Send(out)
 	}

@@ -17,10 +17,10 @@ import (
 	"google.golang.org/grpc/reflection"
 
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/dateline"
 	"github.com/larchkv/larch/internal/directory"
 	"github.com/larchkv/larch/internal/frame"
 	"github.com/larchkv/larch/internal/route"
-	"github.com/larchkv/larch/internal/sched"
 	larchpb "github.com/larchkv/larch/proto"
 )
 
@@ -42,7 +42,7 @@ type Node struct {
 	Host      command.Submitter
 	Router    *route.Router
 	Directory *directory.Cache
-	Clock     *sched.ClusterClock
+	Desk      dateline.Desk
 }
 
 // Permit judges one request: command.Done lets it in, and Unauthenticated or
@@ -132,7 +132,8 @@ func (s *service) Topology(ctx context.Context, in *larchpb.TopologyRequest) (*l
 	out := &larchpb.TopologyResponse{
 		Version:       max(through, in.GetSince()),
 		More:          through > in.GetSince() && through < v.Directory.Version(),
-		ClusterTimeNs: int64(v.Clock.Now()),
+		ClusterTimeNs: int64(v.Desk.Clock.Now()),
+		IdWindowNs:    int64(v.Desk.Window),
 	}
 	if in.GetSince() == 0 {
 		// Just after a founding, the nodes are known before any has a version.

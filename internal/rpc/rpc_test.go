@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/dateline"
 	"github.com/larchkv/larch/internal/directory"
 	"github.com/larchkv/larch/internal/frame"
 	"github.com/larchkv/larch/internal/keyspace"
@@ -47,9 +48,9 @@ func answer(c *command.Call, res command.Result) {
 func newNode(t *testing.T, h host) *rpc.Node {
 	rt := sched.NewSystem()
 	t.Cleanup(rt.Stop)
-	n := &rpc.Node{Host: h, Directory: directory.NewCache(), Clock: sched.NewClusterClock(rt)}
-	n.Clock.Observe(time.Hour)
-	n.Router = route.New(route.Config{Runtime: rt, Clock: n.Clock, Links: h})
+	n := &rpc.Node{Host: h, Directory: directory.NewCache(), Desk: dateline.Desk{Clock: sched.NewClusterClock(rt), Window: time.Hour}}
+	n.Desk.Clock.Observe(time.Hour)
+	n.Router = route.New(route.Config{Runtime: rt, Clock: n.Desk.Clock, Links: h})
 	n.Router.SetNodes([]keyspace.NodeID{1})
 	return n
 }
@@ -238,7 +239,7 @@ func TestBatch(t *testing.T) {
 	ask(command.Forbidden, "k", command.Command{Op: command.Publish})
 	ask(command.Invalid, "k", command.Command{Op: command.Del}, command.Command{Op: command.Publish})
 	far := ask(command.Elsewhere, "far", get)
-	check(t, stream.Send(&larchpb.Frame{Entries: requests.Frames()[0]}))
+	check(t, stream.Send(&larchpb.Frame{Entries: requests.Frames()[0], HeardNs: int64(node.Desk.Clock.Now())}))
 	check(t, stream.CloseSend())
 	for in, err := stream.Recv(); err != io.EOF; in, err = stream.Recv() {
 		check(t, err)

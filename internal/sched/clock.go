@@ -9,9 +9,7 @@ import (
 // dated. It runs with the local monotonic clock and jumps forward to any later
 // reading that it hears of, so all connected processes agree on it to within a
 // message's delay, whatever their wall clocks say.
-//
-// A reading that is behind can only get a command refused. One that is ahead
-// makes a command look younger than it is, so ranges refuse dates in their future.
+// It never goes back. Package dateline deals with clocks that do not agree.
 type ClusterClock struct {
 	rt     Runtime
 	offset atomic.Int64 // cluster time less local time
@@ -24,7 +22,7 @@ const leastLeap = 20 * time.Millisecond
 // NewClusterClock returns a clock that reads zero.
 func NewClusterClock(rt Runtime) *ClusterClock {
 	c := &ClusterClock{rt: rt}
-	c.Reset(0)
+	c.offset.Store(int64(-rt.Now()))
 	return c
 }
 
@@ -44,10 +42,3 @@ func (c *ClusterClock) Observe(t time.Duration) {
 // LeaptSince reports whether the clock has turned out to be behind since it gave
 // a reading, as it is after a start. The reading then looks older than it is.
 func (c *ClusterClock) LeaptSince(reading time.Duration) bool { return int64(reading) < c.leapt.Load() }
-
-// Reset sets the clock to t, even backwards. Only clients do that, when told
-// that they are ahead: a cluster's time stands still while all of it is down.
-func (c *ClusterClock) Reset(t time.Duration) {
-	c.offset.Store(int64(t - c.rt.Now()))
-	c.leapt.Store(min(c.leapt.Load(), int64(t)))
-}

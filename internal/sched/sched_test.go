@@ -113,15 +113,12 @@ func TestAPacerSavesNothingUp(t *testing.T) {
 	}
 }
 
-func TestClusterTimeMovesOnlyForwardUnlessReset(t *testing.T) {
+func TestClusterTimeMovesOnlyForward(t *testing.T) {
 	w := world.New(1, nil)
 	c := sched.NewClusterClock(w.Spawn(0))
 	c.Observe(time.Hour)
 	c.Observe(time.Minute)
 	if w.Run(time.Second); c.Now() != time.Hour+time.Second {
-		t.Errorf("the clock reads %v", c.Now())
-	}
-	if c.Reset(time.Minute); c.Now() != time.Minute {
 		t.Errorf("the clock reads %v", c.Now())
 	}
 }

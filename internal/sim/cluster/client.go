@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/dateline"
 	"github.com/larchkv/larch/internal/engine"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/route"
@@ -19,12 +20,13 @@ const clientTimeout = 3 * time.Second
 // each other, and its messages are lost and held up like theirs.
 func (c *Cluster) NewClient() command.Submitter {
 	process := c.Spawn(c.Config.Drift * (2*c.Float64() - 1))
-	s := &streams{cluster: c, clock: sched.NewClusterClock(process), open: map[*life][]*exchange{}}
-	router := route.New(route.Config{Runtime: process, Clock: s.clock, Links: s, Timeout: clientTimeout})
+	s := &streams{cluster: c, open: map[*life][]*exchange{}, bearings: map[*life]*dateline.Bearing{}}
+	s.Runtime, s.Clock = process, sched.NewClusterClock(process)
+	router := route.New(route.Config{Runtime: process, Clock: s.Clock, Window: c.Config.Host.IDWindow, Links: s, Timeout: clientTimeout})
 	var nodes []keyspace.NodeID
 	for _, m := range c.Machines {
 		if nodes = append(nodes, m.ID); m.Member() != nil {
-			s.clock.Observe(m.Member().Clock.Now())
+			s.Observe(m.Member().Clock.Now())
 		}
 	}
 	router.SetNodes(nodes)
@@ -33,9 +35,10 @@ func (c *Cluster) NewClient() command.Submitter {
 
 // streams is a client's route.Links.
 type streams struct {
-	cluster *Cluster
-	clock   *sched.ClusterClock
-	open    map[*life][]*exchange // unanswered
+	dateline.Follower
+	cluster  *Cluster
+	bearings map[*life]*dateline.Bearing
+	open     map[*life][]*exchange // unanswered
 }
 
 // exchange is one sending of a call. The router uses the same call again for the next.
@@ -51,17 +54,25 @@ func (s *streams) Send(node keyspace.NodeID, calls []*command.Call) {
 		}
 		if _, known := s.open[l]; !known {
 			l.mourn = append(l.mourn, func() { s.lose(l, s.open[l]...) })
+			s.bearings[l] = new(dateline.Bearing)
+			s.hear(l, l.member.Clock.Now()) // the greeting
 		}
 		x := &exchange{call}
 		s.open[l] = append(s.open[l], x)
 		sent := copyOf(call, func(answer *command.Call) { s.reply(l, x, answer) })
 		delay := c.Net.Transit() + c.Net.Lag() + c.HoldUp
 		c.Net.LastRequest = max(c.Net.LastRequest, c.Now()+delay)
-		l.process.Post(delay, func() { l.member.Host.Submit([]*command.Call{sent}) })
+		line := s.bearings[l].Line(s.Clock, s.Runtime)
+		l.process.Post(delay, func() { l.member.Host.Submit(l.member.Desk.Receive(line, []*command.Call{sent})) })
 		if c.Chance(c.Net.Loss) {
 			s.lose(l, x) // the connection breaks, though the request is on its way
 		}
 	}
+}
+
+func (s *streams) hear(l *life, reading time.Duration) {
+	s.Observe(reading)
+	s.bearings[l].Hear(reading, s.Runtime.Now())
 }
 
 func copyOf(call *command.Call, answer command.CallerFunc) *command.Call {
@@ -79,10 +90,7 @@ func (s *streams) reply(l *life, x *exchange, answer *command.Call) {
 	}
 	c, now := s.cluster, l.member.Clock.Now()
 	c.After(c.Net.Transit()+c.Net.Lag(), func() {
-		if s.clock.Observe(now); answer.Status == command.Early {
-			s.clock.Reset(now)
-		}
-		if s.take(l, x) {
+		if s.hear(l, now); s.take(l, x) {
 			x.Reply = answer.Reply
 			x.Finish(answer.Status)
 		}
