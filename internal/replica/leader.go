@@ -142,8 +142,11 @@ func (r *Replica) heardFromFollower(m *Message) {
 	case kind == pb.MsgAppResp && m.Raft.GetIndex() > f.match:
 		f.match, f.acked = m.Raft.GetIndex(), true
 		f.silentSince, f.awaitUntil, r.idle = 0, 0, 0
-	case kind == pb.MsgAppResp:
-		f.awaitUntil = 0 // it had the fetched entries already
+	case kind == pb.MsgAppResp && f.awaitUntil != 0:
+		// It had the fetched entries already, which is no news to raft. That may be waiting
+		// for the answer to an append that we withheld, and only a heartbeat's would move it.
+		f.awaitUntil = 0
+		r.step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(uint64(f.Replica)), Term: new(r.log.Term)})
 	}
 }
 
