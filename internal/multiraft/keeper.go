@@ -23,6 +23,8 @@ type flusher struct {
 	waiting []func()
 
 	flushes atomic.Uint64
+	thrifty atomic.Bool // the node is serving traffic
+	owed    atomic.Bool // a flush has been put off
 }
 
 func (f *flusher) start(h *Host) {
@@ -42,7 +44,18 @@ func (f *flusher) soon(done func()) {
 	f.serial.Wake()
 }
 
+// shortly is like soon, except that under traffic it waits to share a flush.
+// Each flush leaves a layer of tables, which every uncached read must search.
+func (f *flusher) shortly(done func()) {
+	if f.eventually(done); f.thrifty.Load() {
+		f.owed.Store(true)
+	} else {
+		f.serial.Wake()
+	}
+}
+
 func (f *flusher) flush() {
+	f.owed.Store(false)
 	f.mu.Lock()
 	waiting := f.waiting
 	f.waiting = nil
@@ -64,6 +77,9 @@ const (
 	watchPeriod  = 5 * time.Second
 	// stallLimit is how long one sync may take before the node gives up its leaderships.
 	stallLimit = 1500 * time.Millisecond
+	// A node that serves thriftyCommands in one period flushes for moves once in each sharedFlushPeriod.
+	thriftyCommands   = 500
+	sharedFlushPeriod = 2 * time.Second
 )
 
 // keeper is the node's housekeeping: it watches the disk, and keeps the log within its budget.
@@ -82,6 +98,8 @@ type keeper struct {
 	flushedHead uint32
 	vacatedAt   uint64 // the count of flushes
 	watchedAt   time.Duration
+	sharedAt    time.Duration
+	commands    uint64
 }
 
 func (k *keeper) start(h *Host) {
@@ -127,6 +145,7 @@ func (k *keeper) watchNeighbours() {
 
 func (k *keeper) round() {
 	k.checkSpace()
+	k.shareFlush()
 	k.host.shareMemory()
 	h, log := k.host, k.host.cfg.Store.Log
 	now, head, budget := h.cfg.Runtime.Now(), log.Head(), h.cfg.LogBytes
@@ -150,6 +169,16 @@ func (k *keeper) round() {
 	} else if flushes != k.vacatedAt && head >= log.Tail()+stride {
 		k.vacatedAt = flushes
 		k.vacate(head, false)
+	}
+}
+
+func (k *keeper) shareFlush() {
+	h, f := k.host, &k.host.flusher
+	now, commands := h.cfg.Runtime.Now(), h.admission.reads.Load()+h.admission.writes.Load()
+	f.thrifty.Store(commands >= k.commands+thriftyCommands)
+	if k.commands = commands; f.owed.Load() && (now >= k.sharedAt+sharedFlushPeriod || !f.thrifty.Load()) {
+		k.sharedAt = now
+		f.serial.Wake()
 	}
 }
 

@@ -114,13 +114,20 @@ func (a *arrival) Install(st *state.Staging, done func(snapshot.Outcome)) {
 		g.post(func() { g.replaceState(st, finish) })
 		return
 	}
-	h.appliers.Submit(sched.Func(func() {
+	// Keys that no group occupies were given up only after a flush: see erase and relaunch.
+	st.Vacant = true
+	h.landings.Submit(sched.Func(func() {
 		m, err := h.ingest(st, nil)
-		if !h.failed(err) {
-			h.flusher.soon(func() {
-				a.land(m, false)
-				finish(snapshot.Installed)
-			})
+		land := func() {
+			a.land(m, false)
+			finish(snapshot.Installed)
+		}
+		switch {
+		case h.failed(err):
+		case st.InTables():
+			land()
+		default:
+			h.flusher.shortly(land)
 		}
 	}))
 }

@@ -144,7 +144,7 @@ func (g *group) erase(forGood bool) {
 		if err := h.cfg.Store.State.Erase(d, tombstone); err != nil {
 			return err
 		}
-		h.flusher.soon(func() { g.post(func() { h.strike(g, tombstone) }) })
+		h.flusher.shortly(func() { g.post(func() { h.strike(g, tombstone) }) })
 		return nil
 	})
 }

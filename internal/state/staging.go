@@ -19,7 +19,10 @@ import (
 // A snapshot that arrives in one chunk is installed as an ordinary batch. A
 // larger one is written to tables as it comes, in bounded memory, and ingested.
 type Staging struct {
-	Meta  Meta
+	Meta Meta
+	// Vacant says that no batch which is still to be flushed has made room for the range.
+	Vacant bool
+
 	store *Store
 	name  string
 
@@ -135,6 +138,9 @@ func (st *Staging) Install(old *keyspace.Descriptor) error {
 	return b.Commit()
 }
 
+// InTables reports whether Install ingests tables, which are durable at once.
+func (st *Staging) InTables() bool { return st.paths != nil }
+
 func (st *Staging) ingest(abandoned []Bounds) error {
 	metaKey := rangeKey(metaPrefix, st.Meta.Range.ID)
 	for _, bounds := range append(abandoned, Bounds{metaKey, append(bytes.Clone(metaKey), 0)}) {
@@ -147,8 +153,10 @@ func (st *Staging) ingest(abandoned []Bounds) error {
 	}
 	// Ingested tables can become durable ahead of earlier batches, such as the
 	// split that made room for them. Flushing first keeps what survives a prefix.
-	if err := st.store.Flush(); err != nil {
-		return err
+	if !st.Vacant {
+		if err := st.store.Flush(); err != nil {
+			return err
+		}
 	}
 	return st.store.db.Ingest(context.Background(), st.paths)
 }
