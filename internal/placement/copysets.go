@@ -15,18 +15,26 @@ const neighbours = 8
 // leastQuota is the fewest sets a node can be in and still have its load evened out.
 const leastQuota = 4
 
+// A node that arrives alone is filled from this many donors, so that none misses what it gives.
+// For that, it and its partners may have a few more neighbours than usual.
+const donors, extraNeighbours = 8, 4
+
 // Copysets returns a fleet's copysets, mended for its present nodes. Each is
 // spread over as many zones as can be, and every node in service is in a few.
 //
 // A change costs a move of every range in the set, so there are as few as
-// possible: a node that leaves is replaced in its sets, one that arrives takes
-// places from those that have too many, and sets that are right stay as they are.
+// possible: a node that leaves is replaced in its sets, one that arrives gets
+// twins of others' sets or takes places from those that have too many, and sets
+// that are right stay as they are.
 func Copysets(f *directory.Fleet) []Copyset {
 	d := newDraft(f)
 	if d.size == 0 {
 		return nil
 	}
 	d.adopt(f.Copysets)
+	if lacking := slices.DeleteFunc(slices.Clone(d.pool), func(id keyspace.NodeID) bool { return len(d.of[id]) > 0 }); len(lacking) == 1 {
+		d.addTwins(lacking[0])
+	}
 	for changed := true; changed; {
 		changed = d.prune()
 		for _, id := range d.pool {
@@ -135,6 +143,61 @@ func (d *draft) adopt(old []Copyset) {
 	}
 }
 
+// addTwins gives a new node sets that each differ from an old one by a single
+// donor, so that every range comes to it by one copy. The sets share their partners where they can.
+func (d *draft) addTwins(id keyspace.NodeID) {
+	var used []keyspace.NodeID
+	for len(used) < donors {
+		var best Copyset
+		var donor keyspace.NodeID
+		var bestRank [3]uint64
+		for i, set := range d.sets {
+			for _, other := range *set {
+				rest := without(*set, other)
+				if other == id || slices.Contains(used, other) || !d.fits(rest, id) || d.shared(with(rest, id)) > 0 {
+					continue
+				}
+				strangers, busiest := d.strangers(rest, id)
+				rank := [3]uint64{uint64(strangers), uint64(busiest), scramble(other, int(id)+i<<16)}
+				room := busiest < d.mostNeighbours() && d.neighbours(id)+strangers <= d.mostNeighbours()
+				room = room && !slices.ContainsFunc(rest, func(id keyspace.NodeID) bool { return len(d.of[id]) > d.quota+1 })
+				if room && (best == nil || slices.Compare(rank[:], bestRank[:]) < 0) {
+					best, donor, bestRank = with(rest, id), other, rank
+				}
+			}
+		}
+		if best == nil {
+			return
+		}
+		d.insert(best)
+		used = append(used, donor)
+	}
+}
+
+// strangers counts those of some nodes that share no set with another, and the most neighbours that one of them has.
+func (d *draft) strangers(nodes Copyset, id keyspace.NodeID) (count, busiest int) {
+	for _, other := range nodes {
+		if d.shared(Copyset{id, other}) == 0 {
+			count, busiest = count+1, max(busiest, d.neighbours(other))
+		}
+	}
+	return count, busiest
+}
+
+func (d *draft) neighbours(id keyspace.NodeID) int {
+	known := make([]keyspace.NodeID, 0, 32)
+	for _, set := range d.of[id] {
+		for _, other := range *set {
+			if other != id && !slices.Contains(known, other) {
+				known = append(known, other)
+			}
+		}
+	}
+	return len(known)
+}
+
+func (d *draft) mostNeighbours() int { return d.quota*(d.size-1) + extraNeighbours }
+
 // addSet makes a set for a node: with others that lack sets or else, so that
 // ranges can come to it by a single copy, like an existing set but for one node.
 func (d *draft) addSet(id keyspace.NodeID) bool {
@@ -219,7 +282,7 @@ func (d *draft) takePlace(id keyspace.NodeID) bool {
 // prune drops the sets that a shrinking cluster has left over.
 func (d *draft) prune() (changed bool) {
 	for _, set := range slices.Clone(d.sets) {
-		if !slices.ContainsFunc(*set, func(id keyspace.NodeID) bool { return len(d.of[id]) <= d.quota+1 }) {
+		if !slices.ContainsFunc(*set, func(id keyspace.NodeID) bool { return len(d.of[id]) <= d.quota+2 }) {
 			d.remove(set)
 			changed = true
 		}

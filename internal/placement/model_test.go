@@ -20,6 +20,7 @@ type model struct {
 	ranges []*modelRange
 	loads  []Load                  // by node, as they are now
 	eager  map[keyspace.NodeID]int // rounds of probing left
+	rates  []float64               // by range; if set, each round measures them anew, with an error
 
 	rounds, copies, transfers int
 }
@@ -99,8 +100,9 @@ func (m *model) settle(t *testing.T) (rounds, copies int) {
 	m.loads = m.weigh()
 	for round := 1; round <= rounds+stillRounds; round++ {
 		if round > maxRounds {
-			t.Fatalf("still moving after %d rounds", maxRounds)
+			t.Fatalf("still moving after %d rounds, %d copies and %d transfers", maxRounds, m.copies, m.transfers)
 		}
+		m.measure()
 		stale, before := slices.Clone(m.loads), m.copies+m.transfers
 		led := make([][]*modelRange, len(stale))
 		for _, r := range m.ranges {
@@ -118,10 +120,21 @@ func (m *model) settle(t *testing.T) (rounds, copies int) {
 	return rounds, m.copies
 }
 
+// measure gives each range the rate that counting its commands for ten seconds might find.
+func (m *model) measure() {
+	for i, rate := range m.rates {
+		m.ranges[i].Weight[Rate] = max(rate+m.rand.NormFloat64()*math.Sqrt(rate/10), 0.01)
+	}
+	if m.rates != nil {
+		m.loads = m.weigh()
+	}
+}
+
 func (m *model) view(self keyspace.NodeID, stale []Load) *View {
 	v := &View{Layout: m.layout, Self: self, Ranges: len(m.ranges), Nodes: map[keyspace.NodeID]*Node{}}
 	sets, probes := slices.Clone(m.layout.Around(self)), 0
-	if m.eager[self]--; m.eager[self] > 0 {
+	v.Nodes[self] = &Node{Load: m.loads[self]}
+	if m.eager[self]--; m.eager[self] > 0 && v.Overfull() {
 		probes = 8
 	} else if (m.rounds+int(self))%40 == 0 {
 		probes = 1
@@ -130,9 +143,10 @@ func (m *model) view(self keyspace.NodeID, stale []Load) *View {
 		sets = append(sets, m.layout.Sets[m.rand.IntN(len(m.layout.Sets))])
 	}
 	for _, id := range slices.Concat(sets...) {
-		v.Nodes[id] = &Node{Load: stale[id]}
+		if id != self {
+			v.Nodes[id] = &Node{Load: stale[id]}
+		}
 	}
-	v.Nodes[self] = &Node{Load: m.loads[self]}
 	return v
 }
 
@@ -140,6 +154,9 @@ func (m *model) tend(v *View, led []*modelRange) {
 	const maxCopies = 1000
 	b, fruitless, before := NewBalancer(v), 0, m.copies
 	m.rand.Shuffle(len(led), func(i, j int) { led[i], led[j] = led[j], led[i] })
+	for _, r := range led[:min(len(led), 32)] {
+		b.Preview(&r.Range)
+	}
 	for _, r := range led {
 		if !v.Settled(&r.Range) {
 			m.move(r, v.Home(&r.Range))
@@ -151,7 +168,7 @@ func (m *model) tend(v *View, led []*modelRange) {
 			}
 			fruitless = 0
 		} else if to := b.Move(&r.Range); to != nil {
-			if b.WorthMoving(r.Weight, len(Newcomers(&r.Range, to)), m.gap(r, to)) {
+			if b.WorthMoving(r.Weight, r.parties(nil, to, m.held)) {
 				m.move(r, to)
 			}
 			m.eager[v.Self], fruitless = 10, 0
@@ -159,15 +176,7 @@ func (m *model) tend(v *View, led []*modelRange) {
 	}
 }
 
-func (m *model) gap(r *modelRange, to Copyset) (gap Weight) {
-	for _, member := range r.Members {
-		gap = gap.Plus(1, m.loads[member.Node].Held)
-	}
-	for _, id := range to {
-		gap = gap.Plus(-1, m.loads[id].Held)
-	}
-	return gap
-}
+func (m *model) held(id keyspace.NodeID) Weight { return m.loads[id].Held }
 
 func (m *model) move(r *modelRange, to Copyset) {
 	newcomers := Newcomers(&r.Range, to)
@@ -275,13 +284,30 @@ func TestNodesComeAndGoWithFewCopies(t *testing.T) {
 	} {
 		t.Log(step.name)
 		m.publish(step.change(m.fleet))
-		if _, copies := m.settle(t); copies > 5*share {
+		if _, copies := m.settle(t); copies > 2*share {
 			t.Errorf("%s: %d replicas were copied for the sake of %d", step.name, copies, share)
 		}
 		m.checkEven(t)
 	}
 	if held := m.weigh()[7].Held[Count]; held != 0 {
 		t.Errorf("the node that is gone still has %v replicas", held)
+	}
+}
+
+func TestBalanceComesToRestAroundHotKeys(t *testing.T) {
+	for _, c := range []struct {
+		zone, ranges int
+		rate         float64
+	}{{4, 2000, 120_000}, {40, 10_000, 1_200_000}, {40, 10_000, 24_000}} {
+		m := newModel(fleetOf(3, c.zone, c.zone, c.zone), c.ranges, empty)
+		m.settle(t)
+		// By Zipf's law, the first key has a twentieth of the traffic. Half of it is spread evenly.
+		for rank := range m.ranges {
+			m.rates = append(m.rates, c.rate/20/float64(rank+1)+c.rate/2/float64(c.ranges))
+		}
+		if _, copies := m.settle(t); copies > c.ranges/20 {
+			t.Errorf("%v: traffic alone had %d replicas copied", c, copies)
+		}
 	}
 }
 

@@ -37,12 +37,14 @@ type Layout struct {
 
 	valid  map[setKey]bool
 	byNode map[keyspace.NodeID][]Copyset
+	part   map[keyspace.NodeID]float64 // of all ranges, that a node holds when its zone is even
 }
 
 // NewLayout indexes a fleet.
 func NewLayout(f *directory.Fleet) *Layout {
 	l := &Layout{Fleet: f}
 	l.index(Copysets(f))
+	l.apportion()
 	return l
 }
 
@@ -52,6 +54,23 @@ func (l *Layout) index(sets []Copyset) {
 		l.valid[keyOf(set)] = true
 		for _, id := range set {
 			l.byNode[id] = append(l.byNode[id], set)
+		}
+	}
+}
+
+// apportion gives each zone the part of the ranges that it has of the places in copysets.
+func (l *Layout) apportion() {
+	places, sizes := map[string]int{}, map[string]int{}
+	for _, n := range l.Fleet.Nodes {
+		if sets := len(l.byNode[n.ID]); sets > 0 {
+			places[n.Zone] += sets
+			sizes[n.Zone]++
+		}
+	}
+	l.part = map[keyspace.NodeID]float64{}
+	for _, n := range l.Fleet.Nodes {
+		if len(l.byNode[n.ID]) > 0 {
+			l.part[n.ID] = float64(places[n.Zone]) / float64(len(l.Sets)*sizes[n.Zone])
 		}
 	}
 }

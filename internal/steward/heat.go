@@ -12,6 +12,8 @@ const (
 	// A sample of a hot range's keys takes at least this long, and has at least this many.
 	sampleTime = 300 * time.Millisecond
 	sampleKeys = 32
+	// trialTime is for how long one key must divide a hot range's traffic. A sweep has passed by then.
+	trialTime = 1250 * time.Millisecond
 	// maxTrials bounds the hot ranges that are sampled in a round.
 	maxTrials = 64
 )
@@ -23,6 +25,13 @@ type meter struct {
 	age      time.Duration // for how long it has measured the range's present keys
 	latest   float64       // commands a second, over the last round
 	smooth   float64
+}
+
+func inherited(rate float64) meter {
+	if rate == 0 {
+		return meter{}
+	}
+	return meter{smooth: rate, age: rateMemory}
 }
 
 func (m *meter) read(commands uint64, now time.Duration) {
@@ -47,12 +56,13 @@ func (m *meter) sure() float64 { return max(min(m.latest, m.smooth), 0.8*m.lates
 func (m *meter) halve() { *m = meter{smooth: m.smooth / 2} }
 
 // trial is the search for a key at which to split a hot range. One sample
-// suggests the key, and a second, taken afterwards, must bear it out.
+// suggests the key, and all those that are taken afterwards must bear it out.
 type trial struct {
 	since  time.Duration // when the present sample began
 	sample []string
 	key    string
-	taken  int // samples so far
+	keyAt  time.Duration
+	futile bool // a key has failed, or could not be used
 }
 
 // cool splits the ranges that stay hot on both sides of one key.
@@ -80,12 +90,19 @@ func (p *splitter) try(w *ward) {
 	if t.sample = append(t.sample, keys...); now-t.since < sampleTime || len(t.sample) < sampleKeys {
 		return
 	}
-	w.trial = &trial{since: now, key: placement.Halve(w.Span, t.sample), taken: t.taken + 1}
-	borneOut := t.key != "" && placement.Divides(w.Span, t.key, t.sample)
-	if borneOut && !w.busy() && p.divisible(w) && p.balancer.Hot(w.meter.sure(), p.cfg.SplitRate) {
+	switch {
+	case t.key == "" || !placement.Divides(w.Span, t.key, t.sample):
+		t.futile = t.keyAt != 0
+		t.key, t.keyAt = placement.Halve(w.Span, t.sample), now
+	case now-t.keyAt < trialTime:
+	case !w.busy() && p.divisible(w) && p.balancer.Hot(w.meter.sure(), p.cfg.SplitRate):
 		p.split(w, t.key, "load")
+		w.trial = &trial{since: now}
+	default:
+		t.futile = true
 	}
+	t.since, t.sample = now, nil
 }
 
 // cooling reports whether w is hot, and likely to be split in a moment.
-func (w *ward) cooling() bool { return w.trial != nil && w.trial.taken < 2 }
+func (w *ward) cooling() bool { return w.trial != nil && !w.trial.futile }

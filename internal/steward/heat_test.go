@@ -68,3 +68,18 @@ func TestNoUselessSplits(t *testing.T) {
 		})
 	}
 }
+
+func TestASweepSplitsNothing(t *testing.T) {
+	const ranges, keysEach, readers = 8, 1500, 10
+	f := newFleet(t, 3, 1, nil)
+	f.splitEvery(ranges, keysEach)
+	f.within(10*time.Second, nil)
+	// The readers go through all keys in order, some ahead of others, so each range is hot on both sides of any key.
+	for range 2 {
+		f.read(func(i int) int { return (i + i%readers*keysEach/readers) % (ranges * keysEach) })
+	}
+	f.Run(30 * time.Second)
+	if n := len(f.Ranges()) - 1; n != ranges {
+		t.Errorf("%d ranges became %d", ranges, n)
+	}
+}

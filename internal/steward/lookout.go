@@ -17,7 +17,8 @@ const (
 	// shunTime is how long a stranger that left an offer unanswered counts as down.
 	shunTime = 20 * time.Second
 
-	// While it finds moves to make, a steward asks after this many copysets a round.
+	// Each stranger costs two connections for a while. So only while it finds
+	// moves to make, and is overfull, does a steward ask after this many copysets a round.
 	eagerProbes = 8
 	eagerTime   = 5 * time.Second
 	// Otherwise it asks after one now and then, in case all its neighbours are as overloaded as itself.
@@ -110,7 +111,7 @@ func (l *lookout) probe(moving bool) {
 		l.eagerUntil = now + eagerTime
 	}
 	switch {
-	case now < l.eagerUntil:
+	case now < l.eagerUntil && l.view.Overfull():
 		sets = eagerProbes
 	case now >= l.nextProbe:
 		sets, l.nextProbe = 1, now+idleProbePeriod

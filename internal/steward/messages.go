@@ -56,11 +56,12 @@ func (s *Steward) receive(from keyspace.NodeID, data []byte) error {
 	m := message{kind: kind(r.Byte()), role: role(r.Byte()), yes: r.Bool()}
 	m.rangeID, m.node = keyspace.RangeID(r.Uint()), keyspace.NodeID(r.Uint())
 	m.store, m.weight, m.load = keyspace.ReadStoreID(&r), placement.ReadWeight(&r), placement.ReadLoad(&r)
-	s.mu.Lock()
-	full := len(s.inbox) >= maxInbox
-	s.mu.Unlock()
-	if r.Err() == nil && !full {
-		s.post(func() { s.handle(from, m) })
+	if r.Err() == nil && s.unread.Load() < maxUnread {
+		s.unread.Add(1)
+		s.post(func() {
+			s.unread.Add(-1)
+			s.handle(from, m)
+		})
 	}
 	return r.Err()
 }

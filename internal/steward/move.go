@@ -83,23 +83,15 @@ func (m *move) awaits(p party) bool { return !p.answered && (m.optional || p.rol
 
 // worthwhile checks an optional move against the loads that its parties have just given.
 func (m *move) worthwhile(b *placement.Balancer) bool {
-	var gap placement.Weight
-	for _, p := range m.parties {
-		switch p.role {
-		case take:
-			gap = gap.Plus(-1, p.load.Held)
-		case shed:
-			gap = gap.Plus(1, p.load.Held)
-		case lead:
-			gap = gap.Plus(-1, p.load.Led)
-		case yield:
-			gap = gap.Plus(1, p.load.Led)
-		}
-	}
 	if m.heir != 0 {
-		return b.WorthTransferring(m.weight, gap)
+		heir, self := m.parties[0].load, m.parties[1].load
+		return b.WorthTransferring(m.weight, self.Led.Plus(-1, heir.Led))
 	}
-	return b.WorthMoving(m.weight, m.copies, gap)
+	var parties []placement.Party
+	for _, p := range m.parties {
+		parties = append(parties, placement.Party{Node: p.node, Takes: p.role == take, Held: p.load.Held})
+	}
+	return b.WorthMoving(m.weight, parties)
 }
 
 func (v *mover) offer(m *move) {

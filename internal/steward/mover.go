@@ -80,7 +80,13 @@ func (v *mover) balance(led []*ward) {
 	if busy {
 		transfers = 1
 	}
-	for _, w := range v.candidates(led) {
+	candidates := v.candidates(led)
+	for _, w := range candidates[:min(len(candidates), maxFruitless)] {
+		if v.view.Sound(&w.Range) {
+			v.balancer.Preview(&w.Range)
+		}
+	}
+	for _, w := range candidates {
 		if fruitless++; fruitless > maxFruitless {
 			break
 		}

@@ -11,7 +11,6 @@ package steward
 
 import (
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -32,8 +31,8 @@ const (
 	quietPeriodPerReplica = 200 * time.Microsecond
 	maxQuietPeriod        = 5 * time.Second
 
-	// maxInbox bounds the messages waiting for the worker. More are dropped, and their senders ask again.
-	maxInbox = 4096
+	// maxUnread bounds the messages waiting for the worker. More are dropped, and their senders ask again.
+	maxUnread = 4096
 )
 
 // Tuning holds the sizes and periods by which ranges are split, moved and checked.
@@ -88,11 +87,9 @@ type Config struct {
 // Steward is one node's steward.
 type Steward struct {
 	cfg    Config
-	worker *sched.Serial
+	worker *sched.Line
 	report atomic.Pointer[string]
-
-	mu    sync.Mutex
-	inbox []func()
+	unread atomic.Int64 // messages that wait for the worker
 
 	// The rest belongs to the worker.
 
@@ -115,7 +112,7 @@ type Steward struct {
 // New returns a Steward that has registered with Mux and does nothing until Start.
 func New(cfg Config) *Steward {
 	s := &Steward{cfg: cfg, period: roundPeriod, wards: map[keyspace.RangeID]*ward{}}
-	s.worker = sched.NewSerial(cfg.Runtime.Pool("steward", 1), s.work)
+	s.worker = sched.NewLine(cfg.Runtime.Pool("steward", 1))
 	s.report.Store(new(string))
 	s.lookout = lookout{Steward: s, told: map[keyspace.NodeID]told{}}
 	s.receiver = receiver{Steward: s, promises: map[keyspace.RangeID]promise{}}
@@ -133,28 +130,17 @@ func (s *Steward) Start() { s.post(s.tick) }
 // Load returns the node's load, encoded for its beats.
 func (s *Steward) Load() string { return *s.report.Load() }
 
-// post has the worker run f. What is posted is bounded by the operations under way, and by maxInbox.
+// post has the worker run f. What is posted is bounded by the operations under way, and by maxUnread.
 func (s *Steward) post(f func()) {
-	s.mu.Lock()
-	s.inbox = append(s.inbox, f)
-	s.mu.Unlock()
-	s.worker.Wake()
+	s.worker.Do(func() {
+		f()
+		s.receiver.announce()
+	})
 }
 
 func (s *Steward) after(d time.Duration, f func()) { s.cfg.Runtime.After(d, func() { s.post(f) }) }
 
 func (s *Steward) now() time.Duration { return s.cfg.Runtime.Now() }
-
-func (s *Steward) work() {
-	s.mu.Lock()
-	posted := s.inbox
-	s.inbox = nil
-	s.mu.Unlock()
-	for _, f := range posted {
-		f()
-	}
-	s.receiver.announce()
-}
 
 func (s *Steward) tick() {
 	health := s.cfg.Host.Health()

@@ -14,6 +14,8 @@ import (
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/multiraft"
 	"github.com/larchkv/larch/internal/observe"
+	"github.com/larchkv/larch/internal/peer"
+	"github.com/larchkv/larch/internal/replica"
 	"github.com/larchkv/larch/internal/sim/cluster"
 	"github.com/larchkv/larch/internal/sim/disk"
 	"github.com/larchkv/larch/internal/sim/network"
@@ -74,8 +76,10 @@ func (f *fleet) within(limit time.Duration, trouble func() error) {
 	f.t.Logf("settled in %v", f.Now()-began)
 }
 
-func (f *fleet) split(ranges int) {
-	for i := 1; i < ranges; i++ {
+func (f *fleet) split(ranges int) { f.splitEvery(ranges, 1) }
+
+func (f *fleet) splitEvery(ranges, keys int) {
+	for i := keys; i < ranges*keys; i += keys {
 		f.Require("a split", 10*time.Second, func() bool {
 			d := f.RangeOf(key(i))
 			if leader, _ := f.Leader(d.ID); leader != nil && d.Start != key(i) {
@@ -210,6 +214,33 @@ func TestAnEmptiedNodeIsRefilledWithNoSpare(t *testing.T) {
 	m.Start()
 	f.Require("it joins again", 10*time.Second, func() bool { return m.Member() != nil })
 	f.within(15*time.Second, f.even())
+}
+
+func TestAFollowerThatIgnoresItsLeaderIsReplaced(t *testing.T) {
+	f := newFleet(t, 3, 1, nil)
+	f.within(10*time.Second, nil)
+	d := f.RangeOf(key(0))
+	leader, _ := f.Leader(d.ID)
+	deaf, _ := d.On(leader.ID%3 + 1)
+	// Its node beats, and its other replicas work.
+	f.Net.Lose = func(topic peer.Topic, message []byte) bool {
+		if topic != peer.Replica && topic != peer.CatchUp {
+			return false
+		}
+		m, _ := replica.Decode(0, message)
+		return m.Range == d.ID && (m.To == deaf.Replica || m.From == deaf.Replica)
+	}
+	f.do(key(0), command.Command{Op: command.Incr, N: 1})
+	f.Run(25 * time.Second)
+	if f.RangeOf(key(0)).Epoch != d.Epoch {
+		t.Fatal("it was replaced before its time")
+	}
+	f.within(35*time.Second, func() error {
+		if now := f.RangeOf(key(0)); !now.Removed(deaf.Replica) {
+			return fmt.Errorf("%v still has it", now)
+		}
+		return nil
+	})
 }
 
 func TestAnAbsentNodeIsReplacedInTimeAndNoSooner(t *testing.T) {

@@ -58,7 +58,8 @@ func (s *Steward) enrol(replicas []multiraft.Status) (led []*ward) {
 func (s *Steward) ward(status *multiraft.Status) *ward {
 	w := s.wards[status.Range.ID]
 	if w == nil {
-		w = &ward{}
+		// What the last leader measured is better than what one round here would.
+		w = &ward{meter: inherited(s.receiver.promises[status.Range.ID].weight[placement.Rate])}
 		s.wards[status.Range.ID] = w
 	}
 	s.refresh(w, status)

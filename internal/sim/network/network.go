@@ -30,6 +30,8 @@ type Network struct {
 	Weather
 	// LastRequest is when the last of the requests that have been sent so far will have arrived.
 	LastRequest time.Duration
+	// Lose, if set, picks messages to be lost.
+	Lose func(topic peer.Topic, message []byte) bool
 
 	world *world.World
 	ports [MaxNodes + 1]*Port
@@ -124,7 +126,7 @@ func (p *Port) Send(to keyspace.NodeID, topic peer.Topic, message []byte) bool {
 	}
 	w.Witness(message)
 	l := &n.links[p.node][to]
-	if l.cuts > 0 || w.Chance(n.Loss) {
+	if l.cuts > 0 || w.Chance(n.Loss) || n.Lose != nil && n.Lose(topic, message) {
 		return true
 	}
 	if receiver := n.ports[to]; receiver != nil && receiver.refusing {
