@@ -28,8 +28,8 @@ const (
 	roundPeriod           = 500 * time.Millisecond
 	roundPeriodPerReplica = 25 * time.Microsecond
 	// While nothing happens on the node, they are rarer still.
-	quietPeriodPerReplica = 200 * time.Microsecond
-	maxQuietPeriod        = 5 * time.Second
+	quietPeriodPerReplica = 400 * time.Microsecond
+	maxQuietPeriod        = 8 * time.Second
 
 	// maxUnread bounds the messages waiting for the worker. More are dropped, and their senders ask again.
 	maxUnread = 4096

@@ -239,6 +239,40 @@ func TestSilentConnectionIsReplacedAndNothingRepeats(t *testing.T) {
 	}
 }
 
+// The old connection stays half open, then a dial gets no answer, and then a hello gets none.
+func TestALinkComesBackAfterASilentReboot(t *testing.T) {
+	t.Parallel()
+	mute, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer mute.Close()
+	var dials atomic.Int64
+	a, b := startNode(t, 1, func(c *Config) {
+		c.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			switch dials.Add(1) {
+			case 2:
+				<-ctx.Done()
+			case 3:
+				address = mute.Addr().String()
+			}
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}
+	}), startNode(t, 2)
+	hole := newBlackHole(t, b.address())
+	a.book.Store(keyspace.NodeID(2), hole.Addr().String())
+	a.Send(2, peer.Replica, nil)
+	b.next(t)
+
+	hole.generation.Add(1)
+	rebooted := startNode(t, 2)
+	a.book.Store(keyspace.NodeID(2), rebooted.address())
+	eventually(t, "a message gets through", func() bool {
+		a.Send(2, peer.Replica, nil)
+		return len(rebooted.inbox) > 0
+	})
+}
+
 func TestQueueIsBounded(t *testing.T) {
 	t.Parallel()
 	n := New(Config{Mux: new(peer.Mux)}) // never started, so nothing leaves
