@@ -53,6 +53,13 @@ the simulator found that in six seeds. The router now believes "stale" only once
 No clock is ever set back now, and a write's date never changes at its sender, so the change took a rule away. It costs
 one more round trip for the first write that a node forwards to another after a quarter of a window of silence.
 
+A reviewer then attacked it with whole clusters whose clocks nearly always disagree: long quiet spells, outages with and
+without a survivor, and copies held up for up to twelve windows (`TestNoWriteAppliesTwiceWhileClocksDisagree`). The code
+before the cure applied a write twice in 14 of its 40 seeds, and the code after it in none. Nor did 1,000 longer seeds, or
+500 that stopped machines' clocks instead of restarting them. Of 500 that did both, one applied a write twice: a node
+outlived the others' restart unheard, and was then suspended for 13 s with a command in hand. No clock in the cluster
+measured that pause, and it is the limit that `docs/guarantees.md` states.
+
 **Wrong guess.** We expected a node's cluster time to be right within milliseconds of its start, and harmless until
 then. Both the simulator and the chaos runs soon had fresh writes refused as `STALE`. A node now dates nothing until
 it has heard from another.
