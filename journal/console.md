@@ -41,7 +41,9 @@ delay a split, so the console has its own.
 It was followed on loopback with TLS and tokens, and with Prometheus scraping: founding, a fourth node in and out, a
 rolling restart and an emptied disk under checked traffic, and then a reboot with a node away, a power cut and a lost
 majority. A reboot was a kill and a deletion of the marks. There was no systemd to run the unit, so it was checked with
-`systemd-analyze verify`, and its command and variables were run by hand. What that changed:
+`systemd-analyze verify`, and its command and variables were run by hand. Later its `ExecStart` line and its environment
+file, with other paths, addresses and memory, ran three nodes as a user without privileges or capabilities, through a stop, a
+kill and two restarts. They made no system call outside the unit's filter. What the first trial changed:
 
 - A rolling restart had no way to wait for health; hence `status --wait`.
 - Nodes logged nothing on losing each other. The first remedy warned at every founding and restart, and about removed
