@@ -69,6 +69,11 @@ Callers leave a sick node within seconds, so hardly any read was waiting when a 
 a reader that never leaves it. With that the bug was caught in two runs of three, in rounds 1 and 2; the third was stopped
 after three rounds.
 
+Even then a read had to win a race with the news that the leader was deposed. The fault `wake-deposed` keeps that news
+away. By itself it exposed the bug in ten runs of ten, each within three faults. With all the faults, ten runs of ten
+did, nine of them in the first round; most of those catches came at the end of an ordinary pause, so the new fault does
+not deserve all the credit. Four of the same seeds, run for one round without the bug, passed.
+
 With the nodes under the race detector, 79 faults and 230 splits raised nothing.
 
 After these fixes, a 12-minute run at twenty splits a second (seed 23 again) kept every promise through 104 faults,

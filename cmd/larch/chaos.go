@@ -28,6 +28,8 @@ type chaosCmd struct {
 
 	// A stray LARCH_ADDR must not turn a local run on somebody's cluster.
 	Addr     []string      `help:"Attach to this cluster and inject no faults. Its own must have ended by --duration." placeholder:"HOST:PORT" env:"LARCH_CHAOS_ADDR"`
+	Certs    certsFolder   `help:"With --addr: use TLS, with this folder's ca.crt and any admin's certificate in it." placeholder:"DIR"`
+	Token    string        `help:"With --addr and --certs: an admin's token, in place of a certificate."`
 	IDWindow time.Duration `help:"The nodes' id window. With --addr, say what they were started with." default:"12s" name:"id-window"`
 
 	MinFaults    int `help:"Fail with fewer faults than this." default:"1"`
@@ -57,11 +59,15 @@ func (c *chaosCmd) Run(ctx context.Context) (err error) {
 		c.Seed = uint64(rand.Uint32())
 	}
 	fmt.Fprintf(os.Stderr, "seed %d, in %s\n", c.Seed, c.Dir)
-	report, err := chaos.Run(ctx, chaos.Config{
+	cfg := chaos.Config{
 		Dir: c.Dir, Seed: c.Seed, Duration: c.Duration, Round: c.Round, Rate: c.Rate, Splits: c.Splits, IDWindow: c.IDWindow,
 		AtLeast: chaos.Counts{Faults: c.MinFaults, Splits: c.MinSplits, Snapshots: c.MinSnapshots},
 		Addrs:   c.Addr, Nodes: c.Nodes, Faults: c.Faults, Progress: os.Stderr,
-	})
+	}
+	if len(c.Addr) > 0 {
+		cfg.TLS, cfg.Token = c.Certs.config, c.Token
+	}
+	report, err := chaos.Run(ctx, cfg)
 	if err != nil {
 		return err
 	}

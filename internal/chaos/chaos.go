@@ -13,6 +13,7 @@ package chaos
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -43,6 +44,9 @@ type Config struct {
 
 	// Addrs names a cluster whose faults come from elsewhere, and must have ended by Duration.
 	Addrs []string `json:"addrs,omitempty"`
+	// TLS, if not nil, is for every port of that cluster. Its certificate or else Token must be an admin's.
+	TLS   *tls.Config `json:"-"`
+	Token string      `json:"-"`
 
 	// Without Addrs, the run starts a cluster and injects the faults itself.
 
@@ -104,12 +108,16 @@ func (r *run) open(ctx context.Context, abort context.CancelCauseFunc) (err erro
 		}
 		addrs = r.lab.cluster.Addrs()
 	}
-	r.admin = admin.NewClient(addrs)
-	if r.watcher, err = watch(ctx, r.admin, r.ledger, r.lab == nil); err != nil {
+	r.admin = admin.NewClient(addrs, admin.Credentials(r.TLS, r.Token)...)
+	if r.watcher, err = watch(ctx, r); err != nil {
 		return err
 	}
+	var options []client.Option
+	if r.TLS != nil {
+		options = append(options, client.WithTLS(r.TLS), client.WithToken(r.Token))
+	}
 	for range goClients {
-		c, err := client.Dial(ctx, addrs)
+		c, err := client.Dial(ctx, addrs, options...)
 		if err != nil {
 			return err
 		}
@@ -138,7 +146,7 @@ func (r *run) round(ctx context.Context, number int) (last bool, err error) {
 	prefix := fmt.Sprintf("%s%05d/", r.prefix, number)
 	load := traffic.Start(ctx, traffic.Config{
 		Prefix: prefix, Seed: r.random.Uint64(), Rate: r.Rate, IDWindow: r.IDWindow, Began: r.ledger.began,
-		Clients: r.clients, Redis: r.watcher.redisAddrs,
+		Clients: r.clients, Redis: r.watcher.redisAddrs, TLS: r.TLS, Token: r.Token,
 	})
 	r.storm(ctx, load)
 

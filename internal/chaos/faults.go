@@ -33,6 +33,7 @@ var briefFaults = []fault{
 	{"kill-all", func(s *strike) error { return s.onAll(s.all(), kill) }},
 	{"directory-majority", (*strike).directoryMajority},
 	{"isolate-leader", (*strike).isolateLeader},
+	{"wake-deposed", (*strike).wakeDeposed},
 	{"partition", (*strike).partition},
 	{"one-way-partition", (*strike).oneWayPartition},
 	{"partial-partition", (*strike).partialPartition},
@@ -154,6 +155,23 @@ func (s *strike) isolateLeader() error {
 	return s.impair(links.Impairment{Affects: across(leader)}, leader)
 }
 
+// wakeDeposed freezes a leader until others have taken over, and wakes it where
+// only clients can reach it. For a moment it has every reason to think that it leads.
+func (s *strike) wakeDeposed() error {
+	const takeover, delusion = 2500 * time.Millisecond, 1500 * time.Millisecond
+	m := s.claimOne(s.aimed())
+	if m == nil {
+		return nil
+	}
+	s.begin(m)
+	m.Pause()
+	defer s.network.Impair(links.Impairment{Affects: across(m)})()
+	sleep(s.ctx, takeover)
+	m.Resume()
+	sleep(s.ctx, delusion)
+	return nil
+}
+
 func (s *strike) partition() error {
 	members := s.shuffled()
 	side := members[:len(members)/2]
@@ -214,12 +232,12 @@ func (s *strike) duringSnapshot() error {
 	defer s.network.Impair(links.Impairment{Affects: across(receiver), Delay: slowness})()
 	heal := s.network.Impair(links.Impairment{Affects: across(receiver)})
 	sleep(s.ctx, absence)
-	before := scrape(s.ctx, receiver.HTTP)[observe.SnapshotInstalled]
+	before := s.watcher.scrape(s.ctx, receiver.HTTP)[observe.SnapshotInstalled]
 	heal()
 
 	ctx, cancel := context.WithTimeout(s.ctx, patience)
 	defer cancel()
-	for scrape(ctx, receiver.HTTP)[observe.SnapshotInstalled] <= before {
+	for s.watcher.scrape(ctx, receiver.HTTP)[observe.SnapshotInstalled] <= before {
 		if !sleep(ctx, slowness) {
 			return nil
 		}

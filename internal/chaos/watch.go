@@ -32,6 +32,9 @@ type watcher struct {
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 
+	web           *http.Transport // to the nodes' metrics
+	scheme, token string
+
 	// outages is nil unless faults come from elsewhere. It ends the record of each absent node's absence.
 	outages map[keyspace.NodeID]func()
 	counted map[keyspace.NodeID]map[observe.Event]int
@@ -43,9 +46,15 @@ type watcher struct {
 	directory admin.Range
 }
 
-func watch(ctx context.Context, client *admin.Client, l *ledger, recordOutages bool) (*watcher, error) {
-	w := &watcher{admin: client, ledger: l, counted: map[keyspace.NodeID]map[observe.Event]int{}}
-	if recordOutages {
+func watch(ctx context.Context, r *run) (*watcher, error) {
+	w := &watcher{
+		admin: r.admin, ledger: r.ledger, counted: map[keyspace.NodeID]map[observe.Event]int{},
+		web: &http.Transport{TLSClientConfig: r.TLS}, scheme: "http",
+	}
+	if r.TLS != nil {
+		w.scheme, w.token = "https", r.Token
+	}
+	if r.lab == nil {
 		w.outages = map[keyspace.NodeID]func(){}
 	}
 	if err := w.lookAtNodes(ctx); err != nil {
@@ -70,6 +79,7 @@ func watch(ctx context.Context, client *admin.Client, l *ledger, recordOutages b
 func (w *watcher) stop() {
 	w.cancel()
 	w.running.Wait()
+	w.web.CloseIdleConnections()
 }
 
 func (w *watcher) lookAtNodes(ctx context.Context) error {
@@ -122,7 +132,7 @@ func (w *watcher) countEvents(ctx context.Context) error {
 	nodes := w.nodes
 	w.mu.Unlock()
 	for _, n := range nodes {
-		now, before := scrape(ctx, n.HTTP), w.counted[n.ID]
+		now, before := w.scrape(ctx, n.HTTP), w.counted[n.ID]
 		if now == nil {
 			continue
 		}
@@ -143,15 +153,18 @@ func (w *watcher) countEvents(ctx context.Context) error {
 }
 
 // scrape returns a node's counts of events since it started, or nil if it does not say.
-func scrape(ctx context.Context, addr string) map[observe.Event]int {
+func (w *watcher) scrape(ctx context.Context, addr string) map[observe.Event]int {
 	const patience = 300 * time.Millisecond
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+addr+"/metrics", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, w.scheme+"://"+addr+"/metrics", nil)
 	if err != nil {
 		return nil
 	}
-	response, err := http.DefaultClient.Do(request)
+	if w.token != "" {
+		request.Header.Set("Authorization", "Bearer "+w.token)
+	}
+	response, err := w.web.RoundTrip(request)
 	if err != nil {
 		return nil
 	}

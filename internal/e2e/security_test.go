@@ -290,3 +290,9 @@ func TestStrangeNodesAreNotAdmitted(t *testing.T) {
 		t.Errorf("the cluster has the nodes %+v", s.Nodes)
 	}
 }
+
+func TestChaosAttachesToASecureCluster(t *testing.T) {
+	c := startSecure(t)
+	credentials := " --certs " + c.ca + " --token " + c.token("chaos --role admin")
+	c.verb("chaos --duration 8s --rate 1000 --id-window 10m --min-faults 0 --dir " + t.TempDir() + credentials).prints()
+}

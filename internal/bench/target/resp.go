@@ -3,6 +3,7 @@ package target
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"crypto/tls"
 	"fmt"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"github.com/tidwall/redcon"
 
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/resp"
 )
 
 const (
@@ -75,26 +77,11 @@ func (c *connection) close() {
 }
 
 func (c *connection) connect() error {
-	conn, err := net.DialTimeout("tcp", c.Addr, replyTimeout)
-	if err != nil {
-		return err
-	}
-	if c.TLS != nil {
-		config := c.TLS.Clone()
-		config.ServerName, _, _ = net.SplitHostPort(c.Addr)
-		conn = tls.Client(conn, config)
-	}
-	c.conn, c.in = conn, bufio.NewReader(conn)
-	if c.TLS == nil || c.Token == "" {
-		return nil
-	}
-	_ = conn.SetDeadline(time.Now().Add(replyTimeout)) // if it is closed, Write says so
-	if _, err := conn.Write(redcon.AppendAny(nil, []string{"AUTH", c.Token})); err != nil {
-		return err
-	}
-	line, err := c.readLine()
-	if err == nil && line[0] != '+' {
-		err = fmt.Errorf("AUTH was answered %q", line)
+	ctx, cancel := context.WithTimeout(context.Background(), replyTimeout)
+	defer cancel()
+	conn, err := resp.Dial(ctx, c.Addr, c.TLS, c.Token)
+	if err == nil {
+		c.conn, c.in = conn, bufio.NewReader(conn)
 	}
 	return err
 }
@@ -102,7 +89,6 @@ func (c *connection) connect() error {
 func (c *connection) serve(batch []*command.Call) {
 	if c.conn == nil {
 		if err := c.connect(); err != nil {
-			c.close()
 			Fail(batch, command.Unavailable, err.Error())
 			time.Sleep(redialDelay) // and leave the work to connections that have a server
 			return

@@ -12,10 +12,12 @@ import (
 
 	"github.com/larchkv/larch/internal/check"
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/resp"
 )
 
 // redisDoor is one connection to the Redis port. It retries nothing, so the history shows every attempt.
 type redisDoor struct {
+	cfg    *Config
 	choose func() string // an address for the next connection
 	conn   net.Conn
 	unread []byte
@@ -66,7 +68,9 @@ func (d *redisDoor) getMany(ctx context.Context, ops []check.Op) {
 // write reports whether any of the request may have left.
 func (d *redisDoor) write(ctx context.Context, request []byte) bool {
 	if d.conn == nil {
-		conn, err := (&net.Dialer{Timeout: shortPatience}).DialContext(ctx, "tcp", d.choose())
+		dialling, cancel := context.WithTimeout(ctx, shortPatience)
+		defer cancel()
+		conn, err := resp.Dial(dialling, d.choose(), d.cfg.TLS, d.cfg.Token)
 		if err != nil {
 			return false
 		}

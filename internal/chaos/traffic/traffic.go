@@ -8,6 +8,7 @@ package traffic
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -45,6 +46,8 @@ type Config struct {
 
 	Clients []*client.Client
 	Redis   func() []string // the addresses of the Redis ports
+	TLS     *tls.Config     // for those; nil for plain TCP
+	Token   string
 }
 
 // door is a way into the cluster. It leaves an op that got no answer as it found it, Unknown.
@@ -78,7 +81,7 @@ func Start(ctx context.Context, cfg Config) *Round {
 		r.running.Go(func() { r.newCaller(i).run(ctx) })
 	}
 	for i, addr := range cfg.Redis() {
-		c := &caller{Round: r, number: clients + i, door: &redisDoor{choose: func() string { return addr }}}
+		c := &caller{Round: r, number: clients + i, door: &redisDoor{cfg: &r.cfg, choose: func() string { return addr }}}
 		r.running.Go(func() { c.patrol(ctx) })
 	}
 	return r
@@ -165,7 +168,7 @@ func (r *Round) newCaller(number int) *caller {
 		c.door = goDoor{r.cfg.Clients[number/2%len(r.cfg.Clients)]}
 		return c
 	}
-	c.door = &redisDoor{choose: func() string {
+	c.door = &redisDoor{cfg: &r.cfg, choose: func() string {
 		addrs := r.cfg.Redis()
 		return addrs[c.random.IntN(len(addrs))]
 	}}
