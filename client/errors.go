@@ -101,7 +101,7 @@ var opNames = map[command.Op]string{
 	command.Get: "get", command.Exists: "exists", command.Scan: "scan", command.StockGet: "stock get",
 	command.Holds: "holds", command.Set: "set", command.Del: "delete", command.Incr: "increment",
 	command.StockAdd: "stock add", command.StockSet: "stock set", command.Reserve: "reserve",
-	command.Commit: "commit", command.Release: "release",
+	command.Commit: "commit", command.Release: "release", command.StockLoad: "stock load",
 }
 
 // failure returns how a finished call failed, or nil. cause is what cut it short, if anything did.

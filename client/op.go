@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/larchkv/larch/internal/command"
@@ -23,6 +24,8 @@ type Result struct {
 	Value []byte
 	N     int64
 	Stock Stock
+
+	rowCodes string
 }
 
 // Stock is a key's counts. Always, 0 <= Held <= OnHand.
@@ -125,6 +128,8 @@ func resultOf(op command.Op, res *command.Result) Result {
 	switch {
 	case op == command.StockGet:
 		return Result{Stock: Stock{OnHand: res.N, Held: res.Held}}
+	case op == command.StockLoad:
+		return Result{N: res.N, rowCodes: strings.Clone(res.Value)}
 	case op == command.Get && res.Found:
 		return Result{Found: true, Value: []byte(res.Value)}
 	default:

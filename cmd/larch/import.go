@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"strings"
 	"time"
@@ -26,15 +25,11 @@ type importCmd struct {
 }
 
 func (c *importCmd) Run(ctx context.Context) error {
-	file, size, err := c.open()
+	source, err := c.check(ctx)
 	if err != nil {
 		return err
 	}
-	defer file.Close()
-	source, err := bulk.Check(ctx, file, size)
-	if err != nil {
-		return fmt.Errorf("%s: %w; nothing was imported", c.File, err)
-	}
+	defer source.Close()
 	cluster, err := c.dial(ctx)
 	if err != nil {
 		return err
@@ -58,27 +53,18 @@ func (c *importCmd) Run(ctx context.Context) error {
 	return errors.Join(c.print(outcome, func() { printImport(outcome, bar.rate()) }), err)
 }
 
-// open copies a pipe to a file without a name, since an import reads its rows twice.
-func (c *importCmd) open() (file *os.File, size int64, err error) {
-	if file = os.Stdin; c.File != "-" {
+func (c *importCmd) check(ctx context.Context) (source *bulk.Source, err error) {
+	file := os.Stdin
+	if c.File != "-" {
 		if file, err = os.Open(c.File); err != nil {
-			return nil, 0, err
+			return nil, err
 		}
 	}
-	if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
-		return file, info.Size(), nil
-	}
 	defer file.Close()
-	spool, err := os.CreateTemp("", "larch-import-")
-	if err != nil {
-		return nil, 0, err
+	if source, err = bulk.Check(ctx, file); err != nil {
+		return nil, fmt.Errorf("%s: %w; nothing was imported", c.File, err)
 	}
-	os.Remove(spool.Name())
-	if size, err = io.Copy(spool, file); err != nil {
-		spool.Close()
-		return nil, 0, err
-	}
-	return spool, size, nil
+	return source, nil
 }
 
 // split gives every node several ranges to work on, and leaves each range room to grow.

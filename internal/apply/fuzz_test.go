@@ -94,7 +94,9 @@ func (s *subject) dump() []byte {
 // one of which restarts after each request. Neither may fail, and they must agree.
 func FuzzRequests(f *testing.F) {
 	type c = command.Command
+	load := c{Op: command.StockLoad, ID: "l", End: "m", Value: string(command.AppendLoadRow(command.AppendLoadRow(nil, "k\x00", 3), "m", 1))}
 	for _, seed := range [][]c{
+		{load, {Op: command.Reserve, ID: "h", N: 2, M: 1500}, load, {Op: command.Commit, ID: "l"}, {Op: command.Scan, N: 9}},
 		{{Op: command.StockAdd, ID: "a", N: math.MaxInt64}, {Op: command.Reserve, ID: "h", N: 2, M: 1500}, {Op: command.Holds, N: 1, ID: "g"},
 			{Op: command.Reserve, ID: "i", N: 1, M: command.MaxTTLMillis}, {Op: command.Commit, ID: "h"}, {Op: command.Release, ID: "i"}},
 		{{Op: command.StockSet, ID: "s", N: 9, If: command.IfEqual}, {Op: command.StockAdd, ID: "a", N: math.MinInt64}, {Op: command.StockGet}},

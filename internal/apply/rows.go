@@ -108,8 +108,18 @@ func tag(key string) uint32 { return uint32(xxh3.HashString(key)) }
 
 // put replaces the row old, which get returned.
 func (rs *rows) put(key string, old, row rules.Row) {
-	rs.meta.Bytes += row.Size(key) - old.Size(key)
 	rs.cache.Put(rs.owner, key, row)
+	rs.change(key, old, row)
+}
+
+// putCold is put for a row that nobody is about to read.
+func (rs *rows) putCold(key string, old, row rules.Row) {
+	rs.cache.Forget(rs.owner, key)
+	rs.change(key, old, row)
+}
+
+func (rs *rows) change(key string, old, row rules.Row) {
+	rs.meta.Bytes += row.Size(key) - old.Size(key)
 	rs.key, rs.value = state.RowKey(rs.key[:0], rs.meta.Range, key), rs.value[:0]
 	if row.Kind != rules.Missing {
 		rs.value = row.Append(rs.value)

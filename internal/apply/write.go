@@ -110,6 +110,10 @@ func (m *Machine) runWrites(call *command.Call, row *rules.Row, sent time.Durati
 			result = rules.Read(c.Op, *row)
 		case c.Op.Plain():
 			result = rules.WritePlain(c, row)
+		case c.Op == command.StockLoad:
+			if result, err = m.writeLoad(call.Key, c, sent); err != nil {
+				return err
+			}
 		default:
 			if result, err = m.writeStock(call.Key, c, row, sent); err != nil {
 				return err

@@ -76,7 +76,8 @@ func (g Grant) Permit(key string, c *command.Command) error {
 	if err := g.Require(needs); err != nil || g.Prefix == "" {
 		return err
 	}
-	if !strings.HasPrefix(key, g.Prefix) {
+	// The keys of a load lie between its first and its last.
+	if !strings.HasPrefix(key, g.Prefix) || c.Op == command.StockLoad && !strings.HasPrefix(c.End, g.Prefix) {
 		return fmt.Errorf("the token allows only keys that start with %q", g.Prefix)
 	}
 	if c.Op == command.Scan {

@@ -4,22 +4,28 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/larchkv/larch/client"
+	"github.com/larchkv/larch/internal/admin"
 	"github.com/larchkv/larch/internal/devcluster"
 	"github.com/larchkv/larch/internal/devcluster/devtest"
 )
 
-func check(t *testing.T, text string) *Source {
+// testRunBytes makes many runs of a small file.
+const testRunBytes = 200 << 10
+
+func checked(t *testing.T, text string) *Source {
 	t.Helper()
-	s, err := Check(t.Context(), strings.NewReader(text), int64(len(text)))
+	s, err := check(t.Context(), strings.NewReader(text), testRunBytes)
 	if err != nil {
 		t.Fatal(err)
 	}
+	t.Cleanup(s.Close)
 	return s
 }
 
@@ -33,9 +39,9 @@ func catalogue(prefix string, rows int) string {
 }
 
 func TestBadLineIsReportedByNumber(t *testing.T) {
-	for _, bad := range []string{"k", "k,1,2", ",1", "k,-1", "k,1.5", "k,", `"k,1`, `k"x,1`, strings.Repeat("k", 1025) + ",1"} {
+	for _, bad := range []string{"k", "k,1,2", ",1", "k,-1", "k,1.5", "k,", `"k,1`, `k"x,1`, strings.Repeat("k", 1025) + ",1", "\"two\nlines\",2"} {
 		text := "key,on_hand\n\"two\nlines\",1\n\n" + bad + "\nz,1\n"
-		_, err := Check(t.Context(), strings.NewReader(text), int64(len(text)))
+		_, err := Check(t.Context(), strings.NewReader(text))
 		if e, ok := errors.AsType[LineError](err); !ok || e.Line != 5 {
 			t.Errorf("%.20q: %v", bad, err)
 		}
@@ -44,22 +50,51 @@ func TestBadLineIsReportedByNumber(t *testing.T) {
 
 func TestBlocksHoldEveryRowOnce(t *testing.T) {
 	const rows = 3*places*blockRows + 7
-	s := check(t, "\ufeff"+strings.ReplaceAll(catalogue("k", rows), "\n", "\r\n\n"))
+	s := checked(t, "\ufeff"+strings.ReplaceAll(catalogue("k", rows), "\n", "\r\n\n"))
 	var all []row
 	for _, b := range s.blocks {
-		var err error
-		if all, err = s.read(b, all); err != nil {
-			t.Fatal(err)
-		}
+		all = append(all, rowsOf(t, s, b)...)
 	}
 	slices.SortFunc(all, func(a, b row) int { return a.line - b.line })
 	for i := range rows {
-		if want := (row{3 + 2*i, fmt.Sprintf("k%06d", i), int64(10 + i%90)}); all[i] != want {
+		if want := (row{client.Count{Key: fmt.Sprintf("k%06d", i), OnHand: int64(10 + i%90)}, 3 + 2*i}); all[i] != want {
 			t.Fatalf("row %d is %v, not %v", i, all[i], want)
 		}
 	}
 	if keys := s.SplitKeys(4); len(all) != rows || len(keys) != 3 || !slices.IsSorted(keys) {
 		t.Errorf("%d rows, split at %q", len(all), keys)
+	}
+}
+
+func rowsOf(t *testing.T, s *Source, b block) []row {
+	t.Helper()
+	rows, err := s.spool.read(b)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return rows
+}
+
+func TestRowsAreSortedAndRepeatsFound(t *testing.T) {
+	const rows = 20 * blockRows
+	lines := slices.Collect(strings.Lines(catalogue("k", rows)))[1:]
+	rand.New(rand.NewPCG(1, 2)).Shuffle(rows, func(i, j int) { lines[i], lines[j] = lines[j], lines[i] })
+	text := strings.Join(lines, "")
+	s, next := checked(t, text+lines[0]), 0
+	for _, b := range s.blocks {
+		for _, r := range rowsOf(t, s, b) {
+			if want := fmt.Sprintf("k%06d,%d\n", next, r.OnHand); lines[r.line-1] != want || !strings.HasPrefix(want, r.Key) {
+				t.Fatalf("row %d is %v", next, r)
+			}
+			next++
+		}
+	}
+	if next != rows || s.Rows != rows {
+		t.Errorf("%d rows, counted as %d", next, s.Rows)
+	}
+	_, err := check(t.Context(), strings.NewReader(text+strings.Replace(lines[6], ",", ",1", 1)), testRunBytes)
+	if e, ok := errors.AsType[LineError](err); !ok || e.Line != rows+1 || !strings.HasSuffix(e.Why, "line 7") {
+		t.Errorf("a key with two counts: %v", err)
 	}
 }
 
@@ -72,7 +107,10 @@ type shop struct {
 const idWindow = 4 * time.Second
 
 func openShop(t *testing.T) shop {
-	cluster := devtest.Start(t, devcluster.Config{Nodes: 1, Flags: []string{"--id-window", idWindow.String()}})
+	return dialShop(t, devtest.Start(t, devcluster.Config{Nodes: 1, Flags: []string{"--id-window", idWindow.String()}}))
+}
+
+func dialShop(t *testing.T, cluster *devcluster.Cluster) shop {
 	c, err := client.Dial(t.Context(), cluster.Addrs())
 	if err != nil {
 		t.Fatal(err)
@@ -105,7 +143,7 @@ func (s shop) export() string {
 func (s shop) sellOne(source *Source, key string) {
 	_, err := s.Do(s.Context(), client.StockAdd(key, -1, ""))
 	s.must(err)
-	rec, err := openRecord(s.Context(), s.Client, source.digest, false)
+	rec, err := openRecord(s.Context(), s.Client, source, false)
 	s.must(err)
 	for {
 		if _, err := s.Do(s.Context(), client.Commit(key, rec.ID)); errors.Is(err, client.ErrNoHold) {
@@ -119,7 +157,7 @@ func (s shop) sellOne(source *Source, key string) {
 
 func TestInterruptedImportKeepsSales(t *testing.T) {
 	s, text := openShop(t), catalogue("k", 2*senders*blockRows)
-	source := check(t, text)
+	source := checked(t, text)
 	ctx, interrupt := context.WithCancel(t.Context())
 	first, err := Import(ctx, s.Client, source, Options{IDWindow: 10 * time.Minute, Progress: func(int64) { interrupt() }})
 	if !errors.Is(err, context.Canceled) || first.Imported == 0 || first.Imported == first.Rows {
@@ -142,9 +180,9 @@ func TestInterruptedImportKeepsSales(t *testing.T) {
 
 func TestKilledImportKeepsSales(t *testing.T) {
 	s, text := openShop(t), catalogue("k", 3*blockRows)
-	source := check(t, text)
+	source := checked(t, text)
 	// A run claimed two blocks, and was killed an hour ago after sending one row.
-	rec, err := openRecord(t.Context(), s.Client, source.digest, false)
+	rec, err := openRecord(t.Context(), s.Client, source, false)
 	s.must(err)
 	rec.Claimed, rec.Since = 2, time.Now().Add(-time.Hour)
 	s.must(rec.save())
@@ -160,11 +198,35 @@ func TestKilledImportKeepsSales(t *testing.T) {
 	}
 }
 
+func TestImportKilledJustNowKeepsSalesAcrossRanges(t *testing.T) {
+	cluster := devtest.Start(t, devcluster.Config{Nodes: 1})
+	s, text, operator := dialShop(t, cluster), catalogue("k", 2*blockRows), admin.NewClient(cluster.Addrs())
+	defer operator.Close()
+	source := checked(t, text)
+	s.must(operator.Split(t.Context(), []string{"k000100", "k000101"}))
+	s.importAll(source, false)
+	_, err := s.Do(t.Context(), client.StockAdd("k000500", -60, ""))
+	s.must(err)
+
+	// The run was killed before it could record that anything was done, and then a range split.
+	rec, err := openRecord(t.Context(), s.Client, source, false)
+	s.must(err)
+	rec.Done = 0
+	s.must(rec.save())
+	s.must(operator.Split(t.Context(), []string{"k000050", "k000300"}))
+	if o := s.importAll(source, false); o.Imported != o.Rows {
+		t.Errorf("%+v", o)
+	}
+	if s.export() != strings.Replace(text, "k000500,60", "k000500,0", 1) {
+		t.Error("the export is not the file less the sale")
+	}
+}
+
 func TestRefusedRowsAreListed(t *testing.T) {
 	s := openShop(t)
 	_, err := s.Do(t.Context(), client.Set("plain", []byte("x")))
 	s.must(err)
-	o := s.importAll(check(t, "\"a,\"\"b\",1\nplain,2\nsold out,0\n"), false)
+	o := s.importAll(checked(t, "\"a,\"\"b\",1\nplain,2\nsold out,0\n"), false)
 	if o.Imported != 2 || o.Refused != 1 || o.Problems[0].Line != 2 {
 		t.Errorf("%+v", o)
 	}

@@ -20,7 +20,7 @@ const (
 	// maxListed bounds the refused rows that are kept to be shown.
 	maxListed  = 20
 	retryDelay = 50 * time.Millisecond
-	// maxPatience is how long a row is retried, unless the id window is short.
+	// maxPatience is how long a load is retried, unless the id window is short.
 	maxPatience = time.Minute
 )
 
@@ -67,7 +67,7 @@ type importer struct {
 // contents stopped. If ctx ends, it waits for the rows on their way, so that none
 // is left in doubt. Rows that the cluster refuses are in the Outcome, not the error.
 func Import(ctx context.Context, cluster *client.Client, source *Source, opts Options) (Outcome, error) {
-	rec, err := openRecord(ctx, cluster, source.digest, opts.Again)
+	rec, err := openRecord(ctx, cluster, source, opts.Again)
 	if err != nil {
 		return Outcome{}, err
 	}
@@ -135,20 +135,21 @@ func (m *importer) done(from int) int {
 	return from
 }
 
-// send retries a block's rows until each has a definite answer.
+// send gets a definite answer for each of a block's rows. A block that crosses
+// the end of a range takes several loads. Each begins where the answer to the
+// last one says, so a later run, told the same answers, sends the same loads.
 func (m *importer) send(i int) error {
-	rows, err := m.source.read(m.source.blocks[i], make([]row, 0, blockRows))
+	rows, err := m.source.spool.read(m.source.blocks[i])
 	if err != nil {
 		return err
 	}
-	cautious := i < m.forgotten
-	for began := time.Now(); ; time.Sleep(retryDelay) {
-		if rows, err = m.book(rows, m.attempt(rows, cautious), cautious); len(rows) == 0 {
-			break
-		}
-		if !passing(err) || time.Since(began) > min(maxPatience, m.IDWindow/4) {
+	for len(rows) > 0 {
+		res, err := m.load(rows, i < m.forgotten)
+		if err != nil {
 			return fmt.Errorf("line %d: %w", rows[0].line, err)
 		}
+		m.book(rows[:res.N], res)
+		rows = rows[res.N:]
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -159,37 +160,36 @@ func (m *importer) send(i int) error {
 	return nil
 }
 
-// attempt sends rows once. Ids are scoped to the key, so one serves for all.
-func (m *importer) attempt(rows []row, cautious bool) []error {
-	ops, errs := make([]client.Op, len(rows)), make([]error, len(rows))
+// load retries one load until it is answered. Ids are scoped to the key, so one serves for all.
+func (m *importer) load(rows []row, cautious bool) (client.Result, error) {
+	counts := make([]client.Count, len(rows))
 	for i, r := range rows {
-		if ops[i] = client.StockSet(r.key, r.count, m.id); cautious {
-			ops[i] = client.StockSetIf(r.key, r.count, m.id, 0)
+		counts[i] = r.Count
+	}
+	op := client.StockLoad(counts, m.id)
+	if cautious {
+		op = client.StockLoadIf(counts, m.id, 0)
+	}
+	for began := time.Now(); ; time.Sleep(retryDelay) {
+		res, err := m.cluster.Do(context.Background(), op)
+		if err == nil && (res.N < 1 || res.N > int64(len(rows))) {
+			err = fmt.Errorf("the cluster took %d of %d rows", res.N, len(rows))
+		}
+		if !passing(err) || time.Since(began) > min(maxPatience, m.IDWindow/4) {
+			return res, err
 		}
 	}
-	var wg sync.WaitGroup
-	wg.Add(len(rows))
-	m.cluster.GoAll(ops, func(i int, _ client.Result, err error) {
-		errs[i] = err
-		wg.Done()
-	})
-	wg.Wait()
-	return errs
 }
 
-// book counts the definite answers, and returns the other rows with the first one's error.
-func (m *importer) book(rows []row, errs []error, cautious bool) (left []row, first error) {
+// book counts what became of the rows that a load took.
+func (m *importer) book(rows []row, res client.Result) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	o := &m.outcome
 	for i, r := range rows {
-		switch err := errs[i]; {
+		switch err := res.Refusal(i); {
 		case err == nil:
 			o.Imported++
-		case !errors.Is(err, client.ErrRefused):
-			left, first = append(left, r), cmp.Or(first, err)
-		case cautious && errors.Is(err, client.ErrConflict):
-			o.Earlier++ // its id was remembered after all
 		case errors.Is(err, client.ErrMismatch):
 			o.Doubtful++
 			o.list(r, "may have been imported before, and has stock, which was left as it is")
@@ -198,19 +198,16 @@ func (m *importer) book(rows []row, errs []error, cautious bool) (left []row, fi
 			o.list(r, whyRefused(err))
 		}
 	}
-	return left, first
 }
 
 func (o *Outcome) list(r row, why string) {
 	if len(o.Problems) < maxListed {
-		o.Problems = append(o.Problems, LineError{r.line, fmt.Sprintf("%.100q %s", r.key, why)})
+		o.Problems = append(o.Problems, LineError{r.line, fmt.Sprintf("%.100q %s", r.Key, why)})
 	}
 }
 
 func whyRefused(err error) string {
 	switch {
-	case errors.Is(err, client.ErrConflict):
-		return "is in the file twice, with different counts; the other was imported"
 	case errors.Is(err, client.ErrInsufficient):
 		return "has more held than this count"
 	case errors.Is(err, client.ErrWrongType):

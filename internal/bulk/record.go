@@ -16,7 +16,8 @@ const RecordPrefix = "~larch/import/"
 // progress is how far an import has come, in blocks. Those before Done have all
 // been answered, and none from Claimed on has been sent. Any between are in doubt.
 type progress struct {
-	ID      string `json:"id"` // of every row
+	ID      string `json:"id"`     // of every load
+	Blocks  int    `json:"blocks"` // in all
 	Done    int    `json:"done"`
 	Claimed int    `json:"claimed"`
 	// Since is no later than the first sending of any block in doubt.
@@ -34,19 +35,19 @@ type record struct {
 	inherit int        // an earlier run may have sent the blocks before this one
 }
 
-func openRecord(ctx context.Context, cluster *client.Client, digest string, afresh bool) (*record, error) {
-	r := &record{cluster: cluster, key: RecordPrefix + digest}
+func openRecord(ctx context.Context, cluster *client.Client, source *Source, afresh bool) (*record, error) {
+	r := &record{cluster: cluster, key: RecordPrefix + source.digest}
 	res, err := cluster.Do(ctx, client.Get(r.key))
 	if err != nil {
 		return nil, fmt.Errorf("looking for an earlier import: %w", err)
 	}
 	r.stored = res.Value
 	if !res.Found || afresh {
-		r.ID = client.NewID()[:11] // 64 bits, since every key stores a copy for a while
+		r.ID, r.Blocks = client.NewID(), len(source.blocks)
 		return r, nil
 	}
-	if err := json.Unmarshal(res.Value, &r.progress); err != nil || r.Done < 0 || r.ID == "" {
-		return nil, fmt.Errorf("%s is not a record of an import: delete it", r.key)
+	if err := json.Unmarshal(res.Value, &r.progress); err != nil || r.Done < 0 || r.ID == "" || r.Blocks != len(source.blocks) {
+		return nil, fmt.Errorf("%s is not a record that this version can go on from: delete it, or import again", r.key)
 	}
 	r.claims, r.inherit = []progress{r.progress}, r.Claimed
 	return r, nil

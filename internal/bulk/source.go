@@ -3,6 +3,9 @@
 // A file has a row for each key: the key, and its count on hand. It may begin
 // with the header "key,on_hand".
 //
+// An import sorts the rows, and sends them a block at a time, as loads. What is
+// in each block depends only on the file's contents.
+//
 // An import sets counts, as a stock-take does. Setting one twice would undo the
 // sales made in between, so no row may take effect twice, however often the
 // import is interrupted and however long after it is run again. Ids ensure that
@@ -12,6 +15,7 @@ package bulk
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/csv"
@@ -23,17 +27,22 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/command"
 )
 
 var header = []string{"key", "on_hand"}
 
 const (
-	// blockRows is the unit in which rows are sent and progress is kept. Records
-	// of progress count in blocks, so it cannot change without their name.
-	blockRows = 512
-	// places is how many parts of the file are sent at once. A sorted file, sent
-	// from its top, would keep one range busy at a time.
+	// runBytes of rows are sorted in memory, by each of so many sorters at once.
+	runBytes = 32 << 20
+	sorters  = 4
+	// rowBytes is what a row takes in memory besides its key.
+	rowBytes = 40
+	// places is how many parts of the key order are sent at once. Sent from
+	// the top, the rows would keep one range busy at a time.
 	places = 128
 )
 
@@ -45,69 +54,111 @@ type LineError struct {
 
 func (e LineError) Error() string { return fmt.Sprintf("line %d: %s", e.Line, e.Why) }
 
-// Source is a file that has been read through and found well formed.
+// Source is a file that has been read through, found well formed, and sorted. It must be closed.
 type Source struct {
-	Rows int64
+	Rows int64 // not counting repeats
 
-	file   io.ReaderAt
+	spool  *spool
 	digest string  // of the contents
 	blocks []block // in the order in which they are sent
 }
 
-// block is a run of rows.
-type block struct {
-	offset, end int64
-	line        int // on which its first row begins
-	rows        int
-	firstKey    string
-}
-
-type row struct {
-	line  int
-	key   string
-	count int64
-}
-
 // Check reads a whole file, so that a bad line is found before anything changes.
-func Check(ctx context.Context, file io.ReaderAt, size int64) (*Source, error) {
-	start := int64(0)
-	const byteOrderMark = "\ufeff" // which spreadsheets write
-	var first [len(byteOrderMark)]byte
-	if n, _ := file.ReadAt(first[:], 0); string(first[:n]) == byteOrderMark {
-		start = int64(n)
+func Check(ctx context.Context, file io.Reader) (*Source, error) { return check(ctx, file, runBytes) }
+
+func check(ctx context.Context, file io.Reader, runBytes int) (*Source, error) {
+	spool, err := newSpool()
+	if err != nil {
+		return nil, err
 	}
-	hash := sha256.New()
-	in := newReader(io.TeeReader(io.NewSectionReader(file, start, size-start), hash))
-	s := &Source{file: file}
-	for atTop := true; ctx.Err() == nil; atTop = false {
-		offset := start + in.InputOffset()
+	s, hash := &Source{spool: spool}, sha256.New()
+	runs, err := sortRuns(ctx, newReader(file, hash), spool, runBytes)
+	blocks := slices.Concat(runs...)
+	if err == nil && !ascending(blocks) {
+		blocks, err = spool.merge(ctx, runs)
+	}
+	if err != nil {
+		s.Close()
+		return nil, err
+	}
+	for _, b := range blocks {
+		s.Rows += int64(b.rows)
+	}
+	s.digest, s.blocks = hex.EncodeToString(hash.Sum(nil)[:12]), interleave(blocks)
+	return s, nil
+}
+
+// Close frees the room that the sorted rows take.
+func (s *Source) Close() { s.spool.file.Close() }
+
+// newReader reads a file, and copies its contents to hash.
+func newReader(file io.Reader, hash io.Writer) *csv.Reader {
+	const byteOrderMark = "\ufeff" // which spreadsheets write
+	buffered := bufio.NewReader(file)
+	if first, _ := buffered.Peek(len(byteOrderMark)); string(first) == byteOrderMark {
+		buffered.Discard(len(first))
+	}
+	in := csv.NewReader(bufio.NewReaderSize(io.TeeReader(buffered, hash), 256<<10))
+	in.ReuseRecord, in.FieldsPerRecord = true, -1
+	return in
+}
+
+// sortRuns spools the rows in runs, each of which is in order.
+func sortRuns(ctx context.Context, in *csv.Reader, spool *spool, runBytes int) (runs [][]block, err error) {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(sorters)
+	var writers []*runWriter
+	for more := true; more && err == nil; err = cmp.Or(err, ctx.Err()) {
+		var rows []row
+		if rows, more, err = readRun(in, runBytes); len(rows) > 0 {
+			w := &runWriter{spool: spool}
+			writers = append(writers, w)
+			group.Go(func() error { return writeRun(w, rows) })
+		}
+	}
+	err = cmp.Or(group.Wait(), err)
+	for _, w := range writers {
+		runs = append(runs, w.blocks)
+	}
+	return runs, err
+}
+
+func readRun(in *csv.Reader, runBytes int) (rows []row, more bool, err error) {
+	rows = make([]row, 0, runBytes/rowBytes)
+	for size := 0; size < runBytes; {
+		atTop := in.InputOffset() == 0
 		fields, err := in.Read()
 		if errors.Is(err, io.EOF) {
-			s.digest = hex.EncodeToString(hash.Sum(nil)[:12])
-			s.blocks = interleave(s.blocks)
-			return s, nil
-		}
-		if atTop && slices.Equal(fields, header) {
+			return rows, false, nil
+		} else if atTop && slices.Equal(fields, header) {
 			continue
 		}
 		r, err := parse(in, fields, err)
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
-		if s.Rows%blockRows == 0 {
-			s.blocks = append(s.blocks, block{offset: offset, line: r.line, firstKey: strings.Clone(r.key)})
-		}
-		last := &s.blocks[len(s.blocks)-1]
-		last.end, last.rows = start+in.InputOffset(), last.rows+1
-		s.Rows++
+		rows, size = append(rows, r), size+rowBytes+len(r.Key)
 	}
-	return nil, ctx.Err()
+	return rows, true, nil
 }
 
-func newReader(r io.Reader) *csv.Reader {
-	in := csv.NewReader(bufio.NewReaderSize(r, 32<<10))
-	in.ReuseRecord, in.FieldsPerRecord = true, -1
-	return in
+func writeRun(w *runWriter, rows []row) error {
+	slices.SortFunc(rows, compareRows)
+	for _, r := range rows {
+		if err := w.add(r); err != nil {
+			return err
+		}
+	}
+	return w.flush()
+}
+
+func ascending(blocks []block) bool {
+	for i := 1; i < len(blocks); i++ {
+		if blocks[i-1].last >= blocks[i].first {
+			return false
+		}
+	}
+	return true
 }
 
 // parse makes a row of what in.Read returned.
@@ -128,7 +179,7 @@ func parse(in *csv.Reader, fields []string, err error) (row, error) {
 	if err != nil || count < 0 {
 		return row{}, LineError{line, fmt.Sprintf("the count must be a whole number, zero or more, not %.40q", fields[1])}
 	}
-	return row{line, fields[0], count}, nil
+	return row{client.Count{Key: fields[0], OnHand: count}, line}, nil
 }
 
 func interleave(blocks []block) []block {
@@ -142,30 +193,11 @@ func interleave(blocks []block) []block {
 	return order
 }
 
-// read appends a block's rows.
-func (s *Source) read(b block, rows []row) ([]row, error) {
-	in := newReader(io.NewSectionReader(s.file, b.offset, b.end-b.offset))
-	shift := 0
-	for i := range b.rows {
-		fields, err := in.Read()
-		r, err := parse(in, fields, err)
-		if err != nil || i == 0 && r.key != b.firstKey {
-			return nil, fmt.Errorf("the file changed, or could not be read again, near line %d", b.line+i)
-		}
-		if i == 0 {
-			shift = b.line - r.line
-		}
-		r.line += shift
-		rows = append(rows, r)
-	}
-	return rows, nil
-}
-
 // SplitKeys returns keys that cut the rows into about equal ranges.
 func (s *Source) SplitKeys(ranges int) []string {
 	sample := make([]string, len(s.blocks))
 	for i, b := range s.blocks {
-		sample[i] = b.firstKey
+		sample[i] = b.first
 	}
 	slices.Sort(sample)
 	ranges = min(ranges, len(sample))

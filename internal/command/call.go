@@ -23,7 +23,7 @@ type Token struct{ Sender, Serial uint64 }
 // Most requests hold one command. If a longer one has writes, it begins with one.
 // A repeat finds the answers remembered up to the last write, so the reads before
 // that must be Brief; those after it are answered afresh, from a state that follows
-// the writes. Scan, Holds and system commands travel alone.
+// the writes. Scan, Holds, StockLoad and system commands travel alone.
 type Request struct {
 	Key      string
 	Commands []Command
@@ -67,8 +67,8 @@ func (q *Request) Validate() error {
 		if err := c.Validate(q.Key); err != nil {
 			return err
 		}
-		if len(q.Commands) > 1 && (c.Op == Scan || c.Op == Holds || c.Op.System()) {
-			return errors.New("a scan or a listing of holds needs a request of its own")
+		if len(q.Commands) > 1 && (c.Op == Scan || c.Op == Holds || c.Op == StockLoad || c.Op.System()) {
+			return errors.New("a scan, a listing of holds or a load needs a request of its own")
 		}
 		if c.Op.Writes() && !writable {
 			return errors.New("a request that writes must begin with a write, and have any get after its last")

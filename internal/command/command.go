@@ -44,6 +44,10 @@ const (
 	Commit   Op = 35 // ID (hold)
 	Release  Op = 36 // ID (hold)
 
+	// StockLoad is a StockSet of each row in Value, whose keys ascend from the request's key to End.
+	// It takes the rows up to the end of that key's range. ID, If, M → N (rows taken), Value (see RowCode).
+	StockLoad Op = 37
+
 	// Publish stores Value as the directory record named by the key, at epoch N.
 	// Repeating it is harmless. If another value has that epoch or a later one,
 	// it is refused with Mismatch → N (epoch), Value.
@@ -65,7 +69,7 @@ func (o Op) System() bool { return o == Lookup || o == Publish }
 // Condition guards a Set or a StockSet.
 type Condition uint8
 
-// StockSet knows only Always and IfEqual.
+// A stock-take knows only Always and IfEqual.
 const (
 	Always Condition = iota
 	IfAbsent
@@ -92,18 +96,18 @@ func (c *Command) Validate(key string) error {
 	if len(c.Value) > MaxValueBytes || len(c.Expect) > MaxValueBytes {
 		return fmt.Errorf("a value may be at most %d bytes long", MaxValueBytes)
 	}
-	needsID := c.Op >= StockAdd && c.Op <= Release
+	needsID := c.Op >= StockAdd && c.Op <= StockLoad
 	if len(c.ID) > MaxIDBytes || needsID && c.ID == "" {
 		return fmt.Errorf("an id or hold must be 1 to %d bytes long, not %d", MaxIDBytes, len(c.ID))
 	}
 	if len(c.End) > MaxKeyBytes+1 {
 		return fmt.Errorf("the end of a range may be at most %d bytes long", MaxKeyBytes)
 	}
-	return c.validateArguments()
+	return c.validateArguments(key)
 }
 
-func (c *Command) validateArguments() error {
-	if c.If != Always && c.Op != Set && c.Op != StockSet {
+func (c *Command) validateArguments(key string) error {
+	if c.If != Always && c.Op != Set && c.Op != StockSet && c.Op != StockLoad {
 		return errors.New("only a set or a stock-take can have a condition")
 	}
 	switch c.Op {
@@ -116,12 +120,15 @@ func (c *Command) validateArguments() error {
 		if c.If > IfEqual {
 			return errors.New("the condition must be NX, XX or IFEQ")
 		}
-	case StockSet:
+	case StockSet, StockLoad:
 		if c.N < 0 {
 			return errors.New("the count must not be negative")
 		}
 		if c.If != Always && c.If != IfEqual {
 			return errors.New("the only condition on a stock-take is IFEQ")
+		}
+		if c.Op == StockLoad {
+			return c.validateLoad(key)
 		}
 	case Reserve:
 		if c.N < 1 {

@@ -38,10 +38,16 @@ func FuzzRequest(f *testing.F) {
 		if n := len(q.Append(nil)); q.Validate() == nil && n > q.Size() {
 			t.Errorf("%+v takes %d bytes, and its Size is %d", q, n, q.Size())
 		}
+		for key := range q.Commands[0].LoadRows() {
+			if c := q.Commands[0]; c.Op == StockLoad && q.Validate() == nil && (key < q.Key || key > c.End) {
+				t.Errorf("%+v has a row beyond its bounds", q)
+			}
+		}
 	},
 		&Request{Key: "k", Commands: []Command{{Op: Set, If: IfEqual, Value: "v", Expect: "e"}, {Op: Get}}, Token: Token{1, 2}, Born: 3},
 		&Request{Key: "k", Commands: []Command{{Op: Reserve, ID: "h", N: 1, M: 1000}}, Resent: true},
 		&Request{Commands: []Command{{Op: Scan, End: "z", N: 5}}},
+		loadOf("a", "c", "a", "b", "c"),
 	)
 }
 

@@ -83,6 +83,12 @@ var bugs = []bug{
 	{name: "ids-lost-in-split", edits: []edit{
 		{"apply/orders.go", "slices.Clone(left.Generations)", "slices.Clone(left.Generations[:0])"},
 	}},
+	{name: "load-passes-the-end", edits: []edit{
+		{"apply/load.go", "span.End = min(span.End, end)", "_ = end"},
+	}},
+	{name: "load-leaves-cache-stale", edits: []edit{
+		{"apply/rows.go", "rs.cache.Forget(rs.owner, key)", ""},
+	}},
 	{name: "holds-lost-in-split", edits: []edit{
 		{"apply/orders.go", "child.holds =", "_ ="},
 	}},

@@ -98,17 +98,14 @@ func (c *Cache) Put(owner Owner, key string, row rules.Row) {
 	if len(key)+len(row.Value) < roomBytes {
 		encoded = row.Append(buffer[:0])
 	}
+	if encoded == nil || len(key)+len(encoded) > roomBytes {
+		c.Forget(owner, key)
+		return
+	}
 	s, slots, tag := c.locate(key)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	i := s.find(slots, tag, owner, key)
-	if encoded == nil || len(key)+len(encoded) > roomBytes {
-		if i >= 0 {
-			s.tags[i] = 0
-			s.used &^= 1 << i
-		}
-		return
-	}
 	if i < 0 {
 		i = s.victim()
 	}
@@ -116,6 +113,17 @@ func (c *Cache) Put(owner Owner, key string, row rules.Row) {
 	sl := &slots[i]
 	sl.owner, sl.keyLen, sl.rowLen = owner, uint8(len(key)), uint8(len(encoded))
 	copy(sl.room[copy(sl.room[:], key):], encoded)
+}
+
+// Forget drops a key, if the cache has it.
+func (c *Cache) Forget(owner Owner, key string) {
+	s, slots, tag := c.locate(key)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if i := s.find(slots, tag, owner, key); i >= 0 {
+		s.tags[i] = 0
+		s.used &^= 1 << i
+	}
 }
 
 // victim picks a slot to reuse. A new row starts unused, so keys that are

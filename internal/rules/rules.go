@@ -161,7 +161,7 @@ var (
 // end carries out a commit or a release.
 func end(op command.Op, row *Row, r *Receipt) command.Code {
 	switch {
-	case r.Op == command.StockAdd || r.Op == command.StockSet:
+	case r.Op == command.StockAdd || r.Op == command.StockSet || r.Op == command.StockLoad:
 		return command.Conflict
 	case r.Op == 0 && op == command.Release:
 		*r = Receipt{Op: command.Release, Fate: Released} // in case the reserve is still on its way

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"slices"
 )
 
@@ -54,6 +55,18 @@ func (p *Pending) Find(tag uint32, key []byte) (value []byte, ok bool) {
 		}
 	}
 	return nil, false
+}
+
+// Within yields the pairs within b, oldest first, replaced ones too. Nothing may change meanwhile.
+func (p *Pending) Within(b Bounds) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		for _, x := range p.pairs {
+			key := p.key(x)
+			if bytes.Compare(key, b.Lower) >= 0 && bytes.Compare(key, b.Upper) < 0 && !yield(key, p.buffer[x.value:x.end]) {
+				return
+			}
+		}
+	}
 }
 
 // Save moves each key's latest value into a batch, in key order, but for the keys to skip.

@@ -78,8 +78,11 @@ func (w *Workload) Burst(requests int) {
 	for range requests {
 		w.c.After(w.c.Between(0, time.Millisecond), func() {
 			if len(w.open) < maxOpen {
-				k := w.anyKey()
-				w.start(k, w.draw(k), w.c.Chance(0.3))
+				if k, door := w.anyKey(), w.c.Chance(0.3); k.stock && k.unknown == 0 && w.c.Chance(0.03) {
+					w.startLoad(k, door)
+				} else {
+					w.start(k, w.draw(k), door)
+				}
 			}
 		})
 	}
@@ -108,7 +111,7 @@ func (w *Workload) Check() error {
 type request struct {
 	command.Call
 	w        *Workload
-	key      *key
+	keys     []*key // one, but for a load
 	via      command.Submitter
 	door     bool
 	number   uint64
@@ -120,14 +123,24 @@ type request struct {
 }
 
 func (w *Workload) start(k *key, commands []command.Command, door bool) {
+	w.startOn([]*key{k}, commands, door)
+}
+
+func (w *Workload) startOn(keys []*key, commands []command.Command, door bool) {
 	w.serial++
-	r := &request{w: w, key: k, door: door, number: w.serial, first: w.c.Now()}
-	r.Key, r.Commands, r.Caller = k.name, commands, r
+	r := &request{w: w, keys: keys, door: door, number: w.serial, first: w.c.Now()}
+	r.Key, r.Commands, r.Caller = keys[0].name, commands, r
 	if r.Writes() {
-		k.unknown++
+		r.countUnknown(1)
 	}
 	w.open[r] = true
 	r.attempt()
+}
+
+func (r *request) countUnknown(n int) {
+	for _, k := range r.keys {
+		k.unknown += n
+	}
 }
 
 func (r *request) attempt() {
@@ -151,7 +164,7 @@ func (r *request) Answer(*command.Call) {
 	w, c := r.w, r.w.c
 	unsure := r.Writes() && (r.Status == command.Unknown || r.Status == command.Stale)
 	again := r.Status == command.Unknown && unsure && r.attempts < maxAttempts
-	if again && !r.door && (!r.key.stock || c.Chance(0.5)) {
+	if again && !r.door && (!r.keys[0].stock || c.Chance(0.5)) {
 		// The router goes on with the same attempt, as it does for the Redis port.
 		r.resumed = true
 		c.After(0, r.submit)
@@ -167,7 +180,7 @@ func (r *request) Answer(*command.Call) {
 		return
 	}
 	if r.Writes() && !r.doubt {
-		r.key.unknown--
+		r.countUnknown(-1)
 	}
 	delete(w.open, r)
 }
@@ -193,11 +206,21 @@ func (r *request) record() {
 			op.Result = r.Results[i]
 			w.Answered++
 		}
-		if w.c.Tracing() {
-			w.c.Logf("client %s, sent at %.6f", op.String(), r.since.Seconds())
+		if c.Op == command.StockLoad {
+			w.note(loadOps(op)...)
+		} else {
+			w.note(op)
 		}
-		w.history = append(w.history, op)
 	}
+}
+
+func (w *Workload) note(ops ...check.Op) {
+	for _, op := range ops {
+		if w.c.Tracing() {
+			w.c.Logf("client %s, sent at %.6f", op.String(), op.Call.Seconds())
+		}
+	}
+	w.history = append(w.history, ops...)
 }
 
 func (w *Workload) newID() string {

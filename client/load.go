@@ -1,0 +1,49 @@
+package client
+
+import "github.com/larchkv/larch/internal/command"
+
+// MaxLoadRows is the most counts that one StockLoad may have. Their keys may come to about a megabyte.
+const MaxLoadRows = command.MaxLoadRows
+
+// Count is how much of a key is on hand.
+type Count struct {
+	Key    string
+	OnHand int64
+}
+
+// StockLoad is a StockSet of many keys, which must ascend, at a small part of the cost.
+//
+// It takes the counts that lie in the first key's range, and fills N with their
+// number, which is at least one. Send the rest in another StockLoad. Each count
+// that it takes is set or refused by itself: see Result.Refusal.
+//
+// The id is scoped to the first key. Repeating it with the same counts, with or
+// without a condition, changes nothing and gives the first answer.
+func StockLoad(counts []Count, id string) Op {
+	op := Op{command: command.Command{Op: command.StockLoad, ID: orNewID(id)}}
+	if len(counts) == 0 {
+		return op // which is invalid
+	}
+	op.key, op.command.End = counts[0].Key, counts[len(counts)-1].Key
+	rows := make([]byte, 0, len(counts)*(len(op.key)+8))
+	for _, c := range counts {
+		rows = command.AppendLoadRow(rows, c.Key, c.OnHand)
+	}
+	op.command.Value = string(rows)
+	return op
+}
+
+// StockLoadIf is a StockLoad that refuses each key whose count on hand is not the one given.
+func StockLoadIf(counts []Count, id string, onHand int64) Op {
+	op := StockLoad(counts, id)
+	op.command.If, op.command.M = command.IfEqual, onHand
+	return op
+}
+
+// Refusal returns why one of the N counts that a StockLoad took was refused, or nil if it was set.
+func (r Result) Refusal(i int) error {
+	if code := (&command.Result{Value: r.rowCodes}).RowCode(i); code != command.OK {
+		return refusal(code)
+	}
+	return nil
+}
