@@ -16,11 +16,9 @@ const (
 	maxTransfers = 512
 	// A round looks at ranges until this many in a row had best stay, so an even cluster costs next to nothing.
 	maxFruitless = 32
-	// Each replica that lands makes its node flush, and a heap of small flushes slows every uncached read.
-	// So a leader that serves busyRate commands a second begins one move for balance in each busyMoveGap.
-	// It also makes one transfer a round, since a new leader has none of the range's reads in its cache.
-	busyRate    = 1000
-	busyMoveGap = 2 * time.Second
+	// A leader that serves busyRate commands a second begins one move for balance in a round,
+	// and one transfer, since a new leader has none of the range's reads in its cache.
+	busyRate = 1000
 
 	// pollPeriod is how often a move that waits for a follower looks again.
 	pollPeriod  = 20 * time.Millisecond
@@ -39,7 +37,6 @@ type mover struct {
 	moves      []*move // under way, or just ended
 	sending    float64 // the cost of those under way
 	polling    bool
-	calmUntil  time.Duration                     // no move for balance is planned before this
 	crowded    map[keyspace.NodeID]time.Duration // until when a node that had no room is not asked again
 	inheriting map[keyspace.RangeID]bool
 }
@@ -75,10 +72,9 @@ func (v *mover) repair(led []*ward) {
 
 // balance plans moves, behind the repairs, and begins transfers that even out the load.
 func (v *mover) balance(led []*ward) {
-	repairs, transfers, fruitless := len(v.plans), maxTransfers, 0
-	busy := v.receiver.current.Led[placement.Rate] >= busyRate
-	if busy {
-		transfers = 1
+	repairs, plans, transfers, fruitless := len(v.plans), maxPlans, maxTransfers, 0
+	if v.receiver.current.Led[placement.Rate] >= busyRate {
+		plans, transfers = 1, 1
 	}
 	candidates := v.candidates(led)
 	for _, w := range candidates[:min(len(candidates), maxFruitless)] {
@@ -97,13 +93,10 @@ func (v *mover) balance(led []*ward) {
 				continue
 			}
 		}
-		if len(v.plans) < maxPlans && v.now() >= v.calmUntil && !w.cooling() && v.view.Sound(&w.Range) {
+		if len(v.plans) < plans && !w.cooling() && v.view.Sound(&w.Range) {
 			if to := v.balancer.Move(&w.Range); to != nil {
 				m := newMove(w, to)
 				m.optional, v.plans, fruitless = true, append(v.plans, m), 0
-				if busy {
-					v.calmUntil = v.now() + busyMoveGap
-				}
 			}
 		}
 	}
