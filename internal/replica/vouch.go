@@ -172,18 +172,19 @@ func (r *Replica) stranded() bool {
 // StopWaiting ends an inquiry with the answers that it has, or gives up on the entries
 // that a stranded replica holds out for. Unless all is in, that risks acknowledged writes.
 func (r *Replica) StopWaiting() {
-	if r.inquiry == nil {
-		if r.stranded() {
-			r.vouched.end = r.log.Last()
-		}
+	switch {
+	case r.inquiry != nil:
+		r.step(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: new(r.inquiry.term + 1)})
+		r.drain()
+		r.vouched, r.inquiry = r.inquiry.conclude(), nil
+		r.event(observe.ReplicaVouched)
+	case r.stranded():
+		r.vouched.end = r.log.Last()
+	default:
 		return
 	}
-	r.step(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: new(r.inquiry.term + 1)})
-	r.drain()
-	r.vouched, r.inquiry = r.inquiry.conclude(), nil
 	r.awaitLeader()
 	r.campaignAt = min(r.campaignAt, r.now+r.myTurn())
-	r.event(observe.ReplicaVouched)
 }
 
 // dispelDoubt trusts the log again once an entry of a later term has been applied.
