@@ -9,137 +9,88 @@ package rowcache
 
 import (
 	"math/bits"
-	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/larchkv/larch/internal/hugepages"
 	"github.com/larchkv/larch/internal/rules"
-	"github.com/larchkv/larch/internal/wire"
 )
 
 // Owner is a range's claim on its cached rows. A split's child shares its parent's.
 type Owner uint32
 
-const (
-	ways      = 16
-	slotBytes = 64
-	roomBytes = slotBytes - 6
-)
-
-// slot is one processor cache line: a key and its encoded row.
-type slot struct {
-	owner          Owner
-	keyLen, rowLen uint8
-	room           [roomBytes]byte
-}
-
-// set indexes the slots in which a key may live, and replaces them by the clock algorithm.
-type set struct {
-	mu   sync.Mutex
-	tags [ways]uint16 // from each key's hash; zero for a free slot
-	used uint16       // a bit for each slot found since the hand last passed it
-	hand uint8
-	_    [21]byte // to a cache line
-}
+// maxBytes bounds a key and its encoded row together.
+const maxBytes = 250
 
 // Cache is a fixed amount of memory, touched only as it is needed.
 type Cache struct {
-	seed   uint64
-	sets   []set
-	slots  [][ways]slot
-	owners atomic.Uint32
+	seed    uint64
+	buckets []bucket
+	owners  atomic.Uint32
 }
 
 // New returns a cache of about that size. A random seed keeps clients from choosing keys that collide.
 func New(bytes int64, seed uint64) *Cache {
-	n := max(1, int(bytes/(slotBytes*(ways+1))))
 	c := &Cache{seed: seed}
-	c.sets, c.slots = hugepages.Slice[set](c, n), hugepages.Slice[[ways]slot](c, n)
+	c.buckets = hugepages.Slice[bucket](c, max(1, int(bytes)/int(unsafe.Sizeof(bucket{}))))
 	return c
 }
 
 // NewOwner returns an Owner with no rows.
 func (c *Cache) NewOwner() Owner { return Owner(c.owners.Add(1)) }
 
-func (c *Cache) locate(key string) (*set, *[ways]slot, uint16) {
+func (c *Cache) locate(key string) (b *bucket, tag byte) {
 	h := xxh3.HashStringSeed(key, c.seed)
-	i, _ := bits.Mul64(h, uint64(len(c.sets)))
-	return &c.sets[i], &c.slots[i], uint16(h) | 1
-}
-
-func (s *set) find(slots *[ways]slot, tag uint16, owner Owner, key string) int {
-	for i, t := range &s.tags {
-		if t == tag && slots[i].owner == owner && wire.View(slots[i].room[:slots[i].keyLen]) == key {
-			return i
-		}
-	}
-	return -1
+	i, _ := bits.Mul64(h, uint64(len(c.buckets)))
+	return &c.buckets[i], byte(h)
 }
 
 // Get returns a key's row, which may be rules.Missing, if the cache knows it.
 func (c *Cache) Get(owner Owner, key string) (row rules.Row, ok bool) {
-	s, slots, tag := c.locate(key)
-	s.mu.Lock()
-	if i := s.find(slots, tag, owner, key); i >= 0 {
-		s.used |= 1 << i
-		row, _ = rules.DecodeRow(slots[i].room[len(key):][:slots[i].rowLen])
+	b, tag := c.locate(key)
+	b.mu.Lock()
+	if i := b.find(tag, owner, key); i >= 0 {
+		b.places[i] |= used
+		row, _ = rules.DecodeRow(b.item(i).row())
 		ok = true
 	}
-	s.mu.Unlock()
+	b.mu.Unlock()
 	return row, ok
 }
 
 // Put records a key's row, or forgets the key if the two are too large to cache.
 func (c *Cache) Put(owner Owner, key string, row rules.Row) {
-	var buffer [roomBytes + 24]byte
+	var buffer [maxBytes + 24]byte
 	var encoded []byte
-	if len(key)+len(row.Value) < roomBytes {
+	if len(key)+len(row.Value) < maxBytes {
 		encoded = row.Append(buffer[:0])
 	}
-	if encoded == nil || len(key)+len(encoded) > roomBytes {
+	if encoded == nil || len(key)+len(encoded) > maxBytes {
 		c.Forget(owner, key)
 		return
 	}
-	s, slots, tag := c.locate(key)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	i := s.find(slots, tag, owner, key)
+	b, tag := c.locate(key)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	i, bytes := b.find(tag, owner, key), itemBytes(key, encoded)
 	if i < 0 {
-		i = s.victim()
+		i = b.add(tag, bytes)
+	} else if len(b.item(i)) < bytes {
+		b.remove(i)
+		i = b.add(tag, bytes)
+		b.places[i] |= used
 	}
-	s.tags[i] = tag
-	sl := &slots[i]
-	sl.owner, sl.keyLen, sl.rowLen = owner, uint8(len(key)), uint8(len(encoded))
-	copy(sl.room[copy(sl.room[:], key):], encoded)
+	b.item(i).fill(owner, key, encoded)
 }
 
 // Forget drops a key, if the cache has it.
 func (c *Cache) Forget(owner Owner, key string) {
-	s, slots, tag := c.locate(key)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if i := s.find(slots, tag, owner, key); i >= 0 {
-		s.tags[i] = 0
-		s.used &^= 1 << i
-	}
-}
-
-// victim picks a slot to reuse. A new row starts unused, so keys that are
-// touched once give way before keys that are touched again.
-func (s *set) victim() int {
-	for i, t := range &s.tags {
-		if t == 0 {
-			return i
-		}
-	}
-	for {
-		i := s.hand
-		s.hand = (s.hand + 1) % ways
-		if s.used&(1<<i) == 0 {
-			return int(i)
-		}
-		s.used &^= 1 << i
+	b, tag := c.locate(key)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if i := b.find(tag, owner, key); i >= 0 {
+		b.remove(i)
 	}
 }
