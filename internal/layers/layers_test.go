@@ -35,6 +35,7 @@ var layers = []string{
 	"command observe peer",
 	"keyspace",
 	"hugepages pace sched wire",
+	"yield",
 }
 
 func family(path string) string {

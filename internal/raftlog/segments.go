@@ -3,7 +3,6 @@ package raftlog
 import (
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchkv/larch/internal/sched"
+	"github.com/larchkv/larch/internal/yield"
 )
 
 const (
@@ -199,7 +199,7 @@ func (s *segments) zero(path string) error {
 	for left := s.cfg.SegmentBytes; left > 0 && err == nil; left -= zeroBytes {
 		clear(zeros) // a file may use the buffer as scratch space
 		_, err = f.Write(zeros[:min(left, zeroBytes)])
-		runtime.Gosched()
+		yield.Now()
 	}
 	return errors.Join(err, f.Sync(), f.Close())
 }

@@ -4,13 +4,13 @@ import (
 	"errors"
 	"io"
 	"math"
-	"runtime"
 	"sync"
 	"time"
 
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/dateline"
 	"github.com/larchkv/larch/internal/frame"
+	"github.com/larchkv/larch/internal/yield"
 	larchpb "github.com/larchkv/larch/proto"
 )
 
@@ -105,7 +105,7 @@ func (st *stream) read() error {
 		st.submit(st.Desk.Receive(line, calls))
 		clear(calls)
 		if len(calls) >= crowdCalls {
-			runtime.Gosched()
+			yield.Now()
 		}
 	}
 }

@@ -3,10 +3,11 @@ package sched
 import (
 	"context"
 	"math/rand/v2"
-	"runtime"
 	"runtime/pprof"
 	"sync"
 	"time"
+
+	"github.com/larchkv/larch/internal/yield"
 )
 
 // System is the Runtime of a real process.
@@ -77,7 +78,7 @@ const (
 	tasksPerWorker = 24
 	// patience is how long queued tasks wait behind one that is slow or blocked.
 	patience = 300 * time.Microsecond
-	// turn is how long a worker runs before it lets the goroutines that it has readied have a go.
+	// turn is how long a worker runs before it lets the network, and the goroutines that it has readied, have a go.
 	turn = 250 * time.Microsecond
 )
 
@@ -133,7 +134,7 @@ func (p *workerPool) serve() {
 	for t := p.take(&running); t != nil; t = p.take(&running) {
 		t.Run()
 		if now := p.clock.Now(); now > running+turn {
-			runtime.Gosched()
+			yield.Now()
 			running = p.clock.Now()
 		}
 	}

@@ -2,20 +2,24 @@ package state
 
 import (
 	"errors"
-	"runtime"
 	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larchkv/larch/internal/yield"
 )
 
 // fullDiskPause is how long a write takes to fail for want of space. Pebble
 // retries a failed flush or compaction at once, and would otherwise spin.
 const fullDiskPause = 100 * time.Millisecond
 
-// gentleFS makes flushes and compactions give way after each block that they
-// write. Go lets a busy goroutine keep its processor for 10 ms, and a command
-// that meets two of those on its way has missed its deadline.
+// turn is how long a flush or a compaction runs before it gives way.
+const turn = 200 * time.Microsecond
+
+// gentleFS makes flushes and compactions give way as they write. Go lets a busy
+// goroutine keep its processor for 10 ms, and a command that meets two of those
+// on its way has missed its deadline.
 type gentleFS struct{ vfs.FS }
 
 func (fs gentleFS) Unwrap() vfs.FS { return fs.FS }
@@ -25,20 +29,26 @@ func (fs gentleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	if err != nil {
 		return nil, pauseIfFull(err)
 	}
-	return gentleFile{f}, nil
+	return &gentleFile{File: f, since: time.Now()}, nil
 }
 
-type gentleFile struct{ vfs.File }
+type gentleFile struct {
+	vfs.File
+	since time.Time // it last gave way
+}
 
-func (f gentleFile) Write(p []byte) (int, error) {
-	runtime.Gosched()
+func (f *gentleFile) Write(p []byte) (int, error) {
+	if time.Since(f.since) > turn {
+		yield.Now()
+		f.since = time.Now()
+	}
 	n, err := f.File.Write(p)
 	return n, pauseIfFull(err)
 }
 
 // Some file systems find that they are full only when they must sync.
-func (f gentleFile) Sync() error     { return pauseIfFull(f.File.Sync()) }
-func (f gentleFile) SyncData() error { return pauseIfFull(f.File.SyncData()) }
+func (f *gentleFile) Sync() error     { return pauseIfFull(f.File.Sync()) }
+func (f *gentleFile) SyncData() error { return pauseIfFull(f.File.SyncData()) }
 
 // pauseIfFull sleeps in real time. The simulator's disk is never quite full.
 func pauseIfFull(err error) error {
