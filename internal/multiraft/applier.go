@@ -3,13 +3,11 @@ package multiraft
 import (
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/larchkv/larch/internal/apply"
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/confirm"
 	"github.com/larchkv/larch/internal/observe"
-	"github.com/larchkv/larch/internal/raftlog"
 	"github.com/larchkv/larch/internal/replica"
 	"github.com/larchkv/larch/internal/sched"
 	"github.com/larchkv/larch/internal/state"
@@ -23,8 +21,6 @@ type applier struct {
 
 	mu   sync.Mutex
 	jobs []job
-
-	gatherUntil time.Duration // belongs to the step half
 
 	// These belong to the worker.
 	machine   *apply.Machine // nil once erased, or after a failure
@@ -52,22 +48,6 @@ func (a *applier) queue(j job) {
 	a.jobs = append(a.jobs, j)
 	a.mu.Unlock()
 	a.serial.Wake()
-}
-
-// gather queues entries that nobody is waiting for. Applying a few together
-// finds the range's memory in the processor's cache, and wakes fewer workers.
-func (a *applier) gather(w *replica.Work) {
-	const enough, patience = 8, 200 * time.Millisecond
-	a.mu.Lock()
-	a.jobs = append(a.jobs, job{work: w})
-	queued := len(a.jobs)
-	a.mu.Unlock()
-	if queued >= enough {
-		a.serial.Wake()
-	} else if w.Committed >= a.gatherUntil {
-		a.gatherUntil = w.Committed + patience
-		a.group.host.wheel.At(a.gatherUntil, a.serial)
-	}
 }
 
 // do runs f behind all that is queued. An error stops the node.
@@ -132,8 +112,7 @@ func (a *applier) answer(read confirm.Read) error {
 
 func (a *applier) apply(w *replica.Work) (err error) {
 	g, h := a.group, a.group.host
-	weight := raftlog.Weight(w.Entries)
-	defer h.memory.applyBacklog.Add(-weight)
+	defer h.memory.applyBacklog.Add(-w.Weight)
 	h.cfg.Observer.Event(observe.ApplyStarting, g.id)
 	entries, proposals := w.Entries, w.Proposals
 	if w.Fetch != nil {
@@ -142,7 +121,7 @@ func (a *applier) apply(w *replica.Work) (err error) {
 	if err != nil || a.machine == nil {
 		return err
 	}
-	if err := a.machine.Warm(weight); err != nil {
+	if err := a.machine.Warm(w.Weight); err != nil {
 		return err
 	}
 	for _, e := range entries {

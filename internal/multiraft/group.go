@@ -176,6 +176,9 @@ func (g *group) Synced(w *replica.Write) {
 	for i := range w.Messages {
 		g.host.send(&w.Messages[i])
 	}
+	if !w.Awaited() {
+		return
+	}
 	g.mu.Lock()
 	g.inbox.synced = append(g.inbox.synced, w)
 	eager := g.eager
@@ -231,10 +234,6 @@ func (g *group) Send(m replica.Message) { g.host.send(&m) }
 
 // Apply implements replica.Host.
 func (g *group) Apply(w *replica.Work) {
-	g.host.memory.applyBacklog.Add(raftlog.Weight(w.Entries))
-	if w.Urgent {
-		g.applier.queue(job{work: w})
-	} else {
-		g.applier.gather(w)
-	}
+	g.host.memory.applyBacklog.Add(w.Weight)
+	g.applier.queue(job{work: w})
 }

@@ -151,6 +151,7 @@ func (r *Replica) leaderSeemsWell() bool {
 }
 
 func (r *Replica) forgetLeader() {
+	r.rouse()
 	_ = r.raft.ForgetLeader() // it cannot fail
 	r.stirred = true
 	r.drain()

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -19,7 +20,11 @@ type Write struct {
 	Replica  *Replica
 	Messages []Message     // promises to other replicas
 	own      []*pb.Message // and to ourselves
+	raft     *raft.RawNode // for which own is meant
 }
+
+// Awaited reports whether the replica needs w back.
+func (w *Write) Awaited() bool { return len(w.own) > 0 }
 
 // Synced implements raftlog.Waiter.
 func (w *Write) Synced() { w.Replica.host.Synced(w) }
@@ -30,8 +35,8 @@ type Work struct {
 	Entries   []*pb.Entry
 	Fetch     *raftlog.Fetch // if not nil, its entries replace Entries
 	Proposals []Proposal     // the entries that were proposed here, in order
+	Weight    int64          // of Entries
 	Leading   bool
-	Urgent    bool          // if not, it may wait a little for company
 	Doubt     raftlog.Doubt // a split's child inherits it
 	Committed time.Duration
 
@@ -41,7 +46,8 @@ type Work struct {
 	Refused []uint64               // the indexes of refused orders
 	Due     time.Duration          // see apply.Machine.Due
 
-	ack *pb.Message
+	ack  *pb.Message
+	raft *raft.RawNode // for which ack is meant, if any
 }
 
 // Proposal is an entry of writes, and the calls that wait for it.
@@ -93,7 +99,9 @@ func (r *Replica) carryOut(rd raft.Ready) {
 		case pb.MsgApp:
 			r.sendAppend(m)
 		default:
-			r.host.Send(r.wrap(m))
+			if !bytes.Equal(m.Context, reminder) {
+				r.host.Send(r.wrap(m))
+			}
 		}
 	}
 }
@@ -114,7 +122,7 @@ func (r *Replica) wrap(m *pb.Message) Message {
 func (r *Replica) persist(entries []*pb.Entry, voted bool, responses []*pb.Message) {
 	var waiter raftlog.Waiter
 	if len(responses) > 0 {
-		w := &Write{Replica: r, own: responses[:0]}
+		w := &Write{Replica: r, own: responses[:0], raft: r.raft}
 		for _, m := range responses {
 			if m.GetTo() == uint64(r.self) {
 				w.own = append(w.own, m)
@@ -127,6 +135,13 @@ func (r *Replica) persist(entries []*pb.Entry, voted bool, responses []*pb.Messa
 	if len(entries) > 0 && entries[0].GetIndex() <= r.log.Last().Index {
 		r.event(observe.LogOverwritten)
 	}
+	if slices.ContainsFunc(entries, entry.MayBeStructural) {
+		r.structural = max(r.structural, entries[len(entries)-1].GetIndex())
+	}
+	r.write(entries, voted, waiter)
+}
+
+func (r *Replica) write(entries []*pb.Entry, voted bool, waiter raftlog.Waiter) {
 	if slices.ContainsFunc(entries, func(e *pb.Entry) bool { return len(e.Data) > 0 }) {
 		r.stampedAt = r.now
 	}
@@ -139,15 +154,16 @@ func (r *Replica) persist(entries []*pb.Entry, voted bool, responses []*pb.Messa
 
 // Durable takes back a Write whose messages have been sent.
 func (r *Replica) Durable(w *Write) {
-	for _, m := range w.own {
-		r.step(m)
+	if w.raft == r.raft {
+		for _, m := range w.own {
+			r.step(m)
+		}
 	}
 }
 
 func (r *Replica) handOver(m *pb.Message) {
 	w := r.newWork(m.Entries)
-	w.ack, w.Proposals = m.Responses[0], r.takeCommitted()
-	w.Urgent = w.Urgent || w.Leading || w.Proposals != nil || r.handed < r.log.Commit || r.vouched != nil
+	w.ack, w.raft, w.Proposals = m.Responses[0], r.raft, r.takeCommitted()
 	r.host.Apply(w)
 }
 
@@ -161,8 +177,9 @@ func (r *Replica) newWork(entries []*pb.Entry) *Work {
 		// Record the commit ahead of anything that a child logs. If a crash then
 		// forgets the split, the parent replays it without needing a leader.
 		r.log.Append(nil, nil)
-		w.Urgent = true
 	}
+	w.Weight = raftlog.Weight(entries)
+	r.applying += w.Weight
 	r.handed = entries[len(entries)-1].GetIndex()
 	return w
 }
@@ -185,7 +202,9 @@ func (r *Replica) Applied(w *Work) {
 	for _, d := range w.Ranges {
 		r.adopt(d)
 	}
-	r.step(w.ack)
+	if r.applying -= w.Weight; w.raft != nil && w.raft == r.raft {
+		r.step(w.ack)
+	}
 	r.concludeOrders(w.Refused)
 	r.dispelDoubt()
 }

@@ -45,7 +45,7 @@ type Host interface {
 	CatchUp(Message, *raftlog.Fetch)
 	// SendSnapshot sends the applied state to a member, and then calls SnapshotEnded.
 	SendSnapshot(keyspace.Member)
-	// Synced runs on the log's writer. It sends w.Messages and passes w to Durable.
+	// Synced runs on the log's writer. It sends w.Messages, and passes w to Durable if it is Awaited.
 	Synced(w *Write)
 	// Apply applies w's entries on another worker, and then passes w to Applied.
 	Apply(w *Work)
@@ -88,7 +88,7 @@ const (
 type Replica struct {
 	*Settings
 	host Host
-	raft *raft.RawNode
+	raft *raft.RawNode // nil while dozing
 	log  *raftlog.Range
 	desc *keyspace.Descriptor // as of applied
 	self keyspace.ReplicaID
@@ -100,17 +100,21 @@ type Replica struct {
 	leader    keyspace.ReplicaID
 	strangers []keyspace.Member // who have written to us, but are not in desc yet
 
-	handed  uint64 // the last entry given to the apply worker
-	applied raftlog.EntryID
-	durable uint64
-	floor   uint64        // as the leader last said: every member has the entries up to here
-	due     time.Duration // when the state wants another entry; zero for never
+	handed   uint64 // the last entry given to the apply worker
+	applying int64  // the weight of the entries that it has yet to give back
+	applied  raftlog.EntryID
+	durable  uint64
+	floor    uint64        // as the leader last said: every member has the entries up to here
+	due      time.Duration // when the state wants another entry; zero for never
+	// structural is the last entry that is, or may be, a split or a change of members.
+	structural uint64
 	// stampedAt is when the newest stamped entry was made or received here. It
 	// may be later than that entry's true time, never earlier.
 	stampedAt time.Duration
 
 	*leadership // nil unless leader
 	election
+	dozer
 	proposer
 	inquiry   *inquiry // nil unless waiting for witnesses
 	vouched   *verdict // nil unless catching up since
@@ -148,10 +152,24 @@ func New(settings *Settings, host Host, s Start) *Replica {
 	}
 	r.log.Commit = max(r.log.Commit, s.Applied.Index) // commit is saved lazily
 	r.durable = r.log.Base().Index
+	r.structural = r.log.Last().Index
 
+	r.startRaft()
+	r.awaitLeader()
+	if s.After != nil && s.After.vouched != nil {
+		r.vouched = s.After.vouched // a snapshot forgets nothing
+		r.dispelDoubt()
+	} else if r.log.Doubt != raftlog.Trusted {
+		r.inquire()
+	}
+	return r
+}
+
+// startRaft makes a RawNode from the log. No entry that has been handed over may be a change that is still to be applied.
+func (r *Replica) startRaft() {
 	var err error
 	r.raft, err = raft.NewRawNode(&raft.Config{
-		ID: uint64(r.self), Applied: s.Applied.Index, Storage: storage{r.log, r.desc}, Logger: quietLogger,
+		ID: uint64(r.self), Applied: r.handed, Storage: storage{r.log, r.desc}, Logger: quietLogger,
 		ElectionTick: quorumTicks, HeartbeatTick: 1,
 		MaxSizePerMsg: maxMessageBytes, MaxInflightMsgs: 256, MaxInflightBytes: maxInflightBytes,
 		MaxCommittedSizePerReady: maxApplyBytes,
@@ -162,14 +180,6 @@ func New(settings *Settings, host Host, s Start) *Replica {
 		panic(fmt.Sprintf("%v: %v", r.desc, err))
 	}
 	r.stirred = true
-	r.awaitLeader()
-	if s.After != nil && s.After.vouched != nil {
-		r.vouched = s.After.vouched // a snapshot forgets nothing
-		r.dispelDoubt()
-	} else if r.log.Doubt != raftlog.Trusted {
-		r.inquire()
-	}
-	return r
 }
 
 // SetTime begins a round of events. They must all have arrived before now:
@@ -198,7 +208,7 @@ func (r *Replica) stepRaft(m *Message) {
 	}
 	if r.leadership != nil {
 		r.heardFromFollower(m)
-	} else if !r.heardAsFollower(m) {
+	} else if !r.heardAsFollower(m) || r.dozing() && r.takeDozing(m) {
 		return
 	}
 	r.step(m.Raft)
@@ -208,6 +218,7 @@ func (r *Replica) stepRaft(m *Message) {
 }
 
 func (r *Replica) step(m *pb.Message) {
+	r.rouse()
 	_ = r.raft.Step(m) // it fails only for a reply from a replica that is no longer a member
 	r.stirred = true
 }
@@ -248,6 +259,9 @@ func (r *Replica) Advance() time.Duration {
 	r.drain()
 	r.serve()
 	r.sendTestimony()
+	if r.doze(); r.dozing() {
+		r.handOverGathered()
+	}
 	r.tidyLog()
 	return r.nextAlarm()
 }
@@ -259,6 +273,9 @@ func (r *Replica) nextAlarm() time.Duration {
 	} else if r.leadership != nil {
 		at = r.leaderAlarm()
 	}
+	if r.handAt != 0 && !r.overdue() {
+		at = min(at, r.handAt)
+	}
 	if r.waiting() {
 		at = min(at, r.now+tick)
 	}
@@ -268,6 +285,9 @@ func (r *Replica) nextAlarm() time.Duration {
 // Eager reports whether a Write or a Work that comes back now needs an Advance.
 // Most do not, and can wait for the next message.
 func (r *Replica) Eager() bool {
+	if r.dozing() {
+		return r.overdue()
+	}
 	if r.log.Commit > r.handed || r.log.Doubt != raftlog.Trusted || len(r.orders) > 0 {
 		return true
 	}

@@ -1,0 +1,116 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larchkv/larch/internal/entry"
+	"github.com/larchkv/larch/internal/raftlog"
+)
+
+// Nearly all that a follower ever does is to take the next entries from the
+// leader that it knows, and raft spends some twenty allocations on each. But all
+// of a follower's state is in its log, apart from who leads. So a follower in
+// good standing dozes: it drops its RawNode, extends its log by itself, and makes
+// a new RawNode as soon as there is anything to decide.
+//
+// While it dozes its term, its vote and its members cannot change, no entry is
+// overwritten, and none that it has yet to apply is a split or a change of members.
+
+// Committed entries that nobody is waiting for gather this far before they are applied.
+// Together they find the range's memory in the processor's cache, and wake fewer workers.
+const (
+	gatherBytes = 24 << 10
+	gatherTime  = 200 * time.Millisecond
+)
+
+// dozer is what a dozing follower has gathered.
+type dozer struct {
+	gathered int64         // the weight of the entries taken since the last were handed over
+	handAt   time.Duration // zero if none of them is committed
+}
+
+func (r *Replica) dozing() bool { return r.raft == nil }
+
+// doze lets go of raft, if nothing is under way.
+func (r *Replica) doze() {
+	following := r.leadership == nil && r.leader != 0 && !r.summoned() && !r.stirred
+	if following && r.log.Doubt == raftlog.Trusted && r.applied.Index >= r.structural && !r.waiting() {
+		r.raft = nil
+	}
+}
+
+// rouse makes sure that there is a RawNode, which follows the leader that we do.
+func (r *Replica) rouse() {
+	if !r.dozing() {
+		return
+	}
+	r.startRaft()
+	r.dozer = dozer{}
+	r.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(uint64(r.leader)), Term: new(r.log.Term), Context: reminder})
+	r.drain() // raft reports only changes, so it must have reported this leader before it can report losing it
+}
+
+// reminder marks the heartbeat by which a new RawNode learns its leader, so that the answer is not sent.
+var reminder = []byte{0}
+
+// takeDozing deals with a message if that needs no decision, and reports whether it did.
+func (r *Replica) takeDozing(m *Message) bool {
+	in, last := m.Raft, r.log.Last()
+	if m.From != r.leader || in.GetTerm() != r.log.Term {
+		return false
+	}
+	switch {
+	case in.GetType() == pb.MsgHeartbeat && in.GetCommit() <= last.Index:
+		r.log.Commit = max(r.log.Commit, in.GetCommit())
+		r.host.Send(r.wrap(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), To: in.From, Term: in.Term}))
+	case in.GetType() == pb.MsgApp && last == raftlog.EntryID{Index: in.GetIndex(), Term: in.GetLogTerm()} &&
+		!slices.ContainsFunc(in.Entries, entry.MayBeStructural):
+		end := last.Index + uint64(len(in.Entries))
+		r.log.Commit = max(r.log.Commit, min(in.GetCommit(), end))
+		r.gathered += raftlog.Weight(in.Entries)
+		r.write(in.Entries, false, r.acknowledgement(end))
+	default:
+		return false
+	}
+	return true
+}
+
+// acknowledgement returns, in one allocation, the promise to the leader that we have the entries up to index.
+func (r *Replica) acknowledgement(index uint64) *Write {
+	a := &struct {
+		Write
+		message     [1]Message
+		raft        pb.Message
+		term, index uint64
+	}{term: r.log.Term, index: index}
+	a.raft.Type, a.raft.Term, a.raft.Index = appendResponse, &a.term, &a.index
+	a.message[0] = r.message(Raft, r.leader)
+	a.message[0].Raft, a.Replica, a.Messages = &a.raft, r, a.message[:]
+	return &a.Write
+}
+
+var appendResponse = pb.MsgAppResp.Enum()
+
+// handOverGathered gives the apply worker what is due, as far as that has room.
+func (r *Replica) handOverGathered() {
+	if r.handed == r.log.Commit {
+		return
+	}
+	if r.handAt == 0 {
+		r.handAt = r.now + gatherTime
+	}
+	if r.overdue() && r.applying < maxApplyBytes {
+		r.host.Apply(r.newWork(r.log.Entries(r.handed+1, r.log.Commit+1, maxApplyBytes)))
+		if r.handed == r.log.Commit {
+			r.dozer = dozer{}
+		}
+	}
+}
+
+// overdue reports whether committed entries have gathered enough.
+func (r *Replica) overdue() bool {
+	return r.handAt != 0 && (r.now >= r.handAt || r.gathered >= gatherBytes)
+}
