@@ -1,6 +1,8 @@
 package apply
 
 import (
+	"cmp"
+	"slices"
 	"strings"
 	"time"
 
@@ -37,7 +39,7 @@ func (m *Machine) writeLoad(key string, c *command.Command, sent time.Duration) 
 		}
 		return command.Result{Code: command.Conflict}, r.Err()
 	}
-	result, err := m.setCounts(key, c)
+	result, err := m.setCounts(c)
 	if err == nil {
 		receipt := rules.Receipt{Op: c.Op, N: digest, Answer: result.N}
 		m.receipts.File(m.name, append(receipt.Append(nil), result.Value...), m.window)
@@ -46,70 +48,74 @@ func (m *Machine) writeLoad(key string, c *command.Command, sent time.Duration) 
 }
 
 // setCounts runs a stock-take on each of a load's rows, up to the range's end.
-func (m *Machine) setCounts(first string, c *command.Command) (result command.Result, err error) {
-	span := keyspace.Span{Start: first, End: c.End + "\x00"}
-	if end := m.meta.Range.End; end != "" {
-		span.End = min(span.End, end)
-	}
-	existing, err := m.rows.survey(span)
-	if err != nil {
-		return result, err
-	}
-	var codes []byte // up to the last refusal
-	set := command.Command{Op: command.StockSet, If: c.If, M: c.M}
+func (m *Machine) setCounts(c *command.Command) (command.Result, error) {
+	rows := make([]loadRow, 0, min(len(c.Value), command.MaxLoadRows))
 	for key, count := range c.LoadRows() {
-		if !span.Contains(key) {
+		if !m.meta.Range.Contains(key) {
 			break
 		}
-		old, err := existing.get(key)
-		if err != nil {
-			return result, err
-		}
-		row := old
-		set.N = count
-		if code := rules.WriteStock(&set, &row, new(rules.Receipt)).Code; code != command.OK {
-			codes = append(append(codes, make([]byte, int(result.N)-len(codes))...), byte(code))
-		} else if row != old {
-			m.rows.putCold(key, old, row)
-		}
-		result.N++
+		rows = append(rows, loadRow{key: key, count: count})
 	}
-	result.Value = string(codes)
-	return result, nil
+	if err := m.rows.getAll(rows, scanFactor*len(c.Value)); err != nil {
+		return command.Result{}, err
+	}
+	var codes []byte // up to the last refusal
+	for i, r := range rows {
+		row, set := r.old, command.Command{Op: command.StockSet, N: r.count, If: c.If, M: c.M}
+		if code := rules.WriteStock(&set, &row, new(rules.Receipt)).Code; code != command.OK {
+			codes = append(append(codes, make([]byte, i-len(codes))...), byte(code))
+		} else if row != r.old {
+			m.rows.putCold(r.key, r.old, row)
+		}
+	}
+	return command.Result{N: int64(len(rows)), Value: string(codes)}, nil
 }
 
-// survey finds the rows of a span for a caller that asks for each key once.
-// It leaves the cache to the busy rows, and searches the unsaved ones only once.
-type survey struct {
-	rows    *rows
-	unsaved map[string]rules.Row
-	stored  bool // the store has a row in the span
+// scanFactor times a load's size is how much of the store is worth scanning for its rows.
+const scanFactor = 8
+
+// loadRow is a row of a load, and what its key held before.
+type loadRow struct {
+	key   string
+	count int64
+	old   rules.Row // of a plain value, only the Kind
 }
 
-func (rs *rows) survey(span keyspace.Span) (s survey, err error) {
-	s = survey{rows: rs, unsaved: map[string]rules.Row{}}
-	bounds := state.RowBounds(rs.meta.Range, span)
-	for key, value := range rs.unsaved.Within(bounds) {
-		var row rules.Row
-		if len(value) > 0 {
-			if row, err = rules.DecodeRow(value); err != nil {
-				return s, err
+func (r *loadRow) found(value []byte) (err error) {
+	if r.old = (rules.Row{}); len(value) > 0 {
+		r.old, err = rules.DecodeRow(value)
+		r.old.Value = ""
+	}
+	return err
+}
+
+// getAll finds what ascending keys hold, and leaves the cache to the busy rows.
+// Most loads are of neighbours, which one scan finds for much less than
+// looking each up. Those that lie more than scanBytes along are looked up.
+func (rs *rows) getAll(rows []loadRow, scanBytes int) (err error) {
+	if len(rows) == 0 {
+		return nil
+	}
+	d, ahead := rs.meta.Range, rows
+	bounds := state.RowBounds(d, keyspace.Span{Start: rows[0].key, End: rows[len(rows)-1].key + "\x00"})
+	scanErr := rs.store.Scan(bounds, func(stored, value []byte) bool {
+		for key := state.KeyOfRow(stored); len(ahead) > 0 && ahead[0].key <= key; ahead = ahead[1:] {
+			if ahead[0].key == key {
+				err = ahead[0].found(value)
 			}
 		}
-		s.unsaved[strings.Clone(state.KeyOfRow(key))] = row
-	}
-	err = rs.store.Scan(bounds, func(_, _ []byte) bool {
-		s.stored = true
-		return false
+		scanBytes -= len(stored) + len(value)
+		return scanBytes > 0 && err == nil
 	})
-	return s, err
-}
-
-func (s *survey) get(key string) (rules.Row, error) {
-	if row, ok := s.unsaved[key]; ok || !s.stored {
-		return row, nil
+	for err = cmp.Or(err, scanErr); scanBytes <= 0 && len(ahead) > 0 && err == nil; ahead = ahead[1:] {
+		rs.key = state.RowKey(rs.key[:0], d, ahead[0].key)
+		err = rs.storedReader().Get(rs.key, ahead[0].found)
 	}
-	d := s.rows.meta.Range
-	s.rows.key = state.RowKey(s.rows.key[:0], d, key)
-	return s.rows.stored(d)
+	for stored, value := range rs.unsaved.Within(bounds) {
+		byKey := func(r loadRow, key string) int { return strings.Compare(r.key, key) }
+		if i, ok := slices.BinarySearchFunc(rows, state.KeyOfRow(stored), byKey); ok {
+			err = cmp.Or(err, rows[i].found(value))
+		}
+	}
+	return err
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -82,5 +83,17 @@ func TestALoadIsItsStockTakesOneByOne(t *testing.T) {
 	follower.logs = loaded.logs
 	if follower.crash(); !maps.Equal(loaded.checksums(), follower.checksums()) {
 		t.Error("a replica that only read the log differs")
+	}
+}
+
+func TestASparseLoadFindsRowsBeyondItsScan(t *testing.T) {
+	n := newNode(t, 1)
+	n.send(n.request("b", command.Command{Op: command.Set, Value: strings.Repeat("x", 1000)}))
+	n.expect(n.request("c", add("restock", 5)), "5")
+	n.expect(n.request("c", reserve), "3")
+	must(t, n.machines[0].Save())
+	if res := n.send(n.load("take", 1, "a", "b", "c", "d")).Results[0]; res.N != 4 ||
+		res.RowCode(0) != command.OK || res.RowCode(1) != command.WrongType || res.RowCode(2) != command.Insufficient || res.RowCode(3) != command.OK {
+		t.Errorf("%+v", res)
 	}
 }

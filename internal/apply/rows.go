@@ -84,10 +84,7 @@ func (rs *rows) load(key string) (row rules.Row, err error) {
 
 // stored reads the row of rs.key from the store.
 func (rs *rows) stored(d *keyspace.Descriptor) (row rules.Row, err error) {
-	if rs.reader == nil {
-		rs.reader = rs.store.NewReader(state.RowBounds(d, d.Span))
-	}
-	err = rs.reader.Get(rs.key, func(value []byte) (err error) {
+	err = rs.storedReader().Get(rs.key, func(value []byte) (err error) {
 		row, err = rules.DecodeRow(value)
 		return err
 	})
@@ -95,6 +92,13 @@ func (rs *rows) stored(d *keyspace.Descriptor) (row rules.Row, err error) {
 		rs.ceiling, err = rs.store.Ceiling(state.RowBounds(d, d.Span))
 	}
 	return row, err
+}
+
+func (rs *rows) storedReader() *state.Reader {
+	if d := rs.meta.Range; rs.reader == nil {
+		rs.reader = rs.store.NewReader(state.RowBounds(d, d.Span))
+	}
+	return rs.reader
 }
 
 func (rs *rows) closeReader() {

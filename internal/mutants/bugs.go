@@ -84,7 +84,7 @@ var bugs = []bug{
 		{"apply/orders.go", "slices.Clone(left.Generations)", "slices.Clone(left.Generations[:0])"},
 	}},
 	{name: "load-passes-the-end", edits: []edit{
-		{"apply/load.go", "span.End = min(span.End, end)", "_ = end"},
+		{"apply/load.go", "!m.meta.Range.Contains(key)", "false"},
 	}},
 	{name: "load-leaves-cache-stale", edits: []edit{
 		{"apply/rows.go", "rs.cache.Forget(rs.owner, key)", ""},
