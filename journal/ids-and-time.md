@@ -60,6 +60,13 @@ before the cure applied a write twice in 14 of its 40 seeds, and the code after 
 outlived the others' restart unheard, and was then suspended for 13 s with a command in hand. No clock in the cluster
 measured that pause, and it is the limit that `docs/guarantees.md` states.
 
+**A pause that was too short.** Redis commands and plain gRPC calls are dated when they are read, so a node that has stood
+still for half a window closes its connections unread. We took any shorter pause for harmless. The same review found that it
+is not: a repeat sent at 0.9 of the window, to a node paused for 0.4 of one, was dated past the window's end and applied
+again, on real processes at the first try. The audit had sent such repeats, but paused for 0.9 of a window or more. Closing
+connections after any pause of a second would punish every busy machine, so a node now moves its dates back by the length
+of its recent standstills (`pause.Listener.Lag`). An early date is always safe: it only shortens the time left for retries.
+
 **Wrong guess.** We expected a node's cluster time to be right within milliseconds of its start, and harmless until
 then. Both the simulator and the chaos runs soon had fresh writes refused as `STALE`. A node now dates nothing until
 it has heard from another.

@@ -135,3 +135,28 @@ func TestCommandsThatWaitedThroughAPauseAreDropped(t *testing.T) {
 	eventually(t, func() error { return c.ports[0].Ping(t.Context()).Err() })
 	c.script("STOCK.GET sku -> [0 0]")
 }
+
+// A pause too short to close connections can still carry a repeat past the end of its id's window.
+func TestARepeatThatWaitedThroughAShortPauseIsKnown(t *testing.T) {
+	const window = 8 * time.Second
+	c := start(t, devcluster.Config{Flags: []string{"--id-window", window.String()}})
+	c.script("STOCK.GET sku -> [0 0]")
+	conn, err := net.Dial("tcp", c.Node(0).Resp)
+	must(t, err)
+	defer conn.Close()
+	began := time.Now()
+	c.script("STOCK.ADD sku 5 delivery -> 5")
+
+	time.Sleep(time.Until(began.Add(window * 85 / 100)))
+	c.Node(0).Pause()
+	time.Sleep(window / 20) // for the signal to land
+	fmt.Fprint(conn, "STOCK.ADD sku 5 delivery\r\n")
+	if time.Since(began) > window {
+		t.Skip("the machine is too slow to repeat a command within its window")
+	}
+	time.Sleep(window * 2 / 5)
+	c.Node(0).Resume()
+	must(t, conn.SetDeadline(time.Now().Add(patience)))
+	_, _ = conn.Read(make([]byte, 1)) // any answer will do, or a closed connection
+	c.script("STOCK.GET sku -> [5 0]")
+}

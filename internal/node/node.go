@@ -55,6 +55,7 @@ type node struct {
 	failpoints failpoints
 
 	listeners struct{ main, resp, http net.Listener }
+	pauses    *pause.Listener // one of them; they all see the same
 	port      *transport.Port
 	grpc      *grpc.Server
 	redis     *resp.Server
@@ -112,7 +113,8 @@ func (n *node) listen() error {
 	}
 	// A command that waited in a socket for half the id window must not be dated as new.
 	n.listeners.main = pause.Guard(n.listeners.main, n.cfg.Host.IDWindow/2)
-	n.listeners.resp = pause.Guard(n.listeners.resp, n.cfg.Host.IDWindow/2)
+	n.pauses = pause.Guard(n.listeners.resp, n.cfg.Host.IDWindow/2)
+	n.listeners.resp = n.pauses
 	n.port = transport.Split(n.listeners.main, n.limits.port)
 	return nil
 }
@@ -155,9 +157,15 @@ func (n *node) fatal(err error) {
 func (n *node) becomeMember(m *engine.Member) {
 	n.follow(m.Directory.Cache)
 	n.network.Start(n.port)
-	n.redis.Open(resp.Node{Submitter: m.Router, Clock: m.Clock})
+	date := func() (born time.Duration, sure bool) {
+		now := m.Clock.Now()
+		lag, sure := n.pauses.Lag()
+		return now - lag, sure
+	}
+	// The Redis port need not be sure, since it asks its connection afterwards.
+	n.redis.Open(resp.Node{Submitter: m.Router, Date: func() time.Duration { born, _ := date(); return born }})
 	n.metrics.registry.MustRegister(gauges{n, m})
-	n.door.Store(&rpc.Node{Host: m.Host, Router: m.Router, Directory: m.Directory.Cache, Desk: m.Desk})
+	n.door.Store(&rpc.Node{Host: m.Host, Router: m.Router, Directory: m.Directory.Cache, Desk: m.Desk, Date: date})
 	n.cfg.Logger.Info("member of a cluster", "cluster", fmt.Sprintf("%x", m.Cluster), "node", m.Node)
 }
 

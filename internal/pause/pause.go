@@ -5,6 +5,9 @@
 // and could be applied a second time after its id had been forgotten. So a
 // guarded listener hands out no byte that may have waited through a long pause:
 // it closes every connection that was open, or awaiting accept, at the time.
+//
+// A shorter standstill can still carry a repeat past the end of its id's window.
+// For a while after one, Lag says by how much to move dates back.
 package pause
 
 import (
@@ -23,39 +26,54 @@ var ErrPaused = errors.New("the process was paused, so what waits on this connec
 const (
 	// pulsesPerLimit is how often the process proves to itself that it is running.
 	pulsesPerLimit = 8
+	// longestPulse keeps a standstill that goes unnoticed, of two pulses, within receipts.Tolerance.
+	longestPulse = 250 * time.Millisecond
+	// wakingTime lets whatever had been read before a pause, and was not yet dated, ask for its Lag.
+	wakingTime = time.Second
 	// maxBacklog is beyond any kernel's accept queue. It ends a drain that a flood would keep going.
 	maxBacklog = 1 << 17
 )
 
 // Guard wraps a listener straight from net.Listen, and takes any standstill
 // longer than limit for a pause. Only one goroutine may call Accept.
-func Guard(l net.Listener, limit time.Duration) net.Listener {
+func Guard(l net.Listener, limit time.Duration) *Listener {
 	start := time.Now()
 	g := guard(l.(*net.TCPListener), limit, func() time.Duration { return time.Since(start) })
 	go g.pulse()
 	return g
 }
 
-func guard(l *net.TCPListener, limit time.Duration, now func() time.Duration) *listener {
-	return &listener{inner: l, limit: limit, now: now, closed: make(chan struct{})}
+func guard(l *net.TCPListener, limit time.Duration, now func() time.Duration) *Listener {
+	period := min(max(limit/pulsesPerLimit, time.Millisecond), longestPulse)
+	return &Listener{inner: l, limit: limit, period: period, now: now, closed: make(chan struct{})}
 }
 
-type listener struct {
+// Listener is a guarded net.Listener.
+type Listener struct {
 	inner  *net.TCPListener
 	limit  time.Duration
+	period time.Duration // of the pulse
 	now    func() time.Duration
 	closed chan struct{}
 	once   sync.Once
 
 	mu       sync.Mutex
-	lastSeen atomic.Int64 // when the process last ran; it moves only after pauses has
+	lastSeen atomic.Int64 // when the process last ran; it moves only after the next two have
 	pauses   atomic.Uint64
+	recent   atomic.Pointer[standstill] // nil if there has been none for a while
 
 	drained uint64 // the pauses that the accept queue has been emptied for
 }
 
-func (l *listener) pulse() {
-	ticker := time.NewTicker(max(l.limit/pulsesPerLimit, time.Millisecond))
+// standstill is those of late, taken together.
+type standstill struct {
+	length      time.Duration // at most the limit
+	ended       time.Duration
+	wakingUntil time.Duration
+}
+
+func (l *Listener) pulse() {
+	ticker := time.NewTicker(l.period)
 	defer ticker.Stop()
 	for {
 		select {
@@ -67,19 +85,39 @@ func (l *listener) pulse() {
 	}
 }
 
-// count returns the number of pauses so far, including one that has only just ended.
-func (l *listener) count() uint64 {
-	if l.now()-time.Duration(l.lastSeen.Load()) > l.limit {
+// Lag returns for how long input that has just been read may have waited for this
+// process to run. Ask after reading the clock. Just after a long pause it is not
+// sure: input that was read before the pause may be older than that.
+func (l *Listener) Lag() (lag time.Duration, sure bool) {
+	now := l.look()
+	if s := l.recent.Load(); s != nil {
+		return s.length, now >= s.wakingUntil
+	}
+	return 0, true
+}
+
+// look returns the time, having noticed any standstill that has only just ended.
+func (l *Listener) look() time.Duration {
+	now := l.now()
+	if now-time.Duration(l.lastSeen.Load()) > 2*l.period {
 		l.notice()
 	}
+	return now
+}
+
+// count returns the number of pauses so far, including one that has only just ended.
+func (l *Listener) count() uint64 {
+	l.look()
 	return l.pauses.Load()
 }
 
-func (l *listener) notice() {
+func (l *Listener) notice() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := l.now()
-	if now-time.Duration(l.lastSeen.Load()) > l.limit {
+	gap := now - time.Duration(l.lastSeen.Load())
+	l.remember(gap, now)
+	if gap > l.limit {
 		// Interrupt Accept, or it would blame the pause on the next caller, however much later.
 		l.inner.SetDeadline(time.Unix(1, 0))
 		l.pauses.Add(1)
@@ -87,7 +125,27 @@ func (l *listener) notice() {
 	l.lastSeen.Store(int64(now))
 }
 
-func (l *listener) Accept() (net.Conn, error) {
+// remember keeps a standstill in mind for long enough to read what gathered during it.
+func (l *Listener) remember(gap, now time.Duration) {
+	old := l.recent.Load()
+	if gap <= 2*l.period {
+		if old != nil && now > max(old.ended+l.limit/4, old.wakingUntil) {
+			l.recent.Store(nil)
+		}
+		return
+	}
+	var s standstill
+	if old != nil {
+		s = *old
+	}
+	if s.length, s.ended = min(s.length+gap, l.limit), now; gap > l.limit {
+		s.wakingUntil = now + wakingTime
+	}
+	l.recent.Store(&s)
+}
+
+// Accept implements net.Listener.
+func (l *Listener) Accept() (net.Conn, error) {
 	for {
 		l.drain()
 		c, err := l.inner.Accept()
@@ -106,7 +164,7 @@ func (l *listener) Accept() (net.Conn, error) {
 
 // drain closes the connections that were awaiting accept during a pause. It
 // goes to the socket itself, since only that can say that the queue is empty.
-func (l *listener) drain() {
+func (l *Listener) drain() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.drained == l.pauses.Load() {
@@ -135,16 +193,18 @@ func (l *listener) drain() {
 	})
 }
 
-func (l *listener) Addr() net.Addr { return l.inner.Addr() }
+// Addr implements net.Listener.
+func (l *Listener) Addr() net.Addr { return l.inner.Addr() }
 
-func (l *listener) Close() error {
+// Close implements net.Listener.
+func (l *Listener) Close() error {
 	l.once.Do(func() { close(l.closed) })
 	return l.inner.Close()
 }
 
 type conn struct {
 	net.Conn
-	from   *listener
+	from   *Listener
 	pauses uint64 // when it was accepted
 }
 

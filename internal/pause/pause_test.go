@@ -13,7 +13,7 @@ const limit = time.Minute
 
 type fixture struct {
 	*testing.T
-	*listener
+	*Listener
 	clock atomic.Int64
 }
 
@@ -23,7 +23,7 @@ func start(t *testing.T) *fixture {
 		t.Fatal(err)
 	}
 	f := &fixture{T: t}
-	f.listener = guard(l.(*net.TCPListener), limit, func() time.Duration { return time.Duration(f.clock.Load()) })
+	f.Listener = guard(l.(*net.TCPListener), limit, func() time.Duration { return time.Duration(f.clock.Load()) })
 	t.Cleanup(func() { f.Close() })
 	return f
 }
@@ -110,6 +110,35 @@ func TestFirstCallerAfterAQuietPauseIsServed(t *testing.T) {
 	if got := <-first; got != "n" {
 		t.Errorf("got %q", got)
 	}
+}
+
+func TestLagCoversRecentStandstills(t *testing.T) {
+	f := start(t)
+	run := func(d time.Duration) {
+		for ; d > 0; d -= f.period {
+			f.clock.Add(int64(f.period))
+			f.notice()
+		}
+	}
+	want := func(when string, lag time.Duration, sure bool) {
+		t.Helper()
+		if got, gotSure := f.Lag(); got != lag || gotSure != sure {
+			t.Errorf("%s: the lag is %v, sure: %v", when, got, gotSure)
+		}
+	}
+	run(limit)
+	want("while running", 0, true)
+	f.clock.Add(int64(10 * time.Second))
+	want("on waking", 10*time.Second, true)
+	run(time.Second)
+	f.clock.Add(int64(5 * time.Second))
+	want("after another", 15*time.Second, true)
+	run(limit)
+	want("much later", 0, true)
+	f.clock.Add(int64(time.Hour))
+	want("after a long pause", limit, false)
+	run(wakingTime)
+	want("once awake", limit, true)
 }
 
 func (f *fixture) awaitDrain() {

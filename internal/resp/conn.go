@@ -239,7 +239,7 @@ func (c *conn) fill() error {
 	}
 	c.parser.filled(n)
 	if node := c.server.node.Load(); node != nil {
-		c.joined, c.born = true, node.Clock.Now()
+		c.joined, c.born = true, node.Date()
 	}
 	c.grant, c.denied = c.login.Grant()
 	// An empty read costs no system call, and lets package pause object if the

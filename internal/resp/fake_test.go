@@ -137,7 +137,7 @@ func serve(t testing.TB, submitter command.Submitter, cfg Config) testServer {
 }
 
 func (s testServer) open(submitter command.Submitter) {
-	s.Open(Node{Submitter: submitter, Clock: sched.NewClusterClock(sched.NewSystem())})
+	s.Open(Node{Submitter: submitter, Date: sched.NewClusterClock(sched.NewSystem()).Now})
 }
 
 func serveUnopened(t testing.TB, cfg Config) testServer {

@@ -24,7 +24,6 @@ import (
 
 	"github.com/larchkv/larch/internal/auth"
 	"github.com/larchkv/larch/internal/command"
-	"github.com/larchkv/larch/internal/sched"
 )
 
 // Defaults for Config.
@@ -42,7 +41,8 @@ type Node struct {
 	// Submitter must hand back a write that ended Unknown in such a state that
 	// submitting it again cannot apply it twice, as a route.Router does.
 	Submitter command.Submitter
-	Clock     *sched.ClusterClock // dates writes when they are read
+	// Date returns the cluster time at which what has just been read may have arrived.
+	Date func() time.Duration
 }
 
 // Config is what a Server needs. Zero limits stand for the defaults.

@@ -28,6 +28,12 @@ func (s *service) run(ctx context.Context, key []byte, cmd command.Command) (com
 	if verdict, reason := v.judge(&c.Request); verdict != command.Done {
 		return command.Result{}, failure(verdict, reason)
 	}
+	if c.Writes() {
+		var sure bool
+		if c.Born, sure = v.Date(); !sure {
+			return command.Result{}, failure(command.Unavailable, "this node has just woken from a long pause")
+		}
+	}
 	var ticket route.Ticket
 	if cmd.Op == command.Scan || cmd.Op == command.Holds {
 		route.Gather(v.Router, c, gatherBytes)

@@ -43,6 +43,8 @@ type Node struct {
 	Router    *route.Router
 	Directory *directory.Cache
 	Desk      dateline.Desk
+	// Date returns the cluster time at which a plain call may have arrived, if it can tell.
+	Date func() (born time.Duration, sure bool)
 }
 
 // Permit judges one request: command.Done lets it in, and Unauthenticated or

@@ -50,6 +50,7 @@ func newNode(t *testing.T, h host) *rpc.Node {
 	t.Cleanup(rt.Stop)
 	n := &rpc.Node{Host: h, Directory: directory.NewCache(), Desk: dateline.Desk{Clock: sched.NewClusterClock(rt), Window: time.Hour}}
 	n.Desk.Clock.Observe(time.Hour)
+	n.Date = func() (time.Duration, bool) { return n.Desk.Clock.Now(), true }
 	n.Router = route.New(route.Config{Runtime: rt, Clock: n.Desk.Clock, Links: h})
 	n.Router.SetNodes([]keyspace.NodeID{1})
 	return n
