@@ -40,6 +40,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [A directory that spreads by gossip](directory.md) | |
 | [Balancing without a balancer](balance.md) | That a fixed caution could be both quick and stable |
 | [When a range is hot, and where to cut it](hot-ranges.md) | |
+| [Moves that end, and that nobody notices](coming-to-rest.md) | That stalls of a second were a time-out |
 
 ## Doubt
 
