@@ -42,11 +42,8 @@ func (r *Replica) doze() {
 	}
 }
 
-// rouse makes sure that there is a RawNode, which follows the leader that we do.
-func (r *Replica) rouse() {
-	if !r.dozing() {
-		return
-	}
+// awaken makes a new RawNode, which follows the leader that we do.
+func (r *Replica) awaken() {
 	r.startRaft()
 	r.dozer = dozer{}
 	r.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(uint64(r.leader)), Term: new(r.log.Term), Context: reminder})
@@ -92,22 +89,14 @@ func (r *Replica) acknowledgement(index uint64) *Write {
 	return &a.Write
 }
 
-var appendResponse = pb.MsgAppResp.Enum()
+var appendRequest, appendResponse = pb.MsgApp.Enum(), pb.MsgAppResp.Enum()
 
-// handOverGathered gives the apply worker what is due, as far as that has room.
-func (r *Replica) handOverGathered() {
-	if r.handed == r.log.Commit {
-		return
-	}
+// gather reports whether committed entries should wait for more.
+func (r *Replica) gather() bool {
 	if r.handAt == 0 {
 		r.handAt = r.now + gatherTime
 	}
-	if r.overdue() && r.applying < maxApplyBytes {
-		r.host.Apply(r.newWork(r.log.Entries(r.handed+1, r.log.Commit+1, maxApplyBytes)))
-		if r.handed == r.log.Commit {
-			r.dozer = dozer{}
-		}
-	}
+	return !r.overdue()
 }
 
 // overdue reports whether committed entries have gathered enough.

@@ -151,8 +151,7 @@ func (r *Replica) leaderSeemsWell() bool {
 }
 
 func (r *Replica) forgetLeader() {
-	r.rouse()
-	_ = r.raft.ForgetLeader() // it cannot fail
+	_ = r.rouse().ForgetLeader() // it cannot fail
 	r.stirred = true
 	r.drain()
 }

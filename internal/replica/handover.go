@@ -63,7 +63,7 @@ func (r *Replica) passOn() {
 			r.handover = handover{} // raft has given up
 		}
 	case heir != nil && heir.match == r.log.Last().Index:
-		r.raft.TransferLeader(uint64(r.heir))
+		r.rouse().TransferLeader(uint64(r.heir))
 		r.handing, r.stirred = true, true
 	case r.now > r.heirSince+handoverLimit:
 		r.handover = handover{}

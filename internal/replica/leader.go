@@ -32,6 +32,7 @@ type leadership struct {
 	// term, or a later one that changes the descriptor.
 	barrier uint64
 	reign   *Reign
+	synced  uint64 // the last entry of this term that is on our own disk
 
 	tickAt  time.Duration // zero while asleep
 	sweepAt time.Duration
@@ -60,6 +61,8 @@ type follower struct {
 	fetching   bool
 	awaitUntil time.Duration
 }
+
+func (f *follower) reachable() bool { return f.live && !f.lost }
 
 func (r *Replica) takeOffice(first uint64) {
 	r.leadership = &leadership{barrier: first, busy: true, quorate: true, sweepAt: r.nextSweep()}
@@ -174,7 +177,7 @@ func (r *Replica) sendAppend(m *pb.Message) {
 func (r *Replica) CaughtUp(to keyspace.ReplicaID) {
 	if f := r.follower(to); f != nil && f.fetching {
 		f.fetching, f.awaitUntil = false, r.now+catchUpTimeout
-		r.raft.ReportUnreachable(uint64(to)) // forget the appends that we dropped meanwhile
+		r.rouse().ReportUnreachable(uint64(to)) // forget the appends that we dropped meanwhile
 	}
 }
 
@@ -220,7 +223,7 @@ func (r *Replica) SnapshotEnded(to keyspace.ReplicaID, installed, lost bool) {
 		status, r.poll, r.restamp, r.idle, f.silentSince = raft.SnapshotFinish, true, true, 0, 0
 	}
 	f.lost = lost
-	r.raft.ReportSnapshot(uint64(to), status)
+	r.rouse().ReportSnapshot(uint64(to), status)
 }
 
 func (r *Replica) lead() {
@@ -254,7 +257,7 @@ func (r *Replica) reviewFollowers() {
 		}
 		if n.Live != f.live || n.Boot != f.boot && f.boot != 0 {
 			// Messages have been lost, and a restart forgets the commit index.
-			r.raft.ReportUnreachable(uint64(f.Replica))
+			r.rouse().ReportUnreachable(uint64(f.Replica))
 			f.commit, f.silentSince, f.awaitUntil = 0, 0, 0
 			r.poll, r.restamp, r.idle = r.poll || n.Live, r.restamp || n.Live, 0
 		}
@@ -287,7 +290,7 @@ func (r *Replica) settled() bool {
 		return false
 	}
 	return !slices.ContainsFunc(r.followers, func(f follower) bool {
-		return f.live && !f.lost && (f.match < last || f.commit < last)
+		return f.reachable() && (f.match < last || f.commit < last)
 	})
 }
 
@@ -316,7 +319,7 @@ func (r *Replica) tick() {
 }
 
 func (r *Replica) heartbeat() {
-	r.raft.Tick()
+	r.rouse().Tick()
 	r.stirred, r.poll, r.beatAt, r.sweepAt = true, false, r.now, r.nextSweep()
 	for i := range r.followers {
 		if f := &r.followers[i]; f.silentSince == 0 {

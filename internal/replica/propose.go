@@ -112,10 +112,14 @@ func (r *Replica) proposeWrites() bool {
 		size += r.writes[n].Size()
 	}
 	calls := r.writes[:n:n]
-	if r.raft.Propose(entry.AppendWrites(make([]byte, 0, size), r.stamp(), calls)) != nil {
+	data, coasts := entry.AppendWrites(make([]byte, 0, size), r.stamp(), calls), r.mayCoast()
+	if !coasts && r.raft.Propose(data) != nil {
 		return false
 	}
 	id := r.proposed()
+	if r.stirred = !coasts; coasts {
+		r.coast(data)
+	}
 	if n > 0 {
 		r.proposals = append(r.proposals, Proposal{EntryID: id, Calls: calls, proposed: r.now})
 		r.sample(id, observe.Queue, r.now-r.queuedAt)
@@ -134,7 +138,7 @@ func (r *Replica) stamp() entry.Stamp {
 	return entry.Stamp{Elapsed: r.now - r.stampedAt, Now: r.Clock.Now(), Window: r.Window}
 }
 
-// proposed returns the place of the entry that raft has just accepted.
+// proposed returns the place of the entry that is about to be appended.
 func (r *Replica) proposed() raftlog.EntryID {
 	id := raftlog.EntryID{Index: r.log.Last().Index + 1, Term: r.log.Term}
 	r.abandon(id.Index) // anything of ours that was there has been overwritten, but may live on elsewhere
@@ -174,9 +178,9 @@ func (r *Replica) proposeOrder(o *entry.Order) error {
 	data := o.Append(nil, r.stamp())
 	var err error
 	if o.Kind == entry.Change {
-		err = r.raft.ProposeConfChange(&pb.ConfChange{Context: data})
+		err = r.rouse().ProposeConfChange(&pb.ConfChange{Context: data})
 	} else {
-		err = r.raft.Propose(data)
+		err = r.rouse().Propose(data)
 	}
 	if err != nil {
 		return ErrBusy

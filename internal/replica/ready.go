@@ -18,13 +18,14 @@ import (
 // Write is what waits for the log to be durable.
 type Write struct {
 	Replica  *Replica
-	Messages []Message     // promises to other replicas
-	own      []*pb.Message // and to ourselves
-	raft     *raft.RawNode // for which own is meant
+	Messages []Message       // promises to other replicas
+	own      []*pb.Message   // and to ourselves
+	raft     *raft.RawNode   // for which own is meant
+	end      raftlog.EntryID // of its entries, if a leader wrote them
 }
 
 // Awaited reports whether the replica needs w back.
-func (w *Write) Awaited() bool { return len(w.own) > 0 }
+func (w *Write) Awaited() bool { return len(w.own) > 0 || w.end.Index != 0 }
 
 // Synced implements raftlog.Waiter.
 func (w *Write) Synced() { w.Replica.host.Synced(w) }
@@ -45,9 +46,6 @@ type Work struct {
 	Ranges  []*keyspace.Descriptor // each new descriptor, in order
 	Refused []uint64               // the indexes of refused orders
 	Due     time.Duration          // see apply.Machine.Due
-
-	ack  *pb.Message
-	raft *raft.RawNode // for which ack is meant, if any
 }
 
 // Proposal is an entry of writes, and the calls that wait for it.
@@ -57,13 +55,14 @@ type Proposal struct {
 	proposed time.Duration
 }
 
-// drain carries out whatever raft wants done.
+// drain carries out whatever raft wants done, and has what is committed applied.
 func (r *Replica) drain() {
 	if r.stirred && r.raft.HasReady() {
 		r.carryOut(r.raft.Ready())
 	}
 	r.stirred = false
 	r.publish()
+	r.handOver()
 }
 
 func (r *Replica) carryOut(rd raft.Ready) {
@@ -91,9 +90,7 @@ func (r *Replica) carryOut(rd raft.Ready) {
 	// The log now shows every entry that the rest can refer to.
 	for _, m := range rd.Messages {
 		switch m.GetType() {
-		case pb.MsgVote, pb.MsgStorageAppend:
-		case pb.MsgStorageApply:
-			r.handOver(m)
+		case pb.MsgVote, pb.MsgStorageAppend, pb.MsgStorageApply:
 		case pb.MsgSnap:
 			r.sendSnapshot(keyspace.ReplicaID(m.GetTo()))
 		case pb.MsgApp:
@@ -130,6 +127,9 @@ func (r *Replica) persist(entries []*pb.Entry, voted bool, responses []*pb.Messa
 				w.Messages = append(w.Messages, r.wrap(m))
 			}
 		}
+		if r.leadership != nil && len(entries) > 0 {
+			w.end = raftlog.EntryID{Index: entries[len(entries)-1].GetIndex(), Term: r.log.Term}
+		}
 		waiter = w
 	}
 	if len(entries) > 0 && entries[0].GetIndex() <= r.log.Last().Index {
@@ -154,16 +154,32 @@ func (r *Replica) write(entries []*pb.Entry, voted bool, waiter raftlog.Waiter) 
 
 // Durable takes back a Write whose messages have been sent.
 func (r *Replica) Durable(w *Write) {
-	if w.raft == r.raft {
+	ours := r.leadership != nil && w.end.Term == r.log.Term
+	if ours {
+		r.synced = w.end.Index
+	}
+	switch {
+	case w.raft != nil && w.raft == r.raft:
 		for _, m := range w.own {
 			r.step(m)
 		}
+	case ours && r.coasting():
+		r.commitCoasted()
+	case ours:
+		r.tellOfAcknowledgement(r.self, r.synced)
 	}
 }
 
-func (r *Replica) handOver(m *pb.Message) {
-	w := r.newWork(m.Entries)
-	w.ack, w.raft, w.Proposals = m.Responses[0], r.raft, r.takeCommitted()
+// handOver gives the apply worker the committed entries, as far as it has room.
+// They need not be on our own disk yet: a restart discards a log that ends before its state.
+func (r *Replica) handOver() {
+	if r.handed == r.log.Commit || r.dozing() && r.gather() || r.applying >= maxApplyBytes {
+		return
+	}
+	w := r.newWork(r.log.Entries(r.handed+1, r.log.Commit+1, maxApplyBytes))
+	if w.Proposals = r.takeCommitted(); r.handed == r.log.Commit {
+		r.dozer = dozer{}
+	}
 	r.host.Apply(w)
 }
 
@@ -202,17 +218,23 @@ func (r *Replica) Applied(w *Work) {
 	for _, d := range w.Ranges {
 		r.adopt(d)
 	}
-	if r.applying -= w.Weight; w.raft != nil && w.raft == r.raft {
-		r.step(w.ack)
+	if r.applying -= w.Weight; !r.dozing() && !r.coasting() {
+		r.tellOfApplied()
 	}
 	r.concludeOrders(w.Refused)
 	r.dispelDoubt()
 }
 
+// tellOfApplied lets raft know that no change of members is pending up to the applied index.
+func (r *Replica) tellOfApplied() {
+	applied := []*pb.Entry{{Index: new(r.applied.Index)}}
+	r.step(&pb.Message{Type: pb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: applied})
+}
+
 // adopt takes on a descriptor that has been applied.
 func (r *Replica) adopt(d *keyspace.Descriptor) {
 	if change := confChange(r.desc, d); change != nil {
-		r.raft.ApplyConfChange(change)
+		r.rouse().ApplyConfChange(change)
 		r.event(observe.MembersChanged)
 		if gone := keyspace.ReplicaID(change.GetNodeId()); d.Removed(gone) && r.leadership != nil {
 			r.host.Send(r.message(Removed, gone))

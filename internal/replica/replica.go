@@ -115,6 +115,7 @@ type Replica struct {
 	*leadership // nil unless leader
 	election
 	dozer
+	coaster
 	proposer
 	inquiry   *inquiry // nil unless waiting for witnesses
 	vouched   *verdict // nil unless catching up since
@@ -169,10 +170,10 @@ func New(settings *Settings, host Host, s Start) *Replica {
 func (r *Replica) startRaft() {
 	var err error
 	r.raft, err = raft.NewRawNode(&raft.Config{
-		ID: uint64(r.self), Applied: r.handed, Storage: storage{r.log, r.desc}, Logger: quietLogger,
+		ID: uint64(r.self), Applied: r.handed, Storage: storage{r.log, r.desc, &r.untold}, Logger: quietLogger,
 		ElectionTick: quorumTicks, HeartbeatTick: 1,
 		MaxSizePerMsg: maxMessageBytes, MaxInflightMsgs: 256, MaxInflightBytes: maxInflightBytes,
-		MaxCommittedSizePerReady: maxApplyBytes,
+		MaxCommittedSizePerReady: 1, // we take committed entries from the log ourselves
 		AsyncStorageWrites:       true, PreVote: true, CheckQuorum: true,
 		StepDownOnRemoval: true, DisableProposalForwarding: true,
 	})
@@ -207,7 +208,9 @@ func (r *Replica) stepRaft(m *Message) {
 		return // we do not know what we may have promised
 	}
 	if r.leadership != nil {
-		r.heardFromFollower(m)
+		if r.heardFromFollower(m); r.coasting() && r.takeCoasting(m) {
+			return
+		}
 	} else if !r.heardAsFollower(m) || r.dozing() && r.takeDozing(m) {
 		return
 	}
@@ -217,9 +220,18 @@ func (r *Replica) stepRaft(m *Message) {
 	}
 }
 
+// rouse returns raft, after bringing it up to date with all that was done without it.
+func (r *Replica) rouse() *raft.RawNode {
+	if r.dozing() {
+		r.awaken()
+	} else if r.coasting() {
+		r.tell()
+	}
+	return r.raft
+}
+
 func (r *Replica) step(m *pb.Message) {
-	r.rouse()
-	_ = r.raft.Step(m) // it fails only for a reply from a replica that is no longer a member
+	_ = r.rouse().Step(m) // it fails only for a reply from a replica that is no longer a member
 	r.stirred = true
 }
 
@@ -259,9 +271,7 @@ func (r *Replica) Advance() time.Duration {
 	r.drain()
 	r.serve()
 	r.sendTestimony()
-	if r.doze(); r.dozing() {
-		r.handOverGathered()
-	}
+	r.doze()
 	r.tidyLog()
 	return r.nextAlarm()
 }
