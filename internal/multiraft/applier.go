@@ -50,6 +50,15 @@ func (a *applier) queue(j job) {
 	a.serial.Wake()
 }
 
+// Submit implements sched.Pool. Nobody is waiting for a follower, so it trails behind the leaders' work.
+func (a *applier) Submit(run sched.Task) {
+	if h, leader := a.group.host, a.group.leaderNode(); leader == 0 || leader == h.self.Node {
+		h.appliers.Submit(run)
+	} else {
+		h.trailers.Submit(run)
+	}
+}
+
 // do runs f behind all that is queued. An error stops the node.
 func (a *applier) do(f func() error) { a.queue(job{task: f}) }
 

@@ -185,7 +185,7 @@ func (k *keeper) shareFlush() {
 // checkSpace keeps room for what was already promised: the log's next segments, a flush, a compaction.
 func (k *keeper) checkSpace() {
 	cfg := &k.host.cfg
-	k.stateBytes.Store(cfg.Store.State.Bytes())
+	k.stateBytes.Store(cfg.Store.State.Survey())
 	usage, err := cfg.Store.DiskUsage()
 	if err != nil {
 		return // not every file system can say

@@ -25,7 +25,7 @@ func (h *Host) enrol(m *apply.Machine, self keyspace.ReplicaID, doubt raftlog.Do
 	g := &group{host: h, id: meta.Range.ID, self: self}
 	g.stepper = sched.NewSerial(h.steppers, g.step)
 	g.applier.group, g.applier.machine = g, m
-	g.applier.serial = sched.NewSerial(h.appliers, g.applier.run)
+	g.applier.serial = sched.NewSerial(&g.applier, g.applier.run)
 
 	h.mu.Lock()
 	defer h.mu.Unlock()

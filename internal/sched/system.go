@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"runtime/pprof"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchkv/larch/internal/yield"
@@ -80,14 +81,25 @@ const (
 	patience = 300 * time.Microsecond
 	// turn is how long a worker runs before it lets the network, and the goroutines that it has readied, have a go.
 	turn = 250 * time.Microsecond
+	// leisure replaces patience in a pool whose work can wait. It is also how long its workers give way for.
+	leisure = 3 * time.Millisecond
 )
+
+// Leisurely makes a new pool's workers give way to all others, where a Runtime has such a thing as a busy processor.
+func Leisurely(pool Pool) Pool {
+	if p, ok := pool.(*workerPool); ok {
+		p.leisurely.Store(true)
+	}
+	return pool
+}
 
 // workerPool keeps as few workers awake as will do. Waking one costs as much as
 // ten short tasks, so another is woken only when the queue is long or has stopped moving.
 type workerPool struct {
-	clock   *System
-	workers int
-	watch   *time.Timer // notices a stopped queue when no new task comes to do so
+	clock     *System
+	workers   int
+	leisurely atomic.Bool
+	watch     *time.Timer // notices a stopped queue when no new task comes to do so
 
 	mu       sync.Mutex
 	work     sync.Cond
@@ -113,13 +125,20 @@ func (p *workerPool) staff() {
 	queued, awake := len(p.queue)-p.head, p.workers-p.idle
 	switch {
 	case queued == 0 || p.idle == 0 || p.waking:
-	case queued > awake*tasksPerWorker || p.clock.Now() > p.movedAt+patience:
+	case queued > awake*tasksPerWorker || p.clock.Now() > p.movedAt+p.patience():
 		p.waking = true
 		p.work.Signal()
 	case !p.watching:
 		p.watching = true
 		p.watch.Reset(2 * time.Millisecond)
 	}
+}
+
+func (p *workerPool) patience() time.Duration {
+	if p.leisurely.Load() {
+		return 4 * leisure
+	}
+	return patience
 }
 
 func (p *workerPool) check() {
@@ -134,7 +153,11 @@ func (p *workerPool) serve() {
 	for t := p.take(&running); t != nil; t = p.take(&running) {
 		t.Run()
 		if now := p.clock.Now(); now > running+turn {
-			yield.Now()
+			if p.leisurely.Load() {
+				yield.WhileBusy(leisure)
+			} else {
+				yield.Now()
+			}
 			running = p.clock.Now()
 		}
 	}

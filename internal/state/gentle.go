@@ -2,6 +2,7 @@ package state
 
 import (
 	"errors"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -14,13 +15,20 @@ import (
 // retries a failed flush or compaction at once, and would otherwise spin.
 const fullDiskPause = 100 * time.Millisecond
 
-// turn is how long a flush or a compaction runs before it gives way.
-const turn = 200 * time.Microsecond
+const (
+	// turn is how long a flush or a compaction runs before it gives way.
+	turn = 200 * time.Microsecond
+	// leisure is the longest that a compaction then waits for the processor to have nothing better to do.
+	leisure = 2 * time.Millisecond
+)
 
 // gentleFS makes flushes and compactions give way as they write. Go lets a busy
 // goroutine keep its processor for 10 ms, and a command that meets two of those
 // on its way has missed its deadline.
-type gentleFS struct{ vfs.FS }
+type gentleFS struct {
+	vfs.FS
+	behind *atomic.Bool // compactions cannot wait
+}
 
 func (fs gentleFS) Unwrap() vfs.FS { return fs.FS }
 
@@ -29,17 +37,23 @@ func (fs gentleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	if err != nil {
 		return nil, pauseIfFull(err)
 	}
-	return &gentleFile{File: f, since: time.Now()}, nil
+	return &gentleFile{File: f, fs: fs, compaction: category == "pebble-compaction", since: time.Now()}, nil
 }
 
 type gentleFile struct {
 	vfs.File
-	since time.Time // it last gave way
+	fs         gentleFS
+	compaction bool
+	since      time.Time // it last gave way
 }
 
 func (f *gentleFile) Write(p []byte) (int, error) {
 	if time.Since(f.since) > turn {
-		yield.Now()
+		if f.compaction && !f.fs.behind.Load() {
+			yield.WhileBusy(leisure)
+		} else {
+			yield.Now()
+		}
 		f.since = time.Now()
 	}
 	n, err := f.File.Write(p)

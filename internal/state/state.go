@@ -43,6 +43,7 @@ type Store struct {
 
 	views   borrowed[*View]
 	readers borrowed[*Reader]
+	behind  atomic.Bool // with compactions, at the last Survey
 	flushed atomic.Bool // since the last recall
 }
 
@@ -56,7 +57,8 @@ func Open(cfg Config) (*Store, error) {
 	if err := errors.Join(cfg.FS.RemoveAll(cfg.StagingDir), cfg.FS.MkdirAll(cfg.StagingDir, 0o750)); err != nil {
 		return nil, err
 	}
-	s := &Store{cfg: cfg, options: newOptions(cfg)}
+	s := &Store{cfg: cfg}
+	s.options = newOptions(cfg, &s.behind)
 	s.options.EventListener.FlushEnd = func(pebble.FlushInfo) { s.flushed.Store(true) }
 	db, err := pebble.Open(cfg.Dir, s.options)
 	if err != nil {
@@ -89,10 +91,10 @@ func checkSequence(db *pebble.DB) error {
 	return nil
 }
 
-func newOptions(cfg Config) *pebble.Options {
+func newOptions(cfg Config, behind *atomic.Bool) *pebble.Options {
 	memtable := min(max(cfg.MemoryBytes/8, 256<<10), 64<<20)
 	o := &pebble.Options{
-		FS:                          gentleFS{cfg.FS},
+		FS:                          gentleFS{cfg.FS, behind},
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatNewest,
 		CacheSize:                   cfg.MemoryBytes,
@@ -160,8 +162,14 @@ func (l logger) Fatalf(format string, args ...any) {
 // Flush makes every batch committed so far durable.
 func (s *Store) Flush() error { return s.db.Flush() }
 
-// Bytes is the store's size on disk.
-func (s *Store) Bytes() int64 { return int64(s.db.Metrics().DiskSpaceUsage()) }
+// Survey returns the store's size on disk. It must be called every second or so,
+// because it also has compactions hurry when reads have too many layers to search.
+func (s *Store) Survey() (bytes int64) {
+	const manyLayers = 12
+	m := s.db.Metrics()
+	s.behind.Store(m.Levels[0].Sublevels > manyLayers)
+	return int64(m.DiskSpaceUsage())
+}
 
 // Close closes the store without flushing it.
 func (s *Store) Close() error {
