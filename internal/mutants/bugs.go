@@ -45,6 +45,12 @@ var bugs = []bug{
 		before("replica/ready.go", "if len(entries) > 0 || voted {",
 			"if waiter != nil && !voted { defer waiter.Synced(); waiter = raftlog.WaiterFunc(func() {}) }"),
 	}},
+	{name: "coasting-commits-alone", edits: []edit{
+		{"replica/coast.go", "if have < r.desc.Majority() {", "if have == 0 {"},
+	}},
+	{name: "dozing-takes-any-term", edits: []edit{
+		{"replica/doze.go", "if m.From != r.leader || in.GetTerm() != r.log.Term {", "if false {"},
+	}},
 	{name: "early-vote", edits: []edit{
 		{"replica/ready.go", "candidacy = append(candidacy, m)", "r.host.Send(r.wrap(m))"},
 	}},

@@ -96,7 +96,7 @@ func (r *Replica) commitCoasted() {
 }
 
 // tell has raft propose as many blank entries as we have coasted, and hear who has them.
-// What it then wants written and sent has been, with the real data, so that is dropped.
+// The appends that it then wants made have been, with the real data, so they are dropped.
 func (r *Replica) tell() {
 	last := r.log.Last()
 	told, blanks := last.Index-r.untold, slices.Repeat([]*pb.Entry{{}}, int(r.untold))
@@ -104,7 +104,11 @@ func (r *Replica) tell() {
 		panic(r.desc.String() + ": raft has ceased to lead while we coasted: " + err.Error())
 	}
 	r.coaster = coaster{}
-	r.raft.Ready()
+	for _, m := range r.raft.Ready().Messages {
+		if m.GetType() == pb.MsgSnap { // raft would not ask twice
+			r.sendSnapshot(keyspace.ReplicaID(m.GetTo()))
+		}
+	}
 	r.step(&pb.Message{Type: pb.MsgStorageAppendResp.Enum(), From: new(raft.LocalAppendThread), Index: &last.Index, LogTerm: &last.Term})
 
 	r.tellOfAcknowledgement(r.self, r.synced)
