@@ -115,6 +115,9 @@ func (s *stream) receive(in *larchpb.Frame, calls []*command.Call) ([]*command.C
 	reading, now := time.Duration(in.GetClusterTimeNs()), s.client.runtime.Now()
 	s.client.follower.Observe(reading)
 	s.heard.Store(true)
+	if in.GetBusy() {
+		s.client.beat.Spare()
+	}
 	s.mu.Lock()
 	calls, err := s.ledger.Settle(in.GetEntries(), calls)
 	s.window.reach(now, s.ledger.Reached())

@@ -1486,9 +1486,11 @@ type Frame struct {
 	// From the node: its reading of the clock by which writes are dated.
 	ClusterTimeNs int64 `protobuf:"varint,2,opt,name=cluster_time_ns,json=clusterTimeNs,proto3" json:"cluster_time_ns,omitempty"`
 	// From the client: how to read the dates of these requests. See package internal/dateline.
-	SentNs        int64 `protobuf:"varint,3,opt,name=sent_ns,json=sentNs,proto3" json:"sent_ns,omitempty"`
-	LeastNs       int64 `protobuf:"varint,4,opt,name=least_ns,json=leastNs,proto3" json:"least_ns,omitempty"`
-	HeardNs       int64 `protobuf:"varint,5,opt,name=heard_ns,json=heardNs,proto3" json:"heard_ns,omitempty"`
+	SentNs  int64 `protobuf:"varint,3,opt,name=sent_ns,json=sentNs,proto3" json:"sent_ns,omitempty"`
+	LeastNs int64 `protobuf:"varint,4,opt,name=least_ns,json=leastNs,proto3" json:"least_ns,omitempty"`
+	HeardNs int64 `protobuf:"varint,5,opt,name=heard_ns,json=heardNs,proto3" json:"heard_ns,omitempty"`
+	// From the node: it is busy, and would like fewer and fuller frames.
+	Busy          bool `protobuf:"varint,6,opt,name=busy,proto3" json:"busy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1556,6 +1558,13 @@ func (x *Frame) GetHeardNs() int64 {
 		return x.HeardNs
 	}
 	return 0
+}
+
+func (x *Frame) GetBusy() bool {
+	if x != nil {
+		return x.Busy
+	}
+	return false
 }
 
 var File_larch_proto protoreflect.FileDescriptor
@@ -1654,13 +1663,14 @@ const file_larch_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\fR\x03end\x12\x16\n" +
-	"\x06voters\x18\x05 \x03(\rR\x06voters\"\x98\x01\n" +
+	"\x06voters\x18\x05 \x03(\rR\x06voters\"\xac\x01\n" +
 	"\x05Frame\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\fR\aentries\x12&\n" +
 	"\x0fcluster_time_ns\x18\x02 \x01(\x03R\rclusterTimeNs\x12\x17\n" +
 	"\asent_ns\x18\x03 \x01(\x03R\x06sentNs\x12\x19\n" +
 	"\bleast_ns\x18\x04 \x01(\x03R\aleastNs\x12\x19\n" +
-	"\bheard_ns\x18\x05 \x01(\x03R\aheardNs2\xda\x06\n" +
+	"\bheard_ns\x18\x05 \x01(\x03R\aheardNs\x12\x12\n" +
+	"\x04busy\x18\x06 \x01(\bR\x04busy2\xda\x06\n" +
 	"\x05Larch\x121\n" +
 	"\bStockGet\x12\x14.larch.v1.KeyRequest\x1a\x0f.larch.v1.Stock\x12A\n" +
 	"\bStockAdd\x12\x19.larch.v1.StockAddRequest\x1a\x1a.larch.v1.StockAddResponse\x125\n" +

@@ -34,10 +34,11 @@ type benchCmd struct {
 	From       float64       `group:"Traffic" help:"The first rate of a search." default:"50000"`
 	Probe      time.Duration `group:"Traffic" help:"Length of a search's short trials." default:"5s"`
 
-	Via         string `group:"Generator" help:"The Go client, or the Redis port with or without pipelining: ${enum}." enum:"client,redis,redis-unpipelined" default:"client"`
-	Connections int    `group:"Generator" help:"Connections to the Redis ports. The default is 16 a node, or 2,000 in all unpipelined."`
-	Lanes       int    `group:"Generator" help:"Goroutines that make and check traffic. The default is one for two cores."`
-	Quiet       bool   `group:"Generator" help:"Print no line for each second."`
+	Via         string        `group:"Generator" help:"The Go client, or the Redis port with or without pipelining: ${enum}." enum:"client,redis,redis-unpipelined" default:"client"`
+	Connections int           `group:"Generator" help:"Connections to the Redis ports. The default is 16 a node, or 2,000 in all unpipelined."`
+	Lanes       int           `group:"Generator" help:"Goroutines that make and check traffic. The default is one for two cores."`
+	Tick        time.Duration `group:"Generator" help:"How long due commands may gather, which counts as latency. By default it grows with the rate, from 100us to 1ms."`
+	Quiet       bool          `group:"Generator" help:"Print no line for each second."`
 
 	Shard   int      `group:"Several machines" help:"This machine's number, from 0."`
 	Shards  int      `group:"Several machines" help:"How many machines share the load. Rates are for all of them together." default:"1"`
@@ -87,7 +88,7 @@ func (c *benchCmd) Run(ctx context.Context) error {
 	b, err := bench.New(to, bench.Config{
 		Catalogue: bench.Catalogue{Name: c.Catalogue, Keys: c.Keys},
 		Profile:   bench.Profile(c.Profile), SalePeriod: c.SalePeriod,
-		Shard: c.Shard, Shards: c.Shards, Lanes: c.Lanes, LoadOnly: c.LoadOnly, IDWindow: c.IDWindow,
+		Shard: c.Shard, Shards: c.Shards, Lanes: c.Lanes, Tick: c.Tick, LoadOnly: c.LoadOnly, IDWindow: c.IDWindow,
 		Meter: cluster.meter, Watcher: bench.Printer{To: os.Stderr, Brief: c.Quiet},
 	})
 	if err != nil {

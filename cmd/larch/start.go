@@ -106,6 +106,7 @@ func tune(cfg *node.Config, settings map[string]string) error {
 		"save-bytes":             &cfg.Host.SaveBytes,
 		"save-period":            &cfg.Host.SavePeriod,
 		"write-gap":              &cfg.Host.WriteGap,
+		"busy-pressure":          &cfg.BusyPressure,
 		"flush-period":           &cfg.Host.FlushPeriod,
 		"snapshot-chunk-bytes":   &cfg.Host.SnapshotChunkBytes,
 		"snapshot-bytes-per-sec": &cfg.Host.SnapshotBytesPerSec,

@@ -53,6 +53,8 @@ type Config struct {
 	Shard, Shards int
 	// Lanes is the number of goroutines that make and check traffic.
 	Lanes int
+	// Tick is the least time between a lane's sendings. Zero has it grow with the rate.
+	Tick time.Duration
 	// LoadOnly promises that no traffic will follow the load, so lanes need no keys in every range.
 	LoadOnly bool
 	// IDWindow is how long the target remembers an id; nothing is sent again

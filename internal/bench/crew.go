@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -50,7 +51,7 @@ func formCrews(lanes []*lane, s *schedule, rec *recorder) []crew {
 // offer sends the crew's share of a trial, and waits for the answers.
 func (c crew) offer(ctx context.Context) {
 	first := c.pacers[0].lane
-	tick := max(minTick, time.Duration(min(1, c.rate/maxTickRate)*float64(maxTick)))
+	tick := cmp.Or(first.cfg.Tick, max(minTick, time.Duration(min(1, c.rate/maxTickRate)*float64(maxTick))))
 	for busy := true; busy && ctx.Err() == nil; {
 		busy = false
 		wake := clock() + retryDelay/4

@@ -34,7 +34,7 @@ var layers = []string{
 	"liveness",
 	"command observe peer",
 	"keyspace",
-	"hugepages pace sched wire",
+	"hugepages nonblock pace sched wire",
 	"yield",
 }
 

@@ -12,7 +12,7 @@ const (
 	// gapPerWrite is how long the gate stays shut for each write a second that a core is offered.
 	gapPerWrite = 300 * time.Nanosecond
 	// minGap is the shortest wait that a timer can keep to.
-	minGap = 500 * time.Microsecond
+	minGap = time.Millisecond
 	// ratePeriod is the time over which the gate measures the rate.
 	ratePeriod = 50 * time.Millisecond
 )

@@ -25,6 +25,7 @@ type Config struct {
 	Host         multiraft.Tuning // with the node's cores and memory
 	Steward      steward.Tuning
 	SegmentBytes int64  // of the log; zero for the default
+	BusyPressure int    // see pace.New; zero for the default
 	MarksDir     string // see store.MachineMarks
 
 	Version string

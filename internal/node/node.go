@@ -48,6 +48,7 @@ const (
 type node struct {
 	cfg     Config
 	runtime *sched.System
+	beat    *pace.Beat
 	metrics *metrics
 	engine  *engine.Engine
 	limits  connectionLimits
@@ -82,6 +83,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := n.listen(); err != nil {
 		return err
 	}
+	n.beat = pace.New(cmp.Or(cfg.BusyPressure, pace.NodePressure(cfg.Host.Cores)))
 	n.redis = resp.New(resp.Config{
 		Gate: n.gate, TLS: n.doorTLS, Logger: cfg.Logger, Version: cfg.Version,
 		MaxConnections: n.limits.redis, MemoryBytes: min(max(cfg.Host.MemoryBytes/8, minRedisBytes), resp.DefaultMemoryBytes),
@@ -133,13 +135,13 @@ func (n *node) open() (err error) {
 		Config: store.Config{
 			FS: n.failpoints.disk(vfs.Default), Dir: cfg.Dir, Marks: store.MachineMarks(cfg.MarksDir),
 			Runtime: n.runtime, Observer: n.failpoints.observer(n.metrics), Logger: cfg.Logger, Fatal: n.fatal,
-			MemoryBytes: cfg.Host.MemoryBytes, SegmentBytes: cfg.SegmentBytes,
+			MemoryBytes: cfg.Host.MemoryBytes, SegmentBytes: cfg.SegmentBytes, Calm: func() bool { return !n.beat.Busy() },
 		},
 		Addr: cfg.Advertise, Zone: cfg.Zone, Host: cfg.Host, Steward: cfg.Steward, Mux: mux,
 		Connect: func(self store.Identity, address func(keyspace.NodeID) string) peer.Network {
 			n.network = transport.New(transport.Config{
 				Cluster: self.Cluster, Node: self.Node, Advertise: cfg.Advertise, Address: address,
-				Mux: mux, Logger: cfg.Logger, Beat: pace.New(pace.DefaultPeriod), TLS: n.peerTLS,
+				Mux: mux, Logger: cfg.Logger, Beat: n.beat, TLS: n.peerTLS,
 			})
 			return n.network
 		},
@@ -165,7 +167,7 @@ func (n *node) becomeMember(m *engine.Member) {
 	// The Redis port need not be sure, since it asks its connection afterwards.
 	n.redis.Open(resp.Node{Submitter: m.Router, Date: func() time.Duration { born, _ := date(); return born }})
 	n.metrics.registry.MustRegister(gauges{n, m})
-	n.door.Store(&rpc.Node{Host: m.Host, Router: m.Router, Directory: m.Directory.Cache, Desk: m.Desk, Date: date})
+	n.door.Store(&rpc.Node{Host: m.Host, Beat: n.beat, Router: m.Router, Directory: m.Directory.Cache, Desk: m.Desk, Date: date})
 	n.cfg.Logger.Info("member of a cluster", "cluster", fmt.Sprintf("%x", m.Cluster), "node", m.Node)
 }
 

@@ -3,9 +3,9 @@
 // A system call, and the wake-ups that it causes at both ends, cost far more
 // than a message. So a busy process writes on a beat that all its connections
 // share: one timer serves them all, and each write carries what has gathered.
-// A quiet process writes at once. So does one whose few callers each wait for
-// their last answer, since no company can come: beats that gather little are
-// followed by ever longer spells without them.
+// Any other writes at once; gauge says which is which. So does a busy one whose few
+// callers each wait for their last answer, since no company can come: beats that
+// gather little are followed by ever longer spells without them.
 //
 // No message is held for more than a period, and the runtime's lateness.
 package pace
@@ -17,8 +17,12 @@ import (
 )
 
 const (
-	// DefaultPeriod is chosen in journal/send-policy.md.
-	DefaultPeriod = time.Millisecond
+	// Period and the limits of pressure are chosen in journal/send-policy.md.
+	Period = time.Millisecond
+	// A node's limit is for each of its cores, up to nodeCores. More would not make a connection any faster.
+	corePressure, nodeCores = 40_000, 4
+	// ClientPressure is a client's limit. It also keeps to the beat while a node says that it is busy.
+	ClientPressure = 250_000
 
 	// worthwhile is how many messages a beat must gather: more than one command makes at a time.
 	worthwhile = 5
@@ -26,40 +30,55 @@ const (
 	maxSpell = 63
 )
 
+// NodePressure is the limit for a node with so many cores.
+func NodePressure(cores int) int { return corePressure * min(cores, nodeCores) }
+
 // Beat is shared by the connections of a process. A nil Beat holds nothing back.
 type Beat struct {
-	period time.Duration
-	now    func() time.Duration
-	after  func(time.Duration) // calls strike
+	now   func() time.Duration
+	after func(time.Duration) // calls strike
 
-	mu        sync.Mutex
-	waiting   []*Alarm      // if there are any, the timer is running
-	busyUntil time.Duration // a period after the last write
-	spell     time.Duration // the length of the last spell, in periods
-	spellEnds time.Duration
+	mu         sync.Mutex
+	gauge      gauge
+	askedUntil time.Duration // somebody else is busy
+	waiting    []*Alarm      // if there are any, the timer is running
+	nextBeat   time.Duration // a period after the last write
+	spell      time.Duration // the length of the last spell, in periods
+	spellEnds  time.Duration
 }
 
-// New returns a Beat. In an otherwise idle process Go rounds a wait up to a whole millisecond.
-func New(period time.Duration) *Beat {
+// New returns the Beat of a process that is busy from a certain pressure on; see gauge.
+func New(pressure int) *Beat {
 	start := time.Now()
-	b := &Beat{period: period, now: func() time.Duration { return time.Since(start) }}
+	b := &Beat{gauge: gauge{limit: float64(pressure)}, now: func() time.Duration { return time.Since(start) }}
 	timer := time.AfterFunc(time.Hour, b.strike)
 	timer.Stop()
 	b.after = func(d time.Duration) { timer.Reset(d) }
 	return b
 }
 
+// Busy reports whether the process should trade latency for CPU.
+func (b *Beat) Busy() bool { return b != nil && b.gauge.busy.Load() }
+
+// Spare has the process keep to the beat for a while, for the sake of one that it writes to.
+func (b *Beat) Spare() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.askedUntil = b.now() + gaugePeriod
+}
+
 // hold keeps an alarm for the next beat, or reports that it should ring now.
 func (b *Beat) hold(a *Alarm) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	now := b.now()
+	b.gauge.count(&a.tally, now)
 	if len(b.waiting) == 0 {
-		now := b.now()
-		if now >= b.busyUntil || now < b.spellEnds {
-			b.busyUntil = now + b.period
+		if calm := !b.Busy() && now >= b.askedUntil; calm || now >= b.nextBeat || now < b.spellEnds {
+			b.nextBeat = now + Period
 			return false
 		}
-		b.after(b.busyUntil - now)
+		b.after(b.nextBeat - now)
 	}
 	b.waiting = append(b.waiting, a)
 	return true
@@ -75,11 +94,11 @@ func (b *Beat) strike() {
 	}
 	clear(b.waiting)
 	now := b.now()
-	b.waiting, b.busyUntil = b.waiting[:0], now+b.period
+	b.waiting, b.nextBeat = b.waiting[:0], now+Period
 	if gathered >= worthwhile {
 		b.spell = 0
 	} else {
-		b.spellEnds, b.spell = now+b.spell*b.period, min(2*b.spell+1, maxSpell)
+		b.spellEnds, b.spell = now+b.spell*Period, min(2*b.spell+1, maxSpell)
 	}
 }
 
@@ -88,6 +107,7 @@ type Alarm struct {
 	C      chan struct{} // the queue is due to be written
 	beat   *Beat
 	queued atomic.Int64
+	tally  tally // under the Beat's lock
 }
 
 // NewAlarm returns an Alarm for an empty queue.
@@ -101,7 +121,11 @@ func (a *Alarm) Queued(n int) {
 }
 
 // Taken notes that the queue has been emptied.
-func (a *Alarm) Taken() { a.queued.Store(0) }
+func (a *Alarm) Taken() {
+	if n := a.queued.Swap(0); a.beat != nil {
+		a.beat.gauge.messages.Add(n)
+	}
+}
 
 // Ring wakes the writer now.
 func (a *Alarm) Ring() {

@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/larchkv/larch/internal/nonblock"
 )
 
 // ErrPaused is what reading from a connection returns once it has lived through a pause.
@@ -157,7 +159,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 		case l.pauses.Load() != l.drained:
 			c.Close()
 		default:
-			return &conn{Conn: c, from: l, pauses: l.drained}, nil
+			return &conn{Conn: nonblock.Wrap(c), from: l, pauses: l.drained}, nil
 		}
 	}
 }

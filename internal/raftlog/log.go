@@ -36,7 +36,9 @@ type Config struct {
 	SegmentBytes int64
 	// SyncGap is the least time from the start of one sync to the next. A sync
 	// costs as much CPU as dozens of writes, so a busy log lets them gather.
-	SyncGap  time.Duration
+	SyncGap time.Duration
+	// Calm, if set, says when the node has the CPU to do without the gap.
+	Calm     func() bool
 	Runtime  sched.Runtime
 	Observer observe.Observer
 	// Fatal is told of a failed write or sync, after which no Waiter is ever called.
@@ -191,7 +193,7 @@ func (l *Log) drain() {
 		return
 	}
 	now := l.cfg.Runtime.Now()
-	if early := l.lastSync + l.cfg.SyncGap - now; early > 0 {
+	if early := l.lastSync + l.cfg.SyncGap - now; early > 0 && (l.cfg.Calm == nil || !l.cfg.Calm()) {
 		l.cfg.Runtime.After(early, l.writer.Wake)
 		return
 	}

@@ -163,7 +163,7 @@ func (st *stream) account() {
 
 // send returns while gRPC still has the frame, so a large one is charged to the connection.
 func (st *stream) send(entries []byte) error {
-	out := &larchpb.Frame{Entries: entries, ClusterTimeNs: int64(st.Desk.Clock.Now())}
+	out := &larchpb.Frame{Entries: entries, ClusterTimeNs: int64(st.Desk.Clock.Now()), Busy: st.Beat.Busy()}
 	if len(entries) < meteredBytes {
 		return st.grpc.Send(out)
 	}

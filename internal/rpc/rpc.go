@@ -20,6 +20,7 @@ import (
 	"github.com/larchkv/larch/internal/dateline"
 	"github.com/larchkv/larch/internal/directory"
 	"github.com/larchkv/larch/internal/frame"
+	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/route"
 	larchpb "github.com/larchkv/larch/proto"
 )
@@ -40,6 +41,7 @@ const (
 // Node is the parts of a member of a cluster that the door leads to.
 type Node struct {
 	Host      command.Submitter
+	Beat      *pace.Beat
 	Router    *route.Router
 	Directory *directory.Cache
 	Desk      dateline.Desk

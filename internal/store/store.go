@@ -44,6 +44,7 @@ type Config struct {
 
 	MemoryBytes  int64 // the node's whole budget, of which Pebble gets a quarter
 	SegmentBytes int64
+	Calm         func() bool // see raftlog.Config
 	TunePebble   func(*pebble.Options)
 }
 
@@ -183,7 +184,7 @@ func (s *Store) closeState() error {
 func (s *Store) openLog() (damaged bool, err error) {
 	cfg := raftlog.Config{
 		FS: s.cfg.FS, Dir: s.path(logDir), Salt: s.label.Store.Disk, SegmentBytes: s.cfg.SegmentBytes,
-		SyncGap: syncGap, Runtime: s.cfg.Runtime, Observer: s.cfg.Observer, Fatal: s.Fail,
+		SyncGap: syncGap, Calm: s.cfg.Calm, Runtime: s.cfg.Runtime, Observer: s.cfg.Observer, Fatal: s.Fail,
 	}
 	if s.Log, s.Logs, err = raftlog.Open(cfg); !errors.Is(err, raftlog.ErrDamaged) {
 		return false, err

@@ -3,6 +3,7 @@ package transport
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -20,21 +21,21 @@ import (
 // CPU covers both ends and the pacing of arrivals.
 func BenchmarkEcho(b *testing.B) {
 	for _, load := range []struct{ rate, peers int }{{0, 1}, {20_000, 8}, {100_000, 2}} {
-		for _, period := range []time.Duration{0, time.Millisecond, 2 * time.Millisecond} {
-			b.Run(fmt.Sprintf("rate=%d/peers=%d/period=%v", load.rate, load.peers, period), func(b *testing.B) {
-				benchmarkEcho(b, load.rate, load.peers, period)
+		for _, pressure := range []int{0, math.MaxInt} {
+			b.Run(fmt.Sprintf("rate=%d/peers=%d/beat=%v", load.rate, load.peers, pressure == 0), func(b *testing.B) {
+				benchmarkEcho(b, load.rate, load.peers, pressure)
 			})
 		}
 	}
 }
 
-func benchmarkEcho(b *testing.B, rate, peers int, period time.Duration) {
+func benchmarkEcho(b *testing.B, rate, peers, pressure int) {
 	start := time.Now()
 	var mu sync.Mutex
 	var answered sync.WaitGroup
 	took := make([]time.Duration, 0, b.N)
 	asker := startNode(b, 100, func(c *Config) {
-		c.Beat = pace.New(period)
+		c.Beat = pace.New(pressure)
 		c.Mux.Handle(peer.Replica, func(_ keyspace.NodeID, message []byte) error {
 			mu.Lock()
 			defer mu.Unlock()
@@ -46,7 +47,7 @@ func benchmarkEcho(b *testing.B, rate, peers int, period time.Duration) {
 	for id := range keyspace.NodeID(peers) {
 		var n *testNode
 		n = startNode(b, id+1, func(c *Config) {
-			c.Beat = pace.New(period)
+			c.Beat = pace.New(pressure)
 			c.Mux.Handle(peer.Replica, func(from keyspace.NodeID, message []byte) error {
 				n.Send(from, peer.Replica, message)
 				return nil

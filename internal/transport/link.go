@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larchkv/larch/internal/nonblock"
 	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/peer"
 )
@@ -151,7 +152,7 @@ func (l *link) dial() (*session, error) {
 	s := &session{}
 	s.ctx, s.end = context.WithCancelCause(n.ctx)
 	context.AfterFunc(s.ctx, func() { abort(raw) })
-	if s.conn, err = n.greet(raw, l.to.id, address); err != nil {
+	if s.conn, err = n.greet(nonblock.Wrap(raw), l.to.id, address); err != nil {
 		s.end(err)
 		return nil, err
 	}
