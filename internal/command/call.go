@@ -20,10 +20,10 @@ type Token struct{ Sender, Serial uint64 }
 
 // Request is commands on one key that take effect together and in order.
 //
-// Most requests hold one command. If a longer one has writes, it begins with one.
-// A repeat finds the answers remembered up to the last write, so the reads before
-// that must be Brief; those after it are answered afresh, from a state that follows
-// the writes. Scan, Holds, StockLoad and system commands travel alone.
+// Most requests hold one command. A repeat of a longer one finds the answers remembered
+// up to its last write, so the reads before that must be Brief; those after it are
+// answered afresh, from a state that follows the writes.
+// Scan, Holds, StockLoad and system commands travel alone.
 type Request struct {
 	Key      string
 	Commands []Command
@@ -40,7 +40,14 @@ type Request struct {
 }
 
 // Writes reports whether q goes through the log.
-func (q *Request) Writes() bool { return q.Commands[0].Op.Writes() }
+func (q *Request) Writes() bool {
+	for i := range q.Commands {
+		if q.Commands[i].Op.Writes() {
+			return true
+		}
+	}
+	return false
+}
 
 // System reports whether q addresses the directory range.
 func (q *Request) System() bool { return q.Commands[0].Op.System() }
@@ -61,7 +68,7 @@ func (q *Request) Validate() error {
 	if len(q.Commands) == 0 || len(q.Commands) > MaxCommands || q.Size() > MaxRequestBytes {
 		return fmt.Errorf("a request must hold 1 to %d commands, of at most %d bytes in all", MaxCommands, MaxRequestBytes)
 	}
-	writable := q.Writes()
+	writable := true
 	for i := range q.Commands {
 		c := &q.Commands[i]
 		if err := c.Validate(q.Key); err != nil {
@@ -71,7 +78,7 @@ func (q *Request) Validate() error {
 			return errors.New("a scan, a listing of holds or a load needs a request of its own")
 		}
 		if c.Op.Writes() && !writable {
-			return errors.New("a request that writes must begin with a write, and have any get after its last")
+			return errors.New("a request that writes must have any get after its last write")
 		}
 		writable = writable && (c.Op.Writes() || c.Op.Brief())
 	}

@@ -174,7 +174,7 @@ func (p *pipeline) redispatch(calls []*command.Call) []*command.Call {
 func (l *lane) pack() {
 	clear(l.Commands)
 	l.Request = command.Request{Key: l.Key, Commands: l.Commands[:0], Born: l.head.task.born}
-	writable, reads, bytes := l.head.command.Op.Writes(), 0, 0 // reads is where those since the last write start
+	writable, reads, bytes := true, 0, 0 // reads is where those since the last write start
 	for part := l.head; part != nil && len(l.Commands) < command.MaxCommands; part = part.next {
 		op := part.command.Op
 		if op.Writes() {

@@ -127,3 +127,22 @@ func TestRunsStayWithinARequestsLimits(t *testing.T) {
 	}
 	c.script(lines...)
 }
+
+func TestABriefReadSharesTheRequestOfALaterWrite(t *testing.T) {
+	f := new(fake)
+	held := f.hold(func(*command.Call) bool { return true })
+	c := serve(t, f, Config{}).dial(t)
+	c.send("INCR k")
+	first := next(t, held)
+	c.send("EXISTS k", "DEL k", "EXISTS k", "INCR marker")
+	f.finish(next(t, held))
+	f.finish(first)
+	call := next(t, held)
+	if want := []command.Op{command.Exists, command.Del, command.Exists}; fmt.Sprint(ops(call)) != fmt.Sprint(want) {
+		t.Fatalf("the request holds %v, want %v", ops(call), want)
+	}
+	call.Finish(command.Unknown)
+	c.expect("1", "-TRYAGAIN", "-UNKNOWN", "-TRYAGAIN", "1")
+	next(t, held) // the write is still in doubt
+	c.script("INCR k => -TRYAGAIN")
+}

@@ -29,15 +29,16 @@ func (w *Workload) draw(k *key) []command.Command {
 	return []command.Command{w.write(k)}
 }
 
-// mix makes up two writes with a read between them, as the Redis port does of a pipeline.
+// mix makes up two writes with a read between them, and perhaps one before or after, as the Redis port does of a pipeline.
 // On a retry such a read is answered from the request's receipt, and one after the last write afresh.
 func (w *Workload) mix(k *key) []command.Command {
 	between := k.read()
 	if !between.Op.Brief() {
 		between.Op = command.Exists
 	}
-	commands := []command.Command{w.write(k), between, w.write(k), k.read()}
-	return commands[:3+w.c.IntN(2)]
+	commands := []command.Command{between, w.write(k), between, w.write(k), k.read()}
+	shape := w.c.IntN(4)
+	return commands[shape/2 : 4+shape%2]
 }
 
 func (k *key) read() command.Command {

@@ -187,7 +187,7 @@ func (r *request) Answer(*command.Call) {
 
 // repeatable reports whether the request has ids of its own, which are surely still remembered.
 func (r *request) repeatable() bool {
-	return !r.Commands[0].Op.Plain() && r.w.c.Now()-r.first < r.w.c.Config.Host.IDWindow/2
+	return r.keys[0].stock && r.w.c.Now()-r.first < r.w.c.Config.Host.IDWindow/2
 }
 
 func (r *request) record() {
