@@ -20,7 +20,7 @@ const (
 	// Period and the limits of pressure are chosen in journal/send-policy.md.
 	Period = time.Millisecond
 	// A node's limit is for each of its cores, up to nodeCores. More would not make a connection any faster.
-	corePressure, nodeCores = 40_000, 4
+	corePressure, nodeCores = 32_000, 4
 	// ClientPressure is a client's limit. It also keeps to the beat while a node says that it is busy.
 	ClientPressure = 250_000
 
