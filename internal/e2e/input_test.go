@@ -120,8 +120,11 @@ func TestNodesWaitForInit(t *testing.T) {
 	conn, err := net.Dial("tcp", n.Resp)
 	must(t, err)
 	defer conn.Close()
-	if reply, _ := io.ReadAll(conn); !strings.HasPrefix(string(reply), "-TRYAGAIN") {
-		t.Errorf("before init, the Redis port says %q", reply)
+	io.WriteString(conn, "GET a\r\nGET b\r\n")
+	conn.(*net.TCPConn).CloseWrite()
+	replies, _ := io.ReadAll(conn)
+	if lines := strings.Split(string(replies), "\r\n"); len(lines) != 3 || lines[0] != lines[1] || !strings.HasPrefix(lines[0], "-TRYAGAIN") {
+		t.Errorf("before init, the Redis port answers two commands with %q", replies)
 	}
 	larch(t, "", "init", "--addr", addrs, "--replicas", "2").fails("1, 3 or 5")
 
