@@ -37,9 +37,11 @@ times the mean at 120 nodes, and fifty times at 1,000, and nothing can close tha
 other range, so a range whose measured rate flickered was worth sending away at one reading and worth taking back at the
 next. A new leader began measuring from nothing, which made the flicker as large as it could be.
 
-- Only a range with a fiftieth of a node's traffic is copied for the sake of traffic. The rest is left to leaderships, which are cheap.
+- Only a range with a fortieth of a node's traffic is copied for the sake of traffic. The rest is left to leaderships, which are cheap.
 - No leadership goes to a node that already serves a quarter more, and a transfer must do good even if the range's rate
   is off by its square root. An heir starts from the rate that the last leader measured.
+- Rates are weighed against the median neighbour. With the mean, a hot key's neighbours valued them less than the others did,
+  and in the model one or two leaderships a round went to and fro for ever.
 - Other ranges are copied only for a node that is a tenth off its share. That is a band in which nothing moves, whatever the sums say.
 - Bytes count in full only from 4 GiB a node. Below that, the ids of one hot key outweighed everything else.
 - Only a leader with 15% more than its share asks strangers for their loads in every round. Each one asked is two connections for 30 s,

@@ -25,8 +25,9 @@ var (
 // One hot key makes a gap that nothing can close. In the sum of squares that gap would
 // magnify every flicker in the rate of every other range, and keep them all on the move.
 const (
-	// heavyShare is the part of a mean leader's rate from which a range is worth copying for its traffic.
-	heavyShare = 1.0 / 50
+	// heavyShare is the part of a mean leader's rate, and of the excess that is to be relieved,
+	// from which a range is worth copying for its traffic.
+	heavyShare = 1.0 / 40
 	// maxUphill is how much more, in means, a node may serve than the one that it takes a leadership from.
 	maxUphill = 0.25
 )
@@ -57,6 +58,7 @@ type Party struct {
 type Balancer struct {
 	*View
 	heldUnit, ledUnit Weight
+	meanRate          float64   // that a node serves
 	open              []Copyset // whose nodes are all known to accept replicas
 	thrifty           bool      // it makes no move of more than one copy
 }
@@ -64,12 +66,12 @@ type Balancer struct {
 // NewBalancer starts a round.
 func NewBalancer(v *View) *Balancer {
 	b := &Balancer{View: v}
-	serving := 0.0
+	var rates []float64
 	for _, id := range slices.Sorted(maps.Keys(v.Nodes)) {
 		if !v.accepts(id) {
 			continue
 		}
-		serving++
+		rates = append(rates, v.Nodes[id].Led[Rate])
 		b.heldUnit, b.ledUnit = b.heldUnit.Plus(1, v.Nodes[id].Held), b.ledUnit.Plus(1, v.Nodes[id].Led)
 		for _, set := range v.Of(id) {
 			if set[0] == id && !slices.ContainsFunc(set, func(id keyspace.NodeID) bool { return !v.accepts(id) }) {
@@ -77,9 +79,15 @@ func NewBalancer(v *View) *Balancer {
 			}
 		}
 	}
+	serving := float64(max(len(rates), 1))
 	for i, least := range leastUnit {
-		b.heldUnit[i] = max(b.heldUnit[i]/max(serving, 1), least)
-		b.ledUnit[i] = max(b.ledUnit[i]/max(serving, 1), least)
+		b.heldUnit[i] = max(b.heldUnit[i]/serving, least)
+		b.ledUnit[i] = max(b.ledUnit[i]/serving, least)
+	}
+	// Two leaders must weigh rates alike, or each will undo the other's transfers. By the mean, a hot key's neighbours would not.
+	if b.meanRate = b.ledUnit[Rate]; len(rates) > 0 {
+		slices.Sort(rates)
+		b.ledUnit[Rate] = max(rates[len(rates)/2], leastUnit[Rate])
 	}
 	return b
 }
@@ -94,18 +102,18 @@ func gain(w Weight, times float64, gap, unit, friction Weight) (sum float64) {
 
 // moveGain is the gain of a move for each copy that it takes, or zero if it is uncalled for.
 func (b *Balancer) moveGain(w Weight, parties []Party) float64 {
-	if w[Rate] < heavyShare*b.ledUnit[Rate] {
-		if w[Rate] = 0; !b.calledFor(parties) {
-			return 0
-		}
-	}
 	var gap Weight
-	copies := 0.0
+	copies, busiest := 0.0, 0.0
 	for _, p := range parties {
 		if p.Takes {
 			gap, copies = gap.Plus(-1, p.Held), copies+1
 		} else {
-			gap = gap.Plus(1, p.Held)
+			gap, busiest = gap.Plus(1, p.Held), max(busiest, p.Held[Rate])
+		}
+	}
+	if w[Rate] < heavyShare*max(b.ledUnit[Rate], busiest-b.heldUnit[Rate]) {
+		if w[Rate] = 0; !b.calledFor(parties) {
+			return 0
 		}
 	}
 	return gain(w, copies, gap, b.heldUnit, moveFriction) / max(copies, 1)
@@ -148,8 +156,10 @@ func (b *Balancer) WorthMoving(w Weight, parties []Party) bool { return b.moveGa
 // WorthTransferring reports whether a range should go to a leader that leads gap less than its own.
 func (b *Balancer) WorthTransferring(w Weight, gap Weight) bool { return b.transferGain(w, gap) > 0 }
 
-// Overfull reports whether this node has so many replicas that it should look beyond its neighbours for room.
-func (v *View) Overfull() bool { return v.Nodes[v.Self].Held[Count] > highWater*v.share(v.Self)+1 }
+// Surplus counts the replicas for which this node should look beyond its neighbours for room.
+func (v *View) Surplus() int {
+	return max(0, int(v.Nodes[v.Self].Held[Count]-highWater*v.share(v.Self)))
+}
 
 // share is how many replicas a node would have if its zone were even.
 func (v *View) share(id keyspace.NodeID) float64 { return float64(v.Ranges) * v.part[id] }
@@ -157,7 +167,7 @@ func (v *View) share(id keyspace.NodeID) float64 { return float64(v.Ranges) * v.
 // Preview shows the Balancer a range that it may be asked to Move. While any can do good by a single
 // copy, none is moved by more: a newcomer would be filled sooner, but at twice the cost.
 func (b *Balancer) Preview(r *Range) {
-	if !b.thrifty && !b.Overfull() {
+	if !b.thrifty && b.Surplus() == 0 {
 		b.thrifty = b.bestSet(r, true) != nil
 	}
 }

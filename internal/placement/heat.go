@@ -18,7 +18,7 @@ const (
 
 // Hot reports whether a range's rate, which must reach least, stands out enough for a split.
 func (b *Balancer) Hot(rate, least float64) bool {
-	return rate >= max(least, hotShare*b.ledUnit[Rate])
+	return rate >= max(least, hotShare*b.meanRate)
 }
 
 // Halve returns the key of a sample that divides it most evenly, or "" if none

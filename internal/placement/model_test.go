@@ -134,8 +134,8 @@ func (m *model) view(self keyspace.NodeID, stale []Load) *View {
 	v := &View{Layout: m.layout, Self: self, Ranges: len(m.ranges), Nodes: map[keyspace.NodeID]*Node{}}
 	sets, probes := slices.Clone(m.layout.Around(self)), 0
 	v.Nodes[self] = &Node{Load: m.loads[self]}
-	if m.eager[self]--; m.eager[self] > 0 && v.Overfull() {
-		probes = 8
+	if m.eager[self]--; m.eager[self] > 0 && v.Surplus() > 0 {
+		probes = min(8, 1+v.Surplus()/4)
 	} else if (m.rounds+int(self))%40 == 0 {
 		probes = 1
 	}

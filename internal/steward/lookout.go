@@ -14,13 +14,16 @@ const (
 	// calmTime is how long balancing pauses when several neighbours fail or return at once.
 	// If the cause is overload, moves would only add to it.
 	calmTime = 3 * time.Second
+	// multiplyTime is the same while ranges are being split wholesale, when no two nodes' counts can be compared.
+	multiplyTime = 1500 * time.Millisecond
 	// shunTime is how long a stranger that left an offer unanswered counts as down.
 	shunTime = 20 * time.Second
 
-	// Each stranger costs two connections for a while. So only while it finds
-	// moves to make, and is overfull, does a steward ask after this many copysets a round.
-	eagerProbes = 8
-	eagerTime   = 5 * time.Second
+	// Each stranger costs two connections for a while. So only while it has a surplus, and
+	// finds moves to make, does a steward ask after copysets in every round: this many at most.
+	eagerProbes     = 8
+	surplusPerProbe = 4
+	eagerTime       = 5 * time.Second
 	// Otherwise it asks after one now and then, in case all its neighbours are as overloaded as itself.
 	idleProbePeriod = 20 * time.Second
 )
@@ -77,8 +80,18 @@ func (l *lookout) look() *placement.View {
 	if upsets > 1 {
 		l.calmAt = now + calmTime
 	}
+	if l.view != nil {
+		l.noteSplits(v.Ranges-l.view.Ranges, v.Ranges)
+	}
 	v.Nodes[v.Self] = &placement.Node{Closed: !l.receiver.open(), Load: l.receiver.current}
 	return v
+}
+
+// noteSplits pauses balancing if the last round's splits are many among some ranges.
+func (l *lookout) noteSplits(splits, ranges int) {
+	if splits >= max(4, ranges/10) {
+		l.calmAt = max(l.calmAt, l.now()+multiplyTime)
+	}
 }
 
 func readLoad(encoded string) (placement.Load, bool) {
@@ -111,8 +124,8 @@ func (l *lookout) probe(moving bool) {
 		l.eagerUntil = now + eagerTime
 	}
 	switch {
-	case now < l.eagerUntil && l.view.Overfull():
-		sets = eagerProbes
+	case now < l.eagerUntil && l.view.Surplus() > 0:
+		sets = min(eagerProbes, 1+l.view.Surplus()/surplusPerProbe)
 	case now >= l.nextProbe:
 		sets, l.nextProbe = 1, now+idleProbePeriod
 	}

@@ -32,11 +32,14 @@ type ward struct {
 
 // enrol brings the wards up to date, and returns them in order of id.
 func (s *Steward) enrol(replicas []multiraft.Status) (led []*ward) {
-	now := s.now()
+	now, splits := s.now(), 0
 	for i := range replicas {
 		status := &replicas[i]
 		if !status.Leading {
 			continue
+		}
+		if was := s.wards[status.Range.ID]; was != nil && was.End != status.Range.End {
+			splits++
 		}
 		w := s.ward(status)
 		w.seen = now
@@ -44,6 +47,7 @@ func (s *Steward) enrol(replicas []multiraft.Status) (led []*ward) {
 		w.Weight[placement.Rate] = w.meter.smooth
 		led = append(led, w)
 	}
+	s.lookout.noteSplits(splits, len(led))
 	if len(led) < len(s.wards) {
 		for id, w := range s.wards {
 			if w.seen != now && w.move == nil {
