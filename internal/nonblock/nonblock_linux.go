@@ -9,6 +9,8 @@ import (
 	"unsafe"
 )
 
+const askUnread = syscall.TIOCINQ
+
 // maxCallBytes keeps one system call short, since the collector cannot interrupt it.
 const maxCallBytes = 256 << 10
 

@@ -4,5 +4,7 @@ package nonblock
 
 import "net"
 
+const askUnread = 0x4004667f // FIONREAD on macOS and the BSDs
+
 // Wrap returns c.
 func Wrap(c net.Conn) net.Conn { return c }

@@ -159,7 +159,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 		case l.pauses.Load() != l.drained:
 			c.Close()
 		default:
-			return &conn{Conn: nonblock.Wrap(c), from: l, pauses: l.drained}, nil
+			return &conn{Conn: nonblock.Wrap(c), Socket: c.(*net.TCPConn), from: l, pauses: l.drained}, nil
 		}
 	}
 }
@@ -204,8 +204,15 @@ func (l *Listener) Close() error {
 	return l.inner.Close()
 }
 
+// Socket is what a guarded connection can do besides a net.Conn's work.
+type Socket interface {
+	syscall.Conn
+	CloseWrite() error
+}
+
 type conn struct {
 	net.Conn
+	Socket
 	from   *Listener
 	pauses uint64 // when it was accepted
 }

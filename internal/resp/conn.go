@@ -37,7 +37,7 @@ var errQuit = errors.New("the client has quit")
 type conn struct {
 	server *Server
 	raw    net.Conn
-	stream net.Conn // raw, or TLS over it
+	stream net.Conn // intake, or TLS over it
 	meter  meter
 	inbox  inbox
 	closed chan struct{}
@@ -45,10 +45,11 @@ type conn struct {
 
 	// The reader's own.
 	session
+	intake   intake
 	parser   parser
 	parsed   []*task
 	calls    []*command.Call
-	born     time.Duration // when the latest input was read
+	born     time.Duration // the earliest that the latest input can have arrived
 	joined   bool          // the server was open by then
 	deadline bool          // a read deadline is set
 
@@ -121,7 +122,8 @@ func signal(c chan struct{}) {
 }
 
 func newConn(s *Server, raw net.Conn, id int64) *conn {
-	c := &conn{server: s, raw: raw, stream: raw, meter: meter{budget: &s.budget}, closed: make(chan struct{})}
+	c := &conn{server: s, raw: raw, intake: newIntake(raw), meter: meter{budget: &s.budget}, closed: make(chan struct{})}
+	c.stream = &c.intake
 	c.inbox = inbox{conn: c, writer: make(chan struct{}, 1), reader: make(chan struct{}, 1)}
 	c.pipeline = newPipeline(&c.inbox)
 	c.session = session{id: id, opened: time.Now()}
@@ -133,7 +135,7 @@ func (c *conn) greet() bool {
 	cfg := &c.server.cfg
 	var state tls.ConnectionState
 	if cfg.TLS != nil {
-		secured := tls.Server(c.raw, cfg.TLS)
+		secured := tls.Server(c.stream, cfg.TLS)
 		c.raw.SetDeadline(c.opened.Add(cfg.Patience))
 		var plain tls.RecordHeaderError
 		if err := secured.Handshake(); errors.As(err, &plain) && plain.Conn != nil {
@@ -181,8 +183,11 @@ func (c *conn) serve() {
 
 // linger ends a connection on which the client may still be sending.
 func (c *conn) linger() {
-	if half, ok := c.stream.(interface{ CloseWrite() error }); ok {
-		half.CloseWrite()
+	for _, layer := range []net.Conn{c.stream, c.raw} {
+		if half, ok := layer.(interface{ CloseWrite() error }); ok {
+			half.CloseWrite()
+			break
+		}
 	}
 	c.raw.SetReadDeadline(time.Now().Add(lingerTime))
 	io.Copy(io.Discard, c.raw)
@@ -239,7 +244,7 @@ func (c *conn) fill() error {
 	}
 	c.parser.filled(n)
 	if node := c.server.node.Load(); node != nil {
-		c.joined, c.born = true, node.Date()
+		c.joined, c.born = true, node.Date()-c.intake.waited()
 	}
 	c.grant, c.denied = c.login.Grant()
 	// An empty read costs no system call, and lets package pause object if the

@@ -7,9 +7,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/larchkv/larch/internal/auth"
+	"github.com/larchkv/larch/internal/command"
 )
 
 func TestGarbageGetsAnErrorAndAClose(t *testing.T) {
@@ -145,4 +147,57 @@ func (p promptPipe) Read(b []byte) (int, error) {
 		return 0, nil
 	}
 	return p.Conn.Read(b)
+}
+
+// A repeat must not look new because it waited in the socket while its connection was not read.
+func TestCommandsAreDatedFromBeforeTheyWaitedInTheSocket(t *testing.T) {
+	f := new(fake)
+	held := f.hold(func(c *command.Call) bool { return c.Key == "stuck" || c.Key == "timed" })
+	s := serve(t, f, Config{})
+	date, c := s.node.Load().Date, s.dial(t)
+	c.send(`INCR stuck`, `RANGE a b`) // a listing waits for all before it, and nothing is read meanwhile
+	stuck := next(t, held)
+	time.Sleep(100 * time.Millisecond)
+	c.send(append(slices.Repeat([]string{"PING"}, 2000), "INCR timed")...)
+	sent := date()
+	time.Sleep(500 * time.Millisecond)
+	f.finish(stuck)
+	late := next(t, held)
+	if late.Born > sent+overlooked {
+		t.Errorf("it is dated %v after it was sent", late.Born-sent)
+	}
+	f.finish(late)
+	c.expect(append(append([]string{"1", "[]"}, slices.Repeat([]string{"PONG"}, 2000)...), "1")...)
+}
+
+// backedUp is a socket that always has as much to read again.
+type backedUp struct {
+	net.Conn
+	bytes int
+}
+
+func (b *backedUp) Read(p []byte) (int, error) {
+	if b.bytes == 0 {
+		time.Sleep(time.Hour)
+	}
+	return len(p), nil
+}
+
+func TestInputLooksAsOldAsItMayBeAndNoMoreThanTwice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		socket := &backedUp{bytes: 1000}
+		in := &intake{Conn: socket, unread: func() int { return socket.bytes }, mark: time.Now()}
+		for i := range 100 {
+			time.Sleep(time.Second)
+			if in.Read(make([]byte, 100)); in.waited() < time.Duration(min(i+1, 10))*time.Second || in.waited() > 20*time.Second {
+				t.Fatalf("read %d, ten seconds behind, has waited %v", i, in.waited())
+			}
+		}
+		socket.bytes = 0
+		for range 3 {
+			if in.Read(make([]byte, 100)); in.waited() > overlooked {
+				t.Fatalf("what ended an idle hour has waited %v", in.waited())
+			}
+		}
+	})
 }

@@ -5,3 +5,20 @@
 // caller's processor to another thread. A socket of package net's never blocks, so all
 // of this is waste. Waiting, deadlines and closing are still package net's.
 package nonblock
+
+import (
+	"net"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// Unread returns how many bytes could be read from c at once. It is zero unless c is an open socket.
+func Unread(c net.Conn) (bytes int) {
+	if socket, ok := c.(syscall.Conn); ok {
+		if raw, err := socket.SyscallConn(); err == nil {
+			raw.Control(func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), askUnread) })
+		}
+	}
+	return bytes
+}
