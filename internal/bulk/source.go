@@ -41,9 +41,11 @@ const (
 	sorters  = 4
 	// rowBytes is what a row takes in memory besides its key.
 	rowBytes = 40
-	// places is how many parts of the key order are sent at once. Sent from
-	// the top, the rows would keep one range busy at a time.
-	places = 128
+	// places, of about a range each, are sent to at once. One would keep a single
+	// core busy. Places all over the key order would have each flush of a node's
+	// store overlap all that it has, and be rewritten with it again and again.
+	places      = 16
+	placeBlocks = 512
 )
 
 // LineError is what is wrong with one row.
@@ -182,12 +184,16 @@ func parse(in *csv.Reader, fields []string, err error) (row, error) {
 	return row{client.Count{Key: fields[0], OnHand: count}, line}, nil
 }
 
+// interleave puts sorted blocks in the order of their sending: in waves, each
+// of which takes blocks from several neighbouring places in turn.
 func interleave(blocks []block) []block {
-	stride := (len(blocks) + places - 1) / places
 	order := make([]block, 0, len(blocks))
-	for first := range stride {
-		for i := first; i < len(blocks); i += stride {
-			order = append(order, blocks[i])
+	for wave := range slices.Chunk(blocks, places*placeBlocks) {
+		stride := (len(wave) + places - 1) / places
+		for first := range stride {
+			for i := first; i < len(wave); i += stride {
+				order = append(order, wave[i])
+			}
 		}
 	}
 	return order
