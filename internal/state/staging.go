@@ -100,7 +100,7 @@ func (st *Staging) startTable(bounds Bounds) error {
 	st.paths = append(st.paths, path)
 	// Syncing as we go keeps one large write-back from delaying the log's syncs.
 	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: 512 << 10})
-	options := st.store.options.MakeWriterOptions(0, st.store.db.TableFormat())
+	options := st.store.options.MakeWriterOptions(1, st.store.db.TableFormat())
 	st.table = sstable.NewWriter(objstorageprovider.NewFileWritable(f), options)
 	return st.table.DeleteRange(bounds.Lower, bounds.Upper)
 }

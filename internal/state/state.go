@@ -102,7 +102,8 @@ func newOptions(cfg Config, behind *atomic.Bool) *pebble.Options {
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       12,   // six layers: fewer would rewrite every row each few flushes
 		L0StopWritesThreshold:       1000, // a write stall would stop every range at once
-		LBaseMaxBytes:               512 << 20,
+		L0CompactionFileThreshold:   256,  // which bounds what their filters take of the cache
+		LBaseMaxBytes:               8 * memtable,
 		MaxOpenFiles:                8192,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
 		Logger:                      logger{cfg, new(atomic.Uint64)},
@@ -110,11 +111,14 @@ func newOptions(cfg Config, behind *atomic.Bool) *pebble.Options {
 			DataCorruption: func(info pebble.DataCorruptionInfo) { cfg.Fatal(info.Details) },
 		},
 	}
-	o.TargetFileSizes[0] = 8 << 20
+	o.TargetFileSizes[0], o.TargetFileSizes[1] = memtable/8, 16<<20
 	for i := range o.Levels {
-		o.Levels[i].FilterPolicy = bloom.FilterPolicy(10)
+		o.Levels[i].FilterPolicy = pebble.NoFilterPolicy
 		o.Levels[i].Compression = func() *sstable.CompressionProfile { return sstable.FastestCompression }
 	}
+	// A table's filter is one block, and a tenth of its size when rows are counts. Once the filters
+	// outgrow the cache, each look-up reads megabytes. So only the layers of level 0 have them.
+	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Reads are served from our own cache, so Pebble's view of what is hot would mislead it.
 	o.Experimental.ReadSamplingMultiplier = -1
 	o.Experimental.SpanPolicyFunc = spanPolicy
