@@ -35,7 +35,7 @@ load: 20% off the mean. With four it is 6%, at the price of up to 16 neighbours.
 **A miss.** A node that joins 30 others to take 200 replicas causes 623 to 938 copies, not 200. Its share comes
 from the four nodes whose copysets differ from its own by one member; they are then topped up from further away,
 and between unrelated copysets a move copies two or three replicas. Making the newcomer's sets near-copies of
-existing ones helped; it had been 804 to 1,259. It is what few copysets cost.
+existing ones helped; it had been 804 to 1,259. It has since been [brought down](coming-to-rest.md#a-node-that-joins).
 
 ## On real processes
 
