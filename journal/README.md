@@ -19,7 +19,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [Fewer wake-ups, fuller entries, rarer collections](wake-ups.md) | That the state store would be the cost |
 | [The collector's first settings](garbage-collection.md) | That they would show in CPU |
 | [Overload, and small memory](overload.md) | That the collector was the cause |
-| [Connections write on a shared beat](send-policy.md) | That half a millisecond is half the delay of one |
+| [Connections write on a shared beat, when busy](send-policy.md) | That CPU use would say when |
 | [TCP frames between nodes, not gRPC](peer-protocol.md) | That gRPC would cost half as much again |
 
 ## The doors

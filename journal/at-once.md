@@ -22,3 +22,6 @@ the high one they save a tenth, and the tail is no worse. Without them the write
 them would not meet the goal of 3.
 
 **Choice.** Both stay: a large fleet runs thin, and there CPU is what it pays for.
+
+**Later.** Most of those 5 ms were the wire's. Now a node that is [not busy](send-policy.md#third-version-only-when-busy) neither
+holds its writes nor spaces its syncs, and the gate stays open until it has reason to shut for a whole millisecond.

@@ -66,7 +66,14 @@ pay to read what it refuses, and distance and clocks would look like queueing.
 **Misses.** The last row has about three quarters of the first row's goodput, though more than the node served without
 refusing; part of the difference is the cheaper mix again. The slowest hundredth of answers still takes a second. At
 900,000 to 1,300,000 offered, a few thousand writes ended as unknown. With three nodes on one core, tails of several
-seconds remained with or without the window. The Redis port has no window: a pipeline is slowed by its socket.
+seconds remained with or without the window.
+
+**The Redis port has no window, on purpose.** Replies go in order, so a refusal cannot overtake the commands before it,
+and a loader that pipes in a million commands looks just like an overload, yet wants to be slowed and not refused. So a
+connection with 4,096 commands unanswered is not read. What had to be shown is that this hurts only the one who floods.
+Three nodes of two cores and 100 ranges were sent commands as fast as 24 connections would take them, for 8 s. They answered
+415,000 to 677,000 a second and refused none. About 2.5 million waited in the sockets, and a newcomer's write was answered in 32
+to 122 ms. That wait did hide a fault, which [the Redis port](redis-port.md) describes.
 
 ## 20,000 ranges on three nodes
 

@@ -30,6 +30,12 @@ fault lay before the port: until a node had joined, a stand-in greeted each conn
 Connecting to a new node and only reading showed it at the first try. Now the real server runs from the start, and answers each
 command `TRYAGAIN` until it is opened. One reply is still sent unasked, as by Redis: the error for a connection too many.
 
+**A wait in the socket counts.** A command was dated when it was read, and a connection with a full pipeline is not read.
+Behind a range with no majority that can last for minutes, so a repeat could be dated after its id had been forgotten. The
+port now dates input from the earliest moment at which it can have come. Going back to when the socket was last empty is
+simpler, but would make a long, healthy bulk load `STALE`. So after any absence the reader asks the kernel how many bytes
+are waiting, and knows that all later ones are newer. A wait is overstated by at most its own length.
+
 **Cost of the port alone**, with a submitter that does nothing, redis-benchmark sending `STOCK.RESERVE`, four cores of
 a shared VM, one run each, profiler on:
 

@@ -22,6 +22,12 @@ yet said what they are displace one another, oldest first, and only clients coun
 200 MiB of values had been stored (peak 670 MiB), 60 Redis clients that each asked for 3 GB and read nothing, and 100
 that each left a 4 MB command unfinished, raised the peak to 686 MiB. Another client was served after each.
 
+**Replies that are not read.** gRPC takes a reply at once and keeps it while the call's window is shut, so 1,024 plain calls
+for the largest value held a gigabyte on one connection, after their handlers had returned. Fewer calls a connection would
+have punished small ones. Instead large replies are encoded into buffers whose release gRPC reports, and charged to their
+connection until then. gRPC forgets to release one whose call is cancelled just then, so the collector also ends a charge.
+Requests that are begun and never finished are still not bounded in this way.
+
 **What TLS costs.** Nothing that we could measure. Five alternating pairs of 5-second runs of the main job, on three
 nodes of two cores with 500 ranges on an idle VM; server CPU in µs a command, median and range. The client showed a
 certificate, so the look-up of a token is not included.

@@ -55,6 +55,41 @@ that each wait for their answer pay this delay with throughput; that was not mea
 A queue that has enough for a write of its own does not wait. On the lane for forwarded commands that is only 128 bytes:
 pipelined Redis at 200,000/s had a p99 of 25 to 28 ms when they always waited, and 16 to 18 ms after.
 
+## Third version: only when busy
+
+**Problem.** At a tenth of the rate that three nodes hold, the median read took 3.2 ms, nearly all of it waiting for three
+beats, on nodes that were a fifth busy.
+
+**Options**, switched in turn within one run, three runs, 3 s a trial, on a quiet 32-core VM. Cells are the median run's p99 of
+reads / writes in ms, and server CPU in µs a command. "Writes" are those to peers, a second, of the busiest node.
+
+| | 3 nodes, 60,000/s | 3 nodes, 500,000/s | 7 nodes, 70,000/s, uniform |
+|---|---|---|---|
+| Always on the beat, and a gap between syncs | 5.8 / 7.2, 41 µs | 8.6 / 17.3, 17 µs | 6.5 / 7.5, 95 µs, 4,000 writes |
+| Always at once | 2.1 / 3.4, 70 µs | 12.1 / 25.5, 20 µs | 3.5 / 4.4, 137 µs, 14,000 writes |
+| At once up to 8,000 writes a second, then spaced out | 2.0 / 3.2, 73 µs | 10.0 / 18.4, 19 µs | 3.3 / 4.6, 131 µs, 8,000 writes |
+| The beat, on a timer of the kernel's | | | 5.1 / 6.0, 108 µs, 5,000 writes |
+| The beat, with raw system calls | | | 5.9 / 6.8, 82 µs, 4,000 writes |
+
+So the beat is wrong for the first column and right for the second, where it even shortens the tail. The third stands for a
+large fleet, whose goal is CPU and whose limit was packets: there the beat saves 30% of the one and two thirds of the other.
+
+**Wrong guesses.** We meant to go by CPU, but at once the first and third columns use about the same, 1.4 cores a node. Then by a
+budget of writes, but the first needs up to 22,000 a second and the third only 14,000, and the budget kept little of the saving. What differs is
+how many connections the messages are spread over.
+
+**Choice.** *Pressure* is messages a second times the connections in use, measured every 200 ms. Below 32,000 a core (for up to four) a
+node writes and [syncs](at-once.md) at once; above it, all is as before. On three nodes it was 73,000 at 60,000 commands a second, 110,000
+at 150,000, 170,000 at 250,000 and about 245,000 at 700,000. A client cannot tell that many like it are swamping a node with
+small frames, so a busy node says so in its replies, and the client then keeps to the beat too.
+
+**The price** is CPU that was idle: 60 to 110 µs a command at these rates, where it was about 40. A fleet gains no latency under load.
+
+**Raw system calls.** A profile had 7% of a lightly loaded node in Go's monitor thread, which each announced system call wakes.
+Package `nonblock` makes socket calls unannounced. That is the last row; on three nodes it made no difference.
+
+**The generator** lets due commands gather for 0.6 ms at 60,000 a second, and counts that as latency. `--tick 100us` shortens it.
+
 ## Finding a dead connection
 
 After a partition TCP's retransmissions back off to minutes, and a frozen process's kernel goes on acknowledging. So
