@@ -60,7 +60,7 @@ pipelined Redis at 200,000/s had a p99 of 25 to 28 ms when they always waited, a
 **Problem.** At a tenth of the rate that three nodes hold, the median read took 3.2 ms, nearly all of it waiting for three
 beats, on nodes that were a fifth busy.
 
-**Options**, switched in turn within one run, three runs, 3 s a trial, on a quiet 32-core VM. Cells are the median run's p99 of
+**Options**, switched in turn within one run, three runs, 3 s a trial, on a quiet 32-core VM. Cells are medians: the p99 of
 reads / writes in ms, and server CPU in µs a command. "Writes" are those to peers, a second, of the busiest node.
 
 | | 3 nodes, 60,000/s | 3 nodes, 500,000/s | 7 nodes, 70,000/s, uniform |
