@@ -16,6 +16,8 @@ const (
 	calmTime = 3 * time.Second
 	// multiplyTime is the same while ranges are being split wholesale, when no two nodes' counts can be compared.
 	multiplyTime = 1500 * time.Millisecond
+	// lullTime is the same when traffic stops, lest a short lull undo all that was done for it.
+	lullTime = 15 * time.Second
 	// shunTime is how long a stranger that left an offer unanswered counts as down.
 	shunTime = 20 * time.Second
 
@@ -38,6 +40,7 @@ type lookout struct {
 	eagerUntil time.Duration
 	nextProbe  time.Duration
 	calmAt     time.Duration
+	lastRate   float64
 }
 
 // told is what a stranger said of itself.
@@ -78,11 +81,12 @@ func (l *lookout) look() *placement.View {
 		}
 	}
 	if upsets > 1 {
-		l.calmAt = now + calmTime
+		l.calmAt = max(l.calmAt, now+calmTime)
 	}
 	if l.view != nil {
 		l.noteSplits(v.Ranges-l.view.Ranges, v.Ranges)
 	}
+	l.noteRate(l.receiver.current.Led[placement.Rate])
 	v.Nodes[v.Self] = &placement.Node{Closed: !l.receiver.open(), Load: l.receiver.current}
 	return v
 }
@@ -92,6 +96,14 @@ func (l *lookout) noteSplits(splits, ranges int) {
 	if splits >= max(4, ranges/10) {
 		l.calmAt = max(l.calmAt, l.now()+multiplyTime)
 	}
+}
+
+// noteRate pauses balancing if the node's traffic has just fallen away.
+func (l *lookout) noteRate(rate float64) {
+	if l.lastRate >= busyRate && rate < l.lastRate/2 {
+		l.calmAt = max(l.calmAt, l.now()+lullTime)
+	}
+	l.lastRate = rate
 }
 
 func readLoad(encoded string) (placement.Load, bool) {
