@@ -43,7 +43,9 @@ func (r *Replica) mayCoast() bool {
 	}
 	last := r.log.Last().Index
 	behind := func(f follower) bool { return f.reachable() && (f.match < last || f.fetching) }
-	return !r.stirred && r.heir == 0 && r.applied.Index >= r.barrier && r.synced == last && !slices.ContainsFunc(r.followers, behind)
+	// Raft will hear only of acknowledgements of coasted entries, so it must need no others.
+	done := r.log.Commit == last && r.synced == last
+	return done && !r.stirred && r.heir == 0 && r.applied.Index >= r.barrier && !slices.ContainsFunc(r.followers, behind)
 }
 
 // coast appends an entry, and sends it to the followers.
