@@ -34,6 +34,6 @@
 //	run D                                   let time pass
 //	await n1 EVENT | count n1 EVENT         in any range but the directory, since forget-events
 //	await-leader [not=n1] | leader
-//	show [tail]                             each replica's standing
+//	show [tail|uncommitted]                 each replica's standing
 //	converge [tidy]                         require that all are current within 60 s, with equal checksums
 package scenario

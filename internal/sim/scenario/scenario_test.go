@@ -175,6 +175,9 @@ func (s *story) show(l line) string {
 }
 
 func standing(s multiraft.Status, committed uint64, l line) string {
+	if l.HasArg("uncommitted") { // for stories in which it is luck who has heard of the last commit
+		return fmt.Sprint("entries committed nowhere: ", max(s.Last, committed)-committed)
+	}
 	var words []string
 	say := func(is bool, text string) {
 		if is {
