@@ -102,6 +102,9 @@ func (h *Host) accept(g *group, c *command.Call) bool {
 	} else if h.wantsRoom(c) {
 		c.Reason = "the node has as many live holds as its memory allows"
 		h.turnAway(c, command.Overloaded)
+	} else if c.Commands[0].Op == command.StockLoad && h.cfg.Store.State.Swamped() {
+		c.Reason = "the node's store is behind with compacting"
+		h.turnAway(c, command.Overloaded)
 	} else {
 		return true
 	}

@@ -44,6 +44,7 @@ type Store struct {
 	views   borrowed[*View]
 	readers borrowed[*Reader]
 	behind  atomic.Bool // with compactions, at the last Survey
+	swamped atomic.Bool
 	flushed atomic.Bool // since the last recall
 }
 
@@ -172,8 +173,13 @@ func (s *Store) Survey() (bytes int64) {
 	const manyLayers = 12
 	m := s.db.Metrics()
 	s.behind.Store(m.Levels[0].Sublevels > manyLayers)
+	s.swamped.Store(m.Levels[0].TablesCount > 2*int64(s.options.L0CompactionFileThreshold))
 	return int64(m.DiskSpaceUsage())
 }
+
+// Swamped reports whether compactions were so far behind, at the last Survey, that work in bulk should wait.
+// Loads can fill level 0 faster than it is emptied, and no stall would stop them: they make it wide, not deep.
+func (s *Store) Swamped() bool { return s.swamped.Load() }
 
 // Close closes the store without flushing it.
 func (s *Store) Close() error {
