@@ -8,6 +8,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/sim/disk"
 	"github.com/larchkv/larch/internal/wire"
@@ -225,5 +228,25 @@ func TestReadersAreFewAndLetGoOfFlushedMemtables(t *testing.T) {
 		if n := s.db.Metrics().MemTable.ZombieCount; n > 1 || len(s.readers.all()) > 0 { // Pebble keeps one to use again
 			t.Fatalf("%d readers still hold %d flushed memtables", len(s.readers.all()), n)
 		}
+	}
+}
+
+func TestAStoreIsSwampedUntilItsCompactionsCatchUp(t *testing.T) {
+	s, err := Open(Config{
+		FS: vfs.NewMem(), Dir: "/state", StagingDir: "/staging", MemoryBytes: 8 << 20, Logger: slog.New(slog.DiscardHandler),
+		Tune: func(o *pebble.Options) { o.DisableAutomaticCompactions, o.L0CompactionFileThreshold = true, 4 },
+	})
+	must(t, err)
+	defer s.Close()
+	for i := 0; !s.Swamped(); s.Survey() {
+		if i++; i > 10 {
+			t.Fatal("tables pile up unnoticed")
+		}
+		fill(t, s, describe(1, "", ""), fmt.Sprint(i), 1)
+		must(t, s.Flush())
+	}
+	must(t, s.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+	if s.Survey(); s.Swamped() {
+		t.Error("still swamped")
 	}
 }
