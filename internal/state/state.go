@@ -114,12 +114,10 @@ func newOptions(cfg Config, behind *atomic.Bool) *pebble.Options {
 	}
 	o.TargetFileSizes[0], o.TargetFileSizes[1] = memtable/8, 16<<20
 	for i := range o.Levels {
-		o.Levels[i].FilterPolicy = pebble.NoFilterPolicy
+		o.Levels[i].FilterPolicy = smallFilters{}
 		o.Levels[i].Compression = func() *sstable.CompressionProfile { return sstable.FastestCompression }
 	}
-	// A table's filter is one block, and a tenth of its size when rows are counts. Once the filters
-	// outgrow the cache, each look-up reads megabytes. So only the layers of level 0 have them.
-	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	o.Levels[0].FilterPolicy = bloom.FilterPolicy(filterBitsPerKey) // its layers are many, and their size is bounded
 	// Reads are served from our own cache, so Pebble's view of what is hot would mislead it.
 	o.Experimental.ReadSamplingMultiplier = -1
 	o.Experimental.SpanPolicyFunc = spanPolicy
