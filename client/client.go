@@ -93,7 +93,8 @@ func Dial(ctx context.Context, addrs []string, opts ...Option) (*Client, error) 
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.refresh = make(chan struct{}, 1)
-	c.runtime, c.beat = sched.NewSystem(), pace.New(pace.ClientPressure)
+	c.runtime = sched.NewSystem()
+	c.beat = pace.New(c.runtime, pace.ClientPressure)
 	c.follower = &dateline.Follower{Runtime: c.runtime, Clock: sched.NewClusterClock(c.runtime)}
 	c.links.client = c
 	c.router = route.New(route.Config{

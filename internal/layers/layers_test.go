@@ -34,8 +34,9 @@ var layers = []string{
 	"liveness",
 	"command observe peer",
 	"keyspace",
-	"hugepages nonblock pace sched wire",
-	"yield",
+	"pace",
+	"hugepages nonblock sched wire",
+	"ontime yield",
 }
 
 func family(path string) string {

@@ -83,7 +83,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := n.listen(); err != nil {
 		return err
 	}
-	n.beat = pace.New(cmp.Or(cfg.BusyPressure, pace.NodePressure(cfg.Host.Cores)))
+	n.beat = pace.New(n.runtime, cmp.Or(cfg.BusyPressure, pace.NodePressure(cfg.Host.Cores)))
 	n.redis = resp.New(resp.Config{
 		Gate: n.gate, TLS: n.doorTLS, Logger: cfg.Logger, Version: cfg.Version,
 		MaxConnections: n.limits.redis, MemoryBytes: min(max(cfg.Host.MemoryBytes/8, minRedisBytes), resp.DefaultMemoryBytes),

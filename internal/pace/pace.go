@@ -14,11 +14,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/larchkv/larch/internal/sched"
 )
 
 const (
 	// Period and the limits of pressure are chosen in journal/send-policy.md.
-	Period = time.Millisecond
+	Period = 1250 * time.Microsecond
 	// A node's limit is for each of its cores, up to nodeCores. More would not make a connection any faster.
 	corePressure, nodeCores = 32_000, 4
 	// ClientPressure is a client's limit. It also keeps to the beat while a node says that it is busy.
@@ -48,12 +50,10 @@ type Beat struct {
 }
 
 // New returns the Beat of a process that is busy from a certain pressure on; see gauge.
-func New(pressure int) *Beat {
-	start := time.Now()
-	b := &Beat{gauge: gauge{limit: float64(pressure)}, now: func() time.Duration { return time.Since(start) }}
-	timer := time.AfterFunc(time.Hour, b.strike)
-	timer.Stop()
-	b.after = func(d time.Duration) { timer.Reset(d) }
+func New(rt sched.Runtime, pressure int) *Beat {
+	b := &Beat{gauge: gauge{limit: float64(pressure)}, now: rt.Now}
+	strike := b.strike
+	b.after = func(d time.Duration) { rt.After(d, strike) }
 	return b
 }
 

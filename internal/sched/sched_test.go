@@ -122,3 +122,21 @@ func TestClusterTimeMovesOnlyForward(t *testing.T) {
 		t.Errorf("the clock reads %v", c.Now())
 	}
 }
+
+func TestEveryShortTimerFiresOnceAndNoneEarly(t *testing.T) {
+	s := sched.NewSystem()
+	defer s.Stop()
+	var fired sync.WaitGroup
+	for i := range 1000 {
+		d := time.Duration(i*37%12_000) * time.Microsecond
+		due := s.Now() + d
+		fired.Add(1)
+		s.After(d, func() {
+			if now := s.Now(); now < due {
+				t.Errorf("one for %v fired at %v", due, now)
+			}
+			fired.Done()
+		})
+	}
+	fired.Wait()
+}

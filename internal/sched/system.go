@@ -14,6 +14,7 @@ import (
 // System is the Runtime of a real process.
 type System struct {
 	started time.Time
+	soon    soon
 	active  sync.WaitGroup // workers and running timers
 
 	mu      sync.RWMutex
@@ -22,7 +23,11 @@ type System struct {
 }
 
 // NewSystem returns a running System.
-func NewSystem() *System { return &System{started: time.Now()} }
+func NewSystem() *System {
+	s := &System{started: time.Now()}
+	s.soon.clock = s
+	return s
+}
 
 // Now implements Runtime.
 func (s *System) Now() time.Duration { return time.Since(s.started) }
@@ -32,17 +37,24 @@ func (s *System) Random() uint64 { return rand.Uint64() }
 
 // After implements Runtime.
 func (s *System) After(d time.Duration, f func()) {
-	time.AfterFunc(d, func() {
-		s.mu.RLock()
-		if s.stopped {
-			s.mu.RUnlock()
-			return
-		}
-		s.active.Add(1)
+	if d <= soonest {
+		s.soon.after(d, f)
+	} else {
+		time.AfterFunc(d, func() { s.run(f) })
+	}
+}
+
+// run calls a timer's function, unless the System has stopped.
+func (s *System) run(f func()) {
+	s.mu.RLock()
+	if s.stopped {
 		s.mu.RUnlock()
-		defer s.active.Done()
-		f()
-	})
+		return
+	}
+	s.active.Add(1)
+	s.mu.RUnlock()
+	defer s.active.Done()
+	f()
 }
 
 // Pool implements Runtime. Profiles label each worker with the pool's name.
@@ -72,6 +84,7 @@ func (s *System) Stop() {
 	}
 	s.mu.Unlock()
 	s.active.Wait()
+	s.soon.close()
 }
 
 const (

@@ -51,7 +51,7 @@ type Config struct {
 const (
 	defaultMemoryBytes  = 1 << 30
 	defaultSegmentBytes = 16 << 20
-	syncGap             = 500 * time.Microsecond
+	syncGap             = time.Millisecond
 
 	logDir, stateDir, stagingDir, asideDir = "log", "state", "staging", "aside"
 	lockFile, damagedFile                  = "LOCK", "DAMAGED"

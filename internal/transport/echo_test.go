@@ -14,6 +14,7 @@ import (
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/peer"
+	"github.com/larchkv/larch/internal/sched"
 )
 
 // BenchmarkEcho prices the send policy: one node asks, its peers echo. Rate 0 is a
@@ -35,7 +36,7 @@ func benchmarkEcho(b *testing.B, rate, peers, pressure int) {
 	var answered sync.WaitGroup
 	took := make([]time.Duration, 0, b.N)
 	asker := startNode(b, 100, func(c *Config) {
-		c.Beat = pace.New(pressure)
+		c.Beat = pace.New(sched.NewSystem(), pressure)
 		c.Mux.Handle(peer.Replica, func(_ keyspace.NodeID, message []byte) error {
 			mu.Lock()
 			defer mu.Unlock()
@@ -47,7 +48,7 @@ func benchmarkEcho(b *testing.B, rate, peers, pressure int) {
 	for id := range keyspace.NodeID(peers) {
 		var n *testNode
 		n = startNode(b, id+1, func(c *Config) {
-			c.Beat = pace.New(pressure)
+			c.Beat = pace.New(sched.NewSystem(), pressure)
 			c.Mux.Handle(peer.Replica, func(from keyspace.NodeID, message []byte) error {
 				n.Send(from, peer.Replica, message)
 				return nil

@@ -17,6 +17,7 @@ import (
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/peer"
+	"github.com/larchkv/larch/internal/sched"
 )
 
 // patience is how long a test waits for what should take milliseconds, or a few seconds.
@@ -51,7 +52,7 @@ func listen(t testing.TB, address string) *Port {
 
 func startNode(t testing.TB, id keyspace.NodeID, adjust ...func(*Config)) *testNode {
 	n := &testNode{port: listen(t, "127.0.0.1:0"), inbox: make(chan received, 1<<16)}
-	cfg := Config{Cluster: 7, Node: id, Advertise: n.address(), Mux: new(peer.Mux), Beat: pace.New(0)}
+	cfg := Config{Cluster: 7, Node: id, Advertise: n.address(), Mux: new(peer.Mux), Beat: pace.New(sched.NewSystem(), 0)}
 	cfg.Address = func(id keyspace.NodeID) string {
 		address, _ := n.book.LoadOrStore(id, "")
 		return address.(string)
