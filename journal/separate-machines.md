@@ -78,3 +78,33 @@ that run's quiet stretches it reached 0.28 s.) The other four faults were not ti
   lane now has adjacent keys, and the load began at 1.6 million a second.
 - **That six load machines were enough**, since one drives 700,000 commands a second at five nodes. At 120 nodes a frame
   holds one or two commands, and the limit is packets. It took 27.
+
+## A link that did not come back
+
+In the first run on 120 machines, one pair of nodes stayed apart after a reboot, and other links came back half a minute
+after a zone's cut had ended. We suspected the transport: a half-open connection, or TCP's retransmissions backing off.
+
+It has no such state. A connection that brings no receipt for 2 s is discarded, a dial is given 1.3 s and a hello 3 s, and the
+back-off between dials ends at 250 ms; a test now takes a link through all three in a row. To tell Larch from the network
+beneath it, a script on each of twelve VMs tried plain TCP to every machine that its node had lost. Through a silent power
+cut, a reboot behind a partition, and a zone cut off for a minute, **Larch was back in touch at most 1.03 s after plain TCP was**, on every link, and
+all replicas were current within 3 to 5 s. So the first run most likely met a late network, though that can no longer be proved.
+
+## Fewer packets, to no purpose
+
+At 10,000 commands a second a node sends about 15,000 packets. Two thirds go to clients, about one for each command. A link
+to a neighbour carries some 500 a second, one for each beat, with about ten messages in each.
+
+So asking only one follower to confirm a read was not built: it would take two messages in ten out of a packet that goes
+anyway, and give up the quicker of two answers. Commit notices already ride on the next append. Other ideas were tried on
+twelve VMs at 120,000 a second, switching every 3 s within one run, since whole runs differ by more than the ideas do.
+
+| | Packets a machine, both ways | Median p99 of a second's writes, on each of three load machines |
+|---|---|---|
+| As it is, with the machines' BBR | 29,100 | 23, 31 and 21 ms |
+| CUBIC, which never shrinks its window to probe | 29,100 | 24, 37 and 24 ms |
+| And acknowledgements delayed on one-way connections | 29,400 | 22, 30 and 22 ms |
+| CUBIC, and a beat of 2 ms on the nodes | 24,100 | 25, 31 and 25 ms |
+| CUBIC, and no beat in the client | 31,900 | 23, 32 and 25 ms |
+
+**Wrong guess.** A pair of whole runs had made CUBIC look a tenth better. None of these was kept: which machine asks matters more than any of them.
