@@ -100,20 +100,17 @@ func (c *startCmd) logger() *slog.Logger {
 // tune applies --tune, with which tests make rare events common.
 func tune(cfg *node.Config, settings map[string]string) error {
 	knobs := map[string]any{
-		"trim-entries":           &cfg.Host.TrimEntries,
-		"log-bytes":              &cfg.Host.LogBytes,
-		"follower-patience":      &cfg.Host.FollowerPatience,
-		"save-bytes":             &cfg.Host.SaveBytes,
-		"save-period":            &cfg.Host.SavePeriod,
-		"write-gap":              &cfg.Host.WriteGap,
-		"busy-pressure":          &cfg.BusyPressure,
-		"flush-period":           &cfg.Host.FlushPeriod,
-		"snapshot-chunk-bytes":   &cfg.Host.SnapshotChunkBytes,
-		"snapshot-bytes-per-sec": &cfg.Host.SnapshotBytesPerSec,
-		"segment-bytes":          &cfg.SegmentBytes,
-		"split-rate":             &cfg.Steward.SplitRate,
-		"verify-bytes-per-sec":   &cfg.Steward.VerifyBytesPerSec,
-		"still":                  &cfg.Steward.Still,
+		"trim-entries":         &cfg.Host.TrimEntries,
+		"follower-patience":    &cfg.Host.FollowerPatience,
+		"save-period":          &cfg.Host.SavePeriod,
+		"write-gap":            &cfg.Host.WriteGap,
+		"busy-pressure":        &cfg.BusyPressure,
+		"flush-period":         &cfg.Host.FlushPeriod,
+		"snapshot-chunk-bytes": &cfg.Host.SnapshotChunkBytes,
+		"segment-bytes":        &cfg.SegmentBytes,
+		"split-rate":           &cfg.Steward.SplitRate,
+		"verify-bytes-per-sec": &cfg.Steward.VerifyBytesPerSec,
+		"still":                &cfg.Steward.Still,
 	}
 	for name, value := range settings {
 		var err error
