@@ -47,7 +47,6 @@ func FitProcess(cores int, memoryBytes int64, logger *slog.Logger) multiraft.Tun
 	hugepages.AdviseHeap(heapBytes)
 	if os.Getenv("GOGC") == "" {
 		go paceCollector(heapBytes)
-		go collectEarly()
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(heapBytes)
@@ -58,7 +57,7 @@ func FitProcess(cores int, memoryBytes int64, logger *slog.Logger) multiraft.Tun
 	return tuning
 }
 
-// paceCollector aims each collection at nine tenths of the heap's limit. Every
+// paceCollector aims each collection at four fifths of the heap's limit. Every
 // collection delays some commands, so they should be as rare as memory allows.
 // The limit alone would do that too, but a heap that lives at its limit keeps
 // returning pages to the kernel and faulting them in again.
@@ -66,27 +65,10 @@ func paceCollector(limitBytes int64) {
 	live := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for percent := int64(100); ; time.Sleep(time.Second) {
 		runtimemetrics.Read(live)
-		wanted := min(max(limitBytes*90/int64(live[0].Value.Uint64()+1)-100, 50), maxGCPercent)
+		wanted := min(max(limitBytes*80/int64(live[0].Value.Uint64()+1)-100, 50), maxGCPercent)
 		if wanted > percent*9/8 || wanted < percent*15/16 { // setting it stops the world
 			percent = wanted
 			debug.SetGCPercent(int(percent))
-		}
-	}
-}
-
-// collectEarly starts each collection well before the runtime would. The runtime
-// leaves itself only just enough room, and keeps within that by making whoever
-// allocates much wait for the marking to end. That is the hottest range's worker.
-func collectEarly() {
-	const period, spentPercent = 50 * time.Millisecond, 85
-	samples := []runtimemetrics.Sample{
-		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
-	}
-	for ; ; time.Sleep(period) {
-		runtimemetrics.Read(samples)
-		live, goal, used := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
-		if used*100 > live*(100-spentPercent)+goal*spentPercent {
-			runtime.GC()
 		}
 	}
 }
