@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -68,25 +69,36 @@ func (r *Replica) takeDozing(m *Message) bool {
 		end := last.Index + uint64(len(in.Entries))
 		r.log.Commit = max(r.log.Commit, min(in.GetCommit(), end))
 		r.gathered += raftlog.Weight(in.Entries)
-		r.write(in.Entries, false, r.acknowledgement(end))
+		r.write(in.Entries, false, r.acknowledge(end))
 	default:
 		return false
 	}
 	return true
 }
 
-// acknowledgement returns, in one allocation, the promise to the leader that we have the entries up to index.
-func (r *Replica) acknowledgement(index uint64) *Write {
-	a := &struct {
-		Write
-		message     [1]Message
-		raft        pb.Message
-		term, index uint64
-	}{term: r.log.Term, index: index}
+// acknowledgement is a Write with room for its one message: the promise to the leader that we have some entries.
+type acknowledgement struct {
+	Write
+	message     [1]Message
+	raft        pb.Message
+	term, index uint64
+}
+
+var spareAcknowledgements = sync.Pool{New: func() any { return new(acknowledgement) }}
+
+func (r *Replica) acknowledge(index uint64) *acknowledgement {
+	a := spareAcknowledgements.Get().(*acknowledgement)
+	a.term, a.index = r.log.Term, index
 	a.raft.Type, a.raft.Term, a.raft.Index = appendResponse, &a.term, &a.index
 	a.message[0] = r.message(Raft, r.leader)
 	a.message[0].Raft, a.Replica, a.Messages = &a.raft, r, a.message[:]
-	return &a.Write
+	return a
+}
+
+// Synced implements raftlog.Waiter.
+func (a *acknowledgement) Synced() {
+	a.Write.Synced() // it is not Awaited, so the host has done with it
+	spareAcknowledgements.Put(a)
 }
 
 var appendRequest, appendResponse = pb.MsgApp.Enum(), pb.MsgAppResp.Enum()

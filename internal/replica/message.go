@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"sync"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchkv/larch/internal/keyspace"
@@ -35,6 +37,8 @@ type Message struct {
 	Term       uint64
 	End        raftlog.EntryID
 	Descriptor *keyspace.Descriptor
+
+	decoded *decoded // that it is part of, if any
 }
 
 // Reply returns a message of the given kind that goes back the way m came.
@@ -92,11 +96,22 @@ type decoded struct {
 	one                                [1]*pb.Entry
 }
 
+var spareDecoded = sync.Pool{New: func() any { return new(decoded) }}
+
+// recycle gives up a message to which nothing refers any more, its entries aside.
+func (m *Message) recycle() {
+	if d := m.decoded; d != nil {
+		*d = decoded{}
+		spareDecoded.Put(d)
+	}
+}
+
 // Decode reads a message from a node. It shares memory with data.
 func Decode(from keyspace.NodeID, data []byte) (*Message, error) {
 	r := wire.Read(data)
-	d := &decoded{}
+	d := spareDecoded.Get().(*decoded)
 	m := &d.Message
+	m.decoded = d
 	m.Kind, m.Range, m.Node = Kind(r.Byte()), keyspace.RangeID(r.Uint()), from
 	m.From, m.To, m.Number = keyspace.ReplicaID(r.Uint()), keyspace.ReplicaID(r.Uint()), r.Uint()
 	switch m.Kind {

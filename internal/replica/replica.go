@@ -6,6 +6,9 @@
 // says when to call again. An idle replica asks for nothing but a rare sweep:
 // followers are never ticked, and elect when the leader's node falls silent.
 //
+// Every decision is raft's. In the steady state there is none to make, so a
+// follower dozes and a leader coasts: they extend their logs without it.
+//
 // A Replica always has state behind it, and never outlives that state. To
 // install a snapshot the host stops it, lets the apply queue drain, replaces
 // the state and starts another, exactly as after a crash. So no queued entry,
@@ -187,7 +190,7 @@ func (r *Replica) startRaft() {
 // then no entry is stamped earlier than its commands, or than its predecessor.
 func (r *Replica) SetTime(now time.Duration) { r.now = max(r.now, now) }
 
-// Step takes a message from another replica.
+// Step takes a message from another replica. The caller must not use it again.
 func (r *Replica) Step(m *Message) {
 	r.meet(m)
 	switch m.Kind {
@@ -208,10 +211,12 @@ func (r *Replica) stepRaft(m *Message) {
 		return // we do not know what we may have promised
 	}
 	if r.leadership != nil {
-		if r.heardFromFollower(m); r.coasting() && r.takeCoasting(m) {
-			return
-		}
-	} else if !r.heardAsFollower(m) || r.dozing() && r.takeDozing(m) {
+		r.heardFromFollower(m)
+	} else if !r.heardAsFollower(m) {
+		return
+	}
+	if r.coasting() && r.takeCoasting(m) || r.dozing() && r.takeDozing(m) {
+		m.recycle()
 		return
 	}
 	r.step(m.Raft)
