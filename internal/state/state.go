@@ -40,6 +40,7 @@ type Store struct {
 	cfg     Config
 	db      *pebble.DB
 	options *pebble.Options
+	cache   blockCache
 
 	views   borrowed[*View]
 	readers borrowed[*Reader]
@@ -60,6 +61,9 @@ func Open(cfg Config) (*Store, error) {
 	}
 	s := &Store{cfg: cfg}
 	s.options = newOptions(cfg, &s.behind)
+	s.cache.Cache = pebble.NewCache(s.options.CacheSize)
+	defer s.cache.Unref() // Pebble keeps its own reference
+	s.options.Cache = s.cache.Cache
 	s.options.EventListener.FlushEnd = func(pebble.FlushInfo) { s.flushed.Store(true) }
 	db, err := pebble.Open(cfg.Dir, s.options)
 	if err != nil {
@@ -166,13 +170,15 @@ func (l logger) Fatalf(format string, args ...any) {
 func (s *Store) Flush() error { return s.db.Flush() }
 
 // Survey returns the store's size on disk. It must be called every second or so,
-// because it also has compactions hurry when reads have too many layers to search.
+// because it also sizes the block cache, and hurries compactions when reads have too many layers to search.
 func (s *Store) Survey() (bytes int64) {
 	const manyLayers = 12
 	m := s.db.Metrics()
 	s.behind.Store(m.Levels[0].Sublevels > manyLayers)
 	s.swamped.Store(m.Levels[0].TablesCount > 2*int64(s.options.L0CompactionFileThreshold))
-	return int64(m.DiskSpaceUsage())
+	bytes = int64(m.DiskSpaceUsage())
+	s.cache.fit(bytes)
+	return bytes
 }
 
 // Swamped reports whether compactions were so far behind, at the last Survey, that work in bulk should wait.
