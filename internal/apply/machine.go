@@ -182,12 +182,18 @@ func (m *Machine) Save() error {
 	return m.commit(m.stage(), &m.meta)
 }
 
-// Idle reports whether the machine has nothing to save, and nothing of the store's to let go of.
-func (m *Machine) Idle() bool { return m.saved == m.meta.Applied.Index && m.rows.reader == nil }
+// Idle reports whether the machine has nothing to save, and nothing to Release.
+func (m *Machine) Idle() bool {
+	return m.saved == m.meta.Applied.Index && m.rows.reader == nil && m.rows.unsaved.Idle() && m.receipts.Idle()
+}
 
-// Release lets go of the store's tables. It must be called every few seconds
+// Release lets go of the store's tables, and of spare memory. It must be called every few seconds
 // while the machine is not Idle, and before the machine is discarded.
-func (m *Machine) Release() { m.rows.closeReader() }
+func (m *Machine) Release() {
+	m.rows.closeReader()
+	m.rows.unsaved.Release()
+	m.receipts.Release()
+}
 
 // stage moves all unsaved changes into a batch, in the store's key order.
 func (m *Machine) stage() *state.Batch {

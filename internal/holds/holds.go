@@ -165,6 +165,7 @@ func (t *Table) Save(batch *state.Batch) {
 		}
 	}
 	t.changes.Save(batch, nil)
+	t.changes.Release()
 	if t.saved = len(t.slots); t.live == 0 {
 		*t = New(t.seed)
 	} else if len(t.index) > 16*t.live {

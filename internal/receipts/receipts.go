@@ -169,6 +169,12 @@ func (b *Book) FilterBytes() (bytes int) {
 // UnsavedBytes is the size of what Save would write.
 func (b *Book) UnsavedBytes() int { return b.unsaved.Bytes() }
 
+// Idle reports whether the book has neither changes nor memory for them.
+func (b *Book) Idle() bool { return b.unsaved.Idle() }
+
+// Release frees memory that is kept for changes, unless it is in use.
+func (b *Book) Release() { b.unsaved.Release() }
+
 // Save moves the book's changes into a batch, which must also carry the range's Meta.
 func (b *Book) Save(batch *state.Batch) {
 	for _, shelf := range b.cleared {

@@ -82,7 +82,24 @@ func (p *Pending) Save(b *Batch, skip func(key []byte) bool) {
 			b.Set(key, p.buffer[x.value:x.end])
 		}
 	}
-	*p = Pending{expectBytes: min(len(p.buffer), 1<<20) * 9 / 8, expectPairs: len(p.pairs) * 9 / 8}
+	if bytes := len(p.buffer); bytes < busyBytes || cap(p.buffer) > min(4*bytes, maxKeptBytes) {
+		*p = Pending{expectBytes: min(bytes, maxKeptBytes) * 9 / 8, expectPairs: len(p.pairs) * 9 / 8}
+	} else {
+		p.buffer, p.pairs, p.tags = p.buffer[:0], p.pairs[:0], p.tags[:0]
+	}
+}
+
+// Save keeps the memory of a Pending that is busy, within these bounds.
+const busyBytes, maxKeptBytes = 4 << 10, 256 << 10
+
+// Idle reports whether p has neither pairs nor memory.
+func (p *Pending) Idle() bool { return p.buffer == nil }
+
+// Release frees the memory that the last Save kept, unless it is in use.
+func (p *Pending) Release() {
+	if len(p.pairs) == 0 {
+		*p = Pending{}
+	}
 }
 
 // sort orders the pairs by key, then by age. A range's keys begin alike, and
