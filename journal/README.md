@@ -9,7 +9,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [A snapshot is a restart](snapshot-is-a-restart.md), and no replica exists without state | That a flush for each snapshot was harmless |
 | [One log](shared-log.md), whose index belongs to the step worker | That replay always kept the term of a range's base |
 | [Read first, confirm afterwards](reads.md) | That a voter's "no" is one answer |
-| [Ids in generations, and two clocks](ids-and-time.md) | That a node knows cluster time as soon as it starts |
+| [Ids in generations, and two clocks](ids-and-time.md) | That a wrong date could only get a write refused |
 | [A disk without evidence asks every member](old-disks.md) | That a witness's applied descriptor names all the members |
 
 ## Speed
@@ -17,6 +17,8 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | Decision | Wrong guess |
 |---|---|
 | [Fewer wake-ups, fuller entries, rarer collections](wake-ups.md) | That the state store would be the cost |
+| [The tail was the Go runtime's](the-tail.md) | That compactions caused it, and then that the collector's assists did |
+| [The steady state does without raft](without-raft.md) | That raft says again whatever we drop |
 | [The collector's first settings](garbage-collection.md) | That they would show in CPU |
 | [Overload, and small memory](overload.md) | That the collector was the cause |
 | [Connections write on a shared beat, when busy](send-policy.md) | That CPU use would say when |

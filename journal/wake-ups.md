@@ -35,5 +35,5 @@ busy machine. It now waits for six, and ends tables between kinds of key.
 **Wrong guesses.** We expected the state store to be the cost on three nodes; after the write-back cache it was Raft's
 bookkeeping and the scheduler. We expected a large heap to be free: its first touch of each page was a tail of its own.
 
-**Next.** etcd's raft still allocates some dozens of objects an entry, and is about a quarter of a node's CPU at
+**Since then**, see [the tail](the-tail.md) and [doing without raft](without-raft.md). This was the plan: etcd's raft still allocates some dozens of objects an entry, and is about a quarter of a node's CPU at
 the highest rates. Compaction is 8 to 20%. Then the gRPC door.
