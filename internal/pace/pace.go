@@ -24,7 +24,7 @@ const (
 	// A node's limit is for each of its cores, up to nodeCores. More would not make a connection any faster.
 	corePressure, nodeCores = 32_000, 4
 	// ClientPressure is a client's limit. It also keeps to the beat while a node says that it is busy.
-	ClientPressure = 250_000
+	ClientPressure = 400_000
 
 	// worthwhile is how many messages a beat must gather: more than one command makes at a time.
 	worthwhile = 5
