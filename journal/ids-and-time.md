@@ -66,6 +66,8 @@ is not: a repeat sent at 0.9 of the window, to a node paused for 0.4 of one, was
 again, on real processes at the first try. The audit had sent such repeats, but paused for 0.9 of a window or more. Closing
 connections after any pause of a second would punish every busy machine, so a node now moves its dates back by the length
 of its recent standstills (`pause.Listener.Lag`). An early date is always safe: it only shortens the time left for retries.
+It did get a command three seconds old refused as `STALE`, which `larch chaos` caught. The router now says that only of a
+call that it has itself held for a window, and otherwise `TRYAGAIN` or `UNKNOWN`.
 
 **Wrong guess.** We expected a node's cluster time to be right within milliseconds of its start, and harmless until
 then. Both the simulator and the chaos runs soon had fresh writes refused as `STALE`. A node now dates nothing until

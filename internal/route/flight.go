@@ -248,11 +248,11 @@ func (r *Router) judgeStale(w *work, f *flight) {
 	case !f.expired, f.resumed && !sentExpired:
 		// Only a copy that was sent after the window takes the range's time past the dates of all the others.
 		r.retry(w, f, nil)
-	case f.resumed || !r.cfg.Clock.LeaptSince(f.call.Born):
+	case f.resumed || !r.cfg.Clock.LeaptSince(f.call.Born) && r.now(w)-f.started >= r.cfg.Window:
 		r.land(w, f, command.Stale, "")
 	default:
-		// It was dated wrongly, or else the whole machine stood still. We cannot
-		// tell which, so we may neither date it again nor forbid the caller to retry.
+		// It may have been dated too early: by a clock that was behind, or by a door that allowed for
+		// a wait. Or it may be that old. So we may neither date it again nor forbid the caller to retry.
 		r.giveUp(w, f)
 	}
 }

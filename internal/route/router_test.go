@@ -269,6 +269,18 @@ func TestCopiesShareTokenAndDateAndAdmitDoubt(t *testing.T) {
 	}
 }
 
+// A door that has stood still moves dates back, by more than a command may have waited.
+func TestACallThatWasDatedEarlyIsNotCalledStale(t *testing.T) {
+	const window = 2 * time.Second
+	w := newWorld(route.Config{Window: window}, script(command.Stale))
+	o := w.call("a", command.Incr)
+	o.Born = w.clock.Now()
+	w.pass(window / 2)
+	w.Submit([]*command.Call{&o.Call})
+	w.pass(window)
+	o.want(t, command.Unavailable)
+}
+
 func TestStaleIsBelievedOnlyOnceTheWindowHasPassed(t *testing.T) {
 	const window = 2 * time.Second
 	for _, resumed := range []bool{false, true} {
