@@ -105,7 +105,9 @@ var appendRequest, appendResponse = pb.MsgApp.Enum(), pb.MsgAppResp.Enum()
 
 // gather reports whether committed entries should wait for more.
 func (r *Replica) gather() bool {
-	if r.handAt == 0 {
+	if r.desc.IsDirectory() {
+		r.handAt = r.now // its followers feed their nodes' maps and tokens
+	} else if r.handAt == 0 {
 		r.handAt = r.now + gatherTime
 	}
 	return !r.overdue()
