@@ -52,3 +52,33 @@ pipelined Redis held 190,000 commands a second with p99s within 20 ms, and not 2
 not 450,000. That is 48%, and **misses the aim of 60%**. The limit is latency: a command crosses to the leader and back,
 replies come in order, and a hot key takes two or three round trips. The port answered 400,000 a second, at a p99 of 30 to 50 ms.
 2,000 unpipelined connections held 60,000 a second, the most that was tried, at a p99 of 10 ms and 58 µs a command.
+
+## A second try at 60%
+
+**One round trip for a hot key.** A request that wrote had to begin with a write, so a pipeline that read a key and then wrote it
+took two round trips, and nearly every pipeline has such a key. Now a `STOCK.GET` or `EXISTS` may lead. At 450,000 a second the median
+fell from 8.5 to 10.0 ms to 6.7 to 8.8.
+
+Three nodes of four cores, 500 ranges, 2 million keys, a quiet machine, three runs of 7 s:
+
+| | Commands a second | Median, ms | p99, ms | CPU µs |
+|---|--:|--:|---|--:|
+| The Go client's writes | 850,000 | 7.5 | 18, 17, 18 | 10 |
+| Redis, 48 connections | 350,000 | 5.7 | 30, 18, 15 | 23 |
+| | 450,000 | 7.1 | 51, 28, 35 | 19 |
+| | 600,000 | 8.0 | 59, 41, 45 | 15 |
+| 144 connections | 450,000 | 6.9 | 34, 57, 36 | 19 |
+| Nodes never on the beat | 450,000 | 6.7 | 46, 44, 52 | 21 |
+| The gate always open | 450,000 | 4.8 | 24, 29, 35 | 20 |
+| The gate shut for 1.5 ms | 450,000 | 5.3 | 31, 29, 31 | 19 |
+
+In shorter runs, making a request of several commands wait at the gate, or forwarded commands for the beat, each added 2 to 3 ms to the median.
+
+**Still a miss:** 350,000 held in two runs of three, which is 41% of the client's rate. The port is not short of CPU, and answers 600,000. But replies
+go in order, so a pipeline of 75 commands is as slow as the slowest of its 19 writes, and the port's p99 is about the client's
+p99.9, plus two crossings. No setting above mends that. Some trials of 3 s had a p99 of about 20 ms, even at 600,000, and their neighbours 45 to 70;
+we suspect collections, and have not proven it.
+
+```sh
+bin/larch bench --local --keys 2000000 --ranges 500 --id-window 30s --audit written --via redis --warmup 1s --duration 7s --rate 450000,450000,600000,350000
+```
