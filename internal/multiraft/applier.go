@@ -50,9 +50,12 @@ func (a *applier) queue(j job) {
 	a.serial.Wake()
 }
 
-// Submit implements sched.Pool. Nobody is waiting for a follower, so it trails behind the leaders' work.
+// Submit implements sched.Pool. Nobody is waiting for a follower, so it trails behind the leaders' work,
+// but not so far that it would be slow to take over.
 func (a *applier) Submit(run sched.Task) {
-	if h, leader := a.group.host, a.group.leaderNode(); leader == 0 || leader == h.self.Node {
+	const farBytes = 4 << 20
+	h, leader := a.group.host, a.group.leaderNode()
+	if leader == 0 || leader == h.self.Node || h.memory.applyBacklog.Load() > farBytes {
 		h.appliers.Submit(run)
 	} else {
 		h.trailers.Submit(run)

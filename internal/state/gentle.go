@@ -16,8 +16,8 @@ import (
 const fullDiskPause = 100 * time.Millisecond
 
 const (
-	// turn is how long a flush or a compaction runs before it gives way.
-	turn = 200 * time.Microsecond
+	// A flush or a compaction runs for a turn before it gives way.
+	turn, longestTurn = 200 * time.Microsecond, 5 * time.Millisecond
 	// leisure is the longest that a compaction then waits for the processor to have nothing better to do.
 	leisure = 2 * time.Millisecond
 )
@@ -37,27 +37,35 @@ func (fs gentleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	if err != nil {
 		return nil, pauseIfFull(err)
 	}
-	return &gentleFile{File: f, fs: fs, compaction: category == "pebble-compaction", since: time.Now()}, nil
+	return &gentleFile{File: f, fs: fs, compaction: category == "pebble-compaction", turnEnds: time.Now().Add(turn)}, nil
 }
 
 type gentleFile struct {
 	vfs.File
 	fs         gentleFS
 	compaction bool
-	since      time.Time // it last gave way
+	turnEnds   time.Time
 }
 
 func (f *gentleFile) Write(p []byte) (int, error) {
-	if time.Since(f.since) > turn {
-		if f.compaction && !f.fs.behind.Load() {
-			yield.WhileBusy(leisure)
-		} else {
-			yield.Now()
-		}
-		f.since = time.Now()
+	if now := time.Now(); now.After(f.turnEnds) {
+		f.giveWay(now)
 	}
 	n, err := f.File.Write(p)
 	return n, pauseIfFull(err)
+}
+
+// giveWay lets work that cannot wait run for as long again as it has waited. A
+// starved flush would stop every write, and so must have half a processor.
+func (f *gentleFile) giveWay(since time.Time) {
+	if f.compaction && !f.fs.behind.Load() {
+		yield.WhileBusy(leisure)
+		f.turnEnds = time.Now().Add(turn)
+		return
+	}
+	yield.Now()
+	now := time.Now()
+	f.turnEnds = now.Add(min(max(now.Sub(since), turn), longestTurn))
 }
 
 // Some file systems find that they are full only when they must sync.
