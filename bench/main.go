@@ -4,10 +4,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -32,7 +32,7 @@ type settings struct {
 	Probe    time.Duration `json:"probe_ns" help:"Length of the trials that search for a rate, and that fill in the curve." default:"3s"`
 	Duration time.Duration `json:"duration_ns" help:"Length of the trial that confirms a rate." default:"15s"`
 
-	From map[string]float64 `json:"from,omitempty" help:"The rate at which a system's first search begins." placeholder:"SYSTEM=N"`
+	From map[string]float64 `json:"from,omitempty" help:"A rate near which a system gives out. Its searches then make no probes, and walk from there in long trials." placeholder:"SYSTEM=N"`
 
 	Larch    string `json:"-" help:"The larch binary." default:"bin/larch" type:"path"`
 	Baseline string `json:"-" help:"An earlier larch binary, for the system called baseline." type:"path"`
@@ -89,15 +89,12 @@ func compare(ctx context.Context, s *settings) (err error) {
 	}
 	bench.CalmCollector()
 	held := map[string]float64{}
-	maps.Copy(held, s.From)
 	var failures error
 	for round := 1; round <= s.Rounds; round++ {
 		for _, name := range s.Systems {
 			fmt.Printf("\n== %s, round %d of %d\n", name, round, s.Rounds)
 			sys := s.system(name)
-			if held[name] > 0 {
-				sys.from = held[name]
-			}
+			sys.from = cmp.Or(s.From[name], held[name], sys.from)
 			r := run{System: name, Round: round}
 			if err := r.measure(ctx, s, all.Cores, sys); ctx.Err() != nil {
 				return ctx.Err()
@@ -162,6 +159,9 @@ func (r *run) measure(ctx context.Context, s *settings, plan cores.Plan, sys sys
 		return err
 	}
 	search := bench.SearchPlan{From: sys.from, Warmup: warmup, Probe: s.Probe, Duration: s.Duration, Precision: precision}
+	if s.From[r.System] > 0 {
+		search.Probe = 0
+	}
 	if err := b.Search(ctx, search); err != nil {
 		return errors.Join(err, b.Report().Ledger.Err())
 	}

@@ -32,7 +32,7 @@ type benchCmd struct {
 	Duration   time.Duration `group:"Traffic" help:"Length of each trial at a given rate, or of the one that confirms a search." default:"20s"`
 	Warmup     time.Duration `group:"Traffic" help:"Untimed traffic before each trial." default:"2s"`
 	From       float64       `group:"Traffic" help:"The first rate of a search." default:"50000"`
-	Probe      time.Duration `group:"Traffic" help:"Length of a search's short trials." default:"5s"`
+	Probe      time.Duration `group:"Traffic" help:"Length of a search's short trials. With 0 it walks from --from in long ones." default:"5s"`
 
 	Via         string        `group:"Generator" help:"The Go client, or the Redis port with or without pipelining: ${enum}." enum:"client,redis,redis-unpipelined" default:"client"`
 	Connections int           `group:"Generator" help:"Connections to the Redis ports. The default is 16 a node, or 2,000 in all unpipelined."`

@@ -317,6 +317,34 @@ func TestSearch(t *testing.T) {
 	}
 }
 
+func TestAWalkEndsAtTheEdge(t *testing.T) {
+	for _, from := range []float64{130_000, 300_000} {
+		var best float64
+		must(t, walk(SearchPlan{From: from}, func(rate float64, _ time.Duration) (bool, error) {
+			if rate <= 200_000 {
+				best = max(best, rate)
+			}
+			return rate <= 200_000, nil
+		}))
+		if best < 200_000*walkStep {
+			t.Errorf("from %v it found %v", from, best)
+		}
+	}
+}
+
+func TestATrialIsHopelessOnlyOnceItsP99CannotRecover(t *testing.T) {
+	h := newHistogram()
+	for range 950 {
+		h.record(time.Millisecond)
+	}
+	for range 50 {
+		h.record(time.Second)
+	}
+	if h.hopeless(0.1) || !h.hopeless(0.5) {
+		t.Error("one in twenty is slow: that is half a percent of the whole after a tenth, and 2.5 after a half")
+	}
+}
+
 // instant refuses every reserve at once, which leaves only the generator's own cost.
 type instant struct{}
 

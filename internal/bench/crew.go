@@ -97,7 +97,7 @@ func (p *pacer) step(tick time.Duration) time.Duration {
 	if s.MaxBacklog > 0 && backlog > maxBurst && backlog*p.meanGap > float64(s.MaxBacklog) {
 		s.overrun.Store(true)
 	}
-	if p.due < p.end && (s.overrun.Load() || p.now > s.end+lateGrace) {
+	if p.due < p.end && (s.cutShort() || p.now > s.end+lateGrace) {
 		p.tally.unanswered += int64(max(0, min(now, p.end)-max(p.due, float64(s.begin))) / p.meanGap)
 		p.due = p.end
 	}

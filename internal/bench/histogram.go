@@ -43,6 +43,12 @@ func (h Histogram) latency() Latency {
 	return Latency{Count: h.TotalCount(), P50: at(50), P99: at(99), P999: at(99.9), Max: float64(h.Max()) / 1000}
 }
 
+// hopeless reports whether, with this share of a trial done, the p99 will be over the limit however well the rest goes.
+func (h Histogram) hopeless(done float64) bool {
+	const slowShare = 1.1 // percent; a little over one, since the final count is a forecast
+	return float64(h.ValueAtPercentile(100-min(100, slowShare/done)))/1000 > MaxP99Millis
+}
+
 // worst joins two summaries without their histograms, so its percentiles are upper bounds.
 func (l Latency) worst(o Latency) Latency {
 	return Latency{l.Count + o.Count, max(l.P50, o.P50), max(l.P99, o.P99), max(l.P999, o.P999), max(l.Max, o.Max)}

@@ -32,8 +32,8 @@ func (p Printer) Second(rate float64, s Second) {
 
 // Trial implements Watcher.
 func (p Printer) Trial(t Trial) {
-	fmt.Fprintf(p.To, "%s/s for %g s: %s (p99 read %.1f ms, write %.1f ms%s)\n",
-		Grouped(t.Rate), t.Seconds, t.verdict(), t.Reads.P99, t.Writes.P99, t.Cost.perCommand(", %.1f µs a command"))
+	fmt.Fprintf(p.To, "%s/s for %.0f s: %s (p99 read %.1f ms, write %.1f ms%s)\n",
+		Grouped(t.Rate), min(t.Seconds, t.ElapsedSeconds), t.verdict(), t.Reads.P99, t.Writes.P99, t.Cost.perCommand(", %.1f µs a command"))
 }
 
 func (t *Trial) verdict() string {

@@ -122,6 +122,10 @@ func (r *recorder) finish(second int, c *counts) {
 	if second >= 0 {
 		r.total.add(c)
 		r.timeline = append(r.timeline, s)
+		if done := float64(second+1) / r.schedule.Duration.Seconds(); r.schedule.GiveUp && done < 1 &&
+			(r.total.reads.hopeless(done) || r.total.writes.hopeless(done)) {
+			r.schedule.hopeless.Store(true)
+		}
 	}
 	if time.Duration(second)*time.Second < r.schedule.Duration || c.backlog > 0 {
 		r.watcher.Second(r.schedule.Rate, s)
@@ -132,7 +136,7 @@ func (r *recorder) finish(second int, c *counts) {
 func (r *recorder) trial() Trial {
 	s := r.schedule
 	elapsed := clock() - s.begin
-	if !s.overrun.Load() {
+	if !s.cutShort() {
 		elapsed = max(elapsed, s.Duration)
 	}
 	return Trial{

@@ -20,6 +20,8 @@ type Plan struct {
 	Start time.Time
 	// MaxBacklog, if set, ends the trial early once this much of its traffic is waiting.
 	MaxBacklog time.Duration
+	// GiveUp ends it early once so many commands were slow that its p99 cannot recover.
+	GiveUp bool
 }
 
 // schedule is a Plan on the package's clock, shared by the lanes.
@@ -27,7 +29,10 @@ type schedule struct {
 	Plan
 	start, begin, end time.Duration // begin is the end of the warm-up
 	overrun           atomic.Bool   // MaxBacklog was reached
+	hopeless          atomic.Bool   // the p99 is lost, and GiveUp is set
 }
+
+func (s *schedule) cutShort() bool { return s.overrun.Load() || s.hopeless.Load() }
 
 // Run offers traffic by plan, and returns when all of it has been answered or given up.
 func (b *Bench) Run(ctx context.Context, plan Plan) (Trial, error) {
@@ -71,7 +76,8 @@ type SearchPlan struct {
 	// From is the first rate to try.
 	From   float64
 	Warmup time.Duration
-	// Probe is the length of the short trials that find the rate.
+	// Probe is the length of the short trials that find the rate. With
+	// zero, From is taken to be near it, and the search walks there in long trials.
 	Probe time.Duration
 	// Duration is the length of the trial that confirms it. It is left out if no longer than Probe.
 	Duration time.Duration
@@ -86,6 +92,10 @@ const (
 	maxConfirmations = 6
 	confirmStep      = 0.85
 	searchBacklog    = time.Second
+
+	// A walk makes at most maxSteps trials, a tenth apart.
+	maxSteps = 12
+	walkStep = 0.9
 )
 
 // Search doubles the rate until it fails, bisects, and confirms the result with
@@ -94,8 +104,12 @@ func (b *Bench) Search(ctx context.Context, plan SearchPlan) error {
 	if b.cfg.Shards > 1 {
 		return errors.New("shards cannot search, since none sees the whole result: give them a list of rates")
 	}
-	return search(plan, func(rate float64, d time.Duration) (bool, error) {
-		trial := Plan{Rate: rate, Warmup: plan.Warmup, Duration: d, MaxBacklog: searchBacklog}
+	strategy := search
+	if plan.Probe == 0 {
+		strategy = walk
+	}
+	return strategy(plan, func(rate float64, d time.Duration) (bool, error) {
+		trial := Plan{Rate: rate, Warmup: plan.Warmup, Duration: d, MaxBacklog: searchBacklog, GiveUp: true}
 		t, err := b.Run(ctx, trial)
 		// One hiccup spoils a probe, and would cap the whole search. If the store kept
 		// up it gets a second one; the long trial, which has no second, still decides.
@@ -139,6 +153,26 @@ func search(plan SearchPlan, holds func(rate float64, d time.Duration) (bool, er
 			return err
 		}
 		good = roundRate(good * confirmStep)
+	}
+	return nil
+}
+
+// walk steps up while rates hold, or down until one does.
+func walk(plan SearchPlan, holds func(rate float64, d time.Duration) (bool, error)) error {
+	rate, rising := plan.From, false
+	for step := range maxSteps {
+		held, err := holds(rate, plan.Duration)
+		if step == 0 {
+			rising = held
+		}
+		switch {
+		case err != nil || held != rising:
+			return err
+		case rising:
+			rate = roundRate(rate / walkStep)
+		default:
+			rate = roundRate(rate * walkStep)
+		}
 	}
 	return nil
 }
