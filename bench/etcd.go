@@ -29,7 +29,7 @@ const (
 	etcdWriteDepth = 512
 	etcdTimeout    = 10 * time.Second
 	// Ids share a lease for this long. Longer, and revoking one stalls the cluster.
-	leasePeriod = 100 * time.Millisecond
+	leasePeriod = 50 * time.Millisecond
 )
 
 // etcdStyle is a way to use etcd. A key's writes all go to one writer, which
@@ -52,6 +52,7 @@ type etcdCluster struct {
 	reads  *target.Queue
 	writes []*target.Queue
 	lease  atomic.Int64 // for ids that settle now
+	leases []oldLease   // not yet revoked, oldest first
 
 	mu   sync.Mutex
 	live map[holdName]time.Time // holds granted and not yet ended, and when they expire
@@ -59,19 +60,18 @@ type etcdCluster struct {
 
 type holdName struct{ key, id string }
 
+type oldLease struct {
+	id      etcd.LeaseID
+	granted time.Time
+}
+
 func (style etcdStyle) start(ctx context.Context, s *site) (bench.Target, error) {
 	members, err := startMembers(ctx, s)
 	if err != nil {
 		return nil, err
 	}
 	t := &etcdCluster{seed: maphash.MakeSeed(), reads: target.NewQueue(), live: map[holdName]time.Time{}}
-	renew := func(ctx context.Context) error {
-		granted, err := members[0].Grant(ctx, int64(s.IDWindow.Seconds())+2)
-		if err == nil {
-			t.lease.Store(int64(granted.ID))
-		}
-		return err
-	}
+	renew := func(ctx context.Context) error { return t.renewLease(ctx, members[0], s.IDWindow) }
 	if err := await(ctx, "etcd", renew); err != nil {
 		return nil, err
 	}
@@ -95,6 +95,23 @@ func (style etcdStyle) start(ctx context.Context, s *site) (bench.Target, error)
 	s.every(leasePeriod, func(ctx context.Context) { _ = renew(ctx) }) // the last one lasts a while
 	s.every(250*time.Millisecond, func(context.Context) { t.expireHolds() })
 	return t, nil
+}
+
+// renewLease begins a new lease and revokes one that has served its window. Left
+// to expire, leases go half a second's worth at a time, and writes wait for all of them.
+func (t *etcdCluster) renewLease(ctx context.Context, member *etcd.Client, window time.Duration) error {
+	const slack, backstop = 2 * time.Second, time.Minute
+	granted, err := member.Grant(ctx, int64((window + backstop).Seconds()))
+	if err != nil {
+		return err
+	}
+	t.lease.Store(int64(granted.ID))
+	t.leases = append(t.leases, oldLease{granted.ID, time.Now()})
+	if oldest := t.leases[0]; time.Since(oldest.granted) > window+slack {
+		t.leases = t.leases[1:]
+		_, err = member.Revoke(ctx, oldest.id)
+	}
+	return err
 }
 
 // startMembers returns a client of each member.

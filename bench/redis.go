@@ -48,6 +48,7 @@ func startRedis(ctx context.Context, s *site) (bench.Target, error) {
 			"redis-server", "--bind", host, "--port", port, "--save", "", "--appendonly", "yes", "--appendfsync", "always",
 			"--repl-diskless-sync-delay", "0", "--client-output-buffer-limit", "replica 0 0 0",
 			"--auto-aof-rewrite-min-size", "4gb", // or loading sets off rewrites that run on into the trials
+			"--hz", "200", // expiring ids may take a quarter of a tick at once, which by default is 25 ms
 		}
 		if replica > 0 {
 			_, primary, _ := net.SplitHostPort(addrs[shard*machines])
