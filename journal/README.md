@@ -19,6 +19,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [Fewer wake-ups, fuller entries, rarer collections](wake-ups.md) | That the state store would be the cost |
 | [The tail was the Go runtime's](the-tail.md) | That compactions caused it, and then that the collector's assists did |
 | [The steady state does without raft](without-raft.md) | That raft says again whatever we drop |
+| [More data than memory](density.md) | That Go was what kept the disk's queue short |
 | [The collector's first settings](garbage-collection.md) | That they would show in CPU |
 | [Overload, and small memory](overload.md) | That the collector was the cause |
 | [Connections write on a shared beat, when busy](send-policy.md) | That CPU use would say when |
@@ -32,7 +33,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [The Redis port keeps order by key](redis-port.md) | That any connection which grows over budget is the guilty one |
 | [Certificates for nodes, tokens for clients](security.md) | |
 | [Admin verbs ask every node](admin-verbs.md) | That `verify` should send a leader 128 ranges at a time |
-| [An import that can be run again](import.md) | |
+| [An import that can be run again](import.md), a block of rows to a command | That sending in waves would leave nothing to compact |
 | [A console that aggregates on the nodes](console.md) | That a late node could be left out of a second's totals |
 
 ## The fleet

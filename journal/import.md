@@ -16,9 +16,49 @@ them. Outside it nothing can, so they fall back on the third option and are repo
 that have sold out in the meantime. Closing that gap would need a mark on each key that outlives the window, which is a
 large price for 400 million keys.
 
-A sorted file would keep one range busy at a time, so blocks of 512 rows are taken from 128 places in turn.
+## Speed
 
-**Speed: a miss.** The aim was a million rows a second. The first measurement, of four million rows into three nodes
-that shared six cores of a busy machine, was 75,000 a second, at 17 µs of CPU for each row on each replica. In a profile
-of the first seconds, 96% was apply: 44% putting rows into the cache and 29% asking Pebble for keys that it did not
-have. Ids, the expected cost, were under 10%. The importer took 6 µs a row. Export ran at 610,000 rows a second.
+The aim is a million rows a second. The first measurement, on six shared cores, was 75,000; export ran at 610,000. All
+that follows is on three four-core VMs, one run each.
+
+Sent as one `STOCK.SET` a row, 20 million rows went in at 475,000 a second. No one step was slow: every row had a call, a
+reply, a place in an entry, a look-up, a place in the row cache, and a receipt larger than itself.
+
+| Option | Why not, or why |
+|---|---|
+| Tune that path | It leaves a receipt for each row, which doubles the store for twenty minutes. |
+| Build tables and ingest them | Perhaps the fastest. But it is a second way into a replica, and cannot respect the holds on keys that exist. Not built. |
+| Many rows in a command, with no receipt | A retry would bring back what was sold in between. |
+| Many rows in a command, with one receipt under the first key | Chosen: `StockLoad`. |
+
+The difficulty with one receipt is a split, which parts the rows from it. So a load takes only the rows in its first
+key's range, and its receipt says how many. Every copy goes to that key and gets that number, however the range has split
+since; the sender goes on from there with a new load. A later run cuts the same blocks, is told the same numbers, and so
+sends the same loads. The simulator sends loads, and checks each as a stock-take of every key in it.
+
+That needs sorted rows, so the importer sorts the file, in runs that it merges. As a result a key with two counts is now
+found before anything is sent.
+
+| 20 million rows | A command a row (`f8a4f07`) | Loads (`e11a7f1`) |
+|---|---|---|
+| Rows a second, while sending | 475,000 | 1,480,000 |
+| The whole command | 46.8 s | 18.0 s |
+| CPU a row, on all three nodes | 25 µs | 5.7 µs |
+| Written to one node's disk, a row | 195 bytes | 74 |
+| The store afterwards | 464 MiB | 208 MiB |
+
+Both were built with cgo, and the later runs without.
+
+- **A stock-take of keys that exist** ran at only 636,000 a second, looking each key up. One scan for a block's rows made
+  it as fast as new keys: 1,240,000 against 1,270,000. The scan is bounded, since a block's keys may lie far apart.
+- **The order of sending.** Blocks were taken from 128 places in turn, so each flush overlapped the whole store. For 400
+  million rows a node wrote 38 to 46 GB, and was compacting for a minute and a half or more afterwards. Waves of 16 neighbouring
+  places write 32 to 34 GB. We had guessed that they would leave no backlog. They leave about a minute's worth.
+- **Nothing bounded that backlog.** Pebble stalls writes when level 0 is deep, and an import makes it wide. A node now
+  refuses loads while level 0 has more than 512 tables.
+- **The last run was the slowest.** 400 million rows went in at 1,650,000 a second (`e11a7f1`), 1,580,000 (with waves) and
+  1,030,000 (`fe77cb6`). In the last, two nodes spent up to half as much CPU again on the same bytes and the third did not, which
+  points to their hosts. But followers and compactions had also begun to give way to other work, and one node reached the
+  limit above. We did not separate these.
+
+On a node, about half of the CPU now goes on flushes and compactions.
