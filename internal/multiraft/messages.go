@@ -78,11 +78,12 @@ func (h *Host) bounce(m *replica.Message, g *group) {
 	if !m.ExpectsReply() {
 		return
 	}
+	missing := m.Reply(replica.Missing) // once m is kept, a replica may take it and use its memory again
 	if g == nil {
 		h.cfg.Observer.Event(observe.ContactedEarly, m.Range)
 		h.early.keep(m)
-		if h.group(m.Range) != nil { // it has arrived meanwhile
-			for _, m := range h.early.take(m.Range) {
+		if h.group(missing.Range) != nil { // it has arrived meanwhile
+			for _, m := range h.early.take(missing.Range) {
 				h.deliver(m)
 			}
 			return
@@ -90,7 +91,6 @@ func (h *Host) bounce(m *replica.Message, g *group) {
 	} else if g.self < m.To {
 		g.post(g.remove)
 	}
-	missing := m.Reply(replica.Missing)
 	h.send(&missing)
 }
 
