@@ -31,7 +31,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 |---|---|
 | [One router for every retry](retries.md) | That a lock for each reply was cheap |
 | [The Redis port keeps order by key](redis-port.md) | That any connection which grows over budget is the guilty one |
-| [Certificates for nodes, tokens for clients](security.md) | |
+| [Certificates for nodes, tokens for clients](security.md) | That a reply stops taking memory when its handler returns |
 | [Admin verbs ask every node](admin-verbs.md) | That `verify` should send a leader 128 ranges at a time |
 | [An import that can be run again](import.md), a block of rows to a command | That sending in waves would leave nothing to compact |
 | [A console that aggregates on the nodes](console.md) | That a late node could be left out of a second's totals |
@@ -40,9 +40,9 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 
 | Decision | Wrong guess |
 |---|---|
-| [A directory that spreads by gossip](directory.md) | |
+| [A directory that spreads by gossip](directory.md) | That a stand-in guide could be kept as long as any other |
 | [Balancing without a balancer](balance.md) | That a fixed caution could be both quick and stable |
-| [When a range is hot, and where to cut it](hot-ranges.md) | |
+| [When a range is hot, and where to cut it](hot-ranges.md) | That two looks at one ring of keys were two samples |
 | [Moves that end, and that nobody notices](coming-to-rest.md) | That stalls of a second were a time-out |
 
 ## Doubt
@@ -50,17 +50,17 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | Decision | Wrong guess |
 |---|---|
 | [The simulator](simulator.md), and the bugs that it found | That changes to a directory survive a power cut independently |
-| [Tests that can fail](tests-that-can-fail.md) | |
-| [Checking from outside](chaos.md), and what that found | |
-| [A load generator that checks every answer](load-generator.md) | |
+| [Tests that can fail](tests-that-can-fail.md) | That crashing a split at each step would show a half-saved one |
+| [Checking from outside](chaos.md), and what that found | That ordinary callers would expose a stale read |
+| [A load generator that checks every answer](load-generator.md) | That the Go client would cost 2 or 3 µs a command; it took 8 |
 | [Power, clocks, disks and failover on separate machines](separate-machines.md) | That losing a node is harder than getting it back |
 
 ## Speed, measured both ways
 
 | Decision | Wrong guess |
 |---|---|
-| [The baseline](baseline.md) | |
-| [Confirmed reads, not leases](leases.md) | |
-| [A pool for applying](inline-apply.md), for isolation and not for speed | |
-| [Shelves and filters for ids](plain-ids.md) | |
-| [Short delays before syncing and proposing](at-once.md) | |
+| [The baseline](baseline.md) | That its rate did not depend on the generator |
+| [Confirmed reads, not leases](leases.md) | None recorded |
+| [A pool for applying](inline-apply.md), for isolation and not for speed | None recorded |
+| [Shelves and filters for ids](plain-ids.md) | None recorded |
+| [Short delays before syncing and proposing](at-once.md) | None recorded |
