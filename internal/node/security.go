@@ -124,7 +124,7 @@ func (n *node) grpcGuard() ([]grpc.ServerOption, func(context.Context) (rpc.Perm
 		return nil, nil
 	}
 	// A tap sees a call's headers before anything is spent on its body; an interceptor does not.
-	return []grpc.ServerOption{grpc.Creds(credentials.NewTLS(n.doorTLS)), grpc.InTapHandle(n.admitCall)}, permit
+	return []grpc.ServerOption{rpc.Creds(credentials.NewTLS(n.doorTLS)), grpc.InTapHandle(n.admitCall)}, permit
 }
 
 func (n *node) admitCall(ctx context.Context, call *tap.Info) (context.Context, error) {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/encoding"
 	grpcproto "google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/keepalive"
@@ -69,6 +70,8 @@ func ServerOptions() []grpc.ServerOption {
 		grpc.MaxRecvMsgSize(frame.MaxBytes + 1<<10),
 		grpc.ForceServerCodecV2(codec{encoding.GetCodecV2(grpcproto.Name)}),
 		grpc.UnaryInterceptor(meterReply),
+		Creds(insecure.NewCredentials()),
+		grpc.StatsHandler(requestMeter{}),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),

@@ -26,8 +26,8 @@ const (
 	maxUnsentBytes = 32 << 20
 )
 
-// Meter gives each of l's connections an account of the replies that it has not
-// taken. When all together owe too much, the one longest behind is closed.
+// Meter gives each of l's connections an account of the replies that it has not taken, and the
+// requests that it has not finished. When all together owe too much, the one longest behind is closed.
 func Meter(l net.Listener) net.Listener { return &listener{Listener: l} }
 
 type listener struct {
@@ -48,10 +48,10 @@ func (l *listener) Accept() (net.Conn, error) {
 type conn struct {
 	net.Conn
 
-	mu      sync.Mutex
-	unsent  int
-	backlog backlog
-	closed  bool
+	mu                    sync.Mutex
+	unsent, unread, calls int
+	backlog               backlog
+	closed                bool
 }
 
 // address leads from a call to its connection, of which gRPC shows nothing else.
@@ -82,10 +82,23 @@ func (c *conn) owe(bytes, limit int) bool {
 	if c.unsent+bytes > limit {
 		return false
 	}
-	if c.unsent += bytes; !c.closed {
-		c.backlog.set(c.unsent)
-	}
+	c.unsent += bytes
+	c.account()
 	return true
+}
+
+// change runs f with c locked, and accounts for what it has done.
+func (c *conn) change(f func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	f()
+	c.account()
+}
+
+func (c *conn) account() {
+	if !c.closed {
+		c.backlog.set(c.unsent + c.unread)
+	}
 }
 
 // meterReply refuses a large reply that its connection has no room for. Only reads have large replies.
