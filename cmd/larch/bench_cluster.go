@@ -165,5 +165,11 @@ func splitAndSpread(ctx context.Context, a *admin.Client, keys []string) error {
 	if err := a.Split(limited, keys); err != nil {
 		return fmt.Errorf("splitting ahead of the data: %w", err)
 	}
-	return a.AwaitSpread(ctx)
+	// The rest of a busy cluster may go on evening out for long, which a few new ranges need not wait for.
+	spreading, stop := context.WithTimeout(ctx, fixed/3+time.Duration(len(keys))*perSplit)
+	defer stop()
+	if err := a.AwaitSpread(spreading); spreading.Err() == nil {
+		return err
+	}
+	return ctx.Err()
 }
