@@ -20,8 +20,13 @@ CHECKS = {
     "never-early": 200,         # holds that outlived their ttl, or were looked at during it
     "expires-in-2s": 30,        # holds on a healthy cluster
     "pipeline-order": 5_000,    # commands sent behind an unanswered one on the same key
+    "chains": 10_000,           # answers in deep pipelines on one key
     "tryagain": 200,            # writes refused with TRYAGAIN
     "held-up": 20,              # writes that lay in a paused node for longer than the id window
+    "late-repeats": 150,        # repeats sent to a paused node as the window closed; other checks judge them
+    "set-back": 100,            # repeats answered after the cluster's time had jumped; likewise
+    "imports": 2_000,           # imported rows that were sold from; all the others are compared too
+    "import-resumed": 6,        # imports that were cut short with some rows in and some not
     "range": 1_000,             # scans
     "tiling": 15,               # lists of ranges
     "splits": 100,              # acknowledged splits
@@ -35,7 +40,7 @@ CHECKS = {
     "access": 10,               # facts about tokens
     "no-crash": 10,             # nodes
     "snapshots": 20,            # snapshots installed: not a promise, but the run must have had them
-    "ran": 5,                   # scenarios that came to their end, under load where they should be
+    "ran": 7,                   # scenarios that came to their end, under load where they should be
 }
 PROBE = "\0probe"  # Ends the keys that are written only to see that a range works.
 REFUSALS = {
@@ -58,6 +63,8 @@ class Record:
     forbidden: list = field(default_factory=list)   # calls that no node present could rightly answer
     held_up: list = field(default_factory=list)     # calls sent to a node that stayed paused beyond the id window
     expiries: list = field(default_factory=list)    # (a key's only RESERVE, a later STOCK.GET) on a healthy cluster
+    chains: list = field(default_factory=list)      # the calls of each connection that had a key to itself
+    imports: list = field(default_factory=list)     # (a file's counts, units sold by key, the rows exported at the end)
 
 
 class Verdicts:
@@ -92,6 +99,10 @@ def judge(record, verdicts):
         check_sum(key, ops, record.faults_ended, verdicts)
         if is_stock(key):
             check_names(key, ops, verdicts)
+    for chain in record.chains:
+        check_chain([call for call in chain if check_reply(call, verdicts)], verdicts)
+    for counts, sold, exported in record.imports:
+        check_import(counts, sold, exported, verdicts)
     check_expiries(record, verdicts)
     check_cluster(record, verdicts)
 
@@ -266,6 +277,29 @@ def check_names(key, ops, verdicts):
     for hold, told in endings.items():
         single = told == {"COMMITTED"} or "COMMITTED" not in told and len(told - {"GIVEN UP"}) <= 1
         verdicts.expect("one-ending", single, key, hold, "ended as", sorted(told))
+
+
+def check_chain(calls, verdicts):
+    """Each answer counts every addition acknowledged before it, perhaps some in doubt, and none sent after it."""
+    least = most = 0
+    for call in calls:
+        adding = call.command[0] not in READS
+        if call.definite:
+            count = call.reply[0] if call.command[0] == "STOCK.GET" else int(call.reply or 0)
+            verdicts.expect("chains", least <= count - adding <= most, call, "after a count of", least, "to", most)
+            least = most = count
+        elif adding and call.in_doubt:
+            most += 1
+
+
+def check_import(counts, sold, exported, verdicts):
+    if [key for key, _ in exported] != list(counts):
+        verdicts.fail("imports", "the export's", len(exported), "keys are not the file's", len(counts))
+        return
+    verdicts.cases["imports"] += len(sold)
+    for key, count in exported:
+        if count != counts[key] - sold.get(key, 0):
+            verdicts.fail("imports", key, "has", count, "of", counts[key], "after sales of", sold.get(key, 0))
 
 
 def check_expiries(record, verdicts):

@@ -20,13 +20,13 @@ NODE_FLAGS = ["--id-window", f"{ID_WINDOW}s", "--memory", "512MiB", "--cores", "
 TUNING = ["--tune=trim-entries=100", "--tune=flush-period=1s", "--tune=follower-patience=2s"]
 
 
-def eventually(condition, timeout):
+def eventually(condition, timeout, every=0.1):
     """Returns the condition's first true value, or None if the time runs out."""
     deadline = now() + timeout
     while now() < deadline:
         if value := condition():
             return value
-        time.sleep(0.1)
+        time.sleep(every)
     return None
 
 

@@ -117,6 +117,28 @@ def check_commands(cluster, verdicts):
     verdicts.expect("contract", [call.reply for call in calls] == [i // 3 + 1 for i in range(6000)], "a long pipeline")
 
 
+def check_import(cluster, verdicts):
+    def load(rows, succeeds, *flags, naming=""):
+        result = cluster.run("import", "-", "--id-window", f"{ID_WINDOW}s", *flags, stdin=rows)
+        good = (result.returncode == 0) == succeeds and naming in result.stdout + result.stderr
+        verdicts.expect("command-line", good, "import of", repr(rows), "gave", result)
+
+    load("i/a,1\ni/b,many\n", False, naming="line 2")
+    load("i/a,1\ni/b,2\ni/a,3\n", False, naming="line 3")
+    play(cluster, verdicts, [("RANGE i/ i0", []), ("SET i/plain v", OK), ("STOCK.ADD i/held 9 a", 9),
+                             (f"STOCK.RESERVE i/held h 5 {HOUR}", 4)])
+    load("i/plain,1\ni/held,4\ni/a,7\n", False, naming="line 2")
+    play(cluster, verdicts, [("RANGE i/ i0", [["i/a", [7, 0]], ["i/held", [9, 5]], ["i/plain", "v"]])])
+    rows = 'key,on_hand\ni/held,6\n"i/a,b",3\n'
+    load(rows, True)
+    play(cluster, verdicts, [("STOCK.GET i/held", [6, 5]), ("STOCK.ADD i/a,b -1 a", 2)])
+    load(rows, True)
+    export = cluster.run("export", "--start", "i/", "--end", "i0").stdout
+    verdicts.expect("command-line", export.endswith('i/a,7\n"i/a,b",2\ni/held,6\n'), "export gave", export)
+    load(rows, True, "--again")
+    play(cluster, verdicts, [("STOCK.GET i/a,b", [3, 0])])
+
+
 def check_id_window(cluster, verdicts):
     play(cluster, verdicts, [("STOCK.ADD w 5 a", 5), (f"STOCK.RESERVE w h 2 {HOUR}", 3)])
     time.sleep(0.8 * ID_WINDOW)
@@ -219,6 +241,7 @@ def check_access(cluster, verdicts):
 def contract(cluster, verdicts, _seed):
     check_verbs(cluster, verdicts, cluster.start_dev())
     check_commands(cluster, verdicts)
+    check_import(cluster, verdicts)
     check_id_window(cluster, verdicts)
     check_dead_node_and_resumption(cluster, verdicts)
     with Cluster(cluster.binary, f"{cluster.folder}/secure") as secure:

@@ -35,6 +35,14 @@ HONEST = {
     "hold": (3, 4, 9, f"STOCK.RESERVE {IDLE} h 2 1000", 3),
     "gone": (8, 9, 9, f"STOCK.GET {IDLE}", [5, 0]),
 }
+CHAIN = {
+    "link": (1, 2, 10, "INCR e/counter", 1),
+    "between": (1, 2, 10, "GET e/counter", "1"),
+    "loose link": (1, 2, 10, "INCR e/counter", Error("UNKNOWN no answer")),
+    "after": (1, 2, 10, "GET e/counter", "1"),
+    "last link": (1, 2, 10, "INCR e/counter", 2),
+}
+COUNTS, SOLD = {"f": 10, "g": 20}, {"f": 1}
 RANGES = [dict(id=1, start="", end="m"), dict(id=2, start="m", end="")]
 
 # (the check that must fail, other replies, other parts of the record)
@@ -48,6 +56,12 @@ DOCTORED = [
     ("expires-in-2s", {"gone": [5, 2]}, {}),
     ("pipeline-order", {"get": "1", "scan": [[COUNTER, "1"], [VALUE, "1"]]}, {}),
     ("pipeline-order", {"fresh": "0"}, {}),
+    ("chains", {"between": None}, {}),
+    ("chains", {"between": "2", "after": "2", "last link": 3}, {}),
+    ("chains", {"last link": 3}, {}),
+    ("imports", {}, {"imports": [(COUNTS, SOLD, [("f", 10), ("g", 20)])]}),
+    ("imports", {}, {"imports": [(COUNTS, SOLD, [("f", 9), ("g", 40)])]}),
+    ("imports", {}, {"imports": [(COUNTS, SOLD, [("f", 9)])]}),
     ("tryagain", {"last sum": "6"}, {}),
     ("held-up", {"lost again": 107}, {}),
     ("range", {"scan": [[COUNTER, "1"]]}, {}),
@@ -68,11 +82,13 @@ DOCTORED = [
 
 def verdicts_on(replies, parts):
     calls = {name: Call(tuple(command.split()), sent, connection, position, answered, replies.get(name, reply))
-             for position, (name, (sent, answered, connection, command, reply)) in enumerate(HONEST.items())}
+             for position, (name, (sent, answered, connection, command, reply)) in enumerate((HONEST | CHAIN).items())}
+    chain = [calls.pop(name) for name in CHAIN]
     record = Record(
         calls=list(calls.values()), faults_ended=FAULTS_ENDED, recoveries=[("a partition", 5, 60)],
         listings=[(RANGES, ["m"])], verifications=[(0, "")], outages=[("a pause", 0, 10)],
-        forbidden=[calls["refused"]], held_up=[calls["lost again"]], expiries=[(calls["hold"], calls["gone"])])
+        forbidden=[calls["refused"]], held_up=[calls["lost again"]], expiries=[(calls["hold"], calls["gone"])],
+        chains=[chain], imports=[(COUNTS, SOLD, [("f", 9), ("g", 20)])])
     verdicts = Verdicts()
     judge(dataclasses.replace(record, **parts), verdicts)
     return verdicts

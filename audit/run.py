@@ -12,6 +12,7 @@ import traceback
 
 import contract
 import doctored
+import imports
 import scenarios
 from checks import CHECKS, Verdicts
 from cluster import Cluster
@@ -20,6 +21,8 @@ SCENARIOS = {
     "processes": scenarios.processes,
     "network": scenarios.network,
     "disks": scenarios.disks,
+    "clocks": scenarios.clocks,
+    "imports": imports.imports,
     "churn": scenarios.churn,
     "contract": contract.contract,
 }

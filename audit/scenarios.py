@@ -7,6 +7,7 @@ import signal
 import threading
 import time
 
+from chains import Chains
 from checks import PROBE, Record, judge
 from cluster import ID_WINDOW, eventually
 from resp import Connection, exchange, now
@@ -30,6 +31,8 @@ class Trial:
         self.load = cluster.spawn("bench", *bench, "--reuse", "--rate", str(BACKGROUND_RATE), "--duration", "30m")
         self.split([key_name(lane, 0) for lane in range(LANES)])
         self.workload = Workload(self.nodes, self.record.calls, seed)
+        for node in self.nodes:
+            Chains(node, self.record.chains, random.Random(f"{seed}/chain{node.index}"), self.workload.stopping).start()
         threading.Thread(target=self.keep_splitting, args=(random.Random(seed),), daemon=True).start()
         self.watch_expiries()
 
@@ -80,7 +83,7 @@ class Trial:
         return next((node for node in self.nodes if node.addr == addresses.get(leader)), self.nodes[0])
 
     def inflict(self, fault, *arguments, allowed=CATCH_UP):
-        name = " ".join([fault.__name__, *map(str, arguments)])
+        name = " ".join(getattr(word, "__name__", str(word)) for word in (fault, *arguments))
         time.sleep(self.dice.uniform(0.5, 1.5))
         self.note(name)
         fault(self, *arguments)
@@ -225,10 +228,45 @@ def late_copies(trial, whom, windows):
         one.send_signal(signal.SIGSTOP)
     if now() < began + 0.95 * ID_WINDOW:
         connection.send(writes)
+        trial.verdicts.cases["late-repeats"] += len(writes)
     time.sleep(windows * ID_WINDOW)
     for one in paused:
         one.send_signal(signal.SIGCONT)
     connection.wait(10)
+
+
+def blackout(trial):
+    """No node runs for longer than the id window, so the cluster's time falls behind that of its Go clients."""
+    for node in trial.nodes:
+        node.send_signal(signal.SIGKILL)
+    time.sleep(1.5 * ID_WINDOW)
+    kill_all(trial)
+
+
+def set_back(trial):
+    """One node sleeps through a blackout of the others, and wakes far ahead of them. That must age nothing."""
+    survivor = trial.busy_leader()
+    others = [node for node in trial.nodes if node is not survivor]
+    survivor.send_signal(signal.SIGSTOP)
+    for node in others:
+        node.stop()
+    time.sleep(2.5 * ID_WINDOW)
+    for node in others:
+        node.start()
+    keys = trial.fresh_keys(24, "ledger")
+    trial.insist([read_of(key) for key in keys], others)
+    began = now()
+    writes = [("STOCK.ADD", key, 7, "behind") for key in keys]
+    trial.insist(writes, others)
+    holds = trial.insist([("STOCK.RESERVE", key, "cart", 2, 1000 * ID_WINDOW) for key in keys], others)
+    survivor.send_signal(signal.SIGCONT)
+    for share in (0.2, 0.5, 0.85):
+        time.sleep(max(0, began + share * ID_WINDOW - now()))
+        for node in trial.nodes:
+            if now() < began + 0.95 * ID_WINDOW:
+                repeats = exchange(node.resp, writes, trial.record.calls, timeout=1)
+                trial.verdicts.cases["set-back"] += sum(call.definite for call in repeats)
+    trial.record.expiries += zip(holds, trial.insist([read_of(key) for key in keys]))
 
 
 def overlapping(trial, seconds):
@@ -418,6 +456,19 @@ def disks(cluster, verdicts, seed):
         trial.inflict(late_copies, "one", 0.9)
         trial.inflict(late_copies, "one", 1.1)
         trial.inflict(late_copies, "all", 2.5)
+
+
+def clocks(cluster, verdicts, seed):
+    cluster.start_dev()
+    with Trial(cluster, verdicts, seed) as trial:
+        for whom in ("one", "all"):
+            for windows in (0.2, 0.4):
+                trial.inflict(late_copies, whom, windows)
+        trial.inflict(set_back)
+        trial.inflict(blackout)
+        trial.inflict(late_copies, "one", 0.4)
+        trial.inflict(long_pause)
+        trial.inflict(set_back)
 
 
 def churn(cluster, verdicts, seed):
