@@ -35,6 +35,10 @@ Single runs of 18 s on a quiet EPYC VM, 20 million keys; p99 of reads / writes i
 Those runs show the sum, and are too few and too disturbed to divide it: that the timers and the low priority each pay is
 argued, not shown. The smaller block cache came after them; [performance](../docs/performance.md) has the final figures.
 
+**What failed.** On a VM that had lost a third of its processor time to its host, flushes that gave way so politely took
+7 s, Pebble stopped all writes, and some waited 3 s. A flush now runs for as long again as it has waited, and followers
+stop giving way once 4 MiB of entries are waiting. We could not run that case again.
+
 **Wrong guesses.** That flushes and compactions were the cause: they only kept the processors busy. And that the
 collector's assists were, so that starting it early would help (`0f12b77`, since reverted). Assists fell to a third, and the tail
 did not.
