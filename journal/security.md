@@ -26,7 +26,7 @@ that each left a 4 MB command unfinished, raised the peak to 686 MiB. Another cl
 for the largest value held a gigabyte on one connection, after their handlers had returned. Fewer calls a connection would
 have punished small ones. Instead large replies are encoded into buffers whose release gRPC reports, and charged to their
 connection until then. gRPC forgets to release one whose call is cancelled just then, so the collector also ends a charge.
-Requests that are begun and never finished are still not bounded in this way.
+Requests that are begun and never finished go on the same account, by counting what arrives in HTTP/2's data frames.
 
 **What TLS costs.** Nothing that we could measure. Five alternating pairs of 5-second runs of the main job, on three
 nodes of two cores with 500 ranges on an idle VM; server CPU in µs a command, median and range. The client showed a

@@ -5,6 +5,8 @@
 // leaves out exact indexes and terms, so that a story changes only when
 // behaviour does. Run with -v for the trace, or -rewrite to accept new output.
 //
+// Do not stall a step worker, at elected for instance: the audit would wait for it for ever.
+//
 // Nodes are n1, n2 and so on. key= picks a range by a key in it, and is "k" if left out.
 //
 //	cluster [nodes=3] [trim-entries=N] ...  found one; see newStory for the settings
