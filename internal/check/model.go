@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,6 +17,9 @@ type model struct {
 	budget  int           // steps left; below zero, every step fails
 
 	waiveOrder, waiveTTL bool
+	// shortestFirst tries only one of the ways in which overdue holds can expire. That
+	// can find an order where there are too many to try, but never shows that there is none.
+	shortestFirst bool
 }
 
 type kind uint8
@@ -202,6 +206,9 @@ func (m *model) shed(s state, e *event, yield func(state)) {
 			due, total = append(due, id), total+id.first.Command.N
 		}
 	}
+	if m.shortestFirst {
+		slices.SortStableFunc(due, func(a, b memory) int { return cmp.Compare(a.first.Command.M, b.first.Command.M) })
+	}
 	m.choose(s, due, need, total, yield)
 }
 
@@ -215,7 +222,9 @@ func (m *model) choose(s state, due []memory, need, total int64, yield func(stat
 		quantity, next := due[i].first.Command.N, s
 		total -= quantity
 		m.expire(&next, due[i])
-		m.choose(next, due[i+1:], need-quantity, total, yield)
+		if m.choose(next, due[i+1:], need-quantity, total, yield); m.shortestFirst {
+			return
+		}
 	}
 }
 

@@ -35,6 +35,11 @@ func (k *keyHistory) judgeOrder(r *Report, opts Options) {
 	case porcupine.Ok:
 		return
 	case porcupine.Unknown:
+		// While a range's clock stands still, holds pile up, and then they go in the order of their ttls.
+		guess := strict
+		if guess.shortestFirst = true; k.search(guess) == porcupine.Ok {
+			return
+		}
 		r.Of(Linearizable).fail(Failure{Key: k.key, Text: fmt.Sprintf(
 			"%q: gave up the search through %d events after %d steps", k.key, len(k.events), opts.Budget)})
 		return
