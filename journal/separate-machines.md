@@ -108,3 +108,9 @@ twelve VMs at 120,000 a second, switching every 3 s within one run, since whole 
 | CUBIC, and no beat in the client | 31,900 | 23, 32 and 25 ms |
 
 **Wrong guess.** A pair of whole runs had made CUBIC look a tenth better. None of these was kept: which machine asks matters more than any of them.
+
+## The runs that were not repeated
+
+The runs on 120 machines and with 1,000 nodes were scripted, rehearsed on twelve, and to be made again on the last commit. Requests for
+184 machines, and ten minutes later for 99, were refused. We got 26, and [the page on scale](../docs/scale.md) keeps the old figures
+beside the new. **The wrong guess** was that machines which could be had once could be had again; one large run halfway through the work would have been worth more than the last one.
