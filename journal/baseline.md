@@ -16,4 +16,7 @@ The price is in the median write, which went from about 4 ms to 5 to 7.
 
 **A surprise.** With its own generator the baseline had not held 300,000/s even for 4 s ([wake-ups](wake-ups.md), with
 more keys). The newer generator collects garbage rarely and its client sends fuller frames, and here the baseline gets
-the benefit of both. So the factor of two is the server's alone. [Performance](../docs/performance.md) has the commands.
+the benefit of both. So the factor of two is the server's alone.
+
+**On 20 million keys**, in trials of 60 s, the baseline held 204,000 to 227,000 and `6ae6f15` 810,000 to 900,000.
+[Performance](../docs/performance.md) has the rounds and the commands.

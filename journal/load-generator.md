@@ -68,3 +68,13 @@ Few deep pipelines do best. Redis gets two for writes, so that a primary has wor
 Packing unrelated commands into one transaction is not how most applications use etcd, but it is what Larch's client
 does with frames, and at 30,000/s it cost 81 to 138 µs a command where a request for each cost 350 at 10,000/s. Leaving
 it out would have inflated the comparison, so both can be measured, and the batched one is the default.
+
+**Their slow seconds.** Both peers missed the p99 in longer trials at rates that they held for 2 s, and we guessed at the
+forgetting of ids. Redis may spend 25 ms at once on expiry, so `hz` is now 200; etcd revokes expired leases twice a second, so the
+client now revokes a small one every 50 ms. For etcd the guess was wrong, or not the whole cause: on a million keys its write p99
+from 40,500/s down to 29,600 was 32, 36, 35 and 32 ms before, and 55, 36, 37 and 25 after, in one run each. Redis was not compared
+both ways on a quiet machine. It held a minute in every round afterwards, but no higher a rate.
+
+**Long trials made affordable.** Short probes overrate every system, and each failed confirmation cost its whole length. A search
+can now walk from a known rate in long trials alone, and ends one as soon as its p99 is lost. The flaw is that the next trial inherits
+the last one's unfinished holds, and we suspect that of several failures in a first second.
