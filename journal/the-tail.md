@@ -35,6 +35,9 @@ Single runs of 18 s on a quiet EPYC VM, 20 million keys; p99 of reads / writes i
 Those runs show the sum, and are too few and too disturbed to divide it: that the timers and the low priority each pay is
 argued, not shown. The smaller block cache came after them; [performance](../docs/performance.md) has the final figures.
 
+Collections still set the limit. In the runs of 15 minutes a gigabyte was live by the end, and marking took 120 to 216 ms
+every 12 to 15 s.
+
 **What failed.** On a VM that had lost a third of its processor time to its host, flushes that gave way so politely took
 7 s, Pebble stopped all writes, and some waited 3 s. A flush now runs for as long again as it has waited, and followers
 stop giving way once 4 MiB of entries are waiting. We could not run that case again.
