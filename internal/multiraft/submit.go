@@ -137,11 +137,12 @@ func (g *group) dispatch(c *command.Call) (read confirm.Read, answered bool) {
 	case read.Call != nil:
 		g.applier.queue(job{read: read})
 	default:
+		several := len(c.Commands) > 1 // once gathered, c may be answered and used again at any moment
 		g.mu.Lock()
 		g.gathered = append(g.gathered, c)
 		first := len(g.gathered) == 1
 		g.mu.Unlock()
-		if len(c.Commands) > 1 {
+		if several {
 			g.letIn() // these have gathered already, behind another request, and more are waiting for them
 		} else if first {
 			g.host.gate.hold(g)
