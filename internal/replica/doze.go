@@ -12,7 +12,7 @@ import (
 )
 
 // Nearly all that a follower ever does is to take the next entries from the
-// leader that it knows, and raft spends some twenty allocations on each. But all
+// leader that it knows, and raft makes several messages of each. But all
 // of a follower's state is in its log, apart from who leads. So a follower in
 // good standing dozes: it drops its RawNode, extends its log by itself, and makes
 // a new RawNode as soon as there is anything to decide.

@@ -94,7 +94,7 @@ const (
 	patience = 300 * time.Microsecond
 	// turn is how long a worker runs before it lets the network, and the goroutines that it has readied, have a go.
 	turn = 250 * time.Microsecond
-	// leisure replaces patience in a pool whose work can wait. It is also how long its workers give way for.
+	// leisure is how long workers give way for in a pool whose work can wait. Its patience is four times that.
 	leisure = 3 * time.Millisecond
 )
 
