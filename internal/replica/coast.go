@@ -32,11 +32,18 @@ type coaster struct {
 
 func (r *Replica) coasting() bool { return r.untold > 0 }
 
+// stopCoasting brings raft up to date, and does what it then asks for.
+func (r *Replica) stopCoasting() {
+	if r.coasting() {
+		r.tell()
+		r.drain()
+	}
+}
+
 // mayCoast reports whether the next entry of writes can do without raft.
 func (r *Replica) mayCoast() bool {
 	if r.untold >= maxCoastEntries || r.untoldBytes >= maxCoastBytes {
-		r.rouse()
-		r.drain()
+		r.stopCoasting()
 	}
 	if r.coasting() {
 		return true

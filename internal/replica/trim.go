@@ -38,10 +38,7 @@ func (r *Replica) tidyLog() {
 }
 
 func (r *Replica) trim(to uint64) {
-	if r.coasting() { // raft must not find the log gone from under what it knows
-		r.tell()
-		r.drain()
-	}
+	r.stopCoasting() // raft must not find the log gone from under what it knows
 	r.log.Trim(to)
 	r.event(observe.LogTrimmed)
 	if base := r.log.Base().Index; base > r.durable || r.durable > r.applied.Index || r.applied.Index > r.log.Commit {
