@@ -91,7 +91,7 @@ type keeper struct {
 	brimming  atomic.Bool // followers refuse entries too
 	overgrown atomic.Bool // the log is far beyond its budget
 
-	stateBytes, freeBytes, diskBytes atomic.Int64
+	freeBytes, diskBytes atomic.Int64
 
 	// These belong to the round.
 	flushedAt   time.Duration
@@ -144,6 +144,7 @@ func (k *keeper) watchNeighbours() {
 }
 
 func (k *keeper) round() {
+	k.host.cfg.Store.State.Adapt()
 	k.checkSpace()
 	k.shareFlush()
 	k.host.shareMemory()
@@ -185,7 +186,6 @@ func (k *keeper) shareFlush() {
 // checkSpace keeps room for what was already promised: the log's next segments, a flush, a compaction.
 func (k *keeper) checkSpace() {
 	cfg := &k.host.cfg
-	k.stateBytes.Store(cfg.Store.State.Survey())
 	usage, err := cfg.Store.DiskUsage()
 	if err != nil {
 		return // not every file system can say

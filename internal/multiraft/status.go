@@ -75,7 +75,7 @@ func (h *Host) Health() Health {
 	return Health{
 		Stalled: k.stalled.Load(), Leaving: h.leaving.Load(), Full: k.full.Load(),
 		Replicas: replicas, Leaders: int(h.leaders.Load()),
-		LogBytes: h.cfg.Store.Log.Bytes(), StateBytes: k.stateBytes.Load(),
+		LogBytes: h.cfg.Store.Log.Bytes(), StateBytes: h.cfg.Store.State.Bytes(),
 		DiskFreeBytes: k.freeBytes.Load(), DiskBytes: k.diskBytes.Load(),
 		ApplyBacklogBytes: h.memory.applyBacklog.Load(), SnapshotsIn: h.snapshots.Receiving(),
 		Reads: a.reads.Load(), Writes: a.writes.Load(),

@@ -44,7 +44,8 @@ type Store struct {
 
 	views   borrowed[*View]
 	readers borrowed[*Reader]
-	behind  atomic.Bool // with compactions, at the last Survey
+	bytes   atomic.Int64
+	behind  atomic.Bool // with compactions, at the last Adapt
 	swamped atomic.Bool
 	flushed atomic.Bool // since the last recall
 }
@@ -169,19 +170,21 @@ func (l logger) Fatalf(format string, args ...any) {
 // Flush makes every batch committed so far durable.
 func (s *Store) Flush() error { return s.db.Flush() }
 
-// Survey returns the store's size on disk. It must be called every second or so,
-// because it also sizes the block cache, and hurries compactions when reads have too many layers to search.
-func (s *Store) Survey() (bytes int64) {
+// Bytes returns the store's size on disk, as of the last Adapt.
+func (s *Store) Bytes() int64 { return s.bytes.Load() }
+
+// Adapt fits the block cache to the store's size, and hurries compactions when reads
+// have too many layers to search. It must be called every second or so.
+func (s *Store) Adapt() {
 	const manyLayers = 12
 	m := s.db.Metrics()
 	s.behind.Store(m.Levels[0].Sublevels > manyLayers)
 	s.swamped.Store(m.Levels[0].TablesCount > 2*int64(s.options.L0CompactionFileThreshold))
-	bytes = int64(m.DiskSpaceUsage())
-	s.cache.fit(bytes)
-	return bytes
+	s.bytes.Store(int64(m.DiskSpaceUsage()))
+	s.cache.fit(s.Bytes())
 }
 
-// Swamped reports whether compactions were so far behind, at the last Survey, that work in bulk should wait.
+// Swamped reports whether compactions were so far behind, at the last Adapt, that work in bulk should wait.
 // Loads can fill level 0 faster than it is emptied, and no stall would stop them: they make it wide, not deep.
 func (s *Store) Swamped() bool { return s.swamped.Load() }
 

@@ -238,7 +238,7 @@ func TestAStoreIsSwampedUntilItsCompactionsCatchUp(t *testing.T) {
 	})
 	must(t, err)
 	defer s.Close()
-	for i := 0; !s.Swamped(); s.Survey() {
+	for i := 0; !s.Swamped(); s.Adapt() {
 		if i++; i > 10 {
 			t.Fatal("tables pile up unnoticed")
 		}
@@ -246,7 +246,7 @@ func TestAStoreIsSwampedUntilItsCompactionsCatchUp(t *testing.T) {
 		must(t, s.Flush())
 	}
 	must(t, s.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
-	if s.Survey(); s.Swamped() {
+	if s.Adapt(); s.Swamped() {
 		t.Error("still swamped")
 	}
 }
