@@ -37,6 +37,7 @@ type timer struct {
 }
 
 type testNode struct {
+	sched.Runtime // for what a directory does not use
 	*Directory
 	c     *testCluster
 	id    keyspace.NodeID

@@ -18,9 +18,10 @@ import (
 // node is Links with a runtime, network and host that do nothing until told.
 type node struct {
 	*forward.Links
-	id    keyspace.NodeID
-	mux   peer.Mux
-	clock *sched.ClusterClock
+	sched.Runtime // for what links do not use
+	id            keyspace.NodeID
+	mux           peer.Mux
+	clock         *sched.ClusterClock
 
 	timer  func()
 	tasks  []sched.Task

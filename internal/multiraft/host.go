@@ -181,7 +181,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 		steppers: rt.Pool("step", max(2, cfg.Cores)),
 		// Apply workers wait for the disk when a row is not cached, so there are more of them than cores.
 		appliers:   rt.Pool("apply", max(4, 2*cfg.Cores)),
-		trailers:   sched.Leisurely(rt.Pool("trail", max(4, 2*cfg.Cores))),
+		trailers:   rt.LeisurelyPool("trail", max(4, 2*cfg.Cores)),
 		background: rt.Pool("background", 2),
 		landings:   rt.Pool("landing", 2), // on apply workers, new replicas would hold up every range
 		wheel:      sched.NewWheel(rt, 50*time.Millisecond),

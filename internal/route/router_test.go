@@ -17,10 +17,11 @@ import (
 // The times that these tests assert are its times, not the machine's.
 type world struct {
 	*route.Router
-	clock  *sched.ClusterClock
-	now    time.Duration
-	timers []timer
-	random *rand.Rand
+	sched.Runtime // for what a router does not use
+	clock         *sched.ClusterClock
+	now           time.Duration
+	timers        []timer
+	random        *rand.Rand
 
 	serve  func(keyspace.NodeID, *command.Call) // may leave the call unanswered
 	copies []sent
@@ -47,9 +48,8 @@ func newWorld(cfg route.Config, serve func(keyspace.NodeID, *command.Call)) *wor
 	return w
 }
 
-func (w *world) Now() time.Duration          { return w.now }
-func (w *world) Random() uint64              { return w.random.Uint64() }
-func (w *world) Pool(string, int) sched.Pool { return nil }
+func (w *world) Now() time.Duration { return w.now }
+func (w *world) Random() uint64     { return w.random.Uint64() }
 
 func (w *world) After(d time.Duration, f func()) {
 	w.timers = append(w.timers, timer{w.now + d, f})

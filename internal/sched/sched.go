@@ -22,6 +22,8 @@ type Runtime interface {
 	Random() uint64
 	// Pool starts a fixed number of workers.
 	Pool(name string, workers int) Pool
+	// LeisurelyPool is Pool for work that nobody waits for. Its workers give way to all others.
+	LeisurelyPool(name string, workers int) Pool
 }
 
 // Pool runs tasks, roughly in the order submitted.

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"runtime/pprof"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/larchkv/larch/internal/yield"
@@ -57,16 +56,26 @@ func (s *System) run(f func()) {
 	f()
 }
 
-// Pool implements Runtime. Profiles label each worker with the pool's name.
+// Pool implements Runtime.
 func (s *System) Pool(name string, workers int) Pool {
+	return s.start(name, &workerPool{workers: workers, patience: patience, giveWay: yield.Now})
+}
+
+// LeisurelyPool implements Runtime.
+func (s *System) LeisurelyPool(name string, workers int) Pool {
+	return s.start(name, &workerPool{workers: workers, patience: 4 * leisure, giveWay: func() { yield.WhileBusy(leisure) }})
+}
+
+// start sets a pool's workers going. Profiles label each with the name.
+func (s *System) start(name string, p *workerPool) Pool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	p := &workerPool{clock: s, workers: workers, stopped: s.stopped}
+	p.clock, p.stopped = s, s.stopped
 	p.watch = time.AfterFunc(time.Hour, p.check)
 	p.watch.Stop()
 	p.work.L = &p.mu
 	s.pools = append(s.pools, p)
-	for range workers {
+	for range p.workers {
 		s.active.Go(func() {
 			pprof.Do(context.Background(), pprof.Labels("pool", name), func(context.Context) { p.serve() })
 		})
@@ -94,25 +103,18 @@ const (
 	patience = 300 * time.Microsecond
 	// turn is how long a worker runs before it lets the network, and the goroutines that it has readied, have a go.
 	turn = 250 * time.Microsecond
-	// leisure is how long workers give way for in a pool whose work can wait. Its patience is four times that.
+	// leisure is how long workers give way for in a pool whose work can wait.
 	leisure = 3 * time.Millisecond
 )
-
-// Leisurely makes a new pool's workers give way to all others, where a Runtime has such a thing as a busy processor.
-func Leisurely(pool Pool) Pool {
-	if p, ok := pool.(*workerPool); ok {
-		p.leisurely.Store(true)
-	}
-	return pool
-}
 
 // workerPool keeps as few workers awake as will do. Waking one costs as much as
 // ten short tasks, so another is woken only when the queue is long or has stopped moving.
 type workerPool struct {
-	clock     *System
-	workers   int
-	leisurely atomic.Bool
-	watch     *time.Timer // notices a stopped queue when no new task comes to do so
+	clock    *System
+	workers  int
+	patience time.Duration
+	giveWay  func()      // at the end of a turn
+	watch    *time.Timer // notices a stopped queue when no new task comes to do so
 
 	mu       sync.Mutex
 	work     sync.Cond
@@ -138,20 +140,13 @@ func (p *workerPool) staff() {
 	queued, awake := len(p.queue)-p.head, p.workers-p.idle
 	switch {
 	case queued == 0 || p.idle == 0 || p.waking:
-	case queued > awake*tasksPerWorker || p.clock.Now() > p.movedAt+p.patience():
+	case queued > awake*tasksPerWorker || p.clock.Now() > p.movedAt+p.patience:
 		p.waking = true
 		p.work.Signal()
 	case !p.watching:
 		p.watching = true
 		p.watch.Reset(2 * time.Millisecond)
 	}
-}
-
-func (p *workerPool) patience() time.Duration {
-	if p.leisurely.Load() {
-		return 4 * leisure
-	}
-	return patience
 }
 
 func (p *workerPool) check() {
@@ -166,11 +161,7 @@ func (p *workerPool) serve() {
 	for t := p.take(&running); t != nil; t = p.take(&running) {
 		t.Run()
 		if now := p.clock.Now(); now > running+turn {
-			if p.leisurely.Load() {
-				yield.WhileBusy(leisure)
-			} else {
-				yield.Now()
-			}
+			p.giveWay()
 			running = p.clock.Now()
 		}
 	}
