@@ -16,8 +16,9 @@ import (
 	"github.com/larchkv/larch/internal/raftlog"
 )
 
-// format is the version of everything in a data folder.
-const format = 1
+// format is the version of everything in a data folder. Raise it for whatever an
+// older build would misread: a new kind of entry, row or record, or a new command.Op.
+const format = 2
 
 const labelFile = "IDENTITY"
 
