@@ -89,6 +89,7 @@ func TestMetricsFeedTheAlerts(t *testing.T) {
 	shows(t, metrics, matchesIn(t, deploy+"alerts.yml", `larch_\w+|(event|stage)="[^"]+"`)...)
 	c.verb("split m --certs " + c.admin).prints()
 	shows(t, metrics, `\nlarch_ready 1\n`, `\nlarch_replicas 3\n`, `\nlarch_replicas_leaderless 0\n`, `"split-published"} 1\n`)
+	shows(t, metrics, `\nlarch_peer_connections [1-9]`, `\nlarch_peer_messages_total\S+ [1-9]`)
 
 	c.Node(1).Kill()
 	c.Node(2).Kill()

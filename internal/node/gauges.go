@@ -85,6 +85,9 @@ func (g gauges) neighbours(out scrape) {
 		silent += one(!n.Live && entry.State != directory.Removed)
 	}
 	out.gauge("neighbours_silent", "Nodes that this one works with and cannot reach.", silent)
+	messages, connections := g.node.network.Usage()
+	out.gauge("peer_connections", "Connections that this node has dialled to others.", int64(connections))
+	out.counter("peer_messages_total", "Messages for other nodes.", "direction", "sent", messages)
 }
 
 type scrape chan<- prometheus.Metric

@@ -53,6 +53,7 @@ type link struct {
 
 	mu       sync.Mutex
 	queue    batch
+	messages uint64 // ever queued
 	running  bool
 	backOff  time.Duration // zero unless the last dial failed
 	failedAt time.Duration
@@ -65,6 +66,7 @@ func (l *link) send(topic peer.Topic, message []byte) bool {
 		return false
 	}
 	l.queue.add(topic, message)
+	l.messages++
 	if l.alarm.Queued(1); len(l.queue.buf) >= hurryBytes[l.lane] {
 		l.alarm.Ring()
 	}

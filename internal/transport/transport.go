@@ -105,6 +105,20 @@ func (n *Network) Send(to keyspace.NodeID, topic peer.Topic, message []byte) boo
 	return len(message) <= peer.MaxMessageBytes && n.remote(to).links[topic.Lane()].send(topic, message)
 }
 
+// Usage counts the messages that Send has taken, and the connections that this node has dialled or is dialling.
+func (n *Network) Usage() (messages uint64, connections int) {
+	for _, r := range n.remotes.Range {
+		for _, l := range r.(*remote).links {
+			l.mu.Lock()
+			if messages += l.messages; l.running {
+				connections++
+			}
+			l.mu.Unlock()
+		}
+	}
+	return messages, connections
+}
+
 func (n *Network) now() time.Duration { return time.Since(n.born) }
 
 // enter counts a goroutine that Close must wait for, unless it is too late.
