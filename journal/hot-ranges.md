@@ -18,5 +18,8 @@ suggests a key, and the second must bear it out. Ranges that nobody asks about k
 real nodes, 10,000 commands a second with Zipf 0.99 turned one range into 29, which then spread and stayed; 5,000 a
 second on one key split nothing.
 
+**Slack.** Over 60 seeds of that simulation, the split was known to every node after 3.3 to 5.1 s: its halves waited for
+the steward's next round to be published, or for another leader's. Published as soon as they exist, they take 2.9 to 4.5 s.
+
 **A miss.** Each halving takes about 2 s, and a range is not moved while it is being tried, so that one range took
 some 11 s from its first split to being spread. Cutting into several parts at once would be quicker.

@@ -91,15 +91,31 @@ func (p *splitter) surveyed(w *ward, middle string) {
 func (p *splitter) split(w *ward, key, cause string) {
 	w.splitting = true
 	parent := w.ID
-	done := func(err error) {
-		p.cfg.Logger.Debug("split a range", "range", parent, "key", key, "cause", cause, "error", err)
-		p.post(func() { w.splitting = false })
-	}
 	p.cfg.Directory.NewRangeID(func(child keyspace.RangeID, err error) {
+		done := func(err error) {
+			p.cfg.Logger.Debug("split a range", "range", parent, "key", key, "cause", cause, "error", err)
+			p.post(func() {
+				if w.splitting = false; err == nil {
+					p.publishHalves(parent, child)
+				}
+			})
+		}
 		if err != nil {
 			done(err)
 			return
 		}
 		p.cfg.Host.Split(key, child, done)
 	})
+}
+
+// publishHalves does not leave a split to the rounds: a half that is soon
+// handed to another leader would wait for that one's round as well as ours.
+func (p *splitter) publishHalves(halves ...keyspace.RangeID) {
+	var ranges []*keyspace.Descriptor
+	for _, id := range halves {
+		if status, _ := p.cfg.Host.Replica(id); status.Range != nil {
+			ranges = append(ranges, status.Range)
+		}
+	}
+	p.cfg.Directory.PublishRanges(ranges, func() {})
 }
