@@ -25,6 +25,8 @@ const (
 	maxCredit  = 100 * pressCost
 
 	maxSpareFlights = 1 << 14
+
+	undatable = "the node could not tell how old the command was"
 )
 
 // flight is a call from its admission to its end.
@@ -43,7 +45,7 @@ type flight struct {
 	tries   int
 	presses int
 	doubt   bool
-	expired bool // the id window had passed when a copy was last refused as stale
+	age     age  // when a copy was last refused as stale
 	resumed bool // its caller was told Unknown before, and waits to hear that no copy can apply
 
 	// The last refusal, which is the outcome if time runs out.
@@ -230,7 +232,7 @@ func (r *Router) judge(w *work, f *flight, a *attempt) {
 			r.giveUp(w, f)
 		}
 	case command.Early:
-		f.status, f.reason = command.Unavailable, "the node could not tell how old the command was"
+		f.status, f.reason = command.Unavailable, undatable
 		r.retry(w, f, nil)
 	default:
 		f.doubt = f.doubt || a.Status == command.Unknown && a.Writes()
@@ -239,21 +241,40 @@ func (r *Router) judge(w *work, f *flight, a *attempt) {
 	}
 }
 
+// age is how a write stands to the id window, as far as its router can tell.
+type age uint8
+
+const (
+	young age = iota
+	// perhapsOld is a write whose date is older than the window, but may have been too
+	// early: given by a clock that was behind, or by a door that allowed for a wait.
+	perhapsOld
+	old // the router has itself held it for that long
+)
+
+func (r *Router) ageOf(w *work, f *flight) age {
+	switch born := f.call.Born; {
+	case r.cfg.Clock.Now()-born < r.cfg.Window:
+		return young
+	case r.cfg.Clock.LeaptSince(born) || r.now(w)-f.started < r.cfg.Window:
+		return perhapsOld
+	}
+	return old
+}
+
 // judgeStale deals with a copy that was refused for its age. A link may have made it look older than the call is.
 func (r *Router) judgeStale(w *work, f *flight) {
-	sentExpired := f.expired
-	f.expired = r.cfg.Clock.Now()-f.call.Born >= r.cfg.Window
-	f.status, f.reason = command.Unavailable, "the node could not tell how old the command was"
+	whenSent := f.age
+	f.age = r.ageOf(w, f)
+	f.status, f.reason = command.Unavailable, undatable
 	switch {
-	case !f.expired, f.resumed && !sentExpired:
+	case f.age == young, f.resumed && whenSent == young:
 		// Only a copy that was sent after the window takes the range's time past the dates of all the others.
 		r.retry(w, f, nil)
-	case f.resumed || !r.cfg.Clock.LeaptSince(f.call.Born) && r.now(w)-f.started >= r.cfg.Window:
+	case f.age == old, f.resumed:
 		r.land(w, f, command.Stale, "")
 	default:
-		// It may have been dated too early: by a clock that was behind, or by a door that allowed for
-		// a wait. Or it may be that old. So we may neither date it again nor forbid the caller to retry.
-		r.giveUp(w, f)
+		r.giveUp(w, f) // we may neither date it again nor forbid the caller to retry
 	}
 }
 
