@@ -97,7 +97,8 @@ func (c *conn) change(f func()) {
 
 func (c *conn) account() {
 	if !c.closed {
-		c.backlog.set(c.unsent + c.unread)
+		// Data for a call that was refused at its headers is thrown away, so a stranger owes nothing.
+		c.backlog.set(c.unsent + min(c.unread, c.calls*maxUnreadBytes))
 	}
 }
 
