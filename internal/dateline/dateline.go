@@ -21,6 +21,7 @@ import (
 
 // Line travels with requests, and says how to read their dates.
 type Line struct {
+	Boot  uint64        // the receiver's run, of which the sender knows; a message can outlive it, and its clock
 	Sent  time.Duration // the time of sending, by the clock that gave the dates
 	Least time.Duration // the least that the receiver's clock read then
 	Heard time.Duration // the receiver's last reading to reach the sender
@@ -31,8 +32,16 @@ const drift = 500
 
 // Bearing is what a sender knows of the clock of one run of one node. It has no lock of its own.
 type Bearing struct {
+	boot      uint64
 	heard     time.Duration
 	least, at time.Duration // the node's clock read at least that, at that local time
+}
+
+// Meet names the run from which the next reading comes. What was known of another is dropped.
+func (b *Bearing) Meet(boot uint64) {
+	if b.boot != boot {
+		*b = Bearing{boot: boot}
+	}
 }
 
 // Hear notes a reading that arrived at a local time. One that was slow to arrive adds nothing.
@@ -51,23 +60,25 @@ func (b *Bearing) leastAt(local time.Duration) time.Duration {
 // Line returns the line for requests that have been dated by clock.
 func (b *Bearing) Line(clock *sched.ClusterClock, rt sched.Runtime) Line {
 	least := b.leastAt(rt.Now()) // first, so that a pause here can only make a write look older
-	return Line{Sent: clock.Now(), Least: least, Heard: b.heard}
+	return Line{Boot: b.boot, Sent: clock.Now(), Least: least, Heard: b.heard}
 }
 
 // Desk is where a node receives the writes that others have dated.
 type Desk struct {
+	Boot   uint64 // differs for each run of the process, and is not zero
 	Clock  *sched.ClusterClock
 	Window time.Duration // the id window
 }
 
 // Receive dates writes by the node's clock, and returns the calls that are to be served.
 //
-// A reading from long ago, or from before a leap, would make a write look older
-// than it is. The write then ends Early, and the reply brings a better reading.
+// A reading from another run says nothing of this clock. One from long ago, or from
+// before a leap, would make a write look older than it is. In each case the write
+// ends Early, and the reply brings a better reading.
 func (d Desk) Receive(line Line, calls []*command.Call) []*command.Call {
 	now := d.Clock.Now()
-	if now-line.Heard > d.Window/4 || d.Clock.LeaptSince(line.Heard) {
-		return TurnBack(calls)
+	if line.Boot != d.Boot || now-line.Heard > d.Window/4 || d.Clock.LeaptSince(line.Heard) {
+		return turnBack(calls)
 	}
 	ahead := max(0, line.Sent-min(line.Least, now))
 	for _, c := range calls {
@@ -76,8 +87,8 @@ func (d Desk) Receive(line Line, calls []*command.Call) []*command.Call {
 	return calls
 }
 
-// TurnBack finishes as Early the calls that need a date, and returns the others.
-func TurnBack(calls []*command.Call) []*command.Call {
+// turnBack finishes as Early the calls that need a date, and returns the others.
+func turnBack(calls []*command.Call) []*command.Call {
 	undated := calls[:0]
 	for _, c := range calls {
 		if c.Writes() && !c.System() {

@@ -104,3 +104,25 @@ func TestAClientThatStoodStillFindsOutEvenIfItWasAhead(t *testing.T) {
 		t.Fatalf("a write that was frozen for an hour looked %v old", age)
 	}
 }
+
+func TestAReadingFromAnotherRunDatesNoWrite(t *testing.T) {
+	l := newLink(time.Hour, time.Hour)
+	born := l.follower.Clock.Now()
+	deliver := l.send(command.Incr, born)
+	l.pass(time.Minute)
+	l.desk.Boot++ // and its clock happens to read much as before
+	if _, served := deliver(); served {
+		t.Fatal("a write for an earlier run was served")
+	}
+	if _, served := l.send(command.Get, born)(); !served {
+		t.Fatal("a read was turned back")
+	}
+	l.bearing.Meet(l.desk.Boot)
+	if _, served := l.send(command.Incr, born)(); served {
+		t.Fatal("the earlier run's reading passed for this one's")
+	}
+	l.hear()
+	if age, served := l.send(command.Incr, born)(); !served || age != time.Minute {
+		t.Fatalf("the next copy: served=%v, and looked %v old", served, age)
+	}
+}

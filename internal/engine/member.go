@@ -48,12 +48,12 @@ type Member struct {
 func assemble(cfg Config, s *store.Store) (*Member, error) {
 	rt := cfg.Runtime
 	m := &Member{Identity: s.Identity(), Clock: sched.NewClusterClock(rt), rt: rt}
-	m.Desk = dateline.Desk{Clock: m.Clock, Window: cfg.Host.IDWindow}
 	network := cfg.Connect(m.Identity, m.address)
 	m.Liveness = liveness.New(liveness.Config{Runtime: rt, Clock: m.Clock, Network: network, Mux: cfg.Mux})
 	m.Liveness.OnChange(m.logSilences(cfg.Logger))
+	m.Desk = dateline.Desk{Boot: m.Liveness.Boot(), Clock: m.Clock, Window: cfg.Host.IDWindow}
 	m.Router = route.New(route.Config{Runtime: rt, Clock: m.Clock, Window: m.Desk.Window, Links: forward.New(forward.Config{
-		Self: m.Node, Boot: m.Liveness.Boot(), Runtime: rt, Desk: m.Desk,
+		Self: m.Node, Runtime: rt, Desk: m.Desk,
 		Network: network, Mux: cfg.Mux, Host: local{m}, Locate: local{m}.locate,
 	})})
 	m.Router.AwaitTime()

@@ -2,7 +2,8 @@
 //
 // It never retries: that is the router's business. It sends each call at most
 // once, and says truly whether one that failed can have arrived. A message is
-// a header and one frame; see package frame.
+// a dateline.Line and one frame; see package frame. A reply's line has only
+// the Boot and the time of the node that served.
 package forward
 
 import (
@@ -24,7 +25,6 @@ import (
 // Config is what Links need.
 type Config struct {
 	Self    keyspace.NodeID
-	Boot    uint64 // differs for each run of the process, and is not zero
 	Runtime sched.Runtime
 	Desk    dateline.Desk
 	Network peer.Network
@@ -105,23 +105,16 @@ func (l *Links) sweep() {
 	}
 }
 
-// header begins every message.
-type header struct {
-	dateline.Line // of a reply, only Sent
-	// boot is that of the node which serves, as it has last told the asker. A message can outlive it, and its clock.
-	boot uint64
-}
-
 // open hands a message's parts to use.
-func (l *Links) open(message []byte, use func(header, []byte) error) error {
+func (l *Links) open(message []byte, use func(dateline.Line, []byte) error) error {
 	r := wire.Read(message)
-	h := header{boot: r.Fixed()}
-	h.Sent, h.Least, h.Heard = time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int())
+	line := dateline.Line{Boot: r.Fixed()}
+	line.Sent, line.Least, line.Heard = time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int())
 	if r.Err() != nil {
 		return r.Err()
 	}
-	l.cfg.Desk.Clock.Observe(h.Sent)
-	return use(h, r.Rest())
+	l.cfg.Desk.Clock.Observe(line.Sent)
+	return use(line, r.Rest())
 }
 
 // post sends frames to one node on one topic.
@@ -133,10 +126,10 @@ type post struct {
 
 var spareMessages = sync.Pool{New: func() any { return new([]byte) }}
 
-func (p post) send(h header, entries []byte) bool {
+func (p post) send(line dateline.Line, entries []byte) bool {
 	message := spareMessages.Get().(*[]byte)
 	defer spareMessages.Put(message)
-	b := wire.Int(wire.Int(wire.Int(wire.Fixed((*message)[:0], h.boot), h.Sent), h.Least), h.Heard)
+	b := wire.Int(wire.Int(wire.Int(wire.Fixed((*message)[:0], line.Boot), line.Sent), line.Least), line.Heard)
 	*message = append(b, entries...)
 	return p.cfg.Network.Send(p.to, p.topic, *message)
 }

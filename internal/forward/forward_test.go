@@ -41,7 +41,7 @@ func newNode(id keyspace.NodeID) *node {
 	n := &node{id: id}
 	n.clock = sched.NewClusterClock(n)
 	n.Links = forward.New(forward.Config{
-		Self: id, Boot: n.Random() | 1, Runtime: n, Desk: dateline.Desk{Clock: n.clock, Window: time.Minute}, Network: network{n}, Mux: &n.mux, Host: host{n},
+		Self: id, Runtime: n, Desk: dateline.Desk{Boot: n.Random() | 1, Clock: n.clock, Window: time.Minute}, Network: network{n}, Mux: &n.mux, Host: host{n},
 		Locate: func(*command.Request) *keyspace.Descriptor { return known },
 	})
 	return n

@@ -32,7 +32,6 @@ type asker struct {
 
 	mu      sync.Mutex
 	ledger  *frame.Ledger
-	boot    uint64 // of the node, to which bearing belongs
 	bearing dateline.Bearing
 }
 
@@ -51,9 +50,9 @@ func (a *asker) askSome(calls []*command.Call) (n int) {
 	for ; n < len(calls) && !s.queue.Full(); n++ {
 		last = a.ledger.Add(calls[n], &s.queue)
 	}
-	h := header{a.bearing.Line(a.post.cfg.Desk.Clock, a.post.cfg.Runtime), a.boot}
+	line := a.bearing.Line(a.post.cfg.Desk.Clock, a.post.cfg.Runtime)
 	a.mu.Unlock()
-	if a.post.send(h, s.queue.Frames()[0]) {
+	if a.post.send(line, s.queue.Frames()[0]) {
 		return n
 	}
 	a.mu.Lock()
@@ -69,14 +68,12 @@ func (a *asker) askSome(calls []*command.Call) (n int) {
 	return n
 }
 
-func (a *asker) settle(h header, entries []byte) (err error) {
+func (a *asker) settle(line dateline.Line, entries []byte) (err error) {
 	s := spareScratch.Get().(*scratch)
 	defer s.release()
 	a.mu.Lock()
-	if a.boot != h.boot {
-		a.boot, a.bearing = h.boot, dateline.Bearing{}
-	}
-	a.bearing.Hear(h.Sent, a.post.cfg.Runtime.Now())
+	a.bearing.Meet(line.Boot)
+	a.bearing.Hear(line.Sent, a.post.cfg.Runtime.Now())
 	s.calls, err = a.ledger.Settle(entries, s.calls)
 	a.mu.Unlock()
 	route.FinishAll(s.calls)
@@ -102,15 +99,11 @@ type server struct {
 	replies frame.Queue
 }
 
-func (v *server) serve(h header, entries []byte) (err error) {
+func (v *server) serve(line dateline.Line, entries []byte) (err error) {
 	s := spareScratch.Get().(*scratch)
 	defer s.release()
 	s.calls, err = frame.ReadCalls(entries, v, s.calls)
-	calls := s.calls
-	if h.boot != v.post.cfg.Boot {
-		calls = dateline.TurnBack(calls)
-	}
-	if calls = v.post.cfg.Desk.Receive(h.Line, calls); len(calls) > 0 {
+	if calls := v.post.cfg.Desk.Receive(line, s.calls); len(calls) > 0 {
 		v.post.cfg.Host.Submit(calls)
 	}
 	return err
@@ -135,8 +128,9 @@ func (v *server) flush() {
 	v.mu.Lock()
 	v.sending, v.replies = v.replies, v.sending
 	v.mu.Unlock()
+	desk := v.post.cfg.Desk
 	for _, entries := range v.sending.Frames() {
-		v.post.send(header{dateline.Line{Sent: v.post.cfg.Desk.Clock.Now()}, v.post.cfg.Boot}, entries)
+		v.post.send(dateline.Line{Boot: desk.Boot, Sent: desk.Clock.Now()}, entries)
 	}
 	v.sending.Reset()
 }

@@ -101,7 +101,10 @@ func (st *stream) read() error {
 		if !st.awaitRoom(len(calls)) {
 			return io.ErrClosedPipe
 		}
-		line := dateline.Line{Sent: time.Duration(in.SentNs), Least: time.Duration(in.LeastNs), Heard: time.Duration(in.HeardNs)}
+		line := dateline.Line{
+			Boot: st.Desk.Boot, // frames name none, since a stream ends with the run that greeted it
+			Sent: time.Duration(in.SentNs), Least: time.Duration(in.LeastNs), Heard: time.Duration(in.HeardNs),
+		}
 		st.submit(st.Desk.Receive(line, calls))
 		clear(calls)
 		if len(calls) >= crowdCalls {

@@ -55,6 +55,7 @@ func (s *streams) Send(node keyspace.NodeID, calls []*command.Call) {
 		if _, known := s.open[l]; !known {
 			l.mourn = append(l.mourn, func() { s.lose(l, s.open[l]...) })
 			s.bearings[l] = new(dateline.Bearing)
+			s.bearings[l].Meet(l.member.Desk.Boot)
 			s.hear(l, l.member.Clock.Now()) // the greeting
 		}
 		x := &exchange{call}
