@@ -43,7 +43,7 @@ func (l larch) start(ctx context.Context, s *site) (bench.Target, error) {
 		return nil, err
 	}
 	if l.resp {
-		t := target.DialRESP(ports, target.PipelinesPerNode*machines, target.PipelineDepth)
+		t := target.RESP{}.DialAll(ports, target.PipelinesPerNode*machines, target.PipelineDepth)
 		s.atClose(t.Close)
 		return t, nil
 	}

@@ -22,6 +22,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/larchkv/larch/internal/command"
 )
 
@@ -201,7 +203,7 @@ func (b *Bench) step(ctx context.Context, name string, walk func(*lane, context.
 			b.cfg.Watcher.Step(name, done, total)
 		}
 	})
-	err := b.inLanes(ctx, func(ctx context.Context, i int) error { return walk(b.lanes[i], ctx) })
+	err := b.inLanes(ctx, walk)
 	stop()
 	if err == nil {
 		b.cfg.Watcher.Step(name, total, total)
@@ -210,19 +212,12 @@ func (b *Bench) step(ctx context.Context, name string, walk func(*lane, context.
 }
 
 // inLanes runs work for all lanes at once. The first error stops the others.
-func (b *Bench) inLanes(ctx context.Context, work func(ctx context.Context, lane int) error) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	var wg sync.WaitGroup
-	for i := range b.lanes {
-		wg.Go(func() {
-			if err := work(ctx, i); err != nil {
-				cancel(err)
-			}
-		})
+func (b *Bench) inLanes(ctx context.Context, work func(*lane, context.Context) error) error {
+	lanes, ctx := errgroup.WithContext(ctx)
+	for _, l := range b.lanes {
+		lanes.Go(func() error { return work(l, ctx) })
 	}
-	wg.Wait()
-	return context.Cause(ctx)
+	return lanes.Wait()
 }
 
 // every calls f periodically until stop is called, which waits for it.

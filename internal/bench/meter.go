@@ -2,14 +2,12 @@ package bench
 
 import (
 	"context"
-	"fmt"
-	"os"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -46,7 +44,7 @@ func Processes(pids func() []int) Meter {
 	return func(context.Context) map[string]Usage {
 		all := map[string]Usage{}
 		for i, pid := range pids() {
-			if u, ok := processUsage(pid); ok {
+			if u, err := processUsage(pid); err == nil {
 				all[strconv.Itoa(i)] = u
 			}
 		}
@@ -54,31 +52,19 @@ func Processes(pids func() []int) Meter {
 	}
 }
 
-func processUsage(pid int) (u Usage, ok bool) {
-	const (
-		clockTick = 10 * time.Millisecond // USER_HZ is 100 on every Linux port that Go supports
-		// After the command's name come the state, then user and system time, own and of reaped children.
-		firstTime, lastTime = 11, 14
-	)
-	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
-	fields := strings.Fields(string(stat[strings.LastIndexByte(string(stat), ')')+1:]))
-	if err != nil || len(fields) <= lastTime {
-		return u, false
+func processUsage(pid int) (Usage, error) {
+	const clockTick = 10 * time.Millisecond // USER_HZ is 100 on every Linux port that Go supports
+	p, err := procfs.NewProc(pid)
+	if err != nil {
+		return Usage{}, err
 	}
-	for _, field := range fields[firstTime : lastTime+1] {
-		ticks, _ := strconv.ParseInt(field, 10, 64)
-		u.CPU += time.Duration(ticks) * clockTick
+	stat, err := p.Stat()
+	if err != nil {
+		return Usage{}, err
 	}
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-	for line := range strings.Lines(string(status)) {
-		var kib int64
-		if n, _ := fmt.Sscanf(line, "VmRSS: %d", &kib); n == 1 {
-			u.MemoryBytes = kib << 10
-		} else if n, _ := fmt.Sscanf(line, "VmHWM: %d", &kib); n == 1 {
-			u.PeakBytes = kib << 10
-		}
-	}
-	return u, err == nil
+	status, err := p.NewStatus()
+	ticks := int(stat.UTime+stat.STime) + stat.CUTime + stat.CSTime // its own, and its reaped children's
+	return Usage{CPU: time.Duration(ticks) * clockTick, MemoryBytes: int64(status.VmRSS), PeakBytes: int64(status.VmHWM)}, err
 }
 
 // meterPeriod bounds the CPU time that goes uncounted when a server dies.

@@ -3,8 +3,10 @@ package bench
 import (
 	"fmt"
 	"io"
-	"strconv"
+	"math"
 	"text/tabwriter"
+
+	"github.com/dustin/go-humanize"
 )
 
 // Printer is a Watcher that writes a line for each piece of news.
@@ -93,11 +95,7 @@ func (r *Report) printTrials(w io.Writer) {
 	fmt.Fprint(w, "Latencies are in ms, from when each command was due.\n\n")
 }
 
-// Grouped writes a count that is not negative with commas between the thousands.
+// Grouped writes a count with commas between the thousands.
 func Grouped[N int | int64 | float64](n N) string {
-	s := strconv.FormatFloat(float64(n), 'f', 0, 64)
-	for i := len(s) - 3; i > 0; i -= 3 {
-		s = s[:i] + "," + s[i:]
-	}
-	return s
+	return humanize.Comma(int64(math.Round(float64(n))))
 }

@@ -39,7 +39,7 @@ func (b *Bench) Run(ctx context.Context, plan Plan) (Trial, error) {
 	if plan.Rate <= 0 || plan.Duration <= 0 {
 		return Trial{}, errors.New("a trial needs a rate and a duration above zero")
 	}
-	fill := func(ctx context.Context, i int) error { return b.lanes[i].pump(ctx, b.lanes[i].fillHolds) }
+	fill := func(l *lane, ctx context.Context) error { return l.pump(ctx, l.fillHolds) }
 	if err := b.inLanes(ctx, fill); err != nil {
 		return Trial{}, err
 	}

@@ -37,13 +37,8 @@ type RESP struct {
 	Barrier []byte
 }
 
-// DialRESP returns a target with that many connections, spread over the Redis
-// ports of some nodes. Each sends up to depth commands, and waits for their answers.
-func DialRESP(addrs []string, connections, depth int) *Queue {
-	return RESP{}.DialAll(addrs, connections, depth)
-}
-
-// DialAll is DialRESP for servers that are like s but for their addresses.
+// DialAll returns a target with that many connections, spread over servers that are like s
+// but for their addresses. Each sends up to depth commands, and waits for their answers.
 func (s RESP) DialAll(addrs []string, connections, depth int) *Queue {
 	q := NewQueue()
 	for i := range connections {
