@@ -128,7 +128,7 @@ func (c *stockHoldsCmd) Run(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			holds = append(holds, fields{"hold": h.Hold, "qty": h.Quantity, "ms_left": h.Left.Milliseconds()})
+			holds = append(holds, withBytes(fields{"qty": h.Quantity, "ms_left": h.Left.Milliseconds()}, "hold", []byte(h.Hold)))
 			t.row(legible(h.Hold), h.Quantity, h.Left)
 		}
 		return c.print(holds, t.flush)
