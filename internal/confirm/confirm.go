@@ -86,25 +86,6 @@ type Service struct {
 	waiting      int
 }
 
-// round is one batch of reads. Only Service.mu guards it.
-type round struct {
-	started time.Duration
-	reads   []pending
-	asked   []asking
-	open    int // reads not yet finished
-}
-
-type pending struct {
-	Read
-	need, unheard int32
-}
-
-type asking struct {
-	node    keyspace.NodeID
-	reads   []int32 // in the order of the claims; nil once answered
-	message []byte
-}
-
 // New starts a Service.
 func New(cfg Config) *Service {
 	// Starting at random keeps an answer meant for an earlier process from matching a round of ours.
@@ -120,12 +101,13 @@ func (s *Service) Confirm(reads []Read) {
 	if len(reads) == 0 {
 		return
 	}
-	r := &round{started: s.cfg.Runtime.Now(), reads: make([]pending, 0, len(reads))}
+	r := newRound(s.cfg.Runtime.Now())
+	defer r.release()
 	for _, read := range reads {
 		if read.Reign.Need == 0 {
 			read.Call.Finish(command.Done)
 		} else {
-			r.add(read, len(reads))
+			r.add(read)
 		}
 	}
 	if r.open = len(r.reads); r.open == 0 {
@@ -134,7 +116,7 @@ func (s *Service) Confirm(reads []Read) {
 	s.mu.Lock()
 	number, admitted := s.next, s.waiting < maxWaiting
 	if admitted {
-		s.rounds[number] = r
+		s.rounds[number] = r.hold()
 		s.next++
 		s.waiting += r.open
 	}
@@ -150,40 +132,6 @@ func (s *Service) Confirm(reads []Read) {
 	}
 }
 
-func (r *round) add(read Read, batch int) {
-	const headerBytes, claimBytes = 9, 6
-	reign := read.Reign
-	for i := range reign.Voters {
-		voter := &reign.Voters[i]
-		a := r.asking(voter.Node)
-		if a == nil {
-			r.asked = append(r.asked, asking{voter.Node, make([]int32, 0, batch), make([]byte, headerBytes, headerBytes+claimBytes*batch)})
-			a = &r.asked[len(r.asked)-1]
-		}
-		a.reads = append(a.reads, int32(len(r.reads)))
-		a.message = wire.Uint(wire.Uint(wire.Uint(a.message, reign.Range.ID), voter.Replica), reign.Term)
-	}
-	r.reads = append(r.reads, pending{Read: read, need: int32(reign.Need), unheard: int32(len(reign.Voters))})
-}
-
-func (r *round) asking(node keyspace.NodeID) *asking {
-	for i := range r.asked {
-		if r.asked[i].node == node {
-			return &r.asked[i]
-		}
-	}
-	return nil
-}
-
-// refuse finishes the open reads of a round that nobody else can reach any more.
-func (r *round) refuse(why command.Status) {
-	for _, p := range r.reads {
-		if p.Call != nil {
-			p.Call.Finish(why)
-		}
-	}
-}
-
 func (s *Service) receive(from keyspace.NodeID, message []byte) error {
 	in := wire.Read(message)
 	kind, number := in.Byte(), in.Fixed()
@@ -191,63 +139,62 @@ func (s *Service) receive(from keyspace.NodeID, message []byte) error {
 		s.hear(from, number, in.Rest())
 		return in.Err()
 	}
-	claims := make([]Claim, 0, len(in.Rest())/3)
-	for in.More() {
-		claims = append(claims, Claim{keyspace.RangeID(in.Uint()), keyspace.ReplicaID(in.Uint()), in.Uint()})
+	x := spareExchanges.Get().(*exchange)
+	defer spareExchanges.Put(x)
+	for x.claims = x.claims[:0]; in.More(); {
+		x.claims = append(x.claims, Claim{keyspace.RangeID(in.Uint()), keyspace.ReplicaID(in.Uint()), in.Uint()})
 	}
 	if in.Err() == nil {
-		reply := wire.Fixed(append(make([]byte, 0, 9+len(claims)), answer), number)
-		s.cfg.Network.Send(from, peer.Confirm, s.cfg.Check(reply, claims))
+		x.reply = s.cfg.Check(wire.Fixed(append(x.reply[:0], answer), number), x.claims)
+		s.cfg.Network.Send(from, peer.Confirm, x.reply)
 	}
 	return in.Err()
 }
 
+// exchange is room for a voter to read questions and write answers.
+type exchange struct {
+	claims []Claim
+	reply  []byte
+}
+
+var spareExchanges = sync.Pool{New: func() any { return new(exchange) }}
+
 func (s *Service) hear(from keyspace.NodeID, number uint64, verdicts []byte) {
-	confirmed, denied, took := s.count(from, number, verdicts)
-	for _, call := range confirmed {
+	r, a := s.count(from, number, verdicts)
+	if r == nil {
+		return
+	}
+	defer r.release()
+	for _, call := range a.confirmed {
 		call.Finish(command.Done)
 	}
-	for _, read := range denied {
+	for _, read := range a.denied {
 		s.cfg.Denied(read.Reign.Range.ID)
 		read.Call.Finish(command.Unavailable)
 	}
-	if number%16 == 0 && took > 0 {
-		s.cfg.Observer.Took(observe.Confirm, took)
-	}
 }
 
-// count takes one node's answers, and returns the reads that they decide.
-func (s *Service) count(from keyspace.NodeID, number uint64, verdicts []byte) (confirmed []*command.Call, denied []Read, took time.Duration) {
+// count takes one node's answers. If they were awaited, it returns their round, held, and what they decide.
+func (s *Service) count(from keyspace.NodeID, number uint64, verdicts []byte) (*round, *asking) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r := s.rounds[number]
 	if r == nil {
-		return nil, nil, 0
+		return nil, nil
 	}
 	a := r.asking(from)
-	if a == nil || len(a.reads) != len(verdicts) {
-		return nil, nil, 0 // a repeat must not count twice
+	if a == nil || a.answered || len(a.reads) != len(verdicts) {
+		return nil, nil // a repeat must not count twice
 	}
-	confirmed = make([]*command.Call, 0, min(r.open, len(verdicts)))
-	for i, read := range a.reads {
-		p := &r.reads[read]
-		verdict := Verdict(verdicts[i])
-		if p.unheard--; verdict == Stands {
-			p.need--
-		}
-		if p.Call != nil && p.need == 0 {
-			confirmed, p.Call = append(confirmed, p.Call), nil
-		} else if p.Call != nil && (p.need > p.unheard || verdict == Overtaken) {
-			denied, p.Call = append(denied, p.Read), nil
-		}
-	}
-	a.reads = nil
-	s.waiting -= len(confirmed) + len(denied)
-	if r.open -= len(confirmed) + len(denied); r.open == 0 {
+	r.hold().decide(a, verdicts)
+	if s.waiting -= len(a.confirmed) + len(a.denied); r.open == 0 {
 		delete(s.rounds, number)
-		took = s.cfg.Runtime.Now() - r.started
+		r.release()
+		if number%16 == 0 {
+			s.cfg.Observer.Took(observe.Confirm, s.cfg.Runtime.Now()-r.started)
+		}
 	}
-	return confirmed, denied, took
+	return r, a
 }
 
 func (s *Service) expire() {
@@ -266,5 +213,6 @@ func (s *Service) expire() {
 	s.mu.Unlock()
 	for _, r := range expired {
 		r.refuse(command.Unavailable)
+		r.release()
 	}
 }

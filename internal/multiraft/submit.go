@@ -46,7 +46,7 @@ func (g *group) discharge(c *command.Call) {
 func (h *Host) Submit(calls []*command.Call) {
 	const batch = 256
 	var groups [batch]*group
-	var reads []confirm.Read
+	reads := make([]confirm.Read, 0, batch/2) // on the stack
 	for len(calls) > 0 {
 		n := min(len(calls), batch)
 		h.locate(calls[:n], groups[:n])
@@ -62,9 +62,6 @@ func (h *Host) Submit(calls []*command.Call) {
 				served += uint64(len(c.Commands))
 			}
 			if read, ok := g.dispatch(c); ok {
-				if reads == nil {
-					reads = make([]confirm.Read, 0, len(calls))
-				}
 				reads = append(reads, read)
 			}
 		}

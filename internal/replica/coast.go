@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"sync"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -55,20 +56,28 @@ func (r *Replica) mayCoast() bool {
 	return done && !r.stirred && r.heir == 0 && r.applied.Index >= r.barrier && !slices.ContainsFunc(r.followers, behind)
 }
 
+// appendMessage is raft's message for one entry, with room for all that it points to.
+type appendMessage struct {
+	raft         pb.Message
+	after        raftlog.EntryID
+	term, commit uint64
+	entries      [1]*pb.Entry
+}
+
+var spareAppendMessages = sync.Pool{New: func() any { return new(appendMessage) }}
+
 // coast appends an entry, and sends it to the followers.
 func (r *Replica) coast(data []byte) {
-	last, commit := r.log.Last(), r.log.Commit
-	id := raftlog.EntryID{Index: last.Index + 1, Term: r.log.Term}
-	out := &struct {
-		Write
-		raft    pb.Message
-		entries [1]*pb.Entry
-	}{Write: Write{Replica: r, end: id}, entries: [1]*pb.Entry{raftlog.NewEntry(id, false, data)}}
+	a := spareAppendMessages.Get().(*appendMessage)
+	defer spareAppendMessages.Put(a)
+	a.after, a.term, a.commit = r.log.Last(), r.log.Term, r.log.Commit
+	id := raftlog.EntryID{Index: a.after.Index + 1, Term: a.term}
+	a.entries[0] = raftlog.NewEntry(id, false, data)
 	r.untold, r.untoldBytes = r.untold+1, r.untoldBytes+len(data)
-	r.write(out.entries[:], false, &out.Write)
+	r.write(a.entries[:], false, &Write{Replica: r, end: id})
 
-	m := &out.raft
-	m.Type, m.Term, m.Index, m.LogTerm, m.Commit, m.Entries = appendRequest, &out.end.Term, &last.Index, &last.Term, &commit, out.entries[:]
+	m := &a.raft
+	m.Type, m.Term, m.Index, m.LogTerm, m.Commit, m.Entries = appendRequest, &a.term, &a.after.Index, &a.after.Term, &a.commit, a.entries[:]
 	for i := range r.followers {
 		if f := &r.followers[i]; f.reachable() {
 			m.To = (*uint64)(&f.Replica)

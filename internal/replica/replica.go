@@ -43,6 +43,7 @@ type Host interface {
 	// Publish tells other goroutines the replica's standing. It is called before
 	// any message that depends on a change has left. Term zero confirms nobody.
 	Publish(term uint64, leader keyspace.NodeID, reign *Reign)
+	// Send keeps nothing of the message.
 	Send(Message)
 	// CatchUp sends an append whose entries must first be fetched, and calls CaughtUp.
 	CatchUp(Message, *raftlog.Fetch)
