@@ -184,7 +184,7 @@ func (m *Machine) Save() error {
 
 // Idle reports whether the machine has nothing to save, and nothing to Release.
 func (m *Machine) Idle() bool {
-	return m.saved == m.meta.Applied.Index && m.rows.reader == nil && m.rows.unsaved.Idle() && m.receipts.Idle()
+	return m.saved == m.meta.Applied.Index && m.rows.reader == nil && m.rows.unsaved.Idle() && m.holds.Idle() && m.receipts.Idle()
 }
 
 // Release lets go of the store's tables, and of spare memory. It must be called every few seconds
@@ -192,6 +192,7 @@ func (m *Machine) Idle() bool {
 func (m *Machine) Release() {
 	m.rows.closeReader()
 	m.rows.unsaved.Release()
+	m.holds.Release()
 	m.receipts.Release()
 }
 

@@ -115,8 +115,14 @@ func (t *Table) rebuild(keep func(name []byte) bool) {
 		size *= 2
 	}
 	old := *t
-	t.slots, t.index, t.queue = make([]slot, 0, size/2), make([]uint64, size), make(queue, 0, size/2)
-	t.names = make([]byte, 0, len(old.names)/max(1, len(old.slots))*size/2)
+	if keep == nil && size <= len(t.index) && len(t.index) <= 2*size {
+		// Holds only move towards the front, so a steady table can stay where it is.
+		t.slots, t.names, t.queue = t.slots[:0], t.names[:0], t.queue[:0]
+		clear(t.index)
+	} else {
+		t.slots, t.index, t.queue = make([]slot, 0, size/2), make([]uint64, size), make(queue, 0, size/2)
+		t.names = make([]byte, 0, len(old.names)/max(1, len(old.slots))*size/2)
+	}
 	t.live, t.saved = 0, 0
 	for i, s := range old.slots {
 		if name := old.names[s.name:s.end]; !s.ended && (keep == nil || keep(name)) {
@@ -165,7 +171,6 @@ func (t *Table) Save(batch *state.Batch) {
 		}
 	}
 	t.changes.Save(batch, nil)
-	t.changes.Release()
 	if t.saved = len(t.slots); t.live == 0 {
 		*t = New(t.seed)
 	} else if len(t.index) > 16*t.live {
@@ -173,10 +178,17 @@ func (t *Table) Save(batch *state.Batch) {
 	}
 }
 
+// Idle reports whether the table has no memory for changes.
+func (t *Table) Idle() bool { return t.changes.Idle() }
+
+// Release frees memory that is kept for changes, unless it is in use.
+func (t *Table) Release() { t.changes.Release() }
+
 // Split gives up the holds on keys from key on. The table must just have been saved.
 func (t *Table) Split(key string) Table {
 	boundary := state.Name(nil, key, "")
 	right := *t
+	right.changes = state.Pending{}
 	right.rebuild(func(name []byte) bool { return bytes.Compare(name, boundary) >= 0 })
 	t.rebuild(func(name []byte) bool { return bytes.Compare(name, boundary) < 0 })
 	return right

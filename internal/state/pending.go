@@ -19,7 +19,7 @@ type Pending struct {
 	pairs  []pair
 	tags   []uint32 // of each pair's key, by whatever hash the user likes
 
-	expectBytes, expectPairs int // what the last save had
+	expectBytes, expectPairs int // about the most that recent saves had
 }
 
 type pair struct {
@@ -82,8 +82,11 @@ func (p *Pending) Save(b *Batch, skip func(key []byte) bool) {
 			b.Set(key, p.buffer[x.value:x.end])
 		}
 	}
-	if bytes := len(p.buffer); bytes < busyBytes || cap(p.buffer) > min(4*bytes, maxKeptBytes) {
-		*p = Pending{expectBytes: min(bytes, maxKeptBytes) * 9 / 8, expectPairs: len(p.pairs) * 9 / 8}
+	// One small save says little: the clock may have called for it just after a full one.
+	p.expectBytes = max(min(len(p.buffer), maxKeptBytes)*9/8, p.expectBytes*3/4)
+	p.expectPairs = max(len(p.pairs)*9/8, p.expectPairs*3/4)
+	if p.expectBytes < busyBytes || cap(p.buffer) > min(4*p.expectBytes, maxKeptBytes) {
+		p.buffer, p.pairs, p.tags = nil, nil, nil
 	} else {
 		p.buffer, p.pairs, p.tags = p.buffer[:0], p.pairs[:0], p.tags[:0]
 	}
