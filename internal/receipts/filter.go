@@ -47,6 +47,9 @@ const (
 	// alarm in 400 from a full part, for a single memory access.
 	bitsPerName = 20
 	minNames    = 64
+	// A filter that had no forecast may outgrow many parts, whose false alarms add up.
+	// So its parts of up to smallNames have twice the bits, and a thirteenth of the alarms.
+	smallNames = 16 << 10
 )
 
 func probe(part []uint64, hash uint64) (word *uint64, mask uint64) {
@@ -70,6 +73,9 @@ func (f *filter) add(hash uint64, budget *Budget) {
 func (f *filter) grow(budget *Budget) {
 	f.room = max(minNames, f.first, 2*f.added)
 	words := f.room * bitsPerName / 64
+	if f.room != f.first && f.room <= smallNames {
+		words *= 2
+	}
 	if !budget.take(int64(8 * words)) {
 		f.drop()
 		return
