@@ -6,17 +6,18 @@ import "github.com/cockroachdb/pebble/v2"
 //
 // Busy rows have a cache of their own, and the kernel keeps the rest. What is
 // worth keeping here is indexes and filters, which grow with the store. Any more
-// would fill with blocks that are read once, each of which the collector must
-// mark, and in the room that it needs to run rarely.
+// would fill with blocks that are read once. Those are most of what the collector
+// must mark, along linked lists, and take the room that it needs to run rarely.
 type blockCache struct {
 	*pebble.Cache
 	withheld int64
 	release  func()
 }
 
-func (c *blockCache) fit(storeBytes int64) {
-	const leastBytes, share, stepBytes = 384 << 20, 16, 32 << 20 // the least includes the memtables
-	withheld := max(0, c.MaxSize()-leastBytes-storeBytes/share) / stepBytes * stepBytes
+// fit is told what the memtables take, since Pebble charges them to the cache.
+func (c *blockCache) fit(storeBytes, memtableBytes int64) {
+	const leastBytes, share, stepBytes = 64 << 20, 32, 8 << 20
+	withheld := max(0, c.MaxSize()-memtableBytes-leastBytes-storeBytes/share) / stepBytes * stepBytes
 	if withheld == c.withheld {
 		return
 	}

@@ -42,12 +42,13 @@ type Store struct {
 	options *pebble.Options
 	cache   blockCache
 
-	views   borrowed[*View]
-	readers borrowed[*Reader]
-	bytes   atomic.Int64
-	behind  atomic.Bool // with compactions, at the last Adapt
-	swamped atomic.Bool
-	flushed atomic.Bool // since the last recall
+	views     borrowed[*View]
+	readers   borrowed[*Reader]
+	bytes     atomic.Int64
+	behind    atomic.Bool // with compactions, at the last Adapt
+	swamped   atomic.Bool
+	flushed   atomic.Bool                   // since the last recall
+	flushEnds atomic.Pointer[chan struct{}] // closed when the latest flush has ended
 }
 
 // Damaged reports whether err means that the store's files cannot be trusted.
@@ -65,7 +66,11 @@ func Open(cfg Config) (*Store, error) {
 	s.cache.Cache = pebble.NewCache(s.options.CacheSize)
 	defer s.cache.Unref() // Pebble keeps its own reference
 	s.options.Cache = s.cache.Cache
-	s.options.EventListener.FlushEnd = func(pebble.FlushInfo) { s.flushed.Store(true) }
+	s.options.EventListener.FlushBegin = func(pebble.FlushInfo) { s.flushEnds.Store(new(make(chan struct{}))) }
+	s.options.EventListener.FlushEnd = func(pebble.FlushInfo) {
+		s.flushed.Store(true)
+		close(*s.flushEnds.Load())
+	}
 	db, err := pebble.Open(cfg.Dir, s.options)
 	if err != nil {
 		return nil, err
@@ -168,7 +173,16 @@ func (l logger) Fatalf(format string, args ...any) {
 }
 
 // Flush makes every batch committed so far durable.
-func (s *Store) Flush() error { return s.db.Flush() }
+//
+// It lets a flush that Pebble has begun end first, so that the two take turns with
+// the same memtables. Every commit would have to wait while a third was allocated.
+func (s *Store) Flush() error {
+	if ends := s.flushEnds.Load(); ends != nil {
+		<-*ends
+	}
+	s.recall()
+	return s.db.Flush()
+}
 
 // Bytes returns the store's size on disk, as of the last Adapt.
 func (s *Store) Bytes() int64 { return s.bytes.Load() }
@@ -181,7 +195,7 @@ func (s *Store) Adapt() {
 	s.behind.Store(m.Levels[0].Sublevels > manyLayers)
 	s.swamped.Store(m.Levels[0].TablesCount > 2*int64(s.options.L0CompactionFileThreshold))
 	s.bytes.Store(int64(m.DiskSpaceUsage()))
-	s.cache.fit(s.Bytes())
+	s.cache.fit(s.Bytes(), int64(m.MemTable.Size+m.MemTable.ZombieSize))
 }
 
 // Swamped reports whether compactions were so far behind, at the last Adapt, that work in bulk should wait.
