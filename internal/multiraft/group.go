@@ -69,11 +69,12 @@ type inbox struct {
 	tasks    []func()
 	messages []*replica.Message
 	calls    []*command.Call
+	weight   int64 // of the entries in messages
 }
 
 func (in *inbox) reset() {
 	in.synced, in.applied, in.tasks = emptied(in.synced), emptied(in.applied), emptied(in.tasks)
-	in.messages, in.calls = emptied(in.messages), emptied(in.calls)
+	in.messages, in.calls, in.weight = emptied(in.messages), emptied(in.calls), 0
 }
 
 // emptied returns s for reuse, unless a burst has made it too large to keep.
@@ -127,6 +128,7 @@ func (g *group) step() {
 		r.Submit(in.calls)
 		g.rest(r.Advance(), now)
 	}
+	g.host.memory.noteUnstepped(-in.weight)
 	in.reset()
 	g.spare = in
 }

@@ -15,7 +15,8 @@ const (
 	tablesShare   = 4  // filters of ids have what holds leave of it, and then ids are looked for in the store
 	holdsShare    = 8  // new holds are refused
 	entriesShare  = 16 // committed entries are read back from the log
-	backlogShare  = 16 // followers that are behind with applying take no entries
+	backlogShare  = 16 // followers take no entries; from half of it, those that are behind with applying take none
+	arrivedShare  = 64 // followers take no entries until the step workers have caught up
 	unsavedShare  = 32 // ranges save sooner
 
 	// leastShareBytes is the smallest share that is enforced by refusing.
@@ -26,11 +27,19 @@ const (
 
 // memory is what a Host's replicas take, all together.
 type memory struct {
+	unstepped              atomic.Int64 // bytes of entries in the inboxes
 	applyBacklog           atomic.Int64 // bytes of entries in the apply queues
 	holdBytes, filterBytes atomic.Int64
 
 	saveBytes atomic.Int64 // SaveBytes, or less if all the ranges together could not have that much
 	holdsFull atomic.Bool
+}
+
+// noteUnstepped counts entries into the inboxes, or out. Most messages and steps have none, and leave the count's cache line alone.
+func (m *memory) noteUnstepped(bytes int64) {
+	if bytes != 0 {
+		m.unstepped.Add(bytes)
+	}
 }
 
 // footprint is what has been counted for one machine.
@@ -62,9 +71,12 @@ func (h *Host) shareMemory() {
 	}
 }
 
-// backlogged reports whether the apply queues have more than their share.
-func (h *Host) backlogged() bool {
-	return h.memory.applyBacklog.Load() > max(h.cfg.MemoryBytes/backlogShare, leastShareBytes)
+// backlogged reports whether the apply queues have half their share, and whether they or the inboxes have all of theirs.
+// What each replica may have waiting is bounded too, but a node has thousands.
+func (h *Host) backlogged() (behind, full bool) {
+	backlog, limit := h.memory.applyBacklog.Load(), max(h.cfg.MemoryBytes/backlogShare, 2*leastShareBytes)
+	outrun := h.memory.unstepped.Load() > max(h.cfg.MemoryBytes/arrivedShare, leastShareBytes)
+	return backlog > limit/2, backlog > limit || outrun
 }
 
 // wantsRoom reports whether a call would add a hold to a node that has too many.

@@ -44,12 +44,15 @@ func (h *Host) deliver(m *replica.Message) {
 		h.bounce(m, g)
 		return
 	}
-	if len(m.Raft.GetEntries()) > 0 && h.swamped(g) {
+	weight := raftlog.Weight(m.Raft.GetEntries())
+	if weight > 0 && h.swamped(g) {
 		return
 	}
 	g.mu.Lock()
 	if len(g.inbox.messages) < maxInboxMessages {
 		g.inbox.messages = append(g.inbox.messages, m)
+		g.inbox.weight += weight
+		h.memory.noteUnstepped(weight)
 	}
 	idle := g.settled != 0 && m.Acknowledges(g.settled)
 	g.mu.Unlock()
@@ -64,7 +67,8 @@ func (h *Host) swamped(g *group) bool {
 	log := h.cfg.Store.Log
 	// Only a range that is far behind with applying can keep the log from being trimmed to its budget.
 	hoarding := h.keeper.overgrown.Load() && g.log.Pin() <= log.Tail()
-	return (hoarding || h.backlogged()) && g.applier.busy() || log.BacklogBytes() > maxLogBacklogBytes || h.keeper.brimming.Load()
+	behind, full := h.backlogged()
+	return full || (behind || hoarding) && g.applier.busy() || log.BacklogBytes() > maxLogBacklogBytes || h.keeper.brimming.Load()
 }
 
 func (a *applier) busy() bool {

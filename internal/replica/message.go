@@ -106,7 +106,7 @@ func (m *Message) recycle() {
 	}
 }
 
-// Decode reads a message from a node. It shares memory with data.
+// Decode reads a message from a node. It may share memory with data.
 func Decode(from keyspace.NodeID, data []byte) (*Message, error) {
 	r := wire.Read(data)
 	d := spareDecoded.Get().(*decoded)
@@ -117,7 +117,7 @@ func Decode(from keyspace.NodeID, data []byte) (*Message, error) {
 	switch m.Kind {
 	case Raft:
 		m.Boot = r.Uint()
-		d.readRaft(&r)
+		d.readRaft(&r, len(data))
 	case Vouch:
 		m.Term, m.End.Index, m.End.Term, m.Descriptor = r.Uint(), r.Uint(), r.Uint(), keyspace.ReadDescriptor(&r)
 	case Ask:
@@ -131,7 +131,7 @@ func Decode(from keyspace.NodeID, data []byte) (*Message, error) {
 	return m, r.Err()
 }
 
-func (d *decoded) readRaft(r *wire.Reader) {
+func (d *decoded) readRaft(r *wire.Reader, messageBytes int) {
 	d.kind, d.term, d.logTerm, d.index, d.commit = pb.MessageType(r.Byte()), r.Uint(), r.Uint(), r.Uint(), r.Uint()
 	d.reject, d.hint = r.Bool(), r.Uint()
 	m := &d.raft
@@ -144,7 +144,7 @@ func (d *decoded) readRaft(r *wire.Reader) {
 		if len(data) > raftlog.MaxEntryBytes {
 			r.Fail()
 		}
-		m.Entries = append(m.Entries, raftlog.NewEntry(id, change, data))
+		m.Entries = append(m.Entries, raftlog.NewEntry(id, change, wire.Keep(data, messageBytes)))
 	}
 	switch d.kind {
 	case pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp, pb.MsgTimeoutNow,

@@ -16,8 +16,7 @@ import (
 // the handshake a body is a run of messages, each a topic, a length and bytes.
 const (
 	headerBytes = 8
-	// frameTargetBytes ends a frame. A handler that keeps one message keeps its
-	// whole frame in memory, and none is delivered before the last has arrived.
+	// frameTargetBytes ends a frame. None of its messages is delivered before the last has arrived.
 	frameTargetBytes = 128 << 10
 	maxFrameBytes    = frameTargetBytes + 1 + binary.MaxVarintLen64 + peer.MaxMessageBytes
 	// trustedBytes is how much a reader allocates on the word of a header alone.
@@ -101,7 +100,7 @@ func unpack(body []byte, deliver func(peer.Topic, []byte)) error {
 		if r.Err() != nil {
 			return fmt.Errorf("%w: a message runs past its end", errBadFrame)
 		}
-		deliver(topic, message)
+		deliver(topic, wire.Keep(message, len(body)))
 	}
 	return nil
 }

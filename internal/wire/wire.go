@@ -8,6 +8,7 @@
 package wire
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"unsafe"
@@ -45,6 +46,18 @@ func Bool(b []byte, v bool) []byte {
 
 // View returns b as a string without copying. b must not change while the string is in use.
 func View(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
+
+// maxPinnedBytes is how much of an input, besides itself, a part that is kept may keep in memory.
+const maxPinnedBytes = 16 << 10
+
+// Keep returns a part of an input of that size, for one who may hold it for a while.
+// If the rest of the input is large, it is a copy: memory is counted by the parts.
+func Keep(part []byte, inputBytes int) []byte {
+	if inputBytes-len(part) > maxPinnedBytes {
+		return bytes.Clone(part)
+	}
+	return part
+}
 
 // Reader consumes an encoding from the front.
 type Reader struct {

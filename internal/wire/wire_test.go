@@ -47,3 +47,13 @@ func TestAppendingToWhatWasReadLeavesTheInputAlone(t *testing.T) {
 		t.Error("the input was overwritten")
 	}
 }
+
+func TestAPartThatIsKeptHoldsLittleOfItsInput(t *testing.T) {
+	const partBytes = 100
+	for inputBytes, shared := range map[int]bool{partBytes + maxPinnedBytes: true, partBytes + maxPinnedBytes + 1: false} {
+		input := make([]byte, inputBytes)
+		if part := Keep(input[:partBytes], inputBytes); len(part) != partBytes || (&part[0] == &input[0]) != shared {
+			t.Errorf("of %d bytes: sharing should be %v", inputBytes, shared)
+		}
+	}
+}
