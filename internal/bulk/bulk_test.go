@@ -16,12 +16,12 @@ import (
 	"github.com/larchkv/larch/internal/devcluster/devtest"
 )
 
-// testRunBytes makes many runs of a small file.
-const testRunBytes = 200 << 10
+// testPieceBytes makes many runs of a small file.
+const testPieceBytes = 200 << 10
 
 func checked(t *testing.T, text string) *Source {
 	t.Helper()
-	s, err := check(t.Context(), strings.NewReader(text), testRunBytes)
+	s, err := check(t.Context(), strings.NewReader(text), testPieceBytes)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -44,6 +44,35 @@ func TestBadLineIsReportedByNumber(t *testing.T) {
 		_, err := Check(t.Context(), strings.NewReader(text))
 		if e, ok := errors.AsType[LineError](err); !ok || e.Line != 5 {
 			t.Errorf("%.20q: %v", bad, err)
+		}
+	}
+}
+
+func TestPiecesOfAnySizeReadAlike(t *testing.T) {
+	var text strings.Builder
+	var want []row
+	for i := range 40 {
+		fmt.Fprintf(&text, "\"k%02d\n\"\"\n,\",%d\r\n\n", i, i)
+		want = append(want, row{client.Count{Key: fmt.Sprintf("k%02d\n\"\n,", i), OnHand: int64(i)}, 1 + 4*i})
+	}
+	for size := 20; size < 60; size++ {
+		s, err := check(t.Context(), strings.NewReader(text.String()), size)
+		if err != nil {
+			t.Fatalf("in pieces of %d: %v", size, err)
+		}
+		var got []row
+		for _, b := range s.blocks {
+			got = append(got, rowsOf(t, s, b)...)
+		}
+		s.Close()
+		if slices.SortFunc(got, compareRows); !slices.Equal(got, want) {
+			t.Fatalf("in pieces of %d: %v", size, got)
+		}
+		for _, bad := range []string{"k", `"k,1`, `k"x,1`, strings.Repeat("k", size) + ",1"} {
+			_, err := check(t.Context(), strings.NewReader(text.String()+bad+"\n"+text.String()+"worse\n"), size)
+			if e, ok := errors.AsType[LineError](err); !ok || e.Line != 161 {
+				t.Errorf("%q in pieces of %d: %v", bad, size, err)
+			}
 		}
 	}
 }
@@ -76,7 +105,7 @@ func rowsOf(t *testing.T, s *Source, b block) []row {
 }
 
 func TestRowsAreSortedAndRepeatsFound(t *testing.T) {
-	const rows = 20 * blockRows
+	const rows = 100 * blockRows
 	lines := slices.Collect(strings.Lines(catalogue("k", rows)))[1:]
 	rand.New(rand.NewPCG(1, 2)).Shuffle(rows, func(i, j int) { lines[i], lines[j] = lines[j], lines[i] })
 	text := strings.Join(lines, "")
@@ -92,7 +121,7 @@ func TestRowsAreSortedAndRepeatsFound(t *testing.T) {
 	if next != rows || s.Rows != rows {
 		t.Errorf("%d rows, counted as %d", next, s.Rows)
 	}
-	_, err := check(t.Context(), strings.NewReader(text+strings.Replace(lines[6], ",", ",1", 1)), testRunBytes)
+	_, err := check(t.Context(), strings.NewReader(text+strings.Replace(lines[6], ",", ",1", 1)), testPieceBytes)
 	if e, ok := errors.AsType[LineError](err); !ok || e.Line != rows+1 || !strings.HasSuffix(e.Why, "line 7") {
 		t.Errorf("a key with two counts: %v", err)
 	}

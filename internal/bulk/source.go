@@ -14,33 +14,25 @@
 package bulk
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"encoding/csv"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"io"
+	"iter"
+	"runtime"
 	"slices"
-	"strconv"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/larchkv/larch/client"
-	"github.com/larchkv/larch/internal/command"
 )
 
 var header = []string{"key", "on_hand"}
 
 const (
-	// runBytes of rows are sorted in memory, by each of so many sorters at once.
-	runBytes = 32 << 20
-	sorters  = 4
-	// rowBytes is what a row takes in memory besides its key.
-	rowBytes = 40
+	// pieceBytes of the file are parsed and sorted in memory, by each of up to maxSorters at once.
+	pieceBytes = 8 << 20
+	maxSorters = 8
 	// places, of about a range each, are sent to at once. One would keep a single
 	// core busy. Places all over the key order would have each flush of a node's
 	// store overlap all that it has, and be rewritten with it again and again.
@@ -66,19 +58,19 @@ type Source struct {
 }
 
 // Check reads a whole file, so that a bad line is found before anything changes.
-func Check(ctx context.Context, file io.Reader) (*Source, error) { return check(ctx, file, runBytes) }
+func Check(ctx context.Context, file io.Reader) (*Source, error) { return check(ctx, file, pieceBytes) }
 
-func check(ctx context.Context, file io.Reader, runBytes int) (*Source, error) {
+func check(ctx context.Context, file io.Reader, pieceBytes int) (*Source, error) {
 	spool, err := newSpool()
 	if err != nil {
 		return nil, err
 	}
 	s, hash := &Source{spool: spool}, sha256.New()
-	runs, err := sortRuns(ctx, newReader(file, hash), spool, runBytes)
-	blocks := slices.Concat(runs...)
-	if err == nil && !ascending(blocks) {
-		blocks, err = spool.merge(ctx, runs)
+	runs, err := spool.perform(ctx, sortPieces(file, hash, pieceBytes))
+	if err == nil && !ascending(slices.Concat(runs...)) {
+		runs, err = spool.perform(ctx, mergeParts(runs))
 	}
+	blocks := slices.Concat(runs...)
 	if err != nil {
 		s.Close()
 		return nil, err
@@ -93,65 +85,38 @@ func check(ctx context.Context, file io.Reader, runBytes int) (*Source, error) {
 // Close frees the room that the sorted rows take.
 func (s *Source) Close() { s.spool.file.Close() }
 
-// newReader reads a file, and copies its contents to hash.
-func newReader(file io.Reader, hash io.Writer) *csv.Reader {
-	const byteOrderMark = "\ufeff" // which spreadsheets write
-	buffered := bufio.NewReader(file)
-	if first, _ := buffered.Peek(len(byteOrderMark)); string(first) == byteOrderMark {
-		buffered.Discard(len(first))
-	}
-	in := csv.NewReader(bufio.NewReaderSize(io.TeeReader(buffered, hash), 256<<10))
-	in.ReuseRecord, in.FieldsPerRecord = true, -1
-	return in
-}
+// A job writes rows, in key order, to the spool.
+type job func(*runWriter) error
 
-// sortRuns spools the rows in runs, each of which is in order.
-func sortRuns(ctx context.Context, in *csv.Reader, spool *spool, runBytes int) (runs [][]block, err error) {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(sorters)
-	var writers []*runWriter
-	for more := true; more && err == nil; err = cmp.Or(err, ctx.Err()) {
-		var rows []row
-		if rows, more, err = readRun(in, runBytes); len(rows) > 0 {
-			w := &runWriter{spool: spool}
-			writers = append(writers, w)
-			group.Go(func() error { return writeRun(w, rows) })
+// perform runs several jobs at once, and returns the run that each wrote.
+// Its error is that of the earliest job to fail, whichever failed soonest.
+func (s *spool) perform(ctx context.Context, jobs iter.Seq[job]) (runs [][]block, err error) {
+	type outcome struct {
+		runWriter
+		err error
+	}
+	var outcomes []*outcome
+	group, going := errgroup.WithContext(ctx)
+	group.SetLimit(min(runtime.GOMAXPROCS(0), maxSorters))
+	for do := range jobs {
+		o := &outcome{runWriter: runWriter{spool: s}}
+		outcomes = append(outcomes, o)
+		group.Go(func() error {
+			o.err = cmp.Or(do(&o.runWriter), o.flush())
+			o.runWriter = runWriter{blocks: o.blocks} // its last row would keep a whole piece in memory
+			return o.err
+		})
+		if going.Err() != nil {
+			break
 		}
 	}
-	err = cmp.Or(group.Wait(), err)
-	for _, w := range writers {
-		runs = append(runs, w.blocks)
-	}
-	return runs, err
-}
-
-func readRun(in *csv.Reader, runBytes int) (rows []row, more bool, err error) {
-	rows = make([]row, 0, runBytes/rowBytes)
-	for size := 0; size < runBytes; {
-		atTop := in.InputOffset() == 0
-		fields, err := in.Read()
-		if errors.Is(err, io.EOF) {
-			return rows, false, nil
-		} else if atTop && slices.Equal(fields, header) {
-			continue
-		}
-		r, err := parse(in, fields, err)
-		if err != nil {
-			return nil, false, err
-		}
-		rows, size = append(rows, r), size+rowBytes+len(r.Key)
-	}
-	return rows, true, nil
-}
-
-func writeRun(w *runWriter, rows []row) error {
-	slices.SortFunc(rows, compareRows)
-	for _, r := range rows {
-		if err := w.add(r); err != nil {
-			return err
+	group.Wait()
+	for _, o := range outcomes {
+		if err = cmp.Or(err, o.err); len(o.blocks) > 0 {
+			runs = append(runs, o.blocks)
 		}
 	}
-	return w.flush()
+	return runs, cmp.Or(err, ctx.Err())
 }
 
 func ascending(blocks []block) bool {
@@ -161,27 +126,6 @@ func ascending(blocks []block) bool {
 		}
 	}
 	return true
-}
-
-// parse makes a row of what in.Read returned.
-func parse(in *csv.Reader, fields []string, err error) (row, error) {
-	if bad, ok := errors.AsType[*csv.ParseError](err); ok {
-		return row{}, LineError{bad.StartLine, bad.Err.Error()}
-	} else if err != nil {
-		return row{}, err
-	}
-	line, _ := in.FieldPos(0)
-	if len(fields) != len(header) {
-		return row{}, LineError{line, fmt.Sprintf("expected 2 fields, a key and a count, but found %d", len(fields))}
-	}
-	if n := len(fields[0]); n == 0 || n > command.MaxKeyBytes {
-		return row{}, LineError{line, fmt.Sprintf("a key must be 1 to %d bytes long, not %d", command.MaxKeyBytes, n)}
-	}
-	count, err := strconv.ParseInt(strings.TrimSpace(fields[1]), 10, 64)
-	if err != nil || count < 0 {
-		return row{}, LineError{line, fmt.Sprintf("the count must be a whole number, zero or more, not %.40q", fields[1])}
-	}
-	return row{client.Count{Key: fields[0], OnHand: count}, line}, nil
 }
 
 // interleave puts sorted blocks in the order of their sending: in waves, each
@@ -201,11 +145,7 @@ func interleave(blocks []block) []block {
 
 // SplitKeys returns keys that cut the rows into about equal ranges.
 func (s *Source) SplitKeys(ranges int) []string {
-	sample := make([]string, len(s.blocks))
-	for i, b := range s.blocks {
-		sample[i] = b.first
-	}
-	slices.Sort(sample)
+	sample := firstKeys(s.blocks)
 	ranges = min(ranges, len(sample))
 	var keys []string
 	for i := 1; i < ranges; i++ {

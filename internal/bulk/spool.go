@@ -2,8 +2,6 @@ package bulk
 
 import (
 	"cmp"
-	"container/heap"
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -117,55 +115,4 @@ func (w *runWriter) flush() error {
 		return fmt.Errorf("keeping the sorted rows (TMPDIR says where): %w", err)
 	}
 	return nil
-}
-
-// merge makes one sorted run of several.
-func (s *spool) merge(ctx context.Context, runs [][]block) ([]block, error) {
-	var next cursors
-	for _, run := range runs {
-		rows, err := s.read(run[0])
-		if err != nil {
-			return nil, err
-		}
-		next = append(next, &cursor{rows, run[1:]})
-	}
-	out := runWriter{spool: s}
-	for heap.Init(&next); len(next) > 0; {
-		c := next[0]
-		err := out.add(c.rows[0])
-		if c.rows = c.rows[1:]; err == nil && len(c.rows) == 0 && len(c.blocks) > 0 {
-			c.rows, err = s.read(c.blocks[0])
-			c.blocks, err = c.blocks[1:], cmp.Or(err, ctx.Err())
-		}
-		if err != nil {
-			return nil, err
-		}
-		if len(c.rows) == 0 {
-			heap.Pop(&next)
-		} else {
-			heap.Fix(&next, 0)
-		}
-	}
-	err := out.flush()
-	return out.blocks, err
-}
-
-// cursor is what is left of a run.
-type cursor struct {
-	rows   []row
-	blocks []block
-}
-
-// cursors is a heap, by next row.
-type cursors []*cursor
-
-func (h cursors) Len() int           { return len(h) }
-func (h cursors) Less(i, j int) bool { return compareRows(h[i].rows[0], h[j].rows[0]) < 0 }
-func (h cursors) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *cursors) Push(c any)        { *h = append(*h, c.(*cursor)) }
-
-func (h *cursors) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = (*h)[:len(*h)-1]
-	return last
 }
