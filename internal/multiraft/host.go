@@ -114,6 +114,7 @@ type Host struct {
 	admission admission
 	gate      gate
 	memory    memory
+	news      news
 
 	leaders atomic.Int64
 	leaving atomic.Bool
@@ -200,7 +201,8 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 	})
 	cfg.Mux.Handle(peer.Replica, h.receive)
 	cfg.Mux.Handle(peer.CatchUp, h.receive)
-	cfg.Liveness.OnChange(h.neighbourChanged)
+	h.news.host = h
+	cfg.Liveness.OnChange(h.news.add)
 	return h
 }
 
@@ -217,16 +219,6 @@ func (h *Host) allGroups() []*group {
 	h.mu.RUnlock()
 	slices.SortFunc(groups, func(a, b *group) int { return cmp.Compare(a.id, b.id) })
 	return groups
-}
-
-func (h *Host) neighbourChanged(node keyspace.NodeID) {
-	h.steppers.Submit(sched.Func(func() {
-		for _, g := range h.allGroups() {
-			if _, member := g.desc.Load().On(node); member || g.leaderNode() == node {
-				g.do((*replica.Replica).NeighbourChanged)
-			}
-		}
-	}))
 }
 
 func (h *Host) wakeLeaders() {
