@@ -87,6 +87,14 @@ func TestBisectingTakesLogarithmicRounds(t *testing.T) {
 	}
 }
 
+func TestNoNodeStartsWithThousandsOfShares(t *testing.T) {
+	for nodes, want := range map[int][]int{3: nil, 12: {72}, 120: {720}, 1000: {512, 6000}} {
+		if got := stopsFor(nodes, 3); !slices.Equal(got, want) {
+			t.Errorf("%d nodes: stops at %v, want %v", nodes, got, want)
+		}
+	}
+}
+
 func TestVerificationCanFail(t *testing.T) {
 	all, dir := bounded(2, "", "", 3), bounded(1, "", "", 3)
 	equal := map[uint32]uint64{1: 7, 2: 7, 3: 7}

@@ -13,6 +13,8 @@ import (
 )
 
 const (
+	// firstShares is as many as the few nodes that hold a new range can give away in some seconds.
+	firstShares     = 512
 	sharesPerNode   = 6
 	scatterPatience = 30 * time.Second
 )
@@ -21,8 +23,8 @@ const (
 // have leaders. A key that starts one already is no mistake, so it can be run again.
 //
 // A range splits at one key at a time. So each round halves every range's share
-// of the keys, and n keys take log n rounds instead of n. When there are a few
-// shares for each node it lets them spread, so that most ranges are born where they belong.
+// of the keys, and n keys take log n rounds instead of n. On the way it
+// stops to let the shares spread, so that most ranges are born where they belong.
 func (c *Client) Split(ctx context.Context, keys []string) error {
 	for _, key := range keys {
 		if err := validateKey(key); err != nil {
@@ -35,7 +37,7 @@ func (c *Client) Split(ctx context.Context, keys []string) error {
 		return err
 	}
 	var obstacle error
-	spread := len(r.present) <= r.wanted
+	stops := stopsFor(len(r.present), r.wanted)
 	for progress := time.Now(); ; {
 		before := len(pending)
 		var round map[uint32][][]byte
@@ -48,11 +50,11 @@ func (c *Client) Split(ctx context.Context, keys []string) error {
 			obstacle = cmp.Or(obstacle, errors.New("its range has no leader; see larch status"))
 			return fmt.Errorf("%d splits are not done, the first at %q: %w", len(pending), pending[0], obstacle)
 		}
-		if shares := size(round); !spread && shares >= sharesPerNode*len(r.present) && len(pending) >= 3*shares {
+		if shares := size(round); len(stops) > 0 && shares >= stops[0] && len(pending) >= 3*shares {
 			spreading, cancel := context.WithTimeout(ctx, scatterPatience)
 			_ = c.AwaitSpread(spreading) // it only saves moves later
 			cancel()
-			spread, progress = true, time.Now()
+			stops, progress = slices.DeleteFunc(stops, func(stop int) bool { return stop <= shares }), time.Now()
 			continue
 		}
 		done, err := r.split(ctx, round)
@@ -67,6 +69,19 @@ func (c *Client) Split(ctx context.Context, keys []string) error {
 				return err
 			}
 		}
+	}
+}
+
+// stopsFor returns the numbers of shares at which to let them spread. The last is a few for each
+// node. In a large cluster that would bury the nodes where they begin, so an earlier one scatters them.
+func stopsFor(nodes, replicas int) []int {
+	switch last := sharesPerNode * nodes; {
+	case nodes <= replicas:
+		return nil
+	case last <= 2*firstShares:
+		return []int{last}
+	default:
+		return []int{firstShares, last}
 	}
 }
 
