@@ -18,6 +18,8 @@ const (
 	multiplyTime = 1500 * time.Millisecond
 	// lullTime is the same when traffic stops, lest a short lull undo all that was done for it.
 	lullTime = 15 * time.Second
+	// rushTime is how long new neighbours go ungreeted after several nodes have joined in one round.
+	rushTime = time.Second
 	// shunTime is how long a stranger that left an offer unanswered counts as down.
 	shunTime = 20 * time.Second
 
@@ -40,6 +42,7 @@ type lookout struct {
 	eagerUntil time.Duration
 	nextProbe  time.Duration
 	calmAt     time.Duration
+	rushEnds   time.Duration
 	lastRate   float64
 }
 
@@ -50,16 +53,7 @@ type told struct {
 }
 
 func (l *lookout) look() *placement.View {
-	if fleet := l.cfg.Directory.Fleet(); l.layout == nil || l.layout.Fleet != fleet {
-		l.layout = placement.NewLayout(fleet)
-	}
-	for _, set := range l.layout.Around(l.cfg.Node) {
-		for _, id := range set {
-			if id != l.cfg.Node {
-				l.cfg.Liveness.Watch(id)
-			}
-		}
-	}
+	l.followLayout()
 	now := l.now()
 	v := &placement.View{
 		Layout: l.layout, Self: l.cfg.Node, Ranges: l.cfg.Directory.RangeCount(), Nodes: map[keyspace.NodeID]*placement.Node{},
@@ -89,6 +83,28 @@ func (l *lookout) look() *placement.View {
 	l.noteRate(l.receiver.current.Led[placement.Rate])
 	v.Nodes[v.Self] = &placement.Node{Closed: !l.receiver.open(), Load: l.receiver.current}
 	return v
+}
+
+// followLayout keeps in touch with the nodes of this one's copysets. While nodes join in a
+// rush, each round has other copysets, and greeting them all would cost hundreds of connections.
+func (l *lookout) followLayout() {
+	fleet, before := l.cfg.Directory.Fleet(), l.layout
+	if before == nil || before.Fleet != fleet {
+		l.layout = placement.NewLayout(fleet)
+	}
+	if before != nil && len(fleet.Nodes) > len(before.Fleet.Nodes)+1 {
+		l.rushEnds = l.now() + rushTime
+	}
+	if l.now() < l.rushEnds {
+		return
+	}
+	for _, set := range l.layout.Around(l.cfg.Node) {
+		for _, id := range set {
+			if id != l.cfg.Node {
+				l.cfg.Liveness.Watch(id)
+			}
+		}
+	}
 }
 
 // noteSplits pauses balancing if the last round's splits are many among some ranges.
