@@ -32,7 +32,7 @@ type ward struct {
 
 // enrol brings the wards up to date, and returns them in order of id.
 func (s *Steward) enrol(replicas []multiraft.Status) (led []*ward) {
-	now, splits := s.now(), 0
+	now, splits, unlisted := s.now(), 0, 0
 	for i := range replicas {
 		status := &replicas[i]
 		if !status.Leading {
@@ -42,12 +42,16 @@ func (s *Steward) enrol(replicas []multiraft.Status) (led []*ward) {
 			splits++
 		}
 		w := s.ward(status)
+		if w.published == 0 && s.cfg.Directory.Range(w.ID) == nil {
+			unlisted++
+		}
 		w.seen = now
 		w.meter.read(status.Reads+status.Writes, now)
 		w.Weight[placement.Rate] = w.meter.smooth
 		led = append(led, w)
 	}
-	s.lookout.noteSplits(splits, len(led))
+	// A node's share is reckoned from the directory's count. Until that has caught up, all seem to have too many.
+	s.lookout.noteSplits(max(splits, unlisted), len(led))
 	if len(led) < len(s.wards) {
 		for id, w := range s.wards {
 			if w.seen != now && w.move == nil {
