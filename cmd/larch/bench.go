@@ -133,7 +133,7 @@ func (c *benchCmd) dial(ctx context.Context, cluster *benchCluster) (closableTar
 // load has every shard split, which is harmless to repeat, so that none loads into ranges that are not yet there.
 func (c *benchCmd) load(ctx context.Context, cluster *benchCluster, b *bench.Bench) error {
 	fmt.Fprintf(os.Stderr, "splitting catalogue %s into %d ranges\n", b.Catalogue().Name, c.Ranges)
-	if err := splitAndSpread(ctx, cluster.admin, b.Catalogue().SplitKeys(c.Ranges)); err != nil {
+	if err := splitAndSpread(ctx, cluster.admin, b.Catalogue().SplitKeys(c.Ranges), cluster.admin.AwaitSpread); err != nil {
 		return err
 	}
 	return b.Load(ctx)

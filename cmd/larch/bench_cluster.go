@@ -155,7 +155,7 @@ func (c *benchCluster) close() {
 }
 
 // splitAndSpread makes ranges for data that is about to be loaded.
-func splitAndSpread(ctx context.Context, a *admin.Client, keys []string) error {
+func splitAndSpread(ctx context.Context, a *admin.Client, keys []string, awaitSpread func(context.Context) error) error {
 	if len(keys) == 0 {
 		return nil
 	}
@@ -168,7 +168,7 @@ func splitAndSpread(ctx context.Context, a *admin.Client, keys []string) error {
 	// The rest of a busy cluster may go on evening out for long, which a few new ranges need not wait for.
 	spreading, stop := context.WithTimeout(ctx, fixed/3+time.Duration(len(keys))*perSplit)
 	defer stop()
-	if err := a.AwaitSpread(spreading); spreading.Err() == nil {
+	if err := awaitSpread(spreading); spreading.Err() == nil {
 		return err
 	}
 	return ctx.Err()

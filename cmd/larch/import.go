@@ -84,7 +84,7 @@ func (c *importCmd) split(ctx context.Context, source *bulk.Source) error {
 	if len(keys) > 0 {
 		fmt.Fprintf(os.Stderr, "splitting into %d ranges ahead of the data\n", len(keys)+1)
 	}
-	return splitAndSpread(ctx, operator, keys)
+	return splitAndSpread(ctx, operator, keys, operator.AwaitReplicas)
 }
 
 func printImport(o bulk.Outcome, rate float64) {

@@ -9,6 +9,18 @@ import (
 // equal shares of leaders and replicas, or until it stops getting nearer to that.
 // Call it between splitting and loading: an empty range is cheap to move.
 func (c *Client) AwaitSpread(ctx context.Context) error {
+	return c.awaitNone(ctx, func(s *Status) int { return s.excess(leaders) + s.excess(replicas) })
+}
+
+// AwaitReplicas is like AwaitSpread, but leaves the leaders to even out later, which moves no data.
+func (c *Client) AwaitReplicas(ctx context.Context) error {
+	return c.awaitNone(ctx, func(s *Status) int { return s.excess(replicas) })
+}
+
+func leaders(n NodeStatus) int  { return n.Leaders }
+func replicas(n NodeStatus) int { return n.Replicas }
+
+func (c *Client) awaitNone(ctx context.Context, misplaced func(*Status) int) error {
 	const period, patience = 250 * time.Millisecond, 10 * time.Second
 	least, improved := -1, time.Now()
 	for {
@@ -16,8 +28,7 @@ func (c *Client) AwaitSpread(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		excess := status.excess(func(n NodeStatus) int { return n.Leaders }) +
-			status.excess(func(n NodeStatus) int { return n.Replicas }) + status.Unavailable
+		excess := misplaced(status) + status.Unavailable
 		if least < 0 || excess < least {
 			least, improved = excess, time.Now()
 		}

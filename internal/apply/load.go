@@ -49,7 +49,7 @@ func (m *Machine) writeLoad(key string, c *command.Command, sent time.Duration) 
 
 // setCounts runs a stock-take on each of a load's rows, up to the range's end.
 func (m *Machine) setCounts(c *command.Command) (command.Result, error) {
-	rows := make([]loadRow, 0, min(len(c.Value), command.MaxLoadRows))
+	rows := make([]loadRow, 0, command.MaxLoadRows) // a constant size keeps it, and changed, on the stack
 	for key, count := range c.LoadRows() {
 		if !m.meta.Range.Contains(key) {
 			break
@@ -60,14 +60,17 @@ func (m *Machine) setCounts(c *command.Command) (command.Result, error) {
 		return command.Result{}, err
 	}
 	var codes []byte // up to the last refusal
+	changed := make([]string, 0, command.MaxLoadRows)
 	for i, r := range rows {
 		row, set := r.old, command.Command{Op: command.StockSet, N: r.count, If: c.If, M: c.M}
 		if code := rules.WriteStock(&set, &row, new(rules.Receipt)).Code; code != command.OK {
 			codes = append(append(codes, make([]byte, i-len(codes))...), byte(code))
 		} else if row != r.old {
-			m.rows.putCold(r.key, r.old, row)
+			m.rows.change(r.key, r.old, row)
+			changed = append(changed, r.key)
 		}
 	}
+	m.rows.cache.ForgetAll(m.rows.owner, changed) // nobody is about to read them
 	return command.Result{N: int64(len(rows)), Value: string(codes)}, nil
 }
 

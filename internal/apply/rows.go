@@ -116,12 +116,7 @@ func (rs *rows) put(key string, old, row rules.Row) {
 	rs.change(key, old, row)
 }
 
-// putCold is put for a row that nobody is about to read.
-func (rs *rows) putCold(key string, old, row rules.Row) {
-	rs.cache.Forget(rs.owner, key)
-	rs.change(key, old, row)
-}
-
+// change is put without the cache, which the caller must have forget the key.
 func (rs *rows) change(key string, old, row rules.Row) {
 	rs.meta.Bytes += row.Size(key) - old.Size(key)
 	rs.key, rs.value = state.RowKey(rs.key[:0], rs.meta.Range, key), rs.value[:0]

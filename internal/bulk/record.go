@@ -8,10 +8,11 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/client"
+	"github.com/larchkv/larch/internal/keyspace"
 )
 
 // RecordPrefix begins the plain keys that record imports, one for each file's contents.
-const RecordPrefix = "~larch/import/"
+const RecordPrefix = keyspace.ToolPrefix + "import/"
 
 // progress is how far an import has come, in blocks. Those before Done have all
 // been answered, and none from Claimed on has been sent. Any between are in doubt.

@@ -34,9 +34,8 @@ const (
 	pieceBytes = 8 << 20
 	maxSorters = 8
 	// places, of about a range each, are sent to at once. One would keep a single
-	// core busy. Places all over the key order would have each flush of a node's
-	// store overlap all that it has, and be rewritten with it again and again.
-	places      = 16
+	// core busy. With more, more of a store's flushes overlap, and are rewritten together.
+	places      = 4
 	placeBlocks = 512
 )
 

@@ -25,6 +25,9 @@ const (
 	FirstRange RangeID = 2
 )
 
+// ToolPrefix begins the keys in which Larch's own tools keep notes. To a range they are keys like any other.
+const ToolPrefix = "~larch/"
+
 // StoreID names the contents of a node's data folder.
 type StoreID struct {
 	// Disk is drawn when the folder is first used. An emptied folder gets another.

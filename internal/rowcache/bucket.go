@@ -39,6 +39,14 @@ func (b *bucket) find(tag byte, owner Owner, key string) int {
 	return -1
 }
 
+func (b *bucket) forget(tag byte, owner Owner, key string) {
+	b.mu.Lock()
+	if i := b.find(tag, owner, key); i >= 0 {
+		b.remove(i)
+	}
+	b.mu.Unlock()
+}
+
 // add makes room for an item. It starts unused, so keys that are touched once
 // give way before keys that are touched again.
 func (b *bucket) add(tag byte, bytes int) int {

@@ -9,6 +9,7 @@ package rowcache
 
 import (
 	"math/bits"
+	"slices"
 	"sync/atomic"
 	"unsafe"
 
@@ -88,9 +89,21 @@ func (c *Cache) Put(owner Owner, key string, row rules.Row) {
 // Forget drops a key, if the cache has it.
 func (c *Cache) Forget(owner Owner, key string) {
 	b, tag := c.locate(key)
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if i := b.find(tag, owner, key); i >= 0 {
-		b.remove(i)
+	b.forget(tag, owner, key)
+}
+
+// ForgetAll is Forget of many keys, at under half the cost. With their buckets
+// known beforehand, the processor waits for several of them at once.
+func (c *Cache) ForgetAll(owner Owner, keys []string) {
+	const batch = 32
+	var buckets [batch]*bucket
+	var tags [batch]byte
+	for some := range slices.Chunk(keys, batch) {
+		for i, key := range some {
+			buckets[i], tags[i] = c.locate(key)
+		}
+		for i, key := range some {
+			buckets[i].forget(tags[i], owner, key)
+		}
 	}
 }

@@ -50,3 +50,20 @@ func TestABusyRowOutlastsASweepOfColdOnes(t *testing.T) {
 		c.Put(owner, fmt.Sprint(i), rules.Row{})
 	}
 }
+
+func TestForgettingManyKeysLeavesTheRest(t *testing.T) {
+	const stored, forgotten = 100, 70
+	c := New(1<<20, 1)
+	owner := c.NewOwner()
+	var keys []string
+	for i := range stored {
+		keys = append(keys, fmt.Sprint(i))
+		c.Put(owner, keys[i], rules.Row{})
+	}
+	c.ForgetAll(owner, keys[:forgotten])
+	for i, key := range keys {
+		if _, found := c.Get(owner, key); found != (i >= forgotten) {
+			t.Errorf("%s: found is %v", key, found)
+		}
+	}
+}

@@ -141,12 +141,18 @@ func newOptions(cfg Config, behind *atomic.Bool) *pebble.Options {
 // spanPolicy ends each table where the kind of key changes, and at each shelf.
 // Then rows are not rewritten for the sake of receipts, and a shelf that is
 // cleared takes whole tables with it.
+//
+// Tables also end before the tools' notes. An import rewrites its note all the
+// time, and a table that ran on to that would overlap every table still to come.
 func spanPolicy(start []byte) (policy pebble.SpanPolicy, end []byte, err error) {
+	const notes = string(valuePrefix) + keyspace.ToolPrefix
 	switch {
 	case len(start) > 1 && start[0] == receiptPrefix && start[1] < Shelves:
 		return policy, whole(start[:2]...).Upper, nil
 	case len(start) > 0 && start[0] < valuePrefix:
 		return policy, whole(start[0]).Upper, nil
+	case len(start) > 0 && string(start) < notes:
+		return policy, []byte(notes), nil
 	}
 	return policy, nil, nil
 }

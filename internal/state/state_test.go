@@ -268,3 +268,17 @@ func TestATableFindsItsKeysWithAFilterOrWithout(t *testing.T) {
 		}
 	}
 }
+
+func TestNoTableRunsOnToTheToolsNotes(t *testing.T) {
+	s, d := open(t, disk.New()), describe(2, "", "")
+	b := s.NewBatch()
+	for _, key := range []string{"a", "b", keyspace.ToolPrefix + "note"} {
+		b.Set(RowKey(nil, d, key), []byte("x"))
+	}
+	must(t, errors.Join(b.Commit(), s.Flush()))
+	levels, err := s.db.SSTables()
+	must(t, err)
+	if !slices.ContainsFunc(slices.Concat(levels...), func(table pebble.SSTableInfo) bool { return KeyOfRow(table.Largest.UserKey) == "b" }) {
+		t.Errorf("no table ends with the last row: %v", levels)
+	}
+}
