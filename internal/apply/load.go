@@ -49,7 +49,7 @@ func (m *Machine) writeLoad(key string, c *command.Command, sent time.Duration) 
 
 // setCounts runs a stock-take on each of a load's rows, up to the range's end.
 func (m *Machine) setCounts(c *command.Command) (command.Result, error) {
-	rows := make([]loadRow, 0, command.MaxLoadRows) // a constant size keeps it, and changed, on the stack
+	rows := make([]loadRow, 0, command.MaxLoadRows) // a constant size keeps it on the stack
 	for key, count := range c.LoadRows() {
 		if !m.meta.Range.Contains(key) {
 			break
@@ -60,7 +60,7 @@ func (m *Machine) setCounts(c *command.Command) (command.Result, error) {
 		return command.Result{}, err
 	}
 	var codes []byte // up to the last refusal
-	changed := make([]string, 0, command.MaxLoadRows)
+	changed := make([]string, 0, len(rows))
 	for i, r := range rows {
 		row, set := r.old, command.Command{Op: command.StockSet, N: r.count, If: c.If, M: c.M}
 		if code := rules.WriteStock(&set, &row, new(rules.Receipt)).Code; code != command.OK {
