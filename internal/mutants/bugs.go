@@ -93,7 +93,7 @@ var bugs = []bug{
 		{"apply/load.go", "!m.meta.Range.Contains(key)", "false"},
 	}},
 	{name: "load-leaves-cache-stale", edits: []edit{
-		{"apply/rows.go", "rs.cache.Forget(rs.owner, key)", ""},
+		{"apply/load.go", "m.rows.cache.ForgetAll(m.rows.owner, changed)", ""},
 	}},
 	{name: "holds-lost-in-split", edits: []edit{
 		{"apply/orders.go", "child.holds =", "_ ="},
