@@ -33,6 +33,23 @@ type Op struct {
 	Pipeline uint64
 }
 
+// LoadOps records an attempt at a StockLoad as what it promises to be: a stock-take,
+// under its id, of each key that it took or may have taken.
+func LoadOps(load Op) (ops []Op) {
+	for key, count := range load.Command.LoadRows() {
+		op, i := load, len(ops)
+		if load.Status == command.Done && int64(i) == load.Result.N {
+			break
+		}
+		if op.Key = key; load.Status == command.Done {
+			op.Result = command.Result{Code: load.Result.RowCode(i)}
+		}
+		op.Command = command.Command{Op: command.StockSet, ID: load.Command.ID, N: count, If: load.Command.If, M: load.Command.M}
+		ops = append(ops, op)
+	}
+	return ops
+}
+
 // Promise names something that users may rely on.
 type Promise string
 

@@ -67,6 +67,27 @@ func (d goDoor) holds(ctx context.Context, key string, limit int) (rows []comman
 	return rows, nil
 }
 
+func (d goDoor) load(ctx context.Context, c *command.Command) (command.Result, error) {
+	var counts []client.Count
+	for key, count := range c.LoadRows() {
+		counts = append(counts, client.Count{Key: key, OnHand: count})
+	}
+	res, err := d.Do(ctx, client.StockLoad(counts, c.ID))
+	if err != nil && !errors.Is(err, client.ErrConflict) {
+		return command.Result{}, err
+	} else if res.N < 1 || res.N > int64(len(counts)) { // its id is new, so it cannot conflict
+		return command.Result{}, fmt.Errorf("a load took %d of %d rows: %v", res.N, len(counts), err)
+	}
+	codes := make([]byte, res.N)
+	for i := range codes {
+		if err := res.Refusal(i); err != nil {
+			_, row := classify(err)
+			codes[i] = byte(row.Code)
+		}
+	}
+	return command.Result{N: res.N, Value: string(codes)}, nil
+}
+
 func (d goDoor) do(ctx context.Context, o *check.Op) {
 	var err error
 	switch c := &o.Command; c.Op {
@@ -74,6 +95,8 @@ func (d goDoor) do(ctx context.Context, o *check.Op) {
 		o.Result.Items, err = Scan(ctx, d.Client, o.Key, c.End, int(c.N))
 	case command.Holds:
 		o.Result.Items, err = d.holds(ctx, o.Key, int(c.N))
+	case command.StockLoad:
+		o.Result, err = d.load(ctx, c)
 	default:
 		var res client.Result
 		res, err = d.Do(ctx, clientOp(o.Key, c))

@@ -84,6 +84,20 @@ func (p *pool) take() *key {
 	return k
 }
 
+// takeForLoad returns, in order, the keys that take stock and have room for another user. Each must be given back.
+func (p *pool) takeForLoad() (keys []*key) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, k := range p.inUse {
+		if k != nil && k.kind == stockKey && k.takesStock() && k.users < clientsPerKey && k.commands < commandsPerKey {
+			k.users++
+			keys = append(keys, k)
+		}
+	}
+	slices.SortFunc(keys, func(a, b *key) int { return strings.Compare(a.name, b.name) })
+	return keys
+}
+
 // give returns a key, and retires it if an outcome was left unknown.
 func (p *pool) give(k *key, commands int, unsettledAt time.Duration) {
 	p.mu.Lock()

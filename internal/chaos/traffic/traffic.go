@@ -66,6 +66,7 @@ type Round struct {
 	keys      pool
 	wide      chan struct{}
 	pipelines atomic.Uint64
+	loads     atomic.Uint64
 	stopped   atomic.Bool
 	running   sync.WaitGroup
 
@@ -177,6 +178,7 @@ func (r *Round) newCaller(number int) *caller {
 
 func (c *caller) run(ctx context.Context) {
 	defer c.door.close()
+	_, canLoad := c.door.(goDoor)
 	const commandsPerTurn = 1.3
 	period := time.Duration(commandsPerTurn * clients * float64(time.Second) / float64(c.cfg.Rate))
 	for !c.stopped.Load() && ctx.Err() == nil {
@@ -187,6 +189,8 @@ func (c *caller) run(ctx context.Context) {
 			c.readWide(ctx, n < 4)
 		case n == 6:
 			c.door.close() // or callers would gather on the nodes that have not failed
+		case n < 9 && canLoad:
+			c.load(ctx)
 		default:
 			c.useKey(ctx)
 		}
@@ -235,6 +239,28 @@ func (c *caller) useKey(ctx context.Context) {
 		}
 	}
 	c.keys.give(k, len(commands), unsettledAt)
+}
+
+// load sends one stock-take for several keys, as an import does.
+func (c *caller) load(ctx context.Context) {
+	keys := c.keys.takeForLoad()
+	if len(keys) == 0 {
+		return
+	}
+	var rows []byte
+	for _, k := range keys {
+		rows = command.AppendLoadRow(rows, k.name, c.random.Int64N(300))
+	}
+	id := fmt.Sprint("load", c.loads.Add(1))
+	o := c.attempt(ctx, keys[0].name, command.Command{Op: command.StockLoad, ID: id, Value: string(rows)})[0]
+	settled := o.Status != command.Unknown || c.settle(ctx, o)
+	for i, k := range keys {
+		var unsettledAt time.Duration
+		if o.Status == command.Unknown && (i > 0 || !settled) { // an answer need speak only of the first key
+			unsettledAt = c.now()
+		}
+		c.keys.give(k, 1, unsettledAt)
+	}
 }
 
 // settle retries a command with an id, for as long as that is sure to be remembered.
@@ -311,7 +337,11 @@ func (c *caller) record(o *check.Op) {
 	o.Return = c.now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.history = append(c.history, *o)
+	if o.Command.Op == command.StockLoad {
+		c.history = append(c.history, check.LoadOps(*o)...)
+	} else {
+		c.history = append(c.history, *o)
+	}
 }
 
 // End returns the first key after all those with a prefix, whose last byte must not be 0xff.

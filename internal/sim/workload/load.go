@@ -3,7 +3,6 @@ package workload
 import (
 	"slices"
 
-	"github.com/larchkv/larch/internal/check"
 	"github.com/larchkv/larch/internal/command"
 )
 
@@ -27,19 +26,4 @@ func (w *Workload) startLoad(first *key, door bool) {
 	}
 	c.Value = string(rows)
 	w.startOn(keys, []command.Command{c}, door)
-}
-
-// loadOps tells the checker of a load as what it promises to be: a stock-take,
-// under its id, of each key that it took or may have taken.
-func loadOps(load check.Op) (ops []check.Op) {
-	for key, count := range load.Command.LoadRows() {
-		op, i := load, len(ops)
-		if load.Status == command.Done && int64(i) == load.Result.N {
-			break
-		}
-		op.Key, op.Result = key, command.Result{Code: load.Result.RowCode(i)}
-		op.Command = command.Command{Op: command.StockSet, ID: load.Command.ID, N: count, If: load.Command.If, M: load.Command.M}
-		ops = append(ops, op)
-	}
-	return ops
 }

@@ -207,7 +207,7 @@ func (r *request) record() {
 			w.Answered++
 		}
 		if c.Op == command.StockLoad {
-			w.note(loadOps(op)...)
+			w.note(check.LoadOps(op)...)
 		} else {
 			w.note(op)
 		}
