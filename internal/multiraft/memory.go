@@ -61,7 +61,7 @@ func (m *memory) account(counted *footprint, machine *apply.Machine) {
 // shareMemory works out the limits that depend on what is in use.
 func (h *Host) shareMemory() {
 	m, total := &h.memory, h.cfg.MemoryBytes
-	unsaved := total / unsavedShare / 2 / int64(h.Health().Replicas+1) // buffers grow to about twice what they hold
+	unsaved := total / unsavedShare / int64(h.Health().Replicas+1)
 	m.saveBytes.Store(min(int64(h.cfg.SaveBytes), max(unsaved, leastSaveBytes)))
 
 	holdBytes := m.holdBytes.Load()
