@@ -44,7 +44,7 @@ then in a read, so more of them may help on a better disk. We did not try that.
 
 ## Left as it is
 
-- Under the load of 1 KB values, two of the nodes grew to 1.2 GiB, against a budget of 1.
+- Under the load of 1 KB values, two of the nodes grew to 1.2 GiB, against a budget of 1. See [what a slow node holds](slow-node.md).
 - Overload with a cold disk is not graceful. Offered 150,000 skewed commands a second, the nodes answered 51,000; offered
   100,000, they answered 76,000.
 - Values are rewritten by every compaction. Pebble can keep them in files of their own; we did not try it.

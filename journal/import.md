@@ -62,3 +62,37 @@ Both were built with cgo, and the later runs without.
   limit above. We did not separate these.
 
 On a node, about half of the CPU now goes on flushes and compactions.
+
+## The whole command
+
+That left 870,000 rows a second for 400 million, and 690,000 for a shuffled file. Time went in three places: before the first row
+was sent, on rewriting rows in the store, and on cache misses. These figures are from single runs on twelve shared cores, with the data in memory.
+
+**Before the first row.** One goroutine parsed the file and one merged it. Now the file is cut into pieces between rows, which
+counting quotes is enough to find, and the merge into parts of the key order. 20 million shuffled rows were ready after 3.8 s and
+not 10.0, or after 6.2 s on four cores. We kept `encoding/csv`, and a plain sort: neither has a third of what is left.
+The import also waited 3 to 4 s for leaders to even out. That moves no data, so it now waits only for replicas.
+
+**Rewriting.** Rows that arrive in order should be compacted once, and their tables then moved down whole. With 120 million rows,
+not one table was moved. The cause was the import's own record of progress: it sorts after the rows and is in every flush, so each
+flush's last table ran on to it, over all the keys still to come. Tables now end before `~larch/`.
+
+| One node | Rows | Moved to the last level | Rewritten into it | CPU a row |
+|---|---|---|---|---|
+| As it was | 120 million | nothing | 778 MB | 2.2 µs |
+| Tables end before the record | 80 million | 191 MB | 255 MB | 2.2 µs |
+| And four places at once, not sixteen | 80 million | 253 MB | 251 MB | 1.7 µs |
+| The same, twice | 50 million | 174 and 64 MB | 120 and 145 MB | 1.7 and 1.7 µs |
+| Two places | 50 million | 80 MB | 21 MB | 1.5 µs |
+
+Each run ended with a different backlog, so the last column flatters them all, and unequally. We kept four places, which leaves a
+larger cluster something to do in parallel.
+
+**Cache misses.** Dropping each loaded key from the row cache took 18% of a node's CPU. Finding 32 buckets first and then
+visiting them costs 87 ns a key, not 214 to 268. Touching them in between made it 71, but needed `unsafe`.
+
+| Not done | Why |
+|---|---|
+| Commit one batch at a time, since concurrent inserts share the memtable's cache lines | 11 and 18% less CPU with four places, 4% more with two, and never faster. |
+| End flushed tables at every range, so that none is ever rewritten | Flushed tables take 15 to 18 bytes a row, and keep their filters. One rewriting is worth having. |
+| Ingest tables | As above, and each would have to wait for a flush, to keep what survives a crash a prefix. |
