@@ -1,6 +1,7 @@
 package route
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/larchkv/larch/internal/command"
@@ -62,6 +63,7 @@ type attempt struct {
 	node   *node
 	target *target // nil if the range is unknown
 	sent   time.Duration
+	below  *attempt // in Router.answered
 
 	oneCommand [1]command.Command
 	oneResult  [1]command.Result
@@ -165,10 +167,36 @@ func (r *Router) choose(w *work, f *flight, to *target) *node {
 }
 
 // Answer takes the reply to a copy.
+//
+// A node's workers answer one call at a time. If each queued for the lock, one
+// holder that was held up would stop them all, and they would then pass it round
+// for as long as the node was busy. So only the first waits, and takes all that have come.
 func (a *attempt) Answer(*command.Call) {
-	w := a.router.begin()
-	a.router.take(w, a)
-	a.router.end(w)
+	r := a.router
+	if first := r.answered.push(a); !first {
+		return
+	}
+	w := r.begin()
+	for a := r.answered.top.Swap(nil); a != nil; {
+		below := a.below
+		a.below = nil
+		r.take(w, a)
+		a = below
+	}
+	r.end(w)
+}
+
+// pile is attempts that have been answered, and that the router has yet to look at.
+type pile struct{ top atomic.Pointer[attempt] }
+
+// push reports whether the pile was empty.
+func (p *pile) push(a *attempt) bool {
+	for {
+		below := p.top.Load()
+		if a.below = below; p.top.CompareAndSwap(below, a) {
+			return below == nil
+		}
+	}
 }
 
 // FinishAll finishes calls whose replies are filled in. Links use it for the

@@ -71,7 +71,8 @@ type Config struct {
 
 // Router is a command.Submitter for every key. Its methods never block.
 type Router struct {
-	cfg Config
+	cfg      Config
+	answered pile
 
 	mu      sync.Mutex
 	table   table
