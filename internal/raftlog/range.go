@@ -196,7 +196,9 @@ func (r *Range) cut(index uint64) {
 // forget moves the base forward.
 func (r *Range) forget(base EntryID) {
 	gone := int(min(base.Index-r.base.Index, uint64(len(r.slots))))
-	r.base, r.slots = base, append(make([]slot, 0, len(r.slots)), r.slots[gone:]...) // it will grow as long again
+	// What is left tells whether the range is still busy, and so will grow as long again.
+	left := r.slots[gone:]
+	r.base, r.slots = base, append(make([]slot, 0, min(len(r.slots), 4*len(left))), left...)
 	r.uncache(0, max(0, len(r.cached)-len(r.slots)))
 	for len(r.terms) > 1 && r.terms[1].Index <= base.Index+1 {
 		r.terms = r.terms[1:]
