@@ -103,7 +103,6 @@ func tune(cfg *node.Config, settings map[string]string) error {
 		"trim-entries":         &cfg.Host.TrimEntries,
 		"follower-patience":    &cfg.Host.FollowerPatience,
 		"save-period":          &cfg.Host.SavePeriod,
-		"write-gap":            &cfg.Host.WriteGap,
 		"busy-pressure":        &cfg.BusyPressure,
 		"flush-period":         &cfg.Host.FlushPeriod,
 		"snapshot-chunk-bytes": &cfg.Host.SnapshotChunkBytes,
