@@ -80,7 +80,7 @@ func (l *lookout) look() *placement.View {
 	if l.view != nil {
 		l.noteSplits(v.Ranges-l.view.Ranges, v.Ranges)
 	}
-	l.noteRate(l.receiver.current.Led[placement.Rate])
+	l.noteRate()
 	v.Nodes[v.Self] = &placement.Node{Closed: !l.receiver.open(), Load: l.receiver.current}
 	return v
 }
@@ -114,8 +114,13 @@ func (l *lookout) noteSplits(splits, ranges int) {
 	}
 }
 
-// noteRate pauses balancing if the node's traffic has just fallen away.
-func (l *lookout) noteRate(rate float64) {
+// noteRate pauses balancing if the node's traffic has just fallen away. The directory's
+// does not count: it comes in bursts, and one is over just when new ranges are to be spread.
+func (l *lookout) noteRate() {
+	rate := l.receiver.current.Led[placement.Rate]
+	if w := l.wards[keyspace.DirectoryRange]; w != nil {
+		rate -= w.Weight[placement.Rate]
+	}
 	if l.lastRate >= busyRate && rate < l.lastRate/2 {
 		l.calmAt = max(l.calmAt, l.now()+lullTime)
 	}

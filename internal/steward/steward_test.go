@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -173,6 +174,21 @@ func TestRangesSpreadAndANewNodeTakesItsShare(t *testing.T) {
 	f.add()
 	f.within(time.Minute, f.even())
 	f.checkStill()
+}
+
+// Founding a large cluster is such a burst, and its first ranges follow at once.
+func TestABurstOfPublishingIsNotTakenForTrafficThatHasPaused(t *testing.T) {
+	f := newFleet(t, 6, 3, nil)
+	f.within(10*time.Second, nil)
+	for range 10 {
+		leader, _ := f.Leader(keyspace.DirectoryRange)
+		leader.Do(func(m *engine.Member) {
+			m.Directory.PublishRanges(slices.Repeat(m.Directory.Ranges()[:1], 500), func() {})
+		})
+		f.Run(100 * time.Millisecond)
+	}
+	f.split(60)
+	f.within(10*time.Second, f.even())
 }
 
 func TestEveryRangeKeepsOneReplicaInEachZone(t *testing.T) {
