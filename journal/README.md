@@ -18,6 +18,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 |---|---|
 | [Fewer wake-ups, fuller entries, rarer collections](wake-ups.md) | That the state store would be the cost |
 | [The tail was the Go runtime's](the-tail.md) | That compactions caused it, and then that the collector's assists did |
+| [Less to collect](less-to-collect.md), and a lock that made it worse | That a smaller block cache would cost cold reads something |
 | [The steady state does without raft](without-raft.md) | That raft says again whatever we drop |
 | [More data than memory](density.md) | That Go was what kept the disk's queue short |
 | [The collector's first settings](garbage-collection.md) | That they would show in CPU |

@@ -16,7 +16,7 @@ sync gap were lengthened to what they had really been.
 
 **Pebble's block cache lives on the Go heap** in a build without cgo. After eight minutes it had filled its gigabyte with
 blocks of receipts that were read once: 62% of all live objects, and 1.6 GB live in a heap of 2.6. That is why the tail
-grew. It is now kept to 384 MiB and a sixteenth of the store's size. We did not measure a build with cgo, which would take it off
+grew. It was then kept to 384 MiB and a sixteenth of the store's size, and [later to less](less-to-collect.md). We did not measure a build with cgo, which would take it off
 the heap, and would end the static binary.
 
 **Rows that missed the cache** cost 25 µs each, and 20 million rows of 64 bytes did not fit. Packed end to end, a stock row
@@ -35,7 +35,7 @@ Single runs of 18 s on a quiet EPYC VM, 20 million keys; p99 of reads / writes i
 Those runs show the sum, and are too few and too disturbed to divide it: that the timers and the low priority each pay is
 argued, not shown. The smaller block cache came after them; [performance](../docs/performance.md) has the final figures.
 
-Collections still set the limit. In the runs of 15 minutes a gigabyte was live by the end, and marking took 120 to 216 ms
+Collections still set the limit then. In the runs of 15 minutes a gigabyte was live by the end, and marking took 120 to 216 ms
 every 12 to 15 s.
 
 **What failed.** On a VM that had lost a third of its processor time to its host, flushes that gave way so politely took
