@@ -6,14 +6,14 @@ then saturated. What matters is the share of time spent marking, which is the le
 allocation, over the room above the live heap. After seven minutes at 350,000 a second that share was over 2%, and the p99 has only 1% to give.
 
 **What was marked.** Some 380,000 objects, 70% of them Pebble's block cache: three for each block, in linked lists, with more for
-blocks that it only remembers. They were nearly all read once, for a false alarm of an id filter.
+blocks that it only remembers. Most were read once, for a false alarm of an id filter.
 
 | Change | Why |
 |---|---|
 | The block cache has 64 MiB and a thirty-second of the store, apart from the memtables | It had 384 MiB and a sixteenth, with them. Indexes and filters need no more, and the kernel keeps the rest. |
 | Small parts of an id filter have twice the bits | A range's first filter grows through seven parts, and their false alarms add up. Reading the store for them fell from 3.4% of the CPU to 1.9%. |
-| Confirmations, coasted appends, tables of holds and unsaved changes keep their memory | They were nearly half of all that was allocated. |
-| A flush that we ask for lets Pebble's own end first | When they overlap, Pebble allocates a third memtable while every commit waits. That had happened every 18 s: 19 were allocated in a run's first 350 s, and afterwards 7 in its first 200 s, which includes the load. |
+| Confirmations, coasted appends, tables of holds and unsaved changes keep their memory | They were two fifths of all that was allocated. |
+| A flush that we ask for lets Pebble's own end first | When they overlap, Pebble allocates a third memtable while every commit waits. A node allocated 19 in its first 350 s before, and 7 in its first 200 s after, the load included. What that does for the tail was not measured alone. |
 
 On a shared Xeon VM, one run of nine minutes each, at 350,000 a second on 20 million keys. Both were profiled meanwhile, the first more heavily.
 
@@ -51,4 +51,4 @@ Collections were forced on one node every 2 s. These are the medians of the seve
 
 Goroutines that the collector has stopped are left on its own processor, for 10 to 20 ms, unless another runs out of work and
 takes them. Ours rarely do, since work that [gives way](the-tail.md) is found again through the poller. So we had such work sleep
-for 25 µs first. In nine alternating pairs the same figure was better in four and worse in five, and the CPU a command was mostly 1 to 3% higher. It was not kept.
+for 25 µs first. In nine alternating pairs the same figure was better in three and worse in six, and the CPU a command was mostly 1 to 3% higher. It was not kept.
