@@ -25,11 +25,20 @@ CHECKS = {
     "held-up": 20,              # writes that lay in a paused node for longer than the id window
     "late-repeats": 150,        # repeats sent to a paused node as the window closed; other checks judge them
     "set-back": 100,            # repeats answered after the cluster's time had jumped; likewise
-    "imports": 2_000,           # imported rows that were sold from; all the others are compared too
-    "import-resumed": 6,        # imports that were cut short with some rows in and some not
+    "imports": 4_400,           # imported rows that were sold from; all the others are compared too
+    "import-resumed": 10,       # imports that were cut short with some rows in and some not
+    "import-reads": 20_000,     # reads of rows before, while and after they were imported
+    "crowd-client": 300_000,    # answers to a crowd of readers, through the Go client
+    "crowd-grpc": 30_000,       # likewise through gRPC
+    "crowd-redis": 100_000,     # and through the Redis ports
+    "many-holds": 100_000,      # answers about holds, on keys that have thousands
+    "large-values": 5_000,      # definite answers about values of up to 1 MiB, while followers lag
+    "memory": 15,               # nodes' peaks of memory meanwhile
     "range": 1_000,             # scans
     "tiling": 15,               # lists of ranges
     "splits": 100,              # acknowledged splits
+    "hot-splits": 3,            # splits that nobody asked for, under the crowd; other checks judge them
+    "size-splits": 3,           # likewise, under large values
     "checksums": 15,            # runs of larch verify
     "catch-up": 15,             # recoveries
     "majority-serves": 4,       # long faults of a minority
@@ -40,7 +49,7 @@ CHECKS = {
     "access": 10,               # facts about tokens
     "no-crash": 10,             # nodes
     "snapshots": 20,            # snapshots installed: not a promise, but the run must have had them
-    "ran": 7,                   # scenarios that came to their end, under load where they should be
+    "ran": 11,                  # scenarios that came to their end, under load where they should be
 }
 PROBE = "\0probe"  # Ends the keys that are written only to see that a range works.
 REFUSALS = {
@@ -65,6 +74,11 @@ class Record:
     expiries: list = field(default_factory=list)    # (a key's only RESERVE, a later STOCK.GET) on a healthy cluster
     chains: list = field(default_factory=list)      # the calls of each connection that had a key to itself
     imports: list = field(default_factory=list)     # (a file's counts, units sold by key, the rows exported at the end)
+    watches: list = field(default_factory=list)     # (a row's counts in turn, its reads in turn, when each count was in)
+    crowd: object = ()                              # the lines that crowd/ wrote
+    carts: list = field(default_factory=list)       # for each key with many holds, its calls in turn, all definite
+    large: list = field(default_factory=list)       # calls with digests for values
+    memory: list = field(default_factory=list)      # (node, its peak, its --memory)
 
 
 class Verdicts:
@@ -103,6 +117,12 @@ def judge(record, verdicts):
         check_chain([call for call in chain if check_reply(call, verdicts)], verdicts)
     for counts, sold, exported in record.imports:
         check_import(counts, sold, exported, verdicts)
+    for counts, reads, deadlines in record.watches:
+        check_watch(counts, reads, deadlines, verdicts)
+    for calls in record.carts:
+        check_carts(calls, verdicts)
+    check_crowd(record.crowd, verdicts)
+    check_large(record, verdicts)
     check_expiries(record, verdicts)
     check_cluster(record, verdicts)
 
@@ -300,6 +320,66 @@ def check_import(counts, sold, exported, verdicts):
     for key, count in exported:
         if count != counts[key] - sold.get(key, 0):
             verdicts.fail("imports", key, "has", count, "of", counts[key], "after sales of", sold.get(key, 0))
+
+
+def check_watch(counts, reads, deadlines, verdicts):
+    """A row goes through its counts in turn, and has each by the time that its import has succeeded."""
+    reached = 0
+    for read in reads:
+        reached = max(reached, sum(deadline < read.sent for deadline in deadlines))
+        allowed = [[count, 0] for count in counts[reached:]]
+        verdicts.expect("import-reads", read.reply in allowed, read, "and not one of", allowed)
+        if read.reply in allowed:
+            reached += allowed.index(read.reply)
+
+
+def check_crowd(lines, verdicts):
+    for line in lines:
+        door, _, least, count, most = line.split()
+        verdicts.expect(f"crowd-{door}", int(least) <= int(count) <= int(most), line)
+
+
+def check_carts(calls, verdicts):
+    """One caller has the key, so only expiries are open to doubt."""
+    on_hand, live, expired = calls[0].reply, {}, set()  # live: name -> (quantity, when it may expire)
+
+    def lasting(call):
+        return {name for name, (_, due) in live.items() if due > call.answered}
+
+    def total(names):
+        return sum(live[name][0] for name in names)
+
+    for call in calls[1:]:
+        verb, _, name, *rest = *call.command, None
+        if call.code and (verb, call.code) != ("STOCK.COMMIT", "EXPIRED"):
+            good = False
+        elif verb == "STOCK.RESERVE":
+            live[name], good = (int(rest[0]), call.sent + int(rest[1]) / 1000), 0 <= call.reply < on_hand
+        elif verb == "STOCK.HOLDS":
+            listed = {hold: quantity for hold, quantity, _ in call.reply}
+            good = (list(listed) == sorted(hold[0] for hold in call.reply) and lasting(call) <= listed.keys()
+                    and all(hold in live and live[hold][0] == quantity for hold, quantity in listed.items()))
+            for gone in live.keys() - listed.keys():
+                expired.add(gone)
+                del live[gone]
+        elif verb == "STOCK.GET":
+            good = call.reply[0] == on_hand and total(lasting(call)) <= call.reply[1] <= total(live)
+        elif call.code:
+            good = name in expired or live.pop(name)[1] <= call.answered
+        else:
+            good = verb == "STOCK.RELEASE" or name in live
+            quantity, _ = live.pop(name, (0, 0))
+            on_hand -= quantity * (verb == "STOCK.COMMIT")
+        verdicts.expect("many-holds", good, call)
+
+
+def check_large(record, verdicts):
+    for key, ops in histories([call for call in record.large if check_reply(call, verdicts)], verdicts).items():
+        verdicts.cases["large-values"] += sum(op.call.definite for op in ops)
+        if not Search(Value(), ops).succeeds():
+            verdicts.fail("large-values", "no order explains", key)
+    for node, peak, budget in record.memory:
+        verdicts.expect("memory", peak <= budget, node, f"used {peak >> 20} MiB of {budget >> 20}")
 
 
 def check_expiries(record, verdicts):

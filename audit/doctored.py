@@ -42,6 +42,26 @@ CHAIN = {
     "after": (1, 2, 10, "GET e/counter", "1"),
     "last link": (1, 2, 10, "INCR e/counter", 2),
 }
+CARTS = {
+    "delivery": (1, 2, 11, "STOCK.ADD h 100 a", 100),
+    "brief": (3, 4, 11, "STOCK.RESERVE h b 1 1000", 99),
+    "long": (3, 4, 11, "STOCK.RESERVE h l 2 60000", 97),
+    "other": (3, 4, 11, "STOCK.RESERVE h o 4 60000", 93),
+    "sale": (5, 6, 11, "STOCK.COMMIT h o", OK),
+    "list": (7, 8, 11, "STOCK.HOLDS h", [["l", 2, 9]]),
+    "counts": (7, 8, 11, "STOCK.GET h", [96, 2]),
+    "late": (9, 10, 11, "STOCK.COMMIT h b", Error("EXPIRED .")),
+}
+WATCH = {
+    "absent": (1, 2, 12, "STOCK.GET i", [0, 0]),
+    "arrived": (3, 4, 12, "STOCK.GET i", [7, 0]),
+    "still there": (5, 6, 12, "STOCK.GET i", [7, 0]),
+    "imported": (11, 12, 12, "STOCK.GET i", [7, 0]),
+}
+LARGE = {
+    "ship": (1, 2, 13, "SET j/value digest", OK),
+    "fetch": (3, 4, 13, "GET j/value", "digest"),
+}
 COUNTS, SOLD = {"f": 10, "g": 20}, {"f": 1}
 RANGES = [dict(id=1, start="", end="m"), dict(id=2, start="m", end="")]
 
@@ -62,6 +82,21 @@ DOCTORED = [
     ("imports", {}, {"imports": [(COUNTS, SOLD, [("f", 10), ("g", 20)])]}),
     ("imports", {}, {"imports": [(COUNTS, SOLD, [("f", 9), ("g", 40)])]}),
     ("imports", {}, {"imports": [(COUNTS, SOLD, [("f", 9)])]}),
+    ("import-reads", {"still there": [0, 0]}, {}),
+    ("import-reads", {"arrived": [0, 0], "still there": [0, 0], "imported": [0, 0]}, {}),
+    ("import-reads", {"arrived": [8, 0]}, {}),
+    ("crowd-client", {}, {"crowd": ["client k 5 4 6"]}),
+    ("crowd-grpc", {}, {"crowd": ["grpc k 5 7 6"]}),
+    ("crowd-redis", {}, {"crowd": ["redis k 5 0 6"]}),
+    ("many-holds", {"list": [], "counts": [96, 0]}, {}),
+    ("many-holds", {"list": [["l", 2, 9], ["o", 4, 9]]}, {}),
+    ("many-holds", {"counts": [92, 2]}, {}),
+    ("many-holds", {"counts": [96, 3]}, {}),
+    ("many-holds", {"sale": Error("EXPIRED ."), "counts": [100, 2]}, {}),
+    ("many-holds", {"late": OK}, {}),
+    ("many-holds", {"late": Error("NOHOLD .")}, {}),
+    ("large-values", {"fetch": "another"}, {}),
+    ("memory", {}, {"memory": [("n1", 3, 2)]}),
     ("tryagain", {"last sum": "6"}, {}),
     ("held-up", {"lost again": 107}, {}),
     ("range", {"scan": [[COUNTER, "1"]]}, {}),
@@ -81,14 +116,16 @@ DOCTORED = [
 
 
 def verdicts_on(replies, parts):
+    script = HONEST | CHAIN | CARTS | WATCH | LARGE
     calls = {name: Call(tuple(command.split()), sent, connection, position, answered, replies.get(name, reply))
-             for position, (name, (sent, answered, connection, command, reply)) in enumerate((HONEST | CHAIN).items())}
-    chain = [calls.pop(name) for name in CHAIN]
+             for position, (name, (sent, answered, connection, command, reply)) in enumerate(script.items())}
+    chain, carts, watch, large = ([calls.pop(name) for name in part] for part in (CHAIN, CARTS, WATCH, LARGE))
     record = Record(
         calls=list(calls.values()), faults_ended=FAULTS_ENDED, recoveries=[("a partition", 5, 60)],
         listings=[(RANGES, ["m"])], verifications=[(0, "")], outages=[("a pause", 0, 10)],
         forbidden=[calls["refused"]], held_up=[calls["lost again"]], expiries=[(calls["hold"], calls["gone"])],
-        chains=[chain], imports=[(COUNTS, SOLD, [("f", 9), ("g", 20)])])
+        chains=[chain], imports=[(COUNTS, SOLD, [("f", 9), ("g", 20)])], watches=[((0, 7), watch, [10])],
+        crowd=["client k 5 5 6"], carts=[carts], large=large, memory=[("n1", 2, 2)])
     verdicts = Verdicts()
     judge(dataclasses.replace(record, **parts), verdicts)
     return verdicts

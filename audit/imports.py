@@ -7,7 +7,8 @@ import signal
 import time
 
 from cluster import ID_WINDOW, eventually
-from resp import exchange
+from pressure import meanwhile
+from resp import exchange, now
 from scenarios import CATCH_UP, Trial, blackout, kill_all, kill_leader, pause_in_turn
 
 ROWS = 600_000
@@ -17,14 +18,17 @@ WATCHED = 1000  # One row in this many is sold from, so every block of 1,024 has
 class Import:
     """One file, and the sales from it. Nothing sells out, which is the gap that docs/import.md admits."""
 
-    def __init__(self, trial):
+    def __init__(self, trial, folder=""):
         self.trial, self.cluster = trial, trial.cluster
-        self.prefix = f"import/{next(trial.serials):04}/"
+        self.prefix = f"import/{next(trial.serials):04}/{folder}"
         self.path = f"{self.cluster.folder}/counts.csv"
         self.counts = {f"{self.prefix}{row:06}": 10_000 + row % 997 for row in range(ROWS)}
         self.watched, self.sold = list(self.counts)[::WATCHED], collections.Counter()
+        self.write(self.counts.items())
+
+    def write(self, rows):
         with open(self.path, "w") as file:
-            csv.writer(file).writerows(self.counts.items())
+            csv.writer(file).writerows(rows)
 
     def start(self):
         return self.cluster.spawn("import", self.path, "--addr", self.cluster.addresses, "--ranges", "6",
@@ -49,7 +53,11 @@ class Import:
 
 
 def cut_short(trial, how, fault=None):
-    job = Import(trial)
+    interfere(Import(trial), how, fault)
+
+
+def interfere(job, how, fault):
+    trial = job.trial
     process = job.start()
     if not eventually(lambda: job.arrived(job.watched[::20]), CATCH_UP, every=0):
         raise TimeoutError("an import sent nothing")
@@ -95,3 +103,43 @@ def imports(cluster, verdicts, seed):
                            ("kill, and wait", None), ("freeze", None), ("leave", kill_all), ("leave", pause_in_turn),
                            ("leave", blackout)):
             trial.inflict(cut_short, how, fault)
+
+
+def shuffled(trial, how, fault=None):
+    """A file in no order, which is too large to be sorted in one piece, and then a second one over the same keys.
+
+    Rows that nobody sells are read all along. Half of them exist beforehand, so the nodes have them cached.
+    """
+    job = Import(trial, "a-long-name-for-a-department/")
+    rows = list(job.counts.items())
+    trial.dice.shuffle(rows)
+    job.write(rows)
+    reads, deadlines = {key: [] for key in list(job.counts)[WATCHED // 2::WATCHED]}, []
+    trial.record.watches += [((0, job.counts[key], 2 * job.counts[key]), reads[key], deadlines) for key in reads]
+    trial.insist([("STOCK.SET", key, 0, "empty") for key in list(reads)[::2]], calls=[])
+
+    def look():
+        for call in trial.insist([("STOCK.GET", key) for key in reads], calls=[]):
+            reads[call.command[1]].append(call)
+
+    def keep_looking(_, stopping):
+        while not stopping.is_set():
+            look()
+
+    with meanwhile(trial, keep_looking):
+        interfere(job, how, fault)
+        deadlines.append(now())
+        job.write((key, 2 * count) for key, count in rows)
+        if job.start().wait(3 * CATCH_UP):
+            raise RuntimeError("an import into a healthy cluster failed")
+        deadlines.append(now())
+    look()
+    trial.record.imports.append(({key: 2 * count for key, count in job.counts.items()}, {}, job.exported()))
+
+
+def shuffled_imports(cluster, verdicts, seed):
+    cluster.start_dev()
+    with Trial(cluster, verdicts, seed) as trial:
+        for how, fault in (("interrupt", kill_all), ("kill", kill_leader), ("kill, and wait", None),
+                           ("leave", pause_in_turn)):
+            trial.inflict(shuffled, how, fault)

@@ -3,6 +3,7 @@
 
 import argparse
 import concurrent.futures
+import functools
 import os
 import random
 import shutil
@@ -12,7 +13,9 @@ import traceback
 
 import contract
 import doctored
+import formats
 import imports
+import pressure
 import scenarios
 from checks import CHECKS, Verdicts
 from cluster import Cluster
@@ -26,16 +29,34 @@ SCENARIOS = {
     "churn": scenarios.churn,
     "contract": contract.contract,
 }
+# These take all the processor that they can get, so they have their turn afterwards.
+HEAVY = {
+    "crowds": pressure.crowds,
+    "holds": pressure.holds,
+    "laggards": pressure.laggards,
+    "shuffled-imports": imports.shuffled_imports,
+}
 
 
-def play(name, binary, folder, seed):
+def play(name, scenario, binary, folder, seed):
     verdicts = Verdicts()
     try:
         with Cluster(binary, f"{folder}/{name}") as cluster:
-            SCENARIOS[name](cluster, verdicts, f"{seed}/{name}")
+            scenario(cluster, verdicts, f"{seed}/{name}")
     except Exception as failure:
         verdicts.fail("ran", traceback.format_exc(), getattr(failure, "stderr", ""))
     return verdicts
+
+
+def play_together(wave, workers, options, folder, total):
+    with concurrent.futures.ProcessPoolExecutor(workers) as pool:
+        running = {pool.submit(play, name, scenario, options.binary, folder, options.seed): name
+                   for name, scenario in wave.items() if options.only in (None, name)}
+        for future in concurrent.futures.as_completed(running):
+            name, verdicts = running[future], future.result()
+            violations = sum(map(len, verdicts.violations.values()))
+            print(f"{name}: {violations} violations, slowest recovery {verdicts.slowest_recovery:.1f} s", flush=True)
+            total.add(name, verdicts)
 
 
 def report(verdicts):
@@ -54,19 +75,17 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", required=True, type=os.path.abspath, help="the larch to audit")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="for the faults' and clients' dice")
-    parser.add_argument("--only", choices=SCENARIOS, help="one scenario; this sees too little to pass")
+    parser.add_argument("--older", type=os.path.abspath, help="a larch of another disk format, to see it refused")
+    parser.add_argument("--only", choices=[*SCENARIOS, *HEAVY, "formats"],
+                        help="one scenario; this sees too little to pass")
     options = parser.parse_args()
 
     print(f"The checks caught all {doctored.prove_checks()} doctored records. Seed {options.seed}.", flush=True)
     folder, total = tempfile.mkdtemp(prefix="larch-audit-"), Verdicts()
-    with concurrent.futures.ProcessPoolExecutor(len(SCENARIOS)) as pool:
-        names = [options.only] if options.only else SCENARIOS
-        running = {pool.submit(play, name, options.binary, folder, options.seed): name for name in names}
-        for future in concurrent.futures.as_completed(running):
-            name, verdicts = running[future], future.result()
-            violations = sum(map(len, verdicts.violations.values()))
-            print(f"{name}: {violations} violations, slowest recovery {verdicts.slowest_recovery:.1f} s", flush=True)
-            total.add(name, verdicts)
+    if options.older:
+        play_together({"formats": functools.partial(formats.formats, options.older)}, 1, options, folder, total)
+    play_together(SCENARIOS, len(SCENARIOS), options, folder, total)
+    play_together(HEAVY, 2, options, folder, total)
     if not report(total):
         sys.exit(f"\nFAIL. Histories, timelines, logs and data are in {folder}")
     shutil.rmtree(folder)

@@ -12,7 +12,7 @@ const module = "github.com/larchkv/larch/"
 // layers lists the packages from the top down. One may import those on later
 // lines, and those in its own folder; a folder within another counts as that one.
 var layers = []string{
-	"cmd e2e examples fullsize layers mutants",
+	"audit cmd e2e examples fullsize layers mutants",
 	"bench chaos sim",
 	"bulk check devcluster",
 	"node",
