@@ -67,12 +67,16 @@ func main() {
 	all, r := createCounts(ctx, larch), &record{out: bufio.NewWriter(os.Stdout)}
 	var callers sync.WaitGroup
 	for i, c := range all {
-		callers.Go(func() { repeat(ctx, 10*time.Millisecond, func(ctx context.Context) { add(ctx, doors[i%len(doors)], c, r) }) })
+		callers.Go(func() {
+			repeat(ctx, 10*time.Millisecond, func(ctx context.Context) { add(ctx, doors[i%len(doors)], c, r) })
+		})
 	}
 	for _, d := range doors {
 		readers, keysEach := d.crowd()
 		for range readers {
-			callers.Go(func() { repeat(ctx, 40*time.Millisecond, func(ctx context.Context) { read(ctx, d, pick(all, keysEach), r) }) })
+			callers.Go(func() {
+				repeat(ctx, 40*time.Millisecond, func(ctx context.Context) { read(ctx, d, pick(all, keysEach), r) })
+			})
 		}
 	}
 	callers.Wait()
