@@ -46,6 +46,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [Balancing without a balancer](balance.md) | That a fixed caution could be both quick and stable |
 | [When a range is hot, and where to cut it](hot-ranges.md) | That two looks at one ring of keys were two samples |
 | [Moves that end, and that nobody notices](coming-to-rest.md) | That stalls of a second were a time-out |
+| [At the fleet's size, and at 1,000 nodes](the-fleet.md) | That three nodes could spread the first ranges of a cluster of any size |
 
 ## Doubt
 

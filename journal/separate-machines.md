@@ -73,7 +73,7 @@ that run's quiet stretches it reached 0.28 s.) The other four faults were not ti
 
 ## At the fleet's size
 
-[The page on scale](../docs/scale.md) has the figures. Two guesses about the load were wrong:
+[A later entry](the-fleet.md#earlier-runs) has the figures. Two guesses about the load were wrong:
 
 - **That the generator's way of loading would do.** Every lane had keys in every range, so all walked the same ranges
   together, made them hot, and had them split and moved: 240,000 keys a second on twelve nodes. With `--load-only` a
@@ -114,5 +114,5 @@ twelve VMs at 120,000 a second, switching every 3 s within one run, since whole 
 ## The runs that were not repeated
 
 The runs on 120 machines and with 1,000 nodes were scripted, rehearsed on twelve, and to be made again on the last commit. Requests for
-184 machines, and ten minutes later for 99, were refused. We got 26, and [the page on scale](../docs/scale.md) keeps the old figures
-beside the new. **The wrong guess** was that machines which could be had once could be had again; one large run halfway through the work would have been worth more than the last one.
+184 machines, and ten minutes later for 99, were refused. We got 26, and the runs were made
+[only later](the-fleet.md). **The wrong guess** was that machines which could be had once could be had again; one large run halfway through the work would have been worth more than the last one.
