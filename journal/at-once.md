@@ -3,7 +3,7 @@
 **Problem.** The log waits 0.5 ms from one sync to the next, and on a busy node writes gather for up to 4 ms before
 they are proposed. Both add latency on purpose. [When a connection writes](send-policy.md) has the wire's side.
 
-**Built.** `f6dc976`, reverted by `775dcee`; `LARCH_TRY=sync-at-once`. `--tune write-gap=0s` opens the gate as well.
+**Built.** `f6dc976`, reverted by `775dcee`; `LARCH_TRY=sync-at-once`. On that commit, `--tune write-gap=0s` opens the gate as well.
 
 Three nodes of four cores, 500 ranges, 2 million keys; three alternating runs of 5 s on a quiet machine, all of
 `f6dc976`. No answer was wrong. A sync took 0.1 to 0.2 ms on machines of this kind.
