@@ -123,6 +123,7 @@ func (r *run) shutDown() {
 			if r.storm {
 				r.fault(m.Start, "%v is shut down", m)
 			} else {
+				r.lateStop = r.Now()
 				r.After(0, m.Start)
 			}
 		})

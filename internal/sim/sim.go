@@ -53,6 +53,8 @@ type run struct {
 	undos  []func() // of the faults so far; each does nothing the second time
 	faults int
 	calm   time.Duration // when the storm ended
+	// lateStop is when a node that was told to stop during the storm last did so after it.
+	lateStop time.Duration
 
 	mark    *cluster.Machine // the one that was ambushed, if the fault being started is an ambush
 	harmed  *cluster.Machine // nil if every disk is sound
@@ -163,8 +165,7 @@ func (r *run) inspect() {
 	}
 	r.Require("every request ends", recoveryLimit, idle)
 
-	// A reservation of unknown outcome may still be on its way. Its ttl is padded for the drift of clocks.
-	r.Settle(max(r.Now(), r.Net.LastRequest)+workload.LongestHold*101/100+expiryLimit, r.liveHolds)
+	r.awaitExpiry()
 
 	answered, sent := r.load.Answered, r.load.Sent()
 	r.load.ReadAll()
@@ -178,6 +179,14 @@ func (r *run) inspect() {
 			r.Failf("%w", err)
 		}
 	}
+}
+
+// awaitExpiry requires every hold to end on time, reckoned from the last moment that can have made or lengthened one.
+func (r *run) awaitExpiry() {
+	const limit = workload.LongestHold*101/100 + expiryLimit // a ttl is padded for the drift of clocks
+	from := max(r.Now(), r.Net.LastRequest)                  // a reservation of unknown outcome may still be on its way
+	r.Await(100*time.Millisecond, from+limit-r.Now(), func() bool { return r.liveHolds() == nil })
+	r.Settle(max(from, r.lateStop)+limit, r.liveHolds)
 }
 
 func (r *run) liveHolds() error {
