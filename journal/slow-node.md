@@ -9,12 +9,12 @@ that is slower than the rest: one confined to a single core, with 60,000 open, r
 Of its 850 MB of live heap, 461 were frames read from its peers, where the entries in them had shares of 128 MiB.
 We take that for the first case's cause as well, but have not shown it.
 
-| Change, each on top of the last | The slow node's peak, in the first minute | What was left |
+| Change, each on top of the last | The slow node's peak, in 45 to 70 s | What was left |
 |---|---|---|
 | None | 1,338 MiB | |
 | Inboxes get a share, and messages are copied out of large frames | 1,107 | Entries that kept whole catch-up messages, of half a megabyte each |
 | Entries are copied out of large messages | 1,080 | An apply backlog of up to 186 MB, against a share of 67 |
-| The backlog's share binds every range | 885 | A backlog of up to 71 MB |
+| The backlog's share binds every range | 931 | A backlog of up to 71 MB |
 
 The last row also has a smaller block cache, which came in between.
 
