@@ -19,4 +19,5 @@ more keys). The newer generator collects garbage rarely and its client sends ful
 the benefit of both. So the factor of two is the server's alone.
 
 **On 20 million keys**, in trials of 60 s, the baseline held 204,000 to 227,000 and `6ae6f15` 810,000 to 900,000.
+In later rounds it held 184,000 to 227,000, and `7c40c94` 810,000 to 1,110,000.
 [Performance](../docs/performance.md) has the rounds and the commands.
