@@ -22,6 +22,8 @@ larch chaos --addr a:7400,b:7400,c:7400,d:7400,e:7400 --id-window 30s --duration
 | 0cf79db | 35 power cuts in 145 s, on four-core nodes: 19 of all five, 16 of one, some of those while another was still down | 291,639 | 118, 630 | all kept; current 0.8 s after |
 | 6ae6f15 | 33 power cuts in 215 s: 12 of one node, 11 of two, 10 of all five | 511,873 | 217, 372 | all kept; current 1.0 s after |
 | 6ae6f15 | 21 in 170 s: 3, 8 and 10. Nodes restarted with `--tune busy-pressure=1`, so that they gather writes, and `larch bench` added 20,000 commands a second | 466,983 | 184, 255 | all kept; current 0.9 s after; none of bench's 4.1 million answers wrong |
+| 7c40c94 | 32 in 230 s: 12, 11 and 9 | 671,370 | 273, 589 | all kept; current 1.0 s after |
+| 7c40c94 | 26 in 180 s: 3, 10 and 13, with `busy-pressure=1` and `larch bench` as above | 464,558 | 190, 326 | all kept; current 1.0 s after; none of bench's 4.6 million answers wrong |
 | c9046cb | wall clocks 5 and 7 hours forward and back, and a cut of all five meanwhile; 5% loss with 20 to 50 ms of delay, reordering and duplicates on all; 30% loss and 200 ms on two; two disks at 20 operations and 1 MiB a second; one disk nearly full, then all five; two with no byte left | 493,791 | 193, 1,091 | all kept; current 0.9 s after |
 
 With every disk nearly full, `larch status` said so of each node, writes were refused with `TRYAGAIN`, reads were
