@@ -73,9 +73,11 @@ type Tuning struct {
 	LogBytes            int64         // beyond this, the log is trimmed whoever needs it
 	FollowerPatience    time.Duration // how long entries are kept for an absent follower
 	WriteGap            time.Duration // the longest that writes gather on a busy node
+	ApplyBytes          int64         // of one range's entries, handed to an apply worker and not yet applied
 	SaveBytes           int           // a range's changed rows are saved at this size
 	SavePeriod          time.Duration // or at this age
 	FlushPeriod         time.Duration
+	ThriftyCommands     uint64 // a node that serves this many in half a second puts off flushes for moves, to share them
 	SnapshotChunkBytes  int
 	SnapshotBytesPerSec int64 // and, separately, for followers catching up from the log
 }
@@ -86,7 +88,7 @@ func DefaultTuning(cores int, memoryBytes int64) Tuning {
 		Cores: cores, MemoryBytes: memoryBytes, RowCacheBytes: memoryBytes / rowCacheShare, IDWindow: 10 * time.Minute,
 		TrimEntries: 10_000, LogBytes: 2 << 30, FollowerPatience: 10 * time.Minute,
 		WriteGap: 4 * time.Millisecond, SaveBytes: 96 << 10, SavePeriod: 8 * time.Second, FlushPeriod: 30 * time.Second,
-		SnapshotChunkBytes: 512 << 10, SnapshotBytesPerSec: 64 << 20,
+		ApplyBytes: 1 << 20, ThriftyCommands: 500, SnapshotChunkBytes: 512 << 10, SnapshotBytesPerSec: 64 << 20,
 	}
 }
 
@@ -173,7 +175,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 		orphans: map[keyspace.RangeID]*raftlog.Range{},
 		settings: replica.Settings{
 			Runtime: rt, Clock: cfg.Clock, Observer: cfg.Observer, Boot: cfg.Liveness.Boot(),
-			Window: cfg.IDWindow, TrimEntries: cfg.TrimEntries, Patience: cfg.FollowerPatience,
+			Window: cfg.IDWindow, TrimEntries: cfg.TrimEntries, Patience: cfg.FollowerPatience, ApplyBytes: cfg.ApplyBytes,
 		},
 		env: apply.Env{
 			Store: cfg.Store.State, Cache: rowcache.New(cfg.RowCacheBytes, rt.Random()),

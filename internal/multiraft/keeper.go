@@ -77,8 +77,7 @@ const (
 	watchPeriod  = 5 * time.Second
 	// stallLimit is how long one sync may take before the node gives up its leaderships.
 	stallLimit = 1500 * time.Millisecond
-	// A node that serves thriftyCommands in one period flushes for moves once in each sharedFlushPeriod.
-	thriftyCommands   = 500
+	// A thrifty node flushes for moves once in each sharedFlushPeriod.
 	sharedFlushPeriod = 2 * time.Second
 )
 
@@ -176,7 +175,7 @@ func (k *keeper) round() {
 func (k *keeper) shareFlush() {
 	h, f := k.host, &k.host.flusher
 	now, commands := h.cfg.Runtime.Now(), h.admission.reads.Load()+h.admission.writes.Load()
-	f.thrifty.Store(commands >= k.commands+thriftyCommands)
+	f.thrifty.Store(commands >= k.commands+h.cfg.ThriftyCommands)
 	if k.commands = commands; f.owed.Load() && (now >= k.sharedAt+sharedFlushPeriod || !f.thrifty.Load()) {
 		k.sharedAt = now
 		f.serial.Wake()

@@ -173,10 +173,10 @@ func (r *Replica) Durable(w *Write) {
 // handOver gives the apply worker the committed entries, as far as it has room.
 // They need not be on our own disk yet: a restart discards a log that ends before its state.
 func (r *Replica) handOver() {
-	if r.handed == r.log.Commit || r.dozing() && r.gather() || r.applying >= maxApplyBytes {
+	if r.handed == r.log.Commit || r.dozing() && r.gather() || r.applying >= r.ApplyBytes {
 		return
 	}
-	w := r.newWork(r.log.Entries(r.handed+1, r.log.Commit+1, maxApplyBytes))
+	w := r.newWork(r.log.Entries(r.handed+1, r.log.Commit+1, uint64(r.ApplyBytes)))
 	if w.Proposals = r.takeCommitted(); r.handed == r.log.Commit {
 		r.dozer = dozer{}
 	}
@@ -207,7 +207,7 @@ func (r *Replica) Concede() {
 	r.Stop()
 	r.log.Commit = r.log.Last().Index
 	for r.handed < r.log.Commit {
-		r.host.Apply(r.newWork(r.log.Entries(r.handed+1, r.log.Commit+1, maxApplyBytes)))
+		r.host.Apply(r.newWork(r.log.Entries(r.handed+1, r.log.Commit+1, uint64(r.ApplyBytes))))
 	}
 }
 

@@ -68,6 +68,7 @@ type Settings struct {
 	Boot        uint64        // of this process; see liveness.Neighbour
 	Window      time.Duration // the id window
 	TrimEntries uint64
+	ApplyBytes  int64         // handed to the apply worker and not yet applied
 	Patience    time.Duration // how long entries are kept for an absent follower
 }
 
@@ -85,7 +86,6 @@ type Reign struct {
 const (
 	maxMessageBytes  = 512 << 10
 	maxInflightBytes = 1 << 20
-	maxApplyBytes    = 1 << 20 // handed to the apply worker and not yet applied
 )
 
 // Replica is one range's Raft. One goroutine at a time may use it.

@@ -83,6 +83,7 @@ func (c *Cluster) Add() *Machine {
 		ID: keyspace.NodeID(len(c.Machines) + 1), Disk: disk.New(),
 		Events: map[observe.Event]int{}, DirectoryEvents: map[observe.Event]int{},
 		cluster: c, zone: fmt.Sprint("zone", len(c.Machines)%c.Config.Zones), marks: marks{},
+		box: FirstBox, left: map[string]box{},
 	}
 	c.Machines = append(c.Machines, m)
 	return m

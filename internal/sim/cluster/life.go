@@ -27,6 +27,7 @@ const (
 	logDir     = dataDir + "/log/"
 	stagingDir = dataDir + "/staging/"
 	mainPool   = "main"
+	flushPool  = "flush"
 	joinRetry  = 500 * time.Millisecond
 
 	storeMemoryBytes = 16 << 20
@@ -47,12 +48,14 @@ type life struct {
 	engine  *engine.Engine
 	member  *engine.Member
 	mourn   []func() // told when the process dies
+	// fetched holds the ranges that have asked for entries from the disk since they last applied any.
+	fetched map[keyspace.RangeID]bool
 }
 
 func begin(m *Machine) *life {
 	c := m.cluster
 	l := &life{machine: m, cluster: c, process: c.Spawn(c.Config.Drift * world.Pick(c.World, -1, 1, 2*c.Float64()-1))}
-	l.process.Latency = c.Config.Latency
+	l.process.Latency, l.process.Lag, l.fetched = c.Config.Latency, l.lag, map[keyspace.RangeID]bool{}
 	l.main = l.process.Pool(mainPool, 1)
 	l.main.Submit(sched.Func(l.open))
 	return l
@@ -166,6 +169,27 @@ func (l *life) Event(e observe.Event, id keyspace.RangeID) {
 	if slices.Contains(StallPoints, e) {
 		l.hiccup()
 	}
+	l.slowReplay(e, id)
+}
+
+func (l *life) slowReplay(e observe.Event, id keyspace.RangeID) {
+	switch {
+	case e == observe.LogFetched:
+		l.fetched[id] = true
+	case e == observe.ApplyStarting && l.fetched[id]:
+		delete(l.fetched, id)
+		if l.machine.SlowReplay > 0 {
+			l.cluster.Sleep(l.machine.SlowReplay)
+		}
+	}
+}
+
+// lag is the process's Lag.
+func (l *life) lag(pool string) time.Duration {
+	if pool == flushPool {
+		return l.machine.LateFlush
+	}
+	return 0
 }
 
 // hiccup may let other tasks overtake this one, as a preemption would.

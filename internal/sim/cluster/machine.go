@@ -25,6 +25,10 @@ type Machine struct {
 	Scrapped bool
 	// SlowSync, unless zero, is how long a sync of the log takes.
 	SlowSync time.Duration
+	// SlowReplay, unless zero, is how long it takes to apply each batch of entries that is read back from the log.
+	SlowReplay time.Duration
+	// LateFlush, unless zero, is how long a flush of the state waits before it begins.
+	LateFlush time.Duration
 	// Events counts what the machine's processes have raised.
 	Events map[observe.Event]int
 	// DirectoryEvents counts those of them that concerned the directory range.
@@ -33,6 +37,8 @@ type Machine struct {
 	cluster *Cluster
 	zone    string
 	marks   marks
+	box     string
+	left    map[string]box
 	life    *life // nil while there is no process
 	traps   []*Trap
 }

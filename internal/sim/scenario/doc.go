@@ -26,12 +26,19 @@
 //
 //	kill n1... | shut-down n1 | power-off n1... | start n1... | pause n1 | resume n1
 //	isolate n1 | cut n1 n2 | heal           cut is one way
+//	partition n1 n2...                      cut these off from the rest
 //	hold n1 n2 | release n1 n2              keep messages back, and deliver them late
 //	overtake n1 n2                          let later messages pass those that are held
-//	stall n1 at=EVENT|pool=NAME | unstall n1
+//	stall n1 at=EVENT|pool=NAME | unstall n1...
+//	stall-stewards                          on every node, so that none takes back a change made by hand
 //	crash n1 at=EVENT [power]               like stall, it takes key= and skip=N
-//	slow-disk n1 D | fail-sync n1 | fill-disk n1... | free-disk n1... | tamper n1
+//	slow-disk n1... D                       each sync of the log takes D; 0s ends this, and the next two
+//	slow-replay n1... D                     so does each batch of entries read back from the log; see apply-bytes
+//	late-flush n1... D                      each flush waits for D before it begins
+//	fail-sync n1 | fill-disk n1... | free-disk n1... | tamper n1
 //	copy-disk n1 | restore-disk n1 | empty-disk n1 | flip-bit n1 PATH-PREFIX
+//	move n1 [to=b]                          kill it, and copy its folder to a machine with other marks; all begin on a
+//	fall-back n1 [to=a]                     kill it, and return to the folder and marks that it left there
 //
 //	run D                                   let time pass
 //	await n1 EVENT | count n1 EVENT         in any range but the directory, since forget-events

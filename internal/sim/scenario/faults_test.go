@@ -19,6 +19,13 @@ func (s *story) cut(l line) string {
 	return ""
 }
 
+// partition cuts the nodes named off from the rest, both ways.
+func (s *story) partition(l line) string {
+	inside := func(m *cluster.Machine) bool { return l.HasArg(m.String()) }
+	s.mends = append(s.mends, s.Cut(func(from, to *cluster.Machine) bool { return inside(from) != inside(to) }))
+	return ""
+}
+
 func (s *story) heal(line) string {
 	for _, mend := range s.mends {
 		mend()
@@ -61,8 +68,20 @@ func (s *story) stall(l line) string {
 		s.trap(l, func() { s.Wait(func(wake func()) { s.unstalls[m] = append(s.unstalls[m], wake) }) })
 		return ""
 	}
+	return s.stallPool(m, arg(l, "pool", ""))
+}
+
+// stallStewards keeps them from taking back a move that the story makes by hand.
+func (s *story) stallStewards(line) string {
+	for _, m := range s.Machines {
+		s.stallPool(m, "steward")
+	}
+	return ""
+}
+
+func (s *story) stallPool(m *cluster.Machine, name string) string {
 	for _, pool := range m.Process().Pools() {
-		if pool.Name == arg(l, "pool", "") {
+		if pool.Name == name {
 			s.unstalls[m] = append(s.unstalls[m], pool.Stall())
 			return ""
 		}

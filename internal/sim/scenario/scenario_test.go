@@ -77,6 +77,7 @@ func newStory(l line) *story {
 	host.TrimEntries = arg(l, "trim-entries", host.TrimEntries)
 	host.LogBytes = arg(l, "log-bytes", host.LogBytes)
 	host.SaveBytes = arg(l, "save-bytes", host.SaveBytes)
+	host.ApplyBytes = arg(l, "apply-bytes", host.ApplyBytes)
 	host.SnapshotChunkBytes = arg(l, "chunk-bytes", host.SnapshotChunkBytes)
 	host.FollowerPatience = l.duration("patience", host.FollowerPatience)
 	host.SavePeriod = l.duration("save-period", host.SavePeriod)
@@ -148,6 +149,17 @@ func each(do func(*story, *cluster.Machine)) func(*story, line) string {
 	return func(s *story, l line) string {
 		for i := range l.CmdArgs {
 			do(s, s.machine(l, i))
+		}
+		return ""
+	}
+}
+
+// eachFor is like each, for a line whose last word is a duration.
+func eachFor(do func(*cluster.Machine, time.Duration)) func(*story, line) string {
+	return func(s *story, l line) string {
+		last := len(l.CmdArgs) - 1
+		for i := range last {
+			do(s.machine(l, i), l.parseDuration(l.word(last)))
 		}
 		return ""
 	}

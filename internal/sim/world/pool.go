@@ -42,7 +42,11 @@ func (p *Pool) dispatch() {
 		p.queue = slices.Delete(p.queue, 0, 1)
 		p.free--
 		// Even the promptest worker takes some time, so that no loop of tasks can stop the clock.
-		p.process.Post(w.Between(time.Microsecond, time.Microsecond+p.process.Latency), func() {
+		wait := w.Between(time.Microsecond, time.Microsecond+p.process.Latency)
+		if p.process.Lag != nil {
+			wait += p.process.Lag(p.Name)
+		}
+		p.process.Post(wait, func() {
 			k := w.hire()
 			k.pool, k.task = p, task
 			k.resume()

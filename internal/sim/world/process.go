@@ -11,6 +11,8 @@ import (
 type Process struct {
 	// Latency is the longest that a task usually waits for a free worker to take it up.
 	Latency time.Duration
+	// Lag, if set, says how much longer a task of the named pool waits just now.
+	Lag func(pool string) time.Duration
 
 	world  *World
 	clock  clock

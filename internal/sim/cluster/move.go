@@ -1,0 +1,39 @@
+package cluster
+
+import "github.com/larchkv/larch/internal/sim/disk"
+
+// FirstBox names the hardware on which every node begins.
+const FirstBox = "a"
+
+// box is hardware that a node has left. It stays on, so it keeps its marks as well as its folder.
+type box struct {
+	disk  *disk.Disk
+	marks marks
+}
+
+// Box names the hardware that the node is on.
+func (m *Machine) Box() string { return m.box }
+
+// MoveTo kills the process and copies its folder to another box, over any that is there.
+// That box has marks of its own: none, unless the node has been there before.
+func (m *Machine) MoveTo(name string) {
+	m.leaveFor(name, m.Disk.Copy)
+	m.cluster.Logf("%v's folder is copied to box %s", m, name)
+}
+
+// FallBackTo kills the process and returns to a box that the node has left, with the folder that it left there.
+func (m *Machine) FallBackTo(name string) {
+	m.leaveFor(name, func() *disk.Disk { return m.left[name].disk })
+	m.cluster.Logf("%v falls back to box %s", m, name)
+}
+
+func (m *Machine) leaveFor(name string, folder func() *disk.Disk) {
+	m.Kill()
+	m.left[m.box] = box{m.Disk, m.marks}
+	free := m.Disk.Free // a fault that is under way will put this back
+	m.box, m.Disk, m.marks = name, folder(), m.left[name].marks
+	m.Disk.Free = free
+	if m.marks == nil {
+		m.marks = marks{}
+	}
+}
