@@ -39,6 +39,14 @@ func (c *Client) StockSetIf(ctx context.Context, key string, count int64, id str
 	return err
 }
 
+// StockDelete removes a stock record, if there is one, once for each id. It is
+// refused with ErrInsufficient if anything is held. The key's ids and ended holds
+// are still remembered. An empty id stands for a new one.
+func (c *Client) StockDelete(ctx context.Context, key, id string) error {
+	_, err := c.Do(ctx, StockDelete(key, id))
+	return err
+}
+
 // Reservation is a hold that was granted.
 type Reservation struct {
 	Hold      string
@@ -53,6 +61,14 @@ func (c *Client) Reserve(ctx context.Context, key, hold string, quantity int64, 
 	op := Reserve(key, hold, quantity, ttl)
 	res, err := c.Do(ctx, op)
 	return Reservation{Hold: op.ID(), Available: res.N}, err
+}
+
+// Extend makes a live hold last at least ttl from now, and never shortens it. It
+// is refused with ErrExpired, ErrReleased, ErrCommitted or ErrNoHold. It is safe
+// to repeat, and each repeat counts from its own time.
+func (c *Client) Extend(ctx context.Context, key, hold string, ttl time.Duration) error {
+	_, err := c.Do(ctx, Extend(key, hold, ttl))
+	return err
 }
 
 // Commit turns a hold into a sale. It is refused with ErrExpired, ErrReleased or ErrNoHold.

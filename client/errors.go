@@ -40,11 +40,11 @@ var (
 	ErrMismatch error = refusal(command.Mismatch)
 	// ErrConflict means that the id or hold was used before with other arguments.
 	ErrConflict error = refusal(command.Conflict)
-	// ErrExpired means that the hold ran out before its commit.
+	// ErrExpired means that the hold has run out.
 	ErrExpired error = refusal(command.Expired)
 	// ErrReleased means that the hold was released.
 	ErrReleased error = refusal(command.Released)
-	// ErrCommitted means that the hold was sold before its release.
+	// ErrCommitted means that the hold was already sold.
 	ErrCommitted error = refusal(command.Committed)
 	// ErrNoHold means that the key has no such hold.
 	ErrNoHold error = refusal(command.NoHold)
@@ -102,6 +102,7 @@ var opNames = map[command.Op]string{
 	command.Holds: "holds", command.Set: "set", command.Del: "delete", command.Incr: "increment",
 	command.StockAdd: "stock add", command.StockSet: "stock set", command.Reserve: "reserve",
 	command.Commit: "commit", command.Release: "release", command.StockLoad: "stock load",
+	command.Extend: "extend", command.StockDel: "stock delete",
 }
 
 // failure returns how a finished call failed, or nil. cause is what cut it short, if anything did.

@@ -72,13 +72,27 @@ func StockSetIf(key string, count int64, id string, onHand int64) Op {
 	return op
 }
 
+// StockDelete fills nothing.
+func StockDelete(key, id string) Op {
+	return Op{key, command.Command{Op: command.StockDel, ID: orNewID(id)}}
+}
+
 // Reserve fills N, with the count still available.
 func Reserve(key, hold string, quantity int64, ttl time.Duration) Op {
+	return Op{key, command.Command{Op: command.Reserve, ID: orNewID(hold), N: quantity, M: ttlMillis(ttl)}}
+}
+
+// Extend fills nothing.
+func Extend(key, hold string, ttl time.Duration) Op {
+	return Op{key, command.Command{Op: command.Extend, ID: hold, M: ttlMillis(ttl)}}
+}
+
+func ttlMillis(ttl time.Duration) int64 {
 	millis := ttl.Milliseconds()
 	if ttl%time.Millisecond > 0 {
 		millis++ // a hold never expires early
 	}
-	return Op{key, command.Command{Op: command.Reserve, ID: orNewID(hold), N: quantity, M: millis}}
+	return millis
 }
 
 // Commit fills nothing.

@@ -326,6 +326,58 @@ func (x *StockSetRequest) GetIfOnHand() int64 {
 	return 0
 }
 
+type StockDeleteRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Id            []byte                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StockDeleteRequest) Reset() {
+	*x = StockDeleteRequest{}
+	mi := &file_larch_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StockDeleteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StockDeleteRequest) ProtoMessage() {}
+
+func (x *StockDeleteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_larch_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StockDeleteRequest.ProtoReflect.Descriptor instead.
+func (*StockDeleteRequest) Descriptor() ([]byte, []int) {
+	return file_larch_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *StockDeleteRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *StockDeleteRequest) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
 type ReserveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -338,7 +390,7 @@ type ReserveRequest struct {
 
 func (x *ReserveRequest) Reset() {
 	*x = ReserveRequest{}
-	mi := &file_larch_proto_msgTypes[6]
+	mi := &file_larch_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +402,7 @@ func (x *ReserveRequest) String() string {
 func (*ReserveRequest) ProtoMessage() {}
 
 func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[6]
+	mi := &file_larch_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +415,7 @@ func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
 func (*ReserveRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{6}
+	return file_larch_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReserveRequest) GetKey() []byte {
@@ -404,7 +456,7 @@ type ReserveResponse struct {
 
 func (x *ReserveResponse) Reset() {
 	*x = ReserveResponse{}
-	mi := &file_larch_proto_msgTypes[7]
+	mi := &file_larch_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +468,7 @@ func (x *ReserveResponse) String() string {
 func (*ReserveResponse) ProtoMessage() {}
 
 func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[7]
+	mi := &file_larch_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,12 +481,72 @@ func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
 func (*ReserveResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{7}
+	return file_larch_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReserveResponse) GetAvailable() int64 {
 	if x != nil {
 		return x.Available
+	}
+	return 0
+}
+
+type ExtendRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Hold          []byte                 `protobuf:"bytes,2,opt,name=hold,proto3" json:"hold,omitempty"`
+	TtlMs         int64                  `protobuf:"varint,3,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExtendRequest) Reset() {
+	*x = ExtendRequest{}
+	mi := &file_larch_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExtendRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExtendRequest) ProtoMessage() {}
+
+func (x *ExtendRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_larch_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExtendRequest.ProtoReflect.Descriptor instead.
+func (*ExtendRequest) Descriptor() ([]byte, []int) {
+	return file_larch_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ExtendRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *ExtendRequest) GetHold() []byte {
+	if x != nil {
+		return x.Hold
+	}
+	return nil
+}
+
+func (x *ExtendRequest) GetTtlMs() int64 {
+	if x != nil {
+		return x.TtlMs
 	}
 	return 0
 }
@@ -449,7 +561,7 @@ type HoldRequest struct {
 
 func (x *HoldRequest) Reset() {
 	*x = HoldRequest{}
-	mi := &file_larch_proto_msgTypes[8]
+	mi := &file_larch_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +573,7 @@ func (x *HoldRequest) String() string {
 func (*HoldRequest) ProtoMessage() {}
 
 func (x *HoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[8]
+	mi := &file_larch_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +586,7 @@ func (x *HoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldRequest.ProtoReflect.Descriptor instead.
 func (*HoldRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{8}
+	return file_larch_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HoldRequest) GetKey() []byte {
@@ -504,7 +616,7 @@ type HoldsRequest struct {
 
 func (x *HoldsRequest) Reset() {
 	*x = HoldsRequest{}
-	mi := &file_larch_proto_msgTypes[9]
+	mi := &file_larch_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +628,7 @@ func (x *HoldsRequest) String() string {
 func (*HoldsRequest) ProtoMessage() {}
 
 func (x *HoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[9]
+	mi := &file_larch_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +641,7 @@ func (x *HoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsRequest.ProtoReflect.Descriptor instead.
 func (*HoldsRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{9}
+	return file_larch_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HoldsRequest) GetKey() []byte {
@@ -564,7 +676,7 @@ type HoldsResponse struct {
 
 func (x *HoldsResponse) Reset() {
 	*x = HoldsResponse{}
-	mi := &file_larch_proto_msgTypes[10]
+	mi := &file_larch_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +688,7 @@ func (x *HoldsResponse) String() string {
 func (*HoldsResponse) ProtoMessage() {}
 
 func (x *HoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[10]
+	mi := &file_larch_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +701,7 @@ func (x *HoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsResponse.ProtoReflect.Descriptor instead.
 func (*HoldsResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{10}
+	return file_larch_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HoldsResponse) GetHolds() []*Hold {
@@ -617,7 +729,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_larch_proto_msgTypes[11]
+	mi := &file_larch_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +741,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[11]
+	mi := &file_larch_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +754,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{11}
+	return file_larch_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Hold) GetHold() []byte {
@@ -676,7 +788,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_larch_proto_msgTypes[12]
+	mi := &file_larch_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +800,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[12]
+	mi := &file_larch_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +813,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{12}
+	return file_larch_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetResponse) GetFound() bool {
@@ -727,7 +839,7 @@ type FoundResponse struct {
 
 func (x *FoundResponse) Reset() {
 	*x = FoundResponse{}
-	mi := &file_larch_proto_msgTypes[13]
+	mi := &file_larch_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +851,7 @@ func (x *FoundResponse) String() string {
 func (*FoundResponse) ProtoMessage() {}
 
 func (x *FoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[13]
+	mi := &file_larch_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +864,7 @@ func (x *FoundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundResponse.ProtoReflect.Descriptor instead.
 func (*FoundResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{13}
+	return file_larch_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FoundResponse) GetFound() bool {
@@ -777,7 +889,7 @@ type SetRequest struct {
 
 func (x *SetRequest) Reset() {
 	*x = SetRequest{}
-	mi := &file_larch_proto_msgTypes[14]
+	mi := &file_larch_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +901,7 @@ func (x *SetRequest) String() string {
 func (*SetRequest) ProtoMessage() {}
 
 func (x *SetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[14]
+	mi := &file_larch_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +914,7 @@ func (x *SetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRequest.ProtoReflect.Descriptor instead.
 func (*SetRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{14}
+	return file_larch_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetRequest) GetKey() []byte {
@@ -871,7 +983,7 @@ type SetResponse struct {
 
 func (x *SetResponse) Reset() {
 	*x = SetResponse{}
-	mi := &file_larch_proto_msgTypes[15]
+	mi := &file_larch_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +995,7 @@ func (x *SetResponse) String() string {
 func (*SetResponse) ProtoMessage() {}
 
 func (x *SetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[15]
+	mi := &file_larch_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +1008,7 @@ func (x *SetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetResponse.ProtoReflect.Descriptor instead.
 func (*SetResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{15}
+	return file_larch_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetResponse) GetStored() bool {
@@ -916,7 +1028,7 @@ type IncrementRequest struct {
 
 func (x *IncrementRequest) Reset() {
 	*x = IncrementRequest{}
-	mi := &file_larch_proto_msgTypes[16]
+	mi := &file_larch_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1040,7 @@ func (x *IncrementRequest) String() string {
 func (*IncrementRequest) ProtoMessage() {}
 
 func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[16]
+	mi := &file_larch_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1053,7 @@ func (x *IncrementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncrementRequest.ProtoReflect.Descriptor instead.
 func (*IncrementRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{16}
+	return file_larch_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *IncrementRequest) GetKey() []byte {
@@ -967,7 +1079,7 @@ type IncrementResponse struct {
 
 func (x *IncrementResponse) Reset() {
 	*x = IncrementResponse{}
-	mi := &file_larch_proto_msgTypes[17]
+	mi := &file_larch_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1091,7 @@ func (x *IncrementResponse) String() string {
 func (*IncrementResponse) ProtoMessage() {}
 
 func (x *IncrementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[17]
+	mi := &file_larch_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1104,7 @@ func (x *IncrementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncrementResponse.ProtoReflect.Descriptor instead.
 func (*IncrementResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{17}
+	return file_larch_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *IncrementResponse) GetValue() int64 {
@@ -1015,7 +1127,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_larch_proto_msgTypes[18]
+	mi := &file_larch_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1139,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[18]
+	mi := &file_larch_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1152,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{18}
+	return file_larch_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ScanRequest) GetStart() []byte {
@@ -1075,7 +1187,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_larch_proto_msgTypes[19]
+	mi := &file_larch_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1199,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[19]
+	mi := &file_larch_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1212,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{19}
+	return file_larch_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ScanResponse) GetRows() []*Row {
@@ -1131,7 +1243,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_larch_proto_msgTypes[20]
+	mi := &file_larch_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1255,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[20]
+	mi := &file_larch_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1268,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{20}
+	return file_larch_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Row) GetKey() []byte {
@@ -1217,7 +1329,7 @@ type TopologyRequest struct {
 
 func (x *TopologyRequest) Reset() {
 	*x = TopologyRequest{}
-	mi := &file_larch_proto_msgTypes[21]
+	mi := &file_larch_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1341,7 @@ func (x *TopologyRequest) String() string {
 func (*TopologyRequest) ProtoMessage() {}
 
 func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[21]
+	mi := &file_larch_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1354,7 @@ func (x *TopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyRequest.ProtoReflect.Descriptor instead.
 func (*TopologyRequest) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{21}
+	return file_larch_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TopologyRequest) GetSince() uint64 {
@@ -1269,7 +1381,7 @@ type TopologyResponse struct {
 
 func (x *TopologyResponse) Reset() {
 	*x = TopologyResponse{}
-	mi := &file_larch_proto_msgTypes[22]
+	mi := &file_larch_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1393,7 @@ func (x *TopologyResponse) String() string {
 func (*TopologyResponse) ProtoMessage() {}
 
 func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[22]
+	mi := &file_larch_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1406,7 @@ func (x *TopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyResponse.ProtoReflect.Descriptor instead.
 func (*TopologyResponse) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{22}
+	return file_larch_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TopologyResponse) GetNodes() []*Node {
@@ -1351,7 +1463,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_larch_proto_msgTypes[23]
+	mi := &file_larch_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1475,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[23]
+	mi := &file_larch_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1488,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{23}
+	return file_larch_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Node) GetId() uint32 {
@@ -1416,7 +1528,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_larch_proto_msgTypes[24]
+	mi := &file_larch_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1540,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[24]
+	mi := &file_larch_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1553,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{24}
+	return file_larch_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Range) GetId() uint64 {
@@ -1497,7 +1609,7 @@ type Frame struct {
 
 func (x *Frame) Reset() {
 	*x = Frame{}
-	mi := &file_larch_proto_msgTypes[25]
+	mi := &file_larch_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1621,7 @@ func (x *Frame) String() string {
 func (*Frame) ProtoMessage() {}
 
 func (x *Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[25]
+	mi := &file_larch_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1634,7 @@ func (x *Frame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frame.ProtoReflect.Descriptor instead.
 func (*Frame) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{25}
+	return file_larch_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Frame) GetEntries() []byte {
@@ -1591,14 +1703,21 @@ const file_larch_proto_rawDesc = "" +
 	"\x02id\x18\x03 \x01(\fR\x02id\x12!\n" +
 	"\n" +
 	"if_on_hand\x18\x04 \x01(\x03H\x00R\bifOnHand\x88\x01\x01B\r\n" +
-	"\v_if_on_hand\"i\n" +
+	"\v_if_on_hand\"6\n" +
+	"\x12StockDeleteRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\"i\n" +
 	"\x0eReserveRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04hold\x18\x02 \x01(\fR\x04hold\x12\x1a\n" +
 	"\bquantity\x18\x03 \x01(\x03R\bquantity\x12\x15\n" +
 	"\x06ttl_ms\x18\x04 \x01(\x03R\x05ttlMs\"/\n" +
 	"\x0fReserveResponse\x12\x1c\n" +
-	"\tavailable\x18\x01 \x01(\x03R\tavailable\"3\n" +
+	"\tavailable\x18\x01 \x01(\x03R\tavailable\"L\n" +
+	"\rExtendRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
+	"\x04hold\x18\x02 \x01(\fR\x04hold\x12\x15\n" +
+	"\x06ttl_ms\x18\x03 \x01(\x03R\x05ttlMs\"3\n" +
 	"\vHoldRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04hold\x18\x02 \x01(\fR\x04hold\"L\n" +
@@ -1670,12 +1789,14 @@ const file_larch_proto_rawDesc = "" +
 	"\asent_ns\x18\x03 \x01(\x03R\x06sentNs\x12\x19\n" +
 	"\bleast_ns\x18\x04 \x01(\x03R\aleastNs\x12\x19\n" +
 	"\bheard_ns\x18\x05 \x01(\x03R\aheardNs\x12\x12\n" +
-	"\x04busy\x18\x06 \x01(\bR\x04busy2\xda\x06\n" +
+	"\x04busy\x18\x06 \x01(\bR\x04busy2\xca\a\n" +
 	"\x05Larch\x121\n" +
 	"\bStockGet\x12\x14.larch.v1.KeyRequest\x1a\x0f.larch.v1.Stock\x12A\n" +
 	"\bStockAdd\x12\x19.larch.v1.StockAddRequest\x1a\x1a.larch.v1.StockAddResponse\x125\n" +
-	"\bStockSet\x12\x19.larch.v1.StockSetRequest\x1a\x0e.larch.v1.Done\x12>\n" +
-	"\aReserve\x12\x18.larch.v1.ReserveRequest\x1a\x19.larch.v1.ReserveResponse\x12/\n" +
+	"\bStockSet\x12\x19.larch.v1.StockSetRequest\x1a\x0e.larch.v1.Done\x12;\n" +
+	"\vStockDelete\x12\x1c.larch.v1.StockDeleteRequest\x1a\x0e.larch.v1.Done\x12>\n" +
+	"\aReserve\x12\x18.larch.v1.ReserveRequest\x1a\x19.larch.v1.ReserveResponse\x121\n" +
+	"\x06Extend\x12\x17.larch.v1.ExtendRequest\x1a\x0e.larch.v1.Done\x12/\n" +
 	"\x06Commit\x12\x15.larch.v1.HoldRequest\x1a\x0e.larch.v1.Done\x120\n" +
 	"\aRelease\x12\x15.larch.v1.HoldRequest\x1a\x0e.larch.v1.Done\x128\n" +
 	"\x05Holds\x12\x16.larch.v1.HoldsRequest\x1a\x17.larch.v1.HoldsResponse\x122\n" +
@@ -1700,73 +1821,79 @@ func file_larch_proto_rawDescGZIP() []byte {
 	return file_larch_proto_rawDescData
 }
 
-var file_larch_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_larch_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_larch_proto_goTypes = []any{
-	(*KeyRequest)(nil),        // 0: larch.v1.KeyRequest
-	(*Done)(nil),              // 1: larch.v1.Done
-	(*Stock)(nil),             // 2: larch.v1.Stock
-	(*StockAddRequest)(nil),   // 3: larch.v1.StockAddRequest
-	(*StockAddResponse)(nil),  // 4: larch.v1.StockAddResponse
-	(*StockSetRequest)(nil),   // 5: larch.v1.StockSetRequest
-	(*ReserveRequest)(nil),    // 6: larch.v1.ReserveRequest
-	(*ReserveResponse)(nil),   // 7: larch.v1.ReserveResponse
-	(*HoldRequest)(nil),       // 8: larch.v1.HoldRequest
-	(*HoldsRequest)(nil),      // 9: larch.v1.HoldsRequest
-	(*HoldsResponse)(nil),     // 10: larch.v1.HoldsResponse
-	(*Hold)(nil),              // 11: larch.v1.Hold
-	(*GetResponse)(nil),       // 12: larch.v1.GetResponse
-	(*FoundResponse)(nil),     // 13: larch.v1.FoundResponse
-	(*SetRequest)(nil),        // 14: larch.v1.SetRequest
-	(*SetResponse)(nil),       // 15: larch.v1.SetResponse
-	(*IncrementRequest)(nil),  // 16: larch.v1.IncrementRequest
-	(*IncrementResponse)(nil), // 17: larch.v1.IncrementResponse
-	(*ScanRequest)(nil),       // 18: larch.v1.ScanRequest
-	(*ScanResponse)(nil),      // 19: larch.v1.ScanResponse
-	(*Row)(nil),               // 20: larch.v1.Row
-	(*TopologyRequest)(nil),   // 21: larch.v1.TopologyRequest
-	(*TopologyResponse)(nil),  // 22: larch.v1.TopologyResponse
-	(*Node)(nil),              // 23: larch.v1.Node
-	(*Range)(nil),             // 24: larch.v1.Range
-	(*Frame)(nil),             // 25: larch.v1.Frame
+	(*KeyRequest)(nil),         // 0: larch.v1.KeyRequest
+	(*Done)(nil),               // 1: larch.v1.Done
+	(*Stock)(nil),              // 2: larch.v1.Stock
+	(*StockAddRequest)(nil),    // 3: larch.v1.StockAddRequest
+	(*StockAddResponse)(nil),   // 4: larch.v1.StockAddResponse
+	(*StockSetRequest)(nil),    // 5: larch.v1.StockSetRequest
+	(*StockDeleteRequest)(nil), // 6: larch.v1.StockDeleteRequest
+	(*ReserveRequest)(nil),     // 7: larch.v1.ReserveRequest
+	(*ReserveResponse)(nil),    // 8: larch.v1.ReserveResponse
+	(*ExtendRequest)(nil),      // 9: larch.v1.ExtendRequest
+	(*HoldRequest)(nil),        // 10: larch.v1.HoldRequest
+	(*HoldsRequest)(nil),       // 11: larch.v1.HoldsRequest
+	(*HoldsResponse)(nil),      // 12: larch.v1.HoldsResponse
+	(*Hold)(nil),               // 13: larch.v1.Hold
+	(*GetResponse)(nil),        // 14: larch.v1.GetResponse
+	(*FoundResponse)(nil),      // 15: larch.v1.FoundResponse
+	(*SetRequest)(nil),         // 16: larch.v1.SetRequest
+	(*SetResponse)(nil),        // 17: larch.v1.SetResponse
+	(*IncrementRequest)(nil),   // 18: larch.v1.IncrementRequest
+	(*IncrementResponse)(nil),  // 19: larch.v1.IncrementResponse
+	(*ScanRequest)(nil),        // 20: larch.v1.ScanRequest
+	(*ScanResponse)(nil),       // 21: larch.v1.ScanResponse
+	(*Row)(nil),                // 22: larch.v1.Row
+	(*TopologyRequest)(nil),    // 23: larch.v1.TopologyRequest
+	(*TopologyResponse)(nil),   // 24: larch.v1.TopologyResponse
+	(*Node)(nil),               // 25: larch.v1.Node
+	(*Range)(nil),              // 26: larch.v1.Range
+	(*Frame)(nil),              // 27: larch.v1.Frame
 }
 var file_larch_proto_depIdxs = []int32{
-	11, // 0: larch.v1.HoldsResponse.holds:type_name -> larch.v1.Hold
-	20, // 1: larch.v1.ScanResponse.rows:type_name -> larch.v1.Row
+	13, // 0: larch.v1.HoldsResponse.holds:type_name -> larch.v1.Hold
+	22, // 1: larch.v1.ScanResponse.rows:type_name -> larch.v1.Row
 	2,  // 2: larch.v1.Row.stock:type_name -> larch.v1.Stock
-	23, // 3: larch.v1.TopologyResponse.nodes:type_name -> larch.v1.Node
-	24, // 4: larch.v1.TopologyResponse.ranges:type_name -> larch.v1.Range
+	25, // 3: larch.v1.TopologyResponse.nodes:type_name -> larch.v1.Node
+	26, // 4: larch.v1.TopologyResponse.ranges:type_name -> larch.v1.Range
 	0,  // 5: larch.v1.Larch.StockGet:input_type -> larch.v1.KeyRequest
 	3,  // 6: larch.v1.Larch.StockAdd:input_type -> larch.v1.StockAddRequest
 	5,  // 7: larch.v1.Larch.StockSet:input_type -> larch.v1.StockSetRequest
-	6,  // 8: larch.v1.Larch.Reserve:input_type -> larch.v1.ReserveRequest
-	8,  // 9: larch.v1.Larch.Commit:input_type -> larch.v1.HoldRequest
-	8,  // 10: larch.v1.Larch.Release:input_type -> larch.v1.HoldRequest
-	9,  // 11: larch.v1.Larch.Holds:input_type -> larch.v1.HoldsRequest
-	0,  // 12: larch.v1.Larch.Get:input_type -> larch.v1.KeyRequest
-	0,  // 13: larch.v1.Larch.Exists:input_type -> larch.v1.KeyRequest
-	14, // 14: larch.v1.Larch.Set:input_type -> larch.v1.SetRequest
-	0,  // 15: larch.v1.Larch.Delete:input_type -> larch.v1.KeyRequest
-	16, // 16: larch.v1.Larch.Increment:input_type -> larch.v1.IncrementRequest
-	18, // 17: larch.v1.Larch.Scan:input_type -> larch.v1.ScanRequest
-	21, // 18: larch.v1.Larch.Topology:input_type -> larch.v1.TopologyRequest
-	25, // 19: larch.v1.Larch.Batch:input_type -> larch.v1.Frame
-	2,  // 20: larch.v1.Larch.StockGet:output_type -> larch.v1.Stock
-	4,  // 21: larch.v1.Larch.StockAdd:output_type -> larch.v1.StockAddResponse
-	1,  // 22: larch.v1.Larch.StockSet:output_type -> larch.v1.Done
-	7,  // 23: larch.v1.Larch.Reserve:output_type -> larch.v1.ReserveResponse
-	1,  // 24: larch.v1.Larch.Commit:output_type -> larch.v1.Done
-	1,  // 25: larch.v1.Larch.Release:output_type -> larch.v1.Done
-	10, // 26: larch.v1.Larch.Holds:output_type -> larch.v1.HoldsResponse
-	12, // 27: larch.v1.Larch.Get:output_type -> larch.v1.GetResponse
-	13, // 28: larch.v1.Larch.Exists:output_type -> larch.v1.FoundResponse
-	15, // 29: larch.v1.Larch.Set:output_type -> larch.v1.SetResponse
-	13, // 30: larch.v1.Larch.Delete:output_type -> larch.v1.FoundResponse
-	17, // 31: larch.v1.Larch.Increment:output_type -> larch.v1.IncrementResponse
-	19, // 32: larch.v1.Larch.Scan:output_type -> larch.v1.ScanResponse
-	22, // 33: larch.v1.Larch.Topology:output_type -> larch.v1.TopologyResponse
-	25, // 34: larch.v1.Larch.Batch:output_type -> larch.v1.Frame
-	20, // [20:35] is the sub-list for method output_type
-	5,  // [5:20] is the sub-list for method input_type
+	6,  // 8: larch.v1.Larch.StockDelete:input_type -> larch.v1.StockDeleteRequest
+	7,  // 9: larch.v1.Larch.Reserve:input_type -> larch.v1.ReserveRequest
+	9,  // 10: larch.v1.Larch.Extend:input_type -> larch.v1.ExtendRequest
+	10, // 11: larch.v1.Larch.Commit:input_type -> larch.v1.HoldRequest
+	10, // 12: larch.v1.Larch.Release:input_type -> larch.v1.HoldRequest
+	11, // 13: larch.v1.Larch.Holds:input_type -> larch.v1.HoldsRequest
+	0,  // 14: larch.v1.Larch.Get:input_type -> larch.v1.KeyRequest
+	0,  // 15: larch.v1.Larch.Exists:input_type -> larch.v1.KeyRequest
+	16, // 16: larch.v1.Larch.Set:input_type -> larch.v1.SetRequest
+	0,  // 17: larch.v1.Larch.Delete:input_type -> larch.v1.KeyRequest
+	18, // 18: larch.v1.Larch.Increment:input_type -> larch.v1.IncrementRequest
+	20, // 19: larch.v1.Larch.Scan:input_type -> larch.v1.ScanRequest
+	23, // 20: larch.v1.Larch.Topology:input_type -> larch.v1.TopologyRequest
+	27, // 21: larch.v1.Larch.Batch:input_type -> larch.v1.Frame
+	2,  // 22: larch.v1.Larch.StockGet:output_type -> larch.v1.Stock
+	4,  // 23: larch.v1.Larch.StockAdd:output_type -> larch.v1.StockAddResponse
+	1,  // 24: larch.v1.Larch.StockSet:output_type -> larch.v1.Done
+	1,  // 25: larch.v1.Larch.StockDelete:output_type -> larch.v1.Done
+	8,  // 26: larch.v1.Larch.Reserve:output_type -> larch.v1.ReserveResponse
+	1,  // 27: larch.v1.Larch.Extend:output_type -> larch.v1.Done
+	1,  // 28: larch.v1.Larch.Commit:output_type -> larch.v1.Done
+	1,  // 29: larch.v1.Larch.Release:output_type -> larch.v1.Done
+	12, // 30: larch.v1.Larch.Holds:output_type -> larch.v1.HoldsResponse
+	14, // 31: larch.v1.Larch.Get:output_type -> larch.v1.GetResponse
+	15, // 32: larch.v1.Larch.Exists:output_type -> larch.v1.FoundResponse
+	17, // 33: larch.v1.Larch.Set:output_type -> larch.v1.SetResponse
+	15, // 34: larch.v1.Larch.Delete:output_type -> larch.v1.FoundResponse
+	19, // 35: larch.v1.Larch.Increment:output_type -> larch.v1.IncrementResponse
+	21, // 36: larch.v1.Larch.Scan:output_type -> larch.v1.ScanResponse
+	24, // 37: larch.v1.Larch.Topology:output_type -> larch.v1.TopologyResponse
+	27, // 38: larch.v1.Larch.Batch:output_type -> larch.v1.Frame
+	22, // [22:39] is the sub-list for method output_type
+	5,  // [5:22] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
 	5,  // [5:5] is the sub-list for extension extendee
 	0,  // [0:5] is the sub-list for field type_name
@@ -1778,11 +1905,11 @@ func file_larch_proto_init() {
 		return
 	}
 	file_larch_proto_msgTypes[5].OneofWrappers = []any{}
-	file_larch_proto_msgTypes[14].OneofWrappers = []any{
+	file_larch_proto_msgTypes[16].OneofWrappers = []any{
 		(*SetRequest_IfExists)(nil),
 		(*SetRequest_IfEqual)(nil),
 	}
-	file_larch_proto_msgTypes[20].OneofWrappers = []any{
+	file_larch_proto_msgTypes[22].OneofWrappers = []any{
 		(*Row_Value)(nil),
 		(*Row_Stock)(nil),
 	}
@@ -1792,7 +1919,7 @@ func file_larch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_larch_proto_rawDesc), len(file_larch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,21 +19,23 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Larch_StockGet_FullMethodName  = "/larch.v1.Larch/StockGet"
-	Larch_StockAdd_FullMethodName  = "/larch.v1.Larch/StockAdd"
-	Larch_StockSet_FullMethodName  = "/larch.v1.Larch/StockSet"
-	Larch_Reserve_FullMethodName   = "/larch.v1.Larch/Reserve"
-	Larch_Commit_FullMethodName    = "/larch.v1.Larch/Commit"
-	Larch_Release_FullMethodName   = "/larch.v1.Larch/Release"
-	Larch_Holds_FullMethodName     = "/larch.v1.Larch/Holds"
-	Larch_Get_FullMethodName       = "/larch.v1.Larch/Get"
-	Larch_Exists_FullMethodName    = "/larch.v1.Larch/Exists"
-	Larch_Set_FullMethodName       = "/larch.v1.Larch/Set"
-	Larch_Delete_FullMethodName    = "/larch.v1.Larch/Delete"
-	Larch_Increment_FullMethodName = "/larch.v1.Larch/Increment"
-	Larch_Scan_FullMethodName      = "/larch.v1.Larch/Scan"
-	Larch_Topology_FullMethodName  = "/larch.v1.Larch/Topology"
-	Larch_Batch_FullMethodName     = "/larch.v1.Larch/Batch"
+	Larch_StockGet_FullMethodName    = "/larch.v1.Larch/StockGet"
+	Larch_StockAdd_FullMethodName    = "/larch.v1.Larch/StockAdd"
+	Larch_StockSet_FullMethodName    = "/larch.v1.Larch/StockSet"
+	Larch_StockDelete_FullMethodName = "/larch.v1.Larch/StockDelete"
+	Larch_Reserve_FullMethodName     = "/larch.v1.Larch/Reserve"
+	Larch_Extend_FullMethodName      = "/larch.v1.Larch/Extend"
+	Larch_Commit_FullMethodName      = "/larch.v1.Larch/Commit"
+	Larch_Release_FullMethodName     = "/larch.v1.Larch/Release"
+	Larch_Holds_FullMethodName       = "/larch.v1.Larch/Holds"
+	Larch_Get_FullMethodName         = "/larch.v1.Larch/Get"
+	Larch_Exists_FullMethodName      = "/larch.v1.Larch/Exists"
+	Larch_Set_FullMethodName         = "/larch.v1.Larch/Set"
+	Larch_Delete_FullMethodName      = "/larch.v1.Larch/Delete"
+	Larch_Increment_FullMethodName   = "/larch.v1.Larch/Increment"
+	Larch_Scan_FullMethodName        = "/larch.v1.Larch/Scan"
+	Larch_Topology_FullMethodName    = "/larch.v1.Larch/Topology"
+	Larch_Batch_FullMethodName       = "/larch.v1.Larch/Batch"
 )
 
 // LarchClient is the client API for Larch service.
@@ -64,8 +66,12 @@ type LarchClient interface {
 	StockAdd(ctx context.Context, in *StockAddRequest, opts ...grpc.CallOption) (*StockAddResponse, error)
 	// StockSet records a stock-take, once for each id.
 	StockSet(ctx context.Context, in *StockSetRequest, opts ...grpc.CallOption) (*Done, error)
+	// StockDelete removes a stock record of which nothing is held, once for each id.
+	StockDelete(ctx context.Context, in *StockDeleteRequest, opts ...grpc.CallOption) (*Done, error)
 	// Reserve holds stock until the hold is committed, is released or expires.
 	Reserve(ctx context.Context, in *ReserveRequest, opts ...grpc.CallOption) (*ReserveResponse, error)
+	// Extend makes a live hold last at least ttl_ms from now. It never shortens one.
+	Extend(ctx context.Context, in *ExtendRequest, opts ...grpc.CallOption) (*Done, error)
 	// Commit turns a hold into a sale.
 	Commit(ctx context.Context, in *HoldRequest, opts ...grpc.CallOption) (*Done, error)
 	// Release gives a hold up. It also succeeds for an expired, refused or unknown hold.
@@ -130,10 +136,30 @@ func (c *larchClient) StockSet(ctx context.Context, in *StockSetRequest, opts ..
 	return out, nil
 }
 
+func (c *larchClient) StockDelete(ctx context.Context, in *StockDeleteRequest, opts ...grpc.CallOption) (*Done, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Done)
+	err := c.cc.Invoke(ctx, Larch_StockDelete_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *larchClient) Reserve(ctx context.Context, in *ReserveRequest, opts ...grpc.CallOption) (*ReserveResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReserveResponse)
 	err := c.cc.Invoke(ctx, Larch_Reserve_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *larchClient) Extend(ctx context.Context, in *ExtendRequest, opts ...grpc.CallOption) (*Done, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Done)
+	err := c.cc.Invoke(ctx, Larch_Extend_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -281,8 +307,12 @@ type LarchServer interface {
 	StockAdd(context.Context, *StockAddRequest) (*StockAddResponse, error)
 	// StockSet records a stock-take, once for each id.
 	StockSet(context.Context, *StockSetRequest) (*Done, error)
+	// StockDelete removes a stock record of which nothing is held, once for each id.
+	StockDelete(context.Context, *StockDeleteRequest) (*Done, error)
 	// Reserve holds stock until the hold is committed, is released or expires.
 	Reserve(context.Context, *ReserveRequest) (*ReserveResponse, error)
+	// Extend makes a live hold last at least ttl_ms from now. It never shortens one.
+	Extend(context.Context, *ExtendRequest) (*Done, error)
 	// Commit turns a hold into a sale.
 	Commit(context.Context, *HoldRequest) (*Done, error)
 	// Release gives a hold up. It also succeeds for an expired, refused or unknown hold.
@@ -326,8 +356,14 @@ func (UnimplementedLarchServer) StockAdd(context.Context, *StockAddRequest) (*St
 func (UnimplementedLarchServer) StockSet(context.Context, *StockSetRequest) (*Done, error) {
 	return nil, status.Error(codes.Unimplemented, "method StockSet not implemented")
 }
+func (UnimplementedLarchServer) StockDelete(context.Context, *StockDeleteRequest) (*Done, error) {
+	return nil, status.Error(codes.Unimplemented, "method StockDelete not implemented")
+}
 func (UnimplementedLarchServer) Reserve(context.Context, *ReserveRequest) (*ReserveResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Reserve not implemented")
+}
+func (UnimplementedLarchServer) Extend(context.Context, *ExtendRequest) (*Done, error) {
+	return nil, status.Error(codes.Unimplemented, "method Extend not implemented")
 }
 func (UnimplementedLarchServer) Commit(context.Context, *HoldRequest) (*Done, error) {
 	return nil, status.Error(codes.Unimplemented, "method Commit not implemented")
@@ -437,6 +473,24 @@ func _Larch_StockSet_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Larch_StockDelete_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(StockDeleteRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LarchServer).StockDelete(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Larch_StockDelete_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LarchServer).StockDelete(ctx, req.(*StockDeleteRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Larch_Reserve_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReserveRequest)
 	if err := dec(in); err != nil {
@@ -451,6 +505,24 @@ func _Larch_Reserve_Handler(srv interface{}, ctx context.Context, dec func(inter
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LarchServer).Reserve(ctx, req.(*ReserveRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Larch_Extend_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ExtendRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LarchServer).Extend(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Larch_Extend_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LarchServer).Extend(ctx, req.(*ExtendRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -662,8 +734,16 @@ var Larch_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Larch_StockSet_Handler,
 		},
 		{
+			MethodName: "StockDelete",
+			Handler:    _Larch_StockDelete_Handler,
+		},
+		{
 			MethodName: "Reserve",
 			Handler:    _Larch_Reserve_Handler,
+		},
+		{
+			MethodName: "Extend",
+			Handler:    _Larch_Extend_Handler,
 		},
 		{
 			MethodName: "Commit",

@@ -14,7 +14,9 @@ type stockCmd struct {
 	Get     stockGetCmd     `cmd:"" help:"Show how many are on hand, and how many of them are held."`
 	Add     stockAddCmd     `cmd:"" help:"Change the count on hand."`
 	Set     stockSetCmd     `cmd:"" help:"Record a stock-take."`
+	Del     stockDelCmd     `cmd:"" help:"Remove a stock record of which nothing is held."`
 	Reserve stockReserveCmd `cmd:"" help:"Hold stock for a time."`
+	Extend  stockExtendCmd  `cmd:"" help:"Make a live hold last longer."`
 	Commit  stockCommitCmd  `cmd:"" help:"Turn a hold into a sale."`
 	Release stockReleaseCmd `cmd:"" help:"Give a hold up."`
 	Holds   stockHoldsCmd   `cmd:"" help:"List a key's live holds."`
@@ -79,6 +81,17 @@ func (c *stockSetCmd) Run(ctx context.Context) error {
 	})
 }
 
+type stockDelCmd struct {
+	dataFlags
+	keyArg
+	idArg
+}
+
+func (c *stockDelCmd) Run(ctx context.Context) error {
+	op := client.StockDelete(c.Key, c.ID)
+	return c.do(ctx, op, func(client.Result) (fields, string) { return fields{"deleted": true, "id": op.ID()}, "deleted" })
+}
+
 type stockReserveCmd struct {
 	dataFlags
 	keyArg
@@ -91,6 +104,19 @@ func (c *stockReserveCmd) Run(ctx context.Context) error {
 	op := client.Reserve(c.Key, c.Hold, c.Quantity, c.TTL)
 	return c.do(ctx, op, func(r client.Result) (fields, string) {
 		return fields{"available": r.N, "hold": op.ID()}, fmt.Sprintf("reserved %d as %s; %d available", c.Quantity, legible(op.ID()), r.N)
+	})
+}
+
+type stockExtendCmd struct {
+	dataFlags
+	keyArg
+	Hold string        `arg:"" help:"Your name for the hold."`
+	TTL  time.Duration `help:"How long the hold is to last from now, at least." default:"15m" name:"ttl"`
+}
+
+func (c *stockExtendCmd) Run(ctx context.Context) error {
+	return c.do(ctx, client.Extend(c.Key, c.Hold, c.TTL), func(client.Result) (fields, string) {
+		return fields{"extended": true}, fmt.Sprintf("held for at least %v more", c.TTL)
 	})
 }
 

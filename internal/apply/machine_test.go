@@ -26,9 +26,12 @@ func work(n *node, seed uint64, between func()) (answers []string) {
 			n.pass(time.Duration(r.IntN(1500)) * time.Millisecond)
 		}
 		k := r.IntN(len(keys))
-		ops := []command.Op{command.StockAdd, command.StockSet, command.Reserve, command.Reserve, command.Commit, command.Release, command.StockGet, command.Holds}
+		ops := []command.Op{
+			command.StockAdd, command.StockSet, command.Reserve, command.Reserve, command.Commit, command.Release,
+			command.StockGet, command.Holds, command.Extend, command.StockDel,
+		}
 		if k%3 == 2 {
-			ops = []command.Op{command.Set, command.Del, command.Incr, command.Get, command.StockAdd}
+			ops = []command.Op{command.Set, command.Del, command.Incr, command.Get, command.StockAdd, command.StockDel}
 		}
 		q := n.request(keys[k], command.Command{
 			Op: ops[r.IntN(len(ops))], ID: fmt.Sprint(r.IntN(6)), N: 1 + r.Int64N(2), M: 1 + 4000*r.Int64N(2), Value: fmt.Sprint(i),
@@ -144,6 +147,52 @@ func TestAHoldLastsItsTimeAndThenStaysExpired(t *testing.T) {
 	n.pass(10 * time.Millisecond)
 	n.expect(n.request("k", counts), "5")
 	n.expect(n.request("k", commit), "EXPIRED")
+}
+
+func TestAnExtendedHoldLastsItsLongestTimeAndKeepsItsID(t *testing.T) {
+	extend := func(ttl time.Duration) command.Command {
+		return command.Command{Op: command.Extend, ID: "hold", M: ttl.Milliseconds()}
+	}
+	n := newNode(t, 1<<20)
+	n.expect(n.request("k", add("restock", 5)), "5")
+	n.expect(n.request("k", reserve), "3")
+	must(t, n.owner("k").Save())
+	n.pass(2 * time.Second)
+	n.expect(n.request("k", extend(5*window)), "0")
+	n.expect(n.request("k", extend(time.Millisecond)), "0")
+	listed := n.send(n.request("k", command.Command{Op: command.Holds, N: 9})).Results[0].Items
+	if len(listed) != 1 || listed[0].M != (5*window).Milliseconds() {
+		t.Errorf("the holds are %+v", listed)
+	}
+	n.split("k")
+	must(t, n.env.Store.Flush())
+	n.crash()
+	n.pass(5 * window)
+	n.expect(n.request("k", reserve), "3")
+	n.expect(n.request("k", counts), "5/2")
+	n.pass(window / 100)
+	n.expect(n.request("k", counts), "5")
+	n.expect(n.request("k", extend(window)), "EXPIRED")
+}
+
+func TestADeletedRecordLeavesNothingButItsIDs(t *testing.T) {
+	remove := func(id string) command.Command { return command.Command{Op: command.StockDel, ID: id} }
+	n := newNode(t, 1<<20)
+	n.expect(n.request("k", add("restock", 5)), "5")
+	n.expect(n.request("k", reserve), "3")
+	n.expect(n.request("k", remove("too soon")), "INSUFFICIENT")
+	must(t, n.owner("k").Save())
+	n.now += 4 * time.Second // the delete's own entry brings the time
+	n.expect(n.request("k", remove("delist")), "0")
+	n.expect(n.request("k", add("restock", 5)), "5")
+	n.expect(n.request("k", commit), "EXPIRED")
+	if page := n.send(n.request("", command.Command{Op: command.Scan, N: 9})).Results[0]; len(page.Items) != 0 {
+		t.Errorf("a scan lists %+v", page.Items)
+	}
+	n.pass(3 * window)
+	if pairs, bytes := n.stored(), n.owner("k").Meta().Bytes; pairs != 0 || bytes != 0 {
+		t.Errorf("%d pairs and %d bytes remain", pairs, bytes)
+	}
 }
 
 func TestIDsAreKeptForTheWindowAndThenTheirSpaceIsGivenBack(t *testing.T) {

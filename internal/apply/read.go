@@ -101,8 +101,7 @@ func (m *Machine) listHolds(key string, c *command.Command) (command.Result, err
 	p := newPage(c)
 	err = holds.Stored(m.env.Store, bounds, func(name string, h holds.Hold) bool {
 		_, id := state.SplitName(name)
-		left := min(max((h.Expires-clock).Milliseconds(), 0), h.Receipt.M)
-		return p.add(command.Item{Key: strings.Clone(id), N: h.Receipt.N, M: left})
+		return p.add(command.Item{Key: strings.Clone(id), N: h.Receipt.N, M: rules.MillisLeft(h.Expires, clock)})
 	})
 	return p.Result, err
 }

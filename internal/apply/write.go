@@ -124,6 +124,7 @@ func (m *Machine) runWrites(call *command.Call, row *rules.Row, sent time.Durati
 
 	// The first copy of a lone stock command needs no token: if it did anything,
 	// its id says so, and if it did nothing, a later copy may as well try again.
+	// So may that of an extension, which counts from whenever it applies.
 	lone := len(call.Results) == 1 && !call.Commands[0].Op.Plain() && !call.Resent
 	if !lone && call.Token != (command.Token{}) {
 		m.payload = m.payload[:0]
@@ -145,16 +146,18 @@ func (m *Machine) writeStock(key string, c *command.Command, row *rules.Row, sen
 	receipt := before
 	result := rules.WriteStock(c, row, &receipt)
 	switch {
+	case c.Op == command.Extend && result.Code == command.OK:
+		h, _ := m.holds.At(live)
+		if later := rules.Deadline(c, m.meta.Clock, h.Expires); later != h.Expires {
+			m.holds.End(live)
+			m.holds.Add(m.name, holds.Hold{Receipt: receipt, Expires: later})
+		}
 	case receipt == before:
 		if before.Op != 0 {
 			m.event(observe.RepeatAnswered)
 		}
 	case receipt.Fate == rules.Live:
-		// The range's clock never runs ahead of a leader's, but that may itself run
-		// 0.1% fast. We allow for it as far as the two seconds in which a hold must expire let us.
-		ttl := time.Duration(receipt.M) * time.Millisecond
-		ttl += min(ttl/1000, time.Second)
-		m.holds.Add(m.name, holds.Hold{Receipt: receipt, Expires: m.meta.Clock + ttl})
+		m.holds.Add(m.name, holds.Hold{Receipt: receipt, Expires: rules.Deadline(c, m.meta.Clock, 0)})
 	default:
 		m.settle(live, receipt)
 	}

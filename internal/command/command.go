@@ -48,6 +48,9 @@ const (
 	// It takes the rows up to the end of that key's range. ID, If, M → N (rows taken), Value (see RowCode).
 	StockLoad Op = 37
 
+	Extend   Op = 38 // ID (hold), M (ttl in ms)
+	StockDel Op = 39 // ID
+
 	// Publish stores Value as the directory record named by the key, at epoch N.
 	// Repeating it is harmless. If another value has that epoch or a later one,
 	// it is refused with Mismatch → N (epoch), Value.
@@ -62,6 +65,12 @@ func (o Op) Brief() bool { return o == Exists || o == StockGet }
 
 // Plain reports whether the op writes a plain value, and so has no id from its caller.
 func (o Op) Plain() bool { return o >= Set && o < StockAdd }
+
+// Stock reports whether the op writes stock, and so has an id or a hold from its caller.
+func (o Op) Stock() bool { return o >= StockAdd && o < Publish }
+
+// OnHold reports whether the op acts on a hold that a Reserve made. Any other stock op brings an id of its own.
+func (o Op) OnHold() bool { return o == Commit || o == Release || o == Extend }
 
 // System reports whether the op addresses the directory. Only nodes may send those.
 func (o Op) System() bool { return o == Lookup || o == Publish }
@@ -96,8 +105,7 @@ func (c *Command) Validate(key string) error {
 	if len(c.Value) > MaxValueBytes || len(c.Expect) > MaxValueBytes {
 		return fmt.Errorf("a value may be at most %d bytes long", MaxValueBytes)
 	}
-	needsID := c.Op >= StockAdd && c.Op <= StockLoad
-	if len(c.ID) > MaxIDBytes || needsID && c.ID == "" {
+	if len(c.ID) > MaxIDBytes || c.Op.Stock() && c.ID == "" {
 		return fmt.Errorf("an id or hold must be 1 to %d bytes long, not %d", MaxIDBytes, len(c.ID))
 	}
 	if len(c.End) > MaxKeyBytes+1 {
@@ -111,7 +119,7 @@ func (c *Command) validateArguments(key string) error {
 		return errors.New("only a set or a stock-take can have a condition")
 	}
 	switch c.Op {
-	case Get, Exists, StockGet, Lookup, Del, Incr, StockAdd, Commit, Release, Publish:
+	case Get, Exists, StockGet, Lookup, Del, Incr, StockAdd, StockDel, Commit, Release, Publish:
 	case Scan, Holds:
 		if c.N < 1 {
 			return errors.New("the limit must be at least 1")
@@ -130,8 +138,8 @@ func (c *Command) validateArguments(key string) error {
 		if c.Op == StockLoad {
 			return c.validateLoad(key)
 		}
-	case Reserve:
-		if c.N < 1 {
+	case Reserve, Extend:
+		if c.Op == Reserve && c.N < 1 {
 			return errors.New("the quantity must be at least 1")
 		}
 		if c.M < 1 || c.M > MaxTTLMillis {

@@ -33,9 +33,11 @@ func init() {
 		"STOCK.GET":     {usage: "key", min: 1, max: 1, parse: eachKey(command.StockGet), render: renderCounts},
 		"STOCK.ADD":     {usage: "key delta id", min: 3, max: 3, parse: parseStockAdd, render: renderNumber},
 		"STOCK.SET":     {usage: "key count id [IFEQ on_hand]", min: 3, max: 5, parse: parseStockSet, render: renderOK},
+		"STOCK.DEL":     {usage: "key id", min: 2, max: 2, parse: keyAndID(command.StockDel), render: renderOK},
 		"STOCK.RESERVE": {usage: "key hold qty ttl_ms", min: 4, max: 4, parse: parseReserve, render: renderNumber},
-		"STOCK.COMMIT":  {usage: "key hold", min: 2, max: 2, parse: endHold(command.Commit), render: renderOK},
-		"STOCK.RELEASE": {usage: "key hold", min: 2, max: 2, parse: endHold(command.Release), render: renderOK},
+		"STOCK.EXTEND":  {usage: "key hold ttl_ms", min: 3, max: 3, parse: parseExtend, render: renderOK},
+		"STOCK.COMMIT":  {usage: "key hold", min: 2, max: 2, parse: keyAndID(command.Commit), render: renderOK},
+		"STOCK.RELEASE": {usage: "key hold", min: 2, max: 2, parse: keyAndID(command.Release), render: renderOK},
 		"STOCK.HOLDS":   {usage: "key [AFTER hold] [LIMIT n]", min: 1, max: 5, parse: parseHolds, render: renderHolds},
 
 		"GET":    {usage: "key", min: 1, max: 1, parse: eachKey(command.Get), render: renderValue},
@@ -172,7 +174,13 @@ func parseReserve(t *task, args []string) (err error) {
 	return err
 }
 
-func endHold(op command.Op) func(*task, []string) error {
+func parseExtend(t *task, args []string) error {
+	ttl, err := integer(args[2], "the ttl")
+	t.add(args[0], command.Command{Op: command.Extend, ID: args[1], M: ttl})
+	return err
+}
+
+func keyAndID(op command.Op) func(*task, []string) error {
 	return func(t *task, args []string) error {
 		t.add(args[0], command.Command{Op: op, ID: args[1]})
 		return nil

@@ -74,10 +74,20 @@ func (s *service) StockSet(ctx context.Context, in *larchpb.StockSetRequest) (*l
 	return &larchpb.Done{}, err
 }
 
+func (s *service) StockDelete(ctx context.Context, in *larchpb.StockDeleteRequest) (*larchpb.Done, error) {
+	_, err := s.run(ctx, in.GetKey(), command.Command{Op: command.StockDel, ID: wire.View(in.GetId())})
+	return &larchpb.Done{}, err
+}
+
 func (s *service) Reserve(ctx context.Context, in *larchpb.ReserveRequest) (*larchpb.ReserveResponse, error) {
 	cmd := command.Command{Op: command.Reserve, ID: wire.View(in.GetHold()), N: in.GetQuantity(), M: in.GetTtlMs()}
 	res, err := s.run(ctx, in.GetKey(), cmd)
 	return &larchpb.ReserveResponse{Available: res.N}, err
+}
+
+func (s *service) Extend(ctx context.Context, in *larchpb.ExtendRequest) (*larchpb.Done, error) {
+	_, err := s.run(ctx, in.GetKey(), command.Command{Op: command.Extend, ID: wire.View(in.GetHold()), M: in.GetTtlMs()})
+	return &larchpb.Done{}, err
 }
 
 func (s *service) Commit(ctx context.Context, in *larchpb.HoldRequest) (*larchpb.Done, error) {

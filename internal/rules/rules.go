@@ -3,12 +3,14 @@
 // A command sees the key's row and the receipt kept under the command's id, and
 // may change both. Where they are stored, and for how long, is not known here.
 // For a stock record, 0 <= Held <= OnHand always, and Held is the sum of the
-// quantities of the receipts that are Live.
+// quantities of the receipts that are Live. Receipts outlast a deleted record,
+// so the row beside one that is not Live may be of any Kind.
 package rules
 
 import (
 	"math"
 	"strconv"
+	"time"
 
 	"github.com/larchkv/larch/internal/command"
 )
@@ -107,13 +109,18 @@ func overflows(a, b int64) bool {
 	return b > 0 && a > math.MaxInt64-b || b < 0 && a < math.MinInt64-b
 }
 
-// WriteStock carries out a stock command, given the receipt under its id.
+// WriteStock carries out a stock command, given the receipt under its id. If it
+// makes a hold or accepts an Extend, the caller must then set the hold's Deadline.
 func WriteStock(c *command.Command, row *Row, receipt *Receipt) command.Result {
 	unused := receipt.Op == 0
 	switch {
 	case unused && row.Kind == Plain:
 		return command.Result{Code: command.WrongType}
-	case c.Op == command.Commit || c.Op == command.Release:
+	case c.Op.OnHold() && !unused && receipt.Op != command.Reserve && receipt.Op != command.Release:
+		return command.Result{Code: command.Conflict}
+	case c.Op == command.Extend: // the receipt stays as it is, for repeats of the reserve
+		return command.Result{Code: extendAnswers[receipt.Fate]}
+	case c.Op.OnHold():
 		return command.Result{Code: end(c.Op, row, receipt)}
 	case unused && c.Op == command.StockAdd && overflows(row.OnHand, c.N):
 		return command.Result{Code: command.Overflow}
@@ -127,7 +134,7 @@ func WriteStock(c *command.Command, row *Row, receipt *Receipt) command.Result {
 	return command.Result{Code: receipt.Code, N: receipt.Answer}
 }
 
-// first carries out an add, a stock-take or a reserve whose id is new. Refusals
+// first carries out an add, a stock-take, a delete or a reserve whose id is new. Refusals
 // get a receipt too, or a delayed copy could succeed after its caller was told no.
 func first(c *command.Command, row *Row) Receipt {
 	r := Receipt{Op: c.Op, If: c.If, N: c.N, M: c.M}
@@ -139,6 +146,9 @@ func first(c *command.Command, row *Row) Receipt {
 		r.Code = command.Mismatch
 	case c.Op == command.StockSet && c.N >= row.Held:
 		row.OnHand = c.N
+	case c.Op == command.StockDel && row.Held == 0:
+		*row = Row{}
+		return r
 	case c.Op == command.Reserve && c.N <= row.OnHand-row.Held:
 		row.Held += c.N
 		r.Answer, r.Fate = row.OnHand-row.Held, Live
@@ -156,13 +166,14 @@ var (
 		NoHold: command.NoHold, Committed: command.OK, Released: command.Released, Expired: command.Expired,
 	}
 	releaseAnswers = [len(commitAnswers)]command.Code{Committed: command.Committed}
+	extendAnswers  = [...]command.Code{
+		NoHold: command.NoHold, Live: command.OK, Committed: command.Committed, Released: command.Released, Expired: command.Expired,
+	}
 )
 
 // end carries out a commit or a release.
 func end(op command.Op, row *Row, r *Receipt) command.Code {
 	switch {
-	case r.Op == command.StockAdd || r.Op == command.StockSet || r.Op == command.StockLoad:
-		return command.Conflict
 	case r.Op == 0 && op == command.Release:
 		*r = Receipt{Op: command.Release, Fate: Released} // in case the reserve is still on its way
 	case r.Fate == Live && op == command.Commit:
@@ -177,6 +188,26 @@ func end(op command.Op, row *Row, r *Receipt) command.Code {
 		return commitAnswers[r.Fate]
 	}
 	return releaseAnswers[r.Fate]
+}
+
+// A range's clock never runs ahead of a leader's, but that may itself run 0.1% fast. A
+// deadline allows for it, as far as the two seconds in which a hold must expire let it.
+const (
+	driftParts   = 1000
+	maxAllowance = time.Second
+)
+
+// Deadline returns when a hold is to expire, after a Reserve or an Extend at the
+// time now. It is never earlier than the old one, which is zero for a new hold.
+func Deadline(c *command.Command, now, old time.Duration) time.Duration {
+	ttl := time.Duration(c.M) * time.Millisecond
+	return max(old, now+ttl+min(ttl/driftParts, maxAllowance))
+}
+
+// MillisLeft is how long a hold is sure to last. It is never more than the ttl that set its deadline.
+func MillisLeft(deadline, now time.Duration) int64 {
+	left := max(deadline-now, 0)
+	return (left - min(left/(driftParts+1), maxAllowance)).Milliseconds()
 }
 
 // Expire ends a live hold whose time has run out.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"testing"
+	"time"
 
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/wire"
@@ -16,6 +17,8 @@ func take(id string, n int64) cmd    { return cmd{Op: command.StockSet, ID: id, 
 func reserve(id string, n int64) cmd { return cmd{Op: command.Reserve, ID: id, N: n, M: 1000} }
 func commit(id string) cmd           { return cmd{Op: command.Commit, ID: id} }
 func release(id string) cmd          { return cmd{Op: command.Release, ID: id} }
+func extend(id string) cmd           { return cmd{Op: command.Extend, ID: id, M: 5000} }
+func remove(id string) cmd           { return cmd{Op: command.StockDel, ID: id} }
 func expire(id string) cmd           { return cmd{ID: id} }
 func incr(n int64) cmd               { return cmd{Op: command.Incr, N: n} }
 
@@ -60,6 +63,28 @@ var stories = map[string][]struct {
 		{add("a", 5), "5"}, {add("a", 6), "CONFLICT"}, {take("a", 5), "CONFLICT"}, {reserve("a", 5), "CONFLICT"},
 		{commit("a"), "CONFLICT"}, {release("a"), "CONFLICT"}, {counts, "5/0"},
 	},
+	"an extension leaves the reserve as it was": {
+		{add("a", 10), "10"}, {reserve("h", 3), "7"}, {extend("h"), "0"}, {extend("h"), "0"}, {reserve("h", 3), "7"},
+		{cmd{Op: command.Reserve, ID: "h", N: 3, M: 5000}, "CONFLICT"}, {counts, "10/3"}, {commit("h"), "0"}, {counts, "7/0"},
+	},
+	"only a live hold is extended": {
+		{add("a", 10), "10"}, {extend("a"), "CONFLICT"}, {extend("h"), "NOHOLD"}, {reserve("h", 1), "9"}, {commit("h"), "0"},
+		{extend("h"), "COMMITTED"}, {reserve("i", 1), "8"}, {expire("i"), ""}, {extend("i"), "EXPIRED"}, {release("j"), "0"},
+		{extend("j"), "RELEASED"}, {reserve("k", 99), "INSUFFICIENT"}, {extend("k"), "NOHOLD"}, {counts, "9/0"},
+	},
+	"held stock is not deleted": {
+		{add("a", 10), "10"}, {reserve("h", 3), "7"}, {remove("d"), "INSUFFICIENT"}, {expire("h"), ""},
+		{remove("d"), "INSUFFICIENT"}, {counts, "10/0"}, {remove("e"), "0"}, {exists, "false"}, {counts, "0/0"},
+	},
+	"a delete happens once": {
+		{remove("d"), "0"}, {exists, "false"}, {add("a", 5), "5"}, {remove("d"), "0"}, {counts, "5/0"}, {remove("a"), "CONFLICT"},
+		{add("d", 0), "CONFLICT"}, {commit("d"), "CONFLICT"}, {release("d"), "CONFLICT"}, {extend("d"), "CONFLICT"},
+	},
+	"ids outlast the record": {
+		{add("a", 10), "10"}, {reserve("h", 3), "7"}, {commit("h"), "0"}, {remove("d"), "0"}, {add("a", 10), "10"}, {exists, "false"},
+		{set("x", 0), "true"}, {add("a", 10), "10"}, {reserve("h", 3), "7"}, {commit("h"), "0"}, {release("h"), "COMMITTED"},
+		{extend("h"), "COMMITTED"}, {remove("d"), "0"}, {remove("e"), "WRONGTYPE"}, {extend("i"), "WRONGTYPE"}, {get, "x"},
+	},
 	"a release that comes first":   {{add("a", 5), "5"}, {release("h"), "0"}, {reserve("h", 1), "RELEASED"}, {counts, "5/0"}},
 	"a commit that comes first":    {{add("a", 5), "5"}, {commit("h"), "NOHOLD"}, {reserve("h", 1), "4"}},
 	"a conditional stock-take":     {{takeIf("a", 9, 1), "MISMATCH"}, {takeIf("b", 9, 0), "0"}, {counts, "9/0"}},
@@ -90,6 +115,20 @@ func TestStories(t *testing.T) {
 			if row.Held < 0 || row.Held > row.OnHand {
 				t.Errorf("%s, step %d: the row is %+v", name, i+1, row)
 			}
+		}
+	}
+}
+
+func TestADeadlineIsNeverEarlyAndNeverMovesBack(t *testing.T) {
+	const now = time.Hour
+	for _, millis := range []int64{1, 999, 1001, 999_999, 1_000_001, command.MaxTTLMillis} {
+		c, ttl := cmd{Op: command.Extend, M: millis}, time.Duration(millis)*time.Millisecond
+		deadline := Deadline(&c, now, 0)
+		if deadline <= now+ttl || deadline > now+ttl+time.Second || MillisLeft(deadline, now) != millis || MillisLeft(deadline, deadline+now) != 0 {
+			t.Errorf("a ttl of %v ends after %v, with %d ms left at first", ttl, deadline-now, MillisLeft(deadline, now))
+		}
+		if Deadline(&c, now, deadline+1) != deadline+1 {
+			t.Errorf("a ttl of %v shortens a hold", ttl)
 		}
 	}
 }

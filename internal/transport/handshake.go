@@ -23,7 +23,7 @@ const (
 	// magic begins differently from both HTTP/2 and TLS.
 	magic = "larch\n"
 	// format is the version of everything that nodes say to each other.
-	format = 2
+	format = 3
 
 	maxHelloBytes    = 1 << 10
 	handshakeTimeout = 3 * time.Second
