@@ -20,7 +20,7 @@ func (m *Machine) obey(o *entry.Order) (Effect, error) {
 		return m.split(o)
 	case o.Kind == entry.Change:
 		if next, err := d.With(o.Change); err == nil {
-			m.meta.Range = next
+			m.meta.Range, m.meta.Child = next, 0
 			return Effect{Range: next}, m.Save()
 		}
 	case o.Kind == entry.Resize && m.meta.Estimated:
@@ -40,6 +40,7 @@ func (m *Machine) split(o *entry.Order) (Effect, error) {
 	right := left
 	left.Range, right.Range = m.meta.Range.Split(o.Key, o.Child)
 	right.Range = right.Range.BornOn(o.Stores)
+	left.Child, right.Child = o.Child, 0
 	right.Applied, right.Generations = state.Birth, slices.Clone(left.Generations)
 	right.Bytes /= 2
 	left.Bytes -= right.Bytes
@@ -72,6 +73,6 @@ func (m *Machine) Reform(survivor keyspace.Member) error {
 	if d.IsDirectory() {
 		m.meta.Version += leap // or caches that saw the lost changes would skip as many new ones
 	}
-	m.meta.Range = &d
+	m.meta.Range, m.meta.Child = &d, 0
 	return m.commit(m.stage(), &m.meta)
 }

@@ -90,7 +90,7 @@ func (m *Member) open(cfg Config, s *store.Store, network peer.Network) (err err
 	m.Host, err = multiraft.Open(multiraft.Config{
 		Store: s, Runtime: m.rt, Clock: m.Clock, Network: network, Mux: cfg.Mux, Liveness: m.Liveness,
 		Observer: cfg.Observer, Logger: cfg.Logger, Tuning: cfg.Host,
-		StoreOf: m.storeOf, OnRange: m.Router.Learn, OnRecords: m.Directory.Apply,
+		StoreOf: m.storeOf, RangeOf: m.Directory.Range, OnRange: m.Router.Learn, OnRecords: m.Directory.Apply,
 	})
 	if err != nil {
 		return err

@@ -87,6 +87,15 @@ func MayBeStructural(e *pb.Entry) bool {
 	return e.GetType() == pb.EntryConfChange || len(e.Data) > 0 && Kind(e.Data[0]) == Split
 }
 
+// Bears reports whether e is the split that makes child.
+func Bears(e *pb.Entry, child keyspace.RangeID) bool {
+	if !MayBeStructural(e) {
+		return false
+	}
+	decoded, err := Decode(e)
+	return err == nil && decoded.Kind == Split && decoded.Child == child
+}
+
 // Decode reads an entry that is not empty.
 func Decode(e *pb.Entry) (Entry, error) {
 	data := e.Data

@@ -32,6 +32,7 @@ type applier struct {
 
 	// Any goroutine may read these.
 	applied      atomic.Uint64
+	child        atomic.Uint64 // see state.Meta
 	bytes, holds atomic.Int64
 	estimated    atomic.Bool
 }
@@ -182,6 +183,7 @@ func (a *applier) carryOut(w *replica.Work, index uint64, effect apply.Effect) {
 func (a *applier) showProgress() {
 	meta := a.machine.Meta()
 	a.applied.Store(meta.Applied.Index)
+	a.child.Store(uint64(meta.Child))
 	a.bytes.Store(meta.Bytes)
 	a.holds.Store(int64(a.machine.Holds()))
 	a.estimated.Store(meta.Estimated)

@@ -121,7 +121,7 @@ func (g *group) accuse(m keyspace.Member, a *audit, outvoted bool) {
 // quarantine stops a replica whose state is wrong, keeps a copy for study, and
 // erases it. Its leader then finds it Lost, and has it rebuilt under a new id.
 func (g *group) quarantine() {
-	if !g.stop() {
+	if !g.stop((*replica.Replica).Stop) {
 		return
 	}
 	h := g.host

@@ -55,6 +55,8 @@ type Config struct {
 
 	// StoreOf returns a node's store as the directory has it. It must not block.
 	StoreOf func(keyspace.NodeID) keyspace.StoreID
+	// RangeOf returns a range as the directory has it, or nil. It must not block.
+	RangeOf func(keyspace.RangeID) *keyspace.Descriptor
 	// OnRange is told the descriptor of a local replica whenever one opens or changes.
 	OnRange func(*keyspace.Descriptor)
 	// OnRecords is fed by the local replica of the directory, if there is one,
@@ -128,6 +130,7 @@ type Host struct {
 	arriving   map[keyspace.RangeID]*arrival
 	orphans    map[keyspace.RangeID]*raftlog.Range // logs whose state has yet to come, by a split or a snapshot
 	tombstones map[keyspace.RangeID]keyspace.ReplicaID
+	postponed  map[keyspace.RangeID]*keyspace.Descriptor // that remove an orphan; see Learn
 }
 
 // Open loads the store's replicas, registers with Mux and Liveness, and starts them.
@@ -172,7 +175,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 	h := &Host{
 		cfg: cfg, self: cfg.Store.Identity(), tombstones: tombstones,
 		groups: map[keyspace.RangeID]*group{}, arriving: map[keyspace.RangeID]*arrival{},
-		orphans: map[keyspace.RangeID]*raftlog.Range{},
+		orphans: map[keyspace.RangeID]*raftlog.Range{}, postponed: map[keyspace.RangeID]*keyspace.Descriptor{},
 		settings: replica.Settings{
 			Runtime: rt, Clock: cfg.Clock, Observer: cfg.Observer, Boot: cfg.Liveness.Boot(),
 			Window: cfg.IDWindow, TrimEntries: cfg.TrimEntries, Patience: cfg.FollowerPatience, ApplyBytes: cfg.ApplyBytes,

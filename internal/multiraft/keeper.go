@@ -147,6 +147,7 @@ func (k *keeper) round() {
 	k.checkSpace()
 	k.shareFlush()
 	k.host.shareMemory()
+	k.host.learnAgain()
 	h, log := k.host, k.host.cfg.Store.Log
 	now, head, budget := h.cfg.Runtime.Now(), log.Head(), h.cfg.LogBytes
 	if k.full.Load() {

@@ -151,15 +151,19 @@ func (g *group) replaceState(st *state.Staging, finish func(snapshot.Outcome)) {
 		finish(snapshot.Failed)
 		return
 	}
-	applied, handed := g.replica.Backlog()
-	if st.Meta.Applied.Index <= handed {
-		finish(snapshot.Installed) // the log has taken us as far
+	applied, handed, committed := g.replica.Backlog()
+	if st.Meta.Applied.Index <= committed {
+		finish(snapshot.Installed) // the log takes us as far
 		return
 	}
 	if max(applied, a.applied.Load()) < handed {
 		h.cfg.Observer.Event(observe.SnapshotOverApplies, g.id)
 	}
-	g.stop()
+	if st.Meta.Range.End == g.replica.Range().End {
+		g.stop((*replica.Replica).Stop)
+	} else {
+		g.stop(func(r *replica.Replica) { r.Retire(st.Meta.Child) })
+	}
 	a.do(func() (err error) {
 		if a.machine == nil {
 			return nil

@@ -2,6 +2,8 @@ package multiraft
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/larchkv/larch/internal/apply"
 	"github.com/larchkv/larch/internal/keyspace"
@@ -17,6 +19,16 @@ import (
 // Its log may be older than that. A crash can forget a split that had not been
 // flushed while the child's votes and entries survive. Such a log waits as an
 // orphan, and is adopted unchanged when the state comes again.
+//
+// A group ends when its range no longer wants it. That says nothing of the keys
+// that the range has given to children, which a replica that is behind still holds
+// as its own. Three rules keep those on a majority of the child's disks throughout:
+//
+//   - A replica applies the splits in its log before it is erased or narrowed: see Retire.
+//   - An orphan is kept for as long as a replay can bring back its state: see Learn.
+//   - A parent changes no further until its child has committed an entry: see awaitChild.
+//     So a removal never overtakes a split that a replica does not know to be committed, and
+//     a snapshot can overtake only the last, which its Meta names.
 
 // enrol makes a group of a machine. makeRoom, if not nil, runs in the same
 // critical section, so that at no moment do the group's keys look free.
@@ -106,19 +118,19 @@ func (g *group) launch(flushed, claim bool) {
 	}
 }
 
-// stop ends the group's replica, and reports whether it was running.
-func (g *group) stop() bool {
+// stop ends the group's replica in the given way, and reports whether it was running.
+func (g *group) stop(end func(*replica.Replica)) bool {
 	r := g.replica
 	if r != nil {
 		g.replica, g.stopped = nil, r
-		r.Stop()
+		end(r)
 	}
 	return r != nil
 }
 
 // remove destroys a replica that has left its range.
 func (g *group) remove() {
-	if g.stop() {
+	if g.stop(func(r *replica.Replica) { r.Retire(0) }) {
 		g.erase(true)
 	}
 }
@@ -172,13 +184,36 @@ func (h *Host) Learn(d *keyspace.Descriptor) {
 		g.post(g.remove)
 	}
 	if orphan != nil {
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		if h.orphans[d.ID] == orphan && d.Removed(orphan.Replica) && h.tombstones[d.ID] < orphan.Replica {
-			// This tombstone is only in memory. So the log stays, empty, to say that the
-			// replica has forgotten, should a split or an old snapshot bring it back.
-			h.tombstones[d.ID], orphan.Doubt = orphan.Replica, raftlog.Forgetful
-			orphan.Reset(orphan.Base())
-		}
+		h.removeOrphan(d, orphan)
+	}
+}
+
+// removeOrphan empties an orphan log, if d proves its replica removed.
+func (h *Host) removeOrphan(d *keyspace.Descriptor, orphan *raftlog.Range) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	ancestor, _ := h.byKey.Find(d.Start)
+	switch {
+	case h.orphans[d.ID] != orphan:
+		h.postponed[d.ID] = d // it has just been adopted
+	case !d.Removed(orphan.Replica) || orphan.Replica <= h.tombstones[d.ID]:
+	case ancestor != nil && !d.IsDirectory():
+		h.postponed[d.ID] = d // a replay may yet bring its state, and its log may hold splits of its own
+	default:
+		// This tombstone is only in memory. So the log stays, empty, to say that the
+		// replica has forgotten, should an old snapshot bring it back.
+		h.tombstones[d.ID], orphan.Doubt = orphan.Replica, raftlog.Forgetful
+		orphan.Reset(orphan.Base())
+	}
+}
+
+// learnAgain returns to the removals that Learn had to put off.
+func (h *Host) learnAgain() {
+	h.mu.Lock()
+	postponed := h.postponed
+	h.postponed = map[keyspace.RangeID]*keyspace.Descriptor{}
+	h.mu.Unlock()
+	for _, id := range slices.Sorted(maps.Keys(postponed)) {
+		h.Learn(postponed[id])
 	}
 }

@@ -31,6 +31,39 @@ func within(g *group, done func(error), f func(*replica.Replica)) {
 	})
 }
 
+// awaitChild is like within, for an order that changes the descriptor. It holds f back until the
+// child of the range's last split can do without its parent, or else ends with ErrBusy.
+func (h *Host) awaitChild(g *group, done func(error), f func(*replica.Replica)) {
+	const firstDelay, lastDelay = 2 * time.Millisecond, 512 * time.Millisecond
+	var try func(delay time.Duration)
+	try = func(delay time.Duration) {
+		within(g, done, func(r *replica.Replica) {
+			switch {
+			case h.established(keyspace.RangeID(g.applier.child.Load()), r.Range().Epoch):
+				f(r)
+			case delay > lastDelay:
+				done(replica.ErrBusy)
+			default:
+				h.cfg.Runtime.After(delay, func() { try(2 * delay) })
+			}
+		})
+	}
+	try(firstDelay)
+}
+
+// established reports whether a child that was born at an epoch is known to have committed an entry, or is
+// no range at all. A majority of its members then have its state, or will get it by replaying their own logs.
+func (h *Host) established(id keyspace.RangeID, epoch uint64) bool {
+	h.mu.RLock()
+	child, removed := h.groups[id], h.tombstones[id] != 0
+	h.mu.RUnlock()
+	if id == 0 || removed || child != nil && child.applier.applied.Load() > state.Birth.Index {
+		return true
+	}
+	published := h.cfg.RangeOf(id)
+	return published != nil && published.Epoch > epoch
+}
+
 // Split divides the range led here that holds key; child must be an unused id.
 // A key that already starts a range is a success.
 func (h *Host) Split(key string, child keyspace.RangeID, done func(error)) {
@@ -38,7 +71,7 @@ func (h *Host) Split(key string, child keyspace.RangeID, done func(error)) {
 	h.mu.RLock()
 	g, _ := h.byKey.Find(key)
 	h.mu.RUnlock()
-	within(g, done, func(r *replica.Replica) {
+	h.awaitChild(g, done, func(r *replica.Replica) {
 		if d := r.Range(); d.Start == key {
 			done(nil)
 		} else {
@@ -66,7 +99,7 @@ func (h *Host) storesOf(d *keyspace.Descriptor) (stores []keyspace.StoreID) {
 // A learner is sent its snapshot unasked. A leader cannot demote itself.
 func (h *Host) Change(id keyspace.RangeID, epoch uint64, c keyspace.Change, done func(error)) {
 	done = h.outside(done)
-	within(h.group(id), done, func(r *replica.Replica) {
+	h.awaitChild(h.group(id), done, func(r *replica.Replica) {
 		if _, err := r.Range().With(c); r.Range().Epoch == epoch && (err != nil || c.Node == h.self.Node) {
 			done(keyspace.ErrBadChange)
 		} else {

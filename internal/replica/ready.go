@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"time"
 
@@ -200,14 +201,34 @@ func (r *Replica) newWork(entries []*pb.Entry) *Work {
 	return w
 }
 
+// Retire stops a replica whose state is about to be erased or replaced, and first has
+// it apply the splits that its log holds. The keys that those give to children are not
+// the parent's to discard: this copy may be one of the children's majority, or their last.
+//
+// child, unless zero, is known to have been born. So its split is committed, whether or not we were told.
+func (r *Replica) Retire(child keyspace.RangeID) {
+	r.drain()
+	r.Stop()
+	for _, e := range r.log.Entries(r.log.Commit+1, r.log.Last().Index+1, math.MaxUint64) {
+		if entry.Bears(e, child) {
+			r.log.Commit = e.GetIndex()
+		}
+	}
+	r.applyUpTo(min(r.log.Commit, r.structural))
+}
+
 // Concede stops the replica, and has every entry in its log applied, committed
 // or not. It is for an operator who has given up on the range's majority.
 func (r *Replica) Concede() {
 	r.drain()
 	r.Stop()
 	r.log.Commit = r.log.Last().Index
-	for r.handed < r.log.Commit {
-		r.host.Apply(r.newWork(r.log.Entries(r.handed+1, r.log.Commit+1, uint64(r.ApplyBytes))))
+	r.applyUpTo(r.log.Commit)
+}
+
+func (r *Replica) applyUpTo(index uint64) {
+	for r.handed < index {
+		r.host.Apply(r.newWork(r.log.Entries(r.handed+1, index+1, uint64(r.ApplyBytes))))
 	}
 }
 

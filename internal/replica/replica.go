@@ -332,8 +332,10 @@ func (r *Replica) Stop() {
 // Range returns the range's descriptor as of the applied index.
 func (r *Replica) Range() *keyspace.Descriptor { return r.desc }
 
-// Backlog returns the applied index, and the last entry that has been given to the apply worker.
-func (r *Replica) Backlog() (applied, handed uint64) { return r.applied.Index, r.handed }
+// Backlog returns the applied index, the last entry that has been given to the apply worker, and the commit index.
+func (r *Replica) Backlog() (applied, handed, committed uint64) {
+	return r.applied.Index, r.handed, r.log.Commit
+}
 
 func (r *Replica) holds(id raftlog.EntryID) bool {
 	term, ok := r.log.TermAt(id.Index)

@@ -17,6 +17,8 @@ var Birth = raftlog.EntryID{Index: 10, Term: 5}
 type Meta struct {
 	Range   *keyspace.Descriptor
 	Applied raftlog.EntryID
+	// Child is the right half of the range's last split, until the descriptor changes again. Otherwise it is zero.
+	Child keyspace.RangeID
 
 	// Clock is the range's own time, by which holds expire and receipts age. Each
 	// entry advances it by no more than the real time since the entry before.
@@ -41,7 +43,7 @@ type Generation struct {
 
 // Append encodes m.
 func (m *Meta) Append(b []byte) []byte {
-	b = wire.Uint(wire.Uint(m.Range.Append(b), m.Applied.Index), m.Applied.Term)
+	b = wire.Uint(wire.Uint(wire.Uint(m.Range.Append(b), m.Applied.Index), m.Applied.Term), m.Child)
 	b = wire.Int(wire.Int(wire.Int(b, m.Clock), m.Now), m.Horizon)
 	b = wire.Len(b, len(m.Generations))
 	for _, g := range m.Generations {
@@ -52,7 +54,7 @@ func (m *Meta) Append(b []byte) []byte {
 
 // ReadMeta decodes a Meta, which shares no memory with the input.
 func ReadMeta(r *wire.Reader) Meta {
-	m := Meta{Range: keyspace.ReadDescriptor(r), Applied: raftlog.EntryID{Index: r.Uint(), Term: r.Uint()}}
+	m := Meta{Range: keyspace.ReadDescriptor(r), Applied: raftlog.EntryID{Index: r.Uint(), Term: r.Uint()}, Child: keyspace.RangeID(r.Uint())}
 	m.Clock, m.Now, m.Horizon = time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int())
 	for n := r.Len(); n > 0 && r.Err() == nil; n-- {
 		g := Generation{Shelf: r.Byte(), First: time.Duration(r.Int()), Last: time.Duration(r.Int())}
