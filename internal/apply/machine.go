@@ -112,10 +112,10 @@ func (m *Machine) Apply(raw *pb.Entry, calls []*command.Call) (Effect, error) {
 		return Effect{}, nil
 	}
 	e, err := entry.Decode(raw)
-	if err == nil {
-		err = m.advanceTime(e.Stamp)
-	}
 	if err != nil {
+		return Effect{}, m.unreadable(err)
+	}
+	if err := m.advanceTime(e.Stamp); err != nil {
 		return Effect{}, err
 	}
 	if e.Kind != entry.Writes {
@@ -129,6 +129,11 @@ func (m *Machine) Apply(raw *pb.Entry, calls []*command.Call) (Effect, error) {
 		return Effect{}, m.Save()
 	}
 	return Effect{}, nil
+}
+
+func (m *Machine) unreadable(err error) error {
+	return fmt.Errorf("entry %d of r%d is committed, but this build cannot read it; run the version of Larch that wrote it: %w",
+		m.meta.Applied.Index, m.meta.Range.ID, err)
 }
 
 func (m *Machine) advanceTime(s entry.Stamp) error {

@@ -24,7 +24,7 @@ func (m *Machine) writeAll(encoded *wire.Reader, calls []*command.Call) error {
 	}
 	for calls == nil && encoded.More() {
 		if m.replayed.Request.Read(encoded); encoded.Err() != nil {
-			return encoded.Err()
+			return m.unreadable(encoded.Err())
 		}
 		if err := m.write(&m.replayed); err != nil {
 			return err

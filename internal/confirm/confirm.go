@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/fence"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/observe"
 	"github.com/larchkv/larch/internal/peer"
@@ -69,6 +70,7 @@ type Config struct {
 	Runtime  sched.Runtime
 	Network  peer.Network
 	Mux      *peer.Mux
+	Fence    *fence.Fence
 	Observer observe.Observer
 	// Check appends to b, the local replica's Verdict on each claim.
 	Check func(b []byte, claims []Claim) []byte
@@ -127,14 +129,24 @@ func (s *Service) Confirm(reads []Read) {
 	}
 	for i := range r.asked {
 		a := &r.asked[i]
-		wire.Fixed(append(a.message[:0], question), number)
+		s.header(a.message[:0], question, number)
 		s.cfg.Network.Send(a.node, peer.Confirm, a.message)
 	}
 }
 
+// headerBytes is the size of what header appends.
+const headerBytes = 17
+
+func (s *Service) header(b []byte, kind byte, number uint64) []byte {
+	return wire.Fixed(wire.Fixed(append(b, kind), number), uint64(s.cfg.Fence.Era()))
+}
+
 func (s *Service) receive(from keyspace.NodeID, message []byte) error {
 	in := wire.Read(message)
-	kind, number := in.Byte(), in.Fixed()
+	kind, number, era := in.Byte(), in.Fixed(), keyspace.Era(in.Fixed())
+	if in.Err() != nil || !s.cfg.Fence.Admit(from, fence.Stamp{From: era}) {
+		return in.Err() // an old copy of a node knows nothing of the elections that a later one took part in
+	}
 	if kind == answer {
 		s.hear(from, number, in.Rest())
 		return in.Err()
@@ -145,7 +157,7 @@ func (s *Service) receive(from keyspace.NodeID, message []byte) error {
 		x.claims = append(x.claims, Claim{keyspace.RangeID(in.Uint()), keyspace.ReplicaID(in.Uint()), in.Uint()})
 	}
 	if in.Err() == nil {
-		x.reply = s.cfg.Check(wire.Fixed(append(x.reply[:0], answer), number), x.claims)
+		x.reply = s.cfg.Check(s.header(x.reply[:0], answer, number), x.claims)
 		s.cfg.Network.Send(from, peer.Confirm, x.reply)
 	}
 	return in.Err()

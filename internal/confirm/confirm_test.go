@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/fence"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/observe"
 	"github.com/larchkv/larch/internal/peer"
@@ -20,6 +21,7 @@ type still struct {
 
 func (s *still) Now() time.Duration                          { return s.now }
 func (*still) After(time.Duration, func())                   {}
+func (*still) Pool(string, int) sched.Pool                   { return nil }
 func (*still) Random() uint64                                { return 0 }
 func (*still) Send(keyspace.NodeID, peer.Topic, []byte) bool { return true }
 
@@ -42,7 +44,7 @@ func TestAReadEndsAsSoonAsItsVotersHaveDecided(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			world := &still{}
-			s := New(Config{Runtime: world, Network: world, Mux: &peer.Mux{}, Observer: observe.Nobody{}, Denied: func(keyspace.RangeID) {}})
+			s := New(Config{Runtime: world, Network: world, Mux: &peer.Mux{}, Fence: fence.New(fence.Config{Runtime: world}), Observer: observe.Nobody{}, Denied: func(keyspace.RangeID) {}})
 			finished := 0
 			call := &command.Call{Caller: command.CallerFunc(func(*command.Call) { finished++ })}
 			voters := []keyspace.Member{{Node: 2}, {Node: 3}, {Node: 4}, {Node: 5}}

@@ -76,7 +76,7 @@ func (r *round) add(read Read) {
 
 // begin adds a node to ask, in whatever memory an earlier round has left.
 func (r *round) begin(node keyspace.NodeID) *asking {
-	var header [9]byte
+	var header [headerBytes]byte
 	r.asked = slices.Grow(r.asked, 1)[:len(r.asked)+1]
 	a := &r.asked[len(r.asked)-1]
 	*a = asking{node: node, reads: a.reads[:0], message: append(a.message[:0], header[:]...), confirmed: a.confirmed[:0]}

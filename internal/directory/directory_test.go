@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/fence"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/liveness"
 	"github.com/larchkv/larch/internal/peer"
@@ -134,7 +135,7 @@ func (c *testCluster) start(self Node, f files) *testNode {
 	}
 	n := &testNode{c: c, id: self.ID, mux: &peer.Mux{}, files: f}
 	c.nodes[self.ID] = n
-	tracker := liveness.New(liveness.Config{Runtime: n, Clock: sched.NewClusterClock(n), Network: n, Mux: n.mux})
+	tracker := liveness.New(liveness.Config{Runtime: n, Clock: sched.NewClusterClock(n), Network: n, Mux: n.mux, Fence: fence.New(fence.Config{Runtime: n})})
 	var err error
 	n.Directory, err = Open(Config{
 		Cluster: testClusterID, Self: self, Runtime: n, Network: n, Mux: n.mux, Liveness: tracker, Files: f,

@@ -24,6 +24,14 @@ func (w Welcome) Save(files Files) error {
 	return files.WriteFile(essentialsFile, encodeFile(w.Cluster, 0, w.Records))
 }
 
+// Store returns the store that the cluster last knew the node by.
+func (w Welcome) Store() keyspace.StoreID {
+	c := NewCache()
+	c.hear(w.Records...)
+	n, _ := c.Fleet().Node(w.Node)
+	return n.Store
+}
+
 // sponsor gives ids to the nodes that ask this one, in turn.
 //
 // A node's id is claimed by publishing its entry at epoch 1. Every sponsor

@@ -33,22 +33,41 @@ type saver struct {
 	wholeRecords            atomic.Int64
 }
 
+// SavedNodes returns the nodes that a folder last knew of, without opening its store.
+func SavedNodes(files Files) ([]Node, error) {
+	saved, err := readFile(files, essentialsFile)
+	c := NewCache()
+	c.hear(saved.records...)
+	return c.Fleet().Nodes, err
+}
+
+// savedFile is the contents of one of the files. It is empty if there is none.
+type savedFile struct {
+	cluster, version uint64
+	records          []command.Record
+}
+
+func readFile(files Files, name string) (savedFile, error) {
+	data, err := files.ReadFile(name)
+	if data == nil || err != nil {
+		return savedFile{}, err
+	}
+	r := wire.Read(data)
+	format, saved := r.Byte(), savedFile{r.Fixed(), r.Uint(), readRecords(&r)}
+	if r.Err() != nil || format != fileFormat {
+		return savedFile{}, unreadable(name)
+	}
+	return saved, nil
+}
+
 func (s *saver) load() error {
 	for _, name := range []string{wholeFile, essentialsFile} {
-		data, err := s.d.cfg.Files.ReadFile(name)
+		saved, err := readFile(s.d.cfg.Files, name)
 		if err != nil {
 			return err
 		}
-		if data == nil {
-			continue
-		}
-		r := wire.Read(data)
-		format, cluster, version, records := r.Byte(), r.Fixed(), r.Uint(), readRecords(&r)
-		if r.Err() != nil || format != fileFormat {
-			return unreadable(name)
-		}
-		if cluster == s.d.cfg.Cluster {
-			s.d.Apply(records, version)
+		if saved.cluster == s.d.cfg.Cluster {
+			s.d.Apply(saved.records, saved.version)
 		}
 	}
 	return nil

@@ -39,6 +39,9 @@ type Config struct {
 	Connect func(self store.Identity, address func(keyspace.NodeID) string) peer.Network
 	// OnMember is called once, from Open, Found or Join, when every handler is registered with Mux.
 	OnMember func(*Member)
+	// OnSuperseded is told that another copy of this folder has run since this one did. The
+	// member then takes part in nothing, and must be stopped. Opened again, it catches up.
+	OnSuperseded func()
 }
 
 // ErrNotMember is the answer of a node that has joined no cluster yet.
@@ -124,7 +127,7 @@ func (e *Engine) Found(cluster uint64) error {
 	if err != nil {
 		return err
 	}
-	return e.adopt(cluster, id)
+	return e.adopt(cluster, id, keyspace.StoreID{})
 }
 
 // Join takes the answer that some member's Directory.Admit gave to this node's Profile.
@@ -141,11 +144,11 @@ func (e *Engine) Join(w directory.Welcome) error {
 	if err := w.Save(e.store); err != nil {
 		return err
 	}
-	return e.adopt(w.Cluster, w.Node)
+	return e.adopt(w.Cluster, w.Node, w.Store())
 }
 
-func (e *Engine) adopt(cluster uint64, id keyspace.NodeID) error {
-	if err := e.store.Adopt(cluster, id); err != nil {
+func (e *Engine) adopt(cluster uint64, id keyspace.NodeID, previous keyspace.StoreID) error {
+	if err := e.store.Adopt(cluster, id, previous); err != nil {
 		return err
 	}
 	return e.start()

@@ -8,6 +8,7 @@ import (
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/dateline"
 	"github.com/larchkv/larch/internal/directory"
+	"github.com/larchkv/larch/internal/fence"
 	"github.com/larchkv/larch/internal/forward"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/liveness"
@@ -39,6 +40,7 @@ type Member struct {
 
 	rt      sched.Runtime
 	started time.Duration
+	fence   *fence.Fence
 	steward *steward.Steward
 
 	mu     sync.Mutex
@@ -49,7 +51,10 @@ func assemble(cfg Config, s *store.Store) (*Member, error) {
 	rt := cfg.Runtime
 	m := &Member{Identity: s.Identity(), Clock: sched.NewClusterClock(rt), rt: rt}
 	network := cfg.Connect(m.Identity, m.address)
-	m.Liveness = liveness.New(liveness.Config{Runtime: rt, Clock: m.Clock, Network: network, Mux: cfg.Mux})
+	m.fence = fence.New(fence.Config{
+		Runtime: rt, Node: m.Node, Era: m.Store.Era, Known: s.Eras(), Save: s.SaveEras, Superseded: cfg.OnSuperseded,
+	})
+	m.Liveness = liveness.New(liveness.Config{Runtime: rt, Clock: m.Clock, Network: network, Mux: cfg.Mux, Fence: m.fence})
 	m.Liveness.OnChange(m.logSilences(cfg.Logger))
 	m.Desk = dateline.Desk{Boot: m.Liveness.Boot(), Clock: m.Clock, Window: cfg.Host.IDWindow}
 	m.Router = route.New(route.Config{Runtime: rt, Clock: m.Clock, Window: m.Desk.Window, Links: forward.New(forward.Config{
@@ -88,7 +93,7 @@ func (m *Member) open(cfg Config, s *store.Store, network peer.Network) (err err
 		return err
 	}
 	m.Host, err = multiraft.Open(multiraft.Config{
-		Store: s, Runtime: m.rt, Clock: m.Clock, Network: network, Mux: cfg.Mux, Liveness: m.Liveness,
+		Store: s, Runtime: m.rt, Clock: m.Clock, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Fence: m.fence,
 		Observer: cfg.Observer, Logger: cfg.Logger, Tuning: cfg.Host,
 		StoreOf: m.storeOf, RangeOf: m.Directory.Range, OnRange: m.Router.Learn, OnRecords: m.Directory.Apply,
 	})

@@ -162,10 +162,10 @@ func (d *Descriptor) String() string {
 }
 
 // Append encodes s.
-func (s StoreID) Append(b []byte) []byte { return wire.Fixed(wire.Fixed(b, s.Disk), s.Era) }
+func (s StoreID) Append(b []byte) []byte { return wire.Fixed(wire.Fixed(b, s.Disk), uint64(s.Era)) }
 
 // ReadStoreID decodes a store id.
-func ReadStoreID(r *wire.Reader) StoreID { return StoreID{Disk: r.Fixed(), Era: r.Fixed()} }
+func ReadStoreID(r *wire.Reader) StoreID { return StoreID{Disk: r.Fixed(), Era: Era(r.Fixed())} }
 
 // Append encodes d.
 func (d *Descriptor) Append(b []byte) []byte {

@@ -32,6 +32,7 @@ var layers = []string{
 	"rules state",
 	"raftlog",
 	"liveness",
+	"fence",
 	"command observe peer",
 	"keyspace",
 	"pace",

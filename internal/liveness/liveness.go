@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larchkv/larch/internal/fence"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/peer"
 	"github.com/larchkv/larch/internal/sched"
@@ -58,6 +59,7 @@ type Config struct {
 	Clock   *sched.ClusterClock // beats keep it in step with the neighbours'
 	Network peer.Network
 	Mux     *peer.Mux
+	Fence   *fence.Fence // beats tell an old copy of a node that it is one
 }
 
 // Tracker exchanges beats with the nodes that are watched, or that watch us.
@@ -86,6 +88,7 @@ type link struct {
 
 type beat struct {
 	Report
+	eras           fence.Stamp
 	boot, echoBoot uint64
 	stamp, echo    time.Duration
 	cluster        time.Duration
@@ -180,7 +183,7 @@ func (t *Tracker) tick() {
 
 func (t *Tracker) send(node keyspace.NodeID, l *link, report Report, now time.Duration, hurry bool) {
 	b := beat{
-		Report: report, boot: t.boot, echoBoot: l.Boot, stamp: now, echo: l.theirStamp,
+		Report: report, eras: t.cfg.Fence.Stamp(node), boot: t.boot, echoBoot: l.Boot, stamp: now, echo: l.theirStamp,
 		cluster: t.cfg.Clock.Now(), watching: now <= l.wantedUntil, hurry: hurry,
 	}
 	t.cfg.Network.Send(node, peer.Beat, b.append(nil))
@@ -193,6 +196,12 @@ func (t *Tracker) receive(from keyspace.NodeID, message []byte) error {
 	}
 	t.cfg.Clock.Observe(b.cluster)
 	report := t.report()
+	if !t.cfg.Fence.Admit(from, b.eras) {
+		if b.watching || b.hurry { // the reply is neither, so it draws none
+			t.send(from, &link{wantedUntil: -1}, report, t.cfg.Runtime.Now(), false)
+		}
+		return nil
+	}
 
 	t.mu.Lock()
 	now := t.cfg.Runtime.Now()
@@ -250,7 +259,7 @@ func (t *Tracker) announce(nodes ...keyspace.NodeID) {
 }
 
 func (b *beat) append(out []byte) []byte {
-	out = wire.Fixed(wire.Fixed(out, b.boot), b.echoBoot)
+	out = wire.Fixed(wire.Fixed(b.eras.Append(out), b.boot), b.echoBoot)
 	out = wire.Int(wire.Int(wire.Int(out, b.stamp), b.echo), b.cluster)
 	out = b.Store.Append(wire.Bool(wire.Bool(out, b.watching), b.hurry))
 	out = wire.Bool(wire.Bool(wire.Bool(out, b.Stalled), b.Leaving), b.Full)
@@ -259,7 +268,7 @@ func (b *beat) append(out []byte) []byte {
 
 func readBeat(message []byte) (beat, error) {
 	r := wire.Read(message)
-	b := beat{boot: r.Fixed(), echoBoot: r.Fixed()}
+	b := beat{eras: fence.ReadStamp(&r), boot: r.Fixed(), echoBoot: r.Fixed()}
 	b.stamp, b.echo, b.cluster = time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int())
 	b.watching, b.hurry, b.Store = r.Bool(), r.Bool(), keyspace.ReadStoreID(&r)
 	b.Stalled, b.Leaving, b.Full = r.Bool(), r.Bool(), r.Bool()

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchkv/larch/internal/fence"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/peer"
 	"github.com/larchkv/larch/internal/sched"
@@ -40,7 +41,7 @@ func newPair(t *testing.T) *pair {
 func (p *pair) start(id keyspace.NodeID) *node {
 	n, mux := &node{process: p.Spawn(0)}, &peer.Mux{}
 	port := p.net.Port(id, n.process, mux)
-	n.Tracker = New(Config{Runtime: n.process, Clock: sched.NewClusterClock(n.process), Network: port, Mux: mux})
+	n.Tracker = New(Config{Runtime: n.process, Clock: sched.NewClusterClock(n.process), Network: port, Mux: mux, Fence: fence.New(fence.Config{Runtime: n.process})})
 	n.OnChange(func(keyspace.NodeID) { n.changes++ })
 	n.Start(func() Report { return n.says })
 	port.Listen()

@@ -29,6 +29,7 @@ import (
 	"github.com/larchkv/larch/internal/apply"
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/confirm"
+	"github.com/larchkv/larch/internal/fence"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/liveness"
 	"github.com/larchkv/larch/internal/observe"
@@ -49,6 +50,7 @@ type Config struct {
 	Network  peer.Network
 	Mux      *peer.Mux
 	Liveness *liveness.Tracker
+	Fence    *fence.Fence
 	Observer observe.Observer
 	Logger   *slog.Logger
 	Tuning
@@ -198,10 +200,11 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 	h.flusher.start(h)
 	h.catchUp = catchUp{host: h, line: sched.NewLine(rt.Pool("catch-up", 1)), pacer: sched.Pacer{BytesPerSec: cfg.SnapshotBytesPerSec}}
 	h.confirm = confirm.New(confirm.Config{
-		Runtime: rt, Network: cfg.Network, Mux: cfg.Mux, Observer: cfg.Observer, Check: h.checkClaims, Denied: h.denied,
+		Runtime: rt, Network: cfg.Network, Mux: cfg.Mux, Fence: cfg.Fence, Observer: cfg.Observer,
+		Check: h.checkClaims, Denied: h.denied,
 	})
 	h.snapshots = snapshot.New(snapshot.Config{
-		Runtime: rt, Network: cfg.Network, Mux: cfg.Mux, Store: cfg.Store.State, Receiver: (*landing)(h),
+		Runtime: rt, Network: cfg.Network, Mux: cfg.Mux, Fence: cfg.Fence, Store: cfg.Store.State, Receiver: (*landing)(h),
 		ChunkBytes: cfg.SnapshotChunkBytes, BytesPerSec: cfg.SnapshotBytesPerSec, Fatal: cfg.Store.Fail,
 	})
 	cfg.Mux.Handle(peer.Replica, h.receive)

@@ -77,6 +77,7 @@ func (g *group) vacateKeys() {
 
 func (h *Host) announce(d *keyspace.Descriptor) {
 	for _, m := range d.Members {
+		h.cfg.Fence.Learn(m.Node, m.Store.Era) // it was trusted from the start in this one, so nobody has vouched for it
 		if m.Node != h.self.Node {
 			h.cfg.Liveness.Watch(m.Node)
 		}

@@ -25,15 +25,29 @@ func (h *Host) send(m *replica.Message) {
 		return
 	}
 	b := buffers.Get().(*[]byte)
-	*b = m.Append((*b)[:0])
+	*b = h.encode((*b)[:0], m)
 	h.cfg.Network.Send(m.Node, peer.Replica, *b)
 	buffers.Put(b)
 }
 
+func (h *Host) encode(b []byte, m *replica.Message) []byte {
+	m.Stamp = h.cfg.Fence.Stamp(m.Node)
+	if m.Kind == replica.Vouch {
+		m.Eras = h.cfg.Fence.Of(m.Descriptor)
+	}
+	return m.Append(b)
+}
+
 func (h *Host) receive(from keyspace.NodeID, data []byte) error {
 	m, err := replica.Decode(from, data)
-	if err == nil {
+	switch f := h.cfg.Fence; {
+	case err != nil:
+	case m.Kind != replica.Ask && m.Kind != replica.Vouch:
 		h.deliver(m)
+	case f.Admit(from, m.Stamp):
+		// Nobody vouches, or takes part again on being vouched for, while a restart could let an earlier era back in.
+		f.LearnOf(m.Descriptor, m.Eras)
+		f.WhenSaved(func() { h.deliver(m) })
 	}
 	return err
 }
@@ -103,6 +117,7 @@ func (g *group) take(m *replica.Message) {
 	r := g.replica
 	switch {
 	case r == nil:
+	case !g.host.cfg.Fence.Admit(m.Node, m.Stamp): // here, so that nothing of an earlier era comes after we vouch for a later
 	case m.Kind == replica.Removed:
 		g.remove()
 	case r.Range().Removed(m.From):
@@ -177,7 +192,7 @@ func (g *group) CatchUp(m replica.Message, fetch *raftlog.Fetch) {
 				r.CaughtUp(m.To)
 			}
 		})
-		c.host.cfg.Network.Send(m.Node, peer.CatchUp, m.Append(nil))
+		c.host.cfg.Network.Send(m.Node, peer.CatchUp, c.host.encode(nil, &m))
 	}
 	c.line.Do(func() {
 		rt.After(c.pacer.Delay(rt.Now(), int(raftlog.Weight(m.Raft.Entries))), func() { c.line.Do(send) })

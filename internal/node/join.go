@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/larchkv/larch/internal/admin"
@@ -23,9 +22,7 @@ const (
 // ends. A member asks too, while it serves: that tells the cluster of a new
 // address, and tells the member if it was removed or pointed at the wrong cluster.
 func (n *node) join(ctx context.Context) error {
-	seeds := slices.DeleteFunc(slices.Clone(n.cfg.Join), func(addr string) bool {
-		return addr == n.cfg.Advertise || addr == n.cfg.Listen
-	})
+	seeds := n.cfg.withoutSelf(n.cfg.Join)
 	if len(seeds) == 0 {
 		if n.engine.Member() == nil {
 			n.cfg.Logger.Info("waiting for larch init")

@@ -70,12 +70,10 @@ type node struct {
 	leaving atomic.Bool
 }
 
-// Run runs a node until ctx ends, or until it turns out to be unwelcome in its cluster.
-func Run(ctx context.Context, cfg Config) error {
-	cfg.Advertise = cmp.Or(cfg.Advertise, cfg.Listen)
-	if err := cfg.validate(); err != nil {
-		return err
-	}
+// run runs a node on one opening of its folder. For startAnew, see store.Config.
+func run(parent context.Context, cfg Config, startAnew bool) error {
+	ctx, end := context.WithCancelCause(parent)
+	defer end(nil)
 	n := &node{cfg: cfg, runtime: sched.NewSystem(), metrics: newMetrics(cfg.Version), limits: limitConnections()}
 	if err := n.secure(); err != nil {
 		return err
@@ -88,7 +86,7 @@ func Run(ctx context.Context, cfg Config) error {
 		Gate: n.gate, TLS: n.doorTLS, Logger: cfg.Logger, Version: cfg.Version,
 		MaxConnections: n.limits.redis, MemoryBytes: min(max(cfg.Host.MemoryBytes/8, minRedisBytes), resp.DefaultMemoryBytes),
 	})
-	if err := n.open(); err != nil {
+	if err := n.open(startAnew, func() { end(errSuperseded) }); err != nil {
 		n.closeListeners()
 		return err
 	}
@@ -97,7 +95,10 @@ func Run(ctx context.Context, cfg Config) error {
 	if err == nil {
 		<-ctx.Done()
 	}
-	return errors.Join(err, n.stop())
+	if stopErr := n.stop(); stopErr != nil || parent.Err() != nil {
+		return errors.Join(err, stopErr)
+	}
+	return cmp.Or(err, context.Cause(ctx))
 }
 
 func (n *node) listen() error {
@@ -129,12 +130,12 @@ func (n *node) closeListeners() {
 	}
 }
 
-func (n *node) open() (err error) {
+func (n *node) open(startAnew bool, superseded func()) (err error) {
 	cfg, mux := &n.cfg, &peer.Mux{}
 	n.engine, err = engine.Open(engine.Config{
 		Config: store.Config{
 			FS: n.failpoints.disk(vfs.Default), Dir: cfg.Dir, Marks: store.MachineMarks(cfg.MarksDir),
-			Runtime: n.runtime, Observer: n.failpoints.observer(n.metrics), Logger: cfg.Logger, Fatal: n.fatal,
+			Runtime: n.runtime, Observer: n.failpoints.observer(n.metrics), Logger: cfg.Logger, Fatal: n.fatal, StartAnew: startAnew,
 			MemoryBytes: cfg.Host.MemoryBytes, SegmentBytes: cfg.SegmentBytes, Calm: func() bool { return !n.beat.Busy() },
 		},
 		Addr: cfg.Advertise, Zone: cfg.Zone, Host: cfg.Host, Steward: cfg.Steward, Mux: mux,
@@ -145,14 +146,14 @@ func (n *node) open() (err error) {
 			})
 			return n.network
 		},
-		OnMember: n.becomeMember,
+		OnMember: n.becomeMember, OnSuperseded: superseded,
 	})
 	return err
 }
 
 // fatal ends the process at once: after a failed sync, nothing more may be acknowledged.
 func (n *node) fatal(err error) {
-	n.cfg.Logger.Error("storage failed; check the disk, then start the node again", "dir", n.cfg.Dir, "error", err)
+	n.cfg.Logger.Error("stopping, since the store cannot go on; mend the cause, then start the node again", "dir", n.cfg.Dir, "error", err)
 	os.Exit(1)
 }
 

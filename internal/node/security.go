@@ -45,14 +45,19 @@ type security struct {
 	mirroring sync.Mutex
 }
 
+// openCerts returns nil for a node without certificates.
+func (c *Config) openCerts() (*certs.Ring, error) {
+	if c.Certs == "" {
+		return nil, nil
+	}
+	host, _, _ := net.SplitHostPort(c.Advertise)
+	return certs.Open(c.Certs, host)
+}
+
 // secure loads the node's certificates, if it has any, and keeps them fresh.
 func (n *node) secure() (err error) {
-	if n.cfg.Certs == "" {
-		return nil
-	}
 	s := &n.security
-	host, _, _ := net.SplitHostPort(n.cfg.Advertise)
-	if s.ring, err = certs.Open(n.cfg.Certs, host); err != nil {
+	if s.ring, err = n.cfg.openCerts(); s.ring == nil || err != nil {
 		return err
 	}
 	s.gate, s.doorTLS, s.peerTLS = &auth.Gate{Record: s.record}, s.ring.Door(), s.ring.Peer

@@ -136,7 +136,7 @@ func (rec *recovery) replaySegment(number uint32, seg *segment) error {
 		}
 		l.serial, rec.last, last = serial, at(number, offset), b
 		if err := rec.replayBatch(rec.last, b); err != nil {
-			return fmt.Errorf("%w: batch %d: %w", ErrDamaged, serial, err)
+			return fmt.Errorf("batch %d of the log is whole, but this build cannot read it: %w", serial, err)
 		}
 		offset += len(b)
 	}
@@ -180,6 +180,9 @@ func (rec *recovery) replayBatch(start position, b []byte) error {
 	in := wire.Read(b[headerBytes:])
 	for in.More() {
 		kind, id := recordKind(in.Byte()), keyspace.RangeID(in.Uint())
+		if kind < extend || kind > drop {
+			return wire.ErrMalformed
+		}
 		r := rec.ranges[id]
 		if r == nil || kind == replace {
 			r = &Range{log: rec.log, id: id}

@@ -5,6 +5,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/larchkv/larch/internal/fence"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/raftlog"
 	"github.com/larchkv/larch/internal/wire"
@@ -19,7 +20,7 @@ const (
 	Missing                  // the replica addressed has no state on its node
 	Removed                  // the recipient has been removed from the range
 	Ask                      // Number, to be echoed: will you vouch for me? End, which I have applied
-	Vouch                    // Number, Term, End, Descriptor
+	Vouch                    // Number, Term, End, Descriptor, Eras
 	Checksum                 // Number is the sum of the state at End
 	Diverged                 // the recipient's state differs from the majority's
 )
@@ -30,6 +31,7 @@ type Message struct {
 	Node     keyspace.NodeID // at the other end; not encoded
 	Range    keyspace.RangeID
 	From, To keyspace.ReplicaID
+	Stamp    fence.Stamp // for the host to set, and to check
 
 	Raft       *pb.Message
 	Number     uint64
@@ -37,6 +39,7 @@ type Message struct {
 	Term       uint64
 	End        raftlog.EntryID
 	Descriptor *keyspace.Descriptor
+	Eras       []keyspace.Era // of the Descriptor's members; the host's, like Stamp
 
 	decoded *decoded // that it is part of, if any
 }
@@ -61,12 +64,13 @@ func (m *Message) Acknowledges(index uint64) bool {
 // with two allocations where protobuf takes a dozen.
 func (m *Message) Append(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(append(b, byte(m.Kind)), m.Range), m.From), m.To)
-	b = wire.Uint(b, m.Number)
+	b = wire.Uint(m.Stamp.Append(b), m.Number)
 	switch m.Kind {
 	case Raft:
 		return appendRaft(wire.Uint(b, m.Boot), m.Raft)
 	case Vouch:
-		return m.Descriptor.Append(wire.Uint(wire.Uint(wire.Uint(b, m.Term), m.End.Index), m.End.Term))
+		b = wire.Uint(wire.Uint(wire.Uint(b, m.Term), m.End.Index), m.End.Term)
+		return fence.AppendEras(m.Descriptor.Append(b), m.Eras)
 	case Ask:
 		return wire.Uint(wire.Uint(b, m.End.Index), m.End.Term)
 	case Checksum:
@@ -113,13 +117,15 @@ func Decode(from keyspace.NodeID, data []byte) (*Message, error) {
 	m := &d.Message
 	m.decoded = d
 	m.Kind, m.Range, m.Node = Kind(r.Byte()), keyspace.RangeID(r.Uint()), from
-	m.From, m.To, m.Number = keyspace.ReplicaID(r.Uint()), keyspace.ReplicaID(r.Uint()), r.Uint()
+	m.From, m.To = keyspace.ReplicaID(r.Uint()), keyspace.ReplicaID(r.Uint())
+	m.Stamp, m.Number = fence.ReadStamp(&r), r.Uint()
 	switch m.Kind {
 	case Raft:
 		m.Boot = r.Uint()
 		d.readRaft(&r, len(data))
 	case Vouch:
 		m.Term, m.End.Index, m.End.Term, m.Descriptor = r.Uint(), r.Uint(), r.Uint(), keyspace.ReadDescriptor(&r)
+		m.Eras = fence.ReadEras(&r, m.Descriptor)
 	case Ask:
 		m.End.Index, m.End.Term = r.Uint(), r.Uint()
 	case Checksum:

@@ -130,7 +130,8 @@ func (r *Replica) sendTestimony() {
 		m := &r.testimony[i]
 		m.Term, m.End, m.Descriptor = r.log.Term, end, r.desc
 	}
-	r.log.Barrier(&Write{Replica: r, Messages: r.testimony})
+	// A record advances the machine's mark, so no copy of the folder that predates the asker's era looks current.
+	r.log.Append(nil, &Write{Replica: r, Messages: r.testimony})
 	r.testimony = nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larchkv/larch/internal/fence"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/peer"
 	"github.com/larchkv/larch/internal/sched"
@@ -85,10 +86,12 @@ func (r *receiver) take(in *incoming, body *wire.Reader) {
 	last := body.Bool()
 	if in.wanted == 0 {
 		meta := state.ReadMeta(body)
+		eras := fence.ReadEras(body, meta.Range)
 		if body.Err() != nil || !in.fits(meta.Range) {
 			r.finish(in, Failed)
 			return
 		}
+		r.cfg.Fence.LearnOf(meta.Range, eras)
 		in.staging = r.cfg.Store.Stage(r.cfg.Runtime.Random(), meta)
 	}
 	// Nothing has been promised yet, so even a full disk only fails the transfer.
@@ -100,7 +103,9 @@ func (r *receiver) take(in *incoming, body *wire.Reader) {
 	r.ask(in)
 	if reservation := in.reservation; last {
 		in.reservation = nil
-		reservation.Install(in.staging, func(o Outcome) { r.line.Do(func() { r.finish(in, o) }) })
+		r.cfg.Fence.WhenSaved(func() {
+			reservation.Install(in.staging, func(o Outcome) { r.line.Do(func() { r.finish(in, o) }) })
+		})
 	}
 }
 

@@ -9,6 +9,7 @@ package snapshot
 import (
 	"time"
 
+	"github.com/larchkv/larch/internal/fence"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/peer"
 	"github.com/larchkv/larch/internal/sched"
@@ -57,6 +58,7 @@ type Config struct {
 	Runtime     sched.Runtime
 	Network     peer.Network
 	Mux         *peer.Mux
+	Fence       *fence.Fence
 	Store       *state.Store
 	Receiver    Receiver
 	ChunkBytes  int
@@ -91,7 +93,7 @@ type kind uint8
 const (
 	offer     kind = iota + 1 // the replica id; then the descriptor
 	want                      // the number of the chunk wanted; also says "still here"
-	chunk                     // its number; then whether it is the last, the Meta if it is the first, and pairs
+	chunk                     // its number; then whether it is the last, the Meta and the members' eras if it is the first, and pairs
 	end                       // the Outcome
 	withdrawn                 // the sender has given up
 	preparing                 // the sender is still there, but has no chunk yet

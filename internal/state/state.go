@@ -29,6 +29,7 @@ type Config struct {
 	FS          vfs.FS
 	Dir         string
 	StagingDir  string // for snapshots on their way in; emptied by Open
+	MustExist   bool   // a store that has gone missing is an error, not an empty one
 	MemoryBytes int64  // for memtables and the block cache
 	Logger      *slog.Logger
 	Fatal       func(error) // told of failures in Pebble's background
@@ -51,16 +52,12 @@ type Store struct {
 	flushEnds atomic.Pointer[chan struct{}] // closed when the latest flush has ended
 }
 
-// Damaged reports whether err means that the store's files cannot be trusted.
-func Damaged(err error) bool {
-	return pebble.IsCorruptionError(err) || errors.Is(err, wire.ErrMalformed)
-}
+// Corrupt reports whether err is Pebble's finding that its files are not what it wrote.
+// What is whole and cannot be decoded is not: that is a bug or another version, and is so on every replica.
+func Corrupt(err error) bool { return pebble.IsCorruptionError(err) }
 
 // Open opens a store, or creates one.
 func Open(cfg Config) (*Store, error) {
-	if err := errors.Join(cfg.FS.RemoveAll(cfg.StagingDir), cfg.FS.MkdirAll(cfg.StagingDir, 0o750)); err != nil {
-		return nil, err
-	}
 	s := &Store{cfg: cfg}
 	s.options = newOptions(cfg, &s.behind)
 	s.cache.Cache = pebble.NewCache(s.options.CacheSize)
@@ -75,7 +72,7 @@ func Open(cfg Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := checkSequence(db); err != nil {
+	if err := errors.Join(checkSequence(db), cfg.FS.RemoveAll(cfg.StagingDir), cfg.FS.MkdirAll(cfg.StagingDir, 0o750)); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	s.db = db
@@ -107,7 +104,8 @@ func newOptions(cfg Config, behind *atomic.Bool) *pebble.Options {
 	o := &pebble.Options{
 		FS:                          gentleFS{cfg.FS, behind},
 		DisableWAL:                  true,
-		FormatMajorVersion:          pebble.FormatNewest,
+		FormatMajorVersion:          pebble.FormatValueSeparation, // never FormatNewest: a new Pebble must not change the disk unasked
+		ErrorIfNotExists:            cfg.MustExist,
 		CacheSize:                   cfg.MemoryBytes,
 		MemTableSize:                uint64(memtable),
 		MemTableStopWritesThreshold: 4,

@@ -42,6 +42,7 @@ type machineMarks string
 
 // mappedMark is a file mapped into memory, so that advancing it costs no system call.
 type mappedMark struct {
+	file   *os.File // locked
 	memory []byte
 	*markWords
 }
@@ -57,14 +58,18 @@ func (dir machineMarks) Open(disk uint64) (Mark, error) {
 		return nil, err
 	}
 	const size = int(unsafe.Sizeof(markWords{}))
+	// Two copies of a folder that shared a mark would both look current.
+	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("a copy of this folder is in use by another process on this machine; stop one of the two (%w)", err), f.Close())
+	}
 	var memory []byte
 	if err = f.Truncate(int64(size)); err == nil {
 		memory, err = syscall.Mmap(int(f.Fd()), 0, size, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
 	}
-	if err = errors.Join(err, f.Close()); err != nil {
-		return nil, fmt.Errorf("opening the store's mark in %s: %w", dir, err)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("opening the store's mark in %s: %w", dir, err), f.Close())
 	}
-	m := &mappedMark{memory: memory, markWords: (*markWords)(unsafe.Pointer(&memory[0]))}
+	m := &mappedMark{file: f, memory: memory, markWords: (*markWords)(unsafe.Pointer(&memory[0]))}
 	// A mark that did outlive a reboot was never synced, and could be as old as any copy of the disk.
 	if boot := bootID(); m.boot.Load() != boot {
 		m.era.Store(0)
@@ -87,4 +92,4 @@ func (m *mappedMark) Set(era, syncs uint64) {
 	m.era.Store(era)
 }
 
-func (m *mappedMark) Close() error { return syscall.Munmap(m.memory) }
+func (m *mappedMark) Close() error { return errors.Join(syscall.Munmap(m.memory), m.file.Close()) }

@@ -7,8 +7,12 @@
 // proven; a log that falls short of it has forgotten. In both cases every
 // replica is marked as doubted, durably, before the mark is set again.
 //
-// What is damaged is set aside, never deleted: a log by itself, in which case
-// the replicas are forgetful, or else everything, and the store starts anew.
+// A mark says nothing of copies that have run on other machines: see package fence.
+//
+// Only a failed checksum, or a gap in what was synced, costs a node its data, and
+// that is set aside, never deleted. A log goes by itself, and its replicas are then
+// forgetful. The state goes only with the caller's leave, since the same cause may have
+// struck the other replicas too. Whatever else is not understood is left as it is.
 package store
 
 import (
@@ -41,6 +45,8 @@ type Config struct {
 	Logger   *slog.Logger
 	// Fatal stops the node after a storage failure. It need not return.
 	Fatal func(error)
+	// StartAnew allows a corrupt store to be set aside. Without it, Open returns ErrCorrupt.
+	StartAnew bool
 
 	MemoryBytes  int64 // the node's whole budget, of which Pebble gets a quarter
 	SegmentBytes int64
@@ -57,8 +63,12 @@ const (
 	lockFile, damagedFile                  = "LOCK", "DAMAGED"
 )
 
+// ErrCorrupt reports that a store's state is proven to be corrupt.
+var ErrCorrupt = errors.New("the store is corrupt")
+
 // Store is an open data folder.
 type Store struct {
+	Folder
 	Log   *raftlog.Log
 	State *state.Store
 
@@ -79,7 +89,7 @@ type Store struct {
 func Open(cfg Config) (*Store, error) {
 	cfg.MemoryBytes = cmp.Or(cfg.MemoryBytes, defaultMemoryBytes)
 	cfg.SegmentBytes = cmp.Or(cfg.SegmentBytes, defaultSegmentBytes)
-	s := &Store{cfg: cfg}
+	s := &Store{Folder: Folder{cfg.FS, cfg.Dir, cfg.Logger}, cfg: cfg}
 	if err := cfg.FS.MkdirAll(cfg.Dir, 0o750); err != nil {
 		return nil, fmt.Errorf("cannot create the data folder: %w", err)
 	}
@@ -107,17 +117,8 @@ func (s *Store) recover() error {
 		return err
 	}
 	doubt := raftlog.Trusted
-	switch era, serial := s.mark.Get(); {
-	case fresh:
-	case damaged || era != 0 && (era != s.label.Store.Era || serial > s.Log.Serial()):
-		doubt = raftlog.Forgetful
-		s.cfg.Logger.Warn("this disk has lost writes, or is an old copy; its replicas will catch up before they vote")
-	case era == 0:
-		doubt = raftlog.Unproven
-	}
-	if doubt != raftlog.Trusted {
-		s.label.Store.Era, s.label.Doubt = s.cfg.Runtime.Random()|1, doubt
-		if err := s.writeLabel(s.label); err != nil {
+	if !fresh {
+		if doubt, err = s.judge(damaged); err != nil {
 			return err
 		}
 	}
@@ -125,46 +126,87 @@ func (s *Store) recover() error {
 	if err := errors.Join(s.syncDir(s.cfg.Dir), s.syncDir(s.cfg.FS.PathDir(s.cfg.Dir))); err != nil {
 		return err
 	}
-	era := s.label.Store.Era
-	return s.Log.Start(func(serial uint64) { s.mark.Set(era, serial) })
+	return s.Log.Start(s.advanceMark)
+}
+
+func (s *Store) advanceMark(serial uint64) { s.mark.Set(uint64(s.Identity().Store.Era), serial) }
+
+// judge decides how far to trust the replicas, and begins a new era unless that is fully.
+func (s *Store) judge(logDamaged bool) (raftlog.Doubt, error) {
+	l := s.label
+	marked, serial := s.mark.Get()
+	era, latest := keyspace.Era(marked), max(l.Store.Era, l.Eras[l.Node])
+	switch {
+	case logDamaged || latest != l.Store.Era || era != 0 && (era != l.Store.Era || serial > s.Log.Serial()):
+		l.Doubt = raftlog.Forgetful
+		s.cfg.Logger.Warn("this disk has lost writes, or is an old copy; its replicas will catch up before they vote")
+	case era == 0:
+		l.Doubt = raftlog.Unproven
+	default:
+		return raftlog.Trusted, nil
+	}
+	l.Store.Era = max(latest, era).Next(s.cfg.Runtime.Random())
+	return l.Doubt, s.writeLabel(l)
 }
 
 // openState reads the label and the state, and reports whether the store is new.
 func (s *Store) openState() (fresh bool, err error) {
-	found, err := s.readLabel()
-	if err != nil {
+	if !s.exists(labelFile) {
+		if s.exists(stateDir) || s.exists(logDir) {
+			return false, fmt.Errorf("it holds data but no file named %s; put that back, or empty the folder to have the node rebuilt", labelFile)
+		}
+		return true, s.begin()
+	}
+	if err = s.readLabel(); err == nil {
+		err = s.reopenState()
+	}
+	if !errors.Is(err, ErrCorrupt) || !s.cfg.StartAnew {
 		return false, err
 	}
-	if found && !s.exists(damagedFile) {
-		if err = s.loadState(); err == nil || !s.stateIsDamaged(err) {
+	s.cfg.Logger.Error("setting the data aside, and starting as a new store", "error", err)
+	// The note goes last, so that a crash leaves us to do all this again.
+	for _, step := range []func() error{
+		func() error { return s.writeFile(damagedFile, []byte(err.Error())) },
+		s.closeState,
+		func() error { return s.setAside(s.cfg.Runtime.Random(), stateDir, logDir) },
+		s.begin,
+		func() error { return s.FS.Remove(s.path(damagedFile)) },
+	} {
+		if err := step(); err != nil {
 			return false, err
 		}
 	}
-	if found || s.exists(stateDir) {
-		s.cfg.Logger.Error("the data folder is damaged; setting it aside and starting as a new store", "error", err)
-	}
-	// The label goes last, so that a crash leaves us to do all this again.
-	if err := errors.Join(s.writeFile(damagedFile, nil), s.closeState(), s.setAside(stateDir, logDir)); err != nil {
-		return false, err
-	}
-	s.label.Format, s.label.Doubt = format, raftlog.Trusted
-	s.label.Store = keyspace.StoreID{Disk: s.cfg.Runtime.Random() | 1, Era: s.cfg.Runtime.Random() | 1}
-	if err := s.writeLabel(s.label); err != nil {
-		return false, err
-	}
-	if err := s.cfg.FS.Remove(s.path(damagedFile)); err != nil {
-		return false, err
-	}
-	return true, s.loadState()
+	return true, nil
 }
 
-// stateIsDamaged tells a store that will never open from a machine that cannot
-// open it just now, for want of space, memory or permission.
-func (s *Store) stateIsDamaged(err error) bool { return state.Damaged(err) || !environmental(err) }
+// begin makes an empty store under a new disk id.
+func (s *Store) begin() error {
+	l, rt := s.label, s.cfg.Runtime
+	l.Format, l.Doubt = format, raftlog.Trusted
+	l.Store = keyspace.StoreID{Disk: rt.Random() | 1, Era: max(l.Store.Era, l.Eras[l.Node]).Next(rt.Random())}
+	if err := s.writeLabel(l); err != nil {
+		return err
+	}
+	return errors.Join(s.loadState(false), s.syncDir(s.Dir))
+}
 
-func (s *Store) loadState() (err error) {
+func (s *Store) reopenState() error {
+	if s.exists(damagedFile) {
+		return fmt.Errorf("%w: the file %s says how", ErrCorrupt, damagedFile)
+	}
+	err := s.loadState(s.label.Cluster != 0)
+	if state.Corrupt(err) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	} else if err != nil {
+		return fmt.Errorf("its state cannot be opened, and has been left as it is: %w; if another version of Larch "+
+			"wrote it, run that one, and if files are lost and the rest of the cluster is well, empty the folder", err)
+	}
+	return nil
+}
+
+func (s *Store) loadState(mustExist bool) (err error) {
 	s.State, err = state.Open(state.Config{
-		FS: s.cfg.FS, Dir: s.path(stateDir), StagingDir: s.path(stagingDir),
+		FS: s.cfg.FS, Dir: s.path(stateDir), StagingDir: s.path(stagingDir), MustExist: mustExist,
 		MemoryBytes: s.cfg.MemoryBytes / 4, Logger: s.cfg.Logger, Fatal: s.Fail, Tune: s.cfg.TunePebble,
 	})
 	if err == nil {
@@ -190,7 +232,7 @@ func (s *Store) openLog() (damaged bool, err error) {
 		return false, err
 	}
 	s.cfg.Logger.Error("setting the log aside", "error", err)
-	if err := s.setAside(logDir); err != nil {
+	if err := s.setAside(s.cfg.Runtime.Random(), logDir); err != nil {
 		return true, err
 	}
 	s.Log, s.Logs, err = raftlog.Open(cfg)
@@ -228,9 +270,9 @@ func (s *Store) DoubtOfNew(m keyspace.Member) raftlog.Doubt {
 	return s.unproven()
 }
 
-// Fail stops the node. Damage to the state is noted first, so that the next start sets it aside.
+// Fail stops the node. Corruption of the state is noted first, so that the next start does not trust it.
 func (s *Store) Fail(err error) {
-	if state.Damaged(err) {
+	if state.Corrupt(err) {
 		err = errors.Join(err, s.writeFile(damagedFile, []byte(err.Error())))
 	}
 	s.cfg.Fatal(err)

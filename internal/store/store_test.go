@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/larchkv/larch/internal/fence"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/observe"
 	"github.com/larchkv/larch/internal/raftlog"
@@ -26,6 +28,7 @@ type machine struct {
 	t     *testing.T
 	disk  *disk.Disk
 	marks Marks
+	anew  bool
 }
 
 func must(t *testing.T, err error) {
@@ -38,7 +41,7 @@ func must(t *testing.T, err error) {
 func newMachine(t *testing.T) *machine {
 	m := &machine{World: world.New(1, nil), t: t, disk: disk.New(), marks: MachineMarks(t.TempDir())}
 	must(t, m.start())
-	must(t, m.Adopt(7, 1))
+	must(t, m.Adopt(7, 1, keyspace.StoreID{}))
 	d := keyspace.Founding(keyspace.FirstRange, []keyspace.Member{{Node: 1, Store: m.Identity().Store}})
 	must(t, m.State.Stage(0, state.Meta{Range: d, Applied: state.Birth}).Install(nil))
 	must(t, m.State.Flush())
@@ -52,7 +55,7 @@ func newMachine(t *testing.T) *machine {
 func (m *machine) start() (err error) {
 	m.Store, err = Open(Config{
 		FS: m.disk.Mount(nil), Dir: "/data", Marks: m.marks, Runtime: m.Spawn(0), Observer: observe.Nobody{},
-		Logger: slog.New(slog.DiscardHandler), Fatal: func(error) {}, MemoryBytes: 8 << 20, SegmentBytes: 4 << 10,
+		Logger: slog.New(slog.DiscardHandler), Fatal: func(error) {}, MemoryBytes: 8 << 20, SegmentBytes: 4 << 10, StartAnew: m.anew,
 	})
 	return err
 }
@@ -101,6 +104,12 @@ func (m *machine) restoreOldCopy() {
 	m.disk = old
 }
 
+func (m *machine) supersede() {
+	must(m.t, m.start())
+	m.SaveEras(fence.Eras{1: m.Identity().Store.Era.Next(0)})
+	m.stop()
+}
+
 func TestEvidenceDecidesHowFarAReplicaIsTrusted(t *testing.T) {
 	cases := []struct {
 		name  string
@@ -112,6 +121,7 @@ func TestEvidenceDecidesHowFarAReplicaIsTrusted(t *testing.T) {
 		{"an old copy", (*machine).restoreOldCopy, raftlog.Forgetful},
 		{"an old copy and a reboot", func(m *machine) { m.restoreOldCopy(); m.reboot() }, raftlog.Unproven},
 		{"a copy from an earlier era", func(m *machine) { m.reboot(); m.restoreOldCopy() }, raftlog.Forgetful},
+		{"others know of a later copy", (*machine).supersede, raftlog.Forgetful},
 		{"damage within the log", func(m *machine) { m.overwrite("/data/log", "first"); m.reboot() }, raftlog.Forgetful},
 		{"damage that looks like a torn tail", func(m *machine) { m.overwrite("/data/log", "second") }, raftlog.Forgetful},
 		{"the log is deleted", func(m *machine) { must(t, m.disk.Mount(nil).RemoveAll("/data/log")) }, raftlog.Forgetful},
@@ -155,6 +165,10 @@ func TestADamagedFolderIsSetAsideAndStartsAnew(t *testing.T) {
 			before := m.Identity()
 			m.stop()
 			harm(m)
+			if err := m.start(); !errors.Is(err, ErrCorrupt) || len(m.under("/data/"+asideDir)) > 0 {
+				t.Fatalf("without leave: %v, and the folder holds %v", err, m.disk.Files())
+			}
+			m.anew = true
 			must(t, m.start())
 			if len(m.Metas)+len(m.Logs) > 0 || m.Identity().Store.Disk == before.Store.Disk {
 				t.Errorf("the store is %+v, with %d states and %d logs", m.Identity(), len(m.Metas), len(m.Logs))
@@ -176,5 +190,59 @@ func TestAnUnknownFormatIsRefusedAndLeftAlone(t *testing.T) {
 	}
 	if len(m.disk.Files()) != files {
 		t.Errorf("the folder now holds %v", m.disk.Files())
+	}
+}
+
+func (m *machine) under(dir string) []string {
+	return slices.DeleteFunc(m.disk.Files(), func(path string) bool { return !strings.HasPrefix(path, dir) })
+}
+
+func TestWhatIsNotUnderstoodStopsTheNodeAndIsLeftAlone(t *testing.T) {
+	causes := map[string]func(*machine, vfs.FS) error{
+		"a newer Pebble's format": func(m *machine, fs vfs.FS) error {
+			names, err := fs.List("/data/state")
+			must(m.t, err)
+			marker := "/data/state/" + names[slices.IndexFunc(names, func(name string) bool { return strings.Contains(name, "format-version") })]
+			return fs.Rename(marker, marker[:strings.LastIndexByte(marker, '.')]+".099")
+		},
+		"no label": func(_ *machine, fs vfs.FS) error { return fs.Remove("/data/" + labelFile) },
+		"no state": func(_ *machine, fs vfs.FS) error { return fs.RemoveAll("/data/state") },
+		"a Meta that cannot be decoded": func(m *machine, _ vfs.FS) error {
+			must(m.t, m.start())
+			defer m.stop()
+			b := m.State.NewBatch()
+			b.Set([]byte("m12345678"), []byte{0xff})
+			return errors.Join(b.Commit(), m.State.Flush())
+		},
+	}
+	for name, cause := range causes {
+		t.Run(name, func(t *testing.T) {
+			m := newMachine(t)
+			m.stop()
+			must(t, cause(m, m.disk.Mount(nil)))
+			m.anew = true
+			logs := m.under("/data/log")
+			if err := m.start(); err == nil || errors.Is(err, ErrCorrupt) {
+				t.Errorf("got %v", err)
+			}
+			if len(m.under("/data/"+asideDir))+len(m.under("/data/"+damagedFile)) > 0 || !slices.Equal(logs, m.under("/data/log")) {
+				t.Errorf("the folder now holds %v", m.disk.Files())
+			}
+		})
+	}
+}
+
+func TestAnEntryThatCannotBeDecodedCondemnsNothing(t *testing.T) {
+	m := newMachine(t)
+	m.Fail(wire.ErrMalformed)
+	m.stop()
+	must(t, m.start())
+}
+
+func TestTwoCopiesCannotShareAMark(t *testing.T) {
+	m := newMachine(t)
+	twin := &machine{World: m.World, t: t, disk: m.disk.Copy(), marks: m.marks}
+	if err := twin.start(); err == nil || !strings.Contains(err.Error(), "a copy of this folder is in use") {
+		t.Errorf("got %v", err)
 	}
 }

@@ -68,7 +68,7 @@ func (l *life) open() {
 	e, err := engine.Open(engine.Config{
 		Config: store.Config{
 			FS: m.Disk.Mount(l.useDisk), Dir: dataDir, Marks: l, Runtime: l.process, Observer: l, Logger: l.logger(),
-			Fatal: l.fatal, MemoryBytes: storeMemoryBytes, SegmentBytes: c.Config.SegmentBytes, TunePebble: tame,
+			StartAnew: true, Fatal: l.fatal, MemoryBytes: storeMemoryBytes, SegmentBytes: c.Config.SegmentBytes, TunePebble: tame,
 		},
 		Addr: m.String(), Zone: m.zone, Host: c.Config.Host, Steward: c.Config.Steward, Mux: mux,
 		Connect: func(self store.Identity, _ func(keyspace.NodeID) string) peer.Network {
@@ -78,6 +78,7 @@ func (l *life) open() {
 			port = c.Net.Port(m.ID, l.process, mux)
 			return port
 		},
+		OnSuperseded: l.renew,
 		OnMember: func(member *engine.Member) {
 			if l.process.Alive() {
 				l.member = member
@@ -86,7 +87,12 @@ func (l *life) open() {
 		},
 	})
 	if err != nil {
+		refused := l.process.Alive() && m.Damaged && !errors.Is(err, ErrSync)
 		l.fatal(err)
+		if refused {
+			c.Logf("the operator empties %v's folder, as the message says", m)
+			m.Disk = disk.New()
+		}
 		return
 	}
 	l.engine = e
@@ -126,6 +132,15 @@ func (l *life) welcomed(w directory.Welcome, err error) {
 			l.fatal(err)
 		}
 	}))
+}
+
+// renew starts the process again, as a real one does of itself.
+func (l *life) renew() {
+	if m := l.machine; l.process.Alive() {
+		l.cluster.Logf("%v hears of a later copy of itself", m)
+		m.Kill()
+		m.Start()
+	}
 }
 
 // fatal stops the process, which something restarts after a while, as a service manager would.

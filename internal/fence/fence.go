@@ -1,0 +1,177 @@
+// Package fence shuts out copies of a node that a later one has replaced.
+//
+// A machine's mark proves that a folder is the latest that ran on that machine,
+// but not that no copy of it has run elsewhere since. Only the other nodes can know
+// that. A copy starts a later era, and takes part in a range only once every other
+// member has vouched for it. So each of them records that era first, durably, and from
+// then on ignores the earlier ones: any majority that an old copy could join has a
+// member who refuses it. What a replica knows of its members' eras goes with its
+// snapshots and with its answers to those who ask, so members that come later refuse it too.
+//
+// A message says in which era it was sent, and the latest that its sender knows
+// of the recipient. That is how an old copy finds out. It then starts again in a
+// new era, as a disk that has forgotten.
+package fence
+
+import (
+	"maps"
+	"sync"
+	"sync/atomic"
+
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/sched"
+	"github.com/larchkv/larch/internal/wire"
+)
+
+// Eras is the latest era that is known of some nodes.
+type Eras map[keyspace.NodeID]keyspace.Era
+
+// Config is what a Fence needs.
+type Config struct {
+	Runtime sched.Runtime
+	Node    keyspace.NodeID
+	Era     keyspace.Era
+	Known   Eras // as last saved
+	// Save makes the eras durable, or stops the node and reports false.
+	Save func(Eras) bool
+	// Superseded is called once it is saved that this node has had a later era than Era.
+	Superseded func()
+}
+
+// Fence is one node's knowledge of eras. Its methods never block.
+type Fence struct {
+	cfg   Config
+	saver *sched.Serial
+
+	// latest is replaced, never changed, so the hot path reads it without a lock.
+	latest     atomic.Pointer[Eras]
+	superseded atomic.Bool
+
+	mu      sync.Mutex
+	saved   *Eras
+	waiting []func()
+}
+
+// New returns a Fence that knows what was saved.
+func New(cfg Config) *Fence {
+	known := Eras{}
+	maps.Copy(known, cfg.Known)
+	known[cfg.Node] = cfg.Era
+	f := &Fence{cfg: cfg, saved: &known}
+	f.latest.Store(&known)
+	f.saver = sched.NewSerial(cfg.Runtime.Pool("fence", 1), f.save)
+	return f
+}
+
+// Era returns the era that this node is in.
+func (f *Fence) Era() keyspace.Era { return f.cfg.Era }
+
+// Stamp is what a message says of the eras at its two ends.
+type Stamp struct{ From, To keyspace.Era }
+
+// Append encodes s.
+func (s Stamp) Append(b []byte) []byte { return wire.Uint(wire.Uint(b, s.From), s.To) }
+
+// ReadStamp decodes a Stamp.
+func ReadStamp(r *wire.Reader) Stamp {
+	return Stamp{From: keyspace.Era(r.Uint()), To: keyspace.Era(r.Uint())}
+}
+
+// Stamp returns the stamp for a message to a node.
+func (f *Fence) Stamp(to keyspace.NodeID) Stamp { return Stamp{From: f.cfg.Era, To: f.Latest(to)} }
+
+// Admit learns from a message's stamp, and reports whether both ends are in their latest eras.
+func (f *Fence) Admit(from keyspace.NodeID, s Stamp) bool {
+	if s.To > f.cfg.Era {
+		f.Learn(f.cfg.Node, s.To)
+	}
+	latest := f.Latest(from)
+	if s.From > latest {
+		f.Learn(from, s.From)
+	}
+	return s.From >= latest && !f.superseded.Load()
+}
+
+// Latest returns a node's latest known era, or zero.
+func (f *Fence) Latest(node keyspace.NodeID) keyspace.Era { return (*f.latest.Load())[node] }
+
+// Learn notes that a node has been in an era. Earlier ones are shut out at once, and for good soon after.
+func (f *Fence) Learn(node keyspace.NodeID, era keyspace.Era) {
+	if era <= f.Latest(node) {
+		return
+	}
+	f.mu.Lock()
+	next := maps.Clone(*f.latest.Load())
+	next[node] = max(next[node], era)
+	f.superseded.Store(next[f.cfg.Node] > f.cfg.Era)
+	f.latest.Store(&next)
+	f.mu.Unlock()
+	f.saver.Wake()
+}
+
+// Of returns the latest known era of each of a range's members, in their order.
+func (f *Fence) Of(d *keyspace.Descriptor) []keyspace.Era {
+	eras := make([]keyspace.Era, len(d.Members))
+	for i, m := range d.Members {
+		eras[i] = f.Latest(m.Node)
+	}
+	return eras
+}
+
+// LearnOf takes what another node's Of returned.
+func (f *Fence) LearnOf(d *keyspace.Descriptor, eras []keyspace.Era) {
+	for i, era := range eras {
+		f.Learn(d.Members[i].Node, era)
+	}
+}
+
+// AppendEras encodes what Of returned.
+func AppendEras(b []byte, eras []keyspace.Era) []byte {
+	for _, era := range eras {
+		b = wire.Uint(b, era)
+	}
+	return b
+}
+
+// ReadEras decodes the eras of d's members.
+func ReadEras(r *wire.Reader, d *keyspace.Descriptor) []keyspace.Era {
+	eras := make([]keyspace.Era, len(d.Members))
+	for i := range eras {
+		eras[i] = keyspace.Era(r.Uint())
+	}
+	return eras
+}
+
+// WhenSaved calls done, which must not block, once all that has been learnt so far is durable.
+func (f *Fence) WhenSaved(done func()) {
+	f.mu.Lock()
+	saved := f.saved == f.latest.Load()
+	if !saved {
+		f.waiting = append(f.waiting, done)
+	}
+	f.mu.Unlock()
+	if saved {
+		done()
+	} else {
+		f.saver.Wake()
+	}
+}
+
+func (f *Fence) save() {
+	f.mu.Lock()
+	latest, saved, waiting := f.latest.Load(), f.saved, f.waiting
+	f.waiting = nil
+	f.mu.Unlock()
+	if latest != saved && !f.cfg.Save(*latest) {
+		return
+	}
+	f.mu.Lock()
+	f.saved = latest
+	f.mu.Unlock()
+	for _, done := range waiting {
+		done()
+	}
+	if (*latest)[f.cfg.Node] > f.cfg.Era && (*saved)[f.cfg.Node] == f.cfg.Era {
+		f.cfg.Superseded()
+	}
+}
