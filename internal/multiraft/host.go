@@ -84,6 +84,8 @@ type Tuning struct {
 	ThriftyCommands     uint64 // a node that serves this many in half a second puts off flushes for moves, to share them
 	SnapshotChunkBytes  int
 	SnapshotBytesPerSec int64 // and, separately, for followers catching up from the log
+
+	CrossCheck bool // ask raft whether it agrees with all that is done without it; too slow for a server
 }
 
 // DefaultTuning suits a node with that many cores and that much memory.
@@ -181,6 +183,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 		settings: replica.Settings{
 			Runtime: rt, Clock: cfg.Clock, Observer: cfg.Observer, Boot: cfg.Liveness.Boot(),
 			Window: cfg.IDWindow, TrimEntries: cfg.TrimEntries, Patience: cfg.FollowerPatience, ApplyBytes: cfg.ApplyBytes,
+			CrossCheck: cfg.CrossCheck,
 		},
 		env: apply.Env{
 			Store: cfg.Store.State, Cache: rowcache.New(cfg.RowCacheBytes, rt.Random()),

@@ -51,6 +51,24 @@ var bugs = []bug{
 	{name: "dozing-takes-any-term", edits: []edit{
 		{"replica/doze.go", "if m.From != r.leader || in.GetTerm() != r.log.Term {", "if false {"},
 	}},
+	{name: "coasting-counts-learners", edits: []edit{
+		{"replica/coast.go", "!f.Learner && f.match > r.log.Commit", "f.match > r.log.Commit"},
+	}},
+	{name: "coasting-counts-itself-unsynced", edits: []edit{
+		{"replica/coast.go", "if r.synced > r.log.Commit {", "if true {"},
+	}},
+	{name: "coasting-takes-any-term", edits: []edit{
+		{"replica/coast.go", " && m.Raft.GetTerm() == r.log.Term", ""},
+	}},
+	{name: "dozing-ignores-previous-term", edits: []edit{
+		{"replica/doze.go", "last == raftlog.EntryID{Index: in.GetIndex(), Term: in.GetLogTerm()}", "last.Index == in.GetIndex()"},
+	}},
+	{name: "dozing-answers-before-sync", edits: []edit{
+		{"replica/doze.go", "r.acknowledge(end))", "raftlog.WaiterFunc(func() {})); r.acknowledge(end).Synced()"},
+	}},
+	{name: "dozing-over-a-change", edits: []edit{
+		{"replica/doze.go", " && r.applied.Index >= r.structural", ""},
+	}},
 	{name: "early-vote", edits: []edit{
 		{"replica/ready.go", "candidacy = append(candidacy, m)", "r.host.Send(r.wrap(m))"},
 	}},
@@ -128,5 +146,20 @@ var bugs = []bug{
 	}},
 	{name: "read-ignores-pending-split", edits: []edit{ // trap 14
 		{"replica/propose.go", "r.barrier = id.Index", ""},
+	}},
+	{name: "change-sets-no-barrier", edits: []edit{
+		{"replica/propose.go", "if o.Structural() {", "if o.Kind == entry.Split {"},
+	}},
+	{name: "read-before-first-entry", edits: []edit{
+		{"replica/leader.go", "barrier: first,", ""},
+	}},
+	{name: "learner-confirms-read", edits: []edit{
+		{"replica/leader.go", "if !f.Learner {\n\t\t\t\tr.reign.Voters", "if true {\nr.reign.Voters"},
+	}},
+	{name: "doubted-replica-confirms-read", edits: []edit{
+		{"replica/ready.go", "s.term = 0", ""},
+	}},
+	{name: "one-voter-confirms-read", edits: []edit{
+		{"replica/leader.go", "Need: r.desc.Majority() - 1}", "Need: min(1, r.desc.Majority()-1)}"},
 	}},
 }

@@ -136,6 +136,9 @@ func (r *Replica) tell() {
 		}
 	}
 	r.tellOfApplied()
+	if r.CrossCheck {
+		r.checkCoasted(told)
+	}
 }
 
 func (r *Replica) tellOfAcknowledgement(from keyspace.ReplicaID, index uint64) {

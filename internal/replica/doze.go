@@ -56,24 +56,43 @@ var reminder = []byte{0}
 
 // takeDozing deals with a message if that needs no decision, and reports whether it did.
 func (r *Replica) takeDozing(m *Message) bool {
+	switch {
+	case !r.followsOn(m):
+		return false
+	case r.CrossCheck:
+		rafts := r.raftsOutcome(m.Raft)
+		r.checkDozed(rafts, r.extend(m.Raft))
+	default:
+		r.extend(m.Raft)
+	}
+	return true
+}
+
+// followsOn reports whether a message is our leader's heartbeat, or its next entries of writes.
+func (r *Replica) followsOn(m *Message) bool {
 	in, last := m.Raft, r.log.Last()
 	if m.From != r.leader || in.GetTerm() != r.log.Term {
 		return false
 	}
-	switch {
-	case in.GetType() == pb.MsgHeartbeat && in.GetCommit() <= last.Index:
+	if in.GetType() == pb.MsgHeartbeat {
+		return in.GetCommit() <= last.Index
+	}
+	return in.GetType() == pb.MsgApp && last == raftlog.EntryID{Index: in.GetIndex(), Term: in.GetLogTerm()} &&
+		!slices.ContainsFunc(in.Entries, entry.MayBeStructural)
+}
+
+// extend takes a message that follows on, and returns the index that it will acknowledge, if any.
+func (r *Replica) extend(in *pb.Message) uint64 {
+	if in.GetType() == pb.MsgHeartbeat {
 		r.log.Commit = max(r.log.Commit, in.GetCommit())
 		r.host.Send(r.wrap(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), To: in.From, Term: in.Term}))
-	case in.GetType() == pb.MsgApp && last == raftlog.EntryID{Index: in.GetIndex(), Term: in.GetLogTerm()} &&
-		!slices.ContainsFunc(in.Entries, entry.MayBeStructural):
-		end := last.Index + uint64(len(in.Entries))
-		r.log.Commit = max(r.log.Commit, min(in.GetCommit(), end))
-		r.gathered += raftlog.Weight(in.Entries)
-		r.write(in.Entries, false, r.acknowledge(end))
-	default:
-		return false
+		return 0
 	}
-	return true
+	end := r.log.Last().Index + uint64(len(in.Entries))
+	r.log.Commit = max(r.log.Commit, min(in.GetCommit(), end))
+	r.gathered += raftlog.Weight(in.Entries)
+	r.write(in.Entries, false, r.acknowledge(end))
+	return end
 }
 
 // acknowledgement is a Write with room for its one message: the promise to the leader that we have some entries.

@@ -70,6 +70,7 @@ type Settings struct {
 	TrimEntries uint64
 	ApplyBytes  int64         // handed to the apply worker and not yet applied
 	Patience    time.Duration // how long entries are kept for an absent follower
+	CrossCheck  bool          // see crosscheck.go
 }
 
 // Reign describes a leader that may serve reads: it has applied an entry of its
@@ -170,10 +171,11 @@ func New(settings *Settings, host Host, s Start) *Replica {
 	return r
 }
 
-// startRaft makes a RawNode from the log. No entry that has been handed over may be a change that is still to be applied.
-func (r *Replica) startRaft() {
-	var err error
-	r.raft, err = raft.NewRawNode(&raft.Config{
+func (r *Replica) startRaft() { r.raft, r.stirred = r.newRaft(), true }
+
+// newRaft makes a RawNode from the log. No entry that has been handed over may be a change that is still to be applied.
+func (r *Replica) newRaft() *raft.RawNode {
+	node, err := raft.NewRawNode(&raft.Config{
 		ID: uint64(r.self), Applied: r.handed, Storage: storage{r.log, r.desc, &r.untold}, Logger: quietLogger,
 		ElectionTick: quorumTicks, HeartbeatTick: 1,
 		MaxSizePerMsg: maxMessageBytes, MaxInflightMsgs: 256, MaxInflightBytes: maxInflightBytes,
@@ -184,7 +186,7 @@ func (r *Replica) startRaft() {
 	if err != nil {
 		panic(fmt.Sprintf("%v: %v", r.desc, err))
 	}
-	r.stirred = true
+	return node
 }
 
 // SetTime begins a round of events. They must all have arrived before now:

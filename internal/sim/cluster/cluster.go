@@ -50,6 +50,7 @@ type Cluster struct {
 
 // Found starts cfg.Nodes machines, makes a cluster of them, and waits until all can serve.
 func Found(w *world.World, cfg Config) *Cluster {
+	cfg.Host.CrossCheck = true
 	c := &Cluster{World: w, Config: cfg, Net: network.New(w, cfg.Weather)}
 	c.audit.start(c)
 	for range cfg.Nodes {

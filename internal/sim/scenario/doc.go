@@ -43,6 +43,7 @@
 //	run D                                   let time pass
 //	await n1 EVENT | count n1 EVENT         in any range but the directory, since forget-events
 //	await-leader [not=n1] | leader
+//	leads n1                                whether it believes that it does
 //	show [tail|uncommitted]                 each replica's standing
 //	converge [tidy]                         require that all are current within 60 s, with equal checksums
 package scenario

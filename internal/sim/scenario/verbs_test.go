@@ -59,6 +59,7 @@ var verbs = map[string]func(*story, line) string{
 	"await": (*story).await, "count": (*story).count, "await-leader": (*story).awaitLeader,
 	"forget-events": func(s *story, _ line) string { s.forgetEvents(); return "" },
 	"leader":        func(s *story, l line) string { m, _ := s.Leader(s.rangeID(l)); return fmt.Sprint(m) },
+	"leads":         (*story).leads,
 	"show":          (*story).show, "converge": (*story).converge,
 }
 
@@ -227,9 +228,16 @@ func (s *story) change(l line) string {
 		change.Store = node.Member().Store
 	}
 	if leader, status := s.Leader(s.rangeID(l)); l.HasArg("background") {
-		leader.Do(func(m *engine.Member) { m.Host.Change(status.Range.ID, status.Range.Epoch, change, func(error) {}) })
+		refusal := ""
+		leader.Do(func(m *engine.Member) {
+			m.Host.Change(status.Range.ID, status.Range.Epoch, change, func(err error) {
+				if err != nil {
+					refusal = err.Error()
+				}
+			})
+		})
 		s.Run(10 * time.Millisecond)
-		return ""
+		return refusal
 	}
 	s.insist(func() keyspace.RangeID { return s.rangeID(l) },
 		func(m *engine.Member, d *keyspace.Descriptor, done func(error)) {
@@ -273,6 +281,11 @@ func raised(m *cluster.Machine, e observe.Event) int { return m.Events[e] - m.Di
 
 func (s *story) count(l line) string {
 	return strconv.Itoa(raised(s.machine(l, 0), observe.Event(l.word(1))))
+}
+
+func (s *story) leads(l line) string {
+	status, _ := s.machine(l, 0).Replica(s.rangeID(l))
+	return fmt.Sprint(status.Leading)
 }
 
 func (s *story) awaitLeader(l line) string {
