@@ -57,10 +57,37 @@ func (c *Client) ReserveCart(ctx context.Context, hold string, ttl time.Duration
 	return Cart{}, err
 }
 
-// CommitCart sells every line. It is not atomic: the error joins those of the
-// lines that failed, and the others are sold. It is safe to repeat.
+// CartGrace is how long the holds of a cart last, at least, once CommitCart has
+// begun to sell it. A caller that crashes has that long to finish the sale.
+const CartGrace = 5 * time.Minute
+
+// ErrPartlySold is joined to the errors of a CommitCart that knows some lines
+// to be sold, but not all. Those errors name the others.
+var ErrPartlySold = errors.New("larch: some of the cart's lines are sold")
+
+// CommitCart sells every line, or none if one has lapsed. It first extends every
+// hold to CartGrace, and begins to sell only if all are live. From then on it
+// goes on even if ctx ends, for up to the Client's timeout.
+//
+// The error joins those of the lines that failed. If it matches ErrTryAgain,
+// ErrUnknown or ErrClosed, or if the caller crashes, some lines may be sold and
+// the rest held: call CommitCart again within CartGrace, and it finishes the
+// sale. After a refusal such as ErrExpired, nothing was sold unless the error
+// also matches ErrPartlySold. The live lines then stay held, to be given up with
+// ReleaseCart or sold as a smaller cart.
 func (c *Client) CommitCart(ctx context.Context, cart Cart) error {
-	return errors.Join(c.eachLine(ctx, cart, func(l Line) Op { return Commit(l.Key, cart.Hold) })...)
+	extended := c.eachLine(ctx, cart, func(l Line) Op { return Extend(l.Key, cart.Hold, CartGrace) })
+	// A line that is sold shows that an earlier call found them all live, and there is no way back.
+	begun := slices.ContainsFunc(extended, func(err error) bool { return errors.Is(err, ErrCommitted) })
+	if err := errors.Join(extended...); err != nil && !begun {
+		return err
+	}
+	sold := c.eachLine(context.WithoutCancel(ctx), cart, func(l Line) Op { return Commit(l.Key, cart.Hold) })
+	err := errors.Join(sold...)
+	if err != nil && (begun || slices.Contains(sold, nil)) {
+		return errors.Join(ErrPartlySold, err)
+	}
+	return err
 }
 
 // ReleaseCart gives up every line. It is safe to repeat.

@@ -183,6 +183,28 @@ func TestAFailedCartReleasesWhatItMayHold(t *testing.T) {
 	}
 }
 
+func TestACartsSaleBeginsOnlyIfEveryLineIsKnownLiveAndThenGoesOn(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	f := newFake(t, func(_ keyspace.NodeID, c *command.Call) {
+		switch {
+		case c.Key == "stale":
+			c.Finish(command.Stale)
+		case c.Commands[0].Op == command.Commit && ctx.Err() == nil:
+			cancel()
+			c.Finish(command.Overloaded)
+		default:
+			answer(c, command.Result{})
+		}
+	})
+	c := f.dial(t)
+	wantKinds(t, c.CommitCart(ctx, client.Cart{Hold: "h", Lines: []client.Line{{Key: "a"}, {Key: "stale"}}}), client.ErrStale)
+	if ctx.Err() != nil {
+		t.Fatal("a line was sold while another may have lapsed")
+	}
+	check(t, c.CommitCart(ctx, client.Cart{Hold: "h", Lines: []client.Line{{Key: "a"}, {Key: "b"}}}))
+}
+
 func TestListingsTurnPages(t *testing.T) {
 	// Both listings hold "1" to "5", one to a page.
 	c := newFake(t, func(_ keyspace.NodeID, c *command.Call) {

@@ -1,4 +1,4 @@
-// Command go sells two kettles through the Go client, which does its own retrying.
+// Command go sells a cart of kettles and cups through the Go client, which does its own retrying.
 package main
 
 import (
@@ -29,20 +29,29 @@ func main() {
 	larch := must(client.Dial(ctx, []string{address}, options...))
 	defer larch.Close()
 
-	key := "examples/" + rand.Text()
-	fmt.Println("on hand:", must(larch.StockAdd(ctx, key, 10, "delivery-1")))
-	fmt.Println("the same delivery again:", must(larch.StockAdd(ctx, key, 10, "delivery-1")))
-	fmt.Println("left for others:", must(larch.Reserve(ctx, key, "cart-7", 2, 10*time.Minute)).Available)
-	if _, err := larch.Reserve(ctx, key, "cart-8", 9, 10*time.Minute); errors.Is(err, client.ErrInsufficient) {
+	shop := "examples/" + rand.Text()
+	kettles, cups := shop+"/kettle", shop+"/cup"
+	fmt.Println("on hand:", must(larch.StockAdd(ctx, kettles, 10, "delivery-1")))
+	fmt.Println("the same delivery again:", must(larch.StockAdd(ctx, kettles, 10, "delivery-1")))
+	must(larch.StockAdd(ctx, cups, 6, "delivery-1"))
+	show := func() {
+		stock := must(larch.StockGet(ctx, kettles))
+		fmt.Println("on hand and held:", stock.OnHand, stock.Held)
+	}
+
+	lines := []client.Line{{Key: kettles, Quantity: 2}, {Key: cups, Quantity: 4}}
+	cart := must(larch.ReserveCart(ctx, "cart-7", 10*time.Minute, lines...))
+	show()
+	if _, err := larch.Reserve(ctx, kettles, "cart-8", 9, 10*time.Minute); errors.Is(err, client.ErrInsufficient) {
 		fmt.Println("too few for cart-8")
 	} else if err != nil {
 		log.Fatal(err)
 	}
-	if err := larch.Commit(ctx, key, "cart-7"); err != nil {
+	// This sells nothing if a line has lapsed. After a crash, the same call finishes the sale.
+	if err := larch.CommitCart(ctx, cart); err != nil {
 		log.Fatal(err)
 	}
-	stock := must(larch.StockGet(ctx, key))
-	fmt.Println("on hand and held:", stock.OnHand, stock.Held)
+	show()
 }
 
 func must[T any](v T, err error) T {

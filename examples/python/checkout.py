@@ -1,4 +1,4 @@
-"""Sells two kettles through redis-py."""
+"""Sells a cart of kettles and cups through redis-py."""
 
 import os
 import sys
@@ -13,7 +13,7 @@ larch = redis.Redis(host, int(port), ssl=bool(ca), ssl_ca_certs=ca, password=os.
 
 
 def stock(verb, *args):
-    """Every stock command is safe to repeat, since each write carries a name."""
+    """Every stock command is safe to repeat: none sells, delivers or reserves twice."""
     deadline = time.monotonic() + 30  # well within the id window
     while True:
         try:
@@ -25,16 +25,43 @@ def stock(verb, *args):
             time.sleep(0.1)
 
 
+def attempt(verb, *args):
+    """Returns OK, or the word with which the command was refused because its hold has ended."""
+    try:
+        stock(verb, *args)
+    except redis.ResponseError as error:
+        word = str(error).split()[0]
+        if word not in ("COMMITTED", "EXPIRED", "RELEASED", "NOHOLD"):
+            raise
+        return word
+    return "OK"
+
+
+def sell(hold, keys):
+    """Sells every line, or none if one has lapsed. After a crash, calling it within five minutes finishes the sale."""
+    answers = [attempt("EXTEND", key, hold, 300_000) for key in keys]
+    if "COMMITTED" not in answers and set(answers) != {"OK"}:
+        raise RuntimeError(f"{hold} has lapsed, and nothing was sold")
+    unsold = [key for key in keys if attempt("COMMIT", key, hold) != "OK"]
+    if unsold:
+        raise RuntimeError(f"{hold} was finished too late for {unsold}")
+
+
 larch.ping()  # so that a wrong address or token is not retried
-key = f"examples/{uuid.uuid4()}"
-print("on hand:", stock("ADD", key, 10, "delivery-1"))
-print("the same delivery again:", stock("ADD", key, 10, "delivery-1"))
-print("left for others:", stock("RESERVE", key, "cart-7", 2, 600_000))
+shop = f"examples/{uuid.uuid4()}"
+kettles, cups = f"{shop}/kettle", f"{shop}/cup"
+print("on hand:", stock("ADD", kettles, 10, "delivery-1"))
+print("the same delivery again:", stock("ADD", kettles, 10, "delivery-1"))
+stock("ADD", cups, 6, "delivery-1")
+
+stock("RESERVE", kettles, "cart-7", 2, 600_000)
+stock("RESERVE", cups, "cart-7", 4, 600_000)
+print("on hand and held:", *stock("GET", kettles))
 try:
-    stock("RESERVE", key, "cart-8", 9, 600_000)
+    stock("RESERVE", kettles, "cart-8", 9, 600_000)
 except redis.ResponseError as error:
     if not str(error).startswith("INSUFFICIENT"):
         raise
     print("too few for cart-8")
-stock("COMMIT", key, "cart-7")
-print("on hand and held:", *stock("GET", key))
+sell("cart-7", [kettles, cups])
+print("on hand and held:", *stock("GET", kettles))

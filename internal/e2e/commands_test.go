@@ -120,7 +120,15 @@ func TestDataVerbs(t *testing.T) {
 	c.verb("stock reserve k h1 4").prints("5 available")
 	c.verb("stock reserve k h2 1 --ttl 1h").prints("4 available")
 	c.verb("stock reserve k h3 5").fails("INSUFFICIENT")
-	c.verb("stock holds k").prints("h1", "h2")
+	c.verb("stock extend k h2 --ttl 3h").prints("3h")
+	c.verb("stock extend k h3").fails("NOHOLD")
+	c.verb("stock del k").fails("INSUFFICIENT")
+	c.verb("stock holds k").prints("h1", "h2", "2h5")
+	c.verb("stock add gone 1").prints("1 on hand")
+	c.verb("stock del gone d1 --json").prints(`{"deleted":true,"id":"d1"}`)
+	if export := c.verb("export").prints("k,9"); strings.Contains(export.stdout, "gone") {
+		t.Errorf("the export lists a deleted record:\n%s", export.stdout)
+	}
 	c.verb("stock commit k h1").prints("committed")
 	c.verb("stock release k h2").prints("released")
 	c.verb("stock get k --json").prints(`{"held":0,"on_hand":5}`)
@@ -159,6 +167,66 @@ func TestHoldsExpireNoSoonerThanTheirTTL(t *testing.T) {
 		STOCK.RESERVE k h 3 %d -> 7
 		STOCK.GET k            -> [10 0]
 	`, ttl.Milliseconds()))
+	c.verify()
+}
+
+func TestAnExtensionOutlastsItsReserveAndEveryNode(t *testing.T) {
+	const ttl = 4 * time.Second
+	c := start(t, devcluster.Config{})
+	c.script("STOCK.ADD k 10 a -> 10")
+	reserve := fmt.Sprintf("STOCK.RESERVE k long 3 %d", ttl.Milliseconds())
+	c.script(reserve + " -> 7")
+	if c.line("STOCK.EXTEND k long 600000") == "EXPIRED" {
+		t.Skip("the machine is too slow to extend a hold within its ttl")
+	}
+	c.script(fmt.Sprintf(`
+		STOCK.EXTEND k long 1       -> OK
+		STOCK.RESERVE k short 2 %d  -> 5
+	`, ttl.Milliseconds()))
+	c.verb("split k").prints()
+	c.killAll()
+	c.await("STOCK.GET k", "[10 3]") // the later hold has expired, so the first would have
+	c.script(reserve + ` -> 7
+		STOCK.RESERVE k long 3 600000  -> CONFLICT
+		STOCK.EXTEND k short 600000    -> EXPIRED
+		STOCK.EXTEND k none 600000     -> NOHOLD
+		STOCK.EXTEND k long 0          -> ERR
+		STOCK.COMMIT k long            -> OK
+		STOCK.EXTEND k long 600000     -> COMMITTED
+		STOCK.GET k                    -> [7 0]
+	`)
+	c.verify()
+}
+
+func TestADeletedRecordIsGoneAndItsIDsAreNot(t *testing.T) {
+	c := start(t, devcluster.Config{})
+	const story = `
+		STOCK.ADD k 10 a               -> 10
+		STOCK.RESERVE k sold 3 600000  -> 7
+		STOCK.RESERVE k left 1 600000  -> 6
+		STOCK.DEL k early              -> INSUFFICIENT
+		STOCK.COMMIT k sold            -> OK
+		STOCK.RELEASE k left           -> OK
+		STOCK.DEL k early              -> INSUFFICIENT
+		STOCK.DEL k delist             -> OK
+		STOCK.DEL k a                  -> CONFLICT
+		STOCK.RELEASE k sold           -> COMMITTED
+		STOCK.EXTEND k left 1000       -> RELEASED
+	`
+	const gone = `
+		STOCK.GET k  -> [0 0]
+		EXISTS k     -> 0
+		RANGE "" ""  -> []
+	`
+	c.script(story + gone)
+	c.verb("split k").prints()
+	c.killAll()
+	c.script(story + gone + "SET k plain -> OK" + story + `
+		STOCK.DEL k new     -> WRONGTYPE
+		GET k               -> plain
+		DEL k               -> 1
+		STOCK.ADD k 4 anew  -> 4
+	` + story + "STOCK.GET k -> [4 0]")
 	c.verify()
 }
 

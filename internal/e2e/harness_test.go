@@ -45,6 +45,16 @@ func start(t *testing.T, cfg devcluster.Config) *cluster {
 	return c
 }
 
+// killAll kills every node, and then starts them again.
+func (c *cluster) killAll() {
+	for _, n := range c.Nodes() {
+		n.Kill()
+	}
+	for _, n := range c.Nodes() {
+		must(c.t, n.Spawn())
+	}
+}
+
 func must(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {

@@ -36,12 +36,7 @@ func TestRepeatsGetTheirFirstAnswer(t *testing.T) {
 		c.verb(fmt.Sprintf("split m%d", i)).prints()
 		must(t, n.Start(bounded(t)))
 	}
-	for _, n := range c.Nodes() {
-		n.Kill()
-	}
-	for _, n := range c.Nodes() {
-		must(t, n.Spawn())
-	}
+	c.killAll()
 	c.script(story)
 	c.verify()
 }

@@ -48,6 +48,8 @@ func TestStockCommands(t *testing.T) {
 		"STOCK.SET k 5 i => OK":                        {Op: command.StockSet, N: 5, ID: "i"},
 		"STOCK.SET k 5 i ifeq 4 => OK":                 {Op: command.StockSet, N: 5, ID: "i", If: command.IfEqual, M: 4},
 		"stock.reserve k h 2 900 => 7":                 {Op: command.Reserve, N: 2, M: 900, ID: "h"},
+		"STOCK.DEL k i => OK":                          {Op: command.StockDel, ID: "i"},
+		"STOCK.EXTEND k h 900 => OK":                   {Op: command.Extend, M: 900, ID: "h"},
 		"STOCK.COMMIT k h => OK":                       {Op: command.Commit, ID: "h"},
 		"STOCK.RELEASE k h => OK":                      {Op: command.Release, ID: "h"},
 		"STOCK.HOLDS k => [[h 2 900]]":                 {Op: command.Holds, N: math.MaxInt64},
@@ -119,6 +121,7 @@ func TestTokens(t *testing.T) {
 	c.script(
 		"GET a => -NOAUTH", "PING => -NOAUTH", "INFO => -NOAUTH", "HELLO 3 => -NOAUTH", "AUTH "+reader+"x => -NOAUTH", "GET a => -NOAUTH",
 		"AUTH "+reader+" => OK", "GET a => nil", "SET a 1 => -NOPERM", "STOCK.RELEASE a h => -NOPERM",
+		"STOCK.EXTEND a h 1 => -NOPERM", "STOCK.DEL a i => -NOPERM",
 		"AUTH default "+till+" => OK", "SET s1/a 1 => OK", "GET a => -NOPERM", "DEL s1/a s2/a => -NOPERM", "MGET s1/a s2/a => -NOPERM",
 		"RANGE s1/ s10 => [[s1/a 1]]", `RANGE s1/ "" => -NOPERM`, "RANGE s1/ s2 => -NOPERM", "STOCK.HOLDS s2/a => -NOPERM",
 	)

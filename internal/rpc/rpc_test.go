@@ -110,6 +110,8 @@ func TestPlainCalls(t *testing.T) {
 		cmd{Op: command.StockSet, N: 4, ID: "id", If: command.IfEqual}, &larchpb.Done{})
 	expect(door.Reserve(ctx, &larchpb.ReserveRequest{Key: k, Hold: id, Quantity: 2, TtlMs: 9}))(
 		cmd{Op: command.Reserve, ID: "id", N: 2, M: 9}, &larchpb.ReserveResponse{Available: 5})
+	expect(door.StockDelete(ctx, &larchpb.StockDeleteRequest{Key: k, Id: id}))(cmd{Op: command.StockDel, ID: "id"}, &larchpb.Done{})
+	expect(door.Extend(ctx, &larchpb.ExtendRequest{Key: k, Hold: id, TtlMs: 9}))(cmd{Op: command.Extend, ID: "id", M: 9}, &larchpb.Done{})
 	expect(door.Commit(ctx, hold))(cmd{Op: command.Commit, ID: "id"}, &larchpb.Done{})
 	expect(door.Release(ctx, hold))(cmd{Op: command.Release, ID: "id"}, &larchpb.Done{})
 	expect(door.Holds(ctx, &larchpb.HoldsRequest{Key: k, After: id, Limit: 2}))(
