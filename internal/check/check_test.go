@@ -49,6 +49,14 @@ func release(hold string) Op {
 	return done(command.Command{Op: command.Release, ID: hold}, command.Result{})
 }
 
+func extend(hold string, ttl int64) Op {
+	return done(command.Command{Op: command.Extend, ID: hold, M: ttl}, command.Result{})
+}
+
+func remove(id string) Op {
+	return done(command.Command{Op: command.StockDel, ID: id}, command.Result{})
+}
+
 func holds(rows ...command.Item) Op {
 	return done(command.Command{Op: command.Holds, N: 10}, command.Result{Items: rows})
 }
@@ -109,6 +117,19 @@ func TestHonestHistoriesPass(t *testing.T) {
 			ten, reserve("g", 1, 20, 9), reserve("h", 2, 30, 7), counts(10, 3).during(90, 91), counts(10, 1),
 			holds(command.Item{Key: "g", N: 1}), release("h"), commit("h").refused(command.Expired), commit("g"), counts(9, 0),
 		},
+		"an extension, sent twice": {
+			ten, reserve("h", 3, 20, 7), extend("h", 500), reserve("h", 3, 20, 7), commit("h").during(400, 401),
+			extend("h", 500).refused(command.Committed),
+		},
+		"an extension that is lost": {ten, reserve("h", 3, 20, 7), extend("h", 500).lost(), counts(10, 0).during(30, 31)},
+		"an extension that is late": {ten, reserve("h", 3, 20, 7), extend("h", 500).refused(command.Expired).during(30, 31)},
+		"a delete once a hold has expired": {
+			ten, reserve("h", 3, 20, 7), remove("d").refused(command.Insufficient), remove("e").during(30, 31), scan(5),
+		},
+		"ids outlast a delete": {
+			ten, reserve("h", 3, 500, 7), commit("h"), remove("d"), set("x"), release("h").refused(command.Committed),
+			add("a", 5, 0).refused(command.Conflict), remove("e").refused(command.WrongType), get("x"),
+		},
 		"expiry makes room":            {ten, reserve("h", 10, 20, 0), add("b", -4, 6).during(30, 31), holds()},
 		"a full page hides later keys": {set("x").on("b"), set("y"), scan(1, row("b", "x"))},
 		"a pipeline with a hole":       {incr(1).piped(), incr(0).lost().piped(), incr(2).piped(), get("2")},
@@ -128,32 +149,41 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		want []Promise
 		ops  []Op
 	}{
-		"a stale read":                  {order, []Op{set("x"), set("y"), get("x")}},
-		"a read that goes back":         {order, []Op{set("x"), set("y").lost(), get("y"), get("x")}},
-		"an increment applied twice":    {order, []Op{incr(0).lost(), get("2")}},
-		"a refused write that landed":   {order, []Op{set("x").failed(command.Unavailable), get("x")}},
-		"a scan that misses a key":      {order, []Op{set("x"), scan(5)}},
-		"a scan that invents a key":     {order, []Op{set("x"), scan(5, row("b", "y"), row("k", "x"))}},
-		"a scan with a key twice":       {[]Promise{ScansInOrder}, []Op{set("x"), scan(5, row("k", "x"), row("k", "x"))}},
-		"a lost delivery":               {count, []Op{ten, add("b", 5, 15), counts(10, 0)}},
-		"a delivery applied twice":      {count, []Op{ten.lost(), ten, counts(20, 0)}},
-		"a sale applied twice":          {count, []Op{ten, hold, commit("h"), commit("h"), counts(4, 0)}},
-		"a sale of the wrong quantity":  {count, []Op{ten, hold, reserve("h", 4, 500, 0).lost(), commit("h"), counts(6, 0)}},
-		"more held than on hand":        {count, []Op{ten, counts(10, 11)}},
-		"overselling":                   {order, []Op{ten, reserve("g", 11, 500, -1)}},
-		"a repeat with a new answer":    {[]Promise{ExactlyOnce}, []Op{ten, add("a", 10, 20)}},
-		"a refusal that is overturned":  {[]Promise{ExactlyOnce}, []Op{hold.refused(command.Insufficient), ten, hold}},
-		"a conflict that is not told":   {order, []Op{ten, add("a", 5, 15)}},
-		"a hold that ends twice":        {order, []Op{ten, hold, commit("h"), release("h")}},
-		"an expired hold that returns":  {order, []Op{ten, hold, counts(10, 0).during(600, 601), commit("h")}},
-		"an early expiry that is told":  {[]Promise{HoldsLast}, []Op{ten, hold, commit("h").refused(command.Expired)}},
-		"an early expiry that is read":  {[]Promise{HoldsLast}, []Op{ten, hold, counts(10, 0).during(400, 401)}},
-		"an early expiry in a listing":  {[]Promise{HoldsLast}, []Op{ten, hold, holds()}},
-		"a pipeline out of order":       {[]Promise{PipelineOrder}, []Op{incr(2).piped(), incr(1).piped()}},
-		"an unknown write that follows": {[]Promise{PipelineOrder}, []Op{set("x").lost().piped(), set("y").piped(), get("x")}},
-		"an error that is final":        {[]Promise{OnlyRetryable}, []Op{get(""), get("").failed(command.Invalid)}},
-		"stale within the window":       {[]Promise{OnlyRetryable}, []Op{get(""), set("x").failed(command.Stale)}},
-		"nothing answered":              {order, []Op{set("x").lost()}},
+		"a stale read":                   {order, []Op{set("x"), set("y"), get("x")}},
+		"a read that goes back":          {order, []Op{set("x"), set("y").lost(), get("y"), get("x")}},
+		"an increment applied twice":     {order, []Op{incr(0).lost(), get("2")}},
+		"a refused write that landed":    {order, []Op{set("x").failed(command.Unavailable), get("x")}},
+		"a scan that misses a key":       {order, []Op{set("x"), scan(5)}},
+		"a scan that invents a key":      {order, []Op{set("x"), scan(5, row("b", "y"), row("k", "x"))}},
+		"a scan with a key twice":        {[]Promise{ScansInOrder}, []Op{set("x"), scan(5, row("k", "x"), row("k", "x"))}},
+		"a lost delivery":                {count, []Op{ten, add("b", 5, 15), counts(10, 0)}},
+		"a delivery applied twice":       {count, []Op{ten.lost(), ten, counts(20, 0)}},
+		"a sale applied twice":           {count, []Op{ten, hold, commit("h"), commit("h"), counts(4, 0)}},
+		"a sale of the wrong quantity":   {count, []Op{ten, hold, reserve("h", 4, 500, 0).lost(), commit("h"), counts(6, 0)}},
+		"more held than on hand":         {count, []Op{ten, counts(10, 11)}},
+		"overselling":                    {order, []Op{ten, reserve("g", 11, 500, -1)}},
+		"a repeat with a new answer":     {[]Promise{ExactlyOnce}, []Op{ten, add("a", 10, 20)}},
+		"a refusal that is overturned":   {[]Promise{ExactlyOnce}, []Op{hold.refused(command.Insufficient), ten, hold}},
+		"a conflict that is not told":    {order, []Op{ten, add("a", 5, 15)}},
+		"a hold that ends twice":         {order, []Op{ten, hold, commit("h"), release("h")}},
+		"an expired hold that returns":   {order, []Op{ten, hold, counts(10, 0).during(600, 601), commit("h")}},
+		"an early expiry that is told":   {[]Promise{HoldsLast}, []Op{ten, hold, commit("h").refused(command.Expired)}},
+		"an early expiry that is read":   {[]Promise{HoldsLast}, []Op{ten, hold, counts(10, 0).during(400, 401)}},
+		"an early expiry in a listing":   {[]Promise{HoldsLast}, []Op{ten, hold, holds()}},
+		"an extension that is ignored":   {[]Promise{HoldsLast}, []Op{ten, hold, extend("h", 900), counts(10, 0).during(600, 601)}},
+		"an extension that shortens":     {[]Promise{HoldsLast}, []Op{ten, hold, extend("h", 1), counts(10, 0).during(400, 401)}},
+		"a second extension ignored":     {[]Promise{HoldsLast}, []Op{ten, hold, extend("h", 500), extend("h", 500).during(300, 301), holds().during(700, 701)}},
+		"an ended hold is extended":      {order, []Op{ten, hold, release("h"), extend("h", 500)}},
+		"held stock is deleted":          {order, []Op{ten, hold, remove("d"), commit("h")}},
+		"a deleted record is listed":     {order, []Op{ten, remove("d"), ten, scan(5, command.Item{Key: "k", Stock: true})}},
+		"a delete applied twice":         {order, []Op{remove("d"), ten, remove("d"), counts(0, 0)}},
+		"an id lost with its record":     {order, []Op{ten, remove("d"), set("x"), ten.refused(command.WrongType)}},
+		"an ending lost with its record": {order, []Op{ten, hold, commit("h"), remove("d"), commit("h").refused(command.NoHold)}},
+		"a pipeline out of order":        {[]Promise{PipelineOrder}, []Op{incr(2).piped(), incr(1).piped()}},
+		"an unknown write that follows":  {[]Promise{PipelineOrder}, []Op{set("x").lost().piped(), set("y").piped(), get("x")}},
+		"an error that is final":         {[]Promise{OnlyRetryable}, []Op{get(""), get("").failed(command.Invalid)}},
+		"stale within the window":        {[]Promise{OnlyRetryable}, []Op{get(""), set("x").failed(command.Stale)}},
+		"nothing answered":               {order, []Op{set("x").lost()}},
 	} {
 		r := History(timed(c.ops), Options{IDWindow: window})
 		if got := broken(r); !slices.Equal(got, c.want) {

@@ -64,6 +64,10 @@ func describeCommand(c *command.Command) string {
 		return fmt.Sprintf("STOCK.SET %d %s%s", c.N, c.ID, describeCondition(c.If, strconv.FormatInt(c.M, 10)))
 	case command.Reserve:
 		return fmt.Sprintf("STOCK.RESERVE %s %d %dms", c.ID, c.N, c.M)
+	case command.StockDel:
+		return "STOCK.DEL " + c.ID
+	case command.Extend:
+		return fmt.Sprintf("STOCK.EXTEND %s %dms", c.ID, c.M)
 	case command.Commit:
 		return "STOCK.COMMIT " + c.ID
 	case command.Release:

@@ -56,6 +56,7 @@ func divide(ops []Op, scans *Verdict) []*keyHistory {
 			for _, row := range o.Result.Items {
 				of(row.Key)
 			}
+		case unsure && o.Command.Op == command.Extend: // a hold may always last longer, so it explains nothing
 		case o.Status == command.Done || unsure && o.Command.Op.Writes():
 			e := &event{Op: *o, unsure: unsure}
 			if unsure {
@@ -115,9 +116,7 @@ func spreadScan(scan *Op, keys []*keyHistory) {
 	}
 }
 
-func (e *event) hasID() bool {
-	return e.Command.Op >= command.StockAdd && e.Command.Op <= command.Release
-}
+func (e *event) hasID() bool { return e.Command.Op.Stock() }
 
 // binding reports whether an answer must also be given to every repeat.
 func binding(code command.Code) bool {
@@ -127,6 +126,7 @@ func binding(code command.Code) bool {
 // mergeRepeats makes one event of the attempts at a command with an id. They
 // take effect once, after the first was sent and before any was answered. This
 // is what keeps the search small: an answered retry settles an unknown outcome.
+// An extension is the exception, for each attempt at one is a command of its own.
 func (k *keyHistory) mergeRepeats(v *Verdict, window time.Duration) {
 	firstSent := map[string]time.Duration{}
 	for _, e := range k.events {
@@ -136,7 +136,7 @@ func (k *keyHistory) mergeRepeats(v *Verdict, window time.Duration) {
 	}
 	merged := map[command.Command]*event{}
 	k.events = slices.DeleteFunc(k.events, func(e *event) bool {
-		if !e.hasID() || !e.unsure && !binding(e.Result.Code) {
+		if !e.hasID() || e.Command.Op == command.Extend || !e.unsure && !binding(e.Result.Code) {
 			return false
 		}
 		if e.repeat = e.Call-firstSent[e.Command.ID] >= window; e.repeat {

@@ -48,13 +48,13 @@ func (e *event) counts() (onHand, held int64, ok bool) {
 }
 
 // balance bounds the count that a read sent at the given time may find. A
-// stock-take, or an id that may have been forgotten, leaves no sum to make.
+// stock-take, a delete, or an id that may have been forgotten leaves no sum to make.
 func (k *keyHistory) balance(at time.Duration) (least, most int64, ok bool) {
 	for _, e := range k.events {
 		if !e.mayHaveSucceeded() {
 			continue
 		}
-		if e.repeat || e.Command.Op == command.StockSet {
+		if e.repeat || e.Command.Op == command.StockSet || e.Command.Op == command.StockDel {
 			return 0, 0, false
 		}
 		var low, high int64

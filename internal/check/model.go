@@ -45,7 +45,7 @@ type phase uint8
 
 const (
 	unused  phase = iota
-	counted       // an ADD or a SET
+	counted       // an ADD, a SET or a DEL
 	refused       // a RESERVE that held nothing
 	live
 	committed
@@ -61,6 +61,7 @@ type memory struct {
 	code         command.Code
 	n            int64
 	settled      time.Duration // at the earliest; for a live hold, when it may expire
+	longestTTL   int64         // of a hold and its extensions
 }
 
 // progress is how far a pipeline has come.
@@ -186,7 +187,7 @@ func (m *model) expire(s *state, id memory) {
 // sent within the window must be recognised, however long it was held up.
 func (m *model) forgettable(id memory, e *event) bool {
 	at := e.Call
-	if !e.unsure && (e.Command.Op == command.Commit || e.Command.Op == command.Release) {
+	if !e.unsure && e.Command.Op.OnHold() {
 		at = e.Return
 	}
 	return id.phase != unused && id.phase != live && at-id.settled >= m.window
@@ -207,7 +208,7 @@ func (m *model) shed(s state, e *event, yield func(state)) {
 		}
 	}
 	if m.shortestFirst {
-		slices.SortStableFunc(due, func(a, b memory) int { return cmp.Compare(a.first.Command.M, b.first.Command.M) })
+		slices.SortStableFunc(due, func(a, b memory) int { return cmp.Compare(a.longestTTL, b.longestTTL) })
 	}
 	m.choose(s, due, need, total, yield)
 }
@@ -239,6 +240,8 @@ func heldAtMost(s *state, e *event) int64 {
 		return s.onHand + c.N
 	case c.Op == command.StockSet:
 		return c.N
+	case c.Op == command.StockDel:
+		return 0
 	case c.Op == command.Reserve && e.unsure:
 		return s.onHand - c.N
 	case c.Op == command.Reserve:

@@ -95,16 +95,18 @@ func applyStockRead(s state, e *event, may outcome) {
 }
 
 func applyStockWrite(s state, e *event, may outcome) {
-	if s.kind == absent {
-		// Whether a command that changes no count leaves an empty record is not promised.
+	id := s.recall(e.id)
+	if s.kind == absent && id.phase == unused {
+		// Whether a new command that changes no count leaves an empty record is not promised.
 		created := s
 		created.kind = stock
 		applyStockWrite(created, e, may)
 	}
-	id := s.recall(e.id)
 	switch c := &e.Command; {
-	case s.kind == plain && (c.Op == command.Commit || c.Op == command.Release):
+	case s.kind == plain && id.phase == unused && c.Op.OnHold():
 		may(s, coded(command.WrongType))
+	case c.Op == command.Extend:
+		applyExtend(s, e, id, may)
 	case c.Op == command.Commit:
 		applyCommit(s, e, id, may)
 	case c.Op == command.Release:
@@ -112,14 +114,11 @@ func applyStockWrite(s state, e *event, may outcome) {
 	case id.phase == unused:
 		applyFirst(s, e, id, may)
 	default:
-		if s.kind == plain {
-			may(s, coded(command.WrongType))
-		}
-		may(s, id.answer(c))
+		may(s, id.answer(c)) // whatever the key holds by now
 	}
 }
 
-// answer is what an ADD, SET or RESERVE is told when its id is remembered.
+// answer is what an ADD, SET, DEL or RESERVE is told when its id is remembered.
 func (id memory) answer(c *command.Command) command.Result {
 	switch {
 	case id.first == nil && c.Op == command.Reserve:
@@ -130,7 +129,7 @@ func (id memory) answer(c *command.Command) command.Result {
 	return command.Result{Code: id.code, N: id.n}
 }
 
-// applyFirst runs an ADD, SET or RESERVE with a new id, and remembers its answer.
+// applyFirst runs an ADD, SET, DEL or RESERVE with a new id, and remembers its answer.
 func applyFirst(s state, e *event, id memory, may outcome) {
 	c := &e.Command
 	id.first, id.settled, id.phase = e, e.Call, counted
@@ -157,16 +156,18 @@ func applyFirst(s state, e *event, id memory, may outcome) {
 		id.n = s.onHand
 	case command.StockSet:
 		s.onHand = c.N
+	case command.StockDel:
+		s.kind, s.onHand = absent, 0
 	case command.Reserve:
 		s.held += c.N
 		id.n, id.phase = s.onHand-s.held, live
-		id.settled += time.Duration(c.M) * time.Millisecond
+		id.prolong(e)
 	}
 	s.remember(id)
 	may(s, command.Result{N: id.n})
 }
 
-// refusals lists the reasons to refuse an ADD, SET or RESERVE. Any one of them may be given.
+// refusals lists the reasons to refuse an ADD, SET, DEL or RESERVE. Any one of them may be given.
 func (s *state) refusals(c *command.Command) (codes []command.Code) {
 	switch {
 	case s.kind == plain:
@@ -175,6 +176,7 @@ func (s *state) refusals(c *command.Command) (codes []command.Code) {
 		return []command.Code{command.Overflow}
 	case c.Op == command.StockAdd && s.onHand+c.N < s.held,
 		c.Op == command.StockSet && c.N < s.held,
+		c.Op == command.StockDel && s.held > 0,
 		c.Op == command.Reserve && c.N > s.onHand-s.held:
 		codes = append(codes, command.Insufficient)
 	}
@@ -182,6 +184,25 @@ func (s *state) refusals(c *command.Command) (codes []command.Code) {
 		codes = append(codes, command.Mismatch)
 	}
 	return codes
+}
+
+// prolong makes a live hold last for the ttl of e, a RESERVE or an EXTEND.
+func (id *memory) prolong(e *event) {
+	id.settled = max(id.settled, e.Call+time.Duration(e.Command.M)*time.Millisecond)
+	id.longestTTL = max(id.longestTTL, e.Command.M)
+}
+
+func applyExtend(s state, e *event, id memory, may outcome) {
+	switch id.phase {
+	case live:
+		id.prolong(e)
+		s.remember(id)
+		may(s, coded(command.OK))
+	case committed:
+		may(s, coded(command.Committed))
+	default:
+		refuseUnheld(s, id, may)
+	}
 }
 
 func applyCommit(s state, e *event, id memory, may outcome) {
@@ -192,6 +213,14 @@ func applyCommit(s state, e *event, id memory, may outcome) {
 		may(s, coded(command.OK))
 	case committed:
 		may(s, coded(command.OK))
+	default:
+		refuseUnheld(s, id, may)
+	}
+}
+
+// refuseUnheld answers a COMMIT or an EXTEND of what is neither live nor sold.
+func refuseUnheld(s state, id memory, may outcome) {
+	switch id.phase {
 	case released:
 		may(s, coded(command.Released))
 		if id.code != command.OK {

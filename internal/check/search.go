@@ -26,7 +26,7 @@ func (k *keyHistory) judgeOrder(r *Report, opts Options) {
 		if e.place > 1 {
 			r.Of(PipelineOrder).Cases++
 		}
-		if e.Command.Op == command.Reserve && e.Result.Code == command.OK {
+		if (e.Command.Op == command.Reserve || e.Command.Op == command.Extend) && e.Result.Code == command.OK {
 			r.Of(HoldsLast).Cases++
 		}
 	}

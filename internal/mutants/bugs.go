@@ -140,6 +140,20 @@ var bugs = []bug{
 		{"replica/leader.go", "if kind == pb.MsgPreVote {", "if false {"},
 	}},
 
+	// Stock.
+	{name: "extension-shortens", edits: []edit{
+		{"rules/rules.go", "max(old, now+ttl", "max(0, now+ttl"},
+	}},
+	{name: "extension-ignored", edits: []edit{
+		before("rules/rules.go", "ttl := time.Duration(c.M)", "if old != 0 { return old }"),
+	}},
+	{name: "delete-ignores-holds", edits: []edit{
+		{"rules/rules.go", "command.StockDel && row.Held == 0", "command.StockDel"},
+	}},
+	{name: "plain-value-hides-ids", edits: []edit{
+		{"rules/rules.go", "unused && row.Kind == Plain", "row.Kind == Plain"},
+	}},
+
 	// Reads.
 	{name: "read-without-leadership-check", edits: []edit{
 		{"confirm/confirm.go", "read.Reign.Need == 0", "true"},

@@ -184,7 +184,7 @@ func (r *run) inspect() {
 // awaitExpiry requires every hold to end on time, reckoned from the last moment that can have made or lengthened one.
 func (r *run) awaitExpiry() {
 	const limit = workload.LongestHold*101/100 + expiryLimit // a ttl is padded for the drift of clocks
-	from := max(r.Now(), r.Net.LastRequest)                  // a reservation of unknown outcome may still be on its way
+	from := max(r.Now(), r.Net.LastRequest)                  // a reserve or an extension of unknown outcome may still be on its way
 	r.Await(100*time.Millisecond, from+limit-r.Now(), func() bool { return r.liveHolds() == nil })
 	r.Settle(max(from, r.lateStop)+limit, r.liveHolds)
 }

@@ -136,6 +136,10 @@ func clientOp(key string, c *command.Command) client.Op {
 		return client.StockSet(key, c.N, c.ID)
 	case command.Reserve:
 		return client.Reserve(key, c.ID, c.N, time.Duration(c.M)*time.Millisecond)
+	case command.StockDel:
+		return client.StockDelete(key, c.ID)
+	case command.Extend:
+		return client.Extend(key, c.ID, time.Duration(c.M)*time.Millisecond)
 	case command.Commit:
 		return client.Commit(key, c.ID)
 	case command.Release:

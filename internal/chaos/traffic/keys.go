@@ -150,8 +150,11 @@ func (k *key) next(r *rand.Rand, young time.Duration) command.Command {
 	if len(k.recent) > 0 && r.IntN(100) < 15 {
 		return again(k.recent[r.IntN(len(k.recent))].Command, r)
 	}
+	if len(k.open) > 0 && r.IntN(100) < 10 {
+		return command.Command{Op: command.Extend, ID: k.open[r.IntN(len(k.open))], M: ttl(r)}
+	}
 	c := k.nextOnStock(r)
-	if c.ID != "" && c.Op != command.Commit && c.Op != command.Release {
+	if c.ID != "" && !c.Op.OnHold() {
 		k.recent = append(k.recent[max(0, len(k.recent)+1-recentCommands):], sent{c, time.Now()})
 	}
 	return c
@@ -185,14 +188,10 @@ func (k *key) nextOnStock(r *rand.Rand) command.Command {
 		k.open = k.open[1:]
 		return ending(hold, r)
 	case n < 68:
-		ttl := 2000 + r.Int64N(6000)
-		if r.IntN(3) == 0 {
-			ttl = 20 + r.Int64N(1000)
-		}
 		if r.IntN(10) > 0 { // the rest are abandoned
 			k.open = append(k.open, id)
 		}
-		return command.Command{Op: command.Reserve, ID: id, N: 1 + r.Int64N(40), M: ttl}
+		return command.Command{Op: command.Reserve, ID: id, N: 1 + r.Int64N(40), M: ttl(r)}
 	case n < 74:
 		return command.Command{Op: command.Holds, N: 1 + r.Int64N(12)}
 	case n < 78 && k.takesStock():
@@ -201,11 +200,20 @@ func (k *key) nextOnStock(r *rand.Rand) command.Command {
 			c.If, c.M = command.IfEqual, k.onHand
 		}
 		return c
+	case n < 80 && k.takesStock():
+		return command.Command{Op: command.StockDel, ID: id}
 	}
 	return command.Command{Op: command.StockAdd, ID: id, N: r.Int64N(100) - 25}
 }
 
-// takesStock spares most keys from stock-takes, after which there is no ledger to add up.
+func ttl(r *rand.Rand) int64 {
+	if r.IntN(3) == 0 {
+		return 20 + r.Int64N(1000)
+	}
+	return 2000 + r.Int64N(6000)
+}
+
+// takesStock spares most keys from stock-takes and deletes, after which there is no ledger to add up.
 func (k *key) takesStock() bool { return k.name[len(k.name)-1] < '2' }
 
 func ending(hold string, r *rand.Rand) command.Command {
@@ -218,10 +226,14 @@ func ending(hold string, r *rand.Rand) command.Command {
 // again uses an id once more, perhaps while its first command is still on its way.
 func again(c command.Command, r *rand.Rand) command.Command {
 	switch n := r.IntN(10); {
+	case n == 0 && c.Op == command.StockDel:
+		c.Op = command.StockAdd
 	case n == 0:
 		c.N++
 	case n < 5 && c.Op == command.Reserve:
 		return ending(c.ID, r)
+	case n < 7 && c.Op == command.Reserve:
+		return command.Command{Op: command.Extend, ID: c.ID, M: ttl(r)}
 	}
 	return c
 }

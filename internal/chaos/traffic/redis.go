@@ -133,6 +133,10 @@ func words(o *check.Op) []string {
 		return append([]string{"STOCK.SET", o.Key, n, c.ID}, condition(c.If, m)...)
 	case command.Reserve:
 		return []string{"STOCK.RESERVE", o.Key, c.ID, n, m}
+	case command.StockDel:
+		return []string{"STOCK.DEL", o.Key, c.ID}
+	case command.Extend:
+		return []string{"STOCK.EXTEND", o.Key, c.ID, m}
 	case command.Commit:
 		return []string{"STOCK.COMMIT", o.Key, c.ID}
 	case command.Release:

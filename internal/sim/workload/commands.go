@@ -9,7 +9,7 @@ import (
 	"github.com/larchkv/larch/internal/sim/world"
 )
 
-// LongestHold is the greatest ttl that a customer asks for.
+// LongestHold is the greatest ttl that a customer asks for, in a reserve or an extension.
 const LongestHold = 4 * time.Second
 
 // draw makes up a request.
@@ -25,6 +25,8 @@ func (w *Workload) draw(k *key) []command.Command {
 		return []command.Command{w.write(k), w.write(k), k.read()}
 	case roll < 49 && k.unknown == 0:
 		return w.mix(k)
+	case roll < 50 && k.unknown == 0 && k.stock:
+		return w.borrow(k)
 	}
 	return []command.Command{w.write(k)}
 }
@@ -39,6 +41,15 @@ func (w *Workload) mix(k *key) []command.Command {
 	commands := []command.Command{between, w.write(k), between, w.write(k), k.read()}
 	shape := w.c.IntN(4)
 	return commands[shape/2 : 4+shape%2]
+}
+
+// borrow makes up a request that deletes a stock record and, while its key holds a plain value, repeats an earlier write.
+func (w *Workload) borrow(k *key) []command.Command {
+	earlier, ok := w.recall(k)
+	if !ok {
+		return []command.Command{k.read()}
+	}
+	return []command.Command{{Op: command.StockDel, ID: w.newID()}, {Op: command.Set, Value: "borrowed"}, earlier, {Op: command.Del}}
 }
 
 func (k *key) read() command.Command {
@@ -80,16 +91,21 @@ func (w *Workload) stockWrite(k *key) command.Command {
 		if roll%3 == 0 {
 			return earlier
 		}
+	} else if ok && roll < 65 && (earlier.Op == command.Reserve || earlier.Op.OnHold()) {
+		return command.Command{Op: command.Extend, ID: earlier.ID, M: w.ttl()}
 	}
 	switch roll = w.c.IntN(100); {
 	case roll < 45:
-		ttl := w.c.Spread(20*time.Millisecond, LongestHold)
-		return command.Command{Op: command.Reserve, ID: w.newID(), N: 1 + w.c.Int64N(20), M: ttl.Milliseconds()}
+		return command.Command{Op: command.Reserve, ID: w.newID(), N: 1 + w.c.Int64N(20), M: w.ttl()}
 	case roll < 47:
 		return command.Command{Op: command.StockSet, ID: w.newID(), N: w.c.Int64N(200)}
+	case roll < 50:
+		return command.Command{Op: command.StockDel, ID: w.newID()}
 	}
 	return command.Command{Op: command.StockAdd, ID: w.newID(), N: w.c.Int64N(80) - 25}
 }
+
+func (w *Workload) ttl() int64 { return w.c.Spread(20*time.Millisecond, LongestHold).Milliseconds() }
 
 // recall draws one of the key's last few writes, unless its id may have been forgotten.
 func (w *Workload) recall(k *key) (command.Command, bool) {

@@ -4,6 +4,7 @@ package workload
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -164,7 +165,7 @@ func (r *request) Answer(*command.Call) {
 	w, c := r.w, r.w.c
 	unsure := r.Writes() && (r.Status == command.Unknown || r.Status == command.Stale)
 	again := r.Status == command.Unknown && unsure && r.attempts < maxAttempts
-	if again && !r.door && (!r.keys[0].stock || c.Chance(0.5)) {
+	if again && !r.door && (r.plain() || c.Chance(0.5)) {
 		// The router goes on with the same attempt, as it does for the Redis port.
 		r.resumed = true
 		c.After(0, r.submit)
@@ -187,7 +188,11 @@ func (r *request) Answer(*command.Call) {
 
 // repeatable reports whether the request has ids of its own, which are surely still remembered.
 func (r *request) repeatable() bool {
-	return r.keys[0].stock && r.w.c.Now()-r.first < r.w.c.Config.Host.IDWindow/2
+	return !r.plain() && r.w.c.Now()-r.first < r.w.c.Config.Host.IDWindow/2
+}
+
+func (r *request) plain() bool {
+	return slices.ContainsFunc(r.Commands, func(c command.Command) bool { return c.Op.Plain() })
 }
 
 func (r *request) record() {
