@@ -18,6 +18,8 @@ CHECKS = {
     "conserved": 300,           # keys whose sum was checked
     "one-ending": 1_000,        # holds whose ending was reported
     "never-early": 200,         # holds that outlived their ttl, or were looked at during it
+    "extended": 1_000,          # acknowledged extensions
+    "deleted": 100,             # acknowledged deletes of stock
     "expires-in-2s": 30,        # holds on a healthy cluster
     "pipeline-order": 5_000,    # commands sent behind an unanswered one on the same key
     "chains": 10_000,           # answers in deep pipelines on one key
@@ -56,6 +58,8 @@ REFUSALS = {
     "STOCK.ADD": ("INSUFFICIENT", "CONFLICT"),
     "STOCK.SET": ("INSUFFICIENT", "MISMATCH", "CONFLICT"),
     "STOCK.RESERVE": ("INSUFFICIENT", "RELEASED", "CONFLICT"),
+    "STOCK.DEL": ("INSUFFICIENT", "CONFLICT"),
+    "STOCK.EXTEND": ("EXPIRED", "RELEASED", "COMMITTED", "NOHOLD"),
     "STOCK.COMMIT": ("EXPIRED", "RELEASED", "NOHOLD"),
     "STOCK.RELEASE": ("COMMITTED",),
 }
@@ -71,7 +75,7 @@ class Record:
     outages: list = field(default_factory=list)     # (fault, from, until) of a minority
     forbidden: list = field(default_factory=list)   # calls that no node present could rightly answer
     held_up: list = field(default_factory=list)     # calls sent to a node that stayed paused beyond the id window
-    expiries: list = field(default_factory=list)    # (a key's only RESERVE, a later STOCK.GET) on a healthy cluster
+    expiries: list = field(default_factory=list)    # (a key's only RESERVE, a later STOCK.GET, its EXTENDs), all in health
     chains: list = field(default_factory=list)      # the calls of each connection that had a key to itself
     imports: list = field(default_factory=list)     # (a file's counts, units sold by key, the rows exported at the end)
     watches: list = field(default_factory=list)     # (a row's counts in turn, its reads in turn, when each count was in)
@@ -141,7 +145,7 @@ def check_reply(call, verdicts):
 
 def well_formed(call):
     verb, reply = call.command[0], call.reply
-    if verb in ("SET", "STOCK.SET", "STOCK.COMMIT", "STOCK.RELEASE"):
+    if verb in ("SET", "STOCK.SET", "STOCK.DEL", "STOCK.EXTEND", "STOCK.COMMIT", "STOCK.RELEASE"):
         return type(reply) is Status and reply == "OK" or verb == "SET" and reply is None
     if verb == "GET":
         return reply is None or type(reply) is str
@@ -194,6 +198,8 @@ def scanned(call, keys, verdicts):
     for key in passed:
         verb, missing = ("STOCK.GET", [0, 0]) if is_stock(key) else ("GET", None)
         yield key, Op(verb, (), values.get(key, missing), call)
+        if is_stock(key) and values.get(key, missing) == missing:  # An empty record is listed, and a deleted one is not.
+            yield key, Op("EXISTS", (), int(key in values), call)
 
 
 def check_order(key, ops, faults_ended, verdicts):
@@ -208,6 +214,8 @@ def check_order(key, ops, faults_ended, verdicts):
         return
     suspects = {
         "pipeline-order": Search(model, ops, pipelines=False),
+        "extended": Search(model, [op for op in ops if op.verb != "STOCK.EXTEND"]),
+        "deleted": Search(model, [op for op in ops if op.verb != "STOCK.DEL"]),
         "never-early": Search(model, ops, ttls=False),
         "tryagain": Search(model, ops, refusals=False),
         "range": Search(model, [op for op in ops if op.call.command[0] != "RANGE"]),
@@ -231,6 +239,8 @@ def count_cases(ops, faults_ended, cases):
             cases["linearizable"] += call.definite
             cases["tryagain"] += call.code == "TRYAGAIN" and op.verb not in READS
             cases["pipeline-order"] += call.definite and previous.get(call.connection, 0) > call.sent
+            cases["extended"] += op.verb == "STOCK.EXTEND" and op.answer == "OK"
+            cases["deleted"] += op.verb == "STOCK.DEL" and op.answer == "OK"
             previous[call.connection] = call.answered or math.inf
     cases["never-early"] += len({name_in(op) for op in ops if op.answer == "EXPIRED"})
     written = any(op.verb not in READS and not op.call.code and op.call.answered < faults_ended for op in ops)
@@ -289,6 +299,9 @@ def check_names(key, ops, verdicts):
             endings[name_in(op)].add("COMMITTED" if op.answer == "OK" else op.answer)
         elif op.verb == "STOCK.RELEASE":
             endings[name_in(op)].add("GIVEN UP" if op.answer == "OK" else op.answer)
+        elif op.verb == "STOCK.EXTEND":
+            if op.answer not in ("OK", "NOHOLD"):
+                endings[name_in(op)].add(op.answer)
         elif op.verb != "STOCK.COMMIT" and op.answer != "CONFLICT":
             first = firsts.setdefault(name_in(op), op)
             if first is not op:
@@ -351,7 +364,7 @@ def check_carts(calls, verdicts):
 
     for call in calls[1:]:
         verb, _, name, *rest = *call.command, None
-        if call.code and (verb, call.code) != ("STOCK.COMMIT", "EXPIRED"):
+        if call.code and (call.code != "EXPIRED" or verb not in ("STOCK.COMMIT", "STOCK.EXTEND")):
             good = False
         elif verb == "STOCK.RESERVE":
             live[name], good = (int(rest[0]), call.sent + int(rest[1]) / 1000), 0 <= call.reply < on_hand
@@ -366,6 +379,11 @@ def check_carts(calls, verdicts):
             good = call.reply[0] == on_hand and total(lasting(call)) <= call.reply[1] <= total(live)
         elif call.code:
             good = name in expired or live.pop(name)[1] <= call.answered
+            expired.add(name)
+        elif verb == "STOCK.EXTEND":
+            good = name in live
+            if good:
+                live[name] = live[name][0], max(live[name][1], call.sent + int(rest[0]) / 1000)
         else:
             good = verb == "STOCK.RELEASE" or name in live
             quantity, _ = live.pop(name, (0, 0))
@@ -383,14 +401,16 @@ def check_large(record, verdicts):
 
 
 def check_expiries(record, verdicts):
-    for reserve, read in record.expiries:
+    for reserve, read, *extensions in record.expiries:
         if reserve.code or read.code:
             continue
-        quantity, ttl = int(reserve.command[3]), int(reserve.command[4]) / 1000
-        if read.answered < reserve.sent + ttl:
-            verdicts.expect("never-early", read.reply[1] == quantity, reserve, "but", read)
-        if read.sent > reserve.answered + ttl + 2:
-            verdicts.expect("expires-in-2s", read.reply[1] == 0, reserve, "but", read)
+        grants = [reserve, *(call for call in extensions if not call.code)]
+        ttls = [int(call.command[-1]) / 1000 for call in grants]
+        if any(read.answered < call.sent + ttl for call, ttl in zip(grants, ttls)):
+            check = "extended" if extensions else "never-early"
+            verdicts.expect(check, read.reply[1] == int(reserve.command[3]), *grants, "but", read)
+        if all(read.sent > call.answered + ttl + 2 for call, ttl in zip(grants, ttls)):
+            verdicts.expect("expires-in-2s", read.reply[1] == 0, *grants, "but", read)
 
 
 def check_cluster(record, verdicts):

@@ -42,7 +42,20 @@ STOCK = [
     (f"STOCK.RESERVE full i {MOST} {HOUR}", INSUFFICIENT), (f"STOCK.ADD full {-MOST - 1} c", INSUFFICIENT),
     ("STOCK.GET full", [MOST, MOST]), (("STOCK.ADD", "other", 1, "i" * 128), 4), ("stock.get other", [4, 0]),
 ]
+EXTEND_AND_DEL = [
+    ("STOCK.DEL e none", OK), ("EXISTS e", 0), ("STOCK.ADD e 9 a", 9), ("STOCK.DEL e none", OK), ("STOCK.GET e", [9, 0]),
+    ("STOCK.EXTEND e h 1000", NOHOLD), ("STOCK.RESERVE e h 4 60000", 5), (f"STOCK.EXTEND e h {HOUR}", OK),
+    ("STOCK.EXTEND e h 1", OK), ("STOCK.HOLDS e", lambda reply: HOUR / 2 < reply[0][2] <= HOUR),
+    ("STOCK.RESERVE e h 4 60000", 5), (f"STOCK.RESERVE e h 4 {HOUR}", CONFLICT), ("STOCK.EXTEND e a 1000", CONFLICT),
+    ("STOCK.DEL e held", INSUFFICIENT), ("STOCK.COMMIT e h", OK), ("STOCK.EXTEND e h 1000", COMMITTED),
+    ("STOCK.DEL e held", INSUFFICIENT), ("STOCK.DEL e a", CONFLICT), ("STOCK.RELEASE e r", OK),
+    ("STOCK.EXTEND e r 1000", RELEASED), ("STOCK.DEL e d", OK), ("STOCK.ADD e 9 a", 9), ("EXISTS e", 0), ("RANGE e f", []),
+    ("STOCK.GET e", [0, 0]), ("SET e plain", OK), ("STOCK.ADD e 9 a", 9), ("STOCK.RESERVE e h 4 60000", 5),
+    ("STOCK.COMMIT e h", OK), ("STOCK.RELEASE e h", COMMITTED), ("STOCK.DEL e d", OK), ("GET e", "plain"),
+    ("STOCK.ADD lapsing 1 a", 1), ("STOCK.RESERVE lapsing h 1 100", 0),
+]
 AFTER_THE_TTL = [
+    ("STOCK.DEL lapsing d", OK), ("STOCK.EXTEND lapsing h 1000", EXPIRED), ("EXISTS lapsing", 0),
     ("STOCK.COMMIT s brief", EXPIRED), ("STOCK.RELEASE s brief", OK), ("STOCK.COMMIT s brief", EXPIRED),
     ("STOCK.RESERVE s brief 2 100", 2), ("STOCK.HOLDS s", holds(("later", 1))), ("STOCK.GET s", [5, 1]),
 ]
@@ -64,6 +77,7 @@ PLAIN = [
 BAD = [(command, WRONGTYPE) for command in (
     "GET s", "SET s 1", "INCR s", "DECRBY s 1", "DEL s", "STOCK.GET p", "STOCK.ADD p 1 x", "STOCK.SET p 1 x",
     "STOCK.RESERVE p x 1 1000", "STOCK.COMMIT p x", "STOCK.RELEASE p x", "STOCK.HOLDS p",
+    "STOCK.EXTEND p x 1000", "STOCK.DEL p x",
 )] + [(command, ERR) for command in (
     "NONSENSE", "MULTI", "SELECT 1", "GET", "GET ''", "SET '' v", "SET p", "SET p 1 NX XX", "SET p 1 IFEQ",
     "SET p 1 EX 10", "INCRBY p one", "INCRBY p 1.5", f"INCRBY p {MOST + 1}", "DEL", "MGET", "DEL p ''",
@@ -73,6 +87,7 @@ BAD = [(command, WRONGTYPE) for command in (
     "STOCK.RESERVE s x -1 1000", "STOCK.RESERVE s x 1 0", "STOCK.RESERVE s x 1 -5", f"STOCK.RESERVE s x 1 {MOST}",
     "STOCK.RESERVE s '' 1 1000", "STOCK.COMMIT s", "STOCK.RELEASE s ''", "STOCK.HOLDS s LIMIT -1",
     "STOCK.HOLDS s AFTER", "RANGE a", "RANGE a b LIMIT", "RANGE a b LIMIT -1",
+    "STOCK.EXTEND s later", "STOCK.EXTEND s later 0", f"STOCK.EXTEND s later {MOST}", "STOCK.DEL s", "STOCK.DEL s ''",
 )]
 NOTHING_CHANGED = [("STOCK.GET s", [5, 1]), ("GET p", "-7"), ("STOCK.ADD s 1 x", 6), ("STOCK.ADD s -1 y", 5)]
 GARBAGE = (b"*1\r\n$-5\r\n", b"*99999999999\r\n", b"*1\r\n$99999999999\r\n",
@@ -100,7 +115,7 @@ def play(cluster, verdicts, script):
 
 
 def check_commands(cluster, verdicts):
-    play(cluster, verdicts, STOCK)
+    play(cluster, verdicts, STOCK + EXTEND_AND_DEL)
     time.sleep(2.2)
     play(cluster, verdicts, AFTER_THE_TTL + PLAIN + BAD)
     node = cluster.nodes[0]
@@ -135,16 +150,22 @@ def check_import(cluster, verdicts):
     load(rows, True)
     export = cluster.run("export", "--start", "i/", "--end", "i0").stdout
     verdicts.expect("command-line", export.endswith('i/a,7\n"i/a,b",2\ni/held,6\n'), "export gave", export)
+    play(cluster, verdicts, [("STOCK.DEL i/a,b d", OK)])
+    load(rows, True)
+    export = cluster.run("export", "--start", "i/", "--end", "i0").stdout
+    verdicts.expect("command-line", export.endswith("i/a,7\ni/held,6\n"), "after a delete, export gave", export)
     load(rows, True, "--again")
     play(cluster, verdicts, [("STOCK.GET i/a,b", [3, 0])])
 
 
 def check_id_window(cluster, verdicts):
-    play(cluster, verdicts, [("STOCK.ADD w 5 a", 5), (f"STOCK.RESERVE w h 2 {HOUR}", 3)])
+    play(cluster, verdicts, [("STOCK.ADD w 5 a", 5), (f"STOCK.RESERVE w h 2 {HOUR}", 3), ("STOCK.ADD x 5 a", 5),
+                             ("STOCK.RESERVE x h 2 5000", 3), (f"STOCK.EXTEND x h {HOUR}", OK)])
     time.sleep(0.8 * ID_WINDOW)
     play(cluster, verdicts, [("STOCK.ADD w 5 a", 5)])
     time.sleep(3 * ID_WINDOW)
-    play(cluster, verdicts, [(f"STOCK.RESERVE w h 2 {HOUR}", 3), ("STOCK.ADD w 5 a", 10), ("STOCK.COMMIT w h", OK)])
+    play(cluster, verdicts, [(f"STOCK.RESERVE w h 2 {HOUR}", 3), ("STOCK.ADD w 5 a", 10), ("STOCK.COMMIT w h", OK),
+                             ("STOCK.RESERVE x h 2 5000", 3), ("STOCK.GET x", [5, 2])])
     time.sleep(0.8 * ID_WINDOW)
     play(cluster, verdicts, [(f"STOCK.RESERVE w h 2 {HOUR}", 3), ("STOCK.COMMIT w h", OK), ("STOCK.GET w", [8, 0])])
 
@@ -178,6 +199,8 @@ def check_verbs(cluster, verdicts, description):
     exits(False, "init")
     exits(True, "stock add cli 3 a")
     exits(False, "stock reserve cli h 4")
+    exits(False, "stock extend cli h")
+    exits(True, "stock del absent")
     exits(False, "get missing")
     play(cluster, verdicts, [("STOCK.ADD cli 3 a", 3), ("STOCK.GET cli", [3, 0])])
     if cluster.run("stock", "add", b"cli\xff", "5", "a").returncode == 0:  # It may refuse the key, but not alter it.
@@ -230,6 +253,7 @@ def check_access(cluster, verdicts):
         for command, expected in (
             ("SET s/k 1", Error("NOAUTH")), ("AUTH wrong", Error("NOAUTH")), ("GET s/k", Error("NOAUTH")),
             (f"AUTH {reader}", OK), ("SET s/k 1", Error("NOPERM")), ("GET s/k", None),
+            ("STOCK.EXTEND s/k h 1", Error("NOPERM")), ("STOCK.DEL s/k d", Error("NOPERM")),
             (f"AUTH anyone {writer}", OK), ("SET s/k 2", OK), ("SET t/k 2", Error("NOPERM")),
             ("DEL s/k t/k", Error("NOPERM")), ("RANGE s/ t", Error("NOPERM")), ("RANGE s/ s0", [["s/k", "2"]]),
         ):

@@ -8,6 +8,7 @@ from resp import Call, Error, Status
 
 OK = Status("OK")
 LEDGER, COUNTER, VALUE, IDLE = "a/ledger", "b/counter", "c/value", "d/ledger"
+STOCK, LONGER = "k/stock", "l/ledger"
 FAULTS_ENDED = 100
 
 # name: (sent, answered, connection, command, reply)
@@ -34,6 +35,26 @@ HONEST = {
     "stock": (1, 2, 9, f"STOCK.ADD {IDLE} 5 a", 5),
     "hold": (3, 4, 9, f"STOCK.RESERVE {IDLE} h 2 1000", 3),
     "gone": (8, 9, 9, f"STOCK.GET {IDLE}", [5, 0]),
+    "listing": (61, 62, 14, f"STOCK.ADD {STOCK} 5 a", 5),
+    "cart": (63, 64, 14, f"STOCK.RESERVE {STOCK} h 2 4000", 3),
+    "extend": (65, 66, 14, f"STOCK.EXTEND {STOCK} h 60000", OK),
+    "shorten": (67, 68, 14, f"STOCK.EXTEND {STOCK} h 1", OK),
+    "cart again": (69, 70, 14, f"STOCK.RESERVE {STOCK} h 2 4000", 3),
+    "too soon": (71, 72, 14, f"STOCK.DEL {STOCK} d", Error("INSUFFICIENT .")),
+    "paid": (73, 74, 14, f"STOCK.COMMIT {STOCK} h", OK),
+    "delist": (75, 76, 14, f"STOCK.DEL {STOCK} e", OK),
+    "too late": (77, 78, 14, f"STOCK.EXTEND {STOCK} h 1000", Error("COMMITTED .")),
+    "listing again": (79, 80, 14, f"STOCK.ADD {STOCK} 5 a", 5),
+    "unlisted": (81, 82, 14, "RANGE k l", []),
+    "delisted": (83, 84, 14, f"STOCK.GET {STOCK}", [0, 0]),
+    "relist": (85, 86, 14, f"STOCK.ADD {STOCK} 1 b", 1),
+    "delist again": (87, 88, 14, f"STOCK.DEL {STOCK} e", OK),
+    "relisted": (89, 90, 14, f"EXISTS {STOCK}", 1),
+    "more stock": (1, 2, 15, f"STOCK.ADD {LONGER} 5 a", 5),
+    "short hold": (3, 4, 15, f"STOCK.RESERVE {LONGER} h 2 3000", 3),
+    "longer": (5, 6, 15, f"STOCK.EXTEND {LONGER} h 9000", OK),
+    "still held": (12, 13, 15, f"STOCK.GET {LONGER}", [5, 2]),
+    "gone at last": (18, 19, 15, f"STOCK.GET {LONGER}", [5, 0]),
 }
 CHAIN = {
     "link": (1, 2, 10, "INCR e/counter", 1),
@@ -47,10 +68,15 @@ CARTS = {
     "brief": (3, 4, 11, "STOCK.RESERVE h b 1 1000", 99),
     "long": (3, 4, 11, "STOCK.RESERVE h l 2 60000", 97),
     "other": (3, 4, 11, "STOCK.RESERVE h o 4 60000", 93),
+    "kept": (3, 4, 11, "STOCK.RESERVE h k 8 2000", 85),
+    "keep on": (5, 6, 11, "STOCK.EXTEND h k 60000", OK),
+    "kept on": (7, 8, 11, "STOCK.GET h", [100, 14]),
+    "let go": (7, 8, 11, "STOCK.RELEASE h k", OK),
     "sale": (5, 6, 11, "STOCK.COMMIT h o", OK),
     "list": (7, 8, 11, "STOCK.HOLDS h", [["l", 2, 9]]),
     "counts": (7, 8, 11, "STOCK.GET h", [96, 2]),
     "late": (9, 10, 11, "STOCK.COMMIT h b", Error("EXPIRED .")),
+    "later": (9, 10, 11, "STOCK.EXTEND h b 1000", Error("EXPIRED .")),
 }
 WATCH = {
     "absent": (1, 2, 12, "STOCK.GET i", [0, 0]),
@@ -74,6 +100,19 @@ DOCTORED = [
     ("one-ending", {"release": OK}, {}),
     ("never-early", {"look": [10, 0], "commit": Error("EXPIRED ."), "release": OK, "last count": [110, 0]}, {}),
     ("expires-in-2s", {"gone": [5, 2]}, {}),
+    ("expires-in-2s", {"gone at last": [5, 2]}, {}),
+    ("extended", {"still held": [5, 0]}, {}),
+    ("extended", {"paid": Error("EXPIRED ."), "too late": Error("EXPIRED .")}, {}),
+    ("extended", {"too late": OK}, {}),
+    ("one-ending", {"too late": Error("EXPIRED .")}, {}),
+    ("first-answer", {"cart again": Error("INSUFFICIENT .")}, {}),
+    ("first-answer", {"delist again": Error("INSUFFICIENT .")}, {}),
+    ("deleted", {"unlisted": [[STOCK, [3, 0]]], "delisted": [3, 0], "relist": 4}, {}),
+    ("range", {"unlisted": [[STOCK, [0, 0]]]}, {}),
+    ("linearizable", {"too soon": OK}, {}),
+    ("linearizable", {"cart again": Error("CONFLICT .")}, {}),
+    ("linearizable", {"unlisted": [[STOCK, [5, 0]]], "delisted": [5, 0], "relist": 6}, {}),
+    ("linearizable", {"relisted": 0}, {}),
     ("pipeline-order", {"get": "1", "scan": [[COUNTER, "1"], [VALUE, "1"]]}, {}),
     ("pipeline-order", {"fresh": "0"}, {}),
     ("chains", {"between": None}, {}),
@@ -95,6 +134,8 @@ DOCTORED = [
     ("many-holds", {"sale": Error("EXPIRED ."), "counts": [100, 2]}, {}),
     ("many-holds", {"late": OK}, {}),
     ("many-holds", {"late": Error("NOHOLD .")}, {}),
+    ("many-holds", {"kept on": [100, 6]}, {}),
+    ("many-holds", {"later": OK}, {}),
     ("large-values", {"fetch": "another"}, {}),
     ("memory", {}, {"memory": [("n1", 3, 2)]}),
     ("tryagain", {"last sum": "6"}, {}),
@@ -123,7 +164,9 @@ def verdicts_on(replies, parts):
     record = Record(
         calls=list(calls.values()), faults_ended=FAULTS_ENDED, recoveries=[("a partition", 5, 60)],
         listings=[(RANGES, ["m"])], verifications=[(0, "")], outages=[("a pause", 0, 10)],
-        forbidden=[calls["refused"]], held_up=[calls["lost again"]], expiries=[(calls["hold"], calls["gone"])],
+        forbidden=[calls["refused"]], held_up=[calls["lost again"]],
+        expiries=[(calls["hold"], calls["gone"]),
+                  *((calls["short hold"], calls[read], calls["longer"]) for read in ("still held", "gone at last"))],
         chains=[chain], imports=[(COUNTS, SOLD, [("f", 9), ("g", 20)])], watches=[((0, 7), watch, [10])],
         crowd=["client k 5 5 6"], carts=[carts], large=large, memory=[("n1", 2, 2)])
     verdicts = Verdicts()

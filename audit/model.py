@@ -50,42 +50,58 @@ class Value:
 class Stock:
     """A stock record. Its state is (on_hand, live holds, first answers, endings), the last three as frozen sets.
 
+    While there is no record, on_hand is None.
     Nothing is ever forgotten, because the clients send no name again after half of the id window.
     """
 
-    initial = (0, frozenset(), frozenset(), frozenset())
+    initial = (None, frozenset(), frozenset(), frozenset())
 
     def step(self, state, op):
         on_hand, live, firsts, endings = state
+        if op.verb == "EXISTS":
+            return state, int(on_hand is not None)
         if op.verb == "STOCK.GET":
-            return state, [on_hand, held(live)]
+            return state, [on_hand or 0, held(live)]
         if op.verb == "STOCK.HOLDS":
             return state, sorted([name, quantity] for name, quantity, _ in live)
         if op.verb in ("STOCK.COMMIT", "STOCK.RELEASE"):
             return self.end_hold(state, op)
-        name = name_in(op)
-        for known, arguments, answer in firsts:
+        if op.verb == "STOCK.EXTEND":
+            return self.extend(state, op)
+        name, command = name_in(op), (op.verb, op.arguments)
+        for known, first, answer in firsts:
             if known == name:
-                return state, answer if arguments == op.arguments else "CONFLICT"
+                return state, answer if first == command else "CONFLICT"
         if (name, "RELEASED") in endings:
             return state, "RELEASED"
         on_hand, live, answer = self.first_time(on_hand, live, op)
-        return (on_hand, live, firsts | {(name, op.arguments, answer)}, endings), answer
+        return (on_hand, live, firsts | {(name, command, answer)}, endings), answer
 
     def first_time(self, on_hand, live, op):
+        if op.verb == "STOCK.DEL":
+            return (on_hand, live, "INSUFFICIENT") if live else (None, live, "OK")
+        before = on_hand or 0
         if op.verb == "STOCK.RESERVE":
             name, quantity, ttl = op.arguments[0], int(op.arguments[1]), int(op.arguments[2])
-            available = on_hand - held(live) - quantity
+            available = before - held(live) - quantity
             if available < 0:
                 return on_hand, live, "INSUFFICIENT"
             return on_hand, live | {(name, quantity, op.call.sent + ttl / 1000)}, available
-        if op.arguments[2:] and int(op.arguments[3]) != on_hand:
+        if op.arguments[2:] and int(op.arguments[3]) != before:
             return on_hand, live, "MISMATCH"
         adding = op.verb == "STOCK.ADD"
-        count = int(op.arguments[0]) + (on_hand if adding else 0)
+        count = int(op.arguments[0]) + (before if adding else 0)
         if count < held(live):
             return on_hand, live, "INSUFFICIENT"
         return count, live, count if adding else "OK"
+
+    def extend(self, state, op):
+        on_hand, live, firsts, endings = state
+        for hold in live:
+            if hold[0] == name_in(op):
+                longer = (*hold[:2], max(hold[2], op.call.sent + int(op.arguments[1]) / 1000))
+                return (on_hand, live - {hold} | {longer}, firsts, endings), "OK"
+        return state, dict(endings).get(name_in(op), "NOHOLD")
 
     def end_hold(self, state, op):
         on_hand, live, firsts, endings = state
@@ -131,7 +147,8 @@ class Search:
         self.model, self.ttls = model, ttls
         ops = sorted(ops, key=lambda op: op.call.sent)
         self.sure = [op for op in ops if op.call.definite]
-        self.doubtful = [op for op in ops if not op.call.definite and op.verb not in READS
+        # A hold may last longer in any case, so an extension in doubt explains nothing.
+        self.doubtful = [op for op in ops if not op.call.definite and op.verb not in (*READS, "STOCK.EXTEND")
                          and (op.call.in_doubt or not refusals)]
         self.before = self.pipeline_order() if pipelines else {}
 

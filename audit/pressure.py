@@ -98,6 +98,8 @@ class Carts:
             ttls = [dice.choice((FOR_EVER, dice.randint(1, 4000))) for _ in new]
             self.send([("STOCK.RESERVE", self.key, name, dice.randint(1, 9), ttl) for name, ttl in zip(new, ttls)])
             holds += [name for name, ttl in zip(new, ttls) if ttl == FOR_EVER or dice.random() < 0.7]
+            self.send([("STOCK.EXTEND", self.key, name, dice.randint(1, 4000))
+                       for name in dice.sample(holds[-300:], 50) + dice.sample(holds, 20)])
             dice.shuffle(holds)
             self.send([(dice.choice(("STOCK.COMMIT", "STOCK.RELEASE")), self.key, name) for name in holds[crowd:]])
             del holds[crowd:]

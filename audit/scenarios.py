@@ -35,6 +35,7 @@ class Trial:
             Chains(node, self.record.chains, random.Random(f"{seed}/chain{node.index}"), self.workload.stopping).start()
         threading.Thread(target=self.keep_splitting, args=(random.Random(seed),), daemon=True).start()
         self.watch_expiries()
+        self.watch_extensions()
 
     def note(self, text):
         with open(f"{self.cluster.folder}/timeline.txt", "a") as timeline:
@@ -74,6 +75,19 @@ class Trial:
         for some, moment in ((holds[:6], holds[0].sent + 1.3), (holds[6:], max(h.answered for h in holds) + 3.501)):
             time.sleep(max(0, moment - now()))
             self.record.expiries += zip(some, self.insist([read_of(hold.command[1]) for hold in some]))
+
+    def watch_extensions(self):
+        """Likewise for holds of a second that are extended to four, and then asked to last a millisecond."""
+        keys = [f"idle/{next(self.serials):04}/ledger" for _ in range(8)]
+        self.split(keys)
+        self.insist([("STOCK.ADD", key, 5, "delivery") for key in keys])
+        grants = self.insist([command for key in keys for command in (
+            ("STOCK.RESERVE", key, "cart", 2, 1000), ("STOCK.EXTEND", key, "cart", 4000), ("STOCK.EXTEND", key, "cart", 1))])
+        holds = [grants[i:i + 3] for i in range(0, len(grants), 3)]
+        for some, moment in ((holds[:4], grants[0].sent + 3.8), (holds[4:], max(g.answered for g in grants) + 6.001)):
+            time.sleep(max(0, moment - now()))
+            reads = self.insist([read_of(reserve.command[1]) for reserve, *_ in some])
+            self.record.expiries += [(reserve, read, *rest) for (reserve, *rest), read in zip(some, reads)]
 
     def busy_leader(self):
         """The node that leads the range of a key which the clients are writing."""

@@ -36,6 +36,14 @@ def read_of(key):
     return ("STOCK.GET" if is_stock(key) else "GET", key)
 
 
+def conflicting(verb, key, *arguments):
+    """Another command under the same name."""
+    if verb == "STOCK.DEL":
+        return ("STOCK.ADD", key, 1, *arguments)
+    first, second, *rest = arguments
+    return (verb, key, first, second + 1, *rest) if verb == "STOCK.RESERVE" else (verb, key, first + 100, second, *rest)
+
+
 class Key:
     """What the clients share about a key while they write to it."""
 
@@ -143,19 +151,20 @@ class Client(threading.Thread):
 
     def stock_command(self, key, serial):
         dice, roll = self.dice, self.dice.random()
+        if key.holds and dice.random() < 0.1:
+            return ("STOCK.EXTEND", key.name, dice.choice(key.holds[-3:]), dice.randint(1, 2000))
         if roll < 0.15 and key.named:
             return dice.choice(key.named)
         if roll < 0.18 and key.named:
-            verb, _, first, second, *rest = dice.choice(key.named)
-            if verb == "STOCK.RESERVE":
-                return (verb, key.name, first, second + 1, *rest)
-            return (verb, key.name, first + 100, second, *rest)
+            return conflicting(*dice.choice(key.named))
         if roll < 0.48 and key.holds:
             verb = dice.choice(("STOCK.COMMIT", "STOCK.COMMIT", "STOCK.RELEASE"))
             return (verb, key.name, dice.choice(key.holds[-4:]))
         if roll < 0.53:
-            return ("STOCK.HOLDS", key.name)
-        if roll < 0.76:
+            return (dice.choice(("STOCK.HOLDS", "STOCK.HOLDS", "EXISTS")), key.name)
+        if kind_of(key.name) == "stock" and dice.random() < 0.12:
+            command = ("STOCK.DEL", key.name, f"d{serial}")
+        elif roll < 0.76:
             ttl = dice.randint(50, 800) if dice.random() < 0.3 else FOR_EVER
             command = ("STOCK.RESERVE", key.name, f"h{serial}", dice.randint(1, 12), ttl)
             key.holds.append(f"h{serial}")
