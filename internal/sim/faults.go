@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"sync"
 	"time"
 
@@ -15,7 +16,7 @@ var faultKinds = []func(*run){
 	(*run).crashNow, (*run).crashAtWrite, (*run).crashAtEvent, (*run).blackout, (*run).failSync, (*run).shutDown,
 	(*run).pause, (*run).freezeClock, (*run).stallPool, (*run).stallAtEvent, (*run).slowDisk, (*run).fillDisk,
 	(*run).isolate, (*run).cutOneWay, (*run).cutAtRandom, (*run).resetLink, (*run).squall, (*run).leaveBehind,
-	(*run).holdUp,
+	(*run).holdUp, (*run).flushLate, (*run).moveFolder, (*run).depose,
 }
 
 // crashPoints lie between two steps that recovery must reconcile.
@@ -86,8 +87,19 @@ func (r *run) trap(e observe.Event, skip int, spring func(*cluster.Machine) erro
 	r.undoLater(remove)
 }
 
+// restart counts a fault that stops m. When it starts again, its replay may be slow for a while.
+func (r *run) restart(m *cluster.Machine, why string) {
+	r.fault(func() {
+		if r.storm && r.Chance(r.plan.slowReplays) {
+			m.SlowReplay = r.Spread(5*time.Millisecond, 2*time.Second)
+			r.fault(func() { m.SlowReplay = 0 }, "each batch of %v's replay takes %v", m, m.SlowReplay)
+		}
+		m.Start()
+	}, "%v %s", m, why)
+}
+
 func (r *run) crash(m *cluster.Machine) error {
-	r.fault(m.Start, "%v crashes", m)
+	r.restart(m, "crashes")
 	world.Pick(r.World, m.Kill, m.Kill, m.LosePower, m.LoseUnsynced)()
 	return nil
 }
@@ -99,7 +111,7 @@ func (r *run) crashAtEvent() { r.trap(world.Pick(r.World, crashPoints...), r.Int
 // blackout cuts every machine's power, after which only what was synced is left anywhere.
 func (r *run) blackout() {
 	for _, m := range r.Machines {
-		r.fault(m.Start, "%v is in a blackout", m)
+		r.restart(m, "is in a blackout")
 		world.Pick(r.World, m.LosePower, m.LoseUnsynced)()
 	}
 }
@@ -171,6 +183,23 @@ func (r *run) slowDisk() {
 	m := r.victim()
 	m.SlowSync = r.Spread(20*time.Millisecond, time.Second)
 	r.fault(func() { m.SlowSync = 0 }, "%v's syncs take %v", m, m.SlowSync)
+}
+
+func (r *run) flushLate() { r.delayFlushes(r.victim(), r.Spread(100*time.Millisecond, 8*time.Second)) }
+
+// delayFlushes makes every flush that m wants within d wait for d.
+func (r *run) delayFlushes(m *cluster.Machine, d time.Duration) {
+	r.faults++
+	r.Logf("FAULT for %v: %v's flushes are late", d.Round(time.Millisecond), m)
+	m.LateFlush = d
+	r.After(d, r.undoLater(func() { m.LateFlush = 0 }))
+}
+
+func (r *run) moveFolder() { r.moveToNewBox(r.victim()) }
+
+func (r *run) moveToNewBox(m *cluster.Machine) {
+	m.MoveTo(fmt.Sprint(len(m.Left()) + 1))
+	r.restart(m, "moves to a new machine")
 }
 
 func (r *run) fillDisk() {

@@ -22,11 +22,42 @@ func (r *run) planHarm() {
 		return
 	}
 	var old *disk.Disk
-	copyAt := r.Between(0, r.plan.length*3/4)
-	r.After(copyAt, func() { old = m.Disk.Copy() })
-	for range 1 + r.IntN(2) {
-		r.After(r.Between(copyAt, r.plan.length-time.Millisecond), func() { r.harm(m, old) })
+	keep, harm := func() { old = m.Disk.Copy() }, func() { r.harm(m, old) }
+	if r.Chance(0.4) {
+		keep, harm = func() { r.moveToNewBox(m); m.Start() }, func() { r.fallBack(m) }
 	}
+	keepAt := r.Between(0, r.plan.length/2)
+	r.After(keepAt, keep)
+	for range 1 + r.IntN(3) {
+		r.After(r.Between(keepAt, r.plan.length-time.Millisecond), func() {
+			if r.Chance(0.5) {
+				r.forgetMajority(m, harm)
+			} else {
+				harm()
+				r.restart(m, "is down")
+			}
+		})
+	}
+}
+
+// forgetMajority is the hard case. m helps to make a majority that takes a write, and is then
+// harmed, and left alone with the minority that never saw the write.
+func (r *run) forgetMajority(m *cluster.Machine, harm func()) {
+	r.divide(r.RangeOf(r.load.AnyKey()).ID, m, func(s *schism) {
+		harm()
+		m.Start()
+		s.mend()
+		side := append(s.minority, m)
+		r.After(r.Between(time.Second, 5*time.Second), r.undoLater(r.Isolate(side...)))
+		r.later(r.Between(0, 200*time.Millisecond), func() { r.aimReads(s, side) })
+	})
+}
+
+// fallBack returns to a machine that m has left: usually to the folder that is there, but sometimes with the present one.
+func (r *run) fallBack(m *cluster.Machine) {
+	box := world.Pick(r.World, m.Left()...)
+	r.Logf("FAULT: %v returns to box %s", m, box)
+	world.Pick(r.World, m.FallBackTo, m.FallBackTo, m.FallBackTo, m.MoveTo)(box)
 }
 
 // scrap loses a machine for good. The operators then keep saying so until it is on record.
@@ -52,20 +83,20 @@ func (r *run) harm(m *cluster.Machine, old *disk.Disk) {
 	switch files := m.Disk.Files(); r.IntN(4) {
 	case 0:
 		m.Disk = disk.New()
-		r.fault(m.Start, "%v's disk is emptied", m)
+		r.Logf("FAULT: %v's disk is emptied", m)
 	case 1:
 		if len(files) > 0 {
 			file := world.Pick(r.World, files...)
 			m.Damaged = true
 			m.Disk.FlipBit(file, r.Uint64())
-			r.fault(m.Start, "%v has a bit flipped in %s", m, file)
+			r.Logf("FAULT: %v has a bit flipped in %s", m, file)
 			break
 		}
 		fallthrough
 	default:
 		m.Disk = old.Copy()
 		m.Disk.Free = m.Disk.Size / 2
-		r.fault(m.Start, "%v's disk is put back to an old copy", m)
+		r.Logf("FAULT: %v's disk is put back to an old copy", m)
 	}
 }
 

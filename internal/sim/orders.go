@@ -10,7 +10,9 @@ import (
 )
 
 // orderKinds are what operators do, at the worst of times, on top of what the stewards do unasked.
-var orderKinds = []func(*run){(*run).split, (*run).transfer, (*run).verify, (*run).changeMember, (*run).drain, (*run).grow}
+var orderKinds = []func(*run){
+	(*run).split, (*run).transfer, (*run).verify, (*run).changeMember, (*run).relocate, (*run).drain, (*run).grow,
+}
 
 func (r *run) order() {
 	r.load.Burst(r.IntN(4))
@@ -32,8 +34,9 @@ func (r *run) told(format string, args ...any) func(error) {
 	return func(err error) { r.Logf("order: "+format+": %v", append(args, err)...) }
 }
 
-func (r *run) split() {
-	key := r.load.AnyKey()
+func (r *run) split() { r.splitAt(r.load.AnyKey()) }
+
+func (r *run) splitAt(key string) {
 	r.atLeader(r.RangeOf(key).ID, func(m *engine.Member, d *keyspace.Descriptor) {
 		m.Split(key, r.told("split r%d at %s", d.ID, key))
 	})

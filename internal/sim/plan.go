@@ -14,12 +14,13 @@ import (
 type plan struct {
 	cluster.Config
 
-	length   time.Duration // of the storm
-	keys     int
-	burst    int // the most requests that arrive together
-	orders   int // about how many the operators give
-	faults   int
-	ambushes float64 // the share of faults that wait for an event
+	length      time.Duration // of the storm
+	keys        int
+	burst       int // the most requests that arrive together
+	orders      int // about how many the operators give
+	faults      int
+	ambushes    float64 // the share of faults that wait for an event
+	slowReplays float64 // the share of restarts
 	// Each seed knows only some kinds of fault and of order. A rare race needs
 	// several of one kind in a row, which an even mix of all would seldom give.
 	faultKinds, orderKinds []func(*run)
@@ -30,11 +31,11 @@ func drawPlan(w *world.World) plan {
 	p := plan{
 		length: w.Between(6*time.Second, 20*time.Second), keys: 24 + w.IntN(30), burst: world.Pick(w, 2, 8, 24),
 		orders: 5 + w.IntN(25), faults: 6 + w.IntN(world.Pick(w, 10, 10, 30)), ambushes: world.Pick(w, 0, 0.3, 0.7),
-		harms:      w.Chance(0.25),
+		harms: w.Chance(0.3), slowReplays: world.Pick(w, 0, 0.3, 1),
 		faultKinds: someOf(w, faultKinds), orderKinds: append(someOf(w, orderKinds), (*run).split),
 	}
 	p.Config = cluster.Config{
-		Nodes: world.Pick(w, 3, 3, 3, 3, 4, 4, 5), Replicas: 3, Zones: world.Pick(w, 1, 3),
+		Nodes: world.Pick(w, 3, 3, 3, 3, 4, 4, 5, 5, 6), Replicas: 3, Zones: world.Pick(w, 1, 3),
 		Host: drawHost(w), Steward: drawSteward(w), SegmentBytes: world.Pick[int64](w, 16<<10, 32<<10, 128<<10),
 		Weather:  drawWeather(w),
 		Latency:  w.Spread(10*time.Microsecond, 3*time.Millisecond),
@@ -42,11 +43,14 @@ func drawPlan(w *world.World) plan {
 		Hiccups:  world.Pick(w, 0, 0.02, 0.2),
 		Drift:    0.0005, // so that any two clocks differ by at most 0.1%
 	}
-	if p.Nodes == 5 && w.Chance(0.4) {
+	if p.Nodes >= 5 && w.Chance(0.35) {
 		p.Replicas = 5
 	}
-	if p.Nodes == 3 && !p.harms && w.Chance(0.08) {
+	if p.Nodes == 3 && !p.harms && w.Chance(0.15) {
 		p.Replicas = 1
+	}
+	if p.Nodes >= 2*p.Replicas { // few seeds have room for a range to leave all its nodes, so these use it
+		p.orderKinds = append(p.orderKinds, (*run).relocate, (*run).relocate)
 	}
 	return p
 }
@@ -58,9 +62,11 @@ func drawHost(w *world.World) multiraft.Tuning {
 	t.TrimEntries = world.Pick[uint64](w, 3, 10, 30, 200)
 	t.LogBytes = world.Pick[int64](w, 64<<10, 256<<10, 16<<20)
 	t.FollowerPatience = w.Spread(100*time.Millisecond, 10*time.Second)
+	t.ApplyBytes = world.Pick(w, 1, 500, t.ApplyBytes)
+	t.ThriftyCommands = world.Pick(w, 1, 20, t.ThriftyCommands)
 	t.SaveBytes = world.Pick(w, 1, 200, 2000, 1<<20)
 	t.SavePeriod = w.Spread(50*time.Millisecond, 5*time.Second)
-	t.FlushPeriod = w.Spread(time.Second, 10*time.Second)
+	t.FlushPeriod = w.Spread(time.Second, 30*time.Second)
 	t.SnapshotChunkBytes = world.Pick(w, 200, 2000, 1<<20)
 	t.SnapshotBytesPerSec = world.Pick[int64](w, 100<<10, 100<<20)
 	return t

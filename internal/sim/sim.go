@@ -59,6 +59,8 @@ type run struct {
 	mark    *cluster.Machine // the one that was ambushed, if the fault being started is an ambush
 	harmed  *cluster.Machine // nil if every disk is sound
 	drained bool
+	// relocating is until when the operators are busy with a move.
+	relocating time.Duration
 }
 
 // Run runs one seed. If trace is not nil, the story of the run is written to it.
@@ -117,12 +119,29 @@ func (r *run) weatherStorm() {
 
 // repeat calls f at random moments, that far apart on average, while the storm lasts.
 func (r *run) repeat(gap time.Duration, f func()) {
-	r.After(time.Duration(r.ExpFloat64()*float64(gap)), func() {
+	r.later(time.Duration(r.ExpFloat64()*float64(gap)), func() {
+		f()
+		r.repeat(gap, f)
+	})
+}
+
+// later calls f after d, if the storm lasts that long.
+func (r *run) later(d time.Duration, f func()) {
+	r.After(d, func() {
 		if r.storm {
 			f()
-			r.repeat(gap, f)
 		}
 	})
+}
+
+// when calls f once ready is true, unless patience or the storm runs out first.
+func (r *run) when(patience time.Duration, ready func() bool, f func()) {
+	const period = 20 * time.Millisecond
+	if ready() {
+		f()
+	} else if patience > 0 {
+		r.later(period, func() { r.when(patience-period, ready, f) })
+	}
 }
 
 // recover requires that within recoveryLimit every range takes a new write, and every replica applies it.

@@ -114,9 +114,19 @@ func (s *streams) take(l *life, x *exchange) bool {
 }
 
 // Door returns what a Redis client has: one node, which routes for it. It sends each call once.
-func (m *Machine) Door() command.Submitter { return door{m} }
+func (m *Machine) Door() command.Submitter {
+	return door{m, func(m *engine.Member, calls []*command.Call) { m.Router.Submit(calls) }}
+}
 
-type door struct{ *Machine }
+// Host is like Door, but goes straight to the node's own replicas. It is for reads, which need no token or date.
+func (m *Machine) Host() command.Submitter {
+	return door{m, func(m *engine.Member, calls []*command.Call) { m.Host.Submit(calls) }}
+}
+
+type door struct {
+	*Machine
+	pass func(*engine.Member, []*command.Call)
+}
 
 func (d door) Submit(calls []*command.Call) {
 	for _, call := range calls {
@@ -144,5 +154,5 @@ func (d door) submit(call *command.Call) {
 			finish(c.Net.Transit(), answer.Reply)
 		}
 	})
-	d.Do(func(m *engine.Member) { m.Router.Submit([]*command.Call{sent}) })
+	d.Do(func(m *engine.Member) { d.pass(m, []*command.Call{sent}) })
 }

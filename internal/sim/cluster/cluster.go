@@ -6,6 +6,7 @@ package cluster
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/larchkv/larch/internal/directory"
@@ -96,9 +97,9 @@ func (c *Cluster) Machine(id keyspace.NodeID) *Machine { return c.Machines[id-1]
 // Any draws a machine.
 func (c *Cluster) Any() *Machine { return world.Pick(c.World, c.Machines...) }
 
-// Isolate cuts a machine off from the rest, both ways.
-func (c *Cluster) Isolate(m *Machine) (mend func()) {
-	return c.Cut(func(from, to *Machine) bool { return from == m || to == m })
+// Isolate cuts some machines off from the rest, both ways.
+func (c *Cluster) Isolate(side ...*Machine) (mend func()) {
+	return c.Cut(func(from, to *Machine) bool { return slices.Contains(side, from) != slices.Contains(side, to) })
 }
 
 // Cut cuts each link for which cuts is true.
@@ -112,9 +113,29 @@ func (c *Cluster) Cut(cuts func(from, to *Machine) bool) (mend func()) {
 			}
 		}
 	}
+	return together(mends)
+}
+
+// StallStewards keeps the running nodes from taking back a move that is made by hand.
+func (c *Cluster) StallStewards() (release func()) {
+	var releases []func()
+	for _, m := range c.Machines {
+		if m.Process() == nil {
+			continue
+		}
+		for _, pool := range m.Process().Pools() {
+			if pool.Name == stewardPool {
+				releases = append(releases, pool.Stall())
+			}
+		}
+	}
+	return together(releases)
+}
+
+func together(undos []func()) func() {
 	return func() {
-		for _, mend := range mends {
-			mend()
+		for _, undo := range undos {
+			undo()
 		}
 	}
 }

@@ -147,10 +147,14 @@ func (c *Cluster) VerifyAll(deadline time.Duration) {
 func (c *Cluster) Describe() string {
 	var lines []string
 	for _, d := range c.Ranges() {
+		before := len(lines)
 		for _, m := range c.Machines {
 			if s, ok := m.Replica(d.ID); ok {
 				lines = append(lines, describe(m, s))
 			}
+		}
+		if len(lines) == before {
+			lines = append(lines, fmt.Sprint("no running node has ", d))
 		}
 	}
 	return strings.Join(lines, "\n")

@@ -23,12 +23,13 @@ import (
 )
 
 const (
-	dataDir    = "/data"
-	logDir     = dataDir + "/log/"
-	stagingDir = dataDir + "/staging/"
-	mainPool   = "main"
-	flushPool  = "flush"
-	joinRetry  = 500 * time.Millisecond
+	dataDir     = "/data"
+	logDir      = dataDir + "/log/"
+	stagingDir  = dataDir + "/staging/"
+	mainPool    = "main"
+	flushPool   = "flush"
+	stewardPool = "steward"
+	joinRetry   = 500 * time.Millisecond
 
 	storeMemoryBytes = 16 << 20
 )

@@ -1,6 +1,11 @@
 package cluster
 
-import "github.com/larchkv/larch/internal/sim/disk"
+import (
+	"maps"
+	"slices"
+
+	"github.com/larchkv/larch/internal/sim/disk"
+)
 
 // FirstBox names the hardware on which every node begins.
 const FirstBox = "a"
@@ -11,8 +16,8 @@ type box struct {
 	marks marks
 }
 
-// Box names the hardware that the node is on.
-func (m *Machine) Box() string { return m.box }
+// Left names the boxes that the node has been on, other than the one that it is on, in order.
+func (m *Machine) Left() []string { return slices.Sorted(maps.Keys(m.left)) }
 
 // MoveTo kills the process and copies its folder to another box, over any that is there.
 // That box has marks of its own: none, unless the node has been there before.
@@ -33,6 +38,7 @@ func (m *Machine) leaveFor(name string, folder func() *disk.Disk) {
 	free := m.Disk.Free // a fault that is under way will put this back
 	m.box, m.Disk, m.marks = name, folder(), m.left[name].marks
 	m.Disk.Free = free
+	delete(m.left, name)
 	if m.marks == nil {
 		m.marks = marks{}
 	}

@@ -21,8 +21,11 @@ func (s *story) cut(l line) string {
 
 // partition cuts the nodes named off from the rest, both ways.
 func (s *story) partition(l line) string {
-	inside := func(m *cluster.Machine) bool { return l.HasArg(m.String()) }
-	s.mends = append(s.mends, s.Cut(func(from, to *cluster.Machine) bool { return inside(from) != inside(to) }))
+	var side []*cluster.Machine
+	for i := range l.CmdArgs {
+		side = append(side, s.machine(l, i))
+	}
+	s.mends = append(s.mends, s.Isolate(side...))
 	return ""
 }
 

@@ -10,7 +10,7 @@ import (
 const maxLoadSpan = 6
 
 // startLoad sends one stock-take for several keys from first on.
-func (w *Workload) startLoad(first *key, door bool) {
+func (w *Workload) startLoad(first *key, door func() command.Submitter) {
 	c := command.Command{Op: command.StockLoad, ID: w.newID()}
 	if w.c.Chance(0.2) {
 		c.If = command.IfEqual

@@ -79,13 +79,25 @@ func (w *Workload) Burst(requests int) {
 	for range requests {
 		w.c.After(w.c.Between(0, time.Millisecond), func() {
 			if len(w.open) < maxOpen {
-				if k, door := w.anyKey(), w.c.Chance(0.3); k.stock && k.unknown == 0 && w.c.Chance(0.03) {
-					w.startLoad(k, door)
-				} else {
-					w.start(k, w.draw(k), door)
-				}
+				w.startAny()
 			}
 		})
+	}
+}
+
+func (w *Workload) startAny() {
+	k := w.anyKey()
+	var door func() command.Submitter
+	if w.c.Chance(0.3) {
+		door = func() command.Submitter { return w.c.Any().Door() }
+	}
+	switch {
+	case w.c.Chance(0.03):
+		w.ReadAt(w.c.Any(), k.name)
+	case k.stock && k.unknown == 0 && w.c.Chance(0.03):
+		w.startLoad(k, door)
+	default:
+		w.start(k, w.draw(k), door)
 	}
 }
 
@@ -95,8 +107,8 @@ func (w *Workload) Open() int { return len(w.open) }
 // ReadAll reads every key, one by one and by a scan from each.
 func (w *Workload) ReadAll() {
 	for _, k := range w.keys {
-		w.start(k, []command.Command{k.read()}, false)
-		w.start(k, []command.Command{{Op: command.Scan, N: 3}}, false)
+		w.start(k, []command.Command{k.read()}, nil)
+		w.start(k, []command.Command{{Op: command.Scan, N: 3}}, nil)
 	}
 }
 
@@ -114,7 +126,7 @@ type request struct {
 	w        *Workload
 	keys     []*key // one, but for a load
 	via      command.Submitter
-	door     bool
+	door     func() command.Submitter // chooses one for each attempt; nil for the Go client
 	number   uint64
 	first    time.Duration // when it was first sent
 	since    time.Duration // when this attempt was
@@ -123,11 +135,11 @@ type request struct {
 	resumed  bool
 }
 
-func (w *Workload) start(k *key, commands []command.Command, door bool) {
+func (w *Workload) start(k *key, commands []command.Command, door func() command.Submitter) {
 	w.startOn([]*key{k}, commands, door)
 }
 
-func (w *Workload) startOn(keys []*key, commands []command.Command, door bool) {
+func (w *Workload) startOn(keys []*key, commands []command.Command, door func() command.Submitter) {
 	w.serial++
 	r := &request{w: w, keys: keys, door: door, number: w.serial, first: w.c.Now()}
 	r.Key, r.Commands, r.Caller = keys[0].name, commands, r
@@ -147,8 +159,8 @@ func (r *request) countUnknown(n int) {
 func (r *request) attempt() {
 	c := r.w.c
 	r.via = world.Pick(c.World, r.w.clients...)
-	if r.door {
-		r.via = c.Any().Door()
+	if r.door != nil {
+		r.via = r.door()
 	}
 	r.Token, r.Born, r.Resent, r.resumed, r.since = command.Token{}, 0, false, false, c.Now()
 	r.submit()
@@ -165,7 +177,7 @@ func (r *request) Answer(*command.Call) {
 	w, c := r.w, r.w.c
 	unsure := r.Writes() && (r.Status == command.Unknown || r.Status == command.Stale)
 	again := r.Status == command.Unknown && unsure && r.attempts < maxAttempts
-	if again && !r.door && (r.plain() || c.Chance(0.5)) {
+	if again && r.door == nil && (r.plain() || c.Chance(0.5)) {
 		// The router goes on with the same attempt, as it does for the Redis port.
 		r.resumed = true
 		c.After(0, r.submit)
