@@ -112,6 +112,10 @@ func (g *group) launch(flushed, claim bool) {
 			if claim {
 				g.replica.Claim()
 			}
+			// Word of its removal may have come while there was no replica to take it, and does not come twice.
+			if published := h.cfg.RangeOf(g.id); published != nil && published.Removed(g.self) {
+				g.remove()
+			}
 		}
 	})
 	for _, m := range h.early.take(g.id) {
