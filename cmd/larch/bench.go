@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"time"
 
@@ -20,13 +22,13 @@ type benchCmd struct {
 	benchClusterFlags
 
 	Keys      int64  `group:"Catalogue" help:"Number of stock keys." default:"1000000"`
-	Ranges    int    `group:"Catalogue" help:"Split the keys into this many ranges before loading." default:"48"`
-	Catalogue string `group:"Catalogue" help:"The keys' prefix. By default each run makes a new one." placeholder:"NAME"`
+	Ranges    int    `group:"Catalogue" help:"Split the keys into this many ranges before loading. By default 48, and for larchmont at least one for 500,000 keys."`
+	Catalogue string `group:"Catalogue" help:"The keys' prefix. By default each run makes a new one, and larchmont uses its own name." placeholder:"NAME"`
 	LoadOnly  bool   `group:"Catalogue" help:"Load the catalogue, and stop." xor:"load"`
 	Reuse     bool   `group:"Catalogue" help:"Do not split or load: an earlier run left this --catalogue of as many --keys." xor:"load"`
-	Audit     string `group:"Catalogue" help:"Which keys to read back at the end: ${enum}." enum:"all,written" default:"all"`
+	Audit     string `group:"Catalogue" help:"Which keys to read back at the end: ${enum}. For larchmont, always those written." enum:"all,written" default:"all"`
 
-	Profile    string        `group:"Traffic" help:"One of ${enum}." enum:"ordinary,uniform,sale,hot" default:"ordinary"`
+	Profile    string        `group:"Traffic" help:"One of ${enum}." enum:"larchmont,ordinary,uniform,sale,hot" default:"ordinary"`
 	SalePeriod time.Duration `group:"Traffic" help:"How long a sale stays on the same keys." default:"30s"`
 	Rate       []float64     `group:"Traffic" help:"Commands a second, or several rates to run in turn. Without it, search for the highest that holds." placeholder:"N"`
 	Duration   time.Duration `group:"Traffic" help:"Length of each trial at a given rate, or of the one that confirms a search." default:"20s"`
@@ -34,23 +36,33 @@ type benchCmd struct {
 	From       float64       `group:"Traffic" help:"The first rate of a search." default:"50000"`
 	Probe      time.Duration `group:"Traffic" help:"Length of a search's short trials. With 0 it walks from --from in long ones." default:"5s"`
 
+	Ledger      string        `group:"The larchmont profile" help:"Carry the counts from run to run in this file, so that all are checked alike. Loading empties it." type:"path" placeholder:"FILE"`
+	TimeScale   float64       `group:"The larchmont profile" help:"Shorten ttl, thinking and the id window so many times." default:"1"`
+	Fill        string        `group:"The larchmont profile" help:"What to make before each trial, as many as a long run would have: none, holds, or all with ids. By default all if time is scaled." enum:",none,holds,all" default:""`
+	ExtraHolds  int64         `group:"The larchmont profile" help:"Keep so many more holds alive." placeholder:"N"`
+	HoldsTTL    time.Duration `group:"The larchmont profile" help:"The ttl of those, and of the holds that make up for the time scale. By default they outlast the run." name:"holds-ttl"`
+	AwaitExpiry bool          `group:"The larchmont profile" help:"At the end, watch them expire in place of releasing them."`
+	NoExtend    bool          `group:"The larchmont profile" help:"Repeat a reserve in place of each extend, for nodes that have none."`
+	Clients     int           `group:"The larchmont profile" help:"Go clients, on all shards together." default:"48"`
+	Note        string        `group:"The larchmont profile" help:"Text for the report, about what the nodes cannot tell."`
+
 	Via         string        `group:"Generator" help:"The Go client, or the Redis port with or without pipelining: ${enum}." enum:"client,redis,redis-unpipelined" default:"client"`
 	Connections int           `group:"Generator" help:"Connections to the Redis ports. The default is 16 a node, or 2,000 in all unpipelined."`
 	Lanes       int           `group:"Generator" help:"Goroutines that make and check traffic. The default is one for two cores."`
 	Tick        time.Duration `group:"Generator" help:"How long due commands may gather, which counts as latency. By default it grows with the rate, from 100us to 1ms."`
-	Quiet       bool          `group:"Generator" help:"Print no line for each second."`
+	Quiet       bool          `group:"Generator" help:"Print no line for each interval."`
+	Interval    time.Duration `group:"Generator" help:"How often to print a line. By default 1s, and for larchmont 10s."`
 
-	Shard   int      `group:"Several machines" help:"This machine's number, from 0."`
-	Shards  int      `group:"Several machines" help:"How many machines share the load. Rates are for all of them together." default:"1"`
-	StartAt int64    `group:"Several machines" help:"When all begin their first trial, in Unix seconds." placeholder:"TIME"`
-	Merge   bool     `group:"Several machines" help:"Send nothing; join the shards' JSON reports into one."`
-	Reports []string `arg:"" optional:"" help:"The files to --merge." type:"existingfile"`
+	Shard   int           `group:"Several machines" help:"This machine's number, from 0."`
+	Shards  int           `group:"Several machines" help:"How many machines share the load. Rates are for all of them together." default:"1"`
+	StartAt int64         `group:"Several machines" help:"When all begin their first trial, in Unix seconds." placeholder:"TIME"`
+	Gap     time.Duration `group:"Several machines" help:"The time between their trials, in which all must get ready for the next." default:"5s"`
+	Merge   bool          `group:"Several machines" help:"Send nothing; join the shards' JSON reports into one."`
+	Reports []string      `arg:"" optional:"" help:"The files to --merge." type:"existingfile"`
 }
 
 const (
-	searchPrecision = 0.05
-	// shardGap separates the trials of shards, so that all are ready for the next together.
-	shardGap               = 5 * time.Second
+	searchPrecision        = 0.05
 	unpipelinedConnections = 2000
 )
 
@@ -59,38 +71,39 @@ func (c *benchCmd) Validate() error {
 	switch {
 	case c.Merge != (len(c.Reports) > 0):
 		return errors.New("--merge takes the shards' report files, and nothing else takes files")
-	case (c.Reuse || c.Shards > 1) && c.Catalogue == "":
+	case (c.Reuse || c.Shards > 1) && c.Catalogue == "" && !c.larchmont():
 		return errors.New("with --reuse or --shards, name the keys with --catalogue")
 	case c.Shards > 1 && !c.LoadOnly && (len(c.Rate) == 0 || c.StartAt == 0):
 		return errors.New("shards cannot search, and must begin together: give them --rate and --start-at")
+	case c.larchmont() && c.Via != "client":
+		return errors.New("the larchmont profile's callers use the Go client")
+	case !c.larchmont() && c.Ledger != "":
+		return errors.New("only the larchmont profile keeps a --ledger")
+	case c.TimeScale < 1 || c.Shards < 1 || c.Clients < 1:
+		return errors.New("--time-scale, --shards and --clients must be at least 1")
 	}
 	return nil
 }
+
+func (c *benchCmd) larchmont() bool { return bench.Profile(c.Profile) == bench.Larchmont }
 
 func (c *benchCmd) Run(ctx context.Context) error {
 	if c.Merge {
 		return c.merge()
 	}
+	c.IDWindow = cmp.Or(c.IDWindow, bench.ScaledIDWindow(c.TimeScale))
 	cluster, err := c.open(ctx)
 	if err != nil {
 		return err
 	}
 	defer cluster.close()
 	bench.CalmCollector()
-	if c.Shard < c.Shards-1 {
-		cluster.meter = nil // one shard's view is enough, and the last has the least traffic
-	}
 	to, err := c.dial(ctx, cluster)
 	if err != nil {
 		return err
 	}
 	defer to.Close()
-	b, err := bench.New(to, bench.Config{
-		Catalogue: bench.Catalogue{Name: c.Catalogue, Keys: c.Keys},
-		Profile:   bench.Profile(c.Profile), SalePeriod: c.SalePeriod,
-		Shard: c.Shard, Shards: c.Shards, Lanes: c.Lanes, Tick: c.Tick, LoadOnly: c.LoadOnly, IDWindow: c.IDWindow,
-		Meter: cluster.meter, Watcher: bench.Printer{To: os.Stderr, Brief: c.Quiet},
-	})
+	b, err := bench.New(to, c.config(cluster))
 	if err != nil {
 		return err
 	}
@@ -99,12 +112,63 @@ func (c *benchCmd) Run(ctx context.Context) error {
 			return errors.Join(err, cluster.crashed())
 		}
 	}
-	if !c.LoadOnly {
-		if err = c.offer(ctx, b); err == nil {
-			err = b.Audit(ctx, bench.Scope(c.Audit))
+	if shop := b.Report().Shop; shop != nil {
+		shop.Clients, shop.Note = c.Clients, c.Note
+		if err := cluster.describe(ctx, shop, b.Catalogue().Keys); err != nil {
+			return err
 		}
 	}
+	if !c.LoadOnly {
+		err = c.trade(ctx, b)
+	}
 	return errors.Join(err, c.conclude(b.Report()), cluster.crashed())
+}
+
+func (c *benchCmd) config(cluster *benchCluster) bench.Config {
+	cfg := bench.Config{
+		Catalogue: bench.Catalogue{Name: c.Catalogue, Keys: c.Keys},
+		Profile:   bench.Profile(c.Profile), SalePeriod: c.SalePeriod,
+		TimeScale: c.TimeScale, Fill: bench.Fill(c.Fill), ExtraHolds: c.ExtraHolds, StandingTTL: c.standingTTL(), NoExtend: c.NoExtend,
+		Shard: c.Shard, Shards: c.Shards, Lanes: c.Lanes, Tick: c.Tick, LoadOnly: c.LoadOnly, IDWindow: c.IDWindow,
+		Meter: cluster.meter, Watcher: bench.Printer{To: os.Stderr, Brief: c.Quiet, Wide: c.larchmont()},
+		Interval: int(c.Interval / time.Second),
+	}
+	if c.larchmont() {
+		cfg.Catalogue, cfg.Interval = bench.LarchmontCatalogue(c.Catalogue, c.Keys), cmp.Or(cfg.Interval, 10)
+		cfg.Metrics = target.Metrics(cluster.admin, c.Certs.config, c.Token)
+	}
+	if c.Shard < c.Shards-1 {
+		cfg.Meter, cfg.Metrics = nil, nil // one shard's view is enough, and the last has the least traffic
+	}
+	return cfg
+}
+
+// standingTTL outlasts a list of rates, but not by much, since a run that is killed leaves the holds behind.
+func (c *benchCmd) standingTTL() time.Duration {
+	const forFilling, perHold = 10 * time.Minute, 20 * time.Microsecond
+	if c.HoldsTTL != 0 || len(c.Rate) == 0 {
+		return c.HoldsTTL
+	}
+	return forFilling + time.Duration(c.ExtraHolds)*perHold + time.Duration(len(c.Rate))*(c.Warmup+c.Duration+c.Gap)
+}
+
+// trade runs the trials and the audit. Larchmont's holds last so long that they are released even after an interrupt.
+func (c *benchCmd) trade(ctx context.Context, b *bench.Bench) error {
+	if c.Ledger != "" {
+		if err := b.OpenLedger(c.Ledger); err != nil {
+			return err
+		}
+	}
+	err := c.offer(ctx, b)
+	if err == nil && c.AwaitExpiry {
+		err = b.AwaitExpiry(ctx)
+	}
+	if c.larchmont() {
+		ctx = context.WithoutCancel(ctx)
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(err, b.Audit(ctx, bench.Scope(c.Audit)), b.CloseLedger())
 }
 
 type closableTarget interface {
@@ -113,6 +177,9 @@ type closableTarget interface {
 }
 
 func (c *benchCmd) dial(ctx context.Context, cluster *benchCluster) (closableTarget, error) {
+	if c.larchmont() {
+		return target.DialCallers(ctx, cluster.flags.dial, (c.Clients+c.Shards-1)/c.Shards)
+	}
 	if c.Via == "client" {
 		return target.DialWith(ctx, cluster.flags.dial)
 	}
@@ -132,6 +199,16 @@ func (c *benchCmd) dial(ctx context.Context, cluster *benchCluster) (closableTar
 
 // load has every shard split, which is harmless to repeat, so that none loads into ranges that are not yet there.
 func (c *benchCmd) load(ctx context.Context, cluster *benchCluster, b *bench.Bench) error {
+	const fewestRanges, rangeKeys = 48, 500_000
+	if c.Ranges == 0 && c.larchmont() {
+		c.Ranges = max(fewestRanges, int(c.Keys/rangeKeys))
+	}
+	c.Ranges = cmp.Or(c.Ranges, fewestRanges)
+	if c.Ledger != "" {
+		if err := os.Remove(c.Ledger); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
 	fmt.Fprintf(os.Stderr, "splitting catalogue %s into %d ranges\n", b.Catalogue().Name, c.Ranges)
 	if err := splitAndSpread(ctx, cluster.admin, b.Catalogue().SplitKeys(c.Ranges), cluster.admin.AwaitSpread); err != nil {
 		return err
@@ -148,7 +225,7 @@ func (c *benchCmd) offer(ctx context.Context, b *bench.Bench) error {
 	for i, rate := range c.Rate {
 		plan := bench.Plan{Rate: rate, Warmup: c.Warmup, Duration: c.Duration}
 		if c.StartAt != 0 {
-			plan.Start = time.Unix(c.StartAt, 0).Add(time.Duration(i) * (c.Warmup + c.Duration + shardGap))
+			plan.Start = time.Unix(c.StartAt, 0).Add(time.Duration(i) * (c.Warmup + c.Duration + c.Gap))
 		}
 		if _, err := b.Run(ctx, plan); err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"os"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/larchkv/larch/internal/admin"
 	"github.com/larchkv/larch/internal/bench"
 	"github.com/larchkv/larch/internal/bench/cores"
+	"github.com/larchkv/larch/internal/bench/target"
 	"github.com/larchkv/larch/internal/devcluster"
 )
 
@@ -24,7 +26,7 @@ type benchClusterFlags struct {
 	Memory   byteSize      `group:"Cluster" help:"Memory for each of them. By default they share out the machine, up to 4GiB each." placeholder:"SIZE"`
 	Dir      string        `group:"Cluster" help:"Keep or resume the --local cluster in this folder, not a temporary one." type:"path"`
 	NodeFlag []string      `group:"Cluster" help:"A further flag of 'larch start' for its nodes. May be repeated." sep:"none" placeholder:"FLAG"`
-	IDWindow time.Duration `group:"Cluster" help:"The cluster's id window. It is set for a --local one." default:"10m" name:"id-window"`
+	IDWindow time.Duration `group:"Cluster" help:"The cluster's id window. It is set for a --local one. By default 10m, divided by the time scale." name:"id-window"`
 }
 
 // benchCluster is a cluster that is being measured.
@@ -114,6 +116,25 @@ func (c *benchCluster) meterByStatus(ctx context.Context) map[string]bench.Usage
 		}
 	}
 	return usage
+}
+
+// describe fills in what the generator cannot know of a shop's setting.
+func (c *benchCluster) describe(ctx context.Context, shop *bench.Shop, keys int64) error {
+	status, err := c.admin.Status(ctx)
+	if err != nil {
+		return err
+	}
+	var addrs []string
+	replicas := 0
+	for _, n := range status.Nodes {
+		if n.Live {
+			addrs, replicas = append(addrs, n.Addr), replicas+n.Replicas
+		}
+	}
+	copies := math.Round(float64(replicas) / float64(status.Ranges+1)) // the directory is a range too
+	shop.Nodes, shop.RowsPerNode = len(addrs), keys*int64(copies)/int64(max(1, len(addrs)))
+	shop.RoundTripMillis = target.RoundTrip(ctx, addrs).Seconds() * 1000
+	return nil
 }
 
 // redisPorts joins each node's Redis port to the host that it advertises, since it may listen on all.

@@ -17,8 +17,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
+	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -41,6 +42,12 @@ type Laned interface {
 	Lane(i int) Target
 }
 
+// Costly is a Target that spends much on each call in order to be lifelike, and has a cheaper way for what is not timed.
+type Costly interface {
+	Target
+	Bulk(lane int) Target
+}
+
 // DefaultLanes leaves half of the cores to the target's own goroutines.
 func DefaultLanes() int { return max(1, runtime.GOMAXPROCS(0)/2) }
 
@@ -50,6 +57,19 @@ type Config struct {
 	Profile   Profile
 	// SalePeriod is how long a sale stays on the same keys. The default is 30 s.
 	SalePeriod time.Duration
+
+	// These are for the Larchmont profile, whose Catalogue must come from LarchmontCatalogue.
+
+	// TimeScale divides ttl and thinking, and the default of IDWindow. The default is 1.
+	TimeScale float64
+	// Fill is by default FillAll if time is scaled, and otherwise FillNone.
+	Fill Fill
+	// ExtraHolds are kept alive beside the shoppers' own, by all shards together.
+	ExtraHolds int64
+	// StandingTTL is the life of those, and of the holds that make up for the time scale. The default is an hour.
+	StandingTTL time.Duration
+	// NoExtend repeats a hold's reserve in place of extending it, for a store that cannot.
+	NoExtend bool
 
 	// This generator is number Shard, from 0, of Shards that share the catalogue.
 	Shard, Shards int
@@ -67,23 +87,29 @@ type Config struct {
 	Meter Meter
 	// Watcher, if set, is told how things are going.
 	Watcher Watcher
+	// Metrics, if set, reads what the nodes say of themselves.
+	Metrics MetricsReader
+	// Interval is how many seconds of a trial the Watcher is told of at a time. The default is 1.
+	Interval int
+
+	expiryRecheck time.Duration // between an audit's looks at holds that are overdue
 }
 
 // Watcher follows a benchmark's progress. Its methods must return promptly.
 type Watcher interface {
-	// Step reports on loading or auditing, about once a second and at the end.
-	Step(name string, done, total int64)
-	// Second reports on one second of a trial.
-	Second(rate float64, s Second)
+	// Step reports on loading, filling or auditing, once an interval and at the end.
+	Step(name string, done, total int64, elapsed time.Duration)
+	// Interval reports on some seconds of a trial.
+	Interval(Interval)
 	// Trial reports a finished trial.
 	Trial(t Trial)
 }
 
 type unwatched struct{}
 
-func (unwatched) Step(string, int64, int64) {}
-func (unwatched) Second(float64, Second)    {}
-func (unwatched) Trial(Trial)               {}
+func (unwatched) Step(string, int64, int64, time.Duration) {}
+func (unwatched) Interval(Interval)                        {}
+func (unwatched) Trial(Trial)                              {}
 
 // Bench is one generator with its ledger. Call Load (unless the catalogue is
 // there already), then Run or Search any number of times, then Audit. Its
@@ -93,6 +119,9 @@ type Bench struct {
 	lanes  []*lane
 	wrong  wrongAnswers
 	report Report
+
+	target     Target
+	ledgerFile *os.File // may be nil
 }
 
 // New prepares a benchmark. It sends nothing.
@@ -102,79 +131,67 @@ func New(target Target, cfg Config) (*Bench, error) {
 	cfg.SalePeriod = cmp.Or(cfg.SalePeriod, 30*time.Second)
 	cfg.Shards = cmp.Or(cfg.Shards, 1)
 	cfg.Lanes = cmp.Or(cfg.Lanes, DefaultLanes())
-	cfg.IDWindow = cmp.Or(cfg.IDWindow, 10*time.Minute)
+	cfg.TimeScale = cmp.Or(cfg.TimeScale, 1)
+	cfg.IDWindow = cmp.Or(cfg.IDWindow, ScaledIDWindow(cfg.TimeScale))
+	if cfg.TimeScale > 1 {
+		cfg.Fill = cmp.Or(cfg.Fill, FillAll)
+	}
+	cfg.Fill = cmp.Or(cfg.Fill, FillNone)
+	cfg.StandingTTL = cmp.Or(cfg.StandingTTL, time.Hour)
+	cfg.Interval = cmp.Or(cfg.Interval, 1)
+	cfg.expiryRecheck = cmp.Or(cfg.expiryRecheck, time.Second)
 	if cfg.Watcher == nil {
 		cfg.Watcher = unwatched{}
 	}
 	if err := cfg.validate(); err != nil {
 		return nil, err
 	}
-	b := &Bench{cfg: cfg}
+	b := &Bench{cfg: cfg, target: target}
 	for i := range cfg.Lanes {
-		own := newPartition(cfg.Catalogue.Keys, cfg.Shard+i*cfg.Shards, cfg.Lanes*cfg.Shards)
-		if cfg.LoadOnly {
-			own = newPartition(cfg.Catalogue.Keys, 0, 1).stretch(cfg.Shard, cfg.Shards).stretch(i, cfg.Lanes)
-		}
-		to := target
-		if laned, ok := target.(Laned); ok {
-			to = laned.Lane(i)
-		}
-		b.lanes = append(b.lanes, newLane(to, &b.cfg, own, &b.wrong, rand.Uint64()))
+		b.lanes = append(b.lanes, newLane(target, &b.cfg, i, &b.wrong))
 	}
 	b.report = Report{
 		Catalogue: cfg.Catalogue, Profile: cfg.Profile, Shards: []int{cfg.Shard}, OfShards: cfg.Shards,
 	}
+	if cfg.Profile == Larchmont {
+		b.report.Shop = &Shop{
+			TimeScale: cfg.TimeScale, IDWindowSeconds: cfg.IDWindow.Seconds(), Fill: cfg.Fill, ExtraHolds: cfg.ExtraHolds, NoExtend: cfg.NoExtend,
+		}
+	}
 	return b, nil
 }
 
+// ScaledIDWindow is the id window that goes with a time scale.
+func ScaledIDWindow(scale float64) time.Duration {
+	return time.Duration(float64(LarchmontIDWindow) / scale).Round(time.Millisecond)
+}
+
 func (cfg *Config) validate() error {
+	fewest, most := int64(cfg.Lanes*cfg.Shards), int64(maxKeys)
+	if cfg.Profile == Larchmont {
+		fewest, most = fewest*shelfProducts, LarchmontKeys
+	}
 	switch {
-	case cfg.Profile != Ordinary && cfg.Profile != Uniform && cfg.Profile != Sale && cfg.Profile != HotKey:
-		return fmt.Errorf("unknown profile %q: choose ordinary, uniform, sale or hot", cfg.Profile)
+	case !slices.Contains([]Profile{Ordinary, Uniform, Sale, HotKey, Larchmont}, cfg.Profile):
+		return fmt.Errorf("unknown profile %q: choose larchmont, ordinary, uniform, sale or hot", cfg.Profile)
+	case (cfg.Profile == Larchmont) != (cfg.Catalogue.Stores > 0):
+		return errors.New("the larchmont profile and its catalogue go together")
+	case cfg.Profile != Larchmont && (cfg.TimeScale != 1 || cfg.Fill != FillNone || cfg.ExtraHolds != 0):
+		return errors.New("only the larchmont profile has a time scale, a fill and extra holds")
+	case cfg.TimeScale < 1:
+		return errors.New("the time scale must be at least 1")
 	case cfg.Shard < 0 || cfg.Shard >= cfg.Shards:
 		return fmt.Errorf("the shard must be from 0 to %d", cfg.Shards-1)
 	case cfg.Lanes < 1:
 		return errors.New("there must be at least one lane")
-	case cfg.Catalogue.Keys < int64(cfg.Lanes*cfg.Shards) || cfg.Catalogue.Keys > maxKeys:
-		return fmt.Errorf("the catalogue must have %d to %d keys", cfg.Lanes*cfg.Shards, int64(maxKeys))
+	case cfg.Catalogue.Keys < fewest || cfg.Catalogue.Keys > most:
+		return fmt.Errorf("the catalogue must have %d to %d keys", fewest, most)
 	}
 	return nil
 }
 
 // Catalogue returns the keys that b works on.
 func (b *Bench) Catalogue() Catalogue { return b.cfg.Catalogue }
-
-// Load gives each of this generator's keys its first count. Without it, the
-// ledger learns a key's count from the first answers about it.
-func (b *Bench) Load(ctx context.Context) error {
-	began := time.Now()
-	if err := b.step(ctx, "loading", (*lane).load); err != nil {
-		return fmt.Errorf("loading the catalogue: %w", err)
-	}
-	b.report.LoadSeconds = time.Since(began).Seconds()
-	return nil
-}
-
-// Scope says which keys an audit reads.
-type Scope string
-
-// A key whose count was never learned is in neither scope.
-const (
-	AllKeys     Scope = "all"
-	WrittenKeys Scope = "written"
-)
-
-// Audit releases the holds that are left, then reads the keys and checks that
-// each has on hand what was added less what was sold, and nothing held. What it
-// finds wrong is in the Report; an error means that it could not finish.
-func (b *Bench) Audit(ctx context.Context, scope Scope) error {
-	err := b.step(ctx, "auditing", func(l *lane, ctx context.Context) error { return l.audit(ctx, scope) })
-	if err != nil {
-		return fmt.Errorf("auditing the ledger: %w", err)
-	}
-	b.report.Ledger.Audited = true
-	return nil
-}
 
 // Report returns everything measured and found so far.
 func (b *Bench) Report() Report {
@@ -183,30 +200,38 @@ func (b *Bench) Report() Report {
 		r.Ledger.add(l.totals)
 	}
 	r.Ledger.Wrong, r.Ledger.Examples = b.wrong.summary()
+	r.Ledger.Learned = !b.lanes[0].ledger.loaded
 	r.pickBest()
 	return r
 }
 
-// step has every lane walk its keys, and reports how far they are.
-func (b *Bench) step(ctx context.Context, name string, walk func(*lane, context.Context) error) error {
-	var total int64
+// step has every lane do something long, and reports how far they are.
+func (b *Bench) step(ctx context.Context, name string, work func(*lane, context.Context) error) error {
 	for _, l := range b.lanes {
-		total += l.own.slots
 		l.walked.Store(0)
+		l.toWalk.Store(0)
 	}
-	stop := every(time.Second, func() {
-		var done int64
+	progress := func() (done, total int64) {
 		for _, l := range b.lanes {
-			done += l.walked.Load()
+			done, total = done+l.walked.Load(), total+l.toWalk.Load()
 		}
-		if done < total {
-			b.cfg.Watcher.Step(name, done, total)
+		return done, total
+	}
+	return b.watch(name, progress, func() error { return b.inLanes(ctx, work) })
+}
+
+// watch tells the Watcher how work is going, if there turns out to be any.
+func (b *Bench) watch(name string, progress func() (done, total int64), work func() error) error {
+	began := clock()
+	stop := every(time.Duration(b.cfg.Interval)*time.Second, func() {
+		if done, total := progress(); done < total {
+			b.cfg.Watcher.Step(name, done, total, clock()-began)
 		}
 	})
-	err := b.inLanes(ctx, walk)
+	err := work()
 	stop()
-	if err == nil {
-		b.cfg.Watcher.Step(name, total, total)
+	if _, total := progress(); err == nil && total > 0 {
+		b.cfg.Watcher.Step(name, total, total, clock()-began)
 	}
 	return err
 }

@@ -32,9 +32,10 @@ func newBench(t *testing.T, f *fake, cfg Config) *Bench {
 		t.Fatal(err)
 	}
 	for _, l := range b.lanes {
-		l.habits.liveHolds /= 20
+		habits := &l.shoppers.(*quickShoppers).habits
+		habits.liveHolds /= 20
 		if cfg.Profile != HotKey {
-			l.habits.ttl, l.habits.think, l.habits.grace = 200*time.Millisecond, 20*time.Millisecond, 10*time.Millisecond
+			habits.ttl, habits.think, habits.grace = 200*time.Millisecond, 20*time.Millisecond, 10*time.Millisecond
 		}
 	}
 	return b
@@ -67,7 +68,7 @@ func TestCorrectStorePasses(t *testing.T) {
 				t.Errorf("ledger: %+v", g)
 			}
 			for _, l := range b.lanes {
-				if open := len(l.ledger.accounts) - len(l.ledger.spare); open != 0 {
+				if open := l.ledger.accounts.len(); open != 0 {
 					t.Errorf("%d accounts are still open", open)
 				}
 			}
@@ -277,7 +278,7 @@ func TestSaleIsTenfoldAndMoves(t *testing.T) {
 	const keys, draws = 1_000_000, 200_000
 	rng := rand.New(rand.NewPCG(1, 2))
 	p := newPicker(&Config{Catalogue: NewCatalogue(keys), Profile: Sale, SalePeriod: time.Second}, newPartition(keys, 3, 4), rng)
-	p.zipf = newZipf(partition{first: 1e12, stride: 1, slots: p.slots}) // flat, to leave only the sale
+	p.zipf = newZipf(partition{first: 1e12, stride: 1, slots: p.slots}, zipfExponent) // flat, to leave only the sale
 	p.onSale = saleShare
 	busiest := func(elapsed time.Duration) (place int, times float64) {
 		var hits [1000]float64
@@ -361,10 +362,10 @@ func (instant) Submit(calls []*command.Call) {
 func BenchmarkLane(b *testing.B) {
 	bench, _ := New(instant{}, Config{Catalogue: NewCatalogue(20_000_000), Lanes: 1})
 	l := bench.lanes[0]
-	l.tally = newRecorder(&schedule{}, 1, unwatched{}, nil).newTally(0)
+	l.tally = newRecorder(&schedule{}, &bench.cfg, nil).newTally(0)
 	for i := 0; b.Loop(); i++ {
-		if l.next(l.now, 0); i%100 == 0 {
-			l.flush()
+		if l.shoppers.next(l.now, 0); i%100 == 0 {
+			l.flush(l.target)
 			l.collect()
 		}
 	}

@@ -16,6 +16,8 @@ const (
 type Catalogue struct {
 	Name string `json:"name"`
 	Keys int64  `json:"keys"`
+	// Stores is set only by LarchmontCatalogue, whose keys look different.
+	Stores int64 `json:"stores,omitempty"`
 }
 
 // NewCatalogue returns a catalogue under a name that no earlier run has used.
@@ -37,23 +39,28 @@ func (c Catalogue) SplitKeys(ranges int) []string {
 }
 
 func (c Catalogue) appendKey(b []byte, i int64) []byte {
+	if c.Stores > 0 {
+		return c.appendLarchmontKey(b, i)
+	}
 	products := (c.Keys + stores - 1) / stores
 	b = appendDigits(append(append(b, c.Name...), "/s"...), i/products, 3)
 	return appendDigits(append(b, "/p"...), i%products, 8)
 }
 
 func appendDigits(b []byte, n int64, width int) []byte {
-	b = append(b, "00000000"[:width]...)
+	b = append(b, "0000000000000"[:width]...)
 	for i := len(b) - 1; n > 0; i, n = i-1, n/10 {
 		b[i] = byte('0' + n%10)
 	}
 	return b
 }
 
+// larchmontSeed is fixed, so that any run knows what its catalogue was loaded with.
+const larchmontSeed = 1 << 40
+
 // firstCount is what a key is loaded with. One product in twenty is sold out.
 func firstCount(seed uint64, slot int64) int64 {
-	h := (seed + uint64(slot)) * 0x9e3779b97f4a7c15
-	h = (h ^ h>>32) * 0xd6e8feb86659fd93 >> 32
+	h := mix(seed+uint64(slot)) >> 32
 	if h%20 == 0 {
 		return 0
 	}

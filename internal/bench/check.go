@@ -8,7 +8,7 @@ import (
 
 var opNames = map[command.Op]string{
 	command.StockGet: "get", command.StockAdd: "add", command.StockSet: "set",
-	command.Reserve: "reserve", command.Commit: "commit", command.Release: "release",
+	command.Reserve: "reserve", command.Commit: "commit", command.Release: "release", command.Extend: "extend",
 }
 
 // check holds a definite answer against the ledger, and books it.
@@ -17,6 +17,11 @@ func (l *lane) check(o *op, res *command.Result) {
 	if o.account == nil {
 		if res.Code != o.want.code || o.want.carriesCount() && res.N != o.want.n {
 			l.complain(o, "answered %v %d where it must answer %v %d", res.Code, res.N, o.want.code, o.want.n)
+		}
+		if h := o.hold; h != nil { // it stood in for an extension
+			l.totals.Extends++
+			h.idle = true
+			l.shoppers.extended(h)
 		}
 		return
 	}
@@ -27,13 +32,16 @@ func (l *lane) check(o *op, res *command.Result) {
 		l.checkAdd(o, res)
 	case command.Reserve:
 		l.checkReserve(o, res)
+	case command.Extend:
+		l.checkExtend(o, res)
 	case command.Commit:
 		l.checkCommit(o, res)
 	case command.Release:
+		l.totals.Releases++
 		l.expectOK(o, res)
 		l.close(o.hold, flows{freed: o.hold.quantity})
 	}
-	if o.command[0].Op.Writes() {
+	if op := o.command[0].Op; op.Writes() && op != command.Extend {
 		l.remember(o, res)
 	}
 	l.ledger.leave(o.account)
@@ -48,10 +56,15 @@ func (l *lane) checkRead(o *op, res *command.Result) {
 		return
 	}
 	a := o.account
-	if held := a.held(&o.before); res.Held < max(held.lo, 0) || res.Held > held.hi {
+	held := a.held(&o.before)
+	if res.Held < max(held.lo, 0) || res.Held > held.hi {
 		l.complain(o, "has %d held where the ledger allows %v", res.Held, held)
 		return
 	}
+	if res.Held > held.hi-o.before.stray && !a.foreign {
+		l.totals.ExpiredLate++
+	}
+	a.sure.stray = min(a.sure.stray, res.Held-held.lo)
 	if l.expect(o, "on hand", res.N, a.onHand(&o.before)) {
 		l.expect(o, "available", res.N-res.Held, a.available(&o.before))
 	}
@@ -59,13 +72,18 @@ func (l *lane) checkRead(o *op, res *command.Result) {
 
 func (l *lane) checkAdd(o *op, res *command.Result) {
 	a, delta := o.account, o.command[0].N
-	if !l.expectOK(o, res) {
-		a.possible.added -= delta
+	l.totals.Adds++
+	if res.Code != command.OK {
+		l.undo(o)
+		l.checkRefusal(o, res, -delta)
 		return
 	}
-	o.before.added += delta // its answer includes its own effect
+	o.before.change(delta, 1) // its answer includes its own effect
 	l.expect(o, "on hand", res.N, a.onHand(&o.before))
-	a.sure.added += delta
+	if available := a.available(&o.before); delta < 0 && a.base.hi+available.hi < 0 {
+		l.complain(o, "took %d that were not available", -delta)
+	}
+	a.sure.change(delta, 1)
 	l.totals.Added += delta
 }
 
@@ -74,32 +92,69 @@ func (l *lane) checkReserve(o *op, res *command.Result) {
 	l.totals.Reserves++
 	if res.Code != command.OK {
 		l.totals.Refused++
-		a.possible.reserved -= h.quantity
-		l.close(h, flows{})
-		if res.Code != command.Insufficient {
-			l.complain(o, "answered %v", res.Code)
-		} else if allowed, ok := a.admit(span{0, h.quantity - 1}, a.available(&o.before)); !ok {
-			l.complain(o, "was refused %d although %v were available", h.quantity, allowed)
-		}
+		l.undo(o)
+		l.checkRefusal(o, res, h.quantity)
 		return
 	}
 	o.before.reserved += h.quantity
 	l.expect(o, "available", res.N, a.available(&o.before))
 	a.sure.reserved += h.quantity
-	l.granted(h)
+	h.available, h.idle = res.N, true
+	l.shoppers.granted(h)
+}
+
+// undo takes back an add or a reserve that did nothing.
+func (l *lane) undo(o *op) {
+	if c := &o.command[0]; c.Op == command.StockAdd {
+		o.account.possible.change(c.N, -1)
+	} else {
+		o.account.possible.reserved -= c.N
+		l.close(o.hold, flows{})
+	}
+}
+
+func (l *lane) checkRefusal(o *op, res *command.Result, wanted int64) {
+	a := o.account
+	if res.Code != command.Insufficient || wanted <= 0 {
+		l.complain(o, "answered %v", res.Code)
+	} else if allowed, ok := a.admit(span{0, wanted - 1}, a.available(&o.before)); !ok {
+		l.complain(o, "was refused %d although %v were available", wanted, allowed)
+	}
+}
+
+func (l *lane) checkExtend(o *op, res *command.Result) {
+	h := o.hold
+	l.totals.Extends++
+	if res.Code != command.OK {
+		l.checkExpiry(o, res)
+		return
+	}
+	h.earliest, h.idle = max(h.earliest, o.sent+h.ttl), true
+	l.shoppers.extended(h)
 }
 
 func (l *lane) checkCommit(o *op, res *command.Result) {
 	h := o.hold
 	o.account.possible.sold -= h.quantity
-	if res.Code == command.OK {
-		l.totals.Sold += h.quantity
-		if h.abandoned {
-			l.totals.ExpiredLate++
-		}
-		l.close(h, flows{sold: h.quantity})
+	if h.kind == shopped {
+		l.totals.Commits++
+	} else {
+		l.totals.ProbedAfter++
+	}
+	if res.Code != command.OK {
+		l.checkExpiry(o, res)
 		return
 	}
+	l.totals.Sold += h.quantity
+	if h.kind != shopped {
+		l.totals.ExpiredLate++
+	}
+	l.close(h, flows{sold: h.quantity})
+}
+
+// checkExpiry is for a refusal that only the hold's expiry can explain.
+func (l *lane) checkExpiry(o *op, res *command.Result) {
+	h := o.hold
 	forgotten := res.Code == command.NoHold && o.answered > h.earliest+l.patience()
 	switch {
 	case res.Code != command.Expired && !forgotten:

@@ -29,7 +29,7 @@ type crew struct {
 func formCrews(lanes []*lane, s *schedule, rec *recorder) []crew {
 	rate := 0.0
 	for _, l := range lanes {
-		rate += s.Rate * l.picker.share
+		rate += s.Rate * l.shoppers.share()
 	}
 	n := min(len(lanes), 1+int(rate/crewRate))
 	for len(lanes)%n != 0 {
@@ -37,7 +37,7 @@ func formCrews(lanes []*lane, s *schedule, rec *recorder) []crew {
 	}
 	crews := make([]crew, n)
 	for i, l := range lanes {
-		c, rate := &crews[i%n], s.Rate*l.picker.share
+		c, rate := &crews[i%n], s.Rate*l.shoppers.share()
 		if tally := rec.newTally(i); rate == 0 {
 			tally.close()
 		} else {
@@ -59,10 +59,11 @@ func (c crew) offer(ctx context.Context) {
 			wake = min(wake, p.step(tick))
 			busy = busy || p.due < p.end || p.inFlight > 0
 			if p.lane != first {
+				p.ledger.announce()
 				first.outbox, p.outbox = append(first.outbox, p.outbox...), p.outbox[:0]
 			}
 		}
-		first.flush()
+		first.flush(first.target)
 		first.nap(wake - clock())
 	}
 	for _, p := range c.pacers {
@@ -87,8 +88,11 @@ func newPacer(l *lane, s *schedule, rate float64) *pacer {
 func (p *pacer) step(tick time.Duration) time.Duration {
 	p.collect()
 	s, now, room := p.schedule, float64(p.now), maxInFlight/p.cfg.Lanes
+	if p.cfg.Profile == Larchmont {
+		room = maxCallers / p.cfg.Lanes
+	}
 	for burst := 0; p.due <= now && p.due < p.end && p.inFlight < room && burst < maxBurst; burst++ {
-		p.next(time.Duration(p.due), time.Duration(p.due)-s.start)
+		p.shoppers.next(time.Duration(p.due), time.Duration(p.due)-s.start)
 		p.due += p.rng.ExpFloat64() * p.meanGap
 	}
 

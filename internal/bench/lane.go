@@ -2,6 +2,8 @@ package bench
 
 import (
 	"context"
+	"encoding/base64"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -24,6 +26,15 @@ const (
 	walkInFlight = 1 << 14
 	retryDelay   = 20 * time.Millisecond
 	maxPatience  = 2 * time.Minute
+
+	// Deadline is how long one of Larchmont's callers waits for an attempt.
+	Deadline = 250 * time.Millisecond
+	// Such a caller pauses about firstPause before it tries again, and then twice as long each time, up to maxPause.
+	firstPause, maxPause = 50 * time.Millisecond, 1600 * time.Millisecond
+	// It gives up after maxAttempts, unless its write may have been applied or is part of a checkout.
+	maxAttempts = 3
+	// maxCallers takes the place of maxInFlight, since each caller is a goroutine.
+	maxCallers = 1 << 19
 )
 
 var epoch = time.Now()
@@ -50,7 +61,10 @@ type op struct {
 	result  [1]command.Result
 	inbox   *inbox
 
-	due, sent, answered time.Duration
+	due, sent           time.Duration
+	attempted, answered time.Duration // of the last attempt
+	attempts            int
+	doubtful            bool // some attempt may have been applied
 
 	account *account // nil for a repeat or a load
 	before  flows    // the account's sure flows when first sent
@@ -77,44 +91,79 @@ type inbox struct {
 type lane struct {
 	cfg     *Config
 	target  Target
+	bulk    Target // between trials
 	own     partition
 	rng     *rand.Rand
 	wrong   *wrongAnswers
 	crowded bool // the lanes could occupy every processor
-	shop
+
+	shoppers shoppers
+	ledger   ledger
+	holds    slab[hold]
+	aging    calendar[holdRef] // by earliest expiry
+	recent   [64]answer        // a sample of answered writes, to be repeated
 
 	now      time.Duration // as of the last collect
 	inbox    inbox
 	answers  []*op
 	outbox   []*command.Call
-	retries  fifo[*op] // in order of answer
+	retries  calendar[*op]
 	spare    []*op
 	inFlight int
 	text     arena
-	idPrefix string
+	idSeed   uint64
 	lastID   int64
 
 	tally   *tally // nil between trials
 	totals  Ledger
 	failure error // the last command that was given up
-	walked  atomic.Int64
+
+	walked, toWalk atomic.Int64 // the progress of a step
 }
 
-func newLane(target Target, cfg *Config, own partition, wrong *wrongAnswers, seed uint64) *lane {
-	l := &lane{cfg: cfg, target: target, own: own, wrong: wrong, rng: rand.New(rand.NewPCG(seed, 0))}
-	l.crowded = cfg.Lanes >= runtime.GOMAXPROCS(0)
-	l.idPrefix = strconv.FormatUint(l.rng.Uint64()>>24, 32) + "-"
-	l.shop = shop{
-		habits: cfg.Profile.habits(),
-		picker: newPicker(cfg, own, l.rng),
-		ledger: newLedger(l.rng.Uint64(), own.slots),
+// newLane makes a generator's i-th lane.
+func newLane(target Target, cfg *Config, i int, wrong *wrongAnswers) *lane {
+	l := &lane{cfg: cfg, target: target, wrong: wrong, rng: rand.New(rand.NewPCG(rand.Uint64(), 0)), idSeed: rand.Uint64()}
+	if laned, ok := target.(Laned); ok {
+		l.target = laned.Lane(i)
 	}
+	l.bulk = l.target
+	if costly, ok := target.(Costly); ok {
+		l.bulk = costly.Bulk(i)
+	}
+	l.crowded = cfg.Lanes >= runtime.GOMAXPROCS(0)
+	l.aging, l.retries = newCalendar[holdRef](holdGrain, clock()), newCalendar[*op](time.Millisecond, clock())
+
+	number, lanes, whole := cfg.Shard+i*cfg.Shards, cfg.Lanes*cfg.Shards, newPartition(cfg.Catalogue.Keys, 0, 1)
+	if cfg.Profile == Larchmont {
+		l.own, l.ledger = whole, newSparseLedger(larchmontSeed)
+		l.shoppers = newLarchmontShoppers(l, newAisle(cfg.Catalogue, number, lanes))
+		return l
+	}
+	l.own = newPartition(cfg.Catalogue.Keys, number, lanes)
+	if cfg.LoadOnly {
+		l.own = whole.stretch(cfg.Shard, cfg.Shards).stretch(i, cfg.Lanes)
+	}
+	l.ledger = newDenseLedger(l.rng.Uint64(), l.own.slots)
+	l.shoppers = &quickShoppers{lane: l, habits: cfg.Profile.habits(), picker: newPicker(cfg, l.own, l.rng)}
 	return l
 }
 
-func (l *lane) newID() string {
+func (l *lane) newID() int64 {
 	l.lastID++
-	return l.text.keep(strconv.AppendInt(append(l.text.room(), l.idPrefix...), l.lastID, 32))
+	return l.lastID
+}
+
+// idText gives Larchmont ids like the Go client's own, which neither sort nor compress.
+func (l *lane) idText(id int64) string {
+	if l.cfg.Profile != Larchmont {
+		prefix := append(strconv.AppendUint(l.text.room(), l.idSeed>>24, 32), '-')
+		return l.text.keep(strconv.AppendInt(prefix, id, 32))
+	}
+	var bits [16]byte
+	binary.LittleEndian.PutUint64(bits[:], mix(l.idSeed+uint64(id)))
+	binary.LittleEndian.PutUint64(bits[8:], mix(mix(l.idSeed)^uint64(id)))
+	return l.text.keep(base64.RawURLEncoding.AppendEncode(l.text.room(), bits[:]))
 }
 
 func (l *lane) key(slot int64) string {
@@ -130,7 +179,7 @@ func (l *lane) send(due time.Duration, slot int64, a *account, c command.Command
 		o = &op{inbox: &l.inbox}
 	}
 	o.command[0], o.due, o.sent, o.account, o.hold = c, due, l.now, a, nil
-	o.want = answer{slot: slot}
+	o.want, o.attempts, o.doubtful = answer{slot: slot}, 0, false
 	if a != nil {
 		o.before = a.sure
 	}
@@ -141,13 +190,16 @@ func (l *lane) send(due time.Duration, slot int64, a *account, c command.Command
 }
 
 func (l *lane) attempt(o *op) {
+	o.attempted = l.now
+	o.attempts++
 	o.call.Reply, o.call.Caller = command.Reply{Results: o.result[:0]}, o
 	l.outbox = append(l.outbox, &o.call)
 }
 
-func (l *lane) flush() {
+func (l *lane) flush(to Target) {
+	l.ledger.announce()
 	if len(l.outbox) > 0 {
-		l.target.Submit(l.outbox)
+		to.Submit(l.outbox)
 		l.outbox = l.outbox[:0]
 	}
 }
@@ -158,28 +210,20 @@ func (l *lane) collect() {
 	l.answers, l.inbox.ops = l.inbox.ops, l.answers[:0]
 	l.inbox.mu.Unlock()
 	l.now = clock() // later than every answer, so no expiry that they could show is missed
-	l.ageHolds()
+	l.aging.drain(l.now, l.age)
 	for _, o := range l.answers {
 		l.settle(o)
 	}
-	for l.retries.len() > 0 && l.retries.front().answered+retryDelay <= l.now {
-		l.attempt(l.retries.pop())
-	}
+	l.retries.drain(l.now, l.attempt)
 }
 
 func (l *lane) settle(o *op) {
-	status := o.call.Status
-	passing := status == command.Unknown || status.Retryable()
-	patience := l.patience()
-	if op := o.command[0].Op; op == command.StockGet || op == command.StockSet {
-		patience = maxPatience // reading and loading can be repeated without an id
-	}
-	switch {
+	switch status := o.call.Status; {
 	case status == command.Done:
 		l.check(o, &o.call.Results[0])
-	case passing && l.now-o.sent < patience:
+	case l.failed(o):
 		l.tally.retried(o)
-		l.retries.push(o)
+		l.retries.add(o.answered+l.pause(o), o)
 		return
 	default:
 		l.giveUp(o)
@@ -189,17 +233,63 @@ func (l *lane) settle(o *op) {
 	l.spare = append(l.spare, o)
 }
 
+// failed books an attempt that got no answer, and reports whether to make another.
+func (l *lane) failed(o *op) (again bool) {
+	status, op := o.call.Status, o.command[0].Op
+	o.doubtful = o.doubtful || !status.Retryable()
+	l.tally.failed(o)
+	if l.tally == nil && op == command.Reserve && status.Retryable() {
+		l.totals.FillRefusals++
+	}
+	patience := l.patience()
+	if op == command.StockGet || op == command.StockSet {
+		patience = maxPatience // reading and loading can be repeated without an id
+	}
+	if status != command.Unknown && !status.Retryable() || l.now-o.sent >= patience {
+		return false
+	}
+	return l.cfg.Profile != Larchmont || l.tally == nil || o.attempts < maxAttempts || !o.dispensable()
+}
+
+// dispensable reports whether the ledger loses nothing if the command is given up.
+func (o *op) dispensable() bool {
+	switch op := o.command[0].Op; {
+	case o.account == nil:
+		return o.hold == nil
+	case op == command.StockAdd || op == command.Reserve:
+		return !o.doubtful
+	default:
+		return !op.Writes()
+	}
+}
+
+func (l *lane) pause(o *op) time.Duration {
+	if l.cfg.Profile != Larchmont {
+		return retryDelay
+	}
+	const enough = 10 // doublings
+	mean := min(firstPause<<min(o.attempts-1, enough), maxPause)
+	return mean/2 + time.Duration(l.rng.Int64N(int64(mean)))
+}
+
 // patience is how long a command may be sent again under its id.
 func (l *lane) patience() time.Duration { return min(l.cfg.IDWindow/2, maxPatience) }
 
-// giveUp leaves a write possible for good. Its account stays open, with bounds that allow either fate.
+// giveUp leaves a write that may have been applied possible for good. Its account stays open, with bounds that allow either fate.
 func (l *lane) giveUp(o *op) {
-	l.failure = fmt.Errorf("no answer for %s: %v %s", o.call.Key, o.call.Status, o.call.Reason)
+	if l.tally == nil {
+		l.failure = fmt.Errorf("no answer for %s: %v %s", o.call.Key, o.call.Status, o.call.Reason)
+	}
 	switch {
-	case o.account == nil:
-	case o.command[0].Op.Writes():
+	case !o.dispensable():
 		l.totals.Unsettled++
-	default:
+		if o.hold != nil {
+			l.shoppers.gone(o.hold)
+		}
+	case o.account != nil:
+		if o.command[0].Op.Writes() {
+			l.undo(o)
+		}
 		l.ledger.leave(o.account)
 	}
 }
@@ -213,7 +303,7 @@ func (l *lane) pump(ctx context.Context, next func() bool) error {
 		for burst := 0; more && l.inFlight < window && burst < maxBurst; burst++ {
 			more = next()
 		}
-		l.flush()
+		l.flush(l.bulk)
 		if l.failure != nil {
 			return l.failure
 		}
@@ -224,61 +314,30 @@ func (l *lane) pump(ctx context.Context, next func() bool) error {
 	return nil
 }
 
-// walk visits every slot once. It takes short runs from many places in turn, so
+// walk visits every slot below a limit once. It takes short runs from many places in turn, so
 // that all nodes have work and each range gets its share in batches.
-func (l *lane) walk(ctx context.Context, visit func(slot int64) (sent bool)) error {
+func (l *lane) walk(ctx context.Context, slots int64, visit func(slot int64) (sent bool)) error {
 	const places, run = 128, 64
-	perPlace := (l.own.slots + places*run - 1) / (places * run) * run
+	perPlace := (slots + places*run - 1) / (places * run) * run
 	var i, visited int64
+	l.toWalk.Store(slots)
 	return l.pump(ctx, func() bool {
-		for sent := false; !sent && visited < l.own.slots; i++ {
-			if slot := i/run%places*perPlace + i/(run*places)*run + i%run; slot < l.own.slots {
+		for sent := false; !sent && visited < slots; i++ {
+			if slot := i/run%places*perPlace + i/(run*places)*run + i%run; slot < slots {
 				sent = visit(slot)
 				visited++
 			}
 		}
 		l.walked.Store(visited)
-		return visited < l.own.slots
+		return visited < slots
 	})
 }
 
 func (l *lane) load(ctx context.Context) error {
-	id := l.newID() // ids are scoped to the key, so one serves for all
-	l.ledger.loaded = true
-	return l.walk(ctx, func(slot int64) bool {
+	id := l.idText(l.newID()) // ids are scoped to the key, so one serves for all
+	return l.walk(ctx, l.own.slots, func(slot int64) bool {
 		count := firstCount(l.ledger.seed, slot)
 		l.send(l.now, slot, nil, command.Command{Op: command.StockSet, ID: id, N: count})
 		return true
 	})
-}
-
-func (l *lane) audit(ctx context.Context, scope Scope) error {
-	if err := l.pump(ctx, func() bool { return false }); err != nil { // what an interrupted trial left
-		return err
-	}
-	if err := l.pump(ctx, l.releaseOne); err != nil {
-		return err
-	}
-	return l.walk(ctx, func(slot int64) bool {
-		if l.ledger.rows[slot] == (row{}) && (scope == WrittenKeys || !l.ledger.loaded) {
-			return false
-		}
-		l.totals.KeysAudited++
-		l.read(l.now, slot)
-		return true
-	})
-}
-
-// fifo is a queue whose memory follows its length.
-type fifo[T any] struct{ items []T }
-
-func (q *fifo[T]) len() int    { return len(q.items) }
-func (q *fifo[T]) front() T    { return q.items[0] }
-func (q *fifo[T]) push(item T) { q.items = append(q.items, item) }
-
-func (q *fifo[T]) pop() T {
-	var zero T
-	item := q.items[0]
-	q.items[0], q.items = zero, q.items[1:]
-	return item
 }

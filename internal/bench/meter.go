@@ -1,7 +1,9 @@
 package bench
 
 import (
+	"cmp"
 	"context"
+	"os"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -21,6 +23,31 @@ type Usage struct {
 // Meter reads the usage of the servers that it can reach, each under a lasting name.
 type Meter func(context.Context) map[string]Usage
 
+// Metrics is what one node says of itself. What it does not say is zero.
+type Metrics struct {
+	// These count up from its start.
+	CachedLookups, StoreLookups, DiskReads float64
+	Syncs, SyncSeconds                     float64
+
+	Holds, StateBytes, LogBytes, BudgetBytes, MachineBytes float64
+}
+
+// MetricsReader reads the nodes that it can reach, each under a lasting name.
+type MetricsReader func(context.Context) map[string]Metrics
+
+// NodeFigures sums up the nodes' Metrics over some time. Sizes are the largest node's at its end.
+type NodeFigures struct {
+	LiveHolds    int64   `json:"live_holds"` // on all nodes
+	StateBytes   int64   `json:"state_bytes"`
+	LogBytes     int64   `json:"log_bytes"`
+	BudgetBytes  int64   `json:"memory_budget_bytes,omitempty"`
+	MachineBytes int64   `json:"machine_memory_bytes,omitempty"`
+	Lookups      int64   `json:"lookups"`
+	MissShare    float64 `json:"share_missing_row_cache"`
+	DiskShare    float64 `json:"disk_reads_per_lookup"`
+	SyncMillis   float64 `json:"log_sync_mean_ms"`
+}
+
 // Cost is what a trial used.
 type Cost struct {
 	Servers      int     `json:"servers"`      // that could be measured
@@ -29,6 +56,9 @@ type Cost struct {
 	// PeakMemoryBytes is that of the largest server, loading included if the meter knows it.
 	PeakMemoryBytes int64   `json:"peak_memory_bytes"`
 	GeneratorCores  float64 `json:"generator_cores"`
+	GeneratorBytes  int64   `json:"generator_peak_memory_bytes"`
+
+	Nodes *NodeFigures `json:"nodes,omitempty"`
 }
 
 // merge joins the views that two shards have of the same servers.
@@ -36,6 +66,7 @@ func (c *Cost) merge(o Cost) {
 	c.Servers, c.ServerCores = max(c.Servers, o.Servers), max(c.ServerCores, o.ServerCores)
 	c.PeakMemoryBytes = max(c.PeakMemoryBytes, o.PeakMemoryBytes)
 	c.GeneratorCores += o.GeneratorCores
+	c.GeneratorBytes, c.Nodes = max(c.GeneratorBytes, o.GeneratorBytes), cmp.Or(c.Nodes, o.Nodes)
 }
 
 // Processes meters processes on this machine through /proc. It asks for their
@@ -70,58 +101,139 @@ func processUsage(pid int) (Usage, error) {
 // meterPeriod bounds the CPU time that goes uncounted when a server dies.
 const meterPeriod = 5 * time.Second
 
-// metering follows a Meter from the end of a trial's warm-up.
+// reading is what had been used at some moment, since metering began.
+type reading struct {
+	at, ownCPU, cpu time.Duration
+	servers         int
+	memory          int64   // of the largest server, at that moment
+	nodes           Metrics // counts are summed over the nodes, and so are holds
+	hasNodes        bool
+}
+
+// metering follows the servers through a trial.
 type metering struct {
-	meter  Meter
-	memory atomic.Int64 // of the largest server, at the last sample
+	cfg    *Config
+	lately atomic.Pointer[Cost]
 	quit   chan struct{}
 	wg     sync.WaitGroup
 
-	last map[string]Usage
-	cpu  time.Duration
-	cost Cost
+	usage   map[string]Usage
+	metrics map[string]Metrics
+	last    reading
+	peak    int64
+	cost    Cost // from the end of the warm-up
 }
 
-func startMetering(ctx context.Context, meter Meter, begin time.Duration) *metering {
-	m := &metering{meter: meter, quit: make(chan struct{}), last: map[string]Usage{}}
+func startMetering(ctx context.Context, cfg *Config, begin time.Duration) *metering {
+	m := &metering{cfg: cfg, quit: make(chan struct{}), usage: map[string]Usage{}, metrics: map[string]Metrics{}}
+	m.lately.Store(&Cost{})
 	m.wg.Go(func() {
-		select {
-		case <-time.After(begin - clock()):
-		case <-m.quit:
-			return
+		for clock() < begin {
+			m.sample(ctx)
+			if !m.wait(min(meterPeriod, begin-clock())) {
+				return
+			}
 		}
 		m.sample(ctx)
-		began, ownBefore := clock(), ownCPU()
-		stop := every(meterPeriod, func() { m.sample(ctx) })
-		<-m.quit
-		stop()
-		m.sample(ctx)
-		elapsed := float64(clock() - began)
-		m.cost.Servers, m.cost.ServerCores = len(m.last), float64(m.cpu)/elapsed
-		m.cost.GeneratorCores = float64(ownCPU()-ownBefore) / elapsed
+		first := m.last
+		for more := true; more; m.sample(ctx) {
+			more = m.wait(meterPeriod)
+		}
+		m.cost = m.last.since(first)
+		m.cost.PeakMemoryBytes = m.peak
+		if own, err := processUsage(os.Getpid()); err == nil {
+			m.cost.GeneratorBytes = own.PeakBytes
+		}
 	})
 	return m
 }
 
-func (m *metering) sample(ctx context.Context) {
-	if m.meter == nil {
-		return
+func (m *metering) wait(d time.Duration) (goOn bool) {
+	select {
+	case <-time.After(d):
+		return true
+	case <-m.quit:
+		return false
 	}
-	var largest int64
-	for name, u := range m.meter(ctx) {
-		if before, ok := m.last[name]; ok && u.CPU >= before.CPU {
-			m.cpu += u.CPU - before.CPU
-		} else if ok {
-			m.cpu += u.CPU // it was restarted
-		}
-		m.last[name] = u
-		largest = max(largest, u.MemoryBytes)
-		m.cost.PeakMemoryBytes = max(m.cost.PeakMemoryBytes, u.MemoryBytes, u.PeakBytes)
-	}
-	m.memory.Store(largest)
 }
 
-func (m *metering) memoryBytes() int64 { return m.memory.Load() }
+func (m *metering) sample(ctx context.Context) {
+	before := m.last
+	if m.cfg.Meter != nil {
+		m.addUsage(m.cfg.Meter(ctx))
+	}
+	m.last.at, m.last.ownCPU = clock(), ownCPU()
+	if m.cfg.Metrics != nil {
+		m.addMetrics(m.cfg.Metrics(ctx))
+	}
+	if before.at != 0 {
+		cost := m.last.since(before)
+		m.lately.Store(&cost)
+	}
+}
+
+// growth is how far a counter has gone, allowing for a restart.
+func growth[N time.Duration | float64](before, now N) N {
+	if now < before {
+		return now
+	}
+	return now - before
+}
+
+func (m *metering) addUsage(all map[string]Usage) {
+	m.last.memory = 0
+	for name, u := range all {
+		if before, ok := m.usage[name]; ok {
+			m.last.cpu += growth(before.CPU, u.CPU)
+		}
+		m.usage[name] = u
+		m.last.memory = max(m.last.memory, u.MemoryBytes)
+		m.peak = max(m.peak, u.MemoryBytes, u.PeakBytes)
+	}
+	m.last.servers = len(m.usage)
+}
+
+func (m *metering) addMetrics(all map[string]Metrics) {
+	sum := &m.last.nodes
+	for name, now := range all {
+		if before, ok := m.metrics[name]; ok {
+			sum.CachedLookups += growth(before.CachedLookups, now.CachedLookups)
+			sum.StoreLookups += growth(before.StoreLookups, now.StoreLookups)
+			sum.DiskReads += growth(before.DiskReads, now.DiskReads)
+			sum.Syncs += growth(before.Syncs, now.Syncs)
+			sum.SyncSeconds += growth(before.SyncSeconds, now.SyncSeconds)
+		}
+		m.metrics[name], m.last.hasNodes = now, true
+	}
+	sum.Holds, sum.StateBytes, sum.LogBytes = 0, 0, 0
+	for _, n := range m.metrics {
+		sum.Holds += n.Holds
+		sum.StateBytes, sum.LogBytes = max(sum.StateBytes, n.StateBytes), max(sum.LogBytes, n.LogBytes)
+		sum.BudgetBytes, sum.MachineBytes = max(sum.BudgetBytes, n.BudgetBytes), max(sum.MachineBytes, n.MachineBytes)
+	}
+}
+
+func (r reading) since(first reading) Cost {
+	elapsed := float64(max(1, r.at-first.at))
+	c := Cost{
+		Servers: r.servers, ServerCores: float64(r.cpu-first.cpu) / elapsed,
+		PeakMemoryBytes: r.memory, GeneratorCores: float64(r.ownCPU-first.ownCPU) / elapsed,
+	}
+	if now, then := r.nodes, first.nodes; r.hasNodes {
+		missed := now.StoreLookups - then.StoreLookups
+		lookups := missed + now.CachedLookups - then.CachedLookups
+		c.Nodes = &NodeFigures{
+			LiveHolds: int64(now.Holds), StateBytes: int64(now.StateBytes), LogBytes: int64(now.LogBytes),
+			BudgetBytes: int64(now.BudgetBytes), MachineBytes: int64(now.MachineBytes),
+			Lookups: int64(lookups), MissShare: missed / max(1, lookups), DiskShare: (now.DiskReads - then.DiskReads) / max(1, lookups),
+			SyncMillis: 1000 * (now.SyncSeconds - then.SyncSeconds) / max(1, now.Syncs-then.Syncs),
+		}
+	}
+	return c
+}
+
+// recent is the cost between the last two samples.
+func (m *metering) recent() Cost { return *m.lately.Load() }
 
 func (m *metering) stop() Cost {
 	close(m.quit)

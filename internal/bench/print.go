@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"text/tabwriter"
+	"time"
 
 	"github.com/dustin/go-humanize"
 )
@@ -14,23 +15,45 @@ type Printer struct {
 	To io.Writer
 	// Brief leaves out all but finished steps and trials.
 	Brief bool
+	// Wide says more of each interval.
+	Wide bool
 }
 
 // Step implements Watcher.
-func (p Printer) Step(name string, done, total int64) {
+func (p Printer) Step(name string, done, total int64, elapsed time.Duration) {
 	if !p.Brief || done == total {
-		fmt.Fprintf(p.To, "%s: %s of %s keys\n", name, Grouped(done), Grouped(total))
+		fmt.Fprintf(p.To, "%s: %s of %s, %s a second\n", name, Grouped(done), Grouped(total), Grouped(float64(done)/elapsed.Seconds()))
 	}
 }
 
-// Second implements Watcher.
-func (p Printer) Second(rate float64, s Second) {
-	if !p.Brief {
-		fmt.Fprintf(p.To, "%4ds  %9s of %s/s  p99 read %6.1f ms, write %6.1f ms  slowest %6.1f ms  backlog %s\n",
-			s.At, Grouped(s.Reads.Count+s.Writes.Count), Grouped(rate),
-			s.Reads.P99, s.Writes.P99, max(s.Reads.Max, s.Writes.Max), Grouped(s.Backlog))
+// Interval implements Watcher.
+func (p Printer) Interval(i Interval) {
+	answered := float64(i.Reads.Count+i.Writes.Count) / float64(i.Seconds)
+	if p.Brief {
+		return
 	}
+	line := fmt.Sprintf("%4ds  %9s of %s/s  ", i.At, Grouped(answered), Grouped(i.Rate))
+	if !p.Wide {
+		fmt.Fprintf(p.To, "%sp99 read %6.1f ms, write %6.1f ms  slowest %6.1f ms  backlog %s\n",
+			line, i.Reads.P99, i.Writes.P99, max(i.Reads.Max, i.Writes.Max), Grouped(i.Backlog))
+		return
+	}
+	line += fmt.Sprintf("read %v  write %v  refused %d  timed out %d  given up %d  backlog %d",
+		i.Reads, i.Writes, i.Refusals.Count, i.Timeouts, i.Unanswered, i.Backlog)
+	if c := i.Cost; c.Servers > 0 {
+		line += fmt.Sprintf("  CPU %.0f µs  memory %d MiB", c.ServerCores*1e6*i.Share/max(1, answered), c.PeakMemoryBytes>>20)
+	}
+	if n := i.Cost.Nodes; n != nil {
+		line += "  holds " + Grouped(n.LiveHolds)
+		if n.Lookups > 0 {
+			line += fmt.Sprintf("  missed %.1f%%  disk %.1f%%", 100*n.MissShare, 100*n.DiskShare)
+		}
+	}
+	fmt.Fprintf(p.To, "%s  load cores %.1f\n", line, i.Cost.GeneratorCores)
 }
+
+// String gives the p50, p99 and p99.9.
+func (l Latency) String() string { return fmt.Sprintf("%.1f/%.1f/%.1f ms", l.P50, l.P99, l.P999) }
 
 // Trial implements Watcher.
 func (p Printer) Trial(t Trial) {
@@ -56,6 +79,9 @@ func (c Cost) perCommand(format string) string {
 func (r *Report) Print(w io.Writer) {
 	if len(r.Trials) > 0 {
 		r.printTrials(w)
+	}
+	if r.Shop != nil {
+		r.printShop(w)
 	}
 	g := r.Ledger
 	fmt.Fprintf(w, "Catalogue %s, %s keys, profile %s. %s reserves, %.1f%% refused; %s holds expired, %s late; %s repeats.\n",
@@ -93,6 +119,54 @@ func (r *Report) printTrials(w io.Writer) {
 	}
 	_ = table.Flush() // as with Fprintf, there is nobody to tell
 	fmt.Fprint(w, "Latencies are in ms, from when each command was due.\n\n")
+}
+
+// printShop states what a figure for Larchmont means nothing without.
+func (r *Report) printShop(w io.Writer) {
+	for i := range r.Trials {
+		r.Trials[i].printDetails(w)
+	}
+	s, g := r.Shop, r.Ledger
+	fmt.Fprintf(w, "Stores %d, products %s; nodes %d, with %s rows each; clients %d; bare round trip %.2f ms.\n",
+		r.Catalogue.Stores, Grouped(r.Catalogue.products()), s.Nodes, Grouped(s.RowsPerNode), s.Clients, s.RoundTripMillis)
+	fmt.Fprintf(w, "Time scale %g, id window %g s, fill %s with %s ids, %s extra holds; %s attempts to reserve were turned away while filling.\n",
+		s.TimeScale, s.IDWindowSeconds, s.Fill, Grouped(g.FilledIDs), Grouped(s.ExtraHolds), Grouped(g.FillRefusals))
+	fmt.Fprintf(w, "%s extends, %s commits, %s releases, %s adds; holds probed: %s before expiry, %s after.\n",
+		Grouped(g.Extends), Grouped(g.Commits), Grouped(g.Releases), Grouped(g.Adds), Grouped(g.ProbedBefore), Grouped(g.ProbedAfter))
+	if s.NoExtend {
+		fmt.Fprintln(w, "Repeated reserves stood in for the extends.")
+	}
+	if g.Learned {
+		fmt.Fprintln(w, "No ledger was given, so the first answers about each key were believed.")
+	}
+	if s.Note != "" {
+		fmt.Fprintln(w, "Note:", s.Note)
+	}
+}
+
+func (t *Trial) printDetails(w io.Writer) {
+	fmt.Fprintf(w, "At %s/s: goodput %s/s, %s/s within %v; %s attempts refused after %v, %s timed out, %s commands given up.\n",
+		Grouped(t.Rate), Grouped(t.Goodput), Grouped(t.Prompt), Deadline,
+		Grouped(t.Refusals.Count), t.Refusals, Grouped(t.Timeouts), Grouped(t.Unanswered))
+	fmt.Fprintf(w, "  %s live holds, %s seen late. Peak memory: %s a server, %s the generator.\n",
+		Grouped(t.LiveHolds), Grouped(t.LateHolds), size(t.Cost.PeakMemoryBytes), size(t.Cost.GeneratorBytes))
+	n := t.Cost.Nodes
+	if n == nil {
+		return
+	}
+	lookups := "not reported"
+	if n.Lookups > 0 {
+		lookups = fmt.Sprintf("%.1f%% missed the row cache, %.1f disk reads a hundred", 100*n.MissShare, 100*n.DiskShare)
+	}
+	fmt.Fprintf(w, "  Nodes: %s live holds; --memory %s, machine %s; on disk %s and a log of %s; log sync %.2f ms; look-ups %s.\n",
+		Grouped(n.LiveHolds), size(n.BudgetBytes), size(n.MachineBytes), size(n.StateBytes), size(n.LogBytes), n.SyncMillis, lookups)
+}
+
+func size(bytes int64) string {
+	if bytes == 0 {
+		return "not reported"
+	}
+	return humanize.IBytes(uint64(bytes))
 }
 
 // Grouped writes a count with commas between the thousands.

@@ -19,6 +19,8 @@ const (
 	Sale Profile = "sale"
 	// HotKey writes to a single key, on which it keeps 100,000 holds alive. It has no reads.
 	HotKey Profile = "hot"
+	// Larchmont is the retailer's real shop: carts that last minutes, in a catalogue far larger than memory.
+	Larchmont Profile = "larchmont"
 )
 
 const (
@@ -42,7 +44,7 @@ func (p Profile) habits() habits {
 	if p == HotKey {
 		return habits{ttl: 10 * time.Minute, liveHolds: 100_000}
 	}
-	return habits{reads: 0.75, abandon: 0.05, ttl: 5 * time.Second, grace: 2 * time.Second, think: 500 * time.Millisecond}
+	return habits{reads: readShare, abandon: 0.05, ttl: 5 * time.Second, grace: expiryGrace, think: 500 * time.Millisecond}
 }
 
 // picker chooses among one partition's keys.
@@ -60,10 +62,10 @@ func newPicker(cfg *Config, own partition, rng *rand.Rand) picker {
 	keys := cfg.Catalogue.Keys
 	p := picker{
 		profile: cfg.Profile, salePeriod: cfg.SalePeriod, slots: own.slots,
-		zipf: newZipf(own), step: goldenStep(own.slots), skip: rng.Int64N(own.slots),
+		zipf: newZipf(own, zipfExponent), step: goldenStep(own.slots), skip: rng.Int64N(own.slots),
 	}
 	even := float64(own.slots) / float64(keys)
-	skewed := p.zipf.weight / newZipf(newPartition(keys, 0, 1)).weight
+	skewed := p.zipf.weight / newZipf(newPartition(keys, 0, 1), zipfExponent).weight
 	switch cfg.Profile {
 	case Ordinary:
 		p.share = skewed
@@ -112,17 +114,18 @@ func goldenStep(n int64) int64 {
 // has the weight of rank first+k*stride in the whole. The first few weights are
 // exact, and the rest come from their integral, which can be inverted.
 type zipf struct {
-	own    partition
-	head   []float64 // running sums of the exact weights
-	weight float64   // of all choices
-	tail   float64   // the integral at the head's end
+	own      partition
+	exponent float64
+	head     []float64 // running sums of the exact weights
+	weight   float64   // of all choices
+	tail     float64   // the integral at the head's end
 }
 
-func newZipf(own partition) zipf {
+func newZipf(own partition, exponent float64) zipf {
 	const exactRanks = 64
-	z := zipf{own: own}
+	z := zipf{own: own, exponent: exponent}
 	for k := range min(own.slots, exactRanks) {
-		z.weight += math.Pow(float64(own.key(k)+1), -zipfExponent)
+		z.weight += math.Pow(float64(own.key(k)+1), -z.exponent)
 		z.head = append(z.head, z.weight)
 	}
 	z.tail = z.integral(int64(len(z.head)))
@@ -133,7 +136,7 @@ func newZipf(own partition) zipf {
 // integral is the weight of the choices before k, plus a constant.
 func (z *zipf) integral(k int64) float64 {
 	stride := float64(z.own.stride)
-	return math.Pow(float64(z.own.key(k)+1)-stride/2, 1-zipfExponent) / (1 - zipfExponent) / stride
+	return math.Pow(float64(z.own.key(k)+1)-stride/2, 1-z.exponent) / (1 - z.exponent) / stride
 }
 
 func (z *zipf) draw(rng *rand.Rand) int64 {
@@ -142,6 +145,6 @@ func (z *zipf) draw(rng *rand.Rand) int64 {
 		return int64(sort.SearchFloat64s(z.head, u))
 	}
 	stride := float64(z.own.stride)
-	rank := math.Pow((u-headWeight+z.tail)*stride*(1-zipfExponent), 1/(1-zipfExponent))
+	rank := math.Pow((u-headWeight+z.tail)*stride*(1-z.exponent), 1/(1-z.exponent))
 	return min(int64((rank+stride/2-float64(z.own.first+1))/stride), z.own.slots-1)
 }

@@ -12,18 +12,40 @@ import (
 // counts is what happened in some stretch of a trial.
 type counts struct {
 	reads, writes       Histogram
+	refusals            Histogram // attempts that were turned away, from their sending
 	unanswered, retries int64
+	timeouts            int64 // attempts that failed at the Deadline or later
+	prompt              int64 // commands that were answered within the Deadline of being due
 	backlog             int64 // at the stretch's end
 }
 
-func newCounts() *counts { return &counts{reads: newHistogram(), writes: newHistogram()} }
+func newCounts() *counts {
+	return &counts{reads: newHistogram(), writes: newHistogram(), refusals: newHistogram()}
+}
 
 func (c *counts) add(o *counts) {
 	c.reads.Merge(o.reads.Histogram)
 	c.writes.Merge(o.writes.Histogram)
+	c.refusals.Merge(o.refusals.Histogram)
+	c.timeouts += o.timeouts
+	c.prompt += o.prompt
 	c.unanswered += o.unanswered
 	c.retries += o.retries
 	c.backlog += o.backlog
+}
+
+func (c *counts) reset() {
+	c.reads.Reset()
+	c.writes.Reset()
+	c.refusals.Reset()
+	c.unanswered, c.retries, c.timeouts, c.prompt = 0, 0, 0, 0
+}
+
+func (c *counts) summary(second int) Second {
+	return Second{
+		At: second, Reads: c.reads.latency(), Writes: c.writes.latency(), Refusals: c.refusals.latency(),
+		Timeouts: c.timeouts, Prompt: c.prompt, Unanswered: c.unanswered, Retries: c.retries, Backlog: c.backlog,
+	}
 }
 
 // tally is one lane's counts for the present second. A nil tally counts nothing.
@@ -43,15 +65,30 @@ func (t *tally) retried(o *op) {
 	}
 }
 
+func (t *tally) failed(o *op) {
+	switch took := o.answered - o.attempted; {
+	case !t.timed(o):
+	case took >= Deadline:
+		t.timeouts++
+	default:
+		t.refusals.record(took)
+	}
+}
+
 func (t *tally) finished(o *op) {
-	switch {
+	switch took := o.answered - o.due; {
 	case !t.timed(o):
 	case o.call.Status != command.Done:
 		t.unanswered++
-	case o.command[0].Op.Writes():
-		t.writes.record(o.answered - o.due)
 	default:
-		t.reads.record(o.answered - o.due)
+		if took <= Deadline {
+			t.prompt++
+		}
+		if o.command[0].Op.Writes() {
+			t.writes.record(took)
+		} else {
+			t.reads.record(took)
+		}
 	}
 }
 
@@ -67,9 +104,8 @@ func (t *tally) close() { t.handIn(math.MaxInt) }
 
 func (t *tally) handIn(next int) {
 	t.rec.take(t, next)
-	t.reads.Reset()
-	t.writes.Reset()
-	t.unanswered, t.retries, t.second = 0, 0, next
+	t.reset()
+	t.second = next
 }
 
 func (s *schedule) second(now time.Duration) int { return int(math.Floor((now - s.begin).Seconds())) }
@@ -77,8 +113,9 @@ func (s *schedule) second(now time.Duration) int { return int(math.Floor((now - 
 // recorder joins the lanes' tallies into a timeline and totals.
 type recorder struct {
 	schedule *schedule
-	watcher  Watcher
+	cfg      *Config
 	meter    *metering
+	share    float64 // of the rate, that the lanes offer
 
 	mu       sync.Mutex
 	reached  []int           // the second that each lane is in
@@ -86,13 +123,15 @@ type recorder struct {
 	next     int             // the first of those
 	total    *counts
 	timeline []Second
+	interval *counts // of the seconds that the Watcher has not been told of
+	untold   int     // how many those are
 }
 
-func newRecorder(s *schedule, lanes int, watcher Watcher, meter *metering) *recorder {
+func newRecorder(s *schedule, cfg *Config, meter *metering) *recorder {
 	first := s.second(s.start)
 	return &recorder{
-		schedule: s, watcher: watcher, meter: meter,
-		reached: slices.Repeat([]int{first}, lanes), open: map[int]*counts{}, next: first, total: newCounts(),
+		schedule: s, cfg: cfg, interval: newCounts(), meter: meter,
+		reached: slices.Repeat([]int{first}, cfg.Lanes), open: map[int]*counts{}, next: first, total: newCounts(),
 	}
 }
 
@@ -115,10 +154,8 @@ func (r *recorder) take(t *tally, next int) {
 }
 
 func (r *recorder) finish(second int, c *counts) {
-	s := Second{
-		At: second, Reads: c.reads.latency(), Writes: c.writes.latency(),
-		Retries: c.retries, Backlog: c.backlog, MemoryBytes: r.meter.memoryBytes(),
-	}
+	s := c.summary(second)
+	s.MemoryBytes = r.meter.recent().PeakMemoryBytes
 	if second >= 0 {
 		r.total.add(c)
 		r.timeline = append(r.timeline, s)
@@ -128,8 +165,23 @@ func (r *recorder) finish(second int, c *counts) {
 		}
 	}
 	if time.Duration(second)*time.Second < r.schedule.Duration || c.backlog > 0 {
-		r.watcher.Second(r.schedule.Rate, s)
+		r.tell(second, c)
 	}
+}
+
+// tell ends intervals so that none is partly warm-up.
+func (r *recorder) tell(second int, c *counts) {
+	r.interval.add(c)
+	r.untold++
+	if (second+1)%r.cfg.Interval != 0 {
+		return
+	}
+	r.interval.backlog = c.backlog
+	r.cfg.Watcher.Interval(Interval{
+		Second: r.interval.summary(second + 1 - r.untold), Seconds: r.untold, Rate: r.schedule.Rate, Share: r.share, Cost: r.meter.recent(),
+	})
+	r.interval.reset()
+	r.untold = 0
 }
 
 // trial returns the record so far, not yet judged. The lanes must have ended.
@@ -140,9 +192,9 @@ func (r *recorder) trial() Trial {
 		elapsed = max(elapsed, s.Duration)
 	}
 	return Trial{
-		Rate: s.Rate, Began: epoch.Add(s.begin).UTC(), Seconds: s.Duration.Seconds(),
+		Rate: s.Rate, Share: r.share, Began: epoch.Add(s.begin).UTC(), Seconds: s.Duration.Seconds(),
 		ElapsedSeconds: max(0, elapsed.Seconds()), Overrun: s.overrun.Load(),
-		Unanswered: r.total.unanswered, Retries: r.total.retries, Timeline: r.timeline,
-		ReadHistogram: r.total.reads, WriteHistogram: r.total.writes,
+		Unanswered: r.total.unanswered, Retries: r.total.retries, Timeouts: r.total.timeouts, Timeline: r.timeline,
+		ReadHistogram: r.total.reads, WriteHistogram: r.total.writes, RefusalHistogram: r.total.refusals,
 	}
 }

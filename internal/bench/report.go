@@ -22,9 +22,26 @@ type Report struct {
 	OfShards    int       `json:"of_shards"`
 	LoadSeconds float64   `json:"load_seconds"`
 	Ledger      Ledger    `json:"ledger"`
+	Shop        *Shop     `json:"shop,omitempty"`
 	// Best is the fastest of the longest trials to have held, without its timeline.
 	Best   *Trial  `json:"best"`
 	Trials []Trial `json:"trials"`
+}
+
+// Shop is the setting of a Larchmont benchmark. What the nodes say of themselves is in each trial's Cost.
+type Shop struct {
+	TimeScale       float64 `json:"time_scale"`
+	IDWindowSeconds float64 `json:"id_window_seconds"`
+	Fill            Fill    `json:"fill"`
+	ExtraHolds      int64   `json:"extra_holds"`
+	NoExtend        bool    `json:"no_extend"`
+
+	// The generator's caller fills in the rest, if it can.
+	Clients         int     `json:"clients,omitempty"`
+	Nodes           int     `json:"nodes,omitempty"`
+	RowsPerNode     int64   `json:"rows_per_node,omitempty"`
+	RoundTripMillis float64 `json:"round_trip_ms,omitempty"` // from the generator to the nodes, before any traffic
+	Note            string  `json:"note,omitempty"`
 }
 
 // Ledger is what checking found, over loading, all trials and the audit.
@@ -36,15 +53,28 @@ type Ledger struct {
 	KeysAudited int64    `json:"keys_audited"`
 	// Unsettled counts writes whose fate was never learned. The checks allow them either.
 	Unsettled int64 `json:"unsettled"`
+	// Learned means that the counts were not known at the start, so the first answers about a key had to be believed.
+	Learned bool `json:"counts_learned"`
 
 	Added    int64 `json:"units_added"`
 	Sold     int64 `json:"units_sold"`
 	Reserves int64 `json:"reserves"`
 	Refused  int64 `json:"reserves_refused"`
+	Adds     int64 `json:"adds"`
+	Extends  int64 `json:"extends"`
+	Commits  int64 `json:"commits"`
+	Releases int64 `json:"releases"`
 	Repeats  int64 `json:"repeats"`
 	Expired  int64 `json:"holds_expired"`
-	// ExpiredLate counts holds still alive 2 s after their ttl, which a fault may excuse.
+	// ExpiredLate counts the answers that showed a hold still alive 2 s after their ttl, which a fault may excuse.
 	ExpiredLate int64 `json:"holds_expired_late"`
+	// Holds that were left to expire, and were read just before their ttl ended or committed 2 s after.
+	ProbedBefore int64 `json:"holds_probed_before_expiry"`
+	ProbedAfter  int64 `json:"holds_probed_after_expiry"`
+
+	FilledIDs int64 `json:"ids_filled"`
+	// FillRefusals counts the attempts to reserve, before trials, that the store would not take on.
+	FillRefusals int64 `json:"fill_refusals"`
 }
 
 func (g *Ledger) add(o Ledger) {
@@ -60,6 +90,15 @@ func (g *Ledger) add(o Ledger) {
 	g.Repeats += o.Repeats
 	g.Expired += o.Expired
 	g.ExpiredLate += o.ExpiredLate
+	g.Adds += o.Adds
+	g.Extends += o.Extends
+	g.Commits += o.Commits
+	g.Releases += o.Releases
+	g.ProbedBefore += o.ProbedBefore
+	g.ProbedAfter += o.ProbedAfter
+	g.FilledIDs += o.FilledIDs
+	g.FillRefusals += o.FillRefusals
+	g.Learned = g.Learned || o.Learned
 }
 
 // Err is nil if no answer was wrong.
@@ -89,11 +128,20 @@ type Trial struct {
 	Unanswered int64 `json:"unanswered"`
 	Retries    int64 `json:"retries"`
 	Wrong      int64 `json:"wrong"`
-	Cost       Cost  `json:"cost"`
+	// Goodput is the answers a second while traffic was offered, and Prompt those within the Deadline of being due.
+	Goodput float64 `json:"goodput"`
+	Prompt  float64 `json:"goodput_within_deadline"`
+	// Attempts that failed: how soon, if before the Deadline, and how many later.
+	Refusals  Latency `json:"refusals"`
+	Timeouts  int64   `json:"timeouts"`
+	LiveHolds int64   `json:"live_holds"` // at the end, by the ledger
+	LateHolds int64   `json:"late_holds"` // see Ledger.ExpiredLate
+	Cost      Cost    `json:"cost"`
 
-	Timeline       []Second  `json:"timeline,omitempty"`
-	ReadHistogram  Histogram `json:"read_histogram"`
-	WriteHistogram Histogram `json:"write_histogram"`
+	Timeline         []Second  `json:"timeline,omitempty"`
+	ReadHistogram    Histogram `json:"read_histogram"`
+	WriteHistogram   Histogram `json:"write_histogram"`
+	RefusalHistogram Histogram `json:"refusal_histogram"`
 }
 
 // Second describes the commands that were answered in one second of a trial.
@@ -101,9 +149,21 @@ type Second struct {
 	At          int     `json:"at"` // negative during the warm-up
 	Reads       Latency `json:"reads"`
 	Writes      Latency `json:"writes"`
+	Refusals    Latency `json:"refusals"`
+	Timeouts    int64   `json:"timeouts"`
+	Prompt      int64   `json:"within_deadline"`
+	Unanswered  int64   `json:"unanswered"`
 	Retries     int64   `json:"retries"`
 	Backlog     int64   `json:"backlog"` // due and not answered, at the second's end
 	MemoryBytes int64   `json:"memory_bytes,omitempty"`
+}
+
+// Interval is several seconds together, beginning with At.
+type Interval struct {
+	Second
+	Seconds     int
+	Rate, Share float64
+	Cost        Cost // lately
 }
 
 // judge fills in what follows from the histograms and counts.
@@ -113,9 +173,18 @@ func (t *Trial) judge() {
 		t.Achieved = answered / t.ElapsedSeconds
 		t.Cost.ServerMicros = t.Cost.ServerCores * 1e6 / (t.Achieved / t.Share)
 	}
+	t.Refusals, t.Goodput, t.Prompt = t.RefusalHistogram.latency(), 0, 0
+	whole := t.wholeSeconds()
+	for _, s := range whole {
+		t.Goodput += float64(s.Reads.Count+s.Writes.Count) / float64(len(whole))
+		t.Prompt += float64(s.Prompt) / float64(len(whole))
+	}
 	t.Why = t.shortcoming()
 	t.Held = t.Why == ""
 }
+
+// wholeSeconds is the timeline while traffic was offered.
+func (t *Trial) wholeSeconds() []Second { return t.Timeline[:min(len(t.Timeline), int(t.Seconds))] }
 
 func (t *Trial) shortcoming() string {
 	switch due := t.Reads.Count + t.Writes.Count + t.Unanswered; {
@@ -139,7 +208,7 @@ func (t *Trial) shortcoming() string {
 // three seconds, than the latency limit accounts for. A passing stall does not do that.
 func (t *Trial) backlogGrew() bool {
 	const lastSeconds, fewCommands = 3, 10
-	whole := t.Timeline[:min(len(t.Timeline), int(t.Seconds))]
+	whole := t.wholeSeconds()
 	if len(whole) < lastSeconds {
 		return false
 	}
@@ -167,10 +236,11 @@ func Merge(reports []Report) (Report, error) {
 		return Report{}, errors.New("there are no reports to merge")
 	}
 	first := reports[0]
-	all := Report{Catalogue: first.Catalogue, Profile: first.Profile, OfShards: first.OfShards, Ledger: Ledger{Audited: true}}
+	all := Report{Catalogue: first.Catalogue, Profile: first.Profile, OfShards: first.OfShards, Shop: first.Shop, Ledger: Ledger{Audited: true}}
 	for _, t := range first.Trials {
 		all.Trials = append(all.Trials, Trial{
-			Rate: t.Rate, Began: t.Began, Seconds: t.Seconds, ReadHistogram: newHistogram(), WriteHistogram: newHistogram(),
+			Rate: t.Rate, Began: t.Began, Seconds: t.Seconds,
+			ReadHistogram: newHistogram(), WriteHistogram: newHistogram(), RefusalHistogram: newHistogram(),
 		})
 	}
 	samePlan := func(a, b Trial) bool { return a.Rate == b.Rate && a.Seconds == b.Seconds }
@@ -201,7 +271,7 @@ func Merge(reports []Report) (Report, error) {
 }
 
 func (t *Trial) merge(o *Trial) error {
-	if o.ReadHistogram.Histogram == nil || o.WriteHistogram.Histogram == nil {
+	if o.ReadHistogram.Histogram == nil || o.WriteHistogram.Histogram == nil || o.RefusalHistogram.Histogram == nil {
 		return errors.New("a trial has no histograms")
 	}
 	// Shards that ran at different times never offered their rates together.
@@ -214,6 +284,10 @@ func (t *Trial) merge(o *Trial) error {
 	t.Unanswered += o.Unanswered
 	t.Retries += o.Retries
 	t.Wrong += o.Wrong
+	t.Timeouts += o.Timeouts
+	t.LiveHolds += o.LiveHolds
+	t.LateHolds += o.LateHolds
+	t.RefusalHistogram.Merge(o.RefusalHistogram.Histogram)
 	t.Cost.merge(o.Cost)
 	t.ReadHistogram.Merge(o.ReadHistogram.Histogram)
 	t.WriteHistogram.Merge(o.WriteHistogram.Histogram)
@@ -224,6 +298,8 @@ func (t *Trial) merge(o *Trial) error {
 		sum := &t.Timeline[i]
 		sum.Reads, sum.Writes = sum.Reads.worst(s.Reads), sum.Writes.worst(s.Writes)
 		sum.Retries, sum.Backlog = sum.Retries+s.Retries, sum.Backlog+s.Backlog
+		sum.Refusals, sum.Timeouts = sum.Refusals.worst(s.Refusals), sum.Timeouts+s.Timeouts
+		sum.Prompt, sum.Unanswered = sum.Prompt+s.Prompt, sum.Unanswered+s.Unanswered
 		sum.MemoryBytes = max(sum.MemoryBytes, s.MemoryBytes)
 	}
 	return nil

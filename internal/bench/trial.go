@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -39,17 +40,20 @@ func (b *Bench) Run(ctx context.Context, plan Plan) (Trial, error) {
 	if plan.Rate <= 0 || plan.Duration <= 0 {
 		return Trial{}, errors.New("a trial needs a rate and a duration above zero")
 	}
-	fill := func(l *lane, ctx context.Context) error { return l.pump(ctx, l.fillHolds) }
-	if err := b.inLanes(ctx, fill); err != nil {
-		return Trial{}, err
+	fill := func(l *lane, ctx context.Context) error { return l.shoppers.prepare(ctx, plan.Rate) }
+	if err := b.step(ctx, "filling", fill); err != nil {
+		return Trial{}, fmt.Errorf("filling the cluster: %w", err)
 	}
 	s := &schedule{Plan: plan, start: clock() + max(0, time.Until(plan.Start))}
 	s.begin = s.start + plan.Warmup
 	s.end = s.begin + plan.Duration
 
-	wrongBefore, _ := b.wrong.summary()
-	meter := startMetering(ctx, b.cfg.Meter, s.begin)
-	rec := newRecorder(s, len(b.lanes), b.cfg.Watcher, meter)
+	before := b.Report().Ledger
+	meter := startMetering(ctx, &b.cfg, s.begin)
+	rec := newRecorder(s, &b.cfg, meter)
+	for _, l := range b.lanes {
+		rec.share += l.shoppers.share()
+	}
 	var wg sync.WaitGroup
 	for _, c := range formCrews(b.lanes, s, rec) {
 		wg.Go(func() { c.offer(ctx) })
@@ -57,10 +61,10 @@ func (b *Bench) Run(ctx context.Context, plan Plan) (Trial, error) {
 	wg.Wait()
 	t := rec.trial()
 	t.Cost = meter.stop()
-	wrong, _ := b.wrong.summary()
-	t.Wrong = wrong - wrongBefore
+	after := b.Report().Ledger
+	t.Wrong, t.LateHolds = after.Wrong-before.Wrong, after.ExpiredLate-before.ExpiredLate
 	for _, l := range b.lanes {
-		t.Share += l.picker.share
+		t.LiveHolds += int64(l.holds.len())
 	}
 	t.judge()
 	if err := ctx.Err(); err != nil {

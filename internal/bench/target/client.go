@@ -25,10 +25,17 @@ func Dial(ctx context.Context, addrs []string) (Client, error) {
 }
 
 // DialWith is Dial for a caller that has options of its own, such as credentials.
-func DialWith(ctx context.Context, dial func(context.Context, ...client.Option) (*client.Client, error)) (Client, error) {
+func DialWith(ctx context.Context, dial Dialer) (Client, error) {
+	return dialMany(ctx, dial, bench.DefaultLanes())
+}
+
+// Dialer opens one client.
+type Dialer func(context.Context, ...client.Option) (*client.Client, error)
+
+func dialMany(ctx context.Context, dial Dialer, clients int) (Client, error) {
 	const unlimited = 1 << 30 // the generator bounds what is in flight
 	var t Client
-	for range bench.DefaultLanes() {
+	for range clients {
 		c, err := dial(ctx, client.WithMaxPending(unlimited))
 		if err != nil {
 			t.Close()
@@ -74,6 +81,8 @@ func opOf(call *command.Call) client.Op {
 		return client.Commit(call.Key, c.ID)
 	case command.Release:
 		return client.Release(call.Key, c.ID)
+	case command.Extend:
+		return client.Extend(call.Key, c.ID, time.Duration(c.M)*time.Millisecond)
 	default:
 		return client.StockGet(call.Key)
 	}

@@ -204,6 +204,8 @@ func appendStock(b []byte, call *command.Call) []byte {
 		return redcon.AppendBulkString(AppendNumber(Begin(b, 4, "STOCK.SET", call.Key), c.N), c.ID)
 	case command.Reserve:
 		return AppendNumber(AppendNumber(Begin(b, 5, "STOCK.RESERVE", call.Key, c.ID), c.N), c.M)
+	case command.Extend:
+		return AppendNumber(Begin(b, 4, "STOCK.EXTEND", call.Key, c.ID), c.M)
 	case command.Commit:
 		return Begin(b, 3, "STOCK.COMMIT", call.Key, c.ID)
 	case command.Release:

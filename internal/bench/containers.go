@@ -1,0 +1,69 @@
+package bench
+
+import "time"
+
+// fifo is a queue whose memory follows its length.
+type fifo[T any] struct{ items []T }
+
+func (q *fifo[T]) len() int    { return len(q.items) }
+func (q *fifo[T]) front() T    { return q.items[0] }
+func (q *fifo[T]) push(item T) { q.items = append(q.items, item) }
+
+func (q *fifo[T]) pop() T {
+	var zero T
+	item := q.items[0]
+	q.items[0], q.items = zero, q.items[1:]
+	return item
+}
+
+const slabChunk = 1024
+
+// slab keeps items at fixed addresses, and names them by index. If they hold no
+// pointer, tens of millions of them cost the garbage collector next to nothing.
+type slab[T any] struct {
+	chunks []*[slabChunk]T
+	made   uint32
+	spare  []uint32
+}
+
+func (s *slab[T]) len() int           { return int(s.made) - len(s.spare) }
+func (s *slab[T]) at(index uint32) *T { return &s.chunks[index/slabChunk][index%slabChunk] }
+func (s *slab[T]) free(index uint32)  { s.spare = append(s.spare, index) }
+
+// take returns an item as its last user left it.
+func (s *slab[T]) take() (uint32, *T) {
+	index := s.made
+	if n := len(s.spare); n > 0 {
+		index, s.spare = s.spare[n-1], s.spare[:n-1]
+	} else if s.made++; index%slabChunk == 0 {
+		s.chunks = append(s.chunks, new([slabChunk]T))
+	}
+	return index, s.at(index)
+}
+
+// calendar keeps items until their time, in slots of one grain. An item comes due up to a grain early, never late.
+type calendar[T any] struct {
+	grain time.Duration
+	slots map[int64][]T
+	next  int64 // no earlier slot has anything
+}
+
+func newCalendar[T any](grain, now time.Duration) calendar[T] {
+	return calendar[T]{grain: grain, slots: map[int64][]T{}, next: int64(now / grain)}
+}
+
+func (c *calendar[T]) add(at time.Duration, item T) {
+	slot := int64(at / c.grain)
+	c.slots[slot], c.next = append(c.slots[slot], item), min(c.next, slot)
+}
+
+// drain hands over the items that are due. due may add others, for later slots.
+func (c *calendar[T]) drain(now time.Duration, due func(T)) {
+	for last := int64(now / c.grain); c.next <= last; c.next++ {
+		items := c.slots[c.next]
+		delete(c.slots, c.next)
+		for _, item := range items {
+			due(item)
+		}
+	}
+}

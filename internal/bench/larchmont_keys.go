@@ -1,0 +1,99 @@
+package bench
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"sort"
+)
+
+const (
+	// LarchmontKeys is the whole shop.
+	LarchmontKeys = stores * maxProducts
+	maxProducts   = 40_000_000
+	// shelfProducts neighbouring products belong to the same lane, so that it can deliver to a run of them.
+	shelfProducts = 64
+
+	productExponent = 0.9
+	largestStore    = 10 // times the smallest
+)
+
+// LarchmontCatalogue returns a shop of up to so many keys, such as "larchmont/store/0412/gtin/04012345678901".
+// It has as few stores as 40 million products allow, and whole shelves. The default name is "larchmont".
+func LarchmontCatalogue(name string, keys int64) Catalogue {
+	n := max(1, (keys+maxProducts-1)/maxProducts)
+	return Catalogue{Name: cmp.Or(name, string(Larchmont)), Stores: n, Keys: keys / n / shelfProducts * shelfProducts * n}
+}
+
+func (c Catalogue) products() int64 { return c.Keys / c.Stores }
+
+// appendLarchmontKey spreads the products over all numbers of twelve digits, at uneven distances.
+func (c Catalogue) appendLarchmontKey(b []byte, i int64) []byte {
+	const room = 1_000_000_000_000 / maxProducts
+	product := i % c.products()
+	number := product*room + int64(mix(uint64(product))%room)
+	b = appendDigits(append(append(b, c.Name...), "/store/"...), i/c.products(), 4)
+	b = appendDigits(append(b, "/gtin/"...), number, 13)
+	return append(b, checkDigit(b[len(b)-13:]))
+}
+
+// checkDigit completes a GTIN-14.
+func checkDigit(digits []byte) byte {
+	sum := 0
+	for i, d := range digits {
+		sum += int(d-'0') * (3 - i%2*2)
+	}
+	return byte('0' + (10-sum%10)%10)
+}
+
+// mix gives different numbers for different ones, in no order.
+func mix(n uint64) uint64 {
+	n *= 0x9e3779b97f4a7c15
+	n = (n ^ n>>32) * 0xd6e8feb86659fd93
+	return n ^ n>>32
+}
+
+// aisle is a lane's products: every n-th shelf, the same in all stores. Its slots are the catalogue's own key numbers.
+type aisle struct {
+	products   int64 // in the catalogue
+	shelves    partition
+	share      float64 // of the traffic of all lanes on all machines
+	zipf       zipf
+	step, skip int64     // rank r is the aisle's product r*step+skip, modulo their number
+	storeSums  []float64 // running sums of the stores' sizes
+}
+
+// newAisle depends on nothing random, so that a later run with as many lanes finds the same products popular.
+func newAisle(c Catalogue, lane, lanes int) aisle {
+	a := aisle{products: c.products(), shelves: newPartition(c.products()/shelfProducts, lane, lanes)}
+	ranks := partition{first: int64(lane), stride: int64(lanes), slots: a.shelves.slots * shelfProducts}
+	a.zipf, a.step, a.skip = newZipf(ranks, productExponent), goldenStep(ranks.slots), int64(mix(uint64(lane+1))%uint64(ranks.slots))
+	a.share = a.zipf.weight / newZipf(newPartition(a.products, 0, 1), productExponent).weight
+	sum, step := 0.0, goldenStep(c.Stores)
+	for store := range c.Stores {
+		sum += math.Pow(largestStore, float64(store*step%c.Stores)/float64(max(1, c.Stores-1)))
+		a.storeSums = append(a.storeSums, sum)
+	}
+	return a
+}
+
+// ownerOf returns which of so many lanes has a key.
+func (c Catalogue) ownerOf(key int64, lanes int) int {
+	return int(key % c.products() / shelfProducts % int64(lanes))
+}
+
+// store picks one by its size.
+func (a *aisle) store(rng *rand.Rand) int64 {
+	return int64(sort.SearchFloat64s(a.storeSums, rng.Float64()*a.storeSums[len(a.storeSums)-1]))
+}
+
+// popular picks one of a store's keys by its product's popularity.
+func (a *aisle) popular(rng *rand.Rand, store int64) int64 {
+	i := (a.zipf.draw(rng)*a.step + a.skip) % a.zipf.own.slots
+	return store*a.products + a.shelves.key(i/shelfProducts)*shelfProducts + i%shelfProducts
+}
+
+// shelf picks the first key of any of a store's shelves.
+func (a *aisle) shelf(rng *rand.Rand, store int64) int64 {
+	return store*a.products + a.shelves.key(rng.Int64N(a.shelves.slots))*shelfProducts
+}
