@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/larchkv/larch/client"
+	"github.com/larchkv/larch/internal/budget"
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/dateline"
 	"github.com/larchkv/larch/internal/directory"
@@ -21,6 +22,7 @@ import (
 	"github.com/larchkv/larch/internal/route"
 	"github.com/larchkv/larch/internal/rpc"
 	"github.com/larchkv/larch/internal/sched"
+	"github.com/larchkv/larch/internal/stall"
 	"github.com/larchkv/larch/internal/wire"
 )
 
@@ -66,14 +68,15 @@ func newFake(t testing.TB, script func(keyspace.NodeID, *command.Call)) *fake {
 	for _, m := range members {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		check(t, err)
-		addr, server := listener.Addr().String(), grpc.NewServer(rpc.ServerOptions()...)
+		addr, server := listener.Addr().String(), grpc.NewServer(rpc.ServerOptions(nil)...)
 		entry := m.Store.Append(wire.Bytes(wire.Bytes(wire.Uint(nil, m.Node), addr), "zone"))
 		publish(fmt.Sprint("node/", m.Node), wire.Bool(wire.Uint(entry, directory.Active), false))
 
 		desk := dateline.Desk{Clock: f.clocks[m.Node], Window: 4 * time.Second}
 		node := &rpc.Node{Host: fakeHost{f, m.Node}, Directory: cache, Desk: desk, Router: route.New(route.Config{Runtime: rt})}
 		rpc.Register(server, rpc.Config{Node: func() *rpc.Node { return node }, Authorize: authorize})
-		go server.Serve(rpc.Meter(listener))
+		memory := budget.New(budget.AmpleBytes)
+		go server.Serve(rpc.Meter(listener, memory, stall.NewWatcher(memory, stall.DefaultPatience)))
 		t.Cleanup(server.Stop)
 		f.addrs, f.servers = append(f.addrs, addr), append(f.servers, server)
 	}

@@ -38,17 +38,23 @@ func (m *Machine) Read(call *command.Call) error {
 	return err
 }
 
-// page gathers items up to a command's limit.
+// page gathers items up to a command's limit, and within its room.
 type page struct {
 	command.Result
-	limit, bytes int
+	asked *command.Command
+	bytes int
 }
 
-func newPage(c *command.Command) page { return page{limit: int(min(c.N, command.MaxPageItems))} }
+func newPage(c *command.Command) page { return page{asked: c} }
 
 // add takes an item, or notes that there are more than fit.
 func (p *page) add(item command.Item) bool {
-	if p.More = len(p.Items) == p.limit || p.bytes >= command.MaxPageBytes; !p.More {
+	switch {
+	case int64(len(p.Items)) == min(p.asked.N, command.MaxPageItems), p.bytes >= command.MaxPageBytes:
+		p.More = true
+	case !p.asked.Fits(p.bytes + len(p.Items)*command.ItemBytes + item.Size()):
+		p.More, p.N = true, int64(item.Size())
+	default:
 		p.Items = append(p.Items, item)
 		p.bytes += len(item.Key) + len(item.Value)
 	}

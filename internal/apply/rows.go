@@ -36,7 +36,7 @@ func (c Cached) Read(call *command.Call) bool {
 
 func readRow(results []command.Result, reads []command.Command, row rules.Row) []command.Result {
 	for i := range reads {
-		results = append(results, rules.Read(reads[i].Op, row))
+		results = append(results, rules.Read(&reads[i], row))
 	}
 	return results
 }

@@ -107,7 +107,7 @@ func (m *Machine) runWrites(call *command.Call, row *rules.Row, sent time.Durati
 		var result command.Result
 		switch c := &call.Commands[i]; {
 		case !c.Op.Writes():
-			result = rules.Read(c.Op, *row)
+			result = rules.Read(c, *row)
 		case c.Op.Plain():
 			result = rules.WritePlain(c, row)
 		case c.Op == command.StockLoad:

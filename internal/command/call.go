@@ -52,6 +52,16 @@ func (q *Request) Writes() bool {
 // System reports whether q addresses the directory range.
 func (q *Request) System() bool { return q.Commands[0].Op.System() }
 
+// Room returns the bytes that the asker has for q's answer. Its Gets all read one value.
+func (q *Request) Room() (bytes int) {
+	for i := range q.Commands {
+		if c := &q.Commands[i]; c.Op.Bulky() {
+			bytes = max(bytes, int(c.M))
+		}
+	}
+	return bytes
+}
+
 // Size is an upper bound on the length of q's encoding.
 func (q *Request) Size() int {
 	const requestFields, commandFields = 40, 36

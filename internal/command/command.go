@@ -20,12 +20,20 @@ const (
 	// A Scan or Holds stops early, with More set, at either of these.
 	MaxPageItems = 10_000
 	MaxPageBytes = 1 << 20
+
+	// ItemBytes is what an Item takes in memory besides its strings, with a little to spare.
+	ItemBytes = 64
+	// MaxItemBytes is room enough for any value, and for any one Item.
+	MaxItemBytes = ItemBytes + MaxKeyBytes + MaxValueBytes
 )
 
 // Op says what a command does. The numbers are part of the disk and wire formats.
 type Op uint8
 
 // Each op lists the fields of Command that it uses, then those of Result that it fills.
+//
+// A Get, a Scan and a Holds also use M: the room, in bytes, that the asker has for
+// the answer, or zero for no limit. What does not fit is left out; see Result.Needs.
 const (
 	Get      Op = 1 // → Found, Value
 	Exists   Op = 2 // → Found
@@ -63,6 +71,9 @@ func (o Op) Writes() bool { return o >= Set }
 // Brief reports whether the op is a read whose answer takes only a few bytes.
 func (o Op) Brief() bool { return o == Exists || o == StockGet }
 
+// Bulky reports whether the op is a read whose answer may be large.
+func (o Op) Bulky() bool { return o == Get || o == Scan || o == Holds }
+
 // Plain reports whether the op writes a plain value, and so has no id from its caller.
 func (o Op) Plain() bool { return o >= Set && o < StockAdd }
 
@@ -96,6 +107,9 @@ type Command struct {
 	Expect string
 	End    string
 }
+
+// Fits reports whether a Bulky read has room for an answer of that size.
+func (c *Command) Fits(bytes int) bool { return c.M <= 0 || int64(bytes) <= c.M }
 
 // Validate says what is wrong with c as a command on key, in words for the caller.
 func (c *Command) Validate(key string) error {
@@ -199,6 +213,23 @@ type Result struct {
 	Items   []Item
 }
 
+// Needs returns the size of the value or the item that a Bulky read had no room for, or zero.
+func (res *Result) Needs() int {
+	if res.More {
+		return int(res.N)
+	}
+	return 0
+}
+
+// Size returns the memory that res takes besides itself.
+func (res *Result) Size() int {
+	n := len(res.Value)
+	for i := range res.Items {
+		n += res.Items[i].Size()
+	}
+	return n
+}
+
 // Item is a row of a Scan, or a hold of a Holds.
 type Item struct {
 	Key   string // or the hold's id
@@ -207,3 +238,6 @@ type Item struct {
 	N     int64 // on hand, or the hold's quantity
 	M     int64 // held, or the milliseconds that the hold has left
 }
+
+// Size returns the memory that it takes.
+func (it *Item) Size() int { return ItemBytes + len(it.Key) + len(it.Value) }

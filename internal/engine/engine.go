@@ -14,6 +14,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/larchkv/larch/internal/budget"
 	"github.com/larchkv/larch/internal/directory"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/multiraft"
@@ -32,7 +33,8 @@ type Config struct {
 	Host    multiraft.Tuning
 	Steward steward.Tuning
 
-	Mux *peer.Mux
+	Budget *budget.Budget // which the doors share; nil means that of an ample node
+	Mux    *peer.Mux
 	// Connect returns the node's network, once it knows who it is. The network
 	// must take messages at once, and must deliver none until OnMember.
 	// address returns "" for a node that the directory does not know.

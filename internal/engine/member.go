@@ -58,7 +58,7 @@ func assemble(cfg Config, s *store.Store) (*Member, error) {
 	m.Liveness.OnChange(m.logSilences(cfg.Logger))
 	m.Desk = dateline.Desk{Boot: m.Liveness.Boot(), Clock: m.Clock, Window: cfg.Host.IDWindow}
 	m.Router = route.New(route.Config{Runtime: rt, Clock: m.Clock, Window: m.Desk.Window, Links: forward.New(forward.Config{
-		Self: m.Node, Runtime: rt, Desk: m.Desk,
+		Self: m.Node, Runtime: rt, Desk: m.Desk, Budget: cfg.Budget,
 		Network: network, Mux: cfg.Mux, Host: local{m}, Locate: local{m}.locate,
 	})})
 	m.Router.AwaitTime()

@@ -7,11 +7,13 @@
 package forward
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/larchkv/larch/internal/budget"
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/dateline"
 	"github.com/larchkv/larch/internal/frame"
@@ -30,6 +32,7 @@ type Config struct {
 	Network peer.Network
 	Mux     *peer.Mux
 	Host    command.Submitter // serves the ranges led here
+	Budget  *budget.Budget    // nil means that of an ample node
 
 	// Locate, if set, completes redirects for ranges of which Host knows nothing.
 	// It is route.Router's Locate.
@@ -53,6 +56,7 @@ type link struct {
 
 // New registers with Mux, so it must be called before the network starts.
 func New(cfg Config) *Links {
+	cfg.Budget = cmp.Or(cfg.Budget, budget.New(budget.AmpleBytes))
 	l := &Links{cfg: cfg, senders: cfg.Runtime.Pool("forward", 1), links: map[keyspace.NodeID]*link{}}
 	cfg.Mux.Handle(peer.Request, func(from keyspace.NodeID, message []byte) error {
 		return l.open(message, l.link(from).serve)
@@ -90,6 +94,7 @@ func (l *Links) link(node keyspace.NodeID) *link {
 		k.asker.post = post{cfg: &l.cfg, to: node, topic: peer.Request}
 		k.server.post = post{cfg: &l.cfg, to: node, topic: peer.Reply}
 		k.server.sender = sched.NewSerial(l.senders, k.flush)
+		k.server.bulky = newBulky(&k.server, l.senders)
 		l.links[node] = k
 	}
 	return k

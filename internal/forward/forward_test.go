@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchkv/larch/internal/budget"
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/dateline"
 	"github.com/larchkv/larch/internal/forward"
@@ -201,5 +202,39 @@ func TestABareRedirectIsCompleted(t *testing.T) {
 	b.deliver(t, a)
 	if c.Range == nil || c.Range.String() != known.String() {
 		t.Fatalf("the redirect names %v", c.Range)
+	}
+}
+
+func TestLargeRepliesToAPeerWaitForMemory(t *testing.T) {
+	const gets = 500
+	a, b := meet(t, newNode(1), newNode(2))
+	answered := 0
+	count := command.CallerFunc(func(c *command.Call) {
+		if c.Status == command.Done {
+			answered++
+		}
+	})
+	var calls []*command.Call
+	for i := range gets + 1 {
+		get := command.Command{Op: command.Get, M: command.MaxValueBytes}
+		if i == gets {
+			get.M = budget.LeastRoomBytes
+		}
+		calls = append(calls, &command.Call{Request: command.Request{Key: "k", Commands: []command.Command{get}}, Caller: count})
+	}
+	a.Send(2, calls)
+	a.deliver(t, b)
+	if b.hosted[0].Room() != budget.LeastRoomBytes {
+		t.Error("a small read waited behind large ones")
+	}
+	for most := budget.New(budget.AmpleBytes).Peers.Limit()/2/command.MaxValueBytes + 1; len(b.hosted) > 0; {
+		if len(b.hosted) > most {
+			t.Fatalf("%d reads were let in at once", len(b.hosted))
+		}
+		b.answer()
+		b.deliver(t, a)
+	}
+	if answered != len(calls) {
+		t.Errorf("%d of %d were answered", answered, len(calls))
 	}
 }

@@ -1,11 +1,14 @@
 package forward
 
 import (
+	"strings"
 	"sync"
 
+	"github.com/larchkv/larch/internal/budget"
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/dateline"
 	"github.com/larchkv/larch/internal/frame"
+	"github.com/larchkv/larch/internal/peer"
 	"github.com/larchkv/larch/internal/route"
 	"github.com/larchkv/larch/internal/sched"
 )
@@ -76,8 +79,31 @@ func (a *asker) settle(line dateline.Line, entries []byte) (err error) {
 	a.bearing.Hear(line.Sent, a.post.cfg.Runtime.Now())
 	s.calls, err = a.ledger.Settle(entries, s.calls)
 	a.mu.Unlock()
+	for _, c := range s.calls {
+		unpin(c.Results, len(entries))
+	}
 	route.FinishAll(s.calls)
 	return err
+}
+
+// unpin copies results out of a frame of that size, unless they are most of it.
+// A client may leave them unread for a while, and only they have been claimed.
+func unpin(results []command.Result, frameBytes int) {
+	var original, copied string
+	for i := range results {
+		res := &results[i]
+		if size := res.Size(); size == 0 || frameBytes <= size+size/4+budget.LeastRoomBytes {
+			continue
+		}
+		if res.Value != original {
+			original, copied = res.Value, strings.Clone(res.Value)
+		}
+		res.Value = copied
+		for i := range res.Items {
+			it := &res.Items[i]
+			it.Key, it.Value = strings.Clone(it.Key), strings.Clone(it.Value)
+		}
+	}
 }
 
 func (a *asker) lose(take func(*frame.Ledger) []*command.Call) {
@@ -94,29 +120,37 @@ type server struct {
 	post    post
 	sender  *sched.Serial
 	sending frame.Queue // belongs to sender
+	bulky   *bulky
 
 	mu      sync.Mutex
 	replies frame.Queue
+	turns   []*turn // whose replies those include
 }
 
 func (v *server) serve(line dateline.Line, entries []byte) (err error) {
 	s := spareScratch.Get().(*scratch)
 	defer s.release()
 	s.calls, err = frame.ReadCalls(entries, v, s.calls)
-	if calls := v.post.cfg.Desk.Receive(line, s.calls); len(calls) > 0 {
+	calls := v.bulky.sift(v.post.cfg.Desk.Receive(line, s.calls))
+	if len(calls) > 0 {
 		v.post.cfg.Host.Submit(calls)
 	}
 	return err
 }
 
 // Answer takes a call back from the Host.
-func (v *server) Answer(c *command.Call) {
+func (v *server) Answer(c *command.Call) { v.answer(c, nil) }
+
+func (v *server) answer(c *command.Call, t *turn) {
 	if locate := v.post.cfg.Locate; c.Status == command.Elsewhere && c.Range == nil && locate != nil {
 		c.Range = locate(&c.Request)
 	}
 	v.mu.Lock()
 	first := v.replies.Bytes() == 0
 	v.replies.Answer(c)
+	if t != nil {
+		v.turns = append(v.turns, t)
+	}
 	v.mu.Unlock()
 	if first {
 		v.sender.Wake()
@@ -127,10 +161,20 @@ func (v *server) Answer(c *command.Call) {
 func (v *server) flush() {
 	v.mu.Lock()
 	v.sending, v.replies = v.replies, v.sending
+	turns := v.turns
+	v.turns = nil
 	v.mu.Unlock()
 	desk := v.post.cfg.Desk
 	for _, entries := range v.sending.Frames() {
 		v.post.send(dateline.Line{Boot: desk.Boot, Sent: desk.Clock.Now()}, entries)
 	}
 	v.sending.Reset()
+	if len(turns) == 0 {
+		return
+	}
+	if network, ok := v.post.cfg.Network.(peer.Buffered); ok {
+		network.AfterSending(v.post.to, v.post.topic, func() { v.bulky.end(turns) })
+	} else {
+		v.bulky.end(turns)
+	}
 }

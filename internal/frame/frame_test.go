@@ -76,23 +76,6 @@ func TestManyReadsOfALargeValueFitInAFrame(t *testing.T) {
 	}
 }
 
-func TestUnreadRepliesAreBounded(t *testing.T) {
-	var requests frame.Queue
-	ledger := frame.NewLedger(0)
-	write, read := call("k", command.Incr, command.Get), call("k", command.Get)
-	ledger.Add(write, &requests) // these two are answered last
-	ledger.Add(read, &requests)
-	for range 100 {
-		ledger.Add(call("k", command.Get), &requests)
-	}
-	large := []command.Result{{Value: strings.Repeat("v", command.MaxValueBytes)}}
-	replies := serve(t, &requests, func(c *command.Call) { c.Results = slices.Repeat(large, len(c.Commands)) })
-	settle(t, ledger, replies)
-	if replies.Bytes() > frame.MaxBacklogBytes+frame.MaxBytes || read.Status != command.Overloaded || write.Status != command.Unknown {
-		t.Fatalf("%d bytes queued; the read is %v and the write %v", replies.Bytes(), read.Status, write.Status)
-	}
-}
-
 func TestSweepSparesYoungCalls(t *testing.T) {
 	var requests frame.Queue
 	ledger, old, young := frame.NewLedger(5), call("a", command.Get), call("b", command.Get)

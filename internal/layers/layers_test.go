@@ -19,7 +19,7 @@ var layers = []string{
 	"console",
 	"admin client resp rpc", // the doors, and the way to them
 	"auth",
-	"certs pause proto transport",
+	"certs pause proto stall transport",
 	"engine", // from here down, the simulator runs it
 	"forward steward",
 	"placement route",
@@ -36,7 +36,7 @@ var layers = []string{
 	"command observe peer",
 	"keyspace",
 	"pace",
-	"hugepages nonblock sched wire",
+	"budget hugepages nonblock sched wire",
 	"ontime yield",
 }
 

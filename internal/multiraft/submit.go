@@ -13,6 +13,8 @@ const (
 	// counted as callBytes at least, that is some tens of milliseconds of work.
 	admissionBytesPerCore = 2 << 20
 	callBytes             = 512
+	// A call of largeCallBytes must leave reserveBytes of that for small ones.
+	largeCallBytes, reserveBytes = 32 << 10, 256 << 10
 )
 
 type admission struct {
@@ -28,7 +30,11 @@ func weight(c *command.Call) int64 { return callBytes + int64(c.Size()) }
 // admit books room for a call. One range may have half of it, so that a stuck one cannot shut out the rest.
 func (g *group) admit(c *command.Call) bool {
 	a, w := &g.host.admission, weight(c)
-	if a.used.Load() >= a.limit || g.admitted.Load() >= a.limit/2 {
+	var margin int64
+	if w >= largeCallBytes {
+		margin = w + reserveBytes
+	}
+	if a.used.Load()+margin >= a.limit || g.admitted.Load()+margin >= a.limit/2 {
 		return false
 	}
 	a.used.Add(w)

@@ -22,6 +22,10 @@ func (gauges) Describe(chan<- *prometheus.Desc) {}
 func (g gauges) Collect(series chan<- prometheus.Metric) {
 	out := scrape(series)
 	out.gauge("ready", "Whether /readyz succeeds.", one(g.node.unready() == nil))
+	b := g.node.budget
+	out.gauge("budget_used_bytes", "Memory that is claimed for requests and replies.", int64(b.Used()))
+	out.gauge("budget_bytes", "Memory that can be.", int64(b.Limit()))
+	out.gauge("budget_waiting", "Large requests and replies that wait for memory.", int64(b.Waiting()))
 	g.host(out)
 	g.replicas(out)
 	g.neighbours(out)

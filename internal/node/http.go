@@ -4,11 +4,12 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/pprof"
+	"slices"
+	"sync"
 	"time"
-
-	"golang.org/x/net/netutil"
 )
 
 // Limits that keep a slow or silent client from holding a connection. A profile extends its own deadline.
@@ -19,8 +20,11 @@ const (
 	maxHeaderBytes = 16 << 10
 )
 
+// maxPages bounds the pages, scrapes and profiles that are made at once, since each can take megabytes. More wait.
+const maxPages = 8
+
 func (n *node) serveHTTP() {
-	l := netutil.LimitListener(n.listeners.http, n.limits.http)
+	l := n.listeners.http
 	if n.doorTLS != nil {
 		l = tls.NewListener(l, n.doorTLS)
 	}
@@ -29,8 +33,6 @@ func (n *node) serveHTTP() {
 
 func (n *node) newHTTPServer() *http.Server {
 	mux := http.NewServeMux()
-	mux.Handle("GET /healthz", probe(func() error { return nil }))
-	mux.Handle("GET /readyz", probe(n.unready))
 	mux.Handle("GET /metrics", n.metrics.handler())
 	n.console.Register(mux)
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
@@ -38,11 +40,57 @@ func (n *node) newHTTPServer() *http.Server {
 	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	n.failpoints.serve(mux)
+
+	all := http.NewServeMux()
+	all.Handle("GET /healthz", probe(func() error { return nil }))
+	all.Handle("GET /readyz", probe(n.unready))
+	all.Handle("/", fewAtOnce(mux))
 	return &http.Server{
-		Handler: n.guardHTTP(mux), MaxHeaderBytes: maxHeaderBytes,
+		Handler: n.guardHTTP(all), ConnState: (&visitors{limit: n.limits.http}).note, MaxHeaderBytes: maxHeaderBytes,
 		ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
 		// Most of these are failed handshakes, with which a stranger could fill the log.
 		ErrorLog: slog.NewLogLogger(n.cfg.Logger.Handler(), slog.LevelDebug),
+	}
+}
+
+func fewAtOnce(next http.Handler) http.Handler {
+	places := make(chan struct{}, maxPages)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		select {
+		case places <- struct{}{}:
+			defer func() { <-places }()
+			next.ServeHTTP(w, r)
+		case <-r.Context().Done():
+		}
+	})
+}
+
+// visitors bounds the HTTP connections. A new one displaces the one that has been
+// quiet the longest, so that no crowd of idle ones can keep a probe waiting.
+type visitors struct {
+	limit int
+
+	mu    sync.Mutex
+	conns []net.Conn // the longest quiet first
+}
+
+func (v *visitors) note(c net.Conn, state http.ConnState) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	i := slices.Index(v.conns, c)
+	if i >= 0 {
+		v.conns = slices.Delete(v.conns, i, i+1)
+	}
+	if state == http.StateNew || i >= 0 && state != http.StateClosed {
+		v.conns = append(v.conns, c)
+	}
+	if len(v.conns) > v.limit {
+		quietest := v.conns[0]
+		if secured, ok := quietest.(*tls.Conn); ok {
+			quietest = secured.NetConn() // which does not wait to say goodbye
+		}
+		quietest.Close()
+		v.conns = slices.Delete(v.conns, 0, 1)
 	}
 }
 

@@ -1,33 +1,63 @@
 package node
 
 import (
+	"fmt"
 	"syscall"
 
 	"github.com/larchkv/larch/internal/resp"
+	"github.com/larchkv/larch/internal/state"
 	"github.com/larchkv/larch/internal/transport"
 )
 
-// maxHTTPConnections is ample for probes, scrapers and people.
-const maxHTTPConnections = 256
+// The store stops the node if it cannot open a file. So file descriptors are shared
+// out at the start, and clients get only those that nothing else can come to need.
+const (
+	minOpenFiles = 1024
+	// logFiles is for a log of twice its budget, at which it stops growing, and its spare segments.
+	logFiles = 280
+	// otherFiles is for snapshots on their way in, Pebble's flushes and compactions, the listeners and the runtime.
+	otherFiles = 64
 
-// connectionLimits is how many connections each door may have.
-type connectionLimits struct {
+	// The rest is shared in thirty-seconds. Eight are left for other nodes, each of which may take six descriptors.
+	tablesParts, redisParts, grpcParts, strangersParts, httpParts = 8, 7, 6, 2, 1
+
+	// maxHTTPConnections is ample for probes, scrapers and people.
+	maxHTTPConnections = 256
+
+	// A connection takes memory before it has claimed any: goroutines, buffers, and its
+	// allowance from the budget. A node has one for so many bytes of its memory.
+	bytesPerRedisConnection = 256 << 10
+	bytesPerGRPCConnection  = 512 << 10
+	bytesPerStranger        = 512 << 10
+)
+
+// limits is how many files and connections each part of a node may have.
+type limits struct {
+	tables      int // Pebble's MaxOpenFiles
 	port        transport.Limits
 	redis, http int
 }
 
-// limitConnections lowers the doors' limits where file descriptors are few. A
-// flood must leave some for the store, which stops the node if it cannot open a file.
-func limitConnections() connectionLimits {
-	files := syscall.Rlimit{Cur: 1 << 10}
+// openFileLimit returns the process's limit, which Go has already raised as far as it may.
+func openFileLimit() int {
+	files := syscall.Rlimit{Cur: minOpenFiles}
 	syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files)
-	sixteenth := int(min(files.Cur, 1<<20)/16) + 1
-	return connectionLimits{
-		port: transport.Limits{
-			Strangers: min(transport.DefaultLimits.Strangers, sixteenth),
-			Clients:   min(transport.DefaultLimits.Clients, 4*sixteenth),
-		},
-		redis: min(resp.DefaultMaxConnections, 5*sixteenth),
-		http:  min(maxHTTPConnections, sixteenth),
+	return int(min(files.Cur, 1<<20))
+}
+
+func shareOut(openFiles int, memoryBytes int64) (limits, error) {
+	if openFiles < minOpenFiles {
+		return limits{}, fmt.Errorf("this process may open only %d files, and a node needs at least %d: "+
+			"raise the limit to 65536, with ulimit -n, LimitNOFILE or docker run --ulimit nofile", openFiles, minOpenFiles)
 	}
+	part := (openFiles - logFiles - otherFiles) / 32
+	return limits{
+		tables: state.CachedTables(tablesParts * part),
+		port: transport.Limits{
+			Strangers: min(strangersParts*part, int(memoryBytes/bytesPerStranger), transport.DefaultLimits.Strangers),
+			Clients:   min(grpcParts*part, int(memoryBytes/bytesPerGRPCConnection), transport.DefaultLimits.Clients),
+		},
+		redis: min(redisParts*part, int(memoryBytes/bytesPerRedisConnection), resp.DefaultMaxConnections),
+		http:  min(httpParts*part, maxHTTPConnections),
+	}, nil
 }

@@ -19,10 +19,12 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
 
 	"github.com/larchkv/larch/internal/admin"
+	"github.com/larchkv/larch/internal/budget"
 	"github.com/larchkv/larch/internal/console"
 	"github.com/larchkv/larch/internal/engine"
 	"github.com/larchkv/larch/internal/keyspace"
@@ -32,6 +34,7 @@ import (
 	"github.com/larchkv/larch/internal/resp"
 	"github.com/larchkv/larch/internal/rpc"
 	"github.com/larchkv/larch/internal/sched"
+	"github.com/larchkv/larch/internal/stall"
 	"github.com/larchkv/larch/internal/store"
 	"github.com/larchkv/larch/internal/transport"
 )
@@ -41,8 +44,8 @@ const (
 	drainPeriod = 300 * time.Millisecond
 	// stopTimeout bounds a stop, which a stalled disk could otherwise hold up for ever.
 	stopTimeout = 10 * time.Second
-	// minRedisBytes lets even a small node take a pipeline of large values.
-	minRedisBytes = 64 << 20
+	// answerShare divides the memory into the most that one Redis answer may take.
+	answerShare = 8
 )
 
 type node struct {
@@ -51,7 +54,8 @@ type node struct {
 	beat    *pace.Beat
 	metrics *metrics
 	engine  *engine.Engine
-	limits  connectionLimits
+	limits  limits
+	budget  *budget.Budget
 	security
 	failpoints failpoints
 
@@ -72,9 +76,13 @@ type node struct {
 
 // run runs a node on one opening of its folder. For startAnew, see store.Config.
 func run(parent context.Context, cfg Config, startAnew bool) error {
+	limits, err := shareOut(openFileLimit(), cfg.Host.MemoryBytes)
+	if err != nil {
+		return err
+	}
 	ctx, end := context.WithCancelCause(parent)
 	defer end(nil)
-	n := &node{cfg: cfg, runtime: sched.NewSystem(), metrics: newMetrics(cfg.Version), limits: limitConnections()}
+	n := &node{cfg: cfg, runtime: sched.NewSystem(), metrics: newMetrics(cfg.Version), limits: limits, budget: budget.New(cfg.Host.MemoryBytes)}
 	if err := n.secure(); err != nil {
 		return err
 	}
@@ -84,14 +92,15 @@ func run(parent context.Context, cfg Config, startAnew bool) error {
 	n.beat = pace.New(n.runtime, cmp.Or(cfg.BusyPressure, pace.NodePressure(cfg.Host.Cores)))
 	n.redis = resp.New(resp.Config{
 		Gate: n.gate, TLS: n.doorTLS, Logger: cfg.Logger, Version: cfg.Version,
-		MaxConnections: n.limits.redis, MemoryBytes: min(max(cfg.Host.MemoryBytes/8, minRedisBytes), resp.DefaultMemoryBytes),
+		MaxConnections: n.limits.redis, Budget: n.budget,
+		MaxAnswerBytes: int(min(cfg.Host.MemoryBytes/answerShare, resp.DefaultMaxAnswerBytes)),
 	})
 	if err := n.open(startAnew, func() { end(errSuperseded) }); err != nil {
 		n.closeListeners()
 		return err
 	}
 	n.serve()
-	err := n.join(ctx)
+	err = n.join(ctx)
 	if err == nil {
 		<-ctx.Done()
 	}
@@ -137,12 +146,13 @@ func (n *node) open(startAnew bool, superseded func()) (err error) {
 			FS: n.failpoints.disk(vfs.Default), Dir: cfg.Dir, Marks: store.MachineMarks(cfg.MarksDir),
 			Runtime: n.runtime, Observer: n.failpoints.observer(n.metrics), Logger: cfg.Logger, Fatal: n.fatal, StartAnew: startAnew,
 			MemoryBytes: cfg.Host.MemoryBytes, SegmentBytes: cfg.SegmentBytes, Calm: func() bool { return !n.beat.Busy() },
+			TunePebble: func(o *pebble.Options) { o.MaxOpenFiles = n.limits.tables },
 		},
-		Addr: cfg.Advertise, Zone: cfg.Zone, Host: cfg.Host, Steward: cfg.Steward, Mux: mux,
+		Addr: cfg.Advertise, Zone: cfg.Zone, Host: cfg.Host, Steward: cfg.Steward, Mux: mux, Budget: n.budget,
 		Connect: func(self store.Identity, address func(keyspace.NodeID) string) peer.Network {
 			n.network = transport.New(transport.Config{
 				Cluster: self.Cluster, Node: self.Node, Advertise: cfg.Advertise, Address: address,
-				Mux: mux, Logger: cfg.Logger, Beat: n.beat, TLS: n.peerTLS,
+				Mux: mux, Logger: cfg.Logger, Beat: n.beat, TLS: n.peerTLS, Budget: n.budget,
 			})
 			return n.network
 		},
@@ -174,8 +184,8 @@ func (n *node) becomeMember(m *engine.Member) {
 
 // serve opens the doors. Each server runs until stop closes it.
 func (n *node) serve() {
-	guard, authorize := n.grpcGuard()
-	n.grpc = grpc.NewServer(append(rpc.ServerOptions(), guard...)...)
+	options, authorize := n.grpcGuard()
+	n.grpc = grpc.NewServer(options...)
 	rpc.Register(n.grpc, rpc.Config{Node: n.door.Load, Authorize: authorize})
 	admin.Register(n.grpc, admin.Node{
 		Engine: n.engine, Resp: n.advertised(n.listeners.resp), HTTP: n.advertised(n.listeners.http),
@@ -185,11 +195,12 @@ func (n *node) serve() {
 		Member: n.engine.Member, Connect: func() *admin.Client { return n.adminClient(n.cfg.Advertise) }, Version: n.cfg.Version,
 	})
 	n.http = n.newHTTPServer()
-	go n.grpc.Serve(rpc.Meter(n.port))
+	go n.grpc.Serve(rpc.Meter(n.port, n.budget, stall.NewWatcher(n.budget, stall.DefaultPatience)))
 	go n.serveHTTP()
 	go n.redis.Serve(n.listeners.resp)
 	n.cfg.Logger.Info("started", "version", n.cfg.Version, "dir", n.cfg.Dir, "listen", n.cfg.Listen,
-		"resp", n.cfg.Resp, "http", n.cfg.HTTP, "tls", n.ring != nil, "cores", n.cfg.Host.Cores, "memory_mib", n.cfg.Host.MemoryBytes>>20)
+		"resp", n.cfg.Resp, "http", n.cfg.HTTP, "tls", n.ring != nil, "cores", n.cfg.Host.Cores, "memory_mib", n.cfg.Host.MemoryBytes>>20,
+		"max_redis_connections", n.limits.redis, "max_grpc_connections", n.limits.port.Clients)
 }
 
 // advertised returns where others can reach a listener.

@@ -126,10 +126,10 @@ type sessionKey struct{}
 // grpcGuard returns what a gRPC server, and the data service on it, need to keep strangers out.
 func (n *node) grpcGuard() ([]grpc.ServerOption, func(context.Context) (rpc.Permit, error)) {
 	if n.gate == nil {
-		return nil, nil
+		return rpc.ServerOptions(nil), nil
 	}
 	// A tap sees a call's headers before anything is spent on its body; an interceptor does not.
-	return []grpc.ServerOption{rpc.Creds(credentials.NewTLS(n.doorTLS)), grpc.InTapHandle(n.admitCall)}, permit
+	return append(rpc.ServerOptions(n.admitCall), rpc.Creds(credentials.NewTLS(n.doorTLS))), permit
 }
 
 func (n *node) admitCall(ctx context.Context, call *tap.Info) (context.Context, error) {

@@ -15,10 +15,20 @@ import (
 
 // Unread returns how many bytes could be read from c at once. It is zero unless c is an open socket.
 func Unread(c net.Conn) (bytes int) {
+	control(c, func(fd int) { bytes, _ = unix.IoctlGetInt(fd, askUnread) })
+	return bytes
+}
+
+// Moved returns how many bytes c has received, and has had acknowledged. It is zero if the kernel does not say.
+func Moved(c net.Conn) (bytes uint64) {
+	control(c, func(fd int) { bytes = moved(fd) })
+	return bytes
+}
+
+func control(c net.Conn, f func(fd int)) {
 	if socket, ok := c.(syscall.Conn); ok {
 		if raw, err := socket.SyscallConn(); err == nil {
-			raw.Control(func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), askUnread) })
+			raw.Control(func(fd uintptr) { f(int(fd)) })
 		}
 	}
-	return bytes
 }

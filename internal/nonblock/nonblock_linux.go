@@ -7,9 +7,19 @@ import (
 	"sync"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 const askUnread = syscall.TIOCINQ
+
+func moved(fd int) uint64 {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return info.Bytes_acked + info.Bytes_received
+}
 
 // maxCallBytes keeps one system call short, since the collector cannot interrupt it.
 const maxCallBytes = 256 << 10

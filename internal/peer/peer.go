@@ -59,6 +59,12 @@ type Network interface {
 	Send(to keyspace.NodeID, topic Topic, message []byte) bool
 }
 
+// Buffered is a Network that holds what it is sent for a while.
+type Buffered interface {
+	// AfterSending calls done when the messages so far sent to a node on a topic take memory no longer.
+	AfterSending(to keyspace.NodeID, topic Topic, done func())
+}
+
 // Handler takes a message, which it may keep but must not change. It runs on a
 // network reader, so it must wait for neither a disk nor a queue. An error
 // means that the message was malformed.

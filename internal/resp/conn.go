@@ -11,17 +11,17 @@ import (
 
 	"github.com/larchkv/larch/internal/auth"
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/stall"
 )
 
 const (
-	// maxBatchTasks is how many commands are parsed before they are submitted.
-	maxBatchTasks = 256
-	// maxUnwrittenBytes is generous because many clients send a whole pipeline before they read any of it.
-	maxUnwrittenBytes = 32 << 20
-	// writeStepBytes is how much a client must take within Config.Patience.
+	// These are how many parts are parsed before they are submitted. Nothing is claimed
+	// for them until then, so a connection gets the larger number only while it does not have to wait.
+	minBatchParts, maxBatchParts = 16, 256
+	// writeStepBytes is how much is written at a time.
 	writeStepBytes = 256 << 10
 	// keptBytes is the largest output buffer that is reused.
-	keptBytes = 16 << 10
+	keptBytes = 8 << 10
 
 	resubmitDelay = 50 * time.Millisecond
 	// lingerTime lets a client finish sending, so that a reset does not destroy our last reply.
@@ -35,29 +35,31 @@ var errQuit = errors.New("the client has quit")
 // answers and sends replies. While the reader waits for room it collects answers
 // too, since the writer may be stuck behind a client that is not yet reading.
 type conn struct {
-	server *Server
-	raw    net.Conn
-	stream net.Conn // intake, or TLS over it
-	meter  meter
-	inbox  inbox
-	closed chan struct{}
-	once   sync.Once
+	server  *Server
+	raw     net.Conn
+	stream  net.Conn // intake, or TLS over it
+	watched stall.Conn
+	inbox   inbox
+	closed  chan struct{}
+	once    sync.Once
 
 	// The reader's own.
 	session
-	intake   intake
-	parser   parser
-	parsed   []*task
-	calls    []*command.Call
-	born     time.Duration // the earliest that the latest input can have arrived
-	joined   bool          // the server was open by then
-	deadline bool          // a read deadline is set
+	intake                  intake
+	parser                  parser
+	input                   input
+	parsed                  []*task
+	parsedParts, batchParts int
+	calls                   []*command.Call
+	born                    time.Duration // the earliest that the latest input can have arrived
+	joined                  bool          // the server was open by then
+	deadline                bool          // a read deadline is set
 
 	mu       sync.Mutex
 	pipeline pipeline
 	settled  []*lane // swapped with the inbox's
 	out      []byte  // replies that the writer has yet to take
-	writing  int     // bytes that it has taken
+	owed     debt    // for those
 	retry    retryState
 }
 
@@ -71,40 +73,52 @@ const (
 
 // inbox is where answers land. It has its own lock because those who answer must not wait.
 type inbox struct {
-	conn           *conn
 	writer, reader chan struct{}
 	readerWaits    atomic.Bool
 
-	mu    sync.Mutex
-	lanes []*lane
-	bytes int
+	mu     sync.Mutex
+	lanes  []*lane
+	flying int    // calls that have yet to land
+	last   func() // if the connection has closed: for when they all have
+}
+
+func (in *inbox) expect(calls int) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.flying += calls
 }
 
 func (in *inbox) put(l *lane) {
 	in.mu.Lock()
 	in.lanes = append(in.lanes, l)
-	first, before := len(in.lanes) == 1, in.bytes
-	for i := range l.Results {
-		in.bytes += len(l.Results[i].Value)
-	}
-	if in.bytes > before && in.bytes > allowanceBytes && !in.conn.meter.set(arriving, in.bytes) {
-		go in.conn.close()
-	}
+	in.flying--
+	first, empty, last := len(in.lanes) == 1, in.flying == 0, in.last
 	in.mu.Unlock()
 	if first {
 		signal(in.writer)
 		in.wakeReader()
+	}
+	if empty && last != nil {
+		last()
+	}
+}
+
+// whenEmpty calls f once no call is out. None may be sent any more.
+func (in *inbox) whenEmpty(f func()) {
+	in.mu.Lock()
+	empty := in.flying == 0
+	in.last = f
+	in.mu.Unlock()
+	if empty {
+		f()
 	}
 }
 
 func (in *inbox) take(spare []*lane) []*lane {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if in.bytes > allowanceBytes {
-		in.conn.meter.set(arriving, 0)
-	}
 	lanes := in.lanes
-	in.lanes, in.bytes = spare, 0
+	in.lanes = spare
 	return lanes
 }
 
@@ -122,10 +136,14 @@ func signal(c chan struct{}) {
 }
 
 func newConn(s *Server, raw net.Conn, id int64) *conn {
-	c := &conn{server: s, raw: raw, intake: newIntake(raw), meter: meter{budget: &s.budget}, closed: make(chan struct{})}
+	c := &conn{server: s, raw: raw, intake: newIntake(raw), batchParts: minBatchParts, closed: make(chan struct{})}
 	c.stream = &c.intake
-	c.inbox = inbox{conn: c, writer: make(chan struct{}, 1), reader: make(chan struct{}, 1)}
-	c.pipeline = newPipeline(&c.inbox)
+	c.watched = stall.Conn{Socket: raw, Debt: c.debt, Close: c.close}
+	c.inbox = inbox{writer: make(chan struct{}, 1), reader: make(chan struct{}, 1)}
+	c.pipeline = pipeline{inbox: &c.inbox, lanes: map[string]*lane{}, purse: purse{
+		budget: s.cfg.Budget, account: s.cfg.Budget.Spare.Open(allowanceBytes), maxAnswer: s.cfg.MaxAnswerBytes,
+		granted: func() { signal(c.inbox.writer) },
+	}}
 	c.session = session{id: id, opened: time.Now()}
 	return c
 }
@@ -145,6 +163,7 @@ func (c *conn) greet() bool {
 		} else if err != nil {
 			return false
 		}
+		c.raw.SetWriteDeadline(time.Time{})
 		c.stream, state, c.deadline = secured, secured.ConnectionState(), true
 	}
 	c.login, _ = cfg.Gate.Login(&state, "")
@@ -158,9 +177,32 @@ func (c *conn) close() {
 	})
 }
 
+// debt says what the client is being waited for.
+func (c *conn) debt() stall.Debt {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch p := &c.pipeline; {
+	case c.input.claimed, p.unwritten > 0 && (p.request != nil || p.reply != nil):
+		return stall.Shared
+	case p.unwritten > 0, c.input.command > 0 && p.head == nil:
+		return stall.Private
+	}
+	return stall.None
+}
+
+// release gives back all of a closed connection's memory.
+func (c *conn) release() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.pipeline.releaseClaims()
+	c.pipeline.account.Close()
+}
+
 func (c *conn) serve() {
 	var writer sync.WaitGroup
-	defer c.meter.close()
+	c.server.stalls.Add(&c.watched)
+	defer c.server.stalls.Remove(&c.watched)
+	defer c.inbox.whenEmpty(c.release)
 	defer writer.Wait()
 	defer c.close()
 	if !c.greet() {
@@ -176,7 +218,7 @@ func (c *conn) serve() {
 		return
 	}
 	c.parser = parser{}
-	if c.submit() && c.await(func() bool { return c.pipeline.head == nil && len(c.out)+c.writing == 0 }) && err != io.EOF {
+	if c.submit() && c.await(c.pipeline.idle) && err != io.EOF {
 		c.linger()
 	}
 }
@@ -202,11 +244,10 @@ func (c *conn) read() error {
 		args, err := c.parser.next(limit)
 		switch {
 		case err != nil:
+		case len(args) > minBatchParts && !(c.submit() && c.claimCommand()):
+			err = net.ErrClosed
 		case len(args) > 0:
 			err = c.execute(args)
-			if err == nil && (len(c.parsed) >= maxBatchTasks || len(args) > maxBatchTasks) && !c.submit() {
-				err = net.ErrClosed
-			}
 		case !c.submit():
 			err = net.ErrClosed
 		default:
@@ -218,68 +259,27 @@ func (c *conn) read() error {
 	}
 }
 
-// fill waits for more input, and dates it.
-func (c *conn) fill() error {
-	if c.server.budget.scarce() {
-		c.parser.chunk = minChunkBytes
-	}
-	space, patience := c.parser.space(), c.server.cfg.Patience
-	// Between commands the buffer is small, and there is no command to refuse.
-	if !c.meter.set(input, c.parser.held()) && c.parser.midCommand() {
-		return protocolError("the node has no memory to spare for so large a command; try again later")
-	}
-	switch {
-	case c.login == (auth.Session{}):
-		c.setDeadline(c.opened.Add(patience))
-	case c.parser.midCommand():
-		c.setDeadline(time.Now().Add(patience))
-	case c.deadline:
-		c.setDeadline(time.Time{})
-	}
-	c.inMulti = c.inMulti && c.parser.midCommand()
-
-	n, err := c.stream.Read(space)
-	if n == 0 {
-		return err
-	}
-	c.parser.filled(n)
-	if node := c.server.node.Load(); node != nil {
-		c.joined, c.born = true, node.Date()-c.intake.waited()
-	}
-	c.grant, c.denied = c.login.Grant()
-	// An empty read costs no system call, and lets package pause object if the
-	// process stood still between the real one and the look at the clock.
-	_, err = c.raw.Read(nil)
-	return err
-}
-
-func (c *conn) setDeadline(t time.Time) {
-	c.raw.SetReadDeadline(t)
-	c.deadline = !t.IsZero()
-}
-
 // submit puts the parsed tasks in the pipeline, as it has room. It returns false if the connection has closed.
 func (c *conn) submit() bool {
-	for rest := c.parsed; len(rest) > 0; {
-		c.mu.Lock()
-		for ; len(rest) > 0 && c.hasRoom(); rest = rest[1:] {
-			c.pipeline.add(rest[0])
+	rest, waited := c.parsed, false
+	admitted := func() bool {
+		for len(rest) > 0 && c.pipeline.admit(rest[0]) {
+			rest = rest[1:]
 		}
-		c.mu.Unlock()
-		if !c.await(func() bool { return len(rest) == 0 || c.hasRoom() }) {
-			return false
-		}
+		waited = waited || len(rest) > 0
+		return len(rest) == 0
+	}
+	if len(rest) > 0 && !c.await(admitted) {
+		return false
+	}
+	if waited {
+		c.batchParts = minBatchParts
+	} else if c.parsedParts >= c.batchParts {
+		c.batchParts = min(2*c.batchParts, maxBatchParts)
 	}
 	clear(c.parsed)
-	c.parsed = c.parsed[:0]
+	c.parsed, c.parsedParts = c.parsed[:0], 0
 	return true
-}
-
-func (c *conn) hasRoom() bool {
-	if c.server.budget.scarce() {
-		return !c.pipeline.full(allowanceBytes/2) && len(c.out)+c.writing < allowanceBytes/4
-	}
-	return !c.pipeline.full(maxPendingBytes) && len(c.out)+c.writing < maxUnwrittenBytes
 }
 
 // await has the reader advance the pipeline until done, which is called under
@@ -290,7 +290,9 @@ func (c *conn) await(done func() bool) bool {
 	for {
 		c.mu.Lock()
 		c.calls = c.advance(c.calls)
-		finished, replies := done(), len(c.out) > 0
+		finished, before := done(), len(c.out)
+		c.calls = c.advance(c.calls) // done may have added tasks
+		replies, progress := len(c.out) > 0, len(c.out) > before
 		c.mu.Unlock()
 		c.calls = c.send(c.calls)
 		if replies {
@@ -298,6 +300,9 @@ func (c *conn) await(done func() bool) bool {
 		}
 		if finished {
 			return true
+		}
+		if progress {
+			continue
 		}
 		select {
 		case <-c.inbox.reader:
@@ -315,17 +320,10 @@ func (c *conn) advance(calls []*command.Call) []*command.Call {
 		p.settle(l)
 	}
 	clear(c.settled)
-	// The meter comes first: a reply is a copy of values that may so far be shared.
-	if !c.meter.set(pending, p.bytes+p.doubtBytes+len(c.out)+c.writing) {
-		c.close()
-		return calls
+	for p.answerable() {
+		c.out = p.answer(c.out, &c.owed)
 	}
-	if p.answerable() {
-		for p.answerable() {
-			c.out = p.reply(c.out)
-		}
-		c.meter.set(pending, p.bytes+p.doubtBytes+len(c.out)+c.writing)
-	}
+	p.makeRoom()
 	switch {
 	case c.retry == retryDue:
 		c.retry, calls = retryIdle, p.redispatch(calls)
@@ -346,6 +344,7 @@ func (c *conn) resubmit() {
 // send submits calls and returns the slice for reuse.
 func (c *conn) send(calls []*command.Call) []*command.Call {
 	if len(calls) > 0 {
+		c.inbox.expect(len(calls))
 		c.server.node.Load().Submitter.Submit(calls)
 		clear(calls)
 	}
@@ -356,12 +355,12 @@ func (c *conn) write() {
 	defer c.close()
 	var calls []*command.Call
 	var out []byte
-	var extended time.Time
+	var owed debt
 	for {
 		c.mu.Lock()
-		c.writing = 0
+		c.pipeline.settleDebt(owed)
 		calls = c.advance(calls)
-		out, c.out, c.writing = c.out, out[:0], len(c.out)
+		out, c.out, owed, c.owed = c.out, out[:0], c.owed, debt{}
 		c.mu.Unlock()
 		calls = c.send(calls)
 		c.inbox.wakeReader()
@@ -374,15 +373,11 @@ func (c *conn) write() {
 			}
 		}
 		for rest := out; len(rest) > 0; {
-			// Moving a deadline is dear, so it is moved only when a good part of it has run.
-			if patience := c.server.cfg.Patience; time.Since(extended) > patience/4 {
-				extended = time.Now()
-				c.raw.SetWriteDeadline(extended.Add(patience))
-			}
 			n, err := c.stream.Write(rest[:min(len(rest), writeStepBytes)])
 			if err != nil {
 				return
 			}
+			c.watched.Moved(n)
 			rest = rest[n:]
 		}
 		if cap(out) > keptBytes {

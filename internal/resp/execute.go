@@ -11,10 +11,9 @@ import (
 )
 
 const (
-	// maxListingBytes bounds the answer to a RANGE or a STOCK.HOLDS.
-	maxListingBytes = 32 << 20
-	// maxLargeListings bounds how many that outgrow a connection's allowance are gathered at once.
-	maxLargeListings = 8
+	// A listing has this much room at first. One that proves too large starts again with listingGrowth times as much.
+	firstListingBytes = 4 << 10
+	listingGrowth     = 8
 
 	notJoined      = "TRYAGAIN this node is not part of a cluster yet: run larch init, or start it with --join"
 	noTransactions = "ERR Larch has no transactions; send these commands in a plain pipeline"
@@ -30,6 +29,7 @@ func (c *conn) newTask() *task {
 func (c *conn) execute(args []string) error {
 	name, args := args[0], args[1:]
 	t, v := c.newTask(), findVerb(name)
+	c.endCommand(t)
 	switch {
 	case v == nil && (strings.EqualFold(name, "POST") || strings.EqualFold(name, "Host:")):
 		// A web page is trying to smuggle commands to us in the body of a request.
@@ -58,7 +58,10 @@ func (c *conn) execute(args []string) error {
 			return net.ErrClosed
 		}
 	}
-	c.parsed = append(c.parsed, t)
+	c.parsed, c.parsedParts = append(c.parsed, t), c.parsedParts+max(len(t.parts), 1)
+	if (c.parsedParts >= c.batchParts || t.bytes > 0 || t.claimed) && !c.submit() {
+		return net.ErrClosed
+	}
 	if c.quitting {
 		return errQuit
 	}
@@ -115,7 +118,7 @@ func (c *conn) list(t *task) bool {
 	var doubt bool
 	quiet := func() bool {
 		doubt = c.pipeline.head == nil && c.pipeline.inDoubt(span.Contains)
-		return c.pipeline.head == nil && c.hasRoom()
+		return c.pipeline.head == nil
 	}
 	if !c.submit() || !c.await(quiet) {
 		return false
@@ -124,34 +127,55 @@ func (c *conn) list(t *task) bool {
 	case doubt:
 		p.status, p.reason = command.Unavailable, behindDoubt
 	case !span.Contains(span.Start): // an empty range has an empty answer
-	case !c.gather(p):
+	case !c.gather(t):
 		return false
 	}
 	if p.cutShort() {
-		t.refuse(fmt.Sprintf("ERR the answer is larger than %d MiB; ask for it in pages, with LIMIT", maxListingBytes>>20))
-		return true
+		t.refuse(c.pipeline.tooLarge("ask for it in pages, with LIMIT"))
+	} else {
+		t.valueBytes = p.result.Size()
+		t.text = t.appendReply(nil)
 	}
-	t.text = t.appendReply(nil)
-	t.parts, t.one, t.render = nil, [1]part{}, nil
-	return c.meter.set(input, c.parser.held()+len(t.text))
+	t.parts, t.one, t.render, t.valueBytes = nil, [1]part{}, nil, 0
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if t.claimed {
+		c.pipeline.reply.Keep(len(t.text))
+	}
+	return true
 }
 
-// gather gives p its outcome. Most listings are small; one that proves large starts again in its turn.
-func (c *conn) gather(p *part) bool {
-	if !c.gatherUpTo(p, allowanceBytes) {
+// gather gives a listing its outcome.
+func (c *conn) gather(t *task) bool {
+	p, most := &t.parts[0], c.pipeline.maxAnswer
+	for room := firstListingBytes; c.claimListing(t, room) && c.gatherUpTo(p, room); {
+		if !p.cutShort() || room == most {
+			return true
+		}
+		room = min(listingGrowth*max(room, p.result.Needs()/2), most)
+		p.result = command.Result{}
+	}
+	return false
+}
+
+// claimListing gives t that much room in place of what it had. It returns false if the connection has closed.
+func (c *conn) claimListing(t *task, bytes int) bool {
+	p, spared := &c.pipeline, false
+	if !c.await(func() bool { spared = !t.claimed && p.account.Try(bytes-t.bytes); return spared || p.idle() }) {
 		return false
 	}
-	if !p.cutShort() {
+	if spared {
+		t.bytes = bytes
 		return true
 	}
-	p.result = command.Result{}
-	select {
-	case c.server.largeListings <- struct{}{}:
-		defer func() { <-c.server.largeListings }()
-		return c.gatherUpTo(p, maxListingBytes)
-	case <-c.closed:
-		return false
-	}
+	c.mu.Lock()
+	p.reply.Release()
+	c.mu.Unlock()
+	claim := p.budget.Replies.Await(bytes, c.closed)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	p.reply, t.claimed = claim, true
+	return claim != nil
 }
 
 func (c *conn) gatherUpTo(p *part, maxBytes int) bool {

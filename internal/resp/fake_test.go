@@ -64,6 +64,8 @@ func (f *fake) apply(key string, c command.Command) command.Result {
 		return f.scan(key, c)
 	case key == "stock" && (c.Op == command.Get || c.Op.Plain()):
 		return command.Result{Code: command.WrongType}
+	case c.Op == command.Get && !c.Fits(len(value)):
+		return command.Result{Found: true, More: true, N: int64(len(value))}
 	case c.Op == command.Get:
 		return command.Result{Found: found, Value: value}
 	case c.Op == command.Exists:
@@ -82,7 +84,9 @@ func (f *fake) apply(key string, c command.Command) command.Result {
 		f.values[key] = strconv.FormatInt(n+c.N, 10)
 		return command.Result{N: n + c.N}
 	}
-	f.last = c
+	if f.last = c; c.Op.Bulky() {
+		f.last.M = 0 // the room is the port's own business
+	}
 	return f.stock
 }
 
@@ -93,6 +97,9 @@ func (f *fake) scan(start string, c command.Command) (res command.Result) {
 		case key < start || c.End != "" && key >= c.End:
 		case int64(len(res.Items)) == min(c.N, 2):
 			res.More, res.Value = true, key
+			return res
+		case !c.Fits(res.Size() + command.ItemBytes + len(key) + len(f.values[key])):
+			res.More, res.Value, res.N = true, key, int64(command.ItemBytes+len(key)+len(f.values[key]))
 			return res
 		default:
 			res.Items = append(res.Items, command.Item{Key: key, Value: f.values[key]})
@@ -149,8 +156,8 @@ func serveUnopened(t testing.TB, cfg Config) testServer {
 	go s.Serve(l)
 	t.Cleanup(func() {
 		s.Close()
-		if used := s.budget.used.Load(); used != 0 {
-			t.Errorf("%d bytes are still charged to closed connections", used)
+		if used := s.cfg.Budget.Used(); used != 0 {
+			t.Errorf("%d bytes are still claimed by closed connections", used)
 		}
 	})
 	return testServer{s, l.Addr().String()}

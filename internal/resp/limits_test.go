@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/auth"
+	"github.com/larchkv/larch/internal/budget"
 	"github.com/larchkv/larch/internal/command"
 )
 
@@ -42,8 +43,7 @@ func TestClientMaySendALongPipelineBeforeReading(t *testing.T) {
 }
 
 func TestClientsThatNeverReadAreBounded(t *testing.T) {
-	const limit = 16 << 20
-	s := serve(t, new(fake), Config{MemoryBytes: limit, Patience: 2 * time.Second})
+	s := serve(t, new(fake), Config{Budget: budget.New(128 << 20), Patience: 2 * time.Second})
 	modest := s.dial(t)
 	modest.script("SET big " + strings.Repeat("v", 1<<20) + " => OK")
 	flood := encode(slices.Repeat([]string{"GET big"}, 1000)...)
@@ -99,8 +99,9 @@ func parseAll(t *testing.T, input []byte, step int) (commands []string) {
 		default:
 			n := copy(p.space(), input[:min(step, len(input))])
 			p.filled(n)
-			if input = input[n:]; p.held() > 2*maxChunkBytes+32*total {
-				t.Fatalf("%d bytes held for %d of input", p.held(), total)
+			input = input[n:]
+			if held := cap(p.buf) + p.bytes + argumentBytes*cap(p.args); held > 2*maxChunkBytes+32*total {
+				t.Fatalf("%d bytes held for %d of input", held, total)
 			}
 		}
 	}

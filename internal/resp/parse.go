@@ -38,11 +38,12 @@ func (e protocolError) Error() string { return "ERR Protocol error: " + string(e
 // so it never writes a byte twice; a full buffer is left to the collector.
 //
 // It looks at each byte once however the stream is cut up, and allocates for
-// the bytes that have come, never for a declared length. redcon's reader does
+// a declared length only once that has been claimed. redcon's reader does
 // neither, and panics on a negative length, so it gets only inline commands.
 type parser struct {
-	buf   []byte // what has been read and not parsed; its capacity is still free
-	chunk int    // the size of the next buffer
+	buf     []byte // what has been read and not parsed; its capacity is still free
+	chunk   int    // the size of the next buffer
+	current int    // the size of this one, unless it was made for one large argument
 
 	// The command so far.
 	args    []string
@@ -50,14 +51,16 @@ type parser struct {
 	sized   bool // the next one's header has been read
 	size    int  // and said this
 	bytes   int
+	trusted bool // memory has been claimed for it
 }
 
 // space returns where to read to next.
 func (p *parser) space() []byte {
 	if cap(p.buf)-len(p.buf) < minReadBytes {
-		size := max(p.chunk, minChunkBytes, 2*len(p.buf))
-		if p.sized && p.size > maxChunkBytes {
-			size = min(size, p.size+2+minReadBytes)
+		p.current = max(p.chunk, minChunkBytes)
+		size := max(p.current, 2*len(p.buf))
+		if whole := p.size + 2 + minReadBytes; p.sized && whole > p.current && (p.trusted || whole < size) {
+			size, p.current = whole, 0
 		}
 		p.buf = append(make([]byte, 0, size), p.buf...)
 	}
@@ -73,8 +76,21 @@ func (p *parser) filled(n int) {
 // midCommand reports whether part of a command has come.
 func (p *parser) midCommand() bool { return len(p.buf) > 0 || p.missing > 0 }
 
-// held is the memory that the parser keeps alive.
-func (p *parser) held() int { return cap(p.buf) + p.bytes + argumentBytes*cap(p.args) }
+// announced returns what the command is known to cost so far, and the most that it can come to.
+func (p *parser) announced() (bytes, most int) {
+	bytes = p.bytes + partBytes*len(p.args)
+	unsized := p.missing
+	if p.sized {
+		bytes, unsized = bytes+p.size+partBytes, unsized-1
+	}
+	if unsized > 0 {
+		return bytes, maxCommandBytes + partBytes*(len(p.args)+p.missing)
+	}
+	return bytes, bytes
+}
+
+// shed lets go of the buffer, between commands.
+func (p *parser) shed() { *p = parser{buf: bytes.Clone(p.buf)} }
 
 // next returns the next command, or none if it needs more input. The slice, but
 // not its strings, is reused by the next call.

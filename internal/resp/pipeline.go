@@ -7,18 +7,8 @@ import (
 	"github.com/larchkv/larch/internal/command"
 )
 
-const (
-	// A connection is read no further while it has this many parts without a
-	// reply, or this many bytes in them and in the values that it expects for them.
-	maxPendingParts = 4096
-	maxPendingBytes = 16 << 20
-	// partBytes is what a part costs in memory besides its strings, its lane included.
-	partBytes = 768
-	// firstValueGuess is the size expected of a value until the connection has seen some.
-	firstValueGuess = 128 << 10
-	// maxDoubtBytes bounds the unsettled writes of a connection. Beyond it, new writes are refused.
-	maxDoubtBytes = 4 << 20
-)
+// maxDoubtBytes bounds the unsettled writes of a connection. Beyond it, new writes are refused.
+const maxDoubtBytes = 4 << 20
 
 // Reasons for TRYAGAIN that arise in a connection itself.
 const (
@@ -37,7 +27,13 @@ type task struct {
 	lenient bool                       // a key of the wrong type counts as missing, as it does for MGET in Redis
 	render  func([]byte, *task) []byte // if nil, the reply is text
 	text    []byte
+	problem string // if not empty, the error to answer with
 	next    *task
+
+	bytes      int  // that it has from the connection's account
+	claimed    bool // it has the purse's claims as well
+	short      int  // parts that need more room
+	valueBytes int  // that the others have brought
 }
 
 // part is what a task does to one key.
@@ -47,7 +43,7 @@ type part struct {
 	command command.Command
 	next    *part // in its lane
 	slot    int   // its place in the request that carries it
-	bytes   int   // as counted in pipeline.bytes
+	needs   int   // the room for which a Get is waiting, or zero
 
 	status command.Status
 	reason string
@@ -78,19 +74,22 @@ type lane struct {
 	inbox      *inbox
 	head, tail *part // in the order sent
 	flying     int   // how many of them, from the head, the call carries
+	parked     bool  // the head is waiting for room
 	doubtBytes int   // not zero while the call is a write whose outcome is unknown
 }
 
 // Answer implements command.Caller.
 func (l *lane) Answer(*command.Call) { l.inbox.put(l) }
 
-// pipeline orders the commands of one connection. It does no I/O and takes no lock.
+// pipeline orders the commands of one connection. It does no I/O and never waits.
 //
 // A key has one lane, and a lane has one call. What queues behind that call goes
 // next as one request, so a hot key is not held to one command a round trip.
 // A write that ends Unknown could still apply after a later one, so its lane
 // stays, refusing all commands, until submitting it again has settled it.
+// A Get whose value did not fit its room stays in its lane, with all that follows it, and goes again.
 type pipeline struct {
+	purse
 	inbox      *inbox
 	head, tail *task // awaiting their replies, in the order sent
 	lanes      map[string]*lane
@@ -98,18 +97,8 @@ type pipeline struct {
 	doubted    []*lane // to be submitted again
 
 	parts, bytes int
-	expected     int // values that Gets have yet to bring
-	valueGuess   int
+	short        int // parts that need more room
 	doubtBytes   int
-}
-
-func newPipeline(in *inbox) pipeline {
-	return pipeline{inbox: in, lanes: map[string]*lane{}, valueGuess: firstValueGuess}
-}
-
-// full reports whether the connection should wait before it adds a task.
-func (p *pipeline) full(maxBytes int) bool {
-	return p.head != nil && (p.parts >= maxPendingParts || p.bytes+p.expected*p.valueGuess >= maxBytes)
 }
 
 func (p *pipeline) add(t *task) {
@@ -120,24 +109,18 @@ func (p *pipeline) add(t *task) {
 	}
 	p.tail, t.waiting = t, len(t.parts)
 	p.parts += max(len(t.parts), 1)
-	p.bytes += len(t.text)
+	p.bytes += t.bytes
 	for i := range t.parts {
 		p.enqueue(&t.parts[i])
 	}
 }
 
 func (p *pipeline) enqueue(part *part) {
-	c := &part.command
-	part.bytes = partBytes + len(part.key) + len(c.ID) + len(c.Value) + len(c.Expect)
-	p.bytes += part.bytes
-	if c.Op == command.Get {
-		p.expected++
-	}
 	l := p.lanes[part.key]
 	switch {
 	case l != nil && l.doubtBytes > 0:
 		p.finish(part, command.Unavailable, behindDoubt)
-	case p.doubtBytes > maxDoubtBytes && c.Op.Writes():
+	case part.command.Op.Writes() && (p.doubtBytes > maxDoubtBytes || part.size() > allowanceBytes && p.account.Overdrawn()):
 		p.finish(part, command.Overloaded, tooManyDoubts)
 	case l != nil:
 		l.tail.next, l.tail = part, part
@@ -145,6 +128,13 @@ func (p *pipeline) enqueue(part *part) {
 		l = spareLanes.Get().(*lane)
 		l.Key, l.Caller, l.inbox, l.head, l.tail = part.key, l, p.inbox, part, part
 		p.lanes[part.key] = l
+		p.proceed(l)
+	}
+}
+
+// proceed takes a lane that has parts and no call out.
+func (p *pipeline) proceed(l *lane) {
+	if l.parked = l.head.needs > 0; !l.parked {
 		p.ready = append(p.ready, l)
 	}
 }
@@ -175,10 +165,10 @@ func (l *lane) pack() {
 	clear(l.Commands)
 	l.Request = command.Request{Key: l.Key, Commands: l.Commands[:0], Born: l.head.task.born}
 	writable, reads, bytes := true, 0, 0 // reads is where those since the last write start
-	for part := l.head; part != nil && len(l.Commands) < command.MaxCommands; part = part.next {
+	for part := l.head; part != nil && part.needs == 0 && len(l.Commands) < command.MaxCommands; part = part.next {
 		op := part.command.Op
 		if op.Writes() {
-			if bytes += part.bytes; !writable || part != l.head && bytes > command.MaxRequestBytes/2 {
+			if bytes += part.size(); !writable || part != l.head && bytes > command.MaxRequestBytes/2 {
 				return
 			}
 			reads = len(l.Commands) + 1
@@ -202,8 +192,9 @@ func (p *pipeline) settle(l *lane) {
 		return
 	}
 	for ; l.flying > 0; l.flying-- {
-		if l.Status == command.Done {
-			l.head.result = l.Results[l.head.slot]
+		if l.Status == command.Done && !p.take(l.head, &l.Results[l.head.slot]) {
+			l.flying = 0
+			break
 		}
 		p.finish(l.head, l.Status, l.Reason)
 		l.head = l.head.next
@@ -216,12 +207,33 @@ func (p *pipeline) settle(l *lane) {
 	case l.Status == command.Unknown && l.Writes():
 		l.tail, l.doubtBytes = nil, partBytes+l.Size()
 		p.doubtBytes += l.doubtBytes
+		p.account.Force(l.doubtBytes) // it outlives its tasks
 		p.doubted = append(p.doubted, l)
 	case l.head != nil:
-		p.ready = append(p.ready, l)
+		clear(l.Results)
+		p.proceed(l)
 	default:
 		p.retire(l)
 	}
+}
+
+// take gives a part its result, unless that is a value for which it has no room.
+// The Gets behind it, up to the next write, would then find the same.
+func (p *pipeline) take(first *part, res *command.Result) bool {
+	if first.command.Op == command.Get {
+		size := max(len(res.Value), res.Needs())
+		if p.guess.Saw(size); res.More || !first.command.Fits(size) {
+			for part := first; part != nil && !part.command.Op.Writes(); part = part.next {
+				if part.command.Op == command.Get && !part.command.Fits(size) {
+					p.lack(part, size)
+				}
+			}
+			return false
+		}
+		first.task.valueBytes += size
+	}
+	first.result = *res
+	return true
 }
 
 // settleDoubt needs an answer that binds every copy. A refusal speaks only for its own.
@@ -231,6 +243,7 @@ func (p *pipeline) settleDoubt(l *lane) {
 		return
 	}
 	p.doubtBytes -= l.doubtBytes
+	p.account.Release(l.doubtBytes)
 	p.retire(l)
 }
 
@@ -247,30 +260,29 @@ func (p *pipeline) retire(l *lane) {
 func (p *pipeline) finish(part *part, status command.Status, reason string) {
 	part.status, part.reason = status, reason
 	part.task.waiting--
-	if part.command.Op == command.Get {
-		size := len(part.result.Value)
-		p.expected--
-		p.valueGuess = max(size, p.valueGuess-p.valueGuess/8)
-		part.bytes += size
-		p.bytes += size
+	if part.needs > 0 {
+		p.supply(part)
 	}
 }
 
 // answerable reports whether the oldest task has its outcome.
 func (p *pipeline) answerable() bool { return p.head != nil && p.head.waiting == 0 }
 
-// reply appends the reply to the oldest task, and forgets it.
-func (p *pipeline) reply(out []byte) []byte {
-	t := p.head
+// answer appends the reply to the oldest task, whose memory becomes part of what is owed.
+func (p *pipeline) answer(out []byte, owed *debt) []byte {
+	t, before := p.head, len(out)
 	if p.head = t.next; p.head == nil {
 		p.tail = nil
 	}
-	out = t.appendReply(out)
-	p.parts -= max(len(t.parts), 1)
-	p.bytes -= len(t.text)
-	for i := range t.parts {
-		p.bytes -= t.parts[i].bytes
+	if t.valueBytes > p.maxAnswer {
+		t.problem = p.tooLarge("ask for fewer keys at once")
 	}
+	out = t.appendReply(out)
+	size := len(out) - before
+	kept := min(size, t.bytes)
+	p.account.Release(t.bytes - kept)
+	*owed = debt{owed.bytes + size, owed.account + kept, owed.claims || t.claimed}
+	p.parts, p.bytes, p.unwritten = p.parts-max(len(t.parts), 1), p.bytes-t.bytes, p.unwritten+size
 	t.release()
 	return out
 }

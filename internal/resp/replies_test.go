@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchkv/larch/internal/budget"
 	"github.com/larchkv/larch/internal/command"
 )
 
@@ -38,7 +39,7 @@ func TestEachCommandGetsOneReplyWhateverGoesWrong(t *testing.T) {
 		})
 		return true
 	}
-	s := serve(t, erratic, Config{MemoryBytes: 1 << 20, Patience: 100 * time.Millisecond})
+	s := serve(t, erratic, Config{Budget: budget.New(8 << 20), Patience: 100 * time.Millisecond})
 	var clients sync.WaitGroup
 	var answered atomic.Int64
 	for range 16 {
@@ -70,7 +71,7 @@ func converse(t *testing.T, c *rawClient) int {
 			c.Conn.(*net.TCPConn).CloseWrite()
 		}
 	}()
-	// For want of memory or patience the server may close at any point, with or without an error first.
+	// For want of patience the server may close at any point, with or without an error first.
 	over := func(reply string) bool { return reply == "closed" || reply == "-ERR" && c.reply() == "closed" }
 	for i := range commands {
 		if rand.N(1000) == 0 {

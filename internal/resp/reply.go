@@ -2,6 +2,7 @@ package resp
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/tidwall/redcon"
 
@@ -15,11 +16,20 @@ func (t *task) refuse(message string) *task {
 }
 
 func (t *task) appendReply(b []byte) []byte {
-	if t.render == nil {
+	const framingBytes = 64
+	switch {
+	case t.problem != "":
+		return redcon.AppendError(b, t.problem)
+	case t.render == nil && len(b) == 0 && len(t.text) > keptBytes:
+		return t.text
+	case t.render == nil:
 		return append(b, t.text...)
 	}
 	if failure := t.failure(); failure != "" {
 		return redcon.AppendError(b, failure)
+	}
+	if t.valueBytes > keptBytes {
+		b = slices.Grow(b, t.valueBytes+framingBytes*len(t.parts))
 	}
 	return t.render(b, t)
 }

@@ -8,8 +8,9 @@
 // error that is the last thing on a connection which we are closing.
 //
 // Each connection has two goroutines, one that reads and one that writes, and
-// nothing else is spent per command. What a connection holds in memory is
-// metered: beyond its share it is first read no further, and at last closed.
+// nothing else is spent per command. A connection claims its memory from the
+// node's budget, and is read no further while it waits for that; see purse. It is
+// closed only if its client stalls; see package stall.
 package resp
 
 import (
@@ -23,14 +24,15 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/auth"
+	"github.com/larchkv/larch/internal/budget"
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/stall"
 )
 
 // Defaults for Config.
 const (
 	DefaultMaxConnections = 10_000
-	DefaultMemoryBytes    = 256 << 20
-	DefaultPatience       = 30 * time.Second
+	DefaultMaxAnswerBytes = 32 << 20
 )
 
 // acceptRetry is the wait after a failed accept, which usually means that file descriptors ran out.
@@ -53,8 +55,9 @@ type Config struct {
 	Version string // Larch's own, for INFO
 
 	MaxConnections int
-	// MemoryBytes is shared by the connections that hold more than a small allowance.
-	MemoryBytes int64
+	Budget         *budget.Budget
+	// MaxAnswerBytes bounds the answer to an MGET, a RANGE or a STOCK.HOLDS.
+	MaxAnswerBytes int
 	// Patience is how long a client may take to authenticate, to go on with a
 	// command that it has begun, or to take some of its replies.
 	Patience time.Duration
@@ -62,12 +65,11 @@ type Config struct {
 
 // Server serves Redis clients.
 type Server struct {
-	cfg           Config
-	node          atomic.Pointer[Node] // nil until Open
-	started       time.Time
-	budget        budget
-	running       sync.WaitGroup
-	largeListings chan struct{} // a semaphore
+	cfg     Config
+	node    atomic.Pointer[Node] // nil until Open
+	started time.Time
+	stalls  *stall.Watcher
+	running sync.WaitGroup
 
 	mu        sync.Mutex
 	listeners []net.Listener
@@ -80,12 +82,10 @@ type Server struct {
 func New(cfg Config) *Server {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	cfg.MaxConnections = cmp.Or(cfg.MaxConnections, DefaultMaxConnections)
-	cfg.MemoryBytes = cmp.Or(cfg.MemoryBytes, DefaultMemoryBytes)
-	cfg.Patience = cmp.Or(cfg.Patience, DefaultPatience)
-	return &Server{
-		cfg: cfg, started: time.Now(), budget: budget{limit: cfg.MemoryBytes},
-		largeListings: make(chan struct{}, maxLargeListings), conns: map[*conn]struct{}{},
-	}
+	cfg.MaxAnswerBytes = cmp.Or(cfg.MaxAnswerBytes, DefaultMaxAnswerBytes)
+	cfg.Budget = cmp.Or(cfg.Budget, budget.New(budget.AmpleBytes))
+	cfg.Patience = cmp.Or(cfg.Patience, stall.DefaultPatience)
+	return &Server{cfg: cfg, started: time.Now(), stalls: stall.NewWatcher(cfg.Budget, cfg.Patience), conns: map[*conn]struct{}{}}
 }
 
 // Open lets commands through. Until then each is answered TRYAGAIN.

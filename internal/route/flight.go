@@ -42,6 +42,7 @@ type flight struct {
 	attempt *attempt      // kept between copies, to be used again
 	out     bool          // attempt is with the links
 	due     time.Duration // if not out: when to send the next copy
+	awaits  *node         // if not nil, it is a large write in that one's queue
 	hint    keyspace.NodeID
 	tries   int
 	presses int
@@ -63,6 +64,7 @@ type attempt struct {
 	node   *node
 	target *target // nil if the range is unknown
 	sent   time.Duration
+	large  int      // bytes of the node's window
 	below  *attempt // in Router.answered
 
 	oneCommand [1]command.Command
@@ -138,6 +140,9 @@ func (r *Router) dispatch(w *work, f *flight) {
 		r.pause(w, f)
 		return
 	}
+	if r.holdBack(w, f, n) {
+		return
+	}
 	if f.attempt == nil {
 		f.attempt = r.newAttempt()
 	}
@@ -146,6 +151,8 @@ func (r *Router) dispatch(w *work, f *flight) {
 	a.Request, a.Reply = f.call.Request, command.Reply{Results: a.Results[:0]}
 	a.Commands, a.Resent = commands, f.doubt
 	a.flight, a.node, a.target, a.sent = f, n, to, r.now(w)
+	a.large = f.largeBytes()
+	n.large.out += a.large
 	f.out, f.hint = true, 0
 	f.tries++
 	w.send(n.id, &a.Call)
@@ -229,6 +236,9 @@ func (r *Router) take(w *work, a *attempt) {
 		a.node.avoided = true
 	} else {
 		a.node.avoided, a.node.spoke = false, true
+	}
+	if a.large > 0 {
+		r.letGo(w, a)
 	}
 	if f := a.flight; f != nil {
 		f.out = false

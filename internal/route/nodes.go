@@ -30,6 +30,7 @@ type node struct {
 	probeAt time.Duration // the earliest time for the next probe
 	spoke   bool          // since heard was last advanced
 	heard   time.Duration
+	large   largeWrites
 }
 
 type nodes struct {

@@ -2,9 +2,6 @@ package route
 
 import "github.com/larchkv/larch/internal/command"
 
-// itemOverhead is roughly what an item takes in memory besides its strings.
-const itemOverhead = 64
-
 // TurnPage makes a Scan or a Holds ask for what follows a page, and reports
 // whether anything may. The limit goes down by the page's length, perhaps to zero.
 func TurnPage(key *string, c *command.Command, page *command.Result) (more bool) {
@@ -21,15 +18,15 @@ func TurnPage(key *string, c *command.Command, page *command.Result) (more bool)
 
 // Gather runs a Scan or a Holds on s, page after page and range after range, and
 // finishes c with one result. It stops at the command's limit, at the end, or
-// after the page that takes it past maxBytes. Unless it reached the end, More is
-// set, and for a Scan, Value is the key to go on from.
+// before the item that would take it past maxBytes, whose size it then Needs. Unless
+// it reached the end, More is set, and for a Scan, Value is the key to go on from.
 //
 // Each page is linearizable; together they are not one atomic read.
 func Gather(s command.Submitter, c *command.Call, maxBytes int) {
 	g := &gatherer{submitter: s, whole: c, room: maxBytes}
 	g.page = command.Call{Caller: g}
 	g.page.Key, g.page.Commands = c.Key, append(g.page.Commands, c.Commands...)
-	s.Submit([]*command.Call{&g.page})
+	g.ask()
 }
 
 type gatherer struct {
@@ -38,6 +35,11 @@ type gatherer struct {
 	page      command.Call
 	items     []command.Item
 	room      int // in bytes
+}
+
+func (g *gatherer) ask() {
+	g.page.Reply, g.page.Commands[0].M = command.Reply{}, int64(min(max(g.room, 1), command.MaxItemBytes))
+	g.submitter.Submit([]*command.Call{&g.page})
 }
 
 // Answer takes a page.
@@ -49,13 +51,12 @@ func (g *gatherer) Answer(page *command.Call) {
 	}
 	res, next := page.Results[0], &page.Commands[0]
 	g.items = append(g.items, res.Items...)
-	for _, it := range res.Items {
-		g.room -= itemOverhead + len(it.Key) + len(it.Value)
+	for i := range res.Items {
+		g.room -= res.Items[i].Size()
 	}
 	res.More = TurnPage(&page.Key, next, &res)
-	if res.Code == command.OK && res.More && next.N > 0 && g.room > 0 {
-		page.Reply = command.Reply{}
-		g.submitter.Submit([]*command.Call{page})
+	if res.Code == command.OK && res.More && next.N > 0 && res.Needs() <= g.room {
+		g.ask()
 		return
 	}
 	res.Items = g.items

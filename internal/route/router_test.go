@@ -497,3 +497,29 @@ func TestAResumedWriteLearnsThatItIsStaleAfterALeap(t *testing.T) {
 	w.Submit([]*command.Call{&o.Call})
 	o.want(t, command.Stale) // or the Redis port would resubmit it for ever
 }
+
+func TestLargeWritesGoAFewAtATime(t *testing.T) {
+	var out []*command.Call
+	w := newWorld(route.Config{}, func(_ keyspace.NodeID, c *command.Call) { out = append(out, c) })
+	const writes, nodes = 20, 3
+	done := 0
+	for i := range writes + 1 {
+		set := command.Command{Op: command.Set}
+		if i < writes {
+			set.Value = string(make([]byte, command.MaxValueBytes))
+		}
+		call := &command.Call{Request: command.Request{Key: "k", Commands: []command.Command{set}}}
+		call.Caller = command.CallerFunc(func(*command.Call) { done++ })
+		w.Submit([]*command.Call{call})
+	}
+	if len(out) > nodes+1 || out[len(out)-1].Commands[0].Value != "" {
+		t.Fatalf("%d writes went at once, or the small one waited", len(out))
+	}
+	for ; len(out) > 0; out = out[1:] {
+		out[0].Results = append(out[0].Results, command.Result{})
+		out[0].Finish(command.Done)
+	}
+	if done != writes+1 {
+		t.Errorf("%d were answered", done)
+	}
+}

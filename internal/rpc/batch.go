@@ -3,10 +3,10 @@ package rpc
 import (
 	"errors"
 	"io"
-	"math"
 	"sync"
 	"time"
 
+	"github.com/larchkv/larch/internal/budget"
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/dateline"
 	"github.com/larchkv/larch/internal/frame"
@@ -14,9 +14,19 @@ import (
 	larchpb "github.com/larchkv/larch/proto"
 )
 
-// maxOpenCalls bounds a stream's unanswered calls, give or take a frame. At this
-// bound, or with frame.MaxBacklogBytes of replies unsent, the stream is not read.
-const maxOpenCalls = 1 << 16
+const (
+	// maxOpenCalls bounds a stream's unanswered calls, give or take a frame. At this
+	// bound, or with no memory to spare for more, the stream is not read.
+	maxOpenCalls = 1 << 16
+	// A call takes entryBytes, with the least room for its reply, and commandBytes for each of its commands.
+	entryBytes, commandBytes = 640, 160
+	// expansion is the most that a byte of a frame can take once it is decoded.
+	expansion = 160
+	// leastPieceBytes of a frame may be decoded whatever other streams hold, once this one holds nothing.
+	leastPieceBytes = 256
+	// keptBytes is the largest frame whose buffer is used again.
+	keptBytes = 32 << 10
+)
 
 // crowdCalls in one frame mean that the node is behind, and that the next is already here.
 // The reader then gives way, or it would starve those who finish and answer what it has read.
@@ -27,45 +37,56 @@ const crowdCalls = 1024
 type stream struct {
 	visit
 	grpc larchpb.Larch_BatchServer
-	conn *conn
+	call *call
 	wake chan struct{} // there is something for the writer to do
 
 	mu      sync.Mutex
-	room    sync.Cond // for the reader
+	room    sync.Cond      // for the reader
+	account budget.Account // for each call, until its reply has left
+	waiting []*turn
 	replies frame.Queue
-	sending int // bytes that the writer has taken from replies
-	backlog backlog
+	owed    debt // by those
 	open    int
 	pinged  bool  // a frame is owed even if there are no replies
 	ended   error // why the reader stopped
 	closed  bool  // the writer has stopped
 }
 
+// debt is the memory that some replies hold until they have left.
+type debt struct {
+	bytes  int
+	leases []*lease
+}
+
+func weight(c *command.Call) int { return entryBytes + commandBytes*len(c.Commands) + len(c.Key) }
+
 func (s *service) Batch(grpc larchpb.Larch_BatchServer) error {
 	v, err := s.enter(grpc.Context())
 	if err != nil {
 		return err
 	}
-	st := &stream{visit: v, grpc: grpc, conn: connOf(grpc.Context()), wake: make(chan struct{}, 1), pinged: true}
-	st.room.L = &st.mu
-	evicted := make(chan struct{})
-	st.backlog = backlog{all: &s.backlogs, evict: func() { close(evicted) }}
+	k := callOf(grpc.Context())
+	st := &stream{visit: v, grpc: grpc, call: k, wake: make(chan struct{}, 1), pinged: true}
+	st.room.L, st.account = &st.mu, k.conn.from.budget.Spare.Open(0)
 	defer st.update(func() {
+		st.settle(st.owed)
 		st.closed, st.replies = true, frame.Queue{}
-		st.backlog.set(0)
+		st.account.Close()
 	})
 	go func() {
 		err := st.read()
 		st.update(func() { st.ended = err })
 	}()
-	// Only the handler's return can free a writer whose client does not read.
-	written := make(chan error, 1)
-	go func() { written <- st.write() }()
-	select {
-	case err := <-written:
-		return err
-	case <-evicted:
-		return failure(command.Unknown, "replies were asked for faster than they were read")
+	return st.write()
+}
+
+// settle gives memory back. It needs the lock.
+func (st *stream) settle(d debt) {
+	for _, l := range d.leases {
+		l.release()
+	}
+	if !st.closed {
+		st.account.Release(d.bytes)
 	}
 }
 
@@ -92,45 +113,83 @@ func (st *stream) read() error {
 		if err != nil {
 			return err
 		}
-		if calls, err = frame.ReadCalls(in.GetEntries(), st, calls[:0]); err != nil {
-			return failure(command.Invalid, "a frame was malformed")
-		}
-		if len(calls) == 0 {
+		if len(in.GetEntries()) == 0 {
 			st.update(func() { st.pinged = true })
-		}
-		if !st.awaitRoom(len(calls)) {
-			return io.ErrClosedPipe
 		}
 		line := dateline.Line{
 			Boot: st.Desk.Boot, // frames name none, since a stream ends with the run that greeted it
 			Sent: time.Duration(in.SentNs), Least: time.Duration(in.LeastNs), Heard: time.Duration(in.HeardNs),
 		}
-		st.submit(st.Desk.Receive(line, calls))
-		clear(calls)
-		if len(calls) >= crowdCalls {
-			yield.Now()
+		for rest := in.GetEntries(); len(rest) > 0; {
+			if calls, rest, err = st.decode(rest, calls[:0]); err != nil {
+				return err
+			}
+			st.submit(st.Desk.Receive(line, calls))
+			clear(calls)
+			if len(calls) >= crowdCalls {
+				yield.Now()
+			}
 		}
 	}
 }
 
-func (st *stream) awaitRoom(calls int) bool {
+// decode returns as many of a frame's calls as there is memory for, and the rest of the frame.
+func (st *stream) decode(entries []byte, calls []*command.Call) (_ []*command.Call, rest []byte, err error) {
+	piece := st.awaitRoom(len(entries))
+	if piece == 0 {
+		return nil, nil, io.ErrClosedPipe
+	}
+	calls, rest, err = frame.ReadSome(entries, piece, st, calls)
+	bytes := 0
+	for _, c := range calls {
+		bytes += weight(c)
+	}
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	for !st.closed && (st.open >= maxOpenCalls || st.replies.Bytes() > frame.MaxBacklogBytes) {
-		st.room.Wait()
+	if !st.closed {
+		st.account.Force(bytes - piece*expansion)
 	}
-	st.open += calls
-	return !st.closed
+	if st.open += len(calls); err != nil {
+		err = failure(command.Invalid, "a frame was malformed")
+	}
+	return calls, rest, err
+}
+
+// awaitRoom claims memory to decode up to that many bytes, and returns how many, or zero if the stream has closed.
+func (st *stream) awaitRoom(bytes int) int {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	for least := min(bytes, leastPieceBytes); !st.closed; st.room.Wait() {
+		for piece := min(bytes, windowBytes); piece >= least && st.open < maxOpenCalls; piece /= 2 {
+			if st.account.Try(piece * expansion) {
+				return piece
+			}
+		}
+		if st.account.Used() == 0 {
+			st.account.Force(least * expansion)
+			return least
+		}
+	}
+	return 0
 }
 
 func (st *stream) submit(calls []*command.Call) {
 	admitted := calls[:0]
 	for _, c := range calls {
-		if verdict, reason := st.judge(&c.Request); verdict == command.Done {
-			admitted = append(admitted, c)
-		} else {
+		verdict, reason := st.judge(&c.Request)
+		if verdict != command.Done {
 			c.Reason = reason
 			c.Finish(verdict)
+			continue
+		}
+		switch room := st.roomFor(c); {
+		case room <= budget.LeastRoomBytes:
+			giveRoom(c, room)
+			admitted = append(admitted, c)
+		case c.Writes(): // it may be large itself, so it waits under its frame's claim
+			(&turn{stream: st, call: c, room: room, arrived: time.Now()}).submit()
+		default:
+			st.holdBack(c, room)
 		}
 	}
 	if len(admitted) > 0 {
@@ -139,38 +198,51 @@ func (st *stream) submit(calls []*command.Call) {
 }
 
 // Answer takes a call back from the host.
-func (st *stream) Answer(c *command.Call) {
+func (st *stream) Answer(c *command.Call) { st.answer(c, nil) }
+
+func (st *stream) answer(c *command.Call, held *lease) {
+	if room := st.needs(c); room > 0 {
+		held.release()
+		st.holdBack(c, room)
+		return
+	}
 	if c.Status == command.Elsewhere && c.Range == nil {
 		c.Range = st.Router.Locate(&c.Request)
 	}
 	st.mu.Lock()
 	if st.closed {
 		st.mu.Unlock()
+		held.release()
 		return
 	}
-	first := st.replies.Bytes() == 0
+	before := st.replies.Bytes()
+	st.owed.bytes += weight(c)
 	st.replies.Answer(c)
-	st.account()
+	if held != nil {
+		held.Keep(st.replies.Bytes() - before)
+		st.owed.leases = append(st.owed.leases, held)
+	}
 	st.open--
 	st.mu.Unlock()
-	if first {
+	if before == 0 {
 		st.wakeWriter()
 	}
 }
 
-func (st *stream) account() {
-	if !st.closed {
-		st.backlog.set(st.replies.Bytes() + st.sending)
+// send returns while gRPC still has the frames. What they owe is settled when they have left.
+func (st *stream) send(frames [][]byte, owed debt) error {
+	defer st.call.afterSending(func() {
+		st.mu.Lock()
+		st.settle(owed)
+		st.mu.Unlock()
+		st.room.Signal()
+	})
+	for _, entries := range frames {
+		if err := st.grpc.Send(&larchpb.Frame{Entries: entries, ClusterTimeNs: int64(st.Desk.Clock.Now()), Busy: st.Beat.Busy()}); err != nil {
+			return err
+		}
 	}
-}
-
-// send returns while gRPC still has the frame, so a large one is charged to the connection.
-func (st *stream) send(entries []byte) error {
-	out := &larchpb.Frame{Entries: entries, ClusterTimeNs: int64(st.Desk.Clock.Now()), Busy: st.Beat.Busy()}
-	if len(entries) < meteredBytes {
-		return st.grpc.Send(out)
-	}
-	return st.grpc.SendMsg(st.conn.charge(out, math.MaxInt))
+	return nil
 }
 
 // write sends what has gathered while it was sending, until the stream breaks or
@@ -180,24 +252,19 @@ func (st *stream) write() error {
 	for {
 		st.mu.Lock()
 		sending, st.replies = st.replies, sending
-		st.sending = sending.Bytes()
-		st.account()
-		pinged, ended, open := st.pinged, st.ended, st.open
-		st.pinged = false
+		owed, pinged, ended, open := st.owed, st.pinged, st.ended, st.open
+		st.owed, st.pinged = debt{}, false
 		st.mu.Unlock()
-		st.room.Signal()
 
 		frames := sending.Frames()
 		if pinged && len(frames) == 0 {
 			frames = [][]byte{nil}
 		}
-		for _, entries := range frames {
-			if err := st.send(entries); err != nil {
-				return err
-			}
+		if err := st.send(frames, owed); err != nil {
+			return err
 		}
-		if sending.Bytes() > backlogAllowance {
-			st.wakeWriter() // to account for it
+		if sending.Bytes() > keptBytes {
+			sending = frame.Queue{}
 		}
 		sending.Reset()
 

@@ -12,9 +12,8 @@ import (
 	larchpb "github.com/larchkv/larch/proto"
 )
 
-// gatherBytes is where a listing stops. With the page that passes it, a
-// response stays within the 4 MiB that gRPC clients accept by default.
-const gatherBytes = 1 << 20
+// gatherBytes is where a listing stops, well within the 4 MiB that gRPC clients accept by default.
+const gatherBytes = command.MaxItemBytes
 
 // run takes one command through the router. Its result is zero if it fails.
 func (s *service) run(ctx context.Context, key []byte, cmd command.Command) (command.Result, error) {
@@ -22,21 +21,62 @@ func (s *service) run(ctx context.Context, key []byte, cmd command.Command) (com
 	if err != nil {
 		return command.Result{}, err
 	}
-	done := make(chan struct{})
-	c := &command.Call{Caller: command.CallerFunc(func(*command.Call) { close(done) })}
+	c := new(command.Call)
 	c.Key, c.Commands = wire.View(key), []command.Command{cmd}
 	if verdict, reason := v.judge(&c.Request); verdict != command.Done {
 		return command.Result{}, failure(verdict, reason)
+	}
+	if cmd.Op.Bulky() {
+		return v.read(ctx, c)
 	}
 	if c.Writes() {
 		var sure bool
 		if c.Born, sure = v.Date(); !sure {
 			return command.Result{}, failure(command.Unavailable, "this node has just woken from a long pause")
 		}
+		c.Born -= callOf(ctx).waited
 	}
+	return v.route(ctx, c)
+}
+
+// read runs a call whose reply may be large, with more room each time until it has enough.
+func (v visit) read(ctx context.Context, c *command.Call) (command.Result, error) {
+	k, cmd, room := callOf(ctx), &c.Commands[0], smallBytes
+	if cmd.Op == command.Get {
+		room = k.conn.valueRoom()
+	}
+	for {
+		var held *lease
+		if room > smallBytes {
+			if held = k.conn.replies.await(ctx, room); held == nil {
+				return command.Result{}, status.FromContextError(ctx.Err()).Err()
+			}
+		}
+		cmd.M = int64(room)
+		res, err := v.route(ctx, c)
+		if cmd.Op == command.Get {
+			k.conn.sawValue(max(len(res.Value), res.Needs()))
+		}
+		if res.Needs() == 0 || room == gatherBytes {
+			if held != nil {
+				held.Keep(res.Size())
+				k.afterEnd(held.release)
+			}
+			return res, err
+		}
+		held.release()
+		if room = gatherBytes; cmd.Op == command.Get {
+			room = res.Needs()
+		}
+	}
+}
+
+func (v visit) route(ctx context.Context, c *command.Call) (command.Result, error) {
+	done := make(chan struct{})
+	c.Caller = command.CallerFunc(func(*command.Call) { close(done) })
 	var ticket route.Ticket
-	if cmd.Op == command.Scan || cmd.Op == command.Holds {
-		route.Gather(v.Router, c, gatherBytes)
+	if cmd := &c.Commands[0]; cmd.Op == command.Scan || cmd.Op == command.Holds {
+		route.Gather(v.Router, c, int(cmd.M))
 	} else {
 		ticket = v.Router.Start(c, route.DefaultTimeout)
 	}
@@ -112,7 +152,7 @@ func (s *service) Holds(ctx context.Context, in *larchpb.HoldsRequest) (*larchpb
 
 func (s *service) Get(ctx context.Context, in *larchpb.KeyRequest) (*larchpb.GetResponse, error) {
 	res, err := s.run(ctx, in.GetKey(), command.Command{Op: command.Get})
-	return &larchpb.GetResponse{Found: res.Found, Value: []byte(res.Value)}, err
+	return &larchpb.GetResponse{Found: res.Found, Value: wire.ViewBytes(res.Value)}, err
 }
 
 func (s *service) Exists(ctx context.Context, in *larchpb.KeyRequest) (*larchpb.FoundResponse, error) {
@@ -153,7 +193,7 @@ func (s *service) Scan(ctx context.Context, in *larchpb.ScanRequest) (*larchpb.S
 		out.Next = []byte(res.Value)
 	}
 	for _, it := range res.Items {
-		row := &larchpb.Row{Key: []byte(it.Key), Content: &larchpb.Row_Value{Value: []byte(it.Value)}}
+		row := &larchpb.Row{Key: []byte(it.Key), Content: &larchpb.Row_Value{Value: wire.ViewBytes(it.Value)}}
 		if it.Stock {
 			row.Content = &larchpb.Row_Stock{Stock: &larchpb.Stock{OnHand: it.N, Held: it.M}}
 		}

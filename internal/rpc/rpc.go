@@ -2,8 +2,8 @@
 //
 // Plain calls go through the node's router, so any node answers for any key.
 // A Batch stream goes straight to the ranges led here, and leaves retries to
-// its client. No request from either reaches the directory range, and a client
-// that stops reading costs a bounded amount of memory.
+// its client. No request from either reaches the directory range, and the memory
+// for each call, each large request and each large reply is claimed before it is used.
 package rpc
 
 import (
@@ -16,6 +16,8 @@ import (
 	grpcproto "google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
 
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/dateline"
@@ -27,9 +29,12 @@ import (
 )
 
 const (
-	maxStreamsPerConnection = 1024
-	// A fixed window turns off gRPC's bandwidth probing, which costs a ping for each frame of thin traffic.
-	windowBytes = 4 << 20
+	// maxStreamsPerConnection makes a client queue its further calls for itself.
+	maxStreamsPerConnection = 128
+	maxMessageBytes         = frame.MaxBytes + 1<<10
+	// A fixed window turns off gRPC's bandwidth probing, which costs a ping for each frame of thin
+	// traffic. The connection's bounds nothing, since gRPC opens it again at once; see windowBytes.
+	connWindowBytes = 4 << 20
 
 	// These keep a client that never makes a call from holding a connection, or much memory.
 	handshakeTimeout = 10 * time.Second
@@ -37,6 +42,8 @@ const (
 	maxHeaderBytes   = 16 << 10
 
 	topologyPageBytes = 512 << 10
+	// topologyCopies is how much larger than its records a page is while it is being made.
+	topologyCopies = 2
 )
 
 // Node is the parts of a member of a cluster that the door leads to.
@@ -64,19 +71,21 @@ type Config struct {
 }
 
 // ServerOptions returns the limits that the door expects of its server,
-// which must serve a listener from Meter.
-func ServerOptions() []grpc.ServerOption {
+// which must serve a listener from Meter. guard, if not nil, may refuse a call at its headers.
+func ServerOptions(guard tap.ServerInHandle) []grpc.ServerOption {
 	return []grpc.ServerOption{
-		grpc.MaxRecvMsgSize(frame.MaxBytes + 1<<10),
+		grpc.MaxRecvMsgSize(maxMessageBytes),
 		grpc.ForceServerCodecV2(codec{encoding.GetCodecV2(grpcproto.Name)}),
-		grpc.UnaryInterceptor(meterReply),
+		grpc.InTapHandle(admit(guard)),
+		grpc.StreamInterceptor(claimEach),
+		grpc.ReadBufferSize(0), // see followedConn
 		Creds(insecure.NewCredentials()),
-		grpc.StatsHandler(requestMeter{}),
+		grpc.StatsHandler(events{}),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
 		grpc.StaticStreamWindowSize(windowBytes),
-		grpc.StaticConnWindowSize(windowBytes),
+		grpc.StaticConnWindowSize(connWindowBytes),
 		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: idleTimeout, Time: 30 * time.Second, Timeout: 20 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	}
@@ -90,8 +99,7 @@ func Register(s *grpc.Server, cfg Config) {
 
 type service struct {
 	larchpb.UnimplementedLarchServer
-	cfg      Config
-	backlogs backlogs
+	cfg Config
 }
 
 // visit is one caller's way in.
@@ -135,7 +143,15 @@ func (s *service) Topology(ctx context.Context, in *larchpb.TopologyRequest) (*l
 	if !v.Router.KnowsTime() { // and so would misdate a new client's writes
 		return nil, failure(command.Unavailable, "this node has not heard from the others since it started")
 	}
-	records, through := v.Directory.Changes(in.GetSince(), topologyPageBytes)
+	records, through := v.Directory.Changes(in.GetSince(), smallBytes)
+	if through < v.Directory.Version() {
+		page := callOf(ctx).conn.replies.await(ctx, topologyCopies*topologyPageBytes)
+		if page == nil {
+			return nil, status.FromContextError(ctx.Err()).Err()
+		}
+		defer callOf(ctx).afterEnd(page.release)
+		records, through = v.Directory.Changes(in.GetSince(), topologyPageBytes)
+	}
 	out := &larchpb.TopologyResponse{
 		Version:       max(through, in.GetSince()),
 		More:          through > in.GetSince() && through < v.Directory.Version(),

@@ -1,14 +1,13 @@
 package rpc_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,8 +15,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/larchkv/larch/internal/budget"
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/dateline"
 	"github.com/larchkv/larch/internal/directory"
@@ -26,6 +27,7 @@ import (
 	"github.com/larchkv/larch/internal/route"
 	"github.com/larchkv/larch/internal/rpc"
 	"github.com/larchkv/larch/internal/sched"
+	"github.com/larchkv/larch/internal/stall"
 	larchpb "github.com/larchkv/larch/proto"
 )
 
@@ -41,6 +43,9 @@ func (h host) Submit(calls []*command.Call) {
 func (h host) Send(_ keyspace.NodeID, calls []*command.Call) { h.Submit(calls) }
 
 func answer(c *command.Call, res command.Result) {
+	if c.Commands[0].Op == command.Get && !c.Commands[0].Fits(len(res.Value)) {
+		res = command.Result{Found: true, More: true, N: int64(len(res.Value))}
+	}
 	c.Results = append(c.Results, res)
 	c.Finish(command.Done)
 }
@@ -61,13 +66,38 @@ func serve(t *testing.T, n *rpc.Node, authorize func(context.Context) (rpc.Permi
 }
 
 func listen(t *testing.T, n *rpc.Node, authorize func(context.Context) (rpc.Permit, error)) (address string) {
+	return setup{node: n, authorize: authorize}.listen(t)
+}
+
+// setup is a server to be. Only its node is required.
+type setup struct {
+	node      *rpc.Node
+	authorize func(context.Context) (rpc.Permit, error)
+	guard     tap.ServerInHandle
+	memory    *budget.Budget
+	patience  time.Duration
+}
+
+func (d setup) listen(t *testing.T) (address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
-	server := grpc.NewServer(rpc.ServerOptions()...)
-	rpc.Register(server, rpc.Config{Node: func() *rpc.Node { return n }, Authorize: authorize})
-	go server.Serve(rpc.Meter(listener))
-	t.Cleanup(server.Stop)
+	server, memory := grpc.NewServer(rpc.ServerOptions(d.guard)...), cmp.Or(d.memory, budget.New(budget.AmpleBytes))
+	rpc.Register(server, rpc.Config{Node: func() *rpc.Node { return d.node }, Authorize: d.authorize})
+	go server.Serve(rpc.Meter(listener, memory, stall.NewWatcher(memory, cmp.Or(d.patience, stall.DefaultPatience))))
+	t.Cleanup(func() {
+		server.Stop()
+		eventually(t, "all memory has been given back", func() bool { return memory.Used()+memory.Waiting() == 0 })
+	})
 	return listener.Addr().String()
+}
+
+func eventually(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(20 * time.Second); !done(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("it never came about that", what)
+		}
+	}
 }
 
 func dial(t *testing.T, address string, options ...grpc.DialOption) *grpc.ClientConn {
@@ -87,9 +117,17 @@ func check(t *testing.T, err error) {
 func TestPlainCalls(t *testing.T) {
 	asked := make(chan command.Command, 1)
 	door := serve(t, newNode(t, func(c *command.Call) {
-		asked <- c.Commands[0]
+		cmd := c.Commands[0]
+		if cmd.Op.Bulky() {
+			cmd.M = 0 // the room is the door's own business
+		}
+		asked <- cmd
 		items := []command.Item{{Key: "a", Value: "v"}, {Key: "b", Stock: true, N: 2, M: 1}}
-		answer(c, command.Result{Found: true, More: true, N: 5, Held: 3, Value: "c", Items: items})
+		res := command.Result{Found: true, More: cmd.Op != command.Get, N: 5, Held: 3, Value: "c", Items: items}
+		if cmd.Op.Bulky() {
+			res.N = 0
+		}
+		answer(c, res)
 	}), nil)
 	ctx, k, id := t.Context(), []byte("k"), []byte("id")
 	key, hold := &larchpb.KeyRequest{Key: k}, &larchpb.HoldRequest{Key: k, Hold: id}
@@ -268,66 +306,5 @@ func TestAMalformedFrameEndsItsStream(t *testing.T) {
 	}
 	if status.Code(err) != codes.InvalidArgument {
 		t.Fatal(err)
-	}
-}
-
-func TestAClientThatDoesNotReadIsNotRead(t *testing.T) {
-	const frames = 200
-	var served atomic.Int64
-	large := command.Result{Value: strings.Repeat("v", command.MaxValueBytes)}
-	stream, err := serve(t, newNode(t, func(c *command.Call) {
-		served.Add(1)
-		answer(c, large)
-	}), nil).Batch(t.Context())
-	check(t, err)
-	var requests frame.Queue
-	requests.AddRequest(0, &command.Request{Key: "k", Commands: []command.Command{{Op: command.Get}}})
-	for range frames {
-		check(t, stream.Send(&larchpb.Frame{Entries: requests.Frames()[0]}))
-	}
-	check(t, stream.CloseSend())
-	time.Sleep(time.Second) // a slower machine only makes this easier to pass
-	// One backlog may be on its way out while another gathers, and gRPC has a window.
-	if n := served.Load(); n > 4*frame.MaxBacklogBytes/command.MaxValueBytes {
-		t.Fatalf("%d megabytes of replies were made for a client that reads none", n)
-	}
-	for err == nil {
-		_, err = stream.Recv()
-	}
-	if err != io.EOF || served.Load() != frames {
-		t.Fatalf("once it read, %d of %d were served: %v", served.Load(), frames, err)
-	}
-}
-
-func TestClientsThatDoNotReadShareOneBound(t *testing.T) {
-	const streams, calls = 24, frame.MaxBacklogBytes / command.MaxValueBytes
-	var served sync.WaitGroup
-	large := command.Result{Value: strings.Repeat("v", command.MaxValueBytes)}
-	door := serve(t, newNode(t, func(c *command.Call) {
-		answer(c, large)
-		served.Done()
-	}), nil)
-	var requests frame.Queue
-	for range calls {
-		requests.AddRequest(0, &command.Request{Key: "k", Commands: []command.Command{{Op: command.Get}}})
-	}
-	var stalled []larchpb.Larch_BatchClient
-	for range streams {
-		stream, err := door.Batch(t.Context())
-		check(t, err)
-		served.Add(calls)
-		check(t, stream.Send(&larchpb.Frame{Entries: requests.Frames()[0]}))
-		check(t, stream.CloseSend())
-		served.Wait()
-		stalled = append(stalled, stream)
-	}
-	ending := func(stream larchpb.Larch_BatchClient) (err error) {
-		for err == nil {
-			_, err = stream.Recv()
-		}
-		return err
-	}
-	if first, last := ending(stalled[0]), ending(stalled[streams-1]); status.Code(first) != codes.Unknown || last != io.EOF {
-		t.Errorf("the first stream ended with %v and the last with %v", first, last)
 	}
 }

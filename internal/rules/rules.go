@@ -56,10 +56,12 @@ type Receipt struct {
 }
 
 // Read answers a Get, Exists or StockGet.
-func Read(op command.Op, row Row) command.Result {
-	switch {
+func Read(c *command.Command, row Row) command.Result {
+	switch op := c.Op; {
 	case op == command.Exists:
 		return command.Result{Found: row.Kind != Missing}
+	case op == command.Get && !c.Fits(len(row.Value)):
+		return command.Result{Found: true, More: true, N: int64(len(row.Value))}
 	case op == command.Get && row.Kind != Stock:
 		return command.Result{Found: row.Kind == Plain, Value: row.Value}
 	case op == command.StockGet && row.Kind != Plain:

@@ -140,7 +140,7 @@ func run(c *cmd, row *Row, receipt *Receipt) string {
 		Expire(row, receipt)
 		return ""
 	case !c.Op.Writes():
-		r = Read(c.Op, *row)
+		r = Read(c, *row)
 	case c.Op.Plain():
 		r = WritePlain(c, row)
 	default:

@@ -35,7 +35,7 @@ func (r *Reader) Get(key []byte, use func(value []byte) error) (err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.it == nil {
-		if !r.store.readers.add(r, int(r.store.cfg.MemoryBytes/bytesPerReader)) {
+		if !r.store.readers.add(r, min(int(r.store.cfg.MemoryBytes/bytesPerReader), r.store.readersByFiles())) {
 			return r.store.Get(key, use)
 		}
 		if r.it, err = r.store.db.NewIter(&pebble.IterOptions{LowerBound: r.bounds.Lower, UpperBound: r.bounds.Upper}); err != nil {

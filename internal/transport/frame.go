@@ -32,6 +32,9 @@ var (
 type batch struct {
 	buf  []byte
 	open int // where the last frame starts
+
+	claimed int      // bytes of it in the link's account
+	after   []func() // to be called once it has been written or dropped
 }
 
 func (b *batch) add(topic peer.Topic, message []byte) {

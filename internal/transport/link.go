@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larchkv/larch/internal/budget"
 	"github.com/larchkv/larch/internal/nonblock"
 	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/peer"
@@ -18,8 +19,10 @@ import (
 const (
 	// maxQueuedBytes bounds what waits for one link. Beyond it, messages are dropped.
 	maxQueuedBytes = 2 * peer.MaxMessageBytes
-	// keptBytes is the largest buffer that a link reuses.
+	// keptBytes is the largest buffer that a link reuses, and what it may hold whatever the other links do.
 	keptBytes = 1 << 20
+	// largeBytes is the size from which a message is dropped if the node's budget has no room for it.
+	largeBytes = 4 << 10
 
 	// dialTimeout allows TCP one repeat of its first packet. The next would come 2 s later.
 	dialTimeout = 1300 * time.Millisecond
@@ -53,6 +56,7 @@ type link struct {
 
 	mu       sync.Mutex
 	queue    batch
+	account  budget.Account
 	messages uint64 // ever queued
 	running  bool
 	backOff  time.Duration // zero unless the last dial failed
@@ -62,7 +66,7 @@ type link struct {
 func (l *link) send(topic peer.Topic, message []byte) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.reachable() || len(l.queue.buf)+len(message) > maxQueuedBytes {
+	if !l.reachable() || len(l.queue.buf)+len(message) > maxQueuedBytes || !l.claim(len(message)) {
 		return false
 	}
 	l.queue.add(topic, message)
@@ -71,6 +75,45 @@ func (l *link) send(topic peer.Topic, message []byte) bool {
 		l.alarm.Ring()
 	}
 	return true
+}
+
+// claim finds room for a message. What is forwarded has been claimed by those who send it.
+func (l *link) claim(bytes int) bool {
+	switch {
+	case l.lane == peer.Forward:
+		return true
+	case bytes < largeBytes, l.account.Used() < keptBytes:
+		l.account.Force(bytes)
+	case !l.account.Try(bytes):
+		return false
+	}
+	l.queue.claimed += bytes
+	return true
+}
+
+func (l *link) afterSending(done func()) {
+	l.mu.Lock()
+	running := l.running
+	if running {
+		l.queue.after = append(l.queue.after, done)
+		l.alarm.Ring()
+	}
+	l.mu.Unlock()
+	if !running {
+		done()
+	}
+}
+
+// release follows the writing of a batch, or its loss.
+func (l *link) release(b batch) {
+	if b.claimed > 0 {
+		l.mu.Lock()
+		l.account.Release(b.claimed)
+		l.mu.Unlock()
+	}
+	for _, done := range b.after {
+		done()
+	}
 }
 
 // reachable starts a dial if one is due, and reports whether messages should queue.
@@ -128,12 +171,14 @@ func (l *link) run() {
 // fail drops what is queued: its senders may already have tried elsewhere.
 func (l *link) fail(dialling bool) {
 	l.mu.Lock()
-	defer l.mu.Unlock()
+	dropped := l.queue
 	l.running, l.queue = false, batch{}
 	l.alarm.Taken()
 	if dialling {
 		l.backOff, l.failedAt = min(max(2*l.backOff, minBackOff), maxBackOff), l.network.now()
 	}
+	l.mu.Unlock()
+	l.release(dropped)
 }
 
 func (l *link) dial() (*session, error) {
@@ -182,7 +227,9 @@ func (l *link) pump(s *session) error {
 	for {
 		select {
 		case <-l.alarm.C:
-			spare = s.write(l.take(spare))
+			b := l.take(spare)
+			spare = s.write(b)
+			l.release(b)
 		case <-idle:
 			if s.sent.Load() == s.received.Load() && l.retire() {
 				s.end(errIdle)
@@ -208,7 +255,7 @@ func (l *link) take(spare []byte) batch {
 func (l *link) retire() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.queue.buf) > 0 {
+	if len(l.queue.buf)+len(l.queue.after) > 0 {
 		return false
 	}
 	l.running, l.queue = false, batch{}

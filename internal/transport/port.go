@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -153,6 +154,14 @@ type client struct {
 func (c *client) Close() error {
 	c.leave()
 	return c.Conn.Close()
+}
+
+// SyscallConn implements syscall.Conn.
+func (c *client) SyscallConn() (syscall.RawConn, error) {
+	if socket, ok := c.Conn.(syscall.Conn); ok {
+		return socket.SyscallConn()
+	}
+	return nil, errors.ErrUnsupported
 }
 
 func (c *client) Read(b []byte) (int, error) {

@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larchkv/larch/internal/budget"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/peer"
@@ -45,6 +46,8 @@ type Config struct {
 	Mux     *peer.Mux
 	Logger  *slog.Logger
 
+	// Budget has the memory for what waits to be sent. Nil means that of an ample node.
+	Budget *budget.Budget
 	// Beat says when to write. Nil means at once.
 	Beat *pace.Beat
 	// IdleTimeout closes a connection that carries nothing. Zero means 30 seconds.
@@ -75,6 +78,7 @@ type Network struct {
 func New(cfg Config) *Network {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	cfg.IdleTimeout = cmp.Or(cfg.IdleTimeout, defaultIdleTimeout)
+	cfg.Budget = cmp.Or(cfg.Budget, budget.New(budget.AmpleBytes))
 	if cfg.Dial == nil {
 		cfg.Dial = func(ctx context.Context, address string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
@@ -103,6 +107,11 @@ func (n *Network) Close() {
 // Send implements peer.Network.
 func (n *Network) Send(to keyspace.NodeID, topic peer.Topic, message []byte) bool {
 	return len(message) <= peer.MaxMessageBytes && n.remote(to).links[topic.Lane()].send(topic, message)
+}
+
+// AfterSending implements peer.Buffered.
+func (n *Network) AfterSending(to keyspace.NodeID, topic peer.Topic, done func()) {
+	n.remote(to).links[topic.Lane()].afterSending(done)
 }
 
 // Usage counts the messages that Send has taken, and the connections that this node has dialled or is dialling.
@@ -152,7 +161,7 @@ func (n *Network) remote(id keyspace.NodeID) *remote {
 	if !ok {
 		r := &remote{id: id, book: n.cfg.Address}
 		for lane := range peer.Lanes {
-			r.links[lane] = &link{network: n, to: r, lane: lane, alarm: n.cfg.Beat.NewAlarm()}
+			r.links[lane] = &link{network: n, to: r, lane: lane, alarm: n.cfg.Beat.NewAlarm(), account: n.cfg.Budget.Outbox.Open(keptBytes)}
 		}
 		known, _ = n.remotes.LoadOrStore(id, r)
 	}

@@ -47,6 +47,9 @@ func Bool(b []byte, v bool) []byte {
 // View returns b as a string without copying. b must not change while the string is in use.
 func View(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
 
+// ViewBytes returns s as a slice without copying. It must not be written to.
+func ViewBytes(s string) []byte { return unsafe.Slice(unsafe.StringData(s), len(s)) }
+
 // maxPinnedBytes is how much of an input, besides itself, a part that is kept may keep in memory.
 const maxPinnedBytes = 16 << 10
 
@@ -69,7 +72,7 @@ type Reader struct {
 func Read(b []byte) Reader { return Reader{rest: b} }
 
 // ReadString returns a Reader over s. Slices that it returns must not be written to.
-func ReadString(s string) Reader { return Read(unsafe.Slice(unsafe.StringData(s), len(s))) }
+func ReadString(s string) Reader { return Read(ViewBytes(s)) }
 
 // More reports whether input remains.
 func (r *Reader) More() bool { return len(r.rest) > 0 }

@@ -1,0 +1,279 @@
+package rpc
+
+import (
+	"context"
+	"encoding/binary"
+	"math"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/stats"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/larchkv/larch/internal/command"
+	larchpb "github.com/larchkv/larch/proto"
+)
+
+const (
+	// windowBytes is what a client may send on a call unasked; HTTP/2 starts at this. gRPC
+	// asks for more only once we start to receive a larger message, which we claim first.
+	windowBytes = 64 << 10
+	// smallBytes is the size up to which a request, or a reply, is counted with its call.
+	smallBytes = 2 << 10
+	// callBytes is what a plain call takes, its goroutine included, and streamBytes what a Batch does.
+	callBytes   = 16 << 10
+	streamBytes = 32 << 10
+
+	prefixBytes = 5 // before each gRPC message: a flag and the length
+)
+
+// call is the memory of one gRPC call, from its headers to its trailers. It is guarded by its connection's lock.
+type call struct {
+	conn   *conn
+	bytes  int // in the connection's account
+	window int // what those leave for data that has not been received
+	ended  bool
+
+	// Requests.
+	arrived     chan struct{} // seen has grown, or the client has finished
+	finished    bool
+	single      bool // only one is allowed
+	received    int  // bytes
+	prefix      [prefixBytes]byte
+	filled      int         // of prefix
+	left        int         // of the latest message
+	seen, taken int         // messages
+	large       map[int]int // the sizes of those beyond the window, by number
+	request     *lease
+	waited      time.Duration // for that, which a write must be dated back by; it belongs to the handler
+
+	// Replies.
+	queued, written int // bytes given to gRPC, and bytes that it has sent
+	waiters         []waiter
+	idleLooks       int
+}
+
+// waiter is told when a call has written so much, or has ended.
+type waiter struct {
+	written int
+	done    func()
+}
+
+type callKey struct{}
+
+func callOf(ctx context.Context) *call { return ctx.Value(callKey{}).(*call) }
+
+// admit sees each call's headers. It runs on the connection's reader, which cannot wait
+// without holding up the replies of other calls too, so a call with no room is refused.
+func admit(guard tap.ServerInHandle) tap.ServerInHandle {
+	return func(ctx context.Context, info *tap.Info) (_ context.Context, err error) {
+		if guard != nil {
+			if ctx, err = guard(ctx, info); err != nil {
+				return ctx, err
+			}
+		}
+		c := connOf(ctx)
+		k := &call{conn: c, bytes: callBytes, window: smallBytes, arrived: make(chan struct{}, 1)}
+		switch info.FullMethodName {
+		case larchpb.Larch_Batch_FullMethodName:
+			k.bytes, k.window = streamBytes+windowBytes, windowBytes
+		case larchpb.Larch_Set_FullMethodName:
+			k.bytes, k.window, k.single = callBytes+windowBytes, windowBytes, true
+		}
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.calls == nil || !c.account.Try(k.bytes) {
+			return ctx, failure(command.Overloaded, "the node has no memory for so many calls at once")
+		}
+		c.calls[c.latest], k.finished = k, c.bodiless
+		return context.WithValue(ctx, callKey{}, k), nil
+	}
+}
+
+// end gives back a call's memory.
+func (c *conn) end(stream uint32) {
+	k := c.calls[stream]
+	if k == nil {
+		return
+	}
+	delete(c.calls, stream)
+	k.ended = true
+	c.account.Release(k.bytes)
+	k.request.release()
+	for _, done := range k.takeDue() {
+		go done() // it may want this lock
+	}
+}
+
+// receive follows the call's messages. It returns false if the client sends what there is no memory for.
+func (k *call) receive(p []byte) bool {
+	k.received, k.idleLooks = k.received+len(p), 0
+	for len(p) > 0 {
+		n := min(k.left, len(p))
+		if k.left -= n; n == 0 {
+			n = copy(k.prefix[k.filled:], p)
+			if k.filled += n; k.filled == prefixBytes {
+				k.begin(int(binary.BigEndian.Uint32(k.prefix[1:])))
+			}
+		}
+		p = p[n:]
+	}
+	return k.wellBehaved() && (k.received <= k.window || k.resize(windowBytes))
+}
+
+func (k *call) wellBehaved() bool { return !k.single || k.seen <= 1 }
+
+// begin takes the size of the next message.
+func (k *call) begin(size int) {
+	if size > windowBytes && size <= maxMessageBytes { // gRPC refuses a larger one unread
+		if k.large == nil {
+			k.large = map[int]int{}
+		}
+		k.large[k.seen] = size
+	}
+	if k.single {
+		k.resize(min(k.window, prefixBytes+size))
+	}
+	k.filled, k.left = 0, size
+	k.seen++
+	k.wake()
+}
+
+func (k *call) resize(window int) bool {
+	if !k.conn.account.Try(window - k.window) {
+		return false
+	}
+	k.bytes, k.window = k.bytes+window-k.window, window
+	return true
+}
+
+func (k *call) wake() {
+	select {
+	case k.arrived <- struct{}{}:
+	default:
+	}
+}
+
+// awaitRequest returns when there is memory for the next message, or none will come.
+// The previous one has been passed on by now.
+func (k *call) awaitRequest(ctx context.Context) error {
+	c := k.conn
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	k.request.release()
+	for k.request = nil; k.seen <= k.taken && !k.finished && ctx.Err() == nil; c.mu.Lock() {
+		c.mu.Unlock()
+		select {
+		case <-k.arrived:
+		case <-ctx.Done():
+		}
+	}
+	size := k.large[k.taken]
+	delete(k.large, k.taken)
+	if k.taken++; size > 0 {
+		c.mu.Unlock()
+		began := time.Now()
+		request := c.requests.await(ctx, size)
+		k.waited = time.Since(began)
+		c.mu.Lock()
+		if k.request = request; k.ended {
+			request.release()
+		}
+	}
+	return status.FromContextError(ctx.Err()).Err()
+}
+
+// afterSending calls done when all the replies that gRPC has been given have left, or never will.
+func (k *call) afterSending(done func()) { k.await(false, done) }
+
+// afterEnd calls done when the call has ended, and so its replies have left.
+func (k *call) afterEnd(done func()) { k.await(true, done) }
+
+func (k *call) await(end bool, done func()) {
+	k.conn.mu.Lock()
+	w := waiter{k.queued, done}
+	if end {
+		w.written = math.MaxInt
+	}
+	k.waiters = append(k.waiters, w)
+	due := k.takeDue()
+	k.conn.mu.Unlock()
+	for _, done := range due {
+		done()
+	}
+}
+
+func (k *call) takeDue() (due []func()) {
+	for len(k.waiters) > 0 && (k.ended || k.waiters[0].written <= k.written) {
+		due, k.waiters = append(due, k.waiters[0].done), k.waiters[1:]
+	}
+	return due
+}
+
+// events is told by gRPC of each call's progress. It is the only way to hold a plain call back before its request is read.
+type events struct{}
+
+func (events) HandleRPC(ctx context.Context, event stats.RPCStats) {
+	switch e := event.(type) {
+	case *stats.Begin:
+		if !e.IsClientStream {
+			callOf(ctx).awaitOnlyRequest(ctx)
+		}
+	case *stats.OutPayload:
+		k := callOf(ctx)
+		k.conn.mu.Lock()
+		defer k.conn.mu.Unlock()
+		k.queued += e.WireLength
+	}
+}
+
+func (k *call) awaitOnlyRequest(ctx context.Context) {
+	k.conn.mu.Lock()
+	if k.single = true; !k.wellBehaved() {
+		k.conn.Conn.Close()
+	}
+	k.conn.mu.Unlock()
+	_ = k.awaitRequest(ctx) // gRPC finds out for itself
+}
+
+func (events) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context   { return ctx }
+func (events) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context { return ctx }
+func (events) HandleConn(context.Context, stats.ConnStats)                       {}
+
+// claimEach has a stream claim each request before it receives it.
+func claimEach(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+	if info.IsClientStream {
+		stream = claiming{stream, callOf(stream.Context())}
+	}
+	return handle(server, stream)
+}
+
+type claiming struct {
+	grpc.ServerStream
+	call *call
+}
+
+func (s claiming) RecvMsg(m any) error {
+	if err := s.call.awaitRequest(s.Context()); err != nil {
+		return err
+	}
+	return s.ServerStream.RecvMsg(m)
+}
+
+// codec is gRPC's own, except that a large reply takes only the memory that was
+// claimed for it. gRPC's pool has nothing between 32 KiB and 1 MiB.
+type codec struct{ encoding.CodecV2 }
+
+func (c codec) Marshal(v any) (mem.BufferSlice, error) {
+	const pooledBytes = 32 << 10
+	message, ok := v.(proto.Message)
+	if !ok || proto.Size(message) <= pooledBytes {
+		return c.CodecV2.Marshal(v)
+	}
+	b, err := proto.Marshal(message)
+	return mem.BufferSlice{mem.SliceBuffer(b)}, err
+}

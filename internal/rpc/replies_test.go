@@ -1,0 +1,181 @@
+package rpc_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/larchkv/larch/internal/budget"
+	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/frame"
+	larchpb "github.com/larchkv/larch/proto"
+)
+
+// smallNodeBytes leaves 8 MiB for large replies, and 4 for large requests.
+const smallNodeBytes = 128 << 20
+
+var largeKey = &larchpb.KeyRequest{Key: []byte("large")}
+
+type peak struct {
+	sync.Mutex
+	bytes int
+}
+
+func (p *peak) note(bytes int) {
+	p.Lock()
+	defer p.Unlock()
+	p.bytes = max(p.bytes, bytes)
+}
+
+// warehouse is a small node whose every value is as large as can be.
+type warehouse struct {
+	address string
+	memory  *budget.Budget
+
+	mu   sync.Mutex
+	made int // values
+}
+
+func openWarehouse(t *testing.T, patience time.Duration) *warehouse {
+	w := &warehouse{memory: budget.New(smallNodeBytes)}
+	large := command.Result{Found: true, Value: strings.Repeat("v", command.MaxValueBytes)}
+	w.address = setup{memory: w.memory, patience: patience, node: newNode(t, func(c *command.Call) {
+		if cmd := &c.Commands[0]; cmd.Op == command.Get && cmd.Fits(len(large.Value)) {
+			if used := w.memory.Replies.Used(); used < len(large.Value) || used > w.memory.Replies.Limit() {
+				t.Errorf("a value was read while %d bytes were claimed", used)
+			}
+			w.mu.Lock()
+			w.made++
+			w.mu.Unlock()
+		}
+		answer(c, large)
+	})}.listen(t)
+	return w
+}
+
+func (w *warehouse) values() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.made
+}
+
+func (w *warehouse) dial(t *testing.T) *grpc.ClientConn {
+	return dial(t, w.address, grpc.WithStaticStreamWindowSize(windowBytes))
+}
+
+func askWithoutReading(ctx context.Context, t *testing.T, conn *grpc.ClientConn) grpc.ClientStream {
+	call, err := conn.NewStream(ctx, &grpc.StreamDesc{}, larchpb.Larch_Get_FullMethodName)
+	check(t, err)
+	check(t, call.SendMsg(largeKey))
+	return call
+}
+
+func get(ctx context.Context, conn *grpc.ClientConn) error {
+	res, err := larchpb.NewLarchClient(conn).Get(ctx, largeKey)
+	if err == nil && len(res.GetValue()) != command.MaxValueBytes {
+		return fmt.Errorf("the value has %d bytes", len(res.GetValue()))
+	}
+	return err
+}
+
+func TestReadersAreAllServed(t *testing.T) {
+	w := openWarehouse(t, 0)
+	var calls errgroup.Group
+	for range 20 {
+		conn := w.dial(t)
+		for range 8 {
+			calls.Go(func() error { return get(t.Context(), conn) })
+		}
+	}
+	check(t, calls.Wait())
+}
+
+func TestOneConnectionCannotTakeThePool(t *testing.T) {
+	w := openWarehouse(t, 0)
+	conn := w.dial(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	for range 62 {
+		askWithoutReading(ctx, t, conn)
+	}
+	_, err := larchpb.NewLarchClient(conn).Increment(t.Context(), &larchpb.IncrementRequest{Key: []byte("k")})
+	check(t, err)
+	check(t, get(t.Context(), w.dial(t)))
+	if made := w.values(); made > 2 {
+		t.Errorf("%d values were read for a client that takes none, and one that takes one", made)
+	}
+	cancel() // replies that are given up are owed no longer
+	check(t, get(t.Context(), conn))
+}
+
+func TestThoseWhoDoNotReadMakeWay(t *testing.T) {
+	w := openWarehouse(t, 3*time.Second)
+	for range 12 {
+		askWithoutReading(t.Context(), t, w.dial(t))
+	}
+	eventually(t, "the pool is full", w.memory.Contended)
+	check(t, get(t.Context(), w.dial(t)))
+}
+
+// askOnAStream sends that many Gets, and reads nothing.
+func askOnAStream(t *testing.T, conn *grpc.ClientConn, gets int) (larchpb.Larch_BatchClient, *frame.Ledger) {
+	stream, err := larchpb.NewLarchClient(conn).Batch(t.Context())
+	check(t, err)
+	var requests frame.Queue
+	ledger := frame.NewLedger(0)
+	for range gets {
+		ledger.Add(&command.Call{Request: command.Request{Key: "k", Commands: []command.Command{{Op: command.Get}}}}, &requests)
+	}
+	check(t, stream.Send(&larchpb.Frame{Entries: requests.Frames()[0]}))
+	check(t, stream.CloseSend())
+	return stream, ledger
+}
+
+// readAll counts the values that a stream brings. Calls that waited too long are told to try again.
+func readAll(t *testing.T, stream larchpb.Larch_BatchClient, ledger *frame.Ledger) (values int) {
+	for in, err := stream.Recv(); err != io.EOF; in, err = stream.Recv() {
+		check(t, err)
+		calls, err := ledger.Settle(in.GetEntries(), nil)
+		check(t, err)
+		for _, c := range calls {
+			if c.Status == command.Done && len(c.Results[0].Value) == command.MaxValueBytes {
+				values++
+			} else if !c.Status.Retryable() {
+				t.Fatalf("a call ended %v", c.Status)
+			}
+		}
+	}
+	if ledger.Len() > 0 {
+		t.Fatalf("%d calls were left unanswered", ledger.Len())
+	}
+	return values
+}
+
+func TestAStreamThatIsNotReadIsNotServed(t *testing.T) {
+	w := openWarehouse(t, 0)
+	stream, ledger := askOnAStream(t, w.dial(t), 200)
+	time.Sleep(500 * time.Millisecond) // a slower machine only makes this easier to pass
+	if made := w.values(); made > 1 {
+		t.Fatalf("%d values were read for a client that takes none", made)
+	}
+	if values := readAll(t, stream, ledger); values == 0 || values != w.values() {
+		t.Fatalf("once it read, it had %d of %d values", values, w.values())
+	}
+}
+
+func TestStreamsThatAreNotReadMakeWay(t *testing.T) {
+	w := openWarehouse(t, 3*time.Second)
+	for range 12 {
+		askOnAStream(t, w.dial(t), 16)
+	}
+	eventually(t, "the pool is full", w.memory.Contended)
+	if stream, ledger := askOnAStream(t, w.dial(t), 1); readAll(t, stream, ledger) != 1 {
+		t.Error("a client that reads was not served")
+	}
+}
