@@ -46,6 +46,8 @@ var briefFaults = []fault{
 var graveFaults = []fault{
 	{"wipe-disk", func(s *strike) error { return s.onDisk(wipe) }},
 	{"old-disk", (*strike).oldDisk},
+	{"move-folder", (*strike).moveFolder},
+	{"fall-back", (*strike).fallBack},
 	{"flip-log", func(s *strike) error { return s.onDisk(s.flipIn("log")) }},
 	{"flip-state", func(s *strike) error { return s.onDisk(s.flipIn("state")) }},
 	{"reboot", func(s *strike) error { return s.onOne(s.aimed(), reboot) }},
