@@ -154,6 +154,49 @@ var bugs = []bug{
 		{"rules/rules.go", "unused && row.Kind == Plain", "row.Kind == Plain"},
 	}},
 
+	// A child's keys.
+	{name: "removal-skips-splits", edits: []edit{
+		{"multiraft/lifecycle.go", "r.Retire(0)", "r.Stop()"},
+	}},
+	{name: "orphan-emptied-before-replay", edits: []edit{
+		{"multiraft/lifecycle.go", "case ancestor != nil &&", "case false && ancestor != nil &&"},
+	}},
+	{name: "snapshot-skips-splits", edits: []edit{
+		{"multiraft/landing.go", "r.Retire(st.Meta.Child)", "r.Stop()"},
+	}},
+	{name: "snapshot-skips-last-split", edits: []edit{
+		{"multiraft/landing.go", "r.Retire(st.Meta.Child)", "r.Retire(0)"},
+	}},
+	{name: "parent-outruns-child", edits: []edit{
+		{"multiraft/orders.go", "if id == 0 ||", "if true ||"},
+	}},
+	{name: "removal-heard-too-soon", edits: []edit{
+		{"multiraft/lifecycle.go", "published != nil &&", "false &&"},
+	}},
+
+	// Trusting a disk.
+	{name: "no-fence", edits: []edit{
+		{"fence/fence.go", "if era <= f.Latest(node) {", "if true {"},
+	}},
+	{name: "restart-forgets-eras", edits: []edit{
+		{"fence/fence.go", "maps.Copy(known, cfg.Known)", ""},
+	}},
+	{name: "vouch-before-era-is-saved", edits: []edit{
+		{"multiraft/messages.go", "f.WhenSaved(func() { h.deliver(m) })", "h.deliver(m)"},
+	}},
+	{name: "old-copy-votes", edits: []edit{
+		{"multiraft/messages.go", "case !g.host.cfg.Fence.Admit(m.Node, m.Stamp):", "case false:"},
+	}},
+	{name: "old-copy-confirms-read", edits: []edit{
+		{"confirm/confirm.go", "|| !s.cfg.Fence.Admit(", "|| false && !s.cfg.Fence.Admit("},
+	}},
+	{name: "snapshot-omits-eras", edits: []edit{
+		{"snapshot/receiver.go", "r.cfg.Fence.LearnOf(meta.Range, eras)", "_ = eras"},
+	}},
+	{name: "unknown-store-set-aside", unit: "store", edits: []edit{
+		{"store/store.go", "!= 0)\n\tif state.Corrupt(err) {", "!= 0)\nif err != nil {"},
+	}},
+
 	// Reads.
 	{name: "read-without-leadership-check", edits: []edit{
 		{"confirm/confirm.go", "read.Reign.Need == 0", "true"},
