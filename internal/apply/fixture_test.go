@@ -24,11 +24,12 @@ const window = 10 * time.Second
 
 // node is a store and its machines, with a log for each. Its clocks move only with entries.
 type node struct {
-	t          *testing.T
-	disk       *disk.Disk
-	env        *Env
-	cacheBytes int64
-	onEvent    func(observe.Event)
+	t             *testing.T
+	disk          *disk.Disk
+	env           *Env
+	cacheBytes    int64
+	residentHolds int
+	onEvent       func(observe.Event)
 
 	machines []*Machine
 	logs     map[keyspace.RangeID][]*pb.Entry
@@ -43,7 +44,7 @@ func must(t *testing.T, err error) {
 }
 
 func newNode(t *testing.T, cacheBytes int64) *node {
-	n := &node{t: t, disk: disk.New(), cacheBytes: cacheBytes, logs: map[keyspace.RangeID][]*pb.Entry{}}
+	n := &node{t: t, disk: disk.New(), cacheBytes: cacheBytes, residentHolds: int(cacheBytes), logs: map[keyspace.RangeID][]*pb.Entry{}}
 	n.open()
 	first := state.Meta{Range: keyspace.Founding(keyspace.FirstRange, nil), Applied: state.Birth}
 	must(t, errors.Join(n.env.Store.Stage(0, first).Install(nil), n.env.Store.Flush()))
@@ -67,6 +68,7 @@ func (n *node) open() {
 	must(n.t, err)
 	rt := world.New(uint64(n.now), nil).Spawn(0)
 	n.env = &Env{Store: store, Cache: rowcache.New(n.cacheBytes, rt.Random()), Runtime: rt, Observer: n, Window: window}
+	n.env.ResidentHolds = func() int { return n.residentHolds }
 }
 
 // crash forgets all that was not flushed, and replays the logs as a follower would.
@@ -94,6 +96,9 @@ func (n *node) replay() {
 }
 
 func (n *node) apply(m *Machine, e *pb.Entry, calls []*command.Call) Effect {
+	if plan := m.Plan([]*pb.Entry{e}); plan.Lookups > 0 {
+		must(n.t, plan.Fetch(0, plan.Lookups))
+	}
 	effect, err := m.Apply(e, calls)
 	must(n.t, err)
 	if effect.Child != nil {

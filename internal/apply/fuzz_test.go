@@ -39,6 +39,7 @@ func newSubject(t *testing.T) *subject {
 	s.must(err)
 	t.Cleanup(func() { store.Close() })
 	s.env = &apply.Env{Store: store, Cache: rowcache.New(1<<20, 1), Runtime: sched.NewSystem(), Observer: observe.Nobody{}, Window: fuzzWindow}
+	s.env.ResidentHolds = func() int { return 1 }
 	meta := state.Meta{Range: keyspace.Founding(keyspace.FirstRange, []keyspace.Member{{Node: 1}}), Applied: state.Birth}
 	s.must(store.Stage(0, meta).Install(nil))
 	s.reopen()

@@ -23,8 +23,8 @@ import (
 // key, and learns there how many rows the first copy took.
 func (m *Machine) writeLoad(key string, c *command.Command, sent time.Duration) (command.Result, error) {
 	m.name = state.Name(m.name[:0], key, c.ID)
-	if m.holds.Find(m.name) != 0 {
-		return command.Result{Code: command.Conflict}, nil
+	if _, live, err := m.holds.Get(wire.View(m.name)); live || err != nil {
+		return command.Result{Code: command.Conflict}, err
 	}
 	payload, err := m.receipts.Find(m.name, sent, m.window)
 	if err != nil {
@@ -70,7 +70,7 @@ func (m *Machine) setCounts(c *command.Command) (command.Result, error) {
 			changed = append(changed, r.key)
 		}
 	}
-	m.rows.cache.ForgetAll(m.rows.owner, changed) // nobody is about to read them
+	m.env.Cache.ForgetAll(m.rows.owner, changed) // nobody is about to read them
 	return command.Result{N: int64(len(rows)), Value: string(codes)}, nil
 }
 
@@ -101,7 +101,7 @@ func (rs *rows) getAll(rows []loadRow, scanBytes int) (err error) {
 	}
 	d, ahead := rs.meta.Range, rows
 	bounds := state.RowBounds(d, keyspace.Span{Start: rows[0].key, End: rows[len(rows)-1].key + "\x00"})
-	scanErr := rs.store.Scan(bounds, func(stored, value []byte) bool {
+	scanErr := rs.env.Store.Scan(bounds, func(stored, value []byte) bool {
 		for key := state.KeyOfRow(stored); len(ahead) > 0 && ahead[0].key <= key; ahead = ahead[1:] {
 			if ahead[0].key == key {
 				err = ahead[0].found(value)
@@ -112,7 +112,7 @@ func (rs *rows) getAll(rows []loadRow, scanBytes int) (err error) {
 	})
 	for err = cmp.Or(err, scanErr); scanBytes <= 0 && len(ahead) > 0 && err == nil; ahead = ahead[1:] {
 		rs.key = state.RowKey(rs.key[:0], d, ahead[0].key)
-		err = rs.storedReader().Get(rs.key, ahead[0].found)
+		err = rs.source.Get(rs.key, ahead[0].found)
 	}
 	for stored, value := range rs.unsaved.Within(bounds) {
 		byKey := func(r loadRow, key string) int { return strings.Compare(r.key, key) }

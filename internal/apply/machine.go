@@ -10,17 +10,20 @@
 // the log can replay them, and must be kept until they have been flushed. A
 // split is saved at once, and only then does memory show it.
 //
-// One worker at a time may use a Machine.
+// One worker at a time may use a Machine. So that it need not wait for the disk, it
+// can say beforehand what some entries will look up (Plan), and others can read its rows (Shared).
 package apply
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/entry"
+	"github.com/larchkv/larch/internal/filter"
 	"github.com/larchkv/larch/internal/holds"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/observe"
@@ -35,12 +38,16 @@ import (
 type Env struct {
 	Store    *state.Store
 	Cache    *rowcache.Cache
-	Filters  receipts.Budget
+	Filters  filter.Budget
 	Runtime  sched.Runtime
 	Observer observe.Observer
 	// Window is the id window that this node would stamp on an entry. It only
 	// says when to ask for one; what an entry does depends on its own stamp.
 	Window time.Duration
+	// ResidentHolds says how many of a range's holds may stay in memory.
+	ResidentHolds func() int
+	// Unplanned counts the look-ups for which a machine has had to wait.
+	Unplanned atomic.Uint64
 	// OnRecords is fed every change of the directory range.
 	OnRecords func(records []command.Record, version uint64)
 }
@@ -51,8 +58,9 @@ type Machine struct {
 	meta  state.Meta
 	saved uint64 // the applied index in the store
 
+	source   source
 	rows     rows
-	holds    holds.Table
+	holds    *holds.Set
 	receipts *receipts.Book
 
 	window  time.Duration // of the entry being applied
@@ -63,31 +71,64 @@ type Machine struct {
 }
 
 // Open loads the machine of a range whose Meta is in the store.
-func Open(env *Env, meta state.Meta) (*Machine, error) {
-	m := newMachine(env, meta, env.Cache.NewOwner())
+func Open(env *Env, meta state.Meta) (m *Machine, err error) {
+	m = newMachine(env, meta, env.Cache.NewOwner())
 	seed := env.Runtime.Random()
-	m.holds, m.receipts = holds.New(seed), receipts.Open(env.Store, &m.meta, &env.Filters, seed)
+	m.receipts = receipts.Open(env.Store, &m.source, &m.meta, &env.Filters, seed)
+	cfg := holds.Config{Store: env.Store, Source: &m.source, Meta: &m.meta, Budget: &env.Filters, Seed: seed, Limit: env.ResidentHolds}
 	if meta.Range.IsDirectory() {
+		m.holds = holds.New(cfg)
 		return m, m.announceRecords()
 	}
-	return m, m.holds.Load(env.Store, meta.Range.Span)
+	m.holds, err = holds.Open(cfg)
+	return m, err
 }
 
 func newMachine(env *Env, meta state.Meta, owner rowcache.Owner) *Machine {
 	m := &Machine{env: env, meta: meta, saved: meta.Applied.Index, window: env.Window, clockAt: env.Runtime.Now()}
-	m.rows = rows{Cached: Cached{cache: env.Cache, owner: owner}, store: env.Store, meta: &m.meta}
+	m.source.env = env
+	m.rows = rows{Shared: Shared{env, owner, new(atomic.Pointer[interval])}, source: &m.source, meta: &m.meta}
+	m.beginInterval(meta.Range)
 	return m
+}
+
+// beginInterval follows each save, and must come before any other machine takes over keys from this one.
+func (m *Machine) beginInterval(d *keyspace.Descriptor) {
+	m.source.forget()
+	m.source.reader = m.env.Store.NewReader(d)
+	if ended := m.rows.current.Swap(&interval{desc: d, reader: m.source.reader}); ended != nil {
+		ended.reader.Close()
+	}
+}
+
+// Close must be called before the machine's state is erased or replaced.
+func (m *Machine) Close() {
+	m.rows.current.Store(nil)
+	m.source.reader.Close()
 }
 
 // Meta returns the range's Meta as of the last entry. It is valid until the next.
 func (m *Machine) Meta() *state.Meta { return &m.meta }
 
-// Holds counts the live holds.
-func (m *Machine) Holds() int { return m.holds.Len() }
+// Holds counts the live holds, and those of them that are in memory.
+func (m *Machine) Holds() (live, resident int) { return m.holds.Len(), m.holds.Resident() }
 
-// Memory returns what the live holds take, and what the filters of ids do.
+// Memory returns what the resident holds take, and what the filters of names do.
 func (m *Machine) Memory() (holdBytes, filterBytes int) {
-	return m.holds.Bytes(), m.receipts.FilterBytes()
+	holdBytes, filterBytes = m.holds.Bytes()
+	return holdBytes, filterBytes + m.receipts.FilterBytes()
+}
+
+// Scan is a search of the store for the spilled holds that expire next.
+type Scan = *holds.Scan
+
+// BeginScan returns a Scan if one is due. It may run on other workers, and then goes to FinishScan.
+func (m *Machine) BeginScan() Scan { return m.holds.BeginScan() }
+
+// FinishScan takes in what a Scan has found.
+func (m *Machine) FinishScan(scan Scan) error {
+	m.event(observe.HoldsScanned)
+	return m.holds.Finish(scan)
 }
 
 // Effect is what an entry did beyond the range's rows.
@@ -150,10 +191,8 @@ func (m *Machine) Due() time.Duration {
 	// Waiting a little lets one entry expire many holds, and a busy range needs none at all.
 	const patience = 250 * time.Millisecond
 	at, ok := m.receipts.Due(m.env.Window)
-	if ref := m.holds.First(); ref != 0 {
-		if first, _ := m.holds.At(ref); !ok || first.Expires < at {
-			at, ok = first.Expires, true
-		}
+	if first, some := m.holds.Due(); some && (!ok || first < at) {
+		at, ok = first, true
 	}
 	switch {
 	case !ok:
@@ -179,23 +218,26 @@ func (m *Machine) UnsavedBytes() int {
 	return m.rows.unsaved.Bytes() + m.holds.UnsavedBytes() + m.receipts.UnsavedBytes()
 }
 
-// Save writes everything back to the store.
+// Save writes everything back to the store, and spills some holds if there are too many.
 func (m *Machine) Save() error {
-	if m.saved == m.meta.Applied.Index {
-		return nil
+	if m.saved != m.meta.Applied.Index {
+		if err := m.commit(m.stage(), &m.meta); err != nil {
+			return err
+		}
 	}
-	return m.commit(m.stage(), &m.meta)
+	if m.holds.Spill() {
+		m.event(observe.HoldsSpilled)
+	}
+	return nil
 }
 
 // Idle reports whether the machine has nothing to save, and nothing to Release.
 func (m *Machine) Idle() bool {
-	return m.saved == m.meta.Applied.Index && m.rows.reader == nil && m.rows.unsaved.Idle() && m.holds.Idle() && m.receipts.Idle()
+	return m.saved == m.meta.Applied.Index && m.rows.unsaved.Idle() && m.holds.Idle() && m.receipts.Idle()
 }
 
-// Release lets go of the store's tables, and of spare memory. It must be called every few seconds
-// while the machine is not Idle, and before the machine is discarded.
+// Release frees spare memory. It should be called every few seconds while the machine is not Idle.
 func (m *Machine) Release() {
-	m.rows.closeReader()
 	m.rows.unsaved.Release()
 	m.holds.Release()
 	m.receipts.Release()
@@ -216,6 +258,7 @@ func (m *Machine) commit(batch *state.Batch, meta *state.Meta) error {
 		return err
 	}
 	m.saved = meta.Applied.Index
+	m.beginInterval(meta.Range)
 	m.event(observe.StateSaved)
 	return nil
 }

@@ -24,11 +24,27 @@ func (m *Machine) obey(o *entry.Order) (Effect, error) {
 			return Effect{Range: next}, m.Save()
 		}
 	case o.Kind == entry.Resize && m.meta.Estimated:
-		m.meta.Bytes += o.Bytes
-		m.meta.Estimated = false
+		m.resize(o)
 		return Effect{}, nil
 	}
 	return Effect{Refused: true}, nil
+}
+
+func (m *Machine) resize(o *entry.Order) {
+	m.meta.Bytes, m.meta.Estimated = m.meta.Bytes+o.Bytes, false
+	for i, g := range m.meta.Generations {
+		if int(g.Shelf) < len(o.Shelves) {
+			m.meta.Generations[i].Bytes += o.Shelves[g.Shelf]
+		}
+	}
+}
+
+// Correction returns the order that makes a range's estimated size right, given a Measure of it.
+func Correction(meta *state.Meta, measured state.Measurement) entry.Order {
+	for _, g := range meta.Generations {
+		measured.Shelves[g.Shelf] -= g.Bytes
+	}
+	return entry.Order{Kind: entry.Resize, Epoch: meta.Range.Epoch, Bytes: measured.Bytes - meta.Bytes, Shelves: measured.Shelves[:]}
 }
 
 // split moves no rows. Both halves' Metas, the applied index and everything
@@ -36,7 +52,7 @@ func (m *Machine) obey(o *entry.Order) (Effect, error) {
 func (m *Machine) split(o *entry.Order) (Effect, error) {
 	m.event(observe.SplitStarting)
 	left := m.meta
-	left.Estimated = left.Estimated || left.Bytes != 0
+	left.Estimated = left.Estimated || left.Size() != 0
 	right := left
 	left.Range, right.Range = m.meta.Range.Split(o.Key, o.Child)
 	right.Range = right.Range.BornOn(o.Stores)
@@ -44,6 +60,10 @@ func (m *Machine) split(o *entry.Order) (Effect, error) {
 	right.Applied, right.Generations = state.Birth, slices.Clone(left.Generations)
 	right.Bytes /= 2
 	left.Bytes -= right.Bytes
+	for i := range right.Generations {
+		right.Generations[i].Bytes /= 2
+		left.Generations[i].Bytes -= right.Generations[i].Bytes
+	}
 
 	batch := m.stage()
 	batch.SetMeta(&right)
@@ -55,8 +75,8 @@ func (m *Machine) split(o *entry.Order) (Effect, error) {
 
 	m.meta, m.rows.ceiling = left, nil
 	child := newMachine(m.env, right, m.rows.owner)
-	child.holds = m.holds.Split(o.Key)
-	child.receipts = m.receipts.Split(&child.meta)
+	child.holds = m.holds.Split(&child.source, &child.meta)
+	child.receipts = m.receipts.Split(&child.source, &child.meta)
 	return Effect{Range: left.Range, Child: child}, nil
 }
 

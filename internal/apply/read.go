@@ -101,12 +101,9 @@ func (m *Machine) listHolds(key string, c *command.Command) (command.Result, err
 	if err := m.Save(); err != nil {
 		return command.Result{}, err
 	}
-	bounds := state.HoldBounds(keyspace.Span{Start: key, End: key + "\x00"})
-	bounds.Lower = state.HoldKey(nil, string(state.Name(nil, key, c.ID+"\x00")))
 	clock := m.meta.Clock + m.env.Runtime.Now() - m.clockAt
 	p := newPage(c)
-	err = holds.Stored(m.env.Store, bounds, func(name string, h holds.Hold) bool {
-		_, id := state.SplitName(name)
+	err = holds.List(m.env.Store, key, c.ID, func(id string, h holds.Hold) bool {
 		return p.add(command.Item{Key: strings.Clone(id), N: h.Receipt.N, M: rules.MillisLeft(h.Expires, clock)})
 	})
 	return p.Result, err

@@ -138,50 +138,48 @@ func (m *Machine) runWrites(call *command.Call, row *rules.Row, sent time.Durati
 
 func (m *Machine) writeStock(key string, c *command.Command, row *rules.Row, sent time.Duration) (command.Result, error) {
 	m.name = state.Name(m.name[:0], key, c.ID)
-	live := m.holds.Find(m.name)
-	before, err := m.receiptOf(live, sent)
+	before, err := m.remembered(row, sent)
 	if err != nil {
 		return command.Result{}, err
 	}
-	receipt := before
+	name, receipt := wire.View(m.name), before.Receipt
 	result := rules.WriteStock(c, row, &receipt)
 	switch {
 	case c.Op == command.Extend && result.Code == command.OK:
-		h, _ := m.holds.At(live)
-		if later := rules.Deadline(c, m.meta.Clock, h.Expires); later != h.Expires {
-			m.holds.End(live)
-			m.holds.Add(m.name, holds.Hold{Receipt: receipt, Expires: later})
+		if later := rules.Deadline(c, m.meta.Clock, before.Expires); later != before.Expires {
+			m.holds.Postpone(name, holds.Hold{Receipt: receipt, Expires: later})
 		}
-	case receipt == before:
-		if before.Op != 0 {
+	case receipt == before.Receipt:
+		if receipt.Op != 0 {
 			m.event(observe.RepeatAnswered)
 		}
 	case receipt.Fate == rules.Live:
-		m.holds.Add(m.name, holds.Hold{Receipt: receipt, Expires: rules.Deadline(c, m.meta.Clock, 0)})
+		m.holds.Add(name, holds.Hold{Receipt: receipt, Expires: rules.Deadline(c, m.meta.Clock, 0)})
 	default:
-		m.settle(live, receipt)
+		m.settle(before.Receipt.Fate == rules.Live, receipt)
 	}
 	return result, nil
 }
 
-// receiptOf returns the receipt under m.name, whose live hold, if any, is given.
-func (m *Machine) receiptOf(live holds.Ref, sent time.Duration) (rules.Receipt, error) {
-	if live != 0 {
-		h, _ := m.holds.At(live)
-		return h.Receipt, nil
+// remembered returns the receipt under m.name, with its deadline if it is a live hold.
+func (m *Machine) remembered(row *rules.Row, sent time.Duration) (holds.Hold, error) {
+	if row.Held > 0 {
+		if h, live, err := m.holds.Get(wire.View(m.name)); live || err != nil {
+			return h, err
+		}
 	}
 	payload, err := m.receipts.Find(m.name, sent, m.window)
 	if payload == nil || err != nil {
-		return rules.Receipt{}, err
+		return holds.Hold{}, err
 	}
 	r := wire.Read(payload)
-	return rules.ReadReceipt(&r), r.Err()
+	return holds.Hold{Receipt: rules.ReadReceipt(&r)}, r.Err()
 }
 
 // settle files a final receipt under m.name, and ends its hold if it had one.
-func (m *Machine) settle(live holds.Ref, receipt rules.Receipt) {
-	if live != 0 {
-		m.holds.End(live)
+func (m *Machine) settle(live bool, receipt rules.Receipt) {
+	if live {
+		m.holds.End(wire.View(m.name))
 	}
 	m.payload = receipt.Append(m.payload[:0])
 	m.receipts.File(m.name, m.payload, m.window)
@@ -189,23 +187,24 @@ func (m *Machine) settle(live holds.Ref, receipt rules.Receipt) {
 
 // expireHolds never stops between holds that fall due together, since replicas may have those in different orders.
 func (m *Machine) expireHolds() error {
-	var previous time.Duration
-	for n, ref := 0, m.holds.First(); ref != 0; n, ref = n+1, m.holds.First() {
-		h, name := m.holds.At(ref)
-		if h.Expires >= m.meta.Clock || n >= maxExpiries && h.Expires != previous {
-			break
+	for n, before := 1, m.meta.Clock; ; n++ {
+		name, h, due, err := m.holds.Next(before)
+		if !due || err != nil {
+			return err
 		}
-		previous, m.name = h.Expires, append(m.name[:0], name...)
-		key, _ := state.SplitName(wire.View(name))
+		if n == maxExpiries {
+			before = h.Expires + 1
+		}
+		m.name = append(m.name[:0], name...)
+		key, _ := state.SplitName(wire.View(m.name))
 		old, err := m.rows.get(key)
 		if err != nil {
 			return err
 		}
-		row, receipt := old, h.Receipt
-		rules.Expire(&row, &receipt)
+		row := old
+		rules.Expire(&row, &h.Receipt)
 		m.rows.put(key, old, row)
-		m.settle(ref, receipt)
+		m.settle(true, h.Receipt)
 		m.event(observe.HoldExpired)
 	}
-	return nil
 }

@@ -33,7 +33,7 @@ const (
 	Split                    // Epoch, Key, Child, Stores
 	Change                   // Epoch, Change
 	Checksum                 // Asker
-	Resize                   // Epoch, Bytes
+	Resize                   // Epoch, Bytes, Shelves
 )
 
 // Order is an entry about the range itself. One made for another Epoch is refused.
@@ -45,7 +45,9 @@ type Order struct {
 	Stores []keyspace.StoreID // the members' stores, as the leader last heard of them
 	Change keyspace.Change
 	Asker  keyspace.ReplicaID
-	Bytes  int64 // to add to the range's estimated size
+	// What to add to the estimated size of the range's rows and holds, and to that of each shelf of its receipts.
+	Bytes   int64
+	Shelves []int64
 }
 
 // Structural reports whether the order changes the range's descriptor.
@@ -76,6 +78,10 @@ func (o *Order) Append(b []byte, s Stamp) []byte {
 	b = wire.Uint(wire.Bytes(wire.Uint(header(b, o.Kind, s), o.Epoch), o.Key), o.Child)
 	b = o.Change.Store.Append(wire.Uint(wire.Uint(b, o.Change.Step), o.Change.Node))
 	b = wire.Int(wire.Uint(b, o.Asker), o.Bytes)
+	b = wire.Len(b, len(o.Shelves))
+	for _, bytes := range o.Shelves {
+		b = wire.Int(b, bytes)
+	}
 	for _, store := range o.Stores {
 		b = store.Append(b)
 	}
@@ -117,6 +123,9 @@ func Decode(e *pb.Entry) (Entry, error) {
 		out.Epoch, out.Key, out.Child = r.Uint(), r.Text(), keyspace.RangeID(r.Uint())
 		out.Change = keyspace.Change{Step: keyspace.Step(r.Uint()), Node: keyspace.NodeID(r.Uint()), Store: keyspace.ReadStoreID(&r)}
 		out.Asker, out.Bytes = keyspace.ReplicaID(r.Uint()), r.Int()
+		for n := r.Len(); n > 0 && r.Err() == nil; n-- {
+			out.Shelves = append(out.Shelves, r.Int())
+		}
 		for r.More() && r.Err() == nil {
 			out.Stores = append(out.Stores, keyspace.ReadStoreID(&r))
 		}

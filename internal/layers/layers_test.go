@@ -36,7 +36,7 @@ var layers = []string{
 	"command observe peer",
 	"keyspace",
 	"pace",
-	"budget hugepages nonblock sched wire",
+	"budget filter hugepages nonblock sched wire",
 	"ontime yield",
 }
 

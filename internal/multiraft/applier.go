@@ -1,8 +1,11 @@
 package multiraft
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
+
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchkv/larch/internal/apply"
 	"github.com/larchkv/larch/internal/command"
@@ -25,6 +28,7 @@ type applier struct {
 	// These belong to the worker.
 	machine   *apply.Machine // nil once erased, or after a failure
 	spare     []job
+	planned   []*pb.Entry // of the first job, while their plan is fetched
 	read      []confirm.Read
 	saveSet   bool   // an alarm will save the machine
 	announced uint64 // the saved index that the flusher knows of
@@ -34,6 +38,8 @@ type applier struct {
 	applied      atomic.Uint64
 	child        atomic.Uint64 // see state.Meta
 	bytes, holds atomic.Int64
+	resident     atomic.Int64 // holds
+	fetching     atomic.Int64 // look-ups that the first job still waits for
 	estimated    atomic.Bool
 }
 
@@ -51,16 +57,21 @@ func (a *applier) queue(j job) {
 	a.serial.Wake()
 }
 
-// Submit implements sched.Pool. Nobody is waiting for a follower, so it trails behind the leaders' work,
-// but not so far that it would be slow to take over.
+// Submit implements sched.Pool.
 func (a *applier) Submit(run sched.Task) {
+	if h := a.group.host; a.trails() {
+		h.trailers.Submit(run)
+	} else {
+		h.appliers.Submit(run)
+	}
+}
+
+// trails reports whether the replica's work should give way to the leaders'. Nobody is
+// waiting for a follower, but it must not fall so far behind that it would be slow to take over.
+func (a *applier) trails() bool {
 	const farBytes = 4 << 20
 	h, leader := a.group.host, a.group.leaderNode()
-	if leader == 0 || leader == h.self.Node || h.memory.applyBacklog.Load() > farBytes {
-		h.appliers.Submit(run)
-	} else {
-		h.trailers.Submit(run)
-	}
+	return leader != 0 && leader != h.self.Node && h.memory.applyBacklog.Load() <= farBytes
 }
 
 // do runs f behind all that is queued. An error stops the node.
@@ -79,32 +90,50 @@ func (a *applier) view(use func(*state.View)) {
 }
 
 func (a *applier) run() {
+	if a.fetching.Load() > 0 {
+		return
+	}
 	a.mu.Lock()
 	jobs := a.jobs
 	a.jobs = a.spare
 	a.mu.Unlock()
 
 	h := a.group.host
-	for _, j := range jobs {
+	done, plan := a.runJobs(jobs)
+	h.confirm.Confirm(a.read)
+	if a.read = emptied(a.read); done < len(jobs) {
+		a.mu.Lock()
+		jobs, a.jobs = a.jobs, append(slices.Delete(jobs, 0, done), a.jobs...)
+		a.mu.Unlock()
+		a.fetch(plan)
+	}
+	a.spare = emptied(jobs)
+}
+
+// runJobs stops at the first job that needs something from the disk, and says what.
+func (a *applier) runJobs(jobs []job) (done int, plan apply.Plan) {
+	h := a.group.host
+	for i, j := range jobs {
 		var err error
 		switch {
 		case j.work != nil:
-			err = a.apply(j.work)
+			if plan, err = a.work(j.work); plan.Lookups > 0 {
+				return i, plan
+			}
 		case j.task != nil:
 			err = j.task()
 		default:
 			err = a.answer(j.read)
 		}
+		if err == nil && a.machine != nil {
+			err = a.tidy()
+		}
 		if h.failed(err) {
 			a.machine = nil // its memory may be half changed
 		}
+		h.memory.account(&a.footprint, a.machine)
 	}
-	h.confirm.Confirm(a.read)
-	a.spare, a.read = emptied(jobs), emptied(a.read)
-	if a.machine != nil && h.failed(a.tidy()) {
-		a.machine = nil
-	}
-	h.memory.account(&a.footprint, a.machine)
+	return len(jobs), plan
 }
 
 func (a *applier) answer(read confirm.Read) error {
@@ -123,20 +152,41 @@ func (a *applier) answer(read confirm.Read) error {
 	return nil
 }
 
-func (a *applier) apply(w *replica.Work) (err error) {
-	g, h := a.group, a.group.host
-	defer h.memory.applyBacklog.Add(-w.Weight)
-	h.cfg.Observer.Event(observe.ApplyStarting, g.id)
-	entries, proposals := w.Entries, w.Proposals
-	if w.Fetch != nil {
+// work applies committed entries, unless it returns a plan that must be fetched first.
+func (a *applier) work(w *replica.Work) (plan apply.Plan, err error) {
+	if a.planned == nil {
+		if a.planned, err = a.prepare(w); a.planned != nil {
+			plan = a.machine.Plan(a.planned)
+		}
+		if plan.Lookups > 0 {
+			return plan, nil
+		}
+	}
+	if a.planned != nil {
+		err = a.apply(w, a.planned)
+	}
+	a.planned = nil
+	a.group.host.memory.applyBacklog.Add(-w.Weight)
+	return plan, err
+}
+
+// prepare returns w's entries, or nil if there is nothing to apply them to.
+func (a *applier) prepare(w *replica.Work) (entries []*pb.Entry, err error) {
+	a.group.host.cfg.Observer.Event(observe.ApplyStarting, a.group.id)
+	if entries = w.Entries; w.Fetch != nil {
 		entries, err = w.Fetch.Load()
 	}
 	if err != nil || a.machine == nil {
-		return err
+		return nil, err
 	}
 	if err := a.machine.Warm(w.Weight); err != nil {
-		return err
+		return nil, err
 	}
+	return entries, nil
+}
+
+func (a *applier) apply(w *replica.Work, entries []*pb.Entry) error {
+	g, h, proposals := a.group, a.group.host, w.Proposals
 	for _, e := range entries {
 		var calls []*command.Call
 		if len(proposals) > 0 && proposals[0].Index == e.GetIndex() {
@@ -184,14 +234,20 @@ func (a *applier) showProgress() {
 	meta := a.machine.Meta()
 	a.applied.Store(meta.Applied.Index)
 	a.child.Store(uint64(meta.Child))
-	a.bytes.Store(meta.Bytes)
-	a.holds.Store(int64(a.machine.Holds()))
+	a.bytes.Store(meta.Size())
 	a.estimated.Store(meta.Estimated)
+	a.showHolds()
 	a.group.host.cfg.Clock.Observe(meta.Now) // this is how cluster time survives a restart of every node
 }
 
-// tidy saves the machine if it has gathered enough, sets an alarm if it has
-// gathered anything, and has the next flush report what has been saved.
+func (a *applier) showHolds() {
+	live, resident := a.machine.Holds()
+	a.holds.Store(int64(live))
+	a.resident.Store(int64(resident))
+}
+
+// tidy saves the machine if it has gathered enough, sets an alarm if it has gathered
+// anything, has the next flush report what has been saved, and sees to spilled holds.
 func (a *applier) tidy() error {
 	g, h, m := a.group, a.group.host, a.machine
 	if int64(m.UnsavedBytes()) >= h.memory.saveBytes.Load() {
@@ -208,6 +264,10 @@ func (a *applier) tidy() error {
 		a.announced = saved
 		h.flusher.eventually(func() { g.durable.Store(saved) })
 	}
+	if scan := m.BeginScan(); scan != nil {
+		a.scanHolds(m, scan)
+	}
+	a.showHolds()
 	return nil
 }
 
@@ -216,5 +276,12 @@ func (a *applier) save() error {
 		return nil
 	}
 	a.machine.Release()
+	return a.machine.Save()
+}
+
+func (a *applier) spill() error {
+	if a.machine == nil {
+		return nil
+	}
 	return a.machine.Save()
 }

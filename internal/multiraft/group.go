@@ -49,7 +49,7 @@ type group struct {
 	stepping sync.Mutex
 	replica  *replica.Replica // nil while the state is being replaced or erased
 	stopped  *replica.Replica // the last one, meanwhile
-	cached   apply.Cached
+	rows     apply.Shared
 	spare    inbox
 	alarmAt  time.Duration
 	audits   map[uint64]*audit
@@ -60,7 +60,7 @@ type group struct {
 // reign is what a read needs to go ahead without visiting the step half.
 type reign struct {
 	*replica.Reign
-	cached apply.Cached
+	rows apply.Shared
 }
 
 type inbox struct {
@@ -205,7 +205,7 @@ func (g *group) Publish(term uint64, leader keyspace.NodeID, r *replica.Reign) {
 	if r == nil {
 		g.reign.Store(nil)
 	} else {
-		g.reign.Store(&reign{r, g.cached})
+		g.reign.Store(&reign{r, g.rows})
 	}
 	g.term.Store(term)
 	switch was, self := keyspace.NodeID(g.leader.Swap(uint32(leader))), g.host.self.Node; {

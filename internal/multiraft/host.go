@@ -82,6 +82,7 @@ type Tuning struct {
 	SavePeriod          time.Duration // or at this age
 	FlushPeriod         time.Duration
 	ThriftyCommands     uint64 // a node that serves this many in half a second puts off flushes for moves, to share them
+	ResidentHolds       int    // of one range, at most; this bounds the pause of a split
 	SnapshotChunkBytes  int
 	SnapshotBytesPerSec int64 // and, separately, for followers catching up from the log
 
@@ -94,7 +95,8 @@ func DefaultTuning(cores int, memoryBytes int64) Tuning {
 		Cores: cores, MemoryBytes: memoryBytes, RowCacheBytes: memoryBytes / rowCacheShare, IDWindow: 10 * time.Minute,
 		TrimEntries: 10_000, LogBytes: 2 << 30, FollowerPatience: 10 * time.Minute,
 		WriteGap: 4 * time.Millisecond, SaveBytes: 96 << 10, SavePeriod: 8 * time.Second, FlushPeriod: 30 * time.Second,
-		ApplyBytes: 1 << 20, ThriftyCommands: 500, SnapshotChunkBytes: 512 << 10, SnapshotBytesPerSec: 64 << 20,
+		ApplyBytes: 1 << 20, ThriftyCommands: 500, ResidentHolds: 64 << 10,
+		SnapshotChunkBytes: 512 << 10, SnapshotBytesPerSec: 64 << 20,
 	}
 }
 
@@ -111,6 +113,8 @@ type Host struct {
 	env      apply.Env
 
 	steppers, appliers, trailers, background, landings sched.Pool
+	fetchers, trailingFetchers                         sched.Pool
+	earlyFetches                                       atomic.Int64
 
 	wheel     *sched.Wheel
 	confirm   *confirm.Service
@@ -190,16 +194,20 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 			Runtime: rt, Observer: cfg.Observer, Window: cfg.IDWindow, OnRecords: cfg.OnRecords,
 		},
 		steppers: rt.Pool("step", max(2, cfg.Cores)),
-		// Apply workers wait for the disk when a row is not cached, so there are more of them than cores.
-		appliers:   rt.Pool("apply", max(4, 2*cfg.Cores)),
-		trailers:   rt.LeisurelyPool("trail", max(4, 2*cfg.Cores)),
-		background: rt.Pool("background", 2),
-		landings:   rt.Pool("landing", 2), // on apply workers, new replicas would hold up every range
-		wheel:      sched.NewWheel(rt, 50*time.Millisecond),
-		admission:  admission{limit: int64(max(4, cfg.Cores)) * admissionBytesPerCore},
+		// Apply workers wait for the disk in a scan, or for what no plan foresaw, so there are more of them than cores.
+		appliers:         rt.Pool("apply", max(4, 2*cfg.Cores)),
+		trailers:         rt.LeisurelyPool("trail", max(4, 2*cfg.Cores)),
+		fetchers:         rt.DiskPool("fetch", fetchersPerCore*max(1, cfg.Cores)),
+		trailingFetchers: rt.LeisurelyPool("trail-fetch", fetchersPerCore*max(1, cfg.Cores)),
+		background:       rt.Pool("background", 2),
+		landings:         rt.Pool("landing", 2), // on apply workers, new replicas would hold up every range
+		wheel:            sched.NewWheel(rt, 50*time.Millisecond),
+		admission:        admission{limit: int64(max(4, cfg.Cores)) * admissionBytesPerCore},
 	}
 	h.gate = gate{rt: rt, cores: max(1, cfg.Cores), maxGap: cfg.WriteGap, writes: &h.admission.writes}
 	h.memory.saveBytes.Store(int64(cfg.SaveBytes))
+	h.memory.residentHolds.Store(int64(cfg.ResidentHolds))
+	h.env.ResidentHolds = func() int { return int(h.memory.residentHolds.Load()) }
 	h.flusher.start(h)
 	h.catchUp = catchUp{host: h, line: sched.NewLine(rt.Pool("catch-up", 1)), pacer: sched.Pacer{BytesPerSec: cfg.SnapshotBytesPerSec}}
 	h.confirm = confirm.New(confirm.Config{

@@ -169,7 +169,7 @@ func (g *group) replaceState(st *state.Staging, finish func(snapshot.Outcome)) {
 			return nil
 		}
 		old := a.machine.Meta().Range
-		a.machine.Release()
+		a.machine.Close()
 		if old.End != st.Meta.Range.End {
 			h.cfg.Observer.Event(observe.SnapshotNarrowed, g.id)
 		}

@@ -90,7 +90,7 @@ func (h *Host) announce(d *keyspace.Descriptor) {
 func (g *group) launch(flushed, claim bool) {
 	h, m := g.host, g.applier.machine
 	start := replica.Start{Range: m.Meta().Range, Applied: m.Meta().Applied, Due: m.Due(), Log: g.log}
-	cached := m.Cached()
+	rows := m.Shared()
 	g.applier.showProgress()
 	h.memory.account(&g.applier.footprint, m)
 	if flushed {
@@ -108,7 +108,7 @@ func (g *group) launch(flushed, claim bool) {
 			g.erase(false)
 		default:
 			start.After, g.stopped = g.stopped, nil
-			g.cached, g.replica = cached, replica.New(&h.settings, g, start)
+			g.rows, g.replica = rows, replica.New(&h.settings, g, start)
 			if claim {
 				g.replica.Claim()
 			}
@@ -156,7 +156,7 @@ func (g *group) erase(forGood bool) {
 			return nil
 		}
 		d := a.machine.Meta().Range
-		a.machine.Release()
+		a.machine.Close()
 		a.machine = nil
 		if err := h.cfg.Store.State.Erase(d, tombstone); err != nil {
 			return err

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/larchkv/larch/internal/apply"
-	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/holds"
 )
 
 // Whatever grows with the traffic has a share of the node's memory: one part in so many.
@@ -13,7 +13,7 @@ import (
 const (
 	rowCacheShare = 4  // when it is full, rows are read from the store
 	tablesShare   = 4  // filters of ids have what holds leave of it, and then ids are looked for in the store
-	holdsShare    = 8  // new holds are refused
+	holdsShare    = 8  // the ranges that have most holds spill some to the store
 	entriesShare  = 16 // committed entries are read back from the log
 	backlogShare  = 16 // followers take no entries; from half of it, those that are behind with applying take none
 	arrivedShare  = 64 // followers take no entries until the step workers have caught up
@@ -31,8 +31,8 @@ type memory struct {
 	applyBacklog           atomic.Int64 // bytes of entries in the apply queues
 	holdBytes, filterBytes atomic.Int64
 
-	saveBytes atomic.Int64 // SaveBytes, or less if all the ranges together could not have that much
-	holdsFull atomic.Bool
+	saveBytes     atomic.Int64 // SaveBytes, or less if all the ranges together could not have that much
+	residentHolds atomic.Int64 // ResidentHolds, or less likewise
 }
 
 // noteUnstepped counts entries into the inboxes, or out. Most messages and steps have none, and leave the count's cache line alone.
@@ -66,9 +66,41 @@ func (h *Host) shareMemory() {
 
 	holdBytes := m.holdBytes.Load()
 	h.env.Filters.Set(total/tablesShare - holdBytes - m.filterBytes.Load())
-	if full := holdBytes > max(total/holdsShare, leastShareBytes); m.holdsFull.Swap(full) != full && full {
-		h.cfg.Logger.Warn("live holds fill their share of memory; refusing new ones until some end", "bytes", holdBytes)
+	h.shareHolds(max(total/holdsShare, leastShareBytes))
+}
+
+// shareHolds sets the one limit on each range's resident holds at which they all fit, and has those above it spill.
+func (h *Host) shareHolds(bytes int64) {
+	m, limit := &h.memory, int64(h.cfg.ResidentHolds)
+	if m.holdBytes.Load() < min(bytes*7/8, limit*int64(holds.ResidentBytes)) {
+		m.residentHolds.Store(limit)
+		return
 	}
+	groups := h.allGroups()
+	counts := make([]int64, len(groups))
+	for i, g := range groups {
+		counts[i] = g.applier.resident.Load()
+	}
+	limit = min(limit, level(counts, bytes/int64(holds.ResidentBytes)))
+	m.residentHolds.Store(limit)
+	for _, g := range groups {
+		// A busy range spills whenever it saves, and is asked only if that is not enough.
+		if a := &g.applier; a.resident.Load() > limit+limit/8 {
+			a.do(a.spill)
+		}
+	}
+}
+
+// level returns the highest limit on each count at which their sum is within room. It sorts them.
+func level(counts []int64, room int64) int64 {
+	slices.Sort(counts)
+	for i, count := range counts {
+		if share := room / int64(len(counts)-i); count > share || i == len(counts)-1 {
+			return max(share, 1)
+		}
+		room -= count
+	}
+	return max(room, 1)
 }
 
 // backlogged reports whether the apply queues have half their share, and whether they or the inboxes have all of theirs.
@@ -77,9 +109,4 @@ func (h *Host) backlogged() (behind, full bool) {
 	backlog, limit := h.memory.applyBacklog.Load(), max(h.cfg.MemoryBytes/backlogShare, 2*leastShareBytes)
 	outrun := h.memory.unstepped.Load() > max(h.cfg.MemoryBytes/arrivedShare, leastShareBytes)
 	return backlog > limit/2, backlog > limit || outrun
-}
-
-// wantsRoom reports whether a call would add a hold to a node that has too many.
-func (h *Host) wantsRoom(c *command.Call) bool {
-	return h.memory.holdsFull.Load() && slices.ContainsFunc(c.Commands, func(c command.Command) bool { return c.Op == command.Reserve })
 }

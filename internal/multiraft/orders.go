@@ -145,16 +145,14 @@ func (h *Host) Survey(id keyspace.RangeID, done func(middle string, err error)) 
 			return
 		}
 		h.background.Submit(sched.Func(func() {
-			bytes, middle, err := view.Measure(apply.RowSize)
+			measured, err := view.Measure(apply.RowSize)
 			view.Close()
-			finish := h.outside(func(err error) { done(middle, err) })
+			finish := h.outside(func(err error) { done(measured.Middle, err) })
 			if h.failed(err) || !view.Meta.Estimated {
 				finish(err)
 				return
 			}
-			within(g, finish, func(r *replica.Replica) {
-				r.Order(entry.Order{Kind: entry.Resize, Epoch: view.Meta.Range.Epoch, Bytes: bytes - view.Meta.Bytes}, finish)
-			})
+			within(g, finish, func(r *replica.Replica) { r.Order(apply.Correction(&view.Meta, measured), finish) })
 		}))
 	})
 }

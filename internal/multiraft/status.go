@@ -10,7 +10,7 @@ import (
 type Status struct {
 	replica.Status
 
-	Bytes     int64 // of keys and values
+	Bytes     int64 // of rows, holds and ids
 	Estimated bool  // Bytes is a guess, after a split, until Survey
 	Holds     int
 
@@ -64,6 +64,7 @@ type Health struct {
 	ApplyBacklogBytes        int64
 	SnapshotsIn              int    // being received now
 	Reads, Writes            uint64 // commands served since the process started
+	Lookups, Unplanned       uint64 // keys read from the store, and those of them for which an apply worker waited
 }
 
 // Health describes the host as a whole. It is cheap.
@@ -79,6 +80,7 @@ func (h *Host) Health() Health {
 		DiskFreeBytes: k.freeBytes.Load(), DiskBytes: k.diskBytes.Load(),
 		ApplyBacklogBytes: h.memory.applyBacklog.Load(), SnapshotsIn: h.snapshots.Receiving(),
 		Reads: a.reads.Load(), Writes: a.writes.Load(),
+		Lookups: h.cfg.Store.State.Lookups(), Unplanned: h.env.Unplanned.Load(),
 	}
 }
 

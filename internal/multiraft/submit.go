@@ -3,6 +3,7 @@ package multiraft
 import (
 	"sync/atomic"
 
+	"github.com/larchkv/larch/internal/apply"
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/confirm"
 	"github.com/larchkv/larch/internal/keyspace"
@@ -102,9 +103,6 @@ func (h *Host) accept(g *group, c *command.Call) bool {
 		g.redirect(c)
 	} else if c.Writes() && h.keeper.full.Load() && !c.System() {
 		h.turnAway(c, command.DiskFull)
-	} else if h.wantsRoom(c) {
-		c.Reason = "the node has as many live holds as its memory allows"
-		h.turnAway(c, command.Overloaded)
 	} else if c.Commands[0].Op == command.StockLoad && h.cfg.Store.State.Swamped() {
 		c.Reason = "the node's store is behind with compacting"
 		h.turnAway(c, command.Overloaded)
@@ -126,32 +124,42 @@ func (g *group) redirect(c *command.Call) {
 	c.Finish(command.Elsewhere)
 }
 
-// dispatch sends a call on its way. A read of a cached row needs no worker at
-// all: it is returned with its results, to be confirmed.
-func (g *group) dispatch(c *command.Call) (read confirm.Read, answered bool) {
-	if r := g.reign.Load(); r != nil && !c.Writes() && r.Range.Contains(c.Key) {
-		if read = (confirm.Read{Call: c, Reign: r.Reign}); r.cached.Read(c) {
-			return read, true
-		}
-	}
+// dispatch sends a call on its way. A read of one row never visits the range's workers:
+// it is returned to be confirmed, with its results if the row is cached.
+func (g *group) dispatch(c *command.Call) (read confirm.Read, confirmable bool) {
+	r, writes := g.reign.Load(), c.Writes()
+	reigning := r != nil && r.Range.Contains(c.Key)
+	simple := reigning && apply.OfOneRow(c)
 	switch {
+	case simple && !writes && r.rows.ReadCached(c):
+		return confirm.Read{Call: c, Reign: r.Reign}, true
 	case !g.admit(c):
 		g.host.turnAway(c, command.Overloaded)
-	case read.Call != nil:
-		g.applier.queue(job{read: read})
+	case simple && !writes:
+		return g.readCold(c, r), true
+	case reigning && !writes:
+		g.applier.queue(job{read: confirm.Read{Call: c, Reign: r.Reign}})
 	default:
-		several := len(c.Commands) > 1 // once gathered, c may be answered and used again at any moment
-		g.mu.Lock()
-		g.gathered = append(g.gathered, c)
-		first := len(g.gathered) == 1
-		g.mu.Unlock()
-		if several {
-			g.letIn() // these have gathered already, behind another request, and more are waiting for them
-		} else if first {
-			g.host.gate.hold(g)
+		if simple {
+			g.host.fetchEarly(r.rows, c.Key)
 		}
+		g.gather(c)
 	}
 	return confirm.Read{}, false
+}
+
+// gather keeps a call for the step half until the gate opens.
+func (g *group) gather(c *command.Call) {
+	several := len(c.Commands) > 1 // once gathered, c may be answered and used again at any moment
+	g.mu.Lock()
+	g.gathered = append(g.gathered, c)
+	first := len(g.gathered) == 1
+	g.mu.Unlock()
+	if several {
+		g.letIn() // these have gathered already, behind another request, and more are waiting for them
+	} else if first {
+		g.host.gate.hold(g)
+	}
 }
 
 // finish answers calls that have been applied.

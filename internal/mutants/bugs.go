@@ -111,7 +111,7 @@ var bugs = []bug{
 		{"apply/load.go", "!m.meta.Range.Contains(key)", "false"},
 	}},
 	{name: "load-leaves-cache-stale", edits: []edit{
-		{"apply/load.go", "m.rows.cache.ForgetAll(m.rows.owner, changed)", ""},
+		{"apply/load.go", "m.env.Cache.ForgetAll(m.rows.owner, changed)", ""},
 	}},
 	{name: "holds-lost-in-split", edits: []edit{
 		{"apply/orders.go", "child.holds =", "_ ="},

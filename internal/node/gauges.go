@@ -46,6 +46,12 @@ func (g gauges) host(out scrape) {
 	out.gauge("disk_full", "Whether writes are refused for want of room.", one(h.Full))
 	out.gauge("disk_stalled", "Whether a sync of the log is overdue.", one(h.Stalled))
 
+	out.gauge("memory_budget_bytes", "The node's --memory.", g.node.cfg.Host.MemoryBytes)
+	out.gauge("machine_memory_bytes", "Memory of the machine, or of the node's container.", MachineMemory())
+	const lookups = "Rows, holds and ids that were read from the store, by whether applying had to wait for that."
+	out.counter("store_lookups_total", lookups, "kind", "prefetched", h.Lookups-min(h.Unplanned, h.Lookups))
+	out.counter("store_lookups_total", lookups, "kind", "unplanned", h.Unplanned)
+
 	const served = "Commands that reached this node as their range's leader."
 	out.counter("commands_total", served, "kind", "read", h.Reads)
 	out.counter("commands_total", served, "kind", "write", h.Writes)

@@ -24,11 +24,16 @@ const (
 	SplitReplayed  Event = "split-replayed"  // the child found its log already there
 	StateSaved     Event = "state-saved"
 	HoldExpired    Event = "hold-expired"
+	HoldsSpilled   Event = "holds-spilled" // some are now only in the store
+	HoldsScanned   Event = "holds-scanned" // and those that expire next have been brought back
 	IDsForgotten   Event = "ids-forgotten"
 	RepeatAnswered Event = "repeat-answered"
 	StaleRefused   Event = "stale-refused"
 	OutOfBounds    Event = "out-of-bounds" // proposed before a split, applied after it
 )
+
+// RowFetched comes after a row has been read from the store for a command, and before it is known to be current.
+const RowFetched Event = "row-fetched"
 
 // Snapshots.
 const (

@@ -18,6 +18,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/larchkv/larch/internal/filter"
 	"github.com/larchkv/larch/internal/state"
 	"github.com/larchkv/larch/internal/wire"
 )
@@ -26,8 +27,9 @@ import (
 // whose Clock dates them; the rest is what a restart can rebuild.
 type Book struct {
 	store   *state.Store
+	source  state.Source
 	meta    *state.Meta
-	budget  *Budget
+	budget  *filter.Budget
 	seed    uint64
 	shelves [state.Shelves]shelf
 
@@ -38,23 +40,27 @@ type Book struct {
 
 type shelf struct {
 	// Every write looks for its token, and few file one. In a filter of their own they are cheap to rule out.
-	ids, tokens filter
+	ids, tokens filter.Filter
 	// complete says that the filters know all that is on the shelf. After a
 	// restart they do not, and look-ups go to the store while Warm catches up.
 	complete bool
 	resume   []byte // where Warm is to go on
 }
 
-func (s *shelf) filter(name string) *filter {
+func (s *shelf) filter(name string) *filter.Filter {
 	if state.LooksLikeToken(name) {
 		return &s.tokens
 	}
 	return &s.ids
 }
 
+func (s *shelf) mayHold(name []byte, hash uint64) bool {
+	return !s.complete || s.filter(wire.View(name)).MayHold(hash)
+}
+
 // Open returns the book of the range whose Meta is at meta.
-func Open(store *state.Store, meta *state.Meta, budget *Budget, seed uint64) *Book {
-	return &Book{store: store, meta: meta, budget: budget, seed: seed}
+func Open(store *state.Store, source state.Source, meta *state.Meta, budget *filter.Budget, seed uint64) *Book {
+	return &Book{store: store, source: source, meta: meta, budget: budget, seed: seed}
 }
 
 // Tolerance is how far into the future a request may be dated.
@@ -69,7 +75,7 @@ func (b *Book) Find(name []byte, asOf, window time.Duration) (payload []byte, er
 	hash := xxh3.HashSeed(name, b.seed)
 	oldest := asOf - lifetime(window)
 	for _, g := range slices.Backward(b.meta.Generations) {
-		if s := &b.shelves[g.Shelf]; g.Last < oldest || s.complete && !s.filter(wire.View(name)).mayHold(hash) {
+		if g.Last < oldest || !b.shelves[g.Shelf].mayHold(name, hash) {
 			continue
 		}
 		value, err := b.read(g.Shelf, name, hash)
@@ -87,12 +93,25 @@ func (b *Book) Find(name []byte, asOf, window time.Duration) (payload []byte, er
 	return nil, nil
 }
 
+// Plan tells p of the keys that Find may read from the store.
+func (b *Book) Plan(p *state.Prefetch, name []byte, asOf, window time.Duration) {
+	hash := xxh3.HashSeed(name, b.seed)
+	for _, g := range b.meta.Generations {
+		if g.Last >= asOf-lifetime(window) && b.shelves[g.Shelf].mayHold(name, hash) {
+			b.key = state.ReceiptKey(b.key[:0], g.Shelf, wire.View(name))
+			if _, unsaved := b.unsaved.Find(uint32(hash), b.key); !unsaved {
+				p.Want(b.key)
+			}
+		}
+	}
+}
+
 func (b *Book) read(shelf uint8, name []byte, hash uint64) (value []byte, err error) {
 	b.key = state.ReceiptKey(b.key[:0], shelf, wire.View(name))
 	if value, ok := b.unsaved.Find(uint32(hash), b.key); ok {
 		return value, nil
 	}
-	err = b.store.Get(b.key, func(stored []byte) error {
+	err = b.source.Get(b.key, func(stored []byte) error {
 		value = bytes.Clone(stored)
 		return nil
 	})
@@ -110,7 +129,8 @@ func (b *Book) File(name, payload []byte, window time.Duration) {
 	b.key = state.ReceiptKey(b.key[:0], g.Shelf, wire.View(name))
 	b.value = append(wire.Uint(b.value[:0], uint64(age)), payload...)
 	b.unsaved.Put(uint32(hash), b.key, b.value)
-	b.shelves[g.Shelf].filter(wire.View(name)).add(hash, b.budget)
+	g.Bytes += state.ReceiptSize(b.key, b.value)
+	b.shelves[g.Shelf].filter(wire.View(name)).Add(hash, b.budget)
 }
 
 // current returns the generation that takes new receipts. Each does so for half
@@ -125,7 +145,7 @@ func (b *Book) current(window time.Duration) *state.Generation {
 		}
 		next, previous = (newest.Shelf+1)%state.Shelves, &b.shelves[newest.Shelf]
 	}
-	b.shelves[next] = shelf{complete: true, ids: previous.ids.successor(), tokens: previous.tokens.successor()}
+	b.shelves[next] = shelf{complete: true, ids: previous.ids.Successor(), tokens: previous.tokens.Successor()}
 	b.meta.Generations = append(all, state.Generation{Shelf: next, First: b.meta.Clock})
 	return &b.meta.Generations[len(all)]
 }
@@ -152,8 +172,8 @@ func (b *Book) Forget(window time.Duration) bool {
 		if b.meta.Clock <= g.Last+lifetime(window)+window/4 {
 			break
 		}
-		b.shelves[g.Shelf].ids.drop()
-		b.shelves[g.Shelf].tokens.drop()
+		b.shelves[g.Shelf].ids.Drop()
+		b.shelves[g.Shelf].tokens.Drop()
 	}
 	return len(b.cleared) > 0
 }
@@ -161,7 +181,7 @@ func (b *Book) Forget(window time.Duration) bool {
 // FilterBytes is the memory that the book's filters take.
 func (b *Book) FilterBytes() (bytes int) {
 	for _, g := range b.meta.Generations {
-		bytes += b.shelves[g.Shelf].ids.bytes + b.shelves[g.Shelf].tokens.bytes
+		bytes += b.shelves[g.Shelf].ids.Bytes() + b.shelves[g.Shelf].tokens.Bytes()
 	}
 	return bytes
 }
@@ -201,7 +221,7 @@ func (b *Book) Warm(names int, window time.Duration) error {
 				return false
 			}
 			name := state.NameOfReceipt(key)
-			s.filter(name).add(xxh3.HashStringSeed(name, b.seed), b.budget)
+			s.filter(name).Add(xxh3.HashStringSeed(name, b.seed), b.budget)
 			return true
 		})
 		if names < 0 || err != nil {
@@ -213,11 +233,11 @@ func (b *Book) Warm(names int, window time.Duration) error {
 }
 
 // Split returns the book of the child whose Meta is at meta. The book must just have been saved.
-func (b *Book) Split(meta *state.Meta) *Book {
-	child := Open(b.store, meta, b.budget, b.seed)
+func (b *Book) Split(source state.Source, meta *state.Meta) *Book {
+	child := Open(b.store, source, meta, b.budget, b.seed)
 	for i := range b.shelves {
 		child.shelves[i] = b.shelves[i]
-		child.shelves[i].ids, child.shelves[i].tokens = b.shelves[i].ids.share(), b.shelves[i].tokens.share()
+		child.shelves[i].ids, child.shelves[i].tokens = b.shelves[i].ids.Share(), b.shelves[i].tokens.Share()
 	}
 	return child
 }

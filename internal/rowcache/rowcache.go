@@ -1,8 +1,8 @@
 // Package rowcache keeps a node's small, busy rows where a read costs one or
 // two cache misses and the garbage collector never looks.
 //
-// Only a key's range writes to its place in the cache, and it does so with
-// every change, so a row that is found is that range's newest applied value.
+// A key's range writes to its place in the cache with every change, and others only
+// fill in what is missing, so a row that is found is that range's newest applied value.
 // Rows are filed under an Owner. A range whose state is replaced takes a new
 // one, which disowns all that it had cached at no cost.
 package rowcache
@@ -61,14 +61,30 @@ func (c *Cache) Get(owner Owner, key string) (row rules.Row, ok bool) {
 	return row, ok
 }
 
+// Has reports whether Get would find a key. That does not count as a use.
+func (c *Cache) Has(owner Owner, key string) bool {
+	b, tag := c.locate(key)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.find(tag, owner, key) >= 0
+}
+
+// encode appends a row, or returns nil if it and its key are too large to cache.
+func encode(b []byte, key string, row rules.Row) []byte {
+	if len(key)+len(row.Value) >= maxBytes {
+		return nil
+	}
+	if b = row.Append(b); len(key)+len(b) > maxBytes {
+		return nil
+	}
+	return b
+}
+
 // Put records a key's row, or forgets the key if the two are too large to cache.
 func (c *Cache) Put(owner Owner, key string, row rules.Row) {
 	var buffer [maxBytes + 24]byte
-	var encoded []byte
-	if len(key)+len(row.Value) < maxBytes {
-		encoded = row.Append(buffer[:0])
-	}
-	if encoded == nil || len(key)+len(encoded) > maxBytes {
+	encoded := encode(buffer[:0], key, row)
+	if encoded == nil {
 		c.Forget(owner, key)
 		return
 	}
@@ -84,6 +100,23 @@ func (c *Cache) Put(owner Owner, key string, row rules.Row) {
 		b.places[i] |= used
 	}
 	b.item(i).fill(owner, key, encoded)
+}
+
+// Fill records a row that somebody other than its range has read, if current says that
+// it still is the newest, and returns what that said. No Put or Forget of the key comes in between.
+func (c *Cache) Fill(owner Owner, key string, row rules.Row, current func() bool) bool {
+	var buffer [maxBytes + 24]byte
+	encoded := encode(buffer[:0], key, row)
+	b, tag := c.locate(key)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !current() {
+		return false
+	}
+	if encoded != nil && b.find(tag, owner, key) < 0 {
+		b.item(b.add(tag, itemBytes(key, encoded))).fill(owner, key, encoded)
+	}
+	return true
 }
 
 // Forget drops a key, if the cache has it.

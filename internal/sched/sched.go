@@ -24,6 +24,8 @@ type Runtime interface {
 	Pool(name string, workers int) Pool
 	// LeisurelyPool is Pool for work that nobody waits for. Its workers give way to all others.
 	LeisurelyPool(name string, workers int) Pool
+	// DiskPool is Pool for tasks that may each wait for the disk. It is quick to wake another worker.
+	DiskPool(name string, workers int) Pool
 }
 
 // Pool runs tasks, roughly in the order submitted.

@@ -58,12 +58,17 @@ func (s *System) run(f func()) {
 
 // Pool implements Runtime.
 func (s *System) Pool(name string, workers int) Pool {
-	return s.start(name, &workerPool{workers: workers, patience: patience, giveWay: yield.Now})
+	return s.start(name, &workerPool{workers: workers, depth: tasksPerWorker, patience: patience, giveWay: yield.Now})
 }
 
 // LeisurelyPool implements Runtime.
 func (s *System) LeisurelyPool(name string, workers int) Pool {
-	return s.start(name, &workerPool{workers: workers, patience: 4 * leisure, giveWay: func() { yield.WhileBusy(leisure) }})
+	return s.start(name, &workerPool{workers: workers, depth: tasksPerWorker, patience: 4 * leisure, giveWay: func() { yield.WhileBusy(leisure) }})
+}
+
+// DiskPool implements Runtime.
+func (s *System) DiskPool(name string, workers int) Pool {
+	return s.start(name, &workerPool{workers: workers, depth: lookupsPerWorker, patience: patience / 2, giveWay: yield.Now})
 }
 
 // start sets a pool's workers going. Profiles label each with the name.
@@ -99,6 +104,8 @@ func (s *System) Stop() {
 const (
 	// tasksPerWorker is the queue that one worker is left to get through before another is woken.
 	tasksPerWorker = 24
+	// lookupsPerWorker replaces it where a task may take as long as the disk does.
+	lookupsPerWorker = 4
 	// patience is how long queued tasks wait behind one that is slow or blocked.
 	patience = 300 * time.Microsecond
 	// turn is how long a worker runs before it lets the network, and the goroutines that it has readied, have a go.
@@ -112,6 +119,7 @@ const (
 type workerPool struct {
 	clock    *System
 	workers  int
+	depth    int // see tasksPerWorker
 	patience time.Duration
 	giveWay  func()      // at the end of a turn
 	watch    *time.Timer // notices a stopped queue when no new task comes to do so
@@ -140,7 +148,7 @@ func (p *workerPool) staff() {
 	queued, awake := len(p.queue)-p.head, p.workers-p.idle
 	switch {
 	case queued == 0 || p.idle == 0 || p.waking:
-	case queued > awake*tasksPerWorker || p.clock.Now() > p.movedAt+p.patience:
+	case queued > awake*p.depth || p.clock.Now() > p.movedAt+p.patience:
 		p.waking = true
 		p.work.Signal()
 	case !p.watching:

@@ -80,8 +80,19 @@ func LooksLikeToken(name string) bool {
 // SplitName undoes Name.
 func SplitName(name string) (key, id string) {
 	key, id, _ = strings.Cut(name, "\x00\x01")
-	return strings.ReplaceAll(key, "\x00\xff", "\x00"), id
+	return unescape(key), id
 }
+
+// keyOfName returns the key of a Name or a TokenName.
+func keyOfName(name string) string {
+	end := 0
+	for end+1 < len(name) && (name[end] != 0 || name[end+1] == 0xff) {
+		end++
+	}
+	return unescape(name[:end])
+}
+
+func unescape(key string) string { return strings.ReplaceAll(key, "\x00\xff", "\x00") }
 
 func escape(b []byte, key string) []byte {
 	return append(b, strings.ReplaceAll(key, "\x00", "\x00\xff")...)

@@ -30,8 +30,8 @@ type Meta struct {
 
 	Generations []Generation // oldest first
 
-	Bytes     int64  // of rows
-	Estimated bool   // a split has halved Bytes blindly
+	Bytes     int64  // of rows and live holds
+	Estimated bool   // a split has halved the sizes blindly
 	Version   uint64 // in the directory: of the newest record
 }
 
@@ -39,6 +39,16 @@ type Meta struct {
 type Generation struct {
 	Shelf       uint8
 	First, Last time.Duration
+	Bytes       int64
+}
+
+// Size is what the range counts as for splitting and moving: its rows, holds and receipts.
+func (m *Meta) Size() int64 {
+	size := m.Bytes
+	for _, g := range m.Generations {
+		size += g.Bytes
+	}
+	return size
 }
 
 // Append encodes m.
@@ -47,7 +57,7 @@ func (m *Meta) Append(b []byte) []byte {
 	b = wire.Int(wire.Int(wire.Int(b, m.Clock), m.Now), m.Horizon)
 	b = wire.Len(b, len(m.Generations))
 	for _, g := range m.Generations {
-		b = wire.Int(wire.Int(append(b, g.Shelf), g.First), g.Last)
+		b = wire.Int(wire.Int(wire.Int(append(b, g.Shelf), g.First), g.Last), g.Bytes)
 	}
 	return wire.Uint(wire.Bool(wire.Int(b, m.Bytes), m.Estimated), m.Version)
 }
@@ -57,7 +67,7 @@ func ReadMeta(r *wire.Reader) Meta {
 	m := Meta{Range: keyspace.ReadDescriptor(r), Applied: raftlog.EntryID{Index: r.Uint(), Term: r.Uint()}, Child: keyspace.RangeID(r.Uint())}
 	m.Clock, m.Now, m.Horizon = time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int())
 	for n := r.Len(); n > 0 && r.Err() == nil; n-- {
-		g := Generation{Shelf: r.Byte(), First: time.Duration(r.Int()), Last: time.Duration(r.Int())}
+		g := Generation{Shelf: r.Byte(), First: time.Duration(r.Int()), Last: time.Duration(r.Int()), Bytes: r.Int()}
 		if g.Shelf >= Shelves || len(m.Generations) == Shelves {
 			r.Fail()
 		}

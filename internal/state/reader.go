@@ -5,40 +5,49 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larchkv/larch/internal/keyspace"
 )
 
 // bytesPerReader of the store's memory allow one more Reader to keep its tables
 // open. That takes an iterator and two blocks at each level: about a quarter of this.
 const bytesPerReader = 256 << 10
 
-// Reader looks up one range's keys. It must be closed when any of them changes.
+// Reader is a Source for one range. It must be closed when any of the range's keys changes.
+// Any goroutine may use it, even after that, when it shows the store as it then is.
 //
 // Most of what a lone Get costs is opening a table at every level. A range's
-// keys lie in few tables, and a Reader keeps them open, unless too many others
-// do already. That also keeps them from being deleted, so it should be closed
-// within seconds.
+// rows lie in few tables, and a Reader keeps them open, unless too many others
+// do already. That also keeps them from being deleted, so the store recalls them.
 type Reader struct {
-	store  *Store
-	bounds Bounds
+	store *Store
+	rows  Bounds
 
-	mu sync.Mutex       // against recall
-	it *pebble.Iterator // nil while no tables are open
+	mu     sync.Mutex
+	it     *pebble.Iterator // nil while no tables are open
+	closed atomic.Bool
 }
 
-// NewReader returns a Reader of the keys within b.
-func (s *Store) NewReader(b Bounds) *Reader { return &Reader{store: s, bounds: b} }
+// NewReader returns a Reader for a range.
+func (s *Store) NewReader(d *keyspace.Descriptor) *Reader {
+	return &Reader{store: s, rows: RowBounds(d, d.Span)}
+}
 
-// Get passes a key's value, if it has one, to use, which must not keep it.
+// Get implements Source.
 func (r *Reader) Get(key []byte, use func(value []byte) error) (err error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	r.store.lookups.Add(1)
+	if key[0] != r.rows.Lower[0] || !r.mu.TryLock() {
+		return r.store.Get(key, use)
+	}
+	defer r.unlock()
 	if r.it == nil {
-		if !r.store.readers.add(r, min(int(r.store.cfg.MemoryBytes/bytesPerReader), r.store.readersByFiles())) {
+		if r.closed.Load() || !r.store.readers.add(r, min(int(r.store.cfg.MemoryBytes/bytesPerReader), r.store.readersByFiles())) {
 			return r.store.Get(key, use)
 		}
-		if r.it, err = r.store.db.NewIter(&pebble.IterOptions{LowerBound: r.bounds.Lower, UpperBound: r.bounds.Upper}); err != nil {
+		if r.it, err = r.store.db.NewIter(&pebble.IterOptions{LowerBound: r.rows.Lower, UpperBound: r.rows.Upper}); err != nil {
 			return err
 		}
 	}
@@ -52,11 +61,24 @@ func (r *Reader) Get(key []byte, use func(value []byte) error) (err error) {
 	return use(value)
 }
 
-// Close releases the Reader.
+func (r *Reader) unlock() {
+	if r.closed.Load() {
+		r.release()
+	}
+	r.mu.Unlock()
+}
+
+// Close lets go of the tables. It does not wait for a look-up that is under way, which then does so.
 func (r *Reader) Close() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.release()
+	r.closed.Store(true)
+	r.tryRelease()
+}
+
+func (r *Reader) tryRelease() {
+	if r.mu.TryLock() {
+		r.release()
+		r.mu.Unlock()
+	}
 }
 
 func (r *Reader) release() {
@@ -67,18 +89,15 @@ func (r *Reader) release() {
 	}
 }
 
-// recall has the Readers let go of the memtables that have been flushed since
-// it last ran. Pebble takes every memtable that is still held out of the block
-// cache, and a few seconds' worth can leave no cache at all.
+// recall has the Readers let go of the memtables and tables that flushes and compactions
+// have replaced since it last ran. Pebble takes every memtable that is still held out of
+// the block cache, and a few seconds' worth can leave no cache at all.
 func (s *Store) recall() {
-	if !s.flushed.Load() || !s.flushed.Swap(false) {
+	if !s.replaced.Load() || !s.replaced.Swap(false) {
 		return
 	}
 	for _, r := range s.readers.all() {
-		if r.mu.TryLock() { // one that is waiting for the disk is left until the next flush
-			r.release()
-			r.mu.Unlock()
-		}
+		r.tryRelease() // one that is waiting for the disk is left until the next time
 	}
 }
 

@@ -48,7 +48,8 @@ type Store struct {
 	bytes     atomic.Int64
 	behind    atomic.Bool // with compactions, at the last Adapt
 	swamped   atomic.Bool
-	flushed   atomic.Bool                   // since the last recall
+	lookups   atomic.Uint64
+	replaced  atomic.Bool                   // a flush or a compaction has ended since the last recall
 	flushEnds atomic.Pointer[chan struct{}] // closed when the latest flush has ended
 }
 
@@ -65,9 +66,10 @@ func Open(cfg Config) (*Store, error) {
 	s.options.Cache = s.cache.Cache
 	s.options.EventListener.FlushBegin = func(pebble.FlushInfo) { s.flushEnds.Store(new(make(chan struct{}))) }
 	s.options.EventListener.FlushEnd = func(pebble.FlushInfo) {
-		s.flushed.Store(true)
+		s.replaced.Store(true)
 		close(*s.flushEnds.Load())
 	}
+	s.options.EventListener.CompactionEnd = func(pebble.CompactionInfo) { s.replaced.Store(true) }
 	db, err := pebble.Open(cfg.Dir, s.options)
 	if err != nil {
 		return nil, err
@@ -191,10 +193,14 @@ func (s *Store) Flush() error {
 // Bytes returns the store's size on disk, as of the last Adapt.
 func (s *Store) Bytes() int64 { return s.bytes.Load() }
 
+// Lookups counts the keys that Readers have been asked for.
+func (s *Store) Lookups() uint64 { return s.lookups.Load() }
+
 // Adapt fits the block cache to the store's size, and hurries compactions when reads
 // have too many layers to search. It must be called every second or so.
 func (s *Store) Adapt() {
 	const manyLayers = 12
+	s.recall()
 	m := s.db.Metrics()
 	s.behind.Store(m.Levels[0].Sublevels > manyLayers)
 	s.swamped.Store(m.Levels[0].TablesCount > 2*int64(s.options.L0CompactionFileThreshold))

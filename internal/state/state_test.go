@@ -207,7 +207,7 @@ func TestReadersAreFewAndLetGoOfFlushedMemtables(t *testing.T) {
 	most := int(s.cfg.MemoryBytes / bytesPerReader)
 	readers := make([]*Reader, 2*most)
 	for i := range readers {
-		readers[i] = s.NewReader(RowBounds(d, d.Span))
+		readers[i] = s.NewReader(d)
 	}
 	for range 2 {
 		for _, r := range readers {

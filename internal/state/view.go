@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/zeebo/xxh3"
@@ -91,27 +90,4 @@ func (v *View) Checksum() (uint64, error) {
 	h := xxh3.New()
 	err := v.Dump(h)
 	return h.Sum64(), err
-}
-
-// Measure adds up the sizes of the range's rows, and finds a key that divides
-// them about evenly. There is none if the range has fewer than two rows.
-func (v *View) Measure(size func(key string, value []byte) int64) (total int64, middle string, err error) {
-	rows := RowBounds(v.Meta.Range, v.Meta.Range.Span)
-	err = scan(v.snapshot, rows, func(key, value []byte) bool {
-		total += size(KeyOfRow(key), value)
-		return true
-	})
-	if err != nil {
-		return 0, "", err
-	}
-	var before int64
-	err = scan(v.snapshot, rows, func(key, value []byte) bool {
-		n := size(KeyOfRow(key), value)
-		if before > 0 && before+n > total/2 {
-			middle = strings.Clone(KeyOfRow(key))
-		}
-		before += n
-		return middle == ""
-	})
-	return total, middle, err
 }

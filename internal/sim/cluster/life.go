@@ -174,7 +174,7 @@ func (l *life) Event(e observe.Event, id keyspace.RangeID) {
 	if !l.process.Alive() {
 		return
 	}
-	if l.cluster.Tracing() && e != observe.ApplyStarting {
+	if l.cluster.Tracing() && e != observe.ApplyStarting && e != observe.RowFetched {
 		l.cluster.Logf("%v r%d %s", l.machine, id, e)
 	}
 	if l.machine.Events[e]++; id == keyspace.DirectoryRange {

@@ -82,6 +82,9 @@ func (p *Process) Pool(name string, workers int) sched.Pool {
 // LeisurelyPool implements sched.Runtime. Any task may be held up here, so it is a pool like the others.
 func (p *Process) LeisurelyPool(name string, workers int) sched.Pool { return p.Pool(name, workers) }
 
+// DiskPool implements sched.Runtime, likewise.
+func (p *Process) DiskPool(name string, workers int) sched.Pool { return p.Pool(name, workers) }
+
 // Pools returns the process's pools, in the order it made them.
 func (p *Process) Pools() []*Pool { return p.pools }
 

@@ -1,4 +1,5 @@
-package receipts
+// Package filter is Bloom filters of names that grow as they fill, within one budget for the whole node.
+package filter
 
 import (
 	"math/bits"
@@ -9,8 +10,8 @@ import (
 // Budget is the memory that a node's filters may still take. The zero Budget has no limit.
 //
 // A filter that cannot have more is dropped, and its look-ups go to the store
-// until its generation is over. So ids are never forgotten for want of memory:
-// a node that has too many for it gets slower.
+// until it is replaced. So nothing is forgotten or refused for want of memory:
+// a node that has too many ids or holds for it gets slower.
 type Budget struct {
 	limited atomic.Bool
 	left    atomic.Int64
@@ -30,9 +31,9 @@ func (b *Budget) take(bytes int64) bool {
 	return true
 }
 
-// filter is a Bloom filter that grows by adding parts. It answers for one
-// generation of one range, so it is dropped whole when that is forgotten.
-type filter struct {
+// Filter takes the hashes of names. It grows by adding parts, and forgets nothing until
+// it is replaced whole. The zero Filter is empty.
+type Filter struct {
 	parts [][]uint64
 	room  int // how many more names the last part can take
 	added int
@@ -58,7 +59,17 @@ func probe(part []uint64, hash uint64) (word *uint64, mask uint64) {
 	return &part[i], mask
 }
 
-func (f *filter) add(hash uint64, budget *Budget) {
+// For returns an empty Filter that expects so many names.
+func For(names int) Filter { return Filter{first: names} }
+
+// Unknown returns a Filter that may hold any name.
+func Unknown() Filter { return Filter{dropped: true} }
+
+// Bytes is the memory that f takes.
+func (f *Filter) Bytes() int { return f.bytes }
+
+// Add enters a name.
+func (f *Filter) Add(hash uint64, budget *Budget) {
 	if f.room == 0 && !f.dropped {
 		f.grow(budget)
 	}
@@ -70,22 +81,24 @@ func (f *filter) add(hash uint64, budget *Budget) {
 	f.room--
 }
 
-func (f *filter) grow(budget *Budget) {
+func (f *Filter) grow(budget *Budget) {
 	f.room = max(minNames, f.first, 2*f.added)
 	words := f.room * bitsPerName / 64
 	if f.room != f.first && f.room <= smallNames {
 		words *= 2
 	}
 	if !budget.take(int64(8 * words)) {
-		f.drop()
+		f.Drop()
 		return
 	}
 	f.parts, f.bytes = append(f.parts, make([]uint64, words)), f.bytes+8*words
 }
 
-func (f *filter) drop() { *f = filter{dropped: true, added: f.added} }
+// Drop frees the filter's memory. From then on it may hold any name.
+func (f *Filter) Drop() { *f = Filter{dropped: true, added: f.added} }
 
-func (f *filter) mayHold(hash uint64) bool {
+// MayHold reports false only for a name that was never added.
+func (f *Filter) MayHold(hash uint64) bool {
 	for _, part := range f.parts {
 		if word, mask := probe(part, hash); *word&mask == mask {
 			return true
@@ -94,12 +107,12 @@ func (f *filter) mayHold(hash uint64) bool {
 	return f.dropped
 }
 
-// successor returns an empty filter for the next generation, which will likely be as busy.
-func (f *filter) successor() filter { return filter{first: f.added + f.added/4} }
+// Successor returns an empty filter for a time that will likely be as busy.
+func (f *Filter) Successor() Filter { return Filter{first: f.added + f.added/4} }
 
-// share returns a filter for the other half of a split. From now on both only
+// Share returns a filter for the other half of a split. From now on both only
 // read the parts that they have in common, so the split copies nothing.
-func (f *filter) share() filter {
+func (f *Filter) Share() Filter {
 	f.parts = slices.Clip(f.parts)
 	f.room, f.first, f.added, f.bytes = 0, f.added/2, 0, f.bytes/2
 	return *f
