@@ -46,8 +46,8 @@ type Env struct {
 	Window time.Duration
 	// ResidentHolds says how many of a range's holds may stay in memory.
 	ResidentHolds func() int
-	// Unplanned counts the look-ups for which a machine has had to wait.
-	Unplanned atomic.Uint64
+	// Requests counts the writes that machines have planned for, and Unplanned the look-ups that they have had to wait for.
+	Requests, Unplanned atomic.Uint64
 	// OnRecords is fed every change of the directory range.
 	OnRecords func(records []command.Record, version uint64)
 }

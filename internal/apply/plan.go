@@ -30,7 +30,7 @@ func (m *Machine) Plan(entries []*pb.Entry) Plan {
 	if m.meta.Range.IsDirectory() {
 		return Plan{}
 	}
-	p, clock := state.NewPrefetch(), m.meta.Clock
+	p, clock, requests := state.NewPrefetch(), m.meta.Clock, uint64(0)
 	for _, raw := range entries {
 		if len(raw.Data) == 0 {
 			continue
@@ -40,13 +40,14 @@ func (m *Machine) Plan(entries []*pb.Entry) Plan {
 			break // most orders save the range, which ends the plan
 		}
 		clock += e.Elapsed
-		for q := &m.replayed; e.Requests.More(); {
+		for q := &m.replayed; e.Requests.More(); requests++ {
 			if q.Request.Read(&e.Requests); e.Requests.Err() != nil {
 				break
 			}
 			m.planRequest(p, q, clock-(e.Now-q.Born), e.Window)
 		}
 	}
+	m.env.Requests.Add(requests)
 	m.planExpiries(p, clock)
 	lookups := p.Seal()
 	if lookups == 0 {

@@ -36,7 +36,7 @@ var layers = []string{
 	"command observe peer",
 	"keyspace",
 	"pace",
-	"budget filter hugepages nonblock sched wire",
+	"budget filter hugepages nonblock pread sched wire",
 	"ontime yield",
 }
 

@@ -64,7 +64,11 @@ type Health struct {
 	ApplyBacklogBytes        int64
 	SnapshotsIn              int    // being received now
 	Reads, Writes            uint64 // commands served since the process started
-	Lookups, Unplanned       uint64 // keys read from the store, and those of them for which an apply worker waited
+
+	Applied   uint64 // writes, by leaders and followers
+	Lookups   uint64 // rows, holds and ids that were read from the store
+	Unplanned uint64 // those of them for which an apply worker had to wait
+	DiskReads uint64
 }
 
 // Health describes the host as a whole. It is cheap.
@@ -80,7 +84,8 @@ func (h *Host) Health() Health {
 		DiskFreeBytes: k.freeBytes.Load(), DiskBytes: k.diskBytes.Load(),
 		ApplyBacklogBytes: h.memory.applyBacklog.Load(), SnapshotsIn: h.snapshots.Receiving(),
 		Reads: a.reads.Load(), Writes: a.writes.Load(),
-		Lookups: h.cfg.Store.State.Lookups(), Unplanned: h.env.Unplanned.Load(),
+		Applied: h.env.Requests.Load(), Unplanned: h.env.Unplanned.Load(),
+		Lookups: h.cfg.Store.State.Lookups(), DiskReads: h.cfg.Store.State.DiskReads(),
 	}
 }
 

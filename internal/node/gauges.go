@@ -48,9 +48,11 @@ func (g gauges) host(out scrape) {
 
 	out.gauge("memory_budget_bytes", "The node's --memory.", g.node.cfg.Host.MemoryBytes)
 	out.gauge("machine_memory_bytes", "Memory of the machine, or of the node's container.", MachineMemory())
-	const lookups = "Rows, holds and ids that were read from the store, by whether applying had to wait for that."
-	out.counter("store_lookups_total", lookups, "kind", "prefetched", h.Lookups-min(h.Unplanned, h.Lookups))
-	out.counter("store_lookups_total", lookups, "kind", "unplanned", h.Unplanned)
+	const lookups = "Look-ups for reads that were served and writes that were applied, by where they ended."
+	out.counter("lookups_total", lookups, "outcome", "cached", max(h.Reads+h.Applied, h.Lookups)-h.Lookups)
+	out.counter("lookups_total", lookups, "outcome", "store", h.Lookups)
+	out.total("lookups_unplanned_total", "Look-ups in the store for which an apply worker had to wait.", h.Unplanned)
+	out.total("disk_reads_total", "Reads of the store that the page cache could not serve, those of compactions included.", h.DiskReads)
 
 	const served = "Commands that reached this node as their range's leader."
 	out.counter("commands_total", served, "kind", "read", h.Reads)
@@ -109,6 +111,10 @@ func (s scrape) gauge(name, help string, value int64) {
 func (s scrape) counter(name, help, label, labelValue string, value uint64) {
 	desc := prometheus.NewDesc("larch_"+name, help, []string{label}, nil)
 	s <- prometheus.MustNewConstMetric(desc, prometheus.CounterValue, float64(value), labelValue)
+}
+
+func (s scrape) total(name, help string, value uint64) {
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("larch_"+name, help, nil, nil), prometheus.CounterValue, float64(value))
 }
 
 func one(b bool) int64 {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/larchkv/larch/internal/pread"
 	"github.com/larchkv/larch/internal/yield"
 )
 
@@ -27,7 +28,8 @@ const (
 // on its way has missed its deadline.
 type gentleFS struct {
 	vfs.FS
-	behind *atomic.Bool // compactions cannot wait
+	behind    *atomic.Bool // compactions cannot wait
+	diskReads *atomic.Uint64
 }
 
 func (fs gentleFS) Unwrap() vfs.FS { return fs.FS }
@@ -38,6 +40,25 @@ func (fs gentleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 		return nil, pauseIfFull(err)
 	}
 	return &gentleFile{File: f, fs: fs, compaction: category == "pebble-compaction", turnEnds: time.Now().Add(turn)}, nil
+}
+
+func (fs gentleFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	f, err := fs.FS.Open(name, options...)
+	if err != nil || f.Fd() == vfs.InvalidFd {
+		return f, err
+	}
+	return &tableFile{f, f.Fd(), fs.diskReads}, nil
+}
+
+// tableFile gives up its processor while it waits for the disk.
+type tableFile struct {
+	vfs.File
+	fd        uintptr
+	diskReads *atomic.Uint64
+}
+
+func (f *tableFile) ReadAt(p []byte, offset int64) (int, error) {
+	return pread.At(f.fd, f.File, p, offset, f.diskReads)
 }
 
 type gentleFile struct {

@@ -49,6 +49,7 @@ type Store struct {
 	behind    atomic.Bool // with compactions, at the last Adapt
 	swamped   atomic.Bool
 	lookups   atomic.Uint64
+	diskReads atomic.Uint64
 	replaced  atomic.Bool                   // a flush or a compaction has ended since the last recall
 	flushEnds atomic.Pointer[chan struct{}] // closed when the latest flush has ended
 }
@@ -60,7 +61,7 @@ func Corrupt(err error) bool { return pebble.IsCorruptionError(err) }
 // Open opens a store, or creates one.
 func Open(cfg Config) (*Store, error) {
 	s := &Store{cfg: cfg}
-	s.options = newOptions(cfg, &s.behind)
+	s.options = newOptions(cfg, gentleFS{cfg.FS, &s.behind, &s.diskReads})
 	s.cache.Cache = pebble.NewCache(s.options.CacheSize)
 	defer s.cache.Unref() // Pebble keeps its own reference
 	s.options.Cache = s.cache.Cache
@@ -101,10 +102,10 @@ func checkSequence(db *pebble.DB) error {
 	return nil
 }
 
-func newOptions(cfg Config, behind *atomic.Bool) *pebble.Options {
+func newOptions(cfg Config, fs vfs.FS) *pebble.Options {
 	memtable := min(max(cfg.MemoryBytes/8, 256<<10), 64<<20)
 	o := &pebble.Options{
-		FS:                          gentleFS{cfg.FS, behind},
+		FS:                          fs,
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatValueSeparation, // never FormatNewest: a new Pebble must not change the disk unasked
 		ErrorIfNotExists:            cfg.MustExist,
@@ -195,6 +196,9 @@ func (s *Store) Bytes() int64 { return s.bytes.Load() }
 
 // Lookups counts the keys that Readers have been asked for.
 func (s *Store) Lookups() uint64 { return s.lookups.Load() }
+
+// DiskReads counts the reads of tables that the page cache could not serve, those of compactions included.
+func (s *Store) DiskReads() uint64 { return s.diskReads.Load() }
 
 // Adapt fits the block cache to the store's size, and hurries compactions when reads
 // have too many layers to search. It must be called every second or so.

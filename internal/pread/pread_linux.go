@@ -1,0 +1,45 @@
+//go:build amd64 || arm64
+
+package pread
+
+import (
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxCachedBytes keeps a call short that the collector cannot interrupt.
+const maxCachedBytes = 256 << 10
+
+// cached reads as much as the page cache has, and reports whether the rest is to be had from the disk.
+func cached(fd uintptr, p []byte, offset int64) (n int, missed bool) {
+	if len(p) == 0 || len(p) > maxCachedBytes {
+		return 0, false
+	}
+	vector := unix.Iovec{Base: &p[0], Len: uint64(len(p))}
+	read, _, errno := syscall.RawSyscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), 0, unix.RWF_NOWAIT)
+	if errno != 0 {
+		return 0, errno == syscall.EAGAIN
+	}
+	return int(read), 0 < read && int(read) < len(p)
+}
+
+// waiting reads what it can, and lets another thread have the processor at once.
+func waiting(fd uintptr, p []byte, offset int64) int {
+	entersyscallblock()
+	read, _, errno := syscall.RawSyscall6(unix.SYS_PREAD64, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), uintptr(offset), 0, 0)
+	exitsyscall()
+	if errno != 0 {
+		return 0
+	}
+	return int(read)
+}
+
+// The runtime promises to keep these two for callers outside it.
+
+//go:linkname entersyscallblock runtime.entersyscallblock
+func entersyscallblock()
+
+//go:linkname exitsyscall runtime.exitsyscall
+func exitsyscall()
