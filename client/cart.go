@@ -72,9 +72,10 @@ var ErrPartlySold = errors.New("larch: some of the cart's lines are sold")
 // The error joins those of the lines that failed. If it matches ErrTryAgain,
 // ErrUnknown or ErrClosed, or if the caller crashes, some lines may be sold and
 // the rest held: call CommitCart again within CartGrace, and it finishes the
-// sale. After a refusal such as ErrExpired, nothing was sold unless the error
+// sale. If it holds only refusals, such as ErrExpired, nothing was sold unless it
 // also matches ErrPartlySold. The live lines then stay held, to be given up with
-// ReleaseCart or sold as a smaller cart.
+// ReleaseCart or sold as a smaller cart. A line that was sold longer ago than the
+// id window has been forgotten, and fails with ErrNoHold.
 func (c *Client) CommitCart(ctx context.Context, cart Cart) error {
 	extended := c.eachLine(ctx, cart, func(l Line) Op { return Extend(l.Key, cart.Hold, CartGrace) })
 	// A line that is sold shows that an earlier call found them all live, and there is no way back.

@@ -10,6 +10,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [One log](shared-log.md), whose index belongs to the step worker | That replay always kept the term of a range's base |
 | [Read first, confirm afterwards](reads.md) | That a voter's "no" is one answer |
 | [Ids in generations, and two clocks](ids-and-time.md) | That a wrong date could only get a write refused |
+| [Extensions without ids, deletes with them, and carts](extend-and-delete.md) | That the checker needed only two more commands |
 | [A disk without evidence asks every member](old-disks.md) | That a witness's applied descriptor names all the members |
 
 ## Speed
