@@ -117,6 +117,7 @@ type Log struct {
 	onSync   func(serial uint64)
 
 	synced       atomic.Uint64 // the position up to which all is durable
+	kept         atomic.Uint32 // see Kept
 	backlog      atomic.Int64  // bytes appended and not yet synced
 	cached       atomic.Int64  // bytes of entries that ranges hold in memory
 	writingSince atomic.Int64  // when the write in progress began, plus one; or zero
@@ -241,6 +242,7 @@ func (l *Log) write(b *batch) error {
 // Release recycles the segments before a number that no range's Pin is below.
 // It waits for a sync first, since that is what makes the pins true after a crash.
 func (l *Log) Release(before uint32) {
+	l.kept.Store(max(l.kept.Load(), before))
 	l.Barrier(WaiterFunc(func() { l.segments.release(min(before, l.Head())) }))
 }
 
@@ -249,6 +251,9 @@ func (l *Log) Head() uint32 { return position(l.synced.Load()).segment() }
 
 // Tail is the number of the oldest segment not yet released.
 func (l *Log) Tail() uint32 { return l.segments.released.Load() }
+
+// Kept is like Tail, but moves on as soon as Release is called: so onSync sees it before any segment goes.
+func (l *Log) Kept() uint32 { return l.kept.Load() }
 
 // Segments converts a size to a number of segments.
 func (l *Log) Segments(bytes int64) uint32 { return uint32(bytes / l.cfg.SegmentBytes) }

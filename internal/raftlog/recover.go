@@ -62,6 +62,7 @@ func (rec *recovery) run() ([]*Range, error) {
 		}
 	}
 	s.released.Store(s.first)
+	l.kept.Store(s.first)
 
 	// Appending resumes in a fresh segment, so that nothing is ever written after a torn batch.
 	start := at(s.first, 0)

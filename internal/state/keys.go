@@ -12,6 +12,7 @@ import (
 // range, so a split moves no row:
 //
 //	d name                 a record of the directory
+//	e                      how many tombstones have been written
 //	h key' id              a live hold
 //	i shelf key' id        a receipt; a range clears one shelf at a time
 //	m range                a range's Meta
@@ -21,6 +22,7 @@ import (
 // key' is the key escaped and terminated, so that it sorts as the key does whatever follows it.
 const (
 	recordPrefix    = 'd'
+	erasuresPrefix  = 'e'
 	holdPrefix      = 'h'
 	receiptPrefix   = 'i'
 	metaPrefix      = 'm'

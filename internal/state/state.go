@@ -43,6 +43,7 @@ type Store struct {
 	options *pebble.Options
 	cache   blockCache
 
+	erasures  erasures
 	views     borrowed[*View]
 	readers   borrowed[*Reader]
 	bytes     atomic.Int64
@@ -75,16 +76,16 @@ func Open(cfg Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(checkSequence(db), cfg.FS.RemoveAll(cfg.StagingDir), cfg.FS.MkdirAll(cfg.StagingDir, 0o750)); err != nil {
+	s.db = db
+	if err := errors.Join(checkSequence(db), s.erasures.load(s), cfg.FS.RemoveAll(cfg.StagingDir), cfg.FS.MkdirAll(cfg.StagingDir, 0o750)); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
-	s.db = db
 	return s, nil
 }
 
 // checkSequence catches the one kind of damage to its manifest that Pebble
 // neither reports nor survives. It takes a bad record for a torn end, which
-// mostly leaves an older state, and that does no harm. But if only the first
+// mostly leaves an older state, for which see Erasures. But if only the first
 // record is left, it has its tables and not its sequence number: rows are then
 // hidden, and reappear later on top of newer ones.
 func checkSequence(db *pebble.DB) error {
@@ -188,7 +189,12 @@ func (s *Store) Flush() error {
 		<-*ends
 	}
 	s.recall()
-	return s.db.Flush()
+	erased := s.erasures.committed.Load()
+	err := s.db.Flush()
+	if err == nil {
+		s.erasures.noteFlushed(erased)
+	}
+	return err
 }
 
 // Bytes returns the store's size on disk, as of the last Adapt.
@@ -300,10 +306,11 @@ func (s *Store) Erase(d *keyspace.Descriptor, tombstone keyspace.ReplicaID) erro
 		b.Clear(bounds)
 	}
 	b.Delete(rangeKey(metaPrefix, d.ID))
-	if tombstone != 0 {
-		b.Set(rangeKey(tombstonePrefix, d.ID), wire.Uint(nil, tombstone))
+	if tombstone == 0 {
+		return b.Commit()
 	}
-	return b.Commit()
+	b.Set(rangeKey(tombstonePrefix, d.ID), wire.Uint(nil, tombstone))
+	return s.erasures.commit(b)
 }
 
 // Batch is changes that take effect, and survive a crash, all together or not at all.

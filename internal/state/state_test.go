@@ -175,7 +175,7 @@ func TestErasingLeavesOnlyATombstone(t *testing.T) {
 	s, d := open(t, disk.New()), describe(5, "", "")
 	fill(t, s, d, "value", 20)
 	must(t, s.Erase(d, 3))
-	if tombstones, err := s.Tombstones(); err != nil || tombstones[5] != 3 || len(everything(t, s)) != 1 {
+	if tombstones, err := s.Tombstones(); err != nil || tombstones[5] != 3 || len(everything(t, s)) != 2 { // and the count of them
 		t.Errorf("the store holds %v: %v", everything(t, s), err)
 	}
 }

@@ -43,8 +43,7 @@ func (s *Store) Adopt(cluster uint64, node keyspace.NodeID, previous keyspace.St
 	if err := s.writeLabel(l); err != nil {
 		return err
 	}
-	_, serial := s.mark.Get()
-	s.advanceMark(serial)
+	s.advanceMark(s.mark.Get().Syncs)
 	return nil
 }
 

@@ -11,6 +11,8 @@ import (
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/larchkv/larch/internal/keyspace"
 )
 
 // Marks is the machine's memory of its stores: kept outside the data folder, and lost at reboot.
@@ -19,11 +21,25 @@ type Marks interface {
 	Open(disk uint64) (Mark, error)
 }
 
-// Mark remembers how far one store's log has been synced. A blank one has era zero.
+// Mark remembers one store's Progress. A blank one has era zero.
 type Mark interface {
-	Get() (era, syncs uint64)
-	Set(era, syncs uint64)
+	Get() Progress
+	Set(Progress)
 	Close() error
+}
+
+// Progress is how far a store has come.
+type Progress struct {
+	Era      keyspace.Era
+	Syncs    uint64 // of the log
+	Tail     uint32 // the log has kept every segment from this one on
+	Erasures uint64 // see state.Store.Erasures
+}
+
+// lacks reports whether a store at p has lost something that it had when it was marked.
+// The mark of an earlier era shows nothing: the folder has been elsewhere since.
+func (p Progress) lacks(marked Progress) bool {
+	return p.Era < marked.Era || p.Era == marked.Era && (p.Syncs < marked.Syncs || p.Tail > marked.Tail || p.Erasures < marked.Erasures)
 }
 
 // MachineMarks keeps marks in dir, which must not outlive a reboot. Empty means the default.
@@ -47,7 +63,7 @@ type mappedMark struct {
 	*markWords
 }
 
-type markWords struct{ boot, era, syncs atomic.Uint64 }
+type markWords struct{ boot, era, syncs, tail, erasures atomic.Uint64 }
 
 func (dir machineMarks) Open(disk uint64) (Mark, error) {
 	if err := os.MkdirAll(string(dir), 0o700); err != nil {
@@ -84,12 +100,16 @@ func bootID() uint64 {
 	return xxh3.HashString(strings.TrimSpace(string(id)))
 }
 
-func (m *mappedMark) Get() (era, syncs uint64) { return m.era.Load(), m.syncs.Load() }
+func (m *mappedMark) Get() Progress {
+	return Progress{Era: keyspace.Era(m.era.Load()), Syncs: m.syncs.Load(), Tail: uint32(m.tail.Load()), Erasures: m.erasures.Load()}
+}
 
-// Set stores the era last, so that a kill between the two leaves a mark that proves nothing new.
-func (m *mappedMark) Set(era, syncs uint64) {
-	m.syncs.Store(syncs)
-	m.era.Store(era)
+// Set stores the era last, so that a kill half way leaves a mark that proves nothing new.
+func (m *mappedMark) Set(p Progress) {
+	m.syncs.Store(p.Syncs)
+	m.tail.Store(uint64(p.Tail))
+	m.erasures.Store(p.Erasures)
+	m.era.Store(uint64(p.Era))
 }
 
 func (m *mappedMark) Close() error { return errors.Join(syscall.Munmap(m.memory), m.file.Close()) }

@@ -2,9 +2,9 @@
 //
 // Raft assumes that a voter remembers, and an old copy of a folder looks just
 // like the real one. So the machine keeps a mark outside the folder, advanced
-// after each sync of the log and before anything is acknowledged. A log that
+// after each sync of the log and before anything is acknowledged. A store that
 // has reached the mark is current. With no mark, as after a reboot, nothing is
-// proven; a log that falls short of it has forgotten. In both cases every
+// proven; a log or a state that falls short of it has forgotten. In both cases every
 // replica is marked as doubted, durably, before the mark is set again.
 //
 // A mark says nothing of copies that have run on other machines: see package fence.
@@ -21,6 +21,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -129,23 +130,29 @@ func (s *Store) recover() error {
 	return s.Log.Start(s.advanceMark)
 }
 
-func (s *Store) advanceMark(serial uint64) { s.mark.Set(uint64(s.Identity().Store.Era), serial) }
+func (s *Store) advanceMark(serial uint64) { s.mark.Set(s.progress(serial)) }
+
+func (s *Store) progress(serial uint64) Progress {
+	return Progress{Era: s.Identity().Store.Era, Syncs: serial, Tail: s.Log.Kept(), Erasures: s.State.Erasures()}
+}
 
 // judge decides how far to trust the replicas, and begins a new era unless that is fully.
 func (s *Store) judge(logDamaged bool) (raftlog.Doubt, error) {
-	l := s.label
-	marked, serial := s.mark.Get()
-	era, latest := keyspace.Era(marked), max(l.Store.Era, l.Eras[l.Node])
+	l, marked := s.label, s.mark.Get()
+	latest := max(l.Store.Era, l.Eras[l.Node])
 	switch {
-	case logDamaged || latest != l.Store.Era || era != 0 && (era != l.Store.Era || serial > s.Log.Serial()):
+	case logDamaged || latest != l.Store.Era || s.progress(s.Log.Serial()).lacks(marked):
 		l.Doubt = raftlog.Forgetful
 		s.cfg.Logger.Warn("this disk has lost writes, or is an old copy; its replicas will catch up before they vote")
-	case era == 0:
+	case marked.Era != latest:
 		l.Doubt = raftlog.Unproven
 	default:
 		return raftlog.Trusted, nil
 	}
-	l.Store.Era = max(latest, era).Next(s.cfg.Runtime.Random())
+	l.Store.Era = max(latest, marked.Era).Next(s.cfg.Runtime.Random())
+	if l.Doubt == raftlog.Forgetful {
+		s.mark.Set(Progress{Era: l.Store.Era, Syncs: math.MaxUint64}) // out of reach, should we die before the logs say so
+	}
 	return l.Doubt, s.writeLabel(l)
 }
 
@@ -228,8 +235,9 @@ func (s *Store) openLog() (damaged bool, err error) {
 		FS: s.cfg.FS, Dir: s.path(logDir), Salt: s.label.Store.Disk, SegmentBytes: s.cfg.SegmentBytes,
 		SyncGap: syncGap, Calm: s.cfg.Calm, Runtime: s.cfg.Runtime, Observer: s.cfg.Observer, Fatal: s.Fail,
 	}
+	missing := s.label.Cluster != 0 && !s.exists(logDir)
 	if s.Log, s.Logs, err = raftlog.Open(cfg); !errors.Is(err, raftlog.ErrDamaged) {
-		return false, err
+		return missing, err
 	}
 	s.cfg.Logger.Error("setting the log aside", "error", err)
 	if err := s.setAside(s.cfg.Runtime.Random(), logDir); err != nil {
@@ -239,7 +247,8 @@ func (s *Store) openLog() (damaged bool, err error) {
 	return true, err
 }
 
-// markReplicas records a new doubt in every log, and gives a doubted log to any state that lacks one.
+// markReplicas records a new doubt in every log, and gives a log to any state that lacks one.
+// State comes before its log, so in a store that has forgotten nothing, that replica has promised nothing.
 func (s *Store) markReplicas(doubt raftlog.Doubt) {
 	logged := map[keyspace.RangeID]bool{}
 	for _, log := range s.Logs {
@@ -251,13 +260,11 @@ func (s *Store) markReplicas(doubt raftlog.Doubt) {
 	}
 	for _, meta := range s.Metas {
 		if self, _ := meta.Range.On(s.label.Node); !logged[meta.Range.ID] {
-			s.Logs = append(s.Logs, s.Log.NewRange(meta.Range.ID, self.Replica, meta.Applied, s.unproven()))
+			s.Logs = append(s.Logs, s.Log.NewRange(meta.Range.ID, self.Replica, meta.Applied, s.DoubtOfNew(self)))
 		}
 	}
 	slices.SortFunc(s.Logs, func(a, b *raftlog.Range) int { return cmp.Compare(a.ID(), b.ID()) })
 }
-
-func (s *Store) unproven() raftlog.Doubt { return max(s.label.Doubt, raftlog.Unproven) }
 
 // DoubtOfNew says how far to trust a new, empty log for a member. One that was
 // added in an earlier era may have existed here before, and been forgotten.
@@ -267,7 +274,7 @@ func (s *Store) DoubtOfNew(m keyspace.Member) raftlog.Doubt {
 	if m.Store == s.label.Store {
 		return raftlog.Trusted
 	}
-	return s.unproven()
+	return max(s.label.Doubt, raftlog.Unproven)
 }
 
 // Fail stops the node. Corruption of the state is noted first, so that the next start does not trust it.

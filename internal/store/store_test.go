@@ -104,6 +104,36 @@ func (m *machine) restoreOldCopy() {
 	m.disk = old
 }
 
+func (m *machine) runElsewhere() {
+	home := m.marks
+	m.marks = MachineMarks(m.t.TempDir())
+	must(m.t, m.start())
+	m.stop()
+	m.marks = home
+}
+
+// restoreOldState does what damage to the last record of Pebble's manifest does.
+func (m *machine) restoreOldState() {
+	old := m.disk.Copy().Mount(nil)
+	must(m.t, m.start())
+	must(m.t, errors.Join(m.State.Erase(m.Metas[0].Range, 1), m.State.Flush()))
+	m.acknowledge("third")
+	m.stop()
+	fs := m.disk.Mount(nil)
+	must(m.t, fs.RemoveAll("/data/state"))
+	_, err := vfs.Clone(old, fs, "/data/state", "/data/state")
+	must(m.t, err)
+}
+
+// deleteOldestSegment leaves a log that is whole in itself, and has never heard of the replica.
+func (m *machine) deleteOldestSegment() {
+	must(m.t, m.start())
+	m.Log.NewRange(99, 1, state.Birth, raftlog.Trusted).Drop()
+	m.Log.Barrier(raftlog.WaiterFunc(func() {}))
+	m.stop()
+	must(m.t, m.disk.Mount(nil).Remove(m.under("/data/log")[0]))
+}
+
 func (m *machine) supersede() {
 	must(m.t, m.start())
 	m.SaveEras(fence.Eras{1: m.Identity().Store.Era.Next(0)})
@@ -124,6 +154,10 @@ func TestEvidenceDecidesHowFarAReplicaIsTrusted(t *testing.T) {
 		{"others know of a later copy", (*machine).supersede, raftlog.Forgetful},
 		{"damage within the log", func(m *machine) { m.overwrite("/data/log", "first"); m.reboot() }, raftlog.Forgetful},
 		{"damage that looks like a torn tail", func(m *machine) { m.overwrite("/data/log", "second") }, raftlog.Forgetful},
+		{"the folder is back from another machine", (*machine).runElsewhere, raftlog.Unproven},
+		{"the state has lost a tombstone", (*machine).restoreOldState, raftlog.Forgetful},
+		{"the oldest segment is deleted", (*machine).deleteOldestSegment, raftlog.Forgetful},
+		{"the log is deleted, and a reboot", func(m *machine) { m.reboot(); must(t, m.disk.Mount(nil).RemoveAll("/data/log")) }, raftlog.Forgetful},
 		{"the log is deleted", func(m *machine) { must(t, m.disk.Mount(nil).RemoveAll("/data/log")) }, raftlog.Forgetful},
 	}
 	for _, c := range cases {

@@ -182,27 +182,27 @@ func (m *Machine) reach(e observe.Event, id keyspace.RangeID) error {
 }
 
 // marks is a machine's memory of its stores.
-type marks map[uint64]*[2]uint64
+type marks map[uint64]*store.Progress
 
 // mark is one process's handle on one of them.
 type mark struct {
-	value   *[2]uint64
+	value   *store.Progress
 	process *world.Process
 }
 
-func (m mark) Get() (era, syncs uint64) { return m.value[0], m.value[1] }
-func (mark) Close() error               { return nil }
+func (m mark) Get() store.Progress { return *m.value }
+func (mark) Close() error          { return nil }
 
-func (m mark) Set(era, syncs uint64) {
+func (m mark) Set(p store.Progress) {
 	if m.process.Alive() {
-		*m.value = [2]uint64{era, syncs}
+		*m.value = p
 	}
 }
 
 // Open implements store.Marks.
 func (l *life) Open(disk uint64) (store.Mark, error) {
 	if l.machine.marks[disk] == nil {
-		l.machine.marks[disk] = new([2]uint64)
+		l.machine.marks[disk] = new(store.Progress)
 	}
 	return mark{l.machine.marks[disk], l.process}, nil
 }
