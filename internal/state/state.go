@@ -83,6 +83,21 @@ func Open(cfg Config) (*Store, error) {
 	return s, nil
 }
 
+// Peek returns a store's Metas and Tombstones, and changes nothing. Open would delete
+// the tables that the manifest does not list, even if it is the manifest that is short.
+func Peek(cfg Config) ([]Meta, map[keyspace.RangeID]keyspace.ReplicaID, error) {
+	options := newOptions(cfg, cfg.FS)
+	options.ReadOnly, options.DisableTableStats = true, true
+	db, err := pebble.Open(cfg.Dir, options)
+	if err != nil {
+		return nil, nil, err
+	}
+	s := &Store{db: db}
+	metas, metasErr := s.Metas()
+	tombstones, err := s.Tombstones()
+	return metas, tombstones, errors.Join(metasErr, err, db.Close())
+}
+
 // checkSequence catches the one kind of damage to its manifest that Pebble
 // neither reports nor survives. It takes a bad record for a torn end, which
 // mostly leaves an older state, for which see Erasures. But if only the first

@@ -78,9 +78,10 @@ type Store struct {
 	Metas []state.Meta
 	Logs  []*raftlog.Range
 
-	cfg  Config
-	lock io.Closer
-	mark Mark
+	cfg     Config
+	lock    io.Closer
+	mark    Mark
+	logLost bool // Open found the log damaged or missing
 
 	mu    sync.Mutex
 	label label
@@ -113,13 +114,14 @@ func (s *Store) recover() error {
 	if s.mark, err = s.cfg.Marks.Open(s.label.Store.Disk); err != nil {
 		return err
 	}
-	damaged, err := s.openLog()
-	if err != nil {
-		return err
+	if s.Log == nil {
+		if err := s.openLog(); err != nil {
+			return err
+		}
 	}
 	doubt := raftlog.Trusted
 	if !fresh {
-		if doubt, err = s.judge(damaged); err != nil {
+		if doubt, err = s.judge(); err != nil {
 			return err
 		}
 	}
@@ -137,11 +139,11 @@ func (s *Store) progress(serial uint64) Progress {
 }
 
 // judge decides how far to trust the replicas, and begins a new era unless that is fully.
-func (s *Store) judge(logDamaged bool) (raftlog.Doubt, error) {
+func (s *Store) judge() (raftlog.Doubt, error) {
 	l, marked := s.label, s.mark.Get()
 	latest := max(l.Store.Era, l.Eras[l.Node])
 	switch {
-	case logDamaged || latest != l.Store.Era || s.progress(s.Log.Serial()).lacks(marked):
+	case s.logLost || latest != l.Store.Era || s.progress(s.Log.Serial()).lacks(marked):
 		l.Doubt = raftlog.Forgetful
 		s.cfg.Logger.Warn("this disk has lost writes, or is an old copy; its replicas will catch up before they vote")
 	case marked.Era != latest:
@@ -174,7 +176,7 @@ func (s *Store) openState() (fresh bool, err error) {
 	// The note goes last, so that a crash leaves us to do all this again.
 	for _, step := range []func() error{
 		func() error { return s.writeFile(damagedFile, []byte(err.Error())) },
-		s.closeState,
+		s.closeData,
 		func() error { return s.setAside(s.cfg.Runtime.Random(), stateDir, logDir) },
 		s.begin,
 		func() error { return s.FS.Remove(s.path(damagedFile)) },
@@ -201,7 +203,38 @@ func (s *Store) reopenState() error {
 	if s.exists(damagedFile) {
 		return fmt.Errorf("%w: the file %s says how", ErrCorrupt, damagedFile)
 	}
-	err := s.loadState(s.label.Cluster != 0)
+	if s.label.Cluster != 0 {
+		metas, tombstones, err := state.Peek(s.stateConfig(true))
+		if err != nil {
+			return explain(err)
+		}
+		if err := s.openLog(); err != nil {
+			return err
+		}
+		if err := s.checkLogsLeadOn(metas, tombstones); err != nil {
+			return err
+		}
+	}
+	return explain(s.loadState(s.label.Cluster != 0))
+}
+
+// checkLogsLeadOn finds a state that has gone back to before what its log has let go of.
+func (s *Store) checkLogsLeadOn(metas []state.Meta, tombstones map[keyspace.RangeID]keyspace.ReplicaID) error {
+	applied := map[keyspace.RangeID]uint64{}
+	for _, meta := range metas {
+		applied[meta.Range.ID] = meta.Applied.Index
+	}
+	for _, log := range s.Logs {
+		id, base := log.ID(), log.Base().Index
+		if log.Replica > tombstones[id] && base > max(applied[id], state.Birth.Index) {
+			return fmt.Errorf("%w: the state of r%d was flushed up to entry %d, and is now at %d", ErrCorrupt, id, base, applied[id])
+		}
+	}
+	return nil
+}
+
+// explain says what follows from a failure, if any, to open the state.
+func explain(err error) error {
 	if state.Corrupt(err) {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	} else if err != nil {
@@ -211,40 +244,48 @@ func (s *Store) reopenState() error {
 	return nil
 }
 
-func (s *Store) loadState(mustExist bool) (err error) {
-	s.State, err = state.Open(state.Config{
+func (s *Store) stateConfig(mustExist bool) state.Config {
+	return state.Config{
 		FS: s.cfg.FS, Dir: s.path(stateDir), StagingDir: s.path(stagingDir), MustExist: mustExist,
 		MemoryBytes: s.cfg.MemoryBytes / 4, Logger: s.cfg.Logger, Fatal: s.Fail, Tune: s.cfg.TunePebble,
-	})
+	}
+}
+
+func (s *Store) loadState(mustExist bool) (err error) {
+	s.State, err = state.Open(s.stateConfig(mustExist))
 	if err == nil {
 		s.Metas, err = s.State.Metas()
 	}
 	return err
 }
 
-func (s *Store) closeState() error {
-	st := s.State
-	if s.State, s.Metas = nil, nil; st == nil {
-		return nil
+func (s *Store) closeData() (err error) {
+	if s.State != nil {
+		err = s.State.Close()
 	}
-	return st.Close()
+	if s.Log != nil {
+		err = errors.Join(err, s.Log.Close())
+	}
+	s.State, s.Metas, s.Log, s.Logs = nil, nil, nil, nil
+	return err
 }
 
-func (s *Store) openLog() (damaged bool, err error) {
+func (s *Store) openLog() (err error) {
 	cfg := raftlog.Config{
 		FS: s.cfg.FS, Dir: s.path(logDir), Salt: s.label.Store.Disk, SegmentBytes: s.cfg.SegmentBytes,
 		SyncGap: syncGap, Calm: s.cfg.Calm, Runtime: s.cfg.Runtime, Observer: s.cfg.Observer, Fatal: s.Fail,
 	}
-	missing := s.label.Cluster != 0 && !s.exists(logDir)
+	s.logLost = s.label.Cluster != 0 && !s.exists(logDir)
 	if s.Log, s.Logs, err = raftlog.Open(cfg); !errors.Is(err, raftlog.ErrDamaged) {
-		return missing, err
+		return err
 	}
+	s.logLost = true
 	s.cfg.Logger.Error("setting the log aside", "error", err)
 	if err := s.setAside(s.cfg.Runtime.Random(), logDir); err != nil {
-		return true, err
+		return err
 	}
 	s.Log, s.Logs, err = raftlog.Open(cfg)
-	return true, err
+	return err
 }
 
 // markReplicas records a new doubt in every log, and gives a log to any state that lacks one.
@@ -290,10 +331,7 @@ func (s *Store) DiskUsage() (vfs.DiskUsage, error) { return s.cfg.FS.GetDiskUsag
 
 // Close releases the folder. The runtime must have stopped.
 func (s *Store) Close() error {
-	err := s.closeState()
-	if s.Log != nil {
-		err = errors.Join(err, s.Log.Close())
-	}
+	err := s.closeData()
 	if s.mark != nil {
 		err = errors.Join(err, s.mark.Close())
 	}

@@ -214,6 +214,28 @@ func TestADamagedFolderIsSetAsideAndStartsAnew(t *testing.T) {
 	}
 }
 
+func TestAStateThatIsBehindItsLogIsCorruptAndKeepsItsTables(t *testing.T) {
+	m := newMachine(t)
+	meta := state.Meta{Range: keyspace.Founding(keyspace.FirstRange, []keyspace.Member{{Node: 1}}), Applied: m.Logs[0].Last()}
+	must(t, errors.Join(m.State.Stage(0, meta).Install(nil), m.State.Flush()))
+	m.Logs[0].Commit = meta.Applied.Index
+	m.Logs[0].Trim(meta.Applied.Index)
+	m.acknowledge("third")
+	m.stop()
+
+	// Pebble takes damage to its manifest's last record for a torn write.
+	manifest, err := m.disk.Mount(nil).OpenReadWrite(m.under("/data/state/MANIFEST")[0], vfs.WriteCategoryUnspecified)
+	must(t, err)
+	info, err := manifest.Stat()
+	must(t, err)
+	_, err = manifest.WriteAt([]byte("!!!!"), info.Size()-4)
+	must(t, err)
+	files := m.under("/data/state")
+	if err := m.start(); !errors.Is(err, ErrCorrupt) || !slices.Equal(files, m.under("/data/state")) {
+		t.Errorf("got %v, and %v has become %v", err, files, m.under("/data/state"))
+	}
+}
+
 func TestAnUnknownFormatIsRefusedAndLeftAlone(t *testing.T) {
 	m := newMachine(t)
 	must(t, m.writeLabel(label{Format: format + 1}))

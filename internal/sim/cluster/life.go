@@ -69,7 +69,7 @@ func (l *life) open() {
 	e, err := engine.Open(engine.Config{
 		Config: store.Config{
 			FS: m.Disk.Mount(l.useDisk), Dir: dataDir, Marks: l, Runtime: l.process, Observer: l, Logger: l.logger(),
-			StartAnew: true, Fatal: l.fatal, MemoryBytes: storeMemoryBytes, SegmentBytes: c.Config.SegmentBytes, TunePebble: tame,
+			StartAnew: m.Damaged, Fatal: l.fatal, MemoryBytes: storeMemoryBytes, SegmentBytes: c.Config.SegmentBytes, TunePebble: tame,
 		},
 		Addr: m.String(), Zone: m.zone, Host: c.Config.Host, Steward: c.Config.Steward, Mux: mux,
 		Connect: func(self store.Identity, _ func(keyspace.NodeID) string) peer.Network {
