@@ -88,7 +88,7 @@ func (l *life) open() {
 		},
 	})
 	if err != nil {
-		refused := l.process.Alive() && m.Damaged && !errors.Is(err, ErrSync)
+		refused := l.process.Alive() && m.Damaged && !errors.Is(err, ErrSync) && strings.Contains(err.Error(), "empty the folder")
 		l.fatal(err)
 		if refused {
 			c.Logf("the operator empties %v's folder, as the message says", m)
