@@ -198,9 +198,11 @@ func (r *run) delayFlushes(m *cluster.Machine, d time.Duration) {
 func (r *run) moveFolder() { r.moveToNewBox(r.victim()) }
 
 func (r *run) moveToNewBox(m *cluster.Machine) {
-	m.MoveTo(fmt.Sprint(len(m.Left()) + 1))
+	m.MoveTo(newBox(m))
 	r.restart(m, "moves to a new machine")
 }
+
+func newBox(m *cluster.Machine) string { return fmt.Sprint(len(m.Left()) + 1) }
 
 func (r *run) fillDisk() {
 	m := r.victim()

@@ -21,6 +21,10 @@ func (r *run) planHarm() {
 		r.After(r.Between(0, r.plan.length-time.Millisecond), func() { r.scrap(m) })
 		return
 	}
+	if r.Chance(0.15) {
+		r.After(r.Between(0, r.plan.length-time.Millisecond), func() { r.clone(m) })
+		return
+	}
 	var old *disk.Disk
 	keep, harm := func() { old = m.Disk.Copy() }, func() { r.harm(m, old) }
 	if r.Chance(0.4) {
@@ -58,6 +62,28 @@ func (r *run) fallBack(m *cluster.Machine) {
 	box := world.Pick(r.World, m.Left()...)
 	r.Logf("FAULT: %v returns to box %s", m, box)
 	world.Pick(r.World, m.FallBackTo, m.FallBackTo, m.FallBackTo, m.MoveTo)(box)
+}
+
+// clone runs a second copy of m beside it, with peers changing their minds about which is which. Then one of the two is stopped.
+func (r *run) clone(m *cluster.Machine) {
+	r.faults++
+	lasts := r.Between(200*time.Millisecond, 8*time.Second)
+	r.Logf("FAULT for %v: %v has a clone", lasts.Round(time.Millisecond), m)
+	clone := m.Clone()
+	r.After(lasts, r.undoLater(func() {
+		box := newBox(m)
+		m.EndClone(clone, box)
+		if r.Chance(0.5) {
+			m.FallBackTo(box)
+			m.Start()
+		}
+	}))
+	r.repeat(r.Spread(50*time.Millisecond, time.Second), func() {
+		if !clone.Scrapped {
+			r.Net.Divert(r.Any().ID, m.ID, r.Chance(0.6))
+			r.load.ReadAt(world.Pick(r.World, m, clone), r.load.AnyKey())
+		}
+	})
 }
 
 // scrap loses a machine for good. The operators then keep saying so until it is on record.

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"math"
 	"slices"
@@ -71,7 +72,7 @@ func (l *life) open() {
 			FS: m.Disk.Mount(l.useDisk), Dir: dataDir, Marks: l, Runtime: l.process, Observer: l, Logger: l.logger(),
 			StartAnew: m.Damaged, Fatal: l.fatal, MemoryBytes: storeMemoryBytes, SegmentBytes: c.Config.SegmentBytes, TunePebble: tame,
 		},
-		Addr: m.String(), Zone: m.zone, Host: c.Config.Host, Steward: c.Config.Steward, Mux: mux,
+		Addr: fmt.Sprint("n", m.ID), Zone: m.zone, Host: c.Config.Host, Steward: c.Config.Steward, Mux: mux,
 		Connect: func(self store.Identity, _ func(keyspace.NodeID) string) peer.Network {
 			if self.Node != m.ID {
 				c.Failf("%v came up as n%d", m, self.Node)
@@ -83,7 +84,7 @@ func (l *life) open() {
 		OnMember: func(member *engine.Member) {
 			if l.process.Alive() {
 				l.member = member
-				port.Listen()
+				m.listen(port)
 			}
 		},
 	})
@@ -135,12 +136,12 @@ func (l *life) welcomed(w directory.Welcome, err error) {
 	}))
 }
 
-// renew starts the process again, as a real one does of itself.
+// renew starts the process again, as a real one does of itself. That takes a while, or two clones would take turns all the time.
 func (l *life) renew() {
 	if m := l.machine; l.process.Alive() {
 		l.cluster.Logf("%v hears of a later copy of itself", m)
 		m.Kill()
-		m.Start()
+		l.cluster.After(l.cluster.Between(time.Millisecond, 500*time.Millisecond), m.Start)
 	}
 }
 

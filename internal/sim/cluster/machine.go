@@ -10,6 +10,7 @@ import (
 	"github.com/larchkv/larch/internal/multiraft"
 	"github.com/larchkv/larch/internal/observe"
 	"github.com/larchkv/larch/internal/sim/disk"
+	"github.com/larchkv/larch/internal/sim/network"
 	"github.com/larchkv/larch/internal/sim/world"
 	"github.com/larchkv/larch/internal/store"
 )
@@ -39,11 +40,17 @@ type Machine struct {
 	marks   marks
 	box     string
 	left    map[string]box
+	cloned  bool  // it is not one of Machines, but a second copy of one
 	life    *life // nil while there is no process
 	traps   []*Trap
 }
 
-func (m *Machine) String() string { return fmt.Sprint("n", m.ID) }
+func (m *Machine) String() string {
+	if m.cloned {
+		return fmt.Sprint("n", m.ID, "'")
+	}
+	return fmt.Sprint("n", m.ID)
+}
 
 // Process returns the machine's process, or nil.
 func (m *Machine) Process() *world.Process {
@@ -88,7 +95,7 @@ func (m *Machine) Do(f func(*engine.Member)) {
 func (m *Machine) Start() {
 	if m.life == nil && !m.Scrapped {
 		m.cluster.Logf("%v starts", m)
-		m.cluster.Net.Refuse(m.ID)
+		m.refuse()
 		m.life = begin(m)
 	}
 }
@@ -98,6 +105,21 @@ func (m *Machine) Kill() {
 	if m.life != nil {
 		m.cluster.Logf("%v is killed", m)
 		m.stop()
+		m.refuse()
+	}
+}
+
+func (m *Machine) listen(port *network.Port) {
+	if m.cloned {
+		port.ListenAsClone()
+	} else {
+		port.Listen()
+	}
+}
+
+// refuse has the network turn away what is sent to the machine. A clone just falls silent.
+func (m *Machine) refuse() {
+	if !m.cloned {
 		m.cluster.Net.Refuse(m.ID)
 	}
 }

@@ -43,3 +43,24 @@ func (m *Machine) leaveFor(name string, folder func() *disk.Disk) {
 		m.marks = marks{}
 	}
 }
+
+// Clone starts a copy of the node's folder, as it is at this instant, on another box. The node
+// goes on running. Peers hear both, and each sends to one of them: see network.Network.Divert.
+func (m *Machine) Clone() *Machine {
+	clone := &Machine{
+		ID: m.ID, Disk: m.Disk.Copy(), Events: m.Events, DirectoryEvents: m.DirectoryEvents,
+		cluster: m.cluster, zone: m.zone, marks: marks{}, cloned: true,
+	}
+	clone.Start()
+	return clone
+}
+
+// EndClone stops a clone for good, and gives its box a name by which the node can fall back to it.
+func (m *Machine) EndClone(clone *Machine, name string) {
+	clone.Kill()
+	clone.Scrapped = true
+	m.left[name] = box{clone.Disk, clone.marks}
+	for _, peer := range m.cluster.Machines {
+		m.cluster.Net.Divert(peer.ID, m.ID, false)
+	}
+}

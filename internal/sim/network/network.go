@@ -33,17 +33,19 @@ type Network struct {
 	// Lose, if set, picks messages to be lost.
 	Lose func(topic peer.Topic, message []byte) bool
 
-	world *world.World
-	ports [MaxNodes + 1]*Port
-	links [MaxNodes + 1][MaxNodes + 1]link
+	world  *world.World
+	ports  [MaxNodes + 1]*Port
+	clones [MaxNodes + 1]*Port
+	links  [MaxNodes + 1][MaxNodes + 1]link
 }
 
 // link is one direction between two nodes.
 type link struct {
-	cuts    int
-	arrival [peer.Lanes]time.Duration // of the last message that kept its place
-	holding bool
-	held    []func() // deliveries
+	cuts     int
+	arrival  [peer.Lanes]time.Duration // of the last message that kept its place
+	holding  bool
+	diverted bool     // to the receiver's clone
+	held     []func() // deliveries
 }
 
 // New returns a network with no nodes.
@@ -65,6 +67,21 @@ func (n *Network) Port(node keyspace.NodeID, p *world.Process, mux *peer.Mux) *P
 
 // Listen makes p the receiver of its node's messages, those on their way included.
 func (p *Port) Listen() { p.network.ports[p.node] = p }
+
+// ListenAsClone makes p the receiver of what is diverted from its node.
+func (p *Port) ListenAsClone() { p.network.clones[p.node] = p }
+
+// Divert has a clone of to receive what from sends, as if from knew only that one's address, or ends that.
+func (n *Network) Divert(from, to keyspace.NodeID, diverted bool) {
+	n.links[from][to].diverted = diverted
+}
+
+func (n *Network) receiver(from, to keyspace.NodeID) *Port {
+	if n.links[from][to].diverted {
+		return n.clones[to]
+	}
+	return n.ports[to]
+}
 
 // Refuse is a machine's answer once its process is dead: it breaks the connections and accepts no more.
 func (n *Network) Refuse(node keyspace.NodeID) {
@@ -129,7 +146,7 @@ func (p *Port) Send(to keyspace.NodeID, topic peer.Topic, message []byte) bool {
 	if l.cuts > 0 || w.Chance(n.Loss) || n.Lose != nil && n.Lose(topic, message) {
 		return true
 	}
-	if receiver := n.ports[to]; receiver != nil && receiver.refusing {
+	if receiver := n.receiver(p.node, to); receiver != nil && receiver.refusing {
 		return false
 	}
 	message = slices.Clone(message)
@@ -152,7 +169,7 @@ func (p *Port) Send(to keyspace.NodeID, topic peer.Topic, message []byte) bool {
 }
 
 func (n *Network) deliver(from, to keyspace.NodeID, topic peer.Topic, message []byte) {
-	p := n.ports[to]
+	p := n.receiver(from, to)
 	if p == nil {
 		return
 	}
