@@ -116,6 +116,13 @@ var bugs = []bug{
 	{name: "holds-lost-in-split", edits: []edit{
 		{"apply/orders.go", "child.holds =", "_ ="},
 	}},
+	{name: "size-omits-ids", edits: []edit{
+		{"state/meta.go", "size += g.Bytes", "_ = g"},
+	}},
+	{name: "size-omits-holds", unit: "apply", edits: []edit{
+		{"holds/holds.go", "s.cfg.Meta.Bytes += state.HoldSize(name)", ""},
+		{"holds/holds.go", "s.cfg.Meta.Bytes -= state.HoldSize(name)", ""},
+	}},
 	{name: "replayed-split-resets-child", edits: []edit{ // trap 11
 		{"multiraft/lifecycle.go", "g.log == nil ||", "g.log == nil || makeRoom != nil ||"},
 	}},

@@ -85,6 +85,7 @@ func newStory(l line) *story {
 	host.IDWindow = l.duration("id-window", host.IDWindow)
 	tending := steward.DefaultTuning()
 	tending.Still, tending.SplitRate, tending.VerifyPeriod = true, 0, l.duration("verify-period", 0)
+	tending.SplitBytes = arg(l, "split-bytes", tending.SplitBytes)
 	tending.ReplaceAfter = l.duration("replace-after", tending.ReplaceAfter)
 
 	c := cluster.Found(world.New(arg[uint64](l, "seed", 1), trace), cluster.Config{
