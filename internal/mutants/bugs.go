@@ -201,7 +201,10 @@ var bugs = []bug{
 		{"snapshot/receiver.go", "r.cfg.Fence.LearnOf(meta.Range, eras)", "_ = eras"},
 	}},
 	{name: "unknown-store-set-aside", unit: "store", edits: []edit{
-		{"store/store.go", "!= 0)\n\tif state.Corrupt(err) {", "!= 0)\nif err != nil {"},
+		{"store/store.go", "explain(err error) error {\n\tif state.Corrupt(err) {", "explain(err error) error {\nif err != nil {"},
+	}},
+	{name: "mark-ignores-tombstones", edits: []edit{
+		{"store/marks.go", " || p.Erasures < marked.Erasures", ""},
 	}},
 
 	// Reads.
