@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/admin"
+	"github.com/larchkv/larch/internal/directory"
+	"github.com/larchkv/larch/internal/engine"
 )
 
 // The wait between rounds of asking doubles from the first of these to the second.
@@ -16,6 +18,9 @@ const (
 	maxJoinDelay = time.Second
 	// joinQuiet is how long a node waits to be admitted before it says so.
 	joinQuiet = 10 * time.Second
+	// A member that hears from nobody asks up to lonelySeeds nodes again, once in each lonelyPeriod.
+	lonelyPeriod = 2 * time.Second
+	lonelySeeds  = 3
 )
 
 // join asks the nodes named by --join to admit this one, until one does or ctx
@@ -45,6 +50,41 @@ func (n *node) join(ctx context.Context) error {
 			return nil
 		}
 	}
+}
+
+// stayReachable runs until ctx ends. Others answer at the address that the directory has. If a copy of
+// this folder has given it another, we hear nothing, not even of that copy, until we have given ours again.
+func (n *node) stayReachable(ctx context.Context) {
+	for {
+		select {
+		case <-time.After(lonelyPeriod):
+		case <-ctx.Done():
+			return
+		}
+		if m := n.engine.Member(); m != nil && lonely(m) {
+			_, _ = n.askSeeds(ctx, n.someOthers(m)) // most likely the network is down, and the next round will do
+		}
+	}
+}
+
+func lonely(m *engine.Member) bool {
+	for _, neighbour := range m.Liveness.All() {
+		if neighbour.Live {
+			return false
+		}
+	}
+	return true
+}
+
+func (n *node) someOthers(m *engine.Member) []string {
+	var addrs []string
+	for _, other := range m.Directory.Fleet().Nodes {
+		if other.ID != m.Node && other.State != directory.Removed {
+			addrs = append(addrs, other.Addr)
+		}
+	}
+	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
+	return addrs[:min(len(addrs), lonelySeeds)]
 }
 
 // askSeeds makes one round. One seed's refusal is final only if no other admits the node.

@@ -102,7 +102,7 @@ func run(parent context.Context, cfg Config, startAnew bool) error {
 	n.serve()
 	err = n.join(ctx)
 	if err == nil {
-		<-ctx.Done()
+		n.stayReachable(ctx)
 	}
 	if stopErr := n.stop(); stopErr != nil || parent.Err() != nil {
 		return errors.Join(err, stopErr)
