@@ -58,7 +58,7 @@ soak: build ## An hour of faults on real processes; see docs/chaos.md
 ROUNDS ?= 1
 
 # -mod=mod lets that module follow this one's dependencies.
-compare: build ## Larch, Redis and etcd in turn, ROUNDS times; see docs/benchmarking.md
+compare: build ## Larch, Redis, etcd and PostgreSQL in turn, ROUNDS times; see docs/benchmarking.md
 	cd bench && CGO_ENABLED=0 $(GO) build -mod=mod -trimpath -o ../bin/compare .
 	bin/compare --rounds $(ROUNDS) $(FLAGS)
 

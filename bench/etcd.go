@@ -17,6 +17,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdmain"
 	"go.uber.org/zap"
 
+	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/bench"
 	"github.com/larchkv/larch/internal/bench/target"
 	"github.com/larchkv/larch/internal/command"
@@ -29,7 +30,8 @@ const (
 	etcdWriteDepth = 512
 	etcdTimeout    = 10 * time.Second
 	// Ids share a lease for this long. Longer, and revoking one stalls the cluster.
-	leasePeriod = 50 * time.Millisecond
+	leasePeriod  = 50 * time.Millisecond
+	expiryPeriod = 250 * time.Millisecond
 )
 
 // etcdStyle is a way to use etcd. A key's writes all go to one writer, which
@@ -54,8 +56,10 @@ type etcdCluster struct {
 	lease  atomic.Int64 // for ids that settle now
 	leases []oldLease   // not yet revoked, oldest first
 
-	mu   sync.Mutex
-	live map[holdName]time.Time // holds granted and not yet ended, and when they expire
+	mu    sync.Mutex
+	live  map[holdName]int64   // holds granted and not yet ended, and the period in which they expire
+	due   map[int64][]holdName // by that period; some have ended or been extended since
+	swept int64                // the last period that is dealt with
 }
 
 type holdName struct{ key, id string }
@@ -70,7 +74,8 @@ func (style etcdStyle) start(ctx context.Context, s *site) (bench.Target, error)
 	if err != nil {
 		return nil, err
 	}
-	t := &etcdCluster{seed: maphash.MakeSeed(), reads: target.NewQueue(), live: map[holdName]time.Time{}}
+	t := &etcdCluster{seed: maphash.MakeSeed(), reads: target.NewQueue(), live: map[holdName]int64{}, due: map[int64][]holdName{}}
+	t.swept = periodOf(time.Now()) - 1
 	renew := func(ctx context.Context) error { return t.renewLease(ctx, members[0], s.IDWindow) }
 	if err := await(ctx, "etcd", renew); err != nil {
 		return nil, err
@@ -93,7 +98,7 @@ func (style etcdStyle) start(ctx context.Context, s *site) (bench.Target, error)
 		s.atClose(q.Close)
 	}
 	s.every(leasePeriod, func(ctx context.Context) { _ = renew(ctx) }) // the last one lasts a while
-	s.every(250*time.Millisecond, func(context.Context) { t.expireHolds() })
+	s.every(expiryPeriod, func(context.Context) { t.expireHolds() })
 	return t, nil
 }
 
@@ -134,7 +139,7 @@ func startMembers(ctx context.Context, s *site) ([]*etcd.Client, error) {
 		err := s.spawn(name, i, self, etcdVerb, "--name", name, "--initial-cluster", strings.Join(founders, ","),
 			"--listen-client-urls", clientURL, "--advertise-client-urls", clientURL,
 			"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL,
-			"--max-txn-ops", fmt.Sprint(2*etcdWriteDepth), "--quota-backend-bytes", fmt.Sprint(8<<30),
+			"--max-txn-ops", fmt.Sprint(2*etcdWriteDepth), "--quota-backend-bytes", fmt.Sprint(etcdQuotaBytes),
 			"--auto-compaction-retention", "5m", "--log-level", "error")
 		if err != nil {
 			return nil, err
@@ -162,6 +167,11 @@ func findLeader(ctx context.Context, members []*etcd.Client) (*etcd.Client, erro
 func runEtcdMember(args []string) {
 	debug.SetGCPercent(400)
 	etcdmain.Main(args)
+}
+
+// LoadBlock implements bench.Loader.
+func (t *etcdCluster) LoadBlock(_ context.Context, rows []client.Count) error {
+	return loadBySets(t, rows)
 }
 
 // Submit implements bench.Target.
@@ -206,9 +216,10 @@ func (t *etcdCluster) write(member *etcd.Client, batch []*command.Call) {
 	t.mu.Lock()
 	for i, call := range batch {
 		switch c := &call.Commands[0]; {
-		case c.Op == command.Reserve && results[i].Code == command.OK:
-			t.live[holdName{call.Key, c.ID}] = time.Now().Add(time.Duration(c.M) * time.Millisecond)
-		case c.Op == command.Commit || c.Op == command.Release || c.Op == expire:
+		case (c.Op == command.Reserve || c.Op == command.Extend) && results[i].Code == command.OK:
+			hold, period := holdName{call.Key, c.ID}, periodOf(time.Now().Add(time.Duration(c.M)*time.Millisecond))
+			t.live[hold], t.due[period] = period, append(t.due[period], hold)
+		case c.Op == command.Commit || c.Op == command.Release:
 			delete(t.live, holdName{call.Key, c.ID})
 		}
 	}
@@ -218,20 +229,39 @@ func (t *etcdCluster) write(member *etcd.Client, batch []*command.Call) {
 	}
 }
 
+func periodOf(t time.Time) int64 { return t.UnixNano() / int64(expiryPeriod) }
+
 // expireHolds stands in for the sweeper that an application would run. It has
 // the deadlines in memory, which spares etcd an index of them.
 func (t *etcdCluster) expireHolds() {
 	var due []*command.Call
-	now := time.Now()
 	t.mu.Lock()
-	for hold, deadline := range t.live {
-		if deadline.Before(now) {
+	for ; t.swept+1 < periodOf(time.Now()); t.swept++ {
+		period := t.swept + 1
+		for _, hold := range t.due[period] {
+			if t.live[hold] != period {
+				continue
+			}
+			delete(t.live, hold)
 			due = append(due, &command.Call{
 				Request: command.Request{Key: hold.key, Commands: []command.Command{{Op: expire, ID: hold.id}}},
-				Caller:  command.CallerFunc(func(*command.Call) {}),
+				Caller:  command.CallerFunc(t.retry),
 			})
 		}
+		delete(t.due, period)
 	}
 	t.mu.Unlock()
 	t.Submit(due)
+}
+
+// retry leaves a hold whose expiry failed for the next sweep.
+func (t *etcdCluster) retry(c *command.Call) {
+	if c.Status == command.Done {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if hold, period := (holdName{c.Key, c.Commands[0].ID}), t.swept+1; t.live[hold] == 0 {
+		t.live[hold], t.due[period] = period, append(t.due[period], hold)
+	}
 }

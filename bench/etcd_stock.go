@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/binary"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	etcd "go.etcd.io/etcd/client/v3"
@@ -13,11 +14,11 @@ import (
 // expire is the sweeper's command: a Release with another ending.
 const expire command.Op = 255
 
-// cell is an etcd key that holds three numbers: a stock record's two counts, or
-// an id's state, amount and first answer.
+// cell is an etcd key that holds four numbers: a stock record's two counts, or
+// an id's state, amount, first answer and, for a live hold, its deadline.
 type cell struct {
 	revision int64 // zero if the key does not exist
-	n        [3]int64
+	n        [4]int64
 	changed  bool
 	settled  bool // it is an id that may be forgotten
 }
@@ -128,7 +129,7 @@ func idKey(c *command.Call) string { return "id/" + c.Key + "/" + c.Commands[0].
 func load(ctx context.Context, kv etcd.KV, batch []*command.Call) error {
 	puts := make([]etcd.Op, len(batch))
 	for i, c := range batch {
-		puts[i] = etcd.OpPut(c.Key, (&cell{n: [3]int64{c.Commands[0].N}}).encode())
+		puts[i] = etcd.OpPut(c.Key, (&cell{n: [4]int64{c.Commands[0].N}}).encode())
 	}
 	_, err := kv.Txn(ctx).Then(puts...).Commit()
 	return err
@@ -138,26 +139,32 @@ func load(ctx context.Context, kv etcd.KV, batch []*command.Call) error {
 func applyStock(c *command.Command, stock, id *cell) command.Result {
 	state, amount, answer := id.n[0], id.n[1], id.n[2]
 	record := func(state, amount, answer, onHand, held int64) {
-		id.n, id.changed, id.settled = [3]int64{state, amount, answer}, true, state != live
+		id.n, id.changed, id.settled = [4]int64{state, amount, answer}, true, state != live
 		if onHand != 0 || held != 0 {
 			stock.n[0], stock.n[1], stock.changed = stock.onHand()+onHand, stock.held()+held, true
 		}
 	}
+	now := time.Now().UnixMilli()
 	opens := c.Op == command.StockAdd || c.Op == command.Reserve
 	switch available := stock.onHand() - stock.held(); {
+	case state == unused && c.Op == command.StockAdd && available+c.N < 0:
+		record(refused, c.N, 0, 0, 0)
 	case state == unused && c.Op == command.StockAdd:
 		record(added, c.N, stock.onHand()+c.N, c.N, 0)
 	case state == unused && c.Op == command.Reserve && available < c.N:
 		record(refused, c.N, 0, 0, 0)
 	case state == unused && c.Op == command.Reserve:
 		record(live, c.N, available-c.N, 0, c.N)
+		id.n[3] = now + c.M
+	case state == live && c.Op == command.Extend:
+		id.n[3], id.changed = max(id.n[3], now+c.M), true
 	case state == unused && c.Op == command.Release:
 		record(released, 0, 0, 0, 0)
 	case state == live && c.Op == command.Commit:
 		record(committed, amount, answer, -amount, -amount)
 	case state == live && c.Op == command.Release:
 		record(released, amount, answer, 0, -amount)
-	case state == live && c.Op == expire:
+	case state == live && c.Op == expire && id.n[3] <= now: // or it was extended meanwhile
 		record(expired, amount, answer, 0, -amount)
 	case opens && amount != c.N:
 		return command.Result{Code: command.Conflict}
@@ -168,11 +175,11 @@ func applyStock(c *command.Command, stock, id *cell) command.Result {
 // answerFor says what a command is told, first time or not, once its id is in a state.
 func answerFor(op command.Op, id *cell) command.Result {
 	switch state := id.n[0]; {
-	case op == command.Reserve && state == refused:
+	case (op == command.Reserve || op == command.StockAdd) && state == refused:
 		return command.Result{Code: command.Insufficient}
-	case op == command.Release && state == committed:
+	case (op == command.Release || op == command.Extend) && state == committed:
 		return command.Result{Code: command.Committed}
-	case op != command.Commit || state == committed:
+	case op != command.Commit && op != command.Extend || state == committed || state == live:
 		return command.Result{N: id.n[2]}
 	case state == released:
 		return command.Result{Code: command.Released}

@@ -1,16 +1,18 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
 
+	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/bench"
 	"github.com/larchkv/larch/internal/bench/target"
 	"github.com/larchkv/larch/internal/devcluster"
 )
 
-// larch is three nodes at their default settings, but for the id window.
+// larch is three nodes at their default settings, but for the id window and the memory.
 type larch struct {
 	binary string
 	resp   bool // through the Redis port, pipelined, in place of the Go client
@@ -21,7 +23,7 @@ func (l larch) start(ctx context.Context, s *site) (bench.Target, error) {
 		return nil, errors.New("name its binary with --baseline")
 	}
 	cluster, err := devcluster.Start(ctx, devcluster.Config{
-		Dir: s.dir, Binary: l.binary, Nodes: machines, Flags: []string{"--id-window", s.IDWindow.String()},
+		Dir: s.dir, Binary: l.binary, Nodes: machines, MemoryBytes: int64(s.MemoryMiB) << 20, Flags: []string{"--id-window", s.IDWindow.String()},
 		Customize: func(i int, spec *devcluster.Spec) { spec.CPUs = s.machines[i].String() },
 	})
 	if err != nil {
@@ -33,24 +35,41 @@ func (l larch) start(ctx context.Context, s *site) (bench.Target, error) {
 		s.pids, ports = append(s.pids, n.PID()), append(ports, n.Resp)
 	}
 	operator := cluster.Admin()
-	defer operator.Close()
-	limited, cancel := context.WithTimeout(ctx, 2*time.Minute)
+	s.atClose(operator.Close)
+	limited, cancel := context.WithTimeout(ctx, 5*time.Minute)
 	defer cancel()
-	if err := operator.Split(limited, s.catalogue.SplitKeys(s.Ranges)); err != nil {
+	if err := operator.Split(limited, s.catalogue.SplitKeys(cmp.Or(s.Ranges, s.catalogue.Ranges()))); err != nil {
 		return nil, err
 	}
 	if err := operator.AwaitSpread(limited); err != nil {
 		return nil, err
 	}
-	if l.resp {
-		t := target.RESP{}.DialAll(ports, target.PipelinesPerNode*machines, target.PipelineDepth)
-		s.atClose(t.Close)
-		return t, nil
+	if s.larchmont() {
+		s.metrics = target.Metrics(operator, nil, "")
 	}
-	t, err := target.Dial(ctx, cluster.Addrs())
+	return l.dial(ctx, s, cluster.Addrs(), ports)
+}
+
+func (l larch) dial(ctx context.Context, s *site, addrs, ports []string) (bench.Target, error) {
+	if !l.resp && !s.larchmont() {
+		t, err := target.Dial(ctx, addrs)
+		s.atClose(t.Close)
+		return t, err
+	}
+	callers, err := target.DialCallers(ctx, func(ctx context.Context, options ...client.Option) (*client.Client, error) {
+		return client.Dial(ctx, addrs, options...)
+	}, bench.LarchmontClients)
 	if err != nil {
 		return nil, err
 	}
-	s.atClose(t.Close)
-	return t, nil
+	s.atClose(callers.Close)
+	if !l.resp {
+		return callers, nil
+	}
+	pipelines := target.RESP{}.DialAll(ports, target.PipelinesPerNode*machines, target.PipelineDepth)
+	s.atClose(pipelines.Close)
+	return struct {
+		bench.Target
+		bench.Loader
+	}{pipelines, callers}, nil
 }

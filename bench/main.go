@@ -1,5 +1,5 @@
-// Command bench measures Larch, Redis and etcd in turn, on the same cores and
-// under the same checked load. It is a module of its own to keep etcd's
+// Command bench measures Larch, Redis, etcd and PostgreSQL in turn, on the same cores and
+// under the same checked load. It is a module of its own to keep their
 // dependencies out of Larch's. Run it with `make compare`.
 package main
 
@@ -11,6 +11,8 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -22,17 +24,35 @@ import (
 
 // settings are the flags, and part of the results.
 type settings struct {
-	Systems  []string      `json:"systems" help:"What to measure, in order: ${enum}." enum:"larch,larch-resp,baseline,redis,etcd,etcd-batched" default:"larch,redis,etcd-batched"`
-	Rounds   int           `json:"rounds" help:"How many times to measure each." default:"1"`
-	Cores    int           `json:"cores" help:"Cores for each of the three machines that a system gets." default:"4"`
-	Keys     int64         `json:"keys" help:"Stock keys in Larch and Redis." default:"20000000"`
-	EtcdKeys int64         `json:"etcd_keys" help:"Stock keys in etcd, which is slow to load." default:"1000000"`
-	Ranges   int           `json:"ranges" help:"Larch's ranges." default:"500"`
-	IDWindow time.Duration `json:"id_window_ns" help:"How long every system remembers an id." default:"30s" name:"id-window"`
-	Probe    time.Duration `json:"probe_ns" help:"Length of the trials that search for a rate, and that fill in the curve." default:"3s"`
-	Duration time.Duration `json:"duration_ns" help:"Length of the trial that confirms a rate." default:"15s"`
+	Systems   []string      `json:"systems" help:"What to measure, in order: ${enum}." enum:"larch,larch-resp,baseline,redis,etcd,etcd-batched,postgres,postgres-batched" default:"larch,redis,etcd-batched,postgres,postgres-batched"`
+	Profile   bench.Profile `json:"profile" help:"The traffic: ${enum}." enum:"larchmont,ordinary" default:"larchmont"`
+	Rounds    int           `json:"rounds" help:"How many times to measure each." default:"1"`
+	Cores     int           `json:"cores" help:"Cores for each of the three machines that a system gets." default:"4"`
+	MemoryMiB int           `json:"memory_mib" help:"Larch's --memory, and PostgreSQL's shared buffers." default:"4096" name:"memory-mib"`
+
+	Keys       int64            `json:"keys" help:"Stock keys, in a system that can hold so many. By default 900 million for larchmont, and otherwise 20."`
+	KeysOf     map[string]int64 `json:"keys_of,omitempty" help:"Another number for one system." placeholder:"SYSTEM=N"`
+	MachineGiB float64          `json:"machine_gib" help:"The memory that a system's rows must fit on each machine. By default 16, or a quarter of this one's." name:"machine-gib"`
+	DiskGiB    float64          `json:"disk_gib" help:"The same for disk. By default a third of what is free." name:"disk-gib"`
+	Ranges     int              `json:"ranges" help:"Larch's ranges. By default one for 500,000 keys for larchmont, and otherwise 500."`
+
+	TimeScale float64       `json:"time_scale" help:"For larchmont, shorten ttl and thinking so many times." default:"20"`
+	Fill      bench.Fill    `json:"fill" help:"For larchmont, what to make before each trial: ${enum}." enum:"none,holds,all" default:"holds"`
+	IDWindow  time.Duration `json:"id_window_ns" help:"How long every system remembers an id. By default 10m divided by the time scale, or 30s." name:"id-window"`
+	Warmup    time.Duration `json:"warmup_ns" help:"Untimed traffic before each trial." default:"1s"`
+	Probe     time.Duration `json:"probe_ns" help:"Length of the trials that search for a rate, and that fill in the curve." default:"3s"`
+	Duration  time.Duration `json:"duration_ns" help:"Length of the trial that confirms a rate." default:"15s"`
+	Rate      []float64     `json:"rates,omitempty" help:"Run these rates in turn, in place of a search."`
 
 	From map[string]float64 `json:"from,omitempty" help:"A rate near which a system gives out. Its searches then make no probes, and walk from there in long trials." placeholder:"SYSTEM=N"`
+
+	Postgres        []string `json:"postgres,omitempty" help:"Use the three instances that 'compare postgres' runs at these addresses, the primary first." placeholder:"HOST:PORT"`
+	PostgresReaders int      `json:"postgres_readers,omitempty" help:"Connections for reads, in place of the style's own number."`
+	PostgresWriters int      `json:"postgres_writers,omitempty" help:"The same for writes."`
+	PostgresBin     string   `json:"-" help:"The folder of PostgreSQL's programs, if it is not Debian's." type:"path"`
+	LoadOnly        bool     `json:"-" help:"Load the --postgres instances, and stop." xor:"load"`
+	Reuse           bool     `json:"-" help:"They have been loaded with as many --keys." xor:"load"`
+	Ledger          string   `json:"-" help:"Carry their counts from run to run in this file." type:"path"`
 
 	Larch    string `json:"-" help:"The larch binary." default:"bin/larch" type:"path"`
 	Baseline string `json:"-" help:"An earlier larch binary, for the system called baseline." type:"path"`
@@ -45,19 +65,40 @@ const machines = 3
 // A system is a way to start a store on three machines' worth of cores.
 type system struct {
 	start func(context.Context, *site) (bench.Target, error)
-	keys  int64
 	from  float64 // the first rate to try
 }
 
+func (s *settings) larchmont() bool { return s.Profile == bench.Larchmont }
+
+// Validate is called by kong.
+func (s *settings) Validate() error {
+	other := func(name string) bool { return !strings.HasPrefix(name, "postgres") }
+	switch {
+	case len(s.Postgres) == 0 && (s.LoadOnly || s.Reuse || s.Ledger != ""):
+		return errors.New("--load-only, --reuse and --ledger are for --postgres")
+	case len(s.Postgres) > 0 && slices.ContainsFunc(s.Systems, other):
+		return errors.New("with --postgres, give --systems postgres or postgres-batched")
+	case !s.larchmont() && slices.ContainsFunc(s.Systems, func(name string) bool { return !other(name) }):
+		return errors.New("PostgreSQL is measured only on the larchmont profile: leave it out of --systems")
+	}
+	return nil
+}
+
 func (s *settings) system(name string) system {
-	return map[string]system{
-		"larch":        {larch{s.Larch, false}.start, s.Keys, 200_000},
-		"larch-resp":   {larch{s.Larch, true}.start, s.Keys, 200_000},
-		"baseline":     {larch{s.Baseline, false}.start, s.Keys, 200_000},
-		"redis":        {startRedis, s.Keys, 100_000},
-		"etcd":         {plainEtcd.start, s.EtcdKeys, 10_000},
-		"etcd-batched": {batchedEtcd.start, s.EtcdKeys, 40_000},
+	sys := map[string]system{
+		"larch":            {larch{s.Larch, false}.start, 200_000},
+		"larch-resp":       {larch{s.Larch, true}.start, 200_000},
+		"baseline":         {larch{s.Baseline, false}.start, 200_000},
+		"redis":            {startRedis, 100_000},
+		"etcd":             {plainEtcd.start, 10_000},
+		"etcd-batched":     {batchedEtcd.start, 40_000},
+		"postgres":         {plainPostgres.start, 20_000},
+		"postgres-batched": {batchedPostgres.start, 40_000},
 	}[name]
+	if s.larchmont() {
+		sys.from /= 8 // starting too high would cost a long fill
+	}
+	return sys
 }
 
 func main() {
@@ -65,8 +106,12 @@ func main() {
 		runEtcdMember(os.Args[1:])
 		return
 	}
+	if len(os.Args) > 1 && os.Args[1] == postgresVerb {
+		fmt.Fprintln(os.Stderr, "compare:", runPostgresNode(os.Args[2:]))
+		os.Exit(1)
+	}
 	var s settings
-	kong.Parse(&s, kong.Description("Measure Larch, Redis and etcd in turn, on the same cores."))
+	kong.Parse(&s, kong.Description("Measure Larch, Redis, etcd and PostgreSQL in turn, on the same cores."))
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 	if err := compare(ctx, &s); err != nil {
@@ -78,13 +123,18 @@ func main() {
 // compare goes on after a system fails, so that the others' rounds are not lost.
 func compare(ctx context.Context, s *settings) (err error) {
 	all := results{Settings: s}
-	if all.Cores, err = cores.Divide(machines, s.Cores); err != nil {
+	if err := s.fillInSizes(); err != nil {
+		return err
+	}
+	if len(s.Postgres) == 0 {
+		if all.Cores, err = cores.Divide(machines, s.Cores); err == nil {
+			err = all.Cores.Load.Confine()
+		}
+	}
+	if err = errors.Join(err, os.MkdirAll(s.Out, 0o755)); err != nil {
 		return err
 	}
 	if all.Machine, err = describeMachine(s.Data); err != nil {
-		return err
-	}
-	if err := errors.Join(all.Cores.Load.Confine(), os.MkdirAll(s.Out, 0o755)); err != nil {
 		return err
 	}
 	bench.CalmCollector()
@@ -132,45 +182,67 @@ func (r *run) rate() float64 {
 var curve = []float64{0.7, 0.3, 0.1}
 
 func (r *run) measure(ctx context.Context, s *settings, plan cores.Plan, sys system) error {
-	const warmup, precision = time.Second, 0.1
 	site, err := newSite(s, plan)
 	if err != nil {
 		return err
 	}
 	defer site.close()
-	site.catalogue = bench.NewCatalogue(sys.keys)
+	site.catalogue = bench.NewCatalogue(s.keysOf(r.System))
+	if s.larchmont() {
+		site.catalogue = bench.LarchmontCatalogue("", s.keysOf(r.System))
+	}
 	target, err := sys.start(ctx, site)
 	if err != nil {
 		return err
 	}
 	b, err := bench.New(target, bench.Config{
-		Catalogue: site.catalogue, IDWindow: s.IDWindow,
-		Meter: bench.Processes(func() []int { return site.pids }), Watcher: bench.Printer{To: os.Stdout, Brief: true},
+		Catalogue: site.catalogue, Profile: s.Profile, IDWindow: s.IDWindow,
+		TimeScale: s.TimeScale, Fill: s.Fill, NoExtend: r.System == "baseline",
+		Meter: site.meter, Metrics: site.metrics, Interval: 10, Watcher: bench.Printer{To: os.Stdout, Brief: !s.larchmont(), Wide: true},
 	})
 	if err != nil {
 		return err
 	}
 	defer func() { r.Report = b.Report() }()
-	if err := b.Load(ctx); err != nil {
-		return err
-	}
-	fmt.Printf("loading took %.0f s\n", b.Report().LoadSeconds)
-	if err := site.settle(ctx); err != nil {
-		return err
-	}
-	search := bench.SearchPlan{From: sys.from, Warmup: warmup, Probe: s.Probe, Duration: s.Duration, Precision: precision}
-	if s.From[r.System] > 0 {
-		search.Probe = 0
-	}
-	if err := b.Search(ctx, search); err != nil {
-		return errors.Join(err, b.Report().Ledger.Err())
-	}
-	if best := b.Report().Best; best != nil {
-		for _, share := range curve {
-			if _, err := b.Run(ctx, bench.Plan{Rate: best.Rate * share, Warmup: warmup, Duration: s.Probe}); err != nil {
-				return err
-			}
+	if !s.Reuse {
+		if err := site.load(ctx, b, target); err != nil || s.LoadOnly {
+			return err
 		}
 	}
-	return errors.Join(b.Audit(ctx, bench.WrittenKeys), b.Report().Ledger.Err())
+	if s.Ledger != "" {
+		if err := b.OpenLedger(s.Ledger); err != nil {
+			return err
+		}
+	}
+	err = r.offer(ctx, s, b, sys.from)
+	if len(s.Postgres) > 0 { // it outlasts this run, so its holds are released whatever happened
+		ctx = context.WithoutCancel(ctx)
+	} else if err != nil {
+		return errors.Join(err, b.Report().Ledger.Err())
+	}
+	return errors.Join(err, b.Audit(ctx, bench.WrittenKeys), b.CloseLedger(), b.Report().Ledger.Err())
+}
+
+// offer runs the rates that were given, or else a search and the curve below what it found.
+func (r *run) offer(ctx context.Context, s *settings, b *bench.Bench, from float64) error {
+	const precision = 0.1
+	rates, length := s.Rate, s.Duration
+	if len(rates) == 0 {
+		search := bench.SearchPlan{From: from, Warmup: s.Warmup, Probe: s.Probe, Duration: s.Duration, Precision: precision}
+		if s.From[r.System] > 0 {
+			search.Probe = 0
+		}
+		if err := b.Search(ctx, search); err != nil || b.Report().Best == nil {
+			return err
+		}
+		for _, share := range curve {
+			rates, length = append(rates, b.Report().Best.Rate*share), s.Probe
+		}
+	}
+	for _, rate := range rates {
+		if _, err := b.Run(ctx, bench.Plan{Rate: rate, Warmup: s.Warmup, Duration: length}); err != nil {
+			return err
+		}
+	}
+	return nil
 }

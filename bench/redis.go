@@ -13,6 +13,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/bench"
 	"github.com/larchkv/larch/internal/bench/target"
 	"github.com/larchkv/larch/internal/command"
@@ -113,6 +114,11 @@ func preparePrimary(ctx context.Context, s *site, addr string) error {
 	return nil
 }
 
+// LoadBlock implements bench.Loader.
+func (t *redisShards) LoadBlock(_ context.Context, rows []client.Count) error {
+	return loadBySets(t, rows)
+}
+
 // Submit implements bench.Target.
 func (t *redisShards) Submit(calls []*command.Call) {
 	var parts [machines][2][]*command.Call
@@ -139,6 +145,8 @@ func appendRedis(b []byte, call *command.Call) []byte {
 		return target.AppendNumber(target.Begin(b, 6, "FCALL", "add", "1", call.Key, c.ID), c.N)
 	case command.Reserve:
 		return target.AppendNumber(target.AppendNumber(target.Begin(b, 7, "FCALL", "reserve", "1", call.Key, c.ID), c.N), c.M)
+	case command.Extend:
+		return target.AppendNumber(target.Begin(b, 6, "FCALL", "extend", "1", call.Key, c.ID), c.M)
 	case command.Commit:
 		return target.Begin(b, 5, "FCALL", "commit", "1", call.Key, c.ID)
 	case command.Release:

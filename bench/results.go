@@ -82,9 +82,9 @@ func median(runs []run) *run { return &runs[(len(runs)-1)/2] }
 func (all *results) summary() string {
 	var b strings.Builder
 	s, m := all.Settings, all.Machine
-	fmt.Fprintf(&b, "%s, 3 x %d of %d cores; sync p50 %.2f ms, p99 %.2f ms; trials of %v; id window %v. Median rounds:\n\n",
-		m.CPU, s.Cores, m.Cores, m.SyncP50Millis, m.SyncP99Millis, s.Duration, s.IDWindow)
-	b.WriteString("| System | Keys | Held/s | Every round | p99 ms, read / write | At a tenth | CPU µs | Wrong |\n")
+	fmt.Fprintf(&b, "%s, 3 x %d of %d cores; sync p50 %.2f ms, p99 %.2f ms; profile %s at time scale %g; trials of %v; id window %v. Median rounds:\n\n",
+		m.CPU, s.Cores, m.Cores, m.SyncP50Millis, m.SyncP99Millis, s.Profile, s.TimeScale, s.Duration, s.IDWindow)
+	b.WriteString("| System | Keys | Held/s | Every round | p99 ms, read / write | At the lowest rate | CPU µs | Wrong |\n")
 	b.WriteString("|---|--:|--:|--:|--:|--:|--:|--:|\n")
 	for _, system := range s.Systems {
 		runs := all.runsOf(system)
@@ -98,12 +98,13 @@ func (all *results) summary() string {
 		}
 		r, figures := median(runs), " | | "
 		if r.rate() > 0 {
-			best, tenth := r.Report.Best, r.Report.Trials[len(r.Report.Trials)-1]
+			best := r.Report.Best
+			least := slices.MinFunc(r.Report.Trials, func(a, b bench.Trial) int { return cmp.Compare(a.Rate, b.Rate) })
 			figures = fmt.Sprintf("%.1f / %.1f | %.2f / %.2f | %.1f",
-				best.Reads.P99, best.Writes.P99, tenth.Reads.P99, tenth.Writes.P99, best.Cost.ServerMicros)
+				best.Reads.P99, best.Writes.P99, least.Reads.P99, least.Writes.P99, best.Cost.ServerMicros)
 		}
 		fmt.Fprintf(&b, "| %s | %s | %s | %s | %s | %d |\n",
-			system, bench.Grouped(s.system(system).keys), r.outcome(), strings.Join(rates, "; "), figures, wrong)
+			system, bench.Grouped(r.Report.Catalogue.Keys), r.outcome(), strings.Join(rates, "; "), figures, wrong)
 	}
 	return b.String()
 }

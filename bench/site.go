@@ -23,6 +23,8 @@ type site struct {
 	machines  []cores.Set
 	catalogue bench.Catalogue
 	pids      []int
+	meter     bench.Meter
+	metrics   bench.MetricsReader // may be nil
 	undo      []func()
 }
 
@@ -31,7 +33,9 @@ func newSite(s *settings, plan cores.Plan) (*site, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &site{settings: s, dir: dir, machines: plan.Servers}, nil
+	site := &site{settings: s, dir: dir, machines: plan.Servers}
+	site.meter = bench.Processes(func() []int { return site.pids })
+	return site, nil
 }
 
 func (s *site) atClose(f func()) { s.undo = append(s.undo, f) }
@@ -74,12 +78,12 @@ func (s *site) spawn(name string, machine int, argv ...string) error {
 
 // settle waits, within reason, until the servers have digested the loading: log rewrites, compactions.
 func (s *site) settle(ctx context.Context) error {
-	const idleCores, period, limit = 0.5, 500 * time.Millisecond, 20 * time.Second
-	meter := bench.Processes(func() []int { return s.pids })
+	const idleCores, period, keyTime = 0.5, 500 * time.Millisecond, 200 * time.Nanosecond
+	limit := 20*time.Second + time.Duration(s.catalogue.Keys)*keyTime
 	var before time.Duration
 	for began := time.Now(); time.Since(began) < limit && ctx.Err() == nil; time.Sleep(period) {
 		var used time.Duration
-		for _, u := range meter(ctx) {
+		for _, u := range s.meter(ctx) {
 			used += u.CPU
 		}
 		if float64(used-before) < idleCores*float64(period) {
@@ -106,7 +110,11 @@ func freeAddrs(n int) ([]string, error) {
 
 // await retries a step of starting up.
 func await(ctx context.Context, what string, try func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	return awaitFor(ctx, time.Minute, what, try)
+}
+
+func awaitFor(ctx context.Context, limit time.Duration, what string, try func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	for {
 		err := try(ctx)

@@ -25,13 +25,20 @@ local function finish(key, id, ending, quantity, answer)
   redis.call('ZREM', 'deadlines', id)
 end
 
--- The generator's deltas are positive, so there is no check against what is held.
 redis.register_function('add', function(keys, args)
   local id = keys[1] .. ' ' .. args[1]
   local state, delta, answer = recall(id)
   if state then
-    if state ~= 'ADDED' or delta ~= args[2] then return {err = 'CONFLICT id'} end
+    if state ~= 'ADDED' and state ~= 'DENIED' or delta ~= args[2] then return {err = 'CONFLICT id'} end
+    if state == 'DENIED' then return {err = 'INSUFFICIENT stock'} end
     return tonumber(answer)
+  end
+  if tonumber(args[2]) < 0 then
+    local counts = redis.call('HMGET', keys[1], 'o', 'h')
+    if (counts[1] or 0) + args[2] < tonumber(counts[2] or 0) then
+      redis.call('SET', id, 'DENIED ' .. args[2] .. ' 0', 'PX', window)
+      return {err = 'INSUFFICIENT stock'}
+    end
   end
   answer = redis.call('HINCRBY', keys[1], 'o', args[2])
   redis.call('SET', id, 'ADDED ' .. args[2] .. ' ' .. answer, 'PX', window)
@@ -43,7 +50,7 @@ redis.register_function('reserve', function(keys, args)
   local state, quantity, answer = recall(id)
   if state then
     if quantity == '0' then return {err = 'RELEASED hold'} end
-    if state == 'ADDED' or quantity ~= args[2] then return {err = 'CONFLICT id'} end
+    if state == 'ADDED' or state == 'DENIED' or quantity ~= args[2] then return {err = 'CONFLICT id'} end
     if state == 'REFUSED' then return {err = 'INSUFFICIENT stock'} end
     return tonumber(answer)
   end
@@ -57,6 +64,18 @@ redis.register_function('reserve', function(keys, args)
   redis.call('SET', id, 'LIVE ' .. args[2] .. ' ' .. answer)
   redis.call('ZADD', 'deadlines', now_ms() + args[3] + 1, id)
   return answer
+end)
+
+redis.register_function('extend', function(keys, args)
+  local id = keys[1] .. ' ' .. args[1]
+  local state = recall(id)
+  if state == 'LIVE' then
+    redis.call('ZADD', 'deadlines', 'GT', now_ms() + args[2] + 1, id)
+    return 0
+  elseif state == 'EXPIRED' or state == 'RELEASED' or state == 'COMMITTED' then
+    return {err = state .. ' hold'}
+  end
+  return {err = 'NOHOLD hold'}
 end)
 
 redis.register_function('commit', function(keys, args)

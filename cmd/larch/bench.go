@@ -43,7 +43,7 @@ type benchCmd struct {
 	HoldsTTL    time.Duration `group:"The larchmont profile" help:"The ttl of those, and of the holds that make up for the time scale. By default they outlast the run." name:"holds-ttl"`
 	AwaitExpiry bool          `group:"The larchmont profile" help:"At the end, watch them expire in place of releasing them."`
 	NoExtend    bool          `group:"The larchmont profile" help:"Repeat a reserve in place of each extend, for nodes that have none."`
-	Clients     int           `group:"The larchmont profile" help:"Go clients, on all shards together." default:"48"`
+	Clients     int           `group:"The larchmont profile" help:"Go clients, on all shards together. The default is 48."`
 	Note        string        `group:"The larchmont profile" help:"Text for the report, about what the nodes cannot tell."`
 
 	Via         string        `group:"Generator" help:"The Go client, or the Redis port with or without pipelining: ${enum}." enum:"client,redis,redis-unpipelined" default:"client"`
@@ -79,7 +79,7 @@ func (c *benchCmd) Validate() error {
 		return errors.New("the larchmont profile's callers use the Go client")
 	case !c.larchmont() && c.Ledger != "":
 		return errors.New("only the larchmont profile keeps a --ledger")
-	case c.TimeScale < 1 || c.Shards < 1 || c.Clients < 1:
+	case c.TimeScale < 1 || c.Shards < 1 || c.Clients < 0:
 		return errors.New("--time-scale, --shards and --clients must be at least 1")
 	}
 	return nil
@@ -91,7 +91,7 @@ func (c *benchCmd) Run(ctx context.Context) error {
 	if c.Merge {
 		return c.merge()
 	}
-	c.IDWindow = cmp.Or(c.IDWindow, bench.ScaledIDWindow(c.TimeScale))
+	c.IDWindow, c.Clients = cmp.Or(c.IDWindow, bench.ScaledIDWindow(c.TimeScale)), cmp.Or(c.Clients, bench.LarchmontClients)
 	cluster, err := c.open(ctx)
 	if err != nil {
 		return err
@@ -199,11 +199,7 @@ func (c *benchCmd) dial(ctx context.Context, cluster *benchCluster) (closableTar
 
 // load has every shard split, which is harmless to repeat, so that none loads into ranges that are not yet there.
 func (c *benchCmd) load(ctx context.Context, cluster *benchCluster, b *bench.Bench) error {
-	const fewestRanges, rangeKeys = 48, 500_000
-	if c.Ranges == 0 && c.larchmont() {
-		c.Ranges = max(fewestRanges, int(c.Keys/rangeKeys))
-	}
-	c.Ranges = cmp.Or(c.Ranges, fewestRanges)
+	c.Ranges = cmp.Or(c.Ranges, b.Catalogue().Ranges())
 	if c.Ledger != "" {
 		if err := os.Remove(c.Ledger); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err

@@ -28,6 +28,15 @@ func NewCatalogue(keys int64) Catalogue {
 // Key names key number i.
 func (c Catalogue) Key(i int64) string { return string(c.appendKey(nil, i)) }
 
+// Ranges is how many suit the catalogue: enough to keep a few nodes busy, and none near the size at which it would split.
+func (c Catalogue) Ranges() int {
+	const fewest, mostKeys = 48, 500_000
+	if c.Stores == 0 {
+		return fewest
+	}
+	return max(fewest, int(c.Keys/mostKeys))
+}
+
 // SplitKeys returns the keys that cut the catalogue into equal ranges.
 func (c Catalogue) SplitKeys(ranges int) []string {
 	n := min(int64(ranges), c.Keys)

@@ -1,10 +1,12 @@
 package bench
 
 import (
+	"context"
 	"math/rand/v2"
 	"sync"
 	"time"
 
+	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/command"
 )
 
@@ -36,6 +38,15 @@ func (f *fake) Submit(calls []*command.Call) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.pending = append(f.pending, calls...)
+}
+
+func (f *fake) LoadBlock(_ context.Context, rows []client.Count) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, r := range rows {
+		f.at(r.Key).onHand = r.OnHand
+	}
+	return nil
 }
 
 // work applies about half of the pending calls.
@@ -103,6 +114,8 @@ func (f *fake) apply(key string, c command.Command) command.Result {
 		return command.Result{N: s.onHand, Held: s.held}
 	case c.Op == command.Commit || c.Op == command.Release:
 		return s.finish(c, known)
+	case c.Op == command.Extend:
+		return s.extend(c, known)
 	case known != nil:
 		return known.first
 	}
@@ -111,6 +124,8 @@ func (f *fake) apply(key string, c command.Command) command.Result {
 	switch {
 	case c.Op == command.StockSet:
 		s.onHand = c.N
+	case c.Op == command.StockAdd && s.onHand+c.N < s.held:
+		id.first.Code = command.Insufficient
 	case c.Op == command.StockAdd:
 		s.onHand += c.N
 		id.first.N = s.onHand
@@ -122,6 +137,14 @@ func (f *fake) apply(key string, c command.Command) command.Result {
 		id.expires, s.live[c.ID] = clock()+time.Duration(c.M)*time.Millisecond, id
 	}
 	return id.first
+}
+
+func (s *fakeStock) extend(c command.Command, h *fakeID) command.Result {
+	if h == nil {
+		return command.Result{Code: command.NoHold}
+	}
+	h.expires = max(h.expires, clock()+time.Duration(c.M)*time.Millisecond)
+	return command.Result{Code: h.ending}
 }
 
 func (s *fakeStock) finish(c command.Command, h *fakeID) command.Result {

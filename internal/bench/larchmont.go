@@ -22,8 +22,8 @@ const (
 	minDelivery, maxDelivery = 16, 48
 
 	// lineShare of the writes begin a cart's line. With the endings of those that are granted, that leaves otherShare.
-	lineShare  = (1 - otherShare) / (1 + grantShare*(2*cartsCommitted+cartsReleased))
-	grantShare = 0.95
+	lineShare  = (1 - otherShare - repeatShare) / (1 + grantShare*(2*cartsCommitted+cartsReleased))
+	grantShare = 0.97
 
 	// One in so many abandoned or standing holds is read just before its ttl ends, and committed after the grace.
 	probeAbandoned, probeStanding = 16, 256
@@ -283,10 +283,10 @@ func (s *larchmontShoppers) abandon(h *hold) {
 func (s *larchmontShoppers) watchExpiries() {
 	s.lastLooks.drain(s.now, s.lookQueue.push)
 	s.expiries.drain(s.now, func(e expiry) {
-		if e.probe {
+		if h := s.find(e.hold); e.probe {
 			s.probeQueue.push(e.hold)
-		} else {
-			s.lapse(s.find(e.hold))
+		} else if h != nil && h.idle {
+			s.lapse(h)
 		}
 	})
 }
@@ -305,9 +305,11 @@ func (s *larchmontShoppers) takeLastLook(due time.Duration) bool {
 
 // probe commits a hold that must have expired.
 func (s *larchmontShoppers) probe(due time.Duration) bool {
-	if s.probeQueue.len() == 0 {
-		return false
+	for s.probeQueue.len() > 0 {
+		if h := s.find(s.probeQueue.pop()); h != nil && h.idle {
+			s.end(due, h, command.Commit)
+			return true
+		}
 	}
-	s.end(due, s.find(s.probeQueue.pop()), command.Commit)
-	return true
+	return false
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"time"
+
+	"github.com/larchkv/larch/internal/command"
 )
 
 // Fill says what a Larchmont cluster is given before a trial, so that a short one meets what a long one would.
@@ -18,6 +20,9 @@ const (
 	// FillAll also makes as many ids as that run remembers. They last only for the cluster's id window.
 	FillAll Fill = "all"
 )
+
+// LarchmontClients is the fewest Go clients that the shop has.
+const LarchmontClients = 48
 
 // LarchmontIDWindow is the id window of an unscaled run.
 const LarchmontIDWindow = 10 * time.Minute
@@ -36,7 +41,7 @@ func steadyStateAt(rate float64) steadyState {
 	}
 }
 
-// prepare adds what is missing, and takes nothing away. The carts come last, since their time is shortest.
+// prepare adds what is missing. The carts come last, since their time is shortest.
 //
 // A time scale leaves only its part of the long run's holds in carts. Standing holds make up for the others.
 func (s *larchmontShoppers) prepare(ctx context.Context, rate float64) error {
@@ -62,12 +67,28 @@ func (s *larchmontShoppers) prepare(ctx context.Context, rate float64) error {
 // keepStanding takes several passes, since some shelves turn out to be empty.
 func (s *larchmontShoppers) keepStanding(ctx context.Context, want int) error {
 	const passes = 6
+	if err := s.releaseStanding(ctx, s.live[standing]-want); err != nil {
+		return err
+	}
 	for range passes {
 		if err := s.fill(ctx, want-s.live[standing], s.reserveStanding); err != nil {
 			return fmt.Errorf("keeping holds alive: %w", err)
 		}
 	}
 	return nil
+}
+
+// releaseStanding gives up n holds that a higher rate called for.
+func (s *larchmontShoppers) releaseStanding(ctx context.Context, n int) error {
+	var next uint32
+	return s.fill(ctx, n, func() {
+		for ; next < s.holds.made; next++ {
+			if h := s.holds.at(next); h.idle && h.kind == standing {
+				s.end(s.now, h, command.Release)
+				return
+			}
+		}
+	})
 }
 
 // reserveStanding gives a few holds a shorter life, so that some expire, and are probed, during any trial.

@@ -25,6 +25,20 @@ func TestBenchChecksEveryDoor(t *testing.T) {
 	c.verify()
 }
 
+func TestLarchmontIsLoadedOnceAndCheckedInEveryRun(t *testing.T) {
+	c := start(t, devcluster.Config{})
+	shop := "bench --profile larchmont --keys 5000 --clients 4 --ledger " + filepath.Join(t.TempDir(), "ledger")
+	c.verb(shop + " --ranges 6 --load-only").prints("4,992 rows each")
+	for _, more := range []string{" --extra-holds 2000", " --no-extend"} {
+		var r bench.Report
+		c.verb(shop + " --reuse --time-scale 600 --id-window 10m --fill none" + more + shortTrial).decode(&r)
+		if g, trial := r.Ledger, r.Trials[0]; !g.Audited || g.Learned || g.Extends == 0 || trial.Cost.Nodes == nil {
+			t.Errorf("with%s: %+v, %+v", more, g, trial.Cost)
+		}
+	}
+	c.verify()
+}
+
 func TestBenchShardsMerge(t *testing.T) {
 	c := start(t, devcluster.Config{Nodes: 1})
 	args := []string{"bench", "--json", "--merge"}
