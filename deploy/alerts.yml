@@ -26,6 +26,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "More than one request in a hundred is refused."}
 
+      - alert: LarchProblem
+        expr: larch_problem == 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} refuses or slows commands ({{ $labels.kind }}); larch status says what to do."}
+
       - alert: LarchNodeDown
         expr: up{job="larch"} unless larch_ready == 1
         for: 2m

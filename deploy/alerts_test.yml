@@ -163,3 +163,14 @@ tests:
         exp_alerts:
           - exp_labels: {job: larch, severity: ticket, instance: a}
             exp_annotations: {summary: "The certificate of a has less than three weeks left."}
+
+  - interval: 1m
+    input_series:
+      - {series: 'larch_problem{job="larch",instance="a",kind="apply-behind"}', values: 0+0x4 1+0x60}
+    alert_rule_test:
+      - {alertname: LarchProblem, eval_time: 4m}
+      - alertname: LarchProblem
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {job: larch, severity: page, instance: a, kind: apply-behind}
+            exp_annotations: {summary: "a refuses or slows commands (apply-behind); larch status says what to do."}

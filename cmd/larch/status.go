@@ -12,7 +12,7 @@ import (
 )
 
 func init() {
-	register(operating, "status", "Show the nodes, and name each troubled range and why.", &statusCmd{})
+	register(operating, "status", "Show the nodes, why commands are refused or slowed, and each troubled range.", &statusCmd{})
 }
 
 // troublesFlags limit a list that one dead node can make thousands of lines long.
@@ -51,6 +51,9 @@ func (c *statusCmd) Run(ctx context.Context) error {
 		printNodes(s.Nodes)
 		fmt.Printf("\n%d of %s live. %s: %d unavailable, %d under-replicated.\n",
 			s.Live(), plural(len(s.Nodes), "node"), plural(s.Ranges, "range"), s.Unavailable, s.UnderReplicated)
+		for _, problem := range s.Problems {
+			fmt.Printf("PROBLEM: %s\n", problem)
+		}
 		worstFirst := slices.Concat(
 			slices.DeleteFunc(slices.Clone(s.Troubled), func(t admin.Trouble) bool { return !t.Unavailable }),
 			slices.DeleteFunc(s.Troubled, func(t admin.Trouble) bool { return t.Unavailable }))

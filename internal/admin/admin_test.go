@@ -171,3 +171,23 @@ func TestRecoveryPlans(t *testing.T) {
 		}
 	}
 }
+
+func TestProblemsSayWhereAndWhyOnce(t *testing.T) {
+	if got := rollOf(3).status(nil, nil).Problems; got == nil || len(got) > 0 {
+		t.Errorf("a healthy cluster has the problems %#v", got)
+	}
+	r := rollOf(4, 3, 4)
+	for _, summary := range r.present {
+		summary.Problems = []*adminpb.Problem{{Why: "it rains", Advice: "wait"}}
+	}
+	lost, waits := bounded(2, "", "m", 4), bounded(3, "m", "", 3)
+	doubted := replicaOf(waits, 2, 1, 5)
+	doubted.Waiting = []uint32{3}
+	views := assemble(nil, []*adminpb.Replica{replicaOf(lost, 1, 1, 5), replicaOf(lost, 2, 1, 5), replicaOf(waits, 1, 1, 5), doubted})
+	got := r.problems(views)
+	for i, want := range []string{`r2 ["", "m") is unavailable, since it has no majority without n3 and n4:`, "waits for n3 to vouch", "On n1 and n2, it rains: wait."} {
+		if len(got) != 3 || !strings.Contains(got[i], want) {
+			t.Errorf("problem %d should say %q: %q", i, want, got)
+		}
+	}
+}

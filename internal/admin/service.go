@@ -19,6 +19,7 @@ import (
 	"github.com/larchkv/larch/internal/engine"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/multiraft"
+	"github.com/larchkv/larch/internal/problem"
 	"github.com/larchkv/larch/internal/replica"
 )
 
@@ -37,6 +38,7 @@ type Node struct {
 	Engine     *engine.Engine
 	Resp, HTTP string // its other addresses
 	Ready      func() bool
+	Problems   *problem.Watch
 	Pulse      func(*multiraft.Host) *adminpb.Pulse
 }
 
@@ -153,7 +155,7 @@ func (s service) Summarize(ctx context.Context, _ *adminpb.Empty) (*adminpb.Summ
 	h := m.Host.Health()
 	reply := &adminpb.Summary{
 		Resp: s.Resp, Http: s.HTTP, Stalled: h.Stalled, Leaving: h.Leaving, Full: h.Full,
-		LogBytes: h.LogBytes, StateBytes: h.StateBytes, DiskFreeBytes: h.DiskFreeBytes,
+		LogBytes: h.LogBytes, StateBytes: h.StateBytes, DiskFreeBytes: h.DiskFreeBytes, Problems: encodeProblems(s.Problems),
 	}
 	reply.CpuSeconds, reply.MemoryBytes = usage()
 	wanted := m.Directory.Fleet().Replicas

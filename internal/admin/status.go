@@ -19,6 +19,8 @@ type Status struct {
 	Unavailable     int          `json:"unavailable"`
 	UnderReplicated int          `json:"under_replicated"` // unavailable ones may be among them
 	Troubled        []Trouble    `json:"troubled"`         // the directory range too
+	// Problems has a sentence for each reason why commands are now being refused or slowed.
+	Problems []string `json:"problems"`
 }
 
 // NodeStatus is a node in a Status. Of one that is not live, only the directory's entry is known.
@@ -123,7 +125,7 @@ func (r *roll) secondLook(ctx context.Context, views []*view) []*view {
 }
 
 func (r *roll) status(leaders map[uint64]uint32, views []*view) *Status {
-	s := &Status{Cluster: fmt.Sprintf("%x", r.cluster), Troubled: []Trouble{}}
+	s := &Status{Cluster: fmt.Sprintf("%x", r.cluster), Troubled: []Trouble{}, Problems: r.problems(views)}
 	for _, id := range slices.Sorted(maps.Keys(r.nodes)) {
 		s.Nodes = append(s.Nodes, r.nodeStatus(id))
 	}
@@ -192,9 +194,9 @@ func (r *roll) diagnose(v *view) Trouble {
 		switch plight(v) {
 		case majorityLost:
 			why = "no majority"
-			t.Advice = "bring the missing nodes back; if they are gone for good, `larch recover` shows what would be lost"
+			t.Advice = adviceOnMajority
 		case waiting:
-			t.Advice = "bring the awaited nodes back; to decide not to wait, at the risk of losing writes, run `larch recover`"
+			t.Advice = adviceOnWitness
 		}
 		whys = slices.Insert(whys, 0, why)
 	}

@@ -19,7 +19,7 @@ var layers = []string{
 	"console",
 	"admin client resp rpc", // the doors, and the way to them
 	"auth",
-	"certs pause proto stall transport",
+	"certs pause problem proto stall transport",
 	"engine", // from here down, the simulator runs it
 	"forward steward",
 	"placement route",

@@ -57,6 +57,9 @@ func (g *group) status() Status {
 // Health describes a Host.
 type Health struct {
 	Stalled, Leaving, Full bool
+	// With either of these, followers are dropping entries, for their leaders to send again.
+	ApplyBehind, LogBehind bool
+	Swamped                bool // the store is behind with compacting
 
 	Replicas, Leaders        int
 	LogBytes, StateBytes     int64
@@ -77,8 +80,11 @@ func (h *Host) Health() Health {
 	replicas := len(h.groups)
 	h.mu.RUnlock()
 	k, a := &h.keeper, &h.admission
+	behind, full := h.backlogged()
 	return Health{
 		Stalled: k.stalled.Load(), Leaving: h.leaving.Load(), Full: k.full.Load(),
+		ApplyBehind: behind || full, LogBehind: k.overgrown.Load() || h.cfg.Store.Log.BacklogBytes() > maxLogBacklogBytes,
+		Swamped:  h.cfg.Store.State.Swamped(),
 		Replicas: replicas, Leaders: int(h.leaders.Load()),
 		LogBytes: h.cfg.Store.Log.Bytes(), StateBytes: h.cfg.Store.State.Bytes(),
 		DiskFreeBytes: k.freeBytes.Load(), DiskBytes: k.diskBytes.Load(),

@@ -8,6 +8,7 @@ import (
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/directory"
 	"github.com/larchkv/larch/internal/engine"
+	"github.com/larchkv/larch/internal/problem"
 )
 
 // gauges are the series that are read off a member when Prometheus asks, and cost nothing in between.
@@ -26,9 +27,17 @@ func (g gauges) Collect(series chan<- prometheus.Metric) {
 	out.gauge("budget_used_bytes", "Memory that is claimed for requests and replies.", int64(b.Used()))
 	out.gauge("budget_bytes", "Memory that can be.", int64(b.Limit()))
 	out.gauge("budget_waiting", "Large requests and replies that wait for memory.", int64(b.Waiting()))
+	g.problems(out)
 	g.host(out)
 	g.replicas(out)
 	g.neighbours(out)
+}
+
+func (g gauges) problems(out scrape) {
+	desc := prometheus.NewDesc("larch_problem", "Whether this node refuses or slows commands for a reason, which larch status explains.", []string{"kind"}, nil)
+	g.node.problems.Each(func(c problem.Check, listed bool) {
+		out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, float64(one(listed)), c.Kind)
+	})
 }
 
 func (g gauges) host(out scrape) {

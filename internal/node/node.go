@@ -31,6 +31,7 @@ import (
 	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/pause"
 	"github.com/larchkv/larch/internal/peer"
+	"github.com/larchkv/larch/internal/problem"
 	"github.com/larchkv/larch/internal/resp"
 	"github.com/larchkv/larch/internal/rpc"
 	"github.com/larchkv/larch/internal/sched"
@@ -49,13 +50,14 @@ const (
 )
 
 type node struct {
-	cfg     Config
-	runtime *sched.System
-	beat    *pace.Beat
-	metrics *metrics
-	engine  *engine.Engine
-	limits  limits
-	budget  *budget.Budget
+	cfg      Config
+	runtime  *sched.System
+	beat     *pace.Beat
+	metrics  *metrics
+	engine   *engine.Engine
+	limits   limits
+	budget   *budget.Budget
+	problems problem.Watch
 	security
 	failpoints failpoints
 
@@ -177,6 +179,7 @@ func (n *node) becomeMember(m *engine.Member) {
 	}
 	// The Redis port need not be sure, since it asks its connection afterwards.
 	n.redis.Open(resp.Node{Submitter: m.Router, Date: func() time.Duration { born, _ := date(); return born }})
+	n.watchProblems(m)
 	n.metrics.registry.MustRegister(gauges{n, m})
 	n.door.Store(&rpc.Node{Host: m.Host, Beat: n.beat, Router: m.Router, Directory: m.Directory.Cache, Desk: m.Desk, Date: date})
 	n.cfg.Logger.Info("member of a cluster", "cluster", fmt.Sprintf("%x", m.Cluster), "node", m.Node)
@@ -188,7 +191,7 @@ func (n *node) serve() {
 	n.grpc = grpc.NewServer(options...)
 	rpc.Register(n.grpc, rpc.Config{Node: n.door.Load, Authorize: authorize})
 	admin.Register(n.grpc, admin.Node{
-		Engine: n.engine, Resp: n.advertised(n.listeners.resp), HTTP: n.advertised(n.listeners.http),
+		Engine: n.engine, Resp: n.advertised(n.listeners.resp), HTTP: n.advertised(n.listeners.http), Problems: &n.problems,
 		Ready: func() bool { return n.unready() == nil }, Pulse: console.NewMeter(n.runtime, n.metrics.latencies).Pulse,
 	})
 	n.console = console.New(console.Config{

@@ -65,11 +65,12 @@ type Config struct {
 
 // Server serves Redis clients.
 type Server struct {
-	cfg     Config
-	node    atomic.Pointer[Node] // nil until Open
-	started time.Time
-	stalls  *stall.Watcher
-	running sync.WaitGroup
+	cfg        Config
+	node       atomic.Pointer[Node] // nil until Open
+	started    time.Time
+	stalls     *stall.Watcher
+	running    sync.WaitGroup
+	turnedAway atomic.Uint64
 
 	mu        sync.Mutex
 	listeners []net.Listener
@@ -116,6 +117,9 @@ func (s *Server) Serve(l net.Listener) error {
 	}
 }
 
+// TurnedAway counts the connections that were closed for being too many.
+func (s *Server) TurnedAway() uint64 { return s.turnedAway.Load() }
+
 func (s *Server) admit(raw net.Conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -124,6 +128,7 @@ func (s *Server) admit(raw net.Conn) {
 			// A new socket's buffer is empty, so this does not wait.
 			raw.Write([]byte("-ERR max number of clients reached; use fewer connections, or another node\r\n"))
 		}
+		s.turnedAway.Add(1)
 		raw.Close()
 		return
 	}

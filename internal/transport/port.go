@@ -36,6 +36,8 @@ type Port struct {
 	clients chan struct{} // a semaphore
 	closed  chan struct{}
 	once    sync.Once
+
+	turnedAway atomic.Uint64
 }
 
 // Split starts accepting from l, which the Port now owns.
@@ -54,6 +56,9 @@ func (p *Port) Accept() (net.Conn, error) {
 		return nil, net.ErrClosed
 	}
 }
+
+// TurnedAway counts the clients that were closed for being too many.
+func (p *Port) TurnedAway() uint64 { return p.turnedAway.Load() }
 
 // Addr implements net.Listener.
 func (p *Port) Addr() net.Addr { return p.inner.Addr() }
@@ -117,6 +122,7 @@ func (p *Port) sort(conn net.Conn, known func()) {
 	select {
 	case p.clients <- struct{}{}:
 	default:
+		p.turnedAway.Add(1)
 		conn.Close()
 		return
 	}

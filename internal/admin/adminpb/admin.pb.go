@@ -696,6 +696,7 @@ type Summary struct {
 	DiskFreeBytes int64                  `protobuf:"varint,11,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
 	CpuSeconds    float64                `protobuf:"fixed64,12,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`   // since the process started
 	MemoryBytes   int64                  `protobuf:"varint,13,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"` // resident
+	Problems      []*Problem             `protobuf:"bytes,14,rep,name=problems,proto3" json:"problems,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -821,6 +822,66 @@ func (x *Summary) GetMemoryBytes() int64 {
 	return 0
 }
 
+func (x *Summary) GetProblems() []*Problem {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
+// Problem is a reason why a node refuses or slows commands: see package problem.
+type Problem struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Why           string                 `protobuf:"bytes,1,opt,name=why,proto3" json:"why,omitempty"`
+	Advice        string                 `protobuf:"bytes,2,opt,name=advice,proto3" json:"advice,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Problem) Reset() {
+	*x = Problem{}
+	mi := &file_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Problem) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Problem) ProtoMessage() {}
+
+func (x *Problem) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Problem.ProtoReflect.Descriptor instead.
+func (*Problem) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Problem) GetWhy() string {
+	if x != nil {
+		return x.Why
+	}
+	return ""
+}
+
+func (x *Problem) GetAdvice() string {
+	if x != nil {
+		return x.Advice
+	}
+	return ""
+}
+
 // ReplicaFilter selects the replicas that meet any of its conditions.
 type ReplicaFilter struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -834,7 +895,7 @@ type ReplicaFilter struct {
 
 func (x *ReplicaFilter) Reset() {
 	*x = ReplicaFilter{}
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +907,7 @@ func (x *ReplicaFilter) String() string {
 func (*ReplicaFilter) ProtoMessage() {}
 
 func (x *ReplicaFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +920,7 @@ func (x *ReplicaFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaFilter.ProtoReflect.Descriptor instead.
 func (*ReplicaFilter) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{12}
+	return file_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplicaFilter) GetAll() bool {
@@ -899,7 +960,7 @@ type ReplicaList struct {
 
 func (x *ReplicaList) Reset() {
 	*x = ReplicaList{}
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +972,7 @@ func (x *ReplicaList) String() string {
 func (*ReplicaList) ProtoMessage() {}
 
 func (x *ReplicaList) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +985,7 @@ func (x *ReplicaList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaList.ProtoReflect.Descriptor instead.
 func (*ReplicaList) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{13}
+	return file_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReplicaList) GetReplicas() []*Replica {
@@ -959,7 +1020,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1032,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1045,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{14}
+	return file_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Replica) GetRange() *Range {
@@ -1122,7 +1183,7 @@ type Pulse struct {
 
 func (x *Pulse) Reset() {
 	*x = Pulse{}
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1195,7 @@ func (x *Pulse) String() string {
 func (*Pulse) ProtoMessage() {}
 
 func (x *Pulse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1208,7 @@ func (x *Pulse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pulse.ProtoReflect.Descriptor instead.
 func (*Pulse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{15}
+	return file_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Pulse) GetRefused() float32 {
@@ -1203,7 +1264,7 @@ type HotKey struct {
 
 func (x *HotKey) Reset() {
 	*x = HotKey{}
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1276,7 @@ func (x *HotKey) String() string {
 func (*HotKey) ProtoMessage() {}
 
 func (x *HotKey) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1289,7 @@ func (x *HotKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
 func (*HotKey) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{16}
+	return file_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HotKey) GetKey() []byte {
@@ -1264,7 +1325,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1337,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1350,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{17}
+	return file_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Bucket) GetStage() string {
@@ -1322,7 +1383,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1395,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1408,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{18}
+	return file_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SplitRequest) GetKeys() [][]byte {
@@ -1366,7 +1427,7 @@ type SplitReply struct {
 
 func (x *SplitReply) Reset() {
 	*x = SplitReply{}
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1439,7 @@ func (x *SplitReply) String() string {
 func (*SplitReply) ProtoMessage() {}
 
 func (x *SplitReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1452,7 @@ func (x *SplitReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitReply.ProtoReflect.Descriptor instead.
 func (*SplitReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{19}
+	return file_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SplitReply) GetErrors() []string {
@@ -1410,7 +1471,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1483,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1496,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{20}
+	return file_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *VerifyRequest) GetRanges() []uint64 {
@@ -1454,7 +1515,7 @@ type VerifyReply struct {
 
 func (x *VerifyReply) Reset() {
 	*x = VerifyReply{}
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1527,7 @@ func (x *VerifyReply) String() string {
 func (*VerifyReply) ProtoMessage() {}
 
 func (x *VerifyReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1540,7 @@ func (x *VerifyReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyReply.ProtoReflect.Descriptor instead.
 func (*VerifyReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{21}
+	return file_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *VerifyReply) GetVerdicts() []*Verdict {
@@ -1501,7 +1562,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1574,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1587,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{22}
+	return file_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Verdict) GetError() string {
@@ -1568,7 +1629,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1641,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1654,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{23}
+	return file_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RecoverRequest) GetRange() uint64 {
@@ -1620,7 +1681,7 @@ type NodeStateRequest struct {
 
 func (x *NodeStateRequest) Reset() {
 	*x = NodeStateRequest{}
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1632,7 +1693,7 @@ func (x *NodeStateRequest) String() string {
 func (*NodeStateRequest) ProtoMessage() {}
 
 func (x *NodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1645,7 +1706,7 @@ func (x *NodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStateRequest.ProtoReflect.Descriptor instead.
 func (*NodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{24}
+	return file_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NodeStateRequest) GetNode() uint32 {
@@ -1671,7 +1732,7 @@ type TokenList struct {
 
 func (x *TokenList) Reset() {
 	*x = TokenList{}
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1744,7 @@ func (x *TokenList) String() string {
 func (*TokenList) ProtoMessage() {}
 
 func (x *TokenList) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1757,7 @@ func (x *TokenList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenList.ProtoReflect.Descriptor instead.
 func (*TokenList) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{25}
+	return file_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TokenList) GetTokens() []*Token {
@@ -1717,7 +1778,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1790,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1803,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{26}
+	return file_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Token) GetName() string {
@@ -1776,7 +1837,7 @@ type PutTokenRequest struct {
 
 func (x *PutTokenRequest) Reset() {
 	*x = PutTokenRequest{}
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1849,7 @@ func (x *PutTokenRequest) String() string {
 func (*PutTokenRequest) ProtoMessage() {}
 
 func (x *PutTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1862,7 @@ func (x *PutTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTokenRequest.ProtoReflect.Descriptor instead.
 func (*PutTokenRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{27}
+	return file_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PutTokenRequest) GetName() string {
@@ -1867,7 +1928,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x06Member\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
-	"\alearner\x18\x03 \x01(\bR\alearner\"\x84\x03\n" +
+	"\alearner\x18\x03 \x01(\bR\alearner\"\xb9\x03\n" +
 	"\aSummary\x12\x12\n" +
 	"\x04resp\x18\x01 \x01(\tR\x04resp\x12\x12\n" +
 	"\x04http\x18\x02 \x01(\tR\x04http\x12\x1a\n" +
@@ -1884,7 +1945,11 @@ const file_admin_proto_rawDesc = "" +
 	"\x0fdisk_free_bytes\x18\v \x01(\x03R\rdiskFreeBytes\x12\x1f\n" +
 	"\vcpu_seconds\x18\f \x01(\x01R\n" +
 	"cpuSeconds\x12!\n" +
-	"\fmemory_bytes\x18\r \x01(\x03R\vmemoryBytes\"t\n" +
+	"\fmemory_bytes\x18\r \x01(\x03R\vmemoryBytes\x123\n" +
+	"\bproblems\x18\x0e \x03(\v2\x17.larch.admin.v1.ProblemR\bproblems\"3\n" +
+	"\aProblem\x12\x10\n" +
+	"\x03why\x18\x01 \x01(\tR\x03why\x12\x16\n" +
+	"\x06advice\x18\x02 \x01(\tR\x06advice\"t\n" +
 	"\rReplicaFilter\x12\x10\n" +
 	"\x03all\x18\x01 \x01(\bR\x03all\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x16\n" +
@@ -1990,7 +2055,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_admin_proto_goTypes = []any{
 	(*Empty)(nil),            // 0: larch.admin.v1.Empty
 	(*Profile)(nil),          // 1: larch.admin.v1.Profile
@@ -2004,23 +2069,24 @@ var file_admin_proto_goTypes = []any{
 	(*Range)(nil),            // 9: larch.admin.v1.Range
 	(*Member)(nil),           // 10: larch.admin.v1.Member
 	(*Summary)(nil),          // 11: larch.admin.v1.Summary
-	(*ReplicaFilter)(nil),    // 12: larch.admin.v1.ReplicaFilter
-	(*ReplicaList)(nil),      // 13: larch.admin.v1.ReplicaList
-	(*Replica)(nil),          // 14: larch.admin.v1.Replica
-	(*Pulse)(nil),            // 15: larch.admin.v1.Pulse
-	(*HotKey)(nil),           // 16: larch.admin.v1.HotKey
-	(*Bucket)(nil),           // 17: larch.admin.v1.Bucket
-	(*SplitRequest)(nil),     // 18: larch.admin.v1.SplitRequest
-	(*SplitReply)(nil),       // 19: larch.admin.v1.SplitReply
-	(*VerifyRequest)(nil),    // 20: larch.admin.v1.VerifyRequest
-	(*VerifyReply)(nil),      // 21: larch.admin.v1.VerifyReply
-	(*Verdict)(nil),          // 22: larch.admin.v1.Verdict
-	(*RecoverRequest)(nil),   // 23: larch.admin.v1.RecoverRequest
-	(*NodeStateRequest)(nil), // 24: larch.admin.v1.NodeStateRequest
-	(*TokenList)(nil),        // 25: larch.admin.v1.TokenList
-	(*Token)(nil),            // 26: larch.admin.v1.Token
-	(*PutTokenRequest)(nil),  // 27: larch.admin.v1.PutTokenRequest
-	nil,                      // 28: larch.admin.v1.Verdict.SumsEntry
+	(*Problem)(nil),          // 12: larch.admin.v1.Problem
+	(*ReplicaFilter)(nil),    // 13: larch.admin.v1.ReplicaFilter
+	(*ReplicaList)(nil),      // 14: larch.admin.v1.ReplicaList
+	(*Replica)(nil),          // 15: larch.admin.v1.Replica
+	(*Pulse)(nil),            // 16: larch.admin.v1.Pulse
+	(*HotKey)(nil),           // 17: larch.admin.v1.HotKey
+	(*Bucket)(nil),           // 18: larch.admin.v1.Bucket
+	(*SplitRequest)(nil),     // 19: larch.admin.v1.SplitRequest
+	(*SplitReply)(nil),       // 20: larch.admin.v1.SplitReply
+	(*VerifyRequest)(nil),    // 21: larch.admin.v1.VerifyRequest
+	(*VerifyReply)(nil),      // 22: larch.admin.v1.VerifyReply
+	(*Verdict)(nil),          // 23: larch.admin.v1.Verdict
+	(*RecoverRequest)(nil),   // 24: larch.admin.v1.RecoverRequest
+	(*NodeStateRequest)(nil), // 25: larch.admin.v1.NodeStateRequest
+	(*TokenList)(nil),        // 26: larch.admin.v1.TokenList
+	(*Token)(nil),            // 27: larch.admin.v1.Token
+	(*PutTokenRequest)(nil),  // 28: larch.admin.v1.PutTokenRequest
+	nil,                      // 29: larch.admin.v1.Verdict.SumsEntry
 }
 var file_admin_proto_depIdxs = []int32{
 	1,  // 0: larch.admin.v1.Identity.profile:type_name -> larch.admin.v1.Profile
@@ -2028,47 +2094,48 @@ var file_admin_proto_depIdxs = []int32{
 	9,  // 2: larch.admin.v1.DirectoryReply.ranges:type_name -> larch.admin.v1.Range
 	10, // 3: larch.admin.v1.Range.members:type_name -> larch.admin.v1.Member
 	9,  // 4: larch.admin.v1.Summary.troubled:type_name -> larch.admin.v1.Range
-	14, // 5: larch.admin.v1.ReplicaList.replicas:type_name -> larch.admin.v1.Replica
-	9,  // 6: larch.admin.v1.Replica.range:type_name -> larch.admin.v1.Range
-	16, // 7: larch.admin.v1.Pulse.keys:type_name -> larch.admin.v1.HotKey
-	17, // 8: larch.admin.v1.Pulse.latencies:type_name -> larch.admin.v1.Bucket
-	22, // 9: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
-	9,  // 10: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
-	28, // 11: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
-	26, // 12: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
-	0,  // 13: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
-	3,  // 14: larch.admin.v1.Admin.Pledge:input_type -> larch.admin.v1.PledgeRequest
-	4,  // 15: larch.admin.v1.Admin.Found:input_type -> larch.admin.v1.FoundRequest
-	6,  // 16: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
-	0,  // 17: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.Empty
-	12, // 18: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
-	0,  // 19: larch.admin.v1.Admin.TakePulse:input_type -> larch.admin.v1.Empty
-	18, // 20: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
-	20, // 21: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
-	23, // 22: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoverRequest
-	24, // 23: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
-	0,  // 24: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
-	27, // 25: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
-	1,  // 26: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
-	2,  // 27: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
-	0,  // 28: larch.admin.v1.Admin.Pledge:output_type -> larch.admin.v1.Empty
-	0,  // 29: larch.admin.v1.Admin.Found:output_type -> larch.admin.v1.Empty
-	7,  // 30: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
-	11, // 31: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
-	13, // 32: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
-	15, // 33: larch.admin.v1.Admin.TakePulse:output_type -> larch.admin.v1.Pulse
-	19, // 34: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
-	21, // 35: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
-	0,  // 36: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
-	0,  // 37: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.Empty
-	25, // 38: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
-	0,  // 39: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.Empty
-	5,  // 40: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
-	27, // [27:41] is the sub-list for method output_type
-	13, // [13:27] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	12, // 5: larch.admin.v1.Summary.problems:type_name -> larch.admin.v1.Problem
+	15, // 6: larch.admin.v1.ReplicaList.replicas:type_name -> larch.admin.v1.Replica
+	9,  // 7: larch.admin.v1.Replica.range:type_name -> larch.admin.v1.Range
+	17, // 8: larch.admin.v1.Pulse.keys:type_name -> larch.admin.v1.HotKey
+	18, // 9: larch.admin.v1.Pulse.latencies:type_name -> larch.admin.v1.Bucket
+	23, // 10: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
+	9,  // 11: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
+	29, // 12: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
+	27, // 13: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
+	0,  // 14: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
+	3,  // 15: larch.admin.v1.Admin.Pledge:input_type -> larch.admin.v1.PledgeRequest
+	4,  // 16: larch.admin.v1.Admin.Found:input_type -> larch.admin.v1.FoundRequest
+	6,  // 17: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
+	0,  // 18: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.Empty
+	13, // 19: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
+	0,  // 20: larch.admin.v1.Admin.TakePulse:input_type -> larch.admin.v1.Empty
+	19, // 21: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
+	21, // 22: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
+	24, // 23: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoverRequest
+	25, // 24: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
+	0,  // 25: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
+	28, // 26: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
+	1,  // 27: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
+	2,  // 28: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
+	0,  // 29: larch.admin.v1.Admin.Pledge:output_type -> larch.admin.v1.Empty
+	0,  // 30: larch.admin.v1.Admin.Found:output_type -> larch.admin.v1.Empty
+	7,  // 31: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
+	11, // 32: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
+	14, // 33: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
+	16, // 34: larch.admin.v1.Admin.TakePulse:output_type -> larch.admin.v1.Pulse
+	20, // 35: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
+	22, // 36: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
+	0,  // 37: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
+	0,  // 38: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.Empty
+	26, // 39: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
+	0,  // 40: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.Empty
+	5,  // 41: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
+	28, // [28:42] is the sub-list for method output_type
+	14, // [14:28] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -2082,7 +2149,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

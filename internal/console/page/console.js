@@ -43,12 +43,13 @@ function judge(tone, words) {
 }
 
 function showHealth({health, self, version}) {
-  const {nodes, troubled, troubles, unavailable, failure} = health;
+  const {nodes, troubled, troubles, unavailable, failure} = health, problems = health.problems ?? [];
   if (!nodes && !failure) return;
   const down = (nodes ?? []).filter(n => !n.live).length, ailing = (nodes ?? []).some(n => n.note);
   if (failure) judge("bad", `No status: ${failure}`);
   else if (troubled.some(t => t.unavailable)) judge("bad", unavailable ? `${plural(unavailable, "range")} unavailable` : "The directory is unavailable");
   else if (down) judge("warn", `${plural(down, "node")} down; every range is available`);
+  else if (problems.length) judge("warn", "Commands are being refused or slowed");
   else if (ailing) judge("warn", "A node needs attention");
   else if (troubles) judge("warn", `${plural(troubles, "range")} moving or catching up`);
   else judge("good", "Healthy");
@@ -56,11 +57,11 @@ function showHealth({health, self, version}) {
 
   // Moves and brief lags come and go under load, and must not make the page jump.
   const grave = (troubled ?? []).filter(t => t.unavailable || down), shown = grave.slice(0, 3);
-  $("troubles").hidden = !shown.length;
+  $("troubles").hidden = !shown.length && !problems.length;
   $("troubles").replaceChildren(
+    ...problems.map(problem => h("p.warn", {}, problem)),
     ...shown.map(t => h("p", {}, rangeLink(t.range), ` ${t.why}`)),
-    troubles > shown.length ? h("p.dim", {}, `and ${whole(troubles - shown.length)} more, which larch status --all lists`) : "",
-    ...[...new Set(grave.map(t => t.advice).filter(Boolean))].map(advice => h("p.warn", {}, `What to do: ${advice}.`)));
+    shown.length && troubles > shown.length ? h("p.dim", {}, `and ${whole(troubles - shown.length)} more, which larch status --all lists`) : "");
 }
 
 // latest returns a stage's most recent timings. Thin traffic is not sampled in every second.

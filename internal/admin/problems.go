@@ -1,0 +1,118 @@
+package admin
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/larchkv/larch/internal/admin/adminpb"
+	"github.com/larchkv/larch/internal/problem"
+)
+
+const (
+	adviceOnMajority = "bring the missing nodes back; if they are gone for good, `larch recover` shows what would be lost"
+	adviceOnWitness  = "bring the awaited nodes back; to decide not to wait, at the risk of losing writes, run `larch recover`"
+)
+
+// maxNamed bounds the nodes that one sentence names. The rest are counted.
+const maxNamed = 8
+
+func encodeProblems(w *problem.Watch) (listed []*adminpb.Problem) {
+	w.Each(func(c problem.Check, present bool) {
+		if present {
+			listed = append(listed, &adminpb.Problem{Why: c.Why, Advice: c.Advice})
+		}
+	})
+	return listed
+}
+
+// problems returns a sentence for each reason why commands are being refused or slowed, the gravest first.
+func (r *roll) problems(views []*view) []string {
+	return append([]string{}, slices.Concat(r.outages(views), r.complaints())...) // [] in JSON, not null
+}
+
+// outage is the ranges that have no leader for one reason, and the nodes that they need.
+type outage struct {
+	ranges []*adminpb.Range
+	needed map[uint32]bool
+}
+
+func (r *roll) outages(views []*view) (sentences []string) {
+	byPlight := map[condition]*outage{}
+	for _, v := range views {
+		if v.leader != nil {
+			continue
+		}
+		p := plight(v)
+		if byPlight[p] == nil {
+			byPlight[p] = &outage{needed: map[uint32]bool{}}
+		}
+		byPlight[p].add(v, p)
+	}
+	for _, p := range []condition{majorityLost, waiting, electing} {
+		if o := byPlight[p]; o != nil {
+			sentences = append(sentences, o.sentence(p))
+		}
+	}
+	return sentences
+}
+
+func (o *outage) add(v *view, p condition) {
+	o.ranges = append(o.ranges, v.Range)
+	for _, node := range v.voters() {
+		replica := v.on(node)
+		if p == electing || p == majorityLost && replica == nil {
+			o.needed[node] = true
+		}
+		if p == waiting {
+			maps.Copy(o.needed, setOf(replica.GetWaiting()))
+		}
+	}
+}
+
+func (o *outage) sentence(p condition) string {
+	where, nodes := "Range "+labelOf(o.ranges[0]).Name(), someNames(slices.Sorted(maps.Keys(o.needed)))
+	if len(o.ranges) > 1 {
+		where = fmt.Sprintf("Each of %d ranges, such as %s,", len(o.ranges), labelOf(o.ranges[len(o.ranges)-1]).Name())
+	}
+	switch p {
+	case majorityLost:
+		return fmt.Sprintf("%s is unavailable, since it has no majority without %s: %s.", where, nodes, adviceOnMajority)
+	case waiting:
+		return fmt.Sprintf("%s is unavailable, since a replica that has rebooted waits for %s to vouch for its disk: %s.", where, nodes, adviceOnWitness)
+	default:
+		return fmt.Sprintf("%s is unavailable, since it has yet to elect a leader: if that lasts, check that %s can reach each other.", where, nodes)
+	}
+}
+
+// complaints returns what the nodes say of themselves.
+func (r *roll) complaints() (sentences []string) {
+	var order []string
+	where := map[string][]uint32{}
+	for _, node := range slices.Sorted(maps.Keys(r.present)) {
+		for _, p := range r.present[node].Problems {
+			words := p.Why + ": " + p.Advice
+			if where[words] == nil {
+				order = append(order, words)
+			}
+			where[words] = append(where[words], node)
+		}
+	}
+	for _, words := range order {
+		sentences = append(sentences, fmt.Sprintf("On %s, %s.", someNames(where[words]), words))
+	}
+	return sentences
+}
+
+// someNames writes nodes as "n1, n2 and n4".
+func someNames(nodes []uint32) string {
+	if len(nodes) > maxNamed {
+		return fmt.Sprintf("%s and %d more", names(nodes[:maxNamed]), len(nodes)-maxNamed)
+	}
+	list := names(nodes)
+	if i := strings.LastIndex(list, ","); i >= 0 {
+		return list[:i] + " and" + list[i+1:]
+	}
+	return list
+}

@@ -1,0 +1,72 @@
+package node
+
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/engine"
+	"github.com/larchkv/larch/internal/problem"
+	"github.com/larchkv/larch/internal/sched"
+)
+
+// watchProblems begins to look for every reason that this node may have to refuse or slow a command.
+// Each check becomes a sentence in larch status and the console, and a series of larch_problem.
+// The troubles of ranges need several nodes' word, and are worked out by package admin.
+func (n *node) watchProblems(m *engine.Member) {
+	n.problems.Add(diskChecks(m)...)
+	n.problems.Add(n.loadChecks(m)...)
+	sched.Every(n.runtime, problem.Period, func() { n.problems.Look(n.runtime.Now()) })
+}
+
+func diskChecks(m *engine.Member) []problem.Check {
+	return []problem.Check{{
+		Kind:    "disk-full",
+		Why:     "the disk is nearly full, so writes are refused",
+		Advice:  "delete keys, empty the data folder's aside/, grow the disk or add nodes",
+		Present: func() bool { return m.Host.Health().Full },
+	}, {
+		Kind:    "disk-stalled",
+		Why:     "the disk has stalled, so commands wait until other nodes lead their ranges",
+		Advice:  "find what holds the disk up, or drain the node and replace it",
+		Present: func() bool { return m.Host.Health().Stalled },
+	}, {
+		Kind:    "compaction-behind",
+		Why:     "the store is far behind with compacting, so bulk loads are held back and reads from disk are slow",
+		Advice:  "load more slowly, or give the node more cores or a faster disk",
+		Lasting: 5 * time.Second,
+		Present: func() bool { return m.Host.Health().Swamped },
+	}, {
+		Kind:    "log-behind",
+		Why:     "the log cannot be written or trimmed as fast as it grows, so writes are held back",
+		Advice:  "write less, or give the node a faster disk",
+		Lasting: 2 * time.Second,
+		Present: func() bool { return m.Host.Health().LogBehind },
+	}}
+}
+
+func (n *node) loadChecks(m *engine.Member) []problem.Check {
+	return []problem.Check{{
+		Kind:    "overloaded",
+		Why:     "more commands arrive than can be served, so some are refused",
+		Advice:  "send fewer or add nodes, unless the console shows one hot key, which no node can share",
+		Lasting: time.Second,
+		Present: problem.Rising(func() uint64 { return m.Host.Refused(command.Overloaded) }),
+	}, {
+		Kind:    "apply-behind",
+		Why:     "committed writes are far ahead of being applied, so new ones are held back",
+		Advice:  "give the node more cores or --memory, or add nodes",
+		Lasting: 2 * time.Second,
+		Present: func() bool { return m.Host.Health().ApplyBehind },
+	}, {
+		Kind:    "memory",
+		Why:     "the memory for requests and replies is used up, so large ones wait their turn",
+		Advice:  "have fewer large values in flight, or give the node more --memory",
+		Lasting: 2 * time.Second,
+		Present: func() bool { return n.budget.Waiting() > 0 },
+	}, {
+		Kind:    "connections",
+		Why:     "the limit on clients' connections is reached, so new ones are closed",
+		Advice:  "use fewer connections, or raise --memory and the limit on open files",
+		Present: problem.Rising(func() uint64 { return n.redis.TurnedAway() + n.port.TurnedAway() }),
+	}}
+}
