@@ -22,14 +22,16 @@ type applier struct {
 	group  *group
 	serial *sched.Serial
 
-	mu   sync.Mutex
-	jobs []job
+	mu      sync.Mutex
+	jobs    []job
+	reports [][]byte
 
 	// These belong to the worker.
 	machine   *apply.Machine // nil once erased, or after a failure
 	spare     []job
 	planned   []*pb.Entry // of the first job, while their plan is fetched
 	read      []confirm.Read
+	reportSet bool
 	saveSet   bool   // an alarm will save the machine
 	announced uint64 // the saved index that the flusher knows of
 	footprint footprint
@@ -156,7 +158,10 @@ func (a *applier) answer(read confirm.Read) error {
 func (a *applier) work(w *replica.Work) (plan apply.Plan, err error) {
 	if a.planned == nil {
 		if a.planned, err = a.prepare(w); a.planned != nil {
-			plan = a.machine.Plan(a.planned)
+			a.hearReports()
+			if a.group.host.cfg.Prefetch {
+				plan = a.machine.Plan(a.planned)
+			}
 		}
 		if plan.Lookups > 0 {
 			return plan, nil
@@ -268,6 +273,7 @@ func (a *applier) tidy() error {
 		a.scanHolds(m, scan)
 	}
 	a.showHolds()
+	a.reportSoon()
 	return nil
 }
 

@@ -25,6 +25,7 @@ const (
 	Request                    // commands forwarded to a leader
 	Reply                      // and their answers
 	CatchUp                    // like Replica, for old entries that a follower missed
+	Found                      // rows that a leader has looked up
 	topics
 )
 
