@@ -2,11 +2,11 @@
 //
 // A machine's mark proves that a folder is the latest that ran on that machine,
 // but not that no copy of it has run elsewhere since. Only the other nodes can know
-// that. A copy starts a later era, and takes part in a range only once every other
-// member has vouched for it. So each of them records that era first, durably, and from
-// then on ignores the earlier ones: any majority that an old copy could join has a
-// member who refuses it. What a replica knows of its members' eras goes with its
-// snapshots and with its answers to those who ask, so members that come later refuse it too.
+// that. A copy starts a later era, and takes part in a range only once so many other members
+// have vouched for it that every majority has one of them. Each records that era first,
+// durably, and from then on ignores the earlier ones. What a replica knows of its members'
+// eras goes with its testimony, its votes, its snapshots and every change of members. So
+// a member that was away, or came later, learns it before it could count on an old copy.
 //
 // A message says in which era it was sent, and the latest that its sender knows
 // of the recipient. That is how an old copy finds out. It then starts again in a
@@ -15,6 +15,7 @@ package fence
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -109,35 +110,41 @@ func (f *Fence) Learn(node keyspace.NodeID, era keyspace.Era) {
 	f.saver.Wake()
 }
 
-// Of returns the latest known era of each of a range's members, in their order.
-func (f *Fence) Of(d *keyspace.Descriptor) []keyspace.Era {
-	eras := make([]keyspace.Era, len(d.Members))
-	for i, m := range d.Members {
-		eras[i] = f.Latest(m.Node)
+// Of returns what is known of a range's members.
+func (f *Fence) Of(d *keyspace.Descriptor) Eras {
+	eras := Eras{}
+	for _, m := range d.Members {
+		eras[m.Node] = f.Latest(m.Node)
 	}
 	return eras
 }
 
-// LearnOf takes what another node's Of returned.
-func (f *Fence) LearnOf(d *keyspace.Descriptor, eras []keyspace.Era) {
-	for i, era := range eras {
-		f.Learn(d.Members[i].Node, era)
+// LearnAll takes what another node knows.
+func (f *Fence) LearnAll(eras Eras) {
+	for _, node := range slices.Sorted(maps.Keys(eras)) {
+		f.Learn(node, eras[node])
 	}
 }
 
-// AppendEras encodes what Of returned.
-func AppendEras(b []byte, eras []keyspace.Era) []byte {
-	for _, era := range eras {
-		b = wire.Uint(b, era)
+// Append encodes e.
+func (e Eras) Append(b []byte) []byte {
+	if b = wire.Len(b, len(e)); len(e) == 0 {
+		return b
+	}
+	for _, node := range slices.Sorted(maps.Keys(e)) {
+		b = wire.Uint(wire.Uint(b, node), e[node])
 	}
 	return b
 }
 
-// ReadEras decodes the eras of d's members.
-func ReadEras(r *wire.Reader, d *keyspace.Descriptor) []keyspace.Era {
-	eras := make([]keyspace.Era, len(d.Members))
-	for i := range eras {
-		eras[i] = keyspace.Era(r.Uint())
+// ReadEras decodes Eras, which are nil if there are none.
+func ReadEras(r *wire.Reader) (eras Eras) {
+	for n := r.Len(); n > 0 && r.Err() == nil; n-- {
+		if eras == nil {
+			eras = Eras{}
+		}
+		node := keyspace.NodeID(r.Uint())
+		eras[node] = keyspace.Era(r.Uint())
 	}
 	return eras
 }

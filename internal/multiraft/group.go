@@ -223,6 +223,9 @@ func (g *group) Neighbour(node keyspace.NodeID) liveness.Neighbour {
 	return g.host.cfg.Liveness.Get(node)
 }
 
+// LatestEra implements replica.Host.
+func (g *group) LatestEra(node keyspace.NodeID) keyspace.Era { return g.host.cfg.Fence.Latest(node) }
+
 // Unfit implements replica.Host.
 func (g *group) Unfit() bool { return g.host.leaving.Load() || g.host.keeper.stalled.Load() }
 

@@ -32,8 +32,10 @@ func (h *Host) send(m *replica.Message) {
 
 func (h *Host) encode(b []byte, m *replica.Message) []byte {
 	m.Stamp = h.cfg.Fence.Stamp(m.Node)
-	if m.Kind == replica.Vouch {
-		m.Eras = h.cfg.Fence.Of(m.Descriptor)
+	if m.Eras = nil; m.TellsEras() {
+		if g := h.group(m.Range); g != nil {
+			m.Eras = h.cfg.Fence.Of(g.desc.Load())
+		}
 	}
 	return m.Append(b)
 }
@@ -42,11 +44,11 @@ func (h *Host) receive(from keyspace.NodeID, data []byte) error {
 	m, err := replica.Decode(from, data)
 	switch f := h.cfg.Fence; {
 	case err != nil:
-	case m.Kind != replica.Ask && m.Kind != replica.Vouch:
+	case m.Kind != replica.Ask && m.Eras == nil:
 		h.deliver(m)
 	case f.Admit(from, m.Stamp):
-		// Nobody vouches, or takes part again on being vouched for, while a restart could let an earlier era back in.
-		f.LearnOf(m.Descriptor, m.Eras)
+		// Nobody acts on these while a restart could let an earlier era back in.
+		f.LearnAll(m.Eras)
 		f.WhenSaved(func() { h.deliver(m) })
 	}
 	return err

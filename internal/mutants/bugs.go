@@ -197,14 +197,37 @@ var bugs = []bug{
 	{name: "old-copy-confirms-read", edits: []edit{
 		{"confirm/confirm.go", "|| !s.cfg.Fence.Admit(", "|| false && !s.cfg.Fence.Admit("},
 	}},
+	{name: "forgotten-acknowledgement-counts", edits: []edit{
+		{"replica/vouch.go", "q.beyond, q.askAt = q.term+1, r.now", "q.beyond, q.askAt = 1, r.now"},
+	}},
+	{name: "forgotten-vote-counts", edits: []edit{
+		{"replica/follower.go", "slices.ContainsFunc(r.votes, r.outlived)", "slices.ContainsFunc(r.votes[:0], r.outlived)"},
+	}},
 	{name: "snapshot-omits-eras", edits: []edit{
-		{"snapshot/receiver.go", "r.cfg.Fence.LearnOf(meta.Range, eras)", "_ = eras"},
+		{"snapshot/receiver.go", "r.cfg.Fence.LearnAll(eras)", "_ = eras"},
 	}},
 	{name: "unknown-store-set-aside", unit: "store", edits: []edit{
 		{"store/store.go", "explain(err error) error {\n\tif state.Corrupt(err) {", "explain(err error) error {\nif err != nil {"},
 	}},
 	{name: "mark-ignores-tombstones", edits: []edit{
 		{"store/marks.go", " || p.Erasures < marked.Erasures", ""},
+	}},
+
+	// Look-ups and spilled holds.
+	{name: "late-lookup-ignores-write", edits: []edit{
+		{"apply/shared.go", "return !iv.mayHaveChanged(tag) && s.current", "return s.current"},
+	}},
+	{name: "late-lookup-ignores-save", edits: []edit{
+		{"apply/shared.go", " && s.current.Load() == iv", ""},
+	}},
+	{name: "prefetch-outlives-save", edits: []edit{
+		{"apply/machine.go", "m.source.forget()", ""},
+	}},
+	{name: "spilled-hold-never-expires", edits: []edit{
+		{"holds/spill.go", "s.horizon = min(s.horizon, t.slot(r).expires)", ""},
+	}},
+	{name: "scan-revives-ended-hold", unit: "holds", edits: []edit{
+		{"holds/holds.go", "s.scan.noteChange(name)", ""},
 	}},
 
 	// Reads.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -36,7 +37,21 @@ type election struct {
 	// is still to be applied, so we repeat it for as long as that leader waits.
 	summonsTerm  uint64
 	summonsUntil time.Duration
+
+	votes     []origin // that we have been given in votesTerm
+	votesTerm uint64
 }
+
+// origin is who sent a message, and in which era.
+type origin struct {
+	node keyspace.NodeID
+	era  keyspace.Era
+}
+
+func originOf(m *Message) origin { return origin{m.Node, m.Stamp.From} }
+
+// outlived reports whether the sender has since begun another era, in which it may have forgotten what it said.
+func (r *Replica) outlived(o origin) bool { return o.era < r.host.LatestEra(o.node) }
 
 func (r *Replica) awaitLeader() {
 	r.leaderlessAt, r.backoff = r.now, turn
@@ -104,6 +119,8 @@ func (r *Replica) heardAsFollower(m *Message) bool {
 	case pb.MsgTimeoutNow:
 		r.summonsTerm, r.summonsUntil = m.Raft.GetTerm(), r.now+quorumTicks*tick
 		return r.mayLead()
+	case pb.MsgVoteResp:
+		return r.countVote(m)
 	case pb.MsgPreVote, pb.MsgVote:
 		// Raft ignores candidates while it knows a leader, and never forgets one by itself.
 		if r.leader != 0 && m.Raft.GetTerm() > r.log.Term && (m.From == r.leader || !r.leaderSeemsWell()) {
@@ -118,6 +135,29 @@ func (r *Replica) heardAsFollower(m *Message) bool {
 		}
 	}
 	return true
+}
+
+// countVote gives up an election in which a voter may have forgotten its vote, and could give it
+// again to another. We would need the vote of one of its witnesses too, and that tells us so.
+func (r *Replica) countVote(m *Message) bool {
+	if r.leader != 0 || m.Raft.GetTerm() != r.log.Term || m.Raft.GetReject() {
+		return true
+	}
+	if r.votesTerm != r.log.Term {
+		r.votes, r.votesTerm = nil, r.log.Term
+	}
+	if slices.ContainsFunc(r.votes, r.outlived) {
+		r.moveToTerm(r.log.Term + 1)
+		return false
+	}
+	r.votes = append(r.votes, originOf(m))
+	return true
+}
+
+// moveToTerm makes us a follower of nobody in a later term.
+func (r *Replica) moveToTerm(term uint64) {
+	r.step(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: &term})
+	r.drain()
 }
 
 // doubtLeader hears that a replica which cannot stand for election has no leader.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"sync"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -19,8 +20,8 @@ const (
 	Raft     Kind = iota + 1 // Raft; from a leader also its Boot, and Number, up to which followers may trim
 	Missing                  // the replica addressed has no state on its node
 	Removed                  // the recipient has been removed from the range
-	Ask                      // Number, to be echoed: will you vouch for me? End, which I have applied
-	Vouch                    // Number, Term, End, Descriptor, Eras
+	Ask                      // Number, to be echoed: will you vouch for me? End, which I have applied; Term, to move to first
+	Vouch                    // Number, Term, End, Descriptor, Trusted
 	Checksum                 // Number is the sum of the state at End
 	Diverged                 // the recipient's state differs from the majority's
 )
@@ -32,6 +33,7 @@ type Message struct {
 	Range    keyspace.RangeID
 	From, To keyspace.ReplicaID
 	Stamp    fence.Stamp // for the host to set, and to check
+	Eras     fence.Eras  // likewise, if the message TellsEras
 
 	Raft       *pb.Message
 	Number     uint64
@@ -39,7 +41,7 @@ type Message struct {
 	Term       uint64
 	End        raftlog.EntryID
 	Descriptor *keyspace.Descriptor
-	Eras       []keyspace.Era // of the Descriptor's members; the host's, like Stamp
+	Trusted    bool
 
 	decoded *decoded // that it is part of, if any
 }
@@ -55,6 +57,12 @@ func (m *Message) ExpectsReply() bool {
 	return m.Kind == Ask || t == pb.MsgApp || t == pb.MsgHeartbeat || t == pb.MsgPreVote || t == pb.MsgVote
 }
 
+// TellsEras reports whether m must say what its sender knows of the members' eras: see package fence.
+func (m *Message) TellsEras() bool {
+	isChange := func(e *pb.Entry) bool { return e.GetType() == pb.EntryConfChange }
+	return m.Kind == Vouch || m.Raft.GetType() == pb.MsgVoteResp || slices.ContainsFunc(m.Raft.GetEntries(), isChange)
+}
+
 // Acknowledges reports whether m says only that its sender has the entries up to index.
 func (m *Message) Acknowledges(index uint64) bool {
 	return m.Raft.GetType() == pb.MsgAppResp && !m.Raft.GetReject() && m.Raft.GetIndex() == index
@@ -64,15 +72,15 @@ func (m *Message) Acknowledges(index uint64) bool {
 // with two allocations where protobuf takes a dozen.
 func (m *Message) Append(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(append(b, byte(m.Kind)), m.Range), m.From), m.To)
-	b = wire.Uint(m.Stamp.Append(b), m.Number)
+	b = wire.Uint(m.Eras.Append(m.Stamp.Append(b)), m.Number)
 	switch m.Kind {
 	case Raft:
 		return appendRaft(wire.Uint(b, m.Boot), m.Raft)
 	case Vouch:
 		b = wire.Uint(wire.Uint(wire.Uint(b, m.Term), m.End.Index), m.End.Term)
-		return fence.AppendEras(m.Descriptor.Append(b), m.Eras)
+		return wire.Bool(m.Descriptor.Append(b), m.Trusted)
 	case Ask:
-		return wire.Uint(wire.Uint(b, m.End.Index), m.End.Term)
+		return wire.Uint(wire.Uint(wire.Uint(b, m.Term), m.End.Index), m.End.Term)
 	case Checksum:
 		return wire.Uint(b, m.End.Index)
 	}
@@ -118,16 +126,16 @@ func Decode(from keyspace.NodeID, data []byte) (*Message, error) {
 	m.decoded = d
 	m.Kind, m.Range, m.Node = Kind(r.Byte()), keyspace.RangeID(r.Uint()), from
 	m.From, m.To = keyspace.ReplicaID(r.Uint()), keyspace.ReplicaID(r.Uint())
-	m.Stamp, m.Number = fence.ReadStamp(&r), r.Uint()
+	m.Stamp, m.Eras, m.Number = fence.ReadStamp(&r), fence.ReadEras(&r), r.Uint()
 	switch m.Kind {
 	case Raft:
 		m.Boot = r.Uint()
 		d.readRaft(&r, len(data))
 	case Vouch:
 		m.Term, m.End.Index, m.End.Term, m.Descriptor = r.Uint(), r.Uint(), r.Uint(), keyspace.ReadDescriptor(&r)
-		m.Eras = fence.ReadEras(&r, m.Descriptor)
+		m.Trusted = r.Bool()
 	case Ask:
-		m.End.Index, m.End.Term = r.Uint(), r.Uint()
+		m.Term, m.End.Index, m.End.Term = r.Uint(), r.Uint(), r.Uint()
 	case Checksum:
 		m.End.Index = r.Uint()
 	case Missing, Removed, Diverged:

@@ -35,6 +35,8 @@ import (
 // Host is a replica's world. None of its methods may block or call back into the replica.
 type Host interface {
 	Neighbour(keyspace.NodeID) liveness.Neighbour
+	// LatestEra is the latest that a node is known to have been in.
+	LatestEra(keyspace.NodeID) keyspace.Era
 	// Unfit reports whether this node should lead nothing: it is leaving, or its disk has stalled.
 	Unfit() bool
 	// Crowded reports whether the node has too many entries in memory.
@@ -122,9 +124,9 @@ type Replica struct {
 	dozer
 	coaster
 	proposer
-	inquiry   *inquiry // nil unless waiting for witnesses
-	vouched   *verdict // nil unless catching up since
-	testimony []Message
+	inquiry   *inquiry                    // nil unless waiting for witnesses
+	vouched   *verdict                    // nil unless catching up since
+	answers   []Message                   // to those who have asked us to vouch
 	sending   map[keyspace.ReplicaID]bool // snapshots on their way
 	published standing
 }

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/observe"
 	"github.com/larchkv/larch/internal/raftlog"
@@ -25,6 +23,16 @@ import (
 // Doubted replicas answer each other, so a range recovers from a total power
 // cut by itself. One that is known to have lost something does not answer: two
 // such could otherwise agree that a write never happened.
+//
+// Among five voters or more, it can do without some. The witnesses must then be trusted,
+// and a majority by themselves, so that every majority has one of them. Those not
+// asked may still be counting what we forgot, and that is stopped in two ways:
+//
+//   - A leader that holds an acknowledgement was elected in a term that a witness has
+//     seen. So we ask twice, and the second time the witnesses move beyond all the terms
+//     that we heard of the first. That leader then commits nothing more.
+//   - A candidate that holds a vote may be in any term. But it needs a witness's vote as
+//     well, which tells it of our era, and it gives up: see countVote.
 
 const askPeriod = 500 * time.Millisecond
 
@@ -42,6 +50,17 @@ type inquiry struct {
 	answered map[keyspace.ReplicaID]raftlog.EntryID // where their logs end
 	lost     map[keyspace.ReplicaID]bool            // their nodes say that they are gone for good
 	askAt    time.Duration
+
+	trusted map[keyspace.ReplicaID]testimony // the latest answers of witnesses that are in no doubt
+	// beyond is zero in the first round. In the second it is the term that the witnesses are to move to.
+	beyond uint64
+	// patientUntil is for how long it waits for all, which spares the range an election.
+	patientUntil time.Duration
+}
+
+type testimony struct {
+	origin
+	term, epoch uint64
 }
 
 func (r *Replica) inquire() {
@@ -49,6 +68,7 @@ func (r *Replica) inquire() {
 		verdict: verdict{term: r.log.Term, end: r.log.Last()},
 		number:  r.Runtime.Random() | 1, members: r.desc, askAt: r.now,
 		answered: map[keyspace.ReplicaID]raftlog.EntryID{}, lost: map[keyspace.ReplicaID]bool{},
+		trusted: map[keyspace.ReplicaID]testimony{}, patientUntil: r.now + askPeriod,
 	}
 }
 
@@ -75,7 +95,10 @@ func (r *Replica) pursueInquiry() {
 	// Nor can learners, if we were a majority by ourselves.
 	self, _ := q.members.Member(r.self)
 	hopeless := r.log.Doubt == raftlog.Forgetful && (len(q.answered) == 0 || q.members.Voters() == 1 && !self.Learner)
-	if len(r.unheard()) == 0 && !hopeless {
+	if q.beyond == 0 && r.now >= q.patientUntil && r.majorityTestified() {
+		q.beyond, q.askAt = q.term+1, r.now
+	}
+	if len(r.unheard()) == 0 && !hopeless || q.beyond != 0 && r.majorityTestified() {
 		r.StopWaiting()
 	} else if r.now >= q.askAt {
 		q.askAt = r.now + sched.Jitter(r.Runtime, askPeriod)
@@ -84,9 +107,23 @@ func (r *Replica) pursueInquiry() {
 	}
 }
 
+// majorityTestified reports whether a majority of the voters, without us, have answered in this
+// round. They must agree on the members, and none may have begun another era since.
+func (r *Replica) majorityTestified() bool {
+	const fewestVoters = 5 // among fewer, a majority without us is all the others
+	q, witnesses := r.inquiry, 0
+	for _, m := range q.members.Members {
+		if t, ok := q.trusted[m.Replica]; ok && !m.Learner && t.epoch == q.members.Epoch && t.term >= q.beyond && !r.outlived(t.origin) {
+			witnesses++
+		}
+	}
+	return q.members.Voters() >= fewestVoters && witnesses >= q.members.Majority()
+}
+
 func (r *Replica) askAround(number uint64) {
-	members := r.desc.Members
+	members, term := r.desc.Members, uint64(0)
 	if q := r.inquiry; q != nil {
+		term = q.beyond
 		// Every member that we know of may have left. Whoever has written to us since can say who is one now.
 		members = slices.Clip(q.members.Members)
 		for _, m := range r.strangers {
@@ -97,7 +134,7 @@ func (r *Replica) askAround(number uint64) {
 	}
 	for _, m := range members {
 		if m.Replica != r.self {
-			r.host.Send(Message{Kind: Ask, Range: r.desc.ID, From: r.self, To: m.Replica, Node: m.Node, Number: number, End: r.applied})
+			r.host.Send(Message{Kind: Ask, Range: r.desc.ID, From: r.self, To: m.Replica, Node: m.Node, Number: number, Term: term, End: r.applied})
 		}
 	}
 }
@@ -105,34 +142,37 @@ func (r *Replica) askAround(number uint64) {
 func (r *Replica) testify(ask *Message) {
 	r.Poll()
 	r.doubtLeader(ask.From)
+	if ask.Term > r.log.Term && r.inquiry == nil {
+		r.moveToTerm(ask.Term)
+	}
 	if ask.Number != 0 && (r.inquiry == nil || r.log.Doubt != raftlog.Forgetful) {
 		answer := ask.Reply(Vouch)
 		answer.Number = ask.Number
-		r.testimony = append(r.testimony, answer)
+		r.answers = append(r.answers, answer)
 	}
 }
 
 // sendTestimony answers those who asked, once what it says is durable.
 func (r *Replica) sendTestimony() {
-	if len(r.testimony) == 0 {
+	if len(r.answers) == 0 {
 		return
 	}
 	if r.log.HasChange(r.applied.Index, r.log.Commit) {
 		// Our descriptor may lack a member who alone has what was forgotten. They will ask again.
-		r.testimony = nil
+		r.answers = nil
 		return
 	}
 	end := r.log.Last()
 	if !r.mayVoteFor(end) {
 		end = r.vouched.end
 	}
-	for i := range r.testimony {
-		m := &r.testimony[i]
-		m.Term, m.End, m.Descriptor = r.log.Term, end, r.desc
+	for i := range r.answers {
+		m := &r.answers[i]
+		m.Term, m.End, m.Descriptor, m.Trusted = r.log.Term, end, r.desc, r.log.Doubt == raftlog.Trusted
 	}
 	// A record advances the machine's mark, so no copy of the folder that predates the asker's era looks current.
-	r.log.Append(nil, &Write{Replica: r, Messages: r.testimony})
-	r.testimony = nil
+	r.log.Append(nil, &Write{Replica: r, Messages: r.answers})
+	r.answers = nil
 }
 
 func (r *Replica) hear(m *Message) {
@@ -143,6 +183,9 @@ func (r *Replica) hear(m *Message) {
 	q.term = max(q.term, m.Term)
 	if q.answered[m.From].Before(m.End) {
 		q.answered[m.From] = m.End
+	}
+	if m.Trusted {
+		q.trusted[m.From] = testimony{originOf(m), m.Term, m.Descriptor.Epoch}
 	}
 	if m.Descriptor.Epoch > q.members.Epoch {
 		q.members, q.askAt = m.Descriptor, r.now
@@ -175,8 +218,7 @@ func (r *Replica) stranded() bool {
 func (r *Replica) StopWaiting() {
 	switch {
 	case r.inquiry != nil:
-		r.step(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: new(r.inquiry.term + 1)})
-		r.drain()
+		r.moveToTerm(r.inquiry.term + 1)
 		r.vouched, r.inquiry = r.inquiry.conclude(), nil
 		r.event(observe.ReplicaVouched)
 	case r.stranded():

@@ -86,12 +86,12 @@ func (r *receiver) take(in *incoming, body *wire.Reader) {
 	last := body.Bool()
 	if in.wanted == 0 {
 		meta := state.ReadMeta(body)
-		eras := fence.ReadEras(body, meta.Range)
+		eras := fence.ReadEras(body)
 		if body.Err() != nil || !in.fits(meta.Range) {
 			r.finish(in, Failed)
 			return
 		}
-		r.cfg.Fence.LearnOf(meta.Range, eras)
+		r.cfg.Fence.LearnAll(eras)
 		in.staging = r.cfg.Store.Stage(r.cfg.Runtime.Random(), meta)
 	}
 	// Nothing has been promised yet, so even a full disk only fails the transfer.

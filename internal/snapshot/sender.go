@@ -3,7 +3,6 @@ package snapshot
 import (
 	"time"
 
-	"github.com/larchkv/larch/internal/fence"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/peer"
 	"github.com/larchkv/larch/internal/sched"
@@ -125,7 +124,7 @@ func (s *sender) sendChunk(o *outgoing, number uint64) {
 	message := wire.Bool(header(chunk, o.id, number), false)
 	lastFlag := len(message) - 1
 	if number == 0 {
-		message = fence.AppendEras(o.view.Meta.Append(message), s.cfg.Fence.Of(o.view.Meta.Range))
+		message = s.cfg.Fence.Of(o.view.Meta.Range).Append(o.view.Meta.Append(message))
 	}
 	var err error
 	if message, o.finished, err = o.view.Next(message, s.cfg.ChunkBytes); err != nil {
