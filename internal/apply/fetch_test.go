@@ -90,7 +90,7 @@ func TestARangesSizeCountsItsHoldsAndIDs(t *testing.T) {
 		view, err := m.View()
 		must(t, err)
 		defer view.Close()
-		measured, err := view.Measure(RowSize)
+		measured, err := view.Measure(RowSize, func() {})
 		must(t, err)
 		correction := Correction(&view.Meta, measured)
 		n.commit(m, correction.Append(nil, n.stamp(m)), nil)

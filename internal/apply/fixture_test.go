@@ -182,7 +182,7 @@ func (n *node) checksums() map[keyspace.RangeID]uint64 {
 	for _, m := range n.machines {
 		view, err := m.View()
 		must(n.t, err)
-		sums[m.Meta().Range.ID], err = view.Checksum()
+		sums[m.Meta().Range.ID], err = view.Checksum(func() {})
 		must(n.t, err)
 		view.Close()
 	}

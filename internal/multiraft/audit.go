@@ -53,7 +53,7 @@ func (h *Host) Verify(id keyspace.RangeID, done func(Verdict, error)) {
 func (g *group) checksum(view *state.View, asker keyspace.ReplicaID) {
 	h, meta := g.host, &view.Meta
 	h.background.Submit(sched.Func(func() {
-		sum, err := view.Checksum()
+		sum, err := view.Checksum(h.cfg.Runtime.GiveWay)
 		view.Close()
 		if h.failed(err) {
 			return

@@ -145,7 +145,7 @@ func (h *Host) Survey(id keyspace.RangeID, done func(middle string, err error)) 
 			return
 		}
 		h.background.Submit(sched.Func(func() {
-			measured, err := view.Measure(apply.RowSize)
+			measured, err := view.Measure(apply.RowSize, h.cfg.Runtime.GiveWay)
 			view.Close()
 			finish := h.outside(func(err error) { done(measured.Middle, err) })
 			if h.failed(err) || !view.Meta.Estimated {

@@ -20,6 +20,8 @@ type Runtime interface {
 	After(d time.Duration, f func())
 	// Random returns 64 random bits.
 	Random() uint64
+	// GiveWay lets other work run. A long task calls it every fraction of a millisecond, with no lock held.
+	GiveWay()
 	// Pool starts a fixed number of workers.
 	Pool(name string, workers int) Pool
 	// LeisurelyPool is Pool for work that nobody waits for. Its workers give way to all others.

@@ -34,6 +34,9 @@ func (s *System) Now() time.Duration { return time.Since(s.started) }
 // Random implements Runtime.
 func (s *System) Random() uint64 { return rand.Uint64() }
 
+// GiveWay implements Runtime.
+func (s *System) GiveWay() { yield.Now() }
+
 // After implements Runtime.
 func (s *System) After(d time.Duration, f func()) {
 	if d <= soonest {

@@ -23,13 +23,17 @@ type Measurement struct {
 	Middle string
 }
 
-// Measure reads through the range, whose rows have the given size.
-func (v *View) Measure(rowSize func(key string, value []byte) int64) (m Measurement, err error) {
-	d := v.Meta.Range
+// Measure reads through the range, whose rows have the given size. It calls giveWay every so often.
+func (v *View) Measure(rowSize func(key string, value []byte) int64, giveWay func()) (m Measurement, err error) {
+	const pairsPerTurn = 2048
+	d, pairs := v.Meta.Range, 0
 	var marks weights
 	weigh := func(b Bounds, total *int64, of func(stored, value []byte) (size int64, key func([]byte) string)) {
 		tally := tally{step: 1}
 		err = cmp.Or(err, scan(v.snapshot, b, func(stored, value []byte) bool {
+			if pairs++; pairs%pairsPerTurn == 0 {
+				giveWay()
+			}
 			size, key := of(stored, value)
 			*total += size
 			tally.add(size, stored, key)

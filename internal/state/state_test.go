@@ -191,7 +191,7 @@ func TestAChecksumCoversEveryKindOfRow(t *testing.T) {
 		must(t, b.Commit())
 		view, err := s.View(d.ID)
 		must(t, err)
-		sum, err := view.Checksum()
+		sum, err := view.Checksum(func() {})
 		must(t, err)
 		view.Close()
 		seen[sum] = true

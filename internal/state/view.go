@@ -71,7 +71,7 @@ func (v *View) Next(b []byte, maxBytes int) (chunk []byte, last bool, err error)
 
 // Dump writes the Meta and then every pair, using up the view.
 func (v *View) Dump(w io.Writer) error {
-	const chunkBytes = 64 << 10
+	const chunkBytes = 128 << 10
 	chunk := v.Meta.Append(nil)
 	for last := false; !last; chunk = chunk[:0] {
 		var err error
@@ -85,9 +85,19 @@ func (v *View) Dump(w io.Writer) error {
 	return nil
 }
 
-// Checksum hashes all of the range's replicated state, using up the view.
-func (v *View) Checksum() (uint64, error) {
+// Checksum hashes all of the range's replicated state, using up the view. It calls giveWay every so often.
+func (v *View) Checksum(giveWay func()) (uint64, error) {
 	h := xxh3.New()
-	err := v.Dump(h)
+	err := v.Dump(politeWriter{h, giveWay})
 	return h.Sum64(), err
+}
+
+type politeWriter struct {
+	io.Writer
+	giveWay func()
+}
+
+func (w politeWriter) Write(p []byte) (int, error) {
+	w.giveWay()
+	return w.Writer.Write(p)
 }

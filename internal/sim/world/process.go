@@ -72,6 +72,9 @@ func (p *Process) After(d time.Duration, f func()) {
 // Random implements sched.Runtime.
 func (p *Process) Random() uint64 { return p.world.Uint64() }
 
+// GiveWay implements sched.Runtime. Tasks take no time here, so there is nothing to give.
+func (p *Process) GiveWay() {}
+
 // Pool implements sched.Runtime.
 func (p *Process) Pool(name string, workers int) sched.Pool {
 	pool := &Pool{Name: name, process: p, free: workers}
