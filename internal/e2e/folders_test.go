@@ -82,7 +82,7 @@ func TestANodeWithoutSeedsFallsBackToItsOldAddress(t *testing.T) {
 	c.verify()
 }
 
-func TestOneOfTwoClonesGivesWay(t *testing.T) {
+func TestTwoClonesAtOnceGiveNoWrongAnswer(t *testing.T) {
 	c := start(t, devcluster.Config{})
 	n1 := c.Node(0)
 	n1.Pause() // and is taken for dead
@@ -95,21 +95,18 @@ func TestOneOfTwoClonesGivesWay(t *testing.T) {
 		t.Errorf("the original answered %v", reply)
 	}
 
+	// They now supersede each other in turn, until one stops or is no longer spoken to.
 	count := 1
-	eventually(t, func() error {
+	for end := time.Now().Add(4 * time.Second); time.Now().Before(end); {
 		count++
 		c.script(fmt.Sprintf("STOCK.ADD k 1 id%d -> %d", count, count))
-		if n1.Running() && clone.Running() {
-			return errors.New("both clones are running")
-		}
-		return nil
-	})
+	}
 	for _, n := range []*devcluster.Node{n1, clone} {
-		if !n.Running() && !strings.Contains(n.LogTail(), "stop one of the two") {
-			t.Error(n.Crashed())
+		if err := n.Crashed(); err != nil && !strings.Contains(n.LogTail(), "stop one of the two") {
+			t.Error(err)
 		}
 	}
-	// Whichever gave way, the operator keeps the first. The harness wants the other to end at its bidding.
+	// The operator keeps the first. The harness wants the other to end at its bidding.
 	n1.Kill()
 	if !clone.Running() {
 		must(t, clone.Spawn())
