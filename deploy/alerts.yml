@@ -16,7 +16,7 @@ groups:
       - alert: LarchDiskFull
         expr: larch_disk_full == 1
         labels: {severity: page}
-        annotations: {summary: "{{ $labels.instance }} refuses writes for want of room."}
+        annotations: {summary: "{{ $labels.instance }} has a full disk."}
 
       - alert: LarchRefusing
         expr: |

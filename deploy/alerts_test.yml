@@ -33,7 +33,7 @@ tests:
         eval_time: 6m
         exp_alerts:
           - exp_labels: {job: larch, severity: page, instance: a}
-            exp_annotations: {summary: "a refuses writes for want of room."}
+            exp_annotations: {summary: "a has a full disk."}
 
   - interval: 1m
     input_series:

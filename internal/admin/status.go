@@ -167,7 +167,7 @@ func (r *roll) nodeStatus(id uint32) NodeStatus {
 	case summary.Stalled:
 		n.Note = "its disk has stalled"
 	case summary.Full:
-		n.Note = "its disk is nearly full, so it refuses writes"
+		n.Note = "its disk is nearly full"
 	case summary.Leaving:
 		n.Note = "it is shutting down"
 	}

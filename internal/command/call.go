@@ -3,6 +3,7 @@ package command
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/larchkv/larch/internal/keyspace"
@@ -51,6 +52,11 @@ func (q *Request) Writes() bool {
 
 // System reports whether q addresses the directory range.
 func (q *Request) System() bool { return q.Commands[0].Op.System() }
+
+// Grows reports whether any of q's commands does; see Op.Grows.
+func (q *Request) Grows() bool {
+	return slices.ContainsFunc(q.Commands, func(c Command) bool { return c.Op.Grows() })
+}
 
 // Room returns the bytes that the asker has for q's answer. Its Gets all read one value.
 func (q *Request) Room() (bytes int) {
@@ -115,7 +121,7 @@ const (
 	Unavailable
 	// Overloaded means that the node has more work than it can do in time.
 	Overloaded
-	// DiskFull means that the node takes no writes until it has room.
+	// DiskFull means that too few of the range's nodes have room for the write.
 	DiskFull
 	// Early means that the request's date lay in the node's future, or could not be compared with its clock.
 	Early

@@ -83,6 +83,9 @@ func (o Op) Stock() bool { return o >= StockAdd && o < Publish }
 // OnHold reports whether the op acts on a hold that a Reserve made. Any other stock op brings an id of its own.
 func (o Op) OnHold() bool { return o == Commit || o == Release || o == Extend }
 
+// Grows reports whether the op is a write that neither frees space nor leads to the end of a hold.
+func (o Op) Grows() bool { return o.Writes() && o != Del && o != StockDel && !o.OnHold() }
+
 // System reports whether the op addresses the directory. Only nodes may send those.
 func (o Op) System() bool { return o == Lookup || o == Publish }
 

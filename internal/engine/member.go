@@ -183,7 +183,7 @@ func (m *Member) report() liveness.Report {
 	health := m.Host.Health()
 	return liveness.Report{
 		Store: m.Store, Stalled: health.Stalled, Leaving: health.Leaving, Full: health.Full,
-		Directory: m.Directory.Version(), Load: m.steward.Load(),
+		Exhausted: health.Exhausted, Directory: m.Directory.Version(), Load: m.steward.Load(),
 	}
 }
 

@@ -123,6 +123,7 @@ type Host struct {
 	snapshots *snapshot.Service
 	flusher   flusher
 	keeper    keeper
+	space     space
 	catchUp   catchUp
 	early     early
 	admission admission
@@ -211,6 +212,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 	h.memory.residentHolds.Store(int64(cfg.ResidentHolds))
 	h.env.ResidentHolds = func() int { return int(h.memory.residentHolds.Load()) }
 	h.flusher.start(h)
+	h.space.start(h)
 	h.catchUp = catchUp{host: h, line: sched.NewLine(rt.Pool("catch-up", 1)), pacer: sched.Pacer{BytesPerSec: cfg.SnapshotBytesPerSec}}
 	h.confirm = confirm.New(confirm.Config{
 		Runtime: rt, Network: cfg.Network, Mux: cfg.Mux, Fence: cfg.Fence, Observer: cfg.Observer,

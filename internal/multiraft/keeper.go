@@ -86,11 +86,7 @@ type keeper struct {
 	host *Host
 
 	stalled   atomic.Bool
-	full      atomic.Bool // leaders refuse writes
-	brimming  atomic.Bool // followers refuse entries too
 	overgrown atomic.Bool // the log is far beyond its budget
-
-	freeBytes, diskBytes atomic.Int64
 
 	// These belong to the round.
 	flushedAt   time.Duration
@@ -144,15 +140,12 @@ func (k *keeper) watchNeighbours() {
 
 func (k *keeper) round() {
 	k.host.cfg.Store.State.Adapt()
-	k.checkSpace()
+	budget := k.host.space.check()
 	k.shareFlush()
 	k.host.shareMemory()
 	k.host.learnAgain()
 	h, log := k.host, k.host.cfg.Store.Log
-	now, head, budget := h.cfg.Runtime.Now(), log.Head(), h.cfg.LogBytes
-	if k.full.Load() {
-		budget = 0
-	}
+	now, head := h.cfg.Runtime.Now(), log.Head()
 	pressed := log.Bytes() > budget
 	k.overgrown.Store(log.Bytes() > 2*h.cfg.LogBytes)
 
@@ -180,22 +173,6 @@ func (k *keeper) shareFlush() {
 	if k.commands = commands; f.owed.Load() && (now >= k.sharedAt+sharedFlushPeriod || !f.thrifty.Load()) {
 		k.sharedAt = now
 		f.serial.Wake()
-	}
-}
-
-// checkSpace keeps room for what was already promised: the log's next segments, a flush, a compaction.
-func (k *keeper) checkSpace() {
-	cfg := &k.host.cfg
-	usage, err := cfg.Store.DiskUsage()
-	if err != nil {
-		return // not every file system can say
-	}
-	free, reserve := int64(usage.AvailBytes), min(int64(usage.TotalBytes)/10, 1<<30)
-	k.freeBytes.Store(free)
-	k.diskBytes.Store(int64(usage.TotalBytes))
-	k.brimming.Store(free < reserve/4)
-	if full := free < reserve; k.full.Swap(full) != full && full {
-		cfg.Logger.Error("the disk is nearly full; refusing writes until there is room", "free_bytes", free)
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 func (g *group) SendSnapshot(to keyspace.Member) {
 	sender := g.replica
 	g.host.snapshots.Send(snapshot.Transfer{
-		Range: g.desc.Load(), To: to, Capture: g.applier.view,
+		Range: g.desc.Load(), To: to, Bytes: g.applier.bytes.Load(), Capture: g.applier.view,
 		Done: func(outcome snapshot.Outcome) {
 			if outcome == snapshot.Installed {
 				g.host.cfg.Observer.Event(observe.SnapshotSent, g.id)
@@ -42,7 +42,7 @@ type arrival struct {
 }
 
 // Reserve implements snapshot.Receiver.
-func (l *landing) Reserve(d *keyspace.Descriptor, id keyspace.ReplicaID) (snapshot.Reservation, snapshot.Outcome) {
+func (l *landing) Reserve(d *keyspace.Descriptor, id keyspace.ReplicaID, bytes int64) (snapshot.Reservation, snapshot.Outcome) {
 	h := (*Host)(l)
 	self, _ := d.Member(id)
 	if self.Node != h.self.Node || self.Store.Disk != h.self.Store.Disk {
@@ -53,7 +53,7 @@ func (l *landing) Reserve(d *keyspace.Descriptor, id keyspace.ReplicaID) (snapsh
 	g, orphan := a.group, h.orphans[d.ID]
 	lost := id <= h.tombstones[d.ID] || g != nil && id < g.self || orphan != nil && id < orphan.Replica
 	superseded, overlaps := g != nil && id > g.self, h.overlaps(a)
-	ok := !lost && !superseded && !overlaps && h.arriving[d.ID] == nil && !h.keeper.full.Load()
+	ok := !lost && !superseded && !overlaps && h.arriving[d.ID] == nil && h.space.admits(bytes, g, len(h.arriving))
 	if ok {
 		h.arriving[d.ID] = a
 	}
@@ -201,7 +201,7 @@ func (g *group) relaunch(done func()) {
 // member that never calls it is sent a snapshot instead.
 func (h *Host) Found(d *keyspace.Descriptor) error {
 	self, _ := d.On(h.self.Node)
-	reservation, _ := (*landing)(h).Reserve(d, self.Replica)
+	reservation, _ := (*landing)(h).Reserve(d, self.Replica, 0)
 	if reservation == nil {
 		return nil
 	}

@@ -84,7 +84,7 @@ func (h *Host) swamped(g *group) bool {
 	// Only a range that is far behind with applying can keep the log from being trimmed to its budget.
 	hoarding := h.keeper.overgrown.Load() && g.log.Pin() <= log.Tail()
 	behind, full := h.backlogged()
-	return full || (behind || hoarding) && g.applier.busy() || log.BacklogBytes() > maxLogBacklogBytes || h.keeper.brimming.Load()
+	return full || (behind || hoarding) && g.applier.busy() || log.BacklogBytes() > maxLogBacklogBytes || h.space.declines(g.desc.Load())
 }
 
 func (a *applier) busy() bool {

@@ -57,6 +57,7 @@ func (g *group) status() Status {
 // Health describes a Host.
 type Health struct {
 	Stalled, Leaving, Full bool
+	Exhausted              bool // the disk is full, and its reserve used up
 	// With either of these, followers are dropping entries, for their leaders to send again.
 	ApplyBehind, LogBehind bool
 	Swamped                bool // the store is behind with compacting
@@ -79,15 +80,15 @@ func (h *Host) Health() Health {
 	h.mu.RLock()
 	replicas := len(h.groups)
 	h.mu.RUnlock()
-	k, a := &h.keeper, &h.admission
+	k, a, disk := &h.keeper, &h.admission, h.space.get()
 	behind, full := h.backlogged()
 	return Health{
-		Stalled: k.stalled.Load(), Leaving: h.leaving.Load(), Full: k.full.Load(),
+		Stalled: k.stalled.Load(), Leaving: h.leaving.Load(), Full: h.space.full.Load(),
 		ApplyBehind: behind || full, LogBehind: k.overgrown.Load() || h.cfg.Store.Log.BacklogBytes() > maxLogBacklogBytes,
 		Swamped:  h.cfg.Store.State.Swamped(),
 		Replicas: replicas, Leaders: int(h.leaders.Load()),
 		LogBytes: h.cfg.Store.Log.Bytes(), StateBytes: h.cfg.Store.State.Bytes(),
-		DiskFreeBytes: k.freeBytes.Load(), DiskBytes: k.diskBytes.Load(),
+		DiskFreeBytes: disk.Free, DiskBytes: disk.Total, Exhausted: disk.Exhausted(),
 		ApplyBacklogBytes: h.memory.applyBacklog.Load(), SnapshotsIn: h.snapshots.Receiving(),
 		Reads: a.reads.Load(), Writes: a.writes.Load(),
 		Applied: h.env.Requests.Load(), Unplanned: h.env.Unplanned.Load(),

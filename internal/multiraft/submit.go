@@ -101,8 +101,6 @@ func (h *Host) accept(g *group, c *command.Call) bool {
 		c.Finish(command.Elsewhere)
 	} else if leader := g.leaderNode(); leader != 0 && leader != h.self.Node {
 		g.redirect(c)
-	} else if c.Writes() && h.keeper.full.Load() && !c.System() {
-		h.turnAway(c, command.DiskFull)
 	} else if c.Commands[0].Op == command.StockLoad && h.cfg.Store.State.Swamped() {
 		c.Reason = "the node's store is behind with compacting"
 		h.turnAway(c, command.Overloaded)

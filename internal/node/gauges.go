@@ -52,7 +52,7 @@ func (g gauges) host(out scrape) {
 	out.gauge("state_bytes", "Size of the state store on disk.", h.StateBytes)
 	out.gauge("disk_free_bytes", "Room left on the data folder's file system.", h.DiskFreeBytes)
 	out.gauge("disk_size_bytes", "Size of that file system.", h.DiskBytes)
-	out.gauge("disk_full", "Whether writes are refused for want of room.", one(h.Full))
+	out.gauge("disk_full", "Whether the disk is down to its reserve.", one(h.Full))
 	out.gauge("disk_stalled", "Whether a sync of the log is overdue.", one(h.Stalled))
 
 	out.gauge("memory_budget_bytes", "The node's --memory.", g.node.cfg.Host.MemoryBytes)

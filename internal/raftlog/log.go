@@ -246,6 +246,9 @@ func (l *Log) Release(before uint32) {
 	l.Barrier(WaiterFunc(func() { l.segments.release(min(before, l.Head())) }))
 }
 
+// KeepSpares says whether the disk has room to keep released segments for reuse, as it is taken to at first.
+func (l *Log) KeepSpares(keep bool) { l.segments.frugal.Store(!keep) }
+
 // Head is the number of the newest segment with anything durable in it.
 func (l *Log) Head() uint32 { return position(l.synced.Load()).segment() }
 

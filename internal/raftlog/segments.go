@@ -31,6 +31,7 @@ type segments struct {
 
 	writing  atomic.Uint32 // the segment that the writer has reached
 	released atomic.Uint32 // those before it are no longer needed
+	frugal   atomic.Bool   // only one spare is kept
 
 	mu    sync.Mutex // never held across I/O
 	first uint32     // the number of files[0]
@@ -182,7 +183,8 @@ func (s *segments) retire(number uint32, seg *segment) error {
 	if err != nil {
 		return err
 	}
-	if s.next() > s.writing.Load()+maxSpares {
+	next, writing := s.next(), s.writing.Load()
+	if next > writing+maxSpares || next > writing+1 && s.frugal.Load() {
 		return s.cfg.FS.Remove(s.sparePath())
 	}
 	return s.add(s.next(), s.sparePath())

@@ -29,7 +29,36 @@ func (r *Replica) eligible(f *follower) bool {
 	n := r.host.Neighbour(f.Node)
 	// Writes will wait for the heir, so it must be no further behind than what is in flight.
 	abreast := f.match+2*maxUncommitted >= r.log.Commit && !f.fetching && r.now >= f.awaitUntil
-	return !f.Learner && n.Fit() && !n.Leaving && r.current(f) && abreast
+	return !f.Learner && n.Fit() && !n.Leaving && r.current(f) && abreast && (r.host.Unfit() || r.roomier(f) >= 0)
+}
+
+// roomier compares the room on a follower's disk with ours, going by the thresholds that each has passed.
+func (r *Replica) roomier(f *follower) int {
+	shortage := func(full, exhausted bool) int {
+		switch {
+		case exhausted:
+			return 2
+		case full:
+			return 1
+		}
+		return 0
+	}
+	n := r.host.Neighbour(f.Node)
+	return shortage(r.host.Room()) - shortage(n.Full, n.Exhausted)
+}
+
+// escapeFullDisk names an heir that has more room, if this node is short of it.
+func (r *Replica) escapeFullDisk() {
+	if full, _ := r.host.Room(); !full {
+		return
+	}
+	for i := range r.followers {
+		f := &r.followers[(i+int(r.desc.ID%8))%len(r.followers)]
+		if r.roomier(f) > 0 && r.eligible(f) {
+			r.nameHeir(f)
+			return
+		}
+	}
 }
 
 // current reports whether a follower is within a few entries of the commit.
@@ -55,6 +84,9 @@ func (r *Replica) passOn() {
 				break
 			}
 		}
+	}
+	if r.heir == 0 {
+		r.escapeFullDisk()
 	}
 	switch heir := r.follower(r.heir); {
 	case r.heir == 0:

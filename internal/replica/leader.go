@@ -51,7 +51,7 @@ type follower struct {
 	match, commit uint64
 	live, full    bool
 	boot          uint64
-	liveAt        time.Duration // when its node was last seen live
+	liveAt        time.Duration // when its node was last seen live, and not held back by a full disk
 	silentSince   time.Duration // of the oldest heartbeat unanswered; zero if none
 	acked         bool          // since the last tick
 	lost          bool
@@ -252,7 +252,7 @@ func (r *Replica) reviewFollowers() {
 	for i := range r.followers {
 		f := &r.followers[i]
 		n := r.host.Neighbour(f.Node)
-		if f.live {
+		if f.live && (!f.full || r.current(f)) {
 			f.liveAt = r.now
 		}
 		if n.Live != f.live || n.Boot != f.boot && f.boot != 0 {
@@ -277,10 +277,6 @@ func (r *Replica) majority(test func(*follower) bool) bool {
 		}
 	}
 	return votes > voters/2
-}
-
-func (r *Replica) majorityIsFull() bool {
-	return !r.desc.IsDirectory() && !r.majority(func(f *follower) bool { return !f.full })
 }
 
 // settled reports whether the leader may sleep: all is applied, and every follower in reach knows it.

@@ -93,15 +93,41 @@ func (r *Replica) serveAsLeader() {
 		r.host.Reroute(r.reads)
 		r.reads = nil
 	}
-	if len(r.writes) > 0 && r.majorityIsFull() {
-		r.host.Refuse(r.writes, command.DiskFull)
-		r.writes = nil
+	if len(r.writes) > 0 && r.heir == 0 && !r.desc.IsDirectory() {
+		r.refuseForSpace()
 	}
 	for len(r.writes) > 0 && r.heir == 0 && r.log.Last().Index < r.log.Commit+maxUncommitted && r.proposeWrites() {
 	}
 	if r.now > r.queuedAt+maxQueueing {
 		r.host.Refuse(r.takeQueued(), command.Unavailable)
 	}
+}
+
+// refuseForSpace turns away the queued writes that no majority has room for.
+func (r *Replica) refuseForSpace() {
+	full, exhausted := r.host.Room()
+	roomy := 0
+	if !full {
+		roomy++
+	}
+	for i := range r.followers {
+		if f := &r.followers[i]; !f.Learner && f.live && !f.full {
+			roomy++
+		}
+	}
+	if roomy >= r.desc.Majority() && !exhausted {
+		return
+	}
+	var kept, refused []*command.Call
+	for _, c := range r.writes {
+		if exhausted || c.Grows() {
+			refused = append(refused, c)
+		} else {
+			kept = append(kept, c)
+		}
+	}
+	r.writes = kept
+	r.host.Refuse(refused, command.DiskFull)
 }
 
 // proposeWrites makes one entry of as many queued writes as fit, or of none, to tell the time.

@@ -39,6 +39,8 @@ type Host interface {
 	LatestEra(keyspace.NodeID) keyspace.Era
 	// Unfit reports whether this node should lead nothing: it is leaving, or its disk has stalled.
 	Unfit() bool
+	// Room reports whether this node's disk is down to its reserve, and whether that is used up too.
+	Room() (full, exhausted bool)
 	// Crowded reports whether the node has too many entries in memory.
 	Crowded() bool
 

@@ -206,8 +206,8 @@ func newBox(m *cluster.Machine) string { return fmt.Sprint(len(m.Left()) + 1) }
 
 func (r *run) fillDisk() {
 	m := r.victim()
-	m.Disk.Free = 1 << 20
-	r.fault(func() { m.Disk.Free = m.Disk.Size / 2 }, "%v's disk is nearly full", m)
+	m.Disk.Free = world.Pick[uint64](r.World, 900<<20, 1<<20, 0) // one for each threshold in store.Space
+	r.fault(func() { m.Disk.Free = m.Disk.Size / 2 }, "%v's disk has only %d bytes free", m, m.Disk.Free)
 }
 
 func (r *run) isolate() {

@@ -52,8 +52,10 @@ func (r *receiver) hear(from keyspace.NodeID, k kind, id, number uint64, body wi
 
 func (r *receiver) consider(in *incoming, body *wire.Reader) {
 	outcome := Failed
-	if in.offered = keyspace.ReadDescriptor(body); body.Err() == nil && len(r.active) < maxTransfers {
-		in.reservation, outcome = r.cfg.Receiver.Reserve(in.offered, in.replica)
+	bytes := body.Int()
+	in.offered = keyspace.ReadDescriptor(body)
+	if body.Err() == nil && len(r.active) < maxTransfers {
+		in.reservation, outcome = r.cfg.Receiver.Reserve(in.offered, in.replica, bytes)
 	}
 	if in.reservation == nil {
 		r.finish(in, outcome)

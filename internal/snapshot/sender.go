@@ -14,6 +14,7 @@ import (
 type Transfer struct {
 	Range *keyspace.Descriptor
 	To    keyspace.Member
+	Bytes int64 // about
 	// Capture passes the range's present state to use, or nil if there is none.
 	Capture func(use func(*state.View))
 	Done    func(Outcome)
@@ -50,7 +51,7 @@ func (s *sender) startQueued() {
 	for ; len(s.queue) > 0 && len(s.active) < maxTransfers; s.queue = s.queue[1:] {
 		o := &outgoing{Transfer: s.queue[0], id: s.cfg.Runtime.Random()}
 		s.active[o.id] = o
-		s.transmit(o, o.Range.Append(header(offer, o.id, uint64(o.To.Replica))))
+		s.transmit(o, o.Range.Append(wire.Int(header(offer, o.id, uint64(o.To.Replica)), o.Bytes)))
 		s.watch(o)
 	}
 }

@@ -42,8 +42,8 @@ const (
 
 // Receiver is the node at the receiving end.
 type Receiver interface {
-	// Reserve makes room for a member's state, or says why not.
-	Reserve(*keyspace.Descriptor, keyspace.ReplicaID) (Reservation, Outcome)
+	// Reserve makes room for a member's state, of about that size, or says why not.
+	Reserve(d *keyspace.Descriptor, id keyspace.ReplicaID, bytes int64) (Reservation, Outcome)
 }
 
 // Reservation keeps a range's keys free for it. Exactly one of its methods is called.
@@ -91,7 +91,7 @@ func New(cfg Config) *Service {
 type kind uint8
 
 const (
-	offer     kind = iota + 1 // the replica id; then the descriptor
+	offer     kind = iota + 1 // the replica id; then the size and the descriptor
 	want                      // the number of the chunk wanted; also says "still here"
 	chunk                     // its number; then whether it is the last, the Meta and the members' eras if it is the first, and pairs
 	end                       // the Outcome

@@ -30,6 +30,7 @@ type gentleFS struct {
 	vfs.FS
 	behind    *atomic.Bool // compactions cannot wait
 	diskReads *atomic.Uint64
+	room      *atomic.Int64 // that compactions may still take
 }
 
 func (fs gentleFS) Unwrap() vfs.FS { return fs.FS }
@@ -69,6 +70,9 @@ type gentleFile struct {
 }
 
 func (f *gentleFile) Write(p []byte) (int, error) {
+	if f.compaction && f.fs.room.Add(-int64(len(p))) < 0 {
+		return 0, pauseIfFull(syscall.ENOSPC)
+	}
 	if now := time.Now(); now.After(f.turnEnds) {
 		f.giveWay(now)
 	}

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -49,6 +50,7 @@ type Store struct {
 	bytes     atomic.Int64
 	behind    atomic.Bool // with compactions, at the last Adapt
 	swamped   atomic.Bool
+	room      atomic.Int64 // see LimitCompactions
 	lookups   atomic.Uint64
 	diskReads atomic.Uint64
 	replaced  atomic.Bool                   // a flush or a compaction has ended since the last recall
@@ -62,7 +64,8 @@ func Corrupt(err error) bool { return pebble.IsCorruptionError(err) }
 // Open opens a store, or creates one.
 func Open(cfg Config) (*Store, error) {
 	s := &Store{cfg: cfg}
-	s.options = newOptions(cfg, gentleFS{cfg.FS, &s.behind, &s.diskReads})
+	s.room.Store(math.MaxInt64)
+	s.options = newOptions(cfg, gentleFS{cfg.FS, &s.behind, &s.diskReads, &s.room})
 	s.cache.Cache = pebble.NewCache(s.options.CacheSize)
 	defer s.cache.Unref() // Pebble keeps its own reference
 	s.options.Cache = s.cache.Cache

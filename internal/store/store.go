@@ -83,6 +83,8 @@ type Store struct {
 	mark    Mark
 	logLost bool // Open found the log damaged or missing
 
+	ballasted bool // this process has made the ballast, and not let it go
+
 	mu    sync.Mutex
 	label label
 }
@@ -100,6 +102,7 @@ func Open(cfg Config) (*Store, error) {
 		return nil, fmt.Errorf("the data folder %s is in use by another process; stop that one, or give this node a folder of its own (%w)", cfg.Dir, err)
 	}
 	s.lock = lock
+	_, _ = s.tendBallast() // recovery needs room; not every file system can say how much there is
 	if err := s.recover(); err != nil {
 		return nil, errors.Join(fmt.Errorf("opening %s: %w", cfg.Dir, err), s.Close())
 	}
@@ -325,9 +328,6 @@ func (s *Store) Fail(err error) {
 	}
 	s.cfg.Fatal(err)
 }
-
-// DiskUsage describes the file system that holds the folder.
-func (s *Store) DiskUsage() (vfs.DiskUsage, error) { return s.cfg.FS.GetDiskUsage(s.cfg.Dir) }
 
 // Close releases the folder. The runtime must have stopped.
 func (s *Store) Close() error {

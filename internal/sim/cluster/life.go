@@ -105,6 +105,7 @@ func (l *life) open() {
 // it works only while a task waits for it.
 func tame(o *pebble.Options) {
 	o.DisableAutomaticCompactions, o.DisableTableStats = true, true
+	o.CompactionConcurrencyRange = func() (int, int) { return 1, 1 }
 	o.L0StopWritesThreshold = math.MaxInt32
 	o.MemTableSize = 64 << 20 // memtables start small whatever this is, and half of it would start a flush
 }

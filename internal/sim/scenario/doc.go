@@ -12,9 +12,11 @@
 //	cluster [nodes=3] [trim-entries=N] ...  found one; see newStory for the settings
 //	add delta=N [id=X] [repeat=N] [via=n1]  STOCK.ADD, one at a time; via asks only that node's Host
 //	reserve id=X qty=N ttl=D                STOCK.RESERVE
+//	extend | commit | release-hold id=X     the rest of a hold's life
+//	del                                     STOCK.DEL
 //	get [via=n1]                            STOCK.GET
-//	  ... background                        with any of the three: do not wait; see answers
-//	  ... within=D                          with any of the three, or converge: fail if it takes longer
+//	  ... background                        with any of these: do not wait; see answers
+//	  ... within=D                          with any of these, or converge: fail if it takes longer
 //	flood n1                                more writes at once than a node has room for
 //	add-everywhere [repeat=N]               STOCK.ADD in every range at once
 //	answers                                 wait for what was sent in the background
@@ -35,7 +37,7 @@
 //	slow-disk n1... D                       each sync of the log takes D; 0s ends this, and the next two
 //	slow-replay n1... D                     so does each batch of entries read back from the log; see apply-bytes
 //	late-flush n1... D                      each flush waits for D before it begins
-//	fail-sync n1 | fill-disk n1... | free-disk n1... | tamper n1
+//	fail-sync n1 | fill-disk n1... | exhaust-disk n1... | free-disk n1... | tamper n1
 //	copy-disk n1 | restore-disk n1 | empty-disk n1 | flip-bit n1 PATH-PREFIX
 //	move n1 [to=b]                          kill it, and copy its folder to a machine with other marks; all begin on a
 //	fall-back n1 [to=a]                     kill it, and return to the folder and marks that it left there

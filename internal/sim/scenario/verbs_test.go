@@ -22,6 +22,7 @@ import (
 var verbs = map[string]func(*story, line) string{
 	"cluster": func(*story, line) string { return "" },
 	"add":     (*story).add, "reserve": (*story).reserve, "get": (*story).get, "answers": (*story).answers,
+	"commit": onHold(command.Commit), "release-hold": onHold(command.Release), "extend": onHold(command.Extend), "del": (*story).del,
 	"add-everywhere": (*story).addEverywhere, "flood": (*story).flood,
 	"split": (*story).split, "split-many": (*story).splitMany, "lead": (*story).lead, "change": (*story).change,
 
@@ -51,6 +52,7 @@ var verbs = map[string]func(*story, line) string{
 	"restore-disk": each(func(s *story, m *cluster.Machine) { m.Disk = s.copies[m] }),
 	"empty-disk":   each(func(_ *story, m *cluster.Machine) { m.Disk = disk.New() }),
 	"fill-disk":    each(func(_ *story, m *cluster.Machine) { m.Disk.Free = 1 << 20 }),
+	"exhaust-disk": each(func(_ *story, m *cluster.Machine) { m.Disk.Free = 0 }),
 	"free-disk":    each(func(_ *story, m *cluster.Machine) { m.Disk.Free = m.Disk.Size / 2 }),
 	"tamper":       (*story).tamper,
 	"flip-bit":     (*story).flipBit,
@@ -114,6 +116,21 @@ func (s *story) reserve(l line) string {
 	})
 }
 
+func onHold(op command.Op) func(*story, line) string {
+	return func(s *story, l line) string {
+		c := command.Command{Op: op, ID: arg(l, "id", "hold")}
+		if op == command.Extend {
+			c.M = time.Hour.Milliseconds()
+		}
+		return s.send(l, c)
+	}
+}
+
+func (s *story) del(l line) string {
+	s.ids++
+	return s.send(l, command.Command{Op: command.StockDel, ID: strconv.Itoa(s.ids)})
+}
+
 func (s *story) get(l line) string { return s.send(l, command.Command{Op: command.StockGet}) }
 
 func (s *story) send(l line, c command.Command) string {
@@ -145,6 +162,8 @@ func describe(c *command.Call) string {
 		return strings.ToUpper(c.Status.String())
 	case c.Results[0].Code != command.OK:
 		return c.Results[0].Code.String()
+	case c.Commands[0].Op.Writes() && !c.Commands[0].Op.Grows():
+		return "OK"
 	case c.Commands[0].Op == command.Reserve:
 		return fmt.Sprint("available=", c.Results[0].N)
 	case c.Commands[0].Op == command.StockGet && c.Results[0].Held > 0:
