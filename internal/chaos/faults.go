@@ -40,6 +40,7 @@ var briefFaults = []fault{
 	{"slow-links", (*strike).slowLinks},
 	{"during-split", (*strike).duringSplit},
 	{"during-snapshot", (*strike).duringSnapshot},
+	{"flood", (*strike).flood},
 }
 
 // graveFaults come one to a round: two of them could go beyond what is promised.

@@ -24,6 +24,8 @@ const (
 	CaughtUp       check.Promise = "replicas catch up within 60 s of healing"
 	Rebuilt        check.Promise = "harmed disks are rebuilt, and nodes join and leave"
 	HoldsExpire    check.Promise = "an untouched hold expires within 2 s"
+	FloodsAnswered check.Promise = "a flood of large values gets right answers"
+	WithinMemory   check.Promise = "nodes stay within a tenth over --memory"
 	NodesStayUp    check.Promise = "no node crashes"
 	Completed      check.Promise = "the run did all that it set out to"
 )

@@ -9,10 +9,13 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // Keys is how many keys a flood uses.
 const Keys = 16
+
+const loadRetry = 100 * time.Millisecond
 
 // Kind is what each connection of a flood does, again and again.
 type Kind string
@@ -74,7 +77,7 @@ type crowd struct {
 
 // Load stores the values. It tries until it has, or ctx ends.
 func (v Values) Load(ctx context.Context, target Target) error {
-	for ctx.Err() == nil {
+	for ; ctx.Err() == nil; time.Sleep(loadRetry) {
 		t := Flood{Kind: RedisSet, Connections: 1, Depth: Keys, Rounds: 1, Values: v}.Run(ctx, target)
 		if t.Served == Keys || t.Wrong != nil {
 			return t.Wrong
