@@ -26,6 +26,7 @@ func (m *Machine) writeAll(encoded *wire.Reader, calls []*command.Call) error {
 			m.found.note(nil)
 		}
 	}
+	defer m.forgetReplayed()
 	for calls == nil && encoded.More() {
 		if m.replayed.Request.Read(encoded); encoded.Err() != nil {
 			return m.unreadable(encoded.Err())
@@ -36,6 +37,14 @@ func (m *Machine) writeAll(encoded *wire.Reader, calls []*command.Call) error {
 		}
 	}
 	return nil
+}
+
+// forgetReplayed lets go of the entry that the scratch call's strings lie in. It may be megabytes, in every range.
+func (m *Machine) forgetReplayed() {
+	c := &m.replayed
+	c.Key = ""
+	clear(c.Commands[:cap(c.Commands)])
+	clear(c.Results[:cap(c.Results)])
 }
 
 // write applies one request, unless it has come to the wrong range or at the wrong time.

@@ -58,6 +58,9 @@ func (r *Reader) Get(key []byte, use func(value []byte) error) (err error) {
 	if err != nil {
 		return err
 	}
+	if len(value) > bytesPerReader/16 {
+		defer r.release() // its block is larger than a Reader may keep
+	}
 	return use(value)
 }
 
