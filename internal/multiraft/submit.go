@@ -14,7 +14,7 @@ const (
 	// counted as callBytes at least, that is some tens of milliseconds of work.
 	admissionBytesPerCore = 2 << 20
 	callBytes             = 512
-	// A call of largeCallBytes must leave reserveBytes of that for small ones.
+	// A call of largeCallBytes, or with a reply that may be large, must leave reserveBytes of that for the others.
 	largeCallBytes, reserveBytes = 32 << 10, 256 << 10
 )
 
@@ -32,7 +32,7 @@ func weight(c *command.Call) int64 { return callBytes + int64(c.Size()) }
 func (g *group) admit(c *command.Call) bool {
 	a, w := &g.host.admission, weight(c)
 	var margin int64
-	if w >= largeCallBytes {
+	if w >= largeCallBytes || c.Commands[0].Op.Bulky() {
 		margin = w + reserveBytes
 	}
 	if a.used.Load()+margin >= a.limit || g.admitted.Load()+margin >= a.limit/2 {

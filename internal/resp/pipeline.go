@@ -99,6 +99,9 @@ type pipeline struct {
 	parts, bytes int
 	short        int // parts that need more room
 	doubtBytes   int
+	// A leader may have to read a megabyte to find that it does not fit. So getWindow bounds the
+	// Gets without an outcome: it grows by one with each that succeeds, and halves with each that does not.
+	gets, getWindow int
 }
 
 func (p *pipeline) add(t *task) {
@@ -223,6 +226,7 @@ func (p *pipeline) take(first *part, res *command.Result) bool {
 	if first.command.Op == command.Get {
 		size := max(len(res.Value), res.Needs())
 		if p.guess.Saw(size); res.More || !first.command.Fits(size) {
+			p.getWindow /= 2
 			for part := first; part != nil && !part.command.Op.Writes(); part = part.next {
 				if part.command.Op == command.Get && !part.command.Fits(size) {
 					p.lack(part, size)
@@ -262,6 +266,14 @@ func (p *pipeline) finish(part *part, status command.Status, reason string) {
 	part.task.waiting--
 	if part.needs > 0 {
 		p.supply(part)
+	}
+	if part.command.Op != command.Get {
+		return
+	}
+	if p.gets--; status == command.Done {
+		p.getWindow = min(p.getWindow+1, maxPendingParts)
+	} else {
+		p.getWindow /= 2
 	}
 }
 

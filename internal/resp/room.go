@@ -16,6 +16,8 @@ const (
 	maxPendingBytes = 16 << 20
 	// maxUnwrittenBytes is generous because many clients send a whole pipeline before they read any of it.
 	maxUnwrittenBytes = 32 << 20
+	// leastGets may always be out; see pipeline.getWindow.
+	leastGets = 4
 	// partBytes is what a part costs in memory besides its strings: its lane, and budget.LeastRoomBytes.
 	partBytes = 1 << 10
 
@@ -69,6 +71,9 @@ func (p *pipeline) admit(t *task) bool {
 		return false
 	}
 	bytes, gets := t.measure()
+	if gets > 0 && p.gets >= leastGets+p.getWindow {
+		return false
+	}
 	room := p.guess.Room()
 	switch ample := bytes + gets*(room-budget.LeastRoomBytes); {
 	case t.claimed:
@@ -87,6 +92,7 @@ func (p *pipeline) admit(t *task) bool {
 	for i := range gets {
 		t.parts[i].command.M = int64(room)
 	}
+	p.gets += gets
 	p.add(t)
 	return true
 }
@@ -172,6 +178,7 @@ func (p *pipeline) resume(t *task) {
 		}
 		if part.command.M = int64(part.needs); t.problem != "" {
 			part.command = command.Command{Op: command.Exists} // the cheapest way out of its lane
+			p.gets--
 		}
 		p.supply(part)
 		if l := p.lanes[part.key]; l.parked && l.head == part {

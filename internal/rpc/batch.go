@@ -189,7 +189,7 @@ func (st *stream) submit(calls []*command.Call) {
 		case c.Writes(): // it may be large itself, so it waits under its frame's claim
 			(&turn{stream: st, call: c, room: room, arrived: time.Now()}).submit()
 		default:
-			st.holdBack(c, room)
+			st.holdBack(c, 0)
 		}
 	}
 	if len(admitted) > 0 {

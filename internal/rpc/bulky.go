@@ -20,7 +20,7 @@ const (
 type turn struct {
 	stream  *stream
 	call    *command.Call
-	room    int
+	room    int // zero if it is to be guessed when its turn comes
 	arrived time.Time
 	lease   *lease
 }
@@ -89,13 +89,18 @@ func (st *stream) takeTurns(t *turn) {
 // submit waits for the call's room.
 func (t *turn) submit() {
 	st, c := t.stream, t.call
-	if c.Caller = t; time.Since(t.arrived) < maxWait {
-		t.lease = st.call.conn.replies.await(st.grpc.Context(), t.room)
+	if c.Caller = t; t.room == 0 {
+		t.room = st.roomFor(c)
 	}
-	if t.lease == nil {
-		c.Reason = "the node has no memory to spare for so large a reply just now"
-		c.Finish(command.Unavailable)
-		return
+	if t.room > budget.LeastRoomBytes {
+		if time.Since(t.arrived) < maxWait {
+			t.lease = st.call.conn.replies.await(st.grpc.Context(), t.room)
+		}
+		if t.lease == nil {
+			c.Reason = "the node has no memory to spare for so large a reply just now"
+			c.Finish(command.Unavailable)
+			return
+		}
 	}
 	giveRoom(c, t.room)
 	c.Reply = command.Reply{Results: c.Results[:0]}

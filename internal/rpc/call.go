@@ -34,8 +34,9 @@ const (
 // call is the memory of one gRPC call, from its headers to its trailers. It is guarded by its connection's lock.
 type call struct {
 	conn   *conn
-	bytes  int // in the connection's account
-	window int // what those leave for data that has not been received
+	bytes  int  // in the connection's account
+	window int  // what those leave for data that has not been received
+	alone  bool // it began as the connection's only call, so its window is counted with the connection
 	ended  bool
 
 	// Requests.
@@ -71,22 +72,26 @@ func callOf(ctx context.Context) *call { return ctx.Value(callKey{}).(*call) }
 // without holding up the replies of other calls too, so a call with no room is refused.
 func admit(guard tap.ServerInHandle) tap.ServerInHandle {
 	return func(ctx context.Context, info *tap.Info) (_ context.Context, err error) {
+		ctx = timeless{Context: ctx}
 		if guard != nil {
 			if ctx, err = guard(ctx, info); err != nil {
 				return ctx, err
 			}
 		}
 		c := connOf(ctx)
-		k := &call{conn: c, bytes: callBytes, window: smallBytes, arrived: make(chan struct{}, 1)}
+		k, window := &call{conn: c, bytes: callBytes, window: smallBytes, arrived: make(chan struct{}, 1)}, smallBytes
 		switch info.FullMethodName {
 		case larchpb.Larch_Batch_FullMethodName:
-			k.bytes, k.window = streamBytes+windowBytes, windowBytes
+			k.bytes, window = streamBytes, windowBytes
 		case larchpb.Larch_Set_FullMethodName:
-			k.bytes, k.window, k.single = callBytes+windowBytes, windowBytes, true
+			k.single, window = true, windowBytes
 		}
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if c.calls == nil || !c.account.Try(k.bytes) {
+		if k.alone = len(c.calls) == 0; !k.alone {
+			k.bytes += window - k.window
+		}
+		if k.window = window; c.calls == nil || !c.account.Try(k.bytes) {
 			return ctx, failure(command.Overloaded, "the node has no memory for so many calls at once")
 		}
 		c.calls[c.latest], k.finished = k, c.bodiless
@@ -144,6 +149,9 @@ func (k *call) begin(size int) {
 }
 
 func (k *call) resize(window int) bool {
+	if k.alone {
+		return true
+	}
 	if !k.conn.account.Try(window - k.window) {
 		return false
 	}
@@ -240,9 +248,24 @@ func (k *call) awaitOnlyRequest(ctx context.Context) {
 	_ = k.awaitRequest(ctx) // gRPC finds out for itself
 }
 
-func (events) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context   { return ctx }
-func (events) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context { return ctx }
-func (events) HandleConn(context.Context, stats.ConnStats)                       {}
+func (events) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context { return ctx }
+func (events) HandleConn(context.Context, stats.ConnStats)                     {}
+
+func (events) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context {
+	return timeless{Context: ctx, overdue: true}
+}
+
+// timeless keeps a call's context from having a timer. gRPC never cancels that of a call
+// which is refused at its headers, so anyone could leave millions behind, each for years.
+//
+// Package context starts no timer under a parent whose own deadline is sooner. So a connection claims
+// to be overdue, and a call hides that again. gRPC ends admitted calls with a timer of its own.
+type timeless struct {
+	context.Context
+	overdue bool
+}
+
+func (t timeless) Deadline() (time.Time, bool) { return time.Time{}, t.overdue }
 
 // claimEach has a stream claim each request before it receives it.
 func claimEach(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {

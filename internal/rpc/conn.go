@@ -11,12 +11,16 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/larchkv/larch/internal/budget"
+	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/stall"
 )
 
 const (
-	// allowanceBytes is what a connection's calls may take whatever the others do. Any one call fits.
-	allowanceBytes = streamBytes + windowBytes
+	// allowanceBytes is what a connection's calls may take whatever the others do. Any first call fits.
+	allowanceBytes = streamBytes
+	// maxProbes Gets may go with the least room before any has shown how large the connection's
+	// values are. Each may cost the leader a read of the largest value, for nothing.
+	maxProbes = 2
 	// poolShare divides a pool into what one connection may hold, or wait for.
 	poolShare = 16
 	// maxIdleLooks is for how many of the stall.Watcher's looks one call may keep a claim, and move no byte.
@@ -58,6 +62,7 @@ type conn struct {
 	mu       sync.Mutex
 	account  budget.Account
 	guess    budget.Guess
+	probes   int              // Gets that went before any value had been seen; negative once one has
 	calls    map[uint32]*call // by HTTP/2 stream; nil once closed
 	latest   uint32           // the stream whose headers were read last
 	bodiless bool             // and they ended it
@@ -91,6 +96,12 @@ func (c *conn) Close() error {
 func (c *conn) valueRoom() int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.probes == maxProbes {
+		return command.MaxValueBytes
+	}
+	if c.probes >= 0 {
+		c.probes++
+	}
 	return c.guess.Room()
 }
 
@@ -98,6 +109,7 @@ func (c *conn) sawValue(bytes int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.guess.Saw(bytes)
+	c.probes = -1
 }
 
 func (c *conn) frameIn(f http2.FrameHeader) {

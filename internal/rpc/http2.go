@@ -13,7 +13,7 @@ import (
 // gRPC says neither how large a request will be before it reads it, nor when a
 // reply has left. So we follow a connection's HTTP/2 frames as they pass, both ways.
 
-const readBufferBytes = 16 << 10
+const readBufferBytes = 8 << 10
 
 // Creds is grpc.Creds for a server with ServerOptions. Frames can be followed only once they are decrypted.
 func Creds(c credentials.TransportCredentials) grpc.ServerOption { return grpc.Creds(following{c}) }

@@ -54,7 +54,7 @@ func (v visit) read(ctx context.Context, c *command.Call) (command.Result, error
 		}
 		cmd.M = int64(room)
 		res, err := v.route(ctx, c)
-		if cmd.Op == command.Get {
+		if cmd.Op == command.Get && err == nil {
 			k.conn.sawValue(max(len(res.Value), res.Needs()))
 		}
 		if res.Needs() == 0 || room == gatherBytes {

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"io"
 	"net"
+	"runtime"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 
 	"github.com/larchkv/larch/internal/budget"
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/rpc"
 	larchpb "github.com/larchkv/larch/proto"
 )
 
@@ -152,4 +154,43 @@ func TestLargeRequestsWaitTheirTurn(t *testing.T) {
 	if check(t, calls.Wait()); held.bytes < command.MaxValueBytes || held.bytes > memory.Requests.Limit() {
 		t.Errorf("at most %d bytes were claimed", held.bytes)
 	}
+}
+
+func TestRefusedCallsLeaveNothingBehind(t *testing.T) {
+	const calls, mostBytesEach = 10_000, 100
+	door := larchpb.NewLarchClient(dial(t, setup{node: newNode(t, nil), guard: func(ctx context.Context, _ *tap.Info) (context.Context, error) {
+		return ctx, status.Error(codes.Unauthenticated, "NOAUTH")
+	}}.listen(t)))
+	live := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+	defer cancel()
+	before := live()
+	for range calls {
+		if _, err := door.Exists(ctx, largeKey); status.Code(err) != codes.Unauthenticated {
+			t.Fatal(err)
+		}
+	}
+	if each := (live() - before) / calls; each > mostBytesEach {
+		t.Errorf("each left %d bytes", each)
+	}
+}
+
+func TestACallEndsAtItsDeadline(t *testing.T) {
+	ended := make(chan struct{})
+	address := setup{node: newNode(t, nil), authorize: func(ctx context.Context) (rpc.Permit, error) {
+		<-ctx.Done()
+		close(ended)
+		return nil, ctx.Err()
+	}}.listen(t)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if _, err := larchpb.NewLarchClient(dial(t, address)).Exists(ctx, largeKey); status.Code(err) != codes.DeadlineExceeded {
+		t.Fatal(err)
+	}
+	<-ended
 }
