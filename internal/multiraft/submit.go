@@ -14,7 +14,8 @@ const (
 	// counted as callBytes at least, that is some tens of milliseconds of work.
 	admissionBytesPerCore = 2 << 20
 	callBytes             = 512
-	// A call of largeCallBytes, or with a reply that may be large, must leave reserveBytes of that for the others.
+	// A write of largeCallBytes must leave a quarter of that. It, and a read whose
+	// answer may be large, must also leave reserveBytes for stock commands.
 	largeCallBytes, reserveBytes = 32 << 10, 256 << 10
 )
 
@@ -31,11 +32,14 @@ func weight(c *command.Call) int64 { return callBytes + int64(c.Size()) }
 // admit books room for a call. One range may have half of it, so that a stuck one cannot shut out the rest.
 func (g *group) admit(c *command.Call) bool {
 	a, w := &g.host.admission, weight(c)
-	var margin int64
-	if w >= largeCallBytes || c.Commands[0].Op.Bulky() {
-		margin = w + reserveBytes
+	forNode, forRange := a.limit, a.limit/2
+	switch op := c.Commands[0].Op; {
+	case op.Bulky():
+		forNode, forRange = forNode-reserveBytes, forRange-reserveBytes
+	case w >= largeCallBytes && op != command.StockLoad:
+		forNode, forRange = forNode*3/4-w, forRange-reserveBytes-w
 	}
-	if a.used.Load()+margin >= a.limit || g.admitted.Load()+margin >= a.limit/2 {
+	if a.used.Load() >= forNode || g.admitted.Load() >= forRange {
 		return false
 	}
 	a.used.Add(w)

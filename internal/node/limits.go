@@ -26,8 +26,8 @@ const (
 
 	// A connection takes memory before it has claimed any: goroutines, buffers, and its
 	// allowance from the budget. A node has one for so many bytes of its memory.
-	bytesPerRedisConnection = 256 << 10
-	bytesPerGRPCConnection  = 512 << 10
+	bytesPerRedisConnection = 384 << 10
+	bytesPerGRPCConnection  = 768 << 10
 	bytesPerStranger        = 512 << 10
 )
 

@@ -84,7 +84,7 @@ func run(parent context.Context, cfg Config, startAnew bool) error {
 	}
 	ctx, end := context.WithCancelCause(parent)
 	defer end(nil)
-	n := &node{cfg: cfg, runtime: sched.NewSystem(), metrics: newMetrics(cfg.Version), limits: limits, budget: budget.New(cfg.Host.MemoryBytes)}
+	n := &node{cfg: cfg, runtime: sched.NewSystem(), metrics: newMetrics(cfg.Version), limits: limits, budget: budget.New(cfg.Host.MemoryBytes - slackBytes)}
 	if err := n.secure(); err != nil {
 		return err
 	}

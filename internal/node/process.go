@@ -22,10 +22,14 @@ const (
 	maxGCPercent = 1500
 	// goSharePercent of the budget is the Go runtime's. A quarter is the row cache's; the rest is for the binary and for overshoot.
 	goSharePercent = 65
-	// slackBytes come out of the row cache too, since neither the binary nor the overshoot shrinks with the budget.
+	// slackBytes come out of the row cache and the budget for requests, since neither the binary nor the overshoot shrinks with the memory.
 	slackBytes = 64 << 20
 	// leastRoomPercent of the live heap is what the runtime needs to collect at a tolerable cost.
 	leastRoomPercent = 140
+	// tightRoomPercent will do, at more cost, if it keeps the process within its memory.
+	tightRoomPercent = 125
+	// binaryBytes are resident besides the heap and the row cache.
+	binaryBytes = 40 << 20
 )
 
 // MachineMemory returns the memory of this machine, or of its container if that is less.
@@ -48,12 +52,13 @@ func FitProcess(cores int, memoryBytes int64, logger *slog.Logger) multiraft.Tun
 	if os.Getenv("GOGC") == "" {
 		go paceCollector(heapBytes)
 	}
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(heapBytes)
-		go relieveCollector(heapBytes, logger)
-	}
 	tuning := multiraft.DefaultTuning(runtime.GOMAXPROCS(0), memoryBytes)
 	tuning.RowCacheBytes -= min(tuning.RowCacheBytes/2, slackBytes)
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(heapBytes)
+		// Half of the tenth that a node may go over is left for the collector's overshoot.
+		go relieveCollector(heapBytes, memoryBytes/100*(105-outsideHeapPercent)-tuning.RowCacheBytes-binaryBytes, logger)
+	}
 	return tuning
 }
 
@@ -76,12 +81,17 @@ func paceCollector(limitBytes int64) {
 // relieveCollector lifts the heap's limit while too much is live to keep to it.
 // The collector would otherwise run without a pause and free nothing, and a node
 // that is starved like that falls behind, which takes more memory still.
-func relieveCollector(limitBytes int64, logger *slog.Logger) {
+// It stops at the ceiling for as long as that is bearable.
+func relieveCollector(limitBytes, ceilingBytes int64, logger *slog.Logger) {
 	live := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for limit := limitBytes; ; time.Sleep(time.Second) {
 		runtimemetrics.Read(live)
 		liveBytes := int64(live[0].Value.Uint64())
-		wanted := max(limitBytes, liveBytes*leastRoomPercent/100)
+		wanted := liveBytes * leastRoomPercent / 100
+		if liveBytes*tightRoomPercent/100 <= ceilingBytes {
+			wanted = min(wanted, ceilingBytes)
+		}
+		wanted = max(wanted, limitBytes)
 		if wanted > limitBytes+slackBytes && limit <= limitBytes+slackBytes {
 			logger.Warn("this node holds more than its memory allows for; give it more --memory, or fewer ranges", "live_mib", liveBytes>>20)
 		}

@@ -327,7 +327,7 @@ func (c *conn) advance(calls []*command.Call) []*command.Call {
 	switch {
 	case c.retry == retryDue:
 		c.retry, calls = retryIdle, p.redispatch(calls)
-	case c.retry == retryIdle && len(p.doubted) > 0:
+	case c.retry == retryIdle && len(p.again) > 0:
 		c.retry = retryTimed
 		time.AfterFunc(resubmitDelay, c.resubmit)
 	}

@@ -10,6 +10,10 @@ import (
 // maxDoubtBytes bounds the unsettled writes of a connection. Beyond it, new writes are refused.
 const maxDoubtBytes = 4 << 20
 
+// maxRetries is how often Gets go again when their leader is overloaded. Each time their
+// connection slows down, so that clients which only read are not refused for reading too fast.
+const maxRetries = 8
+
 // Reasons for TRYAGAIN that arise in a connection itself.
 const (
 	behindDoubt   = "an earlier write to this key on this connection is not settled yet"
@@ -74,6 +78,7 @@ type lane struct {
 	inbox      *inbox
 	head, tail *part // in the order sent
 	flying     int   // how many of them, from the head, the call carries
+	retries    int   // of the call
 	parked     bool  // the head is waiting for room
 	doubtBytes int   // not zero while the call is a write whose outcome is unknown
 }
@@ -94,7 +99,7 @@ type pipeline struct {
 	head, tail *task // awaiting their replies, in the order sent
 	lanes      map[string]*lane
 	ready      []*lane // with parts queued and no call out
-	doubted    []*lane // to be submitted again
+	again      []*lane // whose calls are to be submitted again, after a pause
 
 	parts, bytes int
 	short        int // parts that need more room
@@ -153,12 +158,12 @@ func (p *pipeline) dispatch(calls []*command.Call) []*command.Call {
 	return calls
 }
 
-// redispatch appends the calls that are in doubt and not already out, just as they were.
+// redispatch appends the calls that are to go again, just as they were.
 func (p *pipeline) redispatch(calls []*command.Call) []*command.Call {
-	for _, l := range p.doubted {
+	for _, l := range p.again {
 		calls = append(calls, &l.Call)
 	}
-	p.doubted = nil
+	p.again = nil
 	return calls
 }
 
@@ -194,7 +199,12 @@ func (p *pipeline) settle(l *lane) {
 		p.settleDoubt(l)
 		return
 	}
-	for ; l.flying > 0; l.flying-- {
+	if l.Status == command.Overloaded && l.retries < maxRetries && l.Room() > 0 && !l.Writes() {
+		l.retries, p.getWindow = l.retries+1, p.getWindow/2
+		p.again = append(p.again, l)
+		return
+	}
+	for l.retries = 0; l.flying > 0; l.flying-- {
 		if l.Status == command.Done && !p.take(l.head, &l.Results[l.head.slot]) {
 			l.flying = 0
 			break
@@ -211,7 +221,7 @@ func (p *pipeline) settle(l *lane) {
 		l.tail, l.doubtBytes = nil, partBytes+l.Size()
 		p.doubtBytes += l.doubtBytes
 		p.account.Force(l.doubtBytes) // it outlives its tasks
-		p.doubted = append(p.doubted, l)
+		p.again = append(p.again, l)
 	case l.head != nil:
 		clear(l.Results)
 		p.proceed(l)
@@ -243,7 +253,7 @@ func (p *pipeline) take(first *part, res *command.Result) bool {
 // settleDoubt needs an answer that binds every copy. A refusal speaks only for its own.
 func (p *pipeline) settleDoubt(l *lane) {
 	if l.Status != command.Done && l.Status != command.Stale {
-		p.doubted = append(p.doubted, l)
+		p.again = append(p.again, l)
 		return
 	}
 	p.doubtBytes -= l.doubtBytes

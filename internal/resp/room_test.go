@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -93,4 +94,17 @@ func TestThoseWhoStallMakeWayAndASlowReaderDoesNot(t *testing.T) {
 		}
 	})
 	prompt.script("SET other "+value+" => OK", "GET other => "+value)
+}
+
+func TestReadsThatFindALeaderOverloadedGoAgain(t *testing.T) {
+	var copies atomic.Int64
+	busy := new(fake)
+	busy.divert = func(c *command.Call) bool {
+		refuse := c.Key == "never" || !c.Writes() && copies.Add(1) < 3
+		if refuse {
+			c.Finish(command.Overloaded)
+		}
+		return refuse
+	}
+	serve(t, busy, Config{}).dial(t).script("GET a => nil", "GET never => -TRYAGAIN")
 }

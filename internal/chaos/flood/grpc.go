@@ -47,7 +47,10 @@ func (c *crowd) overGRPC(ctx context.Context, addr string, first int) error {
 	defer conn.Close()
 	return c.together(ctx, first, func(key int) error {
 		err := c.callGRPC(ctx, conn, key)
-		if code := status.Code(err); code == codes.Aborted || code == codes.Unknown && err != nil && !errors.Is(err, ErrWrong) {
+		switch code := status.Code(err); {
+		case code == codes.DeadlineExceeded:
+			<-ctx.Done() // gRPC may notice the flood's end before the context does
+		case code == codes.Aborted, code == codes.Unknown && !errors.Is(err, ErrWrong):
 			return errRefused
 		}
 		return err
