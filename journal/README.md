@@ -24,6 +24,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [More data than memory](density.md) | That Go was what kept the disk's queue short |
 | [The collector's first settings](garbage-collection.md) | That they would show in CPU |
 | [Overload, and small memory](overload.md) | That the collector was the cause |
+| [One budget for requests and replies](memory-budget.md), and descriptors | That bounding requests and replies would bound a flood |
 | [What a slow node holds](slow-node.md) | That large values alone would fill the memory |
 | [Connections write on a shared beat, when busy](send-policy.md) | That CPU use would say when |
 | [TCP frames between nodes, not gRPC](peer-protocol.md) | That gRPC would cost half as much again |

@@ -21,7 +21,8 @@ half-arrived command again from its first byte after each read. We keep its enco
 reading early is no answer either, since common clients write a whole pipeline before they read, and would deadlock.
 So connections have a small allowance each and one budget between them. The first version closed any connection that
 grew while the budget was spent; the test with clients that never read showed it closing an innocent one, whose read
-buffer was still large from an earlier command. Now only the kind of holding that grew is judged.
+buffer was still large from an earlier command. Then only the kind of holding that grew was judged. That still measured memory
+after it was in use, and [one budget for the node](memory-budget.md) has replaced it.
 
 **A reply that nobody asked for.** An independent audit got one, once, and did not note what it was. Reading the pipeline
 showed nothing, and neither does a test that numbers every reply under failures, garbage, closes and a spent budget. The
