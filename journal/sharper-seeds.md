@@ -96,4 +96,4 @@ core-seconds; a restart now takes up to half a second, and it costs 0.18. None o
 
 ## Cost
 
-A seed now averages 19 faults where it had 12, and 0.14 core-seconds where it had 0.13, on a busy 32-core VM.
+A seed now averages 19 faults where it had 12, and 0.14 to 0.17 core-seconds where it had 0.13, on a busy 32-core VM.
