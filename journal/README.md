@@ -59,6 +59,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [Seeds that reach a replica's end](sharper-seeds.md), and old machines | That slow replay and late flushes, drawn at random, would be enough |
 | [Checking from outside](chaos.md), and what that found | That ordinary callers would expose a stale read |
 | [A load generator that checks every answer](load-generator.md) | That the Go client would cost 2 or 3 µs a command; it took 8 |
+| [Larchmont's shop as a benchmark](the-shop.md) | That checking would be the generator's main cost; it is the clients' thin frames |
 | [Power, clocks, disks and failover on separate machines](separate-machines.md) | That losing a node is harder than getting it back |
 
 ## Speed, measured both ways

@@ -112,11 +112,13 @@ func (c *benchCmd) Run(ctx context.Context) error {
 			return errors.Join(err, cluster.crashed())
 		}
 	}
-	if shop := b.Report().Shop; shop != nil {
-		shop.Clients, shop.Note = c.Clients, c.Note
-		if err := cluster.describe(ctx, shop, b.Catalogue().Keys); err != nil {
+	if c.larchmont() {
+		setting, err := cluster.setting(ctx, b.Catalogue().Keys)
+		if err != nil {
 			return err
 		}
+		setting.Clients, setting.Note = c.Clients, c.Note
+		b.Describe(setting)
 	}
 	if !c.LoadOnly {
 		err = c.trade(ctx, b)

@@ -118,11 +118,11 @@ func (c *benchCluster) meterByStatus(ctx context.Context) map[string]bench.Usage
 	return usage
 }
 
-// describe fills in what the generator cannot know of a shop's setting.
-func (c *benchCluster) describe(ctx context.Context, shop *bench.Shop, keys int64) error {
+// setting finds out how many nodes share the keys, and how far away they are.
+func (c *benchCluster) setting(ctx context.Context, keys int64) (bench.Setting, error) {
 	status, err := c.admin.Status(ctx)
 	if err != nil {
-		return err
+		return bench.Setting{}, err
 	}
 	var addrs []string
 	replicas := 0
@@ -132,9 +132,10 @@ func (c *benchCluster) describe(ctx context.Context, shop *bench.Shop, keys int6
 		}
 	}
 	copies := math.Round(float64(replicas) / float64(status.Ranges+1)) // the directory is a range too
-	shop.Nodes, shop.RowsPerNode = len(addrs), keys*int64(copies)/int64(max(1, len(addrs)))
-	shop.RoundTripMillis = target.RoundTrip(ctx, addrs).Seconds() * 1000
-	return nil
+	return bench.Setting{
+		Nodes: len(addrs), RowsPerNode: keys * int64(copies) / int64(max(1, len(addrs))),
+		RoundTripMillis: target.RoundTrip(ctx, addrs).Seconds() * 1000,
+	}, nil
 }
 
 // redisPorts joins each node's Redis port to the host that it advertises, since it may listen on all.

@@ -39,8 +39,8 @@ func (b *Bench) Audit(ctx context.Context, scope Scope) error {
 }
 
 func (l *lane) releaseAll(ctx context.Context) error {
-	for l.inFlight > 0 && ctx.Err() == nil { // what an interrupted trial left, some of which may be given up
-		_ = l.pump(ctx, func() bool { return false })
+	if err := l.drain(ctx); err != nil { // what an interrupted trial left
+		return err
 	}
 	l.shoppers.leave()
 	l.toWalk.Store(int64(l.holds.len()))

@@ -193,6 +193,9 @@ func (cfg *Config) validate() error {
 // Catalogue returns the keys that b works on.
 func (b *Bench) Catalogue() Catalogue { return b.cfg.Catalogue }
 
+// Describe adds to the report of a Larchmont benchmark.
+func (b *Bench) Describe(s Setting) { b.report.Shop.Setting = s }
+
 // Report returns everything measured and found so far.
 func (b *Bench) Report() Report {
 	r := b.report

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"encoding/binary"
@@ -116,7 +117,7 @@ type lane struct {
 
 	tally   *tally // nil between trials
 	totals  Ledger
-	failure error // the last command that was given up
+	failure error // of a command that was given up
 
 	walked, toWalk atomic.Int64 // the progress of a step
 }
@@ -277,8 +278,9 @@ func (l *lane) patience() time.Duration { return min(l.cfg.IDWindow/2, maxPatien
 
 // giveUp leaves a write that may have been applied possible for good. Its account stays open, with bounds that allow either fate.
 func (l *lane) giveUp(o *op) {
-	if l.tally == nil {
-		l.failure = fmt.Errorf("no answer for %s: %v %s", o.call.Key, o.call.Status, o.call.Reason)
+	if l.tally == nil || l.totals.FirstGivenUp == "" { // an overloaded trial gives up too many to describe each
+		l.failure = fmt.Errorf("no answer to %s %s: %v %s", opNames[o.command[0].Op], o.call.Key, o.call.Status, o.call.Reason)
+		l.totals.FirstGivenUp = cmp.Or(l.totals.FirstGivenUp, l.failure.Error())
 	}
 	switch {
 	case !o.dispensable():
@@ -312,6 +314,14 @@ func (l *lane) pump(ctx context.Context, next func() bool) error {
 		}
 	}
 	return nil
+}
+
+// drain waits until every command has been answered or given up.
+func (l *lane) drain(ctx context.Context) error {
+	for l.inFlight > 0 && ctx.Err() == nil {
+		_ = l.pump(ctx, func() bool { return false }) // it returns at each one that is given up
+	}
+	return ctx.Err()
 }
 
 // walk visits every slot below a limit once. It takes short runs from many places in turn, so

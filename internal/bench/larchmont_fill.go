@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"fmt"
 	"math"
 	"time"
 
@@ -72,16 +71,17 @@ func (s *larchmontShoppers) keepStanding(ctx context.Context, want int) error {
 	}
 	for range passes {
 		if err := s.fill(ctx, want-s.live[standing], s.reserveStanding); err != nil {
-			return fmt.Errorf("keeping holds alive: %w", err)
+			return err
 		}
 	}
 	return nil
 }
 
-// releaseStanding gives up n holds that a higher rate called for.
+// releaseStanding gives up n holds that a higher rate called for. It waits until
+// their ids are forgotten, so that the trial does not pay for that all at once.
 func (s *larchmontShoppers) releaseStanding(ctx context.Context, n int) error {
 	var next uint32
-	return s.fill(ctx, n, func() {
+	err := s.fill(ctx, n, func() {
 		for ; next < s.holds.made; next++ {
 			if h := s.holds.at(next); h.idle && h.kind == standing {
 				s.end(s.now, h, command.Release)
@@ -89,6 +89,11 @@ func (s *larchmontShoppers) releaseStanding(ctx context.Context, n int) error {
 			}
 		}
 	})
+	if err != nil || n <= 0 {
+		return err
+	}
+	forgotten := clock() + s.scaled(LarchmontIDWindow)
+	return s.pump(ctx, func() bool { return s.attendExpiries() || s.now < forgotten })
 }
 
 // reserveStanding gives a few holds a shorter life, so that some expire, and are probed, during any trial.

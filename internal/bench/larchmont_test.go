@@ -267,6 +267,16 @@ func TestRefusedCallersGiveUp(t *testing.T) {
 	}
 }
 
+func TestARateWhoseHoldsAreRefusedDoesNotHold(t *testing.T) {
+	b := newShop(t, choosy{newFake(t)}, Config{ExtraHolds: 100})
+	b.cfg.IDWindow = 400 * time.Millisecond
+	must(t, b.Load(t.Context()))
+	trial, err := b.Run(t.Context(), shortPlan)
+	if must(t, err); trial.Held || trial.Unfilled == "" || b.Report().Ledger.FillRefusals == 0 {
+		t.Errorf("held %v: %q", trial.Held, trial.Why)
+	}
+}
+
 func TestLarchmontKeys(t *testing.T) {
 	if digit := checkDigit([]byte("0401234567890")); digit != '1' {
 		t.Errorf("the check digit is %c", digit)

@@ -90,6 +90,9 @@ func (r *Report) Print(w io.Writer) {
 	for _, example := range g.Examples {
 		fmt.Fprintln(w, "WRONG:", example)
 	}
+	if g.FirstGivenUp != "" {
+		fmt.Fprintln(w, "One of the commands that were given up got", g.FirstGivenUp)
+	}
 	audit := "not audited"
 	if g.Audited {
 		audit = Grouped(g.KeysAudited) + " keys audited"
@@ -129,6 +132,9 @@ func (r *Report) printShop(w io.Writer) {
 	s, g := r.Shop, r.Ledger
 	fmt.Fprintf(w, "Stores %d, products %s; nodes %d, with %s rows each; clients %d; bare round trip %.2f ms.\n",
 		r.Catalogue.Stores, Grouped(r.Catalogue.products()), s.Nodes, Grouped(s.RowsPerNode), s.Clients, s.RoundTripMillis)
+	if len(r.Trials) == 0 {
+		return
+	}
 	fmt.Fprintf(w, "Time scale %g, id window %g s, fill %s with %s ids, %s extra holds; %s attempts to reserve were turned away while filling.\n",
 		s.TimeScale, s.IDWindowSeconds, s.Fill, Grouped(g.FilledIDs), Grouped(s.ExtraHolds), Grouped(g.FillRefusals))
 	fmt.Fprintf(w, "%s extends, %s commits, %s releases, %s adds; holds probed: %s before expiry, %s after.\n",

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -36,7 +37,11 @@ type Shop struct {
 	ExtraHolds      int64   `json:"extra_holds"`
 	NoExtend        bool    `json:"no_extend"`
 
-	// The generator's caller fills in the rest, if it can.
+	Setting
+}
+
+// Setting is what only the generator's caller can tell; see Bench.Describe.
+type Setting struct {
 	Clients         int     `json:"clients,omitempty"`
 	Nodes           int     `json:"nodes,omitempty"`
 	RowsPerNode     int64   `json:"rows_per_node,omitempty"`
@@ -52,7 +57,8 @@ type Ledger struct {
 	Audited     bool     `json:"audited"`
 	KeysAudited int64    `json:"keys_audited"`
 	// Unsettled counts writes whose fate was never learned. The checks allow them either.
-	Unsettled int64 `json:"unsettled"`
+	Unsettled    int64  `json:"unsettled"`
+	FirstGivenUp string `json:"first_given_up,omitempty"` // in some lane
 	// Learned means that the counts were not known at the start, so the first answers about a key had to be believed.
 	Learned bool `json:"counts_learned"`
 
@@ -98,6 +104,7 @@ func (g *Ledger) add(o Ledger) {
 	g.ProbedAfter += o.ProbedAfter
 	g.FilledIDs += o.FilledIDs
 	g.FillRefusals += o.FillRefusals
+	g.FirstGivenUp = cmp.Or(g.FirstGivenUp, o.FirstGivenUp)
 	g.Learned = g.Learned || o.Learned
 }
 
@@ -114,10 +121,11 @@ type Trial struct {
 	Rate           float64   `json:"rate"`  // offered by all shards together
 	Share          float64   `json:"share"` // of that, by the shards covered here
 	Began          time.Time `json:"began"`
-	Seconds        float64   `json:"seconds"`         // planned
-	ElapsedSeconds float64   `json:"elapsed_seconds"` // until the last answer
-	Overrun        bool      `json:"overrun"`         // it was ended early for its backlog
-	Apart          bool      `json:"apart"`           // its shards did not begin together
+	Seconds        float64   `json:"seconds"`            // planned
+	ElapsedSeconds float64   `json:"elapsed_seconds"`    // until the last answer
+	Overrun        bool      `json:"overrun"`            // it was ended early for its backlog
+	Apart          bool      `json:"apart"`              // its shards did not begin together
+	Unfilled       string    `json:"unfilled,omitempty"` // why it could not be given its holds, and so never began
 
 	Held     bool    `json:"held"`
 	Why      string  `json:"why_not,omitempty"`
@@ -190,6 +198,8 @@ func (t *Trial) shortcoming() string {
 	switch due := t.Reads.Count + t.Writes.Count + t.Unanswered; {
 	case t.Wrong > 0:
 		return fmt.Sprintf("%d wrong answers", t.Wrong)
+	case t.Unfilled != "":
+		return "the fill failed: " + t.Unfilled
 	case t.Apart:
 		return "the shards did not begin together"
 	case t.Overrun || t.backlogGrew():
@@ -280,7 +290,7 @@ func (t *Trial) merge(o *Trial) error {
 	}
 	t.Share += o.Share
 	t.ElapsedSeconds = max(t.ElapsedSeconds, o.ElapsedSeconds)
-	t.Overrun = t.Overrun || o.Overrun
+	t.Overrun, t.Unfilled = t.Overrun || o.Overrun, cmp.Or(t.Unfilled, o.Unfilled)
 	t.Unanswered += o.Unanswered
 	t.Retries += o.Retries
 	t.Wrong += o.Wrong

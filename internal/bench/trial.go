@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -42,7 +41,11 @@ func (b *Bench) Run(ctx context.Context, plan Plan) (Trial, error) {
 	}
 	fill := func(l *lane, ctx context.Context) error { return l.shoppers.prepare(ctx, plan.Rate) }
 	if err := b.step(ctx, "filling", fill); err != nil {
-		return Trial{}, fmt.Errorf("filling the cluster: %w", err)
+		_ = b.inLanes(ctx, (*lane).drain) // fails only as ctx does
+		return b.conclude(ctx, Trial{
+			Rate: plan.Rate, Share: b.share(), Began: time.Now().UTC(), Seconds: plan.Duration.Seconds(), Unfilled: err.Error(),
+			ReadHistogram: newHistogram(), WriteHistogram: newHistogram(), RefusalHistogram: newHistogram(),
+		})
 	}
 	s := &schedule{Plan: plan, start: clock() + max(0, time.Until(plan.Start))}
 	s.begin = s.start + plan.Warmup
@@ -51,9 +54,7 @@ func (b *Bench) Run(ctx context.Context, plan Plan) (Trial, error) {
 	before := b.Report().Ledger
 	meter := startMetering(ctx, &b.cfg, s.begin)
 	rec := newRecorder(s, &b.cfg, meter)
-	for _, l := range b.lanes {
-		rec.share += l.shoppers.share()
-	}
+	rec.share = b.share()
 	var wg sync.WaitGroup
 	for _, c := range formCrews(b.lanes, s, rec) {
 		wg.Go(func() { c.offer(ctx) })
@@ -63,6 +64,19 @@ func (b *Bench) Run(ctx context.Context, plan Plan) (Trial, error) {
 	t.Cost = meter.stop()
 	after := b.Report().Ledger
 	t.Wrong, t.LateHolds = after.Wrong-before.Wrong, after.ExpiredLate-before.ExpiredLate
+	return b.conclude(ctx, t)
+}
+
+// share is this generator's part of the traffic.
+func (b *Bench) share() (share float64) {
+	for _, l := range b.lanes {
+		share += l.shoppers.share()
+	}
+	return share
+}
+
+// conclude judges a trial, and records it unless it was interrupted.
+func (b *Bench) conclude(ctx context.Context, t Trial) (Trial, error) {
 	for _, l := range b.lanes {
 		t.LiveHolds += int64(l.holds.len())
 	}
@@ -128,7 +142,7 @@ func (b *Bench) Search(ctx context.Context, plan SearchPlan) error {
 }
 
 func (t *Trial) keptUpButSlow() bool {
-	return !t.Held && !t.Overrun && t.Wrong == 0 && t.Writes.P50 < MaxP99Millis/2
+	return !t.Held && !t.Overrun && t.Unfilled == "" && t.Wrong == 0 && t.Writes.P50 < MaxP99Millis/2
 }
 
 func search(plan SearchPlan, holds func(rate float64, d time.Duration) (bool, error)) error {
