@@ -84,12 +84,25 @@ func newPacer(l *lane, s *schedule, rate float64) *pacer {
 	return &pacer{lane: l, schedule: s, due: float64(s.start) + l.rng.ExpFloat64()*meanGap, end: float64(s.end), meanGap: meanGap}
 }
 
+// shed drops the commands that are due if all callers are busy, or if the generator is a deadline behind.
+// To send them late would keep every later command late too, whatever the store did.
+func (p *pacer) shed(room int) {
+	until := min(float64(p.now), p.end)
+	if p.inFlight < room && p.due+float64(Deadline) > float64(p.now) {
+		return
+	}
+	for ; p.due < until; p.due += p.rng.ExpFloat64() * p.meanGap {
+		p.tally.shed(time.Duration(p.due))
+	}
+}
+
 // step takes in answers, queues the commands that are due, and says when to step again.
 func (p *pacer) step(tick time.Duration) time.Duration {
 	p.collect()
 	s, now, room := p.schedule, float64(p.now), maxInFlight/p.cfg.Lanes
 	if p.cfg.Profile == Larchmont {
 		room = maxCallers / p.cfg.Lanes
+		p.shed(room)
 	}
 	for burst := 0; p.due <= now && p.due < p.end && p.inFlight < room && burst < maxBurst; burst++ {
 		p.shoppers.next(time.Duration(p.due), time.Duration(p.due)-s.start)

@@ -34,8 +34,8 @@ const (
 	firstPause, maxPause = 50 * time.Millisecond, 1600 * time.Millisecond
 	// It gives up after maxAttempts, unless its write may have been applied or is part of a checkout.
 	maxAttempts = 3
-	// maxCallers takes the place of maxInFlight, since each caller is a goroutine.
-	maxCallers = 1 << 19
+	// maxCallers takes the place of maxInFlight, since each caller is a goroutine. Further commands are never sent.
+	maxCallers = 1 << 17
 )
 
 var epoch = time.Now()

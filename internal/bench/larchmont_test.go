@@ -258,12 +258,33 @@ func TestRefusedCallersGiveUp(t *testing.T) {
 	must(t, b.Load(t.Context()))
 	trial, err := b.Run(t.Context(), Plan{Rate: 4000, Duration: time.Second})
 	must(t, err)
-	attempts := trial.Refusals.Count + trial.Timeouts
-	if trial.Held || trial.Unanswered < 1000 || attempts < maxAttempts*trial.Unanswered || trial.Reads.Count < 500 {
-		t.Errorf("%d reads were answered, and %d commands given up after %d attempts", trial.Reads.Count, trial.Unanswered, attempts)
+	attempts, givenUp := trial.Refusals.Count+trial.Timeouts, trial.Unanswered-trial.Unsent
+	if trial.Held || givenUp == 0 || attempts < maxAttempts*givenUp || trial.Reads.Count == 0 {
+		t.Errorf("%d reads were answered, and %d commands given up after %d attempts", trial.Reads.Count, givenUp, attempts)
 	}
 	if g := b.Report().Ledger; g.Err() != nil || g.Unsettled != 0 {
 		t.Errorf("ledger: %+v", g)
+	}
+}
+
+// stalling holds up its first caller for two deadlines.
+type stalling struct {
+	*fake
+	once *sync.Once
+}
+
+func (t stalling) Submit(calls []*command.Call) {
+	t.once.Do(func() { time.Sleep(2 * Deadline) })
+	t.fake.Submit(calls)
+}
+
+func TestCommandsThatCouldNotBeSentInTimeCountAsUnanswered(t *testing.T) {
+	b := newShop(t, stalling{newFake(t), new(sync.Once)}, Config{})
+	must(t, b.Load(t.Context()))
+	trial, err := b.Run(t.Context(), Plan{Rate: 4000, Duration: time.Second})
+	must(t, err)
+	if due := trial.Reads.Count + trial.Writes.Count + trial.Unanswered; trial.Held || trial.Unsent < 1000 || due < 3600 || due > 4400 {
+		t.Errorf("%d of %d commands were not sent, and the verdict is %q", trial.Unsent, due, trial.Why)
 	}
 }
 

@@ -38,8 +38,8 @@ func (p Printer) Interval(i Interval) {
 			line, i.Reads.P99, i.Writes.P99, max(i.Reads.Max, i.Writes.Max), Grouped(i.Backlog))
 		return
 	}
-	line += fmt.Sprintf("read %v  write %v  refused %d  timed out %d  given up %d  backlog %d",
-		i.Reads, i.Writes, i.Refusals.Count, i.Timeouts, i.Unanswered, i.Backlog)
+	line += fmt.Sprintf("read %v  write %v  refused %d  timed out %d  given up %d  unsent %d  backlog %d",
+		i.Reads, i.Writes, i.Refusals.Count, i.Timeouts, i.Unanswered-i.Unsent, i.Unsent, i.Backlog)
 	if c := i.Cost; c.Servers > 0 {
 		line += fmt.Sprintf("  CPU %.0f µs  memory %d MiB", c.ServerCores*1e6*i.Share/max(1, answered), c.PeakMemoryBytes>>20)
 	}
@@ -91,7 +91,7 @@ func (r *Report) Print(w io.Writer) {
 		fmt.Fprintln(w, "WRONG:", example)
 	}
 	if g.FirstGivenUp != "" {
-		fmt.Fprintln(w, "One of the commands that were given up got", g.FirstGivenUp)
+		fmt.Fprintln(w, "Given up, for example:", g.FirstGivenUp)
 	}
 	audit := "not audited"
 	if g.Audited {
@@ -151,9 +151,9 @@ func (r *Report) printShop(w io.Writer) {
 }
 
 func (t *Trial) printDetails(w io.Writer) {
-	fmt.Fprintf(w, "At %s/s: goodput %s/s, %s/s within %v; %s attempts refused after %v, %s timed out, %s commands given up.\n",
+	fmt.Fprintf(w, "At %s/s: goodput %s/s, %s/s within %v; %s attempts refused after %v, %s timed out, %s commands given up, %s never sent.\n",
 		Grouped(t.Rate), Grouped(t.Goodput), Grouped(t.Prompt), Deadline,
-		Grouped(t.Refusals.Count), t.Refusals, Grouped(t.Timeouts), Grouped(t.Unanswered))
+		Grouped(t.Refusals.Count), t.Refusals, Grouped(t.Timeouts), Grouped(t.Unanswered-t.Unsent), Grouped(t.Unsent))
 	fmt.Fprintf(w, "  %s live holds, %s seen late. Peak memory: %s a server, %s the generator.\n",
 		Grouped(t.LiveHolds), Grouped(t.LateHolds), size(t.Cost.PeakMemoryBytes), size(t.Cost.GeneratorBytes))
 	n := t.Cost.Nodes

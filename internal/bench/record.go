@@ -14,6 +14,7 @@ type counts struct {
 	reads, writes       Histogram
 	refusals            Histogram // attempts that were turned away, from their sending
 	unanswered, retries int64
+	unsent              int64 // of the unanswered
 	timeouts            int64 // attempts that failed at the Deadline or later
 	prompt              int64 // commands that were answered within the Deadline of being due
 	backlog             int64 // at the stretch's end
@@ -29,6 +30,7 @@ func (c *counts) add(o *counts) {
 	c.refusals.Merge(o.refusals.Histogram)
 	c.timeouts += o.timeouts
 	c.prompt += o.prompt
+	c.unsent += o.unsent
 	c.unanswered += o.unanswered
 	c.retries += o.retries
 	c.backlog += o.backlog
@@ -38,13 +40,13 @@ func (c *counts) reset() {
 	c.reads.Reset()
 	c.writes.Reset()
 	c.refusals.Reset()
-	c.unanswered, c.retries, c.timeouts, c.prompt = 0, 0, 0, 0
+	c.unanswered, c.unsent, c.retries, c.timeouts, c.prompt = 0, 0, 0, 0, 0
 }
 
 func (c *counts) summary(second int) Second {
 	return Second{
 		At: second, Reads: c.reads.latency(), Writes: c.writes.latency(), Refusals: c.refusals.latency(),
-		Timeouts: c.timeouts, Prompt: c.prompt, Unanswered: c.unanswered, Retries: c.retries, Backlog: c.backlog,
+		Timeouts: c.timeouts, Prompt: c.prompt, Unanswered: c.unanswered, Unsent: c.unsent, Retries: c.retries, Backlog: c.backlog,
 	}
 }
 
@@ -57,17 +59,26 @@ type tally struct {
 }
 
 // timed leaves out the warm-up's commands once the warm-up is over.
-func (t *tally) timed(o *op) bool { return t != nil && (t.second < 0 || o.due >= t.rec.schedule.begin) }
+func (t *tally) timed(due time.Duration) bool {
+	return t != nil && (t.second < 0 || due >= t.rec.schedule.begin)
+}
+
+func (t *tally) shed(due time.Duration) {
+	if t.timed(due) {
+		t.unanswered++
+		t.unsent++
+	}
+}
 
 func (t *tally) retried(o *op) {
-	if t.timed(o) {
+	if t.timed(o.due) {
 		t.retries++
 	}
 }
 
 func (t *tally) failed(o *op) {
 	switch took := o.answered - o.attempted; {
-	case !t.timed(o):
+	case !t.timed(o.due):
 	case took >= Deadline:
 		t.timeouts++
 	default:
@@ -77,7 +88,7 @@ func (t *tally) failed(o *op) {
 
 func (t *tally) finished(o *op) {
 	switch took := o.answered - o.due; {
-	case !t.timed(o):
+	case !t.timed(o.due):
 	case o.call.Status != command.Done:
 		t.unanswered++
 	default:
@@ -194,7 +205,7 @@ func (r *recorder) trial() Trial {
 	return Trial{
 		Rate: s.Rate, Share: r.share, Began: epoch.Add(s.begin).UTC(), Seconds: s.Duration.Seconds(),
 		ElapsedSeconds: max(0, elapsed.Seconds()), Overrun: s.overrun.Load(),
-		Unanswered: r.total.unanswered, Retries: r.total.retries, Timeouts: r.total.timeouts, Timeline: r.timeline,
+		Unanswered: r.total.unanswered, Unsent: r.total.unsent, Retries: r.total.retries, Timeouts: r.total.timeouts, Timeline: r.timeline,
 		ReadHistogram: r.total.reads, WriteHistogram: r.total.writes, RefusalHistogram: r.total.refusals,
 	}
 }

@@ -134,6 +134,7 @@ type Trial struct {
 	Writes   Latency `json:"writes"`
 	// Unanswered counts commands that never got a definite answer, or were never sent.
 	Unanswered int64 `json:"unanswered"`
+	Unsent     int64 `json:"unsent"` // of those, the ones for which the shop had no caller free in time
 	Retries    int64 `json:"retries"`
 	Wrong      int64 `json:"wrong"`
 	// Goodput is the answers a second while traffic was offered, and Prompt those within the Deadline of being due.
@@ -161,6 +162,7 @@ type Second struct {
 	Timeouts    int64   `json:"timeouts"`
 	Prompt      int64   `json:"within_deadline"`
 	Unanswered  int64   `json:"unanswered"`
+	Unsent      int64   `json:"unsent"`
 	Retries     int64   `json:"retries"`
 	Backlog     int64   `json:"backlog"` // due and not answered, at the second's end
 	MemoryBytes int64   `json:"memory_bytes,omitempty"`
@@ -292,6 +294,7 @@ func (t *Trial) merge(o *Trial) error {
 	t.ElapsedSeconds = max(t.ElapsedSeconds, o.ElapsedSeconds)
 	t.Overrun, t.Unfilled = t.Overrun || o.Overrun, cmp.Or(t.Unfilled, o.Unfilled)
 	t.Unanswered += o.Unanswered
+	t.Unsent += o.Unsent
 	t.Retries += o.Retries
 	t.Wrong += o.Wrong
 	t.Timeouts += o.Timeouts
@@ -309,7 +312,7 @@ func (t *Trial) merge(o *Trial) error {
 		sum.Reads, sum.Writes = sum.Reads.worst(s.Reads), sum.Writes.worst(s.Writes)
 		sum.Retries, sum.Backlog = sum.Retries+s.Retries, sum.Backlog+s.Backlog
 		sum.Refusals, sum.Timeouts = sum.Refusals.worst(s.Refusals), sum.Timeouts+s.Timeouts
-		sum.Prompt, sum.Unanswered = sum.Prompt+s.Prompt, sum.Unanswered+s.Unanswered
+		sum.Prompt, sum.Unanswered, sum.Unsent = sum.Prompt+s.Prompt, sum.Unanswered+s.Unanswered, sum.Unsent+s.Unsent
 		sum.MemoryBytes = max(sum.MemoryBytes, s.MemoryBytes)
 	}
 	return nil
