@@ -68,6 +68,7 @@ func WithMaxPending(n int) Option { return func(o *options) { o.maxPending = n }
 type Client struct {
 	options
 	seeds    []string
+	cluster  uint64 // set by Dial
 	runtime  *sched.System
 	beat     *pace.Beat
 	follower *dateline.Follower

@@ -73,7 +73,7 @@ func newFake(t testing.TB, script func(keyspace.NodeID, *command.Call)) *fake {
 		publish(fmt.Sprint("node/", m.Node), wire.Bool(wire.Uint(entry, directory.Active), false))
 
 		desk := dateline.Desk{Clock: f.clocks[m.Node], Window: 4 * time.Second}
-		node := &rpc.Node{Host: fakeHost{f, m.Node}, Directory: cache, Desk: desk, Router: route.New(route.Config{Runtime: rt})}
+		node := &rpc.Node{ID: m.Node, Host: fakeHost{f, m.Node}, Directory: cache, Desk: desk, Router: route.New(route.Config{Runtime: rt})}
 		rpc.Register(server, rpc.Config{Node: func() *rpc.Node { return node }, Authorize: authorize})
 		memory := budget.New(budget.AmpleBytes)
 		go server.Serve(rpc.Meter(listener, memory, stall.NewWatcher(memory, stall.DefaultPatience)))

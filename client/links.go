@@ -61,10 +61,13 @@ func (l *links) open(node keyspace.NodeID) *stream {
 	if l.streams == nil {
 		l.streams = map[keyspace.NodeID]*stream{}
 	}
-	s := newStream(c)
+	ctx, cancel := context.WithCancel(c.ctx)
+	s := newStream(c, node)
+	s.cancel = cancel
 	l.streams[node] = s
 	c.running.Go(func() {
-		err := s.run(addr)
+		defer cancel()
+		err := s.run(ctx, addr)
 		l.mu.Lock()
 		delete(l.streams, node)
 		l.mu.Unlock()
@@ -73,9 +76,15 @@ func (l *links) open(node keyspace.NodeID) *stream {
 	return s
 }
 
+// setAddresses also ends the streams to nodes that have moved, which might otherwise wait long for an answer.
 func (l *links) setAddresses(addresses map[keyspace.NodeID]string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	for node, s := range l.streams {
+		if addr, known := addresses[node]; known && addr != l.addresses[node] {
+			s.cancel()
+		}
+	}
 	l.addresses = addresses
 }
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/dateline"
 	"github.com/larchkv/larch/internal/frame"
+	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/route"
 	larchpb "github.com/larchkv/larch/proto"
@@ -29,10 +31,14 @@ const (
 	maxUnsentBytes = 64 << 20
 )
 
+var errStranger = errors.New("another node has taken the address")
+
 // stream is one Batch call to one node, from dialling to its end. A busy client's
 // requests share a frame on each beat; a lone command does not wait for company.
 type stream struct {
 	client  *Client
+	node    keyspace.NodeID
+	cancel  context.CancelFunc
 	alarm   *pace.Alarm // there is something to send
 	heard   atomic.Bool // since the last look
 	greeted bool        // by the node; nothing is sent before that
@@ -46,8 +52,8 @@ type stream struct {
 	ended   bool
 }
 
-func newStream(c *Client) *stream {
-	return &stream{client: c, alarm: c.beat.NewAlarm(), ledger: frame.NewLedger(0)}
+func newStream(c *Client, node keyspace.NodeID) *stream {
+	return &stream{client: c, node: node, alarm: c.beat.NewAlarm(), ledger: frame.NewLedger(0)}
 }
 
 // add queues calls. If it cannot, it returns the way to refuse them.
@@ -77,7 +83,7 @@ func shed(c *command.Call) {
 }
 
 // run connects, and then reads replies until the stream breaks.
-func (s *stream) run(addr string) error {
+func (s *stream) run(ctx context.Context, addr string) error {
 	conn, err := s.client.connect(addr)
 	if err != nil {
 		return err
@@ -85,7 +91,7 @@ func (s *stream) run(addr string) error {
 	defer conn.Close()
 	var running sync.WaitGroup
 	defer running.Wait()
-	ctx, cancel := context.WithCancel(s.client.withToken(s.client.ctx))
+	ctx, cancel := context.WithCancel(s.client.withToken(ctx))
 	defer cancel()
 	running.Go(func() {
 		s.watch(ctx)
@@ -100,6 +106,9 @@ func (s *stream) run(addr string) error {
 		in, err := batch.Recv()
 		if err != nil {
 			return err
+		}
+		if !s.greeted && (in.GetCluster() != s.client.cluster || keyspace.NodeID(in.GetNode()) != s.node) {
+			return errStranger
 		}
 		if calls, err = s.receive(in, calls[:0]); err != nil {
 			return err
@@ -188,7 +197,7 @@ func (s *stream) end(err error) {
 	s.ended = true
 	calls := s.ledger.Drain()
 	s.mu.Unlock()
-	if len(calls) > 0 {
+	if len(calls) > 0 || !s.greeted {
 		s.client.refreshSoon()
 	}
 	for _, c := range calls {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -31,6 +32,7 @@ type topology struct {
 	client  *Client
 	version uint64
 	nodes   map[keyspace.NodeID]string // their addresses
+	epochs  map[keyspace.NodeID]int64  // of those; a removed node has the highest
 }
 
 // first tries the seeds until one tells of some nodes.
@@ -41,7 +43,7 @@ func (t *topology) first(ctx context.Context) error {
 		ctx, cancel = context.WithTimeout(ctx, c.timeout)
 		defer cancel()
 	}
-	t.nodes = map[keyspace.NodeID]string{}
+	t.nodes, t.epochs = map[keyspace.NodeID]string{}, map[keyspace.NodeID]int64{}
 	last := errors.New("no answer")
 	for i := rand.IntN(len(c.seeds)); ctx.Err() == nil; i++ {
 		err := t.fetch(ctx, c.seeds[i%len(c.seeds)])
@@ -73,16 +75,20 @@ func (e *dialError) Error() string {
 func (e *dialError) Unwrap() []error { return []error{ErrTryAgain, e.cause} }
 
 // follow refreshes the topology, from a node drawn at random, until the Client closes.
+// Every other try goes to a seed, since every address that it has learned may be out of date.
 func (t *topology) follow() {
 	c := t.client
-	for c.ctx.Err() == nil {
+	for try := rand.IntN(2); c.ctx.Err() == nil; try++ {
 		select {
 		case <-c.refresh:
 		case <-time.After(sched.Jitter(c.runtime, refreshPeriod)):
 		case <-c.ctx.Done():
 			return
 		}
-		addrs := slices.AppendSeq(slices.Clone(c.seeds), maps.Values(t.nodes))
+		addrs := c.seeds
+		if try%2 == 1 && len(t.nodes) > 0 {
+			addrs = slices.Collect(maps.Values(t.nodes))
+		}
 		if t.fetch(c.ctx, addrs[rand.IntN(len(addrs))]) != nil {
 			c.refreshSoon()
 		}
@@ -106,6 +112,11 @@ func (t *topology) fetch(ctx context.Context, addr string) error {
 		if err != nil {
 			return err
 		}
+		if t.client.cluster == 0 && len(t.nodes) == 0 {
+			t.client.cluster = page.GetCluster()
+		} else if page.GetCluster() != t.client.cluster {
+			return errStranger
+		}
 		t.take(page)
 		more = page.GetMore()
 	}
@@ -117,17 +128,7 @@ func (t *topology) take(page *larchpb.TopologyResponse) {
 	c.follower.Observe(time.Duration(page.GetClusterTimeNs()))
 	c.router.SetWindow(time.Duration(page.GetIdWindowNs()))
 	t.version = page.GetVersion()
-	for _, n := range page.GetNodes() {
-		if id := keyspace.NodeID(n.GetId()); n.GetRemoved() {
-			delete(t.nodes, id)
-		} else {
-			t.nodes[id] = n.GetAddress()
-		}
-	}
-	if len(page.GetNodes()) > 0 {
-		c.links.setAddresses(maps.Clone(t.nodes))
-		c.router.SetNodes(slices.Sorted(maps.Keys(t.nodes)))
-	}
+	t.takeNodes(page.GetNodes())
 	for _, r := range page.GetRanges() {
 		d := &keyspace.Descriptor{ID: keyspace.RangeID(r.GetId()), Epoch: r.GetEpoch()}
 		d.Start, d.End = string(r.GetStart()), string(r.GetEnd())
@@ -135,6 +136,24 @@ func (t *topology) take(page *larchpb.TopologyResponse) {
 			d.Members = append(d.Members, keyspace.Member{Node: keyspace.NodeID(node)})
 		}
 		c.router.Learn(d)
+	}
+}
+
+// takeNodes keeps the newest word on each, since the node that answered may be behind.
+func (t *topology) takeNodes(nodes []*larchpb.Node) {
+	before := maps.Clone(t.nodes)
+	for _, n := range nodes {
+		switch id := keyspace.NodeID(n.GetId()); {
+		case n.GetRemoved():
+			delete(t.nodes, id)
+			t.epochs[id] = math.MaxInt64
+		case n.GetAddressEpoch() >= t.epochs[id]:
+			t.nodes[id], t.epochs[id] = n.GetAddress(), n.GetAddressEpoch()
+		}
+	}
+	if !maps.Equal(before, t.nodes) {
+		t.client.links.setAddresses(maps.Clone(t.nodes))
+		t.client.router.SetNodes(slices.Sorted(maps.Keys(t.nodes)))
 	}
 }
 

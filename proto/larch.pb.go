@@ -1365,16 +1365,19 @@ func (x *TopologyRequest) GetSince() uint64 {
 }
 
 type TopologyResponse struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Nodes  []*Node                `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Ranges []*Range               `protobuf:"bytes,2,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Every node, in the last response of a series.
+	Nodes  []*Node  `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Ranges []*Range `protobuf:"bytes,2,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	// With earlier responses, this one holds every change up to this version.
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// Ask again at once, since this version.
 	More          bool  `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`
 	ClusterTimeNs int64 `protobuf:"varint,5,opt,name=cluster_time_ns,json=clusterTimeNs,proto3" json:"cluster_time_ns,omitempty"`
 	// For how long ids are remembered.
-	IdWindowNs    int64 `protobuf:"varint,6,opt,name=id_window_ns,json=idWindowNs,proto3" json:"id_window_ns,omitempty"`
+	IdWindowNs int64 `protobuf:"varint,6,opt,name=id_window_ns,json=idWindowNs,proto3" json:"id_window_ns,omitempty"`
+	// Tells this cluster from any other that comes to use its addresses.
+	Cluster       uint64 `protobuf:"fixed64,7,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1451,12 +1454,21 @@ func (x *TopologyResponse) GetIdWindowNs() int64 {
 	return 0
 }
 
+func (x *TopologyResponse) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
+}
+
 type Node struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// It has left the cluster for good.
-	Removed       bool `protobuf:"varint,3,opt,name=removed,proto3" json:"removed,omitempty"`
+	Removed bool `protobuf:"varint,3,opt,name=removed,proto3" json:"removed,omitempty"`
+	// Of two addresses for one node, the one with the higher epoch is the newer.
+	AddressEpoch  int64 `protobuf:"varint,4,opt,name=address_epoch,json=addressEpoch,proto3" json:"address_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1510,6 +1522,13 @@ func (x *Node) GetRemoved() bool {
 		return x.Removed
 	}
 	return false
+}
+
+func (x *Node) GetAddressEpoch() int64 {
+	if x != nil {
+		return x.AddressEpoch
+	}
+	return 0
 }
 
 // Of two ranges that share a key, the one with the higher epoch is the newer.
@@ -1593,6 +1612,9 @@ func (x *Range) GetVoters() []uint32 {
 
 type Frame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// From the node, in its first frame: who it is, since it may have taken another's address.
+	Cluster uint64 `protobuf:"fixed64,14,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Node    uint32 `protobuf:"varint,15,opt,name=node,proto3" json:"node,omitempty"`
 	// Tagged requests, or their replies, packed as package internal/frame describes.
 	Entries []byte `protobuf:"bytes,1,opt,name=entries,proto3" json:"entries,omitempty"`
 	// From the node: its reading of the clock by which writes are dated.
@@ -1635,6 +1657,20 @@ func (x *Frame) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Frame.ProtoReflect.Descriptor instead.
 func (*Frame) Descriptor() ([]byte, []int) {
 	return file_larch_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *Frame) GetCluster() uint64 {
+	if x != nil {
+		return x.Cluster
+	}
+	return 0
+}
+
+func (x *Frame) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
 }
 
 func (x *Frame) GetEntries() []byte {
@@ -1764,7 +1800,7 @@ const file_larch_proto_rawDesc = "" +
 	"\x05stock\x18\x03 \x01(\v2\x0f.larch.v1.StockH\x00R\x05stockB\t\n" +
 	"\acontent\"'\n" +
 	"\x0fTopologyRequest\x12\x14\n" +
-	"\x05since\x18\x01 \x01(\x04R\x05since\"\xd9\x01\n" +
+	"\x05since\x18\x01 \x01(\x04R\x05since\"\xf3\x01\n" +
 	"\x10TopologyResponse\x12$\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x0e.larch.v1.NodeR\x05nodes\x12'\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x0f.larch.v1.RangeR\x06ranges\x12\x18\n" +
@@ -1772,18 +1808,22 @@ const file_larch_proto_rawDesc = "" +
 	"\x04more\x18\x04 \x01(\bR\x04more\x12&\n" +
 	"\x0fcluster_time_ns\x18\x05 \x01(\x03R\rclusterTimeNs\x12 \n" +
 	"\fid_window_ns\x18\x06 \x01(\x03R\n" +
-	"idWindowNs\"J\n" +
+	"idWindowNs\x12\x18\n" +
+	"\acluster\x18\a \x01(\x06R\acluster\"o\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x18\n" +
-	"\aremoved\x18\x03 \x01(\bR\aremoved\"m\n" +
+	"\aremoved\x18\x03 \x01(\bR\aremoved\x12#\n" +
+	"\raddress_epoch\x18\x04 \x01(\x03R\faddressEpoch\"m\n" +
 	"\x05Range\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\fR\x03end\x12\x16\n" +
-	"\x06voters\x18\x05 \x03(\rR\x06voters\"\xac\x01\n" +
+	"\x06voters\x18\x05 \x03(\rR\x06voters\"\xda\x01\n" +
 	"\x05Frame\x12\x18\n" +
+	"\acluster\x18\x0e \x01(\x06R\acluster\x12\x12\n" +
+	"\x04node\x18\x0f \x01(\rR\x04node\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\fR\aentries\x12&\n" +
 	"\x0fcluster_time_ns\x18\x02 \x01(\x03R\rclusterTimeNs\x12\x17\n" +
 	"\asent_ns\x18\x03 \x01(\x03R\x06sentNs\x12\x19\n" +

@@ -19,18 +19,32 @@ func (c *Client) Join(ctx context.Context, addr string, self directory.Profile) 
 	}
 	ctx, cancel := context.WithTimeout(ctx, seedTimeout)
 	defer cancel()
-	reply, err := adminpb.NewMembershipClient(conn).Join(ctx, encodeProfile(self))
+	request := encodeProfile(self)
+	request.Addresses = encodeRecords(self.Addresses)
+	reply, err := adminpb.NewMembershipClient(conn).Join(ctx, request)
 	if err != nil {
 		return directory.Welcome{}, explain(addr, err)
 	}
-	w := directory.Welcome{Cluster: reply.Cluster, Node: keyspace.NodeID(reply.Node)}
-	for _, encoded := range reply.Records {
-		r := wire.Read(encoded)
-		if w.Records = append(w.Records, command.ReadRecord(&r)); r.Err() != nil {
-			return directory.Welcome{}, explain(addr, r.Err())
+	records, err := decodeRecords(reply.Records)
+	return directory.Welcome{Cluster: reply.Cluster, Node: keyspace.NodeID(reply.Node), Records: records}, explain(addr, err)
+}
+
+func encodeRecords(records []command.Record) (encoded [][]byte) {
+	for _, rec := range records {
+		encoded = append(encoded, rec.Append(nil))
+	}
+	return encoded
+}
+
+func decodeRecords(encoded [][]byte) (records []command.Record, _ error) {
+	for _, b := range encoded {
+		r := wire.Read(b)
+		records = append(records, command.ReadRecord(&r))
+		if r.Err() != nil {
+			return nil, r.Err()
 		}
 	}
-	return w, nil
+	return records, nil
 }
 
 // membership serves Join.
@@ -45,16 +59,16 @@ func (s membership) Join(ctx context.Context, request *adminpb.Profile) (*adminp
 		return nil, err
 	}
 	profile, err := decodeProfile(request)
+	if err == nil {
+		profile.Addresses, err = decodeRecords(request.Addresses)
+	}
 	if err != nil {
 		return nil, refusal(err)
 	}
 	reply := &adminpb.Welcome{}
 	err = await(ctx, func(done func(error)) {
 		m.Directory.Admit(profile, func(w directory.Welcome, err error) {
-			reply.Cluster, reply.Node = w.Cluster, uint32(w.Node)
-			for _, rec := range w.Records {
-				reply.Records = append(reply.Records, rec.Append(nil))
-			}
+			reply.Cluster, reply.Node, reply.Records = w.Cluster, uint32(w.Node), encodeRecords(w.Records)
 			done(err)
 		})
 	})

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/fence"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/liveness"
 	"github.com/larchkv/larch/internal/peer"
@@ -37,6 +38,7 @@ type Config struct {
 	Network  peer.Network
 	Mux      *peer.Mux
 	Liveness *liveness.Tracker
+	Fence    *fence.Fence
 	Files    Files
 	Logger   *slog.Logger
 }
@@ -47,11 +49,12 @@ type Directory struct {
 	*Cache
 	cfg Config
 
-	writer  writer
-	gossip  gossip
-	saver   saver
-	blocks  blocks
-	sponsor sponsor
+	writer    writer
+	gossip    gossip
+	saver     saver
+	blocks    blocks
+	sponsor   sponsor
+	addresses addresses
 
 	charter *Charter // if the node was named to init
 	// founding is the charter's records, until the directory is known to have them.
@@ -63,7 +66,7 @@ type Directory struct {
 func Open(cfg Config) (*Directory, error) {
 	d := &Directory{Cache: NewCache(), cfg: cfg}
 	d.writer.cache = d.Cache
-	d.gossip.d, d.saver.d, d.blocks.d, d.sponsor.d = d, d, d, d
+	d.gossip.d, d.saver.d, d.blocks.d, d.sponsor.d, d.addresses.d = d, d, d, d, d
 	if err := d.saver.load(); err != nil {
 		return nil, err
 	}
@@ -83,6 +86,7 @@ func Open(cfg Config) (*Directory, error) {
 func (d *Directory) Start(router command.Submitter) {
 	d.writer.router = router
 	d.saver.start()
+	d.addresses.claim()
 	d.cfg.Runtime.After(0, func() {
 		d.upkeep()
 		sched.Every(d.cfg.Runtime, upkeepPeriod, d.upkeep)
@@ -107,6 +111,7 @@ func (d *Directory) Established() bool { return d.Record(settingsName).Version >
 
 func (d *Directory) upkeep() {
 	d.gossip.tick()
+	d.addresses.tick()
 	d.announcing.take(d.announce)
 }
 
@@ -121,6 +126,6 @@ func (d *Directory) announce(done func()) {
 	}
 	self := d.cfg.Self
 	d.UpdateNode(self.ID, func(n *Node) {
-		n.Addr, n.Zone, n.Store, n.Gone = self.Addr, self.Zone, self.Store, false
+		n.Zone, n.Store, n.Gone = self.Zone, self.Store, false
 	}, func(error) { done() })
 }

@@ -135,10 +135,11 @@ func (c *testCluster) start(self Node, f files) *testNode {
 	}
 	n := &testNode{c: c, id: self.ID, mux: &peer.Mux{}, files: f}
 	c.nodes[self.ID] = n
-	tracker := liveness.New(liveness.Config{Runtime: n, Clock: sched.NewClusterClock(n), Network: n, Mux: n.mux, Fence: fence.New(fence.Config{Runtime: n})})
+	eras := fence.New(fence.Config{Runtime: n})
+	tracker := liveness.New(liveness.Config{Runtime: n, Clock: sched.NewClusterClock(n), Network: n, Mux: n.mux, Fence: eras})
 	var err error
 	n.Directory, err = Open(Config{
-		Cluster: testClusterID, Self: self, Runtime: n, Network: n, Mux: n.mux, Liveness: tracker, Files: f,
+		Cluster: testClusterID, Self: self, Runtime: n, Network: n, Mux: n.mux, Liveness: tracker, Fence: eras, Files: f,
 		Logger: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {
@@ -242,23 +243,89 @@ func TestAnAddressGetsOneID(t *testing.T) {
 	}
 }
 
+// apply has an empty folder ask a sponsor until it is admitted, and says how long that took.
+func (c *testCluster) apply(sponsor keyspace.NodeID, addr string) (welcome Welcome, took time.Duration) {
+	for began := c.now; welcome.Node == 0; took = c.now - began {
+		if took > time.Minute {
+			c.t.Fatalf("%s is never admitted", addr)
+		}
+		c.nodes[sponsor].Admit(Profile{Addr: addr, Store: keyspace.StoreID{Disk: 99}}, func(w Welcome, _ error) { welcome = w })
+		c.run(100 * time.Millisecond)
+	}
+	return welcome, took
+}
+
 func TestAnEmptiedNodeKeepsItsIDAndPublishesItsStore(t *testing.T) {
 	c := newTestCluster(t, 3)
-	c.down = true
-	self := c.nodes[1].cfg.Self
+	c.down, c.nodes[1].dead = true, true
+	self, emptied := c.nodes[1].cfg.Self, files{}
 	self.Store.Disk = 99
-	c.nodes[2].Admit(Profile{Addr: self.Addr, Store: self.Store}, func(w Welcome, err error) {
-		emptied := files{}
-		if err != nil || w.Node != 1 || w.Save(emptied) != nil {
-			t.Fatalf("welcomed as n%d: %v", w.Node, err)
-		}
-		c.start(self, emptied)
-	})
+	if w, _ := c.apply(2, self.Addr); w.Node != 1 || w.Save(emptied) != nil {
+		t.Fatalf("welcomed as n%d", w.Node)
+	}
+	c.start(self, emptied)
 	c.run(time.Second)
 	c.down = false
 	c.run(3 * time.Second)
 	if n, _ := c.nodes[2].Fleet().Node(1); n != self {
 		t.Errorf("the directory has %+v", n)
+	}
+}
+
+func TestAnEmptyFolderDoesNotTakeTheIDOfANodeThatMoved(t *testing.T) {
+	c := newTestCluster(t, 3)
+	self := c.nodes[1].cfg.Self
+	old := self.Addr
+	c.nodes[1].dead, self.Addr = true, "elsewhere"
+	c.after(2*time.Second, func() { c.start(self, c.nodes[1].files) })
+	if w, _ := c.apply(2, old); w.Node != 4 {
+		t.Errorf("welcomed as n%d", w.Node)
+	}
+}
+
+func TestWithoutAMajorityAnEmptyFolderWaitsLonger(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.down, c.nodes[1].dead, c.nodes[3].dead = true, true, true
+	if w, took := c.apply(2, c.nodes[1].cfg.Self.Addr); w.Node != 1 || took < leaderlessSuccessionPatience {
+		t.Errorf("welcomed as n%d after %v", w.Node, took)
+	}
+}
+
+func TestAnAddressSpreadsWhileTheDirectoryIsDown(t *testing.T) {
+	c := newTestCluster(t, 40)
+	c.down = true
+	self := c.nodes[7].cfg.Self
+	self.Addr = "elsewhere"
+	c.start(self, c.nodes[7].files)
+	c.run(20 * time.Second)
+	for id, n := range c.nodes {
+		if got, _ := n.Fleet().Node(7); got.Addr != self.Addr {
+			t.Errorf("n%d looks for n7 at %s", id, got.Addr)
+		}
+	}
+	c.down = false
+	c.run(10 * time.Second)
+	if c.checkCurrent(); c.records[addressName(7)].Version == 0 {
+		t.Error("the address was never published")
+	}
+}
+
+func TestAnOldCopyDrawsNoTraffic(t *testing.T) {
+	c := newTestCluster(t, 3)
+	later := c.nodes[1].cfg.Self
+	later.Addr, later.Store.Era = "later", later.Store.Era.Next(0)
+	c.start(later, c.nodes[1].files)
+	c.run(2 * time.Second)
+	claim := address{node: 1, addr: "old"}.record(1 << 40)
+	c.nodes[2].Admit(Profile{Addr: "old", Cluster: testClusterID, Node: 1, Addresses: []command.Record{claim}}, func(Welcome, error) {})
+	if n, _ := c.nodes[2].Fleet().Node(1); n.Addr != later.Addr {
+		t.Errorf("n2 looks for n1 at %s", n.Addr)
+	}
+	// Should the claim get into the directory, the later copy answers it.
+	c.publish(claim)
+	c.run(3 * time.Second)
+	if n, _ := c.nodes[2].Fleet().Node(1); n.Addr != later.Addr {
+		t.Errorf("n2 still looks for n1 at %s", n.Addr)
 	}
 }
 

@@ -27,6 +27,8 @@ type Profile struct {
 	Cluster    uint64          // zero until it has joined one
 	Node       keyspace.NodeID // likewise
 	Pledge     *Charter        // the founding that it has promised itself to, if any
+	// Addresses is what a member knows of the nodes that have moved, itself included.
+	Addresses []command.Record
 }
 
 // Charter is the plan of a founding. It is carried out in two rounds: every

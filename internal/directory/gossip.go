@@ -23,8 +23,9 @@ const (
 
 // The kinds of message on peer.Directory.
 const (
-	pullMessage byte = iota + 1 // since
-	pageMessage                 // since, through, the sender's version, records
+	pullMessage    byte = iota + 1 // since
+	pageMessage                    // since, through, the sender's version, records
+	addressMessage                 // zero, records; see addresses
 )
 
 // gossip pulls changes from whichever neighbour's beat shows the latest version.
@@ -106,6 +107,11 @@ func (g *gossip) receive(from keyspace.NodeID, message []byte) error {
 		records, through := g.d.Changes(since, pageBytes)
 		b := wire.Uint(wire.Uint(wire.Uint([]byte{pageMessage}, since), through), g.d.Version())
 		g.d.cfg.Network.Send(from, peer.Directory, appendRecords(b, records))
+	case kind == addressMessage:
+		records := readRecords(&r)
+		if r.Err() == nil {
+			g.d.addresses.hear(records)
+		}
 	case kind == pageMessage:
 		through, latest, records := r.Uint(), r.Uint(), readRecords(&r)
 		// A page that starts beyond our version answers an earlier run of this process.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/keyspace"
@@ -11,6 +12,13 @@ import (
 
 // maxApplicants bounds the nodes waiting for an id from one sponsor. More are refused with ErrUnavailable.
 const maxApplicants = 2048
+
+const (
+	// successionPatience is how long a node must have been silent before an empty folder at its address is taken for it.
+	successionPatience = 2 * time.Second
+	// Without a majority, many nodes may be on their way to new addresses, and nobody could rebuild what they hold.
+	leaderlessSuccessionPatience = 20 * time.Second
+)
 
 // Welcome is a member's answer to a node that asks to join.
 type Welcome struct {
@@ -50,29 +58,89 @@ type applicant struct {
 	done func(Welcome, error)
 }
 
-// Admit answers a node that asks to join. One whose address the cluster knows
-// keeps its id, even with an emptied folder and with the directory down. A
-// member may ask too, to learn whether it is welcome and to tell of a new address.
+// Admit answers a node that asks to join. An emptied folder takes the id of the node
+// that had its address, if that has gone, even with the directory down. A member may
+// ask too, to learn whether it is welcome, and to exchange addresses.
 func (d *Directory) Admit(p Profile, done func(Welcome, error)) {
-	switch known, ok := d.Fleet().At(p.Addr); {
+	switch known, ok := d.formerlyAt(p); {
 	case p.Cluster != 0 && p.Cluster != d.cfg.Cluster:
 		done(Welcome{}, fmt.Errorf("%w: the data folder of %s is of cluster %x, but %s is of cluster %x; "+
 			"mend --join, or empty the folder to join this one", ErrOtherCluster, p.Addr, p.Cluster, d.cfg.Self.Addr, d.cfg.Cluster))
 	case p.Cluster != 0:
-		d.readmit(p, done)
+		done(d.readmit(p))
 	case ok:
-		done(d.welcome(known.ID), nil)
+		done(d.succeed(known, p))
 	default:
 		d.sponsor.enqueue(applicant{p, done})
 	}
 }
 
-func (d *Directory) readmit(p Profile, done func(Welcome, error)) {
+func (d *Directory) readmit(p Profile) (Welcome, error) {
 	if n, _ := d.Fleet().Node(p.Node); n.State == Removed {
-		done(Welcome{}, fmt.Errorf("%w; empty its data folder to add it as a new node", ErrRemoved))
-		return
+		return Welcome{}, fmt.Errorf("%w; empty its data folder to add it as a new node", ErrRemoved)
 	}
-	d.UpdateNode(p.Node, func(n *Node) { n.Addr = p.Addr }, func(err error) { done(d.welcome(p.Node), err) })
+	d.addresses.hear(p.Addresses)
+	return d.welcome(p.Node), nil
+}
+
+// formerlyAt finds the node that has an applicant's address. Of several, it is the last to have come there.
+func (d *Directory) formerlyAt(p Profile) (last Node, found bool) {
+	arrival := func(n Node) uint64 {
+		rec := d.Record(addressName(n.ID))
+		if rec.Epoch == 0 {
+			rec = d.Record(nodeName(n.ID))
+		}
+		return rec.Version - 1 // what is yet to be published is the latest of all
+	}
+	for _, n := range d.Fleet().Nodes {
+		switch {
+		case n.Addr != p.Addr || n.State == Removed:
+		case n.Store.Disk == p.Store.Disk:
+			return n, true
+		case !found || arrival(n) > arrival(last):
+			last, found = n, true
+		}
+	}
+	return last, found
+}
+
+// succeed gives an applicant a node's id, unless that node may only have moved.
+func (d *Directory) succeed(n Node, p Profile) (Welcome, error) {
+	if n.Store.Disk == p.Store.Disk {
+		return d.welcome(n.ID), nil // it was admitted before, and the answer was lost
+	}
+	patience := successionPatience
+	if !d.seesMajority() {
+		patience = leaderlessSuccessionPatience
+	}
+	if n.ID != d.cfg.Self.ID {
+		d.cfg.Liveness.Watch(n.ID)
+		if was := d.cfg.Liveness.Get(n.ID); !was.Live && d.cfg.Runtime.Now()-was.Since >= patience {
+			return d.welcome(n.ID), nil
+		}
+	}
+	return Welcome{}, fmt.Errorf("%s was the address of n%d, which may be running elsewhere; "+
+		"an empty folder takes its place only once it has been silent for %v", p.Addr, n.ID, patience)
+}
+
+// seesMajority reports whether this node is in touch with a majority of the directory range.
+func (d *Directory) seesMajority() bool {
+	seat, live := d.Range(keyspace.DirectoryRange), 0
+	if seat == nil {
+		return false
+	}
+	for _, m := range seat.Members {
+		heard := m.Node == d.cfg.Self.ID
+		if !heard {
+			d.cfg.Liveness.Watch(m.Node)
+			n := d.cfg.Liveness.Get(m.Node)
+			heard = n.Live && n.Boot != 0
+		}
+		if heard && !m.Learner {
+			live++
+		}
+	}
+	return live >= seat.Majority()
 }
 
 func (d *Directory) welcome(id keyspace.NodeID) Welcome {
@@ -80,7 +148,16 @@ func (d *Directory) welcome(id keyspace.NodeID) Welcome {
 }
 
 // Greet takes what is news in a welcome to a node that was a member already.
-func (d *Directory) Greet(w Welcome) { d.hear(w.Records...) }
+func (d *Directory) Greet(w Welcome) {
+	for _, rec := range w.Records {
+		// The cache may prefer our own address, by its epoch, where the others go by its era.
+		if a, ok := parseAddress(rec); ok && a.node == d.cfg.Self.ID {
+			d.cfg.Fence.Learn(a.node, a.era)
+		}
+	}
+	d.hear(w.Records...)
+	d.addresses.claim()
+}
 
 func (s *sponsor) enqueue(a applicant) {
 	s.mu.Lock()
@@ -99,8 +176,8 @@ func (s *sponsor) enqueue(a applicant) {
 
 func (s *sponsor) serve(p Profile) {
 	fleet := s.d.Fleet()
-	if n, ok := fleet.At(p.Addr); ok {
-		s.finish(s.d.welcome(n.ID), nil)
+	if n, ok := s.d.formerlyAt(p); ok {
+		s.finish(s.d.succeed(n, p))
 		return
 	}
 	id := keyspace.NodeID(1)
@@ -119,11 +196,11 @@ func (s *sponsor) serve(p Profile) {
 	})
 }
 
-// finish answers the first applicant. A failure is the answer to all: they would only wait for the same.
+// finish answers the first applicant. The directory's failure is the answer to all: they would only wait for the same.
 func (s *sponsor) finish(w Welcome, err error) {
 	s.mu.Lock()
 	n := 1
-	if err != nil {
+	if errors.Is(err, ErrUnavailable) {
 		n = len(s.queue)
 	}
 	answered, rest := s.queue[:n], s.queue[n:]

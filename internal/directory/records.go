@@ -1,7 +1,9 @@
 package directory
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -61,7 +63,7 @@ func (s State) String() string { return [...]string{"active", "draining", "remov
 // Node is a node's entry in the directory.
 type Node struct {
 	ID    keyspace.NodeID
-	Addr  string // where peers and clients reach it
+	Addr  string // where peers and clients reach it; in its record, where it joined
 	Zone  string
 	Store keyspace.StoreID
 	State State
@@ -150,6 +152,8 @@ type Fleet struct {
 	Settings
 	Nodes    []Node // in order of id, removed ones included
 	Copysets []Copyset
+
+	moved map[keyspace.NodeID]string // see addresses
 }
 
 // Node finds a node by its id.
@@ -160,46 +164,47 @@ func (f *Fleet) Node(id keyspace.NodeID) (Node, bool) {
 	return Node{}, false
 }
 
-// At finds the node that has an address. Removed nodes have none.
-func (f *Fleet) At(addr string) (Node, bool) {
-	i := slices.IndexFunc(f.Nodes, func(n Node) bool { return n.Addr == addr && n.State != Removed })
-	if i < 0 {
-		return Node{}, false
-	}
-	return f.Nodes[i], true
-}
-
 func (f *Fleet) search(id keyspace.NodeID) (int, bool) {
 	return slices.BinarySearchFunc(f.Nodes, id, func(n Node, id keyspace.NodeID) int { return int(n.ID) - int(id) })
 }
 
 // with returns f after some records, which need not concern it.
 func (f *Fleet) with(records []command.Record) *Fleet {
-	next, changed, ownsNodes := *f, false, false
-	for _, rec := range records {
-		switch n, isNode := ParseNode(rec); {
-		case isNode:
-			if !ownsNodes {
-				next.Nodes, ownsNodes = slices.Clone(f.Nodes), true
-			}
-			if i, known := next.search(n.ID); known {
-				next.Nodes[i] = n
-			} else {
-				next.Nodes = slices.Insert(next.Nodes, i, n)
-			}
-		case rec.Name == settingsName:
-			next.Settings = parseSettings(rec)
-		case rec.Name == copysetsName:
-			next.Copysets = parseCopysets(rec)
-		default:
-			continue
-		}
-		changed = true
-	}
-	if !changed {
+	if !slices.ContainsFunc(records, concernsFleet) {
 		return f
 	}
+	next := *f
+	next.Nodes, next.moved = slices.Clone(f.Nodes), map[keyspace.NodeID]string{}
+	maps.Copy(next.moved, f.moved)
+	for _, rec := range records {
+		next.take(rec)
+	}
+	for i, n := range next.Nodes {
+		next.Nodes[i].Addr = cmp.Or(next.moved[n.ID], n.Addr)
+	}
 	return &next
+}
+
+func concernsFleet(rec command.Record) bool {
+	return rec.Name == settingsName || rec.Name == copysetsName ||
+		strings.HasPrefix(rec.Name, nodePrefix) || strings.HasPrefix(rec.Name, addressPrefix)
+}
+
+func (f *Fleet) take(rec command.Record) {
+	n, isNode := ParseNode(rec)
+	a, isAddress := parseAddress(rec)
+	switch i, known := f.search(n.ID); {
+	case isNode && known:
+		f.Nodes[i] = n
+	case isNode:
+		f.Nodes = slices.Insert(f.Nodes, i, n)
+	case isAddress:
+		f.moved[a.node] = a.addr
+	case rec.Name == settingsName:
+		f.Settings = parseSettings(rec)
+	case rec.Name == copysetsName:
+		f.Copysets = parseCopysets(rec)
+	}
 }
 
 func appendRecords(b []byte, records []command.Record) []byte {

@@ -96,9 +96,11 @@ func (e *Engine) Profile() (directory.Profile, error) {
 func (e *Engine) profile() (directory.Profile, error) {
 	id := e.store.Identity()
 	pledge, err := directory.Pledged(e.store)
-	return directory.Profile{
-		Addr: e.cfg.Addr, Zone: e.cfg.Zone, Store: id.Store, Cluster: id.Cluster, Node: id.Node, Pledge: pledge,
-	}, err
+	p := directory.Profile{Addr: e.cfg.Addr, Zone: e.cfg.Zone, Store: id.Store, Cluster: id.Cluster, Node: id.Node, Pledge: pledge}
+	if m := e.Member(); m != nil {
+		p.Addresses = m.Directory.Addresses()
+	}
+	return p, err
 }
 
 // Pledge implements directory.Founder.

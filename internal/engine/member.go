@@ -2,6 +2,7 @@ package engine
 
 import (
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -87,7 +88,7 @@ func assemble(cfg Config, s *store.Store) (*Member, error) {
 func (m *Member) open(cfg Config, s *store.Store, network peer.Network) (err error) {
 	m.Directory, err = directory.Open(directory.Config{
 		Cluster: m.Cluster, Self: directory.Node{ID: m.Node, Addr: cfg.Addr, Zone: cfg.Zone, Store: m.Store},
-		Runtime: m.rt, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Files: s, Logger: cfg.Logger,
+		Runtime: m.rt, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Fence: m.fence, Files: s, Logger: cfg.Logger,
 	})
 	if err != nil {
 		return err
@@ -213,6 +214,17 @@ func (m *Member) awaitTime() {
 	if !m.knowsTime() {
 		m.rt.After(clockPoll, m.awaitTime)
 	}
+}
+
+// Silent returns the neighbours that this node cannot hear, in order. They may be down, or it and they may have lost each other's addresses.
+func (m *Member) Silent() (nodes []keyspace.NodeID) {
+	for id, n := range m.Liveness.All() {
+		if (!n.Live || n.Boot == 0) && m.address(id) != "" {
+			nodes = append(nodes, id)
+		}
+	}
+	slices.Sort(nodes)
+	return nodes
 }
 
 // Split divides the range that holds key, if it is led here; see multiraft.Host.Split.

@@ -12,15 +12,18 @@ import (
 	"github.com/larchkv/larch/internal/engine"
 )
 
-// The wait between rounds of asking doubles from the first of these to the second.
 const (
-	minJoinDelay = 50 * time.Millisecond
-	maxJoinDelay = time.Second
+	// The wait between rounds of asking doubles from minJoinDelay: up to maxJoinDelay until
+	// a seed has answered, and up to maxSearchDelay while a member only misses a neighbour.
+	minJoinDelay   = 50 * time.Millisecond
+	maxJoinDelay   = time.Second
+	maxSearchDelay = 10 * time.Second
 	// joinQuiet is how long a node waits to be admitted before it says so.
 	joinQuiet = 10 * time.Second
-	// A member that hears from nobody asks up to lonelySeeds nodes again, once in each lonelyPeriod.
-	lonelyPeriod = 2 * time.Second
-	lonelySeeds  = 3
+	// hedgeDelay is how long one seed may take before the next is asked too. An old address may never answer.
+	hedgeDelay = 250 * time.Millisecond
+	// searchWidth is how many nodes a search may ask, besides the seeds.
+	searchWidth = 3
 )
 
 // join asks the nodes named by --join to admit this one, until one does or ctx
@@ -44,36 +47,31 @@ func (n *node) join(ctx context.Context) error {
 			n.cfg.Logger.Warn("not admitted to a cluster yet: run larch init, or check --join", "error", err)
 			complainAt = time.Now().Add(6 * joinQuiet)
 		}
-		select {
-		case <-time.After(delay/2 + rand.N(delay/2)):
-		case <-ctx.Done():
+		if !sleep(ctx, delay/2+rand.N(delay/2)) {
 			return nil
 		}
 	}
 }
 
-// stayReachable runs until ctx ends. Others answer at the address that the directory has. If a copy of
-// this folder has given it another, we hear nothing, not even of that copy, until we have given ours again.
-func (n *node) stayReachable(ctx context.Context) {
-	for {
-		select {
-		case <-time.After(lonelyPeriod):
-		case <-ctx.Done():
-			return
+// search runs until ctx ends. While a neighbour is silent, it exchanges addresses with a seed and with
+// some other node. The neighbour may have moved; or a copy of this folder may have given the cluster
+// another address, and then we hear nothing, not even of that copy, until we ask.
+func (n *node) search(ctx context.Context) {
+	const lookPeriod = 500 * time.Millisecond
+	for delay, due := lookPeriod, time.Now(); sleep(ctx, lookPeriod); {
+		m := n.engine.Member()
+		if m == nil || len(m.Silent()) == 0 {
+			delay, due = lookPeriod, time.Now()
+			continue
 		}
-		if m := n.engine.Member(); m != nil && lonely(m) {
-			_, _ = n.askSeeds(ctx, n.someOthers(m)) // most likely the network is down, and the next round will do
+		if time.Now().Before(due) {
+			continue
 		}
+		// A failure most likely means that the network is down, and the next round will do.
+		_, _ = n.askSeeds(ctx, n.cfg.withoutSelf(n.cfg.Join))
+		_, _ = n.askSeeds(ctx, n.someOthers(m))
+		delay, due = min(2*delay, maxSearchDelay), time.Now().Add(delay/2+rand.N(delay/2))
 	}
-}
-
-func lonely(m *engine.Member) bool {
-	for _, neighbour := range m.Liveness.All() {
-		if neighbour.Live {
-			return false
-		}
-	}
-	return true
 }
 
 func (n *node) someOthers(m *engine.Member) []string {
@@ -83,8 +81,9 @@ func (n *node) someOthers(m *engine.Member) []string {
 			addrs = append(addrs, other.Addr)
 		}
 	}
+	addrs = n.cfg.withoutSelf(addrs)
 	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
-	return addrs[:min(len(addrs), lonelySeeds)]
+	return addrs[:min(len(addrs), searchWidth)]
 }
 
 // askSeeds makes one round. One seed's refusal is final only if no other admits the node.
@@ -95,15 +94,41 @@ func (n *node) askSeeds(ctx context.Context, seeds []string) (final bool, err er
 	if err != nil {
 		return true, err
 	}
+	type answer struct {
+		directory.Welcome
+		err error
+	}
+	answers := make(chan answer, len(seeds))
 	var refusal error
-	for _, i := range rand.Perm(len(seeds)) {
-		welcome, failure := client.Join(ctx, seeds[i], self)
-		if failure == nil {
-			return true, n.engine.Join(welcome)
+	for unasked, open := rand.Perm(len(seeds)), 0; len(unasked)+open > 0; {
+		var hedge <-chan time.Time
+		if len(unasked) > 0 {
+			go func(seed string) {
+				welcome, err := client.Join(ctx, seed, self)
+				answers <- answer{welcome, err}
+			}(seeds[unasked[0]])
+			unasked, open, hedge = unasked[1:], open+1, time.After(hedgeDelay)
 		}
-		if err = failure; errors.Is(err, admin.ErrRefused) {
-			refusal = err
+		select {
+		case <-hedge:
+		case a := <-answers:
+			open, err = open-1, a.err
+			if err == nil {
+				return true, n.engine.Join(a.Welcome)
+			} else if errors.Is(err, admin.ErrRefused) {
+				refusal = err
+			}
 		}
 	}
 	return refusal != nil, cmp.Or(refusal, err)
+}
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }

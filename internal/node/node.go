@@ -102,10 +102,13 @@ func run(parent context.Context, cfg Config, startAnew bool) error {
 		return err
 	}
 	n.serve()
+	var searching sync.WaitGroup
+	searching.Go(func() { n.search(ctx) })
 	err = n.join(ctx)
-	if err == nil {
-		n.stayReachable(ctx)
+	if err != nil {
+		end(err)
 	}
+	searching.Wait()
 	if stopErr := n.stop(); stopErr != nil || parent.Err() != nil {
 		return errors.Join(err, stopErr)
 	}
@@ -181,7 +184,9 @@ func (n *node) becomeMember(m *engine.Member) {
 	n.redis.Open(resp.Node{Submitter: m.Router, Date: func() time.Duration { born, _ := date(); return born }})
 	n.watchProblems(m)
 	n.metrics.registry.MustRegister(gauges{n, m})
-	n.door.Store(&rpc.Node{Host: m.Host, Beat: n.beat, Router: m.Router, Directory: m.Directory.Cache, Desk: m.Desk, Date: date})
+	n.door.Store(&rpc.Node{
+		Cluster: m.Cluster, ID: m.Node, Host: m.Host, Beat: n.beat, Router: m.Router, Directory: m.Directory.Cache, Desk: m.Desk, Date: date,
+	})
 	n.cfg.Logger.Info("member of a cluster", "cluster", fmt.Sprintf("%x", m.Cluster), "node", m.Node)
 }
 

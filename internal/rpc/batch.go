@@ -40,6 +40,8 @@ type stream struct {
 	call *call
 	wake chan struct{} // there is something for the writer to do
 
+	greeted bool // the writer has said which node this is
+
 	mu      sync.Mutex
 	room    sync.Cond      // for the reader
 	account budget.Account // for each call, until its reply has left
@@ -238,7 +240,11 @@ func (st *stream) send(frames [][]byte, owed debt) error {
 		st.room.Signal()
 	})
 	for _, entries := range frames {
-		if err := st.grpc.Send(&larchpb.Frame{Entries: entries, ClusterTimeNs: int64(st.Desk.Clock.Now()), Busy: st.Beat.Busy()}); err != nil {
+		out := &larchpb.Frame{Entries: entries, ClusterTimeNs: int64(st.Desk.Clock.Now()), Busy: st.Beat.Busy()}
+		if !st.greeted {
+			out.Cluster, out.Node, st.greeted = st.Cluster, uint32(st.ID), true
+		}
+		if err := st.grpc.Send(out); err != nil {
 			return err
 		}
 	}

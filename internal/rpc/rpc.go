@@ -23,6 +23,7 @@ import (
 	"github.com/larchkv/larch/internal/dateline"
 	"github.com/larchkv/larch/internal/directory"
 	"github.com/larchkv/larch/internal/frame"
+	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/route"
 	larchpb "github.com/larchkv/larch/proto"
@@ -48,6 +49,8 @@ const (
 
 // Node is the parts of a member of a cluster that the door leads to.
 type Node struct {
+	Cluster   uint64
+	ID        keyspace.NodeID
 	Host      command.Submitter
 	Beat      *pace.Beat
 	Router    *route.Router
@@ -155,19 +158,19 @@ func (s *service) Topology(ctx context.Context, in *larchpb.TopologyRequest) (*l
 	out := &larchpb.TopologyResponse{
 		Version:       max(through, in.GetSince()),
 		More:          through > in.GetSince() && through < v.Directory.Version(),
+		Cluster:       v.Cluster,
 		ClusterTimeNs: int64(v.Desk.Clock.Now()),
 		IdWindowNs:    int64(v.Desk.Window),
 	}
-	if in.GetSince() == 0 {
-		// Just after a founding, the nodes are known before any has a version.
+	if !out.More {
+		// A node that has just been founded, or has just moved, is known before its record has a version.
 		for _, n := range v.Directory.Fleet().Nodes {
-			out.Nodes = append(out.Nodes, nodeMessage(n))
+			addr, epoch := v.Directory.Address(n.ID)
+			out.Nodes = append(out.Nodes, &larchpb.Node{Id: uint32(n.ID), Address: addr, AddressEpoch: epoch, Removed: n.State == directory.Removed})
 		}
 	}
 	for _, rec := range records {
-		if n, ok := directory.ParseNode(rec); ok && in.GetSince() > 0 {
-			out.Nodes = append(out.Nodes, nodeMessage(n))
-		} else if d, ok := directory.ParseRange(rec); ok && !d.IsDirectory() {
+		if d, ok := directory.ParseRange(rec); ok && !d.IsDirectory() {
 			r := &larchpb.Range{Id: uint64(d.ID), Epoch: d.Epoch, Start: []byte(d.Start), End: []byte(d.End)}
 			for _, m := range d.Members {
 				if !m.Learner {
@@ -178,8 +181,4 @@ func (s *service) Topology(ctx context.Context, in *larchpb.TopologyRequest) (*l
 		}
 	}
 	return out, nil
-}
-
-func nodeMessage(n directory.Node) *larchpb.Node {
-	return &larchpb.Node{Id: uint32(n.ID), Address: n.Addr, Removed: n.State == directory.Removed}
 }

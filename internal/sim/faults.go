@@ -16,7 +16,7 @@ var faultKinds = []func(*run){
 	(*run).crashNow, (*run).crashAtWrite, (*run).crashAtEvent, (*run).blackout, (*run).failSync, (*run).shutDown,
 	(*run).pause, (*run).freezeClock, (*run).stallPool, (*run).stallAtEvent, (*run).slowDisk, (*run).fillDisk,
 	(*run).isolate, (*run).cutOneWay, (*run).cutAtRandom, (*run).resetLink, (*run).squall, (*run).leaveBehind,
-	(*run).holdUp, (*run).flushLate, (*run).moveFolder, (*run).depose,
+	(*run).holdUp, (*run).flushLate, (*run).moveFolder, (*run).depose, (*run).readdress,
 }
 
 // crashPoints lie between two steps that recovery must reconcile.
@@ -203,6 +203,27 @@ func (r *run) moveToNewBox(m *cluster.Machine) {
 }
 
 func newBox(m *cluster.Machine) string { return fmt.Sprint(len(m.Left()) + 1) }
+
+// readdress restarts some machines or all on new addresses, or two on each other's. It spares the
+// one whose disk is harmed: emptied, that would be a new node anywhere but at its own address.
+func (r *run) readdress() {
+	share := world.Pick(r.World, 0.5, 1)
+	var movers []*cluster.Machine
+	for _, m := range r.Machines {
+		if m != r.harmed && r.Chance(share) {
+			movers = append(movers, m)
+		}
+	}
+	if len(movers) >= 2 && r.Chance(0.3) {
+		movers = movers[:2]
+		r.SwapAddresses(movers[0], movers[1])
+	} else {
+		r.Readdress(movers...)
+	}
+	for _, m := range movers {
+		r.restart(m, "moves to another address")
+	}
+}
 
 func (r *run) fillDisk() {
 	m := r.victim()

@@ -159,7 +159,7 @@ func (n *Network) checkIdentity(h hello) refusal {
 			"give one of them another address, or empty its data folder and join it again", h.cluster, n.cfg.Cluster))
 	case h.to != n.cfg.Node:
 		return refusal(fmt.Sprintf("the dialler wanted node %d, but node %d listens at that address: "+
-			"start each data folder with the --advertise address that it joined with", h.to, n.cfg.Node))
+			"this passes if they have just moved, and otherwise means that two nodes have the same --advertise", h.to, n.cfg.Node))
 	case h.from == 0:
 		return "the dialler gave no node id: it must join first"
 	}

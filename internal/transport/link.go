@@ -196,7 +196,7 @@ func (l *link) dial() (*session, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &session{}
+	s := &session{moved: func() bool { return l.to.address() != address }}
 	s.ctx, s.end = context.WithCancelCause(n.ctx)
 	context.AfterFunc(s.ctx, func() { abort(raw) })
 	if s.conn, err = n.greet(nonblock.Wrap(raw), l.to.id, address); err != nil {
@@ -267,6 +267,8 @@ type session struct {
 	conn net.Conn
 	ctx  context.Context
 	end  context.CancelCauseFunc // closes the connection; the first cause counts
+	// moved reports whether the node now has another address. Whoever is still at this one is an old copy.
+	moved func() bool
 
 	sent, received atomic.Uint64 // bytes given to conn; bytes that the other end has read
 }
@@ -318,7 +320,7 @@ func (s *session) watch(idleTimeout time.Duration, idle chan<- struct{}) {
 		default:
 			idleFor += watchPeriod
 		}
-		if silentFor >= silenceLimit {
+		if silentFor >= silenceLimit || s.moved() {
 			s.end(errSilent)
 		}
 		if idleFor >= idleTimeout && len(idle) == 0 {

@@ -65,7 +65,8 @@ type Profile struct {
 	Era           uint64                 `protobuf:"fixed64,4,opt,name=era,proto3" json:"era,omitempty"`
 	Cluster       uint64                 `protobuf:"fixed64,5,opt,name=cluster,proto3" json:"cluster,omitempty"` // zero until the node has joined one
 	Node          uint32                 `protobuf:"varint,6,opt,name=node,proto3" json:"node,omitempty"`
-	Pledge        []byte                 `protobuf:"bytes,7,opt,name=pledge,proto3" json:"pledge,omitempty"` // a charter, in package directory's encoding
+	Pledge        []byte                 `protobuf:"bytes,7,opt,name=pledge,proto3" json:"pledge,omitempty"`       // a charter, in package directory's encoding
+	Addresses     [][]byte               `protobuf:"bytes,8,rep,name=addresses,proto3" json:"addresses,omitempty"` // records, in package command's encoding; only to Join
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -145,6 +146,13 @@ func (x *Profile) GetNode() uint32 {
 func (x *Profile) GetPledge() []byte {
 	if x != nil {
 		return x.Pledge
+	}
+	return nil
+}
+
+func (x *Profile) GetAddresses() [][]byte {
+	if x != nil {
+		return x.Addresses
 	}
 	return nil
 }
@@ -1884,7 +1892,7 @@ var File_admin_proto protoreflect.FileDescriptor
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\x0elarch.admin.v1\"\a\n" +
-	"\x05Empty\"\x9d\x01\n" +
+	"\x05Empty\"\xbb\x01\n" +
 	"\aProfile\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x12\n" +
@@ -1892,7 +1900,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x03era\x18\x04 \x01(\x06R\x03era\x12\x18\n" +
 	"\acluster\x18\x05 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04node\x18\x06 \x01(\rR\x04node\x12\x16\n" +
-	"\x06pledge\x18\a \x01(\fR\x06pledge\"e\n" +
+	"\x06pledge\x18\a \x01(\fR\x06pledge\x12\x1c\n" +
+	"\taddresses\x18\b \x03(\fR\taddresses\"e\n" +
 	"\bIdentity\x121\n" +
 	"\aprofile\x18\x01 \x01(\v2\x17.larch.admin.v1.ProfileR\aprofile\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x03R\x03pid\x12\x14\n" +

@@ -45,14 +45,16 @@ type Cluster struct {
 	// HoldUp is for how long each request that a client now sends is held up on its way.
 	HoldUp time.Duration
 
-	audit    audit
-	founding bool // the disks are being used from outside any process
+	audit       audit
+	readdressed int  // the times that a machine has been given another address
+	founding    bool // the disks are being used from outside any process
 }
 
 // Found starts cfg.Nodes machines, makes a cluster of them, and waits until all can serve.
 func Found(w *world.World, cfg Config) *Cluster {
 	cfg.Host.CrossCheck = true
 	c := &Cluster{World: w, Config: cfg, Net: network.New(w, cfg.Weather)}
+	c.Net.Addr = func(id keyspace.NodeID) string { return c.Machine(id).Addr }
 	c.audit.start(c)
 	for range cfg.Nodes {
 		c.Add().Start()
@@ -87,6 +89,7 @@ func (c *Cluster) Add() *Machine {
 		cluster: c, zone: fmt.Sprint("zone", len(c.Machines)%c.Config.Zones), marks: marks{},
 		box: FirstBox, left: map[string]box{},
 	}
+	m.Addr = m.String()
 	c.Machines = append(c.Machines, m)
 	return m
 }

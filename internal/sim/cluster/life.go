@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
 	"math"
 	"slices"
@@ -72,12 +71,13 @@ func (l *life) open() {
 			FS: m.Disk.Mount(l.useDisk), Dir: dataDir, Marks: l, Runtime: l.process, Observer: l, Logger: l.logger(),
 			StartAnew: m.Damaged, Fatal: l.fatal, MemoryBytes: storeMemoryBytes, SegmentBytes: c.Config.SegmentBytes, TunePebble: tame,
 		},
-		Addr: fmt.Sprint("n", m.ID), Zone: m.zone, Host: c.Config.Host, Steward: c.Config.Steward, Mux: mux,
-		Connect: func(self store.Identity, _ func(keyspace.NodeID) string) peer.Network {
+		Addr: m.Addr, Zone: m.zone, Host: c.Config.Host, Steward: c.Config.Steward, Mux: mux,
+		Connect: func(self store.Identity, book func(keyspace.NodeID) string) peer.Network {
 			if self.Node != m.ID {
 				c.Failf("%v came up as n%d", m, self.Node)
 			}
 			port = c.Net.Port(m.ID, l.process, mux)
+			port.Book = book
 			return port
 		},
 		OnSuperseded: l.renew,
@@ -110,12 +110,12 @@ func tame(o *pebble.Options) {
 	o.MemTableSize = 64 << 20 // memtables start small whatever this is, and half of it would start a flush
 }
 
-// askToJoin asks any node to admit this one, until it is a member.
+// askToJoin asks any node to admit this one, until it is a member; and once addresses have changed, while it misses a neighbour.
 func (l *life) askToJoin() {
-	if l.member != nil {
+	l.process.After(joinRetry, l.askToJoin)
+	if l.member != nil && (l.cluster.readdressed == 0 || len(l.member.Silent()) == 0) {
 		return
 	}
-	l.process.After(joinRetry, l.askToJoin)
 	l.main.Submit(sched.Func(func() {
 		profile, err := l.engine.Profile()
 		if err != nil {

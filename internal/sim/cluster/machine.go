@@ -17,7 +17,8 @@ import (
 
 // Machine is a disk, a page cache and at most one process.
 type Machine struct {
-	ID keyspace.NodeID
+	ID   keyspace.NodeID
+	Addr string // see Readdress
 	// Disk may be harmed or replaced while there is no process.
 	Disk *disk.Disk
 	// Damaged excuses the process for stopping over what it finds on the disk.

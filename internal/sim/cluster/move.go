@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -48,7 +49,7 @@ func (m *Machine) leaveFor(name string, folder func() *disk.Disk) {
 // goes on running. Peers hear both, and each sends to one of them: see network.Network.Divert.
 func (m *Machine) Clone() *Machine {
 	clone := &Machine{
-		ID: m.ID, Disk: m.Disk.Copy(), Events: m.Events, DirectoryEvents: m.DirectoryEvents,
+		ID: m.ID, Addr: m.Addr, Disk: m.Disk.Copy(), Events: m.Events, DirectoryEvents: m.DirectoryEvents,
 		cluster: m.cluster, zone: m.zone, marks: marks{}, cloned: true,
 	}
 	clone.Start()
@@ -63,4 +64,26 @@ func (m *Machine) EndClone(clone *Machine, name string) {
 	for _, peer := range m.cluster.Machines {
 		m.cluster.Net.Divert(peer.ID, m.ID, false)
 	}
+}
+
+// Readdress kills the processes of some machines, and gives each an address that none has had.
+func (c *Cluster) Readdress(machines ...*Machine) {
+	for _, m := range machines {
+		c.readdressed++
+		m.takeAddr(fmt.Sprint("a", c.readdressed))
+	}
+}
+
+// SwapAddresses kills the processes of two machines, and gives each the other's address.
+func (c *Cluster) SwapAddresses(a, b *Machine) {
+	c.readdressed++
+	addr := a.Addr
+	a.takeAddr(b.Addr)
+	b.takeAddr(addr)
+}
+
+func (m *Machine) takeAddr(addr string) {
+	m.Kill()
+	m.Addr = addr
+	m.cluster.Logf("%v now has the address %s", m, addr)
 }

@@ -33,6 +33,9 @@ type Network struct {
 	// Lose, if set, picks messages to be lost.
 	Lose func(topic peer.Topic, message []byte) bool
 
+	// Addr returns the address at which a node now listens. What is sent to another is lost.
+	Addr func(keyspace.NodeID) string
+
 	world  *world.World
 	ports  [MaxNodes + 1]*Port
 	clones [MaxNodes + 1]*Port
@@ -53,6 +56,9 @@ func New(w *world.World, weather Weather) *Network { return &Network{Weather: we
 
 // Port is one process's peer.Network.
 type Port struct {
+	// Book, if set, says where the process thinks that a node is.
+	Book func(keyspace.NodeID) string
+
 	network  *Network
 	node     keyspace.NodeID
 	process  *world.Process
@@ -142,6 +148,10 @@ func (p *Port) Send(to keyspace.NodeID, topic peer.Topic, message []byte) bool {
 		w.Failf("n%d sent %d bytes on topic %d to n%d", p.node, len(message), topic, to)
 	}
 	w.Witness(message)
+	// A node that the directory does not yet list is answered at the address that it gave.
+	if p.Book != nil && p.Book(to) != "" && p.Book(to) != n.Addr(to) {
+		return true
+	}
 	l := &n.links[p.node][to]
 	if l.cuts > 0 || w.Chance(n.Loss) || n.Lose != nil && n.Lose(topic, message) {
 		return true

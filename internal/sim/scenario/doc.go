@@ -40,6 +40,7 @@
 //	fail-sync n1 | fill-disk n1... | exhaust-disk n1... | free-disk n1... | tamper n1
 //	copy-disk n1 | restore-disk n1 | empty-disk n1 | flip-bit n1 PATH-PREFIX
 //	move n1 [to=b]                          kill it, and copy its folder to a machine with other marks; all begin on a
+//	readdress n1... | swap-addresses n1 n2  kill them, and give them other addresses
 //	fall-back n1 [to=a]                     kill it, and return to the folder and marks that it left there
 //
 //	run D                                   let time pass
