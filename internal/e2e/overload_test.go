@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"strings"
 	"sync"
@@ -14,8 +13,8 @@ import (
 	"github.com/larchkv/larch/internal/node"
 )
 
-func TestHoldsBeyondTheirMemoryAreRefusedUntilSomeEnd(t *testing.T) {
-	const batch, most = 500, 1000
+func TestHoldsBeyondTheirMemoryAreSpilledAndNotRefused(t *testing.T) {
+	const batch, rounds = 500, 160 // their names alone are over half of the node's memory
 	c := start(t, devcluster.Config{Nodes: 1, MemoryBytes: node.MinMemoryBytes})
 	shop, err := client.Dial(bounded(t), c.Addrs())
 	must(t, err)
@@ -41,18 +40,12 @@ func TestHoldsBeyondTheirMemoryAreRefusedUntilSomeEnd(t *testing.T) {
 	reserve := func(hold string) client.Op { return client.Reserve(key, hold, 1, time.Hour) }
 	release := func(hold string) client.Op { return client.Release(key, hold) }
 
-	rounds := 0
-	for ; err == nil || !strings.Contains(err.Error(), "live holds"); rounds++ {
-		if rounds == most {
-			t.Fatalf("the node never ran out of room; the last error was %v", err)
-		}
-		err = run(rounds, reserve)
+	for round := range rounds {
+		must(t, run(round, reserve))
 	}
-	if !errors.Is(err, client.ErrTryAgain) {
-		t.Fatal(err)
+	c.script(fmt.Sprintf("STOCK.RESERVE %s last 1 1000000 -> %d", key, 1000000-batch*rounds-1))
+	for round := range rounds {
+		must(t, run(round, release))
 	}
-	for round := 1; round < rounds; round++ {
-		eventually(t, func() error { return run(round, release) })
-	}
-	eventually(t, func() error { return run(rounds, reserve) })
+	c.script("STOCK.RESERVE " + key + " after 1 1000000 -> 999998")
 }

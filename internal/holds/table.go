@@ -1,6 +1,7 @@
 package holds
 
 import (
+	"strings"
 	"time"
 	"unsafe"
 
@@ -17,13 +18,14 @@ import (
 // kept dense, in pages that the collector need not read, and its index is a linear
 // hash table, which adds a bucket by dividing one other.
 type table struct {
-	seed    uint64
-	pages   []*[pageSlots]slot
-	n       int
-	stored  int            // the first so many slots are in the store too
-	long    map[ref]string // the names that no slot has room for
-	buckets []ref          // each begins a chain of slots
-	queue   []due          // a binary heap, soonest first
+	seed      uint64
+	pages     []*[pageSlots]slot
+	n         int
+	stored    int            // the first so many slots are in the store too
+	long      map[ref]string // the names that no slot has room for
+	longBytes int            // that those take
+	buckets   []ref          // each begins a chain of slots
+	queue     []due          // a binary heap, soonest first
 }
 
 // ref is a slot's position plus one, valid until the table next changes. Zero is no slot.
@@ -48,7 +50,7 @@ type due struct {
 	ref ref
 }
 
-// ResidentBytes is about the memory that a hold takes while it is not spilled.
+// ResidentBytes is about the least memory that a hold takes while it is not spilled.
 const ResidentBytes = int(unsafe.Sizeof(slot{})+unsafe.Sizeof(due{})) + 16
 
 func (t *table) slot(r ref) *slot { return &t.pages[(r-1)/pageSlots][(r-1)%pageSlots] }
@@ -99,7 +101,8 @@ func (t *table) add(name string, hash uint64, h Hold, stored bool) {
 	s.expires, s.qty, s.ttl, s.answer = h.Expires, h.Receipt.N, h.Receipt.M, h.Receipt.Answer
 	s.hash, s.length, s.next, *head = uint32(hash), uint16(len(name)), *head, r
 	if copy(s.name[:], name) < len(name) {
-		t.setLong(r, string([]byte(name)))
+		t.setLong(r, strings.Clone(name))
+		t.longBytes += len(name) + mapEntryBytes
 	}
 	t.queue = append(t.queue, due{})
 	t.sift(len(t.queue)-1, due{h.Expires, r})
@@ -122,7 +125,10 @@ func (t *table) postpone(r ref, expires time.Duration) {
 func (t *table) remove(r ref) {
 	s, last := t.slot(r), t.queue[t.n-1]
 	*t.linkTo(r) = s.next
-	delete(t.long, r)
+	if name, ok := t.long[r]; ok {
+		t.longBytes -= len(name) + mapEntryBytes
+		delete(t.long, r)
+	}
 	t.queue = t.queue[:t.n-1]
 	if int(s.place) < len(t.queue) {
 		t.sift(int(s.place), last)
@@ -165,11 +171,10 @@ func (t *table) shrink() {
 }
 
 func (t *table) bytes() int {
-	return len(t.pages)*int(unsafe.Sizeof(*t.pages[0])) + cap(t.queue)*int(unsafe.Sizeof(due{})) + 4*cap(t.buckets) + longBytes*len(t.long)
+	return len(t.pages)*int(unsafe.Sizeof(*t.pages[0])) + cap(t.queue)*int(unsafe.Sizeof(due{})) + 4*cap(t.buckets) + t.longBytes
 }
 
-// longBytes is what a name in table.long is taken to cost.
-const longBytes = 512
+const mapEntryBytes = 48
 
 // sift puts d into the queue, starting from the vacant place i.
 func (t *table) sift(i int, d due) {

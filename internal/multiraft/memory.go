@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/larchkv/larch/internal/apply"
+	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/holds"
 )
 
@@ -21,6 +22,8 @@ const (
 
 	// leastShareBytes is the smallest share that is enforced by refusing.
 	leastShareBytes = 8 << 20
+	// maxHoldBytes is the memory that a hold with the longest name takes.
+	maxHoldBytes = 2 * (command.MaxKeyBytes + command.MaxIDBytes)
 	// leastSaveBytes is the size below which saving costs more than the memory is worth.
 	leastSaveBytes = 4 << 10
 )
@@ -77,11 +80,13 @@ func (h *Host) shareHolds(bytes int64) {
 		return
 	}
 	groups := h.allGroups()
-	counts := make([]int64, len(groups))
+	counts, total := make([]int64, len(groups)), int64(0)
 	for i, g := range groups {
 		counts[i] = g.applier.resident.Load()
+		total += counts[i]
 	}
-	limit = min(limit, level(counts, bytes/int64(holds.ResidentBytes)))
+	each := min(max(m.holdBytes.Load()/max(total, 1), int64(holds.ResidentBytes)), maxHoldBytes)
+	limit = min(limit, level(counts, bytes/each))
 	m.residentHolds.Store(limit)
 	for _, g := range groups {
 		// A busy range spills whenever it saves, and is asked only if that is not enough.
