@@ -12,6 +12,8 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [Ids in generations, and two clocks](ids-and-time.md) | That a wrong date could only get a write refused |
 | [Extensions without ids, deletes with them, and carts](extend-and-delete.md) | That the checker needed only two more commands |
 | [A disk without evidence asks every member](old-disks.md) | That a witness's applied descriptor names all the members |
+| [A parent keeps a child's keys](children-outlive-parents.md) until the child can do without it | That the simulator would have found it |
+| [Peers remember a node's latest era](ordered-eras.md), and only proven corruption costs data | That a damaged manifest which looks torn does no harm |
 
 ## Speed
 
