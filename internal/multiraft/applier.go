@@ -140,6 +140,10 @@ func (a *applier) runJobs(jobs []job) (done int, plan apply.Plan) {
 
 func (a *applier) answer(read confirm.Read) error {
 	g, call := a.group, read.Call
+	if !g.reigns(read.Reign) { // only this worker changes the state, so it can ask beforehand
+		g.Reroute([]*command.Call{call})
+		return nil
+	}
 	if call.Status = command.Elsewhere; a.machine != nil {
 		if err := a.machine.Read(call); err != nil {
 			return err

@@ -24,7 +24,7 @@ const (
 )
 
 // coldRead is a read whose row is looked up while its leader is being confirmed.
-// Both then come after the read began, which is all that it needs of either.
+// Both must come after the read began, and the look-up before the reign ends.
 type coldRead struct {
 	group   *group
 	reign   *reign
@@ -49,7 +49,7 @@ func (g *group) readCold(call *command.Call, r *reign) confirm.Read {
 // Run makes the look-up.
 func (c *coldRead) Run() {
 	found, err := c.reign.rows.ReadStored(c.call)
-	c.found = !c.group.host.failed(err) && found
+	c.found = !c.group.host.failed(err) && found && c.group.reigns(c.reign.Reign)
 	c.Answer(nil)
 }
 

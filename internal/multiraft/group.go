@@ -63,6 +63,13 @@ type reign struct {
 	rows apply.Shared
 }
 
+// reigns reports whether r still lasts. A read must ask this once it has its value. After r, the replica or its child may follow
+// another node, and apply a write before that leader does. A read that showed it could be followed by one that did not.
+func (g *group) reigns(r *replica.Reign) bool {
+	present := g.reign.Load()
+	return present != nil && present.Reign == r
+}
+
 type inbox struct {
 	synced   []*replica.Write
 	applied  []*replica.Work

@@ -133,7 +133,7 @@ func (g *group) dispatch(c *command.Call) (read confirm.Read, confirmable bool) 
 	reigning := r != nil && r.Range.Contains(c.Key)
 	simple := reigning && apply.OfOneRow(c)
 	switch {
-	case simple && !writes && r.rows.ReadCached(c):
+	case simple && !writes && r.rows.ReadCached(c) && g.reigns(r.Reign):
 		return confirm.Read{Call: c, Reign: r.Reign}, true
 	case !g.admit(c):
 		g.host.turnAway(c, command.Overloaded)

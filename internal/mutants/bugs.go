@@ -249,6 +249,12 @@ var bugs = []bug{
 	{name: "doubted-replica-confirms-read", edits: []edit{
 		{"replica/ready.go", "s.term = 0", ""},
 	}},
+	{name: "look-up-outlasts-reign", edits: []edit{
+		{"multiraft/fetcher.go", " && c.group.reigns(c.reign.Reign)", ""},
+	}},
+	{name: "queued-read-outlasts-reign", edits: []edit{
+		{"multiraft/applier.go", "if !g.reigns(read.Reign) {", "if false {"},
+	}},
 	{name: "one-voter-confirms-read", edits: []edit{
 		{"replica/leader.go", "Need: r.desc.Majority() - 1}", "Need: min(1, r.desc.Majority()-1)}"},
 	}},
