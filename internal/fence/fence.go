@@ -24,6 +24,10 @@ import (
 	"github.com/larchkv/larch/internal/wire"
 )
 
+// maxWaitingBytes bounds what waits for eras to be saved, should the disk stall. Each waiter counts
+// for leastBytes at least, which leaves room for a question from each of 20,000 ranges at once.
+const maxWaitingBytes, leastBytes = 16 << 20, 512
+
 // Eras is the latest era that is known of some nodes.
 type Eras map[keyspace.NodeID]keyspace.Era
 
@@ -48,9 +52,10 @@ type Fence struct {
 	latest     atomic.Pointer[Eras]
 	superseded atomic.Bool
 
-	mu      sync.Mutex
-	saved   *Eras
-	waiting []func()
+	mu           sync.Mutex
+	saved        *Eras
+	waiting      []func()
+	waitingBytes int // also of those that a save under way has taken
 }
 
 // New returns a Fence that knows what was saved.
@@ -150,11 +155,13 @@ func ReadEras(r *wire.Reader) (eras Eras) {
 }
 
 // WhenSaved calls done, which must not block, once all that has been learnt so far is durable.
-func (f *Fence) WhenSaved(done func()) {
+// bytes is the memory that done keeps. If too much is waiting already, it reports false, and never calls done.
+func (f *Fence) WhenSaved(bytes int, done func()) bool {
 	f.mu.Lock()
-	saved := f.saved == f.latest.Load()
-	if !saved {
+	saved, room := f.saved == f.latest.Load(), f.waitingBytes < maxWaitingBytes
+	if !saved && room {
 		f.waiting = append(f.waiting, done)
+		f.waitingBytes += max(bytes, leastBytes)
 	}
 	f.mu.Unlock()
 	if saved {
@@ -162,18 +169,19 @@ func (f *Fence) WhenSaved(done func()) {
 	} else {
 		f.saver.Wake()
 	}
+	return saved || room
 }
 
 func (f *Fence) save() {
 	f.mu.Lock()
-	latest, saved, waiting := f.latest.Load(), f.saved, f.waiting
+	latest, saved, waiting, bytes := f.latest.Load(), f.saved, f.waiting, f.waitingBytes
 	f.waiting = nil
 	f.mu.Unlock()
 	if latest != saved && !f.cfg.Save(*latest) {
 		return
 	}
 	f.mu.Lock()
-	f.saved = latest
+	f.saved, f.waitingBytes = latest, f.waitingBytes-bytes
 	f.mu.Unlock()
 	for _, done := range waiting {
 		done()

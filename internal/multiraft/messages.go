@@ -47,9 +47,9 @@ func (h *Host) receive(from keyspace.NodeID, data []byte) error {
 	case m.Kind != replica.Ask && m.Eras == nil:
 		h.deliver(m)
 	case f.Admit(from, m.Stamp):
-		// Nobody acts on these while a restart could let an earlier era back in.
+		// Nobody acts on these while a restart could let an earlier era back in. One that cannot wait is lost, as on the network.
 		f.LearnAll(m.Eras)
-		f.WhenSaved(func() { h.deliver(m) })
+		f.WhenSaved(len(data), func() { h.deliver(m) })
 	}
 	return err
 }

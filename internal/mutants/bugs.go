@@ -189,7 +189,7 @@ var bugs = []bug{
 		{"fence/fence.go", "maps.Copy(known, cfg.Known)", ""},
 	}},
 	{name: "vouch-before-era-is-saved", edits: []edit{
-		{"multiraft/messages.go", "f.WhenSaved(func() { h.deliver(m) })", "h.deliver(m)"},
+		{"multiraft/messages.go", "f.WhenSaved(len(data), func() { h.deliver(m) })", "h.deliver(m)"},
 	}},
 	{name: "old-copy-votes", edits: []edit{
 		{"multiraft/messages.go", "case !g.host.cfg.Fence.Admit(m.Node, m.Stamp):", "case false:"},

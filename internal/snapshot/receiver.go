@@ -103,11 +103,19 @@ func (r *receiver) take(in *incoming, body *wire.Reader) {
 	}
 	in.wanted++
 	r.ask(in)
-	if reservation := in.reservation; last {
+	if last {
+		r.install(in)
+	}
+}
+
+// install hands a whole snapshot over, once the eras that came with it are durable.
+func (r *receiver) install(in *incoming) {
+	reservation := in.reservation
+	done := func(o Outcome) { r.line.Do(func() { r.finish(in, o) }) }
+	if r.cfg.Fence.WhenSaved(0, func() { reservation.Install(in.staging, done) }) {
 		in.reservation = nil
-		r.cfg.Fence.WhenSaved(func() {
-			reservation.Install(in.staging, func(o Outcome) { r.line.Do(func() { r.finish(in, o) }) })
-		})
+	} else {
+		r.finish(in, Failed)
 	}
 }
 
