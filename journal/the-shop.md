@@ -77,3 +77,5 @@ about 1,200 of memory in etcd, whose heap may grow fivefold. They were measured 
 **A search that spoiled itself.** At first neither PostgreSQL nor etcd confirmed any rate, although both held probes. Going down
 from a high probe releases hundreds of thousands of standing holds, and we suspected that forgetting their ids fell into the
 next trials. The generator now waits an id window after releasing.
+With that, the same search confirmed 37,500 a second for batched PostgreSQL, where it had failed at every rate from 40,000
+down to 17,800. That is one run each way on a busy machine, and etcd was not run again.
