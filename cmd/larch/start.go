@@ -109,6 +109,7 @@ func tune(cfg *node.Config, settings map[string]string) error {
 		"flush-period":         &cfg.Host.FlushPeriod,
 		"snapshot-chunk-bytes": &cfg.Host.SnapshotChunkBytes,
 		"segment-bytes":        &cfg.SegmentBytes,
+		"slow-after":           &cfg.Host.Outliers.SlowAfter,
 		"split-rate":           &cfg.Steward.SplitRate,
 		"verify-bytes-per-sec": &cfg.Steward.VerifyBytesPerSec,
 		"still":                &cfg.Steward.Still,

@@ -29,6 +29,7 @@ var briefFaults = []fault{
 	{"kill-leader", func(s *strike) error { return s.onOne(s.aimed(), kill) }},
 	{"pause", func(s *strike) error { return s.onOne(s.shuffled(), pause) }},
 	{"pause-leader", func(s *strike) error { return s.onOne(s.aimed(), pause) }},
+	{"stutter", (*strike).stutter},
 	{"restart", (*strike).restart},
 	{"kill-all", func(s *strike) error { return s.onAll(s.all(), kill) }},
 	{"directory-majority", (*strike).directoryMajority},
@@ -109,6 +110,24 @@ func (s *strike) deal(b blow, victims ...*member) error {
 	}
 	defer s.linger()
 	return blows.Wait()
+}
+
+// stutter stops a leader for half of the time, in spells too short for it to be taken
+// for dead, and for long enough to be found slow and hand over its leaderships.
+func (s *strike) stutter() error {
+	m := s.claimOne(s.aimed())
+	if m == nil {
+		return nil
+	}
+	s.begin(m)
+	spell := between(s.random, 20*time.Millisecond, 400*time.Millisecond)
+	ctx, cancel := context.WithTimeout(s.ctx, maxLength)
+	defer cancel()
+	for m.Pause(); sleep(ctx, spell); m.Pause() {
+		m.Resume()
+		sleep(ctx, spell)
+	}
+	return nil
 }
 
 // restart brings a node back at once, while its peers may not have noticed that it went.

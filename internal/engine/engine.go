@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/larchkv/larch/internal/budget"
 	"github.com/larchkv/larch/internal/directory"
@@ -32,6 +33,8 @@ type Config struct {
 
 	Host    multiraft.Tuning
 	Steward steward.Tuning
+
+	CPUTime func() time.Duration // that the process has used; nil if that is not known
 
 	Budget *budget.Budget // which the doors share; nil means that of an ample node
 	Mux    *peer.Mux
@@ -65,6 +68,9 @@ func Open(cfg Config) (*Engine, error) {
 	}
 	if cfg.Logger == nil {
 		cfg.Logger = slog.New(slog.DiscardHandler)
+	}
+	if cfg.CPUTime == nil {
+		cfg.CPUTime = func() time.Duration { return 0 }
 	}
 	s, err := store.Open(cfg.Config)
 	if err != nil {

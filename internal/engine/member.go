@@ -95,7 +95,7 @@ func (m *Member) open(cfg Config, s *store.Store, network peer.Network) (err err
 	}
 	m.Host, err = multiraft.Open(multiraft.Config{
 		Store: s, Runtime: m.rt, Clock: m.Clock, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Fence: m.fence,
-		Observer: cfg.Observer, Logger: cfg.Logger, Tuning: cfg.Host,
+		Observer: cfg.Observer, Logger: cfg.Logger, Tuning: cfg.Host, CPUTime: cfg.CPUTime,
 		StoreOf: m.storeOf, RangeOf: m.Directory.Range, OnRange: m.Router.Learn, OnRecords: m.Directory.Apply,
 	})
 	if err != nil {
@@ -184,7 +184,7 @@ func (m *Member) report() liveness.Report {
 	health := m.Host.Health()
 	return liveness.Report{
 		Store: m.Store, Stalled: health.Stalled, Leaving: health.Leaving, Full: health.Full,
-		Exhausted: health.Exhausted, Directory: m.Directory.Version(), Load: m.steward.Load(),
+		Exhausted: health.Exhausted, Slow: health.Slow != "", Directory: m.Directory.Version(), Load: m.steward.Load(),
 	}
 }
 

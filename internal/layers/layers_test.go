@@ -25,7 +25,7 @@ var layers = []string{
 	"placement route",
 	"directory frame dateline",
 	"multiraft",
-	"confirm snapshot",
+	"confirm outlier snapshot",
 	"replica",
 	"apply",
 	"entry holds receipts rowcache store",

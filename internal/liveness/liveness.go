@@ -34,6 +34,7 @@ const (
 type Report struct {
 	Store     keyspace.StoreID
 	Stalled   bool   // its disk has stopped answering
+	Slow      bool   // it answers late, and had better lead nothing
 	Leaving   bool   // it is shutting down and wants no leaderships
 	Full      bool   // its disk is nearly full
 	Exhausted bool   // and has used up its reserve too
@@ -264,7 +265,7 @@ func (b *beat) append(out []byte) []byte {
 	out = wire.Int(wire.Int(wire.Int(out, b.stamp), b.echo), b.cluster)
 	out = b.Store.Append(wire.Bool(wire.Bool(out, b.watching), b.hurry))
 	out = wire.Bool(wire.Bool(wire.Bool(out, b.Stalled), b.Leaving), b.Full)
-	out = wire.Bool(out, b.Exhausted)
+	out = wire.Bool(wire.Bool(out, b.Exhausted), b.Slow)
 	return wire.Bytes(wire.Uint(out, b.Directory), b.Load)
 }
 
@@ -274,7 +275,7 @@ func readBeat(message []byte) (beat, error) {
 	b.stamp, b.echo, b.cluster = time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int())
 	b.watching, b.hurry, b.Store = r.Bool(), r.Bool(), keyspace.ReadStoreID(&r)
 	b.Stalled, b.Leaving, b.Full = r.Bool(), r.Bool(), r.Bool()
-	b.Exhausted = r.Bool()
+	b.Exhausted, b.Slow = r.Bool(), r.Bool()
 	b.Directory, b.Load = r.Uint(), string(r.Bytes())
 	return b, r.Err()
 }

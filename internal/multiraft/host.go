@@ -33,6 +33,7 @@ import (
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/liveness"
 	"github.com/larchkv/larch/internal/observe"
+	"github.com/larchkv/larch/internal/outlier"
 	"github.com/larchkv/larch/internal/peer"
 	"github.com/larchkv/larch/internal/raftlog"
 	"github.com/larchkv/larch/internal/replica"
@@ -55,6 +56,8 @@ type Config struct {
 	Logger   *slog.Logger
 	Tuning
 
+	// CPUTime returns the processor time that the process has used. It must not block.
+	CPUTime func() time.Duration
 	// StoreOf returns a node's store as the directory has it. It must not block.
 	StoreOf func(keyspace.NodeID) keyspace.StoreID
 	// RangeOf returns a range as the directory has it, or nil. It must not block.
@@ -88,6 +91,8 @@ type Tuning struct {
 	SnapshotChunkBytes  int
 	SnapshotBytesPerSec int64 // and, separately, for followers catching up from the log
 
+	Outliers outlier.Tuning
+
 	CrossCheck bool // ask raft whether it agrees with all that is done without it; too slow for a server
 }
 
@@ -98,7 +103,7 @@ func DefaultTuning(cores int, memoryBytes int64) Tuning {
 		TrimEntries: 10_000, LogBytes: 2 << 30, FollowerPatience: 10 * time.Minute,
 		WriteGap: 4 * time.Millisecond, SaveBytes: 96 << 10, SavePeriod: 8 * time.Second, FlushPeriod: 30 * time.Second,
 		ApplyBytes: 1 << 20, ThriftyCommands: 500, ResidentHolds: 64 << 10, Prefetch: true,
-		SnapshotChunkBytes: 512 << 10, SnapshotBytesPerSec: 64 << 20,
+		SnapshotChunkBytes: 512 << 10, SnapshotBytesPerSec: 64 << 20, Outliers: outlier.DefaultTuning(),
 	}
 }
 
@@ -120,6 +125,7 @@ type Host struct {
 
 	wheel     *sched.Wheel
 	confirm   *confirm.Service
+	outlier   *outlier.Detector
 	snapshots *snapshot.Service
 	flusher   flusher
 	keeper    keeper
@@ -178,6 +184,7 @@ func Open(cfg Config) (*Host, error) {
 		g.launch(true, false)
 	}
 	h.keeper.start(h)
+	h.outlier.Start()
 	return h, nil
 }
 
@@ -218,6 +225,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 		Runtime: rt, Network: cfg.Network, Mux: cfg.Mux, Fence: cfg.Fence, Observer: cfg.Observer,
 		Check: h.checkClaims, Denied: h.denied,
 	})
+	h.outlier = h.newDetector()
 	h.snapshots = snapshot.New(snapshot.Config{
 		Runtime: rt, Network: cfg.Network, Mux: cfg.Mux, Fence: cfg.Fence, Store: cfg.Store.State, Receiver: (*landing)(h),
 		ChunkBytes: cfg.SnapshotChunkBytes, BytesPerSec: cfg.SnapshotBytesPerSec, Fatal: cfg.Store.Fail,

@@ -105,6 +105,7 @@ func (k *keeper) start(h *Host) {
 	sched.Every(rt, keeperPeriod, func() {
 		// These must not wait behind a round that is itself waiting for the disk.
 		k.checkStall()
+		h.shed()
 		k.watchNeighbours()
 		h.early.age()
 		round.Wake()

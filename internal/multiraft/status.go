@@ -3,6 +3,7 @@ package multiraft
 import (
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/outlier"
 	"github.com/larchkv/larch/internal/replica"
 )
 
@@ -58,6 +59,7 @@ func (g *group) status() Status {
 type Health struct {
 	Stalled, Leaving, Full bool
 	Exhausted              bool // the disk is full, and its reserve used up
+	Slow                   outlier.Cause
 	// With either of these, followers are dropping entries, for their leaders to send again.
 	ApplyBehind, LogBehind bool
 	Swamped                bool // the store is behind with compacting
@@ -83,7 +85,7 @@ func (h *Host) Health() Health {
 	k, a, disk := &h.keeper, &h.admission, h.space.get()
 	behind, full := h.backlogged()
 	return Health{
-		Stalled: k.stalled.Load(), Leaving: h.leaving.Load(), Full: h.space.full.Load(),
+		Stalled: k.stalled.Load(), Leaving: h.leaving.Load(), Full: h.space.full.Load(), Slow: h.outlier.Slow(),
 		ApplyBehind: behind || full, LogBehind: k.overgrown.Load() || h.cfg.Store.Log.BacklogBytes() > maxLogBacklogBytes,
 		Swamped:  h.cfg.Store.State.Swamped(),
 		Replicas: replicas, Leaders: int(h.leaders.Load()),

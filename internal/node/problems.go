@@ -5,6 +5,7 @@ import (
 
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/engine"
+	"github.com/larchkv/larch/internal/outlier"
 	"github.com/larchkv/larch/internal/problem"
 	"github.com/larchkv/larch/internal/sched"
 )
@@ -15,6 +16,7 @@ import (
 func (n *node) watchProblems(m *engine.Member) {
 	n.problems.Add(diskChecks(m)...)
 	n.problems.Add(n.loadChecks(m)...)
+	n.problems.Add(slowChecks(m)...)
 	sched.Every(n.runtime, problem.Period, func() { n.problems.Look(n.runtime.Now()) })
 }
 
@@ -42,6 +44,20 @@ func diskChecks(m *engine.Member) []problem.Check {
 		Lasting: 2 * time.Second,
 		Present: func() bool { return m.Host.Health().LogBehind },
 	}}
+}
+
+func slowChecks(m *engine.Member) []problem.Check {
+	check := func(cause outlier.Cause, why, advice string) problem.Check {
+		return problem.Check{
+			Kind: "slow-" + string(cause), Why: why + ", so it leaves leading to the others", Advice: advice,
+			Present: func() bool { return m.Host.Health().Slow == cause },
+		}
+	}
+	return []problem.Check{
+		check(outlier.CPU, "the node is slow for want of processor time", "look for other processes, a CPU limit or stolen time on its machine"),
+		check(outlier.Network, "the node's answers reach its neighbours late", "check its network link, and what else runs on its machine"),
+		check(outlier.Disk, "the node's disk is much slower than its neighbours'", "find what else uses the disk, or drain the node and replace it"),
+	}
 }
 
 func (n *node) loadChecks(m *engine.Member) []problem.Check {

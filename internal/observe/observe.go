@@ -65,6 +65,9 @@ const (
 	ChecksumMismatch Event = "checksum-mismatch"
 )
 
+// FoundSlow concerns no one range: the node is to hand over all its leaderships.
+const FoundSlow Event = "found-slow"
+
 // Stage is a part of the pipeline whose duration is worth knowing.
 type Stage string
 

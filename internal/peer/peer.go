@@ -26,6 +26,7 @@ const (
 	Reply                      // and their answers
 	CatchUp                    // like Replica, for old entries that a follower missed
 	Found                      // rows that a leader has looked up
+	Probe                      // how promptly a node answers
 	topics
 )
 

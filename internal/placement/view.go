@@ -99,6 +99,7 @@ func (l *Layout) Around(node keyspace.NodeID) []Copyset {
 type Node struct {
 	Down   bool // silent, or its disk is
 	Closed bool // up, but to be given nothing just now: full, leaving or only just back
+	Slow   bool // to be given nothing for the sake of balance; a repair may have no other choice
 	Load
 }
 
@@ -126,7 +127,7 @@ func (v *View) refuses(id keyspace.NodeID) bool {
 // accepts reports whether a node is known to be able to take on more, and is meant to.
 func (v *View) accepts(id keyspace.NodeID) bool {
 	entry, _ := v.Fleet.Node(id)
-	return v.Nodes[id] != nil && !v.refuses(id) && entry.InService()
+	return v.Nodes[id] != nil && !v.refuses(id) && !v.Nodes[id].Slow && entry.InService()
 }
 
 // Range is a range as its leader sees it.

@@ -6,8 +6,12 @@ import (
 	"github.com/larchkv/larch/internal/keyspace"
 )
 
-// handoverLimit is how long writes are held back for an heir that is not quite current.
-const handoverLimit = 200 * time.Millisecond
+const (
+	// handoverLimit is how long writes are held back for an heir that is not quite current.
+	handoverLimit = 200 * time.Millisecond
+	// slowHandoverLimit replaces it on a slow node, which might otherwise never hear from its heir in time.
+	slowHandoverLimit = time.Second
+)
 
 // handover is a leader's attempt to pass its leadership on. Writes wait meanwhile, and are then redirected.
 type handover struct {
@@ -75,15 +79,26 @@ func (r *Replica) nameHeir(f *follower) {
 	}
 }
 
+// seekHeir names a follower, in an order that differs from range to range. One slow
+// node never hands over to another, so leaderships cannot go round among them.
+func (r *Replica) seekHeir() {
+	for i := range r.followers {
+		f := &r.followers[(i+int(r.desc.ID%8))%len(r.followers)]
+		if r.eligible(f) && (r.host.Unfit() || !r.host.Neighbour(f.Node).Slow) {
+			r.nameHeir(f)
+			return
+		}
+	}
+}
+
 // passOn carries a handover forward, and starts one if this node should not lead.
 func (r *Replica) passOn() {
-	if r.heir == 0 && r.host.Unfit() {
-		for i := range r.followers {
-			if f := &r.followers[(i+int(r.desc.ID%8))%len(r.followers)]; r.eligible(f) {
-				r.nameHeir(f)
-				break
-			}
-		}
+	limit := handoverLimit
+	if r.host.Slow() {
+		limit = slowHandoverLimit
+	}
+	if r.heir == 0 && (r.host.Unfit() || r.host.Slow()) {
+		r.seekHeir()
 	}
 	if r.heir == 0 {
 		r.escapeFullDisk()
@@ -97,7 +112,7 @@ func (r *Replica) passOn() {
 	case heir != nil && heir.match == r.log.Last().Index:
 		r.rouse().TransferLeader(uint64(r.heir))
 		r.handing, r.stirred = true, true
-	case r.now > r.heirSince+handoverLimit:
+	case r.now > r.heirSince+limit:
 		r.handover = handover{}
 	}
 }

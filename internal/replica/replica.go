@@ -41,6 +41,8 @@ type Host interface {
 	Unfit() bool
 	// Room reports whether this node's disk is down to its reserve, and whether that is used up too.
 	Room() (full, exhausted bool)
+	// Slow reports whether this node should lead only what no prompter node can.
+	Slow() bool
 	// Crowded reports whether the node has too many entries in memory.
 	Crowded() bool
 

@@ -17,6 +17,7 @@ var faultKinds = []func(*run){
 	(*run).pause, (*run).freezeClock, (*run).stallPool, (*run).stallAtEvent, (*run).slowDisk, (*run).fillDisk,
 	(*run).isolate, (*run).cutOneWay, (*run).cutAtRandom, (*run).resetLink, (*run).squall, (*run).leaveBehind,
 	(*run).holdUp, (*run).flushLate, (*run).moveFolder, (*run).depose, (*run).readdress,
+	(*run).stutter, (*run).slowLinks,
 }
 
 // crashPoints lie between two steps that recovery must reconcile.
@@ -151,6 +152,17 @@ func (r *run) pause() {
 		p.FreezeClock(frozen)
 		r.fault(func() { p.FreezeClock(false); p.Resume() }, "%v is paused (clock frozen: %v)", m, frozen)
 	}
+}
+
+// stutter stops a process for half of the time, in spells too short for it to be taken for dead.
+func (r *run) stutter() {
+	m, spell := r.victim(), r.Spread(20*time.Millisecond, 500*time.Millisecond)
+	r.fault(m.Stutter(spell), "%v is stopped for %v at a time", m, spell)
+}
+
+func (r *run) slowLinks() {
+	m, delay := r.victim(), r.Spread(10*time.Millisecond, 400*time.Millisecond)
+	r.fault(r.Net.Slow(m.ID, delay), "what %v sends takes %v longer", m, delay)
 }
 
 func (r *run) freezeClock() {

@@ -141,7 +141,7 @@ func (r *receiver) consider(o message) message {
 	if (o.role == take || o.role == lead) && !r.open() || o.role == take && !r.hasRoom(bytes, o.yes) {
 		return answer
 	}
-	if o.role == lead && r.cfg.Host.Health().ApplyBacklogBytes > behindBytes {
+	if h := r.cfg.Host.Health(); o.role == lead && (h.Slow != "" || h.ApplyBacklogBytes > behindBytes) {
 		return answer
 	}
 	p := promise{role: o.role, weight: o.weight, until: r.now() + restTime}

@@ -42,13 +42,14 @@ var ErrSync = errors.New("injected sync failure")
 // A killed process runs on to the end of its tasks, so each way out of it
 // (the disk, the marks, the network, the observer) is closed when it dies.
 type life struct {
-	machine *Machine
-	cluster *Cluster
-	process *world.Process
-	main    sched.Pool // opens and joins
-	engine  *engine.Engine
-	member  *engine.Member
-	mourn   []func() // told when the process dies
+	machine    *Machine
+	cluster    *Cluster
+	process    *world.Process
+	main       sched.Pool // opens and joins
+	engine     *engine.Engine
+	member     *engine.Member
+	cpu, cpuAt time.Duration // used, and when that was last asked
+	mourn      []func()      // told when the process dies
 	// fetched holds the ranges that have asked for entries from the disk since they last applied any.
 	fetched map[keyspace.RangeID]bool
 }
@@ -71,7 +72,7 @@ func (l *life) open() {
 			FS: m.Disk.Mount(l.useDisk), Dir: dataDir, Marks: l, Runtime: l.process, Observer: l, Logger: l.logger(),
 			StartAnew: m.Damaged, Fatal: l.fatal, MemoryBytes: storeMemoryBytes, SegmentBytes: c.Config.SegmentBytes, TunePebble: tame,
 		},
-		Addr: m.Addr, Zone: m.zone, Host: c.Config.Host, Steward: c.Config.Steward, Mux: mux,
+		Addr: m.Addr, Zone: m.zone, Host: c.Config.Host, Steward: c.Config.Steward, Mux: mux, CPUTime: l.cpuTime,
 		Connect: func(self store.Identity, book func(keyspace.NodeID) string) peer.Network {
 			if self.Node != m.ID {
 				c.Failf("%v came up as n%d", m, self.Node)
@@ -200,6 +201,13 @@ func (l *life) slowReplay(e observe.Event, id keyspace.RangeID) {
 			l.cluster.Sleep(l.machine.SlowReplay)
 		}
 	}
+}
+
+func (l *life) cpuTime() time.Duration {
+	now := l.process.Now()
+	l.cpu += time.Duration(float64(now-l.cpuAt) * l.machine.Busy * float64(l.cluster.Config.Host.Cores))
+	l.cpuAt = now
+	return l.cpu
 }
 
 // lag is the process's Lag.

@@ -31,6 +31,8 @@ type Machine struct {
 	SlowReplay time.Duration
 	// LateFlush, unless zero, is how long a flush of the state waits before it begins.
 	LateFlush time.Duration
+	// Busy is the share of its cores that the process says it uses.
+	Busy float64
 	// Events counts what the machine's processes have raised.
 	Events map[observe.Event]int
 	// DirectoryEvents counts those of them that concerned the directory range.
@@ -99,6 +101,24 @@ func (m *Machine) Start() {
 		m.refuse()
 		m.life = begin(m)
 	}
+}
+
+// Stutter stops and resumes the process in turn, for a spell each, until mend is called.
+func (m *Machine) Stutter(spell time.Duration) (mend func()) {
+	mended := false
+	var stop func()
+	stop = func() {
+		if mended {
+			return
+		}
+		if p := m.Process(); p != nil && p.Running() {
+			p.Pause()
+			m.cluster.After(spell, p.Resume)
+		}
+		m.cluster.After(2*spell, stop)
+	}
+	stop()
+	return func() { mended = true }
 }
 
 // Kill ends the process at this very instruction. The page cache and the marks stay.

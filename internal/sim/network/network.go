@@ -38,6 +38,7 @@ type Network struct {
 
 	world  *world.World
 	ports  [MaxNodes + 1]*Port
+	slow   [MaxNodes + 1]time.Duration // added to all that a node sends
 	clones [MaxNodes + 1]*Port
 	links  [MaxNodes + 1][MaxNodes + 1]link
 }
@@ -112,6 +113,12 @@ func (n *Network) Cut(from, to keyspace.NodeID) (mend func()) {
 	return func() { n.links[from][to].cuts-- }
 }
 
+// Slow delays all that a node sends to its peers, until mend is called.
+func (n *Network) Slow(node keyspace.NodeID, by time.Duration) (mend func()) {
+	n.slow[node] += by
+	return func() { n.slow[node] -= by }
+}
+
 // Hold keeps back all that from sends to to, and delivers it on release, even over a cut.
 func (n *Network) Hold(from, to keyspace.NodeID) (release func()) {
 	l := &n.links[from][to]
@@ -166,7 +173,7 @@ func (p *Port) Send(to keyspace.NodeID, topic peer.Topic, message []byte) bool {
 		return true
 	}
 	arrival := &l.arrival[topic.Lane()]
-	*arrival = max(*arrival, w.Now()+n.Transit())
+	*arrival = max(*arrival, w.Now()+n.Transit()+n.slow[p.node])
 	at := *arrival + n.Lag()
 	if topic == peer.Request {
 		n.LastRequest = max(n.LastRequest, at)

@@ -1,0 +1,101 @@
+package outlier
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// The window, of about 2.2 s, is in three parts. A node must be slow in each: one
+	// hiccup cannot do that, and stalls of half a second in every second do.
+	parts, partProbes = 3, 32
+	window            = parts * partProbes
+	// A part's delay is that which so many of its probes reach: about one in six.
+	lateProbes = 5
+
+	unanswered = -1
+)
+
+// reading is the node's own state when it sent a probe.
+type reading struct {
+	at, cpu  time.Duration
+	commands uint64
+}
+
+// vitals is the readings of the window, by the probes' numbers.
+type vitals struct {
+	readings    [window]reading
+	next, count uint64
+}
+
+// note adds a reading, and returns its number.
+func (v *vitals) note(r reading) uint64 {
+	v.readings[v.next%window] = r
+	v.next, v.count = v.next+1, min(v.count+1, window)
+	return v.next - 1
+}
+
+// forget keeps only the newest reading.
+func (v *vitals) forget() { v.count = 1 }
+
+// sent returns when a probe left, if it is still in the window.
+func (v *vitals) sent(number uint64) (time.Duration, bool) {
+	return v.readings[number%window].at, number < v.next && number >= v.next-v.count
+}
+
+// change is the difference between the window's two ends. It takes some time, even if the clock has stood still.
+func (v *vitals) change() reading {
+	first, last := v.readings[(v.next-v.count)%window], v.readings[(v.next-1)%window]
+	return reading{at: max(last.at-first.at, 1), cpu: last.cpu - first.cpu, commands: last.commands - first.commands}
+}
+
+func (v *vitals) rate() float64     { c := v.change(); return float64(c.commands) / c.at.Seconds() }
+func (v *vitals) cpuShare() float64 { c := v.change(); return float64(c.cpu) / float64(c.at) }
+
+// lateTimers reports whether the probes have taken a tenth longer to send than they should.
+func (v *vitals) lateTimers() bool {
+	return v.change().at > time.Duration(v.count-1)*probePeriod*11/10
+}
+
+// history is how one neighbour has answered the probes of the window.
+type history struct {
+	probes         int // that it has been sent, without a gap
+	answers, syncs [window]time.Duration
+	verdict        verdict
+}
+
+func (h *history) expect(number uint64) {
+	h.answers[number%window], h.syncs[number%window] = unanswered, 0
+	h.probes++
+}
+
+func (h *history) answer(number uint64, took, syncing time.Duration) {
+	if i := number % window; h.answers[i] == unanswered {
+		h.answers[i], h.syncs[i] = took, syncing
+	}
+}
+
+// delays sums up a full window, just before its newest probe is sent. One that is unanswered counts with its age.
+func (h *history) delays(v *vitals, now time.Duration) (answers, syncs delay) {
+	var took, syncing [window]time.Duration
+	for i := range uint64(window - 1) {
+		at := (v.next + i) % window
+		if took[i], syncing[i] = h.answers[at], h.syncs[at]; took[i] == unanswered {
+			took[i] = now - v.readings[at].at
+		}
+	}
+	return delayOf(took[:]), delayOf(syncing[:])
+}
+
+// delay is the least and the median of the delays of a window's parts.
+type delay struct{ least, usual time.Duration }
+
+func delayOf(samples []time.Duration) delay {
+	var delays []time.Duration
+	for part := range slices.Chunk(samples, partProbes) {
+		slices.Sort(part)
+		delays = append(delays, part[partProbes-lateProbes])
+	}
+	slices.Sort(delays)
+	return delay{least: delays[0], usual: delays[parts/2]}
+}
