@@ -145,9 +145,11 @@ func (b *Balancer) transferGain(w Weight, gap Weight) float64 {
 	if w[Rate] > 0 && gap[Rate] < -maxUphill*b.ledUnit[Rate] {
 		return 0
 	}
-	// A rate is known only as well as some seconds of counting can tell. The transfer must do good in any case.
-	w[Rate] = max(0, w[Rate]-math.Copysign(math.Sqrt(w[Rate]), gap[Rate]))
-	return gain(w.Leading(), 1, gap, b.ledUnit, transferFriction)
+	// A rate is known only as well as some seconds of counting can tell. The transfer must do good
+	// whether it is higher or lower, or a range that is a node's whole load would go to and fro.
+	low, high, doubt := w.Leading(), w.Leading(), math.Sqrt(w[Rate])
+	low[Rate], high[Rate] = max(0, w[Rate]-doubt), w[Rate]+doubt
+	return min(gain(low, 1, gap, b.ledUnit, transferFriction), gain(high, 1, gap, b.ledUnit, transferFriction))
 }
 
 // WorthMoving reports whether a range should move between these nodes.

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -51,5 +52,32 @@ func TestABusyClusterIsNotHot(t *testing.T) {
 	}
 	if b := NewBalancer(v); b.Hot(2000, 500) || !b.Hot(20_000, 500) {
 		t.Error("a range should be hot only if it stands out")
+	}
+}
+
+func TestOnlySteadyTrafficIsCutIntoManyPieces(t *testing.T) {
+	random := rand.New(rand.NewPCG(7, 8))
+	for name, c := range map[string]struct {
+		key         func(i int) int
+		least, most int
+	}{
+		"uniform":             {func(int) int { return random.IntN(1000) }, 12, 12},
+		"half on one key":     {func(i int) int { return max(i%2*500, (i+1)%2*random.IntN(1000)) }, 6, 8},
+		"two hot keys":        {func(i int) int { return 100 + i%2*700 }, 2, 2},
+		"a sweep that crawls": {func(i int) int { return i/3 + random.IntN(500) }, 2, 2},
+	} {
+		samples := make([][]string, 4)
+		for i := range 512 {
+			samples[i/128] = append(samples[i/128], fmt.Sprintf("%03d", c.key(i)))
+		}
+		pieces, sum := Cut(keyspace.Span{}, samples, Halve(keyspace.Span{}, samples[0]), 12), 0.0
+		for i, p := range pieces {
+			if sum += p.Share; p.Share <= 0 || i > 0 && p.Start <= pieces[i-1].Start {
+				t.Errorf("%s: piece %d of %v", name, i, pieces)
+			}
+		}
+		if len(pieces) < c.least || len(pieces) > c.most || math.Abs(sum-1) > 1e-9 {
+			t.Errorf("%s: %v", name, pieces)
+		}
 	}
 }

@@ -1,8 +1,10 @@
 package steward
 
 import (
+	"maps"
 	"time"
 
+	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/placement"
 )
 
@@ -16,6 +18,10 @@ const (
 	trialTime = 1250 * time.Millisecond
 	// maxTrials bounds the hot ranges that are sampled in a round.
 	maxTrials = 64
+	// keptSamples is how many of a trial's samples say where to cut. Older ones are dropped.
+	keptSamples = 4
+	// scatterTime is for how long the pieces of a hot range may change leaders without waiting their turn.
+	scatterTime = 2 * time.Second
 )
 
 // meter follows a range's traffic.
@@ -62,11 +68,13 @@ type trial struct {
 	sample []string
 	key    string
 	keyAt  time.Duration
-	futile bool // a key has failed, or could not be used
+	borne  [][]string // the samples that the key divides
+	futile bool       // a key has failed, or could not be used
 }
 
 // cool splits the ranges that stay hot on both sides of one key.
 func (p *splitter) cool(led []*ward) {
+	maps.DeleteFunc(p.pieces, func(_ keyspace.RangeID, known piece) bool { return p.now() > known.until })
 	trials := 0
 	for _, w := range led {
 		rate := w.meter.latest
@@ -90,18 +98,48 @@ func (p *splitter) try(w *ward) {
 	if t.sample = append(t.sample, keys...); now-t.since < sampleTime || len(t.sample) < sampleKeys {
 		return
 	}
+	t.borne = append(t.borne[max(0, len(t.borne)-keptSamples+1):], t.sample)
 	switch {
 	case t.key == "" || !placement.Divides(w.Span, t.key, t.sample):
 		t.futile = t.keyAt != 0
-		t.key, t.keyAt = placement.Halve(w.Span, t.sample), now
+		t.key, t.keyAt, t.borne = placement.Halve(w.Span, t.sample), now, [][]string{t.sample}
 	case now-t.keyAt < trialTime:
 	case !w.busy() && p.divisible(w) && p.balancer.Hot(w.meter.sure(), p.cfg.SplitRate):
-		p.split(w, t.key, "load")
+		rate := w.meter.sure()
+		p.cut(w, rate, placement.Cut(w.Span, t.borne, t.key, p.balancer.Pieces(rate, p.cfg.SplitRate)))
 		w.trial = &trial{since: now}
 	default:
 		t.futile = true
 	}
 	t.since, t.sample = now, nil
+}
+
+// cut splits off a hot range's pieces, from the last to the first, so that it is always w that splits.
+func (p *splitter) cut(w *ward, rate float64, pieces []placement.Piece) {
+	last := pieces[len(pieces)-1]
+	note := func(id keyspace.RangeID) { p.pieces[id] = piece{rate: rate * last.Share, until: p.now() + scatterTime} }
+	if len(pieces) == 1 {
+		note(w.ID)
+		return
+	}
+	p.split(w, last.Start, "load", func(child keyspace.RangeID) {
+		note(child)
+		p.cut(w, rate, pieces[:len(pieces)-1])
+	})
+}
+
+// piece is what is known of a range that has just been cut from a hot one, before any round has measured it.
+type piece struct {
+	rate  float64
+	until time.Duration
+}
+
+// adopt starts w's meter from the samples by which it was cut, if it is such a piece.
+func (p *splitter) adopt(w *ward) {
+	if known, ok := p.pieces[w.ID]; ok {
+		w.meter, w.scatterUntil = inherited(known.rate), known.until
+		delete(p.pieces, w.ID)
+	}
 }
 
 // cooling reports whether w is hot, and likely to be split in a moment.

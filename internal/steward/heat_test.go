@@ -83,3 +83,36 @@ func TestASweepSplitsNothing(t *testing.T) {
 		t.Errorf("%d ranges became %d", ranges, n)
 	}
 }
+
+func TestASaleOnOneRangeIsSpreadWithinFiveSeconds(t *testing.T) {
+	f := newFleet(t, 3, 1, nil)
+	f.within(10*time.Second, nil)
+	for range 12 {
+		f.read(func(int) int { return f.IntN(1 + f.IntN(10_000)) })
+	}
+	served := func() (reads []uint64) {
+		for _, m := range f.Machines {
+			reads = append(reads, m.Member().Host.Health().Reads)
+		}
+		return reads
+	}
+	f.Run(4 * time.Second)
+	for second := 5; second <= 10; second++ {
+		before := served()
+		f.Run(time.Second)
+		for i, after := range served() {
+			if rate := after - before[i]; rate > 5000 || rate < 3000 {
+				t.Errorf("in second %d, n%d served %d of 12,000 reads", second, i+1, rate)
+			}
+		}
+	}
+}
+
+func TestTheOnlyBusyRangeStaysWithItsLeader(t *testing.T) {
+	f := newFleet(t, 3, 1, nil)
+	f.within(10*time.Second, nil)
+	for range 8 {
+		f.read(func(int) int { return 7 })
+	}
+	f.checkStill()
+}

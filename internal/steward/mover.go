@@ -1,6 +1,7 @@
 package steward
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -68,6 +69,21 @@ func (v *mover) repair(led []*ward) {
 		}
 	}
 	v.plans = slices.Concat(ranked[:]...)
+}
+
+// scatter finds leaders for the new pieces of hot ranges, the busiest first. Unlike other transfers
+// these wait neither for each other nor for splitting to end, which in a sale may take many seconds.
+func (v *mover) scatter(led []*ward) {
+	now := v.now()
+	pieces := slices.DeleteFunc(slices.Clone(led), func(w *ward) bool {
+		return now >= w.scatterUntil || now < w.restUntil || w.busy() || !v.view.Settled(&w.Range)
+	})
+	slices.SortStableFunc(pieces, func(a, b *ward) int { return cmp.Compare(b.meter.smooth, a.meter.smooth) })
+	for _, w := range pieces {
+		if heir := v.balancer.Transfer(&w.Range); heir != 0 {
+			v.begin(newTransfer(w, v.cfg.Node, heir))
+		}
+	}
 }
 
 // balance plans moves, behind the repairs, and begins transfers that even out the load.

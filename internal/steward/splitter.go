@@ -15,9 +15,10 @@ const (
 	maxSurveys = 512
 )
 
-// splitter halves the ranges that are too large or too hot, and measures those whose size is a guess.
+// splitter divides the ranges that are too large or too hot, and measures those whose size is a guess.
 type splitter struct {
 	*Steward
+	pieces    map[keyspace.RangeID]piece // that no round has yet found
 	queue     []*ward
 	wanted    bool // the last round found some
 	surveying bool
@@ -84,11 +85,12 @@ func (p *splitter) surveyed(w *ward, middle string) {
 	case middle == "":
 		w.indivisible = w.bytes()
 	case w.Contains(middle):
-		p.split(w, middle, "size")
+		p.split(w, middle, "size", func(keyspace.RangeID) {})
 	}
 }
 
-func (p *splitter) split(w *ward, key, cause string) {
+// split calls then, on the worker, if it succeeds.
+func (p *splitter) split(w *ward, key, cause string, then func(child keyspace.RangeID)) {
 	w.splitting = true
 	parent := w.ID
 	p.cfg.Directory.NewRangeID(func(child keyspace.RangeID, err error) {
@@ -97,6 +99,7 @@ func (p *splitter) split(w *ward, key, cause string) {
 			p.post(func() {
 				if w.splitting = false; err == nil {
 					p.publishHalves(parent, child)
+					then(child)
 				}
 			})
 		}

@@ -117,7 +117,7 @@ func New(cfg Config) *Steward {
 	s.lookout = lookout{Steward: s, told: map[keyspace.NodeID]told{}}
 	s.receiver = receiver{Steward: s, promises: map[keyspace.RangeID]promise{}}
 	s.mover = mover{Steward: s, crowded: map[keyspace.NodeID]time.Duration{}, inheriting: map[keyspace.RangeID]bool{}}
-	s.splitter = splitter{Steward: s}
+	s.splitter = splitter{Steward: s, pieces: map[keyspace.RangeID]piece{}}
 	s.verifier = verifier{Steward: s}
 	s.registrar = registrar{Steward: s, suspects: map[keyspace.NodeID]suspicion{}}
 	cfg.Mux.Handle(peer.Placement, s.receive)
@@ -178,8 +178,11 @@ func (s *Steward) round() {
 	s.mover.repair(led)
 	s.balancer = placement.NewBalancer(s.view)
 	s.splitter.round(led)
-	if !s.cfg.Still && s.now() >= s.lookout.calmAt && !s.cfg.Host.Health().Leaving {
-		s.mover.balance(led)
+	if !s.cfg.Still && !s.cfg.Host.Health().Leaving {
+		s.mover.scatter(led)
+		if s.now() >= s.lookout.calmAt {
+			s.mover.balance(led)
+		}
 	}
 	s.mover.admit()
 	s.verifier.round(led)

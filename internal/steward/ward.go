@@ -20,10 +20,11 @@ type ward struct {
 	meter     meter
 	trial     *trial
 
-	seen      time.Duration // the round in which it was last led
-	changed   time.Duration // when it was first led, or its descriptor last changed
-	restUntil time.Duration // it is not to be moved before
-	published uint64        // an epoch that the directory is known to have
+	seen         time.Duration // the round in which it was last led
+	changed      time.Duration // when it was first led, or its descriptor last changed
+	restUntil    time.Duration // it is not to be moved before
+	scatterUntil time.Duration // it is a new piece of a hot range
+	published    uint64        // an epoch that the directory is known to have
 
 	move        *move   // under way
 	splitting   bool    // being surveyed or split
@@ -46,6 +47,7 @@ func (s *Steward) enrol(replicas []multiraft.Status) (led []*ward) {
 			unlisted++
 		}
 		w.seen = now
+		s.splitter.adopt(w)
 		w.meter.read(status.Reads+status.Writes, now)
 		w.Weight[placement.Rate] = w.meter.smooth
 		led = append(led, w)
