@@ -51,20 +51,6 @@ func (r *Replica) roomier(f *follower) int {
 	return shortage(r.host.Room()) - shortage(n.Full, n.Exhausted)
 }
 
-// escapeFullDisk names an heir that has more room, if this node is short of it.
-func (r *Replica) escapeFullDisk() {
-	if full, _ := r.host.Room(); !full {
-		return
-	}
-	for i := range r.followers {
-		f := &r.followers[(i+int(r.desc.ID%8))%len(r.followers)]
-		if r.roomier(f) > 0 && r.eligible(f) {
-			r.nameHeir(f)
-			return
-		}
-	}
-}
-
 // current reports whether a follower is within a few entries of the commit.
 func (r *Replica) current(f *follower) bool {
 	const slack = 64
@@ -79,12 +65,16 @@ func (r *Replica) nameHeir(f *follower) {
 	}
 }
 
-// seekHeir names a follower, in an order that differs from range to range. One slow
-// node never hands over to another, so leaderships cannot go round among them.
+// seekHeir names a follower that had better lead, if this node is unfit, short of room or slow. The order differs
+// from range to range. Room comes before speed, and no node hands over to its like, so leaderships cannot go round.
 func (r *Replica) seekHeir() {
+	unfit, slow := r.host.Unfit(), r.host.Slow()
+	if full, _ := r.host.Room(); !unfit && !full && !slow {
+		return
+	}
 	for i := range r.followers {
 		f := &r.followers[(i+int(r.desc.ID%8))%len(r.followers)]
-		if r.eligible(f) && (r.host.Unfit() || !r.host.Neighbour(f.Node).Slow) {
+		if better := unfit || r.roomier(f) > 0 || slow && !r.host.Neighbour(f.Node).Slow; better && r.eligible(f) {
 			r.nameHeir(f)
 			return
 		}
@@ -97,11 +87,8 @@ func (r *Replica) passOn() {
 	if r.host.Slow() {
 		limit = slowHandoverLimit
 	}
-	if r.heir == 0 && (r.host.Unfit() || r.host.Slow()) {
-		r.seekHeir()
-	}
 	if r.heir == 0 {
-		r.escapeFullDisk()
+		r.seekHeir()
 	}
 	switch heir := r.follower(r.heir); {
 	case r.heir == 0:
