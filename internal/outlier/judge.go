@@ -6,54 +6,62 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/wire"
 )
 
 const (
-	// A neighbour is slow if its delay is beyond Tuning.SlowAfter, and this many times that of the others.
-	timesOthers = 3
+	// A node is slow if its delay is beyond Tuning.SlowAfter, and slowTimes that of the others: healthy
+	// machines differ by a factor of two. For one that is starved, or slow already, suspectTimes is enough.
+	slowTimes, suspectTimes = 3, 2
 	// Flushes and compactions hold up a healthy disk's syncs, so it has this many times SlowAfter.
 	diskAllowance = 3
 
-	// A node is merely busy if it uses busyShare of its cores, or hotShare of them
-	// while it serves hotTimes what its neighbours do. Its heirs would fare no better.
-	busyShare          = 0.85
+	// A node that answers late is merely busy if it uses busyShare of its cores, or hotShare of
+	// them while it serves hotTimes what its neighbours do. Its heirs would fare no better.
+	busyShare          = 0.6
 	hotShare, hotTimes = 0.5, 1.5
 )
 
-// verdict is what one node thinks of another. The numbers are part of the wire format.
-type verdict byte
+// verdict is what one node thinks of another.
+type verdict struct {
+	given bool
+	// How many times later than the others it answers, and syncs. Zero if that is soon enough anyway.
+	answers, syncs uint64
+	distant        bool // not even its quickest answer is prompt, as a busy node's would be
+}
 
-const (
-	cannotSay verdict = iota
-	prompt
-	answersLate
-	syncsLate
-)
+func (v verdict) append(b []byte) []byte {
+	return wire.Bool(wire.Uint(wire.Uint(wire.Bool(b, v.given), v.answers), v.syncs), v.distant)
+}
+
+func readVerdict(r *wire.Reader) verdict {
+	return verdict{given: r.Bool(), answers: r.Uint(), syncs: r.Uint(), distant: r.Bool()}
+}
 
 // judgeNeighbours compares each neighbour with the median of the others.
 func (d *Detector) judgeNeighbours(now time.Duration) {
 	answers, syncs := map[keyspace.NodeID]delay{}, map[keyspace.NodeID]delay{}
 	for id, h := range d.probed {
+		h.verdict = verdict{}
 		if h.probes >= window {
 			answers[id], syncs[id] = h.delays(&d.self, now)
 		}
 	}
-	for id, h := range d.probed {
-		switch {
-		case h.probes < window || len(answers) < 2 || d.cfg.SlowAfter == 0:
-			h.verdict = cannotSay
-		case standsOut(id, answers, d.cfg.SlowAfter, h.verdict == answersLate):
-			h.verdict = answersLate
-		case standsOut(id, syncs, diskAllowance*d.cfg.SlowAfter, h.verdict == syncsLate):
-			h.verdict = syncsLate
-		default:
-			h.verdict = prompt
+	if len(answers) < 2 || d.cfg.SlowAfter == 0 {
+		return
+	}
+	for id := range answers {
+		d.probed[id].verdict = verdict{
+			given: true, distant: answers[id].floor > d.cfg.SlowAfter,
+			answers: timesOthers(id, answers, d.cfg.SlowAfter), syncs: timesOthers(id, syncs, diskAllowance*d.cfg.SlowAfter),
 		}
 	}
 }
 
-// standsOut reports whether one of two or more delays is far beyond the rest. It takes less to go on saying so.
-func standsOut(id keyspace.NodeID, delays map[keyspace.NodeID]delay, least time.Duration, already bool) bool {
+func timesOthers(id keyspace.NodeID, delays map[keyspace.NodeID]delay, harmless time.Duration) uint64 {
+	if delays[id].steady <= harmless {
+		return 0
+	}
 	var others []time.Duration
 	for other, d := range delays {
 		if other != id {
@@ -61,33 +69,57 @@ func standsOut(id keyspace.NodeID, delays map[keyspace.NodeID]delay, least time.
 		}
 	}
 	slices.Sort(others)
-	limit := max(least, timesOthers*others[(len(others)-1)/2])
-	if already {
-		return delays[id].usual > limit*3/4
-	}
-	return delays[id].least > limit
+	return uint64(delays[id].steady / max(others[(len(others)-1)/2], 1))
 }
 
-// judgeSelf makes the node slow on the word of most of its neighbours, and of two at least, and well after its probation.
+// judgeSelf makes the node slow on its neighbours' word, and well after its probation.
 func (d *Detector) judgeSelf(now time.Duration) {
 	maps.DeleteFunc(d.heard, func(_ keyspace.NodeID, o opinion) bool { return now > o.until })
-	votes := map[verdict]int{}
-	for _, o := range d.heard {
-		votes[o.verdict]++
-	}
-	against, slow := votes[answersLate]+votes[syncsLate], d.Slow() != ""
-	switch accused := against >= 2 && against > votes[prompt]; {
-	case accused && slow:
+	switch cause, slow := d.diagnose(), d.Slow() != ""; {
+	case cause != "" && slow:
 		d.wellAt = now + d.probation
-	case accused && !d.busy():
-		if d.probation = min(4*d.probation, maxProbation); d.probation == 0 || now > d.wellAt+relapseTime {
-			d.probation = minProbation
+	case cause != "":
+		if now > d.wellAt+relapseTime {
+			d.probation = 0
 		}
+		d.probation = min(max(4*d.probation, minProbation), maxProbation)
 		d.wellAt = now + d.probation
-		d.cause.Store(new(d.diagnose(votes)))
+		d.cause.Store(&cause)
 	case slow && now > d.wellAt:
 		d.cause.Store(new(Cause))
 	}
+}
+
+// diagnose returns why the node is slow just now, if it is.
+func (d *Detector) diagnose() Cause {
+	starved, times := d.self.lateTimers() && d.self.cpuShare() < hotShare, uint64(slowTimes)
+	if starved || d.Slow() != "" {
+		times = suspectTimes
+	}
+	late := d.most(func(v verdict) bool { return v.answers >= times })
+	switch {
+	case late && starved:
+		return CPU
+	case late && (!d.busy() || d.most(func(v verdict) bool { return v.distant })):
+		return Network
+	case !late && d.most(func(v verdict) bool { return v.syncs >= times }):
+		return Disk
+	}
+	return ""
+}
+
+// most reports whether most of the neighbours that have a verdict, and at least two, say something.
+func (d *Detector) most(says func(verdict) bool) bool {
+	ayes, all := 0, 0
+	for _, o := range d.heard {
+		if o.given {
+			all++
+		}
+		if says(o.verdict) {
+			ayes++
+		}
+	}
+	return ayes >= 2 && 2*ayes > all
 }
 
 func (d *Detector) busy() bool {
@@ -98,14 +130,4 @@ func (d *Detector) busy() bool {
 	slices.Sort(rates)
 	share := d.self.cpuShare()
 	return share >= busyShare || share >= hotShare && d.self.rate() > hotTimes*rates[len(rates)/2]
-}
-
-func (d *Detector) diagnose(votes map[verdict]int) Cause {
-	switch {
-	case votes[syncsLate] > votes[answersLate]:
-		return Disk
-	case d.self.lateTimers():
-		return CPU
-	}
-	return Network
 }

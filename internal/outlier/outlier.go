@@ -95,9 +95,9 @@ type Detector struct {
 
 // opinion is what a neighbour said in its last probe.
 type opinion struct {
-	verdict verdict
-	rate    float64 // of the commands that it serves
-	until   time.Duration
+	verdict
+	rate  float64 // of the commands that it serves
+	until time.Duration
 }
 
 // New returns a Detector that answers probes, and sends none until Start.
@@ -159,7 +159,7 @@ func (d *Detector) sendProbes(number uint64, wanting bool) {
 	for _, id := range slices.Sorted(maps.Keys(d.probed)) {
 		h := d.probed[id]
 		h.expect(number)
-		b := wire.Bool(append(wire.Uint([]byte{probe}, number), byte(h.verdict)), wanting)
+		b := wire.Bool(h.verdict.append(wire.Uint([]byte{probe}, number)), wanting)
 		d.cfg.Network.Send(id, peer.Probe, wire.Uint(b, uint64(d.self.rate())))
 	}
 }
@@ -177,7 +177,7 @@ func (d *Detector) receive(from keyspace.NodeID, message []byte) error {
 		}
 		return r.Err()
 	}
-	said, wanting, rate := verdict(r.Byte()), r.Bool(), float64(r.Uint())
+	said, wanting, rate := readVerdict(&r), r.Bool(), float64(r.Uint())
 	if r.Err() != nil {
 		return r.Err()
 	}

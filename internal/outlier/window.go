@@ -87,8 +87,11 @@ func (h *history) delays(v *vitals, now time.Duration) (answers, syncs delay) {
 	return delayOf(took[:]), delayOf(syncing[:])
 }
 
-// delay is the least and the median of the delays of a window's parts.
-type delay struct{ least, usual time.Duration }
+// delay sums up a window.
+type delay struct {
+	steady, usual time.Duration // the least and the median of its parts' delays
+	floor         time.Duration // the quickest probe of its middle part
+}
 
 func delayOf(samples []time.Duration) delay {
 	var delays []time.Duration
@@ -97,5 +100,5 @@ func delayOf(samples []time.Duration) delay {
 		delays = append(delays, part[partProbes-lateProbes])
 	}
 	slices.Sort(delays)
-	return delay{least: delays[0], usual: delays[parts/2]}
+	return delay{steady: delays[0], usual: delays[parts/2], floor: samples[parts/2*partProbes]}
 }
