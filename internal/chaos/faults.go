@@ -3,6 +3,7 @@ package chaos
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"github.com/larchkv/larch/internal/admin"
 	"github.com/larchkv/larch/internal/chaos/links"
 	"github.com/larchkv/larch/internal/chaos/traffic"
+	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/observe"
 )
@@ -39,6 +41,7 @@ var briefFaults = []fault{
 	{"one-way-partition", (*strike).oneWayPartition},
 	{"partial-partition", (*strike).partialPartition},
 	{"slow-links", (*strike).slowLinks},
+	{"sale", (*strike).sale},
 	{"during-split", (*strike).duringSplit},
 	{"during-snapshot", (*strike).duringSnapshot},
 	{"flood", (*strike).flood},
@@ -219,6 +222,25 @@ func (s *strike) partialPartition() error {
 func (s *strike) slowLinks() error {
 	m := s.aimed()[s.random.IntN(2)]
 	return s.impair(links.Impairment{Affects: across(m), Delay: between(s.random, 10*time.Millisecond, 600*time.Millisecond)}, m)
+}
+
+// sale floods a narrow span with reads of absent keys, until its range has been cut up and handed out under the other traffic.
+func (s *strike) sale() error {
+	const shoppers, width = 16, traffic.Slots / 100
+	first := s.random.IntN(traffic.Slots - width)
+	s.begin()
+	ctx, cancel := context.WithTimeout(s.ctx, maxLength)
+	defer cancel()
+	var reading sync.WaitGroup
+	for i := range shoppers {
+		reading.Go(func() {
+			for sleep(ctx, 2*time.Millisecond) {
+				traffic.Once(ctx, s.clients[i%len(s.clients)], s.load.SplitKey(first+rand.IntN(width)), command.Command{Op: command.Exists})
+			}
+		})
+	}
+	reading.Wait()
+	return nil
 }
 
 // duringSplit asks for several splits of one range, and strikes one of its replicas as the first is acknowledged.

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/engine"
 	"github.com/larchkv/larch/internal/observe"
 	"github.com/larchkv/larch/internal/sim/cluster"
@@ -17,7 +18,7 @@ var faultKinds = []func(*run){
 	(*run).pause, (*run).freezeClock, (*run).stallPool, (*run).stallAtEvent, (*run).slowDisk, (*run).fillDisk,
 	(*run).isolate, (*run).cutOneWay, (*run).cutAtRandom, (*run).resetLink, (*run).squall, (*run).leaveBehind,
 	(*run).holdUp, (*run).flushLate, (*run).moveFolder, (*run).depose, (*run).readdress,
-	(*run).stutter, (*run).slowLinks,
+	(*run).stutter, (*run).slowLinks, (*run).sale,
 }
 
 // crashPoints lie between two steps that recovery must reconcile.
@@ -163,6 +164,28 @@ func (r *run) stutter() {
 func (r *run) slowLinks() {
 	m, delay := r.victim(), r.Spread(10*time.Millisecond, 400*time.Millisecond)
 	r.fault(r.Net.Slow(m.ID, delay), "what %v sends takes %v longer", m, delay)
+}
+
+// sale floods one range with reads of absent keys, until it may have been cut up and handed out under the other traffic.
+func (r *run) sale() {
+	if r.Config.Steward.SplitRate == 0 || r.Now() < r.saleEnds {
+		return
+	}
+	span, shoppers := r.RangeOf(r.load.AnyKey()).Span, r.NewClient()
+	r.faults++
+	r.saleEnds = r.Now() + r.Between(3*time.Second, 6*time.Second)
+	r.Logf("FAULT: a sale on %v", span)
+	var burst func()
+	burst = func() {
+		for range 30 {
+			read := command.Request{Key: fmt.Sprint(r.load.KeyIn(span), ".", r.IntN(10)), Commands: []command.Command{{Op: command.Exists}}}
+			shoppers.Submit([]*command.Call{{Request: read, Caller: command.CallerFunc(func(*command.Call) {})}})
+		}
+		if r.storm && r.Now() < r.saleEnds {
+			r.After(25*time.Millisecond, burst)
+		}
+	}
+	burst()
 }
 
 func (r *run) freezeClock() {

@@ -61,6 +61,7 @@ type run struct {
 	drained bool
 	// relocating is until when the operators are busy with a move.
 	relocating time.Duration
+	saleEnds   time.Duration
 }
 
 // Run runs one seed. If trace is not nil, the story of the run is written to it.
