@@ -11,7 +11,7 @@ func (h *Host) newDetector() *outlier.Detector {
 	cfg := &h.cfg
 	return outlier.New(outlier.Config{
 		Runtime: cfg.Runtime, Network: cfg.Network, Mux: cfg.Mux, Tuning: cfg.Outliers,
-		Neighbours: cfg.Liveness.All, Syncing: cfg.Store.Log.Stuck, OnChange: h.noteSlow,
+		Neighbours: cfg.Liveness.All, Syncing: cfg.Store.Log.Stuck, DiskReads: cfg.Store.State.DiskReads, OnChange: h.noteSlow,
 		Commands: func() uint64 { return h.admission.reads.Load() + h.admission.writes.Load() },
 		CPUTime:  func() time.Duration { return cfg.CPUTime() / time.Duration(max(1, cfg.Cores)) },
 	})

@@ -84,6 +84,7 @@ func (h *Host) Health() Health {
 	h.mu.RUnlock()
 	k, a, disk := &h.keeper, &h.admission, h.space.get()
 	behind, full := h.backlogged()
+	diskReads, _ := h.cfg.Store.State.DiskReads()
 	return Health{
 		Stalled: k.stalled.Load(), Leaving: h.leaving.Load(), Full: h.space.full.Load(), Slow: h.outlier.Slow(),
 		ApplyBehind: behind || full, LogBehind: k.overgrown.Load() || h.cfg.Store.Log.BacklogBytes() > maxLogBacklogBytes,
@@ -94,7 +95,7 @@ func (h *Host) Health() Health {
 		ApplyBacklogBytes: h.memory.applyBacklog.Load(), SnapshotsIn: h.snapshots.Receiving(),
 		Reads: a.reads.Load(), Writes: a.writes.Load(),
 		Applied: h.env.Requests.Load(), Unplanned: h.env.Unplanned.Load(),
-		Lookups: h.cfg.Store.State.Lookups(), DiskReads: h.cfg.Store.State.DiskReads(),
+		Lookups: h.cfg.Store.State.Lookups(), DiskReads: diskReads,
 	}
 }
 

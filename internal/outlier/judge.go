@@ -15,6 +15,9 @@ const (
 	slowTimes, suspectTimes = 3, 2
 	// Flushes and compactions hold up a healthy disk's syncs, so it has this many times SlowAfter.
 	diskAllowance = 3
+	// Late syncs alone delay nobody, since the followers make a majority. Unless its reads are
+	// slow too, a node has this long to get over them, before its store may fall behind.
+	syncPatience = 10 * time.Second
 
 	// A node that answers late is merely busy if it uses busyShare of its cores, or hotShare of
 	// them while it serves hotTimes what its neighbours do. Its heirs would fare no better.
@@ -75,7 +78,7 @@ func timesOthers(id keyspace.NodeID, delays map[keyspace.NodeID]delay, harmless 
 // judgeSelf makes the node slow on its neighbours' word, and well after its probation.
 func (d *Detector) judgeSelf(now time.Duration) {
 	maps.DeleteFunc(d.heard, func(_ keyspace.NodeID, o opinion) bool { return now > o.until })
-	switch cause, slow := d.diagnose(), d.Slow() != ""; {
+	switch cause, slow := d.diagnose(now), d.Slow() != ""; {
 	case cause != "" && slow:
 		d.wellAt = now + d.probation
 	case cause != "":
@@ -91,18 +94,21 @@ func (d *Detector) judgeSelf(now time.Duration) {
 }
 
 // diagnose returns why the node is slow just now, if it is.
-func (d *Detector) diagnose() Cause {
+func (d *Detector) diagnose(now time.Duration) Cause {
 	starved, times := d.self.lateTimers() && d.self.cpuShare() < hotShare, uint64(slowTimes)
 	if starved || d.Slow() != "" {
 		times = suspectTimes
 	}
 	late := d.most(func(v verdict) bool { return v.answers >= times })
+	if !d.most(func(v verdict) bool { return v.syncs >= times }) {
+		d.syncedAt = now
+	}
 	switch {
 	case late && starved:
 		return CPU
 	case late && (!d.busy() || d.most(func(v verdict) bool { return v.distant })):
 		return Network
-	case !late && d.most(func(v verdict) bool { return v.syncs >= times }):
+	case !late && now > d.syncedAt && (d.Slow() != "" || now > d.syncedAt+syncPatience || d.self.readTime() > d.cfg.SlowAfter/2):
 		return Disk
 	}
 	return ""

@@ -51,7 +51,7 @@ type Cause string
 const (
 	CPU     Cause = "cpu"     // its own timers are late: it is being stopped, or is short of processor time
 	Network Cause = "network" // it runs on time, but its answers arrive late
-	Disk    Cause = "disk"    // its log takes long to sync
+	Disk    Cause = "disk"    // its log takes long to sync, and for long or with slow reads besides
 )
 
 // Tuning says when a node counts as slow.
@@ -74,6 +74,7 @@ type Config struct {
 	Commands   func() uint64        // that the node has served
 	CPUTime    func() time.Duration // that the process has used, for each of its cores
 	Syncing    func() time.Duration // for how long the log's present sync has been going
+	DiskReads  func() (count uint64, took time.Duration)
 	// OnChange is told when the node becomes slow, and when it is well again.
 	OnChange func(Cause)
 }
@@ -89,6 +90,7 @@ type Detector struct {
 	heard       map[keyspace.NodeID]opinion
 	wantedUntil time.Duration // some neighbour wants to be probed
 
+	syncedAt  time.Duration // when its syncs were last not found late
 	probation time.Duration
 	wellAt    time.Duration // when the probation ends, or last ended
 }
@@ -119,7 +121,9 @@ func (d *Detector) Slow() Cause { return *d.cause.Load() }
 func (d *Detector) tick() {
 	d.mu.Lock()
 	now, was, period := d.cfg.Runtime.Now(), d.Slow(), probePeriod
-	number := d.self.note(reading{at: now, cpu: d.cfg.CPUTime(), commands: d.cfg.Commands()})
+	r := reading{at: now, cpu: d.cfg.CPUTime(), commands: d.cfg.Commands()}
+	r.reads, r.readTime = d.cfg.DiskReads()
+	number := d.self.note(r)
 	wanting := d.cfg.SlowAfter > 0 && (was != "" || d.self.rate() >= d.cfg.ProbeRate)
 	if wanting || now < d.wantedUntil {
 		if number%judgeEvery == 0 || len(d.probed) == 0 {
@@ -131,7 +135,7 @@ func (d *Detector) tick() {
 	} else {
 		clear(d.probed)
 		d.self.forget()
-		period = idlePeriod
+		period, d.syncedAt = idlePeriod, now
 	}
 	is := d.Slow()
 	d.mu.Unlock()

@@ -20,6 +20,8 @@ const (
 type reading struct {
 	at, cpu  time.Duration
 	commands uint64
+	reads    uint64 // from the disk
+	readTime time.Duration
 }
 
 // vitals is the readings of the window, by the probes' numbers.
@@ -46,11 +48,20 @@ func (v *vitals) sent(number uint64) (time.Duration, bool) {
 // change is the difference between the window's two ends. It takes some time, even if the clock has stood still.
 func (v *vitals) change() reading {
 	first, last := v.readings[(v.next-v.count)%window], v.readings[(v.next-1)%window]
-	return reading{at: max(last.at-first.at, 1), cpu: last.cpu - first.cpu, commands: last.commands - first.commands}
+	return reading{
+		at: max(last.at-first.at, 1), cpu: last.cpu - first.cpu, commands: last.commands - first.commands,
+		reads: last.reads - first.reads, readTime: last.readTime - first.readTime,
+	}
 }
 
 func (v *vitals) rate() float64     { c := v.change(); return float64(c.commands) / c.at.Seconds() }
 func (v *vitals) cpuShare() float64 { c := v.change(); return float64(c.cpu) / float64(c.at) }
+
+// readTime is the mean time of a read from the disk.
+func (v *vitals) readTime() time.Duration {
+	c := v.change()
+	return c.readTime / time.Duration(max(c.reads, 1))
+}
 
 // lateTimers reports whether the probes have taken a tenth longer to send than they should.
 func (v *vitals) lateTimers() bool {

@@ -9,14 +9,25 @@ package pread
 import (
 	"io"
 	"sync/atomic"
+	"time"
 )
 
+// Waits counts reads that reached the disk, and the time that they took.
+type Waits struct{ count, nanos atomic.Uint64 }
+
+// Total returns both, since the process started.
+func (w *Waits) Total() (count uint64, took time.Duration) {
+	return w.count.Load(), time.Duration(w.nanos.Load())
+}
+
 // At is like f.ReadAt, given f's descriptor. It counts in waits the reads that reach the disk, where it can tell.
-func At(fd uintptr, f io.ReaderAt, p []byte, offset int64, waits *atomic.Uint64) (int, error) {
+func At(fd uintptr, f io.ReaderAt, p []byte, offset int64, waits *Waits) (int, error) {
 	n, missed := cached(fd, p, offset)
 	if missed {
-		waits.Add(1)
+		began := time.Now()
 		n += waiting(fd, p[n:], offset+int64(n))
+		waits.count.Add(1)
+		waits.nanos.Add(uint64(time.Since(began)))
 	}
 	if n == len(p) {
 		return n, nil

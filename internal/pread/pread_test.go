@@ -5,7 +5,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"sync/atomic"
 	"testing"
 )
 
@@ -21,7 +20,7 @@ func TestAtReadsAsReadAtDoes(t *testing.T) {
 	defer f.Close()
 	for offset, want := range map[int]error{0: nil, 4093: nil, len(data) - 7: io.EOF, len(data): io.EOF} {
 		p := make([]byte, 5000)
-		n, err := At(f.Fd(), f, p, int64(offset), new(atomic.Uint64))
+		n, err := At(f.Fd(), f, p, int64(offset), new(Waits))
 		if err != want || !bytes.Equal(p[:n], data[offset:min(offset+len(p), len(data))]) {
 			t.Errorf("at %d: %d bytes, and %v", offset, n, err)
 		}

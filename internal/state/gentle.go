@@ -29,7 +29,7 @@ const (
 type gentleFS struct {
 	vfs.FS
 	behind    *atomic.Bool // compactions cannot wait
-	diskReads *atomic.Uint64
+	diskReads *pread.Waits
 	room      *atomic.Int64 // that compactions may still take
 }
 
@@ -55,7 +55,7 @@ func (fs gentleFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error
 type tableFile struct {
 	vfs.File
 	fd        uintptr
-	diskReads *atomic.Uint64
+	diskReads *pread.Waits
 }
 
 func (f *tableFile) ReadAt(p []byte, offset int64) (int, error) {

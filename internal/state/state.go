@@ -15,6 +15,7 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -22,6 +23,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/pread"
 	"github.com/larchkv/larch/internal/wire"
 )
 
@@ -52,7 +54,7 @@ type Store struct {
 	swamped   atomic.Bool
 	room      atomic.Int64 // see LimitCompactions
 	lookups   atomic.Uint64
-	diskReads atomic.Uint64
+	diskReads pread.Waits
 	replaced  atomic.Bool                   // a flush or a compaction has ended since the last recall
 	flushEnds atomic.Pointer[chan struct{}] // closed when the latest flush has ended
 }
@@ -221,8 +223,8 @@ func (s *Store) Bytes() int64 { return s.bytes.Load() }
 // Lookups counts the keys that Readers have been asked for.
 func (s *Store) Lookups() uint64 { return s.lookups.Load() }
 
-// DiskReads counts the reads of tables that the page cache could not serve, those of compactions included.
-func (s *Store) DiskReads() uint64 { return s.diskReads.Load() }
+// DiskReads counts the reads of tables that the page cache could not serve, those of compactions included, and their time.
+func (s *Store) DiskReads() (count uint64, took time.Duration) { return s.diskReads.Total() }
 
 // Adapt fits the block cache to the store's size, and hurries compactions when reads
 // have too many layers to search. It must be called every second or so.

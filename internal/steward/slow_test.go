@@ -104,10 +104,6 @@ func TestASlowNodeHandsOverWithinThreeSecondsAndLeadsAgainOnceWell(t *testing.T)
 		"stopped for half a second":  {5, outlier.CPU, func(_ *shop, m *cluster.Machine) func() { return m.Stutter(500 * ms) }},
 		"behind a slow link":         {3, outlier.Network, func(s *shop, m *cluster.Machine) func() { return s.Net.Slow(m.ID, 25*ms) }},
 		"further than a handover is": {3, outlier.Network, func(s *shop, m *cluster.Machine) func() { return s.Net.Slow(m.ID, 250*ms) }},
-		"on a slow disk": {3, outlier.Disk, func(_ *shop, m *cluster.Machine) func() {
-			m.SlowSync = 100 * ms
-			return func() { m.SlowSync = 0 }
-		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newShop(t, c.nodes)
@@ -128,6 +124,21 @@ func TestASlowNodeHandsOverWithinThreeSecondsAndLeadsAgainOnceWell(t *testing.T)
 			s.checkSlow("")
 		})
 	}
+}
+
+func TestLateSyncsDelayNobodyAndAreBorneForAWhile(t *testing.T) {
+	s := newShop(t, 3)
+	s.Machine(2).SlowSync = 100 * time.Millisecond
+	s.checkPrompt(10 * time.Second)
+	s.Run(3 * time.Second)
+	s.checkSlow(outlier.Disk, 2)
+	if n := s.leaders(2); n > 0 || s.slowest > 20*time.Millisecond {
+		t.Errorf("it still leads %d ranges, and a command took %v", n, s.slowest)
+	}
+	s.Run(5 * time.Second)
+	s.checkPrompt(10 * time.Second)
+	s.Machine(2).SlowSync = 0
+	s.Require("it leads its share", 15*time.Second, func() bool { return s.even()() == nil })
 }
 
 func TestSeveralSlowNodesAllHandOverAndNothingCircles(t *testing.T) {
