@@ -33,6 +33,7 @@ type benchCmd struct {
 	Rate       []float64     `group:"Traffic" help:"Commands a second, or several rates to run in turn. Without it, search for the highest that holds." placeholder:"N"`
 	Duration   time.Duration `group:"Traffic" help:"Length of each trial at a given rate, or of the one that confirms a search." default:"20s"`
 	Warmup     time.Duration `group:"Traffic" help:"Untimed traffic before each trial." default:"2s"`
+	Surge      float64       `group:"Traffic" help:"Offer this rate for the middle third of each trial." placeholder:"N"`
 	From       float64       `group:"Traffic" help:"The first rate of a search." default:"50000"`
 	Probe      time.Duration `group:"Traffic" help:"Length of a search's short trials. With 0 it walks from --from in long ones." default:"5s"`
 
@@ -46,8 +47,8 @@ type benchCmd struct {
 	Clients     int           `group:"The larchmont profile" help:"Go clients, on all shards together. The default is 48."`
 	Note        string        `group:"The larchmont profile" help:"Text for the report, about what the nodes cannot tell."`
 
-	Via         string        `group:"Generator" help:"The Go client, or the Redis port with or without pipelining: ${enum}." enum:"client,redis,redis-unpipelined" default:"client"`
-	Connections int           `group:"Generator" help:"Connections to the Redis ports. The default is 16 a node, or 2,000 in all unpipelined."`
+	Via         string        `group:"Generator" help:"The Go client, plain gRPC calls, or the Redis port with or without pipelining: ${enum}." enum:"client,grpc,redis,redis-unpipelined" default:"client"`
+	Connections int           `group:"Generator" help:"Connections for gRPC or Redis. The default is 48 for gRPC, 16 a node for Redis, or 2,000 in all unpipelined."`
 	Lanes       int           `group:"Generator" help:"Goroutines that make and check traffic. The default is one for two cores."`
 	Tick        time.Duration `group:"Generator" help:"How long due commands may gather, which counts as latency. By default it grows with the rate, from 100us to 1ms."`
 	Quiet       bool          `group:"Generator" help:"Print no line for each interval."`
@@ -64,6 +65,7 @@ type benchCmd struct {
 const (
 	searchPrecision        = 0.05
 	unpipelinedConnections = 2000
+	grpcConnections        = 48
 )
 
 // Validate is called by kong.
@@ -75,8 +77,8 @@ func (c *benchCmd) Validate() error {
 		return errors.New("with --reuse or --shards, name the keys with --catalogue")
 	case c.Shards > 1 && !c.LoadOnly && (len(c.Rate) == 0 || c.StartAt == 0):
 		return errors.New("shards cannot search, and must begin together: give them --rate and --start-at")
-	case c.larchmont() && c.Via != "client":
-		return errors.New("the larchmont profile's callers use the Go client")
+	case c.larchmont() && c.Via != "client" && !c.Reuse:
+		return errors.New("only the Go client can load the larchmont profile: run --load-only with it, and then --reuse")
 	case !c.larchmont() && c.Ledger != "":
 		return errors.New("only the larchmont profile keeps a --ledger")
 	case c.TimeScale < 1 || c.Shards < 1 || c.Clients < 0:
@@ -179,10 +181,12 @@ type closableTarget interface {
 }
 
 func (c *benchCmd) dial(ctx context.Context, cluster *benchCluster) (closableTarget, error) {
-	if c.larchmont() {
+	switch {
+	case c.Via == "grpc":
+		return target.DialGRPC(cluster.flags.Addr, cmp.Or(c.Connections, grpcConnections), c.Certs.config, c.Token)
+	case c.Via == "client" && c.larchmont():
 		return target.DialCallers(ctx, cluster.flags.dial, (c.Clients+c.Shards-1)/c.Shards)
-	}
-	if c.Via == "client" {
+	case c.Via == "client":
 		return target.DialWith(ctx, cluster.flags.dial)
 	}
 	ports, err := cluster.redisPorts(ctx)
@@ -222,6 +226,7 @@ func (c *benchCmd) offer(ctx context.Context, b *bench.Bench) error {
 	}
 	for i, rate := range c.Rate {
 		plan := bench.Plan{Rate: rate, Warmup: c.Warmup, Duration: c.Duration}
+		plan.Surge = bench.Surge{Rate: c.Surge, At: c.Duration / 3, For: c.Duration / 3}
 		if c.StartAt != 0 {
 			plan.Start = time.Unix(c.StartAt, 0).Add(time.Duration(i) * (c.Warmup + c.Duration + c.Gap))
 		}

@@ -29,7 +29,7 @@ type crew struct {
 func formCrews(lanes []*lane, s *schedule, rec *recorder) []crew {
 	rate := 0.0
 	for _, l := range lanes {
-		rate += s.Rate * l.shoppers.share()
+		rate += max(s.Rate, s.Surge.Rate) * l.shoppers.share()
 	}
 	n := min(len(lanes), 1+int(rate/crewRate))
 	for len(lanes)%n != 0 {
@@ -106,7 +106,7 @@ func (p *pacer) step(tick time.Duration) time.Duration {
 	}
 	for burst := 0; p.due <= now && p.due < p.end && p.inFlight < room && burst < maxBurst; burst++ {
 		p.shoppers.next(time.Duration(p.due), time.Duration(p.due)-s.start)
-		p.due += p.rng.ExpFloat64() * p.meanGap
+		p.due += p.rng.ExpFloat64() * p.meanGap / s.pace(time.Duration(p.due))
 	}
 
 	backlog := float64(p.inFlight) + max(0, min(now, p.end)-p.due)/p.meanGap

@@ -13,21 +13,25 @@ import (
 type counts struct {
 	reads, writes       Histogram
 	refusals            Histogram // attempts that were turned away, from their sending
+	answers             Histogram // attempts that were answered, likewise
 	unanswered, retries int64
 	unsent              int64 // of the unanswered
+	unknown             int64 // attempts to write whose outcome was not learned
 	timeouts            int64 // attempts that failed at the Deadline or later
 	prompt              int64 // commands that were answered within the Deadline of being due
 	backlog             int64 // at the stretch's end
 }
 
 func newCounts() *counts {
-	return &counts{reads: newHistogram(), writes: newHistogram(), refusals: newHistogram()}
+	return &counts{reads: newHistogram(), writes: newHistogram(), refusals: newHistogram(), answers: newHistogram()}
 }
 
 func (c *counts) add(o *counts) {
 	c.reads.Merge(o.reads.Histogram)
 	c.writes.Merge(o.writes.Histogram)
 	c.refusals.Merge(o.refusals.Histogram)
+	c.answers.Merge(o.answers.Histogram)
+	c.unknown += o.unknown
 	c.timeouts += o.timeouts
 	c.prompt += o.prompt
 	c.unsent += o.unsent
@@ -40,12 +44,14 @@ func (c *counts) reset() {
 	c.reads.Reset()
 	c.writes.Reset()
 	c.refusals.Reset()
-	c.unanswered, c.unsent, c.retries, c.timeouts, c.prompt = 0, 0, 0, 0, 0
+	c.answers.Reset()
+	c.unanswered, c.unsent, c.retries, c.timeouts, c.prompt, c.unknown = 0, 0, 0, 0, 0, 0
 }
 
 func (c *counts) summary(second int) Second {
 	return Second{
 		At: second, Reads: c.reads.latency(), Writes: c.writes.latency(), Refusals: c.refusals.latency(),
+		Answers: c.answers.latency(), Unknown: c.unknown,
 		Timeouts: c.timeouts, Prompt: c.prompt, Unanswered: c.unanswered, Unsent: c.unsent, Retries: c.retries, Backlog: c.backlog,
 	}
 }
@@ -77,11 +83,15 @@ func (t *tally) retried(o *op) {
 }
 
 func (t *tally) failed(o *op) {
-	switch took := o.answered - o.attempted; {
-	case !t.timed(o.due):
-	case took >= Deadline:
+	if !t.timed(o.due) {
+		return
+	}
+	if o.call.Status == command.Unknown {
+		t.unknown++
+	}
+	if took := o.answered - o.attempted; took >= Deadline {
 		t.timeouts++
-	default:
+	} else {
 		t.refusals.record(took)
 	}
 }
@@ -92,6 +102,7 @@ func (t *tally) finished(o *op) {
 	case o.call.Status != command.Done:
 		t.unanswered++
 	default:
+		t.answers.record(o.answered - o.attempted)
 		if took <= Deadline {
 			t.prompt++
 		}

@@ -159,6 +159,8 @@ type Second struct {
 	Reads       Latency `json:"reads"`
 	Writes      Latency `json:"writes"`
 	Refusals    Latency `json:"refusals"`
+	Answers     Latency `json:"answers"` // of the attempts that were answered, each from its own sending
+	Unknown     int64   `json:"unknown"` // attempts to write whose outcome was not learned
 	Timeouts    int64   `json:"timeouts"`
 	Prompt      int64   `json:"within_deadline"`
 	Unanswered  int64   `json:"unanswered"`
@@ -312,6 +314,7 @@ func (t *Trial) merge(o *Trial) error {
 		sum.Reads, sum.Writes = sum.Reads.worst(s.Reads), sum.Writes.worst(s.Writes)
 		sum.Retries, sum.Backlog = sum.Retries+s.Retries, sum.Backlog+s.Backlog
 		sum.Refusals, sum.Timeouts = sum.Refusals.worst(s.Refusals), sum.Timeouts+s.Timeouts
+		sum.Answers, sum.Unknown = sum.Answers.worst(s.Answers), sum.Unknown+s.Unknown
 		sum.Prompt, sum.Unanswered, sum.Unsent = sum.Prompt+s.Prompt, sum.Unanswered+s.Unanswered, sum.Unsent+s.Unsent
 		sum.MemoryBytes = max(sum.MemoryBytes, s.MemoryBytes)
 	}

@@ -22,6 +22,21 @@ type Plan struct {
 	MaxBacklog time.Duration
 	// GiveUp ends it early once so many commands were slow that its p99 cannot recover.
 	GiveUp bool
+	Surge  Surge
+}
+
+// Surge is a stretch of a trial at another rate. The zero Surge is none.
+type Surge struct {
+	Rate    float64
+	At, For time.Duration // from the end of the warm-up
+}
+
+// pace returns the rate at a moment, as a multiple of the plan's own.
+func (s *schedule) pace(at time.Duration) float64 {
+	if since := at - s.begin - s.Surge.At; s.Surge.Rate > 0 && since >= 0 && since < s.Surge.For {
+		return s.Surge.Rate / s.Rate
+	}
+	return 1
 }
 
 // schedule is a Plan on the package's clock, shared by the lanes.

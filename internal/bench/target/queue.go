@@ -1,5 +1,5 @@
 // Package target connects the load generator to a store: through Larch's Go
-// client, or over the Redis protocol.
+// client, by plain gRPC calls, or over the Redis protocol.
 package target
 
 import (
