@@ -1,8 +1,8 @@
 // Package liveness tells a node which of its neighbours it can talk to.
 //
-// Nodes exchange beats so that ranges need not. A neighbour is live while it
-// echoes our recent beats, so a link that works one way only counts as dead at
-// both ends. All of this is a hint: it decides when to hold an election, never
+// Nodes exchange beats so that ranges need not. A neighbour is live while its
+// beats keep coming and echo our recent ones, so a link that works one way only
+// counts as dead at both ends. All of this is a hint: it decides when to hold an election, never
 // who may win one.
 package liveness
 
@@ -22,8 +22,11 @@ import (
 
 const (
 	beatPeriod = 200 * time.Millisecond
-	// silenceLimit is how old an echo may be. A healthy one is up to two periods old.
+	// silenceLimit is how old an echo may be. A healthy one is up to two periods and a round trip old.
 	silenceLimit = 1300 * time.Millisecond
+	// gapLimit is the longest wait for a neighbour's next beat. It is overdue a little sooner.
+	gapLimit     = 3 * beatPeriod
+	overdueAfter = gapLimit - beatPeriod/2
 	// interestLasts is how long one Watch, by either side, keeps beats flowing.
 	interestLasts = 15 * time.Second
 	// bootBits keeps a Boot to five bytes, since every append carries one.
@@ -46,6 +49,8 @@ type Report struct {
 type Neighbour struct {
 	Report
 	Live bool
+	// Overdue means that it is about to be given up, so that another node may have done so already.
+	Overdue bool
 	// Since is the local time at which Live last changed, or we began to watch.
 	Since time.Duration
 	// Boot differs for each run of the node's process. Zero means never heard from.
@@ -74,9 +79,10 @@ type Tracker struct {
 	// known is replaced, never changed, so the hot path reads it without a lock.
 	known atomic.Pointer[map[keyspace.NodeID]Neighbour]
 
-	mu       sync.Mutex
-	links    map[keyspace.NodeID]*link
-	lastTick time.Duration
+	mu        sync.Mutex
+	links     map[keyspace.NodeID]*link
+	lastTick  time.Duration
+	reviewing bool // a timer is set for reviewAgain
 }
 
 type link struct {
@@ -84,7 +90,8 @@ type link struct {
 	wantedUntil time.Duration // we watch it
 	wantsUntil  time.Duration // it watches us
 	theirStamp  time.Duration // of its newest beat, to be echoed
-	liveUntil   time.Duration
+	liveUntil   time.Duration // by its echoes
+	heardAt     time.Duration // or later, if it is being given time
 	resetAt     time.Duration // echoes of beats sent before this prove nothing
 }
 
@@ -140,7 +147,7 @@ func (t *Tracker) All() map[keyspace.NodeID]Neighbour { return *t.known.Load() }
 func (t *Tracker) link(node keyspace.NodeID, now time.Duration) *link {
 	l := t.links[node]
 	if l == nil {
-		l = &link{Neighbour: Neighbour{Live: true, Since: now}, liveUntil: now + silenceLimit}
+		l = &link{Neighbour: Neighbour{Live: true, Since: now}, liveUntil: now + silenceLimit, heardAt: now + silenceLimit - gapLimit}
 		t.links[node] = l
 		t.publish()
 	}
@@ -159,28 +166,60 @@ func (t *Tracker) tick() {
 	report := t.report()
 	t.mu.Lock()
 	now := t.cfg.Runtime.Now()
-	// If this process was the one that stood still, the silence is not the neighbours' fault.
-	paused := now-t.lastTick > silenceLimit/2
+	paused, nodes := t.stoodStill(now), slices.Sorted(maps.Keys(t.links))
+	changed := t.review(nodes, now)
 	t.lastTick = now
-	var changed []keyspace.NodeID
-	for _, node := range slices.Sorted(maps.Keys(t.links)) {
-		l := t.links[node]
-		if now > max(l.wantedUntil, l.wantsUntil) && !paused {
+	for _, node := range nodes {
+		if l := t.links[node]; now > max(l.wantedUntil, l.wantsUntil) && !paused {
 			delete(t.links, node)
-			continue
+		} else {
+			t.send(node, l, report, now, !l.Live)
 		}
-		if paused && l.Live {
-			l.liveUntil = max(l.liveUntil, now+silenceLimit/2)
-		}
-		if l.Live && now > l.liveUntil {
-			l.Live, l.Since = false, now
-			changed = append(changed, node)
-		}
-		t.send(node, l, report, now, !l.Live)
 	}
 	t.publish()
 	t.mu.Unlock()
 	t.announce(changed...)
+}
+
+func (t *Tracker) stoodStill(now time.Duration) bool { return now-t.lastTick > beatPeriod*3/2 }
+
+// review gives up the neighbours whose time has run out, and returns them. If
+// that of any other will run out before the next tick, it is called again then.
+func (t *Tracker) review(nodes []keyspace.NodeID, now time.Duration) (died []keyspace.NodeID) {
+	next := now + beatPeriod
+	for _, node := range nodes {
+		l := t.links[node]
+		if !l.Live {
+			continue
+		}
+		if t.stoodStill(now) { // the silence is not the neighbour's fault
+			l.liveUntil, l.heardAt = max(l.liveUntil, now+silenceLimit/2), max(l.heardAt, now)
+		}
+		due := l.heardAt + overdueAfter
+		if l.Overdue = now >= due; l.Overdue {
+			due = l.heardAt + gapLimit
+		}
+		if now >= due || now > l.liveUntil {
+			l.Live, l.Since = false, now
+			died = append(died, node)
+		} else {
+			next = min(next, due)
+		}
+	}
+	if next < now+beatPeriod && !t.reviewing {
+		t.reviewing = true
+		t.cfg.Runtime.After(next-now, t.reviewAgain)
+	}
+	return died
+}
+
+func (t *Tracker) reviewAgain() {
+	t.mu.Lock()
+	t.reviewing = false
+	died := t.review(slices.Sorted(maps.Keys(t.links)), t.cfg.Runtime.Now())
+	t.publish()
+	t.mu.Unlock()
+	t.announce(died...)
 }
 
 func (t *Tracker) send(node keyspace.NodeID, l *link, report Report, now time.Duration, hurry bool) {
@@ -214,6 +253,7 @@ func (t *Tracker) receive(from keyspace.NodeID, message []byte) error {
 	}
 	before := l.Neighbour
 	l.Report, l.Boot, l.theirStamp = b.Report, b.boot, b.stamp
+	l.heardAt, l.Overdue = max(l.heardAt, now), false
 	if b.watching {
 		l.wantsUntil = now + interestLasts
 	}

@@ -123,7 +123,7 @@ func (r *Replica) heardAsFollower(m *Message) bool {
 		return r.countVote(m)
 	case pb.MsgPreVote, pb.MsgVote:
 		// Raft ignores candidates while it knows a leader, and never forgets one by itself.
-		if r.leader != 0 && m.Raft.GetTerm() > r.log.Term && (m.From == r.leader || !r.leaderSeemsWell()) {
+		if r.leader != 0 && m.Raft.GetTerm() > r.log.Term && (m.From == r.leader || r.leaderIsSuspect()) {
 			r.forgetLeader()
 		}
 		r.trustUntil = min(r.trustUntil, r.now+rumourLimit)
@@ -188,6 +188,12 @@ func (r *Replica) learnCommit(ask *Message) {
 func (r *Replica) leaderSeemsWell() bool {
 	n := r.host.Neighbour(r.nodeOf(r.leader))
 	return n.Live && (n.Boot == r.leaderBoot || n.Boot == 0)
+}
+
+// leaderIsSuspect gives a candidate the benefit of the doubt. Followers miss
+// a leader at slightly different moments, and the first must not ask in vain.
+func (r *Replica) leaderIsSuspect() bool {
+	return !r.leaderSeemsWell() || r.host.Neighbour(r.nodeOf(r.leader)).Overdue
 }
 
 func (r *Replica) forgetLeader() {
