@@ -163,8 +163,9 @@ func (c *Client) run(ctx context.Context, op Op) (command.Result, error) {
 	}
 	timeout := c.timeout
 	if deadline, ok := ctx.Deadline(); ok {
+		left := min(time.Until(deadline), maxTimeout)
 		// Let the context end first, so that the error matches it.
-		timeout = min(time.Until(deadline), maxTimeout) + time.Second
+		timeout, p.Deadline = left+time.Second, c.follower.Clock.Now()+left
 	}
 	if p.finished == nil {
 		p.finished = make(chan struct{}, 1)

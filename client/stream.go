@@ -48,7 +48,8 @@ type stream struct {
 	window  window
 	bearing dateline.Bearing
 	unsent  frame.Queue
-	used    bool // since the last look
+	awaited dateline.Deadlines // of those
+	used    bool               // since the last look
 	ended   bool
 }
 
@@ -68,6 +69,7 @@ func (s *stream) add(calls []*command.Call) (refuse func(*command.Call)) {
 		return shed
 	}
 	for _, c := range calls {
+		s.awaited.Add(c)
 		s.ledger.Add(c, &s.unsent)
 	}
 	s.used = true
@@ -149,13 +151,17 @@ func (s *stream) write(ctx context.Context, batch larchpb.Larch_BatchClient) {
 		sending, s.unsent = s.unsent, sending
 		s.alarm.Taken()
 		line := s.bearing.Line(s.client.follower.Clock, s.client.runtime)
+		line.Deadline = s.awaited.Take()
 		s.mu.Unlock()
 		frames := sending.Frames()
 		if len(frames) == 0 {
 			frames = [][]byte{nil}
 		}
 		for _, entries := range frames {
-			out := &larchpb.Frame{Entries: entries, SentNs: int64(line.Sent), LeastNs: int64(line.Least), HeardNs: int64(line.Heard)}
+			out := &larchpb.Frame{
+				Entries: entries, SentNs: int64(line.Sent), LeastNs: int64(line.Least), HeardNs: int64(line.Heard),
+				DeadlineNs: int64(line.Deadline),
+			}
 			if batch.Send(out) != nil {
 				return // the reader learns why
 			}

@@ -25,8 +25,10 @@ const (
 	maxInFlight = 1 << 20
 	// walkInFlight is the same bound for loading and auditing, which go as fast as they are answered.
 	walkInFlight = 1 << 14
-	retryDelay   = 20 * time.Millisecond
-	maxPatience  = 2 * time.Minute
+	// coldWalkInFlight replaces it where rows come from the disk, and more would be refused as an overload.
+	coldWalkInFlight = 1 << 11
+	retryDelay       = 20 * time.Millisecond
+	maxPatience      = 2 * time.Minute
 
 	// Deadline is how long one of Larchmont's callers waits for an attempt.
 	Deadline = 250 * time.Millisecond
@@ -300,6 +302,9 @@ func (l *lane) giveUp(o *op) {
 func (l *lane) pump(ctx context.Context, next func() bool) error {
 	l.failure = nil
 	window := walkInFlight / l.cfg.Lanes
+	if l.cfg.Profile == Larchmont {
+		window = coldWalkInFlight / l.cfg.Lanes
+	}
 	for more := true; more || l.inFlight > 0; l.nap(minTick) {
 		l.collect()
 		for burst := 0; more && l.inFlight < window && burst < maxBurst; burst++ {

@@ -58,6 +58,17 @@ func (q *Request) Grows() bool {
 	return slices.ContainsFunc(q.Commands, func(c Command) bool { return c.Op.Grows() })
 }
 
+// Urgent reports whether q should be served first when not all can be: it ends or
+// prolongs a hold, settles a write that is in doubt, or is the cluster's own.
+func (q *Request) Urgent() bool {
+	for i := range q.Commands {
+		if op := q.Commands[i].Op; op == Commit || op == Release || op == Extend || op.System() {
+			return true
+		}
+	}
+	return q.Resent
+}
+
 // Room returns the bytes that the asker has for q's answer. Its Gets all read one value.
 func (q *Request) Room() (bytes int) {
 	for i := range q.Commands {
@@ -162,6 +173,17 @@ type Call struct {
 
 	Caller Caller
 	Tag    uint64 // for the Caller's own use
+
+	// Deadline is the cluster time after which nobody waits for the answer, or zero.
+	// A copy that has yet to be proposed may then be refused, and that is all it is for.
+	Deadline time.Duration
+	// Patient asks a router to wait out an overload, for a caller that would rather be slowed than refused.
+	Patient bool
+}
+
+// Forsaken reports whether c's Deadline has passed. It reads the clock only if there is one.
+func (c *Call) Forsaken(clock interface{ Now() time.Duration }) bool {
+	return c.Deadline != 0 && clock.Now() > c.Deadline
 }
 
 // Caller receives finished calls.

@@ -9,6 +9,7 @@ package confirm
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchkv/larch/internal/command"
@@ -22,7 +23,7 @@ import (
 )
 
 const (
-	timeout = 750 * time.Millisecond
+	timeout = 500 * time.Millisecond
 	// maxWaiting bounds the reads that wait for answers. More are refused as Overloaded.
 	maxWaiting = 1 << 17
 
@@ -84,8 +85,8 @@ type Service struct {
 
 	mu           sync.Mutex
 	rounds       map[uint64]*round
-	oldest, next uint64 // round numbers
-	waiting      int
+	oldest, next uint64       // round numbers
+	waiting      atomic.Int64 // reads; changed under the lock
 }
 
 // New starts a Service.
@@ -94,9 +95,12 @@ func New(cfg Config) *Service {
 	first := cfg.Runtime.Random() >> 1
 	s := &Service{cfg: cfg, rounds: map[uint64]*round{}, oldest: first, next: first}
 	cfg.Mux.Handle(peer.Confirm, s.receive)
-	sched.Every(cfg.Runtime, timeout/3, s.expire)
+	sched.Every(cfg.Runtime, timeout/4, s.expire)
 	return s
 }
+
+// Waiting counts the reads that wait for answers.
+func (s *Service) Waiting() int64 { return s.waiting.Load() }
 
 // Confirm finishes each read: Done if its reign still stood, and with a refusal otherwise.
 func (s *Service) Confirm(reads []Read) {
@@ -116,11 +120,11 @@ func (s *Service) Confirm(reads []Read) {
 		return
 	}
 	s.mu.Lock()
-	number, admitted := s.next, s.waiting < maxWaiting
+	number, admitted := s.next, s.waiting.Load() < maxWaiting
 	if admitted {
 		s.rounds[number] = r.hold()
 		s.next++
-		s.waiting += r.open
+		s.waiting.Add(int64(r.open))
 	}
 	s.mu.Unlock()
 	if !admitted {
@@ -199,7 +203,7 @@ func (s *Service) count(from keyspace.NodeID, number uint64, verdicts []byte) (*
 		return nil, nil // a repeat must not count twice
 	}
 	r.hold().decide(a, verdicts)
-	if s.waiting -= len(a.confirmed) + len(a.denied); r.open == 0 {
+	if s.waiting.Add(-int64(len(a.confirmed) + len(a.denied))); r.open == 0 {
 		delete(s.rounds, number)
 		r.release()
 		if number%16 == 0 {
@@ -207,6 +211,25 @@ func (s *Service) count(from keyspace.NodeID, number uint64, verdicts []byte) (*
 		}
 	}
 	return r, a
+}
+
+// GiveUpOn stops waiting for a node that has fallen silent. It answers CannotSay in its place.
+func (s *Service) GiveUpOn(node keyspace.NodeID) {
+	type owed struct {
+		number uint64
+		claims int
+	}
+	var all []owed
+	s.mu.Lock()
+	for number := s.oldest; number < s.next; number++ {
+		if r := s.rounds[number]; r != nil && r.asking(node) != nil {
+			all = append(all, owed{number, len(r.asking(node).reads)})
+		}
+	}
+	s.mu.Unlock()
+	for _, o := range all {
+		s.hear(node, o.number, make([]byte, o.claims))
+	}
 }
 
 func (s *Service) expire() {
@@ -218,7 +241,7 @@ func (s *Service) expire() {
 				break
 			}
 			delete(s.rounds, s.oldest)
-			s.waiting -= r.open
+			s.waiting.Add(-int64(r.open))
 			expired = append(expired, r)
 		}
 	}

@@ -25,6 +25,28 @@ type Line struct {
 	Sent  time.Duration // the time of sending, by the clock that gave the dates
 	Least time.Duration // the least that the receiver's clock read then
 	Heard time.Duration // the receiver's last reading to reach the sender
+
+	Deadline time.Duration // the last of the calls', by the clock that gave the dates; zero if any has none
+}
+
+// Deadlines gathers the Deadline of a Line. Its zero value has seen no calls.
+type Deadlines struct {
+	last    time.Duration
+	endless bool
+}
+
+// Add takes in a call.
+func (d *Deadlines) Add(c *command.Call) {
+	d.last, d.endless = max(d.last, c.Deadline), d.endless || c.Deadline == 0
+}
+
+// Take returns the Deadline of the calls so far, and forgets them.
+func (d *Deadlines) Take() (last time.Duration) {
+	if !d.endless {
+		last = d.last
+	}
+	*d = Deadlines{}
+	return last
 }
 
 // drift is twice the part by which a monotonic clock may be wrong.
@@ -81,8 +103,13 @@ func (d Desk) Receive(line Line, calls []*command.Call) []*command.Call {
 		return turnBack(calls)
 	}
 	ahead := max(0, line.Sent-min(line.Least, now))
+	var deadline time.Duration
+	if line.Deadline != 0 {
+		deadline = line.Least + line.Deadline - line.Sent // early by the time that a reply takes
+	}
 	for _, c := range calls {
 		c.Born -= ahead
+		c.Deadline = deadline
 	}
 	return calls
 }

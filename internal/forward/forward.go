@@ -115,7 +115,7 @@ func (l *Links) open(message []byte, use func(dateline.Line, []byte) error) erro
 	r := wire.Read(message)
 	line := dateline.Line{Boot: r.Fixed()}
 	line.Sent, line.Least, line.Heard = time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int())
-	if r.Err() != nil {
+	if line.Deadline = time.Duration(r.Int()); r.Err() != nil {
 		return r.Err()
 	}
 	l.cfg.Desk.Clock.Observe(line.Sent)
@@ -135,6 +135,6 @@ func (p post) send(line dateline.Line, entries []byte) bool {
 	message := spareMessages.Get().(*[]byte)
 	defer spareMessages.Put(message)
 	b := wire.Int(wire.Int(wire.Int(wire.Fixed((*message)[:0], line.Boot), line.Sent), line.Least), line.Heard)
-	*message = append(b, entries...)
+	*message = append(wire.Int(b, line.Deadline), entries...)
 	return p.cfg.Network.Send(p.to, p.topic, *message)
 }

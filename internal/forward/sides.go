@@ -49,13 +49,15 @@ func (a *asker) askSome(calls []*command.Call) (n int) {
 	s := spareScratch.Get().(*scratch)
 	defer s.release()
 	var last uint64
+	var deadlines dateline.Deadlines
 	a.mu.Lock()
 	for ; n < len(calls) && !s.queue.Full(); n++ {
+		deadlines.Add(calls[n])
 		last = a.ledger.Add(calls[n], &s.queue)
 	}
 	line := a.bearing.Line(a.post.cfg.Desk.Clock, a.post.cfg.Runtime)
 	a.mu.Unlock()
-	if a.post.send(line, s.queue.Frames()[0]) {
+	if line.Deadline = deadlines.Take(); a.post.send(line, s.queue.Frames()[0]) {
 		return n
 	}
 	a.mu.Lock()

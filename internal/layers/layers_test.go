@@ -35,7 +35,7 @@ var layers = []string{
 	"fence",
 	"command observe peer",
 	"keyspace",
-	"pace",
+	"overload pace",
 	"budget filter hugepages nonblock pread sched wire",
 	"ontime yield",
 }

@@ -33,6 +33,7 @@ type coldRead struct {
 
 	awaited atomic.Int32 // of the look-up and the confirmation
 	found   bool
+	dropped bool // its caller gave up before its turn came
 }
 
 var spareColdReads = sync.Pool{New: func() any { return new(coldRead) }}
@@ -48,8 +49,11 @@ func (g *group) readCold(call *command.Call, r *reign) confirm.Read {
 
 // Run makes the look-up.
 func (c *coldRead) Run() {
-	found, err := c.reign.rows.ReadStored(c.call)
-	c.found = !c.group.host.failed(err) && found && c.group.reigns(c.reign.Reign)
+	h := c.group.host
+	if c.dropped = c.call.Forsaken(h.cfg.Clock); !c.dropped {
+		found, err := c.reign.rows.ReadStored(c.call)
+		c.found = !h.failed(err) && found && c.group.reigns(c.reign.Reign)
+	}
 	c.Answer(nil)
 }
 
@@ -59,6 +63,9 @@ func (c *coldRead) Answer(*command.Call) {
 		return
 	}
 	g, call, r, status, found := c.group, c.call, c.reign, c.standIn.Status, c.found
+	if c.dropped {
+		status = command.Unavailable
+	}
 	c.group, c.reign, c.call = nil, nil, nil
 	spareColdReads.Put(c)
 	if status == command.Done && !found {

@@ -34,6 +34,7 @@ import (
 	"github.com/larchkv/larch/internal/liveness"
 	"github.com/larchkv/larch/internal/observe"
 	"github.com/larchkv/larch/internal/outlier"
+	"github.com/larchkv/larch/internal/overload"
 	"github.com/larchkv/larch/internal/peer"
 	"github.com/larchkv/larch/internal/raftlog"
 	"github.com/larchkv/larch/internal/replica"
@@ -214,6 +215,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 		wheel:            sched.NewWheel(rt, 50*time.Millisecond),
 		admission:        admission{limit: int64(max(4, cfg.Cores)) * admissionBytesPerCore},
 	}
+	h.admission.load = overload.NewLimit(rt, h.steppers, h.appliers, h.fetchers)
 	h.gate = gate{rt: rt, cores: max(1, cfg.Cores), maxGap: cfg.WriteGap, writes: &h.admission.writes}
 	h.memory.saveBytes.Store(int64(cfg.SaveBytes))
 	h.memory.residentHolds.Store(int64(cfg.ResidentHolds))
@@ -234,7 +236,11 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 	cfg.Mux.Handle(peer.CatchUp, h.receive)
 	cfg.Mux.Handle(peer.Found, h.receiveReport)
 	h.news.host = h
-	cfg.Liveness.OnChange(h.news.add)
+	cfg.Liveness.OnChange(func(node keyspace.NodeID) {
+		if h.news.add(node); !cfg.Liveness.Get(node).Live {
+			h.confirm.GiveUpOn(node)
+		}
+	})
 	return h
 }
 

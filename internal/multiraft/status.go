@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"time"
+
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/outlier"
@@ -64,6 +66,10 @@ type Health struct {
 	ApplyBehind, LogBehind bool
 	Swamped                bool // the store is behind with compacting
 
+	// Calls are under way. New ones are refused if too many are while tasks wait for longer than they should.
+	Calls      int64
+	QueueDelay time.Duration
+
 	Replicas, Leaders        int
 	LogBytes, StateBytes     int64
 	DiskFreeBytes, DiskBytes int64
@@ -88,7 +94,8 @@ func (h *Host) Health() Health {
 	return Health{
 		Stalled: k.stalled.Load(), Leaving: h.leaving.Load(), Full: h.space.full.Load(), Slow: h.outlier.Slow(),
 		ApplyBehind: behind || full, LogBehind: k.overgrown.Load() || h.cfg.Store.Log.BacklogBytes() > maxLogBacklogBytes,
-		Swamped:  h.cfg.Store.State.Swamped(),
+		Swamped: h.cfg.Store.State.Swamped(),
+		Calls:   h.underWay(), QueueDelay: a.load.Delay(),
 		Replicas: replicas, Leaders: int(h.leaders.Load()),
 		LogBytes: h.cfg.Store.Log.Bytes(), StateBytes: h.cfg.Store.State.Bytes(),
 		DiskFreeBytes: disk.Free, DiskBytes: disk.Total, Exhausted: disk.Exhausted(),

@@ -7,11 +7,12 @@ import (
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/confirm"
 	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/overload"
 )
 
 const (
-	// admissionBytesPerCore bounds the calls that wait in groups. With each
-	// counted as callBytes at least, that is some tens of milliseconds of work.
+	// admissionBytesPerCore bounds the memory of the calls that wait in groups, each
+	// counted as callBytes at least. How long they wait is the concern of package overload.
 	admissionBytesPerCore = 2 << 20
 	callBytes             = 512
 	// A write of largeCallBytes must leave a quarter of that. It, and a read whose
@@ -22,6 +23,8 @@ const (
 type admission struct {
 	limit   int64
 	used    atomic.Int64
+	calls   atomic.Int64 // that use it
+	load    *overload.Limit
 	refused [command.Forbidden + 1]atomic.Uint64 // requests, by status
 
 	reads, writes atomic.Uint64
@@ -42,6 +45,7 @@ func (g *group) admit(c *command.Call) bool {
 	if a.used.Load() >= forNode || g.admitted.Load() >= forRange {
 		return false
 	}
+	a.calls.Add(1)
 	a.used.Add(w)
 	g.admitted.Add(w)
 	return true
@@ -49,6 +53,7 @@ func (g *group) admit(c *command.Call) bool {
 
 func (g *group) discharge(c *command.Call) {
 	w := weight(c)
+	g.host.admission.calls.Add(-1)
 	g.host.admission.used.Add(-w)
 	g.admitted.Add(-w)
 }
@@ -58,13 +63,14 @@ func (h *Host) Submit(calls []*command.Call) {
 	const batch = 256
 	var groups [batch]*group
 	reads := make([]confirm.Read, 0, batch/2) // on the stack
+	room := h.admission.load.Open(h.underWay())
 	for len(calls) > 0 {
 		n := min(len(calls), batch)
 		h.locate(calls[:n], groups[:n])
 		var served, written uint64
 		for i, c := range calls[:n] {
 			g := groups[i]
-			if !h.accept(g, c) {
+			if !h.accept(g, c, &room) {
 				continue
 			}
 			if g.traffic.count(c); c.Writes() {
@@ -80,8 +86,11 @@ func (h *Host) Submit(calls []*command.Call) {
 		h.admission.writes.Add(written)
 		calls = calls[n:]
 	}
+	room.Close()
 	h.confirm.Confirm(reads)
 }
+
+func (h *Host) underWay() int64 { return h.admission.calls.Load() + h.confirm.Waiting() }
 
 func (h *Host) locate(calls []*command.Call, groups []*group) {
 	h.mu.RLock()
@@ -96,7 +105,7 @@ func (h *Host) locate(calls []*command.Call, groups []*group) {
 }
 
 // accept reports whether a call has business with g. If not, it finishes the call.
-func (h *Host) accept(g *group, c *command.Call) bool {
+func (h *Host) accept(g *group, c *command.Call, room *overload.Room) bool {
 	if err := c.Validate(); err != nil {
 		c.Reason = err.Error()
 		c.Finish(command.Invalid)
@@ -107,6 +116,11 @@ func (h *Host) accept(g *group, c *command.Call) bool {
 		g.redirect(c)
 	} else if c.Commands[0].Op == command.StockLoad && h.cfg.Store.State.Swamped() {
 		c.Reason = "the node's store is behind with compacting"
+		h.turnAway(c, command.Overloaded)
+	} else if c.Forsaken(h.cfg.Clock) {
+		h.turnAway(c, command.Unavailable)
+	} else if !room.Take(c.Urgent()) {
+		c.Reason = overload.Reason
 		h.turnAway(c, command.Overloaded)
 	} else {
 		return true

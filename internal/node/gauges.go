@@ -46,6 +46,8 @@ func (g gauges) host(out scrape) {
 	out.gauge("replicas", "Replicas on this node.", int64(h.Replicas))
 	out.gauge("leaders", "Ranges that this node leads.", int64(h.Leaders))
 	out.gauge("apply_backlog_bytes", "Entries that wait for an apply worker.", h.ApplyBacklogBytes)
+	out.gauge("calls_under_way", "Requests that this node has admitted and not yet answered.", h.Calls)
+	out.gauge("queue_delay_microseconds", "How long a task waits for the step, apply and fetch workers together, while the node is busy.", h.QueueDelay.Microseconds())
 	out.gauge("snapshots_receiving", "Snapshots on their way to this node.", int64(h.SnapshotsIn))
 	out.gauge("log_bytes", "Size of the Raft log on disk.", h.LogBytes)
 	out.gauge("log_budget_bytes", "Size beyond which the log is trimmed whoever needs it.", g.node.cfg.Host.LogBytes)

@@ -74,6 +74,8 @@ func (r *Replica) waiting() bool {
 func (r *Replica) serve() {
 	if r.leadership == nil && r.now > r.deposedAt+electionPending {
 		r.abandon(0)
+	} else if r.leadership != nil && !r.quorate {
+		r.abandon(r.log.Commit + 1) // their callers may be able to reach the majority that we cannot
 	}
 	switch {
 	case len(r.writes)+len(r.reads) == 0:
@@ -96,6 +98,7 @@ func (r *Replica) serveAsLeader() {
 	if len(r.writes) > 0 && r.heir == 0 && !r.desc.IsDirectory() {
 		r.refuseForSpace()
 	}
+	r.dropForsaken()
 	for len(r.writes) > 0 && r.heir == 0 && r.log.Last().Index < r.log.Commit+maxUncommitted && r.proposeWrites() {
 	}
 	if r.now > r.queuedAt+maxQueueing {
@@ -128,6 +131,18 @@ func (r *Replica) refuseForSpace() {
 	}
 	r.writes = kept
 	r.host.Refuse(refused, command.DiskFull)
+}
+
+// dropForsaken refuses the oldest writes, if their callers have given up. Once proposed, they could not be.
+func (r *Replica) dropForsaken() {
+	n := 0
+	for n < len(r.writes) && r.writes[n].Forsaken(r.Clock) {
+		n++
+	}
+	if n > 0 {
+		r.host.Refuse(r.writes[:n], command.Unavailable)
+		r.writes = r.writes[n:]
+	}
 }
 
 // proposeWrites makes one entry of as many queued writes as fit, or of none, to tell the time.

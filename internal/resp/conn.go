@@ -61,6 +61,7 @@ type conn struct {
 	out      []byte  // replies that the writer has yet to take
 	owed     debt    // for those
 	retry    retryState
+	loader   loader
 }
 
 type retryState uint8
@@ -194,6 +195,7 @@ func (c *conn) debt() stall.Debt {
 func (c *conn) release() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.loader.leave(&c.server.loaders)
 	c.pipeline.releaseClaims()
 	c.pipeline.account.Close()
 }
@@ -331,7 +333,7 @@ func (c *conn) advance(calls []*command.Call) []*command.Call {
 		c.retry = retryTimed
 		time.AfterFunc(resubmitDelay, c.resubmit)
 	}
-	return p.dispatch(calls)
+	return p.dispatch(calls, c.loader.patient(&c.server.loaders, p.parts))
 }
 
 func (c *conn) resubmit() {

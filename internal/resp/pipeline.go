@@ -5,12 +5,13 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/overload"
 )
 
 // maxDoubtBytes bounds the unsettled writes of a connection. Beyond it, new writes are refused.
 const maxDoubtBytes = 4 << 20
 
-// maxRetries is how often Gets go again when their leader is overloaded. Each time their
+// maxRetries is how often Gets go again when their leader has no room for them. Each time their
 // connection slows down, so that clients which only read are not refused for reading too fast.
 const maxRetries = 8
 
@@ -148,9 +149,10 @@ func (p *pipeline) proceed(l *lane) {
 }
 
 // dispatch appends a call for each ready lane.
-func (p *pipeline) dispatch(calls []*command.Call) []*command.Call {
+func (p *pipeline) dispatch(calls []*command.Call, patient bool) []*command.Call {
 	for _, l := range p.ready {
 		l.pack()
+		l.Patient = patient
 		calls = append(calls, &l.Call)
 	}
 	clear(p.ready)
@@ -199,7 +201,7 @@ func (p *pipeline) settle(l *lane) {
 		p.settleDoubt(l)
 		return
 	}
-	if l.Status == command.Overloaded && l.retries < maxRetries && l.Room() > 0 && !l.Writes() {
+	if l.Status == command.Overloaded && l.Reason != overload.Reason && l.retries < maxRetries && l.Room() > 0 && !l.Writes() {
 		l.retries, p.getWindow = l.retries+1, p.getWindow/2
 		p.again = append(p.again, l)
 		return

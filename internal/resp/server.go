@@ -71,6 +71,7 @@ type Server struct {
 	stalls     *stall.Watcher
 	running    sync.WaitGroup
 	turnedAway atomic.Uint64
+	loaders    atomic.Int32 // connections; see loader
 
 	mu        sync.Mutex
 	listeners []net.Listener

@@ -6,6 +6,7 @@ import (
 
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/overload"
 	"github.com/larchkv/larch/internal/sched"
 )
 
@@ -15,7 +16,7 @@ const (
 	quickTries = 4
 	// Pauses grow from minPause to maxPause, and jitter doubles them at most.
 	minPause = 5 * time.Millisecond
-	maxPause = 60 * time.Millisecond
+	maxPause = 40 * time.Millisecond
 	// Every strayPeriod-th copy goes to any node, in case the range has left all its known members.
 	strayPeriod = 8
 
@@ -140,7 +141,7 @@ func (r *Router) dispatch(w *work, f *flight) {
 		r.pause(w, f)
 		return
 	}
-	if r.holdBack(w, f, n) {
+	if r.spares(w, f, n) || r.holdBack(w, f, n) {
 		return
 	}
 	if f.attempt == nil {
@@ -149,13 +150,29 @@ func (r *Router) dispatch(w *work, f *flight) {
 	a := f.attempt
 	commands := append(a.Commands[:0], f.call.Commands...)
 	a.Request, a.Reply = f.call.Request, command.Reply{Results: a.Results[:0]}
-	a.Commands, a.Resent = commands, f.doubt
+	a.Commands, a.Resent, a.Deadline = commands, f.doubt, f.call.Deadline
 	a.flight, a.node, a.target, a.sent = f, n, to, r.now(w)
 	a.large = f.largeBytes()
 	n.large.out += a.large
 	f.out, f.hint = true, 0
 	f.tries++
+	if !n.owes {
+		n.owes, n.askedAt = true, a.sent
+	}
 	w.send(n.id, &a.Call)
+}
+
+// spares refuses f on behalf of an overloaded node, or has it wait, and reports whether it did either.
+func (r *Router) spares(w *work, f *flight, n *node) bool {
+	if f.doubt || f.call.Urgent() || n.throttle.Allows(r.cfg.Runtime, r.now(w)) {
+		return false
+	}
+	if f.status, f.reason = command.Overloaded, overload.Reason; f.call.Patient {
+		r.pause(w, f)
+	} else {
+		r.giveUp(w, f)
+	}
+	return true
 }
 
 func (r *Router) choose(w *work, f *flight, to *target) *node {
@@ -235,7 +252,7 @@ func (r *Router) take(w *work, a *attempt) {
 	if a.Reason == unreachable {
 		a.node.avoided = true
 	} else {
-		a.node.avoided, a.node.spoke = false, true
+		a.node.avoided, a.node.spoke, a.node.owes = false, true, false
 	}
 	if a.large > 0 {
 		r.letGo(w, a)
@@ -250,6 +267,7 @@ func (r *Router) judge(w *work, f *flight, a *attempt) {
 	switch a.Status {
 	case command.Done:
 		r.credit = min(r.credit+1, maxCredit)
+		a.node.throttle.Served()
 		if a.target != nil {
 			a.target.leader, a.target.troubled = a.node.id, false
 		}
@@ -264,7 +282,10 @@ func (r *Router) judge(w *work, f *flight, a *attempt) {
 		r.giveUp(w, f)
 	case command.Overloaded, command.DiskFull:
 		f.status, f.reason = a.Status, a.Reason
-		if r.mayPress(f) {
+		if a.Reason == overload.Reason {
+			a.node.throttle.Refused()
+		}
+		if a.Status == command.Overloaded && f.call.Patient || r.mayPress(f) {
 			r.pause(w, f)
 		} else {
 			r.giveUp(w, f)

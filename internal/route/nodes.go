@@ -5,6 +5,7 @@ import (
 
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/overload"
 )
 
 const (
@@ -15,7 +16,7 @@ const (
 
 	// A node that owes an answer and says nothing at all for silenceLimit is
 	// avoided. One that is answering other calls has until AttemptLimit.
-	silenceLimit = time.Second
+	silenceLimit = 400 * time.Millisecond
 	// AttemptLimit is the longest that a Router waits for one copy of a call.
 	AttemptLimit = 3 * time.Second
 
@@ -30,7 +31,13 @@ type node struct {
 	probeAt time.Duration // the earliest time for the next probe
 	spoke   bool          // since heard was last advanced
 	heard   time.Duration
-	large   largeWrites
+	// owes means that it has said nothing since it was sent a copy at askedAt. That
+	// outlasts the call, so silence is noticed however soon each caller gives up.
+	owes    bool
+	askedAt time.Duration
+
+	large    largeWrites
+	throttle overload.Throttle
 }
 
 type nodes struct {
@@ -124,7 +131,11 @@ func (r *Router) watch(w *work, f *flight, excused bool) {
 	if n.spoke || excused {
 		n.spoke, n.heard = false, now
 	}
-	if now-max(a.sent, n.heard) >= silenceLimit {
+	since := a.sent
+	if n.owes {
+		since = min(since, n.askedAt)
+	}
+	if now-max(since, n.heard) >= silenceLimit {
 		n.avoided = true
 	}
 	// A link that refuses new calls may still answer old ones, so avoidance alone is not enough.

@@ -121,6 +121,7 @@ func (st *stream) read() error {
 		line := dateline.Line{
 			Boot: st.Desk.Boot, // frames name none, since a stream ends with the run that greeted it
 			Sent: time.Duration(in.SentNs), Least: time.Duration(in.LeastNs), Heard: time.Duration(in.HeardNs),
+			Deadline: time.Duration(in.DeadlineNs),
 		}
 		for rest := in.GetEntries(); len(rest) > 0; {
 			if calls, rest, err = st.decode(rest, calls[:0]); err != nil {

@@ -3,6 +3,7 @@ package rpc
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"google.golang.org/grpc/status"
 
@@ -25,6 +26,9 @@ func (s *service) run(ctx context.Context, key []byte, cmd command.Command) (com
 	c.Key, c.Commands = wire.View(key), []command.Command{cmd}
 	if verdict, reason := v.judge(&c.Request); verdict != command.Done {
 		return command.Result{}, failure(verdict, reason)
+	}
+	if deadline, ok := ctx.Deadline(); ok {
+		c.Deadline = v.Desk.Clock.Now() + min(time.Until(deadline), time.Hour)
 	}
 	if cmd.Op.Bulky() {
 		return v.read(ctx, c)
