@@ -42,6 +42,7 @@ var briefFaults = []fault{
 	{"partial-partition", (*strike).partialPartition},
 	{"slow-links", (*strike).slowLinks},
 	{"sale", (*strike).sale},
+	{"surge", (*strike).surge},
 	{"during-split", (*strike).duringSplit},
 	{"during-snapshot", (*strike).duringSnapshot},
 	{"flood", (*strike).flood},
@@ -240,6 +241,15 @@ func (s *strike) sale() error {
 		})
 	}
 	reading.Wait()
+	return nil
+}
+
+// surge offers far more than the cluster can do, beside the traffic that is judged.
+func (s *strike) surge() error {
+	s.begin()
+	ctx, cancel := context.WithTimeout(s.ctx, between(s.random, minLength, maxLength))
+	defer cancel()
+	s.load.Flood(ctx)
 	return nil
 }
 

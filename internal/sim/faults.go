@@ -18,7 +18,7 @@ var faultKinds = []func(*run){
 	(*run).pause, (*run).freezeClock, (*run).stallPool, (*run).stallAtEvent, (*run).slowDisk, (*run).fillDisk,
 	(*run).isolate, (*run).cutOneWay, (*run).cutAtRandom, (*run).resetLink, (*run).squall, (*run).leaveBehind,
 	(*run).holdUp, (*run).flushLate, (*run).moveFolder, (*run).depose, (*run).readdress,
-	(*run).stutter, (*run).slowLinks, (*run).sale,
+	(*run).stutter, (*run).slowLinks, (*run).sale, (*run).surge, (*run).hurry,
 }
 
 // crashPoints lie between two steps that recovery must reconcile.
@@ -218,6 +218,33 @@ func (r *run) slowDisk() {
 	m := r.victim()
 	m.SlowSync = r.Spread(20*time.Millisecond, time.Second)
 	r.fault(func() { m.SlowSync = 0 }, "%v's syncs take %v", m, m.SlowSync)
+}
+
+// surge offers a machine more than it can do. The crowd's reads are of keys that nobody writes, and stay out of the history.
+func (r *run) surge() {
+	const waves, crowd, gap = 40, 30, 20 * time.Millisecond
+	m := r.victim()
+	m.Strain = r.Spread(10*time.Millisecond, 100*time.Millisecond)
+	r.faults++
+	r.Logf("FAULT for %v: %v is overloaded, with tasks of %v", waves*gap, m, m.Strain)
+	r.After(waves*gap, r.undoLater(func() { m.Strain = 0 }))
+	for wave := range waves {
+		r.later(time.Duration(wave)*gap, func() {
+			var calls []*command.Call
+			for i := range crowd {
+				read := command.Request{Key: fmt.Sprint(r.load.AnyKey(), "/", wave, "/", i), Commands: []command.Command{{Op: command.Exists}}}
+				calls = append(calls, &command.Call{Request: read, Caller: command.CallerFunc(func(*command.Call) {})})
+			}
+			m.Do(func(member *engine.Member) { member.Host.Submit(calls) })
+			r.load.Burst(1)
+		})
+	}
+}
+
+// hurry has customers give up early, so that nodes drop their commands at every stage.
+func (r *run) hurry() {
+	r.load.Patience = r.Spread(time.Millisecond, 500*time.Millisecond)
+	r.fault(func() { r.load.Patience = 0 }, "customers give up after %v", r.load.Patience)
 }
 
 func (r *run) flushLate() { r.delayFlushes(r.victim(), r.Spread(100*time.Millisecond, 8*time.Second)) }

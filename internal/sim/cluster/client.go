@@ -18,7 +18,7 @@ const clientTimeout = 3 * time.Second
 // NewClient returns what the Go client is below its streams: a router of its
 // own, which sends to any node's Host. It reaches nodes that are cut off from
 // each other, and its messages are lost and held up like theirs.
-func (c *Cluster) NewClient() command.Submitter {
+func (c *Cluster) NewClient() *Client {
 	process := c.Spawn(c.Config.Drift * (2*c.Float64() - 1))
 	s := &streams{cluster: c, open: map[*life][]*exchange{}, bearings: map[*life]*dateline.Bearing{}}
 	s.Runtime, s.Clock = process, sched.NewClusterClock(process)
@@ -30,7 +30,20 @@ func (c *Cluster) NewClient() command.Submitter {
 		}
 	}
 	router.SetNodes(nodes)
-	return router
+	return &Client{router, s}
+}
+
+// Client is a command.Submitter.
+type Client struct {
+	*route.Router
+	streams *streams
+}
+
+// SubmitWithin submits a call for a caller who gives up after d, as one with a context does.
+func (c *Client) SubmitWithin(call *command.Call, d time.Duration) {
+	call.Deadline = c.streams.Clock.Now() + d
+	ticket := c.Start(call, d+time.Second)
+	c.streams.cluster.After(d, func() { c.Cancel(ticket) })
 }
 
 // streams is a client's route.Links.
@@ -64,6 +77,7 @@ func (s *streams) Send(node keyspace.NodeID, calls []*command.Call) {
 		delay := c.Net.Transit() + c.Net.Lag() + c.HoldUp
 		c.Net.LastRequest = max(c.Net.LastRequest, c.Now()+delay)
 		line := s.bearings[l].Line(s.Clock, s.Runtime)
+		line.Deadline = call.Deadline
 		l.process.Post(delay, func() { l.member.Host.Submit(l.member.Desk.Receive(line, []*command.Call{sent})) })
 		if c.Chance(c.Net.Loss) {
 			s.lose(l, x) // the connection breaks, though the request is on its way

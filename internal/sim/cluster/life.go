@@ -215,6 +215,9 @@ func (l *life) lag(pool string) time.Duration {
 	if pool == flushPool {
 		return l.machine.LateFlush
 	}
+	if pool == "fetch" || pool == "apply" {
+		return l.machine.Strain
+	}
 	return 0
 }
 

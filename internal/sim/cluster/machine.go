@@ -33,6 +33,8 @@ type Machine struct {
 	LateFlush time.Duration
 	// Busy is the share of its cores that the process says it uses.
 	Busy float64
+	// Strain, unless zero, is how long each task of the fetch and apply workers takes, which limits what the machine can serve.
+	Strain time.Duration
 	// Events counts what the machine's processes have raised.
 	Events map[observe.Event]int
 	// DirectoryEvents counts those of them that concerned the directory range.

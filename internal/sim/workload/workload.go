@@ -30,9 +30,11 @@ const (
 type Workload struct {
 	// Answered counts the commands that got an answer.
 	Answered int
+	// Patience, unless zero, is how soon customers who use the Go client give up on an attempt.
+	Patience time.Duration
 
 	c       *cluster.Cluster
-	clients []command.Submitter
+	clients []*cluster.Client
 	keys    []*key
 	history []check.Op
 	open    map[*request]bool
@@ -168,8 +170,12 @@ func (r *request) attempt() {
 
 func (r *request) submit() {
 	r.attempts++
-	r.Reply = command.Reply{}
-	r.via.Submit([]*command.Call{&r.Call})
+	r.Reply, r.Deadline = command.Reply{}, 0
+	if client, ok := r.via.(*cluster.Client); ok && r.w.Patience > 0 {
+		client.SubmitWithin(&r.Call, r.w.Patience)
+	} else {
+		r.via.Submit([]*command.Call{&r.Call})
+	}
 }
 
 // Answer implements command.Caller.
