@@ -1,7 +1,6 @@
 package steward
 
 import (
-	"maps"
 	"time"
 
 	"github.com/larchkv/larch/internal/keyspace"
@@ -20,7 +19,7 @@ const (
 	maxTrials = 64
 	// keptSamples is how many of a trial's samples say where to cut. Older ones are dropped.
 	keptSamples = 4
-	// scatterTime is for how long the pieces of a hot range may change leaders without waiting their turn.
+	// scatterTime is for how long the pieces of a hot range may be handed out without waiting their turn.
 	scatterTime = 2 * time.Second
 )
 
@@ -74,7 +73,6 @@ type trial struct {
 
 // cool splits the ranges that stay hot on both sides of one key.
 func (p *splitter) cool(led []*ward) {
-	maps.DeleteFunc(p.pieces, func(_ keyspace.RangeID, known piece) bool { return p.now() > known.until })
 	trials := 0
 	for _, w := range led {
 		rate := w.meter.latest
@@ -117,13 +115,12 @@ func (p *splitter) try(w *ward) {
 // cut splits off a hot range's pieces, from the last to the first, so that it is always w that splits.
 func (p *splitter) cut(w *ward, rate float64, pieces []placement.Piece) {
 	last := pieces[len(pieces)-1]
-	note := func(id keyspace.RangeID) { p.pieces[id] = piece{rate: rate * last.Share, until: p.now() + scatterTime} }
 	if len(pieces) == 1 {
-		note(w.ID)
+		p.expect(w.ID, rate*last.Share)
 		return
 	}
 	p.split(w, last.Start, "load", func(child keyspace.RangeID) {
-		note(child)
+		p.expect(child, rate*last.Share)
 		p.cut(w, rate, pieces[:len(pieces)-1])
 	})
 }
@@ -132,6 +129,10 @@ func (p *splitter) cut(w *ward, rate float64, pieces []placement.Piece) {
 type piece struct {
 	rate  float64
 	until time.Duration
+}
+
+func (p *splitter) expect(id keyspace.RangeID, rate float64) {
+	p.pieces[id] = piece{rate: rate, until: p.now() + scatterTime}
 }
 
 // adopt starts w's meter from the samples by which it was cut, if it is such a piece.

@@ -85,27 +85,33 @@ func TestASweepSplitsNothing(t *testing.T) {
 }
 
 func TestASaleOnOneRangeIsSpreadWithinFiveSeconds(t *testing.T) {
-	f := newFleet(t, 3, 1, nil)
-	f.within(10*time.Second, nil)
-	for range 12 {
-		f.read(func(int) int { return f.IntN(1 + f.IntN(10_000)) })
-	}
-	served := func() (reads []uint64) {
-		for _, m := range f.Machines {
-			reads = append(reads, m.Member().Host.Health().Reads)
-		}
-		return reads
-	}
-	f.Run(4 * time.Second)
-	for second := 5; second <= 10; second++ {
-		before := served()
-		f.Run(time.Second)
-		for i, after := range served() {
-			if rate := after - before[i]; rate > 5000 || rate < 3000 {
-				t.Errorf("in second %d, n%d served %d of 12,000 reads", second, i+1, rate)
+	// The least and the most of 12,000 reads a second that a node may serve. Beyond three nodes, it takes copies.
+	for nodes, bounds := range map[int][2]uint64{3: {3000, 5000}, 6: {500, 4000}} {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			f := newFleet(t, nodes, 1, nil)
+			f.within(10*time.Second, nil)
+			for range 12 {
+				f.read(func(int) int { return f.IntN(1 + f.IntN(10_000)) })
 			}
-		}
+			f.Run(4 * time.Second)
+			for second := 5; second <= 10; second++ {
+				before := f.reads()
+				f.Run(time.Second)
+				for i, after := range f.reads() {
+					if rate := after - before[i]; rate < bounds[0] || rate > bounds[1] {
+						t.Errorf("in second %d, n%d served %d reads", second, i+1, rate)
+					}
+				}
+			}
+		})
 	}
+}
+
+func (f *fleet) reads() (served []uint64) {
+	for _, m := range f.Machines {
+		served = append(served, m.Member().Host.Health().Reads)
+	}
+	return served
 }
 
 func TestTheOnlyBusyRangeStaysWithItsLeader(t *testing.T) {

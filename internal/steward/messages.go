@@ -13,10 +13,10 @@ type kind uint8
 const (
 	ask      kind = iota + 1 // how loaded are you?
 	tell                     // yes (it takes replicas), load
-	offer                    // rangeID, role, weight, yes (the range is in danger)
+	offer                    // rangeID, role, weight, yes (the range is in danger; or, to a leader, is being scattered)
 	consent                  // rangeID, role, yes, store, load (without this range's change)
 	withdraw                 // rangeID: the offer is off
-	relieve                  // rangeID: you are about to lead it; finish its move by removing me
+	relieve                  // rangeID, weight, yes (scattered): you are about to lead it; finish its move by removing me
 	missing                  // node: to the directory's leader, of a neighbour long absent
 )
 
@@ -82,6 +82,9 @@ func (s *Steward) handle(from keyspace.NodeID, m message) {
 	case withdraw:
 		s.receiver.forget(m.rangeID)
 	case relieve:
+		if m.yes {
+			s.splitter.expect(m.rangeID, m.weight[placement.Rate])
+		}
 		s.mover.inherit(m.rangeID, from, s.now()+restTime)
 	case missing:
 		s.registrar.suspect(m.node)

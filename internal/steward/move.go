@@ -23,6 +23,7 @@ type move struct {
 	heir       keyspace.NodeID
 	optional   bool // only for balance, and so only if the parties' own figures bear it out
 	endangered bool
+	scatters   bool // the range is a new piece of a hot one, which its next leader is told
 	parties    []party
 	copies     int // the parties that take a replica
 	agreed     bool
@@ -98,7 +99,8 @@ func (v *mover) offer(m *move) {
 	m.offered = v.now()
 	for _, p := range m.parties {
 		if !p.answered {
-			v.send(p.node, message{kind: offer, rangeID: m.ward.ID, role: p.role, weight: m.weight, yes: m.endangered})
+			urgent := m.endangered || m.scatters && p.role == lead
+			v.send(p.node, message{kind: offer, rangeID: m.ward.ID, role: p.role, weight: m.weight, yes: urgent})
 		}
 	}
 }

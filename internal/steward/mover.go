@@ -71,8 +71,8 @@ func (v *mover) repair(led []*ward) {
 	v.plans = slices.Concat(ranked[:]...)
 }
 
-// scatter finds leaders for the new pieces of hot ranges, the busiest first. Unlike other transfers
-// these wait neither for each other nor for splitting to end, which in a sale may take many seconds.
+// scatter finds leaders for the new pieces of hot ranges, the busiest first, or failing that other copysets.
+// Unlike other transfers and moves these wait neither for each other nor for splitting to end, which in a sale may take many seconds.
 func (v *mover) scatter(led []*ward) {
 	now := v.now()
 	pieces := slices.DeleteFunc(slices.Clone(led), func(w *ward) bool {
@@ -82,8 +82,20 @@ func (v *mover) scatter(led []*ward) {
 	for _, w := range pieces {
 		if heir := v.balancer.Transfer(&w.Range); heir != 0 {
 			v.begin(newTransfer(w, v.cfg.Node, heir))
+		} else if v.view.Sound(&w.Range) {
+			v.planMove(w)
 		}
 	}
+}
+
+// planMove reports whether w had better be on another copyset, and plans its move if so.
+func (v *mover) planMove(w *ward) bool {
+	to := v.balancer.Move(&w.Range)
+	if to != nil {
+		m := newMove(w, to)
+		m.optional, v.plans = true, append(v.plans, m)
+	}
+	return to != nil
 }
 
 // balance plans moves, behind the repairs, and begins transfers that even out the load.
@@ -109,11 +121,8 @@ func (v *mover) balance(led []*ward) {
 				continue
 			}
 		}
-		if len(v.plans) < plans && !w.cooling() && v.view.Sound(&w.Range) {
-			if to := v.balancer.Move(&w.Range); to != nil {
-				m := newMove(w, to)
-				m.optional, v.plans, fruitless = true, append(v.plans, m), 0
-			}
+		if len(v.plans) < plans && !w.cooling() && v.view.Sound(&w.Range) && v.planMove(w) {
+			fruitless = 0
 		}
 	}
 	v.lookout.probe(len(v.plans) > repairs)
@@ -160,6 +169,7 @@ func (v *mover) admit() {
 
 func (v *mover) begin(m *move) {
 	m.ward.move, m.began, m.stepped = m, v.now(), v.now()
+	m.scatters = m.optional && v.now() < m.ward.scatterUntil
 	v.moves, v.sending = append(v.moves, m), v.sending+m.cost()
 	v.offer(m)
 	v.pollSoon()
@@ -209,7 +219,7 @@ func (v *mover) advance(m *move) {
 		v.abandon(m)
 	case next.Verb == placement.HandOver:
 		if m.heir == 0 {
-			v.send(next.Node, message{kind: relieve, rangeID: w.ID})
+			v.send(next.Node, message{kind: relieve, rangeID: w.ID, yes: m.scatters, weight: m.weight})
 		}
 		v.cfg.Host.Transfer(w.ID, next.Node)
 		w.restUntil = v.now() + restTime // lest it look half done, and be undone
@@ -263,6 +273,9 @@ func (v *mover) change(m *move, c keyspace.Change) {
 
 func (v *mover) finish(m *move) {
 	m.ward.move, v.sending = nil, v.sending-m.cost()
+	if m.scatters {
+		m.ward.scatterUntil = v.now() + scatterTime // its leadership may be next
+	}
 	v.cfg.Logger.Debug("moved a range", "range", m.ward.Descriptor, "to", m.to, "heir", m.heir, "took", v.now()-m.began)
 }
 

@@ -151,6 +151,9 @@ func (r *receiver) consider(o message) message {
 	if o.role == take {
 		r.arriving = append(r.arriving, o.rangeID)
 	}
+	if o.role == lead && o.yes {
+		r.splitter.expect(o.rangeID, o.weight[placement.Rate]) // it may have further to go
+	}
 	r.promises[o.rangeID] = p
 	r.count(p, 1)
 	answer.yes = true

@@ -1,6 +1,7 @@
 package steward
 
 import (
+	"maps"
 	"time"
 
 	"github.com/larchkv/larch/internal/keyspace"
@@ -52,6 +53,7 @@ func (s *Steward) enrol(replicas []multiraft.Status) (led []*ward) {
 		w.Weight[placement.Rate] = w.meter.smooth
 		led = append(led, w)
 	}
+	maps.DeleteFunc(s.splitter.pieces, func(_ keyspace.RangeID, p piece) bool { return now > p.until })
 	// A node's share is reckoned from the directory's count. Until that has caught up, all seem to have too many.
 	s.lookout.noteSplits(max(splits, unlisted), len(led))
 	if len(led) < len(s.wards) {
