@@ -32,6 +32,8 @@ const (
 	judgeEvery = 4
 	// maxProbed bounds the neighbours that are probed. Those known longest come first.
 	maxProbed = 16
+	// briefSilence is how long one is still probed after it was given up: a slow node may come and go.
+	briefSilence = 300 * time.Millisecond
 	// heardLasts is how long a neighbour's verdict counts, and its wish to be probed.
 	heardLasts = 1500 * time.Millisecond
 
@@ -127,7 +129,7 @@ func (d *Detector) tick() {
 	wanting := d.cfg.SlowAfter > 0 && (was != "" || d.self.rate() >= d.cfg.ProbeRate)
 	if wanting || now < d.wantedUntil {
 		if number%judgeEvery == 0 || len(d.probed) == 0 {
-			d.chooseProbed()
+			d.chooseProbed(now)
 			d.judgeNeighbours(now)
 			d.judgeSelf(now)
 		}
@@ -145,10 +147,12 @@ func (d *Detector) tick() {
 	d.cfg.Runtime.After(period, d.tick)
 }
 
-// chooseProbed follows the neighbours. One that is silent is a matter for liveness, and starts afresh when it is back.
-func (d *Detector) chooseProbed() {
+// chooseProbed follows the neighbours. One that stays silent is a matter for liveness, and starts afresh when it is back.
+func (d *Detector) chooseProbed(now time.Duration) {
 	all := d.cfg.Neighbours()
-	live := slices.DeleteFunc(slices.Sorted(maps.Keys(all)), func(id keyspace.NodeID) bool { return !all[id].Live })
+	live := slices.DeleteFunc(slices.Sorted(maps.Keys(all)), func(id keyspace.NodeID) bool {
+		return !all[id].Live && now > all[id].Since+briefSilence
+	})
 	slices.SortStableFunc(live, func(a, b keyspace.NodeID) int { return cmp.Compare(all[a].Since, all[b].Since) })
 	live = live[:min(len(live), maxProbed)]
 	maps.DeleteFunc(d.probed, func(id keyspace.NodeID, _ *history) bool { return !slices.Contains(live, id) })

@@ -100,10 +100,11 @@ func TestASlowNodeHandsOverWithinThreeSecondsAndLeadsAgainOnceWell(t *testing.T)
 		cause outlier.Cause
 		harm  func(*shop, *cluster.Machine) (mend func())
 	}{
-		"stopped for 50 ms in 100":   {3, outlier.CPU, func(_ *shop, m *cluster.Machine) func() { return m.Stutter(50 * ms) }},
-		"stopped for half a second":  {5, outlier.CPU, func(_ *shop, m *cluster.Machine) func() { return m.Stutter(500 * ms) }},
-		"behind a slow link":         {3, outlier.Network, func(s *shop, m *cluster.Machine) func() { return s.Net.Slow(m.ID, 25*ms) }},
-		"further than a handover is": {3, outlier.Network, func(s *shop, m *cluster.Machine) func() { return s.Net.Slow(m.ID, 250*ms) }},
+		"stopped for 50 ms in 100":    {3, outlier.CPU, func(_ *shop, m *cluster.Machine) func() { return m.Stutter(50 * ms) }},
+		"stopped for half a second":   {5, outlier.CPU, func(_ *shop, m *cluster.Machine) func() { return m.Stutter(500 * ms) }},
+		"stopped until it seems dead": {5, outlier.CPU, func(_ *shop, m *cluster.Machine) func() { return m.Stutter(580 * ms) }},
+		"behind a slow link":          {3, outlier.Network, func(s *shop, m *cluster.Machine) func() { return s.Net.Slow(m.ID, 25*ms) }},
+		"further than a handover is":  {3, outlier.Network, func(s *shop, m *cluster.Machine) func() { return s.Net.Slow(m.ID, 250*ms) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newShop(t, c.nodes)
