@@ -82,7 +82,7 @@ func TestANodeWithoutSeedsFallsBackToItsOldAddress(t *testing.T) {
 	c.verify()
 }
 
-func TestTwoClonesAtOnceGiveNoWrongAnswer(t *testing.T) {
+func TestOneOfTwoClonesGivesWay(t *testing.T) {
 	c := start(t, devcluster.Config{})
 	n1 := c.Node(0)
 	n1.Pause() // and is taken for dead
@@ -95,18 +95,21 @@ func TestTwoClonesAtOnceGiveNoWrongAnswer(t *testing.T) {
 		t.Errorf("the original answered %v", reply)
 	}
 
-	// They now supersede each other in turn, until one stops or is no longer spoken to.
 	count := 1
-	for end := time.Now().Add(4 * time.Second); time.Now().Before(end); {
+	eventually(t, func() error {
 		count++
 		c.script(fmt.Sprintf("STOCK.ADD k 1 id%d -> %d", count, count))
-	}
+		if n1.Running() && clone.Running() {
+			return errors.New("both clones are running")
+		}
+		return nil
+	})
 	for _, n := range []*devcluster.Node{n1, clone} {
-		if err := n.Crashed(); err != nil && !strings.Contains(n.LogTail(), "stop one of the two") {
-			t.Error(err)
+		if !n.Running() && !strings.Contains(n.LogTail(), "stop one of the two") {
+			t.Error(n.Crashed())
 		}
 	}
-	// The operator keeps the first. The harness wants the other to end at its bidding.
+	// Whichever gave way, the operator keeps the first. The harness wants the other to end at its bidding.
 	n1.Kill()
 	if !clone.Running() {
 		must(t, clone.Spawn())
