@@ -99,21 +99,43 @@ func (f *Fence) Admit(from keyspace.NodeID, s Stamp) bool {
 }
 
 // Latest returns a node's latest known era, or zero.
-func (f *Fence) Latest(node keyspace.NodeID) keyspace.Era { return (*f.latest.Load())[node] }
+func (f *Fence) Latest(node keyspace.NodeID) keyspace.Era { return f.All()[node] }
 
 // Learn notes that a node has been in an era. Earlier ones are shut out at once, and for good soon after.
 func (f *Fence) Learn(node keyspace.NodeID, era keyspace.Era) {
-	if era <= f.Latest(node) {
+	if era > f.Latest(node) {
+		f.LearnAll(Eras{node: era})
+	}
+}
+
+// LearnAll takes what another node knows.
+func (f *Fence) LearnAll(eras Eras) {
+	if f.All().cover(eras) {
 		return
 	}
 	f.mu.Lock()
-	next := maps.Clone(*f.latest.Load())
-	next[node] = max(next[node], era)
+	next := maps.Clone(f.All())
+	for node, era := range eras {
+		next[node] = max(next[node], era)
+	}
 	f.superseded.Store(next[f.cfg.Node] > f.cfg.Era)
 	f.latest.Store(&next)
 	f.mu.Unlock()
 	f.saver.Wake()
 }
+
+// cover reports whether e knows all that other does.
+func (e Eras) cover(other Eras) bool {
+	for node, era := range other {
+		if era > e[node] {
+			return false
+		}
+	}
+	return true
+}
+
+// All returns all that is known. The map must not be changed.
+func (f *Fence) All() Eras { return *f.latest.Load() }
 
 // Of returns what is known of a range's members.
 func (f *Fence) Of(d *keyspace.Descriptor) Eras {
@@ -122,13 +144,6 @@ func (f *Fence) Of(d *keyspace.Descriptor) Eras {
 		eras[m.Node] = f.Latest(m.Node)
 	}
 	return eras
-}
-
-// LearnAll takes what another node knows.
-func (f *Fence) LearnAll(eras Eras) {
-	for _, node := range slices.Sorted(maps.Keys(eras)) {
-		f.Learn(node, eras[node])
-	}
 }
 
 // Append encodes e.

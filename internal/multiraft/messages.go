@@ -32,7 +32,11 @@ func (h *Host) send(m *replica.Message) {
 
 func (h *Host) encode(b []byte, m *replica.Message) []byte {
 	m.Stamp = h.cfg.Fence.Stamp(m.Node)
-	if m.Eras = nil; m.TellsEras() {
+	m.Eras = nil
+	switch {
+	case m.ChangesMembers():
+		m.Eras = h.cfg.Fence.All() // the change may be an old one, and its members not ours
+	case m.TellsEras():
 		if g := h.group(m.Range); g != nil {
 			m.Eras = h.cfg.Fence.Of(g.desc.Load())
 		}

@@ -183,7 +183,7 @@ var bugs = []bug{
 
 	// Trusting a disk.
 	{name: "no-fence", edits: []edit{
-		{"fence/fence.go", "if era <= f.Latest(node) {", "if true {"},
+		{"fence/fence.go", "if f.All().cover(eras) {", "if true {"},
 	}},
 	{name: "restart-forgets-eras", edits: []edit{
 		{"fence/fence.go", "maps.Copy(known, cfg.Known)", ""},
@@ -208,6 +208,9 @@ var bugs = []bug{
 	}},
 	{name: "unknown-store-set-aside", unit: "store", edits: []edit{
 		{"store/store.go", "explain(err error) error {\n\tif state.Corrupt(err) {", "explain(err error) error {\nif err != nil {"},
+	}},
+	{name: "change-omits-former-members", edits: []edit{
+		{"multiraft/messages.go", "m.Eras = h.cfg.Fence.All()", "if g := h.group(m.Range); g != nil { m.Eras = h.cfg.Fence.Of(g.desc.Load()) }"},
 	}},
 	{name: "mark-ignores-tombstones", edits: []edit{
 		{"store/marks.go", " || p.Erasures < marked.Erasures", ""},

@@ -33,7 +33,7 @@ type Message struct {
 	Range    keyspace.RangeID
 	From, To keyspace.ReplicaID
 	Stamp    fence.Stamp // for the host to set, and to check
-	Eras     fence.Eras  // likewise, if the message TellsEras
+	Eras     fence.Eras  // likewise, if the message TellsEras or ChangesMembers
 
 	Raft       *pb.Message
 	Number     uint64
@@ -58,9 +58,11 @@ func (m *Message) ExpectsReply() bool {
 }
 
 // TellsEras reports whether m must say what its sender knows of the members' eras: see package fence.
-func (m *Message) TellsEras() bool {
-	isChange := func(e *pb.Entry) bool { return e.GetType() == pb.EntryConfChange }
-	return m.Kind == Vouch || m.Raft.GetType() == pb.MsgVoteResp || slices.ContainsFunc(m.Raft.GetEntries(), isChange)
+func (m *Message) TellsEras() bool { return m.Kind == Vouch || m.Raft.GetType() == pb.MsgVoteResp }
+
+// ChangesMembers reports whether m carries a change of members, with which eras go too.
+func (m *Message) ChangesMembers() bool {
+	return slices.ContainsFunc(m.Raft.GetEntries(), func(e *pb.Entry) bool { return e.GetType() == pb.EntryConfChange })
 }
 
 // Acknowledges reports whether m says only that its sender has the entries up to index.
