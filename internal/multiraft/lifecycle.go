@@ -91,8 +91,8 @@ func (g *group) launch(flushed, claim bool) {
 	h, m := g.host, g.applier.machine
 	start := replica.Start{Range: m.Meta().Range, Applied: m.Meta().Applied, Due: m.Due(), Log: g.log}
 	rows := m.Shared()
-	g.applier.showProgress()
 	h.memory.account(&g.applier.footprint, m)
+	g.applier.showProgress() // once its holds are shown, the keeper may have a worker spill them
 	if flushed {
 		g.durable.Store(start.Applied.Index)
 	} else if g.adopted {
