@@ -67,7 +67,7 @@ func Corrupt(err error) bool { return pebble.IsCorruptionError(err) }
 func Open(cfg Config) (*Store, error) {
 	s := &Store{cfg: cfg}
 	s.room.Store(math.MaxInt64)
-	s.options = newOptions(cfg, gentleFS{cfg.FS, &s.behind, &s.diskReads, &s.room})
+	s.options = newOptions(cfg, gentleFS{cfg.FS, &s.behind, &s.diskReads, &s.room}, s.hasRoomForFilters)
 	s.cache.Cache = pebble.NewCache(s.options.CacheSize)
 	defer s.cache.Unref() // Pebble keeps its own reference
 	s.options.Cache = s.cache.Cache
@@ -91,7 +91,7 @@ func Open(cfg Config) (*Store, error) {
 // Peek returns a store's Metas and Tombstones, and changes nothing. Open would delete
 // the tables that the manifest does not list, even if it is the manifest that is short.
 func Peek(cfg Config) ([]Meta, map[keyspace.RangeID]keyspace.ReplicaID, error) {
-	options := newOptions(cfg, cfg.FS)
+	options := newOptions(cfg, cfg.FS, never)
 	options.ReadOnly, options.DisableTableStats = true, true
 	db, err := pebble.Open(cfg.Dir, options)
 	if err != nil {
@@ -123,7 +123,14 @@ func checkSequence(db *pebble.DB) error {
 	return nil
 }
 
-func newOptions(cfg Config, fs vfs.FS) *pebble.Options {
+// blockBytes is what a look-up reads and checks, for one row. Half of this would double the indexes again.
+const blockBytes = 2 << 10
+
+// hasRoomForFilters reports whether the cache can keep the filters of all but the bottom level.
+// Those levels are a tenth of the store, and filters at most a tenth of them.
+func (s *Store) hasRoomForFilters() bool { return s.Bytes()/100 < s.cfg.MemoryBytes/4 }
+
+func newOptions(cfg Config, fs vfs.FS, roomy func() bool) *pebble.Options {
 	memtable := min(max(cfg.MemoryBytes/8, 256<<10), 64<<20)
 	o := &pebble.Options{
 		FS:                          fs,
@@ -146,10 +153,11 @@ func newOptions(cfg Config, fs vfs.FS) *pebble.Options {
 	}
 	o.TargetFileSizes[0], o.TargetFileSizes[1] = memtable/8, 16<<20
 	for i := range o.Levels {
-		o.Levels[i].FilterPolicy = smallFilters{}
+		o.Levels[i].FilterPolicy, o.Levels[i].BlockSize, o.Levels[i].IndexBlockSize = filters{roomy}, blockBytes, 4*blockBytes
 		o.Levels[i].Compression = func() *sstable.CompressionProfile { return sstable.FastestCompression }
 	}
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(filterBitsPerKey) // its layers are many, and their size is bounded
+	o.Levels[len(o.Levels)-1].FilterPolicy = filters{never}         // a look-up that gets so far is for a key that is there
 	// Reads are served from our own cache, so Pebble's view of what is hot would mislead it.
 	o.Experimental.ReadSamplingMultiplier = -1
 	o.Experimental.SpanPolicyFunc = spanPolicy

@@ -252,18 +252,18 @@ func TestAStoreIsSwampedUntilItsCompactionsCatchUp(t *testing.T) {
 }
 
 func TestATableFindsItsKeysWithAFilterOrWithout(t *testing.T) {
-	for _, keys := range []int{1, maxFilterKeys, maxFilterKeys + 1} {
-		w := smallFilters{}.NewWriter(pebble.TableFilter)
+	for _, keys := range []int{1, smallKeys, smallKeys + 1} {
+		w := filters{never}.NewWriter(pebble.TableFilter)
 		for i := range keys {
 			w.AddKey(wire.Len(nil, i))
 		}
 		filter := w.Finish(nil)
 		for i := range keys {
-			if !(smallFilters{}).MayContain(pebble.TableFilter, filter, wire.Len(nil, i)) {
+			if !(filters{never}).MayContain(pebble.TableFilter, filter, wire.Len(nil, i)) {
 				t.Fatalf("key %d of %d is ruled out", i, keys)
 			}
 		}
-		if stranger := (smallFilters{}).MayContain(pebble.TableFilter, filter, []byte("stranger")); stranger != (keys > maxFilterKeys) {
+		if stranger := (filters{never}).MayContain(pebble.TableFilter, filter, []byte("stranger")); stranger != (keys > smallKeys) {
 			t.Errorf("with %d keys, a stranger is let in: %v", keys, stranger)
 		}
 	}
