@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -112,7 +113,7 @@ func (a *applier) run() {
 	a.spare = emptied(jobs)
 }
 
-// runJobs stops at the first job that needs something from the disk, and says what.
+// runJobs stops at the first job that needs much from the disk, and says what.
 func (a *applier) runJobs(jobs []job) (done int, plan apply.Plan) {
 	h := a.group.host
 	for i, j := range jobs {
@@ -167,16 +168,18 @@ func (a *applier) work(w *replica.Work) (plan apply.Plan, err error) {
 				plan = a.machine.Plan(a.planned)
 			}
 		}
-		if plan.Lookups > 0 {
+		if plan.Lookups > lookupsPerTask {
 			return plan, nil
 		}
+		// The range must wait for these few whoever makes them, and another worker would first have to be woken.
+		err = cmp.Or(err, plan.Fetch(0, plan.Lookups))
 	}
-	if a.planned != nil {
+	if a.planned != nil && err == nil {
 		err = a.apply(w, a.planned)
 	}
 	a.planned = nil
 	a.group.host.memory.applyBacklog.Add(-w.Weight)
-	return plan, err
+	return apply.Plan{}, err
 }
 
 // prepare returns w's entries, or nil if there is nothing to apply them to.

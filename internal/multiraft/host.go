@@ -205,9 +205,9 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 			Runtime: rt, Observer: cfg.Observer, Window: cfg.IDWindow, OnRecords: cfg.OnRecords, LookUpOnce: cfg.LookUpOnce,
 		},
 		steppers: rt.Pool("step", max(2, cfg.Cores)),
-		// Apply workers wait for the disk in a scan, or for what no plan foresaw, so there are more of them than cores.
-		appliers:         rt.Pool("apply", max(4, 2*cfg.Cores)),
-		trailers:         rt.LeisurelyPool("trail", max(4, 2*cfg.Cores)),
+		// Apply workers wait for the disk in a scan, or for a small plan, so there are more of them than cores.
+		appliers:         rt.Pool("apply", max(4, 4*cfg.Cores)),
+		trailers:         rt.LeisurelyPool("trail", max(4, 4*cfg.Cores)),
 		fetchers:         rt.DiskPool("fetch", fetchersPerCore*max(1, cfg.Cores)),
 		trailingFetchers: rt.LeisurelyPool("trail-fetch", fetchersPerCore*max(1, cfg.Cores)),
 		background:       rt.Pool("background", 2),

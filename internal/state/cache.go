@@ -16,13 +16,24 @@ type blockCache struct {
 
 // fit is told what the memtables take, since Pebble charges them to the cache.
 func (c *blockCache) fit(storeBytes, memtableBytes int64) {
-	const leastBytes, share, stepBytes = 64 << 20, 32, 8 << 20
+	const leastBytes, share, stepBytes = 64 << 20, 48, 8 << 20
 	withheld := max(0, c.MaxSize()-memtableBytes-leastBytes-storeBytes/share) / stepBytes * stepBytes
-	if withheld == c.withheld {
-		return
+	if withheld != c.withheld {
+		if c.release != nil {
+			c.release()
+		}
+		c.withheld, c.release = withheld, c.Reserve(int(withheld))
 	}
-	if c.release != nil {
-		c.release()
+	c.makeRoom(c.MaxSize() - withheld - memtableBytes)
+}
+
+// makeRoom evicts blocks in bulk, before the cache has to evict them one by one.
+//
+// When most blocks are read once, Pebble's CLOCK-Pro keeps hardly any as candidates. Its hand
+// then goes round all the others to find the next, with a lock held, and that was two fifths of a look-up.
+func (c *blockCache) makeRoom(capacity int64) {
+	const mostBytes = 48 << 20
+	if room := min(capacity/4, mostBytes); c.Size() > capacity-room/2 && room > 0 {
+		c.Reserve(int(room))()
 	}
-	c.withheld, c.release = withheld, c.Reserve(int(withheld))
 }
