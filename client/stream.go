@@ -129,6 +129,9 @@ func (s *stream) receive(in *larchpb.Frame, calls []*command.Call) ([]*command.C
 	if in.GetBusy() {
 		s.client.beat.Spare()
 	}
+	if in.GetCrowded() {
+		s.client.beat.JoinCrowd(s.client.follower.Clock.Now())
+	}
 	s.mu.Lock()
 	calls, err := s.ledger.Settle(in.GetEntries(), calls)
 	s.window.reach(now, s.ledger.Reached())

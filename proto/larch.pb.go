@@ -1625,6 +1625,8 @@ type Frame struct {
 	HeardNs int64 `protobuf:"varint,5,opt,name=heard_ns,json=heardNs,proto3" json:"heard_ns,omitempty"`
 	// From the node: it is busy, and would like fewer and fuller frames.
 	Busy bool `protobuf:"varint,6,opt,name=busy,proto3" json:"busy,omitempty"`
+	// From the node: it has many clients, and would like their frames to arrive together.
+	Crowded bool `protobuf:"varint,8,opt,name=crowded,proto3" json:"crowded,omitempty"`
 	// From the client: when the last of these requests' callers gives up, by the clock of sent_ns. Zero means never.
 	DeadlineNs    int64 `protobuf:"varint,7,opt,name=deadline_ns,json=deadlineNs,proto3" json:"deadline_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1713,6 +1715,13 @@ func (x *Frame) GetHeardNs() int64 {
 func (x *Frame) GetBusy() bool {
 	if x != nil {
 		return x.Busy
+	}
+	return false
+}
+
+func (x *Frame) GetCrowded() bool {
+	if x != nil {
+		return x.Crowded
 	}
 	return false
 }
@@ -1829,7 +1838,7 @@ const file_larch_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\fR\x03end\x12\x16\n" +
-	"\x06voters\x18\x05 \x03(\rR\x06voters\"\xfb\x01\n" +
+	"\x06voters\x18\x05 \x03(\rR\x06voters\"\x95\x02\n" +
 	"\x05Frame\x12\x18\n" +
 	"\acluster\x18\x0e \x01(\x06R\acluster\x12\x12\n" +
 	"\x04node\x18\x0f \x01(\rR\x04node\x12\x18\n" +
@@ -1838,7 +1847,8 @@ const file_larch_proto_rawDesc = "" +
 	"\asent_ns\x18\x03 \x01(\x03R\x06sentNs\x12\x19\n" +
 	"\bleast_ns\x18\x04 \x01(\x03R\aleastNs\x12\x19\n" +
 	"\bheard_ns\x18\x05 \x01(\x03R\aheardNs\x12\x12\n" +
-	"\x04busy\x18\x06 \x01(\bR\x04busy\x12\x1f\n" +
+	"\x04busy\x18\x06 \x01(\bR\x04busy\x12\x18\n" +
+	"\acrowded\x18\b \x01(\bR\acrowded\x12\x1f\n" +
 	"\vdeadline_ns\x18\a \x01(\x03R\n" +
 	"deadlineNs2\xca\a\n" +
 	"\x05Larch\x121\n" +

@@ -7,7 +7,7 @@
 // callers each wait for their last answer, since no company can come: beats that
 // gather little are followed by ever longer spells without them.
 //
-// No message is held for more than a period, and the runtime's lateness.
+// No message is held for more than a period (a longer one, in a Crowd), and the runtime's lateness.
 package pace
 
 import (
@@ -47,6 +47,8 @@ type Beat struct {
 	nextBeat   time.Duration // a period after the last write
 	spell      time.Duration // the length of the last spell, in periods
 	spellEnds  time.Duration
+
+	crowdUntil, crowdOffset time.Duration // see JoinCrowd
 }
 
 // New returns the Beat of a process that is busy from a certain pressure on; see gauge.
@@ -73,7 +75,9 @@ func (b *Beat) hold(a *Alarm) bool {
 	defer b.mu.Unlock()
 	now := b.now()
 	b.gauge.count(&a.tally, now)
-	if len(b.waiting) == 0 {
+	if len(b.waiting) == 0 && now < b.crowdUntil {
+		b.after(CrowdPeriod - (now+b.crowdOffset)%CrowdPeriod)
+	} else if len(b.waiting) == 0 {
 		if calm := !b.Busy() && now >= b.askedUntil; calm || now >= b.nextBeat || now < b.spellEnds {
 			b.nextBeat = now + Period
 			return false

@@ -67,6 +67,8 @@ func (s *service) Batch(grpc larchpb.Larch_BatchServer) error {
 	if err != nil {
 		return err
 	}
+	v.Crowd.Enter()
+	defer v.Crowd.Leave()
 	k := callOf(grpc.Context())
 	st := &stream{visit: v, grpc: grpc, call: k, wake: make(chan struct{}, 1), pinged: true}
 	st.room.L, st.account = &st.mu, k.conn.from.budget.Spare.Open(0)
@@ -128,6 +130,7 @@ func (st *stream) read() error {
 				return err
 			}
 			st.submit(st.Desk.Receive(line, calls))
+			st.Crowd.Count(len(calls), st.Desk.Clock.Now())
 			clear(calls)
 			if len(calls) >= crowdCalls {
 				yield.Now()
@@ -241,7 +244,7 @@ func (st *stream) send(frames [][]byte, owed debt) error {
 		st.room.Signal()
 	})
 	for _, entries := range frames {
-		out := &larchpb.Frame{Entries: entries, ClusterTimeNs: int64(st.Desk.Clock.Now()), Busy: st.Beat.Busy()}
+		out := &larchpb.Frame{Entries: entries, ClusterTimeNs: int64(st.Desk.Clock.Now()), Busy: st.Beat.Busy(), Crowded: st.Crowd.Crowded()}
 		if !st.greeted {
 			out.Cluster, out.Node, st.greeted = st.Cluster, uint32(st.ID), true
 		}

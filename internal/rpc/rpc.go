@@ -53,6 +53,7 @@ type Node struct {
 	ID        keyspace.NodeID
 	Host      command.Submitter
 	Beat      *pace.Beat
+	Crowd     pace.Crowd
 	Router    *route.Router
 	Directory *directory.Cache
 	Desk      dateline.Desk
