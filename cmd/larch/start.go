@@ -110,6 +110,7 @@ func tune(cfg *node.Config, settings map[string]string) error {
 		"snapshot-chunk-bytes": &cfg.Host.SnapshotChunkBytes,
 		"segment-bytes":        &cfg.SegmentBytes,
 		"slow-after":           &cfg.Host.Outliers.SlowAfter,
+		"free-bytes-file":      &cfg.FreeBytesFile,
 		"split-rate":           &cfg.Steward.SplitRate,
 		"verify-bytes-per-sec": &cfg.Steward.VerifyBytesPerSec,
 		"still":                &cfg.Steward.Still,
@@ -119,6 +120,8 @@ func tune(cfg *node.Config, settings map[string]string) error {
 		switch knob := knobs[name].(type) {
 		case nil:
 			return fmt.Errorf("--tune knows no %q; it knows %s", name, strings.Join(slices.Sorted(maps.Keys(knobs)), ", "))
+		case *string:
+			*knob = value
 		case *time.Duration:
 			*knob, err = time.ParseDuration(value)
 		default:

@@ -157,6 +157,8 @@ func explain(addr string, err error) error {
 		return nil
 	case code == codes.FailedPrecondition, code == codes.Unauthenticated, code == codes.PermissionDenied:
 		return fmt.Errorf("%s %w: %s", addr, ErrRefused, s.Message())
+	case code == codes.DataLoss:
+		return fmt.Errorf("%s: %w", addr, errCorrupt)
 	case code == codes.Canceled:
 		return context.Canceled
 	case code == codes.DeadlineExceeded:

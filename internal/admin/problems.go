@@ -1,10 +1,15 @@
 package admin
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/larchkv/larch/internal/admin/adminpb"
 	"github.com/larchkv/larch/internal/problem"
@@ -29,7 +34,7 @@ func encodeProblems(w *problem.Watch) (listed []*adminpb.Problem) {
 
 // problems returns a sentence for each reason why commands are being refused or slowed, the gravest first.
 func (r *roll) problems(views []*view) []string {
-	return append([]string{}, slices.Concat(r.outages(views), r.complaints())...) // [] in JSON, not null
+	return append([]string{}, slices.Concat(r.outages(views), r.corruptions(), r.complaints())...) // [] in JSON, not null
 }
 
 // outage is the ranges that have no leader for one reason, and the nodes that they need.
@@ -84,6 +89,21 @@ func (o *outage) sentence(p condition) string {
 	default:
 		return fmt.Sprintf("%s is unavailable, since it has yet to elect a leader: if that lasts, check that %s can reach each other.", where, nodes)
 	}
+}
+
+var errCorrupt = errors.New("the store is corrupt, and is left as it is until every range is served without it")
+
+// AnswerCorrupt is the whole service of a node that waits with a corrupt store.
+func AnswerCorrupt(any, grpc.ServerStream) error {
+	return status.Error(codes.DataLoss, errCorrupt.Error())
+}
+
+func (r *roll) corruptions() []string {
+	corrupt := slices.DeleteFunc(slices.Sorted(maps.Keys(r.absent)), func(node uint32) bool { return !errors.Is(r.absent[node], errCorrupt) })
+	if len(corrupt) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("On %s, %v: bring the other nodes back, and it will be rebuilt from them.", someNames(corrupt), errCorrupt)}
 }
 
 // complaints returns what the nodes say of themselves.

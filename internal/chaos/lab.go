@@ -118,7 +118,7 @@ func (l *lab) customize(_ int, spec *devcluster.Spec) {
 		l.abort(err)
 	}
 	spec.Advertise = proxy
-	spec.Flags = append(spec.Flags, "--marks", spec.Data+".marks")
+	spec.Flags = append(spec.Flags, "--marks", spec.Data+".marks", "--tune", "free-bytes-file="+crampFile(spec.Data))
 	if members := l.all(); len(members) > 0 {
 		spec.Join = addresses(members)
 	}

@@ -180,7 +180,7 @@ func (n *Node) Spawn() error {
 	return <-started
 }
 
-// AwaitReady waits until the node is a member of its cluster and takes commands.
+// AwaitReady waits until the node is a member of its cluster, has caught up and takes commands, as /readyz would say.
 func (n *Node) AwaitReady(ctx context.Context) error {
 	return n.await(ctx, "ready", func(who admin.Identity) bool {
 		if who.Ready {

@@ -157,6 +157,7 @@ func TestACorruptStoreIsSetAsideOnlyOnceOthersServeItsRanges(t *testing.T) {
 	c.awaitStatus("no leader", func(s admin.Status) bool { return s.Unavailable == s.Ranges })
 	corrupt(t, n1)
 	startCorrupt(t, n1)
+	c.awaitProblem("On n1, the store is corrupt")
 	time.Sleep(time.Second)
 	aside := filepath.Join(n1.Data, "aside")
 	if _, err := os.Stat(aside); err == nil {

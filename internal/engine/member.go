@@ -15,6 +15,7 @@ import (
 	"github.com/larchkv/larch/internal/liveness"
 	"github.com/larchkv/larch/internal/multiraft"
 	"github.com/larchkv/larch/internal/peer"
+	"github.com/larchkv/larch/internal/readiness"
 	"github.com/larchkv/larch/internal/route"
 	"github.com/larchkv/larch/internal/sched"
 	"github.com/larchkv/larch/internal/steward"
@@ -37,6 +38,7 @@ type Member struct {
 	Liveness  *liveness.Tracker
 	Host      *multiraft.Host
 	Directory *directory.Directory
+	Readiness *readiness.Probe
 	Router    *route.Router // runs calls wherever their ranges are led
 
 	rt      sched.Runtime
@@ -69,6 +71,10 @@ func assemble(cfg Config, s *store.Store) (*Member, error) {
 	m.steward = steward.New(steward.Config{
 		Node: m.Node, Store: m.Store, Runtime: rt, Network: network, Mux: cfg.Mux,
 		Liveness: m.Liveness, Directory: m.Directory, Host: m.Host, Logger: cfg.Logger, Tuning: cfg.Steward,
+	})
+	m.Readiness = readiness.Start(readiness.Config{
+		Node: m.Node, Runtime: rt, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Replicas: m.Host.Replicas,
+		Wanted: func() int { return m.Directory.Fleet().Replicas },
 	})
 
 	m.Directory.OnChange(m.learn)

@@ -21,7 +21,7 @@ var layers = []string{
 	"auth",
 	"certs pause problem proto stall transport",
 	"engine", // from here down, the simulator runs it
-	"forward steward",
+	"forward readiness steward",
 	"placement route",
 	"directory frame dateline",
 	"multiraft",

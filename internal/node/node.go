@@ -20,7 +20,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
 
 	"github.com/larchkv/larch/internal/admin"
@@ -148,7 +147,7 @@ func (n *node) open(startAnew bool, superseded func()) (err error) {
 	cfg, mux := &n.cfg, &peer.Mux{}
 	n.engine, err = engine.Open(engine.Config{
 		Config: store.Config{
-			FS: n.failpoints.disk(vfs.Default), Dir: cfg.Dir, Marks: store.MachineMarks(cfg.MarksDir),
+			FS: n.failpoints.disk(cfg.disk()), Dir: cfg.Dir, Marks: store.MachineMarks(cfg.MarksDir),
 			Runtime: n.runtime, Observer: n.failpoints.observer(n.metrics), Logger: cfg.Logger, Fatal: n.fatal, StartAnew: startAnew,
 			MemoryBytes: cfg.Host.MemoryBytes, SegmentBytes: cfg.SegmentBytes, Calm: func() bool { return !n.beat.Busy() },
 			TunePebble: func(o *pebble.Options) { o.MaxOpenFiles = n.limits.tables },
@@ -221,9 +220,10 @@ func (n *node) advertised(l net.Listener) string {
 	return net.JoinHostPort(host, fmt.Sprint(addr.Port))
 }
 
-// unready says why the node should be sent no commands, if it should not.
+// unready says why the node should be sent no commands, and no other node be restarted yet, if that is so.
 func (n *node) unready() error {
-	switch m := n.engine.Member(); {
+	m := n.engine.Member()
+	switch {
 	case n.door.Load() == nil:
 		return engine.ErrNotMember
 	case n.leaving.Load():
@@ -231,7 +231,7 @@ func (n *node) unready() error {
 	case m == nil || !m.Ready():
 		return errors.New("this node has not yet heard from its cluster's directory")
 	}
-	return nil
+	return m.Readiness.Obstacle()
 }
 
 func (n *node) stop() error {

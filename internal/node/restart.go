@@ -5,11 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 
+	"github.com/larchkv/larch/internal/admin"
 	"github.com/larchkv/larch/internal/directory"
 	"github.com/larchkv/larch/internal/store"
 )
@@ -65,6 +69,11 @@ func awaitSpared(ctx context.Context, cfg Config, corruption error) error {
 	if s.ring, err = cfg.openCerts(); err != nil {
 		return err
 	}
+	stop, err := s.excuse(cfg.Listen)
+	if err != nil {
+		return errors.Join(corruption, err)
+	}
+	defer stop()
 	client := s.adminClient(others...)
 	defer client.Close()
 	cfg.Logger.Error("the data will be set aside and rebuilt, once every range is served without this node", "error", corruption)
@@ -77,6 +86,24 @@ func awaitSpared(ctx context.Context, cfg Config, corruption error) error {
 		}
 		cfg.Logger.Error("the store is corrupt, and is left as it is while the cluster cannot do without it; see larch status", "obstacle", err)
 	}
+}
+
+// excuse answers every call at the node's address with the news that its store is corrupt, so that larch status can tell.
+func (s *security) excuse(addr string) (stop func(), err error) {
+	l, err := net.Listen("tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	options := []grpc.ServerOption{grpc.UnknownServiceHandler(admin.AnswerCorrupt)}
+	if s.ring != nil {
+		options = append(options, grpc.Creds(credentials.NewTLS(s.ring.Door())))
+	}
+	server := grpc.NewServer(options...)
+	go server.Serve(l)
+	return func() {
+		server.Stop()
+		l.Close() // in case Serve has yet to begin
+	}, nil
 }
 
 func (c *Config) withoutSelf(addrs []string) []string {

@@ -17,7 +17,7 @@ var faultKinds = []func(*run){
 	(*run).crashNow, (*run).crashAtWrite, (*run).crashAtEvent, (*run).blackout, (*run).failSync, (*run).shutDown,
 	(*run).pause, (*run).freezeClock, (*run).stallPool, (*run).stallAtEvent, (*run).slowDisk, (*run).fillDisk,
 	(*run).isolate, (*run).cutOneWay, (*run).cutAtRandom, (*run).resetLink, (*run).squall, (*run).leaveBehind,
-	(*run).holdUp, (*run).flushLate, (*run).moveFolder, (*run).depose, (*run).readdress,
+	(*run).holdUp, (*run).flushLate, (*run).moveFolder, (*run).depose, (*run).readdress, (*run).rebootInTurn,
 	(*run).stutter, (*run).slowLinks, (*run).sale, (*run).surge, (*run).hurry,
 }
 
@@ -116,6 +116,21 @@ func (r *run) blackout() {
 		r.restart(m, "is in a blackout")
 		world.Pick(r.World, m.LosePower, m.LoseUnsynced)()
 	}
+}
+
+// rebootInTurn is an operator who waits for each node to be ready. Other faults go on meanwhile.
+func (r *run) rebootInTurn() {
+	r.faults++
+	r.Logf("FAULT: the machines reboot in turn")
+	var reboot func(machines []*cluster.Machine)
+	reboot = func(machines []*cluster.Machine) {
+		if len(machines) > 0 {
+			machines[0].LosePower()
+			r.later(r.Between(0, time.Second), machines[0].Start)
+			r.when(r.plan.length, machines[0].Ready, func() { reboot(machines[1:]) })
+		}
+	}
+	reboot(r.Machines)
 }
 
 func (r *run) failSync() {

@@ -76,6 +76,7 @@ func Run(seed uint64, trace io.Writer) Result {
 	r.recover()
 	recovery := r.Now() - r.calm
 	r.Settle(r.Now()+tidyLimit, r.Untidy)
+	r.Require("every node is ready", tidyLimit, r.AllReady)
 	r.inspect()
 
 	result := Result{

@@ -37,13 +37,14 @@ type Network struct {
 	running sync.WaitGroup
 
 	mu      sync.Mutex
+	doors   map[string]net.Listener // by address
 	active  map[*Impairment]bool
 	changed chan struct{} // closed and replaced whenever an impairment heals
 }
 
 // New returns a network with nothing wrong.
 func New() *Network {
-	n := &Network{active: map[*Impairment]bool{}, changed: make(chan struct{})}
+	n := &Network{doors: map[string]net.Listener{}, active: map[*Impairment]bool{}, changed: make(chan struct{})}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	return n
 }
@@ -76,6 +77,9 @@ func (n *Network) Proxy(target string, id func() keyspace.NodeID) (string, error
 		return "", err
 	}
 	context.AfterFunc(n.ctx, func() { l.Close() })
+	n.mu.Lock()
+	n.doors[l.Addr().String()] = l
+	n.mu.Unlock()
 	n.running.Go(func() {
 		for {
 			conn, err := l.Accept()
@@ -86,6 +90,14 @@ func (n *Network) Proxy(target string, id func() keyspace.NodeID) (string, error
 		}
 	})
 	return l.Addr().String(), nil
+}
+
+// Withdraw has a proxy take no more connections.
+func (n *Network) Withdraw(addr string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.doors[addr].Close()
+	delete(n.doors, addr)
 }
 
 func (n *Network) serve(dialler net.Conn, target string, to func() keyspace.NodeID) {

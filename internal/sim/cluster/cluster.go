@@ -161,6 +161,11 @@ func (c *Cluster) Close() {
 	c.World.Close()
 }
 
+// AllReady reports whether every machine that runs is Ready.
+func (c *Cluster) AllReady() bool {
+	return c.all(func(m *Machine) bool { return m.Process() == nil || m.Ready() })
+}
+
 func (c *Cluster) all(ok func(*Machine) bool) bool {
 	for _, m := range c.Machines {
 		if !ok(m) {

@@ -73,6 +73,11 @@ func (m *Machine) Member() *engine.Member {
 	return m.life.member
 }
 
+// Ready is the machine's /readyz.
+func (m *Machine) Ready() bool {
+	return m.Member() != nil && m.Member().Ready() && m.Member().Readiness.Obstacle() == nil
+}
+
 // Replicas describes the machine's replicas, of which it has none while it is down.
 func (m *Machine) Replicas() []multiraft.Status {
 	if m.Member() == nil {

@@ -47,6 +47,7 @@
 //	await n1 EVENT | count n1 EVENT         in any range but the directory, since forget-events
 //	await-leader [not=n1] | leader
 //	leads n1                                whether it believes that it does
+//	ready n1 | await-ready n1 [within=D]    what /readyz says
 //	show [tail|uncommitted]                 each replica's standing
 //	converge [tidy]                         require that all are current within 60 s, with equal checksums
 package scenario

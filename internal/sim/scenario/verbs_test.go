@@ -63,8 +63,13 @@ var verbs = map[string]func(*story, line) string{
 	"await": (*story).await, "count": (*story).count, "await-leader": (*story).awaitLeader,
 	"forget-events": func(s *story, _ line) string { s.forgetEvents(); return "" },
 	"leader":        func(s *story, l line) string { m, _ := s.Leader(s.rangeID(l)); return fmt.Sprint(m) },
-	"leads":         (*story).leads,
-	"show":          (*story).show, "converge": (*story).converge,
+	"ready":         func(s *story, l line) string { return fmt.Sprint(s.machine(l, 0).Ready()) },
+	"await-ready": func(s *story, l line) string {
+		s.Require("the node is ready", l.duration("within", limit), s.machine(l, 0).Ready)
+		return ""
+	},
+	"leads": (*story).leads,
+	"show":  (*story).show, "converge": (*story).converge,
 }
 
 func (s *story) add(l line) (answer string) {

@@ -1,0 +1,63 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"os"
+	"time"
+)
+
+// crampFile tells a node how little room its disk is to claim.
+func crampFile(data string) string { return data + ".free" }
+
+// fillDisks has one disk, or every disk, claim to be down to its reserve or beyond.
+func (s *strike) fillDisks() error {
+	victims := s.aimed()
+	if s.random.IntN(2) == 0 {
+		victims = victims[:1]
+	}
+	s.begin(victims...)
+	var err error
+	for _, m := range victims {
+		free := []string{"8000000", "0"}[s.random.IntN(2)]
+		err = errors.Join(err, os.WriteFile(crampFile(m.Data), []byte(free), 0o644))
+		defer os.Remove(crampFile(m.Data))
+	}
+	s.linger()
+	s.linger()
+	return err
+}
+
+// newAddresses restarts a majority of the nodes, or all, on addresses that nobody knows.
+func (s *strike) newAddresses() error {
+	victims := s.putFirst(s.watcher.directoryHolders())
+	if s.random.IntN(2) == 0 {
+		victims = victims[:len(victims)/2+1]
+	}
+	return s.onAll(victims, func(m *member) (err error) {
+		m.Kill()
+		s.network.Withdraw(m.Advertise)
+		m.Advertise, err = s.network.Proxy(m.Addr, m.ID)
+		return err
+	})
+}
+
+// rollingReboot reboots every machine in turn, and waits for each node to be ready, as an operator's script would.
+func (s *strike) rollingReboot() error {
+	const patience = 10 * time.Second // other faults may keep a node from ever catching up
+	members := s.shuffled()
+	if !s.claim(members...) {
+		return nil
+	}
+	s.begin(members...)
+	for _, m := range members {
+		if err := reboot(m); err != nil {
+			return err
+		}
+		s.start(m)
+		ctx, cancel := context.WithTimeout(s.ctx, patience)
+		_ = m.AwaitReady(ctx)
+		cancel()
+	}
+	return nil
+}
