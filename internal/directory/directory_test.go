@@ -283,6 +283,14 @@ func TestAnEmptyFolderDoesNotTakeTheIDOfANodeThatMoved(t *testing.T) {
 	}
 }
 
+func TestAnApplicantThatMovesBeforeItsWelcomeGetsOneID(t *testing.T) {
+	c := newTestCluster(t, 3)
+	first, _ := c.apply(2, "here")
+	if second, _ := c.apply(2, "there"); second.Node != first.Node {
+		t.Errorf("it is both n%d and n%d", first.Node, second.Node)
+	}
+}
+
 func TestWithoutAMajorityAnEmptyFolderWaitsLonger(t *testing.T) {
 	c := newTestCluster(t, 3)
 	c.down, c.nodes[1].dead, c.nodes[3].dead = true, true, true

@@ -62,7 +62,7 @@ type applicant struct {
 // that had its address, if that has gone, even with the directory down. A member may
 // ask too, to learn whether it is welcome, and to exchange addresses.
 func (d *Directory) Admit(p Profile, done func(Welcome, error)) {
-	switch known, ok := d.formerlyAt(p); {
+	switch known, ok := d.predecessor(p); {
 	case p.Cluster != 0 && p.Cluster != d.cfg.Cluster:
 		done(Welcome{}, fmt.Errorf("%w: the data folder of %s is of cluster %x, but %s is of cluster %x; "+
 			"mend --join, or empty the folder to join this one", ErrOtherCluster, p.Addr, p.Cluster, d.cfg.Self.Addr, d.cfg.Cluster))
@@ -83,8 +83,8 @@ func (d *Directory) readmit(p Profile) (Welcome, error) {
 	return d.welcome(p.Node), nil
 }
 
-// formerlyAt finds the node that has an applicant's address. Of several, it is the last to have come there.
-func (d *Directory) formerlyAt(p Profile) (last Node, found bool) {
+// predecessor finds the node that has an applicant's disk, or else the last to have come to its address.
+func (d *Directory) predecessor(p Profile) (last Node, found bool) {
 	arrival := func(n Node) uint64 {
 		rec := d.Record(addressName(n.ID))
 		if rec.Epoch == 0 {
@@ -94,9 +94,10 @@ func (d *Directory) formerlyAt(p Profile) (last Node, found bool) {
 	}
 	for _, n := range d.Fleet().Nodes {
 		switch {
-		case n.Addr != p.Addr || n.State == Removed:
-		case n.Store.Disk == p.Store.Disk:
+		case n.State == Removed:
+		case n.Store.Disk == p.Store.Disk && p.Store.Disk != 0:
 			return n, true
+		case n.Addr != p.Addr:
 		case !found || arrival(n) > arrival(last):
 			last, found = n, true
 		}
@@ -106,7 +107,7 @@ func (d *Directory) formerlyAt(p Profile) (last Node, found bool) {
 
 // succeed gives an applicant a node's id, unless that node may only have moved.
 func (d *Directory) succeed(n Node, p Profile) (Welcome, error) {
-	if n.Store.Disk == p.Store.Disk {
+	if n.Store.Disk == p.Store.Disk && n.Addr == p.Addr {
 		return d.welcome(n.ID), nil // it was admitted before, and the answer was lost
 	}
 	patience := successionPatience
@@ -119,8 +120,8 @@ func (d *Directory) succeed(n Node, p Profile) (Welcome, error) {
 			return d.welcome(n.ID), nil
 		}
 	}
-	return Welcome{}, fmt.Errorf("%s was the address of n%d, which may be running elsewhere; "+
-		"an empty folder takes its place only once it has been silent for %v", p.Addr, n.ID, patience)
+	return Welcome{}, fmt.Errorf("%s has the address or the disk of n%d, which may be running elsewhere; "+
+		"it takes that node's place only once that has been silent for %v", p.Addr, n.ID, patience)
 }
 
 // seesMajority reports whether this node is in touch with a majority of the directory range.
@@ -176,7 +177,7 @@ func (s *sponsor) enqueue(a applicant) {
 
 func (s *sponsor) serve(p Profile) {
 	fleet := s.d.Fleet()
-	if n, ok := s.d.formerlyAt(p); ok {
+	if n, ok := s.d.predecessor(p); ok {
 		s.finish(s.d.succeed(n, p))
 		return
 	}
