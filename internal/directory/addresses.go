@@ -78,7 +78,8 @@ func (a *addresses) claim() {
 		return
 	}
 	cfg.Logger.Info("this node's address has changed", "from", known.Addr, "to", cfg.Self.Addr)
-	epoch := old.Epoch + 1 + int64(cfg.Runtime.Random()%epochSpread)
+	// Others may have heard a claim that we made in an earlier era, and forgot. Each era starts above those.
+	epoch := max(old.Epoch, int64(cfg.Self.Store.Era)) + 1 + int64(cfg.Runtime.Random()%epochSpread)
 	a.d.hear(address{cfg.Self.ID, cfg.Self.Addr, cfg.Self.Store.Era}.record(epoch))
 }
 

@@ -318,6 +318,24 @@ func TestAnAddressSpreadsWhileTheDirectoryIsDown(t *testing.T) {
 	}
 }
 
+func TestAnAddressOutbidsOneThatARebootForgot(t *testing.T) {
+	c := newTestCluster(t, 3)
+	id := c.seat%3 + 1
+	self := c.nodes[id].cfg.Self
+	forgotten := address{id, "elsewhere", self.Store.Era}.record(epochSpread + 1)
+	for other, n := range c.nodes {
+		if other != id {
+			n.hear(forgotten)
+		}
+	}
+	self.Addr, self.Store.Era = "elsewhere", self.Store.Era.Next(0)
+	n := c.start(self, c.nodes[id].files)
+	c.run(10 * time.Second)
+	if n.Record(addressName(id)).Version == 0 {
+		t.Error("the node never hears that its address is published, and goes on publishing it")
+	}
+}
+
 func TestAnOldCopyDrawsNoTraffic(t *testing.T) {
 	c := newTestCluster(t, 3)
 	later := c.nodes[1].cfg.Self
