@@ -70,11 +70,12 @@ func (a *applier) Submit(run sched.Task) {
 }
 
 // trails reports whether the replica's work should give way to the leaders'. Nobody is
-// waiting for a follower, but it must not fall so far behind that it would be slow to take over.
+// waiting for a follower, unless it has only just handed over and still has callers.
+// But it must not fall so far behind that it would be slow to take over.
 func (a *applier) trails() bool {
 	const farBytes = 4 << 20
 	h, leader := a.group.host, a.group.leaderNode()
-	return leader != 0 && leader != h.self.Node && h.memory.applyBacklog.Load() <= farBytes
+	return leader != 0 && leader != h.self.Node && a.group.admitted.Load() == 0 && h.memory.applyBacklog.Load() <= farBytes
 }
 
 // do runs f behind all that is queued. An error stops the node.
