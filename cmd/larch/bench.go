@@ -45,6 +45,7 @@ type benchCmd struct {
 	AwaitExpiry bool          `group:"The larchmont profile" help:"At the end, watch them expire in place of releasing them."`
 	NoExtend    bool          `group:"The larchmont profile" help:"Repeat a reserve in place of each extend, for nodes that have none."`
 	Clients     int           `group:"The larchmont profile" help:"Go clients, on all shards together. The default is 48."`
+	Deadline    time.Duration `group:"The larchmont profile" help:"How long a caller of the Go client waits for each attempt. The default is 250ms, which the report counts by in any case."`
 	Note        string        `group:"The larchmont profile" help:"Text for the report, about what the nodes cannot tell."`
 
 	Via         string        `group:"Generator" help:"The Go client, plain gRPC calls, or the Redis port with or without pipelining: ${enum}." enum:"client,grpc,redis,redis-unpipelined" default:"client"`
@@ -185,7 +186,7 @@ func (c *benchCmd) dial(ctx context.Context, cluster *benchCluster) (closableTar
 	case c.Via == "grpc":
 		return target.DialGRPC(cluster.flags.Addr, cmp.Or(c.Connections, grpcConnections), c.Certs.config, c.Token)
 	case c.Via == "client" && c.larchmont():
-		return target.DialCallers(ctx, cluster.flags.dial, (c.Clients+c.Shards-1)/c.Shards)
+		return target.DialCallers(ctx, cluster.flags.dial, (c.Clients+c.Shards-1)/c.Shards, cmp.Or(c.Deadline, bench.Deadline))
 	case c.Via == "client":
 		return target.DialWith(ctx, cluster.flags.dial)
 	}

@@ -16,16 +16,17 @@ import (
 // goroutine that makes a blocking call, with a deadline, on any of many clients.
 // The generator's limit on commands in flight bounds the goroutines.
 type Callers struct {
-	clients Client
+	clients  Client
+	deadline time.Duration
 }
 
-// DialCallers opens so many clients.
-func DialCallers(ctx context.Context, dial Dialer, clients int) (*Callers, error) {
+// DialCallers opens so many clients, for callers who give each attempt that long.
+func DialCallers(ctx context.Context, dial Dialer, clients int, deadline time.Duration) (*Callers, error) {
 	all, err := dialMany(ctx, dial, clients)
 	if err != nil {
 		return nil, err
 	}
-	return &Callers{clients: all}, nil
+	return &Callers{clients: all, deadline: deadline}, nil
 }
 
 // Close ends the calls that are under way.
@@ -33,7 +34,7 @@ func (t *Callers) Close() { t.clients.Close() }
 
 // Submit implements bench.Target. The calls that begin together share the timer of their deadline.
 func (t *Callers) Submit(calls []*command.Call) {
-	ctx, cancel := context.WithTimeout(context.Background(), bench.Deadline)
+	ctx, cancel := context.WithTimeout(context.Background(), t.deadline)
 	context.AfterFunc(ctx, cancel)
 	for _, call := range calls {
 		go t.call(ctx, call)
