@@ -4,12 +4,12 @@ import "time"
 
 const (
 	// queueTarget is how long calls may wait on their way to a node that has more than it can do.
-	queueTarget = 150 * time.Millisecond
+	queueTarget = 50 * time.Millisecond
 	// queuePatience is how long they must have waited longer than that before any is refused.
 	// A burst, or the crowd that a pause leaves behind, should be served.
-	queuePatience = 250 * time.Millisecond
+	queuePatience = 150 * time.Millisecond
 	// leastWindow calls may always be open on a stream.
-	leastWindow = 4096
+	leastWindow = 2048
 	// windowLife is how long a limit lasts once the node has stopped answering.
 	// Refusals must not hide a silent node from the router.
 	windowLife = 500 * time.Millisecond

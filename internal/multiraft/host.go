@@ -216,6 +216,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 		admission:        admission{limit: int64(max(4, cfg.Cores)) * admissionBytesPerCore},
 	}
 	h.admission.load = overload.NewLimit(rt, h.steppers, h.appliers, h.fetchers)
+	h.admission.routing = overload.NewLimit(rt, h.steppers)
 	h.gate = gate{rt: rt, cores: max(1, cfg.Cores), maxGap: cfg.WriteGap, writes: &h.admission.writes}
 	h.memory.saveBytes.Store(int64(cfg.SaveBytes))
 	h.memory.residentHolds.Store(int64(cfg.ResidentHolds))

@@ -6,6 +6,7 @@ import (
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/outlier"
+	"github.com/larchkv/larch/internal/overload"
 	"github.com/larchkv/larch/internal/replica"
 )
 
@@ -107,4 +108,13 @@ func (h *Host) Health() Health {
 }
 
 // Refused counts the requests that were turned away as Unavailable, Overloaded or DiskFull.
-func (h *Host) Refused(why command.Status) uint64 { return h.admission.refused[why].Load() }
+func (h *Host) Refused(why command.Status) uint64 {
+	n := h.admission.refused[why].Load()
+	if why == command.Overloaded {
+		n += h.admission.routing.Refused()
+	}
+	return n
+}
+
+// RoutingLimit is for the node's router. It follows the step workers alone, which wait for nothing but a processor.
+func (h *Host) RoutingLimit() *overload.Limit { return h.admission.routing }

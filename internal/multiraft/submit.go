@@ -25,6 +25,7 @@ type admission struct {
 	used    atomic.Int64
 	calls   atomic.Int64 // that use it
 	load    *overload.Limit
+	routing *overload.Limit                      // of the calls that the node routes for its clients
 	refused [command.Forbidden + 1]atomic.Uint64 // requests, by status
 
 	reads, writes atomic.Uint64

@@ -21,8 +21,8 @@ import (
 const Reason = "the node is overloaded; retry after a pause"
 
 const (
-	// target is the time that a task may wait in all the pools together. A write passes through each more than once.
-	target = 12 * time.Millisecond
+	// target is the time that a task may wait for a processor and in all the pools together. A write waits in each more than once.
+	target = 18 * time.Millisecond
 	// hiccup is the longest stop whose crowd is served in full.
 	hiccup = 90 * time.Millisecond
 	// leastCalls may always be under way, so a few callers who each wait for their answer are never refused.
@@ -48,20 +48,22 @@ type Limit struct {
 	rt       sched.Runtime
 	calls    atomic.Int64 // in force
 	sampleAt atomic.Int64
-	admitted atomic.Int64 // since the last sample
-	refused  atomic.Bool  // likewise
+	admitted atomic.Int64  // since the last sample
+	refused  atomic.Uint64 // in all
 	delay    atomic.Int64
 
 	mu         sync.Mutex
 	probes     []probe
 	sampled    time.Duration
 	refusedAt  time.Duration
+	refusals   uint64  // at the last sample
 	share      float64 // of the ceiling
 	open, rate float64 // usually: calls under way, and calls a second
 }
 
-// NewLimit returns a Limit that follows the wait in some pools.
+// NewLimit returns a Limit that follows the wait for a processor, and in any pools.
 func NewLimit(rt sched.Runtime, pools ...sched.Pool) *Limit {
+	pools = append(pools, processors{rt})
 	l := &Limit{rt: rt, probes: make([]probe, len(pools)), sampled: rt.Now(), refusedAt: rt.Now() - linger, share: 1}
 	for i, pool := range pools {
 		l.probes[i].rt, l.probes[i].pool = rt, pool
@@ -78,15 +80,21 @@ func (l *Limit) Delay() time.Duration {
 	return time.Duration(l.delay.Load())
 }
 
+// Refused counts the calls that found no room.
+func (l *Limit) Refused() uint64 { return l.refused.Load() }
+
 // Room is what a Limit has left for one batch of calls. It has no lock of its own.
 type Room struct {
 	limit                *Limit
 	left, reserve, taken int64
-	refused              bool
+	refused              uint64
 }
 
-// Open returns the room beside so many calls that are under way. It must be closed.
+// Open returns the room beside so many calls that are under way. It must be closed. A nil Limit has room for all.
 func (l *Limit) Open(open int64) Room {
+	if l == nil {
+		return Room{left: math.MaxInt32}
+	}
 	if now := l.rt.Now(); int64(now) >= l.sampleAt.Load() && l.mu.TryLock() {
 		l.sample(now, float64(open))
 		l.mu.Unlock()
@@ -98,7 +106,7 @@ func (l *Limit) Open(open int64) Room {
 // Take reports whether one more call may begin. An urgent one may go beyond the limit by half.
 func (r *Room) Take(urgent bool) bool {
 	if r.left <= 0 && (!urgent || r.left+r.reserve <= 0) {
-		r.refused = true
+		r.refused++
 		return false
 	}
 	r.left--
@@ -108,8 +116,11 @@ func (r *Room) Take(urgent bool) bool {
 
 // Close tells the Limit what was done with the room.
 func (r *Room) Close() {
-	if r.limit.admitted.Add(r.taken); r.refused {
-		r.limit.refused.Store(true)
+	if r.limit == nil {
+		return
+	}
+	if r.limit.admitted.Add(r.taken); r.refused > 0 {
+		r.limit.refused.Add(r.refused)
 	}
 }
 
@@ -117,8 +128,8 @@ func (l *Limit) sample(now time.Duration, open float64) {
 	elapsed := max(now-l.sampled, 1)
 	l.sampled = now
 	l.sampleAt.Store(int64(now + samplePeriod))
-	if l.refused.Swap(false) {
-		l.refusedAt = now
+	if refusals := l.Refused(); refusals != l.refusals {
+		l.refusals, l.refusedAt = refusals, now
 	}
 	refusing := now < l.refusedAt+linger
 
@@ -147,6 +158,11 @@ func (l *Limit) sample(now time.Duration, open float64) {
 		l.calls.Store(math.MaxInt32)
 	}
 }
+
+// processors shows the queue for the processors, which an idle pool's worker would jump when it is woken.
+type processors struct{ rt sched.Runtime }
+
+func (p processors) Submit(t sched.Task) { p.rt.AfterPoll(t.Run) }
 
 // probe is a task that does nothing but wait its turn.
 type probe struct {

@@ -195,7 +195,7 @@ func (c *conn) debt() stall.Debt {
 func (c *conn) release() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.loader.leave(&c.server.loaders)
+	c.loader.count(&c.server.loaders, false)
 	c.pipeline.releaseClaims()
 	c.pipeline.account.Close()
 }

@@ -78,7 +78,7 @@ func (r *Router) newAttempt() *attempt {
 	return a
 }
 
-func (r *Router) admit(w *work, c *command.Call, timeout time.Duration) Ticket {
+func (r *Router) admit(w *work, c *command.Call, timeout time.Duration, room *overload.Room) Ticket {
 	if err := c.Validate(); err != nil {
 		w.finish(c, command.Invalid, err.Error())
 		return Ticket{}
@@ -98,6 +98,10 @@ func (r *Router) admit(w *work, c *command.Call, timeout time.Duration) Ticket {
 
 	if c.Writes() && !resumed && !c.System() && (r.earliest == never || c.Born != 0 && c.Born < r.earliest) {
 		w.finish(c, command.Unavailable, "this node has only just started, and had yet to hear from the others")
+		return Ticket{}
+	}
+	if !resumed && !c.Patient && !c.System() && !room.Take(c.Urgent()) {
+		w.finish(c, command.Overloaded, overload.Reason)
 		return Ticket{}
 	}
 

@@ -19,6 +19,7 @@ import (
 
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/overload"
 	"github.com/larchkv/larch/internal/sched"
 )
 
@@ -81,7 +82,8 @@ type Router struct {
 	flights []*flight     // every unfinished call
 	bytes   int           // in them
 	spare   []*flight
-	credit  int // see mayPress
+	credit  int             // see mayPress
+	limit   *overload.Limit // nil in a client
 	closed  bool
 	// earliest is the first date that the clock is known to have given rightly.
 	earliest time.Duration
@@ -110,6 +112,13 @@ func (r *Router) SetWindow(window time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.cfg.Window = window
+}
+
+// SetLimit has a node's Router refuse new calls while the node is overloaded, be it only by routing them.
+func (r *Router) SetLimit(limit *overload.Limit) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.limit = limit
 }
 
 // AwaitTime makes the Router refuse users' writes until TimeHeard. A node that
@@ -161,16 +170,20 @@ func (r *Router) Locate(q *command.Request) *keyspace.Descriptor {
 // carries on where it stopped, and cannot apply it twice.
 func (r *Router) Submit(calls []*command.Call) {
 	w := r.begin()
+	room := r.limit.Open(int64(len(r.flights)))
 	for _, c := range calls {
-		r.admit(w, c, r.cfg.Timeout)
+		r.admit(w, c, r.cfg.Timeout, &room)
 	}
+	room.Close()
 	r.end(w)
 }
 
 // Start is Submit for one call with a timeout of its own, which can be cancelled.
 func (r *Router) Start(c *command.Call, timeout time.Duration) Ticket {
 	w := r.begin()
-	ticket := r.admit(w, c, timeout)
+	room := r.limit.Open(int64(len(r.flights)))
+	ticket := r.admit(w, c, timeout, &room)
+	room.Close()
 	r.end(w)
 	return ticket
 }

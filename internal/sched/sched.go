@@ -18,6 +18,8 @@ type Runtime interface {
 	Now() time.Duration
 	// After calls f once, no sooner than d from now. f must not wait for a disk.
 	After(d time.Duration, f func())
+	// AfterPoll calls f once, after a wait for a processor like that of a message which arrives now. f must not wait for a disk.
+	AfterPoll(f func())
 	// Random returns 64 random bits.
 	Random() uint64
 	// GiveWay lets other work run. A long task calls it every fraction of a millisecond, with no lock held.

@@ -46,6 +46,14 @@ func (s *System) After(d time.Duration, f func()) {
 	}
 }
 
+// AfterPoll implements Runtime.
+func (s *System) AfterPoll(f func()) {
+	go func() {
+		yield.Now()
+		s.run(f)
+	}()
+}
+
 // run calls a timer's function, unless the System has stopped.
 func (s *System) run(f func()) {
 	s.mu.RLock()

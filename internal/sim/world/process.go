@@ -69,6 +69,9 @@ func (p *Process) After(d time.Duration, f func()) {
 	wait(max(d, 0))
 }
 
+// AfterPoll implements sched.Runtime.
+func (p *Process) AfterPoll(f func()) { p.After(0, f) }
+
 // Random implements sched.Runtime.
 func (p *Process) Random() uint64 { return p.world.Uint64() }
 

@@ -1,0 +1,48 @@
+package route_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/overload"
+	"github.com/larchkv/larch/internal/route"
+)
+
+func TestAnOverloadedNodeIsSparedMostOfTheExcess(t *testing.T) {
+	const capacity, offered, millis = 10, 100, 2000
+	room := 0
+	w := newWorld(route.Config{}, func(_ keyspace.NodeID, c *command.Call) {
+		if room--; room >= 0 || c.Urgent() {
+			done(c)
+		} else {
+			c.Reason = overload.Reason
+			c.Finish(command.Overloaded)
+		}
+	})
+	offer := func(calls int) (last *outcome) {
+		room = capacity
+		for range calls {
+			last = w.submit("k", command.StockGet)
+		}
+		w.pass(time.Millisecond)
+		return last
+	}
+	for range millis {
+		offer(offered)
+	}
+	if n := len(w.copies); n < capacity*millis || n > 2*capacity*millis {
+		t.Errorf("the node was sent %d copies, and served %d", n, capacity*millis)
+	}
+
+	release, patient := w.call("k", command.Release), w.call("k", command.StockGet)
+	release.Commands[0].ID, patient.Patient, room = "hold", true, 0
+	w.Submit([]*command.Call{&release.Call, &patient.Call})
+	release.want(t, command.Done)
+	for range 1000 {
+		offer(capacity / 2)
+	}
+	patient.want(t, command.Done)
+	offer(capacity).want(t, command.Done)
+}
