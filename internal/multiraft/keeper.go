@@ -76,7 +76,7 @@ const (
 	keeperPeriod = 500 * time.Millisecond
 	watchPeriod  = 5 * time.Second
 	// stallLimit is how long one sync may take before the node gives up its leaderships.
-	stallLimit = 1500 * time.Millisecond
+	stallLimit = time.Second
 	// A thrifty node flushes for moves once in each sharedFlushPeriod.
 	sharedFlushPeriod = 2 * time.Second
 )
@@ -102,9 +102,9 @@ func (k *keeper) start(h *Host) {
 	k.host, k.flushedAt, k.flushedHead, k.watchedAt = h, rt.Now(), h.cfg.Store.Log.Head(), rt.Now()
 	round := sched.NewSerial(rt.Pool("keeper", 1), k.round)
 	round.Wake()
+	sched.Every(rt, stallLimit/4, k.checkStall)
 	sched.Every(rt, keeperPeriod, func() {
 		// These must not wait behind a round that is itself waiting for the disk.
-		k.checkStall()
 		h.shed()
 		k.watchNeighbours()
 		h.early.age()

@@ -17,6 +17,8 @@ const (
 	// A node that owes an answer and says nothing at all for silenceLimit is
 	// avoided. One that is answering other calls has until AttemptLimit.
 	silenceLimit = 400 * time.Millisecond
+	// deposedLimit replaces that once other calls have found another leader. The copy may be waiting for a stalled disk.
+	deposedLimit = time.Second
 	// AttemptLimit is the longest that a Router waits for one copy of a call.
 	AttemptLimit = 3 * time.Second
 
@@ -138,8 +140,9 @@ func (r *Router) watch(w *work, f *flight, excused bool) {
 	if now-max(since, n.heard) >= silenceLimit {
 		n.avoided = true
 	}
+	deposed := a.target != nil && a.target.leader != n.id && now-a.sent >= deposedLimit
 	// A link that refuses new calls may still answer old ones, so avoidance alone is not enough.
-	if n.avoided && now-n.heard >= silenceLimit || now-a.sent >= AttemptLimit {
+	if n.avoided && now-n.heard >= silenceLimit || deposed || now-a.sent >= AttemptLimit {
 		if a.target != nil {
 			a.target.passOver(n.id)
 		}
