@@ -70,6 +70,7 @@ func (m *Machine) setCounts(c *command.Command) (command.Result, error) {
 			changed = append(changed, r.key)
 		}
 	}
+	m.rows.loaded = true
 	m.env.Cache.ForgetAll(m.rows.owner, changed) // nobody is about to read them
 	return command.Result{N: int64(len(rows)), Value: string(codes)}, nil
 }

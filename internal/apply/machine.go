@@ -45,6 +45,8 @@ type Env struct {
 	// Window is the id window that this node would stamp on an entry. It only
 	// says when to ask for one; what an entry does depends on its own stamp.
 	Window time.Duration
+	// FoldRows is the fewest rows that a range saves between two folds.
+	FoldRows int64
 	// ResidentHolds says how many of a range's holds may stay in memory.
 	ResidentHolds func() int
 	// Requests counts the writes that machines have planned for, and Unplanned the look-ups that they have had to wait for.
@@ -78,6 +80,8 @@ type Machine struct {
 func Open(env *Env, meta state.Meta) (m *Machine, err error) {
 	m = newMachine(env, meta, env.Cache.NewOwner())
 	seed := env.Runtime.Random()
+	// The count is not saved. Starting it anywhere keeps a node's ranges from all falling due together.
+	m.rows.loose = int64(seed % uint64(m.foldRows()))
 	m.receipts = receipts.Open(env.Store, &m.source, &m.meta, &env.Filters, seed)
 	cfg := holds.Config{Store: env.Store, Source: &m.source, Meta: &m.meta, Budget: &env.Filters, Seed: seed, Limit: env.ResidentHolds}
 	if meta.Range.IsDirectory() {
@@ -235,6 +239,24 @@ func (m *Machine) Save() error {
 		m.event(observe.HoldsSpilled)
 	}
 	return nil
+}
+
+// foldRows is a quarter of the range's rows, if they are stock.
+func (m *Machine) foldRows() int64 {
+	const rowBytes, share = 56, 4
+	return max(m.meta.Bytes/rowBytes/share, m.env.FoldRows, 1)
+}
+
+// FoldDue reports whether so many rows have changed that the range should be packed again.
+func (m *Machine) FoldDue() bool { return m.rows.loose >= m.foldRows() && !m.meta.Range.IsDirectory() }
+
+// Fold packs a few of the saved rows, from a key on, and returns the key to go on from, or "" at the end.
+func (m *Machine) Fold(from string) (next string, err error) {
+	if from == "" {
+		m.rows.loose = 0
+		m.event(observe.RowsFolded)
+	}
+	return m.env.Store.Fold(m.meta.Range, from)
 }
 
 // Idle reports whether the machine has nothing to save, and nothing to Release.

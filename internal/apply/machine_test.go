@@ -62,6 +62,9 @@ func TestSavesCrashesAndSplitsChangeNoAnswer(t *testing.T) {
 				must(t, n.env.Store.Flush())
 			case luck < 24:
 				n.crash()
+			case luck >= 90:
+				_, err := m.Fold("")
+				must(t, err)
 			case luck < 26:
 				n.split(keys[r.IntN(len(keys))])
 			}

@@ -65,7 +65,9 @@ func (m *Machine) split(o *entry.Order) (Effect, error) {
 		left.Generations[i].Bytes -= right.Generations[i].Bytes
 	}
 
+	m.rows.loaded = false // so that the batch writes no page but the one that it cuts
 	batch := m.stage()
+	batch.CutPage(m.meta.Range, o.Key)
 	batch.SetMeta(&right)
 	m.event(observe.SplitStaged)
 	if err := m.commit(batch, &left); err != nil {
@@ -75,6 +77,8 @@ func (m *Machine) split(o *entry.Order) (Effect, error) {
 
 	m.meta, m.rows.ceiling = left, nil
 	child := newMachine(m.env, right, m.rows.owner)
+	m.rows.loose /= 2
+	child.rows.loose = m.rows.loose
 	child.holds = m.holds.Split(&child.source, &child.meta)
 	child.receipts = m.receipts.Split(&child.source, &child.meta)
 	return Effect{Range: left.Range, Child: child}, nil

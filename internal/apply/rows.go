@@ -16,6 +16,8 @@ type rows struct {
 	meta   *state.Meta
 
 	unsaved state.Pending
+	loaded  bool  // some of them by a load
+	loose   int64 // about how many have been saved since the range was last folded
 	// ceiling, once known, is no lower than any stored key. Keys that arrive in
 	// ascending order, as in an import, then need not be looked for.
 	ceiling    []byte
@@ -79,8 +81,8 @@ func (rs *rows) stored() (row rules.Row, err error) {
 		row, err = rules.DecodeRow(value)
 		return err
 	})
-	if d := rs.meta.Range; row.Kind == rules.Missing && err == nil && rs.ceiling == nil && rs.unsaved.Bytes() == 0 {
-		rs.ceiling, err = rs.env.Store.Ceiling(state.RowBounds(d, d.Span))
+	if row.Kind == rules.Missing && err == nil && rs.ceiling == nil && rs.unsaved.Bytes() == 0 {
+		rs.ceiling, err = rs.env.Store.Ceiling(rs.meta.Range)
 	}
 	return row, err
 }
@@ -107,7 +109,8 @@ func (rs *rows) change(key string, old, row rules.Row) {
 }
 
 func (rs *rows) save(batch *state.Batch) {
-	rs.unsaved.Save(batch, nil)
+	rs.loose += int64(rs.unsaved.SaveRows(batch, rs.meta.Range, rs.loaded))
+	rs.loaded = false
 	rs.value = nil // it may have held a megabyte
 }
 

@@ -34,7 +34,7 @@ var layers = []string{
 	"liveness",
 	"fence",
 	"command observe peer",
-	"keyspace",
+	"keyspace page",
 	"overload pace",
 	"budget filter hugepages nonblock pread sched wire",
 	"ontime yield",

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -277,6 +278,9 @@ func (a *applier) tidy() error {
 		a.announced = saved
 		h.flusher.eventually(func() { g.durable.Store(saved) })
 	}
+	if m.FoldDue() && !h.space.full.Load() && h.folding.CompareAndSwap(false, true) {
+		a.fold(m, "")
+	}
 	if scan := m.BeginScan(); scan != nil {
 		a.scanHolds(m, scan)
 	}
@@ -298,4 +302,24 @@ func (a *applier) spill() error {
 		return nil
 	}
 	return a.machine.Save()
+}
+
+// fold packs a machine's changed rows, in steps so short and so far apart that its commands hardly notice.
+func (a *applier) fold(m *apply.Machine, from string) {
+	const pause = 20 * time.Millisecond
+	h := a.group.host
+	h.cfg.Runtime.After(pause, func() {
+		a.do(func() (err error) {
+			next := ""
+			if a.machine == m {
+				next, err = m.Fold(from)
+			}
+			if next == "" {
+				h.folding.Store(false)
+			} else {
+				a.fold(m, next)
+			}
+			return err
+		})
+	})
 }

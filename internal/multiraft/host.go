@@ -88,6 +88,7 @@ type Tuning struct {
 	SavePeriod          time.Duration // or at this age
 	FlushPeriod         time.Duration
 	ThriftyCommands     uint64 // a node that serves this many in half a second puts off flushes for moves, to share them
+	FoldRows            int64  // a range packs its changed rows when it has saved this many, or a quarter of all if that is more
 	ResidentHolds       int    // of one range, at most; this bounds the pause of a split
 	SnapshotChunkBytes  int
 	SnapshotBytesPerSec int64 // and, separately, for followers catching up from the log
@@ -100,10 +101,10 @@ type Tuning struct {
 // DefaultTuning suits a node with that many cores and that much memory.
 func DefaultTuning(cores int, memoryBytes int64) Tuning {
 	return Tuning{
-		Cores: cores, MemoryBytes: memoryBytes, RowCacheBytes: memoryBytes / rowCacheShare, IDWindow: 10 * time.Minute,
+		Cores: cores, MemoryBytes: memoryBytes, RowCacheBytes: memoryBytes/rowCacheShare - memoryBytes/looseFilterShare, IDWindow: 10 * time.Minute,
 		TrimEntries: 10_000, LogBytes: 2 << 30, FollowerPatience: 10 * time.Minute,
 		WriteGap: 4 * time.Millisecond, SaveBytes: 96 << 10, SavePeriod: 8 * time.Second, FlushPeriod: 30 * time.Second,
-		ApplyBytes: 1 << 20, ThriftyCommands: 500, ResidentHolds: 64 << 10, Prefetch: true,
+		ApplyBytes: 1 << 20, ThriftyCommands: 500, FoldRows: 128 << 10, ResidentHolds: 64 << 10, Prefetch: true,
 		SnapshotChunkBytes: 512 << 10, SnapshotBytesPerSec: 64 << 20, Outliers: outlier.DefaultTuning(),
 	}
 }
@@ -140,6 +141,7 @@ type Host struct {
 
 	leaders atomic.Int64
 	leaving atomic.Bool
+	folding atomic.Bool // one range does at a time
 
 	// mu guards what follows. Nothing is called back while it is held.
 	mu         sync.RWMutex
@@ -202,7 +204,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 		},
 		env: apply.Env{
 			Store: cfg.Store.State, Cache: rowcache.New(cfg.RowCacheBytes, rt.Random()),
-			Runtime: rt, Observer: cfg.Observer, Window: cfg.IDWindow, OnRecords: cfg.OnRecords, LookUpOnce: cfg.LookUpOnce,
+			Runtime: rt, Observer: cfg.Observer, Window: cfg.IDWindow, OnRecords: cfg.OnRecords, LookUpOnce: cfg.LookUpOnce, FoldRows: cfg.FoldRows,
 		},
 		steppers: rt.Pool("step", max(2, cfg.Cores)),
 		// Apply workers wait for the disk in a scan, or for a small plan, so there are more of them than cores.

@@ -83,7 +83,8 @@ const (
 
 // keeper is the node's housekeeping: it watches the disk, and keeps the log within its budget.
 type keeper struct {
-	host *Host
+	host     *Host
+	refilter *sched.Serial
 
 	stalled   atomic.Bool
 	overgrown atomic.Bool // the log is far beyond its budget
@@ -101,6 +102,7 @@ func (k *keeper) start(h *Host) {
 	rt := h.cfg.Runtime
 	k.host, k.flushedAt, k.flushedHead, k.watchedAt = h, rt.Now(), h.cfg.Store.Log.Head(), rt.Now()
 	round := sched.NewSerial(rt.Pool("keeper", 1), k.round)
+	k.refilter = sched.NewSerial(h.trailingFetchers, k.refilterSome)
 	round.Wake()
 	sched.Every(rt, stallLimit/4, k.checkStall)
 	sched.Every(rt, keeperPeriod, func() {
@@ -145,6 +147,7 @@ func (k *keeper) round() {
 	k.shareFlush()
 	k.host.shareMemory()
 	k.host.learnAgain()
+	k.refilter.Wake()
 	h, log := k.host, k.host.cfg.Store.Log
 	now, head := h.cfg.Runtime.Now(), log.Head()
 	pressed := log.Bytes() > budget
@@ -164,6 +167,13 @@ func (k *keeper) round() {
 	} else if flushes != k.vacatedAt && head >= log.Tail()+stride {
 		k.vacatedAt = flushes
 		k.vacate(head, false)
+	}
+}
+
+func (k *keeper) refilterSome() {
+	more, err := k.host.cfg.Store.State.Refilter()
+	if !k.host.failed(err) && more {
+		k.refilter.Wake()
 	}
 }
 

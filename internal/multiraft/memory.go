@@ -12,13 +12,14 @@ import (
 // Whatever grows with the traffic has a share of the node's memory: one part in so many.
 // The state store has another quarter.
 const (
-	rowCacheShare = 4  // when it is full, rows are read from the store
-	tablesShare   = 4  // filters of ids have what holds leave of it, and then ids are looked for in the store
-	holdsShare    = 8  // the ranges that have most holds spill some to the store
-	entriesShare  = 16 // committed entries are read back from the log
-	backlogShare  = 16 // followers take no entries; from half of it, those that are behind with applying take none
-	arrivedShare  = 64 // followers take no entries until the step workers have caught up
-	unsavedShare  = 32 // ranges save sooner
+	rowCacheShare    = 4  // when it is full, rows are read from the store
+	looseFilterShare = 64 // comes out of that, for the state store's filter of changed rows
+	tablesShare      = 4  // filters of ids have what holds leave of it, and then ids are looked for in the store
+	holdsShare       = 8  // the ranges that have most holds spill some to the store
+	entriesShare     = 16 // committed entries are read back from the log
+	backlogShare     = 16 // followers take no entries; from half of it, those that are behind with applying take none
+	arrivedShare     = 64 // followers take no entries until the step workers have caught up
+	unsavedShare     = 32 // ranges save sooner
 
 	// leastShareBytes is the smallest share that is enforced by refusing.
 	leastShareBytes = 8 << 20

@@ -24,6 +24,7 @@ const (
 	SplitReplayed  Event = "split-replayed"  // the child found its log already there
 	StateSaved     Event = "state-saved"
 	HoldExpired    Event = "hold-expired"
+	RowsFolded     Event = "rows-folded"   // a range has begun to pack the rows that have changed
 	HoldsSpilled   Event = "holds-spilled" // some are now only in the store
 	HoldsScanned   Event = "holds-scanned" // and those that expire next have been brought back
 	IDsForgotten   Event = "ids-forgotten"

@@ -21,7 +21,7 @@ var RareEvents = []observe.Event{
 	observe.OutOfBounds, observe.SnapshotOverlapped, observe.SnapshotOverApplies, observe.SnapshotNarrowed,
 	observe.LogTrimmed, observe.LogOverwritten, observe.LogDiscarded, observe.LogCarried, observe.LogFetched,
 	observe.MembersChanged, observe.ContactedEarly, observe.ReplicaRemoved, observe.ReplicaVouched,
-	observe.HoldsSpilled, observe.HoldsScanned, observe.RowFetched, observe.FoundSlow,
+	observe.HoldsSpilled, observe.HoldsScanned, observe.RowFetched, observe.RowsFolded, observe.FoundSlow,
 }
 
 // Batch sums up many seeds.

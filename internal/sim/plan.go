@@ -65,6 +65,7 @@ func drawHost(w *world.World) multiraft.Tuning {
 	t.ApplyBytes = world.Pick(w, 1, 500, t.ApplyBytes)
 	t.ThriftyCommands = world.Pick(w, 1, 20, t.ThriftyCommands)
 	t.SaveBytes = world.Pick(w, 1, 200, 2000, 1<<20)
+	t.FoldRows = world.Pick(w, 1, 20, t.FoldRows)
 	t.ResidentHolds = world.Pick(w, 1, 4, t.ResidentHolds)
 	t.SavePeriod = w.Spread(50*time.Millisecond, 5*time.Second)
 	t.FlushPeriod = w.Spread(time.Second, 30*time.Second)

@@ -11,16 +11,18 @@ import (
 // The store's keys, by first byte. None but the meta and the tombstone names a
 // range, so a split moves no row:
 //
+//	b key                  a page of rows, of which this is the last; see rows.go
 //	d name                 a record of the directory
 //	e                      how many tombstones have been written
 //	h key' id              a live hold
 //	i shelf key' id        a receipt; a range clears one shelf at a time
 //	m range                a range's Meta
 //	t range                the newest replica that was removed from here
-//	v key                  a plain value or a stock record
+//	v key                  a plain value or a stock record, unless a page has it as it is
 //
 // key' is the key escaped and terminated, so that it sorts as the key does whatever follows it.
 const (
+	pagePrefix      = 'b'
 	recordPrefix    = 'd'
 	erasuresPrefix  = 'e'
 	holdPrefix      = 'h'
@@ -144,6 +146,14 @@ func contents(d *keyspace.Descriptor, span keyspace.Span) []Bounds {
 		all = append(all, ShelfBounds(span, shelf))
 	}
 	return append(all, RowBounds(d, span))
+}
+
+// extent is contents as they are stored.
+func extent(d *keyspace.Descriptor, span keyspace.Span) []Bounds {
+	if d.IsDirectory() {
+		return contents(d, span)
+	}
+	return append(contents(d, span), pageBounds(RowBounds(d, span)))
 }
 
 func rangeKey(prefix byte, id keyspace.RangeID) []byte {

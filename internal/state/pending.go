@@ -72,16 +72,30 @@ func (p *Pending) Within(b Bounds) iter.Seq2[[]byte, []byte] {
 // Save moves each key's latest value into a batch, in key order, but for the keys to skip.
 func (p *Pending) Save(b *Batch, skip func(key []byte) bool) {
 	p.sort()
-	for i, x := range p.pairs {
-		switch key := p.key(x); {
-		case i+1 < len(p.pairs) && x.order == p.pairs[i+1].order && bytes.Equal(key, p.key(p.pairs[i+1])):
+	for key, value := range p.latest {
+		switch {
 		case skip != nil && skip(key):
-		case x.value == x.end:
+		case len(value) == 0:
 			b.Delete(key)
 		default:
-			b.Set(key, p.buffer[x.value:x.end])
+			b.Set(key, value)
 		}
 	}
+	p.reset()
+}
+
+// latest yields each key's latest value, once the pairs have been sorted.
+func (p *Pending) latest(yield func(key, value []byte) bool) {
+	for i, x := range p.pairs {
+		key := p.key(x)
+		replaced := i+1 < len(p.pairs) && x.order == p.pairs[i+1].order && bytes.Equal(key, p.key(p.pairs[i+1]))
+		if !replaced && !yield(key, p.buffer[x.value:x.end]) {
+			return
+		}
+	}
+}
+
+func (p *Pending) reset() {
 	// One small save says little: the clock may have called for it just after a full one.
 	p.expectBytes = max(min(len(p.buffer), maxKeptBytes)*9/8, p.expectBytes*3/4)
 	p.expectPairs = max(len(p.pairs)*9/8, p.expectPairs*3/4)

@@ -7,8 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/larchkv/larch/internal/keyspace"
 )
 
@@ -23,45 +21,45 @@ const bytesPerReader = 256 << 10
 // rows lie in few tables, and a Reader keeps them open, unless too many others
 // do already. That also keeps them from being deleted, so the store recalls them.
 type Reader struct {
-	store *Store
-	rows  Bounds
+	store  *Store
+	bounds Bounds
 
 	mu     sync.Mutex
-	it     *pebble.Iterator // nil while no tables are open
+	rows   *rows        // nil while no tables are open
+	filter *looseFilter // as it was when they were opened
 	closed atomic.Bool
 }
 
 // NewReader returns a Reader for a range.
 func (s *Store) NewReader(d *keyspace.Descriptor) *Reader {
-	return &Reader{store: s, rows: RowBounds(d, d.Span)}
+	return &Reader{store: s, bounds: RowBounds(d, d.Span)}
 }
 
 // Get implements Source.
 func (r *Reader) Get(key []byte, use func(value []byte) error) (err error) {
 	r.store.lookups.Add(1)
-	if key[0] != r.rows.Lower[0] || !r.mu.TryLock() {
+	if !isRow(key) || !r.mu.TryLock() {
 		return r.store.Get(key, use)
 	}
 	defer r.unlock()
-	if r.it == nil {
+	if r.rows == nil {
 		if r.closed.Load() || !r.store.readers.add(r, min(int(r.store.cfg.MemoryBytes/bytesPerReader), r.store.readersByFiles())) {
 			return r.store.Get(key, use)
 		}
-		if r.it, err = r.store.db.NewIter(&pebble.IterOptions{LowerBound: r.rows.Lower, UpperBound: r.rows.Upper}); err != nil {
+		r.filter = r.store.loose.Load().current
+		if r.rows, err = openRows(r.store.db, r.bounds, pageBounds(r.bounds)); err != nil {
 			return err
 		}
 	}
-	if !r.it.SeekPrefixGE(key) {
-		return r.it.Error()
+	large := false
+	err = r.rows.get(key, r.filter.mayHold(key), func(value []byte) error {
+		large = len(value) > bytesPerReader/16
+		return use(value)
+	})
+	if large {
+		r.release() // its block is larger than a Reader may keep
 	}
-	value, err := r.it.ValueAndErr()
-	if err != nil {
-		return err
-	}
-	if len(value) > bytesPerReader/16 {
-		defer r.release() // its block is larger than a Reader may keep
-	}
-	return use(value)
+	return err
 }
 
 func (r *Reader) unlock() {
@@ -86,9 +84,9 @@ func (r *Reader) tryRelease() {
 
 func (r *Reader) release() {
 	r.store.readers.remove(r)
-	if r.it != nil {
-		_ = r.it.Close() // it could only repeat an error that Get has returned
-		r.it = nil
+	if r.rows != nil {
+		_ = r.rows.close() // it could only repeat an error that Get has returned
+		r.rows, r.filter = nil, nil
 	}
 }
 

@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
 
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/wire"
@@ -31,6 +33,10 @@ type Staging struct {
 	ahead   []Bounds // the parts of the range that have no table yet
 	current Bounds
 	table   *sstable.Writer // for current
+	pages   *sstable.Writer // beside it, once current is the rows
+	packer  packer
+	loose   []uint64 // as in a Batch
+	err     error    // of the packer
 	paths   []string
 	lastKey []byte
 }
@@ -61,7 +67,7 @@ func (st *Staging) Add(chunk []byte, last bool) error {
 			return ErrBadSnapshot
 		}
 		if !small {
-			if err := st.table.Set(key, value); err != nil {
+			if err := st.write(key, value); err != nil {
 				return err
 			}
 		}
@@ -78,39 +84,63 @@ func (st *Staging) Add(chunk []byte, last bool) error {
 	return nil
 }
 
-func (st *Staging) advance(small bool) error {
+func (st *Staging) write(key, value []byte) error {
+	switch {
+	case !isRow(key):
+	case packable(value):
+		st.packer.add(key, value)
+		return st.err
+	default:
+		st.loose = append(st.loose, xxh3.Hash(key))
+	}
+	return st.table.Set(key, value)
+}
+
+func (st *Staging) advance(small bool) (err error) {
 	st.current, st.ahead = st.ahead[0], st.ahead[1:]
 	if small {
 		return nil
 	}
-	return st.startTable(st.current)
-}
-
-// startTable begins a table that deletes whatever the store has within bounds.
-func (st *Staging) startTable(bounds Bounds) error {
-	if err := st.finishTable(); err != nil {
+	if err := st.startTable(st.current); err != nil || !isRow(st.current.Lower) {
 		return err
 	}
+	st.packer.set = func(key, value []byte) { st.err = cmp.Or(st.err, st.pages.Set(key, value)) }
+	st.pages, err = st.newTable(pageBounds(st.current))
+	return err
+}
+
+func (st *Staging) startTable(bounds Bounds) (err error) {
+	if err = st.finishTable(); err == nil {
+		st.table, err = st.newTable(bounds)
+	}
+	return err
+}
+
+// newTable begins a table that deletes whatever the store has within bounds.
+func (st *Staging) newTable(bounds Bounds) (*sstable.Writer, error) {
 	cfg := st.store.cfg
 	path := cfg.FS.PathJoin(cfg.StagingDir, fmt.Sprintf("%s-%d.sst", st.name, len(st.paths)))
 	f, err := cfg.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	st.paths = append(st.paths, path)
 	// Syncing as we go keeps one large write-back from delaying the log's syncs.
 	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: 512 << 10})
 	options := st.store.options.MakeWriterOptions(1, st.store.db.TableFormat())
-	st.table = sstable.NewWriter(objstorageprovider.NewFileWritable(f), options)
-	return st.table.DeleteRange(bounds.Lower, bounds.Upper)
+	table := sstable.NewWriter(objstorageprovider.NewFileWritable(f), options)
+	return table, table.DeleteRange(bounds.Lower, bounds.Upper)
 }
 
 func (st *Staging) finishTable() error {
-	table := st.table
-	if st.table = nil; table == nil {
-		return nil
+	if st.pages != nil {
+		st.packer.endPage()
+		st.err, st.pages = errors.Join(st.err, st.pages.Close()), nil
 	}
-	return table.Close()
+	if st.table != nil {
+		st.err, st.table = errors.Join(st.err, st.table.Close()), nil
+	}
+	return st.err
 }
 
 // Install atomically replaces the range's state with the snapshot. It is durable
@@ -120,14 +150,14 @@ func (st *Staging) Install(old *keyspace.Descriptor) error {
 	d := st.Meta.Range
 	var abandoned []Bounds
 	if old != nil && old.End != d.End {
-		abandoned = contents(d, keyspace.Span{Start: d.End, End: old.End})
+		abandoned = extent(d, keyspace.Span{Start: d.End, End: old.End})
 	}
 	if st.paths != nil {
 		return st.ingest(abandoned)
 	}
 	b := st.store.NewBatch()
 	if old != nil {
-		for _, bounds := range contents(old, old.Span) {
+		for _, bounds := range extent(old, old.Span) {
 			b.Clear(bounds)
 		}
 	}
@@ -158,6 +188,7 @@ func (st *Staging) ingest(abandoned []Bounds) error {
 			return err
 		}
 	}
+	defer st.store.noteLoose(st.loose)
 	return st.store.db.Ingest(context.Background(), st.paths)
 }
 

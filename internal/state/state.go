@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
 
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/pread"
@@ -46,17 +47,19 @@ type Store struct {
 	options *pebble.Options
 	cache   blockCache
 
-	erasures  erasures
-	views     borrowed[*View]
-	readers   borrowed[*Reader]
-	bytes     atomic.Int64
-	behind    atomic.Bool // with compactions, at the last Adapt
-	swamped   atomic.Bool
-	room      atomic.Int64 // see LimitCompactions
-	lookups   atomic.Uint64
-	diskReads pread.Waits
-	replaced  atomic.Bool                   // a flush or a compaction has ended since the last recall
-	flushEnds atomic.Pointer[chan struct{}] // closed when the latest flush has ended
+	erasures    erasures
+	views       borrowed[*View]
+	readers     borrowed[*Reader]
+	bytes       atomic.Int64
+	behind      atomic.Bool // with compactions, at the last Adapt
+	swamped     atomic.Bool
+	room        atomic.Int64 // see LimitCompactions
+	loose       atomic.Pointer[looseFilters]
+	refiltering refiltering
+	lookups     atomic.Uint64
+	diskReads   pread.Waits
+	replaced    atomic.Bool                   // a flush or a compaction has ended since the last recall
+	flushEnds   atomic.Pointer[chan struct{}] // closed when the latest flush has ended
 }
 
 // Corrupt reports whether err is Pebble's finding that its files are not what it wrote.
@@ -67,6 +70,7 @@ func Corrupt(err error) bool { return pebble.IsCorruptionError(err) }
 func Open(cfg Config) (*Store, error) {
 	s := &Store{cfg: cfg}
 	s.room.Store(math.MaxInt64)
+	s.loose.Store(&looseFilters{})
 	s.options = newOptions(cfg, gentleFS{cfg.FS, &s.behind, &s.diskReads, &s.room}, s.hasRoomForFilters)
 	s.cache.Cache = pebble.NewCache(s.options.CacheSize)
 	defer s.cache.Unref() // Pebble keeps its own reference
@@ -259,6 +263,14 @@ func (s *Store) Close() error {
 
 // Get passes a key's value, if it has one, to use, which must not keep it.
 func (s *Store) Get(key []byte, use func(value []byte) error) error {
+	if isRow(key) {
+		maybeLoose := s.loose.Load().current.mayHold(key)
+		r, err := openRows(s.db, whole(valuePrefix), whole(pagePrefix))
+		if err != nil {
+			return err
+		}
+		return errors.Join(r.get(key, maybeLoose, use), r.close())
+	}
 	value, closer, err := s.db.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil
@@ -272,10 +284,18 @@ func (s *Store) Get(key []byte, use func(value []byte) error) error {
 func (s *Store) Scan(b Bounds, visit func(key, value []byte) bool) error { return scan(s.db, b, visit) }
 
 func scan(from pebble.Reader, b Bounds, visit func(key, value []byte) bool) error {
+	if isRow(b.Lower) && string(b.Lower) < string(b.Upper) {
+		return scanRows(from, b, visit)
+	}
+	return scanPairs(from, b, visit)
+}
+
+// scanPairs is scan, of pairs as they are stored.
+func scanPairs(from pebble.Reader, b Bounds, visit func(key, value []byte) bool) error {
 	if string(b.Lower) >= string(b.Upper) {
 		return nil
 	}
-	it, err := from.NewIter(&pebble.IterOptions{LowerBound: b.Lower, UpperBound: b.Upper})
+	it, err := from.NewIter(b.options())
 	if err != nil {
 		return err
 	}
@@ -291,16 +311,20 @@ func scan(from pebble.Reader, b Bounds, visit func(key, value []byte) bool) erro
 	return it.Close()
 }
 
-// Ceiling returns the highest key within b, or b's lower bound if there is none.
-func (s *Store) Ceiling(b Bounds) ([]byte, error) {
-	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: b.Lower, UpperBound: b.Upper})
+// Ceiling returns a key that is no lower than any of a range's rows, and seldom higher.
+func (s *Store) Ceiling(d *keyspace.Descriptor) ([]byte, error) {
+	b := RowBounds(d, d.Span)
+	r, err := openRows(s.db, b, pageBounds(b))
 	if err != nil {
 		return nil, err
 	}
-	if it.Last() {
-		b.Lower = bytes.Clone(it.Key())
+	highest := b.Lower
+	for _, it := range []*pebble.Iterator{r.loose, r.packed.it} {
+		if it.Last() && bytes.Compare(it.Key()[1:], highest[1:]) > 0 {
+			highest = append(highest[:1], it.Key()[1:]...)
+		}
 	}
-	return b.Lower, it.Close()
+	return highest, r.close()
 }
 
 // Metas returns the Meta of every range, in order of id.
@@ -330,7 +354,7 @@ func (s *Store) Tombstones() (map[keyspace.RangeID]keyspace.ReplicaID, error) {
 // Erase deletes a range's state. A replica id other than zero is left on a tombstone.
 func (s *Store) Erase(d *keyspace.Descriptor, tombstone keyspace.ReplicaID) error {
 	b := s.NewBatch()
-	for _, bounds := range contents(d, d.Span) {
+	for _, bounds := range extent(d, d.Span) {
 		b.Clear(bounds)
 	}
 	b.Delete(rangeKey(metaPrefix, d.ID))
@@ -346,6 +370,7 @@ func (s *Store) Erase(d *keyspace.Descriptor, tombstone keyspace.ReplicaID) erro
 type Batch struct {
 	store *Store
 	batch *pebble.Batch
+	loose []uint64 // the hashes of its loose rows' keys
 	err   error
 }
 
@@ -359,7 +384,12 @@ func (b *Batch) note(err error) {
 }
 
 // Set copies a pair into the batch. Pairs in key order are much the cheapest to commit.
-func (b *Batch) Set(key, value []byte) { b.note(b.batch.Set(key, value, nil)) }
+func (b *Batch) Set(key, value []byte) {
+	if isRow(key) {
+		b.loose = append(b.loose, xxh3.Hash(key))
+	}
+	b.note(b.batch.Set(key, value, nil))
+}
 
 // Delete removes a key.
 func (b *Batch) Delete(key []byte) { b.note(b.batch.Delete(key, nil)) }
@@ -372,7 +402,7 @@ func (b *Batch) Clear(bounds Bounds) {
 	// Each range deletion slows every read of the memtable, so a few keys go one by one.
 	const fewKeys = 64
 	n := 0
-	b.note(b.store.Scan(bounds, func(key, _ []byte) bool {
+	b.note(scanPairs(b.store.db, bounds, func(key, _ []byte) bool {
 		b.Delete(key)
 		n++
 		return n < fewKeys
@@ -387,6 +417,7 @@ func (b *Batch) Commit() error {
 	b.store.recall()
 	if b.err == nil {
 		b.err = b.batch.Commit(pebble.NoSync)
+		b.store.noteLoose(b.loose)
 	}
 	return errors.Join(b.err, b.batch.Close())
 }

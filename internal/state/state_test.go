@@ -59,10 +59,13 @@ func fill(t *testing.T, s *Store, d *keyspace.Descriptor, value string, n int) {
 }
 
 func everything(t *testing.T, s *Store) (pairs []string) {
-	must(t, s.Scan(Bounds{[]byte{0}, []byte{0xff}}, func(key, value []byte) bool {
-		pairs = append(pairs, fmt.Sprintf("%q=%q", key, value))
-		return true
-	}))
+	pages, rows := whole(pagePrefix), whole(valuePrefix) // a scan of the rows has those of the pages
+	for _, b := range []Bounds{{[]byte{0}, pages.Lower}, {pages.Upper, rows.Lower}, rows, {rows.Upper, []byte{0xff}}} {
+		must(t, s.Scan(b, func(key, value []byte) bool {
+			pairs = append(pairs, fmt.Sprintf("%q=%q", key, value))
+			return true
+		}))
+	}
 	return pairs
 }
 
