@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
@@ -23,15 +24,16 @@ import (
 	"github.com/larchkv/larch/internal/rpc"
 	"github.com/larchkv/larch/internal/sched"
 	"github.com/larchkv/larch/internal/stall"
+	"github.com/larchkv/larch/internal/transport"
 	"github.com/larchkv/larch/internal/wire"
 )
 
 const fakeToken = "sesame"
 
-// fake is three real gRPC doors in front of a script.
+// fake is three real doors in front of a script.
 type fake struct {
 	addrs   []string
-	servers []*grpc.Server
+	servers []*grpc.Server                          // to stop one is to close its port, and so its streams
 	clocks  map[keyspace.NodeID]*sched.ClusterClock // the first node's is an hour ahead
 
 	mu     sync.Mutex // held while script runs
@@ -74,9 +76,12 @@ func newFake(t testing.TB, script func(keyspace.NodeID, *command.Call)) *fake {
 
 		desk := dateline.Desk{Clock: f.clocks[m.Node], Window: 4 * time.Second}
 		node := &rpc.Node{ID: m.Node, Host: fakeHost{f, m.Node}, Directory: cache, Desk: desk, Router: route.New(route.Config{Runtime: rt})}
-		rpc.Register(server, rpc.Config{Node: func() *rpc.Node { return node }, Authorize: authorize})
+		member := func() *rpc.Node { return node }
+		rpc.Register(server, rpc.Config{Node: member, Authorize: authorize})
 		memory := budget.New(budget.AmpleBytes)
-		go server.Serve(rpc.Meter(listener, memory, stall.NewWatcher(memory, stall.DefaultPatience)))
+		port, stalls := transport.Split(listener, transport.DefaultLimits), stall.NewWatcher(memory, stall.DefaultPatience)
+		go server.Serve(rpc.Meter(port.GRPC(), memory, stalls))
+		go rpc.Streams{Node: member, Authorize: authorizeStream, Budget: memory, Stalls: stalls}.Serve(port.Streams())
 		t.Cleanup(server.Stop)
 		f.addrs, f.servers = append(f.addrs, addr), append(f.servers, server)
 	}
@@ -85,6 +90,13 @@ func newFake(t testing.TB, script func(keyspace.NodeID, *command.Call)) *fake {
 
 func authorize(ctx context.Context) (rpc.Permit, error) {
 	if !slices.Contains(metadata.ValueFromIncomingContext(ctx, "authorization"), "Bearer "+fakeToken) {
+		return nil, errors.New("no such token")
+	}
+	return nil, nil
+}
+
+func authorizeStream(_ *tls.ConnectionState, token string) (rpc.Permit, error) {
+	if token != fakeToken {
 		return nil, errors.New("no such token")
 	}
 	return nil, nil

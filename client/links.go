@@ -2,6 +2,9 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
+	"io"
+	"net"
 	"sync"
 
 	"google.golang.org/grpc"
@@ -11,11 +14,10 @@ import (
 
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/nonblock"
 	"github.com/larchkv/larch/internal/route"
+	"github.com/larchkv/larch/internal/stream"
 )
-
-// A fixed window turns off gRPC's bandwidth probing, which costs a ping for each frame of thin traffic.
-const windowBytes = 4 << 20
 
 // links is the Client's route.Links: at most one stream to each node, opened on demand.
 type links struct {
@@ -23,7 +25,7 @@ type links struct {
 
 	mu        sync.RWMutex
 	addresses map[keyspace.NodeID]string
-	streams   map[keyspace.NodeID]*stream
+	streams   map[keyspace.NodeID]*link
 }
 
 // Send implements route.Links.
@@ -46,7 +48,7 @@ func (l *links) Send(node keyspace.NodeID, calls []*command.Call) {
 }
 
 // open returns the stream to a node, which may not have connected yet, or nil if there can be none.
-func (l *links) open(node keyspace.NodeID) *stream {
+func (l *links) open(node keyspace.NodeID) *link {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	c := l.client
@@ -59,14 +61,13 @@ func (l *links) open(node keyspace.NodeID) *stream {
 		return nil
 	}
 	if l.streams == nil {
-		l.streams = map[keyspace.NodeID]*stream{}
+		l.streams = map[keyspace.NodeID]*link{}
 	}
 	ctx, cancel := context.WithCancel(c.ctx)
-	s := newStream(c, node)
+	s := newLink(c, node)
 	s.cancel = cancel
 	l.streams[node] = s
 	c.running.Go(func() {
-		defer cancel()
 		err := s.run(ctx, addr)
 		l.mu.Lock()
 		delete(l.streams, node)
@@ -95,18 +96,31 @@ func (l *links) close() {
 	l.client.cancel()
 }
 
-// connect makes a connection for one use. When to try again is the router's
-// decision, and a kept connection would impose gRPC's own, slower back-off.
+// connectStream returns a connection that is ready for a stream.Hello, and is closed when ctx ends.
+func (c *Client) connectStream(ctx context.Context, addr string) (net.Conn, error) {
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { socket.Close() })
+	conn := nonblock.Wrap(socket)
+	if _, err := io.WriteString(conn, stream.Magic); err != nil || c.tls == nil {
+		return conn, err
+	}
+	config := c.tls.Clone()
+	if config.NextProtos = nil; config.ServerName == "" {
+		config.ServerName, _, _ = net.SplitHostPort(addr)
+	}
+	return tls.Client(conn, config), nil
+}
+
+// connect makes a gRPC connection for one use, since a kept one would impose gRPC's own, slower back-off.
 func (c *Client) connect(addr string) (*grpc.ClientConn, error) {
 	security := insecure.NewCredentials()
 	if c.tls != nil {
 		security = credentials.NewTLS(c.tls)
 	}
-	return grpc.NewClient("passthrough:///"+addr,
-		grpc.WithTransportCredentials(security),
-		grpc.WithDisableRetry(),
-		grpc.WithStaticStreamWindowSize(windowBytes),
-		grpc.WithStaticConnWindowSize(windowBytes))
+	return grpc.NewClient("passthrough:///"+addr, grpc.WithTransportCredentials(security), grpc.WithDisableRetry())
 }
 
 func (c *Client) withToken(ctx context.Context) context.Context {

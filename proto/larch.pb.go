@@ -1610,129 +1610,6 @@ func (x *Range) GetVoters() []uint32 {
 	return nil
 }
 
-type Frame struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// From the node, in its first frame: who it is, since it may have taken another's address.
-	Cluster uint64 `protobuf:"fixed64,14,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Node    uint32 `protobuf:"varint,15,opt,name=node,proto3" json:"node,omitempty"`
-	// Tagged requests, or their replies, packed as package internal/frame describes.
-	Entries []byte `protobuf:"bytes,1,opt,name=entries,proto3" json:"entries,omitempty"`
-	// From the node: its reading of the clock by which writes are dated.
-	ClusterTimeNs int64 `protobuf:"varint,2,opt,name=cluster_time_ns,json=clusterTimeNs,proto3" json:"cluster_time_ns,omitempty"`
-	// From the client: how to read the dates of these requests. See package internal/dateline.
-	SentNs  int64 `protobuf:"varint,3,opt,name=sent_ns,json=sentNs,proto3" json:"sent_ns,omitempty"`
-	LeastNs int64 `protobuf:"varint,4,opt,name=least_ns,json=leastNs,proto3" json:"least_ns,omitempty"`
-	HeardNs int64 `protobuf:"varint,5,opt,name=heard_ns,json=heardNs,proto3" json:"heard_ns,omitempty"`
-	// From the node: it is busy, and would like fewer and fuller frames.
-	Busy bool `protobuf:"varint,6,opt,name=busy,proto3" json:"busy,omitempty"`
-	// From the node: it has many clients, and would like their frames to arrive together.
-	Crowded bool `protobuf:"varint,8,opt,name=crowded,proto3" json:"crowded,omitempty"`
-	// From the client: when the last of these requests' callers gives up, by the clock of sent_ns. Zero means never.
-	DeadlineNs    int64 `protobuf:"varint,7,opt,name=deadline_ns,json=deadlineNs,proto3" json:"deadline_ns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Frame) Reset() {
-	*x = Frame{}
-	mi := &file_larch_proto_msgTypes[27]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Frame) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Frame) ProtoMessage() {}
-
-func (x *Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_larch_proto_msgTypes[27]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Frame.ProtoReflect.Descriptor instead.
-func (*Frame) Descriptor() ([]byte, []int) {
-	return file_larch_proto_rawDescGZIP(), []int{27}
-}
-
-func (x *Frame) GetCluster() uint64 {
-	if x != nil {
-		return x.Cluster
-	}
-	return 0
-}
-
-func (x *Frame) GetNode() uint32 {
-	if x != nil {
-		return x.Node
-	}
-	return 0
-}
-
-func (x *Frame) GetEntries() []byte {
-	if x != nil {
-		return x.Entries
-	}
-	return nil
-}
-
-func (x *Frame) GetClusterTimeNs() int64 {
-	if x != nil {
-		return x.ClusterTimeNs
-	}
-	return 0
-}
-
-func (x *Frame) GetSentNs() int64 {
-	if x != nil {
-		return x.SentNs
-	}
-	return 0
-}
-
-func (x *Frame) GetLeastNs() int64 {
-	if x != nil {
-		return x.LeastNs
-	}
-	return 0
-}
-
-func (x *Frame) GetHeardNs() int64 {
-	if x != nil {
-		return x.HeardNs
-	}
-	return 0
-}
-
-func (x *Frame) GetBusy() bool {
-	if x != nil {
-		return x.Busy
-	}
-	return false
-}
-
-func (x *Frame) GetCrowded() bool {
-	if x != nil {
-		return x.Crowded
-	}
-	return false
-}
-
-func (x *Frame) GetDeadlineNs() int64 {
-	if x != nil {
-		return x.DeadlineNs
-	}
-	return 0
-}
-
 var File_larch_proto protoreflect.FileDescriptor
 
 const file_larch_proto_rawDesc = "" +
@@ -1838,19 +1715,7 @@ const file_larch_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\fR\x03end\x12\x16\n" +
-	"\x06voters\x18\x05 \x03(\rR\x06voters\"\x95\x02\n" +
-	"\x05Frame\x12\x18\n" +
-	"\acluster\x18\x0e \x01(\x06R\acluster\x12\x12\n" +
-	"\x04node\x18\x0f \x01(\rR\x04node\x12\x18\n" +
-	"\aentries\x18\x01 \x01(\fR\aentries\x12&\n" +
-	"\x0fcluster_time_ns\x18\x02 \x01(\x03R\rclusterTimeNs\x12\x17\n" +
-	"\asent_ns\x18\x03 \x01(\x03R\x06sentNs\x12\x19\n" +
-	"\bleast_ns\x18\x04 \x01(\x03R\aleastNs\x12\x19\n" +
-	"\bheard_ns\x18\x05 \x01(\x03R\aheardNs\x12\x12\n" +
-	"\x04busy\x18\x06 \x01(\bR\x04busy\x12\x18\n" +
-	"\acrowded\x18\b \x01(\bR\acrowded\x12\x1f\n" +
-	"\vdeadline_ns\x18\a \x01(\x03R\n" +
-	"deadlineNs2\xca\a\n" +
+	"\x06voters\x18\x05 \x03(\rR\x06voters2\x9b\a\n" +
 	"\x05Larch\x121\n" +
 	"\bStockGet\x12\x14.larch.v1.KeyRequest\x1a\x0f.larch.v1.Stock\x12A\n" +
 	"\bStockAdd\x12\x19.larch.v1.StockAddRequest\x1a\x1a.larch.v1.StockAddResponse\x125\n" +
@@ -1867,8 +1732,7 @@ const file_larch_proto_rawDesc = "" +
 	"\x06Delete\x12\x14.larch.v1.KeyRequest\x1a\x17.larch.v1.FoundResponse\x12D\n" +
 	"\tIncrement\x12\x1a.larch.v1.IncrementRequest\x1a\x1b.larch.v1.IncrementResponse\x125\n" +
 	"\x04Scan\x12\x15.larch.v1.ScanRequest\x1a\x16.larch.v1.ScanResponse\x12A\n" +
-	"\bTopology\x12\x19.larch.v1.TopologyRequest\x1a\x1a.larch.v1.TopologyResponse\x12-\n" +
-	"\x05Batch\x12\x0f.larch.v1.Frame\x1a\x0f.larch.v1.Frame(\x010\x01B(Z&github.com/larchkv/larch/proto;larchpbb\x06proto3"
+	"\bTopology\x12\x19.larch.v1.TopologyRequest\x1a\x1a.larch.v1.TopologyResponseB(Z&github.com/larchkv/larch/proto;larchpbb\x06proto3"
 
 var (
 	file_larch_proto_rawDescOnce sync.Once
@@ -1882,7 +1746,7 @@ func file_larch_proto_rawDescGZIP() []byte {
 	return file_larch_proto_rawDescData
 }
 
-var file_larch_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_larch_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_larch_proto_goTypes = []any{
 	(*KeyRequest)(nil),         // 0: larch.v1.KeyRequest
 	(*Done)(nil),               // 1: larch.v1.Done
@@ -1911,7 +1775,6 @@ var file_larch_proto_goTypes = []any{
 	(*TopologyResponse)(nil),   // 24: larch.v1.TopologyResponse
 	(*Node)(nil),               // 25: larch.v1.Node
 	(*Range)(nil),              // 26: larch.v1.Range
-	(*Frame)(nil),              // 27: larch.v1.Frame
 }
 var file_larch_proto_depIdxs = []int32{
 	13, // 0: larch.v1.HoldsResponse.holds:type_name -> larch.v1.Hold
@@ -1935,26 +1798,24 @@ var file_larch_proto_depIdxs = []int32{
 	18, // 18: larch.v1.Larch.Increment:input_type -> larch.v1.IncrementRequest
 	20, // 19: larch.v1.Larch.Scan:input_type -> larch.v1.ScanRequest
 	23, // 20: larch.v1.Larch.Topology:input_type -> larch.v1.TopologyRequest
-	27, // 21: larch.v1.Larch.Batch:input_type -> larch.v1.Frame
-	2,  // 22: larch.v1.Larch.StockGet:output_type -> larch.v1.Stock
-	4,  // 23: larch.v1.Larch.StockAdd:output_type -> larch.v1.StockAddResponse
-	1,  // 24: larch.v1.Larch.StockSet:output_type -> larch.v1.Done
-	1,  // 25: larch.v1.Larch.StockDelete:output_type -> larch.v1.Done
-	8,  // 26: larch.v1.Larch.Reserve:output_type -> larch.v1.ReserveResponse
-	1,  // 27: larch.v1.Larch.Extend:output_type -> larch.v1.Done
-	1,  // 28: larch.v1.Larch.Commit:output_type -> larch.v1.Done
-	1,  // 29: larch.v1.Larch.Release:output_type -> larch.v1.Done
-	12, // 30: larch.v1.Larch.Holds:output_type -> larch.v1.HoldsResponse
-	14, // 31: larch.v1.Larch.Get:output_type -> larch.v1.GetResponse
-	15, // 32: larch.v1.Larch.Exists:output_type -> larch.v1.FoundResponse
-	17, // 33: larch.v1.Larch.Set:output_type -> larch.v1.SetResponse
-	15, // 34: larch.v1.Larch.Delete:output_type -> larch.v1.FoundResponse
-	19, // 35: larch.v1.Larch.Increment:output_type -> larch.v1.IncrementResponse
-	21, // 36: larch.v1.Larch.Scan:output_type -> larch.v1.ScanResponse
-	24, // 37: larch.v1.Larch.Topology:output_type -> larch.v1.TopologyResponse
-	27, // 38: larch.v1.Larch.Batch:output_type -> larch.v1.Frame
-	22, // [22:39] is the sub-list for method output_type
-	5,  // [5:22] is the sub-list for method input_type
+	2,  // 21: larch.v1.Larch.StockGet:output_type -> larch.v1.Stock
+	4,  // 22: larch.v1.Larch.StockAdd:output_type -> larch.v1.StockAddResponse
+	1,  // 23: larch.v1.Larch.StockSet:output_type -> larch.v1.Done
+	1,  // 24: larch.v1.Larch.StockDelete:output_type -> larch.v1.Done
+	8,  // 25: larch.v1.Larch.Reserve:output_type -> larch.v1.ReserveResponse
+	1,  // 26: larch.v1.Larch.Extend:output_type -> larch.v1.Done
+	1,  // 27: larch.v1.Larch.Commit:output_type -> larch.v1.Done
+	1,  // 28: larch.v1.Larch.Release:output_type -> larch.v1.Done
+	12, // 29: larch.v1.Larch.Holds:output_type -> larch.v1.HoldsResponse
+	14, // 30: larch.v1.Larch.Get:output_type -> larch.v1.GetResponse
+	15, // 31: larch.v1.Larch.Exists:output_type -> larch.v1.FoundResponse
+	17, // 32: larch.v1.Larch.Set:output_type -> larch.v1.SetResponse
+	15, // 33: larch.v1.Larch.Delete:output_type -> larch.v1.FoundResponse
+	19, // 34: larch.v1.Larch.Increment:output_type -> larch.v1.IncrementResponse
+	21, // 35: larch.v1.Larch.Scan:output_type -> larch.v1.ScanResponse
+	24, // 36: larch.v1.Larch.Topology:output_type -> larch.v1.TopologyResponse
+	21, // [21:37] is the sub-list for method output_type
+	5,  // [5:21] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
 	5,  // [5:5] is the sub-list for extension extendee
 	0,  // [0:5] is the sub-list for field type_name
@@ -1980,7 +1841,7 @@ func file_larch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_larch_proto_rawDesc), len(file_larch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -35,7 +35,6 @@ const (
 	Larch_Increment_FullMethodName   = "/larch.v1.Larch/Increment"
 	Larch_Scan_FullMethodName        = "/larch.v1.Larch/Scan"
 	Larch_Topology_FullMethodName    = "/larch.v1.Larch/Topology"
-	Larch_Batch_FullMethodName       = "/larch.v1.Larch/Batch"
 )
 
 // LarchClient is the client API for Larch service.
@@ -92,10 +91,6 @@ type LarchClient interface {
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
 	// Topology lists nodes and ranges, for clients that go straight to leaders.
 	Topology(ctx context.Context, in *TopologyRequest, opts ...grpc.CallOption) (*TopologyResponse, error)
-	// Batch runs commands on the ranges that this node leads, and redirects the
-	// rest. The node speaks first, with an empty frame, and answers each empty
-	// frame. Replies come in any order.
-	Batch(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Frame, Frame], error)
 }
 
 type larchClient struct {
@@ -266,19 +261,6 @@ func (c *larchClient) Topology(ctx context.Context, in *TopologyRequest, opts ..
 	return out, nil
 }
 
-func (c *larchClient) Batch(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Frame, Frame], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Larch_ServiceDesc.Streams[0], Larch_Batch_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[Frame, Frame]{ClientStream: stream}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Larch_BatchClient = grpc.BidiStreamingClient[Frame, Frame]
-
 // LarchServer is the server API for Larch service.
 // All implementations must embed UnimplementedLarchServer
 // for forward compatibility.
@@ -333,10 +315,6 @@ type LarchServer interface {
 	Scan(context.Context, *ScanRequest) (*ScanResponse, error)
 	// Topology lists nodes and ranges, for clients that go straight to leaders.
 	Topology(context.Context, *TopologyRequest) (*TopologyResponse, error)
-	// Batch runs commands on the ranges that this node leads, and redirects the
-	// rest. The node speaks first, with an empty frame, and answers each empty
-	// frame. Replies come in any order.
-	Batch(grpc.BidiStreamingServer[Frame, Frame]) error
 	mustEmbedUnimplementedLarchServer()
 }
 
@@ -394,9 +372,6 @@ func (UnimplementedLarchServer) Scan(context.Context, *ScanRequest) (*ScanRespon
 }
 func (UnimplementedLarchServer) Topology(context.Context, *TopologyRequest) (*TopologyResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Topology not implemented")
-}
-func (UnimplementedLarchServer) Batch(grpc.BidiStreamingServer[Frame, Frame]) error {
-	return status.Error(codes.Unimplemented, "method Batch not implemented")
 }
 func (UnimplementedLarchServer) mustEmbedUnimplementedLarchServer() {}
 func (UnimplementedLarchServer) testEmbeddedByValue()               {}
@@ -707,13 +682,6 @@ func _Larch_Topology_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Larch_Batch_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(LarchServer).Batch(&grpc.GenericServerStream[Frame, Frame]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Larch_BatchServer = grpc.BidiStreamingServer[Frame, Frame]
-
 // Larch_ServiceDesc is the grpc.ServiceDesc for Larch service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -786,13 +754,6 @@ var Larch_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Larch_Topology_Handler,
 		},
 	},
-	Streams: []grpc.StreamDesc{
-		{
-			StreamName:    "Batch",
-			Handler:       _Larch_Batch_Handler,
-			ServerStreams: true,
-			ClientStreams: true,
-		},
-	},
+	Streams:  []grpc.StreamDesc{},
 	Metadata: "larch.proto",
 }

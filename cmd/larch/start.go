@@ -22,7 +22,7 @@ const minIDWindow = time.Second
 
 type startCmd struct {
 	Data      string   `help:"Folder for the node's data; created if need be." required:"" placeholder:"DIR"`
-	Listen    string   `help:"Address for other nodes, gRPC clients and the larch command." default:"127.0.0.1:7400"`
+	Listen    string   `help:"Address for other nodes, Go and gRPC clients, and the larch command." default:"127.0.0.1:7400"`
 	Resp      string   `help:"Address for Redis clients." default:"127.0.0.1:7401"`
 	HTTP      string   `help:"Address for the console, health probes, metrics and profiles." default:"127.0.0.1:7402" name:"http"`
 	Advertise string   `help:"Address at which others reach --listen, if it differs." placeholder:"HOST:PORT"`

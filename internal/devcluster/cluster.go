@@ -259,7 +259,7 @@ func (c *Cluster) Nodes() []*Node {
 // Node returns the node with an index.
 func (c *Cluster) Node(index int) *Node { return c.Nodes()[index] }
 
-// Addrs returns every node's gRPC address.
+// Addrs returns every node's --listen address.
 func (c *Cluster) Addrs() []string {
 	var addrs []string
 	for _, n := range c.Nodes() {

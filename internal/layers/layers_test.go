@@ -20,6 +20,7 @@ var layers = []string{
 	"admin client resp rpc", // the doors, and the way to them
 	"auth",
 	"certs pause problem proto stall transport",
+	"stream",
 	"engine", // from here down, the simulator runs it
 	"forward readiness steward",
 	"placement route",

@@ -14,7 +14,7 @@ import (
 // Config is what a node needs. The errors that it causes name the flags of `larch start`.
 type Config struct {
 	Dir string
-	// Listen is for peers and gRPC, Resp for Redis clients, HTTP for the console, probes and metrics.
+	// Listen is for peers, the Go client and gRPC, Resp for Redis clients, HTTP for the console, probes and metrics.
 	Listen, Resp, HTTP string
 	Advertise          string // where others reach Listen, if not at that address
 	Join               []string

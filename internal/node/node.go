@@ -64,6 +64,7 @@ type node struct {
 	pauses    *pause.Listener // one of them; they all see the same
 	port      *transport.Port
 	grpc      *grpc.Server
+	streams   sync.WaitGroup // their server, which stops when the port is closed
 	redis     *resp.Server
 	http      *http.Server
 	console   *console.Console
@@ -202,7 +203,10 @@ func (n *node) serve() {
 		Member: n.engine.Member, Connect: func() *admin.Client { return n.adminClient(n.cfg.Advertise) }, Version: n.cfg.Version,
 	})
 	n.http = n.newHTTPServer()
-	go n.grpc.Serve(rpc.Meter(n.port, n.budget, stall.NewWatcher(n.budget, stall.DefaultPatience)))
+	stalls := stall.NewWatcher(n.budget, stall.DefaultPatience)
+	streams := rpc.Streams{Node: n.door.Load, TLS: n.doorTLS, Authorize: n.streamGuard(), Budget: n.budget, Stalls: stalls}
+	n.streams.Go(func() { streams.Serve(n.port.Streams()) })
+	go n.grpc.Serve(rpc.Meter(n.port.GRPC(), n.budget, stalls))
 	go n.serveHTTP()
 	go n.redis.Serve(n.listeners.resp)
 	n.cfg.Logger.Info("started", "version", n.cfg.Version, "dir", n.cfg.Dir, "listen", n.cfg.Listen,
@@ -267,6 +271,7 @@ func (n *node) closeDoors() {
 	n.http.Close()
 	n.console.Close()
 	n.closeListeners()
+	n.streams.Wait()
 	n.redis.Close()
 	if n.door.Load() != nil {
 		n.network.Close()

@@ -129,7 +129,31 @@ func (n *node) grpcGuard() ([]grpc.ServerOption, func(context.Context) (rpc.Perm
 		return rpc.ServerOptions(nil), nil
 	}
 	// A tap sees a call's headers before anything is spent on its body; an interceptor does not.
-	return append(rpc.ServerOptions(n.admitCall), rpc.Creds(credentials.NewTLS(n.doorTLS))), permit
+	return append(rpc.ServerOptions(n.admitCall), rpc.Creds(credentials.NewTLS(n.doorTLS))), func(ctx context.Context) (rpc.Permit, error) {
+		session, _ := ctx.Value(sessionKey{}).(auth.Session)
+		return permit(session), nil
+	}
+}
+
+// streamGuard is grpcGuard for the Go client's streams.
+func (s *security) streamGuard() func(*tls.ConnectionState, string) (rpc.Permit, error) {
+	if s.gate == nil {
+		return nil
+	}
+	return func(state *tls.ConnectionState, token string) (rpc.Permit, error) {
+		session, grant, err := s.login(state, token)
+		if err != nil {
+			return nil, err
+		}
+		return permit(session), grant.Require(auth.Read)
+	}
+}
+
+func (s *security) login(state *tls.ConnectionState, token string) (session auth.Session, grant auth.Grant, err error) {
+	if session, err = s.gate.Login(state, token); err == nil {
+		grant, err = session.Grant()
+	}
+	return session, grant, err
 }
 
 func (n *node) admitCall(ctx context.Context, call *tap.Info) (context.Context, error) {
@@ -138,13 +162,9 @@ func (n *node) admitCall(ctx context.Context, call *tap.Info) (context.Context, 
 		info, _ := p.AuthInfo.(credentials.TLSInfo)
 		state = info.State
 	}
-	session, err := n.gate.Login(&state, tokenIn(call.Header))
+	session, grant, err := n.login(&state, tokenIn(call.Header))
 	if errors.Is(err, auth.ErrBadToken) && n.door.Load() == nil {
 		return ctx, status.Error(codes.Aborted, "TRYAGAIN "+engine.ErrNotMember.Error()) // it knows no tokens yet
-	}
-	var grant auth.Grant
-	if err == nil {
-		grant, err = session.Grant()
 	}
 	if err != nil {
 		return ctx, status.Error(codes.Unauthenticated, "NOAUTH "+err.Error())
@@ -163,8 +183,7 @@ func tokenIn(header metadata.MD) string {
 }
 
 // permit asks the session afresh for each request, so that a revocation reaches open streams.
-func permit(ctx context.Context) (rpc.Permit, error) {
-	session, _ := ctx.Value(sessionKey{}).(auth.Session)
+func permit(session auth.Session) rpc.Permit {
 	return func(q *command.Request) (command.Status, string) {
 		grant, err := session.Grant()
 		if err != nil {
@@ -174,7 +193,7 @@ func permit(ctx context.Context) (rpc.Permit, error) {
 			return command.Forbidden, err.Error()
 		}
 		return command.Done, ""
-	}, nil
+	}
 }
 
 // guardHTTP leaves the probes open, shows metrics to any token, and keeps all else for admins.
@@ -193,11 +212,7 @@ func (s *security) guardHTTP(next http.Handler) http.Handler {
 		if !basic {
 			token = strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
 		}
-		var grant auth.Grant
-		session, err := s.gate.Login(r.TLS, token)
-		if err == nil {
-			grant, err = session.Grant()
-		}
+		_, grant, err := s.login(r.TLS, token)
 		if err != nil {
 			w.Header().Set("WWW-Authenticate", `Basic realm="Larch: give a token as the password"`)
 			http.Error(w, "NOAUTH "+err.Error(), http.StatusUnauthorized)

@@ -21,6 +21,11 @@ func moved(fd int) uint64 {
 	return info.Bytes_acked + info.Bytes_received
 }
 
+// LimitUnsent has a write to c wait while the kernel holds that many bytes which it has yet to send.
+func LimitUnsent(c net.Conn, bytes int) {
+	control(c, func(fd int) { unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
+}
+
 // maxCallBytes keeps one system call short, since the collector cannot interrupt it.
 const maxCallBytes = 256 << 10
 

@@ -18,7 +18,7 @@ const (
 
 // turn is a stream's call that needs memory for a large reply. Other calls go past it while it waits.
 type turn struct {
-	stream  *stream
+	session *session
 	call    *command.Call
 	room    int // zero if it is to be guessed when its turn comes
 	arrived time.Time
@@ -26,10 +26,10 @@ type turn struct {
 }
 
 // Answer takes the call back from the host.
-func (t *turn) Answer(c *command.Call) { t.stream.answer(c, t.lease) }
+func (t *turn) Answer(c *command.Call) { t.session.answer(c, t.lease) }
 
 // roomFor returns the room that a call should first be given, or zero if its reply is small for certain.
-func (st *stream) roomFor(c *command.Call) int {
+func (st *session) roomFor(c *command.Call) int {
 	last := &c.Commands[len(c.Commands)-1]
 	switch {
 	case !slices.ContainsFunc(c.Commands, func(c command.Command) bool { return c.Op.Bulky() }):
@@ -39,7 +39,7 @@ func (st *stream) roomFor(c *command.Call) int {
 	case last.Op == command.Scan, last.Op == command.Holds:
 		return min(smallBytes+int(min(last.N, command.MaxPageItems))*itemGuessBytes, command.MaxItemBytes)
 	}
-	return st.call.conn.valueRoom()
+	return st.valueRoom()
 }
 
 func giveRoom(c *command.Call, bytes int) {
@@ -51,11 +51,11 @@ func giveRoom(c *command.Call, bytes int) {
 }
 
 // needs returns the room that a finished call must have to go again, or zero if its answer will do.
-func (st *stream) needs(c *command.Call) int {
+func (st *session) needs(c *command.Call) int {
 	for i := range c.Results {
 		res := &c.Results[i]
 		if c.Commands[i].Op == command.Get {
-			st.call.conn.sawValue(max(len(res.Value), res.Needs()))
+			st.sawValue(max(len(res.Value), res.Needs()))
 		}
 		if c.Commands[i].Op.Bulky() && len(res.Items) == 0 && res.Needs() > 0 {
 			return max(res.Needs(), budget.LeastRoomBytes)
@@ -65,16 +65,16 @@ func (st *stream) needs(c *command.Call) int {
 }
 
 // holdBack has a call wait for room.
-func (st *stream) holdBack(c *command.Call, room int) {
+func (st *session) holdBack(c *command.Call, room int) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
-	if st.waiting = append(st.waiting, &turn{stream: st, call: c, room: room, arrived: time.Now()}); len(st.waiting) == 1 {
+	if st.waiting = append(st.waiting, &turn{session: st, call: c, room: room, arrived: time.Now()}); len(st.waiting) == 1 {
 		go st.takeTurns(st.waiting[0])
 	}
 }
 
 // takeTurns submits the calls that wait, until there are none.
-func (st *stream) takeTurns(t *turn) {
+func (st *session) takeTurns(t *turn) {
 	for t != nil {
 		t.submit()
 		st.mu.Lock()
@@ -88,13 +88,13 @@ func (st *stream) takeTurns(t *turn) {
 
 // submit waits for the call's room.
 func (t *turn) submit() {
-	st, c := t.stream, t.call
+	st, c := t.session, t.call
 	if c.Caller = t; t.room == 0 {
 		t.room = st.roomFor(c)
 	}
 	if t.room > budget.LeastRoomBytes {
 		if time.Since(t.arrived) < maxWait {
-			t.lease = st.call.conn.replies.await(st.grpc.Context(), t.room)
+			t.lease = st.replies.await(st.ctx, t.room)
 		}
 		if t.lease == nil {
 			c.Reason = "the node has no memory to spare for so large a reply just now"

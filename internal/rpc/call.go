@@ -3,7 +3,6 @@ package rpc
 import (
 	"context"
 	"encoding/binary"
-	"math"
 	"time"
 
 	"google.golang.org/grpc"
@@ -24,9 +23,8 @@ const (
 	windowBytes = 64 << 10
 	// smallBytes is the size up to which a request, or a reply, is counted with its call.
 	smallBytes = 2 << 10
-	// callBytes is what a plain call takes, its goroutine included, and streamBytes what a Batch does.
-	callBytes   = 16 << 10
-	streamBytes = 32 << 10
+	// callBytes is what a plain call takes, its goroutine included.
+	callBytes = 16 << 10
 
 	prefixBytes = 5 // before each gRPC message: a flag and the length
 )
@@ -54,14 +52,8 @@ type call struct {
 
 	// Replies.
 	queued, written int // bytes given to gRPC, and bytes that it has sent
-	waiters         []waiter
+	kept            []*lease
 	idleLooks       int
-}
-
-// waiter is told when a call has written so much, or has ended.
-type waiter struct {
-	written int
-	done    func()
 }
 
 type callKey struct{}
@@ -80,10 +72,7 @@ func admit(guard tap.ServerInHandle) tap.ServerInHandle {
 		}
 		c := connOf(ctx)
 		k, window := &call{conn: c, bytes: callBytes, window: smallBytes, arrived: make(chan struct{}, 1)}, smallBytes
-		switch info.FullMethodName {
-		case larchpb.Larch_Batch_FullMethodName:
-			k.bytes, window = streamBytes, windowBytes
-		case larchpb.Larch_Set_FullMethodName:
+		if info.FullMethodName == larchpb.Larch_Set_FullMethodName {
 			k.single, window = true, windowBytes
 		}
 		c.mu.Lock()
@@ -109,8 +98,8 @@ func (c *conn) end(stream uint32) {
 	k.ended = true
 	c.account.Release(k.bytes)
 	k.request.release()
-	for _, done := range k.takeDue() {
-		go done() // it may want this lock
+	for _, l := range k.kept {
+		l.release()
 	}
 }
 
@@ -195,31 +184,15 @@ func (k *call) awaitRequest(ctx context.Context) error {
 	return status.FromContextError(ctx.Err()).Err()
 }
 
-// afterSending calls done when all the replies that gRPC has been given have left, or never will.
-func (k *call) afterSending(done func()) { k.await(false, done) }
-
-// afterEnd calls done when the call has ended, and so its replies have left.
-func (k *call) afterEnd(done func()) { k.await(true, done) }
-
-func (k *call) await(end bool, done func()) {
+// keep holds a lease until the call has ended, and so its replies have left.
+func (k *call) keep(l *lease) {
 	k.conn.mu.Lock()
-	w := waiter{k.queued, done}
-	if end {
-		w.written = math.MaxInt
+	defer k.conn.mu.Unlock()
+	if k.ended {
+		l.release()
+	} else {
+		k.kept = append(k.kept, l)
 	}
-	k.waiters = append(k.waiters, w)
-	due := k.takeDue()
-	k.conn.mu.Unlock()
-	for _, done := range due {
-		done()
-	}
-}
-
-func (k *call) takeDue() (due []func()) {
-	for len(k.waiters) > 0 && (k.ended || k.waiters[0].written <= k.written) {
-		due, k.waiters = append(due, k.waiters[0].done), k.waiters[1:]
-	}
-	return due
 }
 
 // events is told by gRPC of each call's progress. It is the only way to hold a plain call back before its request is read.

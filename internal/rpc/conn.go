@@ -4,25 +4,17 @@ import (
 	"context"
 	"net"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/peer"
 
 	"github.com/larchkv/larch/internal/budget"
-	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/stall"
 )
 
 const (
 	// allowanceBytes is what a connection's calls may take whatever the others do. Any first call fits.
-	allowanceBytes = streamBytes
-	// maxProbes Gets may go with the least room before any has shown how large the connection's
-	// values are. Each may cost the leader a read of the largest value, for nothing.
-	maxProbes = 2
-	// poolShare divides a pool into what one connection may hold, or wait for.
-	poolShare = 16
+	allowanceBytes = 2 * callBytes
 	// maxIdleLooks is for how many of the stall.Watcher's looks one call may keep a claim, and move no byte.
 	// It catches a client that leaves some calls unread while it keeps the connection busy with others.
 	maxIdleLooks = 60
@@ -45,24 +37,21 @@ func (l *listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	c := &conn{Conn: raw, from: l, account: l.budget.Calls.Open(allowanceBytes), calls: map[uint32]*call{}}
-	c.requests.open(&l.budget.Requests)
-	c.replies.open(&l.budget.Replies)
+	c.open(l.budget)
 	c.watched = stall.Conn{Socket: raw, Debt: c.debt, Close: func() { c.Close() }}
 	l.stalls.Add(&c.watched)
 	return c, nil
 }
 
-// conn is a client's connection, and the memory that its calls hold.
+// conn is a gRPC connection, and the memory that its calls hold.
 type conn struct {
 	net.Conn
-	from              *listener
-	watched           stall.Conn
-	requests, replies share
+	from    *listener
+	watched stall.Conn
+	shares
 
 	mu       sync.Mutex
 	account  budget.Account
-	guess    budget.Guess
-	probes   int              // Gets that went before any value had been seen; negative once one has
 	calls    map[uint32]*call // by HTTP/2 stream; nil once closed
 	latest   uint32           // the stream whose headers were read last
 	bodiless bool             // and they ended it
@@ -90,26 +79,6 @@ func (c *conn) Close() error {
 	c.calls = nil
 	c.mu.Unlock()
 	return c.Conn.Close()
-}
-
-// valueRoom returns the room to claim for the connection's next value.
-func (c *conn) valueRoom() int {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.probes == maxProbes {
-		return command.MaxValueBytes
-	}
-	if c.probes >= 0 {
-		c.probes++
-	}
-	return c.guess.Room()
-}
-
-func (c *conn) sawValue(bytes int) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.guess.Saw(bytes)
-	c.probes = -1
 }
 
 func (c *conn) frameIn(f http2.FrameHeader) {
@@ -147,14 +116,9 @@ func (c *conn) dataIn(stream uint32, p []byte) {
 
 func (c *conn) dataOut(stream uint32, p []byte) {
 	c.mu.Lock()
-	var due []func()
+	defer c.mu.Unlock()
 	if k := c.calls[stream]; k != nil {
 		k.written, k.idleLooks = k.written+len(p), 0
-		due = k.takeDue()
-	}
-	c.mu.Unlock()
-	for _, done := range due {
-		done()
 	}
 }
 
@@ -176,49 +140,4 @@ func (c *conn) debt() (debt stall.Debt) {
 		}
 	}
 	return debt
-}
-
-// share is one connection's way into a pool. It keeps the connection from filling the pool, or its queue.
-type share struct {
-	pool    *budget.Pool
-	bytes   int
-	turns   *semaphore.Weighted
-	holders atomic.Int32
-}
-
-func (s *share) open(pool *budget.Pool) {
-	s.pool, s.bytes = pool, pool.Limit()/poolShare
-	s.turns = semaphore.NewWeighted(int64(s.bytes))
-}
-
-// lease is a claim that was made through a share.
-type lease struct {
-	*budget.Claim
-	end func()
-}
-
-// await returns nil if ctx ends first.
-func (s *share) await(ctx context.Context, bytes int) *lease {
-	weight := int64(min(bytes, s.bytes))
-	if s.turns.Acquire(ctx, weight) != nil {
-		return nil
-	}
-	claim := s.pool.Await(bytes, ctx.Done())
-	if claim == nil {
-		s.turns.Release(weight)
-		return nil
-	}
-	s.holders.Add(1)
-	return &lease{claim, sync.OnceFunc(func() {
-		claim.Release()
-		s.holders.Add(-1)
-		s.turns.Release(weight)
-	})}
-}
-
-// release may be repeated, and l may be nil.
-func (l *lease) release() {
-	if l != nil {
-		l.end()
-	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/larchkv/larch/internal/budget"
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/frame"
+	"github.com/larchkv/larch/internal/stream"
 	larchpb "github.com/larchkv/larch/proto"
 )
 
@@ -124,24 +125,23 @@ func TestThoseWhoDoNotReadMakeWay(t *testing.T) {
 }
 
 // askOnAStream sends that many Gets, and reads nothing.
-func askOnAStream(t *testing.T, conn *grpc.ClientConn, gets int) (larchpb.Larch_BatchClient, *frame.Ledger) {
-	stream, err := larchpb.NewLarchClient(conn).Batch(t.Context())
-	check(t, err)
+func askOnAStream(t *testing.T, address string, gets int) (*streamer, *frame.Ledger) {
+	s := openStream(t, address, "")
 	var requests frame.Queue
 	ledger := frame.NewLedger(0)
 	for range gets {
 		ledger.Add(&command.Call{Request: command.Request{Key: "k", Commands: []command.Command{{Op: command.Get}}}}, &requests)
 	}
-	check(t, stream.Send(&larchpb.Frame{Entries: requests.Frames()[0]}))
-	check(t, stream.CloseSend())
-	return stream, ledger
+	s.send(stream.Requests{Entries: requests.Frames()[0]})
+	check(t, s.conn.CloseWrite())
+	return s, ledger
 }
 
 // readAll counts the values that a stream brings. Calls that waited too long are told to try again.
-func readAll(t *testing.T, stream larchpb.Larch_BatchClient, ledger *frame.Ledger) (values int) {
-	for in, err := stream.Recv(); err != io.EOF; in, err = stream.Recv() {
+func readAll(t *testing.T, s *streamer, ledger *frame.Ledger) (values int) {
+	for in, err := s.in.Replies(); err != io.EOF; in, err = s.in.Replies() {
 		check(t, err)
-		calls, err := ledger.Settle(in.GetEntries(), nil)
+		calls, err := ledger.Settle(in.Entries, nil)
 		check(t, err)
 		for _, c := range calls {
 			if c.Status == command.Done && len(c.Results[0].Value) == command.MaxValueBytes {
@@ -159,12 +159,12 @@ func readAll(t *testing.T, stream larchpb.Larch_BatchClient, ledger *frame.Ledge
 
 func TestAStreamThatIsNotReadIsNotServed(t *testing.T) {
 	w := openWarehouse(t, 0)
-	stream, ledger := askOnAStream(t, w.dial(t), 200)
+	s, ledger := askOnAStream(t, w.address, 200)
 	time.Sleep(500 * time.Millisecond) // a slower machine only makes this easier to pass
 	if made := w.values(); made > 1 {
 		t.Fatalf("%d values were read for a client that takes none", made)
 	}
-	if values := readAll(t, stream, ledger); values == 0 || values != w.values() {
+	if values := readAll(t, s, ledger); values == 0 || values != w.values() {
 		t.Fatalf("once it read, it had %d of %d values", values, w.values())
 	}
 }
@@ -172,10 +172,10 @@ func TestAStreamThatIsNotReadIsNotServed(t *testing.T) {
 func TestStreamsThatAreNotReadMakeWay(t *testing.T) {
 	w := openWarehouse(t, 3*time.Second)
 	for range 12 {
-		askOnAStream(t, w.dial(t), 16)
+		askOnAStream(t, w.address, 16)
 	}
 	eventually(t, "the pool is full", w.memory.Contended)
-	if stream, ledger := askOnAStream(t, w.dial(t), 1); readAll(t, stream, ledger) != 1 {
+	if s, ledger := askOnAStream(t, w.address, 1); readAll(t, s, ledger) != 1 {
 		t.Error("a client that reads was not served")
 	}
 }

@@ -1,7 +1,7 @@
-// Package rpc is a node's gRPC door for data.
+// Package rpc is a node's door for data on its main port: gRPC calls, and the Go client's streams.
 //
 // Plain calls go through the node's router, so any node answers for any key.
-// A Batch stream goes straight to the ranges led here, and leaves retries to
+// A stream goes straight to the ranges led here, and leaves retries to
 // its client. No request from either reaches the directory range, and the memory
 // for each call, each large request and each large reply is claimed before it is used.
 package rpc
@@ -45,6 +45,8 @@ const (
 	topologyPageBytes = 512 << 10
 	// topologyCopies is how much larger than its records a page is while it is being made.
 	topologyCopies = 2
+
+	notJoined = "this node has not joined a cluster yet; a new cluster needs `larch init`"
 )
 
 // Node is the parts of a member of a cluster that the door leads to.
@@ -69,7 +71,7 @@ type Permit func(*command.Request) (status command.Status, reason string)
 type Config struct {
 	// Node returns nil until the node has joined a cluster.
 	Node func() *Node
-	// Authorize finds out who makes a call or opens a stream, and fails if it is
+	// Authorize finds out who makes a call, and fails if it is
 	// nobody known. If it is nil, anyone may do anything.
 	Authorize func(context.Context) (Permit, error)
 }
@@ -119,7 +121,7 @@ func (s *service) enter(ctx context.Context) (v visit, err error) {
 		}
 	}
 	if v.Node = s.cfg.Node(); v.Node == nil {
-		return v, failure(command.Unavailable, "this node has not joined a cluster yet; a new cluster needs `larch init`")
+		return v, failure(command.Unavailable, notJoined)
 	}
 	return v, nil
 }
@@ -153,7 +155,7 @@ func (s *service) Topology(ctx context.Context, in *larchpb.TopologyRequest) (*l
 		if page == nil {
 			return nil, status.FromContextError(ctx.Err()).Err()
 		}
-		defer callOf(ctx).afterEnd(page.release)
+		defer callOf(ctx).keep(page)
 		records, through = v.Directory.Changes(in.GetSince(), topologyPageBytes)
 	}
 	out := &larchpb.TopologyResponse{

@@ -3,9 +3,9 @@ package rpc_test
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"strings"
 	"testing"
@@ -22,12 +22,12 @@ import (
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/dateline"
 	"github.com/larchkv/larch/internal/directory"
-	"github.com/larchkv/larch/internal/frame"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/route"
 	"github.com/larchkv/larch/internal/rpc"
 	"github.com/larchkv/larch/internal/sched"
 	"github.com/larchkv/larch/internal/stall"
+	"github.com/larchkv/larch/internal/transport"
 	larchpb "github.com/larchkv/larch/proto"
 )
 
@@ -73,6 +73,7 @@ func listen(t *testing.T, n *rpc.Node, authorize func(context.Context) (rpc.Perm
 type setup struct {
 	node      *rpc.Node
 	authorize func(context.Context) (rpc.Permit, error)
+	login     func(*tls.ConnectionState, string) (rpc.Permit, error) // authorize, for streams
 	guard     tap.ServerInHandle
 	memory    *budget.Budget
 	patience  time.Duration
@@ -82,8 +83,11 @@ func (d setup) listen(t *testing.T) (address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	server, memory := grpc.NewServer(rpc.ServerOptions(d.guard)...), cmp.Or(d.memory, budget.New(budget.AmpleBytes))
-	rpc.Register(server, rpc.Config{Node: func() *rpc.Node { return d.node }, Authorize: d.authorize})
-	go server.Serve(rpc.Meter(listener, memory, stall.NewWatcher(memory, cmp.Or(d.patience, stall.DefaultPatience))))
+	member := func() *rpc.Node { return d.node }
+	rpc.Register(server, rpc.Config{Node: member, Authorize: d.authorize})
+	port, stalls := transport.Split(listener, transport.DefaultLimits), stall.NewWatcher(memory, cmp.Or(d.patience, stall.DefaultPatience))
+	go server.Serve(rpc.Meter(port.GRPC(), memory, stalls))
+	go rpc.Streams{Node: member, Authorize: d.login, Budget: memory, Stalls: stalls}.Serve(port.Streams())
 	t.Cleanup(func() {
 		server.Stop()
 		eventually(t, "all memory has been given back", func() bool { return memory.Used()+memory.Waiting() == 0 })
@@ -243,68 +247,5 @@ func TestTopologyComesInPages(t *testing.T) {
 	ahead, err := door.Topology(t.Context(), &larchpb.TopologyRequest{Since: 1 << 40})
 	if check(t, err); ahead.More || ahead.Version != 1<<40 {
 		t.Fatalf("a client that is ahead was told {%v}", ahead)
-	}
-}
-
-func TestBatch(t *testing.T) {
-	node := newNode(t, func(c *command.Call) {
-		if c.Key == "far" {
-			c.Finish(command.Elsewhere)
-		} else {
-			go answer(c, command.Result{})
-		}
-	})
-	node.Router.Learn(keyspace.Founding(keyspace.FirstRange, []keyspace.Member{{Node: 2}}))
-	stream, err := serve(t, node, guard).Batch(t.Context())
-	check(t, err)
-	for range 2 { // the greeting, and the answer to a ping
-		in, err := stream.Recv()
-		if check(t, err); len(in.Entries) > 0 || time.Duration(in.ClusterTimeNs) < time.Hour {
-			t.Fatalf("got {%v}", in)
-		}
-		check(t, stream.Send(&larchpb.Frame{}))
-	}
-
-	var requests frame.Queue
-	ledger, want := frame.NewLedger(0), map[*command.Call]command.Status{}
-	ask := func(status command.Status, key string, commands ...command.Command) *command.Call {
-		c := &command.Call{Request: command.Request{Key: key, Commands: commands}}
-		ledger.Add(c, &requests)
-		want[c] = status
-		return c
-	}
-	get := command.Command{Op: command.Get}
-	ask(command.Done, "k", get)
-	ask(command.Forbidden, "secret", get)
-	ask(command.Forbidden, "k", command.Command{Op: command.Lookup})
-	ask(command.Forbidden, "k", command.Command{Op: command.Publish})
-	ask(command.Invalid, "k", command.Command{Op: command.Del}, command.Command{Op: command.Publish})
-	far := ask(command.Elsewhere, "far", get)
-	check(t, stream.Send(&larchpb.Frame{Entries: requests.Frames()[0], HeardNs: int64(node.Desk.Clock.Now())}))
-	check(t, stream.CloseSend())
-	for in, err := stream.Recv(); err != io.EOF; in, err = stream.Recv() {
-		check(t, err)
-		_, err = ledger.Settle(in.Entries, nil)
-		check(t, err)
-	}
-	for c, status := range want {
-		if c.Status != status {
-			t.Errorf("%+v is %v, want %v", c.Request, c.Status, status)
-		}
-	}
-	if ledger.Len() > 0 || far.Range == nil {
-		t.Fatalf("%d calls were left unanswered; the redirect names %v", ledger.Len(), far.Range)
-	}
-}
-
-func TestAMalformedFrameEndsItsStream(t *testing.T) {
-	stream, err := serve(t, newNode(t, nil), nil).Batch(t.Context())
-	check(t, err)
-	check(t, stream.Send(&larchpb.Frame{Entries: []byte{1, 2, 3}}))
-	for err == nil {
-		_, err = stream.Recv()
-	}
-	if status.Code(err) != codes.InvalidArgument {
-		t.Fatal(err)
 	}
 }

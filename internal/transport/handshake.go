@@ -20,7 +20,7 @@ import (
 // the real one follows the TLS handshake. Speaking in the clear first lets a
 // node explain a mismatch of formats or of TLS, which TLS itself could not.
 const (
-	// magic begins differently from both HTTP/2 and TLS.
+	// magic begins differently from HTTP/2, TLS and stream.Magic.
 	magic = "larch\n"
 	// format is the version of everything that nodes say to each other.
 	format = 3

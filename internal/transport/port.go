@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/larchkv/larch/internal/stream"
 )
 
 // acceptRetry is the wait after a failed accept, which usually means that file descriptors ran out.
@@ -19,40 +21,52 @@ type Limits struct {
 	// Strangers have yet to say who they are. A new one displaces the oldest,
 	// since an honest caller is a stranger only for a moment.
 	Strangers int
-	// Clients are what Accept yields. Any more are closed.
+	// Clients are what the two listeners yield, together. Any more are closed.
 	Clients int
 }
 
 // DefaultLimits suit a process with plenty of file descriptors.
 var DefaultLimits = Limits{Strangers: 2048, Clients: 10_000}
 
-// Port lets peers and gRPC share one address. As a net.Listener it yields the
-// connections that are not from peers. Those that are go to the Network that was
-// started on it; until there is one they are refused.
+// Port lets peers, the Go client's streams and gRPC share one address. Connections from
+// peers go to the Network that was started on it; until there is one they are refused.
 type Port struct {
-	inner   net.Listener
-	network atomic.Pointer[Network]
-	others  chan net.Conn
-	clients chan struct{} // a semaphore
-	closed  chan struct{}
-	once    sync.Once
+	inner         net.Listener
+	network       atomic.Pointer[Network]
+	streams, grpc chan net.Conn
+	clients       chan struct{} // a semaphore
+	closed        chan struct{}
+	once          sync.Once
 
 	turnedAway atomic.Uint64
 }
 
 // Split starts accepting from l, which the Port now owns.
 func Split(l net.Listener, limits Limits) *Port {
-	p := &Port{inner: l, others: make(chan net.Conn), clients: make(chan struct{}, limits.Clients), closed: make(chan struct{})}
+	p := &Port{
+		inner: l, streams: make(chan net.Conn), grpc: make(chan net.Conn),
+		clients: make(chan struct{}, limits.Clients), closed: make(chan struct{}),
+	}
 	go p.run(make([]*stranger, limits.Strangers))
 	return p
 }
 
-// Accept implements net.Listener.
-func (p *Port) Accept() (net.Conn, error) {
+// Streams yields the connections that begin as package stream's do. To close it is to close the Port.
+func (p *Port) Streams() net.Listener { return listener{p, p.streams} }
+
+// GRPC likewise yields those that are neither streams nor from peers.
+func (p *Port) GRPC() net.Listener { return listener{p, p.grpc} }
+
+type listener struct {
+	*Port
+	sorted <-chan net.Conn
+}
+
+func (l listener) Accept() (net.Conn, error) {
 	select {
-	case conn := <-p.others:
+	case conn := <-l.sorted:
 		return conn, nil
-	case <-p.closed:
+	case <-l.closed:
 		return nil, net.ErrClosed
 	}
 }
@@ -60,7 +74,7 @@ func (p *Port) Accept() (net.Conn, error) {
 // TurnedAway counts the clients that were closed for being too many.
 func (p *Port) TurnedAway() uint64 { return p.turnedAway.Load() }
 
-// Addr implements net.Listener.
+// Addr returns where the Port listens.
 func (p *Port) Addr() net.Addr { return p.inner.Addr() }
 
 // Close stops accepting. Connections that were accepted stay open.
@@ -105,7 +119,7 @@ func (p *Port) run(ring []*stranger) {
 	}
 }
 
-// sort tells a peer from a client by its first byte.
+// sort tells what a connection is by its first byte.
 func (p *Port) sort(conn net.Conn, known func()) {
 	defer known()
 	conn.SetDeadline(time.Now().Add(handshakeTimeout))
@@ -126,8 +140,12 @@ func (p *Port) sort(conn net.Conn, known func()) {
 		conn.Close()
 		return
 	}
+	sorted := p.grpc
+	if first[0] == stream.Magic[0] {
+		sorted = p.streams
+	}
 	select {
-	case p.others <- &client{Conn: conn, unread: first, leave: sync.OnceFunc(func() { <-p.clients })}:
+	case sorted <- &client{Conn: conn, unread: first, leave: sync.OnceFunc(func() { <-p.clients })}:
 	case <-p.closed:
 		conn.Close()
 	}

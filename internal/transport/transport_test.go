@@ -18,6 +18,7 @@ import (
 	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/peer"
 	"github.com/larchkv/larch/internal/sched"
+	"github.com/larchkv/larch/internal/stream"
 )
 
 // patience is how long a test waits for what should take milliseconds, or a few seconds.
@@ -347,20 +348,21 @@ func TestPortPassesClientsOn(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer mute.Close()
-	const preface = "PRI * HTTP/2.0"
-	client, err := net.Dial("tcp", port.Addr().String())
-	if err != nil {
-		t.Fatal(err)
-	}
-	client.Write([]byte(preface))
-	client.Close()
-	conn, err := port.Accept()
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer conn.Close()
-	if got, _ := io.ReadAll(conn); string(got) != preface {
-		t.Errorf("got %q", got)
+	for preface, l := range map[string]net.Listener{"PRI * HTTP/2.0": port.GRPC(), stream.Magic: port.Streams()} {
+		client, err := net.Dial("tcp", port.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		client.Write([]byte(preface))
+		client.Close()
+		conn, err := l.Accept()
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		if got, _ := io.ReadAll(conn); string(got) != preface {
+			t.Errorf("got %q", got)
+		}
 	}
 }
 

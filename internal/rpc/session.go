@@ -1,17 +1,19 @@
 package rpc
 
 import (
-	"errors"
+	"context"
 	"io"
+	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchkv/larch/internal/budget"
 	"github.com/larchkv/larch/internal/command"
-	"github.com/larchkv/larch/internal/dateline"
 	"github.com/larchkv/larch/internal/frame"
+	"github.com/larchkv/larch/internal/stall"
+	"github.com/larchkv/larch/internal/stream"
 	"github.com/larchkv/larch/internal/yield"
-	larchpb "github.com/larchkv/larch/proto"
 )
 
 const (
@@ -24,6 +26,8 @@ const (
 	expansion = 160
 	// leastPieceBytes of a frame may be decoded whatever other streams hold, once this one holds nothing.
 	leastPieceBytes = 256
+	// freeBytes is the largest frame that is counted with its connection, and the most of one that is decoded at a time.
+	freeBytes = 64 << 10
 	// keptBytes is the largest frame whose buffer is used again.
 	keptBytes = 32 << 10
 )
@@ -32,26 +36,32 @@ const (
 // The reader then gives way, or it would starve those who finish and answer what it has read.
 const crowdCalls = 1024
 
-// stream serves one Batch call: one goroutine reads it, another
+// session serves one stream: one goroutine reads it, another
 // writes it, and the host's workers leave replies in between.
-type stream struct {
+type session struct {
 	visit
-	grpc larchpb.Larch_BatchServer
-	call *call
-	wake chan struct{} // there is something for the writer to do
+	shares
+	ctx     context.Context
+	hangUp  context.CancelFunc
+	watched stall.Conn
+	wake    chan struct{} // there is something for the writer to do
 
-	greeted bool // the writer has said which node this is
+	request  *lease      // for the reader's frame, if that is large
+	awaiting atomic.Bool // the reader waits for that
+	reading  atomic.Bool // it has it, and the frame has not all come
 
 	mu      sync.Mutex
 	room    sync.Cond      // for the reader
 	account budget.Account // for each call, until its reply has left
 	waiting []*turn
-	replies frame.Queue
+	unsent  frame.Queue
 	owed    debt // by those
 	open    int
-	pinged  bool  // a frame is owed even if there are no replies
-	ended   error // why the reader stopped
-	closed  bool  // the writer has stopped
+	pinged  bool // a frame is owed even if there are no replies
+	writing bool
+	silence int  // looks since anything was written
+	ended   bool // the reader has stopped
+	closed  bool // the writer has stopped
 }
 
 // debt is the memory that some replies hold until they have left.
@@ -62,30 +72,30 @@ type debt struct {
 
 func weight(c *command.Call) int { return entryBytes + commandBytes*len(c.Commands) + len(c.Key) }
 
-func (s *service) Batch(grpc larchpb.Larch_BatchServer) error {
-	v, err := s.enter(grpc.Context())
-	if err != nil {
-		return err
-	}
-	v.Crowd.Enter()
-	defer v.Crowd.Leave()
-	k := callOf(grpc.Context())
-	st := &stream{visit: v, grpc: grpc, call: k, wake: make(chan struct{}, 1), pinged: true}
-	st.room.L, st.account = &st.mu, k.conn.from.budget.Spare.Open(0)
-	defer st.update(func() {
+// serve returns when the stream has broken, or the client has stopped asking and has all its answers.
+func (st *session) serve(in *stream.Reader, out *stream.Writer) {
+	st.Crowd.Enter()
+	defer st.Crowd.Leave()
+	defer context.AfterFunc(st.ctx, st.wakeWriter)()
+	var reader sync.WaitGroup
+	reader.Go(func() {
+		if st.read(in) != io.EOF {
+			st.hangUp()
+		}
+		st.update(func() { st.ended = true })
+	})
+	st.write(out)
+	st.hangUp()
+	st.update(func() {
 		st.settle(st.owed)
-		st.closed, st.replies = true, frame.Queue{}
+		st.closed, st.unsent = true, frame.Queue{}
 		st.account.Close()
 	})
-	go func() {
-		err := st.read()
-		st.update(func() { st.ended = err })
-	}()
-	return st.write()
+	reader.Wait()
 }
 
 // settle gives memory back. It needs the lock.
-func (st *stream) settle(d debt) {
+func (st *session) settle(d debt) {
 	for _, l := range d.leases {
 		l.release()
 	}
@@ -95,7 +105,7 @@ func (st *stream) settle(d debt) {
 }
 
 // update changes the stream's state and has both goroutines look at it.
-func (st *stream) update(change func()) {
+func (st *session) update(change func()) {
 	st.mu.Lock()
 	change()
 	st.mu.Unlock()
@@ -103,29 +113,30 @@ func (st *stream) update(change func()) {
 	st.wakeWriter()
 }
 
-func (st *stream) wakeWriter() {
+func (st *session) wakeWriter() {
 	select {
 	case st.wake <- struct{}{}:
 	default:
 	}
 }
 
-func (st *stream) read() error {
+func (st *session) read(in *stream.Reader) error {
+	defer func() { st.request.release() }()
 	var calls []*command.Call
-	for {
-		in, err := st.grpc.Recv()
-		if err != nil {
+	for claim := st.claim; ; {
+		st.request.release() // its frame has been passed on
+		st.request = nil
+		m, err := in.Requests(claim)
+		if st.reading.Store(false); err != nil {
 			return err
 		}
-		if len(in.GetEntries()) == 0 {
+		st.watched.Moved(len(m.Entries))
+		if len(m.Entries) == 0 {
 			st.update(func() { st.pinged = true })
 		}
-		line := dateline.Line{
-			Boot: st.Desk.Boot, // frames name none, since a stream ends with the run that greeted it
-			Sent: time.Duration(in.SentNs), Least: time.Duration(in.LeastNs), Heard: time.Duration(in.HeardNs),
-			Deadline: time.Duration(in.DeadlineNs),
-		}
-		for rest := in.GetEntries(); len(rest) > 0; {
+		line := m.Line
+		line.Boot = st.Desk.Boot
+		for rest := m.Entries; len(rest) > 0; {
 			if calls, rest, err = st.decode(rest, calls[:0]); err != nil {
 				return err
 			}
@@ -139,11 +150,23 @@ func (st *stream) read() error {
 	}
 }
 
+// claim waits until there is memory for a frame of that size.
+func (st *session) claim(bytes int) error {
+	if bytes <= freeBytes {
+		return nil
+	}
+	st.awaiting.Store(true)
+	defer st.awaiting.Store(false)
+	st.request = st.requests.await(st.ctx, bytes)
+	st.reading.Store(true)
+	return st.ctx.Err()
+}
+
 // decode returns as many of a frame's calls as there is memory for, and the rest of the frame.
-func (st *stream) decode(entries []byte, calls []*command.Call) (_ []*command.Call, rest []byte, err error) {
+func (st *session) decode(entries []byte, calls []*command.Call) (_ []*command.Call, rest []byte, err error) {
 	piece := st.awaitRoom(len(entries))
 	if piece == 0 {
-		return nil, nil, io.ErrClosedPipe
+		return nil, nil, net.ErrClosed
 	}
 	calls, rest, err = frame.ReadSome(entries, piece, st, calls)
 	bytes := 0
@@ -155,18 +178,16 @@ func (st *stream) decode(entries []byte, calls []*command.Call) (_ []*command.Ca
 	if !st.closed {
 		st.account.Force(bytes - piece*expansion)
 	}
-	if st.open += len(calls); err != nil {
-		err = failure(command.Invalid, "a frame was malformed")
-	}
+	st.open += len(calls)
 	return calls, rest, err
 }
 
 // awaitRoom claims memory to decode up to that many bytes, and returns how many, or zero if the stream has closed.
-func (st *stream) awaitRoom(bytes int) int {
+func (st *session) awaitRoom(bytes int) int {
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	for least := min(bytes, leastPieceBytes); !st.closed; st.room.Wait() {
-		for piece := min(bytes, windowBytes); piece >= least && st.open < maxOpenCalls; piece /= 2 {
+		for piece := min(bytes, freeBytes); piece >= least && st.open < maxOpenCalls; piece /= 2 {
 			if st.account.Try(piece * expansion) {
 				return piece
 			}
@@ -179,7 +200,7 @@ func (st *stream) awaitRoom(bytes int) int {
 	return 0
 }
 
-func (st *stream) submit(calls []*command.Call) {
+func (st *session) submit(calls []*command.Call) {
 	admitted := calls[:0]
 	for _, c := range calls {
 		verdict, reason := st.judge(&c.Request)
@@ -193,7 +214,7 @@ func (st *stream) submit(calls []*command.Call) {
 			giveRoom(c, room)
 			admitted = append(admitted, c)
 		case c.Writes(): // it may be large itself, so it waits under its frame's claim
-			(&turn{stream: st, call: c, room: room, arrived: time.Now()}).submit()
+			(&turn{session: st, call: c, room: room, arrived: time.Now()}).submit()
 		default:
 			st.holdBack(c, 0)
 		}
@@ -204,9 +225,9 @@ func (st *stream) submit(calls []*command.Call) {
 }
 
 // Answer takes a call back from the host.
-func (st *stream) Answer(c *command.Call) { st.answer(c, nil) }
+func (st *session) Answer(c *command.Call) { st.answer(c, nil) }
 
-func (st *stream) answer(c *command.Call, held *lease) {
+func (st *session) answer(c *command.Call, held *lease) {
 	if room := st.needs(c); room > 0 {
 		held.release()
 		st.holdBack(c, room)
@@ -221,11 +242,11 @@ func (st *stream) answer(c *command.Call, held *lease) {
 		held.release()
 		return
 	}
-	before := st.replies.Bytes()
+	before := st.unsent.Bytes()
 	st.owed.bytes += weight(c)
-	st.replies.Answer(c)
+	st.unsent.Answer(c)
 	if held != nil {
-		held.Keep(st.replies.Bytes() - before)
+		held.Keep(st.unsent.Bytes() - before)
 		st.owed.leases = append(st.owed.leases, held)
 	}
 	st.open--
@@ -235,59 +256,56 @@ func (st *stream) answer(c *command.Call, held *lease) {
 	}
 }
 
-// send returns while gRPC still has the frames. What they owe is settled when they have left.
-func (st *stream) send(frames [][]byte, owed debt) error {
-	defer st.call.afterSending(func() {
-		st.mu.Lock()
-		st.settle(owed)
-		st.mu.Unlock()
-		st.room.Signal()
-	})
-	for _, entries := range frames {
-		out := &larchpb.Frame{Entries: entries, ClusterTimeNs: int64(st.Desk.Clock.Now()), Busy: st.Beat.Busy(), Crowded: st.Crowd.Crowded()}
-		if !st.greeted {
-			out.Cluster, out.Node, st.greeted = st.Cluster, uint32(st.ID), true
-		}
-		if err := st.grpc.Send(out); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// write sends what has gathered while it was sending, until the stream breaks or
-// the client has stopped asking and has all its answers.
-func (st *stream) write() error {
+// write sends what has gathered while it was sending.
+func (st *session) write(out *stream.Writer) {
 	var sending frame.Queue
-	for {
+	for ; st.ctx.Err() == nil; <-st.wake {
 		st.mu.Lock()
-		sending, st.replies = st.replies, sending
-		owed, pinged, ended, open := st.owed, st.pinged, st.ended, st.open
-		st.owed, st.pinged = debt{}, false
+		sending, st.unsent = st.unsent, sending
+		owed, pinged, finished := st.owed, st.pinged, st.ended && st.open == 0
+		st.owed, st.pinged, st.writing = debt{}, false, true
 		st.mu.Unlock()
 
 		frames := sending.Frames()
 		if pinged && len(frames) == 0 {
 			frames = [][]byte{nil}
 		}
-		if err := st.send(frames, owed); err != nil {
-			return err
+		for _, entries := range frames {
+			out.Replies(stream.Replies{Clock: st.Desk.Clock.Now(), Busy: st.Beat.Busy(), Crowded: st.Crowd.Crowded(), Entries: entries})
+			st.watched.Moved(len(entries))
 		}
+		err := out.Flush()
 		if sending.Bytes() > keptBytes {
 			sending = frame.Queue{}
 		}
 		sending.Reset()
 
-		if ended != nil && !errors.Is(ended, io.EOF) {
-			return ended
-		}
-		if ended != nil && open == 0 {
-			return nil
-		}
-		select {
-		case <-st.wake:
-		case <-st.grpc.Context().Done():
-			return st.grpc.Context().Err()
+		st.mu.Lock()
+		st.settle(owed)
+		st.writing, st.silence = false, 0
+		st.mu.Unlock()
+		st.room.Signal()
+		if err != nil || finished {
+			return
 		}
 	}
+}
+
+// debt is the stall.Watcher's look at the stream. It also ends one whose client has
+// gone, since a live one pings every second or two while it is sent nothing.
+func (st *session) debt() stall.Debt {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	switch {
+	case st.reading.Load(), st.writing && st.requests.holders.Load()+st.replies.holders.Load() > 0:
+		return stall.Shared
+	case st.writing:
+		return stall.Private
+	case st.awaiting.Load() || st.open > 0: // it is the client that waits
+	default:
+		if st.silence++; st.silence > maxIdleLooks {
+			st.hangUp()
+		}
+	}
+	return stall.None
 }

@@ -7,16 +7,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/dateline"
 	"github.com/larchkv/larch/internal/frame"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/route"
-	larchpb "github.com/larchkv/larch/proto"
+	"github.com/larchkv/larch/internal/stream"
 )
 
 const (
@@ -33,9 +30,14 @@ const (
 
 var errStranger = errors.New("another node has taken the address")
 
-// stream is one Batch call to one node, from dialling to its end. A busy client's
+// errRefused is a node's refusal of a stream.
+type errRefused stream.Welcome
+
+func (e errRefused) Error() string { return e.Reason }
+
+// link is one stream to one node, from dialling to its end. A busy client's
 // requests share a frame on each beat; a lone command does not wait for company.
-type stream struct {
+type link struct {
 	client  *Client
 	node    keyspace.NodeID
 	cancel  context.CancelFunc
@@ -53,12 +55,12 @@ type stream struct {
 	ended   bool
 }
 
-func newStream(c *Client, node keyspace.NodeID) *stream {
-	return &stream{client: c, node: node, alarm: c.beat.NewAlarm(), ledger: frame.NewLedger(0)}
+func newLink(c *Client, node keyspace.NodeID) *link {
+	return &link{client: c, node: node, alarm: c.beat.NewAlarm(), ledger: frame.NewLedger(0)}
 }
 
 // add queues calls. If it cannot, it returns the way to refuse them.
-func (s *stream) add(calls []*command.Call) (refuse func(*command.Call)) {
+func (s *link) add(calls []*command.Call) (refuse func(*command.Call)) {
 	now := s.client.runtime.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -85,55 +87,69 @@ func shed(c *command.Call) {
 }
 
 // run connects, and then reads replies until the stream breaks.
-func (s *stream) run(ctx context.Context, addr string) error {
-	conn, err := s.client.connect(addr)
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
+func (s *link) run(ctx context.Context, addr string) error {
 	var running sync.WaitGroup
 	defer running.Wait()
-	ctx, cancel := context.WithCancel(s.client.withToken(ctx))
-	defer cancel()
+	defer s.alarm.Ring() // for the writer to see that ctx has ended
+	defer s.cancel()
 	running.Go(func() {
 		s.watch(ctx)
-		cancel()
+		s.cancel()
 	})
-	batch, err := larchpb.NewLarchClient(conn).Batch(ctx)
+	in, out, err := s.greet(ctx, addr)
 	if err != nil {
 		return err
 	}
 	var calls []*command.Call
 	for {
-		in, err := batch.Recv()
+		m, err := in.Replies()
 		if err != nil {
 			return err
 		}
-		if !s.greeted && (in.GetCluster() != s.client.cluster || keyspace.NodeID(in.GetNode()) != s.node) {
-			return errStranger
-		}
-		if calls, err = s.receive(in, calls[:0]); err != nil {
+		if calls, err = s.receive(m, calls[:0]); err != nil {
 			return err
 		}
 		if !s.greeted {
 			s.greeted = true
-			running.Go(func() { s.write(ctx, batch) })
+			running.Go(func() { s.write(ctx, out) })
 		}
 	}
 }
 
-func (s *stream) receive(in *larchpb.Frame, calls []*command.Call) ([]*command.Call, error) {
-	reading, now := time.Duration(in.GetClusterTimeNs()), s.client.runtime.Now()
+// greet opens a stream, which lasts until ctx ends.
+func (s *link) greet(ctx context.Context, addr string) (*stream.Reader, *stream.Writer, error) {
+	conn, err := s.client.connectStream(ctx, addr)
+	if err != nil {
+		return nil, nil, err
+	}
+	in, out := stream.NewReader(conn), stream.NewWriter(conn)
+	out.Hello(stream.Hello{Token: s.client.token})
+	if err := out.Flush(); err != nil {
+		return nil, nil, err
+	}
+	welcome, err := in.Welcome()
+	switch {
+	case err != nil:
+	case welcome.Status != command.Done:
+		err = errRefused(welcome)
+	case welcome.Cluster != s.client.cluster || welcome.Node != s.node:
+		err = errStranger
+	}
+	return in, out, err
+}
+
+func (s *link) receive(m stream.Replies, calls []*command.Call) ([]*command.Call, error) {
+	reading, now := m.Clock, s.client.runtime.Now()
 	s.client.follower.Observe(reading)
 	s.heard.Store(true)
-	if in.GetBusy() {
+	if m.Busy {
 		s.client.beat.Spare()
 	}
-	if in.GetCrowded() {
+	if m.Crowded {
 		s.client.beat.JoinCrowd(s.client.follower.Clock.Now())
 	}
 	s.mu.Lock()
-	calls, err := s.ledger.Settle(in.GetEntries(), calls)
+	calls, err := s.ledger.Settle(m.Entries, calls)
 	s.window.reach(now, s.ledger.Reached())
 	s.bearing.Hear(reading, now)
 	s.mu.Unlock()
@@ -142,12 +158,10 @@ func (s *stream) receive(in *larchpb.Frame, calls []*command.Call) ([]*command.C
 }
 
 // write sends what is queued whenever it is woken. If nothing is, that is a ping.
-func (s *stream) write(ctx context.Context, batch larchpb.Larch_BatchClient) {
+func (s *link) write(ctx context.Context, out *stream.Writer) {
 	var sending frame.Queue
-	for {
-		select {
-		case <-s.alarm.C:
-		case <-ctx.Done():
+	for range s.alarm.C {
+		if ctx.Err() != nil {
 			return
 		}
 		s.mu.Lock()
@@ -161,13 +175,10 @@ func (s *stream) write(ctx context.Context, batch larchpb.Larch_BatchClient) {
 			frames = [][]byte{nil}
 		}
 		for _, entries := range frames {
-			out := &larchpb.Frame{
-				Entries: entries, SentNs: int64(line.Sent), LeastNs: int64(line.Least), HeardNs: int64(line.Heard),
-				DeadlineNs: int64(line.Deadline),
-			}
-			if batch.Send(out) != nil {
-				return // the reader learns why
-			}
+			out.Requests(stream.Requests{Line: line, Entries: entries})
+		}
+		if out.Flush() != nil {
+			return // the reader learns why
 		}
 		sending.Reset()
 	}
@@ -175,7 +186,7 @@ func (s *stream) write(ctx context.Context, batch larchpb.Larch_BatchClient) {
 
 // watch returns when the stream should end. It counts periods and reads no
 // clock, so a pause of this process does not look like the node's silence.
-func (s *stream) watch(ctx context.Context) {
+func (s *link) watch(ctx context.Context) {
 	for period, silent, idle := 1, 0, 0; silent < silentPeriods && idle < idlePeriods; period++ {
 		if sleep(ctx, watchPeriod); ctx.Err() != nil {
 			return
@@ -201,7 +212,7 @@ func (s *stream) watch(ctx context.Context) {
 }
 
 // end finishes the calls that are left, after run has returned err.
-func (s *stream) end(err error) {
+func (s *link) end(err error) {
 	s.mu.Lock()
 	s.ended = true
 	calls := s.ledger.Drain()
@@ -209,12 +220,13 @@ func (s *stream) end(err error) {
 	if len(calls) > 0 || !s.greeted {
 		s.client.refreshSoon()
 	}
+	refusal, _ := errors.AsType[errRefused](err)
 	for _, c := range calls {
 		switch {
 		case s.greeted:
 			route.Lost(c)
-		case status.Code(err) == codes.Unauthenticated:
-			c.Reason = status.Convert(err).Message()
+		case refusal.Status == command.Unauthenticated:
+			c.Reason = refusal.Reason
 			c.Finish(command.Unauthenticated)
 		default:
 			route.Unsent(c)
