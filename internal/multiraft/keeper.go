@@ -154,7 +154,7 @@ func (k *keeper) round() {
 	k.overgrown.Store(log.Bytes() > 2*h.cfg.LogBytes)
 
 	// Segments are freed some at a time: every idle range that is in the way must be rewritten.
-	stride := max(2, log.Segments(h.cfg.LogBytes/16))
+	stride := max(2, log.Segments(budget/16))
 	if now >= k.flushedAt+h.cfg.FlushPeriod || head >= k.flushedHead+stride || pressed && now >= k.flushedAt+h.cfg.SavePeriod/2 {
 		k.flushedAt, k.flushedHead = now, head
 		h.flusher.serial.Wake()

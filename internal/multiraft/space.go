@@ -11,7 +11,7 @@ import (
 	"github.com/larchkv/larch/internal/store"
 )
 
-// reclaimRest is the pause between two passes over a full store's deletions.
+// reclaimRest is the pause between two passes over a store's untidy tables.
 const reclaimRest = 2 * time.Second
 
 // space is what a node does as its disk fills; store.Space has the thresholds.
@@ -23,11 +23,13 @@ type space struct {
 	host      *Host
 	reclaimer *sched.Serial
 
-	latest atomic.Pointer[store.Space] // nil if the file system cannot say
-	full   atomic.Bool
+	latest           atomic.Pointer[store.Space] // nil if the file system cannot say
+	full, reclaiming atomic.Bool
+	// lastsUntil is how far the log can get on the room that the last check found. A small disk can fill before the next.
+	lastsUntil atomic.Int64
 
 	// These belong to the reclaimer.
-	deletions []state.Bounds // that this pass has yet to reach
+	untidy    []state.Bounds // that this pass has yet to reach
 	restUntil time.Duration
 }
 
@@ -42,17 +44,27 @@ func (s *space) get() store.Space {
 	return store.Space{}
 }
 
+// spare estimates the bytes that would be free if all that has been logged were flushed.
+func (s *space) spare() int64 { return 2 * (s.lastsUntil.Load() - s.host.cfg.Store.Log.Written()) }
+
+func (s *space) isFull() bool {
+	latest := s.latest.Load()
+	return latest != nil && (s.full.Load() || s.spare() < latest.Reserve)
+}
+
 // check measures the disk, and returns how large the log may be.
 func (s *space) check() (logBytes int64) {
 	cfg := &s.host.cfg
 	now, err := cfg.Store.CheckSpace()
 	if err != nil {
+		s.latest.Store(nil)
 		return cfg.LogBytes
 	}
+	s.lastsUntil.Store(cfg.Store.Log.Written() + (now.Free-now.Promised)/2) // what is logged is then stored as well
 	s.latest.Store(&now)
 	// A disk stays full until it is well clear, or leaderships would come and go with every flush.
-	was := s.full.Load()
-	full := now.Free < now.Reserve || was && now.Free < now.Reserve*5/4
+	was, free := s.full.Load(), now.Free-now.Promised
+	full := free < now.Reserve || was && free < now.Reserve*5/4
 	s.full.Store(full)
 	switch {
 	case full && !was:
@@ -62,42 +74,46 @@ func (s *space) check() (logBytes int64) {
 	}
 	if full {
 		s.host.wakeLeaders() // each time, since one that found no heir has gone back to sleep
+	}
+	plenty := free - 2*now.Reserve
+	// A store that has only just ceased to be full goes on, or it would be full again at once.
+	s.reclaiming.Store(full || plenty < 0 && s.reclaiming.Load())
+	if s.reclaiming.Load() || cfg.Store.State.Cramped() {
 		s.reclaimer.Wake()
 	}
-	plenty := now.Free - 2*now.Reserve
-	cfg.Store.Log.KeepSpares(plenty > now.Reserve)
-	return min(cfg.LogBytes, max(0, cfg.Store.Log.Bytes()+plenty))
+	cfg.Store.Log.KeepSpares(plenty > cfg.LogBytes)
+	return min(cfg.LogBytes, now.Total/4, max(0, cfg.Store.Log.Bytes()+plenty))
 }
 
-// reclaim compacts one table's deletions each time that it runs.
+// reclaim compacts one untidy table each time that it runs.
 func (s *space) reclaim() {
 	cfg := &s.host.cfg
 	var err error
 	switch {
-	case !s.full.Load():
-		s.deletions = nil
-	case len(s.deletions) > 0:
-		err = cfg.Store.State.Reclaim(s.deletions[0])
-		s.deletions, s.restUntil = s.deletions[1:], cfg.Runtime.Now()+reclaimRest
+	case !s.reclaiming.Load() && !cfg.Store.State.Cramped():
+		s.untidy = nil
+	case len(s.untidy) > 0:
+		err = cfg.Store.State.Reclaim(s.untidy[0])
+		s.untidy, s.restUntil = s.untidy[1:], cfg.Runtime.Now()+reclaimRest
 	case cfg.Runtime.Now() >= s.restUntil:
-		s.deletions, err = cfg.Store.State.Deletions()
+		s.untidy, err = cfg.Store.State.Untidy(s.reclaiming.Load())
 		s.restUntil = cfg.Runtime.Now() + reclaimRest
 	}
 	if err != nil {
 		cfg.Logger.Debug("cannot reclaim space just now", "error", err)
 	}
-	if len(s.deletions) > 0 {
+	if len(s.untidy) > 0 {
 		s.reclaimer.Wake()
 	}
 }
 
 // declines reports whether a follower of d should take no entries, for want of room.
 func (s *space) declines(d *keyspace.Descriptor) bool {
-	if !s.full.Load() {
+	if !s.isFull() {
 		return false
 	}
-	now := s.get()
-	return now.Exhausted() || now.Free < now.Reserve/2 && !d.IsDirectory() && s.othersHaveRoom(d)
+	now, spare := s.get(), s.spare()
+	return spare < now.Floor || spare < now.Reserve/2 && !d.IsDirectory() && s.othersHaveRoom(d)
 }
 
 func (s *space) othersHaveRoom(d *keyspace.Descriptor) bool {
@@ -121,5 +137,5 @@ func (s *space) admits(bytes int64, g *group, othersArriving int) bool {
 // Room implements replica.Host.
 func (g *group) Room() (full, exhausted bool) {
 	s := &g.host.space
-	return s.full.Load(), s.get().Exhausted()
+	return s.isFull(), s.get().Exhausted()
 }

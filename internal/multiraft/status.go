@@ -93,7 +93,7 @@ func (h *Host) Health() Health {
 	behind, full := h.backlogged()
 	diskReads, _ := h.cfg.Store.State.DiskReads()
 	return Health{
-		Stalled: k.stalled.Load(), Leaving: h.leaving.Load(), Full: h.space.full.Load(), Slow: h.outlier.Slow(),
+		Stalled: k.stalled.Load(), Leaving: h.leaving.Load(), Full: h.space.isFull(), Slow: h.outlier.Slow(),
 		ApplyBehind: behind || full, LogBehind: k.overgrown.Load() || h.cfg.Store.Log.BacklogBytes() > maxLogBacklogBytes,
 		Swamped: h.cfg.Store.State.Swamped(),
 		Calls:   h.underWay(), QueueDelay: a.load.Delay(),

@@ -246,6 +246,12 @@ func (l *Log) Release(before uint32) {
 	l.Barrier(WaiterFunc(func() { l.segments.release(min(before, l.Head())) }))
 }
 
+// Written grows by about as many bytes as become durable.
+func (l *Log) Written() int64 {
+	p := position(l.synced.Load())
+	return int64(p.segment())*l.cfg.SegmentBytes + p.offset()
+}
+
 // KeepSpares says whether the disk has room to keep released segments for reuse, as it is taken to at first.
 func (l *Log) KeepSpares(keep bool) { l.segments.frugal.Store(!keep) }
 

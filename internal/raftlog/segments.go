@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -80,7 +82,7 @@ func (s *segments) write(p position, data []byte) error {
 	seg := s.get(p.segment())
 	if seg == nil {
 		// The keeper has fallen behind. A growing file is slower to sync, but better than waiting.
-		if err := s.add(p.segment(), ""); err != nil {
+		if err := awaitRoom(func() error { return s.add(p.segment(), "") }); err != nil {
 			return err
 		}
 		seg = s.get(p.segment())
@@ -94,10 +96,21 @@ func (s *segments) write(p position, data []byte) error {
 			s.keeper.Wake()
 		}
 	}
-	if _, err := seg.WriteAt(data, p.offset()); err != nil {
+	if err := awaitRoom(func() error { _, err := seg.WriteAt(data, p.offset()); return err }); err != nil {
 		return err
 	}
 	return seg.SyncData()
+}
+
+// awaitRoom repeats a write until the disk has room for it, so that a full disk is only a stalled one.
+// A sync that fails can never be repeated, but a write can. The simulator's disk is never quite full, so this may sleep in real time.
+func awaitRoom(write func() error) error {
+	const pause = 100 * time.Millisecond
+	err := write()
+	for ; errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT); err = write() {
+		time.Sleep(pause)
+	}
+	return err
 }
 
 // add opens segment number, giving it the file named spare, if any. The writer

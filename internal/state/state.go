@@ -15,6 +15,7 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -56,6 +57,8 @@ type Store struct {
 	room        atomic.Int64 // see LimitCompactions
 	loose       atomic.Pointer[looseFilters]
 	refiltering refiltering
+	unflushed   atomic.Int64
+	cuts        atomic.Pointer[cuts] // nil while there is room
 	lookups     atomic.Uint64
 	diskReads   pread.Waits
 	replaced    atomic.Bool                   // a flush or a compaction has ended since the last recall
@@ -72,11 +75,19 @@ func Open(cfg Config) (*Store, error) {
 	s.room.Store(math.MaxInt64)
 	s.loose.Store(&looseFilters{})
 	s.options = newOptions(cfg, gentleFS{cfg.FS, &s.behind, &s.diskReads, &s.room}, s.hasRoomForFilters)
+	s.options.Experimental.SpanPolicyFunc = s.spanPolicy
 	s.cache.Cache = pebble.NewCache(s.options.CacheSize)
 	defer s.cache.Unref() // Pebble keeps its own reference
 	s.options.Cache = s.cache.Cache
-	s.options.EventListener.FlushBegin = func(pebble.FlushInfo) { s.flushEnds.Store(new(make(chan struct{}))) }
-	s.options.EventListener.FlushEnd = func(pebble.FlushInfo) {
+	var flushing int64 // one flush runs at a time
+	s.options.EventListener.FlushBegin = func(pebble.FlushInfo) {
+		flushing = s.unflushed.Load()
+		s.flushEnds.Store(new(make(chan struct{})))
+	}
+	s.options.EventListener.FlushEnd = func(info pebble.FlushInfo) {
+		if !errors.Is(info.Err, syscall.ENOSPC) {
+			s.unflushed.Add(-flushing)
+		}
 		s.replaced.Store(true)
 		close(*s.flushEnds.Load())
 	}
@@ -164,7 +175,6 @@ func newOptions(cfg Config, fs vfs.FS, roomy func() bool) *pebble.Options {
 	o.Levels[len(o.Levels)-1].FilterPolicy = filters{never}         // a look-up that gets so far is for a key that is there
 	// Reads are served from our own cache, so Pebble's view of what is hot would mislead it.
 	o.Experimental.ReadSamplingMultiplier = -1
-	o.Experimental.SpanPolicyFunc = spanPolicy
 	if cfg.Tune != nil {
 		cfg.Tune(o)
 	}
@@ -172,21 +182,26 @@ func newOptions(cfg Config, fs vfs.FS, roomy func() bool) *pebble.Options {
 	return o
 }
 
-// spanPolicy ends each table where the kind of key changes, and at each shelf.
+// toolNotes is where the rows end, and the tools' notes begin.
+const toolNotes = string(valuePrefix) + keyspace.ToolPrefix
+
+// spanPolicy ends each table where the kind of key changes, at each shelf, and at any cuts.
 // Then rows are not rewritten for the sake of receipts, and a shelf that is
 // cleared takes whole tables with it.
 //
 // Tables also end before the tools' notes. An import rewrites its note all the
 // time, and a table that ran on to that would overlap every table still to come.
-func spanPolicy(start []byte) (policy pebble.SpanPolicy, end []byte, err error) {
-	const notes = string(valuePrefix) + keyspace.ToolPrefix
+func (s *Store) spanPolicy(start []byte) (policy pebble.SpanPolicy, end []byte, err error) {
 	switch {
 	case len(start) > 1 && start[0] == receiptPrefix && start[1] < Shelves:
 		return policy, whole(start[:2]...).Upper, nil
 	case len(start) > 0 && start[0] < valuePrefix:
 		return policy, whole(start[0]).Upper, nil
-	case len(start) > 0 && string(start) < notes:
-		return policy, []byte(notes), nil
+	case len(start) > 0 && string(start) < toolNotes:
+		if cut := s.currentCuts().after(start); cut != nil {
+			return policy, cut, nil
+		}
+		return policy, []byte(toolNotes), nil
 	}
 	return policy, nil, nil
 }
@@ -416,6 +431,7 @@ func (b *Batch) Clear(bounds Bounds) {
 func (b *Batch) Commit() error {
 	b.store.recall()
 	if b.err == nil {
+		b.store.unflushed.Add(int64(b.batch.Len()))
 		b.err = b.batch.Commit(pebble.NoSync)
 		b.store.noteLoose(b.loose)
 	}

@@ -11,7 +11,8 @@ const (
 	// filling the disk; the ballast is then deleted, to leave the node something to work with.
 	ballastFile = "ballast"
 
-	maxReserveBytes = 1 << 30
+	// The reserve is a tenth of the disk, within these bounds; but never more than a fifth.
+	minReserveBytes, maxReserveBytes = 256 << 20, 1 << 30
 	// ballastSegments bounds the ballast, in segments of the log.
 	ballastSegments = 4
 )
@@ -25,6 +26,7 @@ const (
 type Space struct {
 	Free, Total    int64
 	Reserve, Floor int64
+	Promised       int64 // of Free, to what the state has yet to flush
 }
 
 // Exhausted reports whether the reserve is used up.
@@ -35,7 +37,8 @@ func (s Space) Exhausted() bool { return s.Free < s.Floor }
 func (s *Store) CheckSpace() (Space, error) {
 	space, err := s.tendBallast()
 	if err == nil {
-		s.State.LimitCompactions(space.Free - 2*space.Floor)
+		space.Promised = s.State.Unflushed()
+		err = s.State.LimitCompactions(space.Free - space.Promised - 2*space.Floor)
 	}
 	return space, err
 }
@@ -46,7 +49,7 @@ func (s *Store) tendBallast() (Space, error) {
 		return Space{}, err
 	}
 	space := Space{Free: int64(usage.AvailBytes), Total: int64(usage.TotalBytes)}
-	space.Reserve = min(space.Total/10, maxReserveBytes)
+	space.Reserve = min(max(space.Total/10, minReserveBytes), maxReserveBytes, space.Total/5)
 	size := min(space.Reserve/2, ballastSegments*s.cfg.SegmentBytes)
 	space.Floor = size / 4
 	switch {
