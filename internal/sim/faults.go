@@ -238,7 +238,11 @@ func (r *run) slowDisk() {
 // surge offers a machine more than it can do. The crowd's reads are of keys that nobody writes, and stay out of the history.
 func (r *run) surge() {
 	const waves, crowd, gap = 40, 30, 20 * time.Millisecond
-	m := r.victim()
+	key := r.load.AnyKey()
+	m, _ := r.Leader(r.RangeOf(key).ID)
+	if m == nil {
+		return
+	}
 	m.Strain = r.Spread(10*time.Millisecond, 100*time.Millisecond)
 	r.faults++
 	r.Logf("FAULT for %v: %v is overloaded, with tasks of %v", waves*gap, m, m.Strain)
@@ -247,7 +251,7 @@ func (r *run) surge() {
 		r.later(time.Duration(wave)*gap, func() {
 			var calls []*command.Call
 			for i := range crowd {
-				read := command.Request{Key: fmt.Sprint(r.load.AnyKey(), "/", wave, "/", i), Commands: []command.Command{{Op: command.Exists}}}
+				read := command.Request{Key: fmt.Sprint(key, "/", wave, "/", i), Commands: []command.Command{{Op: command.Exists}}}
 				calls = append(calls, &command.Call{Request: read, Caller: command.CallerFunc(func(*command.Call) {})})
 			}
 			m.Do(func(member *engine.Member) { member.Host.Submit(calls) })
