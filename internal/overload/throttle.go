@@ -22,19 +22,23 @@ const (
 type Throttle struct {
 	served, refused float64 // the latter by the node or by us
 	agedAt          time.Duration
+	until           time.Duration // it lapses unless the node goes on refusing, as one that has handed over its ranges does not
 }
 
 // Served notes a call that the node has answered.
 func (t *Throttle) Served() { t.served++ }
 
 // Refused notes a call that the node had no time for.
-func (t *Throttle) Refused() { t.refused++ }
+func (t *Throttle) Refused(now time.Duration) { t.refused, t.until = t.refused+1, now+recall/2 }
 
 // Allows reports whether to send a call.
 func (t *Throttle) Allows(rt sched.Runtime, now time.Duration) bool {
 	if elapsed := now - t.agedAt; elapsed >= recall/16 {
 		kept := math.Exp(-float64(elapsed) / float64(recall))
 		t.served, t.refused, t.agedAt = t.served*kept, t.refused*kept, now
+	}
+	if now >= t.until {
+		t.refused = 0
 	}
 	asked, wanted := t.served+t.refused, excess*t.served+benefit
 	if asked <= wanted || float64(rt.Random())/math.MaxUint64 < wanted/asked {

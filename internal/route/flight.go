@@ -287,7 +287,7 @@ func (r *Router) judge(w *work, f *flight, a *attempt) {
 	case command.Overloaded, command.DiskFull:
 		f.status, f.reason = a.Status, a.Reason
 		if a.Reason == overload.Reason {
-			a.node.throttle.Refused()
+			a.node.throttle.Refused(r.now(w))
 		}
 		if a.Status == command.Overloaded && f.call.Patient || r.mayPress(f) {
 			r.pause(w, f)

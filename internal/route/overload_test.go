@@ -46,3 +46,24 @@ func TestAnOverloadedNodeIsSparedMostOfTheExcess(t *testing.T) {
 	patient.want(t, command.Done)
 	offer(capacity).want(t, command.Done)
 }
+
+func TestANodeThatRefusedEverythingIsSoonAskedAgain(t *testing.T) {
+	stalled := true
+	w := newWorld(route.Config{}, func(_ keyspace.NodeID, c *command.Call) {
+		if stalled {
+			c.Reason = overload.Reason
+			c.Finish(command.Overloaded)
+		} else {
+			done(c)
+		}
+	})
+	for i := range 1200 {
+		stalled = i < 1000
+		for range 100 {
+			if o := w.submit("k", command.StockGet); i > 1100 {
+				o.want(t, command.Done)
+			}
+		}
+		w.pass(time.Millisecond)
+	}
+}
