@@ -2,8 +2,7 @@ package state
 
 import (
 	"bytes"
-	"iter"
-	"slices"
+	"sort"
 
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/page"
@@ -38,7 +37,7 @@ func (p *packer) endPage() {
 }
 
 // pages returns the pages of a range that have any row from first to last, or that lie
-// between them. It reports false, and stops, if there are more than limit.
+// between them. It stops, and reports false, at one more than limit.
 func (b *Batch) pages(d *keyspace.Descriptor, first, last []byte, limit int) (found []row, all bool) {
 	bounds := pageBounds(Bounds{first, RowBounds(d, d.Span).Upper})
 	var c page.Cursor
@@ -54,7 +53,7 @@ func (b *Batch) pages(d *keyspace.Descriptor, first, last []byte, limit int) (fo
 }
 
 // repack replaces some pages with ones that have their rows and the given changes, of which those without a value delete.
-func (b *Batch) repack(pages []row, changes iter.Seq2[[]byte, []byte]) {
+func (b *Batch) repack(pages []row, changes []row) {
 	for _, p := range pages {
 		b.Delete(p.key)
 	}
@@ -71,14 +70,14 @@ func (b *Batch) repack(pages []row, changes iter.Seq2[[]byte, []byte]) {
 		return true
 	}
 	more := next()
-	for key, value := range changes {
-		for ; more && bytes.Compare(old.Key, key) <= 0; more = next() {
-			if !bytes.Equal(old.Key, key) {
+	for _, r := range changes {
+		for ; more && bytes.Compare(old.Key, r.key) <= 0; more = next() {
+			if !bytes.Equal(old.Key, r.key) {
 				out.add(old.Key, old.Value)
 			}
 		}
-		if len(value) > 0 {
-			out.add(key, value)
+		if len(r.value) > 0 {
+			out.add(r.key, r.value)
 		}
 	}
 	for ; more; more = next() {
@@ -90,42 +89,53 @@ func (b *Batch) repack(pages []row, changes iter.Seq2[[]byte, []byte]) {
 // SaveRows is Save for the rows of a range. inBulk says that they may well be neighbours, as in an import.
 // It returns how many it has left loose.
 func (p *Pending) SaveRows(b *Batch, d *keyspace.Descriptor, inBulk bool) (loose int) {
+	const leastRowsPerPage = 32 // for which it is worth rewriting
 	defer p.reset()
-	if p.sort(); inBulk && len(p.pairs) > 0 && p.pack(b, d) {
-		return 0
-	}
+	p.sort()
+	var small []row
 	for key, value := range p.latest {
-		if loose++; len(value) > 0 || b.isPacked(d, key) {
-			b.Set(key, value)
+		if inBulk && packable(value) {
+			small = append(small, row{key, value})
 		} else {
-			b.Delete(key)
+			loose += b.setLoose(d, row{key, value})
+		}
+	}
+	for len(small) > 0 {
+		// A run ends with the next page, so that no two runs touch the same one.
+		pages, _ := b.pages(d, small[0].key, small[len(small)-1].key, 0)
+		run := small
+		if len(pages) > 0 {
+			run = upTo(pages[0], small)
+		}
+		if small = small[len(run):]; len(run) < leastRowsPerPage {
+			loose += b.setLoose(d, run...)
+			continue
+		}
+		b.repack(pages, run)
+		filter := b.store.loose.Load().current
+		for _, r := range run {
+			if filter.mayHold(r.key) {
+				b.Delete(r.key)
+			}
 		}
 	}
 	return loose
 }
 
-// pack writes the rows as pages, unless that would rewrite much else, or leave one hidden by a loose row.
-func (p *Pending) pack(b *Batch, d *keyspace.Descriptor) bool {
-	const leastRowsPerPage = 32
-	for _, value := range p.latest {
-		if !packable(value) {
-			return false
+// upTo returns the rows that do not lie beyond a page.
+func upTo(page row, rows []row) []row {
+	return rows[:sort.Search(len(rows), func(i int) bool { return bytes.Compare(rows[i].key[1:], page.key[1:]) > 0 })]
+}
+
+func (b *Batch) setLoose(d *keyspace.Descriptor, rows ...row) int {
+	for _, r := range rows {
+		if len(r.value) > 0 || b.isPacked(d, r.key) {
+			b.Set(r.key, r.value)
+		} else {
+			b.Delete(r.key)
 		}
 	}
-	first, last := p.key(p.pairs[0]), p.key(p.pairs[len(p.pairs)-1])
-	hidden := false
-	b.note(scanPairs(b.store.db, Bounds{first, append(bytes.Clone(last), 0)}, func(_, _ []byte) bool {
-		hidden = true
-		return false
-	}))
-	if hidden {
-		return false
-	}
-	pages, all := b.pages(d, first, last, len(p.pairs)/leastRowsPerPage)
-	if all {
-		b.repack(pages, p.latest)
-	}
-	return all
+	return len(rows)
 }
 
 func (b *Batch) isPacked(d *keyspace.Descriptor, key []byte) bool {
@@ -181,16 +191,13 @@ func (s *Store) Fold(d *keyspace.Descriptor, from string) (next string, err erro
 	pages, all := b.pages(d, loose[0].key, loose[len(loose)-1].key, mostPages)
 	if !all { // the rows beyond the pages that we have are for next time
 		pages = pages[:mostPages]
-		end := pages[mostPages-1].key[1:]
-		n := slices.IndexFunc(loose, func(r row) bool { return bytes.Compare(r.key[1:], end) > 0 })
+		n := len(upTo(pages[mostPages-1], loose))
 		loose, next = loose[:n], string(loose[n].key[1:])
 		pages, _ = b.pages(d, loose[0].key, loose[n-1].key, mostPages)
 	}
-	b.repack(pages, func(yield func(key, value []byte) bool) {
-		for _, r := range loose {
-			b.Delete(r.key)
-			yield(r.key, r.value)
-		}
-	})
+	b.repack(pages, loose)
+	for _, r := range loose {
+		b.Delete(r.key)
+	}
 	return next, b.Commit()
 }
