@@ -91,6 +91,10 @@ func (m *Machine) writeOnce(call *command.Call) error {
 	if answers != nil {
 		m.event(observe.RepeatAnswered)
 		recall(call, answers)
+	} else if revoked, err := m.anyRevoked(call, sent); revoked || err != nil {
+		call.Status = command.Stale
+		m.event(observe.StaleRefused)
+		return err
 	} else if err := m.runWrites(call, &row, sent); err != nil {
 		return err
 	}
@@ -99,6 +103,17 @@ func (m *Machine) writeOnce(call *command.Call) error {
 	}
 	call.Results = readRow(call.Results, call.Commands[len(call.Results):], row)
 	return nil
+}
+
+// anyRevoked reports whether a request may have been sent while an id of its own still counted, which is now lost.
+func (m *Machine) anyRevoked(call *command.Call, sent time.Duration) (revoked bool, err error) {
+	for i := 0; i < len(call.Commands) && !revoked && err == nil; i++ {
+		if c := &call.Commands[i]; c.Op.Writes() && !c.Op.Plain() {
+			m.name = state.Name(m.name[:0], call.Key, c.ID)
+			revoked, err = m.receipts.Revoked(m.name, sent, m.window)
+		}
+	}
+	return revoked, err
 }
 
 func (m *Machine) nameToken(call *command.Call) []byte {
@@ -166,16 +181,16 @@ func (m *Machine) writeStock(key string, c *command.Command, row *rules.Row, sen
 		if later := rules.Deadline(c, m.meta.Clock, before.Expires); later != before.Expires {
 			m.holds.Postpone(name, holds.Hold{Receipt: receipt, Expires: later})
 		}
+	case receipt.Op == 0:
+		err = m.receipts.Revoke(m.name, m.window)
 	case receipt == before.Receipt:
-		if receipt.Op != 0 {
-			m.event(observe.RepeatAnswered)
-		}
+		m.event(observe.RepeatAnswered)
 	case receipt.Fate == rules.Live:
 		m.holds.Add(name, holds.Hold{Receipt: receipt, Expires: rules.Deadline(c, m.meta.Clock, 0)})
 	default:
 		m.settle(before.Receipt.Fate == rules.Live, receipt)
 	}
-	return result, nil
+	return result, err
 }
 
 // remembered returns the receipt under m.name, with its deadline if it is a live hold.

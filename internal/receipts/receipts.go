@@ -9,6 +9,10 @@
 // Whether a receipt counts is judged as of when the request was first sent,
 // not when it arrives. So all copies of a request see the same receipts, and
 // since a copy may take a window to arrive, receipts are kept for two.
+//
+// That time errs early if the range's clock has lost any meanwhile, so a request may
+// seem older than one that was answered before it was sent. A name that has been seen
+// to be forgotten is therefore revoked, and a request that would see it is refused.
 package receipts
 
 import (
@@ -32,6 +36,7 @@ type Book struct {
 	budget  *filter.Budget
 	seed    uint64
 	shelves [state.Shelves]shelf
+	revoked time.Duration // no receipt that has been revoked settled later
 
 	unsaved    state.Pending
 	cleared    []uint8 // shelves to empty when saving
@@ -60,7 +65,7 @@ func (s *shelf) mayHold(name []byte, hash uint64) bool {
 
 // Open returns the book of the range whose Meta is at meta.
 func Open(store *state.Store, source state.Source, meta *state.Meta, budget *filter.Budget, seed uint64) *Book {
-	return &Book{store: store, source: source, meta: meta, budget: budget, seed: seed}
+	return &Book{store: store, source: source, meta: meta, budget: budget, seed: seed, revoked: meta.Clock}
 }
 
 // Tolerance is how far into the future a request may be dated.
@@ -72,25 +77,62 @@ func lifetime(window time.Duration) time.Duration { return window + Tolerance(wi
 // Find returns the payload filed under name, if it still counted at the range time asOf.
 // The payload is valid until the next call on the book.
 func (b *Book) Find(name []byte, asOf, window time.Duration) (payload []byte, err error) {
-	hash := xxh3.HashSeed(name, b.seed)
+	r, err := b.latest(name, asOf-lifetime(window))
+	return r.payload, err
+}
+
+// Revoke is for a name that Find has missed, if an answer will show it and nothing is to be filed in its place.
+// A receipt that is still kept under the name loses its payload.
+func (b *Book) Revoke(name []byte, window time.Duration) error {
+	r, err := b.latest(name, 0)
+	if r.payload != nil {
+		b.revoked = max(b.revoked, r.settled)
+		b.put(r.generation, name, r.settled, nil)
+	}
+	return err
+}
+
+// Revoked reports whether Find would have found something, had it not been revoked.
+func (b *Book) Revoked(name []byte, asOf, window time.Duration) (bool, error) {
 	oldest := asOf - lifetime(window)
-	for _, g := range slices.Backward(b.meta.Generations) {
+	if b.revoked < oldest {
+		return false, nil
+	}
+	r, err := b.latest(name, oldest)
+	return r.generation != nil && r.payload == nil, err
+}
+
+type receipt struct {
+	generation *state.Generation
+	settled    time.Duration
+	payload    []byte // nil once it is revoked
+}
+
+// latest returns what was last filed under name, unless that was before oldest.
+func (b *Book) latest(name []byte, oldest time.Duration) (receipt, error) {
+	hash := xxh3.HashSeed(name, b.seed)
+	for i, g := range slices.Backward(b.meta.Generations) {
 		if g.Last < oldest || !b.shelves[g.Shelf].mayHold(name, hash) {
 			continue
 		}
 		value, err := b.read(g.Shelf, name, hash)
 		if err != nil {
-			return nil, err
+			return receipt{}, err
 		}
-		if value != nil {
-			r := wire.Read(value)
-			if settled := g.First + time.Duration(r.Uint())*time.Millisecond; settled < oldest {
-				return nil, nil
-			}
-			return r.Rest(), r.Err()
+		if value == nil {
+			continue
 		}
+		r := wire.Read(value)
+		found := receipt{generation: &b.meta.Generations[i], settled: g.First + time.Duration(r.Uint())*time.Millisecond}
+		if found.settled < oldest {
+			break
+		}
+		if r.More() {
+			found.payload = r.Rest()
+		}
+		return found, r.Err()
 	}
-	return nil, nil
+	return receipt{}, nil
 }
 
 // Plan tells p of the keys that Find may read from the store.
@@ -124,13 +166,17 @@ func (b *Book) File(name, payload []byte, window time.Duration) {
 	// Rounding up to a millisecond keeps the receipt small, and never forgets it early.
 	age := (b.meta.Clock - g.First + time.Millisecond - 1) / time.Millisecond
 	g.Last = g.First + age*time.Millisecond
-
-	hash := xxh3.HashSeed(name, b.seed)
-	b.key = state.ReceiptKey(b.key[:0], g.Shelf, wire.View(name))
-	b.value = append(wire.Uint(b.value[:0], uint64(age)), payload...)
-	b.unsaved.Put(uint32(hash), b.key, b.value)
+	hash := b.put(g, name, g.Last, payload)
 	g.Bytes += state.ReceiptSize(b.key, b.value)
 	b.shelves[g.Shelf].filter(wire.View(name)).Add(hash, b.budget)
+}
+
+func (b *Book) put(g *state.Generation, name []byte, settled time.Duration, payload []byte) (hash uint64) {
+	hash = xxh3.HashSeed(name, b.seed)
+	b.key = state.ReceiptKey(b.key[:0], g.Shelf, wire.View(name))
+	b.value = append(wire.Uint(b.value[:0], uint64((settled-g.First)/time.Millisecond)), payload...)
+	b.unsaved.Put(uint32(hash), b.key, b.value)
+	return hash
 }
 
 // current returns the generation that takes new receipts. Each does so for half
