@@ -58,7 +58,7 @@ func (l larch) dial(ctx context.Context, s *site, addrs, ports []string) (bench.
 	}
 	callers, err := target.DialCallers(ctx, func(ctx context.Context, options ...client.Option) (*client.Client, error) {
 		return client.Dial(ctx, addrs, options...)
-	}, bench.LarchmontClients)
+	}, bench.LarchmontClients, bench.Deadline)
 	if err != nil {
 		return nil, err
 	}
