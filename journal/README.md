@@ -30,6 +30,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [What a slow node holds](slow-node.md) | That large values alone would fill the memory |
 | [Connections write on a shared beat, when busy](send-policy.md) | That CPU use would say when |
 | [TCP frames between nodes, not gRPC](peer-protocol.md) | That gRPC would cost half as much again |
+| [The Go client's frames leave gRPC](client-frames.md) | That most of a thin frame's cost was gRPC; much of it is the system calls |
 
 ## The doors
 
