@@ -77,6 +77,8 @@ const (
 	watchPeriod  = 5 * time.Second
 	// stallLimit is how long one sync may take before the node gives up its leaderships.
 	stallLimit = time.Second
+	// hurtingStallLimit replaces it if the workers are held up as well, as they are by reads from the same disk.
+	hurtingStallLimit = 400 * time.Millisecond
 	// A thrifty node flushes for moves once in each sharedFlushPeriod.
 	sharedFlushPeriod = 2 * time.Second
 )
@@ -104,7 +106,7 @@ func (k *keeper) start(h *Host) {
 	round := sched.NewSerial(rt.Pool("keeper", 1), k.round)
 	k.refilter = sched.NewSerial(h.trailingFetchers, k.refilterSome)
 	round.Wake()
-	sched.Every(rt, stallLimit/4, k.checkStall)
+	sched.Every(rt, hurtingStallLimit/3, k.checkStall)
 	sched.Every(rt, keeperPeriod, func() {
 		// These must not wait behind a round that is itself waiting for the disk.
 		h.shed()
@@ -115,7 +117,8 @@ func (k *keeper) start(h *Host) {
 }
 
 func (k *keeper) checkStall() {
-	stalled := k.host.cfg.Store.Log.Stuck() > stallLimit
+	stuck, delay := k.host.cfg.Store.Log.Stuck(), k.host.admission.load.Delay()
+	stalled := stuck > stallLimit || stuck > hurtingStallLimit && (delay > hurtingStallLimit || k.stalled.Load())
 	if k.stalled.Swap(stalled) != stalled && stalled {
 		k.host.cfg.Logger.Warn("the disk has stalled; handing over leaderships")
 		k.host.wakeLeaders()

@@ -121,12 +121,21 @@ func (h *Host) accept(g *group, c *command.Call, room *overload.Room) bool {
 	} else if c.Forsaken(h.cfg.Clock) {
 		h.turnAway(c, command.Unavailable)
 	} else if !room.Take(c.Urgent()) {
-		c.Reason = overload.Reason
-		h.turnAway(c, command.Overloaded)
+		h.shedCall(g, c)
 	} else {
 		return true
 	}
 	return false
+}
+
+// shedCall refuses a call that there is no room for. If the range is passing to another node, its router should ask around.
+func (h *Host) shedCall(g *group, c *command.Call) {
+	if g.leaderNode() == 0 || g.Unfit() {
+		h.turnAway(c, command.Unavailable)
+		return
+	}
+	c.Reason = overload.Reason
+	h.turnAway(c, command.Overloaded)
 }
 
 func (h *Host) turnAway(c *command.Call, why command.Status) {
