@@ -233,6 +233,23 @@ var bugs = []bug{
 		{"holds/holds.go", "s.scan.noteChange(name)", ""},
 	}},
 
+	// Pages.
+	{name: "page-straddles-split", edits: []edit{
+		{"apply/orders.go", "batch.CutPage(m.meta.Range, o.Key)", ""},
+	}},
+	{name: "loose-row-not-noted", edits: []edit{
+		{"state/state.go", "b.store.noteLoose(b.loose)", ""},
+	}},
+	{name: "delete-uncovers-packed-row", edits: []edit{
+		{"state/packing.go", " || b.isPacked(d, r.key)", ""},
+	}},
+	{name: "erasure-leaves-pages", edits: []edit{
+		{"state/keys.go", "return append(contents(d, span), pageBounds(RowBounds(d, span)))", "return contents(d, span)"},
+	}},
+	{name: "forgotten-name-returns", edits: []edit{
+		{"apply/write.go", "err = m.receipts.Revoke(m.name, m.window)", ""},
+	}},
+
 	// Reads.
 	{name: "read-without-leadership-check", edits: []edit{
 		{"confirm/confirm.go", "read.Reign.Need == 0", "true"},
