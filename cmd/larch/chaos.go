@@ -24,6 +24,7 @@ type chaosCmd struct {
 	Rate     int           `help:"Commands a second, roughly." default:"2000"`
 	Splits   float64       `help:"Splits a second." default:"1"`
 	Nodes    int           `help:"Nodes to start." default:"5"`
+	Replicas int           `help:"Replicas of each range: 3 or 5." default:"3" enum:"3,5"`
 	Faults   []string      `help:"Inject only these faults, which the help lists." placeholder:"NAME"`
 
 	// A stray LARCH_ADDR must not turn a local run on somebody's cluster.
@@ -62,7 +63,7 @@ func (c *chaosCmd) Run(ctx context.Context) (err error) {
 	cfg := chaos.Config{
 		Dir: c.Dir, Seed: c.Seed, Duration: c.Duration, Round: c.Round, Rate: c.Rate, Splits: c.Splits, IDWindow: c.IDWindow,
 		AtLeast: chaos.Counts{Faults: c.MinFaults, Splits: c.MinSplits, Snapshots: c.MinSnapshots},
-		Addrs:   c.Addr, Nodes: c.Nodes, Faults: c.Faults, Progress: os.Stderr,
+		Addrs:   c.Addr, Nodes: c.Nodes, Replicas: c.Replicas, Faults: c.Faults, Progress: os.Stderr,
 	}
 	if len(c.Addr) > 0 {
 		cfg.TLS, cfg.Token = c.Certs.config, c.Token

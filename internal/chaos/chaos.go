@@ -50,9 +50,10 @@ type Config struct {
 
 	// Without Addrs, the run starts a cluster and injects the faults itself.
 
-	Binary string   `json:"-"` // by default, this program
-	Nodes  int      `json:"nodes"`
-	Faults []string `json:"faults,omitempty"` // by default, all of FaultNames
+	Binary   string   `json:"-"` // by default, this program
+	Nodes    int      `json:"nodes"`
+	Replicas int      `json:"replicas"`
+	Faults   []string `json:"faults,omitempty"` // by default, all of FaultNames
 
 	Progress io.Writer `json:"-"`
 }

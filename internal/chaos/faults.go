@@ -327,7 +327,7 @@ func (s *strike) addNode() error {
 }
 
 func (s *strike) removeNode() error {
-	if len(s.all()) < max(s.Nodes, 4) {
+	if len(s.all()) < max(s.Nodes, 4, s.Replicas+1) {
 		return s.addNode()
 	}
 	m := s.aimed()[0]

@@ -90,7 +90,7 @@ func openLab(ctx context.Context, r *run, abort context.CancelCauseFunc) (_ *lab
 	starting, cancel := context.WithTimeout(ctx, startPatience)
 	defer cancel()
 	l.cluster, err = devcluster.Start(starting, devcluster.Config{
-		Dir: dir, Binary: r.Binary, Nodes: r.Nodes, MemoryBytes: nodeMemoryBytes, Cores: nodeCores,
+		Dir: dir, Binary: r.Binary, Nodes: r.Nodes, Replicas: r.Replicas, MemoryBytes: nodeMemoryBytes, Cores: nodeCores,
 		Flags: append([]string{"--id-window", r.IDWindow.String()}, restless...), Customize: l.customize,
 	})
 	if err != nil {

@@ -43,6 +43,7 @@ func (s *strike) newAddresses() error {
 }
 
 // rollingReboot reboots every machine in turn, and waits for each node to be ready, as an operator's script would.
+// With five replicas, one of the nodes is away throughout.
 func (s *strike) rollingReboot() error {
 	const patience = 10 * time.Second // other faults may keep a node from ever catching up
 	members := s.shuffled()
@@ -50,6 +51,10 @@ func (s *strike) rollingReboot() error {
 		return nil
 	}
 	s.begin(members...)
+	if s.Replicas == 5 {
+		members[0].Kill()
+		members = members[1:]
+	}
 	for _, m := range members {
 		if err := reboot(m); err != nil {
 			return err
