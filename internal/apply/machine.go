@@ -250,10 +250,17 @@ func (m *Machine) foldRows() int64 {
 // FoldDue reports whether so many rows have changed that the range should be packed again.
 func (m *Machine) FoldDue() bool { return m.rows.loose >= m.foldRows() && !m.meta.Range.IsDirectory() }
 
+// FoldPays reports whether a fold would give back enough room to be worth some of a full disk's reserve.
+// A deleted row stays in its page until then.
+func (m *Machine) FoldPays() bool {
+	const share = 16
+	return m.rows.deleted > m.meta.Bytes/share && m.rows.unsaved.Bytes() == 0 && !m.meta.Range.IsDirectory()
+}
+
 // Fold packs a few of the saved rows, from a key on, and returns the key to go on from, or "" at the end.
 func (m *Machine) Fold(from string) (next string, err error) {
 	if from == "" {
-		m.rows.loose = 0
+		m.rows.loose, m.rows.deleted = 0, 0
 		m.event(observe.RowsFolded)
 	}
 	return m.env.Store.Fold(m.meta.Range, from)

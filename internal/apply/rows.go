@@ -18,6 +18,7 @@ type rows struct {
 	unsaved state.Pending
 	loaded  bool  // some of them by a load
 	loose   int64 // about how many have been saved since the range was last folded
+	deleted int64 // the size of the rows that have been deleted since then
 	// ceiling, once known, is no lower than any stored key. Keys that arrive in
 	// ascending order, as in an import, then need not be looked for.
 	ceiling    []byte
@@ -101,6 +102,8 @@ func (rs *rows) change(key string, old, row rules.Row) {
 	rs.key, rs.value = state.RowKey(rs.key[:0], rs.meta.Range, key), rs.value[:0]
 	if row.Kind != rules.Missing {
 		rs.value = row.Append(rs.value)
+	} else {
+		rs.deleted += old.Size(key)
 	}
 	rs.unsaved.Put(tag, rs.key, rs.value)
 	if old.Kind == rules.Missing && rs.ceiling != nil && bytes.Compare(rs.key, rs.ceiling) > 0 {

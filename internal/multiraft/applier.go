@@ -34,6 +34,7 @@ type applier struct {
 	planned   []*pb.Entry // of the first job, while their plan is fetched
 	read      []confirm.Read
 	reportSet bool
+	foldSet   bool   // an alarm is set to consider a fold again
 	saveSet   bool   // an alarm will save the machine
 	announced uint64 // the saved index that the flusher knows of
 	footprint footprint
@@ -278,9 +279,7 @@ func (a *applier) tidy() error {
 		a.announced = saved
 		h.flusher.eventually(func() { g.durable.Store(saved) })
 	}
-	if m.FoldDue() && !h.space.full.Load() && h.folding.CompareAndSwap(false, true) {
-		a.fold(m, "")
-	}
+	a.considerFold()
 	if scan := m.BeginScan(); scan != nil {
 		a.scanHolds(m, scan)
 	}
@@ -302,6 +301,18 @@ func (a *applier) spill() error {
 		return nil
 	}
 	return a.machine.Save()
+}
+
+func (a *applier) considerFold() {
+	h, m := a.group.host, a.machine
+	switch scarce := h.space.reclaiming.Load(); {
+	case scarce && !m.FoldPays(), !scarce && !m.FoldDue():
+	case (!scarce || h.space.spare() > h.space.get().Floor) && h.folding.CompareAndSwap(false, true):
+		a.fold(m, "")
+	case scarce && !a.foldSet: // no command may come to make it look again
+		a.foldSet = true
+		h.wheel.At(h.cfg.Runtime.Now()+reclaimRest, sched.Func(func() { a.do(func() error { a.foldSet = false; return nil }) }))
+	}
 }
 
 // fold packs a machine's changed rows, in steps so short and so far apart that its commands hardly notice.

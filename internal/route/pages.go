@@ -56,6 +56,7 @@ func (g *gatherer) Answer(page *command.Call) {
 	}
 	res.More = TurnPage(&page.Key, next, &res)
 	if res.Code == command.OK && res.More && next.N > 0 && res.Needs() <= g.room {
+		page.Patient = true // or a listing of many pages would never get through an overload
 		g.ask()
 		return
 	}
