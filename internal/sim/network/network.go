@@ -48,6 +48,7 @@ type link struct {
 	cuts     int
 	arrival  [peer.Lanes]time.Duration // of the last message that kept its place
 	holding  bool
+	beating  bool     // beats pass what is held
 	diverted bool     // to the receiver's clone
 	held     []func() // deliveries
 }
@@ -127,9 +128,12 @@ func (n *Network) Hold(from, to keyspace.NodeID) (release func()) {
 		for _, deliver := range l.held {
 			n.world.After(0, deliver)
 		}
-		l.holding, l.held = false, nil
+		l.holding, l.beating, l.held = false, false, nil
 	}
 }
+
+// PassBeats exempts beats from a Hold, so that the sender is not taken for dead.
+func (n *Network) PassBeats(from, to keyspace.NodeID) { n.links[from][to].beating = true }
 
 // Overtake lets what from sends next pass what is held, as a new connection passes an old one.
 func (n *Network) Overtake(from, to keyspace.NodeID) { n.links[from][to].holding = false }
@@ -168,7 +172,7 @@ func (p *Port) Send(to keyspace.NodeID, topic peer.Topic, message []byte) bool {
 	}
 	message = slices.Clone(message)
 	deliver := func() { n.deliver(p.node, to, topic, message) }
-	if l.holding {
+	if l.holding && !(l.beating && topic == peer.Beat) {
 		l.held = append(l.held, deliver)
 		return true
 	}

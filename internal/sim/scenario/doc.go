@@ -29,7 +29,7 @@
 //	kill n1... | shut-down n1 | power-off n1... | start n1... | pause n1 | resume n1
 //	isolate n1 | cut n1 n2 | heal           cut is one way
 //	partition n1 n2...                      cut these off from the rest
-//	hold n1 n2 | release n1 n2              keep messages back, and deliver them late
+//	hold n1 n2 [but-beats] | release n1 n2  keep messages back, and deliver them late
 //	overtake n1 n2                          let later messages pass those that are held
 //	stall n1 at=EVENT|pool=NAME | unstall n1...
 //	stall-stewards                          on every node, so that none takes back a change made by hand
