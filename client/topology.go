@@ -74,26 +74,30 @@ func (e *dialError) Error() string {
 
 func (e *dialError) Unwrap() []error { return []error{ErrTryAgain, e.cause} }
 
-// follow refreshes the topology, from a node drawn at random, until the Client closes.
-// Every other try goes to a seed, since every address that it has learned may be out of date.
+// follow refreshes the topology until the Client closes.
 func (t *topology) follow() {
 	c := t.client
-	for try := rand.IntN(2); c.ctx.Err() == nil; try++ {
+	for c.ctx.Err() == nil {
 		select {
 		case <-c.refresh:
 		case <-time.After(sched.Jitter(c.runtime, refreshPeriod)):
 		case <-c.ctx.Done():
 			return
 		}
-		addrs := c.seeds
-		if try%2 == 1 && len(t.nodes) > 0 {
-			addrs = slices.Collect(maps.Values(t.nodes))
-		}
-		if t.fetch(c.ctx, addrs[rand.IntN(len(addrs))]) != nil {
+		if !slices.ContainsFunc(t.sources(), func(addr string) bool { return t.fetch(c.ctx, addr) == nil }) {
 			c.refreshSoon()
 		}
 		sleep(c.ctx, sched.Jitter(c.runtime, refreshGap))
 	}
+}
+
+// sources returns whom to ask, in turn: any node, and then seeds, since all that is known may be out of date.
+func (t *topology) sources() []string {
+	const maxSeeds = 5
+	seeds := slices.Clone(t.client.seeds)
+	rand.Shuffle(len(seeds), func(i, j int) { seeds[i], seeds[j] = seeds[j], seeds[i] })
+	known := slices.AppendSeq(slices.Clone(seeds), maps.Values(t.nodes))
+	return append([]string{known[rand.IntN(len(known))]}, seeds[:min(len(seeds), maxSeeds)]...)
 }
 
 func (c *Client) refreshSoon() { signal(c.refresh) }

@@ -11,6 +11,9 @@ import (
 	"github.com/larchkv/larch/internal/keyspace"
 )
 
+// furtherLooks, a retryDelay apart, outlast an election on a busy node.
+const furtherLooks = 4
+
 // Status is the health of a cluster. Its counts leave out the directory range.
 type Status struct {
 	Cluster         string       `json:"cluster"`
@@ -89,7 +92,7 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 	}
 	suspects = append(suspects, unsound...)
 	views := r.examine(ctx, suspects, leaders, slices.Collect(maps.Keys(r.absent)))
-	return r.status(leaders, r.secondLook(ctx, views)), ctx.Err()
+	return r.status(leaders, r.lookAgain(ctx, views, furtherLooks)), ctx.Err()
 }
 
 // examine gathers the replicas of some ranges, and of those with a member on some nodes.
@@ -106,22 +109,23 @@ func (r *roll) examine(ctx context.Context, ranges []*adminpb.Range, leaders map
 	})
 }
 
-// secondLook asks again about ranges that have a majority and no leader. Nodes
-// answer at different moments, so a leadership in transit can be seen at neither end.
-func (r *roll) secondLook(ctx context.Context, views []*view) []*view {
+// lookAgain asks again, a few times, about ranges that have no leader and might be about to. Nodes answer at
+// different moments, so a leadership in transit can be seen at neither end, and a split's child nowhere.
+func (r *roll) lookAgain(ctx context.Context, views []*view, times int) []*view {
 	var doubtful []*adminpb.Range
 	place := map[uint64]int{}
 	for i, v := range views {
-		if v.leader == nil && plight(v) == electing {
+		if v.leader == nil && (plight(v) == electing || plight(v) == majorityLost && len(r.absent) == 0) {
 			doubtful, place[v.Id] = append(doubtful, v.Range), i
 		}
 	}
-	if len(doubtful) > 0 && pause(ctx) == nil {
-		for _, v := range r.examine(ctx, doubtful, nil, nil) {
-			views[place[v.Id]] = v
-		}
+	if times == 0 || len(doubtful) == 0 || pause(ctx) != nil {
+		return views
 	}
-	return views
+	for _, v := range r.examine(ctx, doubtful, nil, nil) {
+		views[place[v.Id]] = v
+	}
+	return r.lookAgain(ctx, views, times-1)
 }
 
 func (r *roll) status(leaders map[uint64]uint32, views []*view) *Status {

@@ -65,7 +65,7 @@ func (n *node) loadChecks(m *engine.Member) []problem.Check {
 		Kind:    "overloaded",
 		Why:     "more commands arrive than can be served, so some are refused",
 		Advice:  "send fewer or add nodes, unless the console shows one hot key, which no node can share",
-		Lasting: time.Second,
+		Lasting: problem.Period, // clients answer a few refusals with many of their own
 		Present: problem.Rising(func() uint64 { return m.Host.Refused(command.Overloaded) }),
 	}, {
 		Kind:    "apply-behind",
