@@ -73,13 +73,14 @@ type trial struct {
 
 // cool splits the ranges that stay hot on both sides of one key.
 func (p *splitter) cool(led []*ward) {
-	trials := 0
+	// A full node leads only what no other has room for, so the pieces would have nowhere to go.
+	trials, wanted := 0, p.cfg.SplitRate != 0 && !p.cfg.Host.Health().Full
 	for _, w := range led {
 		rate := w.meter.latest
 		if w.trial != nil {
 			rate *= 2 // so that noise does not end a trial
 		}
-		if p.cfg.SplitRate == 0 || w.IsDirectory() || w.splitting || !p.balancer.Hot(rate, p.cfg.SplitRate) {
+		if !wanted || w.IsDirectory() || w.splitting || !p.balancer.Hot(rate, p.cfg.SplitRate) {
 			w.trial = nil
 		} else if trials++; trials <= maxTrials {
 			p.try(w)
