@@ -50,6 +50,8 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [A directory that spreads by gossip](directory.md) | That a stand-in guide could be kept as long as any other |
 | [Balancing without a balancer](balance.md) | That a fixed caution could be both quick and stable |
 | [When a range is hot, and where to cut it](hot-ranges.md) | That two looks at one ring of keys were two samples |
+| [A slow node is found by its neighbours](outliers.md), and hedged reads were not needed | That a slow log delays a leader's callers |
+| [A sale is cut up at once](sale.md) | That halving was the only thing that was slow |
 | [Moves that end, and that nobody notices](coming-to-rest.md) | That stalls of a second were a time-out |
 | [At the fleet's size, and at 1,000 nodes](the-fleet.md) | That three nodes could spread the first ranges of a cluster of any size |
 | [A full disk hands over, and keeps a reserve](full-disks.md) | That compacting the tables with deletions would give space back |

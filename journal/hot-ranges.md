@@ -22,4 +22,4 @@ second on one key split nothing.
 the steward's next round to be published, or for another leader's. Published as soon as they exist, they take 2.9 to 4.5 s.
 
 **A miss.** Each halving takes about 2 s, and a range is not moved while it is being tried, so that one range took
-some 11 s from its first split to being spread. Cutting into several parts at once would be quicker.
+some 11 s from its first split to being spread. It is now [cut into several parts at once](sale.md).
