@@ -100,8 +100,6 @@ func (c *startCmd) logger() *slog.Logger {
 // tune applies --tune, with which tests make rare events common.
 func tune(cfg *node.Config, settings map[string]string) error {
 	knobs := map[string]any{
-		"prefetch":             &cfg.Host.Prefetch,
-		"look-up-once":         &cfg.Host.LookUpOnce,
 		"trim-entries":         &cfg.Host.TrimEntries,
 		"follower-patience":    &cfg.Host.FollowerPatience,
 		"save-period":          &cfg.Host.SavePeriod,

@@ -32,7 +32,6 @@ import (
 	"github.com/larchkv/larch/internal/rowcache"
 	"github.com/larchkv/larch/internal/sched"
 	"github.com/larchkv/larch/internal/state"
-	"github.com/larchkv/larch/internal/wire"
 )
 
 // Env is what all of a node's machines share.
@@ -51,8 +50,6 @@ type Env struct {
 	ResidentHolds func() int
 	// Requests counts the writes that machines have planned for, and Unplanned the look-ups that they have had to wait for.
 	Requests, Unplanned atomic.Uint64
-	// LookUpOnce makes leaders report the rows that they find.
-	LookUpOnce bool
 	// OnRecords is fed every change of the directory range.
 	OnRecords func(records []command.Record, version uint64)
 }
@@ -67,7 +64,6 @@ type Machine struct {
 	rows     rows
 	holds    *holds.Set
 	receipts *receipts.Book
-	found    found
 
 	window  time.Duration // of the entry being applied
 	clockAt time.Duration // the local time at which meta.Clock was last advanced
@@ -170,11 +166,9 @@ func (m *Machine) Apply(raw *pb.Entry, calls []*command.Call) (Effect, error) {
 	if e.Kind != entry.Writes {
 		return m.obey(&e.Order)
 	}
-	m.found.current = wire.Read(m.found.told[id])
 	if err := m.writeAll(&e.Requests, calls); err != nil {
 		return Effect{}, err
 	}
-	m.found.endEntry(id)
 	if m.receipts.Forget(m.window) {
 		m.event(observe.IDsForgotten)
 		return Effect{}, m.Save()

@@ -7,7 +7,6 @@ import (
 
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/entry"
-	"github.com/larchkv/larch/internal/raftlog"
 	"github.com/larchkv/larch/internal/state"
 	"github.com/larchkv/larch/internal/wire"
 )
@@ -41,12 +40,11 @@ func (m *Machine) Plan(entries []*pb.Entry) Plan {
 			break // most orders save the range, which ends the plan
 		}
 		clock += e.Elapsed
-		told := wire.Read(m.found.told[raftlog.EntryID{Index: raw.GetIndex(), Term: raw.GetTerm()}])
 		for q := &m.replayed; e.Requests.More(); requests++ {
 			if q.Request.Read(&e.Requests); e.Requests.Err() != nil {
 				break
 			}
-			m.planRequest(p, q, len(nextRow(&told)) > 0, clock-(e.Now-q.Born), e.Window)
+			m.planRequest(p, q, clock-(e.Now-q.Born), e.Window)
 		}
 	}
 	m.env.Requests.Add(requests)
@@ -60,13 +58,11 @@ func (m *Machine) Plan(entries []*pb.Entry) Plan {
 	return Plan{Lookups: lookups, prefetch: p, source: m.source.reader}
 }
 
-func (m *Machine) planRequest(p *state.Prefetch, call *command.Call, told bool, sent, window time.Duration) {
+func (m *Machine) planRequest(p *state.Prefetch, call *command.Call, sent, window time.Duration) {
 	if !m.owns(call) || !OfOneRow(call) {
 		return
 	}
-	if !told {
-		m.rows.plan(p, call.Key)
-	}
+	m.rows.plan(p, call.Key)
 	m.receipts.Plan(p, m.nameToken(call), sent, window)
 	for i := range call.Commands {
 		if c := &call.Commands[i]; c.Op.Stock() {

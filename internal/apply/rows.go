@@ -36,14 +36,6 @@ func (rs *rows) get(key string) (rules.Row, error) {
 	return row, err
 }
 
-// getTold is get, given what the leader says that it found, if anything. A row that is cached here has the last word.
-func (rs *rows) getTold(key string, told []byte) (rules.Row, error) {
-	if len(told) == 0 || rs.Cached(key) {
-		return rs.get(key)
-	}
-	return rules.DecodeRow(told)
-}
-
 // plan tells p of the key that get would read from the store, if it would read one.
 func (rs *rows) plan(p *state.Prefetch, key string) {
 	if rs.Cached(key) {

@@ -18,12 +18,8 @@ const maxExpiries = 2048
 
 func (m *Machine) writeAll(encoded *wire.Reader, calls []*command.Call) error {
 	for _, call := range calls {
-		noted := len(m.found.entry)
 		if err := m.write(call); err != nil {
 			return err
-		}
-		if m.env.LookUpOnce && len(m.found.entry) == noted {
-			m.found.note(nil)
 		}
 	}
 	defer m.forgetReplayed()
@@ -31,7 +27,6 @@ func (m *Machine) writeAll(encoded *wire.Reader, calls []*command.Call) error {
 		if m.replayed.Request.Read(encoded); encoded.Err() != nil {
 			return m.unreadable(encoded.Err())
 		}
-		m.found.row = nextRow(&m.found.current)
 		if err := m.write(&m.replayed); err != nil {
 			return err
 		}
@@ -74,12 +69,9 @@ func (m *Machine) owns(call *command.Call) bool {
 
 // writeOnce runs a request's writes, unless another copy of it has, and then its reads.
 func (m *Machine) writeOnce(call *command.Call) error {
-	old, err := m.rows.getTold(call.Key, m.found.row)
+	old, err := m.rows.get(call.Key)
 	if err != nil {
 		return err
-	}
-	if m.env.LookUpOnce && call != &m.replayed {
-		m.found.note(&old)
 	}
 	row := old
 	sent := m.meta.Clock - (m.meta.Now - call.Born) // by the range's clock

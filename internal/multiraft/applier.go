@@ -24,16 +24,14 @@ type applier struct {
 	group  *group
 	serial *sched.Serial
 
-	mu      sync.Mutex
-	jobs    []job
-	reports [][]byte
+	mu   sync.Mutex
+	jobs []job
 
 	// These belong to the worker.
 	machine   *apply.Machine // nil once erased, or after a failure
 	spare     []job
 	planned   []*pb.Entry // of the first job, while their plan is fetched
 	read      []confirm.Read
-	reportSet bool
 	foldSet   bool   // an alarm is set to consider a fold again
 	saveSet   bool   // an alarm will save the machine
 	announced uint64 // the saved index that the flusher knows of
@@ -166,10 +164,7 @@ func (a *applier) answer(read confirm.Read) error {
 func (a *applier) work(w *replica.Work) (plan apply.Plan, err error) {
 	if a.planned == nil {
 		if a.planned, err = a.prepare(w); a.planned != nil {
-			a.hearReports()
-			if a.group.host.cfg.Prefetch {
-				plan = a.machine.Plan(a.planned)
-			}
+			plan = a.machine.Plan(a.planned)
 		}
 		if plan.Lookups > lookupsPerTask {
 			return plan, nil
@@ -284,7 +279,6 @@ func (a *applier) tidy() error {
 		a.scanHolds(m, scan)
 	}
 	a.showHolds()
-	a.reportSoon()
 	return nil
 }
 

@@ -76,8 +76,6 @@ type Tuning struct {
 	MemoryBytes   int64
 	RowCacheBytes int64
 	IDWindow      time.Duration
-	// The two ways of keeping the disk out of applying, which can be measured apart and together.
-	Prefetch, LookUpOnce bool
 
 	TrimEntries         uint64        // a range is due for trimming after this many
 	LogBytes            int64         // beyond this, the log is trimmed whoever needs it
@@ -104,7 +102,7 @@ func DefaultTuning(cores int, memoryBytes int64) Tuning {
 		Cores: cores, MemoryBytes: memoryBytes, RowCacheBytes: memoryBytes/rowCacheShare - memoryBytes/looseFilterShare, IDWindow: 10 * time.Minute,
 		TrimEntries: 10_000, LogBytes: 2 << 30, FollowerPatience: 10 * time.Minute,
 		WriteGap: 4 * time.Millisecond, SaveBytes: 96 << 10, SavePeriod: 8 * time.Second, FlushPeriod: 30 * time.Second,
-		ApplyBytes: 1 << 20, ThriftyCommands: 500, FoldRows: 128 << 10, ResidentHolds: 64 << 10, Prefetch: true,
+		ApplyBytes: 1 << 20, ThriftyCommands: 500, FoldRows: 128 << 10, ResidentHolds: 64 << 10,
 		SnapshotChunkBytes: 512 << 10, SnapshotBytesPerSec: 64 << 20, Outliers: outlier.DefaultTuning(),
 	}
 }
@@ -204,7 +202,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 		},
 		env: apply.Env{
 			Store: cfg.Store.State, Cache: rowcache.New(cfg.RowCacheBytes, rt.Random()),
-			Runtime: rt, Observer: cfg.Observer, Window: cfg.IDWindow, OnRecords: cfg.OnRecords, LookUpOnce: cfg.LookUpOnce, FoldRows: cfg.FoldRows,
+			Runtime: rt, Observer: cfg.Observer, Window: cfg.IDWindow, OnRecords: cfg.OnRecords, FoldRows: cfg.FoldRows,
 		},
 		steppers: rt.Pool("step", max(2, cfg.Cores)),
 		// Apply workers wait for the disk in a scan, or for a small plan, so there are more of them than cores.
@@ -237,7 +235,6 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 	})
 	cfg.Mux.Handle(peer.Replica, h.receive)
 	cfg.Mux.Handle(peer.CatchUp, h.receive)
-	cfg.Mux.Handle(peer.Found, h.receiveReport)
 	h.news.host = h
 	cfg.Liveness.OnChange(func(node keyspace.NodeID) {
 		if h.news.add(node); !cfg.Liveness.Get(node).Live {

@@ -161,12 +161,12 @@ func (g *group) dispatch(c *command.Call) (read confirm.Read, confirmable bool) 
 		return confirm.Read{Call: c, Reign: r.Reign}, true
 	case !g.admit(c):
 		g.host.turnAway(c, command.Overloaded)
-	case simple && !writes && g.host.cfg.Prefetch:
+	case simple && !writes:
 		return g.readCold(c, r), true
 	case reigning && !writes:
 		g.applier.queue(job{read: confirm.Read{Call: c, Reign: r.Reign}})
 	default:
-		if simple && g.host.cfg.Prefetch {
+		if simple {
 			g.host.fetchEarly(r.rows, c.Key)
 		}
 		g.gather(c)

@@ -25,7 +25,6 @@ const (
 	Request                    // commands forwarded to a leader
 	Reply                      // and their answers
 	CatchUp                    // like Replica, for old entries that a follower missed
-	Found                      // rows that a leader has looked up
 	Probe                      // how promptly a node answers
 	Readiness                  // a node that has started asks whether it has caught up
 	topics
