@@ -33,6 +33,9 @@ CHECKS = {
     "crowd-client": 300_000,    # answers to a crowd of readers, through the Go client
     "crowd-grpc": 30_000,       # likewise through gRPC
     "crowd-redis": 100_000,     # and through the Redis ports
+    "shelves": 2_000_000,       # answers about a million rows, each of which the caller knew beforehand
+    "shelves-listed": 900_000,  # those rows in scans
+    "shelves-refused": 10_000,  # writes to them that were refused and not sent again; the two above judge them
     "many-holds": 100_000,      # answers about holds, on keys that have thousands
     "large-values": 5_000,      # definite answers about values of up to 1 MiB, while followers lag
     "memory": 15,               # nodes' peaks of memory meanwhile
@@ -51,7 +54,9 @@ CHECKS = {
     "access": 10,               # facts about tokens
     "no-crash": 10,             # nodes
     "snapshots": 20,            # snapshots installed: not a promise, but the run must have had them
-    "ran": 11,                  # scenarios that came to their end, under load where they should be
+    "packings": 3,              # times that changed rows were packed again; likewise
+    "spills": 100,              # times that holds were pushed out of memory; likewise
+    "ran": 13,                  # scenarios that came to their end, under load where they should be
 }
 PROBE = "\0probe"  # Ends the keys that are written only to see that a range works.
 REFUSALS = {
@@ -80,6 +85,7 @@ class Record:
     imports: list = field(default_factory=list)     # (a file's counts, units sold by key, the rows exported at the end)
     watches: list = field(default_factory=list)     # (a row's counts in turn, its reads in turn, when each count was in)
     crowd: object = ()                              # the lines that crowd/ wrote
+    shelves: object = ()                            # the lines that shelves/ wrote
     carts: list = field(default_factory=list)       # for each key with many holds, its calls in turn, all definite
     large: list = field(default_factory=list)       # calls with digests for values
     memory: list = field(default_factory=list)      # (node, its peak, its --memory)
@@ -126,6 +132,7 @@ def judge(record, verdicts):
     for calls in record.carts:
         check_carts(calls, verdicts)
     check_crowd(record.crowd, verdicts)
+    check_shelves(record.shelves, verdicts)
     check_large(record, verdicts)
     check_expiries(record, verdicts)
     check_cluster(record, verdicts)
@@ -350,6 +357,14 @@ def check_crowd(lines, verdicts):
     for line in lines:
         door, _, least, count, most = line.split()
         verdicts.expect(f"crowd-{door}", int(least) <= int(count) <= int(most), line)
+
+
+def check_shelves(lines, verdicts):
+    for line in lines:
+        check, cases, *difference = line.split()
+        verdicts.cases[check] += int(cases)
+        if difference:
+            verdicts.fail(check, *difference)
 
 
 def check_carts(calls, verdicts):

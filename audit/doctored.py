@@ -127,6 +127,8 @@ DOCTORED = [
     ("crowd-client", {}, {"crowd": ["client k 5 4 6"]}),
     ("crowd-grpc", {}, {"crowd": ["grpc k 5 7 6"]}),
     ("crowd-redis", {}, {"crowd": ["redis k 5 0 6"]}),
+    ("shelves", {}, {"shelves": ["shelves 5", "shelves 0 STOCK.GET k gave [1 0] and not [2 0]"]}),
+    ("shelves-listed", {}, {"shelves": ["shelves-listed 0 k is listed as [1 0] and not as missing"]}),
     ("many-holds", {"list": [], "counts": [96, 0]}, {}),
     ("many-holds", {"list": [["l", 2, 9], ["o", 4, 9]]}, {}),
     ("many-holds", {"counts": [92, 2]}, {}),
@@ -168,7 +170,7 @@ def verdicts_on(replies, parts):
         expiries=[(calls["hold"], calls["gone"]),
                   *((calls["short hold"], calls[read], calls["longer"]) for read in ("still held", "gone at last"))],
         chains=[chain], imports=[(COUNTS, SOLD, [("f", 9), ("g", 20)])], watches=[((0, 7), watch, [10])],
-        crowd=["client k 5 5 6"], carts=[carts], large=large, memory=[("n1", 2, 2)])
+        crowd=["client k 5 5 6"], shelves=["shelves 5"], carts=[carts], large=large, memory=[("n1", 2, 2)])
     verdicts = Verdicts()
     judge(dataclasses.replace(record, **parts), verdicts)
     return verdicts

@@ -11,6 +11,7 @@ import sys
 import tempfile
 import traceback
 
+import catalogue
 import contract
 import doctored
 import formats
@@ -35,6 +36,8 @@ HEAVY = {
     "holds": pressure.holds,
     "laggards": pressure.laggards,
     "shuffled-imports": imports.shuffled_imports,
+    "shelves": catalogue.shelves,
+    "spills": catalogue.spills,
 }
 
 

@@ -1,5 +1,6 @@
 """Faults under load. Each scenario has a cluster of its own, and leaves a record for the checks."""
 
+import base64
 import concurrent.futures
 import itertools
 import random
@@ -16,6 +17,10 @@ from workload import LANES, Workload, key_name, read_of
 CATCH_UP = 60
 REBUILD = 300  # For a node whose disk was emptied or rolled back.
 BACKGROUND_RATE = 5000
+
+
+def exact_start(listed):
+    return base64.b64decode(listed["start_base64"]).decode("latin-1") if "start_base64" in listed else listed["start"]
 
 
 class Trial:
@@ -116,7 +121,10 @@ class Trial:
         self.note(f"caught up in {now() - began:.1f} s")
         verify = self.cluster.run("verify", "--timeout", "60s")
         self.record.verifications.append((verify.returncode, f"after {fault}: {verify.stdout}{verify.stderr}"))
-        self.insist([("RANGE", "audit/", "audit0")])
+        try:
+            self.insist([("RANGE", "audit/", "audit0")])
+        except TimeoutError as failure:
+            self.verdicts.fail("range", f"after {fault}:", failure)
         for node in self.nodes:
             self.events[node.pid] = node.events()
 
@@ -133,7 +141,7 @@ class Trial:
             return whole and all(replica["applied"] >= goals.get(r["id"], 0)
                                  for r in ranges for replica in r["replicas"]) and ranges
 
-        probes = [("SET", r["start"] + PROBE, now()) for r in eventually(listing, deadline - now()) or ()]
+        probes = [("SET", exact_start(r) + PROBE, now()) for r in eventually(listing, deadline - now()) or ()]
         self.insist(probes, timeout=deadline - now(), calls=[])
         goals = {r["id"]: max(replica["commit"] for replica in r["replicas"])
                  for r in eventually(listing, deadline - now()) or ()}
@@ -176,6 +184,8 @@ class Trial:
             self.verdicts.expect("no-crash", not panics and (node.running() or not node.pid), node.log, *panics)
         for events in self.events.values():
             self.verdicts.cases["snapshots"] += events["snapshot-installed"]
+            self.verdicts.cases["packings"] += events.get("rows-folded", 0)
+            self.verdicts.cases["spills"] += events.get("holds-spilled", 0)
             if events["checksum-mismatch"]:
                 self.verdicts.fail("checksums", "a node's own check found a difference")
 
