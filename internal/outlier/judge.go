@@ -19,10 +19,10 @@ const (
 	// slow too, a node has this long to get over them, before its store may fall behind.
 	syncPatience = 10 * time.Second
 
-	// A node that answers late is merely busy if it uses busyShare of its cores, or hotShare of
-	// them while it serves hotTimes what its neighbours do. Its heirs would fare no better.
-	busyShare          = 0.6
-	hotShare, hotTimes = 0.5, 1.5
+	// A node with late timers is starved if it uses less than starvedShare of its cores. Any other that answers late is
+	// merely busy if it uses busyShare of them, or serves hotTimes what its neighbours do. Its heirs would fare no better.
+	starvedShare, busyShare = 0.5, 0.6
+	hotTimes                = 1.5
 )
 
 // verdict is what one node thinks of another.
@@ -81,7 +81,7 @@ func (d *Detector) judgeSelf(now time.Duration) {
 	switch cause, slow := d.diagnose(now), d.Slow() != ""; {
 	case cause != "" && slow:
 		d.wellAt = now + d.probation
-	case cause != "":
+	case cause != "" && d.canBeSpared():
 		if now > d.wellAt+relapseTime {
 			d.probation = 0
 		}
@@ -93,9 +93,23 @@ func (d *Detector) judgeSelf(now time.Duration) {
 	}
 }
 
+// canBeSpared reports whether half of the neighbourhood would still lead. Slow nodes are idle, and so
+// make their heirs look slow: without this limit, the load would be passed round in ever larger lumps.
+func (d *Detector) canBeSpared() bool {
+	leading, slow := 0, 1
+	for _, n := range d.cfg.Neighbours() {
+		if n.Live && n.Slow {
+			slow++
+		} else if n.Live {
+			leading++
+		}
+	}
+	return leading >= slow
+}
+
 // diagnose returns why the node is slow just now, if it is.
 func (d *Detector) diagnose(now time.Duration) Cause {
-	starved, times := d.self.lateTimers() && d.self.cpuShare() < hotShare, uint64(slowTimes)
+	starved, times := d.self.lateTimers() && d.self.cpuShare() < starvedShare, uint64(slowTimes)
 	if starved || d.Slow() != "" {
 		times = suspectTimes
 	}
@@ -134,6 +148,5 @@ func (d *Detector) busy() bool {
 		rates = append(rates, o.rate)
 	}
 	slices.Sort(rates)
-	share := d.self.cpuShare()
-	return share >= busyShare || share >= hotShare && d.self.rate() > hotTimes*rates[len(rates)/2]
+	return d.self.cpuShare() >= busyShare || d.self.rate() > hotTimes*rates[len(rates)/2]
 }

@@ -170,6 +170,30 @@ func TestWhenMostNodesAreSlowNoneHandsOver(t *testing.T) {
 	s.checkNeverSlow()
 }
 
+// A node that has handed over is idle, and makes its heirs look slow by comparison.
+func TestTheHeirsOfASlowNodeDoNotPassItsLoadOn(t *testing.T) {
+	s := newShop(t, 3)
+	s.Machine(2).SlowSync = 100 * time.Millisecond
+	s.Run(20 * time.Second)
+	s.Net.Slow(1, 20*time.Millisecond)
+	s.checkNoElections(10 * time.Second)
+	s.checkSlow(outlier.Disk, 2)
+}
+
+func TestANodeThatIsLateForAHotKeyKeepsItHoweverIdleItsCores(t *testing.T) {
+	s := newShop(t, 3)
+	m, _ := s.Leader(s.RangeOf(key(0)).ID)
+	s.hot = true
+	s.Run(3 * time.Second)
+	for range 100 { // its answers are late half of the time, as when it waits for its disk or its kernel
+		mend := s.Net.Slow(m.ID, 25*time.Millisecond)
+		s.Run(50 * time.Millisecond)
+		mend()
+		s.Run(50 * time.Millisecond)
+	}
+	s.checkNeverSlow()
+}
+
 func TestHiccupsAreNotSlowness(t *testing.T) {
 	s := newShop(t, 3)
 	for _, stall := range []time.Duration{50, 100, 200, 300, 400, 400, 400} {
