@@ -15,6 +15,8 @@ const (
 	sampleKeys = 32
 	// trialTime is for how long one key must divide a hot range's traffic. A sweep has passed by then.
 	trialTime = 1250 * time.Millisecond
+	// trialPeriod replaces roundPeriod meanwhile, so that the trial ends on time.
+	trialPeriod = trialTime / 4
 	// maxTrials bounds the hot ranges that are sampled in a round.
 	maxTrials = 64
 	// keptSamples is how many of a trial's samples say where to cut. Older ones are dropped.
@@ -84,6 +86,7 @@ func (p *splitter) cool(led []*ward) {
 			w.trial = nil
 		} else if trials++; trials <= maxTrials {
 			p.try(w)
+			p.trying = p.trying || w.cooling()
 		}
 	}
 }
@@ -134,6 +137,7 @@ type piece struct {
 
 func (p *splitter) expect(id keyspace.RangeID, rate float64) {
 	p.pieces[id] = piece{rate: rate, until: p.now() + scatterTime}
+	p.hurry()
 }
 
 // adopt starts w's meter from the samples by which it was cut, if it is such a piece.

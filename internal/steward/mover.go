@@ -275,6 +275,7 @@ func (v *mover) finish(m *move) {
 	m.ward.move, v.sending = nil, v.sending-m.cost()
 	if m.scatters {
 		m.ward.scatterUntil = v.now() + scatterTime // its leadership may be next
+		v.hurry()
 	}
 	v.cfg.Logger.Debug("moved a range", "range", m.ward.Descriptor, "to", m.to, "heir", m.heir, "took", v.now()-m.began)
 }

@@ -21,6 +21,7 @@ type splitter struct {
 	pieces    map[keyspace.RangeID]piece // that no round has yet found
 	queue     []*ward
 	wanted    bool // the last round found some
+	trying    bool // the last round found a hot range that is likely to be split
 	surveying bool
 	notBefore time.Duration // for a paced survey
 }

@@ -27,6 +27,8 @@ const (
 	// A round looks at every replica, so rounds grow rarer as replicas grow many.
 	roundPeriod           = 500 * time.Millisecond
 	roundPeriodPerReplica = 25 * time.Microsecond
+	// hurryDelay is how soon an extra round follows the last reason for one, and the last round.
+	hurryDelay = 100 * time.Millisecond
 	// While nothing happens on the node, they are rarer still.
 	quietPeriodPerReplica = 400 * time.Microsecond
 	maxQuietPeriod        = 8 * time.Second
@@ -95,6 +97,7 @@ type Steward struct {
 
 	period     time.Duration // between rounds
 	lastRound  time.Duration
+	hurries    int // calls of hurry
 	lastHealth multiraft.Health
 	view       *placement.View
 	balancer   *placement.Balancer
@@ -145,12 +148,32 @@ func (s *Steward) now() time.Duration { return s.cfg.Runtime.Now() }
 func (s *Steward) tick() {
 	health := s.cfg.Host.Health()
 	s.period = roundPeriod + time.Duration(health.Replicas)*roundPeriodPerReplica
-	// The jitter keeps neighbours from acting in step on the same stale figures.
-	s.after(s.period*3/4+time.Duration(s.cfg.Runtime.Random()%uint64(s.period/2)), s.tick)
 	if !s.quiet(health) || s.now()-s.lastRound > min(time.Duration(health.Replicas)*quietPeriodPerReplica, maxQuietPeriod) {
 		s.lastRound, s.lastHealth = s.now(), health
 		s.round()
 	}
+	// The jitter keeps neighbours from acting in step on the same stale figures.
+	wait := s.period*3/4 + time.Duration(s.cfg.Runtime.Random()%uint64(s.period/2))
+	if s.splitter.trying {
+		wait = s.period - roundPeriod + trialPeriod
+	}
+	s.after(wait, s.tick)
+}
+
+// hurry asks for an extra round, for the pieces of a hot range. Each may need three, on as many nodes.
+func (s *Steward) hurry() {
+	s.hurries++
+	latest := s.hurries
+	s.after(hurryDelay, func() {
+		switch {
+		case latest != s.hurries:
+		case s.now() < s.lastRound+hurryDelay: // too short a time to measure rates over
+			s.hurry()
+		default:
+			s.lastRound = s.now()
+			s.round()
+		}
+	})
 }
 
 // quiet reports whether the last round left nothing to do, and little has happened since.
@@ -170,6 +193,7 @@ func (s *Steward) round() {
 	s.view = s.lookout.look()
 	s.publish(led)
 	s.registrar.round()
+	s.splitter.trying = false
 	if len(led) == 0 || len(s.view.Sets) == 0 {
 		s.mover.plans = nil
 		return
