@@ -43,6 +43,13 @@ all others, and on a starved node those hardly run. The last writes that it had 
 keeps the prompt workers until its callers are answered. In six such spells at 100,000 a second, the p99 then never passed 240 ms; quick refusals
 under overload were added at the same time, and we did not measure the two apart.
 
+## The load did go round, once
+
+We relied on the median to keep most nodes from being found slow. Then one node's disk stayed capped for nearly five minutes, on a cluster whose page cache was being emptied, and
+its two heirs were overloaded. Beside an idle node they looked slow, and as they were waiting for their disks, they did not seem busy. All three were found slow in turn,
+and each looked well again as soon as it was idle. Two rules came of it: at most half of a neighbourhood may be slow, and a node that serves half as much again as its neighbours is
+busy whatever its cores are doing. Each has a test in the simulator that failed before; we did not repeat that run.
+
 ## Coming back
 
 A node that is short of CPU looks well as soon as it stops leading. In all six runs it was tried again during the twelve seconds of the fault, and in five it was

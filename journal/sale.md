@@ -15,6 +15,7 @@ These are from the simulator, with 30,000 reads a second on one range, unless it
 | A transfer must do good whether the range's rate is higher or lower than measured | Three nodes: 35% in the fourth second. Five nodes: three served all until the twelfth second, and the other two had only 23% between them after 20 s. |
 | A piece for which no leader is better moves to another copyset, and an heir may pass it on | In the fifth second the busiest of five had 31%, of six 43%, and of nine 31%. The leaderships of moved pieces piled up on the newest members. |
 | The heir of a move is told that it has a piece, too | The busiest of five had 25%, of six 23%, and of nine 25%. With nine, that was 14% by the eighth second. |
+| Rounds of 0.31 s during a trial, and an extra round 0.1 s after pieces arrive | Before, one of six nodes could still be nearly idle in the fifth second. Now that was so in none of 24 seeds; in one of 24 on three nodes, the busiest had 42% for two seconds. |
 
 **The second row was a bug of its own.** A rate is doubted by its square root, and the doubt was meant to count against a transfer. For a range
 that is its node's whole load, a lower rate made the transfer look better. Above 3,600 commands a second that beat the friction, so
