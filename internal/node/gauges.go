@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -47,7 +49,7 @@ func (g gauges) host(out scrape) {
 	out.gauge("leaders", "Ranges that this node leads.", int64(h.Leaders))
 	out.gauge("apply_backlog_bytes", "Entries that wait for an apply worker.", h.ApplyBacklogBytes)
 	out.gauge("calls_under_way", "Requests that this node has admitted and not yet answered.", h.Calls)
-	out.gauge("queue_delay_microseconds", "How long a task waits for the step, apply and fetch workers together, while the node is busy.", h.QueueDelay.Microseconds())
+	out.seconds("queue_delay_seconds", "How long a task waits for the step, apply and fetch workers together, while the node is busy.", h.QueueDelay)
 	out.gauge("snapshots_receiving", "Snapshots on their way to this node.", int64(h.SnapshotsIn))
 	out.gauge("log_bytes", "Size of the Raft log on disk.", h.LogBytes)
 	out.gauge("log_budget_bytes", "Size beyond which the log is trimmed whoever needs it.", g.node.cfg.Host.LogBytes)
@@ -117,6 +119,10 @@ type scrape chan<- prometheus.Metric
 
 func (s scrape) gauge(name, help string, value int64) {
 	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("larch_"+name, help, nil, nil), prometheus.GaugeValue, float64(value))
+}
+
+func (s scrape) seconds(name, help string, d time.Duration) {
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("larch_"+name, help, nil, nil), prometheus.GaugeValue, d.Seconds())
 }
 
 func (s scrape) counter(name, help, label, labelValue string, value uint64) {
