@@ -246,9 +246,17 @@ func (m *Machine) FoldDue() bool { return m.rows.loose >= m.foldRows() && !m.met
 
 // FoldPays reports whether a fold would give back enough room to be worth some of a full disk's reserve.
 // A deleted row stays in its page until then.
-func (m *Machine) FoldPays() bool {
+func (m *Machine) FoldPays() (pays bool, err error) {
 	const share = 16
-	return m.rows.deleted > m.meta.Bytes/share && m.rows.unsaved.Bytes() == 0 && !m.meta.Range.IsDirectory()
+	rs := &m.rows
+	if rs.unsaved.Bytes() > 0 || m.meta.Range.IsDirectory() {
+		return false, nil
+	}
+	if !rs.counted {
+		rs.deleted, err = m.env.Store.Deleted(m.meta.Range)
+		rs.counted = true
+	}
+	return rs.deleted > m.meta.Bytes/share, err
 }
 
 // Fold packs a few of the saved rows, from a key on, and returns the key to go on from, or "" at the end.

@@ -77,7 +77,7 @@ func (m *Machine) split(o *entry.Order) (Effect, error) {
 
 	m.meta, m.rows.ceiling = left, nil
 	child := newMachine(m.env, right, m.rows.owner)
-	m.rows.loose /= 2
+	m.rows.loose, m.rows.counted = m.rows.loose/2, false
 	child.rows.loose = m.rows.loose
 	child.holds = m.holds.Split(&child.source, &child.meta)
 	child.receipts = m.receipts.Split(&child.source, &child.meta)

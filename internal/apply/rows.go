@@ -19,6 +19,7 @@ type rows struct {
 	loaded  bool  // some of them by a load
 	loose   int64 // about how many have been saved since the range was last folded
 	deleted int64 // the size of the rows that have been deleted since then
+	counted bool  // deleted includes those from before this machine was opened
 	// ceiling, once known, is no lower than any stored key. Keys that arrive in
 	// ascending order, as in an import, then need not be looked for.
 	ceiling    []byte

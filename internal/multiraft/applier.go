@@ -274,7 +274,9 @@ func (a *applier) tidy() error {
 		a.announced = saved
 		h.flusher.eventually(func() { g.durable.Store(saved) })
 	}
-	a.considerFold()
+	if err := a.considerFold(); err != nil {
+		return err
+	}
 	if scan := m.BeginScan(); scan != nil {
 		a.scanHolds(m, scan)
 	}
@@ -297,16 +299,21 @@ func (a *applier) spill() error {
 	return a.machine.Save()
 }
 
-func (a *applier) considerFold() {
+func (a *applier) considerFold() (err error) {
 	h, m := a.group.host, a.machine
-	switch scarce := h.space.reclaiming.Load(); {
-	case scarce && !m.FoldPays(), !scarce && !m.FoldDue():
+	due, scarce := m.FoldDue(), h.space.reclaiming.Load()
+	if scarce {
+		due, err = m.FoldPays()
+	}
+	switch {
+	case !due:
 	case (!scarce || h.space.spare() > h.space.get().Floor) && h.folding.CompareAndSwap(false, true):
 		a.fold(m, "")
 	case scarce && !a.foldSet: // no command may come to make it look again
 		a.foldSet = true
 		h.wheel.At(h.cfg.Runtime.Now()+reclaimRest, sched.Func(func() { a.do(func() error { a.foldSet = false; return nil }) }))
 	}
+	return err
 }
 
 // fold packs a machine's changed rows, in steps so short and so far apart that its commands hardly notice.

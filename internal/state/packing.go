@@ -170,6 +170,18 @@ func (b *Batch) CutPage(d *keyspace.Descriptor, key string) {
 	}
 }
 
+// Deleted returns about the size, as Meta.Bytes counted it, of the deleted rows that are still in a range's pages.
+func (s *Store) Deleted(d *keyspace.Descriptor) (size int64, err error) {
+	const valueBytes = 16
+	err = scanPairs(s.db, RowBounds(d, d.Span), func(key, value []byte) bool {
+		if len(value) == 0 {
+			size += int64(len(key)) + valueBytes
+		}
+		return true
+	})
+	return size, err
+}
+
 // Fold packs a few of a range's loose rows, from a key on, and returns the key to go on from, or "" at the end.
 // It changes no row, so it needs no Meta, and whatever was being read is as true as it was.
 func (s *Store) Fold(d *keyspace.Descriptor, from string) (next string, err error) {
