@@ -26,6 +26,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [More data than memory](density.md) | That Go was what kept the disk's queue short |
 | [The collector's first settings](garbage-collection.md) | That they would show in CPU |
 | [Overload, and small memory](overload.md) | That the collector was the cause |
+| [Refusing by queueing delay](refusing.md) | That a task in an idle pool waits as long as a message does |
 | [One budget for requests and replies](memory-budget.md), and descriptors | That bounding requests and replies would bound a flood |
 | [What a slow node holds](slow-node.md) | That large values alone would fill the memory |
 | [Connections write on a shared beat, when busy](send-policy.md) | That CPU use would say when |
@@ -37,6 +38,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | Decision | Wrong guess |
 |---|---|
 | [One router for every retry](retries.md) | That a lock for each reply was cheap |
+| [Noticing silence, whatever the deadlines](silence.md) | That the client's throttle alone kept callers from a stalled node's heirs |
 | [The Redis port keeps order by key](redis-port.md) | That any connection which grows over budget is the guilty one |
 | [Certificates for nodes, tokens for clients](security.md) | That a reply stops taking memory when its handler returns |
 | [Admin verbs ask every node](admin-verbs.md) | That `verify` should send a leader 128 ranges at a time |

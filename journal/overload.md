@@ -41,6 +41,8 @@ p99 of writes was 1.5 s. That is too little memory for 12,000 replicas a node. (
 
 ## Refusing quickly
 
+[Refusing by queueing delay](refusing.md) has since replaced much of this section.
+
 `larch bench` sends a refused command again and times it from when it was first due, so it cannot show this. We used a
 throwaway open-loop program on the Go client that tries each command once.
 

@@ -15,7 +15,7 @@ a copy, but then a deadline or a cancellation could not end it while a frozen no
 
 **Silence condemns a node, slowness does not.** A single timeout per copy must be short for a frozen node and long
 for a loaded one, where resending adds to the load. So there are two: a node that owes an answer and says nothing
-at all for 1 s is avoided for every range, and a node that is answering other calls gets 3 s.
+at all for 1 s ([now 400 ms](silence.md)) is avoided for every range, and a node that is answering other calls gets 3 s.
 
 **Probes are the router's own reads.** Letting a real call test an avoided node costs some caller a second each
 time. The router sends an `EXISTS` of its own, at most ten a second and only while some call would go there.
