@@ -24,6 +24,10 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [Less to collect](less-to-collect.md), and a lock that made it worse | That a smaller block cache would cost cold reads something |
 | [The steady state does without raft](without-raft.md) | That raft says again whatever we drop |
 | [More data than memory](density.md) | That Go was what kept the disk's queue short |
+| [Look rows up ahead of applying](prefetch.md), on every replica | That look-ups were what limited the shop's rate |
+| [Stock rows are packed into pages](packed-rows.md) | That a load arrives in order |
+| [Holds spill to the store](spilled-holds.md) | That a hold costs a fixed number of bytes |
+| [The clients of a crowded node write together](crowded-nodes.md) | That a lower rate would have a lower tail |
 | [The collector's first settings](garbage-collection.md) | That they would show in CPU |
 | [Overload, and small memory](overload.md) | That the collector was the cause |
 | [Refusing by queueing delay](refusing.md) | That a task in an idle pool waits as long as a message does |

@@ -72,3 +72,12 @@ call that it has itself held for a window, and otherwise `TRYAGAIN` or `UNKNOWN`
 **Wrong guess.** We expected a node's cluster time to be right within milliseconds of its start, and harmless until
 then. Both the simulator and the chaos runs soon had fresh writes refused as `STALE`. A node now dates nothing until
 it has heard from another.
+
+## A forgotten name stays forgotten
+
+A review found a `COMMIT` that was answered `NOHOLD`, and then a later one that was answered `EXPIRED`. The second had waited through a restart, which the range's clock
+had missed, so it seemed to have been sent before the first. About one heavy seed in 10,000 showed it.
+
+We could not simply allow for the lost time. A copy that was held up by a paused node, whose clock is ahead, looks just the same, and must not be applied as new. Nor could `NOHOLD` wait until the receipt
+was gone from the disk, which takes two windows. Our first mend refused every request older than the forgetting, and so let one key's answer refuse another's; the test that splits change no answer caught that.
+Now the receipt itself is revoked, and only a request that would have seen it is refused (`df42a2e`).
