@@ -183,6 +183,9 @@ func (r *Router) choose(w *work, f *flight, to *target) *node {
 	if n := r.usable(w, f.hint); n != nil {
 		return n
 	}
+	if to != nil && f.tries == 0 && to.leader != 0 && r.nodes.get(to.leader).resigned() {
+		to.passOver(to.leader) // another member knows who leads
+	}
 	if to != nil && f.tries%strayPeriod != strayPeriod-1 {
 		for range len(to.Members) + 1 {
 			if n := r.usable(w, to.leader); n != nil {
@@ -272,6 +275,7 @@ func (r *Router) judge(w *work, f *flight, a *attempt) {
 	case command.Done:
 		r.credit = min(r.credit+1, maxCredit)
 		a.node.throttle.Served()
+		a.node.redirects = 0
 		if a.target != nil {
 			a.target.leader, a.target.troubled = a.node.id, false
 		}
@@ -361,6 +365,9 @@ func (r *Router) redirect(f *flight, a *attempt) *target {
 	}
 	if a.Leader != a.node.id {
 		f.hint = a.Leader
+	}
+	if f.hint != 0 {
+		a.node.redirects++
 	}
 	to := r.table.find(&a.Request)
 	switch {

@@ -37,10 +37,16 @@ type node struct {
 	// outlasts the call, so silence is noticed however soon each caller gives up.
 	owes    bool
 	askedAt time.Duration
+	// redirects counts the copies that it has sent on to other leaders since it last served one.
+	redirects int
 
 	large    largeWrites
 	throttle overload.Throttle
 }
+
+// resigned reports whether a node seems to have given up all its leaderships, as a slow one does.
+// Asking it about each range in turn would make a command on every one of them late.
+func (n *node) resigned() bool { return n.redirects >= 2 }
 
 type nodes struct {
 	all  []keyspace.NodeID
