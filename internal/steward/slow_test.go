@@ -21,13 +21,10 @@ type shop struct {
 	hot     bool          // most commands are for key 0
 	slowest time.Duration // of the commands sent since
 	since   time.Duration
-	// A client learns of a handover only by asking the old leader, so its first commands on a range may be late.
-	redirected map[int]bool // it has had an answer for the range since a node was found slow
-	sent, late int          // of all commands since, those included
 }
 
 func newShop(t *testing.T, nodes int) *shop {
-	s := &shop{ranges: 6 * nodes, redirected: map[int]bool{}, fleet: newFleet(t, nodes, 1, func(c *cluster.Config) {
+	s := &shop{ranges: 6 * nodes, fleet: newFleet(t, nodes, 1, func(c *cluster.Config) {
 		c.Steward.SplitRate, c.Host.Outliers.ProbeRate = 0, 10
 	})}
 	s.split(s.ranges)
@@ -42,30 +39,15 @@ func (s *shop) serve() {
 	if s.hot && s.Chance(0.7) {
 		i = 0
 	}
-	found := s.count(observe.FoundSlow) > 0
-	informed := !found || s.redirected[i]
 	s.send(key(i), command.Command{Op: world.Pick(s.World, command.Get, command.Get, command.Incr), N: 1}, func(c *command.Call) {
 		if c.Status != command.Done {
 			s.Failf("a command ended %v", c.Status)
 		}
-		s.redirected[i] = s.redirected[i] || found
 		if sent >= s.since {
-			s.note(s.Now()-sent, informed)
+			s.slowest = max(s.slowest, s.Now()-sent)
 		}
 	})
 	s.After(5*time.Millisecond, s.serve)
-}
-
-const prompt = 20 * time.Millisecond
-
-func (s *shop) note(took time.Duration, informed bool) {
-	s.sent++
-	if took > prompt {
-		s.late++
-	}
-	if informed {
-		s.slowest = max(s.slowest, took)
-	}
 }
 
 // checkPrompt runs for a while, in which no command may be slow and nobody may be elected.
@@ -73,7 +55,7 @@ func (s *shop) checkPrompt(d time.Duration) {
 	s.t.Helper()
 	s.since, s.slowest = s.Now(), 0
 	s.checkNoElections(d)
-	if s.slowest > prompt {
+	if s.slowest > 20*time.Millisecond {
 		s.t.Errorf("a command took %v", s.slowest)
 	}
 }
@@ -132,10 +114,10 @@ func TestASlowNodeHandsOverWithinThreeSecondsAndLeadsAgainOnceWell(t *testing.T)
 			if n := s.leaders(2); n > 0 {
 				t.Errorf("it still leads %d ranges", n)
 			}
-			s.since, s.slowest, s.sent, s.late = s.Now(), 0, 0, 0
+			s.since, s.slowest = s.Now(), 0
 			s.Run(5 * time.Second) // in which the others even out what they have been given
-			if s.slowest > prompt || s.late*100 > s.sent {
-				t.Errorf("a command took %v, and %d of %d were late", s.slowest, s.late, s.sent)
+			if s.slowest > 20*ms {
+				t.Errorf("a command took %v", s.slowest)
 			}
 			s.checkPrompt(10 * time.Second) // and the balancer hands nothing back
 			mend()
@@ -151,7 +133,7 @@ func TestLateSyncsDelayNobodyAndAreBorneForAWhile(t *testing.T) {
 	s.checkPrompt(10 * time.Second)
 	s.Run(3 * time.Second)
 	s.checkSlow(outlier.Disk, 2)
-	if n := s.leaders(2); n > 0 || s.slowest > prompt {
+	if n := s.leaders(2); n > 0 || s.slowest > 20*time.Millisecond {
 		t.Errorf("it still leads %d ranges, and a command took %v", n, s.slowest)
 	}
 	s.Run(5 * time.Second)
