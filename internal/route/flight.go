@@ -277,7 +277,7 @@ func (r *Router) judge(w *work, f *flight, a *attempt) {
 		a.node.throttle.Served()
 		a.node.redirects = 0
 		if a.target != nil {
-			a.target.leader, a.target.troubled = a.node.id, false
+			a.target.leader, a.target.served, a.target.troubled = a.node.id, a.node.id, false
 		}
 		f.call.Results = append(f.call.Results[:0], a.Results...)
 		r.land(w, f, command.Done, "")
@@ -366,7 +366,7 @@ func (r *Router) redirect(f *flight, a *attempt) *target {
 	if a.Leader != a.node.id {
 		f.hint = a.Leader
 	}
-	if f.hint != 0 {
+	if f.hint != 0 && a.target != nil && a.target.served == a.node.id {
 		a.node.redirects++
 	}
 	to := r.table.find(&a.Request)

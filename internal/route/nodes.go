@@ -37,7 +37,7 @@ type node struct {
 	// outlasts the call, so silence is noticed however soon each caller gives up.
 	owes    bool
 	askedAt time.Duration
-	// redirects counts the copies that it has sent on to other leaders since it last served one.
+	// redirects counts the copies that it has sent on, for ranges that it had led, since it last served one.
 	redirects int
 
 	large    largeWrites

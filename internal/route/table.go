@@ -15,6 +15,7 @@ const scoutPeriod = 20 * time.Millisecond
 type target struct {
 	*keyspace.Descriptor
 	leader keyspace.NodeID
+	served keyspace.NodeID // the last that did, where leader may be hearsay
 
 	// troubled means that a call has asked around in vain. Until one succeeds,
 	// calls go out only as scouts, so an election is not buried in retries.
