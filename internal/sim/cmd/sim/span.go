@@ -16,7 +16,7 @@ import (
 )
 
 // seedsPerProcess bounds a leak: a Pebble that fails to open leaves goroutines behind, and they keep its whole world.
-const seedsPerProcess = 200
+const seedsPerProcess = 50
 
 type spanCmd struct {
 	From        uint64 `default:"1" help:"The first seed."`
