@@ -108,6 +108,9 @@ type pipeline struct {
 	// A leader may have to read a megabyte to find that it does not fit. So getWindow bounds the
 	// Gets without an outcome: it grows by one with each that succeeds, and halves with each that does not.
 	gets, getWindow int
+	// readsLarge means that a value has not fitted since the pipeline was last empty. The memory budget
+	// is then slowing the reader, so its reads wait out an overload too.
+	readsLarge bool
 }
 
 func (p *pipeline) add(t *task) {
@@ -150,9 +153,10 @@ func (p *pipeline) proceed(l *lane) {
 
 // dispatch appends a call for each ready lane.
 func (p *pipeline) dispatch(calls []*command.Call, patient bool) []*command.Call {
+	p.readsLarge = p.readsLarge && p.head != nil
 	for _, l := range p.ready {
 		l.pack()
-		l.Patient = patient
+		l.Patient = patient || p.readsLarge && !l.Writes()
 		calls = append(calls, &l.Call)
 	}
 	clear(p.ready)

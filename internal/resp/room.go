@@ -117,7 +117,7 @@ func (p *pipeline) lack(part *part, bytes int) {
 		part.task.short++
 		p.short++
 	}
-	part.needs = bytes
+	part.needs, p.readsLarge = bytes, true
 }
 
 func (p *pipeline) supply(part *part) {
