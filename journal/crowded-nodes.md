@@ -29,4 +29,4 @@ A crowded node does not count as busy, since its clients' connections are not on
 added about 3 ms to each round trip between nodes, and left the cores nearly as busy. The trials were made just after restarts, on hosts whose other guests took up to a core from each VM, and the p99 was no better in any. We left it out.
 It deserves a trial on quiet machines.
 
-**Wrong guess.** That a lower rate would have a lower tail. Below the crowd's threshold every command travels alone, and 15,000 a second kept these VMs as busy as 25,000.
+**Wrong guess.** That a lower rate would have a lower tail. Below the crowd's threshold every command travels alone, and 15,000 a second kept these VMs nearly as busy as 25,000.

@@ -29,7 +29,7 @@ lie in two ranges, so a split cuts one page, in its own batch.
 
 ## Result
 
-900 million rows take 5.8 GB. Between 0.3 and 3% of look-ups reach the disk, and a load runs at 1.5 million rows a second, against 1.4.
+900 million rows take 5.8 GB. After 40 minutes of the shop, under 4% of look-ups reach the disk, and a load runs at 1.5 million rows a second, against 1.4.
 
 ## What went wrong
 
