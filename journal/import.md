@@ -16,6 +16,9 @@ them. Outside it nothing can, so they fall back on the third option and are repo
 that have sold out in the meantime. Closing that gap would need a mark on each key that outlives the window, which is a
 large price for 400 million keys.
 
+`--again` at first dropped any record. So the advice to "run the same command again" made an interrupted stock-take start over,
+and an independent audit saw it undo the sales on 11 rows of 11. It now drops only a finished record.
+
 ## Speed
 
 The aim is a million rows a second. The first measurement, on six shared cores, was 75,000; export ran at 610,000. All

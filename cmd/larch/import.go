@@ -20,7 +20,7 @@ type importCmd struct {
 	File string `arg:"" help:"Rows of key,on_hand; or - for standard input."`
 	clusterFlags
 	Ranges   int           `help:"Split the keys into this many ranges first. By default it follows from the rows and nodes."`
-	Again    bool          `help:"Set every count afresh, although these contents were imported before."`
+	Again    bool          `help:"Set every count afresh, although these contents were imported before. An unfinished import goes on instead."`
 	IDWindow time.Duration `help:"The cluster's id window." default:"10m" name:"id-window"`
 }
 
@@ -45,9 +45,13 @@ func (c *importCmd) Run(ctx context.Context) error {
 	if errors.Is(err, context.Canceled) {
 		err = errors.New("interrupted")
 	}
-	if err != nil {
+	switch {
+	case err != nil && c.Again && outcome.Settled() == source.Rows:
+		// The record may say that it has finished, and the same command would then start afresh.
+		err = fmt.Errorf("%w; every row was sent, so run it without --again to record that", err)
+	case err != nil:
 		err = fmt.Errorf("%w; run the same command again to go on", err)
-	} else if outcome.Refused > 0 {
+	case outcome.Refused > 0:
 		err = fmt.Errorf("%d rows were refused", outcome.Refused)
 	}
 	return errors.Join(c.print(outcome, func() { printImport(outcome, bar.rate()) }), err)
@@ -100,7 +104,7 @@ func printImport(o bulk.Outcome, rate float64) {
 	case o.Earlier == o.Rows && o.Rows > 0:
 		fmt.Println("These contents were imported before. To set every count afresh, add --again.")
 	case o.Earlier > 0:
-		fmt.Printf("An earlier run had done %s.\n", bench.Grouped(o.Earlier))
+		fmt.Printf("An earlier, unfinished run had done %s, which were not set again.\n", bench.Grouped(o.Earlier))
 	}
 	if o.Doubtful > 0 {
 		fmt.Printf("%s were on their way when an earlier run was killed, and were left as they are.\n", bench.Grouped(o.Doubtful))

@@ -207,6 +207,25 @@ func TestInterruptedImportKeepsSales(t *testing.T) {
 	}
 }
 
+func TestInterruptedStockTakeGoesOn(t *testing.T) {
+	s, text := openShop(t), catalogue("k", 2*senders*blockRows)
+	source := checked(t, text)
+	s.importAll(source, false)
+	ctx, interrupt := context.WithCancel(t.Context())
+	first, err := Import(ctx, s.Client, source, Options{IDWindow: 10 * time.Minute, Again: true, Progress: func(int64) { interrupt() }})
+	if !errors.Is(err, context.Canceled) || first.Imported == 0 || first.Imported == first.Rows {
+		t.Fatalf("%+v, %v", first, err)
+	}
+	_, err = s.Do(t.Context(), client.StockAdd("k000000", -1, ""))
+	s.must(err)
+	if o := s.importAll(source, true); o.Earlier != first.Imported || o.Settled() != o.Rows {
+		t.Errorf("%+v after %+v", o, first)
+	}
+	if s.export() != strings.Replace(text, "k000000,10", "k000000,9", 1) {
+		t.Error("the export is not the file less the sale")
+	}
+}
+
 func TestKilledImportKeepsSales(t *testing.T) {
 	s, text := openShop(t), catalogue("k", 3*blockRows)
 	source := checked(t, text)

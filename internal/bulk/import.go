@@ -28,7 +28,7 @@ const (
 type Options struct {
 	// IDWindow is the cluster's. It is required.
 	IDWindow time.Duration
-	// Again starts afresh, even if the same file was imported before in whole or in part.
+	// Again starts afresh if an import of the same file has finished. An unfinished one is still continued.
 	Again bool
 	// Prepare, if set, is called before the first row is sent, if there is any to send.
 	Prepare func(context.Context) error
@@ -49,6 +49,9 @@ type Outcome struct {
 	// Problems lists some of the doubtful and refused rows.
 	Problems []LineError `json:"problems"`
 }
+
+// Settled counts the rows that need no more sending.
+func (o *Outcome) Settled() int64 { return o.Earlier + o.Imported + o.Doubtful + o.Refused }
 
 // importer is one run of an import.
 type importer struct {
@@ -154,8 +157,8 @@ func (m *importer) send(i int) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.finished[i] = true
-	if o := &m.outcome; m.Progress != nil {
-		m.Progress(o.Earlier + o.Imported + o.Doubtful + o.Refused)
+	if m.Progress != nil {
+		m.Progress(m.outcome.Settled())
 	}
 	return nil
 }

@@ -36,19 +36,21 @@ type record struct {
 	inherit int        // an earlier run may have sent the blocks before this one
 }
 
-func openRecord(ctx context.Context, cluster *client.Client, source *Source, afresh bool) (*record, error) {
+// openRecord never drops an unfinished record: the rows behind it may have been sold from.
+func openRecord(ctx context.Context, cluster *client.Client, source *Source, again bool) (*record, error) {
 	r := &record{cluster: cluster, key: RecordPrefix + source.digest}
 	res, err := cluster.Do(ctx, client.Get(r.key))
 	if err != nil {
 		return nil, fmt.Errorf("looking for an earlier import: %w", err)
 	}
 	r.stored = res.Value
-	if !res.Found || afresh {
-		r.ID, r.Blocks = client.NewID(), len(source.blocks)
+	unreadable := json.Unmarshal(res.Value, &r.progress) != nil || r.Done < 0 || r.ID == ""
+	switch {
+	case !res.Found, again && !unreadable && r.Done >= r.Blocks:
+		r.progress = progress{ID: client.NewID(), Blocks: len(source.blocks)}
 		return r, nil
-	}
-	if err := json.Unmarshal(res.Value, &r.progress); err != nil || r.Done < 0 || r.ID == "" || r.Blocks != len(source.blocks) {
-		return nil, fmt.Errorf("%s is not a record that this version can go on from: delete it, or import again", r.key)
+	case unreadable || r.Blocks != len(source.blocks):
+		return nil, fmt.Errorf("%q is not a record that this version can go on from: delete that key to set every count afresh", r.key)
 	}
 	r.claims, r.inherit = []progress{r.progress}, r.Claimed
 	return r, nil
