@@ -12,6 +12,7 @@ import (
 
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/admin"
+	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/devcluster"
 	"github.com/larchkv/larch/internal/devcluster/devtest"
 )
@@ -280,5 +281,50 @@ func TestRefusedRowsAreListed(t *testing.T) {
 	}
 	if got := s.export(); !strings.HasPrefix(got, "key,on_hand\n\"a,\"\"b\",1\n") || strings.Contains(got, "plain") {
 		t.Errorf("exported %q", got)
+	}
+}
+
+// awkwardKeys has every byte in every position, and every short run of those that mean something in CSV.
+func awkwardKeys() []string {
+	keys := []string{"key", `\.`, byteOrderMark + "k", strings.Repeat("\r\n", command.MaxKeyBytes/2), strings.Repeat("\xff", command.MaxKeyBytes)}
+	for i := range 256 {
+		b := string([]byte{byte(i)})
+		keys = append(keys, b, b+"k", "k"+b, "k"+b+"k")
+	}
+	runs := []string{""}
+	for i := 0; len(runs[i]) < 4; i++ {
+		for _, b := range "\r\n\", " {
+			runs = append(runs, runs[i]+string(b))
+		}
+	}
+	keys = append(keys, runs[1:]...)
+	slices.Sort(keys)
+	return slices.Compact(keys)
+}
+
+func TestEveryKeySurvivesExportAndImport(t *testing.T) {
+	from, to, keys := openShop(t), openShop(t), awkwardKeys()
+	var want, got []client.Count
+	for i, key := range keys {
+		want = append(want, client.Count{Key: key, OnHand: int64(i + 1)})
+		_, err := from.Do(t.Context(), client.StockAdd(key, int64(i+1), ""))
+		from.must(err)
+	}
+	to.importAll(checked(t, from.export()), false)
+	for r, err := range to.Scan(t.Context(), "", "", 0) {
+		if to.must(err); r.Stock != nil {
+			got = append(got, client.Count{Key: r.Key, OnHand: r.Stock.OnHand})
+		}
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("%d keys came back as %d, or with other names or counts", len(want), len(got))
+	}
+}
+
+func TestQuotedKeyKeepsItsLineEnds(t *testing.T) {
+	s := checked(t, "\r\n\"a\r\n,\"\"b\",\"1\"\r\n\r\n\"a\n,\"\"b\",2")
+	want := []row{{client.Count{Key: "a\n,\"b", OnHand: 2}, 5}, {client.Count{Key: "a\r\n,\"b", OnHand: 1}, 2}}
+	if got := rowsOf(t, s, s.blocks[0]); !slices.Equal(got, want) {
+		t.Errorf("got %#v", got)
 	}
 }

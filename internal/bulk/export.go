@@ -2,11 +2,9 @@ package bulk
 
 import (
 	"encoding/csv"
-	"fmt"
 	"io"
 	"iter"
 	"strconv"
-	"strings"
 
 	"github.com/larchkv/larch/client"
 )
@@ -24,8 +22,6 @@ func Export(w io.Writer, scan iter.Seq2[client.Row, error]) (rows int64, err err
 			return rows, err
 		case r.Stock == nil:
 			continue
-		case strings.Contains(r.Key, "\r\n"):
-			return rows, fmt.Errorf("the key %q has a carriage return and line feed, which CSV would not give back", r.Key)
 		}
 		if err := out.Write([]string{r.Key, strconv.FormatInt(r.Stock.OnHand, 10)}); err != nil {
 			return rows, err

@@ -80,14 +80,14 @@ func (p piece) sort(w *runWriter) error {
 	in.ReuseRecord, in.FieldsPerRecord = true, -1
 	rows := make([]row, 0, p.lines+1)
 	for {
-		atTop := p.above == 0 && in.InputOffset() == 0
+		from := in.InputOffset()
 		fields, err := in.Read()
 		if errors.Is(err, io.EOF) {
 			break
-		} else if atTop && slices.Equal(fields, header) {
+		} else if p.above == 0 && from == 0 && slices.Equal(fields, header) {
 			continue
 		}
-		r, err := p.parse(in, fields, err)
+		r, err := p.parse(in, from, fields, err)
 		if err != nil {
 			return err
 		}
@@ -102,8 +102,8 @@ func (p piece) sort(w *runWriter) error {
 	return nil
 }
 
-// parse makes a row of what in.Read returned.
-func (p piece) parse(in *csv.Reader, fields []string, err error) (row, error) {
+// parse makes a row of what in.Read returned, having begun at an offset.
+func (p piece) parse(in *csv.Reader, from int64, fields []string, err error) (row, error) {
 	if bad, ok := errors.AsType[*csv.ParseError](err); ok {
 		return row{}, LineError{p.above + bad.StartLine, bad.Err.Error()}
 	} else if err != nil {
@@ -114,12 +114,22 @@ func (p piece) parse(in *csv.Reader, fields []string, err error) (row, error) {
 	if len(fields) != len(header) {
 		return row{}, LineError{line, fmt.Sprintf("expected 2 fields, a key and a count, but found %d", len(fields))}
 	}
-	if n := len(fields[0]); n == 0 || n > command.MaxKeyBytes {
-		return row{}, LineError{line, fmt.Sprintf("a key must be 1 to %d bytes long, not %d", command.MaxKeyBytes, n)}
-	}
 	count, err := strconv.ParseInt(strings.TrimSpace(fields[1]), 10, 64)
 	if err != nil || count < 0 {
 		return row{}, LineError{line, fmt.Sprintf("the count must be a whole number, zero or more, not %.40q", fields[1])}
 	}
-	return row{client.Count{Key: fields[0], OnHand: count}, line}, nil
+	key := fields[0]
+	if strings.Contains(key, "\n") {
+		key = quotedKey(p.text[from:in.InputOffset()])
+	}
+	if n := len(key); n == 0 || n > command.MaxKeyBytes {
+		return row{}, LineError{line, fmt.Sprintf("a key must be 1 to %d bytes long, not %d", command.MaxKeyBytes, n)}
+	}
+	return row{client.Count{Key: key, OnHand: count}, line}, nil
+}
+
+// quotedKey returns the key of a well-formed row, byte for byte. Package csv turns CR LF into LF even between quotes.
+func quotedKey(row []byte) string {
+	opening, closing := bytes.IndexByte(row, '"'), bytes.LastIndexByte(row, ',')-1 // a count has no comma
+	return strings.ReplaceAll(string(row[opening+1:closing]), `""`, `"`)
 }
