@@ -100,7 +100,7 @@ def words(command):
 
 def matches(reply, expected):
     if isinstance(reply, Error):  # It must begin with its code, and go on to say what is wrong.
-        return isinstance(expected, Error) and reply.startswith(expected + " ")
+        return isinstance(expected, Error) and reply.startswith((expected + " ", expected + "\t"))
     return expected(reply) if callable(expected) else type(reply) is type(expected) and reply == expected
 
 

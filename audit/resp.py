@@ -32,7 +32,7 @@ class Call:
         """The error's first word, or None. No answer at all means the same as UNKNOWN."""
         if self.answered is None:
             return "UNKNOWN"
-        return self.reply.split(" ")[0] if isinstance(self.reply, Error) else None
+        return self.reply.split()[0] if isinstance(self.reply, Error) else None
 
     @property
     def in_doubt(self):

@@ -101,7 +101,7 @@ func (c *cluster) send(args ...any) string {
 		}
 		word := "UNKNOWN"
 		if _, answered := errors.AsType[redis.Error](err); answered {
-			word, _, _ = strings.Cut(err.Error(), " ")
+			word = strings.Fields(err.Error())[0]
 		}
 		if again := word == "TRYAGAIN" || word == "UNKNOWN" && repeatable; !again {
 			return word

@@ -9,6 +9,8 @@ import (
 
 	"github.com/redis/go-redis/v9"
 	"github.com/redis/rueidis"
+
+	"github.com/larchkv/larch/internal/command"
 )
 
 func TestGoRedis(t *testing.T) {
@@ -26,6 +28,27 @@ func TestGoRedis(t *testing.T) {
 		values, stored, commands := pipe.MGet(ctx, "n", "missing"), pipe.SetNX(ctx, "m", 1, 0), pipe.Command(ctx)
 		if _, err := pipe.Exec(ctx); err != nil || fmt.Sprint(values.Val()) != "[1000 <nil>]" || !stored.Val() || commands.Val()["get"] == nil {
 			t.Errorf("RESP%d: %v, %v, %v", protocol, values, stored, err)
+		}
+	}
+}
+
+func TestGoRedisDoesNotRepeatAPipelineForARefusal(t *testing.T) {
+	for _, status := range []command.Status{command.Unavailable, command.Overloaded, command.DiskFull, command.Unknown, command.Stale} {
+		f := &fake{divert: func(c *command.Call) bool {
+			if c.Key != "refused" {
+				return false
+			}
+			c.Finish(status)
+			return true
+		}}
+		ctx := t.Context()
+		c := redis.NewClient(&redis.Options{Addr: serve(t, f, Config{}).address, ReadTimeout: patience})
+		defer c.Close()
+		pipe := c.Pipeline()
+		set, count := pipe.Set(ctx, "refused", "x", 0), pipe.Incr(ctx, "n")
+		pipe.Exec(ctx)
+		if set.Err() == nil || count.Val() != 1 {
+			t.Errorf("%v: %v, and then %v", status, set, count)
 		}
 	}
 }

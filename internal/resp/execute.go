@@ -5,6 +5,7 @@ import (
 	"net"
 	"strings"
 
+	"github.com/larchkv/larch/internal/auth"
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/route"
@@ -15,7 +16,7 @@ const (
 	firstListingBytes = 4 << 10
 	listingGrowth     = 8
 
-	notJoined      = "TRYAGAIN this node is not part of a cluster yet: run larch init, or start it with --join"
+	notJoined      = tryAgain + "this node is not part of a cluster yet: run larch init, or start it with --join"
 	noTransactions = "ERR Larch has no transactions; send these commands in a plain pipeline"
 )
 
@@ -38,6 +39,8 @@ func (c *conn) execute(args []string) error {
 		t.refuse(notJoined)
 	case v == nil:
 		t.refuse(c.unknown(name))
+	case c.denied != nil && !v.open && c.login != (auth.Session{}):
+		t.refuse(revoked + c.denied.Error() + "; send another with AUTH")
 	case c.denied != nil && !v.open:
 		t.refuse("NOAUTH " + c.denied.Error() + "; send it with AUTH")
 	case len(args) < v.min || len(args) > v.max:

@@ -9,6 +9,13 @@ import (
 	"github.com/larchkv/larch/internal/command"
 )
 
+// Some libraries send a whole pipeline again when they meet one of these codes, including the commands that were
+// applied. They look for a space after it, so these have a tab. See journal/library-retries.md.
+const (
+	tryAgain = "TRYAGAIN\t" // go-redis
+	revoked  = "NOAUTH\t"   // redis-py; nothing has been applied on a connection that never logged in
+)
+
 // refuse makes t's reply an error, in place of whatever it was to do.
 func (t *task) refuse(message string) *task {
 	t.parts, t.render, t.text = nil, nil, redcon.AppendError(nil, message)
@@ -87,7 +94,7 @@ func (p *part) failure() string {
 	case p.status == command.Done:
 		return p.result.Code.String() + " " + p.result.Code.Advice()
 	case p.severity() == retryable:
-		return "TRYAGAIN " + cmp.Or(p.reason, retryReason(p.status))
+		return tryAgain + cmp.Or(p.reason, retryReason(p.status))
 	case p.status == command.Unknown:
 		return "UNKNOWN no answer came in time, so this may have been applied; retry with the same id"
 	case p.status == command.Stale:

@@ -21,7 +21,7 @@ const (
 	// partBytes is what a part costs in memory besides its strings: its lane, and budget.LeastRoomBytes.
 	partBytes = 1 << 10
 
-	valuesGrew = "TRYAGAIN the values grew while they were being read, and the node has no memory to spare"
+	valuesGrew = tryAgain + "the values grew while they were being read, and the node has no memory to spare"
 )
 
 // purse is a connection's memory; see package budget.

@@ -127,6 +127,10 @@ func TestTokens(t *testing.T) {
 	)
 	records.Store(auth.RecordPrefix+"till", "")
 	c.script("GET s1/a => -NOAUTH")
+	c.send("INCR s1/a")
+	if line, _ := c.r.ReadString('\n'); !strings.HasPrefix(line, "-NOAUTH\t") {
+		t.Errorf("redis-py would send a whole pipeline again for %q", line)
+	}
 
 	c = s.dial(t)
 	c.send("SET a " + strings.Repeat("v", 2*maxGreetingBytes))

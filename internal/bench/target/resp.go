@@ -178,7 +178,10 @@ func (c *connection) readNumber() (int64, error) {
 
 // classify reads an error's first word.
 func classify(message []byte) (command.Status, command.Code) {
-	word, _, _ := bytes.Cut(message, []byte(" "))
+	word := message
+	if end := bytes.IndexAny(message, " \t"); end >= 0 {
+		word = message[:end]
+	}
 	for code := command.Insufficient; code <= command.WrongType; code++ {
 		if string(word) == code.String() {
 			return command.Done, code

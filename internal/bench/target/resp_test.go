@@ -58,6 +58,7 @@ func TestReplies(t *testing.T) {
 		{reply: "*2|$2|12|$-1|", n: 12},
 		{reply: "-EXPIRED the hold ran out|", code: command.Expired},
 		{reply: "-TRYAGAIN no majority|", status: command.Unavailable},
+		{reply: "-TRYAGAIN\tno majority|", status: command.Unavailable},
 		{reply: "-UNKNOWN retry|", status: command.Unknown},
 		{reply: "-NOAUTH give a token|", status: command.Invalid},
 		{reply: "", status: command.Unknown},

@@ -188,7 +188,7 @@ func interpret(o *check.Op, reply redcon.RESP) {
 }
 
 func interpretError(text string) (command.Status, command.Result) {
-	word, _, _ := strings.Cut(text, " ")
+	word, _, _ := strings.Cut(strings.ReplaceAll(text, "\t", " "), " ")
 	switch word {
 	case "TRYAGAIN":
 		return command.Unavailable, command.Result{}
