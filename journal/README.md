@@ -44,6 +44,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [One router for every retry](retries.md) | That a lock for each reply was cheap |
 | [Noticing silence, whatever the deadlines](silence.md) | That the client's throttle alone kept callers from a stalled node's heirs |
 | [The Redis port keeps order by key](redis-port.md) | That any connection which grows over budget is the guilty one |
+| [Refusals that no library acts on](library-retries.md) | That Redis's own spelling of `TRYAGAIN` was the safest |
 | [Certificates for nodes, tokens for clients](security.md) | That a reply stops taking memory when its handler returns |
 | [Admin verbs ask every node](admin-verbs.md) | That `verify` should send a leader 128 ranges at a time |
 | [An import that can be run again](import.md), a block of rows to a command | That sending in waves would leave nothing to compact |

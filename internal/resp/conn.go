@@ -245,6 +245,8 @@ func (c *conn) read() error {
 		}
 		args, err := c.parser.next(limit)
 		switch {
+		case err == errTooLarge:
+			err = c.refuseSkipped()
 		case err != nil:
 		case len(args) > minBatchParts && !(c.submit() && c.claimCommand()):
 			err = net.ErrClosed

@@ -61,6 +61,18 @@ func (c *conn) execute(args []string) error {
 			return net.ErrClosed
 		}
 	}
+	return c.queue(t)
+}
+
+// refuseSkipped answers a command that was too large to keep.
+func (c *conn) refuseSkipped() error {
+	t := c.newTask()
+	c.endCommand(t)
+	return c.queue(t.refuse(errTooLarge.Error()))
+}
+
+// queue gives a task its place among the replies.
+func (c *conn) queue(t *task) error {
 	c.parsed, c.parsedParts = append(c.parsed, t), c.parsedParts+max(len(t.parts), 1)
 	if (c.parsedParts >= c.batchParts || t.bytes > 0 || t.claimed) && !c.submit() {
 		return net.ErrClosed

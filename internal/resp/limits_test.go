@@ -20,11 +20,34 @@ func TestGarbageGetsAnErrorAndAClose(t *testing.T) {
 	for _, garbage := range []string{
 		"*1\r\n$-5\r\n", "*1\r\n$9999999999999\r\n", "*99999999999\r\n", "*-1\r\n", "*\r\n", "*1\r\n+x\r\n", "*1\r\n$1\r\nxyz\r\n",
 		"*" + strings.Repeat("0", 100), "$5 hello\r\n", "GET \"a\r\n", strings.Repeat("x", 1<<20), "POST / HTTP/1.1\r\n\r\nSET a 1\r\n",
-		string(encode("SET a " + strings.Repeat("v", 2*maxCommandBytes))),
+		string(encode("SET a " + strings.Repeat("v", maxSkippedBytes+1))),
 	} {
 		c := s.dial(t)
 		c.Write([]byte("PING\r\n" + garbage))
 		c.expect("PONG", "-ERR", "closed")
+	}
+}
+
+func TestCommandThatIsTooLargeIsSkipped(t *testing.T) {
+	c, large := serve(t, new(fake), Config{}).dial(t), strings.Repeat("v", maxCommandBytes/2)
+	for i, command := range []string{
+		"SET a " + strings.Repeat(large, 4), "SET a " + large + " IFEQ " + large + " NX", "DEL" + strings.Repeat(" n", maxArguments),
+	} {
+		c.send("INCR n", command, "GET a", "INCR n")
+		c.expect(fmt.Sprint(2*i+1), "-ERR", "nil", fmt.Sprint(2*i+2))
+	}
+}
+
+func TestSkippingTakesNoMemory(t *testing.T) {
+	p, input := parser{trusted: true}, encode("SET a "+strings.Repeat("v", 2*maxCommandBytes))
+	for len(input) > 0 {
+		n := copy(p.space(), input)
+		p.filled(n)
+		input = input[n:]
+		p.next(maxCommandBytes)
+		if claim, _ := p.announced(); cap(p.buf) > maxChunkBytes || claim > smallCommandBytes {
+			t.Fatalf("a buffer of %d bytes, and a claim of %d", cap(p.buf), claim)
+		}
 	}
 }
 
@@ -90,6 +113,8 @@ func parseAll(t *testing.T, input []byte, step int) (commands []string) {
 	for total := len(input); ; {
 		args, err := p.next(maxCommandBytes)
 		switch {
+		case err == errTooLarge:
+			commands = append(commands, "too large")
 		case err != nil:
 			return append(commands, "error")
 		case len(args) > 0:

@@ -9,10 +9,18 @@ import (
 	"github.com/larchkv/larch/internal/wire"
 )
 
-// Limits on what a client may send. Beyond them it is told so and its connection is closed.
+// A command beyond these limits is skipped and refused. To close its connection
+// would make some libraries send again the commands that came before it.
 const (
 	maxArguments    = 1 << 14
 	maxCommandBytes = 4 << 20
+)
+
+var errTooLarge = fmt.Errorf("ERR a command may have at most %d arguments and %d bytes, and a value 1 MiB", maxArguments, maxCommandBytes)
+
+// Beyond these limits a client is told so, and its connection is closed.
+const (
+	maxSkippedBytes = 64 << 20
 	maxInlineBytes  = 4 << 10
 	// maxGreetingBytes takes the place of maxCommandBytes until a client has authenticated.
 	maxGreetingBytes = 4 << 10
@@ -46,12 +54,14 @@ type parser struct {
 	current int    // the size of this one, unless it was made for one large argument
 
 	// The command so far.
-	args    []string
-	missing int  // arguments still to come
-	sized   bool // the next one's header has been read
-	size    int  // and said this
-	bytes   int
-	trusted bool // memory has been claimed for it
+	args     []string
+	missing  int  // arguments still to come
+	sized    bool // the next one's header has been read
+	size     int  // and said this, less what has been skipped
+	bytes    int
+	trusted  bool // memory has been claimed for it
+	skipping bool // it is too large, so no more of it is kept
+	skipped  int
 }
 
 // space returns where to read to next.
@@ -59,7 +69,7 @@ func (p *parser) space() []byte {
 	if cap(p.buf)-len(p.buf) < minReadBytes {
 		p.current = max(p.chunk, minChunkBytes)
 		size := max(p.current, 2*len(p.buf))
-		if whole := p.size + 2 + minReadBytes; p.sized && whole > p.current && (p.trusted || whole < size) {
+		if whole := p.size + 2 + minReadBytes; p.sized && !p.skipping && whole > p.current && (p.trusted || whole < size) {
 			size, p.current = whole, 0
 		}
 		p.buf = append(make([]byte, 0, size), p.buf...)
@@ -79,6 +89,9 @@ func (p *parser) midCommand() bool { return len(p.buf) > 0 || p.missing > 0 }
 // announced returns what the command is known to cost so far, and the most that it can come to.
 func (p *parser) announced() (bytes, most int) {
 	bytes = p.bytes + partBytes*len(p.args)
+	if p.skipping {
+		return bytes, bytes
+	}
 	unsized := p.missing
 	if p.sized {
 		bytes, unsized = bytes+p.size+partBytes, unsized-1
@@ -93,7 +106,7 @@ func (p *parser) announced() (bytes, most int) {
 func (p *parser) shed() { *p = parser{buf: bytes.Clone(p.buf)} }
 
 // next returns the next command, or none if it needs more input. The slice, but
-// not its strings, is reused by the next call.
+// not its strings, is reused by the next call. Of its errors, only errTooLarge lets it go on.
 func (p *parser) next(maxBytes int) ([]string, error) {
 	for p.missing == 0 {
 		clear(p.args)
@@ -113,17 +126,35 @@ func (p *parser) next(maxBytes int) ([]string, error) {
 		if !whole {
 			return nil, err
 		}
-		if n > maxArguments {
-			return nil, protocolError(fmt.Sprintf("a command may have at most %d arguments; send several", maxArguments))
-		}
 		p.missing = n
+		if n > maxArguments {
+			if err := p.skip(argumentBytes*n, maxBytes); err != nil {
+				return nil, err
+			}
+		}
 	}
 	for p.missing > 0 {
 		if whole, err := p.argument(maxBytes); !whole {
 			return nil, err
 		}
 	}
+	if p.skipping {
+		p.skipping, p.skipped = false, 0
+		return nil, errTooLarge
+	}
 	return p.args, nil
+}
+
+// skip gives up on the command, of which this much more is to come.
+func (p *parser) skip(bytes, maxBytes int) error {
+	p.skipping, p.skipped = true, p.skipped+bytes
+	switch {
+	case maxBytes == maxGreetingBytes:
+		return protocolError("send AUTH before any large command")
+	case p.skipped > maxSkippedBytes:
+		return protocolError(fmt.Sprintf("a command may have at most %d arguments and %d bytes", maxArguments, maxBytes))
+	}
+	return nil
 }
 
 func (p *parser) argument(maxBytes int) (whole bool, err error) {
@@ -131,12 +162,15 @@ func (p *parser) argument(maxBytes int) (whole bool, err error) {
 		if p.size, p.sized, err = p.header('$'); !p.sized {
 			return false, err
 		}
-		if p.bytes+p.size+argumentBytes*len(p.args) > maxBytes {
-			if maxBytes == maxGreetingBytes {
-				return false, protocolError("send AUTH before any large command")
+		if p.skipping || p.bytes+p.size+argumentBytes*len(p.args) > maxBytes {
+			if err := p.skip(p.size, maxBytes); err != nil {
+				return false, err
 			}
-			return false, protocolError(fmt.Sprintf("a command may be at most %d bytes long, and a value 1 MiB", maxBytes))
 		}
+	}
+	if p.skipping {
+		n := min(p.size, len(p.buf))
+		p.buf, p.size = p.buf[n:], p.size-n
 	}
 	if len(p.buf) < p.size+2 {
 		return false, nil
@@ -144,7 +178,9 @@ func (p *parser) argument(maxBytes int) (whole bool, err error) {
 	if p.buf[p.size] != '\r' || p.buf[p.size+1] != '\n' {
 		return false, protocolError("an argument is longer than it was said to be")
 	}
-	p.args = append(p.args, wire.View(p.buf[:p.size]))
+	if !p.skipping {
+		p.args = append(p.args, wire.View(p.buf[:p.size]))
+	}
 	p.buf, p.bytes, p.sized = p.buf[p.size+2:], p.bytes+p.size, false
 	p.missing--
 	return true, nil
@@ -159,7 +195,7 @@ func (p *parser) header(mark byte) (n int, whole bool, err error) {
 				return 0, false, protocolError(fmt.Sprintf("expected %q, got %q", mark, b))
 			}
 		case b >= '0' && b <= '9' && i < maxHeaderBytes:
-			n = min(10*n+int(b-'0'), maxCommandBytes+1)
+			n = min(10*n+int(b-'0'), maxSkippedBytes+1)
 		case b == '\r' && i+1 == len(p.buf):
 		case b == '\r' && i > 1 && p.buf[i+1] == '\n':
 			p.buf = p.buf[i+2:]
