@@ -19,6 +19,9 @@ large price for 400 million keys.
 `--again` at first dropped any record. So the advice to "run the same command again" made an interrupted stock-take start over,
 and an independent audit saw it undo the sales on 11 rows of 11. It now drops only a finished record.
 
+A token with a prefix could not write the record, which lies outside it. Keeping the record under the token's prefix would have made it depend on who imports, so
+that a second person would start over. Instead the record's key ends with the start that the file's keys share, and a token may use it if its prefix covers that.
+
 ## Speed
 
 The aim is a million rows a second. The first measurement, on six shared cores, was 75,000; export ran at 610,000. All

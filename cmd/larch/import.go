@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/larchkv/larch/client"
+	"github.com/larchkv/larch/internal/admin"
 	"github.com/larchkv/larch/internal/bench"
 	"github.com/larchkv/larch/internal/bulk"
 )
@@ -46,6 +48,7 @@ func (c *importCmd) Run(ctx context.Context) error {
 		err = errors.New("interrupted")
 	}
 	switch {
+	case errors.Is(err, client.ErrForbidden), errors.Is(err, admin.ErrForbidden): // the same command would fare no better
 	case err != nil && c.Again && outcome.Settled() == source.Rows:
 		// The record may say that it has finished, and the same command would then start afresh.
 		err = fmt.Errorf("%w; every row was sent, so run it without --again to record that", err)
@@ -79,7 +82,10 @@ func (c *importCmd) split(ctx context.Context, source *bulk.Source) error {
 	ranges := int64(c.Ranges)
 	if ranges == 0 {
 		status, err := operator.Status(ctx)
-		if err != nil {
+		if errors.Is(err, admin.ErrForbidden) {
+			fmt.Fprintln(os.Stderr, "only an admin may split ahead of the data, so ranges will split as they grow")
+			return nil
+		} else if err != nil {
 			return err
 		}
 		ranges = max(source.Rows/mostRows, min(source.Rows/fewestRows, int64(rangesPerNode*status.Live())))

@@ -149,13 +149,18 @@ func callAny[Request, Reply any](ctx context.Context, c *Client, timeout time.Du
 // ErrRefused marks a node's answer that no retry will change.
 var ErrRefused = errors.New("refused")
 
+// ErrForbidden is the ErrRefused for a caller whose role is too small.
+var ErrForbidden = fmt.Errorf("%w", ErrRefused)
+
 // explain puts a gRPC error in words for an operator.
 func explain(addr string, err error) error {
 	s, _ := status.FromError(err)
 	switch code := s.Code(); {
 	case err == nil:
 		return nil
-	case code == codes.FailedPrecondition, code == codes.Unauthenticated, code == codes.PermissionDenied:
+	case code == codes.PermissionDenied:
+		return fmt.Errorf("%s %w: %s", addr, ErrForbidden, s.Message())
+	case code == codes.FailedPrecondition, code == codes.Unauthenticated:
 		return fmt.Errorf("%s %w: %s", addr, ErrRefused, s.Message())
 	case code == codes.DataLoss:
 		return fmt.Errorf("%s: %w", addr, errCorrupt)

@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/keyspace"
 )
 
 // Role is how much a caller may do; each includes those before it. The numbers are part of the disk format.
@@ -76,6 +77,9 @@ func (g Grant) Permit(key string, c *command.Command) error {
 	if err := g.Require(needs); err != nil || g.Prefix == "" {
 		return err
 	}
+	if g.ownsImportRecord(key) && (c.Op == command.Get || c.Op == command.Set || c.Op == command.Del) {
+		return nil
+	}
 	// The keys of a load lie between its first and its last.
 	if !strings.HasPrefix(key, g.Prefix) || c.Op == command.StockLoad && !strings.HasPrefix(c.End, g.Prefix) {
 		return fmt.Errorf("the token allows only keys that start with %q", g.Prefix)
@@ -86,6 +90,16 @@ func (g Grant) Permit(key string, c *command.Command) error {
 		}
 	}
 	return nil
+}
+
+// ownsImportRecord reports whether key records the import of a file that lies wholly within g's prefix.
+func (g Grant) ownsImportRecord(key string) bool {
+	name, isRecord := strings.CutPrefix(key, keyspace.ImportPrefix)
+	if !isRecord {
+		return false
+	}
+	_, shared, _ := strings.Cut(name, "/")
+	return strings.HasPrefix(shared, g.Prefix)
 }
 
 // PermitRequest is Permit for every command of q.

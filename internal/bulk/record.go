@@ -8,11 +8,9 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/client"
+	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/keyspace"
 )
-
-// RecordPrefix begins the plain keys that record imports, one for each file's contents.
-const RecordPrefix = keyspace.ToolPrefix + "import/"
 
 // progress is how far an import has come, in blocks. Those before Done have all
 // been answered, and none from Claimed on has been sent. Any between are in doubt.
@@ -36,9 +34,22 @@ type record struct {
 	inherit int        // an earlier run may have sent the blocks before this one
 }
 
+// recordKey names the record of a file with these sorted blocks. It does not depend on who imports the file.
+func recordKey(digest []byte, blocks []block) string {
+	key := fmt.Appendf(nil, "%s%x/", keyspace.ImportPrefix, digest)
+	if len(blocks) == 0 {
+		return string(key)
+	}
+	first, last := blocks[0].first, blocks[len(blocks)-1].last
+	for i := 0; i < len(first) && first[i] == last[i] && len(key) < command.MaxKeyBytes; i++ {
+		key = append(key, first[i])
+	}
+	return string(key)
+}
+
 // openRecord never drops an unfinished record: the rows behind it may have been sold from.
 func openRecord(ctx context.Context, cluster *client.Client, source *Source, again bool) (*record, error) {
-	r := &record{cluster: cluster, key: RecordPrefix + source.digest}
+	r := &record{cluster: cluster, key: source.recordKey}
 	res, err := cluster.Do(ctx, client.Get(r.key))
 	if err != nil {
 		return nil, fmt.Errorf("looking for an earlier import: %w", err)

@@ -17,7 +17,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"encoding/hex"
 	"fmt"
 	"io"
 	"iter"
@@ -51,9 +50,9 @@ func (e LineError) Error() string { return fmt.Sprintf("line %d: %s", e.Line, e.
 type Source struct {
 	Rows int64 // not counting repeats
 
-	spool  *spool
-	digest string  // of the contents
-	blocks []block // in the order in which they are sent
+	spool     *spool
+	recordKey string
+	blocks    []block // in the order in which they are sent
 }
 
 // Check reads a whole file, so that a bad line is found before anything changes.
@@ -77,7 +76,7 @@ func check(ctx context.Context, file io.Reader, pieceBytes int) (*Source, error)
 	for _, b := range blocks {
 		s.Rows += int64(b.rows)
 	}
-	s.digest, s.blocks = hex.EncodeToString(hash.Sum(nil)[:12]), interleave(blocks)
+	s.recordKey, s.blocks = recordKey(hash.Sum(nil)[:12], blocks), interleave(blocks)
 	return s, nil
 }
 

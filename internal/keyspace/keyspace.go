@@ -28,6 +28,10 @@ const (
 // ToolPrefix begins the keys in which Larch's own tools keep notes. To a range they are keys like any other.
 const ToolPrefix = "~larch/"
 
+// ImportPrefix begins the key of an import's record. A digest of the file follows, then a slash, and then
+// the start that all of the file's keys share, so that a token which may write those may write the record.
+const ImportPrefix = ToolPrefix + "import/"
+
 // StoreID names the contents of a node's data folder.
 type StoreID struct {
 	// Disk is drawn when the folder is first used. An emptied folder gets another.
