@@ -63,7 +63,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [At the fleet's size, and at 1,000 nodes](the-fleet.md) | That three nodes could spread the first ranges of a cluster of any size |
 | [A full disk hands over, and keeps a reserve](full-disks.md) | That compacting the tables with deletions would give space back |
 | [An address counts before the directory has it](new-addresses.md) | That clients were what made a restart of all nodes slow |
-| [One probe, which asks the leaders](readiness.md), and the list of problems | That a node which is behind stays a voter until it has caught up |
+| [A probe for rolling, which asks the leaders](readiness.md), one for balancers, and the list of problems | That a node which is behind stays a voter until it has caught up |
 
 ## Doubt
 

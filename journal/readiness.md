@@ -1,4 +1,4 @@
-# One probe, which asks the leaders
+# A probe for rolling, which asks the leaders
 
 **Problem.** `/readyz` passed as soon as a node had a map of the cluster, before its replicas could vote. Rebooting three machines in turn on its word left 2,450 of 3,020 ranges unavailable.
 
@@ -17,6 +17,14 @@ And "current" allows 64 entries of slack, which on a quiet range can hide the ne
 for ranges in which it is a learner that is needed, or that lack a member.
 
 **Wrong guess.** That a node which is behind stays a voter until it has caught up.
+
+## A second probe after all
+
+We had given `/readyz` to load balancers too. An independent audit left one node of three running, and it went on passing while it refused every command.
+Making it fail would stall a cluster that is started one node at a time, so balancers now have `/servingz`.
+
+It could have reasoned from liveness and from the node's own replicas. But a node serves keys of which it has no replica, and a live neighbour need not have a majority.
+So it makes real reads, and passes if one is answered. It samples 16 ranges, and can therefore fail a node that still reaches a few of thousands.
 
 ## The list of problems
 

@@ -146,7 +146,7 @@ func (w way) tryAll() string {
 func (c secureCluster) httpStatuses(dir, token string) string {
 	web := &http.Client{Transport: &http.Transport{TLSClientConfig: c.tls(dir), DisableKeepAlives: true}}
 	var statuses []int
-	for _, path := range []string{"/healthz", "/metrics", "/debug/pprof/", "/healthz/../debug/pprof/"} {
+	for _, path := range []string{"/servingz", "/healthz", "/metrics", "/debug/pprof/", "/healthz/../debug/pprof/"} {
 		request, err := http.NewRequestWithContext(bounded(c.t), "GET", "https://"+c.Node(0).HTTP+path, nil)
 		must(c.t, err)
 		if token != "" {
@@ -165,12 +165,12 @@ func TestEveryDoorJudgesAlike(t *testing.T) {
 	reader, till, boss := c.token("reader --role read"), c.token("till --role write --prefix s1/"), c.token("boss --role admin")
 	const none, all = "NOAUTH NOAUTH NOAUTH NOAUTH NOAUTH NOAUTH", "OK OK OK OK OK OK"
 	for name, who := range map[string]struct{ dir, token, data, http, admin string }{
-		"nobody":      {c.ca, "", none, "[200 401 401 401]", "NOAUTH NOAUTH NOAUTH"},
-		"wrong token": {c.ca, boss + "x", none, "[200 401 401 401]", "NOAUTH NOAUTH NOAUTH"},
-		"reader":      {c.ca, reader, "OK NOPERM OK OK NOPERM OK", "[200 200 403 403]", "NOPERM NOPERM NOPERM"},
-		"till":        {c.ca, till, "OK OK OK NOPERM NOPERM NOPERM", "[200 200 403 403]", "NOPERM NOPERM NOPERM"},
-		"admin token": {c.ca, boss, all, "[200 200 200 200]", "OK NOPERM NOPERM"},
-		"admin cert":  {c.admin, "", all, "[200 200 200 200]", "OK NOPERM NOPERM"},
+		"nobody":      {c.ca, "", none, "[200 200 401 401 401]", "NOAUTH NOAUTH NOAUTH"},
+		"wrong token": {c.ca, boss + "x", none, "[200 200 401 401 401]", "NOAUTH NOAUTH NOAUTH"},
+		"reader":      {c.ca, reader, "OK NOPERM OK OK NOPERM OK", "[200 200 200 403 403]", "NOPERM NOPERM NOPERM"},
+		"till":        {c.ca, till, "OK OK OK NOPERM NOPERM NOPERM", "[200 200 200 403 403]", "NOPERM NOPERM NOPERM"},
+		"admin token": {c.ca, boss, all, "[200 200 200 200 200]", "OK NOPERM NOPERM"},
+		"admin cert":  {c.admin, "", all, "[200 200 200 200 200]", "OK NOPERM NOPERM"},
 	} {
 		for door, w := range c.ways(who.dir, who.token) {
 			if got := w.tryAll(); got != who.data {

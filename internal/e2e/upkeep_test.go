@@ -100,3 +100,34 @@ func TestReadyzDoesNotWaitForEverOnAnAbsentNode(t *testing.T) {
 	requireHTTP(t, c.Node(2), "/readyz", http.StatusOK)
 	c.awaitProblem("waits for n1 to vouch")
 }
+
+func awaitServingz(t *testing.T, n *devcluster.Node, want int) {
+	t.Helper()
+	eventually(t, func() error {
+		reply, err := http.Get("http://" + n.HTTP + "/servingz")
+		if err == nil && reply.Body.Close() == nil && reply.StatusCode != want {
+			err = fmt.Errorf("/servingz answers %d, not %d", reply.StatusCode, want)
+		}
+		return err
+	})
+}
+
+func TestServingzFailsWhileANodeCanServeNothing(t *testing.T) {
+	c := start(t, devcluster.Config{})
+	awaitServingz(t, c.Node(0), http.StatusOK)
+	c.Node(1).Kill()
+	c.Node(2).Kill()
+	awaitServingz(t, c.Node(0), http.StatusServiceUnavailable)
+	requireHTTP(t, c.Node(0), "/readyz", http.StatusOK)
+	must(t, c.Node(1).Spawn())
+	awaitServingz(t, c.Node(0), http.StatusOK)
+}
+
+func TestServingzPassesWhileSomeRangesWork(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 2, Replicas: 1})
+	c.verb("split b c d e f g h i j k l m n o p").prints()
+	c.awaitStatus("ranges on both nodes", func(s admin.Status) bool { return s.Nodes[0].Leaders > 2 && s.Nodes[1].Leaders > 2 })
+	c.Node(1).Kill()
+	c.awaitStatus("ranges out of reach", func(s admin.Status) bool { return s.Unavailable > 0 })
+	awaitServingz(t, c.Node(0), http.StatusOK)
+}

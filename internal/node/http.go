@@ -44,6 +44,7 @@ func (n *node) newHTTPServer() *http.Server {
 	all := http.NewServeMux()
 	all.Handle("GET /healthz", probe(func() error { return nil }))
 	all.Handle("GET /readyz", probe(n.unready))
+	all.Handle("GET /servingz", probe(n.notServing))
 	all.Handle("/", fewAtOnce(mux))
 	return &http.Server{
 		Handler: n.guardHTTP(all), ConnState: (&visitors{limit: n.limits.http}).note, MaxHeaderBytes: maxHeaderBytes,

@@ -74,6 +74,7 @@ type node struct {
 	door    atomic.Pointer[rpc.Node]
 
 	leaving atomic.Bool
+	sample  sample
 }
 
 // run runs a node on one opening of its folder. For startAnew, see store.Config.

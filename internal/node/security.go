@@ -202,7 +202,7 @@ func (s *security) guardHTTP(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		needs := auth.Admin
 		switch r.URL.Path {
-		case "/healthz", "/readyz":
+		case "/healthz", "/readyz", "/servingz":
 			next.ServeHTTP(w, r)
 			return
 		case "/metrics":

@@ -5,7 +5,7 @@
 // exist, so the node asks its neighbours. Whoever restarts nodes in turn waits for this.
 //
 // The answer never turns back to no, and it does not wait for ever on other nodes' troubles:
-// a load balancer asks the same question, and so may whoever starts a whole cluster in turn.
+// whoever starts a whole cluster in turn may ask the same question.
 // It is advice to operators, and nothing in the node depends on it.
 package readiness
 
