@@ -79,6 +79,9 @@ func (c *benchCluster) start(ctx context.Context, f *benchClusterFlags) (err err
 		return err
 	}
 	c.flags.Addr = c.local.Addrs()
+	if err := requireIDWindow(ctx, c.local, f.IDWindow); err != nil {
+		return err
+	}
 	c.meter = bench.Processes(func() (pids []int) {
 		for _, n := range c.local.Nodes() {
 			pids = append(pids, n.PID())
@@ -89,6 +92,17 @@ func (c *benchCluster) start(ctx context.Context, f *benchClusterFlags) (err err
 		return nil
 	}
 	return plan.Load.Confine()
+}
+
+// requireIDWindow keeps a resumed cluster from being measured with another window than the report will name.
+func requireIDWindow(ctx context.Context, local *devcluster.Cluster, window time.Duration) error {
+	cluster := local.Admin()
+	defer cluster.Close()
+	s, err := cluster.Status(ctx)
+	if err != nil || s.IDWindow == window {
+		return err
+	}
+	return fmt.Errorf("the cluster in %s was founded with an id window of %v, not %v: give that --id-window, or another --dir", local.Dir(), s.IDWindow, window)
 }
 
 func (c *benchCluster) attach(path string) error {

@@ -31,7 +31,7 @@ type chaosCmd struct {
 	Addr     []string      `help:"Attach to this cluster and inject no faults. Its own must have ended by --duration." placeholder:"HOST:PORT" env:"LARCH_CHAOS_ADDR"`
 	Certs    certsFolder   `help:"With --addr: use TLS, with this folder's ca.crt and any admin's certificate in it." placeholder:"DIR"`
 	Token    string        `help:"With --addr and --certs: an admin's token, in place of a certificate."`
-	IDWindow time.Duration `help:"The nodes' id window. With --addr, say what they were started with." default:"12s" name:"id-window"`
+	IDWindow time.Duration `help:"The nodes' id window. With --addr, give the one that larch status shows." default:"12s" name:"id-window"`
 
 	MinFaults    int `help:"Fail with fewer faults than this." default:"1"`
 	MinSplits    int `help:"Fail with fewer splits than this." placeholder:"N"`

@@ -38,13 +38,14 @@ func (c *initCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("the cluster is founded, but does not serve yet; see larch status: %w", err)
 	}
 	founded := struct {
-		Cluster  string `json:"cluster"`
-		Nodes    int    `json:"nodes"`
-		Replicas int    `json:"replicas"`
-	}{fmt.Sprintf("%x", charter.Cluster), len(charter.Nodes), charter.Settings.Replicas}
+		Cluster  string        `json:"cluster"`
+		Nodes    int           `json:"nodes"`
+		Replicas int           `json:"replicas"`
+		IDWindow time.Duration `json:"id_window_ns"`
+	}{fmt.Sprintf("%x", charter.Cluster), len(charter.Nodes), charter.Settings.Replicas, charter.Settings.IDWindow}
 	return c.print(founded, func() {
-		fmt.Printf("Founded cluster %s on %s, with %s of each range.\n",
-			founded.Cluster, plural(founded.Nodes, "node"), plural(founded.Replicas, "replica"))
+		fmt.Printf("Founded cluster %s on %s, with %s of each range and an id window of %v.\n",
+			founded.Cluster, plural(founded.Nodes, "node"), plural(founded.Replicas, "replica"), founded.IDWindow)
 		if founded.Nodes < founded.Replicas {
 			fmt.Printf("Ranges are short of replicas until more nodes start with --join %s.\n", c.Addr[0])
 		}

@@ -48,6 +48,7 @@ func (c *statusCmd) Run(ctx context.Context) error {
 		return err
 	}
 	return c.print(s, func() {
+		fmt.Printf("Cluster %s, with an id window of %v.\n\n", s.Cluster, s.IDWindow)
 		printNodes(s.Nodes)
 		fmt.Printf("\n%d of %s live. %s: %d unavailable, %d under-replicated.\n",
 			s.Live(), plural(len(s.Nodes), "node"), plural(s.Ranges, "range"), s.Unavailable, s.UnderReplicated)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"time"
 
 	"github.com/larchkv/larch/internal/admin/adminpb"
 	"github.com/larchkv/larch/internal/directory"
@@ -87,7 +88,10 @@ func (f founder) Found(cluster uint64) error {
 }
 
 func encodeProfile(p directory.Profile) *adminpb.Profile {
-	m := &adminpb.Profile{Addr: p.Addr, Zone: p.Zone, Disk: p.Store.Disk, Era: uint64(p.Store.Era), Cluster: p.Cluster, Node: uint32(p.Node)}
+	m := &adminpb.Profile{
+		Addr: p.Addr, Zone: p.Zone, Disk: p.Store.Disk, Era: uint64(p.Store.Era),
+		Cluster: p.Cluster, Node: uint32(p.Node), IdWindowNs: int64(p.IDWindow),
+	}
 	// A charter names every founder, and matters only until the node is a member.
 	if p.Pledge != nil && p.Cluster == 0 {
 		m.Pledge = p.Pledge.Append(nil)
@@ -98,7 +102,7 @@ func encodeProfile(p directory.Profile) *adminpb.Profile {
 func decodeProfile(m *adminpb.Profile) (directory.Profile, error) {
 	p := directory.Profile{
 		Addr: m.GetAddr(), Zone: m.GetZone(), Store: keyspace.StoreID{Disk: m.GetDisk(), Era: keyspace.Era(m.GetEra())},
-		Cluster: m.GetCluster(), Node: keyspace.NodeID(m.GetNode()),
+		Cluster: m.GetCluster(), Node: keyspace.NodeID(m.GetNode()), IDWindow: time.Duration(m.GetIdWindowNs()),
 	}
 	if len(m.GetPledge()) == 0 {
 		return p, nil

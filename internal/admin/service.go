@@ -130,7 +130,7 @@ func (s service) Directory(ctx context.Context, request *adminpb.DirectoryReques
 		return nil, err
 	}
 	fleet := m.Directory.Fleet()
-	reply := &adminpb.DirectoryReply{Cluster: m.Cluster, Replicas: uint32(fleet.Replicas)}
+	reply := &adminpb.DirectoryReply{Cluster: m.Cluster, Replicas: uint32(fleet.Replicas), IdWindowNs: int64(m.Desk.Window)}
 	for _, n := range fleet.Nodes {
 		if n.State != directory.Removed {
 			reply.Nodes = append(reply.Nodes, &adminpb.Node{Id: uint32(n.ID), Addr: n.Addr, Zone: n.Zone, State: n.State.String()})

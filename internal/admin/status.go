@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/larchkv/larch/internal/admin/adminpb"
 	"github.com/larchkv/larch/internal/keyspace"
@@ -16,12 +17,13 @@ const furtherLooks = 4
 
 // Status is the health of a cluster. Its counts leave out the directory range.
 type Status struct {
-	Cluster         string       `json:"cluster"`
-	Nodes           []NodeStatus `json:"nodes"`
-	Ranges          int          `json:"ranges"`
-	Unavailable     int          `json:"unavailable"`
-	UnderReplicated int          `json:"under_replicated"` // unavailable ones may be among them
-	Troubled        []Trouble    `json:"troubled"`         // the directory range too
+	Cluster         string        `json:"cluster"`
+	IDWindow        time.Duration `json:"id_window_ns"`
+	Nodes           []NodeStatus  `json:"nodes"`
+	Ranges          int           `json:"ranges"`
+	Unavailable     int           `json:"unavailable"`
+	UnderReplicated int           `json:"under_replicated"` // unavailable ones may be among them
+	Troubled        []Trouble     `json:"troubled"`         // the directory range too
 	// Problems has a sentence for each reason why commands are now being refused or slowed.
 	Problems []string `json:"problems"`
 }
@@ -129,7 +131,7 @@ func (r *roll) lookAgain(ctx context.Context, views []*view, times int) []*view 
 }
 
 func (r *roll) status(leaders map[uint64]uint32, views []*view) *Status {
-	s := &Status{Cluster: fmt.Sprintf("%x", r.cluster), Troubled: []Trouble{}, Problems: r.problems(views)}
+	s := &Status{Cluster: fmt.Sprintf("%x", r.cluster), IDWindow: r.window, Troubled: []Trouble{}, Problems: r.problems(views)}
 	for _, id := range slices.Sorted(maps.Keys(r.nodes)) {
 		s.Nodes = append(s.Nodes, r.nodeStatus(id))
 	}

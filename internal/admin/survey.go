@@ -26,6 +26,7 @@ type roll struct {
 	client  *Client
 	cluster uint64
 	wanted  int // replicas a range
+	window  time.Duration
 	nodes   map[uint32]*adminpb.Node
 	present map[uint32]*adminpb.Summary
 	absent  map[uint32]error
@@ -37,8 +38,8 @@ func (c *Client) callRoll(ctx context.Context, timeout time.Duration) (*roll, er
 		return nil, err
 	}
 	r := &roll{
-		client: c, cluster: dir.Cluster, wanted: int(dir.Replicas), nodes: map[uint32]*adminpb.Node{},
-		present: map[uint32]*adminpb.Summary{}, absent: map[uint32]error{},
+		client: c, cluster: dir.Cluster, wanted: int(dir.Replicas), window: time.Duration(dir.IdWindowNs),
+		nodes: map[uint32]*adminpb.Node{}, present: map[uint32]*adminpb.Summary{}, absent: map[uint32]error{},
 	}
 	for _, n := range dir.Nodes {
 		r.nodes[n.Id] = n

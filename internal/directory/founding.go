@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/keyspace"
@@ -27,6 +28,7 @@ type Profile struct {
 	Cluster    uint64          // zero until it has joined one
 	Node       keyspace.NodeID // likewise
 	Pledge     *Charter        // the founding that it has promised itself to, if any
+	IDWindow   time.Duration   // that it would found a cluster with
 	// Addresses is what a member knows of the nodes that have moved, itself included.
 	Addresses []command.Record
 }
@@ -110,6 +112,7 @@ func Draft(profiles []Profile, settings Settings, random uint64) (charter Charte
 		charter = Charter{Cluster: random | 1, Settings: settings}
 		for i, p := range profiles {
 			charter.Nodes = append(charter.Nodes, Node{ID: keyspace.NodeID(i + 1), Addr: p.Addr, Zone: p.Zone, Store: p.Store})
+			charter.Settings.IDWindow = max(charter.Settings.IDWindow, p.IDWindow)
 		}
 		return charter, false, settings.Validate()
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/keyspace"
@@ -26,6 +27,8 @@ const (
 // Settings are what a cluster is founded with.
 type Settings struct {
 	Replicas int // of each range: 1, 3 or 5
+	// IDWindow is the longest that any founder asked for. It is zero in a cluster that is older than this setting.
+	IDWindow time.Duration
 }
 
 // Validate says what is wrong with s, in words for an operator.
@@ -37,12 +40,12 @@ func (s Settings) Validate() error {
 }
 
 func (s Settings) record() command.Record {
-	return command.Record{Name: settingsName, Epoch: 1, Value: string(wire.Int(nil, s.Replicas))}
+	return command.Record{Name: settingsName, Epoch: 1, Value: string(wire.Int(wire.Int(nil, s.Replicas), s.IDWindow))}
 }
 
 func parseSettings(rec command.Record) Settings {
 	r := wire.ReadString(rec.Value)
-	return Settings{Replicas: int(r.Int())}
+	return Settings{Replicas: int(r.Int()), IDWindow: time.Duration(r.Int())}
 }
 
 // State is what an operator wants of a node. The numbers are part of the disk and wire formats.

@@ -103,6 +103,7 @@ func (e *Engine) profile() (directory.Profile, error) {
 	id := e.store.Identity()
 	pledge, err := directory.Pledged(e.store)
 	p := directory.Profile{Addr: e.cfg.Addr, Zone: e.cfg.Zone, Store: id.Store, Cluster: id.Cluster, Node: id.Node, Pledge: pledge}
+	p.IDWindow = e.cfg.Host.IDWindow
 	if m := e.Member(); m != nil {
 		p.Addresses = m.Directory.Addresses()
 	}

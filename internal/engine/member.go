@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"sync"
@@ -59,13 +60,18 @@ func assemble(cfg Config, s *store.Store) (*Member, error) {
 	})
 	m.Liveness = liveness.New(liveness.Config{Runtime: rt, Clock: m.Clock, Network: network, Mux: cfg.Mux, Fence: m.fence})
 	m.Liveness.OnChange(m.logSilences(cfg.Logger))
+	if err := m.openDirectory(cfg, s, network); err != nil {
+		return nil, err
+	}
+	// A range forgets ids by its leader's window, so one node's own would do for all that it leads.
+	cfg.Host.IDWindow = m.idWindow(cfg)
 	m.Desk = dateline.Desk{Boot: m.Liveness.Boot(), Clock: m.Clock, Window: cfg.Host.IDWindow}
 	m.Router = route.New(route.Config{Runtime: rt, Clock: m.Clock, Window: m.Desk.Window, Links: forward.New(forward.Config{
 		Self: m.Node, Runtime: rt, Desk: m.Desk, Budget: cfg.Budget,
 		Network: network, Mux: cfg.Mux, Host: local{m}, Locate: local{m}.locate,
 	})})
 	m.Router.AwaitTime()
-	if err := m.open(cfg, s, network); err != nil {
+	if err := m.openHost(cfg, s, network); err != nil {
 		return nil, err
 	}
 	m.Router.SetLimit(m.Host.RoutingLimit())
@@ -91,15 +97,25 @@ func assemble(cfg Config, s *store.Store) (*Member, error) {
 	return m, nil
 }
 
-// open loads the directory and the replicas, and founds those that the node's charter gives it.
-func (m *Member) open(cfg Config, s *store.Store, network peer.Network) (err error) {
+func (m *Member) openDirectory(cfg Config, s *store.Store, network peer.Network) (err error) {
 	m.Directory, err = directory.Open(directory.Config{
 		Cluster: m.Cluster, Self: directory.Node{ID: m.Node, Addr: cfg.Addr, Zone: cfg.Zone, Store: m.Store},
 		Runtime: m.rt, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Fence: m.fence, Files: s, Logger: cfg.Logger,
 	})
-	if err != nil {
-		return err
+	return err
+}
+
+// idWindow returns the cluster's, which a member has on its disk from its charter or its welcome.
+func (m *Member) idWindow(cfg Config) time.Duration {
+	window := cmp.Or(m.Directory.Fleet().IDWindow, cfg.Host.IDWindow)
+	if window != cfg.Host.IDWindow {
+		cfg.Logger.Warn("ignoring this node's --id-window, since the cluster's was fixed when it was founded", "flag", cfg.Host.IDWindow, "id_window", window)
 	}
+	return window
+}
+
+// openHost loads the replicas, and founds those that the node's charter gives it.
+func (m *Member) openHost(cfg Config, s *store.Store, network peer.Network) (err error) {
 	m.Host, err = multiraft.Open(multiraft.Config{
 		Store: s, Runtime: m.rt, Clock: m.Clock, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Fence: m.fence,
 		Observer: cfg.Observer, Logger: cfg.Logger, Tuning: cfg.Host, CPUTime: cfg.CPUTime,

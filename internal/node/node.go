@@ -61,7 +61,7 @@ type node struct {
 	failpoints failpoints
 
 	listeners struct{ main, resp, http net.Listener }
-	pauses    *pause.Listener // one of them; they all see the same
+	pauses    struct{ main, resp *pause.Listener } // they both see the same
 	port      *transport.Port
 	grpc      *grpc.Server
 	streams   sync.WaitGroup // their server, which stops when the port is closed
@@ -130,9 +130,10 @@ func (n *node) listen() error {
 		return fmt.Errorf("%w: choose an address of this machine with %s", err, d.flag)
 	}
 	// A command that waited in a socket for half the id window must not be dated as new.
-	n.listeners.main = pause.Guard(n.listeners.main, n.cfg.Host.IDWindow/2)
-	n.pauses = pause.Guard(n.listeners.resp, n.cfg.Host.IDWindow/2)
-	n.listeners.resp = n.pauses
+	// The node's own window stands in until it is a member, and knows the cluster's.
+	n.pauses.main = pause.Guard(n.listeners.main, n.cfg.Host.IDWindow/2)
+	n.pauses.resp = pause.Guard(n.listeners.resp, n.cfg.Host.IDWindow/2)
+	n.listeners.main, n.listeners.resp = n.pauses.main, n.pauses.resp
 	n.port = transport.Split(n.listeners.main, n.limits.port)
 	return nil
 }
@@ -174,11 +175,13 @@ func (n *node) fatal(err error) {
 }
 
 func (n *node) becomeMember(m *engine.Member) {
+	n.pauses.main.SetLimit(m.Desk.Window / 2)
+	n.pauses.resp.SetLimit(m.Desk.Window / 2)
 	n.follow(m.Directory.Cache)
 	n.network.Start(n.port)
 	date := func() (born time.Duration, sure bool) {
 		now := m.Clock.Now()
-		lag, sure := n.pauses.Lag()
+		lag, sure := n.pauses.resp.Lag()
 		return now - lag, sure
 	}
 	// The Redis port need not be sure, since it asks its connection afterwards.

@@ -46,20 +46,32 @@ func Guard(l net.Listener, limit time.Duration) *Listener {
 }
 
 func guard(l *net.TCPListener, limit time.Duration, now func() time.Duration) *Listener {
+	g := &Listener{inner: l, ticker: time.NewTicker(longestPulse), now: now, closed: make(chan struct{})}
+	g.SetLimit(limit)
+	return g
+}
+
+// SetLimit replaces the limit that Guard was given.
+func (l *Listener) SetLimit(limit time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	period := min(max(limit/pulsesPerLimit, time.Millisecond), longestPulse)
-	return &Listener{inner: l, limit: limit, period: period, now: now, closed: make(chan struct{})}
+	l.limit = limit
+	l.slack.Store(int64(2 * period))
+	l.ticker.Reset(period)
 }
 
 // Listener is a guarded net.Listener.
 type Listener struct {
 	inner  *net.TCPListener
-	limit  time.Duration
-	period time.Duration // of the pulse
+	ticker *time.Ticker // the pulse
 	now    func() time.Duration
 	closed chan struct{}
 	once   sync.Once
 
 	mu       sync.Mutex
+	limit    time.Duration
+	slack    atomic.Int64 // two pulses: a longer gap is a standstill
 	lastSeen atomic.Int64 // when the process last ran; it moves only after the next two have
 	pauses   atomic.Uint64
 	recent   atomic.Pointer[standstill] // nil if there has been none for a while
@@ -75,11 +87,10 @@ type standstill struct {
 }
 
 func (l *Listener) pulse() {
-	ticker := time.NewTicker(l.period)
-	defer ticker.Stop()
+	defer l.ticker.Stop()
 	for {
 		select {
-		case <-ticker.C:
+		case <-l.ticker.C:
 			l.notice()
 		case <-l.closed:
 			return
@@ -101,7 +112,7 @@ func (l *Listener) Lag() (lag time.Duration, sure bool) {
 // look returns the time, having noticed any standstill that has only just ended.
 func (l *Listener) look() time.Duration {
 	now := l.now()
-	if now-time.Duration(l.lastSeen.Load()) > 2*l.period {
+	if int64(now)-l.lastSeen.Load() > l.slack.Load() {
 		l.notice()
 	}
 	return now
@@ -130,7 +141,7 @@ func (l *Listener) notice() {
 // remember keeps a standstill in mind for long enough to read what gathered during it.
 func (l *Listener) remember(gap, now time.Duration) {
 	old := l.recent.Load()
-	if gap <= 2*l.period {
+	if int64(gap) <= l.slack.Load() {
 		if old != nil && now > max(old.ended+l.limit/4, old.wakingUntil) {
 			l.recent.Store(nil)
 		}

@@ -115,8 +115,8 @@ func TestFirstCallerAfterAQuietPauseIsServed(t *testing.T) {
 func TestLagCoversRecentStandstills(t *testing.T) {
 	f := start(t)
 	run := func(d time.Duration) {
-		for ; d > 0; d -= f.period {
-			f.clock.Add(int64(f.period))
+		for ; d > 0; d -= longestPulse {
+			f.clock.Add(int64(longestPulse))
 			f.notice()
 		}
 	}

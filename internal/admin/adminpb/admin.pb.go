@@ -65,8 +65,9 @@ type Profile struct {
 	Era           uint64                 `protobuf:"fixed64,4,opt,name=era,proto3" json:"era,omitempty"`
 	Cluster       uint64                 `protobuf:"fixed64,5,opt,name=cluster,proto3" json:"cluster,omitempty"` // zero until the node has joined one
 	Node          uint32                 `protobuf:"varint,6,opt,name=node,proto3" json:"node,omitempty"`
-	Pledge        []byte                 `protobuf:"bytes,7,opt,name=pledge,proto3" json:"pledge,omitempty"`       // a charter, in package directory's encoding
-	Addresses     [][]byte               `protobuf:"bytes,8,rep,name=addresses,proto3" json:"addresses,omitempty"` // records, in package command's encoding; only to Join
+	Pledge        []byte                 `protobuf:"bytes,7,opt,name=pledge,proto3" json:"pledge,omitempty"`                              // a charter, in package directory's encoding
+	Addresses     [][]byte               `protobuf:"bytes,8,rep,name=addresses,proto3" json:"addresses,omitempty"`                        // records, in package command's encoding; only to Join
+	IdWindowNs    int64                  `protobuf:"varint,9,opt,name=id_window_ns,json=idWindowNs,proto3" json:"id_window_ns,omitempty"` // that the node would found a cluster with
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -155,6 +156,13 @@ func (x *Profile) GetAddresses() [][]byte {
 		return x.Addresses
 	}
 	return nil
+}
+
+func (x *Profile) GetIdWindowNs() int64 {
+	if x != nil {
+		return x.IdWindowNs
+	}
+	return 0
 }
 
 type Identity struct {
@@ -423,6 +431,7 @@ type DirectoryReply struct {
 	Replicas      uint32                 `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"` // that each range should have
 	Nodes         []*Node                `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`        // removed ones are left out
 	Ranges        []*Range               `protobuf:"bytes,4,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	IdWindowNs    int64                  `protobuf:"varint,5,opt,name=id_window_ns,json=idWindowNs,proto3" json:"id_window_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -483,6 +492,13 @@ func (x *DirectoryReply) GetRanges() []*Range {
 		return x.Ranges
 	}
 	return nil
+}
+
+func (x *DirectoryReply) GetIdWindowNs() int64 {
+	if x != nil {
+		return x.IdWindowNs
+	}
+	return 0
 }
 
 type Node struct {
@@ -1892,7 +1908,7 @@ var File_admin_proto protoreflect.FileDescriptor
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\x0elarch.admin.v1\"\a\n" +
-	"\x05Empty\"\xbb\x01\n" +
+	"\x05Empty\"\xdd\x01\n" +
 	"\aProfile\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x12\n" +
@@ -1901,7 +1917,9 @@ const file_admin_proto_rawDesc = "" +
 	"\acluster\x18\x05 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04node\x18\x06 \x01(\rR\x04node\x12\x16\n" +
 	"\x06pledge\x18\a \x01(\fR\x06pledge\x12\x1c\n" +
-	"\taddresses\x18\b \x03(\fR\taddresses\"e\n" +
+	"\taddresses\x18\b \x03(\fR\taddresses\x12 \n" +
+	"\fid_window_ns\x18\t \x01(\x03R\n" +
+	"idWindowNs\"e\n" +
 	"\bIdentity\x121\n" +
 	"\aprofile\x18\x01 \x01(\v2\x17.larch.admin.v1.ProfileR\aprofile\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x03R\x03pid\x12\x14\n" +
@@ -1917,12 +1935,14 @@ const file_admin_proto_rawDesc = "" +
 	"\x10DirectoryRequest\x12\x1f\n" +
 	"\vwith_ranges\x18\x01 \x01(\bR\n" +
 	"withRanges\x12\x16\n" +
-	"\x06except\x18\x02 \x03(\x04R\x06except\"\xa1\x01\n" +
+	"\x06except\x18\x02 \x03(\x04R\x06except\"\xc3\x01\n" +
 	"\x0eDirectoryReply\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12*\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x14.larch.admin.v1.NodeR\x05nodes\x12-\n" +
-	"\x06ranges\x18\x04 \x03(\v2\x15.larch.admin.v1.RangeR\x06ranges\"T\n" +
+	"\x06ranges\x18\x04 \x03(\v2\x15.larch.admin.v1.RangeR\x06ranges\x12 \n" +
+	"\fid_window_ns\x18\x05 \x01(\x03R\n" +
+	"idWindowNs\"T\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x12\n" +
