@@ -28,6 +28,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -36,6 +37,7 @@ import (
 	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/route"
 	"github.com/larchkv/larch/internal/sched"
+	"github.com/larchkv/larch/internal/seeds"
 )
 
 // DefaultTimeout is how long a command is retried if nothing says otherwise.
@@ -47,6 +49,7 @@ type Option func(*options)
 type options struct {
 	tls        *tls.Config
 	token      string
+	clusterID  string
 	timeout    time.Duration
 	maxPending int
 }
@@ -56,6 +59,9 @@ func WithTLS(config *tls.Config) Option { return func(o *options) { o.tls = conf
 
 // WithToken presents a token to every node.
 func WithToken(token string) Option { return func(o *options) { o.token = token } }
+
+// WithClusterID names the cluster, as `larch status` does. Addresses that belong to another are then passed over.
+func WithClusterID(id string) Option { return func(o *options) { o.clusterID = id } }
 
 // WithTimeout sets how long to keep trying when there is no context, or it has no deadline.
 func WithTimeout(d time.Duration) Option { return func(o *options) { o.timeout = d } }
@@ -81,9 +87,11 @@ type Client struct {
 	refresh chan struct{} // asks for the topology ahead of time
 }
 
-// Dial finds a cluster through any of its nodes, given as host:port. It returns
-// once one has answered, and keeps trying until ctx or the timeout ends.
-// Connections to the others are opened when a command needs them.
+// Dial finds a cluster through any of its nodes, given as host:port. It keeps trying
+// until ctx or the timeout ends. Connections for commands are opened when one needs them.
+//
+// Without WithClusterID it gives all the addresses half a second beyond the first answer, and
+// fails with ErrOtherCluster if they disagree. The Client then keeps to that cluster for good.
 func Dial(ctx context.Context, addrs []string, opts ...Option) (*Client, error) {
 	if len(addrs) == 0 {
 		return nil, errors.New("larch: give the address of at least one node")
@@ -92,6 +100,11 @@ func Dial(ctx context.Context, addrs []string, opts ...Option) (*Client, error) 
 	for _, opt := range opts {
 		opt(&c.options)
 	}
+	wanted, err := seeds.ParseCluster(c.clusterID)
+	if err != nil {
+		return nil, fmt.Errorf("larch: %w", err)
+	}
+	c.cluster = wanted
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.refresh = make(chan struct{}, 1)
 	c.runtime = sched.NewSystem()

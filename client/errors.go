@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/seeds"
 )
 
 // A command that got no answer fails with one of these.
@@ -27,6 +28,10 @@ var (
 	// ErrClosed means that the Client was closed before the command was applied.
 	ErrClosed = errors.New("the client is closed")
 )
+
+// ErrOtherCluster is how Dial fails if its addresses belong to different clusters,
+// or if none belongs to the one that WithClusterID names.
+var ErrOtherCluster = seeds.ErrOtherCluster
 
 // ErrRefused matches each of the definite refusals below. They change no count
 // and no value, and asking again with the same id gets the same answer.

@@ -130,10 +130,10 @@ func (s *link) greet(ctx context.Context, addr string) (*stream.Reader, *stream.
 	welcome, err := in.Welcome()
 	switch {
 	case err != nil:
+	case welcome.Cluster != s.client.cluster || welcome.Node != s.node:
+		err = errStranger // whose opinion of our token is no answer to our commands
 	case welcome.Status != command.Done:
 		err = errRefused(welcome)
-	case welcome.Cluster != s.client.cluster || welcome.Node != s.node:
-		err = errStranger
 	}
 	return in, out, err
 }

@@ -11,11 +11,13 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/sched"
+	"github.com/larchkv/larch/internal/seeds"
 	larchpb "github.com/larchkv/larch/proto"
 )
 
@@ -44,23 +46,54 @@ func (t *topology) first(ctx context.Context) error {
 		defer cancel()
 	}
 	t.nodes, t.epochs = map[keyspace.NodeID]string{}, map[keyspace.NodeID]int64{}
-	last := errors.New("no answer")
-	for i := rand.IntN(len(c.seeds)); ctx.Err() == nil; i++ {
-		err := t.fetch(ctx, c.seeds[i%len(c.seeds)])
+	last := errNoAnswer
+	for ctx.Err() == nil {
+		seed, err := seeds.Find(ctx, c.seeds, c.cluster, c.clusterAt)
+		if err == nil {
+			c.cluster = seed.Cluster
+			err = t.fetch(ctx, seed.Addr)
+		}
 		switch {
 		case err == nil && len(t.nodes) > 0:
 			return nil
-		case status.Code(err) == codes.Unauthenticated:
-			return fmt.Errorf("larch: %w: %s", ErrUnauthenticated, status.Convert(err).Message())
-		case err != nil && ctx.Err() == nil:
-			last = errors.New(status.Convert(err).Message())
-			if c.tls == nil && strings.Contains(last.Error(), "server preface") {
-				last = fmt.Errorf("%w; is that a node's --listen address, and does it want TLS?", last)
-			}
+		case errors.Is(err, ErrOtherCluster), errors.Is(err, ErrUnauthenticated):
+			return fmt.Errorf("larch: %w", err)
+		case err != nil && (ctx.Err() == nil || last == errNoAnswer):
+			last = err
 		}
-		sleep(ctx, refreshGap/time.Duration(len(c.seeds)))
+		sleep(ctx, refreshGap)
 	}
 	return &dialError{addrs: c.seeds, last: last, cause: ctx.Err()}
+}
+
+var errNoAnswer = errors.New("no answer")
+
+// clusterAt asks a node which cluster it belongs to, and for none of its ranges.
+func (c *Client) clusterAt(ctx context.Context, addr string) (uint64, error) {
+	conn, err := c.connect(addr)
+	if err != nil {
+		return 0, err
+	}
+	defer conn.Close()
+	page, err := c.page(ctx, conn, math.MaxInt64)
+	return page.GetCluster(), err
+}
+
+// page asks for what has changed since a version, and puts any failure in words for a person.
+func (c *Client) page(ctx context.Context, conn *grpc.ClientConn, since uint64) (*larchpb.TopologyResponse, error) {
+	ctx, cancel := context.WithTimeout(c.withToken(ctx), pageTimeout)
+	defer cancel()
+	page, err := larchpb.NewLarchClient(conn).Topology(ctx, &larchpb.TopologyRequest{Since: since})
+	switch words := status.Convert(err).Message(); {
+	case err == nil:
+		return page, nil
+	case status.Code(err) == codes.Unauthenticated:
+		return nil, fmt.Errorf("%w: %s", ErrUnauthenticated, words)
+	case c.tls == nil && strings.Contains(words, "server preface"):
+		return nil, fmt.Errorf("%s; is that a node's --listen address, and does it want TLS?", words)
+	default:
+		return nil, errors.New(words)
+	}
 }
 
 type dialError struct {
@@ -94,10 +127,10 @@ func (t *topology) follow() {
 // sources returns whom to ask, in turn: any node, and then seeds, since all that is known may be out of date.
 func (t *topology) sources() []string {
 	const maxSeeds = 5
-	seeds := slices.Clone(t.client.seeds)
-	rand.Shuffle(len(seeds), func(i, j int) { seeds[i], seeds[j] = seeds[j], seeds[i] })
-	known := slices.AppendSeq(slices.Clone(seeds), maps.Values(t.nodes))
-	return append([]string{known[rand.IntN(len(known))]}, seeds[:min(len(seeds), maxSeeds)]...)
+	given := slices.Clone(t.client.seeds)
+	rand.Shuffle(len(given), func(i, j int) { given[i], given[j] = given[j], given[i] })
+	known := slices.AppendSeq(slices.Clone(given), maps.Values(t.nodes))
+	return append([]string{known[rand.IntN(len(known))]}, given[:min(len(given), maxSeeds)]...)
 }
 
 func (c *Client) refreshSoon() { signal(c.refresh) }
@@ -110,15 +143,11 @@ func (t *topology) fetch(ctx context.Context, addr string) error {
 	}
 	defer conn.Close()
 	for more := true; more; {
-		ctx, cancel := context.WithTimeout(t.client.withToken(ctx), pageTimeout)
-		page, err := larchpb.NewLarchClient(conn).Topology(ctx, &larchpb.TopologyRequest{Since: t.version})
-		cancel()
+		page, err := t.client.page(ctx, conn, t.version)
 		if err != nil {
 			return err
 		}
-		if t.client.cluster == 0 && len(t.nodes) == 0 {
-			t.client.cluster = page.GetCluster()
-		} else if page.GetCluster() != t.client.cluster {
+		if page.GetCluster() != t.client.cluster {
 			return errStranger
 		}
 		t.take(page)

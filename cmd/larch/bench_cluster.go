@@ -50,6 +50,9 @@ func (f *benchClusterFlags) open(ctx context.Context) (*benchCluster, error) {
 		err = c.attach(f.Cluster)
 	}
 	c.admin = c.flags.admin()
+	if err == nil {
+		err = c.admin.FindCluster(ctx) // since plain gRPC would send to any node
+	}
 	if err != nil {
 		c.close()
 		return nil, err
@@ -78,7 +81,7 @@ func (c *benchCluster) start(ctx context.Context, f *benchClusterFlags) (err err
 	if c.local, err = devcluster.Start(ctx, cfg); err != nil {
 		return err
 	}
-	c.flags.Addr = c.local.Addrs()
+	c.flags.Addr, c.flags.ClusterID = c.local.Addrs(), clusterID{}
 	if err := requireIDWindow(ctx, c.local, f.IDWindow); err != nil {
 		return err
 	}

@@ -28,10 +28,11 @@ type chaosCmd struct {
 	Faults   []string      `help:"Inject only these faults, which the help lists." placeholder:"NAME"`
 
 	// A stray LARCH_ADDR must not turn a local run on somebody's cluster.
-	Addr     []string      `help:"Attach to this cluster and inject no faults. Its own must have ended by --duration." placeholder:"HOST:PORT" env:"LARCH_CHAOS_ADDR"`
-	Certs    certsFolder   `help:"With --addr: use TLS, with this folder's ca.crt and any admin's certificate in it." placeholder:"DIR"`
-	Token    string        `help:"With --addr and --certs: an admin's token, in place of a certificate."`
-	IDWindow time.Duration `help:"The nodes' id window. With --addr, give the one that larch status shows." default:"12s" name:"id-window"`
+	Addr      []string      `help:"Attach to this cluster and inject no faults. Its own must have ended by --duration." placeholder:"HOST:PORT" env:"LARCH_CHAOS_ADDR"`
+	ClusterID clusterID     `help:"With --addr: refuse any cluster but this one." name:"cluster-id" placeholder:"ID"`
+	Certs     certsFolder   `help:"With --addr: use TLS, with this folder's ca.crt and any admin's certificate in it." placeholder:"DIR"`
+	Token     string        `help:"With --addr and --certs: an admin's token, in place of a certificate."`
+	IDWindow  time.Duration `help:"The nodes' id window. With --addr, give the one that larch status shows." default:"12s" name:"id-window"`
 
 	MinFaults    int `help:"Fail with fewer faults than this." default:"1"`
 	MinSplits    int `help:"Fail with fewer splits than this." placeholder:"N"`
@@ -66,7 +67,7 @@ func (c *chaosCmd) Run(ctx context.Context) (err error) {
 		Addrs:   c.Addr, Nodes: c.Nodes, Replicas: c.Replicas, Faults: c.Faults, Progress: os.Stderr,
 	}
 	if len(c.Addr) > 0 {
-		cfg.TLS, cfg.Token = c.Certs.config, c.Token
+		cfg.TLS, cfg.Token, cfg.Cluster = c.Certs.config, c.Token, c.ClusterID.id
 	}
 	report, err := chaos.Run(ctx, cfg)
 	if err != nil {

@@ -12,19 +12,23 @@ import (
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/admin"
 	"github.com/larchkv/larch/internal/certs"
+	"github.com/larchkv/larch/internal/seeds"
 )
 
 // clusterFlags are embedded by every verb that talks to a cluster.
 type clusterFlags struct {
-	Addr  []string    `help:"Addresses of some of the cluster's nodes." default:"127.0.0.1:7400" placeholder:"HOST:PORT"`
-	Certs certsFolder `help:"Use TLS, with this folder's ca.crt and any node's or admin's certificate in it." placeholder:"DIR"`
-	Token string      `help:"Token to present; it needs --certs. The variable keeps it out of the process list."`
+	Addr      []string    `help:"Addresses of some of the cluster's nodes." default:"127.0.0.1:7400" placeholder:"HOST:PORT"`
+	ClusterID clusterID   `help:"Refuse any cluster but this one. larch status shows the id." name:"cluster-id" placeholder:"ID"`
+	Certs     certsFolder `help:"Use TLS, with this folder's ca.crt and any node's or admin's certificate in it." placeholder:"DIR"`
+	Token     string      `help:"Token to present; it needs --certs. The variable keeps it out of the process list."`
 	outputFlags
 }
 
 // admin returns an admin client, which the caller must close.
 func (f clusterFlags) admin() *admin.Client {
-	return admin.NewClient(f.Addr, admin.Credentials(f.Certs.config, f.Token)...)
+	c := admin.NewClient(f.Addr, admin.Credentials(f.Certs.config, f.Token)...)
+	c.Pin(f.ClusterID.id)
+	return c
 }
 
 // dial returns a data client, which the caller must close.
@@ -32,7 +36,19 @@ func (f clusterFlags) dial(ctx context.Context, options ...client.Option) (*clie
 	if f.Certs.config != nil {
 		options = append(options, client.WithTLS(f.Certs.config), client.WithToken(f.Token))
 	}
-	return client.Dial(ctx, f.Addr, options...)
+	return client.Dial(ctx, f.Addr, append(options, client.WithClusterID(f.ClusterID.text))...)
+}
+
+// clusterID is a flag that names a cluster.
+type clusterID struct {
+	text string
+	id   uint64 // zero for any
+}
+
+func (c *clusterID) UnmarshalText(text []byte) (err error) {
+	c.text = string(text)
+	c.id, err = seeds.ParseCluster(c.text)
+	return err
 }
 
 // certsFolder is a flag that names a folder made by `larch cert`.

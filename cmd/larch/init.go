@@ -20,6 +20,9 @@ type initCmd struct {
 }
 
 func (c *initCmd) Run(ctx context.Context) error {
+	if c.ClusterID.id != 0 {
+		return errors.New("a new cluster gets an id of its own: leave out --cluster-id, and unset LARCH_CLUSTER_ID")
+	}
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
 	c.Token = "" // none can exist yet; a secure cluster is founded with a node's certificate

@@ -21,18 +21,19 @@ func init() { register(running, "start", "Run one node.", &startCmd{}) }
 const minIDWindow = time.Second
 
 type startCmd struct {
-	Data      string   `help:"Folder for the node's data; created if need be." required:"" placeholder:"DIR"`
-	Listen    string   `help:"Address for other nodes, Go and gRPC clients, and the larch command." default:"127.0.0.1:7400"`
-	Resp      string   `help:"Address for Redis clients." default:"127.0.0.1:7401"`
-	HTTP      string   `help:"Address for the console, health probes, metrics and profiles." default:"127.0.0.1:7402" name:"http"`
-	Advertise string   `help:"Address at which others reach --listen, if it differs." placeholder:"HOST:PORT"`
-	Join      []string `help:"Nodes to ask for admission to their cluster." placeholder:"HOST:PORT"`
-	Zone      string   `help:"Failure zone; a range's replicas are spread over zones." placeholder:"NAME"`
-	Memory    byteSize `help:"Memory budget, such as 8GiB. The default is a quarter of the machine's." placeholder:"SIZE"`
-	Cores     int      `help:"Cores to use. The default is all that the process may." placeholder:"N"`
-	Certs     string   `help:"Folder made by 'larch cert node'. Every port then uses TLS, and clients need tokens." placeholder:"DIR"`
-	Insecure  bool     `help:"Serve off loopback without TLS or tokens."`
-	Marks     string   `help:"Folder for the proof that the disk is current. It should outlive the process, and not a reboot. The default is in /dev/shm." placeholder:"DIR"`
+	Data      string    `help:"Folder for the node's data; created if need be." required:"" placeholder:"DIR"`
+	Listen    string    `help:"Address for other nodes, Go and gRPC clients, and the larch command." default:"127.0.0.1:7400"`
+	Resp      string    `help:"Address for Redis clients." default:"127.0.0.1:7401"`
+	HTTP      string    `help:"Address for the console, health probes, metrics and profiles." default:"127.0.0.1:7402" name:"http"`
+	Advertise string    `help:"Address at which others reach --listen, if it differs." placeholder:"HOST:PORT"`
+	Join      []string  `help:"Nodes to ask for admission to their cluster." placeholder:"HOST:PORT"`
+	ClusterID clusterID `help:"Refuse to belong to any cluster but this one. larch status shows the id." name:"cluster-id" placeholder:"ID"`
+	Zone      string    `help:"Failure zone; a range's replicas are spread over zones." placeholder:"NAME"`
+	Memory    byteSize  `help:"Memory budget, such as 8GiB. The default is a quarter of the machine's." placeholder:"SIZE"`
+	Cores     int       `help:"Cores to use. The default is all that the process may." placeholder:"N"`
+	Certs     string    `help:"Folder made by 'larch cert node'. Every port then uses TLS, and clients need tokens." placeholder:"DIR"`
+	Insecure  bool      `help:"Serve off loopback without TLS or tokens."`
+	Marks     string    `help:"Folder for the proof that the disk is current. It should outlive the process, and not a reboot. The default is in /dev/shm." placeholder:"DIR"`
 	policyFlags
 
 	LogLevel slog.Level `help:"Least level to log: debug, info, warn or error." default:"info"`
@@ -77,7 +78,7 @@ func (c *startCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("--memory %v is too little: give at least %v", c.Memory, byteSize(node.MinMemoryBytes))
 	}
 	cfg := node.Config{
-		Dir: c.Data, Listen: c.Listen, Resp: c.Resp, HTTP: c.HTTP, Advertise: c.Advertise, Join: c.Join,
+		Dir: c.Data, Listen: c.Listen, Resp: c.Resp, HTTP: c.HTTP, Advertise: c.Advertise, Join: c.Join, Cluster: c.ClusterID.id,
 		Zone: c.Zone, Certs: c.Certs, Insecure: c.Insecure, MarksDir: c.Marks, Version: version(), Logger: c.logger(),
 		Steward: steward.DefaultTuning(),
 	}

@@ -13,17 +13,20 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/larchkv/larch/internal/admin/adminpb"
 	"github.com/larchkv/larch/internal/directory"
 	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/seeds"
 )
 
 const (
@@ -46,6 +49,7 @@ type Client struct {
 	// Patience is how long Split and Verify go on without progress.
 	Patience time.Duration
 
+	cluster atomic.Uint64 // zero until it is known; it then never changes
 	seeds   []string
 	options []grpc.DialOption
 
@@ -69,6 +73,28 @@ func NewClient(addrs []string, options ...grpc.DialOption) *Client {
 		Patience: DefaultPatience, seeds: addrs, options: append(defaults, options...),
 		conns: map[string]*grpc.ClientConn{},
 	}
+}
+
+// Pin names the cluster, before c is first used. Without it, or with zero, that is the one on which the seeds agree.
+func (c *Client) Pin(cluster uint64) { c.cluster.Store(cluster) }
+
+// FindCluster fails unless some seed is of the client's cluster; see seeds.Find.
+// From then on, a node of any other refuses the client's calls.
+func (c *Client) FindCluster(ctx context.Context) error {
+	if len(c.seeds) == 0 {
+		return errors.New("name a node with --addr")
+	}
+	seed, err := seeds.Find(ctx, c.seeds, c.cluster.Load(), func(ctx context.Context, addr string) (uint64, error) {
+		dir, err := call(ctx, c, addr, seedTimeout, adminpb.AdminClient.Directory, &adminpb.DirectoryRequest{})
+		return dir.GetCluster(), err
+	})
+	c.cluster.CompareAndSwap(0, seed.Cluster)
+	return err
+}
+
+// addressed marks a call as meant for the client's cluster.
+func (c *Client) addressed(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, clusterKey, fmt.Sprintf("%x", c.cluster.Load()))
 }
 
 // Close closes the client's connections.
@@ -110,12 +136,14 @@ func call[Request, Reply any](ctx context.Context, c *Client, addr string, timeo
 	return reply, explain(addr, err)
 }
 
-// callAny returns the first answer that any seed gives.
+// callAny returns the first answer that any seed of the client's cluster gives.
 func callAny[Request, Reply any](ctx context.Context, c *Client, timeout time.Duration, m method[Request, Reply], request Request) (none Reply, _ error) {
-	if len(c.seeds) == 0 {
-		return none, errors.New("name a node with --addr")
+	if c.cluster.Load() == 0 || len(c.seeds) == 0 {
+		if err := c.FindCluster(ctx); err != nil {
+			return none, err
+		}
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(c.addressed(ctx))
 	defer cancel()
 	type outcome struct {
 		reply Reply
@@ -145,6 +173,9 @@ func callAny[Request, Reply any](ctx context.Context, c *Client, timeout time.Du
 	const shown = 3
 	return none, errors.Join(failures[:min(shown, len(failures))]...)
 }
+
+// ErrOtherCluster reports seeds that disagree, or of which none is of the client's cluster.
+var ErrOtherCluster = seeds.ErrOtherCluster
 
 // ErrRefused marks a node's answer that no retry will change.
 var ErrRefused = errors.New("refused")

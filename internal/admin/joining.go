@@ -11,13 +11,13 @@ import (
 	"github.com/larchkv/larch/internal/wire"
 )
 
-// Join asks the member at addr to admit the node that self describes. Only a node may call it.
+// Join asks the member at addr to admit the node that self describes. Only a node may call it, after FindCluster.
 func (c *Client) Join(ctx context.Context, addr string, self directory.Profile) (directory.Welcome, error) {
 	conn, err := c.conn(addr)
 	if err != nil {
 		return directory.Welcome{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, seedTimeout)
+	ctx, cancel := context.WithTimeout(c.addressed(ctx), seedTimeout)
 	defer cancel()
 	request := encodeProfile(self)
 	request.Addresses = encodeRecords(self.Addresses)

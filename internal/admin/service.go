@@ -29,6 +29,10 @@ const maxBatch = 1024
 // addresseeKey is metadata that names the node a call is meant for, in case another has taken its address.
 const addresseeKey = "larch-addressee"
 
+// clusterKey does the same for a call that any node of one cluster may answer. Others do not refuse it
+// for good, since the next seed may be the right one.
+const clusterKey = "larch-cluster"
+
 func addressee(cluster uint64, node keyspace.NodeID) string {
 	return fmt.Sprintf("%x/%d", cluster, node)
 }
@@ -58,6 +62,9 @@ func member(ctx context.Context, e *engine.Engine) (*engine.Member, error) {
 	m := e.Member()
 	if m == nil {
 		return nil, toStatus(engine.ErrNotMember)
+	}
+	if to := metadata.ValueFromIncomingContext(ctx, clusterKey); len(to) > 0 && to[0] != fmt.Sprintf("%x", m.Cluster) {
+		return nil, status.Errorf(codes.Unavailable, "this node is of cluster %x, not %s", m.Cluster, to[0])
 	}
 	if to := metadata.ValueFromIncomingContext(ctx, addresseeKey); len(to) > 0 && to[0] != addressee(m.Cluster, m.Node) {
 		return nil, refusal(fmt.Errorf("this address now belongs to n%d of cluster %x", m.Node, m.Cluster))

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -274,6 +275,9 @@ func (c *Client) await(ctx context.Context, object func(*Status) error) error {
 	var objection error
 	for {
 		s, err := c.Status(ctx)
+		if errors.Is(err, ErrOtherCluster) {
+			return err
+		}
 		if err == nil {
 			if objection = object(s); objection == nil {
 				return nil

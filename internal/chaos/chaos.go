@@ -44,6 +44,8 @@ type Config struct {
 
 	// Addrs names a cluster whose faults come from elsewhere, and must have ended by Duration.
 	Addrs []string `json:"addrs,omitempty"`
+	// Cluster, if not zero, is that cluster's id.
+	Cluster uint64 `json:"-"`
 	// TLS, if not nil, is for every port of that cluster. Its certificate or else Token must be an admin's.
 	TLS   *tls.Config `json:"-"`
 	Token string      `json:"-"`
@@ -110,10 +112,14 @@ func (r *run) open(ctx context.Context, abort context.CancelCauseFunc) (err erro
 		addrs = r.lab.cluster.Addrs()
 	}
 	r.admin = admin.NewClient(addrs, admin.Credentials(r.TLS, r.Token)...)
+	r.admin.Pin(r.Cluster)
 	if r.watcher, err = watch(ctx, r); err != nil {
 		return err
 	}
 	var options []client.Option
+	if r.Cluster != 0 {
+		options = append(options, client.WithClusterID(fmt.Sprintf("%x", r.Cluster)))
+	}
 	if r.TLS != nil {
 		options = append(options, client.WithTLS(r.TLS), client.WithToken(r.Token))
 	}

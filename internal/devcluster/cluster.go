@@ -110,6 +110,7 @@ func (c *Cluster) launch() error {
 	if err := c.cfg.fillDefaults(len(ports)); err != nil {
 		return err
 	}
+	c.cfg.Env = append([]string{"LARCH_CLUSTER_ID="}, c.cfg.Env...) // the operator's is meant for another cluster
 	for _, p := range ports {
 		c.nodes = append(c.nodes, c.newNode(p, ports))
 	}

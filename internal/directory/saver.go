@@ -33,12 +33,12 @@ type saver struct {
 	wholeRecords            atomic.Int64
 }
 
-// SavedNodes returns the nodes that a folder last knew of, without opening its store.
-func SavedNodes(files Files) ([]Node, error) {
+// SavedNodes returns a folder's cluster and the nodes that it last knew of, without opening its store.
+func SavedNodes(files Files) (cluster uint64, _ []Node, _ error) {
 	saved, err := readFile(files, essentialsFile)
 	c := NewCache()
 	c.hear(saved.records...)
-	return c.Fleet().Nodes, err
+	return saved.cluster, c.Fleet().Nodes, err
 }
 
 // savedFile is the contents of one of the files. It is empty if there is none.

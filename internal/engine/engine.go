@@ -30,6 +30,7 @@ type Config struct {
 	// Config has the disk, and the Runtime, Observer and Logger of the whole node.
 	store.Config
 	Addr, Zone string // Addr is where others reach the node
+	Cluster    uint64 // if not zero, the only one that the node may belong to
 
 	Host    multiraft.Tuning
 	Steward steward.Tuning
@@ -76,6 +77,9 @@ func Open(cfg Config) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := cfg.allow(s.Identity().Cluster); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
 	e := &Engine{cfg: cfg, store: s}
 	if s.Identity().Cluster != 0 {
 		// The store stays open after a failure here, since workers may be using it.
@@ -84,6 +88,14 @@ func Open(cfg Config) (*Engine, error) {
 		}
 	}
 	return e, nil
+}
+
+// allow says why the node may not belong to a cluster, if it may not.
+func (cfg *Config) allow(cluster uint64) error {
+	if cluster == 0 || cfg.Cluster == 0 || cluster == cfg.Cluster {
+		return nil
+	}
+	return fmt.Errorf("%w: the --cluster-id of %s is %x, not %x", directory.ErrOtherCluster, cfg.Addr, cfg.Cluster, cluster)
 }
 
 // Close releases the data folder. The runtime must have stopped.
@@ -115,7 +127,7 @@ func (e *Engine) Pledge(c directory.Charter) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	self, err := e.profile()
-	if err != nil {
+	if err := errors.Join(err, e.cfg.allow(c.Cluster)); err != nil {
 		return err
 	}
 	return directory.Pledge(e.store, self, c)

@@ -19,7 +19,7 @@ var layers = []string{
 	"console",
 	"admin client resp rpc", // the doors, and the way to them
 	"auth",
-	"certs pause problem proto stall transport",
+	"certs pause problem proto seeds stall transport",
 	"stream",
 	"engine", // from here down, the simulator runs it
 	"forward readiness steward",

@@ -18,6 +18,7 @@ type Config struct {
 	Listen, Resp, HTTP string
 	Advertise          string // where others reach Listen, if not at that address
 	Join               []string
+	Cluster            uint64 // if not zero, the only one that the node may belong to
 	Zone               string
 	Certs              string // a folder made by `larch cert node`; it turns on TLS and tokens
 	Insecure           bool   // serve off loopback without them

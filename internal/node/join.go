@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -88,11 +89,15 @@ func (n *node) someOthers(m *engine.Member) []string {
 
 // askSeeds makes one round. One seed's refusal is final only if no other admits the node.
 func (n *node) askSeeds(ctx context.Context, seeds []string) (final bool, err error) {
-	client := n.adminClient() // anew each round, since the certificates may have been mended
+	client := n.adminClient(seeds...) // anew each round, since the certificates may have been mended
 	defer client.Close()
 	self, err := n.engine.Profile()
 	if err != nil {
 		return true, err
+	}
+	client.Pin(cmp.Or(self.Cluster, n.cfg.Cluster))
+	if err := client.FindCluster(ctx); err != nil {
+		return errors.Is(err, admin.ErrOtherCluster) || errors.Is(err, admin.ErrRefused), fmt.Errorf("cannot go by --join: %w", err)
 	}
 	type answer struct {
 		directory.Welcome

@@ -155,7 +155,7 @@ func (n *node) open(startAnew bool, superseded func()) (err error) {
 			MemoryBytes: cfg.Host.MemoryBytes, SegmentBytes: cfg.SegmentBytes, Calm: func() bool { return !n.beat.Busy() },
 			TunePebble: func(o *pebble.Options) { o.MaxOpenFiles = n.limits.tables },
 		},
-		Addr: cfg.Advertise, Zone: cfg.Zone, Host: cfg.Host, Steward: cfg.Steward, Mux: mux, Budget: n.budget, CPUTime: cpuTime,
+		Addr: cfg.Advertise, Zone: cfg.Zone, Cluster: cfg.Cluster, Host: cfg.Host, Steward: cfg.Steward, Mux: mux, Budget: n.budget, CPUTime: cpuTime,
 		Connect: func(self store.Identity, address func(keyspace.NodeID) string) peer.Network {
 			n.network = transport.New(transport.Config{
 				Cluster: self.Cluster, Node: self.Node, Advertise: cfg.Advertise, Address: address,

@@ -54,7 +54,7 @@ func Run(ctx context.Context, cfg Config) error {
 // done the same to others, and then what is still readable here could be all that is left.
 func awaitSpared(ctx context.Context, cfg Config, corruption error) error {
 	const complaintPeriod = 30 * time.Second
-	known, err := directory.SavedNodes(store.Folder{FS: vfs.Default, Dir: cfg.Dir, Logger: cfg.Logger})
+	cluster, known, err := directory.SavedNodes(store.Folder{FS: vfs.Default, Dir: cfg.Dir, Logger: cfg.Logger})
 	if err != nil {
 		return errors.Join(corruption, err)
 	}
@@ -76,6 +76,7 @@ func awaitSpared(ctx context.Context, cfg Config, corruption error) error {
 	defer stop()
 	client := s.adminClient(others...)
 	defer client.Close()
+	client.Pin(cmp.Or(cluster, cfg.Cluster))
 	cfg.Logger.Error("the data will be set aside and rebuilt, once every range is served without this node", "error", corruption)
 	for {
 		attempt, cancel := context.WithTimeout(ctx, complaintPeriod)
@@ -83,6 +84,9 @@ func awaitSpared(ctx context.Context, cfg Config, corruption error) error {
 		cancel()
 		if err == nil || ctx.Err() != nil {
 			return nil
+		}
+		if errors.Is(err, admin.ErrOtherCluster) {
+			return errors.Join(corruption, err)
 		}
 		cfg.Logger.Error("the store is corrupt, and is left as it is while the cluster cannot do without it; see larch status", "obstacle", err)
 	}

@@ -96,7 +96,7 @@ func (s Streams) admit(state *tls.ConnectionState, hello stream.Hello) (v visit,
 	if s.Authorize != nil {
 		var err error
 		if v.permit, err = s.Authorize(state, hello.Token); err != nil {
-			return v, stream.Welcome{Status: command.Unauthenticated, Reason: err.Error()}
+			return v, stream.Welcome{Status: command.Unauthenticated, Reason: err.Error(), Cluster: v.Cluster, Node: v.ID}
 		}
 	}
 	return v, stream.Welcome{Status: command.Done, Cluster: v.Cluster, Node: v.ID}

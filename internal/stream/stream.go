@@ -40,7 +40,7 @@ var errTooLarge = errors.New("a message is larger than any of its kind can be")
 // Hello says who the client is.
 type Hello struct{ Token string }
 
-// Welcome says which node this is, since it may have taken another's address. Or it says why the stream is refused.
+// Welcome says which node this is, since it may have taken another's address, and why the stream is refused if it is.
 type Welcome struct {
 	Status  command.Status // Done, unless it is refused
 	Reason  string
