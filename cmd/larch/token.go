@@ -41,17 +41,17 @@ func (c *tokenCreateCmd) Run(ctx context.Context) error {
 	if c.Certs.config == nil {
 		fmt.Fprintln(os.Stderr, "This cluster runs without --certs, so it lets everyone in, token or not.")
 	}
-	warnBehind(behind, "refuse")
+	warnBehind(behind, "may refuse the token until back in touch with the cluster")
 	return c.print(fields{"name": c.Name, "role": c.Role, "prefix": c.Prefix, "token": token}, func() { fmt.Println(token) })
 }
 
-func warnBehind(nodes []keyspace.NodeID, verb string) {
+func warnBehind(nodes []keyspace.NodeID, consequence string) {
 	var names []string
 	for _, id := range nodes {
 		names = append(names, nodeName(id))
 	}
 	if len(names) > 0 {
-		fmt.Fprintf(os.Stderr, "Not confirmed by %s, which may %s the token until back in touch with the cluster.\n", strings.Join(names, ", "), verb)
+		fmt.Fprintf(os.Stderr, "Not confirmed by %s, which %s.\n", strings.Join(names, ", "), consequence)
 	}
 }
 
@@ -85,6 +85,6 @@ func (c *tokenRevokeCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	warnBehind(behind, "accept")
+	warnBehind(behind, "can accept the token only while cut off from the directory together with another running node")
 	return c.print(fields{"name": c.Name, "unconfirmed": append([]keyspace.NodeID{}, behind...)}, func() { fmt.Printf("Revoked %s.\n", c.Name) })
 }

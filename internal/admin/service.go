@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/larchkv/larch/internal/admin/adminpb"
+	"github.com/larchkv/larch/internal/auth"
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/directory"
 	"github.com/larchkv/larch/internal/engine"
@@ -44,6 +45,9 @@ type Node struct {
 	Ready      func() bool
 	Problems   *problem.Watch
 	Pulse      func(*multiraft.Host) *adminpb.Pulse
+
+	Session      func(context.Context) auth.Session // who makes a call
+	SureOfTokens func() bool                        // see auth.Gate
 }
 
 // Register adds the Admin and Membership services to a server.
@@ -79,7 +83,7 @@ func toStatus(err error) error {
 	case err == nil:
 		return nil
 	case errors.Is(err, directory.ErrOtherCluster), errors.Is(err, directory.ErrRemoved), errors.Is(err, directory.ErrNoNode),
-		errors.Is(err, errTokenExists):
+		errors.Is(err, errTokenExists), errors.Is(err, auth.ErrBadToken):
 		return refusal(err)
 	default:
 		return status.Error(codes.Unavailable, err.Error())

@@ -6,15 +6,16 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/larchkv/larch/internal/admin/adminpb"
 	"github.com/larchkv/larch/internal/auth"
+	"github.com/larchkv/larch/internal/directory"
 	"github.com/larchkv/larch/internal/keyspace"
 )
 
 // spreadPatience is how long a node may take to hear that a token was made or revoked.
-const spreadPatience = 10 * time.Second
+// By then one that is frozen or cut off has noticed its neighbours' silence, and accepts no token.
+const spreadPatience = 2 * auth.Trust
 
 // Token describes a token. The cluster does not know the token itself.
 type Token struct {
@@ -72,7 +73,8 @@ func (c *Client) putToken(ctx context.Context, name, record string) (behind []ke
 	defer cancel()
 	var mu sync.Mutex
 	inParallel(r.nodes, func(id uint32, _ *adminpb.Node) {
-		if r.present[id] == nil || !r.awaitToken(ctx, id, name, record != "") {
+		wanted := record != "" // a revocation waits for absent nodes too; see spreadPatience
+		if wanted && r.present[id] == nil || !r.awaitToken(ctx, id, name, wanted) {
 			mu.Lock()
 			defer mu.Unlock()
 			behind = append(behind, keyspace.NodeID(id))
@@ -87,7 +89,7 @@ func (r *roll) awaitToken(ctx context.Context, node uint32, name string, wanted 
 	for {
 		list, err := ask(ctx, r, node, seedTimeout, adminpb.AdminClient.ListTokens, &adminpb.Empty{})
 		has := slices.ContainsFunc(list.GetTokens(), func(t *adminpb.Token) bool { return t.Name == name })
-		// A node that answered the roll and now refuses us has heard that our own token is revoked.
+		// A node that now refuses us has heard that our own token is revoked.
 		if err == nil && has == wanted || !wanted && errors.Is(err, ErrRefused) {
 			return true
 		}
@@ -101,6 +103,9 @@ func (s service) ListTokens(ctx context.Context, _ *adminpb.Empty) (*adminpb.Tok
 	m, err := member(ctx, s.Engine)
 	if err != nil {
 		return nil, err
+	}
+	if !s.SureOfTokens() {
+		return nil, toStatus(auth.ErrUnsure)
 	}
 	list := &adminpb.TokenList{}
 	for _, rec := range m.Directory.Records(auth.RecordPrefix) {
@@ -123,14 +128,35 @@ func (s service) PutToken(ctx context.Context, request *adminpb.PutTokenRequest)
 			return nil, refusal(err)
 		}
 	}
+	// A cache that is behind might take a revocation for done already.
+	if err := await(ctx, m.Directory.CatchUp); err != nil {
+		return nil, err
+	}
+	// The directory itself checks the caller's token, since it may be revoked while this is on its way.
+	var caller directory.Guard
+	caller.Name, caller.Value = s.Session(ctx).Record()
 	return &adminpb.Empty{}, await(ctx, func(done func(error)) {
-		m.Directory.Update(auth.RecordPrefix+request.Name, func(old string) (string, error) {
-			if old != "" && record != "" && old != record {
-				return "", errTokenExists
+		change := func(old string) (string, error) { return replaceToken(old, record) }
+		m.Directory.UpdateIf(caller, auth.RecordPrefix+request.Name, change, func(err error) {
+			if errors.Is(err, directory.ErrGuard) {
+				err = auth.ErrBadToken
 			}
-			return record, nil
-		}, done)
+			done(err)
+		})
 	})
+}
+
+// replaceToken returns what a PutToken of record makes of an old one.
+func replaceToken(old, record string) (string, error) {
+	switch _, exists := auth.Describe(old); {
+	case record == "":
+		return auth.Revoked(old), nil
+	case old == auth.Revoked(record):
+		return "", auth.ErrBadToken
+	case exists && old != record:
+		return "", errTokenExists
+	}
+	return record, nil
 }
 
 var errTokenExists = errors.New("a token has that name already; revoke it first, or choose another name")

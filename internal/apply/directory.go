@@ -23,7 +23,7 @@ func recordIn(row rules.Row) (command.Record, error) {
 func (m *Machine) lookUp(name string) (command.Result, error) {
 	row, err := m.rows.get(name)
 	rec, malformed := recordIn(row)
-	return command.Result{Found: rec.Version != 0, N: rec.Epoch, Value: rec.Value}, errors.Join(err, malformed)
+	return command.Result{Found: rec.Version != 0, N: rec.Epoch, Value: rec.Value, Held: int64(m.meta.Version)}, errors.Join(err, malformed)
 }
 
 func (m *Machine) publish(call *command.Call) error {
@@ -33,9 +33,16 @@ func (m *Machine) publish(call *command.Call) error {
 	if err := errors.Join(err, malformed); err != nil {
 		return err
 	}
-	var result command.Result
-	switch {
-	case rec.Version == 0 || c.N > rec.Epoch:
+	var guard, result command.Result
+	if c.ID != "" {
+		if guard, err = m.lookUp(c.ID); err != nil {
+			return err
+		}
+	}
+	switch news := rec.Version == 0 || c.N > rec.Epoch; {
+	case news && guard.Value != c.Expect:
+		result.Code = command.Conflict
+	case news:
 		m.meta.Version++
 		encoded := command.Record{Name: call.Key, Epoch: c.N, Version: m.meta.Version, Value: c.Value}.Append(nil)
 		row := rules.Row{Kind: rules.Plain, Value: wire.View(encoded)}

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/keyspace"
@@ -47,6 +48,20 @@ var (
 	ErrNoToken  = errors.New("this cluster needs a token; an admin makes one with `larch token create`")
 	ErrBadToken = errors.New("the token is wrong or has been revoked")
 )
+
+// ErrUnsure is no verdict on a token: the caller should try again, here or at another node.
+var ErrUnsure = errors.New("this node accepts no token until it has heard from the cluster's directory which are revoked")
+
+// StatusOf returns the answer to a caller that could not log in, or has lost its standing.
+func StatusOf(err error) command.Status {
+	if errors.Is(err, ErrUnsure) {
+		return command.Unavailable
+	}
+	return command.Unauthenticated
+}
+
+// Trust is how long a node that hears from no other goes by the tokens that it knows.
+const Trust = 5 * time.Second
 
 // Grant is what a caller may do.
 type Grant struct {

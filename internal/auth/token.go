@@ -16,7 +16,6 @@ import (
 )
 
 // RecordPrefix, followed by a token's name, names its record in the directory.
-// The record of a revoked token is empty.
 const RecordPrefix = "token/"
 
 // A token reads larch.NAME.SECRET. The fixed start lets scanners find one that has leaked.
@@ -49,6 +48,15 @@ func Issue(name string, g Grant) (token, record string, err error) {
 	return token, string(wire.Bytes(wire.Bytes([]byte{byte(g.Role)}, g.Prefix), hash[:])), nil
 }
 
+// Revoked returns what becomes of a record when its token is revoked. It loses its role and
+// keeps its hash, so that a late copy of the request that made the token can be recognised.
+func Revoked(record string) string {
+	if record == "" {
+		return ""
+	}
+	return "\x00" + record[1:]
+}
+
 // Describe returns what a record's token grants, and false if there is no such token.
 func Describe(record string) (Grant, bool) {
 	g, hash := readRecord(record)
@@ -68,7 +76,12 @@ func readRecord(record string) (g Grant, hash []byte) {
 type Gate struct {
 	// Record returns the value of a directory record, or "". It must be cheap.
 	Record func(name string) string
+	// Sure, if not nil, reports whether the records are recent enough to go by. It must be cheap too.
+	Sure func() bool
 }
+
+// unsure must be asked before Record, so that a record from before catching up is never believed.
+func (g *Gate) unsure() bool { return g.Sure != nil && !g.Sure() }
 
 // Login judges a caller by its token or, if it gives none, by the certificate
 // that it showed on its connection. state is nil without TLS.
@@ -91,6 +104,9 @@ func (g *Gate) checkToken(token string) (Session, error) {
 	if !validName.MatchString(name) {
 		return Session{}, ErrBadToken
 	}
+	if g.unsure() {
+		return Session{}, ErrUnsure
+	}
 	s := Session{gate: g, name: RecordPrefix + name}
 	s.record = g.Record(s.name)
 	grant, want := readRecord(s.record)
@@ -108,11 +124,16 @@ type Session struct {
 	name, record string
 }
 
+// Record returns the directory record on which s rests, or nothing if it rests on no token.
+func (s Session) Record() (name, value string) { return s.name, s.record }
+
 // Grant returns what the caller may do now. Doors ask once for each batch of commands.
 func (s Session) Grant() (Grant, error) {
 	switch {
 	case s.grant.Role == 0:
 		return Grant{}, ErrNoToken
+	case s.gate != nil && s.gate.unsure():
+		return Grant{}, ErrUnsure
 	case s.gate != nil && s.gate.Record(s.name) != s.record:
 		return Grant{}, ErrBadToken
 	}

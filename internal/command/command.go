@@ -40,7 +40,7 @@ const (
 	Scan     Op = 3 // from the key up to End, at most N → Items, More, Value (the key to go on from)
 	StockGet Op = 4 // → N (on hand), Held
 	Holds    Op = 5 // after ID, at most N → Items, More
-	Lookup   Op = 6 // the directory record named by the key → Found, N (epoch), Value
+	Lookup   Op = 6 // the directory record named by the key → Found, N (epoch), Value, Held (the directory's version)
 
 	Set  Op = 16 // Value, If, Expect → Found (the value was stored)
 	Del  Op = 17 // → Found
@@ -61,7 +61,8 @@ const (
 
 	// Publish stores Value as the directory record named by the key, at epoch N.
 	// Repeating it is harmless. If another value has that epoch or a later one,
-	// it is refused with Mismatch → N (epoch), Value.
+	// it is refused with Mismatch → N (epoch), Value. If ID names a record
+	// whose value is not Expect, it is refused with Conflict.
 	Publish Op = 48
 )
 

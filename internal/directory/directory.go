@@ -3,7 +3,7 @@
 // The map is stored in the directory range, but nobody reads it there. Each
 // node has a Cache, fed by its own replica of that range or by a neighbour that
 // is further on, and saved to its disk. So the range is needed only to change
-// the map, and reads, writes and elections go on without it.
+// the map or to be sure of having its latest; reads, writes and elections go on without it.
 //
 // The map follows the truth and never leads it: a range's own log decides its
 // bounds and members, and its leader publishes them afterwards. Every write is

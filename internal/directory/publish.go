@@ -24,11 +24,16 @@ var (
 	ErrUnavailable = errors.New("the directory cannot be written just now")
 	// ErrConflict means that another write came first. The cache now has it.
 	ErrConflict = errors.New("the directory's record has changed meanwhile")
+	// ErrGuard means that a write was refused, since the record on which it depended has changed.
+	ErrGuard = errors.New("the record on which the write depends has changed")
 	// ErrNoNode reports a node id that the directory does not know.
 	ErrNoNode = errors.New("the cluster has no such node")
 	// ErrRemoved reports a node that was removed for good.
 	ErrRemoved = errors.New("the node was removed from the cluster")
 )
+
+// Guard is a value that some record must have at the moment of a write. The zero Guard asks for nothing.
+type Guard struct{ Name, Value string }
 
 // writer sends records to the directory range, and tells the cache what comes of it.
 type writer struct {
@@ -37,7 +42,9 @@ type writer struct {
 	underWay atomic.Int64
 }
 
-func (w *writer) publish(rec command.Record, done func(error)) {
+func (w *writer) publish(rec command.Record, done func(error)) { w.publishIf(Guard{}, rec, done) }
+
+func (w *writer) publishIf(guard Guard, rec command.Record, done func(error)) {
 	if w.underWay.Add(1) > maxWrites {
 		w.underWay.Add(-1)
 		done(ErrUnavailable)
@@ -45,7 +52,7 @@ func (w *writer) publish(rec command.Record, done func(error)) {
 	}
 	call := &command.Call{Request: command.Request{
 		Key:      rec.Name,
-		Commands: []command.Command{{Op: command.Publish, N: rec.Epoch, Value: rec.Value}},
+		Commands: []command.Command{{Op: command.Publish, N: rec.Epoch, Value: rec.Value, ID: guard.Name, Expect: guard.Value}},
 	}}
 	call.Caller = command.CallerFunc(func(c *command.Call) {
 		w.underWay.Add(-1)
@@ -58,7 +65,9 @@ func (w *writer) settle(rec command.Record, reply *command.Reply) error {
 	if reply.Status != command.Done {
 		return fmt.Errorf("%w (%v)", ErrUnavailable, reply.Status)
 	}
-	if res := reply.Results[0]; res.Code != command.OK {
+	if res := reply.Results[0]; res.Code == command.Conflict {
+		return ErrGuard
+	} else if res.Code != command.OK {
 		w.cache.hear(command.Record{Name: rec.Name, Epoch: res.N, Value: strings.Clone(res.Value)})
 		return ErrConflict
 	}
@@ -84,19 +93,24 @@ func (w *writer) publishAll(records []command.Record, done func()) {
 // if another write came first. A missing record has an empty value. If change
 // returns an error or the value that it was given, nothing is written.
 func (d *Directory) Update(name string, change func(value string) (string, error), done func(error)) {
-	d.update(name, change, maxConflicts, done)
+	d.UpdateIf(Guard{}, name, change, done)
 }
 
-func (d *Directory) update(name string, change func(string) (string, error), tries int, done func(error)) {
+// UpdateIf is Update under a guard, which the directory range itself checks.
+func (d *Directory) UpdateIf(guard Guard, name string, change func(value string) (string, error), done func(error)) {
+	d.update(guard, name, change, maxConflicts, done)
+}
+
+func (d *Directory) update(guard Guard, name string, change func(string) (string, error), tries int, done func(error)) {
 	old := d.Record(name)
 	value, err := change(old.Value)
 	if err != nil || value == old.Value {
 		done(err)
 		return
 	}
-	d.writer.publish(command.Record{Name: name, Epoch: old.Epoch + 1, Value: value}, func(err error) {
+	d.writer.publishIf(guard, command.Record{Name: name, Epoch: old.Epoch + 1, Value: value}, func(err error) {
 		if errors.Is(err, ErrConflict) && tries > 1 {
-			d.update(name, change, tries-1, done)
+			d.update(guard, name, change, tries-1, done)
 			return
 		}
 		done(err)

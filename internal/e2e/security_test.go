@@ -36,15 +36,18 @@ type secureCluster struct {
 	ca, node, admin string
 }
 
-func startSecure(t *testing.T) secureCluster {
+func startSecure(t *testing.T) secureCluster { return startSecureOf(t, 3) }
+
+// startSecureOf gives every range a replica on each of the nodes.
+func startSecureOf(t *testing.T, nodes int) secureCluster {
 	dir := t.TempDir()
 	c := secureCluster{ca: filepath.Join(dir, "ca"), node: filepath.Join(dir, "node"), admin: filepath.Join(dir, "admin")}
 	larch(t, "", "cert", "ca", "--ca", c.ca).prints()
 	larch(t, "", "cert", "node", "--ca", c.ca, "--out", c.node, "127.0.0.1").prints()
 	larch(t, "", "cert", "admin", "--ca", c.ca, "--out", c.admin, "ann").prints()
-	c.cluster = &cluster{t: t, Cluster: devtest.Launch(t, devcluster.Config{Certs: c.node})}
+	c.cluster = &cluster{t: t, Cluster: devtest.Launch(t, devcluster.Config{Nodes: nodes, Certs: c.node})}
 	c.verb("init --certs " + c.admin).fails("only a node's certificate")
-	c.verb("init --certs " + c.node).prints("Founded")
+	c.verb(fmt.Sprint("init --replicas ", nodes, " --certs ", c.node)).prints("Founded")
 	must(t, c.Found(bounded(t)))
 	return c
 }

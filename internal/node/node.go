@@ -177,7 +177,9 @@ func (n *node) fatal(err error) {
 func (n *node) becomeMember(m *engine.Member) {
 	n.pauses.main.SetLimit(m.Desk.Window / 2)
 	n.pauses.resp.SetLimit(m.Desk.Window / 2)
-	n.follow(m.Directory.Cache)
+	if n.tokens != nil {
+		n.tokens.follow(m)
+	}
 	n.network.Start(n.port)
 	date := func() (born time.Duration, sure bool) {
 		now := m.Clock.Now()
@@ -202,6 +204,7 @@ func (n *node) serve() {
 	admin.Register(n.grpc, admin.Node{
 		Engine: n.engine, Resp: n.advertised(n.listeners.resp), HTTP: n.advertised(n.listeners.http), Problems: &n.problems,
 		Ready: func() bool { return n.unready() == nil }, Pulse: console.NewMeter(n.runtime, n.metrics.latencies).Pulse,
+		Session: sessionOf, SureOfTokens: n.tokens.sure,
 	})
 	n.console = console.New(console.Config{
 		Member: n.engine.Member, Connect: func() *admin.Client { return n.adminClient(n.cfg.Advertise) }, Version: n.cfg.Version,

@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/http"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,7 +23,6 @@ import (
 	"github.com/larchkv/larch/internal/auth"
 	"github.com/larchkv/larch/internal/certs"
 	"github.com/larchkv/larch/internal/command"
-	"github.com/larchkv/larch/internal/directory"
 	"github.com/larchkv/larch/internal/engine"
 	"github.com/larchkv/larch/internal/rpc"
 	"github.com/larchkv/larch/internal/sched"
@@ -39,10 +37,7 @@ type security struct {
 	gate    *auth.Gate
 	doorTLS *tls.Config
 	peerTLS func() *tls.Config
-
-	// tokens mirrors the directory's records of them, so that a check takes no lock.
-	tokens    sync.Map
-	mirroring sync.Mutex
+	tokens  *tokens
 }
 
 // openCerts returns nil for a node without certificates.
@@ -60,7 +55,8 @@ func (n *node) secure() (err error) {
 	if s.ring, err = n.cfg.openCerts(); s.ring == nil || err != nil {
 		return err
 	}
-	s.gate, s.doorTLS, s.peerTLS = &auth.Gate{Record: s.record}, s.ring.Door(), s.ring.Peer
+	s.tokens = &tokens{runtime: n.runtime}
+	s.gate, s.doorTLS, s.peerTLS = &auth.Gate{Record: s.tokens.record, Sure: s.tokens.sure}, s.ring.Door(), s.ring.Peer
 	n.metrics.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "larch_certificate_expiry_timestamp_seconds", Help: "When this node's certificate runs out.",
 	}, func() float64 { return float64(s.ring.Expires().Unix()) }))
@@ -78,27 +74,6 @@ func (n *node) secure() (err error) {
 		}
 	})
 	return nil
-}
-
-func (s *security) record(name string) string {
-	stored, _ := s.tokens.Load(name)
-	value, _ := stored.(string)
-	return value
-}
-
-// follow keeps tokens equal to what a cache holds.
-func (s *security) follow(cache *directory.Cache) {
-	mirror := func(records []command.Record) {
-		s.mirroring.Lock()
-		defer s.mirroring.Unlock()
-		for _, rec := range records {
-			if strings.HasPrefix(rec.Name, auth.RecordPrefix) {
-				s.tokens.Store(rec.Name, cache.Record(rec.Name).Value) // news may come out of order
-			}
-		}
-	}
-	cache.OnChange(mirror)
-	mirror(cache.Records(auth.RecordPrefix))
 }
 
 // adminClient returns a client that speaks as this node.
@@ -123,6 +98,12 @@ func roleFor(method string) auth.Role {
 
 type sessionKey struct{}
 
+// sessionOf returns who makes a gRPC call. It is nobody in a node without certificates.
+func sessionOf(ctx context.Context) auth.Session {
+	session, _ := ctx.Value(sessionKey{}).(auth.Session)
+	return session
+}
+
 // grpcGuard returns what a gRPC server, and the data service on it, need to keep strangers out.
 func (n *node) grpcGuard() ([]grpc.ServerOption, func(context.Context) (rpc.Permit, error)) {
 	if n.gate == nil {
@@ -130,8 +111,7 @@ func (n *node) grpcGuard() ([]grpc.ServerOption, func(context.Context) (rpc.Perm
 	}
 	// A tap sees a call's headers before anything is spent on its body; an interceptor does not.
 	return append(rpc.ServerOptions(n.admitCall), rpc.Creds(credentials.NewTLS(n.doorTLS))), func(ctx context.Context) (rpc.Permit, error) {
-		session, _ := ctx.Value(sessionKey{}).(auth.Session)
-		return permit(session), nil
+		return permit(sessionOf(ctx)), nil
 	}
 }
 
@@ -163,8 +143,11 @@ func (n *node) admitCall(ctx context.Context, call *tap.Info) (context.Context, 
 		state = info.State
 	}
 	session, grant, err := n.login(&state, tokenIn(call.Header))
-	if errors.Is(err, auth.ErrBadToken) && n.door.Load() == nil {
-		return ctx, status.Error(codes.Aborted, "TRYAGAIN "+engine.ErrNotMember.Error()) // it knows no tokens yet
+	if errors.Is(err, auth.ErrUnsure) {
+		if n.door.Load() == nil {
+			err = engine.ErrNotMember
+		}
+		return ctx, status.Error(codes.Aborted, "TRYAGAIN "+err.Error())
 	}
 	if err != nil {
 		return ctx, status.Error(codes.Unauthenticated, "NOAUTH "+err.Error())
@@ -187,7 +170,7 @@ func permit(session auth.Session) rpc.Permit {
 	return func(q *command.Request) (command.Status, string) {
 		grant, err := session.Grant()
 		if err != nil {
-			return command.Unauthenticated, err.Error()
+			return auth.StatusOf(err), err.Error()
 		}
 		if err := grant.PermitRequest(q); err != nil {
 			return command.Forbidden, err.Error()
@@ -213,7 +196,9 @@ func (s *security) guardHTTP(next http.Handler) http.Handler {
 			token = strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
 		}
 		_, grant, err := s.login(r.TLS, token)
-		if err != nil {
+		if errors.Is(err, auth.ErrUnsure) {
+			http.Error(w, "TRYAGAIN "+err.Error(), http.StatusServiceUnavailable)
+		} else if err != nil {
 			w.Header().Set("WWW-Authenticate", `Basic realm="Larch: give a token as the password"`)
 			http.Error(w, "NOAUTH "+err.Error(), http.StatusUnauthorized)
 		} else if err := grant.Require(needs); err != nil {

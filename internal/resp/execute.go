@@ -37,6 +37,8 @@ func (c *conn) execute(args []string) error {
 		return protocolError("this is the Redis port, not the HTTP port")
 	case !c.joined: // so it knows no tokens either
 		t.refuse(notJoined)
+	case c.denied == auth.ErrUnsure && (v == nil || !v.open):
+		t.refuse(unsure)
 	case v == nil:
 		t.refuse(c.unknown(name))
 	case c.denied != nil && !v.open && c.login != (auth.Session{}):

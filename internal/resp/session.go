@@ -11,6 +11,7 @@ import (
 	"github.com/tidwall/redcon"
 
 	"github.com/larchkv/larch/internal/auth"
+	"github.com/larchkv/larch/internal/command"
 )
 
 const (
@@ -33,6 +34,9 @@ type session struct {
 	inMulti  bool
 	quitting bool
 }
+
+// unsure answers a token that the node cannot judge just now.
+var unsure = (&part{status: command.Unavailable, reason: auth.ErrUnsure.Error()}).failure()
 
 // ok is shared by all replies, and never changed.
 var ok = redcon.AppendOK(nil)
@@ -58,7 +62,9 @@ func (c *conn) hello(args []string) ([]byte, error) {
 			return nil, errSyntax
 		}
 	}
-	if c.denied != nil {
+	if c.denied == auth.ErrUnsure {
+		return nil, errors.New(unsure)
+	} else if c.denied != nil {
 		return nil, fmt.Errorf("NOAUTH %w; send it with HELLO 3 AUTH default TOKEN", c.denied)
 	}
 	c.resp3 = resp3
@@ -86,9 +92,13 @@ func appendTexts(b []byte, texts ...string) []byte {
 	return b
 }
 
-// auth ignores the user's name: a token says whose it is. A failure leaves the connection as it was.
+// auth ignores the user's name: a token says whose it is. A wrong token leaves the connection as it was.
 func (c *conn) auth(args []string) ([]byte, error) {
 	login, err := c.server.cfg.Gate.Login(nil, args[len(args)-1])
+	if err == auth.ErrUnsure {
+		c.quitting = true // a library sends its token once for each connection, and may go on whatever the answer
+		return nil, errors.New(unsure)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("NOAUTH %w", err)
 	}

@@ -63,8 +63,8 @@ type Node struct {
 	Date func() (born time.Duration, sure bool)
 }
 
-// Permit judges one request: command.Done lets it in, and Unauthenticated or
-// Forbidden keeps it out, for the reason given. The request is valid.
+// Permit judges one request: command.Done lets it in, and any other
+// status keeps it out, for the reason given. The request is valid.
 type Permit func(*command.Request) (status command.Status, reason string)
 
 // Config is what the door needs.

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchkv/larch/internal/auth"
 	"github.com/larchkv/larch/internal/budget"
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/nonblock"
@@ -96,7 +97,7 @@ func (s Streams) admit(state *tls.ConnectionState, hello stream.Hello) (v visit,
 	if s.Authorize != nil {
 		var err error
 		if v.permit, err = s.Authorize(state, hello.Token); err != nil {
-			return v, stream.Welcome{Status: command.Unauthenticated, Reason: err.Error(), Cluster: v.Cluster, Node: v.ID}
+			return v, stream.Welcome{Status: auth.StatusOf(err), Reason: err.Error(), Cluster: v.Cluster, Node: v.ID}
 		}
 	}
 	return v, stream.Welcome{Status: command.Done, Cluster: v.Cluster, Node: v.ID}
