@@ -63,6 +63,7 @@ type Engine struct {
 }
 
 // Open recovers a data folder, and starts the node if it is a member of a cluster.
+// If it is the start that fails, workers may be using the store, so the Engine is returned too, for Close.
 func Open(cfg Config) (*Engine, error) {
 	if cfg.Observer == nil {
 		cfg.Observer = observe.Nobody{}
@@ -82,12 +83,9 @@ func Open(cfg Config) (*Engine, error) {
 	}
 	e := &Engine{cfg: cfg, store: s}
 	if s.Identity().Cluster != 0 {
-		// The store stays open after a failure here, since workers may be using it.
-		if err := e.start(); err != nil {
-			return nil, err
-		}
+		err = e.start()
 	}
-	return e, nil
+	return e, err
 }
 
 // allow says why the node may not belong to a cluster, if it may not.
@@ -99,7 +97,12 @@ func (cfg *Config) allow(cluster uint64) error {
 }
 
 // Close releases the data folder. The runtime must have stopped.
-func (e *Engine) Close() error { return e.store.Close() }
+func (e *Engine) Close() error {
+	if m := e.Member(); m != nil {
+		m.Host.Close()
+	}
+	return e.store.Close()
+}
 
 // Member returns the running node, or nil if it has not joined a cluster. It does not wait.
 func (e *Engine) Member() *Member { return e.member.Load() }

@@ -3,10 +3,13 @@ package sim
 import (
 	"bytes"
 	"os"
+	"runtime"
+	"runtime/pprof"
 	"strconv"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 )
 
 func TestOneSeedGivesOneTrace(t *testing.T) {
@@ -71,7 +74,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 
 func runAll(t *testing.T, seeds []uint64) *Batch {
 	const lanes = 4
-	results := make([]Result, len(seeds))
+	results, goroutines := make([]Result, len(seeds)), runtime.NumGoroutine()
 	var running sync.WaitGroup
 	for lane := range lanes {
 		running.Go(func() {
@@ -87,5 +90,18 @@ func runAll(t *testing.T, seeds []uint64) *Batch {
 			t.Errorf("make sim SEED=%d fails %s", r.Seed, r.Failure)
 		}
 	}
+	if !t.Failed() {
+		awaitGoroutines(t, goroutines)
+	}
 	return batch
+}
+
+// awaitGoroutines fails if seeds have left any behind, since each would keep its whole world in memory.
+func awaitGoroutines(t *testing.T, most int) {
+	for deadline := time.Now().Add(10 * time.Second); runtime.NumGoroutine() > most; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			_ = pprof.Lookup("goroutine").WriteTo(t.Output(), 1)
+			t.Fatal("the seeds have left goroutines behind")
+		}
+	}
 }

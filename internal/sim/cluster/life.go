@@ -89,6 +89,7 @@ func (l *life) open() {
 			}
 		},
 	})
+	l.engine = e
 	if err != nil {
 		refused := l.process.Alive() && m.Damaged && !errors.Is(err, ErrSync) && strings.Contains(err.Error(), "empty the folder")
 		l.fatal(err)
@@ -98,7 +99,6 @@ func (l *life) open() {
 		}
 		return
 	}
-	l.engine = e
 	l.process.After(joinRetry, l.askToJoin)
 }
 

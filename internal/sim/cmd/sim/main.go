@@ -68,6 +68,10 @@ func (workCmd) Run() error {
 		if err := out.Encode(r); err != nil || r.Failure != "" {
 			return err // a failed seed leaves its nodes open
 		}
+		// What is in a sync.Pool may still point into this seed's world. Were it used again, each world
+		// would keep the one before it. Two collections empty the pools.
+		runtime.GC()
+		runtime.GC()
 	}
 	return nil
 }

@@ -15,9 +15,6 @@ import (
 	"github.com/larchkv/larch/internal/sim"
 )
 
-// seedsPerProcess bounds a leak: a Pebble that fails to open leaves goroutines behind, and they keep its whole world.
-const seedsPerProcess = 50
-
 type spanCmd struct {
 	From        uint64 `default:"1" help:"The first seed."`
 	Count       uint64 `default:"1000" help:"How many seeds."`
@@ -50,7 +47,7 @@ func (c *spanCmd) Run() error {
 	return c.batch.Err()
 }
 
-// serve feeds seeds to one process for a while, and reports whether any may be left.
+// serve feeds seeds to one process until one fails, and reports whether any may be left.
 func (c *spanCmd) serve(self string) bool {
 	var stderr bytes.Buffer
 	child := exec.Command(self, "work")
@@ -70,7 +67,7 @@ func (c *spanCmd) serve(self string) bool {
 	})
 	defer end()
 	results := json.NewDecoder(out)
-	for range seedsPerProcess {
+	for {
 		seed, ok := c.next()
 		if !ok {
 			return false
@@ -82,10 +79,9 @@ func (c *spanCmd) serve(self string) bool {
 			r.Failure = "with its process: " + stderr.String()
 		}
 		if c.add(r); r.Failure != "" {
-			break
+			return true
 		}
 	}
-	return true
 }
 
 func (c *spanCmd) next() (seed uint64, ok bool) {
