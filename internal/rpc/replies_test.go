@@ -11,6 +11,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/larchkv/larch/internal/budget"
 	"github.com/larchkv/larch/internal/command"
@@ -115,13 +117,28 @@ func TestOneConnectionCannotTakeThePool(t *testing.T) {
 	check(t, get(t.Context(), conn))
 }
 
+// longPatience does not run out in these tests, but a client that holds others up has only a sixth of it.
+const longPatience = 12 * time.Second
+
 func TestThoseWhoDoNotReadMakeWay(t *testing.T) {
-	w := openWarehouse(t, 3*time.Second)
-	for range 12 {
+	w := openWarehouse(t, longPatience)
+	first := askWithoutReading(t.Context(), t, w.dial(t))
+	eventually(t, "the first has its value", func() bool { return w.values() > 0 })
+	for range 10 {
 		askWithoutReading(t.Context(), t, w.dial(t))
 	}
 	eventually(t, "the pool is full", w.memory.Contended)
-	check(t, get(t.Context(), w.dial(t)))
+	last := askWithoutReading(t.Context(), t, w.dial(t))
+	ctx, cancel := context.WithTimeout(t.Context(), longPatience*5/6)
+	defer cancel()
+	check(t, get(ctx, w.dial(t)))
+	if err := first.RecvMsg(new(larchpb.GetResponse)); status.Code(err) != codes.Unavailable {
+		t.Errorf("the call that had stalled for longest ended with %v", err)
+	}
+	time.Sleep(longPatience / 4) // it has its value by now, but nobody waits
+	if err := last.RecvMsg(new(larchpb.GetResponse)); err != nil {
+		t.Errorf("a call that had held nobody up ended with %v", err)
+	}
 }
 
 // askOnAStream sends that many Gets, and reads nothing.
@@ -170,12 +187,19 @@ func TestAStreamThatIsNotReadIsNotServed(t *testing.T) {
 }
 
 func TestStreamsThatAreNotReadMakeWay(t *testing.T) {
-	w := openWarehouse(t, 3*time.Second)
-	for range 12 {
+	w := openWarehouse(t, longPatience)
+	first, _ := askOnAStream(t, w.address, 16)
+	eventually(t, "the first has a value", func() bool { return w.values() > 0 })
+	for range 10 {
 		askOnAStream(t, w.address, 16)
 	}
 	eventually(t, "the pool is full", w.memory.Contended)
+	last, owed := askOnAStream(t, w.address, 16)
 	if s, ledger := askOnAStream(t, w.address, 1); readAll(t, s, ledger) != 1 {
 		t.Error("a client that reads was not served")
+	}
+	first.awaitEnd()
+	if readAll(t, last, owed) == 0 {
+		t.Error("a client that had held nobody up was not served")
 	}
 }

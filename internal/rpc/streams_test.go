@@ -121,9 +121,18 @@ func TestStream(t *testing.T) {
 }
 
 func TestAMalformedFrameEndsItsStream(t *testing.T) {
-	s := openStream(t, setup{node: newNode(t, nil)}.listen(t), "")
-	s.send(stream.Requests{Entries: []byte{1, 2, 3}})
-	s.awaitEnd()
+	node := newNode(t, func(c *command.Call) { t.Errorf("%+v was served", c.Request) })
+	s := openStream(t, setup{node: node, patience: time.Hour}.listen(t), "") // so that it is not closed for its silence
+	var requests frame.Queue
+	requests.AddRequest(0, &command.Request{Key: "k", Commands: []command.Command{{Op: command.Get}}})
+	for _, entries := range [][]byte{nil, append(requests.Frames()[0], 1, 2, 3)} {
+		_, err := s.in.Replies() // the greeting, and the answer to a ping
+		check(t, err)
+		s.send(stream.Requests{Entries: entries})
+	}
+	if m, err := s.in.Replies(); err != io.EOF {
+		t.Fatalf("got %+v, %v", m, err)
+	}
 }
 
 func TestARefusedStreamIsToldWhyAndClosed(t *testing.T) {
