@@ -260,8 +260,9 @@ func TestAnEmptiedNodeKeepsItsIDAndPublishesItsStore(t *testing.T) {
 	c.down, c.nodes[1].dead = true, true
 	self, emptied := c.nodes[1].cfg.Self, files{}
 	self.Store.Disk = 99
-	if w, _ := c.apply(2, self.Addr); w.Node != 1 || w.Save(emptied) != nil {
-		t.Fatalf("welcomed as n%d", w.Node)
+	w, took := c.apply(2, self.Addr)
+	if w.Node != 1 || took < successionPatience || took > successionPatience+time.Second || w.Save(emptied) != nil {
+		t.Fatalf("welcomed as n%d after %v", w.Node, took)
 	}
 	c.start(self, emptied)
 	c.run(time.Second)

@@ -133,13 +133,17 @@ func TestLateSyncsDelayNobodyAndAreBorneForAWhile(t *testing.T) {
 	s.checkPrompt(10 * time.Second)
 	s.Run(3 * time.Second)
 	s.checkSlow(outlier.Disk, 2)
-	if n := s.leaders(2); n > 0 || s.slowest > 20*time.Millisecond {
-		t.Errorf("it still leads %d ranges, and a command took %v", n, s.slowest)
+	if n := s.leaders(2); n > 0 {
+		t.Errorf("it still leads %d ranges", n)
 	}
 	s.Run(5 * time.Second)
+	if s.slowest > 20*time.Millisecond {
+		t.Errorf("a command took %v", s.slowest)
+	}
 	s.checkPrompt(10 * time.Second)
 	s.Machine(2).SlowSync = 0
 	s.Require("it leads its share", 15*time.Second, func() bool { return s.even()() == nil })
+	s.checkSlow("")
 }
 
 func TestSeveralSlowNodesAllHandOverAndNothingCircles(t *testing.T) {
