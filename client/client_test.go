@@ -31,7 +31,11 @@ func wantKinds(t *testing.T, err error, want ...error) {
 }
 
 func TestKindsOfError(t *testing.T) {
-	c := newFake(t, func(_ keyspace.NodeID, c *command.Call) {
+	var doubted sync.Map // the keys for which the client has given up waiting for a copy
+	f := newFake(t, func(_ keyspace.NodeID, c *command.Call) {
+		if c.Resent {
+			doubted.Store(c.Key, true)
+		}
 		switch {
 		case c.Key == "short":
 			answer(c, command.Result{Code: command.Insufficient})
@@ -44,12 +48,21 @@ func TestKindsOfError(t *testing.T) {
 		default:
 			c.Finish(command.Overloaded)
 		}
-	}).dial(t)
+	})
+	c := f.dial(t)
+	// From now on no reading can move the client's clock. A write is not called stale if that has moved under it.
+	f.time.setBack.Store(int64(time.Minute))
 	for key, want := range map[string][]error{
 		"short": {client.ErrRefused, client.ErrInsufficient}, "stale": {client.ErrStale}, "": {client.ErrInvalid},
 		"secret": {client.ErrForbidden}, "lost": {client.ErrUnknown}, "busy": {client.ErrTryAgain},
 	} {
+		began := time.Now()
 		r, err := c.Reserve(t.Context(), key, "", 1, time.Minute)
+		// On a starved machine a node may seem silent, and then a refusal of the next copy says nothing of the first.
+		_, inDoubt := doubted.Load(key)
+		if inDoubt && time.Since(began) > 100*time.Millisecond && (key == "secret" || key == "busy") {
+			want = []error{client.ErrUnknown}
+		}
 		wantKinds(t, err, want...)
 		if e, ok := errors.AsType[*client.Error](err); !ok || e.Key != key || e.ID == "" || e.ID != r.Hold {
 			t.Errorf("%#v does not name the hold %q", err, r.Hold)

@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -35,9 +36,20 @@ type fake struct {
 	addrs   []string
 	servers []*grpc.Server                          // to stop one is to close its port, and so its streams
 	clocks  map[keyspace.NodeID]*sched.ClusterClock // the first node's is an hour ahead
+	time    fakeTime                                // which they all run on
 
 	mu     sync.Mutex // held while script runs
 	script func(keyspace.NodeID, *command.Call)
+}
+
+// fakeTime begins at a minute, so that it can be set back.
+type fakeTime struct {
+	sched.Runtime
+	setBack atomic.Int64
+}
+
+func (f *fakeTime) Now() time.Duration {
+	return f.Runtime.Now() + time.Minute - time.Duration(f.setBack.Load())
 }
 
 type fakeHost struct {
@@ -55,9 +67,9 @@ func (h fakeHost) Submit(calls []*command.Call) {
 
 func newFake(t testing.TB, script func(keyspace.NodeID, *command.Call)) *fake {
 	rt := sched.NewSystem()
-	f := &fake{script: script, clocks: map[keyspace.NodeID]*sched.ClusterClock{}}
+	f := &fake{script: script, time: fakeTime{Runtime: rt}, clocks: map[keyspace.NodeID]*sched.ClusterClock{}}
 	for id := range keyspace.NodeID(3) {
-		f.clocks[id+1] = sched.NewClusterClock(rt)
+		f.clocks[id+1] = sched.NewClusterClock(&f.time)
 	}
 	f.clocks[1].Observe(time.Hour)
 	cache := directory.NewCache()
