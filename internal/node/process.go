@@ -55,6 +55,10 @@ func FitProcess(cores int, memoryBytes int64, logger *slog.Logger) multiraft.Tun
 	if cores > 0 {
 		runtime.GOMAXPROCS(cores)
 	}
+	if outsideHeapPercent > 0 {
+		logger.Warn("this binary was built with cgo, and may take much more than --memory; " +
+			"build it with make build, or with CGO_ENABLED=0 go install")
+	}
 	heapBytes := memoryBytes / 100 * (goSharePercent - outsideHeapPercent)
 	hugepages.AdviseHeap(heapBytes)
 	if os.Getenv("GOGC") == "" {
