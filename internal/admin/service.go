@@ -65,7 +65,7 @@ type service struct {
 func member(ctx context.Context, e *engine.Engine) (*engine.Member, error) {
 	m := e.Member()
 	if m == nil {
-		return nil, toStatus(engine.ErrNotMember)
+		return nil, toStatus(e.Absence())
 	}
 	if to := metadata.ValueFromIncomingContext(ctx, clusterKey); len(to) > 0 && to[0] != fmt.Sprintf("%x", m.Cluster) {
 		return nil, status.Errorf(codes.Unavailable, "this node is of cluster %x, not %s", m.Cluster, to[0])

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/keyspace"
@@ -18,6 +19,10 @@ const (
 	// epochSpread is the most by which an address's epoch rises. Each step is drawn
 	// at random, so that two copies of a node, which know nothing of each other, do not tie.
 	epochSpread = 1 << 20
+
+	// movePatience is how long a seed waits for a node to fall silent at its old address. That takes it less, even if it has to begin watching.
+	movePatience = 2 * time.Second
+	movePoll     = 50 * time.Millisecond
 )
 
 // address is where a node has moved to, and the era in which it said so.
@@ -49,8 +54,10 @@ func parseAddress(rec command.Record) (address, bool) {
 //
 // The directory range cannot be the way, since its own replicas may be the ones that
 // have lost each other. So a node's address is a record that only the node itself writes,
-// and that counts as soon as it is heard of. The node tells the neighbours that it cannot
-// hear, and the seeds that it joins through; they pass it on until the directory has it.
+// and that counts as soon as it is heard of. The node tells its seeds, and they pass it on until the directory has it.
+//
+// That is the only way in: peers ignore a node at any address but the one on record, and a seed
+// believes in no move while the node is live where it was. So a copy of a folder is not heard beside its original.
 //
 // A node that finds another address on record for itself writes its own again, unless
 // that was given in a later era: then it is an old copy, and the fence is told.
@@ -94,18 +101,27 @@ func (a *addresses) tick() {
 	for _, id := range slices.Sorted(maps.Keys(neighbours)) {
 		if n := neighbours[id]; n.Live && n.Boot != 0 {
 			live = append(live, id)
-		} else if own.Epoch != 0 {
-			a.tell(id, own)
 		}
 	}
 	unpublished := slices.DeleteFunc(a.d.Addresses(), func(rec command.Record) bool { return rec.Version != 0 })
 	if len(unpublished) > 0 && len(live) > 0 {
-		a.tell(live[a.d.cfg.Runtime.Random()%uint64(len(live))], unpublished...)
+		to := live[a.d.cfg.Runtime.Random()%uint64(len(live))]
+		a.d.cfg.Network.Send(to, peer.Directory, appendRecords([]byte{addressMessage, 0}, unpublished))
 	}
 }
 
-func (a *addresses) tell(to keyspace.NodeID, records ...command.Record) {
-	a.d.cfg.Network.Send(to, peer.Directory, appendRecords([]byte{addressMessage, 0}, records))
+// hearFrom takes the word of a member that has asked us as its seed, unless that node stays live at another address.
+func (a *addresses) hearFrom(p Profile, patience time.Duration, done func()) {
+	known, _ := a.d.Fleet().Node(p.Node)
+	switch {
+	case len(p.Addresses) == 0:
+	case known.Addr == p.Addr || a.d.silent(p.Node, 0):
+		a.hear(p.Addresses)
+	case patience > 0:
+		a.d.cfg.Runtime.After(movePoll, func() { a.hearFrom(p, patience-movePoll, done) })
+		return
+	}
+	done()
 }
 
 // hear takes other nodes' word, but not an old copy's over a later one's.

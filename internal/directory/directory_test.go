@@ -96,12 +96,16 @@ func (c *testCluster) run(d time.Duration) {
 	c.now = end
 }
 
-// Submit is the directory range.
+// Submit is the directory range, and answers reads of any other.
 func (c *testCluster) Submit(calls []*command.Call) {
 	for _, call := range calls {
 		c.after(c.delay(), func() {
 			if c.down {
 				call.Finish(command.Unavailable)
+				return
+			}
+			if !call.Writes() {
+				call.Finish(command.Done)
 				return
 			}
 			call.Results = []command.Result{c.publish(command.Record{Name: call.Key, Epoch: call.Commands[0].N, Value: call.Commands[0].Value})}
@@ -249,7 +253,11 @@ func (c *testCluster) apply(sponsor keyspace.NodeID, addr string) (welcome Welco
 		if took > time.Minute {
 			c.t.Fatalf("%s is never admitted", addr)
 		}
-		c.nodes[sponsor].Admit(Profile{Addr: addr, Store: keyspace.StoreID{Disk: 99}}, func(w Welcome, _ error) { welcome = w })
+		c.nodes[sponsor].Admit(Profile{Addr: addr, Store: keyspace.StoreID{Disk: 99}}, func(w Welcome, err error) {
+			if err == nil {
+				welcome = w
+			}
+		})
 		c.run(100 * time.Millisecond)
 	}
 	return welcome, took
@@ -257,13 +265,14 @@ func (c *testCluster) apply(sponsor keyspace.NodeID, addr string) (welcome Welco
 
 func TestAnEmptiedNodeKeepsItsIDAndPublishesItsStore(t *testing.T) {
 	c := newTestCluster(t, 3)
-	c.down, c.nodes[1].dead = true, true
+	c.nodes[1].dead = true
 	self, emptied := c.nodes[1].cfg.Self, files{}
 	self.Store.Disk = 99
 	w, took := c.apply(2, self.Addr)
 	if w.Node != 1 || took < successionPatience || took > successionPatience+time.Second || w.Save(emptied) != nil {
 		t.Fatalf("welcomed as n%d after %v", w.Node, took)
 	}
+	c.down = true
 	c.start(self, emptied)
 	c.run(time.Second)
 	c.down = false
@@ -292,10 +301,12 @@ func TestAnApplicantThatMovesBeforeItsWelcomeGetsOneID(t *testing.T) {
 	}
 }
 
-func TestWithoutAMajorityAnEmptyFolderWaitsLonger(t *testing.T) {
+func TestAnEmptyFolderWaitsUntilItsRangesAreServedWithoutIt(t *testing.T) {
+	const outage = 45 * time.Second
 	c := newTestCluster(t, 3)
-	c.down, c.nodes[1].dead, c.nodes[3].dead = true, true, true
-	if w, took := c.apply(2, c.nodes[1].cfg.Self.Addr); w.Node != 1 || took < leaderlessSuccessionPatience {
+	c.down, c.nodes[1].dead = true, true
+	c.after(outage, func() { c.down = false })
+	if w, took := c.apply(2, c.nodes[1].cfg.Self.Addr); w.Node != 1 || took < outage {
 		t.Errorf("welcomed as n%d after %v", w.Node, took)
 	}
 }

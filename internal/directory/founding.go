@@ -29,7 +29,7 @@ type Profile struct {
 	Node       keyspace.NodeID // likewise
 	Pledge     *Charter        // the founding that it has promised itself to, if any
 	IDWindow   time.Duration   // that it would found a cluster with
-	// Addresses is what a member knows of the nodes that have moved, itself included.
+	// Addresses is what a member knows of the nodes that have moved, itself included. It tells only its seeds.
 	Addresses []command.Record
 }
 

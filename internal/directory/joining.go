@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"time"
 
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/keyspace"
@@ -12,13 +11,6 @@ import (
 
 // maxApplicants bounds the nodes waiting for an id from one sponsor. More are refused with ErrUnavailable.
 const maxApplicants = 2048
-
-const (
-	// successionPatience is how long a node must have been silent before an empty folder at its address is taken for it.
-	successionPatience = 2 * time.Second
-	// Without a majority, many nodes may be on their way to new addresses, and nobody could rebuild what they hold.
-	leaderlessSuccessionPatience = 20 * time.Second
-)
 
 // Welcome is a member's answer to a node that asks to join.
 type Welcome struct {
@@ -59,7 +51,7 @@ type applicant struct {
 }
 
 // Admit answers a node that asks to join. An emptied folder takes the id of the node
-// that had its address, if that has gone, even with the directory down. A member may
+// that had its address, if that has gone and can be done without. A member may
 // ask too, to learn whether it is welcome, and to exchange addresses.
 func (d *Directory) Admit(p Profile, done func(Welcome, error)) {
 	switch known, ok := d.predecessor(p); {
@@ -67,20 +59,20 @@ func (d *Directory) Admit(p Profile, done func(Welcome, error)) {
 		done(Welcome{}, fmt.Errorf("%w: the data folder of %s is of cluster %x, but %s is of cluster %x; "+
 			"mend --join, or empty the folder to join this one", ErrOtherCluster, p.Addr, p.Cluster, d.cfg.Self.Addr, d.cfg.Cluster))
 	case p.Cluster != 0:
-		done(d.readmit(p))
+		d.readmit(p, done)
 	case ok:
-		done(d.succeed(known, p))
+		d.succeed(known, p, done)
 	default:
 		d.sponsor.enqueue(applicant{p, done})
 	}
 }
 
-func (d *Directory) readmit(p Profile) (Welcome, error) {
+func (d *Directory) readmit(p Profile, done func(Welcome, error)) {
 	if n, _ := d.Fleet().Node(p.Node); n.State == Removed {
-		return Welcome{}, fmt.Errorf("%w; empty its data folder to add it as a new node", ErrRemoved)
+		done(Welcome{}, fmt.Errorf("%w; empty its data folder to add it as a new node", ErrRemoved))
+		return
 	}
-	d.addresses.hear(p.Addresses)
-	return d.welcome(p.Node), nil
+	d.addresses.hearFrom(p, movePatience, func() { done(d.welcome(p.Node), nil) })
 }
 
 // predecessor finds the node that has an applicant's disk, or else the last to have come to its address.
@@ -103,45 +95,6 @@ func (d *Directory) predecessor(p Profile) (last Node, found bool) {
 		}
 	}
 	return last, found
-}
-
-// succeed gives an applicant a node's id, unless that node may only have moved.
-func (d *Directory) succeed(n Node, p Profile) (Welcome, error) {
-	if n.Store.Disk == p.Store.Disk && n.Addr == p.Addr {
-		return d.welcome(n.ID), nil // it was admitted before, and the answer was lost
-	}
-	patience := successionPatience
-	if !d.seesMajority() {
-		patience = leaderlessSuccessionPatience
-	}
-	if n.ID != d.cfg.Self.ID {
-		d.cfg.Liveness.Watch(n.ID)
-		if was := d.cfg.Liveness.Get(n.ID); !was.Live && d.cfg.Runtime.Now()-was.Since >= patience {
-			return d.welcome(n.ID), nil
-		}
-	}
-	return Welcome{}, fmt.Errorf("%s has the address or the disk of n%d, which may be running elsewhere; "+
-		"it takes that node's place only once that has been silent for %v", p.Addr, n.ID, patience)
-}
-
-// seesMajority reports whether this node is in touch with a majority of the directory range.
-func (d *Directory) seesMajority() bool {
-	seat, live := d.Range(keyspace.DirectoryRange), 0
-	if seat == nil {
-		return false
-	}
-	for _, m := range seat.Members {
-		heard := m.Node == d.cfg.Self.ID
-		if !heard {
-			d.cfg.Liveness.Watch(m.Node)
-			n := d.cfg.Liveness.Get(m.Node)
-			heard = n.Live && n.Boot != 0
-		}
-		if heard && !m.Learner {
-			live++
-		}
-	}
-	return live >= seat.Majority()
 }
 
 func (d *Directory) welcome(id keyspace.NodeID) Welcome {
@@ -178,7 +131,7 @@ func (s *sponsor) enqueue(a applicant) {
 func (s *sponsor) serve(p Profile) {
 	fleet := s.d.Fleet()
 	if n, ok := s.d.predecessor(p); ok {
-		s.finish(s.d.succeed(n, p))
+		s.d.succeed(n, p, s.finish)
 		return
 	}
 	id := keyspace.NodeID(1)

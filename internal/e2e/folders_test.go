@@ -120,6 +120,95 @@ func TestOneOfTwoClonesGivesWay(t *testing.T) {
 	c.verify()
 }
 
+// stage returns stopped copies of the cluster's nodes, which are stopped too. They have each other for seeds.
+func (c *cluster) stage() (copies []*devcluster.Node) {
+	var seeds []string
+	for _, n := range c.Nodes() {
+		n.Kill()
+		clone := cloneOf(c.t, n)
+		copies, seeds = append(copies, clone), append(seeds, clone.Addr)
+	}
+	for _, clone := range copies {
+		clone.Join = seeds
+	}
+	return copies
+}
+
+func spawn(t *testing.T, nodes ...*devcluster.Node) {
+	for _, n := range nodes {
+		must(t, n.Spawn())
+	}
+}
+
+func (c *cluster) requireNoneDisplaced() {
+	c.t.Helper()
+	c.awaitAddresses()
+	for _, n := range c.Nodes() {
+		if !n.Running() || strings.Contains(n.LogTail(), "starting again") {
+			c.t.Errorf("n%d was displaced:\n%s", n.ID(), n.LogTail())
+		}
+	}
+}
+
+func TestCopiesOfRunningNodesWaitAndSayWhy(t *testing.T) {
+	c := start(t, devcluster.Config{})
+	copies := c.stage()
+	spawn(t, c.Nodes()...)
+	c.script("STOCK.ADD k 1 a -> 1")
+	c.verify()
+	// One has the cluster's own seeds, and one has even its original's address.
+	copies[0].Join, copies[1].Advertise = c.Addrs(), c.Node(1).Addr
+	spawn(t, copies...)
+	for i, n := range copies {
+		awaitLog(t, n, "which is running at "+c.Node(i).Addr)
+		larch(t, "", "status", "--addr", n.Addr).fails("is a copy", "stop that one", "larch export")
+	}
+	c.Node(0).Kill()
+	c.script("STOCK.ADD k 1 b -> 2")
+	time.Sleep(time.Second)
+	must(t, c.Node(0).Start(bounded(t)))
+	c.requireNoneDisplaced()
+
+	c.Node(0).Kill()
+	must(t, copies[0].Restart(bounded(t)))
+	c.script("STOCK.ADD k 1 c -> 3")
+}
+
+func TestCopiesThatStartFirstAreNotHeard(t *testing.T) {
+	c := start(t, devcluster.Config{})
+	copies := c.stage()
+	spawn(t, copies[0], copies[1])
+	awaitLog(t, copies[0], "member of a cluster")
+	awaitLog(t, copies[1], "member of a cluster")
+	spawn(t, c.Node(1), c.Node(2))
+	awaitLog(t, copies[0], "on a copy of that node's folder")
+	time.Sleep(4 * time.Second) // in which n1's copy asks the nodes that it remembers, and they miss n1
+	spawn(t, c.Node(0))
+	c.script("STOCK.ADD k 1 a -> 1")
+	c.requireNoneDisplaced()
+}
+
+func TestNodesThatStartedWithoutTheirDisksServeOnceTheyHaveThem(t *testing.T) {
+	c := start(t, devcluster.Config{})
+	c.script("STOCK.ADD k 1 a -> 1")
+	forgetful, mounted := c.Nodes()[1:], map[*devcluster.Node]string{}
+	for _, n := range forgetful {
+		n.Kill()
+		mounted[n], n.Data = n.Data, t.TempDir()
+	}
+	spawn(t, forgetful...)
+	for _, n := range forgetful {
+		awaitLog(t, n, "if its disk is not mounted")
+	}
+	for _, n := range forgetful {
+		n.Kill()
+		n.Data = mounted[n]
+	}
+	spawn(t, forgetful...)
+	c.script("STOCK.ADD k 1 b -> 2")
+	c.requireNoneDisplaced()
+}
+
 // corrupt damages the tables of a stopped node.
 func corrupt(t *testing.T, n *devcluster.Node) {
 	for _, table := range tablesOf(n) {

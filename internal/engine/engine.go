@@ -8,6 +8,7 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -48,6 +49,8 @@ type Config struct {
 	// OnSuperseded is told that another copy of this folder has run since this one did. The
 	// member then takes part in nothing, and must be stopped. Opened again, it catches up.
 	OnSuperseded func()
+	// StandBy, if set, is why the folder must take no part in its cluster. The engine then never becomes a Member.
+	StandBy error
 }
 
 // ErrNotMember is the answer of a node that has joined no cluster yet.
@@ -82,7 +85,7 @@ func Open(cfg Config) (*Engine, error) {
 		return nil, errors.Join(err, s.Close())
 	}
 	e := &Engine{cfg: cfg, store: s}
-	if s.Identity().Cluster != 0 {
+	if s.Identity().Cluster != 0 && cfg.StandBy == nil {
 		err = e.start()
 	}
 	return e, err
@@ -107,6 +110,9 @@ func (e *Engine) Close() error {
 // Member returns the running node, or nil if it has not joined a cluster. It does not wait.
 func (e *Engine) Member() *Member { return e.member.Load() }
 
+// Absence says why there is no Member.
+func (e *Engine) Absence() error { return cmp.Or(e.cfg.StandBy, ErrNotMember) }
+
 // Profile implements directory.Founder. It is also what a node sends when it asks to join.
 func (e *Engine) Profile() (directory.Profile, error) {
 	e.mu.Lock()
@@ -115,6 +121,9 @@ func (e *Engine) Profile() (directory.Profile, error) {
 }
 
 func (e *Engine) profile() (directory.Profile, error) {
+	if e.cfg.StandBy != nil {
+		return directory.Profile{}, e.cfg.StandBy
+	}
 	id := e.store.Identity()
 	pledge, err := directory.Pledged(e.store)
 	p := directory.Profile{Addr: e.cfg.Addr, Zone: e.cfg.Zone, Store: id.Store, Cluster: id.Cluster, Node: id.Node, Pledge: pledge}

@@ -170,12 +170,16 @@ func (m *Member) learnNodes() {
 	m.Router.SetNodes(ids)
 }
 
+// address is known of a removed node too, which may be the one that is waiting to hear of its removal.
 func (m *Member) address(id keyspace.NodeID) string {
 	n, _ := m.Directory.Fleet().Node(id)
-	if n.State == directory.Removed {
-		return "" // another node may have it by now
-	}
 	return n.Addr
+}
+
+// belongs reports whether a node is in the cluster, as far as we know.
+func (m *Member) belongs(id keyspace.NodeID) bool {
+	n, known := m.Directory.Fleet().Node(id)
+	return known && n.State != directory.Removed
 }
 
 func (m *Member) storeOf(id keyspace.NodeID) keyspace.StoreID {
@@ -195,7 +199,7 @@ func (m *Member) logSilences(logger *slog.Logger) func(keyspace.NodeID) {
 			return
 		}
 		m.rt.After(notableSilence, func() {
-			if is := m.Liveness.Get(id); !is.Live && is.Since == was.Since && m.address(id) != "" {
+			if is := m.Liveness.Get(id); !is.Live && is.Since == was.Since && m.belongs(id) {
 				logged.Store(id, true)
 				logger.Warn("lost touch with a node", "peer", id, "addr", m.address(id))
 			}
@@ -242,7 +246,7 @@ func (m *Member) awaitTime() {
 // Silent returns the neighbours that this node cannot hear, in order. They may be down, or it and they may have lost each other's addresses.
 func (m *Member) Silent() (nodes []keyspace.NodeID) {
 	for id, n := range m.Liveness.All() {
-		if (!n.Live || n.Boot == 0) && m.address(id) != "" {
+		if (!n.Live || n.Boot == 0) && m.belongs(id) {
 			nodes = append(nodes, id)
 		}
 	}

@@ -212,6 +212,18 @@ var bugs = []bug{
 	{name: "change-omits-former-members", edits: []edit{
 		{"multiraft/messages.go", "m.Eras = h.cfg.Fence.All()", "if g := h.group(m.Range); g != nil { m.Eras = h.cfg.Fence.Of(g.desc.Load()) }"},
 	}},
+	{name: "copy-is-heard-anywhere", unit: "transport", edits: []edit{
+		{"transport/handshake.go", "case h.address != onRecord:", "case false:"},
+	}},
+	{name: "seed-moves-a-live-node", edits: []edit{
+		{"directory/addresses.go", "a.d.silent(p.Node, 0)", "true"},
+	}},
+	{name: "empty-folder-succeeds-at-once", edits: []edit{
+		{"directory/succession.go", "d.readAll(d.readsOf(n.ID),", "d.readAll(nil,"},
+	}},
+	{name: "succession-asks-only-the-directory", edits: []edit{
+		{"directory/succession.go", "member && !r.IsDirectory()", "member && false"},
+	}},
 	{name: "mark-ignores-tombstones", edits: []edit{
 		{"store/marks.go", " || p.Erasures < marked.Erasures", ""},
 	}},

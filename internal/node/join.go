@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/larchkv/larch/internal/admin"
@@ -31,6 +32,10 @@ const (
 // ends. A member asks too, while it serves: that tells the cluster of a new
 // address, and tells the member if it was removed or pointed at the wrong cluster.
 func (n *node) join(ctx context.Context) error {
+	if n.standBy != nil {
+		n.cfg.Logger.Error("waiting", "reason", n.standBy)
+		return nil
+	}
 	seeds := n.cfg.withoutSelf(n.cfg.Join)
 	if len(seeds) == 0 {
 		if n.engine.Member() == nil {
@@ -45,7 +50,7 @@ func (n *node) join(ctx context.Context) error {
 			return err
 		}
 		if time.Now().After(complainAt) && n.engine.Member() == nil {
-			n.cfg.Logger.Warn("not admitted to a cluster yet: run larch init, or check --join", "error", err)
+			n.cfg.Logger.Warn("not admitted to a cluster yet: if it is a new one, run larch init; otherwise check --join, and that the disk is mounted", "error", err)
 			complainAt = time.Now().Add(6 * joinQuiet)
 		}
 		if !sleep(ctx, delay/2+rand.N(delay/2)) {
@@ -54,8 +59,8 @@ func (n *node) join(ctx context.Context) error {
 	}
 }
 
-// search runs until ctx ends. While a neighbour is silent, it exchanges addresses with a seed and with
-// some other node. The neighbour may have moved; or a copy of this folder may have given the cluster
+// search runs until ctx ends. While a neighbour is silent, it exchanges addresses with a seed, and asks
+// some other node what it knows. The neighbour may have moved; or a copy of this folder may have given the cluster
 // another address, and then we hear nothing, not even of that copy, until we ask.
 func (n *node) search(ctx context.Context) {
 	const lookPeriod = 500 * time.Millisecond
@@ -109,7 +114,7 @@ func (n *node) askSeeds(ctx context.Context, seeds []string) (final bool, err er
 		var hedge <-chan time.Time
 		if len(unasked) > 0 {
 			go func(seed string) {
-				welcome, err := client.Join(ctx, seed, self)
+				welcome, err := client.Join(ctx, seed, n.profileFor(seed, self))
 				answers <- answer{welcome, err}
 			}(seeds[unasked[0]])
 			unasked, open, hedge = unasked[1:], open+1, time.After(hedgeDelay)
@@ -126,6 +131,15 @@ func (n *node) askSeeds(ctx context.Context, seeds []string) (final bool, err er
 		}
 	}
 	return refusal != nil, cmp.Or(refusal, err)
+}
+
+// profileFor keeps the addresses that we know from a node that --join leaves out. If this folder is a copy, the
+// nodes that it remembers are its original's, and must not hear of it. Without --join, they are all the seeds there are.
+func (n *node) profileFor(asked string, self directory.Profile) directory.Profile {
+	if len(n.cfg.Join) > 0 && !slices.Contains(n.cfg.Join, asked) {
+		self.Addresses = nil
+	}
+	return self
 }
 
 // sleep reports whether d passed before ctx ended.

@@ -59,6 +59,7 @@ type node struct {
 	problems problem.Watch
 	security
 	failpoints failpoints
+	standBy    error // see engine.Config
 
 	listeners struct{ main, resp, http net.Listener }
 	pauses    struct{ main, resp *pause.Listener } // they both see the same
@@ -78,7 +79,8 @@ type node struct {
 }
 
 // run runs a node on one opening of its folder. For startAnew, see store.Config.
-func run(parent context.Context, cfg Config, startAnew bool) error {
+// A copy of a running node stands by, unless it has been superseded: it had clients, so it ends with an error.
+func run(parent context.Context, cfg Config, startAnew, superseded bool) error {
 	limits, err := shareOut(openFileLimit(), cfg.Host.MemoryBytes)
 	if err != nil {
 		return err
@@ -89,6 +91,11 @@ func run(parent context.Context, cfg Config, startAnew bool) error {
 	if err := n.secure(); err != nil {
 		return err
 	}
+	copied := n.findOriginal(ctx)
+	if copied != nil && superseded {
+		return fmt.Errorf("%w: stop one of the two", copied)
+	}
+	n.standBy = adviseCopy(copied)
 	if err := n.listen(); err != nil {
 		return err
 	}
@@ -163,7 +170,7 @@ func (n *node) open(startAnew bool, superseded func()) (err error) {
 			})
 			return n.network
 		},
-		OnMember: n.becomeMember, OnSuperseded: superseded,
+		OnMember: n.becomeMember, OnSuperseded: superseded, StandBy: n.standBy,
 	})
 	return err
 }
@@ -236,7 +243,7 @@ func (n *node) unready() error {
 	m := n.engine.Member()
 	switch {
 	case n.door.Load() == nil:
-		return engine.ErrNotMember
+		return n.engine.Absence()
 	case n.leaving.Load():
 		return errors.New("this node is shutting down")
 	case m == nil || !m.Ready():

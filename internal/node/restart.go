@@ -31,7 +31,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	for superseded, startAnew := 0, false; ctx.Err() == nil; {
-		switch err := run(ctx, cfg, startAnew); {
+		switch err := run(ctx, cfg, startAnew, superseded > 0); {
 		case errors.Is(err, errSuperseded) && superseded < maxSupersessions:
 			cfg.Logger.Warn("starting again, to catch up before voting", "reason", err)
 			superseded, startAnew = superseded+1, false

@@ -4,6 +4,9 @@
 // Messages may be lost, delayed or reordered, and except on the Forward lane
 // repeated. Every protocol above is safe under all of that, and retries for
 // itself. Package transport carries them over TCP; the simulator has its own.
+//
+// A node is heard only by those who have it on record at the address where it listens.
+// A sender anywhere else may be running on a copy of its folder.
 package peer
 
 import "github.com/larchkv/larch/internal/keyspace"

@@ -81,6 +81,16 @@ func (s *Store) writeLabel(l label) error {
 	return nil
 }
 
+// SavedIdentity returns who a folder belongs to, without opening its store.
+func (d Folder) SavedIdentity() (Identity, error) {
+	var l label
+	data, err := d.ReadFile(labelFile)
+	if data != nil {
+		err = json.Unmarshal(data, &l)
+	}
+	return l.Identity, err
+}
+
 // readLabel reads the label of a folder that has one.
 func (s *Store) readLabel() error {
 	data, err := s.ReadFile(labelFile)

@@ -54,7 +54,7 @@ func benchmarkEcho(b *testing.B, rate, peers, pressure int) {
 				return nil
 			})
 		})
-		asker.book.Store(id+1, n.address())
+		asker.meet(n)
 	}
 
 	b.ResetTimer()

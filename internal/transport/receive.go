@@ -34,7 +34,7 @@ func (n *Network) serve(raw net.Conn, first hello, known func()) {
 	}
 	known()
 	raw.SetDeadline(time.Time{})
-	n.remote(h.from).heardFrom(h.address)
+	n.remote(h.from).heardFrom()
 
 	frames := frameReader{from: bufio.NewReaderSize(&receipts{conn: conn}, readBufferBytes), limit: maxFrameBytes}
 	deliver := func(topic peer.Topic, message []byte) {

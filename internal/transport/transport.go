@@ -40,8 +40,7 @@ type Config struct {
 	Cluster   uint64
 	Node      keyspace.NodeID
 	Advertise string // where others can reach this node
-	// Address says where a node listens, or "" if it does not know.
-	// The address that the node gave when it last dialled us is then used.
+	// Address says where a node listens, or "" if it does not know. A dialler that gives any other address is refused.
 	Address func(keyspace.NodeID) string
 	Mux     *peer.Mux
 	Logger  *slog.Logger
@@ -150,10 +149,9 @@ func (n *Network) complain(message string, attributes ...any) {
 
 // remote is another node.
 type remote struct {
-	id      keyspace.NodeID
-	book    func(keyspace.NodeID) string
-	claimed atomic.Value // string: the address in its latest hello
-	links   [peer.Lanes]*link
+	id    keyspace.NodeID
+	book  func(keyspace.NodeID) string
+	links [peer.Lanes]*link
 }
 
 func (n *Network) remote(id keyspace.NodeID) *remote {
@@ -168,14 +166,10 @@ func (n *Network) remote(id keyspace.NodeID) *remote {
 	return known.(*remote)
 }
 
-func (r *remote) address() string {
-	claimed, _ := r.claimed.Load().(string)
-	return cmp.Or(r.book(r.id), claimed)
-}
+func (r *remote) address() string { return r.book(r.id) }
 
 // heardFrom notes that the node has dialled us. It is up, so our answers should not wait for a back-off.
-func (r *remote) heardFrom(address string) {
-	r.claimed.Store(address)
+func (r *remote) heardFrom() {
 	for _, l := range r.links {
 		l.forgive()
 	}

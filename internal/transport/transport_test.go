@@ -80,6 +80,12 @@ func startNode(t testing.TB, id keyspace.NodeID, adjust ...func(*Config)) *testN
 
 func (n *testNode) address() string { return n.port.Addr().String() }
 
+// meet puts two nodes in each other's books.
+func (n *testNode) meet(other *testNode) {
+	n.book.Store(other.cfg.Node, other.address())
+	other.book.Store(n.cfg.Node, n.address())
+}
+
 func (n *testNode) next(t testing.TB) received {
 	t.Helper()
 	select {
@@ -107,7 +113,7 @@ func numbered(i, size int) []byte {
 func TestMessagesArriveWholeAndInOrder(t *testing.T) {
 	t.Parallel()
 	a, b := startNode(t, 1), startNode(t, 2)
-	a.book.Store(keyspace.NodeID(2), b.address())
+	a.meet(b)
 	sizes := make([]int, 5000)
 	for i := range sizes {
 		sizes[i] = i % 300
@@ -132,21 +138,32 @@ func TestMessagesArriveWholeAndInOrder(t *testing.T) {
 	}
 }
 
-func TestAnswerReachesANodeThatIsNotInTheBook(t *testing.T) {
+func TestANodeIsHeardOnlyFromItsAddressInTheBook(t *testing.T) {
 	t.Parallel()
 	a, b := startNode(t, 1), startNode(t, 2)
 	a.book.Store(keyspace.NodeID(2), b.address())
-	a.Send(2, peer.Request, []byte("question"))
-	b.Send(b.next(t).from, peer.Request, []byte("answer"))
-	if got := a.next(t); string(got.message) != "answer" {
-		t.Errorf("got %q", got.message)
+	for _, wrong := range []string{"", "elsewhere"} {
+		b.book.Store(keyspace.NodeID(1), wrong)
+		before := a.resets.Load()
+		eventually(t, "it is refused", func() bool {
+			a.Send(2, peer.Request, []byte("early"))
+			return a.resets.Load() > before+1
+		})
 	}
+	if len(b.inbox) > 0 {
+		t.Fatal("it was heard")
+	}
+	a.meet(b)
+	eventually(t, "a message gets through", func() bool {
+		a.Send(2, peer.Request, nil)
+		return len(b.inbox) > 0
+	})
 }
 
 func TestDeathIsAResetAndTheReturnIsFound(t *testing.T) {
 	t.Parallel()
 	a, b := startNode(t, 1), startNode(t, 2)
-	a.book.Store(keyspace.NodeID(2), b.address())
+	a.meet(b)
 	a.Send(2, peer.Replica, nil)
 	b.next(t)
 	b.port.Close()
@@ -155,7 +172,7 @@ func TestDeathIsAResetAndTheReturnIsFound(t *testing.T) {
 	eventually(t, "sending fails", func() bool { return !a.Send(2, peer.Replica, []byte("lost")) })
 
 	b = startNode(t, 2)
-	a.book.Store(keyspace.NodeID(2), b.address())
+	a.meet(b)
 	eventually(t, "sending works", func() bool { return a.Send(2, peer.Replica, []byte("new")) })
 	if got := b.next(t); string(got.message) != "new" {
 		t.Errorf("the new connection began with %q", got.message)
@@ -165,7 +182,7 @@ func TestDeathIsAResetAndTheReturnIsFound(t *testing.T) {
 func TestIdleCloseIsNoReset(t *testing.T) {
 	t.Parallel()
 	a, b := startNode(t, 1, func(c *Config) { c.IdleTimeout = watchPeriod }), startNode(t, 2)
-	a.book.Store(keyspace.NodeID(2), b.address())
+	a.meet(b)
 	l := a.remote(2).links[peer.Forward]
 	for range 2 {
 		a.Send(2, peer.Request, nil)
@@ -223,6 +240,7 @@ func TestSilentConnectionIsReplacedAndNothingRepeats(t *testing.T) {
 	t.Parallel()
 	a, b := startNode(t, 1), startNode(t, 2)
 	hole := newBlackHole(t, b.address())
+	a.meet(b)
 	a.book.Store(keyspace.NodeID(2), hole.Addr().String())
 	a.Send(2, peer.Request, []byte("before"))
 	b.next(t)
@@ -262,13 +280,14 @@ func TestALinkComesBackAfterASilentReboot(t *testing.T) {
 		}
 	}), startNode(t, 2)
 	hole := newBlackHole(t, b.address())
+	a.meet(b)
 	a.book.Store(keyspace.NodeID(2), hole.Addr().String())
 	a.Send(2, peer.Replica, nil)
 	b.next(t)
 
 	hole.generation.Add(1)
 	rebooted := startNode(t, 2)
-	a.book.Store(keyspace.NodeID(2), rebooted.address())
+	a.meet(rebooted)
 	eventually(t, "a message gets through", func() bool {
 		a.Send(2, peer.Replica, nil)
 		return len(rebooted.inbox) > 0
@@ -292,7 +311,9 @@ func TestQueueIsBounded(t *testing.T) {
 
 func TestRefusalsSayWhatToDo(t *testing.T) {
 	t.Parallel()
-	member, unjoined := startNode(t, 2).address(), listen(t, "127.0.0.1:0").Addr().String()
+	node := startNode(t, 2)
+	node.book.Store(keyspace.NodeID(3), "production")
+	member, unjoined := node.address(), listen(t, "127.0.0.1:0").Addr().String()
 	for advice, c := range map[string]struct {
 		address string
 		hello
@@ -302,6 +323,8 @@ func TestRefusalsSayWhatToDo(t *testing.T) {
 		"empty its data":    {member, hello{format: format, cluster: 8, from: 1, to: 2}},
 		"--advertise":       {member, hello{format: format, cluster: 7, from: 1, to: 3}},
 		"must join":         {member, hello{format: format, cluster: 7, to: 2}},
+		"just joined":       {member, hello{format: format, cluster: 7, from: 4, to: 2}},
+		"on a copy":         {member, hello{format: format, cluster: 7, from: 3, to: 2, address: "staging"}},
 		"has not joined a ": {unjoined, hello{format: format, cluster: 7, from: 1, to: 2}},
 	} {
 		conn, err := net.Dial("tcp", c.address)
@@ -319,6 +342,7 @@ func TestRefusalsSayWhatToDo(t *testing.T) {
 func TestDamagedFrameClosesTheConnection(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, 2)
+	n.book.Store(keyspace.NodeID(1), "a")
 	var b batch
 	b.add(peer.Replica, []byte("message"))
 	flipped := b.seal()
@@ -330,7 +354,7 @@ func TestDamagedFrameClosesTheConnection(t *testing.T) {
 		}
 		defer conn.Close()
 		conn.SetDeadline(time.Now().Add(patience))
-		if err := offer(conn, magic, hello{format: format, cluster: 7, from: 1, to: 2}); err != nil {
+		if err := offer(conn, magic, hello{format: format, cluster: 7, from: 1, to: 2, address: "a"}); err != nil {
 			t.Fatal(err)
 		}
 		conn.Write(frame)
@@ -369,7 +393,7 @@ func TestPortPassesClientsOn(t *testing.T) {
 func TestFloodDoesNotShutOutPeers(t *testing.T) {
 	t.Parallel()
 	a, b := startNode(t, 1), startNode(t, 2)
-	a.book.Store(keyspace.NodeID(2), b.address())
+	a.meet(b)
 	a.Send(2, peer.Replica, nil)
 	b.next(t)
 

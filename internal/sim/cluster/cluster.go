@@ -46,7 +46,8 @@ type Cluster struct {
 	HoldUp time.Duration
 
 	audit       audit
-	readdressed int  // the times that a machine has been given another address
+	readdressed int  // the addresses that Readdress has given out
+	staged      int  // the copies that Stage has made
 	founding    bool // the disks are being used from outside any process
 }
 

@@ -78,7 +78,7 @@ func (l *life) open() {
 				c.Failf("%v came up as n%d", m, self.Node)
 			}
 			port = c.Net.Port(m.ID, l.process, mux)
-			port.Book = book
+			port.Book, port.Addr = book, m.Addr
 			return port
 		},
 		OnSuperseded: l.renew,
@@ -111,10 +111,11 @@ func tame(o *pebble.Options) {
 	o.MemTableSize = 64 << 20 // memtables start small whatever this is, and half of it would start a flush
 }
 
-// askToJoin asks any node to admit this one, until it is a member; and once addresses have changed, while it misses a neighbour.
+// askToJoin asks any node to admit this one, until it is a member; and then while it misses a neighbour.
+// All machines are each other's seeds, but a staged copy has its own, and tells its address only to those.
 func (l *life) askToJoin() {
 	l.process.After(joinRetry, l.askToJoin)
-	if l.member != nil && (l.cluster.readdressed == 0 || len(l.member.Silent()) == 0) {
+	if l.member != nil && len(l.member.Silent()) == 0 {
 		return
 	}
 	l.main.Submit(sched.Func(func() {
@@ -123,7 +124,14 @@ func (l *life) askToJoin() {
 			l.fatal(err)
 			return
 		}
-		l.cluster.Any().Do(func(sponsor *engine.Member) { sponsor.Directory.Admit(profile, l.welcomed) })
+		asked, seeds := l.cluster.Any(), l.machine.seeds
+		if seeds != nil && l.cluster.Chance(0.9) {
+			asked = world.Pick(l.cluster.World, seeds...)
+		}
+		if seeds != nil && !slices.Contains(seeds, asked) {
+			profile.Addresses = nil
+		}
+		asked.Do(func(sponsor *engine.Member) { sponsor.Directory.Admit(profile, l.welcomed) })
 	}))
 }
 
@@ -142,6 +150,7 @@ func (l *life) welcomed(w directory.Welcome, err error) {
 func (l *life) renew() {
 	if m := l.machine; l.process.Alive() {
 		l.cluster.Logf("%v hears of a later copy of itself", m)
+		m.Superseded++
 		m.Kill()
 		l.cluster.After(l.cluster.Between(time.Millisecond, 500*time.Millisecond), m.Start)
 	}
@@ -183,7 +192,9 @@ func (l *life) Event(e observe.Event, id keyspace.RangeID) {
 	if l.machine.Events[e]++; id == keyspace.DirectoryRange {
 		l.machine.DirectoryEvents[e]++
 	}
-	l.cluster.audit.event(l.machine, e, id)
+	if !l.machine.staged() { // copies that run apart have a history of their own
+		l.cluster.audit.event(l.machine, e, id)
+	}
 	_ = l.machine.reach(e, id) // only a sync can fail
 	if slices.Contains(StallPoints, e) {
 		l.hiccup()

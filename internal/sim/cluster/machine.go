@@ -35,6 +35,8 @@ type Machine struct {
 	Busy float64
 	// Strain, unless zero, is how long each task of the fetch and apply workers takes, which limits what the machine can serve.
 	Strain time.Duration
+	// Superseded counts the times that the machine's processes have heard of a later copy of their folder.
+	Superseded int
 	// Events counts what the machine's processes have raised.
 	Events map[observe.Event]int
 	// DirectoryEvents counts those of them that concerned the directory range.
@@ -45,8 +47,9 @@ type Machine struct {
 	marks   marks
 	box     string
 	left    map[string]box
-	cloned  bool  // it is not one of Machines, but a second copy of one
-	life    *life // nil while there is no process
+	cloned  bool       // it is not one of Machines, but a second copy of one
+	seeds   []*Machine // of a copy that has an address of its own; see Stage
+	life    *life      // nil while there is no process
 	traps   []*Trap
 }
 
@@ -138,9 +141,12 @@ func (m *Machine) Kill() {
 }
 
 func (m *Machine) listen(port *network.Port) {
-	if m.cloned {
+	switch {
+	case m.staged():
+		port.ListenAsCopy()
+	case m.cloned:
 		port.ListenAsClone()
-	} else {
+	default:
 		port.Listen()
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/larchkv/larch/internal/observe"
 	"github.com/larchkv/larch/internal/sim/disk"
 )
 
@@ -66,6 +67,32 @@ func (m *Machine) EndClone(clone *Machine, name string) {
 	}
 }
 
+// Stage starts copies of some machines' folders, as they are at this instant, on other boxes and at other addresses.
+// Their seeds are each other, and any that are given. None looks for its original first, as a real process would.
+func (c *Cluster) Stage(originals []*Machine, seeds ...*Machine) (stop func()) {
+	var copies []*Machine
+	for _, m := range originals {
+		c.staged++
+		copies = append(copies, &Machine{
+			ID: m.ID, Addr: fmt.Sprint("staging", c.staged), Disk: m.Disk.Copy(),
+			Events: map[observe.Event]int{}, DirectoryEvents: map[observe.Event]int{},
+			cluster: c, zone: m.zone, marks: marks{}, cloned: true,
+		})
+	}
+	for _, m := range copies {
+		m.seeds = slices.Concat(copies, seeds)
+		m.Start()
+	}
+	return func() {
+		for _, m := range copies {
+			m.Kill()
+			m.Scrapped = true
+		}
+	}
+}
+
+func (m *Machine) staged() bool { return m.seeds != nil }
+
 // Readdress kills the processes of some machines, and gives each an address that none has had.
 func (c *Cluster) Readdress(machines ...*Machine) {
 	for _, m := range machines {
@@ -76,7 +103,6 @@ func (c *Cluster) Readdress(machines ...*Machine) {
 
 // SwapAddresses kills the processes of two machines, and gives each the other's address.
 func (c *Cluster) SwapAddresses(a, b *Machine) {
-	c.readdressed++
 	addr := a.Addr
 	a.takeAddr(b.Addr)
 	b.takeAddr(addr)

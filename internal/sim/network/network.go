@@ -40,6 +40,7 @@ type Network struct {
 	ports  [MaxNodes + 1]*Port
 	slow   [MaxNodes + 1]time.Duration // added to all that a node sends
 	clones [MaxNodes + 1]*Port
+	copies [MaxNodes + 1]*Port // at addresses of their own
 	links  [MaxNodes + 1][MaxNodes + 1]link
 }
 
@@ -58,8 +59,10 @@ func New(w *world.World, weather Weather) *Network { return &Network{Weather: we
 
 // Port is one process's peer.Network.
 type Port struct {
-	// Book, if set, says where the process thinks that a node is.
+	// Book says where the process thinks that a node is.
 	Book func(keyspace.NodeID) string
+	// Addr is where the process says that it listens.
+	Addr string
 
 	network  *Network
 	node     keyspace.NodeID
@@ -78,6 +81,9 @@ func (p *Port) Listen() { p.network.ports[p.node] = p }
 
 // ListenAsClone makes p the receiver of what is diverted from its node.
 func (p *Port) ListenAsClone() { p.network.clones[p.node] = p }
+
+// ListenAsCopy makes p the receiver of what is sent to its node at p's address.
+func (p *Port) ListenAsCopy() { p.network.copies[p.node] = p }
 
 // Divert has a clone of to receive what from sends, as if from knew only that one's address, or ends that.
 func (n *Network) Divert(from, to keyspace.NodeID, diverted bool) {
@@ -159,19 +165,21 @@ func (p *Port) Send(to keyspace.NodeID, topic peer.Topic, message []byte) bool {
 		w.Failf("n%d sent %d bytes on topic %d to n%d", p.node, len(message), topic, to)
 	}
 	w.Witness(message)
-	// A node that the directory does not yet list is answered at the address that it gave.
-	if p.Book != nil && p.Book(to) != "" && p.Book(to) != n.Addr(to) {
+	receiver, reaches := p.route(to)
+	if !reaches {
 		return true
 	}
 	l := &n.links[p.node][to]
 	if l.cuts > 0 || w.Chance(n.Loss) || n.Lose != nil && n.Lose(topic, message) {
 		return true
 	}
-	if receiver := n.receiver(p.node, to); receiver != nil && receiver.refusing {
+	if r := receiver(); r != nil && r.refusing {
 		return false
+	} else if r != nil && r.Book(p.node) != p.Addr {
+		return true
 	}
 	message = slices.Clone(message)
-	deliver := func() { n.deliver(p.node, to, topic, message) }
+	deliver := func() { n.deliver(p.node, receiver(), topic, message) }
 	if l.holding && !(l.beating && topic == peer.Beat) {
 		l.held = append(l.held, deliver)
 		return true
@@ -189,14 +197,22 @@ func (p *Port) Send(to keyspace.NodeID, topic peer.Topic, message []byte) bool {
 	return true
 }
 
-func (n *Network) deliver(from, to keyspace.NodeID, topic peer.Topic, message []byte) {
-	p := n.receiver(from, to)
+// route reports whether a node is where p thinks, and returns how to find the process that is there when a message arrives.
+func (p *Port) route(to keyspace.NodeID) (receiver func() *Port, reaches bool) {
+	n, addr := p.network, p.Book(to)
+	if n.copies[to] != nil && n.copies[to].Addr == addr {
+		return func() *Port { return n.copies[to] }, true
+	}
+	return func() *Port { return n.receiver(p.node, to) }, addr == n.Addr(to)
+}
+
+func (n *Network) deliver(from keyspace.NodeID, p *Port, topic peer.Topic, message []byte) {
 	if p == nil {
 		return
 	}
 	p.process.Post(0, func() {
 		if err := p.mux.Deliver(from, topic, message); err != nil {
-			n.world.Failf("n%d could not read a message from n%d on topic %d: %w", to, from, topic, err)
+			n.world.Failf("n%d could not read a message from n%d on topic %d: %w", p.node, from, topic, err)
 		}
 	})
 }

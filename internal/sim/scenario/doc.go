@@ -41,11 +41,13 @@
 //	copy-disk n1 | restore-disk n1 | empty-disk n1 | flip-bit n1 PATH-PREFIX
 //	move n1 [to=b]                          kill it, and copy its folder to a machine with other marks; all begin on a
 //	readdress n1... | swap-addresses n1 n2  kill them, and give them other addresses
+//	stage n1... [join=n2]                   until heal, run copies at other addresses, with each other for seeds
 //	fall-back n1 [to=a]                     kill it, and return to the folder and marks that it left there
 //
 //	run D                                   let time pass
 //	await n1 EVENT | count n1 EVENT         in any range but the directory, since forget-events
 //	await-leader [not=n1] | leader
+//	superseded n1                           how often it has heard of a later copy of itself
 //	leads n1                                whether it believes that it does
 //	ready n1 | await-ready n1 [within=D]    what /readyz says
 //	show [tail|uncommitted]                 each replica's standing

@@ -29,6 +29,20 @@ func (s *story) partition(l line) string {
 	return ""
 }
 
+// stage starts copies of the nodes named, which run until the next heal.
+func (s *story) stage(l line) string {
+	var originals, seeds []*cluster.Machine
+	for i, a := range l.CmdArgs {
+		if a.Key == "join" {
+			seeds = append(seeds, s.named(a.Vals[0]))
+		} else {
+			originals = append(originals, s.machine(l, i))
+		}
+	}
+	s.mends = append(s.mends, s.Stage(originals, seeds...))
+	return ""
+}
+
 func (s *story) heal(line) string {
 	for _, mend := range s.mends {
 		mend()

@@ -1,0 +1,47 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larchkv/larch/internal/directory"
+	"github.com/larchkv/larch/internal/store"
+)
+
+// originalPatience is how long a start may be held up by an old address at which nothing answers.
+const originalPatience = time.Second
+
+// findOriginal returns an error if the node that the folder belongs to is running at the address that the folder remembers.
+// We have yet to listen, so that is another process. Whatever is wrong with the folder is left for the store to find.
+func (n *node) findOriginal(ctx context.Context) error {
+	folder := store.Folder{FS: vfs.Default, Dir: n.cfg.Dir, Logger: n.cfg.Logger}
+	self, _ := folder.SavedIdentity()
+	known, _ := directory.SavedNodes(folder)
+	i := slices.IndexFunc(known, func(other directory.Node) bool { return other.ID == self.Node })
+	if i < 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, originalPatience)
+	defer cancel()
+	client := n.adminClient()
+	defer client.Close()
+	who, err := client.Identify(ctx, known[i].Addr)
+	if err != nil || who.Cluster != self.Cluster || who.Node != self.Node {
+		return nil
+	}
+	return fmt.Errorf("this data folder is a copy of n%d of cluster %x, which is running at %s", self.Node, self.Cluster, known[i].Addr)
+}
+
+// adviseCopy returns why a copy waits and what to do, or nil if it is none.
+// It does not go on when the original stops, or the next restart of that one would hand its place to the copy.
+func adviseCopy(copied error) error {
+	if copied == nil {
+		return nil
+	}
+	return fmt.Errorf("%w, so this node waits and takes no part; to move the node here, stop that one and then start this one again, "+
+		"and to make a second cluster, found it on empty folders and fill it with larch export and larch import", copied)
+}
