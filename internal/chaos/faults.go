@@ -54,6 +54,8 @@ var graveFaults = []fault{
 	{"old-disk", (*strike).oldDisk},
 	{"move-folder", (*strike).moveFolder},
 	{"fall-back", (*strike).fallBack},
+	{"staging-copy", (*strike).stagingCopy},
+	{"forgotten-mount", (*strike).forgottenMount},
 	{"flip-log", func(s *strike) error { return s.onDisk(s.flipIn("log")) }},
 	{"flip-state", func(s *strike) error { return s.onDisk(s.flipIn("state")) }},
 	{"reboot", func(s *strike) error { return s.onOne(s.aimed(), reboot) }},

@@ -1,10 +1,8 @@
 package chaos
 
 import (
-	"context"
 	"errors"
 	"os"
-	"time"
 )
 
 // crampFile tells a node how little room its disk is to claim.
@@ -45,7 +43,6 @@ func (s *strike) newAddresses() error {
 // rollingReboot reboots every machine in turn, and waits for each node to be ready, as an operator's script would.
 // With five replicas, one of the nodes is away throughout.
 func (s *strike) rollingReboot() error {
-	const patience = 10 * time.Second // other faults may keep a node from ever catching up
 	members := s.shuffled()
 	if !s.claim(members...) {
 		return nil
@@ -59,10 +56,7 @@ func (s *strike) rollingReboot() error {
 		if err := reboot(m); err != nil {
 			return err
 		}
-		s.start(m)
-		ctx, cancel := context.WithTimeout(s.ctx, patience)
-		_ = m.AwaitReady(ctx)
-		cancel()
+		s.startAndAwait(m)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,7 +19,7 @@ var faultKinds = []func(*run){
 	(*run).pause, (*run).freezeClock, (*run).stallPool, (*run).stallAtEvent, (*run).slowDisk, (*run).fillDisk,
 	(*run).isolate, (*run).cutOneWay, (*run).cutAtRandom, (*run).resetLink, (*run).squall, (*run).leaveBehind,
 	(*run).holdUp, (*run).flushLate, (*run).moveFolder, (*run).depose, (*run).readdress, (*run).rebootInTurn,
-	(*run).stutter, (*run).slowLinks, (*run).sale, (*run).surge, (*run).hurry,
+	(*run).stutter, (*run).slowLinks, (*run).sale, (*run).surge, (*run).hurry, (*run).stage, (*run).forgetMounts,
 }
 
 // crashPoints lie between two steps that recovery must reconcile.
@@ -285,13 +286,13 @@ func (r *run) moveToNewBox(m *cluster.Machine) {
 
 func newBox(m *cluster.Machine) string { return fmt.Sprint(len(m.Left()) + 1) }
 
-// readdress restarts some machines or all on new addresses, or two on each other's. It spares the
-// one whose disk is harmed: emptied, that would be a new node anywhere but at its own address.
+// readdress restarts some machines or all on new addresses, or two on each other's. It spares those
+// whose disks are harmed or not mounted: an empty folder would be a new node anywhere but at its own address.
 func (r *run) readdress() {
 	share := world.Pick(r.World, 0.5, 1)
 	var movers []*cluster.Machine
 	for _, m := range r.Machines {
-		if m != r.harmed && r.Chance(share) {
+		if m != r.harmed && !slices.Contains(r.unmounted, m) && r.Chance(share) {
 			movers = append(movers, m)
 		}
 	}

@@ -59,6 +59,9 @@ type run struct {
 	mark    *cluster.Machine // the one that was ambushed, if the fault being started is an ambush
 	harmed  *cluster.Machine // nil if every disk is sound
 	drained bool
+	staging bool // copies of folders are running
+	// unmounted are the machines that run on empty folders for now.
+	unmounted []*cluster.Machine
 	// relocating is until when the operators are busy with a move.
 	relocating time.Duration
 	saleEnds   time.Duration
@@ -78,6 +81,7 @@ func Run(seed uint64, trace io.Writer) Result {
 	r.Settle(r.Now()+tidyLimit, r.Untidy)
 	r.Require("every node is ready", tidyLimit, r.AllReady)
 	r.inspect()
+	r.requireNoneDisplaced()
 
 	result := Result{
 		Seed: seed, Digest: w.Digest(), Commands: r.load.Answered, Faults: r.faults,
