@@ -14,6 +14,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [A disk without evidence asks every member](old-disks.md) | That a witness's applied descriptor names all the members |
 | [A parent keeps a child's keys](children-outlive-parents.md) until the child can do without it | That the simulator would have found it |
 | [Peers remember a node's latest era](ordered-eras.md), and only proven corruption costs data | That a damaged manifest which looks torn does no harm |
+| [Copies and empty folders are kept out](copies-and-empty-folders.md) before they can begin an era | That a node which nobody knows can safely be heard |
 
 ## Speed
 

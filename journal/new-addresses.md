@@ -20,6 +20,8 @@ node says who it is when a stream opens: otherwise a client could send n1's comm
 **Empty folders.** One used to get the id of whichever node had its address, at once. Now it waits until that node has been silent for 2 s, or for 20 s if the directory
 has no majority. No wait can tell a replaced disk from a node that is slow to restart elsewhere. If the wait is too short, the two then contend like any two copies of a node, and one exits.
 
+[A later decision](copies-and-empty-folders.md) replaced the 20 s wait, and the telling of silent neighbours.
+
 **What failed.** In 2 seeds of 1,000, a new node moved after its id was claimed and before its welcome came, and got a second id. Applicants are now
 recognised by their disks too.
 
