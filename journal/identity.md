@@ -32,7 +32,7 @@ tokens on its disk, which is written 50 ms late, and not at all while the node i
 Saving before confirming would mend only the crashes. A lease, renewed from the directory every few seconds, would mend everything,
 but then losing two nodes of a large cluster could stop every application, where now it stops no read or write of other ranges. So only
 *becoming* sure of the tokens takes the directory: a linearizable read of its version, and a cache that has reached it. *Staying* sure takes any
-live neighbour. What that costs, and the group of cut-off nodes that it leaves uncovered, are in [Security](../docs/security.md#what-a-revocation-promises).
+live neighbour. Two nodes that are cut off together would keep each other sure, so `revoke` fails while two have not confirmed it. What all this costs is in [Security](../docs/security.md#what-a-revocation-promises).
 
 Checking the caller of `token create` against the directory first would leave a gap before the write. The write therefore carries the
 caller's record, and the directory range compares it as it applies. That also stops a thief who opens the call before the revocation and

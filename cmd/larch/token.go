@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -85,6 +86,10 @@ func (c *tokenRevokeCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	warnBehind(behind, "can accept the token only while cut off from the directory together with another running node")
+	if len(behind) > 1 {
+		warnBehind(behind, "go on accepting the token if they are running, and hear each other")
+		return errors.New("the token is revoked on all other nodes; run this again when those are back, or have been removed")
+	}
+	warnBehind(behind, "accepts no token until it has heard of this")
 	return c.print(fields{"name": c.Name, "unconfirmed": append([]keyspace.NodeID{}, behind...)}, func() { fmt.Printf("Revoked %s.\n", c.Name) })
 }

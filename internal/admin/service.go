@@ -83,7 +83,7 @@ func toStatus(err error) error {
 	case err == nil:
 		return nil
 	case errors.Is(err, directory.ErrOtherCluster), errors.Is(err, directory.ErrRemoved), errors.Is(err, directory.ErrNoNode),
-		errors.Is(err, errTokenExists), errors.Is(err, auth.ErrBadToken):
+		errors.Is(err, errTokenExists), errors.Is(err, errNoSuchToken), errors.Is(err, auth.ErrBadToken):
 		return refusal(err)
 	default:
 		return status.Error(codes.Unavailable, err.Error())

@@ -47,15 +47,8 @@ func (c *Client) CreateToken(ctx context.Context, name string, g auth.Grant) (to
 	return token, behind, nil
 }
 
-// RevokeToken waits for every node to refuse a token, and returns those that are not known to.
+// RevokeToken waits for every node to refuse a token, and returns those that are not known to. It may be repeated.
 func (c *Client) RevokeToken(ctx context.Context, name string) (behind []keyspace.NodeID, err error) {
-	tokens, err := c.Tokens(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if !slices.ContainsFunc(tokens, func(t Token) bool { return t.Name == name }) {
-		return nil, errors.New("no token has that name; larch token list shows the names")
-	}
 	return c.putToken(ctx, name, "")
 }
 
@@ -149,6 +142,8 @@ func (s service) PutToken(ctx context.Context, request *adminpb.PutTokenRequest)
 // replaceToken returns what a PutToken of record makes of an old one.
 func replaceToken(old, record string) (string, error) {
 	switch _, exists := auth.Describe(old); {
+	case record == "" && old == "":
+		return "", errNoSuchToken
 	case record == "":
 		return auth.Revoked(old), nil
 	case old == auth.Revoked(record):
@@ -159,4 +154,7 @@ func replaceToken(old, record string) (string, error) {
 	return record, nil
 }
 
-var errTokenExists = errors.New("a token has that name already; revoke it first, or choose another name")
+var (
+	errTokenExists = errors.New("a token has that name already; revoke it first, or choose another name")
+	errNoSuchToken = errors.New("no token has that name; larch token list shows the names")
+)

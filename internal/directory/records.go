@@ -27,7 +27,7 @@ const (
 // Settings are what a cluster is founded with.
 type Settings struct {
 	Replicas int // of each range: 1, 3 or 5
-	// IDWindow is the longest that any founder asked for. It is zero in a cluster that is older than this setting.
+	// IDWindow is the longest that any founder asked for.
 	IDWindow time.Duration
 }
 

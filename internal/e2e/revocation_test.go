@@ -127,3 +127,14 @@ func TestRunningNodesAcceptTokensWithoutTheDirectory(t *testing.T) {
 		t.Errorf("a node that still has a neighbour answers %q", got)
 	}
 }
+
+func TestARevocationFailsWhileTwoNodesMayNotKnow(t *testing.T) {
+	c := startSecureOf(t, 5)
+	c.token("stolen --role admin")
+	c.Node(3).Pause()
+	c.Node(4).Pause()
+	c.verb("token revoke stolen --certs "+c.admin).fails("Not confirmed by", "run this again")
+	c.Node(3).Resume()
+	c.Node(4).Resume()
+	c.verb("token revoke stolen --certs " + c.admin).prints("Revoked")
+}

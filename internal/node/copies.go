@@ -20,7 +20,7 @@ const originalPatience = time.Second
 func (n *node) findOriginal(ctx context.Context) error {
 	folder := store.Folder{FS: vfs.Default, Dir: n.cfg.Dir, Logger: n.cfg.Logger}
 	self, _ := folder.SavedIdentity()
-	known, _ := directory.SavedNodes(folder)
+	_, known, _ := directory.SavedNodes(folder)
 	i := slices.IndexFunc(known, func(other directory.Node) bool { return other.ID == self.Node })
 	if i < 0 {
 		return nil

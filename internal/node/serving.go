@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchkv/larch/internal/auth"
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/engine"
 	"github.com/larchkv/larch/internal/keyspace"
@@ -31,6 +32,9 @@ type sample struct {
 func (n *node) notServing() error {
 	if err := n.unready(); err != nil {
 		return err
+	}
+	if !n.tokens.sure() {
+		return auth.ErrUnsure
 	}
 	s := &n.sample
 	s.mu.Lock()
