@@ -103,8 +103,7 @@ func tune(cfg *node.Config, settings map[string]string) error {
 	knobs := map[string]any{
 		"trim-entries":         &cfg.Host.TrimEntries,
 		"follower-patience":    &cfg.Host.FollowerPatience,
-		"fold-rows":            &cfg.Host.FoldRows,
-		"resident-holds":       &cfg.Host.ResidentHolds,
+		"tree-bytes":           &cfg.Host.TreeBytes,
 		"save-period":          &cfg.Host.SavePeriod,
 		"busy-pressure":        &cfg.BusyPressure,
 		"flush-period":         &cfg.Host.FlushPeriod,

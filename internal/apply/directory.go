@@ -21,14 +21,14 @@ func recordIn(row rules.Row) (command.Record, error) {
 }
 
 func (m *Machine) lookUp(name string) (command.Result, error) {
-	row, err := m.rows.get(name)
+	row, err := m.row(name)
 	rec, malformed := recordIn(row)
 	return command.Result{Found: rec.Version != 0, N: rec.Epoch, Value: rec.Value, Held: int64(m.meta.Version)}, errors.Join(err, malformed)
 }
 
 func (m *Machine) publish(call *command.Call) error {
 	c := &call.Commands[0]
-	old, err := m.rows.get(call.Key)
+	old, err := m.row(call.Key)
 	rec, malformed := recordIn(old)
 	if err := errors.Join(err, malformed); err != nil {
 		return err
@@ -46,7 +46,7 @@ func (m *Machine) publish(call *command.Call) error {
 		m.meta.Version++
 		encoded := command.Record{Name: call.Key, Epoch: c.N, Version: m.meta.Version, Value: c.Value}.Append(nil)
 		row := rules.Row{Kind: rules.Plain, Value: wire.View(encoded)}
-		m.rows.put(call.Key, old, row)
+		m.putRow(call.Key, old, row)
 		rec, err = recordIn(row) // a copy that pins no network buffer
 		m.env.OnRecords([]command.Record{rec}, m.meta.Version)
 	case c.N != rec.Epoch || c.Value != rec.Value:
@@ -59,8 +59,7 @@ func (m *Machine) publish(call *command.Call) error {
 func (m *Machine) announceRecords() error {
 	var records []command.Record
 	var malformed error
-	d := m.meta.Range
-	err := m.env.Store.Scan(state.RowBounds(d, d.Span), func(_, value []byte) bool {
+	err := m.trees.Scan(state.Rows, state.Bounds{}, func(_, value []byte) bool {
 		row, rowErr := rules.DecodeRow(value)
 		rec, recErr := recordIn(row)
 		records, malformed = append(records, rec), errors.Join(rowErr, recErr)

@@ -2,8 +2,6 @@ package apply
 
 import (
 	"cmp"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -23,17 +21,14 @@ import (
 // key, and learns there how many rows the first copy took.
 func (m *Machine) writeLoad(key string, c *command.Command, sent time.Duration) (command.Result, error) {
 	m.name = state.Name(m.name[:0], key, c.ID)
-	if _, live, err := m.holds.Get(wire.View(m.name)); live || err != nil {
-		return command.Result{Code: command.Conflict}, err
-	}
-	payload, err := m.receipts.Find(m.name, sent, m.window)
+	before, err := m.receipts.Find(m.name, sent)
 	if err != nil {
 		return command.Result{}, err
 	}
 	digest := int64(xxh3.HashString(c.Value))
-	if payload != nil {
+	if before.Payload != nil {
 		m.event(observe.RepeatAnswered)
-		r := wire.Read(payload)
+		r := wire.Read(before.Payload)
 		if first := rules.ReadReceipt(&r); first.Op == c.Op && first.N == digest {
 			return command.Result{N: first.Answer, Value: string(r.Rest())}, r.Err()
 		}
@@ -42,7 +37,7 @@ func (m *Machine) writeLoad(key string, c *command.Command, sent time.Duration) 
 	result, err := m.setCounts(c)
 	if err == nil {
 		receipt := rules.Receipt{Op: c.Op, N: digest, Answer: result.N}
-		m.receipts.File(m.name, append(receipt.Append(nil), result.Value...), m.window)
+		m.receipts.File(m.name, append(receipt.Append(nil), result.Value...))
 	}
 	return result, err
 }
@@ -56,7 +51,7 @@ func (m *Machine) setCounts(c *command.Command) (command.Result, error) {
 		}
 		rows = append(rows, loadRow{key: key, count: count})
 	}
-	if err := m.rows.getAll(rows, scanFactor*len(c.Value)); err != nil {
+	if err := m.findAll(rows, scanFactor*len(c.Value)); err != nil {
 		return command.Result{}, err
 	}
 	var codes []byte // up to the last refusal
@@ -66,12 +61,11 @@ func (m *Machine) setCounts(c *command.Command) (command.Result, error) {
 		if code := rules.WriteStock(&set, &row, new(rules.Receipt)).Code; code != command.OK {
 			codes = append(append(codes, make([]byte, i-len(codes))...), byte(code))
 		} else if row != r.old {
-			m.rows.change(r.key, r.old, row)
+			m.changeRow(r.key, r.old, row)
 			changed = append(changed, r.key)
 		}
 	}
-	m.rows.loaded = true
-	m.env.Cache.ForgetAll(m.rows.owner, changed) // nobody is about to read them
+	m.env.Cache.ForgetAll(m.shared.owner, changed) // nobody is about to read them
 	return command.Result{N: int64(len(rows)), Value: string(codes)}, nil
 }
 
@@ -85,40 +79,31 @@ type loadRow struct {
 	old   rules.Row // of a plain value, only the Kind
 }
 
-func (r *loadRow) found(value []byte) (err error) {
-	if r.old = (rules.Row{}); len(value) > 0 {
-		r.old, err = rules.DecodeRow(value)
-		r.old.Value = ""
-	}
-	return err
-}
-
-// getAll finds what ascending keys hold, and leaves the cache to the busy rows.
+// findAll finds what ascending keys hold, and leaves the cache to the busy rows.
 // Most loads are of neighbours, which one scan finds for much less than
 // looking each up. Those that lie more than scanBytes along are looked up.
-func (rs *rows) getAll(rows []loadRow, scanBytes int) (err error) {
+func (m *Machine) findAll(rows []loadRow, scanBytes int) (err error) {
 	if len(rows) == 0 {
 		return nil
 	}
-	d, ahead := rs.meta.Range, rows
-	bounds := state.RowBounds(d, keyspace.Span{Start: rows[0].key, End: rows[len(rows)-1].key + "\x00"})
-	scanErr := rs.env.Store.Scan(bounds, func(stored, value []byte) bool {
-		for key := state.KeyOfRow(stored); len(ahead) > 0 && ahead[0].key <= key; ahead = ahead[1:] {
-			if ahead[0].key == key {
-				err = ahead[0].found(value)
+	ahead, span := rows, keyspace.Span{Start: rows[0].key, End: rows[len(rows)-1].key + "\x00"}
+	scanErr := m.trees.Scan(state.Rows, state.Rows.Bounds(span), func(key, value []byte) bool {
+		for ; len(ahead) > 0 && ahead[0].key <= wire.View(key); ahead = ahead[1:] {
+			if ahead[0].key == wire.View(key) {
+				ahead[0].old, err = rules.DecodeRow(value)
+				ahead[0].old.Value = ""
 			}
 		}
-		scanBytes -= len(stored) + len(value)
+		scanBytes -= len(key) + len(value)
 		return scanBytes > 0 && err == nil
 	})
 	for err = cmp.Or(err, scanErr); scanBytes <= 0 && len(ahead) > 0 && err == nil; ahead = ahead[1:] {
-		rs.key = state.RowKey(rs.key[:0], d, ahead[0].key)
-		err = rs.source.Get(rs.key, ahead[0].found)
+		ahead[0].old, err = m.storedRow(ahead[0].key)
+		ahead[0].old.Value = ""
 	}
-	for stored, value := range rs.unsaved.Within(bounds) {
-		byKey := func(r loadRow, key string) int { return strings.Compare(r.key, key) }
-		if i, ok := slices.BinarySearchFunc(rows, state.KeyOfRow(stored), byKey); ok {
-			err = cmp.Or(err, rows[i].found(value))
+	for i := 0; i < len(rows) && err == nil; i++ {
+		if r := &rows[i]; r.old.Held > 0 {
+			r.old, err = m.settle(r.key, r.old)
 		}
 	}
 	return err

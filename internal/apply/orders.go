@@ -1,8 +1,6 @@
 package apply
 
 import (
-	"slices"
-
 	"github.com/larchkv/larch/internal/entry"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/observe"
@@ -24,27 +22,15 @@ func (m *Machine) obey(o *entry.Order) (Effect, error) {
 			return Effect{Range: next}, m.Save()
 		}
 	case o.Kind == entry.Resize && m.meta.Estimated:
-		m.resize(o)
+		m.meta.Bytes, m.meta.Estimated = m.meta.Bytes+o.Bytes, false
 		return Effect{}, nil
 	}
 	return Effect{Refused: true}, nil
 }
 
-func (m *Machine) resize(o *entry.Order) {
-	m.meta.Bytes, m.meta.Estimated = m.meta.Bytes+o.Bytes, false
-	for i, g := range m.meta.Generations {
-		if int(g.Shelf) < len(o.Shelves) {
-			m.meta.Generations[i].Bytes += o.Shelves[g.Shelf]
-		}
-	}
-}
-
 // Correction returns the order that makes a range's estimated size right, given a Measure of it.
 func Correction(meta *state.Meta, measured state.Measurement) entry.Order {
-	for _, g := range meta.Generations {
-		measured.Shelves[g.Shelf] -= g.Bytes
-	}
-	return entry.Order{Kind: entry.Resize, Epoch: meta.Range.Epoch, Bytes: measured.Bytes - meta.Bytes, Shelves: measured.Shelves[:]}
+	return entry.Order{Kind: entry.Resize, Epoch: meta.Range.Epoch, Bytes: measured.Bytes - meta.Bytes}
 }
 
 // split moves no rows. Both halves' Metas, the applied index and everything
@@ -52,36 +38,25 @@ func Correction(meta *state.Meta, measured state.Measurement) entry.Order {
 func (m *Machine) split(o *entry.Order) (Effect, error) {
 	m.event(observe.SplitStarting)
 	left := m.meta
-	left.Estimated = left.Estimated || left.Size() != 0
+	left.Estimated, left.Expiries = left.Estimated || left.Bytes != 0, left.Expiries.Halved()
 	right := left
 	left.Range, right.Range = m.meta.Range.Split(o.Key, o.Child)
 	right.Range = right.Range.BornOn(o.Stores)
 	left.Child, right.Child = o.Child, 0
-	right.Applied, right.Generations = state.Birth, slices.Clone(left.Generations)
+	right.Applied = state.Birth
 	right.Bytes /= 2
 	left.Bytes -= right.Bytes
-	for i := range right.Generations {
-		right.Generations[i].Bytes /= 2
-		left.Generations[i].Bytes -= right.Generations[i].Bytes
-	}
 
-	m.rows.loaded = false // so that the batch writes no page but the one that it cuts
-	batch := m.stage()
-	batch.CutPage(m.meta.Range, o.Key)
-	batch.SetMeta(&right)
 	m.event(observe.SplitStaged)
-	if err := m.commit(batch, &left); err != nil {
+	trees, err := m.trees.Split(&left, &right)
+	if err != nil {
 		return Effect{}, err
 	}
+	m.noteSaved(&left)
 	m.event(observe.SplitCommitted)
 
-	m.meta, m.rows.ceiling = left, nil
-	child := newMachine(m.env, right, m.rows.owner)
-	m.rows.loose, m.rows.counted = m.rows.loose/2, false
-	child.rows.loose = m.rows.loose
-	child.holds = m.holds.Split(&child.source, &child.meta)
-	child.receipts = m.receipts.Split(&child.source, &child.meta)
-	return Effect{Range: left.Range, Child: child}, nil
+	m.meta = left
+	return Effect{Range: left.Range, Child: newMachine(m.env, right, trees, m.shared.owner)}, nil
 }
 
 // Reform replaces the range's members with one of them, outside the log. It is
@@ -98,5 +73,5 @@ func (m *Machine) Reform(survivor keyspace.Member) error {
 		m.meta.Version += leap // or caches that saw the lost changes would skip as many new ones
 	}
 	m.meta.Range, m.meta.Child = &d, 0
-	return m.commit(m.stage(), &m.meta)
+	return m.save()
 }

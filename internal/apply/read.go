@@ -30,7 +30,7 @@ func (m *Machine) Read(call *command.Call) error {
 	case command.Lookup:
 		result, err = m.lookUp(call.Key)
 	default:
-		row, err := m.rows.get(call.Key)
+		row, err := m.row(call.Key)
 		call.Results = readRow(call.Results, call.Commands, row)
 		return err
 	}
@@ -62,11 +62,6 @@ func (p *page) add(item command.Item) bool {
 }
 
 func (m *Machine) scan(start string, c *command.Command) (command.Result, error) {
-	if m.rows.unsaved.Bytes() > 0 {
-		if err := m.Save(); err != nil {
-			return command.Result{}, err
-		}
-	}
 	d := m.meta.Range
 	span := keyspace.Span{Start: start, End: c.End}
 	beyond := d.End != "" && (c.End == "" || c.End > d.End)
@@ -74,37 +69,52 @@ func (m *Machine) scan(start string, c *command.Command) (command.Result, error)
 		span.End = d.End
 	}
 	p := newPage(c)
-	var malformed error
-	err := m.env.Store.Scan(state.RowBounds(d, span), func(stored, value []byte) bool {
-		var row rules.Row
-		row, malformed = rules.DecodeRow(value)
-		p.Value = strings.Clone(state.KeyOfRow(stored))
-		item := command.Item{Key: p.Value, Stock: row.Kind == rules.Stock, Value: row.Value, N: row.OnHand, M: row.Held}
-		return malformed == nil && p.add(item)
+	var failure error
+	err := m.trees.Scan(state.Rows, state.Rows.Bounds(span), func(key, value []byte) bool {
+		p.Value = string(key)
+		row, err := rules.DecodeRow(value)
+		if err == nil {
+			row, err = m.settle(p.Value, row)
+		}
+		failure = err
+		return err == nil && p.add(command.Item{Key: p.Value, Stock: row.Kind == rules.Stock, Value: row.Value, N: row.OnHand, M: row.Held})
 	})
 	if !p.More {
 		if p.More, p.Value = beyond, ""; beyond {
 			p.Value = d.End
 		}
 	}
-	return p.Result, errors.Join(err, malformed)
+	return p.Result, errors.Join(err, failure)
 }
 
+// maxListed is how many of a key's ids one page of its holds looks through. Most may have ended.
+const maxListed = 2 * command.MaxPageItems
+
 func (m *Machine) listHolds(key string, c *command.Command) (command.Result, error) {
-	row, err := m.rows.get(key)
+	row, err := m.row(key)
 	if err != nil || row.Kind == rules.Plain {
 		return command.Result{Code: command.WrongType}, err
 	}
 	if row.Held == 0 {
 		return command.Result{}, nil
 	}
-	if err := m.Save(); err != nil {
-		return command.Result{}, err
-	}
 	clock := m.meta.Clock + m.env.Runtime.Now() - m.clockAt
-	p := newPage(c)
-	err = holds.List(m.env.Store, key, c.ID, func(id string, h holds.Hold) bool {
-		return p.add(command.Item{Key: strings.Clone(id), N: h.Receipt.N, M: rules.MillisLeft(h.Expires, clock)})
+	p, listed := newPage(c), 0
+	var malformed error
+	err = m.trees.Scan(state.IDs, state.IDBounds(key, c.ID), func(name, value []byte) bool {
+		var h holds.Hold
+		if dated, payload := state.SplitDate(value); dated >= m.meta.Clock && len(payload) > 0 {
+			h, malformed = holds.Decode(dated, payload, m.meta.Clock)
+		}
+		_, id := state.SplitName(name)
+		if h.Receipt.Fate == rules.Live && !p.add(command.Item{Key: strings.Clone(id), N: h.Receipt.N, M: rules.MillisLeft(h.Deadline, clock)}) {
+			return false
+		}
+		listed++
+		if listed == maxListed {
+			p.More, p.Value = true, strings.Clone(id)
+		}
+		return malformed == nil && !p.More
 	})
-	return p.Result, err
+	return p.Result, errors.Join(err, malformed)
 }

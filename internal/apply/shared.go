@@ -1,35 +1,42 @@
 package apply
 
 import (
+	"errors"
 	"sync/atomic"
+	"time"
 
 	"github.com/zeebo/xxh3"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/entry"
+	"github.com/larchkv/larch/internal/holds"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/observe"
 	"github.com/larchkv/larch/internal/rowcache"
 	"github.com/larchkv/larch/internal/rules"
 	"github.com/larchkv/larch/internal/state"
+	"github.com/larchkv/larch/internal/wire"
 )
 
 // Shared is the part of a machine that any goroutine may use: its rows in the
-// node's cache, and those in the store that have not changed since they were saved.
+// node's cache, and those in its tree that have not changed since they were saved.
 //
-// A row that another goroutine has read from the store is current if the machine
+// A row that another goroutine has read from the tree is current if the machine
 // is still in the same interval, and has not noted the key as changed. The machine notes
 // a key before it writes to the cache, and that test is made under the cache's lock. So
 // a look-up that finishes late, after a write, a save, a split or a snapshot, leaves no trace.
 type Shared struct {
 	env     *Env
+	trees   *state.Range
 	owner   rowcache.Owner
-	current *atomic.Pointer[interval] // nil once the machine is closed
+	clock   atomic.Int64             // the range's, which advances before an entry's writes are made
+	current atomic.Pointer[interval] // nil once the machine is closed
 }
 
-// interval is the time from one save to the next, in which the store's copy of the range stands still.
+// interval is the time from one save to the next, in which the saved rows stand still.
 type interval struct {
 	desc    *keyspace.Descriptor
-	reader  *state.Reader
 	changed atomic.Pointer[keySet] // nil while there is no change
 }
 
@@ -62,7 +69,10 @@ func (iv *interval) mayHaveChanged(tag uint32) bool {
 }
 
 // Shared returns what other goroutines may use of the machine.
-func (m *Machine) Shared() Shared { return m.rows.Shared }
+func (m *Machine) Shared() *Shared { return m.shared }
+
+// IDBytes estimates the size of the range's holds and receipts.
+func (s *Shared) IDBytes() int64 { return s.trees.IDBytes() }
 
 // OfOneRow reports whether all that a call needs of the rows is its key's.
 func OfOneRow(call *command.Call) bool {
@@ -70,46 +80,75 @@ func OfOneRow(call *command.Call) bool {
 	return op != command.Scan && op != command.Holds && op != command.StockLoad && !op.System()
 }
 
-// Cached reports whether a key's row is in memory.
-func (s Shared) Cached(key string) bool { return s.env.Cache.Has(s.owner, key) }
+// Outcome says how far a look-up by another goroutine has got.
+type Outcome uint8
 
-// ReadCached answers a call of reads OfOneRow from the applied state, if the cache has that row.
-func (s Shared) ReadCached(call *command.Call) bool {
-	row, ok := s.env.Cache.Get(s.owner, call.Key)
-	if ok {
-		call.Results = readRow(call.Results[:0], call.Commands, row)
+// The outcomes.
+const (
+	Found        Outcome = iota
+	NeedsDisk            // it was not to wait
+	NeedsMachine         // the row is changing, or some of its holds have expired
+)
+
+// Read answers a call of reads OfOneRow from the applied state, if it can. wait says whether it may wait for the disk.
+func (s *Shared) Read(call *command.Call, wait bool) (Outcome, error) {
+	// The clock comes first. A row that is older than its reading may have had a hold extended since.
+	clock := time.Duration(s.clock.Load())
+	row, outcome, err := s.Fetch(call.Key, wait)
+	if outcome != Found {
+		return outcome, err
 	}
-	return ok
+	row, settled := holds.Settled(row, clock)
+	if !settled {
+		return NeedsMachine, nil
+	}
+	call.Results = readRow(call.Results[:0], call.Commands, row)
+	return Found, nil
 }
 
-// ReadStored is like ReadCached, but waits for the store. If it reports false, only the machine can answer.
-func (s Shared) ReadStored(call *command.Call) (bool, error) {
-	if s.ReadCached(call) {
-		return true, nil // an earlier read of the same row has brought it in
+// Fetch returns a key's applied row, as it was last settled, and leaves it in the cache.
+func (s *Shared) Fetch(key string, wait bool) (row rules.Row, outcome Outcome, err error) {
+	if row, cached := s.env.Cache.Get(s.owner, key); cached {
+		return row, Found, nil
 	}
-	row, ok, err := s.Fetch(call.Key)
-	if ok {
-		call.Results = readRow(call.Results[:0], call.Commands, row)
-	}
-	return ok, err
-}
-
-// Fetch reads a row from the store, and reports whether it is the applied one. If so, it also caches it.
-func (s Shared) Fetch(key string) (row rules.Row, ok bool, err error) {
 	iv, tag := s.current.Load(), tag(key)
 	if iv == nil || !iv.desc.Contains(key) || iv.mayHaveChanged(tag) {
-		return row, false, nil
+		return row, NeedsMachine, nil
 	}
-	var buffer [64]byte
-	err = iv.reader.Get(state.RowKey(buffer[:0], iv.desc, key), func(value []byte) (err error) {
+	err = s.trees.SavedRow(wire.ViewBytes(key), wait, func(value []byte) (err error) {
 		row, err = rules.DecodeRow(value)
 		return err
 	})
-	if err != nil {
-		return row, false, err
+	switch {
+	case err == nil:
+	case errors.Is(err, state.ErrWouldWait):
+		return row, NeedsDisk, nil
+	default:
+		return row, NeedsMachine, err
 	}
-	s.env.Observer.Event(observe.RowFetched, iv.desc.ID)
-	return row, s.env.Cache.Fill(s.owner, key, row, func() bool { return !iv.mayHaveChanged(tag) && s.current.Load() == iv }), nil
+	s.env.Lookups.Add(1)
+	if wait {
+		s.env.Observer.Event(observe.RowFetched, iv.desc.ID)
+	}
+	if !s.env.Cache.Fill(s.owner, key, row, func() bool { return !iv.mayHaveChanged(tag) && s.current.Load() == iv }) {
+		return row, NeedsMachine, nil
+	}
+	return row, Found, nil
+}
+
+// Prefetch has the disk begin to read, all at once, the rows that some entries will
+// write. They would otherwise be read one after another. No answer depends on it.
+func (m *Machine) Prefetch(entries []*pb.Entry) {
+	defer m.forgetReplayed()
+	for _, raw := range entries {
+		e, _ := entry.Decode(raw) // Apply will say what is wrong
+		for q := &m.replayed; e.Requests.More(); {
+			q.Request.Read(&e.Requests)
+			if e.Requests.Err() == nil && OfOneRow(q) {
+				_, _, _ = m.shared.Fetch(q.Key, false)
+			}
+		}
+	}
 }
 
 func readRow(results []command.Result, reads []command.Command, row rules.Row) []command.Result {

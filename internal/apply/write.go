@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"slices"
 	"time"
 
 	"github.com/larchkv/larch/internal/command"
@@ -12,18 +13,15 @@ import (
 	"github.com/larchkv/larch/internal/wire"
 )
 
-// maxExpiries bounds the holds that one entry expires, so that a great many
-// falling due together delay no command for long.
-const maxExpiries = 2048
-
 func (m *Machine) writeAll(encoded *wire.Reader, calls []*command.Call) error {
 	for _, call := range calls {
 		if err := m.write(call); err != nil {
 			return err
 		}
 	}
+	requests := len(calls)
 	defer m.forgetReplayed()
-	for calls == nil && encoded.More() {
+	for ; calls == nil && encoded.More(); requests++ {
 		if m.replayed.Request.Read(encoded); encoded.Err() != nil {
 			return m.unreadable(encoded.Err())
 		}
@@ -31,6 +29,7 @@ func (m *Machine) writeAll(encoded *wire.Reader, calls []*command.Call) error {
 			return err
 		}
 	}
+	m.env.Requests.Add(uint64(requests))
 	return nil
 }
 
@@ -54,7 +53,7 @@ func (m *Machine) write(call *command.Call) (err error) {
 	case call.Born < m.meta.Horizon:
 		call.Status = command.Stale
 		m.event(observe.StaleRefused)
-	case call.Born > m.meta.Now+receipts.Tolerance(m.window):
+	case call.Born > m.meta.Now+receipts.Tolerance(m.stamp.Window):
 		call.Status = command.Early
 	default:
 		err = m.writeOnce(call)
@@ -69,40 +68,83 @@ func (m *Machine) owns(call *command.Call) bool {
 
 // writeOnce runs a request's writes, unless another copy of it has, and then its reads.
 func (m *Machine) writeOnce(call *command.Call) error {
-	old, err := m.rows.get(call.Key)
+	old, err := m.row(call.Key)
 	if err != nil {
 		return err
 	}
 	row := old
 	sent := m.meta.Clock - (m.meta.Now - call.Born) // by the range's clock
 
-	answers, err := m.receipts.Find(m.nameToken(call), sent, m.window)
-	if err != nil {
-		return err
-	}
-	if answers != nil {
+	first, err := m.receipts.Find(m.nameToken(call), sent)
+	switch {
+	case err != nil:
+	case first.Payload != nil:
 		m.event(observe.RepeatAnswered)
-		recall(call, answers)
-	} else if revoked, err := m.anyRevoked(call, sent); revoked || err != nil {
-		call.Status = command.Stale
-		m.event(observe.StaleRefused)
-		return err
-	} else if err := m.runWrites(call, &row, sent); err != nil {
+		recall(call, first.Payload)
+	default:
+		err = m.writeFirst(call, &row, sent)
+	}
+	if err != nil || call.Status != command.Done {
 		return err
 	}
-	if row != old {
-		m.rows.put(call.Key, old, row)
+	// The saved row may be less settled than this one. Its index must not change beneath it.
+	if row != old || row.Indexed && slices.ContainsFunc(call.Commands, isExtend) {
+		m.putRow(call.Key, old, row)
 	}
 	call.Results = readRow(call.Results, call.Commands[len(call.Results):], row)
 	return nil
 }
+
+// writeFirst runs the writes of a request whose token is new, unless it must be refused.
+func (m *Machine) writeFirst(call *command.Call, row *rules.Row, sent time.Duration) error {
+	if revoked, err := m.anyRevoked(call, sent); revoked || err != nil {
+		call.Status = command.Stale
+		m.event(observe.StaleRefused)
+		return err
+	}
+	frees, repeats, err := true, false, error(nil)
+	if m.stamp.Full {
+		frees, repeats, err = m.weigh(call, row, sent)
+	}
+	if err != nil || !frees && !repeats {
+		call.Status = command.DiskFull
+		return err
+	}
+	if err := m.runWrites(call, row, sent); err != nil || !frees {
+		return err
+	}
+	m.fileToken(call)
+	return nil
+}
+
+// weigh reports whether any of a request's writes deletes a row or concerns a live hold, and whether
+// all have been answered before. Any other request would take some of a full disk's reserve, and give nothing back.
+func (m *Machine) weigh(call *command.Call, row *rules.Row, sent time.Duration) (frees, repeats bool, err error) {
+	repeats = true
+	for i := 0; i < len(call.Commands) && err == nil; i++ {
+		switch c := &call.Commands[i]; {
+		case !c.Op.Writes():
+		case c.Op.Plain():
+			frees, repeats = frees || row.Kind == rules.Plain, false
+		default:
+			var h holds.Hold
+			m.name = state.Name(m.name[:0], call.Key, c.ID)
+			h, err = m.remembered(sent)
+			deletes := c.Op == command.StockDel && row.Kind == rules.Stock && row.Held == 0
+			frees, repeats = frees || deletes || h.Receipt.Fate == rules.Live, repeats && h.Receipt.Op != 0
+		}
+	}
+	return frees, repeats, err
+}
+
+func isExtend(c command.Command) bool { return c.Op == command.Extend }
 
 // anyRevoked reports whether a request may have been sent while an id of its own still counted, which is now lost.
 func (m *Machine) anyRevoked(call *command.Call, sent time.Duration) (revoked bool, err error) {
 	for i := 0; i < len(call.Commands) && !revoked && err == nil; i++ {
 		if c := &call.Commands[i]; c.Op.Writes() && !c.Op.Plain() {
 			m.name = state.Name(m.name[:0], call.Key, c.ID)
-			revoked, err = m.receipts.Revoked(m.name, sent, m.window)
+			revoked, err = m.receipts.Revoked(m.name, sent)
 		}
 	}
 	return revoked, err
@@ -145,7 +187,11 @@ func (m *Machine) runWrites(call *command.Call, row *rules.Row, sent time.Durati
 		}
 		call.Results = append(call.Results, result)
 	}
+	return nil
+}
 
+// fileToken remembers the answers of a request's writes, if another copy of it would need them.
+func (m *Machine) fileToken(call *command.Call) {
 	// The first copy of a lone stock command needs no token: if it did anything,
 	// its id says so, and if it did nothing, a later copy may as well try again.
 	// So may that of an extension, which counts from whenever it applies.
@@ -155,80 +201,51 @@ func (m *Machine) runWrites(call *command.Call, row *rules.Row, sent time.Durati
 		for i := range call.Results {
 			m.payload = call.Results[i].Append(m.payload)
 		}
-		m.receipts.File(m.nameToken(call), m.payload, m.window)
+		m.receipts.File(m.nameToken(call), m.payload)
 	}
-	return nil
 }
 
 func (m *Machine) writeStock(key string, c *command.Command, row *rules.Row, sent time.Duration) (command.Result, error) {
 	m.name = state.Name(m.name[:0], key, c.ID)
-	before, err := m.remembered(row, sent)
+	before, err := m.remembered(sent)
 	if err != nil {
 		return command.Result{}, err
 	}
-	name, receipt := wire.View(m.name), before.Receipt
-	result := rules.WriteStock(c, row, &receipt)
+	after := before
+	result := rules.WriteStock(c, row, &after.Receipt)
 	switch {
 	case c.Op == command.Extend && result.Code == command.OK:
-		if later := rules.Deadline(c, m.meta.Clock, before.Expires); later != before.Expires {
-			m.holds.Postpone(name, holds.Hold{Receipt: receipt, Expires: later})
-		}
-	case receipt.Op == 0:
-		err = m.receipts.Revoke(m.name, m.window)
-	case receipt == before.Receipt:
+		after.Deadline = rules.Deadline(c, m.meta.Clock, before.Deadline)
+		m.fileHold(after)
+		err = m.holds.Postpone(key, row, before, after)
+	case after.Receipt.Op == 0:
+		err = m.receipts.Revoke(m.name)
+	case after == before:
 		m.event(observe.RepeatAnswered)
-	case receipt.Fate == rules.Live:
-		m.holds.Add(name, holds.Hold{Receipt: receipt, Expires: rules.Deadline(c, m.meta.Clock, 0)})
+	case after.Receipt.Fate == rules.Live:
+		after.Deadline = rules.Deadline(c, m.meta.Clock, 0)
+		m.fileHold(after)
+		err = m.holds.Add(key, row, after)
 	default:
-		m.settle(before.Receipt.Fate == rules.Live, receipt)
+		m.payload = after.Receipt.Append(m.payload[:0])
+		m.receipts.File(m.name, m.payload)
+		if before.Receipt.Fate == rules.Live {
+			err = m.holds.Remove(key, row, before)
+		}
 	}
 	return result, err
 }
 
-// remembered returns the receipt under m.name, with its deadline if it is a live hold.
-func (m *Machine) remembered(row *rules.Row, sent time.Duration) (holds.Hold, error) {
-	if row.Held > 0 {
-		if h, live, err := m.holds.Get(wire.View(m.name)); live || err != nil {
-			return h, err
-		}
-	}
-	payload, err := m.receipts.Find(m.name, sent, m.window)
-	if payload == nil || err != nil {
+// remembered returns the receipt under m.name.
+func (m *Machine) remembered(sent time.Duration) (holds.Hold, error) {
+	r, err := m.receipts.Find(m.name, sent)
+	if r.Payload == nil || err != nil {
 		return holds.Hold{}, err
 	}
-	r := wire.Read(payload)
-	return holds.Hold{Receipt: rules.ReadReceipt(&r)}, r.Err()
+	return holds.Decode(r.Dated, r.Payload, m.meta.Clock)
 }
 
-// settle files a final receipt under m.name, and ends its hold if it had one.
-func (m *Machine) settle(live bool, receipt rules.Receipt) {
-	if live {
-		m.holds.End(wire.View(m.name))
-	}
-	m.payload = receipt.Append(m.payload[:0])
-	m.receipts.File(m.name, m.payload, m.window)
-}
-
-// expireHolds never stops between holds that fall due together, since replicas may have those in different orders.
-func (m *Machine) expireHolds() error {
-	for n, before := 1, m.meta.Clock; ; n++ {
-		name, h, due, err := m.holds.Next(before)
-		if !due || err != nil {
-			return err
-		}
-		if n == maxExpiries {
-			before = h.Expires + 1
-		}
-		m.name = append(m.name[:0], name...)
-		key, _ := state.SplitName(wire.View(m.name))
-		old, err := m.rows.get(key)
-		if err != nil {
-			return err
-		}
-		row := old
-		rules.Expire(&row, &h.Receipt)
-		m.rows.put(key, old, row)
-		m.settle(true, h.Receipt)
-		m.event(observe.HoldExpired)
-	}
+func (m *Machine) fileHold(h holds.Hold) {
+	m.payload = h.Append(m.payload[:0])
+	m.receipts.FileAt(m.name, m.payload, h.Expiry())
 }

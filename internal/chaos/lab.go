@@ -31,8 +31,7 @@ var restless = []string{
 	"--tune", "follower-patience=1s",
 	"--tune", "save-period=500ms",
 	"--tune", "flush-period=1s",
-	"--tune", "fold-rows=50",
-	"--tune", "resident-holds=8",
+	"--tune", "tree-bytes=2000",
 	"--tune", "snapshot-chunk-bytes=4096",
 	"--tune", "segment-bytes=2097152",
 }

@@ -39,7 +39,7 @@ const (
 	Exists   Op = 2 // → Found
 	Scan     Op = 3 // from the key up to End, at most N → Items, More, Value (the key to go on from)
 	StockGet Op = 4 // → N (on hand), Held
-	Holds    Op = 5 // after ID, at most N → Items, More
+	Holds    Op = 5 // after ID, at most N → Items, More, and Value if the next page begins later than after the last item
 	Lookup   Op = 6 // the directory record named by the key → Found, N (epoch), Value, Held (the directory's version)
 
 	Set  Op = 16 // Value, If, Expect → Found (the value was stored)

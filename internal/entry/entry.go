@@ -22,6 +22,8 @@ type Stamp struct {
 	Elapsed time.Duration
 	Now     time.Duration // cluster time
 	Window  time.Duration // the id window
+	// Full says that no majority of the range has room on its disks. Writes that would only leave a receipt are then refused.
+	Full bool
 }
 
 // Kind says what an entry does. The numbers are part of the disk format.
@@ -33,7 +35,7 @@ const (
 	Split                    // Epoch, Key, Child, Stores
 	Change                   // Epoch, Change
 	Checksum                 // Asker
-	Resize                   // Epoch, Bytes, Shelves
+	Resize                   // Epoch, Bytes
 )
 
 // Order is an entry about the range itself. One made for another Epoch is refused.
@@ -45,9 +47,7 @@ type Order struct {
 	Stores []keyspace.StoreID // the members' stores, as the leader last heard of them
 	Change keyspace.Change
 	Asker  keyspace.ReplicaID
-	// What to add to the estimated size of the range's rows and holds, and to that of each shelf of its receipts.
-	Bytes   int64
-	Shelves []int64
+	Bytes  int64 // what to add to the estimated size of the range's rows
 }
 
 // Structural reports whether the order changes the range's descriptor.
@@ -61,7 +61,7 @@ type Entry struct {
 }
 
 func header(b []byte, kind Kind, s Stamp) []byte {
-	return wire.Int(wire.Int(wire.Int(append(b, byte(kind)), s.Elapsed), s.Now), s.Window.Milliseconds())
+	return wire.Bool(wire.Int(wire.Int(wire.Int(append(b, byte(kind)), s.Elapsed), s.Now), s.Window.Milliseconds()), s.Full)
 }
 
 // AppendWrites encodes an entry of write requests.
@@ -78,10 +78,6 @@ func (o *Order) Append(b []byte, s Stamp) []byte {
 	b = wire.Uint(wire.Bytes(wire.Uint(header(b, o.Kind, s), o.Epoch), o.Key), o.Child)
 	b = o.Change.Store.Append(wire.Uint(wire.Uint(b, o.Change.Step), o.Change.Node))
 	b = wire.Int(wire.Uint(b, o.Asker), o.Bytes)
-	b = wire.Len(b, len(o.Shelves))
-	for _, bytes := range o.Shelves {
-		b = wire.Int(b, bytes)
-	}
 	for _, store := range o.Stores {
 		b = store.Append(b)
 	}
@@ -91,6 +87,15 @@ func (o *Order) Append(b []byte, s Stamp) []byte {
 // MayBeStructural reports, without decoding, whether e is a split or a change of members.
 func MayBeStructural(e *pb.Entry) bool {
 	return e.GetType() == pb.EntryConfChange || len(e.Data) > 0 && Kind(e.Data[0]) == Split
+}
+
+// TellsOnlyTime reports whether e has no request or order in it.
+func TellsOnlyTime(e *pb.Entry) bool {
+	if len(e.Data) == 0 {
+		return true
+	}
+	decoded, err := Decode(e)
+	return err == nil && decoded.Kind == Writes && !decoded.Requests.More()
 }
 
 // Bears reports whether e is the split that makes child.
@@ -115,7 +120,7 @@ func Decode(e *pb.Entry) (Entry, error) {
 	r := wire.Read(data)
 	var out Entry
 	out.Kind = Kind(r.Byte())
-	out.Stamp = Stamp{time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int()) * time.Millisecond}
+	out.Stamp = Stamp{time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int()) * time.Millisecond, r.Bool()}
 	switch out.Kind {
 	case Writes:
 		out.Requests = r
@@ -123,9 +128,6 @@ func Decode(e *pb.Entry) (Entry, error) {
 		out.Epoch, out.Key, out.Child = r.Uint(), r.Text(), keyspace.RangeID(r.Uint())
 		out.Change = keyspace.Change{Step: keyspace.Step(r.Uint()), Node: keyspace.NodeID(r.Uint()), Store: keyspace.ReadStoreID(&r)}
 		out.Asker, out.Bytes = keyspace.ReplicaID(r.Uint()), r.Int()
-		for n := r.Len(); n > 0 && r.Err() == nil; n-- {
-			out.Shelves = append(out.Shelves, r.Int())
-		}
 		for r.More() && r.Err() == nil {
 			out.Stores = append(out.Stores, keyspace.ReadStoreID(&r))
 		}

@@ -35,9 +35,10 @@ var layers = []string{
 	"liveness",
 	"fence",
 	"command observe peer",
-	"keyspace page",
+	"keyspace run",
+	"calendar page",
 	"overload pace",
-	"budget filter hugepages nonblock pread sched wire",
+	"budget hugepages nonblock pread sched wire",
 	"ontime yield",
 }
 

@@ -1,11 +1,8 @@
 package multiraft
 
 import (
-	"cmp"
-	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -30,19 +27,15 @@ type applier struct {
 	// These belong to the worker.
 	machine   *apply.Machine // nil once erased, or after a failure
 	spare     []job
-	planned   []*pb.Entry // of the first job, while their plan is fetched
 	read      []confirm.Read
-	foldSet   bool   // an alarm is set to consider a fold again
 	saveSet   bool   // an alarm will save the machine
 	announced uint64 // the saved index that the flusher knows of
-	footprint footprint
 
 	// Any goroutine may read these.
 	applied      atomic.Uint64
 	child        atomic.Uint64 // see state.Meta
 	bytes, holds atomic.Int64
-	resident     atomic.Int64 // holds
-	fetching     atomic.Int64 // look-ups that the first job still waits for
+	shared       atomic.Pointer[apply.Shared]
 	estimated    atomic.Bool
 }
 
@@ -94,36 +87,17 @@ func (a *applier) view(use func(*state.View)) {
 }
 
 func (a *applier) run() {
-	if a.fetching.Load() > 0 {
-		return
-	}
 	a.mu.Lock()
 	jobs := a.jobs
 	a.jobs = a.spare
 	a.mu.Unlock()
 
 	h := a.group.host
-	done, plan := a.runJobs(jobs)
-	h.confirm.Confirm(a.read)
-	if a.read = emptied(a.read); done < len(jobs) {
-		a.mu.Lock()
-		jobs, a.jobs = a.jobs, append(slices.Delete(jobs, 0, done), a.jobs...)
-		a.mu.Unlock()
-		a.fetch(plan)
-	}
-	a.spare = emptied(jobs)
-}
-
-// runJobs stops at the first job that needs much from the disk, and says what.
-func (a *applier) runJobs(jobs []job) (done int, plan apply.Plan) {
-	h := a.group.host
-	for i, j := range jobs {
+	for _, j := range jobs {
 		var err error
 		switch {
 		case j.work != nil:
-			if plan, err = a.work(j.work); plan.Lookups > 0 {
-				return i, plan
-			}
+			err = a.work(j.work)
 		case j.task != nil:
 			err = j.task()
 		default:
@@ -135,9 +109,9 @@ func (a *applier) runJobs(jobs []job) (done int, plan apply.Plan) {
 		if h.failed(err) {
 			a.machine = nil // its memory may be half changed
 		}
-		h.memory.account(&a.footprint, a.machine)
 	}
-	return len(jobs), plan
+	h.confirm.Confirm(a.read)
+	a.read, a.spare = emptied(a.read), emptied(jobs)
 }
 
 func (a *applier) answer(read confirm.Read) error {
@@ -160,39 +134,21 @@ func (a *applier) answer(read confirm.Read) error {
 	return nil
 }
 
-// work applies committed entries, unless it returns a plan that must be fetched first.
-func (a *applier) work(w *replica.Work) (plan apply.Plan, err error) {
-	if a.planned == nil {
-		if a.planned, err = a.prepare(w); a.planned != nil {
-			plan = a.machine.Plan(a.planned)
-		}
-		if plan.Lookups > lookupsPerTask {
-			return plan, nil
-		}
-		// The range must wait for these few whoever makes them, and another worker would first have to be woken.
-		err = cmp.Or(err, plan.Fetch(0, plan.Lookups))
-	}
-	if a.planned != nil && err == nil {
-		err = a.apply(w, a.planned)
-	}
-	a.planned = nil
-	a.group.host.memory.applyBacklog.Add(-w.Weight)
-	return apply.Plan{}, err
-}
-
-// prepare returns w's entries, or nil if there is nothing to apply them to.
-func (a *applier) prepare(w *replica.Work) (entries []*pb.Entry, err error) {
-	a.group.host.cfg.Observer.Event(observe.ApplyStarting, a.group.id)
-	if entries = w.Entries; w.Fetch != nil {
+// work applies committed entries, if there is still a machine to apply them to.
+func (a *applier) work(w *replica.Work) (err error) {
+	h, entries := a.group.host, w.Entries
+	defer h.memory.applyBacklog.Add(-w.Weight)
+	h.cfg.Observer.Event(observe.ApplyStarting, a.group.id)
+	if w.Fetch != nil {
 		entries, err = w.Fetch.Load()
 	}
 	if err != nil || a.machine == nil {
-		return nil, err
+		return err
 	}
-	if err := a.machine.Warm(w.Weight); err != nil {
-		return nil, err
+	if h.keeper.cold.Load() && !w.Leading { // a leader has done so as the writes came in
+		a.machine.Prefetch(entries)
 	}
-	return entries, nil
+	return a.apply(w, entries)
 }
 
 func (a *applier) apply(w *replica.Work, entries []*pb.Entry) error {
@@ -244,20 +200,22 @@ func (a *applier) showProgress() {
 	meta := a.machine.Meta()
 	a.applied.Store(meta.Applied.Index)
 	a.child.Store(uint64(meta.Child))
-	a.bytes.Store(meta.Size())
+	a.bytes.Store(meta.Bytes)
 	a.estimated.Store(meta.Estimated)
-	a.showHolds()
+	a.holds.Store(int64(a.machine.Holds()))
 	a.group.host.cfg.Clock.Observe(meta.Now) // this is how cluster time survives a restart of every node
 }
 
-func (a *applier) showHolds() {
-	live, resident := a.machine.Holds()
-	a.holds.Store(int64(live))
-	a.resident.Store(int64(resident))
+// size is what the range counts as for splitting and moving: its rows, holds and receipts.
+func (a *applier) size() int64 {
+	if shared := a.shared.Load(); shared != nil {
+		return a.bytes.Load() + shared.IDBytes()
+	}
+	return 0
 }
 
 // tidy saves the machine if it has gathered enough, sets an alarm if it has gathered
-// anything, has the next flush report what has been saved, and sees to spilled holds.
+// anything, and has the next flush report what has been saved.
 func (a *applier) tidy() error {
 	g, h, m := a.group, a.group.host, a.machine
 	if int64(m.UnsavedBytes()) >= h.memory.saveBytes.Load() {
@@ -273,14 +231,8 @@ func (a *applier) tidy() error {
 	if saved := m.Saved(); saved > a.announced {
 		a.announced = saved
 		h.flusher.eventually(func() { g.durable.Store(saved) })
+		h.compactor.wake()
 	}
-	if err := a.considerFold(); err != nil {
-		return err
-	}
-	if scan := m.BeginScan(); scan != nil {
-		a.scanHolds(m, scan)
-	}
-	a.showHolds()
 	return nil
 }
 
@@ -290,48 +242,4 @@ func (a *applier) save() error {
 	}
 	a.machine.Release()
 	return a.machine.Save()
-}
-
-func (a *applier) spill() error {
-	if a.machine == nil {
-		return nil
-	}
-	return a.machine.Save()
-}
-
-func (a *applier) considerFold() (err error) {
-	h, m := a.group.host, a.machine
-	due, scarce := m.FoldDue(), h.space.reclaiming.Load()
-	if scarce {
-		due, err = m.FoldPays()
-	}
-	switch {
-	case !due:
-	case (!scarce || h.space.spare() > h.space.get().Floor) && h.folding.CompareAndSwap(false, true):
-		a.fold(m, "")
-	case scarce && !a.foldSet: // no command may come to make it look again
-		a.foldSet = true
-		h.wheel.At(h.cfg.Runtime.Now()+reclaimRest, sched.Func(func() { a.do(func() error { a.foldSet = false; return nil }) }))
-	}
-	return err
-}
-
-// fold packs a machine's changed rows, in steps so short and so far apart that its commands hardly notice.
-func (a *applier) fold(m *apply.Machine, from string) {
-	const pause = 20 * time.Millisecond
-	h := a.group.host
-	h.cfg.Runtime.After(pause, func() {
-		a.do(func() (err error) {
-			next := ""
-			if a.machine == m {
-				next, err = m.Fold(from)
-			}
-			if next == "" {
-				h.folding.Store(false)
-			} else {
-				a.fold(m, next)
-			}
-			return err
-		})
-	})
 }

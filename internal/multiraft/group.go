@@ -49,7 +49,7 @@ type group struct {
 	stepping sync.Mutex
 	replica  *replica.Replica // nil while the state is being replaced or erased
 	stopped  *replica.Replica // the last one, meanwhile
-	rows     apply.Shared
+	rows     *apply.Shared
 	spare    inbox
 	alarmAt  time.Duration
 	audits   map[uint64]*audit
@@ -60,7 +60,7 @@ type group struct {
 // reign is what a read needs to go ahead without visiting the step half.
 type reign struct {
 	*replica.Reign
-	rows apply.Shared
+	rows *apply.Shared
 }
 
 // reigns reports whether r still lasts. A read must ask this once it has its value. After r, the replica or its child may follow

@@ -41,6 +41,7 @@ import (
 	"github.com/larchkv/larch/internal/rowcache"
 	"github.com/larchkv/larch/internal/sched"
 	"github.com/larchkv/larch/internal/snapshot"
+	"github.com/larchkv/larch/internal/state"
 	"github.com/larchkv/larch/internal/store"
 )
 
@@ -86,8 +87,7 @@ type Tuning struct {
 	SavePeriod          time.Duration // or at this age
 	FlushPeriod         time.Duration
 	ThriftyCommands     uint64 // a node that serves this many in half a second puts off flushes for moves, to share them
-	FoldRows            int64  // a range packs its changed rows when it has saved this many, or a quarter of all if that is more
-	ResidentHolds       int    // of one range, at most; this bounds the pause of a split
+	TreeBytes           int64  // see state.Policy
 	SnapshotChunkBytes  int
 	SnapshotBytesPerSec int64 // and, separately, for followers catching up from the log
 
@@ -99,11 +99,11 @@ type Tuning struct {
 // DefaultTuning suits a node with that many cores and that much memory.
 func DefaultTuning(cores int, memoryBytes int64) Tuning {
 	return Tuning{
-		Cores: cores, MemoryBytes: memoryBytes, RowCacheBytes: memoryBytes/rowCacheShare - memoryBytes/looseFilterShare, IDWindow: 10 * time.Minute,
+		Cores: cores, MemoryBytes: memoryBytes, RowCacheBytes: memoryBytes / rowCacheShare, IDWindow: 10 * time.Minute,
 		TrimEntries: 10_000, LogBytes: 2 << 30, FollowerPatience: 10 * time.Minute,
 		WriteGap: 4 * time.Millisecond, SaveBytes: 96 << 10, SavePeriod: 8 * time.Second, FlushPeriod: 30 * time.Second,
-		ApplyBytes: 1 << 20, ThriftyCommands: 500, FoldRows: 128 << 10, ResidentHolds: 64 << 10,
-		SnapshotChunkBytes: 512 << 10, SnapshotBytesPerSec: 64 << 20, Outliers: outlier.DefaultTuning(),
+		ApplyBytes: 1 << 20, ThriftyCommands: 500, TreeBytes: state.DefaultTreeBytes,
+		SnapshotChunkBytes: 128 << 10, SnapshotBytesPerSec: 64 << 20, Outliers: outlier.DefaultTuning(),
 	}
 }
 
@@ -119,15 +119,14 @@ type Host struct {
 	settings replica.Settings
 	env      apply.Env
 
-	steppers, appliers, trailers, background, landings sched.Pool
-	fetchers, trailingFetchers                         sched.Pool
-	earlyFetches                                       atomic.Int64
+	steppers, appliers, trailers, fetchers, background, landings sched.Pool
 
 	wheel     *sched.Wheel
 	confirm   *confirm.Service
 	outlier   *outlier.Detector
 	snapshots *snapshot.Service
 	flusher   flusher
+	compactor compactor
 	keeper    keeper
 	space     space
 	catchUp   catchUp
@@ -139,7 +138,6 @@ type Host struct {
 
 	leaders atomic.Int64
 	leaving atomic.Bool
-	folding atomic.Bool // one range does at a time
 
 	// mu guards what follows. Nothing is called back while it is held.
 	mu         sync.RWMutex
@@ -202,27 +200,25 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 		},
 		env: apply.Env{
 			Store: cfg.Store.State, Cache: rowcache.New(cfg.RowCacheBytes, rt.Random()),
-			Runtime: rt, Observer: cfg.Observer, Window: cfg.IDWindow, OnRecords: cfg.OnRecords, FoldRows: cfg.FoldRows,
+			Runtime: rt, Observer: cfg.Observer, Window: cfg.IDWindow, OnRecords: cfg.OnRecords,
 		},
 		steppers: rt.Pool("step", max(2, cfg.Cores)),
-		// Apply workers wait for the disk in a scan, or for a small plan, so there are more of them than cores.
-		appliers:         rt.Pool("apply", max(4, 4*cfg.Cores)),
-		trailers:         rt.LeisurelyPool("trail", max(4, 4*cfg.Cores)),
-		fetchers:         rt.DiskPool("fetch", fetchersPerCore*max(1, cfg.Cores)),
-		trailingFetchers: rt.LeisurelyPool("trail-fetch", fetchersPerCore*max(1, cfg.Cores)),
-		background:       rt.Pool("background", 2),
-		landings:         rt.Pool("landing", 2), // on apply workers, new replicas would hold up every range
-		wheel:            sched.NewWheel(rt, 50*time.Millisecond),
-		admission:        admission{limit: int64(max(4, cfg.Cores)) * admissionBytesPerCore},
+		// Apply workers wait for the disk for what the page cache lacks, so there are more of them than cores.
+		appliers:   rt.Pool("apply", max(4, 4*cfg.Cores)),
+		trailers:   rt.LeisurelyPool("trail", max(4, 4*cfg.Cores)),
+		fetchers:   rt.DiskPool("fetch", fetchersPerCore*max(1, cfg.Cores)),
+		background: rt.Pool("background", 2),
+		landings:   rt.Pool("landing", 2), // on apply workers, new replicas would hold up every range
+		wheel:      sched.NewWheel(rt, 50*time.Millisecond),
+		admission:  admission{limit: int64(max(4, cfg.Cores)) * admissionBytesPerCore},
 	}
 	h.admission.load = overload.NewLimit(rt, h.steppers, h.appliers, h.fetchers)
 	h.admission.routing = overload.NewLimit(rt, h.steppers)
 	h.gate = gate{rt: rt, cores: max(1, cfg.Cores), maxGap: cfg.WriteGap, writes: &h.admission.writes}
 	h.memory.saveBytes.Store(int64(cfg.SaveBytes))
-	h.memory.residentHolds.Store(int64(cfg.ResidentHolds))
-	h.env.ResidentHolds = func() int { return int(h.memory.residentHolds.Load()) }
 	h.flusher.start(h)
-	h.space.start(h)
+	h.compactor.start(h)
+	h.space.host = h
 	h.catchUp = catchUp{host: h, line: sched.NewLine(rt.Pool("catch-up", 1)), pacer: sched.Pacer{BytesPerSec: cfg.SnapshotBytesPerSec}}
 	h.confirm = confirm.New(confirm.Config{
 		Runtime: rt, Network: cfg.Network, Mux: cfg.Mux, Fence: cfg.Fence, Observer: cfg.Observer,

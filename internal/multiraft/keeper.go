@@ -45,7 +45,7 @@ func (f *flusher) soon(done func()) {
 }
 
 // shortly is like soon, except that under traffic it waits to share a flush.
-// Each flush leaves a layer of tables, which every uncached read must search.
+// Each flush leaves a layer of tables, and when those are many the whole journal is rewritten.
 func (f *flusher) shortly(done func()) {
 	if f.eventually(done); f.thrifty.Load() {
 		f.owed.Store(true)
@@ -79,16 +79,16 @@ const (
 	stallLimit = time.Second
 	// hurtingStallLimit replaces it if the workers are held up as well, as they are by reads from the same disk.
 	hurtingStallLimit = 400 * time.Millisecond
-	// A thrifty node flushes for moves once in each sharedFlushPeriod.
-	sharedFlushPeriod = 2 * time.Second
+	// coldReads from the disk in one round show that the page cache lacks much of the store.
+	coldReads = 50
 )
 
 // keeper is the node's housekeeping: it watches the disk, and keeps the log within its budget.
 type keeper struct {
-	host     *Host
-	refilter *sched.Serial
+	host *Host
 
 	stalled   atomic.Bool
+	cold      atomic.Bool // rows are worth asking the disk for before they are needed
 	overgrown atomic.Bool // the log is far beyond its budget
 
 	// These belong to the round.
@@ -96,7 +96,7 @@ type keeper struct {
 	flushedHead uint32
 	vacatedAt   uint64 // the count of flushes
 	watchedAt   time.Duration
-	sharedAt    time.Duration
+	diskReads   uint64
 	commands    uint64
 }
 
@@ -104,7 +104,6 @@ func (k *keeper) start(h *Host) {
 	rt := h.cfg.Runtime
 	k.host, k.flushedAt, k.flushedHead, k.watchedAt = h, rt.Now(), h.cfg.Store.Log.Head(), rt.Now()
 	round := sched.NewSerial(rt.Pool("keeper", 1), k.round)
-	k.refilter = sched.NewSerial(h.trailingFetchers, k.refilterSome)
 	round.Wake()
 	sched.Every(rt, hurtingStallLimit/3, k.checkStall)
 	sched.Every(rt, keeperPeriod, func() {
@@ -145,12 +144,12 @@ func (k *keeper) watchNeighbours() {
 }
 
 func (k *keeper) round() {
-	k.host.cfg.Store.State.Adapt()
 	budget := k.host.space.check()
 	k.shareFlush()
 	k.host.shareMemory()
 	k.host.learnAgain()
-	k.refilter.Wake()
+	k.host.compactor.round()
+	k.watchCache()
 	h, log := k.host, k.host.cfg.Store.Log
 	now, head := h.cfg.Runtime.Now(), log.Head()
 	pressed := log.Bytes() > budget
@@ -173,19 +172,18 @@ func (k *keeper) round() {
 	}
 }
 
-func (k *keeper) refilterSome() {
-	more, err := k.host.cfg.Store.State.Refilter()
-	if !k.host.failed(err) && more {
-		k.refilter.Wake()
-	}
+func (k *keeper) watchCache() {
+	reads, _ := k.host.cfg.Store.State.DiskReads()
+	k.cold.Store(reads >= k.diskReads+coldReads)
+	k.diskReads = reads
 }
 
 func (k *keeper) shareFlush() {
 	h, f := k.host, &k.host.flusher
-	now, commands := h.cfg.Runtime.Now(), h.admission.reads.Load()+h.admission.writes.Load()
+	commands := h.admission.reads.Load() + h.admission.writes.Load()
 	f.thrifty.Store(commands >= k.commands+h.cfg.ThriftyCommands)
-	if k.commands = commands; f.owed.Load() && (now >= k.sharedAt+sharedFlushPeriod || !f.thrifty.Load()) {
-		k.sharedAt = now
+	k.commands = commands
+	if f.owed.Load() {
 		f.serial.Wake()
 	}
 }

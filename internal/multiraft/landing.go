@@ -16,7 +16,7 @@ import (
 func (g *group) SendSnapshot(to keyspace.Member) {
 	sender := g.replica
 	g.host.snapshots.Send(snapshot.Transfer{
-		Range: g.desc.Load(), To: to, Bytes: g.applier.bytes.Load(), Capture: g.applier.view,
+		Range: g.desc.Load(), To: to, Bytes: g.applier.size(), Capture: g.applier.view,
 		Done: func(outcome snapshot.Outcome) {
 			if outcome == snapshot.Installed {
 				g.host.cfg.Observer.Event(observe.SnapshotSent, g.id)
@@ -114,26 +114,20 @@ func (a *arrival) Install(st *state.Staging, done func(snapshot.Outcome)) {
 		g.post(func() { g.replaceState(st, finish) })
 		return
 	}
-	// Keys that no group occupies were given up only after a flush: see erase and relaunch.
-	st.Vacant = true
 	h.landings.Submit(sched.Func(func() {
-		m, err := h.ingest(st, nil)
-		land := func() {
+		m, err := h.ingest(st)
+		if h.failed(err) {
+			return
+		}
+		h.flusher.shortly(func() {
 			a.land(m, false)
 			finish(snapshot.Installed)
-		}
-		switch {
-		case h.failed(err):
-		case st.InTables():
-			land()
-		default:
-			h.flusher.shortly(land)
-		}
+		})
 	}))
 }
 
-func (h *Host) ingest(st *state.Staging, old *keyspace.Descriptor) (*apply.Machine, error) {
-	if err := st.Install(old); err != nil {
+func (h *Host) ingest(st *state.Staging) (*apply.Machine, error) {
+	if err := st.Install(); err != nil {
 		return nil, err
 	}
 	h.cfg.Observer.Event(observe.SnapshotIngested, st.Meta.Range.ID)
@@ -173,7 +167,7 @@ func (g *group) replaceState(st *state.Staging, finish func(snapshot.Outcome)) {
 		if old.End != st.Meta.Range.End {
 			h.cfg.Observer.Event(observe.SnapshotNarrowed, g.id)
 		}
-		if a.machine, err = h.ingest(st, old); err == nil {
+		if a.machine, err = h.ingest(st); err == nil {
 			g.relaunch(func() { finish(snapshot.Installed) })
 		}
 		return err
@@ -210,7 +204,7 @@ func (h *Host) Found(d *keyspace.Descriptor) error {
 	if a.group != nil {
 		return nil
 	}
-	m, err := h.ingest(h.cfg.Store.State.Stage(0, state.Meta{Range: d, Applied: state.Birth}), nil)
+	m, err := h.ingest(h.cfg.Store.State.Stage(state.Meta{Range: d, Applied: state.Birth}))
 	if err = errors.Join(err, h.cfg.Store.State.Flush()); err != nil {
 		return err
 	}

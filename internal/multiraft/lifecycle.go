@@ -91,8 +91,8 @@ func (g *group) launch(flushed, claim bool) {
 	h, m := g.host, g.applier.machine
 	start := replica.Start{Range: m.Meta().Range, Applied: m.Meta().Applied, Due: m.Due(), Log: g.log}
 	rows := m.Shared()
-	h.memory.account(&g.applier.footprint, m)
-	g.applier.showProgress() // once its holds are shown, the keeper may have a worker spill them
+	g.applier.shared.Store(rows)
+	g.applier.showProgress()
 	if flushed {
 		g.durable.Store(start.Applied.Index)
 	} else if g.adopted {
@@ -155,10 +155,9 @@ func (g *group) erase(forGood bool) {
 		if a.machine == nil {
 			return nil
 		}
-		d := a.machine.Meta().Range
-		a.machine.Close()
+		m := a.machine
 		a.machine = nil
-		if err := h.cfg.Store.State.Erase(d, tombstone); err != nil {
+		if err := m.Erase(tombstone); err != nil {
 			return err
 		}
 		h.flusher.shortly(func() { g.post(func() { h.strike(g, tombstone) }) })

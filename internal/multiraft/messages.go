@@ -65,7 +65,7 @@ func (h *Host) deliver(m *replica.Message) {
 		return
 	}
 	weight := raftlog.Weight(m.Raft.GetEntries())
-	if weight > 0 && h.swamped(g) {
+	if weight > 0 && (h.swamped(g) || h.space.declines(g.desc.Load(), m.Raft.Entries)) {
 		return
 	}
 	g.mu.Lock()
@@ -88,7 +88,7 @@ func (h *Host) swamped(g *group) bool {
 	// Only a range that is far behind with applying can keep the log from being trimmed to its budget.
 	hoarding := h.keeper.overgrown.Load() && g.log.Pin() <= log.Tail()
 	behind, full := h.backlogged()
-	return full || (behind || hoarding) && g.applier.busy() || log.BacklogBytes() > maxLogBacklogBytes || h.space.declines(g.desc.Load())
+	return full || h.cfg.Store.State.Overdrawn() && !h.space.isFull() || (behind || hoarding) && g.applier.busy() || log.BacklogBytes() > maxLogBacklogBytes
 }
 
 func (a *applier) busy() bool {

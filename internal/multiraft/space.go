@@ -1,18 +1,17 @@
 package multiraft
 
 import (
+	"math"
 	"slices"
 	"sync/atomic"
-	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larchkv/larch/internal/entry"
 	"github.com/larchkv/larch/internal/keyspace"
-	"github.com/larchkv/larch/internal/sched"
 	"github.com/larchkv/larch/internal/state"
 	"github.com/larchkv/larch/internal/store"
 )
-
-// reclaimRest is the pause between two passes over a store's untidy tables.
-const reclaimRest = 2 * time.Second
 
 // space is what a node does as its disk fills; store.Space has the thresholds.
 //
@@ -20,21 +19,12 @@ const reclaimRest = 2 * time.Second
 // safely can. A range refuses writes only once no majority of it has room, and even then
 // takes those that free space or end a hold. Half of the reserve is kept for those.
 type space struct {
-	host      *Host
-	reclaimer *sched.Serial
+	host *Host
 
 	latest           atomic.Pointer[store.Space] // nil if the file system cannot say
 	full, reclaiming atomic.Bool
 	// lastsUntil is how far the log can get on the room that the last check found. A small disk can fill before the next.
 	lastsUntil atomic.Int64
-
-	// These belong to the reclaimer.
-	untidy    []state.Bounds // that this pass has yet to reach
-	restUntil time.Duration
-}
-
-func (s *space) start(h *Host) {
-	s.host, s.reclaimer = h, sched.NewSerial(h.cfg.Runtime.Pool("reclaim", 1), s.reclaim)
 }
 
 func (s *space) get() store.Space {
@@ -78,38 +68,23 @@ func (s *space) check() (logBytes int64) {
 	plenty := free - 2*now.Reserve
 	// A store that has only just ceased to be full goes on, or it would be full again at once.
 	s.reclaiming.Store(full || plenty < 0 && s.reclaiming.Load())
-	if s.reclaiming.Load() || cfg.Store.State.Cramped() {
-		s.reclaimer.Wake()
-	}
 	cfg.Store.Log.KeepSpares(plenty > cfg.LogBytes)
 	return min(cfg.LogBytes, now.Total/4, max(0, cfg.Store.Log.Bytes()+plenty))
 }
 
-// reclaim compacts one untidy table each time that it runs.
-func (s *space) reclaim() {
-	cfg := &s.host.cfg
-	var err error
-	switch {
-	case !s.reclaiming.Load() && !cfg.Store.State.Cramped():
-		s.untidy = nil
-	case len(s.untidy) > 0:
-		err = cfg.Store.State.Reclaim(s.untidy[0])
-		s.untidy, s.restUntil = s.untidy[1:], cfg.Runtime.Now()+reclaimRest
-	case cfg.Runtime.Now() >= s.restUntil:
-		s.untidy, err = cfg.Store.State.Untidy(s.reclaiming.Load())
-		s.restUntil = cfg.Runtime.Now() + reclaimRest
+// policy tells the store how much of the disk its compactions may take.
+func (s *space) policy() state.Policy {
+	p := state.Policy{Room: math.MaxInt64, Scarce: s.reclaiming.Load(), TreeBytes: s.host.cfg.TreeBytes}
+	if now := s.latest.Load(); now != nil {
+		p.Room = now.Free - now.Promised - 2*now.Floor
 	}
-	if err != nil {
-		cfg.Logger.Debug("cannot reclaim space just now", "error", err)
-	}
-	if len(s.untidy) > 0 {
-		s.reclaimer.Wake()
-	}
+	return p
 }
 
-// declines reports whether a follower of d should take no entries, for want of room.
-func (s *space) declines(d *keyspace.Descriptor) bool {
-	if !s.isFull() {
+// declines reports whether a follower of d should not take some entries, for want of room.
+// It always takes those that only tell the time: they are tiny, and ids are forgotten by them.
+func (s *space) declines(d *keyspace.Descriptor, entries []*pb.Entry) bool {
+	if !s.isFull() || !slices.ContainsFunc(entries, func(e *pb.Entry) bool { return !entry.TellsOnlyTime(e) }) {
 		return false
 	}
 	now, spare := s.get(), s.spare()
@@ -131,7 +106,7 @@ func (s *space) admits(bytes int64, g *group, othersArriving int) bool {
 		return true
 	}
 	now := s.get()
-	return g != nil && othersArriving == 0 && bytes < g.applier.bytes.Load() && bytes < now.Free-2*now.Floor
+	return g != nil && othersArriving == 0 && bytes < g.applier.size() && bytes < now.Free-2*now.Floor
 }
 
 // Room implements replica.Host.

@@ -42,7 +42,7 @@ func (h *Host) Replica(id keyspace.RangeID) (Status, bool) {
 func (g *group) status() Status {
 	a := &g.applier
 	s := Status{
-		Bytes: a.bytes.Load(), Estimated: a.estimated.Load(), Holds: int(a.holds.Load()),
+		Bytes: a.size(), Estimated: a.estimated.Load(), Holds: int(a.holds.Load()),
 		Reads: g.traffic.reads.Load(), Writes: g.traffic.writes.Load(),
 	}
 	g.stepping.Lock()
@@ -79,8 +79,7 @@ type Health struct {
 	Reads, Writes            uint64 // commands served since the process started
 
 	Applied   uint64 // writes, by leaders and followers
-	Lookups   uint64 // rows, holds and ids that were read from the store
-	Unplanned uint64 // those of them for which an apply worker had to wait
+	Lookups   uint64 // rows that the cache did not have
 	DiskReads uint64
 }
 
@@ -102,8 +101,7 @@ func (h *Host) Health() Health {
 		DiskFreeBytes: disk.Free, DiskBytes: disk.Total, Exhausted: disk.Exhausted(),
 		ApplyBacklogBytes: h.memory.applyBacklog.Load(), SnapshotsIn: h.snapshots.Receiving(),
 		Reads: a.reads.Load(), Writes: a.writes.Load(),
-		Applied: h.env.Requests.Load(), Unplanned: h.env.Unplanned.Load(),
-		Lookups: h.cfg.Store.State.Lookups(), DiskReads: diskReads,
+		Applied: h.env.Requests.Load(), Lookups: h.env.Lookups.Load(), DiskReads: diskReads,
 	}
 }
 

@@ -115,7 +115,7 @@ func (h *Host) accept(g *group, c *command.Call, room *overload.Room) bool {
 		c.Finish(command.Elsewhere)
 	} else if leader := g.leaderNode(); leader != 0 && leader != h.self.Node {
 		g.redirect(c)
-	} else if c.Commands[0].Op == command.StockLoad && h.cfg.Store.State.Swamped() {
+	} else if h.cfg.Store.State.Swamped() && !h.takesDespiteCompactions(c) {
 		c.Reason = "the node's store is behind with compacting"
 		h.turnAway(c, command.Overloaded)
 	} else if c.Forsaken(h.cfg.Clock) {
@@ -126,6 +126,11 @@ func (h *Host) accept(g *group, c *command.Call, room *overload.Room) bool {
 		return true
 	}
 	return false
+}
+
+// takesDespiteCompactions reports whether a call can go ahead while the store is Swamped.
+func (h *Host) takesDespiteCompactions(c *command.Call) bool {
+	return c.Commands[0].Op != command.StockLoad && (!h.cfg.Store.State.Overdrawn() || !c.Grows() || c.System())
 }
 
 // shedCall refuses a call that there is no room for. If the range is passing to another node, its router should ask around.
@@ -150,25 +155,30 @@ func (g *group) redirect(c *command.Call) {
 	c.Finish(command.Elsewhere)
 }
 
-// dispatch sends a call on its way. A read of one row never visits the range's workers:
-// it is returned to be confirmed, with its results if the row is cached.
+// dispatch sends a call on its way. A read of one row seldom visits the range's workers:
+// it is returned to be confirmed, with its results unless the row must come from the disk.
 func (g *group) dispatch(c *command.Call) (read confirm.Read, confirmable bool) {
 	r, writes := g.reign.Load(), c.Writes()
 	reigning := r != nil && r.Range.Contains(c.Key)
-	simple := reigning && apply.OfOneRow(c)
+	outcome := apply.NeedsMachine
+	// An error is met again by whoever looks next, and may wait for the disk to report it.
 	switch {
-	case simple && !writes && r.rows.ReadCached(c) && g.reigns(r.Reign):
+	case !reigning || !apply.OfOneRow(c):
+	case !writes:
+		outcome, _ = r.rows.Read(c, false)
+	case g.host.keeper.cold.Load():
+		_, _, _ = r.rows.Fetch(c.Key, false) // the disk reads the row while the write is being replicated
+	}
+	switch {
+	case outcome == apply.Found && g.reigns(r.Reign):
 		return confirm.Read{Call: c, Reign: r.Reign}, true
 	case !g.admit(c):
 		g.host.turnAway(c, command.Overloaded)
-	case simple && !writes:
+	case outcome == apply.NeedsDisk:
 		return g.readCold(c, r), true
 	case reigning && !writes:
 		g.applier.queue(job{read: confirm.Read{Call: c, Reign: r.Reign}})
 	default:
-		if simple {
-			g.host.fetchEarly(r.rows, c.Key)
-		}
 		g.gather(c)
 	}
 	return confirm.Read{}, false
@@ -193,6 +203,8 @@ func (g *group) finish(calls []*command.Call) {
 	for _, c := range calls {
 		if g.discharge(c); c.Status == command.Elsewhere {
 			g.host.reroute(g, c)
+		} else if c.Status == command.DiskFull {
+			g.host.turnAway(c, c.Status)
 		} else {
 			c.Finish(c.Status)
 		}

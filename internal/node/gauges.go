@@ -64,7 +64,7 @@ func (g gauges) host(out scrape) {
 	const lookups = "Look-ups for reads that were served and writes that were applied, by where they ended."
 	out.counter("lookups_total", lookups, "outcome", "cached", max(h.Reads+h.Applied, h.Lookups)-h.Lookups)
 	out.counter("lookups_total", lookups, "outcome", "store", h.Lookups)
-	out.total("lookups_unplanned_total", "Look-ups in the store for which an apply worker had to wait.", h.Unplanned)
+
 	out.total("disk_reads_total", "Reads of the store that the page cache could not serve, those of compactions included.", h.DiskReads)
 
 	const served = "Commands that reached this node as their range's leader."

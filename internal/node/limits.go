@@ -5,7 +5,6 @@ import (
 	"syscall"
 
 	"github.com/larchkv/larch/internal/resp"
-	"github.com/larchkv/larch/internal/state"
 	"github.com/larchkv/larch/internal/transport"
 )
 
@@ -33,7 +32,7 @@ const (
 
 // limits is how many files and connections each part of a node may have.
 type limits struct {
-	tables      int // Pebble's MaxOpenFiles
+	tables      int // the state's files
 	port        transport.Limits
 	redis, http int
 }
@@ -52,7 +51,7 @@ func shareOut(openFiles int, memoryBytes int64) (limits, error) {
 	}
 	part := (openFiles - logFiles - otherFiles) / 32
 	return limits{
-		tables: state.CachedTables(tablesParts * part),
+		tables: tablesParts * part,
 		port: transport.Limits{
 			Strangers: min(strangersParts*part, int(memoryBytes/bytesPerStranger), transport.DefaultLimits.Strangers),
 			Clients:   min(grpcParts*part, int(memoryBytes/bytesPerGRPCConnection), transport.DefaultLimits.Clients),

@@ -20,7 +20,7 @@ const maxScrapes = 4
 // earlyEvents have their counters from the start: some because they are too frequent to
 // look up under a lock, the rest because Prometheus cannot see a rise from nothing to one.
 var earlyEvents = []observe.Event{
-	observe.ApplyStarting, observe.StateSaved, observe.HoldExpired, observe.IDsForgotten, observe.RepeatAnswered, observe.RowFetched,
+	observe.ApplyStarting, observe.StateSaved, observe.HoldExpired, observe.RepeatAnswered, observe.RowFetched,
 	observe.Campaigned, observe.Elected, observe.SplitPublished, observe.SnapshotSent, observe.SnapshotInstalled,
 	observe.MembersChanged, observe.StaleRefused, observe.ChecksumMismatch,
 }

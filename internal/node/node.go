@@ -19,7 +19,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/grpc"
 
 	"github.com/larchkv/larch/internal/admin"
@@ -160,7 +159,7 @@ func (n *node) open(startAnew bool, superseded func()) (err error) {
 			FS: n.failpoints.disk(cfg.disk()), Dir: cfg.Dir, Marks: store.MachineMarks(cfg.MarksDir),
 			Runtime: n.runtime, Observer: n.failpoints.observer(n.metrics), Logger: cfg.Logger, Fatal: n.fatal, StartAnew: startAnew,
 			MemoryBytes: cfg.Host.MemoryBytes, SegmentBytes: cfg.SegmentBytes, Calm: func() bool { return !n.beat.Busy() },
-			TunePebble: func(o *pebble.Options) { o.MaxOpenFiles = n.limits.tables },
+			OpenFiles: n.limits.tables,
 		},
 		Addr: cfg.Advertise, Zone: cfg.Zone, Cluster: cfg.Cluster, Host: cfg.Host, Steward: cfg.Steward, Mux: mux, Budget: n.budget, CPUTime: cpuTime,
 		Connect: func(self store.Identity, address func(keyspace.NodeID) string) peer.Network {

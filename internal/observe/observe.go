@@ -18,16 +18,12 @@ type Event string
 const (
 	ApplyStarting  Event = "apply-starting"
 	SplitStarting  Event = "split-starting"  // nothing is written yet
-	SplitStaged    Event = "split-staged"    // the batch is built
+	SplitStaged    Event = "split-staged"    // both Metas are made
 	SplitCommitted Event = "split-committed" // the batch is in the store; memory is as before
 	SplitPublished Event = "split-published" // the child exists in memory, but has no log yet
 	SplitReplayed  Event = "split-replayed"  // the child found its log already there
 	StateSaved     Event = "state-saved"
-	HoldExpired    Event = "hold-expired"
-	RowsFolded     Event = "rows-folded"   // a range has begun to pack the rows that have changed
-	HoldsSpilled   Event = "holds-spilled" // some are now only in the store
-	HoldsScanned   Event = "holds-scanned" // and those that expire next have been brought back
-	IDsForgotten   Event = "ids-forgotten"
+	HoldExpired    Event = "hold-expired" // a command has found that some of its key's have
 	RepeatAnswered Event = "repeat-answered"
 	StaleRefused   Event = "stale-refused"
 	OutOfBounds    Event = "out-of-bounds" // proposed before a split, applied after it
@@ -35,6 +31,13 @@ const (
 
 // RowFetched comes after a row has been read from the store for a command, and before it is known to be current.
 const RowFetched Event = "row-fetched"
+
+// A compaction, in order. No lock is held at these.
+const (
+	CompactionWritten   Event = "compaction-written"   // most of its file is written, and none of it need be durable
+	CompactionSynced    Event = "compaction-synced"    // the file is durable, and nothing names it
+	CompactionCommitted Event = "compaction-committed" // a batch names it, which has yet to be flushed
+)
 
 // Snapshots.
 const (

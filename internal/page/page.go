@@ -1,9 +1,9 @@
-// Package page packs a run of small rows into one value.
+// Package page packs ascending pairs of keys and values into one string of bytes.
 //
-// Each row is written as its difference from the one before. Neighbouring stock rows
+// Each pair is written as its difference from the one before. Neighbouring stock rows
 // differ in the last few digits of the key and in one count, and take about six bytes.
 //
-// The first byte of a row says how it is written:
+// The first byte of a pair says how it is written:
 //
 //	1 mmm tttt   t digits replace the end of the key, two to a byte, and m bytes replace
 //	             all of the value but its first and last
@@ -12,94 +12,107 @@ package page
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math/bits"
 
 	"github.com/larchkv/larch/internal/wire"
 )
 
 const (
-	// MaxValueBytes is the largest value that is worth packing.
-	MaxValueBytes = 32
-	// fullBytes keeps the search of a page, which is linear, to about a microsecond.
-	fullBytes = 960
-
 	brief                = 0x80
 	maxDigits, maxMiddle = 15, 7
 )
 
-// Builder makes pages of rows in ascending order. The zero Builder is empty.
-type Builder struct {
-	data, key, value []byte
+// ends is what a brief pair takes over from the value before it.
+type ends struct {
+	first, last byte
+	known       bool
 }
 
-// Add appends a row.
-func (b *Builder) Add(key, value []byte) {
-	shared := 0
-	for shared < min(len(key), len(b.key)) && key[shared] == b.key[shared] {
-		shared++
+func endsOf(value []byte) ends {
+	if len(value) < 2 {
+		return ends{}
 	}
-	tail := key[shared:]
-	if len(key) == len(b.key) && isDigits(tail) && sameEnds(value, b.value) {
-		b.data = append(b.data, brief|byte(len(value)-2)<<4|byte(len(tail)))
-		b.data = append(appendDigits(b.data, tail), value[1:len(value)-1]...)
+	return ends{value[0], value[len(value)-1], true}
+}
+
+// Shared returns the length of the longest prefix that a and b have in common.
+func Shared(a, b []byte) (n int) {
+	limit := min(len(a), len(b))
+	for ; n+8 <= limit; n += 8 {
+		if diff := binary.LittleEndian.Uint64(a[n:]) ^ binary.LittleEndian.Uint64(b[n:]); diff != 0 {
+			return n + bits.TrailingZeros64(diff)/8
+		}
+	}
+	for n < limit && a[n] == b[n] {
+		n++
+	}
+	return n
+}
+
+// Builder appends pages to a buffer. The zero Builder is at the start of a page.
+type Builder struct {
+	key  []byte
+	ends ends
+}
+
+// Begin makes the next pair the first of a page.
+func (b *Builder) Begin() { b.key, b.ends = b.key[:0], ends{} }
+
+// Key returns the page's last key, which is valid until the next change.
+func (b *Builder) Key() []byte { return b.key }
+
+// Append adds a pair to the page with which data ends.
+func (b *Builder) Append(data, key, value []byte) []byte {
+	shared := Shared(key, b.key)
+	tail, ends := key[shared:], endsOf(value)
+	if len(key) == len(b.key) && ends == b.ends && ends.known && len(value) <= maxMiddle+2 && isDigits(tail) {
+		data = appendDigits(append(data, brief|byte(len(value)-2)<<4|byte(len(tail))), tail)
+		for _, c := range value[1 : len(value)-1] {
+			data = append(data, c)
+		}
 	} else {
-		b.data = wire.Bytes(wire.Bytes(wire.Len(append(b.data, 0), shared), tail), value)
+		data = wire.Bytes(wire.Bytes(wire.Len(append(data, 0), shared), tail), value)
 	}
-	b.key, b.value = append(b.key[:shared], tail...), append(b.value[:0], value...)
+	b.key, b.ends = append(b.key[:shared], tail...), ends
+	return data
 }
 
 func isDigits(tail []byte) bool {
 	for _, c := range tail {
-		if c < '0' || c > '9' {
+		if c-'0' > 9 {
 			return false
 		}
 	}
 	return len(tail) <= maxDigits
 }
 
-func sameEnds(a, b []byte) bool {
-	return len(a) >= 2 && len(a) <= maxMiddle+2 && len(b) >= 2 && a[0] == b[0] && a[len(a)-1] == b[len(b)-1]
-}
-
 func appendDigits(b, digits []byte) []byte {
-	for i, c := range digits {
-		if i%2 == 0 {
-			b = append(b, c-'0')
-		} else {
-			b[len(b)-1] |= (c - '0') << 4
-		}
+	for ; len(digits) >= 2; digits = digits[2:] {
+		b = append(b, digits[0]&15|digits[1]<<4)
+	}
+	if len(digits) == 1 {
+		b = append(b, digits[0]&15)
 	}
 	return b
-}
-
-// Empty reports whether no row has been added since the last Take.
-func (b *Builder) Empty() bool { return len(b.data) == 0 }
-
-// Full reports whether it is time to Take the page.
-func (b *Builder) Full() bool { return len(b.data) >= fullBytes }
-
-// Take returns the page and its last key, which are valid until the next Add, and begins another.
-func (b *Builder) Take() (lastKey, data []byte) {
-	lastKey, data = b.key, b.data
-	b.data, b.key, b.value = b.data[:0], b.key[:0], b.value[:0]
-	return lastKey, data
 }
 
 // Cursor reads a page. Key and Value are valid until it moves.
 type Cursor struct {
 	Key, Value []byte
 	rest       []byte
+	ends       ends
+	small      [maxMiddle + 2]byte // a brief pair's value
 	err        error
 }
 
-// Open puts the cursor before the first row of a page, which must not change while it is read.
-func (c *Cursor) Open(data []byte) {
-	c.Key, c.Value, c.rest, c.err = c.Key[:0], c.Value[:0], data, nil
-}
+// Open puts the cursor before the first pair of a page, which must not change while it is read.
+func (c *Cursor) Open(data []byte) { c.Key, c.ends, c.rest, c.err = c.Key[:0], ends{}, data, nil }
 
 // Err reports whether the cursor has stopped at something that no Builder wrote.
 func (c *Cursor) Err() error { return c.err }
 
-// Next moves to the next row, and reports whether there is one.
+// Next moves to the next pair, and reports whether there is one.
 func (c *Cursor) Next() bool {
 	if len(c.rest) == 0 {
 		return false
@@ -110,17 +123,22 @@ func (c *Cursor) Next() bool {
 	}
 	digits, middle := int(head&maxDigits), int(head>>4&maxMiddle)
 	packed := (digits + 1) / 2
-	if 1+packed+middle > len(c.rest) || digits > len(c.Key) || len(c.Value) < 2 {
+	if 1+packed+middle > len(c.rest) || digits > len(c.Key) || !c.ends.known {
 		return c.fail()
 	}
 	tail, body := c.Key[len(c.Key)-digits:], c.rest[1:]
 	for i := range tail {
-		tail[i] = '0' + body[i/2]>>(i%2*4)&15
+		tail[i] = digitAt(body, i)
 	}
-	last := c.Value[len(c.Value)-1]
-	c.Value, c.rest = append(append(c.Value[:1], body[packed:packed+middle]...), last), body[packed+middle:]
+	c.small[0], c.small[middle+1] = c.ends.first, c.ends.last
+	for i := range middle {
+		c.small[i+1] = body[packed+i]
+	}
+	c.Value, c.rest = c.small[:middle+2], body[packed+middle:]
 	return true
 }
+
+func digitAt(packed []byte, i int) byte { return '0' + packed[i>>1]>>(i&1*4)&15 }
 
 func (c *Cursor) nextInFull() bool {
 	r := wire.Read(c.rest[1:])
@@ -128,7 +146,7 @@ func (c *Cursor) nextInFull() bool {
 	if r.Err() != nil || shared > uint64(len(c.Key)) {
 		return c.fail()
 	}
-	c.Key, c.Value, c.rest = append(c.Key[:shared], tail...), append(c.Value[:0], value...), r.Rest()
+	c.Key, c.Value, c.ends, c.rest = append(c.Key[:shared], tail...), value, endsOf(value), r.Rest()
 	return true
 }
 
@@ -137,12 +155,46 @@ func (c *Cursor) fail() bool {
 	return false
 }
 
-// Seek moves on to the first row whose key is no lower than key, and reports whether there is one.
-func (c *Cursor) Seek(key []byte) bool {
-	for c.Next() {
-		if bytes.Compare(c.Key, key) >= 0 {
-			return true
+// Find returns the value of a key in a page that a Builder wrote. It may use scratch for it.
+//
+// It rebuilds no key, and only counts how much of the one sought the last pair matched. A pair
+// that keeps more than that of its predecessor is still too low, and one that keeps less is too high.
+func Find(data, key, scratch []byte) (value []byte, found bool) {
+	var matched, length int
+	var before ends
+	for at := 0; at < len(data); {
+		head := int(data[at])
+		if head < brief {
+			r := wire.Read(data[at+1:])
+			shared, tail, value := int(r.Uint()), r.Bytes(), r.Bytes()
+			at, length, before = len(data)-len(r.Rest()), shared+len(tail), endsOf(value)
+			if shared > matched {
+				continue
+			}
+			if order := bytes.Compare(tail, key[shared:]); order >= 0 {
+				return value, order == 0
+			}
+			matched = shared + Shared(tail, key[shared:])
+			continue
+		}
+		digits, packed := head&maxDigits, at+1
+		middle := packed + (digits+1)>>1
+		at = middle + head>>4&maxMiddle
+		shared := length - digits
+		if shared > matched {
+			continue
+		} else if shared < matched {
+			break
+		}
+		for matched < min(length, len(key)) && digitAt(data[packed:], matched-shared) == key[matched] {
+			matched++
+		}
+		switch {
+		case matched == len(key):
+			return append(append(append(scratch[:0], before.first), data[middle:at]...), before.last), matched == length
+		case matched < length && digitAt(data[packed:], matched-shared) > key[matched]:
+			return nil, false
 		}
 	}
-	return false
+	return nil, false
 }

@@ -36,3 +36,10 @@ func At(fd uintptr, f io.ReaderAt, p []byte, offset int64, waits *Waits) (int, e
 	rest, err := f.ReadAt(p[n:], offset+int64(n))
 	return n + rest, err
 }
+
+// Cached fills p if the page cache has all of it, and reports whether it did. It never waits,
+// but the kernel begins to read what was missing.
+func Cached(fd uintptr, p []byte, offset int64) bool {
+	n, _ := cached(fd, p, offset)
+	return n == len(p)
+}

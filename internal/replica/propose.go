@@ -35,6 +35,7 @@ type proposer struct {
 	writes   []*command.Call // not yet proposed
 	reads    []*command.Call // waiting for a Reign
 	queuedAt time.Duration   // since when neither has moved
+	full     bool            // no majority had room for the last writes
 
 	proposals []Proposal // in the log, not yet handed over; ascending
 	orders    []pendingOrder
@@ -106,11 +107,11 @@ func (r *Replica) serveAsLeader() {
 	}
 }
 
-// refuseForSpace turns away the queued writes that no majority has room for.
-func (r *Replica) refuseForSpace() {
-	full, exhausted := r.host.Room()
+// room reports whether no majority has room on its disks, and whether our own has not even a reserve left.
+func (r *Replica) room() (full, exhausted bool) {
+	ownFull, exhausted := r.host.Room()
 	roomy := 0
-	if !full {
+	if !ownFull {
 		roomy++
 	}
 	for i := range r.followers {
@@ -118,7 +119,15 @@ func (r *Replica) refuseForSpace() {
 			roomy++
 		}
 	}
-	if roomy >= r.desc.Majority() && !exhausted {
+	return roomy < r.desc.Majority() || exhausted, exhausted
+}
+
+// refuseForSpace turns away the queued writes that no majority has room for. Whether
+// the others free anything shows only when they are applied, so their entries are marked.
+func (r *Replica) refuseForSpace() {
+	var exhausted bool
+	r.full, exhausted = r.room()
+	if !r.full {
 		return
 	}
 	var kept, refused []*command.Call
@@ -176,7 +185,7 @@ func (r *Replica) proposeWrites() bool {
 }
 
 func (r *Replica) stamp() entry.Stamp {
-	return entry.Stamp{Elapsed: r.now - r.stampedAt, Now: r.Clock.Now(), Window: r.Window}
+	return entry.Stamp{Elapsed: r.now - r.stampedAt, Now: r.Clock.Now(), Window: r.Window, Full: r.full}
 }
 
 // proposed returns the place of the entry that is about to be appended.

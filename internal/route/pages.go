@@ -10,7 +10,9 @@ func TurnPage(key *string, c *command.Command, page *command.Result) (more bool)
 		*key = page.Value
 		return page.More && (c.End == "" || page.Value < c.End)
 	}
-	if len(page.Items) > 0 {
+	if page.Value != "" {
+		c.ID = page.Value
+	} else if len(page.Items) > 0 {
 		c.ID = page.Items[len(page.Items)-1].Key
 	}
 	return page.More

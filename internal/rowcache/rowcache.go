@@ -61,15 +61,7 @@ func (c *Cache) Get(owner Owner, key string) (row rules.Row, ok bool) {
 	return row, ok
 }
 
-// Has reports whether Get would find a key. That does not count as a use.
-func (c *Cache) Has(owner Owner, key string) bool {
-	b, tag := c.locate(key)
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.find(tag, owner, key) >= 0
-}
-
-// encode appends a row, or returns nil if it and its key are too large to cache.
+// encode appends a row to a buffer that is not nil, or returns nil if the row and its key are too large to cache.
 func encode(b []byte, key string, row rules.Row) []byte {
 	if len(key)+len(row.Value) >= maxBytes {
 		return nil
@@ -82,7 +74,7 @@ func encode(b []byte, key string, row rules.Row) []byte {
 
 // Put records a key's row, or forgets the key if the two are too large to cache.
 func (c *Cache) Put(owner Owner, key string, row rules.Row) {
-	var buffer [maxBytes + 24]byte
+	var buffer [maxBytes + 40]byte
 	encoded := encode(buffer[:0], key, row)
 	if encoded == nil {
 		c.Forget(owner, key)
@@ -105,7 +97,7 @@ func (c *Cache) Put(owner Owner, key string, row rules.Row) {
 // Fill records a row that somebody other than its range has read, if current says that
 // it still is the newest, and returns what that said. No Put or Forget of the key comes in between.
 func (c *Cache) Fill(owner Owner, key string, row rules.Row, current func() bool) bool {
-	var buffer [maxBytes + 24]byte
+	var buffer [maxBytes + 40]byte
 	encoded := encode(buffer[:0], key, row)
 	b, tag := c.locate(key)
 	b.mu.Lock()

@@ -1,27 +1,40 @@
 package rules
 
 import (
+	"time"
+
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/wire"
 )
 
-// Append encodes row.
+// Append encodes row. A missing one takes no bytes.
 func (row Row) Append(b []byte) []byte {
-	b = append(b, byte(row.Kind))
-	if row.Kind == Stock {
-		return wire.Int(wire.Int(b, row.OnHand), row.Held)
+	switch row.Kind {
+	case Missing:
+		return b
+	case Plain:
+		return append(append(b, byte(Plain)), row.Value...)
 	}
-	return append(b, row.Value...)
+	b = wire.Int(wire.Int(append(b, byte(Stock)), row.OnHand), row.Held)
+	if row.Held == 0 {
+		return b
+	}
+	return wire.Bool(wire.Uint(b, uint64(row.Due.Milliseconds())), row.Indexed)
 }
 
 // DecodeRow decodes a row, which shares no memory with the input.
-func DecodeRow(data []byte) (Row, error) {
+func DecodeRow(data []byte) (row Row, err error) {
+	if len(data) == 0 {
+		return row, nil
+	}
 	r := wire.Read(data)
-	row := Row{Kind: Kind(r.Byte())}
-	if row.Kind == Stock {
-		row.OnHand, row.Held = r.Int(), r.Int()
-	} else {
+	if row.Kind = Kind(r.Byte()); row.Kind != Stock {
 		row.Value = string(r.Rest())
+		return row, nil
+	}
+	row.OnHand, row.Held = r.Int(), r.Int()
+	if row.Held != 0 {
+		row.Due, row.Indexed = time.Duration(r.Uint())*time.Millisecond, r.Bool()
 	}
 	return row, r.Err()
 }

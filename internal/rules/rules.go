@@ -30,6 +30,10 @@ type Row struct {
 	Kind         Kind
 	OnHand, Held int64
 	Value        string
+
+	// These say when what is held expires, and are zero if nothing is. Package holds keeps them.
+	Due     time.Duration // by the range's clock, in whole milliseconds; no hold expires before it
+	Indexed bool          // they may expire at different times
 }
 
 // Fate is what has become of a hold. The numbers are part of the disk format.
@@ -199,21 +203,15 @@ const (
 	maxAllowance = time.Second
 )
 
-// Deadline returns when a hold is to expire, after a Reserve or an Extend at the
-// time now. It is never earlier than the old one, which is zero for a new hold.
+// Deadline returns the whole millisecond until which a hold must last, after a Reserve
+// or an Extend at the time now. It is never earlier than the old one, which is zero for a new hold.
 func Deadline(c *command.Command, now, old time.Duration) time.Duration {
 	ttl := time.Duration(c.M) * time.Millisecond
-	return max(old, now+ttl+min(ttl/driftParts, maxAllowance))
+	return max(old, (now + ttl + min(ttl/driftParts, maxAllowance) + time.Millisecond - 1).Truncate(time.Millisecond))
 }
 
 // MillisLeft is how long a hold is sure to last. It is never more than the ttl that set its deadline.
 func MillisLeft(deadline, now time.Duration) int64 {
-	left := max(deadline-now, 0)
+	left := max(deadline-now-time.Millisecond+1, 0) // the deadline was rounded up
 	return (left - min(left/(driftParts+1), maxAllowance)).Milliseconds()
-}
-
-// Expire ends a live hold whose time has run out.
-func Expire(row *Row, r *Receipt) {
-	row.Held -= r.N
-	r.Fate = Expired
 }

@@ -17,11 +17,11 @@ const OperatorNeeded observe.Event = "operator-needed"
 
 // RareEvents must each be reached by a batch of seeds: one that misses a race proves nothing about it.
 var RareEvents = []observe.Event{
-	observe.SplitReplayed, observe.HoldExpired, observe.IDsForgotten, observe.RepeatAnswered, observe.StaleRefused,
+	observe.SplitReplayed, observe.HoldExpired, observe.RepeatAnswered, observe.StaleRefused,
 	observe.OutOfBounds, observe.SnapshotOverlapped, observe.SnapshotOverApplies, observe.SnapshotNarrowed,
 	observe.LogTrimmed, observe.LogOverwritten, observe.LogDiscarded, observe.LogCarried, observe.LogFetched,
 	observe.MembersChanged, observe.ContactedEarly, observe.ReplicaRemoved, observe.ReplicaVouched,
-	observe.HoldsSpilled, observe.HoldsScanned, observe.RowFetched, observe.RowsFolded, observe.FoundSlow,
+	observe.RowFetched, observe.CompactionCommitted, observe.FoundSlow,
 }
 
 // Batch sums up many seeds.

@@ -103,7 +103,7 @@ func (r *receiver) take(in *incoming, body *wire.Reader) {
 			return
 		}
 		r.cfg.Fence.LearnAll(eras)
-		in.staging = r.cfg.Store.Stage(r.cfg.Runtime.Random(), meta)
+		in.staging = r.cfg.Store.Stage(meta)
 	}
 	// Nothing has been promised yet, so even a full disk only fails the transfer.
 	if body.Err() != nil || in.staging.Add(body.Rest(), last) != nil {

@@ -18,7 +18,7 @@ type erasures struct {
 }
 
 func (e *erasures) load(s *Store) error {
-	return s.Get([]byte{erasuresPrefix}, func(value []byte) error {
+	return s.each(erasuresPrefix, func(_, value []byte) error {
 		r := wire.Read(value)
 		e.committed.Store(r.Uint())
 		e.flushed.Store(e.committed.Load())
@@ -27,11 +27,11 @@ func (e *erasures) load(s *Store) error {
 }
 
 // commit counts a batch that leaves a tombstone.
-func (e *erasures) commit(b *Batch) error {
+func (e *erasures) commit(b *batch) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	b.Set([]byte{erasuresPrefix}, wire.Uint(nil, e.committed.Load()+1))
-	err := b.Commit()
+	b.set([]byte{erasuresPrefix}, wire.Uint(nil, e.committed.Load()+1))
+	err := b.commit()
 	if err == nil {
 		e.committed.Add(1)
 	}

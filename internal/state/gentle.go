@@ -8,7 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/larchkv/larch/internal/pread"
 	"github.com/larchkv/larch/internal/yield"
 )
 
@@ -23,14 +22,12 @@ const (
 	leisure = 2 * time.Millisecond
 )
 
-// gentleFS makes flushes and compactions give way as they write. Go lets a busy
+// gentleFS makes Pebble's flushes and compactions give way as they write. Go lets a busy
 // goroutine keep its processor for 10 ms, and a command that meets two of those
 // on its way has missed its deadline.
 type gentleFS struct {
 	vfs.FS
-	behind    *atomic.Bool // compactions cannot wait
-	diskReads *pread.Waits
-	room      *atomic.Int64 // that compactions may still take
+	room *atomic.Int64 // that compactions may still take
 }
 
 func (fs gentleFS) Unwrap() vfs.FS { return fs.FS }
@@ -41,25 +38,6 @@ func (fs gentleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 		return nil, pauseIfFull(err)
 	}
 	return &gentleFile{File: f, fs: fs, compaction: category == "pebble-compaction", turnEnds: time.Now().Add(turn)}, nil
-}
-
-func (fs gentleFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	f, err := fs.FS.Open(name, options...)
-	if err != nil || f.Fd() == vfs.InvalidFd {
-		return f, err
-	}
-	return &tableFile{f, f.Fd(), fs.diskReads}, nil
-}
-
-// tableFile gives up its processor while it waits for the disk.
-type tableFile struct {
-	vfs.File
-	fd        uintptr
-	diskReads *pread.Waits
-}
-
-func (f *tableFile) ReadAt(p []byte, offset int64) (int, error) {
-	return pread.At(f.fd, f.File, p, offset, f.diskReads)
 }
 
 type gentleFile struct {
@@ -83,7 +61,7 @@ func (f *gentleFile) Write(p []byte) (int, error) {
 // giveWay lets work that cannot wait run for as long again as it has waited. A
 // starved flush would stop every write, and so must have half a processor.
 func (f *gentleFile) giveWay(since time.Time) {
-	if f.compaction && !f.fs.behind.Load() {
+	if f.compaction {
 		yield.WhileBusy(leisure)
 		f.turnEnds = time.Now().Add(turn)
 		return

@@ -3,159 +3,127 @@ package state
 import (
 	"encoding/binary"
 	"strings"
+	"time"
 
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/wire"
 )
 
-// The store's keys, by first byte. None but the meta and the tombstone names a
-// range, so a split moves no row:
+// Pebble's keys, by first byte:
 //
-//	b key                  a page of rows, of which this is the last; see rows.go
-//	d name                 a record of the directory
-//	e                      how many tombstones have been written
-//	h key' id              a live hold
-//	i shelf key' id        a receipt; a range clears one shelf at a time
-//	m range                a range's Meta
-//	t range                the newest replica that was removed from here
-//	v key                  a plain value or a stock record, unless a page has it as it is
-//
-// key' is the key escaped and terminated, so that it sorts as the key does whatever follows it.
+//	e                     how many tombstones have been written
+//	f range               the files of a range's trees
+//	j range tree number   a run that is in memory: the journal
+//	m range               a range's Meta
+//	t range               the newest replica that was removed from here
 const (
-	pagePrefix      = 'b'
-	recordPrefix    = 'd'
 	erasuresPrefix  = 'e'
-	holdPrefix      = 'h'
-	receiptPrefix   = 'i'
+	filesPrefix     = 'f'
+	journalPrefix   = 'j'
 	metaPrefix      = 'm'
 	probePrefix     = 'p' // only ever deleted; see checkSequence
 	tombstonePrefix = 't'
-	valuePrefix     = 'v'
 )
 
-// Shelves is the number of places for generations of receipts.
-const Shelves = 8
-
-// Bounds is the store's keys from Lower up to Upper.
-type Bounds struct{ Lower, Upper []byte }
-
-// RowKey appends the store's key for a key of the range d.
-func RowKey(b []byte, d *keyspace.Descriptor, key string) []byte {
-	if d.IsDirectory() {
-		return append(append(b, recordPrefix), key...)
-	}
-	return append(append(b, valuePrefix), key...)
+func rangeKey(prefix byte, id keyspace.RangeID) []byte {
+	return binary.BigEndian.AppendUint64([]byte{prefix}, uint64(id))
 }
 
-// HoldKey appends the store's key for a live hold, given its Name.
-func HoldKey(b []byte, name string) []byte { return append(append(b, holdPrefix), name...) }
-
-// ReceiptKey appends the store's key for a receipt, given its Name.
-func ReceiptKey(b []byte, shelf uint8, name string) []byte {
-	return append(append(b, receiptPrefix, shelf), name...)
+func rangeOfKey(key []byte) keyspace.RangeID {
+	return keyspace.RangeID(binary.BigEndian.Uint64(key[1:]))
 }
 
-// KeyOfRow undoes RowKey, without copying.
-func KeyOfRow(stored []byte) string { return wire.View(stored[1:]) }
+// journalKeyBytes is about what a pair of the journal costs besides its run.
+const journalKeyBytes = 48
 
-// NameOfHold undoes HoldKey, without copying.
-func NameOfHold(stored []byte) string { return wire.View(stored[1:]) }
-
-// NameOfReceipt undoes ReceiptKey, without copying.
-func NameOfReceipt(stored []byte) string { return wire.View(stored[2:]) }
-
-// ShelfOfReceipt returns the shelf in a ReceiptKey.
-func ShelfOfReceipt(stored []byte) uint8 { return stored[1] }
-
-// Name appends the name of an id that is scoped to a key. Names sort by key, then by id.
-func Name(b []byte, key, id string) []byte { return append(append(escape(b, key), 0, 1), id...) }
-
-// TokenName appends the name of a token, which no caller's id can have.
-func TokenName(b []byte, key string, sender, serial uint64) []byte {
-	return wire.Uint(wire.Fixed(append(escape(b, key), 0, 2), sender), serial)
+func journalKey(id keyspace.RangeID, t Tree, number uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(rangeKey(journalPrefix, id), byte(t)), number)
 }
 
-// LooksLikeToken tells a TokenName from a Name, unless the key has a zero byte in it.
-func LooksLikeToken(name string) bool {
-	i := strings.IndexByte(name, 0)
-	return i >= 0 && i+1 < len(name) && name[i+1] == 2
-}
+func treeOfJournalKey(key []byte) Tree { return Tree(key[9]) }
 
-// SplitName undoes Name.
-func SplitName(name string) (key, id string) {
-	key, id, _ = strings.Cut(name, "\x00\x01")
-	return unescape(key), id
-}
+// Tree names one of a range's two trees. The numbers are part of the disk format.
+type Tree uint8
 
-// keyOfName returns the key of a Name or a TokenName.
-func keyOfName(name string) string {
-	end := 0
-	for end+1 < len(name) && (name[end] != 0 || name[end+1] == 0xff) {
-		end++
-	}
-	return unescape(name[:end])
-}
+const (
+	// Rows has each plain value and stock record under its key. Most of them seldom change.
+	Rows Tree = iota
+	// IDs has what belongs to a key for a while, under a name. Each value begins with a time of the
+	// range's clock, and counts as deleted once that is before Meta.Forgotten.
+	IDs
 
-func unescape(key string) string { return strings.ReplaceAll(key, "\x00\xff", "\x00") }
+	trees
+)
+
+// A name is a key, escaped and terminated so that it sorts as the key does, then one of these, and then the rest.
+const (
+	idName     = 1 // a caller's id
+	tokenName  = 2 // a request's token
+	expiryName = 3 // the time at which some of the key's holds expire
+)
+
+func beginName(b []byte, key string, kind byte) []byte {
+	return append(escape(b, key), 0, kind)
+}
 
 func escape(b []byte, key string) []byte {
 	return append(b, strings.ReplaceAll(key, "\x00", "\x00\xff")...)
 }
 
-// RowBounds covers the rows of d that lie in span.
-func RowBounds(d *keyspace.Descriptor, span keyspace.Span) Bounds {
-	if d.IsDirectory() {
-		return whole(recordPrefix)
-	}
-	b := whole(valuePrefix)
-	b.Lower = RowKey(nil, d, span.Start)
-	if span.End != "" {
-		b.Upper = RowKey(nil, d, span.End)
-	}
-	return b
+// Name appends the name of an id that is scoped to a key.
+func Name(b []byte, key, id string) []byte { return append(beginName(b, key, idName), id...) }
+
+// TokenName appends the name of a token, which no caller's id can have.
+func TokenName(b []byte, key string, sender, serial uint64) []byte {
+	return wire.Uint(wire.Fixed(beginName(b, key, tokenName), sender), serial)
 }
 
-// HoldBounds covers the live holds of the keys in span.
-func HoldBounds(span keyspace.Span) Bounds { return named(span, holdPrefix) }
-
-// ShelfBounds covers one shelf's receipts of the keys in span.
-func ShelfBounds(span keyspace.Span, shelf uint8) Bounds { return named(span, receiptPrefix, shelf) }
-
-func named(span keyspace.Span, prefix ...byte) Bounds {
-	b := whole(prefix...)
-	if span.End != "" {
-		b.Upper = escape(append([]byte(nil), prefix...), span.End)
-	}
-	b.Lower = escape(b.Lower, span.Start)
-	return b
+// ExpiryName appends the name of those of a key's holds that expire at a time. Such names sort by time.
+func ExpiryName(b []byte, key string, at time.Duration) []byte {
+	var millis [8]byte
+	binary.BigEndian.PutUint64(millis[:], uint64(at.Milliseconds()))
+	return append(beginName(b, key, expiryName), millis[2:]...)
 }
 
-func whole(prefix ...byte) Bounds {
-	b := Bounds{Lower: append([]byte(nil), prefix...), Upper: append([]byte(nil), prefix...)}
-	b.Upper[len(prefix)-1]++
-	return b
+// SplitName returns the key of any name, and the id of a Name. It may not copy them.
+func SplitName(name []byte) (key, id string) {
+	end := 0
+	for end+1 < len(name) && (name[end] != 0 || name[end+1] == 0xff) {
+		end++
+	}
+	return strings.ReplaceAll(wire.View(name[:end]), "\x00\xff", "\x00"), wire.View(name[min(end+2, len(name)):])
 }
 
-// contents lists, in key order, everything replicated that d holds in span, its Meta aside.
-func contents(d *keyspace.Descriptor, span keyspace.Span) []Bounds {
-	if d.IsDirectory() {
-		return []Bounds{RowBounds(d, span)}
-	}
-	all := []Bounds{HoldBounds(span)}
-	for shelf := range uint8(Shelves) {
-		all = append(all, ShelfBounds(span, shelf))
-	}
-	return append(all, RowBounds(d, span))
+// Dated appends the beginning of a value of the IDs. The time must be whole milliseconds.
+func Dated(b []byte, at time.Duration) []byte { return wire.Uint(b, uint64(at.Milliseconds())) }
+
+// SplitDate undoes Dated. A deleted value has the time zero.
+func SplitDate(value []byte) (at time.Duration, rest []byte) {
+	millis, n := binary.Uvarint(value)
+	return time.Duration(millis) * time.Millisecond, value[max(n, 0):]
 }
 
-// extent is contents as they are stored.
-func extent(d *keyspace.Descriptor, span keyspace.Span) []Bounds {
-	if d.IsDirectory() {
-		return contents(d, span)
-	}
-	return append(contents(d, span), pageBounds(RowBounds(d, span)))
+// Bounds is a tree's keys from Lower up to Upper. An empty Upper is no bound.
+type Bounds struct{ Lower, Upper []byte }
+
+func (b Bounds) contain(key []byte) bool {
+	return string(key) >= string(b.Lower) && (len(b.Upper) == 0 || string(key) < string(b.Upper))
 }
 
-func rangeKey(prefix byte, id keyspace.RangeID) []byte {
-	return binary.BigEndian.AppendUint64([]byte{prefix}, uint64(id))
+// Bounds covers what the tree has for the keys in a span.
+func (t Tree) Bounds(span keyspace.Span) Bounds {
+	if t == Rows {
+		return Bounds{[]byte(span.Start), []byte(span.End)}
+	}
+	return Bounds{escape(nil, span.Start), escape(nil, span.End)}
+}
+
+// IDBounds covers the Names of a key's ids that come after one.
+func IDBounds(key, after string) Bounds {
+	return Bounds{Name(nil, key, after+"\x00"), beginName(nil, key, idName+1)}
+}
+
+// ExpiryBounds covers a key's ExpiryNames from a time on.
+func ExpiryBounds(key string, from time.Duration) Bounds {
+	return Bounds{ExpiryName(nil, key, from), beginName(nil, key, expiryName+1)}
 }

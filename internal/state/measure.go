@@ -1,66 +1,44 @@
 package state
 
 import (
-	"cmp"
 	"slices"
 	"strings"
+
+	"github.com/larchkv/larch/internal/wire"
 )
-
-// HoldSize is what a live hold counts towards its range's size.
-func HoldSize(name string) int64 {
-	const valueBytes = 16
-	return int64(len(name)) + valueBytes
-}
-
-// ReceiptSize is what a stored receipt counts towards its range's size.
-func ReceiptSize(key, value []byte) int64 { return int64(len(key) + len(value)) }
 
 // Measurement is what a range really holds.
 type Measurement struct {
-	Bytes   int64          // see Meta
-	Shelves [Shelves]int64 // the size of the receipts on each
-	// Middle is a key that divides all of it about evenly. There is none if it all belongs to one key.
+	Bytes int64 // of its rows; see Meta
+	// Middle is a key that divides its rows and ids about evenly. There is none if they all belong to one key.
 	Middle string
 }
 
-// Measure reads through the range, whose rows have the given size. It calls giveWay every so often.
-func (v *View) Measure(rowSize func(key string, value []byte) int64, giveWay func()) (m Measurement, err error) {
-	const pairsPerTurn = 2048
-	d, pairs := v.Meta.Range, 0
-	var marks weights
-	weigh := func(b Bounds, total *int64, of func(stored, value []byte) (size int64, key func([]byte) string)) {
-		tally := tally{step: 1}
-		err = cmp.Or(err, scan(v.snapshot, b, func(stored, value []byte) bool {
-			if pairs++; pairs%pairsPerTurn == 0 {
-				giveWay()
-			}
-			size, key := of(stored, value)
-			*total += size
-			tally.add(size, stored, key)
+// Measure reads through the range, whose rows have the given size, using up the view. It calls giveWay every so often.
+func (v *View) Measure(rowSize func(key, value []byte) int64, giveWay func()) (m Measurement, err error) {
+	const pairsPerTurn = 8192
+	tallies, pairs := [trees]tally{{step: 1}, {step: 1}}, 0
+	_, err = v.read(func(t Tree, key, value []byte) bool {
+		if pairs++; pairs%pairsPerTurn == 0 {
+			giveWay()
+		}
+		if t == IDs {
+			tallies[t].add(int64(len(key)+len(value)), key, keyOfName)
 			return true
-		}))
-		marks = append(marks, tally.weights...)
-	}
-	weigh(RowBounds(d, d.Span), &m.Bytes, func(stored, value []byte) (int64, func([]byte) string) {
-		return rowSize(KeyOfRow(stored), value), KeyOfRow
+		}
+		size := rowSize(key, value)
+		m.Bytes += size
+		tallies[t].add(size, key, wire.View)
+		return true
 	})
-	if d.IsDirectory() {
-		return m, err
-	}
-	weigh(HoldBounds(d.Span), &m.Bytes, func(stored, _ []byte) (int64, func([]byte) string) {
-		return HoldSize(NameOfHold(stored)), keyOfHold
-	})
-	for _, g := range v.Meta.Generations {
-		weigh(ShelfBounds(d.Span, g.Shelf), &m.Shelves[g.Shelf], func(stored, value []byte) (int64, func([]byte) string) {
-			return ReceiptSize(stored, value), keyOfReceipt
-		})
-	}
-	m.Middle = marks.middle()
+	m.Middle = append(tallies[Rows].weights, tallies[IDs].weights...).middle()
 	return m, err
 }
 
-func keyOfHold(stored []byte) string    { return keyOfName(NameOfHold(stored)) }
-func keyOfReceipt(stored []byte) string { return keyOfName(NameOfReceipt(stored)) }
+func keyOfName(name []byte) string {
+	key, _ := SplitName(name)
+	return key
+}
 
 // weight is the size of some pairs, of which the first belongs to key.
 type weight struct {

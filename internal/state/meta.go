@@ -3,6 +3,7 @@ package state
 import (
 	"time"
 
+	"github.com/larchkv/larch/internal/calendar"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/raftlog"
 	"github.com/larchkv/larch/internal/wire"
@@ -12,8 +13,8 @@ import (
 // tell a replica that has a range's first state from one that has nothing.
 var Birth = raftlog.EntryID{Index: 10, Term: 5}
 
-// Meta is a range's replicated state other than its rows.
-// It is written in every batch that changes one of them.
+// Meta is a range's replicated state other than its trees.
+// It is written in every batch that changes what they hold.
 type Meta struct {
 	Range   *keyspace.Descriptor
 	Applied raftlog.EntryID
@@ -23,56 +24,36 @@ type Meta struct {
 	// Clock is the range's own time, by which holds expire and receipts age. Each
 	// entry advances it by no more than the real time since the entry before.
 	Clock time.Duration
+	// Forgotten is the time of that clock before which no request can see anything in the IDs. It never goes back.
+	Forgotten time.Duration
+	// Revoked is later than the date of any receipt that has been revoked.
+	Revoked time.Duration
+	// Expiries has the times of that clock at which live holds expire.
+	Expiries calendar.Calendar
+
 	// Now is cluster time as the log has told it. It advances at least as fast as Clock.
 	Now time.Duration
 	// Horizon is the cluster time before which requests count as stale. It never goes back.
 	Horizon time.Duration
 
-	Generations []Generation // oldest first
-
-	Bytes     int64  // of rows and live holds
-	Estimated bool   // a split has halved the sizes blindly
+	Bytes     int64  // of the rows
+	Estimated bool   // a split has halved that blindly
 	Version   uint64 // in the directory: of the newest record
-}
-
-// Generation is the receipts written to one shelf between two readings of the range's clock.
-type Generation struct {
-	Shelf       uint8
-	First, Last time.Duration
-	Bytes       int64
-}
-
-// Size is what the range counts as for splitting and moving: its rows, holds and receipts.
-func (m *Meta) Size() int64 {
-	size := m.Bytes
-	for _, g := range m.Generations {
-		size += g.Bytes
-	}
-	return size
 }
 
 // Append encodes m.
 func (m *Meta) Append(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(m.Range.Append(b), m.Applied.Index), m.Applied.Term), m.Child)
-	b = wire.Int(wire.Int(wire.Int(b, m.Clock), m.Now), m.Horizon)
-	b = wire.Len(b, len(m.Generations))
-	for _, g := range m.Generations {
-		b = wire.Int(wire.Int(wire.Int(append(b, g.Shelf), g.First), g.Last), g.Bytes)
-	}
+	b = m.Expiries.Append(wire.Int(wire.Int(wire.Int(b, m.Clock), m.Forgotten), m.Revoked))
+	b = wire.Int(wire.Int(b, m.Now), m.Horizon)
 	return wire.Uint(wire.Bool(wire.Int(b, m.Bytes), m.Estimated), m.Version)
 }
 
 // ReadMeta decodes a Meta, which shares no memory with the input.
 func ReadMeta(r *wire.Reader) Meta {
 	m := Meta{Range: keyspace.ReadDescriptor(r), Applied: raftlog.EntryID{Index: r.Uint(), Term: r.Uint()}, Child: keyspace.RangeID(r.Uint())}
-	m.Clock, m.Now, m.Horizon = time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int())
-	for n := r.Len(); n > 0 && r.Err() == nil; n-- {
-		g := Generation{Shelf: r.Byte(), First: time.Duration(r.Int()), Last: time.Duration(r.Int()), Bytes: r.Int()}
-		if g.Shelf >= Shelves || len(m.Generations) == Shelves {
-			r.Fail()
-		}
-		m.Generations = append(m.Generations, g)
-	}
+	m.Clock, m.Forgotten, m.Revoked, m.Expiries = time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int()), calendar.Read(r)
+	m.Now, m.Horizon = time.Duration(r.Int()), time.Duration(r.Int())
 	m.Bytes, m.Estimated, m.Version = r.Int(), r.Bool(), r.Uint()
 	return m
 }

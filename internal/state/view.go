@@ -1,81 +1,93 @@
 package state
 
 import (
-	"errors"
-	"fmt"
 	"io"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/zeebo/xxh3"
 
-	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/page"
+	"github.com/larchkv/larch/internal/run"
 	"github.com/larchkv/larch/internal/wire"
 )
 
-// View is one range as it stood at one applied index. Its Meta and its rows
-// come from the same Pebble snapshot, so the label cannot disagree with the
-// contents. One goroutine at a time may use it, and must close it.
+// View is one range as it stood at one applied index. Runs never change, so it is only a Meta and
+// references to them. One goroutine at a time may use it, and must close it.
 type View struct {
-	Meta     Meta
-	store    *Store
-	snapshot *pebble.Snapshot
-	unread   []Bounds // what Next has yet to return
+	Meta Meta
+	runs [trees][]*run.Run
+
+	tree   Tree       // that is being read
+	reader *run.Merge // of that tree, once it has been begun
 }
 
-// View captures a range as last saved.
-func (s *Store) View(id keyspace.RangeID) (*View, error) {
-	v := &View{store: s, snapshot: s.db.NewSnapshot()}
-	s.views.add(v, unlimited)
-
-	value, closer, err := v.snapshot.Get(rangeKey(metaPrefix, id))
-	if err == nil {
-		r := wire.Read(value)
-		v.Meta = ReadMeta(&r)
-		err = errors.Join(r.Err(), closer.Close())
+// View captures a range that has just been saved with that Meta.
+func (r *Range) View(meta *Meta) *View {
+	encoded := wire.Read(meta.Append(nil))
+	v := &View{Meta: ReadMeta(&encoded)}
+	for t := range trees {
+		v.runs[t] = r.hold(t)
 	}
-	if err != nil {
-		v.Close()
-		return nil, fmt.Errorf("reading r%d: %w", id, err)
-	}
-	v.unread = contents(v.Meta.Range, v.Meta.Range.Span)
-	return v, nil
+	return v
 }
 
 // Close releases the view.
 func (v *View) Close() {
-	v.store.views.remove(v)
-	_ = v.snapshot.Close() // it cannot fail
+	for t := range trees {
+		unref(v.runs[t])
+		v.runs[t] = nil
+	}
 }
 
-// Next appends about maxBytes of the view's pairs to b, going on from the last
-// call, and reports whether they were the last.
-func (v *View) Next(b []byte, maxBytes int) (chunk []byte, last bool, err error) {
-	limit := len(b) + maxBytes
-	for len(v.unread) > 0 {
-		full := false
-		err := scan(v.snapshot, v.unread[0], func(key, value []byte) bool {
-			if full = len(b) >= limit; full {
-				v.unread[0].Lower = append([]byte(nil), key...)
-			} else {
-				b = wire.Bytes(wire.Bytes(b, key), value)
-			}
-			return !full
-		})
-		if full || err != nil {
-			return b, false, err
+// read passes pairs to visit, the rows and then the ids, until it returns false. The next call
+// goes on from there. It reports whether it has reached the end.
+func (v *View) read(visit func(t Tree, key, value []byte) bool) (ended bool, err error) {
+	for ; v.tree < trees; v.tree, v.reader = v.tree+1, nil {
+		if v.reader == nil {
+			b := v.tree.Bounds(v.Meta.Range.Span)
+			v.reader = run.NewMerge(v.runs[v.tree], b.Lower, b.Upper)
 		}
-		v.unread = v.unread[1:]
+		for in := v.reader; in.Next(); {
+			if v.tree.counts(in.Value, v.Meta.Forgotten) && !visit(v.tree, in.Key, in.Value) {
+				return false, nil
+			}
+		}
+		if err := v.reader.Err(); err != nil {
+			return false, err
+		}
 	}
-	return b, true, nil
+	return true, nil
+}
+
+// Next appends about maxBytes of the view's pairs to b, going on from the last call, and reports whether
+// they were the last. For each tree, a chunk has a bound on how many pairs it holds in all, and one page.
+func (v *View) Next(b []byte, maxBytes int) (chunk []byte, last bool, err error) {
+	var pages [trees][]byte
+	var builders [trees]page.Builder
+	last, err = v.read(func(t Tree, key, value []byte) bool {
+		pages[t] = builders[t].Append(pages[t], key, value)
+		return len(pages[Rows])+len(pages[IDs]) < maxBytes
+	})
+	for t := range trees {
+		var pairs int64
+		for _, r := range v.runs[t] {
+			pairs += r.Pairs
+		}
+		b = wire.Bytes(wire.Int(b, pairs), pages[t])
+	}
+	return b, last, err
 }
 
 // Dump writes the Meta and then every pair, using up the view.
 func (v *View) Dump(w io.Writer) error {
-	const chunkBytes = 128 << 10
+	const chunkBytes = 256 << 10
 	chunk := v.Meta.Append(nil)
 	for last := false; !last; chunk = chunk[:0] {
 		var err error
-		if chunk, last, err = v.Next(chunk, chunkBytes); err != nil {
+		last, err = v.read(func(t Tree, key, value []byte) bool {
+			chunk = wire.Bytes(wire.Bytes(append(chunk, byte(t)), key), value)
+			return len(chunk) < chunkBytes
+		})
+		if err != nil {
 			return err
 		}
 		if _, err := w.Write(chunk); err != nil {

@@ -11,7 +11,7 @@ import (
 
 // format is the version of everything in a data folder. Raise it for whatever an
 // older build would misread: a new kind of entry, row or record, or a new command.Op.
-const format = 3
+const format = 4
 
 const labelFile = "IDENTITY"
 

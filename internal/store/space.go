@@ -32,14 +32,11 @@ type Space struct {
 // Exhausted reports whether the reserve is used up.
 func (s Space) Exhausted() bool { return s.Free < s.Floor }
 
-// CheckSpace measures the disk, lets the ballast go or makes it again, and tells the state how much
-// room its compactions may take. It waits for the disk, and calls must not overlap.
+// CheckSpace measures the disk, and lets the ballast go or makes it again.
+// It waits for the disk, and calls must not overlap.
 func (s *Store) CheckSpace() (Space, error) {
 	space, err := s.tendBallast()
-	if err == nil {
-		space.Promised = s.State.Unflushed()
-		err = s.State.LimitCompactions(space.Free - space.Promised - 2*space.Floor)
-	}
+	space.Promised = s.State.Unflushed()
 	return space, err
 }
 

@@ -49,7 +49,8 @@ type Config struct {
 	// StartAnew allows a corrupt store to be set aside. Without it, Open returns ErrCorrupt.
 	StartAnew bool
 
-	MemoryBytes  int64 // the node's whole budget, of which Pebble gets a quarter
+	MemoryBytes  int64 // the node's whole budget
+	OpenFiles    int   // for the state; zero is no limit
 	SegmentBytes int64
 	Calm         func() bool // see raftlog.Config
 	TunePebble   func(*pebble.Options)
@@ -60,8 +61,8 @@ const (
 	defaultSegmentBytes = 16 << 20
 	syncGap             = time.Millisecond
 
-	logDir, stateDir, stagingDir, asideDir = "log", "state", "staging", "aside"
-	lockFile, damagedFile                  = "LOCK", "DAMAGED"
+	logDir, stateDir, asideDir = "log", "state", "aside"
+	lockFile, damagedFile      = "LOCK", "DAMAGED"
 )
 
 // ErrCorrupt reports that a store's state is proven to be corrupt.
@@ -249,8 +250,9 @@ func explain(err error) error {
 
 func (s *Store) stateConfig(mustExist bool) state.Config {
 	return state.Config{
-		FS: s.cfg.FS, Dir: s.path(stateDir), StagingDir: s.path(stagingDir), MustExist: mustExist,
-		MemoryBytes: s.cfg.MemoryBytes / 4, Logger: s.cfg.Logger, Fatal: s.Fail, Tune: s.cfg.TunePebble,
+		FS: s.cfg.FS, Dir: s.path(stateDir), MustExist: mustExist,
+		MemoryBytes: s.cfg.MemoryBytes, OpenFiles: s.cfg.OpenFiles, Observer: s.cfg.Observer,
+		Logger: s.cfg.Logger, Fatal: s.Fail, Tune: s.cfg.TunePebble,
 	}
 }
 

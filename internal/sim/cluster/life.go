@@ -25,7 +25,7 @@ import (
 const (
 	dataDir     = "/data"
 	logDir      = dataDir + "/log/"
-	stagingDir  = dataDir + "/staging/"
+	runsDir     = dataDir + "/state/runs/"
 	mainPool    = "main"
 	flushPool   = "flush"
 	stewardPool = "steward"
@@ -249,7 +249,7 @@ func (l *life) Took(stage observe.Stage, _ time.Duration) {
 // useDisk is the process's disk.Hook.
 func (l *life) useDisk(op disk.Op, path string) error {
 	inLog := strings.HasPrefix(path, logDir)
-	if !inLog && (op == disk.Read || op == disk.Remove) || op == disk.Write && strings.HasPrefix(path, stagingDir) {
+	if !inLog && !strings.HasPrefix(path, runsDir) && (op == disk.Read || op == disk.Remove) {
 		return nil // Pebble does these at times of its own choosing
 	}
 	c, m := l.cluster, l.machine

@@ -196,7 +196,8 @@ const (
 // StallPoints are the events at which a task holds no lock that another needs.
 var StallPoints = []observe.Event{
 	observe.ApplyStarting, observe.SplitStarting, observe.SplitStaged, observe.SplitCommitted, observe.SplitPublished,
-	observe.StateSaved, observe.SnapshotIngested, observe.RowFetched, LogSync, LogSynced,
+	observe.StateSaved, observe.SnapshotIngested, observe.RowFetched,
+	observe.CompactionWritten, observe.CompactionSynced, observe.CompactionCommitted, LogSync, LogSynced,
 }
 
 // CanStall reports whether a task that has reached one of StallPoints may wait. One that opens or founds a node may not.

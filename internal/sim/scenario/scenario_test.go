@@ -77,7 +77,7 @@ func newStory(l line) *story {
 	host.TrimEntries = arg(l, "trim-entries", host.TrimEntries)
 	host.LogBytes = arg(l, "log-bytes", host.LogBytes)
 	host.SaveBytes = arg(l, "save-bytes", host.SaveBytes)
-	host.FoldRows = arg(l, "fold-rows", host.FoldRows)
+	host.TreeBytes = arg(l, "tree-bytes", host.TreeBytes)
 	host.ApplyBytes = arg(l, "apply-bytes", host.ApplyBytes)
 	host.SnapshotChunkBytes = arg(l, "chunk-bytes", host.SnapshotChunkBytes)
 	host.FollowerPatience = l.duration("patience", host.FollowerPatience)

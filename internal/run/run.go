@@ -1,0 +1,219 @@
+// Package run reads and writes sorted runs: immutable sequences of pairs, in order of key.
+//
+// A run is pages of about a kilobyte, each with a checksum, and then an index and a Bloom filter. The
+// bytes are the same in memory as in a file. While a file is open its index and filter are in memory,
+// so a look-up is at most one read of one page. No page is cached here, since the kernel does that.
+//
+// Any goroutine may read a Run.
+package run
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larchkv/larch/internal/page"
+	"github.com/larchkv/larch/internal/pread"
+	"github.com/larchkv/larch/internal/wire"
+)
+
+var (
+	// ErrWouldWait ends a look-up that must not wait for the disk, and would have had to.
+	ErrWouldWait = errors.New("the page is not in memory")
+	// ErrDeleted ends a look-up in a file to which the caller held no reference, and which has gone meanwhile.
+	ErrDeleted = errors.New("the run has been deleted")
+)
+
+// Summary describes a run. It is kept with the run's name, so a file need not be opened until it is read.
+type Summary struct {
+	Bytes   int64 // as stored
+	Pairs   int64
+	Logical int64 // the bytes of its keys and values
+
+	indexBytes int64
+	indexSum   uint32
+}
+
+// Append encodes s.
+func (s *Summary) Append(b []byte) []byte {
+	return wire.Uint(wire.Int(wire.Int(wire.Int(wire.Int(b, s.Bytes), s.Pairs), s.Logical), s.indexBytes), s.indexSum)
+}
+
+// ReadSummary decodes a Summary.
+func ReadSummary(r *wire.Reader) Summary {
+	return Summary{r.Int(), r.Int(), r.Int(), r.Int(), uint32(r.Uint())}
+}
+
+// Run is a sorted run, in memory or in a file.
+type Run struct {
+	reader atomic.Pointer[reader] // nil while its file is not open
+	Summary
+	Number uint64 // of its file, or zero
+
+	folder  *Folder
+	refs    atomic.Int32
+	deleted atomic.Bool
+}
+
+// reader is an open run.
+type reader struct {
+	index
+	data []byte // all of a run that is in memory
+
+	file  vfs.File
+	fd    uintptr
+	users atomic.Int32 // of the file; the folder is one, until it closes the run
+	used  atomic.Bool  // since the folder last looked for a run to close
+}
+
+// InMemory returns the run that has those bytes, and keeps them.
+func InMemory(s Summary, data []byte) *Run {
+	r := &Run{Summary: s}
+	r.reader.Store(&reader{index: readIndex(data[s.Bytes-s.indexBytes:]), data: data})
+	return r
+}
+
+// InFile reports whether the run is not in memory.
+func (r *Run) InFile() bool { return r.Number != 0 }
+
+// Data returns the bytes of a run that is in memory.
+func (r *Run) Data() []byte { return r.reader.Load().data }
+
+// Ref keeps the run's file from being deleted until Unref. The caller must be sure of another reference meanwhile.
+func (r *Run) Ref() {
+	if r.InFile() && r.refs.Add(1) == 1 {
+		panic(fmt.Sprintf("%s was taken up after its last reference had gone", r.name()))
+	}
+}
+
+// Unref gives up a reference. After the last, the folder's next Sweep deletes the file.
+func (r *Run) Unref() {
+	if r.InFile() && r.refs.Add(-1) == 0 {
+		r.folder.discard(r)
+	}
+}
+
+func (rd *reader) acquire() bool {
+	for users := rd.users.Load(); users > 0; users = rd.users.Load() {
+		if rd.users.CompareAndSwap(users, users+1) {
+			return true
+		}
+	}
+	return false
+}
+
+func (rd *reader) release() {
+	if rd.users.Add(-1) == 0 {
+		_ = rd.file.Close() // it was only read
+	}
+}
+
+// open returns the run's reader, which stays good for its index even after its file has been closed.
+func (r *Run) open(wait bool) (*reader, error) {
+	rd := r.reader.Load()
+	switch {
+	case rd == nil && wait:
+		return r.folder.open(r)
+	case rd == nil:
+		return nil, ErrWouldWait
+	case !rd.used.Load():
+		rd.used.Store(true)
+	}
+	return rd, nil
+}
+
+// read fills p from the run's file.
+func (r *Run) read(p []byte, offset int64, wait bool) error {
+	rd, err := r.open(wait)
+	for err == nil && !rd.acquire() {
+		rd, err = r.open(wait)
+	}
+	if err != nil {
+		return err
+	}
+	defer rd.release()
+	switch {
+	case rd.fd == vfs.InvalidFd && wait:
+		_, err = rd.file.ReadAt(p, offset)
+	case wait:
+		_, err = pread.At(rd.fd, rd.file, p, offset, &r.folder.waits)
+	case rd.fd == vfs.InvalidFd || !pread.Cached(rd.fd, p, offset):
+		return ErrWouldWait
+	}
+	if errors.Is(err, io.EOF) {
+		return r.damaged("is too short")
+	}
+	return err
+}
+
+func (r *Run) name() string { return r.folder.path(r.Number) }
+
+func (r *Run) damaged(how string) error {
+	return fmt.Errorf("%w: the file %s %s", pebble.ErrCorruption, r.name(), how)
+}
+
+// verified returns a page without its checksum.
+func (r *Run) verified(stored []byte) ([]byte, error) {
+	data := stored[:len(stored)-crc32.Size]
+	if r.InFile() && crc32.Checksum(data, castagnoli) != binary.LittleEndian.Uint32(stored[len(data):]) {
+		return nil, r.damaged("has a page that fails its checksum")
+	}
+	return data, nil
+}
+
+// scratch is the memory of one look-up.
+type scratch struct {
+	value [16]byte
+	page  [2 * maxPageBytes]byte
+}
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+// Get passes a key's value, if the run has one, to use, which must not keep it. hash is the key's Hash.
+func (r *Run) Get(key []byte, hash uint64, wait bool, use func(value []byte) error) (found bool, err error) {
+	rd, err := r.open(wait)
+	if err != nil || !rd.filter.mayHold(hash) {
+		return false, err
+	}
+	i, possible := rd.locate(key)
+	if !possible {
+		return false, nil
+	}
+	s := scratches.Get().(*scratch)
+	defer scratches.Put(s)
+	data, err := r.load(rd, i, i+1, s.page[:], wait)
+	if err == nil {
+		data, err = r.verified(data)
+	}
+	if err != nil {
+		return false, err
+	}
+	value, found := page.Find(data, key, s.value[:])
+	if !found {
+		return false, nil
+	}
+	return true, use(value)
+}
+
+// load returns the pages from one up to another, as they are stored. It reads them into buffer if they fit.
+func (r *Run) load(rd *reader, from, to int, buffer []byte, wait bool) ([]byte, error) {
+	start, end := rd.offset(from), rd.offset(to)
+	switch size := int(end - start); {
+	case rd.data != nil:
+		return rd.data[start:end], nil
+	case size <= cap(buffer):
+		buffer = buffer[:size]
+	case !wait:
+		return nil, ErrWouldWait // so much is not worth reading twice
+	default:
+		buffer = make([]byte, size)
+	}
+	return buffer, r.read(buffer, start, wait)
+}
