@@ -100,12 +100,7 @@ func (cfg *Config) allow(cluster uint64) error {
 }
 
 // Close releases the data folder. The runtime must have stopped.
-func (e *Engine) Close() error {
-	if m := e.Member(); m != nil {
-		m.Host.Close()
-	}
-	return e.store.Close()
-}
+func (e *Engine) Close() error { return e.store.Close() }
 
 // Member returns the running node, or nil if it has not joined a cluster. It does not wait.
 func (e *Engine) Member() *Member { return e.member.Load() }

@@ -240,9 +240,6 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 	return h
 }
 
-// Close frees what closing the store does not. The runtime must have stopped.
-func (h *Host) Close() { h.snapshots.Close() }
-
 func (h *Host) group(id keyspace.RangeID) *group {
 	h.mu.RLock()
 	defer h.mu.RUnlock()

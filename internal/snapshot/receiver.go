@@ -33,15 +33,6 @@ type incoming struct {
 // Receiving counts the snapshots on their way in.
 func (r *receiver) Receiving() int { return int(r.count.Load()) }
 
-// Close discards the snapshots that are on their way in, since each unfinished table has a goroutine. The runtime must have stopped.
-func (r *receiver) Close() {
-	for _, in := range r.active {
-		if in.staging != nil {
-			in.staging.Discard()
-		}
-	}
-}
-
 func (r *receiver) hear(from keyspace.NodeID, k kind, id, number uint64, body wire.Reader) {
 	in := r.active[id]
 	switch {
