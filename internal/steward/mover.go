@@ -17,9 +17,9 @@ const (
 	maxTransfers = 512
 	// A round looks at ranges until this many in a row had best stay, so an even cluster costs next to nothing.
 	maxFruitless = 32
-	// A leader that serves busyRate commands a second begins one move for balance in a round,
-	// and one transfer, since a new leader has none of the range's reads in its cache.
-	busyRate = 1000
+	// A leader that serves busyRate commands a second begins one move for balance in a round. It hands
+	// over one in busyShare of its ranges, since a new leader has none of a range's reads in its cache.
+	busyRate, busyShare = 1000, 16
 
 	// pollPeriod is how often a move that waits for a follower looks again.
 	pollPeriod  = 20 * time.Millisecond
@@ -102,7 +102,7 @@ func (v *mover) planMove(w *ward) bool {
 func (v *mover) balance(led []*ward) {
 	repairs, plans, transfers, fruitless := len(v.plans), maxPlans, maxTransfers, 0
 	if v.receiver.current.Led[placement.Rate] >= busyRate {
-		plans, transfers = 1, 1
+		plans, transfers = 1, 1+len(led)/busyShare
 	}
 	candidates := v.candidates(led)
 	for _, w := range candidates[:min(len(candidates), maxFruitless)] {
