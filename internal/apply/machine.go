@@ -61,8 +61,8 @@ type Machine struct {
 	holds    holds.Index
 	receipts receipts.Book
 
-	stamp   entry.Stamp   // of the entry being applied
-	clockAt time.Duration // the local time at which meta.Clock was last advanced
+	diskFull bool          // as the entry being applied says
+	clockAt  time.Duration // the local time at which meta.Clock was last advanced
 
 	name, payload []byte // scratch
 	replayed      command.Call
@@ -141,12 +141,13 @@ func (m *Machine) unreadable(err error) error {
 
 // advanceTime is all that it takes to expire holds and to forget ids.
 func (m *Machine) advanceTime(s entry.Stamp) {
-	m.stamp, m.clockAt = s, m.env.Runtime.Now()
+	m.diskFull, m.clockAt = s.Full, m.env.Runtime.Now()
 	m.meta.Clock += s.Elapsed
+	m.meta.Window = max(m.meta.Window, s.Window)
 	m.meta.Now = max(s.Now, m.meta.Now+s.Elapsed)
-	m.meta.Horizon = max(m.meta.Horizon, m.meta.Now-s.Window)
+	m.meta.Horizon = max(m.meta.Horizon, m.meta.Now-m.meta.Window)
 	m.meta.Expiries.Pass(m.meta.Clock)
-	m.receipts.Advance(s.Window)
+	m.receipts.Advance()
 	m.shared.clock.Store(int64(m.meta.Clock))
 }
 

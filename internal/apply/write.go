@@ -53,7 +53,7 @@ func (m *Machine) write(call *command.Call) (err error) {
 	case call.Born < m.meta.Horizon:
 		call.Status = command.Stale
 		m.event(observe.StaleRefused)
-	case call.Born > m.meta.Now+receipts.Tolerance(m.stamp.Window):
+	case call.Born > m.meta.Now+receipts.Tolerance(m.meta.Window):
 		call.Status = command.Early
 	default:
 		err = m.writeOnce(call)
@@ -103,7 +103,7 @@ func (m *Machine) writeFirst(call *command.Call, row *rules.Row, sent time.Durat
 		return err
 	}
 	frees, repeats, err := true, false, error(nil)
-	if m.stamp.Full {
+	if m.diskFull {
 		frees, repeats, err = m.weigh(call, row, sent)
 	}
 	if err != nil || !frees && !repeats {

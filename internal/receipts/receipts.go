@@ -23,7 +23,6 @@ import (
 type Book struct {
 	trees        *state.Range
 	meta         *state.Meta
-	window       time.Duration
 	found, value []byte // scratch
 }
 
@@ -34,12 +33,14 @@ func NewBook(trees *state.Range, meta *state.Meta) Book { return Book{trees: tre
 func Tolerance(window time.Duration) time.Duration { return min(window/8, time.Second) }
 
 // lifetime is the window, padded so that neither Tolerance nor a clock's drift can cut it short.
-func (b *Book) lifetime() time.Duration { return b.window + Tolerance(b.window) + b.window/1000 }
+func (b *Book) lifetime() time.Duration {
+	window := b.meta.Window
+	return window + Tolerance(window) + window/1000
+}
 
-// Advance must follow each advance of the range's clock, with the id window of the entry that made it.
-func (b *Book) Advance(window time.Duration) {
-	b.window = window
-	b.meta.Forgotten = max(b.meta.Forgotten, b.meta.Clock-window-b.lifetime())
+// Advance must follow each advance of the range's clock.
+func (b *Book) Advance() {
+	b.meta.Forgotten = max(b.meta.Forgotten, b.meta.Clock-b.meta.Window-b.lifetime())
 }
 
 // Receipt is what has been filed under a name.

@@ -35,6 +35,8 @@ type Meta struct {
 	Now time.Duration
 	// Horizon is the cluster time before which requests count as stale. It never goes back.
 	Horizon time.Duration
+	// Window is the longest id window that an entry has had. A leader that has lost the cluster's setting cannot shorten it.
+	Window time.Duration
 
 	Bytes     int64  // of the rows
 	Estimated bool   // a split has halved that blindly
@@ -45,7 +47,7 @@ type Meta struct {
 func (m *Meta) Append(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(m.Range.Append(b), m.Applied.Index), m.Applied.Term), m.Child)
 	b = m.Expiries.Append(wire.Int(wire.Int(wire.Int(b, m.Clock), m.Forgotten), m.Revoked))
-	b = wire.Int(wire.Int(b, m.Now), m.Horizon)
+	b = wire.Int(wire.Int(wire.Int(b, m.Now), m.Horizon), m.Window)
 	return wire.Uint(wire.Bool(wire.Int(b, m.Bytes), m.Estimated), m.Version)
 }
 
@@ -53,7 +55,7 @@ func (m *Meta) Append(b []byte) []byte {
 func ReadMeta(r *wire.Reader) Meta {
 	m := Meta{Range: keyspace.ReadDescriptor(r), Applied: raftlog.EntryID{Index: r.Uint(), Term: r.Uint()}, Child: keyspace.RangeID(r.Uint())}
 	m.Clock, m.Forgotten, m.Revoked, m.Expiries = time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int()), calendar.Read(r)
-	m.Now, m.Horizon = time.Duration(r.Int()), time.Duration(r.Int())
+	m.Now, m.Horizon, m.Window = time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int())
 	m.Bytes, m.Estimated, m.Version = r.Int(), r.Bool(), r.Uint()
 	return m
 }
