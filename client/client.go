@@ -76,7 +76,7 @@ type Client struct {
 	seeds    []string
 	cluster  uint64 // set by Dial
 	runtime  *sched.System
-	beat     *pace.Beat
+	beat     *pace.Client
 	follower *dateline.Follower
 	router   *route.Router
 	links    links
@@ -108,8 +108,8 @@ func Dial(ctx context.Context, addrs []string, opts ...Option) (*Client, error) 
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.refresh = make(chan struct{}, 1)
 	c.runtime = sched.NewSystem()
-	c.beat = pace.New(c.runtime, pace.ClientPressure)
 	c.follower = &dateline.Follower{Runtime: c.runtime, Clock: sched.NewClusterClock(c.runtime)}
+	c.beat = pace.NewClient(c.runtime, c.follower.Clock)
 	c.links.client = c
 	c.router = route.New(route.Config{
 		Runtime: c.runtime, Clock: c.follower.Clock, Links: &c.links, Timeout: c.timeout, MaxCalls: c.maxPending,

@@ -224,7 +224,8 @@ func TestListingsTurnPages(t *testing.T) {
 		n, _ := strconv.Atoi(c.Key)
 		if c.Commands[0].Op == command.Holds {
 			n, _ = strconv.Atoi(c.Commands[0].ID)
-			n++
+			answer(c, command.Result{Items: []command.Item{{Key: strconv.Itoa(n + 1)}}, More: n < 4})
+			return
 		}
 		answer(c, command.Result{Items: []command.Item{{Key: strconv.Itoa(n)}}, More: n < 5, Value: strconv.Itoa(n + 1)})
 	}).dial(t)

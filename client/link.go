@@ -35,13 +35,13 @@ type errRefused stream.Welcome
 
 func (e errRefused) Error() string { return e.Reason }
 
-// link is one stream to one node, from dialling to its end. A busy client's
-// requests share a frame on each beat; a lone command does not wait for company.
+// link is one stream to one node, from dialling to its end. The requests
+// to a busy node share a frame on each beat; see package pace.
 type link struct {
 	client  *Client
 	node    keyspace.NodeID
 	cancel  context.CancelFunc
-	alarm   *pace.Alarm // there is something to send
+	alarm   pace.Alarm  // there is something to send
 	heard   atomic.Bool // since the last look
 	greeted bool        // by the node; nothing is sent before that
 
@@ -56,7 +56,7 @@ type link struct {
 }
 
 func newLink(c *Client, node keyspace.NodeID) *link {
-	return &link{client: c, node: node, alarm: c.beat.NewAlarm(), ledger: frame.NewLedger(0)}
+	return &link{client: c, node: node, alarm: pace.NewAlarm(), ledger: frame.NewLedger(0)}
 }
 
 // add queues calls. If it cannot, it returns the way to refuse them.
@@ -70,13 +70,16 @@ func (s *link) add(calls []*command.Call) (refuse func(*command.Call)) {
 	if !s.window.admits(now, s.ledger.Next(), s.ledger.Len()) {
 		return shed
 	}
+	first := s.unsent.Bytes() == 0
 	for _, c := range calls {
 		s.awaited.Add(c)
 		s.ledger.Add(c, &s.unsent)
 	}
 	s.used = true
-	if s.alarm.Queued(len(calls)); s.unsent.Full() {
-		s.alarm.Ring()
+	if s.unsent.Full() {
+		s.alarm.Wake()
+	} else if first {
+		s.client.beat.Next(s.alarm)
 	}
 	return nil
 }
@@ -90,7 +93,7 @@ func shed(c *command.Call) {
 func (s *link) run(ctx context.Context, addr string) error {
 	var running sync.WaitGroup
 	defer running.Wait()
-	defer s.alarm.Ring() // for the writer to see that ctx has ended
+	defer s.alarm.Wake() // for the writer to see that ctx has ended
 	defer s.cancel()
 	running.Go(func() {
 		s.watch(ctx)
@@ -142,12 +145,7 @@ func (s *link) receive(m stream.Replies, calls []*command.Call) ([]*command.Call
 	reading, now := m.Clock, s.client.runtime.Now()
 	s.client.follower.Observe(reading)
 	s.heard.Store(true)
-	if m.Busy {
-		s.client.beat.Spare()
-	}
-	if m.Crowded {
-		s.client.beat.JoinCrowd(s.client.follower.Clock.Now())
-	}
+	s.client.beat.Hear(m.Period, now)
 	s.mu.Lock()
 	calls, err := s.ledger.Settle(m.Entries, calls)
 	s.window.reach(now, s.ledger.Reached())
@@ -160,13 +158,12 @@ func (s *link) receive(m stream.Replies, calls []*command.Call) ([]*command.Call
 // write sends what is queued whenever it is woken. If nothing is, that is a ping.
 func (s *link) write(ctx context.Context, out *stream.Writer) {
 	var sending frame.Queue
-	for range s.alarm.C {
+	for range s.alarm {
 		if ctx.Err() != nil {
 			return
 		}
 		s.mu.Lock()
 		sending, s.unsent = s.unsent, sending
-		s.alarm.Taken()
 		line := s.bearing.Line(s.client.follower.Clock, s.client.runtime)
 		line.Deadline = s.awaited.Take()
 		s.mu.Unlock()
@@ -194,7 +191,7 @@ func (s *link) watch(ctx context.Context) {
 		if silent++; s.heard.Swap(false) {
 			silent = 0
 		} else {
-			s.alarm.Ring()
+			s.alarm.Wake()
 		}
 		var overdue []*command.Call
 		s.mu.Lock()

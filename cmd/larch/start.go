@@ -105,7 +105,7 @@ func tune(cfg *node.Config, settings map[string]string) error {
 		"follower-patience":    &cfg.Host.FollowerPatience,
 		"tree-bytes":           &cfg.Host.TreeBytes,
 		"save-period":          &cfg.Host.SavePeriod,
-		"busy-pressure":        &cfg.BusyPressure,
+		"busy-rate":            &cfg.Host.BusyRate,
 		"flush-period":         &cfg.Host.FlushPeriod,
 		"snapshot-chunk-bytes": &cfg.Host.SnapshotChunkBytes,
 		"segment-bytes":        &cfg.SegmentBytes,

@@ -37,13 +37,12 @@ type group struct {
 	admitted atomic.Int64 // its share of the host's admission
 	traffic  traffic
 
-	mu       sync.Mutex
-	gathered []*command.Call // behind the gate
-	inbox    inbox
-	settled  uint64 // a follower's acknowledgement of this index can wait for the next step
-	eager    bool   // completions must wake the stepper
-	denied   bool   // a voter refused to confirm a read
-	stepper  *sched.Serial
+	mu      sync.Mutex
+	inbox   inbox
+	settled uint64 // a follower's acknowledgement of this index can wait for the next step
+	eager   bool   // completions must wake the stepper
+	denied  bool   // a voter refused to confirm a read
+	stepper *sched.Serial
 
 	// stepping is held while the group is stepped, and guards the rest.
 	stepping sync.Mutex

@@ -35,6 +35,7 @@ import (
 	"github.com/larchkv/larch/internal/observe"
 	"github.com/larchkv/larch/internal/outlier"
 	"github.com/larchkv/larch/internal/overload"
+	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/peer"
 	"github.com/larchkv/larch/internal/raftlog"
 	"github.com/larchkv/larch/internal/replica"
@@ -81,7 +82,7 @@ type Tuning struct {
 	TrimEntries         uint64        // a range is due for trimming after this many
 	LogBytes            int64         // beyond this, the log is trimmed whoever needs it
 	FollowerPatience    time.Duration // how long entries are kept for an absent follower
-	WriteGap            time.Duration // the longest that writes gather on a busy node
+	BusyRate            int           // commands a second from which the node works in rounds
 	ApplyBytes          int64         // of one range's entries, handed to an apply worker and not yet applied
 	SaveBytes           int           // a range's changed rows are saved at this size
 	SavePeriod          time.Duration // or at this age
@@ -101,7 +102,7 @@ func DefaultTuning(cores int, memoryBytes int64) Tuning {
 	return Tuning{
 		Cores: cores, MemoryBytes: memoryBytes, RowCacheBytes: memoryBytes / rowCacheShare, IDWindow: 10 * time.Minute,
 		TrimEntries: 10_000, LogBytes: 2 << 30, FollowerPatience: 10 * time.Minute,
-		WriteGap: 4 * time.Millisecond, SaveBytes: 96 << 10, SavePeriod: 8 * time.Second, FlushPeriod: 30 * time.Second,
+		BusyRate: pace.DefaultBusyRate, SaveBytes: 96 << 10, SavePeriod: 8 * time.Second, FlushPeriod: 30 * time.Second,
 		ApplyBytes: 1 << 20, ThriftyCommands: 500, TreeBytes: state.DefaultTreeBytes,
 		SnapshotChunkBytes: 128 << 10, SnapshotBytesPerSec: 64 << 20, Outliers: outlier.DefaultTuning(),
 	}
@@ -132,7 +133,8 @@ type Host struct {
 	catchUp   catchUp
 	early     early
 	admission admission
-	gate      gate
+	beat      *pace.Node
+	round     round
 	memory    memory
 	news      news
 
@@ -202,7 +204,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 			Store: cfg.Store.State, Cache: rowcache.New(cfg.RowCacheBytes, rt.Random()),
 			Runtime: rt, Observer: cfg.Observer, Window: cfg.IDWindow, OnRecords: cfg.OnRecords,
 		},
-		steppers: rt.Pool("step", max(2, cfg.Cores)),
+		steppers: rt.MainPool("step", max(2, cfg.Cores)),
 		// Apply workers wait for the disk for what the page cache lacks, so there are more of them than cores.
 		appliers:   rt.Pool("apply", max(4, 4*cfg.Cores)),
 		trailers:   rt.LeisurelyPool("trail", max(4, 4*cfg.Cores)),
@@ -214,7 +216,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 	}
 	h.admission.load = overload.NewLimit(rt, h.steppers, h.appliers, h.fetchers)
 	h.admission.routing = overload.NewLimit(rt, h.steppers)
-	h.gate = gate{rt: rt, cores: max(1, cfg.Cores), maxGap: cfg.WriteGap, writes: &h.admission.writes}
+	h.beat, h.round.host = pace.NewNode(rt, cfg.Clock, cfg.BusyRate), h
 	h.memory.saveBytes.Store(int64(cfg.SaveBytes))
 	h.flusher.start(h)
 	h.compactor.start(h)

@@ -63,7 +63,8 @@ func (g *group) discharge(c *command.Call) {
 func (h *Host) Submit(calls []*command.Call) {
 	const batch = 256
 	var groups [batch]*group
-	reads := make([]confirm.Read, 0, batch/2) // on the stack
+	reads, given := make([]confirm.Read, 0, batch/2), make([]*group, 0, batch/2) // on the stack
+	h.beat.Count(len(calls))
 	room := h.admission.load.Open(h.underWay())
 	for len(calls) > 0 {
 		n := min(len(calls), batch)
@@ -79,8 +80,10 @@ func (h *Host) Submit(calls []*command.Call) {
 			} else {
 				served += uint64(len(c.Commands))
 			}
-			if read, ok := g.dispatch(c); ok {
+			if read, due := g.dispatch(c); read.Call != nil {
 				reads = append(reads, read)
+			} else if due {
+				given = append(given, g)
 			}
 		}
 		h.admission.reads.Add(served)
@@ -88,7 +91,7 @@ func (h *Host) Submit(calls []*command.Call) {
 		calls = calls[n:]
 	}
 	room.Close()
-	h.confirm.Confirm(reads)
+	h.round.join(given, reads)
 }
 
 func (h *Host) underWay() int64 { return h.admission.calls.Load() + h.confirm.Waiting() }
@@ -157,7 +160,8 @@ func (g *group) redirect(c *command.Call) {
 
 // dispatch sends a call on its way. A read of one row seldom visits the range's workers:
 // it is returned to be confirmed, with its results unless the row must come from the disk.
-func (g *group) dispatch(c *command.Call) (read confirm.Read, confirmable bool) {
+// For any other call, due says whether the group must now be stepped in the next round.
+func (g *group) dispatch(c *command.Call) (read confirm.Read, due bool) {
 	r, writes := g.reign.Load(), c.Writes()
 	reigning := r != nil && r.Range.Contains(c.Key)
 	outcome := apply.NeedsMachine
@@ -171,31 +175,30 @@ func (g *group) dispatch(c *command.Call) (read confirm.Read, confirmable bool) 
 	}
 	switch {
 	case outcome == apply.Found && g.reigns(r.Reign):
-		return confirm.Read{Call: c, Reign: r.Reign}, true
+		return confirm.Read{Call: c, Reign: r.Reign}, false
 	case !g.admit(c):
 		g.host.turnAway(c, command.Overloaded)
 	case outcome == apply.NeedsDisk:
-		return g.readCold(c, r), true
+		return g.readCold(c, r), false
 	case reigning && !writes:
 		g.applier.queue(job{read: confirm.Read{Call: c, Reign: r.Reign}})
 	default:
-		g.gather(c)
+		due = g.give(c)
 	}
-	return confirm.Read{}, false
+	return confirm.Read{}, due
 }
 
-// gather keeps a call for the step half until the gate opens.
-func (g *group) gather(c *command.Call) {
-	several := len(c.Commands) > 1 // once gathered, c may be answered and used again at any moment
+// give puts a call into the group's inbox, and reports whether it is the first that waits there for a round.
+func (g *group) give(c *command.Call) (first bool) {
+	several := len(c.Commands) > 1 // once given, c may be answered and used again at any moment
 	g.mu.Lock()
-	g.gathered = append(g.gathered, c)
-	first := len(g.gathered) == 1
+	g.inbox.calls = append(g.inbox.calls, c)
+	first = len(g.inbox.calls) == 1
 	g.mu.Unlock()
 	if several {
-		g.letIn() // these have gathered already, behind another request, and more are waiting for them
-	} else if first {
-		g.host.gate.hold(g)
+		g.stepper.Wake() // these have gathered already, behind another request, and more are waiting for them
 	}
+	return first && !several
 }
 
 // finish answers calls that have been applied.

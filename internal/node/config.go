@@ -23,10 +23,10 @@ type Config struct {
 	Certs              string // a folder made by `larch cert node`; it turns on TLS and tokens
 	Insecure           bool   // serve off loopback without them
 
-	Host          multiraft.Tuning // with the node's cores and memory
-	Steward       steward.Tuning
-	SegmentBytes  int64  // of the log; zero for the default
-	BusyPressure  int    // see pace.New; zero for the default
+	Host         multiraft.Tuning // with the node's cores and memory
+	Steward      steward.Tuning
+	SegmentBytes int64 // of the log; zero for the default
+
 	MarksDir      string // see store.MachineMarks
 	FreeBytesFile string // for tests; see cramped
 

@@ -26,7 +26,6 @@ import (
 	"github.com/larchkv/larch/internal/console"
 	"github.com/larchkv/larch/internal/engine"
 	"github.com/larchkv/larch/internal/keyspace"
-	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/pause"
 	"github.com/larchkv/larch/internal/peer"
 	"github.com/larchkv/larch/internal/problem"
@@ -50,7 +49,6 @@ const (
 type node struct {
 	cfg      Config
 	runtime  *sched.System
-	beat     *pace.Beat
 	metrics  *metrics
 	engine   *engine.Engine
 	limits   limits
@@ -98,7 +96,6 @@ func run(parent context.Context, cfg Config, startAnew, superseded bool) error {
 	if err := n.listen(); err != nil {
 		return err
 	}
-	n.beat = pace.New(n.runtime, cmp.Or(cfg.BusyPressure, pace.NodePressure(cfg.Host.Cores)))
 	n.redis = resp.New(resp.Config{
 		Gate: n.gate, TLS: n.doorTLS, Logger: cfg.Logger, Version: cfg.Version,
 		MaxConnections: n.limits.redis, Budget: n.budget,
@@ -158,14 +155,14 @@ func (n *node) open(startAnew bool, superseded func()) (err error) {
 		Config: store.Config{
 			FS: n.failpoints.disk(cfg.disk()), Dir: cfg.Dir, Marks: store.MachineMarks(cfg.MarksDir),
 			Runtime: n.runtime, Observer: n.failpoints.observer(n.metrics), Logger: cfg.Logger, Fatal: n.fatal, StartAnew: startAnew,
-			MemoryBytes: cfg.Host.MemoryBytes, SegmentBytes: cfg.SegmentBytes, Calm: func() bool { return !n.beat.Busy() },
+			MemoryBytes: cfg.Host.MemoryBytes, SegmentBytes: cfg.SegmentBytes,
 			OpenFiles: n.limits.tables,
 		},
 		Addr: cfg.Advertise, Zone: cfg.Zone, Cluster: cfg.Cluster, Host: cfg.Host, Steward: cfg.Steward, Mux: mux, Budget: n.budget, CPUTime: cpuTime,
 		Connect: func(self store.Identity, address func(keyspace.NodeID) string) peer.Network {
 			n.network = transport.New(transport.Config{
 				Cluster: self.Cluster, Node: self.Node, Advertise: cfg.Advertise, Address: address,
-				Mux: mux, Logger: cfg.Logger, Beat: n.beat, TLS: n.peerTLS, Budget: n.budget,
+				Mux: mux, Logger: cfg.Logger, Defer: n.runtime.Defer, TLS: n.peerTLS, Budget: n.budget,
 			})
 			return n.network
 		},
@@ -197,7 +194,7 @@ func (n *node) becomeMember(m *engine.Member) {
 	n.watchProblems(m)
 	n.metrics.registry.MustRegister(gauges{n, m})
 	n.door.Store(&rpc.Node{
-		Cluster: m.Cluster, ID: m.Node, Host: m.Host, Beat: n.beat, Router: m.Router, Directory: m.Directory.Cache, Desk: m.Desk, Date: date,
+		Cluster: m.Cluster, ID: m.Node, Host: m.Host, Beat: m.Host.Beat(), Router: m.Router, Directory: m.Directory.Cache, Desk: m.Desk, Date: date,
 	})
 	n.cfg.Logger.Info("member of a cluster", "cluster", fmt.Sprintf("%x", m.Cluster), "node", m.Node)
 }

@@ -1,13 +1,11 @@
-// Package pace decides when a process writes to its connections.
+// Package pace has a busy node and its clients work in rounds.
 //
-// A system call, and the wake-ups that it causes at both ends, cost far more
-// than a message. So a busy process writes on a beat that all its connections
-// share: one timer serves them all, and each write carries what has gathered.
-// Any other writes at once; gauge says which is which. So does a busy one whose few
-// callers each wait for their last answer, since no company can come: beats that
-// gather little are followed by ever longer spells without them.
+// A packet, a sync and a wake-up each cost as much as dozens of commands. So a busy node sets a period, and
+// tells it to its clients. They all write at the multiples of that period by cluster time. A little later the
+// node begins a round: it takes up everything that has come, and sends the replies that were still waiting
+// for company. A round's commands then share their entries, packets and syncs, and wait for no other timer.
 //
-// No message is held for more than a period (a longer one, in a Crowd), and the runtime's lateness.
+// On a quiet node the period is zero, and nothing waits at all.
 package pace
 
 import (
@@ -19,122 +17,92 @@ import (
 )
 
 const (
-	// Period and the limits of pressure are chosen in journal/send-policy.md.
-	Period = 1250 * time.Microsecond
-	// A node's limit is for each of its cores, up to nodeCores. More would not make a connection any faster.
-	corePressure, nodeCores = 32_000, 4
-	// ClientPressure is a client's limit. It also keeps to the beat while a node says that it is busy.
-	ClientPressure = 400_000
-
-	// worthwhile is how many messages a beat must gather: more than one command makes at a time.
-	worthwhile = 5
-	// maxSpell bounds, in periods, a spell without beats.
-	maxSpell = 63
+	// A period is one of these, or a half of the longest. So a client's beats fall on those of every node that it writes to.
+	shortestPeriod, LongestPeriod = 750 * time.Microsecond, 3 * time.Millisecond
+	// lagShare of a period lies between the clients' writing and the node's round, for their packets to arrive in.
+	lagShare = 3
+	// reviewPeriod is the time over which a node measures its traffic, and for which a client goes by what it was told.
+	reviewPeriod = 200 * time.Millisecond
 )
 
-// NodePressure is the limit for a node with so many cores.
-func NodePressure(cores int) int { return corePressure * min(cores, nodeCores) }
-
-// Beat is shared by the connections of a process. A nil Beat holds nothing back.
+// Beat wakes those who wait for it, all together, once in each period. Any goroutine may use it.
 type Beat struct {
-	now   func() time.Duration
-	after func(time.Duration) // calls strike
+	rt     sched.Runtime
+	clock  *sched.ClusterClock
+	lags   bool
+	period atomic.Int64
 
-	mu         sync.Mutex
-	gauge      gauge
-	askedUntil time.Duration // somebody else is busy
-	waiting    []*Alarm      // if there are any, the timer is running
-	nextBeat   time.Duration // a period after the last write
-	spell      time.Duration // the length of the last spell, in periods
-	spellEnds  time.Duration
-
-	crowdUntil, crowdOffset time.Duration // see JoinCrowd
+	mu      sync.Mutex
+	waiting []sched.Waker // if there are any, the timer is running
+	spare   []sched.Waker
 }
 
-// New returns the Beat of a process that is busy from a certain pressure on; see gauge.
-func New(rt sched.Runtime, pressure int) *Beat {
-	b := &Beat{gauge: gauge{limit: float64(pressure)}, now: rt.Now}
-	strike := b.strike
-	b.after = func(d time.Duration) { rt.After(d, strike) }
-	return b
-}
+// Period is the time between two beats, or zero.
+func (b *Beat) Period() time.Duration { return time.Duration(b.period.Load()) }
 
-// Busy reports whether the process should trade latency for CPU.
-func (b *Beat) Busy() bool { return b != nil && b.gauge.busy.Load() }
-
-// Spare has the process keep to the beat for a while, for the sake of one that it writes to.
-func (b *Beat) Spare() {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.askedUntil = b.now() + gaugePeriod
-}
-
-// hold keeps an alarm for the next beat, or reports that it should ring now.
-func (b *Beat) hold(a *Alarm) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	now := b.now()
-	b.gauge.count(&a.tally, now)
-	if len(b.waiting) == 0 && now < b.crowdUntil {
-		b.after(CrowdPeriod - (now+b.crowdOffset)%CrowdPeriod)
-	} else if len(b.waiting) == 0 {
-		if calm := !b.Busy() && now >= b.askedUntil; calm || now >= b.nextBeat || now < b.spellEnds {
-			b.nextBeat = now + Period
-			return false
-		}
-		b.after(b.nextBeat - now)
+// Next wakes w at the next beat, which is now if the period is zero.
+func (b *Beat) Next(w sched.Waker) {
+	period := b.Period()
+	if period == 0 {
+		w.Wake()
+		return
 	}
-	b.waiting = append(b.waiting, a)
-	return true
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.waiting = append(b.waiting, w)
+	if len(b.waiting) > 1 {
+		return
+	}
+	since := b.clock.Now()
+	if b.lags {
+		since += period - period/lagShare
+	}
+	b.rt.After(period-since%period, b.strike)
 }
 
 func (b *Beat) strike() {
 	b.mu.Lock()
-	defer b.mu.Unlock()
-	var gathered int64
-	for _, a := range b.waiting {
-		gathered += a.queued.Load()
-		a.Ring()
+	waiting := b.waiting
+	b.waiting, b.spare = b.spare, nil
+	b.mu.Unlock()
+	for _, w := range waiting {
+		w.Wake()
 	}
-	clear(b.waiting)
-	now := b.now()
-	b.waiting, b.nextBeat = b.waiting[:0], now+Period
-	if gathered >= worthwhile {
-		b.spell = 0
-	} else {
-		b.spellEnds, b.spell = now+b.spell*Period, min(2*b.spell+1, maxSpell)
-	}
+	clear(waiting)
+	b.mu.Lock()
+	b.spare = waiting[:0]
+	b.mu.Unlock()
 }
 
-// Alarm wakes the writer of one connection. Queued and Taken are called under the lock of its queue.
-type Alarm struct {
-	C      chan struct{} // the queue is due to be written
-	beat   *Beat
-	queued atomic.Int64
-	tally  tally // under the Beat's lock
+// Client is the Beat of a process that writes to nodes.
+type Client struct {
+	Beat
+	heardAt atomic.Int64 // of the present period
 }
 
-// NewAlarm returns an Alarm for an empty queue.
-func (b *Beat) NewAlarm() *Alarm { return &Alarm{C: make(chan struct{}, 1), beat: b} }
+// NewClient returns a Client that holds nothing back until it is told to.
+func NewClient(rt sched.Runtime, clock *sched.ClusterClock) *Client {
+	return &Client{Beat: Beat{rt: rt, clock: clock}}
+}
 
-// Queued notes that n messages have joined the queue.
-func (a *Alarm) Queued(n int) {
-	if a.queued.Add(int64(n)) == int64(n) && (a.beat == nil || !a.beat.hold(a)) {
-		a.Ring()
+// Hear takes a node's period. The client keeps to the longest that it has heard of lately.
+func (c *Client) Hear(period, now time.Duration) {
+	if period >= c.Period() || now > time.Duration(c.heardAt.Load())+reviewPeriod {
+		c.period.Store(int64(min(period, LongestPeriod)))
+		c.heardAt.Store(int64(now))
 	}
 }
 
-// Taken notes that the queue has been emptied.
-func (a *Alarm) Taken() {
-	if n := a.queued.Swap(0); a.beat != nil {
-		a.beat.gauge.messages.Add(n)
-	}
-}
+// Alarm is a sched.Waker for the goroutine that writes to a connection.
+type Alarm chan struct{}
 
-// Ring wakes the writer now.
-func (a *Alarm) Ring() {
+// NewAlarm returns an Alarm that has not rung.
+func NewAlarm() Alarm { return make(Alarm, 1) }
+
+// Wake rings the alarm, unless it is ringing.
+func (a Alarm) Wake() {
 	select {
-	case a.C <- struct{}{}:
+	case a <- struct{}{}:
 	default:
 	}
 }

@@ -3,137 +3,92 @@ package pace
 import (
 	"testing"
 	"time"
+
+	"github.com/larchkv/larch/internal/sched"
+	"github.com/larchkv/larch/internal/sim/world"
 )
 
-const period = Period
-
-// bench is a Beat whose time the test moves.
 type bench struct {
-	*Beat
-	clock, due time.Duration
-	timers     int
+	*world.World
+	rt    sched.Runtime
+	clock *sched.ClusterClock
 }
 
-// newBench returns a Beat that is always busy.
-func newBench() *bench {
-	b := &bench{}
-	b.Beat = &Beat{now: func() time.Duration { return b.clock }, after: func(d time.Duration) {
-		b.due, b.timers = b.clock+d, b.timers+1
-	}}
-	b.gauge.busy.Store(true)
-	return b
+func newBench() bench {
+	w := world.New(1, nil)
+	rt := w.Spawn(0)
+	return bench{w, rt, sched.NewClusterClock(rt)}
 }
 
-func (b *bench) awaitBeat() {
-	b.clock = b.due
-	b.strike()
+// offer has a node take commands at a rate for a second, and returns its period then.
+func (b bench) offer(n *Node, rate int) time.Duration {
+	for range 100 {
+		n.Count(rate / 100)
+		b.Run(10 * time.Millisecond)
+	}
+	return n.Period()
 }
 
-// rang is a writer that empties its queue if it has been woken.
-func rang(a *Alarm) bool {
-	select {
-	case <-a.C:
-		a.Taken()
-		return true
-	default:
-		return false
-	}
+// next returns the cluster time at which a beat wakes one who asks now.
+func (b bench) next(beat *Beat) (at time.Duration) {
+	beat.Next(sched.Func(func() { at = b.clock.Now() }))
+	b.Run(2 * LongestPeriod)
+	return at
 }
 
-func TestAQuietProcessWritesAtOnce(t *testing.T) {
-	b := newBench()
-	for _, a := range []*Alarm{b.NewAlarm(), b.NewAlarm(), (*Beat)(nil).NewAlarm()} {
-		b.clock += period
-		if a.Queued(1); !rang(a) {
-			t.Error("a lone message was held")
-		}
-	}
-}
+// phase leaves out the microsecond by which a simulated timer is late.
+func phase(at time.Duration) time.Duration { return (at % LongestPeriod).Truncate(10 * time.Microsecond) }
 
-func TestABusyProcessWritesOnOneBeat(t *testing.T) {
-	b := newBench()
-	alarms := []*Alarm{b.NewAlarm(), b.NewAlarm(), b.NewAlarm()}
-	alarms[0].Queued(1)
-	rang(alarms[0])
-	const beats = 100
-	for range beats {
-		for _, a := range append(alarms, alarms...) {
-			b.clock += period / 10
-			if a.Queued(1); rang(a) {
-				t.Fatal("a message went between beats")
-			}
-		}
-		before := b.clock
-		if b.awaitBeat(); b.clock-before > period || !rang(alarms[0]) || !rang(alarms[1]) || !rang(alarms[2]) {
-			t.Fatal("a message missed its beat")
-		}
-	}
-	if b.timers != beats {
-		t.Errorf("%d timers for %d beats", b.timers, beats)
-	}
-}
-
-func TestALoneCallerIsSeldomHeld(t *testing.T) {
-	b := newBench()
-	a := b.NewAlarm()
-	const calls = 10_000
-	for range calls {
-		b.clock += period / 10
-		if a.Queued(1); !rang(a) {
-			if b.awaitBeat(); !rang(a) {
-				t.Fatal("a message was never written")
-			}
-		}
-	}
-	if b.timers > calls/100 {
-		t.Errorf("%d of %d calls were held", b.timers, calls)
-	}
-}
-
-// offer spreads so many messages a second over some connections for a second, and returns the share that was held.
-func (b *bench) offer(rate, connections int) float64 {
-	alarms := make([]*Alarm, connections)
-	for i := range alarms {
-		alarms[i] = b.NewAlarm()
-	}
-	held := 0
-	for i := range rate {
-		if b.clock += time.Second / time.Duration(rate); len(b.waiting) > 0 && b.clock >= b.due {
-			b.strike()
-			for _, a := range alarms {
-				rang(a)
-			}
-		}
-		a := alarms[i%connections]
-		if a.Queued(1); !rang(a) {
-			held++
-		}
-	}
-	return float64(held) / float64(rate)
-}
-
-func TestTheBeatFollowsPressure(t *testing.T) {
-	b := newBench()
-	b.gauge.limit = 100_000
-	for _, load := range []struct {
-		rate, connections int
-		busy              bool
+func TestThePeriodFollowsTheRateAndTheClients(t *testing.T) {
+	for _, c := range []struct {
+		clients, rate int
+		want          time.Duration
 	}{
-		{20_000, 2, false}, {40_000, 2, false}, {80_000, 2, true}, {40_000, 2, true}, {20_000, 2, false}, {20_000, 8, true}, {1000, 8, false},
+		{1, 15_000, 0}, {1, 17_000, shortestPeriod}, {1, 40_000, 2 * shortestPeriod}, {1, 1_000_000, LongestPeriod},
+		{48, 6000, 0}, {48, 7000, LongestPeriod}, {12, 7000, shortestPeriod}, {11, 7000, 0},
 	} {
-		b.offer(load.rate, load.connections)
-		if held := b.offer(load.rate, load.connections); b.Busy() != load.busy || load.busy && held < 0.9 || !load.busy && held > 0 {
-			t.Errorf("%+v: busy is %v, and %.2f of the messages were held", load, b.Busy(), held)
+		b := newBench()
+		n := NewNode(b.rt, b.clock, DefaultBusyRate)
+		for range c.clients {
+			n.Enter()
+		}
+		if got := b.offer(n, c.rate); got != c.want {
+			t.Errorf("%d clients send %d a second, and the period is %v, not %v", c.clients, c.rate, got, c.want)
+		}
+		if got := b.offer(n, c.rate*8/10); got != c.want {
+			t.Errorf("at a fifth less than %d a second, the period has gone from %v to %v", c.rate, c.want, got)
+		}
+		if got := b.offer(n, 1000); got != 0 {
+			t.Errorf("a node that has become quiet has a period of %v", got)
 		}
 	}
 }
 
-func TestACalmProcessSparesABusyOneForAWhile(t *testing.T) {
+func TestANodesRoundFollowsItsClientsWriting(t *testing.T) {
 	b := newBench()
-	b.gauge.limit = ClientPressure
-	b.offer(20_000, 2)
-	b.Spare()
-	if during, after := b.offer(20_000, 2), b.offer(20_000, 2); during < 0.15 || after > 0 || b.Busy() {
-		t.Errorf("%.2f of the messages were held, and then %.2f", during, after)
+	n, c := NewNode(b.rt, b.clock, 1), NewClient(b.rt, b.clock)
+	if now := b.clock.Now(); b.next(&n.Beat) != now {
+		t.Error("a quiet node kept a command waiting")
+	}
+	c.Hear(b.offer(n, 1000), b.rt.Now())
+	for range 20 {
+		b.Run(b.Between(0, LongestPeriod))
+		asked := b.clock.Now()
+		wrote := b.next(&c.Beat)
+		if round := b.next(&n.Beat); phase(wrote) != 0 || wrote-asked > LongestPeriod || phase(round) != LongestPeriod/lagShare {
+			t.Fatalf("a command of %v was written at %v, and a round began at %v", asked, wrote, round)
+		}
+	}
+}
+
+func TestAClientKeepsToTheLongestPeriodOfLate(t *testing.T) {
+	b := newBench()
+	c := NewClient(b.rt, b.clock)
+	c.Hear(time.Hour, 0)
+	if c.Hear(0, reviewPeriod); c.Period() != LongestPeriod {
+		t.Errorf("the period is %v", c.Period())
+	}
+	if c.Hear(0, reviewPeriod+1); c.Period() != 0 {
+		t.Errorf("a period of %v outlasts the node's asking for it", c.Period())
 	}
 }

@@ -34,13 +34,8 @@ type Config struct {
 	Dir          string
 	Salt         uint64 // random, and the same for the life of the log
 	SegmentBytes int64
-	// SyncGap is the least time from the start of one sync to the next. A sync
-	// costs as much CPU as dozens of writes, so a busy log lets them gather.
-	SyncGap time.Duration
-	// Calm, if set, says when the node has the CPU to do without the gap.
-	Calm     func() bool
-	Runtime  sched.Runtime
-	Observer observe.Observer
+	Runtime      sched.Runtime
+	Observer     observe.Observer
 	// Fatal is told of a failed write or sync, after which no Waiter is ever called.
 	Fatal func(error)
 }
@@ -111,10 +106,9 @@ type Log struct {
 	called bool // the writer has been woken for what is waiting
 
 	// These belong to the writer.
-	serial   uint64
-	lastSync time.Duration
-	failed   bool
-	onSync   func(serial uint64)
+	serial uint64
+	failed bool
+	onSync func(serial uint64)
 
 	synced       atomic.Uint64 // the position up to which all is durable
 	kept         atomic.Uint32 // see Kept
@@ -166,7 +160,7 @@ func (l *Log) unlock(w Waiter) {
 	}
 	l.mu.Unlock()
 	if call {
-		l.writer.Wake()
+		l.cfg.Runtime.Defer(l.writer)
 	}
 }
 
@@ -193,11 +187,6 @@ func (l *Log) drain() {
 	if l.failed {
 		return
 	}
-	now := l.cfg.Runtime.Now()
-	if early := l.lastSync + l.cfg.SyncGap - now; early > 0 && (l.cfg.Calm == nil || !l.cfg.Calm()) {
-		l.cfg.Runtime.After(early, l.writer.Wake)
-		return
-	}
 	for _, b := range l.take() {
 		if err := l.write(b); err != nil {
 			// After a failed sync nobody knows what the file holds, and a second try can falsely succeed.
@@ -222,8 +211,8 @@ func (l *Log) write(b *batch) error {
 	if b.empty() {
 		return nil
 	}
-	l.lastSync = l.cfg.Runtime.Now()
-	l.writingSince.Store(int64(l.lastSync) + 1)
+	began := l.cfg.Runtime.Now()
+	l.writingSince.Store(int64(began) + 1)
 	binary.LittleEndian.PutUint64(b.data, l.segments.salt(b.start.segment()))
 	binary.LittleEndian.PutUint64(b.data[8:], l.serial+1)
 	binary.LittleEndian.PutUint32(b.data[16:], uint32(len(b.data)))
@@ -235,7 +224,7 @@ func (l *Log) write(b *batch) error {
 	l.synced.Store(uint64(b.end()))
 	l.backlog.Add(int64(headerBytes - len(b.data)))
 	l.writingSince.Store(0)
-	l.cfg.Observer.Took(observe.Sync, l.cfg.Runtime.Now()-l.lastSync)
+	l.cfg.Observer.Took(observe.Sync, l.cfg.Runtime.Now()-began)
 	return nil
 }
 

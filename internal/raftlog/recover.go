@@ -32,7 +32,7 @@ func Open(cfg Config) (*Log, []*Range, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	l := &Log{cfg: cfg, lastSync: -cfg.SyncGap}
+	l := &Log{cfg: cfg}
 	l.segments = &segments{cfg: &l.cfg, dir: dir, first: 1}
 	rec := recovery{log: l, ranges: map[keyspace.RangeID]*Range{}}
 	ranges, err := rec.run()

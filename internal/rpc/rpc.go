@@ -54,8 +54,7 @@ type Node struct {
 	Cluster   uint64
 	ID        keyspace.NodeID
 	Host      command.Submitter
-	Beat      *pace.Beat
-	Crowd     pace.Crowd
+	Beat      *pace.Node
 	Router    *route.Router
 	Directory *directory.Cache
 	Desk      dateline.Desk

@@ -23,6 +23,7 @@ import (
 	"github.com/larchkv/larch/internal/dateline"
 	"github.com/larchkv/larch/internal/directory"
 	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/route"
 	"github.com/larchkv/larch/internal/rpc"
 	"github.com/larchkv/larch/internal/sched"
@@ -54,6 +55,7 @@ func newNode(t *testing.T, h host) *rpc.Node {
 	rt := sched.NewSystem()
 	t.Cleanup(rt.Stop)
 	n := &rpc.Node{Host: h, Directory: directory.NewCache(), Desk: dateline.Desk{Clock: sched.NewClusterClock(rt), Window: time.Hour}}
+	n.Beat = pace.NewNode(rt, n.Desk.Clock, pace.DefaultBusyRate)
 	n.Desk.Clock.Observe(time.Hour)
 	n.Date = func() (time.Duration, bool) { return n.Desk.Clock.Now(), true }
 	n.Router = route.New(route.Config{Runtime: rt, Clock: n.Desk.Clock, Links: h})

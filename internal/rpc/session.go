@@ -11,6 +11,7 @@ import (
 	"github.com/larchkv/larch/internal/budget"
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/frame"
+	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/stall"
 	"github.com/larchkv/larch/internal/stream"
 	"github.com/larchkv/larch/internal/yield"
@@ -44,7 +45,7 @@ type session struct {
 	ctx     context.Context
 	hangUp  context.CancelFunc
 	watched stall.Conn
-	wake    chan struct{} // there is something for the writer to do
+	wake    pace.Alarm // there is something for the writer to do
 
 	request  *lease      // for the reader's frame, if that is large
 	awaiting atomic.Bool // the reader waits for that
@@ -74,9 +75,9 @@ func weight(c *command.Call) int { return entryBytes + commandBytes*len(c.Comman
 
 // serve returns when the stream has broken, or the client has stopped asking and has all its answers.
 func (st *session) serve(in *stream.Reader, out *stream.Writer) {
-	st.Crowd.Enter()
-	defer st.Crowd.Leave()
-	defer context.AfterFunc(st.ctx, st.wakeWriter)()
+	st.Beat.Enter()
+	defer st.Beat.Leave()
+	defer context.AfterFunc(st.ctx, st.wake.Wake)()
 	var reader sync.WaitGroup
 	reader.Go(func() {
 		if st.read(in) != io.EOF {
@@ -110,14 +111,7 @@ func (st *session) update(change func()) {
 	change()
 	st.mu.Unlock()
 	st.room.Signal()
-	st.wakeWriter()
-}
-
-func (st *session) wakeWriter() {
-	select {
-	case st.wake <- struct{}{}:
-	default:
-	}
+	st.wake.Wake()
 }
 
 func (st *session) read(in *stream.Reader) error {
@@ -141,7 +135,6 @@ func (st *session) read(in *stream.Reader) error {
 				return err
 			}
 			st.submit(st.Desk.Receive(line, calls))
-			st.Crowd.Count(len(calls), st.Desk.Clock.Now())
 			clear(calls)
 			if len(calls) >= crowdCalls {
 				yield.Now()
@@ -250,9 +243,13 @@ func (st *session) answer(c *command.Call, held *lease) {
 		st.owed.leases = append(st.owed.leases, held)
 	}
 	st.open--
+	complete := st.open == 0 || st.unsent.Bytes() > keptBytes
 	st.mu.Unlock()
-	if before == 0 {
-		st.wakeWriter()
+	// Replies wait for the others that are to come, so as to share a packet, but not beyond the next round.
+	if complete {
+		st.wake.Wake()
+	} else if before == 0 {
+		st.Beat.Next(st.wake)
 	}
 }
 
@@ -271,7 +268,7 @@ func (st *session) write(out *stream.Writer) {
 			frames = [][]byte{nil}
 		}
 		for _, entries := range frames {
-			out.Replies(stream.Replies{Clock: st.Desk.Clock.Now(), Busy: st.Beat.Busy(), Crowded: st.Crowd.Crowded(), Entries: entries})
+			out.Replies(stream.Replies{Clock: st.Desk.Clock.Now(), Period: st.Beat.Period(), Entries: entries})
 			st.watched.Moved(len(entries))
 		}
 		err := out.Flush()

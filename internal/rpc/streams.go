@@ -12,6 +12,7 @@ import (
 	"github.com/larchkv/larch/internal/budget"
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/nonblock"
+	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/stall"
 	"github.com/larchkv/larch/internal/stream"
 )
@@ -70,7 +71,7 @@ func (s Streams) serve(ctx context.Context, socket net.Conn) {
 	socket.SetDeadline(time.Time{})
 	nonblock.LimitUnsent(socket, unsentBytes)
 
-	st := &session{visit: v, ctx: ctx, hangUp: hangUp, wake: make(chan struct{}, 1), account: s.Budget.Spare.Open(0), pinged: true}
+	st := &session{visit: v, ctx: ctx, hangUp: hangUp, wake: pace.NewAlarm(), account: s.Budget.Spare.Open(0), pinged: true}
 	st.room.L, st.watched = &st.mu, stall.Conn{Socket: socket, Debt: st.debt, Close: hangUp}
 	st.shares.open(s.Budget)
 	s.Stalls.Add(&st.watched)

@@ -26,6 +26,11 @@ type Runtime interface {
 	GiveWay()
 	// Pool starts a fixed number of workers.
 	Pool(name string, workers int) Pool
+	// MainPool is Pool for the tasks that produce most of what a node writes. They never wait for a disk. A node has one.
+	MainPool(name string, workers int) Pool
+	// Defer wakes w when the main pool has run out of tasks, or has been at them for a fraction of a millisecond.
+	// What those tasks produce then shares a packet or a sync, with no timer. It may be now.
+	Defer(w Waker)
 	// LeisurelyPool is Pool for work that nobody waits for. Its workers give way to all others.
 	LeisurelyPool(name string, workers int) Pool
 	// DiskPool is Pool for tasks that may each wait for the disk. It is quick to wake another worker.

@@ -140,3 +140,21 @@ func TestEveryShortTimerFiresOnceAndNoneEarly(t *testing.T) {
 	}
 	fired.Wait()
 }
+
+func TestWhatIsDeferredWaitsForTheMainPoolButNotForALongTask(t *testing.T) {
+	s := sched.NewSystem()
+	defer s.Stop()
+	woken, release := make(chan struct{}, 1), make(chan struct{})
+	wake := sched.Func(func() { woken <- struct{}{} })
+	s.Defer(wake)
+	<-woken // there is no pool to wait for
+	pool := s.MainPool("main", 1)
+	pool.Submit(sched.Func(func() {
+		s.Defer(wake)
+		<-release
+		s.Defer(wake)
+	}))
+	<-woken
+	close(release)
+	<-woken
+}

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"runtime/pprof"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchkv/larch/internal/yield"
@@ -14,6 +15,7 @@ import (
 type System struct {
 	started time.Time
 	soon    soon
+	main    atomic.Pointer[workerPool]
 	active  sync.WaitGroup // workers and running timers
 
 	mu      sync.RWMutex
@@ -70,6 +72,20 @@ func (s *System) run(f func()) {
 // Pool implements Runtime.
 func (s *System) Pool(name string, workers int) Pool {
 	return s.start(name, &workerPool{workers: workers, depth: tasksPerWorker, patience: patience, giveWay: yield.Now})
+}
+
+// MainPool implements Runtime.
+func (s *System) MainPool(name string, workers int) Pool {
+	p := s.Pool(name, workers)
+	s.main.Store(p.(*workerPool))
+	return p
+}
+
+// Defer implements Runtime.
+func (s *System) Defer(w Waker) {
+	if p := s.main.Load(); p == nil || !p.postpone(w) {
+		w.Wake()
+	}
 }
 
 // LeisurelyPool implements Runtime.
@@ -143,6 +159,7 @@ type workerPool struct {
 	idle     int           // workers waiting on work
 	waking   bool          // one of them has been signalled and has not yet looked
 	watching bool
+	deferred []Waker // until a worker finds the queue empty, or ends its turn
 	stopped  bool
 }
 
@@ -162,9 +179,39 @@ func (p *workerPool) staff() {
 	case queued > awake*p.depth || p.clock.Now() > p.movedAt+p.patience:
 		p.waking = true
 		p.work.Signal()
-	case !p.watching:
+	default:
+		p.beginWatch()
+	}
+}
+
+func (p *workerPool) beginWatch() {
+	if !p.watching {
 		p.watching = true
 		p.watch.Reset(2 * time.Millisecond)
+	}
+}
+
+// postpone keeps w for a worker to wake, unless none is awake.
+func (p *workerPool) postpone(w Waker) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.idle == p.workers && !p.waking || p.stopped {
+		return false
+	}
+	p.deferred = append(p.deferred, w)
+	p.beginWatch() // that worker's task may be a long one
+	return true
+}
+
+// wakeDeferred needs the lock, which it gives up meanwhile.
+func (p *workerPool) wakeDeferred() {
+	var room [8]Waker
+	deferred := append(room[:0], p.deferred...)
+	p.deferred = p.deferred[:0]
+	p.mu.Unlock()
+	defer p.mu.Lock()
+	for _, w := range deferred {
+		w.Wake()
 	}
 }
 
@@ -172,6 +219,7 @@ func (p *workerPool) check() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.watching = false
+	p.wakeDeferred()
 	p.staff()
 }
 
@@ -180,10 +228,17 @@ func (p *workerPool) serve() {
 	for t := p.take(&running); t != nil; t = p.take(&running) {
 		t.Run()
 		if now := p.clock.Now(); now > running+turn {
-			p.giveWay()
+			p.endTurn()
 			running = p.clock.Now()
 		}
 	}
+}
+
+func (p *workerPool) endTurn() {
+	p.mu.Lock()
+	p.wakeDeferred()
+	p.mu.Unlock()
+	p.giveWay()
 }
 
 // take waits for a task. It returns nil once the pool has stopped.
@@ -191,11 +246,15 @@ func (p *workerPool) take(running *time.Duration) Task {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	waited := false
-	for ; p.head == len(p.queue) && !p.stopped; waited = true {
+	for p.head == len(p.queue) && !p.stopped {
+		if len(p.deferred) > 0 {
+			p.wakeDeferred()
+			continue
+		}
 		p.idle++
 		p.work.Wait()
 		p.idle--
-		p.waking = false
+		p.waking, waited = false, true
 	}
 	if p.stopped {
 		return nil

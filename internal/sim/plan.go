@@ -64,6 +64,7 @@ func drawHost(w *world.World) multiraft.Tuning {
 	t.FollowerPatience = w.Spread(100*time.Millisecond, 10*time.Second)
 	t.ApplyBytes = world.Pick(w, 1, 500, t.ApplyBytes)
 	t.ThriftyCommands = world.Pick(w, 1, 20, t.ThriftyCommands)
+	t.BusyRate = world.Pick(w, 1, 20, t.BusyRate)
 	t.SaveBytes = world.Pick(w, 1, 200, 2000, 1<<20)
 	t.TreeBytes = world.Pick(w, 1, 300, 2000, t.TreeBytes)
 	t.SavePeriod = w.Spread(50*time.Millisecond, 5*time.Second)

@@ -24,7 +24,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -52,14 +51,12 @@ type Config struct {
 	MemoryBytes  int64 // the node's whole budget
 	OpenFiles    int   // for the state; zero is no limit
 	SegmentBytes int64
-	Calm         func() bool // see raftlog.Config
 	TunePebble   func(*pebble.Options)
 }
 
 const (
 	defaultMemoryBytes  = 1 << 30
 	defaultSegmentBytes = 16 << 20
-	syncGap             = time.Millisecond
 
 	logDir, stateDir, asideDir = "log", "state", "aside"
 	lockFile, damagedFile      = "LOCK", "DAMAGED"
@@ -278,7 +275,7 @@ func (s *Store) closeData() (err error) {
 func (s *Store) openLog() (err error) {
 	cfg := raftlog.Config{
 		FS: s.cfg.FS, Dir: s.path(logDir), Salt: s.label.Store.Disk, SegmentBytes: s.cfg.SegmentBytes,
-		SyncGap: syncGap, Calm: s.cfg.Calm, Runtime: s.cfg.Runtime, Observer: s.cfg.Observer, Fatal: s.Fail,
+		Runtime: s.cfg.Runtime, Observer: s.cfg.Observer, Fatal: s.Fail,
 	}
 	s.logLost = s.label.Cluster != 0 && !s.exists(logDir)
 	if s.Log, s.Logs, err = raftlog.Open(cfg); !errors.Is(err, raftlog.ErrDamaged) {

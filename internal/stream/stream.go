@@ -24,7 +24,7 @@ import (
 
 const (
 	// Magic begins differently from HTTP/2, TLS and a peer's greeting. Its number is the version of this format.
-	Magic = "stream1\n"
+	Magic = "stream2\n"
 
 	// These bound the bodies.
 	maxGreetingBytes = 4 << 10
@@ -57,8 +57,7 @@ type Requests struct {
 // Replies is a frame of them.
 type Replies struct {
 	Clock   time.Duration // the node's reading of cluster time
-	Busy    bool          // it would like fewer and fuller frames
-	Crowded bool          // it would like all its clients to write together; see pace.Crowd
+	Period  time.Duration // of its rounds; see package pace
 	Entries []byte
 }
 
@@ -88,7 +87,7 @@ func (w *Writer) Requests(m Requests) {
 
 // Replies writes a frame.
 func (w *Writer) Replies(m Replies) {
-	w.end(wire.Bool(wire.Bool(wire.Int(w.begin(), m.Clock), m.Busy), m.Crowded), m.Entries)
+	w.end(wire.Int(wire.Int(w.begin(), m.Clock), m.Period), m.Entries)
 }
 
 // Flush returns when the connection has taken all that was written.
@@ -151,7 +150,7 @@ func (r *Reader) Replies() (m Replies, err error) {
 	if err != nil {
 		return m, err
 	}
-	m.Clock, m.Busy, m.Crowded = time.Duration(body.Int()), body.Bool(), body.Bool()
+	m.Clock, m.Period = time.Duration(body.Int()), time.Duration(body.Int())
 	m.Entries = body.Rest()
 	return m, body.Err()
 }

@@ -24,7 +24,7 @@ var sample = talk{
 	Hello{Token: "token"},
 	Welcome{Status: command.Unavailable, Reason: "why", Cluster: 1 << 63, Node: 3},
 	Requests{Line: dateline.Line{Sent: 1, Least: 2, Heard: 3, Deadline: 4}, Entries: []byte("requests")},
-	Replies{Clock: 5, Crowded: true, Entries: []byte("replies")},
+	Replies{Clock: 5, Period: 3, Entries: []byte("replies")},
 }
 
 func (t talk) write() []byte {

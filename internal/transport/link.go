@@ -36,10 +36,6 @@ const (
 	silenceLimit = 2 * time.Second
 )
 
-// hurryBytes is enough for a write of its own, whatever the beat. It is small for forwarded
-// commands because a pipeline that waits for a hot key pays for the wait again and again.
-var hurryBytes = [peer.Lanes]int{peer.Consensus: 4 << 10, peer.Bulk: 4 << 10, peer.Forward: 128}
-
 var (
 	errNoAddress = errors.New("the node's address is not known")
 	errSilent    = errors.New("the connection has gone silent")
@@ -52,7 +48,7 @@ type link struct {
 	network *Network
 	to      *remote
 	lane    peer.Lane
-	alarm   *pace.Alarm
+	alarm   pace.Alarm
 
 	mu       sync.Mutex
 	queue    batch
@@ -69,11 +65,11 @@ func (l *link) send(topic peer.Topic, message []byte) bool {
 	if !l.reachable() || len(l.queue.buf)+len(message) > maxQueuedBytes || !l.claim(len(message)) {
 		return false
 	}
+	if len(l.queue.buf) == 0 {
+		l.network.cfg.Defer(l.alarm)
+	}
 	l.queue.add(topic, message)
 	l.messages++
-	if l.alarm.Queued(1); len(l.queue.buf) >= hurryBytes[l.lane] {
-		l.alarm.Ring()
-	}
 	return true
 }
 
@@ -96,7 +92,7 @@ func (l *link) afterSending(done func()) {
 	running := l.running
 	if running {
 		l.queue.after = append(l.queue.after, done)
-		l.alarm.Ring()
+		l.alarm.Wake()
 	}
 	l.mu.Unlock()
 	if !running {
@@ -173,7 +169,6 @@ func (l *link) fail(dialling bool) {
 	l.mu.Lock()
 	dropped := l.queue
 	l.running, l.queue = false, batch{}
-	l.alarm.Taken()
 	if dialling {
 		l.backOff, l.failedAt = min(max(2*l.backOff, minBackOff), maxBackOff), l.network.now()
 	}
@@ -226,7 +221,7 @@ func (l *link) pump(s *session) error {
 	var spare []byte
 	for {
 		select {
-		case <-l.alarm.C:
+		case <-l.alarm:
 			b := l.take(spare)
 			spare = s.write(b)
 			l.release(b)
@@ -247,7 +242,6 @@ func (l *link) take(spare []byte) batch {
 	defer l.mu.Unlock()
 	b := l.queue
 	l.queue = batch{buf: spare}
-	l.alarm.Taken()
 	return b
 }
 

@@ -2,7 +2,7 @@
 //
 // A node dials one connection for each peer and lane that it sends on, and only
 // sends on it; all that comes back is a receipt for the bytes read. Many messages
-// share a checksummed frame and a system call; package pace says when.
+// share a checksummed frame and a system call.
 //
 // A message is written to at most one connection, once, so none is ever
 // repeated. When a connection ends, what it had queued is dropped. Send never
@@ -27,6 +27,7 @@ import (
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/peer"
+	"github.com/larchkv/larch/internal/sched"
 )
 
 const (
@@ -47,8 +48,8 @@ type Config struct {
 
 	// Budget has the memory for what waits to be sent. Nil means that of an ample node.
 	Budget *budget.Budget
-	// Beat says when to write. Nil means at once.
-	Beat *pace.Beat
+	// Defer says when to write; see sched.Runtime. Nil means at once.
+	Defer func(sched.Waker)
 	// IdleTimeout closes a connection that carries nothing. Zero means 30 seconds.
 	IdleTimeout time.Duration
 	// Dial, if set, replaces plain TCP.
@@ -78,6 +79,9 @@ func New(cfg Config) *Network {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	cfg.IdleTimeout = cmp.Or(cfg.IdleTimeout, defaultIdleTimeout)
 	cfg.Budget = cmp.Or(cfg.Budget, budget.New(budget.AmpleBytes))
+	if cfg.Defer == nil {
+		cfg.Defer = sched.Waker.Wake
+	}
 	if cfg.Dial == nil {
 		cfg.Dial = func(ctx context.Context, address string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
@@ -159,7 +163,7 @@ func (n *Network) remote(id keyspace.NodeID) *remote {
 	if !ok {
 		r := &remote{id: id, book: n.cfg.Address}
 		for lane := range peer.Lanes {
-			r.links[lane] = &link{network: n, to: r, lane: lane, alarm: n.cfg.Beat.NewAlarm(), account: n.cfg.Budget.Outbox.Open(keptBytes)}
+			r.links[lane] = &link{network: n, to: r, lane: lane, alarm: pace.NewAlarm(), account: n.cfg.Budget.Outbox.Open(keptBytes)}
 		}
 		known, _ = n.remotes.LoadOrStore(id, r)
 	}

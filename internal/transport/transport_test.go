@@ -15,9 +15,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/keyspace"
-	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/peer"
-	"github.com/larchkv/larch/internal/sched"
 	"github.com/larchkv/larch/internal/stream"
 )
 
@@ -53,7 +51,7 @@ func listen(t testing.TB, address string) *Port {
 
 func startNode(t testing.TB, id keyspace.NodeID, adjust ...func(*Config)) *testNode {
 	n := &testNode{port: listen(t, "127.0.0.1:0"), inbox: make(chan received, 1<<16)}
-	cfg := Config{Cluster: 7, Node: id, Advertise: n.address(), Mux: new(peer.Mux), Beat: pace.New(sched.NewSystem(), 0)}
+	cfg := Config{Cluster: 7, Node: id, Advertise: n.address(), Mux: new(peer.Mux)}
 	cfg.Address = func(id keyspace.NodeID) string {
 		address, _ := n.book.LoadOrStore(id, "")
 		return address.(string)

@@ -85,6 +85,12 @@ func (p *Process) Pool(name string, workers int) sched.Pool {
 	return pool
 }
 
+// MainPool implements sched.Runtime.
+func (p *Process) MainPool(name string, workers int) sched.Pool { return p.Pool(name, workers) }
+
+// Defer implements sched.Runtime. Tasks take no time here, so w need not wait for them.
+func (p *Process) Defer(w sched.Waker) { w.Wake() }
+
 // LeisurelyPool implements sched.Runtime. Any task may be held up here, so it is a pool like the others.
 func (p *Process) LeisurelyPool(name string, workers int) sched.Pool { return p.Pool(name, workers) }
 
