@@ -174,12 +174,8 @@ func (c *Client) run(ctx context.Context, op Op) (command.Result, error) {
 		p.Status = command.Unavailable
 		return command.Result{}, c.failure(&p.Call, err)
 	}
-	timeout := c.timeout
-	if deadline, ok := ctx.Deadline(); ok {
-		left := min(time.Until(deadline), maxTimeout)
-		// Let the context end first, so that the error matches it.
-		timeout, p.Deadline = left+time.Second, c.follower.Clock.Now()+left
-	}
+	var timeout time.Duration
+	timeout, p.Deadline = c.timeFor(ctx)
 	if p.finished == nil {
 		p.finished = make(chan struct{}, 1)
 	}
@@ -194,6 +190,17 @@ func (c *Client) run(ctx context.Context, op Op) (command.Result, error) {
 		return command.Result{}, err
 	}
 	return p.Results[0], nil
+}
+
+// timeFor returns a call's timeout and its Deadline.
+func (c *Client) timeFor(ctx context.Context) (timeout, deadline time.Duration) {
+	end, ok := ctx.Deadline()
+	if !ok {
+		return c.timeout, 0
+	}
+	left := min(time.Until(end), maxTimeout)
+	// Let the context end first, so that the error matches it.
+	return left + time.Second, c.follower.Clock.Now() + left
 }
 
 // maxTimeout keeps the sums of distant deadlines from overflowing.

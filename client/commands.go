@@ -129,9 +129,9 @@ type Row struct {
 }
 
 // Scan yields the keys from start up to, but not including, end, in order.
-// An empty end means no bound, and so does a limit of zero. It reads a page at a
-// time: each key is read linearizably, but not all at one moment. An error is
-// the last thing yielded.
+// An empty end means no bound, and so does a limit of zero. It reads in pages, from
+// several ranges at once if they are small: each key is read linearizably, but not all
+// at one moment. An error is the last thing yielded.
 func (c *Client) Scan(ctx context.Context, start, end string, limit int) iter.Seq2[Row, error] {
 	return list(ctx, c, Op{start, command.Command{Op: command.Scan, End: end}}, limit, func(it command.Item) Row {
 		if it.Stock {
@@ -156,21 +156,24 @@ func (c *Client) Holds(ctx context.Context, key, after string, limit int) iter.S
 	})
 }
 
+// listingBytes is the room for the pages that one listing has asked for.
+const listingBytes = 4 << 20
+
 func list[T any](ctx context.Context, c *Client, first Op, limit int, convert func(command.Item) T) iter.Seq2[T, error] {
 	first.command.N = cmp.Or(int64(limit), math.MaxInt64)
 	return func(yield func(T, error) bool) {
-		for op, more := first, true; more; {
-			page, err := c.run(ctx, op)
-			if err != nil {
+		l := route.Listing{Source: c.router, Key: first.key, Command: first.command, Room: listingBytes}
+		l.Timeout, l.Deadline = c.timeFor(ctx)
+		for page := range l.Pages(ctx.Done()) {
+			if err := c.failure(page, ctx.Err()); err != nil {
 				yield(*new(T), err)
 				return
 			}
-			for _, it := range page.Items {
+			for _, it := range page.Results[0].Items {
 				if !yield(convert(it), nil) {
 					return
 				}
 			}
-			more = route.TurnPage(&op.key, &op.command, &page) && op.command.N > 0
 		}
 	}
 }

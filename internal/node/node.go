@@ -190,7 +190,7 @@ func (n *node) becomeMember(m *engine.Member) {
 		return now - lag, sure
 	}
 	// The Redis port need not be sure, since it asks its connection afterwards.
-	n.redis.Open(resp.Node{Submitter: m.Router, Date: func() time.Duration { born, _ := date(); return born }})
+	n.redis.Open(resp.Node{Router: m.Router, Date: func() time.Duration { born, _ := date(); return born }})
 	n.watchProblems(m)
 	n.metrics.registry.MustRegister(gauges{n, m})
 	n.door.Store(&rpc.Node{

@@ -349,7 +349,7 @@ func (c *conn) resubmit() {
 func (c *conn) send(calls []*command.Call) []*command.Call {
 	if len(calls) > 0 {
 		c.inbox.expect(len(calls))
-		c.server.node.Load().Submitter.Submit(calls)
+		c.server.node.Load().Router.Submit(calls)
 		clear(calls)
 	}
 	return calls[:0]

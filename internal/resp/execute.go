@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// A listing has this much room at first. One that proves too large starts again with listingGrowth times as much.
+	// A listing of one range has this much room at first. One that proves too large starts again with listingGrowth times as much.
 	firstListingBytes = 4 << 10
 	listingGrowth     = 8
 
@@ -165,7 +165,8 @@ func (c *conn) list(t *task) bool {
 // gather gives a listing its outcome.
 func (c *conn) gather(t *task) bool {
 	p, most := &t.parts[0], c.pipeline.maxAnswer
-	for room := firstListingBytes; c.claimListing(t, room) && c.gatherUpTo(p, room); {
+	room := route.FirstRoom(c.server.node.Load().Router, p.key, &p.command, firstListingBytes, most)
+	for c.claimListing(t, room) && c.gatherUpTo(p, room) {
 		if !p.cutShort() || room == most {
 			return true
 		}
@@ -196,14 +197,13 @@ func (c *conn) claimListing(t *task, bytes int) bool {
 }
 
 func (c *conn) gatherUpTo(p *part, maxBytes int) bool {
-	done := make(chan struct{})
-	call := &command.Call{Caller: command.CallerFunc(func(*command.Call) { close(done) })}
+	call := new(command.Call)
 	call.Key, call.Commands = p.key, []command.Command{p.command}
-	route.Gather(c.server.node.Load().Submitter, call, maxBytes)
+	route.Gather(c.server.node.Load().Router, call, maxBytes, c.closed)
 	select {
-	case <-done:
 	case <-c.closed:
 		return false
+	default:
 	}
 	if p.status, p.reason = call.Status, call.Reason; p.status == command.Done {
 		p.result = call.Results[0]

@@ -16,6 +16,8 @@ import (
 	"github.com/tidwall/redcon"
 
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/route"
 	"github.com/larchkv/larch/internal/sched"
 )
 
@@ -132,6 +134,17 @@ func next(t *testing.T, held <-chan *command.Call) *command.Call {
 	}
 }
 
+// oneRange makes a Submitter a route.Source.
+type oneRange struct{ command.Submitter }
+
+func (oneRange) Locate(*command.Request) *keyspace.Descriptor { return nil }
+func (oneRange) Cancel(route.Ticket)                          {}
+
+func (r oneRange) Start(c *command.Call, _ time.Duration) route.Ticket {
+	r.Submit([]*command.Call{c})
+	return route.Ticket{}
+}
+
 type testServer struct {
 	*Server
 	address string
@@ -144,7 +157,7 @@ func serve(t testing.TB, submitter command.Submitter, cfg Config) testServer {
 }
 
 func (s testServer) open(submitter command.Submitter) {
-	s.Open(Node{Submitter: submitter, Date: sched.NewClusterClock(sched.NewSystem()).Now})
+	s.Open(Node{Router: oneRange{submitter}, Date: sched.NewClusterClock(sched.NewSystem()).Now})
 }
 
 func serveUnopened(t testing.TB, cfg Config) testServer {

@@ -26,6 +26,7 @@ import (
 	"github.com/larchkv/larch/internal/auth"
 	"github.com/larchkv/larch/internal/budget"
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/route"
 	"github.com/larchkv/larch/internal/stall"
 )
 
@@ -40,9 +41,12 @@ const acceptRetry = 50 * time.Millisecond
 
 // Node is the parts of a member of a cluster that the port leads to.
 type Node struct {
-	// Submitter must hand back a write that ended Unknown in such a state that
+	// Router must hand back a write that ended Unknown in such a state that
 	// submitting it again cannot apply it twice, as a route.Router does.
-	Submitter command.Submitter
+	Router interface {
+		command.Submitter
+		route.Source
+	}
 	// Date returns the cluster time at which what has just been read may have arrived.
 	Date func() time.Duration
 }

@@ -28,7 +28,8 @@ const (
 
 	maxSpareFlights = 1 << 14
 
-	undatable = "the node could not tell how old the command was"
+	undatable  = "the node could not tell how old the command was"
+	unanswered = "no answer came in time"
 )
 
 // flight is a call from its admission to its end.
@@ -405,7 +406,7 @@ func (r *Router) pause(w *work, f *flight) {
 // abandon stops waiting for the copy that is out. The links still own it.
 func (f *flight) abandon() {
 	f.doubt = f.doubt || f.call.Writes()
-	f.status, f.reason = command.Unavailable, "no answer came in time"
+	f.status, f.reason = command.Unavailable, unanswered
 	f.attempt.flight = nil
 	f.attempt, f.out = nil, false
 }

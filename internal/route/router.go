@@ -162,7 +162,7 @@ func (r *Router) Locate(q *command.Request) *keyspace.Descriptor {
 }
 
 // Submit finishes each call within about Config.Timeout, and never as Elsewhere
-// or Early. A Scan or Holds yields one page; see Gather.
+// or Early. A Scan or Holds yields one page; see Listing.
 //
 // A write is dated now, unless its caller has set Born to an earlier moment.
 // If it ends Unknown it is handed back with its Token, Born and Resent set, and

@@ -457,8 +457,10 @@ func TestGather(t *testing.T) {
 	} {
 		o := w.call("a", command.Scan)
 		o.Commands[0].End, o.Commands[0].N = c.end, c.limit
-		route.Gather(w, &o.Call, c.maxBytes)
-		o.want(t, command.Done)
+		route.Gather(w, &o.Call, c.maxBytes, nil)
+		if o.Status != command.Done {
+			t.Fatalf("%+v: %v", c, o.Status)
+		}
 		got, res := "", o.Results[0]
 		for _, it := range res.Items {
 			got += it.Key

@@ -37,7 +37,11 @@ func (st *session) roomFor(c *command.Call) int {
 	case c.Writes():
 		return command.MaxItemBytes // it cannot go again
 	case last.Op == command.Scan, last.Op == command.Holds:
-		return min(smallBytes+int(min(last.N, command.MaxPageItems))*itemGuessBytes, command.MaxItemBytes)
+		guess := min(smallBytes+int(min(last.N, command.MaxPageItems))*itemGuessBytes, command.MaxItemBytes)
+		if last.Fits(guess) {
+			return guess
+		}
+		return int(last.M) // a client that reads many ranges at once has less for each
 	}
 	return st.valueRoom()
 }

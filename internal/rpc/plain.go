@@ -48,6 +48,8 @@ func (v visit) read(ctx context.Context, c *command.Call) (command.Result, error
 	k, cmd, room := callOf(ctx), &c.Commands[0], smallBytes
 	if cmd.Op == command.Get {
 		room = k.conn.valueRoom()
+	} else {
+		room = route.FirstRoom(v.Router, c.Key, cmd, smallBytes, gatherBytes)
 	}
 	for {
 		var held *lease
@@ -76,19 +78,21 @@ func (v visit) read(ctx context.Context, c *command.Call) (command.Result, error
 }
 
 func (v visit) route(ctx context.Context, c *command.Call) (command.Result, error) {
-	done := make(chan struct{})
-	c.Caller = command.CallerFunc(func(*command.Call) { close(done) })
-	var ticket route.Ticket
 	if cmd := &c.Commands[0]; cmd.Op == command.Scan || cmd.Op == command.Holds {
-		route.Gather(v.Router, c, int(cmd.M))
+		route.Gather(v.Router, c, int(cmd.M), ctx.Done())
+		if ctx.Err() != nil {
+			return command.Result{}, status.FromContextError(ctx.Err()).Err()
+		}
 	} else {
-		ticket = v.Router.Start(c, route.DefaultTimeout)
-	}
-	select {
-	case <-done:
-	case <-ctx.Done():
-		v.Router.Cancel(ticket)
-		return command.Result{}, status.FromContextError(ctx.Err()).Err()
+		done := make(chan struct{})
+		c.Caller = command.CallerFunc(func(*command.Call) { close(done) })
+		ticket := v.Router.Start(c, route.DefaultTimeout)
+		select {
+		case <-done:
+		case <-ctx.Done():
+			v.Router.Cancel(ticket)
+			return command.Result{}, status.FromContextError(ctx.Err()).Err()
+		}
 	}
 	if c.Status != command.Done {
 		return command.Result{}, failure(c.Status, c.Reason)

@@ -185,3 +185,20 @@ func TestFramesThatAreNeverFinishedHoldOnlyWhatIsClaimed(t *testing.T) {
 func TestASilentStreamIsClosed(t *testing.T) {
 	openStream(t, setup{node: newNode(t, nil), patience: 300 * time.Millisecond}.listen(t), "").awaitEnd()
 }
+
+func TestAListingIsGivenNoMoreRoomThanItsClientHas(t *testing.T) {
+	const room = 1000
+	given := make(chan int64, 1)
+	node := newNode(t, func(c *command.Call) {
+		given <- c.Commands[0].M
+		answer(c, command.Result{})
+	})
+	s := openStream(t, setup{node: node}.listen(t), "")
+	var requests frame.Queue
+	scan := command.Command{Op: command.Scan, N: command.MaxPageItems, M: room}
+	frame.NewLedger(0).Add(&command.Call{Request: command.Request{Commands: []command.Command{scan}}}, &requests)
+	s.send(stream.Requests{Entries: requests.Frames()[0], Line: dateline.Line{Heard: node.Desk.Clock.Now()}})
+	if got := <-given; got != room {
+		t.Errorf("it was given %d bytes", got)
+	}
+}
