@@ -3,12 +3,15 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 	"time"
 )
 
 func init() {
 	register(operating, "verify", "Compare all replicas' checksums, and check that ranges tile the key space.", &verifyCmd{})
 }
+
+const verifyProgressPeriod = 2 * time.Second
 
 type verifyCmd struct {
 	clusterFlags
@@ -20,6 +23,13 @@ func (c *verifyCmd) Run(ctx context.Context) error {
 	cluster := c.admin()
 	defer cluster.Close()
 	cluster.Patience = c.Timeout
+	shown := time.Now()
+	cluster.Verified = func(compared, ranges int) {
+		if time.Since(shown) >= verifyProgressPeriod {
+			shown = time.Now()
+			fmt.Fprintf(os.Stderr, "compared %d of %s\n", compared, plural(ranges, "range"))
+		}
+	}
 	v, err := cluster.Verify(ctx)
 	if err != nil {
 		return err

@@ -48,6 +48,9 @@ const (
 type Client struct {
 	// Patience is how long Split and Verify go on without progress.
 	Patience time.Duration
+	// Verified, if set, is told as Verify goes along how many ranges have had their checksums compared,
+	// and how many are known. Neither counts the directory. Calls do not overlap.
+	Verified func(compared, ranges int)
 
 	cluster atomic.Uint64 // zero until it is known; it then never changes
 	seeds   []string

@@ -275,7 +275,7 @@ func (s service) Verify(ctx context.Context, request *adminpb.VerifyRequest) (*a
 	}
 	reply := &adminpb.VerifyReply{Verdicts: make([]*adminpb.Verdict, len(request.Ranges))}
 	err = awaitEach(ctx, len(request.Ranges), func(i int, done func(error)) {
-		m.Host.Verify(keyspace.RangeID(request.Ranges[i]), func(v multiraft.Verdict, err error) {
+		m.Host.Verify(keyspace.RangeID(request.Ranges[i]), true, func(v multiraft.Verdict, err error) {
 			reply.Verdicts[i] = encodeVerdict(v, err)
 			done(nil)
 		})

@@ -48,7 +48,7 @@ func (c *Client) Verify(ctx context.Context) (*Verification, error) {
 		if err != nil {
 			return nil, err
 		}
-		a.round(ctx, r)
+		a.round(ctx, r, c.Verified)
 		outcome, settled, final := a.outcome()
 		if settled > best {
 			best, progress = settled, time.Now()
@@ -71,11 +71,16 @@ type finding struct {
 	differ         bool
 }
 
+func (f finding) compared() bool { return f.why == "" || f.differ }
+
 // round checks every led range that has not yet passed with its present bounds.
-func (a audit) round(ctx context.Context, r *roll) {
+func (a audit) round(ctx context.Context, r *roll, progress func(compared, ranges int)) {
 	work := map[uint32][]*view{}
+	compared, ranges := 0, 0
 	for _, v := range r.led(ctx) {
+		ranges += count(!isDirectory(v.Range))
 		if f, ok := a[v.Id]; ok && (f.differ || f.why == "" && spanOf(f.Range) == spanOf(v.Range)) {
+			compared += count(!isDirectory(v.Range))
 			continue
 		}
 		// Asking would only wait out the missing checksum, range after range.
@@ -97,6 +102,10 @@ func (a audit) round(ctx context.Context, r *roll) {
 				} else {
 					a.record(v.Range, reply.Verdicts[i])
 				}
+				compared += count(a[v.Id].compared() && !isDirectory(v.Range))
+			}
+			if progress != nil {
+				progress(compared, ranges)
 			}
 			mu.Unlock()
 			if err != nil {
@@ -158,11 +167,10 @@ func (a audit) outcome() (v *Verification, settled int, final bool) {
 			v.Problems = append(v.Problems, Trouble{Label: labelOf(f.Range), Why: f.why})
 		}
 		differing += count(f.differ)
-		compared := f.why == "" || f.differ
-		settled += count(compared)
+		settled += count(f.compared())
 		if !isDirectory(f.Range) {
 			v.Ranges++
-			v.Replicas += count(compared) * len(f.Members)
+			v.Replicas += count(f.compared()) * len(f.Members)
 		}
 	}
 	if _, ok := a[uint64(keyspace.DirectoryRange)]; !ok {

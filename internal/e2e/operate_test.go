@@ -123,6 +123,21 @@ func TestStatusAndVerifyNameADeadNode(t *testing.T) {
 	c.verify()
 }
 
+func TestVerifyTellsHowFarItHasGot(t *testing.T) {
+	c := start(t, devcluster.Config{})
+	c.verb("split g m").prints()
+	c.verify()
+	var last [2]int
+	operator := c.Admin()
+	defer operator.Close()
+	operator.Verified = func(compared, ranges int) { last = [2]int{compared, ranges} }
+	_, err := operator.Verify(bounded(t))
+	must(t, err)
+	if last != [2]int{3, 3} {
+		t.Errorf("it last told of %d ranges of %d", last[0], last[1])
+	}
+}
+
 func TestANewNodeJoinsAndAnEmptiedOneIsRebuilt(t *testing.T) {
 	c := start(t, devcluster.Config{})
 	c.script("STOCK.ADD k 5 a -> 5")

@@ -34,20 +34,21 @@ const (
 	Writes   Kind = iota + 1 // none; with no requests, it only tells the time
 	Split                    // Epoch, Key, Child, Stores
 	Change                   // Epoch, Change
-	Checksum                 // Asker
+	Checksum                 // Asker, Awaited
 	Resize                   // Epoch, Bytes
 )
 
 // Order is an entry about the range itself. One made for another Epoch is refused.
 type Order struct {
-	Kind   Kind
-	Epoch  uint64
-	Key    string
-	Child  keyspace.RangeID
-	Stores []keyspace.StoreID // the members' stores, as the leader last heard of them
-	Change keyspace.Change
-	Asker  keyspace.ReplicaID
-	Bytes  int64 // what to add to the estimated size of the range's rows
+	Kind    Kind
+	Epoch   uint64
+	Key     string
+	Child   keyspace.RangeID
+	Stores  []keyspace.StoreID // the members' stores, as the leader last heard of them
+	Change  keyspace.Change
+	Asker   keyspace.ReplicaID
+	Bytes   int64 // what to add to the estimated size of the range's rows
+	Awaited bool  // by an operator, and so not to be left until the node has time
 }
 
 // Structural reports whether the order changes the range's descriptor.
@@ -77,7 +78,7 @@ func AppendWrites(b []byte, s Stamp, calls []*command.Call) []byte {
 func (o *Order) Append(b []byte, s Stamp) []byte {
 	b = wire.Uint(wire.Bytes(wire.Uint(header(b, o.Kind, s), o.Epoch), o.Key), o.Child)
 	b = o.Change.Store.Append(wire.Uint(wire.Uint(b, o.Change.Step), o.Change.Node))
-	b = wire.Int(wire.Uint(b, o.Asker), o.Bytes)
+	b = wire.Bool(wire.Int(wire.Uint(b, o.Asker), o.Bytes), o.Awaited)
 	for _, store := range o.Stores {
 		b = store.Append(b)
 	}
@@ -107,6 +108,12 @@ func Bears(e *pb.Entry, child keyspace.RangeID) bool {
 	return err == nil && decoded.Kind == Split && decoded.Child == child
 }
 
+// IsAwaited reports whether e is an order that an operator waits for.
+func IsAwaited(e *pb.Entry) bool {
+	decoded, err := Decode(e)
+	return err == nil && decoded.Awaited
+}
+
 // Decode reads an entry that is not empty.
 func Decode(e *pb.Entry) (Entry, error) {
 	data := e.Data
@@ -127,7 +134,7 @@ func Decode(e *pb.Entry) (Entry, error) {
 	case Split, Change, Checksum, Resize:
 		out.Epoch, out.Key, out.Child = r.Uint(), r.Text(), keyspace.RangeID(r.Uint())
 		out.Change = keyspace.Change{Step: keyspace.Step(r.Uint()), Node: keyspace.NodeID(r.Uint()), Store: keyspace.ReadStoreID(&r)}
-		out.Asker, out.Bytes = keyspace.ReplicaID(r.Uint()), r.Int()
+		out.Asker, out.Bytes, out.Awaited = keyspace.ReplicaID(r.Uint()), r.Int(), r.Bool()
 		for r.More() && r.Err() == nil {
 			out.Stores = append(out.Stores, keyspace.ReadStoreID(&r))
 		}

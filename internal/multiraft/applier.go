@@ -9,6 +9,7 @@ import (
 	"github.com/larchkv/larch/internal/apply"
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/confirm"
+	"github.com/larchkv/larch/internal/entry"
 	"github.com/larchkv/larch/internal/observe"
 	"github.com/larchkv/larch/internal/replica"
 	"github.com/larchkv/larch/internal/sched"
@@ -163,7 +164,7 @@ func (a *applier) apply(w *replica.Work, entries []*pb.Entry) error {
 			return err
 		}
 		if effect != (apply.Effect{}) {
-			a.carryOut(w, e.GetIndex(), effect)
+			a.carryOut(w, e, effect)
 		}
 		g.finish(calls)
 		if calls != nil && replica.Sampled(e.GetIndex()) {
@@ -176,13 +177,13 @@ func (a *applier) apply(w *replica.Work, entries []*pb.Entry) error {
 	return nil
 }
 
-func (a *applier) carryOut(w *replica.Work, index uint64, effect apply.Effect) {
+func (a *applier) carryOut(w *replica.Work, e *pb.Entry, effect apply.Effect) {
 	g := a.group
 	switch {
 	case effect.Refused:
-		w.Refused = append(w.Refused, index)
+		w.Refused = append(w.Refused, e.GetIndex())
 	case effect.View != nil:
-		g.checksum(effect.View, effect.Asker)
+		g.checksum(effect.View, effect.Asker, entry.IsAwaited(e))
 	case effect.Child != nil:
 		child := g.host.enrol(effect.Child, g.self, w.Doubt, func() { g.occupy(effect.Range) })
 		g.host.cfg.Observer.Event(observe.SplitPublished, g.id)

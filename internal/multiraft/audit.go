@@ -29,12 +29,13 @@ type audit struct {
 
 // Verify has every replica of a range led here checksum its state at one log
 // index. A replica that differs from a majority is set aside and then rebuilt.
-func (h *Host) Verify(id keyspace.RangeID, done func(Verdict, error)) {
+// Unless an operator awaits the verdict, the replicas give way to all other work.
+func (h *Host) Verify(id keyspace.RangeID, awaited bool, done func(Verdict, error)) {
 	g := h.group(id)
 	fail := h.outside(func(err error) { done(Verdict{}, err) })
 	within(g, fail, func(r *replica.Replica) {
 		a := &audit{Verdict: Verdict{Sums: map[keyspace.NodeID]uint64{}}, done: done}
-		a.Index = r.Order(entry.Order{Kind: entry.Checksum, Asker: g.self}, func(err error) {
+		a.Index = r.Order(entry.Order{Kind: entry.Checksum, Asker: g.self, Awaited: awaited}, func(err error) {
 			if err != nil && (a.Index == 0 || g.audits[a.Index] == a) {
 				delete(g.audits, a.Index)
 				fail(err)
@@ -50,10 +51,14 @@ func (h *Host) Verify(id keyspace.RangeID, done func(Verdict, error)) {
 }
 
 // checksum hashes a view away from the apply worker, and tells the replica that asked.
-func (g *group) checksum(view *state.View, asker keyspace.ReplicaID) {
+func (g *group) checksum(view *state.View, asker keyspace.ReplicaID, awaited bool) {
 	h, meta := g.host, &view.Meta
-	h.background.Submit(sched.Func(func() {
-		sum, err := view.Checksum(h.cfg.Runtime.GiveWay)
+	pool, giveWay := h.background, h.cfg.Runtime.GiveWay
+	if awaited { // on a busy node, a routine checksum keeps its worker for many seconds
+		pool, giveWay = h.verifiers, sched.GiveWaySparingly(h.cfg.Runtime)
+	}
+	pool.Submit(sched.Func(func() {
+		sum, err := view.Checksum(giveWay)
 		view.Close()
 		if h.failed(err) {
 			return

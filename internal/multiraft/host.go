@@ -120,7 +120,7 @@ type Host struct {
 	settings replica.Settings
 	env      apply.Env
 
-	steppers, appliers, trailers, fetchers, background, landings sched.Pool
+	steppers, appliers, trailers, fetchers, background, verifiers, landings sched.Pool
 
 	wheel     *sched.Wheel
 	confirm   *confirm.Service
@@ -210,6 +210,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 		trailers:   rt.LeisurelyPool("trail", max(4, 4*cfg.Cores)),
 		fetchers:   rt.DiskPool("fetch", fetchersPerCore*max(1, cfg.Cores)),
 		background: rt.Pool("background", 2),
+		verifiers:  rt.Pool("verify", 2),
 		landings:   rt.Pool("landing", 2), // on apply workers, new replicas would hold up every range
 		wheel:      sched.NewWheel(rt, 50*time.Millisecond),
 		admission:  admission{limit: int64(max(4, cfg.Cores)) * admissionBytesPerCore},

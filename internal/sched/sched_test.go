@@ -158,3 +158,24 @@ func TestWhatIsDeferredWaitsForTheMainPoolButNotForALongTask(t *testing.T) {
 	close(release)
 	<-woken
 }
+
+// busy is a Runtime on which giving way takes 10 ms.
+type busy struct {
+	sched.Runtime
+	now time.Duration
+}
+
+func (b *busy) Now() time.Duration { return b.now }
+func (b *busy) GiveWay()           { b.now += 10 * time.Millisecond }
+
+func TestAnAwaitedTaskGivesWayForAQuarterOfItsTime(t *testing.T) {
+	rt := new(busy)
+	giveWay := sched.GiveWaySparingly(rt)
+	for range 3000 {
+		giveWay()
+		rt.now += time.Millisecond
+	}
+	if rt.now != 4*time.Second {
+		t.Errorf("3 s of work took %v", rt.now)
+	}
+}

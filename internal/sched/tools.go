@@ -95,3 +95,17 @@ func (p *Pacer) Delay(now time.Duration, bytes int) time.Duration {
 	p.free = start + time.Duration(int64(bytes)*int64(time.Second)/p.BytesPerSec)
 	return start - now
 }
+
+// GiveWaySparingly returns a GiveWay for one long task that somebody waits for. On a busy node each
+// GiveWay lasts as long as all other work takes to go round, which leaves the task a few
+// hundredths of a processor. This one lets the task run three times as long as it last waited.
+func GiveWaySparingly(rt Runtime) func() {
+	var next time.Duration
+	return func() {
+		if before := rt.Now(); before >= next {
+			rt.GiveWay()
+			after := rt.Now()
+			next = after + 3*(after-before)
+		}
+	}
+}

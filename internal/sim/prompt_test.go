@@ -185,3 +185,17 @@ func TestWorkIsDroppedOnceItsCallerHasGivenUp(t *testing.T) {
 		t.Error("the write was taken on")
 	}
 }
+
+func TestAnOperatorsChecksumDoesNotQueueBehindRoutineOnes(t *testing.T) {
+	w := newTill(t, 1)
+	for _, m := range w.Machines {
+		for _, pool := range m.Process().Pools() {
+			if pool.Name == "background" {
+				defer pool.Stall()()
+			}
+		}
+	}
+	compared := false
+	w.Verify(w.RangeOf("1").ID, func(complete bool) { compared = complete })
+	w.Require("all checksums come", time.Second, func() bool { return compared })
+}

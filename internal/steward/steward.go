@@ -69,7 +69,7 @@ type Host interface {
 	Change(id keyspace.RangeID, epoch uint64, c keyspace.Change, done func(error))
 	Transfer(id keyspace.RangeID, to keyspace.NodeID)
 	Survey(id keyspace.RangeID, done func(middle string, err error))
-	Verify(id keyspace.RangeID, done func(multiraft.Verdict, error))
+	Verify(id keyspace.RangeID, awaited bool, done func(multiraft.Verdict, error))
 }
 
 // Config is what a Steward needs.

@@ -41,7 +41,7 @@ func (v *verifier) round(led []*ward) {
 		return
 	}
 	v.running, v.bytes = true, w.bytes()
-	v.cfg.Host.Verify(w.ID, func(multiraft.Verdict, error) {
+	v.cfg.Host.Verify(w.ID, false, func(multiraft.Verdict, error) {
 		v.post(func() { v.running, v.lastAt = false, v.now() })
 	})
 }

@@ -114,7 +114,7 @@ func (c *Cluster) Verify(id keyspace.RangeID, done func(complete bool)) {
 	}
 	leader.life.mourn = append(leader.life.mourn, func() { end(false) })
 	leader.Do(func(m *engine.Member) {
-		m.Host.Verify(id, func(v multiraft.Verdict, err error) {
+		m.Host.Verify(id, true, func(v multiraft.Verdict, err error) {
 			differ := len(slices.Compact(slices.Sorted(maps.Values(v.Sums)))) > 1
 			if differ && !c.Tampered {
 				c.Failf("replicas of r%d differ at applied index %d: %x", id, v.Index, v.Sums)
