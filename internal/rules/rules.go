@@ -212,6 +212,6 @@ func Deadline(c *command.Command, now, old time.Duration) time.Duration {
 
 // MillisLeft is how long a hold is sure to last. It is never more than the ttl that set its deadline.
 func MillisLeft(deadline, now time.Duration) int64 {
-	left := max(deadline-now-time.Millisecond+1, 0) // the deadline was rounded up
+	left := max(deadline-now, 0)
 	return (left - min(left/(driftParts+1), maxAllowance)).Milliseconds()
 }

@@ -127,6 +127,9 @@ func TestADeadlineIsNeverEarlyAndNeverMovesBack(t *testing.T) {
 		if deadline <= now+ttl || deadline > now+ttl+time.Second || MillisLeft(deadline, now) != millis || MillisLeft(deadline, deadline+now) != 0 {
 			t.Errorf("a ttl of %v ends after %v, with %d ms left at first", ttl, deadline-now, MillisLeft(deadline, now))
 		}
+		if left := MillisLeft(Deadline(&c, now+1, 0), now+1); left != millis {
+			t.Errorf("a ttl of %v has %d ms left at first, when its deadline is rounded up most", ttl, left)
+		}
 		if Deadline(&c, now, deadline+1) != deadline+1 {
 			t.Errorf("a ttl of %v shortens a hold", ttl)
 		}
@@ -137,7 +140,7 @@ func run(c *cmd, row *Row, receipt *Receipt) string {
 	var r command.Result
 	switch {
 	case c.Op == 0:
-		Expire(row, receipt)
+		row.Held, receipt.Fate = row.Held-receipt.N, Expired // as package holds would have it
 		return ""
 	case !c.Op.Writes():
 		r = Read(c, *row)
