@@ -222,12 +222,12 @@ func TestListingsTurnPages(t *testing.T) {
 	// Both listings hold "1" to "5", one to a page.
 	c := newFake(t, func(_ keyspace.NodeID, c *command.Call) {
 		n, _ := strconv.Atoi(c.Key)
+		next := strconv.Itoa(n + 1)
 		if c.Commands[0].Op == command.Holds {
 			n, _ = strconv.Atoi(c.Commands[0].ID)
-			answer(c, command.Result{Items: []command.Item{{Key: strconv.Itoa(n + 1)}}, More: n < 4})
-			return
+			n, next = n+1, ""
 		}
-		answer(c, command.Result{Items: []command.Item{{Key: strconv.Itoa(n)}}, More: n < 5, Value: strconv.Itoa(n + 1)})
+		answer(c, command.Result{Items: []command.Item{{Key: strconv.Itoa(n)}}, More: n < 5, Value: next})
 	}).dial(t)
 	got := ""
 	for row, err := range c.Scan(t.Context(), "2", "", 0) {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/observe"
-	"github.com/larchkv/larch/internal/rowcache"
 )
 
 func TestALookUpThatFinishesLateLeavesNoTrace(t *testing.T) {
@@ -37,8 +36,9 @@ func TestALookUpThatFinishesLateLeavesNoTrace(t *testing.T) {
 			}
 			evict()
 		}
-		if row, ok, err := shared.Fetch("k"); ok || err != nil || shared.Cached("k") {
-			t.Errorf("after %s, a look-up gave %+v, %v, %v", name, row, ok, err)
+		row, outcome, err := shared.Fetch("k", true)
+		if _, cached := n.env.Cache.Get(shared.owner, "k"); outcome != NeedsMachine || err != nil || cached {
+			t.Errorf("after %s, a look-up gave %+v, %v, %v", name, row, outcome, err)
 		}
 		n.expect(n.request("k", counts), "6")
 	}
@@ -49,29 +49,9 @@ func TestAClosedMachineShowsNothingOfTheStore(t *testing.T) {
 	m := n.owner("k")
 	n.onEvent = func(observe.Event) { m.Close() }
 	for range 2 {
-		if _, ok, err := m.Shared().Fetch("k"); ok || err != nil {
-			t.Errorf("a look-up gave %v, %v", ok, err)
+		if _, outcome, err := m.Shared().Fetch("k", true); outcome != NeedsMachine || err != nil {
+			t.Errorf("a look-up gave %v, %v", outcome, err)
 		}
-	}
-}
-
-func TestAPlanForeseesRowsHoldsAndIDs(t *testing.T) {
-	n := newNode(t, 1<<20)
-	n.residentHolds = 1
-	long := command.Command{Op: command.Reserve, ID: "hold", N: 2, M: time.Hour.Milliseconds()}
-	for i := range 300 {
-		n.expect(n.request(fmt.Sprint(i), add("restock", 5)), "5")
-		n.expect(n.request(fmt.Sprint(i), long), "3")
-	}
-	must(t, n.owner("").Save())
-	n.env.Cache = rowcache.New(1<<20, 1)
-	before, unplanned := n.env.Store.Lookups(), n.env.Unplanned.Load()
-	for i := range 300 {
-		n.expect(n.request(fmt.Sprint(i), add("restock", 5)), "5")
-		n.expect(n.request(fmt.Sprint(i), commit), "0")
-	}
-	if lookups, waited := n.env.Store.Lookups()-before, n.env.Unplanned.Load()-unplanned; lookups < 3*299 || waited > 0 {
-		t.Errorf("the machine waited for %d of %d look-ups", waited, lookups)
 	}
 }
 
@@ -96,19 +76,25 @@ func TestARangesSizeCountsItsHoldsAndIDs(t *testing.T) {
 		n.commit(m, correction.Append(nil, n.stamp(m)), nil)
 		return measured.Middle
 	}
-	whole := n.owner("hot").Meta().Size()
+	size := func(key string) int64 {
+		m := n.owner(key)
+		must(t, m.Save())
+		n.compact()
+		return m.Meta().Bytes + m.Shared().IDBytes()
+	}
+	whole := size("hot")
 	if middle := survey("hot"); whole < 200_000 || middle != "hot" {
 		t.Fatalf("the range has %d bytes, and its middle is at %q", whole, middle)
 	}
 	n.split("hot")
 	survey("a")
 	survey("hot")
-	if left, right := n.owner("a").Meta().Size(), n.owner("hot").Meta().Size(); left > 200 || left+right != whole {
+	if left, right := size("a"), size("hot"); left > 200 || left+right != whole {
 		t.Errorf("%d bytes were split into %d and %d", whole, left, right)
 	}
 	n.pass(2 * time.Second)
 	n.pass(3 * window)
-	if size := n.owner("hot").Meta().Size(); size > 100 {
+	if size := size("hot"); size > 100 {
 		t.Errorf("%d bytes remain when every hold has ended and every id is forgotten", size)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"testing"
 	"time"
 
@@ -24,12 +25,11 @@ const window = 10 * time.Second
 
 // node is a store and its machines, with a log for each. Its clocks move only with entries.
 type node struct {
-	t             *testing.T
-	disk          *disk.Disk
-	env           *Env
-	cacheBytes    int64
-	residentHolds int
-	onEvent       func(observe.Event)
+	t          *testing.T
+	disk       *disk.Disk
+	env        *Env
+	cacheBytes int64
+	onEvent    func(observe.Event)
 
 	machines []*Machine
 	logs     map[keyspace.RangeID][]*pb.Entry
@@ -44,10 +44,10 @@ func must(t *testing.T, err error) {
 }
 
 func newNode(t *testing.T, cacheBytes int64) *node {
-	n := &node{t: t, disk: disk.New(), cacheBytes: cacheBytes, residentHolds: int(cacheBytes), logs: map[keyspace.RangeID][]*pb.Entry{}}
+	n := &node{t: t, disk: disk.New(), cacheBytes: cacheBytes, logs: map[keyspace.RangeID][]*pb.Entry{}}
 	n.open()
 	first := state.Meta{Range: keyspace.Founding(keyspace.FirstRange, nil), Applied: state.Birth}
-	must(t, errors.Join(n.env.Store.Stage(0, first).Install(nil), n.env.Store.Flush()))
+	must(t, errors.Join(n.env.Store.Stage(first).Install(), n.env.Store.Flush()))
 	n.crash()
 	t.Cleanup(func() { must(t, n.env.Store.Close()) })
 	return n
@@ -63,12 +63,11 @@ func (n *node) Took(observe.Stage, time.Duration) {}
 
 func (n *node) open() {
 	store, err := state.Open(state.Config{
-		FS: n.disk.Mount(nil), Dir: "/state", StagingDir: "/staging", MemoryBytes: 8 << 20, Logger: slog.New(slog.DiscardHandler),
+		FS: n.disk.Mount(nil), Dir: "/state", MemoryBytes: 8 << 20, Logger: slog.New(slog.DiscardHandler),
 	})
 	must(n.t, err)
 	rt := world.New(uint64(n.now), nil).Spawn(0)
 	n.env = &Env{Store: store, Cache: rowcache.New(n.cacheBytes, rt.Random()), Runtime: rt, Observer: n, Window: window}
-	n.env.ResidentHolds = func() int { return n.residentHolds }
 }
 
 // crash forgets all that was not flushed, and replays the logs as a follower would.
@@ -96,9 +95,7 @@ func (n *node) replay() {
 }
 
 func (n *node) apply(m *Machine, e *pb.Entry, calls []*command.Call) Effect {
-	if plan := m.Plan([]*pb.Entry{e}); plan.Lookups > 0 {
-		must(n.t, plan.Fetch(0, plan.Lookups))
-	}
+	m.Prefetch([]*pb.Entry{e})
 	effect, err := m.Apply(e, calls)
 	must(n.t, err)
 	if effect.Child != nil {
@@ -189,9 +186,26 @@ func (n *node) checksums() map[keyspace.RangeID]uint64 {
 	return sums
 }
 
-// stored counts the store's pairs, Metas aside.
+// compact puts all that has been saved into files, and deletes those that are then needless.
+func (n *node) compact() {
+	store := n.env.Store
+	store.SetPolicy(state.Policy{Room: math.MaxInt64, TreeBytes: 1})
+	for c := store.NextCompaction(); c != nil; c = store.NextCompaction() {
+		for ended, err := false, error(nil); !ended; must(n.t, err) {
+			ended, err = c.Step()
+		}
+	}
+	must(n.t, store.Reclaim())
+}
+
+// stored counts the pairs that take space in the trees, forgotten or not, once compactions have had their turn.
 func (n *node) stored() (pairs int) {
 	n.checksums()
-	must(n.t, n.env.Store.Scan(state.Bounds{Lower: []byte{0}, Upper: []byte{0xff}}, func(_, _ []byte) bool { pairs++; return true }))
-	return pairs - len(n.machines)
+	n.compact()
+	for _, m := range n.machines {
+		for _, tree := range []state.Tree{state.Rows, state.IDs} {
+			must(n.t, m.trees.Scan(tree, state.Bounds{}, func(_, _ []byte) bool { pairs++; return true }))
+		}
+	}
+	return pairs
 }

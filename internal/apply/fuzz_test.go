@@ -12,10 +12,13 @@ import (
 	"github.com/larchkv/larch/internal/apply"
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/entry"
+	"github.com/larchkv/larch/internal/holds"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/observe"
+	"github.com/larchkv/larch/internal/page"
 	"github.com/larchkv/larch/internal/raftlog"
 	"github.com/larchkv/larch/internal/rowcache"
+	"github.com/larchkv/larch/internal/rules"
 	"github.com/larchkv/larch/internal/sched"
 	"github.com/larchkv/larch/internal/state"
 	"github.com/larchkv/larch/internal/wire"
@@ -33,15 +36,14 @@ type subject struct {
 func newSubject(t *testing.T) *subject {
 	s := &subject{T: t}
 	store, err := state.Open(state.Config{
-		FS: vfs.NewMem(), Dir: "state", StagingDir: "staging", MemoryBytes: 1 << 20,
+		FS: vfs.NewMem(), Dir: "state", MemoryBytes: 1 << 20,
 		Logger: slog.New(slog.DiscardHandler), Fatal: func(err error) { t.Error(err) },
 	})
 	s.must(err)
 	t.Cleanup(func() { store.Close() })
 	s.env = &apply.Env{Store: store, Cache: rowcache.New(1<<20, 1), Runtime: sched.NewSystem(), Observer: observe.Nobody{}, Window: fuzzWindow}
-	s.env.ResidentHolds = func() int { return 1 }
 	meta := state.Meta{Range: keyspace.Founding(keyspace.FirstRange, []keyspace.Member{{Node: 1}}), Applied: state.Birth}
-	s.must(store.Stage(0, meta).Install(nil))
+	s.must(store.Stage(meta).Install())
 	s.reopen()
 	return s
 }
@@ -55,10 +57,9 @@ func (s *subject) must(err error) {
 
 // reopen forgets all that is not in the store.
 func (s *subject) reopen() {
-	view, err := s.env.Store.View(keyspace.FirstRange)
+	metas, err := s.env.Store.Metas()
 	s.must(err)
-	defer view.Close()
-	s.Machine, err = apply.Open(s.env, view.Meta)
+	s.Machine, err = apply.Open(s.env, metas[0])
 	s.must(err)
 }
 
@@ -141,10 +142,14 @@ func FuzzRequests(f *testing.F) {
 // be refused as damaged, but nothing may panic.
 func FuzzSnapshot(f *testing.F) {
 	meta := state.Meta{Range: keyspace.Founding(keyspace.FirstRange, []keyspace.Member{{Node: 1}}), Applied: state.Birth}
-	hold := wire.Bytes(wire.Bytes(nil, state.HoldKey(nil, string(state.Name(nil, "k", "h")))), []byte{2, byte(command.Reserve), 1, 0, 2, 2, 0})
-	f.Add(append(meta.Append(nil), hold...), []byte{})
-	meta.Generations = []state.Generation{{Shelf: 1, Last: time.Second}}
-	f.Add(meta.Append(nil), hold)
+	row := rules.Row{Kind: rules.Stock, OnHand: 5, Held: 2, Due: time.Second, Indexed: true}
+	hold := holds.Hold{Receipt: rules.Receipt{Op: command.Reserve, N: 2, Fate: rules.Live}, Deadline: time.Second}
+	chunk := wire.Bytes(wire.Int(nil, 1), new(page.Builder).Append(nil, []byte("k"), row.Append(nil)))
+	chunk = wire.Bytes(wire.Int(chunk, 1), new(page.Builder).Append(nil, state.Name(nil, "k", "h"), hold.Append(state.Dated(nil, hold.Expiry()))))
+	f.Add(append(meta.Append(nil), chunk...), []byte{})
+	meta.Clock = 2 * time.Second
+	meta.Expiries.Add(hold.Expiry())
+	f.Add(append(meta.Append(nil), 0, 0, 0, 0), chunk)
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		r := wire.Read(first)
 		meta := state.ReadMeta(&r)
@@ -152,17 +157,16 @@ func FuzzSnapshot(f *testing.F) {
 			return // as package snapshot would refuse it
 		}
 		s := newSubject(t)
-		staging := s.env.Store.Stage(1, meta)
+		staging := s.env.Store.Stage(meta)
 		defer staging.Discard()
 		if staging.Add(r.Rest(), len(second) == 0) != nil || len(second) > 0 && staging.Add(second, true) != nil {
 			return
 		}
-		s.must(staging.Install(s.Meta().Range))
+		s.must(staging.Install())
 		m, err := apply.Open(s.env, meta)
 		if err != nil {
 			return
 		}
-		m.Warm(0)
 		for _, op := range []command.Op{command.Scan, command.Holds, command.Get} {
 			m.Read(&command.Call{Request: command.Request{Key: "k", Commands: []command.Command{{Op: op, N: 100}}}})
 		}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchkv/larch/internal/calendar"
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/entry"
 	"github.com/larchkv/larch/internal/observe"
@@ -57,14 +58,14 @@ func TestSavesCrashesAndSplitsChangeNoAnswer(t *testing.T) {
 			case luck < 10:
 				must(t, m.Save())
 			case luck < 20:
-				must(t, m.Warm(0))
+				m.Release()
 			case luck < 22:
 				must(t, n.env.Store.Flush())
 			case luck < 24:
 				n.crash()
 			case luck >= 90:
-				_, err := m.Fold("")
-				must(t, err)
+				must(t, m.Save())
+				n.compact()
 			case luck < 26:
 				n.split(keys[r.IntN(len(keys))])
 			}
@@ -147,7 +148,7 @@ func TestAHoldLastsItsTimeAndThenStaysExpired(t *testing.T) {
 	if n.owner("k").Due() == 0 {
 		t.Error("the range does not ask to be told the time")
 	}
-	n.pass(10 * time.Millisecond)
+	n.pass(10*time.Millisecond + calendar.Grain)
 	n.expect(n.request("k", counts), "5")
 	n.expect(n.request("k", commit), "EXPIRED")
 }
@@ -173,7 +174,7 @@ func TestAnExtendedHoldLastsItsLongestTimeAndKeepsItsID(t *testing.T) {
 	n.pass(5 * window)
 	n.expect(n.request("k", reserve), "3")
 	n.expect(n.request("k", counts), "5/2")
-	n.pass(window / 100)
+	n.pass(window/100 + calendar.Grain)
 	n.expect(n.request("k", counts), "5")
 	n.expect(n.request("k", extend(window)), "EXPIRED")
 }
@@ -264,20 +265,5 @@ func TestReadsBetweenWritesAreAnsweredAsTheyFirstWere(t *testing.T) {
 	n.expect(n.request("k", add("third", 10)), "16")
 	if repeat := answers(); !slices.Equal(first, []int64{5, 5, 6, 6}) || !slices.Equal(repeat, []int64{5, 5, 6, 16}) {
 		t.Errorf("got %v, and for the repeat %v", first, repeat)
-	}
-}
-
-func TestFiltersWithoutMemoryChangeNoAnswer(t *testing.T) {
-	for seed := range uint64(3) {
-		want := work(newNode(t, 1<<20), seed, func() {})
-		n, r := newNode(t, 1<<20), rand.New(rand.NewPCG(seed, 1))
-		got := work(n, seed, func() {
-			if n.env.Filters.Set(r.Int64N(300)); r.IntN(10) == 0 {
-				must(t, n.machines[0].Save())
-			}
-		})
-		if !slices.Equal(got, want) {
-			t.Errorf("seed %d: the answers differ", seed)
-		}
 	}
 }

@@ -13,12 +13,12 @@ import (
 )
 
 // reinstall replaces a machine with a snapshot of another node's.
-func (n *node) reinstall(i int, from *node, chunkBytes int, id uint64) {
+func (n *node) reinstall(i int, from *node, chunkBytes int) {
 	old := n.machines[i]
 	view, err := from.owner(old.Meta().Range.Start).View()
 	must(n.t, err)
 	defer view.Close()
-	st := n.env.Store.Stage(id, view.Meta)
+	st := n.env.Store.Stage(view.Meta)
 	for last := false; !last; {
 		var chunk []byte
 		chunk, last, err = view.Next(nil, chunkBytes)
@@ -26,13 +26,13 @@ func (n *node) reinstall(i int, from *node, chunkBytes int, id uint64) {
 		must(n.t, st.Add(chunk, last))
 	}
 	old.Close()
-	must(n.t, st.Install(old.Meta().Range))
+	must(n.t, st.Install())
 	must(n.t, n.env.Store.Flush())
 	n.machines[i], err = Open(n.env, st.Meta)
 	must(n.t, err)
 }
 
-// One replica is left in peace. Its twin has no cache, spills every hold, and is folded, crashed and
+// One replica is left in peace. Its twin has no cache, and is compacted, crashed and
 // sent snapshots, while names are used again after their window and requests seem older than they are.
 func TestATroubledReplicaAnswersAsItsTwinDoes(t *testing.T) {
 	for seed := range uint64(24) {
@@ -68,24 +68,15 @@ func twins(t *testing.T, seed uint64) {
 		case luck < 70:
 			must(t, m.Save())
 		case luck < 110:
-			_, err := m.Fold(anyKey())
-			must(t, err)
+			troubled.compact()
 		case luck < 116:
 			must(t, troubled.env.Store.Flush())
 		case luck < 122:
 			troubled.crash()
 		case luck < 128:
-			troubled.reinstall(i, calm, 1<<(8+r.IntN(13)), uint64(step))
-		case luck < 150:
-			must(t, m.Warm(0))
-			_, err := troubled.env.Store.Refilter()
-			must(t, err)
+			troubled.reinstall(i, calm, 1<<(8+r.IntN(13)))
 		case luck < 170:
-			if scan := m.BeginScan(); scan != nil {
-				for !scan.Run() {
-				}
-				must(t, m.FinishScan(scan))
-			}
+			calm.send(calm.request(anyKey(), counts)) // which settles a row in one twin's cache alone
 		case luck < 200:
 			var rows []string
 			for at, n, stride := r.IntN(keys), 1+r.IntN(250), 1+r.IntN(3); n > 0 && at < keys; at, n = at+stride, n-1 {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,12 +30,15 @@ func TestADivergedReplicaIsKeptAsideAndRebuilt(t *testing.T) {
 	})
 	victim.Kill()
 	store, err := state.Open(state.Config{
-		FS: vfs.Default, Dir: filepath.Join(victim.Data, "state"), StagingDir: t.TempDir(), MemoryBytes: 1 << 20, Logger: slog.Default(),
+		FS: vfs.Default, Dir: filepath.Join(victim.Data, "state"), MemoryBytes: 1 << 20, Logger: slog.Default(),
 	})
 	must(t, err)
-	batch := store.NewBatch()
-	batch.Set(state.RowKey(nil, &keyspace.Descriptor{}, "forged"), rules.Row{Kind: rules.Stock, OnHand: 999}.Append(nil))
-	must(t, errors.Join(batch.Commit(), store.Flush(), store.Close()))
+	metas, err := store.Metas()
+	must(t, err)
+	meta := &metas[slices.IndexFunc(metas, func(m state.Meta) bool { return m.Range.ID == keyspace.FirstRange })]
+	trees := store.Range(keyspace.FirstRange)
+	trees.Put(state.Rows, []byte("forged"), rules.Row{Kind: rules.Stock, OnHand: 999}.Append(nil))
+	must(t, errors.Join(trees.Save(meta), store.Flush(), store.Close()))
 	must(t, victim.Start(bounded(t)))
 
 	eventually(t, func() error {

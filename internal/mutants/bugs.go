@@ -37,7 +37,9 @@ var bugs = []bug{
 		before("apply/orders.go", "m.event(observe.SplitStarting)", "_ = m.Save()"),
 	}},
 	{name: "child-saved-before-parent", edits: []edit{
-		{"apply/orders.go", "batch.SetMeta(&right)", "alone := m.env.Store.NewBatch(); alone.SetMeta(&right); _ = alone.Commit()"},
+		{"state/range.go", "child.stage(b, right)", "alone := r.store.newBatch(); child.stage(alone, right); _ = alone.commit()"},
+		{"apply/orders.go", "m.event(observe.SplitStaged)", ""},
+		{"state/range.go", "\terr := b.commit()\n\tr.mu.Unlock()", "r.mu.Unlock(); r.event(observe.SplitStaged); err := b.commit()"},
 	}},
 
 	// Durability.
@@ -87,9 +89,6 @@ var bugs = []bug{
 	{name: "snapshot-counts-unflushed", edits: []edit{ // trap 6
 		{"multiraft/landing.go", "g.host.flusher.soon(func() {", "g.post(func() {"},
 	}},
-	{name: "ingest-overtakes-batches", unit: "state", edits: []edit{ // trap 6
-		{"state/staging.go", "st.store.Flush()", "error(nil)"},
-	}},
 	{name: "trim-outruns-snapshot", edits: []edit{ // trap 8
 		{"replica/trim.go", "!f.lost &&", "r.current(f) &&"},
 	}},
@@ -105,23 +104,19 @@ var bugs = []bug{
 
 	// Splits and members.
 	{name: "ids-lost-in-split", edits: []edit{
-		{"apply/orders.go", "slices.Clone(left.Generations)", "slices.Clone(left.Generations[:0])"},
+		{"state/range.go", "child.push(b, t, layers)", "if t == Rows { child.push(b, t, layers) }"},
 	}},
 	{name: "load-passes-the-end", edits: []edit{
 		{"apply/load.go", "!m.meta.Range.Contains(key)", "false"},
 	}},
 	{name: "load-leaves-cache-stale", edits: []edit{
-		{"apply/load.go", "m.env.Cache.ForgetAll(m.rows.owner, changed)", ""},
+		{"apply/load.go", "m.env.Cache.ForgetAll(m.shared.owner, changed)", ""},
 	}},
 	{name: "holds-lost-in-split", edits: []edit{
-		{"apply/orders.go", "child.holds =", "_ ="},
+		{"apply/orders.go", "right.Applied = state.Birth", "right.Applied, right.Expiries = state.Birth, nil"},
 	}},
 	{name: "size-omits-ids", edits: []edit{
-		{"state/meta.go", "size += g.Bytes", "_ = g"},
-	}},
-	{name: "size-omits-holds", unit: "apply", edits: []edit{
-		{"holds/holds.go", "s.cfg.Meta.Bytes += state.HoldSize(name)", ""},
-		{"holds/holds.go", "s.cfg.Meta.Bytes -= state.HoldSize(name)", ""},
+		{"multiraft/applier.go", " + shared.IDBytes()", ""},
 	}},
 	{name: "replayed-split-resets-child", edits: []edit{ // trap 11
 		{"multiraft/lifecycle.go", "g.log == nil ||", "g.log == nil || makeRoom != nil ||"},
@@ -149,7 +144,7 @@ var bugs = []bug{
 
 	// Stock.
 	{name: "extension-shortens", edits: []edit{
-		{"rules/rules.go", "max(old, now+ttl", "max(0, now+ttl"},
+		{"rules/rules.go", "max(old, (now", "max(0, (now"},
 	}},
 	{name: "extension-ignored", edits: []edit{
 		before("rules/rules.go", "ttl := time.Duration(c.M)", "if old != 0 { return old }"),
@@ -228,38 +223,57 @@ var bugs = []bug{
 		{"store/marks.go", " || p.Erasures < marked.Erasures", ""},
 	}},
 
-	// Look-ups and spilled holds.
+	// Look-ups and holds.
 	{name: "late-lookup-ignores-write", edits: []edit{
 		{"apply/shared.go", "return !iv.mayHaveChanged(tag) && s.current", "return s.current"},
 	}},
 	{name: "late-lookup-ignores-save", edits: []edit{
 		{"apply/shared.go", " && s.current.Load() == iv", ""},
 	}},
-	{name: "prefetch-outlives-save", edits: []edit{
-		{"apply/machine.go", "m.source.forget()", ""},
+	{name: "indexed-hold-never-expires", edits: []edit{
+		{"holds/holds.go", "row.Held -= quantity", ""},
 	}},
-	{name: "spilled-hold-never-expires", edits: []edit{
-		{"holds/spill.go", "s.horizon = min(s.horizon, t.slot(r).expires)", ""},
+	{name: "clock-read-after-row", unit: "apply", edits: []edit{
+		{"apply/shared.go", "holds.Settled(row, clock)", "holds.Settled(row, max(clock, time.Duration(s.clock.Load())))"},
 	}},
-	{name: "scan-revives-ended-hold", unit: "holds", edits: []edit{
-		{"holds/holds.go", "s.scan.noteChange(name)", ""},
+	{name: "extension-leaves-indexed-row", unit: "apply", edits: []edit{
+		{"apply/write.go", "|| row.Indexed &&", "|| false &&"},
+	}},
+	{name: "forgotten-receipt-shows", unit: "apply", edits: []edit{
+		{"receipts/receipts.go", "max(oldest, b.meta.Forgotten)", "oldest"},
 	}},
 
-	// Pages.
-	{name: "page-straddles-split", edits: []edit{
-		{"apply/orders.go", "batch.CutPage(m.meta.Range, o.Key)", ""},
+	// Runs and their files.
+	{name: "file-deleted-before-flush", edits: []edit{
+		{"state/state.go", "s.retired = append(s.retired, b.retired...)", "unref(b.retired)"},
 	}},
-	{name: "loose-row-not-noted", edits: []edit{
-		{"state/state.go", "b.store.noteLoose(b.loose)", ""},
+	{name: "file-named-before-sync", edits: []edit{
+		{"run/folder.go", "f.file.Sync(), f.file.Close()", "f.file.Close()"},
+		{"run/folder.go", "vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 512 << 10})", "file"},
 	}},
-	{name: "delete-uncovers-packed-row", edits: []edit{
-		{"state/packing.go", " || b.isPacked(d, r.key)", ""},
+	{name: "folder-not-synced", edits: []edit{
+		{"run/folder.go", ", syncDir(f.folder.fs, f.folder.dir)", ""},
 	}},
-	{name: "erasure-leaves-pages", edits: []edit{
-		{"state/keys.go", "return append(contents(d, span), pageBounds(RowBounds(d, span)))", "return contents(d, span)"},
+	{name: "split-takes-no-reference", edits: []edit{
+		{"state/range.go", "layers[i].Ref()", ""},
+	}},
+	{name: "partial-merge-drops-deletions", edits: []edit{
+		{"state/compaction.go", "!m.whole || m.tree.counts", "m.tree.counts"},
+		{"state/compaction.go", "made[0].firstSave, made[0]", "if made == nil { return nil }; made[0].firstSave, made[0]"},
+	}},
+	{name: "erasure-leaves-runs", unit: "state", edits: []edit{
+		{"state/range.go", "r.drop(b, t, r.trees[t].current())", "if t == IDs { r.drop(b, t, r.trees[t].current()) }"},
 	}},
 	{name: "forgotten-name-returns", edits: []edit{
-		{"apply/write.go", "err = m.receipts.Revoke(m.name, m.window)", ""},
+		{"apply/write.go", "err = m.receipts.Revoke(m.name)", ""},
+	}},
+
+	// Full disks.
+	{name: "full-disk-files-any-receipt", edits: []edit{
+		{"apply/write.go", "if m.stamp.Full {", "if false {"},
+	}},
+	{name: "full-disk-stops-the-clock", edits: []edit{
+		{"multiraft/space.go", "!entry.TellsOnlyTime(e)", "true || entry.TellsOnlyTime(e)"},
 	}},
 
 	// Reads.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/larchkv/larch/internal/directory"
@@ -114,6 +115,11 @@ func (r *run) harm(m *cluster.Machine, old *disk.Disk) {
 		if len(files) > 0 {
 			file := world.Pick(r.World, files...)
 			m.Damaged = true
+			if strings.HasPrefix(file, cluster.RunsDir) && r.Chance(0.3) {
+				m.Disk.Lose(file)
+				r.Logf("FAULT: %v has lost %s", m, file)
+				break
+			}
 			m.Disk.FlipBit(file, r.Uint64())
 			r.Logf("FAULT: %v has a bit flipped in %s", m, file)
 			break

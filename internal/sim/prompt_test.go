@@ -28,10 +28,14 @@ type till struct {
 }
 
 func newTill(t *testing.T, seed uint64) *till {
+	return tunedTill(t, seed, multiraft.DefaultTuning(1, 64<<20))
+}
+
+func tunedTill(t *testing.T, seed uint64, host multiraft.Tuning) *till {
 	tending := steward.DefaultTuning()
 	tending.Still, tending.VerifyPeriod, tending.SplitRate = true, 0, 0
 	c := cluster.Found(world.New(seed, nil), cluster.Config{
-		Nodes: 3, Replicas: 3, Zones: 1, Host: multiraft.DefaultTuning(1, 64<<20), Steward: tending, SegmentBytes: 1 << 20,
+		Nodes: 3, Replicas: 3, Zones: 1, Host: host, Steward: tending, SegmentBytes: 1 << 20,
 		Weather: network.Weather{Delay: time.Millisecond}, Latency: 50 * time.Microsecond, SyncTime: time.Millisecond,
 	})
 	t.Cleanup(func() {
@@ -136,7 +140,16 @@ func (w *till) offer(perMilli int, d time.Duration) (reads, releases *outcomes) 
 
 // strained returns a till whose one leader can look up about 15 rows a millisecond.
 func strained(t *testing.T) (w *till, leader *cluster.Machine) {
-	w = newTill(t, 1)
+	host := multiraft.DefaultTuning(1, 64<<20)
+	host.TreeBytes = 1
+	w = tunedTill(t, 1, host)
+	// Only a look-up in a file waits for a worker. These rows make one for each range, around the keys that will be read.
+	for i := range 2 * tillRanges {
+		q := w.next(command.StockAdd)
+		q.Key = fmt.Sprint(i/2, "/", "!~"[i%2:][:1])
+		w.attempt(q, time.Second, func(command.Status, time.Duration) {})
+	}
+	w.Run(2*host.SavePeriod + time.Second)
 	leader, _ = w.Leader(w.RangeOf("0").ID)
 	leader.Strain = 500 * time.Microsecond
 	w.offer(12, 2*time.Second)

@@ -198,6 +198,9 @@ func (r *run) inspect() {
 	if r.load.Answered-answered != r.load.Sent()-sent {
 		r.Failf("a healthy cluster refused a read\n%s", r.Describe())
 	}
+	if err := r.load.NoneHeld(sent); err != nil {
+		r.Failf("%w", err)
+	}
 	r.VerifyAll(r.Now() + recoveryLimit)
 	if r.Failure() == nil {
 		if err := r.load.Check(); err != nil {
@@ -207,6 +210,7 @@ func (r *run) inspect() {
 }
 
 // awaitExpiry requires every hold to end on time, reckoned from the last moment that can have made or lengthened one.
+// It goes by the ranges' calendars, so the reads that follow must show that those are right.
 func (r *run) awaitExpiry() {
 	const limit = workload.LongestHold*101/100 + expiryLimit // a ttl is padded for the drift of clocks
 	from := max(r.Now(), r.Net.LastRequest)                  // a reserve or an extension of unknown outcome may still be on its way

@@ -22,7 +22,7 @@ func TestAFlushOnAFullDiskPausesBetweenTriesAndEndsWhenThereIsRoom(t *testing.T)
 			}
 			return nil
 		}))
-		s, err := Open(Config{FS: fs, Dir: "/state", StagingDir: "/staging", MemoryBytes: 8 << 20, Logger: slog.New(slog.DiscardHandler)})
+		s, err := Open(Config{FS: fs, Dir: "/state", MemoryBytes: 8 << 20, Logger: slog.New(slog.DiscardHandler)})
 		must(t, err)
 		began := time.Now()
 		must(t, s.Flush()) // Open has left a key in the memtable

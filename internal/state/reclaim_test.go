@@ -2,52 +2,90 @@ package state
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
-	"log/slog"
+	"math"
 	"testing"
+	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/sim/disk"
 )
 
 // A third of the rows are deleted, all over the key space, with room for only a quarter of the store.
 func TestACrampedStoreGivesSpaceBack(t *testing.T) {
-	const rows, rowBytes = 3000, 2 << 10
-	s, err := Open(Config{
-		FS: vfs.NewMem(), Dir: "state", StagingDir: "staging", MemoryBytes: 64 << 20, Logger: slog.New(slog.DiscardHandler),
-		Tune: func(o *pebble.Options) {
-			o.DisableAutomaticCompactions = true
-			o.TargetFileSizes[0], o.TargetFileSizes[1] = 256<<10, 256<<10
-		},
-	})
-	must(t, err)
-	defer s.Close()
-	change := func(step int, do func(b *Batch, key []byte)) {
-		b := s.NewBatch()
-		for i := 0; i < rows; i += step {
-			do(b, fmt.Appendf(nil, "v%05d", i))
+	const ranges, rows, rowBytes = 10, 300, 2 << 10
+	const whole = ranges * rows * rowBytes
+	platter := disk.New()
+	s := open(t, platter)
+	change := func(step int, do func(r *Range, key []byte)) {
+		for id := range keyspace.RangeID(ranges) {
+			d := describe(id, "", "")
+			for i := 0; i < rows; i += step {
+				do(treesOf(t, s, d), fmt.Appendf(nil, "v%05d", i))
+			}
+			must(t, s.Range(id).Save(&Meta{Range: d}))
 		}
-		must(t, b.Commit())
-		must(t, s.Flush())
-		s.Adapt()
 	}
-	change(1, func(b *Batch, key []byte) {
+	change(1, func(r *Range, key []byte) {
 		value := make([]byte, rowBytes)
 		rand.Read(value)
-		b.Set(key, value)
+		r.Put(Rows, key, value)
 	})
-	must(t, s.Reclaim(whole(valuePrefix)))
-	const room = rows * rowBytes / 4
-	must(t, s.LimitCompactions(room))
-	change(3, (*Batch).Delete)
+	compactAll(t, s, eager)
+	change(3, func(r *Range, key []byte) {
+		r.Put(Rows, key, nil)
+		r.Free(rowBytes)
+	})
+	must(t, s.Flush())
+	s = open(t, platter.Copy()) // the garbage must not be forgotten
+	for range ranges {
+		compactAll(t, s, Policy{Room: whole / 4, Scarce: true, TreeBytes: DefaultTreeBytes})
+		must(t, errors.Join(s.Flush(), s.Reclaim()))
+	}
+	if left := s.Bytes(); left > whole*3/4 {
+		t.Errorf("%d bytes are left of %d", left, whole)
+	}
+}
 
-	untidy, err := s.Untidy(true)
-	must(t, err)
-	for _, b := range untidy {
-		must(t, s.LimitCompactions(room))
-		must(t, s.Reclaim(b))
+func TestForgottenIDsGiveTheirSpaceBackUntouched(t *testing.T) {
+	for _, ids := range []int{10, 30_000} {
+		for _, treeBytes := range []int64{1, math.MaxInt64} {
+			s, d := open(t, disk.New()), describe(2, "", "")
+			r, policy := treesOf(t, s, d), Policy{Room: math.MaxInt64, TreeBytes: treeBytes}
+			for i := range ids {
+				r.Put(IDs, Name(nil, fmt.Sprint(i), "id"), Dated(nil, time.Duration(1+i)*time.Millisecond))
+			}
+			for _, forgotten := range []int{0, ids * 3 / 4, ids + 1} {
+				must(t, r.Save(&Meta{Range: d, Forgotten: time.Duration(forgotten) * time.Millisecond}))
+				compactAll(t, s, policy)
+				if left := sum(r.trees[IDs].current()).pairs; left != int64(ids-max(forgotten-1, 0)) {
+					t.Errorf("%d of %d ids are left when %d are forgotten", left, ids, forgotten)
+				}
+			}
+			if requireTidy(t, s); r.HasIDs() || len(runFiles(t, s)) > 0 {
+				t.Errorf("%d forgotten ids leave %v", ids, runFiles(t, s))
+			}
+		}
 	}
-	if left := s.db.Metrics().Total().TablesSize; left > rows*rowBytes*3/4 {
-		t.Errorf("%d bytes are left of %d", left, rows*rowBytes)
+}
+
+func TestThousandsOfSmallRangesMakeNoFile(t *testing.T) {
+	s := open(t, disk.New())
+	key := func(i int) string { return fmt.Sprintf("%05d", i) }
+	meta := &Meta{Range: describe(0, "", "")}
+	r := treesOf(t, s, meta.Range)
+	for i := 1; i <= 3000; i++ {
+		r.Put(Rows, []byte(key(i-1)), []byte("row"))
+		r.Put(IDs, Name(nil, key(i-1), "id"), Dated(nil, time.Second))
+		left, right := meta.Range.Split(key(i), keyspace.RangeID(i))
+		meta = &Meta{Range: right}
+		var err error
+		r, err = r.Split(&Meta{Range: left}, meta)
+		must(t, errors.Join(err, r.Save(meta)))
 	}
+	if compactAll(t, s, Policy{Room: math.MaxInt64, TreeBytes: DefaultTreeBytes}); len(runFiles(t, s)) > 0 {
+		t.Errorf("there are %d files", len(runFiles(t, s)))
+	}
+	requireTidy(t, s)
 }

@@ -1,152 +1,212 @@
 package state
 
 import (
+	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/sim/disk"
 )
 
-// shop is some ranges beside a map that says what their rows should be.
+// shop is some ranges beside maps that say what their trees should hold.
 type shop struct {
 	*Store
-	t      *testing.T
-	random *rand.Rand
-	ranges []*keyspace.Descriptor
-	want   map[string]string
+	t       *testing.T
+	disk    *disk.Disk
+	hook    disk.Hook // nil, or told of the store's use of the disk
+	random  *rand.Rand
+	metas   []*Meta
+	want    [trees]map[string]string
+	running []*Compaction
 }
 
 const shopKeys = 30_000
 
 func shopKey(i int) string { return fmt.Sprintf("s/%07d%s", i*37, strings.Repeat("x", i%500/499)) }
 
-// write saves a run of rows, of which some are large and some are deleted unless they are in bulk.
-func (s *shop) write(d *keyspace.Descriptor, inBulk bool) {
-	var p Pending
-	stride := 1 + s.random.IntN(3)*s.random.IntN(200)
-	for i, n := s.random.IntN(shopKeys), s.random.IntN(3000); n > 0 && i < shopKeys; i, n = i+stride, n-1 {
-		key, value := shopKey(i), fmt.Sprint("<", s.random.IntN(1000), ">")
-		if luck := s.random.IntN(2000); luck < 200 {
-			value = ""
-		} else if luck < 400 && !inBulk || luck == 400 {
-			value = strings.Repeat(value, 20)
-		}
-		if d.Contains(key) {
-			p.Put(0, RowKey(nil, d, key), []byte(value))
-			s.want[key] = value
-		}
-	}
-	b := s.NewBatch()
-	p.SaveRows(b, d, inBulk)
-	must(s.t, b.Commit())
+func newShop(t *testing.T, seed uint64) *shop {
+	s := &shop{t: t, random: rand.New(rand.NewPCG(seed, 2)), want: [trees]map[string]string{{}, {}}}
+	s.mount(disk.New())
+	s.metas = []*Meta{{Range: describe(2, "", "")}}
+	treesOf(t, s.Store, s.metas[0].Range)
+	return s
 }
 
-func (s *shop) split(i int) {
-	if d, key := s.ranges[i], shopKey(s.random.IntN(shopKeys)); d.Contains(key) && key != d.Start {
-		b := s.NewBatch()
-		b.CutPage(d, key)
-		must(s.t, b.Commit())
-		left, right := d.Split(key, keyspace.RangeID(10+len(s.ranges)))
-		s.ranges[i] = left
-		s.ranges = append(s.ranges, right)
+func (s *shop) mount(d *disk.Disk) {
+	cfg := config(d.Mount(func(op disk.Op, path string) error {
+		if strings.HasSuffix(path, ".sst") && op == disk.Read || !strings.Contains(path, RunsDir) && op == disk.Remove || s.hook == nil {
+			return nil
+		}
+		return s.hook(op, path)
+	}))
+	cfg.OpenFiles = 1
+	cfg.Tune = func(o *pebble.Options) { o.DisableAutomaticCompactions, o.MemTableSize = true, 64<<20 }
+	s.Store, s.disk, s.running = openWith(s.t, cfg), d, nil
+}
+
+// reopen goes on after a flush and a power cut.
+func (s *shop) reopen() {
+	must(s.t, s.Flush())
+	after := s.disk.Copy()
+	after.LosePower(s.random.Uint64())
+	s.mount(after)
+}
+
+// write saves up to that many rows and their ids, of which some are large and some are deleted.
+func (s *shop) write(m *Meta, most int) {
+	r, stride := s.Range(m.Range.ID), 1+s.random.IntN(3)*s.random.IntN(200)
+	for i, n := s.random.IntN(shopKeys), 1+s.random.IntN(most); n > 0; i, n = (i+stride)%shopKeys, n-1 {
+		key, value := shopKey(i), fmt.Sprint("<", s.random.IntN(1000), ">")
+		if !m.Range.Contains(key) {
+			continue
+		}
+		name, dated := Name(nil, key, fmt.Sprint(s.random.IntN(2))), Dated(nil, m.Forgotten+time.Duration(s.random.IntN(20))*time.Second)
+		if luck := s.random.IntN(2000); luck < 200 {
+			value, dated = "", nil
+		} else if luck < 400 {
+			value = strings.Repeat(value, 20+luck/399*5000)
+		}
+		r.Free(int64(max(0, len(s.want[Rows][key])-len(value))))
+		r.Put(Rows, []byte(key), []byte(value))
+		r.Put(IDs, name, dated)
+		s.want[Rows][key], s.want[IDs][string(name)] = value, string(dated)
+	}
+	m.Applied.Index++
+	must(s.t, r.Save(m))
+}
+
+func (s *shop) split(m *Meta, key string) {
+	if m.Range.Contains(key) && key != m.Range.Start {
+		right := *m
+		m.Range, right.Range = m.Range.Split(key, keyspace.RangeID(10+len(s.metas)))
+		_, err := s.Range(m.Range.ID).Split(m, &right)
+		must(s.t, err)
+		s.metas = append(s.metas, &right)
 	}
 }
 
 // reinstall sends a range to its own store as a snapshot, which may first have erased it.
-func (s *shop) reinstall(d *keyspace.Descriptor, erase bool) {
-	b := s.NewBatch()
-	b.SetMeta(&Meta{Range: d})
-	must(s.t, b.Commit())
-	view, err := s.View(d.ID)
-	must(s.t, err)
-	defer view.Close()
-	st := s.Stage(s.random.Uint64(), view.Meta)
-	for last, bytes := false, 1<<(12+s.random.IntN(9)); !last; {
-		var chunk []byte
-		chunk, last, err = view.Next(nil, bytes)
-		must(s.t, err)
-		must(s.t, st.Add(chunk, last))
-	}
+func (s *shop) reinstall(m *Meta, erase bool) {
+	r := s.Range(m.Range.ID)
+	view := r.View(m)
 	if erase {
-		must(s.t, s.Erase(d, 0))
-		must(s.t, s.Scan(RowBounds(d, d.Span), func(key, _ []byte) bool { s.t.Fatalf("%q outlives its range", key); return false }))
+		must(s.t, errors.Join(r.Erase(0), s.Flush(), s.Reclaim()))
 	}
-	must(s.t, st.Install(d))
+	must(s.t, stage(s.t, view, s.Store, 1<<(12+s.random.IntN(9))).Install())
 }
 
-func (s *shop) check(d *keyspace.Descriptor) {
-	var got []string
-	must(s.t, s.Scan(RowBounds(d, d.Span), func(key, value []byte) bool {
-		got = append(got, string(key[1:]))
-		return string(value) == s.want[KeyOfRow(key)]
-	}))
-	want := slices.DeleteFunc(slices.Sorted(maps.Keys(s.want)), func(key string) bool { return !d.Contains(key) || s.want[key] == "" })
-	ceiling, err := s.Ceiling(d)
-	if !slices.Equal(got, want) || err != nil || len(want) > 0 && KeyOfRow(ceiling) < want[len(want)-1] {
-		s.t.Fatalf("a scan of %v finds %d rows as they should be, of %d; the ceiling is %q, %v", d, len(got), len(want), ceiling, err)
+// advance begins a compaction, if one is due, and takes a step of each. Some find no room.
+func (s *shop) advance() {
+	s.SetPolicy(Policy{Room: math.MaxInt64, Scarce: s.random.IntN(4) == 0, TreeBytes: 1 << s.random.IntN(18)})
+	if c := s.NextCompaction(); c != nil {
+		s.running = append(s.running, c)
 	}
-	reader := s.NewReader(d)
-	defer reader.Close()
-	for i := range 300 {
-		key, value, source := shopKey(s.random.IntN(shopKeys)), "", []Source{reader, s.Store}[i%2]
-		if d.Contains(key) {
-			must(s.t, source.Get(RowKey(nil, d, key), func(v []byte) error { value = string(v); return nil }))
-			if value != s.want[key] {
-				s.t.Fatalf("%s is %q, want %q", key, value, s.want[key])
-			}
+	if s.random.IntN(10) == 0 {
+		s.SetPolicy(Policy{TreeBytes: 1})
+	}
+	s.running = slices.DeleteFunc(s.running, func(c *Compaction) bool {
+		if s.random.IntN(2) == 0 {
+			return false
 		}
-		if i%100 == 50 { // neither of these changes a row
-			_, err := s.Fold(d, key)
-			must(s.t, err)
-			_, err = s.Refilter()
+		ended, err := c.Step()
+		if !errors.Is(err, syscall.ENOSPC) {
 			must(s.t, err)
 		}
-	}
+		return ended
+	})
 }
 
-func TestRowsAreTheSameHoweverTheyAreStored(t *testing.T) {
-	s := &shop{Store: open(t, disk.New()), t: t, random: rand.New(rand.NewPCG(1, 2)), want: map[string]string{}}
-	s.ranges, s.cfg.MemoryBytes = []*keyspace.Descriptor{describe(2, "", "")}, 1<<20
-	for step := range 250 {
-		i := s.random.IntN(len(s.ranges))
-		switch d, luck := s.ranges[i], s.random.IntN(100); {
-		case luck < 50 || step < 20:
-			s.write(d, true)
-		case luck < 75:
-			s.write(d, false)
-		case luck < 78:
-			s.split(i)
-		case luck < 86:
-			s.reinstall(d, luck%2 == 0)
-		case luck < 92:
-			s.loose.Load().current.saturate()
-		default:
-			for from, first := "", true; first || from != ""; first = false {
-				var err error
-				from, err = s.Fold(d, from)
-				must(t, err)
+// check compares a range with the maps, by its view, its scan and its look-ups.
+func (s *shop) check(m *Meta) {
+	s.t.Helper()
+	r, viewed := s.Range(m.Range.ID), [trees]map[string]string{{}, {}}
+	view := r.View(m)
+	defer view.Close()
+	_, err := view.read(func(t Tree, key, value []byte) bool { viewed[t][string(key)] = string(value); return true })
+	must(s.t, err)
+	for t := range trees {
+		bounds, want, scanned := t.Bounds(m.Range.Span), maps.Clone(s.want[t]), 0
+		maps.DeleteFunc(want, func(key, value string) bool {
+			return !bounds.contain([]byte(key)) || !t.counts([]byte(value), m.Forgotten)
+		})
+		must(s.t, r.Scan(t, bounds, func(key, value []byte) bool {
+			if t.counts(value, m.Forgotten) {
+				scanned++
 			}
-			must(t, scanPairs(s.db, RowBounds(d, d.Span), func(key, value []byte) bool {
-				if packable(value) {
-					t.Fatalf("%q is still loose after a fold", key)
+			return string(value) == s.want[t][string(key)]
+		}))
+		if !maps.Equal(viewed[t], want) || scanned != len(want) {
+			s.t.Fatalf("tree %d of %v shows %d pairs to a view and %d to a scan, which are not its %d", t, m.Range, len(viewed[t]), scanned, len(want))
+		}
+	}
+	for range 100 {
+		if key := shopKey(s.random.IntN(shopKeys)); m.Range.Contains(key) {
+			must(s.t, r.SavedRow([]byte(key), true, func(value []byte) error {
+				if string(value) != s.want[Rows][key] {
+					return fmt.Errorf("%s is %q, want %q", key, value, s.want[Rows][key])
 				}
-				return true
+				return nil
 			}))
 		}
-		s.check(s.ranges[i])
-	}
-	for _, d := range s.ranges {
-		s.check(d)
 	}
 }
 
-func (f *looseFilter) saturate() {
-	if f != nil {
-		f.fresh.Store(1 << 40)
+func (s *shop) checkAll() {
+	s.t.Helper()
+	for _, c := range s.running {
+		s.SetPolicy(eager)
+		must(s.t, finish(c))
+	}
+	s.running = nil
+	requireTidy(s.t, s.Store)
+	for _, m := range s.metas {
+		s.check(m)
+	}
+}
+
+func TestPairsAreTheSameHoweverTheyAreStored(t *testing.T) {
+	seeds := uint64(8)
+	if testing.Short() {
+		seeds = 2
+	}
+	for seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s, most := newShop(t, seed), []int{2000, 20}[seed%2]
+			for step := range 500 {
+				switch m, luck := s.metas[s.random.IntN(len(s.metas))], s.random.IntN(100); {
+				case luck < 40:
+					s.write(m, most)
+				case luck < 45:
+					m.Forgotten += time.Duration(s.random.IntN(8)) * time.Second
+					s.write(m, 1)
+				case luck < 47:
+					s.split(m, shopKey(s.random.IntN(shopKeys)))
+				case luck < 50:
+					s.reinstall(m, luck%2 == 0)
+				case luck < 52:
+					s.reopen()
+				case luck < 56:
+					must(t, errors.Join(s.Flush(), s.Reclaim()))
+				case luck < 62:
+					s.check(m)
+				default:
+					s.advance()
+				}
+				if step%250 == 249 {
+					s.checkAll()
+				}
+			}
+		})
 	}
 }

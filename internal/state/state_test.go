@@ -4,14 +4,17 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"math"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/page"
 	"github.com/larchkv/larch/internal/sim/disk"
 	"github.com/larchkv/larch/internal/wire"
 )
@@ -26,14 +29,48 @@ func must(t *testing.T, err error) {
 	}
 }
 
-func open(t *testing.T, d *disk.Disk) *Store {
-	fs := d.Mount(nil)
-	s, err := Open(Config{FS: fs, Dir: "/state", StagingDir: "/staging", MemoryBytes: 8 << 20, Logger: slog.New(slog.DiscardHandler)})
+func config(fs vfs.FS) Config {
+	return Config{FS: fs, Dir: "/state", MemoryBytes: 8 << 20, Logger: slog.New(slog.DiscardHandler)}
+}
+
+func open(t *testing.T, d *disk.Disk) *Store { return openWith(t, config(d.Mount(nil))) }
+
+func openWith(t *testing.T, cfg Config) *Store {
+	t.Helper()
+	s, err := Open(cfg)
 	must(t, err)
-	root, err := fs.OpenDir("/")
+	root, err := cfg.FS.OpenDir("/")
 	must(t, errors.Join(err, root.Sync()))
 	t.Cleanup(func() { must(t, s.Close()) })
 	return s
+}
+
+// eager has every run go to a file.
+var eager = Policy{Room: math.MaxInt64, TreeBytes: 1}
+
+func finish(c *Compaction) error {
+	for {
+		if ended, err := c.Step(); ended {
+			return err
+		}
+	}
+}
+
+// compactAll runs the compactions that are due under a policy.
+func compactAll(t *testing.T, s *Store, p Policy) {
+	t.Helper()
+	s.SetPolicy(p)
+	for c := s.NextCompaction(); c != nil; c = s.NextCompaction() {
+		must(t, finish(c))
+	}
+}
+
+// treesOf returns a range, which it makes if the store lacks it.
+func treesOf(t *testing.T, s *Store, d *keyspace.Descriptor) *Range {
+	if s.Range(d.ID) == nil {
+		must(t, s.Stage(Meta{Range: d}).Install())
+	}
+	return s.Range(d.ID)
 }
 
 func describe(id keyspace.RangeID, start, end string) *keyspace.Descriptor {
@@ -41,32 +78,86 @@ func describe(id keyspace.RangeID, start, end string) *keyspace.Descriptor {
 }
 
 // fill gives a range's awkward keys a row, a hold, a token and n receipts each.
-func fill(t *testing.T, s *Store, d *keyspace.Descriptor, value string, n int) {
-	b := s.NewBatch()
+func fill(t *testing.T, s *Store, d *keyspace.Descriptor, value string, n int) *Meta {
+	r, dated := treesOf(t, s, d), append(Dated(nil, time.Second), value...)
 	for _, key := range awkward {
 		if !d.Contains(key) {
 			continue
 		}
-		b.Set(RowKey(nil, d, key), []byte(value))
-		b.Set(HoldKey(nil, string(Name(nil, key, value))), []byte(value))
-		b.Set(ReceiptKey(nil, Shelves-1, string(TokenName(nil, key, 1, 2))), []byte(value))
+		r.Put(Rows, []byte(key), []byte(value))
+		r.Put(IDs, ExpiryName(nil, key, time.Second), dated)
+		r.Put(IDs, TokenName(nil, key, 1, 2), dated)
 		for i := range n {
-			b.Set(ReceiptKey(nil, 0, string(Name(nil, key, fmt.Sprint(value, i)))), []byte(value))
+			r.Put(IDs, Name(nil, key, fmt.Sprint(value, i)), dated)
 		}
 	}
-	b.SetMeta(&Meta{Range: d, Applied: Birth, Bytes: int64(len(value))})
-	must(t, b.Commit())
+	meta := &Meta{Range: d, Applied: Birth, Bytes: int64(len(value))}
+	must(t, r.Save(meta))
+	return meta
 }
 
+// everything lists Pebble's own pairs and those of every tree, beyond its span too, and checks that the store keeps nothing else.
 func everything(t *testing.T, s *Store) (pairs []string) {
-	pages, rows := whole(pagePrefix), whole(valuePrefix) // a scan of the rows has those of the pages
-	for _, b := range []Bounds{{[]byte{0}, pages.Lower}, {pages.Upper, rows.Lower}, rows, {rows.Upper, []byte{0xff}}} {
-		must(t, s.Scan(b, func(key, value []byte) bool {
+	t.Helper()
+	requireTidy(t, s)
+	for _, prefix := range []byte{erasuresPrefix, metaPrefix, tombstonePrefix} {
+		must(t, s.each(prefix, func(key, value []byte) error {
 			pairs = append(pairs, fmt.Sprintf("%q=%q", key, value))
-			return true
+			return nil
 		}))
 	}
+	for _, r := range s.ranges {
+		for tree := range trees {
+			must(t, r.Scan(tree, Bounds{}, func(key, value []byte) bool {
+				pairs = append(pairs, fmt.Sprintf("r%d %d %q=%q", r.id, tree, key, value))
+				return true
+			}))
+		}
+	}
 	return pairs
+}
+
+// requireTidy checks that after a flush, Pebble's pairs and the folder's files are just those that the ranges need.
+func requireTidy(t *testing.T, s *Store) {
+	t.Helper()
+	must(t, errors.Join(s.Flush(), s.Reclaim()))
+	var journalBytes, fileBytes int64
+	needed := map[string]bool{}
+	for _, r := range s.ranges {
+		needed[string(rangeKey(metaPrefix, r.id))], needed[string(rangeKey(filesPrefix, r.id))] = true, true
+		for tree := range trees {
+			for _, l := range r.trees[tree].current() {
+				journalBytes += l.journalBytes
+				for save := l.firstSave; !l.InFile() && save <= l.lastSave; save++ {
+					needed[string(journalKey(r.id, tree, save))] = true
+				}
+				if name := fmt.Sprintf("%08d.run", l.Number); l.InFile() && !needed[name] {
+					needed[name], fileBytes = true, fileBytes+l.Bytes
+				}
+			}
+		}
+	}
+	kept := runFiles(t, s)
+	it, err := s.db.NewIter(nil)
+	must(t, err)
+	for it.First(); it.Valid(); it.Next() {
+		if prefix := it.Key()[0]; prefix != erasuresPrefix && prefix != tombstonePrefix {
+			kept = append(kept, string(it.Key()))
+		}
+	}
+	must(t, it.Close())
+	if slices.Sort(kept); !slices.Equal(kept, slices.Sorted(maps.Keys(needed))) {
+		t.Fatalf("the store keeps\n%q\nand needs\n%q", kept, slices.Sorted(maps.Keys(needed)))
+	}
+	if s.journalBytes.Load() != journalBytes || s.folder.Bytes() != fileBytes {
+		t.Fatalf("the store counts %d bytes of journal and %d of files, and has %d and %d", s.journalBytes.Load(), s.folder.Bytes(), journalBytes, fileBytes)
+	}
+}
+
+func runFiles(t *testing.T, s *Store) []string {
+	names, err := s.cfg.FS.List("/state/" + RunsDir)
+	must(t, err)
+	return names
 }
 
 func requireSame(t *testing.T, got, want *Store) {
@@ -79,17 +170,14 @@ func requireSame(t *testing.T, got, want *Store) {
 func TestNamesFollowTheirKeys(t *testing.T) {
 	for _, key := range awkward {
 		for _, id := range awkward {
-			name := string(Name(nil, key, id))
+			name := Name(nil, key, id)
 			if k, i := SplitName(name); k != key || i != id {
 				t.Errorf("%q and %q came back as %q and %q", key, id, k, i)
 			}
 			for _, at := range awkward {
 				for _, span := range []keyspace.Span{{End: at}, {Start: at}} {
-					within := func(b Bounds, stored []byte) bool {
-						return string(b.Lower) <= string(stored) && string(stored) < string(b.Upper)
-					}
-					if want := span.Contains(key); within(HoldBounds(span), HoldKey(nil, name)) != want ||
-						within(ShelfBounds(span, 3), ReceiptKey(nil, 3, string(TokenName(nil, key, 0, 0)))) != want {
+					b, want := IDs.Bounds(span), span.Contains(key)
+					if b.contain(name) != want || b.contain(TokenName(nil, key, 0, 0)) != want || b.contain(ExpiryName(nil, key, time.Hour)) != want {
 						t.Errorf("a name of the key %q is on the wrong side of %v", key, span)
 					}
 				}
@@ -100,7 +188,7 @@ func TestNamesFollowTheirKeys(t *testing.T) {
 
 func stage(t *testing.T, view *View, to *Store, chunkBytes int) *Staging {
 	defer view.Close()
-	st := to.Stage(1, view.Meta)
+	st := to.Stage(view.Meta)
 	for last := false; !last; {
 		chunk, end, err := view.Next(nil, chunkBytes)
 		must(t, errors.Join(err, st.Add(chunk, end)))
@@ -110,7 +198,7 @@ func stage(t *testing.T, view *View, to *Store, chunkBytes int) *Staging {
 }
 
 func TestASnapshotReplacesItsRangeAndNothingElse(t *testing.T) {
-	for how, chunkBytes := range map[string]int{"as a batch": 1 << 20, "by ingesting": 64} {
+	for how, treeBytes := range map[string]int64{"in memory": DefaultTreeBytes, "in files": 1} {
 		for what, end := range map[string]string{"the same span": "b", "narrowed by a split": "a\x00\x02"} {
 			t.Run(how+", "+what, func(t *testing.T) {
 				old, next := describe(5, "\x00\xff", "b"), describe(5, "\x00\xff", end)
@@ -122,18 +210,19 @@ func TestASnapshotReplacesItsRangeAndNothingElse(t *testing.T) {
 				}
 				fill(t, receiver, old, "old", 20)
 				fill(t, want, next, "new", 3)
-				fill(t, sender, next, "new", 3)
+				compactAll(t, receiver, Policy{Room: math.MaxInt64, TreeBytes: treeBytes})
+				fill(t, receiver, old, "less old", 2)
+				meta := fill(t, sender, next, "new", 3)
 				fill(t, sender, describe(7, end, ""), "the sender's neighbour", 1)
 
-				view, err := sender.View(next.ID)
-				must(t, err)
+				view := sender.Range(next.ID).View(meta)
 				fill(t, sender, next, "too late for the view", 1)
-				st := stage(t, view, receiver, chunkBytes)
-				must(t, errors.Join(st.Install(old), receiver.Flush()))
+				st := stage(t, view, receiver, 64)
+				must(t, errors.Join(st.Install(), receiver.Flush()))
 				st.Discard()
+				after := platter.Copy()
 				requireSame(t, receiver, want)
 
-				after := platter.Copy()
 				after.LoseUnsynced()
 				requireSame(t, open(t, after), want)
 			})
@@ -141,35 +230,19 @@ func TestASnapshotReplacesItsRangeAndNothingElse(t *testing.T) {
 	}
 }
 
-func TestAnIngestIsNeverDurableAheadOfEarlierBatches(t *testing.T) {
-	platter := disk.New()
-	sender, receiver := open(t, disk.New()), open(t, platter)
-	fill(t, sender, describe(6, "b", ""), "ingested", 3)
-	b := receiver.NewBatch()
-	b.SetMeta(&Meta{Range: describe(5, "", "b")}) // the split that made room
-	must(t, b.Commit())
-	view, err := sender.View(6)
-	must(t, err)
-	must(t, stage(t, view, receiver, 16).Install(nil))
-
-	after := platter.Copy()
-	after.LoseUnsynced()
-	if metas, err := open(t, after).Metas(); err != nil || len(metas) == 0 || metas[0].Range.ID != 5 {
-		t.Errorf("a power cut kept %+v: %v", metas, err)
-	}
-}
-
 func TestASnapshotWithForeignOrUnsortedKeysIsRefused(t *testing.T) {
 	s, d := open(t, disk.New()), describe(5, "b", "m")
-	for _, keys := range [][][]byte{
-		{RowKey(nil, d, "a")}, {RowKey(nil, d, "m")}, {RowKey(nil, d, "d"), RowKey(nil, d, "c")}, {rangeKey(metaPrefix, 6)},
-	} {
-		var chunk []byte
-		for _, key := range keys {
-			chunk = wire.Bytes(wire.Bytes(chunk, key), "value")
-		}
-		if err := s.Stage(1, Meta{Range: d}).Add(chunk, true); !errors.Is(err, ErrBadSnapshot) {
-			t.Errorf("%q: got %v", keys, err)
+	for _, keys := range [][]string{{"a"}, {"m"}, {"c", "m"}, {"d", "c"}, {"c", "c"}} {
+		for tree := range trees {
+			var pages [trees][]byte
+			var b page.Builder
+			for _, key := range keys {
+				pages[tree] = b.Append(pages[tree], [trees][]byte{[]byte(key), Name(nil, key, "id")}[tree], []byte("value"))
+			}
+			chunk := wire.Bytes(wire.Int(wire.Bytes(wire.Int(nil, 2), pages[Rows]), 2), pages[IDs])
+			if err := s.Stage(Meta{Range: d}).Add(chunk, true); !errors.Is(err, ErrBadSnapshot) {
+				t.Errorf("%q in tree %d: got %v", keys, tree, err)
+			}
 		}
 	}
 }
@@ -177,7 +250,9 @@ func TestASnapshotWithForeignOrUnsortedKeysIsRefused(t *testing.T) {
 func TestErasingLeavesOnlyATombstone(t *testing.T) {
 	s, d := open(t, disk.New()), describe(5, "", "")
 	fill(t, s, d, "value", 20)
-	must(t, s.Erase(d, 3))
+	compactAll(t, s, eager)
+	fill(t, s, d, "later", 2)
+	must(t, s.Range(d.ID).Erase(3))
 	if tombstones, err := s.Tombstones(); err != nil || tombstones[5] != 3 || len(everything(t, s)) != 2 { // and the count of them
 		t.Errorf("the store holds %v: %v", everything(t, s), err)
 	}
@@ -185,103 +260,40 @@ func TestErasingLeavesOnlyATombstone(t *testing.T) {
 
 func TestAChecksumCoversEveryKindOfRow(t *testing.T) {
 	s, d := open(t, disk.New()), describe(5, "a", "b")
-	fill(t, s, d, "value", 1)
-	name := string(Name(nil, "a", "another"))
+	meta, r := fill(t, s, d, "value", 1), s.Range(d.ID)
 	seen := map[uint64]bool{}
-	for _, key := range [][]byte{RowKey(nil, d, "b"), RowKey(nil, d, "a"), HoldKey(nil, name), ReceiptKey(nil, 4, name), RowKey(nil, d, "c")} {
-		b := s.NewBatch()
-		b.Set(key, []byte("changed"))
-		must(t, b.Commit())
-		view, err := s.View(d.ID)
-		must(t, err)
+	for _, change := range []struct {
+		Tree
+		key []byte
+	}{
+		{Rows, []byte("b")}, {Rows, []byte("a")}, {IDs, Name(nil, "a", "another")}, {IDs, ExpiryName(nil, "a", time.Hour)},
+		{Rows, []byte("c")}, {IDs, Name(nil, "b", "another")},
+	} {
+		r.Put(change.Tree, change.key, []byte("changed"))
+		must(t, r.Save(meta))
+		view := r.View(meta)
 		sum, err := view.Checksum(func() {})
 		must(t, err)
 		view.Close()
 		seen[sum] = true
 	}
 	if len(seen) != 4 {
-		t.Errorf("three changes within the range and two beyond it gave %d checksums", len(seen))
-	}
-}
-
-func TestReadersAreFewAndLetGoOfFlushedMemtables(t *testing.T) {
-	s, d := open(t, disk.New()), describe(2, "", "")
-	fill(t, s, d, "v", 0)
-	most := int(s.cfg.MemoryBytes / bytesPerReader)
-	readers := make([]*Reader, 2*most)
-	for i := range readers {
-		readers[i] = s.NewReader(d)
-	}
-	for range 2 {
-		for _, r := range readers {
-			var got string
-			must(t, r.Get(RowKey(nil, d, "a"), func(value []byte) error {
-				got = string(value)
-				return nil
-			}))
-			if got != "v" {
-				t.Fatalf("read %q", got)
-			}
-		}
-		if n := len(s.readers.all()); n != most {
-			t.Fatalf("%d readers have tables open, want %d", n, most)
-		}
-		must(t, s.Flush())
-		fill(t, s, d, "v", 0)
-		if n := s.db.Metrics().MemTable.ZombieCount; n > 1 || len(s.readers.all()) > 0 { // Pebble keeps one to use again
-			t.Fatalf("%d readers still hold %d flushed memtables", len(s.readers.all()), n)
-		}
+		t.Errorf("three changes within the range and three beyond it gave %d checksums", len(seen))
 	}
 }
 
 func TestAStoreIsSwampedUntilItsCompactionsCatchUp(t *testing.T) {
-	s, err := Open(Config{
-		FS: vfs.NewMem(), Dir: "/state", StagingDir: "/staging", MemoryBytes: 8 << 20, Logger: slog.New(slog.DiscardHandler),
-		Tune: func(o *pebble.Options) { o.DisableAutomaticCompactions, o.L0CompactionFileThreshold = true, 4 },
-	})
-	must(t, err)
-	defer s.Close()
-	for i := 0; !s.Swamped(); s.Adapt() {
-		if i++; i > 10 {
-			t.Fatal("tables pile up unnoticed")
+	s := open(t, disk.New())
+	for i := 0; !s.Swamped(); i++ {
+		if i > 100 || s.Overdrawn() {
+			t.Fatal("runs pile up in memory unnoticed")
 		}
-		fill(t, s, describe(1, "", ""), fmt.Sprint(i), 1)
-		must(t, s.Flush())
+		fill(t, s, describe(keyspace.RangeID(i), "", ""), strings.Repeat("x", 4<<10), 0)
 	}
-	must(t, s.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
-	if s.Adapt(); s.Swamped() {
-		t.Error("still swamped")
+	if compactAll(t, s, Policy{Room: math.MaxInt64, TreeBytes: DefaultTreeBytes}); s.Behind() || s.Swamped() {
+		t.Error("still behind")
 	}
-}
-
-func TestATableFindsItsKeysWithAFilterOrWithout(t *testing.T) {
-	for _, keys := range []int{1, smallKeys, smallKeys + 1} {
-		w := filters{never}.NewWriter(pebble.TableFilter)
-		for i := range keys {
-			w.AddKey(wire.Len(nil, i))
-		}
-		filter := w.Finish(nil)
-		for i := range keys {
-			if !(filters{never}).MayContain(pebble.TableFilter, filter, wire.Len(nil, i)) {
-				t.Fatalf("key %d of %d is ruled out", i, keys)
-			}
-		}
-		if stranger := (filters{never}).MayContain(pebble.TableFilter, filter, []byte("stranger")); stranger != (keys > smallKeys) {
-			t.Errorf("with %d keys, a stranger is let in: %v", keys, stranger)
-		}
-	}
-}
-
-func TestNoTableRunsOnToTheToolsNotes(t *testing.T) {
-	s, d := open(t, disk.New()), describe(2, "", "")
-	b := s.NewBatch()
-	for _, key := range []string{"a", "b", keyspace.ToolPrefix + "note"} {
-		b.Set(RowKey(nil, d, key), []byte("x"))
-	}
-	must(t, errors.Join(b.Commit(), s.Flush()))
-	levels, err := s.db.SSTables()
-	must(t, err)
-	if !slices.ContainsFunc(slices.Concat(levels...), func(table pebble.SSTableInfo) bool { return KeyOfRow(table.Largest.UserKey) == "b" }) {
-		t.Errorf("no table ends with the last row: %v", levels)
+	if journal := s.journalBytes.Load(); journal < s.journalBudget()/2 {
+		t.Errorf("only %d bytes stay in memory", journal)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -43,7 +44,7 @@ func newMachine(t *testing.T) *machine {
 	must(t, m.start())
 	must(t, m.Adopt(7, 1, keyspace.StoreID{}))
 	d := keyspace.Founding(keyspace.FirstRange, []keyspace.Member{{Node: 1, Store: m.Identity().Store}})
-	must(t, m.State.Stage(0, state.Meta{Range: d, Applied: state.Birth}).Install(nil))
+	must(t, m.State.Stage(state.Meta{Range: d, Applied: state.Birth}).Install())
 	must(t, m.State.Flush())
 	m.Logs = append(m.Logs, m.Log.NewRange(d.ID, 1, state.Birth, raftlog.Trusted))
 	m.acknowledge("first")
@@ -116,7 +117,7 @@ func (m *machine) runElsewhere() {
 func (m *machine) restoreOldState() {
 	old := m.disk.Copy().Mount(nil)
 	must(m.t, m.start())
-	must(m.t, errors.Join(m.State.Erase(m.Metas[0].Range, 1), m.State.Flush()))
+	must(m.t, errors.Join(m.State.Range(m.Metas[0].Range.ID).Erase(1), m.State.Flush()))
 	m.acknowledge("third")
 	m.stop()
 	fs := m.disk.Mount(nil)
@@ -217,7 +218,7 @@ func TestADamagedFolderIsSetAsideAndStartsAnew(t *testing.T) {
 func TestAStateThatIsBehindItsLogIsCorruptAndKeepsItsTables(t *testing.T) {
 	m := newMachine(t)
 	meta := state.Meta{Range: keyspace.Founding(keyspace.FirstRange, []keyspace.Member{{Node: 1}}), Applied: m.Logs[0].Last()}
-	must(t, errors.Join(m.State.Stage(0, meta).Install(nil), m.State.Flush()))
+	must(t, errors.Join(m.State.Stage(meta).Install(), m.State.Flush()))
 	m.Logs[0].Commit = meta.Applied.Index
 	m.Logs[0].Trim(meta.Applied.Index)
 	m.acknowledge("third")
@@ -263,12 +264,10 @@ func TestWhatIsNotUnderstoodStopsTheNodeAndIsLeftAlone(t *testing.T) {
 		},
 		"no label": func(_ *machine, fs vfs.FS) error { return fs.Remove("/data/" + labelFile) },
 		"no state": func(_ *machine, fs vfs.FS) error { return fs.RemoveAll("/data/state") },
-		"a Meta that cannot be decoded": func(m *machine, _ vfs.FS) error {
-			must(m.t, m.start())
-			defer m.stop()
-			b := m.State.NewBatch()
-			b.Set([]byte("m12345678"), []byte{0xff})
-			return errors.Join(b.Commit(), m.State.Flush())
+		"a Meta that cannot be decoded": func(m *machine, fs vfs.FS) error {
+			db, err := pebble.Open("/data/state", &pebble.Options{FS: fs, DisableWAL: true})
+			must(m.t, err)
+			return errors.Join(db.Set([]byte("m12345678"), []byte{0xff}, pebble.NoSync), db.Flush(), db.Close())
 		},
 	}
 	for name, cause := range causes {

@@ -25,7 +25,6 @@ import (
 const (
 	dataDir     = "/data"
 	logDir      = dataDir + "/log/"
-	runsDir     = dataDir + "/state/runs/"
 	mainPool    = "main"
 	flushPool   = "flush"
 	stewardPool = "steward"
@@ -33,6 +32,9 @@ const (
 
 	storeMemoryBytes = 16 << 20
 )
+
+// RunsDir is where a machine has the files of its ranges' trees.
+const RunsDir = dataDir + "/state/runs/"
 
 // ErrSync is for traps that fail a sync. A node may stop because of it.
 var ErrSync = errors.New("injected sync failure")
@@ -249,7 +251,7 @@ func (l *life) Took(stage observe.Stage, _ time.Duration) {
 // useDisk is the process's disk.Hook.
 func (l *life) useDisk(op disk.Op, path string) error {
 	inLog := strings.HasPrefix(path, logDir)
-	if !inLog && !strings.HasPrefix(path, runsDir) && (op == disk.Read || op == disk.Remove) {
+	if !inLog && !strings.HasPrefix(path, RunsDir) && (op == disk.Read || op == disk.Remove) {
 		return nil // Pebble does these at times of its own choosing
 	}
 	c, m := l.cluster, l.machine

@@ -87,6 +87,16 @@ func (d *Disk) FlipBit(file string, seed uint64) {
 	}
 }
 
+// Contents returns what one of Files holds.
+func (d *Disk) Contents(file string) []byte { return d.root.lookup(file).data }
+
+// Lose deletes one of Files for good.
+func (d *Disk) Lose(file string) {
+	dir := d.root.lookup(path.Dir(file))
+	dir.change(rename{from: path.Base(file)})
+	dir.sync()
+}
+
 func dice(seed uint64, at string) *rand.Rand {
 	return rand.New(rand.NewPCG(seed, uint64(crc32.ChecksumIEEE([]byte(at)))))
 }

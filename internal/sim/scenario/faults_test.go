@@ -1,8 +1,11 @@
 package scenario
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"time"
 
@@ -141,20 +144,41 @@ func (s *story) flipBit(l line) string {
 	return ""
 }
 
+// loseFiles deletes every file whose path begins with the second word.
+func (s *story) loseFiles(l line) string {
+	m := s.machine(l, 0)
+	m.Damaged = true
+	for _, file := range m.Disk.Files() {
+		if strings.HasPrefix(file, l.word(1)) {
+			m.Disk.Lose(file)
+		}
+	}
+	return ""
+}
+
+func (s *story) inFiles(l line) string {
+	d := s.machine(l, 0).Disk.Copy()
+	return fmt.Sprint(slices.ContainsFunc(d.Files(), func(file string) bool {
+		return strings.HasPrefix(file, cluster.RunsDir) && bytes.Contains(d.Contents(file), []byte(l.word(1)))
+	}))
+}
+
 // tamper changes a count behind a stopped node's back, leaving every file sound.
 func (s *story) tamper(l line) string {
 	m := s.machine(l, 0)
 	s.Tampered = true
 	defer m.Disk.Unmount()
 	store, err := state.Open(state.Config{
-		FS: m.Disk.Mount(nil), Dir: "/data/state", StagingDir: "/data/staging", MemoryBytes: 1 << 20, Logger: slog.Default(),
+		FS: m.Disk.Mount(nil), Dir: "/data/state", MemoryBytes: 1 << 20, Logger: slog.Default(),
 	})
 	if err != nil {
 		return err.Error()
 	}
-	batch := store.NewBatch()
-	batch.Set(state.RowKey(nil, s.RangeOf(l.key()), l.key()), rules.Row{Kind: rules.Stock, OnHand: 999}.Append(nil))
-	if err := errors.Join(batch.Commit(), store.Flush(), store.Close()); err != nil {
+	metas, err := store.Metas()
+	meta := &metas[slices.IndexFunc(metas, func(m state.Meta) bool { return m.Range.ID == s.rangeID(l) })]
+	trees := store.Range(meta.Range.ID)
+	trees.Put(state.Rows, []byte(l.key()), rules.Row{Kind: rules.Stock, OnHand: 999}.Append(nil))
+	if err := errors.Join(err, trees.Save(meta), store.Flush(), store.Close()); err != nil {
 		return err.Error()
 	}
 	return ""

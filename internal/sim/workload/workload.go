@@ -117,6 +117,16 @@ func (w *Workload) ReadAll() {
 // Sent counts the commands whose outcome is in the history, known or not.
 func (w *Workload) Sent() int { return len(w.history) }
 
+// NoneHeld reports any read that found stock held, among the commands since Sent gave that count.
+func (w *Workload) NoneHeld(since int) error {
+	for _, op := range w.history[since:] {
+		if op.Result.Held > 0 || op.Command.Op == command.Scan && slices.ContainsFunc(op.Result.Items, func(it command.Item) bool { return it.M > 0 }) {
+			return fmt.Errorf("a hold should have expired: %s", op.String())
+		}
+	}
+	return nil
+}
+
 // Check judges the history. No request may be under way.
 func (w *Workload) Check() error {
 	return check.History(w.history, check.Options{IDWindow: w.c.Config.Host.IDWindow}).Err()
