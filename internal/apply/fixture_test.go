@@ -34,6 +34,7 @@ type node struct {
 	machines []*Machine
 	logs     map[keyspace.RangeID][]*pb.Entry
 	now      time.Duration
+	full     bool // entries say that the disks are
 }
 
 func must(t *testing.T, err error) {
@@ -112,7 +113,7 @@ func (n *node) commit(m *Machine, data []byte, calls []*command.Call) Effect {
 }
 
 func (n *node) stamp(m *Machine) entry.Stamp {
-	return entry.Stamp{Elapsed: n.now - m.Meta().Clock, Now: n.now, Window: window}
+	return entry.Stamp{Elapsed: n.now - m.Meta().Clock, Now: n.now, Window: window, Full: n.full}
 }
 
 func (n *node) owner(key string) *Machine {
