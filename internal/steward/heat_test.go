@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/sim/cluster"
 )
 
 // read sends a thousand reads a second until the test ends.
@@ -27,7 +28,8 @@ func (f *fleet) read(next func(i int) int) {
 }
 
 func TestAHotRangeSplitsAtTheMiddleOfItsTraffic(t *testing.T) {
-	f := newFleet(t, 3, 1, nil)
+	// At the default rate each half would be just at the threshold, and might split at any later moment.
+	f := newFleet(t, 3, 1, func(cfg *cluster.Config) { cfg.Steward.SplitRate = 700 })
 	f.within(10*time.Second, nil)
 	f.read(func(int) int { return 5000 + f.IntN(1000) })
 	f.within(5*time.Second, func() error {
@@ -41,7 +43,7 @@ func TestAHotRangeSplitsAtTheMiddleOfItsTraffic(t *testing.T) {
 	}
 	f.Run(20 * time.Second)
 	f.checkStill()
-	if n := len(f.Ranges()) - 1; n > 4 {
+	if n := len(f.Ranges()) - 1; n > 2 {
 		t.Errorf("it went on to make %d ranges", n)
 	}
 }
