@@ -161,7 +161,7 @@ func Open(cfg Config) (*Host, error) {
 	var machines []*apply.Machine
 	for _, meta := range cfg.Store.Metas {
 		m, err := apply.Open(&h.env, meta)
-		if err != nil {
+		if h.failed(err) { // it reads the directory's rows, and damage there must be noted or every start would fail alike
 			return nil, err
 		}
 		machines = append(machines, m)

@@ -38,7 +38,8 @@
 //	slow-replay n1... D                     so does each batch of entries read back from the log; see apply-bytes
 //	late-flush n1... D                      each flush waits for D before it begins
 //	fail-sync n1 | fill-disk n1... | exhaust-disk n1... | free-disk n1... | tamper n1
-//	copy-disk n1 | restore-disk n1 | empty-disk n1 | flip-bit n1 PATH-PREFIX | lose-files n1 PATH-PREFIX
+//	copy-disk n1 | restore-disk n1 | empty-disk n1
+//	flip-bit | lose-files n1 PATH-PREFIX [holding=TEXT]
 //	move n1 [to=b]                          kill it, and copy its folder to a machine with other marks; all begin on a
 //	readdress n1... | swap-addresses n1 n2  kill them, and give them other addresses
 //	stage n1... [join=n2]                   until heal, run copies at other addresses, with each other for seeds

@@ -14,6 +14,7 @@ import (
 	"github.com/larchkv/larch/internal/observe"
 	"github.com/larchkv/larch/internal/rules"
 	"github.com/larchkv/larch/internal/sim/cluster"
+	"github.com/larchkv/larch/internal/sim/disk"
 	"github.com/larchkv/larch/internal/state"
 )
 
@@ -132,35 +133,26 @@ func failSync(_ *story, m *cluster.Machine) {
 	m.Set(&cluster.Trap{Event: cluster.LogSync, Spring: func() error { return cluster.ErrSync }})
 }
 
-// flipBit damages every file whose path begins with the second word.
-func (s *story) flipBit(l line) string {
-	m := s.machine(l, 0)
-	m.Damaged = true
-	for _, file := range m.Disk.Files() {
-		if strings.HasPrefix(file, l.word(1)) {
-			m.Disk.FlipBit(file, s.Uint64())
+// harmFiles makes a verb that harms every file whose path begins with the second word.
+func harmFiles(harm func(s *story, d *disk.Disk, file string)) func(*story, line) string {
+	return func(s *story, l line) string {
+		m := s.machine(l, 0)
+		m.Damaged = true
+		for _, file := range filesWith(m.Disk, l.word(1), arg(l, "holding", "")) {
+			harm(s, m.Disk, file)
 		}
+		return ""
 	}
-	return ""
 }
 
-// loseFiles deletes every file whose path begins with the second word.
-func (s *story) loseFiles(l line) string {
-	m := s.machine(l, 0)
-	m.Damaged = true
-	for _, file := range m.Disk.Files() {
-		if strings.HasPrefix(file, l.word(1)) {
-			m.Disk.Lose(file)
-		}
-	}
-	return ""
+func filesWith(d *disk.Disk, prefix, text string) []string {
+	return slices.DeleteFunc(d.Files(), func(file string) bool {
+		return !strings.HasPrefix(file, prefix) || !bytes.Contains(d.Contents(file), []byte(text))
+	})
 }
 
 func (s *story) inFiles(l line) string {
-	d := s.machine(l, 0).Disk.Copy()
-	return fmt.Sprint(slices.ContainsFunc(d.Files(), func(file string) bool {
-		return strings.HasPrefix(file, cluster.RunsDir) && bytes.Contains(d.Contents(file), []byte(l.word(1)))
-	}))
+	return fmt.Sprint(len(filesWith(s.machine(l, 0).Disk.Copy(), cluster.RunsDir, l.word(1))) > 0)
 }
 
 // tamper changes a count behind a stopped node's back, leaving every file sound.

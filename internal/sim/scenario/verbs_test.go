@@ -59,7 +59,9 @@ var verbs = map[string]func(*story, line) string{
 	"exhaust-disk":   each(func(_ *story, m *cluster.Machine) { m.Disk.Free = 0 }),
 	"free-disk":      each(func(_ *story, m *cluster.Machine) { m.Disk.Free = m.Disk.Size / 2 }),
 	"tamper":         (*story).tamper,
-	"flip-bit":       (*story).flipBit, "lose-files": (*story).loseFiles, "in-files": (*story).inFiles,
+	"flip-bit":       harmFiles(func(s *story, d *disk.Disk, file string) { d.FlipBit(file, s.Uint64()) }),
+	"lose-files":     harmFiles(func(_ *story, d *disk.Disk, file string) { d.Lose(file) }),
+	"in-files":       (*story).inFiles,
 
 	"run":   func(s *story, l line) string { s.Run(l.parseDuration(l.word(0))); return "" },
 	"await": (*story).await, "count": (*story).count, "await-leader": (*story).awaitLeader,
