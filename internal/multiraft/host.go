@@ -89,6 +89,7 @@ type Tuning struct {
 	FlushPeriod         time.Duration
 	ThriftyCommands     uint64 // a node that serves this many in half a second puts off flushes for moves, to share them
 	TreeBytes           int64  // see state.Policy
+	JournalBytes        int64  // likewise
 	SnapshotChunkBytes  int
 	SnapshotBytesPerSec int64 // and, separately, for followers catching up from the log
 

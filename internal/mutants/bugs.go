@@ -261,6 +261,12 @@ var bugs = []bug{
 		{"state/compaction.go", "!m.whole || m.tree.counts", "m.tree.counts"},
 		{"state/compaction.go", "made[0].firstSave, made[0]", "if made == nil { return nil }; made[0].firstSave, made[0]"},
 	}},
+	{name: "compaction-outlives-range", edits: []edit{
+		{"state/compaction.go", "unref(runsOf(made))", ""},
+	}},
+	{name: "damage-at-start-unnoted", edits: []edit{
+		{"multiraft/host.go", "if h.failed(err) { // it reads", "if err != nil { // it reads"},
+	}},
 	{name: "erasure-leaves-runs", unit: "state", edits: []edit{
 		{"state/range.go", "r.drop(b, t, r.trees[t].current())", "if t == IDs { r.drop(b, t, r.trees[t].current()) }"},
 	}},

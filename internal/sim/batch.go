@@ -10,10 +10,14 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/observe"
+	"github.com/larchkv/larch/internal/sim/cluster"
 )
 
 // OperatorNeeded is counted beside the nodes' own events, when a replica had to be told to stop waiting.
 const OperatorNeeded observe.Event = "operator-needed"
+
+// RunHarmed is counted likewise, when the file of a run has a bit flipped or is lost.
+const RunHarmed observe.Event = "run-harmed"
 
 // RareEvents must each be reached by a batch of seeds: one that misses a race proves nothing about it.
 var RareEvents = []observe.Event{
@@ -21,7 +25,7 @@ var RareEvents = []observe.Event{
 	observe.OutOfBounds, observe.SnapshotOverlapped, observe.SnapshotOverApplies, observe.SnapshotNarrowed,
 	observe.LogTrimmed, observe.LogOverwritten, observe.LogDiscarded, observe.LogCarried, observe.LogFetched,
 	observe.MembersChanged, observe.ContactedEarly, observe.ReplicaRemoved, observe.ReplicaVouched,
-	observe.RowFetched, observe.CompactionCommitted, observe.FoundSlow,
+	observe.RowFetched, observe.CompactionCommitted, observe.FoundSlow, cluster.JournalOverBudget, cluster.FilesOverLimit, RunHarmed,
 }
 
 // Batch sums up many seeds.

@@ -107,7 +107,13 @@ func (r *run) scrap(m *cluster.Machine) {
 
 func (r *run) harm(m *cluster.Machine, old *disk.Disk) {
 	world.Pick(r.World, m.Kill, m.LosePower)()
-	switch files := m.Disk.Files(); r.IntN(4) {
+	files := m.Disk.Files()
+	runs := slices.DeleteFunc(slices.Clone(files), func(file string) bool { return !strings.HasPrefix(file, cluster.RunsDir) })
+	if len(runs) > 0 && r.Chance(0.25) {
+		r.harmRun(m, world.Pick(r.World, runs...))
+		return
+	}
+	switch r.IntN(4) {
 	case 0:
 		m.Disk = disk.New()
 		r.Logf("FAULT: %v's disk is emptied", m)
@@ -115,11 +121,6 @@ func (r *run) harm(m *cluster.Machine, old *disk.Disk) {
 		if len(files) > 0 {
 			file := world.Pick(r.World, files...)
 			m.Damaged = true
-			if strings.HasPrefix(file, cluster.RunsDir) && r.Chance(0.3) {
-				m.Disk.Lose(file)
-				r.Logf("FAULT: %v has lost %s", m, file)
-				break
-			}
 			m.Disk.FlipBit(file, r.Uint64())
 			r.Logf("FAULT: %v has a bit flipped in %s", m, file)
 			break
@@ -129,6 +130,18 @@ func (r *run) harm(m *cluster.Machine, old *disk.Disk) {
 		m.Disk = old.Copy()
 		m.Disk.Free = m.Disk.Size / 2
 		r.Logf("FAULT: %v's disk is put back to an old copy", m)
+	}
+}
+
+func (r *run) harmRun(m *cluster.Machine, file string) {
+	m.Damaged = true
+	m.Events[RunHarmed]++
+	if r.Chance(0.3) {
+		m.Disk.Lose(file)
+		r.Logf("FAULT: %v has lost %s", m, file)
+	} else {
+		m.Disk.FlipBit(file, r.Uint64())
+		r.Logf("FAULT: %v has a bit flipped in %s", m, file)
 	}
 }
 

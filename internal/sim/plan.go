@@ -37,11 +37,12 @@ func drawPlan(w *world.World) plan {
 	p.Config = cluster.Config{
 		Nodes: world.Pick(w, 3, 3, 3, 3, 4, 4, 5, 5, 6), Replicas: 3, Zones: world.Pick(w, 1, 3),
 		Host: drawHost(w), Steward: drawSteward(w), SegmentBytes: world.Pick[int64](w, 16<<10, 32<<10, 128<<10),
-		Weather:  drawWeather(w),
-		Latency:  w.Spread(10*time.Microsecond, 3*time.Millisecond),
-		SyncTime: w.Spread(200*time.Microsecond, 20*time.Millisecond),
-		Hiccups:  world.Pick(w, 0, 0.02, 0.2),
-		Drift:    0.0005, // so that any two clocks differ by at most 0.1%
+		OpenFiles: world.Pick(w, 0, 1),
+		Weather:   drawWeather(w),
+		Latency:   w.Spread(10*time.Microsecond, 3*time.Millisecond),
+		SyncTime:  w.Spread(200*time.Microsecond, 20*time.Millisecond),
+		Hiccups:   world.Pick(w, 0, 0.02, 0.2),
+		Drift:     0.0005, // so that any two clocks differ by at most 0.1%
 	}
 	if p.Nodes >= 5 && w.Chance(0.35) {
 		p.Replicas = 5
@@ -67,6 +68,7 @@ func drawHost(w *world.World) multiraft.Tuning {
 	t.BusyRate = world.Pick(w, 1, 20, t.BusyRate)
 	t.SaveBytes = world.Pick(w, 1, 200, 2000, 1<<20)
 	t.TreeBytes = world.Pick(w, 1, 300, 2000, t.TreeBytes)
+	t.JournalBytes = world.Pick[int64](w, 0, 0, 8<<10)
 	t.SavePeriod = w.Spread(50*time.Millisecond, 5*time.Second)
 	t.FlushPeriod = w.Spread(time.Second, 30*time.Second)
 	t.SnapshotChunkBytes = world.Pick(w, 200, 2000, 1<<20)

@@ -220,7 +220,10 @@ func (r *run) awaitExpiry() {
 
 func (r *run) liveHolds() error {
 	for _, d := range r.Ranges() {
-		if _, s := r.Leader(d.ID); s.Holds > 0 {
+		switch leader, s := r.Leader(d.ID); {
+		case leader == nil || s.Applied < s.Last:
+			return fmt.Errorf("r%d has no leader that can tell of its holds", d.ID)
+		case s.Holds > 0:
 			return fmt.Errorf("r%d has %d holds that should have expired", d.ID, s.Holds)
 		}
 	}

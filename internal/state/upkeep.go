@@ -20,6 +20,8 @@ type Policy struct {
 	Scarce bool
 	// TreeBytes is the size in the journal at which a tree's runs go to a file, whatever memory there is.
 	TreeBytes int64
+	// JournalBytes, unless it is zero, replaces the journal's share of memory. Tests have too little data to fill that.
+	JournalBytes int64
 }
 
 // upkeep is how a Store chooses its compactions.
@@ -51,7 +53,9 @@ func (s *Store) SetPolicy(p Policy) {
 	s.outdated.Store(true)
 }
 
-func (s *Store) journalMemory() int64 { return max(s.cfg.MemoryBytes/journalShare, 4<<20) }
+func (s *Store) journalMemory() int64 {
+	return cmp.Or(s.policy.Load().JournalBytes, max(s.cfg.MemoryBytes/journalShare, 4<<20))
+}
 
 // journalBudget shrinks as the disk fills, since Pebble needs as much room again to give any of it back.
 func (s *Store) journalBudget() int64 {

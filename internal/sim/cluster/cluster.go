@@ -26,6 +26,7 @@ type Config struct {
 	Host         multiraft.Tuning
 	Steward      steward.Tuning
 	SegmentBytes int64
+	OpenFiles    int // see state.Config
 
 	Weather  network.Weather
 	Latency  time.Duration // see world.Process

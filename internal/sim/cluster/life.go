@@ -48,6 +48,7 @@ type life struct {
 	cluster    *Cluster
 	process    *world.Process
 	main       sched.Pool // opens and joins
+	fs         *disk.FS
 	engine     *engine.Engine
 	member     *engine.Member
 	cpu, cpuAt time.Duration // used, and when that was last asked
@@ -69,10 +70,12 @@ func (l *life) open() {
 	c, m := l.cluster, l.machine
 	mux := new(peer.Mux)
 	var port *network.Port
+	l.fs = m.Disk.Mount(l.useDisk)
 	e, err := engine.Open(engine.Config{
 		Config: store.Config{
-			FS: m.Disk.Mount(l.useDisk), Dir: dataDir, Marks: l, Runtime: l.process, Observer: l, Logger: l.logger(),
+			FS: l.fs, Dir: dataDir, Marks: l, Runtime: l.process, Observer: l, Logger: l.logger(),
 			StartAnew: m.Damaged, Fatal: l.fatal, MemoryBytes: storeMemoryBytes, SegmentBytes: c.Config.SegmentBytes, TunePebble: tame,
+			OpenFiles: c.Config.OpenFiles,
 		},
 		Addr: m.Addr, Zone: m.zone, Host: c.Config.Host, Steward: c.Config.Steward, Mux: mux, CPUTime: l.cpuTime,
 		Connect: func(self store.Identity, book func(keyspace.NodeID) string) peer.Network {
@@ -194,6 +197,9 @@ func (l *life) Event(e observe.Event, id keyspace.RangeID) {
 	if l.machine.Events[e]++; id == keyspace.DirectoryRange {
 		l.machine.DirectoryEvents[e]++
 	}
+	if e == observe.CompactionSynced {
+		l.notePressure()
+	}
 	if !l.machine.staged() { // copies that run apart have a history of their own
 		l.cluster.audit.event(l.machine, e, id)
 	}
@@ -202,6 +208,22 @@ func (l *life) Event(e observe.Event, id keyspace.RangeID) {
 		l.hiccup()
 	}
 	l.slowReplay(e, id)
+}
+
+// These are counted beside a node's own events.
+const (
+	JournalOverBudget observe.Event = "journal-over-budget"
+	FilesOverLimit    observe.Event = "files-over-limit" // so some must be closed and opened again
+)
+
+func (l *life) notePressure() {
+	const leastOpenFiles = 16 // a store keeps these, whatever its limit
+	if l.member != nil && l.member.Host.Health().Swamped {
+		l.machine.Events[JournalOverBudget]++
+	}
+	if names, _ := l.fs.List(RunsDir); l.cluster.Config.OpenFiles != 0 && len(names) > 2*leastOpenFiles {
+		l.machine.Events[FilesOverLimit]++
+	}
 }
 
 func (l *life) slowReplay(e observe.Event, id keyspace.RangeID) {
