@@ -96,6 +96,9 @@ func (n *node) replay() {
 }
 
 func (n *node) apply(m *Machine, e *pb.Entry, calls []*command.Call) Effect {
+	if n.cacheBytes == 0 { // the smallest cache still has a few rows
+		n.env.Cache = rowcache.New(0, 0)
+	}
 	m.Prefetch([]*pb.Entry{e})
 	effect, err := m.Apply(e, calls)
 	must(n.t, err)

@@ -45,7 +45,7 @@ func TestHoldsAgreeWithAPlainModel(t *testing.T) {
 			model[key] = map[string]liveHold{}
 			n.send(n.request(key, add("restock", onHand)))
 		}
-		follower := newNode(t, 1)
+		follower := newNode(t, 0)
 		for step := range 2000 {
 			key, ttl := keys[r.IntN(1+r.IntN(len(keys)))], []int64{1, 1000, 1 + r.Int64N(5000), 1 + r.Int64N(8*window.Milliseconds())}[r.IntN(4)]
 			live := model[key]
@@ -66,6 +66,12 @@ func TestHoldsAgreeWithAPlainModel(t *testing.T) {
 				} else if c.Op == command.Commit {
 					sold[key] += h.quantity
 				}
+			case luck < 120 && len(ids) > 0: // which may leave the row as it was
+				old := ids[r.IntN(len(ids))]
+				c.Op, c.N = command.Reserve, live[old].quantity
+				live[c.ID] = liveHold{c.N, rules.Deadline(&c, n.now, 0)}
+				delete(live, old)
+				n.send(command.Request{Key: key, Commands: []command.Command{{Op: command.Release, ID: old}, c}, Born: n.now})
 			case luck < 140:
 				n.pass(time.Duration(r.Int64N(int64(time.Second))))
 			case luck < 142:
@@ -107,17 +113,27 @@ func hold(id string, ttl time.Duration) command.Command {
 	return command.Command{Op: command.Reserve, ID: id, N: 1, M: ttl.Milliseconds()}
 }
 
-// The extension leaves the settled row as it was, while the saved one still counts the first hold and is older than the index.
-func TestAnExtensionSavesTheRowThatItSettled(t *testing.T) {
-	n := newNode(t, 1)
-	n.expect(n.request("k", add("restock", 9)), "9")
-	for i, ttl := range []time.Duration{time.Second, 3 * time.Second, 4 * time.Second} {
-		n.send(n.request("k", hold(fmt.Sprint(i), ttl)))
-	}
-	n.pass(2 * time.Second)
-	n.expect(n.request("k", command.Command{Op: command.Extend, ID: "2", M: 5000}), "0")
-	if row, err := n.owner("k").storedRow("k"); row.Held != 2 || err != nil {
-		t.Errorf("the tree has %+v: %v", row, err)
+// Each request leaves the settled row as it was, while the saved one still counts the first hold and is older than the index.
+func TestReplicasAgreeAfterARequestThatChangesOnlyARowsIndex(t *testing.T) {
+	for name, commands := range map[string][]command.Command{
+		"an extension":               {{Op: command.Extend, ID: "1", M: 5000}},
+		"one hold for another":       {{Op: command.Release, ID: "1"}, hold("new", 5*time.Second)},
+		"a sale that is made up for": {{Op: command.Commit, ID: "1"}, add("return", 1), hold("new", 5*time.Second)},
+	} {
+		n, follower := newNode(t, 1<<20), newNode(t, 0)
+		n.expect(n.request("k", add("restock", 9)), "9")
+		for i, ttl := range []time.Duration{time.Second, 3 * time.Second, 4 * time.Second} {
+			n.send(n.request("k", hold(fmt.Sprint(i), ttl)))
+		}
+		n.pass(2 * time.Second)
+		q := command.Request{Key: "k", Commands: commands, Born: n.now}
+		must(t, q.Validate())
+		n.send(q)
+		n.expect(n.request("k", add("more", 1)), "10")
+		follower.logs = n.logs
+		if follower.crash(); !maps.Equal(n.checksums(), follower.checksums()) {
+			t.Errorf("after %s, a replica without a cache differs", name)
+		}
 	}
 }
 

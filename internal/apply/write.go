@@ -87,8 +87,9 @@ func (m *Machine) writeOnce(call *command.Call) error {
 	if err != nil || call.Status != command.Done {
 		return err
 	}
-	// The saved row may be less settled than this one. Its index must not change beneath it.
-	if row != old || row.Indexed && slices.ContainsFunc(call.Commands, isExtend) {
+	// The saved row may be less settled than this one. Its index must not change beneath it, as it
+	// does with an extension, or when one hold ends and another of the same quantity begins.
+	if row != old || row.Indexed && slices.ContainsFunc(call.Commands, isOnHold) {
 		m.putRow(call.Key, old, row)
 	}
 	call.Results = readRow(call.Results, call.Commands[len(call.Results):], row)
@@ -137,7 +138,7 @@ func (m *Machine) weigh(call *command.Call, row *rules.Row, sent time.Duration) 
 	return frees, repeats, err
 }
 
-func isExtend(c command.Command) bool { return c.Op == command.Extend }
+func isOnHold(c command.Command) bool { return c.Op.OnHold() }
 
 // anyRevoked reports whether a request may have been sent while an id of its own still counted, which is now lost.
 func (m *Machine) anyRevoked(call *command.Call, sent time.Duration) (revoked bool, err error) {

@@ -239,6 +239,9 @@ var bugs = []bug{
 	{name: "extension-leaves-indexed-row", unit: "apply", edits: []edit{
 		{"apply/write.go", "|| row.Indexed &&", "|| false &&"},
 	}},
+	{name: "swap-leaves-indexed-row", unit: "apply", edits: []edit{
+		{"apply/write.go", "return c.Op.OnHold()", "return c.Op == command.Extend"},
+	}},
 	{name: "forgotten-receipt-shows", unit: "apply", edits: []edit{
 		{"receipts/receipts.go", "max(oldest, b.meta.Forgotten)", "oldest"},
 	}},
