@@ -154,23 +154,30 @@ func (r *Range) compact(t Tree, evict bool) *Compaction {
 		n--
 	}
 	var needed int64
-	switch all := sum(layers); {
+	switch {
 	case r.overgrown(t):
-		// Garbage needs no room, and a full disk depends on that.
-		n, needed = free, int64(float64(all.bytes)*(1-min(float64(r.trees[t].garbage)/float64(all.logical), 1)))
+		n, needed = free, r.liveBytes(t)
 	case evict && n > 0:
 		n = max(n, t.bySize(layers, free))
 		needed = sum(layers[:n]).bytes
 	default:
 		return nil
 	}
-	if needed > r.store.room.Load() {
+	if needed > max(r.store.room.Load(), 0) {
 		return nil
 	}
 	c := &Compaction{merge: r.newMerge(t, n, 2*drainBytes), owner: r}
 	ref(runsOf(c.inputs))
 	r.markBusy(t, c.inputs, true)
 	return c
+}
+
+// liveBytes estimates what a merge of all a tree's runs would write. Garbage and forgotten
+// ids need no room, and a full disk depends on that. The range must be locked.
+func (r *Range) liveBytes(t Tree) int64 {
+	layers := r.trees[t].current()
+	live := sum(slices.DeleteFunc(slices.Clone(layers), func(l layer) bool { return t == IDs && l.life < r.forgotten }))
+	return int64(float64(live.bytes) * (1 - min(float64(r.trees[t].garbage)/float64(sum(layers).logical), 1)))
 }
 
 // overgrown is wasteful, for a tree that a save is not likely to see to. The range must be locked.

@@ -70,6 +70,27 @@ func TestForgottenIDsGiveTheirSpaceBackUntouched(t *testing.T) {
 	}
 }
 
+func TestFilesThatHoldOnlyGarbageGoThoughThereIsNoRoom(t *testing.T) {
+	const pairs = 30_000 // too many for a save to merge
+	s, d := open(t, disk.New()), describe(2, "", "")
+	r := treesOf(t, s, d)
+	for i := range pairs {
+		r.Put(Rows, fmt.Append(nil, i), []byte("row"))
+		r.Put(IDs, Name(nil, fmt.Sprint(i), "id"), Dated(nil, time.Duration(1+i)*time.Millisecond))
+	}
+	must(t, r.Save(&Meta{Range: d}))
+	compactAll(t, s, eager)
+	for i := range pairs {
+		r.Put(Rows, fmt.Append(nil, i), nil)
+		r.Free(20)
+	}
+	must(t, r.Save(&Meta{Range: d, Forgotten: time.Hour}))
+	compactAll(t, s, Policy{Room: -1, Scarce: true, TreeBytes: DefaultTreeBytes})
+	if requireTidy(t, s); len(runFiles(t, s)) > 0 {
+		t.Errorf("%v remain", runFiles(t, s))
+	}
+}
+
 func TestThousandsOfSmallRangesMakeNoFile(t *testing.T) {
 	s := open(t, disk.New())
 	key := func(i int) string { return fmt.Sprintf("%05d", i) }

@@ -29,8 +29,8 @@ type tree struct {
 // layer is a run in its tree.
 type layer struct {
 	*run.Run
-	// halfLife is the median of the times in a run of the IDs.
-	halfLife time.Duration
+	// halfLife is about the median of the times in a run of the IDs, and life about the latest.
+	halfLife, life time.Duration
 	// Only a run in memory has a firstSave and journalBytes.
 	firstSave, lastSave uint64
 	journalBytes        int64
@@ -39,12 +39,12 @@ type layer struct {
 }
 
 func (l *layer) append(b []byte) []byte {
-	return wire.Uint(wire.Int(l.Summary.Append(b), l.halfLife), l.lastSave)
+	return wire.Uint(wire.Int(wire.Int(l.Summary.Append(b), l.halfLife), l.life), l.lastSave)
 }
 
 // readLayer returns a layer that still lacks its run.
 func readLayer(r *wire.Reader) (run.Summary, layer) {
-	return run.ReadSummary(r), layer{halfLife: time.Duration(r.Int()), lastSave: r.Uint()}
+	return run.ReadSummary(r), layer{halfLife: time.Duration(r.Int()), life: time.Duration(r.Int()), lastSave: r.Uint()}
 }
 
 func (t *tree) current() []layer {
@@ -194,7 +194,7 @@ func (o *output) finish() (made []layer, err error) {
 		}
 	}
 	if slices.Sort(o.times); len(o.times) > 0 {
-		l.halfLife = o.times[len(o.times)/2]
+		l.halfLife, l.life = o.times[len(o.times)/2], o.times[len(o.times)-1]
 	}
 	return []layer{l}, nil
 }
