@@ -87,9 +87,14 @@ func (n *node) replay() {
 		must(n.t, err)
 		n.machines = append(n.machines, m)
 	}
+	n.catchUp(n)
+}
+
+// catchUp applies what is new in a node's logs.
+func (n *node) catchUp(with *node) {
 	for i := 0; i < len(n.machines); i++ { // splits add to them
 		m := n.machines[i]
-		for _, e := range n.logs[m.Meta().Range.ID][m.Meta().Applied.Index-state.Birth.Index:] {
+		for _, e := range with.logs[m.Meta().Range.ID][m.Meta().Applied.Index-state.Birth.Index:] {
 			n.apply(m, e, nil)
 		}
 	}

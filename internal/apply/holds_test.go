@@ -97,10 +97,12 @@ func TestHoldsAgreeWithAPlainModel(t *testing.T) {
 					t.Fatalf("seed %d, step %d: %q has %d held, %d in a scan, by %v; want %d, by %v", seed, step, key, got.Held, scanned.M, listed, held, ids)
 				}
 			}
-		}
-		follower.logs = n.logs
-		if follower.crash(); !maps.Equal(n.checksums(), follower.checksums()) {
-			t.Errorf("seed %d: a replica without a cache differs", seed)
+			if step%20 == 19 { // often, since later writes would hide a difference
+				follower.catchUp(n)
+				if !maps.Equal(n.checksums(), follower.checksums()) {
+					t.Fatalf("seed %d, step %d: a replica without a cache differs", seed, step)
+				}
+			}
 		}
 		n.pass(11 * window)
 		if pairs := n.stored(); pairs != len(keys) {
@@ -130,8 +132,7 @@ func TestReplicasAgreeAfterARequestThatChangesOnlyARowsIndex(t *testing.T) {
 		must(t, q.Validate())
 		n.send(q)
 		n.expect(n.request("k", add("more", 1)), "10")
-		follower.logs = n.logs
-		if follower.crash(); !maps.Equal(n.checksums(), follower.checksums()) {
+		if follower.catchUp(n); !maps.Equal(n.checksums(), follower.checksums()) {
 			t.Errorf("after %s, a replica without a cache differs", name)
 		}
 	}
