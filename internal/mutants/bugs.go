@@ -224,10 +224,10 @@ var bugs = []bug{
 	}},
 
 	// Look-ups and holds.
-	{name: "late-lookup-ignores-write", edits: []edit{
+	{name: "late-lookup-ignores-write", unit: "apply", edits: []edit{
 		{"apply/shared.go", "return !iv.mayHaveChanged(tag) && s.current", "return s.current"},
 	}},
-	{name: "late-lookup-ignores-save", edits: []edit{
+	{name: "late-lookup-ignores-save", unit: "apply", edits: []edit{
 		{"apply/shared.go", " && s.current.Load() == iv", ""},
 	}},
 	{name: "indexed-hold-never-expires", edits: []edit{
