@@ -280,3 +280,36 @@ func TestStoresThatAreAllCorruptAreLeftAlone(t *testing.T) {
 	c.script("STOCK.GET k -> [5 0]")
 	c.verify()
 }
+
+func TestANodeWithDamagedOrMissingRunsIsRebuilt(t *testing.T) {
+	c := start(t, devcluster.Config{Flags: []string{"--tune", "flush-period=200ms;save-period=100ms;tree-bytes=1"}})
+	c.script("STOCK.ADD k 5 a -> 5")
+	victim := c.Node(1)
+	flip := func(path string) error {
+		data, err := os.ReadFile(path)
+		if err != nil || len(data) == 0 {
+			return err
+		}
+		data[0] ^= 1
+		return os.WriteFile(path, data, 0o600)
+	}
+	for _, harm := range []func(path string) error{flip, os.Remove} {
+		c.verify()
+		time.Sleep(2 * time.Second) // for a compaction, and a flush that names its file
+		victim.Kill()
+		aside := filepath.Join(victim.Data, "aside")
+		must(t, os.RemoveAll(aside))
+		runs, _ := filepath.Glob(filepath.Join(victim.Data, "state", "runs", "*"))
+		for _, path := range runs {
+			must(t, harm(path))
+		}
+		if victim.Start(bounded(t)) != nil { // a node stops when it reads the damage, and is rebuilt at its next start
+			must(t, victim.Start(bounded(t)))
+		}
+		if _, err := os.Stat(aside); err != nil {
+			t.Fatalf("nothing was set aside after harm to %v", runs)
+		}
+		eventually(t, func() error { return c.verb("verify").err })
+		c.script("STOCK.GET k -> [5 0]")
+	}
+}
