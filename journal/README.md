@@ -32,6 +32,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [The collector's first settings](garbage-collection.md) | That they would show in CPU |
 | [Overload, and small memory](overload.md) | That the collector was the cause |
 | [Refusing by queueing delay](refusing.md) | That a task in an idle pool waits as long as a message does |
+| [Scans and `larch verify` under overload](scans-and-verify.md) | None recorded |
 | [One budget for requests and replies](memory-budget.md), and descriptors | That bounding requests and replies would bound a flood |
 | [What a slow node holds](slow-node.md) | That large values alone would fill the memory |
 | [Connections write on a shared beat, when busy](send-policy.md) | That CPU use would say when |
