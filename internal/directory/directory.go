@@ -12,6 +12,7 @@ package directory
 
 import (
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/larchkv/larch/internal/command"
@@ -55,6 +56,7 @@ type Directory struct {
 	blocks    blocks
 	sponsor   sponsor
 	addresses addresses
+	spared    sync.Map // by an empty folder's disk id, until when it may succeed its node without further reads
 
 	charter *Charter // if the node was named to init
 	// founding is the charter's records, until the directory is known to have them.

@@ -30,6 +30,7 @@ type testCluster struct {
 	seat     keyspace.NodeID // holds the only replica
 	down     bool            // the range takes no writes
 	lostRate float64         // of its answers
+	distance time.Duration   // to every range
 }
 
 type timer struct {
@@ -99,7 +100,7 @@ func (c *testCluster) run(d time.Duration) {
 // Submit is the directory range, and answers reads of any other.
 func (c *testCluster) Submit(calls []*command.Call) {
 	for _, call := range calls {
-		c.after(c.delay(), func() {
+		c.after(c.distance+c.delay(), func() {
 			if c.down {
 				call.Finish(command.Unavailable)
 				return
@@ -298,6 +299,20 @@ func TestAnApplicantThatMovesBeforeItsWelcomeGetsOneID(t *testing.T) {
 	first, _ := c.apply(2, "here")
 	if second, _ := c.apply(2, "there"); second.Node != first.Node {
 		t.Errorf("it is both n%d and n%d", first.Node, second.Node)
+	}
+}
+
+func TestAnEmptyFolderIsAdmittedThoughItsRangesTakeLongToRead(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.nodes[2].PublishRanges(manyRanges(20_000), func() {})
+	c.run(10 * time.Second)
+	c.distance, c.nodes[1].dead = 50*time.Millisecond, true
+	w, patience := Welcome{}, 20*time.Second
+	for end := c.now + patience; w.Node == 0 && c.now < end; c.run(readPatience + time.Second) {
+		c.nodes[2].Admit(Profile{Addr: c.nodes[1].cfg.Self.Addr, Store: keyspace.StoreID{Disk: 99}}, func(got Welcome, _ error) { w = got })
+	}
+	if ranges := c.nodes[2].RangeCount(); w.Node != 1 || ranges < 20_000 {
+		t.Errorf("welcomed as n%d within %v, among %d ranges", w.Node, patience, ranges)
 	}
 }
 

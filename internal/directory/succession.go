@@ -16,6 +16,8 @@ const (
 	successionPatience = 2 * time.Second
 	// readPatience is how long its ranges have to answer. The applicant waits a little longer, and so hears why it is refused.
 	readPatience = 3 * time.Second
+	// sparedFor is how long their answers count. Many ranges, or far ones, answer only in time for the applicant's next asking.
+	sparedFor = 10 * time.Second
 	// readsAtOnce bounds the reads under way for one applicant.
 	readsAtOnce = 256
 )
@@ -34,6 +36,10 @@ func (d *Directory) succeed(n Node, p Profile, done func(Welcome, error)) {
 			"it takes that node's place only once that has been silent for %v", p.Addr, n.ID, successionPatience))
 		return
 	}
+	if until, ok := d.spared.Load(p.Store.Disk); ok && d.cfg.Runtime.Now() < until.(time.Duration) {
+		done(d.welcome(n.ID), nil)
+		return
+	}
 	var answer sync.Once
 	d.cfg.Runtime.After(readPatience, func() {
 		answer.Do(func() {
@@ -43,6 +49,7 @@ func (d *Directory) succeed(n Node, p Profile, done func(Welcome, error)) {
 	})
 	d.readAll(d.readsOf(n.ID), func() {
 		if d.silent(n.ID, successionPatience) {
+			d.spared.Store(p.Store.Disk, d.cfg.Runtime.Now()+sparedFor)
 			answer.Do(func() { done(d.welcome(n.ID), nil) })
 		}
 	})
