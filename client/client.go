@@ -30,6 +30,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchkv/larch/internal/command"
@@ -75,6 +76,7 @@ type Client struct {
 	options
 	seeds    []string
 	cluster  uint64 // set by Dial
+	idWindow atomic.Int64
 	runtime  *sched.System
 	beat     *pace.Client
 	follower *dateline.Follower
@@ -124,6 +126,9 @@ func Dial(ctx context.Context, addrs []string, opts ...Option) (*Client, error) 
 	c.running.Go(t.follow)
 	return c, nil
 }
+
+// IDWindow returns how long the cluster remembers an id after it settles.
+func (c *Client) IDWindow() time.Duration { return time.Duration(c.idWindow.Load()) }
 
 // Close ends the commands that are under way, with ErrUnknown or ErrClosed, and
 // closes all connections. It must not be called from a callback.

@@ -159,7 +159,8 @@ func (t *topology) fetch(ctx context.Context, addr string) error {
 func (t *topology) take(page *larchpb.TopologyResponse) {
 	c := t.client
 	c.follower.Observe(time.Duration(page.GetClusterTimeNs()))
-	c.router.SetWindow(time.Duration(page.GetIdWindowNs()))
+	c.idWindow.Store(page.GetIdWindowNs())
+	c.router.SetWindow(c.IDWindow())
 	t.version = page.GetVersion()
 	t.takeNodes(page.GetNodes())
 	for _, r := range page.GetRanges() {

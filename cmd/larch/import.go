@@ -23,7 +23,7 @@ type importCmd struct {
 	clusterFlags
 	Ranges   int           `help:"Split the keys into this many ranges first. By default it follows from the rows and nodes."`
 	Again    bool          `help:"Set every count afresh, although these contents were imported before. An unfinished import goes on instead."`
-	IDWindow time.Duration `help:"The cluster's id window." default:"10m" name:"id-window"`
+	IDWindow time.Duration `hidden:"" name:"id-window"` // ignored, since the cluster says; older scripts give it
 }
 
 func (c *importCmd) Run(ctx context.Context) error {
@@ -40,7 +40,7 @@ func (c *importCmd) Run(ctx context.Context) error {
 
 	bar := newProgressBar(source.Rows)
 	outcome, err := bulk.Import(ctx, cluster, source, bulk.Options{
-		IDWindow: c.IDWindow, Again: c.Again, Progress: bar.show,
+		Again: c.Again, Progress: bar.show,
 		Prepare: func(ctx context.Context) error { return c.split(ctx, source) },
 	})
 	bar.clear()

@@ -157,7 +157,7 @@ func (s shop) must(err error) {
 
 func (s shop) importAll(source *Source, again bool) Outcome {
 	s.Helper()
-	o, err := Import(s.Context(), s.Client, source, Options{IDWindow: 10 * time.Minute, Again: again})
+	o, err := Import(s.Context(), s.Client, source, Options{Again: again})
 	s.must(err)
 	return o
 }
@@ -189,7 +189,7 @@ func TestInterruptedImportKeepsSales(t *testing.T) {
 	s, text := openShop(t), catalogue("k", 2*senders*blockRows)
 	source := checked(t, text)
 	ctx, interrupt := context.WithCancel(t.Context())
-	first, err := Import(ctx, s.Client, source, Options{IDWindow: 10 * time.Minute, Progress: func(int64) { interrupt() }})
+	first, err := Import(ctx, s.Client, source, Options{Progress: func(int64) { interrupt() }})
 	if !errors.Is(err, context.Canceled) || first.Imported == 0 || first.Imported == first.Rows {
 		t.Fatalf("%+v, %v", first, err)
 	}
@@ -213,7 +213,7 @@ func TestInterruptedStockTakeGoesOn(t *testing.T) {
 	source := checked(t, text)
 	s.importAll(source, false)
 	ctx, interrupt := context.WithCancel(t.Context())
-	first, err := Import(ctx, s.Client, source, Options{IDWindow: 10 * time.Minute, Again: true, Progress: func(int64) { interrupt() }})
+	first, err := Import(ctx, s.Client, source, Options{Again: true, Progress: func(int64) { interrupt() }})
 	if !errors.Is(err, context.Canceled) || first.Imported == 0 || first.Imported == first.Rows {
 		t.Fatalf("%+v, %v", first, err)
 	}
@@ -230,10 +230,10 @@ func TestInterruptedStockTakeGoesOn(t *testing.T) {
 func TestKilledImportKeepsSales(t *testing.T) {
 	s, text := openShop(t), catalogue("k", 3*blockRows)
 	source := checked(t, text)
-	// A run claimed two blocks, and was killed an hour ago after sending one row.
+	// A run claimed two blocks, and was killed one id window ago, after sending one row.
 	rec, err := openRecord(t.Context(), s.Client, source, false)
 	s.must(err)
-	rec.Claimed, rec.Since = 2, time.Now().Add(-time.Hour)
+	rec.Claimed, rec.Since = 2, time.Now().Add(-idWindow)
 	s.must(rec.save())
 	_, err = s.Do(t.Context(), client.StockSet("k000000", 10, rec.ID))
 	s.must(err)

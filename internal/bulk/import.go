@@ -26,8 +26,6 @@ const (
 
 // Options adjust an import.
 type Options struct {
-	// IDWindow is the cluster's. It is required.
-	IDWindow time.Duration
 	// Again starts afresh if an import of the same file has finished. An unfinished one is still continued.
 	Again bool
 	// Prepare, if set, is called before the first row is sent, if there is any to send.
@@ -87,7 +85,7 @@ func Import(ctx context.Context, cluster *client.Client, source *Source, opts Op
 			return m.outcome, err
 		}
 	}
-	if time.Since(rec.Since).Abs() > opts.IDWindow/2 {
+	if time.Since(rec.Since).Abs() > cluster.IDWindow()/2 {
 		m.forgotten = rec.Claimed
 	}
 	err = m.run(ctx, rec)
@@ -178,7 +176,7 @@ func (m *importer) load(rows []row, cautious bool) (client.Result, error) {
 		if err == nil && (res.N < 1 || res.N > int64(len(rows))) {
 			err = fmt.Errorf("the cluster took %d of %d rows", res.N, len(rows))
 		}
-		if !passing(err) || time.Since(began) > min(maxPatience, m.IDWindow/4) {
+		if !passing(err) || time.Since(began) > min(maxPatience, m.cluster.IDWindow()/4) {
 			return res, err
 		}
 	}
