@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/larchkv/larch/internal/admin/adminpb"
@@ -27,6 +28,17 @@ func (c *Client) Join(ctx context.Context, addr string, self directory.Profile) 
 	}
 	records, err := decodeRecords(reply.Records)
 	return directory.Welcome{Cluster: reply.Cluster, Node: keyspace.NodeID(reply.Node), Records: records}, explain(addr, err)
+}
+
+// Address returns where a node listens, as the first seed to answer knows it.
+func (c *Client) Address(ctx context.Context, node keyspace.NodeID) (string, error) {
+	dir, err := callAny(ctx, c, seedTimeout, adminpb.AdminClient.Directory, &adminpb.DirectoryRequest{})
+	for _, n := range dir.GetNodes() {
+		if keyspace.NodeID(n.Id) == node {
+			return n.Addr, nil
+		}
+	}
+	return "", cmp.Or(err, directory.ErrNoNode)
 }
 
 func encodeRecords(records []command.Record) (encoded [][]byte) {

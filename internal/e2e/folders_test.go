@@ -174,6 +174,22 @@ func TestCopiesOfRunningNodesWaitAndSayWhy(t *testing.T) {
 	c.script("STOCK.ADD k 1 c -> 3")
 }
 
+func TestACopyFromBeforeAMoveFindsItsOriginalThroughTheSeeds(t *testing.T) {
+	c := start(t, devcluster.Config{})
+	n1 := c.Node(0)
+	n1.Kill()
+	old, moved := cloneOf(t, n1), cloneOf(t, n1)
+	must(t, moved.Start(bounded(t)))
+	c.verify()
+	spawn(t, old)
+	awaitLog(t, old, "which is running at "+moved.Addr)
+	must(t, moved.Restart(bounded(t)))
+	c.verify()
+	if strings.Contains(moved.LogTail(), "starting again") {
+		t.Errorf("n1 was displaced:\n%s", moved.LogTail())
+	}
+}
+
 func TestCopiesThatStartFirstAreNotHeard(t *testing.T) {
 	c := start(t, devcluster.Config{})
 	copies := c.stage()

@@ -8,15 +8,16 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/larchkv/larch/internal/admin"
 	"github.com/larchkv/larch/internal/directory"
 	"github.com/larchkv/larch/internal/store"
 )
 
-// originalPatience is how long a start may be held up by an old address at which nothing answers.
+// originalPatience is how long a start may be held up by each question to which nothing answers.
 const originalPatience = time.Second
 
-// findOriginal returns an error if the node that the folder belongs to is running at the address that the folder remembers.
-// We have yet to listen, so that is another process. Whatever is wrong with the folder is left for the store to find.
+// findOriginal returns an error if the node that the folder belongs to is running, at the address that the folder remembers or
+// where the seeds say. We have yet to listen, so that is another process. Whatever is wrong with the folder is left for the store to find.
 func (n *node) findOriginal(ctx context.Context) error {
 	folder := store.Folder{FS: vfs.Default, Dir: n.cfg.Dir, Logger: n.cfg.Logger}
 	self, _ := folder.SavedIdentity()
@@ -25,15 +26,32 @@ func (n *node) findOriginal(ctx context.Context) error {
 	if i < 0 {
 		return nil
 	}
+	client := n.adminClient(n.cfg.withoutSelf(n.cfg.Join)...)
+	defer client.Close()
+	client.Pin(self.Cluster)
+	remembered := known[i].Addr
+	if err := findAt(ctx, client, self, remembered); err != nil || remembered == n.cfg.Advertise {
+		return err
+	}
+	// The node may have moved since the folder was copied.
+	asking, cancel := context.WithTimeout(ctx, originalPatience)
+	defer cancel()
+	current, err := client.Address(asking, self.Node)
+	if err != nil || current == remembered {
+		return nil
+	}
+	return findAt(ctx, client, self, current)
+}
+
+// findAt returns an error if the node that self describes answers at addr.
+func findAt(ctx context.Context, client *admin.Client, self store.Identity, addr string) error {
 	ctx, cancel := context.WithTimeout(ctx, originalPatience)
 	defer cancel()
-	client := n.adminClient()
-	defer client.Close()
-	who, err := client.Identify(ctx, known[i].Addr)
+	who, err := client.Identify(ctx, addr)
 	if err != nil || who.Cluster != self.Cluster || who.Node != self.Node {
 		return nil
 	}
-	return fmt.Errorf("this data folder is a copy of n%d of cluster %x, which is running at %s", self.Node, self.Cluster, known[i].Addr)
+	return fmt.Errorf("this data folder is a copy of n%d of cluster %x, which is running at %s", self.Node, self.Cluster, addr)
 }
 
 // adviseCopy returns why a copy waits and what to do, or nil if it is none.
