@@ -51,7 +51,11 @@ So the rules may rest on timing, and on a directory that lags. When they judge w
 - A copy that cannot find its original, and whose seeds are the cluster's, is a node that has moved. Nothing can tell them apart. If such copies have
   already run as a cluster of their own, the first to be admitted brings the others' addresses and eras with it.
 - If two nodes lose their mounts some seconds apart, the first may be admitted. Its real disk is then an old one, and cannot vouch for the second after a reboot.
-- A range with one replica never answers without its node, so that node's empty folder is never admitted at the same address.
+- A range that has lost its only replica, or all of them, never answers. The empty folders of its nodes are then never admitted at the same addresses.
+
+**What a review found.** The reads of rule 3 had three seconds in all, and each asking began them afresh. With 20,000 ranges and 40 ms for a
+read, a replaced disk was never admitted. Answers that come late now count for the same folder's next asking. And a copy that was
+older than its node's last move looked only at the old address, and got in when the original next paused. It now asks its seeds where to look as well.
 
 **Wrong guess.** That a node which is on no record could still be heard, so that a new one need not wait for gossip. The simulator
 found the hole in its first 400 seeds: a node had just joined, a peer had yet to hear of it, and its copy got there first.
