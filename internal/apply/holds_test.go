@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -12,7 +13,6 @@ import (
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/entry"
 	"github.com/larchkv/larch/internal/observe"
-	"github.com/larchkv/larch/internal/route"
 	"github.com/larchkv/larch/internal/rules"
 )
 
@@ -28,9 +28,9 @@ func (n *node) listed(key string) (ids []string, pages int) {
 	for more := true; more; pages++ {
 		page := n.send(n.request(key, c)).Results[0]
 		for _, item := range page.Items {
-			ids = append(ids, item.Key)
+			ids, c.ID = append(ids, item.Key), item.Key
 		}
-		more = route.TurnPage(&key, &c, &page)
+		c.ID, more = cmp.Or(page.Value, c.ID), page.More
 	}
 	return ids, pages
 }

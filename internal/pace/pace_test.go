@@ -37,7 +37,9 @@ func (b bench) next(beat *Beat) (at time.Duration) {
 }
 
 // phase leaves out the microsecond by which a simulated timer is late.
-func phase(at time.Duration) time.Duration { return (at % LongestPeriod).Truncate(10 * time.Microsecond) }
+func phase(at time.Duration) time.Duration {
+	return (at % LongestPeriod).Truncate(10 * time.Microsecond)
+}
 
 func TestThePeriodFollowsTheRateAndTheClients(t *testing.T) {
 	for _, c := range []struct {

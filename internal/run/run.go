@@ -63,14 +63,15 @@ type Run struct {
 }
 
 // reader is an open run.
+// Most look-ups end at the filter, so that and used share a cache line.
 type reader struct {
+	used atomic.Bool // since the folder last looked for a run to close
 	index
 	data []byte // all of a run that is in memory
 
 	file  vfs.File
 	fd    uintptr
 	users atomic.Int32 // of the file; the folder is one, until it closes the run
-	used  atomic.Bool  // since the folder last looked for a run to close
 }
 
 // InMemory returns the run that has those bytes, and keeps them.
