@@ -67,7 +67,6 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [An address counts before the directory has it](new-addresses.md) | That clients were what made a restart of all nodes slow |
 | [A probe for rolling, which asks the leaders](readiness.md), one for balancers, and the list of problems | That a node which is behind stays a voter until it has caught up |
 | [One window, one cluster, and a revocation that lasts](identity.md) | None recorded |
-| [One probe, which asks the leaders](readiness.md), and the list of problems | That a node which is behind stays a voter until it has caught up |
 
 ## Doubt
 
