@@ -23,7 +23,7 @@ type importCmd struct {
 	clusterFlags
 	Ranges   int           `help:"Split the keys into this many ranges first. By default it follows from the rows and nodes."`
 	Again    bool          `help:"Set every count afresh, although these contents were imported before. An unfinished import goes on instead."`
-	IDWindow time.Duration `hidden:"" name:"id-window"` // ignored, since the cluster says; older scripts give it
+	IDWindow time.Duration `help:"Ignored, since the cluster says what its window is." hidden:"" name:"id-window"`
 }
 
 func (c *importCmd) Run(ctx context.Context) error {
