@@ -56,12 +56,13 @@ func TestKindsOfError(t *testing.T) {
 		"short": {client.ErrRefused, client.ErrInsufficient}, "stale": {client.ErrStale}, "": {client.ErrInvalid},
 		"secret": {client.ErrForbidden}, "lost": {client.ErrUnknown}, "busy": {client.ErrTryAgain},
 	} {
-		began := time.Now()
 		r, err := c.Reserve(t.Context(), key, "", 1, time.Minute)
 		// On a starved machine a node may seem silent, and then a refusal of the next copy says nothing of the first.
-		_, inDoubt := doubted.Load(key)
-		if inDoubt && time.Since(began) > 100*time.Millisecond && (key == "secret" || key == "busy") {
-			want = []error{client.ErrUnknown}
+		for range 3 {
+			if _, inDoubt := doubted.Load(key); inDoubt && errors.Is(err, client.ErrUnknown) && (key == "secret" || key == "busy") {
+				doubted.Delete(key)
+				r, err = c.Reserve(t.Context(), key, "", 1, time.Minute)
+			}
 		}
 		wantKinds(t, err, want...)
 		if e, ok := errors.AsType[*client.Error](err); !ok || e.Key != key || e.ID == "" || e.ID != r.Hold {
