@@ -68,9 +68,7 @@ func (b *Builder) Append(data, key, value []byte) []byte {
 	tail, ends := key[shared:], endsOf(value)
 	if len(key) == len(b.key) && ends == b.ends && ends.known && len(value) <= maxMiddle+2 && isDigits(tail) {
 		data = appendDigits(append(data, brief|byte(len(value)-2)<<4|byte(len(tail))), tail)
-		for _, c := range value[1 : len(value)-1] {
-			data = append(data, c)
-		}
+		data = append(data, value[1:len(value)-1]...)
 	} else {
 		data = wire.Bytes(wire.Bytes(wire.Len(append(data, 0), shared), tail), value)
 	}

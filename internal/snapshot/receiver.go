@@ -16,7 +16,7 @@ type receiver struct {
 	cfg    Config
 	line   *sched.Line
 	active map[uint64]*incoming
-	count  atomic.Int32
+	count  *atomic.Int32 // of the transfers that are active, here and in the node's other receivers
 }
 
 type incoming struct {
@@ -29,9 +29,6 @@ type incoming struct {
 	wanted      uint64
 	heardAt     time.Duration
 }
-
-// Receiving counts the snapshots on their way in.
-func (r *receiver) Receiving() int { return int(r.count.Load()) }
 
 func (r *receiver) hear(from keyspace.NodeID, k kind, id, number uint64, body wire.Reader) {
 	in := r.active[id]
@@ -54,7 +51,7 @@ func (r *receiver) consider(in *incoming, body *wire.Reader) {
 	outcome := Failed
 	bytes := body.Int()
 	in.offered = keyspace.ReadDescriptor(body)
-	if body.Err() == nil && len(r.active) < maxTransfers {
+	if body.Err() == nil && r.count.Load() < maxTransfers {
 		in.reservation, outcome = r.cfg.Receiver.Reserve(in.offered, in.replica, bytes)
 	}
 	if in.reservation == nil {
@@ -62,7 +59,7 @@ func (r *receiver) consider(in *incoming, body *wire.Reader) {
 		return
 	}
 	r.active[in.id] = in
-	r.count.Store(int32(len(r.active)))
+	r.count.Add(1)
 	r.ask(in)
 	r.watch(in)
 }
@@ -133,7 +130,9 @@ func (r *receiver) finish(in *incoming, outcome Outcome) {
 	if in.staging != nil {
 		in.staging.Discard()
 	}
-	delete(r.active, in.id)
-	r.count.Store(int32(len(r.active)))
+	if r.active[in.id] == in {
+		delete(r.active, in.id)
+		r.count.Add(-1)
+	}
 	r.cfg.Network.Send(in.from, peer.Snapshot, header(end, in.id, uint64(outcome)))
 }

@@ -7,6 +7,7 @@
 package snapshot
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/larchkv/larch/internal/fence"
@@ -66,10 +67,12 @@ type Config struct {
 	Fatal       func(error) // the store cannot be read
 }
 
-// Service sends and receives a node's snapshots, on one worker each way.
+// Service sends and receives a node's snapshots. It sends on one worker. It receives on two, which
+// share the transfers by their ids, since a node that is being rebuilt has several senders and little else to do.
 type Service struct {
 	sender
-	receiver
+	receivers [2]receiver
+	receiving atomic.Int32
 }
 
 // New starts a Service.
@@ -79,13 +82,17 @@ func New(cfg Config) *Service {
 			cfg: cfg, line: sched.NewLine(cfg.Runtime.Pool("snapshots-out", 1)),
 			pacer: sched.Pacer{BytesPerSec: cfg.BytesPerSec}, active: map[uint64]*outgoing{},
 		},
-		receiver: receiver{
-			cfg: cfg, line: sched.NewLine(cfg.Runtime.Pool("snapshots-in", 1)), active: map[uint64]*incoming{},
-		},
+	}
+	pool := cfg.Runtime.Pool("snapshots-in", len(s.receivers))
+	for i := range s.receivers {
+		s.receivers[i] = receiver{cfg: cfg, line: sched.NewLine(pool), active: map[uint64]*incoming{}, count: &s.receiving}
 	}
 	cfg.Mux.Handle(peer.Snapshot, s.receive)
 	return s
 }
+
+// Receiving counts the snapshots on their way in.
+func (s *Service) Receiving() int { return int(s.receiving.Load()) }
 
 // Every message is its kind, the transfer's random id, and a number.
 type kind uint8
@@ -112,7 +119,8 @@ func (s *Service) receive(from keyspace.NodeID, message []byte) error {
 	if k == want || k == end {
 		s.sender.line.Do(func() { s.sender.hear(from, k, id, number) })
 	} else {
-		s.receiver.line.Do(func() { s.receiver.hear(from, k, id, number, r) })
+		to := &s.receivers[id%uint64(len(s.receivers))]
+		to.line.Do(func() { to.hear(from, k, id, number, r) })
 	}
 	return nil
 }
