@@ -7,6 +7,7 @@ import (
 	"github.com/larchkv/larch/internal/apply"
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/confirm"
+	"github.com/larchkv/larch/internal/sched"
 )
 
 // fetchersPerCore is for the reads whose rows are not even in the page cache. They are looked up by workers
@@ -64,4 +65,20 @@ func (c *coldRead) Answer(*command.Call) {
 	}
 	g.discharge(call)
 	call.Finish(status)
+}
+
+// warmUp has the kernel cache the store's files, with enough reads at once to use a disk's bandwidth.
+func (h *Host) warmUp() {
+	const readers, readBytes = 4, 256 << 10
+	warmup, pool := h.cfg.Store.State.NewWarmup(), h.cfg.Runtime.DiskPool("warm-up", readers)
+	for range readers {
+		var reader *sched.Serial
+		buffer := make([]byte, readBytes)
+		reader = sched.NewSerial(pool, func() {
+			if warmup.Step(buffer) {
+				reader.Wake()
+			}
+		})
+		reader.Wake()
+	}
 }

@@ -185,6 +185,7 @@ func Open(cfg Config) (*Host, error) {
 	for _, g := range groups {
 		g.launch(true, false)
 	}
+	h.warmUp()
 	h.keeper.start(h)
 	h.outlier.Start()
 	return h, nil

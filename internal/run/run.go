@@ -154,6 +154,17 @@ func (r *Run) read(p []byte, offset int64, wait bool) error {
 	return err
 }
 
+// Warm opens the run's file, and has the kernel cache whatever of it seems not to be cached. Errors are left for a look-up to meet.
+func (r *Run) Warm(buffer []byte) {
+	const probeBytes = 8 << 10
+	for offset := int64(0); r.InFile() && offset < r.Bytes; offset += int64(len(buffer)) {
+		chunk := buffer[:min(int64(len(buffer)), r.Bytes-offset)]
+		if r.read(chunk[:min(probeBytes, len(chunk))], offset, false) != nil && r.read(chunk, offset, true) != nil {
+			return
+		}
+	}
+}
+
 func (r *Run) name() string { return r.folder.path(r.Number) }
 
 func (r *Run) damaged(how string) error {
