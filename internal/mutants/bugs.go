@@ -279,7 +279,7 @@ var bugs = []bug{
 
 	// Full disks.
 	{name: "full-disk-files-any-receipt", edits: []edit{
-		{"apply/write.go", "if m.stamp.Full {", "if false {"},
+		{"apply/write.go", "if m.diskFull {", "if false {"},
 	}},
 	{name: "full-disk-stops-the-clock", edits: []edit{
 		{"multiraft/space.go", "!entry.TellsOnlyTime(e)", "true || entry.TellsOnlyTime(e)"},
