@@ -47,11 +47,11 @@ func (f filter) mayHold(hash uint64) bool {
 type index struct {
 	filter  filter
 	prefix  []byte
-	entries []byte // for each page, the head of its separator, where the page ends, and where the separator's tail does
+	entries []byte // for each page, the head of its separator, where the page ends, where the separator's tail does, and the page's checksum
 	tails   []byte // what the heads have no room for
 }
 
-const entryBytes, headBytes = 20, 7
+const entryBytes, headBytes = 24, 7
 
 // headOf orders keys by their first bytes and then by their lengths. Equal heads are equal keys, unless both have tails.
 func headOf(key []byte) (head uint64, tail []byte) {
@@ -61,10 +61,17 @@ func headOf(key []byte) (head uint64, tail []byte) {
 	return binary.BigEndian.Uint64(b[:]), key[n:]
 }
 
-func (x *index) addPage(separator []byte, end int64) {
+// pageEnd is what is known of a page once it is complete.
+type pageEnd struct {
+	offset   int64
+	checksum uint32
+}
+
+func (x *index) addPage(separator []byte, end pageEnd) {
 	head, tail := headOf(separator)
 	x.tails = append(x.tails, tail...)
-	x.entries = binary.LittleEndian.AppendUint32(wire.Fixed(wire.Fixed(x.entries, head), uint64(end)), uint32(len(x.tails)))
+	x.entries = wire.Fixed(wire.Fixed(x.entries, head), uint64(end.offset))
+	x.entries = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(x.entries, uint32(len(x.tails))), end.checksum)
 }
 
 func (x *index) append(b []byte) []byte {
@@ -90,6 +97,10 @@ func (x *index) starts(page int) (offset int64, tail int) {
 func (x *index) offset(page int) int64 {
 	offset, _ := x.starts(page)
 	return offset
+}
+
+func (x *index) checksum(page int) uint32 {
+	return binary.LittleEndian.Uint32(x.entries[page*entryBytes+20:])
 }
 
 func (x *index) tail(page int) []byte {

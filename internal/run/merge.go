@@ -19,7 +19,7 @@ type cursor struct {
 	age int // the higher, the older the run
 
 	page   int    // the next to be opened
-	loaded []byte // it, and any that follow, as they are stored
+	loaded []byte // it, and any that follow
 	buffer []byte
 	ahead  int // the pages to read next time
 }
@@ -51,12 +51,13 @@ func (c *cursor) turnPage() (err error) {
 			c.buffer = c.loaded
 		}
 	}
-	c.page++
-	size := c.rd.offset(c.page) - start
-	data, err := c.run.verified(c.loaded[:size])
-	c.loaded = c.loaded[size:]
-	c.Open(data)
-	return err
+	size := c.rd.offset(c.page+1) - start
+	if err := c.run.verify(c.rd, c.page, c.loaded[:size]); err != nil {
+		return err
+	}
+	c.Open(c.loaded[:size])
+	c.page, c.loaded = c.page+1, c.loaded[size:]
+	return nil
 }
 
 // seek moves to the first pair whose key is no lower than key.

@@ -1,14 +1,16 @@
 // Package run reads and writes sorted runs: immutable sequences of pairs, in order of key.
 //
-// A run is pages of about a kilobyte, each with a checksum, and then an index and a Bloom filter. The
+// A run is pages of about a kilobyte, and then an index and a Bloom filter. The
 // bytes are the same in memory as in a file. While a file is open its index and filter are in memory,
 // so a look-up is at most one read of one page. No page is cached here, since the kernel does that.
+//
+// The index has the checksums of the pages, and the run's Summary that of the index. So a page
+// that is sound in itself, but belongs to another run or another place, is found out too.
 //
 // Any goroutine may read a Run.
 package run
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -171,13 +173,12 @@ func (r *Run) damaged(how string) error {
 	return fmt.Errorf("%w: the file %s %s", pebble.ErrCorruption, r.name(), how)
 }
 
-// verified returns a page without its checksum.
-func (r *Run) verified(stored []byte) ([]byte, error) {
-	data := stored[:len(stored)-crc32.Size]
-	if r.InFile() && crc32.Checksum(data, castagnoli) != binary.LittleEndian.Uint32(stored[len(data):]) {
-		return nil, r.damaged("has a page that fails its checksum")
+// verify checks that data is the run's page of that number.
+func (r *Run) verify(rd *reader, page int, data []byte) error {
+	if r.InFile() && crc32.Checksum(data, castagnoli) != rd.checksum(page) {
+		return r.damaged("has a page that fails its checksum")
 	}
-	return data, nil
+	return nil
 }
 
 // scratch is the memory of one look-up.
@@ -202,7 +203,7 @@ func (r *Run) Get(key []byte, hash uint64, wait bool, use func(value []byte) err
 	defer scratches.Put(s)
 	data, err := r.load(rd, i, i+1, s.page[:], wait)
 	if err == nil {
-		data, err = r.verified(data)
+		err = r.verify(rd, i, data)
 	}
 	if err != nil {
 		return false, err
@@ -214,7 +215,7 @@ func (r *Run) Get(key []byte, hash uint64, wait bool, use func(value []byte) err
 	return true, use(value)
 }
 
-// load returns the pages from one up to another, as they are stored. It reads them into buffer if they fit.
+// load returns the pages from one up to another, unverified. It reads them into buffer if they fit.
 func (r *Run) load(rd *reader, from, to int, buffer []byte, wait bool) ([]byte, error) {
 	start, end := rd.offset(from), rd.offset(to)
 	switch size := int(end - start); {

@@ -216,7 +216,18 @@ func TestDamageIsReportedWithTheFilesName(t *testing.T) {
 		_, _, err := OpenFolder(f.fs, f.dir, roomy, map[uint64]Summary{r.Number: r.Summary})
 		return err
 	}
-	must(t, os.Truncate(r.name(), 100))
+	others := maps.Clone(pairs)
+	for key, value := range others {
+		others[key] = strings.ToUpper(value)
+	}
+	twin, err := os.ReadFile(write(t, f, others).name())
+	must(t, err)
+	must(t, os.WriteFile(r.name(), twin, 0o600))
+	read("overwritten with a sound run of the same shape while open")
+	read("overwritten with a sound run of the same shape")
+	must(t, os.WriteFile(r.name(), whole, 0o600))
+	_, err = r.open(true)
+	must(t, errors.Join(err, os.Truncate(r.name(), 100)))
 	read("cut short while open")
 	read("cut short")
 	require("cut short at a start", reopen())

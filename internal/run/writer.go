@@ -2,7 +2,6 @@ package run
 
 import (
 	"bytes"
-	"encoding/binary"
 	"hash/crc32"
 	"slices"
 
@@ -33,7 +32,7 @@ type Writer struct {
 
 	first      []byte // key
 	separators []byte // each after its length
-	ends       []int64
+	ends       []pageEnd
 }
 
 // NewWriter returns a Writer whose filter suits that many keys. With zero it makes none.
@@ -67,9 +66,8 @@ func (w *Writer) Last() []byte { return w.builder.Key() }
 func (w *Writer) Buffered() int { return len(w.buffer) }
 
 func (w *Writer) endPage() {
-	w.buffer = binary.LittleEndian.AppendUint32(w.buffer, crc32.Checksum(w.buffer[w.start:], castagnoli))
+	w.ends = append(w.ends, pageEnd{w.drained + int64(len(w.buffer)), crc32.Checksum(w.buffer[w.start:], castagnoli)})
 	w.start, w.pairs = len(w.buffer), 0
-	w.ends = append(w.ends, w.drained+int64(w.start))
 	w.builder.Begin()
 }
 

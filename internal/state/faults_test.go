@@ -277,3 +277,21 @@ func TestALookUpNeverGoesBackWhileFilesComeAndGo(t *testing.T) {
 	others.Wait()
 	requireTidy(t, s)
 }
+
+func TestAWarmupReadsEveryFileAndKeepsNone(t *testing.T) {
+	s, _ := stocked(t)
+	s.reopen()
+	read := map[string]bool{}
+	s.hook = func(op disk.Op, path string) error {
+		if op == disk.Read {
+			read[path] = true
+		}
+		return nil
+	}
+	for w := s.NewWarmup(); w.Step(make([]byte, 4<<10)); {
+	}
+	if files := runFiles(t, s.Store); len(files) == 0 || len(read) != len(files) {
+		t.Fatalf("of %v, it read %v", files, read)
+	}
+	s.checkAll()
+}
