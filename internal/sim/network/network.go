@@ -55,7 +55,12 @@ type link struct {
 }
 
 // New returns a network with no nodes.
-func New(w *world.World, weather Weather) *Network { return &Network{Weather: weather, world: w} }
+func New(w *world.World, weather Weather) *Network {
+	return &Network{Weather: weather, Addr: noAddress, world: w}
+}
+
+// noAddress suits a test in which nobody moves: every node is then where the others think.
+func noAddress(keyspace.NodeID) string { return "" }
 
 // Port is one process's peer.Network.
 type Port struct {
@@ -73,7 +78,7 @@ type Port struct {
 
 // Port returns a port that can send. It receives once it is told to Listen.
 func (n *Network) Port(node keyspace.NodeID, p *world.Process, mux *peer.Mux) *Port {
-	return &Port{network: n, node: node, process: p, mux: mux}
+	return &Port{Book: noAddress, network: n, node: node, process: p, mux: mux}
 }
 
 // Listen makes p the receiver of its node's messages, those on their way included.
