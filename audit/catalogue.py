@@ -7,14 +7,14 @@ import signal
 import subprocess
 import time
 
-from cluster import eventually, free_addresses
+from cluster import EAGER, eventually, free_addresses
 from pressure import Carts, lines_of, meanwhile, starve
 from resp import now
 from scenarios import (CATCH_UP, REBUILD, Trial, kill_all, kill_leader, kill_while_catching_up, pause_in_turn, wipe)
 from workload import FOR_EVER, read_of
 
 ROWS = 1_000_000
-# No name is forgotten, and ranges stay large enough for their changed rows to be packed again.
+# No name is forgotten, and ranges stay large enough for their changed rows to be compacted again.
 FLAGS = ("--id-window", "1h", "--tune=split-rate=0")
 
 
@@ -83,6 +83,7 @@ def shelves(cluster, verdicts, seed):
         trial.inflict(split_and_kill)
         trial.inflict(move_and_fall_back, allowed=REBUILD)
         trial.inflict(kill_all, "reboot")
+    verdicts.cases["rows-compacted"] += verdicts.cases["compactions"]
 
 
 def fill_memory(trial, shoppers, ttls):
@@ -123,7 +124,7 @@ def revisit(shoppers):
 
 
 def spills(cluster, verdicts, seed):
-    cluster.start_nodes(3, flags=(*FLAGS, "--memory", "128MiB"))
+    cluster.start_nodes(3, flags=(*FLAGS, "--memory", "128MiB", EAGER))
     cluster.run("init").check_returncode()
     with Trial(cluster, verdicts, seed) as trial:
         shoppers = [Carts(trial, f"spilled/{number:02}/ledger") for number in range(60)]
@@ -138,3 +139,4 @@ def spills(cluster, verdicts, seed):
                 trial.inflict(fault)
         for carts in shoppers:
             carts.look()
+    verdicts.cases["holds-compacted"] += verdicts.cases["compactions"]

@@ -54,8 +54,9 @@ CHECKS = {
     "access": 10,               # facts about tokens
     "no-crash": 10,             # nodes
     "snapshots": 20,            # snapshots installed: not a promise, but the run must have had them
-    "packings": 3,              # times that changed rows were packed again; likewise
-    "spills": 100,              # times that holds were pushed out of memory; likewise
+    "compactions": 1_000,       # compactions into run files; likewise
+    "rows-compacted": 3,        # those of them among the million rows
+    "holds-compacted": 100,     # and among the holds that do not fit in memory
     "ran": 13,                  # scenarios that came to their end, under load where they should be
 }
 PROBE = "\0probe"  # Ends the keys that are written only to see that a range works.

@@ -18,6 +18,8 @@ ID_WINDOW = 10
 NODE_FLAGS = ["--id-window", f"{ID_WINDOW}s", "--memory", "512MiB", "--cores", "2"]
 # Logs are trimmed so soon that a node which has been away needs snapshots.
 TUNING = ["--tune=trim-entries=100", "--tune=flush-period=1s", "--tune=follower-patience=2s"]
+# Changes go to run files so soon that the recorded keys, few as they are, are read from there.
+EAGER = "--tune=tree-bytes=65536"
 
 
 def eventually(condition, timeout, every=0.1):
@@ -100,9 +102,9 @@ class Cluster:
         self.marks = ["--marks", f"{folder}/marks"]
         os.makedirs(folder, exist_ok=True)
 
-    def start_dev(self, *flags):
+    def start_dev(self, *flags, tuning=()):
         """Nodes by `larch dev`. Returns what cluster.json says."""
-        self.spawn("dev", "--dir", self.folder, *flags, *NODE_FLAGS, "--", *self.marks, *TUNING)
+        self.spawn("dev", "--dir", self.folder, *flags, *NODE_FLAGS, "--", *self.marks, *TUNING, *tuning)
         path = f"{self.folder}/cluster.json"
         if not eventually(lambda: os.path.exists(path), 60):
             raise RuntimeError("larch dev wrote no cluster.json")

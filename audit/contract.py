@@ -134,7 +134,7 @@ def check_commands(cluster, verdicts):
 
 def check_import(cluster, verdicts):
     def load(rows, succeeds, *flags, naming=""):
-        result = cluster.run("import", "-", "--id-window", f"{ID_WINDOW}s", *flags, stdin=rows)
+        result = cluster.run("import", "-", *flags, stdin=rows)
         good = (result.returncode == 0) == succeeds and naming in result.stdout + result.stderr
         verdicts.expect("command-line", good, "import of", repr(rows), "gave", result)
 

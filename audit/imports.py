@@ -31,8 +31,7 @@ class Import:
             csv.writer(file).writerows(rows)
 
     def start(self):
-        return self.cluster.spawn("import", self.path, "--addr", self.cluster.addresses, "--ranges", "6",
-                                  "--id-window", f"{ID_WINDOW}s")
+        return self.cluster.spawn("import", self.path, "--addr", self.cluster.addresses, "--ranges", "6")
 
     def arrived(self, keys):
         calls = exchange(self.trial.dice.choice(self.trial.nodes).resp, [("STOCK.GET", key) for key in keys], [])

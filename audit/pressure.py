@@ -12,6 +12,7 @@ import subprocess
 import threading
 import time
 
+from cluster import EAGER
 from resp import exchange, now
 from scenarios import (REBUILD, Trial, cut_off, kill_all, kill_leader, kill_while_catching_up, pause_in_turn,
                        terminate_leader, wipe)
@@ -127,7 +128,7 @@ def part_carts(trial, *keys):
 
 def holds(cluster, verdicts, seed):
     """No name is forgotten here, so every command can be sent until it has a definite answer."""
-    found(cluster, flags=("--id-window", "1h"))
+    found(cluster, flags=("--id-window", "1h", EAGER))
     with Trial(cluster, verdicts, seed) as trial:
         trial.inflict(expire_together)
         shoppers = [Carts(trial, f"carts/{number}/ledger") for number in range(4)]

@@ -48,6 +48,8 @@ def play(name, scenario, binary, folder, seed):
             scenario(cluster, verdicts, f"{seed}/{name}")
     except Exception as failure:
         verdicts.fail("ran", traceback.format_exc(), getattr(failure, "stderr", ""))
+    if not verdicts.violations:
+        shutil.rmtree(f"{folder}/{name}")
     return verdicts
 
 

@@ -10,7 +10,7 @@ import time
 
 from chains import Chains
 from checks import PROBE, Record, judge
-from cluster import ID_WINDOW, eventually
+from cluster import EAGER, ID_WINDOW, eventually
 from resp import Connection, exchange, now
 from workload import LANES, Workload, key_name, read_of
 
@@ -184,8 +184,7 @@ class Trial:
             self.verdicts.expect("no-crash", not panics and (node.running() or not node.pid), node.log, *panics)
         for events in self.events.values():
             self.verdicts.cases["snapshots"] += events["snapshot-installed"]
-            self.verdicts.cases["packings"] += events.get("rows-folded", 0)
-            self.verdicts.cases["spills"] += events.get("holds-spilled", 0)
+            self.verdicts.cases["compactions"] += events["compaction-committed"]
             if events["checksum-mismatch"]:
                 self.verdicts.fail("checksums", "a node's own check found a difference")
 
@@ -448,7 +447,7 @@ def intact_disk_without_witness(trial, how):
 
 
 def processes(cluster, verdicts, seed):
-    cluster.start_dev()
+    cluster.start_dev(tuning=[EAGER])
     with Trial(cluster, verdicts, seed) as trial:
         for fault in (kill_leader, pause_in_turn, kill_all, long_pause, terminate_leader, kill_while_catching_up,
                       lose_majority, kill_all):
@@ -483,7 +482,7 @@ def disks(cluster, verdicts, seed):
 
 
 def clocks(cluster, verdicts, seed):
-    cluster.start_dev()
+    cluster.start_dev(tuning=[EAGER])
     with Trial(cluster, verdicts, seed) as trial:
         for whom in ("one", "all"):
             for windows in (0.2, 0.4):
@@ -496,7 +495,7 @@ def clocks(cluster, verdicts, seed):
 
 
 def churn(cluster, verdicts, seed):
-    cluster.start_dev("--nodes", "5", "--replace-after", "6s")
+    cluster.start_dev("--nodes", "5", "--replace-after", "6s", tuning=[EAGER])
     with Trial(cluster, verdicts, seed) as trial:
         for _ in range(3):
             trial.inflict(overlapping, 35)
