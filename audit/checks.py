@@ -37,6 +37,12 @@ CHECKS = {
     "shelves-listed": 900_000,  # those rows in scans
     "shelves-refused": 10_000,  # writes to them that were refused and not sent again; the two above judge them
     "many-holds": 100_000,      # answers about holds, on keys that have thousands
+    "stays-expired": 10_000,    # counts, lists, scans and extensions that show just which of a key's holds are live
+    "first-use": 14,            # commands that were the first to touch a key after its holds were due
+    "remembered": 2_000,        # answers about keys that lay idle, with repeats just before names may be forgotten
+    "damaged-files": 20_000,    # answers, each known beforehand, while run files were harmed
+    "damage-named": 4,          # nodes that set their data aside, and had to say for which file
+    "files-harmed": 100,        # not a promise, but the run must have had them
     "large-values": 5_000,      # definite answers about values of up to 1 MiB, while followers lag
     "memory": 15,               # nodes' peaks of memory meanwhile
     "range": 1_000,             # scans
@@ -57,7 +63,7 @@ CHECKS = {
     "compactions": 1_000,       # compactions into run files; likewise
     "rows-compacted": 3,        # those of them among the million rows
     "holds-compacted": 100,     # and among the holds that do not fit in memory
-    "ran": 13,                  # scenarios that came to their end, under load where they should be
+    "ran": 15,                  # scenarios that came to their end, under load where they should be
 }
 PROBE = "\0probe"  # Ends the keys that are written only to see that a range works.
 REFUSALS = {
@@ -69,6 +75,15 @@ REFUSALS = {
     "STOCK.COMMIT": ("EXPIRED", "RELEASED", "NOHOLD"),
     "STOCK.RELEASE": ("COMMITTED",),
 }
+
+
+@dataclass
+class Lapses:
+    """A key whose hold number n has the quantity 2**n, and is never sold or released."""
+
+    key: str
+    grants: list                                    # the RESERVEs, in that order
+    calls: list = field(default_factory=list)       # reads and EXTENDs, all sent after those were answered
 
 
 @dataclass
@@ -90,6 +105,9 @@ class Record:
     carts: list = field(default_factory=list)       # for each key with many holds, its calls in turn, all definite
     large: list = field(default_factory=list)       # calls with digests for values
     memory: list = field(default_factory=list)      # (node, its peak, its --memory)
+    lapses: list = field(default_factory=list)      # of Lapses
+    calm: tuple = (0, 0)                            # from when and until when those had a healthy cluster
+    foretold: list = field(default_factory=list)    # (check, a call, the only answer that it may get)
 
 
 class Verdicts:
@@ -132,6 +150,10 @@ def judge(record, verdicts):
         check_watch(counts, reads, deadlines, verdicts)
     for calls in record.carts:
         check_carts(calls, verdicts)
+    for lapses in record.lapses:
+        check_lapses(lapses, record.calm, verdicts)
+    for check, call, answer in record.foretold:
+        verdicts.expect(check, call.answer == answer, call, f"and not {answer!r:.200}")
     check_crowd(record.crowd, verdicts)
     check_shelves(record.shelves, verdicts)
     check_large(record, verdicts)
@@ -405,6 +427,42 @@ def check_carts(calls, verdicts):
             quantity, _ = live.pop(name, (0, 0))
             on_hand -= quantity * (verb == "STOCK.COMMIT")
         verdicts.expect("many-holds", good, call)
+
+
+def check_lapses(lapses, calm, verdicts):
+    """No hold is seen gone before it is due, live after it was seen gone, or in calm 2 s after it was due."""
+    grants = [[call] for call in lapses.grants]
+    for call in lapses.calls:
+        if call.command[0] == "STOCK.EXTEND" and (call.in_doubt or not call.code):
+            grants[int(call.command[2])].append(call)
+    earliest = [max(c.sent + int(c.command[-1]) / 1000 for c in calls if not c.code) for calls in grants]
+    latest = [max(math.inf if c.code else c.answered + int(c.command[-1]) / 1000 for c in calls) for calls in grants]
+    sights = [(call, *seen_in(call, len(grants))) for call in lapses.calls if check_reply(call, verdicts) and call.definite]
+    first_gone = [min((call.answered for call, _, gone in sights if gone >> n & 1), default=math.inf)
+                  for n in range(len(grants))]
+    for n, moment in enumerate(first_gone):
+        if moment < math.inf:
+            verdicts.expect("never-early", moment >= earliest[n], *grants[n], f"but it was gone by {moment:.4f}")
+    for call, live, _ in sights:
+        holds = [n for n in range(len(grants)) if live >> n & 1]
+        back = [(n, first_gone[n]) for n in holds if first_gone[n] < call.sent]
+        verdicts.expect("stays-expired", not back and 0 <= live < 1 << len(grants), call, "shows holds gone since", back)
+        if calm[0] < call.sent and call.answered < calm[1]:
+            late = [(n, latest[n]) for n in holds if call.sent > latest[n] + 2]
+            verdicts.expect("expires-in-2s", not late, call, "shows holds due since", late)
+
+
+def seen_in(call, count):
+    """The holds that an answer shows to be live, and those that it shows to be gone, as bit sets."""
+    verb, reply = call.command[0], call.reply
+    if verb == "STOCK.EXTEND":
+        hold = 1 << int(call.command[2])
+        return (0, hold) if call.code else (hold, 0)
+    if verb == "STOCK.HOLDS":
+        live = sum(quantity for _, quantity, _ in reply)
+    else:
+        live = (dict(reply).get(call.command[1], [0, -1]) if verb == "RANGE" else reply)[1]
+    return live, (1 << count) - 1 & ~live
 
 
 def check_large(record, verdicts):

@@ -113,7 +113,7 @@ class Cluster:
         self.nodes = [Node(entry, index) for index, entry in enumerate(description["nodes"])]
         return description
 
-    def start_nodes(self, count, relayed=False, flags=()):
+    def start_nodes(self, count, relayed=False, flags=(), descriptors=None):
         """Nodes by `larch start`, which wait for `larch init`."""
         free = free_addresses(4 * count)
         listens, resps, https, fronts = (free[i::4] for i in range(4))
@@ -126,6 +126,8 @@ class Cluster:
             argv = [self.binary, "start", "--data", data, "--listen", listens[i], "--advertise", fronts[i],
                     "--resp", resps[i], "--http", https[i], "--join", ",".join(fronts),
                     *NODE_FLAGS, *self.marks, *TUNING, *flags]
+            if descriptors:
+                argv = ["prlimit", f"--nofile={descriptors}", *argv]
             entry = dict(addr=fronts[i], resp=resps[i], http=https[i], data=data, log=data + ".log", argv=argv)
             self.nodes.append(Node(entry, i, self.relays))
             self.nodes[i].start()

@@ -3,7 +3,7 @@
 import dataclasses
 
 import contract
-from checks import CHECKS, Record, Verdicts, judge
+from checks import CHECKS, Lapses, Record, Verdicts, judge
 from resp import Call, Error, Status
 
 OK = Status("OK")
@@ -88,6 +88,16 @@ LARGE = {
     "ship": (1, 2, 13, "SET j/value digest", OK),
     "fetch": (3, 4, 13, "GET j/value", "digest"),
 }
+LAPSES = {
+    "one": (1, 2, 16, "STOCK.RESERVE m 0 1 3000", 3),
+    "two": (1, 2, 16, "STOCK.RESERVE m 1 2 3000", 1),
+    "prolong": (2, 3, 16, "STOCK.EXTEND m 1 9000", OK),
+    "both": (2, 3, 17, "STOCK.GET m", [4, 3]),
+    "only two": (4, 5, 17, "STOCK.HOLDS m", [["1", 2, 9]]),
+    "still two": (6, 7, 17, "RANGE m m0", [["m", [4, 2]]]),
+    "revive": (6, 7, 16, "STOCK.EXTEND m 0 1", Error("EXPIRED .")),
+    "neither": (15, 16, 17, "STOCK.GET m", [4, 0]),
+}
 COUNTS, SOLD = {"f": 10, "g": 20}, {"f": 1}
 RANGES = [dict(id=1, start="", end="m"), dict(id=2, start="m", end="")]
 
@@ -138,6 +148,13 @@ DOCTORED = [
     ("many-holds", {"late": Error("NOHOLD .")}, {}),
     ("many-holds", {"kept on": [100, 6]}, {}),
     ("many-holds", {"later": OK}, {}),
+    ("stays-expired", {"still two": [["m", [4, 3]]]}, {}),
+    ("stays-expired", {"still two": []}, {}),
+    ("stays-expired", {"revive": OK}, {}),
+    ("never-early", {"both": [4, 2]}, {}),
+    ("never-early", {"still two": [["m", [4, 0]]]}, {}),
+    ("expires-in-2s", {"neither": [4, 2]}, {}),
+    ("remembered", {"repeat": 20}, {}),
     ("large-values", {"fetch": "another"}, {}),
     ("memory", {}, {"memory": [("n1", 3, 2)]}),
     ("tryagain", {"last sum": "6"}, {}),
@@ -159,10 +176,11 @@ DOCTORED = [
 
 
 def verdicts_on(replies, parts):
-    script = HONEST | CHAIN | CARTS | WATCH | LARGE
+    script = HONEST | CHAIN | CARTS | WATCH | LARGE | LAPSES
     calls = {name: Call(tuple(command.split()), sent, connection, position, answered, replies.get(name, reply))
              for position, (name, (sent, answered, connection, command, reply)) in enumerate(script.items())}
-    chain, carts, watch, large = ([calls.pop(name) for name in part] for part in (CHAIN, CARTS, WATCH, LARGE))
+    chain, carts, watch, large, lapses = ([calls.pop(name) for name in part]
+                                          for part in (CHAIN, CARTS, WATCH, LARGE, LAPSES))
     record = Record(
         calls=list(calls.values()), faults_ended=FAULTS_ENDED, recoveries=[("a partition", 5, 60)],
         listings=[(RANGES, ["m"])], verifications=[(0, "")], outages=[("a pause", 0, 10)],
@@ -170,7 +188,8 @@ def verdicts_on(replies, parts):
         expiries=[(calls["hold"], calls["gone"]),
                   *((calls["short hold"], calls[read], calls["longer"]) for read in ("still held", "gone at last"))],
         chains=[chain], imports=[(COUNTS, SOLD, [("f", 9), ("g", 20)])], watches=[((0, 7), watch, [10])],
-        crowd=["client k 5 5 6"], shelves=["shelves 5"], carts=[carts], large=large, memory=[("n1", 2, 2)])
+        crowd=["client k 5 5 6"], shelves=["shelves 5"], carts=[carts], large=large, memory=[("n1", 2, 2)],
+        lapses=[Lapses("m", lapses[:2], lapses[2:])], calm=(0, 20), foretold=[("remembered", calls["repeat"], 10)])
     verdicts = Verdicts()
     judge(dataclasses.replace(record, **parts), verdicts)
     return verdicts

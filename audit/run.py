@@ -14,8 +14,10 @@ import traceback
 import catalogue
 import contract
 import doctored
+import files
 import formats
 import imports
+import lapses
 import pressure
 import scenarios
 from checks import CHECKS, Verdicts
@@ -38,6 +40,8 @@ HEAVY = {
     "shuffled-imports": imports.shuffled_imports,
     "shelves": catalogue.shelves,
     "spills": catalogue.spills,
+    "lapses": lapses.lapses,
+    "files": files.files,
 }
 
 
@@ -61,6 +65,8 @@ def play_together(wave, workers, options, folder, total):
             name, verdicts = running[future], future.result()
             violations = sum(map(len, verdicts.violations.values()))
             print(f"{name}: {violations} violations, slowest recovery {verdicts.slowest_recovery:.1f} s", flush=True)
+            for check, (first, *_) in verdicts.violations.items():
+                print(f"  {check}: {first:.3000}", flush=True)
             total.add(name, verdicts)
 
 

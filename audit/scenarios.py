@@ -184,7 +184,7 @@ class Trial:
             self.verdicts.expect("no-crash", not panics and (node.running() or not node.pid), node.log, *panics)
         for events in self.events.values():
             self.verdicts.cases["snapshots"] += events["snapshot-installed"]
-            self.verdicts.cases["compactions"] += events["compaction-committed"]
+            self.verdicts.cases["compactions"] += events.get("compaction-committed", 0)  # Unlisted until the first.
             if events["checksum-mismatch"]:
                 self.verdicts.fail("checksums", "a node's own check found a difference")
 
