@@ -58,12 +58,13 @@ CHECKS = {
     "contract": 150,            # scripted commands
     "command-line": 30,         # facts about verbs and their JSON
     "access": 10,               # facts about tokens
+    "identity": 10,             # facts about strangers, copies of folders and the cluster's id window
     "no-crash": 10,             # nodes
     "snapshots": 20,            # snapshots installed: not a promise, but the run must have had them
     "compactions": 1_000,       # compactions into run files; likewise
     "rows-compacted": 3,        # those of them among the million rows
     "holds-compacted": 100,     # and among the holds that do not fit in memory
-    "ran": 15,                  # scenarios that came to their end, under load where they should be
+    "ran": 16,                  # scenarios that came to their end, under load where they should be
 }
 PROBE = "\0probe"  # Ends the keys that are written only to see that a range works.
 REFUSALS = {

@@ -16,6 +16,7 @@ import contract
 import doctored
 import files
 import formats
+import identity
 import imports
 import lapses
 import pressure
@@ -42,6 +43,7 @@ HEAVY = {
     "spills": catalogue.spills,
     "lapses": lapses.lapses,
     "files": files.files,
+    "identity": identity.identity,
 }
 
 
