@@ -30,6 +30,7 @@ def copy_beside_original(trial):
     copy = Node(dict(addr=addr, resp=resp, http=http, data=data, log=data + ".log", argv=list(original.argv)), None)
     for flag, value in (("--data", data), ("--listen", addr), ("--advertise", addr), ("--resp", resp), ("--http", http)):
         set_flag(copy, flag, value)
+    set_flag(copy, "--marks", data + ".marks")  # As on another machine; on the same one, a lock stops it sooner.
     original.stop()
     shutil.copytree(original.data, data)
     original.start()
