@@ -28,3 +28,12 @@ We also tried to stop flushes short of the last byte, to spare Pebble's manifest
 run beside a flush that waits, and we took it out. A manifest that cannot be written still stops the node.
 
 **Wrong guess.** That compacting the tables with deletions would be enough to give space back.
+
+## Deletes of nothing
+
+An audit then drained the reserve with 140,000 deletes of keys that did not exist. Each was let through because deletes free space, and each filed a receipt.
+Below the floor, followers also dropped the entries by which those receipts would have been forgotten, so the cluster never recovered.
+
+Whether a delete frees anything is known only when it is applied, and all replicas must judge alike. So the leader now marks an entry that it proposes while its range is full,
+and applying refuses, without a receipt, any request in it that deletes no row and concerns no live hold. A repeat of an answered command still gets its answer.
+Followers always take entries that only tell the time. The cuts between Pebble's tables, above, went with [the one tree](rows-in-files.md): a compaction now rewrites one range at most.
