@@ -101,7 +101,7 @@ overload)
 	timed "verify, overloaded" "$LARCH" verify
 	tail -n 3 "$log" | head -n 1 | cut -c 1-100
 	kill -INT $traffic
-	report | grep Ledger
+	report
 	;;
 idle)
 	start_all && "$LARCH" init >/dev/null
