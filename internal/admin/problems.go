@@ -17,7 +17,7 @@ import (
 
 const (
 	adviceOnMajority = "bring the missing nodes back; if they are gone for good, `larch recover` shows what would be lost"
-	adviceOnWitness  = "bring the awaited nodes back; to decide not to wait, at the risk of losing writes, run `larch recover`"
+	adviceOnWitness  = "bring the awaited nodes back with their disks; to decide not to wait, at the risk of losing writes, run `larch recover`"
 )
 
 // maxNamed bounds the nodes that one sentence names. The rest are counted.

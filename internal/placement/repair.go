@@ -183,3 +183,13 @@ func Newcomers(r *Range, to Copyset) (nodes []keyspace.NodeID) {
 	}
 	return nodes
 }
+
+// Unbroken returns the nodes of r's members, without those that are broken.
+func Unbroken(r *Range) (nodes Copyset) {
+	for _, m := range r.Members {
+		if !slices.Contains(r.Broken, m.Node) {
+			nodes = with(nodes, m.Node)
+		}
+	}
+	return nodes
+}

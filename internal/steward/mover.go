@@ -53,8 +53,12 @@ func (v *mover) repair(led []*ward) {
 			continue
 		}
 		home := v.view.Home(&w.Range)
-		if next := v.view.Next(&w.Range, home); next.Verb == placement.Arrived || next.Verb == placement.Stuck {
+		switch next := v.view.Next(&w.Range, home); {
+		case next.Verb == placement.Arrived, next.Verb == placement.Stuck:
 			continue
+		case w.lost && slices.Contains(w.Broken, next.Node):
+			// A lost member leaves without waiting for its turn to be copied. Until then, no member that reboots can be vouched for.
+			home = placement.Unbroken(&w.Range)
 		}
 		m, rank := newMove(w, home), 2
 		m.endangered = v.view.Endangered(&w.Range)

@@ -232,6 +232,30 @@ func TestAnEmptiedNodeIsRefilledWithNoSpare(t *testing.T) {
 	f.within(15*time.Second, f.even())
 }
 
+func TestAPowerCutWhileANodeIsRefilledHealsByItself(t *testing.T) {
+	const ranges = 200 // more than are copied at once
+	f := newFleet(t, 3, 1, func(cfg *cluster.Config) { cfg.Host.SnapshotBytesPerSec = 300 })
+	f.split(ranges)
+	f.within(30*time.Second, nil)
+	m := f.Machine(2)
+	m.Kill()
+	m.Disk = disk.New()
+	m.Start()
+	f.Require("it joins again", 10*time.Second, func() bool { return m.Member() != nil })
+	f.Run(5 * time.Second)
+	if refilled := len(m.Replicas()); refilled > ranges/2 {
+		t.Fatalf("it has %d replicas already, so the cut would prove little", refilled)
+	}
+	for _, m := range f.Machines {
+		m.LosePower()
+	}
+	f.Config.Host.SnapshotBytesPerSec = 64 << 20
+	for _, m := range f.Machines {
+		m.Start()
+	}
+	f.within(30*time.Second, nil)
+}
+
 func TestAFollowerThatIgnoresItsLeaderIsReplaced(t *testing.T) {
 	f := newFleet(t, 3, 1, nil)
 	f.within(10*time.Second, nil)

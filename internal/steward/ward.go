@@ -18,6 +18,7 @@ const silenceLimit = 30 * time.Second
 type ward struct {
 	placement.Range
 	estimated bool // its size is a guess
+	lost      bool // a member's disk or replica is known to be gone
 	meter     meter
 	trial     *trial
 
@@ -87,13 +88,13 @@ func (s *Steward) refresh(w *ward, status *multiraft.Status) {
 	}
 	w.Descriptor, w.estimated = status.Range, status.Estimated
 	w.Weight[placement.Count], w.Weight[placement.Bytes] = 1, float64(max(status.Bytes, 0))
-	w.Lagging, w.Broken = w.Lagging[:0], w.Broken[:0]
+	w.Lagging, w.Broken, w.lost = w.Lagging[:0], w.Broken[:0], false
 	for _, m := range w.Members {
 		f := follower(status, m.Node)
 		switch {
 		case m.Node == s.cfg.Node:
 		case f.Lost || f.Silent > silenceLimit && s.lookout.wellFor(m.Node) > silenceLimit:
-			w.Broken = append(w.Broken, m.Node)
+			w.Broken, w.lost = append(w.Broken, m.Node), w.lost || f.Lost
 		case !f.Current:
 			w.Lagging = append(w.Lagging, m.Node)
 		}
