@@ -1,7 +1,6 @@
 package apply
 
 import (
-	"slices"
 	"time"
 
 	"github.com/larchkv/larch/internal/command"
@@ -87,9 +86,7 @@ func (m *Machine) writeOnce(call *command.Call) error {
 	if err != nil || call.Status != command.Done {
 		return err
 	}
-	// The saved row may be less settled than this one. Its index must not change beneath it, as it
-	// does with an extension, or when one hold ends and another of the same quantity begins.
-	if row != old || row.Indexed && slices.ContainsFunc(call.Commands, isOnHold) {
+	if row != old {
 		m.putRow(call.Key, old, row)
 	}
 	call.Results = readRow(call.Results, call.Commands[len(call.Results):], row)
@@ -137,8 +134,6 @@ func (m *Machine) weigh(call *command.Call, row *rules.Row, sent time.Duration) 
 	}
 	return frees, repeats, err
 }
-
-func isOnHold(c command.Command) bool { return c.Op.OnHold() }
 
 // anyRevoked reports whether a request may have been sent while an id of its own still counted, which is now lost.
 func (m *Machine) anyRevoked(call *command.Call, sent time.Duration) (revoked bool, err error) {
@@ -217,8 +212,8 @@ func (m *Machine) writeStock(key string, c *command.Command, row *rules.Row, sen
 	switch {
 	case c.Op == command.Extend && result.Code == command.OK:
 		after.Deadline = rules.Deadline(c, m.meta.Clock, before.Deadline)
+		m.holds.Remove(m.name, before)
 		m.fileHold(after)
-		err = m.holds.Postpone(key, row, before, after)
 	case after.Receipt.Op == 0:
 		err = m.receipts.Revoke(m.name)
 	case after == before:
@@ -226,12 +221,11 @@ func (m *Machine) writeStock(key string, c *command.Command, row *rules.Row, sen
 	case after.Receipt.Fate == rules.Live:
 		after.Deadline = rules.Deadline(c, m.meta.Clock, 0)
 		m.fileHold(after)
-		err = m.holds.Add(key, row, after)
 	default:
 		m.payload = after.Receipt.Append(m.payload[:0])
 		m.receipts.File(m.name, m.payload)
 		if before.Receipt.Fate == rules.Live {
-			err = m.holds.Remove(key, row, before)
+			m.holds.Remove(m.name, before)
 		}
 	}
 	return result, err
@@ -243,10 +237,11 @@ func (m *Machine) remembered(sent time.Duration) (holds.Hold, error) {
 	if r.Payload == nil || err != nil {
 		return holds.Hold{}, err
 	}
-	return holds.Decode(r.Dated, r.Payload, m.meta.Clock)
+	return holds.Decode(r.Dated, r.Payload)
 }
 
 func (m *Machine) fileHold(h holds.Hold) {
 	m.payload = h.Append(m.payload[:0])
 	m.receipts.FileAt(m.name, m.payload, h.Expiry())
+	m.holds.Add(m.name, h)
 }

@@ -1,8 +1,6 @@
 package rules
 
 import (
-	"time"
-
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/wire"
 )
@@ -15,11 +13,7 @@ func (row Row) Append(b []byte) []byte {
 	case Plain:
 		return append(append(b, byte(Plain)), row.Value...)
 	}
-	b = wire.Int(wire.Int(append(b, byte(Stock)), row.OnHand), row.Held)
-	if row.Held == 0 {
-		return b
-	}
-	return wire.Bool(wire.Uint(b, uint64(row.Due.Milliseconds())), row.Indexed)
+	return wire.Int(wire.Int(append(b, byte(Stock)), row.OnHand), row.Held)
 }
 
 // DecodeRow decodes a row, which shares no memory with the input.
@@ -33,9 +27,6 @@ func DecodeRow(data []byte) (row Row, err error) {
 		return row, nil
 	}
 	row.OnHand, row.Held = r.Int(), r.Int()
-	if row.Held != 0 {
-		row.Due, row.Indexed = time.Duration(r.Uint())*time.Millisecond, r.Bool()
-	}
 	return row, r.Err()
 }
 
