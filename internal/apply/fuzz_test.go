@@ -142,7 +142,7 @@ func FuzzRequests(f *testing.F) {
 // be refused as damaged, but nothing may panic.
 func FuzzSnapshot(f *testing.F) {
 	meta := state.Meta{Range: keyspace.Founding(keyspace.FirstRange, []keyspace.Member{{Node: 1}}), Applied: state.Birth}
-	row := rules.Row{Kind: rules.Stock, OnHand: 5, Held: 2}
+	row := rules.Row{Kind: rules.Stock, OnHand: 5, Held: 2, Due: time.Second, Indexed: true}
 	hold := holds.Hold{Receipt: rules.Receipt{Op: command.Reserve, N: 2, Fate: rules.Live}, Deadline: time.Second}
 	chunk := wire.Bytes(wire.Int(nil, 1), new(page.Builder).Append(nil, []byte("k"), row.Append(nil)))
 	chunk = wire.Bytes(wire.Int(chunk, 1), new(page.Builder).Append(nil, state.Name(nil, "k", "h"), hold.Append(state.Dated(nil, hold.Expiry()))))

@@ -12,6 +12,7 @@ import (
 	"github.com/larchkv/larch/internal/calendar"
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/entry"
+	"github.com/larchkv/larch/internal/observe"
 	"github.com/larchkv/larch/internal/rules"
 )
 
@@ -134,6 +135,21 @@ func TestReplicasAgreeAfterARequestThatChangesOnlyARowsIndex(t *testing.T) {
 		if follower.catchUp(n); !maps.Equal(n.checksums(), follower.checksums()) {
 			t.Errorf("after %s, a replica without a cache differs", name)
 		}
+	}
+}
+
+func TestALookUpThatAnExtensionOvertakesShowsNoExpiry(t *testing.T) {
+	n := newNode(t, 1<<20)
+	n.expect(n.request("k", add("restock", 5)), "5")
+	n.expect(n.request("k", reserve), "3")
+	m := n.owner("k")
+	must(t, m.Save())
+	n.env.Cache.Forget(m.shared.owner, "k")
+	// No event lies between the look-up and its use, so this moves the clock alone, as an extension and then time would have.
+	n.onEvent = func(observe.Event) { m.shared.clock.Add(int64(window)) }
+	call := &command.Call{Request: n.request("k", counts)}
+	if outcome, err := m.Shared().Read(call, true); outcome != Found || err != nil || call.Results[0].Held != 2 {
+		t.Errorf("got %v, %v: %+v", outcome, err, call.Results)
 	}
 }
 

@@ -101,5 +101,10 @@ func (m *Machine) findAll(rows []loadRow, scanBytes int) (err error) {
 		ahead[0].old, err = m.storedRow(ahead[0].key)
 		ahead[0].old.Value = ""
 	}
+	for i := 0; i < len(rows) && err == nil; i++ {
+		if r := &rows[i]; r.old.Held > 0 {
+			r.old, err = m.settle(r.key, r.old)
+		}
+	}
 	return err
 }

@@ -82,6 +82,7 @@ func newMachine(env *Env, meta state.Meta, trees *state.Range, owner rowcache.Ow
 	m.meta.Expiries = slices.Clone(meta.Expiries)
 	m.holds, m.receipts = holds.NewIndex(trees, &m.meta), receipts.NewBook(trees, &m.meta)
 	m.shared = &Shared{env: env, trees: trees, owner: owner}
+	m.shared.clock.Store(int64(meta.Clock))
 	m.shared.current.Store(&interval{desc: meta.Range})
 	return m
 }
@@ -99,7 +100,7 @@ func (m *Machine) Erase(tombstone keyspace.ReplicaID) error {
 func (m *Machine) Meta() *state.Meta { return &m.meta }
 
 // Holds estimates the live holds. It is zero only if there are none.
-func (m *Machine) Holds() int { return m.meta.Expiries.Holds(m.meta.Swept) }
+func (m *Machine) Holds() int { return m.meta.Expiries.Holds(m.meta.Clock) }
 
 // Effect is what an entry did beyond the range's rows.
 type Effect struct {
@@ -127,9 +128,6 @@ func (m *Machine) Apply(raw *pb.Entry, calls []*command.Call) (Effect, error) {
 		return Effect{}, m.unreadable(err)
 	}
 	m.advanceTime(e.Stamp)
-	if err := m.expire(e.Elapsed); err != nil {
-		return Effect{}, err
-	}
 	if e.Kind != entry.Writes {
 		return m.obey(&e.Order)
 	}
@@ -141,14 +139,16 @@ func (m *Machine) unreadable(err error) error {
 		m.meta.Applied.Index, m.meta.Range.ID, err)
 }
 
-// advanceTime is all that it takes to forget ids.
+// advanceTime is all that it takes to expire holds and to forget ids.
 func (m *Machine) advanceTime(s entry.Stamp) {
 	m.diskFull, m.clockAt = s.Full, m.env.Runtime.Now()
 	m.meta.Clock += s.Elapsed
 	m.meta.Window = max(m.meta.Window, s.Window)
 	m.meta.Now = max(s.Now, m.meta.Now+s.Elapsed)
 	m.meta.Horizon = max(m.meta.Horizon, m.meta.Now-m.meta.Window)
+	m.meta.Expiries.Pass(m.meta.Clock)
 	m.receipts.Advance()
+	m.shared.clock.Store(int64(m.meta.Clock))
 }
 
 // Due returns the local time by which the range needs another entry, even an
@@ -159,10 +159,7 @@ func (m *Machine) Due() (at time.Duration) {
 	if m.trees.HasIDs() {
 		at = m.clockAt + m.env.Window/2
 	}
-	switch expiry, ok := m.holds.Next(); {
-	case ok && expiry < m.meta.Clock:
-		at = m.clockAt + mostExpiries*expiryPace
-	case ok:
+	if expiry, ok := m.meta.Expiries.Next(m.meta.Clock); ok {
 		at = min(cmp.Or(at, math.MaxInt64), m.clockAt+expiry-m.meta.Clock+patience)
 	}
 	return at

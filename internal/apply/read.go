@@ -73,6 +73,9 @@ func (m *Machine) scan(start string, c *command.Command) (command.Result, error)
 	err := m.trees.Scan(state.Rows, state.Rows.Bounds(span), func(key, value []byte) bool {
 		p.Value = string(key)
 		row, err := rules.DecodeRow(value)
+		if err == nil {
+			row, err = m.settle(p.Value, row)
+		}
 		failure = err
 		return err == nil && p.add(command.Item{Key: p.Value, Stock: row.Kind == rules.Stock, Value: row.Value, N: row.OnHand, M: row.Held})
 	})
@@ -100,8 +103,8 @@ func (m *Machine) listHolds(key string, c *command.Command) (command.Result, err
 	var malformed error
 	err = m.trees.Scan(state.IDs, state.IDBounds(key, c.ID), func(name, value []byte) bool {
 		var h holds.Hold
-		if dated, payload := state.SplitDate(value); dated >= m.meta.Swept && len(payload) > 0 {
-			h, malformed = holds.Decode(dated, payload)
+		if dated, payload := state.SplitDate(value); dated >= m.meta.Clock && len(payload) > 0 {
+			h, malformed = holds.Decode(dated, payload, m.meta.Clock)
 		}
 		_, id := state.SplitName(name)
 		if h.Receipt.Fate == rules.Live && !p.add(command.Item{Key: strings.Clone(id), N: h.Receipt.N, M: rules.MillisLeft(h.Deadline, clock)}) {

@@ -1,23 +1,30 @@
 package apply
 
 import (
+	"github.com/larchkv/larch/internal/observe"
 	"github.com/larchkv/larch/internal/rules"
 	"github.com/larchkv/larch/internal/state"
 	"github.com/larchkv/larch/internal/wire"
 )
 
 // A row is in the node's cache if it is small and busy, and in the range's tree in any case.
+// Either copy may still count holds that have expired since it was put there.
 
+// row returns a key's row as it stands now.
 func (m *Machine) row(key string) (row rules.Row, err error) {
 	row, cached := m.env.Cache.Get(m.shared.owner, key)
-	if cached {
-		return row, nil
+	if !cached {
+		m.env.Lookups.Add(1)
+		row, err = m.storedRow(key)
 	}
-	m.env.Lookups.Add(1)
-	if row, err = m.storedRow(key); err == nil {
-		m.env.Cache.Put(m.shared.owner, key, row)
+	if err != nil {
+		return row, err
 	}
-	return row, err
+	settled, err := m.settle(key, row)
+	if err == nil && (!cached || settled != row) {
+		m.env.Cache.Put(m.shared.owner, key, settled)
+	}
+	return settled, err
 }
 
 func (m *Machine) storedRow(key string) (row rules.Row, err error) {
@@ -26,6 +33,17 @@ func (m *Machine) storedRow(key string) (row rules.Row, err error) {
 		return err
 	})
 	return row, err
+}
+
+func (m *Machine) settle(key string, row rules.Row) (rules.Row, error) {
+	if row.Held == 0 {
+		return row, nil
+	}
+	settled, err := m.holds.Settle(key, row)
+	if settled.Held != row.Held {
+		m.event(observe.HoldExpired)
+	}
+	return settled, err
 }
 
 // putRow replaces the row old.

@@ -3,12 +3,14 @@ package apply
 import (
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/entry"
+	"github.com/larchkv/larch/internal/holds"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/observe"
 	"github.com/larchkv/larch/internal/rowcache"
@@ -28,6 +30,7 @@ type Shared struct {
 	env     *Env
 	trees   *state.Range
 	owner   rowcache.Owner
+	clock   atomic.Int64             // the range's, which advances before an entry's writes are made
 	current atomic.Pointer[interval] // nil once the machine is closed
 }
 
@@ -84,20 +87,26 @@ type Outcome uint8
 const (
 	Found        Outcome = iota
 	NeedsDisk            // it was not to wait
-	NeedsMachine         // the row is changing
+	NeedsMachine         // the row is changing, or some of its holds have expired
 )
 
 // Read answers a call of reads OfOneRow from the applied state, if it can. wait says whether it may wait for the disk.
 func (s *Shared) Read(call *command.Call, wait bool) (Outcome, error) {
+	// The clock comes first. A row that is older than its reading may have had a hold extended since.
+	clock := time.Duration(s.clock.Load())
 	row, outcome, err := s.Fetch(call.Key, wait)
 	if outcome != Found {
 		return outcome, err
+	}
+	row, settled := holds.Settled(row, clock)
+	if !settled {
+		return NeedsMachine, nil
 	}
 	call.Results = readRow(call.Results[:0], call.Commands, row)
 	return Found, nil
 }
 
-// Fetch returns a key's applied row, and leaves it in the cache.
+// Fetch returns a key's applied row, as it was last settled, and leaves it in the cache.
 func (s *Shared) Fetch(key string, wait bool) (row rules.Row, outcome Outcome, err error) {
 	if row, cached := s.env.Cache.Get(s.owner, key); cached {
 		return row, Found, nil

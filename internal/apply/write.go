@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"slices"
 	"time"
 
 	"github.com/larchkv/larch/internal/command"
@@ -86,7 +87,9 @@ func (m *Machine) writeOnce(call *command.Call) error {
 	if err != nil || call.Status != command.Done {
 		return err
 	}
-	if row != old {
+	// The saved row may be less settled than this one. Its index must not change beneath it, as it
+	// does with an extension, or when one hold ends and another of the same quantity begins.
+	if row != old || row.Indexed && slices.ContainsFunc(call.Commands, isOnHold) {
 		m.putRow(call.Key, old, row)
 	}
 	call.Results = readRow(call.Results, call.Commands[len(call.Results):], row)
@@ -134,6 +137,8 @@ func (m *Machine) weigh(call *command.Call, row *rules.Row, sent time.Duration) 
 	}
 	return frees, repeats, err
 }
+
+func isOnHold(c command.Command) bool { return c.Op.OnHold() }
 
 // anyRevoked reports whether a request may have been sent while an id of its own still counted, which is now lost.
 func (m *Machine) anyRevoked(call *command.Call, sent time.Duration) (revoked bool, err error) {
@@ -212,8 +217,8 @@ func (m *Machine) writeStock(key string, c *command.Command, row *rules.Row, sen
 	switch {
 	case c.Op == command.Extend && result.Code == command.OK:
 		after.Deadline = rules.Deadline(c, m.meta.Clock, before.Deadline)
-		m.holds.Remove(m.name, before)
 		m.fileHold(after)
+		err = m.holds.Postpone(key, row, before, after)
 	case after.Receipt.Op == 0:
 		err = m.receipts.Revoke(m.name)
 	case after == before:
@@ -221,11 +226,12 @@ func (m *Machine) writeStock(key string, c *command.Command, row *rules.Row, sen
 	case after.Receipt.Fate == rules.Live:
 		after.Deadline = rules.Deadline(c, m.meta.Clock, 0)
 		m.fileHold(after)
+		err = m.holds.Add(key, row, after)
 	default:
 		m.payload = after.Receipt.Append(m.payload[:0])
 		m.receipts.File(m.name, m.payload)
 		if before.Receipt.Fate == rules.Live {
-			m.holds.Remove(m.name, before)
+			err = m.holds.Remove(key, row, before)
 		}
 	}
 	return result, err
@@ -237,11 +243,10 @@ func (m *Machine) remembered(sent time.Duration) (holds.Hold, error) {
 	if r.Payload == nil || err != nil {
 		return holds.Hold{}, err
 	}
-	return holds.Decode(r.Dated, r.Payload)
+	return holds.Decode(r.Dated, r.Payload, m.meta.Clock)
 }
 
 func (m *Machine) fileHold(h holds.Hold) {
 	m.payload = h.Append(m.payload[:0])
 	m.receipts.FileAt(m.name, m.payload, h.Expiry())
-	m.holds.Add(m.name, h)
 }

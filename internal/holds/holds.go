@@ -1,8 +1,15 @@
-// Package holds keeps a range's holds in order of deadline, so that its log can expire them.
+// Package holds lets a range's holds expire without being touched.
 //
-// A live hold is a receipt that is dated with its expiry, and a pair in the range's tree of deadlines.
-// Entries work through that tree from its front, each within an allowance. Expiring a hold
-// rewrites its row and its receipt, and only moves the tree's front: merges leave out what lies before that.
+// A hold is a receipt that is dated with its expiry. Once the range's clock has passed that, the hold has
+// expired, and nothing need be written. What remains is to take it out of its row's count of what is held.
+//
+// A row therefore knows when its first hold may be due. Whoever uses the row after that first *settles* it.
+// Most rows have one hold, or several that expire together, and then the row alone says everything. Otherwise
+// the row is Indexed: beside its ids, the range keeps the quantity that expires at each time.
+//
+// Settling is a pure function of the saved state and the clock, and is never saved for its own sake.
+// So replicas stay alike whichever keys they are asked for, and a million holds that fall due together
+// cost nothing until their rows are used. Receipts and quantities go when they are forgotten, like any id.
 package holds
 
 import (
@@ -29,76 +36,126 @@ func (h Hold) Append(b []byte) []byte {
 	return append(h.Receipt.Append(b), byte((h.Expiry()-h.Deadline)/time.Millisecond))
 }
 
-// Decode reads a receipt's payload.
-func Decode(dated time.Duration, payload []byte) (Hold, error) {
+// Decode reads a receipt's payload, as it stands at a time of the range's clock.
+func Decode(dated time.Duration, payload []byte, clock time.Duration) (Hold, error) {
 	r := wire.Read(payload)
 	h := Hold{Receipt: rules.ReadReceipt(&r)}
 	if h.Receipt.Fate == rules.Live {
 		h.Deadline = dated - time.Duration(r.Byte())*time.Millisecond
+		if dated < clock {
+			h.Receipt.Fate = rules.Expired
+		}
 	}
 	return h, r.Err()
 }
 
-// Index is a range's holds by expiry. It keeps the range's calendar too, which says when it is worth reading.
+// Settled returns a row as it stands at a time of its range's clock, unless that takes its Index.
+func Settled(row rules.Row, clock time.Duration) (settled rules.Row, ok bool) {
+	switch {
+	case row.Held == 0 || row.Due >= clock:
+		return row, true
+	case row.Indexed:
+		return row, false
+	}
+	return rules.Row{Kind: row.Kind, OnHand: row.OnHand}, true
+}
+
+// Index is a range's holds by key and by expiry. It keeps the range's calendar too.
 type Index struct {
-	trees      *state.Range
-	meta       *state.Meta
-	key, value []byte // scratch
+	trees       *state.Range
+	meta        *state.Meta
+	name, value []byte // scratch
 }
 
 // NewIndex returns the Index of the range whose Meta is at meta.
 func NewIndex(trees *state.Range, meta *state.Meta) Index { return Index{trees: trees, meta: meta} }
 
-// Add enters a live hold, whose receipt has that name.
-func (x *Index) Add(name []byte, h Hold) {
-	x.meta.Expiries.Add(h.Expiry())
-	x.key, x.value = state.DeadlineKey(x.key[:0], h.Expiry(), name), wire.Int(x.value[:0], h.Receipt.N)
-	x.trees.Put(state.Deadlines, x.key, x.value)
-}
-
-// Remove takes out a hold that has ended or been extended.
-func (x *Index) Remove(name []byte, h Hold) {
-	x.meta.Expiries.Remove(h.Expiry())
-	x.key = state.DeadlineKey(x.key[:0], h.Expiry(), name)
-	x.trees.Put(state.Deadlines, x.key, nil)
-}
-
-// Next returns the earliest time at which a live hold may expire, or have been due to.
-func (x *Index) Next() (at time.Duration, ok bool) { return x.meta.Expiries.Next(x.meta.Swept) }
-
-// Due is a hold whose time has passed. Its Name and Key are not to be kept.
-type Due struct {
-	Name     []byte
-	Key      string
-	Expiry   time.Duration
-	Quantity int64
-}
-
-// Sweep takes out up to so many holds that are due, and passes each to expire.
-func (x *Index) Sweep(allowance int, expire func(Due) error) (err error) {
-	meta := x.meta
-	swept, sweptName := calendar.Round(meta.Clock), ""
-	if next, ok := x.Next(); ok && next < meta.Clock {
-		b := state.Bounds{Lower: state.DeadlineKey(nil, meta.Swept, []byte(meta.SweptName)), Upper: state.DeadlineKey(nil, swept, nil)}
-		scanErr := x.trees.Scan(state.Deadlines, b, func(key, value []byte) bool {
-			r := wire.Read(value)
-			due := Due{Quantity: r.Int()}
-			due.Expiry, due.Name = state.SplitDeadline(key)
-			due.Key, _ = state.SplitName(due.Name)
-			switch {
-			case !meta.Range.Contains(due.Key): // it is the other half's of a split, and only some replicas still have it
-				return true
-			case allowance == 0:
-				swept, sweptName = due.Expiry, string(due.Name)
-				return false
-			}
-			allowance--
-			err = expire(due)
-			return err == nil
-		})
-		err = cmp.Or(err, scanErr)
+// Settle returns a row as it stands now.
+func (x *Index) Settle(key string, row rules.Row) (rules.Row, error) {
+	clock := x.meta.Clock
+	if settled, ok := Settled(row, clock); ok {
+		return settled, nil
 	}
-	meta.Swept, meta.SweptName = swept, sweptName
-	meta.Expiries.Pass(swept)
+	// We take away what has expired, which is little. But if some of that has been forgotten, we add up the rest.
+	from, recount := row.Due, row.Due < x.meta.Forgotten
+	if recount {
+		from, row.Held = clock, 0
+	}
+	row.Due = 0
+	err := x.trees.Scan(state.IDs, state.ExpiryBounds(key, from), func(_, value []byte) bool {
+		expiry, quantity := readQuantity(value)
+		if expiry < clock {
+			row.Held -= quantity
+			return true
+		}
+		row.Due = cmp.Or(row.Due, expiry)
+		if recount {
+			row.Held += quantity
+		}
+		return recount
+	})
+	row.Indexed = row.Held > 0
+	return row, err
+}
+
+func readQuantity(value []byte) (expiry time.Duration, quantity int64) {
+	expiry, rest := state.SplitDate(value)
+	r := wire.Read(rest)
+	return expiry, r.Int()
+}
+
+// Add enters a hold that a settled row already counts as held.
+func (x *Index) Add(key string, row *rules.Row, h Hold) error {
+	quantity, expiry := h.Receipt.N, h.Expiry()
+	x.meta.Expiries.Add(expiry)
+	switch {
+	case row.Held == quantity:
+		row.Due = expiry
+		return nil
+	case !row.Indexed && row.Due == expiry:
+		return nil
+	case !row.Indexed:
+		x.put(key, row.Due, row.Held-quantity)
+	}
+	row.Due, row.Indexed = min(row.Due, expiry), true
+	return x.change(key, expiry, quantity)
+}
+
+// Remove takes out a live hold that a settled row no longer counts as held. The row's Due may then be too early, which does no harm.
+func (x *Index) Remove(key string, row *rules.Row, h Hold) (err error) {
+	x.meta.Expiries.Remove(h.Expiry())
+	if row.Indexed {
+		err = x.change(key, h.Expiry(), -h.Receipt.N)
+	}
+	if row.Held == 0 {
+		row.Due, row.Indexed = 0, false
+	}
 	return err
+}
+
+// Postpone replaces a live hold with one that differs only in its deadline.
+func (x *Index) Postpone(key string, row *rules.Row, old, later Hold) error {
+	row.Held -= old.Receipt.N
+	err := x.Remove(key, row, old)
+	row.Held += later.Receipt.N
+	return cmp.Or(err, x.Add(key, row, later))
+}
+
+func (x *Index) change(key string, expiry time.Duration, by int64) error {
+	x.name = state.ExpiryName(x.name[:0], key, expiry)
+	err := x.trees.Get(state.IDs, x.name, func(value []byte) error {
+		_, quantity := readQuantity(value)
+		by += quantity
+		return nil
+	})
+	x.put(key, expiry, by)
+	return err
+}
+
+func (x *Index) put(key string, expiry time.Duration, quantity int64) {
+	x.name, x.value = state.ExpiryName(x.name[:0], key, expiry), x.value[:0]
+	if quantity != 0 {
+		x.value = wire.Int(state.Dated(x.value, expiry), quantity)
+	}
+	x.trees.Put(state.IDs, x.name, x.value)
 }

@@ -1,6 +1,8 @@
 package rules
 
 import (
+	"time"
+
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/wire"
 )
@@ -13,7 +15,11 @@ func (row Row) Append(b []byte) []byte {
 	case Plain:
 		return append(append(b, byte(Plain)), row.Value...)
 	}
-	return wire.Int(wire.Int(append(b, byte(Stock)), row.OnHand), row.Held)
+	b = wire.Int(wire.Int(append(b, byte(Stock)), row.OnHand), row.Held)
+	if row.Held == 0 {
+		return b
+	}
+	return wire.Bool(wire.Uint(b, uint64(row.Due.Milliseconds())), row.Indexed)
 }
 
 // DecodeRow decodes a row, which shares no memory with the input.
@@ -27,6 +33,9 @@ func DecodeRow(data []byte) (row Row, err error) {
 		return row, nil
 	}
 	row.OnHand, row.Held = r.Int(), r.Int()
+	if row.Held != 0 {
+		row.Due, row.Indexed = time.Duration(r.Uint())*time.Millisecond, r.Bool()
+	}
 	return row, r.Err()
 }
 

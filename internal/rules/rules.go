@@ -30,6 +30,10 @@ type Row struct {
 	Kind         Kind
 	OnHand, Held int64
 	Value        string
+
+	// These say when what is held expires, and are zero if nothing is. Package holds keeps them.
+	Due     time.Duration // by the range's clock, in whole milliseconds; no hold expires before it
+	Indexed bool          // they may expire at different times
 }
 
 // Fate is what has become of a hold. The numbers are part of the disk format.

@@ -47,7 +47,7 @@ func (r *Range) wasteful(t Tree) bool {
 		share = 16
 	}
 	for _, l := range layers {
-		if l.halfLife < r.forgotten[t] {
+		if t == IDs && l.halfLife < r.forgotten {
 			garbage += l.Logical/2 + 1
 		}
 	}
@@ -60,7 +60,7 @@ type merge struct {
 	inputs    []layer
 	whole     bool // they include the oldest
 	garbage   int64
-	bounds    extent
+	bounds    Bounds
 	forgotten time.Duration
 	reader    *run.Merge
 }
@@ -68,7 +68,7 @@ type merge struct {
 // newMerge begins a merge of a tree's newest layers. The range must be locked.
 func (r *Range) newMerge(t Tree, n int, bufferBytes int64) *merge {
 	layers := r.trees[t].current()
-	m := &merge{inputs: layers[:n], whole: n == len(layers), bounds: t.extent(r.span, r.forgotten[t]), forgotten: r.forgotten[t]}
+	m := &merge{inputs: layers[:n], whole: n == len(layers), bounds: t.Bounds(r.span), forgotten: r.forgotten}
 	if m.whole {
 		m.garbage = r.trees[t].garbage
 	}
@@ -85,7 +85,7 @@ func (m *merge) advance(pairs, bytes int) (more bool, err error) {
 		if !in.Next() {
 			return false, in.Err()
 		}
-		if (!m.whole || m.tree.counts(in.Value, m.forgotten)) && !m.bounds.foreign(m.tree, in.Key) {
+		if !m.whole || m.tree.counts(in.Value, m.forgotten) {
 			m.add(in.Key, in.Value)
 		}
 	}
@@ -176,7 +176,7 @@ func (r *Range) compact(t Tree, evict bool) *Compaction {
 // ids need no room, and a full disk depends on that. The range must be locked.
 func (r *Range) liveBytes(t Tree) int64 {
 	layers := r.trees[t].current()
-	live := sum(slices.DeleteFunc(slices.Clone(layers), func(l layer) bool { return l.life < r.forgotten[t] }))
+	live := sum(slices.DeleteFunc(slices.Clone(layers), func(l layer) bool { return t == IDs && l.life < r.forgotten }))
 	return int64(float64(live.bytes) * (1 - min(float64(r.trees[t].garbage)/float64(sum(layers).logical), 1)))
 }
 

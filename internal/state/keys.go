@@ -42,7 +42,7 @@ func journalKey(id keyspace.RangeID, t Tree, number uint64) []byte {
 
 func treeOfJournalKey(key []byte) Tree { return Tree(key[9]) }
 
-// Tree names one of a range's three trees. The numbers are part of the disk format.
+// Tree names one of a range's two trees. The numbers are part of the disk format.
 type Tree uint8
 
 const (
@@ -51,17 +51,15 @@ const (
 	// IDs has what belongs to a key for a while, under a name. Each value begins with a time of the
 	// range's clock, and counts as deleted once that is before Meta.Forgotten.
 	IDs
-	// Deadlines has the quantity of each live hold, under its expiry and then its name. A pair counts as deleted
-	// once that is before Meta.Swept. It is not in order of key, so after a split each half has to pick out its own.
-	Deadlines
 
 	trees
 )
 
 // A name is a key, escaped and terminated so that it sorts as the key does, then one of these, and then the rest.
 const (
-	idName    = 1 // a caller's id
-	tokenName = 2 // a request's token
+	idName     = 1 // a caller's id
+	tokenName  = 2 // a request's token
+	expiryName = 3 // the time at which some of the key's holds expire
 )
 
 func beginName(b []byte, key string, kind byte) []byte {
@@ -80,17 +78,11 @@ func TokenName(b []byte, key string, sender, serial uint64) []byte {
 	return wire.Uint(wire.Fixed(beginName(b, key, tokenName), sender), serial)
 }
 
-// DeadlineKey appends the key in the Deadlines of the hold that has a name, and expires at a time.
-func DeadlineKey(b []byte, at time.Duration, name []byte) []byte {
-	return append(binary.BigEndian.AppendUint64(b, uint64(at.Milliseconds())), name...)
-}
-
-// SplitDeadline undoes DeadlineKey.
-func SplitDeadline(key []byte) (at time.Duration, name []byte) {
-	if len(key) < 8 {
-		return 0, nil
-	}
-	return time.Duration(binary.BigEndian.Uint64(key)) * time.Millisecond, key[8:]
+// ExpiryName appends the name of those of a key's holds that expire at a time. Such names sort by time.
+func ExpiryName(b []byte, key string, at time.Duration) []byte {
+	var millis [8]byte
+	binary.BigEndian.PutUint64(millis[:], uint64(at.Milliseconds()))
+	return append(beginName(b, key, expiryName), millis[2:]...)
 }
 
 // SplitName returns the key of any name, and the id of a Name. It may not copy them.
@@ -120,11 +112,8 @@ func (b Bounds) contain(key []byte) bool {
 
 // Bounds covers what the tree has for the keys in a span.
 func (t Tree) Bounds(span keyspace.Span) Bounds {
-	switch t {
-	case Rows:
+	if t == Rows {
 		return Bounds{[]byte(span.Start), []byte(span.End)}
-	case Deadlines:
-		return Bounds{}
 	}
 	return Bounds{escape(nil, span.Start), escape(nil, span.End)}
 }
@@ -134,24 +123,7 @@ func IDBounds(key, after string) Bounds {
 	return Bounds{Name(nil, key, after+"\x00"), beginName(nil, key, idName+1)}
 }
 
-// extent is the pairs of a tree that can matter to a range.
-type extent struct {
-	Bounds
-	names Bounds // that those of the Deadlines must have
-}
-
-func (t Tree) extent(span keyspace.Span, forgotten time.Duration) extent {
-	if t == Deadlines {
-		return extent{Bounds{Lower: DeadlineKey(nil, forgotten, nil)}, IDs.Bounds(span)}
-	}
-	return extent{Bounds: t.Bounds(span)}
-}
-
-// foreign reports whether a key within the extent's Bounds belongs to another range.
-func (e *extent) foreign(t Tree, key []byte) bool {
-	if t != Deadlines {
-		return false
-	}
-	_, name := SplitDeadline(key)
-	return !e.names.contain(name)
+// ExpiryBounds covers a key's ExpiryNames from a time on.
+func ExpiryBounds(key string, from time.Duration) Bounds {
+	return Bounds{ExpiryName(nil, key, from), beginName(nil, key, expiryName+1)}
 }

@@ -22,9 +22,6 @@ func (v *View) Measure(rowSize func(key, value []byte) int64, giveWay func()) (m
 		if pairs++; pairs%pairsPerTurn == 0 {
 			giveWay()
 		}
-		if t == Deadlines {
-			return false
-		}
 		if t == IDs {
 			tallies[t].add(int64(len(key)+len(value)), key, keyOfName)
 			return true

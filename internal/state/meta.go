@@ -28,9 +28,6 @@ type Meta struct {
 	Forgotten time.Duration
 	// Revoked is later than the date of any receipt that has been revoked.
 	Revoked time.Duration
-	// Swept and SweptName are the front of the Deadlines. Every hold before it has expired, and no other has.
-	Swept     time.Duration
-	SweptName string
 	// Expiries has the times of that clock at which live holds expire.
 	Expiries calendar.Calendar
 
@@ -46,16 +43,10 @@ type Meta struct {
 	Version   uint64 // in the directory: of the newest record
 }
 
-// forgotten returns, for each tree, the time before which its pairs count as deleted.
-func (m *Meta) forgotten() [trees]time.Duration {
-	return [trees]time.Duration{IDs: m.Forgotten, Deadlines: m.Swept}
-}
-
 // Append encodes m.
 func (m *Meta) Append(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(m.Range.Append(b), m.Applied.Index), m.Applied.Term), m.Child)
 	b = m.Expiries.Append(wire.Int(wire.Int(wire.Int(b, m.Clock), m.Forgotten), m.Revoked))
-	b = wire.Bytes(wire.Int(b, m.Swept), m.SweptName)
 	b = wire.Int(wire.Int(wire.Int(b, m.Now), m.Horizon), m.Window)
 	return wire.Uint(wire.Bool(wire.Int(b, m.Bytes), m.Estimated), m.Version)
 }
@@ -64,7 +55,6 @@ func (m *Meta) Append(b []byte) []byte {
 func ReadMeta(r *wire.Reader) Meta {
 	m := Meta{Range: keyspace.ReadDescriptor(r), Applied: raftlog.EntryID{Index: r.Uint(), Term: r.Uint()}, Child: keyspace.RangeID(r.Uint())}
 	m.Clock, m.Forgotten, m.Revoked, m.Expiries = time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int()), calendar.Read(r)
-	m.Swept, m.SweptName = time.Duration(r.Int()), r.Text()
 	m.Now, m.Horizon, m.Window = time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int())
 	m.Bytes, m.Estimated, m.Version = r.Int(), r.Bool(), r.Uint()
 	return m

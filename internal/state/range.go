@@ -27,9 +27,9 @@ type Range struct {
 
 	// mu orders the batches that change the range, and guards its trees.
 	mu        sync.Mutex
-	span      keyspace.Span        // as saved
-	forgotten [trees]time.Duration // likewise
-	closed    bool                 // it has been erased or replaced
+	span      keyspace.Span // as saved
+	forgotten time.Duration // likewise
+	closed    bool          // it has been erased or replaced
 }
 
 // Put sets a key's value, and copies both. An empty value deletes the key.
@@ -87,12 +87,12 @@ func (r *Range) unsaved(t Tree, b Bounds) []layer {
 
 // UnsavedBytes is roughly the memory that Save would free.
 func (r *Range) UnsavedBytes() int {
-	return r.trees[Rows].memtable.bytes() + r.trees[IDs].memtable.bytes() + r.trees[Deadlines].memtable.bytes()
+	return r.trees[Rows].memtable.bytes() + r.trees[IDs].memtable.bytes()
 }
 
 // Idle reports whether the range has nothing to save, and nothing to Release.
 func (r *Range) Idle() bool {
-	return r.trees[Rows].memtable.buffer == nil && r.trees[IDs].memtable.buffer == nil && r.trees[Deadlines].memtable.buffer == nil
+	return r.trees[Rows].memtable.buffer == nil && r.trees[IDs].memtable.buffer == nil
 }
 
 // Release frees the memory that the last Save kept, unless it is in use.
@@ -139,7 +139,7 @@ func (r *Range) stage(b *batch, meta *Meta) {
 		r.trees[Rows].garbage, r.freed = r.trees[Rows].garbage+r.freed, 0
 		r.stageFiles(b)
 	}
-	r.span, r.forgotten = meta.Range.Span, meta.forgotten()
+	r.span, r.forgotten = meta.Range.Span, meta.Forgotten
 	b.set(rangeKey(metaPrefix, r.id), meta.Append(nil))
 }
 

@@ -85,7 +85,7 @@ func fill(t *testing.T, s *Store, d *keyspace.Descriptor, value string, n int) *
 			continue
 		}
 		r.Put(Rows, []byte(key), []byte(value))
-		r.Put(IDs, TokenName(nil, key, 1, 1), dated)
+		r.Put(IDs, ExpiryName(nil, key, time.Second), dated)
 		r.Put(IDs, TokenName(nil, key, 1, 2), dated)
 		for i := range n {
 			r.Put(IDs, Name(nil, key, fmt.Sprint(value, i)), dated)
@@ -177,7 +177,7 @@ func TestNamesFollowTheirKeys(t *testing.T) {
 			for _, at := range awkward {
 				for _, span := range []keyspace.Span{{End: at}, {Start: at}} {
 					b, want := IDs.Bounds(span), span.Contains(key)
-					if b.contain(name) != want || b.contain(TokenName(nil, key, 0, 0)) != want {
+					if b.contain(name) != want || b.contain(TokenName(nil, key, 0, 0)) != want || b.contain(ExpiryName(nil, key, time.Hour)) != want {
 						t.Errorf("a name of the key %q is on the wrong side of %v", key, span)
 					}
 				}
@@ -266,7 +266,7 @@ func TestAChecksumCoversEveryKindOfRow(t *testing.T) {
 		Tree
 		key []byte
 	}{
-		{Rows, []byte("b")}, {Rows, []byte("a")}, {IDs, Name(nil, "a", "another")}, {IDs, TokenName(nil, "a", 9, 9)},
+		{Rows, []byte("b")}, {Rows, []byte("a")}, {IDs, Name(nil, "a", "another")}, {IDs, ExpiryName(nil, "a", time.Hour)},
 		{Rows, []byte("c")}, {IDs, Name(nil, "b", "another")},
 	} {
 		r.Put(change.Tree, change.key, []byte("changed"))

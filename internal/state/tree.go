@@ -152,7 +152,7 @@ const (
 // that would be a third as large as the rows, and a look-up that comes so far is mostly for a key that is there.
 func newOutput(t Tree, oldest bool, pairs, bytes int64) *output {
 	o := &output{tree: t, skip: int(pairs/timeSamples + 1)}
-	if oldest && t == Rows || t == Deadlines { // which are only ever scanned
+	if oldest && t == Rows {
 		pairs = 0
 	}
 	o.writer = run.NewWriter(pairs, bytes)
@@ -161,11 +161,8 @@ func newOutput(t Tree, oldest bool, pairs, bytes int64) *output {
 
 func (o *output) add(key, value []byte) {
 	o.writer.Add(key, value)
-	if o.tree != Rows && o.added%o.skip == 0 {
+	if o.tree == IDs && o.added%o.skip == 0 {
 		at, _ := SplitDate(value)
-		if o.tree == Deadlines {
-			at, _ = SplitDeadline(key)
-		}
 		o.times = append(o.times, at)
 	}
 	o.added++
@@ -211,7 +208,7 @@ func (o *output) abandon() {
 
 // counts reports whether a pair is part of its tree's contents, and not a deletion or a forgotten id.
 func (t Tree) counts(value []byte, forgotten time.Duration) bool {
-	if t != IDs || len(value) == 0 {
+	if t == Rows || len(value) == 0 {
 		return len(value) > 0
 	}
 	at, _ := SplitDate(value)

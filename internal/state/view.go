@@ -42,12 +42,12 @@ func (v *View) Close() {
 // goes on from there. It reports whether it has reached the end.
 func (v *View) read(visit func(t Tree, key, value []byte) bool) (ended bool, err error) {
 	for ; v.tree < trees; v.tree, v.reader = v.tree+1, nil {
-		b := v.tree.extent(v.Meta.Range.Span, v.Meta.forgotten()[v.tree])
 		if v.reader == nil {
+			b := v.tree.Bounds(v.Meta.Range.Span)
 			v.reader = run.NewMerge(v.runs[v.tree], b.Lower, b.Upper)
 		}
 		for in := v.reader; in.Next(); {
-			if v.tree.counts(in.Value, v.Meta.Forgotten) && !b.foreign(v.tree, in.Key) && !visit(v.tree, in.Key, in.Value) {
+			if v.tree.counts(in.Value, v.Meta.Forgotten) && !visit(v.tree, in.Key, in.Value) {
 				return false, nil
 			}
 		}
@@ -65,7 +65,7 @@ func (v *View) Next(b []byte, maxBytes int) (chunk []byte, last bool, err error)
 	var builders [trees]page.Builder
 	last, err = v.read(func(t Tree, key, value []byte) bool {
 		pages[t] = builders[t].Append(pages[t], key, value)
-		return len(pages[Rows])+len(pages[IDs])+len(pages[Deadlines]) < maxBytes
+		return len(pages[Rows])+len(pages[IDs]) < maxBytes
 	})
 	for t := range trees {
 		var pairs int64
