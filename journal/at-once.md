@@ -25,3 +25,5 @@ them would not meet the goal of 3.
 
 **Later.** Most of those 5 ms were the wire's. Now a node that is [not busy](send-policy.md#third-version-only-when-busy) neither
 holds its writes nor spaces its syncs, and the gate stays open until it has reason to shut for a whole millisecond.
+
+**Superseded.** Both delays were replaced by [rounds](rounds.md).

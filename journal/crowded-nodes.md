@@ -30,3 +30,5 @@ added about 3 ms to each round trip between nodes, and left the cores nearly as 
 It deserves a trial on quiet machines.
 
 **Wrong guess.** That a lower rate would have a lower tail. Below the crowd's threshold every command travels alone, and 15,000 a second kept these VMs nearly as busy as 25,000.
+
+**Superseded.** The clients' beat is now the one period of [a node's rounds](rounds.md).

@@ -81,3 +81,5 @@ had missed, so it seemed to have been sent before the first. About one heavy see
 We could not simply allow for the lost time. A copy that was held up by a paused node, whose clock is ahead, looks just the same, and must not be applied as new. Nor could `NOHOLD` wait until the receipt
 was gone from the disk, which takes two windows. Our first mend refused every request older than the forgetting, and so let one key's answer refuse another's; the test that splits change no answer caught that.
 Now the receipt itself is revoked, and only a request that would have seen it is refused (`df42a2e`).
+
+**Superseded.** The generations are gone: each id is dated, and [merges drop it](rows-in-files.md). The two clocks remain.

@@ -28,3 +28,12 @@ store, which changes at every start without evidence. State that arrives for a m
   had the forgotten write was never asked. This lost an acknowledged write. Such a witness now stays silent.
 - Waiting for every member included a learner whose removal a power cut had made everyone forget.
 - A learner's log cannot be elected, so holding out for it stopped the range.
+
+## A power cut during a rebuild
+
+Power cuts on separate machines left 718 ranges of 861 waiting for ever, with every node up. One node had been wiped and was being rebuilt when all three rebooted.
+Its old member was still a voter in each range whose turn to be copied had not come, and a lost voter cannot vouch.
+
+Excusing it would be unsafe: it and one old disk could have been a write's whole majority. So the wait stays, and the window was shortened. Dropping a lost member is now a move
+of its own, which copies nothing and goes first (`db57854`). Two voters need both for every write, so either can vouch for the other. A member that is merely silent
+still leaves only in its turn, lest a mistake about it cost every range a replica at once.

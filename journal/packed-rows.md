@@ -41,3 +41,5 @@ lie in two ranges, so a split cuts one page, in its own batch.
 ## Not measured
 
 A fold is due after about 450,000 changes to one of the shop's ranges, so in a run of 40 minutes only a few ranges have one. Their cost over days is an estimate: four rows rewritten, at 6 bytes each, for every row changed.
+
+**Superseded.** Pages remain, but now lie in [files of their own](rows-in-files.md). There are no loose rows, folds or filter.

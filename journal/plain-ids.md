@@ -23,3 +23,5 @@ Neither plain layout kept up with 600,000/s, even with only seconds' worth of id
 place of 2 or 3.
 
 **Choice.** Shelves and filters stay. Of the trade-offs measured in this series, only this one decides the rate.
+
+**Superseded.** Ids now lie in [a tree of each range's own](rows-in-files.md), whose merges drop them by date. The shelves and their filters are gone.

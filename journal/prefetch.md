@@ -41,3 +41,5 @@ and a checksum names the one that differs. A report could carry a hash for follo
 - That a look-up in the page cache was cheap. It took 60 to 70 µs, of which 17 were the block cache's search for something to evict. Evicting in bulk, blocks of 2 KB and
   filters above the bottom level brought it to 54, and pages to between 33 and 50.
 - That look-ups were what limited the rate. Once they were out of line, [the callers' packets](crowded-nodes.md) were.
+
+**Superseded.** [Look-ups became cheap](rows-in-files.md), and the plan of look-ups was removed. A node now asks the kernel to read ahead only while its page cache is missing rows.

@@ -112,3 +112,5 @@ frames lets a 16 MiB message cross a slow link without looking like silence.
 
 Connections run one way. Sharing one between both directions would let TCP's acknowledgements ride on replies, but
 needs a rule for two nodes that dial at once; that saving has not been measured.
+
+**Superseded.** The gauges and the links' beat were replaced by [rounds](rounds.md).

@@ -21,3 +21,5 @@ The table in memory is a linear hash table, which grows by one bucket at a time,
 The cost is that a range with many spilled holds reads them all about every two minutes, and once after a restart. [Performance](../docs/performance.md#twenty-million-holds) has the measurement.
 
 **Wrong guess.** That a hold costs a fixed number of bytes. Names may be over a kilobyte, and the first budget did not count them (`e07fb05`).
+
+**Superseded.** Holds are now [stored as ids are, and settled when their row is used](lazy-holds.md). Nothing spills, and nothing scans.
