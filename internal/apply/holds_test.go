@@ -183,6 +183,29 @@ func TestHoldsAreListedAmongManyThatHaveEnded(t *testing.T) {
 	}
 }
 
+func TestAPageOfAScanSettlesFewRowsFromTheirIndexes(t *testing.T) {
+	n := newNode(t, 1<<20)
+	const rows = 2*maxSettled + 1
+	for i := range rows {
+		key := fmt.Sprintf("k%04d", i)
+		n.expect(n.request(key, add("restock", 2)), "2")
+		n.expect(n.request(key, hold("short", time.Second)), "1")
+		n.expect(n.request(key, hold("long", time.Hour)), "0")
+	}
+	n.pass(2 * time.Second)
+	var sizes []int
+	for page := (command.Result{More: true, Value: "k"}); page.More; {
+		page = n.send(n.request(page.Value, command.Command{Op: command.Scan, N: rows})).Results[0]
+		sizes = append(sizes, len(page.Items))
+		if slices.ContainsFunc(page.Items, func(item command.Item) bool { return item.M != 1 }) {
+			t.Errorf("page %d has a row that does not hold one", len(sizes))
+		}
+	}
+	if want := []int{maxSettled, maxSettled, 1}; !slices.Equal(sizes, want) {
+		t.Errorf("the pages have %v rows, not %v", sizes, want)
+	}
+}
+
 func TestOnFullDisksOnlyWhatFreesSomethingLeavesAReceipt(t *testing.T) {
 	n := newNode(t, 1<<20)
 	n.send(n.request("plain", command.Command{Op: command.Set, Value: "x"}))

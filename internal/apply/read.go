@@ -61,6 +61,10 @@ func (p *page) add(item command.Item) bool {
 	return !p.More
 }
 
+// maxSettled is how many rows one page of a scan settles from their indexes.
+// Each takes a search of the ids, for which the range's writes must wait.
+const maxSettled = 256
+
 func (m *Machine) scan(start string, c *command.Command) (command.Result, error) {
 	d := m.meta.Range
 	span := keyspace.Span{Start: start, End: c.End}
@@ -68,11 +72,18 @@ func (m *Machine) scan(start string, c *command.Command) (command.Result, error)
 	if beyond {
 		span.End = d.End
 	}
-	p := newPage(c)
+	p, searches := newPage(c), 0
 	var failure error
 	err := m.trees.Scan(state.Rows, state.Rows.Bounds(span), func(key, value []byte) bool {
 		p.Value = string(key)
 		row, err := rules.DecodeRow(value)
+		if _, settled := holds.Settled(row, m.meta.Clock); !settled {
+			searches++
+		}
+		if searches > maxSettled {
+			p.More = true
+			return false
+		}
 		if err == nil {
 			row, err = m.settle(p.Value, row)
 		}
