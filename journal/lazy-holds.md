@@ -24,6 +24,7 @@ The runs alternated, on new data, with three nodes of one core and 1 GiB. Other 
 | At 12,000/s: CPU µs a command | 181, 179 | 176, 175 |
 | p99 of writes, ms | 5.3, 6.0 | 9.6, 8.6 |
 | State on a node's disk, MiB | 137, 146 | 143, 138 |
+| At 80,000/s: CPU µs a command; p99, ms | 31; 56 | 28.5; 170 |
 | Offered 160,000/s: thousands answered a second | 120, 99, 93, 89 | 118, 147, 91, 79 |
 | CPU µs a command | 18, 20, 18, 20 | 19, 16, 20, 22 |
 | State on a node's disk, MiB | 288, 288, 292, 295 | 316, 325, 295, 292 |
