@@ -30,13 +30,15 @@ def copy_beside_original(trial):
     copy = Node(dict(addr=addr, resp=resp, http=http, data=data, log=data + ".log", argv=list(original.argv)), None)
     for flag, value in (("--data", data), ("--listen", addr), ("--advertise", addr), ("--resp", resp), ("--http", http)):
         set_flag(copy, flag, value)
-    set_flag(copy, "--marks", data + ".marks")  # As on another machine; on the same one, a lock stops it sooner.
     original.stop()
     shutil.copytree(original.data, data)
     original.start()
     trial.recover("copying a folder")
     writes = trial.insist([("STOCK.ADD", key, 9, "uncopied") for key in trial.fresh_keys(12, "ledger")])
     reads = [read_of(write.command[1]) for write in writes]
+    beside = trial.cluster.run(*copy.argv[1:])
+    trial.verdicts.expect("identity", beside.returncode and "a copy of this folder is in use" in beside.stderr, beside)
+    set_flag(copy, "--marks", data + ".marks")  # As on another machine; on the same one, a lock stops it sooner.
     copy.start()
     try:
         refuse_all(trial, [copy], reads, 6)
