@@ -42,7 +42,11 @@ CHECKS = {
     "remembered": 2_000,        # answers about keys that lay idle, with repeats just before names may be forgotten
     "damaged-files": 20_000,    # answers, each known beforehand, while run files were harmed
     "damage-named": 4,          # nodes that set their data aside, and had to say for which file
+    "older-file": 40,           # answers after an older run file was copied over the leader's
     "files-harmed": 100,        # not a promise, but the run must have had them
+    "upheavals": 10_000,        # answers, each known beforehand, while faults struck nodes that had not yet recovered
+    "false-starts": 24,         # starts that were cut short, and had not failed by themselves
+    "cut-rebuilds": 4,          # kills of a node that was receiving snapshots: not a promise, but the run must have had them
     "large-values": 5_000,      # definite answers about values of up to 1 MiB, while followers lag
     "memory": 15,               # nodes' peaks of memory meanwhile
     "range": 1_000,             # scans
@@ -64,7 +68,7 @@ CHECKS = {
     "compactions": 1_000,       # compactions into run files; likewise
     "rows-compacted": 3,        # those of them among the million rows
     "holds-compacted": 100,     # and among the holds that do not fit in memory
-    "ran": 16,                  # scenarios that came to their end, under load where they should be
+    "ran": 17,                  # scenarios that came to their end, under load where they should be
 }
 PROBE = "\0probe"  # Ends the keys that are written only to see that a range works.
 REFUSALS = {

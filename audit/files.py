@@ -7,9 +7,10 @@ import signal
 import time
 
 from checks import PROBE
-from cluster import eventually
+from cluster import Cluster, eventually
 from model import Op, Stock
 from pressure import meanwhile
+from resp import exchange
 from scenarios import REBUILD, Trial, kill_all
 from workload import FOR_EVER
 
@@ -20,8 +21,8 @@ RANGES = 120
 class Keeper:
     """Has rows to itself and waits for every outcome, so the model gives each answer beforehand."""
 
-    def __init__(self, trial, number):
-        self.trial, self.prefix = trial, f"kept/{number}/"
+    def __init__(self, trial, number, check="damaged-files"):
+        self.trial, self.prefix, self.check = trial, f"kept/{number}/", check
         self.keys = [f"{self.prefix}{row:05}" for row in range(ROWS)]
         self.states, self.named = dict.fromkeys(self.keys, Stock.initial), []
         for i in range(0, ROWS, 1000):
@@ -34,7 +35,7 @@ class Keeper:
             self.states[key], answer = Stock().step(self.states[key], Op(verb, tuple(arguments), None, call))
             if verb == "STOCK.HOLDS" and call.code is None:
                 call.reply = [hold[:2] for hold in call.reply]
-            self.trial.record.foretold.append(("damaged-files", call, answer))
+            self.trial.record.foretold.append((self.check, call, answer))
             if verb in ("STOCK.ADD", "STOCK.DEL", "STOCK.RESERVE"):
                 self.named.append(call.command)
 
@@ -53,7 +54,7 @@ class Keeper:
                 for key in keys if self.states[key][0] is not None]
         if call.code is None:  # A probe shows only that its range works.
             call.reply = [row for row in call.reply if not row[0].endswith(PROBE)]
-        self.trial.record.foretold.append(("damaged-files", call, rows))
+        self.trial.record.foretold.append((self.check, call, rows))
 
     def __call__(self, dice, stopping):
         while not stopping.wait(0.1):
@@ -139,7 +140,40 @@ def damage(trial, harm, when, share):
         node.start()
 
 
+def check_older_file(cluster, verdicts):
+    """An older file of the same rows, whose pages are sound and lie in the same places, is copied over an open one."""
+    keys = [f"k{row:05}" for row in range(20_000)]
+    cluster.start_nodes(3, flags=["--tune=tree-bytes=8192"])
+    cluster.run("init").check_returncode()
+
+    def load(count):
+        cluster.run("import", "-", stdin="".join(f"{key},{count}\n" for key in keys)).check_returncode()
+        time.sleep(8)  # The rows are saved, and then compacted.
+
+    load(1111)
+    older = max(contents(runs_of(cluster.nodes[0])), key=len)
+    load(2222)
+    cluster.run("stock", "get", keys[0]).check_returncode()  # The leader opens its file.
+    addresses = {node["id"]: node["addr"] for node in cluster.ask("status")["nodes"]}
+    leader, = (node for node in cluster.nodes if node.addr == addresses[cluster.ask("ranges")[0]["leader"]])
+    if not runs_of(leader) or older in contents(runs_of(leader)):
+        raise RuntimeError("the second import has not replaced the leader's file")
+    for path in runs_of(leader):
+        path.write_bytes(older)
+    other = cluster.nodes[leader.index - 1]
+
+    def answer(*command):
+        return next((call for call in exchange(other.resp, [command], []) if call.definite), None)
+
+    for key in keys[500::1000]:
+        for command, right in ((("STOCK.GET", key), [2222, 0]), (("STOCK.ADD", key, 1, "one more"), 2223)):
+            call = eventually(lambda: answer(*command), 60)
+            verdicts.expect("older-file", call and call.answer == right, call or command, "and not", right)
+
+
 def files(cluster, verdicts, seed):
+    with Cluster(cluster.binary, f"{cluster.folder}/older") as older:
+        check_older_file(older, verdicts)
     cluster.start_nodes(3, flags=("--id-window", "1h", "--tune=tree-bytes=8192"), descriptors=1024)
     cluster.run("init").check_returncode()
     with Trial(cluster, verdicts, seed) as trial:

@@ -21,6 +21,7 @@ import imports
 import lapses
 import pressure
 import scenarios
+import upheavals
 from checks import CHECKS, Verdicts
 from cluster import Cluster
 
@@ -44,6 +45,12 @@ HEAVY = {
     "lapses": lapses.lapses,
     "files": files.files,
     "identity": identity.identity,
+    "upheavals": upheavals.upheavals,
+}
+# These mount file systems, which takes root, so they run only when they are named.
+PRIVILEGED = {
+    "full-disks": upheavals.full_disks,
+    "outgrown-disks": upheavals.outgrown_disks,
 }
 
 
@@ -89,7 +96,7 @@ def main():
     parser.add_argument("--binary", required=True, type=os.path.abspath, help="the larch to audit")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="for the faults' and clients' dice")
     parser.add_argument("--older", type=os.path.abspath, help="a larch of another disk format, to see it refused")
-    parser.add_argument("--only", choices=[*SCENARIOS, *HEAVY, "formats"],
+    parser.add_argument("--only", choices=[*SCENARIOS, *HEAVY, *PRIVILEGED, "formats"],
                         help="one scenario; this sees too little to pass")
     options = parser.parse_args()
 
@@ -97,6 +104,8 @@ def main():
     folder, total = tempfile.mkdtemp(prefix="larch-audit-"), Verdicts()
     if options.older:
         play_together({"formats": functools.partial(formats.formats, options.older)}, 1, options, folder, total)
+    if options.only in PRIVILEGED:
+        play_together(PRIVILEGED, 1, options, folder, total)
     play_together(SCENARIOS, len(SCENARIOS), options, folder, total)
     play_together(HEAVY, 2, options, folder, total)
     if not report(total):
