@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchkv/larch/internal/directory"
 	"github.com/larchkv/larch/internal/engine"
+	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/sim/cluster"
 	"github.com/larchkv/larch/internal/sim/disk"
 	"github.com/larchkv/larch/internal/sim/world"
@@ -154,10 +155,17 @@ func (r *run) excuseLostWitness() {
 	if r.harmed == nil || r.Now() < r.calm+patience {
 		return
 	}
+	shared := map[keyspace.RangeID]bool{} // by any replica's account, since the one that waits may be behind
 	for _, m := range r.Machines {
 		for _, s := range m.Replicas() {
-			_, shared := s.Range.On(r.harmed.ID)
-			if m != r.harmed && (shared && len(s.Waiting) > 0 || slices.Contains(s.Waiting, r.harmed.ID)) {
+			if _, member := s.Range.On(r.harmed.ID); member {
+				shared[s.Range.ID] = true
+			}
+		}
+	}
+	for _, m := range r.Machines {
+		for _, s := range m.Replicas() {
+			if m != r.harmed && (shared[s.Range.ID] && len(s.Waiting) > 0 || slices.Contains(s.Waiting, r.harmed.ID)) {
 				r.Logf("the operator tells %v not to wait in r%d", m, s.Range.ID)
 				m.Events[OperatorNeeded]++
 				m.Do(func(member *engine.Member) { member.Host.StopWaiting(s.Range.ID, func(error) {}) })

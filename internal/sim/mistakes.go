@@ -31,9 +31,9 @@ func (r *run) stage() {
 // of any range. Otherwise the empty folders would rightly be admitted, and several disks would then come back old.
 func (r *run) forgetMounts() {
 	victims := r.shuffled(r.Machines)[r.Config.Replicas/2:]
-	// An empty folder at an address that some seed has not heard of would be a new node.
-	moved := func(m *cluster.Machine) bool { return m.Addr != m.String() }
-	if r.harmed != nil || r.unmounted != nil || slices.ContainsFunc(victims, moved) {
+	// An empty folder at an address that some seed has not heard of would be a new node. So would one of a machine that has yet to join.
+	unknown := func(m *cluster.Machine) bool { return m.Addr != m.String() || !m.Joined }
+	if r.harmed != nil || r.unmounted != nil || slices.ContainsFunc(victims, unknown) {
 		return
 	}
 	r.unmounted = victims

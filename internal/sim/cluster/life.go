@@ -89,7 +89,7 @@ func (l *life) open() {
 		OnSuperseded: l.renew,
 		OnMember: func(member *engine.Member) {
 			if l.process.Alive() {
-				l.member = member
+				l.member, m.Joined = member, true
 				m.listen(port)
 			}
 		},
@@ -116,11 +116,11 @@ func tame(o *pebble.Options) {
 	o.MemTableSize = 64 << 20 // memtables start small whatever this is, and half of it would start a flush
 }
 
-// askToJoin asks any node to admit this one, until it is a member; and then while it misses a neighbour.
+// askToJoin asks any node to admit this one, until it is a member that knows its cluster; and then while it misses a neighbour.
 // All machines are each other's seeds, but a staged copy has its own, and tells its address only to those.
 func (l *life) askToJoin() {
 	l.process.After(joinRetry, l.askToJoin)
-	if l.member != nil && len(l.member.Silent()) == 0 {
+	if l.member != nil && len(l.member.Silent()) == 0 && l.member.Directory.Fleet().Replicas > 0 {
 		return
 	}
 	l.main.Submit(sched.Func(func() {

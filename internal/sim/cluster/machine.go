@@ -23,6 +23,8 @@ type Machine struct {
 	Disk *disk.Disk
 	// Damaged excuses the process for stopping over what it finds on the disk.
 	Damaged bool
+	// Joined means that one of its processes has been a member.
+	Joined bool
 	// Scrapped means that the machine will never start again.
 	Scrapped bool
 	// SlowSync, unless zero, is how long a sync of the log takes.
