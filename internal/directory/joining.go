@@ -24,12 +24,11 @@ func (w Welcome) Save(files Files) error {
 	return files.WriteFile(essentialsFile, encodeFile(w.Cluster, 0, w.Records))
 }
 
-// Store returns the store that the cluster last knew the node by.
-func (w Welcome) Store() keyspace.StoreID {
+// Fleet returns the cluster as the sponsor knew it. The node in it has the store that it had before, if any.
+func (w Welcome) Fleet() *Fleet {
 	c := NewCache()
 	c.hear(w.Records...)
-	n, _ := c.Fleet().Node(w.Node)
-	return n.Store
+	return c.Fleet()
 }
 
 // sponsor gives ids to the nodes that ask this one, in turn.

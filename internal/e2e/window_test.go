@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -30,6 +31,20 @@ func TestAClusterIsFoundedWithTheLongestIDWindow(t *testing.T) {
 	for _, addr := range c.Addrs() {
 		larch(t, "", "status", "--addr", addr).prints("an id window of 1h")
 	}
+}
+
+func TestANodeThatLosesItsCopyOfTheDirectoryKeepsTheIDWindow(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 1})
+	n, err := c.Add(bounded(t))
+	must(t, err)
+	n.Kill()
+	copies, err := filepath.Glob(filepath.Join(n.Data, "directory*"))
+	must(t, err)
+	for _, file := range copies {
+		must(t, os.WriteFile(file, []byte("damaged"), 0o600))
+	}
+	c.restartWithWindow(n, "1h")
+	larch(t, "", "status", "--addr", n.Addr).prints("an id window of 10m")
 }
 
 func TestANodesFlagCannotShortenTheIDWindow(t *testing.T) {

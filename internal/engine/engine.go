@@ -157,7 +157,7 @@ func (e *Engine) Found(cluster uint64) error {
 	if err != nil {
 		return err
 	}
-	return e.adopt(cluster, id, keyspace.StoreID{})
+	return e.adopt(cluster, id, keyspace.StoreID{}, self.Pledge.Settings)
 }
 
 // Join takes the answer that some member's Directory.Admit gave to this node's Profile.
@@ -174,11 +174,13 @@ func (e *Engine) Join(w directory.Welcome) error {
 	if err := w.Save(e.store); err != nil {
 		return err
 	}
-	return e.adopt(w.Cluster, w.Node, w.Store())
+	fleet := w.Fleet()
+	previous, _ := fleet.Node(w.Node)
+	return e.adopt(w.Cluster, w.Node, previous.Store, fleet.Settings)
 }
 
-func (e *Engine) adopt(cluster uint64, id keyspace.NodeID, previous keyspace.StoreID) error {
-	if err := e.store.Adopt(cluster, id, previous); err != nil {
+func (e *Engine) adopt(cluster uint64, id keyspace.NodeID, previous keyspace.StoreID, settings directory.Settings) error {
+	if err := e.store.Adopt(cluster, id, previous, settings.IDWindow); err != nil {
 		return err
 	}
 	return e.start()

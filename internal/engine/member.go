@@ -64,7 +64,7 @@ func assemble(cfg Config, s *store.Store) (*Member, error) {
 		return nil, err
 	}
 	// A range forgets ids by its leader's window, so one node's own would do for all that it leads.
-	cfg.Host.IDWindow = m.idWindow(cfg)
+	cfg.Host.IDWindow = idWindow(cfg, s)
 	m.Desk = dateline.Desk{Boot: m.Liveness.Boot(), Clock: m.Clock, Window: cfg.Host.IDWindow}
 	m.Router = route.New(route.Config{Runtime: rt, Clock: m.Clock, Window: m.Desk.Window, Links: forward.New(forward.Config{
 		Self: m.Node, Runtime: rt, Desk: m.Desk, Budget: cfg.Budget,
@@ -105,9 +105,9 @@ func (m *Member) openDirectory(cfg Config, s *store.Store, network peer.Network)
 	return err
 }
 
-// idWindow returns the cluster's, which a member has on its disk from its charter or its welcome.
-func (m *Member) idWindow(cfg Config) time.Duration {
-	window := cmp.Or(m.Directory.Fleet().IDWindow, cfg.Host.IDWindow)
+// idWindow returns the cluster's, which a member has had from its charter or its welcome.
+func idWindow(cfg Config, s *store.Store) time.Duration {
+	window := cmp.Or(s.IDWindow(), cfg.Host.IDWindow)
 	if window != cfg.Host.IDWindow {
 		cfg.Logger.Warn("ignoring this node's --id-window, since the cluster's was fixed when it was founded", "flag", cfg.Host.IDWindow, "id_window", window)
 	}

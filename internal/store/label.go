@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/json"
 	"fmt"
+	"time"
 
 	"github.com/larchkv/larch/internal/fence"
 	"github.com/larchkv/larch/internal/keyspace"
@@ -25,18 +26,22 @@ type Identity struct {
 type label struct {
 	Format int
 	Identity
-	Doubt raftlog.Doubt // with which the present era began
-	Eras  fence.Eras    // of other nodes; and of this one, as others know it
+	IDWindow time.Duration // the cluster's; the node's copy of the directory has it too, but may be lost
+	Doubt    raftlog.Doubt // with which the present era began
+	Eras     fence.Eras    // of other nodes; and of this one, as others know it
 }
 
 // Identity returns who the store belongs to.
 func (s *Store) Identity() Identity { return s.currentLabel().Identity }
 
+// IDWindow returns the one that Adopt was given.
+func (s *Store) IDWindow() time.Duration { return s.currentLabel().IDWindow }
+
 // Adopt durably records the cluster and node that the store has joined as.
 // If another folder has been that node, this one's era comes after that one's.
-func (s *Store) Adopt(cluster uint64, node keyspace.NodeID, previous keyspace.StoreID) error {
+func (s *Store) Adopt(cluster uint64, node keyspace.NodeID, previous keyspace.StoreID, idWindow time.Duration) error {
 	l := s.currentLabel()
-	l.Cluster, l.Node = cluster, node
+	l.Cluster, l.Node, l.IDWindow = cluster, node, idWindow
 	if previous.Disk != 0 && previous != l.Store {
 		l.Store.Era = max(l.Store.Era, previous.Era).Next(s.cfg.Runtime.Random())
 	}
