@@ -292,7 +292,8 @@ func (r *run) readdress() {
 	share := world.Pick(r.World, 0.5, 1)
 	var movers []*cluster.Machine
 	for _, m := range r.Machines {
-		if m != r.harmed && !slices.Contains(r.unmounted, m) && r.Chance(share) {
+		// A folder that has yet to join would be taken for the successor of the node whose address it got.
+		if m != r.harmed && !slices.Contains(r.unmounted, m) && r.Chance(share) && m.Joined {
 			movers = append(movers, m)
 		}
 	}
