@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"hash/crc32"
-	"io"
 	"io/fs"
 	"maps"
 	"slices"
@@ -22,8 +20,8 @@ import (
 
 const suffix = ".run"
 
-// Limits bounds the files that a Folder keeps open, and the memory of their indexes and filters.
-// Beyond either, it closes those that have been used least lately.
+// Limits bounds the files that a Folder keeps open and, apart from that, the memory of the indexes and filters
+// that it keeps. Nearly every look-up of an id tests all its tree's filters, and very few go on to read a file.
 type Limits struct {
 	Files int
 	Bytes int64
@@ -32,25 +30,34 @@ type Limits struct {
 // Folder is a directory of runs, each in a numbered file. It does not know which of them matter: its
 // owner names those when it opens the folder, and holds a reference to each for as long as a restart might.
 type Folder struct {
-	fs     vfs.FS
-	dir    string
-	limits Limits
+	fs  vfs.FS
+	dir string
 
 	number atomic.Uint64 // the highest in use
 	bytes  atomic.Int64
 	waits  pread.Waits
 
-	mu        sync.Mutex
-	opened    []*Run // a ring, which the clock algorithm goes round
-	hand      int
-	openBytes int64
-	discarded []*Run
+	mu                   sync.Mutex
+	descriptors, indexes clock
+	discarded            []*Run
 }
 
 // OpenFolder opens or creates a folder, and returns the named runs, each with one reference.
 // It fails if one of them is missing, and otherwise deletes all others.
 func OpenFolder(fs vfs.FS, dir string, limits Limits, named map[uint64]Summary) (*Folder, map[uint64]*Run, error) {
-	f, runs := &Folder{fs: fs, dir: dir, limits: limits}, map[uint64]*Run{}
+	f, runs := &Folder{fs: fs, dir: dir}, map[uint64]*Run{}
+	f.descriptors = clock{
+		limit: int64(limits.Files),
+		weigh: func(*Run) int64 { return 1 },
+		used:  func(r *Run) bool { return r.descriptor.Load().used.Swap(false) },
+		take:  func(r *Run) { r.descriptor.Swap(nil).release() },
+	}
+	f.indexes = clock{
+		limit: limits.Bytes,
+		weigh: func(r *Run) int64 { return r.indexBytes },
+		used:  func(r *Run) bool { return r.reader.Load().used.Swap(false) },
+		take:  func(r *Run) { r.reader.Store(nil) },
+	}
 	if err := errors.Join(fs.MkdirAll(dir, 0o750), syncDir(fs, fs.PathDir(dir))); err != nil {
 		return nil, nil, err
 	}
@@ -109,10 +116,8 @@ func (f *Folder) Bytes() int64 { return f.bytes.Load() }
 // DiskReads counts the reads that the page cache could not serve, and their time.
 func (f *Folder) DiskReads() (count uint64, took time.Duration) { return f.waits.Total() }
 
-func (f *Folder) open(r *Run) (*reader, error) { return f.openWith(r, nil) }
-
-// openWith opens a run's file, and reads its index unless that is given.
-func (f *Folder) openWith(r *Run, encoded []byte) (*reader, error) {
+// openFile returns a descriptor of a run's file, which the caller must release. The folder keeps it too, unless it has come too late.
+func (f *Folder) openFile(r *Run) (*descriptor, error) {
 	file, err := f.fs.Open(r.name(), vfs.RandomReadsOption)
 	switch {
 	case err != nil && r.deleted.Load():
@@ -122,50 +127,30 @@ func (f *Folder) openWith(r *Run, encoded []byte) (*reader, error) {
 	case err != nil:
 		return nil, err
 	}
-	if encoded == nil {
-		encoded = make([]byte, r.indexBytes)
-		_, err = file.ReadAt(encoded, r.Bytes-r.indexBytes)
-	}
-	if errors.Is(err, io.EOF) || err == nil && crc32.Checksum(encoded, castagnoli) != r.indexSum {
-		err = r.damaged("has an index that fails its checksum")
-	}
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	rd := &reader{index: readIndex(encoded), file: file, fd: file.Fd()}
-	rd.users.Store(1)
-	rd.used.Store(true)
-	return f.keep(r, rd)
-}
-
-// keep makes rd the reader of r, unless it has come too late.
-func (f *Folder) keep(r *Run, rd *reader) (*reader, error) {
+	d := &descriptor{file: file, fd: file.Fd()}
+	d.users.Store(1)
+	d.used.Store(true)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if other := r.reader.Load(); other != nil {
-		rd.release()
-		return other, nil
-	} else if r.deleted.Load() {
-		rd.release()
-		return nil, ErrDeleted
+	if r.descriptor.Load() == nil && !r.deleted.Load() {
+		d.users.Add(1)
+		r.descriptor.Store(d)
+		f.descriptors.add(r)
 	}
-	for len(f.opened) > 0 && (len(f.opened) >= f.limits.Files || f.openBytes+r.indexBytes > f.limits.Bytes) {
-		f.hand = (f.hand + 1) % len(f.opened)
-		if !f.opened[f.hand].reader.Load().used.Swap(false) {
-			f.close(f.hand)
-		}
-	}
-	r.reader.Store(rd)
-	f.opened, f.openBytes = append(f.opened, r), f.openBytes+r.indexBytes
-	return rd, nil
+	return d, nil
 }
 
-// close takes the run at a place in the ring out of it. The folder must be locked.
-func (f *Folder) close(i int) {
-	r, last := f.opened[i], len(f.opened)-1
-	f.opened[i] = f.opened[last]
-	f.opened, f.openBytes = slices.Delete(f.opened, last, last+1), f.openBytes-r.indexBytes
-	r.reader.Swap(nil).release()
+// keepIndex returns a reader for a run's index, and keeps it likewise.
+func (f *Folder) keepIndex(r *Run, encoded []byte) *reader {
+	rd := &reader{index: readIndex(encoded)}
+	rd.used.Store(true)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if r.reader.Load() == nil && !r.deleted.Load() {
+		r.reader.Store(rd)
+		f.indexes.add(r)
+	}
+	return rd
 }
 
 func (f *Folder) discard(r *Run) {
@@ -181,9 +166,8 @@ func (f *Folder) Sweep() (err error) {
 	f.discarded = nil
 	for _, r := range discarded {
 		r.deleted.Store(true)
-		if i := slices.Index(f.opened, r); i >= 0 {
-			f.close(i)
-		}
+		f.descriptors.remove(r)
+		f.indexes.remove(r)
 	}
 	f.mu.Unlock()
 	for _, r := range discarded {
@@ -197,9 +181,8 @@ func (f *Folder) Sweep() (err error) {
 func (f *Folder) Close() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for len(f.opened) > 0 {
-		f.close(0)
-	}
+	f.descriptors.clear()
+	f.indexes.clear()
 }
 
 // File is a run that is being written. It ends with Finish or Abandon.
@@ -233,7 +216,7 @@ func (f *File) Finish() (*Run, error) {
 		return nil, err
 	}
 	r := f.folder.adopt(f.number, f.writer.summary)
-	_, _ = f.folder.openWith(r, encoded) // to spare its first reader the wait, who will otherwise meet the error
+	f.folder.keepIndex(r, encoded) // to spare its first reader the wait
 	return r, nil
 }
 

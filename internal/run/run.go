@@ -1,7 +1,7 @@
 // Package run reads and writes sorted runs: immutable sequences of pairs, in order of key.
 //
 // A run is pages of about a kilobyte, and then an index and a Bloom filter. The
-// bytes are the same in memory as in a file. While a file is open its index and filter are in memory,
+// bytes are the same in memory as in a file. While a file is in use its index and filter are in memory,
 // so a look-up is at most one read of one page. No page is cached here, since the kernel does that.
 //
 // The index has the checksums of the pages, and the run's Summary that of the index. So a page
@@ -55,7 +55,8 @@ func ReadSummary(r *wire.Reader) Summary {
 
 // Run is a sorted run, in memory or in a file.
 type Run struct {
-	reader atomic.Pointer[reader] // nil while its file is not open
+	reader     atomic.Pointer[reader]     // nil while its index is not in memory
+	descriptor atomic.Pointer[descriptor] // nil while its file is not open
 	Summary
 	Number uint64 // of its file, or zero
 
@@ -64,16 +65,19 @@ type Run struct {
 	deleted atomic.Bool
 }
 
-// reader is an open run.
-// Most look-ups end at the filter, so that and used share a cache line.
+// reader is what a run has in memory. Most look-ups end at the filter, so that and used share a cache line.
 type reader struct {
-	used atomic.Bool // since the folder last looked for a run to close
+	used atomic.Bool // since the folder last asked
 	index
-	data []byte // all of a run that is in memory
+	data []byte // all of a run that has no file
+}
 
+// descriptor is a run's open file.
+type descriptor struct {
 	file  vfs.File
 	fd    uintptr
-	users atomic.Int32 // of the file; the folder is one, until it closes the run
+	users atomic.Int32 // the folder is one, until it closes the file
+	used  atomic.Bool  // since the folder last asked
 }
 
 // InMemory returns the run that has those bytes, and keeps them.
@@ -103,27 +107,27 @@ func (r *Run) Unref() {
 	}
 }
 
-func (rd *reader) acquire() bool {
-	for users := rd.users.Load(); users > 0; users = rd.users.Load() {
-		if rd.users.CompareAndSwap(users, users+1) {
+func (d *descriptor) acquire() bool {
+	for users := d.users.Load(); users > 0; users = d.users.Load() {
+		if d.users.CompareAndSwap(users, users+1) {
 			return true
 		}
 	}
 	return false
 }
 
-func (rd *reader) release() {
-	if rd.users.Add(-1) == 0 {
-		_ = rd.file.Close() // it was only read
+func (d *descriptor) release() {
+	if d.users.Add(-1) == 0 {
+		_ = d.file.Close() // it was only read
 	}
 }
 
-// open returns the run's reader, which stays good for its index even after its file has been closed.
+// open returns the run's reader, which stays good after the folder has let go of it.
 func (r *Run) open(wait bool) (*reader, error) {
 	rd := r.reader.Load()
 	switch {
 	case rd == nil && wait:
-		return r.folder.open(r)
+		return r.loadIndex()
 	case rd == nil:
 		return nil, ErrWouldWait
 	case !rd.used.Load():
@@ -132,22 +136,42 @@ func (r *Run) open(wait bool) (*reader, error) {
 	return rd, nil
 }
 
+func (r *Run) loadIndex() (*reader, error) {
+	encoded := make([]byte, r.indexBytes)
+	if err := r.read(encoded, r.Bytes-r.indexBytes, true); err != nil {
+		return nil, err
+	}
+	if crc32.Checksum(encoded, castagnoli) != r.indexSum {
+		return nil, r.damaged("has an index that fails its checksum")
+	}
+	return r.folder.keepIndex(r, encoded), nil
+}
+
+// borrow returns the run's descriptor, which the caller must release.
+func (r *Run) borrow(wait bool) (*descriptor, error) {
+	switch d := r.descriptor.Load(); {
+	case d != nil && d.acquire():
+		d.used.Store(true)
+		return d, nil
+	case wait:
+		return r.folder.openFile(r)
+	}
+	return nil, ErrWouldWait
+}
+
 // read fills p from the run's file.
 func (r *Run) read(p []byte, offset int64, wait bool) error {
-	rd, err := r.open(wait)
-	for err == nil && !rd.acquire() {
-		rd, err = r.open(wait)
-	}
+	d, err := r.borrow(wait)
 	if err != nil {
 		return err
 	}
-	defer rd.release()
+	defer d.release()
 	switch {
-	case rd.fd == vfs.InvalidFd && wait:
-		_, err = rd.file.ReadAt(p, offset)
+	case d.fd == vfs.InvalidFd && wait:
+		_, err = d.file.ReadAt(p, offset)
 	case wait:
-		_, err = pread.At(rd.fd, rd.file, p, offset, &r.folder.waits)
-	case rd.fd == vfs.InvalidFd || !pread.Cached(rd.fd, p, offset):
+		_, err = pread.At(d.fd, d.file, p, offset, &r.folder.waits)
+	case d.fd == vfs.InvalidFd || !pread.Cached(d.fd, p, offset):
 		return ErrWouldWait
 	}
 	if errors.Is(err, io.EOF) {
@@ -156,10 +180,13 @@ func (r *Run) read(p []byte, offset int64, wait bool) error {
 	return err
 }
 
-// Warm opens the run's file, and has the kernel cache whatever of it seems not to be cached. Errors are left for a look-up to meet.
+// Warm loads the run's index, and has the kernel cache whatever of its file seems not to be cached. Errors are left for a look-up to meet.
 func (r *Run) Warm(buffer []byte) {
 	const probeBytes = 8 << 10
-	for offset := int64(0); r.InFile() && offset < r.Bytes; offset += int64(len(buffer)) {
+	if _, err := r.open(true); err != nil || !r.InFile() {
+		return
+	}
+	for offset := int64(0); offset < r.Bytes; offset += int64(len(buffer)) {
 		chunk := buffer[:min(int64(len(buffer)), r.Bytes-offset)]
 		if r.read(chunk[:min(probeBytes, len(chunk))], offset, false) != nil && r.read(chunk, offset, true) != nil {
 			return

@@ -145,12 +145,14 @@ func TestAFolderKeepsWithinItsLimitsAndSparesWhatIsBusy(t *testing.T) {
 		f := newFolder(t, limits)
 		busy, reopened := write(t, f, numbered(999)), 0
 		for range 40 {
-			write(t, f, numbered(999))
-			if busy.reader.Load() == nil {
+			_, _, err := get(write(t, f, numbered(999)), "00007", true)
+			must(t, err)
+			if busy.reader.Load() == nil || busy.descriptor.Load() == nil {
 				reopened++
 			}
-			if _, found, err := get(busy, "00007", true); !found || err != nil || len(f.opened) > 4 {
-				t.Fatalf("with %+v, %d files are open, and a look-up gives %v, %v", limits, len(f.opened), found, err)
+			_, found, err := get(busy, "00007", true)
+			if !found || err != nil || len(f.descriptors.ring) > limits.Files || f.indexes.weight > limits.Bytes {
+				t.Fatalf("with %+v, %d files are open and %d indexes kept, and a look-up gives %v, %v", limits, len(f.descriptors.ring), len(f.indexes.ring), found, err)
 			}
 		}
 		if reopened > 20 {
@@ -160,6 +162,18 @@ func TestAFolderKeepsWithinItsLimitsAndSparesWhatIsBusy(t *testing.T) {
 		if _, _, err := get(busy, "00007", false); !errors.Is(err, ErrWouldWait) {
 			t.Errorf("a look-up that must not wait met a closed file, and gave %v", err)
 		}
+	}
+}
+
+func TestAFilterOutlastsItsFilesDescriptor(t *testing.T) {
+	f := newFolder(t, Limits{Files: 1, Bytes: 1 << 30})
+	closed, open := write(t, f, numbered(999)), write(t, f, numbered(999))
+	for _, r := range []*Run{closed, open} {
+		_, _, err := get(r, "00007", true)
+		must(t, err)
+	}
+	if _, found, err := get(closed, "00007x", false); found || err != nil || closed.descriptor.Load() != nil {
+		t.Errorf("a look-up of an absent key gave %v, %v, or opened the file", found, err)
 	}
 }
 

@@ -54,7 +54,7 @@ type Config struct {
 // The store's shares of the node's memory: one part in so many.
 const (
 	journalShare  = 8   // beyond it the largest runs in memory go to files, and at twice that, writes are refused
-	indexShare    = 8   // files that have not been read lately are closed
+	indexShare    = 8   // the indexes and filters that have not been used lately are dropped
 	memtableShare = 128 // for each of Pebble's, of which there are mostly two
 )
 
