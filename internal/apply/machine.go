@@ -63,6 +63,7 @@ type Machine struct {
 
 	diskFull bool          // as the entry being applied says
 	clockAt  time.Duration // the local time at which meta.Clock was last advanced
+	tokenAt  time.Duration // by the range's clock, no token has been filed since
 
 	name, payload []byte // scratch
 	replayed      command.Call
@@ -78,7 +79,7 @@ func Open(env *Env, meta state.Meta) (*Machine, error) {
 }
 
 func newMachine(env *Env, meta state.Meta, trees *state.Range, owner rowcache.Owner) *Machine {
-	m := &Machine{env: env, meta: meta, saved: meta.Applied.Index, trees: trees, clockAt: env.Runtime.Now()}
+	m := &Machine{env: env, meta: meta, saved: meta.Applied.Index, trees: trees, clockAt: env.Runtime.Now(), tokenAt: meta.Clock}
 	m.meta.Expiries = slices.Clone(meta.Expiries)
 	m.holds, m.receipts = holds.NewIndex(trees, &m.meta), receipts.NewBook(trees, &m.meta)
 	m.shared = &Shared{env: env, trees: trees, owner: owner}

@@ -75,7 +75,10 @@ func (m *Machine) writeOnce(call *command.Call) error {
 	row := old
 	sent := m.meta.Clock - (m.meta.Now - call.Born) // by the range's clock
 
-	first, err := m.receipts.Find(m.nameToken(call), sent)
+	var first receipts.Receipt
+	if m.receipts.Counts(m.tokenAt, sent) { // few requests file a token, and most ranges have none
+		first, err = m.receipts.Find(m.nameToken(call), sent)
+	}
 	switch {
 	case err != nil:
 	case first.Payload != nil:
@@ -203,6 +206,7 @@ func (m *Machine) fileToken(call *command.Call) {
 			m.payload = call.Results[i].Append(m.payload)
 		}
 		m.receipts.File(m.nameToken(call), m.payload)
+		m.tokenAt = m.meta.Clock
 	}
 }
 

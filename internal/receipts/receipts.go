@@ -56,6 +56,11 @@ func (b *Book) Find(name []byte, asOf time.Duration) (Receipt, error) {
 	return b.since(name, asOf-b.lifetime())
 }
 
+// Counts reports whether what was filed at one time of the range's clock could be found as of another.
+func (b *Book) Counts(filed, asOf time.Duration) bool {
+	return filed+time.Millisecond >= asOf-b.lifetime()
+}
+
 func (b *Book) since(name []byte, oldest time.Duration) (r Receipt, err error) {
 	err = b.trees.Get(state.IDs, name, func(value []byte) error {
 		// What is forgotten must not show, since some replicas still have it and some do not.
