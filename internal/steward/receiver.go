@@ -15,7 +15,8 @@ const (
 	// copyOverheadBytes is what sending a replica is taken to cost besides its size.
 	copyOverheadBytes = 8 << 20
 	// receiveBudgetBytes bounds the replicas on their way to a node: two of the
-	// usual size, or some dozens of small ones. Ranges in danger get twice that.
+	// usual size, or some dozens of small ones. Ranges in danger get four times that,
+	// since each keeps its share until a flush and a promotion have followed its copying.
 	receiveBudgetBytes = 256 << 20
 
 	// A promise lapses if its replica has not come in this time, and at this rate.
@@ -167,7 +168,7 @@ func (r *receiver) hasRoom(bytes float64, endangered bool) bool {
 	})
 	budget := float64(receiveBudgetBytes)
 	if endangered {
-		budget *= 2
+		budget *= 4
 	}
 	for _, id := range r.arriving {
 		budget -= r.promises[id].weight[placement.Bytes] + copyOverheadBytes
