@@ -8,7 +8,17 @@ the fleet's rate was in packets and wake-ups.
 The log and the links between nodes have no timer at all: they write when the step workers have run out of work, which on a busy node is once a round, and on a quiet one is at once.
 Replies wait only while their stream has other commands under way, and then no longer than the next round. The gate, the log's gap and the gauges are deleted.
 
-RESULTS
+| | Before | With rounds |
+|---|--:|--:|
+| The shop at 30,000/s, with rows in files: CPU µs a command, in single trials on a busy machine | 158 | 134 |
+| One client at 850,000/s: the median read and write, ms | 4.3, 9.0 | 7.4, 7.7 |
+| The Redis port, not pipelined, at 20,000/s: CPU µs a command | 143 | 174 |
+| The same: the median write, ms | 3.5 | 2.2 |
+
+The last three rows compare `a21dd54` with later commits, and so include the new storage.
+
+**The price.** A read's confirmation now waits for the round, which adds about 3 ms to a read on a busy node, and a write gains about half of that. We took that, since the p99 of writes is what limits the rate.
+Thin Redis traffic is answered sooner, and costs a fifth more CPU.
 
 **Not built.** Each connection still has its own reader and writer. A program that makes only the packets and syncs of a replicated store spent 4.6 µs a command with one poller and 8.3 with goroutines, at 600,000 a second,
 so a poller should save up to two of twelve cores with 48 clients. The limits on load and the detectors of health have not been merged either.

@@ -28,7 +28,14 @@ and is read only at a restart. A manifest and a journal of our own would have be
 
 ## What it gave
 
-RESULTS
+| The shop, at each commit's highest rate | `a21dd54` | With trees in files, and [rounds](rounds.md) |
+|---|--:|--:|
+| The median rate held, in three alternating short runs | 75,000/s | 210,000/s |
+| CPU a command, in a long run | 95 to 108 µs | 43 µs |
+| Look-ups | 28 µs | 7.2 µs |
+| Saves, flushes and compactions | 9.5 µs | 3.4 µs |
+
+By itself, without rounds, it took a command at 30,000 a second from 202 to 158 µs, in single trials on a busy machine. [Performance](../docs/performance.md) has every run.
 
 The change took out about 460 more lines than it added, tests aside.
 
@@ -45,6 +52,17 @@ whose own checksum is kept with the file's name (`c758bf9`). That costs four byt
 
 After a restart under load, one node led 1,672 ranges of 1,800 for over 90 s. A busy leader handed over one range at a time, a caution from when a cold row was dear. It now hands over a sixteenth in a round.
 
+## The full run
+
+Short runs held 210,000 a second, and then the first full run missed 180,000. Only writes were slow, so we looked at the log's syncs, which were quick. A trace showed a garbage collection every 3 s in place of every 20,
+and apply workers opening files. After twenty minutes a node had 5,700 files, and a limit of 20,000 descriptors left it 4,832 for them. Closing a file dropped its index and filter too, and nearly every write tests
+all the filters of its range's ids. Descriptors and indexes now have a cache each. That took 2.3 µs from a command, and nearly all of the garbage.
+
+Half of the look-ups of ids were for a request's token, which few requests file. A range now skips that look-up unless it has filed a token lately (`2941a7c`).
+With both changes, look-ups of ids fell from 3.7 to 2.1 µs a command. They were not measured apart.
+
+We also tried not looking for compactions while nothing has changed, since an idle node walks all its ranges twice a second for that. With 20,000 ranges it took 0.039 of a core against 0.040, so we did not keep it.
+
 ## Cold starts and rebuilds
 
 These are single trials on a busy machine, with the three nodes on one disk.
@@ -55,8 +73,10 @@ These are single trials on a busy machine, with the three nodes on one disk.
 | **The node also reads its files from end to end** | 4 s | 0.4% |
 
 A snapshot is the range's runs merged into packed pages. Sending the files as they are would save about 200 s of CPU in a rebuild of 900 million rows, but would send
-the other half of every recent split, and a full follower could not be sent less than it has. We did not build that. With one worker receiving, a wiped node was rebuilt at 14.5 ranges a second,
-which is about 125 s in all. It now has two.
+the other half of every recent split, and a full follower could not be sent less than it has. We did not build that.
 
-**Wrong guesses.** That moving the pages out would be the small change, and the rest could wait: moving everything deleted more than it added.
+With one worker receiving, a wiped node was rebuilt at 14.5 ranges a second, which is about 125 s in all. We took that worker for the limit, and gave it a second; the rebuild then took 120 s.
+The receiver's budget allowed 14 such ranges at once, and each kept its share for about a second, until a flush and a promotion had followed its copying. @@RB@@
+
+**Wrong guesses.** That a short run would show the steady state. That moving the pages out would be the small change, and the rest could wait: moving everything deleted more than it added.
 And that a checksum in each page was enough, since Pebble's blocks have no more.

@@ -18,7 +18,7 @@ Which holds are in memory differs between replicas, so the order in which they e
 
 The table in memory is a linear hash table, which grows by one bucket at a time, in pages that the collector need not read.
 
-The cost is that a range with many spilled holds reads them all about every two minutes, and once after a restart. [Performance](../docs/performance.md#twenty-million-holds) has the measurement.
+The cost is that a range with many spilled holds reads them all about every two minutes, and once after a restart. [Performance](shop-on-vms.md#twenty-million-holds) has the measurement.
 
 **Wrong guess.** That a hold costs a fixed number of bytes. Names may be over a kilobyte, and the first budget did not count them (`e07fb05`).
 
