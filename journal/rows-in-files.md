@@ -56,10 +56,11 @@ After a restart under load, one node led 1,672 ranges of 1,800 for over 90 s. A 
 
 Short runs held 210,000 a second, and then the first full run missed 180,000. Only writes were slow, so we looked at the log's syncs, which were quick. A trace showed a garbage collection every 3 s in place of every 20,
 and apply workers opening files. After twenty minutes a node had 5,700 files, and a limit of 20,000 descriptors left it 4,832 for them. Closing a file dropped its index and filter too, and nearly every write tests
-all the filters of its range's ids. Descriptors and indexes now have a cache each. That took 2.3 µs from a command, and nearly all of the garbage.
+all the filters of its range's ids. Descriptors and indexes now have a cache each. That took about 1.7 µs from a command, and collections came every 15 s again.
 
 Half of the look-ups of ids were for a request's token, which few requests file. A range now skips that look-up unless it has filed a token lately (`2941a7c`).
 With both changes, look-ups of ids fell from 3.7 to 2.1 µs a command. They were not measured apart.
+The second full run [missed as well](../docs/performance.md#forty-minutes), apparently through its host.
 
 We also tried not looking for compactions while nothing has changed, since an idle node walks all its ranges twice a second for that. With 20,000 ranges it took 0.039 of a core against 0.040, so we did not keep it.
 
@@ -76,7 +77,7 @@ A snapshot is the range's runs merged into packed pages. Sending the files as th
 the other half of every recent split, and a full follower could not be sent less than it has. We did not build that.
 
 With one worker receiving, a wiped node was rebuilt at 14.5 ranges a second, which is about 125 s in all. We took that worker for the limit, and gave it a second; the rebuild then took 120 s.
-The receiver's budget allowed 14 such ranges at once, and each kept its share for about a second, until a flush and a promotion had followed its copying. @@RB@@
+The receiver's budget allowed 14 such ranges at once, and each kept its share for about a second, until a flush and a promotion had followed its copying. With twice the budget it took 77 s (`b08d218`).
 
 **Wrong guesses.** That a short run would show the steady state. That moving the pages out would be the small change, and the rest could wait: moving everything deleted more than it added.
 And that a checksum in each page was enough, since Pebble's blocks have no more.
