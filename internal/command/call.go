@@ -155,12 +155,39 @@ func (s Status) String() string { return statusNames[s] }
 // Retryable reports whether s is a refusal that may pass by itself.
 func (s Status) Retryable() bool { return s >= Elsewhere && s <= Early }
 
+// Cause says what a refusal was for, where that decides what its caller should do next.
+// The numbers are part of the wire format.
+type Cause uint8
+
+const (
+	NoCause Cause = iota
+	// NodeLoad means that the whole node has more calls than it can serve in time. It should be sent fewer.
+	NodeLoad
+	// Memory means that calls like this one, or those of its range, hold all the memory that they may.
+	Memory
+	// Storage means that the node's store is behind with compacting.
+	Storage
+	// Unreachable means that the reply is a link's own: no node made it.
+	Unreachable
+)
+
+var causeTexts = [...]string{
+	NodeLoad:    "the node is overloaded; retry after a pause",
+	Memory:      "the node has no memory to spare for this command just now",
+	Storage:     "the node's store is behind with compacting",
+	Unreachable: "the node cannot be reached",
+}
+
+// String explains c to a person.
+func (c Cause) String() string { return causeTexts[c] }
+
 // Reply is the answer to one copy of a request.
 type Reply struct {
 	Status  Status
+	Cause   Cause
 	Results []Result // if Done
 
-	Reason string               // optional words for a person
+	Reason string               // optional words for a person; no program may go by them
 	Range  *keyspace.Descriptor // with Elsewhere: the key's range, if the node knows it
 	Leader keyspace.NodeID      // with Elsewhere: its leader, or zero
 }
@@ -206,6 +233,12 @@ func (c *Call) Finish(s Status) {
 		c.Results = c.Results[:0]
 	}
 	c.Caller.Answer(c)
+}
+
+// Fail is Finish for a call that has no results, for a cause.
+func (c *Call) Fail(s Status, cause Cause) {
+	c.Cause = cause
+	c.Finish(s)
 }
 
 // Submitter takes calls and finishes each of them in bounded time.

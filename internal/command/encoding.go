@@ -132,7 +132,7 @@ func (p *Reply) Append(b []byte) []byte {
 		}
 		return b
 	}
-	b = wire.Bool(wire.Uint(wire.Bytes(b, p.Reason), p.Leader), p.Range != nil)
+	b = wire.Bool(wire.Uint(wire.Bytes(append(b, byte(p.Cause)), p.Reason), p.Leader), p.Range != nil)
 	if p.Range != nil {
 		b = p.Range.Append(b)
 	}
@@ -157,7 +157,10 @@ func (p *Reply) Read(r *wire.Reader) {
 			p.Results[i].Read(r)
 		}
 	default:
-		p.Reason, p.Leader = r.Text(), keyspace.NodeID(r.Uint())
+		p.Cause, p.Reason, p.Leader = Cause(r.Byte()), r.Text(), keyspace.NodeID(r.Uint())
+		if int(p.Cause) >= len(causeTexts) {
+			p.Cause = NoCause // it is from a newer node
+		}
 		if r.Bool() {
 			p.Range = keyspace.ReadDescriptor(r)
 		}

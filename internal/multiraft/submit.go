@@ -119,7 +119,7 @@ func (h *Host) accept(g *group, c *command.Call, room *overload.Room) bool {
 	} else if leader := g.leaderNode(); leader != 0 && leader != h.self.Node {
 		g.redirect(c)
 	} else if h.cfg.Store.State.Swamped() && !h.takesDespiteCompactions(c) {
-		c.Reason = "the node's store is behind with compacting"
+		c.Cause = command.Storage
 		h.turnAway(c, command.Overloaded)
 	} else if c.Forsaken(h.cfg.Clock) {
 		h.turnAway(c, command.Unavailable)
@@ -142,7 +142,7 @@ func (h *Host) shedCall(g *group, c *command.Call) {
 		h.turnAway(c, command.Unavailable)
 		return
 	}
-	c.Reason = overload.Reason
+	c.Cause = command.NodeLoad
 	h.turnAway(c, command.Overloaded)
 }
 
@@ -177,6 +177,7 @@ func (g *group) dispatch(c *command.Call) (read confirm.Read, due bool) {
 	case outcome == apply.Found && g.reigns(r.Reign):
 		return confirm.Read{Call: c, Reign: r.Reign}, false
 	case !g.admit(c):
+		c.Cause = command.Memory
 		g.host.turnAway(c, command.Overloaded)
 	case outcome == apply.NeedsDisk:
 		return g.readCold(c, r), false

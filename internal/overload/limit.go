@@ -17,9 +17,6 @@ import (
 	"github.com/larchkv/larch/internal/sched"
 )
 
-// Reason marks a refusal that is for the load on the whole node, and not for memory or for one range.
-const Reason = "the node is overloaded; retry after a pause"
-
 const (
 	// target is the time that a task may wait for a processor and in all the pools together. A write waits in each more than once.
 	target = 18 * time.Millisecond

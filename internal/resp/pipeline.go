@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/command"
-	"github.com/larchkv/larch/internal/overload"
 )
 
 // maxDoubtBytes bounds the unsettled writes of a connection. Beyond it, new writes are refused.
@@ -205,7 +204,7 @@ func (p *pipeline) settle(l *lane) {
 		p.settleDoubt(l)
 		return
 	}
-	if l.Status == command.Overloaded && l.Reason != overload.Reason && l.retries < maxRetries && l.Room() > 0 && !l.Writes() {
+	if l.Status == command.Overloaded && l.Cause != command.NodeLoad && l.retries < maxRetries && l.Room() > 0 && !l.Writes() {
 		l.retries, p.getWindow = l.retries+1, p.getWindow/2
 		p.again = append(p.again, l)
 		return

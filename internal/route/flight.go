@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -27,9 +28,26 @@ const (
 	maxCredit  = 100 * pressCost
 
 	maxSpareFlights = 1 << 14
+)
 
-	undatable  = "the node could not tell how old the command was"
-	unanswered = "no answer came in time"
+// outcome is how a call ends.
+type outcome struct {
+	status command.Status
+	cause  command.Cause
+	reason string
+}
+
+func outcomeOf(a *attempt) outcome { return outcome{a.Status, a.Cause, a.Reason} }
+
+// The refusals that a Router makes by itself.
+var (
+	overloaded = outcome{status: command.Overloaded, cause: command.NodeLoad}
+	crowded    = outcome{command.Overloaded, command.Memory, "too many commands are waiting for an answer"}
+	tooLarge   = outcome{command.Overloaded, command.Memory, "large values are being written faster than the node can take them"}
+	closed     = outcome{status: command.Unavailable, reason: "shutting down"}
+	timeless   = outcome{status: command.Unavailable, reason: "this node has only just started, and had yet to hear from the others"}
+	undatable  = outcome{status: command.Unavailable, reason: "the node could not tell how old the command was"}
+	unanswered = outcome{status: command.Unavailable, reason: "no answer came in time"}
 )
 
 // flight is a call from its admission to its end.
@@ -52,9 +70,7 @@ type flight struct {
 	age     age  // when a copy was last refused as stale
 	resumed bool // its caller was told Unknown before, and waits to hear that no copy can apply
 
-	// The last refusal, which is the outcome if time runs out.
-	status command.Status
-	reason string
+	refusal outcome // the last one, which stands if time runs out
 }
 
 // attempt is one copy of a call. It shares no slice with the call, because the
@@ -81,28 +97,28 @@ func (r *Router) newAttempt() *attempt {
 
 func (r *Router) admit(w *work, c *command.Call, timeout time.Duration, room *overload.Room) Ticket {
 	if err := c.Validate(); err != nil {
-		w.finish(c, command.Invalid, err.Error())
+		w.finish(c, outcome{status: command.Invalid, reason: err.Error()})
 		return Ticket{}
 	}
 	bytes, resumed := c.Size(), c.Writes() && (c.Resent || c.Token != command.Token{})
 	if r.closed || len(r.flights) >= r.cfg.MaxCalls || r.bytes+bytes > r.cfg.MaxBytes {
-		status, reason := command.Overloaded, "too many commands are waiting for an answer"
+		refusal := crowded
 		if r.closed {
-			status, reason = command.Unavailable, "shutting down"
+			refusal = closed
 		}
 		if resumed {
-			status = command.Unknown
+			refusal.status = command.Unknown
 		}
-		w.finish(c, status, reason)
+		w.finish(c, refusal)
 		return Ticket{}
 	}
 
 	if c.Writes() && !resumed && !c.System() && (r.earliest == never || c.Born != 0 && c.Born < r.earliest) {
-		w.finish(c, command.Unavailable, "this node has only just started, and had yet to hear from the others")
+		w.finish(c, timeless)
 		return Ticket{}
 	}
 	if !resumed && !c.Patient && !c.System() && !room.Take(c.Urgent()) {
-		w.finish(c, command.Overloaded, overload.Reason)
+		w.finish(c, overloaded)
 		return Ticket{}
 	}
 
@@ -110,7 +126,7 @@ func (r *Router) admit(w *work, c *command.Call, timeout time.Duration, room *ov
 	r.token.Serial++
 	*f = flight{
 		call: c, place: len(r.flights), serial: r.token.Serial, bytes: bytes, started: now, deadline: now + timeout,
-		attempt: f.attempt, doubt: resumed, resumed: resumed, status: command.Unavailable,
+		attempt: f.attempt, doubt: resumed, resumed: resumed, refusal: outcome{status: command.Unavailable},
 	}
 	r.flights, r.bytes = append(r.flights, f), r.bytes+bytes
 	if c.Writes() && c.Token == (command.Token{}) {
@@ -172,7 +188,8 @@ func (r *Router) spares(w *work, f *flight, n *node) bool {
 	if f.doubt || f.call.Urgent() || n.throttle.Allows(r.cfg.Runtime, r.now(w)) {
 		return false
 	}
-	if f.status, f.reason = command.Overloaded, overload.Reason; f.call.Patient {
+	f.refusal = overloaded
+	if f.call.Patient {
 		r.pause(w, f)
 	} else {
 		r.giveUp(w, f)
@@ -257,7 +274,7 @@ func FinishAll(calls []*command.Call) {
 }
 
 func (r *Router) take(w *work, a *attempt) {
-	if a.Reason == unreachable {
+	if a.Cause == command.Unreachable {
 		a.node.avoided = true
 	} else {
 		a.node.avoided, a.node.spoke, a.node.owes = false, true, false
@@ -281,17 +298,17 @@ func (r *Router) judge(w *work, f *flight, a *attempt) {
 			a.target.leader, a.target.served, a.target.troubled = a.node.id, a.node.id, false
 		}
 		f.call.Results = append(f.call.Results[:0], a.Results...)
-		r.land(w, f, command.Done, "")
+		r.land(w, f, outcome{status: command.Done})
 	case command.Stale:
 		r.judgeStale(w, f)
 	case command.Invalid:
-		r.land(w, f, a.Status, a.Reason)
+		r.land(w, f, outcomeOf(a))
 	case command.Unauthenticated, command.Forbidden:
-		f.status, f.reason = a.Status, a.Reason
+		f.refusal = outcomeOf(a)
 		r.giveUp(w, f)
 	case command.Overloaded, command.DiskFull:
-		f.status, f.reason = a.Status, a.Reason
-		if a.Reason == overload.Reason {
+		f.refusal = outcomeOf(a)
+		if a.Cause == command.NodeLoad {
 			a.node.throttle.Refused(r.now(w))
 		}
 		if a.Status == command.Overloaded && f.call.Patient || r.mayPress(f) {
@@ -300,12 +317,16 @@ func (r *Router) judge(w *work, f *flight, a *attempt) {
 			r.giveUp(w, f)
 		}
 	case command.Early:
-		f.status, f.reason = command.Unavailable, undatable
+		f.refusal = undatable
 		r.retry(w, f, nil)
 	default:
 		f.doubt = f.doubt || a.Status == command.Unknown && a.Writes()
-		f.status, f.reason = command.Unavailable, a.Reason
-		r.retry(w, f, r.redirect(f, a))
+		f.refusal = outcome{command.Unavailable, a.Cause, a.Reason}
+		if a.Cause == command.Memory { // no other node would do better
+			r.pause(w, f)
+		} else {
+			r.retry(w, f, r.redirect(f, a))
+		}
 	}
 }
 
@@ -334,13 +355,13 @@ func (r *Router) ageOf(w *work, f *flight) age {
 func (r *Router) judgeStale(w *work, f *flight) {
 	whenSent := f.age
 	f.age = r.ageOf(w, f)
-	f.status, f.reason = command.Unavailable, undatable
+	f.refusal = undatable
 	switch {
 	case f.age == young, f.resumed && whenSent == young:
 		// Only a copy that was sent after the window takes the range's time past the dates of all the others.
 		r.retry(w, f, nil)
 	case f.age == old, f.resumed:
-		r.land(w, f, command.Stale, "")
+		r.land(w, f, outcome{status: command.Stale})
 	default:
 		r.giveUp(w, f) // we may neither date it again nor forbid the caller to retry
 	}
@@ -406,7 +427,7 @@ func (r *Router) pause(w *work, f *flight) {
 // abandon stops waiting for the copy that is out. The links still own it.
 func (f *flight) abandon() {
 	f.doubt = f.doubt || f.call.Writes()
-	f.status, f.reason = command.Unavailable, unanswered
+	f.refusal = unanswered
 	f.attempt.flight = nil
 	f.attempt, f.out = nil, false
 }
@@ -416,25 +437,26 @@ func (r *Router) giveUp(w *work, f *flight) {
 		f.abandon()
 	}
 	if f.doubt {
-		f.status = command.Unknown
+		f.refusal.status = command.Unknown
 	}
-	r.land(w, f, f.status, f.reason)
+	r.land(w, f, f.refusal)
 }
 
 // land ends f, which has no copy out.
-func (r *Router) land(w *work, f *flight, status command.Status, reason string) {
+func (r *Router) land(w *work, f *flight, end outcome) {
 	c := f.call
-	if c.Resent = status == command.Unknown; !c.Resent {
+	c.Resent = end.status == command.Unknown
+	if !c.Resent {
 		c.Token, c.Born = command.Token{}, 0
 	}
-	w.finish(c, status, reason)
+	w.finish(c, end)
 
 	last := len(r.flights) - 1
 	r.flights[last].place = f.place
 	r.flights[f.place], r.flights[last] = r.flights[last], nil
 	r.flights, r.bytes = r.flights[:last], r.bytes-f.bytes
 
-	f.call, f.reason = nil, ""
+	f.call, f.refusal = nil, outcome{}
 	if a := f.attempt; a != nil { // let go of the buffers that its strings lie in
 		a.Key, a.Reason = "", ""
 		clear(a.Commands)
@@ -445,7 +467,7 @@ func (r *Router) land(w *work, f *flight, status command.Status, reason string) 
 	}
 }
 
-func (w *work) finish(c *command.Call, status command.Status, reason string) {
-	c.Reply = command.Reply{Status: status, Results: c.Results, Reason: reason}
+func (w *work) finish(c *command.Call, end outcome) {
+	c.Reply = command.Reply{Status: end.status, Cause: end.cause, Results: c.Results, Reason: cmp.Or(end.reason, end.cause.String())}
 	w.finished = append(w.finished, c)
 }

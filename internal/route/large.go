@@ -39,7 +39,7 @@ func (r *Router) holdBack(w *work, f *flight, n *node) bool {
 	if f.awaits != n {
 		f.awaits, n.large.waiting = n, append(n.large.waiting, Ticket{f, f.serial})
 	}
-	f.status, f.reason = command.Overloaded, "large values are being written faster than the node can take them"
+	f.refusal = tooLarge
 	f.due = r.now(w) + largeReview
 	return true
 }

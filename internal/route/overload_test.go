@@ -6,7 +6,6 @@ import (
 
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/keyspace"
-	"github.com/larchkv/larch/internal/overload"
 	"github.com/larchkv/larch/internal/route"
 )
 
@@ -17,8 +16,7 @@ func TestAnOverloadedNodeIsSparedMostOfTheExcess(t *testing.T) {
 		if room--; room >= 0 || c.Urgent() {
 			done(c)
 		} else {
-			c.Reason = overload.Reason
-			c.Finish(command.Overloaded)
+			c.Fail(command.Overloaded, command.NodeLoad)
 		}
 	})
 	offer := func(calls int) (last *outcome) {
@@ -51,8 +49,7 @@ func TestANodeThatRefusedEverythingIsSoonAskedAgain(t *testing.T) {
 	stalled := true
 	w := newWorld(route.Config{}, func(_ keyspace.NodeID, c *command.Call) {
 		if stalled {
-			c.Reason = overload.Reason
-			c.Finish(command.Overloaded)
+			c.Fail(command.Overloaded, command.NodeLoad)
 		} else {
 			done(c)
 		}

@@ -43,20 +43,11 @@ type Links interface {
 	Send(node keyspace.NodeID, calls []*command.Call)
 }
 
-// unreachable is the Reason by which a Router knows that no node made a reply.
-const unreachable = "the node cannot be reached"
-
 // Unsent finishes a call that never left this process.
-func Unsent(c *command.Call) {
-	c.Reason = unreachable
-	c.Finish(command.Unavailable)
-}
+func Unsent(c *command.Call) { c.Fail(command.Unavailable, command.Unreachable) }
 
 // Lost finishes a call that was sent, and whose reply will not come.
-func Lost(c *command.Call) {
-	c.Reason = unreachable
-	c.Finish(command.Unknown)
-}
+func Lost(c *command.Call) { c.Fail(command.Unknown, command.Unreachable) }
 
 // Config is what a Router needs. Zero limits stand for the defaults.
 type Config struct {

@@ -24,7 +24,7 @@ import (
 
 const (
 	// Magic begins differently from HTTP/2, TLS and a peer's greeting. Its number is the version of this format.
-	Magic = "stream2\n"
+	Magic = "stream3\n"
 
 	// These bound the bodies.
 	maxGreetingBytes = 4 << 10

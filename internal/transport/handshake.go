@@ -23,7 +23,7 @@ const (
 	// magic begins differently from HTTP/2, TLS and stream.Magic.
 	magic = "larch\n"
 	// format is the version of everything that nodes say to each other.
-	format = 4
+	format = 5
 
 	maxHelloBytes    = 1 << 10
 	handshakeTimeout = 3 * time.Second
