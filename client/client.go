@@ -5,8 +5,8 @@
 // and dead nodes. Its retries never apply a command twice. One Client serves a
 // whole program: all its methods are safe for concurrent use.
 //
-// A busy Client holds commands for about a millisecond, so that they share a frame.
-// One that is quiet, or has only a few callers, sends at once.
+// While the nodes are busy, a Client holds commands for up to 3 ms, so that they share a packet.
+// Otherwise it sends at once.
 //
 // Commands that overlap in time may take effect in any order.
 //
@@ -39,6 +39,7 @@ import (
 	"github.com/larchkv/larch/internal/route"
 	"github.com/larchkv/larch/internal/sched"
 	"github.com/larchkv/larch/internal/seeds"
+	"github.com/larchkv/larch/internal/watchdog"
 )
 
 // DefaultTimeout is how long a command is retried if nothing says otherwise.
@@ -81,6 +82,7 @@ type Client struct {
 	beat     *pace.Client
 	follower *dateline.Follower
 	router   *route.Router
+	watchdog *watchdog.Watchdog
 	links    links
 
 	ctx     context.Context // ends at Close
@@ -112,7 +114,7 @@ func Dial(ctx context.Context, addrs []string, opts ...Option) (*Client, error) 
 	c.runtime = sched.NewSystem()
 	c.follower = &dateline.Follower{Runtime: c.runtime, Clock: sched.NewClusterClock(c.runtime)}
 	c.beat = pace.NewClient(c.runtime, c.follower.Clock)
-	c.links.client = c
+	c.links.client, c.watchdog = c, watchdog.New(watchPeriod)
 	c.router = route.New(route.Config{
 		Runtime: c.runtime, Clock: c.follower.Clock, Links: &c.links, Timeout: c.timeout, MaxCalls: c.maxPending,
 	})

@@ -219,6 +219,31 @@ func TestACartsSaleBeginsOnlyIfEveryLineIsKnownLiveAndThenGoesOn(t *testing.T) {
 	check(t, c.CommitCart(ctx, client.Cart{Hold: "h", Lines: []client.Line{{Key: "a"}, {Key: "b"}}}))
 }
 
+func TestAValueThatIsLargerThanTheLastIsAskedForAgain(t *testing.T) {
+	asked := 0
+	f := newFake(t, func(_ keyspace.NodeID, c *command.Call) {
+		asked++
+		size, _ := strconv.Atoi(c.Key)
+		if c.Commands[0].Fits(size) {
+			answer(c, command.Result{Found: true, Value: string(make([]byte, size))})
+		} else {
+			answer(c, command.Result{Found: true, More: true, N: int64(size)})
+		}
+	})
+	c, sizes := f.dial(t), []int{10, 5000, 5000, command.MaxValueBytes, 10}
+	for _, size := range sizes {
+		value, _, err := c.Get(t.Context(), strconv.Itoa(size))
+		if err != nil || len(value) != size {
+			t.Fatalf("a value of %d bytes came with %d: %v", size, len(value), err)
+		}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if asked < len(sizes)+2 {
+		t.Errorf("the node was asked %d times, so it must have been given more room than any value so far had needed", asked)
+	}
+}
+
 func TestListingsTurnPages(t *testing.T) {
 	// Both listings hold "1" to "5", one to a page.
 	c := newFake(t, func(_ keyspace.NodeID, c *command.Call) {

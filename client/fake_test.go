@@ -88,7 +88,10 @@ func newFake(t testing.TB, script func(keyspace.NodeID, *command.Call)) *fake {
 		publish(fmt.Sprint("node/", m.Node), wire.Bool(wire.Uint(entry, directory.Active), false))
 
 		desk := dateline.Desk{Clock: f.clocks[m.Node], Window: 4 * time.Second}
-		node := &rpc.Node{ID: m.Node, Beat: pace.NewNode(rt, desk.Clock, pace.DefaultBusyRate), Host: fakeHost{f, m.Node}, Directory: cache, Desk: desk, Router: route.New(route.Config{Runtime: rt})}
+		node := &rpc.Node{
+			ID: m.Node, Runtime: rt, Workers: rt.Pool("main", 1), Beat: pace.NewNode(rt, desk.Clock, pace.DefaultBusyRate),
+			Host: fakeHost{f, m.Node}, Directory: cache, Desk: desk, Router: route.New(route.Config{Runtime: rt}),
+		}
 		member := func() *rpc.Node { return node }
 		rpc.Register(server, rpc.Config{Node: member, Authorize: authorize})
 		memory := budget.New(budget.AmpleBytes)

@@ -3,13 +3,14 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/larchkv/larch/internal/budget"
+	"github.com/larchkv/larch/internal/call"
 	"github.com/larchkv/larch/internal/command"
-	"github.com/larchkv/larch/internal/dateline"
-	"github.com/larchkv/larch/internal/frame"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/route"
@@ -17,15 +18,11 @@ import (
 )
 
 const (
-	// A stream is looked at each watchPeriod. It is pinged if it has been silent
-	// for one, and closed after silentPeriods, or idlePeriods without a command.
-	watchPeriod   = time.Second
-	silentPeriods = 4
-	idlePeriods   = 300
-	sweepPeriods  = int(route.AttemptLimit / watchPeriod)
-
-	// maxUnsentBytes bounds the requests that wait for one node. Any more are refused.
-	maxUnsentBytes = 64 << 20
+	// A stream is looked at each watchPeriod, and pinged if it has been silent for one.
+	watchPeriod = time.Second
+	// It is closed once the node has said nothing for nodeSilence, or it has had no command for idleLimit.
+	nodeSilence = 3 * time.Second
+	idleLimit   = 5 * time.Minute
 )
 
 var errStranger = errors.New("another node has taken the address")
@@ -35,88 +32,67 @@ type errRefused stream.Welcome
 
 func (e errRefused) Error() string { return e.Reason }
 
-// link is one stream to one node, from dialling to its end. The requests
-// to a busy node share a frame on each beat; see package pace.
+// link is one stream to one node, from dialling to its end.
 type link struct {
 	client  *Client
 	node    keyspace.NodeID
 	cancel  context.CancelFunc
-	alarm   pace.Alarm  // there is something to send
-	heard   atomic.Bool // since the last look
-	greeted bool        // by the node; nothing is sent before that
+	calls   *call.Client
+	alarm   pace.Alarm // there is something to send
+	greeted bool       // by the node; nothing is sent before that
 
-	mu      sync.Mutex
-	ledger  *frame.Ledger
-	window  window
-	bearing dateline.Bearing
-	unsent  frame.Queue
-	awaited dateline.Deadlines // of those
-	used    bool               // since the last look
-	ended   bool
+	used, heard atomic.Uint64 // batches of calls, and messages
+	heardBefore uint64        // at the watchdog's last look
+
+	mu    sync.Mutex
+	guess budget.Guess // of the size of the node's values
 }
 
 func newLink(c *Client, node keyspace.NodeID) *link {
-	return &link{client: c, node: node, alarm: pace.NewAlarm(), ledger: frame.NewLedger(0)}
+	s := &link{client: c, node: node, alarm: pace.NewAlarm()}
+	s.calls = call.NewClient(call.ClientConfig{Runtime: c.runtime, Clock: c.follower.Clock, Beat: &c.beat.Beat, Wake: s.alarm})
+	return s
 }
 
-// add queues calls. If it cannot, it returns the way to refuse them.
-func (s *link) add(calls []*command.Call) (refuse func(*command.Call)) {
-	now := s.client.runtime.Now()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.ended || s.unsent.Bytes() > maxUnsentBytes {
-		return route.Unsent
-	}
-	if !s.window.admits(now, s.ledger.Next(), s.ledger.Len()) {
-		return shed
-	}
-	first := s.unsent.Bytes() == 0
+func (s *link) submit(calls []*command.Call) {
 	for _, c := range calls {
-		s.awaited.Add(c)
-		s.ledger.Add(c, &s.unsent)
+		if get := &c.Commands[0]; get.Op == command.Get {
+			s.mu.Lock()
+			get.M = int64(max(s.guess.Room(), call.FreeRoomBytes))
+			s.mu.Unlock()
+		}
 	}
-	s.used = true
-	if s.unsent.Full() {
-		s.alarm.Wake()
-	} else if first {
-		s.client.beat.Next(s.alarm)
-	}
-	return nil
-}
-
-func shed(c *command.Call) {
-	c.Reason = "the node is offered more than it can do"
-	c.Finish(command.Overloaded)
+	s.used.Add(1)
+	s.calls.Submit(calls)
 }
 
 // run connects, and then reads replies until the stream breaks.
 func (s *link) run(ctx context.Context, addr string) error {
-	var running sync.WaitGroup
-	defer running.Wait()
+	var writer sync.WaitGroup
+	defer writer.Wait()
 	defer s.alarm.Wake() // for the writer to see that ctx has ended
 	defer s.cancel()
-	running.Go(func() {
-		s.watch(ctx)
-		s.cancel()
-	})
+	defer s.client.watchdog.Watch(s.listen, s.cancel)()
+	defer s.client.watchdog.Watch(func() (uint64, time.Duration) { return s.used.Load(), idleLimit }, s.cancel)()
 	in, out, err := s.greet(ctx, addr)
-	if err != nil {
-		return err
-	}
-	var calls []*command.Call
-	for {
-		m, err := in.Replies()
-		if err != nil {
-			return err
-		}
-		if calls, err = s.receive(m, calls[:0]); err != nil {
-			return err
-		}
-		if !s.greeted {
+	for calls := []*command.Call(nil); err == nil; {
+		calls, err = s.receive(in, calls[:0])
+		if err == nil && !s.greeted {
 			s.greeted = true
-			running.Go(func() { s.write(ctx, out) })
+			writer.Go(func() { s.write(ctx, out) })
 		}
 	}
+	return err
+}
+
+// listen is the watchdog's look at the node.
+func (s *link) listen() (progress uint64, patience time.Duration) {
+	heard := s.heard.Load()
+	if heard == s.heardBefore {
+		s.calls.Ping()
+	}
+	s.heardBefore = heard
+	return heard, nodeSilence
 }
 
 // greet opens a stream, which lasts until ctx ends.
@@ -141,92 +117,66 @@ func (s *link) greet(ctx context.Context, addr string) (*stream.Reader, *stream.
 	return in, out, err
 }
 
-func (s *link) receive(m stream.Replies, calls []*command.Call) ([]*command.Call, error) {
-	reading, now := m.Clock, s.client.runtime.Now()
-	s.client.follower.Observe(reading)
-	s.heard.Store(true)
-	s.client.beat.Hear(m.Period, now)
-	s.mu.Lock()
-	calls, err := s.ledger.Settle(m.Entries, calls)
-	s.window.reach(now, s.ledger.Reached())
-	s.bearing.Hear(reading, now)
-	s.mu.Unlock()
-	route.FinishAll(calls)
+func (s *link) receive(in *stream.Reader, calls []*command.Call) ([]*command.Call, error) {
+	message, err := in.Message()
+	if err != nil {
+		return nil, err
+	}
+	m, err := call.ReadReplies(message)
+	if err != nil {
+		return nil, err
+	}
+	s.client.follower.Observe(m.Clock)
+	s.client.beat.Hear(m.Period, s.client.runtime.Now())
+	s.heard.Add(1)
+	calls, err = s.calls.Settle(m, calls)
+	route.FinishAll(slices.DeleteFunc(calls, s.askAgain))
 	return calls, err
 }
 
-// write sends what is queued whenever it is woken. If nothing is, that is a ping.
+// askAgain repeats a Get whose value did not fit the room that it was given, and reports whether it has.
+func (s *link) askAgain(c *command.Call) bool {
+	if c.Status != command.Done || c.Commands[0].Op != command.Get {
+		return false
+	}
+	needs := c.Results[0].Needs()
+	s.mu.Lock()
+	s.guess.Saw(max(len(c.Results[0].Value), needs))
+	s.mu.Unlock()
+	if needs > 0 {
+		c.Commands[0].M, c.Results = int64(needs), c.Results[:0]
+		s.calls.Submit([]*command.Call{c})
+	}
+	return needs > 0
+}
+
 func (s *link) write(ctx context.Context, out *stream.Writer) {
-	var sending frame.Queue
+	send := func(message []byte) bool {
+		out.Message(message)
+		return true
+	}
 	for range s.alarm {
 		if ctx.Err() != nil {
 			return
 		}
-		s.mu.Lock()
-		sending, s.unsent = s.unsent, sending
-		line := s.bearing.Line(s.client.follower.Clock, s.client.runtime)
-		line.Deadline = s.awaited.Take()
-		s.mu.Unlock()
-		frames := sending.Frames()
-		if len(frames) == 0 {
-			frames = [][]byte{nil}
-		}
-		for _, entries := range frames {
-			out.Requests(stream.Requests{Line: line, Entries: entries})
-		}
+		s.calls.Flush(send)
 		if out.Flush() != nil {
 			return // the reader learns why
-		}
-		sending.Reset()
-	}
-}
-
-// watch returns when the stream should end. It counts periods and reads no
-// clock, so a pause of this process does not look like the node's silence.
-func (s *link) watch(ctx context.Context) {
-	for period, silent, idle := 1, 0, 0; silent < silentPeriods && idle < idlePeriods; period++ {
-		if sleep(ctx, watchPeriod); ctx.Err() != nil {
-			return
-		}
-		if silent++; s.heard.Swap(false) {
-			silent = 0
-		} else {
-			s.alarm.Wake()
-		}
-		var overdue []*command.Call
-		s.mu.Lock()
-		if idle++; s.used {
-			idle, s.used = 0, false
-		}
-		if period%sweepPeriods == 0 {
-			overdue = s.ledger.Sweep()
-		}
-		s.mu.Unlock()
-		for _, c := range overdue {
-			route.Lost(c)
 		}
 	}
 }
 
 // end finishes the calls that are left, after run has returned err.
 func (s *link) end(err error) {
-	s.mu.Lock()
-	s.ended = true
-	calls := s.ledger.Drain()
-	s.mu.Unlock()
-	if len(calls) > 0 || !s.greeted {
-		s.client.refreshSoon()
-	}
-	refusal, _ := errors.AsType[errRefused](err)
-	for _, c := range calls {
-		switch {
-		case s.greeted:
-			route.Lost(c)
-		case refusal.Status == command.Unauthenticated:
+	refuse := route.Unsent
+	if refusal, _ := errors.AsType[errRefused](err); refusal.Status == command.Unauthenticated {
+		refuse = func(c *command.Call) {
 			c.Reason = refusal.Reason
 			c.Finish(command.Unauthenticated)
-		default:
-			route.Unsent(c)
 		}
+	}
+	interrupted := s.calls.Close(refuse)
+	if interrupted || !s.greeted {
+		s.client.refreshSoon()
 	}
 }

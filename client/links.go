@@ -36,14 +36,12 @@ func (l *links) Send(node keyspace.NodeID, calls []*command.Call) {
 	if s == nil {
 		s = l.open(node)
 	}
-	refuse := route.Unsent
 	if s != nil {
-		refuse = s.add(calls)
+		s.submit(calls)
+		return
 	}
-	if refuse != nil {
-		for _, c := range calls {
-			refuse(c)
-		}
+	for _, c := range calls {
+		route.Unsent(c)
 	}
 }
 

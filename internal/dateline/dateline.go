@@ -29,26 +29,6 @@ type Line struct {
 	Deadline time.Duration // the last of the calls', by the clock that gave the dates; zero if any has none
 }
 
-// Deadlines gathers the Deadline of a Line. Its zero value has seen no calls.
-type Deadlines struct {
-	last    time.Duration
-	endless bool
-}
-
-// Add takes in a call.
-func (d *Deadlines) Add(c *command.Call) {
-	d.last, d.endless = max(d.last, c.Deadline), d.endless || c.Deadline == 0
-}
-
-// Take returns the Deadline of the calls so far, and forgets them.
-func (d *Deadlines) Take() (last time.Duration) {
-	if !d.endless {
-		last = d.last
-	}
-	*d = Deadlines{}
-	return last
-}
-
 // drift is twice the part by which a monotonic clock may be wrong.
 const drift = 500
 

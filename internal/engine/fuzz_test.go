@@ -2,14 +2,12 @@ package engine_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/directory"
 	"github.com/larchkv/larch/internal/engine"
-	"github.com/larchkv/larch/internal/frame"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/multiraft"
 	"github.com/larchkv/larch/internal/peer"
@@ -17,7 +15,6 @@ import (
 	"github.com/larchkv/larch/internal/state"
 	"github.com/larchkv/larch/internal/steward"
 	"github.com/larchkv/larch/internal/store"
-	"github.com/larchkv/larch/internal/wire"
 )
 
 type nowhere struct{}
@@ -51,12 +48,12 @@ func FuzzPeerMessages(f *testing.F) {
 		e.Close()
 	})
 
-	var requests frame.Queue
-	requests.AddRequest(1, &command.Request{Key: "k", Commands: []command.Command{{Op: command.Incr, N: 1}}})
+	const headerAndTagBytes = 13
+	request := command.Request{Key: "k", Commands: []command.Command{{Op: command.Incr, N: 1}}}
 	meta := state.Meta{Range: keyspace.Founding(9, []keyspace.Member{{Node: 1, Store: e.Member().Store}})}
 	for topic := peer.Beat; topic <= peer.Reply; topic++ {
 		f.Add(byte(topic), make([]byte, 64))
-		f.Add(byte(topic), append(wire.Int(nil, time.Second), requests.Frames()[0]...))
+		f.Add(byte(topic), request.Append(make([]byte, headerAndTagBytes)))
 		f.Add(byte(topic), meta.Append([]byte{1, 0, 0, 0, 0, 0, 0, 0, 0, 1}))
 		f.Add(byte(topic), e.Member().Directory.Records("")[0].Append([]byte{2, 0, 99, 99, 1}))
 	}

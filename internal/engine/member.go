@@ -15,6 +15,7 @@ import (
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/liveness"
 	"github.com/larchkv/larch/internal/multiraft"
+	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/peer"
 	"github.com/larchkv/larch/internal/readiness"
 	"github.com/larchkv/larch/internal/route"
@@ -35,6 +36,8 @@ const (
 type Member struct {
 	store.Identity
 	Clock     *sched.ClusterClock
+	Workers   sched.Pool    // read streams and step ranges
+	Beat      *pace.Node    // of its rounds
 	Desk      dateline.Desk // for writes that others have dated
 	Liveness  *liveness.Tracker
 	Host      *multiraft.Host
@@ -54,6 +57,7 @@ type Member struct {
 func assemble(cfg Config, s *store.Store) (*Member, error) {
 	rt := cfg.Runtime
 	m := &Member{Identity: s.Identity(), Clock: sched.NewClusterClock(rt), rt: rt}
+	m.Workers, m.Beat = rt.MainPool("main", max(2, cfg.Host.Cores)), pace.NewNode(rt, m.Clock, cfg.Host.BusyRate)
 	network := cfg.Connect(m.Identity, m.address)
 	m.fence = fence.New(fence.Config{
 		Runtime: rt, Node: m.Node, Era: m.Store.Era, Known: s.Eras(), Save: s.SaveEras, Superseded: cfg.OnSuperseded,
@@ -67,7 +71,7 @@ func assemble(cfg Config, s *store.Store) (*Member, error) {
 	cfg.Host.IDWindow = idWindow(cfg, s)
 	m.Desk = dateline.Desk{Boot: m.Liveness.Boot(), Clock: m.Clock, Window: cfg.Host.IDWindow}
 	m.Router = route.New(route.Config{Runtime: rt, Clock: m.Clock, Window: m.Desk.Window, Links: forward.New(forward.Config{
-		Self: m.Node, Runtime: rt, Desk: m.Desk, Budget: cfg.Budget,
+		Self: m.Node, Runtime: rt, Workers: m.Workers, Beat: m.Beat, Desk: m.Desk, Budget: cfg.Budget,
 		Network: network, Mux: cfg.Mux, Host: local{m}, Locate: local{m}.locate,
 	})})
 	m.Router.AwaitTime()
@@ -117,7 +121,7 @@ func idWindow(cfg Config, s *store.Store) time.Duration {
 // openHost loads the replicas, and founds those that the node's charter gives it.
 func (m *Member) openHost(cfg Config, s *store.Store, network peer.Network) (err error) {
 	m.Host, err = multiraft.Open(multiraft.Config{
-		Store: s, Runtime: m.rt, Clock: m.Clock, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Fence: m.fence,
+		Store: s, Runtime: m.rt, Workers: m.Workers, Clock: m.Clock, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Fence: m.fence,
 		Observer: cfg.Observer, Logger: cfg.Logger, Tuning: cfg.Host, CPUTime: cfg.CPUTime,
 		StoreOf: m.storeOf, RangeOf: m.Directory.Range, OnRange: m.Router.Learn, OnRecords: m.Directory.Apply,
 	})

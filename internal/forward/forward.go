@@ -1,48 +1,47 @@
-// Package forward carries calls from the node that was asked to the node that leads.
+// Package forward carries calls from the node that was asked to the node that leads, over the peers' network.
+// See package call, of which each pair of nodes has a Client and a Server in each direction.
 //
-// It never retries: that is the router's business. It sends each call at most
-// once, and says truly whether one that failed can have arrived. A message is
-// a dateline.Line and one frame; see package frame. A reply's line has only
-// the Boot and the time of the node that served.
+// On a busy node, calls go at the beginning of a round, and so reach their leader within its own.
 package forward
 
 import (
 	"cmp"
-	"maps"
-	"slices"
+	"strings"
 	"sync"
-	"time"
 
 	"github.com/larchkv/larch/internal/budget"
+	"github.com/larchkv/larch/internal/call"
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/dateline"
-	"github.com/larchkv/larch/internal/frame"
 	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/peer"
 	"github.com/larchkv/larch/internal/route"
 	"github.com/larchkv/larch/internal/sched"
-	"github.com/larchkv/larch/internal/wire"
 )
+
+// maxWaitingBytes of one node's calls may wait for memory. A network reader cannot stop reading, so any more are refused.
+const maxWaitingBytes = 1 << 20
 
 // Config is what Links need.
 type Config struct {
 	Self    keyspace.NodeID
 	Runtime sched.Runtime
+	Workers sched.Pool // the node's main pool
+	Beat    *pace.Node
 	Desk    dateline.Desk
 	Network peer.Network
 	Mux     *peer.Mux
 	Host    command.Submitter // serves the ranges led here
 	Budget  *budget.Budget    // nil means that of an ample node
-
-	// Locate, if set, completes redirects for ranges of which Host knows nothing.
-	// It is route.Router's Locate.
+	// Locate is route.Router's; see call.ServerConfig.
 	Locate func(*command.Request) *keyspace.Descriptor
 }
 
 // Links is a node's route.Links. It also serves the Links of other nodes.
 type Links struct {
-	cfg     Config
-	senders sched.Pool // of replies
+	cfg   Config
+	local local
 
 	mu    sync.RWMutex
 	links map[keyspace.NodeID]*link
@@ -50,32 +49,31 @@ type Links struct {
 
 // link is our dealings with one other node, both ways.
 type link struct {
-	asker
-	server
+	cfg    *Config
+	node   keyspace.NodeID
+	client *call.Client
+	server *call.Server
 }
 
 // New registers with Mux, so it must be called before the network starts.
 func New(cfg Config) *Links {
 	cfg.Budget = cmp.Or(cfg.Budget, budget.New(budget.AmpleBytes))
-	l := &Links{cfg: cfg, senders: cfg.Runtime.Pool("forward", 1), links: map[keyspace.NodeID]*link{}}
-	cfg.Mux.Handle(peer.Request, func(from keyspace.NodeID, message []byte) error {
-		return l.open(message, l.link(from).serve)
-	})
-	cfg.Mux.Handle(peer.Reply, func(from keyspace.NodeID, message []byte) error {
-		return l.open(message, l.link(from).settle)
-	})
-	cfg.Mux.OnReset(func(node keyspace.NodeID) { l.link(node).lose((*frame.Ledger).Drain) })
-	sched.Every(cfg.Runtime, route.AttemptLimit, l.sweep)
+	l := &Links{cfg: cfg, links: map[keyspace.NodeID]*link{}}
+	l.local.cfg, l.local.serial = &l.cfg, sched.NewSerial(cfg.Workers, l.local.submit)
+	cfg.Mux.Handle(peer.Request, func(from keyspace.NodeID, message []byte) error { return l.link(from).serve(message) })
+	cfg.Mux.Handle(peer.Reply, func(from keyspace.NodeID, message []byte) error { return l.link(from).settle(message) })
+	cfg.Mux.OnReset(func(node keyspace.NodeID) { l.link(node).client.Reset() })
 	return l
 }
 
-// Send implements route.Links. Calls for this node go straight to its Host.
+// Send implements route.Links.
 func (l *Links) Send(node keyspace.NodeID, calls []*command.Call) {
+	l.cfg.Beat.Count(len(calls))
 	if node == l.cfg.Self {
-		l.cfg.Host.Submit(calls)
-		return
+		l.local.add(calls)
+	} else {
+		l.link(node).client.Submit(calls)
 	}
-	l.link(node).ask(calls)
 }
 
 func (l *Links) link(node keyspace.NodeID) *link {
@@ -87,54 +85,110 @@ func (l *Links) link(node keyspace.NodeID) *link {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if k = l.links[node]; k == nil {
-		k = new(link)
-		// Tags start at random, so that a reply meant for this node's last run matches nothing.
-		k.asker.ledger = frame.NewLedger(l.cfg.Runtime.Random() >> 1)
-		k.asker.post = post{cfg: &l.cfg, to: node, topic: peer.Request}
-		k.server.post = post{cfg: &l.cfg, to: node, topic: peer.Reply}
-		k.server.sender = sched.NewSerial(l.senders, k.flush)
-		k.server.bulky = newBulky(&k.server, l.senders)
-		l.links[node] = k
+	if l.links[node] == nil {
+		l.links[node] = newLink(&l.cfg, node)
 	}
+	return l.links[node]
+}
+
+func newLink(cfg *Config, node keyspace.NodeID) *link {
+	k, pool := &link{cfg: cfg, node: node}, &cfg.Budget.Peers
+	k.client = call.NewClient(call.ClientConfig{Runtime: cfg.Runtime, Clock: cfg.Desk.Clock, Beat: &cfg.Beat.Beat, Wake: sched.Func(k.ask)})
+	k.server = call.NewServer(call.ServerConfig{
+		Runtime: cfg.Runtime, Desk: cfg.Desk, Beat: cfg.Beat, Host: cfg.Host, Locate: cfg.Locate,
+		// A node at the end of a slow link leaves half of the pool for the rest.
+		Pool: pool, PoolBytes: pool.Limit() / 2, MaxWaitingBytes: maxWaitingBytes, Wake: sched.NewSerial(cfg.Workers, k.reply),
+	})
 	return k
 }
 
-// sweep gives up on calls for which no router is waiting any more.
-func (l *Links) sweep() {
-	l.mu.RLock()
-	nodes := slices.Sorted(maps.Keys(l.links))
-	l.mu.RUnlock()
-	for _, node := range nodes {
-		l.link(node).lose((*frame.Ledger).Sweep)
+func (k *link) ask() {
+	k.client.Flush(func(message []byte) bool { return k.cfg.Network.Send(k.node, peer.Request, message) })
+}
+
+func (k *link) serve(message []byte) error {
+	m, err := call.ReadRequests(message)
+	if err != nil {
+		return err
+	}
+	k.cfg.Desk.Clock.Observe(m.Line.Sent)
+	return k.server.Serve(&m, len(m.Entries))
+}
+
+// reply sends the replies so far. If the network drops them, the asker's router tries again.
+func (k *link) reply() {
+	receipt := k.server.Flush(func(message []byte) { k.cfg.Network.Send(k.node, peer.Reply, message) })
+	if network, ok := k.cfg.Network.(peer.Buffered); ok && receipt.Large() {
+		network.AfterSending(k.node, peer.Reply, func() { k.server.Sent(receipt) })
+	} else {
+		k.server.Sent(receipt)
 	}
 }
 
-// open hands a message's parts to use.
-func (l *Links) open(message []byte, use func(dateline.Line, []byte) error) error {
-	r := wire.Read(message)
-	line := dateline.Line{Boot: r.Fixed()}
-	line.Sent, line.Least, line.Heard = time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int())
-	if line.Deadline = time.Duration(r.Int()); r.Err() != nil {
-		return r.Err()
+func (k *link) settle(message []byte) error {
+	m, err := call.ReadReplies(message)
+	if err != nil {
+		return err
 	}
-	l.cfg.Desk.Clock.Observe(line.Sent)
-	return use(line, r.Rest())
+	k.cfg.Desk.Clock.Observe(m.Clock)
+	calls, err := k.client.Settle(m, make([]*command.Call, 0, 128))
+	for _, c := range calls {
+		unpin(c.Results, len(message))
+	}
+	route.FinishAll(calls)
+	return err
 }
 
-// post sends frames to one node on one topic.
-type post struct {
-	cfg   *Config
-	to    keyspace.NodeID
-	topic peer.Topic
+// unpin copies results out of a message of that size, unless they are most of it.
+// A client may leave them unread for a while, and only they have been claimed.
+func unpin(results []command.Result, messageBytes int) {
+	var original, copied string
+	for i := range results {
+		res := &results[i]
+		if size := res.Size(); size == 0 || messageBytes <= size+size/4+budget.LeastRoomBytes {
+			continue
+		}
+		if res.Value != original {
+			original, copied = res.Value, strings.Clone(res.Value)
+		}
+		res.Value = copied
+		for i := range res.Items {
+			it := &res.Items[i]
+			it.Key, it.Value = strings.Clone(it.Key), strings.Clone(it.Value)
+		}
+	}
 }
 
-var spareMessages = sync.Pool{New: func() any { return new([]byte) }}
+// local is the calls for this node's own ranges that wait for the next round.
+type local struct {
+	cfg    *Config
+	serial *sched.Serial
+	spare  []*command.Call // belongs to submit
 
-func (p post) send(line dateline.Line, entries []byte) bool {
-	message := spareMessages.Get().(*[]byte)
-	defer spareMessages.Put(message)
-	b := wire.Int(wire.Int(wire.Int(wire.Fixed((*message)[:0], line.Boot), line.Sent), line.Least), line.Heard)
-	*message = append(wire.Int(b, line.Deadline), entries...)
-	return p.cfg.Network.Send(p.to, p.topic, *message)
+	mu    sync.Mutex
+	calls []*command.Call
+}
+
+func (l *local) add(calls []*command.Call) {
+	if l.cfg.Beat.Period() == 0 || call.Hurried(calls) {
+		l.cfg.Host.Submit(calls)
+		return
+	}
+	l.mu.Lock()
+	first := len(l.calls) == 0
+	l.calls = append(l.calls, calls...)
+	l.mu.Unlock()
+	if first {
+		l.cfg.Beat.Next(l.serial)
+	}
+}
+
+func (l *local) submit() {
+	l.mu.Lock()
+	calls := l.calls
+	l.calls = l.spare
+	l.mu.Unlock()
+	l.cfg.Host.Submit(calls)
+	clear(calls)
+	l.spare = calls[:0]
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/larchkv/larch/internal/dateline"
 	"github.com/larchkv/larch/internal/forward"
 	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/peer"
 	"github.com/larchkv/larch/internal/sched"
 )
@@ -42,7 +43,8 @@ func newNode(id keyspace.NodeID) *node {
 	n := &node{id: id}
 	n.clock = sched.NewClusterClock(n)
 	n.Links = forward.New(forward.Config{
-		Self: id, Runtime: n, Desk: dateline.Desk{Boot: n.Random() | 1, Clock: n.clock, Window: time.Minute}, Network: network{n}, Mux: &n.mux, Host: host{n},
+		Self: id, Runtime: n, Workers: n, Beat: pace.NewNode(n, n.clock, pace.DefaultBusyRate),
+		Desk: dateline.Desk{Boot: n.Random() | 1, Clock: n.clock, Window: time.Minute}, Network: network{n}, Mux: &n.mux, Host: host{n},
 		Locate: func(*command.Request) *keyspace.Descriptor { return known },
 	})
 	return n
@@ -51,7 +53,6 @@ func newNode(id keyspace.NodeID) *node {
 func (n *node) Now() time.Duration              { return 0 }
 func (n *node) Random() uint64                  { return rand.Uint64() }
 func (n *node) After(_ time.Duration, f func()) { n.timer = f }
-func (n *node) Pool(string, int) sched.Pool     { return n }
 func (n *node) Submit(t sched.Task)             { n.tasks = append(n.tasks, t) }
 
 type host struct{ *node }

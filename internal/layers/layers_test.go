@@ -23,8 +23,9 @@ var layers = []string{
 	"stream",
 	"engine", // from here down, the simulator runs it
 	"forward readiness steward",
+	"call",
 	"placement route",
-	"directory frame dateline",
+	"directory dateline",
 	"multiraft",
 	"confirm outlier snapshot",
 	"replica",
@@ -37,8 +38,8 @@ var layers = []string{
 	"command observe peer",
 	"keyspace run",
 	"calendar page",
-	"overload pace",
-	"budget hugepages nonblock pread sched wire",
+	"overload pace poller",
+	"budget hugepages nonblock pread sched watchdog wire",
 	"ontime yield",
 }
 

@@ -50,6 +50,7 @@ import (
 type Config struct {
 	Store    *store.Store // already adopted
 	Runtime  sched.Runtime
+	Workers  sched.Pool // the node's main pool, on which groups are stepped
 	Clock    *sched.ClusterClock
 	Network  peer.Network
 	Mux      *peer.Mux
@@ -134,8 +135,7 @@ type Host struct {
 	catchUp   catchUp
 	early     early
 	admission admission
-	beat      *pace.Node
-	round     round
+	reads     reads
 	memory    memory
 	news      news
 
@@ -206,7 +206,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 			Store: cfg.Store.State, Cache: rowcache.New(cfg.RowCacheBytes, rt.Random()),
 			Runtime: rt, Observer: cfg.Observer, Window: cfg.IDWindow, OnRecords: cfg.OnRecords,
 		},
-		steppers: rt.MainPool("step", max(2, cfg.Cores)),
+		steppers: cfg.Workers,
 		// Apply workers wait for the disk for what the page cache lacks, so there are more of them than cores.
 		appliers:   rt.Pool("apply", max(4, 4*cfg.Cores)),
 		trailers:   rt.LeisurelyPool("trail", max(4, 4*cfg.Cores)),
@@ -219,7 +219,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 	}
 	h.admission.load = overload.NewLimit(rt, h.steppers, h.appliers, h.fetchers)
 	h.admission.routing = overload.NewLimit(rt, h.steppers)
-	h.beat, h.round.host = pace.NewNode(rt, cfg.Clock, cfg.BusyRate), h
+	h.reads.host, h.reads.serial = h, sched.NewSerial(h.steppers, h.reads.confirm)
 	h.memory.saveBytes.Store(int64(cfg.SaveBytes))
 	h.flusher.start(h)
 	h.compactor.start(h)

@@ -63,8 +63,7 @@ func (g *group) discharge(c *command.Call) {
 func (h *Host) Submit(calls []*command.Call) {
 	const batch = 256
 	var groups [batch]*group
-	reads, given := make([]confirm.Read, 0, batch/2), make([]*group, 0, batch/2) // on the stack
-	h.beat.Count(len(calls))
+	reads := make([]confirm.Read, 0, batch/2) // on the stack
 	room := h.admission.load.Open(h.underWay())
 	for len(calls) > 0 {
 		n := min(len(calls), batch)
@@ -80,10 +79,8 @@ func (h *Host) Submit(calls []*command.Call) {
 			} else {
 				served += uint64(len(c.Commands))
 			}
-			if read, due := g.dispatch(c); read.Call != nil {
+			if read := g.dispatch(c); read.Call != nil {
 				reads = append(reads, read)
-			} else if due {
-				given = append(given, g)
 			}
 		}
 		h.admission.reads.Add(served)
@@ -91,10 +88,12 @@ func (h *Host) Submit(calls []*command.Call) {
 		calls = calls[n:]
 	}
 	room.Close()
-	h.round.join(given, reads)
+	h.reads.add(reads)
 }
 
-func (h *Host) underWay() int64 { return h.admission.calls.Load() + h.confirm.Waiting() }
+func (h *Host) underWay() int64 {
+	return h.admission.calls.Load() + h.reads.count.Load() + h.confirm.Waiting()
+}
 
 func (h *Host) locate(calls []*command.Call, groups []*group) {
 	h.mu.RLock()
@@ -160,8 +159,7 @@ func (g *group) redirect(c *command.Call) {
 
 // dispatch sends a call on its way. A read of one row seldom visits the range's workers:
 // it is returned to be confirmed, with its results unless the row must come from the disk.
-// For any other call, due says whether the group must now be stepped in the next round.
-func (g *group) dispatch(c *command.Call) (read confirm.Read, due bool) {
+func (g *group) dispatch(c *command.Call) confirm.Read {
 	r, writes := g.reign.Load(), c.Writes()
 	reigning := r != nil && r.Range.Contains(c.Key)
 	outcome := apply.NeedsMachine
@@ -175,31 +173,29 @@ func (g *group) dispatch(c *command.Call) (read confirm.Read, due bool) {
 	}
 	switch {
 	case outcome == apply.Found && g.reigns(r.Reign):
-		return confirm.Read{Call: c, Reign: r.Reign}, false
+		return confirm.Read{Call: c, Reign: r.Reign}
 	case !g.admit(c):
 		c.Cause = command.Memory
 		g.host.turnAway(c, command.Overloaded)
 	case outcome == apply.NeedsDisk:
-		return g.readCold(c, r), false
+		return g.readCold(c, r)
 	case reigning && !writes:
 		g.applier.queue(job{read: confirm.Read{Call: c, Reign: r.Reign}})
 	default:
-		due = g.give(c)
+		g.give(c)
 	}
-	return confirm.Read{}, due
+	return confirm.Read{}
 }
 
-// give puts a call into the group's inbox, and reports whether it is the first that waits there for a round.
-func (g *group) give(c *command.Call) (first bool) {
-	several := len(c.Commands) > 1 // once given, c may be answered and used again at any moment
+// give puts a call into the group's inbox.
+func (g *group) give(c *command.Call) {
 	g.mu.Lock()
 	g.inbox.calls = append(g.inbox.calls, c)
-	first = len(g.inbox.calls) == 1
+	first := len(g.inbox.calls) == 1
 	g.mu.Unlock()
-	if several {
-		g.stepper.Wake() // these have gathered already, behind another request, and more are waiting for them
+	if first {
+		g.stepper.Wake()
 	}
-	return first && !several
 }
 
 // finish answers calls that have been applied.

@@ -194,7 +194,8 @@ func (n *node) becomeMember(m *engine.Member) {
 	n.watchProblems(m)
 	n.metrics.registry.MustRegister(gauges{n, m})
 	n.door.Store(&rpc.Node{
-		Cluster: m.Cluster, ID: m.Node, Host: m.Host, Beat: m.Host.Beat(), Router: m.Router, Directory: m.Directory.Cache, Desk: m.Desk, Date: date,
+		Cluster: m.Cluster, ID: m.Node, Host: m.Host, Runtime: n.runtime, Workers: m.Workers, Beat: m.Beat,
+		Router: m.Router, Directory: m.Directory.Cache, Desk: m.Desk, Date: date,
 	})
 	n.cfg.Logger.Info("member of a cluster", "cluster", fmt.Sprintf("%x", m.Cluster), "node", m.Node)
 }

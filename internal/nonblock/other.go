@@ -2,7 +2,10 @@
 
 package nonblock
 
-import "net"
+import (
+	"net"
+	"syscall"
+)
 
 const askUnread = 0x4004667f // FIONREAD on macOS and the BSDs
 
@@ -11,5 +14,14 @@ func moved(int) uint64 { return 0 }
 // LimitUnsent does nothing.
 func LimitUnsent(net.Conn, int) {}
 
-// Wrap returns c.
-func Wrap(c net.Conn) net.Conn { return c }
+// Read is one system call on a socket that does not block.
+func Read(fd uintptr, b []byte) (int, error) {
+	n, err := syscall.Read(int(fd), b)
+	return max(n, 0), err
+}
+
+// Write is like Read.
+func Write(fd uintptr, b []byte) (int, error) {
+	n, err := syscall.Write(int(fd), b)
+	return max(n, 0), err
+}

@@ -202,8 +202,7 @@ func (c *conn) release() {
 
 func (c *conn) serve() {
 	var writer sync.WaitGroup
-	c.server.stalls.Add(&c.watched)
-	defer c.server.stalls.Remove(&c.watched)
+	defer c.server.stalls.Watch(&c.watched)()
 	defer c.inbox.whenEmpty(c.release)
 	defer writer.Wait()
 	defer c.close()

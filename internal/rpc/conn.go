@@ -36,25 +36,25 @@ func (l *listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{Conn: raw, from: l, account: l.budget.Calls.Open(allowanceBytes), calls: map[uint32]*call{}}
+	c := &conn{Conn: raw, account: l.budget.Calls.Open(allowanceBytes), calls: map[uint32]*grpcCall{}}
 	c.open(l.budget)
-	c.watched = stall.Conn{Socket: raw, Debt: c.debt, Close: func() { c.Close() }}
-	l.stalls.Add(&c.watched)
+	c.watched = stall.Conn{Socket: raw, Debt: c.debt, Close: func() { raw.Close() }}
+	c.unwatch = l.stalls.Watch(&c.watched)
 	return c, nil
 }
 
 // conn is a gRPC connection, and the memory that its calls hold.
 type conn struct {
 	net.Conn
-	from    *listener
 	watched stall.Conn
+	unwatch func()
 	shares
 
 	mu       sync.Mutex
 	account  budget.Account
-	calls    map[uint32]*call // by HTTP/2 stream; nil once closed
-	latest   uint32           // the stream whose headers were read last
-	bodiless bool             // and they ended it
+	calls    map[uint32]*grpcCall // by HTTP/2 stream; nil once closed
+	latest   uint32               // the stream whose headers were read last
+	bodiless bool                 // and they ended it
 }
 
 // address leads from a call to its connection, of which gRPC shows nothing else.
@@ -71,7 +71,7 @@ func connOf(ctx context.Context) *conn {
 }
 
 func (c *conn) Close() error {
-	c.from.stalls.Remove(&c.watched)
+	c.unwatch()
 	c.mu.Lock()
 	for id := range c.calls {
 		c.end(id)

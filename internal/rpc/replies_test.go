@@ -3,7 +3,6 @@ package rpc_test
 import (
 	"context"
 	"fmt"
-	"io"
 	"strings"
 	"sync"
 	"testing"
@@ -16,8 +15,6 @@ import (
 
 	"github.com/larchkv/larch/internal/budget"
 	"github.com/larchkv/larch/internal/command"
-	"github.com/larchkv/larch/internal/frame"
-	"github.com/larchkv/larch/internal/stream"
 	larchpb "github.com/larchkv/larch/proto"
 )
 
@@ -142,64 +139,54 @@ func TestThoseWhoDoNotReadMakeWay(t *testing.T) {
 }
 
 // askOnAStream sends that many Gets, and reads nothing.
-func askOnAStream(t *testing.T, address string, gets int) (*streamer, *frame.Ledger) {
+func askOnAStream(t *testing.T, address string, gets int) *streamer {
 	s := openStream(t, address, "")
-	var requests frame.Queue
-	ledger := frame.NewLedger(0)
 	for range gets {
-		ledger.Add(&command.Call{Request: command.Request{Key: "k", Commands: []command.Command{{Op: command.Get}}}}, &requests)
+		s.ask("k", command.Command{Op: command.Get})
 	}
-	s.send(stream.Requests{Entries: requests.Frames()[0]})
+	s.send()
 	check(t, s.conn.CloseWrite())
-	return s, ledger
+	return s
 }
 
 // readAll counts the values that a stream brings. Calls that waited too long are told to try again.
-func readAll(t *testing.T, s *streamer, ledger *frame.Ledger) (values int) {
-	for in, err := s.in.Replies(); err != io.EOF; in, err = s.in.Replies() {
-		check(t, err)
-		calls, err := ledger.Settle(in.Entries, nil)
-		check(t, err)
-		for _, c := range calls {
-			if c.Status == command.Done && len(c.Results[0].Value) == command.MaxValueBytes {
-				values++
-			} else if !c.Status.Retryable() {
-				t.Fatalf("a call ended %v", c.Status)
-			}
+func readAll(t *testing.T, s *streamer) (values int) {
+	for _, c := range s.finish() {
+		if c.Status == command.Done && len(c.Results[0].Value) == command.MaxValueBytes {
+			values++
+		} else if !c.Status.Retryable() {
+			t.Fatalf("a call ended %v", c.Status)
 		}
-	}
-	if ledger.Len() > 0 {
-		t.Fatalf("%d calls were left unanswered", ledger.Len())
 	}
 	return values
 }
 
 func TestAStreamThatIsNotReadIsNotServed(t *testing.T) {
 	w := openWarehouse(t, 0)
-	s, ledger := askOnAStream(t, w.address, 200)
+	s := askOnAStream(t, w.address, 200)
 	time.Sleep(500 * time.Millisecond) // a slower machine only makes this easier to pass
 	if made := w.values(); made > 1 {
 		t.Fatalf("%d values were read for a client that takes none", made)
 	}
-	if values := readAll(t, s, ledger); values == 0 || values != w.values() {
+	if values := readAll(t, s); values == 0 || values != w.values() {
 		t.Fatalf("once it read, it had %d of %d values", values, w.values())
 	}
 }
 
 func TestStreamsThatAreNotReadMakeWay(t *testing.T) {
 	w := openWarehouse(t, longPatience)
-	first, _ := askOnAStream(t, w.address, 16)
+	first := askOnAStream(t, w.address, 16)
 	eventually(t, "the first has a value", func() bool { return w.values() > 0 })
 	for range 10 {
 		askOnAStream(t, w.address, 16)
 	}
 	eventually(t, "the pool is full", w.memory.Contended)
-	last, owed := askOnAStream(t, w.address, 16)
-	if s, ledger := askOnAStream(t, w.address, 1); readAll(t, s, ledger) != 1 {
+	last := askOnAStream(t, w.address, 16)
+	if readAll(t, askOnAStream(t, w.address, 1)) != 1 {
 		t.Error("a client that reads was not served")
 	}
 	first.awaitEnd()
-	if readAll(t, last, owed) == 0 {
+	if readAll(t, last) == 0 {
 		t.Error("a client that had held nobody up was not served")
 	}
 }

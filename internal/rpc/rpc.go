@@ -19,20 +19,21 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
+	"github.com/larchkv/larch/internal/call"
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/dateline"
 	"github.com/larchkv/larch/internal/directory"
-	"github.com/larchkv/larch/internal/frame"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/route"
+	"github.com/larchkv/larch/internal/sched"
 	larchpb "github.com/larchkv/larch/proto"
 )
 
 const (
 	// maxStreamsPerConnection makes a client queue its further calls for itself.
 	maxStreamsPerConnection = 128
-	maxMessageBytes         = frame.MaxBytes + 1<<10
+	maxMessageBytes         = call.MaxBytes + 1<<10
 	// A fixed window turns off gRPC's bandwidth probing, which costs a ping for each frame of thin
 	// traffic. The connection's bounds nothing, since gRPC opens it again at once; see windowBytes.
 	connWindowBytes = 4 << 20
@@ -54,6 +55,8 @@ type Node struct {
 	Cluster   uint64
 	ID        keyspace.NodeID
 	Host      command.Submitter
+	Runtime   sched.Runtime
+	Workers   sched.Pool // the node's main pool
 	Beat      *pace.Node
 	Router    *route.Router
 	Directory *directory.Cache

@@ -55,6 +55,7 @@ func newNode(t *testing.T, h host) *rpc.Node {
 	rt := sched.NewSystem()
 	t.Cleanup(rt.Stop)
 	n := &rpc.Node{Host: h, Directory: directory.NewCache(), Desk: dateline.Desk{Clock: sched.NewClusterClock(rt), Window: time.Hour}}
+	n.Runtime, n.Workers = rt, rt.MainPool("main", 2)
 	n.Beat = pace.NewNode(rt, n.Desk.Clock, pace.DefaultBusyRate)
 	n.Desk.Clock.Observe(time.Hour)
 	n.Date = func() (time.Duration, bool) { return n.Desk.Clock.Now(), true }

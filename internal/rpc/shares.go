@@ -19,7 +19,7 @@ const (
 	poolShare = 16
 )
 
-// shares is how a connection of either kind claims memory for large requests and replies.
+// shares is how a gRPC connection claims memory for large requests and replies.
 type shares struct {
 	requests, replies share
 

@@ -10,9 +10,11 @@ import (
 
 	"github.com/larchkv/larch/internal/auth"
 	"github.com/larchkv/larch/internal/budget"
+	"github.com/larchkv/larch/internal/call"
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/nonblock"
-	"github.com/larchkv/larch/internal/pace"
+	"github.com/larchkv/larch/internal/poller"
+	"github.com/larchkv/larch/internal/sched"
 	"github.com/larchkv/larch/internal/stall"
 	"github.com/larchkv/larch/internal/stream"
 )
@@ -36,6 +38,9 @@ type Streams struct {
 func (s Streams) Serve(l net.Listener) {
 	var running sync.WaitGroup
 	defer running.Wait()
+	// Streams are read at the beginning of a round. None is watched before the node is a member.
+	sockets := poller.New(func(w sched.Waker) { s.Node().Beat.Next(w) })
+	defer sockets.Close()
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
 	for {
@@ -43,40 +48,57 @@ func (s Streams) Serve(l net.Listener) {
 		if err != nil {
 			return
 		}
-		running.Go(func() { s.serve(ctx, socket) })
+		running.Go(func() { s.serve(ctx, poller.NewConn(socket), sockets) })
 	}
 }
 
-func (s Streams) serve(ctx context.Context, socket net.Conn) {
+// serve greets a client, and returns when its stream has broken, or it has stopped asking and has all its answers.
+func (s Streams) serve(ctx context.Context, socket *poller.Conn, sockets *poller.Poller) {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
-	context.AfterFunc(ctx, func() { socket.Close() })
+	defer socket.Close()
+	context.AfterFunc(ctx, func() { socket.Conn.Close() }) // in case it is still being greeted
 
-	socket.SetDeadline(time.Now().Add(handshakeTimeout))
-	conn, state, ok := s.secure(socket)
+	st := &session{conn: socket, hangUp: hangUp, requests: &s.Budget.Requests, account: s.Budget.Spare.Open(0)}
+	v, ok := s.greet(st)
 	if !ok {
 		return
 	}
-	in := stream.NewReader(conn)
-	hello, err := in.Hello()
-	if err != nil {
-		return
-	}
-	out := stream.NewWriter(conn)
-	v, welcome := s.admit(&state, hello)
-	if out.Welcome(welcome); welcome.Status != command.Done {
-		out.Flush()
-		return
-	}
-	socket.SetDeadline(time.Time{})
+	pool := &s.Budget.Replies
+	st.Node, st.serial = v.Node, sched.NewSerial(v.Workers, st.turn)
+	st.watched = stall.Conn{Socket: socket, Debt: st.debt, Close: hangUp}
+	st.server = call.NewServer(call.ServerConfig{
+		Runtime: v.Runtime, Desk: v.Desk, Beat: v.Beat, Host: v.Host, Locate: v.Router.Locate, Permit: v.judge,
+		Pool: pool, PoolBytes: pool.Limit() / poolShare, Wake: st.serial,
+	})
+	defer st.close()
 	nonblock.LimitUnsent(socket, unsentBytes)
+	if sockets.Watch(socket, st.serial) != nil {
+		return
+	}
+	defer s.Stalls.Watch(&st.watched)()
+	v.Beat.Enter()
+	defer v.Beat.Leave()
+	st.serial.Wake()
+	<-ctx.Done()
+}
 
-	st := &session{visit: v, ctx: ctx, hangUp: hangUp, wake: pace.NewAlarm(), account: s.Budget.Spare.Open(0), pinged: true}
-	st.room.L, st.watched = &st.mu, stall.Conn{Socket: socket, Debt: st.debt, Close: hangUp}
-	st.shares.open(s.Budget)
-	s.Stalls.Add(&st.watched)
-	defer s.Stalls.Remove(&st.watched)
-	st.serve(in, out)
+// greet gives a session its reader and writer, and reports whether its client is welcome.
+func (s Streams) greet(st *session) (_ visit, ok bool) {
+	st.conn.SetDeadline(time.Now().Add(handshakeTimeout))
+	defer st.conn.SetDeadline(time.Time{})
+	conn, state, ok := s.secure(st.conn)
+	if !ok {
+		return visit{}, false
+	}
+	st.in, st.out = stream.NewReader(conn), stream.NewWriter(conn)
+	hello, err := st.in.Hello()
+	if err != nil {
+		return visit{}, false
+	}
+	v, welcome := s.admit(&state, hello)
+	st.out.Welcome(welcome)
+	return v, st.out.Flush() == nil && welcome.Status == command.Done
 }
 
 // secure reads the magic, and returns the connection to use from then on.

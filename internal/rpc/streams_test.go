@@ -13,11 +13,12 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/budget"
+	"github.com/larchkv/larch/internal/call"
 	"github.com/larchkv/larch/internal/command"
-	"github.com/larchkv/larch/internal/dateline"
-	"github.com/larchkv/larch/internal/frame"
 	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/rpc"
+	"github.com/larchkv/larch/internal/sched"
 	"github.com/larchkv/larch/internal/stream"
 )
 
@@ -28,7 +29,13 @@ type streamer struct {
 	in      *stream.Reader
 	out     *stream.Writer
 	welcome stream.Welcome
+	calls   *call.Client
+	open    int
 }
+
+type patient struct{ sched.Runtime }
+
+func (patient) After(time.Duration, func()) {}
 
 func openStream(t *testing.T, address, token string) *streamer {
 	conn, err := net.Dial("tcp", address)
@@ -36,6 +43,11 @@ func openStream(t *testing.T, address, token string) *streamer {
 	t.Cleanup(func() { conn.Close() })
 	conn.SetDeadline(time.Now().Add(time.Minute))
 	s := &streamer{t: t, conn: conn.(*net.TCPConn), in: stream.NewReader(conn), out: stream.NewWriter(conn)}
+	rt := sched.NewSystem()
+	t.Cleanup(rt.Stop)
+	clock := sched.NewClusterClock(rt)
+	// Its timers never run, so that it waits for every answer.
+	s.calls = call.NewClient(call.ClientConfig{Runtime: patient{rt}, Clock: clock, Beat: &pace.NewClient(rt, clock).Beat, Wake: pace.NewAlarm()})
 	io.WriteString(conn, stream.Magic)
 	s.out.Hello(stream.Hello{Token: token})
 	check(t, s.out.Flush())
@@ -44,16 +56,55 @@ func openStream(t *testing.T, address, token string) *streamer {
 	return s
 }
 
-func (s *streamer) send(m stream.Requests) {
-	s.out.Requests(m)
+func (s *streamer) ask(key string, commands ...command.Command) *command.Call {
+	c := &command.Call{Request: command.Request{Key: key, Commands: commands}}
+	s.calls.Submit([]*command.Call{c})
+	s.open++
+	return c
+}
+
+// send sends what has been asked, or else a ping, with some bytes after it.
+func (s *streamer) send(extra ...byte) {
+	s.calls.Ping()
+	s.calls.Flush(func(message []byte) bool {
+		s.out.Message(append(message, extra...))
+		return true
+	})
 	check(s.t, s.out.Flush())
+}
+
+// receive reads one message, and returns the calls that it answers.
+func (s *streamer) receive() (call.Replies, []*command.Call, error) {
+	message, err := s.in.Message()
+	if err != nil {
+		return call.Replies{}, nil, err
+	}
+	m, err := call.ReadReplies(message)
+	check(s.t, err)
+	calls, err := s.calls.Settle(m, nil)
+	check(s.t, err)
+	s.open -= len(calls)
+	return m, calls, nil
+}
+
+// finish reads to the end of the stream, which must answer every call.
+func (s *streamer) finish() (all []*command.Call) {
+	s.t.Helper()
+	for _, calls, err := s.receive(); err != io.EOF; _, calls, err = s.receive() {
+		check(s.t, err)
+		all = append(all, calls...)
+	}
+	if s.open > 0 {
+		s.t.Fatalf("%d calls were left unanswered", s.open)
+	}
+	return all
 }
 
 // awaitEnd fails unless the node closes the stream, and has answered nothing.
 func (s *streamer) awaitEnd() {
 	s.t.Helper()
 	for {
-		m, err := s.in.Replies()
+		m, _, err := s.receive()
 		if len(m.Entries) > 0 || errors.Is(err, os.ErrDeadlineExceeded) {
 			s.t.Fatalf("got %+v, %v", m, err)
 		}
@@ -81,18 +132,16 @@ func TestStream(t *testing.T) {
 	node.Router.Learn(keyspace.Founding(keyspace.FirstRange, []keyspace.Member{{Node: 2}}))
 	s := openStream(t, setup{node: node, login: login}.listen(t), "token")
 	for range 2 { // the greeting, and the answer to a ping
-		in, err := s.in.Replies()
+		in, _, err := s.receive()
 		if check(t, err); len(in.Entries) > 0 || in.Clock < time.Hour {
 			t.Fatalf("got %+v", in)
 		}
-		s.send(stream.Requests{})
+		s.send()
 	}
 
-	var requests frame.Queue
-	ledger, want := frame.NewLedger(0), map[*command.Call]command.Status{}
+	want := map[*command.Call]command.Status{}
 	ask := func(status command.Status, key string, commands ...command.Command) *command.Call {
-		c := &command.Call{Request: command.Request{Key: key, Commands: commands}}
-		ledger.Add(c, &requests)
+		c := s.ask(key, commands...)
 		want[c] = status
 		return c
 	}
@@ -103,34 +152,30 @@ func TestStream(t *testing.T) {
 	ask(command.Forbidden, "k", command.Command{Op: command.Publish})
 	ask(command.Invalid, "k", command.Command{Op: command.Del}, command.Command{Op: command.Publish})
 	far := ask(command.Elsewhere, "far", get)
-	s.send(stream.Requests{Entries: requests.Frames()[0], Line: dateline.Line{Heard: node.Desk.Clock.Now()}})
+	s.send()
 	check(t, s.conn.CloseWrite())
-	for in, err := s.in.Replies(); err != io.EOF; in, err = s.in.Replies() {
-		check(t, err)
-		_, err = ledger.Settle(in.Entries, nil)
-		check(t, err)
-	}
+	s.finish()
 	for c, status := range want {
 		if c.Status != status {
 			t.Errorf("%+v is %v, want %v", c.Request, c.Status, status)
 		}
 	}
-	if ledger.Len() > 0 || far.Range == nil {
-		t.Fatalf("%d calls were left unanswered; the redirect names %v", ledger.Len(), far.Range)
+	if far.Range == nil {
+		t.Fatal("the redirect names no range")
 	}
 }
 
 func TestAMalformedFrameEndsItsStream(t *testing.T) {
 	node := newNode(t, func(c *command.Call) { t.Errorf("%+v was served", c.Request) })
 	s := openStream(t, setup{node: node, patience: time.Hour}.listen(t), "") // so that it is not closed for its silence
-	var requests frame.Queue
-	requests.AddRequest(0, &command.Request{Key: "k", Commands: []command.Command{{Op: command.Get}}})
-	for _, entries := range [][]byte{nil, append(requests.Frames()[0], 1, 2, 3)} {
-		_, err := s.in.Replies() // the greeting, and the answer to a ping
-		check(t, err)
-		s.send(stream.Requests{Entries: entries})
-	}
-	if m, err := s.in.Replies(); err != io.EOF {
+	_, _, err := s.receive()                                                 // the greeting
+	check(t, err)
+	s.send()
+	_, _, err = s.receive()
+	check(t, err)
+	s.ask("k", command.Command{Op: command.Get})
+	s.send(1, 2, 3)
+	if m, _, err := s.receive(); err != io.EOF {
 		t.Fatalf("got %+v, %v", m, err)
 	}
 }
@@ -141,7 +186,7 @@ func TestARefusedStreamIsToldWhyAndClosed(t *testing.T) {
 		command.Unavailable:     {login: login},
 	} {
 		s := openStream(t, door.listen(t), "wrong")
-		if _, err := s.in.Replies(); s.welcome.Status != want || s.welcome.Reason == "" || err != io.EOF {
+		if _, err := s.in.Message(); s.welcome.Status != want || s.welcome.Reason == "" || err != io.EOF {
 			t.Errorf("got %+v and then %v; want %v", s.welcome, err, want)
 		}
 	}
@@ -163,15 +208,13 @@ func TestFramesThatAreNeverFinishedHoldOnlyWhatIsClaimed(t *testing.T) {
 		t.Errorf("%d bytes of requests were let in", used)
 	}
 
-	var requests frame.Queue
-	set := &command.Call{Request: command.Request{Key: "k", Commands: []command.Command{{Op: command.Set, Value: strings.Repeat("v", command.MaxValueBytes)}}}}
-	s, ledger := openStream(t, address, ""), frame.NewLedger(0)
-	ledger.Add(set, &requests)
-	s.send(stream.Requests{Entries: requests.Frames()[0], Line: dateline.Line{Heard: stored.Desk.Clock.Now()}})
-	for ledger.Len() > 0 {
-		in, err := s.in.Replies()
-		check(t, err)
-		_, err = ledger.Settle(in.Entries, nil)
+	s := openStream(t, address, "")
+	_, _, err := s.receive() // the clock, by which to date a write
+	check(t, err)
+	set := s.ask("k", command.Command{Op: command.Set, Value: strings.Repeat("v", command.MaxValueBytes)})
+	s.send()
+	for s.open > 0 {
+		_, _, err := s.receive()
 		check(t, err)
 	}
 	if set.Status != command.Done {
@@ -194,10 +237,8 @@ func TestAListingIsGivenNoMoreRoomThanItsClientHas(t *testing.T) {
 		answer(c, command.Result{})
 	})
 	s := openStream(t, setup{node: node}.listen(t), "")
-	var requests frame.Queue
-	scan := command.Command{Op: command.Scan, N: command.MaxPageItems, M: room}
-	frame.NewLedger(0).Add(&command.Call{Request: command.Request{Commands: []command.Command{scan}}}, &requests)
-	s.send(stream.Requests{Entries: requests.Frames()[0], Line: dateline.Line{Heard: node.Desk.Clock.Now()}})
+	s.ask("", command.Command{Op: command.Scan, N: command.MaxPageItems, M: room})
+	s.send()
 	if got := <-given; got != room {
 		t.Errorf("it was given %d bytes", got)
 	}

@@ -9,12 +9,12 @@ package stall
 import (
 	"cmp"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/larchkv/larch/internal/budget"
 	"github.com/larchkv/larch/internal/nonblock"
+	"github.com/larchkv/larch/internal/watchdog"
 )
 
 const (
@@ -23,8 +23,7 @@ const (
 	stepBytes       = 32 << 10
 	// hurry divides the patience for one that holds what others are waiting for.
 	hurry = 6
-	// looks is how often connections are looked at within the patience. Counting
-	// looks, and not time, keeps a pause of this process from being blamed on them.
+	// looks is how often connections are looked at within the patience.
 	looks = 30
 )
 
@@ -44,8 +43,10 @@ type Conn struct {
 	Close  func()
 
 	counted atomic.Uint64
-	mark    uint64 // what had moved when idle was last zero
-	idle    int    // looks
+	// These belong to the watchdog.
+	steps    uint64 // of progress
+	mark     uint64 // what had moved at the last
+	indebted bool   // at the last look
 }
 
 // Moved counts bytes that were read or written, for where the kernel does not.
@@ -53,74 +54,32 @@ func (c *Conn) Moved(bytes int) { c.counted.Add(uint64(bytes)) }
 
 // Watcher closes the connections that have stalled.
 type Watcher struct {
-	budget *budget.Budget
-	period time.Duration
-
-	mu      sync.Mutex
-	conns   map[*Conn]struct{}
-	running bool // it has a goroutine only while it has connections
+	budget   *budget.Budget
+	patience time.Duration
+	watchdog *watchdog.Watchdog
 }
 
 // NewWatcher returns a Watcher with no connections.
 func NewWatcher(b *budget.Budget, patience time.Duration) *Watcher {
-	return &Watcher{budget: b, period: patience / looks, conns: map[*Conn]struct{}{}}
+	return &Watcher{budget: b, patience: patience, watchdog: watchdog.New(patience / looks)}
 }
 
-// Add watches c until Remove.
-func (w *Watcher) Add(c *Conn) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.conns[c] = struct{}{}
-	if !w.running {
-		w.running = true
-		go w.run()
-	}
+// Watch follows c until stop.
+func (w *Watcher) Watch(c *Conn) (stop func()) {
+	return w.watchdog.Watch(func() (uint64, time.Duration) { return w.look(c) }, c.Close)
 }
 
-// Remove forgets c.
-func (w *Watcher) Remove(c *Conn) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	delete(w.conns, c)
-}
-
-func (w *Watcher) run() {
-	for {
-		time.Sleep(w.period)
-		conns := w.all()
-		if len(conns) == 0 {
-			return
-		}
-		contended := w.budget.Contended()
-		for _, c := range conns {
-			if c.stalled(contended) {
-				c.Close()
-			}
-		}
+func (w *Watcher) look(c *Conn) (progress uint64, patience time.Duration) {
+	debt, moved := c.Debt(), c.mark
+	if debt != None {
+		moved = cmp.Or(nonblock.Moved(c.Socket), c.counted.Load())
 	}
-}
-
-func (w *Watcher) all() []*Conn {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	conns := make([]*Conn, 0, len(w.conns))
-	for c := range w.conns {
-		conns = append(conns, c)
+	if debt == None || !c.indebted || moved-c.mark >= stepBytes {
+		c.steps, c.mark = c.steps+1, moved
 	}
-	w.running = len(conns) > 0
-	return conns
-}
-
-func (c *Conn) stalled(contended bool) bool {
-	debt := c.Debt()
-	if debt == None {
-		c.idle = 0
-		return false
+	c.indebted = debt != None
+	if debt == Shared && w.budget.Contended() {
+		return c.steps, w.patience / hurry
 	}
-	moved := cmp.Or(nonblock.Moved(c.Socket), c.counted.Load())
-	if c.idle == 0 || moved-c.mark >= stepBytes {
-		c.mark, c.idle = moved, 0
-	}
-	c.idle++
-	return c.idle > looks || debt == Shared && contended && c.idle > looks/hurry
+	return c.steps, w.patience
 }

@@ -1,23 +1,21 @@
 // Package stream is what the Go client and a node say to each other on a connection of their own.
 //
-// The client sends Magic, starts TLS if the cluster uses it, and sends a Hello. The node
-// answers with a Welcome, and then with empty Replies, which bring its clock. From then on
-// the client sends Requests and the node Replies, in any order. Empty Requests are a ping.
+// The client sends Magic, starts TLS if the cluster uses it, and sends a Hello. The node answers with a
+// Welcome. From then on they exchange the messages of package call. The node's comes first, and brings its clock.
 //
-// Each of these is one message: four bytes of length, and a body. What is decoded lies
-// in the body, which is never used again. There is no flow control but TCP's.
+// Each message is four bytes of length, and a body. What is decoded lies in the
+// body, which is never used again. There is no flow control but TCP's.
 package stream
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
-	"time"
 
+	"github.com/larchkv/larch/internal/call"
 	"github.com/larchkv/larch/internal/command"
-	"github.com/larchkv/larch/internal/dateline"
-	"github.com/larchkv/larch/internal/frame"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/wire"
 )
@@ -26,13 +24,9 @@ const (
 	// Magic begins differently from HTTP/2, TLS and a peer's greeting. Its number is the version of this format.
 	Magic = "stream3\n"
 
-	// These bound the bodies.
 	maxGreetingBytes = 4 << 10
-	maxRequestsBytes = frame.MaxBytes + 64
-	maxRepliesBytes  = 4 << 20
-
-	lengthBytes = 4
-	bufferBytes = 16 << 10
+	lengthBytes      = 4
+	bufferBytes      = 16 << 10
 )
 
 var errTooLarge = errors.New("a message is larger than any of its kind can be")
@@ -48,129 +42,101 @@ type Welcome struct {
 	Node    keyspace.NodeID
 }
 
-// Requests is a frame of them; see package frame.
-type Requests struct {
-	Line    dateline.Line // without a Boot, since a stream ends with the run that welcomed it
-	Entries []byte
-}
-
-// Replies is a frame of them.
-type Replies struct {
-	Clock   time.Duration // the node's reading of cluster time
-	Period  time.Duration // of its rounds; see package pace
-	Entries []byte
-}
-
 // Writer gathers messages until Flush, which reports any failure.
 type Writer struct {
-	out  *bufio.Writer
-	head []byte
+	out    *bufio.Writer
+	length [lengthBytes]byte
 }
 
 // NewWriter returns a Writer to w.
 func NewWriter(w io.Writer) *Writer { return &Writer{out: bufio.NewWriterSize(w, bufferBytes)} }
 
 // Hello writes one.
-func (w *Writer) Hello(m Hello) { w.end(wire.Bytes(w.begin(), m.Token), nil) }
+func (w *Writer) Hello(m Hello) { w.Message(wire.Bytes(nil, m.Token)) }
 
 // Welcome writes one.
 func (w *Writer) Welcome(m Welcome) {
-	b := wire.Bytes(wire.Uint(w.begin(), m.Status), m.Reason)
-	w.end(wire.Uint(wire.Fixed(b, m.Cluster), m.Node), nil)
+	w.Message(wire.Uint(wire.Fixed(wire.Bytes(wire.Uint(nil, m.Status), m.Reason), m.Cluster), m.Node))
 }
 
-// Requests writes a frame.
-func (w *Writer) Requests(m Requests) {
-	b := wire.Int(wire.Int(w.begin(), m.Line.Sent), m.Line.Least)
-	w.end(wire.Int(wire.Int(b, m.Line.Heard), m.Line.Deadline), m.Entries)
-}
-
-// Replies writes a frame.
-func (w *Writer) Replies(m Replies) {
-	w.end(wire.Int(wire.Int(w.begin(), m.Clock), m.Period), m.Entries)
+// Message writes one.
+func (w *Writer) Message(body []byte) {
+	binary.LittleEndian.PutUint32(w.length[:], uint32(len(body)))
+	w.out.Write(w.length[:])
+	w.out.Write(body)
 }
 
 // Flush returns when the connection has taken all that was written.
 func (w *Writer) Flush() error { return w.out.Flush() }
 
-func (w *Writer) begin() []byte { return append(w.head[:0], make([]byte, lengthBytes)...) }
-
-func (w *Writer) end(head, entries []byte) {
-	binary.LittleEndian.PutUint32(head, uint32(len(head)-lengthBytes+len(entries)))
-	w.head = head
-	w.out.Write(head)
-	w.out.Write(entries)
-}
-
 // Reader reads messages. It fails with io.EOF only between them.
+// After a temporary error, the same call goes on where it stopped.
 type Reader struct {
 	in     *bufio.Reader
-	length [lengthBytes]byte
+	body   []byte // nil unless a message is partly read
+	filled int
 }
 
 // NewReader returns a Reader from r.
 func NewReader(r io.Reader) *Reader { return &Reader{in: bufio.NewReaderSize(r, bufferBytes)} }
 
 // Hello reads one.
-func (r *Reader) Hello() (m Hello, err error) {
-	body, err := r.next(maxGreetingBytes, nil)
-	if err != nil {
-		return m, err
-	}
-	m.Token = body.Text()
-	return m, body.Err()
+func (r *Reader) Hello() (Hello, error) {
+	body, err := r.greeting()
+	m := Hello{Token: body.Text()}
+	return m, cmp.Or(err, body.Err())
 }
 
 // Welcome reads one.
-func (r *Reader) Welcome() (m Welcome, err error) {
-	body, err := r.next(maxGreetingBytes, nil)
-	if err != nil {
-		return m, err
-	}
+func (r *Reader) Welcome() (m Welcome, _ error) {
+	body, err := r.greeting()
 	m.Status, m.Reason = command.Status(body.Uint()), body.Text()
 	m.Cluster, m.Node = body.Fixed(), keyspace.NodeID(body.Uint())
-	return m, body.Err()
+	return m, cmp.Or(err, body.Err())
 }
 
-// Requests reads a frame. It takes no memory for that until claim has returned.
-func (r *Reader) Requests(claim func(bytes int) error) (m Requests, err error) {
-	body, err := r.next(maxRequestsBytes, claim)
-	if err != nil {
-		return m, err
+func (r *Reader) greeting() (wire.Reader, error) {
+	if size, err := r.Size(); err != nil || size > maxGreetingBytes {
+		return wire.Reader{}, cmp.Or(err, errTooLarge)
 	}
-	m.Line.Sent, m.Line.Least = time.Duration(body.Int()), time.Duration(body.Int())
-	m.Line.Heard, m.Line.Deadline = time.Duration(body.Int()), time.Duration(body.Int())
-	m.Entries = body.Rest()
-	return m, body.Err()
+	body, err := r.Message()
+	return wire.Read(body), err
 }
 
-// Replies reads a frame.
-func (r *Reader) Replies() (m Replies, err error) {
-	body, err := r.next(maxRepliesBytes, nil)
-	if err != nil {
-		return m, err
+// Size returns that of the next message, and takes no memory for it.
+func (r *Reader) Size() (int, error) {
+	if r.body != nil {
+		return len(r.body), nil
 	}
-	m.Clock, m.Period = time.Duration(body.Int()), time.Duration(body.Int())
-	m.Entries = body.Rest()
-	return m, body.Err()
+	length, err := r.in.Peek(lengthBytes)
+	switch {
+	case err == io.EOF && len(length) > 0:
+		return 0, io.ErrUnexpectedEOF
+	case err != nil:
+		return 0, err
+	case binary.LittleEndian.Uint32(length) > call.MaxBytes:
+		return 0, errTooLarge
+	}
+	return int(binary.LittleEndian.Uint32(length)), nil
 }
 
-func (r *Reader) next(limit uint32, claim func(bytes int) error) (none wire.Reader, err error) {
-	if _, err := io.ReadFull(r.in, r.length[:]); err != nil {
-		return none, err
-	}
-	size := binary.LittleEndian.Uint32(r.length[:])
-	if size > limit {
-		return none, errTooLarge
-	}
-	if claim != nil {
-		if err := claim(int(size)); err != nil {
-			return none, err
+// Message reads the next one.
+func (r *Reader) Message() (body []byte, _ error) {
+	if r.body == nil {
+		size, err := r.Size()
+		if err != nil {
+			return nil, err
 		}
+		r.in.Discard(lengthBytes)
+		r.body, r.filled = make([]byte, size), 0
 	}
-	body := make([]byte, size)
-	if _, err = io.ReadFull(r.in, body); err == io.EOF {
+	n, err := io.ReadFull(r.in, r.body[r.filled:])
+	r.filled += n
+	if err == io.EOF {
 		err = io.ErrUnexpectedEOF
 	}
-	return wire.Read(body), err
+	if err == nil {
+		body, r.body = r.body, nil
+	}
+	return body, err
 }

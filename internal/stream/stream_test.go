@@ -7,24 +7,23 @@ import (
 	"io"
 	"reflect"
 	"testing"
+	"testing/iotest"
 
+	"github.com/larchkv/larch/internal/call"
 	"github.com/larchkv/larch/internal/command"
-	"github.com/larchkv/larch/internal/dateline"
 )
 
 // talk is one message of each kind.
 type talk struct {
 	Hello
 	Welcome
-	Requests
-	Replies
+	message []byte
 }
 
 var sample = talk{
 	Hello{Token: "token"},
 	Welcome{Status: command.Unavailable, Reason: "why", Cluster: 1 << 63, Node: 3},
-	Requests{Line: dateline.Line{Sent: 1, Least: 2, Heard: 3, Deadline: 4}, Entries: []byte("requests")},
-	Replies{Clock: 5, Period: 3, Entries: []byte("replies")},
+	[]byte("message"),
 }
 
 func (t talk) write() []byte {
@@ -32,32 +31,57 @@ func (t talk) write() []byte {
 	w := NewWriter(&b)
 	w.Hello(t.Hello)
 	w.Welcome(t.Welcome)
-	w.Requests(t.Requests)
-	w.Replies(t.Replies)
+	w.Message(t.message)
 	w.Flush()
 	return b.Bytes()
 }
 
-func read(input []byte, claim func(int) error) (t talk, _ error) {
-	r, errs := NewReader(bytes.NewReader(input)), make([]error, 4)
+func read(input []byte) (t talk, _ error) {
+	r, errs := NewReader(bytes.NewReader(input)), make([]error, 3)
 	t.Hello, errs[0] = r.Hello()
 	t.Welcome, errs[1] = r.Welcome()
-	t.Requests, errs[2] = r.Requests(claim)
-	t.Replies, errs[3] = r.Replies()
+	t.message, errs[2] = r.Message()
 	return t, errors.Join(errs...)
 }
 
 func TestMessagesComeBackAsWritten(t *testing.T) {
-	if got, err := read(sample.write(), nil); err != nil || !reflect.DeepEqual(got, sample) {
+	if got, err := read(sample.write()); err != nil || !reflect.DeepEqual(got, sample) {
 		t.Fatalf("got %+v, %v", got, err)
 	}
 }
 
 func TestOnlyAnEndBetweenMessagesIsEOF(t *testing.T) {
 	for input, want := range map[string]error{"": io.EOF, "\x01": io.ErrUnexpectedEOF, "\x01\x00\x00\x00": io.ErrUnexpectedEOF} {
-		if _, err := NewReader(bytes.NewBufferString(input)).Requests(nil); err != want {
+		if _, err := NewReader(bytes.NewBufferString(input)).Message(); err != want {
 			t.Errorf("%q: %v", input, err)
 		}
+	}
+}
+
+// halting has nothing to give at every other read.
+type halting struct {
+	io.Reader
+	halted bool
+}
+
+func (h *halting) Read(b []byte) (int, error) {
+	h.halted = !h.halted
+	if h.halted {
+		return 0, iotest.ErrTimeout
+	}
+	return h.Reader.Read(b[:1])
+}
+
+func TestAMessageGoesOnAfterATemporaryError(t *testing.T) {
+	r := NewReader(&halting{Reader: bytes.NewBufferString("\x02\x00\x00\x00ab\x01\x00\x00\x00c")})
+	got := ""
+	for message, err := r.Message(); err != io.EOF; message, err = r.Message() {
+		if err == nil {
+			got += string(message) + ";"
+		}
+	}
+	if got != "ab;c;" {
+		t.Fatalf("got %q", got)
 	}
 }
 
@@ -71,15 +95,14 @@ func TestAStrangerCannotNameALargeSize(t *testing.T) {
 func FuzzReader(f *testing.F) {
 	f.Add(sample.write())
 	f.Fuzz(func(t *testing.T, input []byte) {
-		claimed := 0
-		got, err := read(input, func(bytes int) error { claimed = bytes; return nil })
-		if claimed > maxRequestsBytes || len(got.Requests.Entries) > claimed {
-			t.Fatalf("%d bytes were read on a claim of %d", len(got.Requests.Entries), claimed)
+		got, err := read(input)
+		if len(got.message) > call.MaxBytes {
+			t.Fatalf("a message of %d bytes was read", len(got.message))
 		}
 		if err != nil {
 			return
 		}
-		if again, err := read(got.write(), nil); err != nil || !reflect.DeepEqual(again, got) {
+		if again, err := read(got.write()); err != nil || !reflect.DeepEqual(again, got) {
 			t.Fatalf("%+v came back as %+v, %v", got, again, err)
 		}
 	})

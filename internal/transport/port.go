@@ -180,6 +180,9 @@ func (c *client) Close() error {
 	return c.Conn.Close()
 }
 
+// NetConn returns the socket. To close that is to keep the client's place.
+func (c *client) NetConn() net.Conn { return c.Conn }
+
 // SyscallConn implements syscall.Conn.
 func (c *client) SyscallConn() (syscall.RawConn, error) {
 	if socket, ok := c.Conn.(syscall.Conn); ok {

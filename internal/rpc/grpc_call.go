@@ -29,8 +29,8 @@ const (
 	prefixBytes = 5 // before each gRPC message: a flag and the length
 )
 
-// call is the memory of one gRPC call, from its headers to its trailers. It is guarded by its connection's lock.
-type call struct {
+// grpcCall is the memory of one gRPC call, from its headers to its trailers. It is guarded by its connection's lock.
+type grpcCall struct {
 	conn   *conn
 	bytes  int  // in the connection's account
 	window int  // what those leave for data that has not been received
@@ -58,7 +58,7 @@ type call struct {
 
 type callKey struct{}
 
-func callOf(ctx context.Context) *call { return ctx.Value(callKey{}).(*call) }
+func callOf(ctx context.Context) *grpcCall { return ctx.Value(callKey{}).(*grpcCall) }
 
 // admit sees each call's headers. It runs on the connection's reader, which cannot wait
 // without holding up the replies of other calls too, so a call with no room is refused.
@@ -71,7 +71,7 @@ func admit(guard tap.ServerInHandle) tap.ServerInHandle {
 			}
 		}
 		c := connOf(ctx)
-		k, window := &call{conn: c, bytes: callBytes, window: smallBytes, arrived: make(chan struct{}, 1)}, smallBytes
+		k, window := &grpcCall{conn: c, bytes: callBytes, window: smallBytes, arrived: make(chan struct{}, 1)}, smallBytes
 		if info.FullMethodName == larchpb.Larch_Set_FullMethodName {
 			k.single, window = true, windowBytes
 		}
@@ -104,7 +104,7 @@ func (c *conn) end(stream uint32) {
 }
 
 // receive follows the call's messages. It returns false if the client sends what there is no memory for.
-func (k *call) receive(p []byte) bool {
+func (k *grpcCall) receive(p []byte) bool {
 	k.received, k.idleLooks = k.received+len(p), 0
 	for len(p) > 0 {
 		n := min(k.left, len(p))
@@ -119,10 +119,10 @@ func (k *call) receive(p []byte) bool {
 	return k.wellBehaved() && (k.received <= k.window || k.resize(windowBytes))
 }
 
-func (k *call) wellBehaved() bool { return !k.single || k.seen <= 1 }
+func (k *grpcCall) wellBehaved() bool { return !k.single || k.seen <= 1 }
 
 // begin takes the size of the next message.
-func (k *call) begin(size int) {
+func (k *grpcCall) begin(size int) {
 	if size > windowBytes && size <= maxMessageBytes { // gRPC refuses a larger one unread
 		if k.large == nil {
 			k.large = map[int]int{}
@@ -137,7 +137,7 @@ func (k *call) begin(size int) {
 	k.wake()
 }
 
-func (k *call) resize(window int) bool {
+func (k *grpcCall) resize(window int) bool {
 	if k.alone {
 		return true
 	}
@@ -148,7 +148,7 @@ func (k *call) resize(window int) bool {
 	return true
 }
 
-func (k *call) wake() {
+func (k *grpcCall) wake() {
 	select {
 	case k.arrived <- struct{}{}:
 	default:
@@ -157,7 +157,7 @@ func (k *call) wake() {
 
 // awaitRequest returns when there is memory for the next message, or none will come.
 // The previous one has been passed on by now.
-func (k *call) awaitRequest(ctx context.Context) error {
+func (k *grpcCall) awaitRequest(ctx context.Context) error {
 	c := k.conn
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -185,7 +185,7 @@ func (k *call) awaitRequest(ctx context.Context) error {
 }
 
 // keep holds a lease until the call has ended, and so its replies have left.
-func (k *call) keep(l *lease) {
+func (k *grpcCall) keep(l *lease) {
 	k.conn.mu.Lock()
 	defer k.conn.mu.Unlock()
 	if k.ended {
@@ -212,7 +212,7 @@ func (events) HandleRPC(ctx context.Context, event stats.RPCStats) {
 	}
 }
 
-func (k *call) awaitOnlyRequest(ctx context.Context) {
+func (k *grpcCall) awaitOnlyRequest(ctx context.Context) {
 	k.conn.mu.Lock()
 	if k.single = true; !k.wellBehaved() {
 		k.conn.Conn.Close()
@@ -250,7 +250,7 @@ func claimEach(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo
 
 type claiming struct {
 	grpc.ServerStream
-	call *call
+	call *grpcCall
 }
 
 func (s claiming) RecvMsg(m any) error {

@@ -1,0 +1,108 @@
+// Package call carries calls from one process to another, many to a message, and matches the replies to them.
+//
+// The Go client's streams and forwarding between nodes are both a Client at one end and a Server at the other.
+// Neither type waits or has a goroutine: each wakes its owner when it has messages to Flush, which on a busy
+// node is once in a round. Neither retries, which is the router's business. A Client sends each call at
+// most once, and says truly whether one that failed can have arrived.
+//
+// A message is a header and then entries. An entry is a tag, chosen by the Client, and a request or a reply in
+// package command's encoding. Decoded strings lie in the message, which must never change afterwards.
+package call
+
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/dateline"
+	"github.com/larchkv/larch/internal/wire"
+)
+
+const (
+	// fullBytes is the size at which a message takes no further entry.
+	fullBytes = 256 << 10
+	// MaxBytes bounds a message.
+	MaxBytes = fullBytes + command.MaxRequestBytes + 128
+	// keptBytes is the largest buffer that is used again, and the most that waits for a round.
+	keptBytes = 32 << 10
+)
+
+// Requests is a Client's message. One without entries is a ping.
+type Requests struct {
+	Line    dateline.Line
+	Entries []byte
+	// Waited is for how long the message lay unread because its receiver was busy. It is not sent.
+	Waited time.Duration
+}
+
+func appendLine(b []byte, line dateline.Line) []byte {
+	b = wire.Int(wire.Int(wire.Fixed(b, line.Boot), line.Sent), line.Least)
+	return wire.Int(wire.Int(b, line.Heard), line.Deadline)
+}
+
+// ReadRequests decodes a message's header.
+func ReadRequests(message []byte) (m Requests, _ error) {
+	r := wire.Read(message)
+	m.Line.Boot, m.Line.Sent, m.Line.Least = r.Fixed(), time.Duration(r.Int()), time.Duration(r.Int())
+	m.Line.Heard, m.Line.Deadline = time.Duration(r.Int()), time.Duration(r.Int())
+	m.Entries = r.Rest()
+	return m, r.Err()
+}
+
+// Replies is a Server's message.
+type Replies struct {
+	Boot    uint64        // the node's run
+	Clock   time.Duration // its reading of cluster time
+	Period  time.Duration // of its rounds; see package pace
+	Entries []byte
+}
+
+// repliesHeaderBytes is fixed, so that the header can be filled in after the entries.
+const repliesHeaderBytes = 24
+
+func (m Replies) putHeader(message []byte) {
+	wire.Fixed(wire.Fixed(wire.Fixed(message[:0], m.Boot), uint64(m.Clock)), uint64(m.Period))
+}
+
+// ReadReplies decodes a message's header.
+func ReadReplies(message []byte) (m Replies, _ error) {
+	r := wire.Read(message)
+	m.Boot, m.Clock, m.Period = r.Fixed(), time.Duration(r.Fixed()), time.Duration(r.Fixed())
+	m.Entries = r.Rest()
+	return m, r.Err()
+}
+
+// appendReply encodes a reply, and clears each value that repeats the one before. Their places
+// follow the reply, so that many reads of one large value cost no more than one.
+func appendReply(b []byte, reply *command.Reply) []byte {
+	if reply.Status != command.Done || len(reply.Results) < 2 {
+		return reply.Append(b)
+	}
+	var repeats []byte // MaxCommands is 256
+	previous := ""
+	for i := range reply.Results {
+		if res := &reply.Results[i]; res.Value != "" && res.Value == previous {
+			res.Value, repeats = "", append(repeats, byte(i))
+		} else if res.Value != "" {
+			previous = res.Value
+		}
+	}
+	return wire.Bytes(reply.Append(b), repeats)
+}
+
+func readReply(r *wire.Reader, reply *command.Reply) {
+	reply.Read(r)
+	if len(reply.Results) < 2 {
+		return
+	}
+	repeats, previous := r.Bytes(), ""
+	for i := range reply.Results {
+		if res := &reply.Results[i]; len(repeats) > 0 && int(repeats[0]) == i {
+			res.Value, repeats = previous, repeats[1:]
+		} else if res.Value != "" {
+			previous = res.Value
+		}
+	}
+	if len(repeats) > 0 {
+		r.Fail()
+	}
+}

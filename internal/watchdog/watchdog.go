@@ -1,0 +1,75 @@
+// Package watchdog finds the connections that have stopped making progress.
+//
+// It counts its own looks and reads no clock, so a pause of this process is not blamed on the other end.
+package watchdog
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Watchdog looks at connections once in each period. It has a goroutine only while it has any.
+type Watchdog struct {
+	period time.Duration
+
+	mu      sync.Mutex
+	watches map[*watch]struct{}
+	running bool
+}
+
+type watch struct {
+	look     func() (progress uint64, patience time.Duration)
+	expire   func()
+	progress uint64
+	still    time.Duration // for which it has not changed
+}
+
+// New returns a Watchdog with no connections.
+func New(period time.Duration) *Watchdog {
+	return &Watchdog{period: period, watches: map[*watch]struct{}{}}
+}
+
+// Watch follows a connection until stop. look returns a number that changes whenever the connection makes progress, and for how
+// long it may stay the same. expire is called at each look after that. Neither may block, and either may be called once more after stop.
+func (d *Watchdog) Watch(look func() (progress uint64, patience time.Duration), expire func()) (stop func()) {
+	w := &watch{look: look, expire: expire, still: -d.period} // the first look may come at once
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.watches[w] = struct{}{}
+	if !d.running {
+		d.running = true
+		go d.run()
+	}
+	return func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		delete(d.watches, w)
+	}
+}
+
+func (d *Watchdog) run() {
+	for running := true; running; {
+		time.Sleep(d.period)
+		d.mu.Lock()
+		watches := slices.Collect(maps.Keys(d.watches))
+		running = len(watches) > 0
+		d.running = running
+		d.mu.Unlock()
+		for _, w := range watches {
+			w.check(d.period)
+		}
+	}
+}
+
+func (w *watch) check(passed time.Duration) {
+	progress, patience := w.look()
+	w.still += passed
+	if progress != w.progress {
+		w.progress, w.still = progress, 0
+	}
+	if w.still >= patience {
+		w.expire()
+	}
+}
