@@ -78,7 +78,7 @@ func assemble(cfg Config, s *store.Store) (*Member, error) {
 	if err := m.openHost(cfg, s, network); err != nil {
 		return nil, err
 	}
-	m.Router.SetLimit(m.Host.RoutingLimit())
+	m.Router.SetAdmission(m.Host.Admission())
 	m.steward = steward.New(steward.Config{
 		Node: m.Node, Store: m.Store, Runtime: rt, Network: network, Mux: cfg.Mux,
 		Liveness: m.Liveness, Directory: m.Directory, Host: m.Host, Logger: cfg.Logger, Tuning: cfg.Steward,

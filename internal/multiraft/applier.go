@@ -68,8 +68,7 @@ func (a *applier) Submit(run sched.Task) {
 // But it must not fall so far behind that it would be slow to take over.
 func (a *applier) trails() bool {
 	const farBytes = 4 << 20
-	h, leader := a.group.host, a.group.leaderNode()
-	return leader != 0 && leader != h.self.Node && a.group.admitted.Load() == 0 && h.memory.applyBacklog.Load() <= farBytes
+	return a.group.follows() && a.group.share.Idle() && a.group.host.memory.applyBacklog.Load() <= farBytes
 }
 
 // do runs f behind all that is queued. An error stops the node.

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larchkv/larch/internal/admission"
 	"github.com/larchkv/larch/internal/apply"
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/keyspace"
@@ -33,9 +34,9 @@ type group struct {
 	reign  atomic.Pointer[reign]
 	_      [64]byte // every read looks at the above, so it gets cache lines that writes leave alone
 
-	durable  atomic.Uint64
-	admitted atomic.Int64 // its share of the host's admission
-	traffic  traffic
+	durable atomic.Uint64
+	share   admission.Share
+	traffic traffic
 
 	mu      sync.Mutex
 	inbox   inbox
@@ -223,6 +224,12 @@ func (g *group) Publish(term uint64, leader keyspace.NodeID, r *replica.Reign) {
 }
 
 func (g *group) leaderNode() keyspace.NodeID { return keyspace.NodeID(g.leader.Load()) }
+
+// follows reports whether the range is known to be led elsewhere.
+func (g *group) follows() bool {
+	leader := g.leaderNode()
+	return leader != 0 && leader != g.host.self.Node
+}
 
 // Neighbour implements replica.Host.
 func (g *group) Neighbour(node keyspace.NodeID) liveness.Neighbour {

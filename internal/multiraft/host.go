@@ -26,6 +26,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larchkv/larch/internal/admission"
 	"github.com/larchkv/larch/internal/apply"
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/confirm"
@@ -34,7 +35,6 @@ import (
 	"github.com/larchkv/larch/internal/liveness"
 	"github.com/larchkv/larch/internal/observe"
 	"github.com/larchkv/larch/internal/outlier"
-	"github.com/larchkv/larch/internal/overload"
 	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/peer"
 	"github.com/larchkv/larch/internal/raftlog"
@@ -134,13 +134,14 @@ type Host struct {
 	space     space
 	catchUp   catchUp
 	early     early
-	admission admission
+	admission *admission.Controller
 	reads     reads
 	memory    memory
 	news      news
 
-	leaders atomic.Int64
-	leaving atomic.Bool
+	served, written atomic.Uint64 // commands: reads, and writes
+	leaders         atomic.Int64
+	leaving         atomic.Bool
 
 	// mu guards what follows. Nothing is called back while it is held.
 	mu         sync.RWMutex
@@ -215,10 +216,8 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 		verifiers:  rt.Pool("verify", 2),
 		landings:   rt.Pool("landing", 2), // on apply workers, new replicas would hold up every range
 		wheel:      sched.NewWheel(rt, 50*time.Millisecond),
-		admission:  admission{limit: int64(max(4, cfg.Cores)) * admissionBytesPerCore},
 	}
-	h.admission.load = overload.NewLimit(rt, h.steppers, h.appliers, h.fetchers)
-	h.admission.routing = overload.NewLimit(rt, h.steppers)
+	h.admission = admission.New(admission.Config{Runtime: rt, Cores: cfg.Cores, Main: h.steppers, Disk: []sched.Pool{h.appliers, h.fetchers}})
 	h.reads.host, h.reads.serial = h, sched.NewSerial(h.steppers, h.reads.confirm)
 	h.memory.saveBytes.Store(int64(cfg.SaveBytes))
 	h.flusher.start(h)

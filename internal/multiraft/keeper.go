@@ -116,7 +116,7 @@ func (k *keeper) start(h *Host) {
 }
 
 func (k *keeper) checkStall() {
-	stuck, delay := k.host.cfg.Store.Log.Stuck(), k.host.admission.load.Delay()
+	stuck, delay := k.host.cfg.Store.Log.Stuck(), k.host.admission.Delay()
 	stalled := stuck > stallLimit || stuck > hurtingStallLimit && (delay > hurtingStallLimit || k.stalled.Load())
 	if k.stalled.Swap(stalled) != stalled && stalled {
 		k.host.cfg.Logger.Warn("the disk has stalled; handing over leaderships")
@@ -180,7 +180,7 @@ func (k *keeper) watchCache() {
 
 func (k *keeper) shareFlush() {
 	h, f := k.host, &k.host.flusher
-	commands := h.admission.reads.Load() + h.admission.writes.Load()
+	commands := h.served.Load() + h.written.Load()
 	f.thrifty.Store(commands >= k.commands+h.cfg.ThriftyCommands)
 	k.commands = commands
 	if f.owed.Load() {

@@ -12,7 +12,7 @@ func (h *Host) newDetector() *outlier.Detector {
 	return outlier.New(outlier.Config{
 		Runtime: cfg.Runtime, Network: cfg.Network, Mux: cfg.Mux, Tuning: cfg.Outliers,
 		Neighbours: cfg.Liveness.All, Syncing: cfg.Store.Log.Stuck, DiskReads: cfg.Store.State.DiskReads, OnChange: h.noteSlow,
-		Commands: func() uint64 { return h.admission.reads.Load() + h.admission.writes.Load() },
+		Commands: func() uint64 { return h.served.Load() + h.written.Load() },
 		CPUTime:  func() time.Duration { return cfg.CPUTime() / time.Duration(max(1, cfg.Cores)) },
 	})
 }

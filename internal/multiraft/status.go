@@ -3,10 +3,9 @@ package multiraft
 import (
 	"time"
 
-	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/admission"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/outlier"
-	"github.com/larchkv/larch/internal/overload"
 	"github.com/larchkv/larch/internal/replica"
 )
 
@@ -88,31 +87,22 @@ func (h *Host) Health() Health {
 	h.mu.RLock()
 	replicas := len(h.groups)
 	h.mu.RUnlock()
-	k, a, disk := &h.keeper, &h.admission, h.space.get()
+	k, disk := &h.keeper, h.space.get()
 	behind, full := h.backlogged()
 	diskReads, _ := h.cfg.Store.State.DiskReads()
 	return Health{
 		Stalled: k.stalled.Load(), Leaving: h.leaving.Load(), Full: h.space.isFull(), Slow: h.outlier.Slow(),
 		ApplyBehind: behind || full, LogBehind: k.overgrown.Load() || h.cfg.Store.Log.BacklogBytes() > maxLogBacklogBytes,
 		Swamped: h.cfg.Store.State.Swamped(),
-		Calls:   h.underWay(), QueueDelay: a.load.Delay(),
+		Calls:   h.underWay(), QueueDelay: h.admission.Delay(),
 		Replicas: replicas, Leaders: int(h.leaders.Load()),
 		LogBytes: h.cfg.Store.Log.Bytes(), StateBytes: h.cfg.Store.State.Bytes(),
 		DiskFreeBytes: disk.Free, DiskBytes: disk.Total, Exhausted: disk.Exhausted(),
 		ApplyBacklogBytes: h.memory.applyBacklog.Load(), SnapshotsIn: h.snapshots.Receiving(),
-		Reads: a.reads.Load(), Writes: a.writes.Load(),
+		Reads: h.served.Load(), Writes: h.written.Load(),
 		Applied: h.env.Requests.Load(), Lookups: h.env.Lookups.Load(), DiskReads: diskReads,
 	}
 }
 
-// Refused counts the requests that were turned away as Unavailable, Overloaded or DiskFull.
-func (h *Host) Refused(why command.Status) uint64 {
-	n := h.admission.refused[why].Load()
-	if why == command.Overloaded {
-		n += h.admission.routing.Refused()
-	}
-	return n
-}
-
-// RoutingLimit is for the node's router. It follows the step workers alone, which wait for nothing but a processor.
-func (h *Host) RoutingLimit() *overload.Limit { return h.admission.routing }
+// Admission returns the node's controller, for its router and its metrics.
+func (h *Host) Admission() *admission.Controller { return h.admission }

@@ -1,77 +1,29 @@
 package multiraft
 
 import (
-	"sync/atomic"
-
+	"github.com/larchkv/larch/internal/admission"
 	"github.com/larchkv/larch/internal/apply"
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/confirm"
 	"github.com/larchkv/larch/internal/keyspace"
-	"github.com/larchkv/larch/internal/overload"
 )
 
-const (
-	// admissionBytesPerCore bounds the memory of the calls that wait in groups, each
-	// counted as callBytes at least. How long they wait is the concern of package overload.
-	admissionBytesPerCore = 2 << 20
-	callBytes             = 512
-	// A write of largeCallBytes must leave a quarter of that. It, and a read whose
-	// answer may be large, must also leave reserveBytes for stock commands.
-	largeCallBytes, reserveBytes = 32 << 10, 256 << 10
-)
-
-type admission struct {
-	limit   int64
-	used    atomic.Int64
-	calls   atomic.Int64 // that use it
-	load    *overload.Limit
-	routing *overload.Limit                      // of the calls that the node routes for its clients
-	refused [command.Forbidden + 1]atomic.Uint64 // requests, by status
-
-	reads, writes atomic.Uint64
-}
-
-func weight(c *command.Call) int64 { return callBytes + int64(c.Size()) }
-
-// admit books room for a call. One range may have half of it, so that a stuck one cannot shut out the rest.
-func (g *group) admit(c *command.Call) bool {
-	a, w := &g.host.admission, weight(c)
-	forNode, forRange := a.limit, a.limit/2
-	switch op := c.Commands[0].Op; {
-	case op.Bulky():
-		forNode, forRange = forNode-reserveBytes, forRange-reserveBytes
-	case w >= largeCallBytes && op != command.StockLoad:
-		forNode, forRange = forNode*3/4-w, forRange-reserveBytes-w
-	}
-	if a.used.Load() >= forNode || g.admitted.Load() >= forRange {
-		return false
-	}
-	a.calls.Add(1)
-	a.used.Add(w)
-	g.admitted.Add(w)
-	return true
-}
-
-func (g *group) discharge(c *command.Call) {
-	w := weight(c)
-	g.host.admission.calls.Add(-1)
-	g.host.admission.used.Add(-w)
-	g.admitted.Add(-w)
-}
+// discharge ends a call's wait in the group.
+func (g *group) discharge(c *command.Call) { g.host.admission.Release(&g.share, c) }
 
 // Submit runs calls on the ranges led here, and answers the rest Elsewhere. It validates them.
 func (h *Host) Submit(calls []*command.Call) {
 	const batch = 256
 	var groups [batch]*group
 	reads := make([]confirm.Read, 0, batch/2) // on the stack
-	room := h.admission.load.Open(h.underWay())
+	quota := h.admission.Open(admission.Serving, h.underWay())
 	for len(calls) > 0 {
 		n := min(len(calls), batch)
 		h.locate(calls[:n], groups[:n])
 		var served, written uint64
 		for i, c := range calls[:n] {
 			g := groups[i]
-			if !h.accept(g, c, &room) {
+			if !h.accept(g, c, &quota) {
 				continue
 			}
 			if g.traffic.count(c); c.Writes() {
@@ -83,16 +35,16 @@ func (h *Host) Submit(calls []*command.Call) {
 				reads = append(reads, read)
 			}
 		}
-		h.admission.reads.Add(served)
-		h.admission.writes.Add(written)
+		h.served.Add(served)
+		h.written.Add(written)
 		calls = calls[n:]
 	}
-	room.Close()
+	quota.Close()
 	h.reads.add(reads)
 }
 
 func (h *Host) underWay() int64 {
-	return h.admission.calls.Load() + h.reads.count.Load() + h.confirm.Waiting()
+	return h.admission.Booked() + h.reads.count.Load() + h.confirm.Waiting()
 }
 
 func (h *Host) locate(calls []*command.Call, groups []*group) {
@@ -108,24 +60,26 @@ func (h *Host) locate(calls []*command.Call, groups []*group) {
 }
 
 // accept reports whether a call has business with g. If not, it finishes the call.
-func (h *Host) accept(g *group, c *command.Call, room *overload.Room) bool {
-	if err := c.Validate(); err != nil {
+func (h *Host) accept(g *group, c *command.Call, quota *admission.Quota) bool {
+	switch err := c.Validate(); {
+	case err != nil:
 		c.Reason = err.Error()
 		c.Finish(command.Invalid)
-	} else if g == nil {
+	case g == nil:
 		c.Range, c.Leader = nil, 0
 		c.Finish(command.Elsewhere)
-	} else if leader := g.leaderNode(); leader != 0 && leader != h.self.Node {
+	case g.follows():
 		g.redirect(c)
-	} else if h.cfg.Store.State.Swamped() && !h.takesDespiteCompactions(c) {
-		c.Cause = command.Storage
-		h.turnAway(c, command.Overloaded)
-	} else if c.Forsaken(h.cfg.Clock) {
-		h.turnAway(c, command.Unavailable)
-	} else if !room.Take(c.Urgent()) {
-		h.shedCall(g, c)
-	} else {
+	case h.cfg.Store.State.Swamped() && !h.takesDespiteCompactions(c):
+		h.admission.Refuse(c, command.Overloaded, command.Storage)
+	case c.Forsaken(h.cfg.Clock):
+		h.admission.Refuse(c, command.Unavailable, command.NoCause)
+	case quota.Take(c):
 		return true
+	case g.leaderNode() == 0 || g.Unfit(): // the range is passing to another node, so its router should ask around
+		h.admission.Refuse(c, command.Unavailable, command.NoCause)
+	default:
+		h.admission.Refuse(c, command.Overloaded, command.NodeLoad)
 	}
 	return false
 }
@@ -133,21 +87,6 @@ func (h *Host) accept(g *group, c *command.Call, room *overload.Room) bool {
 // takesDespiteCompactions reports whether a call can go ahead while the store is Swamped.
 func (h *Host) takesDespiteCompactions(c *command.Call) bool {
 	return c.Commands[0].Op != command.StockLoad && (!h.cfg.Store.State.Overdrawn() || !c.Grows() || c.System())
-}
-
-// shedCall refuses a call that there is no room for. If the range is passing to another node, its router should ask around.
-func (h *Host) shedCall(g *group, c *command.Call) {
-	if g.leaderNode() == 0 || g.Unfit() {
-		h.turnAway(c, command.Unavailable)
-		return
-	}
-	c.Cause = command.NodeLoad
-	h.turnAway(c, command.Overloaded)
-}
-
-func (h *Host) turnAway(c *command.Call, why command.Status) {
-	h.admission.refused[why].Add(1)
-	c.Finish(why)
 }
 
 func (g *group) redirect(c *command.Call) {
@@ -174,9 +113,8 @@ func (g *group) dispatch(c *command.Call) confirm.Read {
 	switch {
 	case outcome == apply.Found && g.reigns(r.Reign):
 		return confirm.Read{Call: c, Reign: r.Reign}
-	case !g.admit(c):
-		c.Cause = command.Memory
-		g.host.turnAway(c, command.Overloaded)
+	case !g.host.admission.Book(&g.share, c):
+		g.host.admission.Refuse(c, command.Overloaded, command.Memory)
 	case outcome == apply.NeedsDisk:
 		return g.readCold(c, r)
 	case reigning && !writes:
@@ -204,7 +142,7 @@ func (g *group) finish(calls []*command.Call) {
 		if g.discharge(c); c.Status == command.Elsewhere {
 			g.host.reroute(g, c)
 		} else if c.Status == command.DiskFull {
-			g.host.turnAway(c, c.Status)
+			g.host.admission.Refuse(c, c.Status, command.NoCause)
 		} else {
 			c.Finish(c.Status)
 		}
@@ -227,7 +165,7 @@ func (g *group) Refuse(calls []*command.Call, why command.Status) {
 		if g.discharge(c); why == command.Elsewhere {
 			g.redirect(c)
 		} else {
-			g.host.turnAway(c, why)
+			g.host.admission.Refuse(c, why, command.NoCause)
 		}
 	}
 }

@@ -5,9 +5,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larchkv/larch/internal/admission"
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/keyspace"
-	"github.com/larchkv/larch/internal/overload"
 	"github.com/larchkv/larch/internal/sched"
 )
 
@@ -20,12 +20,6 @@ const (
 	maxPause = 40 * time.Millisecond
 	// Every strayPeriod-th copy goes to any node, in case the range has left all its known members.
 	strayPeriod = 8
-
-	// A node that says it is overloaded is pressed at most maxPresses more times
-	// for one call, and once for each pressCost calls that have succeeded.
-	maxPresses = 2
-	pressCost  = 10
-	maxCredit  = 100 * pressCost
 
 	maxSpareFlights = 1 << 14
 )
@@ -65,7 +59,7 @@ type flight struct {
 	awaits  *node         // if not nil, it is a large write in that one's queue
 	hint    keyspace.NodeID
 	tries   int
-	presses int
+	retries int // after refusals
 	doubt   bool
 	age     age  // when a copy was last refused as stale
 	resumed bool // its caller was told Unknown before, and waits to hear that no copy can apply
@@ -95,7 +89,7 @@ func (r *Router) newAttempt() *attempt {
 	return a
 }
 
-func (r *Router) admit(w *work, c *command.Call, timeout time.Duration, room *overload.Room) Ticket {
+func (r *Router) admit(w *work, c *command.Call, timeout time.Duration, quota *admission.Quota) Ticket {
 	if err := c.Validate(); err != nil {
 		w.finish(c, outcome{status: command.Invalid, reason: err.Error()})
 		return Ticket{}
@@ -117,7 +111,7 @@ func (r *Router) admit(w *work, c *command.Call, timeout time.Duration, room *ov
 		w.finish(c, timeless)
 		return Ticket{}
 	}
-	if !resumed && !c.Patient && !c.System() && !room.Take(c.Urgent()) {
+	if !resumed && !c.Patient && !c.System() && !quota.Take(c) {
 		w.finish(c, overloaded)
 		return Ticket{}
 	}
@@ -162,7 +156,7 @@ func (r *Router) dispatch(w *work, f *flight) {
 		r.pause(w, f)
 		return
 	}
-	if r.spares(w, f, n) || r.holdBack(w, f, n) {
+	if r.holdBack(w, f, n) {
 		return
 	}
 	if f.attempt == nil {
@@ -174,27 +168,13 @@ func (r *Router) dispatch(w *work, f *flight) {
 	a.Commands, a.Resent, a.Deadline = commands, f.doubt, f.call.Deadline
 	a.flight, a.node, a.target, a.sent = f, n, to, r.now(w)
 	a.large = f.largeBytes()
-	n.large.out += a.large
+	n.window.largeOut += a.large
 	f.out, f.hint = true, 0
 	f.tries++
 	if !n.owes {
 		n.owes, n.askedAt = true, a.sent
 	}
 	w.send(n.id, &a.Call)
-}
-
-// spares refuses f on behalf of an overloaded node, or has it wait, and reports whether it did either.
-func (r *Router) spares(w *work, f *flight, n *node) bool {
-	if f.doubt || f.call.Urgent() || n.throttle.Allows(r.cfg.Runtime, r.now(w)) {
-		return false
-	}
-	f.refusal = overloaded
-	if f.call.Patient {
-		r.pause(w, f)
-	} else {
-		r.giveUp(w, f)
-	}
-	return true
 }
 
 func (r *Router) choose(w *work, f *flight, to *target) *node {
@@ -291,8 +271,7 @@ func (r *Router) take(w *work, a *attempt) {
 func (r *Router) judge(w *work, f *flight, a *attempt) {
 	switch a.Status {
 	case command.Done:
-		r.credit = min(r.credit+1, maxCredit)
-		a.node.throttle.Served()
+		a.node.window.noteServed()
 		a.node.redirects = 0
 		if a.target != nil {
 			a.target.leader, a.target.served, a.target.troubled = a.node.id, a.node.id, false
@@ -309,9 +288,9 @@ func (r *Router) judge(w *work, f *flight, a *attempt) {
 	case command.Overloaded, command.DiskFull:
 		f.refusal = outcomeOf(a)
 		if a.Cause == command.NodeLoad {
-			a.node.throttle.Refused(r.now(w))
+			a.node.window.noteOverloaded(r.now(w))
 		}
-		if a.Status == command.Overloaded && f.call.Patient || r.mayPress(f) {
+		if a.Status == command.Overloaded && f.call.Patient || a.node.window.mayRetry(f) {
 			r.pause(w, f)
 		} else {
 			r.giveUp(w, f)
@@ -365,18 +344,6 @@ func (r *Router) judgeStale(w *work, f *flight) {
 	default:
 		r.giveUp(w, f) // we may neither date it again nor forbid the caller to retry
 	}
-}
-
-// mayPress decides whether to ask an overloaded node again. The credit keeps
-// such retries to a tenth of the useful work, so they ride out a burst but
-// cannot feed an overload.
-func (r *Router) mayPress(f *flight) bool {
-	if f.presses == maxPresses || r.credit < pressCost {
-		return false
-	}
-	f.presses++
-	r.credit -= pressCost
-	return true
 }
 
 // redirect learns what it can from a node that did not serve a copy, and

@@ -5,7 +5,6 @@ import (
 
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/keyspace"
-	"github.com/larchkv/larch/internal/overload"
 )
 
 const (
@@ -40,8 +39,7 @@ type node struct {
 	// redirects counts the copies that it has sent on, for ranges that it had led, since it last served one.
 	redirects int
 
-	large    largeWrites
-	throttle overload.Throttle
+	window window
 }
 
 // resigned reports whether a node seems to have given up all its leaderships, as a slow one does.

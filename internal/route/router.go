@@ -17,9 +17,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/larchkv/larch/internal/admission"
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/keyspace"
-	"github.com/larchkv/larch/internal/overload"
 	"github.com/larchkv/larch/internal/sched"
 )
 
@@ -66,16 +66,15 @@ type Router struct {
 	cfg      Config
 	answered pile
 
-	mu      sync.Mutex
-	table   table
-	nodes   nodes
-	token   command.Token // the last one given out
-	flights []*flight     // every unfinished call
-	bytes   int           // in them
-	spare   []*flight
-	credit  int             // see mayPress
-	limit   *overload.Limit // nil in a client
-	closed  bool
+	mu        sync.Mutex
+	table     table
+	nodes     nodes
+	token     command.Token // the last one given out
+	flights   []*flight     // every unfinished call
+	bytes     int           // in them
+	spare     []*flight
+	admission *admission.Controller // nil in a client
+	closed    bool
 	// earliest is the first date that the clock is known to have given rightly.
 	earliest time.Duration
 
@@ -88,7 +87,7 @@ func New(cfg Config) *Router {
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
 	cfg.MaxCalls = cmp.Or(cfg.MaxCalls, DefaultMaxCalls)
 	cfg.MaxBytes = cmp.Or(cfg.MaxBytes, DefaultMaxBytes)
-	return &Router{cfg: cfg, token: command.Token{Sender: cfg.Runtime.Random() | 1}, credit: maxCredit, earliest: -never}
+	return &Router{cfg: cfg, token: command.Token{Sender: cfg.Runtime.Random() | 1}, earliest: -never}
 }
 
 // SetNodes says whom to ask about a key whose range is unknown or out of reach.
@@ -105,11 +104,11 @@ func (r *Router) SetWindow(window time.Duration) {
 	r.cfg.Window = window
 }
 
-// SetLimit has a node's Router refuse new calls while the node is overloaded, be it only by routing them.
-func (r *Router) SetLimit(limit *overload.Limit) {
+// SetAdmission has a node's Router refuse new calls while the node is overloaded, be it only by routing them.
+func (r *Router) SetAdmission(c *admission.Controller) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.limit = limit
+	r.admission = c
 }
 
 // AwaitTime makes the Router refuse users' writes until TimeHeard. A node that
@@ -161,20 +160,20 @@ func (r *Router) Locate(q *command.Request) *keyspace.Descriptor {
 // carries on where it stopped, and cannot apply it twice.
 func (r *Router) Submit(calls []*command.Call) {
 	w := r.begin()
-	room := r.limit.Open(int64(len(r.flights)))
+	quota := r.admission.Open(admission.Routing, int64(len(r.flights)))
 	for _, c := range calls {
-		r.admit(w, c, r.cfg.Timeout, &room)
+		r.admit(w, c, r.cfg.Timeout, &quota)
 	}
-	room.Close()
+	quota.Close()
 	r.end(w)
 }
 
 // Start is Submit for one call with a timeout of its own, which can be cancelled.
 func (r *Router) Start(c *command.Call, timeout time.Duration) Ticket {
 	w := r.begin()
-	room := r.limit.Open(int64(len(r.flights)))
-	ticket := r.admit(w, c, timeout, &room)
-	room.Close()
+	quota := r.admission.Open(admission.Routing, int64(len(r.flights)))
+	ticket := r.admit(w, c, timeout, &quota)
+	quota.Close()
 	r.end(w)
 	return ticket
 }
