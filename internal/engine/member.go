@@ -57,7 +57,7 @@ type Member struct {
 func assemble(cfg Config, s *store.Store) (*Member, error) {
 	rt := cfg.Runtime
 	m := &Member{Identity: s.Identity(), Clock: sched.NewClusterClock(rt), rt: rt}
-	m.Workers, m.Beat = rt.MainPool("main", max(2, cfg.Host.Cores)), pace.NewNode(rt, m.Clock, cfg.Host.BusyRate)
+	m.Workers, m.Beat = rt.MainPool("step", max(2, cfg.Host.Cores)), pace.NewNode(rt, m.Clock, cfg.Host.BusyRate)
 	network := cfg.Connect(m.Identity, m.address)
 	m.fence = fence.New(fence.Config{
 		Runtime: rt, Node: m.Node, Era: m.Store.Era, Known: s.Eras(), Save: s.SaveEras, Superseded: cfg.OnSuperseded,

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/admission"
+	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/outlier"
 	"github.com/larchkv/larch/internal/replica"
@@ -104,5 +105,8 @@ func (h *Host) Health() Health {
 	}
 }
 
-// Admission returns the node's controller, for its router and its metrics.
+// Refused counts the requests that were turned away as Unavailable, Overloaded or DiskFull.
+func (h *Host) Refused(why command.Status) uint64 { return h.admission.Refused(why) }
+
+// Admission returns the node's controller, for its router.
 func (h *Host) Admission() *admission.Controller { return h.admission }

@@ -72,7 +72,7 @@ func (g gauges) host(out scrape) {
 	out.counter("commands_total", served, "kind", "write", h.Writes)
 	for _, why := range []command.Status{command.Unavailable, command.Overloaded, command.DiskFull} {
 		reason := strings.ReplaceAll(why.String(), " ", "-")
-		out.counter("refusals_total", "Requests that this node's replicas turned away.", "reason", reason, host.Admission().Refused(why))
+		out.counter("refusals_total", "Requests that this node's replicas turned away.", "reason", reason, host.Refused(why))
 	}
 }
 

@@ -66,7 +66,7 @@ func (n *node) loadChecks(m *engine.Member) []problem.Check {
 		Why:     "more commands arrive than can be served, so some are refused",
 		Advice:  "send fewer or add nodes, unless the console shows one hot key, which no node can share",
 		Lasting: problem.Period, // clients answer a few refusals with many of their own
-		Present: problem.Rising(func() uint64 { return m.Host.Admission().Refused(command.Overloaded) }),
+		Present: problem.Rising(func() uint64 { return m.Host.Refused(command.Overloaded) }),
 	}, {
 		Kind:    "apply-behind",
 		Why:     "committed writes are far ahead of being applied, so new ones are held back",

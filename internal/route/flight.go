@@ -2,7 +2,6 @@ package route
 
 import (
 	"cmp"
-	"sync/atomic"
 	"time"
 
 	"github.com/larchkv/larch/internal/admission"
@@ -20,8 +19,6 @@ const (
 	maxPause = 40 * time.Millisecond
 	// Every strayPeriod-th copy goes to any node, in case the range has left all its known members.
 	strayPeriod = 8
-
-	maxSpareFlights = 1 << 14
 )
 
 // outcome is how a call ends.
@@ -44,11 +41,15 @@ var (
 	unanswered = outcome{status: command.Unavailable, reason: "no answer came in time"}
 )
 
-// flight is a call from its admission to its end.
+// flight is a call from its start to its end.
 type flight struct {
-	call     *command.Call // nil while the flight is spare
-	place    int           // in Router.flights
-	serial   uint64
+	// These are set before the router's lock is taken.
+	call    *command.Call
+	timeout time.Duration
+	event   event
+
+	serial   uint64 // counts its uses
+	place    int    // in Router.flights
 	bytes    int
 	started  time.Duration
 	deadline time.Duration
@@ -76,8 +77,8 @@ type attempt struct {
 	node   *node
 	target *target // nil if the range is unknown
 	sent   time.Duration
-	large  int      // bytes of the node's window
-	below  *attempt // in Router.answered
+	large  int // bytes of the node's window
+	event  event
 
 	oneCommand [1]command.Command
 	oneResult  [1]command.Result
@@ -85,45 +86,39 @@ type attempt struct {
 
 func (r *Router) newAttempt() *attempt {
 	a := &attempt{router: r}
+	a.event.answered = a
 	a.Caller, a.Commands, a.Results = a, a.oneCommand[:0], a.oneResult[:0]
 	return a
 }
 
-func (r *Router) admit(w *work, c *command.Call, timeout time.Duration, quota *admission.Quota) Ticket {
-	if err := c.Validate(); err != nil {
-		w.finish(c, outcome{status: command.Invalid, reason: err.Error()})
-		return Ticket{}
+func (r *Router) newFlight(c *command.Call, timeout time.Duration) *flight {
+	f, _ := r.spare.Get().(*flight)
+	if f == nil {
+		f = new(flight)
 	}
+	f.call, f.timeout, f.event = c, timeout, event{started: f}
+	return f
+}
+
+func (r *Router) admit(w *work, f *flight, quota *admission.Quota) {
+	c := f.call
 	bytes, resumed := c.Size(), c.Writes() && (c.Resent || c.Token != command.Token{})
-	if r.closed || len(r.flights) >= r.cfg.MaxCalls || r.bytes+bytes > r.cfg.MaxBytes {
-		refusal := crowded
-		if r.closed {
-			refusal = closed
-		}
-		if resumed {
+	if refusal := r.objection(c, bytes, resumed, quota); refusal.status != command.Done {
+		if resumed && refusal.status != command.Invalid {
 			refusal.status = command.Unknown
 		}
 		w.finish(c, refusal)
-		return Ticket{}
+		r.retire(f)
+		return
 	}
-
-	if c.Writes() && !resumed && !c.System() && (r.earliest == never || c.Born != 0 && c.Born < r.earliest) {
-		w.finish(c, timeless)
-		return Ticket{}
-	}
-	if !resumed && !c.Patient && !c.System() && !quota.Take(c) {
-		w.finish(c, overloaded)
-		return Ticket{}
-	}
-
-	now, f := r.now(w), r.spareFlight()
-	r.token.Serial++
+	now := r.now(w)
 	*f = flight{
-		call: c, place: len(r.flights), serial: r.token.Serial, bytes: bytes, started: now, deadline: now + timeout,
+		call: c, serial: f.serial, place: len(r.flights), bytes: bytes, started: now, deadline: now + f.timeout,
 		attempt: f.attempt, doubt: resumed, resumed: resumed, refusal: outcome{status: command.Unavailable},
 	}
 	r.flights, r.bytes = append(r.flights, f), r.bytes+bytes
 	if c.Writes() && c.Token == (command.Token{}) {
+		r.token.Serial++
 		c.Token = r.token
 		if c.Born == 0 {
 			c.Born = r.cfg.Clock.Now()
@@ -131,17 +126,31 @@ func (r *Router) admit(w *work, c *command.Call, timeout time.Duration, quota *a
 	}
 	r.dispatch(w, f)
 	r.tickBy(w, now+watchPeriod)
-	return Ticket{f, f.serial}
 }
 
-func (r *Router) spareFlight() *flight {
-	last := len(r.spare) - 1
-	if last < 0 {
-		return new(flight)
+// objection returns why a call may not begin, or the status Done.
+func (r *Router) objection(c *command.Call, bytes int, resumed bool, quota *admission.Quota) outcome {
+	switch err := c.Validate(); {
+	case err != nil:
+		return outcome{status: command.Invalid, reason: err.Error()}
+	case r.closed:
+		return closed
+	case len(r.flights) >= r.cfg.MaxCalls || r.bytes+bytes > r.cfg.MaxBytes:
+		return crowded
+	case resumed || c.System():
+	case c.Writes() && (r.earliest == never || c.Born != 0 && c.Born < r.earliest):
+		return timeless
+	case !c.Patient && !quota.Take(c):
+		return overloaded
 	}
-	f := r.spare[last]
-	r.spare = r.spare[:last]
-	return f
+	return outcome{status: command.Done}
+}
+
+// retire makes a flight spare. Any goroutine may then take it, so only its serial may be looked at again.
+func (r *Router) retire(f *flight) {
+	f.call, f.refusal = nil, outcome{}
+	f.serial++
+	r.spare.Put(f)
 }
 
 // dispatch sends f's next copy, or has it wait if there is nobody to ask just now.
@@ -196,37 +205,7 @@ func (r *Router) choose(w *work, f *flight, to *target) *node {
 }
 
 // Answer takes the reply to a copy.
-//
-// A node's workers answer one call at a time. If each queued for the lock, one
-// holder that was held up would stop them all, and they would then pass it round
-// for as long as the node was busy. So only the first waits, and takes all that have come.
-func (a *attempt) Answer(*command.Call) {
-	r := a.router
-	if first := r.answered.push(a); !first {
-		return
-	}
-	w := r.begin()
-	for a := r.answered.top.Swap(nil); a != nil; {
-		below := a.below
-		a.below = nil
-		r.take(w, a)
-		a = below
-	}
-	r.end(w)
-}
-
-// pile is attempts that have been answered, and that the router has yet to look at.
-type pile struct{ top atomic.Pointer[attempt] }
-
-// push reports whether the pile was empty.
-func (p *pile) push(a *attempt) bool {
-	for {
-		below := p.top.Load()
-		if a.below = below; p.top.CompareAndSwap(below, a) {
-			return below == nil
-		}
-	}
-}
+func (a *attempt) Answer(*command.Call) { a.router.post(&a.event) }
 
 // FinishAll finishes calls whose replies are filled in. Links use it for the
 // calls of one frame, since a Router then takes its lock once for them all.
@@ -423,15 +402,12 @@ func (r *Router) land(w *work, f *flight, end outcome) {
 	r.flights[f.place], r.flights[last] = r.flights[last], nil
 	r.flights, r.bytes = r.flights[:last], r.bytes-f.bytes
 
-	f.call, f.refusal = nil, outcome{}
 	if a := f.attempt; a != nil { // let go of the buffers that its strings lie in
 		a.Key, a.Reason = "", ""
 		clear(a.Commands)
 		clear(a.Results)
 	}
-	if len(r.spare) < maxSpareFlights {
-		r.spare = append(r.spare, f)
-	}
+	r.retire(f)
 }
 
 func (w *work) finish(c *command.Call, end outcome) {

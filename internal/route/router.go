@@ -63,16 +63,16 @@ type Config struct {
 
 // Router is a command.Submitter for every key. Its methods never block.
 type Router struct {
-	cfg      Config
-	answered pile
+	cfg   Config
+	inbox inbox
+	spare sync.Pool // of flights
 
 	mu        sync.Mutex
 	table     table
 	nodes     nodes
-	token     command.Token // the last one given out
-	flights   []*flight     // every unfinished call
-	bytes     int           // in them
-	spare     []*flight
+	token     command.Token         // the last one given out
+	flights   []*flight             // every unfinished call
+	bytes     int                   // in them
 	admission *admission.Controller // nil in a client
 	closed    bool
 	// earliest is the first date that the clock is known to have given rightly.
@@ -162,7 +162,7 @@ func (r *Router) Submit(calls []*command.Call) {
 	w := r.begin()
 	quota := r.admission.Open(admission.Routing, int64(len(r.flights)))
 	for _, c := range calls {
-		r.admit(w, c, r.cfg.Timeout, &quota)
+		r.admit(w, r.newFlight(c, r.cfg.Timeout), &quota)
 	}
 	quota.Close()
 	r.end(w)
@@ -170,11 +170,9 @@ func (r *Router) Submit(calls []*command.Call) {
 
 // Start is Submit for one call with a timeout of its own, which can be cancelled.
 func (r *Router) Start(c *command.Call, timeout time.Duration) Ticket {
-	w := r.begin()
-	quota := r.admission.Open(admission.Routing, int64(len(r.flights)))
-	ticket := r.admit(w, c, timeout, &quota)
-	quota.Close()
-	r.end(w)
+	f := r.newFlight(c, timeout)
+	ticket := Ticket{f, f.serial}
+	r.post(&f.event)
 	return ticket
 }
 
@@ -187,7 +185,8 @@ type Ticket struct {
 // Cancel ends a call now, as its timeout would, unless it has ended already.
 func (r *Router) Cancel(t Ticket) {
 	w := r.begin()
-	if f := t.flight; f != nil && f.call != nil && f.serial == t.serial {
+	r.drain(w) // the call may still be in the inbox
+	if f := t.flight; f != nil && f.serial == t.serial {
 		r.giveUp(w, f)
 	}
 	r.end(w)
