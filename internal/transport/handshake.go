@@ -25,7 +25,9 @@ const (
 	// format is the version of everything that nodes say to each other.
 	format = 5
 
-	maxHelloBytes    = 1 << 10
+	maxHelloBytes = 1 << 10
+	// paddingBytes follow the last hello. They fill a packet, even a jumbo one.
+	paddingBytes     = 10 << 10
 	handshakeTimeout = 3 * time.Second
 )
 
@@ -55,6 +57,15 @@ func readHello(from io.Reader) (hello, error) {
 		h.from, h.to, h.address = keyspace.NodeID(r.Uint()), keyspace.NodeID(r.Uint()), r.Text()
 	}
 	return h, r.Err()
+}
+
+// takeHello is readHello for a listener, which must take the padding too before it answers.
+func takeHello(from io.Reader) (hello, error) {
+	h, err := readHello(from)
+	if err == nil && h.format == format && !h.secure {
+		_, err = io.CopyN(io.Discard, from, paddingBytes)
+	}
+	return h, err
 }
 
 // PeekDialler tells a proxy whether a connection comes from a peer, and unless
@@ -106,7 +117,11 @@ func (n *Network) greet(conn net.Conn, to keyspace.NodeID, address string) (net.
 }
 
 func offer(conn net.Conn, prefix string, h hello) error {
-	if _, err := conn.Write(appendFrame([]byte(prefix), h.append(nil))); err != nil {
+	message := appendFrame([]byte(prefix), h.append(nil))
+	if !h.secure {
+		message = append(message, make([]byte, paddingBytes)...)
+	}
+	if _, err := conn.Write(message); err != nil {
 		return err
 	}
 	reason, err := (&frameReader{from: conn, limit: maxHelloBytes}).next()
@@ -127,7 +142,7 @@ func (n *Network) welcome(conn net.Conn, h hello) (net.Conn, hello, error) {
 		}
 		conn = tls.Server(conn, n.cfg.TLS())
 		var err error
-		if h, err = readHello(conn); err != nil {
+		if h, err = takeHello(conn); err != nil {
 			return nil, h, err
 		}
 	}

@@ -32,8 +32,8 @@ const (
 	failureLasts = 2 * time.Second
 
 	watchPeriod = 250 * time.Millisecond
-	// silenceLimit is how long sent bytes may go without a receipt.
-	silenceLimit = 2 * time.Second
+	// receiptLimit is how long sent bytes may go without a receipt.
+	receiptLimit = 2 * time.Second
 )
 
 var (
@@ -55,6 +55,7 @@ type link struct {
 	account  budget.Account
 	messages uint64 // ever queued
 	running  bool
+	session  *session      // the latest
 	backOff  time.Duration // zero unless the last dial failed
 	failedAt time.Duration
 }
@@ -147,7 +148,9 @@ func (l *link) run() {
 	}
 	s, err := l.dial()
 	if err == nil {
-		l.forgive()
+		l.mu.Lock()
+		l.session, l.backOff = s, 0
+		l.mu.Unlock()
 		err = l.pump(s)
 	}
 	if err == errIdle {
@@ -161,6 +164,15 @@ func (l *link) run() {
 	}
 	if l.lane != peer.Bulk && err != errSilent && err != errNoAddress && !timedOut(err) && n.ctx.Err() == nil {
 		n.cfg.Mux.Reset(l.to.id)
+	}
+}
+
+// hangUp ends the link's connection, if it has one.
+func (l *link) hangUp() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.session != nil {
+		l.session.end(errSilent)
 	}
 }
 
@@ -191,7 +203,7 @@ func (l *link) dial() (*session, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &session{moved: func() bool { return l.to.address() != address }}
+	s := &session{address: address}
 	s.ctx, s.end = context.WithCancelCause(n.ctx)
 	context.AfterFunc(s.ctx, func() { abort(raw) })
 	if s.conn, err = n.greet(nonblock.Wrap(raw), l.to.id, address); err != nil {
@@ -212,11 +224,11 @@ func abort(conn net.Conn) {
 
 // pump writes the queue whenever it is due, and returns why the session ended.
 func (l *link) pump(s *session) error {
-	var watchers sync.WaitGroup
-	defer watchers.Wait()
-	watchers.Go(s.readReceipts)
-	idle := make(chan struct{}, 1)
-	watchers.Go(func() { s.watch(l.network.cfg.IdleTimeout, idle) })
+	var reader sync.WaitGroup
+	defer reader.Wait()
+	reader.Go(s.readReceipts)
+	idle := pace.NewAlarm()
+	defer l.watch(s, idle)()
 
 	var spare []byte
 	for {
@@ -226,7 +238,7 @@ func (l *link) pump(s *session) error {
 			spare = s.write(b)
 			l.release(b)
 		case <-idle:
-			if s.sent.Load() == s.received.Load() && l.retire() {
+			if !s.awaitsReceipt() && l.retire() {
 				s.end(errIdle)
 				return errIdle
 			}
@@ -234,6 +246,27 @@ func (l *link) pump(s *session) error {
 			return context.Cause(s.ctx)
 		}
 	}
+}
+
+// watch has the watchdog end a session that is silent or has the wrong address, and tell of one that is idle.
+func (l *link) watch(s *session, idle pace.Alarm) (stop func()) {
+	awaiting := false // at the last look
+	return l.network.watchdog.Watch(func() (progress uint64, patience time.Duration) {
+		if l.to.address() != s.address { // whoever is still there is an old copy
+			s.end(errSilent)
+		}
+		awaiting, progress = s.awaitsReceipt(), 2*s.received.Load()
+		if awaiting {
+			return progress + 1, receiptLimit
+		}
+		return progress, l.network.cfg.IdleTimeout
+	}, func() {
+		if awaiting {
+			l.to.distrust()
+		} else {
+			idle.Wake()
+		}
+	})
 }
 
 // take swaps the queue for an empty one that is built on spare.
@@ -258,14 +291,15 @@ func (l *link) retire() bool {
 
 // session is one connection of a link.
 type session struct {
-	conn net.Conn
-	ctx  context.Context
-	end  context.CancelCauseFunc // closes the connection; the first cause counts
-	// moved reports whether the node now has another address. Whoever is still at this one is an old copy.
-	moved func() bool
+	address string
+	conn    net.Conn
+	ctx     context.Context
+	end     context.CancelCauseFunc // closes the connection; the first cause counts
 
 	sent, received atomic.Uint64 // bytes given to conn; bytes that the other end has read
 }
+
+func (s *session) awaitsReceipt() bool { return s.sent.Load() > s.received.Load() }
 
 // write sends b and returns its buffer for reuse.
 func (s *session) write(b batch) []byte {
@@ -290,35 +324,5 @@ func (s *session) readReceipts() {
 			return
 		}
 		s.received.Store(max(s.received.Load(), binary.LittleEndian.Uint64(receipt)))
-	}
-}
-
-// watch ends a silent session and reports an idle one. It counts ticks rather
-// than time, so that a pause of this process is not blamed on the other.
-func (s *session) watch(idleTimeout time.Duration, idle chan<- struct{}) {
-	ticker := time.NewTicker(watchPeriod)
-	defer ticker.Stop()
-	var seen uint64
-	var silentFor, idleFor time.Duration
-	for {
-		select {
-		case <-ticker.C:
-		case <-s.ctx.Done():
-			return
-		}
-		switch received := s.received.Load(); {
-		case received != seen:
-			seen, silentFor, idleFor = received, 0, 0
-		case s.sent.Load() > received:
-			silentFor, idleFor = silentFor+watchPeriod, 0
-		default:
-			idleFor += watchPeriod
-		}
-		if silentFor >= silenceLimit || s.moved() {
-			s.end(errSilent)
-		}
-		if idleFor >= idleTimeout && len(idle) == 0 {
-			idle <- struct{}{}
-		}
 	}
 }

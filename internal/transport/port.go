@@ -157,7 +157,7 @@ func (p *Port) servePeer(conn net.Conn, known func()) {
 	if _, err := io.ReadFull(conn, rest); err != nil || string(rest) != magic[1:] {
 		return
 	}
-	h, err := readHello(conn)
+	h, err := takeHello(conn)
 	if err != nil {
 		return
 	}

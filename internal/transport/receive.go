@@ -72,7 +72,7 @@ func (r *receipts) Read(b []byte) (int, error) {
 
 func (r *receipts) send() {
 	r.due.Store(false)
-	r.conn.SetWriteDeadline(time.Now().Add(silenceLimit))
+	r.conn.SetWriteDeadline(time.Now().Add(receiptLimit))
 	if _, err := r.conn.Write(binary.LittleEndian.AppendUint64(nil, r.total.Load())); err != nil {
 		r.conn.Close()
 	}

@@ -9,8 +9,9 @@
 // waits, and the bytes queued for each connection are bounded.
 //
 // A connection that is broken or refused is reported as a Reset, since it is
-// the first sign of a dead process. One that only goes silent is replaced
-// without a Reset: by then liveness has drawn its own conclusion.
+// the first sign of a dead process. When one only goes silent, all those to its node are
+// replaced, without a Reset. A new connection must first carry a large greeting. So over a
+// link that loses large packets and passes small ones, no beat gets through to hide the fault.
 package transport
 
 import (
@@ -28,6 +29,7 @@ import (
 	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/peer"
 	"github.com/larchkv/larch/internal/sched"
+	"github.com/larchkv/larch/internal/watchdog"
 )
 
 const (
@@ -61,10 +63,11 @@ type Config struct {
 
 // Network is a peer.Network over TCP.
 type Network struct {
-	cfg     Config
-	born    time.Time
-	started chan struct{}
-	remotes sync.Map // keyspace.NodeID to *remote
+	cfg      Config
+	born     time.Time
+	watchdog *watchdog.Watchdog
+	started  chan struct{}
+	remotes  sync.Map // keyspace.NodeID to *remote
 
 	ctx      context.Context
 	stop     context.CancelFunc
@@ -87,7 +90,7 @@ func New(cfg Config) *Network {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
 		}
 	}
-	n := &Network{cfg: cfg, born: time.Now(), started: make(chan struct{})}
+	n := &Network{cfg: cfg, born: time.Now(), watchdog: watchdog.New(watchPeriod), started: make(chan struct{})}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	return n
 }
@@ -171,6 +174,13 @@ func (n *Network) remote(id keyspace.NodeID) *remote {
 }
 
 func (r *remote) address() string { return r.book(r.id) }
+
+// distrust ends all the connections to a node, of which one has gone silent.
+func (r *remote) distrust() {
+	for _, l := range r.links {
+		l.hangUp()
+	}
+}
 
 // heardFrom notes that the node has dialled us. It is up, so our answers should not wait for a back-off.
 func (r *remote) heardFrom() {

@@ -201,6 +201,7 @@ type blackHole struct {
 	net.Listener
 	generation atomic.Int64
 	dialler    atomic.Uint32
+	narrow     atomic.Bool // a connection swallows everything from its first large packet on
 }
 
 func newBlackHole(t *testing.T, to string) *blackHole {
@@ -228,6 +229,9 @@ func (h *blackHole) relay(to net.Conn, from io.Reader, born int64) {
 	defer to.Close()
 	buf := make([]byte, 4096)
 	for n, err := from.Read(buf); err == nil; n, err = from.Read(buf) {
+		if h.narrow.Load() && n > 1000 {
+			born = -1
+		}
 		if h.generation.Load() == born {
 			to.Write(buf[:n])
 		}
@@ -255,6 +259,30 @@ func TestSilentConnectionIsReplacedAndNothingRepeats(t *testing.T) {
 	if got := b.next(t); string(got.message) != "after" {
 		t.Errorf("the new connection began with %q", got.message)
 	}
+}
+
+func TestSmallMessagesDoNotHideALinkThatLosesLargePackets(t *testing.T) {
+	t.Parallel()
+	a, b := startNode(t, 1), startNode(t, 2)
+	hole := newBlackHole(t, b.address())
+	a.meet(b)
+	a.book.Store(keyspace.NodeID(2), hole.Addr().String())
+	for _, topic := range []peer.Topic{peer.Replica, peer.Request} {
+		a.Send(2, topic, []byte("small"))
+		b.next(t)
+	}
+
+	hole.narrow.Store(true)
+	a.Send(2, peer.Request, make([]byte, 2000))
+	eventually(t, "the other lane has been dialled again, in vain", func() bool { return !a.Send(2, peer.Replica, []byte("small")) })
+	for len(b.inbox) > 0 {
+		b.next(t)
+	}
+	hole.narrow.Store(false)
+	eventually(t, "a message gets through the mended link", func() bool {
+		a.Send(2, peer.Replica, []byte("small"))
+		return len(b.inbox) > 0
+	})
 }
 
 // The old connection stays half open, then a dial gets no answer, and then a hello gets none.
