@@ -191,3 +191,21 @@ func TestProblemsSayWhereAndWhyOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestARangeWhoseMajorityNeedsAFullFollowerThatIsBehindIsUnavailable(t *testing.T) {
+	d := bounded(2, "", "", 3)
+	leader := replicaOf(d, 1, 1, 90)
+	leader.Leading, leader.Lagging = true, []uint32{2, 3}
+	views := assemble(nil, []*adminpb.Replica{leader, replicaOf(d, 2, 1, 5)})
+	for _, c := range []struct {
+		roll *roll
+		full bool
+		want int
+	}{{rollOf(3, 3), true, 1}, {rollOf(3, 3), false, 0}, {rollOf(3), true, 0}} {
+		c.roll.present[2].Full = c.full
+		s := c.roll.status(map[uint64]uint32{2: 1}, views)
+		if s.Unavailable != c.want || len(s.Problems) != c.want || c.want > 0 && !strings.Contains(s.Problems[0], "n2, which has no disk space") {
+			t.Errorf("with %d nodes live, n2 full (%v): %d ranges are unavailable, and the problems are %q", s.Live(), c.full, s.Unavailable, s.Problems)
+		}
+	}
+}

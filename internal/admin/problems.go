@@ -17,6 +17,7 @@ import (
 
 const (
 	adviceOnMajority = "bring the missing nodes back; if they are gone for good, `larch recover` shows what would be lost"
+	adviceOnSpace    = "free some space there, or bring the missing nodes back"
 	adviceOnWitness  = "bring the awaited nodes back with their disks; to decide not to wait, at the risk of losing writes, run `larch recover`"
 )
 
@@ -34,10 +35,10 @@ func encodeProblems(w *problem.Watch) (listed []*adminpb.Problem) {
 
 // problems returns a sentence for each reason why commands are being refused or slowed, the gravest first.
 func (r *roll) problems(views []*view) []string {
-	return append([]string{}, slices.Concat(r.outages(views), r.corruptions(), r.complaints())...) // [] in JSON, not null
+	return append([]string{}, slices.Concat(r.outages(views), r.shortages(views), r.corruptions(), r.complaints())...) // [] in JSON, not null
 }
 
-// outage is the ranges that have no leader for one reason, and the nodes that they need.
+// outage is the ranges that are unavailable for one reason, and the nodes that they need.
 type outage struct {
 	ranges []*adminpb.Range
 	needed map[uint32]bool
@@ -76,11 +77,33 @@ func (o *outage) add(v *view, p condition) {
 	}
 }
 
-func (o *outage) sentence(p condition) string {
-	where, nodes := "Range "+labelOf(o.ranges[0]).Name(), someNames(slices.Sorted(maps.Keys(o.needed)))
-	if len(o.ranges) > 1 {
-		where = fmt.Sprintf("Each of %d ranges, such as %s,", len(o.ranges), labelOf(o.ranges[len(o.ranges)-1]).Name())
+// shortages tells of the ranges that have a leader, and yet can commit nothing.
+func (r *roll) shortages(views []*view) []string {
+	o := outage{needed: map[uint32]bool{}}
+	for _, v := range views {
+		if nodes := r.outOfSpace(v); len(nodes) > 0 {
+			o.ranges = append(o.ranges, v.Range)
+			maps.Copy(o.needed, setOf(nodes))
+		}
 	}
+	if len(o.ranges) == 0 {
+		return nil
+	}
+	where, nodes := o.names()
+	return []string{fmt.Sprintf("%s is unavailable for writes, since its majority needs %s, which has no disk space to catch up in: %s.", where, nodes, adviceOnSpace)}
+}
+
+// names returns the ranges, as the subject of a sentence, and the nodes.
+func (o *outage) names() (ranges, nodes string) {
+	nodes = someNames(slices.Sorted(maps.Keys(o.needed)))
+	if len(o.ranges) == 1 {
+		return "Range " + labelOf(o.ranges[0]).Name(), nodes
+	}
+	return fmt.Sprintf("Each of %d ranges, such as %s,", len(o.ranges), labelOf(o.ranges[len(o.ranges)-1]).Name()), nodes
+}
+
+func (o *outage) sentence(p condition) string {
+	where, nodes := o.names()
 	switch p {
 	case majorityLost:
 		return fmt.Sprintf("%s is unavailable, since it has no majority without %s: %s.", where, nodes, adviceOnMajority)

@@ -196,7 +196,10 @@ func (r *roll) diagnose(v *view) Trouble {
 		whys = append(whys, fmt.Sprintf("it has %d of the %d voters that it should", len(voters), r.wanted))
 	}
 	t := Trouble{Label: labelOf(v.Range), Unavailable: v.leader == nil, UnderReplicated: well < r.wanted}
-	if t.Unavailable {
+	if len(r.outOfSpace(v)) > 0 {
+		t.Unavailable, t.Advice = true, adviceOnSpace
+		whys = slices.Insert(whys, 0, "no majority can take a write, for want of disk space")
+	} else if t.Unavailable {
 		why := "no leader"
 		switch plight(v) {
 		case majorityLost:
@@ -209,6 +212,22 @@ func (r *roll) diagnose(v *view) Trouble {
 	}
 	t.Why = strings.Join(whys, "; ")
 	return t
+}
+
+// outOfSpace returns the voters whose full disks keep them from catching up, if a range's leader has no majority without them.
+func (r *roll) outOfSpace(v *view) (nodes []uint32) {
+	voters, able := v.voters(), 0
+	for _, node := range voters {
+		if r.present[node].GetFull() && slices.Contains(v.leader.GetLagging(), node) {
+			nodes = append(nodes, node)
+		} else if r.present[node] != nil {
+			able++
+		}
+	}
+	if able > len(voters)/2 {
+		return nil
+	}
+	return nodes
 }
 
 // ailment says why a member is not a voter in good standing, if it is not.
