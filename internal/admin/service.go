@@ -163,7 +163,7 @@ func (s service) Summarize(ctx context.Context, _ *adminpb.Empty) (*adminpb.Summ
 	if err != nil {
 		return nil, err
 	}
-	h := m.Host.Health()
+	h := m.Host.Stats()
 	reply := &adminpb.Summary{
 		Resp: s.Resp, Http: s.HTTP, Stalled: h.Stalled, Leaving: h.Leaving, Full: h.Full,
 		LogBytes: h.LogBytes, StateBytes: h.StateBytes, DiskFreeBytes: h.DiskFreeBytes, Problems: encodeProblems(s.Problems),

@@ -36,11 +36,11 @@ func callOf(op command.Op, value string) *command.Call {
 	return &command.Call{Request: command.Request{Key: "k", Commands: []command.Command{{Op: op, Value: value}}}}
 }
 
-// offer asks each stage, a thousand times in a second, for one more beside a crowd of calls. It returns the last answers.
-func (n *node) offer(call *command.Call) (admitted [stages]bool) {
+// offer asks each stage, a thousand times in a second, for one more call beside those under way. It returns the last answers.
+func (n *node) offer(call *command.Call, underWay int64) (admitted [stages]bool) {
 	for range 1000 {
 		for stage := range stages {
-			quota := n.Open(stage, 4*burstCalls)
+			quota := n.Open(stage, underWay)
 			admitted[stage] = quota.Take(call)
 			quota.Close()
 		}
@@ -61,8 +61,8 @@ func TestOnlyTheStagesThatWaitForAPoolAreLimitedByIt(t *testing.T) {
 		{0, 0, [stages]bool{true, true}},
 	} {
 		n.main.wait, n.disk.wait = c.main, c.disk
-		n.offer(read)
-		if got := n.offer(read); got != c.want {
+		n.offer(read, 0)
+		if got := n.offer(read, 4*burstCalls); got != c.want {
 			t.Errorf("with waits of %v and %v, the stages admit %v", c.main, c.disk, got)
 		}
 	}

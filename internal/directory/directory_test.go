@@ -13,6 +13,7 @@ import (
 	"github.com/larchkv/larch/internal/fence"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/liveness"
+	"github.com/larchkv/larch/internal/outlier"
 	"github.com/larchkv/larch/internal/peer"
 	"github.com/larchkv/larch/internal/sched"
 )
@@ -150,7 +151,10 @@ func (c *testCluster) start(self Node, f files) *testNode {
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	tracker.Start(func() liveness.Report { return liveness.Report{Directory: n.Version()} })
+	tracker.Start(liveness.Self{
+		Report: func() liveness.Report { return liveness.Report{Directory: n.Version()} },
+		Vitals: func() outlier.Vitals { return outlier.Vitals{} }, Syncing: func() time.Duration { return 0 },
+	})
 	n.Start(c)
 	return n
 }

@@ -62,7 +62,7 @@ func assemble(cfg Config, s *store.Store) (*Member, error) {
 	m.fence = fence.New(fence.Config{
 		Runtime: rt, Node: m.Node, Era: m.Store.Era, Known: s.Eras(), Save: s.SaveEras, Superseded: cfg.OnSuperseded,
 	})
-	m.Liveness = liveness.New(liveness.Config{Runtime: rt, Clock: m.Clock, Network: network, Mux: cfg.Mux, Fence: m.fence})
+	m.Liveness = liveness.New(liveness.Config{Runtime: rt, Clock: m.Clock, Network: network, Mux: cfg.Mux, Fence: m.fence, Tuning: cfg.Host.Outliers})
 	m.Liveness.OnChange(m.logSilences(cfg.Logger))
 	if err := m.openDirectory(cfg, s, network); err != nil {
 		return nil, err
@@ -94,7 +94,7 @@ func assemble(cfg Config, s *store.Store) (*Member, error) {
 		m.learnRange(d)
 	}
 	m.started = rt.Now()
-	m.Liveness.Start(m.report)
+	m.Liveness.Start(liveness.Self{Report: m.report, Vitals: m.Host.Vitals, Syncing: s.Log.Stuck})
 	m.Directory.Start(m.Router)
 	m.steward.Start()
 	m.awaitTime()
@@ -212,11 +212,7 @@ func (m *Member) logSilences(logger *slog.Logger) func(keyspace.NodeID) {
 }
 
 func (m *Member) report() liveness.Report {
-	health := m.Host.Health()
-	return liveness.Report{
-		Store: m.Store, Stalled: health.Stalled, Leaving: health.Leaving, Full: health.Full,
-		Exhausted: health.Exhausted, Slow: health.Slow != "", Directory: m.Directory.Version(), Load: m.steward.Load(),
-	}
+	return liveness.Report{Store: m.Store, State: m.Host.Health(), Directory: m.Directory.Version(), Load: m.steward.Load()}
 }
 
 // Ready reports whether the node can route commands: it has a map of a cluster
@@ -231,7 +227,7 @@ func (m *Member) knowsTime() bool {
 	if m.Router.KnowsTime() {
 		return true
 	}
-	heard := len(m.Directory.Fleet().Nodes) == 1 || m.Host.Health().Leaders > 0
+	heard := len(m.Directory.Fleet().Nodes) == 1 || m.Host.Stats().Leaders > 0
 	for _, n := range m.Liveness.All() {
 		heard = heard || n.Boot != 0
 	}

@@ -1,9 +1,11 @@
-// Package liveness tells a node which of its neighbours it can talk to.
+// Package liveness is a node's one monitor of its peers. It tells which of its neighbours it can talk to,
+// how they say they are, and whether they find it slow.
 //
-// Nodes exchange beats so that ranges need not. A neighbour is live while its
-// beats keep coming and echo our recent ones, so a link that works one way only
-// counts as dead at both ends. All of this is a hint: it decides when to hold an election, never
-// who may win one.
+// Nodes exchange beats so that ranges need not. A neighbour is live while its beats keep coming and echo our
+// recent ones, so a link that works one way only counts as dead at both ends. Under traffic the beats come
+// faster, and are answered at once, for package outlier to judge by.
+//
+// All of this is a hint: it decides when to hold an election, never who may win one.
 package liveness
 
 import (
@@ -14,7 +16,9 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/fence"
+	"github.com/larchkv/larch/internal/health"
 	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/outlier"
 	"github.com/larchkv/larch/internal/peer"
 	"github.com/larchkv/larch/internal/sched"
 	"github.com/larchkv/larch/internal/wire"
@@ -22,8 +26,8 @@ import (
 
 const (
 	beatPeriod = 200 * time.Millisecond
-	// silenceLimit is how old an echo may be. A healthy one is up to two periods and a round trip old.
-	silenceLimit = 1300 * time.Millisecond
+	// echoLimit is how old an echo may be. A healthy one is up to two periods and a round trip old.
+	echoLimit = 1300 * time.Millisecond
 	// gapLimit is the longest wait for a neighbour's next beat. It is overdue a little sooner.
 	gapLimit     = 3 * beatPeriod
 	overdueAfter = gapLimit - beatPeriod/2
@@ -35,12 +39,8 @@ const (
 
 // Report is what a node says of itself in every beat.
 type Report struct {
-	Store     keyspace.StoreID
-	Stalled   bool   // its disk has stopped answering
-	Slow      bool   // it answers late, and had better lead nothing
-	Leaving   bool   // it is shutting down and wants no leaderships
-	Full      bool   // its disk is nearly full
-	Exhausted bool   // and has used up its reserve too
+	Store keyspace.StoreID
+	health.State
 	Directory uint64 // the version up to which it has the directory
 	Load      string // for package placement, in that package's encoding
 }
@@ -67,28 +67,44 @@ type Config struct {
 	Network peer.Network
 	Mux     *peer.Mux
 	Fence   *fence.Fence // beats tell an old copy of a node that it is one
+	outlier.Tuning
+}
+
+// Self is the node that a Tracker speaks for. None of its functions may block.
+type Self struct {
+	Report  func() Report
+	Vitals  func() outlier.Vitals
+	Syncing func() time.Duration // for how long the log's present sync has been going
 }
 
 // Tracker exchanges beats with the nodes that are watched, or that watch us.
 type Tracker struct {
 	cfg       Config
 	boot      uint64
-	report    func() Report
+	self      Self
 	listeners []func(keyspace.NodeID)
 
 	// known is replaced, never changed, so the hot path reads it without a lock.
-	known atomic.Pointer[map[keyspace.NodeID]Neighbour]
+	known   atomic.Pointer[map[keyspace.NodeID]Neighbour]
+	verdict atomic.Pointer[verdict]
 
 	mu        sync.Mutex
 	links     map[keyspace.NodeID]*link
+	outliers  *outlier.Detector
 	lastTick  time.Duration
 	reviewing bool // a timer is set for reviewAgain
+}
+
+type verdict struct {
+	slow    health.Slowness
+	starved bool
 }
 
 type link struct {
 	Neighbour
 	wantedUntil time.Duration // we watch it
 	wantsUntil  time.Duration // it watches us
+	beatAt      time.Duration // when its next beat is due, unless it is probed sooner
 	theirStamp  time.Duration // of its newest beat, to be echoed
 	liveUntil   time.Duration // by its echoes
 	heardAt     time.Duration // or later, if it is being given time
@@ -103,11 +119,16 @@ type beat struct {
 	cluster        time.Duration
 	watching       bool
 	hurry          bool // the sender does not yet count us live: answer at once
+
+	probe    outlier.Probe
+	answered uint64        // the number of the probe that it answers, if any
+	syncing  time.Duration // with that
 }
 
 // New returns a Tracker that is silent until Start.
 func New(cfg Config) *Tracker {
-	t := &Tracker{cfg: cfg, boot: cfg.Runtime.Random()>>(64-bootBits) | 1, links: map[keyspace.NodeID]*link{}}
+	t := &Tracker{cfg: cfg, boot: cfg.Runtime.Random()>>(64-bootBits) | 1, links: map[keyspace.NodeID]*link{}, outliers: outlier.New(cfg.Tuning)}
+	t.verdict.Store(new(verdict))
 	t.publish()
 	cfg.Mux.Handle(peer.Beat, t.receive)
 	cfg.Mux.OnReset(t.reset)
@@ -121,11 +142,16 @@ func (t *Tracker) Boot() uint64 { return t.boot }
 // stalls or recovers. It must be called before Start, and f must not block.
 func (t *Tracker) OnChange(f func(keyspace.NodeID)) { t.listeners = append(t.listeners, f) }
 
-// Start begins beating, before the network starts. report is asked for each beat.
-func (t *Tracker) Start(report func() Report) {
-	t.report = report
-	t.lastTick = t.cfg.Runtime.Now()
-	sched.Every(t.cfg.Runtime, beatPeriod, t.tick)
+// Start begins beating, before the network starts.
+func (t *Tracker) Start(self Self) {
+	t.self, t.lastTick = self, t.cfg.Runtime.Now()
+	t.cfg.Runtime.After(beatPeriod, t.tick)
+}
+
+// Verdict returns this node's part of its own health.State.
+func (t *Tracker) Verdict() (slow health.Slowness, starved bool) {
+	v := t.verdict.Load()
+	return v.slow, v.starved
 }
 
 // Watch keeps beats flowing with node for some seconds. Callers repeat it while they care.
@@ -142,12 +168,12 @@ func (t *Tracker) Get(node keyspace.NodeID) Neighbour { return (*t.known.Load())
 // All returns every neighbour. The map must not be changed.
 func (t *Tracker) All() map[keyspace.NodeID]Neighbour { return *t.known.Load() }
 
-// link finds or makes a link. A new one is presumed live for one silenceLimit,
+// link finds or makes a link. A new one is presumed live for one echoLimit,
 // so that meeting a node is not taken for its failure.
 func (t *Tracker) link(node keyspace.NodeID, now time.Duration) *link {
 	l := t.links[node]
 	if l == nil {
-		l = &link{Neighbour: Neighbour{Live: true, Since: now}, liveUntil: now + silenceLimit, heardAt: now + silenceLimit - gapLimit}
+		l = &link{Neighbour: Neighbour{Live: true, Since: now}, liveUntil: now + echoLimit, heardAt: now + echoLimit - gapLimit}
 		t.links[node] = l
 		t.publish()
 	}
@@ -155,6 +181,9 @@ func (t *Tracker) link(node keyspace.NodeID, now time.Duration) *link {
 }
 
 func (t *Tracker) publish() {
+	if old := t.known.Load(); old != nil && maps.EqualFunc(*old, t.links, func(n Neighbour, l *link) bool { return n == l.Neighbour }) {
+		return
+	}
 	known := make(map[keyspace.NodeID]Neighbour, len(t.links))
 	for node, l := range t.links {
 		known[node] = l.Neighbour
@@ -163,22 +192,41 @@ func (t *Tracker) publish() {
 }
 
 func (t *Tracker) tick() {
-	report := t.report()
+	report, vitals := t.self.Report(), t.self.Vitals()
 	t.mu.Lock()
-	now := t.cfg.Runtime.Now()
+	now, period := t.cfg.Runtime.Now(), beatPeriod
 	paused, nodes := t.stoodStill(now), slices.Sorted(maps.Keys(t.links))
 	changed := t.review(nodes, now)
 	t.lastTick = now
+	if t.judge(nodes, now, vitals) {
+		period = outlier.ProbePeriod
+	}
 	for _, node := range nodes {
-		if l := t.links[node]; now > max(l.wantedUntil, l.wantsUntil) && !paused {
+		switch l, probe := t.links[node], t.outliers.ProbeFor(node); {
+		case now > max(l.wantedUntil, l.wantsUntil) && !paused:
 			delete(t.links, node)
-		} else {
-			t.send(node, l, report, now, !l.Live)
+		case probe.Number != 0 || now+period > l.beatAt:
+			l.beatAt = now + beatPeriod
+			t.send(node, l, beat{Report: report, stamp: now, hurry: !l.Live, probe: probe})
 		}
 	}
 	t.publish()
 	t.mu.Unlock()
 	t.announce(changed...)
+	t.cfg.Runtime.After(period, t.tick)
+}
+
+// judge gives the detector its tick, and reports whether it is probing.
+func (t *Tracker) judge(nodes []keyspace.NodeID, now time.Duration, vitals outlier.Vitals) (probing bool) {
+	probing = t.outliers.Tick(now, vitals, func() (all []outlier.Neighbour) {
+		for _, node := range nodes {
+			l := t.links[node]
+			all = append(all, outlier.Neighbour{ID: node, Live: l.Live, Slow: l.Slow != "", Since: l.Since})
+		}
+		return all
+	})
+	t.verdict.Store(&verdict{t.outliers.Slow(), t.outliers.Starved()})
+	return probing
 }
 
 func (t *Tracker) stoodStill(now time.Duration) bool { return now-t.lastTick > beatPeriod*3/2 }
@@ -193,7 +241,7 @@ func (t *Tracker) review(nodes []keyspace.NodeID, now time.Duration) (died []key
 			continue
 		}
 		if t.stoodStill(now) { // the silence is not the neighbour's fault
-			l.liveUntil, l.heardAt = max(l.liveUntil, now+silenceLimit/2), max(l.heardAt, now)
+			l.liveUntil, l.heardAt = max(l.liveUntil, now+echoLimit/2), max(l.heardAt, now)
 		}
 		due := l.heardAt + overdueAfter
 		if l.Overdue = now >= due; l.Overdue {
@@ -222,12 +270,11 @@ func (t *Tracker) reviewAgain() {
 	t.announce(died...)
 }
 
-func (t *Tracker) send(node keyspace.NodeID, l *link, report Report, now time.Duration, hurry bool) {
-	b := beat{
-		Report: report, eras: t.cfg.Fence.Stamp(node), boot: t.boot, echoBoot: l.Boot, stamp: now, echo: l.theirStamp,
-		cluster: t.cfg.Clock.Now(), watching: now <= l.wantedUntil, hurry: hurry,
-	}
-	t.cfg.Network.Send(node, peer.Beat, b.append(nil))
+// send completes a beat that has its report, its stamp and its reason.
+func (t *Tracker) send(node keyspace.NodeID, l *link, b beat) {
+	b.eras, b.boot, b.cluster = t.cfg.Fence.Stamp(node), t.boot, t.cfg.Clock.Now()
+	b.echoBoot, b.echo, b.watching = l.Boot, l.theirStamp, b.stamp <= l.wantedUntil
+	t.cfg.Network.Send(node, peer.Beat, b.append(make([]byte, 0, 128)))
 }
 
 func (t *Tracker) receive(from keyspace.NodeID, message []byte) error {
@@ -236,10 +283,10 @@ func (t *Tracker) receive(from keyspace.NodeID, message []byte) error {
 		return err
 	}
 	t.cfg.Clock.Observe(b.cluster)
-	report := t.report()
+	report := t.self.Report()
 	if !t.cfg.Fence.Admit(from, b.eras) {
 		if b.watching || b.hurry { // the reply is neither, so it draws none
-			t.send(from, &link{wantedUntil: -1}, report, t.cfg.Runtime.Now(), false)
+			t.send(from, &link{wantedUntil: -1}, beat{Report: report, stamp: t.cfg.Runtime.Now()})
 		}
 		return nil
 	}
@@ -247,24 +294,18 @@ func (t *Tracker) receive(from keyspace.NodeID, message []byte) error {
 	t.mu.Lock()
 	now := t.cfg.Runtime.Now()
 	l := t.link(from, now)
-	if b.boot == l.Boot && b.stamp < l.theirStamp {
-		t.mu.Unlock()
-		return nil // overtaken
-	}
 	before := l.Neighbour
-	l.Report, l.Boot, l.theirStamp = b.Report, b.boot, b.stamp
-	l.heardAt, l.Overdue = max(l.heardAt, now), false
-	if b.watching {
-		l.wantsUntil = now + interestLasts
+	if b.boot != l.Boot || b.stamp >= l.theirStamp { // or it has been overtaken
+		t.hear(l, &b, now)
 	}
-	if b.echoBoot == t.boot && b.echo >= l.resetAt {
-		l.liveUntil = max(l.liveUntil, b.echo+silenceLimit)
+	if b.answered != 0 && b.echoBoot == t.boot {
+		t.outliers.Answered(now, from, b.answered, b.syncing)
 	}
-	if !l.Live && now <= l.liveUntil {
-		l.Live, l.Since = true, now
+	if b.probe.Number != 0 {
+		t.outliers.Hear(now, from, b.probe)
 	}
-	if b.hurry || l.Boot != before.Boot {
-		t.send(from, l, report, now, !l.Live && l.Boot != before.Boot)
+	if met := l.Boot != before.Boot; met || b.hurry || b.probe.Number != 0 {
+		t.send(from, l, beat{Report: report, stamp: now, hurry: met && !l.Live, answered: b.probe.Number, syncing: t.self.Syncing()})
 	}
 	if l.Neighbour != before {
 		t.publish()
@@ -275,6 +316,20 @@ func (t *Tracker) receive(from keyspace.NodeID, message []byte) error {
 		t.announce(from)
 	}
 	return nil
+}
+
+func (t *Tracker) hear(l *link, b *beat, now time.Duration) {
+	l.Report, l.Boot, l.theirStamp = b.Report, b.boot, b.stamp
+	l.heardAt, l.Overdue = max(l.heardAt, now), false
+	if b.watching {
+		l.wantsUntil = now + interestLasts
+	}
+	if b.echoBoot == t.boot && b.echo >= l.resetAt {
+		l.liveUntil = max(l.liveUntil, b.echo+echoLimit)
+	}
+	if !l.Live && now <= l.liveUntil {
+		l.Live, l.Since = true, now
+	}
 }
 
 func (t *Tracker) reset(node keyspace.NodeID) {
@@ -304,8 +359,7 @@ func (b *beat) append(out []byte) []byte {
 	out = wire.Fixed(wire.Fixed(b.eras.Append(out), b.boot), b.echoBoot)
 	out = wire.Int(wire.Int(wire.Int(out, b.stamp), b.echo), b.cluster)
 	out = b.Store.Append(wire.Bool(wire.Bool(out, b.watching), b.hurry))
-	out = wire.Bool(wire.Bool(wire.Bool(out, b.Stalled), b.Leaving), b.Full)
-	out = wire.Bool(wire.Bool(out, b.Exhausted), b.Slow)
+	out = wire.Int(wire.Uint(b.probe.Append(b.State.Append(out)), b.answered), b.syncing)
 	return wire.Bytes(wire.Uint(out, b.Directory), b.Load)
 }
 
@@ -314,8 +368,7 @@ func readBeat(message []byte) (beat, error) {
 	b := beat{eras: fence.ReadStamp(&r), boot: r.Fixed(), echoBoot: r.Fixed()}
 	b.stamp, b.echo, b.cluster = time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int())
 	b.watching, b.hurry, b.Store = r.Bool(), r.Bool(), keyspace.ReadStoreID(&r)
-	b.Stalled, b.Leaving, b.Full = r.Bool(), r.Bool(), r.Bool()
-	b.Exhausted, b.Slow = r.Bool(), r.Bool()
+	b.State, b.probe, b.answered, b.syncing = health.Read(&r), outlier.ReadProbe(&r), r.Uint(), time.Duration(r.Int())
 	b.Directory, b.Load = r.Uint(), string(r.Bytes())
 	return b, r.Err()
 }

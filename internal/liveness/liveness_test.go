@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/fence"
+	"github.com/larchkv/larch/internal/health"
 	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/outlier"
 	"github.com/larchkv/larch/internal/peer"
 	"github.com/larchkv/larch/internal/sched"
 	"github.com/larchkv/larch/internal/sim/network"
@@ -43,7 +45,7 @@ func (p *pair) start(id keyspace.NodeID) *node {
 	port := p.net.Port(id, n.process, mux)
 	n.Tracker = New(Config{Runtime: n.process, Clock: sched.NewClusterClock(n.process), Network: port, Mux: mux, Fence: fence.New(fence.Config{Runtime: n.process})})
 	n.OnChange(func(keyspace.NodeID) { n.changes++ })
-	n.Start(func() Report { return n.says })
+	n.Start(Self{Report: func() Report { return n.says }, Vitals: func() (none outlier.Vitals) { return }, Syncing: func() time.Duration { return 0 }})
 	port.Listen()
 	sched.Every(n.process, beatPeriod, func() {
 		if n.watching {
@@ -66,8 +68,8 @@ func (p *pair) expect(d time.Duration, first, second bool) {
 func TestALinkThatWorksOneWayIsDeadAtBothEnds(t *testing.T) {
 	p := newPair(t)
 	mend := p.net.Cut(1, 2)
-	p.expect(silenceLimit/2, true, true)
-	p.expect(silenceLimit, false, false)
+	p.expect(echoLimit/2, true, true)
+	p.expect(echoLimit, false, false)
 	mend()
 	if p.expect(2*beatPeriod, true, true); p.nodes[1].changes != 2 {
 		t.Errorf("%d changes were announced", p.nodes[1].changes)
@@ -98,7 +100,7 @@ func TestANodeThatWasPausedDoesNotBlameItsNeighbour(t *testing.T) {
 
 func TestBeatsCarryReportsAndClusterTime(t *testing.T) {
 	p := newPair(t)
-	p.nodes[2].says = Report{Stalled: true, Directory: 7, Load: "load"}
+	p.nodes[2].says = Report{State: health.State{Stalled: true, Slow: health.Disk}, Directory: 7, Load: "load"}
 	p.nodes[2].cfg.Clock.Observe(time.Hour)
 	p.expect(2*beatPeriod, true, true)
 	if n := p.nodes[1]; n.Get(2).Report != p.nodes[2].says || n.Get(2).Fit() || n.changes != 1 || n.cfg.Clock.Now() < time.Hour {

@@ -239,9 +239,6 @@ func (g *group) Neighbour(node keyspace.NodeID) liveness.Neighbour {
 // LatestEra implements replica.Host.
 func (g *group) LatestEra(node keyspace.NodeID) keyspace.Era { return g.host.cfg.Fence.Latest(node) }
 
-// Unfit implements replica.Host.
-func (g *group) Unfit() bool { return g.host.leaving.Load() || g.host.keeper.stalled.Load() }
-
 // Crowded implements replica.Host.
 func (g *group) Crowded() bool {
 	return g.host.cfg.Store.Log.CachedBytes() > g.host.cfg.MemoryBytes/entriesShare

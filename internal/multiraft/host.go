@@ -126,7 +126,6 @@ type Host struct {
 
 	wheel     *sched.Wheel
 	confirm   *confirm.Service
-	outlier   *outlier.Detector
 	snapshots *snapshot.Service
 	flusher   flusher
 	compactor compactor
@@ -139,9 +138,9 @@ type Host struct {
 	memory    memory
 	news      news
 
-	served, written atomic.Uint64 // commands: reads, and writes
-	leaders         atomic.Int64
-	leaving         atomic.Bool
+	served, written  atomic.Uint64 // commands: reads, and writes
+	leaders          atomic.Int64
+	leaving, stalled atomic.Bool
 
 	// mu guards what follows. Nothing is called back while it is held.
 	mu         sync.RWMutex
@@ -188,7 +187,6 @@ func Open(cfg Config) (*Host, error) {
 	}
 	h.warmUp()
 	h.keeper.start(h)
-	h.outlier.Start()
 	return h, nil
 }
 
@@ -228,7 +226,6 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 		Runtime: rt, Network: cfg.Network, Mux: cfg.Mux, Fence: cfg.Fence, Observer: cfg.Observer,
 		Check: h.checkClaims, Denied: h.denied,
 	})
-	h.outlier = h.newDetector()
 	h.snapshots = snapshot.New(snapshot.Config{
 		Runtime: rt, Network: cfg.Network, Mux: cfg.Mux, Fence: cfg.Fence, Store: cfg.Store.State, Receiver: (*landing)(h),
 		ChunkBytes: cfg.SnapshotChunkBytes, BytesPerSec: cfg.SnapshotBytesPerSec, Fatal: cfg.Store.Fail,

@@ -75,10 +75,6 @@ func (f *flusher) flush() {
 const (
 	keeperPeriod = 500 * time.Millisecond
 	watchPeriod  = 5 * time.Second
-	// stallLimit is how long one sync may take before the node gives up its leaderships.
-	stallLimit = time.Second
-	// hurtingStallLimit replaces it if the workers are held up as well, as they are by reads from the same disk.
-	hurtingStallLimit = 400 * time.Millisecond
 	// coldReads from the disk in one round show that the page cache lacks much of the store.
 	coldReads = 50
 )
@@ -87,7 +83,6 @@ const (
 type keeper struct {
 	host *Host
 
-	stalled   atomic.Bool
 	cold      atomic.Bool // rows are worth asking the disk for before they are needed
 	overgrown atomic.Bool // the log is far beyond its budget
 
@@ -105,23 +100,13 @@ func (k *keeper) start(h *Host) {
 	k.host, k.flushedAt, k.flushedHead, k.watchedAt = h, rt.Now(), h.cfg.Store.Log.Head(), rt.Now()
 	round := sched.NewSerial(rt.Pool("keeper", 1), k.round)
 	round.Wake()
-	sched.Every(rt, hurtingStallLimit/3, k.checkStall)
+	sched.Every(rt, healthPeriod, (&healthWatch{host: h}).look)
 	sched.Every(rt, keeperPeriod, func() {
 		// These must not wait behind a round that is itself waiting for the disk.
-		h.shed()
 		k.watchNeighbours()
 		h.early.age()
 		round.Wake()
 	})
-}
-
-func (k *keeper) checkStall() {
-	stuck, delay := k.host.cfg.Store.Log.Stuck(), k.host.admission.Delay()
-	stalled := stuck > stallLimit || stuck > hurtingStallLimit && (delay > hurtingStallLimit || k.stalled.Load())
-	if k.stalled.Swap(stalled) != stalled && stalled {
-		k.host.cfg.Logger.Warn("the disk has stalled; handing over leaderships")
-		k.host.wakeLeaders()
-	}
 }
 
 func (k *keeper) watchNeighbours() {

@@ -62,9 +62,6 @@ func (s *space) check() (logBytes int64) {
 	case was && !full:
 		cfg.Logger.Info("the disk has room again", "free_bytes", now.Free)
 	}
-	if full {
-		s.host.wakeLeaders() // each time, since one that found no heir has gone back to sleep
-	}
 	plenty := free - 2*now.Reserve
 	// A store that has only just ceased to be full goes on, or it would be full again at once.
 	s.reclaiming.Store(full || plenty < 0 && s.reclaiming.Load())
@@ -107,10 +104,4 @@ func (s *space) admits(bytes int64, g *group, othersArriving int) bool {
 	}
 	now := s.get()
 	return g != nil && othersArriving == 0 && bytes < g.applier.size() && bytes < now.Free-2*now.Floor
-}
-
-// Room implements replica.Host.
-func (g *group) Room() (full, exhausted bool) {
-	s := &g.host.space
-	return s.isFull(), s.get().Exhausted()
 }

@@ -5,8 +5,8 @@ import (
 
 	"github.com/larchkv/larch/internal/admission"
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/health"
 	"github.com/larchkv/larch/internal/keyspace"
-	"github.com/larchkv/larch/internal/outlier"
 	"github.com/larchkv/larch/internal/replica"
 )
 
@@ -58,11 +58,9 @@ func (g *group) status() Status {
 	return s
 }
 
-// Health describes a Host.
-type Health struct {
-	Stalled, Leaving, Full bool
-	Exhausted              bool // the disk is full, and its reserve used up
-	Slow                   outlier.Cause
+// Stats describes a Host.
+type Stats struct {
+	health.State
 	// With either of these, followers are dropping entries, for their leaders to send again.
 	ApplyBehind, LogBehind bool
 	Swamped                bool // the store is behind with compacting
@@ -83,22 +81,22 @@ type Health struct {
 	DiskReads uint64
 }
 
-// Health describes the host as a whole. It is cheap.
-func (h *Host) Health() Health {
+// Stats describes the host as a whole. It is cheap.
+func (h *Host) Stats() Stats {
 	h.mu.RLock()
 	replicas := len(h.groups)
 	h.mu.RUnlock()
 	k, disk := &h.keeper, h.space.get()
 	behind, full := h.backlogged()
 	diskReads, _ := h.cfg.Store.State.DiskReads()
-	return Health{
-		Stalled: k.stalled.Load(), Leaving: h.leaving.Load(), Full: h.space.isFull(), Slow: h.outlier.Slow(),
+	return Stats{
+		State:       h.Health(),
 		ApplyBehind: behind || full, LogBehind: k.overgrown.Load() || h.cfg.Store.Log.BacklogBytes() > maxLogBacklogBytes,
 		Swamped: h.cfg.Store.State.Swamped(),
 		Calls:   h.underWay(), QueueDelay: h.admission.Delay(),
 		Replicas: replicas, Leaders: int(h.leaders.Load()),
 		LogBytes: h.cfg.Store.Log.Bytes(), StateBytes: h.cfg.Store.State.Bytes(),
-		DiskFreeBytes: disk.Free, DiskBytes: disk.Total, Exhausted: disk.Exhausted(),
+		DiskFreeBytes: disk.Free, DiskBytes: disk.Total,
 		ApplyBacklogBytes: h.memory.applyBacklog.Load(), SnapshotsIn: h.snapshots.Receiving(),
 		Reads: h.served.Load(), Writes: h.written.Load(),
 		Applied: h.env.Requests.Load(), Lookups: h.env.Lookups.Load(), DiskReads: diskReads,

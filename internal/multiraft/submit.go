@@ -76,7 +76,7 @@ func (h *Host) accept(g *group, c *command.Call, quota *admission.Quota) bool {
 		h.admission.Refuse(c, command.Unavailable, command.NoCause)
 	case quota.Take(c):
 		return true
-	case g.leaderNode() == 0 || g.Unfit(): // the range is passing to another node, so its router should ask around
+	case g.leaderNode() == 0 || h.Health().Unfit(): // the range is passing to another node, so its router should ask around
 		h.admission.Refuse(c, command.Unavailable, command.NoCause)
 	default:
 		h.admission.Refuse(c, command.Overloaded, command.NodeLoad)

@@ -44,7 +44,7 @@ func (g gauges) problems(out scrape) {
 
 func (g gauges) host(out scrape) {
 	host := g.member.Host
-	h := host.Health()
+	h := host.Stats()
 	out.gauge("replicas", "Replicas on this node.", int64(h.Replicas))
 	out.gauge("leaders", "Ranges that this node leads.", int64(h.Leaders))
 	out.gauge("apply_backlog_bytes", "Entries that wait for an apply worker.", h.ApplyBacklogBytes)

@@ -5,7 +5,7 @@ import (
 
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/engine"
-	"github.com/larchkv/larch/internal/outlier"
+	"github.com/larchkv/larch/internal/health"
 	"github.com/larchkv/larch/internal/problem"
 	"github.com/larchkv/larch/internal/sched"
 )
@@ -36,27 +36,34 @@ func diskChecks(m *engine.Member) []problem.Check {
 		Why:     "the store is far behind with compacting, so bulk loads are held back and reads from disk are slow",
 		Advice:  "load more slowly, or give the node more cores or a faster disk",
 		Lasting: 5 * time.Second,
-		Present: func() bool { return m.Host.Health().Swamped },
+		Present: func() bool { return m.Host.Stats().Swamped },
 	}, {
 		Kind:    "log-behind",
 		Why:     "the log cannot be written or trimmed as fast as it grows, so writes are held back",
 		Advice:  "write less, or give the node a faster disk",
 		Lasting: 2 * time.Second,
-		Present: func() bool { return m.Host.Health().LogBehind },
+		Present: func() bool { return m.Host.Stats().LogBehind },
 	}}
 }
 
 func slowChecks(m *engine.Member) []problem.Check {
-	check := func(cause outlier.Cause, why, advice string) problem.Check {
+	check := func(cause health.Slowness, why, advice string) problem.Check {
 		return problem.Check{
 			Kind: "slow-" + string(cause), Why: why + ", so it leaves leading to the others", Advice: advice,
 			Present: func() bool { return m.Host.Health().Slow == cause },
 		}
 	}
 	return []problem.Check{
-		check(outlier.CPU, "the node is slow for want of processor time", "look for other processes, a CPU limit or stolen time on its machine"),
-		check(outlier.Network, "the node's answers reach its neighbours late", "check its network link, and what else runs on its machine"),
-		check(outlier.Disk, "the node's disk is much slower than its neighbours'", "find what else uses the disk, or drain the node and replace it"),
+		check(health.CPU, "the node is slow for want of processor time", "look for other processes, a CPU limit or stolen time on its machine"),
+		check(health.Network, "the node's answers reach its neighbours late", "check its network link, and what else runs on its machine"),
+		check(health.Disk, "the node's disk is much slower than its neighbours'", "find what else uses the disk, or drain the node and replace it"),
+		{
+			Kind:    "starved",
+			Why:     "the node is kept from running for much of the time, which slows every range that needs it for a majority",
+			Advice:  "look for other processes, a CPU limit or stolen time on its machine",
+			Lasting: 3 * time.Second, // longer than one pause is remembered
+			Present: func() bool { own := m.Host.Health(); return own.Starved && own.Slow == "" },
+		},
 	}
 }
 
@@ -72,7 +79,7 @@ func (n *node) loadChecks(m *engine.Member) []problem.Check {
 		Why:     "committed writes are far ahead of being applied, so new ones are held back",
 		Advice:  "give the node more cores or --memory, or add nodes",
 		Lasting: 2 * time.Second,
-		Present: func() bool { return m.Host.Health().ApplyBehind },
+		Present: func() bool { return m.Host.Stats().ApplyBehind },
 	}, {
 		Kind:    "memory",
 		Why:     "the memory for requests and replies is used up, so large ones wait their turn",

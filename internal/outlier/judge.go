@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchkv/larch/internal/health"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/wire"
 )
@@ -76,28 +77,28 @@ func timesOthers(id keyspace.NodeID, delays map[keyspace.NodeID]delay, harmless 
 }
 
 // judgeSelf makes the node slow on its neighbours' word, and well after its probation.
-func (d *Detector) judgeSelf(now time.Duration) {
+func (d *Detector) judgeSelf(now time.Duration, neighbours []Neighbour) {
 	maps.DeleteFunc(d.heard, func(_ keyspace.NodeID, o opinion) bool { return now > o.until })
-	switch cause, slow := d.diagnose(now), d.Slow() != ""; {
+	switch cause, slow := d.diagnose(now), d.slow != ""; {
 	case cause != "" && slow:
 		d.wellAt = now + d.probation
-	case cause != "" && d.canBeSpared():
+	case cause != "" && canBeSpared(neighbours):
 		if now > d.wellAt+relapseTime {
 			d.probation = 0
 		}
 		d.probation = min(max(4*d.probation, minProbation), maxProbation)
 		d.wellAt = now + d.probation
-		d.cause.Store(&cause)
+		d.slow = cause
 	case slow && now > d.wellAt:
-		d.cause.Store(new(Cause))
+		d.slow = ""
 	}
 }
 
 // canBeSpared reports whether half of the neighbourhood would still lead. Slow nodes are idle, and so
 // make their heirs look slow: without this limit, the load would be passed round in ever larger lumps.
-func (d *Detector) canBeSpared() bool {
+func canBeSpared(neighbours []Neighbour) bool {
 	leading, slow := 0, 1
-	for _, n := range d.cfg.Neighbours() {
+	for _, n := range neighbours {
 		if n.Live && n.Slow {
 			slow++
 		} else if n.Live {
@@ -108,9 +109,9 @@ func (d *Detector) canBeSpared() bool {
 }
 
 // diagnose returns why the node is slow just now, if it is.
-func (d *Detector) diagnose(now time.Duration) Cause {
-	starved, times := d.self.lateTimers() && d.self.cpuShare() < starvedShare, uint64(slowTimes)
-	if starved || d.Slow() != "" {
+func (d *Detector) diagnose(now time.Duration) health.Slowness {
+	starved, times := d.self.starved(1.1), uint64(slowTimes)
+	if starved || d.slow != "" {
 		times = suspectTimes
 	}
 	late := d.most(func(v verdict) bool { return v.answers >= times })
@@ -119,11 +120,11 @@ func (d *Detector) diagnose(now time.Duration) Cause {
 	}
 	switch {
 	case late && starved:
-		return CPU
+		return health.CPU
 	case late && (!d.busy() || d.most(func(v verdict) bool { return v.distant })):
-		return Network
-	case !late && now > d.syncedAt && (d.Slow() != "" || now > d.syncedAt+syncPatience || d.self.readTime() > d.cfg.SlowAfter/2):
-		return Disk
+		return health.Network
+	case !late && now > d.syncedAt && (d.slow != "" || now > d.syncedAt+syncPatience || d.self.readTime() > d.cfg.SlowAfter/2):
+		return health.Disk
 	}
 	return ""
 }
@@ -145,7 +146,7 @@ func (d *Detector) most(says func(verdict) bool) bool {
 func (d *Detector) busy() bool {
 	var rates []float64
 	for _, o := range d.heard {
-		rates = append(rates, o.rate)
+		rates = append(rates, float64(o.rate))
 	}
 	slices.Sort(rates)
 	return d.self.cpuShare() >= busyShare || d.self.rate() > hotTimes*rates[len(rates)/2]

@@ -1,4 +1,4 @@
-// Package outlier tells a node that it is slow, so that it can stop leading.
+// Package outlier judges whether a node is slow, so that it can stop leading.
 //
 // While there is traffic, neighbours probe each other some forty times a second.
 // Each compares the answers of one with those of the rest, and gives its verdict
@@ -6,28 +6,23 @@
 // that is slow itself accuses nobody, since all look alike to it, and neither does
 // anyone when most nodes are slow, since there is then nowhere better to lead from.
 //
-// Like liveness, this is a hint. It decides who had better lead, never who may.
+// The package has no timer and sends nothing. Its probes are package liveness's beats.
 package outlier
 
 import (
 	"cmp"
 	"maps"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
+	"github.com/larchkv/larch/internal/health"
 	"github.com/larchkv/larch/internal/keyspace"
-	"github.com/larchkv/larch/internal/liveness"
-	"github.com/larchkv/larch/internal/peer"
-	"github.com/larchkv/larch/internal/sched"
 	"github.com/larchkv/larch/internal/wire"
 )
 
 const (
-	// probePeriod is no round number, lest probes fall into step with a node's stalls.
-	probePeriod = 23 * time.Millisecond
-	idlePeriod  = 500 * time.Millisecond
+	// ProbePeriod is no round number, lest probes fall into step with a node's stalls.
+	ProbePeriod = 23 * time.Millisecond
 	// Verdicts are given anew after each judgeEvery probes.
 	judgeEvery = 4
 	// maxProbed bounds the neighbours that are probed. Those known longest come first.
@@ -42,18 +37,6 @@ const (
 	minProbation = 3 * time.Second
 	maxProbation = 5 * time.Minute
 	relapseTime  = time.Minute
-
-	probe, echo = 1, 2
-)
-
-// Cause is why a node is slow. Its value is its name in metrics and logs, and is empty for a node that is well.
-type Cause string
-
-// The causes.
-const (
-	CPU     Cause = "cpu"     // its own timers are late: it is being stopped, or is short of processor time
-	Network Cause = "network" // it runs on time, but its answers arrive late
-	Disk    Cause = "disk"    // its log takes long to sync, and for long or with slow reads besides
 )
 
 // Tuning says when a node counts as slow.
@@ -65,134 +48,137 @@ type Tuning struct {
 // DefaultTuning suits a server.
 func DefaultTuning() Tuning { return Tuning{SlowAfter: 10 * time.Millisecond, ProbeRate: 100} }
 
-// Config is what a Detector needs. None of its functions may block.
-type Config struct {
-	Runtime sched.Runtime
-	Network peer.Network
-	Mux     *peer.Mux
-	Tuning
-
-	Neighbours func() map[keyspace.NodeID]liveness.Neighbour
-	Commands   func() uint64        // that the node has served
-	CPUTime    func() time.Duration // that the process has used, for each of its cores
-	Syncing    func() time.Duration // for how long the log's present sync has been going
-	DiskReads  func() (count uint64, took time.Duration)
-	// OnChange is told when the node becomes slow, and when it is well again.
-	OnChange func(Cause)
+// Vitals is what a node has done since its process started.
+type Vitals struct {
+	CPUTime      time.Duration // for each of its cores
+	Commands     uint64
+	DiskReads    uint64
+	DiskReadTime time.Duration
 }
 
-// Detector probes a node's neighbours, and keeps what they think of the node.
-type Detector struct {
-	cfg   Config
-	cause atomic.Pointer[Cause]
+// Neighbour is another node, as liveness knows it.
+type Neighbour struct {
+	ID         keyspace.NodeID
+	Live, Slow bool
+	Since      time.Duration // when Live last changed
+}
 
-	mu          sync.Mutex
+// Probe asks for an answer at once, and says what its sender thinks of its receiver. The zero Probe is none.
+type Probe struct {
+	Number uint64
+	verdict
+	wanting bool   // the sender wants to be probed
+	rate    uint64 // of the commands that it serves
+}
+
+// Append encodes p.
+func (p Probe) Append(b []byte) []byte {
+	if p.Number == 0 {
+		return wire.Uint(b, p.Number)
+	}
+	return wire.Uint(wire.Bool(p.verdict.append(wire.Uint(b, p.Number)), p.wanting), p.rate)
+}
+
+// ReadProbe decodes one.
+func ReadProbe(r *wire.Reader) Probe {
+	number := r.Uint()
+	if number == 0 {
+		return Probe{}
+	}
+	return Probe{Number: number, verdict: readVerdict(r), wanting: r.Bool(), rate: r.Uint()}
+}
+
+// Detector keeps how a node's neighbours answer, and what they think of the node. It has no lock of its own.
+type Detector struct {
+	cfg Tuning
+
 	self        vitals
 	probed      map[keyspace.NodeID]*history
 	heard       map[keyspace.NodeID]opinion
+	wanting     bool
 	wantedUntil time.Duration // some neighbour wants to be probed
 
+	slow      health.Slowness
 	syncedAt  time.Duration // when its syncs were last not found late
 	probation time.Duration
 	wellAt    time.Duration // when the probation ends, or last ended
 }
 
-// opinion is what a neighbour said in its last probe.
+// opinion is a neighbour's last probe.
 type opinion struct {
-	verdict
-	rate  float64 // of the commands that it serves
+	Probe
 	until time.Duration
 }
 
-// New returns a Detector that answers probes, and sends none until Start.
-func New(cfg Config) *Detector {
-	d := &Detector{cfg: cfg, probed: map[keyspace.NodeID]*history{}, heard: map[keyspace.NodeID]opinion{}}
-	// Starting at random keeps an echo meant for an earlier process from matching a probe of ours.
-	d.self.next = cfg.Runtime.Random() >> 32
-	d.cause.Store(new(Cause))
-	cfg.Mux.Handle(peer.Probe, d.receive)
-	return d
+// New returns a Detector of a node that is well.
+func New(cfg Tuning) *Detector {
+	return &Detector{cfg: cfg, self: vitals{next: 1}, probed: map[keyspace.NodeID]*history{}, heard: map[keyspace.NodeID]opinion{}}
 }
 
-// Start begins probing, whenever there is traffic.
-func (d *Detector) Start() { d.cfg.Runtime.After(idlePeriod, d.tick) }
-
 // Slow returns why the node is slow, if it is.
-func (d *Detector) Slow() Cause { return *d.cause.Load() }
+func (d *Detector) Slow() health.Slowness { return d.slow }
 
-func (d *Detector) tick() {
-	d.mu.Lock()
-	now, was, period := d.cfg.Runtime.Now(), d.Slow(), probePeriod
-	r := reading{at: now, cpu: d.cfg.CPUTime(), commands: d.cfg.Commands()}
-	r.reads, r.readTime = d.cfg.DiskReads()
-	number := d.self.note(r)
-	wanting := d.cfg.SlowAfter > 0 && (was != "" || d.self.rate() >= d.cfg.ProbeRate)
-	if wanting || now < d.wantedUntil {
-		if number%judgeEvery == 0 || len(d.probed) == 0 {
-			d.chooseProbed(now)
-			d.judgeNeighbours(now)
-			d.judgeSelf(now)
-		}
-		d.sendProbes(number, wanting)
-	} else {
+// Starved reports whether the node's own ticks have taken half as long again as they should, while its cores had time to spare.
+func (d *Detector) Starved() bool { return d.self.count > partProbes && d.self.starved(1.5) }
+
+// Tick takes the node's vitals, and reports whether it is probing. If so, the next must come after ProbePeriod.
+// neighbours lists them in order of id.
+func (d *Detector) Tick(now time.Duration, v Vitals, neighbours func() []Neighbour) (probing bool) {
+	number := d.self.note(reading{at: now, Vitals: v})
+	d.wanting = d.cfg.SlowAfter > 0 && (d.slow != "" || d.Starved() || d.self.rate() >= d.cfg.ProbeRate)
+	if !d.wanting && now >= d.wantedUntil {
 		clear(d.probed)
 		d.self.forget()
-		period, d.syncedAt = idlePeriod, now
+		d.syncedAt = now
+		return false
 	}
-	is := d.Slow()
-	d.mu.Unlock()
-	if is != was {
-		d.cfg.OnChange(is)
+	if number%judgeEvery == 0 || len(d.probed) == 0 {
+		all := neighbours()
+		d.chooseProbed(now, all)
+		d.judgeNeighbours(now)
+		d.judgeSelf(now, all)
 	}
-	d.cfg.Runtime.After(period, d.tick)
+	for _, h := range d.probed {
+		h.expect(number)
+	}
+	return true
 }
 
 // chooseProbed follows the neighbours. One that stays silent is a matter for liveness, and starts afresh when it is back.
-func (d *Detector) chooseProbed(now time.Duration) {
-	all := d.cfg.Neighbours()
-	live := slices.DeleteFunc(slices.Sorted(maps.Keys(all)), func(id keyspace.NodeID) bool {
-		return !all[id].Live && now > all[id].Since+briefSilence
-	})
-	slices.SortStableFunc(live, func(a, b keyspace.NodeID) int { return cmp.Compare(all[a].Since, all[b].Since) })
+func (d *Detector) chooseProbed(now time.Duration, all []Neighbour) {
+	live := slices.DeleteFunc(slices.Clone(all), func(n Neighbour) bool { return !n.Live && now > n.Since+briefSilence })
+	slices.SortStableFunc(live, func(a, b Neighbour) int { return cmp.Compare(a.Since, b.Since) })
 	live = live[:min(len(live), maxProbed)]
-	maps.DeleteFunc(d.probed, func(id keyspace.NodeID, _ *history) bool { return !slices.Contains(live, id) })
-	for _, id := range live {
-		if d.probed[id] == nil {
-			d.probed[id] = &history{}
+	maps.DeleteFunc(d.probed, func(id keyspace.NodeID, _ *history) bool {
+		return !slices.ContainsFunc(live, func(n Neighbour) bool { return n.ID == id })
+	})
+	for _, n := range live {
+		if d.probed[n.ID] == nil {
+			d.probed[n.ID] = &history{}
 		}
 	}
 }
 
-func (d *Detector) sendProbes(number uint64, wanting bool) {
-	for _, id := range slices.Sorted(maps.Keys(d.probed)) {
-		h := d.probed[id]
-		h.expect(number)
-		b := wire.Bool(h.verdict.append(wire.Uint([]byte{probe}, number)), wanting)
-		d.cfg.Network.Send(id, peer.Probe, wire.Uint(b, uint64(d.self.rate())))
+// ProbeFor returns what the last Tick has for a neighbour.
+func (d *Detector) ProbeFor(node keyspace.NodeID) Probe {
+	h := d.probed[node]
+	if h == nil {
+		return Probe{}
 	}
+	return Probe{Number: d.self.next - 1, verdict: h.verdict, wanting: d.wanting, rate: uint64(d.self.rate())}
 }
 
-func (d *Detector) receive(from keyspace.NodeID, message []byte) error {
-	r := wire.Read(message)
-	kind, number := r.Byte(), r.Uint()
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	now := d.cfg.Runtime.Now()
-	if kind == echo {
-		syncing := time.Duration(r.Int())
-		if sent, ok := d.self.sent(number); ok && r.Err() == nil && d.probed[from] != nil {
-			d.probed[from].answer(number, now-sent, syncing)
-		}
-		return r.Err()
-	}
-	said, wanting, rate := readVerdict(&r), r.Bool(), float64(r.Uint())
-	if r.Err() != nil {
-		return r.Err()
-	}
-	d.heard[from] = opinion{verdict: said, rate: rate, until: now + heardLasts}
-	if wanting {
+// Hear takes a neighbour's probe.
+func (d *Detector) Hear(now time.Duration, from keyspace.NodeID, p Probe) {
+	d.heard[from] = opinion{p, now + heardLasts}
+	if p.wanting {
 		d.wantedUntil = now + heardLasts
 	}
-	d.cfg.Network.Send(from, peer.Probe, wire.Int(wire.Uint([]byte{echo}, number), d.cfg.Syncing()))
-	return nil
+}
+
+// Answered takes the answer to one of ours, which says for how long the neighbour's present sync had been going.
+func (d *Detector) Answered(now time.Duration, from keyspace.NodeID, number uint64, syncing time.Duration) {
+	if sent, ok := d.self.sent(number); ok && d.probed[from] != nil {
+		d.probed[from].answer(number, now-sent, syncing)
+	}
 }

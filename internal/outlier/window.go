@@ -18,10 +18,8 @@ const (
 
 // reading is the node's own state when it sent a probe.
 type reading struct {
-	at, cpu  time.Duration
-	commands uint64
-	reads    uint64 // from the disk
-	readTime time.Duration
+	at time.Duration
+	Vitals
 }
 
 // vitals is the readings of the window, by the probes' numbers.
@@ -48,24 +46,24 @@ func (v *vitals) sent(number uint64) (time.Duration, bool) {
 // change is the difference between the window's two ends. It takes some time, even if the clock has stood still.
 func (v *vitals) change() reading {
 	first, last := v.readings[(v.next-v.count)%window], v.readings[(v.next-1)%window]
-	return reading{
-		at: max(last.at-first.at, 1), cpu: last.cpu - first.cpu, commands: last.commands - first.commands,
-		reads: last.reads - first.reads, readTime: last.readTime - first.readTime,
-	}
+	return reading{max(last.at-first.at, 1), Vitals{
+		CPUTime: last.CPUTime - first.CPUTime, Commands: last.Commands - first.Commands,
+		DiskReads: last.DiskReads - first.DiskReads, DiskReadTime: last.DiskReadTime - first.DiskReadTime,
+	}}
 }
 
-func (v *vitals) rate() float64     { c := v.change(); return float64(c.commands) / c.at.Seconds() }
-func (v *vitals) cpuShare() float64 { c := v.change(); return float64(c.cpu) / float64(c.at) }
+func (v *vitals) rate() float64     { c := v.change(); return float64(c.Commands) / c.at.Seconds() }
+func (v *vitals) cpuShare() float64 { c := v.change(); return float64(c.CPUTime) / float64(c.at) }
 
 // readTime is the mean time of a read from the disk.
 func (v *vitals) readTime() time.Duration {
 	c := v.change()
-	return c.readTime / time.Duration(max(c.reads, 1))
+	return c.DiskReadTime / time.Duration(max(c.DiskReads, 1))
 }
 
-// lateTimers reports whether the probes have taken a tenth longer to send than they should.
-func (v *vitals) lateTimers() bool {
-	return v.change().at > time.Duration(v.count-1)*probePeriod*11/10
+// starved reports whether the probes have taken so many times as long to send as they should, and not because the node's cores were busy.
+func (v *vitals) starved(times float64) bool {
+	return float64(v.change().at) > float64(v.count-1)*float64(ProbePeriod)*times && v.cpuShare() < starvedShare
 }
 
 // history is how one neighbour has answered the probes of the window.

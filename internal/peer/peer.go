@@ -28,7 +28,6 @@ const (
 	Request                    // commands forwarded to a leader
 	Reply                      // and their answers
 	CatchUp                    // like Replica, for old entries that a follower missed
-	Probe                      // how promptly a node answers
 	Readiness                  // a node that has started asks whether it has caught up
 	topics
 )

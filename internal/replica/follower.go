@@ -202,7 +202,7 @@ func (r *Replica) forgetLeader() {
 	r.drain()
 }
 
-func (r *Replica) mayLead() bool { return !r.host.Unfit() && r.mayVoteFor(r.log.Last()) }
+func (r *Replica) mayLead() bool { return !r.host.Health().Unfit() && r.mayVoteFor(r.log.Last()) }
 
 func (r *Replica) summoned() bool { return r.summonsTerm == r.log.Term && r.now < r.summonsUntil }
 

@@ -33,22 +33,12 @@ func (r *Replica) eligible(f *follower) bool {
 	n := r.host.Neighbour(f.Node)
 	// Writes will wait for the heir, so it must be no further behind than what is in flight.
 	abreast := f.match+2*maxUncommitted >= r.log.Commit && !f.fetching && r.now >= f.awaitUntil
-	return !f.Learner && n.Fit() && !n.Leaving && r.current(f) && abreast && (r.host.Unfit() || r.roomier(f) >= 0)
+	return !f.Learner && n.Fit() && !n.Leaving && r.current(f) && abreast && (r.host.Health().Unfit() || r.roomier(f) >= 0)
 }
 
-// roomier compares the room on a follower's disk with ours, going by the thresholds that each has passed.
+// roomier compares the room on a follower's disk with ours.
 func (r *Replica) roomier(f *follower) int {
-	shortage := func(full, exhausted bool) int {
-		switch {
-		case exhausted:
-			return 2
-		case full:
-			return 1
-		}
-		return 0
-	}
-	n := r.host.Neighbour(f.Node)
-	return shortage(r.host.Room()) - shortage(n.Full, n.Exhausted)
+	return r.host.Health().Shortage() - r.host.Neighbour(f.Node).Shortage()
 }
 
 // current reports whether a follower is within a few entries of the commit.
@@ -68,13 +58,13 @@ func (r *Replica) nameHeir(f *follower) {
 // seekHeir names a follower that had better lead, if this node is unfit, short of room or slow. The order differs
 // from range to range. Room comes before speed, and no node hands over to its like, so leaderships cannot go round.
 func (r *Replica) seekHeir() {
-	unfit, slow := r.host.Unfit(), r.host.Slow()
-	if full, _ := r.host.Room(); !unfit && !full && !slow {
+	own := r.host.Health()
+	if !own.Ailing() {
 		return
 	}
 	for i := range r.followers {
 		f := &r.followers[(i+int(r.desc.ID%8))%len(r.followers)]
-		if better := unfit || r.roomier(f) > 0 || slow && !r.host.Neighbour(f.Node).Slow; better && r.eligible(f) {
+		if better := own.Unfit() || r.roomier(f) > 0 || own.Slow != "" && r.host.Neighbour(f.Node).Slow == ""; better && r.eligible(f) {
 			r.nameHeir(f)
 			return
 		}
@@ -84,7 +74,7 @@ func (r *Replica) seekHeir() {
 // passOn carries a handover forward, and starts one if this node should not lead.
 func (r *Replica) passOn() {
 	limit := handoverLimit
-	if r.host.Slow() {
+	if r.host.Health().Slow != "" {
 		limit = slowHandoverLimit
 	}
 	if r.heir == 0 {

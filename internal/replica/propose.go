@@ -109,9 +109,8 @@ func (r *Replica) serveAsLeader() {
 
 // room reports whether no majority has room on its disks, and whether our own has not even a reserve left.
 func (r *Replica) room() (full, exhausted bool) {
-	ownFull, exhausted := r.host.Room()
-	roomy := 0
-	if !ownFull {
+	own, roomy := r.host.Health(), 0
+	if !own.Full {
 		roomy++
 	}
 	for i := range r.followers {
@@ -119,7 +118,7 @@ func (r *Replica) room() (full, exhausted bool) {
 			roomy++
 		}
 	}
-	return roomy < r.desc.Majority() || exhausted, exhausted
+	return roomy < r.desc.Majority() || own.Exhausted, own.Exhausted
 }
 
 // refuseForSpace turns away the queued writes that no majority has room for. Whether

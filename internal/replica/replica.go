@@ -25,6 +25,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/health"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/liveness"
 	"github.com/larchkv/larch/internal/observe"
@@ -37,12 +38,8 @@ type Host interface {
 	Neighbour(keyspace.NodeID) liveness.Neighbour
 	// LatestEra is the latest that a node is known to have been in.
 	LatestEra(keyspace.NodeID) keyspace.Era
-	// Unfit reports whether this node should lead nothing: it is leaving, or its disk has stalled.
-	Unfit() bool
-	// Room reports whether this node's disk is down to its reserve, and whether that is used up too.
-	Room() (full, exhausted bool)
-	// Slow reports whether this node should lead only what no prompter node can.
-	Slow() bool
+	// Health is this node's.
+	Health() health.State
 	// Crowded reports whether the node has too many entries in memory.
 	Crowded() bool
 

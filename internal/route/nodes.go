@@ -13,9 +13,9 @@ const (
 	watchPeriod = 50 * time.Millisecond
 	retryPeriod = 10 * time.Millisecond
 
-	// A node that owes an answer and says nothing at all for silenceLimit is
+	// A node that owes an answer and says nothing at all for answerLimit is
 	// avoided. One that is answering other calls has until AttemptLimit.
-	silenceLimit = 400 * time.Millisecond
+	answerLimit = 400 * time.Millisecond
 	// deposedLimit replaces that once other calls have found another leader. The copy may be waiting for a stalled disk.
 	deposedLimit = time.Second
 	// AttemptLimit is the longest that a Router waits for one copy of a call.
@@ -111,7 +111,7 @@ func (r *Router) tick(at time.Duration) {
 	r.ticking = false
 	now := r.now(w)
 	// If this process was the one that stood still, the silence is not the nodes' fault.
-	stoodStill := now-at > silenceLimit/2
+	stoodStill := now-at > answerLimit/2
 	// Backwards, because a flight that lands is replaced by the last one.
 	for i := len(r.flights) - 1; i >= 0; i-- {
 		switch f := r.flights[i]; {
@@ -141,12 +141,12 @@ func (r *Router) watch(w *work, f *flight, excused bool) {
 	if n.owes {
 		since = min(since, n.askedAt)
 	}
-	if now-max(since, n.heard) >= silenceLimit {
+	if now-max(since, n.heard) >= answerLimit {
 		n.avoided = true
 	}
 	deposed := a.target != nil && a.target.leader != n.id && now-a.sent >= deposedLimit
 	// A link that refuses new calls may still answer old ones, so avoidance alone is not enough.
-	if n.avoided && now-n.heard >= silenceLimit || deposed || now-a.sent >= AttemptLimit {
+	if n.avoided && now-n.heard >= answerLimit || deposed || now-a.sent >= AttemptLimit {
 		if a.target != nil {
 			a.target.passOver(n.id)
 		}

@@ -189,12 +189,12 @@ func TestWorkIsDroppedOnceItsCallerHasGivenUp(t *testing.T) {
 	leader, _ := w.Leader(w.RangeOf("0").ID)
 	w.offer(1, 100*time.Millisecond)
 	w.Run(time.Second)
-	before := leader.Member().Host.Health().Writes
+	before := leader.Member().Host.Stats().Writes
 	leader.Process().Pause()
 	w.attempt(w.next(command.StockAdd), 100*time.Millisecond, func(command.Status, time.Duration) {})
 	w.Run(200 * time.Millisecond)
 	leader.Process().Resume()
-	if w.Run(time.Second); leader.Member().Host.Health().Writes != before {
+	if w.Run(time.Second); leader.Member().Host.Stats().Writes != before {
 		t.Error("the write was taken on")
 	}
 }

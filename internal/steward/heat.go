@@ -76,7 +76,7 @@ type trial struct {
 // cool splits the ranges that stay hot on both sides of one key.
 func (p *splitter) cool(led []*ward) {
 	// A full node leads only what no other has room for, so the pieces would have nowhere to go.
-	trials, wanted := 0, p.cfg.SplitRate != 0 && !p.cfg.Host.Health().Full
+	trials, wanted := 0, p.cfg.SplitRate != 0 && !p.cfg.Host.Stats().Full
 	for _, w := range led {
 		rate := w.meter.latest
 		if w.trial != nil {

@@ -111,7 +111,7 @@ func TestASaleOnOneRangeIsSpreadWithinFiveSeconds(t *testing.T) {
 
 func (f *fleet) reads() (served []uint64) {
 	for _, m := range f.Machines {
-		served = append(served, m.Member().Host.Health().Reads)
+		served = append(served, m.Member().Host.Stats().Reads)
 	}
 	return served
 }

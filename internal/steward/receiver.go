@@ -129,7 +129,7 @@ func (r *receiver) announce() {
 
 // open reports whether the node takes on anything at all.
 func (r *receiver) open() bool {
-	h := r.cfg.Host.Health()
+	h := r.cfg.Host.Stats()
 	return !h.Stalled && !h.Leaving && !h.Full
 }
 
@@ -142,7 +142,7 @@ func (r *receiver) consider(o message) message {
 	if (o.role == take || o.role == lead) && !r.open() || o.role == take && !r.hasRoom(bytes, o.yes) {
 		return answer
 	}
-	if h := r.cfg.Host.Health(); o.role == lead && (h.Slow != "" || h.ApplyBacklogBytes > behindBytes) {
+	if h := r.cfg.Host.Stats(); o.role == lead && (h.Slow != "" || h.ApplyBacklogBytes > behindBytes) {
 		return answer
 	}
 	p := promise{role: o.role, weight: o.weight, until: r.now() + restTime}

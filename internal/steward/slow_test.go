@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/health"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/observe"
-	"github.com/larchkv/larch/internal/outlier"
 	"github.com/larchkv/larch/internal/sim/cluster"
 	"github.com/larchkv/larch/internal/sim/disk"
 	"github.com/larchkv/larch/internal/sim/world"
@@ -69,10 +69,10 @@ func (s *shop) checkNoElections(d time.Duration) {
 }
 
 // checkSlow requires that just these nodes are slow.
-func (s *shop) checkSlow(cause outlier.Cause, nodes ...keyspace.NodeID) {
+func (s *shop) checkSlow(cause health.Slowness, nodes ...keyspace.NodeID) {
 	s.t.Helper()
 	for _, m := range s.Machines {
-		want := outlier.Cause("")
+		want := health.Slowness("")
 		if slices.Contains(nodes, m.ID) {
 			want = cause
 		}
@@ -90,21 +90,21 @@ func (s *shop) checkNeverSlow() {
 }
 
 func (s *shop) leaders(node keyspace.NodeID) int {
-	return s.Machine(node).Member().Host.Health().Leaders
+	return s.Machine(node).Member().Host.Stats().Leaders
 }
 
 func TestASlowNodeHandsOverWithinThreeSecondsAndLeadsAgainOnceWell(t *testing.T) {
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {
 		nodes int
-		cause outlier.Cause
+		cause health.Slowness
 		harm  func(*shop, *cluster.Machine) (mend func())
 	}{
-		"stopped for 50 ms in 100":    {3, outlier.CPU, func(_ *shop, m *cluster.Machine) func() { return m.Stutter(50 * ms) }},
-		"stopped for half a second":   {5, outlier.CPU, func(_ *shop, m *cluster.Machine) func() { return m.Stutter(500 * ms) }},
-		"stopped until it seems dead": {5, outlier.CPU, func(_ *shop, m *cluster.Machine) func() { return m.Stutter(580 * ms) }},
-		"behind a slow link":          {3, outlier.Network, func(s *shop, m *cluster.Machine) func() { return s.Net.Slow(m.ID, 25*ms) }},
-		"further than a handover is":  {3, outlier.Network, func(s *shop, m *cluster.Machine) func() { return s.Net.Slow(m.ID, 250*ms) }},
+		"stopped for 50 ms in 100":    {3, health.CPU, func(_ *shop, m *cluster.Machine) func() { return m.Stutter(50 * ms) }},
+		"stopped for half a second":   {5, health.CPU, func(_ *shop, m *cluster.Machine) func() { return m.Stutter(500 * ms) }},
+		"stopped until it seems dead": {5, health.CPU, func(_ *shop, m *cluster.Machine) func() { return m.Stutter(580 * ms) }},
+		"behind a slow link":          {3, health.Network, func(s *shop, m *cluster.Machine) func() { return s.Net.Slow(m.ID, 25*ms) }},
+		"further than a handover is":  {3, health.Network, func(s *shop, m *cluster.Machine) func() { return s.Net.Slow(m.ID, 250*ms) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newShop(t, c.nodes)
@@ -132,7 +132,7 @@ func TestLateSyncsDelayNobodyAndAreBorneForAWhile(t *testing.T) {
 	s.Machine(2).SlowSync = 100 * time.Millisecond
 	s.checkPrompt(10 * time.Second)
 	s.Run(3 * time.Second)
-	s.checkSlow(outlier.Disk, 2)
+	s.checkSlow(health.Disk, 2)
 	if n := s.leaders(2); n > 0 {
 		t.Errorf("it still leads %d ranges", n)
 	}
@@ -154,7 +154,7 @@ func TestSeveralSlowNodesAllHandOverAndNothingCircles(t *testing.T) {
 				s.Machine(node).Stutter(time.Duration(40+7*i) * time.Millisecond)
 			}
 			s.Run(10 * time.Second)
-			s.checkSlow(outlier.CPU, slow...)
+			s.checkSlow(health.CPU, slow...)
 			for _, d := range s.Ranges() {
 				prompt := slices.ContainsFunc(d.Members, func(m keyspace.Member) bool { return !slices.Contains(slow, m.Node) })
 				if leader, _ := s.Leader(d.ID); prompt && slices.Contains(slow, leader.ID) {
@@ -181,7 +181,7 @@ func TestTheHeirsOfASlowNodeDoNotPassItsLoadOn(t *testing.T) {
 	s.Run(20 * time.Second)
 	s.Net.Slow(1, 20*time.Millisecond)
 	s.checkNoElections(10 * time.Second)
-	s.checkSlow(outlier.Disk, 2)
+	s.checkSlow(health.Disk, 2)
 }
 
 func TestANodeThatIsLateForAHotKeyKeepsItHoweverIdleItsCores(t *testing.T) {
@@ -231,7 +231,7 @@ func TestABusyNodeIsNotSick(t *testing.T) {
 			s.Run(3 * time.Second)
 			m.Stutter(30 * time.Millisecond)
 			if s.Run(10 * time.Second); c.slow {
-				s.checkSlow(outlier.CPU, m.ID)
+				s.checkSlow(health.CPU, m.ID)
 			} else {
 				s.checkNeverSlow()
 			}
@@ -262,8 +262,8 @@ func TestASlowNodeIsStillRefilledAndStillMakesAMajority(t *testing.T) {
 	m.Disk = disk.New()
 	m.Start()
 	s.Run(20 * time.Second)
-	s.checkSlow(outlier.Network, 2)
-	if n := m.Member().Host.Health().Replicas; n != len(s.Ranges()) {
+	s.checkSlow(health.Network, 2)
+	if n := m.Member().Host.Stats().Replicas; n != len(s.Ranges()) {
 		t.Errorf("it has %d replicas of %d", n, len(s.Ranges()))
 	}
 	s.Machine(1).Kill()

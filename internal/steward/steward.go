@@ -63,7 +63,7 @@ func DefaultTuning() Tuning {
 type Host interface {
 	Replicas() []multiraft.Status
 	Replica(keyspace.RangeID) (multiraft.Status, bool)
-	Health() multiraft.Health
+	Stats() multiraft.Stats
 	Sample(keyspace.RangeID) []string
 	Split(key string, child keyspace.RangeID, done func(error))
 	Change(id keyspace.RangeID, epoch uint64, c keyspace.Change, done func(error))
@@ -98,7 +98,7 @@ type Steward struct {
 	period     time.Duration // between rounds
 	lastRound  time.Duration
 	hurries    int // calls of hurry
-	lastHealth multiraft.Health
+	lastStats  multiraft.Stats
 	view       *placement.View
 	balancer   *placement.Balancer
 	wards      map[keyspace.RangeID]*ward
@@ -146,10 +146,10 @@ func (s *Steward) after(d time.Duration, f func()) { s.cfg.Runtime.After(d, func
 func (s *Steward) now() time.Duration { return s.cfg.Runtime.Now() }
 
 func (s *Steward) tick() {
-	health := s.cfg.Host.Health()
-	s.period = roundPeriod + time.Duration(health.Replicas)*roundPeriodPerReplica
-	if !s.quiet(health) || s.now()-s.lastRound > min(time.Duration(health.Replicas)*quietPeriodPerReplica, maxQuietPeriod) {
-		s.lastRound, s.lastHealth = s.now(), health
+	stats := s.cfg.Host.Stats()
+	s.period = roundPeriod + time.Duration(stats.Replicas)*roundPeriodPerReplica
+	if !s.quiet(stats) || s.now()-s.lastRound > min(time.Duration(stats.Replicas)*quietPeriodPerReplica, maxQuietPeriod) {
+		s.lastRound, s.lastStats = s.now(), stats
 		s.round()
 	}
 	// The jitter keeps neighbours from acting in step on the same stale figures.
@@ -177,9 +177,9 @@ func (s *Steward) hurry() {
 }
 
 // quiet reports whether the last round left nothing to do, and little has happened since.
-func (s *Steward) quiet(now multiraft.Health) bool {
+func (s *Steward) quiet(now multiraft.Stats) bool {
 	const few = 100 // commands
-	then := s.lastHealth
+	then := s.lastStats
 	return s.view != nil && s.view.Fleet == s.cfg.Directory.Fleet() &&
 		now.Replicas == then.Replicas && now.Leaders == then.Leaders && now.Reads+now.Writes < then.Reads+then.Writes+few &&
 		len(s.receiver.promises)+len(s.mover.plans)+len(s.mover.moves) == 0 && !s.splitter.wanted
@@ -202,7 +202,7 @@ func (s *Steward) round() {
 	s.mover.repair(led)
 	s.balancer = placement.NewBalancer(s.view)
 	s.splitter.round(led)
-	if !s.cfg.Still && !s.cfg.Host.Health().Leaving {
+	if !s.cfg.Still && !s.cfg.Host.Stats().Leaving {
 		s.mover.scatter(led)
 		if s.now() >= s.lookout.calmAt {
 			s.mover.balance(led)

@@ -121,7 +121,7 @@ func (f *fleet) even(machines ...*cluster.Machine) func() error {
 		var counts [2][]float64
 		var means [2]float64
 		for _, m := range machines {
-			health := m.Member().Host.Health()
+			health := m.Member().Host.Stats()
 			for i, n := range []int{health.Replicas, health.Leaders} {
 				counts[i], means[i] = append(counts[i], float64(n)), means[i]+float64(n)/float64(len(machines))
 			}

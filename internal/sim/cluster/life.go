@@ -218,7 +218,7 @@ const (
 
 func (l *life) notePressure() {
 	const leastOpenFiles = 16 // a store keeps these, whatever its limit
-	if l.member != nil && l.member.Host.Health().Swamped {
+	if l.member != nil && l.member.Host.Stats().Swamped {
 		l.machine.Events[JournalOverBudget]++
 	}
 	if names, _ := l.fs.List(RunsDir); l.cluster.Config.OpenFiles != 0 && len(names) > 2*leastOpenFiles {
