@@ -108,8 +108,8 @@ type pipeline struct {
 	// Gets without an outcome: it grows by one with each that succeeds, and halves with each that does not.
 	gets, getWindow int
 	// readsLarge means that a value has not fitted since the pipeline was last empty. The memory budget
-	// is then slowing the reader, so its reads wait out an overload too.
-	readsLarge bool
+	// is then slowing the reader, so its reads wait out an overload too. So do its Gets until one has shown a size.
+	readsLarge, sized bool
 }
 
 func (p *pipeline) add(t *task) {
@@ -155,7 +155,7 @@ func (p *pipeline) dispatch(calls []*command.Call, patient bool) []*command.Call
 	p.readsLarge = p.readsLarge && p.head != nil
 	for _, l := range p.ready {
 		l.pack()
-		l.Patient = patient || p.readsLarge && !l.Writes()
+		l.Patient = patient || !l.Writes() && (p.readsLarge || !p.sized && l.Room() > 0)
 		calls = append(calls, &l.Call)
 	}
 	clear(p.ready)
@@ -240,7 +240,9 @@ func (p *pipeline) settle(l *lane) {
 func (p *pipeline) take(first *part, res *command.Result) bool {
 	if first.command.Op == command.Get {
 		size := max(len(res.Value), res.Needs())
-		if p.guess.Saw(size); res.More || !first.command.Fits(size) {
+		p.guess.Saw(size)
+		p.sized = true
+		if res.More || !first.command.Fits(size) {
 			p.getWindow /= 2
 			for part := first; part != nil && !part.command.Op.Writes(); part = part.next {
 				if part.command.Op == command.Get && !part.command.Fits(size) {
