@@ -13,26 +13,27 @@ import (
 // Hash is what filters know a key by. It is part of the disk format.
 func Hash(key []byte) uint64 { return xxh3.Hash(key) }
 
-// filter is a Bloom filter with all of a key's bits in one word, so that a test is one access to memory.
+// Filter is a Bloom filter with all of a key's bits in one word, so that a test is one access to memory.
 // It errs for about one key in two hundred. An empty one rules nothing out.
-type filter []byte
+type Filter []byte
 
 const filterBytesPerKey = 2
 
-func newFilter(keys int64) filter { return make(filter, (keys*filterBytesPerKey+7)&^7) }
+func newFilter(keys int64) Filter { return make(Filter, (keys*filterBytesPerKey+7)&^7) }
 
-func (f filter) probe(hash uint64) (word []byte, mask uint64) {
+func (f Filter) probe(hash uint64) (word []byte, mask uint64) {
 	i, _ := bits.Mul64(hash, uint64(len(f)/8))
 	mask = 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63) | 1<<(hash>>30&63)
 	return f[8*i:], mask
 }
 
-func (f filter) add(hash uint64) {
+func (f Filter) add(hash uint64) {
 	word, mask := f.probe(hash)
 	binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|mask)
 }
 
-func (f filter) mayHold(hash uint64) bool {
+// MayHold reports whether a key with that Hash may have been added.
+func (f Filter) MayHold(hash uint64) bool {
 	if len(f) == 0 {
 		return true
 	}
@@ -45,7 +46,7 @@ func (f filter) mayHold(hash uint64) bool {
 // Each page has a separator: a short key, above all of the page before and above none of its own. Without the
 // prefix that the whole run shares, most separators fit in a number, and a search compares only those.
 type index struct {
-	filter  filter
+	filter  Filter
 	prefix  []byte
 	entries []byte // for each page, the head of its separator, where the page ends, where the separator's tail does, and the page's checksum
 	tails   []byte // what the heads have no room for

@@ -122,6 +122,15 @@ func (d *descriptor) release() {
 	}
 }
 
+// Filter returns the run's filter, which the caller must not keep, or else an empty one if the run has not
+// been read lately. The Get that follows then brings it into memory, or tells the folder to leave it there.
+func (r *Run) Filter() Filter {
+	if rd := r.reader.Load(); rd != nil && rd.used.Load() {
+		return rd.filter
+	}
+	return nil
+}
+
 // open returns the run's reader, which stays good after the folder has let go of it.
 func (r *Run) open(wait bool) (*reader, error) {
 	rd := r.reader.Load()
@@ -219,7 +228,7 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 // Get passes a key's value, if the run has one, to use, which must not keep it. hash is the key's Hash.
 func (r *Run) Get(key []byte, hash uint64, wait bool, use func(value []byte) error) (found bool, err error) {
 	rd, err := r.open(wait)
-	if err != nil || !rd.filter.mayHold(hash) {
+	if err != nil || !rd.filter.MayHold(hash) {
 		return false, err
 	}
 	i, possible := rd.locate(key)

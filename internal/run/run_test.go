@@ -119,10 +119,10 @@ func TestAFilterErrsSeldomAndOnlyOneWay(t *testing.T) {
 		f.add(Hash(fmt.Append(nil, i)))
 	}
 	for i := range keys {
-		if !f.mayHold(Hash(fmt.Append(nil, i))) {
+		if !f.MayHold(Hash(fmt.Append(nil, i))) {
 			t.Fatalf("key %d is ruled out", i)
 		}
-		if f.mayHold(Hash(fmt.Append(nil, keys+i))) {
+		if f.MayHold(Hash(fmt.Append(nil, keys+i))) {
 			strangers++
 		}
 	}

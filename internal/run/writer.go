@@ -22,7 +22,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // Writer makes a run of pairs in ascending order. It does no I/O: a File drains it, or it ends in memory.
 type Writer struct {
 	summary Summary
-	filter  filter
+	filter  Filter
 	builder page.Builder
 
 	buffer  []byte

@@ -72,10 +72,24 @@ func (t *tree) get(key []byte, hash uint64, wait bool, use func(value []byte) er
 	}
 }
 
+// getFrom finds all the filters before it tests any. Each is three cache misses
+// away, and only in loops as short as these do the misses of several runs overlap.
 func getFrom(layers *[]layer, key []byte, hash uint64, wait bool, use func(value []byte) error) error {
-	for i := 0; layers != nil && i < len(*layers); i++ {
-		if found, err := (*layers)[i].Get(key, hash, wait, use); found || err != nil {
-			return err
+	if layers == nil {
+		return use(nil)
+	}
+	var filters [12]run.Filter
+	for some := range slices.Chunk(*layers, len(filters)) {
+		for i := range some {
+			filters[i] = some[i].Filter()
+		}
+		for i := range some {
+			if !filters[i].MayHold(hash) {
+				continue
+			}
+			if found, err := some[i].Get(key, hash, wait, use); found || err != nil {
+				return err
+			}
 		}
 	}
 	return use(nil)
