@@ -209,6 +209,7 @@ func (f *File) Drain() error { return f.writer.drain(f.file.Write) }
 
 // Finish makes the file and its name durable, and returns its run, with one reference.
 func (f *File) Finish() (*Run, error) {
+	defer f.writer.release()
 	encoded := bytes.Clone(f.writer.finish())
 	err := errors.Join(f.Drain(), f.file.Sync(), f.file.Close(), syncDir(f.folder.fs, f.folder.dir))
 	if f.file = nil; err != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -19,7 +20,13 @@ type Filter []byte
 
 const filterBytesPerKey = 2
 
-func newFilter(keys int64) Filter { return make(Filter, (keys*filterBytesPerKey+7)&^7) }
+// newFilter returns one that suits so many keys, in the memory of an old one if it can.
+func newFilter(old Filter, keys int64) Filter {
+	size := int(keys*filterBytesPerKey+7) &^ 7
+	f := slices.Grow(old[:0], size)[:size]
+	clear(f)
+	return f
+}
 
 func (f Filter) probe(hash uint64) (word []byte, mask uint64) {
 	i, _ := bits.Mul64(hash, uint64(len(f)/8))

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -262,7 +263,7 @@ func (r *Run) load(rd *reader, from, to int, buffer []byte, wait bool) ([]byte, 
 	case !wait:
 		return nil, ErrWouldWait // so much is not worth reading twice
 	default:
-		buffer = make([]byte, size)
+		buffer = slices.Grow(buffer[:0], size)[:size]
 	}
 	return buffer, r.read(buffer, start, wait)
 }

@@ -34,7 +34,7 @@ func newFolder(t *testing.T, limits Limits) *Folder {
 
 // write makes a run, in memory if there is no folder.
 func write(t *testing.T, f *Folder, pairs map[string]string) *Run {
-	w := NewWriter(int64(len(pairs)*(len(pairs)%2)), 0) // some have no filter
+	w := NewWriter(int64(len(pairs)*(len(pairs)%2))) // some have no filter
 	var file *File
 	var err error
 	if f != nil {
@@ -114,7 +114,7 @@ func TestRunsAndTheirMergeAgreeWithMaps(t *testing.T) {
 
 func TestAFilterErrsSeldomAndOnlyOneWay(t *testing.T) {
 	const keys = 50_000
-	f, strangers := newFilter(keys), 0
+	f, strangers := newFilter(nil, keys), 0
 	for i := range keys {
 		f.add(Hash(fmt.Append(nil, i)))
 	}

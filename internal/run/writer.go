@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"hash/crc32"
 	"slices"
+	"sync"
 
 	"github.com/larchkv/larch/internal/page"
 	"github.com/larchkv/larch/internal/wire"
@@ -35,9 +36,24 @@ type Writer struct {
 	ends       []pageEnd
 }
 
+// spareWriters have ended, and lend their memory to the next. Making a run thus allocates little but the run.
+var spareWriters = sync.Pool{New: func() any { return new(Writer) }}
+
 // NewWriter returns a Writer whose filter suits that many keys. With zero it makes none.
-func NewWriter(keys int64, expectBytes int64) *Writer {
-	return &Writer{filter: newFilter(keys), buffer: make([]byte, 0, expectBytes)}
+// Once it has been made into a run, it must not be used.
+func NewWriter(keys int64) *Writer {
+	w := spareWriters.Get().(*Writer)
+	*w = Writer{filter: newFilter(w.filter, keys), builder: w.builder, buffer: w.buffer[:0], separators: w.separators[:0], ends: w.ends[:0]}
+	w.builder.Begin()
+	return w
+}
+
+// release makes a finished Writer a spare, unless it is unusually large. The buffer has held the index, and so tells.
+func (w *Writer) release() {
+	const maxKeptBytes = 1 << 20
+	if cap(w.buffer) <= maxKeptBytes {
+		spareWriters.Put(w)
+	}
 }
 
 // Add appends a pair.
@@ -101,8 +117,6 @@ func (w *Writer) finish() (encoded []byte) {
 // InMemory ends a Writer that no File has drained.
 func (w *Writer) InMemory() *Run {
 	w.finish()
-	if cap(w.buffer) > len(w.buffer)*9/8 {
-		w.buffer = bytes.Clone(w.buffer)
-	}
-	return InMemory(w.summary, w.buffer)
+	defer w.release()
+	return InMemory(w.summary, bytes.Clone(w.buffer))
 }

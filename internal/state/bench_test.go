@@ -27,7 +27,7 @@ func benchTrees(t Tree, sizes ...int) []tree {
 	all := make([]tree, benchRanges)
 	var key []byte
 	for age, pairs := range sizes {
-		o := newOutput(t, age == len(sizes)-1, int64(pairs), 0)
+		o := newOutput(t, age == len(sizes)-1, int64(pairs))
 		for i := range pairs {
 			key = benchKey(key, i*benchRows/pairs)
 			o.add(key, []byte("<12>"))

@@ -66,13 +66,13 @@ type merge struct {
 }
 
 // newMerge begins a merge of a tree's newest layers. The range must be locked.
-func (r *Range) newMerge(t Tree, n int, bufferBytes int64) *merge {
+func (r *Range) newMerge(t Tree, n int) *merge {
 	layers := r.trees[t].current()
 	m := &merge{inputs: layers[:n], whole: n == len(layers), bounds: t.Bounds(r.span), forgotten: r.forgotten}
 	if m.whole {
 		m.garbage = r.trees[t].garbage
 	}
-	m.output = newOutput(t, m.whole, sum(m.inputs).pairs, bufferBytes)
+	m.output = newOutput(t, m.whole, sum(m.inputs).pairs)
 	return m
 }
 
@@ -110,7 +110,7 @@ func (r *Range) mergeInMemory(b *batch, t Tree) error {
 		return nil
 	}
 	in := sum(layers[:n])
-	m := r.newMerge(t, n, in.bytes)
+	m := r.newMerge(t, n)
 	if _, err := m.advance(math.MaxInt, math.MaxInt); err != nil {
 		return err
 	}
@@ -166,7 +166,7 @@ func (r *Range) compact(t Tree, evict bool) *Compaction {
 	if needed > max(r.store.room.Load(), 0) {
 		return nil
 	}
-	c := &Compaction{merge: r.newMerge(t, n, 2*drainBytes), owner: r}
+	c := &Compaction{merge: r.newMerge(t, n), owner: r}
 	ref(runsOf(c.inputs))
 	r.markBusy(t, c.inputs, true)
 	return c

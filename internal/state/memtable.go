@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"github.com/larchkv/larch/internal/page"
 )
@@ -89,17 +90,20 @@ type place struct {
 	pair uint32
 }
 
-// sorted returns the places of the pairs within b, in order. A range's keys begin
-// alike, and skipping that part lets most comparisons be of one number.
-func (m *memtable) sorted(b Bounds) (places []place) {
+var sparePlaces = sync.Pool{New: func() any { return new([]place) }}
+
+// sorted returns the places of the pairs within b, in order, and uses scratch for them. A range's
+// keys begin alike, and skipping that part lets most comparisons be of one number.
+func (m *memtable) sorted(b Bounds, scratch []place) []place {
+	places := scratch[:0]
 	var common []byte
 	for i, p := range m.pairs {
 		key := m.key(p)
 		if !b.contain(key) {
 			continue
 		}
-		if places == nil {
-			places, common = make([]place, 0, len(m.pairs)-i), key
+		if len(places) == 0 {
+			common = key
 		}
 		places, common = append(places, place{pair: uint32(i)}), common[:page.Shared(common, key)]
 	}

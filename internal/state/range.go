@@ -72,13 +72,14 @@ func (r *Range) hold(t Tree) []*run.Run {
 
 // unsaved returns what a memtable has within b, as a layer if it has anything.
 func (r *Range) unsaved(t Tree, b Bounds) []layer {
-	m := &r.trees[t].memtable
-	places := m.sorted(b)
-	if len(places) == 0 {
+	m, places := &r.trees[t].memtable, sparePlaces.Get().(*[]place)
+	defer sparePlaces.Put(places)
+	*places = m.sorted(b, *places)
+	if len(*places) == 0 {
 		return nil
 	}
-	o := newOutput(t, false, int64(len(places)), int64(len(m.buffer)*len(places)/len(m.pairs)))
-	for _, p := range places {
+	o := newOutput(t, false, int64(len(*places)))
+	for _, p := range *places {
 		o.add(m.key(m.pairs[p.pair]), m.value(m.pairs[p.pair]))
 	}
 	made, _ := o.finish()

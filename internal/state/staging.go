@@ -45,7 +45,7 @@ func (st *Staging) Add(chunk []byte, last bool) (err error) {
 func (st *Staging) add(t Tree, pairs int64, data []byte) error {
 	const mostFiltered = 1 << 24 // more only make the filter err more often
 	if st.outputs[t] == nil {
-		st.outputs[t] = newOutput(t, true, min(max(pairs, 1), mostFiltered), int64(len(data)))
+		st.outputs[t] = newOutput(t, true, min(max(pairs, 1), mostFiltered))
 	}
 	o, bounds := st.outputs[t], t.Bounds(st.Meta.Range.Span)
 	var c page.Cursor

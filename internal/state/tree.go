@@ -147,7 +147,7 @@ func unref(runs []*run.Run) {
 // output is a run that is being made for a tree. It is in memory unless it has been spilled.
 type output struct {
 	tree   Tree
-	writer *run.Writer
+	writer *run.Writer // nil once it is finished
 	file   *run.File
 
 	// times is those of every so many pairs.
@@ -162,14 +162,14 @@ const (
 	timeSamples = 16
 )
 
-// newOutput begins a run of about a size. The oldest run of the rows gets no filter:
+// newOutput begins a run of about so many pairs. The oldest run of the rows gets no filter:
 // that would be a third as large as the rows, and a look-up that comes so far is mostly for a key that is there.
-func newOutput(t Tree, oldest bool, pairs, bytes int64) *output {
+func newOutput(t Tree, oldest bool, pairs int64) *output {
 	o := &output{tree: t, skip: int(pairs/timeSamples + 1)}
 	if oldest && t == Rows {
 		pairs = 0
 	}
-	o.writer = run.NewWriter(pairs, bytes)
+	o.writer = run.NewWriter(pairs)
 	return o
 }
 
@@ -196,13 +196,14 @@ func (o *output) spill(folder *run.Folder) (err error) {
 // finish returns the output as a layer, or as none if it is empty. Only one that has been spilled can fail.
 func (o *output) finish() (made []layer, err error) {
 	var l layer
-	switch file := o.file; {
+	writer, file := o.writer, o.file
+	o.writer, o.file = nil, nil
+	switch {
 	case o.added == 0:
 		return nil, nil
 	case file == nil:
-		l.Run = o.writer.InMemory()
+		l.Run = writer.InMemory()
 	default:
-		o.file = nil
 		if l.Run, err = file.Finish(); err != nil {
 			return nil, err
 		}
