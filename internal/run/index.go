@@ -28,24 +28,27 @@ func newFilter(old Filter, keys int64) Filter {
 	return f
 }
 
-func (f Filter) probe(hash uint64) (word []byte, mask uint64) {
-	i, _ := bits.Mul64(hash, uint64(len(f)/8))
-	mask = 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63) | 1<<(hash>>30&63)
-	return f[8*i:], mask
+// Probe is a key's Hash, and the bits that it has in any Filter.
+type Probe struct{ hash, mask uint64 }
+
+// NewProbe returns the Probe for a Hash.
+func NewProbe(hash uint64) Probe {
+	return Probe{hash, 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63) | 1<<(hash>>30&63)}
 }
 
-func (f Filter) add(hash uint64) {
-	word, mask := f.probe(hash)
-	binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|mask)
+func (f Filter) word(p Probe) []byte {
+	i, _ := bits.Mul64(p.hash, uint64(len(f)/8))
+	return f[8*i:]
 }
 
-// MayHold reports whether a key with that Hash may have been added.
-func (f Filter) MayHold(hash uint64) bool {
-	if len(f) == 0 {
-		return true
-	}
-	word, mask := f.probe(hash)
-	return binary.LittleEndian.Uint64(word)&mask == mask
+func (f Filter) add(p Probe) {
+	word := f.word(p)
+	binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|p.mask)
+}
+
+// MayHold reports whether a key may have been added. Look-ups are much slower if it is too long to be inlined.
+func (f Filter) MayHold(p Probe) bool {
+	return len(f) == 0 || binary.LittleEndian.Uint64(f.word(p))&p.mask == p.mask
 }
 
 // index finds a key's page. It is searched as it lies on disk, so opening a run decodes nothing.

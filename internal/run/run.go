@@ -229,7 +229,7 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 // Get passes a key's value, if the run has one, to use, which must not keep it. hash is the key's Hash.
 func (r *Run) Get(key []byte, hash uint64, wait bool, use func(value []byte) error) (found bool, err error) {
 	rd, err := r.open(wait)
-	if err != nil || !rd.filter.MayHold(hash) {
+	if err != nil || !rd.filter.MayHold(NewProbe(hash)) {
 		return false, err
 	}
 	i, possible := rd.locate(key)

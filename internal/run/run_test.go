@@ -116,18 +116,29 @@ func TestAFilterErrsSeldomAndOnlyOneWay(t *testing.T) {
 	const keys = 50_000
 	f, strangers := newFilter(nil, keys), 0
 	for i := range keys {
-		f.add(Hash(fmt.Append(nil, i)))
+		f.add(NewProbe(Hash(fmt.Append(nil, i))))
 	}
 	for i := range keys {
-		if !f.MayHold(Hash(fmt.Append(nil, i))) {
+		if !f.MayHold(NewProbe(Hash(fmt.Append(nil, i)))) {
 			t.Fatalf("key %d is ruled out", i)
 		}
-		if f.MayHold(Hash(fmt.Append(nil, keys+i))) {
+		if f.MayHold(NewProbe(Hash(fmt.Append(nil, keys+i)))) {
 			strangers++
 		}
 	}
 	if strangers > keys/150 {
 		t.Errorf("%d strangers of %d are let in", strangers, keys)
+	}
+}
+
+func TestARunIsTheSameWhateverItsWriterMadeBefore(t *testing.T) {
+	first := write(t, nil, numbered(99))
+	want := slices.Clone(first.Data())
+	for size := 1; size < 2000; size += 101 {
+		write(t, nil, numbered(size))
+		if again := write(t, nil, numbered(99)); !slices.Equal(again.Data(), want) || !slices.Equal(first.Data(), want) {
+			t.Fatalf("a run of %d pairs has changed an earlier one or a later", size)
+		}
 	}
 }
 
@@ -174,6 +185,24 @@ func TestAFilterOutlastsItsFilesDescriptor(t *testing.T) {
 	}
 	if _, found, err := get(closed, "00007x", false); found || err != nil || closed.descriptor.Load() != nil {
 		t.Errorf("a look-up of an absent key gave %v, %v, or opened the file", found, err)
+	}
+}
+
+func TestAFilterThatIsOnlyTestedStaysInMemory(t *testing.T) {
+	f := newFolder(t, Limits{Files: 100, Bytes: 4 * write(t, nil, numbered(999)).indexBytes})
+	busy, dropped := write(t, f, numbered(999)), 0
+	for range 40 {
+		write(t, f, numbered(999))
+		if busy.reader.Load() == nil {
+			dropped++
+		}
+		if busy.Filter().MayHold(NewProbe(Hash([]byte("00007x")))) {
+			_, _, err := get(busy, "00007x", true)
+			must(t, err)
+		}
+	}
+	if dropped > 5 {
+		t.Errorf("the busy filter was dropped %d times", dropped)
 	}
 }
 

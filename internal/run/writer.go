@@ -71,7 +71,7 @@ func (w *Writer) Add(key, value []byte) {
 	w.summary.Pairs++
 	w.summary.Logical += int64(len(key) + len(value))
 	if len(w.filter) > 0 {
-		w.filter.add(Hash(key))
+		w.filter.add(NewProbe(Hash(key)))
 	}
 }
 

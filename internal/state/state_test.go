@@ -297,3 +297,24 @@ func TestAStoreIsSwampedUntilItsCompactionsCatchUp(t *testing.T) {
 		t.Errorf("only %d bytes stay in memory", journal)
 	}
 }
+
+// A tree has a run for each save after a restart, which are more than a look-up takes at once.
+func TestALookUpFindsTheNewestValueAmongManyRuns(t *testing.T) {
+	const runs = 40
+	var r Range
+	for save := range runs {
+		for key := save; key < runs; key++ {
+			r.Put(Rows, fmt.Append(nil, key), fmt.Append(nil, save))
+		}
+		r.trees[Rows].replace(0, 0, r.unsaved(Rows, Bounds{})...)
+		r.trees[Rows].memtable.reset()
+	}
+	for key := range runs {
+		must(t, r.Get(Rows, fmt.Append(nil, key), func(value []byte) error {
+			if string(value) != fmt.Sprint(key) {
+				t.Errorf("%d has the value %q", key, value)
+			}
+			return nil
+		}))
+	}
+}

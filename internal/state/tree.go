@@ -79,12 +79,13 @@ func getFrom(layers *[]layer, key []byte, hash uint64, wait bool, use func(value
 		return use(nil)
 	}
 	var filters [12]run.Filter
+	probe := run.NewProbe(hash)
 	for some := range slices.Chunk(*layers, len(filters)) {
 		for i := range some {
 			filters[i] = some[i].Filter()
 		}
 		for i := range some {
-			if !filters[i].MayHold(hash) {
+			if !filters[i].MayHold(probe) {
 				continue
 			}
 			if found, err := some[i].Get(key, hash, wait, use); found || err != nil {
