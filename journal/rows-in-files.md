@@ -64,6 +64,34 @@ The second full run [missed as well](../docs/performance.md#forty-minutes), appa
 
 We also tried not looking for compactions while nothing has changed, since an idle node walks all its ranges twice a second for that. With 20,000 ranges it took 0.039 of a core against 0.040, so we did not keep it.
 
+## Cache misses and garbage
+
+At `382e566`, over a third of a look-up's time went on reaching filters. Each is three cache misses from its tree, and the runs were tried one after another.
+A look-up now finds all the filters first, and then tests them in a loop so short that the misses overlap. Writers of runs also reuse their memory, so a save allocates little but its runs.
+
+| `go test -bench . ./internal/state`, with 2,000 ranges | Before | After |
+|---|--:|--:|
+| An id that is in none of seven runs, µs | 1.0 to 2.0 | 0.5 to 0.8 |
+| A row under five newer runs, without the read of its file, µs | 3.6 to 3.9 | 2.5 to 3.5 |
+| Allocated by 64,000 saves and their merges, MB | 2,100 | 1,230 |
+| The time of those saves, s | 8.6 to 10.1 | 8.6 to 9.6 |
+
+These are three alternating trials on a busy machine, and the shop has not been run on this change alone. To choose among designs we alternated them within one process,
+on the same trees, and emptied the processor's nearest caches between look-ups. These are medians, in µs.
+
+| | An id | A row | |
+|---|--:|--:|---|
+| One run after another | 3.1 | 4.7 | What we had. |
+| The same, with the filter's test inlined | 2.1 | 4.1 | |
+| All the filters found, and then tested | 1.7 | 3.9 | Chosen. Half of the gain was lost while the test was a call that worked out the key's bits each time. |
+| Each filter kept in the tree's list | 1.2 | 3.6 | The folder could no longer drop a filter without the help of every tree that has it. |
+
+We also searched the index in equal strides, 4, 8 and 16 to a pass, so that the processor could fetch a pass's entries together. None beat the binary search.
+
+We suspected that compactions held up the log's syncs, since the p99.9 of writes has spikes that reads lack. At 165,000 a second, only 3 of a node's 498,000 syncs took over 26 ms.
+The disk's busiest seconds, with 300 MB written and up to 960 MB discarded, made up to eight syncs take over 6 ms, and no sampled write took 26 ms to replicate in them.
+So we left the writing of files as it was. The spikes are in replication and not in applying, and their cause is still open.
+
 ## Cold starts and rebuilds
 
 These are single trials on a busy machine, with the three nodes on one disk.
