@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -13,31 +14,41 @@ import (
 // Hash is what filters know a key by. It is part of the disk format.
 func Hash(key []byte) uint64 { return xxh3.Hash(key) }
 
-// filter is a Bloom filter with all of a key's bits in one word, so that a test is one access to memory.
+// Filter is a Bloom filter with all of a key's bits in one word, so that a test is one access to memory.
 // It errs for about one key in two hundred. An empty one rules nothing out.
-type filter []byte
+type Filter []byte
 
 const filterBytesPerKey = 2
 
-func newFilter(keys int64) filter { return make(filter, (keys*filterBytesPerKey+7)&^7) }
-
-func (f filter) probe(hash uint64) (word []byte, mask uint64) {
-	i, _ := bits.Mul64(hash, uint64(len(f)/8))
-	mask = 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63) | 1<<(hash>>30&63)
-	return f[8*i:], mask
+// newFilter returns one that suits so many keys, in the memory of an old one if it can.
+func newFilter(old Filter, keys int64) Filter {
+	size := int(keys*filterBytesPerKey+7) &^ 7
+	f := slices.Grow(old[:0], size)[:size]
+	clear(f)
+	return f
 }
 
-func (f filter) add(hash uint64) {
-	word, mask := f.probe(hash)
-	binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|mask)
+// Probe is a key's Hash, and the bits that it has in any Filter.
+type Probe struct{ hash, mask uint64 }
+
+// NewProbe returns the Probe for a Hash.
+func NewProbe(hash uint64) Probe {
+	return Probe{hash, 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63) | 1<<(hash>>30&63)}
 }
 
-func (f filter) mayHold(hash uint64) bool {
-	if len(f) == 0 {
-		return true
-	}
-	word, mask := f.probe(hash)
-	return binary.LittleEndian.Uint64(word)&mask == mask
+func (f Filter) word(p Probe) []byte {
+	i, _ := bits.Mul64(p.hash, uint64(len(f)/8))
+	return f[8*i:]
+}
+
+func (f Filter) add(p Probe) {
+	word := f.word(p)
+	binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|p.mask)
+}
+
+// MayHold reports whether a key may have been added. Look-ups are much slower if it is too long to be inlined.
+func (f Filter) MayHold(p Probe) bool {
+	return len(f) == 0 || binary.LittleEndian.Uint64(f.word(p))&p.mask == p.mask
 }
 
 // index finds a key's page. It is searched as it lies on disk, so opening a run decodes nothing.
@@ -45,7 +56,7 @@ func (f filter) mayHold(hash uint64) bool {
 // Each page has a separator: a short key, above all of the page before and above none of its own. Without the
 // prefix that the whole run shares, most separators fit in a number, and a search compares only those.
 type index struct {
-	filter  filter
+	filter  Filter
 	prefix  []byte
 	entries []byte // for each page, the head of its separator, where the page ends, where the separator's tail does, and the page's checksum
 	tails   []byte // what the heads have no room for

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -122,6 +123,15 @@ func (d *descriptor) release() {
 	}
 }
 
+// Filter returns the run's filter, which the caller must not keep, or else an empty one if the run has not
+// been read lately. The Get that follows then brings it into memory, or tells the folder to leave it there.
+func (r *Run) Filter() Filter {
+	if rd := r.reader.Load(); rd != nil && rd.used.Load() {
+		return rd.filter
+	}
+	return nil
+}
+
 // open returns the run's reader, which stays good after the folder has let go of it.
 func (r *Run) open(wait bool) (*reader, error) {
 	rd := r.reader.Load()
@@ -219,7 +229,7 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 // Get passes a key's value, if the run has one, to use, which must not keep it. hash is the key's Hash.
 func (r *Run) Get(key []byte, hash uint64, wait bool, use func(value []byte) error) (found bool, err error) {
 	rd, err := r.open(wait)
-	if err != nil || !rd.filter.mayHold(hash) {
+	if err != nil || !rd.filter.MayHold(NewProbe(hash)) {
 		return false, err
 	}
 	i, possible := rd.locate(key)
@@ -253,7 +263,7 @@ func (r *Run) load(rd *reader, from, to int, buffer []byte, wait bool) ([]byte, 
 	case !wait:
 		return nil, ErrWouldWait // so much is not worth reading twice
 	default:
-		buffer = make([]byte, size)
+		buffer = slices.Grow(buffer[:0], size)[:size]
 	}
 	return buffer, r.read(buffer, start, wait)
 }
