@@ -204,7 +204,7 @@ func (b *Bench) Report() Report {
 	}
 	r.Ledger.Wrong, r.Ledger.Examples = b.wrong.summary()
 	r.Ledger.Learned = !b.lanes[0].ledger.loaded
-	r.pickBest()
+	r.PickBest()
 	return r
 }
 

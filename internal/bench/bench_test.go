@@ -334,12 +334,12 @@ func TestAWalkEndsAtTheEdge(t *testing.T) {
 }
 
 func TestATrialIsHopelessOnlyOnceItsP99CannotRecover(t *testing.T) {
-	h := newHistogram()
+	h := NewHistogram()
 	for range 950 {
-		h.record(time.Millisecond)
+		h.Record(time.Millisecond)
 	}
 	for range 50 {
-		h.record(time.Second)
+		h.Record(time.Second)
 	}
 	if h.hopeless(0.1) || !h.hopeless(0.5) {
 		t.Error("one in twenty is slow: that is half a percent of the whole after a tenth, and 2.5 after a half")

@@ -12,9 +12,11 @@ type Histogram struct{ *hdr.Histogram }
 
 const maxLatency = time.Hour
 
-func newHistogram() Histogram { return Histogram{hdr.New(1, maxLatency.Microseconds(), 2)} }
+// NewHistogram returns an empty one.
+func NewHistogram() Histogram { return Histogram{hdr.New(1, maxLatency.Microseconds(), 2)} }
 
-func (h Histogram) record(d time.Duration) {
+// Record counts one latency.
+func (h Histogram) Record(d time.Duration) {
 	_ = h.RecordValue(min(max(d, 0), maxLatency).Microseconds()) // fails only out of range
 }
 

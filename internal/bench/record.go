@@ -23,7 +23,7 @@ type counts struct {
 }
 
 func newCounts() *counts {
-	return &counts{reads: newHistogram(), writes: newHistogram(), refusals: newHistogram(), answers: newHistogram()}
+	return &counts{reads: NewHistogram(), writes: NewHistogram(), refusals: NewHistogram(), answers: NewHistogram()}
 }
 
 func (c *counts) add(o *counts) {
@@ -92,7 +92,7 @@ func (t *tally) failed(o *op) {
 	if took := o.answered - o.attempted; took >= Deadline {
 		t.timeouts++
 	} else {
-		t.refusals.record(took)
+		t.refusals.Record(took)
 	}
 }
 
@@ -102,14 +102,14 @@ func (t *tally) finished(o *op) {
 	case o.call.Status != command.Done:
 		t.unanswered++
 	default:
-		t.answers.record(o.answered - o.attempted)
+		t.answers.Record(o.answered - o.attempted)
 		if took <= Deadline {
 			t.prompt++
 		}
 		if o.command[0].Op.Writes() {
-			t.writes.record(took)
+			t.writes.Record(took)
 		} else {
-			t.reads.record(took)
+			t.reads.Record(took)
 		}
 	}
 }

@@ -178,8 +178,8 @@ type Interval struct {
 	Cost        Cost // lately
 }
 
-// judge fills in what follows from the histograms and counts.
-func (t *Trial) judge() {
+// Judge fills in what follows from the histograms and counts.
+func (t *Trial) Judge() {
 	t.Reads, t.Writes = t.ReadHistogram.latency(), t.WriteHistogram.latency()
 	if answered := float64(t.Reads.Count + t.Writes.Count); answered > 0 {
 		t.Achieved = answered / t.ElapsedSeconds
@@ -230,7 +230,8 @@ func (t *Trial) backlogGrew() bool {
 	return !slices.ContainsFunc(whole[len(whole)-lastSeconds:], func(s Second) bool { return s.Backlog <= allowed })
 }
 
-func (r *Report) pickBest() {
+// PickBest sets Best from the trials.
+func (r *Report) PickBest() {
 	r.Best = nil
 	longest := 0.0
 	for _, t := range r.Trials {
@@ -254,7 +255,7 @@ func Merge(reports []Report) (Report, error) {
 	for _, t := range first.Trials {
 		all.Trials = append(all.Trials, Trial{
 			Rate: t.Rate, Began: t.Began, Seconds: t.Seconds,
-			ReadHistogram: newHistogram(), WriteHistogram: newHistogram(), RefusalHistogram: newHistogram(),
+			ReadHistogram: NewHistogram(), WriteHistogram: NewHistogram(), RefusalHistogram: NewHistogram(),
 		})
 	}
 	samePlan := func(a, b Trial) bool { return a.Rate == b.Rate && a.Seconds == b.Seconds }
@@ -278,9 +279,9 @@ func Merge(reports []Report) (Report, error) {
 		return Report{}, fmt.Errorf("need each of %d shards once, but have %v", all.OfShards, all.Shards)
 	}
 	for i := range all.Trials {
-		all.Trials[i].judge()
+		all.Trials[i].Judge()
 	}
-	all.pickBest()
+	all.PickBest()
 	return all, nil
 }
 

@@ -59,7 +59,7 @@ func (b *Bench) Run(ctx context.Context, plan Plan) (Trial, error) {
 		_ = b.inLanes(ctx, (*lane).drain) // fails only as ctx does
 		return b.conclude(ctx, Trial{
 			Rate: plan.Rate, Share: b.share(), Began: time.Now().UTC(), Seconds: plan.Duration.Seconds(), Unfilled: err.Error(),
-			ReadHistogram: newHistogram(), WriteHistogram: newHistogram(), RefusalHistogram: newHistogram(),
+			ReadHistogram: NewHistogram(), WriteHistogram: NewHistogram(), RefusalHistogram: NewHistogram(),
 		})
 	}
 	s := &schedule{Plan: plan, start: clock() + max(0, time.Until(plan.Start))}
@@ -95,7 +95,7 @@ func (b *Bench) conclude(ctx context.Context, t Trial) (Trial, error) {
 	for _, l := range b.lanes {
 		t.LiveHolds += int64(l.holds.len())
 	}
-	t.judge()
+	t.Judge()
 	if err := ctx.Err(); err != nil {
 		return t, err
 	}
