@@ -58,8 +58,9 @@ soak: build ## An hour of faults on real processes; see docs/chaos.md
 ROUNDS ?= 1
 
 # -mod=mod lets that module follow this one's dependencies.
-compare: build ## Larch, Redis, etcd and PostgreSQL in turn, ROUNDS times; see docs/benchmarking.md
+compare: build ## Larch, the floor, Redis, etcd and PostgreSQL in turn, ROUNDS times; see docs/benchmarking.md
 	cd bench && CGO_ENABLED=0 $(GO) build -mod=mod -trimpath -o ../bin/compare .
+	cd bench && CGO_ENABLED=0 $(GO) build -mod=mod -trimpath -o ../bin/floor ./floor
 	bin/compare --rounds $(ROUNDS) $(FLAGS)
 
 clean: ## Remove what was built

@@ -1,5 +1,5 @@
 // Command bench measures Larch, Redis, etcd and PostgreSQL in turn, on the same cores and
-// under the same checked load. It is a module of its own to keep their
+// under the same checked load, and the floor beside them. It is a module of its own to keep their
 // dependencies out of Larch's. Run it with `make compare`.
 package main
 
@@ -24,7 +24,7 @@ import (
 
 // settings are the flags, and part of the results.
 type settings struct {
-	Systems   []string      `json:"systems" help:"What to measure, in order: ${enum}." enum:"larch,larch-resp,baseline,redis,etcd,etcd-batched,postgres,postgres-batched" default:"larch,redis,etcd-batched,postgres,postgres-batched"`
+	Systems   []string      `json:"systems" help:"What to measure, in order: ${enum}." enum:"larch,larch-resp,baseline,floor,redis,etcd,etcd-batched,postgres,postgres-batched" default:"larch,floor,redis,etcd-batched,postgres,postgres-batched"`
 	Profile   bench.Profile `json:"profile" help:"The traffic: ${enum}." enum:"larchmont,ordinary" default:"larchmont"`
 	Rounds    int           `json:"rounds" help:"How many times to measure each." default:"1"`
 	Cores     int           `json:"cores" help:"Cores for each of the three machines that a system gets." default:"4"`
@@ -44,7 +44,10 @@ type settings struct {
 	Duration  time.Duration `json:"duration_ns" help:"Length of the trial that confirms a rate." default:"15s"`
 	Rate      []float64     `json:"rates,omitempty" help:"Run these rates in turn, in place of a search."`
 
-	From map[string]float64 `json:"from,omitempty" help:"A rate near which a system gives out. Its searches then make no probes, and walk from there in long trials." placeholder:"SYSTEM=N"`
+	RatesOf map[string][]float64 `json:"rates_of,omitempty" help:"Other rates for one system." placeholder:"SYSTEM=N,N"`
+	From    map[string]float64   `json:"from,omitempty" help:"A rate near which a system gives out. Its searches then make no probes, and walk from there in long trials." placeholder:"SYSTEM=N"`
+
+	RedisShards int `json:"redis_shards" help:"Redis's primaries, each with two replicas. A multiple of three loads the machines evenly." default:"6"`
 
 	Postgres        []string `json:"postgres,omitempty" help:"Use the three instances that 'compare postgres' runs at these addresses, the primary first." placeholder:"HOST:PORT"`
 	PostgresReaders int      `json:"postgres_readers,omitempty" help:"Connections for reads, in place of the style's own number."`
@@ -56,6 +59,7 @@ type settings struct {
 
 	Larch    string `json:"-" help:"The larch binary." default:"bin/larch" type:"path"`
 	Baseline string `json:"-" help:"An earlier larch binary, for the system called baseline." type:"path"`
+	Floor    string `json:"-" help:"The floor's binary." default:"bin/floor" type:"path"`
 	Data     string `json:"-" help:"Where to put the servers' data; by default, the temporary folder." type:"path"`
 	Out      string `json:"-" help:"Where to write results.json, summary.md and latency.svg." default:"out/compare" type:"path"`
 }
@@ -70,10 +74,20 @@ type system struct {
 
 func (s *settings) larchmont() bool { return s.Profile == bench.Larchmont }
 
+// ratesOf returns the rates that were given for a system, if any.
+func (s *settings) ratesOf(name string) []float64 {
+	if len(s.RatesOf[name]) > 0 {
+		return s.RatesOf[name]
+	}
+	return s.Rate
+}
+
 // Validate is called by kong.
 func (s *settings) Validate() error {
 	other := func(name string) bool { return !strings.HasPrefix(name, "postgres") }
 	switch {
+	case s.RedisShards < 1:
+		return errors.New("--redis-shards must be at least 1")
 	case len(s.Postgres) == 0 && (s.LoadOnly || s.Reuse || s.Ledger != ""):
 		return errors.New("--load-only, --reuse and --ledger are for --postgres")
 	case len(s.Postgres) > 0 && slices.ContainsFunc(s.Systems, other):
@@ -111,7 +125,7 @@ func main() {
 		os.Exit(1)
 	}
 	var s settings
-	kong.Parse(&s, kong.Description("Measure Larch, Redis, etcd and PostgreSQL in turn, on the same cores."))
+	kong.Parse(&s, kong.Description("Measure Larch, the floor, Redis, etcd and PostgreSQL in turn, on the same cores."))
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 	if err := compare(ctx, &s); err != nil {
@@ -168,6 +182,7 @@ type run struct {
 	Round   int          `json:"round"`
 	Failure string       `json:"failure,omitempty"`
 	Report  bench.Report `json:"report"`
+	Busy    []busy       `json:"busy"` // for each of the report's trials
 }
 
 // rate is what was held, or zero.
@@ -187,6 +202,9 @@ func (r *run) measure(ctx context.Context, s *settings, plan cores.Plan, sys sys
 		return err
 	}
 	defer site.close()
+	if r.System == floorSystem {
+		return r.measureFloor(ctx, site)
+	}
 	site.catalogue = bench.NewCatalogue(s.keysOf(r.System))
 	if s.larchmont() {
 		site.catalogue = bench.LarchmontCatalogue("", s.keysOf(r.System))
@@ -203,7 +221,13 @@ func (r *run) measure(ctx context.Context, s *settings, plan cores.Plan, sys sys
 	if err != nil {
 		return err
 	}
-	defer func() { r.Report = b.Report() }()
+	cpu := site.watchCPU()
+	defer func() {
+		r.Report = b.Report()
+		for _, t := range r.Report.Trials {
+			r.Busy = append(r.Busy, cpu.during(t))
+		}
+	}()
 	if !s.Reuse {
 		if err := site.load(ctx, b, target); err != nil || s.LoadOnly {
 			return err
@@ -226,7 +250,7 @@ func (r *run) measure(ctx context.Context, s *settings, plan cores.Plan, sys sys
 // offer runs the rates that were given, or else a search and the curve below what it found.
 func (r *run) offer(ctx context.Context, s *settings, b *bench.Bench, from float64) error {
 	const precision = 0.1
-	rates, length := s.Rate, s.Duration
+	rates, length := s.ratesOf(r.System), s.Duration
 	if len(rates) == 0 {
 		search := bench.SearchPlan{From: from, Warmup: s.Warmup, Probe: s.Probe, Duration: s.Duration, Precision: precision}
 		if s.From[r.System] > 0 {

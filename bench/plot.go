@@ -83,7 +83,7 @@ func (all *results) panel(title string, p99 func(bench.Trial) float64) (*plot.Pl
 		dots.Color, dots.Shape, dots.Radius = colours[i%len(colours)], draw.CircleGlyph{}, 2
 		line.Color, line.Width = dots.Color, 1.5
 		p.Add(line, dots)
-		p.Legend.Add(system, line)
+		p.Legend.Add(all.Settings.label(system), line)
 	}
 	return p, nil
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -30,7 +31,10 @@ func family(pid int) []int {
 // meterFamilies counts each server with its children. They share most of their memory, so the largest stands for all.
 func meterFamilies(pids []int) bench.Meter {
 	most := map[int]time.Duration{} // a child that ends between two looks must not make the sum fall
+	var mu sync.Mutex
 	return func(ctx context.Context) map[string]bench.Usage {
+		mu.Lock()
+		defer mu.Unlock()
 		all := map[string]bench.Usage{}
 		for _, pid := range pids {
 			var sum bench.Usage

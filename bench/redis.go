@@ -29,16 +29,16 @@ const redisReaders, redisWriters, redisDepth = 1, 2, 4096
 
 const sweepPeriod = 20 * time.Millisecond
 
-// redisShards is three primaries with two replicas each, so that every machine
+// redisShards is some primaries with two replicas each, so that every machine
 // runs one copy of every shard. The client shards by hash. A write is answered
 // once its primary has synced it and one replica has it.
 type redisShards struct {
 	seed   maphash.Seed
-	queues [machines][2]*target.Queue // for reads, for writes
+	queues [][2]*target.Queue // for reads, for writes
 }
 
 func startRedis(ctx context.Context, s *site) (bench.Target, error) {
-	addrs, err := freeAddrs(machines * machines)
+	addrs, err := freeAddrs(s.RedisShards * machines)
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +60,7 @@ func startRedis(ctx context.Context, s *site) (bench.Target, error) {
 		}
 	}
 	t := &redisShards{seed: maphash.MakeSeed()}
-	for shard := range machines {
+	for shard := range s.RedisShards {
 		addr := addrs[shard*machines]
 		if err := preparePrimary(ctx, s, addr); err != nil {
 			return nil, err
@@ -73,7 +73,7 @@ func startRedis(ctx context.Context, s *site) (bench.Target, error) {
 			wait := target.Begin(nil, 3, "WAIT", "1", "5000")
 			target.RESP{Addr: addr, Append: appendRedis, Barrier: wait}.Serve(writes, redisDepth)
 		}
-		t.queues[shard] = [2]*target.Queue{reads, writes}
+		t.queues = append(t.queues, [2]*target.Queue{reads, writes})
 		s.atClose(reads.Close)
 		s.atClose(writes.Close)
 	}
@@ -121,9 +121,9 @@ func (t *redisShards) LoadBlock(_ context.Context, rows []client.Count) error {
 
 // Submit implements bench.Target.
 func (t *redisShards) Submit(calls []*command.Call) {
-	var parts [machines][2][]*command.Call
+	parts := make([][2][]*command.Call, len(t.queues))
 	for _, c := range calls {
-		part := &parts[maphash.String(t.seed, c.Key)%machines]
+		part := &parts[maphash.String(t.seed, c.Key)%uint64(len(parts))]
 		if c.Writes() {
 			part[1] = append(part[1], c)
 		} else {

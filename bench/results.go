@@ -78,7 +78,7 @@ func (all *results) runsOf(system string) []run {
 // median picks the slower of two in the middle.
 func median(runs []run) *run { return &runs[(len(runs)-1)/2] }
 
-// summary is a Markdown table with a row for each system's median round.
+// summary is two Markdown tables: a row for each system's median round, and one for every trial.
 func (all *results) summary() string {
 	var b strings.Builder
 	s, m := all.Settings, all.Machine
@@ -103,10 +103,40 @@ func (all *results) summary() string {
 			figures = fmt.Sprintf("%.1f / %.1f | %.2f / %.2f | %.1f",
 				best.Reads.P99, best.Writes.P99, least.Reads.P99, least.Writes.P99, best.Cost.ServerMicros)
 		}
-		fmt.Fprintf(&b, "| %s | %s | %s | %s | %s | %d |\n",
-			system, bench.Grouped(r.Report.Catalogue.Keys), r.outcome(), strings.Join(rates, "; "), figures, wrong)
+		keys, checks := bench.Grouped(r.Report.Catalogue.Keys), bench.Grouped(wrong)
+		if system == floorSystem {
+			keys, checks = "no store", "not checked"
+		}
+		fmt.Fprintf(&b, "| %s | %s | %s | %s | %s | %s |\n", s.label(system), keys, r.outcome(), strings.Join(rates, "; "), figures, checks)
+	}
+	return b.String() + all.trials()
+}
+
+// trials tells what limited each system: the rule that a rate missed, and what was busy meanwhile.
+func (all *results) trials() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "\nEvery trial. From the machines on, figures are in cores: a machine has %d, and the load %d.\n\n", all.Settings.Cores, len(all.Cores.Load))
+	b.WriteString("| System | Round | Offered/s | Answered/s | p99 ms, read / write | CPU µs | Machines | Busiest server | Load | I/O wait | Steal | Outcome |\n")
+	b.WriteString("|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|\n")
+	for _, r := range all.Runs {
+		for i, t := range r.Report.Trials {
+			busy := r.Busy[i]
+			fmt.Fprintf(&b, "| %s | %d | %s | %s | %.1f / %.1f | %.1f | %s | %.2f | %.1f | %.1f | %.1f | %s |\n",
+				all.Settings.label(r.System), r.Round, bench.Grouped(t.Rate), bench.Grouped(t.Achieved), t.Reads.P99, t.Writes.P99, t.Cost.ServerMicros,
+				strings.Trim(fmt.Sprintf("%.1f", busy.Machines), "[]"), busy.BusiestServer, busy.Load, busy.IOWait, busy.Steal, cmp.Or(t.Why, "held"))
+		}
 	}
 	return b.String()
+}
+
+func (s *settings) label(system string) string {
+	switch system {
+	case floorSystem:
+		return "floor (no store)"
+	case "redis":
+		return fmt.Sprintf("redis (%d shards)", s.RedisShards)
+	}
+	return system
 }
 
 func (r *run) outcome() string {

@@ -21,6 +21,7 @@ type site struct {
 	*settings
 	dir       string
 	machines  []cores.Set
+	generator cores.Set
 	catalogue bench.Catalogue
 	pids      []int
 	meter     bench.Meter
@@ -33,7 +34,7 @@ func newSite(s *settings, plan cores.Plan) (*site, error) {
 	if err != nil {
 		return nil, err
 	}
-	site := &site{settings: s, dir: dir, machines: plan.Servers}
+	site := &site{settings: s, dir: dir, machines: plan.Servers, generator: plan.Load}
 	site.meter = bench.Processes(func() []int { return site.pids })
 	return site, nil
 }
