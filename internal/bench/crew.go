@@ -52,6 +52,8 @@ func formCrews(lanes []*lane, s *schedule, rec *recorder) []crew {
 func (c crew) offer(ctx context.Context) {
 	first := c.pacers[0].lane
 	tick := cmp.Or(first.cfg.Tick, max(minTick, time.Duration(min(1, c.rate/maxTickRate)*float64(maxTick))))
+	alarm := newAlarm()
+	defer alarm.Close()
 	for busy := true; busy && ctx.Err() == nil; {
 		busy = false
 		wake := clock() + retryDelay/4
@@ -64,7 +66,7 @@ func (c crew) offer(ctx context.Context) {
 			}
 		}
 		first.flush(first.target)
-		first.nap(wake - clock())
+		alarm.nap(wake - clock())
 	}
 	for _, p := range c.pacers {
 		p.tally.close()

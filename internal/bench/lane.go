@@ -7,15 +7,13 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
-	"runtime"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/ontime"
 )
 
 const (
@@ -45,16 +43,23 @@ var epoch = time.Now()
 // clock reads the monotonic time that the whole package uses.
 func clock() time.Duration { return time.Since(epoch) }
 
-// nap sleeps in the kernel, because an idle Go process rounds its timers up to
-// a millisecond, and that would be charged to the store as latency. But such a
-// sleeper keeps its processor from other goroutines, so there must be one to spare.
-func (l *lane) nap(d time.Duration) {
-	if l.crowded || d <= 0 {
-		time.Sleep(d)
-		return
+// alarm lets one goroutine sleep for less than a millisecond, to which an idle Go process rounds its timers up.
+// A sleep in a system call would be as exact, but would keep a processor from the callers.
+type alarm struct {
+	ontime.Timer
+	rung chan struct{}
+}
+
+func newAlarm() alarm {
+	rung := make(chan struct{}, 1)
+	return alarm{ontime.NewTimer(func() { rung <- struct{}{} }), rung}
+}
+
+func (a alarm) nap(d time.Duration) {
+	if d > 0 {
+		a.Set(d)
+		<-a.rung
 	}
-	timeout := unix.NsecToTimeval(int64(d))
-	_, _ = unix.Select(0, nil, nil, nil, &timeout) // waking early does no harm
 }
 
 // op is one command, from when it is due until it has a definite answer.
@@ -92,13 +97,12 @@ type inbox struct {
 
 // lane sends the commands for one partition of the keys and checks their answers.
 type lane struct {
-	cfg     *Config
-	target  Target
-	bulk    Target // between trials
-	own     partition
-	rng     *rand.Rand
-	wrong   *wrongAnswers
-	crowded bool // the lanes could occupy every processor
+	cfg    *Config
+	target Target
+	bulk   Target // between trials
+	own    partition
+	rng    *rand.Rand
+	wrong  *wrongAnswers
 
 	shoppers shoppers
 	ledger   ledger
@@ -134,7 +138,6 @@ func newLane(target Target, cfg *Config, i int, wrong *wrongAnswers) *lane {
 	if costly, ok := target.(Costly); ok {
 		l.bulk = costly.Bulk(i)
 	}
-	l.crowded = cfg.Lanes >= runtime.GOMAXPROCS(0)
 	l.aging, l.retries = newCalendar[holdRef](holdGrain, clock()), newCalendar[*op](time.Millisecond, clock())
 
 	number, lanes, whole := cfg.Shard+i*cfg.Shards, cfg.Lanes*cfg.Shards, newPartition(cfg.Catalogue.Keys, 0, 1)
@@ -305,7 +308,9 @@ func (l *lane) pump(ctx context.Context, next func() bool) error {
 	if l.cfg.Profile == Larchmont {
 		window = coldWalkInFlight / l.cfg.Lanes
 	}
-	for more := true; more || l.inFlight > 0; l.nap(minTick) {
+	alarm := newAlarm()
+	defer alarm.Close()
+	for more := true; more || l.inFlight > 0; alarm.nap(minTick) {
 		l.collect()
 		for burst := 0; more && l.inFlight < window && burst < maxBurst; burst++ {
 			more = next()
