@@ -42,28 +42,48 @@ func (s *slab[T]) take() (uint32, *T) {
 }
 
 // calendar keeps items until their time, in slots of one grain. An item comes due up to a grain early, never late.
+// A long run has millions of slots, so each is a list in a slab, and not a slice that the collector would have to find.
 type calendar[T any] struct {
-	grain time.Duration
-	slots map[int64][]T
-	next  int64 // no earlier slot has anything
+	grain   time.Duration
+	slots   map[int64]chain
+	entries slab[entry[T]]
+	next    int64 // no earlier slot has anything
+}
+
+type chain struct{ first, last uint32 }
+
+type entry[T any] struct {
+	item T
+	next uint32 // unless it is the last of its chain
 }
 
 func newCalendar[T any](grain, now time.Duration) calendar[T] {
-	return calendar[T]{grain: grain, slots: map[int64][]T{}, next: int64(now / grain)}
+	return calendar[T]{grain: grain, slots: map[int64]chain{}, next: int64(now / grain)}
 }
 
 func (c *calendar[T]) add(at time.Duration, item T) {
 	slot := int64(at / c.grain)
-	c.slots[slot], c.next = append(c.slots[slot], item), min(c.next, slot)
+	index, e := c.entries.take()
+	e.item = item
+	list, begun := c.slots[slot]
+	if begun {
+		c.entries.at(list.last).next = index
+	} else {
+		list.first = index
+	}
+	c.slots[slot], c.next = chain{list.first, index}, min(c.next, slot)
 }
 
 // drain hands over the items that are due. due may add others, for later slots.
 func (c *calendar[T]) drain(now time.Duration, due func(T)) {
 	for last := int64(now / c.grain); c.next <= last; c.next++ {
-		items := c.slots[c.next]
+		list, more := c.slots[c.next]
 		delete(c.slots, c.next)
-		for _, item := range items {
-			due(item)
+		for index := list.first; more; {
+			e := *c.entries.at(index)
+			c.entries.free(index)
+			index, more = e.next, index != list.last
+			due(e.item)
 		}
 	}
 }

@@ -3,7 +3,6 @@ package bench
 import (
 	"fmt"
 	"iter"
-	"maps"
 	"math"
 	"os"
 	"slices"
@@ -116,8 +115,8 @@ type ledger struct {
 	seed     uint64
 	loaded   bool // firstCount gives the counts that rows and notes do not
 	dense    []row
-	sparse   map[int64]row
-	notes    map[int64]note
+	sparse   *table[row]
+	notes    *table[note]
 	accounts slab[account]
 
 	file        *os.File // may be nil; see OpenLedger
@@ -131,16 +130,17 @@ func newDenseLedger(seed uint64, slots int64) ledger {
 	for i := 0; i < len(rows); i += rowsPerPage {
 		rows[i].count = 0 // takes the page fault now, not during a trial
 	}
-	return ledger{seed: seed, dense: rows, notes: map[int64]note{}}
+	return ledger{seed: seed, dense: rows, notes: newTable[note]()}
 }
 
 func newSparseLedger(seed uint64) ledger {
-	return ledger{seed: seed, sparse: map[int64]row{}, notes: map[int64]note{}}
+	return ledger{seed: seed, sparse: newTable[row](), notes: newTable[note]()}
 }
 
 func (g *ledger) row(slot int64) row {
 	if g.sparse != nil {
-		return g.sparse[slot]
+		r, _ := g.sparse.get(slot)
+		return r
 	}
 	return g.dense[slot]
 }
@@ -150,9 +150,9 @@ func (g *ledger) setRow(slot int64, r row) {
 	case g.sparse == nil:
 		g.dense[slot] = r
 	case r == row{}:
-		delete(g.sparse, slot)
+		g.sparse.delete(slot)
 	default:
-		g.sparse[slot] = r
+		g.sparse.set(slot, r)
 	}
 }
 
@@ -161,7 +161,8 @@ func (g *ledger) recall(slot int64, r row) note {
 	if r.count > 0 {
 		return exactly(int64(r.count - 1))
 	}
-	switch n, noted := g.notes[slot]; {
+	n, noted := g.notes.get(slot)
+	switch {
 	case noted:
 		return n
 	case g.loaded:
@@ -209,22 +210,31 @@ func (g *ledger) leave(a *account) {
 	switch {
 	case a.dirty && n == exactly(int64(n.lo)):
 		r.count = n.lo + 1
-		delete(g.notes, a.slot)
+		g.notes.delete(a.slot)
 	case a.dirty:
-		r.count, g.notes[a.slot] = inexact, n
+		r.count = inexact
+		g.notes.set(a.slot, n)
 	case a.learning:
-		g.notes[a.slot] = n
+		g.notes.set(a.slot, n)
 	}
 	g.setRow(a.slot, r)
 	g.accounts.free(a.index)
 }
 
 // written lists, in order, the keys of a sparse ledger that this run has written.
-func (g *ledger) written() []int64 { return slices.Sorted(maps.Keys(g.sparse)) }
+func (g *ledger) written() []int64 {
+	slots := make([]int64, 0, g.sparse.len())
+	for slot := range g.sparse.all() {
+		slots = append(slots, slot)
+	}
+	slices.Sort(slots)
+	return slots
+}
 
 // overdue returns how much of a key at rest is not known to have expired, although it should have.
 func (g *ledger) overdue(slot int64) int32 {
-	if n := g.notes[slot]; !n.foreign && g.row(slot).account == 0 {
+	n, _ := g.notes.get(slot)
+	if !n.foreign && g.row(slot).account == 0 {
 		return n.stray
 	}
 	return 0
@@ -233,12 +243,12 @@ func (g *ledger) overdue(slot int64) int32 {
 // all yields what a sparse ledger knows of each key that may not be as it was loaded.
 func (g *ledger) all() iter.Seq2[int64, note] {
 	return func(yield func(int64, note) bool) {
-		for slot, n := range g.notes {
-			if _, used := g.sparse[slot]; !used && !yield(slot, n) {
+		for slot, n := range g.notes.all() {
+			if g.row(slot) == (row{}) && !yield(slot, n) {
 				return
 			}
 		}
-		for slot, r := range g.sparse {
+		for slot, r := range g.sparse.all() {
 			n := g.recall(slot, r)
 			if r.account != 0 && g.accounts.at(r.account-1).dirty {
 				n = anything

@@ -70,7 +70,7 @@ func (b *Bench) readLedger(file *os.File) error {
 			return err
 		}
 		key, n := parseRecord(record)
-		b.lanes[b.cfg.Catalogue.ownerOf(key, len(b.lanes)*b.cfg.Shards)/b.cfg.Shards].ledger.notes[key] = n
+		b.lanes[b.cfg.Catalogue.ownerOf(key, len(b.lanes)*b.cfg.Shards)/b.cfg.Shards].ledger.notes.set(key, n)
 	}
 }
 
