@@ -133,6 +133,9 @@ func (s *larchmontShoppers) someOf(d time.Duration) time.Duration {
 
 // fill sends about n writes as fast as they are answered. begin sends one, and may queue errands.
 func (s *larchmontShoppers) fill(ctx context.Context, n int, begin func()) error {
+	if n > 0 {
+		n += s.errands.len() // those that were left over go first, and are not what was asked for
+	}
 	s.toWalk.Add(int64(max(0, n)))
 	return s.pump(ctx, func() bool {
 		if n <= 0 || s.attendExpiries() {

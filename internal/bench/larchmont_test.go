@@ -161,6 +161,42 @@ func TestFillFollowsTheRate(t *testing.T) {
 	}
 }
 
+func TestAnUnfinishedDeliveryTakesNothingFromAFill(t *testing.T) {
+	b := loadedShop(t, newFake(t), Config{})
+	s := b.lanes[0].shoppers.(*larchmontShoppers)
+	must(t, s.keepStanding(t.Context(), 100))
+	for slot := range int64(maxDelivery) {
+		s.errands.push(errand{op: command.StockAdd, slot: slot})
+	}
+	must(t, s.keepStanding(t.Context(), 10))
+	if s.live[standing] != 10 {
+		t.Errorf("%d standing holds are left", s.live[standing])
+	}
+}
+
+func TestAnOutageMayLengthenHolds(t *testing.T) {
+	const outage = minOutage * 11 / 10
+	f := newFake(t)
+	b := loadedShop(t, f, Config{})
+	l := b.lanes[0]
+	s := l.shoppers.(*larchmontShoppers)
+	l.add(l.now, l.ledger.open(0), 1)
+	must(t, l.drain(t.Context()))
+	h := l.reserve(l.now, l.ledger.open(0), l.newID(), 1, outage/10)
+	h.kind = abandoned
+	must(t, l.drain(t.Context()))
+	s.lapse(h)
+
+	l.read(l.now, 0)
+	f.mu.Lock()
+	for _, held := range f.at(b.Catalogue().Key(0)).live {
+		held.expires += outage * 3 / 2
+	}
+	time.AfterFunc(outage, f.mu.Unlock)
+	must(t, b.Audit(t.Context(), AllKeys))
+	must(t, b.Report().Ledger.Err())
+}
+
 func TestTheLedgerFileCarriesCountsOn(t *testing.T) {
 	f, path := newFake(t), filepath.Join(t.TempDir(), "ledger")
 	loadedShop(t, f, Config{})
