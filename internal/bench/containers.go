@@ -81,6 +81,7 @@ func (c *calendar[T]) drain(now time.Duration, due func(T)) {
 		delete(c.slots, c.next)
 		for index := list.first; more; {
 			e := *c.entries.at(index)
+			*c.entries.at(index) = entry[T]{} // so that it keeps nothing alive
 			c.entries.free(index)
 			index, more = e.next, index != list.last
 			due(e.item)

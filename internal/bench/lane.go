@@ -19,6 +19,8 @@ import (
 const (
 	// maxBurst bounds the commands that are sent between two looks at the answers.
 	maxBurst = 1024
+	// maxSpare bounds the ops that a lane keeps for reuse, or every collection would mark all that an overload once needed.
+	maxSpare = 1 << 12
 	// maxInFlight bounds a generator's unanswered commands. Further ones stay due, and are sent late.
 	maxInFlight = 1 << 20
 	// walkInFlight is the same bound for loading and auditing, which go as fast as they are answered.
@@ -244,7 +246,9 @@ func (l *lane) settle(o *op) {
 	}
 	l.tally.finished(o)
 	l.inFlight--
-	l.spare = append(l.spare, o)
+	if len(l.spare) < maxSpare {
+		l.spare = append(l.spare, o)
+	}
 }
 
 func (l *lane) hear() {
