@@ -180,6 +180,7 @@ func TestAnOutageMayLengthenHolds(t *testing.T) {
 	b := loadedShop(t, f, Config{})
 	l := b.lanes[0]
 	s := l.shoppers.(*larchmontShoppers)
+	l.collect()
 	l.add(l.now, l.ledger.open(0), 1)
 	must(t, l.drain(t.Context()))
 	h := l.reserve(l.now, l.ledger.open(0), l.newID(), 1, outage/10)
