@@ -82,6 +82,7 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [A load generator that checks every answer](load-generator.md) | That the Go client would cost 2 or 3 µs a command; it took 8 |
 | [Larchmont's shop as a benchmark](the-shop.md) | That checking would be the generator's main cost; it is the clients' thin frames |
 | [The shop on small VMs](shop-on-vms.md) | That a p99 on those VMs would measure Larch |
+| [The generator's own stalls](generator-stalls.md) | That the ledger was what took long to mark |
 | [Power, clocks, disks and failover on separate machines](separate-machines.md) | That losing a node is harder than getting it back |
 
 ## Speed, measured both ways
