@@ -7,20 +7,20 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
-	"runtime"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/ontime"
 )
 
 const (
 	// maxBurst bounds the commands that are sent between two looks at the answers.
 	maxBurst = 1024
+	// maxSpare bounds the ops that a lane keeps for reuse, or every collection would mark all that an overload once needed.
+	maxSpare = 1 << 12
 	// maxInFlight bounds a generator's unanswered commands. Further ones stay due, and are sent late.
 	maxInFlight = 1 << 20
 	// walkInFlight is the same bound for loading and auditing, which go as fast as they are answered.
@@ -29,6 +29,8 @@ const (
 	coldWalkInFlight = 1 << 11
 	retryDelay       = 20 * time.Millisecond
 	maxPatience      = 2 * time.Minute
+	// minOutage is how long a lane must wait without any definite answer for the cluster to count as down.
+	minOutage = time.Second
 
 	// Deadline is how long one of Larchmont's callers waits for an attempt.
 	Deadline = 250 * time.Millisecond
@@ -45,16 +47,23 @@ var epoch = time.Now()
 // clock reads the monotonic time that the whole package uses.
 func clock() time.Duration { return time.Since(epoch) }
 
-// nap sleeps in the kernel, because an idle Go process rounds its timers up to
-// a millisecond, and that would be charged to the store as latency. But such a
-// sleeper keeps its processor from other goroutines, so there must be one to spare.
-func (l *lane) nap(d time.Duration) {
-	if l.crowded || d <= 0 {
-		time.Sleep(d)
-		return
+// alarm lets one goroutine sleep for less than a millisecond, to which an idle Go process rounds its timers up.
+// A sleep in a system call would be as exact, but would keep a processor from the callers.
+type alarm struct {
+	ontime.Timer
+	rung chan struct{}
+}
+
+func newAlarm() alarm {
+	rung := make(chan struct{}, 1)
+	return alarm{ontime.NewTimer(func() { rung <- struct{}{} }), rung}
+}
+
+func (a alarm) nap(d time.Duration) {
+	if d > 0 {
+		a.Set(d)
+		<-a.rung
 	}
-	timeout := unix.NsecToTimeval(int64(d))
-	_, _ = unix.Select(0, nil, nil, nil, &timeout) // waking early does no harm
 }
 
 // op is one command, from when it is due until it has a definite answer.
@@ -92,13 +101,12 @@ type inbox struct {
 
 // lane sends the commands for one partition of the keys and checks their answers.
 type lane struct {
-	cfg     *Config
-	target  Target
-	bulk    Target // between trials
-	own     partition
-	rng     *rand.Rand
-	wrong   *wrongAnswers
-	crowded bool // the lanes could occupy every processor
+	cfg    *Config
+	target Target
+	bulk   Target // between trials
+	own    partition
+	rng    *rand.Rand
+	wrong  *wrongAnswers
 
 	shoppers shoppers
 	ledger   ledger
@@ -113,6 +121,8 @@ type lane struct {
 	retries  calendar[*op]
 	spare    []*op
 	inFlight int
+	heard    time.Duration // the last definite answer, or when the wait for one began
+	outage   time.Duration // the sum of such waits of minOutage or more
 	text     arena
 	idSeed   uint64
 	lastID   int64
@@ -134,7 +144,6 @@ func newLane(target Target, cfg *Config, i int, wrong *wrongAnswers) *lane {
 	if costly, ok := target.(Costly); ok {
 		l.bulk = costly.Bulk(i)
 	}
-	l.crowded = cfg.Lanes >= runtime.GOMAXPROCS(0)
 	l.aging, l.retries = newCalendar[holdRef](holdGrain, clock()), newCalendar[*op](time.Millisecond, clock())
 
 	number, lanes, whole := cfg.Shard+i*cfg.Shards, cfg.Lanes*cfg.Shards, newPartition(cfg.Catalogue.Keys, 0, 1)
@@ -187,6 +196,9 @@ func (l *lane) send(due time.Duration, slot int64, a *account, c command.Command
 		o.before = a.sure
 	}
 	o.call.Request = command.Request{Key: l.key(slot), Commands: o.command[:]}
+	if l.inFlight == 0 {
+		l.heard = l.now
+	}
 	l.inFlight++
 	l.attempt(o)
 	return o
@@ -223,6 +235,7 @@ func (l *lane) collect() {
 func (l *lane) settle(o *op) {
 	switch status := o.call.Status; {
 	case status == command.Done:
+		l.hear()
 		l.check(o, &o.call.Results[0])
 	case l.failed(o):
 		l.tally.retried(o)
@@ -233,7 +246,16 @@ func (l *lane) settle(o *op) {
 	}
 	l.tally.finished(o)
 	l.inFlight--
-	l.spare = append(l.spare, o)
+	if len(l.spare) < maxSpare {
+		l.spare = append(l.spare, o)
+	}
+}
+
+func (l *lane) hear() {
+	if silence := l.now - l.heard; silence >= minOutage {
+		l.outage += silence
+	}
+	l.heard = l.now
 }
 
 // failed books an attempt that got no answer, and reports whether to make another.
@@ -305,7 +327,9 @@ func (l *lane) pump(ctx context.Context, next func() bool) error {
 	if l.cfg.Profile == Larchmont {
 		window = coldWalkInFlight / l.cfg.Lanes
 	}
-	for more := true; more || l.inFlight > 0; l.nap(minTick) {
+	alarm := newAlarm()
+	defer alarm.Close()
+	for more := true; more || l.inFlight > 0; alarm.nap(minTick) {
 		l.collect()
 		for burst := 0; more && l.inFlight < window && burst < maxBurst; burst++ {
 			more = next()

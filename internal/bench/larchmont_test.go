@@ -67,7 +67,7 @@ func TestLarchmontPassesACorrectStore(t *testing.T) {
 			}
 			remembered := 0
 			for _, l := range b.lanes {
-				remembered += len(l.ledger.sparse) + len(l.ledger.notes) + l.ledger.accounts.len() + l.holds.len()
+				remembered += l.ledger.sparse.len() + l.ledger.notes.len() + l.ledger.accounts.len() + l.holds.len()
 			}
 			if int64(remembered) != g.KeysAudited || f.liveHolds() != 0 {
 				t.Errorf("it remembers %d things about %d written keys, and left %d holds", remembered, g.KeysAudited, f.liveHolds())
@@ -161,6 +161,43 @@ func TestFillFollowsTheRate(t *testing.T) {
 	}
 }
 
+func TestAnUnfinishedDeliveryTakesNothingFromAFill(t *testing.T) {
+	b := loadedShop(t, newFake(t), Config{})
+	s := b.lanes[0].shoppers.(*larchmontShoppers)
+	must(t, s.keepStanding(t.Context(), 100))
+	for slot := range int64(maxDelivery) {
+		s.errands.push(errand{op: command.StockAdd, slot: slot})
+	}
+	must(t, s.keepStanding(t.Context(), 10))
+	if s.live[standing] != 10 {
+		t.Errorf("%d standing holds are left", s.live[standing])
+	}
+}
+
+func TestAnOutageMayLengthenHolds(t *testing.T) {
+	const outage = minOutage * 11 / 10
+	f := newFake(t)
+	b := loadedShop(t, f, Config{})
+	l := b.lanes[0]
+	s := l.shoppers.(*larchmontShoppers)
+	l.collect()
+	l.add(l.now, l.ledger.open(0), 1)
+	must(t, l.drain(t.Context()))
+	h := l.reserve(l.now, l.ledger.open(0), l.newID(), 1, outage/10)
+	h.kind = abandoned
+	must(t, l.drain(t.Context()))
+	s.lapse(h)
+
+	l.read(l.now, 0)
+	f.mu.Lock()
+	for _, held := range f.at(b.Catalogue().Key(0)).live {
+		held.expires += outage * 3 / 2
+	}
+	time.AfterFunc(outage, f.mu.Unlock)
+	must(t, b.Audit(t.Context(), AllKeys))
+	must(t, b.Report().Ledger.Err())
+}
+
 func TestTheLedgerFileCarriesCountsOn(t *testing.T) {
 	f, path := newFake(t), filepath.Join(t.TempDir(), "ledger")
 	loadedShop(t, f, Config{})
@@ -186,7 +223,7 @@ func TestTheLedgerFileCarriesCountsOn(t *testing.T) {
 	// A write that was lost between runs is found by the very first read.
 	last := resume(2)
 	l := last.lanes[0]
-	for key, n := range l.ledger.notes {
+	for key, n := range l.ledger.notes.all() {
 		if n == exactly(int64(n.lo)) {
 			f.mu.Lock()
 			f.at(last.Catalogue().Key(key)).onHand++
