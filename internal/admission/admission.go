@@ -21,8 +21,6 @@ import (
 const (
 	// target is the time that a task may wait for a processor and in all the pools together. A write waits in each more than once.
 	target = 18 * time.Millisecond
-	// maxUnread is how long a call may have lain behind others on its connection, which no pool shows.
-	maxUnread = 50 * time.Millisecond
 	// hiccup is the longest stop whose crowd is served in full.
 	hiccup = 90 * time.Millisecond
 	// leastCalls may always be under way, so a few callers who each wait for their answer are never refused.
@@ -128,9 +126,9 @@ func (c *Controller) Open(stage Stage, underWay int64) Quota {
 	return Quota{controller: c, stage: stage, left: calls - underWay, reserve: calls / 2}
 }
 
-// Take reports whether a call may begin. An urgent one may go beyond the limit by half, and may have waited.
+// Take reports whether a call may begin. An urgent one may go beyond the limit by half.
 func (q *Quota) Take(call *command.Call) bool {
-	if (q.left <= 0 || call.Waited > maxUnread) && (q.left+q.reserve <= 0 || !call.Urgent()) {
+	if q.left <= 0 && (q.left+q.reserve <= 0 || !call.Urgent()) {
 		q.refused++
 		return false
 	}

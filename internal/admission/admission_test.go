@@ -68,17 +68,6 @@ func TestOnlyTheStagesThatWaitForAPoolAreLimitedByIt(t *testing.T) {
 	}
 }
 
-func TestACallThatLayUnreadIsRefusedUnlessItEndsAHold(t *testing.T) {
-	n := newNode()
-	for op, want := range map[command.Op]bool{command.Reserve: false, command.Commit: true} {
-		call, quota := callOf(op, ""), n.Open(Serving, 0)
-		call.Waited = 2 * maxUnread
-		if quota.Take(call) != want {
-			t.Errorf("op %d: admitted is not %v", op, want)
-		}
-	}
-}
-
 func TestAStuckRangeLeavesMemoryForOthersAndLargeWritesForStock(t *testing.T) {
 	var stuck, other Share
 	n, large, stock := newNode(), callOf(command.Set, strings.Repeat("v", largeCallBytes)), callOf(command.Reserve, "")

@@ -30,8 +30,6 @@ const (
 type Requests struct {
 	Line    dateline.Line
 	Entries []byte
-	// Waited is for how long the message lay unread because its receiver was busy. It is not sent.
-	Waited time.Duration
 }
 
 func appendLine(b []byte, line dateline.Line) []byte {

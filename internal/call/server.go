@@ -109,7 +109,7 @@ func (s *Server) Serve(m *Requests, maxBytes int) error {
 	r, calls, bytes := wire.Read(m.Entries), (*list)[:0], 0
 	for r.More() && len(m.Entries)-len(r.Rest()) < maxBytes {
 		c := spareCalls.Get().(*command.Call)
-		c.Caller, c.Tag, c.Waited = s, r.Uint(), m.Waited
+		c.Caller, c.Tag = s, r.Uint()
 		c.Request.Read(&r)
 		limitRoom(c)
 		calls, bytes = append(calls, c), bytes+weight(c)

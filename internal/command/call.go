@@ -204,8 +204,6 @@ type Call struct {
 	// Deadline is the cluster time after which nobody waits for the answer, or zero.
 	// A copy that has yet to be proposed may then be refused, and that is all it is for.
 	Deadline time.Duration
-	// Waited is for how long it lay unread behind others on its connection.
-	Waited time.Duration
 	// Patient asks a router to wait out an overload, for a caller that would rather be slowed than refused.
 	Patient bool
 }

@@ -48,3 +48,63 @@ func TestAnswersThatComeTogetherAreAllTaken(t *testing.T) {
 		}
 	}
 }
+
+// stuck is a clock that, while it is shut, holds up whoever first reads it. A router does that under its lock.
+type stuck struct {
+	sched.Runtime
+	now           atomic.Int64
+	shut          atomic.Bool
+	entered, open chan struct{}
+}
+
+func (s *stuck) Now() time.Duration {
+	if s.shut.CompareAndSwap(true, false) {
+		s.entered <- struct{}{}
+		<-s.open
+	}
+	return time.Duration(s.now.Load())
+}
+
+func TestCallersDoNotQueueBehindARouterThatIsHeldUp(t *testing.T) {
+	system, links, caller := sched.NewSystem(), &crowd{}, &tally{}
+	system.Stop()
+	rt := &stuck{Runtime: system, entered: make(chan struct{}), open: make(chan struct{})}
+	rt.now.Store(1)
+	r := route.New(route.Config{Runtime: rt, Clock: sched.NewClusterClock(rt), Window: time.Minute, Links: links})
+	r.SetNodes([]keyspace.NodeID{1})
+	start := func() (*command.Call, route.Ticket) {
+		c := &command.Call{Caller: caller}
+		c.Key, c.Commands = "k", []command.Command{{Op: command.Exists}}
+		return c, r.Start(c, time.Minute)
+	}
+
+	var held sync.WaitGroup
+	rt.shut.Store(true)
+	held.Go(func() { start() })
+	<-rt.entered
+	returned := make(chan struct{}, 2)
+	for range 2 { // one of them finds the inbox empty, and waits for the lock
+		held.Go(func() {
+			start()
+			returned <- struct{}{}
+		})
+	}
+	<-returned
+
+	const burst = 5000
+	cancelled, ticket := start()
+	r.Cancel(ticket)
+	for range burst {
+		start()
+	}
+	rt.now.Add(int64(time.Second))
+	if late, _ := start(); late.Status != command.Overloaded {
+		t.Errorf("a call behind a backlog is %v", late.Status)
+	}
+	close(rt.open)
+	held.Wait()
+	links.answering.Wait()
+	if done := caller.done.Load(); done != 3+burst || cancelled.Status != command.Unavailable {
+		t.Errorf("%d calls are done, and the cancelled one is %v", done, cancelled.Status)
+	}
+}

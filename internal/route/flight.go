@@ -28,6 +28,10 @@ type outcome struct {
 	reason string
 }
 
+func (o outcome) fill(c *command.Call) {
+	c.Reply = command.Reply{Status: o.status, Cause: o.cause, Results: c.Results, Reason: cmp.Or(o.reason, o.cause.String())}
+}
+
 func outcomeOf(a *attempt) outcome { return outcome{a.Status, a.Cause, a.Reason} }
 
 // The refusals that a Router makes by itself.
@@ -46,11 +50,12 @@ type flight struct {
 	// These are set before the router's lock is taken.
 	call    *command.Call
 	timeout time.Duration
+	bytes   int
+	invalid error
 	event   event
 
 	serial   uint64 // counts its uses
 	place    int    // in Router.flights
-	bytes    int
 	started  time.Duration
 	deadline time.Duration
 
@@ -77,6 +82,7 @@ type attempt struct {
 	node   *node
 	target *target // nil if the range is unknown
 	sent   time.Duration
+	ahead  int // copies that were out to the node when it was sent
 	large  int // bytes of the node's window
 	event  event
 
@@ -97,13 +103,17 @@ func (r *Router) newFlight(c *command.Call, timeout time.Duration) *flight {
 		f = new(flight)
 	}
 	f.call, f.timeout, f.event = c, timeout, event{started: f}
+	f.bytes, f.invalid = c.Size(), c.Validate()
 	return f
 }
 
+// resumes reports whether c is a write that has been submitted before.
+func resumes(c *command.Call) bool { return c.Writes() && (c.Resent || c.Token != command.Token{}) }
+
 func (r *Router) admit(w *work, f *flight, quota *admission.Quota) {
 	c := f.call
-	bytes, resumed := c.Size(), c.Writes() && (c.Resent || c.Token != command.Token{})
-	if refusal := r.objection(c, bytes, resumed, quota); refusal.status != command.Done {
+	bytes, resumed := f.bytes, resumes(c)
+	if refusal := r.objection(f, resumed, quota); refusal.status != command.Done {
 		if resumed && refusal.status != command.Invalid {
 			refusal.status = command.Unknown
 		}
@@ -129,13 +139,13 @@ func (r *Router) admit(w *work, f *flight, quota *admission.Quota) {
 }
 
 // objection returns why a call may not begin, or the status Done.
-func (r *Router) objection(c *command.Call, bytes int, resumed bool, quota *admission.Quota) outcome {
-	switch err := c.Validate(); {
-	case err != nil:
-		return outcome{status: command.Invalid, reason: err.Error()}
+func (r *Router) objection(f *flight, resumed bool, quota *admission.Quota) outcome {
+	switch c := f.call; {
+	case f.invalid != nil:
+		return outcome{status: command.Invalid, reason: f.invalid.Error()}
 	case r.closed:
 		return closed
-	case len(r.flights) >= r.cfg.MaxCalls || r.bytes+bytes > r.cfg.MaxBytes:
+	case len(r.flights) >= r.cfg.MaxCalls || r.bytes+f.bytes > r.cfg.MaxBytes:
 		return crowded
 	case resumed || c.System():
 	case c.Writes() && (r.earliest == never || c.Born != 0 && c.Born < r.earliest):
@@ -176,8 +186,8 @@ func (r *Router) dispatch(w *work, f *flight) {
 	a.Request, a.Reply = f.call.Request, command.Reply{Results: a.Results[:0]}
 	a.Commands, a.Resent, a.Deadline = commands, f.doubt, f.call.Deadline
 	a.flight, a.node, a.target, a.sent = f, n, to, r.now(w)
-	a.large = f.largeBytes()
-	n.window.largeOut += a.large
+	a.ahead, a.large = n.window.open, f.largeBytes()
+	n.window.open, n.window.largeOut = a.ahead+1, n.window.largeOut+a.large
 	f.out, f.hint = true, 0
 	f.tries++
 	if !n.owes {
@@ -237,7 +247,9 @@ func (r *Router) take(w *work, a *attempt) {
 		a.node.avoided = true
 	} else {
 		a.node.avoided, a.node.spoke, a.node.owes = false, true, false
+		a.node.window.noteAnswer(r.now(w), a.sent, a.ahead)
 	}
+	a.node.window.open--
 	if a.large > 0 {
 		r.letGo(w, a)
 	}
@@ -411,6 +423,6 @@ func (r *Router) land(w *work, f *flight, end outcome) {
 }
 
 func (w *work) finish(c *command.Call, end outcome) {
-	c.Reply = command.Reply{Status: end.status, Cause: end.cause, Results: c.Results, Reason: cmp.Or(end.reason, end.cause.String())}
+	end.fill(c)
 	w.finished = append(w.finished, c)
 }

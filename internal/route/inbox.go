@@ -2,23 +2,46 @@ package route
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/larchkv/larch/internal/admission"
+	"github.com/larchkv/larch/internal/sched"
 )
 
-// Thousands of goroutines may each start one call, and a node's workers each answer one. If they all queued for the
+// Thousands of goroutines may each start or cancel one call, and a node's workers each answer one. If they all queued for the
 // router's lock, one holder that was held up would stop them, and they would then pass it round for as long as there was
 // traffic. So they leave their work in an inbox. Only one that finds it empty waits, and then does the work of all who have come.
 
-// event is a call that has been started, or a copy that has been answered.
+// New calls are refused once backlogCalls have lain in the inbox for backlogTime. Even to refuse a call takes the
+// lock, so a router that is offered more than it can do would otherwise come to every call after its deadline.
+const backlogCalls, backlogTime = 1024, 5 * time.Millisecond
+
+// event is a call that has been started or cancelled, or a copy that has been answered.
 type event struct {
-	started  *flight
-	answered *attempt
-	next     *event
+	started   *flight
+	cancelled Ticket
+	answered  *attempt
+	next      *event
 }
 
 // inbox is a stack of events, the latest on top.
-type inbox struct{ top atomic.Pointer[event] }
+type inbox struct {
+	top   atomic.Pointer[event]
+	calls atomic.Int64 // roughly
+	since atomic.Int64 // when there came to be backlogCalls
+}
+
+// backlogged counts a new call, and reports whether it should be refused.
+func (in *inbox) backlogged(rt sched.Runtime) bool {
+	if in.calls.Add(1) < backlogCalls {
+		return false
+	}
+	now, since := int64(rt.Now()), in.since.Load()
+	if since == 0 {
+		in.since.CompareAndSwap(0, now)
+	}
+	return since != 0 && now > since+int64(backlogTime) && in.top.Load() != nil
+}
 
 func (in *inbox) push(e *event) (wasEmpty bool) {
 	for {
@@ -32,6 +55,8 @@ func (in *inbox) push(e *event) (wasEmpty bool) {
 
 // takeAll returns the events, the earliest first.
 func (in *inbox) takeAll() (first *event) {
+	in.calls.Store(0)
+	in.since.Store(0)
 	for e := in.top.Swap(nil); e != nil; {
 		next := e.next
 		e.next, first = first, e
@@ -41,27 +66,26 @@ func (in *inbox) takeAll() (first *event) {
 }
 
 func (r *Router) post(e *event) {
-	if r.inbox.push(e) {
-		w := r.begin()
-		r.drain(w)
-		r.end(w)
+	if !r.inbox.push(e) {
+		return
 	}
-}
-
-func (r *Router) drain(w *work) {
+	w := r.begin()
+	defer r.end(w)
 	var quota admission.Quota
 	for e, opened := r.inbox.takeAll(), false; e != nil; {
 		this := *e // e may be used again as soon as it has been dealt with
-		e.next = nil
-		if this.started != nil && !opened {
-			quota, opened = r.admission.Open(admission.Routing, int64(len(r.flights))), true
-		}
-		if this.started != nil {
-			r.admit(w, this.started, &quota)
-		} else {
+		e.next, e = nil, this.next
+		switch f := this.cancelled.flight; {
+		case this.answered != nil:
 			r.take(w, this.answered)
+		case this.started != nil:
+			if !opened {
+				quota, opened = r.admission.Open(admission.Routing, int64(len(r.flights))), true
+			}
+			r.admit(w, this.started, &quota)
+		case f != nil && f.serial == this.cancelled.serial:
+			r.giveUp(w, f)
 		}
-		e = this.next
 	}
 	quota.Close()
 }

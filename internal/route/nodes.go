@@ -76,7 +76,8 @@ func (r *Router) usable(w *work, id keyspace.NodeID) *node {
 	if now := r.now(w); now >= n.probeAt {
 		n.probeAt = now + probePeriod
 		probe := r.newAttempt()
-		probe.node, probe.Key = n, "\x00"
+		probe.node, probe.sent, probe.Key = n, now, "\x00"
+		n.window.open++
 		probe.Commands = append(probe.Commands, command.Command{Op: command.Exists})
 		w.send(id, &probe.Call)
 	}

@@ -170,6 +170,11 @@ func (r *Router) Submit(calls []*command.Call) {
 
 // Start is Submit for one call with a timeout of its own, which can be cancelled.
 func (r *Router) Start(c *command.Call, timeout time.Duration) Ticket {
+	if !c.Patient && !resumes(c) && r.inbox.backlogged(r.cfg.Runtime) {
+		crowded.fill(c)
+		c.Finish(c.Status)
+		return Ticket{}
+	}
 	f := r.newFlight(c, timeout)
 	ticket := Ticket{f, f.serial}
 	r.post(&f.event)
@@ -182,15 +187,8 @@ type Ticket struct {
 	serial uint64 // flights are reused
 }
 
-// Cancel ends a call now, as its timeout would, unless it has ended already.
-func (r *Router) Cancel(t Ticket) {
-	w := r.begin()
-	r.drain(w) // the call may still be in the inbox
-	if f := t.flight; f != nil && f.serial == t.serial {
-		r.giveUp(w, f)
-	}
-	r.end(w)
-}
+// Cancel ends a call without delay, as its timeout would, unless it has ended already.
+func (r *Router) Cancel(t Ticket) { r.post(&event{cancelled: t}) }
 
 // Close cancels every call, and refuses any more.
 func (r *Router) Close() {
@@ -208,7 +206,7 @@ type work struct {
 	batches  []batch
 	finished []*command.Call
 
-	now     time.Duration // read on first use: a successful call needs no time
+	now     time.Duration // read on first use
 	nowRead bool
 }
 

@@ -16,6 +16,16 @@ const (
 	// recall is the time in which an outcome loses all but 1/e of its weight.
 	recall = 200 * time.Millisecond
 
+	// queueTarget is how long calls may wait on their way to a node and back, when there are more than can be served.
+	queueTarget = 50 * time.Millisecond
+	// queuePatience is how long they must have waited longer than that before any is refused.
+	// A burst, or the crowd that a pause leaves behind, should be served.
+	queuePatience = 100 * time.Millisecond
+	// leastOpen copies may always be out to a node.
+	leastOpen = 2048
+	// limitLasts is for how long a limit outlives the node's answers. Refusals must not hide a silent node.
+	limitLasts = 500 * time.Millisecond
+
 	// A call that a node refuses is sent again at most maxRetries times. Each
 	// retry costs the node's budget as much as retryCost answers bring in.
 	maxRetries, retryCost, retryBudget = 2, 10, 1000
@@ -29,13 +39,22 @@ const (
 
 // window is how much a Router may send one node. Its zero value allows everything.
 //
-// While the node refuses a good part of its calls for the load, the window refuses most of the excess on
-// its behalf. That is the adaptive throttling of Google's "Site Reliability Engineering", with a much shorter memory.
+// It refuses the excess on the node's behalf, going by two signs. If the node refuses a good part of its calls for the load,
+// it is sent little more than it serves: the adaptive throttling of Google's "Site Reliability Engineering", with a much
+// shorter memory. But a queue can also stand where the node cannot see it: in a socket, or in this process. So if answers
+// keep coming late, no more copies may be out than are answered in the time that one may take.
 type window struct {
 	served, refused float64 // lately; the latter by the node or by us
 	agedAt          time.Duration
 	until           time.Duration // the throttling lapses unless the node goes on refusing, as one that has handed over its ranges does not
-	spent           int           // of the budget for retries
+
+	open, maxOpen int           // copies that are out, whether or not their calls still wait for them
+	base          time.Duration // what one takes when it meets no queue to speak of
+	promptAt      time.Duration // of the last answer that was not late
+	limitedUntil  time.Duration // maxOpen is in force
+	pressed       bool          // it has refused a call since the last answer
+
+	spent int // of the budget for retries
 
 	largeOut     int      // bytes
 	largeWaiting []Ticket // oldest first; some may have gone elsewhere, or ended
@@ -47,7 +66,27 @@ func (win *window) noteOverloaded(now time.Duration) {
 	win.refused, win.until = win.refused+1, now+recall/2
 }
 
+// noteAnswer takes any answer to a copy that was sent behind so many others. The node has served them all in that time.
+func (win *window) noteAnswer(now, sent time.Duration, ahead int) {
+	took := max(now-sent, time.Microsecond)
+	if ahead < leastOpen || took < win.base {
+		win.base = took
+	}
+	allowed := win.base + queueTarget
+	if took <= allowed {
+		win.promptAt = now
+	}
+	win.maxOpen = max(leastOpen, int(time.Duration(ahead)*allowed/took))
+	if win.pressed || now >= win.promptAt+queuePatience {
+		win.limitedUntil, win.pressed = now+limitLasts, false
+	}
+}
+
 func (win *window) allows(rt sched.Runtime, now time.Duration) bool {
+	if now < win.limitedUntil && win.open >= win.maxOpen {
+		win.pressed = true
+		return false
+	}
 	if elapsed := now - win.agedAt; elapsed >= recall/16 {
 		kept := math.Exp(-float64(elapsed) / float64(recall))
 		win.served, win.refused, win.agedAt = win.served*kept, win.refused*kept, now

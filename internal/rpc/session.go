@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io"
 	"sync"
-	"time"
 
 	"github.com/larchkv/larch/internal/budget"
 	"github.com/larchkv/larch/internal/call"
@@ -44,8 +43,6 @@ type session struct {
 	claim   *budget.Claim  // for a large message, until its calls have gone to the host
 	reading bool           // that message has not all come
 	unread  call.Requests  // the part of the latest message that has yet to be served
-	behind  bool           // there has been more to read ever since the message that set transit
-	transit time.Duration  // the node's clock less the client's, for a message that did not wait
 	writing bool           // the socket has yet to take the replies of receipt
 	receipt call.Receipt
 	silence int  // looks since a message came
@@ -65,7 +62,6 @@ func (st *session) turn() {
 	}
 	switch err {
 	case nil, errNoMemory, poller.ErrNotReady:
-		st.behind = st.behind && err == nil
 	case io.EOF:
 		st.ended = true
 	default:
@@ -106,7 +102,7 @@ func (st *session) finishWriting() error {
 // settle makes the account hold what the server does.
 func (st *session) settle() { st.account.Force(st.server.Usage().Bytes - st.account.Used()) }
 
-// read serves requests until it must stop, and returns why. It returns nil if it has only had its turn.
+// read serves requests until it must stop, and returns why.
 func (st *session) read() error {
 	for left := turnBytes; left > 0; {
 		if len(st.unread.Entries) == 0 {
@@ -157,18 +153,7 @@ func (st *session) next() error {
 	st.watched.Moved(size)
 	st.reading, st.silence = false, 0
 	st.unread, err = call.ReadRequests(message)
-	st.unread.Waited = st.waited(st.unread.Line.Sent)
 	return err
-}
-
-// waited returns for how long a message lay behind others of its stream. One client can send more than one
-// worker can serve, while the others are idle. Neither the distance nor a pause of either end is counted.
-func (st *session) waited(sent time.Duration) time.Duration {
-	transit := st.Runtime.Now() - sent
-	if !st.behind || transit < st.transit {
-		st.behind, st.transit = true, transit
-	}
-	return transit - st.transit
 }
 
 // claimPiece claims memory to decode up to that many bytes, and returns how many.
