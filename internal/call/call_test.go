@@ -2,6 +2,7 @@ package call_test
 
 import (
 	"reflect"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -179,6 +180,44 @@ func TestAReadThatNamesNoRoomWaitsForTheMost(t *testing.T) {
 	if p.pool.Used() > 0 {
 		t.Errorf("a closed server holds %d bytes", p.pool.Used())
 	}
+}
+
+func TestCallsThatWaitForRoomHoldOnlyWhatIsCounted(t *testing.T) {
+	const messages = 500
+	value := strings.Repeat("v", 60<<10)
+	get, set := command.Command{Op: command.Get}, command.Command{Op: command.Set, Value: value}
+	for name, requests := range map[string][][]command.Command{
+		"large themselves":   {{set, get}},
+		"in a large message": {{get}, {{Op: command.Exists, Value: value}}},
+		"after a long call":  {{get}, slices.Repeat([]command.Command{{Op: command.Exists}}, command.MaxCommands)},
+	} {
+		p := newPair(t)
+		p.exchange(echo) // for the clock
+		for range 4 {
+			p.ask("k", command.Get)
+		}
+		p.serve(p.requests()[0]) // these take all the room, and keep it
+		p.hosted = nil
+		for _, commands := range requests {
+			p.client.Submit([]*command.Call{{Request: command.Request{Key: "k", Commands: commands}}})
+		}
+		message, before := p.requests()[0], heapBytes()
+		for range messages {
+			p.serve(slices.Clone(message))
+			p.answer(echo)
+		}
+		held, usage := heapBytes()-before, p.server.Usage()
+		if usage.Bytes < messages*256 || held > 2*usage.Bytes+1<<20 {
+			t.Errorf("calls that are %s hold %d bytes, and count as %d", name, held, usage.Bytes)
+		}
+	}
+}
+
+func heapBytes() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
 }
 
 func FuzzServe(f *testing.F) {

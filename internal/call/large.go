@@ -6,6 +6,7 @@ import (
 	"github.com/larchkv/larch/internal/budget"
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/route"
+	"github.com/larchkv/larch/internal/wire"
 )
 
 // A few bytes can ask for a megabyte. So each read names the room that its asker has for the answer,
@@ -55,7 +56,15 @@ func (l *large) release() {
 
 func waitingWeight(c *command.Call) int { return callBytes + c.Size() }
 
+// detach gives a call memory of its own size. It would otherwise keep its whole message, and the slices of a longer call before it.
+func detach(c *command.Call) {
+	r := wire.Read(c.Request.Append(make([]byte, 0, c.Size())))
+	c.Commands, c.Results = nil, nil
+	c.Request.Read(&r)
+}
+
 func (s *Server) holdBack(c *command.Call) {
+	detach(c)
 	s.mu.Lock()
 	w := &s.waiting
 	refused := s.closed || s.cfg.MaxWaitingBytes > 0 && w.bytes > s.cfg.MaxWaitingBytes

@@ -262,7 +262,7 @@ func (s *Server) Usage() Usage {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	w := &s.waiting
-	return Usage{Bytes: s.bytes, Waiting: len(w.calls) > 0, Large: w.granted > 0 || len(w.calls) > 0}
+	return Usage{Bytes: s.bytes + w.bytes, Waiting: len(w.calls) > 0, Large: w.granted > 0 || len(w.calls) > 0}
 }
 
 // Close drops the replies that have not been flushed, and all that are to come.

@@ -133,7 +133,7 @@ func (st *session) read() error {
 // next reads a message, once there is memory for it.
 func (st *session) next() error {
 	if st.claim != nil && !st.reading {
-		if st.server.Usage().Waiting { // those calls may lie in the last message
+		if st.server.Usage().Waiting { // those calls may be as large as the last message
 			return errNoMemory
 		}
 		st.claim.Release()
