@@ -65,7 +65,7 @@ func (st *session) turn() {
 	}
 	switch err {
 	case nil, errNoMemory, poller.ErrNotReady:
-		st.behind = st.behind && err == nil
+		st.behind = st.behind && (err == nil || len(st.unread.Entries) > 0)
 	case io.EOF:
 		st.ended = true
 	default:
@@ -161,8 +161,9 @@ func (st *session) next() error {
 	return err
 }
 
-// waited returns for how long a message lay behind others of its stream. One client can send more than one
-// worker can serve, while the others are idle. Neither the distance nor a pause of either end is counted.
+// waited returns for how long a message lay behind others of its stream. One client can send more than one worker
+// can serve, or than its account can hold, while the others are idle. The distance is not counted, nor is
+// a pause of either end that begins when the stream has been read dry.
 func (st *session) waited(sent time.Duration) time.Duration {
 	transit := st.Runtime.Now() - sent
 	if !st.behind || transit < st.transit {
