@@ -7,6 +7,7 @@ package poller
 
 import (
 	"io"
+	"math"
 	"net"
 	"sync/atomic"
 	"syscall"
@@ -18,6 +19,9 @@ import (
 // ErrNotReady is what Read returns when nothing more has come. It is a temporary net.Error, so TLS can go on after it.
 var ErrNotReady error = syscall.EAGAIN
 
+// ErrAllowance is what Read returns when it has had all that Allow gave it. It is temporary too, but no wake-up follows.
+var ErrAllowance error = syscall.EINTR
+
 // Conn is a socket that waits as any net.Conn does until it is watched, and never afterwards.
 // One goroutine at a time may read, write or flush it.
 type Conn struct {
@@ -28,8 +32,9 @@ type Conn struct {
 
 	readable atomic.Bool
 	// ending means that a short read does not prove the socket empty: its end may have come too, and is not announced twice.
-	ending atomic.Bool
-	unsent []byte
+	ending    atomic.Bool
+	unsent    []byte
+	allowance int64
 
 	// A system call's arguments and results, so that none is allocated.
 	read, write func(fd uintptr)
@@ -40,7 +45,7 @@ type Conn struct {
 
 // NewConn wraps a socket, which it then owns.
 func NewConn(socket net.Conn) *Conn {
-	c := &Conn{Conn: socket, unwatch: func() {}}
+	c := &Conn{Conn: socket, unwatch: func() {}, allowance: math.MaxInt64}
 	c.read = func(fd uintptr) { c.moved, c.err = nonblock.Read(fd, c.buf) }
 	c.write = func(fd uintptr) { c.moved, c.err = nonblock.Write(fd, c.buf) }
 	c.readable.Store(true)
@@ -65,8 +70,20 @@ func (c *Conn) move(call func(fd uintptr), b []byte) (int, error) {
 	return c.moved, c.err
 }
 
+// Allow has Read fail once it has returned that many more bytes. That bounds the work of a layer above, such as TLS, which reads until it has a result.
+func (c *Conn) Allow(bytes int64) { c.allowance = bytes }
+
 // Read implements net.Conn.
 func (c *Conn) Read(b []byte) (int, error) {
+	if c.allowance <= 0 {
+		return 0, ErrAllowance
+	}
+	n, err := c.receive(b)
+	c.allowance -= int64(n)
+	return n, err
+}
+
+func (c *Conn) receive(b []byte) (int, error) {
 	if c.raw == nil {
 		return c.Conn.Read(b)
 	}
@@ -99,6 +116,9 @@ func (c *Conn) Write(b []byte) (int, error) {
 	c.unsent = append(c.unsent, rest...)
 	return len(b), nil
 }
+
+// Unsent counts the bytes that are kept for Flush.
+func (c *Conn) Unsent() int { return len(c.unsent) }
 
 // Flush reports whether the socket has taken all that was written. If not, the waker is woken when it can take more.
 func (c *Conn) Flush() (done bool, err error) {

@@ -80,6 +80,7 @@ type setup struct {
 	guard     tap.ServerInHandle
 	memory    *budget.Budget
 	patience  time.Duration
+	tls       *tls.Config // for streams
 }
 
 func (d setup) listen(t *testing.T) (address string) {
@@ -90,7 +91,7 @@ func (d setup) listen(t *testing.T) (address string) {
 	rpc.Register(server, rpc.Config{Node: member, Authorize: d.authorize})
 	port, stalls := transport.Split(listener, transport.DefaultLimits), stall.NewWatcher(memory, cmp.Or(d.patience, stall.DefaultPatience))
 	go server.Serve(rpc.Meter(port.GRPC(), memory, stalls))
-	go rpc.Streams{Node: member, Authorize: d.login, Budget: memory, Stalls: stalls}.Serve(port.Streams())
+	go rpc.Streams{Node: member, TLS: d.tls, Authorize: d.login, Budget: memory, Stalls: stalls}.Serve(port.Streams())
 	t.Cleanup(func() {
 		server.Stop()
 		eventually(t, "all memory has been given back", func() bool { return memory.Used()+memory.Waiting() == 0 })

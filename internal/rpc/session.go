@@ -19,12 +19,19 @@ const (
 	freeBytes = 64 << 10
 	// turnBytes of requests are served before the node's other work has a turn.
 	turnBytes = 8 << 10
+	// turnSocketBytes are read in a turn, even if they complete no message.
+	turnSocketBytes = 64 << 10
 	// leastPieceBytes of a message may be decoded whatever other streams hold, once this one holds nothing.
 	leastPieceBytes = 256
 )
 
+var errTurnOver = errors.New("the stream has had its turn")
+
 // errNoMemory ends a turn. The stream is woken when some of its replies have come, or its claim is granted.
 var errNoMemory = errors.New("the stream may not be read until there is memory")
+
+// errUnasked ends a stream whose client has TLS answer it, as a change of keys does, and does not read. No budget counts those answers.
+var errUnasked = errors.New("reading the stream left more to write")
 
 // session serves one stream, a turn at a time, on the node's main pool. It never waits. While it
 // has no memory for more it does not read, and TCP holds the client back.
@@ -60,12 +67,18 @@ func (st *session) turn() {
 		return
 	}
 	err := st.write()
+	unsent := st.conn.Unsent()
 	if err == nil && !st.ended {
 		err = st.read()
 	}
+	if st.conn.Unsent() > unsent {
+		err = errUnasked
+	}
 	switch err {
+	case errTurnOver, poller.ErrAllowance:
+		st.serial.Wake()
 	case nil, errNoMemory, poller.ErrNotReady:
-		st.behind = st.behind && (err == nil || len(st.unread.Entries) > 0)
+		st.behind = st.behind && len(st.unread.Entries) > 0
 	case io.EOF:
 		st.ended = true
 	default:
@@ -106,8 +119,9 @@ func (st *session) finishWriting() error {
 // settle makes the account hold what the server does.
 func (st *session) settle() { st.account.Force(st.server.Usage().Bytes - st.account.Used()) }
 
-// read serves requests until it must stop, and returns why. It returns nil if it has only had its turn.
+// read serves requests until it must stop, and returns why.
 func (st *session) read() error {
+	st.conn.Allow(turnSocketBytes)
 	for left := turnBytes; left > 0; {
 		if len(st.unread.Entries) == 0 {
 			if err := st.next(); err != nil {
@@ -126,8 +140,7 @@ func (st *session) read() error {
 		}
 		left -= max(before-len(st.unread.Entries), leastPieceBytes)
 	}
-	st.serial.Wake()
-	return nil
+	return errTurnOver
 }
 
 // next reads a message, once there is memory for it.

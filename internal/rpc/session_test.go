@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/larchkv/larch/internal/admission"
@@ -85,6 +86,14 @@ func (l *line) Submit(calls []*command.Call) {
 	l.Sleep(took)
 }
 
+func (l *line) flush() *bytes.Buffer {
+	sent := new(bytes.Buffer)
+	out := stream.NewWriter(sent)
+	l.client.Flush(func(message []byte) bool { out.Message(message); return true })
+	out.Flush()
+	return sent
+}
+
 // offer sends so many calls each millisecond.
 func (l *line) offer(d time.Duration, calls int) outcome {
 	l.outcome = outcome{}
@@ -93,10 +102,7 @@ func (l *line) offer(d time.Duration, calls int) outcome {
 			request := command.Request{Key: "k", Commands: []command.Command{{Op: command.Exists, N: int64(l.Now())}}}
 			l.client.Submit([]*command.Call{{Request: request, Caller: command.CallerFunc(func(*command.Call) {})}})
 		}
-		sent := new(bytes.Buffer)
-		out := stream.NewWriter(sent)
-		l.client.Flush(func(message []byte) bool { out.Message(message); return true })
-		out.Flush()
+		sent := l.flush()
 		l.After(l.distance, func() {
 			sent.WriteTo(&l.socket.arrived)
 			l.session.serial.Wake()
@@ -139,5 +145,24 @@ func TestTheCrowdThatAPauseLeavesIsServed(t *testing.T) {
 	l.node.Resume()
 	if o := l.offer(time.Second, 12); refused+o.refused > 0 || o.longest < 700*time.Millisecond {
 		t.Errorf("%d calls were refused, and then: %+v", refused, o)
+	}
+}
+
+func TestAMessageThatComesAByteAtATimeIsReadInTurns(t *testing.T) {
+	l := newLine(t, 0)
+	st := l.session
+	st.in, st.requests = stream.NewReader(iotest.OneByteReader(st.conn)), &budget.New(128<<20).Requests // as TLS can be made to
+	l.client.Submit([]*command.Call{{
+		Request: command.Request{Key: "k", Commands: []command.Command{{Op: command.Exists, Value: string(make([]byte, 4*turnSocketBytes))}}},
+		Caller:  command.CallerFunc(func(*command.Call) {}),
+	}})
+	l.flush().WriteTo(&l.socket.arrived)
+	l.node.Pool("other", 1).Submit(sched.Func(func() {
+		if st.turn(); l.socket.arrived.Len() < 3*turnSocketBytes {
+			t.Errorf("one turn left only %d bytes", l.socket.arrived.Len())
+		}
+	}))
+	if l.Run(time.Second); l.served != 1 {
+		t.Error("the rest was not read")
 	}
 }
