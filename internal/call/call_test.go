@@ -131,6 +131,20 @@ func TestRepliesFindTheirCalls(t *testing.T) {
 	}
 }
 
+func TestAReplyToACallThatIsGoneIsDropped(t *testing.T) {
+	p := newPair(t)
+	gone := p.ask("a", command.Exists, command.Exists)
+	p.serve(p.requests()[0])
+	p.client.Reset()
+	kept := p.ask("b", command.Exists)
+	p.serve(p.requests()[0])
+	slices.Reverse(p.hosted) // so that the other reply follows it
+	settled, _ := p.exchange(echo)
+	if !slices.Equal(settled, []*command.Call{kept}) || kept.Results[0].Value != "b" || gone.Status != command.Unknown {
+		t.Fatalf("%d calls were settled; they are %+v and %+v", len(settled), gone.Reply, kept.Reply)
+	}
+}
+
 func TestManyReadsOfALargeValueFitInAMessage(t *testing.T) {
 	p := newPair(t)
 	c := p.ask("k", slices.Repeat([]command.Op{command.Get}, command.MaxCommands)...)
@@ -224,6 +238,7 @@ func FuzzServe(f *testing.F) {
 	seed := newPair(f)
 	seed.ask("k", command.Incr, command.Get)
 	seed.ask("", command.Scan)
+	seed.client.Submit([]*command.Call{{Request: command.Request{Key: "k", Commands: []command.Command{{Op: command.Reserve, ID: "h", N: 1, M: 9}}}}})
 	f.Add(seed.requests()[0])
 	f.Fuzz(func(t *testing.T, message []byte) {
 		p := newPair(t)
@@ -240,21 +255,32 @@ func FuzzServe(f *testing.F) {
 }
 
 func FuzzSettle(f *testing.F) {
-	asking := func(t testing.TB) (*pair, []byte) {
+	asking := func(t testing.TB, caller command.CallerFunc) (*pair, []byte) {
 		p := newPair(t)
 		for n := 1; n <= 3; n++ {
-			p.ask("k", slices.Repeat([]command.Op{command.Exists}, n)...)
+			p.ask("k", slices.Repeat([]command.Op{command.Exists}, n)...).Caller = caller
 		}
 		return p, p.requests()[0]
 	}
-	seed, requests := asking(f)
+	seed, requests := asking(f, nil)
 	seed.serve(requests)
-	f.Add(seed.answer(echo)[0])
+	f.Add(seed.answer(func(c *command.Call) {
+		switch len(c.Commands) {
+		case 1:
+			c.Results = append(c.Results, command.Result{Items: []command.Item{{Key: "k"}}})
+		case 2:
+			echo(c)
+		default:
+			c.Status, c.Range = command.Elsewhere, keyspace.Founding(2, []keyspace.Member{{Node: 1}})
+		}
+	})[0])
 	f.Fuzz(func(t *testing.T, message []byte) {
-		p, _ := asking(t)
+		waiting := 0
+		p, _ := asking(t, func(*command.Call) { waiting++ })
 		settled, _ := p.settle(message)
-		if open := p.client.Close(route.Unsent); open == (len(settled) == 3) {
-			t.Fatalf("of 3 calls, %d are settled; that others wait is %v", len(settled), open)
+		p.client.Reset()
+		if len(settled)+waiting != 3 {
+			t.Fatalf("of 3 calls, %d are settled and %d wait", len(settled), waiting)
 		}
 		for _, c := range settled {
 			if c.Status == command.Done && len(c.Results) != len(c.Commands) {

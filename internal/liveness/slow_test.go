@@ -83,12 +83,20 @@ func TestDisksThatAreAllSlowAreNobodysFault(t *testing.T) {
 }
 
 func TestOneNeighboursWordIsNotEnough(t *testing.T) {
-	c := newTrio()
-	c.net.Cut(1, 2)
-	c.Run(5 * time.Second)
-	for i, n := range c.nodes[1:] {
-		if n.Slow() != "" {
-			t.Errorf("n%d is slow for %q", i+1, n.Slow())
+	for name, harm := range map[string]func(*trio) (mend func()){
+		"cut":  func(c *trio) func() { return c.net.Cut(1, 2) },
+		"slow": func(c *trio) func() { return c.net.Hold(1, 2) }, // but not given up, so it is still probed
+	} {
+		c := newTrio()
+		for range 50 {
+			mend := harm(c)
+			c.Run(100 * time.Millisecond)
+			mend()
+			for i, n := range c.nodes[1:] {
+				if n.Slow() != "" {
+					t.Fatalf("with a %s link, n%d is slow for %q", name, i+1, n.Slow())
+				}
+			}
 		}
 	}
 }

@@ -36,16 +36,18 @@ func (t talk) write() []byte {
 	return b.Bytes()
 }
 
-func read(input []byte) (t talk, _ error) {
-	r, errs := NewReader(bytes.NewReader(input)), make([]error, 3)
+// read also returns the size that the message had beforehand, for which a node claims memory.
+func read(input []byte) (t talk, size int, _ error) {
+	r, errs := NewReader(bytes.NewReader(input)), make([]error, 4)
 	t.Hello, errs[0] = r.Hello()
 	t.Welcome, errs[1] = r.Welcome()
-	t.message, errs[2] = r.Message()
-	return t, errors.Join(errs...)
+	size, errs[2] = r.Size()
+	t.message, errs[3] = r.Message()
+	return t, size, errors.Join(errs...)
 }
 
 func TestMessagesComeBackAsWritten(t *testing.T) {
-	if got, err := read(sample.write()); err != nil || !reflect.DeepEqual(got, sample) {
+	if got, _, err := read(sample.write()); err != nil || !reflect.DeepEqual(got, sample) {
 		t.Fatalf("got %+v, %v", got, err)
 	}
 }
@@ -95,14 +97,14 @@ func TestAStrangerCannotNameALargeSize(t *testing.T) {
 func FuzzReader(f *testing.F) {
 	f.Add(sample.write())
 	f.Fuzz(func(t *testing.T, input []byte) {
-		got, err := read(input)
-		if len(got.message) > call.MaxBytes {
-			t.Fatalf("a message of %d bytes was read", len(got.message))
+		got, claimed, err := read(input)
+		if claimed > call.MaxBytes || len(got.message) > claimed {
+			t.Fatalf("%d bytes were read on a claim of %d", len(got.message), claimed)
 		}
 		if err != nil {
 			return
 		}
-		if again, err := read(got.write()); err != nil || !reflect.DeepEqual(again, got) {
+		if again, _, err := read(got.write()); err != nil || !reflect.DeepEqual(again, got) {
 			t.Fatalf("%+v came back as %+v, %v", got, again, err)
 		}
 	})
