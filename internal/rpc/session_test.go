@@ -61,8 +61,9 @@ func newLine(t *testing.T, distance time.Duration) *line {
 	l.node = l.Spawn(0)
 	clock, memory := sched.NewClusterClock(l.node), budget.New(128<<20)
 	node := &Node{Runtime: l.node, Beat: pace.NewNode(l.node, clock, pace.DefaultBusyRate), Desk: dateline.Desk{Clock: clock, Window: time.Hour}}
+	node.Workers = l.node.MainPool("main", 1)
 	st := &session{Node: node, conn: poller.NewConn(&l.socket), hangUp: func() { t.Error("the stream was closed") }, account: memory.Spare.Open(0)}
-	st.in, st.out, st.serial = stream.NewReader(st.conn), stream.NewWriter(st.conn), sched.NewSerial(l.node.MainPool("main", 1), st.turn)
+	st.in, st.out, st.serial = stream.NewReader(st.conn), stream.NewWriter(st.conn), sched.NewSerial(node.Workers, st.turn)
 	st.server = call.NewServer(call.ServerConfig{Runtime: l.node, Desk: node.Desk, Beat: node.Beat, Host: l, Wake: st.serial})
 	rt := l.Spawn(0)
 	clock = sched.NewClusterClock(rt)
@@ -157,8 +158,9 @@ func TestAMessageThatComesAByteAtATimeIsReadInTurns(t *testing.T) {
 		Caller:  command.CallerFunc(func(*command.Call) {}),
 	}})
 	l.flush().WriteTo(&l.socket.arrived)
-	l.node.Pool("other", 1).Submit(sched.Func(func() {
-		if st.turn(); l.socket.arrived.Len() < 3*turnSocketBytes {
+	st.serial.Wake()
+	st.Workers.Submit(sched.Func(func() {
+		if l.socket.arrived.Len() < 3*turnSocketBytes {
 			t.Errorf("one turn left only %d bytes", l.socket.arrived.Len())
 		}
 	}))
