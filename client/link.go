@@ -21,7 +21,7 @@ const (
 	// A stream is looked at each watchPeriod, and pinged if it has been silent for one.
 	watchPeriod = time.Second
 	// It is closed once the node has said nothing for nodeSilence, or it has had no command for idleLimit.
-	nodeSilence = 3 * time.Second
+	nodeSilence = 4 * time.Second
 	idleLimit   = 5 * time.Minute
 )
 

@@ -65,7 +65,7 @@ func (s Streams) serve(ctx context.Context, socket *poller.Conn, sockets *poller
 		return
 	}
 	pool := &s.Budget.Replies
-	st.Node, st.serial = v.Node, sched.NewSerial(v.Workers, st.turn)
+	st.serial = sched.NewSerial(v.Workers, st.turn)
 	st.watched = stall.Conn{Socket: socket, Debt: st.debt, Close: hangUp}
 	st.server = call.NewServer(call.ServerConfig{
 		Runtime: v.Runtime, Desk: v.Desk, Beat: v.Beat, Host: v.Host, Locate: v.Router.Locate, Permit: v.judge,
