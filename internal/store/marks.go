@@ -73,15 +73,11 @@ func (dir machineMarks) Open(disk uint64) (Mark, error) {
 	if err != nil {
 		return nil, err
 	}
-	const size = int(unsafe.Sizeof(markWords{}))
 	// Two copies of a folder that shared a mark would both look current.
 	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		return nil, errors.Join(fmt.Errorf("a copy of this folder is in use by another process on this machine; stop one of the two (%w)", err), f.Close())
 	}
-	var memory []byte
-	if err = f.Truncate(int64(size)); err == nil {
-		memory, err = syscall.Mmap(int(f.Fd()), 0, size, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
-	}
+	memory, err := mapMark(f.Name())
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the store's mark in %s: %w", dir, err), f.Close())
 	}
@@ -92,6 +88,21 @@ func (dir machineMarks) Open(disk uint64) (Mark, error) {
 		m.boot.Store(boot)
 	}
 	return m, nil
+}
+
+// mapMark opens the file anew. A mapping keeps its file open, and so would keep the lock,
+// and the kernel may take down a killed process's memory some time after it has been reaped.
+func mapMark(path string) ([]byte, error) {
+	const size = int(unsafe.Sizeof(markWords{}))
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	if err := f.Truncate(int64(size)); err != nil {
+		return nil, err
+	}
+	return syscall.Mmap(int(f.Fd()), 0, size, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
 }
 
 // bootID differs after each reboot, where the system can tell.
