@@ -82,14 +82,6 @@ func TestCallersDoNotQueueBehindARouterThatIsHeldUp(t *testing.T) {
 	rt.shut.Store(true)
 	held.Go(func() { start() })
 	<-rt.entered
-	returned := make(chan struct{}, 2)
-	for range 2 { // one of them finds the inbox empty, and waits for the lock
-		held.Go(func() {
-			start()
-			returned <- struct{}{}
-		})
-	}
-	<-returned
 
 	const burst = 5000
 	cancelled, ticket := start()
@@ -104,7 +96,7 @@ func TestCallersDoNotQueueBehindARouterThatIsHeldUp(t *testing.T) {
 	close(rt.open)
 	held.Wait()
 	links.answering.Wait()
-	if done := caller.done.Load(); done != 3+burst || cancelled.Status != command.Unavailable {
+	if done := caller.done.Load(); done != 1+burst || cancelled.Status != command.Unavailable {
 		t.Errorf("%d calls are done, and the cancelled one is %v", done, cancelled.Status)
 	}
 }

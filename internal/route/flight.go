@@ -218,27 +218,20 @@ func (r *Router) choose(w *work, f *flight, to *target) *node {
 func (a *attempt) Answer(*command.Call) { a.router.post(&a.event) }
 
 // FinishAll finishes calls whose replies are filled in. Links use it for the
-// calls of one frame, since a Router then takes its lock once for them all.
+// calls of one frame, since a Router then deals with them all together.
 func FinishAll(calls []*command.Call) {
 	var r *Router
-	var w *work
 	for _, c := range calls {
 		a, ours := c.Caller.(*attempt)
-		if r != nil && (!ours || a.router != r) {
-			r.end(w)
-			r = nil
-		}
-		if !ours {
+		if !ours || r != nil && a.router != r {
 			c.Finish(c.Status)
 			continue
 		}
-		if r == nil {
-			r, w = a.router, a.router.begin()
-		}
-		r.take(w, a)
+		r = a.router
+		r.inbox.push(&a.event)
 	}
 	if r != nil {
-		r.end(w)
+		r.attend()
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 
 // Thousands of goroutines may each start or cancel one call, and a node's workers each answer one. If they all queued for the
 // router's lock, one holder that was held up would stop them, and they would then pass it round for as long as there was
-// traffic. So they leave their work in an inbox. Only one that finds it empty waits, and then does the work of all who have come.
+// traffic. So they leave their work in an inbox. Whoever finds the lock free does the work of all who have come, and nobody waits.
 
 // New calls are refused once backlogCalls have lain in the inbox for backlogTime. Even to refuse a call takes the
 // lock, so a router that is offered more than it can do would otherwise come to every call after its deadline.
@@ -43,12 +43,12 @@ func (in *inbox) backlogged(rt sched.Runtime) bool {
 	return since != 0 && now > since+int64(backlogTime) && in.top.Load() != nil
 }
 
-func (in *inbox) push(e *event) (wasEmpty bool) {
+func (in *inbox) push(e *event) {
 	for {
 		top := in.top.Load()
 		e.next = top
 		if in.top.CompareAndSwap(top, e) {
-			return top == nil
+			return
 		}
 	}
 }
@@ -66,11 +66,21 @@ func (in *inbox) takeAll() (first *event) {
 }
 
 func (r *Router) post(e *event) {
-	if !r.inbox.push(e) {
-		return
+	r.inbox.push(e)
+	r.attend()
+}
+
+// attend empties the inbox, unless another goroutine has the lock. That one will attend to it afterwards.
+func (r *Router) attend() {
+	for r.inbox.top.Load() != nil && r.mu.TryLock() {
+		w := spareWork.Get().(*work)
+		r.drain(w)
+		r.mu.Unlock()
+		r.carryOut(w)
 	}
-	w := r.begin()
-	defer r.end(w)
+}
+
+func (r *Router) drain(w *work) {
 	var quota admission.Quota
 	for e, opened := r.inbox.takeAll(), false; e != nil; {
 		this := *e // e may be used again as soon as it has been dealt with

@@ -93,21 +93,21 @@ func New(cfg Config) *Router {
 // SetNodes says whom to ask about a key whose range is unknown or out of reach.
 func (r *Router) SetNodes(ids []keyspace.NodeID) {
 	r.mu.Lock()
-	defer r.mu.Unlock()
+	defer r.unlock()
 	r.nodes.all = append(r.nodes.all[:0], ids...)
 }
 
 // SetWindow says what the id window is, for a Router that was made before that was known.
 func (r *Router) SetWindow(window time.Duration) {
 	r.mu.Lock()
-	defer r.mu.Unlock()
+	defer r.unlock()
 	r.cfg.Window = window
 }
 
 // SetAdmission has a node's Router refuse new calls while the node is overloaded, be it only by routing them.
 func (r *Router) SetAdmission(c *admission.Controller) {
 	r.mu.Lock()
-	defer r.mu.Unlock()
+	defer r.unlock()
 	r.admission = c
 }
 
@@ -116,35 +116,35 @@ func (r *Router) SetAdmission(c *admission.Controller) {
 // dated then would be taken for a command that had been held up.
 func (r *Router) AwaitTime() {
 	r.mu.Lock()
-	defer r.mu.Unlock()
+	defer r.unlock()
 	r.earliest = never
 }
 
 // TimeHeard ends AwaitTime, except for writes that were dated long before now.
 func (r *Router) TimeHeard() {
 	r.mu.Lock()
-	defer r.mu.Unlock()
+	defer r.unlock()
 	r.earliest = min(r.earliest, r.cfg.Clock.Now()-harmlessLag)
 }
 
 // KnowsTime reports whether the Router's clock is fit to date writes.
 func (r *Router) KnowsTime() bool {
 	r.mu.Lock()
-	defer r.mu.Unlock()
+	defer r.unlock()
 	return r.earliest != never
 }
 
 // Learn takes in a range, the directory's included, for those keys of which nothing newer is known.
 func (r *Router) Learn(d *keyspace.Descriptor) {
 	r.mu.Lock()
-	defer r.mu.Unlock()
+	defer r.unlock()
 	r.table.learn(d)
 }
 
 // Locate returns the range that q addresses, or nil if it is unknown.
 func (r *Router) Locate(q *command.Request) *keyspace.Descriptor {
 	r.mu.Lock()
-	defer r.mu.Unlock()
+	defer r.unlock()
 	if to := r.table.find(q); to != nil {
 		return to.Descriptor
 	}
@@ -232,6 +232,20 @@ func (r *Router) now(w *work) time.Duration {
 
 func (r *Router) end(w *work) {
 	r.mu.Unlock()
+	r.carryOut(w)
+	r.attend()
+}
+
+// unlock is for a method whose caller may hold locks of its own, and so must not be called back.
+// In the simulator nothing can come while the lock is held, so no goroutine starts there.
+func (r *Router) unlock() {
+	r.mu.Unlock()
+	if r.inbox.top.Load() != nil {
+		go r.attend()
+	}
+}
+
+func (r *Router) carryOut(w *work) {
 	for i := range w.batches {
 		b := &w.batches[i]
 		r.cfg.Links.Send(b.node, b.calls)

@@ -22,7 +22,7 @@ const (
 	// A burst, or the crowd that a pause leaves behind, should be served.
 	queuePatience = 100 * time.Millisecond
 	// leastOpen copies may always be out to a node.
-	leastOpen = 2048
+	leastOpen = 8192
 	// limitLasts is for how long a limit outlives the node's answers. Refusals must not hide a silent node.
 	limitLasts = 500 * time.Millisecond
 
