@@ -3,7 +3,8 @@
 // A Client sends each command straight to the node that leads its key, packs
 // concurrent commands into shared frames, and retries through splits, elections
 // and dead nodes. Its retries never apply a command twice. One Client serves a
-// whole program: all its methods are safe for concurrent use.
+// whole program: all its methods are safe for concurrent use. A program that makes
+// more than about 300,000 blocking calls a second should spread them over several.
 //
 // While the nodes are busy, a Client holds commands for up to 3 ms, so that they share a packet.
 // Otherwise it sends at once.

@@ -30,6 +30,9 @@ One file for each decision: the problem, what was tried, the numbers, and what w
 | [Holds spill to the store](spilled-holds.md) | That a hold costs a fixed number of bytes |
 | [Each range has trees of its own, in files](rows-in-files.md) | That moving only the pages out would be the small change |
 | [A busy node works in rounds](rounds.md) | None recorded |
+| [One framed call, and one poller](one-call.md) | That a poller would halve the CPU of thin traffic |
+| [One admission controller, and one send window](one-admission.md) | That the node could see every queue that matters |
+| [One view of health](one-health.md) | None recorded |
 | [A hold expires when its row is used](lazy-holds.md), and an index by deadline lost | That a row which a request leaves as it was need not be saved |
 | [The clients of a crowded node write together](crowded-nodes.md) | That a lower rate would have a lower tail |
 | [The collector's first settings](garbage-collection.md) | That they would show in CPU |

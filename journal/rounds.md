@@ -20,5 +20,4 @@ The last three rows compare `a21dd54` with later commits, and so include the new
 **The price.** A read's confirmation now waits for the round, which adds about 3 ms to a read on a busy node, and a write gains about half of that. We took that, since the p99 of writes is what limits the rate.
 Thin Redis traffic is answered sooner, and costs a fifth more CPU.
 
-**Not built.** Each connection still has its own reader and writer. A program that makes only the packets and syncs of a replicated store spent 4.6 µs a command with one poller and 8.3 with goroutines, at 600,000 a second,
-so a poller should save up to two of twelve cores with 48 clients. The limits on load and the detectors of health have not been merged either.
+Streams have since been moved to [one poller](one-call.md), which also took the timer out of the host.

@@ -1,0 +1,36 @@
+# One admission controller, and one send window
+
+**Problem.** Nine limits acted on a client's call, and nobody could say what they did together. One Go client with blocking callers held 150,000 commands a second, and collapsed at 300,000.
+
+**On a node** (`cf57de8`), package `admission` has the one set of probes, the limits for routing and for serving that follow them, the bound on the memory of waiting calls, and the counts of refusals.
+Its behaviour is [what it was](refusing.md). **In a router**, each node has one `window`. It has the throttle, the budget for retries, the queue of large writes, and the limit that follows late answers.
+That last was the Go client's alone, and now protects a node that routes for Redis too.
+
+## The collapse
+
+The nodes were nearly idle while it happened. The queue was in the client, for the router's lock. These are single trials of 4 to 6 s on a quiet machine, with 2 million rows, and each step includes those above it.
+
+| One client, offered 400,000 to 450,000 a second | Answered a second |
+|---|--:|
+| Calls and answers go through an inbox, and only whoever finds it empty waits for the lock (`c20bfa8`) | 2,600 |
+| So do cancellations, which had queued for the lock by the thousand once deadlines began to pass | 18,000 |
+| New calls are refused, without the lock, once 1,024 have lain in the inbox for 5 ms; and late answers limit the calls that are out (`e99267a`) | 44,000 to 57,000 |
+| Nobody waits for the lock: whoever finds it free empties the inbox (`1d667ea`) | 104,000 |
+| The same without the limit that follows late answers | 185,000 |
+| Four clients in place of one, before the last step | all 450,000, at a p99 of 14 ms |
+
+In the third row the lock was free two thirds of the time. The one goroutine that waited for it was woken, and then stood in Go's run queue behind the thousands of callers whom the last holder had just woken.
+The limit on late answers does harm when the client's own process is what is slow, so its floor went from 2,048 calls to 8,192.
+
+**This is not finished.** One client holds about 360,000 a second, and beyond that it answers far fewer than it could. A program that needs more should open several clients. Sharing the table of ranges
+among several routers would do that for it. Our load generator, with a goroutine for each call, cannot itself offer much more than 450,000 a second on twelve cores.
+
+## Options that lost
+
+**The node times its own streams.** A node can tell from the client's timestamps how long a message lay behind others of its stream, and refuse it after 50 ms. That would have let us delete the client's window, and we built it (`a45b6c5`, removed in `e99267a`).
+An independent review showed that it missed floods of larger calls, whose queue stands in the client, and that it refused nearly everything after a pause in mid-turn. It could not see the collapse above either.
+
+**One quota for the connections of every API** was not built. The Redis port answers in order, gRPC cannot stop reading, and a stream can do both, so each still claims from the one budget in its own way.
+
+**Wrong guess.** That a flood test which failed on a small machine showed a fault of the new code. The old code failed it as often. A Redis connection's first `GET`s were refused for the load, so it never learned
+that its values were large and that it should be slowed instead. They now wait (`2d062f9`), and six runs refused 6 of 18,000 reads, where four had refused 945 of 12,000.
