@@ -22,6 +22,7 @@ import (
 	"github.com/larchkv/larch/internal/directory"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/pace"
+	"github.com/larchkv/larch/internal/reactor"
 	"github.com/larchkv/larch/internal/route"
 	"github.com/larchkv/larch/internal/rpc"
 	"github.com/larchkv/larch/internal/sched"
@@ -89,7 +90,7 @@ func newFake(t testing.TB, script func(keyspace.NodeID, *command.Call)) *fake {
 
 		desk := dateline.Desk{Clock: f.clocks[m.Node], Window: 4 * time.Second}
 		node := &rpc.Node{
-			ID: m.Node, Runtime: rt, Workers: rt.Pool("main", 1), Beat: pace.NewNode(rt, desk.Clock, pace.DefaultBusyRate),
+			ID: m.Node, Runtime: rt, Beat: pace.NewNode(rt, desk.Clock, pace.DefaultBusyRate),
 			Host: fakeHost{f, m.Node}, Directory: cache, Desk: desk, Router: route.New(route.Config{Runtime: rt}),
 		}
 		member := func() *rpc.Node { return node }
@@ -97,7 +98,12 @@ func newFake(t testing.TB, script func(keyspace.NodeID, *command.Call)) *fake {
 		memory := budget.New(budget.AmpleBytes)
 		port, stalls := transport.Split(listener, transport.DefaultLimits), stall.NewWatcher(memory, stall.DefaultPatience)
 		go server.Serve(rpc.Meter(port.GRPC(), memory, stalls))
-		go rpc.Streams{Node: member, Authorize: authorizeStream, Budget: memory, Stalls: stalls}.Serve(port.Streams())
+		clients, streams := reactor.New(stalls), &rpc.Streams{Node: member, Authorize: authorizeStream, Budget: memory}
+		clients.Open(rt.Pool("main", 1), &node.Beat.Beat)
+		go func() {
+			defer clients.Close()
+			clients.Serve(port.Streams(), streams.Accept)
+		}()
 		t.Cleanup(server.Stop)
 		f.addrs, f.servers = append(f.addrs, addr), append(f.servers, server)
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,6 +24,9 @@ const (
 	// It is closed once the node has said nothing for nodeSilence, or it has had no command for idleLimit.
 	nodeSilence = 4 * time.Second
 	idleLimit   = 5 * time.Minute
+
+	// keptBytes is the largest buffer that is used again.
+	keptBytes = 64 << 10
 )
 
 var errStranger = errors.New("another node has taken the address")
@@ -74,12 +78,12 @@ func (s *link) run(ctx context.Context, addr string) error {
 	defer s.cancel()
 	defer s.client.watchdog.Watch(s.listen, s.cancel)()
 	defer s.client.watchdog.Watch(func() (uint64, time.Duration) { return s.used.Load(), idleLimit }, s.cancel)()
-	in, out, err := s.greet(ctx, addr)
+	in, conn, err := s.greet(ctx, addr)
 	for calls := []*command.Call(nil); err == nil; {
 		calls, err = s.receive(in, calls[:0])
 		if err == nil && !s.greeted {
 			s.greeted = true
-			writer.Go(func() { s.write(ctx, out) })
+			writer.Go(func() { s.write(ctx, conn) })
 		}
 	}
 	return err
@@ -96,16 +100,15 @@ func (s *link) listen() (progress uint64, patience time.Duration) {
 }
 
 // greet opens a stream, which lasts until ctx ends.
-func (s *link) greet(ctx context.Context, addr string) (*stream.Reader, *stream.Writer, error) {
+func (s *link) greet(ctx context.Context, addr string) (*stream.Reader, net.Conn, error) {
 	conn, err := s.client.connectStream(ctx, addr)
 	if err != nil {
 		return nil, nil, err
 	}
-	in, out := stream.NewReader(conn), stream.NewWriter(conn)
-	out.Hello(stream.Hello{Token: s.client.token})
-	if err := out.Flush(); err != nil {
+	if _, err := conn.Write(stream.Hello{Token: s.client.token}.Append(nil)); err != nil {
 		return nil, nil, err
 	}
+	in := stream.NewReader(conn)
 	welcome, err := in.Welcome()
 	switch {
 	case err != nil:
@@ -114,7 +117,7 @@ func (s *link) greet(ctx context.Context, addr string) (*stream.Reader, *stream.
 	case welcome.Status != command.Done:
 		err = errRefused(welcome)
 	}
-	return in, out, err
+	return in, conn, err
 }
 
 func (s *link) receive(in *stream.Reader, calls []*command.Call) ([]*command.Call, error) {
@@ -150,18 +153,17 @@ func (s *link) askAgain(c *command.Call) bool {
 	return needs > 0
 }
 
-func (s *link) write(ctx context.Context, out *stream.Writer) {
+func (s *link) write(ctx context.Context, conn net.Conn) {
+	var buffer []byte
 	send := func(message []byte) bool {
-		out.Message(message)
+		buffer = stream.Append(buffer[:0], message)
+		_, _ = conn.Write(buffer) // the reader learns of a failure too, and says why
 		return true
 	}
-	for range s.alarm {
-		if ctx.Err() != nil {
-			return
-		}
+	for <-s.alarm; ctx.Err() == nil; <-s.alarm {
 		s.calls.Flush(send)
-		if out.Flush() != nil {
-			return // the reader learns why
+		if cap(buffer) > keptBytes {
+			buffer = nil
 		}
 	}
 }

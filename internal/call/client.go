@@ -48,13 +48,12 @@ func NewClient(cfg ClientConfig) *Client {
 
 func (c *Client) next() uint64 { return c.first + uint64(len(c.open)) }
 
-// Submit queues calls for the next round, or for at once if they are Hurried.
+// Submit queues calls for the next round.
 func (c *Client) Submit(calls []*command.Call) {
 	bytes := 0
 	for _, call := range calls {
 		bytes += call.Size()
 	}
-	hurried := Hurried(calls)
 	c.mu.Lock()
 	if c.closed || c.unsentBytes > maxUnsentBytes {
 		c.mu.Unlock()
@@ -68,22 +67,11 @@ func (c *Client) Submit(calls []*command.Call) {
 		c.sweepLater(c.first)
 	}
 	c.mu.Unlock()
-	if hurried || before+bytes >= fullBytes {
+	if before+bytes >= fullBytes {
 		c.cfg.Wake.Wake()
 	} else if before == 0 {
 		c.cfg.Beat.Next(c.cfg.Wake)
 	}
-}
-
-// Hurried reports whether calls should not wait for a round. The commands of one that has
-// several have gathered already, behind another request on their key, and more are waiting for them.
-func Hurried(calls []*command.Call) bool {
-	for _, call := range calls {
-		if len(call.Commands) > 1 {
-			return true
-		}
-	}
-	return false
 }
 
 // Ping asks the node for a message, with replies or without.

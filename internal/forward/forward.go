@@ -1,7 +1,8 @@
 // Package forward carries calls from the node that was asked to the node that leads, over the peers' network.
 // See package call, of which each pair of nodes has a Client and a Server in each direction.
 //
-// On a busy node, calls go at the beginning of a round, and so reach their leader within its own.
+// Calls wait for no round here, since their clients' sockets were read at the beginning of one. They are flushed by a task
+// behind the round's others, and so share a message, which reaches their leader within its own round.
 package forward
 
 import (
@@ -40,8 +41,7 @@ type Config struct {
 
 // Links is a node's route.Links. It also serves the Links of other nodes.
 type Links struct {
-	cfg   Config
-	local local
+	cfg Config
 
 	mu    sync.RWMutex
 	links map[keyspace.NodeID]*link
@@ -59,7 +59,6 @@ type link struct {
 func New(cfg Config) *Links {
 	cfg.Budget = cmp.Or(cfg.Budget, budget.New(budget.AmpleBytes))
 	l := &Links{cfg: cfg, links: map[keyspace.NodeID]*link{}}
-	l.local.cfg, l.local.serial = &l.cfg, sched.NewSerial(cfg.Workers, l.local.submit)
 	cfg.Mux.Handle(peer.Request, func(from keyspace.NodeID, message []byte) error { return l.link(from).serve(message) })
 	cfg.Mux.Handle(peer.Reply, func(from keyspace.NodeID, message []byte) error { return l.link(from).settle(message) })
 	cfg.Mux.OnReset(func(node keyspace.NodeID) { l.link(node).client.Reset() })
@@ -70,7 +69,7 @@ func New(cfg Config) *Links {
 func (l *Links) Send(node keyspace.NodeID, calls []*command.Call) {
 	l.cfg.Beat.Count(len(calls))
 	if node == l.cfg.Self {
-		l.local.add(calls)
+		l.cfg.Host.Submit(calls)
 	} else {
 		l.link(node).client.Submit(calls)
 	}
@@ -93,7 +92,7 @@ func (l *Links) link(node keyspace.NodeID) *link {
 
 func newLink(cfg *Config, node keyspace.NodeID) *link {
 	k, pool := &link{cfg: cfg, node: node}, &cfg.Budget.Peers
-	k.client = call.NewClient(call.ClientConfig{Runtime: cfg.Runtime, Clock: cfg.Desk.Clock, Beat: &cfg.Beat.Beat, Wake: sched.Func(k.ask)})
+	k.client = call.NewClient(call.ClientConfig{Runtime: cfg.Runtime, Clock: cfg.Desk.Clock, Beat: new(pace.Beat), Wake: sched.NewSerial(cfg.Workers, k.ask)})
 	k.server = call.NewServer(call.ServerConfig{
 		Runtime: cfg.Runtime, Desk: cfg.Desk, Beat: cfg.Beat, Host: cfg.Host, Locate: cfg.Locate,
 		// A node at the end of a slow link leaves half of the pool for the rest.
@@ -157,38 +156,4 @@ func unpin(results []command.Result, messageBytes int) {
 			it.Key, it.Value = strings.Clone(it.Key), strings.Clone(it.Value)
 		}
 	}
-}
-
-// local is the calls for this node's own ranges that wait for the next round.
-type local struct {
-	cfg    *Config
-	serial *sched.Serial
-	spare  []*command.Call // belongs to submit
-
-	mu    sync.Mutex
-	calls []*command.Call
-}
-
-func (l *local) add(calls []*command.Call) {
-	if l.cfg.Beat.Period() == 0 || call.Hurried(calls) {
-		l.cfg.Host.Submit(calls)
-		return
-	}
-	l.mu.Lock()
-	first := len(l.calls) == 0
-	l.calls = append(l.calls, calls...)
-	l.mu.Unlock()
-	if first {
-		l.cfg.Beat.Next(l.serial)
-	}
-}
-
-func (l *local) submit() {
-	l.mu.Lock()
-	calls := l.calls
-	l.calls = l.spare
-	l.mu.Unlock()
-	l.cfg.Host.Submit(calls)
-	clear(calls)
-	l.spare = calls[:0]
 }

@@ -68,11 +68,15 @@ func (n network) Send(_ keyspace.NodeID, topic peer.Topic, body []byte) bool {
 	return !n.refuse
 }
 
-// deliver runs n's tasks, hands its messages over, and counts them.
-func (n *node) deliver(t *testing.T, to *node) (messages int) {
+func (n *node) work() {
 	for ; len(n.tasks) > 0; n.tasks = n.tasks[1:] {
 		n.tasks[0].Run()
 	}
+}
+
+// deliver runs n's tasks, hands its messages over, and counts them.
+func (n *node) deliver(t *testing.T, to *node) (messages int) {
+	n.work()
 	for _, m := range n.outbox {
 		if err := to.mux.Deliver(n.id, m.topic, m.body); err != nil || len(m.body) > peer.MaxMessageBytes {
 			t.Fatalf("a message of %d bytes: %v", len(m.body), err)
@@ -91,6 +95,7 @@ func (n *node) ask(to keyspace.NodeID, count int, value string) *[]command.Statu
 		calls[i].Key, calls[i].Commands = "k", []command.Command{{Op: command.Set, Value: value}}
 	}
 	n.Send(to, calls)
+	n.work()
 	return &statuses
 }
 

@@ -18,7 +18,7 @@ var layers = []string{
 	"node",
 	"console",
 	"admin client resp rpc", // the doors, and the way to them
-	"auth",
+	"auth reactor",
 	"certs pause problem proto seeds stall transport",
 	"stream",
 	"engine", // from here down, the simulator runs it

@@ -29,6 +29,7 @@ import (
 	"github.com/larchkv/larch/internal/pause"
 	"github.com/larchkv/larch/internal/peer"
 	"github.com/larchkv/larch/internal/problem"
+	"github.com/larchkv/larch/internal/reactor"
 	"github.com/larchkv/larch/internal/resp"
 	"github.com/larchkv/larch/internal/rpc"
 	"github.com/larchkv/larch/internal/sched"
@@ -62,7 +63,9 @@ type node struct {
 	pauses    struct{ main, resp *pause.Listener } // they both see the same
 	port      *transport.Port
 	grpc      *grpc.Server
-	streams   sync.WaitGroup // their server, which stops when the port is closed
+	stalls    *stall.Watcher
+	reactor   *reactor.Reactor
+	serving   sync.WaitGroup // the reactor, until the listeners are closed
 	redis     *resp.Server
 	http      *http.Server
 	console   *console.Console
@@ -96,8 +99,11 @@ func run(parent context.Context, cfg Config, startAnew, superseded bool) error {
 	if err := n.listen(); err != nil {
 		return err
 	}
+	n.stalls = stall.NewWatcher(n.budget, stall.DefaultPatience)
+	n.reactor = reactor.New(n.stalls)
+	defer n.reactor.Close()
 	n.redis = resp.New(resp.Config{
-		Gate: n.gate, TLS: n.doorTLS, Logger: cfg.Logger, Version: cfg.Version,
+		Gate: n.gate, TLS: n.doorTLS, Version: cfg.Version,
 		MaxConnections: n.limits.redis, Budget: n.budget,
 		MaxAnswerBytes: int(min(cfg.Host.MemoryBytes/answerShare, resp.DefaultMaxAnswerBytes)),
 	})
@@ -184,6 +190,7 @@ func (n *node) becomeMember(m *engine.Member) {
 		n.tokens.follow(m)
 	}
 	n.network.Start(n.port)
+	n.reactor.Open(m.Workers, &m.Beat.Beat)
 	date := func() (born time.Duration, sure bool) {
 		now := m.Clock.Now()
 		lag, sure := n.pauses.resp.Lag()
@@ -194,7 +201,7 @@ func (n *node) becomeMember(m *engine.Member) {
 	n.watchProblems(m)
 	n.metrics.registry.MustRegister(gauges{n, m})
 	n.door.Store(&rpc.Node{
-		Cluster: m.Cluster, ID: m.Node, Host: m.Host, Runtime: n.runtime, Workers: m.Workers, Beat: m.Beat,
+		Cluster: m.Cluster, ID: m.Node, Host: m.Host, Runtime: n.runtime, Beat: m.Beat,
 		Router: m.Router, Directory: m.Directory.Cache, Desk: m.Desk, Date: date,
 	})
 	n.cfg.Logger.Info("member of a cluster", "cluster", fmt.Sprintf("%x", m.Cluster), "node", m.Node)
@@ -214,12 +221,11 @@ func (n *node) serve() {
 		Member: n.engine.Member, Connect: func() *admin.Client { return n.adminClient(n.cfg.Advertise) }, Version: n.cfg.Version,
 	})
 	n.http = n.newHTTPServer()
-	stalls := stall.NewWatcher(n.budget, stall.DefaultPatience)
-	streams := rpc.Streams{Node: n.door.Load, TLS: n.doorTLS, Authorize: n.streamGuard(), Budget: n.budget, Stalls: stalls}
-	n.streams.Go(func() { streams.Serve(n.port.Streams()) })
-	go n.grpc.Serve(rpc.Meter(n.port.GRPC(), n.budget, stalls))
+	streams := &rpc.Streams{Node: n.door.Load, TLS: n.doorTLS, Authorize: n.streamGuard(), Budget: n.budget}
+	n.serving.Go(func() { n.reactor.Serve(n.port.Streams(), streams.Accept) })
+	n.serving.Go(func() { n.reactor.Serve(n.listeners.resp, n.redis.Accept) })
+	go n.grpc.Serve(rpc.Meter(n.port.GRPC(), n.budget, n.stalls))
 	go n.serveHTTP()
-	go n.redis.Serve(n.listeners.resp)
 	n.cfg.Logger.Info("started", "version", n.cfg.Version, "dir", n.cfg.Dir, "listen", n.cfg.Listen,
 		"resp", n.cfg.Resp, "http", n.cfg.HTTP, "tls", n.ring != nil, "cores", n.cfg.Host.Cores, "memory_mib", n.cfg.Host.MemoryBytes>>20,
 		"max_redis_connections", n.limits.redis, "max_grpc_connections", n.limits.port.Clients)
@@ -282,8 +288,7 @@ func (n *node) closeDoors() {
 	n.http.Close()
 	n.console.Close()
 	n.closeListeners()
-	n.streams.Wait()
-	n.redis.Close()
+	n.serving.Wait()
 	if n.door.Load() != nil {
 		n.network.Close()
 	}

@@ -34,6 +34,8 @@ const (
 	wakingTime = time.Second
 	// maxBacklog is beyond any kernel's accept queue. It ends a drain that a flood would keep going.
 	maxBacklog = 1 << 17
+	// acceptRetry is the wait after a failed accept, which usually means that file descriptors ran out.
+	acceptRetry = 50 * time.Millisecond
 )
 
 // Guard wraps a listener straight from net.Listen, and takes any standstill
@@ -157,7 +159,7 @@ func (l *Listener) remember(gap, now time.Duration) {
 	l.recent.Store(&s)
 }
 
-// Accept implements net.Listener.
+// Accept implements net.Listener. It fails only once l is closed.
 func (l *Listener) Accept() (net.Conn, error) {
 	for {
 		l.drain()
@@ -165,12 +167,14 @@ func (l *Listener) Accept() (net.Conn, error) {
 		l.notice()
 		switch {
 		case errors.Is(err, os.ErrDeadlineExceeded):
-		case err != nil:
+		case errors.Is(err, net.ErrClosed):
 			return nil, err
+		case err != nil:
+			time.Sleep(acceptRetry)
 		case l.pauses.Load() != l.drained:
 			c.Close()
 		default:
-			return &conn{Conn: nonblock.Wrap(c), Socket: c.(*net.TCPConn), from: l, pauses: l.drained}, nil
+			return &conn{Conn: nonblock.Wrap(c), socket: c.(*net.TCPConn), from: l, pauses: l.drained}, nil
 		}
 	}
 }
@@ -215,23 +219,26 @@ func (l *Listener) Close() error {
 	return l.inner.Close()
 }
 
-// Socket is what a guarded connection can do besides a net.Conn's work.
-type Socket interface {
-	syscall.Conn
-	CloseWrite() error
-}
-
 type conn struct {
 	net.Conn
-	Socket
+	socket syscall.Conn
 	from   *Listener
 	pauses uint64 // when it was accepted
+}
+
+// SyscallConn implements syscall.Conn.
+func (c *conn) SyscallConn() (syscall.RawConn, error) { return c.socket.SyscallConn() }
+
+// Paused reports whether a connection has lived through a pause. It is for one whose socket is read some other way.
+func Paused(c net.Conn) bool {
+	guarded, ok := c.(*conn)
+	return ok && guarded.from.count() != guarded.pauses
 }
 
 // Read checks after reading: the pause may have come while it waited.
 func (c *conn) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
-	if c.from.count() != c.pauses {
+	if Paused(c) {
 		c.Close()
 		return 0, ErrPaused
 	}

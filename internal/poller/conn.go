@@ -11,6 +11,7 @@ import (
 	"net"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/larchkv/larch/internal/nonblock"
 	"github.com/larchkv/larch/internal/sched"
@@ -31,10 +32,14 @@ type Conn struct {
 	unwatch func()
 
 	readable atomic.Bool
+	noticed  atomic.Int64 // when it last became so, since opened
+	opened   time.Time
+	age      age
 	// ending means that a short read does not prove the socket empty: its end may have come too, and is not announced twice.
 	ending    atomic.Bool
 	unsent    []byte
 	allowance int64
+	total     uint64 // bytes moved
 
 	// A system call's arguments and results, so that none is allocated.
 	read, write func(fd uintptr)
@@ -45,7 +50,8 @@ type Conn struct {
 
 // NewConn wraps a socket, which it then owns.
 func NewConn(socket net.Conn) *Conn {
-	c := &Conn{Conn: socket, unwatch: func() {}, allowance: math.MaxInt64}
+	c := &Conn{Conn: socket, unwatch: func() {}, allowance: math.MaxInt64, opened: time.Now()}
+	c.age = age{arrived: c.opened, mark: c.opened}
 	c.read = func(fd uintptr) { c.moved, c.err = nonblock.Read(fd, c.buf) }
 	c.write = func(fd uintptr) { c.moved, c.err = nonblock.Write(fd, c.buf) }
 	c.readable.Store(true)
@@ -67,8 +73,15 @@ func (c *Conn) move(call func(fd uintptr), b []byte) (int, error) {
 	if err != nil {
 		return 0, err
 	}
+	c.total += uint64(c.moved)
 	return c.moved, c.err
 }
+
+// Moved counts the bytes that the socket has given and taken since it was watched.
+func (c *Conn) Moved() uint64 { return c.total }
+
+// Waited returns for how long what was last read may have been in this machine.
+func (c *Conn) Waited() time.Duration { return time.Since(c.age.arrived) }
 
 // Allow has Read fail once it has returned that many more bytes. That bounds the work of a layer above, such as TLS, which reads until it has a result.
 func (c *Conn) Allow(bytes int64) { c.allowance = bytes }
@@ -91,7 +104,10 @@ func (c *Conn) receive(b []byte) (int, error) {
 		return 0, ErrNotReady
 	}
 	b = b[:min(len(b), nonblock.MaxCallBytes)]
+	now := time.Now()
+	c.age.before(now, c.opened.Add(time.Duration(c.noticed.Load())), func() int { return nonblock.Unread(c) })
 	n, err := c.move(c.read, b)
+	c.age.after(now, n, n < len(b))
 	if n == len(b) || err == nil && c.ending.Load() {
 		c.readable.Store(true)
 	}
@@ -139,10 +155,22 @@ func (c *Conn) send(b []byte) (rest []byte, _ error) {
 	return nil, nil
 }
 
+// CloseWrite tells the other end that nothing more will come. The socket must be watched, and flushed.
+func (c *Conn) CloseWrite() error {
+	return c.raw.Control(func(fd uintptr) { syscall.Shutdown(int(fd), syscall.SHUT_WR) })
+}
+
 // Close implements net.Conn. It must not overlap Watch.
 func (c *Conn) Close() error {
 	c.unwatch()
 	return c.Conn.Close()
+}
+
+func (c *Conn) markReadable() {
+	if !c.readable.Load() {
+		c.noticed.Store(int64(time.Since(c.opened)))
+	}
+	c.readable.Store(true)
 }
 
 // watchAlone is Watch with a goroutine for each direction, where there is no better way.
@@ -154,7 +182,7 @@ func (c *Conn) watchAlone(w sched.Waker, next func(sched.Waker)) error {
 	c.raw, c.waker = raw, w
 	c.ending.Store(true)
 	ready := func(uintptr) bool {
-		c.readable.Store(true)
+		c.markReadable()
 		next(w)
 		return false
 	}

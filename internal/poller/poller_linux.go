@@ -77,7 +77,7 @@ func (c *Conn) notice(events uint32) {
 		c.ending.Store(true)
 	}
 	if events&^unix.EPOLLOUT != 0 {
-		c.readable.Store(true)
+		c.markReadable()
 	}
 	c.waker.Wake()
 }

@@ -2,20 +2,13 @@ package resp
 
 import (
 	"fmt"
-	"net"
 	"strings"
 
 	"github.com/larchkv/larch/internal/auth"
-	"github.com/larchkv/larch/internal/command"
-	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/route"
 )
 
 const (
-	// A listing of one range has this much room at first. One that proves too large starts again with listingGrowth times as much.
-	firstListingBytes = 4 << 10
-	listingGrowth     = 8
-
 	notJoined      = tryAgain + "this node is not part of a cluster yet: run larch init, or start it with --join"
 	noTransactions = "ERR Larch has no transactions; send these commands in a plain pipeline"
 )
@@ -26,15 +19,13 @@ func (c *conn) newTask() *task {
 	return t
 }
 
-// execute turns a command into a task. An error ends the reading of the connection.
-func (c *conn) execute(args []string) error {
-	name, args := args[0], args[1:]
-	t, v := c.newTask(), findVerb(name)
-	c.endCommand(t)
-	switch {
+// execute fills in a command's task.
+func (c *conn) execute(t *task, name string, args []string) *task {
+	switch v := findVerb(name); {
 	case v == nil && (strings.EqualFold(name, "POST") || strings.EqualFold(name, "Host:")):
 		// A web page is trying to smuggle commands to us in the body of a request.
-		return protocolError("this is the Redis port, not the HTTP port")
+		c.quitting = true
+		t.refuse(protocolError("this is the Redis port, not the HTTP port").Error())
 	case !c.joined: // so it knows no tokens either
 		t.refuse(notJoined)
 	case c.denied == auth.ErrUnsure && (v == nil || !v.open):
@@ -59,30 +50,11 @@ func (c *conn) execute(args []string) error {
 	default:
 		if problem := c.prepare(t, v, name, args); problem != "" {
 			t.refuse(problem)
-		} else if op := t.parts[0].command.Op; (op == command.Scan || op == command.Holds) && !c.list(t) {
-			return net.ErrClosed
+		} else if p := &t.parts[0]; isListing(p.command.Op) {
+			p.command.M = int64(route.FirstRoom(c.server.node.Load().Router, p.key, &p.command, firstListingBytes, c.pipeline.maxAnswer))
 		}
 	}
-	return c.queue(t)
-}
-
-// refuseSkipped answers a command that was too large to keep.
-func (c *conn) refuseSkipped() error {
-	t := c.newTask()
-	c.endCommand(t)
-	return c.queue(t.refuse(errTooLarge.Error()))
-}
-
-// queue gives a task its place among the replies.
-func (c *conn) queue(t *task) error {
-	c.parsed, c.parsedParts = append(c.parsed, t), c.parsedParts+max(len(t.parts), 1)
-	if (c.parsedParts >= c.batchParts || t.bytes > 0 || t.claimed) && !c.submit() {
-		return net.ErrClosed
-	}
-	if c.quitting {
-		return errQuit
-	}
-	return nil
+	return t
 }
 
 func (v *verb) help(name string) string { return "usage: " + strings.ToUpper(name) + " " + v.usage }
@@ -121,95 +93,3 @@ func (c *conn) prepare(t *task, v *verb, name string, args []string) (problem st
 	}
 	return ""
 }
-
-// list runs a RANGE or a STOCK.HOLDS and leaves its reply in t. These take many
-// pages, and a range covers keys that it does not name, so to keep their place
-// in each key's order they run alone: after all earlier commands, before any
-// later one. It returns false if the connection has closed.
-func (c *conn) list(t *task) bool {
-	p := &t.parts[0]
-	span := keyspace.Span{Start: p.key, End: p.command.End}
-	if p.command.Op == command.Holds {
-		span.End = p.key + "\x00"
-	}
-	var doubt bool
-	quiet := func() bool {
-		doubt = c.pipeline.head == nil && c.pipeline.inDoubt(span.Contains)
-		return c.pipeline.head == nil
-	}
-	if !c.submit() || !c.await(quiet) {
-		return false
-	}
-	switch {
-	case doubt:
-		p.status, p.reason = command.Unavailable, behindDoubt
-	case !span.Contains(span.Start): // an empty range has an empty answer
-	case !c.gather(t):
-		return false
-	}
-	if p.cutShort() {
-		t.refuse(c.pipeline.tooLarge("ask for it in pages, with LIMIT"))
-	} else {
-		t.valueBytes = p.result.Size()
-		t.text = t.appendReply(nil)
-	}
-	t.parts, t.one, t.render, t.valueBytes = nil, [1]part{}, nil, 0
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if t.claimed {
-		c.pipeline.reply.Keep(len(t.text))
-	}
-	return true
-}
-
-// gather gives a listing its outcome.
-func (c *conn) gather(t *task) bool {
-	p, most := &t.parts[0], c.pipeline.maxAnswer
-	room := route.FirstRoom(c.server.node.Load().Router, p.key, &p.command, firstListingBytes, most)
-	for c.claimListing(t, room) && c.gatherUpTo(p, room) {
-		if !p.cutShort() || room == most {
-			return true
-		}
-		room = min(listingGrowth*max(room, p.result.Needs()/2), most)
-		p.result = command.Result{}
-	}
-	return false
-}
-
-// claimListing gives t that much room in place of what it had. It returns false if the connection has closed.
-func (c *conn) claimListing(t *task, bytes int) bool {
-	p, spared := &c.pipeline, false
-	if !c.await(func() bool { spared = !t.claimed && p.account.Try(bytes-t.bytes); return spared || p.idle() }) {
-		return false
-	}
-	if spared {
-		t.bytes = bytes
-		return true
-	}
-	c.mu.Lock()
-	p.reply.Release()
-	c.mu.Unlock()
-	claim := p.budget.Replies.Await(bytes, c.closed)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	p.reply, t.claimed = claim, true
-	return claim != nil
-}
-
-func (c *conn) gatherUpTo(p *part, maxBytes int) bool {
-	call := new(command.Call)
-	call.Key, call.Commands = p.key, []command.Command{p.command}
-	route.Gather(c.server.node.Load().Router, call, maxBytes, c.closed)
-	select {
-	case <-c.closed:
-		return false
-	default:
-	}
-	if p.status, p.reason = call.Status, call.Reason; p.status == command.Done {
-		p.result = call.Results[0]
-	}
-	return true
-}
-
-// cutShort reports whether a listing stopped before both its end and its limit.
-func (p *part) cutShort() bool { return p.result.More && int64(len(p.result.Items)) < p.command.N }

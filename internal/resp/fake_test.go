@@ -17,8 +17,11 @@ import (
 
 	"github.com/larchkv/larch/internal/command"
 	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/pace"
+	"github.com/larchkv/larch/internal/reactor"
 	"github.com/larchkv/larch/internal/route"
 	"github.com/larchkv/larch/internal/sched"
+	"github.com/larchkv/larch/internal/stall"
 )
 
 // patience is how long a test waits for what should take milliseconds.
@@ -165,10 +168,16 @@ func serveUnopened(t testing.TB, cfg Config) testServer {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := New(cfg)
-	go s.Serve(l)
+	s, rt := New(cfg), sched.NewSystem()
+	clients := reactor.New(stall.NewWatcher(s.cfg.Budget, s.cfg.Patience))
+	clients.Open(rt.MainPool("main", 2), new(pace.Beat))
+	var serving sync.WaitGroup
+	serving.Go(func() { clients.Serve(l, s.Accept) })
 	t.Cleanup(func() {
-		s.Close()
+		l.Close()
+		serving.Wait()
+		clients.Close()
+		rt.Stop()
 		if used := s.cfg.Budget.Used(); used != 0 {
 			t.Errorf("%d bytes are still claimed by closed connections", used)
 		}

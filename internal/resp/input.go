@@ -1,130 +1,101 @@
 package resp
 
 import (
-	"errors"
-	"net"
-	"os"
+	"io"
 	"time"
 
 	"github.com/larchkv/larch/internal/auth"
+	"github.com/larchkv/larch/internal/pause"
+	"github.com/larchkv/larch/internal/poller"
 )
 
-const (
-	// smallCommandBytes is the size, parts included, up to which a command is read without a claim of its own.
-	smallCommandBytes = allowanceBytes
-	// chunkLife is how long a quiet connection keeps a large input buffer.
-	chunkLife = time.Second
-)
+// smallCommandBytes is the size, parts included, up to which a command is read without a claim of its own.
+const smallCommandBytes = allowanceBytes
 
-// input is the memory that a connection's reader has claimed. It is changed under conn.mu.
+// input is the command that is being read.
 type input struct {
-	chunk   int  // from the account, for a buffer beyond the smallest
-	command int  // from the account, for the command being read
-	claimed bool // that has the purse's request instead
+	parser  parser
+	args    []string // if it is whole, and waits for memory
+	bytes   int      // that it has from the account
+	claimed bool     // it has the purse's request instead
+
+	born   time.Duration // the earliest that its last bytes can have arrived
+	joined bool          // the server was open by then
 }
 
-// fill waits for more input, and dates it.
-func (c *conn) fill() error {
-	if c.claimChunk(); !c.claimCommand() {
-		return net.ErrClosed
-	}
-	quiet := c.awaitInput()
-	c.inMulti = c.inMulti && c.parser.midCommand()
-
-	n, err := c.stream.Read(c.parser.space())
-	if n == 0 {
-		if quiet && errors.Is(err, os.ErrDeadlineExceeded) {
-			c.parser.shed()
-			return nil
+// parse returns the next command's task. If that is nil and so is the error, it waits for memory, or the client has finished.
+func (c *conn) parse() (*task, error) {
+	for {
+		var err error
+		if len(c.args) == 0 && c.login == (auth.Session{}) {
+			c.args, err = c.parser.next(maxGreetingBytes)
+		} else if len(c.args) == 0 {
+			c.args, err = c.parser.next(maxCommandBytes)
 		}
+		switch {
+		case err != nil:
+			c.quitting = err != errTooLarge
+			return c.endCommand().refuse(err.Error()), nil
+		case !c.claimCommand():
+			return nil, nil
+		case len(c.args) > 0:
+			name, args := c.args[0], c.args[1:]
+			return c.execute(c.endCommand(), name, args), nil
+		}
+		if err := c.fill(); err != nil {
+			c.quitting = err == io.EOF
+			return nil, err
+		}
+	}
+}
+
+// fill reads more input, and dates it.
+func (c *conn) fill() error {
+	n, err := c.Stream.Read(c.parser.space())
+	if n == 0 {
+		c.inMulti = c.inMulti && (err != poller.ErrNotReady || c.parser.midCommand())
 		return err
 	}
 	c.parser.filled(n)
-	c.watched.Moved(n)
 	if node := c.server.node.Load(); node != nil {
-		c.joined, c.born = true, node.Date()-c.intake.waited()
+		c.joined, c.born = true, node.Date()-c.Socket.Waited()
 	}
 	c.grant, c.denied = c.login.Grant()
-	// An empty read costs no system call, and lets package pause object if the
-	// process stood still between the real one and the look at the clock.
-	_, err = c.raw.Read(nil)
-	return err
-}
-
-// awaitInput sets the deadline for the next read, and reports whether the connection may outlive it.
-func (c *conn) awaitInput() (quiet bool) {
-	switch patience := c.server.cfg.Patience; {
-	case c.login == (auth.Session{}):
-		c.setDeadline(c.opened.Add(patience))
-	case c.parser.midCommand():
-		c.setDeadline(time.Now().Add(patience))
-	case c.input.chunk > 0:
-		c.setDeadline(time.Now().Add(chunkLife))
-		return true
-	case c.deadline:
-		c.setDeadline(time.Time{})
+	if pause.Paused(c.Socket.Conn) { // last, since the process may have stood still just before it looked at the clock
+		return pause.ErrPaused
 	}
-	return false
+	return nil
 }
 
-func (c *conn) setDeadline(t time.Time) {
-	c.raw.SetReadDeadline(t)
-	c.deadline = !t.IsZero()
-}
-
-// claimChunk lets the parser have a larger buffer if there is memory to spare.
-func (c *conn) claimChunk() {
-	wanted := max(c.parser.chunk, c.parser.current, minChunkBytes) - minChunkBytes
-	if wanted == c.input.chunk {
-		return
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.pipeline.account.Try(wanted - c.input.chunk) {
-		c.input.chunk = wanted
-	} else {
-		c.parser.chunk = minChunkBytes
-	}
-}
-
-// claimCommand claims memory for as much of the command as has been announced. Earlier
-// commands must have been submitted. It returns false if the connection has closed.
+// claimCommand reports whether there is memory for as much of the command as has been announced.
 func (c *conn) claimCommand() bool {
-	bytes, most := c.parser.announced()
-	if bytes <= max(c.input.command, smallCommandBytes) || c.input.claimed || c.login == (auth.Session{}) {
+	p := &c.pipeline
+	switch bytes, most := c.parser.announced(); {
+	case c.claimed:
+	case bytes <= max(c.bytes, smallCommandBytes) || c.login == (auth.Session{}):
 		return true
-	}
-	p, spared := &c.pipeline, false
-	if !c.await(func() bool { spared = p.account.Try(bytes - c.input.command); return spared || p.idle() }) {
+	case p.account.Try(bytes - c.bytes):
+		c.bytes = bytes
+	case !p.idle():
 		return false
+	default: // it could not wait again while it held this, so it asks for all that the command may come to
+		p.request, c.claimed = p.budget.Requests.Ask(most, p.granted), true
 	}
-	if c.parser.trusted = true; spared {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.input.command = bytes
-		return true
-	}
-	// It could not wait again while it held this, so it asks for all that the command may come to.
-	claim := p.budget.Requests.Await(most, c.closed)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	p.request, c.input.claimed = claim, claim != nil
-	return claim != nil
+	c.parser.trusted = true
+	return !c.claimed || p.request.Granted()
 }
 
-// endCommand passes the memory of a large command to its task.
-func (c *conn) endCommand(t *task) {
-	if !c.parser.trusted {
-		return
-	}
-	bytes, _ := c.parser.announced()
-	if c.parser.trusted = false; c.parser.current == 0 { // the buffer was made for an argument
-		c.parser.shed()
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if t.bytes, t.claimed = c.input.command, c.input.claimed; t.claimed {
+// endCommand returns a task that has the memory of the command.
+func (c *conn) endCommand() *task {
+	t := c.newTask()
+	t.bytes, t.claimed = c.bytes, c.claimed
+	if c.claimed {
+		bytes, _ := c.parser.announced()
 		c.pipeline.request.Keep(bytes)
 	}
-	c.input.command, c.input.claimed = 0, false
+	if c.parser.trusted {
+		c.parser.shed()
+	}
+	c.args, c.bytes, c.claimed = nil, 0, false
+	return t
 }

@@ -1,13 +1,14 @@
 package resp
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/larchkv/larch/internal/auth"
@@ -45,7 +46,7 @@ func TestSkippingTakesNoMemory(t *testing.T) {
 		p.filled(n)
 		input = input[n:]
 		p.next(maxCommandBytes)
-		if claim, _ := p.announced(); cap(p.buf) > maxChunkBytes || claim > smallCommandBytes {
+		if claim, _ := p.announced(); cap(p.buf) > chunkBytes || claim > smallCommandBytes {
 			t.Fatalf("a buffer of %d bytes, and a claim of %d", cap(p.buf), claim)
 		}
 	}
@@ -125,7 +126,7 @@ func parseAll(t *testing.T, input []byte, step int) (commands []string) {
 			n := copy(p.space(), input[:min(step, len(input))])
 			p.filled(n)
 			input = input[n:]
-			if held := cap(p.buf) + p.bytes + argumentBytes*cap(p.args); held > 2*maxChunkBytes+32*total {
+			if held := cap(p.buf) + p.bytes + argumentBytes*cap(p.args); held > 2*chunkBytes+32*total {
 				t.Fatalf("%d bytes held for %d of input", held, total)
 			}
 		}
@@ -155,24 +156,15 @@ func FuzzConnection(f *testing.F) {
 	}
 	s := serve(f, new(fake), Config{})
 	f.Fuzz(func(t *testing.T, input []byte) {
-		near, far := net.Pipe()
-		go io.Copy(io.Discard, near)
+		c := s.dial(t)
 		go func() {
-			near.Write(input)
-			near.Close()
+			c.Write(input)
+			c.Conn.(*net.TCPConn).CloseWrite()
 		}()
-		newConn(s.Server, promptPipe{far}, 1).serve()
+		if _, err := io.Copy(io.Discard, c); errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Error("the connection never ended")
+		}
 	})
-}
-
-// promptPipe returns from an empty read at once, as a socket does.
-type promptPipe struct{ net.Conn }
-
-func (p promptPipe) Read(b []byte) (int, error) {
-	if len(b) == 0 {
-		return 0, nil
-	}
-	return p.Conn.Read(b)
 }
 
 // A repeat must not look new because it waited in the socket while its connection was not read.
@@ -189,41 +181,9 @@ func TestCommandsAreDatedFromBeforeTheyWaitedInTheSocket(t *testing.T) {
 	time.Sleep(500 * time.Millisecond)
 	f.finish(stuck)
 	late := next(t, held)
-	if late.Born > sent+overlooked {
+	if late.Born > sent+10*time.Millisecond {
 		t.Errorf("it is dated %v after it was sent", late.Born-sent)
 	}
 	f.finish(late)
 	c.expect(append(append([]string{"1", "[]"}, slices.Repeat([]string{"PONG"}, 2000)...), "1")...)
-}
-
-// backedUp is a socket that always has as much to read again.
-type backedUp struct {
-	net.Conn
-	bytes int
-}
-
-func (b *backedUp) Read(p []byte) (int, error) {
-	if b.bytes == 0 {
-		time.Sleep(time.Hour)
-	}
-	return len(p), nil
-}
-
-func TestInputLooksAsOldAsItMayBeAndNoMoreThanTwice(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		socket := &backedUp{bytes: 1000}
-		in := &intake{Conn: socket, unread: func() int { return socket.bytes }, mark: time.Now()}
-		for i := range 100 {
-			time.Sleep(time.Second)
-			if in.Read(make([]byte, 100)); in.waited() < time.Duration(min(i+1, 10))*time.Second || in.waited() > 20*time.Second {
-				t.Fatalf("read %d, ten seconds behind, has waited %v", i, in.waited())
-			}
-		}
-		socket.bytes = 0
-		for range 3 {
-			if in.Read(make([]byte, 100)); in.waited() > overlooked {
-				t.Fatalf("what ended an idle hour has waited %v", in.waited())
-			}
-		}
-	})
 }

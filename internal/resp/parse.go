@@ -27,12 +27,8 @@ const (
 	maxHeaderBytes   = 16
 )
 
-// Sizes of the buffers that input is read into.
-const (
-	minReadBytes  = 512
-	minChunkBytes = 4 << 10
-	maxChunkBytes = 64 << 10
-)
+// Input is read into buffers of chunkBytes, while they have room for minReadBytes. A larger argument gets one of its own.
+const minReadBytes, chunkBytes = 512, 8 << 10
 
 // argumentBytes is what an argument costs in memory besides its text.
 const argumentBytes = 16
@@ -49,9 +45,7 @@ func (e protocolError) Error() string { return "ERR Protocol error: " + string(e
 // a declared length only once that has been claimed. redcon's reader does
 // neither, and panics on a negative length, so it gets only inline commands.
 type parser struct {
-	buf     []byte // what has been read and not parsed; its capacity is still free
-	chunk   int    // the size of the next buffer
-	current int    // the size of this one, unless it was made for one large argument
+	buf []byte // what has been read and not parsed; its capacity is still free
 
 	// The command so far.
 	args     []string
@@ -67,21 +61,17 @@ type parser struct {
 // space returns where to read to next.
 func (p *parser) space() []byte {
 	if cap(p.buf)-len(p.buf) < minReadBytes {
-		p.current = max(p.chunk, minChunkBytes)
-		size := max(p.current, 2*len(p.buf))
-		if whole := p.size + 2 + minReadBytes; p.sized && !p.skipping && whole > p.current && (p.trusted || whole < size) {
-			size, p.current = whole, 0
+		size := max(chunkBytes, 2*len(p.buf))
+		if whole := p.size + 2 + minReadBytes; p.sized && !p.skipping && whole > chunkBytes && (p.trusted || whole < size) {
+			size = whole
 		}
 		p.buf = append(make([]byte, 0, size), p.buf...)
 	}
 	return p.buf[len(p.buf):cap(p.buf)]
 }
 
-// filled takes n bytes that were read into space. Only a client that sends a lot at once gets large buffers.
-func (p *parser) filled(n int) {
-	p.buf = p.buf[:len(p.buf)+n]
-	p.chunk = min(max(4*n, p.chunk-p.chunk/4), maxChunkBytes)
-}
+// filled takes n bytes that were read into space.
+func (p *parser) filled(n int) { p.buf = p.buf[:len(p.buf)+n] }
 
 // midCommand reports whether part of a command has come.
 func (p *parser) midCommand() bool { return len(p.buf) > 0 || p.missing > 0 }

@@ -129,6 +129,7 @@ func (p *pipeline) add(t *task) {
 func (p *pipeline) enqueue(part *part) {
 	l := p.lanes[part.key]
 	switch {
+	case isListing(part.command.Op) && p.settlesListing(part):
 	case l != nil && l.doubtBytes > 0:
 		p.finish(part, command.Unavailable, behindDoubt)
 	case part.command.Op.Writes() && (p.doubtBytes > maxDoubtBytes || part.size() > allowanceBytes && p.account.Overdrawn()):
@@ -238,6 +239,9 @@ func (p *pipeline) settle(l *lane) {
 // take gives a part its result, unless that is a value for which it has no room.
 // The Gets behind it, up to the next write, would then find the same.
 func (p *pipeline) take(first *part, res *command.Result) bool {
+	if isListing(first.command.Op) {
+		return p.takeListing(first, res)
+	}
 	if first.command.Op == command.Get {
 		size := max(len(res.Value), res.Needs())
 		p.guess.Saw(size)
@@ -309,19 +313,12 @@ func (p *pipeline) answer(out []byte, owed *debt) []byte {
 	out = t.appendReply(out)
 	size := len(out) - before
 	kept := min(size, t.bytes)
+	if t.claimed {
+		p.reply.Keep(size)
+	}
 	p.account.Release(t.bytes - kept)
 	*owed = debt{owed.bytes + size, owed.account + kept, owed.claims || t.claimed}
 	p.parts, p.bytes, p.unwritten = p.parts-max(len(t.parts), 1), p.bytes-t.bytes, p.unwritten+size
 	t.release()
 	return out
-}
-
-// inDoubt reports whether a write is unsettled on any key that covers says yes to.
-func (p *pipeline) inDoubt(covers func(key string) bool) bool {
-	for key, l := range p.lanes {
-		if l.doubtBytes > 0 && covers(key) {
-			return true
-		}
-	}
-	return false
 }

@@ -23,11 +23,11 @@ func (t *task) refuse(message string) *task {
 }
 
 func (t *task) appendReply(b []byte) []byte {
-	const framingBytes = 64
+	const framingBytes, largeBytes = 64, 8 << 10
 	switch {
 	case t.problem != "":
 		return redcon.AppendError(b, t.problem)
-	case t.render == nil && len(b) == 0 && len(t.text) > keptBytes:
+	case t.render == nil && len(b) == 0 && len(t.text) > largeBytes:
 		return t.text
 	case t.render == nil:
 		return append(b, t.text...)
@@ -35,7 +35,7 @@ func (t *task) appendReply(b []byte) []byte {
 	if failure := t.failure(); failure != "" {
 		return redcon.AppendError(b, failure)
 	}
-	if t.valueBytes > keptBytes {
+	if t.valueBytes > largeBytes {
 		b = slices.Grow(b, t.valueBytes+framingBytes*len(t.parts))
 	}
 	return t.render(b, t)

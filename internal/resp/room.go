@@ -67,7 +67,8 @@ func (p *pipeline) idle() bool { return p.head == nil && p.unwritten == 0 }
 
 // admit adds t if there is memory for it. A connection that is idle always has: t's input was claimed as it was read.
 func (p *pipeline) admit(t *task) bool {
-	if p.head != nil && (p.parts >= maxPendingParts || p.bytes >= maxPendingBytes) || p.unwritten >= maxUnwrittenBytes {
+	full := p.parts >= maxPendingParts || p.bytes >= maxPendingBytes
+	if p.head != nil && (full || t.lists() || p.head.lists()) || p.unwritten >= maxUnwrittenBytes {
 		return false
 	}
 	bytes, gets := t.measure()
@@ -92,6 +93,9 @@ func (p *pipeline) admit(t *task) bool {
 	for i := range gets {
 		t.parts[i].command.M = int64(room)
 	}
+	if t.lists() {
+		p.lack(&t.parts[0], int(t.parts[0].command.M))
+	}
 	p.gets += gets
 	p.add(t)
 	return true
@@ -111,13 +115,13 @@ func (p *part) size() int {
 	return partBytes + len(p.key) + len(p.command.ID) + len(p.command.Value) + len(p.command.Expect)
 }
 
-// lack notes that a Get cannot go until it has more room.
+// lack notes that a read cannot go until it has more room.
 func (p *pipeline) lack(part *part, bytes int) {
 	if part.needs == 0 {
 		part.task.short++
 		p.short++
 	}
-	part.needs, p.readsLarge = bytes, true
+	part.needs, p.readsLarge = bytes, p.readsLarge || part.command.Op == command.Get
 }
 
 func (p *pipeline) supply(part *part) {

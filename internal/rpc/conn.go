@@ -38,15 +38,13 @@ func (l *listener) Accept() (net.Conn, error) {
 	}
 	c := &conn{Conn: raw, account: l.budget.Calls.Open(allowanceBytes), calls: map[uint32]*grpcCall{}}
 	c.open(l.budget)
-	c.watched = stall.Conn{Socket: raw, Debt: c.debt, Close: func() { raw.Close() }}
-	c.unwatch = l.stalls.Watch(&c.watched)
+	c.unwatch = l.stalls.Watch(raw, c.look, func() { raw.Close() })
 	return c, nil
 }
 
 // conn is a gRPC connection, and the memory that its calls hold.
 type conn struct {
 	net.Conn
-	watched stall.Conn
 	unwatch func()
 	shares
 
@@ -55,6 +53,7 @@ type conn struct {
 	calls    map[uint32]*grpcCall // by HTTP/2 stream; nil once closed
 	latest   uint32               // the stream whose headers were read last
 	bodiless bool                 // and they ended it
+	moved    uint64               // bytes of messages, both ways
 }
 
 // address leads from a call to its connection, of which gRPC shows nothing else.
@@ -109,6 +108,7 @@ func (c *conn) frameOut(f http2.FrameHeader) {
 func (c *conn) dataIn(stream uint32, p []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.moved += uint64(len(p))
 	if k := c.calls[stream]; k != nil && !k.receive(p) {
 		c.Conn.Close()
 	}
@@ -117,12 +117,13 @@ func (c *conn) dataIn(stream uint32, p []byte) {
 func (c *conn) dataOut(stream uint32, p []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.moved += uint64(len(p))
 	if k := c.calls[stream]; k != nil {
 		k.written, k.idleLooks = k.written+len(p), 0
 	}
 }
 
-func (c *conn) debt() (debt stall.Debt) {
+func (c *conn) look() (debt stall.Debt, moved uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, k := range c.calls {
@@ -139,5 +140,5 @@ func (c *conn) debt() (debt stall.Debt) {
 			c.Conn.Close()
 		}
 	}
-	return debt
+	return debt, c.moved
 }

@@ -29,7 +29,7 @@ func (f following) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo
 	}
 	c := raw.(*conn)
 	return &followedConn{
-		Conn: plain, conn: c, buffered: bufio.NewReaderSize(plain, readBufferBytes),
+		Conn: plain, buffered: bufio.NewReaderSize(plain, readBufferBytes),
 		in:  follower{data: c.dataIn, end: c.frameIn, left: len(http2.ClientPreface), frame: http2.FrameHeader{Type: http2.FrameSettings}},
 		out: follower{data: c.dataOut, end: c.frameOut},
 	}, info, nil
@@ -38,20 +38,17 @@ func (f following) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo
 // followedConn does gRPC's buffering for it. The frame that we saw last is then the one that it is handling.
 type followedConn struct {
 	net.Conn
-	conn     *conn
 	buffered *bufio.Reader
 	in, out  follower
 }
 
 func (c *followedConn) Read(p []byte) (int, error) {
 	n, err := c.buffered.Read(p)
-	c.conn.watched.Moved(n)
 	c.in.follow(p[:n])
 	return n, err
 }
 
 func (c *followedConn) Write(p []byte) (int, error) {
-	c.conn.watched.Moved(len(p))
 	c.out.follow(p)
 	return c.Conn.Write(p)
 }

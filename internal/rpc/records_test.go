@@ -45,9 +45,9 @@ func newForger(t *testing.T, node *rpc.Node, messageBytes uint32) *forger {
 	io.WriteString(socket, stream.Magic)
 	var keys bytes.Buffer
 	conn := tls.Client(socket, &tls.Config{InsecureSkipVerify: true, KeyLogWriter: &keys})
-	in, out := stream.NewReader(conn), stream.NewWriter(conn)
-	out.Hello(stream.Hello{})
-	check(t, out.Flush())
+	in := stream.NewReader(conn)
+	_, err = conn.Write(stream.Hello{}.Append(nil))
+	check(t, err)
 	_, err = in.Welcome()
 	check(t, err)
 	_, err = in.Message()

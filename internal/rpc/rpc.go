@@ -56,7 +56,6 @@ type Node struct {
 	ID        keyspace.NodeID
 	Host      command.Submitter
 	Runtime   sched.Runtime
-	Workers   sched.Pool // the node's main pool
 	Beat      *pace.Node
 	Router    *route.Router
 	Directory *directory.Cache

@@ -24,6 +24,7 @@ import (
 	"github.com/larchkv/larch/internal/directory"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/pace"
+	"github.com/larchkv/larch/internal/reactor"
 	"github.com/larchkv/larch/internal/route"
 	"github.com/larchkv/larch/internal/rpc"
 	"github.com/larchkv/larch/internal/sched"
@@ -55,7 +56,7 @@ func newNode(t *testing.T, h host) *rpc.Node {
 	rt := sched.NewSystem()
 	t.Cleanup(rt.Stop)
 	n := &rpc.Node{Host: h, Directory: directory.NewCache(), Desk: dateline.Desk{Clock: sched.NewClusterClock(rt), Window: time.Hour}}
-	n.Runtime, n.Workers = rt, rt.MainPool("main", 2)
+	n.Runtime = rt
 	n.Beat = pace.NewNode(rt, n.Desk.Clock, pace.DefaultBusyRate)
 	n.Desk.Clock.Observe(time.Hour)
 	n.Date = func() (time.Duration, bool) { return n.Desk.Clock.Now(), true }
@@ -91,7 +92,14 @@ func (d setup) listen(t *testing.T) (address string) {
 	rpc.Register(server, rpc.Config{Node: member, Authorize: d.authorize})
 	port, stalls := transport.Split(listener, transport.DefaultLimits), stall.NewWatcher(memory, cmp.Or(d.patience, stall.DefaultPatience))
 	go server.Serve(rpc.Meter(port.GRPC(), memory, stalls))
-	go rpc.Streams{Node: member, TLS: d.tls, Authorize: d.login, Budget: memory, Stalls: stalls}.Serve(port.Streams())
+	clients, streams := reactor.New(stalls), &rpc.Streams{Node: member, TLS: d.tls, Authorize: d.login, Budget: memory}
+	if d.node != nil {
+		clients.Open(d.node.Runtime.MainPool("main", 2), &d.node.Beat.Beat)
+	}
+	go func() {
+		defer clients.Close()
+		clients.Serve(port.Streams(), streams.Accept)
+	}()
 	t.Cleanup(func() {
 		server.Stop()
 		eventually(t, "all memory has been given back", func() bool { return memory.Used()+memory.Waiting() == 0 })

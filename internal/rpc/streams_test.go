@@ -27,7 +27,6 @@ type streamer struct {
 	t       *testing.T
 	conn    *net.TCPConn
 	in      *stream.Reader
-	out     *stream.Writer
 	welcome stream.Welcome
 	calls   *call.Client
 	open    int
@@ -42,15 +41,14 @@ func openStream(t *testing.T, address, token string) *streamer {
 	check(t, err)
 	t.Cleanup(func() { conn.Close() })
 	conn.SetDeadline(time.Now().Add(time.Minute))
-	s := &streamer{t: t, conn: conn.(*net.TCPConn), in: stream.NewReader(conn), out: stream.NewWriter(conn)}
+	s := &streamer{t: t, conn: conn.(*net.TCPConn), in: stream.NewReader(conn)}
 	rt := sched.NewSystem()
 	t.Cleanup(rt.Stop)
 	clock := sched.NewClusterClock(rt)
 	// Its timers never run, so that it waits for every answer.
 	s.calls = call.NewClient(call.ClientConfig{Runtime: patient{rt}, Clock: clock, Beat: &pace.NewClient(rt, clock).Beat, Wake: pace.NewAlarm()})
-	io.WriteString(conn, stream.Magic)
-	s.out.Hello(stream.Hello{Token: token})
-	check(t, s.out.Flush())
+	_, err = conn.Write(stream.Hello{Token: token}.Append([]byte(stream.Magic)))
+	check(t, err)
 	s.welcome, err = s.in.Welcome()
 	check(t, err)
 	return s
@@ -67,10 +65,10 @@ func (s *streamer) ask(key string, commands ...command.Command) *command.Call {
 func (s *streamer) send(extra ...byte) {
 	s.calls.Ping()
 	s.calls.Flush(func(message []byte) bool {
-		s.out.Message(append(message, extra...))
+		_, err := s.conn.Write(stream.Append(nil, append(message, extra...)))
+		check(s.t, err)
 		return true
 	})
-	check(s.t, s.out.Flush())
 }
 
 // receive reads one message, and returns the calls that it answers.

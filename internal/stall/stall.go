@@ -9,7 +9,6 @@ package stall
 import (
 	"cmp"
 	"net"
-	"sync/atomic"
 	"time"
 
 	"github.com/larchkv/larch/internal/budget"
@@ -36,22 +35,6 @@ const (
 	Shared       // it keeps a claim on a budget.Pool
 )
 
-// Conn is a connection that is watched.
-type Conn struct {
-	Socket net.Conn
-	Debt   func() Debt
-	Close  func()
-
-	counted atomic.Uint64
-	// These belong to the watchdog.
-	steps    uint64 // of progress
-	mark     uint64 // what had moved at the last
-	indebted bool   // at the last look
-}
-
-// Moved counts bytes that were read or written, for where the kernel does not.
-func (c *Conn) Moved(bytes int) { c.counted.Add(uint64(bytes)) }
-
 // Watcher closes the connections that have stalled.
 type Watcher struct {
 	budget   *budget.Budget
@@ -64,22 +47,22 @@ func NewWatcher(b *budget.Budget, patience time.Duration) *Watcher {
 	return &Watcher{budget: b, patience: patience, watchdog: watchdog.New(patience / looks)}
 }
 
-// Watch follows c until stop.
-func (w *Watcher) Watch(c *Conn) (stop func()) {
-	return w.watchdog.Watch(func() (uint64, time.Duration) { return w.look(c) }, c.Close)
-}
-
-func (w *Watcher) look(c *Conn) (progress uint64, patience time.Duration) {
-	debt, moved := c.Debt(), c.mark
-	if debt != None {
-		moved = cmp.Or(nonblock.Moved(c.Socket), c.counted.Load())
-	}
-	if debt == None || !c.indebted || moved-c.mark >= stepBytes {
-		c.steps, c.mark = c.steps+1, moved
-	}
-	c.indebted = debt != None
-	if debt == Shared && w.budget.Contended() {
-		return c.steps, w.patience / hurry
-	}
-	return c.steps, w.patience
+// Watch follows a socket until stop. look returns its client's debt, and the bytes that it has moved, for where the kernel does not count them.
+func (w *Watcher) Watch(socket net.Conn, look func() (Debt, uint64), hangUp func()) (stop func()) {
+	var steps, mark uint64 // of progress, and what had moved at the last
+	indebted := false      // at the last look
+	return w.watchdog.Watch(func() (progress uint64, patience time.Duration) {
+		debt, moved := look()
+		if debt != None {
+			moved = cmp.Or(nonblock.Moved(socket), moved)
+		}
+		if debt == None || !indebted || moved-mark >= stepBytes {
+			steps, mark = steps+1, moved
+		}
+		indebted = debt != None
+		if debt == Shared && w.budget.Contended() {
+			return steps, w.patience / hurry
+		}
+		return steps, w.patience
+	}, hangUp)
 }

@@ -42,32 +42,18 @@ type Welcome struct {
 	Node    keyspace.NodeID
 }
 
-// Writer gathers messages until Flush, which reports any failure.
-type Writer struct {
-	out    *bufio.Writer
-	length [lengthBytes]byte
+// Append adds a Hello's message to b.
+func (m Hello) Append(b []byte) []byte { return Append(b, wire.Bytes(nil, m.Token)) }
+
+// Append adds a Welcome's message to b.
+func (m Welcome) Append(b []byte) []byte {
+	return Append(b, wire.Uint(wire.Fixed(wire.Bytes(wire.Uint(nil, m.Status), m.Reason), m.Cluster), m.Node))
 }
 
-// NewWriter returns a Writer to w.
-func NewWriter(w io.Writer) *Writer { return &Writer{out: bufio.NewWriterSize(w, bufferBytes)} }
-
-// Hello writes one.
-func (w *Writer) Hello(m Hello) { w.Message(wire.Bytes(nil, m.Token)) }
-
-// Welcome writes one.
-func (w *Writer) Welcome(m Welcome) {
-	w.Message(wire.Uint(wire.Fixed(wire.Bytes(wire.Uint(nil, m.Status), m.Reason), m.Cluster), m.Node))
+// Append adds a message to b.
+func Append(b, body []byte) []byte {
+	return append(binary.LittleEndian.AppendUint32(b, uint32(len(body))), body...)
 }
-
-// Message writes one.
-func (w *Writer) Message(body []byte) {
-	binary.LittleEndian.PutUint32(w.length[:], uint32(len(body)))
-	w.out.Write(w.length[:])
-	w.out.Write(body)
-}
-
-// Flush returns when the connection has taken all that was written.
-func (w *Writer) Flush() error { return w.out.Flush() }
 
 // Reader reads messages. It fails with io.EOF only between them.
 // After a temporary error, the same call goes on where it stopped.

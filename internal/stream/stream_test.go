@@ -27,13 +27,7 @@ var sample = talk{
 }
 
 func (t talk) write() []byte {
-	var b bytes.Buffer
-	w := NewWriter(&b)
-	w.Hello(t.Hello)
-	w.Welcome(t.Welcome)
-	w.Message(t.message)
-	w.Flush()
-	return b.Bytes()
+	return Append(t.Welcome.Append(t.Hello.Append(nil)), t.message)
 }
 
 // read also returns the size that the message had beforehand, for which a node claims memory.

@@ -12,9 +12,6 @@ import (
 	"github.com/larchkv/larch/internal/stream"
 )
 
-// acceptRetry is the wait after a failed accept, which usually means that file descriptors ran out.
-const acceptRetry = 50 * time.Millisecond
-
 // Limits bound a Port's connections. Peers that have introduced themselves count
 // towards neither, so no flood of clients or strangers can shut them out.
 type Limits struct {
@@ -41,7 +38,7 @@ type Port struct {
 	turnedAway atomic.Uint64
 }
 
-// Split starts accepting from l, which the Port now owns.
+// Split starts accepting from l, which the Port now owns, until that fails.
 func Split(l net.Listener, limits Limits) *Port {
 	p := &Port{
 		inner: l, streams: make(chan net.Conn), grpc: make(chan net.Conn),
@@ -100,22 +97,17 @@ func (s *stranger) displace() {
 // run keeps the latest arrivals in a ring.
 func (p *Port) run(ring []*stranger) {
 	defer p.Close()
-	for next := 0; ; {
+	for next := 0; ; next = (next + 1) % len(ring) {
 		conn, err := p.inner.Accept()
-		switch {
-		case err == nil:
-			if oldest := ring[next]; oldest != nil {
-				oldest.displace()
-			}
-			s := new(stranger)
-			s.conn.Store(&conn)
-			ring[next], next = s, (next+1)%len(ring)
-			go p.sort(conn, s.known)
-		case errors.Is(err, net.ErrClosed):
+		if err != nil {
 			return
-		default:
-			time.Sleep(acceptRetry)
 		}
+		if oldest := ring[next]; oldest != nil {
+			oldest.displace()
+		}
+		ring[next] = new(stranger)
+		ring[next].conn.Store(&conn)
+		go p.sort(conn, ring[next].known)
 	}
 }
 

@@ -57,19 +57,18 @@ func (d *Watchdog) run() {
 		running = len(watches) > 0
 		d.running = running
 		d.mu.Unlock()
-		for _, w := range watches {
-			w.check(d.period)
+		// All are judged first, since to end one may make the others' looks more patient.
+		for _, w := range slices.DeleteFunc(watches, d.alive) {
+			w.expire()
 		}
 	}
 }
 
-func (w *watch) check(passed time.Duration) {
+func (d *Watchdog) alive(w *watch) bool {
 	progress, patience := w.look()
-	w.still += passed
+	w.still += d.period
 	if progress != w.progress {
 		w.progress, w.still = progress, 0
 	}
-	if w.still >= patience {
-		w.expire()
-	}
+	return w.still < patience
 }

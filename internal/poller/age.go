@@ -1,0 +1,37 @@
+package poller
+
+import "time"
+
+// overlooked is a wait that is not worth a system call to measure. A date may be wrong by far more.
+const overlooked = 10 * time.Millisecond
+
+// age knows for how long what is read from a socket may have lain there. A connection with no room for more is not
+// read, and a repeat that waited meanwhile could otherwise be dated after its id had been forgotten.
+type age struct {
+	arrived time.Time // what was last read came no earlier
+	ahead   int       // bytes that came between arrived and mark, and are still unread
+	mark    time.Time // all other bytes came later
+	empty   bool      // the last read left nothing
+}
+
+// before precedes a read. The socket was first found readable, since the last one, at noticed.
+func (a *age) before(now, noticed time.Time, unread func() int) {
+	if a.empty && noticed.After(a.mark) {
+		a.mark = noticed
+	}
+	if a.ahead > 0 {
+		return
+	}
+	a.arrived = a.mark
+	if now.Sub(a.mark) > overlooked {
+		a.mark, a.ahead = now, unread()
+	}
+}
+
+// after follows the read that began at a time.
+func (a *age) after(began time.Time, bytes int, empty bool) {
+	a.ahead, a.empty = a.ahead-bytes, empty
+	if empty {
+		a.mark, a.ahead = began, 0
+	}
+}
