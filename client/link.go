@@ -48,7 +48,6 @@ type link struct {
 	used, heard atomic.Uint64 // batches of calls, and messages
 	heardBefore uint64        // at the watchdog's last look
 
-	mu    sync.Mutex
 	guess budget.Guess // of the size of the node's values
 }
 
@@ -61,9 +60,7 @@ func newLink(c *Client, node keyspace.NodeID) *link {
 func (s *link) submit(calls []*command.Call) {
 	for _, c := range calls {
 		if get := &c.Commands[0]; get.Op == command.Get {
-			s.mu.Lock()
 			get.M = int64(max(s.guess.Room(), call.FreeRoomBytes))
-			s.mu.Unlock()
 		}
 	}
 	s.used.Add(1)
@@ -143,9 +140,7 @@ func (s *link) askAgain(c *command.Call) bool {
 		return false
 	}
 	needs := c.Results[0].Needs()
-	s.mu.Lock()
 	s.guess.Saw(max(len(c.Results[0].Value), needs))
-	s.mu.Unlock()
 	if needs > 0 {
 		c.Commands[0].M, c.Results = int64(needs), c.Results[:0]
 		s.calls.Submit([]*command.Call{c})

@@ -1,14 +1,16 @@
 package budget
 
+import "sync/atomic"
+
 // LeastRoomBytes is the room that any read has for its answer. It is counted with the read itself.
 const LeastRoomBytes = 256
 
 // Guess is how large a connection's next value may be, going by its latest.
-// A wrong guess costs only time. It has no lock of its own.
-type Guess struct{ bytes int }
+// A wrong guess costs only time. Any goroutine may use it.
+type Guess struct{ bytes atomic.Int64 }
 
 // Saw takes the size of a value.
-func (g *Guess) Saw(bytes int) { g.bytes = max(bytes, g.bytes-g.bytes/8) }
+func (g *Guess) Saw(bytes int) { g.bytes.Store(max(int64(bytes), g.bytes.Load()*7/8)) }
 
 // Room returns the room to claim for a value.
-func (g *Guess) Room() int { return max(g.bytes, LeastRoomBytes) }
+func (g *Guess) Room() int { return max(int(g.bytes.Load()), LeastRoomBytes) }

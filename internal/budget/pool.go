@@ -27,6 +27,9 @@ type Claim struct {
 	place *list.Element // nil unless it is waiting
 }
 
+// NewPool returns one of that size.
+func NewPool(bytes int) *Pool { return &Pool{limit: bytes} }
+
 // Limit returns the pool's size.
 func (p *Pool) Limit() int { return p.limit }
 

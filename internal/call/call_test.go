@@ -1,7 +1,6 @@
 package call_test
 
 import (
-	"reflect"
 	"runtime"
 	"slices"
 	"strings"
@@ -142,17 +141,6 @@ func TestAReplyToACallThatIsGoneIsDropped(t *testing.T) {
 	settled, _ := p.exchange(echo)
 	if !slices.Equal(settled, []*command.Call{kept}) || kept.Results[0].Value != "b" || gone.Status != command.Unknown {
 		t.Fatalf("%d calls were settled; they are %+v and %+v", len(settled), gone.Reply, kept.Reply)
-	}
-}
-
-func TestManyReadsOfALargeValueFitInAMessage(t *testing.T) {
-	p := newPair(t)
-	c := p.ask("k", slices.Repeat([]command.Op{command.Get}, command.MaxCommands)...)
-	want := slices.Repeat([]command.Result{{Value: strings.Repeat("v", command.MaxValueBytes)}}, command.MaxCommands)
-	want[0], want[7] = command.Result{N: 1}, command.Result{Found: true}
-	p.exchange(func(c *command.Call) { c.Results = slices.Clone(want) })
-	if !reflect.DeepEqual(c.Results, want) {
-		t.Fatal("the results changed on their way")
 	}
 }
 

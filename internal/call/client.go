@@ -148,10 +148,10 @@ func (c *Client) Settle(m Replies, settled []*command.Call) ([]*command.Call, er
 		}
 		call := c.take(tag)
 		if call == nil {
-			readReply(&r, new(command.Reply))
+			new(command.Reply).Read(&r)
 			continue
 		}
-		readReply(&r, &call.Reply)
+		call.Reply.Read(&r)
 		if call.Status == command.Done && len(call.Results) != len(call.Commands) {
 			r.Fail()
 		}

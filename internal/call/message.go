@@ -68,39 +68,3 @@ func ReadReplies(message []byte) (m Replies, _ error) {
 	m.Entries = r.Rest()
 	return m, r.Err()
 }
-
-// appendReply encodes a reply, and clears each value that repeats the one before. Their places
-// follow the reply, so that many reads of one large value cost no more than one.
-func appendReply(b []byte, reply *command.Reply) []byte {
-	if reply.Status != command.Done || len(reply.Results) < 2 {
-		return reply.Append(b)
-	}
-	var repeats []byte // MaxCommands is 256
-	previous := ""
-	for i := range reply.Results {
-		if res := &reply.Results[i]; res.Value != "" && res.Value == previous {
-			res.Value, repeats = "", append(repeats, byte(i))
-		} else if res.Value != "" {
-			previous = res.Value
-		}
-	}
-	return wire.Bytes(reply.Append(b), repeats)
-}
-
-func readReply(r *wire.Reader, reply *command.Reply) {
-	reply.Read(r)
-	if len(reply.Results) < 2 {
-		return
-	}
-	repeats, previous := r.Bytes(), ""
-	for i := range reply.Results {
-		if res := &reply.Results[i]; len(repeats) > 0 && int(repeats[0]) == i {
-			res.Value, repeats = previous, repeats[1:]
-		} else if res.Value != "" {
-			previous = res.Value
-		}
-	}
-	if len(repeats) > 0 {
-		r.Fail()
-	}
-}

@@ -190,7 +190,7 @@ func (s *Server) answer(c *command.Call, l *large) {
 func (b *batch) add(c *command.Call) {
 	message := b.last()
 	before := len(*message)
-	*message = appendReply(wire.Uint(*message, c.Tag), &c.Reply)
+	*message = c.Reply.Append(wire.Uint(*message, c.Tag))
 	b.bytes, b.weight = b.bytes+len(*message)-before, b.weight+weight(c)
 }
 

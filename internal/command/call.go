@@ -24,7 +24,7 @@ type Token struct{ Sender, Serial uint64 }
 // Most requests hold one command. A repeat of a longer one finds the answers remembered
 // up to its last write, so the reads before that must be Brief; those after it are
 // answered afresh, from a state that follows the writes.
-// Scan, Holds, StockLoad and system commands travel alone.
+// There is one Get at most. Scan, Holds, StockLoad and system commands travel alone.
 type Request struct {
 	Key      string
 	Commands []Command
@@ -69,7 +69,7 @@ func (q *Request) Urgent() bool {
 	return q.Resent
 }
 
-// Room returns the bytes that the asker has for q's answer. Its Gets all read one value.
+// Room returns the bytes that the asker has for q's answer.
 func (q *Request) Room() (bytes int) {
 	for i := range q.Commands {
 		if c := &q.Commands[i]; c.Op.Bulky() {
@@ -95,7 +95,7 @@ func (q *Request) Validate() error {
 	if len(q.Commands) == 0 || len(q.Commands) > MaxCommands || q.Size() > MaxRequestBytes {
 		return fmt.Errorf("a request must hold 1 to %d commands, of at most %d bytes in all", MaxCommands, MaxRequestBytes)
 	}
-	writable := true
+	got := false
 	for i := range q.Commands {
 		c := &q.Commands[i]
 		if err := c.Validate(q.Key); err != nil {
@@ -104,10 +104,10 @@ func (q *Request) Validate() error {
 		if len(q.Commands) > 1 && (c.Op == Scan || c.Op == Holds || c.Op == StockLoad || c.Op.System()) {
 			return errors.New("a scan, a listing of holds or a load needs a request of its own")
 		}
-		if c.Op.Writes() && !writable {
-			return errors.New("a request that writes must have any get after its last write")
+		if got && !c.Op.Brief() {
+			return errors.New("a request may have one get, and that must come after its last write")
 		}
-		writable = writable && (c.Op.Writes() || c.Op.Brief())
+		got = got || c.Op == Get
 	}
 	return nil
 }

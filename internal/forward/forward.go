@@ -41,10 +41,8 @@ type Config struct {
 
 // Links is a node's route.Links. It also serves the Links of other nodes.
 type Links struct {
-	cfg Config
-
-	mu    sync.RWMutex
-	links map[keyspace.NodeID]*link
+	cfg   Config
+	links sync.Map // keyspace.NodeID to *link
 }
 
 // link is our dealings with one other node, both ways.
@@ -58,7 +56,7 @@ type link struct {
 // New registers with Mux, so it must be called before the network starts.
 func New(cfg Config) *Links {
 	cfg.Budget = cmp.Or(cfg.Budget, budget.New(budget.AmpleBytes))
-	l := &Links{cfg: cfg, links: map[keyspace.NodeID]*link{}}
+	l := &Links{cfg: cfg}
 	cfg.Mux.Handle(peer.Request, func(from keyspace.NodeID, message []byte) error { return l.link(from).serve(message) })
 	cfg.Mux.Handle(peer.Reply, func(from keyspace.NodeID, message []byte) error { return l.link(from).settle(message) })
 	cfg.Mux.OnReset(func(node keyspace.NodeID) { l.link(node).client.Reset() })
@@ -76,18 +74,11 @@ func (l *Links) Send(node keyspace.NodeID, calls []*command.Call) {
 }
 
 func (l *Links) link(node keyspace.NodeID) *link {
-	l.mu.RLock()
-	k := l.links[node]
-	l.mu.RUnlock()
-	if k != nil {
-		return k
+	k, known := l.links.Load(node)
+	if !known {
+		k, _ = l.links.LoadOrStore(node, newLink(&l.cfg, node))
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.links[node] == nil {
-		l.links[node] = newLink(&l.cfg, node)
-	}
-	return l.links[node]
+	return k.(*link)
 }
 
 func newLink(cfg *Config, node keyspace.NodeID) *link {
@@ -141,16 +132,12 @@ func (k *link) settle(message []byte) error {
 // unpin copies results out of a message of that size, unless they are most of it.
 // A client may leave them unread for a while, and only they have been claimed.
 func unpin(results []command.Result, messageBytes int) {
-	var original, copied string
 	for i := range results {
 		res := &results[i]
 		if size := res.Size(); size == 0 || messageBytes <= size+size/4+budget.LeastRoomBytes {
 			continue
 		}
-		if res.Value != original {
-			original, copied = res.Value, strings.Clone(res.Value)
-		}
-		res.Value = copied
+		res.Value = strings.Clone(res.Value)
 		for i := range res.Items {
 			it := &res.Items[i]
 			it.Key, it.Value = strings.Clone(it.Key), strings.Clone(it.Value)

@@ -88,11 +88,10 @@ type Tracker struct {
 	known   atomic.Pointer[map[keyspace.NodeID]Neighbour]
 	verdict atomic.Pointer[verdict]
 
-	mu        sync.Mutex
-	links     map[keyspace.NodeID]*link
-	outliers  *outlier.Detector
-	lastTick  time.Duration
-	reviewing bool // a timer is set for reviewAgain
+	mu       sync.Mutex
+	links    map[keyspace.NodeID]*link
+	outliers *outlier.Detector
+	lastTick time.Duration
 }
 
 type verdict struct {
@@ -195,8 +194,8 @@ func (t *Tracker) tick() {
 	report, vitals := t.self.Report(), t.self.Vitals()
 	t.mu.Lock()
 	now, period := t.cfg.Runtime.Now(), beatPeriod
-	paused, nodes := t.stoodStill(now), slices.Sorted(maps.Keys(t.links))
-	changed := t.review(nodes, now)
+	paused, nodes := now-t.lastTick > beatPeriod*3/2, slices.Sorted(maps.Keys(t.links))
+	changed, due := t.review(nodes, now, paused)
 	t.lastTick = now
 	if t.judge(nodes, now, vitals) {
 		period = outlier.ProbePeriod
@@ -213,7 +212,7 @@ func (t *Tracker) tick() {
 	t.publish()
 	t.mu.Unlock()
 	t.announce(changed...)
-	t.cfg.Runtime.After(period, t.tick)
+	t.cfg.Runtime.After(min(period, due-now), t.tick)
 }
 
 // judge gives the detector its tick, and reports whether it is probing.
@@ -229,18 +228,15 @@ func (t *Tracker) judge(nodes []keyspace.NodeID, now time.Duration, vitals outli
 	return probing
 }
 
-func (t *Tracker) stoodStill(now time.Duration) bool { return now-t.lastTick > beatPeriod*3/2 }
-
-// review gives up the neighbours whose time has run out, and returns them. If
-// that of any other will run out before the next tick, it is called again then.
-func (t *Tracker) review(nodes []keyspace.NodeID, now time.Duration) (died []keyspace.NodeID) {
-	next := now + beatPeriod
+// review gives up the neighbours whose time has run out, and returns them, and when to look again.
+func (t *Tracker) review(nodes []keyspace.NodeID, now time.Duration, paused bool) (died []keyspace.NodeID, next time.Duration) {
+	next = now + beatPeriod
 	for _, node := range nodes {
 		l := t.links[node]
 		if !l.Live {
 			continue
 		}
-		if t.stoodStill(now) { // the silence is not the neighbour's fault
+		if paused { // the silence is not the neighbour's fault
 			l.liveUntil, l.heardAt = max(l.liveUntil, now+echoLimit/2), max(l.heardAt, now)
 		}
 		due := l.heardAt + overdueAfter
@@ -254,20 +250,7 @@ func (t *Tracker) review(nodes []keyspace.NodeID, now time.Duration) (died []key
 			next = min(next, due)
 		}
 	}
-	if next < now+beatPeriod && !t.reviewing {
-		t.reviewing = true
-		t.cfg.Runtime.After(next-now, t.reviewAgain)
-	}
-	return died
-}
-
-func (t *Tracker) reviewAgain() {
-	t.mu.Lock()
-	t.reviewing = false
-	died := t.review(slices.Sorted(maps.Keys(t.links)), t.cfg.Runtime.Now())
-	t.publish()
-	t.mu.Unlock()
-	t.announce(died...)
+	return died, next
 }
 
 // send completes a beat that has its report, its stamp and its reason.

@@ -12,11 +12,19 @@ import (
 	"os"
 	"sync"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // Moved returns how many bytes c has received, and has had acknowledged. It is zero if the kernel does not say.
 func Moved(c net.Conn) (bytes uint64) {
 	control(c, func(fd int) { bytes = moved(fd) })
+	return bytes
+}
+
+// Unread returns how many bytes could be read from c at once. It is zero unless c is an open socket.
+func Unread(c net.Conn) (bytes int) {
+	control(c, func(fd int) { bytes, _ = unix.IoctlGetInt(fd, askUnread) })
 	return bytes
 }
 

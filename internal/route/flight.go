@@ -239,7 +239,7 @@ func (r *Router) take(w *work, a *attempt) {
 	if a.Cause == command.Unreachable {
 		a.node.avoided = true
 	} else {
-		a.node.avoided, a.node.spoke, a.node.owes = false, true, false
+		a.node.avoided, a.node.heard, a.node.owes = false, r.now(w), false
 		a.node.window.noteAnswer(r.now(w), a.sent, a.ahead)
 	}
 	a.node.window.open--

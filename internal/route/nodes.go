@@ -30,7 +30,6 @@ type node struct {
 	// avoided means that it gets nothing but probes until it answers something.
 	avoided bool
 	probeAt time.Duration // the earliest time for the next probe
-	spoke   bool          // since heard was last advanced
 	heard   time.Duration
 	// owes means that it has said nothing since it was sent a copy at askedAt. That
 	// outlasts the call, so silence is noticed however soon each caller gives up.
@@ -135,8 +134,8 @@ func (r *Router) tick(at time.Duration) {
 func (r *Router) watch(w *work, f *flight, excused bool) {
 	a, now := f.attempt, r.now(w)
 	n := a.node
-	if n.spoke || excused {
-		n.spoke, n.heard = false, now
+	if excused {
+		n.heard = now
 	}
 	since := a.sent
 	if n.owes {

@@ -37,7 +37,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	c := &conn{Conn: raw, account: l.budget.Calls.Open(allowanceBytes), calls: map[uint32]*grpcCall{}}
-	c.open(l.budget)
+	c.requests, c.replies = newShare(&l.budget.Requests), newShare(&l.budget.Replies)
 	c.unwatch = l.stalls.Watch(raw, c.look, func() { raw.Close() })
 	return c, nil
 }
@@ -45,8 +45,9 @@ func (l *listener) Accept() (net.Conn, error) {
 // conn is a gRPC connection, and the memory that its calls hold.
 type conn struct {
 	net.Conn
-	unwatch func()
-	shares
+	unwatch           func()
+	requests, replies share
+	sizes
 
 	mu       sync.Mutex
 	account  budget.Account
@@ -92,8 +93,7 @@ func (c *conn) frameIn(f http2.FrameHeader) {
 	case f.Type == http2.FrameHeaders:
 		c.latest, c.bodiless = f.StreamID, f.Flags.Has(http2.FlagHeadersEndStream)
 	case f.Type == http2.FrameData && k != nil:
-		k.finished = true
-		k.wake()
+		k.begin(0)
 	}
 }
 
@@ -127,9 +127,9 @@ func (c *conn) look() (debt stall.Debt, moved uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, k := range c.calls {
-		unread, unfinished := k.queued > k.written, k.request != nil && k.left > 0
+		unread, unfinished := k.queued > k.written, len(k.kept) > 0 && k.left > 0
 		switch {
-		case unfinished, unread && c.replies.holders.Load() > 0:
+		case unfinished, unread && c.replies.own.Used() > 0:
 			debt = stall.Shared
 		case unread:
 			debt = max(debt, stall.Private)

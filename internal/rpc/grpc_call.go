@@ -5,11 +5,9 @@ import (
 	"encoding/binary"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/stats"
-	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 	"google.golang.org/protobuf/proto"
 
@@ -27,6 +25,7 @@ const (
 	callBytes = 16 << 10
 
 	prefixBytes = 5 // before each gRPC message: a flag and the length
+	unknownSize = -1
 )
 
 // grpcCall is the memory of one gRPC call, from its headers to its trailers. It is guarded by its connection's lock.
@@ -37,23 +36,20 @@ type grpcCall struct {
 	alone  bool // it began as the connection's only call, so its window is counted with the connection
 	ended  bool
 
-	// Requests.
-	arrived     chan struct{} // seen has grown, or the client has finished
-	finished    bool
-	single      bool // only one is allowed
-	received    int  // bytes
-	prefix      [prefixBytes]byte
-	filled      int         // of prefix
-	left        int         // of the latest message
-	seen, taken int         // messages
-	large       map[int]int // the sizes of those beyond the window, by number
-	request     *lease
-	waited      time.Duration // for that, which a write must be dated back by; it belongs to the handler
+	// Requests. Only the first can be large, since it is only reflection that takes more than one.
+	begun    chan struct{} // closed once size is known, or no request will come
+	size     int
+	received int // bytes
+	prefix   [prefixBytes]byte
+	filled   int           // of prefix
+	left     int           // of the latest message
+	waited   time.Duration // for memory, which a write must be dated back by; it belongs to the handler
 
 	// Replies.
 	queued, written int // bytes given to gRPC, and bytes that it has sent
-	kept            []*lease
-	idleLooks       int
+
+	kept      []*lease
+	idleLooks int
 }
 
 type callKey struct{}
@@ -71,9 +67,9 @@ func admit(guard tap.ServerInHandle) tap.ServerInHandle {
 			}
 		}
 		c := connOf(ctx)
-		k, window := &grpcCall{conn: c, bytes: callBytes, window: smallBytes, arrived: make(chan struct{}, 1)}, smallBytes
+		k, window := &grpcCall{conn: c, bytes: callBytes, window: smallBytes, size: unknownSize, begun: make(chan struct{})}, smallBytes
 		if info.FullMethodName == larchpb.Larch_Set_FullMethodName {
-			k.single, window = true, windowBytes
+			window = windowBytes
 		}
 		c.mu.Lock()
 		defer c.mu.Unlock()
@@ -83,7 +79,10 @@ func admit(guard tap.ServerInHandle) tap.ServerInHandle {
 		if k.window = window; c.calls == nil || !c.account.Try(k.bytes) {
 			return ctx, failure(command.Overloaded, "the node has no memory for so many calls at once")
 		}
-		c.calls[c.latest], k.finished = k, c.bodiless
+		c.calls[c.latest] = k
+		if c.bodiless {
+			k.begin(0)
+		}
 		return context.WithValue(ctx, callKey{}, k), nil
 	}
 }
@@ -97,7 +96,6 @@ func (c *conn) end(stream uint32) {
 	delete(c.calls, stream)
 	k.ended = true
 	c.account.Release(k.bytes)
-	k.request.release()
 	for _, l := range k.kept {
 		l.release()
 	}
@@ -110,31 +108,27 @@ func (k *grpcCall) receive(p []byte) bool {
 		n := min(k.left, len(p))
 		if k.left -= n; n == 0 {
 			n = copy(k.prefix[k.filled:], p)
-			if k.filled += n; k.filled == prefixBytes {
-				k.begin(int(binary.BigEndian.Uint32(k.prefix[1:])))
+			k.filled += n
+		}
+		if k.filled == prefixBytes {
+			k.filled, k.left = 0, int(binary.BigEndian.Uint32(k.prefix[1:]))
+			if k.size != unknownSize && k.left > smallBytes {
+				return false
 			}
+			k.begin(k.left)
 		}
 		p = p[n:]
 	}
-	return k.wellBehaved() && (k.received <= k.window || k.resize(windowBytes))
+	return k.received <= k.window || k.resize(windowBytes)
 }
 
-func (k *grpcCall) wellBehaved() bool { return !k.single || k.seen <= 1 }
-
-// begin takes the size of the next message.
+// begin takes the size of the first request, unless that is known.
 func (k *grpcCall) begin(size int) {
-	if size > windowBytes && size <= maxMessageBytes { // gRPC refuses a larger one unread
-		if k.large == nil {
-			k.large = map[int]int{}
-		}
-		k.large[k.seen] = size
-	}
-	if k.single {
+	if k.size == unknownSize {
+		k.size = size
 		k.resize(min(k.window, prefixBytes+size))
+		close(k.begun)
 	}
-	k.filled, k.left = 0, size
-	k.seen++
-	k.wake()
 }
 
 func (k *grpcCall) resize(window int) bool {
@@ -148,40 +142,22 @@ func (k *grpcCall) resize(window int) bool {
 	return true
 }
 
-func (k *grpcCall) wake() {
+// awaitRequest returns when there is memory for the first request, or ctx has ended, which gRPC finds out for itself.
+func (k *grpcCall) awaitRequest(ctx context.Context, streaming bool) {
 	select {
-	case k.arrived <- struct{}{}:
+	case <-k.begun:
+	case <-ctx.Done():
+		return
+	}
+	switch {
+	case k.size <= windowBytes, k.size > maxMessageBytes: // gRPC refuses the latter unread
+	case streaming: // it could keep its claim for ever
+		k.conn.Conn.Close()
 	default:
-	}
-}
-
-// awaitRequest returns when there is memory for the next message, or none will come.
-// The previous one has been passed on by now.
-func (k *grpcCall) awaitRequest(ctx context.Context) error {
-	c := k.conn
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	k.request.release()
-	for k.request = nil; k.seen <= k.taken && !k.finished && ctx.Err() == nil; c.mu.Lock() {
-		c.mu.Unlock()
-		select {
-		case <-k.arrived:
-		case <-ctx.Done():
-		}
-	}
-	size := k.large[k.taken]
-	delete(k.large, k.taken)
-	if k.taken++; size > 0 {
-		c.mu.Unlock()
 		began := time.Now()
-		request := c.requests.await(ctx, size)
+		k.keep(k.conn.requests.await(ctx, k.size))
 		k.waited = time.Since(began)
-		c.mu.Lock()
-		if k.request = request; k.ended {
-			request.release()
-		}
 	}
-	return status.FromContextError(ctx.Err()).Err()
 }
 
 // keep holds a lease until the call has ended, and so its replies have left.
@@ -195,30 +171,19 @@ func (k *grpcCall) keep(l *lease) {
 	}
 }
 
-// events is told by gRPC of each call's progress. It is the only way to hold a plain call back before its request is read.
+// events is told by gRPC of each call's progress. It is the only way to hold a call back before its request is read.
 type events struct{}
 
 func (events) HandleRPC(ctx context.Context, event stats.RPCStats) {
 	switch e := event.(type) {
 	case *stats.Begin:
-		if !e.IsClientStream {
-			callOf(ctx).awaitOnlyRequest(ctx)
-		}
+		callOf(ctx).awaitRequest(ctx, e.IsClientStream)
 	case *stats.OutPayload:
 		k := callOf(ctx)
 		k.conn.mu.Lock()
 		defer k.conn.mu.Unlock()
 		k.queued += e.WireLength
 	}
-}
-
-func (k *grpcCall) awaitOnlyRequest(ctx context.Context) {
-	k.conn.mu.Lock()
-	if k.single = true; !k.wellBehaved() {
-		k.conn.Conn.Close()
-	}
-	k.conn.mu.Unlock()
-	_ = k.awaitRequest(ctx) // gRPC finds out for itself
 }
 
 func (events) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context { return ctx }
@@ -239,26 +204,6 @@ type timeless struct {
 }
 
 func (t timeless) Deadline() (time.Time, bool) { return time.Time{}, t.overdue }
-
-// claimEach has a stream claim each request before it receives it.
-func claimEach(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-	if info.IsClientStream {
-		stream = claiming{stream, callOf(stream.Context())}
-	}
-	return handle(server, stream)
-}
-
-type claiming struct {
-	grpc.ServerStream
-	call *grpcCall
-}
-
-func (s claiming) RecvMsg(m any) error {
-	if err := s.call.awaitRequest(s.Context()); err != nil {
-		return err
-	}
-	return s.ServerStream.RecvMsg(m)
-}
 
 // codec is gRPC's own, except that a large reply takes only the memory that was
 // claimed for it. gRPC's pool has nothing between 32 KiB and 1 MiB.

@@ -65,7 +65,7 @@ func (v visit) read(ctx context.Context, c *command.Call) (command.Result, error
 		}
 		if res.Needs() == 0 || room == gatherBytes {
 			if held != nil {
-				held.Keep(res.Size())
+				held.pooled.Keep(res.Size())
 				k.keep(held)
 			}
 			return res, err

@@ -84,7 +84,6 @@ func ServerOptions(guard tap.ServerInHandle) []grpc.ServerOption {
 		grpc.MaxRecvMsgSize(maxMessageBytes),
 		grpc.ForceServerCodecV2(codec{encoding.GetCodecV2(grpcproto.Name)}),
 		grpc.InTapHandle(admit(guard)),
-		grpc.StreamInterceptor(claimEach),
 		grpc.ReadBufferSize(0), // see followedConn
 		Creds(insecure.NewCredentials()),
 		grpc.StatsHandler(events{}),

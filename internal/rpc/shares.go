@@ -2,10 +2,7 @@ package rpc
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/larchkv/larch/internal/budget"
 	"github.com/larchkv/larch/internal/command"
@@ -19,81 +16,51 @@ const (
 	poolShare = 16
 )
 
-// shares is how a gRPC connection claims memory for large requests and replies.
-type shares struct {
-	requests, replies share
-
-	guessing sync.Mutex
-	guess    budget.Guess
-	probes   int // Gets that went before any value had been seen; negative once one has
-}
-
-func (s *shares) open(b *budget.Budget) {
-	s.requests.open(&b.Requests)
-	s.replies.open(&b.Replies)
+// sizes is what a gRPC connection has seen of values.
+type sizes struct {
+	budget.Guess
+	probes atomic.Int64 // Gets that went before any value had been seen
+	seen   atomic.Bool
 }
 
 // valueRoom returns the room to claim for the connection's next value.
-func (s *shares) valueRoom() int {
-	s.guessing.Lock()
-	defer s.guessing.Unlock()
-	if s.probes == maxProbes {
+func (s *sizes) valueRoom() int {
+	if !s.seen.Load() && s.probes.Add(1) > maxProbes {
 		return command.MaxValueBytes
 	}
-	if s.probes >= 0 {
-		s.probes++
-	}
-	return s.guess.Room()
+	return s.Room()
 }
 
-func (s *shares) sawValue(bytes int) {
-	s.guessing.Lock()
-	defer s.guessing.Unlock()
-	s.guess.Saw(bytes)
-	s.probes = -1
+func (s *sizes) sawValue(bytes int) {
+	s.Saw(bytes)
+	s.seen.Store(true)
 }
 
 // share is one connection's way into a pool. It keeps the connection from filling the pool, or its queue.
-type share struct {
-	pool    *budget.Pool
-	bytes   int
-	turns   *semaphore.Weighted
-	holders atomic.Int32
-}
+type share struct{ own, pool *budget.Pool }
 
-func (s *share) open(pool *budget.Pool) {
-	s.pool, s.bytes = pool, pool.Limit()/poolShare
-	s.turns = semaphore.NewWeighted(int64(s.bytes))
-}
+func newShare(pool *budget.Pool) share { return share{budget.NewPool(pool.Limit() / poolShare), pool} }
 
 // lease is a claim that was made through a share.
-type lease struct {
-	*budget.Claim
-	end func()
-}
+type lease struct{ own, pooled *budget.Claim }
 
 // await returns nil if ctx ends first.
-func (s *share) await(ctx context.Context, bytes int) *lease {
-	weight := int64(min(bytes, s.bytes))
-	if s.turns.Acquire(ctx, weight) != nil {
+func (s share) await(ctx context.Context, bytes int) *lease {
+	own := s.own.Await(bytes, ctx.Done())
+	if own == nil {
 		return nil
 	}
-	claim := s.pool.Await(bytes, ctx.Done())
-	if claim == nil {
-		s.turns.Release(weight)
-		return nil
+	if pooled := s.pool.Await(bytes, ctx.Done()); pooled != nil {
+		return &lease{own, pooled}
 	}
-	s.holders.Add(1)
-	return &lease{claim, sync.OnceFunc(func() {
-		claim.Release()
-		s.holders.Add(-1)
-		s.turns.Release(weight)
-	})}
+	own.Release()
+	return nil
 }
 
 // release may be repeated, and l may be nil.
 func (l *lease) release() {
 	if l != nil {
-		l.end()
+		l.pooled.Release()
+		l.own.Release()
 	}
 }

@@ -22,7 +22,7 @@ import (
 
 const (
 	// Magic begins differently from HTTP/2, TLS and a peer's greeting. Its number is the version of this format.
-	Magic = "stream3\n"
+	Magic = "stream4\n"
 
 	maxGreetingBytes = 4 << 10
 	lengthBytes      = 4

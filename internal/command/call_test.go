@@ -1,0 +1,23 @@
+package command
+
+import "testing"
+
+// A reply has room for one value, and a repeat is answered from a record that has none.
+func TestARequestHasOneGetAndThatAfterItsWrites(t *testing.T) {
+	for _, c := range []struct {
+		ops   []Op
+		valid bool
+	}{
+		{[]Op{Exists, Incr, Get, Exists}, true},
+		{[]Op{Get, Incr}, false},
+		{[]Op{Get, Exists, Get}, false},
+	} {
+		q := Request{Key: "k"}
+		for _, op := range c.ops {
+			q.Commands = append(q.Commands, Command{Op: op})
+		}
+		if err := q.Validate(); (err == nil) != c.valid {
+			t.Errorf("%v: %v", c.ops, err)
+		}
+	}
+}
