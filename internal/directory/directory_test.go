@@ -13,7 +13,6 @@ import (
 	"github.com/larchkv/larch/internal/fence"
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/liveness"
-	"github.com/larchkv/larch/internal/outlier"
 	"github.com/larchkv/larch/internal/peer"
 	"github.com/larchkv/larch/internal/sched"
 )
@@ -153,7 +152,7 @@ func (c *testCluster) start(self Node, f files) *testNode {
 	}
 	tracker.Start(liveness.Self{
 		Report: func() liveness.Report { return liveness.Report{Directory: n.Version()} },
-		Vitals: func() outlier.Vitals { return outlier.Vitals{} }, Syncing: func() time.Duration { return 0 },
+		Vitals: func() liveness.Vitals { return liveness.Vitals{} }, Syncing: func() time.Duration { return 0 },
 	})
 	n.Start(c)
 	return n

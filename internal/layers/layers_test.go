@@ -34,7 +34,7 @@ var layers = []string{
 	"rules state",
 	"raftlog",
 	"admission liveness",
-	"fence outlier",
+	"fence",
 	"command health observe peer",
 	"keyspace run",
 	"calendar page",

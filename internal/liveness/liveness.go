@@ -3,12 +3,13 @@
 //
 // Nodes exchange beats so that ranges need not. A neighbour is live while its beats keep coming and echo our
 // recent ones, so a link that works one way only counts as dead at both ends. Under traffic the beats come
-// faster, and are answered at once, for package outlier to judge by.
+// faster and are answered at once, as probes, by which a node that is slow is found out.
 //
 // All of this is a hint: it decides when to hold an election, never who may win one.
 package liveness
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -18,7 +19,6 @@ import (
 	"github.com/larchkv/larch/internal/fence"
 	"github.com/larchkv/larch/internal/health"
 	"github.com/larchkv/larch/internal/keyspace"
-	"github.com/larchkv/larch/internal/outlier"
 	"github.com/larchkv/larch/internal/peer"
 	"github.com/larchkv/larch/internal/sched"
 	"github.com/larchkv/larch/internal/wire"
@@ -67,13 +67,13 @@ type Config struct {
 	Network peer.Network
 	Mux     *peer.Mux
 	Fence   *fence.Fence // beats tell an old copy of a node that it is one
-	outlier.Tuning
+	Tuning
 }
 
 // Self is the node that a Tracker speaks for. None of its functions may block.
 type Self struct {
 	Report  func() Report
-	Vitals  func() outlier.Vitals
+	Vitals  func() Vitals
 	Syncing func() time.Duration // for how long the log's present sync has been going
 }
 
@@ -85,22 +85,18 @@ type Tracker struct {
 	listeners []func(keyspace.NodeID)
 
 	// known is replaced, never changed, so the hot path reads it without a lock.
-	known   atomic.Pointer[map[keyspace.NodeID]Neighbour]
-	verdict atomic.Pointer[verdict]
+	known  atomic.Pointer[map[keyspace.NodeID]Neighbour]
+	health atomic.Pointer[health.State]
 
 	mu       sync.Mutex
 	links    map[keyspace.NodeID]*link
-	outliers *outlier.Detector
+	detector detector
 	lastTick time.Duration
-}
-
-type verdict struct {
-	slow    health.Slowness
-	starved bool
 }
 
 type link struct {
 	Neighbour
+	node        keyspace.NodeID
 	wantedUntil time.Duration // we watch it
 	wantsUntil  time.Duration // it watches us
 	beatAt      time.Duration // when its next beat is due, unless it is probed sooner
@@ -108,6 +104,10 @@ type link struct {
 	liveUntil   time.Duration // by its echoes
 	heardAt     time.Duration // or later, if it is being given time
 	resetAt     time.Duration // echoes of beats sent before this prove nothing
+
+	history      *history // nil unless it is probed
+	opinion      probe    // its latest
+	opinionUntil time.Duration
 }
 
 type beat struct {
@@ -119,15 +119,16 @@ type beat struct {
 	watching       bool
 	hurry          bool // the sender does not yet count us live: answer at once
 
-	probe    outlier.Probe
+	probe    probe
 	answered uint64        // the number of the probe that it answers, if any
 	syncing  time.Duration // with that
 }
 
 // New returns a Tracker that is silent until Start.
 func New(cfg Config) *Tracker {
-	t := &Tracker{cfg: cfg, boot: cfg.Runtime.Random()>>(64-bootBits) | 1, links: map[keyspace.NodeID]*link{}, outliers: outlier.New(cfg.Tuning)}
-	t.verdict.Store(new(verdict))
+	t := &Tracker{cfg: cfg, boot: cfg.Runtime.Random()>>(64-bootBits) | 1, links: map[keyspace.NodeID]*link{}}
+	t.detector = detector{Tuning: cfg.Tuning, self: vitals{next: 1}}
+	t.health.Store(new(health.State))
 	t.publish()
 	cfg.Mux.Handle(peer.Beat, t.receive)
 	cfg.Mux.OnReset(t.reset)
@@ -147,11 +148,8 @@ func (t *Tracker) Start(self Self) {
 	t.cfg.Runtime.After(beatPeriod, t.tick)
 }
 
-// Verdict returns this node's part of its own health.State.
-func (t *Tracker) Verdict() (slow health.Slowness, starved bool) {
-	v := t.verdict.Load()
-	return v.slow, v.starved
-}
+// Health returns what the Tracker knows of this node's own: whether it is slow or starved.
+func (t *Tracker) Health() health.State { return *t.health.Load() }
 
 // Watch keeps beats flowing with node for some seconds. Callers repeat it while they care.
 func (t *Tracker) Watch(node keyspace.NodeID) {
@@ -172,7 +170,7 @@ func (t *Tracker) All() map[keyspace.NodeID]Neighbour { return *t.known.Load() }
 func (t *Tracker) link(node keyspace.NodeID, now time.Duration) *link {
 	l := t.links[node]
 	if l == nil {
-		l = &link{Neighbour: Neighbour{Live: true, Since: now}, liveUntil: now + echoLimit, heardAt: now + echoLimit - gapLimit}
+		l = &link{node: node, Neighbour: Neighbour{Live: true, Since: now}, liveUntil: now + echoLimit, heardAt: now + echoLimit - gapLimit}
 		t.links[node] = l
 		t.publish()
 	}
@@ -194,45 +192,34 @@ func (t *Tracker) tick() {
 	report, vitals := t.self.Report(), t.self.Vitals()
 	t.mu.Lock()
 	now, period := t.cfg.Runtime.Now(), beatPeriod
-	paused, nodes := now-t.lastTick > beatPeriod*3/2, slices.Sorted(maps.Keys(t.links))
-	changed, due := t.review(nodes, now, paused)
+	links := slices.SortedFunc(maps.Values(t.links), func(a, b *link) int { return cmp.Compare(a.node, b.node) })
+	paused := now-t.lastTick > beatPeriod*3/2
+	died, due := review(links, now, paused)
 	t.lastTick = now
-	if t.judge(nodes, now, vitals) {
-		period = outlier.ProbePeriod
+	t.detector.tick(now, vitals, links)
+	t.health.Store(&health.State{Slow: t.detector.slow, Starved: t.detector.starved()})
+	if t.detector.probing {
+		period = probePeriod
 	}
-	for _, node := range nodes {
-		switch l, probe := t.links[node], t.outliers.ProbeFor(node); {
+	for _, l := range links {
+		switch probe := t.detector.nextProbe(l); {
 		case now > max(l.wantedUntil, l.wantsUntil) && !paused:
-			delete(t.links, node)
-		case probe.Number != 0 || now+period > l.beatAt:
+			delete(t.links, l.node)
+		case probe.number != 0 || now+period > l.beatAt:
 			l.beatAt = now + beatPeriod
-			t.send(node, l, beat{Report: report, stamp: now, hurry: !l.Live, probe: probe})
+			t.send(l, beat{Report: report, stamp: now, hurry: !l.Live, probe: probe})
 		}
 	}
 	t.publish()
 	t.mu.Unlock()
-	t.announce(changed...)
+	t.announce(died...)
 	t.cfg.Runtime.After(min(period, due-now), t.tick)
 }
 
-// judge gives the detector its tick, and reports whether it is probing.
-func (t *Tracker) judge(nodes []keyspace.NodeID, now time.Duration, vitals outlier.Vitals) (probing bool) {
-	probing = t.outliers.Tick(now, vitals, func() (all []outlier.Neighbour) {
-		for _, node := range nodes {
-			l := t.links[node]
-			all = append(all, outlier.Neighbour{ID: node, Live: l.Live, Slow: l.Slow != "", Since: l.Since})
-		}
-		return all
-	})
-	t.verdict.Store(&verdict{t.outliers.Slow(), t.outliers.Starved()})
-	return probing
-}
-
 // review gives up the neighbours whose time has run out, and returns them, and when to look again.
-func (t *Tracker) review(nodes []keyspace.NodeID, now time.Duration, paused bool) (died []keyspace.NodeID, next time.Duration) {
+func review(links []*link, now time.Duration, paused bool) (died []keyspace.NodeID, next time.Duration) {
 	next = now + beatPeriod
-	for _, node := range nodes {
-		l := t.links[node]
+	for _, l := range links {
 		if !l.Live {
 			continue
 		}
@@ -245,7 +232,7 @@ func (t *Tracker) review(nodes []keyspace.NodeID, now time.Duration, paused bool
 		}
 		if now >= due || now > l.liveUntil {
 			l.Live, l.Since = false, now
-			died = append(died, node)
+			died = append(died, l.node)
 		} else {
 			next = min(next, due)
 		}
@@ -254,10 +241,10 @@ func (t *Tracker) review(nodes []keyspace.NodeID, now time.Duration, paused bool
 }
 
 // send completes a beat that has its report, its stamp and its reason.
-func (t *Tracker) send(node keyspace.NodeID, l *link, b beat) {
-	b.eras, b.boot, b.cluster = t.cfg.Fence.Stamp(node), t.boot, t.cfg.Clock.Now()
+func (t *Tracker) send(l *link, b beat) {
+	b.eras, b.boot, b.cluster = t.cfg.Fence.Stamp(l.node), t.boot, t.cfg.Clock.Now()
 	b.echoBoot, b.echo, b.watching = l.Boot, l.theirStamp, b.stamp <= l.wantedUntil
-	t.cfg.Network.Send(node, peer.Beat, b.append(make([]byte, 0, 128)))
+	t.cfg.Network.Send(l.node, peer.Beat, b.append(make([]byte, 0, 128)))
 }
 
 func (t *Tracker) receive(from keyspace.NodeID, message []byte) error {
@@ -269,7 +256,7 @@ func (t *Tracker) receive(from keyspace.NodeID, message []byte) error {
 	report := t.self.Report()
 	if !t.cfg.Fence.Admit(from, b.eras) {
 		if b.watching || b.hurry { // the reply is neither, so it draws none
-			t.send(from, &link{wantedUntil: -1}, beat{Report: report, stamp: t.cfg.Runtime.Now()})
+			t.send(&link{node: from, wantedUntil: -1}, beat{Report: report, stamp: t.cfg.Runtime.Now()})
 		}
 		return nil
 	}
@@ -281,14 +268,11 @@ func (t *Tracker) receive(from keyspace.NodeID, message []byte) error {
 	if b.boot != l.Boot || b.stamp >= l.theirStamp { // or it has been overtaken
 		t.hear(l, &b, now)
 	}
-	if b.answered != 0 && b.echoBoot == t.boot {
-		t.outliers.Answered(now, from, b.answered, b.syncing)
+	if b.echoBoot == t.boot { // or it speaks of an earlier process
+		t.detector.hear(now, l, &b)
 	}
-	if b.probe.Number != 0 {
-		t.outliers.Hear(now, from, b.probe)
-	}
-	if met := l.Boot != before.Boot; met || b.hurry || b.probe.Number != 0 {
-		t.send(from, l, beat{Report: report, stamp: now, hurry: met && !l.Live, answered: b.probe.Number, syncing: t.self.Syncing()})
+	if met := l.Boot != before.Boot; met || b.hurry || b.probe.number != 0 {
+		t.send(l, beat{Report: report, stamp: now, hurry: met && !l.Live, answered: b.probe.number, syncing: t.self.Syncing()})
 	}
 	if l.Neighbour != before {
 		t.publish()
@@ -342,7 +326,7 @@ func (b *beat) append(out []byte) []byte {
 	out = wire.Fixed(wire.Fixed(b.eras.Append(out), b.boot), b.echoBoot)
 	out = wire.Int(wire.Int(wire.Int(out, b.stamp), b.echo), b.cluster)
 	out = b.Store.Append(wire.Bool(wire.Bool(out, b.watching), b.hurry))
-	out = wire.Int(wire.Uint(b.probe.Append(b.State.Append(out)), b.answered), b.syncing)
+	out = wire.Int(wire.Uint(b.probe.append(b.State.Append(out)), b.answered), b.syncing)
 	return wire.Bytes(wire.Uint(out, b.Directory), b.Load)
 }
 
@@ -351,7 +335,7 @@ func readBeat(message []byte) (beat, error) {
 	b := beat{eras: fence.ReadStamp(&r), boot: r.Fixed(), echoBoot: r.Fixed()}
 	b.stamp, b.echo, b.cluster = time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int())
 	b.watching, b.hurry, b.Store = r.Bool(), r.Bool(), keyspace.ReadStoreID(&r)
-	b.State, b.probe, b.answered, b.syncing = health.Read(&r), outlier.ReadProbe(&r), r.Uint(), time.Duration(r.Int())
+	b.State, b.probe, b.answered, b.syncing = health.Read(&r), readProbe(&r), r.Uint(), time.Duration(r.Int())
 	b.Directory, b.Load = r.Uint(), string(r.Bytes())
 	return b, r.Err()
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/larchkv/larch/internal/fence"
 	"github.com/larchkv/larch/internal/health"
 	"github.com/larchkv/larch/internal/keyspace"
-	"github.com/larchkv/larch/internal/outlier"
 	"github.com/larchkv/larch/internal/peer"
 	"github.com/larchkv/larch/internal/sched"
 	"github.com/larchkv/larch/internal/sim/network"
@@ -45,7 +44,7 @@ func (p *pair) start(id keyspace.NodeID) *node {
 	port := p.net.Port(id, n.process, mux)
 	n.Tracker = New(Config{Runtime: n.process, Clock: sched.NewClusterClock(n.process), Network: port, Mux: mux, Fence: fence.New(fence.Config{Runtime: n.process})})
 	n.OnChange(func(keyspace.NodeID) { n.changes++ })
-	n.Start(Self{Report: func() Report { return n.says }, Vitals: func() (none outlier.Vitals) { return }, Syncing: func() time.Duration { return 0 }})
+	n.Start(Self{Report: func() Report { return n.says }, Vitals: func() (none Vitals) { return }, Syncing: func() time.Duration { return 0 }})
 	port.Listen()
 	sched.Every(n.process, beatPeriod, func() {
 		if n.watching {

@@ -7,7 +7,6 @@ import (
 	"github.com/larchkv/larch/internal/fence"
 	"github.com/larchkv/larch/internal/health"
 	"github.com/larchkv/larch/internal/keyspace"
-	"github.com/larchkv/larch/internal/outlier"
 	"github.com/larchkv/larch/internal/peer"
 	"github.com/larchkv/larch/internal/sched"
 	"github.com/larchkv/larch/internal/sim/network"
@@ -27,17 +26,14 @@ type trio struct {
 type loaded struct {
 	*Tracker
 	process           *world.Process
-	vitals            outlier.Vitals
+	vitals            Vitals
 	rate              uint64 // commands each time that it is asked
 	syncing, eachRead time.Duration
 }
 
-func (n *loaded) Slow() health.Slowness {
-	slow, _ := n.Verdict()
-	return slow
-}
+func (n *loaded) Slow() health.Slowness { return n.Health().Slow }
 
-func (n *loaded) read() outlier.Vitals {
+func (n *loaded) read() Vitals {
 	v := &n.vitals
 	v.Commands, v.DiskReads, v.DiskReadTime = v.Commands+n.rate, v.DiskReads+1, v.DiskReadTime+n.eachRead
 	return *v
@@ -52,7 +48,7 @@ func newTrio() *trio {
 		port := c.net.Port(id, n.process, mux)
 		n.Tracker = New(Config{
 			Runtime: n.process, Clock: sched.NewClusterClock(n.process), Network: port, Mux: mux,
-			Fence: fence.New(fence.Config{Runtime: n.process}), Tuning: outlier.DefaultTuning(),
+			Fence: fence.New(fence.Config{Runtime: n.process}), Tuning: DefaultTuning(),
 		})
 		n.Start(Self{Report: func() Report { return Report{State: health.State{Slow: n.Slow()}} }, Vitals: n.read, Syncing: func() time.Duration { return n.syncing }})
 		port.Listen()
@@ -130,12 +126,12 @@ func TestNodesThatAreMostlyStoppedKnowItThoughNoneIsAnOutlier(t *testing.T) {
 		c.Run(50 * time.Millisecond)
 	}
 	for i, n := range c.nodes[1:] {
-		if slow, starved := n.Verdict(); slow != "" || starved != (i > 0) {
+		if slow, starved := n.Slow(), n.Health().Starved; slow != "" || starved != (i > 0) {
 			t.Errorf("n%d is slow for %q, and that it is starved is %v", i+1, slow, starved)
 		}
 	}
 	c.Run(3 * time.Second)
-	if _, starved := c.nodes[2].Verdict(); starved {
+	if c.nodes[2].Health().Starved {
 		t.Error("a node that runs again is still starved")
 	}
 }

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/health"
+	"github.com/larchkv/larch/internal/liveness"
 	"github.com/larchkv/larch/internal/observe"
-	"github.com/larchkv/larch/internal/outlier"
 )
 
 const (
@@ -20,18 +20,16 @@ const (
 
 // Health returns the node's. It is cheap.
 func (h *Host) Health() health.State {
-	slow, starved := h.cfg.Liveness.Verdict()
-	return health.State{
-		Leaving: h.leaving.Load(), Stalled: h.stalled.Load(),
-		Full: h.space.isFull(), Exhausted: h.space.get().Exhausted(), Slow: slow, Starved: starved,
-	}
+	s := h.cfg.Liveness.Health()
+	s.Leaving, s.Stalled, s.Full, s.Exhausted = h.leaving.Load(), h.stalled.Load(), h.space.isFull(), h.space.get().Exhausted()
+	return s
 }
 
 // Health implements replica.Host.
 func (g *group) Health() health.State { return g.host.Health() }
 
 // Vitals returns what the node's slowness is judged by, besides its answers.
-func (h *Host) Vitals() (v outlier.Vitals) {
+func (h *Host) Vitals() (v liveness.Vitals) {
 	v.CPUTime, v.Commands = h.cfg.CPUTime()/time.Duration(max(1, h.cfg.Cores)), h.served.Load()+h.written.Load()
 	v.DiskReads, v.DiskReadTime = h.cfg.Store.State.DiskReads()
 	return v

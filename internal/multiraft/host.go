@@ -34,7 +34,6 @@ import (
 	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/liveness"
 	"github.com/larchkv/larch/internal/observe"
-	"github.com/larchkv/larch/internal/outlier"
 	"github.com/larchkv/larch/internal/pace"
 	"github.com/larchkv/larch/internal/peer"
 	"github.com/larchkv/larch/internal/raftlog"
@@ -94,7 +93,7 @@ type Tuning struct {
 	SnapshotChunkBytes  int
 	SnapshotBytesPerSec int64 // and, separately, for followers catching up from the log
 
-	Outliers outlier.Tuning
+	Outliers liveness.Tuning
 
 	CrossCheck bool // ask raft whether it agrees with all that is done without it; too slow for a server
 }
@@ -106,7 +105,7 @@ func DefaultTuning(cores int, memoryBytes int64) Tuning {
 		TrimEntries: 10_000, LogBytes: 2 << 30, FollowerPatience: 10 * time.Minute,
 		BusyRate: pace.DefaultBusyRate, SaveBytes: 96 << 10, SavePeriod: 8 * time.Second, FlushPeriod: 30 * time.Second,
 		ApplyBytes: 1 << 20, ThriftyCommands: 500, TreeBytes: state.DefaultTreeBytes,
-		SnapshotChunkBytes: 128 << 10, SnapshotBytesPerSec: 64 << 20, Outliers: outlier.DefaultTuning(),
+		SnapshotChunkBytes: 128 << 10, SnapshotBytesPerSec: 64 << 20, Outliers: liveness.DefaultTuning(),
 	}
 }
 

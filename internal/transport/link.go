@@ -131,13 +131,6 @@ func (l *link) reachable() bool {
 	return l.backOff == 0
 }
 
-// forgive forgets failed dials.
-func (l *link) forgive() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.backOff = 0
-}
-
 // run makes one connection and writes to it until it ends.
 func (l *link) run() {
 	n := l.network
@@ -167,15 +160,6 @@ func (l *link) run() {
 	}
 }
 
-// hangUp ends the link's connection, if it has one.
-func (l *link) hangUp() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.session != nil {
-		l.session.end(errSilent)
-	}
-}
-
 // fail drops what is queued: its senders may already have tried elsewhere.
 func (l *link) fail(dialling bool) {
 	l.mu.Lock()
@@ -193,7 +177,7 @@ func (l *link) dial() (*session, error) {
 	if err := n.ctx.Err(); err != nil {
 		return nil, err
 	}
-	address := l.to.address()
+	address := n.cfg.Address(l.to.id)
 	if address == "" {
 		return nil, errNoAddress
 	}
@@ -252,7 +236,7 @@ func (l *link) pump(s *session) error {
 func (l *link) watch(s *session, idle pace.Alarm) (stop func()) {
 	awaiting := false // at the last look
 	return l.network.watchdog.Watch(func() (progress uint64, patience time.Duration) {
-		if l.to.address() != s.address { // whoever is still there is an old copy
+		if l.network.cfg.Address(l.to.id) != s.address { // whoever is still there is an old copy
 			s.end(errSilent)
 		}
 		awaiting, progress = s.awaitsReceipt(), 2*s.received.Load()

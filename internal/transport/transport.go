@@ -157,14 +157,13 @@ func (n *Network) complain(message string, attributes ...any) {
 // remote is another node.
 type remote struct {
 	id    keyspace.NodeID
-	book  func(keyspace.NodeID) string
 	links [peer.Lanes]*link
 }
 
 func (n *Network) remote(id keyspace.NodeID) *remote {
 	known, ok := n.remotes.Load(id)
 	if !ok {
-		r := &remote{id: id, book: n.cfg.Address}
+		r := &remote{id: id}
 		for lane := range peer.Lanes {
 			r.links[lane] = &link{network: n, to: r, lane: lane, alarm: pace.NewAlarm(), account: n.cfg.Budget.Outbox.Open(keptBytes)}
 		}
@@ -173,18 +172,22 @@ func (n *Network) remote(id keyspace.NodeID) *remote {
 	return known.(*remote)
 }
 
-func (r *remote) address() string { return r.book(r.id) }
-
 // distrust ends all the connections to a node, of which one has gone silent.
 func (r *remote) distrust() {
 	for _, l := range r.links {
-		l.hangUp()
+		l.mu.Lock()
+		if l.session != nil {
+			l.session.end(errSilent)
+		}
+		l.mu.Unlock()
 	}
 }
 
 // heardFrom notes that the node has dialled us. It is up, so our answers should not wait for a back-off.
 func (r *remote) heardFrom() {
 	for _, l := range r.links {
-		l.forgive()
+		l.mu.Lock()
+		l.backOff = 0
+		l.mu.Unlock()
 	}
 }

@@ -1,12 +1,10 @@
-package outlier
+package liveness
 
 import (
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/larchkv/larch/internal/health"
-	"github.com/larchkv/larch/internal/keyspace"
 	"github.com/larchkv/larch/internal/wire"
 )
 
@@ -43,46 +41,52 @@ func readVerdict(r *wire.Reader) verdict {
 }
 
 // judgeNeighbours compares each neighbour with the median of the others.
-func (d *Detector) judgeNeighbours(now time.Duration) {
-	answers, syncs := map[keyspace.NodeID]delay{}, map[keyspace.NodeID]delay{}
-	for id, h := range d.probed {
-		h.verdict = verdict{}
-		if h.probes >= window {
-			answers[id], syncs[id] = h.delays(&d.self, now)
+func (d *detector) judgeNeighbours(now time.Duration, links []*link) {
+	var judged []*history
+	var answers, syncs []delay
+	for _, l := range links {
+		if h := l.history; h != nil && h.probes >= window {
+			answer, sync := h.delays(&d.self, now)
+			judged, answers, syncs, h.verdict = append(judged, h), append(answers, answer), append(syncs, sync), verdict{}
 		}
 	}
-	if len(answers) < 2 || d.cfg.SlowAfter == 0 {
+	if len(judged) < 2 || d.SlowAfter == 0 {
 		return
 	}
-	for id := range answers {
-		d.probed[id].verdict = verdict{
-			given: true, distant: answers[id].floor > d.cfg.SlowAfter,
-			answers: timesOthers(id, answers, d.cfg.SlowAfter), syncs: timesOthers(id, syncs, diskAllowance*d.cfg.SlowAfter),
+	for i, h := range judged {
+		h.verdict = verdict{
+			given: true, distant: answers[i].floor > d.SlowAfter,
+			answers: timesOthers(i, answers, d.SlowAfter), syncs: timesOthers(i, syncs, diskAllowance*d.SlowAfter),
 		}
 	}
 }
 
-func timesOthers(id keyspace.NodeID, delays map[keyspace.NodeID]delay, harmless time.Duration) uint64 {
-	if delays[id].steady <= harmless {
+func timesOthers(i int, delays []delay, harmless time.Duration) uint64 {
+	if delays[i].steady <= harmless {
 		return 0
 	}
 	var others []time.Duration
 	for other, d := range delays {
-		if other != id {
+		if other != i {
 			others = append(others, d.usual)
 		}
 	}
 	slices.Sort(others)
-	return uint64(delays[id].steady / max(others[(len(others)-1)/2], 1))
+	return uint64(delays[i].steady / max(others[(len(others)-1)/2], 1))
 }
 
 // judgeSelf makes the node slow on its neighbours' word, and well after its probation.
-func (d *Detector) judgeSelf(now time.Duration, neighbours []Neighbour) {
-	maps.DeleteFunc(d.heard, func(_ keyspace.NodeID, o opinion) bool { return now > o.until })
-	switch cause, slow := d.diagnose(now), d.slow != ""; {
+func (d *detector) judgeSelf(now time.Duration, links []*link) {
+	var heard opinions
+	for _, l := range links {
+		if now < l.opinionUntil {
+			heard = append(heard, l.opinion)
+		}
+	}
+	switch cause, slow := d.diagnose(now, heard), d.slow != ""; {
 	case cause != "" && slow:
 		d.wellAt = now + d.probation
-	case cause != "" && canBeSpared(neighbours):
+	case cause != "" && canBeSpared(links):
 		if now > d.wellAt+relapseTime {
 			d.probation = 0
 		}
@@ -96,12 +100,12 @@ func (d *Detector) judgeSelf(now time.Duration, neighbours []Neighbour) {
 
 // canBeSpared reports whether half of the neighbourhood would still lead. Slow nodes are idle, and so
 // make their heirs look slow: without this limit, the load would be passed round in ever larger lumps.
-func canBeSpared(neighbours []Neighbour) bool {
+func canBeSpared(links []*link) bool {
 	leading, slow := 0, 1
-	for _, n := range neighbours {
-		if n.Live && n.Slow {
+	for _, l := range links {
+		if l.Live && l.Slow != "" {
 			slow++
-		} else if n.Live {
+		} else if l.Live {
 			leading++
 		}
 	}
@@ -109,30 +113,33 @@ func canBeSpared(neighbours []Neighbour) bool {
 }
 
 // diagnose returns why the node is slow just now, if it is.
-func (d *Detector) diagnose(now time.Duration) health.Slowness {
+func (d *detector) diagnose(now time.Duration, heard opinions) health.Slowness {
 	starved, times := d.self.starved(1.1), uint64(slowTimes)
 	if starved || d.slow != "" {
 		times = suspectTimes
 	}
-	late := d.most(func(v verdict) bool { return v.answers >= times })
-	if !d.most(func(v verdict) bool { return v.syncs >= times }) {
+	late := heard.most(func(v verdict) bool { return v.answers >= times })
+	if !heard.most(func(v verdict) bool { return v.syncs >= times }) {
 		d.syncedAt = now
 	}
 	switch {
 	case late && starved:
 		return health.CPU
-	case late && (!d.busy() || d.most(func(v verdict) bool { return v.distant })):
+	case late && (!d.busy(heard) || heard.most(func(v verdict) bool { return v.distant })):
 		return health.Network
-	case !late && now > d.syncedAt && (d.slow != "" || now > d.syncedAt+syncPatience || d.self.readTime() > d.cfg.SlowAfter/2):
+	case !late && now > d.syncedAt && (d.slow != "" || now > d.syncedAt+syncPatience || d.self.readTime() > d.SlowAfter/2):
 		return health.Disk
 	}
 	return ""
 }
 
+// opinions are the neighbours' latest probes.
+type opinions []probe
+
 // most reports whether most of the neighbours that have a verdict, and at least two, say something.
-func (d *Detector) most(says func(verdict) bool) bool {
+func (heard opinions) most(says func(verdict) bool) bool {
 	ayes, all := 0, 0
-	for _, o := range d.heard {
+	for _, o := range heard {
 		if o.given {
 			all++
 		}
@@ -143,9 +150,9 @@ func (d *Detector) most(says func(verdict) bool) bool {
 	return ayes >= 2 && 2*ayes > all
 }
 
-func (d *Detector) busy() bool {
+func (d *detector) busy(heard opinions) bool {
 	var rates []float64
-	for _, o := range d.heard {
+	for _, o := range heard {
 		rates = append(rates, float64(o.rate))
 	}
 	slices.Sort(rates)
