@@ -70,11 +70,10 @@ func assemble(cfg Config, s *store.Store) (*Member, error) {
 	// A range forgets ids by its leader's window, so one node's own would do for all that it leads.
 	cfg.Host.IDWindow = idWindow(cfg, s)
 	m.Desk = dateline.Desk{Boot: m.Liveness.Boot(), Clock: m.Clock, Window: cfg.Host.IDWindow}
-	m.Router = route.New(route.Config{Runtime: rt, Clock: m.Clock, Window: m.Desk.Window, Links: forward.New(forward.Config{
+	m.Router = route.New(route.Config{Runtime: rt, Clock: m.Clock, Window: m.Desk.Window, AwaitTime: true, Links: forward.New(forward.Config{
 		Self: m.Node, Runtime: rt, Workers: m.Workers, Beat: m.Beat, Desk: m.Desk, Budget: cfg.Budget,
 		Network: network, Mux: cfg.Mux, Host: local{m}, Locate: local{m}.locate,
 	})})
-	m.Router.AwaitTime()
 	if err := m.openHost(cfg, s, network); err != nil {
 		return nil, err
 	}

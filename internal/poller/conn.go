@@ -20,8 +20,8 @@ import (
 // ErrNotReady is what Read returns when nothing more has come. It is a temporary net.Error, so TLS can go on after it.
 var ErrNotReady error = syscall.EAGAIN
 
-// ErrAllowance is what Read returns when it has had all that Allow gave it. It is temporary too, but no wake-up follows.
-var ErrAllowance error = syscall.EINTR
+// ErrTurnOver is what Read returns when it has had all that Allow gave it. It is temporary too, but no wake-up follows.
+var ErrTurnOver error = syscall.EINTR
 
 // Conn is a socket that waits as any net.Conn does until it is watched, and never afterwards.
 // One goroutine at a time may read, write or flush it.
@@ -89,7 +89,7 @@ func (c *Conn) Allow(bytes int64) { c.allowance = bytes }
 // Read implements net.Conn.
 func (c *Conn) Read(b []byte) (int, error) {
 	if c.allowance <= 0 {
-		return 0, ErrAllowance
+		return 0, ErrTurnOver
 	}
 	n, err := c.receive(b)
 	c.allowance -= int64(n)

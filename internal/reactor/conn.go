@@ -18,9 +18,6 @@ const (
 	keptBytes = 8 << 10
 )
 
-// ErrTurnOver has a connection wait for the node's other work, and then go on.
-var ErrTurnOver = errors.New("the connection has had its turn")
-
 // errUnasked ends a connection whose client has TLS answer it, as a change of keys does, and does not read. No budget counts those answers.
 var errUnasked = errors.New("reading the connection left more to write")
 
@@ -70,7 +67,7 @@ func (c *Conn) turn() {
 	c.reading = err == poller.ErrNotReady
 	switch err {
 	case nil, poller.ErrNotReady:
-	case ErrTurnOver, poller.ErrAllowance:
+	case poller.ErrTurnOver:
 		c.Wake()
 	default:
 		c.open = false

@@ -26,7 +26,7 @@ type Protocol interface {
 	// Greet does the handshake, and reports whether the client is welcome.
 	Greet() bool
 	// Read serves requests until it must stop. It returns nil if it will Wake the connection when it can go on, and
-	// ErrTurnOver if it could go on at once. Otherwise it returns the Stream's error, or any other to hang up.
+	// poller.ErrTurnOver if it could go on at once. Otherwise it returns the Stream's error, or any other to hang up.
 	Read() error
 	// Replies returns those that are ready. It may keep the buffer, or build them in it. Sent follows before the next call.
 	Replies(buffer []byte) []byte

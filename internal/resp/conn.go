@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchkv/larch/internal/auth"
 	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/poller"
 	"github.com/larchkv/larch/internal/reactor"
 	"github.com/larchkv/larch/internal/stall"
 )
@@ -106,7 +107,7 @@ func (c *conn) admit() (err error) {
 			}
 		}
 	}
-	return reactor.ErrTurnOver
+	return poller.ErrTurnOver
 }
 
 // linger ends a connection once it has had its replies. The client may still be sending.

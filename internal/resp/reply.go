@@ -27,8 +27,6 @@ func (t *task) appendReply(b []byte) []byte {
 	switch {
 	case t.problem != "":
 		return redcon.AppendError(b, t.problem)
-	case t.render == nil && len(b) == 0 && len(t.text) > largeBytes:
-		return t.text
 	case t.render == nil:
 		return append(b, t.text...)
 	}

@@ -148,7 +148,7 @@ func (r *Router) objection(f *flight, resumed bool, quota *admission.Quota) outc
 	case len(r.flights) >= r.cfg.MaxCalls || r.bytes+f.bytes > r.cfg.MaxBytes:
 		return crowded
 	case resumed || c.System():
-	case c.Writes() && (r.earliest == never || c.Born != 0 && c.Born < r.earliest):
+	case c.Writes() && (r.cfg.AwaitTime || c.Born != 0 && c.Born < r.earliest):
 		return timeless
 	case !c.Patient && !quota.Take(c):
 		return overloaded

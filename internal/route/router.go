@@ -55,6 +55,9 @@ type Config struct {
 	Clock   *sched.ClusterClock // dates writes; it must have heard cluster time by the first
 	Window  time.Duration       // the id window; see also SetWindow
 	Links   Links
+	// AwaitTime has users' writes refused until TimeHeard. A node that has just started may be any amount behind
+	// the cluster's time, and what it dated then would be taken for a command that had been held up.
+	AwaitTime bool
 
 	Timeout time.Duration // how long Submit keeps trying
 	// Beyond this many unfinished calls, or bytes in them, new ones end Overloaded.
@@ -111,27 +114,20 @@ func (r *Router) SetAdmission(c *admission.Controller) {
 	r.admission = c
 }
 
-// AwaitTime makes the Router refuse users' writes until TimeHeard. A node that
-// has just started may be any amount behind the cluster's time, and what it
-// dated then would be taken for a command that had been held up.
-func (r *Router) AwaitTime() {
-	r.mu.Lock()
-	defer r.unlock()
-	r.earliest = never
-}
-
 // TimeHeard ends AwaitTime, except for writes that were dated long before now.
 func (r *Router) TimeHeard() {
 	r.mu.Lock()
 	defer r.unlock()
-	r.earliest = min(r.earliest, r.cfg.Clock.Now()-harmlessLag)
+	if r.cfg.AwaitTime {
+		r.cfg.AwaitTime, r.earliest = false, r.cfg.Clock.Now()-harmlessLag
+	}
 }
 
 // KnowsTime reports whether the Router's clock is fit to date writes.
 func (r *Router) KnowsTime() bool {
 	r.mu.Lock()
 	defer r.unlock()
-	return r.earliest != never
+	return !r.cfg.AwaitTime
 }
 
 // Learn takes in a range, the directory's included, for those keys of which nothing newer is known.

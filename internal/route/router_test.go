@@ -299,8 +299,7 @@ func TestStaleIsBelievedOnlyOnceTheWindowHasPassed(t *testing.T) {
 }
 
 func TestNoWriteIsDatedByAClockThatHasNotBeenSet(t *testing.T) {
-	w := newWorld(route.Config{}, func(_ keyspace.NodeID, c *command.Call) { done(c) })
-	w.AwaitTime()
+	w := newWorld(route.Config{AwaitTime: true}, func(_ keyspace.NodeID, c *command.Call) { done(c) })
 	w.submit("a", command.Incr).want(t, command.Unavailable)
 	w.submit("a", command.Get).want(t, command.Done)
 

@@ -6,6 +6,7 @@ import (
 	"github.com/larchkv/larch/internal/budget"
 	"github.com/larchkv/larch/internal/call"
 	"github.com/larchkv/larch/internal/pace"
+	"github.com/larchkv/larch/internal/poller"
 	"github.com/larchkv/larch/internal/reactor"
 	"github.com/larchkv/larch/internal/stall"
 	"github.com/larchkv/larch/internal/stream"
@@ -88,7 +89,7 @@ func (st *session) serve() error {
 		}
 		left -= max(before-len(st.unread.Entries), leastPieceBytes)
 	}
-	return reactor.ErrTurnOver
+	return poller.ErrTurnOver
 }
 
 // next reads a message, if there is memory for it.
