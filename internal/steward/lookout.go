@@ -16,7 +16,7 @@ const (
 	calmTime = 3 * time.Second
 	// multiplyTime is the same while ranges are being split wholesale, when no two nodes' counts can be compared.
 	multiplyTime = 1500 * time.Millisecond
-	// lullTime is the same when traffic stops, lest a short lull undo all that was done for it.
+	// lullTime is the same, at most, while traffic has stopped, lest a short lull undo all that was done for it.
 	lullTime = 15 * time.Second
 	// rushTime is how long new neighbours go ungreeted after several nodes have joined in one round.
 	rushTime = time.Second
@@ -43,7 +43,8 @@ type lookout struct {
 	nextProbe  time.Duration
 	calmAt     time.Duration
 	rushEnds   time.Duration
-	lastRate   float64
+	lull       bool
+	lullEnds   time.Duration // at the latest
 }
 
 // told is what a stranger said of itself.
@@ -114,17 +115,17 @@ func (l *lookout) noteSplits(splits, ranges int) {
 	}
 }
 
-// noteRate pauses balancing if the node's traffic has just fallen away. The directory's
+// noteRate finds a lull, which lasts from when a busy node's traffic falls away until it is back. The directory's
 // does not count: it comes in bursts, and one is over just when new ranges are to be spread.
 func (l *lookout) noteRate() {
 	rate := l.receiver.current.Led[placement.Rate]
 	if w := l.wards[keyspace.DirectoryRange]; w != nil {
 		rate -= w.Weight[placement.Rate]
 	}
-	if l.lastRate >= busyRate && rate < l.lastRate/2 {
-		l.calmAt = max(l.calmAt, l.now()+lullTime)
+	if rate >= busyRate {
+		l.lullEnds = l.now() + lullTime
 	}
-	l.lastRate = rate
+	l.lull = rate < busyRate/2 && l.now() < l.lullEnds
 }
 
 func readLoad(encoded string) (placement.Load, bool) {

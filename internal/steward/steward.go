@@ -204,7 +204,7 @@ func (s *Steward) round() {
 	s.splitter.round(led)
 	if !s.cfg.Still && !s.cfg.Host.Stats().Leaving {
 		s.mover.scatter(led)
-		if s.now() >= s.lookout.calmAt {
+		if s.now() >= s.lookout.calmAt && !s.lookout.lull {
 			s.mover.balance(led)
 		}
 	}
