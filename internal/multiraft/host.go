@@ -109,6 +109,9 @@ func DefaultTuning(cores int, memoryBytes int64) Tuning {
 	}
 }
 
+// electionGap is the mean time between the elections that a node causes by coming back from a reboot.
+const electionGap = time.Millisecond
+
 // ErrNoReplica ends an operation on a range that is not here, or not running just now.
 // Package replica has the other errors with which one can end.
 var ErrNoReplica = errors.New("this node has no such replica")
@@ -198,7 +201,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 		settings: replica.Settings{
 			Runtime: rt, Clock: cfg.Clock, Observer: cfg.Observer, Boot: cfg.Liveness.Boot(),
 			Window: cfg.IDWindow, TrimEntries: cfg.TrimEntries, Patience: cfg.FollowerPatience, ApplyBytes: cfg.ApplyBytes,
-			CrossCheck: cfg.CrossCheck,
+			Stagger: time.Duration(len(cfg.Store.Logs)) * electionGap, CrossCheck: cfg.CrossCheck,
 		},
 		env: apply.Env{
 			Store: cfg.Store.State, Cache: rowcache.New(cfg.RowCacheBytes, rt.Random()),

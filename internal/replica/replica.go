@@ -73,6 +73,7 @@ type Settings struct {
 	TrimEntries uint64
 	ApplyBytes  int64         // handed to the apply worker and not yet applied
 	Patience    time.Duration // how long entries are kept for an absent follower
+	Stagger     time.Duration // the time over which doubted replicas rejoin their ranges
 	CrossCheck  bool          // see crosscheck.go
 }
 

@@ -56,6 +56,9 @@ type inquiry struct {
 	beyond uint64
 	// patientUntil is for how long it waits for all, which spares the range an election.
 	patientUntil time.Duration
+	// turnAt is when it may end once all have answered, if the range can do without us until then. That deposes the leader, and
+	// thousands of elections at once would each take as long as all of them together.
+	turnAt time.Duration
 }
 
 type testimony struct {
@@ -98,13 +101,32 @@ func (r *Replica) pursueInquiry() {
 	if q.beyond == 0 && r.now >= q.patientUntil && r.majorityTestified() {
 		q.beyond, q.askAt = q.term+1, r.now
 	}
-	if len(r.unheard()) == 0 && !hopeless || q.beyond != 0 && r.majorityTestified() {
+	heardAll := len(r.unheard()) == 0 && !hopeless
+	if heardAll && q.turnAt == 0 {
+		q.turnAt = r.now + time.Duration(r.Runtime.Random()%uint64(r.Stagger+1))
+	}
+	switch {
+	case heardAll && r.now < q.turnAt && r.spared():
+		q.askAt = q.turnAt
+	case heardAll, q.beyond != 0 && r.majorityTestified():
 		r.StopWaiting()
-	} else if r.now >= q.askAt {
+	case r.now >= q.askAt:
 		q.askAt = r.now + sched.Jitter(r.Runtime, askPeriod)
 		// Even those who have answered: they may since have removed the one who has not.
 		r.askAround(q.number)
 	}
+}
+
+// spared reports whether a majority of the voters seem able to serve without us.
+func (r *Replica) spared() bool {
+	q, able := r.inquiry, 0
+	for _, m := range q.members.Members {
+		_, trusted := q.trusted[m.Replica]
+		if n := r.host.Neighbour(m.Node); trusted && !m.Learner && (n.Fit() || n.Boot == 0) { // it may answer before it beats
+			able++
+		}
+	}
+	return able >= q.members.Majority()
 }
 
 // majorityTestified reports whether a majority of the voters, without us, have answered in this

@@ -400,3 +400,44 @@ func TestMovesHoldUpNoCommand(t *testing.T) {
 	}
 	t.Log("the slowest command took", slowest)
 }
+
+func TestARebootedNodeDoesNotDeposeAllItsLeadersAtOnce(t *testing.T) {
+	const ranges = 300
+	f := newFleet(t, 3, 1, func(c *cluster.Config) { c.Steward.Still = true })
+	f.split(ranges)
+	f.within(30*time.Second, nil)
+	m := f.Machine(2)
+	m.LosePower()
+	f.Run(5 * time.Second)
+	m.Start()
+	vouched := 0
+	for vouched < ranges {
+		f.Run(20 * time.Millisecond)
+		before := vouched
+		if vouched = f.count(observe.ReplicaVouched); vouched-before > ranges/4 || f.Now() > 10*time.Minute {
+			t.Fatalf("%d replicas rejoined in 20 ms, and %d before that", vouched-before, before)
+		}
+	}
+	f.within(5*time.Second, nil)
+}
+
+func TestLeadershipsAreSharedSoonAfterAnOutage(t *testing.T) {
+	const ranges = 18
+	f := newFleet(t, 3, 1, func(c *cluster.Config) { c.Steward.SplitRate = 0 })
+	f.split(ranges)
+	f.within(time.Minute, f.even())
+	var serve func()
+	serve = func() {
+		f.send(key(f.IntN(ranges)), command.Command{Op: command.Exists}, func(*command.Call) {})
+		f.After(200*time.Microsecond, serve)
+	}
+	serve()
+	f.Run(3 * time.Second)
+	f.Machine(2).Kill()
+	f.Machine(3).Kill()
+	f.Run(2 * time.Second)
+	f.Machine(2).Start()
+	f.Run(time.Second)
+	f.Machine(3).Start()
+	f.Require("all lead their share", 10*time.Second, func() bool { return f.Machine(3).Member() != nil && f.even()() == nil })
+}
