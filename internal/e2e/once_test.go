@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -154,4 +155,43 @@ func TestARepeatThatWaitedThroughAShortPauseIsKnown(t *testing.T) {
 	must(t, conn.SetDeadline(time.Now().Add(patience)))
 	_, _ = conn.Read(make([]byte, 1)) // any answer will do, or a closed connection
 	c.script("STOCK.GET sku -> [5 0]")
+}
+
+// A node makes allowance for a short pause only for a while. A connection that has no room may be read later than that.
+func TestARepeatThatIsReadLongAfterAShortPauseIsKnown(t *testing.T) {
+	const window = 8 * time.Second
+	c := start(t, devcluster.Config{Flags: []string{"--id-window", window.String()}})
+	must(t, c.ports[0].Set(t.Context(), "big", strings.Repeat("v", 1<<20), 0).Err())
+	clog := strings.Repeat("GET big\r\n", 100)
+	sends := map[string]struct{ before, during string }{
+		"clogged-before": {before: clog},
+		"clogged-during": {during: clog + strings.Repeat("PING\r\n", 2000)}, // more than one read takes
+	}
+	conns, began := map[string]net.Conn{}, time.Now()
+	for key, send := range sends {
+		conn, err := net.Dial("tcp", c.Node(0).Resp)
+		must(t, err)
+		defer conn.Close()
+		conns[key] = conn
+		fmt.Fprint(conn, send.before)
+		c.script("STOCK.ADD " + key + " 5 delivery -> 5")
+	}
+
+	time.Sleep(time.Until(began.Add(window * 85 / 100)))
+	c.Node(0).Pause()
+	time.Sleep(window / 20) // for the signal to land
+	for key, conn := range conns {
+		fmt.Fprint(conn, sends[key].during+"STOCK.ADD "+key+" 5 delivery\r\nQUIT\r\n")
+	}
+	if time.Since(began) > window {
+		t.Skip("the machine is too slow to repeat a command within its window")
+	}
+	time.Sleep(window * 2 / 5)
+	c.Node(0).Resume()
+	time.Sleep(window / 4)
+	for key, conn := range conns {
+		must(t, conn.SetDeadline(time.Now().Add(patience)))
+		_, _ = io.Copy(io.Discard, conn) // any answers will do, or a closed connection
+		c.script("STOCK.GET " + key + " -> [5 0]")
+	}
 }

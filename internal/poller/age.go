@@ -11,12 +11,13 @@ type age struct {
 	arrived time.Time // what was last read came no earlier
 	ahead   int       // bytes that came between arrived and mark, and are still unread
 	mark    time.Time // all other bytes came later
-	empty   bool      // the last read left nothing
+	awaited bool      // the reader found nothing, and so will read as soon as more is noticed
 }
 
 // before precedes a read. The socket was first found readable, since the last one, at noticed.
+// That is late if the process stood still, which only a reader that comes at once can allow for.
 func (a *age) before(now, noticed time.Time, unread func() int) {
-	if a.empty && noticed.After(a.mark) {
+	if a.awaited && noticed.After(a.mark) {
 		a.mark = noticed
 	}
 	if a.ahead > 0 {
@@ -30,7 +31,7 @@ func (a *age) before(now, noticed time.Time, unread func() int) {
 
 // after follows the read that began at a time.
 func (a *age) after(began time.Time, bytes int, empty bool) {
-	a.ahead, a.empty = a.ahead-bytes, empty
+	a.ahead -= bytes
 	if empty {
 		a.mark, a.ahead = began, 0
 	}

@@ -17,6 +17,7 @@ func TestInputLooksAsOldAsItMayBeAndNoMoreThanTwice(t *testing.T) {
 		}
 	}
 	a.after(now, 0, true)
+	a.awaited = true
 	for _, unheeded := range []time.Duration{0, time.Minute, 0} {
 		now = now.Add(time.Hour)
 		a.before(now, now.Add(-unheeded), func() int { return 100 })

@@ -80,8 +80,8 @@ func (c *Conn) move(call func(fd uintptr), b []byte) (int, error) {
 // Moved counts the bytes that the socket has given and taken since it was watched.
 func (c *Conn) Moved() uint64 { return c.total }
 
-// Waited returns for how long what was last read may have been in this machine.
-func (c *Conn) Waited() time.Duration { return time.Since(c.age.arrived) }
+// Arrived returns the earliest that what was last read can have come to this machine.
+func (c *Conn) Arrived() time.Time { return c.age.arrived }
 
 // Allow has Read fail once it has returned that many more bytes. That bounds the work of a layer above, such as TLS, which reads until it has a result.
 func (c *Conn) Allow(bytes int64) { c.allowance = bytes }
@@ -92,7 +92,7 @@ func (c *Conn) Read(b []byte) (int, error) {
 		return 0, ErrTurnOver
 	}
 	n, err := c.receive(b)
-	c.allowance -= int64(n)
+	c.allowance, c.age.awaited = c.allowance-int64(n), err == ErrNotReady
 	return n, err
 }
 

@@ -19,8 +19,9 @@ type input struct {
 	bytes   int      // that it has from the account
 	claimed bool     // it has the purse's request instead
 
-	born   time.Duration // the earliest that its last bytes can have arrived
-	joined bool          // the server was open by then
+	arrived time.Time     // the earliest that its last bytes can have come
+	born    time.Duration // that as a date; it is made once, since Date soon forgets a pause
+	joined  bool          // the server was open by then
 }
 
 // parse returns the next command's task. If that is nil and so is the error, it waits for memory, or the client has finished.
@@ -57,8 +58,8 @@ func (c *conn) fill() error {
 		return err
 	}
 	c.parser.filled(n)
-	if node := c.server.node.Load(); node != nil {
-		c.joined, c.born = true, node.Date()-c.Socket.Waited()
+	if node, arrived := c.server.node.Load(), c.Socket.Arrived(); node != nil && !arrived.Equal(c.arrived) {
+		c.joined, c.arrived, c.born = true, arrived, node.Date()-time.Since(arrived)
 	}
 	c.grant, c.denied = c.login.Grant()
 	if pause.Paused(c.Socket.Conn) { // last, since the process may have stood still just before it looked at the clock

@@ -167,6 +167,24 @@ func FuzzConnection(f *testing.F) {
 	})
 }
 
+// Or the first write after a quiet spell would be refused as too old.
+func TestACommandIsNotDatedFromTheSilenceBeforeIt(t *testing.T) {
+	f := new(fake)
+	held := f.hold(func(*command.Call) bool { return true })
+	s := serve(t, f, Config{})
+	date, c := s.node.Load().Date, s.dial(t)
+	c.script("PING => PONG")
+	time.Sleep(500 * time.Millisecond)
+	sent := date()
+	c.send("INCR a")
+	call := next(t, held)
+	if early := sent - call.Born; early > 250*time.Millisecond {
+		t.Errorf("it is dated %v before it was sent", early)
+	}
+	f.finish(call)
+	c.expect("1")
+}
+
 // A repeat must not look new because it waited in the socket while its connection was not read.
 func TestCommandsAreDatedFromBeforeTheyWaitedInTheSocket(t *testing.T) {
 	f := new(fake)
