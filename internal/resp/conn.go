@@ -42,6 +42,7 @@ type conn struct {
 
 	settled []*lane // swapped with the inbox's
 	calls   []*command.Call
+	widest  int // the most lanes that those, and the pipeline, have grown for
 }
 
 // inbox is where answers land, from any goroutine.
@@ -85,6 +86,11 @@ func (c *conn) Read() error {
 	err := c.admit()
 	c.collect()
 	c.submit()
+	if p := &c.pipeline; len(p.lanes) > 0 {
+		c.widest = max(c.widest, len(p.lanes))
+	} else if c.widest > turnParts { // no budget counts these, and they never shrink
+		c.widest, p.lanes, p.ready, c.calls, c.settled, c.inbox.lanes = 0, map[string]*lane{}, nil, nil, nil, nil
+	}
 	if len(c.out) > before {
 		c.Wake() // to write those, or to use the room that they have left
 	}

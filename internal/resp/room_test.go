@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -107,4 +108,28 @@ func TestReadsThatFindALeaderOverloadedGoAgain(t *testing.T) {
 		return refuse
 	}
 	serve(t, busy, Config{}).dial(t).script("GET a => nil", "GET never => -TRYAGAIN")
+}
+
+func TestAnIdleConnectionKeepsLittleOfAWidePipeline(t *testing.T) {
+	const connections = 16
+	s, wide := serve(t, new(fake), Config{}), []byte("EXISTS")
+	for i := range maxArguments - 1 {
+		wide = fmt.Append(wide, " ", i)
+	}
+	heap := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.GC() // the second empties the pools
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	before := heap()
+	for range connections {
+		c := s.dial(t)
+		c.script(string(wide) + " => 0")
+		c.script("PING => PONG")
+	}
+	if kept := (heap() - before) / connections; kept > 64<<10 {
+		t.Errorf("each keeps %d KiB that no budget counts", kept>>10)
+	}
 }
