@@ -1,6 +1,7 @@
 package call_test
 
 import (
+	"reflect"
 	"runtime"
 	"slices"
 	"strings"
@@ -141,6 +142,17 @@ func TestAReplyToACallThatIsGoneIsDropped(t *testing.T) {
 	settled, _ := p.exchange(echo)
 	if !slices.Equal(settled, []*command.Call{kept}) || kept.Results[0].Value != "b" || gone.Status != command.Unknown {
 		t.Fatalf("%d calls were settled; they are %+v and %+v", len(settled), gone.Reply, kept.Reply)
+	}
+}
+
+func TestTheLargestReplyFitsInAMessage(t *testing.T) {
+	p := newPair(t)
+	c := p.ask("k", append(slices.Repeat([]command.Op{command.Exists}, command.MaxCommands-1), command.Get)...)
+	want := slices.Repeat([]command.Result{{Found: true, N: -1 << 63, Held: -1 << 63}}, command.MaxCommands)
+	want[0], want[command.MaxCommands-1] = command.Result{N: 1}, command.Result{Value: strings.Repeat("v", command.MaxValueBytes)}
+	p.exchange(func(c *command.Call) { c.Results = slices.Clone(want) })
+	if !reflect.DeepEqual(c.Results, want) {
+		t.Fatal("the results changed on their way")
 	}
 }
 

@@ -149,6 +149,7 @@ func TestStream(t *testing.T) {
 	ask(command.Forbidden, "k", command.Command{Op: command.Lookup})
 	ask(command.Forbidden, "k", command.Command{Op: command.Publish})
 	ask(command.Invalid, "k", command.Command{Op: command.Del}, command.Command{Op: command.Publish})
+	ask(command.Invalid, "k", get, get) // the reply might not fit in a message
 	far := ask(command.Elsewhere, "far", get)
 	s.send()
 	check(t, s.conn.CloseWrite())

@@ -29,3 +29,21 @@ func TestAConnectionExpiresOnlyOnceItHasStoodStillForItsPatience(t *testing.T) {
 		time.Sleep(2 * period) // for the watchdog's goroutine to end, which synctest requires
 	})
 }
+
+// A client that holds what others wait for has less patience. Whether it is ended must not depend on who is looked at first.
+func TestEndingOneConnectionSparesNoOtherThatWasDue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const period, connections = time.Second, 3
+		var ended atomic.Int64
+		d := watchdog.New(period)
+		look := func() (uint64, time.Duration) { return 0, period + time.Duration(ended.Load())*time.Hour }
+		defer time.Sleep(2 * period) // for the watchdog's goroutine to end
+		for range connections {
+			defer d.Watch(look, func() { ended.Add(1) })()
+		}
+		time.Sleep(2*period + period/2)
+		if ended.Load() != connections {
+			t.Errorf("%d of %d connections that had stood still alike were ended", ended.Load(), connections)
+		}
+	})
+}
