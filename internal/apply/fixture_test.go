@@ -37,7 +37,7 @@ type node struct {
 	full     bool // entries say that the disks are
 }
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
