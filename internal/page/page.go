@@ -139,13 +139,27 @@ func (c *Cursor) Next() bool {
 func digitAt(packed []byte, i int) byte { return '0' + packed[i>>1]>>(i&1*4)&15 }
 
 func (c *Cursor) nextInFull() bool {
-	r := wire.Read(c.rest[1:])
-	shared, tail, value := r.Uint(), r.Bytes(), r.Bytes()
-	if r.Err() != nil || shared > uint64(len(c.Key)) {
+	shared, tail, value, rest, ok := readInFull(c.rest)
+	if !ok || uint(shared) > uint(len(c.Key)) {
 		return c.fail()
 	}
-	c.Key, c.Value, c.ends, c.rest = append(c.Key[:shared], tail...), value, endsOf(value), r.Rest()
+	c.Key, c.Value, c.ends, c.rest = append(c.Key[:shared], tail...), value, endsOf(value), rest
 	return true
+}
+
+// readInFull reads the pair with which data begins, which is not brief.
+func readInFull(data []byte) (shared int, tail, value, rest []byte, ok bool) {
+	// Each of an id's three numbers is one byte.
+	if len(data) > 3 && data[1]|data[2] < 0x80 {
+		at := 3 + int(data[2])
+		if at < len(data) && data[at] < 0x80 && at+int(data[at]) < len(data) {
+			end := at + 1 + int(data[at])
+			return int(data[1]), data[3:at], data[at+1 : end], data[end:], true
+		}
+	}
+	r := wire.Read(data[1:])
+	shared, tail, value = int(r.Uint()), r.Bytes(), r.Bytes()
+	return shared, tail, value, r.Rest(), r.Err() == nil
 }
 
 func (c *Cursor) fail() bool {
@@ -163,9 +177,8 @@ func Find(data, key, scratch []byte) (value []byte, found bool) {
 	for at := 0; at < len(data); {
 		head := int(data[at])
 		if head < brief {
-			r := wire.Read(data[at+1:])
-			shared, tail, value := int(r.Uint()), r.Bytes(), r.Bytes()
-			at, length, before = len(data)-len(r.Rest()), shared+len(tail), endsOf(value)
+			shared, tail, value, rest, _ := readInFull(data[at:])
+			at, length, before = len(data)-len(rest), shared+len(tail), endsOf(value)
 			if shared > matched {
 				continue
 			}

@@ -67,6 +67,9 @@ func beginName(b []byte, key string, kind byte) []byte {
 }
 
 func escape(b []byte, key string) []byte {
+	if strings.IndexByte(key, 0) < 0 {
+		return append(b, key...)
+	}
 	return append(b, strings.ReplaceAll(key, "\x00", "\x00\xff")...)
 }
 
