@@ -22,7 +22,6 @@ import (
 	"github.com/larchkv/larch/internal/observe"
 	"github.com/larchkv/larch/internal/raftlog"
 	"github.com/larchkv/larch/internal/rowcache"
-	"github.com/larchkv/larch/internal/sched"
 	"github.com/larchkv/larch/internal/sim/world"
 	"github.com/larchkv/larch/internal/state"
 )
@@ -108,19 +107,9 @@ func (t traffic) run(b *testing.B) {
 			compactAll(b, store)
 		}
 	})
-	helper := make(chan sched.Task, 100)
-	compactor.Go(func() {
-		for task := range helper {
-			task.Run()
-		}
-	})
 	apply := func(n int, e *pb.Entry) {
 		m := machines[n%t.ranges]
-		if t.perEntry > batchRequests {
-			helper <- m.LookAhead([]*pb.Entry{e})
-		}
 		_, err := m.Apply(e, nil)
-		m.EndLookAhead()
 		if m.UnsavedBytes() >= t.saveBytes {
 			err = errors.Join(err, m.Save())
 			select {
@@ -146,7 +135,6 @@ func (t traffic) run(b *testing.B) {
 	}
 	b.StopTimer()
 	close(saved)
-	close(helper)
 	compactor.Wait()
 	holds := 0
 	for _, m := range machines {

@@ -65,9 +65,6 @@ type Machine struct {
 	clockAt  time.Duration // the local time at which meta.Clock was last advanced
 	tokenAt  time.Duration // by the range's clock, no token has been filed since
 
-	ahead   *lookAhead
-	aheadAt int // the requests that have been applied since it began
-
 	name, payload []byte // scratch
 	replayed      command.Call
 }
@@ -194,7 +191,6 @@ func (m *Machine) save() error {
 // noteSaved follows each save, and must come before any other machine takes over keys from this one.
 func (m *Machine) noteSaved(meta *state.Meta) {
 	m.saved = meta.Applied.Index
-	m.EndLookAhead()
 	m.shared.current.Store(&interval{desc: meta.Range})
 	m.event(observe.StateSaved)
 }

@@ -43,9 +43,6 @@ func (m *Machine) forgetReplayed() {
 
 // write applies one request, unless it has come to the wrong range or at the wrong time.
 func (m *Machine) write(call *command.Call) (err error) {
-	if m.ahead != nil {
-		m.followLookAhead()
-	}
 	call.Status, call.Results = command.Done, call.Results[:0]
 	switch {
 	case !m.owns(call):

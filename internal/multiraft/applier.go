@@ -134,9 +134,6 @@ func (a *applier) answer(read confirm.Read) error {
 	return nil
 }
 
-// lookAheadBytes of entries is about a hundred commands. Fewer are applied before another worker could help.
-const lookAheadBytes = 8 << 10
-
 // work applies committed entries, if there is still a machine to apply them to.
 func (a *applier) work(w *replica.Work) (err error) {
 	h, entries := a.group.host, w.Entries
@@ -150,10 +147,6 @@ func (a *applier) work(w *replica.Work) (err error) {
 	}
 	if h.keeper.cold.Load() && !w.Leading { // a leader has done so as the writes came in
 		a.machine.Prefetch(entries)
-	}
-	if w.Weight >= lookAheadBytes {
-		h.fetchers.Submit(a.machine.LookAhead(entries))
-		defer a.machine.EndLookAhead()
 	}
 	return a.apply(w, entries)
 }

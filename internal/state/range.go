@@ -25,8 +25,6 @@ type Range struct {
 	trees [trees]tree
 	freed int64 // the owner's addition to the garbage of the rows, since the last save
 
-	trusted *SavedIDs
-
 	// mu orders the batches that change the range, and guards its trees.
 	mu        sync.Mutex
 	span      keyspace.Span // as saved
@@ -45,11 +43,6 @@ func (r *Range) Get(t Tree, key []byte, use func(value []byte) error) error {
 	hash := run.Hash(key)
 	if value, found := r.trees[t].memtable.get(key, hash); found {
 		return use(value)
-	}
-	if t == IDs && r.trusted != nil {
-		if value, found := r.trusted.table.get(key, hash); found {
-			return use(value)
-		}
 	}
 	return r.trees[t].get(key, hash, true, use)
 }
@@ -139,7 +132,6 @@ func (r *Range) Save(meta *Meta) error {
 
 // stage moves the memtables into the trees, and into a batch with the Meta.
 func (r *Range) stage(b *batch, meta *Meta) {
-	r.trusted = nil
 	for t := range trees {
 		r.push(b, t, r.unsaved(t, Bounds{}))
 		r.trees[t].memtable.reset()
