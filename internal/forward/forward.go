@@ -1,7 +1,8 @@
 // Package forward carries calls from the node that was asked to the node that leads, over the peers' network.
 // See package call, of which each pair of nodes has a Client and a Server in each direction.
 //
-// On a busy node, calls go at the beginning of a round, and so reach their leader within its own.
+// Calls wait for no round here, since their clients' sockets were read at the beginning of one. They are flushed by a task
+// behind the round's others, and so share a message, which reaches their leader within its own round.
 package forward
 
 import (
@@ -41,10 +42,7 @@ type Config struct {
 // Links is a node's route.Links. It also serves the Links of other nodes.
 type Links struct {
 	cfg   Config
-	local local
-
-	mu    sync.RWMutex
-	links map[keyspace.NodeID]*link
+	links sync.Map // keyspace.NodeID to *link
 }
 
 // link is our dealings with one other node, both ways.
@@ -58,8 +56,7 @@ type link struct {
 // New registers with Mux, so it must be called before the network starts.
 func New(cfg Config) *Links {
 	cfg.Budget = cmp.Or(cfg.Budget, budget.New(budget.AmpleBytes))
-	l := &Links{cfg: cfg, links: map[keyspace.NodeID]*link{}}
-	l.local.cfg, l.local.serial = &l.cfg, sched.NewSerial(cfg.Workers, l.local.submit)
+	l := &Links{cfg: cfg}
 	cfg.Mux.Handle(peer.Request, func(from keyspace.NodeID, message []byte) error { return l.link(from).serve(message) })
 	cfg.Mux.Handle(peer.Reply, func(from keyspace.NodeID, message []byte) error { return l.link(from).settle(message) })
 	cfg.Mux.OnReset(func(node keyspace.NodeID) { l.link(node).client.Reset() })
@@ -70,30 +67,23 @@ func New(cfg Config) *Links {
 func (l *Links) Send(node keyspace.NodeID, calls []*command.Call) {
 	l.cfg.Beat.Count(len(calls))
 	if node == l.cfg.Self {
-		l.local.add(calls)
+		l.cfg.Host.Submit(calls)
 	} else {
 		l.link(node).client.Submit(calls)
 	}
 }
 
 func (l *Links) link(node keyspace.NodeID) *link {
-	l.mu.RLock()
-	k := l.links[node]
-	l.mu.RUnlock()
-	if k != nil {
-		return k
+	k, known := l.links.Load(node)
+	if !known {
+		k, _ = l.links.LoadOrStore(node, newLink(&l.cfg, node))
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.links[node] == nil {
-		l.links[node] = newLink(&l.cfg, node)
-	}
-	return l.links[node]
+	return k.(*link)
 }
 
 func newLink(cfg *Config, node keyspace.NodeID) *link {
 	k, pool := &link{cfg: cfg, node: node}, &cfg.Budget.Peers
-	k.client = call.NewClient(call.ClientConfig{Runtime: cfg.Runtime, Clock: cfg.Desk.Clock, Beat: &cfg.Beat.Beat, Wake: sched.Func(k.ask)})
+	k.client = call.NewClient(call.ClientConfig{Runtime: cfg.Runtime, Clock: cfg.Desk.Clock, Beat: new(pace.Beat), Wake: sched.NewSerial(cfg.Workers, k.ask)})
 	k.server = call.NewServer(call.ServerConfig{
 		Runtime: cfg.Runtime, Desk: cfg.Desk, Beat: cfg.Beat, Host: cfg.Host, Locate: cfg.Locate,
 		// A node at the end of a slow link leaves half of the pool for the rest.
@@ -142,53 +132,15 @@ func (k *link) settle(message []byte) error {
 // unpin copies results out of a message of that size, unless they are most of it.
 // A client may leave them unread for a while, and only they have been claimed.
 func unpin(results []command.Result, messageBytes int) {
-	var original, copied string
 	for i := range results {
 		res := &results[i]
 		if size := res.Size(); size == 0 || messageBytes <= size+size/4+budget.LeastRoomBytes {
 			continue
 		}
-		if res.Value != original {
-			original, copied = res.Value, strings.Clone(res.Value)
-		}
-		res.Value = copied
+		res.Value = strings.Clone(res.Value)
 		for i := range res.Items {
 			it := &res.Items[i]
 			it.Key, it.Value = strings.Clone(it.Key), strings.Clone(it.Value)
 		}
 	}
-}
-
-// local is the calls for this node's own ranges that wait for the next round.
-type local struct {
-	cfg    *Config
-	serial *sched.Serial
-	spare  []*command.Call // belongs to submit
-
-	mu    sync.Mutex
-	calls []*command.Call
-}
-
-func (l *local) add(calls []*command.Call) {
-	if l.cfg.Beat.Period() == 0 || call.Hurried(calls) {
-		l.cfg.Host.Submit(calls)
-		return
-	}
-	l.mu.Lock()
-	first := len(l.calls) == 0
-	l.calls = append(l.calls, calls...)
-	l.mu.Unlock()
-	if first {
-		l.cfg.Beat.Next(l.serial)
-	}
-}
-
-func (l *local) submit() {
-	l.mu.Lock()
-	calls := l.calls
-	l.calls = l.spare
-	l.mu.Unlock()
-	l.cfg.Host.Submit(calls)
-	clear(calls)
-	l.spare = calls[:0]
 }

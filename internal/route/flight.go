@@ -148,7 +148,7 @@ func (r *Router) objection(f *flight, resumed bool, quota *admission.Quota) outc
 	case len(r.flights) >= r.cfg.MaxCalls || r.bytes+f.bytes > r.cfg.MaxBytes:
 		return crowded
 	case resumed || c.System():
-	case c.Writes() && (r.earliest == never || c.Born != 0 && c.Born < r.earliest):
+	case c.Writes() && (r.cfg.AwaitTime || c.Born != 0 && c.Born < r.earliest):
 		return timeless
 	case !c.Patient && !quota.Take(c):
 		return overloaded
@@ -239,7 +239,7 @@ func (r *Router) take(w *work, a *attempt) {
 	if a.Cause == command.Unreachable {
 		a.node.avoided = true
 	} else {
-		a.node.avoided, a.node.spoke, a.node.owes = false, true, false
+		a.node.avoided, a.node.heard, a.node.owes = false, r.now(w), false
 		a.node.window.noteAnswer(r.now(w), a.sent, a.ahead)
 	}
 	a.node.window.open--

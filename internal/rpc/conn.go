@@ -37,24 +37,24 @@ func (l *listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	c := &conn{Conn: raw, account: l.budget.Calls.Open(allowanceBytes), calls: map[uint32]*grpcCall{}}
-	c.open(l.budget)
-	c.watched = stall.Conn{Socket: raw, Debt: c.debt, Close: func() { raw.Close() }}
-	c.unwatch = l.stalls.Watch(&c.watched)
+	c.requests, c.replies = newShare(&l.budget.Requests), newShare(&l.budget.Replies)
+	c.unwatch = l.stalls.Watch(raw, c.look, func() { raw.Close() })
 	return c, nil
 }
 
 // conn is a gRPC connection, and the memory that its calls hold.
 type conn struct {
 	net.Conn
-	watched stall.Conn
-	unwatch func()
-	shares
+	unwatch           func()
+	requests, replies share
+	sizes
 
 	mu       sync.Mutex
 	account  budget.Account
 	calls    map[uint32]*grpcCall // by HTTP/2 stream; nil once closed
 	latest   uint32               // the stream whose headers were read last
 	bodiless bool                 // and they ended it
+	moved    uint64               // bytes of messages, both ways
 }
 
 // address leads from a call to its connection, of which gRPC shows nothing else.
@@ -93,8 +93,7 @@ func (c *conn) frameIn(f http2.FrameHeader) {
 	case f.Type == http2.FrameHeaders:
 		c.latest, c.bodiless = f.StreamID, f.Flags.Has(http2.FlagHeadersEndStream)
 	case f.Type == http2.FrameData && k != nil:
-		k.finished = true
-		k.wake()
+		k.begin(0)
 	}
 }
 
@@ -109,6 +108,7 @@ func (c *conn) frameOut(f http2.FrameHeader) {
 func (c *conn) dataIn(stream uint32, p []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.moved += uint64(len(p))
 	if k := c.calls[stream]; k != nil && !k.receive(p) {
 		c.Conn.Close()
 	}
@@ -117,18 +117,19 @@ func (c *conn) dataIn(stream uint32, p []byte) {
 func (c *conn) dataOut(stream uint32, p []byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.moved += uint64(len(p))
 	if k := c.calls[stream]; k != nil {
 		k.written, k.idleLooks = k.written+len(p), 0
 	}
 }
 
-func (c *conn) debt() (debt stall.Debt) {
+func (c *conn) look() (debt stall.Debt, moved uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, k := range c.calls {
-		unread, unfinished := k.queued > k.written, k.request != nil && k.left > 0
+		unread, unfinished := k.queued > k.written, len(k.kept) > 0 && k.left > 0
 		switch {
-		case unfinished, unread && c.replies.holders.Load() > 0:
+		case unfinished, unread && c.replies.own.Used() > 0:
 			debt = stall.Shared
 		case unread:
 			debt = max(debt, stall.Private)
@@ -139,5 +140,5 @@ func (c *conn) debt() (debt stall.Debt) {
 			c.Conn.Close()
 		}
 	}
-	return debt
+	return debt, c.moved
 }

@@ -56,7 +56,6 @@ type Node struct {
 	ID        keyspace.NodeID
 	Host      command.Submitter
 	Runtime   sched.Runtime
-	Workers   sched.Pool // the node's main pool
 	Beat      *pace.Node
 	Router    *route.Router
 	Directory *directory.Cache
@@ -85,7 +84,6 @@ func ServerOptions(guard tap.ServerInHandle) []grpc.ServerOption {
 		grpc.MaxRecvMsgSize(maxMessageBytes),
 		grpc.ForceServerCodecV2(codec{encoding.GetCodecV2(grpcproto.Name)}),
 		grpc.InTapHandle(admit(guard)),
-		grpc.StreamInterceptor(claimEach),
 		grpc.ReadBufferSize(0), // see followedConn
 		Creds(insecure.NewCredentials()),
 		grpc.StatsHandler(events{}),
