@@ -107,9 +107,9 @@ func (t traffic) run(b *testing.B) {
 			compactAll(b, store)
 		}
 	})
-	apply := func(n int, e *pb.Entry, ahead *LookAhead) {
+	apply := func(n int, e *pb.Entry) {
 		m := machines[n%t.ranges]
-		_, err := m.ApplyWith(ahead, e, nil)
+		_, err := m.Apply(e, nil)
 		if m.UnsavedBytes() >= t.saveBytes {
 			err = errors.Join(err, m.Save())
 			select {
@@ -123,22 +123,15 @@ func (t traffic) run(b *testing.B) {
 	}
 	first := (t.ranges*t.keys + liveHolds) / t.perEntry
 	for n := range first {
-		apply(n, t.entry(n), nil)
+		apply(n, t.entry(n))
 	}
 	entries := make([]*pb.Entry, b.N/t.perEntry)
 	for i := range entries {
 		entries[i] = t.entry(first + i)
 	}
 	b.ResetTimer()
-	const queued = 4 // entries, as when the apply worker is a few milliseconds behind
-	aheads := make([]*LookAhead, len(entries))
 	for i, e := range entries {
-		if next := i + queued; t.perEntry > 1 && next < len(entries) {
-			aheads[next] = machines[0].Shared().LookAhead(entries[next : next+1])
-			go aheads[next].Run()
-		}
-		apply(first+i, e, aheads[i])
-		aheads[i] = nil
+		apply(first+i, e)
 	}
 	b.StopTimer()
 	close(saved)

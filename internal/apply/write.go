@@ -141,14 +141,12 @@ func (m *Machine) weigh(call *command.Call, row *rules.Row, sent time.Duration) 
 	return frees, repeats, err
 }
 
-func hasID(c *command.Command) bool { return c.Op.Writes() && !c.Op.Plain() }
-
 func isOnHold(c command.Command) bool { return c.Op.OnHold() }
 
 // anyRevoked reports whether a request may have been sent while an id of its own still counted, which is now lost.
 func (m *Machine) anyRevoked(call *command.Call, sent time.Duration) (revoked bool, err error) {
 	for i := 0; i < len(call.Commands) && !revoked && err == nil; i++ {
-		if c := &call.Commands[i]; hasID(c) {
+		if c := &call.Commands[i]; c.Op.Writes() && !c.Op.Plain() {
 			m.name = state.Name(m.name[:0], call.Key, c.ID)
 			revoked, err = m.receipts.Revoked(m.name, sent)
 		}

@@ -11,7 +11,6 @@ import (
 	"github.com/larchkv/larch/internal/confirm"
 	"github.com/larchkv/larch/internal/entry"
 	"github.com/larchkv/larch/internal/observe"
-	"github.com/larchkv/larch/internal/raftlog"
 	"github.com/larchkv/larch/internal/replica"
 	"github.com/larchkv/larch/internal/sched"
 	"github.com/larchkv/larch/internal/state"
@@ -43,21 +42,9 @@ type applier struct {
 
 // job is committed entries, a read that the cache could not answer, or a task.
 type job struct {
-	work  *replica.Work
-	ahead *apply.LookAhead // for the work's entries, if they are worth it
-	read  confirm.Read
-	task  func() error
-}
-
-// lookAhead has another worker begin on entries, if they are in memory and large enough to pay for waking it.
-func (a *applier) lookAhead(entries []*pb.Entry) *apply.LookAhead {
-	h, shared := a.group.host, a.shared.Load()
-	if raftlog.Weight(entries) < h.cfg.LookAheadBytes*int64(len(entries)) || raftlog.NeedFetch(entries) || shared == nil {
-		return nil
-	}
-	ahead := shared.LookAhead(entries)
-	h.fetchers.Submit(ahead)
-	return ahead
+	work *replica.Work
+	read confirm.Read
+	task func() error
 }
 
 func (a *applier) queue(j job) {
@@ -110,7 +97,7 @@ func (a *applier) run() {
 		var err error
 		switch {
 		case j.work != nil:
-			err = a.work(j.work, j.ahead)
+			err = a.work(j.work)
 		case j.task != nil:
 			err = j.task()
 		default:
@@ -148,7 +135,7 @@ func (a *applier) answer(read confirm.Read) error {
 }
 
 // work applies committed entries, if there is still a machine to apply them to.
-func (a *applier) work(w *replica.Work, ahead *apply.LookAhead) (err error) {
+func (a *applier) work(w *replica.Work) (err error) {
 	h, entries := a.group.host, w.Entries
 	defer h.memory.applyBacklog.Add(-w.Weight)
 	h.cfg.Observer.Event(observe.ApplyStarting, a.group.id)
@@ -158,23 +145,20 @@ func (a *applier) work(w *replica.Work, ahead *apply.LookAhead) (err error) {
 	if err != nil || a.machine == nil {
 		return err
 	}
-	if w.Fetch != nil { // a replica that has fallen behind must be no slower than its leader
-		ahead = a.lookAhead(entries)
-	}
 	if h.keeper.cold.Load() && !w.Leading { // a leader has done so as the writes came in
 		a.machine.Prefetch(entries)
 	}
-	return a.apply(w, entries, ahead)
+	return a.apply(w, entries)
 }
 
-func (a *applier) apply(w *replica.Work, entries []*pb.Entry, ahead *apply.LookAhead) error {
+func (a *applier) apply(w *replica.Work, entries []*pb.Entry) error {
 	g, h, proposals := a.group, a.group.host, w.Proposals
 	for _, e := range entries {
 		var calls []*command.Call
 		if len(proposals) > 0 && proposals[0].Index == e.GetIndex() {
 			calls, proposals = proposals[0].Calls, proposals[1:]
 		}
-		effect, err := a.machine.ApplyWith(ahead, e, calls)
+		effect, err := a.machine.Apply(e, calls)
 		if err != nil {
 			return err
 		}

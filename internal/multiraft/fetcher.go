@@ -11,7 +11,7 @@ import (
 )
 
 // fetchersPerCore is for the reads whose rows are not even in the page cache. They are looked up by workers
-// that only look things up, and of which there are enough to keep a disk busy. So no read waits behind another's.
+// that do nothing else, and of which there are enough to keep a disk busy. So no read waits behind another's.
 const fetchersPerCore = 8
 
 // coldRead is a read whose row is looked up while its leader is being confirmed.

@@ -250,5 +250,5 @@ func (g *group) Send(m replica.Message) { g.host.send(&m) }
 // Apply implements replica.Host.
 func (g *group) Apply(w *replica.Work) {
 	g.host.memory.applyBacklog.Add(w.Weight)
-	g.applier.queue(job{work: w, ahead: g.applier.lookAhead(w.Entries)})
+	g.applier.queue(job{work: w})
 }

@@ -84,7 +84,6 @@ type Tuning struct {
 	FollowerPatience    time.Duration // how long entries are kept for an absent follower
 	BusyRate            int           // commands a second from which the node works in rounds
 	ApplyBytes          int64         // of one range's entries, handed to an apply worker and not yet applied
-	LookAheadBytes      int64         // the size of entries from which another worker looks up their ids
 	SaveBytes           int           // a range's changed rows are saved at this size
 	SavePeriod          time.Duration // or at this age
 	FlushPeriod         time.Duration
@@ -105,7 +104,7 @@ func DefaultTuning(cores int, memoryBytes int64) Tuning {
 		Cores: cores, MemoryBytes: memoryBytes, RowCacheBytes: memoryBytes / rowCacheShare, IDWindow: 10 * time.Minute,
 		TrimEntries: 10_000, LogBytes: 2 << 30, FollowerPatience: 10 * time.Minute,
 		BusyRate: pace.DefaultBusyRate, SaveBytes: 96 << 10, SavePeriod: 8 * time.Second, FlushPeriod: 30 * time.Second,
-		ApplyBytes: 1 << 20, LookAheadBytes: 4 << 10, ThriftyCommands: 500, TreeBytes: state.DefaultTreeBytes,
+		ApplyBytes: 1 << 20, ThriftyCommands: 500, TreeBytes: state.DefaultTreeBytes,
 		SnapshotChunkBytes: 128 << 10, SnapshotBytesPerSec: 64 << 20, Outliers: liveness.DefaultTuning(),
 	}
 }

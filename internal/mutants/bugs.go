@@ -230,12 +230,6 @@ var bugs = []bug{
 	{name: "late-lookup-ignores-save", unit: "apply", edits: []edit{
 		{"apply/shared.go", " && s.current.Load() == iv", ""},
 	}},
-	{name: "look-ahead-ignores-save", edits: []edit{
-		{"state/ahead.go", "layers[:newer]", "nil"},
-	}},
-	{name: "look-ahead-outlives-its-runs", unit: "state", edits: []edit{
-		{"state/ahead.go", "if !found || newer < 0 {", "if newer < 0 { newer = len(layers) }; if !found {"},
-	}},
 	{name: "indexed-hold-never-expires", edits: []edit{
 		{"holds/holds.go", "row.Held -= quantity", ""},
 	}},

@@ -74,7 +74,6 @@ func drawHost(w *world.World) multiraft.Tuning {
 	t.SnapshotChunkBytes = world.Pick(w, 200, 2000, 1<<20)
 	t.Outliers.ProbeRate = world.Pick(w, 1, t.Outliers.ProbeRate)
 	t.SnapshotBytesPerSec = world.Pick[int64](w, 100<<10, 100<<20)
-	t.LookAheadBytes = world.Pick(w, 1, t.LookAheadBytes)
 	return t
 }
 

@@ -14,8 +14,8 @@ import (
 // ErrWouldWait ends a look-up that must not wait for the disk, and would have had to.
 var ErrWouldWait = run.ErrWouldWait
 
-// Range is the trees of one replica. It has one owner, who alone may use it but for SavedRow, FindIDs
-// and IDBytes. Compactions change its runs meanwhile, and never what they hold.
+// Range is the trees of one replica. It has one owner, who alone may use it but for SavedRow and
+// IDBytes. Compactions change its runs meanwhile, and never what they hold.
 //
 // After a split both halves have the parent's runs, with keys beyond their own spans in them.
 // Nobody may ask for those, and merges leave them out.
@@ -23,8 +23,7 @@ type Range struct {
 	store *Store
 	id    keyspace.RangeID
 	trees [trees]tree
-	freed int64     // the owner's addition to the garbage of the rows, since the last save
-	found *FoundIDs // see Rely
+	freed int64 // the owner's addition to the garbage of the rows, since the last save
 
 	// mu orders the batches that change the range, and guards its trees.
 	mu        sync.Mutex
@@ -44,11 +43,6 @@ func (r *Range) Get(t Tree, key []byte, use func(value []byte) error) error {
 	hash := run.Hash(key)
 	if value, found := r.trees[t].memtable.get(key, hash); found {
 		return use(value)
-	}
-	if t == IDs && r.found != nil {
-		if helped, err := r.found.get(r.trees[t].current(), key, hash, use); helped {
-			return err
-		}
 	}
 	return r.trees[t].get(key, hash, true, use)
 }

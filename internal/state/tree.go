@@ -64,10 +64,7 @@ func (t *tree) replace(from, to int, with ...layer) {
 func (t *tree) get(key []byte, hash uint64, wait bool, use func(value []byte) error) error {
 	for {
 		layers := t.layers.Load()
-		if layers == nil {
-			return use(nil)
-		}
-		err := getFrom(*layers, key, hash, wait, nil, use)
+		err := getFrom(layers, key, hash, wait, use)
 		// A look-up holds no references, so a compaction can overtake it.
 		if err == nil || !errors.Is(err, run.ErrDeleted) || t.layers.Load() == layers {
 			return err
@@ -75,14 +72,15 @@ func (t *tree) get(key []byte, hash uint64, wait bool, use func(value []byte) er
 	}
 }
 
-// getFrom passes use the key's value in the first of the layers that has one, or else the value below.
-//
-// It finds all the filters before it tests any. Each is three cache misses
+// getFrom finds all the filters before it tests any. Each is three cache misses
 // away, and only in loops as short as these do the misses of several runs overlap.
-func getFrom(layers []layer, key []byte, hash uint64, wait bool, below []byte, use func(value []byte) error) error {
+func getFrom(layers *[]layer, key []byte, hash uint64, wait bool, use func(value []byte) error) error {
+	if layers == nil {
+		return use(nil)
+	}
 	var filters [12]run.Filter
 	probe := run.NewProbe(hash)
-	for some := range slices.Chunk(layers, len(filters)) {
+	for some := range slices.Chunk(*layers, len(filters)) {
 		for i := range some {
 			filters[i] = some[i].Filter()
 		}
@@ -95,7 +93,7 @@ func getFrom(layers []layer, key []byte, hash uint64, wait bool, below []byte, u
 			}
 		}
 	}
-	return use(below)
+	return use(nil)
 }
 
 // total is the sum of some layers.
