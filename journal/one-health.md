@@ -10,7 +10,7 @@
 
 **Design** (`a5fa6aa`, `2e15d32`, `37f804d`).
 
-- **One monitor.** The beat is also the probe. `liveness` has the only timer and the only message, and `outlier` is a judge with neither.
+- **One monitor.** The beat is also the probe. `liveness` has the only timer and the only message. The judge of slowness was a package of its own, with a second record of each neighbour, until `ca6baff`.
 - **One watchdog.** Connections to peers, the Go client's streams and a node's clients are all closed by one rule: no progress for so many looks.
 - **One value.** `health.State` is what a replica, a beat, the balancer and `larch status` all read. One loop has an ailing node hand over, where a stalled, a slow and a full disk each had their own.
 
