@@ -14,7 +14,7 @@ SEEDS ?= 1000
 FROM ?= 1
 
 sim: ## Simulate SEEDS seeds starting at FROM, or replay one with its trace: make sim SEED=7
-	CGO_ENABLED=0 $(GO) build -trimpath -o bin/sim ./internal/sim/cmd/sim
+	CGO_ENABLED=0 $(GO) build -trimpath -o bin/sim ./internal/harness/sim/cmd/sim
 	bin/sim $(if $(SEED),seed $(SEED),span --from $(FROM) --count $(SEEDS))
 
 test: lint test-unit test-processes test-racing-nodes ## Everything that must pass before a change lands
@@ -34,13 +34,13 @@ test-processes: ## Tests that -short leaves out: those on real processes above a
 	$(GO) test -count 1 -p 2 -timeout 30m ./...
 
 test-racing-nodes: ## Kills and splits under traffic, with the nodes themselves under the race detector
-	GOFLAGS="$(GOFLAGS) -race" $(GO) test -count 1 -run TestEverySaleCountsOnce ./internal/e2e
+	GOFLAGS="$(GOFLAGS) -race" $(GO) test -count 1 -run TestEverySaleCountsOnce ./internal/harness/e2e
 
 full-size: ## The three failures that bite at scale, at that scale, on real processes; see docs/prior-art.md
-	$(GO) test -tags failpoints -count 1 -timeout 2h -v ./internal/fullsize
+	$(GO) test -tags failpoints -count 1 -timeout 2h -v ./internal/harness/fullsize
 
 mutants: ## Put known bugs back one at a time, and require that the simulator catches each
-	$(GO) run ./internal/mutants $(MUTANTS)
+	$(GO) run ./internal/harness/mutants $(MUTANTS)
 
 FUZZTIME ?= 20s
 
@@ -59,8 +59,8 @@ ROUNDS ?= 1
 
 # -mod=mod lets that module follow this one's dependencies.
 compare: build ## Larch, the floor, Redis, etcd and PostgreSQL in turn, ROUNDS times; see docs/benchmarking.md
-	cd bench && CGO_ENABLED=0 $(GO) build -mod=mod -trimpath -o ../bin/compare .
-	cd bench && CGO_ENABLED=0 $(GO) build -mod=mod -trimpath -o ../bin/floor ./floor
+	cd compare && CGO_ENABLED=0 $(GO) build -mod=mod -trimpath -o ../bin/compare .
+	cd compare && CGO_ENABLED=0 $(GO) build -mod=mod -trimpath -o ../bin/floor ./floor
 	bin/compare --rounds $(ROUNDS) $(FLAGS)
 
 clean: ## Remove what was built

@@ -34,13 +34,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/larchkv/larch/internal/command"
-	"github.com/larchkv/larch/internal/dateline"
-	"github.com/larchkv/larch/internal/pace"
-	"github.com/larchkv/larch/internal/route"
-	"github.com/larchkv/larch/internal/sched"
-	"github.com/larchkv/larch/internal/seeds"
-	"github.com/larchkv/larch/internal/watchdog"
+	"github.com/larchkv/larch/internal/base/clustertime"
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/network/pace"
+	"github.com/larchkv/larch/internal/network/watchdog"
+	"github.com/larchkv/larch/internal/routing/router"
+	"github.com/larchkv/larch/internal/routing/seeds"
 )
 
 // DefaultTimeout is how long a command is retried if nothing says otherwise.
@@ -81,8 +81,8 @@ type Client struct {
 	idWindow atomic.Int64
 	runtime  *sched.System
 	beat     *pace.Client
-	follower *dateline.Follower
-	router   *route.Router
+	follower *clustertime.Follower
+	router   *router.Router
 	watchdog *watchdog.Watchdog
 	links    links
 
@@ -113,10 +113,10 @@ func Dial(ctx context.Context, addrs []string, opts ...Option) (*Client, error) 
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.refresh = make(chan struct{}, 1)
 	c.runtime = sched.NewSystem()
-	c.follower = &dateline.Follower{Runtime: c.runtime, Clock: sched.NewClusterClock(c.runtime)}
+	c.follower = &clustertime.Follower{Runtime: c.runtime, Clock: clustertime.NewClock(c.runtime)}
 	c.beat = pace.NewClient(c.runtime, c.follower.Clock)
 	c.links.client, c.watchdog = c, watchdog.New(watchPeriod)
-	c.router = route.New(route.Config{
+	c.router = router.New(router.Config{
 		Runtime: c.runtime, Clock: c.follower.Clock, Links: &c.links, Timeout: c.timeout, MaxCalls: c.maxPending,
 	})
 

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/client"
-	"github.com/larchkv/larch/internal/command"
-	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
 )
 
 // wantKinds checks that err matches those kinds of error, and no other.

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/client"
-	"github.com/larchkv/larch/internal/command"
-	"github.com/larchkv/larch/internal/devcluster"
-	"github.com/larchkv/larch/internal/devcluster/devtest"
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/harness/devcluster"
+	"github.com/larchkv/larch/internal/harness/devcluster/devtest"
 )
 
 func startCluster(t *testing.T, splits ...string) (*devcluster.Cluster, *client.Client) {

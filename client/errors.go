@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/larchkv/larch/internal/command"
-	"github.com/larchkv/larch/internal/seeds"
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/routing/seeds"
 )
 
 // A command that got no answer fails with one of these.

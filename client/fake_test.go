@@ -16,19 +16,19 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/larchkv/larch/client"
-	"github.com/larchkv/larch/internal/budget"
-	"github.com/larchkv/larch/internal/command"
-	"github.com/larchkv/larch/internal/dateline"
-	"github.com/larchkv/larch/internal/directory"
-	"github.com/larchkv/larch/internal/keyspace"
-	"github.com/larchkv/larch/internal/pace"
-	"github.com/larchkv/larch/internal/reactor"
-	"github.com/larchkv/larch/internal/route"
-	"github.com/larchkv/larch/internal/rpc"
-	"github.com/larchkv/larch/internal/sched"
-	"github.com/larchkv/larch/internal/stall"
-	"github.com/larchkv/larch/internal/transport"
-	"github.com/larchkv/larch/internal/wire"
+	"github.com/larchkv/larch/internal/base/budget"
+	"github.com/larchkv/larch/internal/base/clustertime"
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/network/pace"
+	"github.com/larchkv/larch/internal/network/transport"
+	"github.com/larchkv/larch/internal/routing/router"
+	"github.com/larchkv/larch/internal/server/clientapi"
+	"github.com/larchkv/larch/internal/server/reactor"
+	"github.com/larchkv/larch/internal/server/slowclient"
 )
 
 const fakeToken = "sesame"
@@ -36,9 +36,9 @@ const fakeToken = "sesame"
 // fake is three real doors in front of a script.
 type fake struct {
 	addrs   []string
-	servers []*grpc.Server                          // to stop one is to close its port, and so its streams
-	clocks  map[keyspace.NodeID]*sched.ClusterClock // the first node's is an hour ahead
-	time    fakeTime                                // which they all run on
+	servers []*grpc.Server                         // to stop one is to close its port, and so its streams
+	clocks  map[keyspace.NodeID]*clustertime.Clock // the first node's is an hour ahead
+	time    fakeTime                               // which they all run on
 
 	mu     sync.Mutex // held while script runs
 	script func(keyspace.NodeID, *command.Call)
@@ -69,9 +69,9 @@ func (h fakeHost) Submit(calls []*command.Call) {
 
 func newFake(t testing.TB, script func(keyspace.NodeID, *command.Call)) *fake {
 	rt := sched.NewSystem()
-	f := &fake{script: script, time: fakeTime{Runtime: rt}, clocks: map[keyspace.NodeID]*sched.ClusterClock{}}
+	f := &fake{script: script, time: fakeTime{Runtime: rt}, clocks: map[keyspace.NodeID]*clustertime.Clock{}}
 	for id := range keyspace.NodeID(3) {
-		f.clocks[id+1] = sched.NewClusterClock(&f.time)
+		f.clocks[id+1] = clustertime.NewClock(&f.time)
 	}
 	f.clocks[1].Observe(time.Hour)
 	cache := directory.NewCache()
@@ -84,21 +84,21 @@ func newFake(t testing.TB, script func(keyspace.NodeID, *command.Call)) *fake {
 	for _, m := range members {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		check(t, err)
-		addr, server := listener.Addr().String(), grpc.NewServer(rpc.ServerOptions(nil)...)
+		addr, server := listener.Addr().String(), grpc.NewServer(clientapi.ServerOptions(nil)...)
 		entry := m.Store.Append(wire.Bytes(wire.Bytes(wire.Uint(nil, m.Node), addr), "zone"))
 		publish(fmt.Sprint("node/", m.Node), wire.Bool(wire.Uint(entry, directory.Active), false))
 
-		desk := dateline.Desk{Clock: f.clocks[m.Node], Window: 4 * time.Second}
-		node := &rpc.Node{
+		desk := clustertime.Desk{Clock: f.clocks[m.Node], Window: 4 * time.Second}
+		node := &clientapi.Node{
 			ID: m.Node, Runtime: rt, Beat: pace.NewNode(rt, desk.Clock, pace.DefaultBusyRate),
-			Host: fakeHost{f, m.Node}, Directory: cache, Desk: desk, Router: route.New(route.Config{Runtime: rt}),
+			Host: fakeHost{f, m.Node}, Directory: cache, Desk: desk, Router: router.New(router.Config{Runtime: rt}),
 		}
-		member := func() *rpc.Node { return node }
-		rpc.Register(server, rpc.Config{Node: member, Authorize: authorize})
+		member := func() *clientapi.Node { return node }
+		clientapi.Register(server, clientapi.Config{Node: member, Authorize: authorize})
 		memory := budget.New(budget.AmpleBytes)
-		port, stalls := transport.Split(listener, transport.DefaultLimits), stall.NewWatcher(memory, stall.DefaultPatience)
-		go server.Serve(rpc.Meter(port.GRPC(), memory, stalls))
-		clients, streams := reactor.New(stalls), &rpc.Streams{Node: member, Authorize: authorizeStream, Budget: memory}
+		port, stalls := transport.Split(listener, transport.DefaultLimits), slowclient.NewWatcher(memory, slowclient.DefaultPatience)
+		go server.Serve(clientapi.Meter(port.GRPC(), memory, stalls))
+		clients, streams := reactor.New(stalls), &clientapi.Streams{Node: member, Authorize: authorizeStream, Budget: memory}
 		clients.Open(rt.Pool("main", 1), &node.Beat.Beat)
 		go func() {
 			defer clients.Close()
@@ -110,14 +110,14 @@ func newFake(t testing.TB, script func(keyspace.NodeID, *command.Call)) *fake {
 	return f
 }
 
-func authorize(ctx context.Context) (rpc.Permit, error) {
+func authorize(ctx context.Context) (clientapi.Permit, error) {
 	if !slices.Contains(metadata.ValueFromIncomingContext(ctx, "authorization"), "Bearer "+fakeToken) {
 		return nil, errors.New("no such token")
 	}
 	return nil, nil
 }
 
-func authorizeStream(_ *tls.ConnectionState, token string) (rpc.Permit, error) {
+func authorizeStream(_ *tls.ConnectionState, token string) (clientapi.Permit, error) {
 	if token != fakeToken {
 		return nil, errors.New("no such token")
 	}

@@ -9,13 +9,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/larchkv/larch/internal/budget"
-	"github.com/larchkv/larch/internal/call"
-	"github.com/larchkv/larch/internal/command"
-	"github.com/larchkv/larch/internal/keyspace"
-	"github.com/larchkv/larch/internal/pace"
-	"github.com/larchkv/larch/internal/route"
-	"github.com/larchkv/larch/internal/stream"
+	"github.com/larchkv/larch/internal/base/budget"
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/network/pace"
+	"github.com/larchkv/larch/internal/routing/call"
+	"github.com/larchkv/larch/internal/routing/router"
+	"github.com/larchkv/larch/internal/routing/stream"
 )
 
 const (
@@ -130,7 +130,7 @@ func (s *link) receive(in *stream.Reader, calls []*command.Call) ([]*command.Cal
 	s.client.beat.Hear(m.Period, s.client.runtime.Now())
 	s.heard.Add(1)
 	calls, err = s.calls.Settle(m, calls)
-	route.FinishAll(slices.DeleteFunc(calls, s.askAgain))
+	router.FinishAll(slices.DeleteFunc(calls, s.askAgain))
 	return calls, err
 }
 
@@ -165,7 +165,7 @@ func (s *link) write(ctx context.Context, conn net.Conn) {
 
 // end finishes the calls that are left, after run has returned err.
 func (s *link) end(err error) {
-	refuse := route.Unsent
+	refuse := router.Unsent
 	if refusal, _ := errors.AsType[errRefused](err); refusal.Status == command.Unauthenticated {
 		refuse = func(c *command.Call) {
 			c.Reason = refusal.Reason

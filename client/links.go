@@ -12,14 +12,14 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 
-	"github.com/larchkv/larch/internal/command"
-	"github.com/larchkv/larch/internal/keyspace"
-	"github.com/larchkv/larch/internal/nonblock"
-	"github.com/larchkv/larch/internal/route"
-	"github.com/larchkv/larch/internal/stream"
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/routing/router"
+	"github.com/larchkv/larch/internal/routing/stream"
+	"github.com/larchkv/larch/internal/sys/rawconn"
 )
 
-// links is the Client's route.Links: at most one stream to each node, opened on demand.
+// links is the Client's router.Links: at most one stream to each node, opened on demand.
 type links struct {
 	client *Client
 
@@ -28,7 +28,7 @@ type links struct {
 	streams   map[keyspace.NodeID]*link
 }
 
-// Send implements route.Links.
+// Send implements router.Links.
 func (l *links) Send(node keyspace.NodeID, calls []*command.Call) {
 	l.mu.RLock()
 	s := l.streams[node]
@@ -41,7 +41,7 @@ func (l *links) Send(node keyspace.NodeID, calls []*command.Call) {
 		return
 	}
 	for _, c := range calls {
-		route.Unsent(c)
+		router.Unsent(c)
 	}
 }
 
@@ -101,7 +101,7 @@ func (c *Client) connectStream(ctx context.Context, addr string) (net.Conn, erro
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { socket.Close() })
-	conn := nonblock.Wrap(socket)
+	conn := rawconn.Wrap(socket)
 	if _, err := io.WriteString(conn, stream.Magic); err != nil || c.tls == nil {
 		return conn, err
 	}

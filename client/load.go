@@ -1,6 +1,6 @@
 package client
 
-import "github.com/larchkv/larch/internal/command"
+import "github.com/larchkv/larch/internal/base/command"
 
 // MaxLoadRows is the most counts that one StockLoad may have. Their keys may come to about a megabyte.
 const MaxLoadRows = command.MaxLoadRows

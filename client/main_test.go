@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/client"
-	"github.com/larchkv/larch/internal/admin"
-	"github.com/larchkv/larch/internal/multiraft"
-	"github.com/larchkv/larch/internal/node"
-	"github.com/larchkv/larch/internal/steward"
+	"github.com/larchkv/larch/internal/cluster/rebalancer"
+	"github.com/larchkv/larch/internal/multiraft/host"
+	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/node"
 )
 
 var stopNode = func() {}
@@ -42,7 +42,7 @@ var clusterAddrs = sync.OnceValue(func() []string {
 	running.Go(func() {
 		err := node.Run(ctx, node.Config{
 			Dir: filepath.Join(dir, "data"), MarksDir: dir, Listen: addrs[0], Resp: "127.0.0.1:0", HTTP: "localhost:0",
-			Host: multiraft.DefaultTuning(2, node.MinMemoryBytes), Steward: steward.DefaultTuning(),
+			Host: host.DefaultTuning(2, node.MinMemoryBytes), Steward: rebalancer.DefaultTuning(),
 			Logger: slog.New(slog.DiscardHandler),
 		})
 		must(0, err)

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/base/command"
 )
 
 // Op is a command for Client.Do or Client.Go. Each function that makes one is

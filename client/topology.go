@@ -15,9 +15,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/larchkv/larch/internal/keyspace"
-	"github.com/larchkv/larch/internal/sched"
-	"github.com/larchkv/larch/internal/seeds"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/routing/seeds"
 	larchpb "github.com/larchkv/larch/proto"
 )
 

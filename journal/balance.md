@@ -6,7 +6,7 @@ a second old, while its neighbours decide about the same nodes.
 
 **The rule.** A range moves if that lowers the sum of squared loads by more than a friction. This needs no
 cluster-wide mean and no notion of a zone's share, and with true figures it must end. All that follows is about
-the figures not being true. It was measured on the model in `internal/placement/model_test.go`, where every range
+the figures not being true. It was measured on the model in `internal/cluster/placement/model_test.go`, where every range
 starts on one copyset, as after a bulk split.
 
 | Attempt | Result |

@@ -69,7 +69,7 @@ We also tried not looking for compactions while nothing has changed, since an id
 At `382e566`, over a third of a look-up's time went on reaching filters. Each is three cache misses from its tree, and the runs were tried one after another.
 A look-up now finds all the filters first, and then tests them in a loop so short that the misses overlap. Writers of runs also reuse their memory, so a save allocates little but its runs.
 
-| `go test -bench . ./internal/state`, with 2,000 ranges | Before | After |
+| `go test -bench . ./internal/storage/statedb`, with 2,000 ranges | Before | After |
 |---|--:|--:|
 | An id that is in none of seven runs, µs | 1.0 to 2.0 | 0.5 to 0.8 |
 | A row under five newer runs, without the read of its file, µs | 3.6 to 3.9 | 2.5 to 3.5 |

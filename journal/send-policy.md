@@ -6,7 +6,7 @@ next message depends on its last, gains nothing from waiting for company.
 
 ## First version: a gap on each peer connection
 
-**Options**, measured with `go test ./internal/transport -bench Echo` on four cores of a shared VM, one run of about a
+**Options**, measured with `go test ./internal/network/transport -bench Echo` on four cores of a shared VM, one run of about a
 second each, so trust the trend and not the digits. One node sends 60-byte messages and its peers echo them. CPU is
 microseconds per round trip, for both ends and the pacing of arrivals; the median round trip is in brackets.
 

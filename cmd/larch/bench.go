@@ -10,8 +10,8 @@ import (
 	"os"
 	"time"
 
-	"github.com/larchkv/larch/internal/bench"
-	"github.com/larchkv/larch/internal/bench/target"
+	"github.com/larchkv/larch/internal/harness/bench"
+	"github.com/larchkv/larch/internal/harness/bench/target"
 )
 
 func init() {

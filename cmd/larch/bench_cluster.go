@@ -9,11 +9,11 @@ import (
 	"os"
 	"time"
 
-	"github.com/larchkv/larch/internal/admin"
-	"github.com/larchkv/larch/internal/bench"
-	"github.com/larchkv/larch/internal/bench/cores"
-	"github.com/larchkv/larch/internal/bench/target"
-	"github.com/larchkv/larch/internal/devcluster"
+	"github.com/larchkv/larch/internal/harness/bench"
+	"github.com/larchkv/larch/internal/harness/bench/cores"
+	"github.com/larchkv/larch/internal/harness/bench/target"
+	"github.com/larchkv/larch/internal/harness/devcluster"
+	"github.com/larchkv/larch/internal/server/admin"
 )
 
 // benchClusterFlags choose the cluster that is measured: --addr, --cluster or --local.

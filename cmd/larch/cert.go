@@ -5,7 +5,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/larchkv/larch/internal/certs"
+	"github.com/larchkv/larch/internal/network/certs"
 )
 
 func init() {

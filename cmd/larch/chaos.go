@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/larchkv/larch/internal/chaos"
+	"github.com/larchkv/larch/internal/harness/chaos"
 )
 
 func init() {

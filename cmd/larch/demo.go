@@ -11,10 +11,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/larchkv/larch/internal/admin"
-	"github.com/larchkv/larch/internal/bench"
-	"github.com/larchkv/larch/internal/bench/target"
-	"github.com/larchkv/larch/internal/devcluster"
+	"github.com/larchkv/larch/internal/harness/bench"
+	"github.com/larchkv/larch/internal/harness/bench/target"
+	"github.com/larchkv/larch/internal/harness/devcluster"
+	"github.com/larchkv/larch/internal/server/admin"
 )
 
 func init() {

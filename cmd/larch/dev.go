@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/larchkv/larch/internal/devcluster"
+	"github.com/larchkv/larch/internal/harness/devcluster"
 )
 
 func init() {

@@ -9,8 +9,8 @@ import (
 	"os"
 
 	"github.com/larchkv/larch/client"
-	"github.com/larchkv/larch/internal/bench"
-	"github.com/larchkv/larch/internal/bulk"
+	"github.com/larchkv/larch/cmd/larch/internal/bulk"
+	"github.com/larchkv/larch/internal/harness/bench"
 )
 
 func init() {

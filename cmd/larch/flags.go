@@ -10,9 +10,9 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/larchkv/larch/client"
-	"github.com/larchkv/larch/internal/admin"
-	"github.com/larchkv/larch/internal/certs"
-	"github.com/larchkv/larch/internal/seeds"
+	"github.com/larchkv/larch/internal/network/certs"
+	"github.com/larchkv/larch/internal/routing/seeds"
+	"github.com/larchkv/larch/internal/server/admin"
 )
 
 // clusterFlags are embedded by every verb that talks to a cluster.

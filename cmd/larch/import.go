@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/client"
-	"github.com/larchkv/larch/internal/admin"
-	"github.com/larchkv/larch/internal/bench"
-	"github.com/larchkv/larch/internal/bulk"
+	"github.com/larchkv/larch/cmd/larch/internal/bulk"
+	"github.com/larchkv/larch/internal/harness/bench"
+	"github.com/larchkv/larch/internal/server/admin"
 )
 
 func init() {

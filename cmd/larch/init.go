@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/larchkv/larch/internal/admin"
+	"github.com/larchkv/larch/internal/server/admin"
 )
 
 func init() {

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/larchkv/larch/internal/admin"
-	"github.com/larchkv/larch/internal/directory"
-	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/server/admin"
 )
 
 func init() {

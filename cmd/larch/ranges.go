@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/larchkv/larch/internal/admin"
-	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/server/admin"
 )
 
 func init() {

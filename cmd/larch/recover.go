@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/larchkv/larch/internal/admin"
+	"github.com/larchkv/larch/internal/server/admin"
 )
 
 func init() {

@@ -11,8 +11,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/larchkv/larch/internal/node"
-	"github.com/larchkv/larch/internal/steward"
+	"github.com/larchkv/larch/internal/cluster/rebalancer"
+	"github.com/larchkv/larch/internal/server/node"
 )
 
 func init() { register(running, "start", "Run one node.", &startCmd{}) }
@@ -80,7 +80,7 @@ func (c *startCmd) Run(ctx context.Context) error {
 	cfg := node.Config{
 		Dir: c.Data, Listen: c.Listen, Resp: c.Resp, HTTP: c.HTTP, Advertise: c.Advertise, Join: c.Join, Cluster: c.ClusterID.id,
 		Zone: c.Zone, Certs: c.Certs, Insecure: c.Insecure, MarksDir: c.Marks, Version: version(), Logger: c.logger(),
-		Steward: steward.DefaultTuning(),
+		Steward: rebalancer.DefaultTuning(),
 	}
 	cfg.Host = node.FitProcess(c.Cores, memory, cfg.Logger)
 	cfg.Host.IDWindow, cfg.Steward.SplitBytes, cfg.Steward.ReplaceAfter = c.IDWindow, int64(c.SplitSize), c.ReplaceAfter

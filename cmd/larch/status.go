@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larchkv/larch/internal/admin"
+	"github.com/larchkv/larch/internal/server/admin"
 )
 
 func init() {

@@ -10,8 +10,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
 
-	"github.com/larchkv/larch/internal/admin"
-	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/server/admin"
 )
 
 // table prints aligned columns.

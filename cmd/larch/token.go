@@ -7,8 +7,8 @@ import (
 	"os"
 	"strings"
 
-	"github.com/larchkv/larch/internal/auth"
-	"github.com/larchkv/larch/internal/keyspace"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/server/auth"
 )
 
 func init() {

@@ -10,7 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/larchkv/larch/client"
-	"github.com/larchkv/larch/internal/command"
+	"github.com/larchkv/larch/internal/base/command"
 )
 
 func init() {

@@ -1,0 +1,330 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/client"
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/harness/devcluster"
+	"github.com/larchkv/larch/internal/harness/devcluster/devtest"
+	"github.com/larchkv/larch/internal/server/admin"
+)
+
+// testPieceBytes makes many runs of a small file.
+const testPieceBytes = 200 << 10
+
+func checked(t *testing.T, text string) *Source {
+	t.Helper()
+	s, err := check(t.Context(), strings.NewReader(text), testPieceBytes)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(s.Close)
+	return s
+}
+
+func catalogue(prefix string, rows int) string {
+	var b strings.Builder
+	b.WriteString("key,on_hand\n")
+	for i := range rows {
+		fmt.Fprintf(&b, "%s%06d,%d\n", prefix, i, 10+i%90)
+	}
+	return b.String()
+}
+
+func TestBadLineIsReportedByNumber(t *testing.T) {
+	for _, bad := range []string{"k", "k,1,2", ",1", "k,-1", "k,1.5", "k,", `"k,1`, `k"x,1`, strings.Repeat("k", 1025) + ",1", "\"two\nlines\",2"} {
+		text := "key,on_hand\n\"two\nlines\",1\n\n" + bad + "\nz,1\n"
+		_, err := Check(t.Context(), strings.NewReader(text))
+		if e, ok := errors.AsType[LineError](err); !ok || e.Line != 5 {
+			t.Errorf("%.20q: %v", bad, err)
+		}
+	}
+}
+
+func TestPiecesOfAnySizeReadAlike(t *testing.T) {
+	var text strings.Builder
+	var want []row
+	for i := range 40 {
+		fmt.Fprintf(&text, "\"k%02d\n\"\"\n,\",%d\r\n\n", i, i)
+		want = append(want, row{client.Count{Key: fmt.Sprintf("k%02d\n\"\n,", i), OnHand: int64(i)}, 1 + 4*i})
+	}
+	for size := 20; size < 60; size++ {
+		s, err := check(t.Context(), strings.NewReader(text.String()), size)
+		if err != nil {
+			t.Fatalf("in pieces of %d: %v", size, err)
+		}
+		var got []row
+		for _, b := range s.blocks {
+			got = append(got, rowsOf(t, s, b)...)
+		}
+		s.Close()
+		if slices.SortFunc(got, compareRows); !slices.Equal(got, want) {
+			t.Fatalf("in pieces of %d: %v", size, got)
+		}
+		for _, bad := range []string{"k", `"k,1`, `k"x,1`, strings.Repeat("k", size) + ",1"} {
+			_, err := check(t.Context(), strings.NewReader(text.String()+bad+"\n"+text.String()+"worse\n"), size)
+			if e, ok := errors.AsType[LineError](err); !ok || e.Line != 161 {
+				t.Errorf("%q in pieces of %d: %v", bad, size, err)
+			}
+		}
+	}
+}
+
+func TestBlocksHoldEveryRowOnce(t *testing.T) {
+	const rows = 3*places*blockRows + 7
+	s := checked(t, "\ufeff"+strings.ReplaceAll(catalogue("k", rows), "\n", "\r\n\n"))
+	var all []row
+	for _, b := range s.blocks {
+		all = append(all, rowsOf(t, s, b)...)
+	}
+	slices.SortFunc(all, func(a, b row) int { return a.line - b.line })
+	for i := range rows {
+		if want := (row{client.Count{Key: fmt.Sprintf("k%06d", i), OnHand: int64(10 + i%90)}, 3 + 2*i}); all[i] != want {
+			t.Fatalf("row %d is %v, not %v", i, all[i], want)
+		}
+	}
+	if keys := s.SplitKeys(4); len(all) != rows || len(keys) != 3 || !slices.IsSorted(keys) {
+		t.Errorf("%d rows, split at %q", len(all), keys)
+	}
+}
+
+func rowsOf(t *testing.T, s *Source, b block) []row {
+	t.Helper()
+	rows, err := s.spool.read(b)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return rows
+}
+
+func TestRowsAreSortedAndRepeatsFound(t *testing.T) {
+	const rows = 100 * blockRows
+	lines := slices.Collect(strings.Lines(catalogue("k", rows)))[1:]
+	rand.New(rand.NewPCG(1, 2)).Shuffle(rows, func(i, j int) { lines[i], lines[j] = lines[j], lines[i] })
+	text := strings.Join(lines, "")
+	s, next := checked(t, text+lines[0]), 0
+	for _, b := range slices.SortedFunc(slices.Values(s.blocks), func(a, b block) int { return strings.Compare(a.first, b.first) }) {
+		for _, r := range rowsOf(t, s, b) {
+			if want := fmt.Sprintf("k%06d,%d\n", next, r.OnHand); lines[r.line-1] != want || !strings.HasPrefix(want, r.Key) {
+				t.Fatalf("row %d is %v", next, r)
+			}
+			next++
+		}
+	}
+	if next != rows || s.Rows != rows {
+		t.Errorf("%d rows, counted as %d", next, s.Rows)
+	}
+	_, err := check(t.Context(), strings.NewReader(text+strings.Replace(lines[6], ",", ",1", 1)), testPieceBytes)
+	if e, ok := errors.AsType[LineError](err); !ok || e.Line != rows+1 || !strings.HasSuffix(e.Why, "line 7") {
+		t.Errorf("a key with two counts: %v", err)
+	}
+}
+
+// shop is a cluster that forgets ids soon.
+type shop struct {
+	*testing.T
+	*client.Client
+}
+
+const idWindow = 4 * time.Second
+
+func openShop(t *testing.T) shop {
+	return dialShop(t, devtest.Start(t, devcluster.Config{Nodes: 1, Flags: []string{"--id-window", idWindow.String()}}))
+}
+
+func dialShop(t *testing.T, cluster *devcluster.Cluster) shop {
+	c, err := client.Dial(t.Context(), cluster.Addrs())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { c.Close() })
+	return shop{t, c}
+}
+
+func (s shop) must(err error) {
+	if s.Helper(); err != nil {
+		s.Fatal(err)
+	}
+}
+
+func (s shop) importAll(source *Source, again bool) Outcome {
+	s.Helper()
+	o, err := Import(s.Context(), s.Client, source, Options{Again: again})
+	s.must(err)
+	return o
+}
+
+func (s shop) export() string {
+	var b strings.Builder
+	_, err := Export(&b, s.Scan(s.Context(), "", "", 0))
+	s.must(err)
+	return b.String()
+}
+
+// sellOne sells a unit of a key, and waits until the key has forgotten an import's id.
+func (s shop) sellOne(source *Source, key string) {
+	_, err := s.Do(s.Context(), client.StockAdd(key, -1, ""))
+	s.must(err)
+	rec, err := openRecord(s.Context(), s.Client, source, false)
+	s.must(err)
+	for {
+		if _, err := s.Do(s.Context(), client.Commit(key, rec.ID)); errors.Is(err, client.ErrNoHold) {
+			return
+		} else if !errors.Is(err, client.ErrConflict) {
+			s.Fatal(err)
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+func TestInterruptedImportKeepsSales(t *testing.T) {
+	s, text := openShop(t), catalogue("k", 2*senders*blockRows)
+	source := checked(t, text)
+	ctx, interrupt := context.WithCancel(t.Context())
+	first, err := Import(ctx, s.Client, source, Options{Progress: func(int64) { interrupt() }})
+	if !errors.Is(err, context.Canceled) || first.Imported == 0 || first.Imported == first.Rows {
+		t.Fatalf("%+v, %v", first, err)
+	}
+	s.sellOne(source, "k000000")
+	if o := s.importAll(source, false); o.Earlier != first.Imported || o.Earlier+o.Imported != o.Rows {
+		t.Errorf("%+v after %+v", o, first)
+	}
+	if o := s.importAll(source, false); o.Earlier != o.Rows {
+		t.Errorf("a third run: %+v", o)
+	}
+	if s.export() != strings.Replace(text, "k000000,10", "k000000,9", 1) {
+		t.Error("the export is not the file less the sale")
+	}
+	if s.importAll(source, true); s.export() != text {
+		t.Error("importing afresh did not restore the file's counts")
+	}
+}
+
+func TestInterruptedStockTakeGoesOn(t *testing.T) {
+	s, text := openShop(t), catalogue("k", 2*senders*blockRows)
+	source := checked(t, text)
+	s.importAll(source, false)
+	ctx, interrupt := context.WithCancel(t.Context())
+	first, err := Import(ctx, s.Client, source, Options{Again: true, Progress: func(int64) { interrupt() }})
+	if !errors.Is(err, context.Canceled) || first.Imported == 0 || first.Imported == first.Rows {
+		t.Fatalf("%+v, %v", first, err)
+	}
+	_, err = s.Do(t.Context(), client.StockAdd("k000000", -1, ""))
+	s.must(err)
+	if o := s.importAll(source, true); o.Earlier != first.Imported || o.Settled() != o.Rows {
+		t.Errorf("%+v after %+v", o, first)
+	}
+	if s.export() != strings.Replace(text, "k000000,10", "k000000,9", 1) {
+		t.Error("the export is not the file less the sale")
+	}
+}
+
+func TestKilledImportKeepsSales(t *testing.T) {
+	s, text := openShop(t), catalogue("k", 3*blockRows)
+	source := checked(t, text)
+	// A run claimed two blocks, and was killed one id window ago, after sending one row.
+	rec, err := openRecord(t.Context(), s.Client, source, false)
+	s.must(err)
+	rec.Claimed, rec.Since = 2, time.Now().Add(-idWindow)
+	s.must(rec.save())
+	_, err = s.Do(t.Context(), client.StockSet("k000000", 10, rec.ID))
+	s.must(err)
+	s.sellOne(source, "k000000")
+
+	if o := s.importAll(source, false); o.Doubtful != 1 || o.Imported != o.Rows-1 || o.Problems[0].Line != 2 {
+		t.Errorf("%+v", o)
+	}
+	if s.export() != strings.Replace(text, "k000000,10", "k000000,9", 1) {
+		t.Error("the export is not the file less the sale")
+	}
+}
+
+func TestImportKilledJustNowKeepsSalesAcrossRanges(t *testing.T) {
+	cluster := devtest.Start(t, devcluster.Config{Nodes: 1})
+	s, text, operator := dialShop(t, cluster), catalogue("k", 2*blockRows), admin.NewClient(cluster.Addrs())
+	defer operator.Close()
+	source := checked(t, text)
+	s.must(operator.Split(t.Context(), []string{"k000100", "k000101"}))
+	s.importAll(source, false)
+	_, err := s.Do(t.Context(), client.StockAdd("k000500", -60, ""))
+	s.must(err)
+
+	// The run was killed before it could record that anything was done, and then a range split.
+	rec, err := openRecord(t.Context(), s.Client, source, false)
+	s.must(err)
+	rec.Done = 0
+	s.must(rec.save())
+	s.must(operator.Split(t.Context(), []string{"k000050", "k000300"}))
+	if o := s.importAll(source, false); o.Imported != o.Rows {
+		t.Errorf("%+v", o)
+	}
+	if s.export() != strings.Replace(text, "k000500,60", "k000500,0", 1) {
+		t.Error("the export is not the file less the sale")
+	}
+}
+
+func TestRefusedRowsAreListed(t *testing.T) {
+	s := openShop(t)
+	_, err := s.Do(t.Context(), client.Set("plain", []byte("x")))
+	s.must(err)
+	o := s.importAll(checked(t, "\"a,\"\"b\",1\nplain,2\nsold out,0\n"), false)
+	if o.Imported != 2 || o.Refused != 1 || o.Problems[0].Line != 2 {
+		t.Errorf("%+v", o)
+	}
+	if got := s.export(); !strings.HasPrefix(got, "key,on_hand\n\"a,\"\"b\",1\n") || strings.Contains(got, "plain") {
+		t.Errorf("exported %q", got)
+	}
+}
+
+// awkwardKeys has every byte in every position, and every short run of those that mean something in CSV.
+func awkwardKeys() []string {
+	keys := []string{"key", `\.`, byteOrderMark + "k", strings.Repeat("\r\n", command.MaxKeyBytes/2), strings.Repeat("\xff", command.MaxKeyBytes)}
+	for i := range 256 {
+		b := string([]byte{byte(i)})
+		keys = append(keys, b, b+"k", "k"+b, "k"+b+"k")
+	}
+	runs := []string{""}
+	for i := 0; len(runs[i]) < 4; i++ {
+		for _, b := range "\r\n\", " {
+			runs = append(runs, runs[i]+string(b))
+		}
+	}
+	keys = append(keys, runs[1:]...)
+	slices.Sort(keys)
+	return slices.Compact(keys)
+}
+
+func TestEveryKeySurvivesExportAndImport(t *testing.T) {
+	from, to, keys := openShop(t), openShop(t), awkwardKeys()
+	var want, got []client.Count
+	for i, key := range keys {
+		want = append(want, client.Count{Key: key, OnHand: int64(i + 1)})
+		_, err := from.Do(t.Context(), client.StockAdd(key, int64(i+1), ""))
+		from.must(err)
+	}
+	to.importAll(checked(t, from.export()), false)
+	for r, err := range to.Scan(t.Context(), "", "", 0) {
+		if to.must(err); r.Stock != nil {
+			got = append(got, client.Count{Key: r.Key, OnHand: r.Stock.OnHand})
+		}
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("%d keys came back as %d, or with other names or counts", len(want), len(got))
+	}
+}
+
+func TestQuotedKeyKeepsItsLineEnds(t *testing.T) {
+	s := checked(t, "\r\n\"a\r\n,\"\"b\",\"1\"\r\n\r\n\"a\n,\"\"b\",2")
+	want := []row{{client.Count{Key: "a\n,\"b", OnHand: 2}, 5}, {client.Count{Key: "a\r\n,\"b", OnHand: 1}, 2}}
+	if got := rowsOf(t, s, s.blocks[0]); !slices.Equal(got, want) {
+		t.Errorf("got %#v", got)
+	}
+}

@@ -1,0 +1,135 @@
+// Package clustertime carries a write's date from the clock that gave it to the
+// clock of the node that is to propose it.
+//
+// The two usually agree. But cluster time stands still while a range's nodes are
+// all down, and goes on wherever a process survives. Taken as it is, a survivor's
+// date would lie in the node's future, ripen, and make a copy look new however
+// long it had been held up. So only a write's age crosses a link. It is counted
+// back from a reading that the receiver itself has given, and therefore:
+//
+// The date that a node proposes is no later than the one given, nor than
+// its own clock was when the write began. It may be earlier, by a message's delay.
+package clustertime
+
+import (
+	"sync"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/sched"
+)
+
+// Line travels with requests, and says how to read their dates.
+type Line struct {
+	Boot  uint64        // the receiver's run, of which the sender knows; a message can outlive it, and its clock
+	Sent  time.Duration // the time of sending, by the clock that gave the dates
+	Least time.Duration // the least that the receiver's clock read then
+	Heard time.Duration // the receiver's last reading to reach the sender
+
+	Deadline time.Duration // the last of the calls', by the clock that gave the dates; zero if any has none
+}
+
+// drift is twice the part by which a monotonic clock may be wrong.
+const drift = 500
+
+// Bearing is what a sender knows of the clock of one run of one node. It has no lock of its own.
+type Bearing struct {
+	boot      uint64
+	heard     time.Duration
+	least, at time.Duration // the node's clock read at least that, at that local time
+}
+
+// Meet names the run from which the next reading comes. What was known of another is dropped.
+func (b *Bearing) Meet(boot uint64) {
+	if b.boot != boot {
+		*b = Bearing{boot: boot}
+	}
+}
+
+// Hear notes a reading that arrived at a local time. One that was slow to arrive adds nothing.
+func (b *Bearing) Hear(reading, local time.Duration) {
+	b.heard, b.least, b.at = max(b.heard, reading), max(b.leastAt(local), reading), local
+}
+
+func (b *Bearing) leastAt(local time.Duration) time.Duration {
+	if b.heard == 0 {
+		return 0
+	}
+	passed := local - b.at
+	return b.least + passed - passed/drift
+}
+
+// Line returns the line for requests that have been dated by clock.
+func (b *Bearing) Line(clock *Clock, rt sched.Runtime) Line {
+	least := b.leastAt(rt.Now()) // first, so that a pause here can only make a write look older
+	return Line{Boot: b.boot, Sent: clock.Now(), Least: least, Heard: b.heard}
+}
+
+// Desk is where a node receives the writes that others have dated.
+type Desk struct {
+	Boot   uint64 // differs for each run of the process, and is not zero
+	Clock  *Clock
+	Window time.Duration // the id window
+}
+
+// Receive dates writes by the node's clock, and returns the calls that are to be served.
+//
+// A reading from another run says nothing of this clock. One from long ago, or from
+// before a leap, would make a write look older than it is. In each case the write
+// ends Early, and the reply brings a better reading.
+func (d Desk) Receive(line Line, calls []*command.Call) []*command.Call {
+	now := d.Clock.Now()
+	if line.Boot != d.Boot || now-line.Heard > d.Window/4 || d.Clock.LeaptSince(line.Heard) {
+		return turnBack(calls)
+	}
+	ahead := max(0, line.Sent-min(line.Least, now))
+	var deadline time.Duration
+	if line.Deadline != 0 {
+		deadline = line.Least + line.Deadline - line.Sent // early by the time that a reply takes
+	}
+	for _, c := range calls {
+		c.Born -= ahead
+		c.Deadline = deadline
+	}
+	return calls
+}
+
+// turnBack finishes as Early the calls that need a date, and returns the others.
+func turnBack(calls []*command.Call) []*command.Call {
+	undated := calls[:0]
+	for _, c := range calls {
+		if c.Writes() && !c.System() {
+			c.Finish(command.Early)
+		} else {
+			undated = append(undated, c)
+		}
+	}
+	return undated
+}
+
+// leadPeriod is long enough for a client to hear from every node that it uses.
+const leadPeriod = 5 * time.Second
+
+// Follower keeps a client's clock in step with the cluster's, so that it leaps
+// if the client's machine has stood still. Nodes do not adopt a client's time,
+// so one that has outlived an outage stays ahead of them, and must allow for that.
+type Follower struct {
+	Runtime sched.Runtime
+	Clock   *Clock
+
+	mu          sync.Mutex
+	lead, least time.Duration // over every reading: of the last period, and of this one
+	periodEnds  time.Duration
+}
+
+// Observe takes a node's reading.
+func (f *Follower) Observe(reading time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.Clock.Observe(reading + f.lead)
+	lead := f.Clock.Now() - reading
+	f.least = min(f.least, lead)
+	if now := f.Runtime.Now(); now >= f.periodEnds {
+		f.lead, f.least, f.periodEnds = f.least, lead, now+leadPeriod
+	}
+}

@@ -1,0 +1,128 @@
+package clustertime_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/clustertime"
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/sched"
+)
+
+const window = 10 * time.Minute
+
+// machine is a monotonic clock that the test turns.
+type machine struct {
+	sched.Runtime
+	now time.Duration
+}
+
+func (m *machine) Now() time.Duration { return m.now }
+
+// link is a client and a node.
+type link struct {
+	client, node machine
+	follower     clustertime.Follower
+	bearing      clustertime.Bearing
+	desk         clustertime.Desk
+}
+
+func newLink(clientReads, nodeReads time.Duration) *link {
+	l := new(link)
+	l.follower.Runtime, l.follower.Clock = &l.client, clustertime.NewClock(&l.client)
+	l.desk = clustertime.Desk{Clock: clustertime.NewClock(&l.node), Window: window}
+	l.follower.Observe(clientReads)
+	l.desk.Clock.Observe(nodeReads)
+	l.hear()
+	return l
+}
+
+func (l *link) hear() {
+	l.follower.Observe(l.desk.Clock.Now())
+	l.bearing.Hear(l.desk.Clock.Now(), l.client.now)
+}
+
+func (l *link) pass(d time.Duration) { l.client.now, l.node.now = l.client.now+d, l.node.now+d }
+
+// send returns a function that delivers a copy, and says how old it looks, or that it was turned back.
+func (l *link) send(op command.Op, born time.Duration) func() (age time.Duration, served bool) {
+	line := l.bearing.Line(l.follower.Clock, &l.client)
+	return func() (time.Duration, bool) {
+		c := &command.Call{Caller: command.CallerFunc(func(*command.Call) {})}
+		c.Commands, c.Born = []command.Command{{Op: op}}, born
+		served := len(l.desk.Receive(line, []*command.Call{c})) == 1
+		return l.desk.Clock.Now() - c.Born, served
+	}
+}
+
+func TestACopyNeverLooksYoungerThanItIs(t *testing.T) {
+	delays := []time.Duration{0, time.Second, window / 4, window, time.Hour, time.Hour + window/2}
+	for _, lead := range delays {
+		for _, beforeSending := range delays {
+			for _, onTheWay := range delays {
+				l := newLink(time.Hour+lead, time.Hour)
+				born := l.follower.Clock.Now()
+				l.pass(beforeSending)
+				l.hear()
+				deliver := l.send(command.Incr, born)
+				l.pass(onTheWay)
+				age, served := deliver()
+				if served != (onTheWay <= window/4) || served && age != beforeSending+onTheWay {
+					t.Errorf("%v ahead, held for %v and %v: served=%v, and looked %v old", lead, beforeSending, onTheWay, served, age)
+				}
+			}
+		}
+	}
+}
+
+func TestANodeThatHasLeaptTurnsBackWritesButNotReads(t *testing.T) {
+	l := newLink(time.Hour, 0)
+	born := l.follower.Clock.Now()
+	l.desk.Clock.Observe(time.Hour)
+	if _, served := l.send(command.Incr, born)(); served {
+		t.Fatal("a fresh write was served as an hour old")
+	}
+	if _, served := l.send(command.Get, born)(); !served {
+		t.Fatal("a read was turned back")
+	}
+	l.hear()
+	if age, served := l.send(command.Incr, born)(); !served || age != 0 {
+		t.Fatalf("the next copy: served=%v, and looked %v old", served, age)
+	}
+}
+
+func TestAClientThatStoodStillFindsOutEvenIfItWasAhead(t *testing.T) {
+	l := newLink(5*time.Hour, time.Hour)
+	for range 15 {
+		l.pass(time.Second)
+		l.hear()
+	}
+	born := l.follower.Clock.Now()
+	l.node.now += time.Hour
+	l.hear()
+	if age, _ := l.send(command.Incr, born)(); age != time.Hour {
+		t.Fatalf("a write that was frozen for an hour looked %v old", age)
+	}
+}
+
+func TestAReadingFromAnotherRunDatesNoWrite(t *testing.T) {
+	l := newLink(time.Hour, time.Hour)
+	born := l.follower.Clock.Now()
+	deliver := l.send(command.Incr, born)
+	l.pass(time.Minute)
+	l.desk.Boot++ // and its clock happens to read much as before
+	if _, served := deliver(); served {
+		t.Fatal("a write for an earlier run was served")
+	}
+	if _, served := l.send(command.Get, born)(); !served {
+		t.Fatal("a read was turned back")
+	}
+	l.bearing.Meet(l.desk.Boot)
+	if _, served := l.send(command.Incr, born)(); served {
+		t.Fatal("the earlier run's reading passed for this one's")
+	}
+	l.hear()
+	if age, served := l.send(command.Incr, born)(); !served || age != time.Minute {
+		t.Fatalf("the next copy: served=%v, and looked %v old", served, age)
+	}
+}

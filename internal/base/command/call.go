@@ -1,0 +1,248 @@
+package command
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+)
+
+// Limits on one request.
+const (
+	MaxCommands     = 256
+	MaxRequestBytes = 3 << 20
+)
+
+// Token identifies a request across our own retries of it. Senders draw Sender
+// at random and count Serial up.
+type Token struct{ Sender, Serial uint64 }
+
+// Request is commands on one key that take effect together and in order.
+//
+// Most requests hold one command. A repeat of a longer one finds the answers remembered
+// up to its last write, so the reads before that must be Brief; those after it are
+// answered afresh, from a state that follows the writes.
+// There is one Get at most. Scan, Holds, StockLoad and system commands travel alone.
+type Request struct {
+	Key      string
+	Commands []Command
+
+	// The rest matters only for writes.
+
+	Token Token
+	// Born is the cluster time just before the first copy was sent. No later
+	// copy has a later one, which is how a range knows one that was held up.
+	Born time.Duration
+	// Resent says that an earlier copy may still be on its way. The range then
+	// remembers this one's answer whatever it is, so that the other does nothing.
+	Resent bool
+}
+
+// Writes reports whether q goes through the log.
+func (q *Request) Writes() bool {
+	for i := range q.Commands {
+		if q.Commands[i].Op.Writes() {
+			return true
+		}
+	}
+	return false
+}
+
+// System reports whether q addresses the directory range.
+func (q *Request) System() bool { return q.Commands[0].Op.System() }
+
+// Grows reports whether any of q's commands does; see Op.Grows.
+func (q *Request) Grows() bool {
+	return slices.ContainsFunc(q.Commands, func(c Command) bool { return c.Op.Grows() })
+}
+
+// Urgent reports whether q should be served first when not all can be: it ends or
+// prolongs a hold, settles a write that is in doubt, or is the cluster's own.
+func (q *Request) Urgent() bool {
+	for i := range q.Commands {
+		if op := q.Commands[i].Op; op == Commit || op == Release || op == Extend || op.System() {
+			return true
+		}
+	}
+	return q.Resent
+}
+
+// Room returns the bytes that the asker has for q's answer.
+func (q *Request) Room() (bytes int) {
+	for i := range q.Commands {
+		if c := &q.Commands[i]; c.Op.Bulky() {
+			bytes = max(bytes, int(c.M))
+		}
+	}
+	return bytes
+}
+
+// Size is an upper bound on the length of q's encoding.
+func (q *Request) Size() int {
+	const requestFields, commandFields = 40, 36
+	n := requestFields + len(q.Key)
+	for i := range q.Commands {
+		c := &q.Commands[i]
+		n += commandFields + len(c.ID) + len(c.Value) + len(c.Expect) + len(c.End)
+	}
+	return n
+}
+
+// Validate says what is wrong with q, in words for the caller.
+func (q *Request) Validate() error {
+	if len(q.Commands) == 0 || len(q.Commands) > MaxCommands || q.Size() > MaxRequestBytes {
+		return fmt.Errorf("a request must hold 1 to %d commands, of at most %d bytes in all", MaxCommands, MaxRequestBytes)
+	}
+	got := false
+	for i := range q.Commands {
+		c := &q.Commands[i]
+		if err := c.Validate(q.Key); err != nil {
+			return err
+		}
+		if len(q.Commands) > 1 && (c.Op == Scan || c.Op == Holds || c.Op == StockLoad || c.Op.System()) {
+			return errors.New("a scan, a listing of holds or a load needs a request of its own")
+		}
+		if got && !c.Op.Brief() {
+			return errors.New("a request may have one get, and that must come after its last write")
+		}
+		got = got || c.Op == Get
+	}
+	return nil
+}
+
+// Status is the fate of one copy of a request. The numbers are part of the wire format.
+type Status uint8
+
+const (
+	// Done means that there is a result for each command.
+	Done Status = iota
+	// Unknown means that this copy may have been applied, or may yet be.
+	Unknown
+	// Stale means that this copy was older than the id window and was not applied.
+	// An earlier one may have been.
+	Stale
+
+	// After any of the following, this copy was not applied and never will be.
+
+	// Elsewhere means that another node should be asked; Range and Leader may say which.
+	Elsewhere
+	// Unavailable means that the range has no leader with a majority just now.
+	Unavailable
+	// Overloaded means that the node has more work than it can do in time.
+	Overloaded
+	// DiskFull means that too few of the range's nodes have room for the write.
+	DiskFull
+	// Early means that the request's date lay in the node's future, or could not be compared with its clock.
+	Early
+	// Invalid means that the request failed Validate; Reason says how.
+	Invalid
+	// Unauthenticated means that the caller has no valid token.
+	Unauthenticated
+	// Forbidden means that the caller's token does not allow the request.
+	Forbidden
+)
+
+var statusNames = [...]string{
+	"done", "unknown", "stale", "elsewhere", "unavailable", "overloaded",
+	"disk full", "early", "invalid", "unauthenticated", "forbidden",
+}
+
+// String names s.
+func (s Status) String() string { return statusNames[s] }
+
+// Retryable reports whether s is a refusal that may pass by itself.
+func (s Status) Retryable() bool { return s >= Elsewhere && s <= Early }
+
+// Cause says what a refusal was for, where that decides what its caller should do next.
+// The numbers are part of the wire format.
+type Cause uint8
+
+const (
+	NoCause Cause = iota
+	// NodeLoad means that the whole node has more calls than it can serve in time. It should be sent fewer.
+	NodeLoad
+	// Memory means that calls like this one, or those of its range, hold all the memory that they may.
+	Memory
+	// Storage means that the node's store is behind with compacting.
+	Storage
+	// Unreachable means that the reply is a link's own: no node made it.
+	Unreachable
+)
+
+var causeTexts = [...]string{
+	NodeLoad:    "the node is overloaded; retry after a pause",
+	Memory:      "the node has no memory to spare for this command just now",
+	Storage:     "the node's store is behind with compacting",
+	Unreachable: "the node cannot be reached",
+}
+
+// String explains c to a person.
+func (c Cause) String() string { return causeTexts[c] }
+
+// Reply is the answer to one copy of a request.
+type Reply struct {
+	Status  Status
+	Cause   Cause
+	Results []Result // if Done
+
+	Reason string               // optional words for a person; no program may go by them
+	Range  *keyspace.Descriptor // with Elsewhere: the key's range, if the node knows it
+	Leader keyspace.NodeID      // with Elsewhere: its leader, or zero
+}
+
+// Call is a request on its way to an answer. Whoever it is submitted to owns it
+// until Finish; Results may arrive with spare capacity, to be filled in place.
+type Call struct {
+	Request
+	Reply
+
+	Caller Caller
+	Tag    uint64 // for the Caller's own use
+
+	// Deadline is the cluster time after which nobody waits for the answer, or zero.
+	// A copy that has yet to be proposed may then be refused, and that is all it is for.
+	Deadline time.Duration
+	// Patient asks a router to wait out an overload, for a caller that would rather be slowed than refused.
+	Patient bool
+}
+
+// Forsaken reports whether c's Deadline has passed. It reads the clock only if there is one.
+func (c *Call) Forsaken(clock interface{ Now() time.Duration }) bool {
+	return c.Deadline != 0 && clock.Now() > c.Deadline
+}
+
+// Caller receives finished calls.
+type Caller interface {
+	// Answer is called once for each call, on any goroutine, possibly before
+	// Submit has returned. It must not block.
+	Answer(*Call)
+}
+
+// CallerFunc makes a function a Caller.
+type CallerFunc func(*Call)
+
+// Answer calls f.
+func (f CallerFunc) Answer(c *Call) { f(c) }
+
+// Finish hands c back to its caller.
+func (c *Call) Finish(s Status) {
+	c.Status = s
+	if s != Done {
+		c.Results = c.Results[:0]
+	}
+	c.Caller.Answer(c)
+}
+
+// Fail is Finish for a call that has no results, for a cause.
+func (c *Call) Fail(s Status, cause Cause) {
+	c.Cause = cause
+	c.Finish(s)
+}
+
+// Submitter takes calls and finishes each of them in bounded time.
+type Submitter interface {
+	// Submit never blocks, and does not keep the slice.
+	Submit(calls []*Call)
+}

@@ -1,0 +1,196 @@
+package command
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/wire"
+)
+
+// A command, like a result, is two bytes followed by its non-zero fields. The
+// second byte has a bit for each field that is present.
+const (
+	hasIf = 1 << iota
+	hasN
+	hasM
+	hasID
+	hasValue
+	hasExpect
+	hasEnd
+)
+
+const (
+	isFound = 1 << iota
+	isMore
+	hasNumber
+	hasHeld
+	hasText
+	hasItems
+)
+
+func bit(present bool, b byte) byte {
+	if present {
+		return b
+	}
+	return 0
+}
+
+// Append encodes q.
+func (q *Request) Append(b []byte) []byte {
+	b = wire.Len(wire.Bytes(b, q.Key), len(q.Commands))
+	for i := range q.Commands {
+		b = q.Commands[i].Append(b)
+	}
+	if len(q.Commands) > 0 && q.Writes() {
+		b = wire.Uint(wire.Fixed(b, q.Token.Sender), q.Token.Serial)
+		b = wire.Bool(wire.Int(b, q.Born), q.Resent)
+	}
+	return b
+}
+
+// Read decodes into q, reusing the capacity of q.Commands. The result is not yet validated.
+func (q *Request) Read(r *wire.Reader) {
+	*q = Request{Key: r.Text(), Commands: q.Commands[:0]}
+	n := r.Len()
+	if n == 0 || n > MaxCommands {
+		r.Fail()
+		return
+	}
+	q.Commands = slices.Grow(q.Commands, n)[:n]
+	for i := range q.Commands {
+		q.Commands[i].read(r)
+	}
+	if q.Writes() {
+		q.Token = Token{Sender: r.Fixed(), Serial: r.Uint()}
+		q.Born, q.Resent = time.Duration(r.Int()), r.Bool()
+	}
+}
+
+// Append encodes c.
+func (c *Command) Append(b []byte) []byte {
+	has := bit(c.If != Always, hasIf) | bit(c.N != 0, hasN) | bit(c.M != 0, hasM) | bit(c.ID != "", hasID) |
+		bit(c.Value != "", hasValue) | bit(c.Expect != "", hasExpect) | bit(c.End != "", hasEnd)
+	b = append(b, byte(c.Op), has)
+	if has&hasIf != 0 {
+		b = append(b, byte(c.If))
+	}
+	b = appendNumber(appendNumber(b, c.N), c.M)
+	return appendText(appendText(appendText(appendText(b, c.ID), c.Value), c.Expect), c.End)
+}
+
+func (c *Command) read(r *wire.Reader) {
+	*c = Command{Op: Op(r.Byte())}
+	has := r.Byte()
+	if has&hasIf != 0 {
+		c.If = Condition(r.Byte())
+	}
+	c.N, c.M = readNumber(r, has&hasN), readNumber(r, has&hasM)
+	c.ID, c.Value = readText(r, has&hasID), readText(r, has&hasValue)
+	c.Expect, c.End = readText(r, has&hasExpect), readText(r, has&hasEnd)
+}
+
+// Append encodes res.
+func (res *Result) Append(b []byte) []byte {
+	has := bit(res.Found, isFound) | bit(res.More, isMore) | bit(res.N != 0, hasNumber) |
+		bit(res.Held != 0, hasHeld) | bit(res.Value != "", hasText) | bit(len(res.Items) > 0, hasItems)
+	b = append(b, byte(res.Code), has)
+	b = appendText(appendNumber(appendNumber(b, res.N), res.Held), res.Value)
+	if has&hasItems != 0 {
+		b = wire.Len(b, len(res.Items))
+		for _, it := range res.Items {
+			b = wire.Bytes(wire.Bool(wire.Bytes(b, it.Key), it.Stock), it.Value)
+			b = wire.Int(wire.Int(b, it.N), it.M)
+		}
+	}
+	return b
+}
+
+// Read decodes into res.
+func (res *Result) Read(r *wire.Reader) {
+	code, has := Code(r.Byte()), r.Byte()
+	if int(code) >= len(codeTexts) {
+		r.Fail()
+		return
+	}
+	*res = Result{Code: code, Found: has&isFound != 0, More: has&isMore != 0}
+	res.N, res.Held, res.Value = readNumber(r, has&hasNumber), readNumber(r, has&hasHeld), readText(r, has&hasText)
+	if has&hasItems != 0 {
+		for n := r.Len(); n > 0 && r.Err() == nil; n-- {
+			res.Items = append(res.Items, Item{Key: r.Text(), Stock: r.Bool(), Value: r.Text(), N: r.Int(), M: r.Int()})
+		}
+	}
+}
+
+// Append encodes p.
+func (p *Reply) Append(b []byte) []byte {
+	b = append(b, byte(p.Status))
+	if p.Status == Done {
+		b = wire.Len(b, len(p.Results))
+		for i := range p.Results {
+			b = p.Results[i].Append(b)
+		}
+		return b
+	}
+	b = wire.Bool(wire.Uint(wire.Bytes(append(b, byte(p.Cause)), p.Reason), p.Leader), p.Range != nil)
+	if p.Range != nil {
+		b = p.Range.Append(b)
+	}
+	return b
+}
+
+// Read decodes into p, reusing the capacity of p.Results.
+func (p *Reply) Read(r *wire.Reader) {
+	*p = Reply{Status: Status(r.Byte()), Results: p.Results[:0]}
+	switch {
+	case int(p.Status) >= len(statusNames):
+		p.Status = Unknown
+		r.Fail()
+	case p.Status == Done:
+		n := r.Len()
+		if n > MaxCommands {
+			r.Fail()
+			return
+		}
+		p.Results = slices.Grow(p.Results, n)[:n]
+		for i := range p.Results {
+			p.Results[i].Read(r)
+		}
+	default:
+		p.Cause, p.Reason, p.Leader = Cause(r.Byte()), r.Text(), keyspace.NodeID(r.Uint())
+		if int(p.Cause) >= len(causeTexts) {
+			p.Cause = NoCause // it is from a newer node
+		}
+		if r.Bool() {
+			p.Range = keyspace.ReadDescriptor(r)
+		}
+	}
+}
+
+func appendNumber(b []byte, n int64) []byte {
+	if n == 0 {
+		return b
+	}
+	return wire.Int(b, n)
+}
+
+func appendText(b []byte, s string) []byte {
+	if s == "" {
+		return b
+	}
+	return wire.Bytes(b, s)
+}
+
+func readNumber(r *wire.Reader, present byte) int64 {
+	if present == 0 {
+		return 0
+	}
+	return r.Int()
+}
+
+func readText(r *wire.Reader, present byte) string {
+	if present == 0 {
+		return ""
+	}
+	return r.Text()
+}

@@ -1,0 +1,62 @@
+package command
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+
+	"github.com/larchkv/larch/internal/base/wire"
+)
+
+// MaxLoadRows bounds the rows of a StockLoad, so that applying one delays its range by about a millisecond.
+const MaxLoadRows = 1024
+
+// AppendLoadRow adds a row to the Value of a StockLoad.
+func AppendLoadRow(b []byte, key string, count int64) []byte {
+	return wire.Int(wire.Bytes(b, key), count)
+}
+
+// LoadRows yields the keys and counts of a StockLoad, as far as they are well formed.
+func (c *Command) LoadRows() iter.Seq2[string, int64] {
+	return func(yield func(string, int64) bool) {
+		for r := wire.ReadString(c.Value); r.More(); {
+			if key, count := r.Text(), r.Int(); r.Err() != nil || !yield(key, count) {
+				return
+			}
+		}
+	}
+}
+
+// validateLoad checks that the rows ascend from key to End. Whoever routes or
+// authorises the request can then go by those two alone.
+func (c *Command) validateLoad(key string) error {
+	var previous string
+	for r, n := wire.ReadString(c.Value), 0; r.More(); n++ {
+		next, count := r.Text(), r.Int()
+		switch {
+		case r.Err() != nil || n == 0 && next != key:
+			return errors.New("the rows of a load must begin with the request's key")
+		case n == MaxLoadRows:
+			return fmt.Errorf("a load may hold at most %d rows", MaxLoadRows)
+		case len(next) > MaxKeyBytes:
+			return fmt.Errorf("a key must be 1 to %d bytes long, not %d", MaxKeyBytes, len(next))
+		case next <= previous:
+			return errors.New("the keys of a load must ascend, and none may appear twice")
+		case count < 0:
+			return errors.New("the count must not be negative")
+		}
+		previous = next
+	}
+	if previous == "" || previous != c.End {
+		return errors.New("the rows of a load must end with the key that it names as its last")
+	}
+	return nil
+}
+
+// RowCode returns the answer to one of the rows that a StockLoad took.
+func (res *Result) RowCode(i int) Code {
+	if i >= len(res.Value) {
+		return OK
+	}
+	return min(Code(res.Value[i]), Overflow) // a code that is new to us is a refusal all the same
+}

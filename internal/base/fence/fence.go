@@ -1,0 +1,207 @@
+// Package fence shuts out copies of a node that a later one has replaced.
+//
+// A machine's mark proves that a folder is the latest that ran on that machine,
+// but not that no copy of it has run elsewhere since. Only the other nodes can know
+// that. A copy starts a later era, and takes part in a range only once so many other members
+// have vouched for it that every majority has one of them. Each records that era first,
+// durably, and from then on ignores the earlier ones. What a replica knows of its members'
+// eras goes with its testimony, its votes, its snapshots and every change of members. So
+// a member that was away, or came later, learns it before it could count on an old copy.
+//
+// A message says in which era it was sent, and the latest that its sender knows
+// of the recipient. That is how an old copy finds out. It then starts again in a
+// new era, as a disk that has forgotten.
+package fence
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/base/wire"
+)
+
+// maxWaitingBytes bounds what waits for eras to be saved, should the disk stall. Each waiter counts
+// for leastBytes at least, which leaves room for a question from each of 20,000 ranges at once.
+const maxWaitingBytes, leastBytes = 16 << 20, 512
+
+// Eras is the latest era that is known of some nodes.
+type Eras map[keyspace.NodeID]keyspace.Era
+
+// Config is what a Fence needs.
+type Config struct {
+	Runtime sched.Runtime
+	Node    keyspace.NodeID
+	Era     keyspace.Era
+	Known   Eras // as last saved
+	// Save makes the eras durable, or stops the node and reports false.
+	Save func(Eras) bool
+	// Superseded is called once it is saved that this node has had a later era than Era.
+	Superseded func()
+}
+
+// Fence is one node's knowledge of eras. Its methods never block.
+type Fence struct {
+	cfg   Config
+	saver *sched.Serial
+
+	// latest is replaced, never changed, so the hot path reads it without a lock.
+	latest     atomic.Pointer[Eras]
+	superseded atomic.Bool
+
+	mu           sync.Mutex
+	saved        *Eras
+	waiting      []func()
+	waitingBytes int // also of those that a save under way has taken
+}
+
+// New returns a Fence that knows what was saved.
+func New(cfg Config) *Fence {
+	known := Eras{}
+	maps.Copy(known, cfg.Known)
+	known[cfg.Node] = cfg.Era
+	f := &Fence{cfg: cfg, saved: &known}
+	f.latest.Store(&known)
+	f.saver = sched.NewSerial(cfg.Runtime.Pool("fence", 1), f.save)
+	return f
+}
+
+// Era returns the era that this node is in.
+func (f *Fence) Era() keyspace.Era { return f.cfg.Era }
+
+// Stamp is what a message says of the eras at its two ends.
+type Stamp struct{ From, To keyspace.Era }
+
+// Append encodes s.
+func (s Stamp) Append(b []byte) []byte { return wire.Uint(wire.Uint(b, s.From), s.To) }
+
+// ReadStamp decodes a Stamp.
+func ReadStamp(r *wire.Reader) Stamp {
+	return Stamp{From: keyspace.Era(r.Uint()), To: keyspace.Era(r.Uint())}
+}
+
+// Stamp returns the stamp for a message to a node.
+func (f *Fence) Stamp(to keyspace.NodeID) Stamp { return Stamp{From: f.cfg.Era, To: f.Latest(to)} }
+
+// Admit learns from a message's stamp, and reports whether both ends are in their latest eras.
+func (f *Fence) Admit(from keyspace.NodeID, s Stamp) bool {
+	if s.To > f.cfg.Era {
+		f.Learn(f.cfg.Node, s.To)
+	}
+	latest := f.Latest(from)
+	if s.From > latest {
+		f.Learn(from, s.From)
+	}
+	return s.From >= latest && !f.superseded.Load()
+}
+
+// Latest returns a node's latest known era, or zero.
+func (f *Fence) Latest(node keyspace.NodeID) keyspace.Era { return f.All()[node] }
+
+// Learn notes that a node has been in an era. Earlier ones are shut out at once, and for good soon after.
+func (f *Fence) Learn(node keyspace.NodeID, era keyspace.Era) {
+	if era > f.Latest(node) {
+		f.LearnAll(Eras{node: era})
+	}
+}
+
+// LearnAll takes what another node knows.
+func (f *Fence) LearnAll(eras Eras) {
+	if f.All().cover(eras) {
+		return
+	}
+	f.mu.Lock()
+	next := maps.Clone(f.All())
+	for node, era := range eras {
+		next[node] = max(next[node], era)
+	}
+	f.superseded.Store(next[f.cfg.Node] > f.cfg.Era)
+	f.latest.Store(&next)
+	f.mu.Unlock()
+	f.saver.Wake()
+}
+
+// cover reports whether e knows all that other does.
+func (e Eras) cover(other Eras) bool {
+	for node, era := range other {
+		if era > e[node] {
+			return false
+		}
+	}
+	return true
+}
+
+// All returns all that is known. The map must not be changed.
+func (f *Fence) All() Eras { return *f.latest.Load() }
+
+// Of returns what is known of a range's members.
+func (f *Fence) Of(d *keyspace.Descriptor) Eras {
+	eras := Eras{}
+	for _, m := range d.Members {
+		eras[m.Node] = f.Latest(m.Node)
+	}
+	return eras
+}
+
+// Append encodes e.
+func (e Eras) Append(b []byte) []byte {
+	if b = wire.Len(b, len(e)); len(e) == 0 {
+		return b
+	}
+	for _, node := range slices.Sorted(maps.Keys(e)) {
+		b = wire.Uint(wire.Uint(b, node), e[node])
+	}
+	return b
+}
+
+// ReadEras decodes Eras, which are nil if there are none.
+func ReadEras(r *wire.Reader) (eras Eras) {
+	for n := r.Len(); n > 0 && r.Err() == nil; n-- {
+		if eras == nil {
+			eras = Eras{}
+		}
+		node := keyspace.NodeID(r.Uint())
+		eras[node] = keyspace.Era(r.Uint())
+	}
+	return eras
+}
+
+// WhenSaved calls done, which must not block, once all that has been learnt so far is durable.
+// bytes is the memory that done keeps. If too much is waiting already, it reports false, and never calls done.
+func (f *Fence) WhenSaved(bytes int, done func()) bool {
+	f.mu.Lock()
+	saved, room := f.saved == f.latest.Load(), f.waitingBytes < maxWaitingBytes
+	if !saved && room {
+		f.waiting = append(f.waiting, done)
+		f.waitingBytes += max(bytes, leastBytes)
+	}
+	f.mu.Unlock()
+	if saved {
+		done()
+	} else {
+		f.saver.Wake()
+	}
+	return saved || room
+}
+
+func (f *Fence) save() {
+	f.mu.Lock()
+	latest, saved, waiting, bytes := f.latest.Load(), f.saved, f.waiting, f.waitingBytes
+	f.waiting = nil
+	f.mu.Unlock()
+	if latest != saved && !f.cfg.Save(*latest) {
+		return
+	}
+	f.mu.Lock()
+	f.saved, f.waitingBytes = latest, f.waitingBytes-bytes
+	f.mu.Unlock()
+	for _, done := range waiting {
+		done()
+	}
+	if (*latest)[f.cfg.Node] > f.cfg.Era && (*saved)[f.cfg.Node] == f.cfg.Era {
+		f.cfg.Superseded()
+	}
+}

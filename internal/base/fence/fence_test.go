@@ -1,0 +1,46 @@
+package fence
+
+import (
+	"testing"
+
+	"github.com/larchkv/larch/internal/base/sched"
+)
+
+// stalled is a runtime whose workers run only when told to.
+type stalled struct {
+	sched.Runtime
+	tasks []sched.Task
+}
+
+func (s *stalled) Pool(string, int) sched.Pool { return s }
+func (s *stalled) Submit(t sched.Task)         { s.tasks = append(s.tasks, t) }
+
+func (s *stalled) run() {
+	for len(s.tasks) > 0 {
+		next := s.tasks[0]
+		s.tasks = s.tasks[1:]
+		next.Run()
+	}
+}
+
+func TestWhatWaitsForAStalledDiskIsBounded(t *testing.T) {
+	for _, bytes := range []int{0, 1 << 20} {
+		rt, called := &stalled{}, 0
+		f := New(Config{Runtime: rt, Node: 1, Era: 1, Save: func(Eras) bool { return true }})
+		count, room := func() { called++ }, maxWaitingBytes/max(bytes, leastBytes)
+		f.Learn(2, 1)
+		for i := range room + 10 {
+			if taken := f.WhenSaved(bytes, count); taken != (i < room) || called > 0 {
+				t.Fatalf("waiter %d of %d bytes: taken %v, with %d called before the save", i, bytes, taken, called)
+			}
+		}
+		rt.run()
+		if called != room {
+			t.Errorf("%d were called, of %d that were taken", called, room)
+		}
+		f.Learn(2, 2)
+		if !f.WhenSaved(bytes, count) {
+			t.Error("a save did not give the room back")
+		}
+	}
+}

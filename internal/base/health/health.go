@@ -1,0 +1,57 @@
+// Package health is what a node thinks of itself: one value, from which it decides what to lead and to store,
+// which it tells its neighbours in every beat, and which larch status explains.
+//
+// All of it is a hint. It decides who had better lead, never who may.
+package health
+
+import "github.com/larchkv/larch/internal/base/wire"
+
+// State is a node's health. The zero State is well.
+type State struct {
+	Leaving   bool // it is shutting down
+	Stalled   bool // its disk has stopped answering
+	Full      bool // its disk is down to its reserve
+	Exhausted bool // and has used that up too
+	// Slow is why its neighbours find it slower than the others, if they do.
+	Slow Slowness
+	// Starved means that it is kept from running for much of the time, whether or not the others are too.
+	Starved bool
+}
+
+// Slowness is why a node is slow. Its value is its name in metrics and logs, and is empty for a node that is not.
+type Slowness string
+
+// The kinds of slowness.
+const (
+	CPU     Slowness = "cpu"     // its own timers are late: it is being stopped, or is short of processor time
+	Network Slowness = "network" // it runs on time, but its answers arrive late
+	Disk    Slowness = "disk"    // its log takes long to sync, and for long or with slow reads besides
+)
+
+// Unfit reports whether the node should lead nothing.
+func (s State) Unfit() bool { return s.Leaving || s.Stalled }
+
+// Ailing reports whether the node should lead only what no healthier one can.
+func (s State) Ailing() bool { return s.Unfit() || s.Full || s.Slow != "" }
+
+// Shortage ranks nodes by the room on their disks. It is zero for one that has plenty.
+func (s State) Shortage() int {
+	switch {
+	case s.Exhausted:
+		return 2
+	case s.Full:
+		return 1
+	}
+	return 0
+}
+
+// Append encodes s.
+func (s State) Append(b []byte) []byte {
+	b = wire.Bool(wire.Bool(wire.Bool(b, s.Leaving), s.Stalled), s.Full)
+	return wire.Bool(wire.Bytes(wire.Bool(b, s.Exhausted), s.Slow), s.Starved)
+}
+
+// Read decodes a State, which shares no memory with the input.
+func Read(r *wire.Reader) State {
+	return State{Leaving: r.Bool(), Stalled: r.Bool(), Full: r.Bool(), Exhausted: r.Bool(), Slow: Slowness(r.Bytes()), Starved: r.Bool()}
+}

@@ -1,0 +1,193 @@
+package keyspace
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/larchkv/larch/internal/base/wire"
+)
+
+// Member is one replica of a range. A node has at most one in each range.
+type Member struct {
+	Replica ReplicaID
+	Node    NodeID
+	Store   StoreID // as it was when the member was added, or its range was born
+	Learner bool    // receives the log, but is part of no majority
+}
+
+// Descriptor is a range's bounds and members. The range's own log is the truth
+// about both; any other copy may be out of date.
+type Descriptor struct {
+	ID          RangeID
+	Epoch       uint64
+	Span                 // meaningless for DirectoryRange
+	Members     []Member // in order of replica id
+	NextReplica ReplicaID
+}
+
+// Founding returns the first descriptor of a range that covers every key.
+// Only Node and Store of each voter are used.
+func Founding(id RangeID, voters []Member) *Descriptor {
+	d := &Descriptor{ID: id, Epoch: 1, NextReplica: 1}
+	for _, v := range voters {
+		d.Members = append(d.Members, Member{Replica: d.NextReplica, Node: v.Node, Store: v.Store})
+		d.NextReplica++
+	}
+	return d
+}
+
+// IsDirectory reports whether d describes the directory range.
+func (d *Descriptor) IsDirectory() bool { return d.ID == DirectoryRange }
+
+// Member finds a member by its replica id.
+func (d *Descriptor) Member(id ReplicaID) (Member, bool) {
+	return d.find(func(m Member) bool { return m.Replica == id })
+}
+
+// On finds the member that a node holds.
+func (d *Descriptor) On(node NodeID) (Member, bool) {
+	return d.find(func(m Member) bool { return m.Node == node })
+}
+
+func (d *Descriptor) find(match func(Member) bool) (Member, bool) {
+	if i := slices.IndexFunc(d.Members, match); i >= 0 {
+		return d.Members[i], true
+	}
+	return Member{}, false
+}
+
+// Voters counts the members that are not learners.
+func (d *Descriptor) Voters() int {
+	n := 0
+	for _, m := range d.Members {
+		if !m.Learner {
+			n++
+		}
+	}
+	return n
+}
+
+// Majority is the number of voters that can decide.
+func (d *Descriptor) Majority() int { return d.Voters()/2 + 1 }
+
+// Removed reports whether d proves that a replica has left the range for good.
+func (d *Descriptor) Removed(id ReplicaID) bool {
+	_, member := d.Member(id)
+	return !member && id < d.NextReplica
+}
+
+// Split divides d at key, which must lie in d after its start. The left half keeps d's id.
+func (d *Descriptor) Split(key string, child RangeID) (left, right *Descriptor) {
+	l := *d
+	l.Epoch++
+	r := l
+	l.End = strings.Clone(key)
+	r.ID, r.Start = child, l.End
+	return &l, &r
+}
+
+// BornOn returns a split's child with its members dated to their stores' present
+// eras. No earlier era can have known the child, so a member that is still in
+// that one has forgotten nothing of it, even if its state comes by snapshot.
+func (d *Descriptor) BornOn(stores []StoreID) *Descriptor {
+	next := *d
+	next.Members = slices.Clone(d.Members)
+	for i, m := range next.Members {
+		if j := slices.IndexFunc(stores, func(s StoreID) bool { return s.Disk == m.Store.Disk }); j >= 0 {
+			next.Members[i].Store = stores[j]
+		}
+	}
+	return &next
+}
+
+// Step is one move in a member's life, which runs through them in this order.
+type Step uint8
+
+const (
+	// AddLearner gives a node a replica under a new id.
+	AddLearner Step = iota + 1
+	// Promote makes a learner a voter.
+	Promote
+	// Demote makes a voter a learner. A voter leaves this way, because until a
+	// majority knows of the change they may still need its vote.
+	Demote
+	// RemoveLearner ends a learner's membership.
+	RemoveLearner
+)
+
+// Change alters one member.
+type Change struct {
+	Step  Step
+	Node  NodeID
+	Store StoreID // for AddLearner
+}
+
+// ErrBadChange reports a change that does not fit a range's present members.
+var ErrBadChange = errors.New("the change does not fit the range's members")
+
+// With returns d after a change.
+func (d *Descriptor) With(c Change) (*Descriptor, error) {
+	next := *d
+	next.Epoch++
+	next.Members = slices.Clone(d.Members)
+	i := slices.IndexFunc(d.Members, func(m Member) bool { return m.Node == c.Node })
+	switch {
+	case c.Step == AddLearner && i < 0:
+		next.Members = append(next.Members, Member{Replica: d.NextReplica, Node: c.Node, Store: c.Store, Learner: true})
+		next.NextReplica++
+	case c.Step == Promote && i >= 0 && d.Members[i].Learner:
+		next.Members[i].Learner = false
+	case c.Step == Demote && i >= 0 && !d.Members[i].Learner && d.Voters() > 1:
+		next.Members[i].Learner = true
+	case c.Step == RemoveLearner && i >= 0 && d.Members[i].Learner:
+		next.Members = slices.Delete(next.Members, i, i+1)
+	default:
+		return nil, ErrBadChange
+	}
+	return &next, nil
+}
+
+// String shows d as, for example, r7@3 ["a", "m") {n1/1 n2/2 n4/5L}.
+func (d *Descriptor) String() string {
+	members := make([]string, len(d.Members))
+	for i, m := range d.Members {
+		members[i] = fmt.Sprintf("n%d/%d", m.Node, m.Replica)
+		if m.Learner {
+			members[i] += "L"
+		}
+	}
+	return fmt.Sprintf("r%d@%d %v {%s}", d.ID, d.Epoch, d.Span, strings.Join(members, " "))
+}
+
+// Append encodes s.
+func (s StoreID) Append(b []byte) []byte { return wire.Fixed(wire.Fixed(b, s.Disk), uint64(s.Era)) }
+
+// ReadStoreID decodes a store id.
+func ReadStoreID(r *wire.Reader) StoreID { return StoreID{Disk: r.Fixed(), Era: Era(r.Fixed())} }
+
+// Append encodes d.
+func (d *Descriptor) Append(b []byte) []byte {
+	b = wire.Uint(wire.Uint(b, d.ID), d.Epoch)
+	b = wire.Bytes(wire.Bytes(b, d.Start), d.End)
+	b = wire.Len(wire.Uint(b, d.NextReplica), len(d.Members))
+	for _, m := range d.Members {
+		b = wire.Uint(wire.Uint(b, m.Replica), m.Node)
+		b = wire.Bool(m.Store.Append(b), m.Learner)
+	}
+	return b
+}
+
+// ReadDescriptor decodes a descriptor, which shares no memory with the input.
+func ReadDescriptor(r *wire.Reader) *Descriptor {
+	d := &Descriptor{ID: RangeID(r.Uint()), Epoch: r.Uint()}
+	d.Start, d.End = strings.Clone(r.Text()), strings.Clone(r.Text())
+	d.NextReplica = ReplicaID(r.Uint())
+	for n := r.Len(); n > 0 && r.Err() == nil; n-- {
+		d.Members = append(d.Members, Member{
+			Replica: ReplicaID(r.Uint()), Node: NodeID(r.Uint()), Store: ReadStoreID(r), Learner: r.Bool(),
+		})
+	}
+	return d
+}

@@ -1,0 +1,105 @@
+// Package observe lets others watch a node at work without its knowing who.
+//
+// Metrics count the events. The simulator counts them too, to prove that it
+// reaches the rare ones, and like a build with failpoints it stalls or kills a
+// node at a chosen one. Events are raised on the worker that does the thing.
+package observe
+
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+)
+
+// Event is something that happened to a replica. Its value is its name in metrics and traces.
+type Event string
+
+// Applying, in order. No lock that another range needs is held at these.
+const (
+	ApplyStarting  Event = "apply-starting"
+	SplitStarting  Event = "split-starting"  // nothing is written yet
+	SplitStaged    Event = "split-staged"    // both Metas are made
+	SplitCommitted Event = "split-committed" // the batch is in the store; memory is as before
+	SplitPublished Event = "split-published" // the child exists in memory, but has no log yet
+	SplitReplayed  Event = "split-replayed"  // the child found its log already there
+	StateSaved     Event = "state-saved"
+	HoldExpired    Event = "hold-expired" // a command has found that some of its key's have
+	RepeatAnswered Event = "repeat-answered"
+	StaleRefused   Event = "stale-refused"
+	OutOfBounds    Event = "out-of-bounds" // proposed before a split, applied after it
+)
+
+// RowFetched comes after a row has been read from the store for a command, and before it is known to be current.
+const RowFetched Event = "row-fetched"
+
+// A compaction, in order. No lock is held at these.
+const (
+	CompactionWritten   Event = "compaction-written"   // most of its file is written, and none of it need be durable
+	CompactionSynced    Event = "compaction-synced"    // the file is durable, and nothing names it
+	CompactionCommitted Event = "compaction-committed" // a batch names it, which has yet to be flushed
+)
+
+// Snapshots.
+const (
+	SnapshotSent        Event = "snapshot-sent"
+	SnapshotOverlapped  Event = "snapshot-overlapped" // refused: another replica here still covers its keys
+	SnapshotOverApplies Event = "snapshot-over-applies"
+	SnapshotNarrowed    Event = "snapshot-narrowed"  // it skipped a split
+	SnapshotIngested    Event = "snapshot-ingested"  // in the store; the log is as before
+	SnapshotInstalled   Event = "snapshot-installed" // the replica runs again
+)
+
+// The log.
+const (
+	LogTrimmed     Event = "log-trimmed"
+	LogOverwritten Event = "log-overwritten" // a new leader replaced a suffix
+	LogDiscarded   Event = "log-discarded"   // it did not lead on from the applied entry
+	LogCarried     Event = "log-carried"     // copied forward, to free an old segment
+	LogFetched     Event = "log-fetched"     // entries were read back from disk
+)
+
+// Leadership and membership.
+const (
+	Campaigned       Event = "campaigned"
+	Elected          Event = "elected"
+	MembersChanged   Event = "members-changed"
+	ContactedEarly   Event = "contacted-early" // a message came for a replica that is not here yet
+	ReplicaRemoved   Event = "replica-removed"
+	ReplicaVouched   Event = "replica-vouched"
+	ChecksumMismatch Event = "checksum-mismatch"
+)
+
+// FoundSlow concerns no one range: the node is to hand over all its leaderships.
+const FoundSlow Event = "found-slow"
+
+// Stage is a part of the pipeline whose duration is worth knowing.
+type Stage string
+
+// The stages.
+const (
+	Queue     Stage = "queue"     // a write's arrival to its proposal
+	Replicate Stage = "replicate" // proposal to commit
+	Apply     Stage = "apply"     // commit to answer
+	Confirm   Stage = "confirm"   // a round of leadership checks for reads
+	Sync      Stage = "sync"      // one write and sync of the log
+	Flush     Stage = "flush"     // one flush of the state store
+)
+
+// Stages lists the stages.
+var Stages = []Stage{Queue, Replicate, Apply, Confirm, Sync, Flush}
+
+// Observer watches one node. Its methods are called from many workers at once.
+type Observer interface {
+	Event(Event, keyspace.RangeID)
+	// Took reports a duration. The busiest stages report only a sample.
+	Took(Stage, time.Duration)
+}
+
+// Nobody is the Observer of an unwatched node.
+type Nobody struct{}
+
+// Event does nothing.
+func (Nobody) Event(Event, keyspace.RangeID) {}
+
+// Took does nothing.
+func (Nobody) Took(Stage, time.Duration) {}

@@ -1,0 +1,171 @@
+package sched_test
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/harness/sim/world"
+)
+
+func system(t *testing.T) *sched.System {
+	s := sched.NewSystem()
+	t.Cleanup(s.Stop)
+	return s
+}
+
+func TestASerialRunsAloneAndMissesNoWake(t *testing.T) {
+	const wakers, wakes = 8, 2000
+	var offered, running atomic.Int64
+	done := make(chan struct{})
+	finish := sync.OnceFunc(func() { close(done) })
+	s := sched.NewSerial(system(t).Pool("test", 4), func() {
+		if running.Add(1) > 1 {
+			t.Error("two runs overlap")
+		}
+		if offered.Load() == wakers*wakes {
+			finish()
+		}
+		running.Add(-1)
+	})
+	for range wakers {
+		go func() {
+			for range wakes {
+				offered.Add(1)
+				s.Wake()
+			}
+		}()
+	}
+	<-done
+}
+
+func TestALineKeepsItsOrder(t *testing.T) {
+	line, done := sched.NewLine(system(t).Pool("test", 4)), make(chan struct{})
+	var order []int
+	for i := range 5000 {
+		line.Do(func() { order = append(order, i) })
+	}
+	line.Do(func() { close(done) })
+	if <-done; len(order) != 5000 || !slices.IsSorted(order) {
+		t.Error("the functions ran out of order")
+	}
+}
+
+func TestATaskThatBlocksHoldsUpNoOther(t *testing.T) {
+	const workers = 4
+	pool := system(t).Pool("test", workers)
+	for range 200 {
+		var started, ended sync.WaitGroup
+		started.Add(workers)
+		ended.Add(workers)
+		for range workers {
+			pool.Submit(sched.Func(func() { started.Done(); started.Wait(); ended.Done() }))
+		}
+		ended.Wait()
+	}
+}
+
+func TestStopWaitsForWhatRunsAndDropsTheRest(t *testing.T) {
+	s, started := sched.NewSystem(), make(chan struct{})
+	pool, finished := s.Pool("test", 1), false
+	pool.Submit(sched.Func(func() {
+		close(started)
+		time.Sleep(20 * time.Millisecond)
+		finished = true
+	}))
+	<-started
+	if s.Stop(); !finished {
+		t.Error("Stop did not wait")
+	}
+	late := sched.Func(func() { t.Error("something ran after Stop") })
+	pool.Submit(late)
+	s.After(0, late)
+	time.Sleep(20 * time.Millisecond)
+}
+
+func TestAWheelIsNeverEarlyAndAboutASlotLate(t *testing.T) {
+	const slot = 50 * time.Millisecond
+	w := world.New(1, nil)
+	rt := w.Spawn(0)
+	wheel, woken := sched.NewWheel(rt, slot), 0
+	for range 200 {
+		at := rt.Now() + w.Between(0, time.Second)
+		wheel.At(at, sched.Func(func() {
+			if woken++; rt.Now() < at || rt.Now() > at+3*slot {
+				t.Errorf("an alarm for %v rang at %v", at, rt.Now())
+			}
+		}))
+		w.Run(w.Between(0, slot))
+	}
+	if w.Run(2 * time.Second); woken != 200 {
+		t.Errorf("%d alarms rang", woken)
+	}
+}
+
+func TestAPacerSavesNothingUp(t *testing.T) {
+	p := sched.Pacer{BytesPerSec: 1000}
+	got := []time.Duration{p.Delay(0, 500), p.Delay(0, 500), p.Delay(time.Hour, 2000), p.Delay(time.Hour, 1)}
+	if want := []time.Duration{0, time.Second / 2, 0, 2 * time.Second}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+func TestEveryShortTimerFiresOnceAndNoneEarly(t *testing.T) {
+	s := sched.NewSystem()
+	defer s.Stop()
+	var fired sync.WaitGroup
+	for i := range 1000 {
+		d := time.Duration(i*37%12_000) * time.Microsecond
+		due := s.Now() + d
+		fired.Add(1)
+		s.After(d, func() {
+			if now := s.Now(); now < due {
+				t.Errorf("one for %v fired at %v", due, now)
+			}
+			fired.Done()
+		})
+	}
+	fired.Wait()
+}
+
+func TestWhatIsDeferredWaitsForTheMainPoolButNotForALongTask(t *testing.T) {
+	s := sched.NewSystem()
+	defer s.Stop()
+	woken, release := make(chan struct{}, 1), make(chan struct{})
+	wake := sched.Func(func() { woken <- struct{}{} })
+	s.Defer(wake)
+	<-woken // there is no pool to wait for
+	pool := s.MainPool("main", 1)
+	pool.Submit(sched.Func(func() {
+		s.Defer(wake)
+		<-release
+		s.Defer(wake)
+	}))
+	<-woken
+	close(release)
+	<-woken
+}
+
+// busy is a Runtime on which giving way takes 10 ms.
+type busy struct {
+	sched.Runtime
+	now time.Duration
+}
+
+func (b *busy) Now() time.Duration { return b.now }
+func (b *busy) GiveWay()           { b.now += 10 * time.Millisecond }
+
+func TestAnAwaitedTaskGivesWayForAQuarterOfItsTime(t *testing.T) {
+	rt := new(busy)
+	giveWay := sched.GiveWaySparingly(rt)
+	for range 3000 {
+		giveWay()
+		rt.now += time.Millisecond
+	}
+	if rt.now != 4*time.Second {
+		t.Errorf("3 s of work took %v", rt.now)
+	}
+}

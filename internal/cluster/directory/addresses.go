@@ -1,0 +1,158 @@
+package directory
+
+import (
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/network/peer"
+)
+
+const (
+	addressPrefix = "address/"
+	// epochSpread is the most by which an address's epoch rises. Each step is drawn
+	// at random, so that two copies of a node, which know nothing of each other, do not tie.
+	epochSpread = 1 << 20
+
+	// movePatience is how long a seed waits for a node to fall silent at its old address. That takes it less, even if it has to begin watching.
+	movePatience = 2 * time.Second
+	movePoll     = 50 * time.Millisecond
+)
+
+// address is where a node has moved to, and the era in which it said so.
+type address struct {
+	node keyspace.NodeID
+	addr string
+	era  keyspace.Era
+}
+
+func addressName(id keyspace.NodeID) string {
+	return addressPrefix + strconv.FormatUint(uint64(id), 10)
+}
+
+func (a address) record(epoch int64) command.Record {
+	b := wire.Uint(wire.Bytes(wire.Uint(nil, a.node), a.addr), a.era)
+	return command.Record{Name: addressName(a.node), Epoch: epoch, Value: string(b)}
+}
+
+func parseAddress(rec command.Record) (address, bool) {
+	if !strings.HasPrefix(rec.Name, addressPrefix) {
+		return address{}, false
+	}
+	r := wire.ReadString(rec.Value)
+	a := address{node: keyspace.NodeID(r.Uint()), addr: r.Text(), era: keyspace.Era(r.Uint())}
+	return a, r.Err() == nil && rec.Name == addressName(a.node)
+}
+
+// addresses lets nodes find each other when they have moved.
+//
+// The directory range cannot be the way, since its own replicas may be the ones that
+// have lost each other. So a node's address is a record that only the node itself writes,
+// and that counts as soon as it is heard of. The node tells its seeds, and they pass it on until the directory has it.
+//
+// That is the only way in: peers ignore a node at any address but the one on record, and a seed
+// believes in no move while the node is live where it was. So a copy of a folder is not heard beside its original.
+//
+// A node that finds another address on record for itself writes its own again, unless
+// that was given in a later era: then it is an old copy, and the fence is told.
+// An address is only a hint. Whoever answers there must still prove to be the node.
+type addresses struct {
+	d *Directory
+
+	mu         sync.Mutex // orders claims
+	publishing turn
+}
+
+// claim makes the cache's address for this node the true one.
+func (a *addresses) claim() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	cfg := &a.d.cfg
+	known, ok := a.d.Fleet().Node(cfg.Self.ID)
+	if !ok || known.Addr == cfg.Self.Addr {
+		return
+	}
+	old := a.d.Record(addressName(cfg.Self.ID))
+	rival, _ := parseAddress(old)
+	if latest := max(rival.era, known.Store.Era); latest > cfg.Self.Store.Era {
+		cfg.Fence.Learn(cfg.Self.ID, latest)
+		return
+	}
+	cfg.Logger.Info("this node's address has changed", "from", known.Addr, "to", cfg.Self.Addr)
+	// Others may have heard a claim that we made in an earlier era, and forgot. Each era starts above those.
+	epoch := max(old.Epoch, int64(cfg.Self.Store.Era)) + 1 + int64(cfg.Runtime.Random()%epochSpread)
+	a.d.hear(address{cfg.Self.ID, cfg.Self.Addr, cfg.Self.Store.Era}.record(epoch))
+}
+
+func (a *addresses) tick() {
+	a.claim()
+	own := a.d.Record(addressName(a.d.cfg.Self.ID))
+	if own.Epoch != 0 && own.Version == 0 {
+		a.publishing.take(func(done func()) { a.d.writer.publish(own, func(error) { done() }) })
+	}
+	var live []keyspace.NodeID
+	neighbours := a.d.cfg.Liveness.All()
+	for _, id := range slices.Sorted(maps.Keys(neighbours)) {
+		if n := neighbours[id]; n.Live && n.Boot != 0 {
+			live = append(live, id)
+		}
+	}
+	unpublished := slices.DeleteFunc(a.d.Addresses(), func(rec command.Record) bool { return rec.Version != 0 })
+	if len(unpublished) > 0 && len(live) > 0 {
+		to := live[a.d.cfg.Runtime.Random()%uint64(len(live))]
+		a.d.cfg.Network.Send(to, peer.Directory, appendRecords([]byte{addressMessage, 0}, unpublished))
+	}
+}
+
+// hearFrom takes the word of a member that has asked us as its seed, unless that node stays live at another address.
+func (a *addresses) hearFrom(p Profile, patience time.Duration, done func()) {
+	known, _ := a.d.Fleet().Node(p.Node)
+	switch {
+	case len(p.Addresses) == 0:
+	case known.Addr == p.Addr || a.d.silent(p.Node, 0):
+		a.hear(p.Addresses)
+	case patience > 0:
+		a.d.cfg.Runtime.After(movePoll, func() { a.hearFrom(p, patience-movePoll, done) })
+		return
+	}
+	done()
+}
+
+// hear takes other nodes' word, but not an old copy's over a later one's.
+func (a *addresses) hear(records []command.Record) {
+	var news []command.Record
+	for _, rec := range records {
+		told, ok := parseAddress(rec)
+		known, _ := parseAddress(a.d.Record(rec.Name))
+		if ok && told.era >= known.era {
+			news = append(news, rec)
+		}
+	}
+	a.d.hear(news...)
+}
+
+// Addresses returns the record of each node that has ever moved, unless it has since been removed.
+func (c *Cache) Addresses() []command.Record {
+	fleet := c.Fleet()
+	return slices.DeleteFunc(c.Records(addressPrefix), func(rec command.Record) bool {
+		a, _ := parseAddress(rec)
+		n, _ := fleet.Node(a.node)
+		return n.State == Removed
+	})
+}
+
+// Address returns where a node is, with an epoch that is greater for each later address.
+func (c *Cache) Address(id keyspace.NodeID) (addr string, epoch int64) {
+	rec := c.Record(addressName(id))
+	if a, moved := parseAddress(rec); moved {
+		return a.addr, rec.Epoch
+	}
+	n, _ := ParseNode(c.Record(nodeName(id)))
+	return n.Addr, 0
+}

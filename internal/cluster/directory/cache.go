@@ -1,0 +1,187 @@
+package directory
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/tidwall/btree"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+)
+
+// Cache is one node's copy of the directory.
+//
+// It has every record whose last change has a version up to its own. It may
+// also hold hearsay: records with version zero, learned from a charter or from
+// the answer to a Publish. Hearsay is used here but not passed on, since the
+// same record will arrive in its turn with its version.
+type Cache struct {
+	fleet   atomic.Pointer[Fleet]
+	version atomic.Uint64
+
+	mu         sync.RWMutex
+	essentials btree.Map[string, command.Record]
+	ranges     map[string]command.Record
+	byVersion  btree.Map[uint64, string]
+	listeners  []func([]command.Record)
+}
+
+// NewCache returns an empty Cache.
+func NewCache() *Cache {
+	c := &Cache{ranges: map[string]command.Record{}}
+	c.fleet.Store(&Fleet{})
+	return c
+}
+
+// Version returns how far c has followed the directory's changes.
+func (c *Cache) Version() uint64 { return c.version.Load() }
+
+// Fleet returns the settings, nodes and copysets. The pointer changes when they do.
+func (c *Cache) Fleet() *Fleet { return c.fleet.Load() }
+
+// OnChange registers f to be told of records that are new or replaced. f must
+// not block. Calls may overlap, so f goes by epochs or asks the cache again.
+func (c *Cache) OnChange(f func([]command.Record)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.listeners = append(c.listeners, f)
+}
+
+// Record returns the record of that name. If there is none, its epoch is zero.
+func (c *Cache) Record(name string) command.Record {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.get(name)
+}
+
+func (c *Cache) get(name string) command.Record {
+	if !essential(name) {
+		return c.ranges[name]
+	}
+	rec, _ := c.essentials.Get(name)
+	return rec
+}
+
+// Records returns the records whose names start with prefix, in order of name, user ranges aside.
+func (c *Cache) Records(prefix string) (records []command.Record) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	c.essentials.Ascend(prefix, func(name string, rec command.Record) bool {
+		within := strings.HasPrefix(name, prefix)
+		if within {
+			records = append(records, rec)
+		}
+		return within
+	})
+	return records
+}
+
+// Range returns a range's published descriptor, or nil.
+func (c *Cache) Range(id keyspace.RangeID) *keyspace.Descriptor {
+	d, _ := ParseRange(c.Record(rangeName(id)))
+	return d
+}
+
+// RangeCount returns the number of user ranges.
+func (c *Cache) RangeCount() int {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return len(c.ranges)
+}
+
+// Ranges returns every published descriptor, the directory's own included, in
+// order of id. Leaders publish each by itself, so after a split they may overlap for a moment.
+func (c *Cache) Ranges() []*keyspace.Descriptor {
+	var all []*keyspace.Descriptor
+	records, _ := c.everything()
+	for _, rec := range records {
+		if d, ok := ParseRange(rec); ok {
+			all = append(all, d)
+		}
+	}
+	slices.SortFunc(all, func(a, b *keyspace.Descriptor) int { return cmp.Compare(a.ID, b.ID) })
+	return all
+}
+
+// everything returns all records in no order, and the version that they cover.
+func (c *Cache) everything() ([]command.Record, uint64) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	records := slices.Grow(c.essentials.Values(), len(c.ranges))
+	for _, rec := range c.ranges {
+		records = append(records, rec)
+	}
+	return records, c.Version()
+}
+
+// Changes returns about maxBytes of the records that changed after a version,
+// oldest first, and the version to ask from next. They may include secrets: a
+// client is shown only what ParseNode and ParseRange accept.
+func (c *Cache) Changes(since uint64, maxBytes int) (records []command.Record, through uint64) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	through = c.Version()
+	c.byVersion.Ascend(since+1, func(version uint64, name string) bool {
+		if version > through {
+			return false
+		}
+		rec := c.get(name)
+		records = append(records, rec)
+		if maxBytes -= len(rec.Name) + len(rec.Value); maxBytes <= 0 {
+			through = version
+		}
+		return true
+	})
+	return records, through
+}
+
+// Apply takes records that, with what c has already, hold every change up to a version.
+func (c *Cache) Apply(records []command.Record, through uint64) {
+	var changed []command.Record
+	c.mu.Lock()
+	for _, rec := range records {
+		if c.put(rec) {
+			changed = append(changed, rec)
+		}
+	}
+	c.fleet.Store(c.Fleet().with(changed))
+	c.version.Store(max(c.Version(), through))
+	listeners := c.listeners
+	c.mu.Unlock()
+	if len(changed) > 0 {
+		for _, f := range listeners {
+			f(changed)
+		}
+	}
+}
+
+// hear takes records as hearsay.
+func (c *Cache) hear(records ...command.Record) {
+	records = slices.Clone(records)
+	for i := range records {
+		records[i].Version = 0
+	}
+	c.Apply(records, 0)
+}
+
+// put keeps rec unless it is no news.
+func (c *Cache) put(rec command.Record) bool {
+	old := c.get(rec.Name)
+	if rec.Epoch < old.Epoch || rec.Epoch == old.Epoch && rec.Version <= old.Version {
+		return false
+	}
+	c.byVersion.Delete(old.Version)
+	if rec.Version != 0 {
+		c.byVersion.Set(rec.Version, rec.Name)
+	}
+	if essential(rec.Name) {
+		c.essentials.Set(rec.Name, rec)
+	} else {
+		c.ranges[rec.Name] = rec
+	}
+	return true
+}

@@ -1,0 +1,37 @@
+package directory
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+)
+
+const (
+	catchUpPoll     = 10 * time.Millisecond
+	catchUpPatience = 5 * time.Second
+)
+
+// CatchUp succeeds once the cache has every change that was made before the call. It needs the directory range's majority.
+func (d *Directory) CatchUp(done func(error)) {
+	call := &command.Call{Request: command.Request{Key: settingsName, Commands: []command.Command{{Op: command.Lookup}}}}
+	call.Caller = command.CallerFunc(func(c *command.Call) {
+		if c.Status != command.Done {
+			done(fmt.Errorf("%w (%v)", ErrUnavailable, c.Status))
+			return
+		}
+		d.awaitVersion(uint64(c.Results[0].Held), d.cfg.Runtime.Now()+catchUpPatience, done)
+	})
+	d.writer.router.Submit([]*command.Call{call})
+}
+
+func (d *Directory) awaitVersion(version uint64, deadline time.Duration, done func(error)) {
+	switch {
+	case d.Version() >= version:
+		done(nil)
+	case d.cfg.Runtime.Now() > deadline:
+		done(ErrUnavailable)
+	default:
+		d.cfg.Runtime.After(catchUpPoll, func() { d.awaitVersion(version, deadline, done) })
+	}
+}

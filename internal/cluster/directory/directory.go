@@ -1,0 +1,133 @@
+// Package directory keeps the cluster's map: its settings, nodes, copysets and ranges.
+//
+// The map is stored in the directory range, but nobody reads it there. Each
+// node has a Cache, fed by its own replica of that range or by a neighbour that
+// is further on, and saved to its disk. So the range is needed only to change
+// the map or to be sure of having its latest; reads, writes and elections go on without it.
+//
+// The map follows the truth and never leads it: a range's own log decides its
+// bounds and members, and its leader publishes them afterwards. Every write is
+// a Publish at an epoch, which is harmless to repeat and loses to a later one.
+package directory
+
+import (
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/fence"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/network/liveness"
+	"github.com/larchkv/larch/internal/network/peer"
+)
+
+const upkeepPeriod = 250 * time.Millisecond
+
+// Files is where a node keeps small files of its own. A store is one.
+type Files interface {
+	ReadFile(name string) ([]byte, error)
+	WriteFile(name string, data []byte) error
+}
+
+// Config is what a Directory needs.
+type Config struct {
+	Cluster  uint64
+	Self     Node // ID, Addr, Zone and Store as they are now
+	Runtime  sched.Runtime
+	Network  peer.Network
+	Mux      *peer.Mux
+	Liveness *liveness.Tracker
+	Fence    *fence.Fence
+	Files    Files
+	Logger   *slog.Logger
+}
+
+// Directory is a node's cache of the directory, and its way of writing to it.
+// Its methods never block. Callbacks run once, on any worker, and must not block.
+type Directory struct {
+	*Cache
+	cfg Config
+
+	writer    writer
+	gossip    gossip
+	saver     saver
+	blocks    blocks
+	sponsor   sponsor
+	addresses addresses
+	spared    sync.Map // by an empty folder's disk id, until when it may succeed its node without further reads
+
+	charter *Charter // if the node was named to init
+	// founding is the charter's records, until the directory is known to have them.
+	founding   []command.Record
+	announcing turn
+}
+
+// Open loads what the node saved, and registers with Mux.
+func Open(cfg Config) (*Directory, error) {
+	d := &Directory{Cache: NewCache(), cfg: cfg}
+	d.writer.cache = d.Cache
+	d.gossip.d, d.saver.d, d.blocks.d, d.sponsor.d, d.addresses.d = d, d, d, d, d
+	if err := d.saver.load(); err != nil {
+		return nil, err
+	}
+	charter, err := Pledged(cfg.Files)
+	if err != nil {
+		return nil, err
+	}
+	if charter != nil && charter.Cluster == cfg.Cluster {
+		d.charter, d.founding = charter, charter.records()
+		d.hear(d.founding...)
+	}
+	cfg.Mux.Handle(peer.Directory, d.gossip.receive)
+	return d, nil
+}
+
+// Start begins to follow the directory. Writes go through router, which must find its leader.
+func (d *Directory) Start(router command.Submitter) {
+	d.writer.router = router
+	d.saver.start()
+	d.addresses.claim()
+	d.cfg.Runtime.After(0, func() {
+		d.upkeep()
+		sched.Every(d.cfg.Runtime, upkeepPeriod, d.upkeep)
+	})
+}
+
+// Founding returns the ranges that this node is to found, or has: none unless it was named to init.
+func (d *Directory) Founding() (mine []*keyspace.Descriptor) {
+	if d.charter == nil {
+		return nil
+	}
+	for _, r := range d.charter.ranges() {
+		if m, member := r.On(d.cfg.Self.ID); member && m.Store.Disk == d.cfg.Self.Store.Disk {
+			mine = append(mine, r)
+		}
+	}
+	return mine
+}
+
+// Established reports whether the directory range has been seen to take writes.
+func (d *Directory) Established() bool { return d.Record(settingsName).Version > 0 }
+
+func (d *Directory) upkeep() {
+	d.gossip.tick()
+	d.addresses.tick()
+	d.announcing.take(d.announce)
+}
+
+// announce publishes one thing that the directory should have from this node but lacks.
+func (d *Directory) announce(done func()) {
+	for len(d.founding) > 0 && d.Record(d.founding[0].Name).Version > 0 {
+		d.founding = d.founding[1:]
+	}
+	if len(d.founding) > 0 {
+		d.writer.publishAll(d.founding, done)
+		return
+	}
+	self := d.cfg.Self
+	d.UpdateNode(self.ID, func(n *Node) {
+		n.Zone, n.Store, n.Gone = self.Zone, self.Store, false
+	}, func(error) { done() })
+}

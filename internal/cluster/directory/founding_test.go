@@ -1,0 +1,143 @@
+package directory
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+)
+
+// candidate is a started node, as init sees it.
+type candidate struct {
+	profile Profile
+	files   files
+	before  func() error // is called ahead of each pledge and founding
+}
+
+func candidates(n int) (all []*candidate) {
+	for i := range n {
+		all = append(all, &candidate{
+			profile: Profile{Addr: fmt.Sprintf("a%02d", i), Zone: fmt.Sprint("z", i/2), Store: keyspace.StoreID{Disk: uint64(i + 1)}},
+			files:   files{}, before: func() error { return nil },
+		})
+	}
+	return all
+}
+
+func asFounders(all ...*candidate) (founders []Founder) {
+	for _, c := range all {
+		founders = append(founders, c)
+	}
+	return founders
+}
+
+func (c *candidate) Profile() (p Profile, err error) {
+	p = c.profile
+	p.Pledge, err = Pledged(c.files)
+	return p, err
+}
+
+func (c *candidate) Pledge(charter Charter) error {
+	if err := c.before(); err != nil {
+		return err
+	}
+	self, _ := c.Profile()
+	return Pledge(c.files, self, charter)
+}
+
+func (c *candidate) Found(cluster uint64) error {
+	if err := c.before(); err != nil {
+		return err
+	}
+	if self, _ := c.Profile(); self.allegiance() != cluster {
+		return ErrOtherCluster
+	}
+	c.profile.Cluster = cluster
+	return nil
+}
+
+// atStep has f run once, ahead of the nth pledge or founding among some nodes.
+func atStep(all []*candidate, n int, f func() error) {
+	for _, c := range all {
+		c.before = func() error {
+			if n--; n == -1 {
+				return f()
+			}
+			return nil
+		}
+	}
+}
+
+func checkOneCluster(t *testing.T, all []*candidate) {
+	t.Helper()
+	for _, c := range all {
+		if c.profile.Cluster == 0 || c.profile.Cluster != all[0].profile.Cluster {
+			t.Errorf("%s is of cluster %d, and %s of %d", c.profile.Addr, c.profile.Cluster, all[0].profile.Addr, all[0].profile.Cluster)
+		}
+	}
+}
+
+var three = Settings{Replicas: 3}
+
+func TestInitResumesFromAnyStep(t *testing.T) {
+	for step := range 6 {
+		all := candidates(3)
+		atStep(all, step, func() error { return errors.New("cut off") })
+		Init(asFounders(all...), three, 11)
+		if _, err := Init(asFounders(all...), three, 13); err != nil && !errors.Is(err, ErrFounded) {
+			t.Errorf("after step %d: %v", step, err)
+		}
+		checkOneCluster(t, all)
+		if _, err := Init(asFounders(all...), three, 15); !errors.Is(err, ErrFounded) {
+			t.Errorf("once more: %v", err)
+		}
+	}
+}
+
+func TestRacingInitsFoundOneCluster(t *testing.T) {
+	for step := range 6 {
+		all := candidates(3)
+		atStep(all, step, func() error {
+			Init(asFounders(all[2], all[1], all[0]), three, 13)
+			return nil
+		})
+		Init(asFounders(all...), three, 11)
+		checkOneCluster(t, all)
+
+		all = candidates(4)
+		var rival error
+		atStep(all, step, func() error {
+			_, rival = Init(asFounders(all[1:]...), three, 13)
+			return nil
+		})
+		if _, err := Init(asFounders(all[:3]...), three, 11); (err == nil) == (rival == nil) && all[3].profile.Cluster != 0 {
+			t.Errorf("at step %d, inits that share nodes ended with %v and %v", step, err, rival)
+		}
+		checkOneCluster(t, all[1:3])
+	}
+}
+
+func TestInitRefusesAndChangesNothing(t *testing.T) {
+	all := candidates(4)
+	Init(asFounders(all[0]), three, 11)
+	Init(asFounders(all[1]), three, 13)
+	for _, named := range [][]*candidate{{all[0], all[1]}, {all[0], all[2]}, all} {
+		if _, err := Init(asFounders(named...), three, 15); !errors.Is(err, ErrOtherCluster) {
+			t.Errorf("got %v", err)
+		}
+	}
+	if _, err := Init(asFounders(all[2:]...), Settings{Replicas: 2}, 15); err == nil {
+		t.Error("two replicas were accepted")
+	}
+	if len(all[2].files)+len(all[3].files) > 0 {
+		t.Error("a node was pledged")
+	}
+}
+
+func TestTheFirstRangesSpanZones(t *testing.T) {
+	charter, _ := Init(asFounders(candidates(6)...), three, 11)
+	if got := charter.ranges()[1].String(); got != `r2@1 ["", end) {n1/1 n3/2 n5/3}` {
+		t.Error(got)
+	}
+}

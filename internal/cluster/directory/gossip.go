@@ -1,0 +1,133 @@
+package directory
+
+import (
+	"sync"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/network/peer"
+)
+
+const (
+	pageBytes    = 256 << 10
+	pullPatience = time.Second
+	// guidePatience is how long a guide may seem dead before another is drawn.
+	guidePatience = time.Second
+	// guideTerm is the least time for which a live guide is kept.
+	guideTerm = time.Minute
+	// standInTerm is the same for one drawn after a failure, with which a node may be on an island.
+	standInTerm = 3 * time.Second
+)
+
+// The kinds of message on peer.Directory.
+const (
+	pullMessage    byte = iota + 1 // since
+	pageMessage                    // since, through, the sender's version, records
+	addressMessage                 // zero, records; see addresses
+)
+
+// gossip pulls changes from whichever neighbour's beat shows the latest version.
+//
+// Nodes are neighbours because they share ranges, which need not connect them
+// all. So each also watches a guide: a node with a lower id, drawn at random.
+// Guides form a random tree, whose depth and degrees grow with the logarithm
+// of the cluster's size. They are redrawn now and then, and at once when one
+// fails, then from all nodes, so that no failure parts the graph for long.
+type gossip struct {
+	d *Directory
+
+	mu         sync.Mutex
+	pullUntil  time.Duration // a pull is under way
+	guide      keyspace.NodeID
+	guideUntil time.Duration
+}
+
+func (g *gossip) tick() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := g.d.cfg.Runtime.Now()
+	g.watchGuide(now)
+	if now >= g.pullUntil {
+		if source := g.source(); source != 0 {
+			g.pull(source, now)
+		}
+	}
+}
+
+func (g *gossip) watchGuide(now time.Duration) {
+	cfg := &g.d.cfg
+	n, watched := cfg.Liveness.All()[g.guide]
+	failed := watched && !n.Live && now-n.Since > guidePatience
+	if g.guide == 0 || failed || now > g.guideUntil {
+		var candidates []keyspace.NodeID
+		for _, n := range g.d.Fleet().Nodes {
+			if n.State != Removed && (!n.Gone || failed) && n.ID != cfg.Self.ID && (failed || n.ID < cfg.Self.ID) {
+				candidates = append(candidates, n.ID)
+			}
+		}
+		g.guide = 0
+		if len(candidates) == 0 {
+			return
+		}
+		g.guide = candidates[cfg.Runtime.Random()%uint64(len(candidates))]
+		term := guideTerm
+		if failed {
+			term = standInTerm
+		}
+		g.guideUntil = now + sched.Jitter(cfg.Runtime, term)
+	}
+	cfg.Liveness.Watch(g.guide)
+}
+
+// source picks one of the live neighbours that are furthest ahead, if any is ahead.
+func (g *gossip) source() (best keyspace.NodeID) {
+	version := g.d.Version()
+	salt := keyspace.NodeID(g.d.cfg.Runtime.Random())
+	for id, n := range g.d.cfg.Liveness.All() {
+		if n.Live && (n.Directory > version || best != 0 && n.Directory == version && id^salt < best^salt) {
+			best, version = id, n.Directory
+		}
+	}
+	return best
+}
+
+func (g *gossip) pull(from keyspace.NodeID, now time.Duration) {
+	g.pullUntil = now + pullPatience
+	g.d.cfg.Network.Send(from, peer.Directory, wire.Uint([]byte{pullMessage}, g.d.Version()))
+}
+
+func (g *gossip) receive(from keyspace.NodeID, message []byte) error {
+	r := wire.Read(message)
+	kind, since := r.Byte(), r.Uint()
+	switch {
+	case r.Err() != nil:
+	case kind == pullMessage:
+		records, through := g.d.Changes(since, pageBytes)
+		b := wire.Uint(wire.Uint(wire.Uint([]byte{pageMessage}, since), through), g.d.Version())
+		g.d.cfg.Network.Send(from, peer.Directory, appendRecords(b, records))
+	case kind == addressMessage:
+		records := readRecords(&r)
+		if r.Err() == nil {
+			g.d.addresses.hear(records)
+		}
+	case kind == pageMessage:
+		through, latest, records := r.Uint(), r.Uint(), readRecords(&r)
+		// A page that starts beyond our version answers an earlier run of this process.
+		if version := g.d.Version(); r.Err() == nil && since <= version && through > version {
+			g.d.Apply(records, through)
+			g.goOn(from, through < latest)
+		}
+	}
+	return r.Err()
+}
+
+func (g *gossip) goOn(from keyspace.NodeID, more bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.pullUntil = 0
+	if more {
+		g.pull(from, g.d.cfg.Runtime.Now())
+	}
+}

@@ -1,0 +1,168 @@
+package directory
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+)
+
+// maxApplicants bounds the nodes waiting for an id from one sponsor. More are refused with ErrUnavailable.
+const maxApplicants = 2048
+
+// Welcome is a member's answer to a node that asks to join.
+type Welcome struct {
+	Cluster uint64
+	Node    keyspace.NodeID
+	Records []command.Record // enough to reach the other nodes
+}
+
+// Save keeps a welcome's records where Open will find them.
+func (w Welcome) Save(files Files) error {
+	return files.WriteFile(essentialsFile, encodeFile(w.Cluster, 0, w.Records))
+}
+
+// Fleet returns the cluster as the sponsor knew it. The node in it has the store that it had before, if any.
+func (w Welcome) Fleet() *Fleet {
+	c := NewCache()
+	c.hear(w.Records...)
+	return c.Fleet()
+}
+
+// sponsor gives ids to the nodes that ask this one, in turn.
+//
+// A node's id is claimed by publishing its entry at epoch 1. Every sponsor
+// claims only the lowest id that it knows to be free, having seen that no entry
+// below has the applicant's address. So an address never gets two ids, however
+// many sponsors it asks and whichever answers are lost.
+type sponsor struct {
+	d *Directory
+
+	mu    sync.Mutex
+	queue []applicant // the first is being served
+}
+
+type applicant struct {
+	Profile
+	done func(Welcome, error)
+}
+
+// Admit answers a node that asks to join. An emptied folder takes the id of the node
+// that had its address, if that has gone and can be done without. A member may
+// ask too, to learn whether it is welcome, and to exchange addresses.
+func (d *Directory) Admit(p Profile, done func(Welcome, error)) {
+	switch known, ok := d.predecessor(p); {
+	case p.Cluster != 0 && p.Cluster != d.cfg.Cluster:
+		done(Welcome{}, fmt.Errorf("%w: the data folder of %s is of cluster %x, but %s is of cluster %x; "+
+			"mend --join, or empty the folder to join this one", ErrOtherCluster, p.Addr, p.Cluster, d.cfg.Self.Addr, d.cfg.Cluster))
+	case p.Cluster != 0:
+		d.readmit(p, done)
+	case ok:
+		d.succeed(known, p, done)
+	default:
+		d.sponsor.enqueue(applicant{p, done})
+	}
+}
+
+func (d *Directory) readmit(p Profile, done func(Welcome, error)) {
+	if n, _ := d.Fleet().Node(p.Node); n.State == Removed {
+		done(Welcome{}, fmt.Errorf("%w; empty its data folder to add it as a new node", ErrRemoved))
+		return
+	}
+	d.addresses.hearFrom(p, movePatience, func() { done(d.welcome(p.Node), nil) })
+}
+
+// predecessor finds the node that has an applicant's disk, or else the last to have come to its address.
+func (d *Directory) predecessor(p Profile) (last Node, found bool) {
+	arrival := func(n Node) uint64 {
+		rec := d.Record(addressName(n.ID))
+		if rec.Epoch == 0 {
+			rec = d.Record(nodeName(n.ID))
+		}
+		return rec.Version - 1 // what is yet to be published is the latest of all
+	}
+	for _, n := range d.Fleet().Nodes {
+		switch {
+		case n.State == Removed:
+		case n.Store.Disk == p.Store.Disk && p.Store.Disk != 0:
+			return n, true
+		case n.Addr != p.Addr:
+		case !found || arrival(n) > arrival(last):
+			last, found = n, true
+		}
+	}
+	return last, found
+}
+
+func (d *Directory) welcome(id keyspace.NodeID) Welcome {
+	return Welcome{Cluster: d.cfg.Cluster, Node: id, Records: d.Records("")}
+}
+
+// Greet takes what is news in a welcome to a node that was a member already.
+func (d *Directory) Greet(w Welcome) {
+	for _, rec := range w.Records {
+		// The cache may prefer our own address, by its epoch, where the others go by its era.
+		if a, ok := parseAddress(rec); ok && a.node == d.cfg.Self.ID {
+			d.cfg.Fence.Learn(a.node, a.era)
+		}
+	}
+	d.hear(w.Records...)
+	d.addresses.claim()
+}
+
+func (s *sponsor) enqueue(a applicant) {
+	s.mu.Lock()
+	ahead := len(s.queue)
+	if ahead < maxApplicants {
+		s.queue = append(s.queue, a)
+	}
+	s.mu.Unlock()
+	switch ahead {
+	case 0:
+		s.serve(a.Profile)
+	case maxApplicants:
+		a.done(Welcome{}, ErrUnavailable)
+	}
+}
+
+func (s *sponsor) serve(p Profile) {
+	fleet := s.d.Fleet()
+	if n, ok := s.d.predecessor(p); ok {
+		s.d.succeed(n, p, s.finish)
+		return
+	}
+	id := keyspace.NodeID(1)
+	for _, n := range fleet.Nodes {
+		if n.ID == id {
+			id++
+		}
+	}
+	// Won or lost, the claim leaves that id's entry in the cache.
+	s.d.writer.publish(Node{ID: id, Addr: p.Addr, Zone: p.Zone, Store: p.Store}.record(1), func(err error) {
+		if err == nil || errors.Is(err, ErrConflict) {
+			s.serve(p)
+			return
+		}
+		s.finish(Welcome{}, err)
+	})
+}
+
+// finish answers the first applicant. The directory's failure is the answer to all: they would only wait for the same.
+func (s *sponsor) finish(w Welcome, err error) {
+	s.mu.Lock()
+	n := 1
+	if errors.Is(err, ErrUnavailable) {
+		n = len(s.queue)
+	}
+	answered, rest := s.queue[:n], s.queue[n:]
+	s.queue = rest
+	s.mu.Unlock()
+	for _, a := range answered {
+		a.done(w, err)
+	}
+	if len(rest) > 0 {
+		s.serve(rest[0].Profile)
+	}
+}

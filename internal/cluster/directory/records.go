@@ -1,0 +1,227 @@
+package directory
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/wire"
+)
+
+// The names of this package's records. Other packages may keep records under
+// names of their own; those reach every node and its disk like the rest.
+const (
+	settingsName = "settings"
+	copysetsName = "copysets"
+	blocksName   = "range-ids"
+	nodePrefix   = "node/"
+	rangePrefix  = "range/"
+)
+
+// Settings are what a cluster is founded with.
+type Settings struct {
+	Replicas int // of each range: 1, 3 or 5
+	// IDWindow is the longest that any founder asked for.
+	IDWindow time.Duration
+}
+
+// Validate says what is wrong with s, in words for an operator.
+func (s Settings) Validate() error {
+	if s.Replicas != 1 && s.Replicas != 3 && s.Replicas != 5 {
+		return fmt.Errorf("a range can have 1, 3 or 5 replicas, not %d", s.Replicas)
+	}
+	return nil
+}
+
+func (s Settings) record() command.Record {
+	return command.Record{Name: settingsName, Epoch: 1, Value: string(wire.Int(wire.Int(nil, s.Replicas), s.IDWindow))}
+}
+
+func parseSettings(rec command.Record) Settings {
+	r := wire.ReadString(rec.Value)
+	return Settings{Replicas: int(r.Int()), IDWindow: time.Duration(r.Int())}
+}
+
+// State is what an operator wants of a node. The numbers are part of the disk and wire formats.
+type State uint8
+
+const (
+	// Active nodes take their share.
+	Active State = iota
+	// Draining nodes give up all their replicas, and may be made active again.
+	Draining
+	// Removed is for ever.
+	Removed
+)
+
+// String names s.
+func (s State) String() string { return [...]string{"active", "draining", "removed"}[s] }
+
+// Node is a node's entry in the directory.
+type Node struct {
+	ID    keyspace.NodeID
+	Addr  string // where peers and clients reach it; in its record, where it joined
+	Zone  string
+	Store keyspace.StoreID
+	State State
+	// Gone is set by a neighbour that has missed the node for so long that its
+	// replicas are to be rebuilt elsewhere. The node clears it when it returns.
+	Gone bool
+}
+
+// InService reports whether n should hold replicas.
+func (n Node) InService() bool { return n.ID != 0 && n.State == Active && !n.Gone }
+
+func nodeName(id keyspace.NodeID) string { return nodePrefix + strconv.FormatUint(uint64(id), 10) }
+
+func (n Node) record(epoch int64) command.Record {
+	b := wire.Bytes(wire.Bytes(wire.Uint(nil, n.ID), n.Addr), n.Zone)
+	b = wire.Bool(wire.Uint(n.Store.Append(b), n.State), n.Gone)
+	return command.Record{Name: nodeName(n.ID), Epoch: epoch, Value: string(b)}
+}
+
+// ParseNode returns the node that rec describes, if it describes one.
+func ParseNode(rec command.Record) (Node, bool) {
+	if !strings.HasPrefix(rec.Name, nodePrefix) {
+		return Node{}, false
+	}
+	r := wire.ReadString(rec.Value)
+	n := Node{ID: keyspace.NodeID(r.Uint()), Addr: r.Text(), Zone: r.Text(), Store: keyspace.ReadStoreID(&r)}
+	n.State, n.Gone = State(r.Uint()), r.Bool()
+	return n, r.Err() == nil && n.State <= Removed && rec.Name == nodeName(n.ID)
+}
+
+func rangeName(id keyspace.RangeID) string { return rangePrefix + strconv.FormatUint(uint64(id), 10) }
+
+func rangeRecord(d *keyspace.Descriptor) command.Record {
+	return command.Record{Name: rangeName(d.ID), Epoch: int64(d.Epoch), Value: string(d.Append(nil))}
+}
+
+// ParseRange returns the descriptor that rec holds, if it holds one.
+func ParseRange(rec command.Record) (*keyspace.Descriptor, bool) {
+	if !strings.HasPrefix(rec.Name, rangePrefix) {
+		return nil, false
+	}
+	r := wire.ReadString(rec.Value)
+	d := keyspace.ReadDescriptor(&r)
+	return d, r.Err() == nil
+}
+
+// essential reports whether a node may need the record to reach the directory
+// after a restart, or to do without it. That is all but the user ranges.
+func essential(name string) bool {
+	return !strings.HasPrefix(name, rangePrefix) || name == directoryRangeName
+}
+
+var directoryRangeName = rangeName(keyspace.DirectoryRange)
+
+// Copyset is nodes that may hold a range together, in ascending order.
+type Copyset = []keyspace.NodeID
+
+func copysetsRecord(sets []Copyset, epoch int64) command.Record {
+	b := wire.Len(nil, len(sets))
+	for _, set := range sets {
+		b = wire.Len(b, len(set))
+		for _, id := range set {
+			b = wire.Uint(b, id)
+		}
+	}
+	return command.Record{Name: copysetsName, Epoch: epoch, Value: string(b)}
+}
+
+func parseCopysets(rec command.Record) []Copyset {
+	r := wire.ReadString(rec.Value)
+	sets := make([]Copyset, r.Len())
+	for i := range sets {
+		sets[i] = make(Copyset, r.Len())
+		for j := range sets[i] {
+			sets[i][j] = keyspace.NodeID(r.Uint())
+		}
+	}
+	if r.Err() != nil {
+		return nil
+	}
+	return sets
+}
+
+// Fleet is the directory without its ranges, at one moment. It is immutable.
+type Fleet struct {
+	Settings
+	Nodes    []Node // in order of id, removed ones included
+	Copysets []Copyset
+
+	moved map[keyspace.NodeID]string // see addresses
+}
+
+// Node finds a node by its id.
+func (f *Fleet) Node(id keyspace.NodeID) (Node, bool) {
+	if i, ok := f.search(id); ok {
+		return f.Nodes[i], true
+	}
+	return Node{}, false
+}
+
+func (f *Fleet) search(id keyspace.NodeID) (int, bool) {
+	return slices.BinarySearchFunc(f.Nodes, id, func(n Node, id keyspace.NodeID) int { return int(n.ID) - int(id) })
+}
+
+// with returns f after some records, which need not concern it.
+func (f *Fleet) with(records []command.Record) *Fleet {
+	if !slices.ContainsFunc(records, concernsFleet) {
+		return f
+	}
+	next := *f
+	next.Nodes, next.moved = slices.Clone(f.Nodes), map[keyspace.NodeID]string{}
+	maps.Copy(next.moved, f.moved)
+	for _, rec := range records {
+		next.take(rec)
+	}
+	for i, n := range next.Nodes {
+		next.Nodes[i].Addr = cmp.Or(next.moved[n.ID], n.Addr)
+	}
+	return &next
+}
+
+func concernsFleet(rec command.Record) bool {
+	return rec.Name == settingsName || rec.Name == copysetsName ||
+		strings.HasPrefix(rec.Name, nodePrefix) || strings.HasPrefix(rec.Name, addressPrefix)
+}
+
+func (f *Fleet) take(rec command.Record) {
+	n, isNode := ParseNode(rec)
+	a, isAddress := parseAddress(rec)
+	switch i, known := f.search(n.ID); {
+	case isNode && known:
+		f.Nodes[i] = n
+	case isNode:
+		f.Nodes = slices.Insert(f.Nodes, i, n)
+	case isAddress:
+		f.moved[a.node] = a.addr
+	case rec.Name == settingsName:
+		f.Settings = parseSettings(rec)
+	case rec.Name == copysetsName:
+		f.Copysets = parseCopysets(rec)
+	}
+}
+
+func appendRecords(b []byte, records []command.Record) []byte {
+	b = wire.Len(b, len(records))
+	for _, rec := range records {
+		b = rec.Append(b)
+	}
+	return b
+}
+
+func readRecords(r *wire.Reader) []command.Record {
+	var records []command.Record
+	for n := r.Len(); n > 0 && r.Err() == nil; n-- {
+		records = append(records, command.ReadRecord(r))
+	}
+	return records
+}

@@ -1,0 +1,118 @@
+package directory
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/base/wire"
+)
+
+const (
+	// essentialsFile is small and written promptly: it is how a restarted node finds its peers.
+	essentialsFile = "directory-nodes"
+	// wholeFile only spares a restarted node some pulling and some redirects.
+	wholeFile  = "directory"
+	fileFormat = 1
+
+	essentialsDelay = 50 * time.Millisecond
+	// The whole cache is saved after a delay that grows with its size, which bounds the bytes written a second.
+	wholeDelay          = 5 * time.Second
+	wholeDelayPerRecord = time.Millisecond
+)
+
+// saver keeps the cache on disk, on a worker of its own.
+type saver struct {
+	d                       *Directory
+	pool                    sched.Pool
+	essentialsDue, wholeDue atomic.Bool
+	wholeRecords            atomic.Int64
+}
+
+// SavedNodes returns a folder's cluster and the nodes that it last knew of, without opening its store.
+func SavedNodes(files Files) (cluster uint64, _ []Node, _ error) {
+	saved, err := readFile(files, essentialsFile)
+	c := NewCache()
+	c.hear(saved.records...)
+	return saved.cluster, c.Fleet().Nodes, err
+}
+
+// savedFile is the contents of one of the files. It is empty if there is none.
+type savedFile struct {
+	cluster, version uint64
+	records          []command.Record
+}
+
+func readFile(files Files, name string) (savedFile, error) {
+	data, err := files.ReadFile(name)
+	if data == nil || err != nil {
+		return savedFile{}, err
+	}
+	r := wire.Read(data)
+	format, saved := r.Byte(), savedFile{r.Fixed(), r.Uint(), readRecords(&r)}
+	if r.Err() != nil || format != fileFormat {
+		return savedFile{}, unreadable(name)
+	}
+	return saved, nil
+}
+
+func (s *saver) load() error {
+	for _, name := range []string{wholeFile, essentialsFile} {
+		saved, err := readFile(s.d.cfg.Files, name)
+		if err != nil {
+			return err
+		}
+		if saved.cluster == s.d.cfg.Cluster {
+			s.d.Apply(saved.records, saved.version)
+		}
+	}
+	return nil
+}
+
+func (s *saver) start() {
+	s.pool = s.d.cfg.Runtime.Pool("directory", 1)
+	s.d.OnChange(func(records []command.Record) {
+		if slices.ContainsFunc(records, func(rec command.Record) bool { return essential(rec.Name) }) {
+			s.schedule(&s.essentialsDue, essentialsDelay, s.saveEssentials)
+		}
+		s.schedule(&s.wholeDue, wholeDelay+time.Duration(s.wholeRecords.Load())*wholeDelayPerRecord, s.saveWhole)
+	})
+}
+
+func (s *saver) schedule(due *atomic.Bool, delay time.Duration, save func() error) {
+	if !due.CompareAndSwap(false, true) {
+		return
+	}
+	s.d.cfg.Runtime.After(delay, func() {
+		s.pool.Submit(sched.Func(func() {
+			due.Store(false)
+			if err := save(); err != nil {
+				s.d.cfg.Logger.Warn("cannot save the directory; will try again", "error", err)
+				s.schedule(due, wholeDelay, save)
+			}
+		}))
+	})
+}
+
+func (s *saver) saveEssentials() error {
+	return s.d.cfg.Files.WriteFile(essentialsFile, encodeFile(s.d.cfg.Cluster, 0, s.d.Records("")))
+}
+
+func (s *saver) saveWhole() error {
+	records, version := s.d.everything()
+	slices.SortFunc(records, func(a, b command.Record) int { return strings.Compare(a.Name, b.Name) })
+	s.wholeRecords.Store(int64(len(records)))
+	return s.d.cfg.Files.WriteFile(wholeFile, encodeFile(s.d.cfg.Cluster, version, records))
+}
+
+func encodeFile(cluster, version uint64, records []command.Record) []byte {
+	return appendRecords(wire.Uint(wire.Fixed([]byte{fileFormat}, cluster), version), records)
+}
+
+func unreadable(name string) error {
+	return fmt.Errorf("the file %q in the data folder is damaged, or from a newer version of Larch", name)
+}

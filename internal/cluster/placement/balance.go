@@ -1,0 +1,247 @@
+package placement
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+)
+
+// Balance lowers one number: the sum, over nodes and measures, of the square of
+// a node's load in units of the mean. A range moves only if that sum falls by
+// more than a friction, so moves cannot go round in circles and come to an end.
+// It needs no totals and no notion of a zone's share: where copysets tie a
+// zone's total, the least sum is the one in which the zone's nodes are equal.
+var (
+	// A friction is the gap, in means, that is left alone for each copy or transfer
+	// that closing it would take. Rates are noisy and get more room.
+	moveFriction     = Weight{Count: 0.04, Bytes: 0.04, Rate: 0.12}
+	transferFriction = Weight{Count: 0.04, Rate: 0.06}
+	// leastUnit keeps trifles from being evened out.
+	leastUnit = Weight{Count: 1, Bytes: 4 << 30, Rate: 1000}
+)
+
+// One hot key makes a gap that nothing can close. In the sum of squares that gap would
+// magnify every flicker in the rate of every other range, and keep them all on the move.
+const (
+	// heavyShare is the part of a mean leader's rate, and of the excess that is to be relieved,
+	// from which a range is worth copying for its traffic.
+	heavyShare = 1.0 / 40
+	// maxUphill is how much more, in means, a node may serve than the one that it takes a leadership from.
+	maxUphill = 0.25
+)
+
+// These are parts of a node's share of the replicas, or of the bytes.
+const (
+	// A light range is copied only for the sake of a node that is further than slack from
+	// its share, and never from one that is: what that gave would only be made up again.
+	slack = 0.1
+	// A node above highWater has more than its neighbours can take.
+	highWater = 1.15
+	// leastShare is the fewest replicas of which such parts mean anything.
+	leastShare = 10
+)
+
+// Party is a node that would gain or lose a replica by a move, and what it holds.
+type Party struct {
+	Node  keyspace.NodeID
+	Takes bool
+	Held  Weight
+}
+
+// Balancer makes one round of a node's decisions for the sake of balance. It writes them into its View.
+//
+// The View is a little old, and other leaders are looking at the same gaps, so
+// a decision is only a proposal. It must be checked, with WorthMoving or
+// WorthTransferring, against loads that count what the others have proposed.
+type Balancer struct {
+	*View
+	heldUnit, ledUnit Weight
+	meanRate          float64   // that a node serves
+	open              []Copyset // whose nodes are all known to accept replicas
+	thrifty           bool      // it makes no move of more than one copy
+}
+
+// NewBalancer starts a round.
+func NewBalancer(v *View) *Balancer {
+	b := &Balancer{View: v}
+	var rates []float64
+	for _, id := range slices.Sorted(maps.Keys(v.Nodes)) {
+		if !v.accepts(id) {
+			continue
+		}
+		rates = append(rates, v.Nodes[id].Led[Rate])
+		b.heldUnit, b.ledUnit = b.heldUnit.Plus(1, v.Nodes[id].Held), b.ledUnit.Plus(1, v.Nodes[id].Led)
+		for _, set := range v.Of(id) {
+			if set[0] == id && !slices.ContainsFunc(set, func(id keyspace.NodeID) bool { return !v.accepts(id) }) {
+				b.open = append(b.open, set)
+			}
+		}
+	}
+	serving := float64(max(len(rates), 1))
+	for i, least := range leastUnit {
+		b.heldUnit[i] = max(b.heldUnit[i]/serving, least)
+		b.ledUnit[i] = max(b.ledUnit[i]/serving, least)
+	}
+	// Two leaders must weigh rates alike, or each will undo the other's transfers. By the mean, a hot key's neighbours would not.
+	if b.meanRate = b.ledUnit[Rate]; len(rates) > 0 {
+		slices.Sort(rates)
+		b.ledUnit[Rate] = max(rates[len(rates)/2], leastUnit[Rate])
+	}
+	return b
+}
+
+// gain is how much better it is to shift w, that many times, down a gap.
+func gain(w Weight, times float64, gap, unit, friction Weight) (sum float64) {
+	for i := range w {
+		sum += w[i] / unit[i] * ((gap[i]-times*w[i])/unit[i] - times*friction[i])
+	}
+	return sum
+}
+
+// moveGain is the gain of a move for each copy that it takes, or zero if it is uncalled for.
+func (b *Balancer) moveGain(w Weight, parties []Party) float64 {
+	var gap Weight
+	copies, busiest := 0.0, 0.0
+	for _, p := range parties {
+		if p.Takes {
+			gap, copies = gap.Plus(-1, p.Held), copies+1
+		} else {
+			gap, busiest = gap.Plus(1, p.Held), max(busiest, p.Held[Rate])
+		}
+	}
+	if w[Rate] < heavyShare*max(b.ledUnit[Rate], busiest-b.heldUnit[Rate]) {
+		if w[Rate] = 0; !b.calledFor(parties) {
+			return 0
+		}
+	}
+	return gain(w, copies, gap, b.heldUnit, moveFriction) / max(copies, 1)
+}
+
+// calledFor reports whether some party is in need of a move, and none that is short gives.
+func (b *Balancer) calledFor(parties []Party) (needed bool) {
+	for _, p := range parties {
+		share := b.share(p.Node)
+		count, bytes := p.Held[Count]/share-1, 0.0
+		if b.heldUnit[Bytes] > leastUnit[Bytes] {
+			bytes = p.Held[Bytes]/b.heldUnit[Bytes] - 1
+		}
+		switch {
+		case share < leastShare:
+			needed = true
+		case p.Takes:
+			needed = needed || min(count, bytes) < -slack
+		case count < -slack && bytes <= slack:
+			return false
+		default:
+			needed = needed || max(count, bytes) > slack
+		}
+	}
+	return needed
+}
+
+func (b *Balancer) transferGain(w Weight, gap Weight) float64 {
+	if w[Rate] > 0 && gap[Rate] < -maxUphill*b.ledUnit[Rate] {
+		return 0
+	}
+	// A rate is known only as well as some seconds of counting can tell. The transfer must do good
+	// whether it is higher or lower, or a range that is a node's whole load would go to and fro.
+	low, high, doubt := w.Leading(), w.Leading(), math.Sqrt(w[Rate])
+	low[Rate], high[Rate] = max(0, w[Rate]-doubt), w[Rate]+doubt
+	return min(gain(low, 1, gap, b.ledUnit, transferFriction), gain(high, 1, gap, b.ledUnit, transferFriction))
+}
+
+// WorthMoving reports whether a range should move between these nodes.
+func (b *Balancer) WorthMoving(w Weight, parties []Party) bool { return b.moveGain(w, parties) > 0 }
+
+// WorthTransferring reports whether a range should go to a leader that leads gap less than its own.
+func (b *Balancer) WorthTransferring(w Weight, gap Weight) bool { return b.transferGain(w, gap) > 0 }
+
+// Surplus counts the replicas for which this node should look beyond its neighbours for room.
+func (v *View) Surplus() int {
+	return max(0, int(v.Nodes[v.Self].Held[Count]-highWater*v.share(v.Self)))
+}
+
+// share is how many replicas a node would have if its zone were even.
+func (v *View) share(id keyspace.NodeID) float64 { return float64(v.Ranges) * v.part[id] }
+
+// Preview shows the Balancer a range that it may be asked to Move. While any can do good by a single
+// copy, none is moved by more: a newcomer would be filled sooner, but at twice the cost.
+func (b *Balancer) Preview(r *Range) {
+	if !b.thrifty && b.Surplus() == 0 {
+		b.thrifty = b.bestSet(r, true) != nil
+	}
+}
+
+// Move returns a copyset to which a Sound range had better move, or nil.
+func (b *Balancer) Move(r *Range) Copyset {
+	best := b.bestSet(r, b.thrifty)
+	if best != nil {
+		b.Shift(r, best)
+	}
+	return best
+}
+
+func (b *Balancer) bestSet(r *Range, oneCopy bool) (best Copyset) {
+	if slices.ContainsFunc(r.Members, func(m keyspace.Member) bool { return b.Nodes[m.Node] == nil }) {
+		return nil
+	}
+	bestGain := 0.0
+	parties := make([]Party, 0, 2*maxReplicas)
+	for _, set := range b.open {
+		parties = r.parties(parties[:0], set, func(id keyspace.NodeID) Weight { return b.Nodes[id].Held })
+		if g := b.moveGain(r.Weight, parties); g > bestGain && (!oneCopy || len(parties) == 2) {
+			best, bestGain = set, g
+		}
+	}
+	return best
+}
+
+// parties appends those of r's move to a copyset.
+func (r *Range) parties(parties []Party, to Copyset, held func(keyspace.NodeID) Weight) []Party {
+	for _, id := range to {
+		if _, member := r.On(id); !member {
+			parties = append(parties, Party{Node: id, Takes: true, Held: held(id)})
+		}
+	}
+	for _, m := range r.Members {
+		if !slices.Contains(to, m.Node) {
+			parties = append(parties, Party{Node: m.Node, Held: held(m.Node)})
+		}
+	}
+	return parties
+}
+
+// Shift counts a range on a copyset instead of on its members.
+func (v *View) Shift(r *Range, to Copyset) {
+	for _, m := range r.Members {
+		if n := v.Nodes[m.Node]; n != nil {
+			n.Held = n.Held.Plus(-1, r.Weight)
+		}
+	}
+	for _, id := range to {
+		if n := v.Nodes[id]; n != nil {
+			n.Held = n.Held.Plus(1, r.Weight)
+		}
+	}
+}
+
+// Transfer returns a voter that had better lead a Settled range, or zero.
+func (b *Balancer) Transfer(r *Range) (best keyspace.NodeID) {
+	w, bestGain := r.Weight.Leading(), 0.0
+	for _, m := range r.Members {
+		if m.Node == b.Self || !b.accepts(m.Node) || !b.works(r, m.Node) {
+			continue
+		}
+		gap := b.Nodes[b.Self].Led.Plus(-1, b.Nodes[m.Node].Led)
+		if g := b.transferGain(w, gap); g > bestGain {
+			best, bestGain = m.Node, g
+		}
+	}
+	if best != 0 {
+		b.Nodes[b.Self].Led = b.Nodes[b.Self].Led.Plus(-1, w)
+		b.Nodes[best].Led = b.Nodes[best].Led.Plus(1, w)
+	}
+	return best
+}

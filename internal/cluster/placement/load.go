@@ -1,0 +1,79 @@
+package placement
+
+import (
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/wire"
+)
+
+// Weight is what some ranges ask of a node, in each of the measures that are evened out.
+type Weight [measures]float64
+
+// The measures.
+const (
+	Count = iota // of ranges
+	Bytes
+	Rate // commands a second
+	measures
+)
+
+// Plus returns w with o added a number of times, which may be negative.
+func (w Weight) Plus(times float64, o Weight) Weight {
+	for i := range w {
+		w[i] += times * o[i]
+	}
+	return w
+}
+
+// Leading returns the part of w that goes with a range's leadership.
+func (w Weight) Leading() Weight {
+	w[Bytes] = 0
+	return w
+}
+
+// Append encodes w, in whole numbers.
+func (w Weight) Append(b []byte) []byte {
+	for _, x := range w {
+		b = wire.Uint(b, uint64(max(x, 0)+0.5))
+	}
+	return b
+}
+
+// ReadWeight decodes a weight.
+func ReadWeight(r *wire.Reader) (w Weight) {
+	for i := range w {
+		w[i] = float64(r.Uint())
+	}
+	return w
+}
+
+// Load is what a node carries. It travels in the node's beats.
+type Load struct {
+	Held Weight // its replicas, and those that it has agreed to take
+	Led  Weight // the ranges that it leads
+	// Shares tell its followers how busy their replicas are, which only a leader can see.
+	Shares []Share
+}
+
+// Share is the rate of the ranges that one node leads and another follows.
+type Share struct {
+	Follower keyspace.NodeID
+	Rate     float64
+}
+
+// Append encodes l.
+func (l Load) Append(b []byte) []byte {
+	b = wire.Len(l.Led.Append(l.Held.Append(b)), len(l.Shares))
+	for _, s := range l.Shares {
+		b = wire.Uint(wire.Uint(b, s.Follower), uint64(s.Rate+0.5))
+	}
+	return b
+}
+
+// ReadLoad decodes a load.
+func ReadLoad(r *wire.Reader) Load {
+	l := Load{Held: ReadWeight(r), Led: ReadWeight(r)}
+	for n := r.Len(); n > 0 && r.Err() == nil; n-- {
+		l.Shares = append(l.Shares, Share{Follower: keyspace.NodeID(r.Uint()), Rate: float64(r.Uint())})
+	}
+	return l
+}

@@ -1,0 +1,116 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+)
+
+type ids = []keyspace.NodeID
+
+// viewOf returns node 1's view of six nodes, with copysets of the test's choosing.
+func viewOf(down ids, sets ...Copyset) *View {
+	l := &Layout{Fleet: fleetOf(3, 6)}
+	l.index(sets)
+	v := &View{Layout: l, Self: 1, Nodes: map[keyspace.NodeID]*Node{}}
+	for _, n := range l.Fleet.Nodes {
+		v.Nodes[n.ID] = &Node{Down: slices.Contains(down, n.ID)}
+	}
+	return v
+}
+
+// walk takes a range to a copyset, and tells the story: + adds a learner, ^ promotes, v demotes, - removes.
+func walk(t *testing.T, v *View, r *Range, to Copyset) string {
+	var story []string
+	for {
+		a := v.Next(r, to)
+		switch a.Verb {
+		case Arrived:
+			return strings.Join(story, " ")
+		case Stuck:
+			return strings.Join(append(story, fmt.Sprint("stuck:", a.Node)), " ")
+		case Wait:
+			story, r.Lagging = append(story, "wait"), nil
+		case HandOver:
+			story, v.Self = append(story, fmt.Sprint("lead:", a.Node)), a.Node
+			to = v.Home(r)
+		case Change:
+			before := v.workingVoters(r)
+			next, err := r.With(keyspace.Change{Step: a.Step, Node: a.Node})
+			if err != nil {
+				t.Fatalf("after %v: %v", story, err)
+			}
+			r.Descriptor, story = next, append(story, fmt.Sprintf("%c%d", " +^v-"[a.Step], a.Node))
+			if a.Step == keyspace.AddLearner {
+				r.Lagging, r.Broken = append(r.Lagging, a.Node), without(r.Broken, a.Node)
+			}
+			if v.workingVoters(r) < min(before, v.Fleet.Replicas) {
+				t.Fatalf("%v leaves too few voters", story)
+			}
+		}
+	}
+}
+
+func TestStepsOfAMove(t *testing.T) {
+	sets := []Copyset{{1, 2, 3}, {1, 2, 4}, {2, 3, 4}, {4, 5, 6}}
+	for _, c := range []struct {
+		name                               string
+		voters, learners, down, broken, to ids // without to, the range goes Home
+		want                               string
+	}{
+		{name: "settled", voters: ids{1, 2, 3}, want: ""},
+		{name: "founded on one node", voters: ids{1}, want: "+2 +3 wait ^3 ^2"},
+		{name: "one replica", voters: ids{1, 2, 3}, to: ids{1, 2, 4}, want: "+4 wait ^4 v3 -3"},
+		{name: "the leader's replica", voters: ids{1, 2, 3}, to: ids{2, 3, 4}, want: "+4 wait ^4 lead:4 v1 -1"},
+		{name: "all three", voters: ids{1, 2, 3}, to: ids{4, 5, 6}, want: "+4 +5 +6 wait ^6 ^5 ^4 v2 -2 v3 -3 lead:6 v1 -1"},
+		{name: "an emptied disk is refilled", voters: ids{1, 2, 3}, broken: ids{3}, want: "v3 -3 +3 wait ^3"},
+		{name: "but not without a majority", voters: ids{1, 2, 3}, broken: ids{3}, down: ids{2}, want: ""},
+		{name: "an absent node is waited for", voters: ids{1, 2, 3}, down: ids{3}, want: ""},
+		{name: "one in no copyset is replaced", voters: ids{1, 2, 5}, down: ids{3, 5}, want: "+4 wait ^4 v5 -5"},
+		{name: "a move just begun is undone", voters: ids{1, 2, 3}, learners: ids{4, 5}, want: "-4 -5"},
+		{name: "one nearly done is finished", voters: ids{1, 4, 5, 6}, want: "lead:6 v1 -1"},
+		{name: "a working voter stays while another is down", voters: ids{1, 2, 3}, down: ids{2}, to: ids{1, 2, 4}, want: "+4 wait ^4 stuck:2"},
+		{name: "nothing is sent to a node that is down", voters: ids{1, 2, 3}, down: ids{4}, to: ids{1, 2, 4}, want: "stuck:4"},
+		{name: "a copyset that is too small", voters: ids{1, 2, 3}, to: ids{1, 2}, want: ""},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			v, r := viewOf(c.down, sets...), &Range{Descriptor: on(2, c.voters), Broken: c.broken}
+			v.Nodes[1].Held[Count] = 10 // which is why its replica would move
+			for _, id := range c.learners {
+				r.Descriptor, _ = r.With(keyspace.Change{Step: keyspace.AddLearner, Node: id})
+			}
+			if c.to == nil {
+				c.to = v.Home(r)
+			}
+			if got := walk(t, v, r, c.to); got != c.want {
+				t.Errorf("got %q, want %q", got, c.want)
+			}
+		})
+	}
+}
+
+func TestNothingGoesToANodeThatCannotTakeIt(t *testing.T) {
+	for name, spoil := range map[string]func(*Node){
+		"fit":    func(*Node) {},
+		"down":   func(n *Node) { n.Down = true },
+		"closed": func(n *Node) { n.Closed = true },
+	} {
+		v := viewOf(nil, Copyset{1, 2, 3}, Copyset{1, 2, 4})
+		for _, id := range (ids{1, 2, 3}) {
+			v.Nodes[id].Held[Count] = 100
+		}
+		v.Nodes[1].Led[Count], v.Nodes[3].Led[Count] = 50, 50
+		r := &Range{Descriptor: on(2, ids{1, 2, 3}), Weight: Weight{Count: 1}}
+		spoil(v.Nodes[4])
+		if to := NewBalancer(v).Move(r); (to != nil) != (name == "fit") {
+			t.Errorf("n4 is %s, and the range moves to %v", name, to)
+		}
+		spoil(v.Nodes[2])
+		if heir := NewBalancer(v).Transfer(r); (heir == 2) != (name == "fit") {
+			t.Errorf("n2 is %s, and the range goes to n%d", name, heir)
+		}
+	}
+}

@@ -1,0 +1,165 @@
+// Package placement decides where ranges should be: which nodes share ranges,
+// which of them hold and lead each one, and where a hot one is cut.
+//
+// It is pure: no clock, no chance, no I/O. Each node decides for the ranges
+// that it leads, from a View of the few nodes that it has heard from. A wrong
+// or stale view can waste a move but cannot harm a range, because Next never
+// gives up a working voter before its successor votes.
+package placement
+
+import (
+	"slices"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/cluster/directory"
+)
+
+// maxReplicas is the largest replication factor.
+const maxReplicas = 5
+
+// Copyset is nodes that may hold a range together, in ascending order.
+type Copyset = directory.Copyset
+
+// setKey is a Copyset that can key a map.
+type setKey [maxReplicas]keyspace.NodeID
+
+func keyOf(set Copyset) (k setKey) {
+	copy(k[:], set)
+	return k
+}
+
+// Layout is a fleet's copysets, indexed. It is immutable.
+type Layout struct {
+	Fleet *directory.Fleet
+	// Sets are the published copysets or, if nodes have come or gone since,
+	// those about to be published, which every node can work out for itself.
+	Sets []Copyset
+
+	valid  map[setKey]bool
+	byNode map[keyspace.NodeID][]Copyset
+	part   map[keyspace.NodeID]float64 // of all ranges, that a node holds when its zone is even
+}
+
+// NewLayout indexes a fleet.
+func NewLayout(f *directory.Fleet) *Layout {
+	l := &Layout{Fleet: f}
+	l.index(Copysets(f))
+	l.apportion()
+	return l
+}
+
+func (l *Layout) index(sets []Copyset) {
+	l.Sets, l.valid, l.byNode = sets, map[setKey]bool{}, map[keyspace.NodeID][]Copyset{}
+	for _, set := range sets {
+		l.valid[keyOf(set)] = true
+		for _, id := range set {
+			l.byNode[id] = append(l.byNode[id], set)
+		}
+	}
+}
+
+// apportion gives each zone the part of the ranges that it has of the places in copysets.
+func (l *Layout) apportion() {
+	places, sizes := map[string]int{}, map[string]int{}
+	for _, n := range l.Fleet.Nodes {
+		if sets := len(l.byNode[n.ID]); sets > 0 {
+			places[n.Zone] += sets
+			sizes[n.Zone]++
+		}
+	}
+	l.part = map[keyspace.NodeID]float64{}
+	for _, n := range l.Fleet.Nodes {
+		if len(l.byNode[n.ID]) > 0 {
+			l.part[n.ID] = float64(places[n.Zone]) / float64(len(l.Sets)*sizes[n.Zone])
+		}
+	}
+}
+
+// Published reports whether the directory has l's copysets.
+func (l *Layout) Published() bool { return slices.EqualFunc(l.Sets, l.Fleet.Copysets, slices.Equal) }
+
+// Of returns the copysets that a node is in.
+func (l *Layout) Of(node keyspace.NodeID) []Copyset { return l.byNode[node] }
+
+// Around returns the copysets whose nodes a node should keep in touch with: its
+// own or, if ranges have one replica and so nodes share none, a few others.
+func (l *Layout) Around(node keyspace.NodeID) []Copyset {
+	own := l.Of(node)
+	if len(own) != 1 || len(own[0]) != 1 {
+		return own
+	}
+	at, around := slices.IndexFunc(l.Sets, func(set Copyset) bool { return set[0] == node }), slices.Clone(own)
+	for step := 1; step < len(l.Sets) && len(around) <= neighbours/2; step *= 3 {
+		around = append(around, l.Sets[(at+step)%len(l.Sets)])
+	}
+	return around
+}
+
+// Node is what one node has lately heard from another.
+type Node struct {
+	Down   bool // silent, or its disk is
+	Closed bool // up, but to be given nothing just now: full, leaving or only just back
+	Slow   bool // to be given nothing for the sake of balance; a repair may have no other choice
+	Load
+}
+
+// View is what a node knows when it decides.
+type View struct {
+	*Layout
+	Self   keyspace.NodeID
+	Ranges int                       // in the cluster
+	Nodes  map[keyspace.NodeID]*Node // itself included; of the others nothing is known
+}
+
+func (v *View) down(id keyspace.NodeID) bool { return v.Nodes[id] != nil && v.Nodes[id].Down }
+
+func (v *View) removed(id keyspace.NodeID) bool {
+	entry, _ := v.Fleet.Node(id)
+	return entry.State == directory.Removed
+}
+
+// refuses reports whether a node is known to be unable to take on more.
+func (v *View) refuses(id keyspace.NodeID) bool {
+	n := v.Nodes[id]
+	return n != nil && (n.Down || n.Closed)
+}
+
+// accepts reports whether a node is known to be able to take on more, and is meant to.
+func (v *View) accepts(id keyspace.NodeID) bool {
+	entry, _ := v.Fleet.Node(id)
+	return v.Nodes[id] != nil && !v.refuses(id) && !v.Nodes[id].Slow && entry.InService()
+}
+
+// Range is a range as its leader sees it.
+type Range struct {
+	*keyspace.Descriptor
+	Weight  Weight
+	Lagging []keyspace.NodeID // members that are not keeping up through the log
+	Broken  []keyspace.NodeID // members that never will
+}
+
+// works reports whether a member can be counted on to acknowledge a write.
+func (v *View) works(r *Range, id keyspace.NodeID) bool {
+	return !v.down(id) && !slices.Contains(r.Lagging, id) && !slices.Contains(r.Broken, id)
+}
+
+// Settled reports whether r's members are the voters of a copyset, and none is broken.
+func (v *View) Settled(r *Range) bool {
+	if len(r.Broken) > 0 || len(r.Members) > maxReplicas {
+		return false
+	}
+	var k setKey
+	for i, m := range r.Members {
+		if m.Learner {
+			return false
+		}
+		k[i] = m.Node
+	}
+	slices.Sort(k[:len(r.Members)])
+	return v.valid[k]
+}
+
+// Sound reports whether r is settled and all its members work.
+func (v *View) Sound(r *Range) bool {
+	return v.Settled(r) && !slices.ContainsFunc(r.Members, func(m keyspace.Member) bool { return !v.works(r, m.Node) })
+}

@@ -1,0 +1,152 @@
+package rebalancer
+
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/cluster/placement"
+)
+
+const (
+	// rateMemory is about how far back the rate by which ranges are placed looks.
+	rateMemory = 10 * time.Second
+	// A sample of a hot range's keys takes at least this long, and has at least this many.
+	sampleTime = 300 * time.Millisecond
+	sampleKeys = 32
+	// trialTime is for how long one key must divide a hot range's traffic. A sweep has passed by then.
+	trialTime = 1250 * time.Millisecond
+	// trialPeriod replaces roundPeriod meanwhile, so that the trial ends on time.
+	trialPeriod = trialTime / 4
+	// maxTrials bounds the hot ranges that are sampled in a round.
+	maxTrials = 64
+	// keptSamples is how many of a trial's samples say where to cut. Older ones are dropped.
+	keptSamples = 4
+	// scatterTime is for how long the pieces of a hot range may be handed out without waiting their turn.
+	scatterTime = 2 * time.Second
+)
+
+// meter follows a range's traffic.
+type meter struct {
+	commands uint64
+	at       time.Duration
+	age      time.Duration // for how long it has measured the range's present keys
+	latest   float64       // commands a second, over the last round
+	smooth   float64
+}
+
+func inherited(rate float64) meter {
+	if rate == 0 {
+		return meter{}
+	}
+	return meter{smooth: rate, age: rateMemory}
+}
+
+func (m *meter) read(commands uint64, now time.Duration) {
+	if elapsed := now - m.at; m.at != 0 && elapsed > 0 && commands >= m.commands {
+		m.latest = float64(commands-m.commands) / elapsed.Seconds()
+		if expected := m.smooth * elapsed.Seconds(); expected > 20 && m.latest < m.smooth/4 {
+			m.age = 0 // a burst is over, and nothing should be moved on its account
+		}
+		m.age += elapsed
+		m.smooth += (m.latest - m.smooth) * min(1, float64(elapsed)/float64(min(m.age, rateMemory)))
+		if m.smooth < 0.01 {
+			m.smooth = 0
+		}
+	}
+	m.commands, m.at = commands, now
+}
+
+// sure returns a rate that the range has now, and not by the luck of one reading.
+func (m *meter) sure() float64 { return max(min(m.latest, m.smooth), 0.8*m.latest) }
+
+// halve allows for a split, until the next reading.
+func (m *meter) halve() { *m = meter{smooth: m.smooth / 2} }
+
+// trial is the search for a key at which to split a hot range. One sample
+// suggests the key, and all those that are taken afterwards must bear it out.
+type trial struct {
+	since  time.Duration // when the present sample began
+	sample []string
+	key    string
+	keyAt  time.Duration
+	borne  [][]string // the samples that the key divides
+	futile bool       // a key has failed, or could not be used
+}
+
+// cool splits the ranges that stay hot on both sides of one key.
+func (p *splitter) cool(led []*ward) {
+	// A full node leads only what no other has room for, so the pieces would have nowhere to go.
+	trials, wanted := 0, p.cfg.SplitRate != 0 && !p.cfg.Host.Stats().Full
+	for _, w := range led {
+		rate := w.meter.latest
+		if w.trial != nil {
+			rate *= 2 // so that noise does not end a trial
+		}
+		if !wanted || w.IsDirectory() || w.splitting || !p.balancer.Hot(rate, p.cfg.SplitRate) {
+			w.trial = nil
+		} else if trials++; trials <= maxTrials {
+			p.try(w)
+			p.trying = p.trying || w.cooling()
+		}
+	}
+}
+
+func (p *splitter) try(w *ward) {
+	keys, now, t := p.cfg.Host.Sample(w.ID), p.now(), w.trial
+	if t == nil {
+		w.trial = &trial{since: now} // those keys are from some earlier trial
+		return
+	}
+	if t.sample = append(t.sample, keys...); now-t.since < sampleTime || len(t.sample) < sampleKeys {
+		return
+	}
+	t.borne = append(t.borne[max(0, len(t.borne)-keptSamples+1):], t.sample)
+	switch {
+	case t.key == "" || !placement.Divides(w.Span, t.key, t.sample):
+		t.futile = t.keyAt != 0
+		t.key, t.keyAt, t.borne = placement.Halve(w.Span, t.sample), now, [][]string{t.sample}
+	case now-t.keyAt < trialTime:
+	case !w.busy() && p.divisible(w) && p.balancer.Hot(w.meter.sure(), p.cfg.SplitRate):
+		rate := w.meter.sure()
+		p.cut(w, rate, placement.Cut(w.Span, t.borne, t.key, p.balancer.Pieces(rate, p.cfg.SplitRate)))
+		w.trial = &trial{since: now}
+	default:
+		t.futile = true
+	}
+	t.since, t.sample = now, nil
+}
+
+// cut splits off a hot range's pieces, from the last to the first, so that it is always w that splits.
+func (p *splitter) cut(w *ward, rate float64, pieces []placement.Piece) {
+	last := pieces[len(pieces)-1]
+	if len(pieces) == 1 {
+		p.expect(w.ID, rate*last.Share)
+		return
+	}
+	p.split(w, last.Start, "load", func(child keyspace.RangeID) {
+		p.expect(child, rate*last.Share)
+		p.cut(w, rate, pieces[:len(pieces)-1])
+	})
+}
+
+// piece is what is known of a range that has just been cut from a hot one, before any round has measured it.
+type piece struct {
+	rate  float64
+	until time.Duration
+}
+
+func (p *splitter) expect(id keyspace.RangeID, rate float64) {
+	p.pieces[id] = piece{rate: rate, until: p.now() + scatterTime}
+	p.hurry()
+}
+
+// adopt starts w's meter from the samples by which it was cut, if it is such a piece.
+func (p *splitter) adopt(w *ward) {
+	if known, ok := p.pieces[w.ID]; ok {
+		w.meter, w.scatterUntil = inherited(known.rate), known.until
+		delete(p.pieces, w.ID)
+	}
+}
+
+// cooling reports whether w is hot, and likely to be split in a moment.
+func (w *ward) cooling() bool { return w.trial != nil && !w.trial.futile }

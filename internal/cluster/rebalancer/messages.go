@@ -1,0 +1,92 @@
+package rebalancer
+
+import (
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/cluster/placement"
+	"github.com/larchkv/larch/internal/network/peer"
+)
+
+// kind is the first byte of a message on peer.Placement. Any of them may be lost.
+type kind uint8
+
+const (
+	ask      kind = iota + 1 // how loaded are you?
+	tell                     // yes (it takes replicas), load
+	offer                    // rangeID, role, weight, yes (the range is in danger; or, to a leader, is being scattered)
+	consent                  // rangeID, role, yes, store, load (without this range's change)
+	withdraw                 // rangeID: the offer is off
+	relieve                  // rangeID, weight, yes (scattered): you are about to lead it; finish its move by removing me
+	missing                  // node: to the directory's leader, of a neighbour long absent
+)
+
+// role is a node's part in a move or a transfer.
+type role uint8
+
+const (
+	take  role = iota + 1 // a replica
+	shed                  // its replica
+	lead                  // the range
+	yield                 // the leadership
+)
+
+// message has the fields of every kind. They are few and the messages rare, so all are always sent.
+type message struct {
+	kind    kind
+	role    role
+	yes     bool
+	rangeID keyspace.RangeID
+	node    keyspace.NodeID
+	store   keyspace.StoreID
+	weight  placement.Weight
+	load    placement.Load
+}
+
+func (s *Steward) send(to keyspace.NodeID, m message) {
+	if to == s.cfg.Node {
+		s.post(func() { s.handle(to, m) })
+		return
+	}
+	b := wire.Uint(wire.Uint(wire.Bool([]byte{byte(m.kind), byte(m.role)}, m.yes), m.rangeID), m.node)
+	s.cfg.Network.Send(to, peer.Placement, m.load.Append(m.weight.Append(m.store.Append(b))))
+}
+
+func (s *Steward) receive(from keyspace.NodeID, data []byte) error {
+	r := wire.Read(data)
+	m := message{kind: kind(r.Byte()), role: role(r.Byte()), yes: r.Bool()}
+	m.rangeID, m.node = keyspace.RangeID(r.Uint()), keyspace.NodeID(r.Uint())
+	m.store, m.weight, m.load = keyspace.ReadStoreID(&r), placement.ReadWeight(&r), placement.ReadLoad(&r)
+	if r.Err() == nil && s.unread.Load() < maxUnread {
+		s.unread.Add(1)
+		s.post(func() {
+			s.unread.Add(-1)
+			s.handle(from, m)
+		})
+	}
+	return r.Err()
+}
+
+func (s *Steward) handle(from keyspace.NodeID, m message) {
+	if s.view == nil {
+		return // before the first round
+	}
+	switch m.kind {
+	case ask:
+		s.send(from, message{kind: tell, yes: s.receiver.open(), load: s.receiver.current})
+	case tell:
+		s.lookout.hear(from, placement.Node{Closed: !m.yes, Load: m.load})
+	case offer:
+		s.send(from, s.receiver.consider(m))
+	case consent:
+		s.mover.answered(from, m)
+	case withdraw:
+		s.receiver.forget(m.rangeID)
+	case relieve:
+		if m.yes {
+			s.splitter.expect(m.rangeID, m.weight[placement.Rate])
+		}
+		s.mover.inherit(m.rangeID, from, s.now()+restTime)
+	case missing:
+		s.registrar.suspect(m.node)
+	}
+}

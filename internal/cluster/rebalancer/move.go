@@ -1,0 +1,145 @@
+package rebalancer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/cluster/placement"
+)
+
+const (
+	offerPeriod   = 500 * time.Millisecond
+	offerPatience = 2 * time.Second
+)
+
+// move is a range on its way to a copyset or, if heir is set, to another leader.
+// It begins with an offer to each node concerned. Nothing is done until they agree.
+type move struct {
+	ward       *ward
+	epoch      uint64           // of the range, when the move was planned
+	weight     placement.Weight // likewise
+	to         placement.Copyset
+	heir       keyspace.NodeID
+	optional   bool // only for balance, and so only if the parties' own figures bear it out
+	endangered bool
+	scatters   bool // the range is a new piece of a hot one, which its next leader is told
+	parties    []party
+	copies     int // the parties that take a replica
+	agreed     bool
+
+	began, offered, stepped time.Duration
+	changing                bool // a change of members awaits its outcome
+}
+
+// party is a node whose load a move changes.
+type party struct {
+	node     keyspace.NodeID
+	role     role
+	answered bool
+	added    bool // its consent is spent: if the learner is lost, the store that it named is no more
+	store    keyspace.StoreID
+	load     placement.Load
+}
+
+func newMove(w *ward, to placement.Copyset) *move {
+	m := &move{ward: w, epoch: w.Epoch, weight: w.Weight, to: to}
+	for _, id := range placement.Newcomers(&w.Range, to) {
+		m.parties = append(m.parties, party{node: id, role: take})
+		m.copies++
+	}
+	for _, member := range w.Members {
+		if !slices.Contains(to, member.Node) {
+			m.parties = append(m.parties, party{node: member.Node, role: shed})
+		}
+	}
+	return m
+}
+
+func newTransfer(w *ward, self, heir keyspace.NodeID) *move {
+	return &move{
+		ward: w, epoch: w.Epoch, weight: w.Weight, heir: heir, optional: true,
+		parties: []party{{node: heir, role: lead}, {node: self, role: yield}},
+	}
+}
+
+// cost is what m counts against the sender's budget.
+func (m *move) cost() float64 {
+	if m.heir != 0 {
+		return 0
+	}
+	return copyOverheadBytes + float64(m.copies)*m.weight[placement.Bytes]
+}
+
+func (m *move) party(id keyspace.NodeID) *party {
+	if i := slices.IndexFunc(m.parties, func(p party) bool { return p.node == id }); i >= 0 {
+		return &m.parties[i]
+	}
+	return nil
+}
+
+// awaits reports whether m cannot begin without p's answer. A repair does not
+// wait for the nodes that it leaves, which are often the trouble.
+func (m *move) awaits(p party) bool { return !p.answered && (m.optional || p.role == take) }
+
+// worthwhile checks an optional move against the loads that its parties have just given.
+func (m *move) worthwhile(b *placement.Balancer) bool {
+	if m.heir != 0 {
+		heir, self := m.parties[0].load, m.parties[1].load
+		return b.WorthTransferring(m.weight, self.Led.Plus(-1, heir.Led))
+	}
+	var parties []placement.Party
+	for _, p := range m.parties {
+		parties = append(parties, placement.Party{Node: p.node, Takes: p.role == take, Held: p.load.Held})
+	}
+	return b.WorthMoving(m.weight, parties)
+}
+
+func (v *mover) offer(m *move) {
+	m.offered = v.now()
+	for _, p := range m.parties {
+		if !p.answered {
+			urgent := m.endangered || m.scatters && p.role == lead
+			v.send(p.node, message{kind: offer, rangeID: m.ward.ID, role: p.role, weight: m.weight, yes: urgent})
+		}
+	}
+}
+
+func (v *mover) answered(from keyspace.NodeID, answer message) {
+	w := v.wards[answer.rangeID]
+	if w == nil || w.move == nil {
+		return
+	}
+	m := w.move
+	p := m.party(from)
+	if p == nil || p.answered || p.role != answer.role {
+		return
+	}
+	if !answer.yes {
+		v.abandon(m)
+		v.crowded[from] = v.now() + crowdedTime
+		return
+	}
+	p.answered, p.store, p.load = true, answer.store, answer.load
+	v.advance(m)
+}
+
+// negotiate sets m.agreed once it is so. Until then it chases the parties, or gives up.
+func (v *mover) negotiate(m *move) {
+	switch now, waiting := v.now(), slices.ContainsFunc(m.parties, m.awaits); {
+	case !waiting && (!m.optional || m.worthwhile(v.balancer)):
+		m.agreed = true
+	case !waiting:
+		v.abandon(m)
+		v.dropPlans(func(plan *move) bool { return plan.optional && slices.Equal(plan.to, m.to) })
+	case now-m.began > offerPatience:
+		for _, p := range m.parties {
+			if m.awaits(p) {
+				v.lookout.shun(p.node)
+			}
+		}
+		v.abandon(m)
+	case now-m.offered > offerPeriod:
+		v.offer(m)
+	}
+}

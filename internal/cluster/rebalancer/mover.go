@@ -1,0 +1,294 @@
+package rebalancer
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/cluster/placement"
+)
+
+const (
+	// sendBudgetBytes bounds the moves under way from one node, counted as a receiver counts them.
+	sendBudgetBytes = 512 << 20
+	// maxPlans and maxTransfers bound what is planned in a round. The rest is found again in the next.
+	maxPlans     = 1024
+	maxTransfers = 512
+	// A round looks at ranges until this many in a row had best stay, so an even cluster costs next to nothing.
+	maxFruitless = 32
+	// A leader that serves busyRate commands a second begins one move for balance in a round. It hands
+	// over one in busyShare of its ranges, since a new leader has none of a range's reads in its cache.
+	busyRate, busyShare = 1000, 16
+
+	// pollPeriod is how often a move that waits for a follower looks again.
+	pollPeriod  = 20 * time.Millisecond
+	crowdedTime = 100 * time.Millisecond
+	// A move that makes no step in this time, and at this rate, is given up.
+	stepPatience    = time.Minute
+	stepBytesPerSec = 1 << 20
+	// restTime is how long a range is left alone after a transfer, or a move that came to nothing.
+	restTime = time.Second
+)
+
+// mover takes ranges to other copysets and other leaders, a step at a time.
+type mover struct {
+	*Steward
+	plans      []*move // of this round, not yet begun
+	moves      []*move // under way, or just ended
+	sending    float64 // the cost of those under way
+	polling    bool
+	crowded    map[keyspace.NodeID]time.Duration // until when a node that had no room is not asked again
+	inheriting map[keyspace.RangeID]bool
+}
+
+// repair plans a move for each range that is not as it should be: first those
+// that need no copying, then the directory and those in danger, then the rest.
+func (v *mover) repair(led []*ward) {
+	clear(v.crowded)
+	var ranked [3][]*move
+	now := v.now()
+	for _, w := range led {
+		if w.busy() || now < w.restUntil || v.view.Settled(&w.Range) || v.inheriting[w.ID] {
+			continue
+		}
+		home := v.view.Home(&w.Range)
+		switch next := v.view.Next(&w.Range, home); {
+		case next.Verb == placement.Arrived, next.Verb == placement.Stuck:
+			continue
+		case w.lost && slices.Contains(w.Broken, next.Node):
+			// A lost member leaves without waiting for its turn to be copied. Until then, no member that reboots can be vouched for.
+			home = placement.Unbroken(&w.Range)
+		}
+		m, rank := newMove(w, home), 2
+		m.endangered = v.view.Endangered(&w.Range)
+		if m.copies == 0 {
+			rank = 0
+		} else if m.endangered || w.IsDirectory() {
+			rank = 1
+		}
+		if len(ranked[rank]) < maxPlans {
+			ranked[rank] = append(ranked[rank], m)
+			v.view.Shift(&w.Range, home)
+		}
+	}
+	v.plans = slices.Concat(ranked[:]...)
+}
+
+// scatter finds leaders for the new pieces of hot ranges, the busiest first, or failing that other copysets.
+// Unlike other transfers and moves these wait neither for each other nor for splitting to end, which in a sale may take many seconds.
+func (v *mover) scatter(led []*ward) {
+	now := v.now()
+	pieces := slices.DeleteFunc(slices.Clone(led), func(w *ward) bool {
+		return now >= w.scatterUntil || now < w.restUntil || w.busy() || !v.view.Settled(&w.Range)
+	})
+	slices.SortStableFunc(pieces, func(a, b *ward) int { return cmp.Compare(b.meter.smooth, a.meter.smooth) })
+	for _, w := range pieces {
+		if heir := v.balancer.Transfer(&w.Range); heir != 0 {
+			v.begin(newTransfer(w, v.cfg.Node, heir))
+		} else if v.view.Sound(&w.Range) {
+			v.planMove(w)
+		}
+	}
+}
+
+// planMove reports whether w had better be on another copyset, and plans its move if so.
+func (v *mover) planMove(w *ward) bool {
+	to := v.balancer.Move(&w.Range)
+	if to != nil {
+		m := newMove(w, to)
+		m.optional, v.plans = true, append(v.plans, m)
+	}
+	return to != nil
+}
+
+// balance plans moves, behind the repairs, and begins transfers that even out the load.
+func (v *mover) balance(led []*ward) {
+	repairs, plans, transfers, fruitless := len(v.plans), maxPlans, maxTransfers, 0
+	if v.receiver.current.Led[placement.Rate] >= busyRate {
+		plans, transfers = 1, 1+len(led)/busyShare
+	}
+	candidates := v.candidates(led)
+	for _, w := range candidates[:min(len(candidates), maxFruitless)] {
+		if v.view.Sound(&w.Range) {
+			v.balancer.Preview(&w.Range)
+		}
+	}
+	for _, w := range candidates {
+		if fruitless++; fruitless > maxFruitless {
+			break
+		}
+		if transfers > 0 {
+			if heir := v.balancer.Transfer(&w.Range); heir != 0 {
+				v.begin(newTransfer(w, v.cfg.Node, heir))
+				transfers, fruitless = transfers-1, 0
+				continue
+			}
+		}
+		if len(v.plans) < plans && !w.cooling() && v.view.Sound(&w.Range) && v.planMove(w) {
+			fruitless = 0
+		}
+	}
+	v.lookout.probe(len(v.plans) > repairs)
+}
+
+// candidates returns the ranges that may be moved for balance, from a random one on. The directory
+// is not among them, so that all know where it is; nor is a range that is yet to be measured, or has just changed.
+func (v *mover) candidates(led []*ward) []*ward {
+	now, start := v.now(), v.cfg.Runtime.Random()%uint64(len(led))
+	free := slices.DeleteFunc(slices.Concat(led[start:], led[:start]), func(w *ward) bool {
+		unsettled := now < w.restUntil || w.meter.age == 0 || now < w.changed+v.period/2
+		return w.busy() || w.IsDirectory() || unsettled || !v.view.Settled(&w.Range)
+	})
+	// A few busy ranges can make all the difference, and would seldom be drawn.
+	if mean := v.receiver.current.Led[placement.Rate] / float64(len(led)); mean > 0 {
+		for i, front := 0, 0; i < len(free) && front < maxFruitless/2; i++ {
+			if free[i].meter.smooth > 4*mean {
+				free[i], free[front] = free[front], free[i]
+				front++
+			}
+		}
+	}
+	return free
+}
+
+func (v *mover) dropPlans(which func(*move) bool) { v.plans = slices.DeleteFunc(v.plans, which) }
+
+// admit begins as many of the planned moves as its own budget and the receivers' allow.
+func (v *mover) admit() {
+	now, blocked := v.now(), false
+	v.dropPlans(func(m *move) bool {
+		if blocked = blocked || v.sending > 0 && v.sending+m.cost() > sendBudgetBytes; blocked {
+			return false
+		}
+		if slices.ContainsFunc(m.parties, func(p party) bool { return p.role == take && now < v.crowded[p.node] }) {
+			return false
+		}
+		if !m.ward.busy() && m.ward.Epoch == m.epoch {
+			v.begin(m)
+		}
+		return true
+	})
+}
+
+func (v *mover) begin(m *move) {
+	m.ward.move, m.began, m.stepped = m, v.now(), v.now()
+	m.scatters = m.optional && v.now() < m.ward.scatterUntil
+	v.moves, v.sending = append(v.moves, m), v.sending+m.cost()
+	v.offer(m)
+	v.pollSoon()
+}
+
+func (v *mover) pollSoon() {
+	if v.polling || len(v.moves)+len(v.plans) == 0 {
+		return
+	}
+	v.polling = true
+	v.after(pollPeriod, func() {
+		v.polling = false
+		for _, m := range v.moves {
+			v.advance(m)
+		}
+		v.moves = slices.DeleteFunc(v.moves, func(m *move) bool { return m.ward.move != m })
+		v.admit()
+		v.pollSoon()
+	})
+}
+
+// advance takes a move's next step, if it is ready for one.
+func (v *mover) advance(m *move) {
+	w := m.ward
+	if w.move == m && !m.agreed {
+		v.negotiate(m)
+	}
+	if w.move != m || !m.agreed || m.changing {
+		return
+	}
+	status, ok := v.cfg.Host.Replica(w.ID)
+	if !ok || !status.Leading {
+		v.abandon(m)
+		return
+	}
+	v.refresh(w, &status)
+	next := placement.Action{Verb: placement.HandOver, Node: m.heir}
+	if m.heir == 0 {
+		next = v.view.Next(&w.Range, m.to)
+	}
+	p := m.party(next.Node)
+	unasked := next.Step == keyspace.AddLearner && (p == nil || p.role != take || p.added)
+	switch {
+	case next.Verb == placement.Arrived:
+		v.finish(m)
+	case next.Verb == placement.Stuck, unasked, v.now()-m.stepped > stepPatience+seconds(w.bytes()/stepBytesPerSec):
+		v.abandon(m)
+	case next.Verb == placement.HandOver:
+		if m.heir == 0 {
+			v.send(next.Node, message{kind: relieve, rangeID: w.ID, yes: m.scatters, weight: m.weight})
+		}
+		v.cfg.Host.Transfer(w.ID, next.Node)
+		w.restUntil = v.now() + restTime // lest it look half done, and be undone
+		v.finish(m)
+	case next.Step == keyspace.AddLearner:
+		v.change(m, keyspace.Change{Step: next.Step, Node: next.Node, Store: p.store})
+	case next.Verb == placement.Change:
+		v.change(m, keyspace.Change{Step: next.Step, Node: next.Node})
+	}
+}
+
+// inherit finishes another node's move, once it has handed over the range. Home
+// would find a copyset among the voters too, but if there are two, perhaps not the one meant.
+func (v *mover) inherit(id keyspace.RangeID, from keyspace.NodeID, deadline time.Duration) {
+	delete(v.inheriting, id)
+	status, ok := v.cfg.Host.Replica(id)
+	if !ok || v.now() > deadline {
+		return
+	}
+	if !status.Leading {
+		v.inheriting[id] = true
+		v.after(pollPeriod, func() { v.inherit(id, from, deadline) })
+		return
+	}
+	var to placement.Copyset
+	for _, m := range status.Range.Members {
+		if m.Node != from {
+			to = append(to, m.Node)
+		}
+	}
+	if w := v.ward(&status); !w.busy() {
+		v.begin(newMove(w, to))
+	}
+}
+
+func (v *mover) change(m *move, c keyspace.Change) {
+	m.changing = true
+	v.cfg.Host.Change(m.ward.ID, m.ward.Epoch, c, func(err error) {
+		v.post(func() {
+			m.changing = false
+			if err == nil { // otherwise the next poll sees how things stand
+				m.stepped = v.now()
+				if c.Step == keyspace.AddLearner {
+					m.party(c.Node).added = true
+				}
+				v.advance(m)
+			}
+		})
+	})
+}
+
+func (v *mover) finish(m *move) {
+	m.ward.move, v.sending = nil, v.sending-m.cost()
+	if m.scatters {
+		m.ward.scatterUntil = v.now() + scatterTime // its leadership may be next
+		v.hurry()
+	}
+	v.cfg.Logger.Debug("moved a range", "range", m.ward.Descriptor, "to", m.to, "heir", m.heir, "took", v.now()-m.began)
+}
+
+// abandon leaves a range as it is. If that is half-way, a later round finds its nearest home.
+func (v *mover) abandon(m *move) {
+	m.ward.move, v.sending = nil, v.sending-m.cost()
+	m.ward.restUntil = v.now() + restTime
+	for _, p := range m.parties {
+		v.send(p.node, message{kind: withdraw, rangeID: m.ward.ID})
+	}
+}

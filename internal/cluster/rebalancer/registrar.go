@@ -1,0 +1,86 @@
+package rebalancer
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/cluster/directory"
+)
+
+// inquiryTime is for how long the directory's leader must itself fail to reach a
+// node that is reported missing. A report older than that is forgotten.
+const inquiryTime = 3 * time.Second
+
+// registrar keeps the directory's nodes and copysets true. Every node reports
+// the neighbours that it has missed for too long; the directory's leader, which
+// is on the right side of any partition, checks and marks them gone. Their
+// places in the copysets then go to others, and every leader moves its ranges to match.
+type registrar struct {
+	*Steward
+	suspects map[keyspace.NodeID]suspicion
+	writing  bool
+}
+
+type suspicion struct{ since, renewed time.Duration }
+
+func (r *registrar) round() {
+	r.reportMissing()
+	if r.wards[keyspace.DirectoryRange] == nil {
+		clear(r.suspects)
+		return
+	}
+	for _, id := range slices.Sorted(maps.Keys(r.suspects)) {
+		r.inquire(id)
+	}
+	if !r.writing && !r.view.Published() && r.view.Fleet == r.cfg.Directory.Fleet() {
+		r.writing = true
+		r.cfg.Directory.PublishCopysets(r.view.Sets, func(error) { r.post(func() { r.writing = false }) })
+	}
+}
+
+func (r *registrar) reportMissing() {
+	var absent []keyspace.NodeID
+	for id, n := range r.cfg.Liveness.All() {
+		if !n.Live && r.cfg.ReplaceAfter > 0 && r.now()-n.Since > r.cfg.ReplaceAfter {
+			absent = append(absent, id)
+		}
+	}
+	slices.Sort(absent)
+	for _, id := range absent {
+		seat := r.cfg.Directory.Range(keyspace.DirectoryRange)
+		if n, known := r.view.Fleet.Node(id); !known || n.Gone || n.State == directory.Removed || seat == nil {
+			continue
+		}
+		for _, m := range seat.Members {
+			r.send(m.Node, message{kind: missing, node: id})
+		}
+	}
+}
+
+func (r *registrar) suspect(id keyspace.NodeID) {
+	if _, known := r.view.Fleet.Node(id); !known || id == r.cfg.Node {
+		return
+	}
+	s, suspected := r.suspects[id]
+	if !suspected {
+		s.since = r.now()
+	}
+	s.renewed = r.now()
+	r.suspects[id] = s
+}
+
+func (r *registrar) inquire(id keyspace.NodeID) {
+	r.cfg.Liveness.Watch(id)
+	s, n, now := r.suspects[id], r.cfg.Liveness.Get(id), r.now()
+	switch {
+	case now-s.renewed > inquiryTime:
+		delete(r.suspects, id)
+	case !n.Live && now-max(s.since, n.Since) > inquiryTime:
+		delete(r.suspects, id)
+		r.cfg.Logger.Warn("a node has been away too long; its replicas will be rebuilt elsewhere", "absent", id)
+		// If this fails, the neighbours' reports go on.
+		r.cfg.Directory.UpdateNode(id, func(n *directory.Node) { n.Gone = true }, func(error) {})
+	}
+}

@@ -1,0 +1,125 @@
+package rebalancer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+)
+
+const (
+	// Surveys that only correct an estimate are paced. Those of ranges that are too large are not.
+	surveyBytesPerSec = 16 << 20
+	leastSurveyGap    = 2 * time.Millisecond
+	// maxSurveys bounds those queued in a round. The rest are found again in the next.
+	maxSurveys = 512
+)
+
+// splitter divides the ranges that are too large or too hot, and measures those whose size is a guess.
+type splitter struct {
+	*Steward
+	pieces    map[keyspace.RangeID]piece // that no round has yet found
+	queue     []*ward
+	wanted    bool // the last round found some
+	trying    bool // the last round found a hot range that is likely to be split
+	surveying bool
+	notBefore time.Duration // for a paced survey
+}
+
+func (p *splitter) round(led []*ward) {
+	p.cool(led)
+	var guessed []*ward
+	p.queue = nil
+	for _, w := range led {
+		switch {
+		case w.IsDirectory() || w.busy():
+		case p.large(w) && p.divisible(w):
+			p.queue = append(p.queue, w)
+		case w.estimated && len(guessed) < maxSurveys && p.now() > w.changed:
+			guessed = append(guessed, w)
+		}
+	}
+	p.queue = append(p.queue[:min(len(p.queue), maxSurveys)], guessed...)
+	p.wanted = len(p.queue) > 0
+	p.survey()
+}
+
+func (p *splitter) large(w *ward) bool {
+	return p.cfg.SplitBytes > 0 && w.bytes() > max(float64(p.cfg.SplitBytes), w.indivisible*5/4)
+}
+
+// divisible reports whether now is a good time to split w. A follower that is up but behind may
+// be receiving a snapshot, and would then need one of each half; it is waited for, within reason.
+func (p *splitter) divisible(w *ward) bool {
+	catchingUp := slices.ContainsFunc(w.Lagging, func(id keyspace.NodeID) bool { return p.lookout.wellFor(id) > 0 })
+	return !catchingUp || w.bytes() > 2*float64(p.cfg.SplitBytes)
+}
+
+// survey reads through the queued ranges, one at a time.
+func (p *splitter) survey() {
+	for len(p.queue) > 0 && p.queue[0].busy() {
+		p.queue = p.queue[1:]
+	}
+	if p.surveying || len(p.queue) == 0 || !p.large(p.queue[0]) && p.now() < p.notBefore {
+		return
+	}
+	w := p.queue[0]
+	p.queue, p.surveying, w.splitting = p.queue[1:], true, true
+	p.cfg.Host.Survey(w.ID, func(middle string, err error) {
+		p.post(func() {
+			p.surveying, w.splitting = false, false
+			if status, ok := p.cfg.Host.Replica(w.ID); ok && status.Leading && err == nil {
+				p.refresh(w, &status)
+				p.surveyed(w, middle)
+			}
+			gap := leastSurveyGap + seconds(w.bytes()/surveyBytesPerSec)
+			p.notBefore = p.now() + gap
+			p.after(gap, p.survey)
+			p.survey()
+		})
+	})
+}
+
+func (p *splitter) surveyed(w *ward, middle string) {
+	switch {
+	case !p.large(w):
+	case middle == "":
+		w.indivisible = w.bytes()
+	case w.Contains(middle):
+		p.split(w, middle, "size", func(keyspace.RangeID) {})
+	}
+}
+
+// split calls then, on the worker, if it succeeds.
+func (p *splitter) split(w *ward, key, cause string, then func(child keyspace.RangeID)) {
+	w.splitting = true
+	parent := w.ID
+	p.cfg.Directory.NewRangeID(func(child keyspace.RangeID, err error) {
+		done := func(err error) {
+			p.cfg.Logger.Debug("split a range", "range", parent, "key", key, "cause", cause, "error", err)
+			p.post(func() {
+				if w.splitting = false; err == nil {
+					p.publishHalves(parent, child)
+					then(child)
+				}
+			})
+		}
+		if err != nil {
+			done(err)
+			return
+		}
+		p.cfg.Host.Split(key, child, done)
+	})
+}
+
+// publishHalves does not leave a split to the rounds: a half that is soon
+// handed to another leader would wait for that one's round as well as ours.
+func (p *splitter) publishHalves(halves ...keyspace.RangeID) {
+	var ranges []*keyspace.Descriptor
+	for _, id := range halves {
+		if status, _ := p.cfg.Host.Replica(id); status.Range != nil {
+			ranges = append(ranges, status.Range)
+		}
+	}
+	p.cfg.Directory.PublishRanges(ranges, func() {})
+}

@@ -1,0 +1,237 @@
+// Package rebalancer tends the ranges that a node leads: it publishes, repairs,
+// splits, moves and checks them, as package placement decides.
+//
+// No node tends another's ranges, and a steward hears only from its neighbours
+// and from a few nodes that it asks, so its work does not grow with the cluster.
+// It keeps nothing that matters: whoever leads a range next sees from the
+// descriptor what is half done.
+//
+// All its state belongs to one worker. Timers, callbacks and messages only post to that worker.
+package rebalancer
+
+import (
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/cluster/placement"
+	"github.com/larchkv/larch/internal/multiraft/host"
+	"github.com/larchkv/larch/internal/network/liveness"
+	"github.com/larchkv/larch/internal/network/peer"
+)
+
+const (
+	// A round looks at every replica, so rounds grow rarer as replicas grow many.
+	roundPeriod           = 500 * time.Millisecond
+	roundPeriodPerReplica = 25 * time.Microsecond
+	// hurryDelay is how soon an extra round follows the last reason for one, and the last round.
+	hurryDelay = 100 * time.Millisecond
+	// While nothing happens on the node, they are rarer still.
+	quietPeriodPerReplica = 400 * time.Microsecond
+	maxQuietPeriod        = 8 * time.Second
+
+	// maxUnread bounds the messages waiting for the worker. More are dropped, and their senders ask again.
+	maxUnread = 4096
+)
+
+// Tuning holds the sizes and periods by which ranges are split, moved and checked.
+type Tuning struct {
+	SplitBytes   int64         // a larger range is halved; zero means never
+	SplitRate    float64       // commands a second below which no range is hot; zero means none ever is
+	ReplaceAfter time.Duration // a node absent for this long has its replicas rebuilt elsewhere; zero means never
+
+	// Each range's checksums are compared once a VerifyPeriod, or as often as
+	// VerifyBytesPerSec allows its leader. Zero for either means never.
+	VerifyPeriod      time.Duration
+	VerifyBytesPerSec int64
+
+	Still bool // make no move or transfer for the sake of balance
+}
+
+// DefaultTuning suits a server.
+func DefaultTuning() Tuning {
+	return Tuning{
+		SplitBytes: 128 << 20, SplitRate: 500, ReplaceAfter: 10 * time.Minute,
+		VerifyPeriod: 10 * time.Minute, VerifyBytesPerSec: 2 << 20,
+	}
+}
+
+// Host is the part of a host.Host that a steward uses.
+type Host interface {
+	Replicas() []host.Status
+	Replica(keyspace.RangeID) (host.Status, bool)
+	Stats() host.Stats
+	Sample(keyspace.RangeID) []string
+	Split(key string, child keyspace.RangeID, done func(error))
+	Change(id keyspace.RangeID, epoch uint64, c keyspace.Change, done func(error))
+	Transfer(id keyspace.RangeID, to keyspace.NodeID)
+	Survey(id keyspace.RangeID, done func(middle string, err error))
+	Verify(id keyspace.RangeID, awaited bool, done func(host.Verdict, error))
+}
+
+// Config is what a Steward needs.
+type Config struct {
+	Node      keyspace.NodeID
+	Store     keyspace.StoreID
+	Runtime   sched.Runtime
+	Network   peer.Network
+	Mux       *peer.Mux
+	Liveness  *liveness.Tracker
+	Directory *directory.Directory
+	Host      Host
+	Logger    *slog.Logger
+	Tuning
+}
+
+// Steward is one node's steward.
+type Steward struct {
+	cfg    Config
+	worker *sched.Line
+	report atomic.Pointer[string]
+	unread atomic.Int64 // messages that wait for the worker
+
+	// The rest belongs to the worker.
+
+	period     time.Duration // between rounds
+	lastRound  time.Duration
+	hurries    int // calls of hurry
+	lastStats  host.Stats
+	view       *placement.View
+	balancer   *placement.Balancer
+	wards      map[keyspace.RangeID]*ward
+	publishing bool
+
+	lookout   lookout
+	receiver  receiver
+	mover     mover
+	splitter  splitter
+	verifier  verifier
+	registrar registrar
+}
+
+// New returns a Steward that has registered with Mux and does nothing until Start.
+func New(cfg Config) *Steward {
+	s := &Steward{cfg: cfg, period: roundPeriod, wards: map[keyspace.RangeID]*ward{}}
+	s.worker = sched.NewLine(cfg.Runtime.Pool("steward", 1))
+	s.report.Store(new(string))
+	s.lookout = lookout{Steward: s, told: map[keyspace.NodeID]told{}}
+	s.receiver = receiver{Steward: s, promises: map[keyspace.RangeID]promise{}}
+	s.mover = mover{Steward: s, crowded: map[keyspace.NodeID]time.Duration{}, inheriting: map[keyspace.RangeID]bool{}}
+	s.splitter = splitter{Steward: s, pieces: map[keyspace.RangeID]piece{}}
+	s.verifier = verifier{Steward: s}
+	s.registrar = registrar{Steward: s, suspects: map[keyspace.NodeID]suspicion{}}
+	cfg.Mux.Handle(peer.Placement, s.receive)
+	return s
+}
+
+// Start begins the rounds.
+func (s *Steward) Start() { s.post(s.tick) }
+
+// Load returns the node's load, encoded for its beats.
+func (s *Steward) Load() string { return *s.report.Load() }
+
+// post has the worker run f. What is posted is bounded by the operations under way, and by maxUnread.
+func (s *Steward) post(f func()) {
+	s.worker.Do(func() {
+		f()
+		s.receiver.announce()
+	})
+}
+
+func (s *Steward) after(d time.Duration, f func()) { s.cfg.Runtime.After(d, func() { s.post(f) }) }
+
+func (s *Steward) now() time.Duration { return s.cfg.Runtime.Now() }
+
+func (s *Steward) tick() {
+	stats := s.cfg.Host.Stats()
+	s.period = roundPeriod + time.Duration(stats.Replicas)*roundPeriodPerReplica
+	if !s.quiet(stats) || s.now()-s.lastRound > min(time.Duration(stats.Replicas)*quietPeriodPerReplica, maxQuietPeriod) {
+		s.lastRound, s.lastStats = s.now(), stats
+		s.round()
+	}
+	// The jitter keeps neighbours from acting in step on the same stale figures.
+	wait := s.period*3/4 + time.Duration(s.cfg.Runtime.Random()%uint64(s.period/2))
+	if s.splitter.trying {
+		wait = s.period - roundPeriod + trialPeriod
+	}
+	s.after(wait, s.tick)
+}
+
+// hurry asks for an extra round, for the pieces of a hot range. Each may need three, on as many nodes.
+func (s *Steward) hurry() {
+	s.hurries++
+	latest := s.hurries
+	s.after(hurryDelay, func() {
+		switch {
+		case latest != s.hurries:
+		case s.now() < s.lastRound+hurryDelay: // too short a time to measure rates over
+			s.hurry()
+		default:
+			s.lastRound = s.now()
+			s.round()
+		}
+	})
+}
+
+// quiet reports whether the last round left nothing to do, and little has happened since.
+func (s *Steward) quiet(now host.Stats) bool {
+	const few = 100 // commands
+	then := s.lastStats
+	return s.view != nil && s.view.Fleet == s.cfg.Directory.Fleet() &&
+		now.Replicas == then.Replicas && now.Leaders == then.Leaders && now.Reads+now.Writes < then.Reads+then.Writes+few &&
+		len(s.receiver.promises)+len(s.mover.plans)+len(s.mover.moves) == 0 && !s.splitter.wanted
+}
+
+// round looks at everything afresh, and starts what is needed, the most pressing first.
+func (s *Steward) round() {
+	replicas := s.cfg.Host.Replicas()
+	led := s.enrol(replicas)
+	s.receiver.weigh(replicas, led)
+	s.view = s.lookout.look()
+	s.publish(led)
+	s.registrar.round()
+	s.splitter.trying = false
+	if len(led) == 0 || len(s.view.Sets) == 0 {
+		s.mover.plans = nil
+		return
+	}
+	s.cfg.Directory.StockRangeIDs()
+	s.mover.repair(led)
+	s.balancer = placement.NewBalancer(s.view)
+	s.splitter.round(led)
+	if !s.cfg.Still && !s.cfg.Host.Stats().Leaving {
+		s.mover.scatter(led)
+		if s.now() >= s.lookout.calmAt && !s.lookout.lull {
+			s.mover.balance(led)
+		}
+	}
+	s.mover.admit()
+	s.verifier.round(led)
+}
+
+// publish brings the directory up to date with the ranges led here. One that is
+// moving changes a dozen times, and is left until it has arrived or is slow to.
+func (s *Steward) publish(led []*ward) {
+	if s.publishing {
+		return
+	}
+	var behind []*keyspace.Descriptor
+	for _, w := range led {
+		switch {
+		case w.published == w.Epoch:
+		case !s.cfg.Directory.Behind(w.Descriptor):
+			w.published = w.Epoch
+		case w.move == nil || w.IsDirectory() || s.now()-w.move.began > s.period:
+			behind = append(behind, w.Descriptor)
+		}
+	}
+	if len(behind) > 0 {
+		s.publishing = true
+		s.cfg.Directory.PublishRanges(behind, func() { s.post(func() { s.publishing = false }) })
+	}
+}
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }

@@ -1,0 +1,117 @@
+package rebalancer
+
+import (
+	"maps"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/cluster/placement"
+	"github.com/larchkv/larch/internal/multiraft/host"
+	"github.com/larchkv/larch/internal/multiraft/replica"
+)
+
+// silenceLimit is how long a follower may ignore its leader, on a node that is
+// well, before it is replaced. It leaves time to rebuild it within the minute.
+const silenceLimit = 30 * time.Second
+
+// ward is a range that is led here.
+type ward struct {
+	placement.Range
+	estimated bool // its size is a guess
+	lost      bool // a member's disk or replica is known to be gone
+	meter     meter
+	trial     *trial
+
+	seen         time.Duration // the round in which it was last led
+	changed      time.Duration // when it was first led, or its descriptor last changed
+	restUntil    time.Duration // it is not to be moved before
+	scatterUntil time.Duration // it is a new piece of a hot range
+	published    uint64        // an epoch that the directory is known to have
+
+	move        *move   // under way
+	splitting   bool    // being surveyed or split
+	indivisible float64 // a size at which it was found to have no middle
+}
+
+// enrol brings the wards up to date, and returns them in order of id.
+func (s *Steward) enrol(replicas []host.Status) (led []*ward) {
+	now, splits, unlisted := s.now(), 0, 0
+	for i := range replicas {
+		status := &replicas[i]
+		if !status.Leading {
+			continue
+		}
+		if was := s.wards[status.Range.ID]; was != nil && was.End != status.Range.End {
+			splits++
+		}
+		w := s.ward(status)
+		if w.published == 0 && s.cfg.Directory.Range(w.ID) == nil {
+			unlisted++
+		}
+		w.seen = now
+		s.splitter.adopt(w)
+		w.meter.read(status.Reads+status.Writes, now)
+		w.Weight[placement.Rate] = w.meter.smooth
+		led = append(led, w)
+	}
+	maps.DeleteFunc(s.splitter.pieces, func(_ keyspace.RangeID, p piece) bool { return now > p.until })
+	// A node's share is reckoned from the directory's count. Until that has caught up, all seem to have too many.
+	s.lookout.noteSplits(max(splits, unlisted), len(led))
+	if len(led) < len(s.wards) {
+		for id, w := range s.wards {
+			if w.seen != now && w.move == nil {
+				delete(s.wards, id)
+			}
+		}
+	}
+	return led
+}
+
+// ward returns a range's ward, brought up to date.
+func (s *Steward) ward(status *host.Status) *ward {
+	w := s.wards[status.Range.ID]
+	if w == nil {
+		// What the last leader measured is better than what one round here would.
+		w = &ward{meter: inherited(s.receiver.promises[status.Range.ID].weight[placement.Rate])}
+		s.wards[status.Range.ID] = w
+	}
+	s.refresh(w, status)
+	return w
+}
+
+func (s *Steward) refresh(w *ward, status *host.Status) {
+	if w.Descriptor == nil || w.Epoch != status.Range.Epoch {
+		w.changed = s.now()
+	}
+	if w.Descriptor != nil && w.End != status.Range.End {
+		w.meter.halve()
+	}
+	w.Descriptor, w.estimated = status.Range, status.Estimated
+	w.Weight[placement.Count], w.Weight[placement.Bytes] = 1, float64(max(status.Bytes, 0))
+	w.Lagging, w.Broken, w.lost = w.Lagging[:0], w.Broken[:0], false
+	for _, m := range w.Members {
+		f := follower(status, m.Node)
+		switch {
+		case m.Node == s.cfg.Node:
+		case f.Lost || f.Silent > silenceLimit && s.lookout.wellFor(m.Node) > silenceLimit:
+			w.Broken, w.lost = append(w.Broken, m.Node), w.lost || f.Lost
+		case !f.Current:
+			w.Lagging = append(w.Lagging, m.Node)
+		}
+	}
+}
+
+// follower returns the leader's view of a member, which is blank for one that Raft has yet to hear of.
+func follower(status *host.Status, node keyspace.NodeID) replica.Follower {
+	for _, f := range status.Followers {
+		if f.Node == node {
+			return f
+		}
+	}
+	return replica.Follower{}
+}
+
+// busy reports whether the steward is doing something to w.
+func (w *ward) busy() bool { return w.move != nil || w.splitting }
+
+func (w *ward) bytes() float64 { return w.Weight[placement.Bytes] }

@@ -1,0 +1,91 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+)
+
+// Scope says which keys an audit reads.
+type Scope string
+
+// A key whose count was never learned is in neither scope. For Larchmont both mean the keys that this run wrote.
+const (
+	AllKeys     Scope = "all"
+	WrittenKeys Scope = "written"
+)
+
+// Audit releases the holds that are left, then reads the keys and checks that
+// each has on hand what was added less what was sold, and nothing held. What it
+// finds wrong is in the Report; an error means that it could not finish.
+func (b *Bench) Audit(ctx context.Context, scope Scope) error {
+	if err := b.step(ctx, "releasing", (*lane).releaseAll); err != nil {
+		return fmt.Errorf("releasing the holds: %w", err)
+	}
+	err := b.step(ctx, "auditing", func(l *lane, ctx context.Context) error {
+		if l.ledger.sparse != nil {
+			return l.auditSparse(ctx)
+		}
+		return l.auditDense(ctx, scope)
+	})
+	if err != nil {
+		return fmt.Errorf("auditing the ledger: %w", err)
+	}
+	b.report.Ledger.Audited = true
+	return nil
+}
+
+func (l *lane) releaseAll(ctx context.Context) error {
+	if err := l.drain(ctx); err != nil { // what an interrupted trial left
+		return err
+	}
+	l.shoppers.leave()
+	l.toWalk.Store(int64(l.holds.len()))
+	var next uint32
+	return l.pump(ctx, func() bool {
+		for ; next < l.holds.made; next++ {
+			if h := l.holds.at(next); h.idle {
+				h.awaited = false
+				l.walked.Add(1)
+				l.end(l.now, h, command.Release)
+				return true
+			}
+		}
+		return false
+	})
+}
+
+func (l *lane) auditDense(ctx context.Context, scope Scope) error {
+	return l.walk(ctx, l.own.slots, func(slot int64) bool {
+		if l.ledger.dense[slot] == (row{}) && (scope == WrittenKeys || !l.ledger.loaded) {
+			return false
+		}
+		l.totals.KeysAudited++
+		l.read(l.now, slot)
+		return true
+	})
+}
+
+// auditSparse reads again the keys whose abandoned holds have not expired. That is late at first, and in the end wrong.
+// An outage lengthens holds by as long as it lasts, so it is waited out.
+func (l *lane) auditSparse(ctx context.Context) error {
+	rounds := 30 + int(l.outage/l.cfg.expiryRecheck)
+	slots := l.ledger.written()
+	l.totals.KeysAudited += int64(len(slots))
+	for round := 0; round < rounds && len(slots) > 0; round++ {
+		time.Sleep(time.Duration(min(round, 1)) * l.cfg.expiryRecheck)
+		if err := l.walk(ctx, int64(len(slots)), func(i int64) bool { l.read(l.now, slots[i]); return true }); err != nil {
+			return err
+		}
+		slots = slices.DeleteFunc(slots, func(slot int64) bool { return l.ledger.overdue(slot) == 0 })
+	}
+	for _, slot := range slots {
+		l.wrong.add(func() string {
+			return fmt.Sprintf("%s still has %d held, long after its last hold ended", l.key(slot), l.ledger.overdue(slot))
+		})
+	}
+	return nil
+}

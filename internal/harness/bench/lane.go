@@ -1,0 +1,382 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/sys/netpoll"
+)
+
+const (
+	// maxBurst bounds the commands that are sent between two looks at the answers.
+	maxBurst = 1024
+	// maxSpare bounds the ops that a lane keeps for reuse, or every collection would mark all that an overload once needed.
+	maxSpare = 1 << 12
+	// maxInFlight bounds a generator's unanswered commands. Further ones stay due, and are sent late.
+	maxInFlight = 1 << 20
+	// walkInFlight is the same bound for loading and auditing, which go as fast as they are answered.
+	walkInFlight = 1 << 14
+	// coldWalkInFlight replaces it where rows come from the disk, and more would be refused as an overload.
+	coldWalkInFlight = 1 << 11
+	retryDelay       = 20 * time.Millisecond
+	maxPatience      = 2 * time.Minute
+	// minOutage is how long a lane must wait without any definite answer for the cluster to count as down.
+	minOutage = time.Second
+
+	// Deadline is how long one of Larchmont's callers waits for an attempt.
+	Deadline = 250 * time.Millisecond
+	// Such a caller pauses about firstPause before it tries again, and then twice as long each time, up to maxPause.
+	firstPause, maxPause = 50 * time.Millisecond, 1600 * time.Millisecond
+	// It gives up after maxAttempts, unless its write may have been applied or is part of a checkout.
+	maxAttempts = 3
+	// maxCallers takes the place of maxInFlight, since each caller is a goroutine. Further commands are never sent.
+	maxCallers = 1 << 17
+)
+
+var epoch = time.Now()
+
+// clock reads the monotonic time that the whole package uses.
+func clock() time.Duration { return time.Since(epoch) }
+
+// alarm lets one goroutine sleep for less than a millisecond, to which an idle Go process rounds its timers up.
+// A sleep in a system call would be as exact, but would keep a processor from the callers.
+type alarm struct {
+	netpoll.Timer
+	rung chan struct{}
+}
+
+func newAlarm() alarm {
+	rung := make(chan struct{}, 1)
+	return alarm{netpoll.NewTimer(func() { rung <- struct{}{} }), rung}
+}
+
+func (a alarm) nap(d time.Duration) {
+	if d > 0 {
+		a.Set(d)
+		<-a.rung
+	}
+}
+
+// op is one command, from when it is due until it has a definite answer.
+type op struct {
+	call    command.Call
+	command [1]command.Command
+	result  [1]command.Result
+	inbox   *inbox
+
+	due, sent           time.Duration
+	attempted, answered time.Duration // of the last attempt
+	attempts            int
+	doubtful            bool // some attempt may have been applied
+
+	account *account // nil for a repeat or a load
+	before  flows    // the account's sure flows when first sent
+	hold    *hold
+	want    answer // for a repeat
+}
+
+// Answer implements command.Caller.
+func (o *op) Answer(*command.Call) {
+	o.answered = clock()
+	in := o.inbox
+	in.mu.Lock()
+	in.ops = append(in.ops, o)
+	in.mu.Unlock()
+}
+
+// inbox is the only part of a lane that other goroutines touch.
+type inbox struct {
+	mu  sync.Mutex
+	ops []*op
+}
+
+// lane sends the commands for one partition of the keys and checks their answers.
+type lane struct {
+	cfg    *Config
+	target Target
+	bulk   Target // between trials
+	own    partition
+	rng    *rand.Rand
+	wrong  *wrongAnswers
+
+	shoppers shoppers
+	ledger   ledger
+	holds    slab[hold]
+	aging    calendar[holdRef] // by earliest expiry
+	recent   [64]answer        // a sample of answered writes, to be repeated
+
+	now      time.Duration // as of the last collect
+	inbox    inbox
+	answers  []*op
+	outbox   []*command.Call
+	retries  calendar[*op]
+	spare    []*op
+	inFlight int
+	heard    time.Duration // the last definite answer, or when the wait for one began
+	outage   time.Duration // the sum of such waits of minOutage or more
+	text     arena
+	idSeed   uint64
+	lastID   int64
+
+	tally   *tally // nil between trials
+	totals  Ledger
+	failure error // of a command that was given up
+
+	walked, toWalk atomic.Int64 // the progress of a step
+}
+
+// newLane makes a generator's i-th lane.
+func newLane(target Target, cfg *Config, i int, wrong *wrongAnswers) *lane {
+	l := &lane{cfg: cfg, target: target, wrong: wrong, rng: rand.New(rand.NewPCG(rand.Uint64(), 0)), idSeed: rand.Uint64()}
+	if laned, ok := target.(Laned); ok {
+		l.target = laned.Lane(i)
+	}
+	l.bulk = l.target
+	if costly, ok := target.(Costly); ok {
+		l.bulk = costly.Bulk(i)
+	}
+	l.aging, l.retries = newCalendar[holdRef](holdGrain, clock()), newCalendar[*op](time.Millisecond, clock())
+
+	number, lanes, whole := cfg.Shard+i*cfg.Shards, cfg.Lanes*cfg.Shards, newPartition(cfg.Catalogue.Keys, 0, 1)
+	if cfg.Profile == Larchmont {
+		l.own, l.ledger = whole, newSparseLedger(larchmontSeed)
+		l.shoppers = newLarchmontShoppers(l, newAisle(cfg.Catalogue, number, lanes))
+		return l
+	}
+	l.own = newPartition(cfg.Catalogue.Keys, number, lanes)
+	if cfg.LoadOnly {
+		l.own = whole.stretch(cfg.Shard, cfg.Shards).stretch(i, cfg.Lanes)
+	}
+	l.ledger = newDenseLedger(l.rng.Uint64(), l.own.slots)
+	l.shoppers = &quickShoppers{lane: l, habits: cfg.Profile.habits(), picker: newPicker(cfg, l.own, l.rng)}
+	return l
+}
+
+func (l *lane) newID() int64 {
+	l.lastID++
+	return l.lastID
+}
+
+// idText gives Larchmont ids like the Go client's own, which neither sort nor compress.
+func (l *lane) idText(id int64) string {
+	if l.cfg.Profile != Larchmont {
+		prefix := append(strconv.AppendUint(l.text.room(), l.idSeed>>24, 32), '-')
+		return l.text.keep(strconv.AppendInt(prefix, id, 32))
+	}
+	var bits [16]byte
+	binary.LittleEndian.PutUint64(bits[:], mix(l.idSeed+uint64(id)))
+	binary.LittleEndian.PutUint64(bits[8:], mix(mix(l.idSeed)^uint64(id)))
+	return l.text.keep(base64.RawURLEncoding.AppendEncode(l.text.room(), bits[:]))
+}
+
+func (l *lane) key(slot int64) string {
+	return l.text.keep(l.cfg.Catalogue.appendKey(l.text.room(), l.own.key(slot)))
+}
+
+// send queues a command for the next flush. It takes over one user of a, if there is one.
+func (l *lane) send(due time.Duration, slot int64, a *account, c command.Command) *op {
+	var o *op
+	if n := len(l.spare); n > 0 {
+		o, l.spare = l.spare[n-1], l.spare[:n-1]
+	} else {
+		o = &op{inbox: &l.inbox}
+	}
+	o.command[0], o.due, o.sent, o.account, o.hold = c, due, l.now, a, nil
+	o.want, o.attempts, o.doubtful = answer{slot: slot}, 0, false
+	if a != nil {
+		o.before = a.sure
+	}
+	o.call.Request = command.Request{Key: l.key(slot), Commands: o.command[:]}
+	if l.inFlight == 0 {
+		l.heard = l.now
+	}
+	l.inFlight++
+	l.attempt(o)
+	return o
+}
+
+func (l *lane) attempt(o *op) {
+	o.attempted = l.now
+	o.attempts++
+	o.call.Reply, o.call.Caller = command.Reply{Results: o.result[:0]}, o
+	l.outbox = append(l.outbox, &o.call)
+}
+
+func (l *lane) flush(to Target) {
+	l.ledger.announce()
+	if len(l.outbox) > 0 {
+		to.Submit(l.outbox)
+		l.outbox = l.outbox[:0]
+	}
+}
+
+// collect deals with the answers that have arrived and the retries that are due.
+func (l *lane) collect() {
+	l.inbox.mu.Lock()
+	l.answers, l.inbox.ops = l.inbox.ops, l.answers[:0]
+	l.inbox.mu.Unlock()
+	l.now = clock() // later than every answer, so no expiry that they could show is missed
+	l.aging.drain(l.now, l.age)
+	for _, o := range l.answers {
+		l.settle(o)
+	}
+	l.retries.drain(l.now, l.attempt)
+}
+
+func (l *lane) settle(o *op) {
+	switch status := o.call.Status; {
+	case status == command.Done:
+		l.hear()
+		l.check(o, &o.call.Results[0])
+	case l.failed(o):
+		l.tally.retried(o)
+		l.retries.add(o.answered+l.pause(o), o)
+		return
+	default:
+		l.giveUp(o)
+	}
+	l.tally.finished(o)
+	l.inFlight--
+	if len(l.spare) < maxSpare {
+		l.spare = append(l.spare, o)
+	}
+}
+
+func (l *lane) hear() {
+	if silence := l.now - l.heard; silence >= minOutage {
+		l.outage += silence
+	}
+	l.heard = l.now
+}
+
+// failed books an attempt that got no answer, and reports whether to make another.
+func (l *lane) failed(o *op) (again bool) {
+	status, op := o.call.Status, o.command[0].Op
+	o.doubtful = o.doubtful || !status.Retryable()
+	l.tally.failed(o)
+	if l.tally == nil && op == command.Reserve && status.Retryable() {
+		l.totals.FillRefusals++
+	}
+	patience := l.patience()
+	if op == command.StockGet || op == command.StockSet {
+		patience = maxPatience // reading and loading can be repeated without an id
+	}
+	if status != command.Unknown && !status.Retryable() || l.now-o.sent >= patience {
+		return false
+	}
+	return l.cfg.Profile != Larchmont || l.tally == nil || o.attempts < maxAttempts || !o.dispensable()
+}
+
+// dispensable reports whether the ledger loses nothing if the command is given up.
+func (o *op) dispensable() bool {
+	switch op := o.command[0].Op; {
+	case o.account == nil:
+		return o.hold == nil
+	case op == command.StockAdd || op == command.Reserve:
+		return !o.doubtful
+	default:
+		return !op.Writes()
+	}
+}
+
+func (l *lane) pause(o *op) time.Duration {
+	if l.cfg.Profile != Larchmont {
+		return retryDelay
+	}
+	const enough = 10 // doublings
+	mean := min(firstPause<<min(o.attempts-1, enough), maxPause)
+	return mean/2 + time.Duration(l.rng.Int64N(int64(mean)))
+}
+
+// patience is how long a command may be sent again under its id.
+func (l *lane) patience() time.Duration { return min(l.cfg.IDWindow/2, maxPatience) }
+
+// giveUp leaves a write that may have been applied possible for good. Its account stays open, with bounds that allow either fate.
+func (l *lane) giveUp(o *op) {
+	if l.tally == nil || l.totals.FirstGivenUp == "" { // an overloaded trial gives up too many to describe each
+		l.failure = fmt.Errorf("no answer to %s %s: %v %s", opNames[o.command[0].Op], o.call.Key, o.call.Status, o.call.Reason)
+		l.totals.FirstGivenUp = cmp.Or(l.totals.FirstGivenUp, l.failure.Error())
+	}
+	switch {
+	case !o.dispensable():
+		l.totals.Unsettled++
+		if o.hold != nil {
+			l.shoppers.gone(o.hold)
+		}
+	case o.account != nil:
+		if o.command[0].Op.Writes() {
+			l.undo(o)
+		}
+		l.ledger.leave(o.account)
+	}
+}
+
+// pump sends what next sends, as fast as it is answered, until next returns false.
+func (l *lane) pump(ctx context.Context, next func() bool) error {
+	l.failure = nil
+	window := walkInFlight / l.cfg.Lanes
+	if l.cfg.Profile == Larchmont {
+		window = coldWalkInFlight / l.cfg.Lanes
+	}
+	alarm := newAlarm()
+	defer alarm.Close()
+	for more := true; more || l.inFlight > 0; alarm.nap(minTick) {
+		l.collect()
+		for burst := 0; more && l.inFlight < window && burst < maxBurst; burst++ {
+			more = next()
+		}
+		l.flush(l.bulk)
+		if l.failure != nil {
+			return l.failure
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// drain waits until every command has been answered or given up.
+func (l *lane) drain(ctx context.Context) error {
+	for l.inFlight > 0 && ctx.Err() == nil {
+		_ = l.pump(ctx, func() bool { return false }) // it returns at each one that is given up
+	}
+	return ctx.Err()
+}
+
+// walk visits every slot below a limit once. It takes short runs from many places in turn, so
+// that all nodes have work and each range gets its share in batches.
+func (l *lane) walk(ctx context.Context, slots int64, visit func(slot int64) (sent bool)) error {
+	const places, run = 128, 64
+	perPlace := (slots + places*run - 1) / (places * run) * run
+	var i, visited int64
+	l.toWalk.Store(slots)
+	return l.pump(ctx, func() bool {
+		for sent := false; !sent && visited < slots; i++ {
+			if slot := i/run%places*perPlace + i/(run*places)*run + i%run; slot < slots {
+				sent = visit(slot)
+				visited++
+			}
+		}
+		l.walked.Store(visited)
+		return visited < slots
+	})
+}
+
+func (l *lane) load(ctx context.Context) error {
+	id := l.idText(l.newID()) // ids are scoped to the key, so one serves for all
+	return l.walk(ctx, l.own.slots, func(slot int64) bool {
+		count := firstCount(l.ledger.seed, slot)
+		l.send(l.now, slot, nil, command.Command{Op: command.StockSet, ID: id, N: count})
+		return true
+	})
+}

@@ -1,0 +1,81 @@
+package target
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/larchkv/larch/client"
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/harness/bench"
+)
+
+// Callers drives a cluster as a fleet of services would: each command is a
+// goroutine that makes a blocking call, with a deadline, on any of many clients.
+// The generator's limit on commands in flight bounds the goroutines.
+type Callers struct {
+	clients  Client
+	deadline time.Duration
+}
+
+// DialCallers opens so many clients, for callers who give each attempt that long.
+func DialCallers(ctx context.Context, dial Dialer, clients int, deadline time.Duration) (*Callers, error) {
+	all, err := dialMany(ctx, dial, clients)
+	if err != nil {
+		return nil, err
+	}
+	return &Callers{clients: all, deadline: deadline}, nil
+}
+
+// Close ends the calls that are under way.
+func (t *Callers) Close() { t.clients.Close() }
+
+// Submit implements bench.Target. The calls that begin together share the timer of their deadline.
+func (t *Callers) Submit(calls []*command.Call) {
+	ctx, cancel := context.WithTimeout(context.Background(), t.deadline)
+	context.AfterFunc(ctx, cancel)
+	for _, call := range calls {
+		go t.call(ctx, call)
+	}
+}
+
+func (t *Callers) call(ctx context.Context, call *command.Call) {
+	res, err := t.clients[rand.IntN(len(t.clients))].Do(ctx, opOf(call))
+	finish(call, &res, err)
+}
+
+// Bulk implements bench.Costly.
+func (t *Callers) Bulk(lane int) bench.Target { return t.clients.Lane(lane) }
+
+// LoadBlock implements bench.Loader. A block that crosses the end of a range takes several loads.
+func (t *Callers) LoadBlock(ctx context.Context, rows []client.Count) error {
+	for len(rows) > 0 {
+		res, err := t.load(ctx, client.StockLoad(rows, ""))
+		if err != nil {
+			return err
+		}
+		for i := range int(res.N) {
+			if err := res.Refusal(i); err != nil {
+				return fmt.Errorf("%s: %w", rows[i].Key, err)
+			}
+		}
+		rows = rows[res.N:]
+	}
+	return nil
+}
+
+// load may outlast the id window, since nothing else writes meanwhile and a second time does no harm.
+func (t *Callers) load(ctx context.Context, op client.Op) (client.Result, error) {
+	const pause, patience = 50 * time.Millisecond, 5 * time.Minute
+	const spread = 4 // clients, so that no one connection limits the load
+	c := t.clients[rand.IntN(min(spread, len(t.clients)))]
+	for began := time.Now(); ; time.Sleep(pause) {
+		res, err := c.Do(ctx, op)
+		passing := errors.Is(err, client.ErrTryAgain) || errors.Is(err, client.ErrUnknown) || errors.Is(err, client.ErrStale)
+		if !passing || ctx.Err() != nil || time.Since(began) > patience {
+			return res, err
+		}
+	}
+}

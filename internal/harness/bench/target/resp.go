@@ -1,0 +1,234 @@
+package target
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"strconv"
+	"time"
+
+	"github.com/tidwall/redcon"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/server/resp"
+)
+
+const (
+	// PipelineDepth is the most commands that a pipelining connection sends at once.
+	PipelineDepth = 512
+	// PipelinesPerNode is enough connections that one is nearly always free to send.
+	PipelinesPerNode = 16
+	replyTimeout     = 10 * time.Second
+	redialDelay      = 100 * time.Millisecond
+)
+
+// RESP is a server that speaks the Redis protocol and answers as Larch's Redis port does.
+type RESP struct {
+	Addr  string
+	TLS   *tls.Config // nil for plain TCP
+	Token string      // sent with AUTH, over TLS only
+	// Append encodes a call. The default is Larch's STOCK commands.
+	Append func([]byte, *command.Call) []byte
+	// Barrier, if set, is an encoded command that follows each batch. Unless it
+	// answers with a number above zero, the batch's outcome is unknown.
+	Barrier []byte
+}
+
+// DialAll returns a target with that many connections, spread over servers that are like s
+// but for their addresses. Each sends up to depth commands, and waits for their answers.
+func (s RESP) DialAll(addrs []string, connections, depth int) *Queue {
+	q := NewQueue()
+	for i := range connections {
+		s.Addr = addrs[i%len(addrs)]
+		s.Serve(q, depth)
+	}
+	return q
+}
+
+// Serve adds one connection to a queue's workers. It connects when first used.
+func (s RESP) Serve(q *Queue, depth int) {
+	if s.Append == nil {
+		s.Append = appendStock
+	}
+	c := &connection{RESP: s}
+	q.Work(depth, c.serve, c.close)
+}
+
+type connection struct {
+	RESP
+	conn net.Conn
+	in   *bufio.Reader
+	out  []byte
+}
+
+func (c *connection) close() {
+	if c.conn != nil {
+		c.conn.Close()
+		c.conn = nil
+	}
+}
+
+func (c *connection) connect() error {
+	ctx, cancel := context.WithTimeout(context.Background(), replyTimeout)
+	defer cancel()
+	conn, err := resp.Dial(ctx, c.Addr, c.TLS, c.Token)
+	if err == nil {
+		c.conn, c.in = conn, bufio.NewReader(conn)
+	}
+	return err
+}
+
+func (c *connection) serve(batch []*command.Call) {
+	if c.conn == nil {
+		if err := c.connect(); err != nil {
+			Fail(batch, command.Unavailable, err.Error())
+			time.Sleep(redialDelay) // and leave the work to connections that have a server
+			return
+		}
+	}
+	if finished, err := c.exchange(batch); err != nil {
+		c.close()
+		Fail(batch[finished:], command.Unknown, err.Error())
+	}
+}
+
+// exchange sends a batch and finishes its calls in order, as far as it gets.
+func (c *connection) exchange(batch []*command.Call) (finished int, err error) {
+	c.out = c.out[:0]
+	for _, call := range batch {
+		c.out = c.Append(c.out, call)
+	}
+	c.out = append(c.out, c.Barrier...)
+	_ = c.conn.SetDeadline(time.Now().Add(replyTimeout)) // if it is closed, Write says so
+	if _, err := c.conn.Write(c.out); err != nil {
+		return 0, err
+	}
+	for _, call := range batch {
+		if err := c.readReply(call); err != nil {
+			return finished, err
+		}
+		if c.Barrier == nil {
+			call.Finish(call.Status)
+			finished++
+		}
+	}
+	if c.Barrier != nil {
+		if n, err := c.readNumber(); err != nil || n < 1 {
+			return 0, fmt.Errorf("the barrier answered %d (%v)", n, err)
+		}
+		for _, call := range batch {
+			call.Finish(call.Status)
+		}
+	}
+	return len(batch), nil
+}
+
+func (c *connection) readLine() ([]byte, error) {
+	line, err := c.in.ReadSlice('\n')
+	if err == nil && len(line) < len("+\r\n") {
+		err = fmt.Errorf("unexpected reply %q", line)
+	}
+	return bytes.TrimSuffix(line, []byte("\r\n")), err
+}
+
+func (c *connection) readReply(call *command.Call) error {
+	line, err := c.readLine()
+	if err != nil {
+		return err
+	}
+	var res command.Result
+	call.Status = command.Done
+	switch {
+	case line[0] == '+':
+	case line[0] == ':':
+		res.N, err = strconv.ParseInt(string(line[1:]), 10, 64)
+	case line[0] == '-':
+		if call.Status, res.Code = classify(line[1:]); call.Status != command.Done {
+			call.Reason = string(line[1:])
+		}
+	case string(line) == "*2":
+		if res.N, err = c.readNumber(); err == nil {
+			res.Held, err = c.readNumber()
+		}
+	default:
+		err = fmt.Errorf("unexpected reply %q", line)
+	}
+	call.Results = append(call.Results[:0], res)
+	return err
+}
+
+// readNumber reads an integer, a string of digits, or nil for zero.
+func (c *connection) readNumber() (int64, error) {
+	line, err := c.readLine()
+	switch {
+	case err != nil || string(line) == "$-1":
+		return 0, err
+	case line[0] == '$':
+		if line, err = c.readLine(); err != nil {
+			return 0, err
+		}
+	default:
+		line = line[1:]
+	}
+	return strconv.ParseInt(string(line), 10, 64)
+}
+
+// classify reads an error's first word.
+func classify(message []byte) (command.Status, command.Code) {
+	word := message
+	if end := bytes.IndexAny(message, " \t"); end >= 0 {
+		word = message[:end]
+	}
+	for code := command.Insufficient; code <= command.WrongType; code++ {
+		if string(word) == code.String() {
+			return command.Done, code
+		}
+	}
+	switch string(word) {
+	case "TRYAGAIN":
+		return command.Unavailable, 0
+	case "UNKNOWN":
+		return command.Unknown, 0
+	case "STALE":
+		return command.Stale, 0
+	}
+	return command.Invalid, 0
+}
+
+func appendStock(b []byte, call *command.Call) []byte {
+	c := &call.Commands[0]
+	switch c.Op {
+	case command.StockAdd:
+		return redcon.AppendBulkString(AppendNumber(Begin(b, 4, "STOCK.ADD", call.Key), c.N), c.ID)
+	case command.StockSet:
+		return redcon.AppendBulkString(AppendNumber(Begin(b, 4, "STOCK.SET", call.Key), c.N), c.ID)
+	case command.Reserve:
+		return AppendNumber(AppendNumber(Begin(b, 5, "STOCK.RESERVE", call.Key, c.ID), c.N), c.M)
+	case command.Extend:
+		return AppendNumber(Begin(b, 4, "STOCK.EXTEND", call.Key, c.ID), c.M)
+	case command.Commit:
+		return Begin(b, 3, "STOCK.COMMIT", call.Key, c.ID)
+	case command.Release:
+		return Begin(b, 3, "STOCK.RELEASE", call.Key, c.ID)
+	default:
+		return Begin(b, 2, "STOCK.GET", call.Key)
+	}
+}
+
+// Begin encodes the first words of a command that has length words in all.
+func Begin(b []byte, length int, words ...string) []byte {
+	b = redcon.AppendArray(b, length)
+	for _, word := range words {
+		b = redcon.AppendBulkString(b, word)
+	}
+	return b
+}
+
+// AppendNumber encodes a number as one word of a command.
+func AppendNumber(b []byte, n int64) []byte {
+	var digits [20]byte
+	return redcon.AppendBulk(b, strconv.AppendInt(digits[:0], n, 10))
+}

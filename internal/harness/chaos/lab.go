@@ -1,0 +1,216 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/harness/chaos/links"
+	"github.com/larchkv/larch/internal/harness/devcluster"
+)
+
+const (
+	startPatience   = 2 * time.Minute
+	supervisePeriod = 100 * time.Millisecond
+	nodeMemoryBytes = 768 << 20
+	nodeCores       = 2
+)
+
+// restless makes a node do every few seconds what it would otherwise do every few hours.
+var restless = []string{
+	"--replace-after", "20s",
+	"--tune", "trim-entries=40",
+	"--tune", "follower-patience=1s",
+	"--tune", "save-period=500ms",
+	"--tune", "flush-period=1s",
+	"--tune", "tree-bytes=2000",
+	"--tune", "snapshot-chunk-bytes=4096",
+	"--tune", "segment-bytes=2097152",
+}
+
+// lab is a local cluster, and the means to harm it.
+type lab struct {
+	*run
+	abort   context.CancelCauseFunc
+	cluster *devcluster.Cluster
+	network *links.Network
+
+	brief, grave deck
+	flipped      atomic.Bool // bits have been, in this round
+
+	endSupervision context.CancelFunc
+	supervisor     sync.WaitGroup
+	// chores are joinings and removals, which may outlast the faults of their round.
+	chores sync.WaitGroup
+
+	mu      sync.Mutex
+	members []*member
+}
+
+// member is a node of the lab. Only a goroutine that has claimed it may start or stop it.
+type member struct {
+	*devcluster.Node
+	claim chan struct{} // holds a token while claimed
+	// harmed says that its disk has been, in this round. leaving says that it is being removed.
+	// Either is a reason for it to stop by itself, though not to panic.
+	harmed, leaving atomic.Bool
+}
+
+func (m *member) String() string { return fmt.Sprint("n", m.ID()) }
+func (m *member) marks() string  { return m.Data + ".marks" }
+func (m *member) backup() string { return m.Data + ".old" }
+
+func (m *member) tryClaim() bool {
+	select {
+	case m.claim <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
+func (m *member) release() { <-m.claim }
+
+func openLab(ctx context.Context, r *run, abort context.CancelCauseFunc) (_ *lab, err error) {
+	l := &lab{run: r, abort: abort, network: links.New()}
+	if l.brief, l.grave, err = chooseFaults(r.Faults); err != nil {
+		return nil, err
+	}
+	dir := filepath.Join(r.Dir, "cluster")
+	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("%s holds an earlier run's cluster: remove it, or choose another folder", dir)
+	}
+	starting, cancel := context.WithTimeout(ctx, startPatience)
+	defer cancel()
+	l.cluster, err = devcluster.Start(starting, devcluster.Config{
+		Dir: dir, Binary: r.Binary, Nodes: r.Nodes, Replicas: r.Replicas, MemoryBytes: nodeMemoryBytes, Cores: nodeCores,
+		Flags: append([]string{"--id-window", r.IDWindow.String()}, restless...), Customize: l.customize,
+	})
+	if err != nil {
+		l.network.Close()
+		return nil, err
+	}
+	for _, n := range l.cluster.Nodes() {
+		l.enrol(n).release()
+	}
+	ctx, l.endSupervision = context.WithCancel(ctx)
+	l.supervisor.Go(func() { l.supervise(ctx) })
+	return l, nil
+}
+
+// customize puts a node behind a proxy, and gives it marks of its own so that it can be rebooted alone.
+func (l *lab) customize(_ int, spec *devcluster.Spec) {
+	addr := spec.Addr
+	proxy, err := l.network.Proxy(addr, func() keyspace.NodeID {
+		if m := l.find(func(m *member) bool { return m.Addr == addr }); m != nil {
+			return m.ID()
+		}
+		return 0
+	})
+	if err != nil {
+		l.abort(err)
+	}
+	spec.Advertise = proxy
+	spec.Flags = append(spec.Flags, "--marks", spec.Data+".marks", "--tune", "free-bytes-file="+crampFile(spec.Data))
+	if members := l.all(); len(members) > 0 {
+		spec.Join = addresses(members)
+	}
+}
+
+func addresses(members []*member) (addrs []string) {
+	for _, m := range members {
+		addrs = append(addrs, m.Addr)
+	}
+	return addrs
+}
+
+func (l *lab) close() {
+	l.abort(nil)
+	l.endSupervision()
+	l.supervisor.Wait()
+	l.chores.Wait()
+	l.cluster.Close()
+	l.network.Close()
+	if l.ledger.passing() {
+		os.RemoveAll(l.cluster.Dir())
+	}
+}
+
+// enrol returns the new member, claimed.
+func (l *lab) enrol(n *devcluster.Node) *member {
+	m := &member{Node: n, claim: make(chan struct{}, 1)}
+	m.tryClaim()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.members = append(l.members, m)
+	return m
+}
+
+// retire ends a removed node for good, by claiming it and never letting go.
+func (l *lab) retire(m *member) {
+	m.claim <- struct{}{}
+	m.Kill()
+	os.RemoveAll(m.Data)
+	os.RemoveAll(m.backup())
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.members = slices.DeleteFunc(l.members, func(other *member) bool { return other == m })
+}
+
+func (l *lab) all() []*member {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.members)
+}
+
+func (l *lab) find(match func(*member) bool) *member {
+	members := l.all()
+	if i := slices.IndexFunc(members, match); i >= 0 {
+		return members[i]
+	}
+	return nil
+}
+
+func (l *lab) byID(id keyspace.NodeID) *member {
+	return l.find(func(m *member) bool { return m.ID() == id })
+}
+
+// supervise does what a service manager would: it starts any node that is down and that no fault is holding down.
+func (l *lab) supervise(ctx context.Context) {
+	for sleep(ctx, supervisePeriod) {
+		for _, m := range l.all() {
+			if m.tryClaim() {
+				l.start(m)
+				m.release()
+			}
+		}
+	}
+}
+
+// start starts a claimed node unless it is running, and first asks why it is not.
+func (l *lab) start(m *member) {
+	if m.Running() {
+		return
+	}
+	l.ledger.pass(NodesStayUp, 1)
+	if err := m.Crashed(); err != nil {
+		excused := m.harmed.Load() || m.leaving.Load()
+		if !excused || strings.HasPrefix(m.LogTail(), "panic: ") {
+			l.ledger.failf(NodesStayUp, "%v", err)
+			l.abort(fmt.Errorf("%v crashed", m))
+			return
+		}
+	}
+	m.Join = addresses(l.all()) // those that it first joined through may have been removed
+	if err := m.Spawn(); err != nil {
+		l.abort(err)
+	}
+}

@@ -1,0 +1,47 @@
+package links
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+)
+
+func from(node keyspace.NodeID) func(from, to keyspace.NodeID) bool {
+	return func(from, _ keyspace.NodeID) bool { return from == node }
+}
+
+func TestACutHoldsBytesUntilEveryCutHeals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := New()
+		defer n.Close()
+		healFirst, healSecond := n.Impair(Impairment{Affects: from(1)}), n.Impair(Impairment{Affects: from(1)})
+		time.AfterFunc(time.Second, healFirst)
+		time.AfterFunc(time.Minute, healSecond)
+
+		start := time.Now()
+		if n.await(t.Context(), 2, 1); time.Since(start) != 0 {
+			t.Error("the way back was cut too")
+		}
+		arrived, out := io.Pipe()
+		go relay(out, strings.NewReader("held\n"), func() { n.await(t.Context(), 1, 2) })
+		if text, _ := bufio.NewReader(arrived).ReadString('\n'); text != "held\n" || time.Since(start) != time.Minute {
+			t.Errorf("got %q after %v", text, time.Since(start))
+		}
+	})
+}
+
+func TestDelaysAddUp(t *testing.T) {
+	n := New()
+	defer n.Close()
+	n.Impair(Impairment{Affects: from(1), Delay: time.Second})
+	n.Impair(Impairment{Affects: from(1), Delay: time.Minute})
+	if got := n.await(context.Background(), 1, 2); got != time.Minute+time.Second {
+		t.Errorf("got %v", got)
+	}
+}

@@ -1,0 +1,86 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/larchkv/larch/internal/harness/devcluster"
+)
+
+// These are an operator's mistakes. They harm no disk, so no node is excused anything afterwards.
+
+// stagingCopy starts a second cluster from copies of all the folders, with addresses, marks and seeds of its own.
+// Half the time it starts first, and so cannot find the originals running.
+func (s *strike) stagingCopy() error {
+	members, dir := s.all(), filepath.Join(s.cluster.Dir(), "staging")
+	if !s.claim(members...) {
+		return nil
+	}
+	s.begin(members...)
+	defer os.RemoveAll(dir)
+	copyOf := func(m *member) string { return filepath.Join(dir, m.String()) }
+	for _, m := range members {
+		m.Kill()
+		if err := copyFolder(copyOf(m), m.Data); err != nil {
+			return err
+		}
+	}
+	if s.random.IntN(2) == 0 {
+		s.startAndAwait(members...)
+	}
+	staging, err := devcluster.Launch(devcluster.Config{
+		Dir: dir, Binary: s.Binary, Nodes: len(members), MemoryBytes: nodeMemoryBytes, Cores: nodeCores,
+		Flags:     []string{"--id-window", s.IDWindow.String(), "--marks", filepath.Join(dir, "marks")},
+		Customize: func(i int, spec *devcluster.Spec) { spec.Data = copyOf(members[i]) },
+	})
+	if err != nil {
+		return err
+	}
+	defer staging.Close()
+	s.linger()
+	s.startAndAwait(members...)
+	sleep(s.ctx, maxLength)
+	return nil
+}
+
+// startAndAwait starts claimed nodes, and gives them time to be ready. Other faults may keep one from ever catching up.
+func (s *strike) startAndAwait(members ...*member) {
+	const patience = 10 * time.Second
+	for _, m := range members {
+		s.start(m)
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, patience)
+	defer cancel()
+	for _, m := range members {
+		_ = m.AwaitReady(ctx)
+	}
+}
+
+// forgottenMount starts nodes on empty folders, and later on their own again. It spares less than a majority
+// of any range. Otherwise the empty folders would rightly be admitted, and several disks would then come back old.
+func (s *strike) forgottenMount() (err error) {
+	victims := s.shuffled()[s.Replicas/2:]
+	if !s.claim(victims...) {
+		return nil
+	}
+	s.begin(victims...)
+	stop := []blow{kill, reboot}[s.random.IntN(2)]
+	for _, m := range victims {
+		err = errors.Join(err, stop(m), replace(m.unmounted(), m.Data))
+	}
+	for _, m := range victims {
+		s.start(m)
+	}
+	sleep(s.ctx, maxLength)
+	s.linger()
+	for _, m := range victims {
+		m.Kill()
+		err = errors.Join(err, replace(m.Data, m.unmounted()))
+	}
+	return err
+}
+
+func (m *member) unmounted() string { return m.Data + ".unmounted" }

@@ -1,0 +1,254 @@
+package devcluster
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/server/admin"
+)
+
+const (
+	pollPeriod = 25 * time.Millisecond
+	// stopPatience is how long Stop waits before it kills.
+	stopPatience = 15 * time.Second
+	logTailBytes = 8 << 10
+)
+
+// Spec is how a node is run. A change takes effect when the node next starts.
+type Spec struct {
+	Addr, Resp, HTTP string // where it listens
+	Advertise        string // where others should reach it, if not at Addr: a proxy, say
+	Join             []string
+	Zone             string
+	Data, Log        string
+
+	Binary      string
+	CPUs        string // pins the node with taskset, as in "4-7"; it then uses all of them
+	Cores       int
+	MemoryBytes int64
+	Flags, Env  []string
+}
+
+// Argv returns the command that runs the node.
+func (s *Spec) Argv() []string {
+	var argv []string
+	if s.CPUs != "" {
+		argv = []string{"taskset", "--cpu-list", s.CPUs}
+	}
+	argv = append(argv, s.Binary, "start", "--data", s.Data, "--listen", s.Addr, "--resp", s.Resp, "--http", s.HTTP,
+		"--memory", strconv.FormatInt(s.MemoryBytes>>20, 10)+"MiB")
+	optional := func(flag, value string) {
+		if value != "" {
+			argv = append(argv, flag, value)
+		}
+	}
+	if s.CPUs == "" {
+		optional("--cores", strconv.Itoa(s.Cores))
+	}
+	optional("--join", strings.Join(s.Join, ","))
+	optional("--advertise", s.Advertise)
+	optional("--zone", s.Zone)
+	return append(argv, s.Flags...)
+}
+
+// Node is one node of a Cluster, through all its lives. Its methods are safe
+// for concurrent use, except that only one caller at a time may start it.
+type Node struct {
+	Spec
+	Index int // from zero
+
+	cluster *Cluster
+	id      atomic.Uint32
+	process atomic.Pointer[process] // the latest
+}
+
+type process struct {
+	*os.Process
+	logStart int64
+	exited   chan struct{}
+	err      error       // set before exited is closed
+	ended    atomic.Bool // we asked it to end
+}
+
+// ID returns the id that the cluster gave the node, or zero if it has not yet been ready.
+func (n *Node) ID() keyspace.NodeID { return keyspace.NodeID(n.id.Load()) }
+
+// PID returns the id of the node's latest process.
+func (n *Node) PID() int {
+	if p := n.process.Load(); p != nil {
+		return p.Pid
+	}
+	return 0
+}
+
+// Exited returns a channel that is closed once the node's latest process has ended.
+func (n *Node) Exited() <-chan struct{} { return n.process.Load().exited }
+
+// Running reports whether the node has a process, be it paused.
+func (n *Node) Running() bool {
+	p := n.process.Load()
+	if p == nil {
+		return false
+	}
+	select {
+	case <-p.exited:
+		return false
+	default:
+		return true
+	}
+}
+
+// Crashed returns an error, with the end of the node's log, if its latest process ended unasked.
+func (n *Node) Crashed() error {
+	p := n.process.Load()
+	if p == nil || n.Running() || p.ended.Load() {
+		return nil
+	}
+	return fmt.Errorf("node %d ended by itself (%v); %s ends with:\n%s", n.Index+1, p.err, n.Log, n.LogTail())
+}
+
+// LogTail returns the end of what the node's latest process has logged, or the start of its panic.
+func (n *Node) LogTail() string {
+	text, _ := os.ReadFile(n.Log)
+	log := string(text[min(int(n.process.Load().logStart), len(text)):])
+	for _, sign := range []string{"WARNING: DATA RACE", "panic: ", "fatal error: "} {
+		if i := strings.Index(log, sign); i >= 0 {
+			return log[i:min(len(log), i+logTailBytes)]
+		}
+	}
+	return log[max(0, len(log)-logTailBytes):]
+}
+
+// Start starts a node that is not running, and waits until it is ready.
+func (n *Node) Start(ctx context.Context) error {
+	if err := n.Spawn(); err != nil {
+		return err
+	}
+	if err := n.AwaitReady(ctx); err != nil {
+		return err
+	}
+	return n.cluster.writeManifest()
+}
+
+// Restart kills the node and starts it again.
+func (n *Node) Restart(ctx context.Context) error {
+	n.Kill()
+	return n.Start(ctx)
+}
+
+// Spawn starts a node that is not running, and does not wait for it.
+func (n *Node) Spawn() error {
+	if n.Running() {
+		return fmt.Errorf("node %d is already running", n.Index+1)
+	}
+	log, err := os.OpenFile(n.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	before, err := log.Stat()
+	if err != nil {
+		return err
+	}
+	argv := n.Argv()
+	cmd := exec.Command(argv[0], argv[1:]...)
+	cmd.Stdout, cmd.Stderr, cmd.Env, cmd.SysProcAttr = log, log, append(os.Environ(), n.Env...), childAttributes()
+
+	started := make(chan error)
+	go func() {
+		// The kernel kills the child when the thread that started it ends.
+		runtime.LockOSThread()
+		if err := cmd.Start(); err != nil {
+			started <- fmt.Errorf("starting node %d: %w", n.Index+1, err)
+			return
+		}
+		p := &process{Process: cmd.Process, logStart: before.Size(), exited: make(chan struct{})}
+		n.process.Store(p)
+		started <- nil
+		p.err = cmd.Wait()
+		close(p.exited)
+	}()
+	return <-started
+}
+
+// AwaitReady waits until the node is a member of its cluster, has caught up and takes commands, as /readyz would say.
+func (n *Node) AwaitReady(ctx context.Context) error {
+	return n.await(ctx, "ready", func(who admin.Identity) bool {
+		if who.Ready {
+			n.id.Store(uint32(who.Node))
+		}
+		return who.Ready
+	})
+}
+
+func (n *Node) awaitListening(ctx context.Context) error {
+	return n.await(ctx, "listening", func(admin.Identity) bool { return true })
+}
+
+func (n *Node) await(ctx context.Context, state string, reached func(admin.Identity) bool) error {
+	client := n.cluster.adminOf(n.Addr)
+	defer client.Close()
+	for {
+		// The pid tells our process from another that has taken its port.
+		if who, err := client.Identify(ctx, n.Addr); err == nil && who.PID == n.PID() && reached(who) {
+			return nil
+		}
+		select {
+		case <-time.After(pollPeriod):
+		case <-n.Exited():
+			return fmt.Errorf("node %d ended before it was %s:\n%s", n.Index+1, state, n.LogTail())
+		case <-ctx.Done():
+			return fmt.Errorf("node %d is not %s (see %s): %w", n.Index+1, state, n.Log, ctx.Err())
+		}
+	}
+}
+
+// Kill ends the node with SIGKILL, and waits until it is gone.
+func (n *Node) Kill() {
+	if n.end(syscall.SIGKILL) {
+		<-n.Exited()
+	}
+}
+
+// Stop ends the node with SIGTERM, and waits until it is gone.
+func (n *Node) Stop() {
+	if !n.end(syscall.SIGTERM) {
+		return
+	}
+	n.Resume()
+	select {
+	case <-n.Exited():
+	case <-time.After(stopPatience):
+		n.Kill()
+	}
+}
+
+func (n *Node) end(with syscall.Signal) bool {
+	if !n.Running() {
+		return false
+	}
+	n.process.Load().ended.Store(true)
+	n.signal(with)
+	return true
+}
+
+// Pause freezes the node with SIGSTOP.
+func (n *Node) Pause() { n.signal(syscall.SIGSTOP) }
+
+// Resume thaws a paused node.
+func (n *Node) Resume() { n.signal(syscall.SIGCONT) }
+
+func (n *Node) signal(s syscall.Signal) {
+	if p := n.process.Load(); p != nil {
+		_ = p.Signal(s) // fails only if the process has ended
+	}
+}

@@ -1,0 +1,70 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/larchkv/larch/internal/harness/bench"
+	"github.com/larchkv/larch/internal/harness/devcluster"
+)
+
+const shortTrial = " --keys 5000 --rate 2000 --warmup 0s --duration 2s --json"
+
+func TestBenchChecksEveryDoor(t *testing.T) {
+	c := start(t, devcluster.Config{})
+	c.verb("bench --catalogue shop --keys 5000 --ranges 6 --load-only").prints("5,000 answers checked")
+	for _, via := range []string{"client", "redis", "redis-unpipelined"} {
+		var r bench.Report
+		c.verb("bench --catalogue shop --reuse --connections 30 --via " + via + shortTrial).decode(&r)
+		if g, trial := r.Ledger, r.Trials[0]; !g.Audited || g.Sold == 0 || trial.Cost.Servers != 3 {
+			t.Errorf("via %s: %+v, %+v", via, g, trial.Cost)
+		}
+	}
+	c.verify()
+}
+
+func TestLarchmontIsLoadedOnceAndCheckedInEveryRun(t *testing.T) {
+	c := start(t, devcluster.Config{})
+	shop := "bench --profile larchmont --keys 5000 --clients 4 --ledger " + filepath.Join(t.TempDir(), "ledger")
+	c.verb(shop + " --ranges 6 --load-only").prints("4,992 rows each")
+	for _, more := range []string{" --extra-holds 2000", " --no-extend"} {
+		var r bench.Report
+		c.verb(shop + " --reuse --time-scale 600 --id-window 10m --fill none" + more + shortTrial).decode(&r)
+		if g, trial := r.Ledger, r.Trials[0]; !g.Audited || g.Learned || g.Extends == 0 || trial.Cost.Nodes == nil {
+			t.Errorf("with%s: %+v, %+v", more, g, trial.Cost)
+		}
+	}
+	c.verify()
+}
+
+func TestBenchShardsMerge(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 1})
+	args := []string{"bench", "--json", "--merge"}
+	for shard := range 2 {
+		line := fmt.Sprintf("bench --catalogue shop --ranges 2 --start-at 1 --shards 2 --shard %d", shard)
+		path := filepath.Join(t.TempDir(), "shard.json")
+		must(t, os.WriteFile(path, []byte(c.verb(line+shortTrial).prints().stdout), 0o644))
+		args = append(args, path)
+	}
+	var r bench.Report
+	larch(t, "", args...).decode(&r)
+	if r.Ledger.KeysAudited != 5000 || !r.Trials[0].Apart || r.Best != nil {
+		t.Errorf("shards that ran one after the other: %+v, %q", r.Ledger, r.Trials[0].Why)
+	}
+	larch(t, "", args[:4]...).fails("each of 2 shards")
+}
+
+func TestImportAndExport(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 1})
+	const rows = "key,on_hand\napples,3\npears,0\nplums,7\n"
+	c.feed(rows+"quinces,many\n", "import -").fails("line 5", "nothing was imported")
+	c.feed(rows, "import -").prints("Imported 3 of 3 rows")
+	if got := c.verb("export").prints().stdout; got != rows {
+		t.Errorf("exported %q", got)
+	}
+	c.script("STOCK.ADD apples -1 sale -> 2")
+	c.feed(rows, "import -").prints("imported before")
+	c.script("STOCK.GET apples -> [2 0]")
+}

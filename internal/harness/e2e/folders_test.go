@@ -1,0 +1,331 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/harness/devcluster"
+	"github.com/larchkv/larch/internal/harness/devcluster/devtest"
+	"github.com/larchkv/larch/internal/server/admin"
+)
+
+// elsewhere returns a node's spec on another machine, with a copy of its folder. Marks are all that tell machines apart.
+func elsewhere(t *testing.T, n *devcluster.Node) devcluster.Spec {
+	spec := n.Spec
+	spec.Data, spec.Flags = t.TempDir(), append(slices.Clone(n.Flags), "--marks", t.TempDir())
+	must(t, os.CopyFS(spec.Data, os.DirFS(n.Data)))
+	return spec
+}
+
+// cloneOf is like elsewhere, for a machine with addresses of its own. The clone has yet to be started.
+func cloneOf(t *testing.T, n *devcluster.Node) *devcluster.Node {
+	clone, spec := devtest.Launch(t, devcluster.Config{Nodes: 1}).Node(0), elsewhere(t, n)
+	clone.Kill()
+	clone.Data, clone.Flags, clone.Join = spec.Data, spec.Flags, spec.Join
+	return clone
+}
+
+func awaitLog(t *testing.T, n *devcluster.Node, phrase string) {
+	t.Helper()
+	eventually(t, func() error {
+		if !strings.Contains(n.LogTail(), phrase) {
+			return fmt.Errorf("node %d has not logged %q", n.Index+1, phrase)
+		}
+		return nil
+	})
+}
+
+func TestASaleSurvivesAFallBackToTheOldMachine(t *testing.T) {
+	c := start(t, devcluster.Config{})
+	n1, n2, n3 := c.Node(0), c.Node(1), c.Node(2)
+	c.script("STOCK.ADD k 1 delivery -> 1")
+	n1.Kill()
+	home := n1.Spec
+	n1.Spec = elsewhere(t, n1)
+	must(t, n1.Start(bounded(t)))
+	c.verify()
+
+	n3.Kill()
+	c.script("STOCK.ADD k -1 sale -> 0")
+	n1.Kill()
+	n2.Kill()
+	n1.Spec = home
+	must(t, errors.Join(n1.Spawn(), n3.Spawn()))
+	awaitLog(t, n1, "its replicas will catch up before they vote")
+	for _, port := range c.ports {
+		if reply, err := port.Do(bounded(t), "STOCK.GET", "k").Result(); err == nil {
+			t.Errorf("got %v, while the sale's only copy is away", reply)
+		}
+	}
+	must(t, n2.Start(bounded(t)))
+	c.script("STOCK.ADD k -1 resale -> INSUFFICIENT")
+	c.verify()
+}
+
+func TestANodeWithoutSeedsFallsBackToItsOldAddress(t *testing.T) {
+	c := start(t, devcluster.Config{})
+	n1 := c.Node(0)
+	n1.Kill()
+	clone := cloneOf(t, n1)
+	must(t, clone.Start(bounded(t)))
+	c.verify()
+	c.script("STOCK.ADD k 5 a -> 5")
+	clone.Kill()
+	n1.Join = nil
+	must(t, n1.Spawn())
+	c.verify()
+}
+
+func TestOneOfTwoClonesGivesWay(t *testing.T) {
+	c := start(t, devcluster.Config{})
+	n1 := c.Node(0)
+	n1.Pause() // and is taken for dead
+	clone := cloneOf(t, n1)
+	must(t, clone.Start(bounded(t)))
+	c.verify()
+	must(t, c.ports[1].Do(bounded(t), "STOCK.ADD", "k", 1, "id1").Err())
+	n1.Resume()
+	if reply, err := c.ports[0].Do(bounded(t), "STOCK.GET", "k").Result(); err == nil && fmt.Sprint(reply) != "[1 0]" {
+		t.Errorf("the original answered %v", reply)
+	}
+
+	count := 1
+	eventually(t, func() error {
+		count++
+		c.script(fmt.Sprintf("STOCK.ADD k 1 id%d -> %d", count, count))
+		if n1.Running() && clone.Running() {
+			return errors.New("both clones are running")
+		}
+		return nil
+	})
+	for _, n := range []*devcluster.Node{n1, clone} {
+		if !n.Running() && !strings.Contains(n.LogTail(), "stop one of the two") {
+			t.Error(n.Crashed())
+		}
+	}
+	// Whichever gave way, the operator keeps the first. The harness wants the other to end at its bidding.
+	n1.Kill()
+	if !clone.Running() {
+		must(t, clone.Spawn())
+	}
+	clone.Kill()
+	must(t, n1.Start(bounded(t)))
+	c.script(fmt.Sprintf("STOCK.GET k -> [%d 0]", count))
+	c.verify()
+}
+
+// stage returns stopped copies of the cluster's nodes, which are stopped too. They have each other for seeds.
+func (c *cluster) stage() (copies []*devcluster.Node) {
+	var seeds []string
+	for _, n := range c.Nodes() {
+		n.Kill()
+		clone := cloneOf(c.t, n)
+		copies, seeds = append(copies, clone), append(seeds, clone.Addr)
+	}
+	for _, clone := range copies {
+		clone.Join = seeds
+	}
+	return copies
+}
+
+func spawn(t *testing.T, nodes ...*devcluster.Node) {
+	for _, n := range nodes {
+		must(t, n.Spawn())
+	}
+}
+
+func (c *cluster) requireNoneDisplaced() {
+	c.t.Helper()
+	c.awaitAddresses()
+	for _, n := range c.Nodes() {
+		if !n.Running() || strings.Contains(n.LogTail(), "starting again") {
+			c.t.Errorf("n%d was displaced:\n%s", n.ID(), n.LogTail())
+		}
+	}
+}
+
+func TestCopiesOfRunningNodesWaitAndSayWhy(t *testing.T) {
+	c := start(t, devcluster.Config{})
+	copies := c.stage()
+	spawn(t, c.Nodes()...)
+	c.script("STOCK.ADD k 1 a -> 1")
+	c.verify()
+	// One has the cluster's own seeds, and one has even its original's address.
+	copies[0].Join, copies[1].Advertise = c.Addrs(), c.Node(1).Addr
+	spawn(t, copies...)
+	for i, n := range copies {
+		awaitLog(t, n, "which is running at "+c.Node(i).Addr)
+		larch(t, "", "status", "--addr", n.Addr).fails("is a copy", "stop that one", "larch export")
+	}
+	c.Node(0).Kill()
+	c.script("STOCK.ADD k 1 b -> 2")
+	time.Sleep(time.Second)
+	must(t, c.Node(0).Start(bounded(t)))
+	c.requireNoneDisplaced()
+
+	c.Node(0).Kill()
+	must(t, copies[0].Restart(bounded(t)))
+	c.script("STOCK.ADD k 1 c -> 3")
+}
+
+func TestACopyFromBeforeAMoveFindsItsOriginalThroughTheSeeds(t *testing.T) {
+	c := start(t, devcluster.Config{})
+	n1 := c.Node(0)
+	n1.Kill()
+	old, moved := cloneOf(t, n1), cloneOf(t, n1)
+	must(t, moved.Start(bounded(t)))
+	c.verify()
+	spawn(t, old)
+	awaitLog(t, old, "which is running at "+moved.Addr)
+	must(t, moved.Restart(bounded(t)))
+	c.verify()
+	if strings.Contains(moved.LogTail(), "starting again") {
+		t.Errorf("n1 was displaced:\n%s", moved.LogTail())
+	}
+}
+
+func TestCopiesThatStartFirstAreNotHeard(t *testing.T) {
+	c := start(t, devcluster.Config{})
+	copies := c.stage()
+	spawn(t, copies[0], copies[1])
+	awaitLog(t, copies[0], "member of a cluster")
+	awaitLog(t, copies[1], "member of a cluster")
+	spawn(t, c.Node(1), c.Node(2))
+	awaitLog(t, copies[0], "on a copy of that node's folder")
+	time.Sleep(4 * time.Second) // in which n1's copy asks the nodes that it remembers, and they miss n1
+	spawn(t, c.Node(0))
+	c.script("STOCK.ADD k 1 a -> 1")
+	c.requireNoneDisplaced()
+}
+
+func TestNodesThatStartedWithoutTheirDisksServeOnceTheyHaveThem(t *testing.T) {
+	c := start(t, devcluster.Config{})
+	c.script("STOCK.ADD k 1 a -> 1")
+	forgetful, mounted := c.Nodes()[1:], map[*devcluster.Node]string{}
+	for _, n := range forgetful {
+		n.Kill()
+		mounted[n], n.Data = n.Data, t.TempDir()
+	}
+	spawn(t, forgetful...)
+	for _, n := range forgetful {
+		awaitLog(t, n, "if its disk is not mounted")
+	}
+	for _, n := range forgetful {
+		n.Kill()
+		n.Data = mounted[n]
+	}
+	spawn(t, forgetful...)
+	c.script("STOCK.ADD k 1 b -> 2")
+	c.requireNoneDisplaced()
+}
+
+// corrupt damages the tables of a stopped node.
+func corrupt(t *testing.T, n *devcluster.Node) {
+	for _, table := range tablesOf(n) {
+		data, err := os.ReadFile(table)
+		must(t, err)
+		data[0] ^= 1
+		must(t, os.WriteFile(table, data, 0o600))
+	}
+}
+
+func tablesOf(n *devcluster.Node) []string {
+	tables, _ := filepath.Glob(filepath.Join(n.Data, "state", "*.sst"))
+	return tables
+}
+
+// startCorrupt starts a node as a service manager would: once more, if it stops over what it finds.
+func startCorrupt(t *testing.T, n *devcluster.Node) {
+	eventually(t, func() error {
+		if !n.Running() {
+			must(t, n.Spawn())
+		}
+		if !strings.Contains(n.LogTail(), "once every range is served without this node") {
+			return errors.New("the corruption has not been noticed")
+		}
+		return nil
+	})
+}
+
+func TestACorruptStoreIsSetAsideOnlyOnceOthersServeItsRanges(t *testing.T) {
+	c := start(t, devcluster.Config{})
+	c.script("STOCK.ADD k 5 a -> 5")
+	n1, n2 := c.Node(0), c.Node(1)
+	n1.Kill()
+	n2.Kill()
+	c.awaitStatus("no leader", func(s admin.Status) bool { return s.Unavailable == s.Ranges })
+	corrupt(t, n1)
+	startCorrupt(t, n1)
+	c.awaitProblem("On n1, the store is corrupt")
+	time.Sleep(time.Second)
+	aside := filepath.Join(n1.Data, "aside")
+	if _, err := os.Stat(aside); err == nil {
+		t.Fatal("the store was set aside while its ranges had no majority")
+	}
+	must(t, errors.Join(n2.Start(bounded(t)), n1.AwaitReady(bounded(t))))
+	c.script("STOCK.GET k -> [5 0]")
+	c.verify()
+	if kept, err := os.ReadDir(aside); len(kept) != 2 {
+		t.Errorf("kept %v aside: %v", kept, err)
+	}
+}
+
+func TestStoresThatAreAllCorruptAreLeftAlone(t *testing.T) {
+	c := start(t, devcluster.Config{})
+	c.script("STOCK.ADD k 5 a -> 5")
+	for _, n := range c.Nodes() {
+		n.Kill()
+		corrupt(t, n)
+	}
+	for _, n := range c.Nodes() {
+		startCorrupt(t, n)
+	}
+	time.Sleep(time.Second)
+	// Flipping the same bits again mends the tables.
+	for _, n := range c.Nodes() {
+		n.Kill()
+		corrupt(t, n)
+		must(t, errors.Join(os.RemoveAll(filepath.Join(n.Data, "DAMAGED")), n.Spawn()))
+	}
+	c.script("STOCK.GET k -> [5 0]")
+	c.verify()
+}
+
+func TestANodeWithDamagedOrMissingRunsIsRebuilt(t *testing.T) {
+	c := start(t, devcluster.Config{Flags: []string{"--tune", "flush-period=200ms;save-period=100ms;tree-bytes=1"}})
+	c.script("STOCK.ADD k 5 a -> 5")
+	victim := c.Node(1)
+	flip := func(path string) error {
+		data, err := os.ReadFile(path)
+		if err != nil || len(data) == 0 {
+			return err
+		}
+		data[0] ^= 1
+		return os.WriteFile(path, data, 0o600)
+	}
+	for _, harm := range []func(path string) error{flip, os.Remove} {
+		c.verify()
+		time.Sleep(2 * time.Second) // for a compaction, and a flush that names its file
+		victim.Kill()
+		aside := filepath.Join(victim.Data, "aside")
+		must(t, os.RemoveAll(aside))
+		runs, _ := filepath.Glob(filepath.Join(victim.Data, "state", "runs", "*"))
+		for _, path := range runs {
+			must(t, harm(path))
+		}
+		if victim.Start(bounded(t)) != nil { // a node stops when it reads the damage, and is rebuilt at its next start
+			must(t, victim.Start(bounded(t)))
+		}
+		if _, err := os.Stat(aside); err != nil {
+			t.Fatalf("nothing was set aside after harm to %v", runs)
+		}
+		eventually(t, func() error { return c.verb("verify").err })
+		c.script("STOCK.GET k -> [5 0]")
+	}
+}

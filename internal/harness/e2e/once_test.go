@@ -1,0 +1,197 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/harness/devcluster"
+)
+
+func TestRepeatsGetTheirFirstAnswer(t *testing.T) {
+	c := start(t, devcluster.Config{})
+	const story = `
+		STOCK.ADD m 10 a               -> 10
+		STOCK.RESERVE m sold 3 600000  -> 7
+		STOCK.RESERVE m big 9 600000   -> INSUFFICIENT
+		STOCK.COMMIT m sold            -> OK
+		STOCK.RESERVE m live 2 600000  -> 5
+		STOCK.SET m 100 s IFEQ 7       -> OK
+		STOCK.ADD m 1 a                -> CONFLICT
+		STOCK.GET m                    -> [100 2]
+	`
+	c.script(story)
+	c.verb("split m").prints()
+	c.script(story)
+	for i, n := range c.Nodes() {
+		n.Kill()
+		c.script(story)
+		c.verb(fmt.Sprintf("split m%d", i)).prints()
+		must(t, n.Start(bounded(t)))
+	}
+	c.killAll()
+	c.script(story)
+	c.verify()
+}
+
+// shoppers sell one unit after another of a key each, and know what every answer must be.
+type shoppers struct {
+	stop    atomic.Bool
+	sales   atomic.Int64
+	running sync.WaitGroup
+}
+
+func (s *shoppers) shop(c *cluster, key string) {
+	const stocked = 1_000_000
+	c.script(fmt.Sprintf("STOCK.ADD %s %d first -> %[2]d", key, stocked))
+	left := stocked
+	for ; !s.stop.Load() && !c.t.Failed(); s.sales.Add(1) {
+		left--
+		c.script(fmt.Sprintf(`
+			STOCK.RESERVE %[1]s h%[2]d 1 600000 -> %[2]d
+			STOCK.COMMIT %[1]s h%[2]d           -> OK
+			STOCK.GET %[1]s                     -> [%[2]d 0]
+		`, key, left))
+	}
+}
+
+// sell waits for more sales, so that each fault meets traffic.
+func (s *shoppers) sell(t *testing.T, more int64) {
+	t.Helper()
+	goal := s.sales.Load() + more
+	eventually(t, func() error {
+		if s.sales.Load() < goal && !t.Failed() {
+			return fmt.Errorf("sales have stopped at %d", s.sales.Load())
+		}
+		return nil
+	})
+}
+
+func TestEverySaleCountsOnceThroughKillsAndSplits(t *testing.T) {
+	// Short logs, so that a node that was away needs snapshots.
+	c := start(t, devcluster.Config{Flags: []string{"--tune", "trim-entries=50;follower-patience=100ms;flush-period=200ms;save-period=100ms"}})
+	var s shoppers
+	defer s.running.Wait()
+	defer s.stop.Store(true)
+	for i := range 16 {
+		s.running.Go(func() { s.shop(c, "key"+strconv.Itoa(10+i)) })
+	}
+	for round := range 6 {
+		n := c.Node(round % 3)
+		s.sell(t, 200)
+		if round < 3 {
+			n.Kill()
+		} else {
+			n.Stop()
+		}
+		c.verb(fmt.Sprintf("split key%d key%d", 11+round, 24-round)).prints()
+		s.sell(t, 500)
+		must(t, n.Start(bounded(t)))
+	}
+	c.verify()
+}
+
+// A Redis command says nothing of its age, so one that waited in a frozen node's socket must never run.
+func TestCommandsThatWaitedThroughAPauseAreDropped(t *testing.T) {
+	const window = 4 * time.Second
+	c := start(t, devcluster.Config{Flags: []string{"--id-window", window.String()}})
+	dial := func() net.Conn {
+		conn, err := net.Dial("tcp", c.Node(0).Resp)
+		must(t, err)
+		t.Cleanup(func() { conn.Close() })
+		must(t, conn.SetDeadline(time.Now().Add(patience)))
+		return conn
+	}
+	open := dial()
+	fmt.Fprint(open, "PING\r\n")
+	_, err := io.ReadFull(open, make([]byte, len("+PONG\r\n")))
+	must(t, err)
+
+	c.Node(0).Pause()
+	time.Sleep(time.Second) // for the signal to land
+	conns := []net.Conn{open, dial(), dial()}
+	for _, conn := range conns {
+		fmt.Fprint(conn, "STOCK.ADD sku 5 delivery\r\n")
+	}
+	time.Sleep(window)
+	c.Node(0).Resume()
+	for i, conn := range conns {
+		if reply, err := io.ReadAll(conn); len(reply) > 0 || errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("connection %d was not closed unread: %q, %v", i, reply, err)
+		}
+	}
+	eventually(t, func() error { return c.ports[0].Ping(t.Context()).Err() })
+	c.script("STOCK.GET sku -> [0 0]")
+}
+
+// A pause too short to close connections can still carry a repeat past the end of its id's window.
+func TestARepeatThatWaitedThroughAShortPauseIsKnown(t *testing.T) {
+	const window = 8 * time.Second
+	c := start(t, devcluster.Config{Flags: []string{"--id-window", window.String()}})
+	c.script("STOCK.GET sku -> [0 0]")
+	conn, err := net.Dial("tcp", c.Node(0).Resp)
+	must(t, err)
+	defer conn.Close()
+	began := time.Now()
+	c.script("STOCK.ADD sku 5 delivery -> 5")
+
+	time.Sleep(time.Until(began.Add(window * 85 / 100)))
+	c.Node(0).Pause()
+	time.Sleep(window / 20) // for the signal to land
+	fmt.Fprint(conn, "STOCK.ADD sku 5 delivery\r\n")
+	if time.Since(began) > window {
+		t.Skip("the machine is too slow to repeat a command within its window")
+	}
+	time.Sleep(window * 2 / 5)
+	c.Node(0).Resume()
+	must(t, conn.SetDeadline(time.Now().Add(patience)))
+	_, _ = conn.Read(make([]byte, 1)) // any answer will do, or a closed connection
+	c.script("STOCK.GET sku -> [5 0]")
+}
+
+// A node makes allowance for a short pause only for a while. A connection that has no room may be read later than that.
+func TestARepeatThatIsReadLongAfterAShortPauseIsKnown(t *testing.T) {
+	const window = 8 * time.Second
+	c := start(t, devcluster.Config{Flags: []string{"--id-window", window.String()}})
+	must(t, c.ports[0].Set(t.Context(), "big", strings.Repeat("v", 1<<20), 0).Err())
+	clog := strings.Repeat("GET big\r\n", 100)
+	sends := map[string]struct{ before, during string }{
+		"clogged-before": {before: clog},
+		"clogged-during": {during: clog + strings.Repeat("PING\r\n", 2000)}, // more than one read takes
+	}
+	conns, began := map[string]net.Conn{}, time.Now()
+	for key, send := range sends {
+		conn, err := net.Dial("tcp", c.Node(0).Resp)
+		must(t, err)
+		defer conn.Close()
+		conns[key] = conn
+		fmt.Fprint(conn, send.before)
+		c.script("STOCK.ADD " + key + " 5 delivery -> 5")
+	}
+
+	time.Sleep(time.Until(began.Add(window * 85 / 100)))
+	c.Node(0).Pause()
+	time.Sleep(window / 20) // for the signal to land
+	for key, conn := range conns {
+		fmt.Fprint(conn, sends[key].during+"STOCK.ADD "+key+" 5 delivery\r\nQUIT\r\n")
+	}
+	if time.Since(began) > window {
+		t.Skip("the machine is too slow to repeat a command within its window")
+	}
+	time.Sleep(window * 2 / 5)
+	c.Node(0).Resume()
+	time.Sleep(window / 4)
+	for key, conn := range conns {
+		must(t, conn.SetDeadline(time.Now().Add(patience)))
+		_, _ = io.Copy(io.Discard, conn) // any answers will do, or a closed connection
+		c.script("STOCK.GET " + key + " -> [5 0]")
+	}
+}

@@ -1,0 +1,140 @@
+package e2e
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/larchkv/larch/internal/server/admin/adminpb"
+	"github.com/larchkv/larch/internal/server/auth"
+)
+
+// offer shows a token to the second node by gRPC and by Redis, and returns the first word of each answer.
+func (c secureCluster) offer(token string) string {
+	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
+	defer cancel()
+	conn := c.grpc(c.ca, token)
+	defer conn.Close()
+	_, err := adminpb.NewAdminClient(conn).Identify(ctx, &adminpb.Empty{})
+	if status.Code(err) == codes.Unavailable {
+		return "closed"
+	}
+	byGRPC, _, _ := strings.Cut(status.Convert(err).Message(), " ")
+	port, err := tls.Dial("tcp", c.Node(1).Resp, c.tls(c.ca))
+	must(c.t, err)
+	defer port.Close()
+	must(c.t, port.SetDeadline(time.Now().Add(patience)))
+	fmt.Fprintf(port, "AUTH %s\r\nQUIT\r\n", token)
+	reply, _ := io.ReadAll(port)
+	return strings.TrimSpace(byGRPC + " " + strings.Fields(string(reply) + " closed")[0])
+}
+
+func (c secureCluster) awaitAnswer(token, want string) {
+	c.t.Helper()
+	eventually(c.t, func() error {
+		if got := c.offer(token); got != want {
+			return fmt.Errorf("a token is answered %q, not %q", got, want)
+		}
+		return nil
+	})
+}
+
+func TestANodeThatMissedARevocationRefusesTheToken(t *testing.T) {
+	c := startSecure(t)
+	absent, kept := c.Node(1), c.token("kept --role admin")
+	for name, way := range map[string]struct{ leave, comeBack func() }{
+		"killed": {absent.Kill, func() { must(t, absent.Spawn()) }},
+		"frozen": {absent.Pause, absent.Resume},
+	} {
+		stolen := c.token(name + " --role admin")
+		c.awaitAnswer(stolen, "+OK")
+		time.Sleep(500 * time.Millisecond) // for the node to save it
+		way.leave()
+		c.verb("token revoke "+name+" --certs "+c.admin).prints("Not confirmed by", "Revoked")
+
+		// The others are frozen, so that the thief is heard before the news is.
+		c.Node(0).Pause()
+		c.Node(2).Pause()
+		time.Sleep(200 * time.Millisecond) // for the signals to land
+		way.comeBack()
+		got := c.offer(stolen)
+		for deadline := time.Now().Add(patience); got == "closed" && time.Now().Before(deadline); got = c.offer(stolen) {
+			time.Sleep(20 * time.Millisecond)
+		}
+		// What the others had sent to a frozen node may have told it, but it cannot be sure.
+		if got != "TRYAGAIN -TRYAGAIN" {
+			t.Errorf("a node that was %s answers %q", name, got)
+		}
+		c.Node(0).Resume()
+		c.Node(2).Resume()
+		c.awaitAnswer(stolen, "NOAUTH -NOAUTH")
+		c.awaitAnswer(kept, "+OK")
+	}
+}
+
+func TestALateCopyOfACreationDoesNotUndoARevocation(t *testing.T) {
+	c := startSecure(t)
+	token, record, err := auth.Issue("till", auth.Grant{Role: auth.Admin})
+	must(t, err)
+	node, request := adminpb.NewAdminClient(c.grpc(c.admin, "")), &adminpb.PutTokenRequest{Name: "till", Record: []byte(record)}
+	_, err = node.PutToken(bounded(t), request)
+	must(t, err)
+	c.awaitAnswer(token, "+OK")
+	larch(t, "", "token", "revoke", "till", "--addr", c.Node(1).Addr, "--certs", c.ca, "--token", token).prints("Revoked")
+	if _, err := node.PutToken(bounded(t), request); err == nil {
+		t.Error("the token was made again")
+	}
+	c.awaitAnswer(c.token("till --role admin"), "+OK")
+}
+
+// A node judges a call by its headers, and the thief sends the rest only after the revocation.
+func TestARevokedTokenCreatesNoOther(t *testing.T) {
+	c := startSecure(t)
+	conn := c.grpc(c.ca, c.token("stolen --role admin"))
+	call, err := conn.NewStream(bounded(t), &grpc.StreamDesc{}, adminpb.Admin_PutToken_FullMethodName)
+	must(t, err)
+	_, err = adminpb.NewAdminClient(conn).ListTokens(bounded(t), &adminpb.Empty{}) // so the headers have arrived
+	must(t, err)
+	c.verb("token revoke stolen --certs " + c.admin).prints("Revoked")
+
+	_, record, err := auth.Issue("minted", auth.Grant{Role: auth.Admin})
+	must(t, err)
+	must(t, call.SendMsg(&adminpb.PutTokenRequest{Name: "minted", Record: []byte(record)}))
+	if err := call.RecvMsg(&adminpb.Empty{}); !strings.Contains(fmt.Sprint(err), "revoked") {
+		t.Errorf("the creation was answered %v", err)
+	}
+	if list := c.verb("token list --certs " + c.admin).prints().stdout; strings.Contains(list, "minted") {
+		t.Errorf("the tokens are:\n%s", list)
+	}
+}
+
+func TestRunningNodesAcceptTokensWithoutTheDirectory(t *testing.T) {
+	c := startSecureOf(t, 5)
+	token := c.token("kept --role admin")
+	for _, n := range c.Nodes()[2:] {
+		n.Kill()
+	}
+	time.Sleep(auth.Trust * 3 / 2)
+	if got := c.offer(token); got != "+OK" {
+		t.Errorf("a node that still has a neighbour answers %q", got)
+	}
+}
+
+func TestARevocationFailsWhileTwoNodesMayNotKnow(t *testing.T) {
+	c := startSecureOf(t, 5)
+	c.token("stolen --role admin")
+	c.Node(3).Pause()
+	c.Node(4).Pause()
+	c.verb("token revoke stolen --certs "+c.admin).fails("Not confirmed by", "run this again")
+	c.Node(3).Resume()
+	c.Node(4).Resume()
+	c.verb("token revoke stolen --certs " + c.admin).prints("Revoked")
+}

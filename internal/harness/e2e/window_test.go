@@ -1,0 +1,76 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/harness/devcluster"
+)
+
+func (c *cluster) restartWithWindow(n *devcluster.Node, window string) {
+	c.t.Helper()
+	n.Flags = []string{"--id-window", window}
+	must(c.t, n.Restart(bounded(c.t)))
+	if !strings.Contains(n.LogTail(), "ignoring this node's --id-window") {
+		c.t.Error("the node does not say that it disagrees")
+	}
+}
+
+func TestAClusterIsFoundedWithTheLongestIDWindow(t *testing.T) {
+	windows := []string{"2s", "1h", "10m"}
+	c := start(t, devcluster.Config{Customize: func(i int, s *devcluster.Spec) { s.Flags = []string{"--id-window", windows[i%3]} }})
+	_, err := c.Add(bounded(t))
+	must(t, err)
+	for _, addr := range c.Addrs() {
+		larch(t, "", "status", "--addr", addr).prints("an id window of 1h")
+	}
+}
+
+func TestANodeThatLosesItsCopyOfTheDirectoryKeepsTheIDWindow(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 1})
+	n, err := c.Add(bounded(t))
+	must(t, err)
+	n.Kill()
+	copies, err := filepath.Glob(filepath.Join(n.Data, "directory*"))
+	must(t, err)
+	for _, file := range copies {
+		must(t, os.WriteFile(file, []byte("damaged"), 0o600))
+	}
+	c.restartWithWindow(n, "1h")
+	larch(t, "", "status", "--addr", n.Addr).prints("an id window of 10m")
+}
+
+func TestANodesFlagCannotShortenTheIDWindow(t *testing.T) {
+	c := start(t, devcluster.Config{Nodes: 1})
+	c.restartWithWindow(c.Node(0), "1s")
+	for range 6 {
+		c.script("STOCK.ADD sku 5 delivery -> 5")
+		time.Sleep(time.Second)
+	}
+}
+
+func TestAPauseIsJudgedByTheClustersIDWindow(t *testing.T) {
+	const window = 2 * time.Second
+	c := start(t, devcluster.Config{Nodes: 1, Flags: []string{"--id-window", window.String()}})
+	n := c.Node(0)
+	c.restartWithWindow(n, "1h")
+	n.Pause()
+	time.Sleep(time.Second) // for the signal to land
+	conn, err := net.Dial("tcp", n.Resp)
+	must(t, err)
+	defer conn.Close()
+	fmt.Fprint(conn, "STOCK.ADD sku 5 delivery\r\nQUIT\r\n")
+	time.Sleep(window)
+	n.Resume()
+	must(t, conn.SetDeadline(time.Now().Add(patience)))
+	if reply, err := io.ReadAll(conn); len(reply) > 0 || errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("the connection was not closed unread: %q, %v", reply, err)
+	}
+}

@@ -1,0 +1,41 @@
+package layers
+
+import (
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const module = "github.com/larchkv/larch/"
+
+// groups lists the top folders, and those of internal, from the top down. A package may
+// import its own group and later ones. Within a group, the compiler's ban on cycles is enough.
+var groups = strings.Fields(`
+	audit examples cmd harness
+	server client proto
+	routing cluster multiraft statemachine storage network base sys`)
+
+func depth(path string) int {
+	group, _, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(path, module), "internal/"), "/")
+	return slices.Index(groups, group)
+}
+
+func TestImportsRunDownwards(t *testing.T) {
+	out, err := exec.Command("go", "list", "-tags", "failpoints", "-f", `{{.ImportPath}} {{join .Imports " "}}`, module+"...").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for line := range strings.Lines(string(out)) {
+		paths := strings.Fields(line)
+		importer := paths[0]
+		if depth(importer) < 0 {
+			t.Errorf("%s is in no group; give it one", importer)
+		}
+		for _, imported := range paths[1:] {
+			if strings.HasPrefix(imported, module) && depth(imported) < depth(importer) {
+				t.Errorf("%s imports %s, which is above it", importer, imported)
+			}
+		}
+	}
+}

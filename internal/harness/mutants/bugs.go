@@ -1,0 +1,316 @@
+package main
+
+// A bug is a mistake that Larch could have, and the edits that put it in.
+type bug struct {
+	name  string
+	edits []edit
+	// unit names the package whose own tests must catch a bug that no whole cluster shows.
+	unit string
+}
+
+// An edit replaces text that occurs exactly once in a file under internal.
+type edit struct{ file, old, new string }
+
+func before(file, anchor, code string) edit { return edit{file, anchor, code + "\n" + anchor} }
+
+// Traps are numbered as in docs/prior-art.md.
+var bugs = []bug{
+	// The three failures.
+	{name: "term-survives-snapshot", edits: []edit{
+		{"storage/raftlog/range.go", "Reset(base EntryID) {", "Reset(base EntryID) {\nif r.base.Index != 0 { base.Term = r.Last().Term }"},
+	}},
+	{name: "snapshot-overtakes-applies", edits: []edit{
+		{"multiraft/host/landing.go", "a.do(func() (err error) {", "func(f func() error) { h.appliers.Submit(sched.Func(func() { h.failed(f()) })) }(func() (err error) {"},
+	}},
+	{name: "appends-queue-behind-purges", edits: []edit{
+		{"storage/raftlog/log.go", `l.cfg.Runtime.Pool("log", 1), l.drain)`, `l.cfg.Runtime.Pool("segments", 1), func() { _ = l.segments.tend(); l.drain() })`},
+		{"storage/raftlog/log.go", "l.segments.start(l.cfg.Runtime)", "l.segments.keeper = l.writer"},
+	}},
+	{name: "purge-swallows-a-sync", edits: []edit{
+		{"storage/raftlog/log.go", "Release(before uint32) {", "Release(before uint32) {\nl.mu.Lock(); l.called = true; l.mu.Unlock()"},
+	}},
+	{name: "network-reader-purges", edits: []edit{
+		before("storage/raftlog/log.go", "// Close closes", "func (l *Log) Purge() { _ = l.segments.tend() }"),
+		{"multiraft/host/messages.go", "swamped(g *group) bool {", "swamped(g *group) bool {\nh.cfg.Store.Log.Purge()"},
+	}},
+	{name: "index-saved-before-split", edits: []edit{
+		before("statemachine/apply/orders.go", "m.event(observe.SplitStarting)", "_ = m.Save()"),
+	}},
+	{name: "child-saved-before-parent", edits: []edit{
+		{"storage/statedb/range.go", "child.stage(b, right)", "alone := r.store.newBatch(); child.stage(alone, right); _ = alone.commit()"},
+		{"statemachine/apply/orders.go", "m.event(observe.SplitStaged)", ""},
+		{"storage/statedb/range.go", "\terr := b.commit()\n\tr.mu.Unlock()", "r.mu.Unlock(); r.event(observe.SplitStaged); err := b.commit()"},
+	}},
+
+	// Durability.
+	{name: "answer-before-sync", edits: []edit{
+		before("multiraft/replica/ready.go", "if len(entries) > 0 || voted {",
+			"if waiter != nil && !voted { defer waiter.Synced(); waiter = raftlog.WaiterFunc(func() {}) }"),
+	}},
+	{name: "coasting-commits-alone", edits: []edit{
+		{"multiraft/replica/coast.go", "if have < r.desc.Majority() {", "if have == 0 {"},
+	}},
+	{name: "dozing-takes-any-term", edits: []edit{
+		{"multiraft/replica/doze.go", "if m.From != r.leader || in.GetTerm() != r.log.Term {", "if false {"},
+	}},
+	{name: "coasting-counts-learners", edits: []edit{
+		{"multiraft/replica/coast.go", "!f.Learner && f.match > r.log.Commit", "f.match > r.log.Commit"},
+	}},
+	{name: "coasting-counts-itself-unsynced", edits: []edit{
+		{"multiraft/replica/coast.go", "if r.synced > r.log.Commit {", "if true {"},
+	}},
+	{name: "coasting-takes-any-term", edits: []edit{
+		{"multiraft/replica/coast.go", " && m.Raft.GetTerm() == r.log.Term", ""},
+	}},
+	{name: "dozing-ignores-previous-term", edits: []edit{
+		{"multiraft/replica/doze.go", "last == raftlog.EntryID{Index: in.GetIndex(), Term: in.GetLogTerm()}", "last.Index == in.GetIndex()"},
+	}},
+	{name: "dozing-answers-before-sync", edits: []edit{
+		{"multiraft/replica/doze.go", "r.acknowledge(end))", "raftlog.WaiterFunc(func() {})); r.acknowledge(end).Synced()"},
+	}},
+	{name: "dozing-over-a-change", edits: []edit{
+		{"multiraft/replica/doze.go", " && r.applied.Index >= r.structural", ""},
+	}},
+	{name: "early-vote", edits: []edit{
+		{"multiraft/replica/ready.go", "candidacy = append(candidacy, m)", "r.host.Send(r.wrap(m))"},
+	}},
+	{name: "voter-skips-vouching", edits: []edit{
+		{"multiraft/replica/replica.go", "r.inquire()", "r.log.Doubt = raftlog.Trusted"},
+	}},
+	{name: "witness-hides-new-member", edits: []edit{
+		{"multiraft/replica/vouch.go", "if r.log.HasChange(", "if false && r.log.HasChange("},
+	}},
+	{name: "trim-to-undurable-index", edits: []edit{
+		before("multiraft/host/applier.go", "a.announced = saved", "g.durable.Store(saved)"),
+	}},
+	{name: "log-judged-by-its-length", edits: []edit{ // trap 5
+		{"multiraft/replica/replica.go", "if !r.holds(s.Applied) {", "if r.log.Last().Index < s.Applied.Index {"},
+	}},
+	{name: "snapshot-counts-unflushed", edits: []edit{ // trap 6
+		{"multiraft/host/landing.go", "g.host.flusher.soon(func() {", "g.post(func() {"},
+	}},
+	{name: "trim-outruns-snapshot", edits: []edit{ // trap 8
+		{"multiraft/replica/trim.go", "!f.lost &&", "r.current(f) &&"},
+	}},
+	{name: "commit-below-applied", edits: []edit{ // trap 10
+		{"multiraft/replica/replica.go", "r.log.Commit = max(r.log.Commit, s.Applied.Index)", ""},
+	}},
+	{name: "idle-range-pins-log", edits: []edit{ // trap 20
+		{"multiraft/replica/trim.go", "if r.log.Pin() < before &&", "if false &&"},
+	}},
+	{name: "failed-sync-ignored", edits: []edit{ // trap 21
+		{"storage/raftlog/segments.go", "return seg.SyncData()", "_ = seg.SyncData(); return nil"},
+	}},
+
+	// Splits and members.
+	{name: "ids-lost-in-split", edits: []edit{
+		{"storage/statedb/range.go", "child.push(b, t, layers)", "if t == Rows { child.push(b, t, layers) }"},
+	}},
+	{name: "load-passes-the-end", edits: []edit{
+		{"statemachine/apply/load.go", "!m.meta.Range.Contains(key)", "false"},
+	}},
+	{name: "load-leaves-cache-stale", edits: []edit{
+		{"statemachine/apply/load.go", "m.env.Cache.ForgetAll(m.shared.owner, changed)", ""},
+	}},
+	{name: "holds-lost-in-split", edits: []edit{
+		{"statemachine/apply/orders.go", "right.Applied = statedb.Birth", "right.Applied, right.Expiries = statedb.Birth, nil"},
+	}},
+	{name: "size-omits-ids", edits: []edit{
+		{"multiraft/host/applier.go", " + shared.IDBytes()", ""},
+	}},
+	{name: "replayed-split-resets-child", edits: []edit{ // trap 11
+		{"multiraft/host/lifecycle.go", "g.log == nil ||", "g.log == nil || makeRoom != nil ||"},
+	}},
+	{name: "snapshots-overlap", edits: []edit{ // trap 13
+		{"multiraft/host/landing.go", "h.overlaps(a)", "false"},
+	}},
+	{name: "bounds-unchecked-at-apply", edits: []edit{ // trap 15
+		{"statemachine/apply/write.go", "case !m.owns(call):", "case false:"},
+	}},
+	{name: "removed-replica-returns", edits: []edit{ // trap 17
+		{"multiraft/host/landing.go", "id <= h.tombstones[d.ID] ||", ""},
+		{"multiraft/host/lifecycle.go", "g.self <= g.buried ||", ""},
+	}},
+	{name: "crash-loses-tombstone", edits: []edit{ // trap 17
+		{"multiraft/host/lifecycle.go", "g.log.Replica, g.buried)", "g.buried)"},
+		{"multiraft/host/lifecycle.go", "if tombstone != 0 {", "if tombstone != 0 || g.self == 0 {"},
+	}},
+	{name: "leader-sleeps-on-laggard", edits: []edit{ // trap 19
+		{"multiraft/replica/leader.go", "r.poll || n.Live,", "r.poll,"},
+		{"multiraft/replica/leader.go", "sweepPeriod = 15 * time.Second", "sweepPeriod = time.Hour"},
+		{"multiraft/replica/follower.go", "silenceLimit = 35 * time.Second", "silenceLimit = time.Hour"},
+		{"multiraft/replica/leader.go", "if kind == pb.MsgPreVote {", "if false {"},
+	}},
+
+	// Stock.
+	{name: "extension-shortens", edits: []edit{
+		{"statemachine/rules/rules.go", "max(old, (now", "max(0, (now"},
+	}},
+	{name: "extension-ignored", edits: []edit{
+		before("statemachine/rules/rules.go", "ttl := time.Duration(c.M)", "if old != 0 { return old }"),
+	}},
+	{name: "delete-ignores-holds", edits: []edit{
+		{"statemachine/rules/rules.go", "command.StockDel && row.Held == 0", "command.StockDel"},
+	}},
+	{name: "plain-value-hides-ids", edits: []edit{
+		{"statemachine/rules/rules.go", "unused && row.Kind == Plain", "row.Kind == Plain"},
+	}},
+
+	// A child's keys.
+	{name: "removal-skips-splits", edits: []edit{
+		{"multiraft/host/lifecycle.go", "r.Retire(0)", "r.Stop()"},
+	}},
+	{name: "orphan-emptied-before-replay", edits: []edit{
+		{"multiraft/host/lifecycle.go", "case ancestor != nil &&", "case false && ancestor != nil &&"},
+	}},
+	{name: "snapshot-skips-splits", edits: []edit{
+		{"multiraft/host/landing.go", "r.Retire(st.Meta.Child)", "r.Stop()"},
+	}},
+	{name: "snapshot-skips-last-split", edits: []edit{
+		{"multiraft/host/landing.go", "r.Retire(st.Meta.Child)", "r.Retire(0)"},
+	}},
+	{name: "parent-outruns-child", edits: []edit{
+		{"multiraft/host/orders.go", "if id == 0 ||", "if true ||"},
+	}},
+	{name: "removal-heard-too-soon", edits: []edit{
+		{"multiraft/host/lifecycle.go", "published != nil &&", "false &&"},
+	}},
+
+	// Trusting a disk.
+	{name: "no-fence", edits: []edit{
+		{"base/fence/fence.go", "if f.All().cover(eras) {", "if true {"},
+	}},
+	{name: "restart-forgets-eras", edits: []edit{
+		{"base/fence/fence.go", "maps.Copy(known, cfg.Known)", ""},
+	}},
+	{name: "vouch-before-era-is-saved", edits: []edit{
+		{"multiraft/host/messages.go", "f.WhenSaved(len(data), func() { h.deliver(m) })", "h.deliver(m)"},
+	}},
+	{name: "old-copy-votes", edits: []edit{
+		{"multiraft/host/messages.go", "case !g.host.cfg.Fence.Admit(m.Node, m.Stamp):", "case false:"},
+	}},
+	{name: "old-copy-confirms-read", edits: []edit{
+		{"multiraft/readindex/confirm.go", "|| !s.cfg.Fence.Admit(", "|| false && !s.cfg.Fence.Admit("},
+	}},
+	{name: "forgotten-acknowledgement-counts", edits: []edit{
+		{"multiraft/replica/vouch.go", "q.beyond, q.askAt = q.term+1, r.now", "q.beyond, q.askAt = 1, r.now"},
+	}},
+	{name: "forgotten-vote-counts", edits: []edit{
+		{"multiraft/replica/follower.go", "slices.ContainsFunc(r.votes, r.outlived)", "slices.ContainsFunc(r.votes[:0], r.outlived)"},
+	}},
+	{name: "snapshot-omits-eras", edits: []edit{
+		{"multiraft/snapshot/receiver.go", "r.cfg.Fence.LearnAll(eras)", "_ = eras"},
+	}},
+	{name: "unknown-store-set-aside", unit: "storage/datadir", edits: []edit{
+		{"storage/datadir/store.go", "explain(err error) error {\n\tif statedb.Corrupt(err) {", "explain(err error) error {\nif err != nil {"},
+	}},
+	{name: "change-omits-former-members", edits: []edit{
+		{"multiraft/host/messages.go", "m.Eras = h.cfg.Fence.All()", "if g := h.group(m.Range); g != nil { m.Eras = h.cfg.Fence.Of(g.desc.Load()) }"},
+	}},
+	{name: "copy-is-heard-anywhere", unit: "network/transport", edits: []edit{
+		{"network/transport/handshake.go", "case h.address != onRecord:", "case false:"},
+	}},
+	{name: "seed-moves-a-live-node", edits: []edit{
+		{"cluster/directory/addresses.go", "a.d.silent(p.Node, 0)", "true"},
+	}},
+	{name: "empty-folder-succeeds-at-once", edits: []edit{
+		{"cluster/directory/succession.go", "d.readAll(d.readsOf(n.ID),", "d.readAll(nil,"},
+	}},
+	{name: "succession-asks-only-the-directory", edits: []edit{
+		{"cluster/directory/succession.go", "member && !r.IsDirectory()", "member && false"},
+	}},
+	{name: "mark-ignores-tombstones", edits: []edit{
+		{"storage/datadir/marks.go", " || p.Erasures < marked.Erasures", ""},
+	}},
+
+	// Look-ups and holds.
+	{name: "late-lookup-ignores-write", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/apply/shared.go", "return !iv.mayHaveChanged(tag) && s.current", "return s.current"},
+	}},
+	{name: "late-lookup-ignores-save", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/apply/shared.go", " && s.current.Load() == iv", ""},
+	}},
+	{name: "indexed-hold-never-expires", edits: []edit{
+		{"statemachine/holds/holds.go", "row.Held -= quantity", ""},
+	}},
+	{name: "clock-read-after-row", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/apply/shared.go", "holds.Settled(row, clock)", "holds.Settled(row, max(clock, time.Duration(s.clock.Load())))"},
+	}},
+	{name: "extension-leaves-indexed-row", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/apply/write.go", "|| row.Indexed &&", "|| false &&"},
+	}},
+	{name: "swap-leaves-indexed-row", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/apply/write.go", "return c.Op.OnHold()", "return c.Op == command.Extend"},
+	}},
+	{name: "forgotten-receipt-shows", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/dedup/receipts.go", "max(oldest, b.meta.Forgotten)", "oldest"},
+	}},
+
+	// Runs and their files.
+	{name: "file-deleted-before-flush", edits: []edit{
+		{"storage/statedb/state.go", "s.retired = append(s.retired, b.retired...)", "unref(b.retired)"},
+	}},
+	{name: "file-named-before-sync", edits: []edit{
+		{"storage/sortedrun/folder.go", "f.file.Sync(), f.file.Close()", "f.file.Close()"},
+		{"storage/sortedrun/folder.go", "vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 512 << 10})", "file"},
+	}},
+	{name: "folder-not-synced", edits: []edit{
+		{"storage/sortedrun/folder.go", ", syncDir(f.folder.fs, f.folder.dir)", ""},
+	}},
+	{name: "split-takes-no-reference", edits: []edit{
+		{"storage/statedb/range.go", "layers[i].Ref()", ""},
+	}},
+	{name: "partial-merge-drops-deletions", edits: []edit{
+		{"storage/statedb/compaction.go", "!m.whole || m.tree.counts", "m.tree.counts"},
+		{"storage/statedb/compaction.go", "made[0].firstSave, made[0]", "if made == nil { return nil }; made[0].firstSave, made[0]"},
+	}},
+	{name: "compaction-outlives-range", edits: []edit{
+		{"storage/statedb/compaction.go", "unref(runsOf(made))", ""},
+	}},
+	{name: "damage-at-start-unnoted", edits: []edit{
+		{"multiraft/host/host.go", "if h.failed(err) { // it reads", "if err != nil { // it reads"},
+	}},
+	{name: "erasure-leaves-runs", unit: "storage/statedb", edits: []edit{
+		{"storage/statedb/range.go", "r.drop(b, t, r.trees[t].current())", "if t == IDs { r.drop(b, t, r.trees[t].current()) }"},
+	}},
+	{name: "forgotten-name-returns", edits: []edit{
+		{"statemachine/apply/write.go", "err = m.receipts.Revoke(m.name)", ""},
+	}},
+
+	// Full disks.
+	{name: "full-disk-files-any-receipt", edits: []edit{
+		{"statemachine/apply/write.go", "if m.diskFull {", "if false {"},
+	}},
+	{name: "full-disk-stops-the-clock", edits: []edit{
+		{"multiraft/host/space.go", "!entry.TellsOnlyTime(e)", "true || entry.TellsOnlyTime(e)"},
+	}},
+
+	// Reads.
+	{name: "read-without-leadership-check", edits: []edit{
+		{"multiraft/readindex/confirm.go", "read.Reign.Need == 0", "true"},
+	}},
+	{name: "read-ignores-pending-split", edits: []edit{ // trap 14
+		{"multiraft/replica/propose.go", "r.barrier = id.Index", ""},
+	}},
+	{name: "change-sets-no-barrier", edits: []edit{
+		{"multiraft/replica/propose.go", "if o.Structural() {", "if o.Kind == entry.Split {"},
+	}},
+	{name: "read-before-first-entry", edits: []edit{
+		{"multiraft/replica/leader.go", "barrier: first,", ""},
+	}},
+	{name: "learner-confirms-read", edits: []edit{
+		{"multiraft/replica/leader.go", "if !f.Learner {\n\t\t\t\tr.reign.Voters", "if true {\nr.reign.Voters"},
+	}},
+	{name: "doubted-replica-confirms-read", edits: []edit{
+		{"multiraft/replica/ready.go", "s.term = 0", ""},
+	}},
+	{name: "look-up-outlasts-reign", edits: []edit{
+		{"multiraft/host/fetcher.go", " && c.group.reigns(c.reign.Reign)", ""},
+	}},
+	{name: "queued-read-outlasts-reign", edits: []edit{
+		{"multiraft/host/applier.go", "if !g.reigns(read.Reign) {", "if false {"},
+	}},
+	{name: "one-voter-confirms-read", edits: []edit{
+		{"multiraft/replica/leader.go", "Need: r.desc.Majority() - 1}", "Need: min(1, r.desc.Majority()-1)}"},
+	}},
+}

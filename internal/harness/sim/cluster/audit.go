@@ -1,0 +1,135 @@
+package cluster
+
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/multiraft/host"
+)
+
+const auditPeriod = 100 * time.Millisecond
+
+// audit looks at every replica now and then, and at one after each event that
+// changes its standing. It holds what it sees against all that it has seen before.
+type audit struct {
+	c           *Cluster
+	descriptors map[numbered]*keyspace.Descriptor // by epoch
+	entryTerms  map[numbered]uint64               // by index, of committed entries
+	leaders     map[numbered]reign                // by term
+	newest      map[keyspace.RangeID]*keyspace.Descriptor
+	due         map[*Machine]bool
+}
+
+// numbered is an epoch, an index or a term of one range.
+type numbered struct {
+	id keyspace.RangeID
+	n  uint64
+}
+
+// reign names a process and not only a node, because one that wins a term twice may write two logs in it.
+type reign struct {
+	life    *life
+	replica keyspace.ReplicaID
+}
+
+func (a *audit) start(c *Cluster) {
+	*a = audit{
+		c: c, descriptors: map[numbered]*keyspace.Descriptor{},
+		entryTerms: map[numbered]uint64{}, leaders: map[numbered]reign{},
+		newest: map[keyspace.RangeID]*keyspace.Descriptor{}, due: map[*Machine]bool{},
+	}
+	var round func()
+	round = func() {
+		for _, m := range c.Machines {
+			a.machine(m)
+		}
+		c.After(auditPeriod, round)
+	}
+	round()
+}
+
+func (a *audit) event(m *Machine, e observe.Event, id keyspace.RangeID) {
+	switch e {
+	case observe.ChecksumMismatch:
+		if !a.c.Tampered {
+			a.c.Failf("replicas of r%d differ at one applied index, as seen on %v", id, m)
+		}
+	case observe.Elected, observe.SplitPublished, observe.SnapshotInstalled, observe.MembersChanged:
+		if !a.due[m] {
+			a.due[m] = true
+			a.c.After(0, func() { a.machine(m) }) // the event may have been raised under a lock
+		}
+	}
+}
+
+func (a *audit) machine(m *Machine) {
+	a.due[m] = false
+	for _, s := range m.Replicas() {
+		if s.Truncated > s.Durable || s.Durable > s.Applied || s.Applied > s.Committed || s.Committed > s.Last {
+			a.c.Failf("log marks out of order: %s", describe(m, s))
+		}
+		a.descriptor(m, s.Range)
+		if s.Leading && !agrees(a.leaders, numbered{s.Range.ID, s.Term}, reign{m.life, s.Replica}) {
+			a.c.Failf("a term was won twice: %s", describe(m, s))
+		}
+		if s.Committed == s.Last && !agrees(a.entryTerms, numbered{s.Range.ID, s.Last}, s.LastTerm) {
+			a.c.Failf("two entries were committed at one index: %s", describe(m, s))
+		}
+	}
+}
+
+// agrees reports whether value is the first that was seen for key.
+func agrees[V comparable](seen map[numbered]V, key numbered, value V) bool {
+	first, ok := seen[key]
+	if !ok {
+		seen[key] = value
+	}
+	return !ok || first == value
+}
+
+// descriptor checks that splits and changes form one history: an epoch means the
+// same everywhere, a range only ever gives up its end, and no key has two owners at one epoch.
+func (a *audit) descriptor(m *Machine, d *keyspace.Descriptor) {
+	key := numbered{d.ID, d.Epoch}
+	if first := a.descriptors[key]; first != nil {
+		if first != d && string(first.Append(nil)) != string(d.Append(nil)) {
+			a.c.Failf("%v has %v, where another had %v", m, d, first)
+		}
+		a.descriptors[key] = d
+		return
+	}
+	a.c.Logf("%v has %v", m, d)
+	a.descriptors[key] = d
+	for _, other := range a.descriptors {
+		older, newer := other, d
+		if older.Epoch > newer.Epoch {
+			older, newer = newer, older
+		}
+		if !d.IsDirectory() && !other.IsDirectory() && other != d && !descends(newer, older) {
+			a.c.Failf("%v has %v, which cannot share a history with all that was seen before", m, d)
+		}
+	}
+	if newest := a.newest[d.ID]; newest == nil || newest.Epoch < d.Epoch {
+		a.newest[d.ID] = d
+	}
+}
+
+// descends reports whether newer is either apart from older or came of it.
+func descends(newer, older *keyspace.Descriptor) bool {
+	if newer.ID == older.ID && newer.Start != older.Start {
+		return false
+	}
+	within := newer.Start >= older.Start && (older.End == "" || newer.End != "" && newer.End <= older.End)
+	return !newer.Overlaps(older.Span) || within && newer.Epoch > older.Epoch
+}
+
+// Leader returns the machine that leads a range at the highest term, or nil.
+func (c *Cluster) Leader(id keyspace.RangeID) (leader *Machine, status host.Status) {
+	for _, m := range c.Machines {
+		if s, ok := m.Replica(id); ok && s.Leading && s.Term > status.Term {
+			leader, status = m, s
+		}
+	}
+	return leader, status
+}

@@ -1,0 +1,171 @@
+package cluster
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/clustertime"
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/routing/router"
+	"github.com/larchkv/larch/internal/server/core"
+)
+
+// clientTimeout is how long a client waits for a call.
+const clientTimeout = 3 * time.Second
+
+// NewClient returns what the Go client is below its streams: a router of its
+// own, which sends to any node's Host. It reaches nodes that are cut off from
+// each other, and its messages are lost and held up like theirs.
+func (c *Cluster) NewClient() *Client {
+	process := c.Spawn(c.Config.Drift * (2*c.Float64() - 1))
+	s := &streams{cluster: c, open: map[*life][]*exchange{}, bearings: map[*life]*clustertime.Bearing{}}
+	s.Runtime, s.Clock = process, clustertime.NewClock(process)
+	router := router.New(router.Config{Runtime: process, Clock: s.Clock, Window: c.Config.Host.IDWindow, Links: s, Timeout: clientTimeout})
+	var nodes []keyspace.NodeID
+	for _, m := range c.Machines {
+		if nodes = append(nodes, m.ID); m.Member() != nil {
+			s.Observe(m.Member().Clock.Now())
+		}
+	}
+	router.SetNodes(nodes)
+	return &Client{router, s}
+}
+
+// Client is a command.Submitter.
+type Client struct {
+	*router.Router
+	streams *streams
+}
+
+// SubmitWithin submits a call for a caller who gives up after d, as one with a context does.
+func (c *Client) SubmitWithin(call *command.Call, d time.Duration) {
+	call.Deadline = c.streams.Clock.Now() + d
+	ticket := c.Start(call, d+time.Second)
+	c.streams.cluster.After(d, func() { c.Cancel(ticket) })
+}
+
+// streams is a client's router.Links.
+type streams struct {
+	clustertime.Follower
+	cluster  *Cluster
+	bearings map[*life]*clustertime.Bearing
+	open     map[*life][]*exchange // unanswered
+}
+
+// exchange is one sending of a call. The router uses the same call again for the next.
+type exchange struct{ *command.Call }
+
+func (s *streams) Send(node keyspace.NodeID, calls []*command.Call) {
+	c := s.cluster
+	l := c.Machine(node).life
+	for _, call := range calls {
+		if l == nil || l.member == nil {
+			c.After(c.Net.Transit(), func() { router.Unsent(call) })
+			continue
+		}
+		if _, known := s.open[l]; !known {
+			l.mourn = append(l.mourn, func() { s.lose(l, s.open[l]...) })
+			s.bearings[l] = new(clustertime.Bearing)
+			s.bearings[l].Meet(l.member.Desk.Boot)
+			s.hear(l, l.member.Clock.Now()) // the greeting
+		}
+		x := &exchange{call}
+		s.open[l] = append(s.open[l], x)
+		sent := copyOf(call, func(answer *command.Call) { s.reply(l, x, answer) })
+		delay := c.Net.Transit() + c.Net.Lag() + c.HoldUp
+		c.Net.LastRequest = max(c.Net.LastRequest, c.Now()+delay)
+		line := s.bearings[l].Line(s.Clock, s.Runtime)
+		line.Deadline = call.Deadline
+		l.process.Post(delay, func() { l.member.Host.Submit(l.member.Desk.Receive(line, []*command.Call{sent})) })
+		if c.Chance(c.Net.Loss) {
+			s.lose(l, x) // the connection breaks, though the request is on its way
+		}
+	}
+}
+
+func (s *streams) hear(l *life, reading time.Duration) {
+	s.Observe(reading)
+	s.bearings[l].Hear(reading, s.Runtime.Now())
+}
+
+func copyOf(call *command.Call, answer command.CallerFunc) *command.Call {
+	sent := &command.Call{Request: call.Request, Caller: answer}
+	sent.Commands = slices.Clone(call.Commands)
+	return sent
+}
+
+func (s *streams) reply(l *life, x *exchange, answer *command.Call) {
+	if !l.process.Alive() {
+		return
+	}
+	if answer.Status == command.Elsewhere && answer.Range == nil {
+		answer.Range = l.member.Router.Locate(&answer.Request)
+	}
+	c, now := s.cluster, l.member.Clock.Now()
+	c.After(c.Net.Transit()+c.Net.Lag(), func() {
+		if s.hear(l, now); s.take(l, x) {
+			x.Reply = answer.Reply
+			x.Finish(answer.Status)
+		}
+	})
+}
+
+func (s *streams) lose(l *life, exchanges ...*exchange) {
+	for _, x := range slices.Clone(exchanges) {
+		s.take(l, x)
+		s.cluster.After(s.cluster.Net.Transit(), func() { router.Lost(x.Call) })
+	}
+}
+
+func (s *streams) take(l *life, x *exchange) bool {
+	i := slices.Index(s.open[l], x)
+	if i >= 0 {
+		s.open[l] = slices.Delete(s.open[l], i, i+1)
+	}
+	return i >= 0
+}
+
+// Door returns what a Redis client has: one node, which routes for it. It sends each call once.
+func (m *Machine) Door() command.Submitter {
+	return door{m, func(m *core.Member, calls []*command.Call) { m.Router.Submit(calls) }}
+}
+
+// Host is like Door, but goes straight to the node's own replicas. It is for reads, which need no token or date.
+func (m *Machine) Host() command.Submitter {
+	return door{m, func(m *core.Member, calls []*command.Call) { m.Host.Submit(calls) }}
+}
+
+type door struct {
+	*Machine
+	pass func(*core.Member, []*command.Call)
+}
+
+func (d door) Submit(calls []*command.Call) {
+	for _, call := range calls {
+		d.submit(call)
+	}
+}
+
+func (d door) submit(call *command.Call) {
+	c, l, finished := d.cluster, d.life, false
+	finish := func(after time.Duration, reply command.Reply) {
+		c.After(after, func() {
+			if !finished {
+				finished, call.Reply = true, reply
+				call.Finish(reply.Status)
+			}
+		})
+	}
+	if d.Member() == nil || !l.process.Running() {
+		finish(c.Net.Transit(), command.Reply{Status: command.Unavailable})
+		return
+	}
+	finish(clientTimeout, command.Reply{Status: command.Unknown})
+	sent := copyOf(call, func(answer *command.Call) {
+		if l.process.Alive() {
+			finish(c.Net.Transit(), answer.Reply)
+		}
+	})
+	d.Do(func(m *core.Member) { d.pass(m, []*command.Call{sent}) })
+}

@@ -1,0 +1,326 @@
+package cluster
+
+import (
+	"errors"
+	"log/slog"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/harness/sim/disk"
+	"github.com/larchkv/larch/internal/harness/sim/network"
+	"github.com/larchkv/larch/internal/harness/sim/world"
+	"github.com/larchkv/larch/internal/network/peer"
+	"github.com/larchkv/larch/internal/server/core"
+	"github.com/larchkv/larch/internal/storage/datadir"
+)
+
+const (
+	dataDir     = "/data"
+	logDir      = dataDir + "/log/"
+	mainPool    = "main"
+	flushPool   = "flush"
+	stewardPool = "steward"
+	joinRetry   = 500 * time.Millisecond
+
+	storeMemoryBytes = 16 << 20
+)
+
+// RunsDir is where a machine has the files of its ranges' trees.
+const RunsDir = dataDir + "/state/runs/"
+
+// ErrSync is for traps that fail a sync. A node may stop because of it.
+var ErrSync = errors.New("injected sync failure")
+
+// life is one run of a machine's process. It does what package node does for a real one.
+//
+// A killed process runs on to the end of its tasks, so each way out of it
+// (the disk, the marks, the network, the observer) is closed when it dies.
+type life struct {
+	machine    *Machine
+	cluster    *Cluster
+	process    *world.Process
+	main       sched.Pool // opens and joins
+	fs         *disk.FS
+	engine     *core.Engine
+	member     *core.Member
+	cpu, cpuAt time.Duration // used, and when that was last asked
+	mourn      []func()      // told when the process dies
+	// fetched holds the ranges that have asked for entries from the disk since they last applied any.
+	fetched map[keyspace.RangeID]bool
+}
+
+func begin(m *Machine) *life {
+	c := m.cluster
+	l := &life{machine: m, cluster: c, process: c.Spawn(c.Config.Drift * world.Pick(c.World, -1, 1, 2*c.Float64()-1))}
+	l.process.Latency, l.process.Lag, l.fetched = c.Config.Latency, l.lag, map[keyspace.RangeID]bool{}
+	l.main = l.process.Pool(mainPool, 1)
+	l.main.Submit(sched.Func(l.open))
+	return l
+}
+
+func (l *life) open() {
+	c, m := l.cluster, l.machine
+	mux := new(peer.Mux)
+	var port *network.Port
+	l.fs = m.Disk.Mount(l.useDisk)
+	e, err := core.Open(core.Config{
+		Config: datadir.Config{
+			FS: l.fs, Dir: dataDir, Marks: l, Runtime: l.process, Observer: l, Logger: l.logger(),
+			StartAnew: m.Damaged, Fatal: l.fatal, MemoryBytes: storeMemoryBytes, SegmentBytes: c.Config.SegmentBytes, TunePebble: tame,
+			OpenFiles: c.Config.OpenFiles,
+		},
+		Addr: m.Addr, Zone: m.zone, Host: c.Config.Host, Steward: c.Config.Steward, Mux: mux, CPUTime: l.cpuTime,
+		Connect: func(self datadir.Identity, book func(keyspace.NodeID) string) peer.Network {
+			if self.Node != m.ID {
+				c.Failf("%v came up as n%d", m, self.Node)
+			}
+			port = c.Net.Port(m.ID, l.process, mux)
+			port.Book, port.Addr = book, m.Addr
+			return port
+		},
+		OnSuperseded: l.renew,
+		OnMember: func(member *core.Member) {
+			if l.process.Alive() {
+				l.member, m.Joined = member, true
+				m.listen(port)
+			}
+		},
+	})
+	l.engine = e
+	if err != nil {
+		refused := l.process.Alive() && m.Damaged && !errors.Is(err, ErrSync) && strings.Contains(err.Error(), "empty the folder")
+		l.fatal(err)
+		if refused {
+			c.Logf("the operator empties %v's folder, as the message says", m)
+			m.Disk = disk.New()
+		}
+		return
+	}
+	l.process.After(joinRetry, l.askToJoin)
+}
+
+// tame leaves Pebble nothing to do in the background but delete files, so that
+// it works only while a task waits for it.
+func tame(o *pebble.Options) {
+	o.DisableAutomaticCompactions, o.DisableTableStats = true, true
+	o.CompactionConcurrencyRange = func() (int, int) { return 1, 1 }
+	o.L0StopWritesThreshold = math.MaxInt32
+	o.MemTableSize = 64 << 20 // memtables start small whatever this is, and half of it would start a flush
+}
+
+// askToJoin asks any node to admit this one, until it is a member that knows its cluster; and then while it misses a neighbour.
+// All machines are each other's seeds, but a staged copy has its own, and tells its address only to those.
+func (l *life) askToJoin() {
+	l.process.After(joinRetry, l.askToJoin)
+	if l.member != nil && len(l.member.Silent()) == 0 && l.member.Directory.Fleet().Replicas > 0 {
+		return
+	}
+	l.main.Submit(sched.Func(func() {
+		profile, err := l.engine.Profile()
+		if err != nil {
+			l.fatal(err)
+			return
+		}
+		asked, seeds := l.cluster.Any(), l.machine.seeds
+		if seeds != nil && l.cluster.Chance(0.9) {
+			asked = world.Pick(l.cluster.World, seeds...)
+		}
+		if seeds != nil && !slices.Contains(seeds, asked) {
+			profile.Addresses = nil
+		}
+		asked.Do(func(sponsor *core.Member) { sponsor.Directory.Admit(profile, l.welcomed) })
+	}))
+}
+
+func (l *life) welcomed(w directory.Welcome, err error) {
+	if err != nil {
+		return
+	}
+	l.main.Submit(sched.Func(func() {
+		if err := l.engine.Join(w); err != nil {
+			l.fatal(err)
+		}
+	}))
+}
+
+// renew starts the process again, as a real one does of itself. That takes a while, or two clones would take turns all the time.
+func (l *life) renew() {
+	if m := l.machine; l.process.Alive() {
+		l.cluster.Logf("%v hears of a later copy of itself", m)
+		m.Superseded++
+		m.Kill()
+		l.cluster.After(l.cluster.Between(time.Millisecond, 500*time.Millisecond), m.Start)
+	}
+}
+
+// fatal stops the process, which something restarts after a while, as a service manager would.
+func (l *life) fatal(err error) {
+	if !l.process.Alive() {
+		return
+	}
+	c, m := l.cluster, l.machine
+	if !errors.Is(err, ErrSync) && !m.Damaged {
+		c.Failf("%v stopped on a sound disk: %w", m, err)
+	}
+	c.Logf("%v stops: %v", m, err)
+	m.Kill()
+	c.After(c.Spread(10*time.Millisecond, 2*time.Second), m.Start)
+}
+
+func (l *life) end() {
+	l.process.Kill(func() {
+		if l.engine != nil {
+			_ = l.engine.Close() // only to free Pebble's memory: the files are no longer the disk's
+		}
+	})
+	for _, f := range l.mourn {
+		f()
+	}
+}
+
+// Event implements observe.Observer.
+func (l *life) Event(e observe.Event, id keyspace.RangeID) {
+	if !l.process.Alive() {
+		return
+	}
+	if l.cluster.Tracing() && e != observe.ApplyStarting && e != observe.RowFetched {
+		l.cluster.Logf("%v r%d %s", l.machine, id, e)
+	}
+	if l.machine.Events[e]++; id == keyspace.DirectoryRange {
+		l.machine.DirectoryEvents[e]++
+	}
+	if e == observe.CompactionSynced {
+		l.notePressure()
+	}
+	if !l.machine.staged() { // copies that run apart have a history of their own
+		l.cluster.audit.event(l.machine, e, id)
+	}
+	_ = l.machine.reach(e, id) // only a sync can fail
+	if slices.Contains(StallPoints, e) {
+		l.hiccup()
+	}
+	l.slowReplay(e, id)
+}
+
+// These are counted beside a node's own events.
+const (
+	JournalOverBudget observe.Event = "journal-over-budget"
+	FilesOverLimit    observe.Event = "files-over-limit" // so some must be closed and opened again
+)
+
+func (l *life) notePressure() {
+	const leastOpenFiles = 16 // a store keeps these, whatever its limit
+	if l.member != nil && l.member.Host.Stats().Swamped {
+		l.machine.Events[JournalOverBudget]++
+	}
+	if names, _ := l.fs.List(RunsDir); l.cluster.Config.OpenFiles != 0 && len(names) > 2*leastOpenFiles {
+		l.machine.Events[FilesOverLimit]++
+	}
+}
+
+func (l *life) slowReplay(e observe.Event, id keyspace.RangeID) {
+	switch {
+	case e == observe.LogFetched:
+		l.fetched[id] = true
+	case e == observe.ApplyStarting && l.fetched[id]:
+		delete(l.fetched, id)
+		if l.machine.SlowReplay > 0 {
+			l.cluster.Sleep(l.machine.SlowReplay)
+		}
+	}
+}
+
+func (l *life) cpuTime() time.Duration {
+	now := l.process.Now()
+	l.cpu += time.Duration(float64(now-l.cpuAt) * l.machine.Busy * float64(l.cluster.Config.Host.Cores))
+	l.cpuAt = now
+	return l.cpu
+}
+
+// lag is the process's Lag.
+func (l *life) lag(pool string) time.Duration {
+	if pool == flushPool {
+		return l.machine.LateFlush
+	}
+	if pool == "fetch" || pool == "apply" {
+		return l.machine.Strain
+	}
+	return 0
+}
+
+// hiccup may let other tasks overtake this one, as a preemption would.
+func (l *life) hiccup() {
+	if c := l.cluster; c.CanStall() && c.Chance(c.Config.Hiccups) {
+		c.Sleep(c.Spread(10*time.Microsecond, 30*time.Millisecond))
+	}
+}
+
+// Took implements observe.Observer.
+func (l *life) Took(stage observe.Stage, _ time.Duration) {
+	if stage == observe.Flush {
+		l.hiccup()
+	}
+}
+
+// useDisk is the process's disk.Hook.
+func (l *life) useDisk(op disk.Op, path string) error {
+	inLog := strings.HasPrefix(path, logDir)
+	if !inLog && !strings.HasPrefix(path, RunsDir) && (op == disk.Read || op == disk.Remove) {
+		return nil // Pebble does these at times of its own choosing
+	}
+	c, m := l.cluster, l.machine
+	if !l.process.Alive() || c.founding {
+		return nil
+	}
+	if c.Working() == nil {
+		c.Failf("%v waited for its disk (%s %s) in a timer or a network reader", m, op, path)
+		return nil
+	}
+	if op == disk.Read {
+		return nil
+	}
+	_ = m.reach(DiskOp, 0) // only a sync can fail
+	if !inLog || !l.process.Alive() || !c.CanStall() {
+		return nil
+	}
+	switch op {
+	case disk.Sync:
+		c.Sleep(max(m.SlowSync, c.Spread(c.Config.SyncTime/10, c.Config.SyncTime)))
+		if l.process.Alive() {
+			return m.reach(LogSync, 0)
+		}
+	case disk.Synced:
+		return m.reach(LogSynced, 0)
+	}
+	return nil
+}
+
+func (l *life) logger() *slog.Logger {
+	if !l.cluster.Tracing() {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(l, &slog.HandlerOptions{
+		ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+			if a.Key == slog.TimeKey {
+				return slog.Attr{}
+			}
+			return a
+		},
+	}))
+}
+
+// Write puts the process's log into the trace.
+func (l *life) Write(line []byte) (int, error) {
+	if l.process.Alive() {
+		l.cluster.Logf("%v %s", l.machine, strings.TrimSpace(string(line)))
+	}
+	return len(line), nil
+}

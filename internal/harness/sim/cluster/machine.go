@@ -1,0 +1,267 @@
+package cluster
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/harness/sim/disk"
+	"github.com/larchkv/larch/internal/harness/sim/network"
+	"github.com/larchkv/larch/internal/harness/sim/world"
+	"github.com/larchkv/larch/internal/multiraft/host"
+	"github.com/larchkv/larch/internal/server/core"
+	"github.com/larchkv/larch/internal/storage/datadir"
+)
+
+// Machine is a disk, a page cache and at most one process.
+type Machine struct {
+	ID   keyspace.NodeID
+	Addr string // see Readdress
+	// Disk may be harmed or replaced while there is no process.
+	Disk *disk.Disk
+	// Damaged excuses the process for stopping over what it finds on the disk.
+	Damaged bool
+	// Joined means that one of its processes has been a member.
+	Joined bool
+	// Scrapped means that the machine will never start again.
+	Scrapped bool
+	// SlowSync, unless zero, is how long a sync of the log takes.
+	SlowSync time.Duration
+	// SlowReplay, unless zero, is how long it takes to apply each batch of entries that is read back from the log.
+	SlowReplay time.Duration
+	// LateFlush, unless zero, is how long a flush of the state waits before it begins.
+	LateFlush time.Duration
+	// Busy is the share of its cores that the process says it uses.
+	Busy float64
+	// Strain, unless zero, is how long each task of the fetch and apply workers takes, which limits what the machine can serve.
+	Strain time.Duration
+	// Superseded counts the times that the machine's processes have heard of a later copy of their folder.
+	Superseded int
+	// Events counts what the machine's processes have raised.
+	Events map[observe.Event]int
+	// DirectoryEvents counts those of them that concerned the directory range.
+	DirectoryEvents map[observe.Event]int
+
+	cluster *Cluster
+	zone    string
+	marks   marks
+	box     string
+	left    map[string]box
+	cloned  bool       // it is not one of Machines, but a second copy of one
+	seeds   []*Machine // of a copy that has an address of its own; see Stage
+	life    *life      // nil while there is no process
+	traps   []*Trap
+}
+
+func (m *Machine) String() string {
+	if m.cloned {
+		return fmt.Sprint("n", m.ID, "'")
+	}
+	return fmt.Sprint("n", m.ID)
+}
+
+// Process returns the machine's process, or nil.
+func (m *Machine) Process() *world.Process {
+	if m.life == nil {
+		return nil
+	}
+	return m.life.process
+}
+
+// Member returns the node that the machine runs, or nil if it is down or has yet to join.
+func (m *Machine) Member() *core.Member {
+	if m.life == nil {
+		return nil
+	}
+	return m.life.member
+}
+
+// Ready is the machine's /readyz.
+func (m *Machine) Ready() bool {
+	return m.Member() != nil && m.Member().Ready() && m.Member().Readiness.Obstacle() == nil
+}
+
+// Replicas describes the machine's replicas, of which it has none while it is down.
+func (m *Machine) Replicas() []host.Status {
+	if m.Member() == nil {
+		return nil
+	}
+	return m.Member().Host.Replicas()
+}
+
+// Replica describes one of Replicas.
+func (m *Machine) Replica(id keyspace.RangeID) (host.Status, bool) {
+	if m.Member() == nil {
+		return host.Status{}, false
+	}
+	return m.Member().Host.Replica(id)
+}
+
+// Do calls f within the machine's process, as a door would, if it has one that is a member.
+func (m *Machine) Do(f func(*core.Member)) {
+	if member := m.Member(); member != nil {
+		m.Process().Post(0, func() { f(member) })
+	}
+}
+
+// Start starts the process, if there is none.
+func (m *Machine) Start() {
+	if m.life == nil && !m.Scrapped {
+		m.cluster.Logf("%v starts", m)
+		m.refuse()
+		m.life = begin(m)
+	}
+}
+
+// Stutter stops and resumes the process in turn, for a spell each, until mend is called.
+func (m *Machine) Stutter(spell time.Duration) (mend func()) {
+	mended := false
+	var stop func()
+	stop = func() {
+		if mended {
+			return
+		}
+		if p := m.Process(); p != nil && p.Running() {
+			p.Pause()
+			m.cluster.After(spell, p.Resume)
+		}
+		m.cluster.After(2*spell, stop)
+	}
+	stop()
+	return func() { mended = true }
+}
+
+// Kill ends the process at this very instruction. The page cache and the marks stay.
+func (m *Machine) Kill() {
+	if m.life != nil {
+		m.cluster.Logf("%v is killed", m)
+		m.stop()
+		m.refuse()
+	}
+}
+
+func (m *Machine) listen(port *network.Port) {
+	switch {
+	case m.staged():
+		port.ListenAsCopy()
+	case m.cloned:
+		port.ListenAsClone()
+	default:
+		port.Listen()
+	}
+}
+
+// refuse has the network turn away what is sent to the machine. A clone just falls silent.
+func (m *Machine) refuse() {
+	if !m.cloned {
+		m.cluster.Net.Refuse(m.ID)
+	}
+}
+
+// LosePower ends the process without a word to anyone, tears what is not synced, and loses the marks.
+func (m *Machine) LosePower() {
+	m.reboot()
+	m.Disk.LosePower(m.cluster.Uint64())
+}
+
+// LoseUnsynced is LosePower at its harshest.
+func (m *Machine) LoseUnsynced() {
+	m.reboot()
+	m.Disk.LoseUnsynced()
+}
+
+func (m *Machine) reboot() {
+	m.cluster.Logf("%v loses power", m)
+	if m.life != nil {
+		m.stop()
+	}
+	m.marks = marks{}
+}
+
+func (m *Machine) stop() {
+	m.Disk.Unmount()
+	m.life.end()
+	m.life = nil
+}
+
+// Points in the use of a disk, at which a Trap can be set as at any other event.
+const (
+	// DiskOp comes before any write, sync or change of name, and after any sync. Locks may be held.
+	DiskOp observe.Event = "disk-op"
+	// LogSync comes before a sync of a log segment, and LogSynced after it. No lock is held.
+	LogSync   observe.Event = "log-sync"
+	LogSynced observe.Event = "log-synced"
+)
+
+// StallPoints are the events at which a task holds no lock that another needs.
+var StallPoints = []observe.Event{
+	observe.ApplyStarting, observe.SplitStarting, observe.SplitStaged, observe.SplitCommitted, observe.SplitPublished,
+	observe.StateSaved, observe.SnapshotIngested, observe.RowFetched,
+	observe.CompactionWritten, observe.CompactionSynced, observe.CompactionCommitted, LogSync, LogSynced,
+}
+
+// CanStall reports whether a task that has reached one of StallPoints may wait. One that opens or founds a node may not.
+func (c *Cluster) CanStall() bool { return c.Working() != nil && c.Working().Name != mainPool }
+
+// Trap waits for an event on one machine, through restarts.
+type Trap struct {
+	Event observe.Event
+	Range keyspace.RangeID // zero for any
+	Skip  int              // that many are let by first
+	// Spring is called where the event is raised. An error from it fails a LogSync.
+	Spring func() error
+}
+
+// Set sets a trap.
+func (m *Machine) Set(t *Trap) (remove func()) {
+	m.traps = append(m.traps, t)
+	return func() { m.remove(t) }
+}
+
+// remove leaves the old slice as it was, since a task may be waiting in the middle of it.
+func (m *Machine) remove(t *Trap) {
+	m.traps = slices.DeleteFunc(slices.Clone(m.traps), func(o *Trap) bool { return o == t })
+}
+
+func (m *Machine) reach(e observe.Event, id keyspace.RangeID) error {
+	for _, t := range m.traps {
+		if t.Event != e || t.Range != 0 && t.Range != id {
+			continue
+		}
+		if t.Skip--; t.Skip >= 0 {
+			continue
+		}
+		m.remove(t)
+		m.cluster.Logf("%v springs a trap at %s", m, e)
+		return t.Spring()
+	}
+	return nil
+}
+
+// marks is a machine's memory of its stores.
+type marks map[uint64]*datadir.Progress
+
+// mark is one process's handle on one of them.
+type mark struct {
+	value   *datadir.Progress
+	process *world.Process
+}
+
+func (m mark) Get() datadir.Progress { return *m.value }
+func (mark) Close() error            { return nil }
+
+func (m mark) Set(p datadir.Progress) {
+	if m.process.Alive() {
+		*m.value = p
+	}
+}
+
+// Open implements datadir.Marks.
+func (l *life) Open(disk uint64) (datadir.Mark, error) {
+	if l.machine.marks[disk] == nil {
+		l.machine.marks[disk] = new(datadir.Progress)
+	}
+	return mark{l.machine.marks[disk], l.process}, nil
+}

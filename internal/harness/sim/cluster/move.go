@@ -1,0 +1,115 @@
+package cluster
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/harness/sim/disk"
+)
+
+// FirstBox names the hardware on which every node begins.
+const FirstBox = "a"
+
+// box is hardware that a node has left. It stays on, so it keeps its marks as well as its folder.
+type box struct {
+	disk  *disk.Disk
+	marks marks
+}
+
+// Left names the boxes that the node has been on, other than the one that it is on, in order.
+func (m *Machine) Left() []string { return slices.Sorted(maps.Keys(m.left)) }
+
+// MoveTo kills the process and copies its folder to another box, over any that is there.
+// That box has marks of its own: none, unless the node has been there before.
+func (m *Machine) MoveTo(name string) {
+	m.leaveFor(name, m.Disk.Copy)
+	m.cluster.Logf("%v's folder is copied to box %s", m, name)
+}
+
+// FallBackTo kills the process and returns to a box that the node has left, with the folder that it left there.
+func (m *Machine) FallBackTo(name string) {
+	m.leaveFor(name, func() *disk.Disk { return m.left[name].disk })
+	m.cluster.Logf("%v falls back to box %s", m, name)
+}
+
+func (m *Machine) leaveFor(name string, folder func() *disk.Disk) {
+	m.Kill()
+	m.left[m.box] = box{m.Disk, m.marks}
+	free := m.Disk.Free // a fault that is under way will put this back
+	m.box, m.Disk, m.marks = name, folder(), m.left[name].marks
+	m.Disk.Free = free
+	delete(m.left, name)
+	if m.marks == nil {
+		m.marks = marks{}
+	}
+}
+
+// Clone starts a copy of the node's folder, as it is at this instant, on another box. The node
+// goes on running. Peers hear both, and each sends to one of them: see network.Network.Divert.
+func (m *Machine) Clone() *Machine {
+	clone := &Machine{
+		ID: m.ID, Addr: m.Addr, Disk: m.Disk.Copy(), Events: m.Events, DirectoryEvents: m.DirectoryEvents,
+		cluster: m.cluster, zone: m.zone, marks: marks{}, cloned: true,
+	}
+	clone.Start()
+	return clone
+}
+
+// EndClone stops a clone for good, and gives its box a name by which the node can fall back to it.
+func (m *Machine) EndClone(clone *Machine, name string) {
+	clone.Kill()
+	clone.Scrapped = true
+	m.left[name] = box{clone.Disk, clone.marks}
+	for _, peer := range m.cluster.Machines {
+		m.cluster.Net.Divert(peer.ID, m.ID, false)
+	}
+}
+
+// Stage starts copies of some machines' folders, as they are at this instant, on other boxes and at other addresses.
+// Their seeds are each other, and any that are given. None looks for its original first, as a real process would.
+func (c *Cluster) Stage(originals []*Machine, seeds ...*Machine) (stop func()) {
+	var copies []*Machine
+	for _, m := range originals {
+		c.staged++
+		copies = append(copies, &Machine{
+			ID: m.ID, Addr: fmt.Sprint("staging", c.staged), Disk: m.Disk.Copy(),
+			Events: map[observe.Event]int{}, DirectoryEvents: map[observe.Event]int{},
+			cluster: c, zone: m.zone, marks: marks{}, cloned: true,
+		})
+	}
+	for _, m := range copies {
+		m.seeds = slices.Concat(copies, seeds)
+		m.Start()
+	}
+	return func() {
+		for _, m := range copies {
+			m.Kill()
+			m.Scrapped = true
+		}
+	}
+}
+
+func (m *Machine) staged() bool { return m.seeds != nil }
+
+// Readdress kills the processes of some machines, and gives each an address that none has had.
+func (c *Cluster) Readdress(machines ...*Machine) {
+	for _, m := range machines {
+		c.readdressed++
+		m.takeAddr(fmt.Sprint("a", c.readdressed))
+	}
+}
+
+// SwapAddresses kills the processes of two machines, and gives each the other's address.
+func (c *Cluster) SwapAddresses(a, b *Machine) {
+	addr := a.Addr
+	a.takeAddr(b.Addr)
+	b.takeAddr(addr)
+}
+
+func (m *Machine) takeAddr(addr string) {
+	m.Kill()
+	m.Addr = addr
+	m.cluster.Logf("%v now has the address %s", m, addr)
+}

@@ -1,0 +1,175 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/harness/sim/cluster"
+	"github.com/larchkv/larch/internal/harness/sim/disk"
+	"github.com/larchkv/larch/internal/harness/sim/world"
+	"github.com/larchkv/larch/internal/server/core"
+)
+
+// planHarm picks the one machine whose disk will come back empty, old, damaged
+// or not at all. A second could take a write's last copy, which no promise covers.
+func (r *run) planHarm() {
+	m := r.Any()
+	r.harmed = m
+	if len(r.Machines) > r.Config.Replicas && r.Chance(0.25) {
+		r.drained = true // or the rest might be too few
+		r.After(r.Between(0, r.plan.length-time.Millisecond), func() { r.scrap(m) })
+		return
+	}
+	if r.Chance(0.15) {
+		r.After(r.Between(0, r.plan.length-time.Millisecond), func() { r.clone(m) })
+		return
+	}
+	var old *disk.Disk
+	keep, harm := func() { old = m.Disk.Copy() }, func() { r.harm(m, old) }
+	if r.Chance(0.4) {
+		keep, harm = func() { r.moveToNewBox(m); m.Start() }, func() { r.fallBack(m) }
+	}
+	keepAt := r.Between(0, r.plan.length/2)
+	r.After(keepAt, keep)
+	for range 1 + r.IntN(3) {
+		r.After(r.Between(keepAt, r.plan.length-time.Millisecond), func() {
+			if r.Chance(0.5) {
+				r.forgetMajority(m, harm)
+			} else {
+				harm()
+				r.restart(m, "is down")
+			}
+		})
+	}
+}
+
+// forgetMajority is the hard case. m helps to make a majority that takes a write, and is then
+// harmed, and left alone with the minority that never saw the write.
+func (r *run) forgetMajority(m *cluster.Machine, harm func()) {
+	r.divide(r.RangeOf(r.load.AnyKey()).ID, m, func(s *schism) {
+		harm()
+		m.Start()
+		s.mend()
+		side := append(s.minority, m)
+		r.After(r.Between(time.Second, 5*time.Second), r.undoLater(r.Isolate(side...)))
+		r.later(r.Between(0, 200*time.Millisecond), func() { r.aimReads(s, side) })
+	})
+}
+
+// fallBack returns to a machine that m has left: usually to the folder that is there, but sometimes with the present one.
+func (r *run) fallBack(m *cluster.Machine) {
+	box := world.Pick(r.World, m.Left()...)
+	r.Logf("FAULT: %v returns to box %s", m, box)
+	world.Pick(r.World, m.FallBackTo, m.FallBackTo, m.FallBackTo, m.MoveTo)(box)
+}
+
+// clone runs a second copy of m beside it, with peers changing their minds about which is which. Then one of the two is stopped.
+func (r *run) clone(m *cluster.Machine) {
+	r.faults++
+	lasts := r.Between(200*time.Millisecond, 8*time.Second)
+	r.Logf("FAULT for %v: %v has a clone", lasts.Round(time.Millisecond), m)
+	clone := m.Clone()
+	r.After(lasts, r.undoLater(func() {
+		box := newBox(m)
+		m.EndClone(clone, box)
+		if r.Chance(0.5) {
+			m.FallBackTo(box)
+			m.Start()
+		}
+	}))
+	r.repeat(r.Spread(50*time.Millisecond, time.Second), func() {
+		if !clone.Scrapped {
+			r.Net.Divert(r.Any().ID, m.ID, r.Chance(0.6))
+			r.load.ReadAt(world.Pick(r.World, m, clone), r.load.AnyKey())
+		}
+	})
+}
+
+// scrap loses a machine for good. The operators then keep saying so until it is on record.
+func (r *run) scrap(m *cluster.Machine) {
+	r.fault(func() {}, "%v is gone for good", m)
+	m.LosePower()
+	m.Scrapped = true
+	removed := false
+	var remove func()
+	remove = func() {
+		if !removed {
+			r.Any().Do(func(member *core.Member) {
+				member.SetState(m.ID, directory.Removed, func(err error) { removed = removed || err == nil })
+			})
+			r.After(time.Second, remove)
+		}
+	}
+	r.After(r.Between(0, r.plan.length), remove)
+}
+
+func (r *run) harm(m *cluster.Machine, old *disk.Disk) {
+	world.Pick(r.World, m.Kill, m.LosePower)()
+	files := m.Disk.Files()
+	runs := slices.DeleteFunc(slices.Clone(files), func(file string) bool { return !strings.HasPrefix(file, cluster.RunsDir) })
+	if len(runs) > 0 && r.Chance(0.25) {
+		r.harmRun(m, world.Pick(r.World, runs...))
+		return
+	}
+	switch r.IntN(4) {
+	case 0:
+		m.Disk = disk.New()
+		r.Logf("FAULT: %v's disk is emptied", m)
+	case 1:
+		if len(files) > 0 {
+			file := world.Pick(r.World, files...)
+			m.Damaged = true
+			m.Disk.FlipBit(file, r.Uint64())
+			r.Logf("FAULT: %v has a bit flipped in %s", m, file)
+			break
+		}
+		fallthrough
+	default:
+		m.Disk = old.Copy()
+		m.Disk.Free = m.Disk.Size / 2
+		r.Logf("FAULT: %v's disk is put back to an old copy", m)
+	}
+}
+
+func (r *run) harmRun(m *cluster.Machine, file string) {
+	m.Damaged = true
+	m.Events[RunHarmed]++
+	if r.Chance(0.3) {
+		m.Disk.Lose(file)
+		r.Logf("FAULT: %v has lost %s", m, file)
+	} else {
+		m.Disk.FlipBit(file, r.Uint64())
+		r.Logf("FAULT: %v has a bit flipped in %s", m, file)
+	}
+}
+
+// excuseLostWitness acts as the operator in the one case that needs one. A
+// machine that lost power cannot know that its disk is current until its peers
+// vouch, and one whose disk was harmed may never be able to. What that one said
+// before is passed on as testimony, so a replica may be waiting for it through another.
+func (r *run) excuseLostWitness() {
+	const patience = 20 * time.Second
+	if r.harmed == nil || r.Now() < r.calm+patience {
+		return
+	}
+	shared := map[keyspace.RangeID]bool{} // by any replica's account, since the one that waits may be behind
+	for _, m := range r.Machines {
+		for _, s := range m.Replicas() {
+			if _, member := s.Range.On(r.harmed.ID); member {
+				shared[s.Range.ID] = true
+			}
+		}
+	}
+	for _, m := range r.Machines {
+		for _, s := range m.Replicas() {
+			if m != r.harmed && (shared[s.Range.ID] && len(s.Waiting) > 0 || slices.Contains(s.Waiting, r.harmed.ID)) {
+				r.Logf("the operator tells %v not to wait in r%d", m, s.Range.ID)
+				m.Events[OperatorNeeded]++
+				m.Do(func(member *core.Member) { member.Host.StopWaiting(s.Range.ID, func(error) {}) })
+			}
+		}
+	}
+}

@@ -1,0 +1,162 @@
+package sim
+
+import (
+	"fmt"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/cluster/rebalancer"
+	"github.com/larchkv/larch/internal/harness/sim/cluster"
+	"github.com/larchkv/larch/internal/harness/sim/network"
+	"github.com/larchkv/larch/internal/harness/sim/world"
+	"github.com/larchkv/larch/internal/multiraft/host"
+)
+
+// An ordinary seed is short and never idle, so its processes seldom disagree about
+// the time by an id window. Here they nearly always do: long quiet spells and
+// outages set cluster time back, while clients and some nodes live on.
+func TestNoWriteAppliesTwiceWhileClocksDisagree(t *testing.T) {
+	seeds := uint64(40)
+	if testing.Short() {
+		seeds = 4
+	}
+	for seed := range seeds {
+		if err := newTimeWarp(seed).run(); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// warpWindow is the id window. Half of it lets a caller time out once, and repeat its id.
+const warpWindow = 8 * time.Second
+
+type timeWarp struct {
+	*cluster.Cluster
+	clients []command.Submitter
+	writes  []*bump
+	quietAt time.Duration // when the last fault ends
+}
+
+// bump adds one to a key of its own.
+type bump struct {
+	command.Request
+	done, doubt bool
+}
+
+func newTimeWarp(seed uint64) *timeWarp {
+	host, tending := host.DefaultTuning(2, 1<<20), rebalancer.DefaultTuning()
+	host.IDWindow, tending.Still, tending.VerifyPeriod = warpWindow, true, 0
+	c := cluster.Found(world.New(seed, nil), cluster.Config{
+		Nodes: 4, Replicas: 3, Zones: 1, Host: host, Steward: tending, SegmentBytes: 64 << 10,
+		Weather: network.Weather{Delay: time.Millisecond}, Latency: 50 * time.Microsecond, SyncTime: time.Millisecond, Drift: 0.0005,
+	})
+	return &timeWarp{Cluster: c, clients: []command.Submitter{c.NewClient(), c.NewClient()}}
+}
+
+func (w *timeWarp) run() error {
+	defer w.Close()
+	for range 3 {
+		w.Run(w.upTo(10))
+		world.Pick(w.World, w.outage, w.outage, w.holdOne, w.pauseOne)()
+		w.Run(2 * time.Second)
+		w.volley()
+	}
+	w.Run(max(w.quietAt, w.Net.LastRequest, w.Now()) - w.Now() + warpWindow)
+	w.Settle(w.Now()+recoveryLimit, w.Lagging)
+	for _, b := range w.writes {
+		if n := w.count(b); n > 1 || b.done && n == 0 || !b.done && !b.doubt && n != 0 {
+			w.Failf("%s was applied %d times (answered: %v, in doubt: %v)", b.Key, n, b.done, b.doubt)
+		}
+	}
+	return w.Failure()
+}
+
+// upTo draws a time of at most that many windows.
+func (w *timeWarp) upTo(windows time.Duration) time.Duration { return w.Between(0, windows*warpWindow) }
+
+func (w *timeWarp) undoWithin(windows time.Duration, undo func()) {
+	lasts := w.upTo(windows)
+	w.quietAt = max(w.quietAt, w.Now()+lasts)
+	w.After(lasts, undo)
+}
+
+// outage restarts every machine, or all but one, which the others then do not hear for long.
+func (w *timeWarp) outage() {
+	survivor := world.Pick(w.World, nil, w.Any())
+	for _, m := range w.Machines {
+		if m == survivor {
+			w.hold(m)
+		} else {
+			m.Kill()
+		}
+	}
+	w.Run(w.upTo(4))
+	for _, m := range w.Machines {
+		m.Start()
+	}
+}
+
+func (w *timeWarp) holdOne() { w.hold(w.Any()) }
+
+func (w *timeWarp) hold(from *cluster.Machine) {
+	for _, to := range w.Machines {
+		w.undoWithin(12, w.Net.Hold(from.ID, to.ID))
+	}
+}
+
+func (w *timeWarp) pauseOne() {
+	p := w.Any().Process()
+	p.Pause()
+	w.undoWithin(4, p.Resume)
+}
+
+// volley sends writes at one moment, before any answer can correct a clock. Those of clients are held up on their way.
+func (w *timeWarp) volley() {
+	for _, client := range w.clients {
+		w.ask(client, command.Request{Key: "k", Commands: []command.Command{{Op: command.Get}}}) // to find the leader
+	}
+	for range 40 {
+		b := &bump{Request: command.Request{Key: fmt.Sprint("k", len(w.writes))}}
+		b.Commands = []command.Command{world.Pick(w.World,
+			command.Command{Op: command.Incr, N: 1}, command.Command{Op: command.StockAdd, N: 1, ID: "id"})}
+		w.writes, w.HoldUp = append(w.writes, b), w.upTo(12)
+		w.send(b, w.Now())
+	}
+	w.HoldUp = 0
+}
+
+// send repeats a command with an id as a caller may: by any way, while the id is sure to be remembered.
+func (w *timeWarp) send(b *bump, first time.Duration) {
+	via := world.Pick(w.World, w.Any().Door(), world.Pick(w.World, w.clients...))
+	via.Submit([]*command.Call{{Request: b.Request, Caller: command.CallerFunc(func(c *command.Call) {
+		b.done = b.done || c.Status == command.Done
+		b.doubt = b.doubt || c.Status == command.Unknown || c.Status == command.Stale
+		if c.Status == command.Unknown && b.Commands[0].ID != "" && w.Now()-first < warpWindow/2 {
+			w.After(0, func() { w.send(b, first) })
+		}
+	})}})
+}
+
+func (w *timeWarp) ask(via command.Submitter, q command.Request) *command.Call {
+	answered := false
+	call := &command.Call{Request: q, Caller: command.CallerFunc(func(*command.Call) { answered = true })}
+	via.Submit([]*command.Call{call})
+	w.Require("an answer comes", recoveryLimit, func() bool { return answered })
+	return call
+}
+
+func (w *timeWarp) count(b *bump) int64 {
+	read := command.Command{Op: command.StockGet}
+	if b.Commands[0].Op == command.Incr {
+		read.Op = command.Get
+	}
+	call := w.ask(w.clients[0], command.Request{Key: b.Key, Commands: []command.Command{read}})
+	if call.Status != command.Done || len(call.Results) == 0 {
+		w.Failf("a healthy cluster answered a read with %v", call.Status)
+		return 0
+	}
+	plain, _ := strconv.ParseInt(call.Results[0].Value, 10, 64) // a missing key counts zero
+	return plain + call.Results[0].N
+}

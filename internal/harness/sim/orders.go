@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/harness/sim/world"
+	"github.com/larchkv/larch/internal/server/core"
+)
+
+// orderKinds are what operators do, at the worst of times, on top of what the stewards do unasked.
+var orderKinds = []func(*run){
+	(*run).split, (*run).transfer, (*run).verify, (*run).changeMember, (*run).relocate, (*run).drain, (*run).grow,
+}
+
+func (r *run) order() {
+	r.load.Burst(r.IntN(4))
+	world.Pick(r.World, r.plan.orderKinds...)(r)
+}
+
+// atLeader gives an order to the leader of a range, if it has one.
+func (r *run) atLeader(id keyspace.RangeID, f func(*core.Member, *keyspace.Descriptor)) {
+	if leader, s := r.Leader(id); leader != nil {
+		leader.Do(func(m *core.Member) { f(m, s.Range) })
+	}
+}
+
+func (r *run) anyRange() keyspace.RangeID { return world.Pick(r.World, r.Ranges()...).ID }
+
+// told returns a callback that puts an order's outcome in the trace.
+func (r *run) told(format string, args ...any) func(error) {
+	r.Logf("order: "+format, args...)
+	return func(err error) { r.Logf("order: "+format+": %v", append(args, err)...) }
+}
+
+func (r *run) split() { r.splitAt(r.load.AnyKey()) }
+
+func (r *run) splitAt(key string) {
+	r.atLeader(r.RangeOf(key).ID, func(m *core.Member, d *keyspace.Descriptor) {
+		m.Split(key, r.told("split r%d at %s", d.ID, key))
+	})
+}
+
+func (r *run) transfer() {
+	r.atLeader(r.anyRange(), func(m *core.Member, d *keyspace.Descriptor) {
+		to := world.Pick(r.World, d.Members...).Node
+		r.Logf("order: hand r%d to n%d", d.ID, to)
+		m.Host.Transfer(d.ID, to)
+	})
+}
+
+func (r *run) verify() { r.Verify(r.anyRange(), func(bool) {}) }
+
+// changeMember starts a move that the steward has to finish or take back. It never leaves too few voters.
+func (r *run) changeMember() {
+	to := r.Any().Member()
+	if to == nil {
+		return
+	}
+	r.atLeader(r.anyRange(), func(m *core.Member, d *keyspace.Descriptor) {
+		change := keyspace.Change{Step: keyspace.AddLearner, Node: to.Node, Store: to.Store}
+		switch member, ok := d.On(to.Node); {
+		case ok && member.Learner:
+			change.Step = world.Pick(r.World, keyspace.Promote, keyspace.RemoveLearner)
+		case ok && d.Voters() > r.Config.Replicas:
+			change.Step = keyspace.Demote
+		case ok:
+			return
+		}
+		m.Host.Change(d.ID, d.Epoch, change, r.told("%v: step %d for n%d", d, change.Step, to.Node))
+	})
+}
+
+// drain empties a node for a while, if the others can take its replicas.
+func (r *run) drain() {
+	if len(r.Machines) == r.Config.Replicas || r.drained {
+		return
+	}
+	r.drained = true
+	node := r.Any().ID
+	r.Any().Do(func(m *core.Member) { m.SetState(node, directory.Draining, r.told("drain n%d", node)) })
+	r.After(r.Between(time.Second, r.plan.length), func() {
+		r.Any().Do(func(m *core.Member) { m.SetState(node, directory.Active, r.told("undrain n%d", node)) })
+	})
+}
+
+func (r *run) grow() {
+	if len(r.Machines) == r.Config.Nodes && r.Chance(0.3) {
+		r.Add().Start()
+	}
+}

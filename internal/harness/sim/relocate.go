@@ -1,0 +1,129 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/harness/sim/cluster"
+	"github.com/larchkv/larch/internal/harness/sim/world"
+	"github.com/larchkv/larch/internal/server/core"
+)
+
+// relocationLimit is how long the operators persist with a move.
+const relocationLimit = 3 * time.Second
+
+// relocate moves a range to wholly other nodes, or as nearly as there are any. Often the range has
+// only just split, and often the nodes that it has left then crash, with all that still unflushed.
+func (r *run) relocate() {
+	if r.relocating > r.Now() {
+		return // two at once would mostly get in each other's way
+	}
+	r.relocating = r.Now() + relocationLimit
+	d := r.RangeOf(r.load.AnyKey())
+	if r.Chance(0.7) {
+		for _, m := range r.machinesOf(d) {
+			r.delayFlushes(m, r.Between(time.Second, relocationLimit))
+		}
+	}
+	// The range that moves is the parent of the last split, which may be the child of the first.
+	start, span := d.Start, d.Span
+	split := func() {
+		start, span.Start = span.Start, r.load.KeyIn(span)
+		r.splitAt(span.Start)
+	}
+	const gap = 100 * time.Millisecond
+	splits := world.Pick(r.World, 0, 1, 1, 2, 2)
+	for i := range splits {
+		r.later(time.Duration(i)*gap, split)
+	}
+	r.later(time.Duration(splits)*gap, func() { r.moveAway(r.RangeOf(start)) })
+}
+
+func (r *run) moveAway(d *keyspace.Descriptor) {
+	old := r.machinesOf(d)
+	to := append(r.shuffled(without(r.Machines, old)), r.shuffled(old)...)[:r.Config.Replicas]
+	r.Logf("order: move r%d to %v", d.ID, to)
+	unstall := func() {}
+	if r.Chance(0.7) {
+		unstall = r.undoLater(r.StallStewards())
+		r.After(relocationLimit, unstall)
+	}
+	r.when(relocationLimit, func() bool { return r.stepTowards(d.ID, to) }, func() {
+		unstall()
+		r.relocating = 0
+		r.Logf("order: r%d has moved to %v", d.ID, to)
+		if r.Chance(0.7) {
+			for _, m := range without(old, to) {
+				r.later(r.Spread(time.Millisecond, 300*time.Millisecond), func() { _ = r.crash(m) })
+			}
+		}
+	})
+}
+
+// stepTowards orders the next step of a move, and reports whether none is left. It never leaves too few voters.
+func (r *run) stepTowards(id keyspace.RangeID, to []*cluster.Machine) (arrived bool) {
+	leader, s := r.Leader(id)
+	if leader == nil {
+		return false
+	}
+	d := s.Range
+	for _, m := range to {
+		if _, ok := d.On(m.ID); !ok {
+			r.change(d, keyspace.AddLearner, m)
+			return false
+		}
+	}
+	for _, m := range to {
+		if member, _ := d.On(m.ID); member.Learner {
+			if _, landed := m.Replica(id); landed {
+				r.change(d, keyspace.Promote, m)
+			}
+			return false
+		}
+	}
+	for _, m := range r.machinesOf(d) {
+		switch member, _ := d.On(m.ID); {
+		case slices.Contains(to, m):
+			continue
+		case m == leader:
+			leader.Do(func(m *core.Member) { m.Host.Transfer(id, to[0].ID) })
+		case member.Learner:
+			r.change(d, keyspace.RemoveLearner, m)
+		default:
+			r.change(d, keyspace.Demote, m)
+		}
+		return false
+	}
+	return true
+}
+
+// change orders one step, which is refused if d is out of date. Only a running node can be added.
+func (r *run) change(d *keyspace.Descriptor, step keyspace.Step, m *cluster.Machine) {
+	change := keyspace.Change{Step: step, Node: m.ID}
+	if member := m.Member(); member != nil {
+		change.Store = member.Store
+	} else if step == keyspace.AddLearner {
+		return
+	}
+	r.atLeader(d.ID, func(leader *core.Member, _ *keyspace.Descriptor) {
+		leader.Host.Change(d.ID, d.Epoch, change, r.told("%v: step %d for %v", d, step, m))
+	})
+}
+
+func (r *run) machinesOf(d *keyspace.Descriptor) (machines []*cluster.Machine) {
+	for _, member := range d.Members {
+		machines = append(machines, r.Machine(member.Node))
+	}
+	return machines
+}
+
+func (r *run) shuffled(machines []*cluster.Machine) []*cluster.Machine {
+	machines = slices.Clone(machines)
+	r.Shuffle(len(machines), func(i, j int) { machines[i], machines[j] = machines[j], machines[i] })
+	return machines
+}
+
+func without(machines, some []*cluster.Machine) []*cluster.Machine {
+	return slices.DeleteFunc(slices.Clone(machines), func(m *cluster.Machine) bool { return slices.Contains(some, m) })
+}

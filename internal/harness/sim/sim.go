@@ -1,0 +1,231 @@
+// Package sim turns a seed into a cluster, a workload and a run of bad luck,
+// and says whether Larch kept its promises.
+//
+// The nodes are the production engine on the real log and real Pebble. Below
+// them, packages world, network and disk stand in for the operating system; one
+// seed gives one run, event for event. Packages cluster and workload check
+// invariants throughout and the history at the end.
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/harness/sim/cluster"
+	"github.com/larchkv/larch/internal/harness/sim/workload"
+	"github.com/larchkv/larch/internal/harness/sim/world"
+)
+
+const (
+	// recoveryLimit is the promise: this long after the faults end, every replica applies new writes.
+	recoveryLimit = 60 * time.Second
+	// tidyLimit is how much longer it may take to replace lost replicas and remove spare ones.
+	tidyLimit = 3 * time.Minute
+	// expiryLimit is the promise of how late a hold may expire on a healthy cluster.
+	expiryLimit = 2 * time.Second
+	// minCommands is how many commands every seed has answered.
+	minCommands = 1000
+)
+
+// Result is what came of one seed.
+type Result struct {
+	Seed     uint64
+	Failure  string // empty if the seed passed
+	Digest   uint64 // of every event and message
+	Commands int    // answered
+	Faults   int
+	Elapsed  time.Duration // virtual
+	Recovery time.Duration // from the end of the faults until every replica applied a new write
+	Events   map[observe.Event]int
+}
+
+// run is one seed under way.
+type run struct {
+	*cluster.Cluster
+	plan   plan
+	load   *workload.Workload
+	storm  bool     // faults and traffic are being drawn
+	undos  []func() // of the faults so far; each does nothing the second time
+	faults int
+	calm   time.Duration // when the storm ended
+	// lateStop is when a node that was told to stop during the storm last did so after it.
+	lateStop time.Duration
+
+	mark    *cluster.Machine // the one that was ambushed, if the fault being started is an ambush
+	harmed  *cluster.Machine // nil if every disk is sound
+	drained bool
+	staging bool // copies of folders are running
+	// unmounted are the machines that run on empty folders for now.
+	unmounted []*cluster.Machine
+	// relocating is until when the operators are busy with a move.
+	relocating time.Duration
+	saleEnds   time.Duration
+}
+
+// Run runs one seed. If trace is not nil, the story of the run is written to it.
+func Run(seed uint64, trace io.Writer) Result {
+	w := world.New(seed, trace)
+	r := &run{plan: drawPlan(w)}
+	w.Logf("seed %d: %+v", seed, r.plan)
+	r.Cluster = cluster.Found(w, r.plan.Config)
+	r.load = workload.New(r.Cluster, r.plan.keys)
+
+	r.weatherStorm()
+	r.recover()
+	recovery := r.Now() - r.calm
+	r.Settle(r.Now()+tidyLimit, r.Untidy)
+	r.Require("every node is ready", tidyLimit, r.AllReady)
+	r.inspect()
+	r.requireNoneDisplaced()
+
+	result := Result{
+		Seed: seed, Digest: w.Digest(), Commands: r.load.Answered, Faults: r.faults,
+		Elapsed: w.Now(), Recovery: recovery, Events: map[observe.Event]int{},
+	}
+	for _, m := range r.Machines {
+		for e, n := range m.Events {
+			result.Events[e] += n
+		}
+	}
+	if r.Close(); w.Failure() != nil {
+		result.Failure = w.Failure().Error()
+	}
+	return result
+}
+
+// weatherStorm runs traffic, operators and faults side by side, and then ends every fault.
+func (r *run) weatherStorm() {
+	p := &r.plan
+	r.storm = true
+	r.repeat(p.length*time.Duration(p.burst+1)/(2*minCommands), func() { r.load.Burst(1 + r.IntN(p.burst)) })
+	r.repeat(p.length/time.Duration(p.orders), r.order)
+	for range p.faults {
+		r.After(r.Between(0, p.length), r.strike)
+	}
+	if p.harms {
+		r.planHarm()
+	}
+	r.Run(p.length)
+
+	r.Logf("the faults end")
+	r.storm, r.calm = false, r.Now()
+	for _, undo := range r.undos {
+		undo()
+	}
+	r.Net.Loss, r.Net.Repeat, r.Net.Straggle = 0, 0, 0
+	for _, m := range r.Machines {
+		m.Start()
+	}
+}
+
+// repeat calls f at random moments, that far apart on average, while the storm lasts.
+func (r *run) repeat(gap time.Duration, f func()) {
+	r.later(time.Duration(r.ExpFloat64()*float64(gap)), func() {
+		f()
+		r.repeat(gap, f)
+	})
+}
+
+// later calls f after d, if the storm lasts that long.
+func (r *run) later(d time.Duration, f func()) {
+	r.After(d, func() {
+		if r.storm {
+			f()
+		}
+	})
+}
+
+// when calls f once ready is true, unless patience or the storm runs out first.
+func (r *run) when(patience time.Duration, ready func() bool, f func()) {
+	const period = 20 * time.Millisecond
+	if ready() {
+		f()
+	} else if patience > 0 {
+		r.later(period, func() { r.when(patience-period, ready, f) })
+	}
+}
+
+// recover requires that within recoveryLimit every range takes a new write, and every replica applies it.
+func (r *run) recover() {
+	client, written := r.NewClient(), map[keyspace.RangeID]bool{}
+	writing := 0
+	r.Settle(r.calm+recoveryLimit, func() error {
+		r.excuseLostWitness()
+		if err := r.Lagging(); err != nil {
+			return err
+		}
+		for _, d := range r.Ranges() {
+			if d.IsDirectory() || written[d.ID] {
+				continue
+			}
+			written[d.ID] = true
+			writing++
+			// The probe leaves nothing behind that a scan would see.
+			probe := command.Request{Key: d.Start + "\x00", Commands: []command.Command{{Op: command.Del}}}
+			client.Submit([]*command.Call{{Request: probe, Caller: command.CallerFunc(func(c *command.Call) {
+				written[d.ID] = c.Status == command.Done
+				writing--
+			})}})
+		}
+		if writing > 0 {
+			return errors.New("not every range has taken a new write")
+		}
+		return nil
+	})
+}
+
+// inspect puts a healthy cluster through what checks are left.
+func (r *run) inspect() {
+	idle := func() bool { return r.load.Open() == 0 }
+	for r.Failure() == nil && r.load.Answered < minCommands {
+		before := r.load.Answered
+		r.load.Burst(20)
+		r.Run(2 * time.Millisecond)
+		r.Require("a healthy cluster answers", recoveryLimit, func() bool { return idle() && r.load.Answered > before })
+	}
+	r.Require("every request ends", recoveryLimit, idle)
+
+	r.awaitExpiry()
+
+	answered, sent := r.load.Answered, r.load.Sent()
+	r.load.ReadAll()
+	r.Require("every key is read", recoveryLimit, idle)
+	if r.load.Answered-answered != r.load.Sent()-sent {
+		r.Failf("a healthy cluster refused a read\n%s", r.Describe())
+	}
+	if err := r.load.NoneHeld(sent); err != nil {
+		r.Failf("%w", err)
+	}
+	r.VerifyAll(r.Now() + recoveryLimit)
+	if r.Failure() == nil {
+		if err := r.load.Check(); err != nil {
+			r.Failf("%w", err)
+		}
+	}
+}
+
+// awaitExpiry requires every hold to end on time, reckoned from the last moment that can have made or lengthened one.
+// It goes by the ranges' calendars, so the reads that follow must show that those are right.
+func (r *run) awaitExpiry() {
+	const limit = workload.LongestHold*101/100 + expiryLimit // a ttl is padded for the drift of clocks
+	from := max(r.Now(), r.Net.LastRequest)                  // a reserve or an extension of unknown outcome may still be on its way
+	r.Await(100*time.Millisecond, from+limit-r.Now(), func() bool { return r.liveHolds() == nil })
+	r.Settle(max(from, r.lateStop)+limit, r.liveHolds)
+}
+
+func (r *run) liveHolds() error {
+	for _, d := range r.Ranges() {
+		switch leader, s := r.Leader(d.ID); {
+		case leader == nil || s.Applied < s.Last:
+			return fmt.Errorf("r%d has no leader that can tell of its holds", d.ID)
+		case s.Holds > 0:
+			return fmt.Errorf("r%d has %d holds that should have expired", d.ID, s.Holds)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,29 @@
+package workload
+
+import (
+	"slices"
+
+	"github.com/larchkv/larch/internal/base/command"
+)
+
+// maxLoadSpan is how many neighbouring keys a load is drawn from: enough to cross the end of a range often.
+const maxLoadSpan = 6
+
+// startLoad sends one stock-take for several keys from first on.
+func (w *Workload) startLoad(first *key, door func() command.Submitter) {
+	c := command.Command{Op: command.StockLoad, ID: w.newID()}
+	if w.c.Chance(0.2) {
+		c.If = command.IfEqual
+	}
+	var keys []*key
+	var rows []byte
+	after := w.keys[slices.Index(w.keys, first):]
+	for _, k := range after[:min(len(after), maxLoadSpan)] {
+		ascends := k.name > c.End // as they do up to the hundredth
+		if k == first || ascends && k.stock && k.unknown == 0 {
+			keys, rows, c.End = append(keys, k), command.AppendLoadRow(rows, k.name, w.c.Int64N(200)), k.name
+		}
+	}
+	c.Value = string(rows)
+	w.startOn(keys, []command.Command{c}, door)
+}

@@ -1,0 +1,213 @@
+// Package admission decides what a node refuses when it is offered more than it can do.
+//
+// A node has one Controller. It times how long tasks wait for the node's processors and workers, and while that is
+// too long it limits the calls under way. It also bounds the memory of the calls that wait in ranges. Whoever is
+// refused for the load sends less: see package router.
+//
+// Only a copy of a call that has not been proposed is ever refused, and it never will be.
+// So the clock decides how much is refused, and never whether an answer is true.
+package admission
+
+import (
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/sched"
+)
+
+const (
+	// target is the time that a task may wait for a processor and in all the pools together. A write waits in each more than once.
+	target = 18 * time.Millisecond
+	// hiccup is the longest stop whose crowd is served in full.
+	hiccup = 90 * time.Millisecond
+	// leastCalls may always be under way, so a few callers who each wait for their answer are never refused.
+	leastCalls = 256
+	// burstCalls may be under way on a node that has been idle, however long they wait at first.
+	burstCalls = 1024
+
+	samplePeriod = 5 * time.Millisecond
+	// A limit changes by a factor of e in no less than response.
+	response = 200 * time.Millisecond
+	// recall is the time over which the usual traffic is averaged.
+	recall = time.Second
+	// linger is how long a limit stays in force after a refusal, though the queues be short.
+	linger = 100 * time.Millisecond
+)
+
+// Stage is a place where calls are admitted. Each has its own count of them, and its own limit.
+type Stage int
+
+const (
+	// Routing is the calls that the node takes from Redis and gRPC clients, for any leader. They need only its processors.
+	Routing Stage = iota
+	// Serving is the calls to the ranges that it leads. They may need its disk too.
+	Serving
+	stages
+)
+
+// Config is what a Controller needs.
+type Config struct {
+	Runtime sched.Runtime
+	Cores   int
+	Main    sched.Pool   // whose tasks wait for nothing but a processor
+	Disk    []sched.Pool // whose tasks may wait for the disk
+}
+
+// Controller admits a node's calls. Any goroutine may use it.
+type Controller struct {
+	rt sched.Runtime
+	memory
+	limits   [stages]limit
+	refused  [command.Forbidden + 1]atomic.Uint64 // by status
+	sampleAt atomic.Int64
+	delay    atomic.Int64
+
+	mu      sync.Mutex
+	probes  [stages][]*probe // a stage's delay is that of its own and of all earlier ones
+	sampled time.Duration
+}
+
+// New returns a Controller that has refused nothing.
+func New(cfg Config) *Controller {
+	rt := cfg.Runtime
+	c := &Controller{rt: rt, sampled: rt.Now()}
+	c.maxBytes = int64(max(4, cfg.Cores)) * bytesPerCore
+	c.probes[Routing] = []*probe{{rt: rt, pool: processors{rt}}, {rt: rt, pool: cfg.Main}}
+	for _, pool := range cfg.Disk {
+		c.probes[Serving] = append(c.probes[Serving], &probe{rt: rt, pool: pool})
+	}
+	for i := range c.limits {
+		c.limits[i].share = 1
+		c.limits[i].calls.Store(unlimited)
+	}
+	return c
+}
+
+// Delay is how long a task waits for all the pools, or zero if the node is quiet.
+func (c *Controller) Delay() time.Duration {
+	if c.rt.Now() > time.Duration(c.sampleAt.Load())+linger {
+		return 0
+	}
+	return time.Duration(c.delay.Load())
+}
+
+// Refuse finishes a call that the node turns away, for whatever cause, and counts it.
+func (c *Controller) Refuse(call *command.Call, status command.Status, cause command.Cause) {
+	c.refused[status].Add(1)
+	call.Fail(status, cause)
+}
+
+// Refused counts the calls that were turned away with a status.
+func (c *Controller) Refused(status command.Status) uint64 { return c.refused[status].Load() }
+
+// Quota is what a stage has left for one batch of calls. It has no lock of its own.
+type Quota struct {
+	controller           *Controller
+	stage                Stage
+	left, reserve, taken int64
+	refused              uint64
+}
+
+// Open returns the quota beside so many calls that are under way. It must be closed. A nil Controller admits all.
+func (c *Controller) Open(stage Stage, underWay int64) Quota {
+	if c == nil {
+		return Quota{left: unlimited}
+	}
+	l := &c.limits[stage]
+	l.underWay.Store(underWay)
+	if now := c.rt.Now(); int64(now) >= c.sampleAt.Load() && c.mu.TryLock() {
+		c.sample(now)
+		c.mu.Unlock()
+	}
+	calls := l.calls.Load()
+	return Quota{controller: c, stage: stage, left: calls - underWay, reserve: calls / 2}
+}
+
+// Take reports whether a call may begin. An urgent one may go beyond the limit by half.
+func (q *Quota) Take(call *command.Call) bool {
+	if q.left <= 0 && (q.left+q.reserve <= 0 || !call.Urgent()) {
+		q.refused++
+		return false
+	}
+	q.left--
+	q.taken++
+	return true
+}
+
+// Close tells the Controller what was done with the quota.
+func (q *Quota) Close() {
+	c := q.controller
+	if c == nil {
+		return
+	}
+	l := &c.limits[q.stage]
+	l.admitted.Add(q.taken)
+	if q.refused == 0 {
+		return
+	}
+	l.refusingUntil.Store(int64(c.rt.Now() + linger))
+	if q.stage == Routing { // a router finishes its calls itself
+		c.refused[command.Overloaded].Add(q.refused)
+	}
+}
+
+func (c *Controller) sample(now time.Duration) {
+	elapsed := max(now-c.sampled, 1)
+	c.sampled = now
+	c.sampleAt.Store(int64(now + samplePeriod))
+
+	busy := false // a quiet node's workers are left asleep
+	for i := range c.limits {
+		busy = busy || c.limits[i].underWay.Load() >= leastCalls/2 || c.limits[i].refusing(now)
+	}
+	var delay time.Duration
+	for stage, probes := range c.probes {
+		for i := 0; busy && i < len(probes); i++ {
+			delay += probes[i].wait(now)
+		}
+		c.limits[stage].adjust(now, elapsed, delay)
+	}
+	c.delay.Store(int64(delay))
+}
+
+const unlimited = math.MaxInt32
+
+// limit bounds the calls that a stage has under way.
+//
+// It is in force only while tasks wait for longer than the target. It then begins at
+// what a hiccup would leave behind, shrinks for as long as they do, and grows while they
+// do not. Time spent on the network or in a sync is no queue of this node's, and is not counted.
+type limit struct {
+	calls         atomic.Int64 // in force
+	refusingUntil atomic.Int64
+	// These are since the last sample.
+	underWay, admitted atomic.Int64
+
+	// These are under Controller.mu.
+	share      float64 // of the ceiling
+	open, rate float64 // usually: calls under way, and calls a second
+}
+
+func (l *limit) refusing(now time.Duration) bool { return int64(now) < l.refusingUntil.Load() }
+
+func (l *limit) adjust(now, elapsed, delay time.Duration) {
+	weight := min(1, float64(elapsed)/float64(recall))
+	l.rate += weight * (float64(l.admitted.Swap(0))/elapsed.Seconds() - l.rate)
+	l.open += weight * (float64(l.underWay.Swap(0)) - l.open)
+	ceiling := max(burstCalls, l.open+l.rate*hiccup.Seconds())
+
+	// If the process stood still, that time tells nothing of its queues.
+	if delay > target {
+		elapsed = min(elapsed, 4*samplePeriod)
+	}
+	ease := float64(target-delay) / float64(max(target, delay))
+	l.share = min(1, max(leastCalls/ceiling, l.share*math.Exp(ease*float64(elapsed)/float64(response))))
+	if delay > target || l.refusing(now) {
+		l.calls.Store(int64(l.share * ceiling))
+	} else {
+		l.calls.Store(unlimited)
+	}
+}

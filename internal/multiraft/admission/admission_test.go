@@ -1,0 +1,88 @@
+package admission
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/harness/sim/world"
+)
+
+// lagging is a pool in which every task waits for so long.
+type lagging struct {
+	rt   sched.Runtime
+	wait time.Duration
+}
+
+func (p *lagging) Submit(t sched.Task) { p.rt.After(p.wait, t.Run) }
+
+type node struct {
+	*world.World
+	*Controller
+	main, disk lagging
+}
+
+func newNode() *node {
+	n := &node{World: world.New(1, nil)}
+	rt := n.Spawn(0)
+	n.main.rt, n.disk.rt = rt, rt
+	n.Controller = New(Config{Runtime: rt, Main: &n.main, Disk: []sched.Pool{&n.disk}})
+	return n
+}
+
+func callOf(op command.Op, value string) *command.Call {
+	return &command.Call{Request: command.Request{Key: "k", Commands: []command.Command{{Op: op, Value: value}}}}
+}
+
+// offer asks each stage, a thousand times in a second, for one more call beside those under way. It returns the last answers.
+func (n *node) offer(call *command.Call, underWay int64) (admitted [stages]bool) {
+	for range 1000 {
+		for stage := range stages {
+			quota := n.Open(stage, underWay)
+			admitted[stage] = quota.Take(call)
+			quota.Close()
+		}
+		n.Run(time.Millisecond)
+	}
+	return admitted
+}
+
+func TestOnlyTheStagesThatWaitForAPoolAreLimitedByIt(t *testing.T) {
+	n, read := newNode(), callOf(command.StockGet, "")
+	for _, c := range []struct {
+		main, disk time.Duration
+		want       [stages]bool
+	}{
+		{target / 3, target / 3, [stages]bool{true, true}},
+		{0, 3 * target, [stages]bool{Routing: true}},
+		{3 * target, 0, [stages]bool{}},
+		{0, 0, [stages]bool{true, true}},
+	} {
+		n.main.wait, n.disk.wait = c.main, c.disk
+		n.offer(read, 0)
+		if got := n.offer(read, 4*burstCalls); got != c.want {
+			t.Errorf("with waits of %v and %v, the stages admit %v", c.main, c.disk, got)
+		}
+	}
+}
+
+func TestAStuckRangeLeavesMemoryForOthersAndLargeWritesForStock(t *testing.T) {
+	var stuck, other Share
+	n, large, stock := newNode(), callOf(command.Set, strings.Repeat("v", largeCallBytes)), callOf(command.Reserve, "")
+	for n.Book(&stuck, large) {
+	}
+	if !n.Book(&stuck, stock) {
+		t.Error("large writes have shut out stock")
+	}
+	for n.Book(&stuck, stock) {
+	}
+	if !n.Book(&other, stock) {
+		t.Error("one range has shut out another")
+	}
+	n.Release(&other, stock)
+	if !other.Idle() {
+		t.Error("a range with no calls has memory booked")
+	}
+}

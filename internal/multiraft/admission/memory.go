@@ -1,0 +1,58 @@
+package admission
+
+import (
+	"sync/atomic"
+
+	"github.com/larchkv/larch/internal/base/command"
+)
+
+const (
+	// bytesPerCore bounds the memory of the calls that wait in ranges, each counted as callBytes at least.
+	bytesPerCore = 2 << 20
+	callBytes    = 512
+	// A write of largeCallBytes must leave a quarter of that. It, and a read whose
+	// answer may be large, must also leave reserveBytes for stock commands.
+	largeCallBytes, reserveBytes = 32 << 10, 256 << 10
+)
+
+// memory is what the calls that wait in ranges take.
+type memory struct {
+	maxBytes     int64
+	bytes, calls atomic.Int64
+}
+
+// Share is one range's part of that.
+type Share struct{ bytes atomic.Int64 }
+
+// Idle reports whether no call waits in the range.
+func (s *Share) Idle() bool { return s.bytes.Load() == 0 }
+
+func weight(c *command.Call) int64 { return callBytes + int64(c.Size()) }
+
+// Book reports whether a call may wait in a range, until Release. One range may have half of the memory, so that a stuck one cannot shut out the rest.
+func (m *memory) Book(s *Share, c *command.Call) bool {
+	w, forNode, forRange := weight(c), m.maxBytes, m.maxBytes/2
+	switch op := c.Commands[0].Op; {
+	case op.Bulky():
+		forNode, forRange = forNode-reserveBytes, forRange-reserveBytes
+	case w >= largeCallBytes && op != command.StockLoad:
+		forNode, forRange = forNode*3/4-w, forRange-reserveBytes-w
+	}
+	if m.bytes.Load() >= forNode || s.bytes.Load() >= forRange {
+		return false
+	}
+	m.add(s, 1, w)
+	return true
+}
+
+// Release undoes Book.
+func (m *memory) Release(s *Share, c *command.Call) { m.add(s, -1, -weight(c)) }
+
+func (m *memory) add(s *Share, calls, bytes int64) {
+	m.calls.Add(calls)
+	m.bytes.Add(bytes)
+	s.bytes.Add(bytes)
+}
+
+// Booked counts the calls that wait in ranges.
+func (m *memory) Booked() int64 { return m.calls.Load() }

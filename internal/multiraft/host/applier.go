@@ -1,0 +1,245 @@
+package host
+
+import (
+	"sync"
+	"sync/atomic"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/multiraft/readindex"
+	"github.com/larchkv/larch/internal/multiraft/replica"
+	"github.com/larchkv/larch/internal/statemachine/apply"
+	"github.com/larchkv/larch/internal/statemachine/entry"
+	"github.com/larchkv/larch/internal/storage/statedb"
+)
+
+// applier is a group's apply half. Everything that touches the range's state
+// passes through its one queue, so a snapshot can never overtake an entry.
+type applier struct {
+	group  *group
+	serial *sched.Serial
+
+	mu   sync.Mutex
+	jobs []job
+
+	// These belong to the worker.
+	machine   *apply.Machine // nil once erased, or after a failure
+	spare     []job
+	read      []readindex.Read
+	saveSet   bool   // an alarm will save the machine
+	announced uint64 // the saved index that the flusher knows of
+
+	// Any goroutine may read these.
+	applied      atomic.Uint64
+	child        atomic.Uint64 // see statedb.Meta
+	bytes, holds atomic.Int64
+	shared       atomic.Pointer[apply.Shared]
+	estimated    atomic.Bool
+}
+
+// job is committed entries, a read that the cache could not answer, or a task.
+type job struct {
+	work *replica.Work
+	read readindex.Read
+	task func() error
+}
+
+func (a *applier) queue(j job) {
+	a.mu.Lock()
+	a.jobs = append(a.jobs, j)
+	a.mu.Unlock()
+	a.serial.Wake()
+}
+
+// Submit implements sched.Pool.
+func (a *applier) Submit(run sched.Task) {
+	if h := a.group.host; a.trails() {
+		h.trailers.Submit(run)
+	} else {
+		h.appliers.Submit(run)
+	}
+}
+
+// trails reports whether the replica's work should give way to the leaders'. Nobody is
+// waiting for a follower, unless it has only just handed over and still has callers.
+// But it must not fall so far behind that it would be slow to take over.
+func (a *applier) trails() bool {
+	const farBytes = 4 << 20
+	return a.group.follows() && a.group.share.Idle() && a.group.host.memory.applyBacklog.Load() <= farBytes
+}
+
+// do runs f behind all that is queued. An error stops the node.
+func (a *applier) do(f func() error) { a.queue(job{task: f}) }
+
+// view passes use the range's state once all that is queued has been applied, or nil if it has none.
+func (a *applier) view(use func(*statedb.View)) {
+	a.do(func() (err error) {
+		var view *statedb.View
+		if a.machine != nil {
+			view, err = a.machine.View()
+		}
+		use(view)
+		return err
+	})
+}
+
+func (a *applier) run() {
+	a.mu.Lock()
+	jobs := a.jobs
+	a.jobs = a.spare
+	a.mu.Unlock()
+
+	h := a.group.host
+	for _, j := range jobs {
+		var err error
+		switch {
+		case j.work != nil:
+			err = a.work(j.work)
+		case j.task != nil:
+			err = j.task()
+		default:
+			err = a.answer(j.read)
+		}
+		if err == nil && a.machine != nil {
+			err = a.tidy()
+		}
+		if h.failed(err) {
+			a.machine = nil // its memory may be half changed
+		}
+	}
+	h.confirm.Confirm(a.read)
+	a.read, a.spare = emptied(a.read), emptied(jobs)
+}
+
+func (a *applier) answer(read readindex.Read) error {
+	g, call := a.group, read.Call
+	if !g.reigns(read.Reign) { // only this worker changes the state, so it can ask beforehand
+		g.Reroute([]*command.Call{call})
+		return nil
+	}
+	if call.Status = command.Elsewhere; a.machine != nil {
+		if err := a.machine.Read(call); err != nil {
+			return err
+		}
+	}
+	g.discharge(call)
+	if call.Status == command.Done {
+		a.read = append(a.read, read)
+	} else {
+		g.host.reroute(g, call)
+	}
+	return nil
+}
+
+// work applies committed entries, if there is still a machine to apply them to.
+func (a *applier) work(w *replica.Work) (err error) {
+	h, entries := a.group.host, w.Entries
+	defer h.memory.applyBacklog.Add(-w.Weight)
+	h.cfg.Observer.Event(observe.ApplyStarting, a.group.id)
+	if w.Fetch != nil {
+		entries, err = w.Fetch.Load()
+	}
+	if err != nil || a.machine == nil {
+		return err
+	}
+	if h.keeper.cold.Load() && !w.Leading { // a leader has done so as the writes came in
+		a.machine.Prefetch(entries)
+	}
+	return a.apply(w, entries)
+}
+
+func (a *applier) apply(w *replica.Work, entries []*pb.Entry) error {
+	g, h, proposals := a.group, a.group.host, w.Proposals
+	for _, e := range entries {
+		var calls []*command.Call
+		if len(proposals) > 0 && proposals[0].Index == e.GetIndex() {
+			calls, proposals = proposals[0].Calls, proposals[1:]
+		}
+		effect, err := a.machine.Apply(e, calls)
+		if err != nil {
+			return err
+		}
+		if effect != (apply.Effect{}) {
+			a.carryOut(w, e, effect)
+		}
+		g.finish(calls)
+		if calls != nil && replica.Sampled(e.GetIndex()) {
+			h.cfg.Observer.Took(observe.Apply, h.cfg.Runtime.Now()-w.Committed)
+		}
+	}
+	w.Due, w.Proposals = a.machine.Due(), nil
+	a.showProgress()
+	g.applied(w)
+	return nil
+}
+
+func (a *applier) carryOut(w *replica.Work, e *pb.Entry, effect apply.Effect) {
+	g := a.group
+	switch {
+	case effect.Refused:
+		w.Refused = append(w.Refused, e.GetIndex())
+	case effect.View != nil:
+		g.checksum(effect.View, effect.Asker, entry.IsAwaited(e))
+	case effect.Child != nil:
+		child := g.host.enrol(effect.Child, g.self, w.Doubt, func() { g.occupy(effect.Range) })
+		g.host.cfg.Observer.Event(observe.SplitPublished, g.id)
+		child.launch(false, w.Leading)
+	default:
+		g.desc.Store(effect.Range)
+	}
+	if effect.Range != nil {
+		w.Ranges = append(w.Ranges, effect.Range)
+		g.host.announce(effect.Range)
+	}
+}
+
+func (a *applier) showProgress() {
+	meta := a.machine.Meta()
+	a.applied.Store(meta.Applied.Index)
+	a.child.Store(uint64(meta.Child))
+	a.bytes.Store(meta.Bytes)
+	a.estimated.Store(meta.Estimated)
+	a.holds.Store(int64(a.machine.Holds()))
+	a.group.host.cfg.Clock.Observe(meta.Now) // this is how cluster time survives a restart of every node
+}
+
+// size is what the range counts as for splitting and moving: its rows, holds and receipts.
+func (a *applier) size() int64 {
+	if shared := a.shared.Load(); shared != nil {
+		return a.bytes.Load() + shared.IDBytes()
+	}
+	return 0
+}
+
+// tidy saves the machine if it has gathered enough, sets an alarm if it has gathered
+// anything, and has the next flush report what has been saved.
+func (a *applier) tidy() error {
+	g, h, m := a.group, a.group.host, a.machine
+	if int64(m.UnsavedBytes()) >= h.memory.saveBytes.Load() {
+		if err := m.Save(); err != nil {
+			return err
+		}
+	}
+	if !m.Idle() && !a.saveSet {
+		a.saveSet = true
+		at := h.cfg.Runtime.Now() + sched.Jitter(h.cfg.Runtime, h.cfg.SavePeriod/2)
+		h.wheel.At(at, sched.Func(func() { a.do(a.save) }))
+	}
+	if saved := m.Saved(); saved > a.announced {
+		a.announced = saved
+		h.flusher.eventually(func() { g.durable.Store(saved) })
+		h.compactor.wake()
+	}
+	return nil
+}
+
+func (a *applier) save() error {
+	if a.saveSet = false; a.machine == nil {
+		return nil
+	}
+	a.machine.Release()
+	return a.machine.Save()
+}

@@ -1,0 +1,86 @@
+package host
+
+import (
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/storage/statedb"
+)
+
+// compactions is how many may be under way at once, so that a long one does not keep memory from being freed.
+const compactions = 3
+
+// compactor runs the store's compactions a step at a time, and gives back the space that they free.
+type compactor struct {
+	host             *Host
+	leisurely, brisk sched.Pool
+	workers          [compactions]*sched.Serial
+	reclaimer        *sched.Serial
+}
+
+func (c *compactor) start(h *Host) {
+	rt := h.cfg.Runtime
+	c.host, c.leisurely, c.brisk = h, rt.LeisurelyPool("compact", compactions), rt.DiskPool("compact-behind", compactions)
+	c.reclaimer = sched.NewSerial(rt.Pool("reclaim", 1), c.reclaim)
+	for i := range c.workers {
+		var running *statedb.Compaction
+		c.workers[i] = sched.NewSerial(c, func() {
+			if running = c.step(running); running != nil {
+				c.workers[i].Wake()
+			}
+		})
+	}
+}
+
+// Submit implements sched.Pool. Compactions give way to commands for as long as memory allows.
+func (c *compactor) Submit(step sched.Task) {
+	if c.host.cfg.Store.State.Behind() {
+		c.brisk.Submit(step)
+	} else {
+		c.leisurely.Submit(step)
+	}
+}
+
+// round is the compactor's part of the keeper's.
+func (c *compactor) round() {
+	c.host.cfg.Store.State.SetPolicy(c.host.space.policy())
+	c.wake()
+	c.reclaimer.Wake()
+}
+
+func (c *compactor) wake() {
+	if c.host.cfg.Store.State.MayHaveWork() {
+		for _, w := range c.workers {
+			w.Wake()
+		}
+	}
+}
+
+// step advances a compaction, if there is one, and returns the one to go on with.
+func (c *compactor) step(running *statedb.Compaction) *statedb.Compaction {
+	h := c.host
+	if running == nil {
+		return h.cfg.Store.State.NextCompaction()
+	}
+	switch ended, err := running.Step(); {
+	case !ended:
+		return running
+	case statedb.Corrupt(err):
+		h.failed(err)
+		return nil
+	case err != nil:
+		h.cfg.Logger.Debug("cannot compact just now", "range", running.Range(), "error", err)
+		return nil // until the next round
+	case h.space.reclaiming.Load():
+		h.flusher.soon(c.reclaimer.Wake)
+	default:
+		h.flusher.eventually(c.reclaimer.Wake)
+	}
+	return h.cfg.Store.State.NextCompaction()
+}
+
+func (c *compactor) reclaim() {
+	if err := c.host.cfg.Store.State.Reclaim(); statedb.Corrupt(err) {
+		c.host.failed(err)
+	} else if err != nil {
+		c.host.cfg.Logger.Debug("cannot reclaim space just now", "error", err)
+	}
+}

@@ -1,0 +1,84 @@
+package host
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/multiraft/readindex"
+	"github.com/larchkv/larch/internal/statemachine/apply"
+)
+
+// fetchersPerCore is for the reads whose rows are not even in the page cache. They are looked up by workers
+// that do nothing else, and of which there are enough to keep a disk busy. So no read waits behind another's.
+const fetchersPerCore = 8
+
+// coldRead is a read whose row is looked up while its leader is being confirmed.
+// Both must come after the read began, and the look-up before the reign ends.
+type coldRead struct {
+	group   *group
+	reign   *reign
+	call    *command.Call
+	standIn command.Call // is confirmed in its place
+
+	awaited atomic.Int32 // of the look-up and the confirmation
+	found   bool
+	dropped bool // its caller gave up before its turn came
+}
+
+var spareColdReads = sync.Pool{New: func() any { return new(coldRead) }}
+
+// readCold begins the look-up for an admitted call, and returns what is to be confirmed.
+func (g *group) readCold(call *command.Call, r *reign) readindex.Read {
+	c := spareColdReads.Get().(*coldRead)
+	c.group, c.reign, c.call, c.standIn.Caller = g, r, call, c
+	c.awaited.Store(2)
+	g.host.fetchers.Submit(c)
+	return readindex.Read{Call: &c.standIn, Reign: r.Reign}
+}
+
+// Run makes the look-up.
+func (c *coldRead) Run() {
+	h := c.group.host
+	if c.dropped = c.call.Forsaken(h.cfg.Clock); !c.dropped {
+		outcome, err := c.reign.rows.Read(c.call, true)
+		c.found = !h.failed(err) && outcome == apply.Found && c.group.reigns(c.reign.Reign)
+	}
+	c.Answer(nil)
+}
+
+// Answer implements command.Caller, for the stand-in.
+func (c *coldRead) Answer(*command.Call) {
+	if c.awaited.Add(-1) > 0 {
+		return
+	}
+	g, call, r, status, found := c.group, c.call, c.reign, c.standIn.Status, c.found
+	if c.dropped {
+		status = command.Unavailable
+	}
+	c.group, c.reign, c.call = nil, nil, nil
+	spareColdReads.Put(c)
+	if status == command.Done && !found {
+		g.applier.queue(job{read: readindex.Read{Call: call, Reign: r.Reign}})
+		return
+	}
+	g.discharge(call)
+	call.Finish(status)
+}
+
+// warmUp has the kernel cache the store's files, with enough reads at once to use a disk's bandwidth.
+func (h *Host) warmUp() {
+	const readers, readBytes = 4, 256 << 10
+	warmup, pool := h.cfg.Store.State.NewWarmup(), h.cfg.Runtime.DiskPool("warm-up", readers)
+	for range readers {
+		var reader *sched.Serial
+		buffer := make([]byte, readBytes)
+		reader = sched.NewSerial(pool, func() {
+			if warmup.Step(buffer) {
+				reader.Wake()
+			}
+		})
+		reader.Wake()
+	}
+}

@@ -1,0 +1,254 @@
+package host
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/multiraft/admission"
+	"github.com/larchkv/larch/internal/multiraft/replica"
+	"github.com/larchkv/larch/internal/network/liveness"
+	"github.com/larchkv/larch/internal/statemachine/apply"
+	"github.com/larchkv/larch/internal/storage/raftlog"
+)
+
+// group is one replica, under one replica id, for as long as it is on this node.
+// This file is its step half.
+type group struct {
+	host *Host
+	id   keyspace.RangeID
+	self keyspace.ReplicaID
+	log  *raftlog.Range
+	// adopted says that the log was here before the state.
+	adopted bool
+	// buried is the range's tombstone when the group was made. A split can bring back a replica that has one.
+	buried keyspace.ReplicaID
+
+	// Any goroutine may read these.
+	desc   atomic.Pointer[keyspace.Descriptor] // the keys that it occupies in the store
+	term   atomic.Uint64                       // see replica.Host.Publish
+	leader atomic.Uint32
+	reign  atomic.Pointer[reign]
+	_      [64]byte // every read looks at the above, so it gets cache lines that writes leave alone
+
+	durable atomic.Uint64
+	share   admission.Share
+	traffic traffic
+
+	mu      sync.Mutex
+	inbox   inbox
+	settled uint64 // a follower's acknowledgement of this index can wait for the next step
+	eager   bool   // completions must wake the stepper
+	denied  bool   // a voter refused to confirm a read
+	stepper *sched.Serial
+
+	// stepping is held while the group is stepped, and guards the rest.
+	stepping sync.Mutex
+	replica  *replica.Replica // nil while the state is being replaced or erased
+	stopped  *replica.Replica // the last one, meanwhile
+	rows     *apply.Shared
+	spare    inbox
+	alarmAt  time.Duration
+	audits   map[uint64]*audit
+
+	applier applier
+}
+
+// reign is what a read needs to go ahead without visiting the step half.
+type reign struct {
+	*replica.Reign
+	rows *apply.Shared
+}
+
+// reigns reports whether r still lasts. A read must ask this once it has its value. After r, the replica or its child may follow
+// another node, and apply a write before that leader does. A read that showed it could be followed by one that did not.
+func (g *group) reigns(r *replica.Reign) bool {
+	present := g.reign.Load()
+	return present != nil && present.Reign == r
+}
+
+type inbox struct {
+	synced   []*replica.Write
+	applied  []*replica.Work
+	tasks    []func()
+	messages []*replica.Message
+	calls    []*command.Call
+	weight   int64 // of the entries in messages
+}
+
+func (in *inbox) reset() {
+	in.synced, in.applied, in.tasks = emptied(in.synced), emptied(in.applied), emptied(in.tasks)
+	in.messages, in.calls, in.weight = emptied(in.messages), emptied(in.calls), 0
+}
+
+// emptied returns s for reuse, unless a burst has made it too large to keep.
+func emptied[T any](s []T) []T {
+	if cap(s) > 1024 {
+		return nil
+	}
+	clear(s)
+	return s[:0]
+}
+
+// post runs f in the group's next step.
+func (g *group) post(f func()) {
+	g.mu.Lock()
+	g.inbox.tasks = append(g.inbox.tasks, f)
+	g.mu.Unlock()
+	g.stepper.Wake()
+}
+
+// do runs f in the group's next step, if its replica is then running.
+func (g *group) do(f func(*replica.Replica)) {
+	g.post(func() {
+		if g.replica != nil {
+			f(g.replica)
+		}
+	})
+}
+
+func (g *group) step() {
+	g.stepping.Lock()
+	defer g.stepping.Unlock()
+	g.mu.Lock()
+	in, denied := g.inbox, g.denied
+	g.inbox, g.eager, g.denied, g.settled = g.spare, false, false, 0
+	g.mu.Unlock()
+
+	now := g.host.cfg.Runtime.Now()
+	g.complete(&in, now)
+	for _, f := range in.tasks {
+		f()
+	}
+	for _, m := range in.messages {
+		g.take(m)
+	}
+	if r := g.replica; r == nil {
+		g.Refuse(in.calls, command.Elsewhere)
+	} else {
+		if denied {
+			r.Poll()
+		}
+		r.Submit(in.calls)
+		g.rest(r.Advance(), now)
+	}
+	g.host.memory.noteUnstepped(-in.weight)
+	in.reset()
+	g.spare = in
+}
+
+// complete gives the replica what the log and the apply half have finished.
+// Whatever was begun by a replica that has since been stopped is of no concern to its successor.
+func (g *group) complete(in *inbox, now time.Duration) {
+	r := g.replica
+	if r == nil {
+		return
+	}
+	r.SetTime(now)
+	for _, w := range in.synced {
+		if w.Replica == r {
+			r.Durable(w)
+		}
+	}
+	for _, w := range in.applied {
+		if w.Replica == r {
+			r.Applied(w)
+		}
+	}
+	r.Flushed(g.durable.Load())
+	if len(in.applied) > 0 && r.Range().Removed(g.self) {
+		g.remove()
+	}
+}
+
+// rest arranges for the next step.
+func (g *group) rest(alarm, now time.Duration) {
+	if alarm < g.alarmAt || g.alarmAt <= now {
+		g.alarmAt = alarm
+		g.host.wheel.At(alarm, g.stepper)
+	}
+	eager, settled := g.replica.Eager(), g.replica.Settled()
+	g.mu.Lock()
+	g.eager, g.settled = eager, settled
+	missed := eager && len(g.inbox.synced)+len(g.inbox.applied) > 0
+	g.mu.Unlock()
+	if missed {
+		g.stepper.Wake()
+	}
+}
+
+// Synced implements replica.Host.
+func (g *group) Synced(w *replica.Write) {
+	for i := range w.Messages {
+		g.host.send(&w.Messages[i])
+	}
+	if !w.Awaited() {
+		return
+	}
+	g.mu.Lock()
+	g.inbox.synced = append(g.inbox.synced, w)
+	eager := g.eager
+	g.mu.Unlock()
+	if eager {
+		g.stepper.Wake()
+	}
+}
+
+func (g *group) applied(w *replica.Work) {
+	g.mu.Lock()
+	g.inbox.applied = append(g.inbox.applied, w)
+	eager := g.eager || len(w.Ranges) > 0
+	g.mu.Unlock()
+	if eager {
+		g.stepper.Wake()
+	}
+}
+
+// Publish implements replica.Host.
+func (g *group) Publish(term uint64, leader keyspace.NodeID, r *replica.Reign) {
+	if r == nil {
+		g.reign.Store(nil)
+	} else {
+		g.reign.Store(&reign{r, g.rows})
+	}
+	g.term.Store(term)
+	switch was, self := keyspace.NodeID(g.leader.Swap(uint32(leader))), g.host.self.Node; {
+	case was != self && leader == self:
+		g.host.leaders.Add(1)
+	case was == self && leader != self:
+		g.host.leaders.Add(-1)
+	}
+}
+
+func (g *group) leaderNode() keyspace.NodeID { return keyspace.NodeID(g.leader.Load()) }
+
+// follows reports whether the range is known to be led elsewhere.
+func (g *group) follows() bool {
+	leader := g.leaderNode()
+	return leader != 0 && leader != g.host.self.Node
+}
+
+// Neighbour implements replica.Host.
+func (g *group) Neighbour(node keyspace.NodeID) liveness.Neighbour {
+	return g.host.cfg.Liveness.Get(node)
+}
+
+// LatestEra implements replica.Host.
+func (g *group) LatestEra(node keyspace.NodeID) keyspace.Era { return g.host.cfg.Fence.Latest(node) }
+
+// Crowded implements replica.Host.
+func (g *group) Crowded() bool {
+	return g.host.cfg.Store.Log.CachedBytes() > g.host.cfg.MemoryBytes/entriesShare
+}
+
+// Send implements replica.Host.
+func (g *group) Send(m replica.Message) { g.host.send(&m) }
+
+// Apply implements replica.Host.
+func (g *group) Apply(w *replica.Work) {
+	g.host.memory.applyBacklog.Add(w.Weight)
+	g.applier.queue(job{work: w})
+}

@@ -1,0 +1,276 @@
+// Package host runs all of a node's replicas on a few fixed pools of workers.
+//
+// Each replica is a group with two halves. Its step half feeds a
+// replica.Replica, and never waits for a disk. Its apply half feeds an
+// apply.Machine, and may. Each half runs on one worker at a time, and they
+// speak through queues, so a slow range holds up no other and the applied
+// index trails the commit.
+//
+//	calls ─▶ step ─▶ log writer ─▶ step ─▶ apply ─▶ answers
+//	          └─▶ peers                      └─▶ save ─▶ flush ─▶ trim
+//
+// Waiting runs one way: nothing to the left ever waits for anything to its
+// right. What cannot be taken on is refused at Submit, or dropped on arrival
+// for Raft to send again.
+//
+// No two groups, and no group and an arriving snapshot, ever share a key.
+package host
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/clustertime"
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/fence"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/multiraft/admission"
+	"github.com/larchkv/larch/internal/multiraft/readindex"
+	"github.com/larchkv/larch/internal/multiraft/replica"
+	"github.com/larchkv/larch/internal/multiraft/snapshot"
+	"github.com/larchkv/larch/internal/network/liveness"
+	"github.com/larchkv/larch/internal/network/pace"
+	"github.com/larchkv/larch/internal/network/peer"
+	"github.com/larchkv/larch/internal/statemachine/apply"
+	"github.com/larchkv/larch/internal/statemachine/rowcache"
+	"github.com/larchkv/larch/internal/storage/datadir"
+	"github.com/larchkv/larch/internal/storage/raftlog"
+	"github.com/larchkv/larch/internal/storage/statedb"
+)
+
+// Config is what a Host needs.
+type Config struct {
+	Store    *datadir.Store // already adopted
+	Runtime  sched.Runtime
+	Workers  sched.Pool // the node's main pool, on which groups are stepped
+	Clock    *clustertime.Clock
+	Network  peer.Network
+	Mux      *peer.Mux
+	Liveness *liveness.Tracker
+	Fence    *fence.Fence
+	Observer observe.Observer
+	Logger   *slog.Logger
+	Tuning
+
+	// CPUTime returns the processor time that the process has used. It must not block.
+	CPUTime func() time.Duration
+	// StoreOf returns a node's store as the directory has it. It must not block.
+	StoreOf func(keyspace.NodeID) keyspace.StoreID
+	// RangeOf returns a range as the directory has it, or nil. It must not block.
+	RangeOf func(keyspace.RangeID) *keyspace.Descriptor
+	// OnRange is told the descriptor of a local replica whenever one opens or changes.
+	OnRange func(*keyspace.Descriptor)
+	// OnRecords is fed by the local replica of the directory, if there is one,
+	// leader or not. With earlier calls, records holds every change up to version.
+	OnRecords func(records []command.Record, version uint64)
+}
+
+// Tuning holds the sizes and periods that shape a Host's work.
+type Tuning struct {
+	Cores         int
+	MemoryBytes   int64
+	RowCacheBytes int64
+	IDWindow      time.Duration
+
+	TrimEntries         uint64        // a range is due for trimming after this many
+	LogBytes            int64         // beyond this, the log is trimmed whoever needs it
+	FollowerPatience    time.Duration // how long entries are kept for an absent follower
+	BusyRate            int           // commands a second from which the node works in rounds
+	ApplyBytes          int64         // of one range's entries, handed to an apply worker and not yet applied
+	SaveBytes           int           // a range's changed rows are saved at this size
+	SavePeriod          time.Duration // or at this age
+	FlushPeriod         time.Duration
+	ThriftyCommands     uint64 // a node that serves this many in half a second puts off flushes for moves, to share them
+	TreeBytes           int64  // see statedb.Policy
+	JournalBytes        int64  // likewise
+	SnapshotChunkBytes  int
+	SnapshotBytesPerSec int64 // and, separately, for followers catching up from the log
+
+	Outliers liveness.Tuning
+
+	CrossCheck bool // ask raft whether it agrees with all that is done without it; too slow for a server
+}
+
+// DefaultTuning suits a node with that many cores and that much memory.
+func DefaultTuning(cores int, memoryBytes int64) Tuning {
+	return Tuning{
+		Cores: cores, MemoryBytes: memoryBytes, RowCacheBytes: memoryBytes / rowCacheShare, IDWindow: 10 * time.Minute,
+		TrimEntries: 10_000, LogBytes: 2 << 30, FollowerPatience: 10 * time.Minute,
+		BusyRate: pace.DefaultBusyRate, SaveBytes: 96 << 10, SavePeriod: 8 * time.Second, FlushPeriod: 30 * time.Second,
+		ApplyBytes: 1 << 20, ThriftyCommands: 500, TreeBytes: statedb.DefaultTreeBytes,
+		SnapshotChunkBytes: 128 << 10, SnapshotBytesPerSec: 64 << 20, Outliers: liveness.DefaultTuning(),
+	}
+}
+
+// electionGap is the mean time between the elections that a node causes by coming back from a reboot.
+const electionGap = time.Millisecond
+
+// ErrNoReplica ends an operation on a range that is not here, or not running just now.
+// Package replica has the other errors with which one can end.
+var ErrNoReplica = errors.New("this node has no such replica")
+
+// Host is a node's replicas. Its methods never block unless they say so, and
+// callbacks run once, in bounded time, on any worker, and must not block.
+type Host struct {
+	cfg      Config
+	self     datadir.Identity
+	settings replica.Settings
+	env      apply.Env
+
+	steppers, appliers, trailers, fetchers, background, verifiers, landings sched.Pool
+
+	wheel     *sched.Wheel
+	confirm   *readindex.Service
+	snapshots *snapshot.Service
+	flusher   flusher
+	compactor compactor
+	keeper    keeper
+	space     space
+	catchUp   catchUp
+	early     early
+	admission *admission.Controller
+	reads     reads
+	memory    memory
+	news      news
+
+	served, written  atomic.Uint64 // commands: reads, and writes
+	leaders          atomic.Int64
+	leaving, stalled atomic.Bool
+
+	// mu guards what follows. Nothing is called back while it is held.
+	mu         sync.RWMutex
+	groups     map[keyspace.RangeID]*group
+	byKey      keyspace.Map[*group]
+	arriving   map[keyspace.RangeID]*arrival
+	orphans    map[keyspace.RangeID]*raftlog.Range // logs whose state has yet to come, by a split or a snapshot
+	tombstones map[keyspace.RangeID]keyspace.ReplicaID
+	postponed  map[keyspace.RangeID]*keyspace.Descriptor // that remove an orphan; see Learn
+}
+
+// Open loads the store's replicas, registers with Mux and Liveness, and starts them.
+func Open(cfg Config) (*Host, error) {
+	tombstones, err := cfg.Store.State.Tombstones()
+	if err != nil {
+		return nil, err
+	}
+	h := newHost(cfg, tombstones)
+	var machines []*apply.Machine
+	for _, meta := range cfg.Store.Metas {
+		m, err := apply.Open(&h.env, meta)
+		if h.failed(err) { // it reads the directory's rows, and damage there must be noted or every start would fail alike
+			return nil, err
+		}
+		machines = append(machines, m)
+	}
+	for _, log := range cfg.Store.Logs {
+		if log.Replica <= tombstones[log.ID()] && log.Replica != 0 {
+			log.Drop() // its removal was flushed, and then we crashed
+		} else {
+			h.orphans[log.ID()] = log
+		}
+	}
+	cfg.Store.Metas, cfg.Store.Logs = nil, nil
+
+	// All must be in place before any replays a split or takes a snapshot.
+	var groups []*group
+	for _, m := range machines {
+		self, _ := m.Meta().Range.On(h.self.Node)
+		groups = append(groups, h.enrol(m, self.Replica, cfg.Store.DoubtOfNew(self), nil))
+	}
+	for _, g := range groups {
+		g.launch(true, false)
+	}
+	h.warmUp()
+	h.keeper.start(h)
+	return h, nil
+}
+
+func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Host {
+	rt := cfg.Runtime
+	h := &Host{
+		cfg: cfg, self: cfg.Store.Identity(), tombstones: tombstones,
+		groups: map[keyspace.RangeID]*group{}, arriving: map[keyspace.RangeID]*arrival{},
+		orphans: map[keyspace.RangeID]*raftlog.Range{}, postponed: map[keyspace.RangeID]*keyspace.Descriptor{},
+		settings: replica.Settings{
+			Runtime: rt, Clock: cfg.Clock, Observer: cfg.Observer, Boot: cfg.Liveness.Boot(),
+			Window: cfg.IDWindow, TrimEntries: cfg.TrimEntries, Patience: cfg.FollowerPatience, ApplyBytes: cfg.ApplyBytes,
+			Stagger: time.Duration(len(cfg.Store.Logs)) * electionGap, CrossCheck: cfg.CrossCheck,
+		},
+		env: apply.Env{
+			Store: cfg.Store.State, Cache: rowcache.New(cfg.RowCacheBytes, rt.Random()),
+			Runtime: rt, Observer: cfg.Observer, Window: cfg.IDWindow, OnRecords: cfg.OnRecords,
+		},
+		steppers: cfg.Workers,
+		// Apply workers wait for the disk for what the page cache lacks, so there are more of them than cores.
+		appliers:   rt.Pool("apply", max(4, 4*cfg.Cores)),
+		trailers:   rt.LeisurelyPool("trail", max(4, 4*cfg.Cores)),
+		fetchers:   rt.DiskPool("fetch", fetchersPerCore*max(1, cfg.Cores)),
+		background: rt.Pool("background", 2),
+		verifiers:  rt.Pool("verify", 2),
+		landings:   rt.Pool("landing", 2), // on apply workers, new replicas would hold up every range
+		wheel:      sched.NewWheel(rt, 50*time.Millisecond),
+	}
+	h.admission = admission.New(admission.Config{Runtime: rt, Cores: cfg.Cores, Main: h.steppers, Disk: []sched.Pool{h.appliers, h.fetchers}})
+	h.reads.host, h.reads.serial = h, sched.NewSerial(h.steppers, h.reads.confirm)
+	h.memory.saveBytes.Store(int64(cfg.SaveBytes))
+	h.flusher.start(h)
+	h.compactor.start(h)
+	h.space.host = h
+	h.catchUp = catchUp{host: h, line: sched.NewLine(rt.Pool("catch-up", 1)), pacer: sched.Pacer{BytesPerSec: cfg.SnapshotBytesPerSec}}
+	h.confirm = readindex.New(readindex.Config{
+		Runtime: rt, Network: cfg.Network, Mux: cfg.Mux, Fence: cfg.Fence, Observer: cfg.Observer,
+		Check: h.checkClaims, Denied: h.denied,
+	})
+	h.snapshots = snapshot.New(snapshot.Config{
+		Runtime: rt, Network: cfg.Network, Mux: cfg.Mux, Fence: cfg.Fence, Store: cfg.Store.State, Receiver: (*landing)(h),
+		ChunkBytes: cfg.SnapshotChunkBytes, BytesPerSec: cfg.SnapshotBytesPerSec, Fatal: cfg.Store.Fail,
+	})
+	cfg.Mux.Handle(peer.Replica, h.receive)
+	cfg.Mux.Handle(peer.CatchUp, h.receive)
+	h.news.host = h
+	cfg.Liveness.OnChange(func(node keyspace.NodeID) {
+		if h.news.add(node); !cfg.Liveness.Get(node).Live {
+			h.confirm.GiveUpOn(node)
+		}
+	})
+	return h
+}
+
+func (h *Host) group(id keyspace.RangeID) *group {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return h.groups[id]
+}
+
+// allGroups returns the groups in order of range id.
+func (h *Host) allGroups() []*group {
+	h.mu.RLock()
+	groups := slices.AppendSeq(make([]*group, 0, len(h.groups)), maps.Values(h.groups))
+	h.mu.RUnlock()
+	slices.SortFunc(groups, func(a, b *group) int { return cmp.Compare(a.id, b.id) })
+	return groups
+}
+
+func (h *Host) wakeLeaders() {
+	for _, g := range h.allGroups() {
+		if g.leaderNode() == h.self.Node {
+			g.stepper.Wake()
+		}
+	}
+}
+
+// failed stops the node if err is not nil, and reports whether it was.
+func (h *Host) failed(err error) bool {
+	if err != nil {
+		h.cfg.Store.Fail(err)
+	}
+	return err != nil
+}

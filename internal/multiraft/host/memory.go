@@ -1,0 +1,47 @@
+package host
+
+import "sync/atomic"
+
+// Whatever grows with the traffic has a share of the node's memory: one part in so many.
+// The state store has shares of its own, which come to about three tenths.
+const (
+	rowCacheShare = 4  // when it is full, rows are read from the store
+	entriesShare  = 16 // committed entries are read back from the log
+	backlogShare  = 16 // followers take no entries; from half of it, those that are behind with applying take none
+	arrivedShare  = 64 // followers take no entries until the step workers have caught up
+	unsavedShare  = 32 // ranges save sooner
+
+	// leastShareBytes is the smallest share that is enforced by refusing.
+	leastShareBytes = 8 << 20
+	// leastSaveBytes is the size below which saving costs more than the memory is worth.
+	leastSaveBytes = 4 << 10
+)
+
+// memory is what a Host's replicas take, all together.
+type memory struct {
+	unstepped    atomic.Int64 // bytes of entries in the inboxes
+	applyBacklog atomic.Int64 // bytes of entries in the apply queues
+
+	saveBytes atomic.Int64 // SaveBytes, or less if all the ranges together could not have that much
+}
+
+// noteUnstepped counts entries into the inboxes, or out. Most messages and steps have none, and leave the count's cache line alone.
+func (m *memory) noteUnstepped(bytes int64) {
+	if bytes != 0 {
+		m.unstepped.Add(bytes)
+	}
+}
+
+// shareMemory works out the limit that depends on the number of ranges.
+func (h *Host) shareMemory() {
+	unsaved := h.cfg.MemoryBytes / unsavedShare / int64(h.Stats().Replicas+1)
+	h.memory.saveBytes.Store(min(int64(h.cfg.SaveBytes), max(unsaved, leastSaveBytes)))
+}
+
+// backlogged reports whether the apply queues have half their share, and whether they or the inboxes have all of theirs.
+// What each replica may have waiting is bounded too, but a node has thousands.
+func (h *Host) backlogged() (behind, full bool) {
+	backlog, limit := h.memory.applyBacklog.Load(), max(h.cfg.MemoryBytes/backlogShare, 2*leastShareBytes)
+	outrun := h.memory.unstepped.Load() > max(h.cfg.MemoryBytes/arrivedShare, leastShareBytes)
+	return backlog > limit/2, backlog > limit || outrun
+}

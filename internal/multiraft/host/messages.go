@@ -1,0 +1,206 @@
+package host
+
+import (
+	"sync"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/multiraft/replica"
+	"github.com/larchkv/larch/internal/network/peer"
+	"github.com/larchkv/larch/internal/storage/raftlog"
+)
+
+const (
+	// maxLogBacklogBytes bounds what followers append ahead of a slow disk. Beyond it appends are dropped.
+	maxLogBacklogBytes = 32 << 20
+	// maxInboxMessages bounds a group whose step is late. More are dropped.
+	maxInboxMessages = 1024
+)
+
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func (h *Host) send(m *replica.Message) {
+	if m.Node == 0 {
+		return
+	}
+	b := buffers.Get().(*[]byte)
+	*b = h.encode((*b)[:0], m)
+	h.cfg.Network.Send(m.Node, peer.Replica, *b)
+	buffers.Put(b)
+}
+
+func (h *Host) encode(b []byte, m *replica.Message) []byte {
+	m.Stamp = h.cfg.Fence.Stamp(m.Node)
+	m.Eras = nil
+	switch {
+	case m.ChangesMembers():
+		m.Eras = h.cfg.Fence.All() // the change may be an old one, and its members not ours
+	case m.TellsEras():
+		if g := h.group(m.Range); g != nil {
+			m.Eras = h.cfg.Fence.Of(g.desc.Load())
+		}
+	}
+	return m.Append(b)
+}
+
+func (h *Host) receive(from keyspace.NodeID, data []byte) error {
+	m, err := replica.Decode(from, data)
+	switch f := h.cfg.Fence; {
+	case err != nil:
+	case m.Kind != replica.Ask && m.Eras == nil:
+		h.deliver(m)
+	case f.Admit(from, m.Stamp):
+		// Nobody acts on these while a restart could let an earlier era back in. One that cannot wait is lost, as on the network.
+		f.LearnAll(m.Eras)
+		f.WhenSaved(len(data), func() { h.deliver(m) })
+	}
+	return err
+}
+
+func (h *Host) deliver(m *replica.Message) {
+	g := h.group(m.Range)
+	if g == nil || g.self != m.To {
+		h.bounce(m, g)
+		return
+	}
+	weight := raftlog.Weight(m.Raft.GetEntries())
+	if weight > 0 && (h.swamped(g) || h.space.declines(g.desc.Load(), m.Raft.Entries)) {
+		return
+	}
+	g.mu.Lock()
+	if len(g.inbox.messages) < maxInboxMessages {
+		g.inbox.messages = append(g.inbox.messages, m)
+		g.inbox.weight += weight
+		h.memory.noteUnstepped(weight)
+	}
+	idle := g.settled != 0 && m.Acknowledges(g.settled)
+	g.mu.Unlock()
+	if !idle {
+		g.stepper.Wake()
+	}
+}
+
+// swamped reports whether a follower should take no more entries for now. Its
+// leader then goes on with the others, and sends them again later.
+func (h *Host) swamped(g *group) bool {
+	log := h.cfg.Store.Log
+	// Only a range that is far behind with applying can keep the log from being trimmed to its budget.
+	hoarding := h.keeper.overgrown.Load() && g.log.Pin() <= log.Tail()
+	behind, full := h.backlogged()
+	return full || h.cfg.Store.State.Overdrawn() && !h.space.isFull() || (behind || hoarding) && g.applier.busy() || log.BacklogBytes() > maxLogBacklogBytes
+}
+
+func (a *applier) busy() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return len(a.jobs) > 0
+}
+
+// bounce deals with a message for a replica that is not here. g is the one that is, if any.
+func (h *Host) bounce(m *replica.Message, g *group) {
+	if !m.ExpectsReply() {
+		return
+	}
+	missing := m.Reply(replica.Missing) // once m is kept, a replica may take it and use its memory again
+	if g == nil {
+		h.cfg.Observer.Event(observe.ContactedEarly, m.Range)
+		h.early.keep(m)
+		if h.group(missing.Range) != nil { // it has arrived meanwhile
+			for _, m := range h.early.take(missing.Range) {
+				h.deliver(m)
+			}
+			return
+		}
+	} else if g.self < m.To {
+		g.post(g.remove)
+	}
+	h.send(&missing)
+}
+
+// take gives a message to the group, in its step.
+func (g *group) take(m *replica.Message) {
+	r := g.replica
+	switch {
+	case r == nil:
+	case !g.host.cfg.Fence.Admit(m.Node, m.Stamp): // here, so that nothing of an earlier era comes after we vouch for a later
+	case m.Kind == replica.Removed:
+		g.remove()
+	case r.Range().Removed(m.From):
+		if m.ExpectsReply() {
+			g.Send(m.Reply(replica.Removed))
+		}
+	case m.Kind == replica.Checksum:
+		g.collect(m.End.Index, m.Node, m.Number)
+	case m.Kind == replica.Diverged:
+		g.quarantine()
+	default:
+		r.Step(m)
+	}
+}
+
+// early holds messages for ranges that are not here, for a moment. A split's
+// child asks for votes at once, often before the voters have applied the split.
+type early struct {
+	mu       sync.Mutex
+	now, old map[keyspace.RangeID][]*replica.Message
+}
+
+const maxEarlyRanges, maxEarlyMessages, maxEarlyBytes = 4096, 4, 4 << 10
+
+func (e *early) keep(m *replica.Message) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.now == nil {
+		e.now = map[keyspace.RangeID][]*replica.Message{}
+	}
+	if len(e.now) < maxEarlyRanges && len(e.now[m.Range]) < maxEarlyMessages && raftlog.Weight(m.Raft.GetEntries()) < maxEarlyBytes {
+		e.now[m.Range] = append(e.now[m.Range], m)
+	}
+}
+
+func (e *early) take(id keyspace.RangeID) []*replica.Message {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	messages := append(e.old[id], e.now[id]...)
+	delete(e.old, id)
+	delete(e.now, id)
+	return messages
+}
+
+// age drops what has been kept since before the previous call.
+func (e *early) age() {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.old, e.now = e.now, nil
+}
+
+// catchUp reads old entries from the log and sends them, at a bounded rate.
+// Each follower has at most one message in its queue.
+type catchUp struct {
+	host  *Host
+	line  *sched.Line
+	pacer sched.Pacer
+}
+
+// CatchUp implements replica.Host.
+func (g *group) CatchUp(m replica.Message, fetch *raftlog.Fetch) {
+	c, rt, sender := &g.host.catchUp, g.host.cfg.Runtime, g.replica
+	send := func() {
+		entries, err := fetch.Load()
+		if c.host.failed(err) {
+			return
+		}
+		m.Raft.Entries = entries
+		// The replica must hear of this before it can hear the answer.
+		g.do(func(r *replica.Replica) {
+			if r == sender {
+				r.CaughtUp(m.To)
+			}
+		})
+		c.host.cfg.Network.Send(m.Node, peer.CatchUp, c.host.encode(nil, &m))
+	}
+	c.line.Do(func() {
+		rt.After(c.pacer.Delay(rt.Now(), int(raftlog.Weight(m.Raft.Entries))), func() { c.line.Do(send) })
+	})
+}

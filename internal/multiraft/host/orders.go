@@ -1,0 +1,188 @@
+package host
+
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/multiraft/replica"
+	"github.com/larchkv/larch/internal/statemachine/apply"
+	"github.com/larchkv/larch/internal/statemachine/entry"
+	"github.com/larchkv/larch/internal/storage/statedb"
+)
+
+// outside returns a done that runs on a later task. Called from within a step, it could not ask for the group's status.
+func (h *Host) outside(done func(error)) func(error) {
+	return func(err error) { h.steppers.Submit(sched.Func(func() { done(err) })) }
+}
+
+// within runs f in the step of a group whose replica is running, or else ends with ErrNoReplica.
+func within(g *group, done func(error), f func(*replica.Replica)) {
+	if g == nil {
+		done(ErrNoReplica)
+		return
+	}
+	g.post(func() {
+		if g.replica == nil {
+			done(ErrNoReplica)
+		} else {
+			f(g.replica)
+		}
+	})
+}
+
+// awaitChild is like within, for an order that changes the descriptor. It holds f back until the
+// child of the range's last split can do without its parent, or else ends with ErrBusy.
+func (h *Host) awaitChild(g *group, done func(error), f func(*replica.Replica)) {
+	const firstDelay, lastDelay = 2 * time.Millisecond, 512 * time.Millisecond
+	var try func(delay time.Duration)
+	try = func(delay time.Duration) {
+		within(g, done, func(r *replica.Replica) {
+			switch {
+			case h.established(keyspace.RangeID(g.applier.child.Load()), r.Range().Epoch):
+				f(r)
+			case delay > lastDelay:
+				done(replica.ErrBusy)
+			default:
+				h.cfg.Runtime.After(delay, func() { try(2 * delay) })
+			}
+		})
+	}
+	try(firstDelay)
+}
+
+// established reports whether a child that was born at an epoch is known to have committed an entry, or is
+// no range at all. A majority of its members then have its state, or will get it by replaying their own logs.
+func (h *Host) established(id keyspace.RangeID, epoch uint64) bool {
+	h.mu.RLock()
+	child, removed := h.groups[id], h.tombstones[id] != 0
+	h.mu.RUnlock()
+	if id == 0 || removed || child != nil && child.applier.applied.Load() > statedb.Birth.Index {
+		return true
+	}
+	published := h.cfg.RangeOf(id)
+	return published != nil && published.Epoch > epoch
+}
+
+// Split divides the range led here that holds key; child must be an unused id.
+// A key that already starts a range is a success.
+func (h *Host) Split(key string, child keyspace.RangeID, done func(error)) {
+	done = h.outside(done)
+	h.mu.RLock()
+	g, _ := h.byKey.Find(key)
+	h.mu.RUnlock()
+	h.awaitChild(g, done, func(r *replica.Replica) {
+		if d := r.Range(); d.Start == key {
+			done(nil)
+		} else {
+			r.Order(entry.Order{Kind: entry.Split, Epoch: d.Epoch, Key: key, Child: child, Stores: h.storesOf(d)}, done)
+		}
+	})
+}
+
+// storesOf says what was last heard of the members' stores. Old news only makes a member more careful.
+func (h *Host) storesOf(d *keyspace.Descriptor) (stores []keyspace.StoreID) {
+	for _, m := range d.Members {
+		switch n := h.cfg.Liveness.Get(m.Node); {
+		case m.Node == h.self.Node:
+			stores = append(stores, h.self.Store)
+		case n.Boot != 0:
+			stores = append(stores, n.Store)
+		default:
+			stores = append(stores, h.cfg.StoreOf(m.Node))
+		}
+	}
+	return stores
+}
+
+// Change alters the members of a range led here, if it is still at epoch.
+// A learner is sent its snapshot unasked. A leader cannot demote itself.
+func (h *Host) Change(id keyspace.RangeID, epoch uint64, c keyspace.Change, done func(error)) {
+	done = h.outside(done)
+	h.awaitChild(h.group(id), done, func(r *replica.Replica) {
+		if _, err := r.Range().With(c); r.Range().Epoch == epoch && (err != nil || c.Node == h.self.Node) {
+			done(keyspace.ErrBadChange)
+		} else {
+			r.Order(entry.Order{Kind: entry.Change, Epoch: epoch, Change: c}, done)
+		}
+	})
+}
+
+// Transfer hands a range's leadership to the voter on another node, if that one is current.
+func (h *Host) Transfer(id keyspace.RangeID, to keyspace.NodeID) {
+	if g := h.group(id); g != nil {
+		g.do(func(r *replica.Replica) { r.Transfer(to) })
+	}
+}
+
+// Leave hands over every leadership, takes no more, and calls done when none is left or time is up.
+func (h *Host) Leave(done func()) {
+	const patience, period = 3 * time.Second, 20 * time.Millisecond
+	h.leaving.Store(true)
+	deadline := h.cfg.Runtime.Now() + patience
+	var check func()
+	check = func() {
+		if h.leaders.Load() == 0 || h.cfg.Runtime.Now() > deadline {
+			done()
+			return
+		}
+		h.wakeLeaders()
+		h.cfg.Runtime.After(period, check)
+	}
+	check()
+}
+
+// Survey reads through a range led here, corrects its size, and finds the key that halves it, if any does.
+func (h *Host) Survey(id keyspace.RangeID, done func(middle string, err error)) {
+	g := h.group(id)
+	if g == nil {
+		done("", ErrNoReplica)
+		return
+	}
+	g.applier.view(func(view *statedb.View) {
+		if view == nil {
+			done("", ErrNoReplica)
+			return
+		}
+		h.background.Submit(sched.Func(func() {
+			measured, err := view.Measure(apply.RowSize, h.cfg.Runtime.GiveWay)
+			view.Close()
+			finish := h.outside(func(err error) { done(measured.Middle, err) })
+			if h.failed(err) || !view.Meta.Estimated {
+				finish(err)
+				return
+			}
+			within(g, finish, func(r *replica.Replica) { r.Order(apply.Correction(&view.Meta, measured), finish) })
+		}))
+	})
+}
+
+// StopWaiting is an operator's decision that a Waiting replica shall trust the witnesses it has.
+func (h *Host) StopWaiting(id keyspace.RangeID, done func(error)) {
+	done = h.outside(done)
+	within(h.group(id), done, func(r *replica.Replica) {
+		r.StopWaiting()
+		done(nil)
+	})
+}
+
+// Reform is an operator's decision that the local replica shall be its range's
+// only member, with whatever its log holds. Acknowledged writes may be lost.
+func (h *Host) Reform(id keyspace.RangeID, done func(error)) {
+	done = h.outside(done)
+	g := h.group(id)
+	within(g, done, func(r *replica.Replica) {
+		h.cfg.Logger.Warn("reforming a range around this replica alone", "range", r.Range().ID, "keys", r.Range().Span.String())
+		r.Concede()
+		g.replica = nil
+		g.applier.do(func() error {
+			if g.applier.machine == nil {
+				return nil
+			}
+			err := g.applier.machine.Reform(keyspace.Member{Replica: g.self, Node: h.self.Node, Store: h.self.Store})
+			// With no other member to ask, a doubted replica would now wait for this same decision.
+			g.relaunch(func() { h.StopWaiting(id, done) })
+			return err
+		})
+	})
+}

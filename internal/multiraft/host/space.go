@@ -1,0 +1,107 @@
+package host
+
+import (
+	"math"
+	"slices"
+	"sync/atomic"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/statemachine/entry"
+	"github.com/larchkv/larch/internal/storage/datadir"
+	"github.com/larchkv/larch/internal/storage/statedb"
+)
+
+// space is what a node does as its disk fills; datadir.Space has the thresholds.
+//
+// A full node hands over its leaderships, and goes on as a follower for as long as it
+// safely can. A range refuses writes only once no majority of it has room, and even then
+// takes those that free space or end a hold. Half of the reserve is kept for those.
+type space struct {
+	host *Host
+
+	latest           atomic.Pointer[datadir.Space] // nil if the file system cannot say
+	full, reclaiming atomic.Bool
+	// lastsUntil is how far the log can get on the room that the last check found. A small disk can fill before the next.
+	lastsUntil atomic.Int64
+}
+
+func (s *space) get() datadir.Space {
+	if latest := s.latest.Load(); latest != nil {
+		return *latest
+	}
+	return datadir.Space{}
+}
+
+// spare estimates the bytes that would be free if all that has been logged were flushed.
+func (s *space) spare() int64 { return 2 * (s.lastsUntil.Load() - s.host.cfg.Store.Log.Written()) }
+
+func (s *space) isFull() bool {
+	latest := s.latest.Load()
+	return latest != nil && (s.full.Load() || s.spare() < latest.Reserve)
+}
+
+// check measures the disk, and returns how large the log may be.
+func (s *space) check() (logBytes int64) {
+	cfg := &s.host.cfg
+	now, err := cfg.Store.CheckSpace()
+	if err != nil {
+		s.latest.Store(nil)
+		return cfg.LogBytes
+	}
+	s.lastsUntil.Store(cfg.Store.Log.Written() + (now.Free-now.Promised)/2) // what is logged is then stored as well
+	s.latest.Store(&now)
+	// A disk stays full until it is well clear, or leaderships would come and go with every flush.
+	was, free := s.full.Load(), now.Free-now.Promised
+	full := free < now.Reserve || was && free < now.Reserve*5/4
+	s.full.Store(full)
+	switch {
+	case full && !was:
+		cfg.Logger.Error("the disk is nearly full; handing over leaderships", "free_bytes", now.Free)
+	case was && !full:
+		cfg.Logger.Info("the disk has room again", "free_bytes", now.Free)
+	}
+	plenty := free - 2*now.Reserve
+	// A store that has only just ceased to be full goes on, or it would be full again at once.
+	s.reclaiming.Store(full || plenty < 0 && s.reclaiming.Load())
+	cfg.Store.Log.KeepSpares(plenty > cfg.LogBytes)
+	return min(cfg.LogBytes, now.Total/4, max(0, cfg.Store.Log.Bytes()+plenty))
+}
+
+// policy tells the store how much of the disk its compactions may take.
+func (s *space) policy() statedb.Policy {
+	p := statedb.Policy{Room: math.MaxInt64, Scarce: s.reclaiming.Load(), TreeBytes: s.host.cfg.TreeBytes, JournalBytes: s.host.cfg.JournalBytes}
+	if now := s.latest.Load(); now != nil {
+		p.Room = now.Free - now.Promised - 2*now.Floor
+	}
+	return p
+}
+
+// declines reports whether a follower of d should not take some entries, for want of room.
+// It always takes those that only tell the time: they are tiny, and ids are forgotten by them.
+func (s *space) declines(d *keyspace.Descriptor, entries []*pb.Entry) bool {
+	if !s.isFull() || !slices.ContainsFunc(entries, func(e *pb.Entry) bool { return !entry.TellsOnlyTime(e) }) {
+		return false
+	}
+	now, spare := s.get(), s.spare()
+	return spare < now.Floor || spare < now.Reserve/2 && !d.IsDirectory() && s.othersHaveRoom(d)
+}
+
+func (s *space) othersHaveRoom(d *keyspace.Descriptor) bool {
+	roomy := slices.DeleteFunc(slices.Clone(d.Members), func(m keyspace.Member) bool {
+		n := s.host.cfg.Liveness.Get(m.Node)
+		return m.Learner || !n.Live || n.Full
+	})
+	return len(roomy) >= d.Majority()
+}
+
+// admits reports whether there is room for a snapshot of that size, in place of a group's state if g is not nil.
+// A full node takes one that is smaller than what it replaces: it may have missed the very deletions that would save it.
+func (s *space) admits(bytes int64, g *group, othersArriving int) bool {
+	if !s.full.Load() {
+		return true
+	}
+	now := s.get()
+	return g != nil && othersArriving == 0 && bytes < g.applier.size() && bytes < now.Free-2*now.Floor
+}

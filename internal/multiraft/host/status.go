@@ -1,0 +1,110 @@
+package host
+
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/health"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/multiraft/admission"
+	"github.com/larchkv/larch/internal/multiraft/replica"
+)
+
+// Status describes a replica and its state.
+type Status struct {
+	replica.Status
+
+	Bytes     int64 // of rows, holds and ids
+	Estimated bool  // Bytes is a guess, after a split, until Survey
+	Holds     int
+
+	Reads, Writes uint64 // commands served here since the process started
+}
+
+// Replicas describes every local replica, in order of range id.
+func (h *Host) Replicas() []Status {
+	groups := h.allGroups()
+	all := make([]Status, len(groups))
+	for i, g := range groups {
+		all[i] = g.status()
+	}
+	return all
+}
+
+// Replica describes one local replica.
+func (h *Host) Replica(id keyspace.RangeID) (Status, bool) {
+	if g := h.group(id); g != nil {
+		return g.status(), true
+	}
+	return Status{}, false
+}
+
+func (g *group) status() Status {
+	a := &g.applier
+	s := Status{
+		Bytes: a.size(), Estimated: a.estimated.Load(), Holds: int(a.holds.Load()),
+		Reads: g.traffic.reads.Load(), Writes: g.traffic.writes.Load(),
+	}
+	g.stepping.Lock()
+	defer g.stepping.Unlock()
+	if g.replica == nil {
+		s.Range, s.Replica = g.desc.Load(), g.self
+		return s
+	}
+	// The step half hears of progress only when it has other reasons to run.
+	s.Status = g.replica.Status()
+	s.Applied = max(s.Applied, min(a.applied.Load(), s.Committed))
+	s.Durable = max(s.Durable, min(g.durable.Load(), s.Applied))
+	return s
+}
+
+// Stats describes a Host.
+type Stats struct {
+	health.State
+	// With either of these, followers are dropping entries, for their leaders to send again.
+	ApplyBehind, LogBehind bool
+	Swamped                bool // the store is behind with compacting
+
+	// Calls are under way. New ones are refused if too many are while tasks wait for longer than they should.
+	Calls      int64
+	QueueDelay time.Duration
+
+	Replicas, Leaders        int
+	LogBytes, StateBytes     int64
+	DiskFreeBytes, DiskBytes int64
+	ApplyBacklogBytes        int64
+	SnapshotsIn              int    // being received now
+	Reads, Writes            uint64 // commands served since the process started
+
+	Applied   uint64 // writes, by leaders and followers
+	Lookups   uint64 // rows that the cache did not have
+	DiskReads uint64
+}
+
+// Stats describes the host as a whole. It is cheap.
+func (h *Host) Stats() Stats {
+	h.mu.RLock()
+	replicas := len(h.groups)
+	h.mu.RUnlock()
+	k, disk := &h.keeper, h.space.get()
+	behind, full := h.backlogged()
+	diskReads, _ := h.cfg.Store.State.DiskReads()
+	return Stats{
+		State:       h.Health(),
+		ApplyBehind: behind || full, LogBehind: k.overgrown.Load() || h.cfg.Store.Log.BacklogBytes() > maxLogBacklogBytes,
+		Swamped: h.cfg.Store.State.Swamped(),
+		Calls:   h.underWay(), QueueDelay: h.admission.Delay(),
+		Replicas: replicas, Leaders: int(h.leaders.Load()),
+		LogBytes: h.cfg.Store.Log.Bytes(), StateBytes: h.cfg.Store.State.Bytes(),
+		DiskFreeBytes: disk.Free, DiskBytes: disk.Total,
+		ApplyBacklogBytes: h.memory.applyBacklog.Load(), SnapshotsIn: h.snapshots.Receiving(),
+		Reads: h.served.Load(), Writes: h.written.Load(),
+		Applied: h.env.Requests.Load(), Lookups: h.env.Lookups.Load(), DiskReads: diskReads,
+	}
+}
+
+// Refused counts the requests that were turned away as Unavailable, Overloaded or DiskFull.
+func (h *Host) Refused(why command.Status) uint64 { return h.admission.Refused(why) }
+
+// Admission returns the node's controller, for its router.
+func (h *Host) Admission() *admission.Controller { return h.admission }

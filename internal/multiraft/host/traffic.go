@@ -1,0 +1,90 @@
+package host
+
+import (
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+)
+
+const (
+	sampleEvery = 13 // a prime, so as not to fall into step with a client's pattern
+	sampleKeys  = 128
+)
+
+// traffic counts a range's commands, and keeps some of their keys.
+type traffic struct {
+	reads, writes atomic.Uint64
+	// There are two samples, so that looking at a range cannot change where or when it splits.
+	toSplit, toShow sample
+}
+
+func (t *traffic) count(c *command.Call) {
+	counter, n := &t.reads, uint64(len(c.Commands))
+	if c.Writes() {
+		counter = &t.writes
+	}
+	if counter.Add(n)%sampleEvery < n {
+		t.toSplit.offer(c.Key)
+		t.toShow.offer(c.Key)
+	}
+}
+
+type sample struct {
+	wanted atomic.Bool
+	mu     sync.Mutex
+	keys   []string
+}
+
+func (s *sample) offer(key string) {
+	if !s.wanted.Load() {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.keys = append(s.keys, strings.Clone(key))
+	s.wanted.Store(len(s.keys) < sampleKeys)
+}
+
+func (s *sample) take() (keys []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	keys, s.keys = s.keys, nil
+	s.wanted.Store(true)
+	return keys
+}
+
+// Sample returns the keys of some of the requests to a range that followed the
+// last call. A range that nobody asks about keeps no keys, or no new ones.
+func (h *Host) Sample(id keyspace.RangeID) []string {
+	if g := h.group(id); g != nil {
+		return g.traffic.toSplit.take()
+	}
+	return nil
+}
+
+// Glance is a second Sample, for people to look at.
+func (h *Host) Glance(id keyspace.RangeID) []string {
+	if g := h.group(id); g != nil {
+		return g.traffic.toShow.take()
+	}
+	return nil
+}
+
+// Traffic is the commands that a replica has served since the process started.
+type Traffic struct {
+	Range         keyspace.RangeID
+	Reads, Writes uint64
+}
+
+// Traffic lists the replicas that have served any command, in order of range id. It disturbs none of them.
+func (h *Host) Traffic() (served []Traffic) {
+	for _, g := range h.allGroups() {
+		if t := (Traffic{g.id, g.traffic.reads.Load(), g.traffic.writes.Load()}); t.Reads+t.Writes > 0 {
+			served = append(served, t)
+		}
+	}
+	return served
+}

@@ -1,0 +1,253 @@
+// Package readindex makes reads linearizable without trusting any clock.
+//
+// A leader reads its applied state first, and then asks its range's voters
+// whether they have moved to a later term. If enough say no, nobody else had
+// been elected when the read was made, so it was current. The questions of a
+// whole batch of reads, whatever their ranges, travel in one message to each
+// node, and are answered there by the network reader: no replica is stepped.
+package readindex
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/fence"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/multiraft/replica"
+	"github.com/larchkv/larch/internal/network/peer"
+)
+
+const (
+	timeout = 500 * time.Millisecond
+	// maxWaiting bounds the reads that wait for answers. More are refused as Overloaded.
+	maxWaiting = 1 << 17
+
+	question, answer = 1, 2
+)
+
+// Read is a call that has its results, taken during a reign.
+type Read struct {
+	Call  *command.Call
+	Reign *replica.Reign
+}
+
+// Claim is a leader's question to one voter.
+type Claim struct {
+	Range   keyspace.RangeID
+	Replica keyspace.ReplicaID
+	Term    uint64
+}
+
+// Verdict is a voter's answer to a Claim. The numbers are part of the wire format.
+type Verdict byte
+
+const (
+	// CannotSay is the answer of a replica that is missing, or does not trust its disk.
+	CannotSay Verdict = iota
+	// Stands means that the voter is in no later term.
+	Stands
+	// Overtaken means that it is. The leader's time is up, so its read need not wait for the others.
+	Overtaken
+)
+
+// Judge returns the verdict of a replica in a term, or of none if that is zero.
+func (c Claim) Judge(term uint64) Verdict {
+	switch {
+	case term == 0:
+		return CannotSay
+	case term <= c.Term:
+		return Stands
+	}
+	return Overtaken
+}
+
+// Config is what a Service needs.
+type Config struct {
+	Runtime  sched.Runtime
+	Network  peer.Network
+	Mux      *peer.Mux
+	Fence    *fence.Fence
+	Observer observe.Observer
+	// Check appends to b, the local replica's Verdict on each claim.
+	Check func(b []byte, claims []Claim) []byte
+	// Denied is told of a range that may have another leader.
+	Denied func(keyspace.RangeID)
+}
+
+// Service asks and answers the questions.
+type Service struct {
+	cfg Config
+
+	mu           sync.Mutex
+	rounds       map[uint64]*round
+	oldest, next uint64       // round numbers
+	waiting      atomic.Int64 // reads; changed under the lock
+}
+
+// New starts a Service.
+func New(cfg Config) *Service {
+	// Starting at random keeps an answer meant for an earlier process from matching a round of ours.
+	first := cfg.Runtime.Random() >> 1
+	s := &Service{cfg: cfg, rounds: map[uint64]*round{}, oldest: first, next: first}
+	cfg.Mux.Handle(peer.Confirm, s.receive)
+	sched.Every(cfg.Runtime, timeout/4, s.expire)
+	return s
+}
+
+// Waiting counts the reads that wait for answers.
+func (s *Service) Waiting() int64 { return s.waiting.Load() }
+
+// Confirm finishes each read: Done if its reign still stood, and with a refusal otherwise.
+func (s *Service) Confirm(reads []Read) {
+	if len(reads) == 0 {
+		return
+	}
+	r := newRound(s.cfg.Runtime.Now())
+	defer r.release()
+	for _, read := range reads {
+		if read.Reign.Need == 0 {
+			read.Call.Finish(command.Done)
+		} else {
+			r.add(read)
+		}
+	}
+	if r.open = len(r.reads); r.open == 0 {
+		return
+	}
+	s.mu.Lock()
+	number, admitted := s.next, s.waiting.Load() < maxWaiting
+	if admitted {
+		s.rounds[number] = r.hold()
+		s.next++
+		s.waiting.Add(int64(r.open))
+	}
+	s.mu.Unlock()
+	if !admitted {
+		r.refuse(command.Overloaded)
+		return
+	}
+	for i := range r.asked {
+		a := &r.asked[i]
+		s.header(a.message[:0], question, number)
+		s.cfg.Network.Send(a.node, peer.Confirm, a.message)
+	}
+}
+
+// headerBytes is the size of what header appends.
+const headerBytes = 17
+
+func (s *Service) header(b []byte, kind byte, number uint64) []byte {
+	return wire.Fixed(wire.Fixed(append(b, kind), number), uint64(s.cfg.Fence.Era()))
+}
+
+func (s *Service) receive(from keyspace.NodeID, message []byte) error {
+	in := wire.Read(message)
+	kind, number, era := in.Byte(), in.Fixed(), keyspace.Era(in.Fixed())
+	if in.Err() != nil || !s.cfg.Fence.Admit(from, fence.Stamp{From: era}) {
+		return in.Err() // an old copy of a node knows nothing of the elections that a later one took part in
+	}
+	if kind == answer {
+		s.hear(from, number, in.Rest())
+		return in.Err()
+	}
+	x := spareExchanges.Get().(*exchange)
+	defer spareExchanges.Put(x)
+	for x.claims = x.claims[:0]; in.More(); {
+		x.claims = append(x.claims, Claim{keyspace.RangeID(in.Uint()), keyspace.ReplicaID(in.Uint()), in.Uint()})
+	}
+	if in.Err() == nil {
+		x.reply = s.cfg.Check(s.header(x.reply[:0], answer, number), x.claims)
+		s.cfg.Network.Send(from, peer.Confirm, x.reply)
+	}
+	return in.Err()
+}
+
+// exchange is room for a voter to read questions and write answers.
+type exchange struct {
+	claims []Claim
+	reply  []byte
+}
+
+var spareExchanges = sync.Pool{New: func() any { return new(exchange) }}
+
+func (s *Service) hear(from keyspace.NodeID, number uint64, verdicts []byte) {
+	r, a := s.count(from, number, verdicts)
+	if r == nil {
+		return
+	}
+	defer r.release()
+	for _, call := range a.confirmed {
+		call.Finish(command.Done)
+	}
+	for _, read := range a.denied {
+		s.cfg.Denied(read.Reign.Range.ID)
+		read.Call.Finish(command.Unavailable)
+	}
+}
+
+// count takes one node's answers. If they were awaited, it returns their round, held, and what they decide.
+func (s *Service) count(from keyspace.NodeID, number uint64, verdicts []byte) (*round, *asking) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r := s.rounds[number]
+	if r == nil {
+		return nil, nil
+	}
+	a := r.asking(from)
+	if a == nil || a.answered || len(a.reads) != len(verdicts) {
+		return nil, nil // a repeat must not count twice
+	}
+	r.hold().decide(a, verdicts)
+	if s.waiting.Add(-int64(len(a.confirmed) + len(a.denied))); r.open == 0 {
+		delete(s.rounds, number)
+		r.release()
+		if number%16 == 0 {
+			s.cfg.Observer.Took(observe.Confirm, s.cfg.Runtime.Now()-r.started)
+		}
+	}
+	return r, a
+}
+
+// GiveUpOn stops waiting for a node that has fallen silent. It answers CannotSay in its place.
+func (s *Service) GiveUpOn(node keyspace.NodeID) {
+	type owed struct {
+		number uint64
+		claims int
+	}
+	var all []owed
+	s.mu.Lock()
+	for number := s.oldest; number < s.next; number++ {
+		if r := s.rounds[number]; r != nil && r.asking(node) != nil {
+			all = append(all, owed{number, len(r.asking(node).reads)})
+		}
+	}
+	s.mu.Unlock()
+	for _, o := range all {
+		s.hear(node, o.number, make([]byte, o.claims))
+	}
+}
+
+func (s *Service) expire() {
+	var expired []*round
+	s.mu.Lock()
+	for now := s.cfg.Runtime.Now(); s.oldest < s.next; s.oldest++ {
+		if r := s.rounds[s.oldest]; r != nil {
+			if now < r.started+timeout {
+				break
+			}
+			delete(s.rounds, s.oldest)
+			s.waiting.Add(-int64(r.open))
+			expired = append(expired, r)
+		}
+	}
+	s.mu.Unlock()
+	for _, r := range expired {
+		r.refuse(command.Unavailable)
+		r.release()
+	}
+}

@@ -1,0 +1,68 @@
+package readindex
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/fence"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/multiraft/replica"
+	"github.com/larchkv/larch/internal/network/peer"
+)
+
+// still is a runtime whose clock moves only when set, and a network that loses everything.
+type still struct {
+	sched.Runtime
+	now time.Duration
+}
+
+func (s *still) Now() time.Duration                          { return s.now }
+func (*still) After(time.Duration, func())                   {}
+func (*still) Pool(string, int) sched.Pool                   { return nil }
+func (*still) Random() uint64                                { return 0 }
+func (*still) Send(keyspace.NodeID, peer.Topic, []byte) bool { return true }
+
+func TestAReadEndsAsSoonAsItsVotersHaveDecided(t *testing.T) {
+	type answer struct {
+		from    keyspace.NodeID
+		verdict Verdict
+	}
+	// The range has five voters, so the leader needs two of the others.
+	for name, test := range map[string]struct {
+		answers []answer
+		timeout bool
+		want    command.Status
+	}{
+		"two stand by it":            {answers: []answer{{2, Stands}, {3, CannotSay}, {4, Stands}}, want: command.Done},
+		"one is in a later term":     {answers: []answer{{2, Stands}, {3, Overtaken}}, want: command.Unavailable},
+		"too few can say":            {answers: []answer{{2, CannotSay}, {3, CannotSay}, {4, CannotSay}}, want: command.Unavailable},
+		"a repeat counts once":       {answers: []answer{{2, Stands}, {2, Stands}}, timeout: true, want: command.Unavailable},
+		"a stranger counts for none": {answers: []answer{{2, Stands}, {9, Stands}}, timeout: true, want: command.Unavailable},
+	} {
+		t.Run(name, func(t *testing.T) {
+			world := &still{}
+			s := New(Config{Runtime: world, Network: world, Mux: &peer.Mux{}, Fence: fence.New(fence.Config{Runtime: world}), Observer: observe.Nobody{}, Denied: func(keyspace.RangeID) {}})
+			finished := 0
+			call := &command.Call{Caller: command.CallerFunc(func(*command.Call) { finished++ })}
+			voters := []keyspace.Member{{Node: 2}, {Node: 3}, {Node: 4}, {Node: 5}}
+			s.Confirm([]Read{{call, &replica.Reign{Range: &keyspace.Descriptor{}, Voters: voters, Need: 2}}})
+
+			for _, a := range test.answers {
+				if finished > 0 {
+					t.Fatalf("finished before n%d had answered", a.from)
+				}
+				s.hear(a.from, 0, []byte{byte(a.verdict)})
+			}
+			if waiting := finished == 0; waiting != test.timeout {
+				t.Fatalf("still waiting: %v, want %v", waiting, test.timeout)
+			}
+			world.now = timeout
+			if s.expire(); finished != 1 || call.Status != test.want {
+				t.Fatalf("finished %d times, as %v; want once, as %v", finished, call.Status, test.want)
+			}
+		})
+	}
+}

@@ -1,0 +1,120 @@
+package readindex
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/wire"
+)
+
+// round is one batch of reads. Once the Service lists it, only Service.mu guards it.
+type round struct {
+	started time.Duration
+	reads   []pending
+	asked   []asking
+	open    int // reads not yet decided
+
+	// A round's memory is used again when nobody holds it. The list is one holder,
+	// and so is whoever is sending its questions or finishing its reads.
+	holders atomic.Int32
+}
+
+type pending struct {
+	Read
+	need, unheard int32
+}
+
+// asking is a round's business with one node.
+type asking struct {
+	node    keyspace.NodeID
+	reads   []int32 // in the order of the claims
+	message []byte
+
+	// These are set once, by the node's answer.
+	answered  bool
+	confirmed []*command.Call
+	denied    []Read
+}
+
+var spareRounds = sync.Pool{New: func() any { return new(round) }}
+
+// newRound returns an empty round, held.
+func newRound(now time.Duration) *round {
+	r := spareRounds.Get().(*round)
+	r.started, r.reads, r.asked = now, r.reads[:0], r.asked[:0]
+	return r.hold()
+}
+
+func (r *round) hold() *round {
+	r.holders.Add(1)
+	return r
+}
+
+func (r *round) release() {
+	if r.holders.Add(-1) == 0 {
+		spareRounds.Put(r)
+	}
+}
+
+func (r *round) add(read Read) {
+	reign := read.Reign
+	for i := range reign.Voters {
+		voter := &reign.Voters[i]
+		a := r.asking(voter.Node)
+		if a == nil {
+			a = r.begin(voter.Node)
+		}
+		a.reads = append(a.reads, int32(len(r.reads)))
+		a.message = wire.Uint(wire.Uint(wire.Uint(a.message, reign.Range.ID), voter.Replica), reign.Term)
+	}
+	r.reads = append(r.reads, pending{Read: read, need: int32(reign.Need), unheard: int32(len(reign.Voters))})
+}
+
+// begin adds a node to ask, in whatever memory an earlier round has left.
+func (r *round) begin(node keyspace.NodeID) *asking {
+	var header [headerBytes]byte
+	r.asked = slices.Grow(r.asked, 1)[:len(r.asked)+1]
+	a := &r.asked[len(r.asked)-1]
+	*a = asking{node: node, reads: a.reads[:0], message: append(a.message[:0], header[:]...), confirmed: a.confirmed[:0]}
+	return a
+}
+
+func (r *round) asking(node keyspace.NodeID) *asking {
+	for i := range r.asked {
+		if r.asked[i].node == node {
+			return &r.asked[i]
+		}
+	}
+	return nil
+}
+
+// decide counts a node's verdicts, and moves the reads that they decide to a.
+func (r *round) decide(a *asking, verdicts []byte) {
+	for i, read := range a.reads {
+		p := &r.reads[read]
+		verdict := Verdict(verdicts[i])
+		if p.unheard--; verdict == Stands {
+			p.need--
+		}
+		if p.Call != nil && p.need == 0 {
+			a.confirmed, p.Call = append(a.confirmed, p.Call), nil
+		} else if p.Call != nil && (p.need > p.unheard || verdict == Overtaken) {
+			a.denied, p.Call = append(a.denied, p.Read), nil
+		}
+	}
+	a.answered = true
+	r.open -= len(a.confirmed) + len(a.denied)
+}
+
+// refuse finishes the open reads of a round that is not listed.
+func (r *round) refuse(why command.Status) {
+	for _, p := range r.reads {
+		if p.Call != nil {
+			p.Call.Finish(why)
+		}
+	}
+}

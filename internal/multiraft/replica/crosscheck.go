@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"fmt"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larchkv/larch/internal/storage/raftlog"
+)
+
+// Coasting and dozing claim to do just what raft would. With Settings.CrossCheck,
+// raft is asked each time, and a difference is a panic. The simulator sets it.
+
+// checkCoasted requires that raft, now told of the entries after told, has come to our commit and our matches.
+// It hears of no acknowledgement of an earlier entry, so its match may lag there.
+func (r *Replica) checkCoasted(told uint64) {
+	s := r.raft.Status()
+	own := s.Progress[uint64(r.self)].Match
+	if s.GetCommit() != r.log.Commit || own != r.synced {
+		panic(fmt.Sprintf("%v: coasted to commit %d with %d synced; raft has %d and %d", r.desc, r.log.Commit, r.synced, s.GetCommit(), own))
+	}
+	for _, f := range r.followers {
+		match := s.Progress[uint64(f.Replica)].Match
+		if match > f.match || match < f.match && f.match > told {
+			panic(fmt.Sprintf("%v: coasted to a match of %d for n%d; raft has %d", r.desc, f.match, f.Node, match))
+		}
+	}
+}
+
+// outcome is where a follower stands after its leader's message, and what it answers.
+type outcome struct {
+	term, vote, commit uint64
+	last               raftlog.EntryID
+	acknowledged       uint64 // zero for a heartbeat, or a refusal
+}
+
+// raftsOutcome gives a message to a RawNode that is then thrown away.
+func (r *Replica) raftsOutcome(in *pb.Message) outcome {
+	node := r.newRaft()
+	_ = node.Step(in) // it fails only for a reply
+	s, rd := node.BasicStatus(), node.Ready()
+	o := outcome{term: s.GetTerm(), vote: s.GetVote(), commit: s.GetCommit(), last: r.log.Last()}
+	for _, e := range rd.Entries {
+		o.last = raftlog.EntryID{Index: e.GetIndex(), Term: e.GetTerm()}
+	}
+	for _, m := range rd.Messages {
+		for _, answer := range m.Responses {
+			if answer.GetType() == pb.MsgAppResp && !answer.GetReject() {
+				o.acknowledged = answer.GetIndex()
+			}
+		}
+	}
+	return o
+}
+
+// checkDozed requires that we have come to where raft did.
+func (r *Replica) checkDozed(rafts outcome, acknowledged uint64) {
+	ours := outcome{term: r.log.Term, vote: r.log.Vote, commit: r.log.Commit, last: r.log.Last(), acknowledged: acknowledged}
+	if ours != rafts {
+		panic(fmt.Sprintf("%v: dozed to %+v; raft has %+v", r.desc, ours, rafts))
+	}
+}

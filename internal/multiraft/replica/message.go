@@ -1,0 +1,174 @@
+package replica
+
+import (
+	"slices"
+	"sync"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larchkv/larch/internal/base/fence"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/storage/raftlog"
+)
+
+// Kind says what a Message is. The numbers are part of the wire format.
+type Kind uint8
+
+// Each kind lists the fields of Message that it uses.
+const (
+	Raft     Kind = iota + 1 // Raft; from a leader also its Boot, and Number, up to which followers may trim
+	Missing                  // the replica addressed has no state on its node
+	Removed                  // the recipient has been removed from the range
+	Ask                      // Number, to be echoed: will you vouch for me? End, which I have applied; Term, to move to first
+	Vouch                    // Number, Term, End, Descriptor, Trusted
+	Checksum                 // Number is the sum of the state at End
+	Diverged                 // the recipient's state differs from the majority's
+)
+
+// Message goes from one replica of a range to another.
+type Message struct {
+	Kind     Kind
+	Node     keyspace.NodeID // at the other end; not encoded
+	Range    keyspace.RangeID
+	From, To keyspace.ReplicaID
+	Stamp    fence.Stamp // for the host to set, and to check
+	Eras     fence.Eras  // likewise, if the message TellsEras or ChangesMembers
+
+	Raft       *pb.Message
+	Number     uint64
+	Boot       uint64
+	Term       uint64
+	End        raftlog.EntryID
+	Descriptor *keyspace.Descriptor
+	Trusted    bool
+
+	decoded *decoded // that it is part of, if any
+}
+
+// Reply returns a message of the given kind that goes back the way m came.
+func (m *Message) Reply(kind Kind) Message {
+	return Message{Kind: kind, Range: m.Range, From: m.To, To: m.From, Node: m.Node}
+}
+
+// ExpectsReply reports whether m's sender is waiting to hear from its recipient.
+func (m *Message) ExpectsReply() bool {
+	t := m.Raft.GetType()
+	return m.Kind == Ask || t == pb.MsgApp || t == pb.MsgHeartbeat || t == pb.MsgPreVote || t == pb.MsgVote
+}
+
+// TellsEras reports whether m must say what its sender knows of the members' eras: see package fence.
+func (m *Message) TellsEras() bool { return m.Kind == Vouch || m.Raft.GetType() == pb.MsgVoteResp }
+
+// ChangesMembers reports whether m carries a change of members, with which eras go too.
+func (m *Message) ChangesMembers() bool {
+	return slices.ContainsFunc(m.Raft.GetEntries(), func(e *pb.Entry) bool { return e.GetType() == pb.EntryConfChange })
+}
+
+// Acknowledges reports whether m says only that its sender has the entries up to index.
+func (m *Message) Acknowledges(index uint64) bool {
+	return m.Raft.GetType() == pb.MsgAppResp && !m.Raft.GetReject() && m.Raft.GetIndex() == index
+}
+
+// Append encodes m. Raft's messages get an encoding of our own, which decodes
+// with two allocations where protobuf takes a dozen.
+func (m *Message) Append(b []byte) []byte {
+	b = wire.Uint(wire.Uint(wire.Uint(append(b, byte(m.Kind)), m.Range), m.From), m.To)
+	b = wire.Uint(m.Eras.Append(m.Stamp.Append(b)), m.Number)
+	switch m.Kind {
+	case Raft:
+		return appendRaft(wire.Uint(b, m.Boot), m.Raft)
+	case Vouch:
+		b = wire.Uint(wire.Uint(wire.Uint(b, m.Term), m.End.Index), m.End.Term)
+		return wire.Bool(m.Descriptor.Append(b), m.Trusted)
+	case Ask:
+		return wire.Uint(wire.Uint(wire.Uint(b, m.Term), m.End.Index), m.End.Term)
+	case Checksum:
+		return wire.Uint(b, m.End.Index)
+	}
+	return b
+}
+
+func appendRaft(b []byte, m *pb.Message) []byte {
+	b = wire.Uint(wire.Uint(append(b, byte(m.GetType())), m.GetTerm()), m.GetLogTerm())
+	b = wire.Uint(wire.Uint(b, m.GetIndex()), m.GetCommit())
+	b = wire.Bytes(wire.Uint(wire.Bool(b, m.GetReject()), m.GetRejectHint()), m.Context)
+	b = wire.Len(b, len(m.Entries))
+	for _, e := range m.Entries {
+		b = wire.Bytes(wire.Bool(wire.Uint(b, e.GetTerm()), e.GetType() == pb.EntryConfChange), e.Data)
+	}
+	return b
+}
+
+// decoded is a message with room for all that raft's message points to.
+type decoded struct {
+	Message
+	raft                               pb.Message
+	term, logTerm, index, commit, hint uint64
+	kind                               pb.MessageType
+	reject                             bool
+	one                                [1]*pb.Entry
+}
+
+var spareDecoded = sync.Pool{New: func() any { return new(decoded) }}
+
+// recycle gives up a message to which nothing refers any more, its entries aside.
+func (m *Message) recycle() {
+	if d := m.decoded; d != nil {
+		*d = decoded{}
+		spareDecoded.Put(d)
+	}
+}
+
+// Decode reads a message from a node. It may share memory with data.
+func Decode(from keyspace.NodeID, data []byte) (*Message, error) {
+	r := wire.Read(data)
+	d := spareDecoded.Get().(*decoded)
+	m := &d.Message
+	m.decoded = d
+	m.Kind, m.Range, m.Node = Kind(r.Byte()), keyspace.RangeID(r.Uint()), from
+	m.From, m.To = keyspace.ReplicaID(r.Uint()), keyspace.ReplicaID(r.Uint())
+	m.Stamp, m.Eras, m.Number = fence.ReadStamp(&r), fence.ReadEras(&r), r.Uint()
+	switch m.Kind {
+	case Raft:
+		m.Boot = r.Uint()
+		d.readRaft(&r, len(data))
+	case Vouch:
+		m.Term, m.End.Index, m.End.Term, m.Descriptor = r.Uint(), r.Uint(), r.Uint(), keyspace.ReadDescriptor(&r)
+		m.Trusted = r.Bool()
+	case Ask:
+		m.Term, m.End.Index, m.End.Term = r.Uint(), r.Uint(), r.Uint()
+	case Checksum:
+		m.End.Index = r.Uint()
+	case Missing, Removed, Diverged:
+	default:
+		r.Fail()
+	}
+	return m, r.Err()
+}
+
+func (d *decoded) readRaft(r *wire.Reader, messageBytes int) {
+	d.kind, d.term, d.logTerm, d.index, d.commit = pb.MessageType(r.Byte()), r.Uint(), r.Uint(), r.Uint(), r.Uint()
+	d.reject, d.hint = r.Bool(), r.Uint()
+	m := &d.raft
+	m.Type, m.From, m.To, m.Term, m.LogTerm = &d.kind, (*uint64)(&d.From), (*uint64)(&d.To), &d.term, &d.logTerm
+	m.Index, m.Commit, m.Reject, m.RejectHint = &d.index, &d.commit, &d.reject, &d.hint
+	m.Context, m.Entries, d.Raft = r.Bytes(), d.one[:0], m
+	for i, n := uint64(1), uint64(r.Len()); i <= n && r.Err() == nil; i++ {
+		id := raftlog.EntryID{Index: d.index + i, Term: r.Uint()}
+		change, data := r.Bool(), r.Bytes()
+		if len(data) > raftlog.MaxEntryBytes {
+			r.Fail()
+		}
+		m.Entries = append(m.Entries, raftlog.NewEntry(id, change, wire.Keep(data, messageBytes)))
+	}
+	switch d.kind {
+	case pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp, pb.MsgTimeoutNow,
+		pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgVote, pb.MsgVoteResp:
+		if d.term == 0 { // raft would take it for one of its own
+			r.Fail()
+		}
+	default:
+		r.Fail()
+	}
+}

@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/storage/raftlog"
+)
+
+// Status describes a replica.
+type Status struct {
+	Range   *keyspace.Descriptor
+	Replica keyspace.ReplicaID
+	Term    uint64
+	Leader  keyspace.NodeID // zero if none is known
+	Leading bool            // this replica leads, and has a majority in reach
+
+	// The four log marks, in ascending order, and the log's end.
+	Truncated, Durable, Applied, Committed, Last uint64
+	LastTerm                                     uint64
+
+	// Waiting lists the nodes that must still vouch for a replica whose disk may be old.
+	Waiting   []keyspace.NodeID
+	Doubted   bool       // it is waiting, or has not yet caught up since
+	Followers []Follower // on a leader
+}
+
+// Follower is a leader's view of another member.
+type Follower struct {
+	Node    keyspace.NodeID
+	Current bool          // it is keeping up through the log
+	Silent  time.Duration // for how long it has left the leader's messages unanswered
+	// Lost means that this replica will never work again: its disk was replaced,
+	// or its state was set aside. The member must be removed; the node may get another.
+	Lost bool
+}
+
+// Status describes the replica.
+func (r *Replica) Status() Status {
+	s := Status{
+		Range: r.desc, Replica: r.self, Term: r.log.Term, Leader: r.nodeOf(r.leader),
+		Truncated: r.log.Base().Index, Durable: r.durable, Applied: r.applied.Index, Committed: r.log.Commit,
+		Last: r.log.Last().Index, LastTerm: r.log.Last().Term, Doubted: r.log.Doubt != raftlog.Trusted,
+	}
+	if r.inquiry != nil {
+		for _, m := range r.unheard() {
+			s.Waiting = append(s.Waiting, m.Node)
+		}
+	} else if r.stranded() {
+		s.Waiting = []keyspace.NodeID{r.vouched.at}
+	}
+	if r.leadership == nil {
+		return s
+	}
+	s.Leading = r.quorate
+	for i := range r.followers {
+		f := &r.followers[i]
+		view := Follower{Node: f.Node, Current: r.current(f), Lost: f.lost}
+		if f.silentSince != 0 && !r.sending[f.Replica] {
+			view.Silent = r.Runtime.Now() - f.silentSince
+		}
+		s.Followers = append(s.Followers, view)
+	}
+	return s
+}

@@ -1,0 +1,86 @@
+package replica
+
+import (
+	"io"
+	"log"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/storage/raftlog"
+)
+
+// storage shows raft a range's log. It keeps nothing of its own, so there is
+// no second copy of a term or a bound to go stale.
+type storage struct {
+	log     *raftlog.Range
+	members *keyspace.Descriptor // as of the applied index at which raft was started
+	untold  *uint64              // entries at the end of the log that raft must not see yet
+}
+
+func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
+	members := &pb.ConfState{}
+	for _, m := range s.members.Members {
+		if m.Learner {
+			members.Learners = append(members.Learners, uint64(m.Replica))
+		} else {
+			members.Voters = append(members.Voters, uint64(m.Replica))
+		}
+	}
+	return &pb.HardState{Term: new(s.log.Term), Vote: new(s.log.Vote), Commit: new(s.log.Commit)}, pb.EnsureConfState(members), nil
+}
+
+func (s storage) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
+	if lo <= s.log.Base().Index {
+		return nil, raft.ErrCompacted
+	}
+	return s.log.Entries(lo, hi, maxBytes), nil
+}
+
+func (s storage) Term(index uint64) (uint64, error) {
+	if term, ok := s.log.TermAt(index); ok {
+		return term, nil
+	}
+	if index < s.log.Base().Index {
+		return 0, raft.ErrCompacted
+	}
+	return 0, raft.ErrUnavailable
+}
+
+func (s storage) FirstIndex() (uint64, error) { return s.log.Base().Index + 1, nil }
+func (s storage) LastIndex() (uint64, error)  { return s.log.Last().Index - *s.untold, nil }
+
+// Snapshot only lets raft say that a follower needs one. The real one is made
+// later, at whatever index has then been applied, and never passes through raft.
+func (s storage) Snapshot() (*pb.Snapshot, error) {
+	base := s.log.Base()
+	return &pb.Snapshot{Metadata: &pb.SnapshotMetadata{Index: &base.Index, Term: &base.Term}}, nil
+}
+
+// quiet silences raft's narration, and keeps its panics.
+type quiet struct{ raft.Logger }
+
+var quietLogger = quiet{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}}
+
+func (quiet) Infof(string, ...any)    {}
+func (quiet) Warningf(string, ...any) {}
+
+// confChange is raft's word for the difference between two descriptors, or nil if their members agree.
+func confChange(before, after *keyspace.Descriptor) *pb.ConfChange {
+	for _, m := range after.Members {
+		if old, ok := before.Member(m.Replica); !ok || old.Learner != m.Learner {
+			kind := pb.ConfChangeAddNode
+			if m.Learner {
+				kind = pb.ConfChangeAddLearnerNode
+			}
+			return &pb.ConfChange{Type: &kind, NodeId: new(uint64(m.Replica))}
+		}
+	}
+	for _, m := range before.Members {
+		if after.Removed(m.Replica) {
+			return &pb.ConfChange{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(uint64(m.Replica))}
+		}
+	}
+	return nil
+}

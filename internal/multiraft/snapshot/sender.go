@@ -1,0 +1,150 @@
+package snapshot
+
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/network/peer"
+	"github.com/larchkv/larch/internal/storage/statedb"
+)
+
+// Transfer is a snapshot to be sent. A replica has at most one for each member.
+type Transfer struct {
+	Range *keyspace.Descriptor
+	To    keyspace.Member
+	Bytes int64 // about
+	// Capture passes the range's present state to use, or nil if there is none.
+	Capture func(use func(*statedb.View))
+	Done    func(Outcome)
+}
+
+type sender struct {
+	cfg    Config
+	line   *sched.Line
+	pacer  sched.Pacer
+	queue  []Transfer
+	active map[uint64]*outgoing
+}
+
+type outgoing struct {
+	Transfer
+	id       uint64
+	view     *statedb.View
+	wanted   uint64 // the next chunk that the receiver may ask for
+	finished bool   // the last chunk has been made
+	message  []byte // sent and not yet answered; nil while we prepare the next
+	heardAt  time.Duration
+	sentAt   time.Duration
+}
+
+// Send queues a transfer.
+func (s *sender) Send(t Transfer) {
+	s.line.Do(func() {
+		s.queue = append(s.queue, t)
+		s.startQueued()
+	})
+}
+
+func (s *sender) startQueued() {
+	for ; len(s.queue) > 0 && len(s.active) < maxTransfers; s.queue = s.queue[1:] {
+		o := &outgoing{Transfer: s.queue[0], id: s.cfg.Runtime.Random()}
+		s.active[o.id] = o
+		s.transmit(o, o.Range.Append(wire.Int(header(offer, o.id, uint64(o.To.Replica)), o.Bytes)))
+		s.watch(o)
+	}
+}
+
+// later runs f on the sender's line, unless the transfer has ended by then.
+func (s *sender) later(o *outgoing, d time.Duration, f func()) {
+	s.cfg.Runtime.After(d, func() {
+		s.line.Do(func() {
+			if s.active[o.id] == o {
+				f()
+			}
+		})
+	})
+}
+
+func (s *sender) transmit(o *outgoing, message []byte) {
+	now := s.cfg.Runtime.Now()
+	o.message, o.heardAt, o.sentAt = message, now, now
+	s.cfg.Network.Send(o.To.Node, peer.Snapshot, message)
+}
+
+func (s *sender) watch(o *outgoing) {
+	s.later(o, resendPeriod, func() {
+		now := s.cfg.Runtime.Now()
+		if o.message != nil && now > o.heardAt+patience {
+			s.finish(o, Failed)
+			return
+		}
+		if o.message != nil && now >= o.sentAt+resendPeriod {
+			o.sentAt = now
+			s.cfg.Network.Send(o.To.Node, peer.Snapshot, o.message)
+		}
+		if o.message == nil && now < o.sentAt+maxPreparing {
+			s.cfg.Network.Send(o.To.Node, peer.Snapshot, header(preparing, o.id, 0))
+		}
+		s.watch(o)
+	})
+}
+
+func (s *sender) hear(from keyspace.NodeID, k kind, id, number uint64) {
+	o := s.active[id]
+	switch {
+	case o == nil && k == want:
+		s.cfg.Network.Send(from, peer.Snapshot, header(withdrawn, id, 0))
+	case o == nil:
+	case k == end:
+		s.finish(o, Outcome(number))
+	case number+1 < o.wanted:
+		// Overtaken; or from a receiver that has begun again, whom waiting would not help.
+	case number != o.wanted || o.finished:
+		o.heardAt = s.cfg.Runtime.Now()
+	case number == 0:
+		o.wanted, o.message = 1, nil
+		o.Capture(func(view *statedb.View) { s.line.Do(func() { s.captured(o, view) }) })
+	default:
+		o.wanted, o.message = number+1, nil
+		s.sendChunk(o, number)
+	}
+}
+
+func (s *sender) captured(o *outgoing, view *statedb.View) {
+	o.view = view
+	if view == nil || s.active[o.id] != o {
+		s.finish(o, Failed)
+		return
+	}
+	s.sendChunk(o, 0)
+}
+
+func (s *sender) sendChunk(o *outgoing, number uint64) {
+	message := wire.Bool(header(chunk, o.id, number), false)
+	lastFlag := len(message) - 1
+	if number == 0 {
+		message = s.cfg.Fence.Of(o.view.Meta.Range).Append(o.view.Meta.Append(message))
+	}
+	var err error
+	if message, o.finished, err = o.view.Next(message, s.cfg.ChunkBytes); err != nil {
+		s.finish(o, Failed)
+		s.cfg.Fatal(err)
+		return
+	}
+	wire.Bool(message[:lastFlag], o.finished)
+	s.later(o, s.pacer.Delay(s.cfg.Runtime.Now(), len(message)), func() { s.transmit(o, message) })
+}
+
+func (s *sender) finish(o *outgoing, outcome Outcome) {
+	if o.view != nil {
+		o.view.Close()
+		o.view = nil
+	}
+	if s.active[o.id] == o {
+		delete(s.active, o.id)
+		o.Done(outcome)
+		s.startQueued()
+	}
+}

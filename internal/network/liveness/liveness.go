@@ -1,0 +1,342 @@
+// Package liveness is a node's one monitor of its peers. It tells which of its neighbours it can talk to,
+// how they say they are, and whether they find it slow.
+//
+// Nodes exchange beats so that ranges need not. A neighbour is live while its beats keep coming and echo our
+// recent ones, so a link that works one way only counts as dead at both ends. Under traffic the beats come
+// faster and are answered at once, as probes, by which a node that is slow is found out.
+//
+// All of this is a hint: it decides when to hold an election, never who may win one.
+package liveness
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/clustertime"
+	"github.com/larchkv/larch/internal/base/fence"
+	"github.com/larchkv/larch/internal/base/health"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/network/peer"
+)
+
+const (
+	beatPeriod = 200 * time.Millisecond
+	// echoLimit is how old an echo may be. A healthy one is up to two periods and a round trip old.
+	echoLimit = 1300 * time.Millisecond
+	// gapLimit is the longest wait for a neighbour's next beat. It is overdue a little sooner.
+	gapLimit     = 3 * beatPeriod
+	overdueAfter = gapLimit - beatPeriod/2
+	// interestLasts is how long one Watch, by either side, keeps beats flowing.
+	interestLasts = 15 * time.Second
+	// bootBits keeps a Boot to five bytes, since every append carries one.
+	bootBits = 35
+)
+
+// Report is what a node says of itself in every beat.
+type Report struct {
+	Store keyspace.StoreID
+	health.State
+	Directory uint64 // the version up to which it has the directory
+	Load      string // for package placement, in that package's encoding
+}
+
+// Neighbour is what we know of another node.
+type Neighbour struct {
+	Report
+	Live bool
+	// Overdue means that it is about to be given up, so that another node may have done so already.
+	Overdue bool
+	// Since is the local time at which Live last changed, or we began to watch.
+	Since time.Duration
+	// Boot differs for each run of the node's process. Zero means never heard from.
+	Boot uint64
+}
+
+// Fit reports whether the node can be relied on to lead or to store.
+func (n Neighbour) Fit() bool { return n.Live && !n.Stalled }
+
+// Config is what a Tracker needs.
+type Config struct {
+	Runtime sched.Runtime
+	Clock   *clustertime.Clock // beats keep it in step with the neighbours'
+	Network peer.Network
+	Mux     *peer.Mux
+	Fence   *fence.Fence // beats tell an old copy of a node that it is one
+	Tuning
+}
+
+// Self is the node that a Tracker speaks for. None of its functions may block.
+type Self struct {
+	Report  func() Report
+	Vitals  func() Vitals
+	Syncing func() time.Duration // for how long the log's present sync has been going
+}
+
+// Tracker exchanges beats with the nodes that are watched, or that watch us.
+type Tracker struct {
+	cfg       Config
+	boot      uint64
+	self      Self
+	listeners []func(keyspace.NodeID)
+
+	// known is replaced, never changed, so the hot path reads it without a lock.
+	known  atomic.Pointer[map[keyspace.NodeID]Neighbour]
+	health atomic.Pointer[health.State]
+
+	mu       sync.Mutex
+	links    map[keyspace.NodeID]*link
+	detector detector
+	lastTick time.Duration
+}
+
+type link struct {
+	Neighbour
+	node        keyspace.NodeID
+	wantedUntil time.Duration // we watch it
+	wantsUntil  time.Duration // it watches us
+	beatAt      time.Duration // when its next beat is due, unless it is probed sooner
+	theirStamp  time.Duration // of its newest beat, to be echoed
+	liveUntil   time.Duration // by its echoes
+	heardAt     time.Duration // or later, if it is being given time
+	resetAt     time.Duration // echoes of beats sent before this prove nothing
+
+	history      *history // nil unless it is probed
+	opinion      probe    // its latest
+	opinionUntil time.Duration
+}
+
+type beat struct {
+	Report
+	eras           fence.Stamp
+	boot, echoBoot uint64
+	stamp, echo    time.Duration
+	cluster        time.Duration
+	watching       bool
+	hurry          bool // the sender does not yet count us live: answer at once
+
+	probe    probe
+	answered uint64        // the number of the probe that it answers, if any
+	syncing  time.Duration // with that
+}
+
+// New returns a Tracker that is silent until Start.
+func New(cfg Config) *Tracker {
+	t := &Tracker{cfg: cfg, boot: cfg.Runtime.Random()>>(64-bootBits) | 1, links: map[keyspace.NodeID]*link{}}
+	t.detector = detector{Tuning: cfg.Tuning, self: vitals{next: 1}}
+	t.health.Store(new(health.State))
+	t.publish()
+	cfg.Mux.Handle(peer.Beat, t.receive)
+	cfg.Mux.OnReset(t.reset)
+	return t
+}
+
+// Boot is what neighbours know as this process's Boot.
+func (t *Tracker) Boot() uint64 { return t.boot }
+
+// OnChange registers f to be told when a neighbour dies, returns, restarts,
+// stalls or recovers. It must be called before Start, and f must not block.
+func (t *Tracker) OnChange(f func(keyspace.NodeID)) { t.listeners = append(t.listeners, f) }
+
+// Start begins beating, before the network starts.
+func (t *Tracker) Start(self Self) {
+	t.self, t.lastTick = self, t.cfg.Runtime.Now()
+	t.cfg.Runtime.After(beatPeriod, t.tick)
+}
+
+// Health returns what the Tracker knows of this node's own: whether it is slow or starved.
+func (t *Tracker) Health() health.State { return *t.health.Load() }
+
+// Watch keeps beats flowing with node for some seconds. Callers repeat it while they care.
+func (t *Tracker) Watch(node keyspace.NodeID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := t.cfg.Runtime.Now()
+	t.link(node, now).wantedUntil = now + interestLasts
+}
+
+// Get returns what is known of node: the zero Neighbour, if neither watches the other.
+func (t *Tracker) Get(node keyspace.NodeID) Neighbour { return (*t.known.Load())[node] }
+
+// All returns every neighbour. The map must not be changed.
+func (t *Tracker) All() map[keyspace.NodeID]Neighbour { return *t.known.Load() }
+
+// link finds or makes a link. A new one is presumed live for one echoLimit,
+// so that meeting a node is not taken for its failure.
+func (t *Tracker) link(node keyspace.NodeID, now time.Duration) *link {
+	l := t.links[node]
+	if l == nil {
+		l = &link{node: node, Neighbour: Neighbour{Live: true, Since: now}, liveUntil: now + echoLimit, heardAt: now + echoLimit - gapLimit}
+		t.links[node] = l
+		t.publish()
+	}
+	return l
+}
+
+func (t *Tracker) publish() {
+	if old := t.known.Load(); old != nil && maps.EqualFunc(*old, t.links, func(n Neighbour, l *link) bool { return n == l.Neighbour }) {
+		return
+	}
+	known := make(map[keyspace.NodeID]Neighbour, len(t.links))
+	for node, l := range t.links {
+		known[node] = l.Neighbour
+	}
+	t.known.Store(&known)
+}
+
+func (t *Tracker) tick() {
+	report, vitals := t.self.Report(), t.self.Vitals()
+	t.mu.Lock()
+	now, period := t.cfg.Runtime.Now(), beatPeriod
+	links := slices.SortedFunc(maps.Values(t.links), func(a, b *link) int { return cmp.Compare(a.node, b.node) })
+	paused := now-t.lastTick > beatPeriod*3/2
+	died, due := review(links, now, paused)
+	t.lastTick = now
+	t.detector.tick(now, vitals, links)
+	t.health.Store(&health.State{Slow: t.detector.slow, Starved: t.detector.starved()})
+	if t.detector.probing {
+		period = probePeriod
+	}
+	for _, l := range links {
+		switch probe := t.detector.nextProbe(l); {
+		case now > max(l.wantedUntil, l.wantsUntil) && !paused:
+			delete(t.links, l.node)
+		case probe.number != 0 || now+period > l.beatAt:
+			l.beatAt = now + beatPeriod
+			t.send(l, beat{Report: report, stamp: now, hurry: !l.Live, probe: probe})
+		}
+	}
+	t.publish()
+	t.mu.Unlock()
+	t.announce(died...)
+	t.cfg.Runtime.After(min(period, due-now), t.tick)
+}
+
+// review gives up the neighbours whose time has run out, and returns them, and when to look again.
+func review(links []*link, now time.Duration, paused bool) (died []keyspace.NodeID, next time.Duration) {
+	next = now + beatPeriod
+	for _, l := range links {
+		if !l.Live {
+			continue
+		}
+		if paused { // the silence is not the neighbour's fault
+			l.liveUntil, l.heardAt = max(l.liveUntil, now+echoLimit/2), max(l.heardAt, now)
+		}
+		due := l.heardAt + overdueAfter
+		if l.Overdue = now >= due; l.Overdue {
+			due = l.heardAt + gapLimit
+		}
+		if now >= due || now > l.liveUntil {
+			l.Live, l.Since = false, now
+			died = append(died, l.node)
+		} else {
+			next = min(next, due)
+		}
+	}
+	return died, next
+}
+
+// send completes a beat that has its report, its stamp and its reason.
+func (t *Tracker) send(l *link, b beat) {
+	b.eras, b.boot, b.cluster = t.cfg.Fence.Stamp(l.node), t.boot, t.cfg.Clock.Now()
+	b.echoBoot, b.echo, b.watching = l.Boot, l.theirStamp, b.stamp <= l.wantedUntil
+	t.cfg.Network.Send(l.node, peer.Beat, b.append(make([]byte, 0, 128)))
+}
+
+func (t *Tracker) receive(from keyspace.NodeID, message []byte) error {
+	b, err := readBeat(message)
+	if err != nil {
+		return err
+	}
+	t.cfg.Clock.Observe(b.cluster)
+	report := t.self.Report()
+	if !t.cfg.Fence.Admit(from, b.eras) {
+		if b.watching || b.hurry { // the reply is neither, so it draws none
+			t.send(&link{node: from, wantedUntil: -1}, beat{Report: report, stamp: t.cfg.Runtime.Now()})
+		}
+		return nil
+	}
+
+	t.mu.Lock()
+	now := t.cfg.Runtime.Now()
+	l := t.link(from, now)
+	before := l.Neighbour
+	if b.boot != l.Boot || b.stamp >= l.theirStamp { // or it has been overtaken
+		t.hear(l, &b, now)
+	}
+	if b.echoBoot == t.boot { // or it speaks of an earlier process
+		t.detector.hear(now, l, &b)
+	}
+	if met := l.Boot != before.Boot; met || b.hurry || b.probe.number != 0 {
+		t.send(l, beat{Report: report, stamp: now, hurry: met && !l.Live, answered: b.probe.number, syncing: t.self.Syncing()})
+	}
+	if l.Neighbour != before {
+		t.publish()
+	}
+	changed := l.Live != before.Live || l.Boot != before.Boot || l.Stalled != before.Stalled
+	t.mu.Unlock()
+	if changed {
+		t.announce(from)
+	}
+	return nil
+}
+
+func (t *Tracker) hear(l *link, b *beat, now time.Duration) {
+	l.Report, l.Boot, l.theirStamp = b.Report, b.boot, b.stamp
+	l.heardAt, l.Overdue = max(l.heardAt, now), false
+	if b.watching {
+		l.wantsUntil = now + interestLasts
+	}
+	if b.echoBoot == t.boot && b.echo >= l.resetAt {
+		l.liveUntil = max(l.liveUntil, b.echo+echoLimit)
+	}
+	if !l.Live && now <= l.liveUntil {
+		l.Live, l.Since = true, now
+	}
+}
+
+func (t *Tracker) reset(node keyspace.NodeID) {
+	t.mu.Lock()
+	l := t.links[node]
+	died := l != nil && l.Live
+	if died {
+		now := t.cfg.Runtime.Now()
+		l.Live, l.Since, l.resetAt, l.liveUntil = false, now, now, now-1
+		t.publish()
+	}
+	t.mu.Unlock()
+	if died {
+		t.announce(node)
+	}
+}
+
+func (t *Tracker) announce(nodes ...keyspace.NodeID) {
+	for _, node := range nodes {
+		for _, f := range t.listeners {
+			f(node)
+		}
+	}
+}
+
+func (b *beat) append(out []byte) []byte {
+	out = wire.Fixed(wire.Fixed(b.eras.Append(out), b.boot), b.echoBoot)
+	out = wire.Int(wire.Int(wire.Int(out, b.stamp), b.echo), b.cluster)
+	out = b.Store.Append(wire.Bool(wire.Bool(out, b.watching), b.hurry))
+	out = wire.Int(wire.Uint(b.probe.append(b.State.Append(out)), b.answered), b.syncing)
+	return wire.Bytes(wire.Uint(out, b.Directory), b.Load)
+}
+
+func readBeat(message []byte) (beat, error) {
+	r := wire.Read(message)
+	b := beat{eras: fence.ReadStamp(&r), boot: r.Fixed(), echoBoot: r.Fixed()}
+	b.stamp, b.echo, b.cluster = time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int())
+	b.watching, b.hurry, b.Store = r.Bool(), r.Bool(), keyspace.ReadStoreID(&r)
+	b.State, b.probe, b.answered, b.syncing = health.Read(&r), readProbe(&r), r.Uint(), time.Duration(r.Int())
+	b.Directory, b.Load = r.Uint(), string(r.Bytes())
+	return b, r.Err()
+}

@@ -1,0 +1,146 @@
+package liveness
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/health"
+	"github.com/larchkv/larch/internal/base/wire"
+)
+
+// While there is traffic, neighbours probe each other some forty times a second.
+// Each compares the answers of one with those of the rest, and gives its verdict
+// in the next probe. A node is slow when most of them say so. Thus an observer
+// that is slow itself accuses nobody, since all look alike to it, and neither does
+// anyone when most nodes are slow, since there is then nowhere better to lead from.
+
+const (
+	// probePeriod is no round number, lest probes fall into step with a node's stalls.
+	probePeriod = 23 * time.Millisecond
+	// Verdicts are given anew after each judgeEvery probes.
+	judgeEvery = 4
+	// maxProbed bounds the neighbours that are probed. Those known longest come first.
+	maxProbed = 16
+	// briefSilence is how long one is still probed after it was given up: a slow node may come and go.
+	briefSilence = 300 * time.Millisecond
+	// heardLasts is how long a neighbour's verdict counts, and its wish to be probed.
+	heardLasts = 1500 * time.Millisecond
+
+	// A node is well again when it has not been found slow for its probation. That
+	// grows fourfold with each relapse, since some nodes are slow only while they lead.
+	minProbation = 3 * time.Second
+	maxProbation = 5 * time.Minute
+	relapseTime  = time.Minute
+)
+
+// Tuning says when a node counts as slow.
+type Tuning struct {
+	SlowAfter time.Duration // no node that answers sooner is slow; zero means that none ever is
+	ProbeRate float64       // commands a second from which a node has its neighbours probe it
+}
+
+// DefaultTuning suits a server.
+func DefaultTuning() Tuning { return Tuning{SlowAfter: 10 * time.Millisecond, ProbeRate: 100} }
+
+// Vitals is what a node has done since its process started.
+type Vitals struct {
+	CPUTime      time.Duration // for each of its cores
+	Commands     uint64
+	DiskReads    uint64
+	DiskReadTime time.Duration
+}
+
+// probe asks for an answer at once, and says what its sender thinks of its receiver. The zero probe is none.
+type probe struct {
+	number uint64
+	verdict
+	wanting bool   // the sender wants to be probed
+	rate    uint64 // of the commands that it serves
+}
+
+func (p probe) append(b []byte) []byte {
+	if p.number == 0 {
+		return wire.Uint(b, p.number)
+	}
+	return wire.Uint(wire.Bool(p.verdict.append(wire.Uint(b, p.number)), p.wanting), p.rate)
+}
+
+func readProbe(r *wire.Reader) probe {
+	number := r.Uint()
+	if number == 0 {
+		return probe{}
+	}
+	return probe{number: number, verdict: readVerdict(r), wanting: r.Bool(), rate: r.Uint()}
+}
+
+// detector judges whether the neighbours are slow, and by their word whether this node is.
+type detector struct {
+	Tuning
+	self        vitals
+	probing     bool
+	wanting     bool
+	wantedUntil time.Duration // some neighbour wants to be probed
+
+	slow      health.Slowness
+	syncedAt  time.Duration // when its syncs were last not found late
+	probation time.Duration
+	wellAt    time.Duration // when the probation ends, or last ended
+}
+
+// starved reports whether the node's own ticks have taken half as long again as they should, while its cores had time to spare.
+func (d *detector) starved() bool { return d.self.count > partProbes && d.self.starved(1.5) }
+
+// tick takes the node's vitals. While the detector is probing, the next must come after probePeriod.
+func (d *detector) tick(now time.Duration, v Vitals, links []*link) {
+	number, was := d.self.note(reading{at: now, Vitals: v}), d.probing
+	d.wanting = d.SlowAfter > 0 && (d.slow != "" || d.starved() || d.self.rate() >= d.ProbeRate)
+	d.probing = d.wanting || now < d.wantedUntil
+	if number%judgeEvery == 0 || d.probing != was {
+		d.chooseProbed(now, links)
+	}
+	if !d.probing {
+		d.self.forget()
+		d.syncedAt = now
+	} else if number%judgeEvery == 0 {
+		d.judgeNeighbours(now, links)
+		d.judgeSelf(now, links)
+	}
+}
+
+// chooseProbed gives some links a history. A neighbour that stays silent starts afresh when it is back.
+func (d *detector) chooseProbed(now time.Duration, links []*link) {
+	chosen := 0
+	for _, l := range slices.SortedStableFunc(slices.Values(links), func(a, b *link) int { return cmp.Compare(a.Since, b.Since) }) {
+		if !d.probing || chosen == maxProbed || !l.Live && now > l.Since+briefSilence {
+			l.history = nil
+			continue
+		}
+		chosen++
+		if l.history == nil {
+			l.history = new(history)
+		}
+	}
+}
+
+// nextProbe returns this tick's for a neighbour.
+func (d *detector) nextProbe(l *link) probe {
+	if l.history == nil {
+		return probe{}
+	}
+	l.history.expect(d.self.next - 1)
+	return probe{number: d.self.next - 1, verdict: l.history.verdict, wanting: d.wanting, rate: uint64(d.self.rate())}
+}
+
+// hear takes the probe that a beat is, and the answer that it is, if it is either.
+func (d *detector) hear(now time.Duration, l *link, b *beat) {
+	if b.probe.number != 0 {
+		l.opinion, l.opinionUntil = b.probe, now+heardLasts
+	}
+	if b.probe.wanting {
+		d.wantedUntil = now + heardLasts
+	}
+	if sent, ok := d.self.sent(b.answered); ok && l.history != nil {
+		l.history.answer(b.answered, now-sent, b.syncing)
+	}
+}

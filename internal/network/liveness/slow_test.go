@@ -1,0 +1,138 @@
+package liveness
+
+import (
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/clustertime"
+	"github.com/larchkv/larch/internal/base/fence"
+	"github.com/larchkv/larch/internal/base/health"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/harness/sim/network"
+	"github.com/larchkv/larch/internal/harness/sim/world"
+	"github.com/larchkv/larch/internal/network/peer"
+)
+
+// What whole nodes do about being slow is tested in package rebalancer.
+
+// trio is three nodes, of which only the first has traffic.
+type trio struct {
+	*world.World
+	net   *network.Network
+	nodes [4]*loaded
+	beats int
+}
+
+type loaded struct {
+	*Tracker
+	process           *world.Process
+	vitals            Vitals
+	rate              uint64 // commands each time that it is asked
+	syncing, eachRead time.Duration
+}
+
+func (n *loaded) Slow() health.Slowness { return n.Health().Slow }
+
+func (n *loaded) read() Vitals {
+	v := &n.vitals
+	v.Commands, v.DiskReads, v.DiskReadTime = v.Commands+n.rate, v.DiskReads+1, v.DiskReadTime+n.eachRead
+	return *v
+}
+
+func newTrio() *trio {
+	c := &trio{World: world.New(1, nil)}
+	c.net = network.New(c.World, network.Weather{Delay: time.Millisecond})
+	c.net.Lose = func(peer.Topic, []byte) bool { c.beats++; return false }
+	for id := keyspace.NodeID(1); id <= 3; id++ {
+		n, mux := &loaded{process: c.Spawn(0)}, &peer.Mux{}
+		port := c.net.Port(id, n.process, mux)
+		n.Tracker = New(Config{
+			Runtime: n.process, Clock: clustertime.NewClock(n.process), Network: port, Mux: mux,
+			Fence: fence.New(fence.Config{Runtime: n.process}), Tuning: DefaultTuning(),
+		})
+		n.Start(Self{Report: func() Report { return Report{State: health.State{Slow: n.Slow()}} }, Vitals: n.read, Syncing: func() time.Duration { return n.syncing }})
+		port.Listen()
+		sched.Every(n.process, beatPeriod, func() { n.Watch(id%3 + 1) })
+		c.nodes[id] = n
+	}
+	c.nodes[1].rate = 100
+	c.Run(5 * time.Second)
+	return c
+}
+
+func TestADiskThatIsSlowToReadAndToSyncIsFoundWithinThreeSeconds(t *testing.T) {
+	c := newTrio()
+	c.nodes[1].syncing, c.nodes[1].eachRead = 80*time.Millisecond, 20*time.Millisecond
+	if c.Run(2500 * time.Millisecond); c.nodes[1].Slow() != health.Disk {
+		t.Errorf("it is slow for %q", c.nodes[1].Slow())
+	}
+}
+
+func TestDisksThatAreAllSlowAreNobodysFault(t *testing.T) {
+	c := newTrio()
+	for _, n := range c.nodes[1:] {
+		n.syncing, n.eachRead = 80*time.Millisecond, 20*time.Millisecond
+	}
+	if c.Run(20 * time.Second); c.nodes[1].Slow() != "" {
+		t.Errorf("it is slow for %q", c.nodes[1].Slow())
+	}
+}
+
+func TestOneNeighboursWordIsNotEnough(t *testing.T) {
+	for name, harm := range map[string]func(*trio) (mend func()){
+		"cut":  func(c *trio) func() { return c.net.Cut(1, 2) },
+		"slow": func(c *trio) func() { return c.net.Hold(1, 2) }, // but not given up, so it is still probed
+	} {
+		c := newTrio()
+		for range 50 {
+			mend := harm(c)
+			c.Run(100 * time.Millisecond)
+			mend()
+			for i, n := range c.nodes[1:] {
+				if n.Slow() != "" {
+					t.Fatalf("with a %s link, n%d is slow for %q", name, i+1, n.Slow())
+				}
+			}
+		}
+	}
+}
+
+func TestBeatsSlowDownWhenTheTrafficStops(t *testing.T) {
+	const quiet = int(3 * 2 * time.Minute / beatPeriod)
+	c := newTrio()
+	count := func() int {
+		before := c.beats
+		c.Run(time.Minute)
+		return c.beats - before
+	}
+	busy := count()
+	c.nodes[1].rate = 0
+	c.Run(5 * time.Second)
+	if idle := count(); busy < 10*quiet || idle > quiet {
+		t.Errorf("%d beats in a minute of traffic, and %d in one without", busy, idle)
+	}
+}
+
+func TestNodesThatAreMostlyStoppedKnowItThoughNoneIsAnOutlier(t *testing.T) {
+	c := newTrio()
+	for range 30 {
+		for _, n := range c.nodes[2:] {
+			n.process.Pause()
+		}
+		c.Run(100 * time.Millisecond)
+		for _, n := range c.nodes[2:] {
+			n.process.Resume()
+		}
+		c.Run(50 * time.Millisecond)
+	}
+	for i, n := range c.nodes[1:] {
+		if slow, starved := n.Slow(), n.Health().Starved; slow != "" || starved != (i > 0) {
+			t.Errorf("n%d is slow for %q, and that it is starved is %v", i+1, slow, starved)
+		}
+	}
+	c.Run(3 * time.Second)
+	if c.nodes[2].Health().Starved {
+		t.Error("a node that runs again is still starved")
+	}
+}

@@ -1,0 +1,103 @@
+// Package peer is how the parts of one node talk to their counterparts on
+// another: one-way messages, addressed by node id and topic.
+//
+// Messages may be lost, delayed or reordered, and except on the Forward lane
+// repeated. Every protocol above is safe under all of that, and retries for
+// itself. Package transport carries them over TCP; the simulator has its own.
+//
+// A node is heard only by those who have it on record at the address where it listens.
+// A sender anywhere else may be running on a copy of its folder.
+package peer
+
+import "github.com/larchkv/larch/internal/base/keyspace"
+
+// MaxMessageBytes bounds one message.
+const MaxMessageBytes = 16 << 20
+
+// Topic says which part of a node a message is for. The numbers are part of the wire format.
+type Topic uint8
+
+// The topics.
+const (
+	Beat      Topic = iota + 1 // node liveness
+	Replica                    // between the replicas of one range
+	Confirm                    // a leader checks, for its reads, that it still leads
+	Snapshot                   // a range's state, in chunks
+	Directory                  // changes to the directory, passed from node to node
+	Placement                  // a receiver's consent to a move
+	Request                    // commands forwarded to a leader
+	Reply                      // and their answers
+	CatchUp                    // like Replica, for old entries that a follower missed
+	Readiness                  // a node that has started asks whether it has caught up
+	topics
+)
+
+// Lane is a connection of its own, so that one kind of traffic does not queue behind another.
+type Lane uint8
+
+// The lanes.
+const (
+	Consensus Lane = iota // small and urgent
+	Bulk                  // large and patient
+	Forward               // on behalf of clients
+	Lanes
+)
+
+// Lane returns the lane on which t travels.
+func (t Topic) Lane() Lane {
+	switch t {
+	case Snapshot, Directory, CatchUp:
+		return Bulk
+	case Request, Reply:
+		return Forward
+	default:
+		return Consensus
+	}
+}
+
+// Network sends messages to other nodes.
+type Network interface {
+	// Send copies message and returns at once. If too much is already queued for
+	// that node, or it is known to be unreachable, the message is dropped and Send
+	// returns false. True promises nothing.
+	Send(to keyspace.NodeID, topic Topic, message []byte) bool
+}
+
+// Buffered is a Network that holds what it is sent for a while.
+type Buffered interface {
+	// AfterSending calls done when the messages so far sent to a node on a topic take memory no longer.
+	AfterSending(to keyspace.NodeID, topic Topic, done func())
+}
+
+// Handler takes a message, which it may keep but must not change. It runs on a
+// network reader, so it must wait for neither a disk nor a queue. An error
+// means that the message was malformed.
+type Handler func(from keyspace.NodeID, message []byte) error
+
+// Mux hands what arrives to the parts of a node. They all register before the network starts.
+type Mux struct {
+	handlers [topics]Handler
+	resets   []func(keyspace.NodeID)
+}
+
+// Handle registers the handler for a topic.
+func (m *Mux) Handle(topic Topic, h Handler) { m.handlers[topic] = h }
+
+// OnReset registers f to hear of Reset.
+func (m *Mux) OnReset(f func(keyspace.NodeID)) { m.resets = append(m.resets, f) }
+
+// Deliver is called by the network for each message. Unknown topics are ignored.
+func (m *Mux) Deliver(from keyspace.NodeID, topic Topic, message []byte) error {
+	if topic >= topics || m.handlers[topic] == nil {
+		return nil
+	}
+	return m.handlers[topic](from, message)
+}
+
+// Reset is called by the network when a node's connection breaks or is refused,
+// which is the first sign of a dead process. Closing an idle one is no reset.
+func (m *Mux) Reset(node keyspace.NodeID) {
+	for _, f := range m.resets {
+		f(node)
+	}
+}

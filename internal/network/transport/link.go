@@ -1,0 +1,312 @@
+package transport
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/budget"
+	"github.com/larchkv/larch/internal/network/pace"
+	"github.com/larchkv/larch/internal/network/peer"
+	"github.com/larchkv/larch/internal/sys/rawconn"
+)
+
+const (
+	// maxQueuedBytes bounds what waits for one link. Beyond it, messages are dropped.
+	maxQueuedBytes = 2 * peer.MaxMessageBytes
+	// keptBytes is the largest buffer that a link reuses, and what it may hold whatever the other links do.
+	keptBytes = 1 << 20
+	// largeBytes is the size from which a message is dropped if the node's budget has no room for it.
+	largeBytes = 4 << 10
+
+	// dialTimeout allows TCP one repeat of its first packet. The next would come 2 s later.
+	dialTimeout = 1300 * time.Millisecond
+	minBackOff  = 10 * time.Millisecond
+	maxBackOff  = 250 * time.Millisecond
+	// failureLasts is how long a failed dial is taken to mean that the node is unreachable.
+	failureLasts = 2 * time.Second
+
+	watchPeriod = 250 * time.Millisecond
+	// receiptLimit is how long sent bytes may go without a receipt.
+	receiptLimit = 2 * time.Second
+)
+
+var (
+	errNoAddress = errors.New("the node's address is not known")
+	errSilent    = errors.New("the connection has gone silent")
+	errIdle      = errors.New("the connection is idle")
+)
+
+// link is the sending side of one lane to one node. It has a goroutine only
+// while it has a connection or is making one.
+type link struct {
+	network *Network
+	to      *remote
+	lane    peer.Lane
+	alarm   pace.Alarm
+
+	mu       sync.Mutex
+	queue    batch
+	account  budget.Account
+	messages uint64 // ever queued
+	running  bool
+	session  *session      // the latest
+	backOff  time.Duration // zero unless the last dial failed
+	failedAt time.Duration
+}
+
+func (l *link) send(topic peer.Topic, message []byte) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.reachable() || len(l.queue.buf)+len(message) > maxQueuedBytes || !l.claim(len(message)) {
+		return false
+	}
+	if len(l.queue.buf) == 0 {
+		l.network.cfg.Defer(l.alarm)
+	}
+	l.queue.add(topic, message)
+	l.messages++
+	return true
+}
+
+// claim finds room for a message. What is forwarded has been claimed by those who send it.
+func (l *link) claim(bytes int) bool {
+	switch {
+	case l.lane == peer.Forward:
+		return true
+	case bytes < largeBytes, l.account.Used() < keptBytes:
+		l.account.Force(bytes)
+	case !l.account.Try(bytes):
+		return false
+	}
+	l.queue.claimed += bytes
+	return true
+}
+
+func (l *link) afterSending(done func()) {
+	l.mu.Lock()
+	running := l.running
+	if running {
+		l.queue.after = append(l.queue.after, done)
+		l.alarm.Wake()
+	}
+	l.mu.Unlock()
+	if !running {
+		done()
+	}
+}
+
+// release follows the writing of a batch, or its loss.
+func (l *link) release(b batch) {
+	if b.claimed > 0 {
+		l.mu.Lock()
+		l.account.Release(b.claimed)
+		l.mu.Unlock()
+	}
+	for _, done := range b.after {
+		done()
+	}
+}
+
+// reachable starts a dial if one is due, and reports whether messages should queue.
+// After a failure they do not, so that senders learn at once that nothing was sent.
+func (l *link) reachable() bool {
+	if l.running {
+		return l.backOff == 0
+	}
+	since := l.network.now() - l.failedAt
+	if since < l.backOff || !l.network.enter() {
+		return false
+	}
+	if since > failureLasts {
+		l.backOff = 0
+	}
+	l.running = true
+	go l.run()
+	return l.backOff == 0
+}
+
+// run makes one connection and writes to it until it ends.
+func (l *link) run() {
+	n := l.network
+	defer n.running.Done()
+	select {
+	case <-n.started:
+	case <-n.ctx.Done():
+	}
+	s, err := l.dial()
+	if err == nil {
+		l.mu.Lock()
+		l.session, l.backOff = s, 0
+		l.mu.Unlock()
+		err = l.pump(s)
+	}
+	if err == errIdle {
+		return
+	}
+	l.fail(s == nil)
+
+	var refused refusal
+	if errors.As(err, &refused) && refused != notJoined {
+		n.complain("cannot connect to a peer", "peer", l.to.id, "error", err)
+	}
+	if l.lane != peer.Bulk && err != errSilent && err != errNoAddress && !timedOut(err) && n.ctx.Err() == nil {
+		n.cfg.Mux.Reset(l.to.id)
+	}
+}
+
+// fail drops what is queued: its senders may already have tried elsewhere.
+func (l *link) fail(dialling bool) {
+	l.mu.Lock()
+	dropped := l.queue
+	l.running, l.queue = false, batch{}
+	if dialling {
+		l.backOff, l.failedAt = min(max(2*l.backOff, minBackOff), maxBackOff), l.network.now()
+	}
+	l.mu.Unlock()
+	l.release(dropped)
+}
+
+func (l *link) dial() (*session, error) {
+	n := l.network
+	if err := n.ctx.Err(); err != nil {
+		return nil, err
+	}
+	address := n.cfg.Address(l.to.id)
+	if address == "" {
+		return nil, errNoAddress
+	}
+	dialling, cancel := context.WithTimeout(n.ctx, dialTimeout)
+	defer cancel()
+	raw, err := n.cfg.Dial(dialling, address)
+	if err != nil {
+		return nil, err
+	}
+	s := &session{address: address}
+	s.ctx, s.end = context.WithCancelCause(n.ctx)
+	context.AfterFunc(s.ctx, func() { abort(raw) })
+	if s.conn, err = n.greet(rawconn.Wrap(raw), l.to.id, address); err != nil {
+		s.end(err)
+		return nil, err
+	}
+	return s, nil
+}
+
+// abort closes a connection and discards what the kernel has not sent, which
+// would otherwise arrive long after its time when a partition heals.
+func abort(conn net.Conn) {
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		tcp.SetLinger(0)
+	}
+	conn.Close()
+}
+
+// pump writes the queue whenever it is due, and returns why the session ended.
+func (l *link) pump(s *session) error {
+	var reader sync.WaitGroup
+	defer reader.Wait()
+	reader.Go(s.readReceipts)
+	idle := pace.NewAlarm()
+	defer l.watch(s, idle)()
+
+	var spare []byte
+	for {
+		select {
+		case <-l.alarm:
+			b := l.take(spare)
+			spare = s.write(b)
+			l.release(b)
+		case <-idle:
+			if !s.awaitsReceipt() && l.retire() {
+				s.end(errIdle)
+				return errIdle
+			}
+		case <-s.ctx.Done():
+			return context.Cause(s.ctx)
+		}
+	}
+}
+
+// watch has the watchdog end a session that is silent or has the wrong address, and tell of one that is idle.
+func (l *link) watch(s *session, idle pace.Alarm) (stop func()) {
+	awaiting := false // at the last look
+	return l.network.watchdog.Watch(func() (progress uint64, patience time.Duration) {
+		if l.network.cfg.Address(l.to.id) != s.address { // whoever is still there is an old copy
+			s.end(errSilent)
+		}
+		awaiting, progress = s.awaitsReceipt(), 2*s.received.Load()
+		if awaiting {
+			return progress + 1, receiptLimit
+		}
+		return progress, l.network.cfg.IdleTimeout
+	}, func() {
+		if awaiting {
+			l.to.distrust()
+		} else {
+			idle.Wake()
+		}
+	})
+}
+
+// take swaps the queue for an empty one that is built on spare.
+func (l *link) take(spare []byte) batch {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	b := l.queue
+	l.queue = batch{buf: spare}
+	return b
+}
+
+// retire gives up the link, unless a message has just come.
+func (l *link) retire() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.queue.buf)+len(l.queue.after) > 0 {
+		return false
+	}
+	l.running, l.queue = false, batch{}
+	return true
+}
+
+// session is one connection of a link.
+type session struct {
+	address string
+	conn    net.Conn
+	ctx     context.Context
+	end     context.CancelCauseFunc // closes the connection; the first cause counts
+
+	sent, received atomic.Uint64 // bytes given to conn; bytes that the other end has read
+}
+
+func (s *session) awaitsReceipt() bool { return s.sent.Load() > s.received.Load() }
+
+// write sends b and returns its buffer for reuse.
+func (s *session) write(b batch) []byte {
+	if len(b.buf) > 0 {
+		s.sent.Add(uint64(len(b.buf)))
+		if _, err := s.conn.Write(b.seal()); err != nil {
+			s.end(err)
+		}
+	}
+	if cap(b.buf) > keptBytes {
+		return nil
+	}
+	return b.buf[:0]
+}
+
+// readReceipts is also how the death of the other process is noticed at once.
+func (s *session) readReceipts() {
+	receipt := make([]byte, receiptBytes)
+	for {
+		if _, err := io.ReadFull(s.conn, receipt); err != nil {
+			s.end(err)
+			return
+		}
+		s.received.Store(max(s.received.Load(), binary.LittleEndian.Uint64(receipt)))
+	}
+}

@@ -1,6 +1,0 @@
-//go:build !linux
-
-package ontime
-
-// NewTimer returns one of Go's timers, which is the best that there is here.
-func NewTimer(f func()) Timer { return newPlain(f) }

@@ -1,0 +1,70 @@
+// Package call carries calls from one process to another, many to a message, and matches the replies to them.
+//
+// The Go client's streams and forwarding between nodes are both a Client at one end and a Server at the other.
+// Neither type waits or has a goroutine: each wakes its owner when it has messages to Flush, which on a busy
+// node is once in a round. Neither retries, which is the router's business. A Client sends each call at
+// most once, and says truly whether one that failed can have arrived.
+//
+// A message is a header and then entries. An entry is a tag, chosen by the Client, and a request or a reply in
+// package command's encoding. Decoded strings lie in the message, which must never change afterwards.
+package call
+
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/base/clustertime"
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/wire"
+)
+
+const (
+	// fullBytes is the size at which a message takes no further entry.
+	fullBytes = 256 << 10
+	// MaxBytes bounds a message.
+	MaxBytes = fullBytes + command.MaxRequestBytes + 128
+	// keptBytes is the largest buffer that is used again, and the most that waits for a round.
+	keptBytes = 32 << 10
+)
+
+// Requests is a Client's message. One without entries is a ping.
+type Requests struct {
+	Line    clustertime.Line
+	Entries []byte
+}
+
+func appendLine(b []byte, line clustertime.Line) []byte {
+	b = wire.Int(wire.Int(wire.Fixed(b, line.Boot), line.Sent), line.Least)
+	return wire.Int(wire.Int(b, line.Heard), line.Deadline)
+}
+
+// ReadRequests decodes a message's header.
+func ReadRequests(message []byte) (m Requests, _ error) {
+	r := wire.Read(message)
+	m.Line.Boot, m.Line.Sent, m.Line.Least = r.Fixed(), time.Duration(r.Int()), time.Duration(r.Int())
+	m.Line.Heard, m.Line.Deadline = time.Duration(r.Int()), time.Duration(r.Int())
+	m.Entries = r.Rest()
+	return m, r.Err()
+}
+
+// Replies is a Server's message.
+type Replies struct {
+	Boot    uint64        // the node's run
+	Clock   time.Duration // its reading of cluster time
+	Period  time.Duration // of its rounds; see package pace
+	Entries []byte
+}
+
+// repliesHeaderBytes is fixed, so that the header can be filled in after the entries.
+const repliesHeaderBytes = 24
+
+func (m Replies) putHeader(message []byte) {
+	wire.Fixed(wire.Fixed(wire.Fixed(message[:0], m.Boot), uint64(m.Clock)), uint64(m.Period))
+}
+
+// ReadReplies decodes a message's header.
+func ReadReplies(message []byte) (m Replies, _ error) {
+	r := wire.Read(message)
+	m.Boot, m.Clock, m.Period = r.Fixed(), time.Duration(r.Fixed()), time.Duration(r.Fixed())
+	m.Entries = r.Rest()
+	return m, r.Err()
+}

@@ -1,0 +1,276 @@
+package call
+
+import (
+	"sync"
+
+	"github.com/larchkv/larch/internal/base/budget"
+	"github.com/larchkv/larch/internal/base/clustertime"
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/network/pace"
+)
+
+const (
+	// A call takes callBytes in memory, commandBytes for each of its commands, its key, and its room if that is free.
+	callBytes, commandBytes = 384, 160
+	// Expansion is the most that a byte of a message's entries can take once it is decoded.
+	Expansion = 224
+)
+
+// ServerConfig is what a Server needs.
+type ServerConfig struct {
+	Runtime sched.Runtime
+	Desk    clustertime.Desk
+	Beat    *pace.Node
+	Host    command.Submitter
+	// Locate completes redirects for ranges of which Host knows nothing. It is router.Router's.
+	Locate func(*command.Request) *keyspace.Descriptor
+	// Permit, if set, lets a request in with command.Done, and keeps it out with any other status.
+	Permit func(*command.Request) (status command.Status, reason string)
+
+	// Pool has the memory for large replies, of which this Server takes no more once it holds PoolBytes.
+	Pool      *budget.Pool
+	PoolBytes int
+	// MaxWaitingBytes bounds the calls that wait for that. Zero leaves it to the owner, which can stop reading.
+	MaxWaitingBytes int
+
+	Wake sched.Waker // must lead to a Flush
+}
+
+// Server submits one Client's calls to the ranges led here, and gathers their replies. Any goroutine
+// may use it, but only one at a time may Flush.
+type Server struct {
+	cfg     ServerConfig
+	sending batch // belongs to Flush
+
+	mu      sync.Mutex
+	open    int // calls without a reply
+	bytes   int // of the calls whose replies have yet to leave
+	unsent  batch
+	pinged  bool // a message is owed even if there are no replies
+	waiting waiting
+	closed  bool
+}
+
+// batch is replies that leave together.
+type batch struct {
+	messages [][]byte // beyond its length may lie a buffer to use again
+	bytes    int
+	Receipt
+}
+
+// Receipt is the memory that some replies hold until they have left the process.
+type Receipt struct {
+	weight int
+	large  []*large
+}
+
+// Large reports whether any of the memory is the pool's.
+func (r Receipt) Large() bool { return len(r.large) > 0 }
+
+// NewServer returns a Server that owes its Client a message, which will bring the node's clock.
+func NewServer(cfg ServerConfig) *Server { return &Server{cfg: cfg, pinged: true} }
+
+var (
+	spareCalls = sync.Pool{New: func() any {
+		c := new(struct {
+			command.Call
+			oneCommand [1]command.Command
+			oneResult  [1]command.Result
+		})
+		c.Commands, c.Results = c.oneCommand[:0], c.oneResult[:0]
+		return &c.Call
+	}}
+	spareLists = sync.Pool{New: func() any { return new([]*command.Call) }}
+)
+
+func recycle(c *command.Call) {
+	clear(c.Commands)
+	clear(c.Results)
+	*c = command.Call{Request: command.Request{Commands: c.Commands[:0]}, Reply: command.Reply{Results: c.Results[:0]}}
+	spareCalls.Put(c)
+}
+
+func weight(c *command.Call) int {
+	bytes := callBytes + commandBytes*len(c.Commands) + len(c.Key)
+	if room := c.Room(); room <= FreeRoomBytes {
+		bytes += room
+	}
+	return bytes
+}
+
+// Serve submits the calls that begin within the first maxBytes of m's entries, and takes those off m.
+// If any of them is malformed, it submits none.
+func (s *Server) Serve(m *Requests, maxBytes int) error {
+	list := spareLists.Get().(*[]*command.Call)
+	defer spareLists.Put(list)
+	r, calls, bytes := wire.Read(m.Entries), (*list)[:0], 0
+	for r.More() && len(m.Entries)-len(r.Rest()) < maxBytes {
+		c := spareCalls.Get().(*command.Call)
+		c.Caller, c.Tag = s, r.Uint()
+		c.Request.Read(&r)
+		limitRoom(c)
+		calls, bytes = append(calls, c), bytes+weight(c)
+	}
+	*list, m.Entries = calls, r.Rest()
+	defer clear(calls)
+	if r.Err() != nil {
+		return r.Err()
+	}
+
+	s.mu.Lock()
+	s.open, s.bytes, s.pinged = s.open+len(calls), s.bytes+bytes, s.pinged || len(calls) == 0
+	s.mu.Unlock()
+	if len(calls) == 0 {
+		s.cfg.Wake.Wake()
+		return nil
+	}
+	s.cfg.Beat.Count(len(calls))
+	s.submit(s.cfg.Desk.Receive(m.Line, calls))
+	return nil
+}
+
+func (s *Server) submit(calls []*command.Call) {
+	ready, held := calls[:0], false
+	for _, c := range calls {
+		if s.cfg.Permit != nil {
+			c.Status, c.Reason = s.cfg.Permit(&c.Request)
+		}
+		switch {
+		case c.Status != command.Done:
+			c.Finish(c.Status)
+		case c.Room() > FreeRoomBytes:
+			s.holdBack(c)
+			held = true
+		default:
+			ready = append(ready, c)
+		}
+	}
+	if len(ready) > 0 {
+		s.cfg.Host.Submit(ready)
+	}
+	if held {
+		s.resume()
+	}
+}
+
+// Answer takes a call back from the host.
+func (s *Server) Answer(c *command.Call) { s.answer(c, nil) }
+
+func (s *Server) answer(c *command.Call, l *large) {
+	defer recycle(c)
+	if c.Status == command.Elsewhere && c.Range == nil {
+		c.Range = s.cfg.Locate(&c.Request)
+	}
+	s.mu.Lock()
+	if s.closed {
+		s.mu.Unlock()
+		l.release()
+		return
+	}
+	before := s.unsent.bytes
+	s.unsent.add(c)
+	if l != nil {
+		l.claim.Keep(s.unsent.bytes - before)
+		s.unsent.large = append(s.unsent.large, l)
+	}
+	s.open--
+	due := s.open == 0 || s.unsent.bytes > keptBytes
+	s.mu.Unlock()
+	// Replies wait for the others that are to come, so as to share a packet, but not beyond the next round.
+	if due {
+		s.cfg.Wake.Wake()
+	} else if before == 0 {
+		s.cfg.Beat.Next(s.cfg.Wake)
+	}
+}
+
+func (b *batch) add(c *command.Call) {
+	message := b.last()
+	before := len(*message)
+	*message = c.Reply.Append(wire.Uint(*message, c.Tag))
+	b.bytes, b.weight = b.bytes+len(*message)-before, b.weight+weight(c)
+}
+
+// last returns the message that is being filled, after starting one if need be.
+func (b *batch) last() *[]byte {
+	n := len(b.messages)
+	if n > 0 && len(b.messages[n-1]) < fullBytes {
+		return &b.messages[n-1]
+	}
+	if n < cap(b.messages) {
+		b.messages = b.messages[:n+1]
+	} else {
+		b.messages = append(b.messages, nil)
+	}
+	b.messages[n] = append(b.messages[n][:0], make([]byte, repliesHeaderBytes)...)
+	return &b.messages[n]
+}
+
+// Flush submits the calls whose memory has come, and passes the replies so far to send, which keeps nothing.
+// The Receipt must go to Sent.
+func (s *Server) Flush(send func(message []byte)) Receipt {
+	s.resume()
+	s.mu.Lock()
+	if s.pinged && s.unsent.bytes == 0 {
+		s.unsent.last()
+	}
+	s.sending, s.unsent, s.pinged = s.unsent, s.sending, false
+	s.mu.Unlock()
+
+	sent := s.sending
+	for _, message := range sent.messages {
+		Replies{Boot: s.cfg.Desk.Boot, Clock: s.cfg.Desk.Clock.Now(), Period: s.cfg.Beat.Period()}.putHeader(message)
+		send(message)
+	}
+	s.sending = batch{}
+	if sent.bytes <= keptBytes {
+		s.sending.messages = sent.messages[:0]
+	}
+	return sent.Receipt
+}
+
+// Sent gives back the memory of replies that have left the process, or never will.
+func (s *Server) Sent(r Receipt) {
+	if r.weight == 0 {
+		return
+	}
+	s.mu.Lock()
+	s.bytes -= r.weight
+	for _, l := range r.large {
+		s.waiting.granted -= l.room
+		l.release()
+	}
+	more := r.Large() && len(s.waiting.calls) > 0
+	s.mu.Unlock()
+	if more {
+		s.cfg.Wake.Wake()
+	}
+}
+
+// Usage is what a Server holds.
+type Usage struct {
+	Bytes   int  // of the calls whose replies have yet to leave, without what they have of the pool
+	Waiting bool // some wait for the pool
+	Large   bool // some have a part of it, or a place in its queue
+}
+
+// Usage returns what s holds now.
+func (s *Server) Usage() Usage {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	w := &s.waiting
+	return Usage{Bytes: s.bytes + w.bytes, Waiting: len(w.calls) > 0, Large: w.granted > 0 || len(w.calls) > 0}
+}
+
+// Close drops the replies that have not been flushed, and all that are to come.
+func (s *Server) Close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, l := range append(s.unsent.large, s.waiting.calls...) {
+		l.release()
+	}
+	s.closed, s.unsent, s.waiting = true, batch{}, waiting{}
+}

@@ -1,0 +1,146 @@
+// Package forward carries calls from the node that was asked to the node that leads, over the peers' network.
+// See package call, of which each pair of nodes has a Client and a Server in each direction.
+//
+// Calls wait for no round here, since their clients' sockets were read at the beginning of one. They are flushed by a task
+// behind the round's others, and so share a message, which reaches their leader within its own round.
+package forward
+
+import (
+	"cmp"
+	"strings"
+	"sync"
+
+	"github.com/larchkv/larch/internal/base/budget"
+	"github.com/larchkv/larch/internal/base/clustertime"
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/network/pace"
+	"github.com/larchkv/larch/internal/network/peer"
+	"github.com/larchkv/larch/internal/routing/call"
+	"github.com/larchkv/larch/internal/routing/router"
+)
+
+// maxWaitingBytes of one node's calls may wait for memory. A network reader cannot stop reading, so any more are refused.
+const maxWaitingBytes = 1 << 20
+
+// Config is what Links need.
+type Config struct {
+	Self    keyspace.NodeID
+	Runtime sched.Runtime
+	Workers sched.Pool // the node's main pool
+	Beat    *pace.Node
+	Desk    clustertime.Desk
+	Network peer.Network
+	Mux     *peer.Mux
+	Host    command.Submitter // serves the ranges led here
+	Budget  *budget.Budget    // nil means that of an ample node
+	// Locate is router.Router's; see call.ServerConfig.
+	Locate func(*command.Request) *keyspace.Descriptor
+}
+
+// Links is a node's router.Links. It also serves the Links of other nodes.
+type Links struct {
+	cfg   Config
+	links sync.Map // keyspace.NodeID to *link
+}
+
+// link is our dealings with one other node, both ways.
+type link struct {
+	cfg    *Config
+	node   keyspace.NodeID
+	client *call.Client
+	server *call.Server
+}
+
+// New registers with Mux, so it must be called before the network starts.
+func New(cfg Config) *Links {
+	cfg.Budget = cmp.Or(cfg.Budget, budget.New(budget.AmpleBytes))
+	l := &Links{cfg: cfg}
+	cfg.Mux.Handle(peer.Request, func(from keyspace.NodeID, message []byte) error { return l.link(from).serve(message) })
+	cfg.Mux.Handle(peer.Reply, func(from keyspace.NodeID, message []byte) error { return l.link(from).settle(message) })
+	cfg.Mux.OnReset(func(node keyspace.NodeID) { l.link(node).client.Reset() })
+	return l
+}
+
+// Send implements router.Links.
+func (l *Links) Send(node keyspace.NodeID, calls []*command.Call) {
+	l.cfg.Beat.Count(len(calls))
+	if node == l.cfg.Self {
+		l.cfg.Host.Submit(calls)
+	} else {
+		l.link(node).client.Submit(calls)
+	}
+}
+
+func (l *Links) link(node keyspace.NodeID) *link {
+	k, known := l.links.Load(node)
+	if !known {
+		k, _ = l.links.LoadOrStore(node, newLink(&l.cfg, node))
+	}
+	return k.(*link)
+}
+
+func newLink(cfg *Config, node keyspace.NodeID) *link {
+	k, pool := &link{cfg: cfg, node: node}, &cfg.Budget.Peers
+	k.client = call.NewClient(call.ClientConfig{Runtime: cfg.Runtime, Clock: cfg.Desk.Clock, Beat: new(pace.Beat), Wake: sched.NewSerial(cfg.Workers, k.ask)})
+	k.server = call.NewServer(call.ServerConfig{
+		Runtime: cfg.Runtime, Desk: cfg.Desk, Beat: cfg.Beat, Host: cfg.Host, Locate: cfg.Locate,
+		// A node at the end of a slow link leaves half of the pool for the rest.
+		Pool: pool, PoolBytes: pool.Limit() / 2, MaxWaitingBytes: maxWaitingBytes, Wake: sched.NewSerial(cfg.Workers, k.reply),
+	})
+	return k
+}
+
+func (k *link) ask() {
+	k.client.Flush(func(message []byte) bool { return k.cfg.Network.Send(k.node, peer.Request, message) })
+}
+
+func (k *link) serve(message []byte) error {
+	m, err := call.ReadRequests(message)
+	if err != nil {
+		return err
+	}
+	k.cfg.Desk.Clock.Observe(m.Line.Sent)
+	return k.server.Serve(&m, len(m.Entries))
+}
+
+// reply sends the replies so far. If the network drops them, the asker's router tries again.
+func (k *link) reply() {
+	receipt := k.server.Flush(func(message []byte) { k.cfg.Network.Send(k.node, peer.Reply, message) })
+	if network, ok := k.cfg.Network.(peer.Buffered); ok && receipt.Large() {
+		network.AfterSending(k.node, peer.Reply, func() { k.server.Sent(receipt) })
+	} else {
+		k.server.Sent(receipt)
+	}
+}
+
+func (k *link) settle(message []byte) error {
+	m, err := call.ReadReplies(message)
+	if err != nil {
+		return err
+	}
+	k.cfg.Desk.Clock.Observe(m.Clock)
+	calls, err := k.client.Settle(m, make([]*command.Call, 0, 128))
+	for _, c := range calls {
+		unpin(c.Results, len(message))
+	}
+	router.FinishAll(calls)
+	return err
+}
+
+// unpin copies results out of a message of that size, unless they are most of it.
+// A client may leave them unread for a while, and only they have been claimed.
+func unpin(results []command.Result, messageBytes int) {
+	for i := range results {
+		res := &results[i]
+		if size := res.Size(); size == 0 || messageBytes <= size+size/4+budget.LeastRoomBytes {
+			continue
+		}
+		res.Value = strings.Clone(res.Value)
+		for i := range res.Items {
+			it := &res.Items[i]
+			it.Key, it.Value = strings.Clone(it.Key), strings.Clone(it.Value)
+		}
+	}
+}

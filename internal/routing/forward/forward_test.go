@@ -1,0 +1,246 @@
+package forward_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/budget"
+	"github.com/larchkv/larch/internal/base/clustertime"
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/network/pace"
+	"github.com/larchkv/larch/internal/network/peer"
+	"github.com/larchkv/larch/internal/routing/forward"
+)
+
+// node is Links with a runtime, network and host that do nothing until told.
+type node struct {
+	*forward.Links
+	sched.Runtime // for what links do not use
+	id            keyspace.NodeID
+	mux           peer.Mux
+	clock         *clustertime.Clock
+
+	timer  func()
+	tasks  []sched.Task
+	refuse bool
+	outbox []message
+	hosted []*command.Call
+}
+
+type message struct {
+	topic peer.Topic
+	body  []byte
+}
+
+var known = keyspace.Founding(2, []keyspace.Member{{Node: 3}})
+
+func newNode(id keyspace.NodeID) *node {
+	n := &node{id: id}
+	n.clock = clustertime.NewClock(n)
+	n.Links = forward.New(forward.Config{
+		Self: id, Runtime: n, Workers: n, Beat: pace.NewNode(n, n.clock, pace.DefaultBusyRate),
+		Desk: clustertime.Desk{Boot: n.Random() | 1, Clock: n.clock, Window: time.Minute}, Network: network{n}, Mux: &n.mux, Host: host{n},
+		Locate: func(*command.Request) *keyspace.Descriptor { return known },
+	})
+	return n
+}
+
+func (n *node) Now() time.Duration              { return 0 }
+func (n *node) Random() uint64                  { return rand.Uint64() }
+func (n *node) After(_ time.Duration, f func()) { n.timer = f }
+func (n *node) Submit(t sched.Task)             { n.tasks = append(n.tasks, t) }
+
+type host struct{ *node }
+
+func (h host) Submit(calls []*command.Call) { h.hosted = append(h.hosted, calls...) }
+
+type network struct{ *node }
+
+func (n network) Send(_ keyspace.NodeID, topic peer.Topic, body []byte) bool {
+	if !n.refuse {
+		n.outbox = append(n.outbox, message{topic, slices.Clone(body)})
+	}
+	return !n.refuse
+}
+
+func (n *node) work() {
+	for ; len(n.tasks) > 0; n.tasks = n.tasks[1:] {
+		n.tasks[0].Run()
+	}
+}
+
+// deliver runs n's tasks, hands its messages over, and counts them.
+func (n *node) deliver(t *testing.T, to *node) (messages int) {
+	n.work()
+	for _, m := range n.outbox {
+		if err := to.mux.Deliver(n.id, m.topic, m.body); err != nil || len(m.body) > peer.MaxMessageBytes {
+			t.Fatalf("a message of %d bytes: %v", len(m.body), err)
+		}
+	}
+	messages, n.outbox = len(n.outbox), nil
+	return messages
+}
+
+// ask sends count writes, and returns the statuses with which they are finished.
+func (n *node) ask(to keyspace.NodeID, count int, value string) *[]command.Status {
+	var statuses []command.Status
+	calls := make([]*command.Call, count)
+	for i := range calls {
+		calls[i] = &command.Call{Caller: command.CallerFunc(func(c *command.Call) { statuses = append(statuses, c.Status) })}
+		calls[i].Key, calls[i].Commands = "k", []command.Command{{Op: command.Set, Value: value}}
+	}
+	n.Send(to, calls)
+	n.work()
+	return &statuses
+}
+
+func (n *node) answer() {
+	for _, c := range n.hosted {
+		c.Results = append(c.Results, command.Result{})
+		c.Finish(command.Done)
+	}
+	n.hosted = nil
+}
+
+func want(t *testing.T, got *[]command.Status, count int, status command.Status) {
+	t.Helper()
+	if !slices.Equal(*got, slices.Repeat([]command.Status{status}, count)) {
+		t.Fatalf("got %v, want %d times %v", *got, count, status)
+	}
+}
+
+// meet has a learn b's time, which costs a write its first copy.
+func meet(t *testing.T, a, b *node) (_, _ *node) {
+	t.Helper()
+	got := a.ask(b.id, 1, "v")
+	a.deliver(t, b)
+	b.deliver(t, a)
+	want(t, got, 1, command.Early)
+	return a, b
+}
+
+func TestAWriteForAnEarlierRunIsTurnedBack(t *testing.T) {
+	a, _ := meet(t, newNode(1), newNode(2))
+	meet(t, a, newNode(2))
+}
+
+func TestAWriteFromALaterTimeIsTurnedBack(t *testing.T) {
+	a, b := meet(t, newNode(1), newNode(2))
+	a.clock.Observe(time.Hour)
+	meet(t, a, b)
+}
+
+func TestABatchTakesOneMessageEachWay(t *testing.T) {
+	a, b := newNode(1), newNode(2)
+	a.clock.Observe(time.Hour)
+	meet(t, a, b)
+	got := a.ask(2, 100, "v")
+	there := a.deliver(t, b)
+	b.answer()
+	if back := b.deliver(t, a); there != 1 || back != 1 || b.clock.Now() != time.Hour {
+		t.Fatalf("%d messages there and %d back, and the server's clock reads %v", there, back, b.clock.Now())
+	}
+	want(t, got, 100, command.Done)
+}
+
+func TestALargeBatchIsDivided(t *testing.T) {
+	a, b := meet(t, newNode(1), newNode(2))
+	got := a.ask(2, 20, strings.Repeat("v", command.MaxValueBytes))
+	a.deliver(t, b)
+	b.answer()
+	b.deliver(t, a)
+	want(t, got, 20, command.Done)
+}
+
+func TestLocalCallsSkipTheNetwork(t *testing.T) {
+	a := newNode(1)
+	got := a.ask(1, 2, "v")
+	a.answer()
+	want(t, got, 2, command.Done)
+}
+
+func TestOnlyAnUnsentCallIsRefused(t *testing.T) {
+	a, b := meet(t, newNode(1), newNode(2))
+	sent := a.ask(2, 2, "v")
+	a.refuse = true
+	want(t, a.ask(2, 3, "v"), 3, command.Unavailable)
+	a.mux.Reset(2)
+	want(t, sent, 2, command.Unknown)
+
+	a.deliver(t, b)
+	b.answer()
+	b.deliver(t, a)
+	want(t, sent, 2, command.Unknown) // the late replies finish nothing again
+}
+
+func TestSilenceEndsInUnknown(t *testing.T) {
+	a := newNode(1)
+	got := a.ask(2, 2, "v")
+	a.timer()
+	want(t, got, 0, command.Unknown)
+	a.timer()
+	want(t, got, 2, command.Unknown)
+}
+
+func TestRepliesToAnEarlierRunMatchNothing(t *testing.T) {
+	before, after, b := newNode(1), newNode(1), newNode(2)
+	meet(t, before, b)
+	before.ask(2, 1, "v")
+	before.deliver(t, b)
+	got := after.ask(2, 1, "v")
+	b.answer()
+	b.deliver(t, after)
+	want(t, got, 0, command.Done)
+}
+
+func TestABareRedirectIsCompleted(t *testing.T) {
+	a, b := newNode(1), newNode(2)
+	c := &command.Call{Caller: command.CallerFunc(func(*command.Call) {})}
+	c.Key, c.Commands = "k", []command.Command{{Op: command.Get}}
+	a.Send(2, []*command.Call{c})
+	a.deliver(t, b)
+	b.hosted[0].Finish(command.Elsewhere)
+	b.deliver(t, a)
+	if c.Range == nil || c.Range.String() != known.String() {
+		t.Fatalf("the redirect names %v", c.Range)
+	}
+}
+
+func TestLargeRepliesToAPeerWaitForMemory(t *testing.T) {
+	const gets = 500
+	a, b := meet(t, newNode(1), newNode(2))
+	answered := 0
+	count := command.CallerFunc(func(c *command.Call) {
+		if c.Status == command.Done {
+			answered++
+		}
+	})
+	var calls []*command.Call
+	for i := range gets + 1 {
+		get := command.Command{Op: command.Get, M: command.MaxValueBytes}
+		if i == gets {
+			get.M = budget.LeastRoomBytes
+		}
+		calls = append(calls, &command.Call{Request: command.Request{Key: "k", Commands: []command.Command{get}}, Caller: count})
+	}
+	a.Send(2, calls)
+	a.deliver(t, b)
+	if b.hosted[0].Room() != budget.LeastRoomBytes {
+		t.Error("a small read waited behind large ones")
+	}
+	for most := budget.New(budget.AmpleBytes).Peers.Limit()/2/command.MaxValueBytes + 1; len(b.hosted) > 0; {
+		if len(b.hosted) > most {
+			t.Fatalf("%d reads were let in at once", len(b.hosted))
+		}
+		b.answer()
+		b.deliver(t, a)
+	}
+	if answered != len(calls) {
+		t.Errorf("%d of %d were answered", answered, len(calls))
+	}
+}

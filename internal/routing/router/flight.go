@@ -1,0 +1,421 @@
+package router
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/multiraft/admission"
+)
+
+const (
+	// quickTries is how many copies of a call go out with no pause between them:
+	// enough to miss a split, find a follower and be sent on.
+	quickTries = 4
+	// Pauses grow from minPause to maxPause, and jitter doubles them at most.
+	minPause = 5 * time.Millisecond
+	maxPause = 40 * time.Millisecond
+	// Every strayPeriod-th copy goes to any node, in case the range has left all its known members.
+	strayPeriod = 8
+)
+
+// outcome is how a call ends.
+type outcome struct {
+	status command.Status
+	cause  command.Cause
+	reason string
+}
+
+func (o outcome) fill(c *command.Call) {
+	c.Reply = command.Reply{Status: o.status, Cause: o.cause, Results: c.Results, Reason: cmp.Or(o.reason, o.cause.String())}
+}
+
+func outcomeOf(a *attempt) outcome { return outcome{a.Status, a.Cause, a.Reason} }
+
+// The refusals that a Router makes by itself.
+var (
+	overloaded = outcome{status: command.Overloaded, cause: command.NodeLoad}
+	crowded    = outcome{command.Overloaded, command.Memory, "too many commands are waiting for an answer"}
+	tooLarge   = outcome{command.Overloaded, command.Memory, "large values are being written faster than the node can take them"}
+	closed     = outcome{status: command.Unavailable, reason: "shutting down"}
+	timeless   = outcome{status: command.Unavailable, reason: "this node has only just started, and had yet to hear from the others"}
+	undatable  = outcome{status: command.Unavailable, reason: "the node could not tell how old the command was"}
+	unanswered = outcome{status: command.Unavailable, reason: "no answer came in time"}
+)
+
+// flight is a call from its start to its end.
+type flight struct {
+	// These are set before the router's lock is taken.
+	call    *command.Call
+	timeout time.Duration
+	bytes   int
+	invalid error
+	event   event
+
+	serial   uint64 // counts its uses
+	place    int    // in Router.flights
+	started  time.Duration
+	deadline time.Duration
+
+	attempt *attempt      // kept between copies, to be used again
+	out     bool          // attempt is with the links
+	due     time.Duration // if not out: when to send the next copy
+	awaits  *node         // if not nil, it is a large write in that one's queue
+	hint    keyspace.NodeID
+	tries   int
+	retries int // after refusals
+	doubt   bool
+	age     age  // when a copy was last refused as stale
+	resumed bool // its caller was told Unknown before, and waits to hear that no copy can apply
+
+	refusal outcome // the last one, which stands if time runs out
+}
+
+// attempt is one copy of a call. It shares no slice with the call, because the
+// call may end, and its caller reuse it, while a slow link still has the copy.
+type attempt struct {
+	command.Call
+	router *Router
+	flight *flight // nil for a probe, or once the flight has stopped waiting for it
+	node   *node
+	target *target // nil if the range is unknown
+	sent   time.Duration
+	ahead  int // copies that were out to the node when it was sent
+	large  int // bytes of the node's window
+	event  event
+
+	oneCommand [1]command.Command
+	oneResult  [1]command.Result
+}
+
+func (r *Router) newAttempt() *attempt {
+	a := &attempt{router: r}
+	a.event.answered = a
+	a.Caller, a.Commands, a.Results = a, a.oneCommand[:0], a.oneResult[:0]
+	return a
+}
+
+func (r *Router) newFlight(c *command.Call, timeout time.Duration) *flight {
+	f, _ := r.spare.Get().(*flight)
+	if f == nil {
+		f = new(flight)
+	}
+	f.call, f.timeout, f.event = c, timeout, event{started: f}
+	f.bytes, f.invalid = c.Size(), c.Validate()
+	return f
+}
+
+// resumes reports whether c is a write that has been submitted before.
+func resumes(c *command.Call) bool { return c.Writes() && (c.Resent || c.Token != command.Token{}) }
+
+func (r *Router) admit(w *work, f *flight, quota *admission.Quota) {
+	c := f.call
+	bytes, resumed := f.bytes, resumes(c)
+	if refusal := r.objection(f, resumed, quota); refusal.status != command.Done {
+		if resumed && refusal.status != command.Invalid {
+			refusal.status = command.Unknown
+		}
+		w.finish(c, refusal)
+		r.retire(f)
+		return
+	}
+	now := r.now(w)
+	*f = flight{
+		call: c, serial: f.serial, place: len(r.flights), bytes: bytes, started: now, deadline: now + f.timeout,
+		attempt: f.attempt, doubt: resumed, resumed: resumed, refusal: outcome{status: command.Unavailable},
+	}
+	r.flights, r.bytes = append(r.flights, f), r.bytes+bytes
+	if c.Writes() && c.Token == (command.Token{}) {
+		r.token.Serial++
+		c.Token = r.token
+		if c.Born == 0 {
+			c.Born = r.cfg.Clock.Now()
+		}
+	}
+	r.dispatch(w, f)
+	r.tickBy(w, now+watchPeriod)
+}
+
+// objection returns why a call may not begin, or the status Done.
+func (r *Router) objection(f *flight, resumed bool, quota *admission.Quota) outcome {
+	switch c := f.call; {
+	case f.invalid != nil:
+		return outcome{status: command.Invalid, reason: f.invalid.Error()}
+	case r.closed:
+		return closed
+	case len(r.flights) >= r.cfg.MaxCalls || r.bytes+f.bytes > r.cfg.MaxBytes:
+		return crowded
+	case resumed || c.System():
+	case c.Writes() && (r.cfg.AwaitTime || c.Born != 0 && c.Born < r.earliest):
+		return timeless
+	case !c.Patient && !quota.Take(c):
+		return overloaded
+	}
+	return outcome{status: command.Done}
+}
+
+// retire makes a flight spare. Any goroutine may then take it, so only its serial may be looked at again.
+func (r *Router) retire(f *flight) {
+	f.call, f.refusal = nil, outcome{}
+	f.serial++
+	r.spare.Put(f)
+}
+
+// dispatch sends f's next copy, or has it wait if there is nobody to ask just now.
+func (r *Router) dispatch(w *work, f *flight) {
+	to := r.table.find(&f.call.Request)
+	if to != nil && !to.admits(r.now(w)) {
+		r.pause(w, f)
+		return
+	}
+	n := r.choose(w, f, to)
+	if n == nil {
+		r.pause(w, f)
+		return
+	}
+	if r.holdBack(w, f, n) {
+		return
+	}
+	if f.attempt == nil {
+		f.attempt = r.newAttempt()
+	}
+	a := f.attempt
+	commands := append(a.Commands[:0], f.call.Commands...)
+	a.Request, a.Reply = f.call.Request, command.Reply{Results: a.Results[:0]}
+	a.Commands, a.Resent, a.Deadline = commands, f.doubt, f.call.Deadline
+	a.flight, a.node, a.target, a.sent = f, n, to, r.now(w)
+	a.ahead, a.large = n.window.open, f.largeBytes()
+	n.window.open, n.window.largeOut = a.ahead+1, n.window.largeOut+a.large
+	f.out, f.hint = true, 0
+	f.tries++
+	if !n.owes {
+		n.owes, n.askedAt = true, a.sent
+	}
+	w.send(n.id, &a.Call)
+}
+
+func (r *Router) choose(w *work, f *flight, to *target) *node {
+	if n := r.usable(w, f.hint); n != nil {
+		return n
+	}
+	if to != nil && f.tries == 0 && to.leader != 0 && r.nodes.get(to.leader).resigned() {
+		to.passOver(to.leader) // another member knows who leads
+	}
+	if to != nil && f.tries%strayPeriod != strayPeriod-1 {
+		for range len(to.Members) + 1 {
+			if n := r.usable(w, to.leader); n != nil {
+				return n
+			}
+			to.passOver(to.leader)
+		}
+	}
+	return r.anyNode(w)
+}
+
+// Answer takes the reply to a copy.
+func (a *attempt) Answer(*command.Call) { a.router.post(&a.event) }
+
+// FinishAll finishes calls whose replies are filled in. Links use it for the
+// calls of one frame, since a Router then deals with them all together.
+func FinishAll(calls []*command.Call) {
+	var r *Router
+	for _, c := range calls {
+		a, ours := c.Caller.(*attempt)
+		if !ours || r != nil && a.router != r {
+			c.Finish(c.Status)
+			continue
+		}
+		r = a.router
+		r.inbox.push(&a.event)
+	}
+	if r != nil {
+		r.attend()
+	}
+}
+
+func (r *Router) take(w *work, a *attempt) {
+	if a.Cause == command.Unreachable {
+		a.node.avoided = true
+	} else {
+		a.node.avoided, a.node.heard, a.node.owes = false, r.now(w), false
+		a.node.window.noteAnswer(r.now(w), a.sent, a.ahead)
+	}
+	a.node.window.open--
+	if a.large > 0 {
+		r.letGo(w, a)
+	}
+	if f := a.flight; f != nil {
+		f.out = false
+		r.judge(w, f, a)
+	}
+}
+
+func (r *Router) judge(w *work, f *flight, a *attempt) {
+	switch a.Status {
+	case command.Done:
+		a.node.window.noteServed()
+		a.node.redirects = 0
+		if a.target != nil {
+			a.target.leader, a.target.served, a.target.troubled = a.node.id, a.node.id, false
+		}
+		f.call.Results = append(f.call.Results[:0], a.Results...)
+		r.land(w, f, outcome{status: command.Done})
+	case command.Stale:
+		r.judgeStale(w, f)
+	case command.Invalid:
+		r.land(w, f, outcomeOf(a))
+	case command.Unauthenticated, command.Forbidden:
+		f.refusal = outcomeOf(a)
+		r.giveUp(w, f)
+	case command.Overloaded, command.DiskFull:
+		f.refusal = outcomeOf(a)
+		if a.Cause == command.NodeLoad {
+			a.node.window.noteOverloaded(r.now(w))
+		}
+		if a.Status == command.Overloaded && f.call.Patient || a.node.window.mayRetry(f) {
+			r.pause(w, f)
+		} else {
+			r.giveUp(w, f)
+		}
+	case command.Early:
+		f.refusal = undatable
+		r.retry(w, f, nil)
+	default:
+		f.doubt = f.doubt || a.Status == command.Unknown && a.Writes()
+		f.refusal = outcome{command.Unavailable, a.Cause, a.Reason}
+		if a.Cause == command.Memory { // no other node would do better
+			r.pause(w, f)
+		} else {
+			r.retry(w, f, r.redirect(f, a))
+		}
+	}
+}
+
+// age is how a write stands to the id window, as far as its router can tell.
+type age uint8
+
+const (
+	young age = iota
+	// perhapsOld is a write whose date is older than the window, but may have been too
+	// early: given by a clock that was behind, or by a door that allowed for a wait.
+	perhapsOld
+	old // the router has itself held it for that long
+)
+
+func (r *Router) ageOf(w *work, f *flight) age {
+	switch born := f.call.Born; {
+	case r.cfg.Clock.Now()-born < r.cfg.Window:
+		return young
+	case r.cfg.Clock.LeaptSince(born) || r.now(w)-f.started < r.cfg.Window:
+		return perhapsOld
+	}
+	return old
+}
+
+// judgeStale deals with a copy that was refused for its age. A link may have made it look older than the call is.
+func (r *Router) judgeStale(w *work, f *flight) {
+	whenSent := f.age
+	f.age = r.ageOf(w, f)
+	f.refusal = undatable
+	switch {
+	case f.age == young, f.resumed && whenSent == young:
+		// Only a copy that was sent after the window takes the range's time past the dates of all the others.
+		r.retry(w, f, nil)
+	case f.age == old, f.resumed:
+		r.land(w, f, outcome{status: command.Stale})
+	default:
+		r.giveUp(w, f) // we may neither date it again nor forbid the caller to retry
+	}
+}
+
+// redirect learns what it can from a node that did not serve a copy, and
+// returns the range as it is now known.
+func (r *Router) redirect(f *flight, a *attempt) *target {
+	if a.Range != nil {
+		r.table.learn(a.Range)
+	}
+	if a.Leader != a.node.id {
+		f.hint = a.Leader
+	}
+	if f.hint != 0 && a.target != nil && a.target.served == a.node.id {
+		a.node.redirects++
+	}
+	to := r.table.find(&a.Request)
+	switch {
+	case to == nil:
+	case f.hint != 0 && !r.nodes.get(f.hint).avoided:
+		to.leader = f.hint
+	default:
+		to.passOver(a.node.id)
+	}
+	return to
+}
+
+func (r *Router) retry(w *work, f *flight, to *target) {
+	switch {
+	case r.now(w) >= f.deadline:
+		r.giveUp(w, f)
+	case f.tries < quickTries, f.hint != 0 && f.tries%2 == 1:
+		// After a pause, one redirect is followed at once.
+		r.dispatch(w, f)
+	default:
+		if to != nil {
+			to.troubled = true
+		}
+		r.pause(w, f)
+	}
+}
+
+// pause has f wait about a quarter as long as it has lived, within limits.
+func (r *Router) pause(w *work, f *flight) {
+	now := r.now(w)
+	f.due = now + sched.Jitter(r.cfg.Runtime, min(max((now-f.started)/4, minPause), maxPause))
+	r.tickBy(w, now+retryPeriod)
+}
+
+// abandon stops waiting for the copy that is out. The links still own it.
+func (f *flight) abandon() {
+	f.doubt = f.doubt || f.call.Writes()
+	f.refusal = unanswered
+	f.attempt.flight = nil
+	f.attempt, f.out = nil, false
+}
+
+func (r *Router) giveUp(w *work, f *flight) {
+	if f.out {
+		f.abandon()
+	}
+	if f.doubt {
+		f.refusal.status = command.Unknown
+	}
+	r.land(w, f, f.refusal)
+}
+
+// land ends f, which has no copy out.
+func (r *Router) land(w *work, f *flight, end outcome) {
+	c := f.call
+	c.Resent = end.status == command.Unknown
+	if !c.Resent {
+		c.Token, c.Born = command.Token{}, 0
+	}
+	w.finish(c, end)
+
+	last := len(r.flights) - 1
+	r.flights[last].place = f.place
+	r.flights[f.place], r.flights[last] = r.flights[last], nil
+	r.flights, r.bytes = r.flights[:last], r.bytes-f.bytes
+
+	if a := f.attempt; a != nil { // let go of the buffers that its strings lie in
+		a.Key, a.Reason = "", ""
+		clear(a.Commands)
+		clear(a.Results)
+	}
+	r.retire(f)
+}
+
+func (w *work) finish(c *command.Call, end outcome) {
+	end.fill(c)
+	w.finished = append(w.finished, c)
+}

@@ -1,0 +1,156 @@
+package router
+
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+)
+
+const (
+	// One timer serves all calls. It runs at watchPeriod while any is unfinished,
+	// and at retryPeriod while any is pausing.
+	watchPeriod = 50 * time.Millisecond
+	retryPeriod = 10 * time.Millisecond
+
+	// A node that owes an answer and says nothing at all for answerLimit is
+	// avoided. One that is answering other calls has until AttemptLimit.
+	answerLimit = 400 * time.Millisecond
+	// deposedLimit replaces that once other calls have found another leader. The copy may be waiting for a stalled disk.
+	deposedLimit = time.Second
+	// AttemptLimit is the longest that a Router waits for one copy of a call.
+	AttemptLimit = 3 * time.Second
+
+	probePeriod = 100 * time.Millisecond
+)
+
+// node is what we believe about a node's health.
+type node struct {
+	id keyspace.NodeID
+	// avoided means that it gets nothing but probes until it answers something.
+	avoided bool
+	probeAt time.Duration // the earliest time for the next probe
+	heard   time.Duration
+	// owes means that it has said nothing since it was sent a copy at askedAt. That
+	// outlasts the call, so silence is noticed however soon each caller gives up.
+	owes    bool
+	askedAt time.Duration
+	// redirects counts the copies that it has sent on, for ranges that it had led, since it last served one.
+	redirects int
+
+	window window
+}
+
+// resigned reports whether a node seems to have given up all its leaderships, as a slow one does.
+// Asking it about each range in turn would make a command on every one of them late.
+func (n *node) resigned() bool { return n.redirects >= 2 }
+
+type nodes struct {
+	all  []keyspace.NodeID
+	byID map[keyspace.NodeID]*node
+}
+
+func (ns *nodes) get(id keyspace.NodeID) *node {
+	n := ns.byID[id]
+	if n == nil {
+		if ns.byID == nil {
+			ns.byID = map[keyspace.NodeID]*node{}
+		}
+		n = &node{id: id}
+		ns.byID[id] = n
+	}
+	return n
+}
+
+// usable returns a node, unless it is avoided. Wanting such a node is what gets
+// it probed, with a read of our own, so that no caller pays for finding out.
+func (r *Router) usable(w *work, id keyspace.NodeID) *node {
+	if id == 0 {
+		return nil
+	}
+	n := r.nodes.get(id)
+	if !n.avoided {
+		return n
+	}
+	if now := r.now(w); now >= n.probeAt {
+		n.probeAt = now + probePeriod
+		probe := r.newAttempt()
+		probe.node, probe.sent, probe.Key = n, now, "\x00"
+		n.window.open++
+		probe.Commands = append(probe.Commands, command.Command{Op: command.Exists})
+		w.send(id, &probe.Call)
+	}
+	return nil
+}
+
+func (r *Router) anyNode(w *work) *node {
+	all, first := r.nodes.all, r.cfg.Runtime.Random()>>1
+	for i := range uint64(len(all)) {
+		if n := r.usable(w, all[(first+i)%uint64(len(all))]); n != nil {
+			return n
+		}
+	}
+	return nil
+}
+
+// tickBy makes sure of a tick no later than at.
+func (r *Router) tickBy(w *work, at time.Duration) {
+	if r.ticking && r.tickAt <= at {
+		return
+	}
+	r.ticking, r.tickAt = true, at
+	r.cfg.Runtime.After(at-r.now(w), func() { r.tick(at) })
+}
+
+func (r *Router) tick(at time.Duration) {
+	w := r.begin()
+	defer r.end(w)
+	if !r.ticking || r.tickAt != at {
+		return // an earlier tick took this one's place
+	}
+	r.ticking = false
+	now := r.now(w)
+	// If this process was the one that stood still, the silence is not the nodes' fault.
+	stoodStill := now-at > answerLimit/2
+	// Backwards, because a flight that lands is replaced by the last one.
+	for i := len(r.flights) - 1; i >= 0; i-- {
+		switch f := r.flights[i]; {
+		case now >= f.deadline:
+			r.giveUp(w, f)
+		case f.out:
+			r.watch(w, f, stoodStill)
+		case now >= f.due:
+			r.dispatch(w, f)
+		default:
+			r.tickBy(w, now+retryPeriod)
+		}
+	}
+	if len(r.flights) > 0 {
+		r.tickBy(w, now+watchPeriod)
+	}
+}
+
+// watch sends another copy if the one that is out is overdue.
+func (r *Router) watch(w *work, f *flight, excused bool) {
+	a, now := f.attempt, r.now(w)
+	n := a.node
+	if excused {
+		n.heard = now
+	}
+	since := a.sent
+	if n.owes {
+		since = min(since, n.askedAt)
+	}
+	if now-max(since, n.heard) >= answerLimit {
+		n.avoided = true
+	}
+	deposed := a.target != nil && a.target.leader != n.id && now-a.sent >= deposedLimit
+	// A link that refuses new calls may still answer old ones, so avoidance alone is not enough.
+	if n.avoided && now-n.heard >= answerLimit || deposed || now-a.sent >= AttemptLimit {
+		if a.target != nil {
+			a.target.passOver(n.id)
+		}
+		f.abandon()
+		r.retry(w, f, a.target)
+	}
+}

@@ -1,0 +1,191 @@
+package router
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+)
+
+const (
+	// A Scan begins with one range. Each that it finishes lets it ask widening more at once, up to maxWindow.
+	widening  = 7
+	maxWindow = 256
+
+	// What FirstRoom allows for a range, and for an item.
+	rangeGuessBytes = 4 << 10
+	itemGuessBytes  = 2 * command.ItemBytes
+)
+
+// Source is what a Listing needs of a Router.
+type Source interface {
+	Locate(*command.Request) *keyspace.Descriptor
+	Start(c *command.Call, timeout time.Duration) Ticket
+	Cancel(Ticket)
+}
+
+// Listing is a Scan or a Holds, read page after page. Unlike a Router, it blocks its caller.
+//
+// A Scan reads ahead: it asks for the first pages of the next ranges, as many as its room
+// and its limit seem to call for, going by the last few. Each such page has an End of its
+// own, so they never overlap, however wrong the Source is about the ranges' bounds.
+//
+// Each page is linearizable. Together they are not one atomic read, nor read in order.
+type Listing struct {
+	Source   Source
+	Key      string
+	Command  command.Command
+	Timeout  time.Duration // for each page
+	Deadline time.Duration // as in a Call
+	// Room is the bytes shared by all pages that have yet to be yielded. The caller may lower it by what it keeps.
+	Room int
+
+	asked        []*page // in key order
+	window       int     // how many more may be asked for besides the first
+	bytes, items int     // of a recent page: the largest, halved for each page since
+	begun        bool
+}
+
+type page struct {
+	command.Call
+	ticket Ticket
+	done   chan struct{}
+}
+
+// Answer implements command.Caller.
+func (p *page) Answer(*command.Call) { close(p.done) }
+
+// Pages yields finished calls in order, up to the limit, the end, or the first that failed or was
+// refused. A page that has More and is of a Scan has in Value the key to go on from. Closing
+// quit fails the page that is awaited.
+func (l *Listing) Pages(quit <-chan struct{}) iter.Seq[*command.Call] {
+	return func(yield func(*command.Call) bool) {
+		defer l.drop()
+		for more := true; more; {
+			l.ask()
+			p := l.asked[0]
+			select {
+			case <-p.done:
+			case <-quit:
+				yield(&command.Call{Request: p.Request, Reply: command.Reply{Status: command.Unavailable, Reason: unanswered.reason}})
+				return
+			}
+			l.asked, l.begun = slices.Delete(l.asked, 0, 1), true
+			more = p.Status == command.Done && p.Results[0].Code == command.OK && l.turn(p)
+			more = yield(&p.Call) && more
+		}
+	}
+}
+
+// ask makes sure that the next page is on its way, and reads ahead.
+func (l *Listing) ask() {
+	free := l.Room
+	for _, p := range l.asked {
+		free -= int(p.Commands[0].M)
+	}
+	share := func() int {
+		even := free / max(l.window+1-len(l.asked), 1)
+		return min(max(even, 2*l.bytes, 2*itemGuessBytes), command.MaxItemBytes)
+	}
+	start := func(at int, key, end string) {
+		room := max(min(share(), free), 1)
+		p := &page{done: make(chan struct{})}
+		p.Key, p.Commands, p.Caller, p.Deadline = key, []command.Command{l.Command}, p, l.Deadline
+		p.Commands[0].End, p.Commands[0].M = end, int64(room)
+		p.Patient = l.begun // or a listing of many pages would never get through an overload
+		p.ticket = l.Source.Start(&p.Call, l.Timeout)
+		l.asked, free = slices.Insert(l.asked, at, p), free-room
+	}
+	if len(l.asked) == 0 {
+		start(0, l.Key, pageEnd(l.Source, l.Key, &l.Command))
+	} else if next := l.asked[0].Key; next != l.Key { // the last page met a split, or was as long as a page can be
+		start(0, l.Key, next)
+	}
+	for len(l.asked) <= l.window && int64(len(l.asked)*l.items) < l.Command.N && share() <= free {
+		key := l.asked[len(l.asked)-1].Commands[0].End
+		if key == l.Command.End {
+			return
+		}
+		start(len(l.asked), key, pageEnd(l.Source, key, &l.Command))
+	}
+}
+
+// pageEnd returns where the range at key is believed to end, unless c ends sooner.
+func pageEnd(s Source, key string, c *command.Command) string {
+	if c.Op != command.Scan {
+		return c.End
+	}
+	d := s.Locate(&command.Request{Key: key, Commands: []command.Command{*c}})
+	if d == nil || d.End == "" || c.End != "" && c.End < d.End {
+		return c.End
+	}
+	return d.End
+}
+
+// turn moves on past a page, makes its result speak of the whole listing, and reports whether to go on.
+func (l *Listing) turn(p *page) bool {
+	c, res := &l.Command, &p.Results[0]
+	l.bytes, l.items = max(res.Size(), l.bytes/2), max(len(res.Items), l.items/2)
+	switch end := p.Commands[0].End; {
+	case int64(len(res.Items)) > c.N: // it was asked for before others had used up the limit
+		*res = command.Result{Items: res.Items[:c.N], More: true, Value: res.Items[c.N].Key}
+	case res.Needs() > 0: // this range needs the room that those after it have
+		l.drop()
+	case !res.More && end != c.End:
+		res.More, res.Value = true, end
+		l.window = min(l.window+widening, maxWindow-1)
+	}
+	c.N -= int64(len(res.Items))
+	switch {
+	case c.Op == command.Scan:
+		l.Key, res.More = res.Value, res.More && (c.End == "" || res.Value < c.End)
+	case res.Value != "":
+		c.ID = res.Value
+	case len(res.Items) > 0:
+		c.ID = res.Items[len(res.Items)-1].Key
+	}
+	return res.More && c.N > 0
+}
+
+// drop gives up what has been read ahead.
+func (l *Listing) drop() {
+	for _, p := range l.asked {
+		l.Source.Cancel(p.ticket)
+	}
+	l.asked, l.window = nil, 0
+}
+
+// FirstRoom returns the room, from least to most, with which to try a listing first. One over many ranges
+// needs some for each, if it is to read them at once.
+func FirstRoom(s Source, key string, c *command.Command, least, most int) int {
+	most, room := min(most, int(min(c.N, int64(most)))*itemGuessBytes), least
+	for key = pageEnd(s, key, c); key != c.End && room < min(most, maxWindow*rangeGuessBytes); key = pageEnd(s, key, c) {
+		room = min(room+rangeGuessBytes, most)
+	}
+	return room
+}
+
+// Gather runs a Scan or a Holds, and gives c one result for all its pages. It stops at the command's
+// limit, at the end, or before the item that would take it past maxBytes, whose size it then Needs.
+// Unless it reached the end, More is set, and for a Scan, Value is the key to go on from.
+func Gather(s Source, c *command.Call, maxBytes int, quit <-chan struct{}) {
+	l := Listing{Source: s, Key: c.Key, Command: c.Commands[0], Timeout: DefaultTimeout, Deadline: c.Deadline, Room: maxBytes}
+	var items []command.Item
+	for p := range l.Pages(quit) {
+		c.Reply = p.Reply
+		if p.Status != command.Done {
+			return
+		}
+		res := &c.Results[0]
+		for i := range res.Items {
+			l.Room -= res.Items[i].Size()
+		}
+		items = append(items, res.Items...)
+		res.Items = items
+		if res.Needs() > l.Room {
+			return
+		}
+	}
+}

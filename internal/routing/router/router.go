@@ -1,0 +1,272 @@
+// Package router finds the leader for a request and retries until it has an answer.
+//
+// One Router serves the Go client, a node's own doors and the simulator, so the
+// rules that make our retries safe exist once:
+//
+//   - Every copy of a write has the same Token and the same Born, which Links must carry by package clustertime.
+//   - A copy that was not definitely refused is in doubt. Later copies say so,
+//     and the call can then end only Done, Stale or Unknown.
+//
+// A read changes nothing, so it is never in doubt. What the Router believes
+// about ranges, leaders and nodes affects only how soon it finds the answer.
+package router
+
+import (
+	"cmp"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/clustertime"
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/multiraft/admission"
+)
+
+// Defaults for Config.
+const (
+	DefaultTimeout  = 5 * time.Second
+	DefaultMaxCalls = 1 << 18
+	DefaultMaxBytes = 256 << 20
+)
+
+const (
+	never = time.Duration(math.MaxInt64)
+	// harmlessLag is how far behind a clock may be, and still be well within any id window.
+	harmlessLag = 500 * time.Millisecond
+)
+
+// Links carries calls to nodes.
+type Links interface {
+	// Send is command.Submitter's Submit, at one node. A call that fails for want
+	// of a connection, and not by that node's word, is finished with Unsent or Lost.
+	Send(node keyspace.NodeID, calls []*command.Call)
+}
+
+// Unsent finishes a call that never left this process.
+func Unsent(c *command.Call) { c.Fail(command.Unavailable, command.Unreachable) }
+
+// Lost finishes a call that was sent, and whose reply will not come.
+func Lost(c *command.Call) { c.Fail(command.Unknown, command.Unreachable) }
+
+// Config is what a Router needs. Zero limits stand for the defaults.
+type Config struct {
+	Runtime sched.Runtime
+	Clock   *clustertime.Clock // dates writes; it must have heard cluster time by the first
+	Window  time.Duration      // the id window; see also SetWindow
+	Links   Links
+	// AwaitTime has users' writes refused until TimeHeard. A node that has just started may be any amount behind
+	// the cluster's time, and what it dated then would be taken for a command that had been held up.
+	AwaitTime bool
+
+	Timeout time.Duration // how long Submit keeps trying
+	// Beyond this many unfinished calls, or bytes in them, new ones end Overloaded.
+	MaxCalls, MaxBytes int
+}
+
+// Router is a command.Submitter for every key. Its methods never block.
+type Router struct {
+	cfg   Config
+	inbox inbox
+	spare sync.Pool // of flights
+
+	mu        sync.Mutex
+	table     table
+	nodes     nodes
+	token     command.Token         // the last one given out
+	flights   []*flight             // every unfinished call
+	bytes     int                   // in them
+	admission *admission.Controller // nil in a client
+	closed    bool
+	// earliest is the first date that the clock is known to have given rightly.
+	earliest time.Duration
+
+	ticking bool
+	tickAt  time.Duration // if ticking: when the next tick is due
+}
+
+// New returns a Router that knows no nodes and no ranges.
+func New(cfg Config) *Router {
+	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
+	cfg.MaxCalls = cmp.Or(cfg.MaxCalls, DefaultMaxCalls)
+	cfg.MaxBytes = cmp.Or(cfg.MaxBytes, DefaultMaxBytes)
+	return &Router{cfg: cfg, token: command.Token{Sender: cfg.Runtime.Random() | 1}, earliest: -never}
+}
+
+// SetNodes says whom to ask about a key whose range is unknown or out of reach.
+func (r *Router) SetNodes(ids []keyspace.NodeID) {
+	r.mu.Lock()
+	defer r.unlock()
+	r.nodes.all = append(r.nodes.all[:0], ids...)
+}
+
+// SetWindow says what the id window is, for a Router that was made before that was known.
+func (r *Router) SetWindow(window time.Duration) {
+	r.mu.Lock()
+	defer r.unlock()
+	r.cfg.Window = window
+}
+
+// SetAdmission has a node's Router refuse new calls while the node is overloaded, be it only by routing them.
+func (r *Router) SetAdmission(c *admission.Controller) {
+	r.mu.Lock()
+	defer r.unlock()
+	r.admission = c
+}
+
+// TimeHeard ends AwaitTime, except for writes that were dated long before now.
+func (r *Router) TimeHeard() {
+	r.mu.Lock()
+	defer r.unlock()
+	if r.cfg.AwaitTime {
+		r.cfg.AwaitTime, r.earliest = false, r.cfg.Clock.Now()-harmlessLag
+	}
+}
+
+// KnowsTime reports whether the Router's clock is fit to date writes.
+func (r *Router) KnowsTime() bool {
+	r.mu.Lock()
+	defer r.unlock()
+	return !r.cfg.AwaitTime
+}
+
+// Learn takes in a range, the directory's included, for those keys of which nothing newer is known.
+func (r *Router) Learn(d *keyspace.Descriptor) {
+	r.mu.Lock()
+	defer r.unlock()
+	r.table.learn(d)
+}
+
+// Locate returns the range that q addresses, or nil if it is unknown.
+func (r *Router) Locate(q *command.Request) *keyspace.Descriptor {
+	r.mu.Lock()
+	defer r.unlock()
+	if to := r.table.find(q); to != nil {
+		return to.Descriptor
+	}
+	return nil
+}
+
+// Submit finishes each call within about Config.Timeout, and never as Elsewhere
+// or Early. A Scan or Holds yields one page; see Listing.
+//
+// A write is dated now, unless its caller has set Born to an earlier moment.
+// If it ends Unknown it is handed back with its Token, Born and Resent set, and
+// otherwise with them cleared. Submitting it again as it is therefore
+// carries on where it stopped, and cannot apply it twice.
+func (r *Router) Submit(calls []*command.Call) {
+	w := r.begin()
+	quota := r.admission.Open(admission.Routing, int64(len(r.flights)))
+	for _, c := range calls {
+		r.admit(w, r.newFlight(c, r.cfg.Timeout), &quota)
+	}
+	quota.Close()
+	r.end(w)
+}
+
+// Start is Submit for one call with a timeout of its own, which can be cancelled.
+func (r *Router) Start(c *command.Call, timeout time.Duration) Ticket {
+	if !c.Patient && !resumes(c) && r.inbox.backlogged(r.cfg.Runtime) {
+		crowded.fill(c)
+		c.Finish(c.Status)
+		return Ticket{}
+	}
+	f := r.newFlight(c, timeout)
+	ticket := Ticket{f, f.serial}
+	r.post(&f.event)
+	return ticket
+}
+
+// Ticket names a call that was started.
+type Ticket struct {
+	flight *flight
+	serial uint64 // flights are reused
+}
+
+// Cancel ends a call without delay, as its timeout would, unless it has ended already.
+func (r *Router) Cancel(t Ticket) { r.post(&event{cancelled: t}) }
+
+// Close cancels every call, and refuses any more.
+func (r *Router) Close() {
+	w := r.begin()
+	r.closed = true
+	for len(r.flights) > 0 {
+		r.giveUp(w, r.flights[len(r.flights)-1])
+	}
+	r.end(w)
+}
+
+// work is what was decided under the lock and must be done outside it, since
+// links and callers may call back.
+type work struct {
+	batches  []batch
+	finished []*command.Call
+
+	now     time.Duration // read on first use
+	nowRead bool
+}
+
+type batch struct {
+	node  keyspace.NodeID
+	calls []*command.Call
+}
+
+var spareWork = sync.Pool{New: func() any { return new(work) }}
+
+func (r *Router) begin() *work {
+	w := spareWork.Get().(*work)
+	r.mu.Lock()
+	return w
+}
+
+func (r *Router) now(w *work) time.Duration {
+	if !w.nowRead {
+		w.now, w.nowRead = r.cfg.Runtime.Now(), true
+	}
+	return w.now
+}
+
+func (r *Router) end(w *work) {
+	r.mu.Unlock()
+	r.carryOut(w)
+	r.attend()
+}
+
+// unlock is for a method whose caller may hold locks of its own, and so must not be called back.
+// In the simulator nothing can come while the lock is held, so no goroutine starts there.
+func (r *Router) unlock() {
+	r.mu.Unlock()
+	if r.inbox.top.Load() != nil {
+		go r.attend()
+	}
+}
+
+func (r *Router) carryOut(w *work) {
+	for i := range w.batches {
+		b := &w.batches[i]
+		r.cfg.Links.Send(b.node, b.calls)
+		clear(b.calls)
+		b.calls = b.calls[:0]
+	}
+	for _, c := range w.finished {
+		c.Finish(c.Status)
+	}
+	clear(w.finished)
+	*w = work{batches: w.batches[:0], finished: w.finished[:0]}
+	spareWork.Put(w)
+}
+
+func (w *work) send(node keyspace.NodeID, c *command.Call) {
+	i := 0
+	for i < len(w.batches) && w.batches[i].node != node {
+		i++
+	}
+	if i == cap(w.batches) {
+		w.batches = append(w.batches, batch{})
+	} else if i == len(w.batches) {
+		w.batches = w.batches[:i+1] // with the capacity that its calls had last time
+	}
+	w.batches[i].node = node
+	w.batches[i].calls = append(w.batches[i].calls, c)
+}

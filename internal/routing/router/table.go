@@ -1,0 +1,102 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+)
+
+// scoutPeriod is how often a troubled range is asked whether it has a leader again.
+const scoutPeriod = 20 * time.Millisecond
+
+// target is a range, and our guess at its leader.
+type target struct {
+	*keyspace.Descriptor
+	leader keyspace.NodeID
+	served keyspace.NodeID // the last that did, where leader may be hearsay
+
+	// troubled means that a call has asked around in vain. Until one succeeds,
+	// calls go out only as scouts, so an election is not buried in retries.
+	troubled bool
+	scoutAt  time.Duration
+}
+
+// admits reports whether a copy may be sent now.
+func (t *target) admits(now time.Duration) bool {
+	if t.troubled {
+		if now < t.scoutAt {
+			return false
+		}
+		t.scoutAt = now + scoutPeriod
+	}
+	return true
+}
+
+// passOver moves the guess on to the next voter, if it is still node.
+func (t *target) passOver(node keyspace.NodeID) {
+	if t.leader != node {
+		return
+	}
+	at := slices.IndexFunc(t.Members, func(m keyspace.Member) bool { return m.Node == node })
+	for i := range t.Members {
+		if m := t.Members[(at+1+i)%len(t.Members)]; !m.Learner {
+			t.leader = m.Node
+			return
+		}
+	}
+}
+
+// table maps each key to the newest range known to have held it.
+type table struct {
+	ranges    keyspace.Map[*target]
+	directory *target
+}
+
+func (t *table) find(q *command.Request) *target {
+	if q.System() {
+		return t.directory
+	}
+	to, _ := t.ranges.Find(q.Key)
+	return to
+}
+
+func (t *table) learn(d *keyspace.Descriptor) {
+	if d.IsDirectory() {
+		if t.directory == nil || t.directory.Epoch < d.Epoch {
+			t.directory = succeed(t.directory, d)
+		}
+		return
+	}
+	before, _ := t.ranges.Find(d.Start)
+	if before != nil && before.ID == d.ID && before.Epoch == d.Epoch || d.End != "" && d.End <= d.Start {
+		return
+	}
+	type piece struct {
+		keyspace.Span
+		to *target
+	}
+	var newer []piece
+	for span, to := range t.ranges.Overlapping(d.Span) {
+		if to.Epoch >= d.Epoch {
+			newer = append(newer, piece{span, to})
+		}
+	}
+	t.ranges.Put(d.Span, succeed(before, d))
+	for _, p := range newer {
+		t.ranges.Put(p.Span, p.to)
+	}
+}
+
+// succeed makes the target for d. A leader usually outlasts a split or a change of members.
+func succeed(before *target, d *keyspace.Descriptor) *target {
+	to := &target{Descriptor: d}
+	if before != nil {
+		to.leader = before.leader
+	}
+	if _, member := d.On(to.leader); !member {
+		to.passOver(to.leader)
+	}
+	return to
+}

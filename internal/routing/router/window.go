@@ -1,0 +1,159 @@
+package router
+
+import (
+	"math"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/sched"
+)
+
+const (
+	// excess is how many calls a node is sent for each that it serves. Its refusals are how we learn that it has room again.
+	excess = 1.5
+	// benefit is how many refusals are put down to chance.
+	benefit = 8
+	// recall is the time in which an outcome loses all but 1/e of its weight.
+	recall = 200 * time.Millisecond
+
+	// queueTarget is how long calls may wait on their way to a node and back, when there are more than can be served.
+	queueTarget = 50 * time.Millisecond
+	// queuePatience is how long they must have waited longer than that before any is refused.
+	// A burst, or the crowd that a pause leaves behind, should be served.
+	queuePatience = 100 * time.Millisecond
+	// leastOpen copies may always be out to a node.
+	leastOpen = 8192
+	// limitLasts is for how long a limit outlives the node's answers. Refusals must not hide a silent node.
+	limitLasts = 500 * time.Millisecond
+
+	// A call that a node refuses is sent again at most maxRetries times. Each
+	// retry costs the node's budget as much as retryCost answers bring in.
+	maxRetries, retryCost, retryBudget = 2, 10, 1000
+
+	// A node refuses writes once a few megabytes are waiting, and has to read each one to do that. So those
+	// of largeBytes wait here, where they are in memory anyway, while largeWindowBytes of them are out.
+	largeBytes, largeWindowBytes = 32 << 10, 1 << 20
+	// largeReview is how often one that waits asks whether another node now leads its range.
+	largeReview = 250 * time.Millisecond
+)
+
+// window is how much a Router may send one node. Its zero value allows everything.
+//
+// It refuses the excess on the node's behalf, going by two signs. If the node refuses a good part of its calls for the load,
+// it is sent little more than it serves: the adaptive throttling of Google's "Site Reliability Engineering", with a much
+// shorter memory. But a queue can also stand where the node cannot see it: in a socket, or in this process. So if answers
+// keep coming late, no more copies may be out than are answered in the time that one may take.
+type window struct {
+	served, refused float64 // lately; the latter by the node or by us
+	agedAt          time.Duration
+	until           time.Duration // the throttling lapses unless the node goes on refusing, as one that has handed over its ranges does not
+
+	open, maxOpen int           // copies that are out, whether or not their calls still wait for them
+	base          time.Duration // what one takes when it meets no queue to speak of
+	promptAt      time.Duration // of the last answer that was not late
+	limitedUntil  time.Duration // maxOpen is in force
+	pressed       bool          // it has refused a call since the last answer
+
+	spent int // of the budget for retries
+
+	largeOut     int      // bytes
+	largeWaiting []Ticket // oldest first; some may have gone elsewhere, or ended
+}
+
+func (win *window) noteServed() { win.served, win.spent = win.served+1, max(win.spent-1, 0) }
+
+func (win *window) noteOverloaded(now time.Duration) {
+	win.refused, win.until = win.refused+1, now+recall/2
+}
+
+// noteAnswer takes any answer to a copy that was sent behind so many others. The node has served them all in that time.
+func (win *window) noteAnswer(now, sent time.Duration, ahead int) {
+	took := max(now-sent, time.Microsecond)
+	if ahead < leastOpen || took < win.base {
+		win.base = took
+	}
+	allowed := win.base + queueTarget
+	if took <= allowed {
+		win.promptAt = now
+	}
+	win.maxOpen = max(leastOpen, int(time.Duration(ahead)*allowed/took))
+	if win.pressed || now >= win.promptAt+queuePatience {
+		win.limitedUntil, win.pressed = now+limitLasts, false
+	}
+}
+
+func (win *window) allows(rt sched.Runtime, now time.Duration) bool {
+	if now < win.limitedUntil && win.open >= win.maxOpen {
+		win.pressed = true
+		return false
+	}
+	if elapsed := now - win.agedAt; elapsed >= recall/16 {
+		kept := math.Exp(-float64(elapsed) / float64(recall))
+		win.served, win.refused, win.agedAt = win.served*kept, win.refused*kept, now
+	}
+	if now >= win.until {
+		win.refused = 0
+	}
+	asked, wanted := win.served+win.refused, excess*win.served+benefit
+	if asked <= wanted || float64(rt.Random())/math.MaxUint64 < wanted/asked {
+		return true
+	}
+	win.refused++
+	return false
+}
+
+// mayRetry decides whether to send again what the node has refused. Retries are
+// kept to a tenth of the useful work, so they ride out a burst but cannot feed an overload.
+func (win *window) mayRetry(f *flight) bool {
+	if f.retries == maxRetries || win.spent+retryCost > retryBudget {
+		return false
+	}
+	f.retries++
+	win.spent += retryCost
+	return true
+}
+
+// largeBytes returns what f counts towards a window. An import paces its loads for itself.
+func (f *flight) largeBytes() int {
+	if f.bytes < largeBytes || f.call.Commands[0].Op == command.StockLoad {
+		return 0
+	}
+	return f.bytes
+}
+
+// holdBack reports whether n's window has no room for f. If so it refuses f, or has it wait.
+func (r *Router) holdBack(w *work, f *flight, n *node) bool {
+	win := &n.window
+	switch {
+	case !f.doubt && !f.call.Urgent() && !win.allows(r.cfg.Runtime, r.now(w)):
+		f.refusal = overloaded
+		if f.call.Patient {
+			r.pause(w, f)
+		} else {
+			r.giveUp(w, f)
+		}
+	case f.largeBytes() > 0 && win.largeOut >= largeWindowBytes:
+		if f.awaits != n {
+			f.awaits, win.largeWaiting = n, append(win.largeWaiting, Ticket{f, f.serial})
+		}
+		f.refusal, f.due = tooLarge, r.now(w)+largeReview
+	default:
+		f.awaits = nil
+		return false
+	}
+	return true
+}
+
+// letGo sends what was waiting for the room that an answered copy had.
+func (r *Router) letGo(w *work, a *attempt) {
+	win := &a.node.window
+	win.largeOut, a.large = win.largeOut-a.large, 0
+	for len(win.largeWaiting) > 0 && win.largeOut < largeWindowBytes {
+		next := win.largeWaiting[0]
+		win.largeWaiting = win.largeWaiting[1:]
+		if f := next.flight; f.serial == next.serial && f.awaits == a.node {
+			f.awaits = nil
+			r.dispatch(w, f)
+		}
+	}
+}

@@ -1,0 +1,79 @@
+package router
+
+import (
+	"testing"
+	"time"
+)
+
+// line is a node at some distance, which serves calls in order, a millisecond at a time.
+type line struct {
+	window
+	roundTrip time.Duration
+	now       time.Duration
+	copies    []sending // that are out
+}
+
+type sending struct {
+	at    time.Duration
+	ahead int
+}
+
+type tally struct {
+	served, refused int
+	slowest         time.Duration
+}
+
+// run offers and serves so many calls each millisecond.
+func (l *line) run(d time.Duration, offered, capacity int) (o tally) {
+	for end := l.now + d; l.now < end; l.now += time.Millisecond {
+		for range offered {
+			if l.allows(nil, l.now) {
+				l.copies = append(l.copies, sending{l.now, l.open})
+				l.open++
+			} else {
+				o.refused++
+			}
+		}
+		for n := 0; n < capacity && l.open > 0 && l.copies[0].at+l.roundTrip <= l.now; n++ {
+			o.served, o.slowest = o.served+1, max(o.slowest, l.now-l.copies[0].at)
+			l.noteAnswer(l.now, l.copies[0].at, l.copies[0].ahead)
+			l.copies, l.open = l.copies[1:], l.open-1
+		}
+	}
+	return o
+}
+
+func TestWindowRefusesOnlyTheExcess(t *testing.T) {
+	for _, roundTrip := range []time.Duration{time.Millisecond, 300 * time.Millisecond} {
+		l := &line{roundTrip: roundTrip, now: time.Hour}
+		if o := l.run(3*time.Second, 190, 200); o.refused > 0 {
+			t.Errorf("%v away, within capacity: %+v", roundTrip, o)
+		}
+		l.run(4*time.Second, 600, 200)
+		if o := l.run(5*time.Second, 600, 200); o.served < 990_000 || o.slowest > roundTrip+3*queueTarget {
+			t.Errorf("%v away, overloaded: %+v", roundTrip, o)
+		}
+		l.run(time.Second, 100, 200)
+		if o := l.run(time.Second, 100, 200); o.refused > 0 || o.slowest > roundTrip {
+			t.Errorf("%v away, afterwards: %+v", roundTrip, o)
+		}
+	}
+}
+
+func TestWindowSitsOutAPause(t *testing.T) {
+	l := &line{now: time.Hour}
+	refused := l.run(time.Second, 100, 400).refused
+	refused += l.run(700*time.Millisecond, 100, 0).refused
+	if refused += l.run(time.Second, 100, 400).refused; refused > 0 {
+		t.Errorf("%d calls were refused", refused)
+	}
+}
+
+func TestWindowDoesNotHideASilentNode(t *testing.T) {
+	l := &line{now: time.Hour}
+	l.run(4*time.Second, 600, 200)
+	l.run(limitLasts, 600, 0)
+	if o := l.run(time.Second, 600, 0); o.refused > 0 {
+		t.Errorf("%d calls were refused", o.refused)
+	}
+}

@@ -1,0 +1,145 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/server/admin/adminpb"
+)
+
+const drainPollPeriod = 500 * time.Millisecond
+
+// DrainProgress is how far a node is from having nothing. Its counts include the directory range.
+type DrainProgress struct {
+	Node    keyspace.NodeID `json:"node"`
+	Total   int             `json:"total"` // ranges that it was a member of
+	Left    int             `json:"left"`
+	Leaders int             `json:"leaders"`
+	Moving  int             `json:"moving"` // of those left, the ones that are on their way
+	// Obstacle is what keeps some of them where they are, if anything is seen to.
+	Obstacle string `json:"obstacle,omitempty"`
+}
+
+// Drain moves every replica off a node, live or not, and reports progress until none is left.
+// It gives up after Patience with an obstacle and no progress; the node then stays draining.
+// If the other nodes are too few to take over, it changes nothing.
+func (c *Client) Drain(ctx context.Context, node keyspace.NodeID, report func(DrainProgress)) error {
+	r, err := c.callRoll(ctx, rollCallTimeout)
+	if err != nil {
+		return err
+	}
+	if r.nodes[uint32(node)] == nil {
+		return fmt.Errorf("the cluster has no node n%d; larch status lists them", node)
+	}
+	if why := r.shortage(uint32(node)); why != "" {
+		return fmt.Errorf("cannot drain n%d: %s", node, why)
+	}
+	if err := c.SetNodeState(ctx, node, directory.Draining); err != nil {
+		return err
+	}
+	var last DrainProgress
+	for progressed := time.Now(); ; {
+		p, err := c.drainProgress(ctx, node)
+		if err != nil {
+			return err
+		}
+		p.Total = max(p.Left, last.Total)
+		if report(p); p.Left == 0 {
+			return nil
+		}
+		if p.Left != last.Left || p.Obstacle == "" {
+			progressed = time.Now()
+		} else if time.Since(progressed) > c.Patience {
+			return fmt.Errorf("n%d still has %d replicas, and will shed them when it can: %s", node, p.Left, p.Obstacle)
+		}
+		last = p
+		select {
+		case <-time.After(drainPollPeriod):
+		case <-ctx.Done():
+			return fmt.Errorf("n%d goes on draining: %w", node, ctx.Err())
+		}
+	}
+}
+
+func (c *Client) drainProgress(ctx context.Context, node keyspace.NodeID) (DrainProgress, error) {
+	p := DrainProgress{Node: node}
+	r, err := c.callRoll(ctx, rollCallTimeout)
+	if err != nil {
+		return p, err
+	}
+	published, err := r.published(ctx, nil)
+	if err != nil {
+		return p, err
+	}
+	id := uint32(node)
+	isMember := func(d *adminpb.Range) bool {
+		return slices.ContainsFunc(d.Members, func(m *adminpb.Member) bool { return m.Node == id })
+	}
+	// The directory may be behind the replicas either way, so both are asked, and the later epoch counts.
+	published = slices.DeleteFunc(published, func(d *adminpb.Range) bool { return !isMember(d) })
+	filter := &adminpb.ReplicaFilter{SharedWith: []uint32{id}}
+	for _, d := range published {
+		filter.Ranges = append(filter.Ranges, d.Id)
+	}
+	views := r.gather(ctx, published, func(uint32) *adminpb.ReplicaFilter { return filter })
+	for _, v := range views {
+		if !isMember(v.Range) {
+			continue
+		}
+		p.Left++
+		p.Leaders += count(v.leader.GetNode() == id)
+		p.Moving += count(len(v.Members) > r.wanted)
+		if p.Obstacle == "" {
+			p.Obstacle = r.hindrance(v, id)
+		}
+	}
+	if unable := r.unable(id); p.Obstacle == "" && p.Left > 0 && p.Moving == 0 && len(unable) > 0 {
+		p.Obstacle = "nothing is moving, and the copysets that would take over may need " + names(unable) + ", down or full"
+	}
+	if why := r.shortage(id); why != "" && p.Left > 0 {
+		p.Obstacle = why
+	}
+	return p, ctx.Err()
+}
+
+// unable lists the active nodes, but for one, that can take no replica.
+func (r *roll) unable(leaver uint32) (nodes []uint32) {
+	for id, n := range r.nodes {
+		if s := r.present[id]; id != leaver && n.State == directory.Active.String() && (s == nil || s.Full || s.Stalled) {
+			nodes = append(nodes, id)
+		}
+	}
+	slices.Sort(nodes)
+	return nodes
+}
+
+// shortage says why the other nodes cannot take over from one, if they cannot.
+func (r *roll) shortage(leaver uint32) string {
+	able := -len(r.unable(leaver))
+	for id, n := range r.nodes {
+		able += count(id != leaver && n.State == directory.Active.String())
+	}
+	if able >= r.wanted {
+		return ""
+	}
+	return fmt.Sprintf("each range needs %d nodes, and only %d others are up, active and have room; add a node first", r.wanted, able)
+}
+
+// hindrance says what keeps a range from leaving a node, if anything does.
+func (r *roll) hindrance(v *view, leaver uint32) string {
+	// A range that has only just left may be known from the leaver's stale replica alone. Its other nodes are up.
+	voterDown := slices.ContainsFunc(v.voters(), func(node uint32) bool { return r.present[node] == nil })
+	if v.leader == nil && voterDown && plight(v) != electing {
+		return r.diagnose(v).String()
+	}
+	for _, m := range v.Members {
+		if m.Node != leaver && r.present[m.Node] == nil {
+			return fmt.Sprintf("%s cannot spare a replica while n%d is down", labelOf(v.Range).Name(), m.Node)
+		}
+	}
+	return ""
+}

@@ -1,0 +1,119 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/server/admin/adminpb"
+)
+
+// ErrFounded reports that Init found nothing left to do.
+var ErrFounded = directory.ErrFounded
+
+// DefaultReplicas is how many replicas a range gets in a local cluster of that many nodes.
+func DefaultReplicas(nodes int) int {
+	if nodes < 3 {
+		return 1
+	}
+	return 3
+}
+
+// Identity is what a node says of itself.
+type Identity struct {
+	directory.Profile
+	PID   int
+	Ready bool // it is a member, and takes commands
+}
+
+// Identify asks one node who it is.
+func (c *Client) Identify(ctx context.Context, addr string) (Identity, error) {
+	reply, err := call(ctx, c, addr, seedTimeout, adminpb.AdminClient.Identify, &adminpb.Empty{})
+	if err != nil {
+		return Identity{}, err
+	}
+	profile, err := decodeProfile(reply.Profile)
+	return Identity{Profile: profile, PID: int(reply.Pid), Ready: reply.Ready}, err
+}
+
+// AwaitListening waits until each of the client's nodes answers, member or not.
+func (c *Client) AwaitListening(ctx context.Context) error {
+	for _, addr := range c.seeds {
+		for {
+			_, err := c.Identify(ctx, addr)
+			if err == nil {
+				break
+			}
+			if errors.Is(err, ErrRefused) || pause(ctx) != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Init founds a cluster on the client's nodes, or finishes a founding that was interrupted.
+func (c *Client) Init(ctx context.Context, replicas int) (directory.Charter, error) {
+	founders := make([]directory.Founder, len(c.seeds))
+	for i, addr := range c.seeds {
+		founders[i] = founder{ctx, c, addr}
+	}
+	return directory.Init(founders, directory.Settings{Replicas: replicas}, rand.Uint64())
+}
+
+// founder is a directory.Founder at the other end of a connection.
+type founder struct {
+	ctx    context.Context
+	client *Client
+	addr   string
+}
+
+func (f founder) Profile() (directory.Profile, error) {
+	who, err := f.client.Identify(f.ctx, f.addr)
+	return who.Profile, err
+}
+
+func (f founder) Pledge(c directory.Charter) error {
+	_, err := call(f.ctx, f.client, f.addr, callTimeout, adminpb.AdminClient.Pledge, &adminpb.PledgeRequest{Charter: c.Append(nil)})
+	return err
+}
+
+func (f founder) Found(cluster uint64) error {
+	_, err := call(f.ctx, f.client, f.addr, callTimeout, adminpb.AdminClient.Found, &adminpb.FoundRequest{Cluster: cluster})
+	return err
+}
+
+func encodeProfile(p directory.Profile) *adminpb.Profile {
+	m := &adminpb.Profile{
+		Addr: p.Addr, Zone: p.Zone, Disk: p.Store.Disk, Era: uint64(p.Store.Era),
+		Cluster: p.Cluster, Node: uint32(p.Node), IdWindowNs: int64(p.IDWindow),
+	}
+	// A charter names every founder, and matters only until the node is a member.
+	if p.Pledge != nil && p.Cluster == 0 {
+		m.Pledge = p.Pledge.Append(nil)
+	}
+	return m
+}
+
+func decodeProfile(m *adminpb.Profile) (directory.Profile, error) {
+	p := directory.Profile{
+		Addr: m.GetAddr(), Zone: m.GetZone(), Store: keyspace.StoreID{Disk: m.GetDisk(), Era: keyspace.Era(m.GetEra())},
+		Cluster: m.GetCluster(), Node: keyspace.NodeID(m.GetNode()), IDWindow: time.Duration(m.GetIdWindowNs()),
+	}
+	if len(m.GetPledge()) == 0 {
+		return p, nil
+	}
+	charter, err := decodeCharter(m.Pledge)
+	p.Pledge = &charter
+	return p, err
+}
+
+func decodeCharter(b []byte) (directory.Charter, error) {
+	r := wire.Read(b)
+	charter := directory.ReadCharter(&r)
+	return charter, r.Err()
+}

@@ -1,0 +1,161 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/larchkv/larch/internal/server/admin/adminpb"
+	"github.com/larchkv/larch/internal/server/problem"
+)
+
+const (
+	adviceOnMajority = "bring the missing nodes back; if they are gone for good, `larch recover` shows what would be lost"
+	adviceOnSpace    = "free some space there, or bring the missing nodes back"
+	adviceOnWitness  = "bring the awaited nodes back with their disks; to decide not to wait, at the risk of losing writes, run `larch recover`"
+)
+
+// maxNamed bounds the nodes that one sentence names. The rest are counted.
+const maxNamed = 8
+
+func encodeProblems(w *problem.Watch) (listed []*adminpb.Problem) {
+	w.Each(func(c problem.Check, present bool) {
+		if present {
+			listed = append(listed, &adminpb.Problem{Why: c.Why, Advice: c.Advice})
+		}
+	})
+	return listed
+}
+
+// problems returns a sentence for each reason why commands are being refused or slowed, the gravest first.
+func (r *roll) problems(views []*view) []string {
+	return append([]string{}, slices.Concat(r.outages(views), r.shortages(views), r.corruptions(), r.complaints())...) // [] in JSON, not null
+}
+
+// outage is the ranges that are unavailable for one reason, and the nodes that they need.
+type outage struct {
+	ranges []*adminpb.Range
+	needed map[uint32]bool
+}
+
+func (r *roll) outages(views []*view) (sentences []string) {
+	byPlight := map[condition]*outage{}
+	for _, v := range views {
+		if v.leader != nil {
+			continue
+		}
+		p := plight(v)
+		if byPlight[p] == nil {
+			byPlight[p] = &outage{needed: map[uint32]bool{}}
+		}
+		byPlight[p].add(v, p)
+	}
+	for _, p := range []condition{majorityLost, waiting, electing} {
+		if o := byPlight[p]; o != nil {
+			sentences = append(sentences, o.sentence(p))
+		}
+	}
+	return sentences
+}
+
+func (o *outage) add(v *view, p condition) {
+	o.ranges = append(o.ranges, v.Range)
+	for _, node := range v.voters() {
+		replica := v.on(node)
+		if p == electing || p == majorityLost && replica == nil {
+			o.needed[node] = true
+		}
+		if p == waiting {
+			maps.Copy(o.needed, setOf(replica.GetWaiting()))
+		}
+	}
+}
+
+// shortages tells of the ranges that have a leader, and yet can commit nothing.
+func (r *roll) shortages(views []*view) []string {
+	o := outage{needed: map[uint32]bool{}}
+	for _, v := range views {
+		if nodes := r.outOfSpace(v); len(nodes) > 0 {
+			o.ranges = append(o.ranges, v.Range)
+			maps.Copy(o.needed, setOf(nodes))
+		}
+	}
+	if len(o.ranges) == 0 {
+		return nil
+	}
+	where, nodes := o.names()
+	return []string{fmt.Sprintf("%s is unavailable for writes, since its majority needs %s, which has no disk space to catch up in: %s.", where, nodes, adviceOnSpace)}
+}
+
+// names returns the ranges, as the subject of a sentence, and the nodes.
+func (o *outage) names() (ranges, nodes string) {
+	nodes = someNames(slices.Sorted(maps.Keys(o.needed)))
+	if len(o.ranges) == 1 {
+		return "Range " + labelOf(o.ranges[0]).Name(), nodes
+	}
+	return fmt.Sprintf("Each of %d ranges, such as %s,", len(o.ranges), labelOf(o.ranges[len(o.ranges)-1]).Name()), nodes
+}
+
+func (o *outage) sentence(p condition) string {
+	where, nodes := o.names()
+	switch p {
+	case majorityLost:
+		return fmt.Sprintf("%s is unavailable, since it has no majority without %s: %s.", where, nodes, adviceOnMajority)
+	case waiting:
+		return fmt.Sprintf("%s is unavailable, since a replica that has rebooted waits for %s to vouch for its disk: %s.", where, nodes, adviceOnWitness)
+	default:
+		return fmt.Sprintf("%s is unavailable, since it has yet to elect a leader: if that lasts, check that %s can reach each other.", where, nodes)
+	}
+}
+
+var errCorrupt = errors.New("the store is corrupt, and is left as it is until every range is served without it")
+
+// AnswerCorrupt is the whole service of a node that waits with a corrupt store.
+func AnswerCorrupt(any, grpc.ServerStream) error {
+	return status.Error(codes.DataLoss, errCorrupt.Error())
+}
+
+func (r *roll) corruptions() []string {
+	corrupt := slices.DeleteFunc(slices.Sorted(maps.Keys(r.absent)), func(node uint32) bool { return !errors.Is(r.absent[node], errCorrupt) })
+	if len(corrupt) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("On %s, %v: bring the other nodes back, and it will be rebuilt from them.", someNames(corrupt), errCorrupt)}
+}
+
+// complaints returns what the nodes say of themselves.
+func (r *roll) complaints() (sentences []string) {
+	var order []string
+	where := map[string][]uint32{}
+	for _, node := range slices.Sorted(maps.Keys(r.present)) {
+		for _, p := range r.present[node].Problems {
+			words := p.Why + ": " + p.Advice
+			if where[words] == nil {
+				order = append(order, words)
+			}
+			where[words] = append(where[words], node)
+		}
+	}
+	for _, words := range order {
+		sentences = append(sentences, fmt.Sprintf("On %s, %s.", someNames(where[words]), words))
+	}
+	return sentences
+}
+
+// someNames writes nodes as "n1, n2 and n4".
+func someNames(nodes []uint32) string {
+	if len(nodes) > maxNamed {
+		return fmt.Sprintf("%s and %d more", names(nodes[:maxNamed]), len(nodes)-maxNamed)
+	}
+	list := names(nodes)
+	if i := strings.LastIndex(list, ","); i >= 0 {
+		return list[:i] + " and" + list[i+1:]
+	}
+	return list
+}

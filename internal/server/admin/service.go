@@ -1,0 +1,358 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/prometheus/procfs"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/multiraft/host"
+	"github.com/larchkv/larch/internal/multiraft/replica"
+	"github.com/larchkv/larch/internal/server/admin/adminpb"
+	"github.com/larchkv/larch/internal/server/auth"
+	"github.com/larchkv/larch/internal/server/core"
+	"github.com/larchkv/larch/internal/server/problem"
+)
+
+// maxBatch bounds the splits or checks that one call starts. More are refused.
+const maxBatch = 1024
+
+// addresseeKey is metadata that names the node a call is meant for, in case another has taken its address.
+const addresseeKey = "larch-addressee"
+
+// clusterKey does the same for a call that any node of one cluster may answer. Others do not refuse it
+// for good, since the next seed may be the right one.
+const clusterKey = "larch-cluster"
+
+func addressee(cluster uint64, node keyspace.NodeID) string {
+	return fmt.Sprintf("%x/%d", cluster, node)
+}
+
+// Node is what the services need of the node that they run on.
+type Node struct {
+	Engine     *core.Engine
+	Resp, HTTP string // its other addresses
+	Ready      func() bool
+	Problems   *problem.Watch
+	Pulse      func(*host.Host) *adminpb.Pulse
+
+	Session      func(context.Context) auth.Session // who makes a call
+	SureOfTokens func() bool                        // see auth.Gate
+}
+
+// Register adds the Admin and Membership services to a server.
+func Register(server grpc.ServiceRegistrar, n Node) {
+	adminpb.RegisterAdminServer(server, service{Node: n})
+	adminpb.RegisterMembershipServer(server, membership{engine: n.Engine})
+}
+
+type service struct {
+	adminpb.UnimplementedAdminServer
+	Node
+}
+
+// member returns the running node, if it is one and the call is meant for it.
+func member(ctx context.Context, e *core.Engine) (*core.Member, error) {
+	m := e.Member()
+	if m == nil {
+		return nil, toStatus(e.Absence())
+	}
+	if to := metadata.ValueFromIncomingContext(ctx, clusterKey); len(to) > 0 && to[0] != fmt.Sprintf("%x", m.Cluster) {
+		return nil, status.Errorf(codes.Unavailable, "this node is of cluster %x, not %s", m.Cluster, to[0])
+	}
+	if to := metadata.ValueFromIncomingContext(ctx, addresseeKey); len(to) > 0 && to[0] != addressee(m.Cluster, m.Node) {
+		return nil, refusal(fmt.Errorf("this address now belongs to n%d of cluster %x", m.Node, m.Cluster))
+	}
+	return m, nil
+}
+
+func refusal(err error) error { return status.Error(codes.FailedPrecondition, err.Error()) }
+
+func toStatus(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, directory.ErrOtherCluster), errors.Is(err, directory.ErrRemoved), errors.Is(err, directory.ErrNoNode),
+		errors.Is(err, errTokenExists), errors.Is(err, errNoSuchToken), errors.Is(err, auth.ErrBadToken):
+		return refusal(err)
+	default:
+		return status.Error(codes.Unavailable, err.Error())
+	}
+}
+
+// await starts an operation that ends in a callback, and waits for it.
+func await(ctx context.Context, start func(done func(error))) error {
+	return awaitEach(ctx, 1, func(_ int, done func(error)) { start(done) })
+}
+
+// awaitEach starts n operations, and waits until all have succeeded or one has failed.
+func awaitEach(ctx context.Context, n int, start func(i int, done func(error))) error {
+	if n > maxBatch {
+		return refusal(fmt.Errorf("ask for at most %d at a time", maxBatch))
+	}
+	outcomes := make(chan error, n)
+	for i := range n {
+		start(i, func(err error) { outcomes <- err })
+	}
+	for range n {
+		select {
+		case err := <-outcomes:
+			if err != nil {
+				return toStatus(err)
+			}
+		case <-ctx.Done():
+			return status.FromContextError(ctx.Err()).Err()
+		}
+	}
+	return nil
+}
+
+func (s service) Identify(context.Context, *adminpb.Empty) (*adminpb.Identity, error) {
+	ready := s.Ready() // first, so that a ready node's profile has its id
+	profile, err := s.Engine.Profile()
+	return &adminpb.Identity{Profile: encodeProfile(profile), Pid: int64(os.Getpid()), Ready: ready}, toStatus(err)
+}
+
+func (s service) Pledge(_ context.Context, request *adminpb.PledgeRequest) (*adminpb.Empty, error) {
+	charter, err := decodeCharter(request.Charter)
+	if err != nil {
+		return nil, refusal(err)
+	}
+	return &adminpb.Empty{}, toStatus(s.Engine.Pledge(charter))
+}
+
+func (s service) Found(_ context.Context, request *adminpb.FoundRequest) (*adminpb.Empty, error) {
+	return &adminpb.Empty{}, toStatus(s.Engine.Found(request.Cluster))
+}
+
+func (s service) Directory(ctx context.Context, request *adminpb.DirectoryRequest) (*adminpb.DirectoryReply, error) {
+	m, err := member(ctx, s.Engine)
+	if err != nil {
+		return nil, err
+	}
+	fleet := m.Directory.Fleet()
+	reply := &adminpb.DirectoryReply{Cluster: m.Cluster, Replicas: uint32(fleet.Replicas), IdWindowNs: int64(m.Desk.Window)}
+	for _, n := range fleet.Nodes {
+		if n.State != directory.Removed {
+			reply.Nodes = append(reply.Nodes, &adminpb.Node{Id: uint32(n.ID), Addr: n.Addr, Zone: n.Zone, State: n.State.String()})
+		}
+	}
+	if request.WithRanges {
+		except := setOf(request.Except)
+		for _, d := range m.Directory.Ranges() {
+			if !except[uint64(d.ID)] {
+				reply.Ranges = append(reply.Ranges, encodeRange(d))
+			}
+		}
+	}
+	return reply, nil
+}
+
+func (s service) Summarize(ctx context.Context, _ *adminpb.Empty) (*adminpb.Summary, error) {
+	m, err := member(ctx, s.Engine)
+	if err != nil {
+		return nil, err
+	}
+	h := m.Host.Stats()
+	reply := &adminpb.Summary{
+		Resp: s.Resp, Http: s.HTTP, Stalled: h.Stalled, Leaving: h.Leaving, Full: h.Full,
+		LogBytes: h.LogBytes, StateBytes: h.StateBytes, DiskFreeBytes: h.DiskFreeBytes, Problems: encodeProblems(s.Problems),
+	}
+	reply.CpuSeconds, reply.MemoryBytes = usage()
+	wanted := m.Directory.Fleet().Replicas
+	for _, r := range m.Host.Replicas() {
+		if !r.Range.IsDirectory() {
+			reply.Replicas++
+		}
+		if r.Leading {
+			reply.Led = append(reply.Led, uint64(r.Range.ID))
+		}
+		if troubled(r, wanted) {
+			reply.Troubled = append(reply.Troubled, encodeRange(r.Range))
+		}
+	}
+	return reply, nil
+}
+
+// usage returns what the process has used, or zeros where there is no /proc.
+func usage() (cpuSeconds float64, residentBytes int64) {
+	self, err := procfs.Self()
+	if err != nil {
+		return 0, 0
+	}
+	stat, _ := self.Stat()
+	return stat.CPUTime(), int64(stat.ResidentMemory())
+}
+
+// troubled reports whether a replica has reason to think that its range deserves a closer look.
+func troubled(r host.Status, wanted int) bool {
+	if !r.Leading {
+		return r.Leader == 0 || r.Doubted
+	}
+	voters := r.Range.Voters()
+	return voters < wanted || voters < len(r.Range.Members) ||
+		slices.ContainsFunc(r.Followers, func(f replica.Follower) bool { return !f.Current || f.Lost })
+}
+
+func (s service) ListReplicas(ctx context.Context, filter *adminpb.ReplicaFilter) (*adminpb.ReplicaList, error) {
+	m, err := member(ctx, s.Engine)
+	if err != nil {
+		return nil, err
+	}
+	ranges, nodes := setOf(filter.Ranges), setOf(filter.SharedWith)
+	shared := func(m keyspace.Member) bool { return nodes[uint32(m.Node)] }
+	reply := &adminpb.ReplicaList{}
+	for _, r := range candidates(m.Host, filter) {
+		if filter.All || filter.Leading && r.Leading || ranges[uint64(r.Range.ID)] || slices.ContainsFunc(r.Range.Members, shared) {
+			reply.Replicas = append(reply.Replicas, encodeReplica(m.Node, r))
+		}
+	}
+	return reply, nil
+}
+
+// candidates spares a node the look at every replica, if the filter only names a few.
+func candidates(host *host.Host, filter *adminpb.ReplicaFilter) (some []host.Status) {
+	if filter.All || filter.Leading || len(filter.SharedWith) > 0 {
+		return host.Replicas()
+	}
+	for id := range setOf(filter.Ranges) {
+		if r, ok := host.Replica(keyspace.RangeID(id)); ok {
+			some = append(some, r)
+		}
+	}
+	return some
+}
+
+func (s service) TakePulse(ctx context.Context, _ *adminpb.Empty) (*adminpb.Pulse, error) {
+	m, err := member(ctx, s.Engine)
+	if err != nil {
+		return nil, err
+	}
+	return s.Pulse(m.Host), nil
+}
+
+func (s service) Split(ctx context.Context, request *adminpb.SplitRequest) (*adminpb.SplitReply, error) {
+	m, err := member(ctx, s.Engine)
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range request.Keys {
+		if err := validateKey(string(key)); err != nil {
+			return nil, refusal(err)
+		}
+	}
+	reply := &adminpb.SplitReply{Errors: make([]string, len(request.Keys))}
+	err = awaitEach(ctx, len(request.Keys), func(i int, done func(error)) {
+		m.Split(string(request.Keys[i]), func(err error) {
+			if err != nil {
+				reply.Errors[i] = err.Error()
+			}
+			done(nil)
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	return reply, nil
+}
+
+func validateKey(key string) error { return (&command.Command{Op: command.Get}).Validate(key) }
+
+func (s service) Verify(ctx context.Context, request *adminpb.VerifyRequest) (*adminpb.VerifyReply, error) {
+	m, err := member(ctx, s.Engine)
+	if err != nil {
+		return nil, err
+	}
+	reply := &adminpb.VerifyReply{Verdicts: make([]*adminpb.Verdict, len(request.Ranges))}
+	err = awaitEach(ctx, len(request.Ranges), func(i int, done func(error)) {
+		m.Host.Verify(keyspace.RangeID(request.Ranges[i]), true, func(v host.Verdict, err error) {
+			reply.Verdicts[i] = encodeVerdict(v, err)
+			done(nil)
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	return reply, nil
+}
+
+func (s service) Recover(ctx context.Context, request *adminpb.RecoverRequest) (*adminpb.Empty, error) {
+	m, err := member(ctx, s.Engine)
+	if err != nil {
+		return nil, err
+	}
+	act := m.Host.StopWaiting
+	if request.Reform {
+		act = m.Host.Reform
+	}
+	return &adminpb.Empty{}, await(ctx, func(done func(error)) { act(keyspace.RangeID(request.Range), done) })
+}
+
+func (s service) SetNodeState(ctx context.Context, request *adminpb.NodeStateRequest) (*adminpb.Empty, error) {
+	m, err := member(ctx, s.Engine)
+	if err != nil {
+		return nil, err
+	}
+	if request.State > uint32(directory.Removed) {
+		return nil, refusal(fmt.Errorf("there is no node state %d", request.State))
+	}
+	return &adminpb.Empty{}, await(ctx, func(done func(error)) {
+		m.SetState(keyspace.NodeID(request.Node), directory.State(request.State), done)
+	})
+}
+
+func encodeRange(d *keyspace.Descriptor) *adminpb.Range {
+	r := &adminpb.Range{Id: uint64(d.ID), Epoch: d.Epoch, Start: []byte(d.Start), End: []byte(d.End)}
+	for _, m := range d.Members {
+		r.Members = append(r.Members, &adminpb.Member{Replica: uint64(m.Replica), Node: uint32(m.Node), Learner: m.Learner})
+	}
+	return r
+}
+
+func encodeReplica(node keyspace.NodeID, s host.Status) *adminpb.Replica {
+	r := &adminpb.Replica{
+		Range: encodeRange(s.Range), Id: uint64(s.Replica), Node: uint32(node), Term: s.Term, Leading: s.Leading,
+		Truncated: s.Truncated, Durable: s.Durable, Applied: s.Applied, Committed: s.Committed,
+		Last: s.Last, LastTerm: s.LastTerm, Doubted: s.Doubted, Bytes: s.Bytes, Holds: int64(s.Holds),
+	}
+	for _, witness := range s.Waiting {
+		r.Waiting = append(r.Waiting, uint32(witness))
+	}
+	for _, f := range s.Followers {
+		if f.Lost {
+			r.Lost = append(r.Lost, uint32(f.Node))
+		} else if !f.Current {
+			r.Lagging = append(r.Lagging, uint32(f.Node))
+		}
+	}
+	return r
+}
+
+func encodeVerdict(v host.Verdict, err error) *adminpb.Verdict {
+	if err != nil {
+		return &adminpb.Verdict{Error: err.Error()}
+	}
+	encoded := &adminpb.Verdict{Range: encodeRange(v.Range), Index: v.Index, Sums: map[uint32]uint64{}}
+	for node, sum := range v.Sums {
+		encoded.Sums[uint32(node)] = sum
+	}
+	return encoded
+}
+
+func setOf[T comparable](items []T) map[T]bool {
+	set := make(map[T]bool, len(items))
+	for _, item := range items {
+		set[item] = true
+	}
+	return set
+}

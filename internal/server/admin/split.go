@@ -1,0 +1,146 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchkv/larch/internal/server/admin/adminpb"
+)
+
+const (
+	// firstShares is as many as the few nodes that hold a new range can give away in some seconds.
+	firstShares     = 512
+	sharesPerNode   = 6
+	scatterPatience = 30 * time.Second
+)
+
+// Split makes each key the start of a range, and returns once all those ranges
+// have leaders. A key that starts one already is no mistake, so it can be run again.
+//
+// A range splits at one key at a time. So each round halves every range's share
+// of the keys, and n keys take log n rounds instead of n. On the way it
+// stops to let the shares spread, so that most ranges are born where they belong.
+func (c *Client) Split(ctx context.Context, keys []string) error {
+	for _, key := range keys {
+		if err := validateKey(key); err != nil {
+			return err
+		}
+	}
+	pending := slices.Compact(slices.Sorted(slices.Values(keys)))
+	r, err := c.callRoll(ctx, rollCallTimeout)
+	if err != nil {
+		return err
+	}
+	var obstacle error
+	stops := stopsFor(len(r.present), r.wanted)
+	for progress := time.Now(); ; {
+		before := len(pending)
+		var round map[uint32][][]byte
+		if pending, round = bisect(r.led(ctx), pending); len(pending) == 0 {
+			return nil
+		}
+		if len(pending) < before {
+			progress, obstacle = time.Now(), nil
+		} else if time.Since(progress) > c.Patience {
+			obstacle = cmp.Or(obstacle, errors.New("its range has no leader; see larch status"))
+			return fmt.Errorf("%d splits are not done, the first at %q: %w", len(pending), pending[0], obstacle)
+		}
+		if shares := size(round); len(stops) > 0 && shares >= stops[0] && len(pending) >= 3*shares {
+			spreading, cancel := context.WithTimeout(ctx, scatterPatience)
+			_ = c.AwaitSpread(spreading) // it only saves moves later
+			cancel()
+			stops, progress = slices.DeleteFunc(stops, func(stop int) bool { return stop <= shares }), time.Now()
+			continue
+		}
+		done, err := r.split(ctx, round)
+		if obstacle = cmp.Or(err, obstacle); errors.Is(err, ErrRefused) {
+			return err
+		}
+		if done == 0 {
+			if err := pause(ctx); err != nil {
+				return err
+			}
+			if r, err = c.callRoll(ctx, rollCallTimeout); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// stopsFor returns the numbers of shares at which to let them spread. The last is a few for each
+// node. In a large cluster that would bury the nodes where they begin, so an earlier one scatters them.
+func stopsFor(nodes, replicas int) []int {
+	switch last := sharesPerNode * nodes; {
+	case nodes <= replicas:
+		return nil
+	case last <= 2*firstShares:
+		return []int{last}
+	default:
+		return []int{firstShares, last}
+	}
+}
+
+func size(round map[uint32][][]byte) (keys int) {
+	for _, some := range round {
+		keys += len(some)
+	}
+	return keys
+}
+
+// bisect drops the keys that start a range, and picks for each range's leader the middle one of those inside it.
+func bisect(led []*view, sorted []string) (pending []string, round map[uint32][][]byte) {
+	round = map[uint32][][]byte{}
+	done := make([]bool, len(sorted))
+	for _, v := range led {
+		if isDirectory(v.Range) {
+			continue
+		}
+		from, found := slices.BinarySearch(sorted, string(v.Start))
+		if found {
+			done[from] = true
+			from++
+		}
+		to := len(sorted)
+		if len(v.End) > 0 {
+			to, _ = slices.BinarySearch(sorted, string(v.End))
+		}
+		if from < to {
+			round[v.leader.Node] = append(round[v.leader.Node], []byte(sorted[(from+to)/2]))
+		}
+	}
+	for i, key := range sorted {
+		if !done[i] {
+			pending = append(pending, key)
+		}
+	}
+	return pending, round
+}
+
+// split sends each node its keys. It returns how many splits were done, and a reason why another was not.
+func (r *roll) split(ctx context.Context, round map[uint32][][]byte) (done int, obstacle error) {
+	var mu sync.Mutex
+	inParallel(round, func(node uint32, keys [][]byte) {
+		for batch := range slices.Chunk(keys, maxBatch) {
+			reply, err := ask(ctx, r, node, callTimeout, adminpb.AdminClient.Split, &adminpb.SplitRequest{Keys: batch})
+			mu.Lock()
+			obstacle = cmp.Or(err, obstacle)
+			for _, why := range reply.GetErrors() {
+				if why == "" {
+					done++
+				} else if obstacle == nil {
+					obstacle = fmt.Errorf("n%d: %s", node, why)
+				}
+			}
+			mu.Unlock()
+			if err != nil {
+				return
+			}
+		}
+	})
+	return done, obstacle
+}

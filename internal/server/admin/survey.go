@@ -1,0 +1,206 @@
+package admin
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/metadata"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/server/admin/adminpb"
+)
+
+// rollCallTimeout is how long a node may take to say that it is there.
+const rollCallTimeout = 1500 * time.Millisecond
+
+// A roll is a cluster's nodes, and which of them answer. Later calls go only to
+// those, so that a frozen node costs one timeout and not one for each step.
+type roll struct {
+	client  *Client
+	cluster uint64
+	wanted  int // replicas a range
+	window  time.Duration
+	nodes   map[uint32]*adminpb.Node
+	present map[uint32]*adminpb.Summary
+	absent  map[uint32]error
+}
+
+func (c *Client) callRoll(ctx context.Context, timeout time.Duration) (*roll, error) {
+	dir, err := callAny(ctx, c, seedTimeout, adminpb.AdminClient.Directory, &adminpb.DirectoryRequest{})
+	if err != nil {
+		return nil, err
+	}
+	r := &roll{
+		client: c, cluster: dir.Cluster, wanted: int(dir.Replicas), window: time.Duration(dir.IdWindowNs),
+		nodes: map[uint32]*adminpb.Node{}, present: map[uint32]*adminpb.Summary{}, absent: map[uint32]error{},
+	}
+	for _, n := range dir.Nodes {
+		r.nodes[n.Id] = n
+	}
+	var mu sync.Mutex
+	inParallel(r.nodes, func(id uint32, _ *adminpb.Node) {
+		summary, err := ask(ctx, r, id, timeout, adminpb.AdminClient.Summarize, &adminpb.Empty{})
+		mu.Lock()
+		defer mu.Unlock()
+		if err != nil {
+			r.absent[id] = err
+		} else {
+			r.present[id] = summary
+		}
+	})
+	return r, ctx.Err()
+}
+
+// ask makes one call to a node on the roll.
+func ask[Request, Reply any](ctx context.Context, r *roll, node uint32, timeout time.Duration, m method[Request, Reply], request Request) (Reply, error) {
+	ctx = metadata.AppendToOutgoingContext(ctx, addresseeKey, addressee(r.cluster, keyspace.NodeID(node)))
+	return call(ctx, r.client, r.nodes[node].Addr, timeout, m, request)
+}
+
+func inParallel[V any](byNode map[uint32]V, f func(node uint32, v V)) {
+	var all sync.WaitGroup
+	for node, v := range byNode {
+		all.Go(func() { f(node, v) })
+	}
+	all.Wait()
+}
+
+// published returns the ranges in the directory, but for some.
+func (r *roll) published(ctx context.Context, except []uint64) ([]*adminpb.Range, error) {
+	request := &adminpb.DirectoryRequest{WithRanges: true, Except: except}
+	dir, err := callAny(ctx, r.client, callTimeout, adminpb.AdminClient.Directory, request)
+	return dir.GetRanges(), err
+}
+
+// gather asks each present node for the replicas that its filter selects, and
+// groups them by range, together with ranges known otherwise. A node that fails becomes absent.
+func (r *roll) gather(ctx context.Context, known []*adminpb.Range, filter func(node uint32) *adminpb.ReplicaFilter) []*view {
+	var mu sync.Mutex
+	var replicas []*adminpb.Replica
+	inParallel(maps.Clone(r.present), func(node uint32, _ *adminpb.Summary) {
+		list, err := ask(ctx, r, node, callTimeout, adminpb.AdminClient.ListReplicas, filter(node))
+		mu.Lock()
+		defer mu.Unlock()
+		if err != nil {
+			delete(r.present, node)
+			r.absent[node] = err
+		}
+		replicas = append(replicas, list.GetReplicas()...)
+	})
+	return assemble(known, replicas)
+}
+
+// everything returns every range that the directory or any present node knows of.
+func (r *roll) everything(ctx context.Context) ([]*view, error) {
+	known, err := r.published(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	return r.gather(ctx, known, func(uint32) *adminpb.ReplicaFilter { return &adminpb.ReplicaFilter{All: true} }), ctx.Err()
+}
+
+// led returns the ranges that have a leader, with no replica but that one.
+func (r *roll) led(ctx context.Context) []*view {
+	views := r.gather(ctx, nil, func(uint32) *adminpb.ReplicaFilter { return &adminpb.ReplicaFilter{Leading: true} })
+	return slices.DeleteFunc(views, func(v *view) bool { return v.leader == nil })
+}
+
+// A view is what several nodes said of one range.
+type view struct {
+	*adminpb.Range                    // the newest that anyone gave
+	replicas       []*adminpb.Replica // of those members that were heard from
+	leader         *adminpb.Replica   // or nil
+}
+
+// assemble returns views in key order, after that of the directory range.
+func assemble(known []*adminpb.Range, replicas []*adminpb.Replica) []*view {
+	byID := map[uint64]*view{}
+	learn := func(d *adminpb.Range) {
+		if v := byID[d.Id]; v == nil || v.Epoch < d.Epoch {
+			byID[d.Id] = &view{Range: d}
+		}
+	}
+	for _, d := range known {
+		learn(d)
+	}
+	for _, r := range replicas {
+		learn(r.Range)
+	}
+	for _, r := range replicas {
+		v := byID[r.Range.Id]
+		if !slices.ContainsFunc(v.Members, func(m *adminpb.Member) bool { return m.Replica == r.Id && m.Node == r.Node }) {
+			continue // removed, and yet to hear of it
+		}
+		v.replicas = append(v.replicas, r)
+		if r.Leading && r.Term >= v.leader.GetTerm() {
+			v.leader = r
+		}
+	}
+	return slices.SortedFunc(maps.Values(byID), func(a, b *view) int { return inKeyOrder(a.Range, b.Range) })
+}
+
+func inKeyOrder(a, b *adminpb.Range) int {
+	return cmp.Or(bytes.Compare(a.Start, b.Start), cmp.Compare(a.Id, b.Id))
+}
+
+// on returns the replica on a node, or nil.
+func (v *view) on(node uint32) *adminpb.Replica {
+	if i := slices.IndexFunc(v.replicas, func(r *adminpb.Replica) bool { return r.Node == node }); i >= 0 {
+		return v.replicas[i]
+	}
+	return nil
+}
+
+func (v *view) voters() (nodes []uint32) {
+	for _, m := range v.Members {
+		if !m.Learner {
+			nodes = append(nodes, m.Node)
+		}
+	}
+	return nodes
+}
+
+func isDirectory(r *adminpb.Range) bool { return r.Id == uint64(keyspace.DirectoryRange) }
+
+func spanOf(r *adminpb.Range) keyspace.Span {
+	return keyspace.Span{Start: string(r.Start), End: string(r.End)}
+}
+
+// names writes nodes as "n1, n4".
+func names(nodes []uint32) string {
+	words := make([]string, len(nodes))
+	for i, n := range nodes {
+		words[i] = fmt.Sprintf("n%d", n)
+	}
+	return strings.Join(words, ", ")
+}
+
+// Label is how a report names a range.
+type Label struct {
+	Range keyspace.RangeID `json:"range"` // zero for keys that no range holds
+	Start string           `json:"start"`
+	End   string           `json:"end"`
+}
+
+func labelOf(r *adminpb.Range) Label {
+	return Label{keyspace.RangeID(r.Id), string(r.Start), string(r.End)}
+}
+
+// Name names the range for a person.
+func (l Label) Name() string {
+	switch span := (keyspace.Span{Start: l.Start, End: l.End}); l.Range {
+	case 0:
+		return "keys " + span.String()
+	case keyspace.DirectoryRange:
+		return "r1 (the directory)"
+	default:
+		return fmt.Sprintf("r%d %v", l.Range, span)
+	}
+}

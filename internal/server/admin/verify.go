@@ -1,0 +1,182 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/server/admin/adminpb"
+)
+
+// Checksums read whole ranges, so one leader is asked for only so much at a time.
+const (
+	verifyBatchBytes = 128 << 20
+	verifyTimeout    = 5 * time.Minute
+)
+
+// ChecksumsDiffer begins the account of the one problem that no outage explains.
+const ChecksumsDiffer = "checksums differ"
+
+// Verification is the outcome of Verify. Its counts leave out the directory range, which is checked too.
+type Verification struct {
+	OK       bool      `json:"ok"`
+	Ranges   int       `json:"ranges"`
+	Replicas int       `json:"replicas"` // whose checksums were compared
+	Problems []Trouble `json:"problems"`
+}
+
+// Err is nil if nothing was wrong.
+func (v *Verification) Err() error {
+	if v.OK {
+		return nil
+	}
+	return fmt.Errorf("verification found %d problems, the first being %v", len(v.Problems), v.Problems[0])
+}
+
+// Verify compares the checksums of every range's replicas at one log index, and
+// checks that the ranges tile the key space. What an election, a split or a
+// slow replica may explain is tried again; checksums that differ never are.
+func (c *Client) Verify(ctx context.Context) (*Verification, error) {
+	a := audit{}
+	for best, progress := 0, time.Now(); ; {
+		r, err := c.callRoll(ctx, rollCallTimeout)
+		if err != nil {
+			return nil, err
+		}
+		a.round(ctx, r, c.Verified)
+		outcome, settled, final := a.outcome()
+		if settled > best {
+			best, progress = settled, time.Now()
+		}
+		if final || time.Since(progress) > c.Patience {
+			return outcome, nil
+		}
+		if err := pause(ctx); err != nil {
+			return nil, fmt.Errorf("%w: %w", err, outcome.Err())
+		}
+	}
+}
+
+// An audit is the latest finding about each range.
+type audit map[uint64]finding
+
+type finding struct {
+	*adminpb.Range        // as it was when checked
+	why            string // empty if every replica agreed
+	differ         bool
+}
+
+func (f finding) compared() bool { return f.why == "" || f.differ }
+
+// round checks every led range that has not yet passed with its present bounds.
+func (a audit) round(ctx context.Context, r *roll, progress func(compared, ranges int)) {
+	work := map[uint32][]*view{}
+	compared, ranges := 0, 0
+	for _, v := range r.led(ctx) {
+		ranges += count(!isDirectory(v.Range))
+		if f, ok := a[v.Id]; ok && (f.differ || f.why == "" && spanOf(f.Range) == spanOf(v.Range)) {
+			compared += count(!isDirectory(v.Range))
+			continue
+		}
+		// Asking would only wait out the missing checksum, range after range.
+		if down := silent(v.Range, func(node uint32) bool { return r.present[node] != nil }); len(down) > 0 {
+			a[v.Id] = finding{Range: v.Range, why: "no answer from " + names(down)}
+		} else {
+			work[v.leader.Node] = append(work[v.leader.Node], v)
+		}
+	}
+	var mu sync.Mutex
+	inParallel(work, func(node uint32, views []*view) {
+		for len(views) > 0 {
+			request := nextBatch(views)
+			reply, err := ask(ctx, r, node, verifyTimeout, adminpb.AdminClient.Verify, request)
+			mu.Lock()
+			for i, v := range views[:len(request.Ranges)] {
+				if err != nil {
+					a.record(v.Range, &adminpb.Verdict{Error: err.Error()})
+				} else {
+					a.record(v.Range, reply.Verdicts[i])
+				}
+				compared += count(a[v.Id].compared() && !isDirectory(v.Range))
+			}
+			if progress != nil {
+				progress(compared, ranges)
+			}
+			mu.Unlock()
+			if err != nil {
+				return
+			}
+			views = views[len(request.Ranges):]
+		}
+	})
+}
+
+func nextBatch(views []*view) *adminpb.VerifyRequest {
+	request, bytes := &adminpb.VerifyRequest{}, int64(0)
+	for _, v := range views {
+		if len(request.Ranges) == maxBatch || bytes >= verifyBatchBytes {
+			break
+		}
+		request.Ranges, bytes = append(request.Ranges, v.Id), bytes+v.leader.Bytes
+	}
+	return request
+}
+
+func (a audit) record(asked *adminpb.Range, v *adminpb.Verdict) {
+	if v.Error != "" {
+		a[asked.Id] = finding{Range: asked, why: "not checked: " + v.Error}
+		return
+	}
+	f := finding{Range: v.Range}
+	missing := silent(v.Range, func(node uint32) bool { _, ok := v.Sums[node]; return ok })
+	if f.differ = len(setOf(slices.Collect(maps.Values(v.Sums)))) > 1; f.differ {
+		var sums []string
+		for _, node := range slices.Sorted(maps.Keys(v.Sums)) {
+			sums = append(sums, fmt.Sprintf("n%d has %016x", node, v.Sums[node]))
+		}
+		f.why = fmt.Sprintf("%s at index %d: %s", ChecksumsDiffer, v.Index, strings.Join(sums, ", "))
+	} else if len(missing) > 0 {
+		f.why = "no checksum from " + names(missing)
+	}
+	a[asked.Id] = f
+}
+
+// silent returns the members' nodes that have not answered.
+func silent(r *adminpb.Range, answered func(node uint32) bool) (nodes []uint32) {
+	for _, m := range r.Members {
+		if !answered(m.Node) {
+			nodes = append(nodes, m.Node)
+		}
+	}
+	return nodes
+}
+
+// outcome sums up. settled counts the findings that another round would not change, and final says that all are such.
+func (a audit) outcome() (v *Verification, settled int, final bool) {
+	v = &Verification{Problems: []Trouble{}}
+	var bounds []*adminpb.Range
+	differing := 0
+	for _, f := range slices.SortedFunc(maps.Values(a), func(x, y finding) int { return inKeyOrder(x.Range, y.Range) }) {
+		bounds = append(bounds, f.Range)
+		if f.why != "" {
+			v.Problems = append(v.Problems, Trouble{Label: labelOf(f.Range), Why: f.why})
+		}
+		differing += count(f.differ)
+		settled += count(f.compared())
+		if !isDirectory(f.Range) {
+			v.Ranges++
+			v.Replicas += count(f.compared()) * len(f.Members)
+		}
+	}
+	if _, ok := a[uint64(keyspace.DirectoryRange)]; !ok {
+		v.Problems = append(v.Problems, Trouble{Label: Label{Range: keyspace.DirectoryRange}, Why: "it has no leader"})
+	}
+	v.Problems = append(v.Problems, checkTiling(bounds)...)
+	v.OK = len(v.Problems) == 0
+	return v, settled, len(v.Problems) == differing
+}

@@ -1,0 +1,139 @@
+// Package auth decides who a caller is and what it may do. All three doors ask
+// it, so a token means the same at each.
+//
+// A token is a name and 130 random bits. The directory keeps only its SHA-256,
+// which needs no salt or stretching at that strength. No error or log line ever
+// holds a token. A Session checks its record again whenever it is used, so a
+// revocation reaches open connections as soon as the node's cache has it.
+package auth
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+)
+
+// Role is how much a caller may do; each includes those before it. The numbers are part of the disk format.
+type Role uint8
+
+// The roles.
+const (
+	Read  Role = iota + 1 // read keys
+	Write                 // and change them
+	Admin                 // and inspect and operate the cluster, tokens included
+	Node                  // and found or join it; only a node's certificate confers this
+)
+
+var roleNames = [...]string{"none", Read: "read", Write: "write", Admin: "admin", Node: "node"}
+
+// String names r.
+func (r Role) String() string { return roleNames[r] }
+
+// ParseRole returns the role of that name, if a token can have it.
+func ParseRole(name string) (Role, error) {
+	for r := Read; r <= Admin; r++ {
+		if name == r.String() {
+			return r, nil
+		}
+	}
+	return 0, fmt.Errorf("the role must be read, write or admin, not %q", name)
+}
+
+// Errors that say why a caller is not known.
+var (
+	ErrNoToken  = errors.New("this cluster needs a token; an admin makes one with `larch token create`")
+	ErrBadToken = errors.New("the token is wrong or has been revoked")
+)
+
+// ErrUnsure is no verdict on a token: the caller should try again, here or at another node.
+var ErrUnsure = errors.New("this node accepts no token until it has heard from the cluster's directory which are revoked")
+
+// StatusOf returns the answer to a caller that could not log in, or has lost its standing.
+func StatusOf(err error) command.Status {
+	if errors.Is(err, ErrUnsure) {
+		return command.Unavailable
+	}
+	return command.Unauthenticated
+}
+
+// Trust is how long a node that hears from no other goes by the tokens that it knows.
+const Trust = 5 * time.Second
+
+// Grant is what a caller may do.
+type Grant struct {
+	Role   Role
+	Prefix string // every key that it touches must start with this
+}
+
+// Require says why g falls short of a role, if it does.
+func (g Grant) Require(role Role) error {
+	switch {
+	case g.Role >= role:
+		return nil
+	case role == Node:
+		return errors.New("only a node's certificate allows this: give a node's folder as --certs")
+	}
+	return fmt.Errorf("this needs the %s role, and the caller has the %s role", role, g.Role)
+}
+
+// Permit says why g does not allow a command on key, if it does not. A scan
+// must lie wholly within the prefix: a refusal is plainer than a shortened answer.
+func (g Grant) Permit(key string, c *command.Command) error {
+	needs := Read
+	if c.Op.System() {
+		needs = Node
+	} else if c.Op.Writes() {
+		needs = Write
+	}
+	if err := g.Require(needs); err != nil || g.Prefix == "" {
+		return err
+	}
+	if g.ownsImportRecord(key) && (c.Op == command.Get || c.Op == command.Set || c.Op == command.Del) {
+		return nil
+	}
+	// The keys of a load lie between its first and its last.
+	if !strings.HasPrefix(key, g.Prefix) || c.Op == command.StockLoad && !strings.HasPrefix(c.End, g.Prefix) {
+		return fmt.Errorf("the token allows only keys that start with %q", g.Prefix)
+	}
+	if c.Op == command.Scan {
+		if limit := prefixEnd(g.Prefix); limit != "" && (c.End == "" || c.End > limit) {
+			return fmt.Errorf("the token allows only keys that start with %q: end the range at %q or before", g.Prefix, limit)
+		}
+	}
+	return nil
+}
+
+// ownsImportRecord reports whether key records the import of a file that lies wholly within g's prefix.
+func (g Grant) ownsImportRecord(key string) bool {
+	name, isRecord := strings.CutPrefix(key, keyspace.ImportPrefix)
+	if !isRecord {
+		return false
+	}
+	_, shared, _ := strings.Cut(name, "/")
+	return strings.HasPrefix(shared, g.Prefix)
+}
+
+// PermitRequest is Permit for every command of q.
+func (g Grant) PermitRequest(q *command.Request) error {
+	for i := range q.Commands {
+		if err := g.Permit(q.Key, &q.Commands[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// prefixEnd returns the first key after all those that start with prefix, or "" if there is none.
+func prefixEnd(prefix string) string {
+	end := []byte(prefix)
+	for i := len(end) - 1; i >= 0; i-- {
+		if end[i]++; end[i] != 0 {
+			return string(end[:i+1])
+		}
+	}
+	return ""
+}

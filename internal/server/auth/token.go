@@ -1,0 +1,141 @@
+package auth
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/subtle"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/network/certs"
+)
+
+// RecordPrefix, followed by a token's name, names its record in the directory.
+const RecordPrefix = "token/"
+
+// A token reads larch.NAME.SECRET. The fixed start lets scanners find one that has leaked.
+const tokenPrefix = "larch."
+
+var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,63}$`)
+
+// Validate says why there can be no token of that name and grant, if there cannot.
+func Validate(name string, g Grant) error {
+	switch {
+	case !validName.MatchString(name):
+		return errors.New("a token's name must be 1 to 64 letters, digits, dashes or underscores, and start with a letter or digit")
+	case g.Role < Read || g.Role > Admin:
+		return errors.New("the role must be read, write or admin")
+	case g.Role == Admin && g.Prefix != "":
+		return errors.New("an admin token cannot have a prefix, since it could make itself a token without one")
+	case len(g.Prefix) > command.MaxKeyBytes:
+		return fmt.Errorf("a prefix may be at most %d bytes long", command.MaxKeyBytes)
+	}
+	return nil
+}
+
+// Issue makes a token, and the value of the record by which it will be known.
+func Issue(name string, g Grant) (token, record string, err error) {
+	if err := Validate(name, g); err != nil {
+		return "", "", err
+	}
+	token = tokenPrefix + name + "." + rand.Text()
+	hash := sha256.Sum256([]byte(token))
+	return token, string(wire.Bytes(wire.Bytes([]byte{byte(g.Role)}, g.Prefix), hash[:])), nil
+}
+
+// Revoked returns what becomes of a record when its token is revoked. It loses its role and
+// keeps its hash, so that a late copy of the request that made the token can be recognised.
+func Revoked(record string) string {
+	if record == "" {
+		return ""
+	}
+	return "\x00" + record[1:]
+}
+
+// Describe returns what a record's token grants, and false if there is no such token.
+func Describe(record string) (Grant, bool) {
+	g, hash := readRecord(record)
+	return g, hash != nil
+}
+
+func readRecord(record string) (g Grant, hash []byte) {
+	r := wire.ReadString(record)
+	g, hash = Grant{Role: Role(r.Byte()), Prefix: r.Text()}, r.Bytes()
+	if r.Err() != nil || g.Role < Read || g.Role > Admin || len(hash) != sha256.Size {
+		return Grant{}, nil
+	}
+	return g, hash
+}
+
+// Gate checks tokens. A nil Gate is an open one: it lets everyone do everything.
+type Gate struct {
+	// Record returns the value of a directory record, or "". It must be cheap.
+	Record func(name string) string
+	// Sure, if not nil, reports whether the records are recent enough to go by. It must be cheap too.
+	Sure func() bool
+}
+
+// unsure must be asked before Record, so that a record from before catching up is never believed.
+func (g *Gate) unsure() bool { return g.Sure != nil && !g.Sure() }
+
+// Login judges a caller by its token or, if it gives none, by the certificate
+// that it showed on its connection. state is nil without TLS.
+func (g *Gate) Login(state *tls.ConnectionState, token string) (Session, error) {
+	switch holder := certs.Holder(state); {
+	case g == nil:
+		return Session{grant: Grant{Role: Node}}, nil
+	case token != "":
+		return g.checkToken(token)
+	case holder == certs.Node:
+		return Session{grant: Grant{Role: Node}}, nil
+	case holder == certs.Admin:
+		return Session{grant: Grant{Role: Admin}}, nil
+	}
+	return Session{}, ErrNoToken
+}
+
+func (g *Gate) checkToken(token string) (Session, error) {
+	name, _, _ := strings.Cut(strings.TrimPrefix(token, tokenPrefix), ".")
+	if !validName.MatchString(name) {
+		return Session{}, ErrBadToken
+	}
+	if g.unsure() {
+		return Session{}, ErrUnsure
+	}
+	s := Session{gate: g, name: RecordPrefix + name}
+	s.record = g.Record(s.name)
+	grant, want := readRecord(s.record)
+	if got := sha256.Sum256([]byte(token)); subtle.ConstantTimeCompare(got[:], want) != 1 {
+		return Session{}, ErrBadToken
+	}
+	s.grant = grant
+	return s, nil
+}
+
+// Session is a caller's standing. The zero Session has none.
+type Session struct {
+	grant        Grant
+	gate         *Gate // nil if the session does not rest on a token
+	name, record string
+}
+
+// Record returns the directory record on which s rests, or nothing if it rests on no token.
+func (s Session) Record() (name, value string) { return s.name, s.record }
+
+// Grant returns what the caller may do now. Doors ask once for each batch of commands.
+func (s Session) Grant() (Grant, error) {
+	switch {
+	case s.grant.Role == 0:
+		return Grant{}, ErrNoToken
+	case s.gate != nil && s.gate.unsure():
+		return Grant{}, ErrUnsure
+	case s.gate != nil && s.gate.Record(s.name) != s.record:
+		return Grant{}, ErrBadToken
+	}
+	return s.grant, nil
+}

@@ -1,0 +1,144 @@
+package clientapi
+
+import (
+	"context"
+	"net"
+	"sync"
+
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc/peer"
+
+	"github.com/larchkv/larch/internal/base/budget"
+	"github.com/larchkv/larch/internal/server/slowclient"
+)
+
+const (
+	// allowanceBytes is what a connection's calls may take whatever the others do. Any first call fits.
+	allowanceBytes = 2 * callBytes
+	// maxIdleLooks is for how many of the slowclient.Watcher's looks one call may keep a claim, and move no byte.
+	// It catches a client that leaves some calls unread while it keeps the connection busy with others.
+	maxIdleLooks = 60
+)
+
+// Meter has l's connections claim their memory from b, and closes those whose clients stall.
+func Meter(l net.Listener, b *budget.Budget, stalls *slowclient.Watcher) net.Listener {
+	return &listener{l, b, stalls}
+}
+
+type listener struct {
+	net.Listener
+	budget *budget.Budget
+	stalls *slowclient.Watcher
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	raw, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	c := &conn{Conn: raw, account: l.budget.Calls.Open(allowanceBytes), calls: map[uint32]*grpcCall{}}
+	c.requests, c.replies = newShare(&l.budget.Requests), newShare(&l.budget.Replies)
+	c.unwatch = l.stalls.Watch(raw, c.look, func() { raw.Close() })
+	return c, nil
+}
+
+// conn is a gRPC connection, and the memory that its calls hold.
+type conn struct {
+	net.Conn
+	unwatch           func()
+	requests, replies share
+	sizes
+
+	mu       sync.Mutex
+	account  budget.Account
+	calls    map[uint32]*grpcCall // by HTTP/2 stream; nil once closed
+	latest   uint32               // the stream whose headers were read last
+	bodiless bool                 // and they ended it
+	moved    uint64               // bytes of messages, both ways
+}
+
+// address leads from a call to its connection, of which gRPC shows nothing else.
+type address struct {
+	net.Addr
+	conn *conn
+}
+
+func (c *conn) LocalAddr() net.Addr { return address{c.Conn.LocalAddr(), c} }
+
+func connOf(ctx context.Context) *conn {
+	p, _ := peer.FromContext(ctx)
+	return p.LocalAddr.(address).conn
+}
+
+func (c *conn) Close() error {
+	c.unwatch()
+	c.mu.Lock()
+	for id := range c.calls {
+		c.end(id)
+	}
+	c.calls = nil
+	c.mu.Unlock()
+	return c.Conn.Close()
+}
+
+func (c *conn) frameIn(f http2.FrameHeader) {
+	if f.Type == http2.FrameData && !f.Flags.Has(http2.FlagDataEndStream) {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch k := c.calls[f.StreamID]; {
+	case f.Type == http2.FrameRSTStream:
+		c.end(f.StreamID)
+	case f.Type == http2.FrameHeaders:
+		c.latest, c.bodiless = f.StreamID, f.Flags.Has(http2.FlagHeadersEndStream)
+	case f.Type == http2.FrameData && k != nil:
+		k.begin(0)
+	}
+}
+
+func (c *conn) frameOut(f http2.FrameHeader) {
+	if f.Type == http2.FrameRSTStream || f.Type == http2.FrameHeaders && f.Flags.Has(http2.FlagHeadersEndStream) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.end(f.StreamID)
+	}
+}
+
+func (c *conn) dataIn(stream uint32, p []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.moved += uint64(len(p))
+	if k := c.calls[stream]; k != nil && !k.receive(p) {
+		c.Conn.Close()
+	}
+}
+
+func (c *conn) dataOut(stream uint32, p []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.moved += uint64(len(p))
+	if k := c.calls[stream]; k != nil {
+		k.written, k.idleLooks = k.written+len(p), 0
+	}
+}
+
+func (c *conn) look() (debt slowclient.Debt, moved uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, k := range c.calls {
+		unread, unfinished := k.queued > k.written, len(k.kept) > 0 && k.left > 0
+		switch {
+		case unfinished, unread && c.replies.own.Used() > 0:
+			debt = slowclient.Shared
+		case unread:
+			debt = max(debt, slowclient.Private)
+		default:
+			continue
+		}
+		if k.idleLooks++; k.idleLooks > maxIdleLooks {
+			c.Conn.Close()
+		}
+	}
+	return debt, c.moved
+}

@@ -1,0 +1,220 @@
+package clientapi
+
+import (
+	"context"
+	"encoding/binary"
+	"time"
+
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/stats"
+	"google.golang.org/grpc/tap"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/larchkv/larch/internal/base/command"
+	larchpb "github.com/larchkv/larch/proto"
+)
+
+const (
+	// windowBytes is what a client may send on a call unasked; HTTP/2 starts at this. gRPC
+	// asks for more only once we start to receive a larger message, which we claim first.
+	windowBytes = 64 << 10
+	// smallBytes is the size up to which a request, or a reply, is counted with its call.
+	smallBytes = 2 << 10
+	// callBytes is what a plain call takes, its goroutine included.
+	callBytes = 16 << 10
+
+	prefixBytes = 5 // before each gRPC message: a flag and the length
+	unknownSize = -1
+)
+
+// grpcCall is the memory of one gRPC call, from its headers to its trailers. It is guarded by its connection's lock.
+type grpcCall struct {
+	conn   *conn
+	bytes  int  // in the connection's account
+	window int  // what those leave for data that has not been received
+	alone  bool // it began as the connection's only call, so its window is counted with the connection
+	ended  bool
+
+	// Requests. Only the first can be large, since it is only reflection that takes more than one.
+	begun    chan struct{} // closed once size is known, or no request will come
+	size     int
+	received int // bytes
+	prefix   [prefixBytes]byte
+	filled   int           // of prefix
+	left     int           // of the latest message
+	waited   time.Duration // for memory, which a write must be dated back by; it belongs to the handler
+
+	// Replies.
+	queued, written int // bytes given to gRPC, and bytes that it has sent
+
+	kept      []*lease
+	idleLooks int
+}
+
+type callKey struct{}
+
+func callOf(ctx context.Context) *grpcCall { return ctx.Value(callKey{}).(*grpcCall) }
+
+// admit sees each call's headers. It runs on the connection's reader, which cannot wait
+// without holding up the replies of other calls too, so a call with no room is refused.
+func admit(guard tap.ServerInHandle) tap.ServerInHandle {
+	return func(ctx context.Context, info *tap.Info) (_ context.Context, err error) {
+		ctx = timeless{Context: ctx}
+		if guard != nil {
+			if ctx, err = guard(ctx, info); err != nil {
+				return ctx, err
+			}
+		}
+		c := connOf(ctx)
+		k, window := &grpcCall{conn: c, bytes: callBytes, window: smallBytes, size: unknownSize, begun: make(chan struct{})}, smallBytes
+		if info.FullMethodName == larchpb.Larch_Set_FullMethodName {
+			window = windowBytes
+		}
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if k.alone = len(c.calls) == 0; !k.alone {
+			k.bytes += window - k.window
+		}
+		if k.window = window; c.calls == nil || !c.account.Try(k.bytes) {
+			return ctx, failure(command.Overloaded, "the node has no memory for so many calls at once")
+		}
+		c.calls[c.latest] = k
+		if c.bodiless {
+			k.begin(0)
+		}
+		return context.WithValue(ctx, callKey{}, k), nil
+	}
+}
+
+// end gives back a call's memory.
+func (c *conn) end(stream uint32) {
+	k := c.calls[stream]
+	if k == nil {
+		return
+	}
+	delete(c.calls, stream)
+	k.ended = true
+	c.account.Release(k.bytes)
+	for _, l := range k.kept {
+		l.release()
+	}
+}
+
+// receive follows the call's messages. It returns false if the client sends what there is no memory for.
+func (k *grpcCall) receive(p []byte) bool {
+	k.received, k.idleLooks = k.received+len(p), 0
+	for len(p) > 0 {
+		n := min(k.left, len(p))
+		if k.left -= n; n == 0 {
+			n = copy(k.prefix[k.filled:], p)
+			k.filled += n
+		}
+		if k.filled == prefixBytes {
+			k.filled, k.left = 0, int(binary.BigEndian.Uint32(k.prefix[1:]))
+			if k.size != unknownSize && k.left > smallBytes {
+				return false
+			}
+			k.begin(k.left)
+		}
+		p = p[n:]
+	}
+	return k.received <= k.window || k.resize(windowBytes)
+}
+
+// begin takes the size of the first request, unless that is known.
+func (k *grpcCall) begin(size int) {
+	if k.size == unknownSize {
+		k.size = size
+		k.resize(min(k.window, prefixBytes+size))
+		close(k.begun)
+	}
+}
+
+func (k *grpcCall) resize(window int) bool {
+	if k.alone {
+		return true
+	}
+	if !k.conn.account.Try(window - k.window) {
+		return false
+	}
+	k.bytes, k.window = k.bytes+window-k.window, window
+	return true
+}
+
+// awaitRequest returns when there is memory for the first request, or ctx has ended, which gRPC finds out for itself.
+func (k *grpcCall) awaitRequest(ctx context.Context, streaming bool) {
+	select {
+	case <-k.begun:
+	case <-ctx.Done():
+		return
+	}
+	switch {
+	case k.size <= windowBytes, k.size > maxMessageBytes: // gRPC refuses the latter unread
+	case streaming: // it could keep its claim for ever
+		k.conn.Conn.Close()
+	default:
+		began := time.Now()
+		k.keep(k.conn.requests.await(ctx, k.size))
+		k.waited = time.Since(began)
+	}
+}
+
+// keep holds a lease until the call has ended, and so its replies have left.
+func (k *grpcCall) keep(l *lease) {
+	k.conn.mu.Lock()
+	defer k.conn.mu.Unlock()
+	if k.ended {
+		l.release()
+	} else {
+		k.kept = append(k.kept, l)
+	}
+}
+
+// events is told by gRPC of each call's progress. It is the only way to hold a call back before its request is read.
+type events struct{}
+
+func (events) HandleRPC(ctx context.Context, event stats.RPCStats) {
+	switch e := event.(type) {
+	case *stats.Begin:
+		callOf(ctx).awaitRequest(ctx, e.IsClientStream)
+	case *stats.OutPayload:
+		k := callOf(ctx)
+		k.conn.mu.Lock()
+		defer k.conn.mu.Unlock()
+		k.queued += e.WireLength
+	}
+}
+
+func (events) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context { return ctx }
+func (events) HandleConn(context.Context, stats.ConnStats)                     {}
+
+func (events) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context {
+	return timeless{Context: ctx, overdue: true}
+}
+
+// timeless keeps a call's context from having a timer. gRPC never cancels that of a call
+// which is refused at its headers, so anyone could leave millions behind, each for years.
+//
+// Package context starts no timer under a parent whose own deadline is sooner. So a connection claims
+// to be overdue, and a call hides that again. gRPC ends admitted calls with a timer of its own.
+type timeless struct {
+	context.Context
+	overdue bool
+}
+
+func (t timeless) Deadline() (time.Time, bool) { return time.Time{}, t.overdue }
+
+// codec is gRPC's own, except that a large reply takes only the memory that was
+// claimed for it. gRPC's pool has nothing between 32 KiB and 1 MiB.
+type codec struct{ encoding.CodecV2 }
+
+func (c codec) Marshal(v any) (mem.BufferSlice, error) {
+	const pooledBytes = 32 << 10
+	message, ok := v.(proto.Message)
+	if !ok || proto.Size(message) <= pooledBytes {
+		return c.CodecV2.Marshal(v)
+	}
+	b, err := proto.Marshal(message)
+	return mem.BufferSlice{mem.SliceBuffer(b)}, err
+}

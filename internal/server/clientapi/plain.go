@@ -1,0 +1,211 @@
+package clientapi
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/routing/router"
+	larchpb "github.com/larchkv/larch/proto"
+)
+
+// gatherBytes is where a listing stops, well within the 4 MiB that gRPC clients accept by default.
+const gatherBytes = command.MaxItemBytes
+
+// run takes one command through the router. Its result is zero if it fails.
+func (s *service) run(ctx context.Context, key []byte, cmd command.Command) (command.Result, error) {
+	v, err := s.enter(ctx)
+	if err != nil {
+		return command.Result{}, err
+	}
+	c := new(command.Call)
+	c.Key, c.Commands = wire.View(key), []command.Command{cmd}
+	if verdict, reason := v.judge(&c.Request); verdict != command.Done {
+		return command.Result{}, failure(verdict, reason)
+	}
+	if deadline, ok := ctx.Deadline(); ok {
+		c.Deadline = v.Desk.Clock.Now() + min(time.Until(deadline), time.Hour)
+	}
+	if cmd.Op.Bulky() {
+		return v.read(ctx, c)
+	}
+	if c.Writes() {
+		var sure bool
+		if c.Born, sure = v.Date(); !sure {
+			return command.Result{}, failure(command.Unavailable, "this node has just woken from a long pause")
+		}
+		c.Born -= callOf(ctx).waited
+	}
+	return v.route(ctx, c)
+}
+
+// read runs a call whose reply may be large, with more room each time until it has enough.
+func (v visit) read(ctx context.Context, c *command.Call) (command.Result, error) {
+	k, cmd, room := callOf(ctx), &c.Commands[0], smallBytes
+	if cmd.Op == command.Get {
+		room = k.conn.valueRoom()
+	} else {
+		room = router.FirstRoom(v.Router, c.Key, cmd, smallBytes, gatherBytes)
+	}
+	for {
+		var held *lease
+		if room > smallBytes {
+			if held = k.conn.replies.await(ctx, room); held == nil {
+				return command.Result{}, status.FromContextError(ctx.Err()).Err()
+			}
+		}
+		cmd.M = int64(room)
+		res, err := v.route(ctx, c)
+		if cmd.Op == command.Get && err == nil {
+			k.conn.sawValue(max(len(res.Value), res.Needs()))
+		}
+		if res.Needs() == 0 || room == gatherBytes {
+			if held != nil {
+				held.pooled.Keep(res.Size())
+				k.keep(held)
+			}
+			return res, err
+		}
+		held.release()
+		if room = gatherBytes; cmd.Op == command.Get {
+			room = res.Needs()
+		}
+	}
+}
+
+func (v visit) route(ctx context.Context, c *command.Call) (command.Result, error) {
+	if cmd := &c.Commands[0]; cmd.Op == command.Scan || cmd.Op == command.Holds {
+		router.Gather(v.Router, c, int(cmd.M), ctx.Done())
+		if ctx.Err() != nil {
+			return command.Result{}, status.FromContextError(ctx.Err()).Err()
+		}
+	} else {
+		done := make(chan struct{})
+		c.Caller = command.CallerFunc(func(*command.Call) { close(done) })
+		ticket := v.Router.Start(c, router.DefaultTimeout)
+		select {
+		case <-done:
+		case <-ctx.Done():
+			v.Router.Cancel(ticket)
+			return command.Result{}, status.FromContextError(ctx.Err()).Err()
+		}
+	}
+	if c.Status != command.Done {
+		return command.Result{}, failure(c.Status, c.Reason)
+	}
+	if code := c.Results[0].Code; code != command.OK {
+		return command.Result{}, refusal(code)
+	}
+	return c.Results[0], nil
+}
+
+func (s *service) StockGet(ctx context.Context, in *larchpb.KeyRequest) (*larchpb.Stock, error) {
+	res, err := s.run(ctx, in.GetKey(), command.Command{Op: command.StockGet})
+	return &larchpb.Stock{OnHand: res.N, Held: res.Held}, err
+}
+
+func (s *service) StockAdd(ctx context.Context, in *larchpb.StockAddRequest) (*larchpb.StockAddResponse, error) {
+	res, err := s.run(ctx, in.GetKey(), command.Command{Op: command.StockAdd, ID: wire.View(in.GetId()), N: in.GetDelta()})
+	return &larchpb.StockAddResponse{OnHand: res.N}, err
+}
+
+func (s *service) StockSet(ctx context.Context, in *larchpb.StockSetRequest) (*larchpb.Done, error) {
+	cmd := command.Command{Op: command.StockSet, ID: wire.View(in.GetId()), N: in.GetCount()}
+	if in.IfOnHand != nil {
+		cmd.If, cmd.M = command.IfEqual, in.GetIfOnHand()
+	}
+	_, err := s.run(ctx, in.GetKey(), cmd)
+	return &larchpb.Done{}, err
+}
+
+func (s *service) StockDelete(ctx context.Context, in *larchpb.StockDeleteRequest) (*larchpb.Done, error) {
+	_, err := s.run(ctx, in.GetKey(), command.Command{Op: command.StockDel, ID: wire.View(in.GetId())})
+	return &larchpb.Done{}, err
+}
+
+func (s *service) Reserve(ctx context.Context, in *larchpb.ReserveRequest) (*larchpb.ReserveResponse, error) {
+	cmd := command.Command{Op: command.Reserve, ID: wire.View(in.GetHold()), N: in.GetQuantity(), M: in.GetTtlMs()}
+	res, err := s.run(ctx, in.GetKey(), cmd)
+	return &larchpb.ReserveResponse{Available: res.N}, err
+}
+
+func (s *service) Extend(ctx context.Context, in *larchpb.ExtendRequest) (*larchpb.Done, error) {
+	_, err := s.run(ctx, in.GetKey(), command.Command{Op: command.Extend, ID: wire.View(in.GetHold()), M: in.GetTtlMs()})
+	return &larchpb.Done{}, err
+}
+
+func (s *service) Commit(ctx context.Context, in *larchpb.HoldRequest) (*larchpb.Done, error) {
+	_, err := s.run(ctx, in.GetKey(), command.Command{Op: command.Commit, ID: wire.View(in.GetHold())})
+	return &larchpb.Done{}, err
+}
+
+func (s *service) Release(ctx context.Context, in *larchpb.HoldRequest) (*larchpb.Done, error) {
+	_, err := s.run(ctx, in.GetKey(), command.Command{Op: command.Release, ID: wire.View(in.GetHold())})
+	return &larchpb.Done{}, err
+}
+
+func (s *service) Holds(ctx context.Context, in *larchpb.HoldsRequest) (*larchpb.HoldsResponse, error) {
+	cmd := command.Command{Op: command.Holds, ID: wire.View(in.GetAfter()), N: cmp.Or(in.GetLimit(), command.MaxPageItems)}
+	res, err := s.run(ctx, in.GetKey(), cmd)
+	out := &larchpb.HoldsResponse{More: res.More}
+	for _, it := range res.Items {
+		out.Holds = append(out.Holds, &larchpb.Hold{Hold: []byte(it.Key), Quantity: it.N, MsLeft: it.M})
+	}
+	return out, err
+}
+
+func (s *service) Get(ctx context.Context, in *larchpb.KeyRequest) (*larchpb.GetResponse, error) {
+	res, err := s.run(ctx, in.GetKey(), command.Command{Op: command.Get})
+	return &larchpb.GetResponse{Found: res.Found, Value: wire.ViewBytes(res.Value)}, err
+}
+
+func (s *service) Exists(ctx context.Context, in *larchpb.KeyRequest) (*larchpb.FoundResponse, error) {
+	res, err := s.run(ctx, in.GetKey(), command.Command{Op: command.Exists})
+	return &larchpb.FoundResponse{Found: res.Found}, err
+}
+
+func (s *service) Set(ctx context.Context, in *larchpb.SetRequest) (*larchpb.SetResponse, error) {
+	cmd := command.Command{Op: command.Set, Value: wire.View(in.GetValue())}
+	switch condition := in.GetCondition().(type) {
+	case *larchpb.SetRequest_IfEqual:
+		cmd.If, cmd.Expect = command.IfEqual, wire.View(condition.IfEqual)
+	case *larchpb.SetRequest_IfExists:
+		cmd.If = command.IfAbsent
+		if condition.IfExists {
+			cmd.If = command.IfPresent
+		}
+	}
+	res, err := s.run(ctx, in.GetKey(), cmd)
+	return &larchpb.SetResponse{Stored: res.Found}, err
+}
+
+func (s *service) Delete(ctx context.Context, in *larchpb.KeyRequest) (*larchpb.FoundResponse, error) {
+	res, err := s.run(ctx, in.GetKey(), command.Command{Op: command.Del})
+	return &larchpb.FoundResponse{Found: res.Found}, err
+}
+
+func (s *service) Increment(ctx context.Context, in *larchpb.IncrementRequest) (*larchpb.IncrementResponse, error) {
+	res, err := s.run(ctx, in.GetKey(), command.Command{Op: command.Incr, N: in.GetDelta()})
+	return &larchpb.IncrementResponse{Value: res.N}, err
+}
+
+func (s *service) Scan(ctx context.Context, in *larchpb.ScanRequest) (*larchpb.ScanResponse, error) {
+	cmd := command.Command{Op: command.Scan, End: wire.View(in.GetEnd()), N: cmp.Or(in.GetLimit(), command.MaxPageItems)}
+	res, err := s.run(ctx, in.GetStart(), cmd)
+	out := &larchpb.ScanResponse{}
+	if res.More {
+		out.Next = []byte(res.Value)
+	}
+	for _, it := range res.Items {
+		row := &larchpb.Row{Key: []byte(it.Key), Content: &larchpb.Row_Value{Value: wire.ViewBytes(it.Value)}}
+		if it.Stock {
+			row.Content = &larchpb.Row_Stock{Stock: &larchpb.Stock{OnHand: it.N, Held: it.M}}
+		}
+		out.Rows = append(out.Rows, row)
+	}
+	return out, err
+}

@@ -1,0 +1,187 @@
+// Package clientapi is a node's door for data on its main port: gRPC calls, and the Go client's streams.
+//
+// Plain calls go through the node's router, so any node answers for any key.
+// A stream goes straight to the ranges led here, and leaves retries to
+// its client. No request from either reaches the directory range, and the memory
+// for each call, each large request and each large reply is claimed before it is used.
+package clientapi
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/encoding"
+	grpcproto "google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/reflection"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
+
+	"github.com/larchkv/larch/internal/base/clustertime"
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/network/pace"
+	"github.com/larchkv/larch/internal/routing/call"
+	"github.com/larchkv/larch/internal/routing/router"
+	larchpb "github.com/larchkv/larch/proto"
+)
+
+const (
+	// maxStreamsPerConnection makes a client queue its further calls for itself.
+	maxStreamsPerConnection = 128
+	maxMessageBytes         = call.MaxBytes + 1<<10
+	// A fixed window turns off gRPC's bandwidth probing, which costs a ping for each frame of thin
+	// traffic. The connection's bounds nothing, since gRPC opens it again at once; see windowBytes.
+	connWindowBytes = 4 << 20
+
+	// These keep a client that never makes a call from holding a connection, or much memory.
+	handshakeTimeout = 10 * time.Second
+	idleTimeout      = time.Minute
+	maxHeaderBytes   = 16 << 10
+
+	topologyPageBytes = 512 << 10
+	// topologyCopies is how much larger than its records a page is while it is being made.
+	topologyCopies = 2
+
+	notJoined = "this node has not joined a cluster yet; a new cluster needs `larch init`"
+)
+
+// Node is the parts of a member of a cluster that the door leads to.
+type Node struct {
+	Cluster   uint64
+	ID        keyspace.NodeID
+	Host      command.Submitter
+	Runtime   sched.Runtime
+	Beat      *pace.Node
+	Router    *router.Router
+	Directory *directory.Cache
+	Desk      clustertime.Desk
+	// Date returns the cluster time at which a plain call may have arrived, if it can tell.
+	Date func() (born time.Duration, sure bool)
+}
+
+// Permit judges one request: command.Done lets it in, and any other
+// status keeps it out, for the reason given. The request is valid.
+type Permit func(*command.Request) (status command.Status, reason string)
+
+// Config is what the door needs.
+type Config struct {
+	// Node returns nil until the node has joined a cluster.
+	Node func() *Node
+	// Authorize finds out who makes a call, and fails if it is
+	// nobody known. If it is nil, anyone may do anything.
+	Authorize func(context.Context) (Permit, error)
+}
+
+// ServerOptions returns the limits that the door expects of its server,
+// which must serve a listener from Meter. guard, if not nil, may refuse a call at its headers.
+func ServerOptions(guard tap.ServerInHandle) []grpc.ServerOption {
+	return []grpc.ServerOption{
+		grpc.MaxRecvMsgSize(maxMessageBytes),
+		grpc.ForceServerCodecV2(codec{encoding.GetCodecV2(grpcproto.Name)}),
+		grpc.InTapHandle(admit(guard)),
+		grpc.ReadBufferSize(0), // see followedConn
+		Creds(insecure.NewCredentials()),
+		grpc.StatsHandler(events{}),
+		grpc.MaxHeaderListSize(maxHeaderBytes),
+		grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
+		grpc.StaticStreamWindowSize(windowBytes),
+		grpc.StaticConnWindowSize(connWindowBytes),
+		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: idleTimeout, Time: 30 * time.Second, Timeout: 20 * time.Second}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+	}
+}
+
+// Register adds the Larch service to s, and reflection for all of s's services.
+func Register(s *grpc.Server, cfg Config) {
+	larchpb.RegisterLarchServer(s, &service{cfg: cfg})
+	reflection.Register(s)
+}
+
+type service struct {
+	larchpb.UnimplementedLarchServer
+	cfg Config
+}
+
+// visit is one caller's way in.
+type visit struct {
+	*Node
+	permit Permit // nil allows everything
+}
+
+func (s *service) enter(ctx context.Context) (v visit, err error) {
+	if s.cfg.Authorize != nil {
+		if v.permit, err = s.cfg.Authorize(ctx); err != nil {
+			return v, failure(command.Unauthenticated, err.Error())
+		}
+	}
+	if v.Node = s.cfg.Node(); v.Node == nil {
+		return v, failure(command.Unavailable, notJoined)
+	}
+	return v, nil
+}
+
+// judge returns command.Done if q may be submitted.
+func (v visit) judge(q *command.Request) (status command.Status, reason string) {
+	if err := q.Validate(); err != nil {
+		return command.Invalid, err.Error()
+	}
+	if q.System() {
+		return command.Forbidden, "only nodes may address the directory"
+	}
+	if v.permit == nil {
+		return command.Done, ""
+	}
+	return v.permit(q)
+}
+
+// Topology shows a client the directory's nodes and ranges, and nothing else of it.
+func (s *service) Topology(ctx context.Context, in *larchpb.TopologyRequest) (*larchpb.TopologyResponse, error) {
+	v, err := s.enter(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if !v.Router.KnowsTime() { // and so would misdate a new client's writes
+		return nil, failure(command.Unavailable, "this node has not heard from the others since it started")
+	}
+	records, through := v.Directory.Changes(in.GetSince(), smallBytes)
+	if through < v.Directory.Version() {
+		page := callOf(ctx).conn.replies.await(ctx, topologyCopies*topologyPageBytes)
+		if page == nil {
+			return nil, status.FromContextError(ctx.Err()).Err()
+		}
+		defer callOf(ctx).keep(page)
+		records, through = v.Directory.Changes(in.GetSince(), topologyPageBytes)
+	}
+	out := &larchpb.TopologyResponse{
+		Version:       max(through, in.GetSince()),
+		More:          through > in.GetSince() && through < v.Directory.Version(),
+		Cluster:       v.Cluster,
+		ClusterTimeNs: int64(v.Desk.Clock.Now()),
+		IdWindowNs:    int64(v.Desk.Window),
+	}
+	if !out.More {
+		// A node that has just been founded, or has just moved, is known before its record has a version.
+		for _, n := range v.Directory.Fleet().Nodes {
+			addr, epoch := v.Directory.Address(n.ID)
+			out.Nodes = append(out.Nodes, &larchpb.Node{Id: uint32(n.ID), Address: addr, AddressEpoch: epoch, Removed: n.State == directory.Removed})
+		}
+	}
+	for _, rec := range records {
+		if d, ok := directory.ParseRange(rec); ok && !d.IsDirectory() {
+			r := &larchpb.Range{Id: uint64(d.ID), Epoch: d.Epoch, Start: []byte(d.Start), End: []byte(d.End)}
+			for _, m := range d.Members {
+				if !m.Learner {
+					r.Voters = append(r.Voters, uint32(m.Node))
+				}
+			}
+			out.Ranges = append(out.Ranges, r)
+		}
+	}
+	return out, nil
+}

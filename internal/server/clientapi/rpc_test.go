@@ -1,0 +1,263 @@
+package clientapi_test
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/larchkv/larch/internal/base/budget"
+	"github.com/larchkv/larch/internal/base/clustertime"
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/network/pace"
+	"github.com/larchkv/larch/internal/network/transport"
+	"github.com/larchkv/larch/internal/routing/router"
+	"github.com/larchkv/larch/internal/server/clientapi"
+	"github.com/larchkv/larch/internal/server/reactor"
+	"github.com/larchkv/larch/internal/server/slowclient"
+	larchpb "github.com/larchkv/larch/proto"
+)
+
+// host is a node's Host, and its router's way to it.
+type host func(*command.Call)
+
+func (h host) Submit(calls []*command.Call) {
+	for _, c := range calls {
+		h(c)
+	}
+}
+
+func (h host) Send(_ keyspace.NodeID, calls []*command.Call) { h.Submit(calls) }
+
+func answer(c *command.Call, res command.Result) {
+	if c.Commands[0].Op == command.Get && !c.Commands[0].Fits(len(res.Value)) {
+		res = command.Result{Found: true, More: true, N: int64(len(res.Value))}
+	}
+	c.Results = append(c.Results, res)
+	c.Finish(command.Done)
+}
+
+func newNode(t *testing.T, h host) *clientapi.Node {
+	rt := sched.NewSystem()
+	t.Cleanup(rt.Stop)
+	n := &clientapi.Node{Host: h, Directory: directory.NewCache(), Desk: clustertime.Desk{Clock: clustertime.NewClock(rt), Window: time.Hour}}
+	n.Runtime = rt
+	n.Beat = pace.NewNode(rt, n.Desk.Clock, pace.DefaultBusyRate)
+	n.Desk.Clock.Observe(time.Hour)
+	n.Date = func() (time.Duration, bool) { return n.Desk.Clock.Now(), true }
+	n.Router = router.New(router.Config{Runtime: rt, Clock: n.Desk.Clock, Links: h})
+	n.Router.SetNodes([]keyspace.NodeID{1})
+	return n
+}
+
+func serve(t *testing.T, n *clientapi.Node, authorize func(context.Context) (clientapi.Permit, error)) larchpb.LarchClient {
+	return larchpb.NewLarchClient(dial(t, listen(t, n, authorize)))
+}
+
+func listen(t *testing.T, n *clientapi.Node, authorize func(context.Context) (clientapi.Permit, error)) (address string) {
+	return setup{node: n, authorize: authorize}.listen(t)
+}
+
+// setup is a server to be. Only its node is required.
+type setup struct {
+	node      *clientapi.Node
+	authorize func(context.Context) (clientapi.Permit, error)
+	login     func(*tls.ConnectionState, string) (clientapi.Permit, error) // authorize, for streams
+	guard     tap.ServerInHandle
+	memory    *budget.Budget
+	patience  time.Duration
+	tls       *tls.Config // for streams
+}
+
+func (d setup) listen(t *testing.T) (address string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	server, memory := grpc.NewServer(clientapi.ServerOptions(d.guard)...), cmp.Or(d.memory, budget.New(budget.AmpleBytes))
+	member := func() *clientapi.Node { return d.node }
+	clientapi.Register(server, clientapi.Config{Node: member, Authorize: d.authorize})
+	port, stalls := transport.Split(listener, transport.DefaultLimits), slowclient.NewWatcher(memory, cmp.Or(d.patience, slowclient.DefaultPatience))
+	go server.Serve(clientapi.Meter(port.GRPC(), memory, stalls))
+	clients, streams := reactor.New(stalls), &clientapi.Streams{Node: member, TLS: d.tls, Authorize: d.login, Budget: memory}
+	if d.node != nil {
+		clients.Open(d.node.Runtime.MainPool("main", 2), &d.node.Beat.Beat)
+	}
+	go func() {
+		defer clients.Close()
+		clients.Serve(port.Streams(), streams.Accept)
+	}()
+	t.Cleanup(func() {
+		server.Stop()
+		eventually(t, "all memory has been given back", func() bool { return memory.Used()+memory.Waiting() == 0 })
+	})
+	return listener.Addr().String()
+}
+
+func eventually(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(20 * time.Second); !done(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("it never came about that", what)
+		}
+	}
+}
+
+func dial(t *testing.T, address string, options ...grpc.DialOption) *grpc.ClientConn {
+	conn, err := grpc.NewClient(address, append(options, grpc.WithTransportCredentials(insecure.NewCredentials()))...)
+	check(t, err)
+	t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestPlainCalls(t *testing.T) {
+	asked := make(chan command.Command, 1)
+	door := serve(t, newNode(t, func(c *command.Call) {
+		cmd := c.Commands[0]
+		if cmd.Op.Bulky() {
+			cmd.M = 0 // the room is the door's own business
+		}
+		asked <- cmd
+		items := []command.Item{{Key: "a", Value: "v"}, {Key: "b", Stock: true, N: 2, M: 1}}
+		res := command.Result{Found: true, More: cmd.Op != command.Get, N: 5, Held: 3, Value: "c", Items: items}
+		if cmd.Op.Bulky() {
+			res.N = 0
+		}
+		answer(c, res)
+	}), nil)
+	ctx, k, id := t.Context(), []byte("k"), []byte("id")
+	key, hold := &larchpb.KeyRequest{Key: k}, &larchpb.HoldRequest{Key: k, Hold: id}
+	type cmd = command.Command
+	expect := func(got proto.Message, err error) func(cmd, proto.Message) {
+		return func(sent cmd, want proto.Message) {
+			t.Helper()
+			check(t, err)
+			if c := <-asked; c != sent || !proto.Equal(got, want) {
+				t.Errorf("%+v gave {%v}; want %+v to give {%v}", c, got, sent, want)
+			}
+		}
+	}
+	expect(door.StockGet(ctx, key))(cmd{Op: command.StockGet}, &larchpb.Stock{OnHand: 5, Held: 3})
+	expect(door.StockAdd(ctx, &larchpb.StockAddRequest{Key: k, Delta: -2, Id: id}))(
+		cmd{Op: command.StockAdd, N: -2, ID: "id"}, &larchpb.StockAddResponse{OnHand: 5})
+	expect(door.StockSet(ctx, &larchpb.StockSetRequest{Key: k, Count: 4, Id: id, IfOnHand: new(int64)}))(
+		cmd{Op: command.StockSet, N: 4, ID: "id", If: command.IfEqual}, &larchpb.Done{})
+	expect(door.Reserve(ctx, &larchpb.ReserveRequest{Key: k, Hold: id, Quantity: 2, TtlMs: 9}))(
+		cmd{Op: command.Reserve, ID: "id", N: 2, M: 9}, &larchpb.ReserveResponse{Available: 5})
+	expect(door.StockDelete(ctx, &larchpb.StockDeleteRequest{Key: k, Id: id}))(cmd{Op: command.StockDel, ID: "id"}, &larchpb.Done{})
+	expect(door.Extend(ctx, &larchpb.ExtendRequest{Key: k, Hold: id, TtlMs: 9}))(cmd{Op: command.Extend, ID: "id", M: 9}, &larchpb.Done{})
+	expect(door.Commit(ctx, hold))(cmd{Op: command.Commit, ID: "id"}, &larchpb.Done{})
+	expect(door.Release(ctx, hold))(cmd{Op: command.Release, ID: "id"}, &larchpb.Done{})
+	expect(door.Holds(ctx, &larchpb.HoldsRequest{Key: k, After: id, Limit: 2}))(
+		cmd{Op: command.Holds, ID: "id", N: 2},
+		&larchpb.HoldsResponse{More: true, Holds: []*larchpb.Hold{{Hold: []byte("a")}, {Hold: []byte("b"), Quantity: 2, MsLeft: 1}}})
+	expect(door.Get(ctx, key))(cmd{Op: command.Get}, &larchpb.GetResponse{Found: true, Value: []byte("c")})
+	expect(door.Exists(ctx, key))(cmd{Op: command.Exists}, &larchpb.FoundResponse{Found: true})
+	expect(door.Delete(ctx, key))(cmd{Op: command.Del}, &larchpb.FoundResponse{Found: true})
+	expect(door.Increment(ctx, &larchpb.IncrementRequest{Key: k, Delta: 2}))(cmd{Op: command.Incr, N: 2}, &larchpb.IncrementResponse{Value: 5})
+	expect(door.Set(ctx, &larchpb.SetRequest{Key: k, Value: k, Condition: &larchpb.SetRequest_IfExists{}}))(
+		cmd{Op: command.Set, Value: "k", If: command.IfAbsent}, &larchpb.SetResponse{Stored: true})
+	expect(door.Set(ctx, &larchpb.SetRequest{Key: k, Condition: &larchpb.SetRequest_IfEqual{IfEqual: id}}))(
+		cmd{Op: command.Set, If: command.IfEqual, Expect: "id"}, &larchpb.SetResponse{Stored: true})
+	expect(door.Scan(ctx, &larchpb.ScanRequest{End: k, Limit: 2}))(cmd{Op: command.Scan, End: "k", N: 2},
+		&larchpb.ScanResponse{Next: []byte("c"), Rows: []*larchpb.Row{
+			{Key: []byte("a"), Content: &larchpb.Row_Value{Value: []byte("v")}},
+			{Key: []byte("b"), Content: &larchpb.Row_Stock{Stock: &larchpb.Stock{OnHand: 2, Held: 1}}},
+		}})
+}
+
+// guard forbids keys that start with "secret".
+func guard(context.Context) (clientapi.Permit, error) {
+	return func(q *command.Request) (command.Status, string) {
+		if strings.HasPrefix(q.Key, "secret") {
+			return command.Forbidden, "not that key"
+		}
+		return command.Done, ""
+	}, nil
+}
+
+func TestCodesTellRefusedFromUnknown(t *testing.T) {
+	node := newNode(t, func(c *command.Call) {
+		switch {
+		case c.Key == "wrong":
+			answer(c, command.Result{Code: command.WrongType})
+		case c.Key == "stale":
+			c.Finish(command.Stale)
+		case c.Key == "lost" && !c.Resent:
+			c.Finish(command.Unknown)
+		default:
+			c.Finish(command.Overloaded)
+		}
+	})
+	door := serve(t, node, guard)
+	nobody := func(context.Context) (clientapi.Permit, error) { return nil, errors.New("no token") }
+	for _, c := range []struct {
+		door      larchpb.LarchClient
+		key, word string
+		code      codes.Code
+	}{
+		{door, "wrong", "WRONGTYPE", codes.FailedPrecondition},
+		{door, "stale", "STALE", codes.OutOfRange},
+		{door, "lost", "UNKNOWN", codes.Unknown},
+		{door, "busy", "TRYAGAIN", codes.Aborted},
+		{door, "", "ERR", codes.InvalidArgument},
+		{door, "secret", "NOPERM", codes.PermissionDenied},
+		{serve(t, node, nobody), "k", "NOAUTH", codes.Unauthenticated},
+		{serve(t, nil, nil), "k", "TRYAGAIN", codes.Aborted},
+	} {
+		_, err := c.door.Increment(t.Context(), &larchpb.IncrementRequest{Key: []byte(c.key)})
+		if s := status.Convert(err); s.Code() != c.code || !strings.HasPrefix(s.Message(), c.word+" ") || len(s.Details()) != 1 {
+			t.Errorf("%q: %v; want %v %s", c.key, err, c.code, c.word)
+		}
+	}
+}
+
+func TestTopologyComesInPages(t *testing.T) {
+	const ranges = 2000
+	node := newNode(t, nil)
+	records := []command.Record{{Name: "tokens", Epoch: 1, Version: 1, Value: "secret"}}
+	for id := range keyspace.RangeID(ranges + 1) {
+		d := keyspace.Founding(keyspace.DirectoryRange+id, []keyspace.Member{{Node: 1}})
+		d.Start = strings.Repeat("k", 1000)
+		records = append(records, command.Record{
+			Name: fmt.Sprint("range/", d.ID), Epoch: 1, Version: uint64(len(records) + 1), Value: string(d.Append(nil)),
+		})
+	}
+	node.Directory.Apply(records, uint64(len(records)))
+	door := serve(t, node, nil)
+	got, pages := 0, 0
+	for page := (&larchpb.TopologyResponse{More: true}); page.More; pages++ {
+		var err error
+		page, err = door.Topology(t.Context(), &larchpb.TopologyRequest{Since: page.Version})
+		check(t, err)
+		got += len(page.Ranges)
+	}
+	if got != ranges || pages < 2 {
+		t.Fatalf("%d ranges in %d pages", got, pages)
+	}
+	// A client may have heard from a node that is further on.
+	ahead, err := door.Topology(t.Context(), &larchpb.TopologyRequest{Since: 1 << 40})
+	if check(t, err); ahead.More || ahead.Version != 1<<40 {
+		t.Fatalf("a client that is ahead was told {%v}", ahead)
+	}
+}

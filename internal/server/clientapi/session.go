@@ -1,0 +1,162 @@
+package clientapi
+
+import (
+	"io"
+
+	"github.com/larchkv/larch/internal/base/budget"
+	"github.com/larchkv/larch/internal/network/pace"
+	"github.com/larchkv/larch/internal/network/poller"
+	"github.com/larchkv/larch/internal/routing/call"
+	"github.com/larchkv/larch/internal/routing/stream"
+	"github.com/larchkv/larch/internal/server/reactor"
+	"github.com/larchkv/larch/internal/server/slowclient"
+)
+
+const (
+	// freeBytes is the largest message that is counted with its connection.
+	freeBytes = 64 << 10
+	// turnBytes of requests are served before the node's other work has a turn.
+	turnBytes = 8 << 10
+	// leastPieceBytes of a message may be decoded whatever other streams hold, once this one holds nothing.
+	leastPieceBytes = 256
+)
+
+// session is the reactor.Protocol of one stream. If it stops reading for want of memory, it is woken when
+// some of its replies have come, or its claim is granted.
+type session struct {
+	conn    *reactor.Conn
+	streams *Streams
+	in      *stream.Reader
+	beat    *pace.Node
+	server  *call.Server // nil unless the client was welcome
+
+	account budget.Account // for the server's calls
+	claim   *budget.Claim  // for a large message, until its calls have gone to the host
+	partial bool           // that message has not all come
+	unread  call.Requests  // the part of the latest message that has yet to be served
+	receipt call.Receipt   // for the replies that the socket has yet to take
+	silence int            // looks since a message came
+	ended   bool           // the client has stopped asking
+}
+
+// Replies implements reactor.Protocol.
+func (st *session) Replies(b []byte) []byte {
+	st.receipt = st.server.Flush(func(message []byte) { b = stream.Append(b, message) })
+	return b
+}
+
+// Sent implements reactor.Protocol.
+func (st *session) Sent() {
+	st.server.Sent(st.receipt)
+	st.receipt = call.Receipt{}
+	st.settle()
+}
+
+// settle makes the account hold what the server does.
+func (st *session) settle() { st.account.Force(st.server.Usage().Bytes - st.account.Used()) }
+
+// Read implements reactor.Protocol. A client that has stopped asking still gets its answers.
+func (st *session) Read() (err error) {
+	if !st.ended {
+		err = st.serve()
+		st.ended = err == io.EOF
+	}
+	switch {
+	case !st.ended:
+		return err
+	case st.account.Used() > 0:
+		return nil
+	}
+	return io.EOF
+}
+
+func (st *session) serve() error {
+	for left := turnBytes; left > 0; {
+		if len(st.unread.Entries) == 0 {
+			if read, err := st.next(); !read {
+				return err
+			}
+		}
+		before := len(st.unread.Entries)
+		piece := st.claimPiece(min(before, turnBytes))
+		if piece == 0 && before > 0 {
+			return nil
+		}
+		err := st.server.Serve(&st.unread, piece)
+		st.settle()
+		if err != nil {
+			return err
+		}
+		left -= max(before-len(st.unread.Entries), leastPieceBytes)
+	}
+	return poller.ErrTurnOver
+}
+
+// next reads a message, if there is memory for it.
+func (st *session) next() (read bool, _ error) {
+	if st.claim != nil && !st.partial {
+		if st.server.Usage().Waiting { // those calls may be as large as the last message
+			return false, nil
+		}
+		st.claim.Release()
+		st.claim = nil
+	}
+	st.unread = call.Requests{}
+	size, err := st.in.Size()
+	if size > freeBytes && st.claim == nil {
+		st.claim, st.partial = st.streams.Budget.Requests.Ask(size, st.conn.Wake), true
+	}
+	if err != nil || st.partial && !st.claim.Granted() {
+		return false, err
+	}
+	message, err := st.in.Message()
+	if err != nil {
+		return false, err
+	}
+	st.partial, st.silence = false, 0
+	st.unread, err = call.ReadRequests(message)
+	return err == nil, err
+}
+
+// claimPiece claims memory to decode up to that many bytes, and returns how many.
+func (st *session) claimPiece(bytes int) int {
+	least := min(bytes, leastPieceBytes)
+	for piece := bytes; piece > 0 && piece >= least; piece /= 2 {
+		if st.account.Try(piece * call.Expansion) {
+			return piece
+		}
+	}
+	if st.account.Used() == 0 {
+		return least
+	}
+	return 0
+}
+
+// Close implements reactor.Protocol.
+func (st *session) Close() {
+	if st.server != nil {
+		st.beat.Leave()
+		st.server.Sent(st.receipt)
+		st.server.Close()
+	}
+	st.claim.Release()
+	st.account.Close()
+}
+
+// Debt implements reactor.Protocol. It also ends a stream whose client has
+// gone, since a live one pings every second or two while it is sent nothing.
+func (st *session) Debt(_, writing bool) slowclient.Debt {
+	claimed := st.claim != nil && st.claim.Granted()
+	switch {
+	case st.partial && claimed, writing && (claimed || st.server.Usage().Large):
+		return slowclient.Shared
+	case writing:
+		return slowclient.Private
+	case st.partial || st.account.Used() > 0: // it is the client that waits
+	case st.silence == maxIdleLooks:
+		st.conn.HangUp()
+	default:
+		st.silence++
+	}
+	return slowclient.None
+}

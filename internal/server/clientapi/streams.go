@@ -1,0 +1,83 @@
+package clientapi
+
+import (
+	"crypto/tls"
+	"io"
+
+	"github.com/larchkv/larch/internal/base/budget"
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/routing/call"
+	"github.com/larchkv/larch/internal/routing/stream"
+	"github.com/larchkv/larch/internal/server/auth"
+	"github.com/larchkv/larch/internal/server/reactor"
+	"github.com/larchkv/larch/internal/sys/rawconn"
+)
+
+// unsentBytes is what a stream's socket may hold for a client that does not read. No budget counts that memory.
+const unsentBytes = 128 << 10
+
+// Streams serves the Go client; see package stream.
+type Streams struct {
+	// Node returns nil until the node has joined a cluster.
+	Node func() *Node
+	// TLS is nil if streams are in the clear.
+	TLS *tls.Config
+	// Authorize finds out who opens a stream, and fails if it is nobody known. If it is nil, anyone may do anything.
+	Authorize func(state *tls.ConnectionState, token string) (Permit, error)
+	Budget    *budget.Budget
+}
+
+// Accept is for a reactor.Reactor to Serve.
+func (s *Streams) Accept(c *reactor.Conn) reactor.Protocol {
+	return &session{conn: c, streams: s, account: s.Budget.Spare.Open(0)}
+}
+
+// Greet implements reactor.Protocol.
+func (st *session) Greet() bool {
+	c, s := st.conn, st.streams
+	state, ok := s.secure(c)
+	if !ok {
+		return false
+	}
+	st.in = stream.NewReader(c.Stream)
+	hello, err := st.in.Hello()
+	if err != nil {
+		return false
+	}
+	v, welcome := s.admit(&state, hello)
+	if _, err := c.Stream.Write(welcome.Append(nil)); err != nil || welcome.Status != command.Done {
+		return false
+	}
+	rawconn.LimitUnsent(c.Socket, unsentBytes)
+	st.beat, st.server = v.Beat, call.NewServer(call.ServerConfig{
+		Runtime: v.Runtime, Desk: v.Desk, Beat: v.Beat, Host: v.Host, Locate: v.Router.Locate, Permit: v.judge,
+		Pool: &s.Budget.Replies, PoolBytes: s.Budget.Replies.Limit() / poolShare, Wake: c,
+	})
+	st.beat.Enter()
+	return true
+}
+
+// secure reads the magic, and starts TLS if the node uses it.
+func (s *Streams) secure(c *reactor.Conn) (_ tls.ConnectionState, ok bool) {
+	magic := make([]byte, len(stream.Magic))
+	_, err := io.ReadFull(c.Socket, magic)
+	if ok = err == nil && string(magic) == stream.Magic; !ok || s.TLS == nil {
+		return tls.ConnectionState{}, ok
+	}
+	secured := tls.Server(c.Socket, s.TLS)
+	c.Stream, err = secured, secured.Handshake()
+	return secured.ConnectionState(), err == nil
+}
+
+func (s *Streams) admit(state *tls.ConnectionState, hello stream.Hello) (v visit, _ stream.Welcome) {
+	if v.Node = s.Node(); v.Node == nil { // and so knows no tokens either
+		return v, stream.Welcome{Status: command.Unavailable, Reason: notJoined}
+	}
+	if s.Authorize != nil {
+		var err error
+		if v.permit, err = s.Authorize(state, hello.Token); err != nil {
+			return v, stream.Welcome{Status: auth.StatusOf(err), Reason: err.Error(), Cluster: v.Cluster, Node: v.ID}
+		}
+	}
+	return v, stream.Welcome{Status: command.Done, Cluster: v.Cluster, Node: v.ID}
+}

@@ -1,0 +1,245 @@
+package clientapi_test
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/budget"
+	"github.com/larchkv/larch/internal/base/clustertime"
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/network/pace"
+	"github.com/larchkv/larch/internal/routing/call"
+	"github.com/larchkv/larch/internal/routing/stream"
+	"github.com/larchkv/larch/internal/server/clientapi"
+)
+
+// streamer is the client's end of a stream.
+type streamer struct {
+	t       *testing.T
+	conn    *net.TCPConn
+	in      *stream.Reader
+	welcome stream.Welcome
+	calls   *call.Client
+	open    int
+}
+
+type patient struct{ sched.Runtime }
+
+func (patient) After(time.Duration, func()) {}
+
+func openStream(t *testing.T, address, token string) *streamer {
+	conn, err := net.Dial("tcp", address)
+	check(t, err)
+	t.Cleanup(func() { conn.Close() })
+	conn.SetDeadline(time.Now().Add(time.Minute))
+	s := &streamer{t: t, conn: conn.(*net.TCPConn), in: stream.NewReader(conn)}
+	rt := sched.NewSystem()
+	t.Cleanup(rt.Stop)
+	clock := clustertime.NewClock(rt)
+	// Its timers never run, so that it waits for every answer.
+	s.calls = call.NewClient(call.ClientConfig{Runtime: patient{rt}, Clock: clock, Beat: &pace.NewClient(rt, clock).Beat, Wake: pace.NewAlarm()})
+	_, err = conn.Write(stream.Hello{Token: token}.Append([]byte(stream.Magic)))
+	check(t, err)
+	s.welcome, err = s.in.Welcome()
+	check(t, err)
+	return s
+}
+
+func (s *streamer) ask(key string, commands ...command.Command) *command.Call {
+	c := &command.Call{Request: command.Request{Key: key, Commands: commands}}
+	s.calls.Submit([]*command.Call{c})
+	s.open++
+	return c
+}
+
+// send sends what has been asked, or else a ping, with some bytes after it.
+func (s *streamer) send(extra ...byte) {
+	s.calls.Ping()
+	s.calls.Flush(func(message []byte) bool {
+		_, err := s.conn.Write(stream.Append(nil, append(message, extra...)))
+		check(s.t, err)
+		return true
+	})
+}
+
+// receive reads one message, and returns the calls that it answers.
+func (s *streamer) receive() (call.Replies, []*command.Call, error) {
+	message, err := s.in.Message()
+	if err != nil {
+		return call.Replies{}, nil, err
+	}
+	m, err := call.ReadReplies(message)
+	check(s.t, err)
+	calls, err := s.calls.Settle(m, nil)
+	check(s.t, err)
+	s.open -= len(calls)
+	return m, calls, nil
+}
+
+// finish reads to the end of the stream, which must answer every call.
+func (s *streamer) finish() (all []*command.Call) {
+	s.t.Helper()
+	for _, calls, err := s.receive(); err != io.EOF; _, calls, err = s.receive() {
+		check(s.t, err)
+		all = append(all, calls...)
+	}
+	if s.open > 0 {
+		s.t.Fatalf("%d calls were left unanswered", s.open)
+	}
+	return all
+}
+
+// awaitEnd fails unless the node closes the stream, and has answered nothing.
+func (s *streamer) awaitEnd() {
+	s.t.Helper()
+	for {
+		m, _, err := s.receive()
+		if len(m.Entries) > 0 || errors.Is(err, os.ErrDeadlineExceeded) {
+			s.t.Fatalf("got %+v, %v", m, err)
+		}
+		if err != nil {
+			return
+		}
+	}
+}
+
+func login(_ *tls.ConnectionState, token string) (clientapi.Permit, error) {
+	if token != "token" {
+		return nil, errors.New("no such token")
+	}
+	return guard(context.Background())
+}
+
+func TestStream(t *testing.T) {
+	node := newNode(t, func(c *command.Call) {
+		if c.Key == "far" {
+			c.Finish(command.Elsewhere)
+		} else {
+			go answer(c, command.Result{})
+		}
+	})
+	node.Router.Learn(keyspace.Founding(keyspace.FirstRange, []keyspace.Member{{Node: 2}}))
+	s := openStream(t, setup{node: node, login: login}.listen(t), "token")
+	for range 2 { // the greeting, and the answer to a ping
+		in, _, err := s.receive()
+		if check(t, err); len(in.Entries) > 0 || in.Clock < time.Hour {
+			t.Fatalf("got %+v", in)
+		}
+		s.send()
+	}
+
+	want := map[*command.Call]command.Status{}
+	ask := func(status command.Status, key string, commands ...command.Command) *command.Call {
+		c := s.ask(key, commands...)
+		want[c] = status
+		return c
+	}
+	get := command.Command{Op: command.Get}
+	ask(command.Done, "k", get)
+	ask(command.Forbidden, "secret", get)
+	ask(command.Forbidden, "k", command.Command{Op: command.Lookup})
+	ask(command.Forbidden, "k", command.Command{Op: command.Publish})
+	ask(command.Invalid, "k", command.Command{Op: command.Del}, command.Command{Op: command.Publish})
+	ask(command.Invalid, "k", get, get) // the reply might not fit in a message
+	far := ask(command.Elsewhere, "far", get)
+	s.send()
+	check(t, s.conn.CloseWrite())
+	s.finish()
+	for c, status := range want {
+		if c.Status != status {
+			t.Errorf("%+v is %v, want %v", c.Request, c.Status, status)
+		}
+	}
+	if far.Range == nil {
+		t.Fatal("the redirect names no range")
+	}
+}
+
+func TestAMalformedFrameEndsItsStream(t *testing.T) {
+	node := newNode(t, func(c *command.Call) { t.Errorf("%+v was served", c.Request) })
+	s := openStream(t, setup{node: node, patience: time.Hour}.listen(t), "") // so that it is not closed for its silence
+	_, _, err := s.receive()                                                 // the greeting
+	check(t, err)
+	s.send()
+	_, _, err = s.receive()
+	check(t, err)
+	s.ask("k", command.Command{Op: command.Get})
+	s.send(1, 2, 3)
+	if m, _, err := s.receive(); err != io.EOF {
+		t.Fatalf("got %+v, %v", m, err)
+	}
+}
+
+func TestARefusedStreamIsToldWhyAndClosed(t *testing.T) {
+	for want, door := range map[command.Status]setup{
+		command.Unauthenticated: {node: newNode(t, nil), login: login},
+		command.Unavailable:     {login: login},
+	} {
+		s := openStream(t, door.listen(t), "wrong")
+		if _, err := s.in.Message(); s.welcome.Status != want || s.welcome.Reason == "" || err != io.EOF {
+			t.Errorf("got %+v and then %v; want %v", s.welcome, err, want)
+		}
+	}
+}
+
+func TestFramesThatAreNeverFinishedHoldOnlyWhatIsClaimed(t *testing.T) {
+	memory := budget.New(smallNodeBytes)
+	stored := newNode(t, func(c *command.Call) { answer(c, command.Result{Found: true}) })
+	address := setup{node: stored, memory: memory, patience: 3 * time.Second}.listen(t)
+	var rude []*streamer
+	for range 8 {
+		s := openStream(t, address, "")
+		_, err := s.conn.Write(binary.LittleEndian.AppendUint32(nil, command.MaxValueBytes))
+		check(t, err)
+		rude = append(rude, s)
+	}
+	eventually(t, "the pool is full", memory.Contended)
+	if used := memory.Requests.Used(); used > memory.Requests.Limit() {
+		t.Errorf("%d bytes of requests were let in", used)
+	}
+
+	s := openStream(t, address, "")
+	_, _, err := s.receive() // the clock, by which to date a write
+	check(t, err)
+	set := s.ask("k", command.Command{Op: command.Set, Value: strings.Repeat("v", command.MaxValueBytes)})
+	s.send()
+	for s.open > 0 {
+		_, _, err := s.receive()
+		check(t, err)
+	}
+	if set.Status != command.Done {
+		t.Errorf("a whole request ended %v", set.Status)
+	}
+	for _, s := range rude {
+		s.awaitEnd()
+	}
+}
+
+func TestASilentStreamIsClosed(t *testing.T) {
+	openStream(t, setup{node: newNode(t, nil), patience: 300 * time.Millisecond}.listen(t), "").awaitEnd()
+}
+
+func TestAListingIsGivenNoMoreRoomThanItsClientHas(t *testing.T) {
+	const room = 1000
+	given := make(chan int64, 1)
+	node := newNode(t, func(c *command.Call) {
+		given <- c.Commands[0].M
+		answer(c, command.Result{})
+	})
+	s := openStream(t, setup{node: node}.listen(t), "")
+	s.ask("", command.Command{Op: command.Scan, N: command.MaxPageItems, M: room})
+	s.send()
+	if got := <-given; got != room {
+		t.Errorf("it was given %d bytes", got)
+	}
+}

@@ -1,0 +1,199 @@
+// Package core assembles the deterministic part of a node: everything below
+// the doors and above the sockets. A server gives it real clocks, disks and
+// connections; the simulator gives it its own.
+//
+// An Engine starts as no more than an open data folder. It becomes a Member,
+// once, by being founded, by being welcomed, or on opening a folder that has
+// been either. Nothing is sent, and no message must be delivered, before that.
+package core
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/budget"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/cluster/rebalancer"
+	"github.com/larchkv/larch/internal/multiraft/host"
+	"github.com/larchkv/larch/internal/network/peer"
+	"github.com/larchkv/larch/internal/storage/datadir"
+)
+
+// Config is what an Engine needs.
+type Config struct {
+	// Config has the disk, and the Runtime, Observer and Logger of the whole node.
+	datadir.Config
+	Addr, Zone string // Addr is where others reach the node
+	Cluster    uint64 // if not zero, the only one that the node may belong to
+
+	Host    host.Tuning
+	Steward rebalancer.Tuning
+
+	CPUTime func() time.Duration // that the process has used; nil if that is not known
+
+	Budget *budget.Budget // which the doors share; nil means that of an ample node
+	Mux    *peer.Mux
+	// Connect returns the node's network, once it knows who it is. The network
+	// must take messages at once, and must deliver none until OnMember.
+	// address returns "" for a node that the directory does not know.
+	Connect func(self datadir.Identity, address func(keyspace.NodeID) string) peer.Network
+	// OnMember is called once, from Open, Found or Join, when every handler is registered with Mux.
+	OnMember func(*Member)
+	// OnSuperseded is told that another copy of this folder has run since this one did. The
+	// member then takes part in nothing, and must be stopped. Opened again, it catches up.
+	OnSuperseded func()
+	// StandBy, if set, is why the folder must take no part in its cluster. The engine then never becomes a Member.
+	StandBy error
+}
+
+// ErrNotMember is the answer of a node that has joined no cluster yet.
+var ErrNotMember = errors.New("this node is not part of a cluster yet: run larch init, or start it with --join")
+
+// Engine is a node, member or not. Its methods wait for the disk.
+type Engine struct {
+	cfg    Config
+	store  *datadir.Store
+	member atomic.Pointer[Member]
+
+	mu sync.Mutex // orders pledging, founding and joining
+}
+
+// Open recovers a data folder, and starts the node if it is a member of a cluster.
+// If it is the start that fails, workers may be using the store, so the Engine is returned too, for Close.
+func Open(cfg Config) (*Engine, error) {
+	if cfg.Observer == nil {
+		cfg.Observer = observe.Nobody{}
+	}
+	if cfg.Logger == nil {
+		cfg.Logger = slog.New(slog.DiscardHandler)
+	}
+	if cfg.CPUTime == nil {
+		cfg.CPUTime = func() time.Duration { return 0 }
+	}
+	s, err := datadir.Open(cfg.Config)
+	if err != nil {
+		return nil, err
+	}
+	if err := cfg.allow(s.Identity().Cluster); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	e := &Engine{cfg: cfg, store: s}
+	if s.Identity().Cluster != 0 && cfg.StandBy == nil {
+		err = e.start()
+	}
+	return e, err
+}
+
+// allow says why the node may not belong to a cluster, if it may not.
+func (cfg *Config) allow(cluster uint64) error {
+	if cluster == 0 || cfg.Cluster == 0 || cluster == cfg.Cluster {
+		return nil
+	}
+	return fmt.Errorf("%w: the --cluster-id of %s is %x, not %x", directory.ErrOtherCluster, cfg.Addr, cfg.Cluster, cluster)
+}
+
+// Close releases the data folder. The runtime must have stopped.
+func (e *Engine) Close() error { return e.store.Close() }
+
+// Member returns the running node, or nil if it has not joined a cluster. It does not wait.
+func (e *Engine) Member() *Member { return e.member.Load() }
+
+// Absence says why there is no Member.
+func (e *Engine) Absence() error { return cmp.Or(e.cfg.StandBy, ErrNotMember) }
+
+// Profile implements directory.Founder. It is also what a node sends when it asks to join.
+func (e *Engine) Profile() (directory.Profile, error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.profile()
+}
+
+func (e *Engine) profile() (directory.Profile, error) {
+	if e.cfg.StandBy != nil {
+		return directory.Profile{}, e.cfg.StandBy
+	}
+	id := e.store.Identity()
+	pledge, err := directory.Pledged(e.store)
+	p := directory.Profile{Addr: e.cfg.Addr, Zone: e.cfg.Zone, Store: id.Store, Cluster: id.Cluster, Node: id.Node, Pledge: pledge}
+	p.IDWindow = e.cfg.Host.IDWindow
+	if m := e.Member(); m != nil {
+		p.Addresses = m.Directory.Addresses()
+	}
+	return p, err
+}
+
+// Pledge implements directory.Founder.
+func (e *Engine) Pledge(c directory.Charter) error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	self, err := e.profile()
+	if err := errors.Join(err, e.cfg.allow(c.Cluster)); err != nil {
+		return err
+	}
+	return directory.Pledge(e.store, self, c)
+}
+
+// Found implements directory.Founder.
+func (e *Engine) Found(cluster uint64) error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	self, err := e.profile()
+	switch {
+	case err != nil || self.Cluster == cluster:
+		return err
+	case self.Cluster != 0:
+		return fmt.Errorf("%w: %s is of cluster %x", directory.ErrOtherCluster, self.Addr, self.Cluster)
+	case self.Pledge == nil || self.Pledge.Cluster != cluster:
+		return fmt.Errorf("%s is not pledged to cluster %x", self.Addr, cluster)
+	}
+	id, err := self.Pledge.Place(self)
+	if err != nil {
+		return err
+	}
+	return e.adopt(cluster, id, keyspace.StoreID{}, self.Pledge.Settings)
+}
+
+// Join takes the answer that some member's Directory.Admit gave to this node's Profile.
+func (e *Engine) Join(w directory.Welcome) error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if m := e.Member(); m != nil {
+		if m.Cluster != w.Cluster {
+			return fmt.Errorf("%w: %s is of cluster %x, not %x", directory.ErrOtherCluster, e.cfg.Addr, m.Cluster, w.Cluster)
+		}
+		m.Directory.Greet(w)
+		return nil
+	}
+	if err := w.Save(e.store); err != nil {
+		return err
+	}
+	fleet := w.Fleet()
+	previous, _ := fleet.Node(w.Node)
+	return e.adopt(w.Cluster, w.Node, previous.Store, fleet.Settings)
+}
+
+func (e *Engine) adopt(cluster uint64, id keyspace.NodeID, previous keyspace.StoreID, settings directory.Settings) error {
+	if err := e.store.Adopt(cluster, id, previous, settings.IDWindow); err != nil {
+		return err
+	}
+	return e.start()
+}
+
+func (e *Engine) start() error {
+	m, err := assemble(e.cfg, e.store)
+	if err != nil {
+		return err
+	}
+	e.member.Store(m)
+	if e.cfg.OnMember != nil {
+		e.cfg.OnMember(m)
+	}
+	return nil
+}

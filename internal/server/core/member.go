@@ -1,0 +1,273 @@
+package core
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/clustertime"
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/fence"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/cluster/readiness"
+	"github.com/larchkv/larch/internal/cluster/rebalancer"
+	"github.com/larchkv/larch/internal/multiraft/host"
+	"github.com/larchkv/larch/internal/network/liveness"
+	"github.com/larchkv/larch/internal/network/pace"
+	"github.com/larchkv/larch/internal/network/peer"
+	"github.com/larchkv/larch/internal/routing/forward"
+	"github.com/larchkv/larch/internal/routing/router"
+	"github.com/larchkv/larch/internal/storage/datadir"
+)
+
+const (
+	// clockPatience is how long a starting node waits to hear the cluster's time before it calls itself ready anyway.
+	clockPatience = 2 * time.Second
+	clockPoll     = 20 * time.Millisecond
+	// notableSilence is longer than a neighbour's restart takes.
+	notableSilence = 3 * time.Second
+)
+
+// Member is a node that is part of a cluster. Its methods never block.
+type Member struct {
+	datadir.Identity
+	Clock     *clustertime.Clock
+	Workers   sched.Pool       // read streams and step ranges
+	Beat      *pace.Node       // of its rounds
+	Desk      clustertime.Desk // for writes that others have dated
+	Liveness  *liveness.Tracker
+	Host      *host.Host
+	Directory *directory.Directory
+	Readiness *readiness.Probe
+	Router    *router.Router // runs calls wherever their ranges are led
+
+	rt      sched.Runtime
+	started time.Duration
+	fence   *fence.Fence
+	steward *rebalancer.Steward
+
+	mu     sync.Mutex
+	routed *directory.Fleet // whose nodes the router has
+}
+
+func assemble(cfg Config, s *datadir.Store) (*Member, error) {
+	rt := cfg.Runtime
+	m := &Member{Identity: s.Identity(), Clock: clustertime.NewClock(rt), rt: rt}
+	m.Workers, m.Beat = rt.MainPool("step", max(2, cfg.Host.Cores)), pace.NewNode(rt, m.Clock, cfg.Host.BusyRate)
+	network := cfg.Connect(m.Identity, m.address)
+	m.fence = fence.New(fence.Config{
+		Runtime: rt, Node: m.Node, Era: m.Store.Era, Known: s.Eras(), Save: s.SaveEras, Superseded: cfg.OnSuperseded,
+	})
+	m.Liveness = liveness.New(liveness.Config{Runtime: rt, Clock: m.Clock, Network: network, Mux: cfg.Mux, Fence: m.fence, Tuning: cfg.Host.Outliers})
+	m.Liveness.OnChange(m.logSilences(cfg.Logger))
+	if err := m.openDirectory(cfg, s, network); err != nil {
+		return nil, err
+	}
+	// A range forgets ids by its leader's window, so one node's own would do for all that it leads.
+	cfg.Host.IDWindow = idWindow(cfg, s)
+	m.Desk = clustertime.Desk{Boot: m.Liveness.Boot(), Clock: m.Clock, Window: cfg.Host.IDWindow}
+	m.Router = router.New(router.Config{Runtime: rt, Clock: m.Clock, Window: m.Desk.Window, AwaitTime: true, Links: forward.New(forward.Config{
+		Self: m.Node, Runtime: rt, Workers: m.Workers, Beat: m.Beat, Desk: m.Desk, Budget: cfg.Budget,
+		Network: network, Mux: cfg.Mux, Host: local{m}, Locate: local{m}.locate,
+	})})
+	if err := m.openHost(cfg, s, network); err != nil {
+		return nil, err
+	}
+	m.Router.SetAdmission(m.Host.Admission())
+	m.steward = rebalancer.New(rebalancer.Config{
+		Node: m.Node, Store: m.Store, Runtime: rt, Network: network, Mux: cfg.Mux,
+		Liveness: m.Liveness, Directory: m.Directory, Host: m.Host, Logger: cfg.Logger, Tuning: cfg.Steward,
+	})
+	m.Readiness = readiness.Start(readiness.Config{
+		Node: m.Node, Runtime: rt, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Replicas: m.Host.Replicas,
+		Wanted: func() int { return m.Directory.Fleet().Replicas },
+	})
+
+	m.Directory.OnChange(m.learn)
+	m.learnNodes()
+	for _, d := range m.Directory.Ranges() {
+		m.learnRange(d)
+	}
+	m.started = rt.Now()
+	m.Liveness.Start(liveness.Self{Report: m.report, Vitals: m.Host.Vitals, Syncing: s.Log.Stuck})
+	m.Directory.Start(m.Router)
+	m.steward.Start()
+	m.awaitTime()
+	return m, nil
+}
+
+func (m *Member) openDirectory(cfg Config, s *datadir.Store, network peer.Network) (err error) {
+	m.Directory, err = directory.Open(directory.Config{
+		Cluster: m.Cluster, Self: directory.Node{ID: m.Node, Addr: cfg.Addr, Zone: cfg.Zone, Store: m.Store},
+		Runtime: m.rt, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Fence: m.fence, Files: s, Logger: cfg.Logger,
+	})
+	return err
+}
+
+// idWindow returns the cluster's, which a member has had from its charter or its welcome.
+func idWindow(cfg Config, s *datadir.Store) time.Duration {
+	window := cmp.Or(s.IDWindow(), cfg.Host.IDWindow)
+	if window != cfg.Host.IDWindow {
+		cfg.Logger.Warn("ignoring this node's --id-window, since the cluster's was fixed when it was founded", "flag", cfg.Host.IDWindow, "id_window", window)
+	}
+	return window
+}
+
+// openHost loads the replicas, and founds those that the node's charter gives it.
+func (m *Member) openHost(cfg Config, s *datadir.Store, network peer.Network) (err error) {
+	m.Host, err = host.Open(host.Config{
+		Store: s, Runtime: m.rt, Workers: m.Workers, Clock: m.Clock, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Fence: m.fence,
+		Observer: cfg.Observer, Logger: cfg.Logger, Tuning: cfg.Host, CPUTime: cfg.CPUTime,
+		StoreOf: m.storeOf, RangeOf: m.Directory.Range, OnRange: m.Router.Learn, OnRecords: m.Directory.Apply,
+	})
+	if err != nil {
+		return err
+	}
+	for _, d := range m.Directory.Founding() {
+		if err := m.Host.Found(d); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// local unties a knot: the router needs its links, they need the host, and the host tells the router of its ranges.
+type local struct{ *Member }
+
+func (l local) Submit(calls []*command.Call) { l.Host.Submit(calls) }
+
+func (l local) locate(q *command.Request) *keyspace.Descriptor { return l.Router.Locate(q) }
+
+func (m *Member) learn(records []command.Record) {
+	m.learnNodes()
+	for _, rec := range records {
+		if d, ok := directory.ParseRange(rec); ok {
+			m.learnRange(d)
+		}
+	}
+}
+
+func (m *Member) learnRange(d *keyspace.Descriptor) {
+	m.Router.Learn(d)
+	m.Host.Learn(d)
+}
+
+func (m *Member) learnNodes() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	fleet := m.Directory.Fleet()
+	if fleet == m.routed {
+		return
+	}
+	m.routed = fleet
+	var ids []keyspace.NodeID
+	for _, n := range fleet.Nodes {
+		if n.State != directory.Removed {
+			ids = append(ids, n.ID)
+		}
+	}
+	m.Router.SetNodes(ids)
+}
+
+// address is known of a removed node too, which may be the one that is waiting to hear of its removal.
+func (m *Member) address(id keyspace.NodeID) string {
+	n, _ := m.Directory.Fleet().Node(id)
+	return n.Addr
+}
+
+// belongs reports whether a node is in the cluster, as far as we know.
+func (m *Member) belongs(id keyspace.NodeID) bool {
+	n, known := m.Directory.Fleet().Node(id)
+	return known && n.State != directory.Removed
+}
+
+func (m *Member) storeOf(id keyspace.NodeID) keyspace.StoreID {
+	n, _ := m.Directory.Fleet().Node(id)
+	return n.Store
+}
+
+// logSilences returns a listener that writes one line when a neighbour stays silent, and one when it is back.
+func (m *Member) logSilences(logger *slog.Logger) func(keyspace.NodeID) {
+	var logged sync.Map
+	return func(id keyspace.NodeID) {
+		was := m.Liveness.Get(id)
+		if was.Live {
+			if _, ok := logged.LoadAndDelete(id); ok {
+				logger.Info("back in touch with a node", "peer", id)
+			}
+			return
+		}
+		m.rt.After(notableSilence, func() {
+			if is := m.Liveness.Get(id); !is.Live && is.Since == was.Since && m.belongs(id) {
+				logged.Store(id, true)
+				logger.Warn("lost touch with a node", "peer", id, "addr", m.address(id))
+			}
+		})
+	}
+}
+
+func (m *Member) report() liveness.Report {
+	return liveness.Report{Store: m.Store, State: m.Host.Health(), Directory: m.Directory.Version(), Load: m.steward.Load()}
+}
+
+// Ready reports whether the node can route commands: it has a map of a cluster
+// that has worked, and has heard the time by which to date them, or has nobody to hear it from.
+func (m *Member) Ready() bool {
+	return (m.knowsTime() || m.rt.Now()-m.started > clockPatience) && m.Directory.Established()
+}
+
+// knowsTime lets the router take writes once there is a reason to believe the
+// clock: a neighbour's beat, or a range that this node can lead by itself.
+func (m *Member) knowsTime() bool {
+	if m.Router.KnowsTime() {
+		return true
+	}
+	heard := len(m.Directory.Fleet().Nodes) == 1 || m.Host.Stats().Leaders > 0
+	for _, n := range m.Liveness.All() {
+		heard = heard || n.Boot != 0
+	}
+	if heard {
+		m.Router.TimeHeard()
+	}
+	return heard
+}
+
+func (m *Member) awaitTime() {
+	if !m.knowsTime() {
+		m.rt.After(clockPoll, m.awaitTime)
+	}
+}
+
+// Silent returns the neighbours that this node cannot hear, in order. They may be down, or it and they may have lost each other's addresses.
+func (m *Member) Silent() (nodes []keyspace.NodeID) {
+	for id, n := range m.Liveness.All() {
+		if (!n.Live || n.Boot == 0) && m.belongs(id) {
+			nodes = append(nodes, id)
+		}
+	}
+	slices.Sort(nodes)
+	return nodes
+}
+
+// Split divides the range that holds key, if it is led here; see host.Host.Split.
+func (m *Member) Split(key string, done func(error)) {
+	m.Directory.NewRangeID(func(child keyspace.RangeID, err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		m.Host.Split(key, child, done)
+	})
+}
+
+// SetState records an operator's wish that any node be drained, removed or active again.
+func (m *Member) SetState(node keyspace.NodeID, state directory.State, done func(error)) {
+	m.Directory.UpdateNode(node, func(n *directory.Node) { n.State = state }, done)
+}
+
+// Leave hands over the node's leaderships, ahead of a shutdown.
+func (m *Member) Leave(done func()) { m.Host.Leave(done) }

@@ -1,0 +1,73 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+
+	"github.com/larchkv/larch/internal/cluster/rebalancer"
+	"github.com/larchkv/larch/internal/multiraft/host"
+)
+
+// Config is what a node needs. The errors that it causes name the flags of `larch start`.
+type Config struct {
+	Dir string
+	// Listen is for peers, the Go client and gRPC, Resp for Redis clients, HTTP for the console, probes and metrics.
+	Listen, Resp, HTTP string
+	Advertise          string // where others reach Listen, if not at that address
+	Join               []string
+	Cluster            uint64 // if not zero, the only one that the node may belong to
+	Zone               string
+	Certs              string // a folder made by `larch cert node`; it turns on TLS and tokens
+	Insecure           bool   // serve off loopback without them
+
+	Host         host.Tuning // with the node's cores and memory
+	Steward      rebalancer.Tuning
+	SegmentBytes int64 // of the log; zero for the default
+
+	MarksDir      string // see datadir.MachineMarks
+	FreeBytesFile string // for tests; see cramped
+
+	Version string
+	Logger  *slog.Logger
+}
+
+// A door is one of the node's addresses.
+type door struct{ flag, addr string }
+
+func (c *Config) doors() []door {
+	return []door{{"--listen", c.Listen}, {"--resp", c.Resp}, {"--http", c.HTTP}}
+}
+
+func (c *Config) validate() error {
+	if c.Certs != "" && c.Insecure {
+		return errors.New("--certs and --insecure contradict each other: leave one out")
+	}
+	for _, d := range c.doors() {
+		host, _, err := net.SplitHostPort(d.addr)
+		if err != nil {
+			return fmt.Errorf("%s %q is not an address: write it as HOST:PORT", d.flag, d.addr)
+		}
+		if !isLoopback(host) && c.Certs == "" && !c.Insecure {
+			return fmt.Errorf("%s %s is open to the network, where anyone could read and write: "+
+				"turn on TLS and tokens with --certs (see larch cert --help), or pass --insecure", d.flag, d.addr)
+		}
+	}
+	host, port, err := net.SplitHostPort(c.Advertise)
+	if ip, _ := netip.ParseAddr(host); err != nil || host == "" || ip.IsUnspecified() || port == "0" {
+		return fmt.Errorf("other nodes cannot reach this one at %q: give its address with --advertise HOST:PORT", c.Advertise)
+	}
+	for _, addr := range c.Join {
+		if _, _, err := net.SplitHostPort(addr); err != nil {
+			return fmt.Errorf("--join %q is not an address: write it as HOST:PORT", addr)
+		}
+	}
+	return nil
+}
+
+func isLoopback(host string) bool {
+	ip, _ := netip.ParseAddr(host)
+	return host == "localhost" || ip.IsLoopback()
+}

@@ -1,0 +1,153 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/core"
+)
+
+const (
+	// The wait between rounds of asking doubles from minJoinDelay: up to maxJoinDelay until
+	// a seed has answered, and up to maxSearchDelay while a member only misses a neighbour.
+	minJoinDelay   = 50 * time.Millisecond
+	maxJoinDelay   = time.Second
+	maxSearchDelay = 10 * time.Second
+	// joinQuiet is how long a node waits to be admitted before it says so.
+	joinQuiet = 10 * time.Second
+	// hedgeDelay is how long one seed may take before the next is asked too. An old address may never answer.
+	hedgeDelay = 250 * time.Millisecond
+	// searchWidth is how many nodes a search may ask, besides the seeds.
+	searchWidth = 3
+)
+
+// join asks the nodes named by --join to admit this one, until one does or ctx
+// ends. A member asks too, while it serves: that tells the cluster of a new
+// address, and tells the member if it was removed or pointed at the wrong cluster.
+func (n *node) join(ctx context.Context) error {
+	if n.standBy != nil {
+		n.cfg.Logger.Error("waiting", "reason", n.standBy)
+		return nil
+	}
+	seeds := n.cfg.withoutSelf(n.cfg.Join)
+	if len(seeds) == 0 {
+		if n.engine.Member() == nil {
+			n.cfg.Logger.Info("waiting for larch init")
+		}
+		return nil
+	}
+	complainAt := time.Now().Add(joinQuiet)
+	for delay := minJoinDelay; ; delay = min(2*delay, maxJoinDelay) {
+		final, err := n.askSeeds(ctx, seeds)
+		if final {
+			return err
+		}
+		if time.Now().After(complainAt) && n.engine.Member() == nil {
+			n.cfg.Logger.Warn("not admitted to a cluster yet: if it is a new one, run larch init; otherwise check --join, and that the disk is mounted", "error", err)
+			complainAt = time.Now().Add(6 * joinQuiet)
+		}
+		if !sleep(ctx, delay/2+rand.N(delay/2)) {
+			return nil
+		}
+	}
+}
+
+// search runs until ctx ends. While a neighbour is silent, it exchanges addresses with a seed, and asks
+// some other node what it knows. The neighbour may have moved; or a copy of this folder may have given the cluster
+// another address, and then we hear nothing, not even of that copy, until we ask.
+func (n *node) search(ctx context.Context) {
+	const lookPeriod = 500 * time.Millisecond
+	for delay, due := lookPeriod, time.Now(); sleep(ctx, lookPeriod); {
+		m := n.engine.Member()
+		if m == nil || len(m.Silent()) == 0 {
+			delay, due = lookPeriod, time.Now()
+			continue
+		}
+		if time.Now().Before(due) {
+			continue
+		}
+		// A failure most likely means that the network is down, and the next round will do.
+		_, _ = n.askSeeds(ctx, n.cfg.withoutSelf(n.cfg.Join))
+		_, _ = n.askSeeds(ctx, n.someOthers(m))
+		delay, due = min(2*delay, maxSearchDelay), time.Now().Add(delay/2+rand.N(delay/2))
+	}
+}
+
+func (n *node) someOthers(m *core.Member) []string {
+	var addrs []string
+	for _, other := range m.Directory.Fleet().Nodes {
+		if other.ID != m.Node && other.State != directory.Removed {
+			addrs = append(addrs, other.Addr)
+		}
+	}
+	addrs = n.cfg.withoutSelf(addrs)
+	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
+	return addrs[:min(len(addrs), searchWidth)]
+}
+
+// askSeeds makes one round. One seed's refusal is final only if no other admits the node.
+func (n *node) askSeeds(ctx context.Context, seeds []string) (final bool, err error) {
+	client := n.adminClient(seeds...) // anew each round, since the certificates may have been mended
+	defer client.Close()
+	self, err := n.engine.Profile()
+	if err != nil {
+		return true, err
+	}
+	client.Pin(cmp.Or(self.Cluster, n.cfg.Cluster))
+	if err := client.FindCluster(ctx); err != nil {
+		return errors.Is(err, admin.ErrOtherCluster) || errors.Is(err, admin.ErrRefused), fmt.Errorf("cannot go by --join: %w", err)
+	}
+	type answer struct {
+		directory.Welcome
+		err error
+	}
+	answers := make(chan answer, len(seeds))
+	var refusal error
+	for unasked, open := rand.Perm(len(seeds)), 0; len(unasked)+open > 0; {
+		var hedge <-chan time.Time
+		if len(unasked) > 0 {
+			go func(seed string) {
+				welcome, err := client.Join(ctx, seed, n.profileFor(seed, self))
+				answers <- answer{welcome, err}
+			}(seeds[unasked[0]])
+			unasked, open, hedge = unasked[1:], open+1, time.After(hedgeDelay)
+		}
+		select {
+		case <-hedge:
+		case a := <-answers:
+			open, err = open-1, a.err
+			if err == nil {
+				return true, n.engine.Join(a.Welcome)
+			} else if errors.Is(err, admin.ErrRefused) {
+				refusal = err
+			}
+		}
+	}
+	return refusal != nil, cmp.Or(refusal, err)
+}
+
+// profileFor keeps the addresses that we know from a node that --join leaves out. If this folder is a copy, the
+// nodes that it remembers are its original's, and must not hear of it. Without --join, they are all the seeds there are.
+func (n *node) profileFor(asked string, self directory.Profile) directory.Profile {
+	if len(n.cfg.Join) > 0 && !slices.Contains(n.cfg.Join, asked) {
+		self.Addresses = nil
+	}
+	return self
+}
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

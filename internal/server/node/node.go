@@ -1,0 +1,295 @@
+// Package node runs one Larch process: an engine, with real sockets, disks and
+// clocks below it and the doors above.
+//
+// A node takes its ports before it touches its folder, so a start that is
+// refused changes nothing. It never founds a cluster by itself. It may be
+// killed at any moment; a stop in good order only spares the clients a delay.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/larchkv/larch/internal/base/budget"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/network/pauseguard"
+	"github.com/larchkv/larch/internal/network/peer"
+	"github.com/larchkv/larch/internal/network/transport"
+	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/clientapi"
+	"github.com/larchkv/larch/internal/server/console"
+	"github.com/larchkv/larch/internal/server/core"
+	"github.com/larchkv/larch/internal/server/problem"
+	"github.com/larchkv/larch/internal/server/reactor"
+	"github.com/larchkv/larch/internal/server/resp"
+	"github.com/larchkv/larch/internal/server/slowclient"
+	"github.com/larchkv/larch/internal/storage/datadir"
+)
+
+const (
+	// drainPeriod is how long answers in flight have to go out once the leaderships are gone.
+	drainPeriod = 300 * time.Millisecond
+	// stopTimeout bounds a stop, which a stalled disk could otherwise hold up for ever.
+	stopTimeout = 10 * time.Second
+	// answerShare divides the memory into the most that one Redis answer may take.
+	answerShare = 8
+)
+
+type node struct {
+	cfg      Config
+	runtime  *sched.System
+	metrics  *metrics
+	engine   *core.Engine
+	limits   limits
+	budget   *budget.Budget
+	problems problem.Watch
+	security
+	failpoints failpoints
+	standBy    error // see core.Config
+
+	listeners struct{ main, resp, http net.Listener }
+	pauses    struct{ main, resp *pauseguard.Listener } // they both see the same
+	port      *transport.Port
+	grpc      *grpc.Server
+	stalls    *slowclient.Watcher
+	reactor   *reactor.Reactor
+	serving   sync.WaitGroup // the reactor, until the listeners are closed
+	redis     *resp.Server
+	http      *http.Server
+	console   *console.Console
+
+	// These are set when the node becomes a member, and may be read once door is not nil.
+	network *transport.Network
+	door    atomic.Pointer[clientapi.Node]
+
+	leaving atomic.Bool
+	sample  sample
+}
+
+// run runs a node on one opening of its folder. For startAnew, see datadir.Config.
+// A copy of a running node stands by, unless it has been superseded: it had clients, so it ends with an error.
+func run(parent context.Context, cfg Config, startAnew, superseded bool) error {
+	limits, err := shareOut(openFileLimit(), cfg.Host.MemoryBytes)
+	if err != nil {
+		return err
+	}
+	ctx, end := context.WithCancelCause(parent)
+	defer end(nil)
+	n := &node{cfg: cfg, runtime: sched.NewSystem(), metrics: newMetrics(cfg.Version), limits: limits, budget: budget.New(cfg.Host.MemoryBytes - slackBytes)}
+	if err := n.secure(); err != nil {
+		return err
+	}
+	copied := n.findOriginal(ctx)
+	if copied != nil && superseded {
+		return fmt.Errorf("%w: stop one of the two", copied)
+	}
+	n.standBy = adviseCopy(copied)
+	if err := n.listen(); err != nil {
+		return err
+	}
+	n.stalls = slowclient.NewWatcher(n.budget, slowclient.DefaultPatience)
+	n.reactor = reactor.New(n.stalls)
+	defer n.reactor.Close()
+	n.redis = resp.New(resp.Config{
+		Gate: n.gate, TLS: n.doorTLS, Version: cfg.Version,
+		MaxConnections: n.limits.redis, Budget: n.budget,
+		MaxAnswerBytes: int(min(cfg.Host.MemoryBytes/answerShare, resp.DefaultMaxAnswerBytes)),
+	})
+	if err := n.open(startAnew, func() { end(errSuperseded) }); err != nil {
+		n.closeListeners()
+		return err
+	}
+	n.serve()
+	var searching sync.WaitGroup
+	searching.Go(func() { n.search(ctx) })
+	err = n.join(ctx)
+	if err != nil {
+		end(err)
+	}
+	searching.Wait()
+	if stopErr := n.stop(); stopErr != nil || parent.Err() != nil {
+		return errors.Join(err, stopErr)
+	}
+	return cmp.Or(err, context.Cause(ctx))
+}
+
+func (n *node) listen() error {
+	for i, l := range []*net.Listener{&n.listeners.main, &n.listeners.resp, &n.listeners.http} {
+		d := n.cfg.doors()[i]
+		var err error
+		if *l, err = net.Listen("tcp", d.addr); err == nil {
+			continue
+		}
+		n.closeListeners()
+		if errors.Is(err, syscall.EADDRINUSE) {
+			return fmt.Errorf("the address %s is already in use: stop the process that has it, or choose another with %s", d.addr, d.flag)
+		}
+		return fmt.Errorf("%w: choose an address of this machine with %s", err, d.flag)
+	}
+	// A command that waited in a socket for half the id window must not be dated as new.
+	// The node's own window stands in until it is a member, and knows the cluster's.
+	n.pauses.main = pauseguard.Guard(n.listeners.main, n.cfg.Host.IDWindow/2)
+	n.pauses.resp = pauseguard.Guard(n.listeners.resp, n.cfg.Host.IDWindow/2)
+	n.listeners.main, n.listeners.resp = n.pauses.main, n.pauses.resp
+	n.port = transport.Split(n.listeners.main, n.limits.port)
+	return nil
+}
+
+func (n *node) closeListeners() {
+	for _, l := range []net.Listener{n.listeners.main, n.listeners.resp, n.listeners.http} {
+		if l != nil {
+			l.Close()
+		}
+	}
+}
+
+func (n *node) open(startAnew bool, superseded func()) (err error) {
+	cfg, mux := &n.cfg, &peer.Mux{}
+	n.engine, err = core.Open(core.Config{
+		Config: datadir.Config{
+			FS: n.failpoints.disk(cfg.disk()), Dir: cfg.Dir, Marks: datadir.MachineMarks(cfg.MarksDir),
+			Runtime: n.runtime, Observer: n.failpoints.observer(n.metrics), Logger: cfg.Logger, Fatal: n.fatal, StartAnew: startAnew,
+			MemoryBytes: cfg.Host.MemoryBytes, SegmentBytes: cfg.SegmentBytes,
+			OpenFiles: n.limits.tables,
+		},
+		Addr: cfg.Advertise, Zone: cfg.Zone, Cluster: cfg.Cluster, Host: cfg.Host, Steward: cfg.Steward, Mux: mux, Budget: n.budget, CPUTime: cpuTime,
+		Connect: func(self datadir.Identity, address func(keyspace.NodeID) string) peer.Network {
+			n.network = transport.New(transport.Config{
+				Cluster: self.Cluster, Node: self.Node, Advertise: cfg.Advertise, Address: address,
+				Mux: mux, Logger: cfg.Logger, Defer: n.runtime.Defer, TLS: n.peerTLS, Budget: n.budget,
+			})
+			return n.network
+		},
+		OnMember: n.becomeMember, OnSuperseded: superseded, StandBy: n.standBy,
+	})
+	return err
+}
+
+// fatal ends the process at once: after a failed sync, nothing more may be acknowledged.
+func (n *node) fatal(err error) {
+	n.cfg.Logger.Error("stopping, since the store cannot go on; mend the cause, then start the node again", "dir", n.cfg.Dir, "error", err)
+	os.Exit(1)
+}
+
+func (n *node) becomeMember(m *core.Member) {
+	n.pauses.main.SetLimit(m.Desk.Window / 2)
+	n.pauses.resp.SetLimit(m.Desk.Window / 2)
+	if n.tokens != nil {
+		n.tokens.follow(m)
+	}
+	n.network.Start(n.port)
+	n.reactor.Open(m.Workers, &m.Beat.Beat)
+	date := func() (born time.Duration, sure bool) {
+		now := m.Clock.Now()
+		lag, sure := n.pauses.resp.Lag()
+		return now - lag, sure
+	}
+	// The Redis port need not be sure, since it asks its connection afterwards.
+	n.redis.Open(resp.Node{Router: m.Router, Date: func() time.Duration { born, _ := date(); return born }})
+	n.watchProblems(m)
+	n.metrics.registry.MustRegister(gauges{n, m})
+	n.door.Store(&clientapi.Node{
+		Cluster: m.Cluster, ID: m.Node, Host: m.Host, Runtime: n.runtime, Beat: m.Beat,
+		Router: m.Router, Directory: m.Directory.Cache, Desk: m.Desk, Date: date,
+	})
+	n.cfg.Logger.Info("member of a cluster", "cluster", fmt.Sprintf("%x", m.Cluster), "node", m.Node)
+}
+
+// serve opens the doors. Each server runs until stop closes it.
+func (n *node) serve() {
+	options, authorize := n.grpcGuard()
+	n.grpc = grpc.NewServer(options...)
+	clientapi.Register(n.grpc, clientapi.Config{Node: n.door.Load, Authorize: authorize})
+	admin.Register(n.grpc, admin.Node{
+		Engine: n.engine, Resp: n.advertised(n.listeners.resp), HTTP: n.advertised(n.listeners.http), Problems: &n.problems,
+		Ready: func() bool { return n.unready() == nil }, Pulse: console.NewMeter(n.runtime, n.metrics.latencies).Pulse,
+		Session: sessionOf, SureOfTokens: n.tokens.sure,
+	})
+	n.console = console.New(console.Config{
+		Member: n.engine.Member, Connect: func() *admin.Client { return n.adminClient(n.cfg.Advertise) }, Version: n.cfg.Version,
+	})
+	n.http = n.newHTTPServer()
+	streams := &clientapi.Streams{Node: n.door.Load, TLS: n.doorTLS, Authorize: n.streamGuard(), Budget: n.budget}
+	n.serving.Go(func() { n.reactor.Serve(n.port.Streams(), streams.Accept) })
+	n.serving.Go(func() { n.reactor.Serve(n.listeners.resp, n.redis.Accept) })
+	go n.grpc.Serve(clientapi.Meter(n.port.GRPC(), n.budget, n.stalls))
+	go n.serveHTTP()
+	n.cfg.Logger.Info("started", "version", n.cfg.Version, "dir", n.cfg.Dir, "listen", n.cfg.Listen,
+		"resp", n.cfg.Resp, "http", n.cfg.HTTP, "tls", n.ring != nil, "cores", n.cfg.Host.Cores, "memory_mib", n.cfg.Host.MemoryBytes>>20,
+		"max_redis_connections", n.limits.redis, "max_grpc_connections", n.limits.port.Clients)
+}
+
+// advertised returns where others can reach a listener.
+func (n *node) advertised(l net.Listener) string {
+	addr := l.Addr().(*net.TCPAddr)
+	if !addr.IP.IsUnspecified() {
+		return addr.String()
+	}
+	host, _, _ := net.SplitHostPort(n.cfg.Advertise)
+	return net.JoinHostPort(host, fmt.Sprint(addr.Port))
+}
+
+// unready says why the node should be sent no commands, and no other node be restarted yet, if that is so.
+func (n *node) unready() error {
+	m := n.engine.Member()
+	switch {
+	case n.door.Load() == nil:
+		return n.engine.Absence()
+	case n.leaving.Load():
+		return errors.New("this node is shutting down")
+	case m == nil || !m.Ready():
+		return errors.New("this node has not yet heard from its cluster's directory")
+	}
+	return m.Readiness.Obstacle()
+}
+
+func (n *node) stop() error {
+	n.leaving.Store(true)
+	stopped := make(chan error, 1)
+	go func() {
+		n.handOver()
+		n.closeDoors()
+		n.runtime.Stop()
+		stopped <- n.engine.Close()
+	}()
+	select {
+	case err := <-stopped:
+		n.cfg.Logger.Info("stopped")
+		return err
+	case <-time.After(stopTimeout):
+		return fmt.Errorf("the node did not stop within %v: check its disk; the next start will recover", stopTimeout)
+	}
+}
+
+func (n *node) handOver() {
+	if m := n.engine.Member(); m != nil {
+		var left sync.WaitGroup
+		left.Add(1)
+		m.Leave(left.Done)
+		left.Wait()
+		time.Sleep(drainPeriod)
+	}
+}
+
+func (n *node) closeDoors() {
+	n.grpc.Stop()
+	n.http.Close()
+	n.console.Close()
+	n.closeListeners()
+	n.serving.Wait()
+	if n.door.Load() != nil {
+		n.network.Close()
+	}
+}

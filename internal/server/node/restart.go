@@ -1,0 +1,116 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/storage/datadir"
+)
+
+// maxSupersessions is more than a chain of moves explains. Two copies that run at once would go on for ever.
+const maxSupersessions = 3
+
+var errSuperseded = errors.New("another copy of this node's folder has run since this one did")
+
+// Run runs a node until ctx ends, or until it turns out to be unwelcome in its cluster.
+// If its folder proves to be an old copy, or corrupt, it starts again without trusting that.
+func Run(ctx context.Context, cfg Config) error {
+	cfg.Advertise = cmp.Or(cfg.Advertise, cfg.Listen)
+	if err := cfg.validate(); err != nil {
+		return err
+	}
+	for superseded, startAnew := 0, false; ctx.Err() == nil; {
+		switch err := run(ctx, cfg, startAnew, superseded > 0); {
+		case errors.Is(err, errSuperseded) && superseded < maxSupersessions:
+			cfg.Logger.Warn("starting again, to catch up before voting", "reason", err)
+			superseded, startAnew = superseded+1, false
+		case errors.Is(err, errSuperseded):
+			return fmt.Errorf("%w, and seems to be running still: stop one of the two", err)
+		case errors.Is(err, datadir.ErrCorrupt) && !startAnew:
+			if err := awaitSpared(ctx, cfg, err); err != nil {
+				return err
+			}
+			startAnew = true
+		default:
+			return err
+		}
+	}
+	return nil
+}
+
+// awaitSpared waits until every range has a leader without this node, which shows that
+// all that its corrupt store holds can be copied again. Whatever corrupted it may have
+// done the same to others, and then what is still readable here could be all that is left.
+func awaitSpared(ctx context.Context, cfg Config, corruption error) error {
+	const complaintPeriod = 30 * time.Second
+	cluster, known, err := directory.SavedNodes(datadir.Folder{FS: vfs.Default, Dir: cfg.Dir, Logger: cfg.Logger})
+	if err != nil {
+		return errors.Join(corruption, err)
+	}
+	others := slices.Clone(cfg.Join)
+	for _, n := range known {
+		others = append(others, n.Addr)
+	}
+	if others = cfg.withoutSelf(others); len(others) == 0 {
+		return fmt.Errorf("%w; no other node is known from which to rebuild it, so it has been left as it is", corruption)
+	}
+	var s security
+	if s.ring, err = cfg.openCerts(); err != nil {
+		return err
+	}
+	stop, err := s.excuse(cfg.Listen)
+	if err != nil {
+		return errors.Join(corruption, err)
+	}
+	defer stop()
+	client := s.adminClient(others...)
+	defer client.Close()
+	client.Pin(cmp.Or(cluster, cfg.Cluster))
+	cfg.Logger.Error("the data will be set aside and rebuilt, once every range is served without this node", "error", corruption)
+	for {
+		attempt, cancel := context.WithTimeout(ctx, complaintPeriod)
+		err := client.AwaitAvailable(attempt, 1)
+		cancel()
+		if err == nil || ctx.Err() != nil {
+			return nil
+		}
+		if errors.Is(err, admin.ErrOtherCluster) {
+			return errors.Join(corruption, err)
+		}
+		cfg.Logger.Error("the store is corrupt, and is left as it is while the cluster cannot do without it; see larch status", "obstacle", err)
+	}
+}
+
+// excuse answers every call at the node's address with the news that its store is corrupt, so that larch status can tell.
+func (s *security) excuse(addr string) (stop func(), err error) {
+	l, err := net.Listen("tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	options := []grpc.ServerOption{grpc.UnknownServiceHandler(admin.AnswerCorrupt)}
+	if s.ring != nil {
+		options = append(options, grpc.Creds(credentials.NewTLS(s.ring.Door())))
+	}
+	server := grpc.NewServer(options...)
+	go server.Serve(l)
+	return func() {
+		server.Stop()
+		l.Close() // in case Serve has yet to begin
+	}, nil
+}
+
+func (c *Config) withoutSelf(addrs []string) []string {
+	addrs = slices.Compact(slices.Sorted(slices.Values(addrs)))
+	return slices.DeleteFunc(addrs, func(addr string) bool { return addr == c.Advertise || addr == c.Listen })
+}

@@ -1,0 +1,210 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
+	grpcpeer "google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/network/certs"
+	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/admin/adminpb"
+	"github.com/larchkv/larch/internal/server/auth"
+	"github.com/larchkv/larch/internal/server/clientapi"
+	"github.com/larchkv/larch/internal/server/core"
+)
+
+// reloadPeriod is how often the folder of certificates is read again.
+const reloadPeriod = 2 * time.Second
+
+// security is what guards a node's doors. In a node without --certs every field is zero, and all is open.
+type security struct {
+	ring    *certs.Ring
+	gate    *auth.Gate
+	doorTLS *tls.Config
+	peerTLS func() *tls.Config
+	tokens  *tokens
+}
+
+// openCerts returns nil for a node without certificates.
+func (c *Config) openCerts() (*certs.Ring, error) {
+	if c.Certs == "" {
+		return nil, nil
+	}
+	host, _, _ := net.SplitHostPort(c.Advertise)
+	return certs.Open(c.Certs, host)
+}
+
+// secure loads the node's certificates, if it has any, and keeps them fresh.
+func (n *node) secure() (err error) {
+	s := &n.security
+	if s.ring, err = n.cfg.openCerts(); s.ring == nil || err != nil {
+		return err
+	}
+	s.tokens = &tokens{runtime: n.runtime}
+	s.gate, s.doorTLS, s.peerTLS = &auth.Gate{Record: s.tokens.record, Sure: s.tokens.sure}, s.ring.Door(), s.ring.Peer
+	n.metrics.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "larch_certificate_expiry_timestamp_seconds", Help: "When this node's certificate runs out.",
+	}, func() float64 { return float64(s.ring.Expires().Unix()) }))
+
+	failures := 0
+	sched.Every(n.runtime, reloadPeriod, func() {
+		changed, err := s.ring.Reload()
+		if failures++; err == nil {
+			failures = 0
+		} else if failures == 2 { // one may be a renewal caught half way
+			n.cfg.Logger.Warn("keeping the certificates in use, since the new ones would not work", "error", err)
+		}
+		if changed {
+			n.cfg.Logger.Info("reloaded the certificates", "expires", s.ring.Expires())
+		}
+	})
+	return nil
+}
+
+// adminClient returns a client that speaks as this node.
+func (s *security) adminClient(seeds ...string) *admin.Client {
+	if s.ring == nil {
+		return admin.NewClient(seeds)
+	}
+	return admin.NewClient(seeds, admin.Credentials(s.ring.Peer(), "")...)
+}
+
+// roleFor returns the role that a gRPC method needs. Data calls are then judged command by command.
+func roleFor(method string) auth.Role {
+	switch {
+	case strings.HasPrefix(method, "/larch.v1.Larch/"), strings.HasPrefix(method, "/grpc.reflection."):
+		return auth.Read
+	case strings.HasPrefix(method, "/"+adminpb.Admin_ServiceDesc.ServiceName+"/") &&
+		method != adminpb.Admin_Pledge_FullMethodName && method != adminpb.Admin_Found_FullMethodName:
+		return auth.Admin
+	}
+	return auth.Node
+}
+
+type sessionKey struct{}
+
+// sessionOf returns who makes a gRPC call. It is nobody in a node without certificates.
+func sessionOf(ctx context.Context) auth.Session {
+	session, _ := ctx.Value(sessionKey{}).(auth.Session)
+	return session
+}
+
+// grpcGuard returns what a gRPC server, and the data service on it, need to keep strangers out.
+func (n *node) grpcGuard() ([]grpc.ServerOption, func(context.Context) (clientapi.Permit, error)) {
+	if n.gate == nil {
+		return clientapi.ServerOptions(nil), nil
+	}
+	// A tap sees a call's headers before anything is spent on its body; an interceptor does not.
+	return append(clientapi.ServerOptions(n.admitCall), clientapi.Creds(credentials.NewTLS(n.doorTLS))), func(ctx context.Context) (clientapi.Permit, error) {
+		return permit(sessionOf(ctx)), nil
+	}
+}
+
+// streamGuard is grpcGuard for the Go client's streams.
+func (s *security) streamGuard() func(*tls.ConnectionState, string) (clientapi.Permit, error) {
+	if s.gate == nil {
+		return nil
+	}
+	return func(state *tls.ConnectionState, token string) (clientapi.Permit, error) {
+		session, grant, err := s.login(state, token)
+		if err != nil {
+			return nil, err
+		}
+		return permit(session), grant.Require(auth.Read)
+	}
+}
+
+func (s *security) login(state *tls.ConnectionState, token string) (session auth.Session, grant auth.Grant, err error) {
+	if session, err = s.gate.Login(state, token); err == nil {
+		grant, err = session.Grant()
+	}
+	return session, grant, err
+}
+
+func (n *node) admitCall(ctx context.Context, call *tap.Info) (context.Context, error) {
+	var state tls.ConnectionState
+	if p, ok := grpcpeer.FromContext(ctx); ok {
+		info, _ := p.AuthInfo.(credentials.TLSInfo)
+		state = info.State
+	}
+	session, grant, err := n.login(&state, tokenIn(call.Header))
+	if errors.Is(err, auth.ErrUnsure) {
+		if n.door.Load() == nil {
+			err = core.ErrNotMember
+		}
+		return ctx, status.Error(codes.Aborted, "TRYAGAIN "+err.Error())
+	}
+	if err != nil {
+		return ctx, status.Error(codes.Unauthenticated, "NOAUTH "+err.Error())
+	}
+	if err := grant.Require(roleFor(call.FullMethodName)); err != nil {
+		return ctx, status.Error(codes.PermissionDenied, "NOPERM "+err.Error())
+	}
+	return context.WithValue(ctx, sessionKey{}, session), nil
+}
+
+func tokenIn(header metadata.MD) string {
+	if values := header.Get("authorization"); len(values) > 0 {
+		return strings.TrimPrefix(values[0], "Bearer ")
+	}
+	return ""
+}
+
+// permit asks the session afresh for each request, so that a revocation reaches open streams.
+func permit(session auth.Session) clientapi.Permit {
+	return func(q *command.Request) (command.Status, string) {
+		grant, err := session.Grant()
+		if err != nil {
+			return auth.StatusOf(err), err.Error()
+		}
+		if err := grant.PermitRequest(q); err != nil {
+			return command.Forbidden, err.Error()
+		}
+		return command.Done, ""
+	}
+}
+
+// guardHTTP leaves the probes open, shows metrics to any token, and keeps all else for admins.
+// A browser gives its token as the password of basic authentication.
+func (s *security) guardHTTP(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		needs := auth.Admin
+		switch r.URL.Path {
+		case "/healthz", "/readyz", "/servingz":
+			next.ServeHTTP(w, r)
+			return
+		case "/metrics":
+			needs = auth.Read
+		}
+		_, token, basic := r.BasicAuth()
+		if !basic {
+			token = strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
+		}
+		_, grant, err := s.login(r.TLS, token)
+		if errors.Is(err, auth.ErrUnsure) {
+			http.Error(w, "TRYAGAIN "+err.Error(), http.StatusServiceUnavailable)
+		} else if err != nil {
+			w.Header().Set("WWW-Authenticate", `Basic realm="Larch: give a token as the password"`)
+			http.Error(w, "NOAUTH "+err.Error(), http.StatusUnauthorized)
+		} else if err := grant.Require(needs); err != nil {
+			http.Error(w, "NOPERM "+err.Error(), http.StatusForbidden)
+		} else {
+			next.ServeHTTP(w, r)
+		}
+	})
+}

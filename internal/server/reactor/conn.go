@@ -1,0 +1,136 @@
+package reactor
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/network/poller"
+	"github.com/larchkv/larch/internal/server/slowclient"
+)
+
+const (
+	// A turn reads at most readBytes from the socket, even if they complete no request, and writes at most twice writeBytes.
+	readBytes, writeBytes = 64 << 10, 128 << 10
+	// keptBytes is the largest buffer for replies that is used again.
+	keptBytes = 8 << 10
+)
+
+// errUnasked ends a connection whose client has TLS answer it, as a change of keys does, and does not read. No budget counts those answers.
+var errUnasked = errors.New("reading the connection left more to write")
+
+// Conn is one client's connection.
+type Conn struct {
+	Socket *poller.Conn
+	// Stream is the Socket, unless Greet has put TLS over it. After that it never waits.
+	Stream net.Conn
+	// Any goroutine may HangUp, which ends the Context, or Wake the connection for a turn. Neither waits.
+	Context context.Context
+	HangUp  context.CancelFunc
+	*sched.Serial
+
+	mu               sync.Mutex // held for a turn
+	protocol         Protocol
+	open             bool   // it has turns
+	reading, writing bool   // it waits for the socket
+	replies          []byte // the latest
+	written          int    // of those
+}
+
+func newConn(ctx context.Context, socket net.Conn, workers sched.Pool) *Conn {
+	c := &Conn{Socket: poller.NewConn(socket)}
+	c.Stream, c.Serial = c.Socket, sched.NewSerial(workers, c.turn)
+	c.Context, c.HangUp = context.WithCancel(ctx)
+	return c
+}
+
+func (c *Conn) watch(p *poller.Poller) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	err := p.Watch(c.Socket, c)
+	c.open = err == nil
+	return err
+}
+
+func (c *Conn) turn() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.open {
+		return
+	}
+	err := c.write()
+	if err == nil {
+		err = c.read()
+	}
+	c.reading = err == poller.ErrNotReady
+	switch err {
+	case nil, poller.ErrNotReady:
+	case poller.ErrTurnOver:
+		c.Wake()
+	default:
+		c.open = false
+		c.HangUp()
+	}
+}
+
+func (c *Conn) read() error {
+	unsent := c.Socket.Unsent()
+	c.Socket.Allow(readBytes)
+	err := c.protocol.Read()
+	if c.Socket.Unsent() > unsent {
+		return errUnasked
+	}
+	return err
+}
+
+// write sends the replies that have gathered, once the socket has taken the last.
+func (c *Conn) write() error {
+	if err := c.writeSome(); err != nil || c.writing {
+		return err
+	}
+	c.replies, c.written, c.writing = c.protocol.Replies(c.replies[:0]), 0, true
+	return c.writeSome()
+}
+
+func (c *Conn) writeSome() error {
+	if done, err := c.Socket.Flush(); !done || !c.writing {
+		return err
+	}
+	if rest := c.replies[c.written:]; len(rest) > 0 {
+		n, err := c.Stream.Write(rest[:min(len(rest), writeBytes)])
+		c.written += n
+		if err != nil || c.Socket.Unsent() > 0 {
+			return err
+		}
+	}
+	c.writing = c.written < len(c.replies)
+	if c.writing {
+		c.Wake()
+		return nil
+	}
+	if cap(c.replies) > keptBytes {
+		c.replies = nil
+	}
+	c.protocol.Sent()
+	return nil
+}
+
+func (c *Conn) look() (_ slowclient.Debt, moved uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.open {
+		return slowclient.None, 0
+	}
+	return c.protocol.Debt(c.reading, c.writing), c.Socket.Moved()
+}
+
+func (c *Conn) close() {
+	c.HangUp()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.open = false
+	c.protocol.Close()
+	c.Socket.Close()
+}

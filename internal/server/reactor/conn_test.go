@@ -1,0 +1,70 @@
+package reactor
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/harness/sim/world"
+	"github.com/larchkv/larch/internal/network/poller"
+)
+
+// socket has what has arrived for a connection, and takes all that is written to it.
+type socket struct {
+	net.Conn
+	arrived, written bytes.Buffer
+}
+
+func (s *socket) Read(b []byte) (int, error) {
+	if s.arrived.Len() == 0 {
+		return 0, poller.ErrNotReady
+	}
+	return s.arrived.Read(b)
+}
+
+func (s *socket) Write(b []byte) (int, error) { return s.written.Write(b) }
+
+// greedy reads for as long as it can, a byte at a time, as TLS can be made to.
+type greedy struct {
+	Protocol
+	conn    *Conn
+	replies []byte
+	unsent  int
+}
+
+func (g *greedy) Read() error {
+	_, err := io.Copy(io.Discard, iotest.OneByteReader(g.conn.Stream))
+	return err
+}
+
+func (g *greedy) Replies([]byte) (replies []byte) {
+	replies, g.replies = g.replies, nil
+	g.unsent += len(replies)
+	return replies
+}
+
+func (g *greedy) Sent() { g.unsent = 0 }
+
+func TestALargeRequestAndALargeReplyTakeSeveralTurns(t *testing.T) {
+	w, sock := world.New(1, nil), new(socket)
+	defer w.Close()
+	workers, reply := w.Spawn(0).MainPool("step", 1), bytes.Repeat([]byte("0123456789"), writeBytes)
+	sock.arrived.Write(make([]byte, 4*readBytes))
+	c := newConn(t.Context(), sock, workers)
+	protocol := &greedy{conn: c, replies: bytes.Clone(reply)}
+	c.protocol, c.open = protocol, true
+	c.Wake()
+	workers.Submit(sched.Func(func() {
+		if sock.arrived.Len() < 3*readBytes || sock.written.Len() > 2*writeBytes || sock.written.Len() > 0 && protocol.unsent == 0 {
+			t.Errorf("one turn left only %d bytes, wrote %d, and called %d unsent", sock.arrived.Len(), sock.written.Len(), protocol.unsent)
+		}
+	}))
+	w.Run(time.Second)
+	if sock.arrived.Len() > 0 || !bytes.Equal(sock.written.Bytes(), reply) || protocol.unsent > 0 || c.Context.Err() != nil {
+		t.Error("the rest was not read and written")
+	}
+}

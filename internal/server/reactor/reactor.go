@@ -1,0 +1,107 @@
+// Package reactor serves clients' connections in turns, on a node's main pool.
+//
+// A connection has a turn at the beginning of a round if its socket is ready, and whenever its Protocol asks for one.
+// In a turn it writes the replies that are ready, and then serves what it can read. It never waits: while it has no
+// memory for more it does not read, and TCP holds the client back. The Go client's streams and the Redis port are Protocols.
+package reactor
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/network/pace"
+	"github.com/larchkv/larch/internal/network/poller"
+	"github.com/larchkv/larch/internal/server/slowclient"
+)
+
+// greetingTimeout keeps a client that never finishes its handshake from holding a connection.
+const greetingTimeout = 10 * time.Second
+
+// Protocol is what is spoken on one connection. Its methods are never called at the same time, and only Greet may wait.
+type Protocol interface {
+	// Greet does the handshake, and reports whether the client is welcome.
+	Greet() bool
+	// Read serves requests until it must stop. It returns nil if it will Wake the connection when it can go on, and
+	// poller.ErrTurnOver if it could go on at once. Otherwise it returns the Stream's error, or any other to hang up.
+	Read() error
+	// Replies returns those that are ready. It may keep the buffer, or build them in it. Sent follows before the next call.
+	Replies(buffer []byte) []byte
+	// Sent says that the socket has taken those.
+	Sent()
+	// Debt says what the client is waited for, given whether the connection can neither read nor write for want of it.
+	Debt(reading, writing bool) slowclient.Debt
+	// Close gives back the connection's memory. It is called last, even if the client was not welcome.
+	Close()
+}
+
+// Reactor serves all of a node's connections.
+type Reactor struct {
+	stalls *slowclient.Watcher
+	poller *poller.Poller
+	rounds atomic.Pointer[rounds]
+}
+
+type rounds struct {
+	workers sched.Pool
+	beat    *pace.Beat
+}
+
+// goroutines stands in for the main pool, which a node lacks until it has joined a cluster.
+type goroutines struct{}
+
+func (goroutines) Submit(t sched.Task) { go t.Run() }
+
+// New returns a Reactor that knows no rounds until Open.
+func New(stalls *slowclient.Watcher) *Reactor {
+	r := &Reactor{stalls: stalls}
+	r.Open(goroutines{}, new(pace.Beat))
+	r.poller = poller.New(func(w sched.Waker) { r.rounds.Load().beat.Next(w) })
+	return r
+}
+
+// Open has turns run on a node's main pool, and sockets looked at on its beat.
+func (r *Reactor) Open(workers sched.Pool, beat *pace.Beat) { r.rounds.Store(&rounds{workers, beat}) }
+
+// Submit implements sched.Pool.
+func (r *Reactor) Submit(t sched.Task) { r.rounds.Load().workers.Submit(t) }
+
+// Close follows the return of every Serve.
+func (r *Reactor) Close() { r.poller.Close() }
+
+// Serve accepts connections until l fails, and then ends them all. accept must not wait, and returns nil to turn a client away.
+func (r *Reactor) Serve(l net.Listener, accept func(*Conn) Protocol) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, stop := context.WithCancel(context.Background())
+	defer stop()
+	for {
+		socket, err := l.Accept()
+		if err != nil {
+			return
+		}
+		c := newConn(ctx, socket, r)
+		if c.protocol = accept(c); c.protocol != nil {
+			running.Go(func() { r.serve(c) })
+		} else {
+			c.HangUp()
+			socket.Close()
+		}
+	}
+}
+
+// serve returns when c has been hung up.
+func (r *Reactor) serve(c *Conn) {
+	defer c.close()
+	context.AfterFunc(c.Context, func() { c.Socket.Conn.Close() }) // in case it is still being greeted
+	c.Socket.SetDeadline(time.Now().Add(greetingTimeout))
+	if !c.protocol.Greet() || c.Socket.SetDeadline(time.Time{}) != nil || c.watch(r.poller) != nil {
+		return
+	}
+	defer r.stalls.Watch(c.Socket, c.look, c.HangUp)()
+	c.Wake()
+	<-c.Context.Done()
+}

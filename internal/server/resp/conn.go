@@ -1,0 +1,209 @@
+package resp
+
+import (
+	"crypto/tls"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/network/poller"
+	"github.com/larchkv/larch/internal/server/auth"
+	"github.com/larchkv/larch/internal/server/reactor"
+	"github.com/larchkv/larch/internal/server/slowclient"
+)
+
+const (
+	// turnParts are taken in before the node's other work has a turn.
+	turnParts     = 256
+	resubmitDelay = 50 * time.Millisecond
+	// lingerTime lets a client finish sending, so that a reset does not destroy our last reply.
+	lingerTime = time.Second
+)
+
+// conn is the reactor.Protocol of one client.
+type conn struct {
+	*reactor.Conn
+	server *Server
+	inbox  inbox
+	session
+	input
+
+	next      *task // waits for room in the pipeline
+	lingering bool  // it has quit, and has been sent all its replies
+	pipeline  pipeline
+	loader    loader
+	resendAt  time.Time // when the pipeline's calls that are to go again will, if it has any
+
+	out           []byte // replies that the reactor has yet to take
+	owed, writing debt   // for those, and for the ones that it has
+
+	settled []*lane // swapped with the inbox's
+	calls   []*command.Call
+	widest  int // the most lanes that those, and the pipeline, have grown for
+}
+
+// inbox is where answers land, from any goroutine.
+type inbox struct {
+	mu     sync.Mutex
+	lanes  []*lane
+	flying int    // calls that have yet to land
+	landed func() // is called under the lock after each
+}
+
+func (in *inbox) put(l *lane) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.lanes, in.flying = append(in.lanes, l), in.flying-1
+	in.landed()
+}
+
+// Greet sets up TLS, and lets the client in if the gate is open or its certificate is enough.
+func (c *conn) Greet() bool {
+	cfg := &c.server.cfg
+	var state tls.ConnectionState
+	if cfg.TLS != nil {
+		secured := tls.Server(c.Socket, cfg.TLS)
+		err := secured.Handshake()
+		if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
+			c.next, c.quitting = c.newTask().refuse("ERR this port needs TLS; with redis-cli, add --tls --cacert ca.crt"), true
+			return true
+		} else if err != nil {
+			return false
+		}
+		c.Stream, state = secured, secured.ConnectionState()
+	}
+	c.login, _ = cfg.Gate.Login(&state, "")
+	return true
+}
+
+// Read goes on while the socket takes no replies, since many clients send a whole pipeline before they read any of it.
+func (c *conn) Read() error {
+	before := len(c.out)
+	c.collect()
+	err := c.admit()
+	c.collect()
+	c.submit()
+	if p := &c.pipeline; len(p.lanes) > 0 {
+		c.widest = max(c.widest, len(p.lanes))
+	} else if c.widest > turnParts { // no budget counts these, and they never shrink
+		c.widest, p.lanes, p.ready, c.calls, c.settled, c.inbox.lanes = 0, map[string]*lane{}, nil, nil, nil, nil
+	}
+	if len(c.out) > before {
+		c.Wake() // to write those, or to use the room that they have left
+	}
+	return err
+}
+
+// admit puts commands in the pipeline, for as long as it has room.
+func (c *conn) admit() (err error) {
+	for parts := 0; parts < turnParts; {
+		switch {
+		case c.next != nil && !c.pipeline.admit(c.next):
+			return nil
+		case c.next != nil:
+			c.next, parts = nil, parts+max(len(c.next.parts), 1)
+		case c.quitting:
+			return c.linger()
+		default:
+			if c.next, err = c.parse(); c.next == nil && !c.quitting {
+				return err
+			}
+		}
+	}
+	return poller.ErrTurnOver
+}
+
+// linger ends a connection once it has had its replies. The client may still be sending.
+func (c *conn) linger() error {
+	if !c.pipeline.idle() {
+		return nil
+	}
+	if !c.lingering {
+		c.lingering = true
+		c.Stream.(interface{ CloseWrite() error }).CloseWrite()
+		time.AfterFunc(lingerTime, c.HangUp)
+	}
+	if _, err := io.Copy(io.Discard, c.Socket); err != nil {
+		return err
+	}
+	return io.EOF
+}
+
+// collect takes in answers, and encodes the replies that are due.
+func (c *conn) collect() {
+	c.inbox.mu.Lock()
+	c.settled, c.inbox.lanes = c.inbox.lanes, c.settled[:0]
+	c.inbox.mu.Unlock()
+	for _, l := range c.settled {
+		c.pipeline.settle(l)
+	}
+	clear(c.settled)
+	for c.pipeline.answerable() {
+		c.out = c.pipeline.answer(c.out, &c.owed)
+	}
+}
+
+// submit sends the calls that may now go.
+func (c *conn) submit() {
+	p, calls := &c.pipeline, c.calls[:0]
+	switch {
+	case len(p.again) == 0:
+	case c.resendAt.IsZero():
+		c.resendAt = time.Now().Add(resubmitDelay)
+		time.AfterFunc(resubmitDelay, c.Wake)
+	case time.Since(c.resendAt) >= 0:
+		c.resendAt, calls = time.Time{}, p.redispatch(calls)
+	}
+	p.makeRoom()
+	c.calls = p.dispatch(calls, c.loader.patient(&c.server.loaders, p.parts))
+	if len(c.calls) == 0 {
+		return
+	}
+	c.inbox.mu.Lock()
+	c.inbox.flying += len(c.calls)
+	c.inbox.mu.Unlock()
+	c.server.node.Load().Router.Submit(slices.DeleteFunc(c.calls, c.gathers))
+	clear(c.calls)
+}
+
+// Replies implements reactor.Protocol.
+func (c *conn) Replies(buffer []byte) (replies []byte) {
+	c.collect()
+	replies, c.out, c.writing, c.owed = c.out, buffer, c.owed, debt{}
+	return replies
+}
+
+// Sent implements reactor.Protocol.
+func (c *conn) Sent() { c.pipeline.settleDebt(c.writing) }
+
+// Debt implements reactor.Protocol. It also ends a connection that has not logged in by now.
+func (c *conn) Debt(reading, writing bool) slowclient.Debt {
+	if c.login == (auth.Session{}) && time.Since(c.opened) > c.server.cfg.Patience {
+		c.HangUp()
+	}
+	switch p, unfinished := &c.pipeline, reading && c.parser.midCommand(); {
+	case unfinished && c.claimed, writing && (p.request != nil || p.reply != nil):
+		return slowclient.Shared
+	case unfinished, writing:
+		return slowclient.Private
+	}
+	return slowclient.None
+}
+
+// Close gives back the connection's memory, once no call is out.
+func (c *conn) Close() {
+	c.server.connections.Add(-1)
+	c.loader.count(&c.server.loaders, false)
+	c.inbox.mu.Lock()
+	defer c.inbox.mu.Unlock()
+	c.inbox.landed = func() {
+		if c.inbox.flying == 0 {
+			c.pipeline.releaseClaims()
+			c.pipeline.account.Close()
+		}
+	}
+	c.inbox.landed()
+}

@@ -1,0 +1,95 @@
+package resp
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/larchkv/larch/internal/routing/router"
+	"github.com/larchkv/larch/internal/server/auth"
+)
+
+const (
+	notJoined      = tryAgain + "this node is not part of a cluster yet: run larch init, or start it with --join"
+	noTransactions = "ERR Larch has no transactions; send these commands in a plain pipeline"
+)
+
+func (c *conn) newTask() *task {
+	t := spareTasks.Get().(*task)
+	t.born, t.resp3 = c.born, c.resp3
+	return t
+}
+
+// execute fills in a command's task.
+func (c *conn) execute(t *task, name string, args []string) *task {
+	switch v := findVerb(name); {
+	case v == nil && (strings.EqualFold(name, "POST") || strings.EqualFold(name, "Host:")):
+		// A web page is trying to smuggle commands to us in the body of a request.
+		c.quitting = true
+		t.refuse(protocolError("this is the Redis port, not the HTTP port").Error())
+	case !c.joined: // so it knows no tokens either
+		t.refuse(notJoined)
+	case c.denied == auth.ErrUnsure && (v == nil || !v.open):
+		t.refuse(unsure)
+	case v == nil:
+		t.refuse(c.unknown(name))
+	case c.denied != nil && !v.open && c.login != (auth.Session{}):
+		t.refuse(revoked + c.denied.Error() + "; send another with AUTH")
+	case c.denied != nil && !v.open:
+		t.refuse("NOAUTH " + c.denied.Error() + "; send it with AUTH")
+	case len(args) < v.min || len(args) > v.max:
+		t.refuse(fmt.Sprintf("ERR wrong number of arguments for '%s' command; %s", strings.ToLower(name), v.help(name)))
+	case v.local != nil:
+		var err error
+		if t.text, err = v.local(c, args); err == errSyntax {
+			t.refuse("ERR syntax error; " + v.help(name))
+		} else if err != nil {
+			t.refuse(err.Error())
+		}
+	case c.inMulti:
+		t.refuse(noTransactions)
+	default:
+		if problem := c.prepare(t, v, name, args); problem != "" {
+			t.refuse(problem)
+		} else if p := &t.parts[0]; isListing(p.command.Op) {
+			p.command.M = int64(router.FirstRoom(c.server.node.Load().Router, p.key, &p.command, firstListingBytes, c.pipeline.maxAnswer))
+		}
+	}
+	return t
+}
+
+func (v *verb) help(name string) string { return "usage: " + strings.ToUpper(name) + " " + v.usage }
+
+// unknown explains a verb that is not in the table. Clients send a transaction
+// in one go, without waiting to hear that MULTI failed, so the commands that
+// came with it are refused too rather than run one by one.
+func (c *conn) unknown(name string) string {
+	switch strings.ToUpper(name) {
+	case "MULTI":
+		c.inMulti = true
+		return noTransactions
+	case "EXEC", "DISCARD":
+		c.inMulti = false
+		return noTransactions
+	}
+	return fmt.Sprintf("ERR unknown command '%.32s'; COMMAND lists those that Larch has", name)
+}
+
+// prepare gives t its parts, or says what is wrong with any of them.
+func (c *conn) prepare(t *task, v *verb, name string, args []string) (problem string) {
+	t.render = v.render
+	if err := v.parse(t, args); err == errSyntax {
+		return "ERR syntax error; " + v.help(name)
+	} else if err != nil {
+		return "ERR " + err.Error()
+	}
+	for i := range t.parts {
+		p := &t.parts[i]
+		if err := p.command.Validate(p.key); err != nil {
+			return "ERR " + err.Error()
+		}
+		if err := c.grant.Permit(p.key, &p.command); err != nil {
+			return "NOPERM " + err.Error()
+		}
+	}
+	return ""
+}

@@ -1,0 +1,207 @@
+package resp
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/budget"
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/server/auth"
+)
+
+func TestGarbageGetsAnErrorAndAClose(t *testing.T) {
+	s := serve(t, new(fake), Config{})
+	for _, garbage := range []string{
+		"*1\r\n$-5\r\n", "*1\r\n$9999999999999\r\n", "*99999999999\r\n", "*-1\r\n", "*\r\n", "*1\r\n+x\r\n", "*1\r\n$1\r\nxyz\r\n",
+		"*" + strings.Repeat("0", 100), "$5 hello\r\n", "GET \"a\r\n", strings.Repeat("x", 1<<20), "POST / HTTP/1.1\r\n\r\nSET a 1\r\n",
+		string(encode("SET a " + strings.Repeat("v", maxSkippedBytes+1))),
+	} {
+		c := s.dial(t)
+		c.Write([]byte("PING\r\n" + garbage))
+		c.expect("PONG", "-ERR", "closed")
+	}
+}
+
+func TestCommandThatIsTooLargeIsSkipped(t *testing.T) {
+	c, large := serve(t, new(fake), Config{}).dial(t), strings.Repeat("v", maxCommandBytes/2)
+	for i, command := range []string{
+		"SET a " + strings.Repeat(large, 4), "SET a " + large + " IFEQ " + large + " NX", "DEL" + strings.Repeat(" n", maxArguments),
+	} {
+		c.send("INCR n", command, "GET a", "INCR n")
+		c.expect(fmt.Sprint(2*i+1), "-ERR", "nil", fmt.Sprint(2*i+2))
+	}
+}
+
+func TestSkippingTakesNoMemory(t *testing.T) {
+	p, input := parser{trusted: true}, encode("SET a "+strings.Repeat("v", 2*maxCommandBytes))
+	for len(input) > 0 {
+		n := copy(p.space(), input)
+		p.filled(n)
+		input = input[n:]
+		p.next(maxCommandBytes)
+		if claim, _ := p.announced(); cap(p.buf) > chunkBytes || claim > smallCommandBytes {
+			t.Fatalf("a buffer of %d bytes, and a claim of %d", cap(p.buf), claim)
+		}
+	}
+}
+
+func TestRepliesFollowAHalfClose(t *testing.T) {
+	c := serve(t, new(fake), Config{}).dial(t)
+	c.send("INCR a", "INCR a")
+	c.Conn.(*net.TCPConn).CloseWrite()
+	c.expect("1", "2", "closed")
+}
+
+func TestClientMaySendALongPipelineBeforeReading(t *testing.T) {
+	c := serve(t, new(fake), Config{}).dial(t)
+	key, value := strings.Repeat("k", 1000), strings.Repeat("v", 1000)
+	c.script("SET " + key + " " + value + " => OK")
+	c.script(slices.Repeat([]string{"GET " + key + " => " + value}, 15_000)...) // more than the sockets hold, each way
+}
+
+func TestClientsThatNeverReadAreBounded(t *testing.T) {
+	s := serve(t, new(fake), Config{Budget: budget.New(128 << 20), Patience: 2 * time.Second})
+	modest := s.dial(t)
+	modest.script("SET big " + strings.Repeat("v", 1<<20) + " => OK")
+	flood := encode(slices.Repeat([]string{"GET big"}, 1000)...)
+	for range 8 {
+		c := s.dial(t)
+		c.script("PING => PONG")
+		go func() {
+			for err := error(nil); err == nil; {
+				_, err = c.Write(flood)
+			}
+		}()
+	}
+	eventually(t, "they are all closed", func() bool {
+		modest.script("SET small 1 => OK")
+		return s.Connections() == 1
+	})
+}
+
+func TestStalledClientsAreClosedAndIdleOnesAreNot(t *testing.T) {
+	const patience = 300 * time.Millisecond
+	s := serve(t, new(fake), Config{Patience: patience})
+	idle, stalled := s.dial(t), s.dial(t)
+	idle.script("PING => PONG")
+	stalled.Write([]byte("*2\r\n$3\r\nGET\r\n$1000000\r\n"))
+	stalled.expect("closed")
+	serve(t, new(fake), Config{Patience: patience, Gate: new(auth.Gate)}).dial(t).expect("closed")
+	idle.script("PING => PONG")
+}
+
+func TestConnectionsAreBounded(t *testing.T) {
+	s := serve(t, new(fake), Config{MaxConnections: 2})
+	first := s.dial(t)
+	first.script("PING => PONG")
+	s.dial(t).script("PING => PONG")
+	s.dial(t).expect("-ERR", "closed")
+	first.Close()
+	eventually(t, "there is room", func() bool { return s.Connections() == 1 })
+	s.dial(t).script("PING => PONG")
+}
+
+// parseAll feeds a parser that many bytes at a time.
+func parseAll(t *testing.T, input []byte, step int) (commands []string) {
+	var p parser
+	for total := len(input); ; {
+		args, err := p.next(maxCommandBytes)
+		switch {
+		case err == errTooLarge:
+			commands = append(commands, "too large")
+		case err != nil:
+			return append(commands, "error")
+		case len(args) > 0:
+			commands = append(commands, fmt.Sprintf("%q", args))
+		case len(input) == 0:
+			return commands
+		default:
+			n := copy(p.space(), input[:min(step, len(input))])
+			p.filled(n)
+			input = input[n:]
+			if held := cap(p.buf) + p.bytes + argumentBytes*cap(p.args); held > 2*chunkBytes+32*total {
+				t.Fatalf("%d bytes held for %d of input", held, total)
+			}
+		}
+	}
+}
+
+var seeds = []string{
+	string(encode("SET a 1 IFEQ 2", "MGET a b", `RANGE "" z LIMIT 1`, "STOCK.RESERVE k h 1 1", "HELLO 3 AUTH a b SETNAME c")),
+	"get 'a b'\r\n\r\nCLIENT SETNAME x\nSTOCK.HOLDS k AFTER h\nCONFIG GET *\nCOMMAND\nINFO\n*0\r\n", "*2\r\n$4000000\r\n",
+}
+
+func FuzzParser(f *testing.F) {
+	for _, seed := range seeds {
+		f.Add([]byte(seed), uint8(0))
+	}
+	f.Fuzz(func(t *testing.T, input []byte, step uint8) {
+		if whole, cut := parseAll(t, input, len(input)), parseAll(t, input, int(step)+1); !slices.Equal(whole, cut) {
+			t.Errorf("read whole: %v\nread in pieces: %v", whole, cut)
+		}
+	})
+}
+
+// FuzzConnection runs input through a whole connection. The fake panics on a request that is not valid.
+func FuzzConnection(f *testing.F) {
+	for _, seed := range seeds {
+		f.Add([]byte(seed))
+	}
+	s := serve(f, new(fake), Config{})
+	f.Fuzz(func(t *testing.T, input []byte) {
+		c := s.dial(t)
+		go func() {
+			c.Write(input)
+			c.Conn.(*net.TCPConn).CloseWrite()
+		}()
+		if _, err := io.Copy(io.Discard, c); errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Error("the connection never ended")
+		}
+	})
+}
+
+// Or the first write after a quiet spell would be refused as too old.
+func TestACommandIsNotDatedFromTheSilenceBeforeIt(t *testing.T) {
+	f := new(fake)
+	held := f.hold(func(*command.Call) bool { return true })
+	s := serve(t, f, Config{})
+	date, c := s.node.Load().Date, s.dial(t)
+	c.script("PING => PONG")
+	time.Sleep(500 * time.Millisecond)
+	sent := date()
+	c.send("INCR a")
+	call := next(t, held)
+	if early := sent - call.Born; early > 250*time.Millisecond {
+		t.Errorf("it is dated %v before it was sent", early)
+	}
+	f.finish(call)
+	c.expect("1")
+}
+
+// A repeat must not look new because it waited in the socket while its connection was not read.
+func TestCommandsAreDatedFromBeforeTheyWaitedInTheSocket(t *testing.T) {
+	f := new(fake)
+	held := f.hold(func(c *command.Call) bool { return c.Key == "stuck" || c.Key == "timed" })
+	s := serve(t, f, Config{})
+	date, c := s.node.Load().Date, s.dial(t)
+	c.send(`INCR stuck`, `RANGE a b`) // a listing waits for all before it, and nothing is read meanwhile
+	stuck := next(t, held)
+	time.Sleep(100 * time.Millisecond)
+	c.send(append(slices.Repeat([]string{"PING"}, 2000), "INCR timed")...)
+	sent := date()
+	time.Sleep(500 * time.Millisecond)
+	f.finish(stuck)
+	late := next(t, held)
+	if late.Born > sent+10*time.Millisecond {
+		t.Errorf("it is dated %v after it was sent", late.Born-sent)
+	}
+	f.finish(late)
+	c.expect(append(append([]string{"1", "[]"}, slices.Repeat([]string{"PONG"}, 2000)...), "1")...)
+}

@@ -1,0 +1,63 @@
+package resp
+
+import (
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/routing/router"
+)
+
+// A listing is a RANGE or a STOCK.HOLDS. It takes many pages, and a range covers keys that it does not name. So to keep
+// its place in each key's order it has the pipeline to itself. Otherwise it waits for room, and goes again, as a Get does.
+
+// A listing of one range has this much room at first. One that proves too large starts again with listingGrowth times as much.
+const firstListingBytes, listingGrowth = 4 << 10, 8
+
+func isListing(op command.Op) bool { return op == command.Scan || op == command.Holds }
+
+func (t *task) lists() bool { return len(t.parts) == 1 && isListing(t.parts[0].command.Op) }
+
+// settlesListing gives a listing its outcome if that needs no call, and reports whether it has.
+func (p *pipeline) settlesListing(part *part) bool {
+	span := keyspace.Span{Start: part.key, End: part.command.End}
+	if part.command.Op == command.Holds {
+		span.End = part.key + "\x00"
+	}
+	if !span.Contains(span.Start) {
+		p.finish(part, command.Done, "")
+		return true
+	}
+	for key := range p.lanes { // only those in doubt are left
+		if span.Contains(key) {
+			p.finish(part, command.Unavailable, behindDoubt)
+			return true
+		}
+	}
+	return false
+}
+
+// gathers reports whether a call is a listing, and if so has a goroutine wait for its pages.
+func (c *conn) gathers(call *command.Call) bool {
+	if !isListing(call.Commands[0].Op) {
+		return false
+	}
+	go func() {
+		router.Gather(c.server.node.Load().Router, call, call.Room(), c.Context.Done())
+		call.Finish(call.Status)
+	}()
+	return true
+}
+
+// takeListing is take for a listing.
+func (p *pipeline) takeListing(part *part, res *command.Result) bool {
+	room, cutShort := int(part.command.M), res.More && int64(len(res.Items)) < part.command.N
+	switch {
+	case !cutShort:
+		part.result, part.task.valueBytes = *res, min(res.Size(), room)
+	case room == p.maxAnswer:
+		part.task.problem = p.tooLarge("ask for it in pages, with LIMIT")
+	default:
+		p.lack(part, min(listingGrowth*max(room, res.Needs()/2), p.maxAnswer))
+		return false
+	}
+	return true
+}

@@ -1,0 +1,220 @@
+package resp
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/tidwall/redcon"
+
+	"github.com/larchkv/larch/internal/base/wire"
+)
+
+// A command beyond these limits is skipped and refused. To close its connection
+// would make some libraries send again the commands that came before it.
+const (
+	maxArguments    = 1 << 14
+	maxCommandBytes = 4 << 20
+)
+
+var errTooLarge = fmt.Errorf("ERR a command may have at most %d arguments and %d bytes, and a value 1 MiB", maxArguments, maxCommandBytes)
+
+// Beyond these limits a client is told so, and its connection is closed.
+const (
+	maxSkippedBytes = 64 << 20
+	maxInlineBytes  = 4 << 10
+	// maxGreetingBytes takes the place of maxCommandBytes until a client has authenticated.
+	maxGreetingBytes = 4 << 10
+	maxHeaderBytes   = 16
+)
+
+// Input is read into buffers of chunkBytes, while they have room for minReadBytes. A larger argument gets one of its own.
+const minReadBytes, chunkBytes = 512, 8 << 10
+
+// argumentBytes is what an argument costs in memory besides its text.
+const argumentBytes = 16
+
+// protocolError is input after which the start of the next command cannot be found.
+type protocolError string
+
+func (e protocolError) Error() string { return "ERR Protocol error: " + string(e) }
+
+// parser cuts a stream into commands. Arguments share memory with its buffers,
+// so it never writes a byte twice; a full buffer is left to the collector.
+//
+// It looks at each byte once however the stream is cut up, and allocates for
+// a declared length only once that has been claimed. redcon's reader does
+// neither, and panics on a negative length, so it gets only inline commands.
+type parser struct {
+	buf []byte // what has been read and not parsed; its capacity is still free
+
+	// The command so far.
+	args     []string
+	missing  int  // arguments still to come
+	sized    bool // the next one's header has been read
+	size     int  // and said this, less what has been skipped
+	bytes    int
+	trusted  bool // memory has been claimed for it
+	skipping bool // it is too large, so no more of it is kept
+	skipped  int
+}
+
+// space returns where to read to next.
+func (p *parser) space() []byte {
+	if cap(p.buf)-len(p.buf) < minReadBytes {
+		size := max(chunkBytes, 2*len(p.buf))
+		if whole := p.size + 2 + minReadBytes; p.sized && !p.skipping && whole > chunkBytes && (p.trusted || whole < size) {
+			size = whole
+		}
+		p.buf = append(make([]byte, 0, size), p.buf...)
+	}
+	return p.buf[len(p.buf):cap(p.buf)]
+}
+
+// filled takes n bytes that were read into space.
+func (p *parser) filled(n int) { p.buf = p.buf[:len(p.buf)+n] }
+
+// midCommand reports whether part of a command has come.
+func (p *parser) midCommand() bool { return len(p.buf) > 0 || p.missing > 0 }
+
+// announced returns what the command is known to cost so far, and the most that it can come to.
+func (p *parser) announced() (bytes, most int) {
+	bytes = p.bytes + partBytes*len(p.args)
+	if p.skipping {
+		return bytes, bytes
+	}
+	unsized := p.missing
+	if p.sized {
+		bytes, unsized = bytes+p.size+partBytes, unsized-1
+	}
+	if unsized > 0 {
+		return bytes, maxCommandBytes + partBytes*(len(p.args)+p.missing)
+	}
+	return bytes, bytes
+}
+
+// shed lets go of the buffer, between commands.
+func (p *parser) shed() { *p = parser{buf: bytes.Clone(p.buf)} }
+
+// next returns the next command, or none if it needs more input. The slice, but
+// not its strings, is reused by the next call. Of its errors, only errTooLarge lets it go on.
+func (p *parser) next(maxBytes int) ([]string, error) {
+	for p.missing == 0 {
+		clear(p.args)
+		if p.args, p.bytes = p.args[:0], 0; cap(p.args) > minReadBytes {
+			p.args = nil
+		}
+		if len(p.buf) == 0 {
+			return nil, nil
+		}
+		if p.buf[0] != '*' {
+			if whole, err := p.inline(); !whole || len(p.args) > 0 {
+				return p.args, err
+			}
+			continue
+		}
+		n, whole, err := p.header('*')
+		if !whole {
+			return nil, err
+		}
+		p.missing = n
+		if n > maxArguments {
+			if err := p.skip(argumentBytes*n, maxBytes); err != nil {
+				return nil, err
+			}
+		}
+	}
+	for p.missing > 0 {
+		if whole, err := p.argument(maxBytes); !whole {
+			return nil, err
+		}
+	}
+	if p.skipping {
+		p.skipping, p.skipped = false, 0
+		return nil, errTooLarge
+	}
+	return p.args, nil
+}
+
+// skip gives up on the command, of which this much more is to come.
+func (p *parser) skip(bytes, maxBytes int) error {
+	p.skipping, p.skipped = true, p.skipped+bytes
+	switch {
+	case maxBytes == maxGreetingBytes:
+		return protocolError("send AUTH before any large command")
+	case p.skipped > maxSkippedBytes:
+		return protocolError(fmt.Sprintf("a command may have at most %d arguments and %d bytes", maxArguments, maxBytes))
+	}
+	return nil
+}
+
+func (p *parser) argument(maxBytes int) (whole bool, err error) {
+	if !p.sized {
+		if p.size, p.sized, err = p.header('$'); !p.sized {
+			return false, err
+		}
+		if p.skipping || p.bytes+p.size+argumentBytes*len(p.args) > maxBytes {
+			if err := p.skip(p.size, maxBytes); err != nil {
+				return false, err
+			}
+		}
+	}
+	if p.skipping {
+		n := min(p.size, len(p.buf))
+		p.buf, p.size = p.buf[n:], p.size-n
+	}
+	if len(p.buf) < p.size+2 {
+		return false, nil
+	}
+	if p.buf[p.size] != '\r' || p.buf[p.size+1] != '\n' {
+		return false, protocolError("an argument is longer than it was said to be")
+	}
+	if !p.skipping {
+		p.args = append(p.args, wire.View(p.buf[:p.size]))
+	}
+	p.buf, p.bytes, p.sized = p.buf[p.size+2:], p.bytes+p.size, false
+	p.missing--
+	return true, nil
+}
+
+// header reads a line that holds a mark and a length.
+func (p *parser) header(mark byte) (n int, whole bool, err error) {
+	for i, b := range p.buf {
+		switch {
+		case i == 0:
+			if b != mark {
+				return 0, false, protocolError(fmt.Sprintf("expected %q, got %q", mark, b))
+			}
+		case b >= '0' && b <= '9' && i < maxHeaderBytes:
+			n = min(10*n+int(b-'0'), maxSkippedBytes+1)
+		case b == '\r' && i+1 == len(p.buf):
+		case b == '\r' && i > 1 && p.buf[i+1] == '\n':
+			p.buf = p.buf[i+2:]
+			return n, true, nil
+		default:
+			return 0, false, protocolError("invalid length")
+		}
+	}
+	return 0, false, nil
+}
+
+// inline reads a command as a person types it.
+func (p *parser) inline() (whole bool, err error) {
+	end := bytes.IndexByte(p.buf[:min(len(p.buf), maxInlineBytes)], '\n')
+	switch {
+	case p.buf[0] == '$':
+		return false, protocolError("expected '*', got '$'")
+	case end < 0 && len(p.buf) >= maxInlineBytes:
+		return false, protocolError("the inline command is too long; send it as an array")
+	case end < 0:
+		return false, nil
+	}
+	_, words, _, _, err := redcon.ReadNextCommand(p.buf[:end+1], nil)
+	if err != nil {
+		return false, protocolError("unbalanced quotes in request")
+	}
+	for _, word := range words {
+		p.args = append(p.args, string(word))
+	}
+	p.buf = p.buf[end+1:]
+	return true, nil
+}

@@ -1,0 +1,199 @@
+package resp
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tidwall/redcon"
+
+	"github.com/larchkv/larch/internal/base/command"
+)
+
+// Some libraries send a whole pipeline again when they meet one of these codes, including the commands that were
+// applied. They look for a space after it, so these have a tab. See journal/library-retries.md.
+const (
+	tryAgain = "TRYAGAIN\t" // go-redis
+	revoked  = "NOAUTH\t"   // redis-py; nothing has been applied on a connection that never logged in
+)
+
+// refuse makes t's reply an error, in place of whatever it was to do.
+func (t *task) refuse(message string) *task {
+	t.parts, t.render, t.text = nil, nil, redcon.AppendError(nil, message)
+	return t
+}
+
+func (t *task) appendReply(b []byte) []byte {
+	const framingBytes, largeBytes = 64, 8 << 10
+	switch {
+	case t.problem != "":
+		return redcon.AppendError(b, t.problem)
+	case t.render == nil:
+		return append(b, t.text...)
+	}
+	if failure := t.failure(); failure != "" {
+		return redcon.AppendError(b, failure)
+	}
+	if t.valueBytes > largeBytes {
+		b = slices.Grow(b, t.valueBytes+framingBytes*len(t.parts))
+	}
+	return t.render(b, t)
+}
+
+// failure returns the error that t must be answered with, if there is one.
+// Every error but UNKNOWN and STALE promises that nothing changed, on any key.
+func (t *task) failure() string {
+	var worst *part
+	deleted := false
+	for i := range t.parts {
+		p := &t.parts[i]
+		if t.lenient && p.result.Code == command.WrongType {
+			continue
+		}
+		if p.severity() > worst.severity() {
+			worst = p
+		}
+		deleted = deleted || p.command.Op == command.Del && p.result.Found
+	}
+	switch {
+	case worst == nil:
+		return ""
+	case deleted && worst.severity() < maybeApplied:
+		return "UNKNOWN some keys were deleted and some were not: " + worst.failure()
+	}
+	return worst.failure()
+}
+
+type severity int
+
+const (
+	succeeded severity = iota
+	retryable
+	refused
+	maybeApplied
+)
+
+func (p *part) severity() severity {
+	switch {
+	case p == nil, p.status == command.Done && p.result.Code == command.OK:
+		return succeeded
+	case p.status == command.Unknown, p.status == command.Stale:
+		if p.command.Op.Writes() {
+			return maybeApplied
+		}
+		return retryable // a read that travelled with a write
+	case p.status.Retryable():
+		return retryable
+	}
+	return refused
+}
+
+func (p *part) failure() string {
+	switch {
+	case p.status == command.Done:
+		return p.result.Code.String() + " " + p.result.Code.Advice()
+	case p.severity() == retryable:
+		return tryAgain + cmp.Or(p.reason, retryReason(p.status))
+	case p.status == command.Unknown:
+		return "UNKNOWN no answer came in time, so this may have been applied; retry with the same id"
+	case p.status == command.Stale:
+		return "STALE this was held up for longer than the id window; an earlier copy may have been applied, so do not retry"
+	}
+	return "ERR " + cmp.Or(p.reason, p.status.String())
+}
+
+func retryReason(s command.Status) string {
+	switch s {
+	case command.Overloaded:
+		return "the node is overloaded; retry after a pause"
+	case command.DiskFull:
+		return "the range's disks are full; deletes and the ends of holds still work, and other writes resume when there is room"
+	}
+	return "the key's range has no leader with a majority just now"
+}
+
+func appendNull(b []byte, resp3 bool) []byte {
+	if resp3 {
+		return append(b, "_\r\n"...)
+	}
+	return redcon.AppendNull(b)
+}
+
+// appendMap starts a map of n pairs, which RESP2 shows as an array.
+func appendMap(b []byte, n int, resp3 bool) []byte {
+	if !resp3 {
+		return redcon.AppendArray(b, 2*n)
+	}
+	start := len(b)
+	b = redcon.AppendArray(b, n)
+	b[start] = '%'
+	return b
+}
+
+func appendPair(b []byte, first, second int64) []byte {
+	return redcon.AppendInt(redcon.AppendInt(redcon.AppendArray(b, 2), first), second)
+}
+
+func renderOK(b []byte, _ *task) []byte { return redcon.AppendOK(b) }
+
+func renderNumber(b []byte, t *task) []byte { return redcon.AppendInt(b, t.parts[0].result.N) }
+
+func renderCounts(b []byte, t *task) []byte {
+	return appendPair(b, t.parts[0].result.N, t.parts[0].result.Held)
+}
+
+func renderStored(b []byte, t *task) []byte {
+	if !t.parts[0].result.Found {
+		return appendNull(b, t.resp3)
+	}
+	return redcon.AppendOK(b)
+}
+
+// renderFound counts the keys that were found.
+func renderFound(b []byte, t *task) []byte {
+	var n int64
+	for i := range t.parts {
+		if t.parts[i].result.Found {
+			n++
+		}
+	}
+	return redcon.AppendInt(b, n)
+}
+
+func renderValue(b []byte, t *task) []byte {
+	for i := range t.parts {
+		if res := &t.parts[i].result; res.Found && res.Code == command.OK {
+			b = redcon.AppendBulkString(b, res.Value)
+		} else {
+			b = appendNull(b, t.resp3)
+		}
+	}
+	return b
+}
+
+func renderValues(b []byte, t *task) []byte {
+	return renderValue(redcon.AppendArray(b, len(t.parts)), t)
+}
+
+func renderRows(b []byte, t *task) []byte {
+	items := t.parts[0].result.Items
+	b = redcon.AppendArray(b, len(items))
+	for _, it := range items {
+		b = redcon.AppendBulkString(redcon.AppendArray(b, 2), it.Key)
+		if it.Stock {
+			b = appendPair(b, it.N, it.M)
+		} else {
+			b = redcon.AppendBulkString(b, it.Value)
+		}
+	}
+	return b
+}
+
+func renderHolds(b []byte, t *task) []byte {
+	items := t.parts[0].result.Items
+	b = redcon.AppendArray(b, len(items))
+	for _, it := range items {
+		b = redcon.AppendBulkString(redcon.AppendArray(b, 3), it.Key)
+		b = redcon.AppendInt(redcon.AppendInt(b, it.N), it.M)
+	}
+	return b
+}

@@ -1,0 +1,192 @@
+package resp
+
+import (
+	"fmt"
+
+	"github.com/larchkv/larch/internal/base/budget"
+	"github.com/larchkv/larch/internal/base/command"
+)
+
+const (
+	// allowanceBytes is what a connection may hold whatever the others do, so
+	// that greedy clients cannot shut out modest ones.
+	allowanceBytes = 8 << 10
+	// A connection is read no further while it has this many parts without a reply, or this many bytes claimed for them.
+	maxPendingParts = 4096
+	maxPendingBytes = 16 << 20
+	// maxUnwrittenBytes is generous because many clients send a whole pipeline before they read any of it.
+	maxUnwrittenBytes = 32 << 20
+	// leastGets may always be out; see pipeline.getWindow.
+	leastGets = 4
+	// partBytes is what a part costs in memory besides its strings: its lane, and budget.LeastRoomBytes.
+	partBytes = 1 << 10
+
+	valuesGrew = tryAgain + "the values grew while they were being read, and the node has no memory to spare"
+)
+
+// purse is a connection's memory; see package budget.
+//
+// Tasks take theirs from the account. One for which that has too little waits until
+// it is the oldest, and all earlier replies have been written, and then waits its turn
+// in a pool. So a connection has at most one claim in each, and needs no other to end it.
+type purse struct {
+	budget    *budget.Budget
+	account   budget.Account
+	guess     budget.Guess
+	maxAnswer int
+	granted   func()
+
+	request, reply *budget.Claim // the oldest task's, or those of its reply
+	queued         bool          // reply has yet to be put to use
+	unwritten      int           // bytes of replies
+}
+
+// debt is the memory that some replies hold until they have been written.
+type debt struct {
+	bytes   int  // their length
+	account int  // what the account has for them
+	claims  bool // the purse's claims are theirs too
+}
+
+func (p *purse) settleDebt(d debt) {
+	p.unwritten -= d.bytes
+	p.account.Release(d.account)
+	if d.claims {
+		p.releaseClaims()
+	}
+}
+
+func (p *purse) releaseClaims() {
+	p.request.Release()
+	p.reply.Release()
+	p.request, p.reply = nil, nil
+}
+
+// idle reports whether every task has been answered, and every answer written.
+func (p *pipeline) idle() bool { return p.head == nil && p.unwritten == 0 }
+
+// admit adds t if there is memory for it. A connection that is idle always has: t's input was claimed as it was read.
+func (p *pipeline) admit(t *task) bool {
+	full := p.parts >= maxPendingParts || p.bytes >= maxPendingBytes
+	if p.head != nil && (full || t.lists() || p.head.lists()) || p.unwritten >= maxUnwrittenBytes {
+		return false
+	}
+	bytes, gets := t.measure()
+	if gets > 0 && p.gets >= leastGets+p.getWindow {
+		return false
+	}
+	room := p.guess.Room()
+	switch ample := bytes + gets*(room-budget.LeastRoomBytes); {
+	case t.claimed:
+		room = budget.LeastRoomBytes
+	case p.account.Try(ample - t.bytes):
+		t.bytes = ample
+	case !p.idle():
+		return false
+	default:
+		p.account.Force(bytes - t.bytes)
+		if gets == 1 && room > allowanceBytes {
+			p.lack(&t.parts[0], room) // to ask without room would most likely be to read the value twice
+		}
+		t.bytes, room = bytes, budget.LeastRoomBytes
+	}
+	for i := range gets {
+		t.parts[i].command.M = int64(room)
+	}
+	if t.lists() {
+		p.lack(&t.parts[0], int(t.parts[0].command.M))
+	}
+	p.gets += gets
+	p.add(t)
+	return true
+}
+
+// measure returns t's size with the least room for its answer, and how many parts are Gets: all or none.
+func (t *task) measure() (bytes, gets int) {
+	for i := range t.parts {
+		if bytes += t.parts[i].size(); t.parts[i].command.Op == command.Get {
+			gets++
+		}
+	}
+	return max(bytes, partBytes) + len(t.text), gets
+}
+
+func (p *part) size() int {
+	return partBytes + len(p.key) + len(p.command.ID) + len(p.command.Value) + len(p.command.Expect)
+}
+
+// lack notes that a read cannot go until it has more room.
+func (p *pipeline) lack(part *part, bytes int) {
+	if part.needs == 0 {
+		part.task.short++
+		p.short++
+	}
+	part.needs, p.readsLarge = bytes, p.readsLarge || part.command.Op == command.Get
+}
+
+func (p *pipeline) supply(part *part) {
+	part.needs = 0
+	part.task.short--
+	p.short--
+}
+
+// makeRoom finds memory for the tasks that wait for nothing else, oldest first.
+func (p *pipeline) makeRoom() {
+	for t := p.head; t != nil && p.short > 0; t = t.next {
+		if t.short > 0 && t.short == t.waiting {
+			if !p.claimRoom(t) {
+				return
+			}
+			p.resume(t)
+		}
+	}
+}
+
+// claimRoom reports whether t's wait is over: it has the room that it needs, or a problem.
+func (p *pipeline) claimRoom(t *task) bool {
+	oldest, needs := t == p.head, 0
+	for i := range t.parts {
+		needs += t.parts[i].needs
+	}
+	switch {
+	case oldest && p.queued:
+	case t.valueBytes+needs > p.maxAnswer:
+		t.problem = p.tooLarge("ask for fewer keys at once")
+		return true
+	case (oldest || p.bytes < maxPendingBytes) && p.account.Try(needs):
+		t.bytes, p.bytes = t.bytes+needs, p.bytes+needs
+		return true
+	case !oldest || p.unwritten > 0:
+		return false
+	case p.reply != nil && len(t.parts) > 1:
+		t.problem = valuesGrew // it holds the other values, so it may not wait again
+		return true
+	default:
+		p.reply.Release()
+		t.claimed, p.reply = true, p.budget.Replies.Ask(needs, p.granted)
+	}
+	p.queued = !p.reply.Granted()
+	return !p.queued
+}
+
+func (p *purse) tooLarge(advice string) string {
+	return fmt.Sprintf("ERR the answer is larger than %d MiB; %s", p.maxAnswer>>20, advice)
+}
+
+// resume lets the parts of t go that were short of room.
+func (p *pipeline) resume(t *task) {
+	for i := range t.parts {
+		part := &t.parts[i]
+		if part.needs == 0 {
+			continue
+		}
+		if part.command.M = int64(part.needs); t.problem != "" {
+			part.command = command.Command{Op: command.Exists} // the cheapest way out of its lane
+			p.gets--
+		}
+		p.supply(part)
+		if l := p.lanes[part.key]; l.parked && l.head == part {
+			l.parked, p.ready = false, append(p.ready, l)
+		}
+	}
+}

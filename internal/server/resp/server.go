@@ -1,0 +1,106 @@
+// Package resp is the Redis port: any key, for an ordinary Redis client.
+//
+// A connection's commands run concurrently and are answered in order. Those on
+// one key take effect in the order sent, because the connection has at most one
+// request for a key in flight or in doubt; see pipeline.
+//
+// Every command gets one reply, and nothing else is ever sent, except for an
+// error that is the last thing on a connection which we are closing.
+//
+// A connection is served in turns; see package reactor. It claims its memory from the
+// node's budget, and is read no further while it waits for that; see purse. It is
+// closed only if its client stalls; see package slowclient.
+package resp
+
+import (
+	"cmp"
+	"crypto/tls"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/budget"
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/routing/router"
+	"github.com/larchkv/larch/internal/server/auth"
+	"github.com/larchkv/larch/internal/server/reactor"
+	"github.com/larchkv/larch/internal/server/slowclient"
+)
+
+// Defaults for Config.
+const (
+	DefaultMaxConnections = 10_000
+	DefaultMaxAnswerBytes = 32 << 20
+)
+
+// Node is the parts of a member of a cluster that the port leads to.
+type Node struct {
+	// Router must hand back a write that ended Unknown in such a state that
+	// submitting it again cannot apply it twice, as a router.Router does.
+	Router interface {
+		command.Submitter
+		router.Source
+	}
+	// Date returns the cluster time at which what has just been read may have arrived.
+	Date func() time.Duration
+}
+
+// Config is what a Server needs. Zero limits stand for the defaults.
+type Config struct {
+	Gate    *auth.Gate  // nil lets everyone in
+	TLS     *tls.Config // nil for plain TCP
+	Version string      // Larch's own, for INFO
+
+	MaxConnections int
+	Budget         *budget.Budget
+	// MaxAnswerBytes bounds the answer to an MGET, a RANGE or a STOCK.HOLDS.
+	MaxAnswerBytes int
+	// Patience is how long a client may take to authenticate.
+	Patience time.Duration
+}
+
+// Server serves Redis clients.
+type Server struct {
+	cfg     Config
+	node    atomic.Pointer[Node] // nil until Open
+	started time.Time
+
+	accepted, connections atomic.Int64
+	turnedAway            atomic.Uint64
+	loaders               atomic.Int32 // connections; see loader
+}
+
+// New returns a Server with no connections.
+func New(cfg Config) *Server {
+	cfg.MaxConnections = cmp.Or(cfg.MaxConnections, DefaultMaxConnections)
+	cfg.MaxAnswerBytes = cmp.Or(cfg.MaxAnswerBytes, DefaultMaxAnswerBytes)
+	cfg.Budget = cmp.Or(cfg.Budget, budget.New(budget.AmpleBytes))
+	cfg.Patience = cmp.Or(cfg.Patience, slowclient.DefaultPatience)
+	return &Server{cfg: cfg, started: time.Now()}
+}
+
+// Open lets commands through. Until then each is answered TRYAGAIN.
+func (s *Server) Open(n Node) { s.node.Store(&n) }
+
+// Accept is for a reactor.Reactor to Serve, from one listener.
+func (s *Server) Accept(client *reactor.Conn) reactor.Protocol {
+	if s.Connections() >= s.cfg.MaxConnections {
+		if s.cfg.TLS == nil {
+			// A new socket's buffer is empty, so this does not wait.
+			client.Socket.Write([]byte("-ERR max number of clients reached; use fewer connections, or another node\r\n"))
+		}
+		s.turnedAway.Add(1)
+		return nil
+	}
+	s.connections.Add(1)
+	c := &conn{Conn: client, server: s, inbox: inbox{landed: client.Wake}, session: session{id: s.accepted.Add(1), opened: time.Now()}}
+	c.pipeline = pipeline{inbox: &c.inbox, lanes: map[string]*lane{}, purse: purse{
+		budget: s.cfg.Budget, account: s.cfg.Budget.Spare.Open(allowanceBytes), maxAnswer: s.cfg.MaxAnswerBytes, granted: client.Wake,
+	}}
+	return c
+}
+
+// TurnedAway counts the connections that were closed for being too many.
+func (s *Server) TurnedAway() uint64 { return s.turnedAway.Load() }
+
+// Connections counts the open connections.
+func (s *Server) Connections() int { return int(s.connections.Load()) }

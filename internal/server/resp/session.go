@@ -1,0 +1,218 @@
+package resp
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidwall/redcon"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/server/auth"
+)
+
+const (
+	// redisVersion is what clients are told, since they choose their handshake by it.
+	redisVersion = "7.0.0"
+	maxNameBytes = 256
+)
+
+// session is what a client has told us about itself.
+type session struct {
+	id     int64
+	opened time.Time
+	name   string
+	resp3  bool
+
+	login  auth.Session
+	grant  auth.Grant // login's, as of the latest read
+	denied error      // or why it has none
+
+	inMulti  bool
+	quitting bool
+}
+
+// unsure answers a token that the node cannot judge just now.
+var unsure = (&part{status: command.Unavailable, reason: auth.ErrUnsure.Error()}).failure()
+
+// ok is shared by all replies, and never changed.
+var ok = redcon.AppendOK(nil)
+
+func (c *conn) hello(args []string) ([]byte, error) {
+	resp3, name := c.resp3, c.name
+	if len(args) > 0 {
+		if args[0] != "2" && args[0] != "3" {
+			return nil, errors.New("NOPROTO unsupported protocol version; use 2 or 3")
+		}
+		resp3, args = args[0] == "3", args[1:]
+	}
+	for len(args) > 0 {
+		switch {
+		case len(args) >= 3 && strings.EqualFold(args[0], "AUTH"):
+			if _, err := c.auth(args[1:3]); err != nil {
+				return nil, err
+			}
+			args = args[3:]
+		case len(args) >= 2 && strings.EqualFold(args[0], "SETNAME"):
+			name, args = args[1], args[2:]
+		default:
+			return nil, errSyntax
+		}
+	}
+	if c.denied == auth.ErrUnsure {
+		return nil, errors.New(unsure)
+	} else if c.denied != nil {
+		return nil, fmt.Errorf("NOAUTH %w; send it with HELLO 3 AUTH default TOKEN", c.denied)
+	}
+	c.resp3 = resp3
+	c.setName(name)
+	return c.describe(), nil
+}
+
+func (c *conn) describe() []byte {
+	protocol := int64(2)
+	if c.resp3 {
+		protocol = 3
+	}
+	b := appendMap(nil, 7, c.resp3)
+	b = appendTexts(b, "server", "larch", "version", redisVersion)
+	b = redcon.AppendInt(appendTexts(b, "proto"), protocol)
+	b = redcon.AppendInt(appendTexts(b, "id"), c.id)
+	b = appendTexts(b, "mode", "standalone", "role", "master", "modules")
+	return redcon.AppendArray(b, 0)
+}
+
+func appendTexts(b []byte, texts ...string) []byte {
+	for _, text := range texts {
+		b = redcon.AppendBulkString(b, text)
+	}
+	return b
+}
+
+// auth ignores the user's name: a token says whose it is. A wrong token leaves the connection as it was.
+func (c *conn) auth(args []string) ([]byte, error) {
+	login, err := c.server.cfg.Gate.Login(nil, args[len(args)-1])
+	if err == auth.ErrUnsure {
+		c.quitting = true // a library sends its token once for each connection, and may go on whatever the answer
+		return nil, errors.New(unsure)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("NOAUTH %w", err)
+	}
+	c.login = login
+	c.grant, c.denied = login.Grant()
+	return ok, nil
+}
+
+func (c *conn) setName(name string) { c.name = strings.Clone(name[:min(len(name), maxNameBytes)]) }
+
+func (c *conn) quit([]string) ([]byte, error) {
+	c.quitting = true
+	return ok, nil
+}
+
+func (c *conn) ping(args []string) ([]byte, error) {
+	if len(args) == 0 {
+		return redcon.AppendString(nil, "PONG"), nil
+	}
+	return appendTexts(nil, args[0]), nil
+}
+
+func (c *conn) info(wanted []string) ([]byte, error) {
+	s := c.server
+	sections := [...]struct{ name, fields string }{
+		{"Server", fmt.Sprintf("redis_version:%s\r\nredis_mode:standalone\r\nlarch_version:%s\r\nuptime_in_seconds:%.0f\r\n",
+			redisVersion, s.cfg.Version, time.Since(s.started).Seconds())},
+		{"Clients", fmt.Sprintf("connected_clients:%d\r\nmaxclients:%d\r\n", s.Connections(), s.cfg.MaxConnections)},
+		{"Persistence", "loading:0\r\n"},
+		{"Replication", "role:master\r\n"},
+		{"Cluster", "cluster_enabled:0\r\n"},
+	}
+	var shown []string
+	for _, section := range sections {
+		if len(wanted) == 0 || containsFold(wanted, section.name, "all", "default", "everything") {
+			shown = append(shown, "# "+section.name+"\r\n"+section.fields)
+		}
+	}
+	return appendTexts(nil, strings.Join(shown, "\r\n")), nil
+}
+
+func containsFold(words []string, choices ...string) bool {
+	return slices.ContainsFunc(words, func(word string) bool {
+		return slices.ContainsFunc(choices, func(choice string) bool { return strings.EqualFold(word, choice) })
+	})
+}
+
+func (c *conn) selectDatabase(args []string) ([]byte, error) {
+	if args[0] != "0" {
+		return nil, errors.New("ERR DB index is out of range; Larch has only database 0")
+	}
+	return ok, nil
+}
+
+func (c *conn) client(args []string) ([]byte, error) {
+	switch sub := strings.ToUpper(args[0]); {
+	case sub == "ID":
+		return redcon.AppendInt(nil, c.id), nil
+	case sub == "GETNAME" && c.name == "":
+		return appendNull(nil, c.resp3), nil
+	case sub == "GETNAME":
+		return appendTexts(nil, c.name), nil
+	case sub == "SETNAME" && len(args) == 2:
+		c.setName(args[1])
+		return ok, nil
+	case sub == "SETINFO", sub == "NO-EVICT", sub == "NO-TOUCH", sub == "TRACKING" && containsFold(args, "OFF"):
+		return ok, nil
+	case sub == "TRACKING":
+		return nil, errors.New("ERR Larch sends no invalidations, so a client's cache would go stale; turn client-side caching off")
+	}
+	return nil, errSyntax
+}
+
+// settings are those that tools ask for before they start.
+var settings = [...][2]string{{"save", ""}, {"appendonly", "yes"}, {"databases", "1"}}
+
+func (c *conn) config(args []string) ([]byte, error) {
+	if !strings.EqualFold(args[0], "GET") {
+		return nil, errSyntax
+	}
+	var found []string
+	for _, s := range settings {
+		if containsFold(args[1:], s[0], "*") {
+			found = append(found, s[:]...)
+		}
+	}
+	return appendTexts(appendMap(nil, len(found)/2, c.resp3), found...), nil
+}
+
+// commands gives each verb's name and arity. Only clients of Redis Cluster need to be told where its keys are.
+func (c *conn) commands(args []string) ([]byte, error) {
+	switch {
+	case len(args) == 0:
+	case strings.EqualFold(args[0], "COUNT"):
+		return redcon.AppendInt(nil, int64(len(verbs))), nil
+	case strings.EqualFold(args[0], "DOCS"):
+		return appendMap(nil, 0, c.resp3), nil
+	default:
+		return nil, errSyntax
+	}
+	b := redcon.AppendArray(nil, len(verbs))
+	for _, name := range slices.Sorted(maps.Keys(verbs)) {
+		v := verbs[name]
+		arity := int64(v.min + 1)
+		if v.max > v.min {
+			arity = -arity
+		}
+		b = redcon.AppendInt(appendTexts(redcon.AppendArray(b, 6), strings.ToLower(name)), arity)
+		b = append(b, "*0\r\n:0\r\n:0\r\n:0\r\n"...)
+	}
+	return b, nil
+}
+
+// cluster answers in the words by which clients recognise a server that needs no redirections.
+func (c *conn) cluster([]string) ([]byte, error) {
+	return nil, errors.New("ERR This instance has cluster support disabled")
+}

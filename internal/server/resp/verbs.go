@@ -1,0 +1,212 @@
+package resp
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+
+	"github.com/larchkv/larch/internal/base/command"
+)
+
+// verb is a Redis command that the port knows.
+type verb struct {
+	usage    string // its arguments
+	min, max int    // how many
+
+	// A verb on keys has parse, which gives a task its parts, and render.
+	parse  func(t *task, args []string) error
+	render func([]byte, *task) []byte
+	// Any other has local, which returns the reply. Its errors begin with their code.
+	local func(c *conn, args []string) ([]byte, error)
+	open  bool // it needs no authentication
+}
+
+const many = maxArguments
+
+var verbs map[string]*verb
+
+// The table is filled here because COMMAND refers to it.
+func init() {
+	verbs = map[string]*verb{
+		"STOCK.GET":     {usage: "key", min: 1, max: 1, parse: eachKey(command.StockGet), render: renderCounts},
+		"STOCK.ADD":     {usage: "key delta id", min: 3, max: 3, parse: parseStockAdd, render: renderNumber},
+		"STOCK.SET":     {usage: "key count id [IFEQ on_hand]", min: 3, max: 5, parse: parseStockSet, render: renderOK},
+		"STOCK.DEL":     {usage: "key id", min: 2, max: 2, parse: keyAndID(command.StockDel), render: renderOK},
+		"STOCK.RESERVE": {usage: "key hold qty ttl_ms", min: 4, max: 4, parse: parseReserve, render: renderNumber},
+		"STOCK.EXTEND":  {usage: "key hold ttl_ms", min: 3, max: 3, parse: parseExtend, render: renderOK},
+		"STOCK.COMMIT":  {usage: "key hold", min: 2, max: 2, parse: keyAndID(command.Commit), render: renderOK},
+		"STOCK.RELEASE": {usage: "key hold", min: 2, max: 2, parse: keyAndID(command.Release), render: renderOK},
+		"STOCK.HOLDS":   {usage: "key [AFTER hold] [LIMIT n]", min: 1, max: 5, parse: parseHolds, render: renderHolds},
+
+		"GET":    {usage: "key", min: 1, max: 1, parse: eachKey(command.Get), render: renderValue},
+		"MGET":   {usage: "key [key ...]", min: 1, max: many, parse: parseMGet, render: renderValues},
+		"EXISTS": {usage: "key [key ...]", min: 1, max: many, parse: eachKey(command.Exists), render: renderFound},
+		"DEL":    {usage: "key [key ...]", min: 1, max: many, parse: eachKey(command.Del), render: renderFound},
+		"SET":    {usage: "key value [NX | XX | IFEQ value]", min: 2, max: many, parse: parseSet, render: renderStored},
+		"SETNX":  {usage: "key value", min: 2, max: 2, parse: parseSetNX, render: renderFound},
+		"INCR":   {usage: "key", min: 1, max: 1, parse: increment(1), render: renderNumber},
+		"DECR":   {usage: "key", min: 1, max: 1, parse: increment(-1), render: renderNumber},
+		"INCRBY": {usage: "key increment", min: 2, max: 2, parse: increment(1), render: renderNumber},
+		"DECRBY": {usage: "key decrement", min: 2, max: 2, parse: increment(-1), render: renderNumber},
+		"RANGE":  {usage: "start end [LIMIT n]", min: 2, max: 4, parse: parseRange, render: renderRows},
+
+		"HELLO":   {usage: "[2 | 3 [AUTH user token] [SETNAME name]]", max: 6, local: (*conn).hello, open: true},
+		"AUTH":    {usage: "[user] token", min: 1, max: 2, local: (*conn).auth, open: true},
+		"QUIT":    {max: many, local: (*conn).quit, open: true},
+		"PING":    {usage: "[message]", max: 1, local: (*conn).ping},
+		"ECHO":    {usage: "message", min: 1, max: 1, local: (*conn).ping},
+		"INFO":    {usage: "[section ...]", max: many, local: (*conn).info},
+		"SELECT":  {usage: "0", min: 1, max: 1, local: (*conn).selectDatabase},
+		"CLIENT":  {usage: "ID | GETNAME | SETNAME name | SETINFO name value", min: 1, max: many, local: (*conn).client},
+		"CONFIG":  {usage: "GET name [name ...]", min: 2, max: many, local: (*conn).config},
+		"COMMAND": {usage: "[COUNT | DOCS]", max: many, local: (*conn).commands},
+		"CLUSTER": {max: many, local: (*conn).cluster},
+	}
+}
+
+// longestVerb is more than the length of any name in the table.
+const longestVerb = 16
+
+func findVerb(name string) *verb {
+	if len(name) > longestVerb {
+		return nil
+	}
+	var upper [longestVerb]byte
+	for i := range len(name) {
+		if upper[i] = name[i]; 'a' <= name[i] && name[i] <= 'z' {
+			upper[i] -= 'a' - 'A'
+		}
+	}
+	return verbs[string(upper[:len(name)])]
+}
+
+// errSyntax is answered with the verb's usage.
+var errSyntax = errors.New("syntax error")
+
+func integer(text, what string) (int64, error) {
+	n, err := strconv.ParseInt(text, 10, 64)
+	if err != nil || text[0] == '+' {
+		return 0, fmt.Errorf("%s is not an integer or out of range", what)
+	}
+	return n, nil
+}
+
+func eachKey(op command.Op) func(*task, []string) error {
+	return func(t *task, keys []string) error {
+		if len(keys) > 1 {
+			t.parts = make([]part, 0, len(keys))
+		}
+		for _, key := range keys {
+			t.add(key, command.Command{Op: op})
+		}
+		return nil
+	}
+}
+
+func parseMGet(t *task, keys []string) error {
+	t.lenient = true
+	return eachKey(command.Get)(t, keys)
+}
+
+func parseSet(t *task, args []string) error {
+	c := command.Command{Op: command.Set, Value: args[1]}
+	switch options := args[2:]; {
+	case len(options) == 0:
+	case len(options) == 1 && strings.EqualFold(options[0], "NX"):
+		c.If = command.IfAbsent
+	case len(options) == 1 && strings.EqualFold(options[0], "XX"):
+		c.If = command.IfPresent
+	case len(options) == 2 && strings.EqualFold(options[0], "IFEQ"):
+		c.If, c.Expect = command.IfEqual, options[1]
+	default:
+		return errSyntax
+	}
+	t.add(args[0], c)
+	return nil
+}
+
+func parseSetNX(t *task, args []string) error {
+	t.add(args[0], command.Command{Op: command.Set, Value: args[1], If: command.IfAbsent})
+	return nil
+}
+
+func increment(sign int64) func(*task, []string) error {
+	return func(t *task, args []string) (err error) {
+		by := int64(1)
+		if len(args) > 1 {
+			by, err = integer(args[1], "value")
+		}
+		if sign < 0 && by == math.MinInt64 {
+			return errors.New("decrement would overflow")
+		}
+		t.add(args[0], command.Command{Op: command.Incr, N: sign * by})
+		return err
+	}
+}
+
+func parseStockAdd(t *task, args []string) error {
+	delta, err := integer(args[1], "the delta")
+	t.add(args[0], command.Command{Op: command.StockAdd, N: delta, ID: args[2]})
+	return err
+}
+
+func parseStockSet(t *task, args []string) (err error) {
+	c := command.Command{Op: command.StockSet, ID: args[2]}
+	if c.N, err = integer(args[1], "the count"); err == nil && len(args) > 3 {
+		if len(args) != 5 || !strings.EqualFold(args[3], "IFEQ") {
+			return errSyntax
+		}
+		c.If = command.IfEqual
+		c.M, err = integer(args[4], "the expected count")
+	}
+	t.add(args[0], c)
+	return err
+}
+
+func parseReserve(t *task, args []string) (err error) {
+	c := command.Command{Op: command.Reserve, ID: args[1]}
+	if c.N, err = integer(args[2], "the quantity"); err == nil {
+		c.M, err = integer(args[3], "the ttl")
+	}
+	t.add(args[0], c)
+	return err
+}
+
+func parseExtend(t *task, args []string) error {
+	ttl, err := integer(args[2], "the ttl")
+	t.add(args[0], command.Command{Op: command.Extend, ID: args[1], M: ttl})
+	return err
+}
+
+func keyAndID(op command.Op) func(*task, []string) error {
+	return func(t *task, args []string) error {
+		t.add(args[0], command.Command{Op: op, ID: args[1]})
+		return nil
+	}
+}
+
+func parseHolds(t *task, args []string) error {
+	return parseListing(t, args[0], command.Command{Op: command.Holds}, args[1:])
+}
+
+func parseRange(t *task, args []string) error {
+	return parseListing(t, args[0], command.Command{Op: command.Scan, End: args[1]}, args[2:])
+}
+
+func parseListing(t *task, key string, c command.Command, options []string) (err error) {
+	c.N = math.MaxInt64
+	for ; len(options) > 0 && err == nil; options = options[2:] {
+		switch {
+		case len(options) > 1 && strings.EqualFold(options[0], "LIMIT"):
+			c.N, err = integer(options[1], "the limit")
+		case len(options) > 1 && strings.EqualFold(options[0], "AFTER") && c.Op == command.Holds:
+			c.ID = options[1]
+		default:
+			return errSyntax
+		}
+	}
+	t.add(key, c)
+	return err
+}

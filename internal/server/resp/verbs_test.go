@@ -1,0 +1,138 @@
+package resp
+
+import (
+	"math"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/server/auth"
+)
+
+func TestPlainValues(t *testing.T) {
+	serve(t, new(fake), Config{}).dial(t).script(
+		"GET a => nil", "set a 1 => OK", "SET a 2 NX => nil", "SET a 3 xx => OK", "SET a 4 IFEQ 9 => nil", "SET a 4 IFEQ 3 => OK",
+		"INCR a => 5", "DECRBY a 7 => -2", "INCRBY a 3 => 1", "DECR a => 0", "SETNX b x => 1", "SETNX b y => 0", `SET c "" => OK`,
+		"MGET a z stock b => [0 nil nil x]", "EXISTS a z a => 2", "GET stock => -WRONGTYPE",
+		`RANGE "" "" => [[a 0] [b x] [c ]]`, "RANGE b c => [[b x]]", `RANGE a "" LIMIT 1 => [[a 0]]`, "RANGE c a => []",
+		"DEL a a z => 1", "GET a => nil",
+	)
+}
+
+func TestBadInputChangesNothing(t *testing.T) {
+	f := new(fake)
+	f.divert = func(c *command.Call) bool {
+		t.Errorf("submitted %+v", c.Request)
+		return false
+	}
+	c := serve(t, f, Config{}).dial(t)
+	for _, bad := range []string{
+		"FLUSHALL", "GET", "GET a b", `GET ""`, "DEL a " + strings.Repeat("k", 1025), "SET a " + strings.Repeat("v", 1<<20+1),
+		"SET a 1 EX 5", "SET a 1 NX XX", "INCRBY a 1.5", `INCRBY a ""`, "INCRBY a 9223372036854775808", "DECRBY a -9223372036854775808",
+		"STOCK.ADD a x id", `STOCK.ADD a 1 ""`, "STOCK.SET a -1 id", "STOCK.SET a 1 id IFEQ", "STOCK.RESERVE a h 0 1000",
+		"STOCK.RESERVE a h 1 0", "STOCK.HOLDS a LIMIT 0", "STOCK.HOLDS a AFTER", "RANGE a b AFTER c", "SELECT 1", "CONFIG SET a b",
+		"CLIENT TRACKING ON", "CLUSTER SLOTS",
+	} {
+		c.script(bad + " => -ERR")
+	}
+	c.script("MULTI => -ERR", "INCR a => -ERR", "EXEC => -ERR", "PING => PONG")
+}
+
+func TestStockCommands(t *testing.T) {
+	f := &fake{stock: command.Result{N: 7, Held: 2, Items: []command.Item{{Key: "h", N: 2, M: 900}}}}
+	c := serve(t, f, Config{}).dial(t)
+	for line, want := range map[string]command.Command{
+		"STOCK.GET k => [7 2]":                         {Op: command.StockGet},
+		"STOCK.ADD k -3 i => 7":                        {Op: command.StockAdd, N: -3, ID: "i"},
+		"STOCK.SET k 5 i => OK":                        {Op: command.StockSet, N: 5, ID: "i"},
+		"STOCK.SET k 5 i ifeq 4 => OK":                 {Op: command.StockSet, N: 5, ID: "i", If: command.IfEqual, M: 4},
+		"stock.reserve k h 2 900 => 7":                 {Op: command.Reserve, N: 2, M: 900, ID: "h"},
+		"STOCK.DEL k i => OK":                          {Op: command.StockDel, ID: "i"},
+		"STOCK.EXTEND k h 900 => OK":                   {Op: command.Extend, M: 900, ID: "h"},
+		"STOCK.COMMIT k h => OK":                       {Op: command.Commit, ID: "h"},
+		"STOCK.RELEASE k h => OK":                      {Op: command.Release, ID: "h"},
+		"STOCK.HOLDS k => [[h 2 900]]":                 {Op: command.Holds, N: math.MaxInt64},
+		"STOCK.HOLDS k AFTER g LIMIT 4 => [[h 2 900]]": {Op: command.Holds, N: 4, ID: "g"},
+	} {
+		c.script(line)
+		f.mu.Lock()
+		if f.last != want {
+			t.Errorf("%s: submitted %+v", line, f.last)
+		}
+		f.mu.Unlock()
+	}
+}
+
+func TestErrorCodes(t *testing.T) {
+	statuses := map[string]command.Status{
+		"unknown": command.Unknown, "stale": command.Stale, "down": command.Unavailable, "busy": command.Overloaded, "full": command.DiskFull,
+	}
+	f := &fake{stock: command.Result{Code: command.Insufficient}}
+	f.divert = func(c *command.Call) bool {
+		status, fails := statuses[c.Key]
+		if fails {
+			c.Finish(status)
+		}
+		return fails
+	}
+	s := serve(t, f, Config{})
+	for _, lines := range [][]string{
+		{"STOCK.ADD k -1 i => -INSUFFICIENT"},
+		{"INCR stale => -STALE", "INCR down => -TRYAGAIN", "INCR busy => -TRYAGAIN", "INCR full => -TRYAGAIN"},
+		{"INCR unknown => -UNKNOWN"},
+		{"GET unknown => -TRYAGAIN", "MGET a down => -TRYAGAIN"},
+		{"DEL missing down => -TRYAGAIN", "DEL missing stock => -WRONGTYPE", "DEL down unknown => -UNKNOWN"},
+		{"SET a 1 => OK", "DEL a down => -UNKNOWN", "SET a 1 => OK", "DEL stock a => -UNKNOWN"},
+	} {
+		s.dial(t).script(lines...)
+	}
+}
+
+func TestHandshakes(t *testing.T) {
+	c := serve(t, new(fake), Config{}).dial(t)
+	c.script(
+		"GET a => nil", "HELLO 4 => -NOPROTO",
+		"HELLO 3 SETNAME me => [server larch version 7.0.0 proto 3 id 1 mode standalone role master modules []]",
+		"GET a => null", "CLIENT GETNAME => me", "CLIENT SETINFO LIB-NAME x => OK", "SELECT 0 => OK", "AUTH anything => OK",
+		"CONFIG GET save => [save ]", "COMMAND DOCS => []", "INFO cluster => # Cluster\r\ncluster_enabled:0\r\n", "ECHO x => x",
+	)
+	c.Write([]byte("\r\nSET a \"b c\"\r\nget a\nQUIT\r\nPING\r\n"))
+	c.expect("OK", "b c", "OK", "closed")
+}
+
+func TestTokens(t *testing.T) {
+	var records sync.Map
+	issue := func(name string, g auth.Grant) string {
+		token, record, err := auth.Issue(name, g)
+		if err != nil {
+			t.Fatal(err)
+		}
+		records.Store(auth.RecordPrefix+name, record)
+		return token
+	}
+	s := serve(t, new(fake), Config{Gate: &auth.Gate{Record: func(name string) string {
+		record, _ := records.LoadOrStore(name, "")
+		return record.(string)
+	}}})
+	reader, till := issue("reader", auth.Grant{Role: auth.Read}), issue("till", auth.Grant{Role: auth.Write, Prefix: "s1/"})
+
+	c := s.dial(t)
+	c.script(
+		"GET a => -NOAUTH", "PING => -NOAUTH", "INFO => -NOAUTH", "HELLO 3 => -NOAUTH", "AUTH "+reader+"x => -NOAUTH", "GET a => -NOAUTH",
+		"AUTH "+reader+" => OK", "GET a => nil", "SET a 1 => -NOPERM", "STOCK.RELEASE a h => -NOPERM",
+		"STOCK.EXTEND a h 1 => -NOPERM", "STOCK.DEL a i => -NOPERM",
+		"AUTH default "+till+" => OK", "SET s1/a 1 => OK", "GET a => -NOPERM", "DEL s1/a s2/a => -NOPERM", "MGET s1/a s2/a => -NOPERM",
+		"RANGE s1/ s10 => [[s1/a 1]]", `RANGE s1/ "" => -NOPERM`, "RANGE s1/ s2 => -NOPERM", "STOCK.HOLDS s2/a => -NOPERM",
+	)
+	records.Store(auth.RecordPrefix+"till", "")
+	c.script("GET s1/a => -NOAUTH")
+	c.send("INCR s1/a")
+	if line, _ := c.r.ReadString('\n'); !strings.HasPrefix(line, "-NOAUTH\t") {
+		t.Errorf("redis-py would send a whole pipeline again for %q", line)
+	}
+
+	c = s.dial(t)
+	c.send("SET a " + strings.Repeat("v", 2*maxGreetingBytes))
+	c.expect("-ERR", "closed")
+}

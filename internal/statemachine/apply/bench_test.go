@@ -1,0 +1,155 @@
+package apply
+
+import (
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/harness/sim/world"
+	"github.com/larchkv/larch/internal/statemachine/entry"
+	"github.com/larchkv/larch/internal/statemachine/rowcache"
+	"github.com/larchkv/larch/internal/storage/raftlog"
+	"github.com/larchkv/larch/internal/storage/statedb"
+	"github.com/larchkv/larch/internal/sys/hugepages"
+)
+
+// liveHolds is how many the benchmarks keep. Each later reserve is matched by a commit of the oldest.
+const liveHolds = 1_000_000
+
+// traffic is reserves and commits, at 300,000 a second.
+type traffic struct {
+	ranges, keys int // the keys are those of each range
+	perEntry     int
+	saveBytes    int
+	id           func(hold int) string
+}
+
+// randomID is like the Go client's, which neither sort nor compress.
+func randomID(hold int) string {
+	bits := rand.NewPCG(uint64(hold), 1)
+	return base64.RawURLEncoding.EncodeToString(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, bits.Uint64()), bits.Uint64()))
+}
+
+// serialID is like those of larch bench --profile hot, with eight lanes.
+func serialID(hold int) string {
+	return "lane000" + strconv.Itoa(hold%8) + "-" + strconv.FormatInt(int64(hold/8), 32)
+}
+
+func benchKey(r, k int) string { return fmt.Sprintf("larchmont/store/%04d/gtin/%014d", r, k*249_871) }
+
+// BenchmarkApply is a follower's time for a command, with its saves. Compactions run beside it. The trees
+// grow as it goes on, so compare only runs of the same length, such as -benchtime 3000000x.
+func BenchmarkApply(b *testing.B) {
+	hugepages.AdviseHeap(4 << 30)
+	b.Run("hot-key/random-ids", traffic{1, 1, 256, 96 << 10, randomID}.run)
+	b.Run("hot-key/serial-ids", traffic{1, 1, 256, 96 << 10, serialID}.run)
+	b.Run("many-keys", traffic{500, 1000, 1, 24 << 10, randomID}.run)
+}
+
+// request returns the nth request of a range. It stocks the keys, makes its share of the holds, and then reserves and commits in turn.
+func (t traffic) request(r, n int) command.Request {
+	hold, live := n-t.keys, liveHolds/t.ranges
+	c := command.Command{Op: command.Reserve, N: 1, M: time.Hour.Milliseconds()}
+	switch {
+	case hold < 0:
+		return command.Request{Key: benchKey(r, n), Commands: []command.Command{{Op: command.StockSet, ID: "stock", N: 1 << 40}}}
+	case hold < live:
+	case (hold-live)%2 == 0:
+		hold = (hold + live) / 2
+	default:
+		hold, c = (hold-live)/2, command.Command{Op: command.Commit}
+	}
+	c.ID = t.id(hold)
+	return command.Request{Key: benchKey(r, hold*7919%t.keys), Commands: []command.Command{c}}
+}
+
+// entry returns the nth of all, which go to the ranges in turn.
+func (t traffic) entry(n int) *pb.Entry {
+	gap := time.Duration(t.perEntry) * time.Second / 300_000
+	stamp := entry.Stamp{Elapsed: gap * time.Duration(t.ranges), Now: gap * time.Duration(n+t.ranges), Window: 10 * time.Minute}
+	calls := make([]*command.Call, t.perEntry)
+	for i := range calls {
+		calls[i] = &command.Call{Request: t.request(n%t.ranges, n/t.ranges*t.perEntry+i)}
+		calls[i].Born = stamp.Now
+	}
+	id := raftlog.EntryID{Index: statedb.Birth.Index + 1 + uint64(n/t.ranges), Term: 6}
+	return raftlog.NewEntry(id, false, entry.AppendWrites(nil, stamp, calls))
+}
+
+func (t traffic) run(b *testing.B) {
+	store, err := statedb.Open(statedb.Config{FS: vfs.Default, Dir: b.TempDir(), MemoryBytes: 4 << 30, Logger: slog.New(slog.DiscardHandler)})
+	must(b, err)
+	env := &Env{Store: store, Cache: rowcache.New(64<<20, 1), Runtime: world.New(1, nil).Spawn(0), Observer: observe.Nobody{}}
+	machines := make([]*Machine, t.ranges)
+	for r := range machines {
+		meta := statedb.Meta{Range: keyspace.Founding(keyspace.FirstRange+keyspace.RangeID(r), nil), Applied: statedb.Birth}
+		must(b, store.Stage(meta).Install())
+		machines[r], err = Open(env, meta)
+		must(b, err)
+	}
+	saved := make(chan struct{}, 1)
+	var compactor sync.WaitGroup
+	compactor.Go(func() {
+		for range saved {
+			compactAll(b, store)
+		}
+	})
+	apply := func(n int, e *pb.Entry) {
+		m := machines[n%t.ranges]
+		_, err := m.Apply(e, nil)
+		if m.UnsavedBytes() >= t.saveBytes {
+			err = errors.Join(err, m.Save())
+			select {
+			case saved <- struct{}{}:
+			default:
+			}
+		}
+		if err != nil {
+			b.Fatal(err)
+		}
+	}
+	first := (t.ranges*t.keys + liveHolds) / t.perEntry
+	for n := range first {
+		apply(n, t.entry(n))
+	}
+	entries := make([]*pb.Entry, b.N/t.perEntry)
+	for i := range entries {
+		entries[i] = t.entry(first + i)
+	}
+	b.ResetTimer()
+	for i, e := range entries {
+		apply(first+i, e)
+	}
+	b.StopTimer()
+	close(saved)
+	compactor.Wait()
+	holds := 0
+	for _, m := range machines {
+		holds += m.Holds()
+	}
+	b.ReportMetric(float64(holds), "holds")
+	must(b, store.Close())
+}
+
+func compactAll(b *testing.B, store *statedb.Store) {
+	for c := store.NextCompaction(); c != nil; c = store.NextCompaction() {
+		for ended, err := false, error(nil); !ended; {
+			if ended, err = c.Step(); err != nil {
+				b.Error(err)
+			}
+		}
+	}
+}

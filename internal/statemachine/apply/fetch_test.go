@@ -1,0 +1,100 @@
+package apply
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/observe"
+)
+
+func TestALookUpThatFinishesLateLeavesNoTrace(t *testing.T) {
+	meanwhile := map[string]func(*node){
+		"a write":               func(*node) {},
+		"a write and a save":    func(n *node) { must(t, n.owner("k").Save()) },
+		"a split, then a write": nil,
+	}
+	for name, then := range meanwhile {
+		n := newNode(t, 1<<20)
+		n.expect(n.request("k", add("first", 5)), "5")
+		must(t, n.owner("k").Save())
+		shared := n.owner("k").Shared()
+		evict := func() { n.env.Cache.Forget(shared.owner, "k") }
+		evict()
+		n.onEvent = func(e observe.Event) {
+			if e != observe.RowFetched {
+				return
+			}
+			if then == nil {
+				n.split("f")
+			}
+			n.expect(n.request("k", add("second", 1)), "6")
+			if then != nil {
+				then(n)
+			}
+			evict()
+		}
+		row, outcome, err := shared.Fetch("k", true)
+		if _, cached := n.env.Cache.Get(shared.owner, "k"); outcome != NeedsMachine || err != nil || cached {
+			t.Errorf("after %s, a look-up gave %+v, %v, %v", name, row, outcome, err)
+		}
+		n.expect(n.request("k", counts), "6")
+	}
+}
+
+func TestAClosedMachineShowsNothingOfTheStore(t *testing.T) {
+	n := newNode(t, 1<<20)
+	m := n.owner("k")
+	n.onEvent = func(observe.Event) { m.Close() }
+	for range 2 {
+		if _, outcome, err := m.Shared().Fetch("k", true); outcome != NeedsMachine || err != nil {
+			t.Errorf("a look-up gave %v, %v", outcome, err)
+		}
+	}
+}
+
+func TestARangesSizeCountsItsHoldsAndIDs(t *testing.T) {
+	n := newNode(t, 1<<20)
+	for _, key := range []string{"a", "b", "c", "hot", "x"} {
+		n.expect(n.request(key, add("restock", 1<<20)), fmt.Sprint(1<<20))
+	}
+	for i := range 1000 {
+		id := fmt.Sprint(i, strings.Repeat("-", 100))
+		n.send(n.request("hot", add("add"+id, 1)))
+		n.send(n.request("hot", command.Command{Op: command.Reserve, ID: id, N: 1, M: 1000}))
+	}
+	survey := func(key string) (middle string) {
+		m := n.owner(key)
+		view, err := m.View()
+		must(t, err)
+		defer view.Close()
+		measured, err := view.Measure(RowSize, func() {})
+		must(t, err)
+		correction := Correction(&view.Meta, measured)
+		n.commit(m, correction.Append(nil, n.stamp(m)), nil)
+		return measured.Middle
+	}
+	size := func(key string) int64 {
+		m := n.owner(key)
+		must(t, m.Save())
+		n.compact()
+		return m.Meta().Bytes + m.Shared().IDBytes()
+	}
+	whole := size("hot")
+	if middle := survey("hot"); whole < 200_000 || middle != "hot" {
+		t.Fatalf("the range has %d bytes, and its middle is at %q", whole, middle)
+	}
+	n.split("hot")
+	survey("a")
+	survey("hot")
+	if left, right := size("a"), size("hot"); left > 200 || left+right != whole {
+		t.Errorf("%d bytes were split into %d and %d", whole, left, right)
+	}
+	n.pass(2 * time.Second)
+	n.pass(3 * window)
+	if size := size("hot"); size > 100 {
+		t.Errorf("%d bytes remain when every hold has ended and every id is forgotten", size)
+	}
+}

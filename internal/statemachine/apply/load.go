@@ -1,0 +1,110 @@
+package apply
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/statemachine/rules"
+	"github.com/larchkv/larch/internal/storage/statedb"
+)
+
+// writeLoad carries out a StockLoad, unless its id has been used.
+//
+// One receipt, under the first key, stands for all the rows. That is enough
+// even if a split later parts them: every copy of the request goes to the first
+// key, and learns there how many rows the first copy took.
+func (m *Machine) writeLoad(key string, c *command.Command, sent time.Duration) (command.Result, error) {
+	m.name = statedb.Name(m.name[:0], key, c.ID)
+	before, err := m.receipts.Find(m.name, sent)
+	if err != nil {
+		return command.Result{}, err
+	}
+	digest := int64(xxh3.HashString(c.Value))
+	if before.Payload != nil {
+		m.event(observe.RepeatAnswered)
+		r := wire.Read(before.Payload)
+		if first := rules.ReadReceipt(&r); first.Op == c.Op && first.N == digest {
+			return command.Result{N: first.Answer, Value: string(r.Rest())}, r.Err()
+		}
+		return command.Result{Code: command.Conflict}, r.Err()
+	}
+	result, err := m.setCounts(c)
+	if err == nil {
+		receipt := rules.Receipt{Op: c.Op, N: digest, Answer: result.N}
+		m.receipts.File(m.name, append(receipt.Append(nil), result.Value...))
+	}
+	return result, err
+}
+
+// setCounts runs a stock-take on each of a load's rows, up to the range's end.
+func (m *Machine) setCounts(c *command.Command) (command.Result, error) {
+	rows := make([]loadRow, 0, command.MaxLoadRows) // a constant size keeps it on the stack
+	for key, count := range c.LoadRows() {
+		if !m.meta.Range.Contains(key) {
+			break
+		}
+		rows = append(rows, loadRow{key: key, count: count})
+	}
+	if err := m.findAll(rows, scanFactor*len(c.Value)); err != nil {
+		return command.Result{}, err
+	}
+	var codes []byte // up to the last refusal
+	changed := make([]string, 0, len(rows))
+	for i, r := range rows {
+		row, set := r.old, command.Command{Op: command.StockSet, N: r.count, If: c.If, M: c.M}
+		if code := rules.WriteStock(&set, &row, new(rules.Receipt)).Code; code != command.OK {
+			codes = append(append(codes, make([]byte, i-len(codes))...), byte(code))
+		} else if row != r.old {
+			m.changeRow(r.key, r.old, row)
+			changed = append(changed, r.key)
+		}
+	}
+	m.env.Cache.ForgetAll(m.shared.owner, changed) // nobody is about to read them
+	return command.Result{N: int64(len(rows)), Value: string(codes)}, nil
+}
+
+// scanFactor times a load's size is how much of the store is worth scanning for its rows.
+const scanFactor = 8
+
+// loadRow is a row of a load, and what its key held before.
+type loadRow struct {
+	key   string
+	count int64
+	old   rules.Row // of a plain value, only the Kind
+}
+
+// findAll finds what ascending keys hold, and leaves the cache to the busy rows.
+// Most loads are of neighbours, which one scan finds for much less than
+// looking each up. Those that lie more than scanBytes along are looked up.
+func (m *Machine) findAll(rows []loadRow, scanBytes int) (err error) {
+	if len(rows) == 0 {
+		return nil
+	}
+	ahead, span := rows, keyspace.Span{Start: rows[0].key, End: rows[len(rows)-1].key + "\x00"}
+	scanErr := m.trees.Scan(statedb.Rows, statedb.Rows.Bounds(span), func(key, value []byte) bool {
+		for ; len(ahead) > 0 && ahead[0].key <= wire.View(key); ahead = ahead[1:] {
+			if ahead[0].key == wire.View(key) {
+				ahead[0].old, err = rules.DecodeRow(value)
+				ahead[0].old.Value = ""
+			}
+		}
+		scanBytes -= len(key) + len(value)
+		return scanBytes > 0 && err == nil
+	})
+	for err = cmp.Or(err, scanErr); scanBytes <= 0 && len(ahead) > 0 && err == nil; ahead = ahead[1:] {
+		ahead[0].old, err = m.storedRow(ahead[0].key)
+		ahead[0].old.Value = ""
+	}
+	for i := 0; i < len(rows) && err == nil; i++ {
+		if r := &rows[i]; r.old.Held > 0 {
+			r.old, err = m.settle(r.key, r.old)
+		}
+	}
+	return err
+}

@@ -1,0 +1,99 @@
+package apply
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+)
+
+// load makes a request that sets each of the keys to one count.
+func (n *node) load(id string, count int64, keys ...string) command.Request {
+	var rows []byte
+	for _, key := range keys {
+		rows = command.AppendLoadRow(rows, key, count)
+	}
+	q := n.request(keys[0], command.Command{Op: command.StockLoad, ID: id, Value: string(rows), End: keys[len(keys)-1]})
+	must(n.t, q.Validate())
+	return q
+}
+
+func TestALoadAppliesOnceThoughASplitPartsItsRows(t *testing.T) {
+	n := newNode(t, 1<<20)
+	n.split("y")
+	n.expect(n.request("n", counts), "0") // which the cache now knows
+	n.expect(n.load("take", 5, "a", "n", "z"), "2")
+	n.expect(n.request("z", counts), "0")
+	n.expect(n.request("n", add("sale", -1)), "4")
+
+	n.split("m")
+	n.crash()
+	repeat := n.load("take", 5, "a", "n", "z")
+	n.expect(repeat, "2")
+	repeat.Commands[0].If = command.IfEqual
+	n.expect(repeat, "2")
+	n.expect(n.request("n", counts), "4")
+
+	n.expect(n.load("take", 6, "a", "n", "z"), "CONFLICT")
+	n.expect(n.request("a", add("take", 1)), "CONFLICT")
+	n.expect(n.request("a", command.Command{Op: command.Release, ID: "take"}), "CONFLICT")
+	n.expect(n.request("a", reserve), "3")
+	n.expect(n.load(reserve.ID, 6, "a"), "CONFLICT")
+}
+
+func TestALoadIsItsStockTakesOneByOne(t *testing.T) {
+	loaded, single, r := newNode(t, 1), newNode(t, 1<<20), rand.New(rand.NewPCG(1, 2))
+	for i := range 500 {
+		id, key := fmt.Sprint(i), keys[r.IntN(len(keys))]
+		other := []command.Command{{Op: command.Del}, {Op: command.Del}, {Op: command.Set}, {Op: command.Reserve, ID: id + "r", N: 2, M: 3000}}[r.IntN(4)]
+		for _, n := range []*node{loaded, single} {
+			n.pass(300 * time.Millisecond)
+			n.send(n.request(key, other))
+		}
+		if r.IntN(3) == 0 {
+			must(t, loaded.machines[0].Save())
+		}
+		if i < 50 { // while keys are free to come and go
+			continue
+		}
+		from := r.IntN(len(keys))
+		some, count, condition := keys[from:from+1+r.IntN(len(keys)-from)], r.Int64N(5), command.IfEqual*command.Condition(r.IntN(2))
+		q := loaded.load(id, count, some...)
+		q.Commands[0].If = condition
+		first, again := loaded.send(q).Results[0], loaded.send(q).Results[0]
+		for j, key := range some {
+			want := single.send(single.request(key, command.Command{Op: command.StockSet, ID: id, N: count, If: condition})).Results[0].Code
+			if first.RowCode(j) != want || again.RowCode(j) != want {
+				t.Fatalf("load %d, %q: got %v and then %v, want %v", i, key, first.RowCode(j), again.RowCode(j), want)
+			}
+		}
+		read := loaded.request(key, counts)
+		if got, want := fmt.Sprint(loaded.send(read)), fmt.Sprint(single.send(read)); got != want {
+			t.Fatalf("after load %d, %q is %s and not %s", i, key, got, want)
+		}
+	}
+	if got, want := loaded.machines[0].Meta().Bytes, single.machines[0].Meta().Bytes; got != want {
+		t.Errorf("the range counts %d bytes, not %d", got, want)
+	}
+	follower := newNode(t, 1<<20)
+	follower.logs = loaded.logs
+	if follower.crash(); !maps.Equal(loaded.checksums(), follower.checksums()) {
+		t.Error("a replica that only read the log differs")
+	}
+}
+
+func TestASparseLoadFindsRowsBeyondItsScan(t *testing.T) {
+	n := newNode(t, 1)
+	n.send(n.request("b", command.Command{Op: command.Set, Value: strings.Repeat("x", 1000)}))
+	n.expect(n.request("c", add("restock", 5)), "5")
+	n.expect(n.request("c", reserve), "3")
+	must(t, n.machines[0].Save())
+	if res := n.send(n.load("take", 1, "a", "b", "c", "d")).Results[0]; res.N != 4 ||
+		res.RowCode(0) != command.OK || res.RowCode(1) != command.WrongType || res.RowCode(2) != command.Insufficient || res.RowCode(3) != command.OK {
+		t.Errorf("%+v", res)
+	}
+}

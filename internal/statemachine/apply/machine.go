@@ -1,0 +1,212 @@
+// Package apply turns a range's committed entries into state.
+//
+// A Machine is a function of its log alone: it reads time from the entries and
+// checks bounds and epochs as it applies them, so every replica reaches the
+// same state and the same answers. A refusal is such an answer, and advances
+// the applied index like any other. An error means the local store has failed.
+//
+// Changes gather in memory and are written back by Save, all in one batch with
+// the applied index, so a crash keeps both or neither. Batches are not synced:
+// the log can replay them, and must be kept until they have been flushed. A
+// split is saved at once, and only then does memory show it.
+//
+// One worker at a time may use a Machine, and others can read its rows meanwhile (Shared).
+package apply
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/statemachine/dedup"
+	"github.com/larchkv/larch/internal/statemachine/entry"
+	"github.com/larchkv/larch/internal/statemachine/holds"
+	"github.com/larchkv/larch/internal/statemachine/rowcache"
+	"github.com/larchkv/larch/internal/storage/raftlog"
+	"github.com/larchkv/larch/internal/storage/statedb"
+)
+
+// Env is what all of a node's machines share.
+type Env struct {
+	Store    *statedb.Store
+	Cache    *rowcache.Cache
+	Runtime  sched.Runtime
+	Observer observe.Observer
+	// Window is the id window that this node would stamp on an entry. It only
+	// says when to ask for one; what an entry does depends on its own stamp.
+	Window time.Duration
+	// Requests counts the writes that machines have applied, and Lookups the rows that the cache did not have.
+	Requests, Lookups atomic.Uint64
+	// OnRecords is fed every change of the directory range.
+	OnRecords func(records []command.Record, version uint64)
+}
+
+// Machine is one replica's state.
+type Machine struct {
+	env    *Env
+	meta   statedb.Meta
+	saved  uint64 // the applied index in the store
+	shared *Shared
+
+	trees    *statedb.Range
+	holds    holds.Index
+	receipts dedup.Book
+
+	diskFull bool          // as the entry being applied says
+	clockAt  time.Duration // the local time at which meta.Clock was last advanced
+	tokenAt  time.Duration // by the range's clock, no token has been filed since
+
+	name, payload []byte // scratch
+	replayed      command.Call
+}
+
+// Open returns the machine of a range whose Meta is in the store.
+func Open(env *Env, meta statedb.Meta) (*Machine, error) {
+	m := newMachine(env, meta, env.Store.Range(meta.Range.ID), env.Cache.NewOwner())
+	if meta.Range.IsDirectory() {
+		return m, m.announceRecords()
+	}
+	return m, nil
+}
+
+func newMachine(env *Env, meta statedb.Meta, trees *statedb.Range, owner rowcache.Owner) *Machine {
+	m := &Machine{env: env, meta: meta, saved: meta.Applied.Index, trees: trees, clockAt: env.Runtime.Now(), tokenAt: meta.Clock}
+	m.meta.Expiries = slices.Clone(meta.Expiries)
+	m.holds, m.receipts = holds.NewIndex(trees, &m.meta), dedup.NewBook(trees, &m.meta)
+	m.shared = &Shared{env: env, trees: trees, owner: owner}
+	m.shared.clock.Store(int64(meta.Clock))
+	m.shared.current.Store(&interval{desc: meta.Range})
+	return m
+}
+
+// Close must be called before the machine's state is replaced.
+func (m *Machine) Close() { m.shared.current.Store(nil) }
+
+// Erase closes the machine and deletes its state. A replica id other than zero is left on a tombstone.
+func (m *Machine) Erase(tombstone keyspace.ReplicaID) error {
+	m.Close()
+	return m.trees.Erase(tombstone)
+}
+
+// Meta returns the range's Meta as of the last entry. It is valid until the next.
+func (m *Machine) Meta() *statedb.Meta { return &m.meta }
+
+// Holds estimates the live holds. It is zero only if there are none.
+func (m *Machine) Holds() int { return m.meta.Expiries.Holds(m.meta.Clock) }
+
+// Effect is what an entry did beyond the range's rows.
+type Effect struct {
+	Refused bool                 // an order did not fit the range, and did nothing
+	Range   *keyspace.Descriptor // the range's new descriptor, if it has one
+	Child   *Machine             // the right half of a split
+	View    *statedb.View        // the state to checksum, which the caller must close
+	Asker   keyspace.ReplicaID   // who wants the checksum
+}
+
+// Apply applies the next entry. If the entry was proposed here, calls are its
+// requests, and each gets its Status and Results; the caller finishes them.
+func (m *Machine) Apply(raw *pb.Entry, calls []*command.Call) (Effect, error) {
+	id := raftlog.EntryID{Index: raw.GetIndex(), Term: raw.GetTerm()}
+	if id.Index != m.meta.Applied.Index+1 {
+		panic(fmt.Sprintf("r%d: entry %d follows applied %d", m.meta.Range.ID, id.Index, m.meta.Applied.Index))
+	}
+	// Nothing can see this index before the entry's effects: it is saved only together with them.
+	m.meta.Applied = id
+	if len(raw.Data) == 0 {
+		return Effect{}, nil
+	}
+	e, err := entry.Decode(raw)
+	if err != nil {
+		return Effect{}, m.unreadable(err)
+	}
+	m.advanceTime(e.Stamp)
+	if e.Kind != entry.Writes {
+		return m.obey(&e.Order)
+	}
+	return Effect{}, m.writeAll(&e.Requests, calls)
+}
+
+func (m *Machine) unreadable(err error) error {
+	return fmt.Errorf("entry %d of r%d is committed, but this build cannot read it; run the version of Larch that wrote it: %w",
+		m.meta.Applied.Index, m.meta.Range.ID, err)
+}
+
+// advanceTime is all that it takes to expire holds and to forget ids.
+func (m *Machine) advanceTime(s entry.Stamp) {
+	m.diskFull, m.clockAt = s.Full, m.env.Runtime.Now()
+	m.meta.Clock += s.Elapsed
+	m.meta.Window = max(m.meta.Window, s.Window)
+	m.meta.Now = max(s.Now, m.meta.Now+s.Elapsed)
+	m.meta.Horizon = max(m.meta.Horizon, m.meta.Now-m.meta.Window)
+	m.meta.Expiries.Pass(m.meta.Clock)
+	m.receipts.Advance()
+	m.shared.clock.Store(int64(m.meta.Clock))
+}
+
+// Due returns the local time by which the range needs another entry, even an
+// empty one, to expire a hold or to forget old ids. It is zero if it needs none.
+func (m *Machine) Due() (at time.Duration) {
+	// Waiting a little lets one entry expire many holds, and a busy range needs none at all.
+	const patience = 500 * time.Millisecond
+	if m.trees.HasIDs() {
+		at = m.clockAt + m.env.Window/2
+	}
+	if expiry, ok := m.meta.Expiries.Next(m.meta.Clock); ok {
+		at = min(cmp.Or(at, math.MaxInt64), m.clockAt+expiry-m.meta.Clock+patience)
+	}
+	return at
+}
+
+// Saved is the applied index that the store has.
+func (m *Machine) Saved() uint64 { return m.saved }
+
+// UnsavedBytes is roughly the memory that Save would free.
+func (m *Machine) UnsavedBytes() int { return m.trees.UnsavedBytes() }
+
+// Save writes everything back to the store.
+func (m *Machine) Save() error {
+	if m.saved == m.meta.Applied.Index {
+		return nil
+	}
+	return m.save()
+}
+
+func (m *Machine) save() error {
+	err := m.trees.Save(&m.meta)
+	if err == nil {
+		m.noteSaved(&m.meta)
+	}
+	return err
+}
+
+// noteSaved follows each save, and must come before any other machine takes over keys from this one.
+func (m *Machine) noteSaved(meta *statedb.Meta) {
+	m.saved = meta.Applied.Index
+	m.shared.current.Store(&interval{desc: meta.Range})
+	m.event(observe.StateSaved)
+}
+
+// Idle reports whether the machine has nothing to save, and nothing to Release.
+func (m *Machine) Idle() bool { return m.saved == m.meta.Applied.Index && m.trees.Idle() }
+
+// Release frees spare memory. It should be called every few seconds while the machine is not Idle.
+func (m *Machine) Release() { m.trees.Release() }
+
+// View saves the range and captures it.
+func (m *Machine) View() (*statedb.View, error) {
+	if err := m.Save(); err != nil {
+		return nil, err
+	}
+	return m.trees.View(&m.meta), nil
+}
+
+func (m *Machine) event(e observe.Event) { m.env.Observer.Event(e, m.meta.Range.ID) }

@@ -1,0 +1,131 @@
+package apply
+
+import (
+	"errors"
+	"strings"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/statemachine/holds"
+	"github.com/larchkv/larch/internal/statemachine/rules"
+	"github.com/larchkv/larch/internal/storage/statedb"
+)
+
+// Read gives a call of reads its Status and Results from the applied state,
+// checking the range's bounds as it does. Whether that state is recent enough
+// to be shown is for the caller to establish.
+func (m *Machine) Read(call *command.Call) error {
+	call.Status, call.Results = command.Done, call.Results[:0]
+	if !m.owns(call) {
+		call.Status = command.Elsewhere
+		return nil
+	}
+	var result command.Result
+	var err error
+	switch c := &call.Commands[0]; c.Op {
+	case command.Scan:
+		result, err = m.scan(call.Key, c)
+	case command.Holds:
+		result, err = m.listHolds(call.Key, c)
+	case command.Lookup:
+		result, err = m.lookUp(call.Key)
+	default:
+		row, err := m.row(call.Key)
+		call.Results = readRow(call.Results, call.Commands, row)
+		return err
+	}
+	call.Results = append(call.Results, result)
+	return err
+}
+
+// page gathers items up to a command's limit, and within its room.
+type page struct {
+	command.Result
+	asked *command.Command
+	bytes int
+}
+
+func newPage(c *command.Command) page { return page{asked: c} }
+
+// add takes an item, or notes that there are more than fit.
+func (p *page) add(item command.Item) bool {
+	switch {
+	case int64(len(p.Items)) == min(p.asked.N, command.MaxPageItems), p.bytes >= command.MaxPageBytes:
+		p.More = true
+	case !p.asked.Fits(p.bytes + len(p.Items)*command.ItemBytes + item.Size()):
+		p.More, p.N = true, int64(item.Size())
+	default:
+		p.Items = append(p.Items, item)
+		p.bytes += len(item.Key) + len(item.Value)
+	}
+	return !p.More
+}
+
+// maxSettled is how many rows one page of a scan settles from their indexes.
+// Each takes a search of the ids, for which the range's writes must wait.
+const maxSettled = 256
+
+func (m *Machine) scan(start string, c *command.Command) (command.Result, error) {
+	d := m.meta.Range
+	span := keyspace.Span{Start: start, End: c.End}
+	beyond := d.End != "" && (c.End == "" || c.End > d.End)
+	if beyond {
+		span.End = d.End
+	}
+	p, searches := newPage(c), 0
+	var failure error
+	err := m.trees.Scan(statedb.Rows, statedb.Rows.Bounds(span), func(key, value []byte) bool {
+		p.Value = string(key)
+		row, err := rules.DecodeRow(value)
+		if _, settled := holds.Settled(row, m.meta.Clock); !settled {
+			searches++
+		}
+		if searches > maxSettled {
+			p.More = true
+			return false
+		}
+		if err == nil {
+			row, err = m.settle(p.Value, row)
+		}
+		failure = err
+		return err == nil && p.add(command.Item{Key: p.Value, Stock: row.Kind == rules.Stock, Value: row.Value, N: row.OnHand, M: row.Held})
+	})
+	if !p.More {
+		if p.More, p.Value = beyond, ""; beyond {
+			p.Value = d.End
+		}
+	}
+	return p.Result, errors.Join(err, failure)
+}
+
+// maxListed is how many of a key's ids one page of its holds looks through. Most may have ended.
+const maxListed = 2 * command.MaxPageItems
+
+func (m *Machine) listHolds(key string, c *command.Command) (command.Result, error) {
+	row, err := m.row(key)
+	if err != nil || row.Kind == rules.Plain {
+		return command.Result{Code: command.WrongType}, err
+	}
+	if row.Held == 0 {
+		return command.Result{}, nil
+	}
+	clock := m.meta.Clock + m.env.Runtime.Now() - m.clockAt
+	p, listed := newPage(c), 0
+	var malformed error
+	err = m.trees.Scan(statedb.IDs, statedb.IDBounds(key, c.ID), func(name, value []byte) bool {
+		var h holds.Hold
+		if dated, payload := statedb.SplitDate(value); dated >= m.meta.Clock && len(payload) > 0 {
+			h, malformed = holds.Decode(dated, payload, m.meta.Clock)
+		}
+		_, id := statedb.SplitName(name)
+		if h.Receipt.Fate == rules.Live && !p.add(command.Item{Key: strings.Clone(id), N: h.Receipt.N, M: rules.MillisLeft(h.Deadline, clock)}) {
+			return false
+		}
+		listed++
+		if listed == maxListed {
+			p.More, p.Value = true, strings.Clone(id)
+		}
+		return malformed == nil && !p.More
+	})
+	return p.Result, errors.Join(err, malformed)
+}

@@ -1,0 +1,256 @@
+package apply
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/statemachine/dedup"
+	"github.com/larchkv/larch/internal/statemachine/holds"
+	"github.com/larchkv/larch/internal/statemachine/rules"
+	"github.com/larchkv/larch/internal/storage/statedb"
+)
+
+func (m *Machine) writeAll(encoded *wire.Reader, calls []*command.Call) error {
+	for _, call := range calls {
+		if err := m.write(call); err != nil {
+			return err
+		}
+	}
+	requests := len(calls)
+	defer m.forgetReplayed()
+	for ; calls == nil && encoded.More(); requests++ {
+		if m.replayed.Request.Read(encoded); encoded.Err() != nil {
+			return m.unreadable(encoded.Err())
+		}
+		if err := m.write(&m.replayed); err != nil {
+			return err
+		}
+	}
+	m.env.Requests.Add(uint64(requests))
+	return nil
+}
+
+// forgetReplayed lets go of the entry that the scratch call's strings lie in. It may be megabytes, in every range.
+func (m *Machine) forgetReplayed() {
+	c := &m.replayed
+	c.Key = ""
+	clear(c.Commands[:cap(c.Commands)])
+	clear(c.Results[:cap(c.Results)])
+}
+
+// write applies one request, unless it has come to the wrong range or at the wrong time.
+func (m *Machine) write(call *command.Call) (err error) {
+	call.Status, call.Results = command.Done, call.Results[:0]
+	switch {
+	case !m.owns(call):
+		call.Status = command.Elsewhere
+		m.event(observe.OutOfBounds)
+	case call.System():
+		err = m.publish(call)
+	case call.Born < m.meta.Horizon:
+		call.Status = command.Stale
+		m.event(observe.StaleRefused)
+	case call.Born > m.meta.Now+dedup.Tolerance(m.meta.Window):
+		call.Status = command.Early
+	default:
+		err = m.writeOnce(call)
+	}
+	return err
+}
+
+func (m *Machine) owns(call *command.Call) bool {
+	d := m.meta.Range
+	return call.System() == d.IsDirectory() && d.Contains(call.Key)
+}
+
+// writeOnce runs a request's writes, unless another copy of it has, and then its reads.
+func (m *Machine) writeOnce(call *command.Call) error {
+	old, err := m.row(call.Key)
+	if err != nil {
+		return err
+	}
+	row := old
+	sent := m.meta.Clock - (m.meta.Now - call.Born) // by the range's clock
+
+	var first dedup.Receipt
+	if m.receipts.Counts(m.tokenAt, sent) { // few requests file a token, and most ranges have none
+		first, err = m.receipts.Find(m.nameToken(call), sent)
+	}
+	switch {
+	case err != nil:
+	case first.Payload != nil:
+		m.event(observe.RepeatAnswered)
+		recall(call, first.Payload)
+	default:
+		err = m.writeFirst(call, &row, sent)
+	}
+	if err != nil || call.Status != command.Done {
+		return err
+	}
+	// The saved row may be less settled than this one. Its index must not change beneath it, as it
+	// does with an extension, or when one hold ends and another of the same quantity begins.
+	if row != old || row.Indexed && slices.ContainsFunc(call.Commands, isOnHold) {
+		m.putRow(call.Key, old, row)
+	}
+	call.Results = readRow(call.Results, call.Commands[len(call.Results):], row)
+	return nil
+}
+
+// writeFirst runs the writes of a request whose token is new, unless it must be refused.
+func (m *Machine) writeFirst(call *command.Call, row *rules.Row, sent time.Duration) error {
+	if revoked, err := m.anyRevoked(call, sent); revoked || err != nil {
+		call.Status = command.Stale
+		m.event(observe.StaleRefused)
+		return err
+	}
+	frees, repeats, err := true, false, error(nil)
+	if m.diskFull {
+		frees, repeats, err = m.weigh(call, row, sent)
+	}
+	if err != nil || !frees && !repeats {
+		call.Status = command.DiskFull
+		return err
+	}
+	if err := m.runWrites(call, row, sent); err != nil || !frees {
+		return err
+	}
+	m.fileToken(call)
+	return nil
+}
+
+// weigh reports whether any of a request's writes deletes a row or concerns a live hold, and whether
+// all have been answered before. Any other request would take some of a full disk's reserve, and give nothing back.
+func (m *Machine) weigh(call *command.Call, row *rules.Row, sent time.Duration) (frees, repeats bool, err error) {
+	repeats = true
+	for i := 0; i < len(call.Commands) && err == nil; i++ {
+		switch c := &call.Commands[i]; {
+		case !c.Op.Writes():
+		case c.Op.Plain():
+			frees, repeats = frees || row.Kind == rules.Plain, false
+		default:
+			var h holds.Hold
+			m.name = statedb.Name(m.name[:0], call.Key, c.ID)
+			h, err = m.remembered(sent)
+			deletes := c.Op == command.StockDel && row.Kind == rules.Stock && row.Held == 0
+			frees, repeats = frees || deletes || h.Receipt.Fate == rules.Live, repeats && h.Receipt.Op != 0
+		}
+	}
+	return frees, repeats, err
+}
+
+func isOnHold(c command.Command) bool { return c.Op.OnHold() }
+
+// anyRevoked reports whether a request may have been sent while an id of its own still counted, which is now lost.
+func (m *Machine) anyRevoked(call *command.Call, sent time.Duration) (revoked bool, err error) {
+	for i := 0; i < len(call.Commands) && !revoked && err == nil; i++ {
+		if c := &call.Commands[i]; c.Op.Writes() && !c.Op.Plain() {
+			m.name = statedb.Name(m.name[:0], call.Key, c.ID)
+			revoked, err = m.receipts.Revoked(m.name, sent)
+		}
+	}
+	return revoked, err
+}
+
+func (m *Machine) nameToken(call *command.Call) []byte {
+	m.name = statedb.TokenName(m.name[:0], call.Key, call.Token.Sender, call.Token.Serial)
+	return m.name
+}
+
+func recall(call *command.Call, answers []byte) {
+	for r := wire.ReadString(string(answers)); r.More() && len(call.Results) < len(call.Commands); {
+		var result command.Result
+		result.Read(&r)
+		call.Results = append(call.Results, result)
+	}
+}
+
+// runWrites runs a request's commands up to its last write.
+func (m *Machine) runWrites(call *command.Call, row *rules.Row, sent time.Duration) (err error) {
+	last := len(call.Commands) - 1
+	for last > 0 && !call.Commands[last].Op.Writes() {
+		last--
+	}
+	for i := range last + 1 {
+		var result command.Result
+		switch c := &call.Commands[i]; {
+		case !c.Op.Writes():
+			result = rules.Read(c, *row)
+		case c.Op.Plain():
+			result = rules.WritePlain(c, row)
+		case c.Op == command.StockLoad:
+			if result, err = m.writeLoad(call.Key, c, sent); err != nil {
+				return err
+			}
+		default:
+			if result, err = m.writeStock(call.Key, c, row, sent); err != nil {
+				return err
+			}
+		}
+		call.Results = append(call.Results, result)
+	}
+	return nil
+}
+
+// fileToken remembers the answers of a request's writes, if another copy of it would need them.
+func (m *Machine) fileToken(call *command.Call) {
+	// The first copy of a lone stock command needs no token: if it did anything,
+	// its id says so, and if it did nothing, a later copy may as well try again.
+	// So may that of an extension, which counts from whenever it applies.
+	lone := len(call.Results) == 1 && !call.Commands[0].Op.Plain() && !call.Resent
+	if !lone && call.Token != (command.Token{}) {
+		m.payload = m.payload[:0]
+		for i := range call.Results {
+			m.payload = call.Results[i].Append(m.payload)
+		}
+		m.receipts.File(m.nameToken(call), m.payload)
+		m.tokenAt = m.meta.Clock
+	}
+}
+
+func (m *Machine) writeStock(key string, c *command.Command, row *rules.Row, sent time.Duration) (command.Result, error) {
+	m.name = statedb.Name(m.name[:0], key, c.ID)
+	before, err := m.remembered(sent)
+	if err != nil {
+		return command.Result{}, err
+	}
+	after := before
+	result := rules.WriteStock(c, row, &after.Receipt)
+	switch {
+	case c.Op == command.Extend && result.Code == command.OK:
+		after.Deadline = rules.Deadline(c, m.meta.Clock, before.Deadline)
+		m.fileHold(after)
+		err = m.holds.Postpone(key, row, before, after)
+	case after.Receipt.Op == 0:
+		err = m.receipts.Revoke(m.name)
+	case after == before:
+		m.event(observe.RepeatAnswered)
+	case after.Receipt.Fate == rules.Live:
+		after.Deadline = rules.Deadline(c, m.meta.Clock, 0)
+		m.fileHold(after)
+		err = m.holds.Add(key, row, after)
+	default:
+		m.payload = after.Receipt.Append(m.payload[:0])
+		m.receipts.File(m.name, m.payload)
+		if before.Receipt.Fate == rules.Live {
+			err = m.holds.Remove(key, row, before)
+		}
+	}
+	return result, err
+}
+
+// remembered returns the receipt under m.name.
+func (m *Machine) remembered(sent time.Duration) (holds.Hold, error) {
+	r, err := m.receipts.Find(m.name, sent)
+	if r.Payload == nil || err != nil {
+		return holds.Hold{}, err
+	}
+	return holds.Decode(r.Dated, r.Payload, m.meta.Clock)
+}
+
+func (m *Machine) fileHold(h holds.Hold) {
+	m.payload = h.Append(m.payload[:0])
+	m.receipts.FileAt(m.name, m.payload, h.Expiry())
+}

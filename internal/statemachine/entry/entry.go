@@ -1,0 +1,145 @@
+// Package entry is the format of what a range writes in its log.
+//
+// An entry is a Stamp and either a run of write requests or one Order. Raft's
+// own empty entries have neither.
+package entry
+
+import (
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/wire"
+)
+
+// Stamp is how time gets into the log, where every replica reads it alike.
+type Stamp struct {
+	// Elapsed is the time since the previous stamp in the log, as the leader saw
+	// it: from when it made or received that entry. It can only be too short.
+	Elapsed time.Duration
+	Now     time.Duration // cluster time
+	Window  time.Duration // the id window
+	// Full says that no majority of the range has room on its disks. Writes that would only leave a receipt are then refused.
+	Full bool
+}
+
+// Kind says what an entry does. The numbers are part of the disk format.
+type Kind uint8
+
+// Each kind lists the fields of Order that it uses.
+const (
+	Writes   Kind = iota + 1 // none; with no requests, it only tells the time
+	Split                    // Epoch, Key, Child, Stores
+	Change                   // Epoch, Change
+	Checksum                 // Asker, Awaited
+	Resize                   // Epoch, Bytes
+)
+
+// Order is an entry about the range itself. One made for another Epoch is refused.
+type Order struct {
+	Kind    Kind
+	Epoch   uint64
+	Key     string
+	Child   keyspace.RangeID
+	Stores  []keyspace.StoreID // the members' stores, as the leader last heard of them
+	Change  keyspace.Change
+	Asker   keyspace.ReplicaID
+	Bytes   int64 // what to add to the estimated size of the range's rows
+	Awaited bool  // by an operator, and so not to be left until the node has time
+}
+
+// Structural reports whether the order changes the range's descriptor.
+func (o *Order) Structural() bool { return o.Kind == Split || o.Kind == Change }
+
+// Entry is a decoded entry.
+type Entry struct {
+	Stamp
+	Order
+	Requests wire.Reader // for Writes: encoded requests, to the end
+}
+
+func header(b []byte, kind Kind, s Stamp) []byte {
+	return wire.Bool(wire.Int(wire.Int(wire.Int(append(b, byte(kind)), s.Elapsed), s.Now), s.Window.Milliseconds()), s.Full)
+}
+
+// AppendWrites encodes an entry of write requests.
+func AppendWrites(b []byte, s Stamp, calls []*command.Call) []byte {
+	b = header(b, Writes, s)
+	for _, c := range calls {
+		b = c.Request.Append(b)
+	}
+	return b
+}
+
+// Append encodes an entry that holds o. A Change is then to be wrapped in raft's ConfChange, as its context.
+func (o *Order) Append(b []byte, s Stamp) []byte {
+	b = wire.Uint(wire.Bytes(wire.Uint(header(b, o.Kind, s), o.Epoch), o.Key), o.Child)
+	b = o.Change.Store.Append(wire.Uint(wire.Uint(b, o.Change.Step), o.Change.Node))
+	b = wire.Bool(wire.Int(wire.Uint(b, o.Asker), o.Bytes), o.Awaited)
+	for _, store := range o.Stores {
+		b = store.Append(b)
+	}
+	return b
+}
+
+// MayBeStructural reports, without decoding, whether e is a split or a change of members.
+func MayBeStructural(e *pb.Entry) bool {
+	return e.GetType() == pb.EntryConfChange || len(e.Data) > 0 && Kind(e.Data[0]) == Split
+}
+
+// TellsOnlyTime reports whether e has no request or order in it.
+func TellsOnlyTime(e *pb.Entry) bool {
+	if len(e.Data) == 0 {
+		return true
+	}
+	decoded, err := Decode(e)
+	return err == nil && decoded.Kind == Writes && !decoded.Requests.More()
+}
+
+// Bears reports whether e is the split that makes child.
+func Bears(e *pb.Entry, child keyspace.RangeID) bool {
+	if !MayBeStructural(e) {
+		return false
+	}
+	decoded, err := Decode(e)
+	return err == nil && decoded.Kind == Split && decoded.Child == child
+}
+
+// IsAwaited reports whether e is an order that an operator waits for.
+func IsAwaited(e *pb.Entry) bool {
+	decoded, err := Decode(e)
+	return err == nil && decoded.Awaited
+}
+
+// Decode reads an entry that is not empty.
+func Decode(e *pb.Entry) (Entry, error) {
+	data := e.Data
+	if e.GetType() == pb.EntryConfChange {
+		var wrapper pb.ConfChange
+		if proto.Unmarshal(data, &wrapper) != nil {
+			return Entry{}, wire.ErrMalformed
+		}
+		data = wrapper.Context
+	}
+	r := wire.Read(data)
+	var out Entry
+	out.Kind = Kind(r.Byte())
+	out.Stamp = Stamp{time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int()) * time.Millisecond, r.Bool()}
+	switch out.Kind {
+	case Writes:
+		out.Requests = r
+	case Split, Change, Checksum, Resize:
+		out.Epoch, out.Key, out.Child = r.Uint(), r.Text(), keyspace.RangeID(r.Uint())
+		out.Change = keyspace.Change{Step: keyspace.Step(r.Uint()), Node: keyspace.NodeID(r.Uint()), Store: keyspace.ReadStoreID(&r)}
+		out.Asker, out.Bytes, out.Awaited = keyspace.ReplicaID(r.Uint()), r.Int(), r.Bool()
+		for r.More() && r.Err() == nil {
+			out.Stores = append(out.Stores, keyspace.ReadStoreID(&r))
+		}
+	default:
+		r.Fail()
+	}
+	return out, r.Err()
+}

@@ -1,0 +1,161 @@
+// Package holds lets a range's holds expire without being touched.
+//
+// A hold is a receipt that is dated with its expiry. Once the range's clock has passed that, the hold has
+// expired, and nothing need be written. What remains is to take it out of its row's count of what is held.
+//
+// A row therefore knows when its first hold may be due. Whoever uses the row after that first *settles* it.
+// Most rows have one hold, or several that expire together, and then the row alone says everything. Otherwise
+// the row is Indexed: beside its ids, the range keeps the quantity that expires at each time.
+//
+// Settling is a pure function of the saved state and the clock, and is never saved for its own sake.
+// So replicas stay alike whichever keys they are asked for, and a million holds that fall due together
+// cost nothing until their rows are used. Receipts and quantities go when they are forgotten, like any id.
+package holds
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/statemachine/rules"
+	"github.com/larchkv/larch/internal/storage/calendar"
+	"github.com/larchkv/larch/internal/storage/statedb"
+)
+
+// Hold is a receipt, with its deadline if it was made for a hold that has been neither committed nor released.
+type Hold struct {
+	Receipt  rules.Receipt
+	Deadline time.Duration // by the range's clock, in whole milliseconds
+}
+
+// Expiry is the last moment at which h is live.
+func (h Hold) Expiry() time.Duration { return calendar.Round(h.Deadline) }
+
+// Append encodes a live hold as a payload, which is to be dated with its Expiry.
+func (h Hold) Append(b []byte) []byte {
+	return append(h.Receipt.Append(b), byte((h.Expiry()-h.Deadline)/time.Millisecond))
+}
+
+// Decode reads a receipt's payload, as it stands at a time of the range's clock.
+func Decode(dated time.Duration, payload []byte, clock time.Duration) (Hold, error) {
+	r := wire.Read(payload)
+	h := Hold{Receipt: rules.ReadReceipt(&r)}
+	if h.Receipt.Fate == rules.Live {
+		h.Deadline = dated - time.Duration(r.Byte())*time.Millisecond
+		if dated < clock {
+			h.Receipt.Fate = rules.Expired
+		}
+	}
+	return h, r.Err()
+}
+
+// Settled returns a row as it stands at a time of its range's clock, unless that takes its Index.
+func Settled(row rules.Row, clock time.Duration) (settled rules.Row, ok bool) {
+	switch {
+	case row.Held == 0 || row.Due >= clock:
+		return row, true
+	case row.Indexed:
+		return row, false
+	}
+	return rules.Row{Kind: row.Kind, OnHand: row.OnHand}, true
+}
+
+// Index is a range's holds by key and by expiry. It keeps the range's calendar too.
+type Index struct {
+	trees       *statedb.Range
+	meta        *statedb.Meta
+	name, value []byte // scratch
+}
+
+// NewIndex returns the Index of the range whose Meta is at meta.
+func NewIndex(trees *statedb.Range, meta *statedb.Meta) Index { return Index{trees: trees, meta: meta} }
+
+// Settle returns a row as it stands now.
+func (x *Index) Settle(key string, row rules.Row) (rules.Row, error) {
+	clock := x.meta.Clock
+	if settled, ok := Settled(row, clock); ok {
+		return settled, nil
+	}
+	// We take away what has expired, which is little. But if some of that has been forgotten, we add up the rest.
+	from, recount := row.Due, row.Due < x.meta.Forgotten
+	if recount {
+		from, row.Held = clock, 0
+	}
+	row.Due = 0
+	err := x.trees.Scan(statedb.IDs, statedb.ExpiryBounds(key, from), func(_, value []byte) bool {
+		expiry, quantity := readQuantity(value)
+		if expiry < clock {
+			row.Held -= quantity
+			return true
+		}
+		row.Due = cmp.Or(row.Due, expiry)
+		if recount {
+			row.Held += quantity
+		}
+		return recount
+	})
+	row.Indexed = row.Held > 0
+	return row, err
+}
+
+func readQuantity(value []byte) (expiry time.Duration, quantity int64) {
+	expiry, rest := statedb.SplitDate(value)
+	r := wire.Read(rest)
+	return expiry, r.Int()
+}
+
+// Add enters a hold that a settled row already counts as held.
+func (x *Index) Add(key string, row *rules.Row, h Hold) error {
+	quantity, expiry := h.Receipt.N, h.Expiry()
+	x.meta.Expiries.Add(expiry)
+	switch {
+	case row.Held == quantity:
+		row.Due = expiry
+		return nil
+	case !row.Indexed && row.Due == expiry:
+		return nil
+	case !row.Indexed:
+		x.put(key, row.Due, row.Held-quantity)
+	}
+	row.Due, row.Indexed = min(row.Due, expiry), true
+	return x.change(key, expiry, quantity)
+}
+
+// Remove takes out a live hold that a settled row no longer counts as held. The row's Due may then be too early, which does no harm.
+func (x *Index) Remove(key string, row *rules.Row, h Hold) (err error) {
+	x.meta.Expiries.Remove(h.Expiry())
+	if row.Indexed {
+		err = x.change(key, h.Expiry(), -h.Receipt.N)
+	}
+	if row.Held == 0 {
+		row.Due, row.Indexed = 0, false
+	}
+	return err
+}
+
+// Postpone replaces a live hold with one that differs only in its deadline.
+func (x *Index) Postpone(key string, row *rules.Row, old, later Hold) error {
+	row.Held -= old.Receipt.N
+	err := x.Remove(key, row, old)
+	row.Held += later.Receipt.N
+	return cmp.Or(err, x.Add(key, row, later))
+}
+
+func (x *Index) change(key string, expiry time.Duration, by int64) error {
+	x.name = statedb.ExpiryName(x.name[:0], key, expiry)
+	err := x.trees.Get(statedb.IDs, x.name, func(value []byte) error {
+		_, quantity := readQuantity(value)
+		by += quantity
+		return nil
+	})
+	x.put(key, expiry, by)
+	return err
+}
+
+func (x *Index) put(key string, expiry time.Duration, quantity int64) {
+	x.name, x.value = statedb.ExpiryName(x.name[:0], key, expiry), x.value[:0]
+	if quantity != 0 {
+		x.value = wire.Int(statedb.Dated(x.value, expiry), quantity)
+	}
+	x.trees.Put(statedb.IDs, x.name, x.value)
+}

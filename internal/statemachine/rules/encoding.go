@@ -1,0 +1,70 @@
+package rules
+
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/wire"
+)
+
+// Append encodes row. A missing one takes no bytes.
+func (row Row) Append(b []byte) []byte {
+	switch row.Kind {
+	case Missing:
+		return b
+	case Plain:
+		return append(append(b, byte(Plain)), row.Value...)
+	}
+	b = wire.Int(wire.Int(append(b, byte(Stock)), row.OnHand), row.Held)
+	if row.Held == 0 {
+		return b
+	}
+	return wire.Bool(wire.Uint(b, uint64(row.Due.Milliseconds())), row.Indexed)
+}
+
+// DecodeRow decodes a row, which shares no memory with the input.
+func DecodeRow(data []byte) (row Row, err error) {
+	if len(data) == 0 {
+		return row, nil
+	}
+	r := wire.Read(data)
+	if row.Kind = Kind(r.Byte()); row.Kind != Stock {
+		row.Value = string(r.Rest())
+		return row, nil
+	}
+	row.OnHand, row.Held = r.Int(), r.Int()
+	if row.Held != 0 {
+		row.Due, row.Indexed = time.Duration(r.Uint())*time.Millisecond, r.Bool()
+	}
+	return row, r.Err()
+}
+
+// Size is what a row counts towards its range's size. It does not vary with the counts.
+func (row Row) Size(key string) int64 {
+	const countsBytes = 16
+	switch row.Kind {
+	case Stock:
+		return int64(len(key)) + countsBytes
+	case Plain:
+		return int64(len(key) + len(row.Value))
+	}
+	return 0
+}
+
+// Append encodes r.
+func (r Receipt) Append(b []byte) []byte {
+	b = append(b, byte(r.Op), byte(r.If)<<4|byte(r.Fate), byte(r.Code))
+	return wire.Int(wire.Int(wire.Int(b, r.N), r.M), r.Answer)
+}
+
+// ReadReceipt decodes a receipt.
+func ReadReceipt(in *wire.Reader) Receipt {
+	op, packed, code := in.Byte(), in.Byte(), in.Byte()
+	r := Receipt{Op: command.Op(op), If: command.Condition(packed >> 4), Fate: Fate(packed & 15), Code: command.Code(code)}
+	r.N, r.M, r.Answer = in.Int(), in.Int(), in.Int()
+	if r.Fate > Expired {
+		in.Fail()
+		return Receipt{}
+	}
+	return r
+}

@@ -1,0 +1,217 @@
+// Package rules is the meaning of every command on one key, as pure functions.
+//
+// A command sees the key's row and the receipt kept under the command's id, and
+// may change both. Where they are stored, and for how long, is not known here.
+// For a stock record, 0 <= Held <= OnHand always, and Held is the sum of the
+// quantities of the receipts that are Live. Receipts outlast a deleted record,
+// so the row beside one that is not Live may be of any Kind.
+package rules
+
+import (
+	"math"
+	"strconv"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+)
+
+// Kind says what a key holds. The numbers are part of the disk format.
+type Kind uint8
+
+// The kinds.
+const (
+	Missing Kind = iota
+	Plain
+	Stock
+)
+
+// Row is what a key holds.
+type Row struct {
+	Kind         Kind
+	OnHand, Held int64
+	Value        string
+
+	// These say when what is held expires, and are zero if nothing is. Package holds keeps them.
+	Due     time.Duration // by the range's clock, in whole milliseconds; no hold expires before it
+	Indexed bool          // they may expire at different times
+}
+
+// Fate is what has become of a hold. The numbers are part of the disk format.
+type Fate uint8
+
+// A hold is Live at first, and then ends once.
+const (
+	NoHold Fate = iota // the command was no reserve, or was refused
+	Live
+	Committed
+	Released
+	Expired
+)
+
+// Receipt is what is remembered under an id: the command that first used it,
+// and that command's answer. The zero Receipt is an unused id.
+type Receipt struct {
+	Op     command.Op
+	If     command.Condition
+	Code   command.Code
+	Fate   Fate
+	N, M   int64
+	Answer int64
+}
+
+// Read answers a Get, Exists or StockGet.
+func Read(c *command.Command, row Row) command.Result {
+	switch op := c.Op; {
+	case op == command.Exists:
+		return command.Result{Found: row.Kind != Missing}
+	case op == command.Get && !c.Fits(len(row.Value)):
+		return command.Result{Found: true, More: true, N: int64(len(row.Value))}
+	case op == command.Get && row.Kind != Stock:
+		return command.Result{Found: row.Kind == Plain, Value: row.Value}
+	case op == command.StockGet && row.Kind != Plain:
+		return command.Result{N: row.OnHand, Held: row.Held}
+	}
+	return command.Result{Code: command.WrongType}
+}
+
+// WritePlain carries out a Set, Del or Incr.
+func WritePlain(c *command.Command, row *Row) command.Result {
+	if row.Kind == Stock {
+		return command.Result{Code: command.WrongType}
+	}
+	present := row.Kind == Plain
+	switch c.Op {
+	case command.Del:
+		*row = Row{}
+		return command.Result{Found: present}
+	case command.Incr:
+		return increment(c.N, row)
+	}
+	allowed := c.If == command.Always || c.If == command.IfAbsent && !present ||
+		c.If == command.IfPresent && present || c.If == command.IfEqual && present && row.Value == c.Expect
+	if allowed {
+		*row = Row{Kind: Plain, Value: c.Value}
+	}
+	return command.Result{Found: allowed}
+}
+
+func increment(by int64, row *Row) command.Result {
+	var n int64
+	if row.Kind == Plain {
+		var err error
+		// Like Redis, accept only the one way of writing each number.
+		if n, err = strconv.ParseInt(row.Value, 10, 64); err != nil || strconv.FormatInt(n, 10) != row.Value {
+			return command.Result{Code: command.NotInteger}
+		}
+	}
+	if overflows(n, by) {
+		return command.Result{Code: command.Overflow}
+	}
+	*row = Row{Kind: Plain, Value: strconv.FormatInt(n+by, 10)}
+	return command.Result{N: n + by}
+}
+
+func overflows(a, b int64) bool {
+	return b > 0 && a > math.MaxInt64-b || b < 0 && a < math.MinInt64-b
+}
+
+// WriteStock carries out a stock command, given the receipt under its id. If it
+// makes a hold or accepts an Extend, the caller must then set the hold's Deadline.
+func WriteStock(c *command.Command, row *Row, receipt *Receipt) command.Result {
+	unused := receipt.Op == 0
+	switch {
+	case unused && row.Kind == Plain:
+		return command.Result{Code: command.WrongType}
+	case c.Op.OnHold() && !unused && receipt.Op != command.Reserve && receipt.Op != command.Release:
+		return command.Result{Code: command.Conflict}
+	case c.Op == command.Extend: // the receipt stays as it is, for repeats of the reserve
+		return command.Result{Code: extendAnswers[receipt.Fate]}
+	case c.Op.OnHold():
+		return command.Result{Code: end(c.Op, row, receipt)}
+	case unused && c.Op == command.StockAdd && overflows(row.OnHand, c.N):
+		return command.Result{Code: command.Overflow}
+	case unused:
+		*receipt = first(c, row)
+	case receipt.Op == command.Release && c.Op == command.Reserve:
+		return command.Result{Code: command.Released}
+	case receipt.Op != c.Op || receipt.If != c.If || receipt.N != c.N || receipt.M != c.M:
+		return command.Result{Code: command.Conflict}
+	}
+	return command.Result{Code: receipt.Code, N: receipt.Answer}
+}
+
+// first carries out an add, a stock-take, a delete or a reserve whose id is new. Refusals
+// get a receipt too, or a delayed copy could succeed after its caller was told no.
+func first(c *command.Command, row *Row) Receipt {
+	r := Receipt{Op: c.Op, If: c.If, N: c.N, M: c.M}
+	switch {
+	case c.Op == command.StockAdd && row.OnHand+c.N >= row.Held:
+		row.OnHand += c.N
+		r.Answer = row.OnHand
+	case c.Op == command.StockSet && c.If == command.IfEqual && c.M != row.OnHand:
+		r.Code = command.Mismatch
+	case c.Op == command.StockSet && c.N >= row.Held:
+		row.OnHand = c.N
+	case c.Op == command.StockDel && row.Held == 0:
+		*row = Row{}
+		return r
+	case c.Op == command.Reserve && c.N <= row.OnHand-row.Held:
+		row.Held += c.N
+		r.Answer, r.Fate = row.OnHand-row.Held, Live
+	default:
+		r.Code = command.Insufficient
+	}
+	if r.Code == command.OK {
+		row.Kind = Stock
+	}
+	return r
+}
+
+var (
+	commitAnswers = [...]command.Code{
+		NoHold: command.NoHold, Committed: command.OK, Released: command.Released, Expired: command.Expired,
+	}
+	releaseAnswers = [len(commitAnswers)]command.Code{Committed: command.Committed}
+	extendAnswers  = [...]command.Code{
+		NoHold: command.NoHold, Live: command.OK, Committed: command.Committed, Released: command.Released, Expired: command.Expired,
+	}
+)
+
+// end carries out a commit or a release.
+func end(op command.Op, row *Row, r *Receipt) command.Code {
+	switch {
+	case r.Op == 0 && op == command.Release:
+		*r = Receipt{Op: command.Release, Fate: Released} // in case the reserve is still on its way
+	case r.Fate == Live && op == command.Commit:
+		row.OnHand -= r.N
+		row.Held -= r.N
+		r.Fate = Committed
+	case r.Fate == Live:
+		row.Held -= r.N
+		r.Fate = Released
+	}
+	if op == command.Commit {
+		return commitAnswers[r.Fate]
+	}
+	return releaseAnswers[r.Fate]
+}
+
+// A range's clock never runs ahead of a leader's, but that may itself run 0.1% fast. A
+// deadline allows for it, as far as the two seconds in which a hold must expire let it.
+const (
+	driftParts   = 1000
+	maxAllowance = time.Second
+)
+
+// Deadline returns the whole millisecond until which a hold must last, after a Reserve
+// or an Extend at the time now. It is never earlier than the old one, which is zero for a new hold.
+func Deadline(c *command.Command, now, old time.Duration) time.Duration {
+	ttl := time.Duration(c.M) * time.Millisecond
+	return max(old, (now + ttl + min(ttl/driftParts, maxAllowance) + time.Millisecond - 1).Truncate(time.Millisecond))
+}
+
+// MillisLeft is how long a hold is sure to last. It is never more than the ttl that set its deadline.
+func MillisLeft(deadline, now time.Duration) int64 {
+	left := max(deadline-now, 0)
+	return (left - min(left/(driftParts+1), maxAllowance)).Milliseconds()
+}

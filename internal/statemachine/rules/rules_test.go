@@ -1,0 +1,163 @@
+package rules
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/wire"
+)
+
+type cmd = command.Command
+
+func add(id string, n int64) cmd     { return cmd{Op: command.StockAdd, ID: id, N: n} }
+func take(id string, n int64) cmd    { return cmd{Op: command.StockSet, ID: id, N: n} }
+func reserve(id string, n int64) cmd { return cmd{Op: command.Reserve, ID: id, N: n, M: 1000} }
+func commit(id string) cmd           { return cmd{Op: command.Commit, ID: id} }
+func release(id string) cmd          { return cmd{Op: command.Release, ID: id} }
+func extend(id string) cmd           { return cmd{Op: command.Extend, ID: id, M: 5000} }
+func remove(id string) cmd           { return cmd{Op: command.StockDel, ID: id} }
+func expire(id string) cmd           { return cmd{ID: id} }
+func incr(n int64) cmd               { return cmd{Op: command.Incr, N: n} }
+
+func takeIf(id string, n, expected int64) cmd {
+	return cmd{Op: command.StockSet, ID: id, N: n, If: command.IfEqual, M: expected}
+}
+
+func set(value string, when command.Condition) cmd {
+	return cmd{Op: command.Set, Value: value, If: when, Expect: "x"}
+}
+
+var get, exists, del, counts = cmd{Op: command.Get}, cmd{Op: command.Exists}, cmd{Op: command.Del}, cmd{Op: command.StockGet}
+
+// Each story runs on one key, which starts out missing.
+var stories = map[string][]struct {
+	cmd
+	want string
+}{
+	"a missing key has no stock": {{counts, "0/0"}, {add("a", -1), "INSUFFICIENT"}, {exists, "false"}},
+	"a sale": {
+		{add("a", 10), "10"}, {reserve("h", 3), "7"}, {counts, "10/3"}, {commit("h"), "0"}, {counts, "7/0"},
+		{commit("h"), "0"}, {release("h"), "COMMITTED"}, {reserve("h", 3), "7"}, {counts, "7/0"},
+	},
+	"a release": {
+		{add("a", 10), "10"}, {reserve("h", 3), "7"}, {release("h"), "0"}, {release("h"), "0"},
+		{commit("h"), "RELEASED"}, {reserve("h", 3), "7"}, {counts, "10/0"},
+	},
+	"an expiry": {
+		{add("a", 10), "10"}, {reserve("h", 3), "7"}, {expire("h"), ""}, {counts, "10/0"},
+		{release("h"), "0"}, {commit("h"), "EXPIRED"}, {reserve("h", 3), "7"}, {counts, "10/0"},
+	},
+	"held stock cannot be taken away": {
+		{add("a", 10), "10"}, {reserve("h", 8), "2"}, {reserve("i", 3), "INSUFFICIENT"},
+		{add("b", -3), "INSUFFICIENT"}, {take("c", 7), "INSUFFICIENT"}, {take("d", 8), "0"}, {counts, "8/8"},
+	},
+	"a refusal is remembered": {
+		{reserve("h", 1), "INSUFFICIENT"}, {add("b", -1), "INSUFFICIENT"}, {add("a", 5), "5"},
+		{reserve("h", 1), "INSUFFICIENT"}, {add("b", -1), "INSUFFICIENT"}, {commit("h"), "NOHOLD"}, {release("h"), "0"},
+	},
+	"a repeat gets the first answer": {{add("a", 5), "5"}, {add("b", 1), "6"}, {add("a", 5), "5"}, {counts, "6/0"}},
+	"an id means one command": {
+		{add("a", 5), "5"}, {add("a", 6), "CONFLICT"}, {take("a", 5), "CONFLICT"}, {reserve("a", 5), "CONFLICT"},
+		{commit("a"), "CONFLICT"}, {release("a"), "CONFLICT"}, {counts, "5/0"},
+	},
+	"an extension leaves the reserve as it was": {
+		{add("a", 10), "10"}, {reserve("h", 3), "7"}, {extend("h"), "0"}, {extend("h"), "0"}, {reserve("h", 3), "7"},
+		{cmd{Op: command.Reserve, ID: "h", N: 3, M: 5000}, "CONFLICT"}, {counts, "10/3"}, {commit("h"), "0"}, {counts, "7/0"},
+	},
+	"only a live hold is extended": {
+		{add("a", 10), "10"}, {extend("a"), "CONFLICT"}, {extend("h"), "NOHOLD"}, {reserve("h", 1), "9"}, {commit("h"), "0"},
+		{extend("h"), "COMMITTED"}, {reserve("i", 1), "8"}, {expire("i"), ""}, {extend("i"), "EXPIRED"}, {release("j"), "0"},
+		{extend("j"), "RELEASED"}, {reserve("k", 99), "INSUFFICIENT"}, {extend("k"), "NOHOLD"}, {counts, "9/0"},
+	},
+	"held stock is not deleted": {
+		{add("a", 10), "10"}, {reserve("h", 3), "7"}, {remove("d"), "INSUFFICIENT"}, {expire("h"), ""},
+		{remove("d"), "INSUFFICIENT"}, {counts, "10/0"}, {remove("e"), "0"}, {exists, "false"}, {counts, "0/0"},
+	},
+	"a delete happens once": {
+		{remove("d"), "0"}, {exists, "false"}, {add("a", 5), "5"}, {remove("d"), "0"}, {counts, "5/0"}, {remove("a"), "CONFLICT"},
+		{add("d", 0), "CONFLICT"}, {commit("d"), "CONFLICT"}, {release("d"), "CONFLICT"}, {extend("d"), "CONFLICT"},
+	},
+	"ids outlast the record": {
+		{add("a", 10), "10"}, {reserve("h", 3), "7"}, {commit("h"), "0"}, {remove("d"), "0"}, {add("a", 10), "10"}, {exists, "false"},
+		{set("x", 0), "true"}, {add("a", 10), "10"}, {reserve("h", 3), "7"}, {commit("h"), "0"}, {release("h"), "COMMITTED"},
+		{extend("h"), "COMMITTED"}, {remove("d"), "0"}, {remove("e"), "WRONGTYPE"}, {extend("i"), "WRONGTYPE"}, {get, "x"},
+	},
+	"a release that comes first":   {{add("a", 5), "5"}, {release("h"), "0"}, {reserve("h", 1), "RELEASED"}, {counts, "5/0"}},
+	"a commit that comes first":    {{add("a", 5), "5"}, {commit("h"), "NOHOLD"}, {reserve("h", 1), "4"}},
+	"a conditional stock-take":     {{takeIf("a", 9, 1), "MISMATCH"}, {takeIf("b", 9, 0), "0"}, {counts, "9/0"}},
+	"an overflow records nothing":  {{add("a", math.MaxInt64), fmt.Sprint(math.MaxInt64)}, {add("b", 1), "ERR"}, {take("b", 1), "0"}},
+	"stock is not a plain value":   {{add("a", 1), "1"}, {get, "WRONGTYPE"}, {set("x", 0), "WRONGTYPE"}, {del, "WRONGTYPE"}, {exists, "true"}},
+	"a plain value is not stock":   {{set("x", 0), "true"}, {counts, "WRONGTYPE"}, {add("a", 1), "WRONGTYPE"}, {del, "true"}, {add("a", 1), "1"}},
+	"only whole numbers increment": {{set("01", 0), "true"}, {incr(1), "ERR"}, {set("+1", 0), "true"}, {incr(1), "ERR"}},
+	"increments":                   {{incr(-2), "-2"}, {get, "-2"}, {incr(math.MinInt64), "ERR"}, {incr(5), "3"}},
+	"conditions": {
+		{set("x", command.IfPresent), "false"}, {set("x", command.IfEqual), "false"}, {set("x", command.IfAbsent), "true"},
+		{set("y", command.IfAbsent), "false"}, {set("y", command.IfEqual), "true"}, {set("z", command.IfEqual), "false"}, {get, "y"},
+	},
+}
+
+func TestStories(t *testing.T) {
+	for name, story := range stories {
+		var row Row
+		receipts := map[string]Receipt{}
+		for i, step := range story {
+			receipt := receipts[step.ID]
+			if got := run(&step.cmd, &row, &receipt); got != step.want {
+				t.Errorf("%s, step %d: got %s, want %s", name, i+1, got, step.want)
+			}
+			// Both go through their encodings, as they do in a store.
+			in := wire.Read(receipt.Append(nil))
+			receipts[step.ID] = ReadReceipt(&in)
+			row, _ = DecodeRow(row.Append(nil))
+			if row.Held < 0 || row.Held > row.OnHand {
+				t.Errorf("%s, step %d: the row is %+v", name, i+1, row)
+			}
+		}
+	}
+}
+
+func TestADeadlineIsNeverEarlyAndNeverMovesBack(t *testing.T) {
+	const now = time.Hour
+	for _, millis := range []int64{1, 999, 1001, 999_999, 1_000_001, command.MaxTTLMillis} {
+		c, ttl := cmd{Op: command.Extend, M: millis}, time.Duration(millis)*time.Millisecond
+		deadline := Deadline(&c, now, 0)
+		if deadline <= now+ttl || deadline > now+ttl+time.Second || MillisLeft(deadline, now) != millis || MillisLeft(deadline, deadline+now) != 0 {
+			t.Errorf("a ttl of %v ends after %v, with %d ms left at first", ttl, deadline-now, MillisLeft(deadline, now))
+		}
+		if left := MillisLeft(Deadline(&c, now+1, 0), now+1); left != millis {
+			t.Errorf("a ttl of %v has %d ms left at first, when its deadline is rounded up most", ttl, left)
+		}
+		if Deadline(&c, now, deadline+1) != deadline+1 {
+			t.Errorf("a ttl of %v shortens a hold", ttl)
+		}
+	}
+}
+
+func run(c *cmd, row *Row, receipt *Receipt) string {
+	var r command.Result
+	switch {
+	case c.Op == 0:
+		row.Held, receipt.Fate = row.Held-receipt.N, Expired // as package holds would have it
+		return ""
+	case !c.Op.Writes():
+		r = Read(c, *row)
+	case c.Op.Plain():
+		r = WritePlain(c, row)
+	default:
+		r = WriteStock(c, row, receipt)
+	}
+	switch {
+	case r.Code != command.OK:
+		return r.Code.String()
+	case c.Op == command.StockGet:
+		return fmt.Sprint(r.N, "/", r.Held)
+	case c.Op == command.Get:
+		return r.Value
+	case c.Op == command.Exists || c.Op == command.Set || c.Op == command.Del:
+		return fmt.Sprint(r.Found)
+	}
+	return fmt.Sprint(r.N)
+}

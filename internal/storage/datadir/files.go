@@ -1,0 +1,112 @@
+package datadir
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Folder is the small files in a node's data folder, which can be read while its store cannot be opened.
+type Folder struct {
+	FS     vfs.FS
+	Dir    string
+	Logger *slog.Logger
+}
+
+// WriteFile durably and atomically replaces a small file of the node's own.
+func (d Folder) WriteFile(name string, data []byte) error {
+	sum := crc32.ChecksumIEEE(data)
+	return d.writeFile(name, binary.LittleEndian.AppendUint32(append([]byte(nil), data...), sum))
+}
+
+// ReadFile returns what WriteFile wrote, or nil if it never did or the file is damaged.
+func (d Folder) ReadFile(name string) ([]byte, error) {
+	f, err := d.FS.Open(d.path(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(f)
+	if err = errors.Join(err, f.Close()); err != nil {
+		return nil, err
+	}
+	n := len(data) - crc32.Size
+	if n < 0 || crc32.ChecksumIEEE(data[:n]) != binary.LittleEndian.Uint32(data[n:]) {
+		d.Logger.Error("ignoring a damaged file", "file", d.path(name))
+		return nil, nil
+	}
+	return data[:n], nil
+}
+
+func (d Folder) writeFile(name string, data []byte) error {
+	temporary := d.path(name + ".new")
+	err := d.create(temporary, func(w io.Writer) error {
+		_, err := w.Write(data)
+		return err
+	})
+	if err == nil {
+		err = d.FS.Rename(temporary, d.path(name))
+	}
+	if err != nil {
+		return err
+	}
+	return d.syncDir(d.Dir)
+}
+
+func (d Folder) create(path string, fill func(io.Writer) error) error {
+	f, err := d.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(fill(f), f.Sync(), f.Close())
+}
+
+// KeepAside writes a file for people to study, and returns its path.
+func (d Folder) KeepAside(name string, fill func(io.Writer) error) (string, error) {
+	path := d.path(asideDir, name)
+	if err := d.FS.MkdirAll(d.path(asideDir), 0o750); err != nil {
+		return path, err
+	}
+	return path, d.create(path, fill)
+}
+
+// setAside moves those of the named folders that exist to where people can study them.
+func (d Folder) setAside(random uint64, names ...string) error {
+	suffix := fmt.Sprintf("-%08x", uint32(random))
+	for _, name := range names {
+		if !d.exists(name) {
+			continue
+		}
+		if err := d.FS.MkdirAll(d.path(asideDir), 0o750); err != nil {
+			return err
+		}
+		if err := d.FS.Rename(d.path(name), d.path(asideDir, name+suffix)); err != nil {
+			return err
+		}
+	}
+	return d.syncDir(d.Dir)
+}
+
+func (d Folder) path(names ...string) string {
+	return d.FS.PathJoin(append([]string{d.Dir}, names...)...)
+}
+
+func (d Folder) exists(name string) bool {
+	_, err := d.FS.Stat(d.path(name))
+	return err == nil
+}
+
+func (d Folder) syncDir(path string) error {
+	dir, err := d.FS.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

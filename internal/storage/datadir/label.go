@@ -1,0 +1,112 @@
+package datadir
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/fence"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/storage/raftlog"
+)
+
+// format is the version of everything in a data folder. Raise it for whatever an
+// older build would misread: a new kind of entry, row or record, or a new command.Op.
+const format = 4
+
+const labelFile = "IDENTITY"
+
+// Identity is who a store belongs to. Cluster and Node are zero until it has joined.
+type Identity struct {
+	Cluster uint64
+	Node    keyspace.NodeID
+	Store   keyspace.StoreID
+}
+
+type label struct {
+	Format int
+	Identity
+	IDWindow time.Duration // the cluster's; the node's copy of the directory has it too, but may be lost
+	Doubt    raftlog.Doubt // with which the present era began
+	Eras     fence.Eras    // of other nodes; and of this one, as others know it
+}
+
+// Identity returns who the store belongs to.
+func (s *Store) Identity() Identity { return s.currentLabel().Identity }
+
+// IDWindow returns the one that Adopt was given.
+func (s *Store) IDWindow() time.Duration { return s.currentLabel().IDWindow }
+
+// Adopt durably records the cluster and node that the store has joined as.
+// If another folder has been that node, this one's era comes after that one's.
+func (s *Store) Adopt(cluster uint64, node keyspace.NodeID, previous keyspace.StoreID, idWindow time.Duration) error {
+	l := s.currentLabel()
+	l.Cluster, l.Node, l.IDWindow = cluster, node, idWindow
+	if previous.Disk != 0 && previous != l.Store {
+		l.Store.Era = max(l.Store.Era, previous.Era).Next(s.cfg.Runtime.Random())
+	}
+	if err := s.writeLabel(l); err != nil {
+		return err
+	}
+	s.advanceMark(s.mark.Get().Syncs)
+	return nil
+}
+
+// Eras returns what SaveEras last saved.
+func (s *Store) Eras() fence.Eras { return s.currentLabel().Eras }
+
+// SaveEras durably records eras, or stops the node and reports false. The store must have been adopted.
+func (s *Store) SaveEras(eras fence.Eras) bool {
+	l := s.currentLabel()
+	l.Eras = eras
+	err := s.writeLabel(l)
+	if err != nil {
+		s.Fail(err)
+	}
+	return err == nil
+}
+
+func (s *Store) currentLabel() label {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.label
+}
+
+func (s *Store) writeLabel(l label) error {
+	data, err := json.Marshal(l)
+	if err != nil {
+		return err
+	}
+	if err := s.WriteFile(labelFile, data); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.label = l
+	return nil
+}
+
+// SavedIdentity returns who a folder belongs to, without opening its store.
+func (d Folder) SavedIdentity() (Identity, error) {
+	var l label
+	data, err := d.ReadFile(labelFile)
+	if data != nil {
+		err = json.Unmarshal(data, &l)
+	}
+	return l.Identity, err
+}
+
+// readLabel reads the label of a folder that has one.
+func (s *Store) readLabel() error {
+	data, err := s.ReadFile(labelFile)
+	if err != nil {
+		return err
+	}
+	if data == nil {
+		return fmt.Errorf("%w: the file %s fails its checksum", ErrCorrupt, labelFile)
+	}
+	if err := json.Unmarshal(data, &s.label); err != nil || s.label.Format != format {
+		return fmt.Errorf("its format is %d, and this build knows only format %d; run the version of Larch that wrote it", s.label.Format, format)
+	}
+	return nil
+}

@@ -1,0 +1,74 @@
+package datadir
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// ballastFile holds space and nothing else. No threshold keeps another program from
+	// filling the disk; the ballast is then deleted, to leave the node something to work with.
+	ballastFile = "ballast"
+
+	// The reserve is a tenth of the disk, within these bounds; but never more than a fifth.
+	minReserveBytes, maxReserveBytes = 256 << 20, 1 << 30
+	// ballastSegments bounds the ballast, in segments of the log.
+	ballastSegments = 4
+)
+
+// Space is the room on a store's disk. As it runs out, a node passes these thresholds in turn:
+//
+//	2 × Reserve   the log keeps only what the node itself needs
+//	Reserve       the disk counts as full
+//	Reserve / 2   followers take no entries that their ranges can commit without them
+//	Floor         they take none at all
+type Space struct {
+	Free, Total    int64
+	Reserve, Floor int64
+	Promised       int64 // of Free, to what the state has yet to flush
+}
+
+// Exhausted reports whether the reserve is used up.
+func (s Space) Exhausted() bool { return s.Free < s.Floor }
+
+// CheckSpace measures the disk, and lets the ballast go or makes it again.
+// It waits for the disk, and calls must not overlap.
+func (s *Store) CheckSpace() (Space, error) {
+	space, err := s.tendBallast()
+	space.Promised = s.State.Unflushed()
+	return space, err
+}
+
+func (s *Store) tendBallast() (Space, error) {
+	usage, err := s.FS.GetDiskUsage(s.Dir)
+	if err != nil {
+		return Space{}, err
+	}
+	space := Space{Free: int64(usage.AvailBytes), Total: int64(usage.TotalBytes)}
+	space.Reserve = min(max(space.Total/10, minReserveBytes), maxReserveBytes, space.Total/5)
+	size := min(space.Reserve/2, ballastSegments*s.cfg.SegmentBytes)
+	space.Floor = size / 4
+	switch {
+	case space.Free < size && s.exists(ballastFile):
+		s.ballasted = false
+		if s.FS.Remove(s.path(ballastFile)) == nil {
+			return s.tendBallast()
+		}
+	case space.Free > 2*space.Reserve && !s.ballasted:
+		s.ballasted = true // a file system that cannot allocate ahead is not asked again
+		if err := s.makeBallast(size); err != nil {
+			s.Logger.Warn("cannot set space aside for when the disk is full", "error", err)
+		}
+	}
+	return space, nil
+}
+
+// makeBallast allocates blocks beyond the end of an empty file, so that a copy of the folder is no larger for it.
+func (s *Store) makeBallast(size int64) error {
+	f, err := s.FS.OpenReadWrite(s.path(ballastFile), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Preallocate(0, size), f.Close())
+}

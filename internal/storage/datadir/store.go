@@ -1,0 +1,338 @@
+// Package datadir opens a node's data folder and decides how far to trust it.
+//
+// Raft assumes that a voter remembers, and an old copy of a folder looks just
+// like the real one. So the machine keeps a mark outside the folder, advanced
+// after each sync of the log and before anything is acknowledged. A store that
+// has reached the mark is current. With no mark, as after a reboot, nothing is
+// proven; a log or a state that falls short of it has forgotten. In both cases every
+// replica is marked as doubted, durably, before the mark is set again.
+//
+// A mark says nothing of copies that have run on other machines: see package fence.
+//
+// Only a failed checksum, or a gap in what was synced, costs a node its data, and
+// that is set aside, never deleted. A log goes by itself, and its replicas are then
+// forgetful. The state goes only with the caller's leave, since the same cause may have
+// struck the other replicas too. Whatever else is not understood is left as it is.
+package datadir
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/storage/raftlog"
+	"github.com/larchkv/larch/internal/storage/statedb"
+)
+
+// Config is what Open needs. Zero sizes take their defaults.
+type Config struct {
+	FS       vfs.FS
+	Dir      string
+	Marks    Marks
+	Runtime  sched.Runtime
+	Observer observe.Observer
+	Logger   *slog.Logger
+	// Fatal stops the node after a storage failure. It need not return.
+	Fatal func(error)
+	// StartAnew allows a corrupt store to be set aside. Without it, Open returns ErrCorrupt.
+	StartAnew bool
+
+	MemoryBytes  int64 // the node's whole budget
+	OpenFiles    int   // for the state; zero is no limit
+	SegmentBytes int64
+	TunePebble   func(*pebble.Options)
+}
+
+const (
+	defaultMemoryBytes  = 1 << 30
+	defaultSegmentBytes = 16 << 20
+
+	logDir, stateDir, asideDir = "log", "state", "aside"
+	lockFile, damagedFile      = "LOCK", "DAMAGED"
+)
+
+// ErrCorrupt reports that a store's state is proven to be corrupt.
+var ErrCorrupt = errors.New("the store is corrupt")
+
+// Store is an open data folder.
+type Store struct {
+	Folder
+	Log   *raftlog.Log
+	State *statedb.Store
+
+	// Metas and Logs are what Open found, in order of range id. Every Meta has a
+	// log. A log without one belongs to a replica whose state is still to come.
+	Metas []statedb.Meta
+	Logs  []*raftlog.Range
+
+	cfg     Config
+	lock    io.Closer
+	mark    Mark
+	logLost bool // Open found the log damaged or missing
+
+	ballasted bool // this process has made the ballast, and not let it go
+
+	mu    sync.Mutex
+	label label
+}
+
+// Open locks and recovers a data folder, creating it if need be.
+func Open(cfg Config) (*Store, error) {
+	cfg.MemoryBytes = cmp.Or(cfg.MemoryBytes, defaultMemoryBytes)
+	cfg.SegmentBytes = cmp.Or(cfg.SegmentBytes, defaultSegmentBytes)
+	s := &Store{Folder: Folder{cfg.FS, cfg.Dir, cfg.Logger}, cfg: cfg}
+	if err := cfg.FS.MkdirAll(cfg.Dir, 0o750); err != nil {
+		return nil, fmt.Errorf("cannot create the data folder: %w", err)
+	}
+	lock, err := cfg.FS.Lock(s.path(lockFile))
+	if err != nil {
+		return nil, fmt.Errorf("the data folder %s is in use by another process; stop that one, or give this node a folder of its own (%w)", cfg.Dir, err)
+	}
+	s.lock = lock
+	_, _ = s.tendBallast() // recovery needs room; not every file system can say how much there is
+	if err := s.recover(); err != nil {
+		return nil, errors.Join(fmt.Errorf("opening %s: %w", cfg.Dir, err), s.Close())
+	}
+	return s, nil
+}
+
+func (s *Store) recover() error {
+	fresh, err := s.openState()
+	if err != nil {
+		return err
+	}
+	if s.mark, err = s.cfg.Marks.Open(s.label.Store.Disk); err != nil {
+		return err
+	}
+	if s.Log == nil {
+		if err := s.openLog(); err != nil {
+			return err
+		}
+	}
+	doubt := raftlog.Trusted
+	if !fresh {
+		if doubt, err = s.judge(); err != nil {
+			return err
+		}
+	}
+	s.markReplicas(doubt)
+	if err := errors.Join(s.syncDir(s.cfg.Dir), s.syncDir(s.cfg.FS.PathDir(s.cfg.Dir))); err != nil {
+		return err
+	}
+	return s.Log.Start(s.advanceMark)
+}
+
+func (s *Store) advanceMark(serial uint64) { s.mark.Set(s.progress(serial)) }
+
+func (s *Store) progress(serial uint64) Progress {
+	return Progress{Era: s.Identity().Store.Era, Syncs: serial, Tail: s.Log.Kept(), Erasures: s.State.Erasures()}
+}
+
+// judge decides how far to trust the replicas, and begins a new era unless that is fully.
+func (s *Store) judge() (raftlog.Doubt, error) {
+	l, marked := s.label, s.mark.Get()
+	latest := max(l.Store.Era, l.Eras[l.Node])
+	switch {
+	case s.logLost || latest != l.Store.Era || s.progress(s.Log.Serial()).lacks(marked):
+		l.Doubt = raftlog.Forgetful
+		s.cfg.Logger.Warn("this disk has lost writes, or is an old copy; its replicas will catch up before they vote")
+	case marked.Era != latest:
+		l.Doubt = raftlog.Unproven
+	default:
+		return raftlog.Trusted, nil
+	}
+	l.Store.Era = max(latest, marked.Era).Next(s.cfg.Runtime.Random())
+	if l.Doubt == raftlog.Forgetful {
+		s.mark.Set(Progress{Era: l.Store.Era, Syncs: math.MaxUint64}) // out of reach, should we die before the logs say so
+	}
+	return l.Doubt, s.writeLabel(l)
+}
+
+// openState reads the label and the state, and reports whether the store is new.
+func (s *Store) openState() (fresh bool, err error) {
+	if !s.exists(labelFile) {
+		if s.exists(stateDir) || s.exists(logDir) {
+			return false, fmt.Errorf("it holds data but no file named %s; put that back, or empty the folder to have the node rebuilt", labelFile)
+		}
+		return true, s.begin()
+	}
+	if err = s.readLabel(); err == nil {
+		err = s.reopenState()
+	}
+	if !errors.Is(err, ErrCorrupt) || !s.cfg.StartAnew {
+		return false, err
+	}
+	s.cfg.Logger.Error("setting the data aside, and starting as a new store", "error", err)
+	// The note goes last, so that a crash leaves us to do all this again.
+	for _, step := range []func() error{
+		func() error { return s.writeFile(damagedFile, []byte(err.Error())) },
+		s.closeData,
+		func() error { return s.setAside(s.cfg.Runtime.Random(), stateDir, logDir) },
+		s.begin,
+		func() error { return s.FS.Remove(s.path(damagedFile)) },
+	} {
+		if err := step(); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// begin makes an empty store under a new disk id.
+func (s *Store) begin() error {
+	l, rt := s.label, s.cfg.Runtime
+	l.Format, l.Doubt = format, raftlog.Trusted
+	l.Store = keyspace.StoreID{Disk: rt.Random() | 1, Era: max(l.Store.Era, l.Eras[l.Node]).Next(rt.Random())}
+	if err := s.writeLabel(l); err != nil {
+		return err
+	}
+	return errors.Join(s.loadState(false), s.syncDir(s.Dir))
+}
+
+func (s *Store) reopenState() error {
+	if s.exists(damagedFile) {
+		return fmt.Errorf("%w: the file %s says how", ErrCorrupt, damagedFile)
+	}
+	if s.label.Cluster != 0 {
+		metas, tombstones, err := statedb.Peek(s.stateConfig(true))
+		if err != nil {
+			return explain(err)
+		}
+		if err := s.openLog(); err != nil {
+			return err
+		}
+		if err := s.checkLogsLeadOn(metas, tombstones); err != nil {
+			return err
+		}
+	}
+	return explain(s.loadState(s.label.Cluster != 0))
+}
+
+// checkLogsLeadOn finds a state that has gone back to before what its log has let go of.
+func (s *Store) checkLogsLeadOn(metas []statedb.Meta, tombstones map[keyspace.RangeID]keyspace.ReplicaID) error {
+	applied := map[keyspace.RangeID]uint64{}
+	for _, meta := range metas {
+		applied[meta.Range.ID] = meta.Applied.Index
+	}
+	for _, log := range s.Logs {
+		id, base := log.ID(), log.Base().Index
+		if log.Replica > tombstones[id] && base > max(applied[id], statedb.Birth.Index) {
+			return fmt.Errorf("%w: the state of r%d was flushed up to entry %d, and is now at %d", ErrCorrupt, id, base, applied[id])
+		}
+	}
+	return nil
+}
+
+// explain says what follows from a failure, if any, to open the state.
+func explain(err error) error {
+	if statedb.Corrupt(err) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	} else if err != nil {
+		return fmt.Errorf("its state cannot be opened, and has been left as it is: %w; if another version of Larch "+
+			"wrote it, run that one, and if files are lost and the rest of the cluster is well, empty the folder", err)
+	}
+	return nil
+}
+
+func (s *Store) stateConfig(mustExist bool) statedb.Config {
+	return statedb.Config{
+		FS: s.cfg.FS, Dir: s.path(stateDir), MustExist: mustExist,
+		MemoryBytes: s.cfg.MemoryBytes, OpenFiles: s.cfg.OpenFiles, Observer: s.cfg.Observer,
+		Logger: s.cfg.Logger, Fatal: s.Fail, Tune: s.cfg.TunePebble,
+	}
+}
+
+func (s *Store) loadState(mustExist bool) (err error) {
+	s.State, err = statedb.Open(s.stateConfig(mustExist))
+	if err == nil {
+		s.Metas, err = s.State.Metas()
+	}
+	return err
+}
+
+func (s *Store) closeData() (err error) {
+	if s.State != nil {
+		err = s.State.Close()
+	}
+	if s.Log != nil {
+		err = errors.Join(err, s.Log.Close())
+	}
+	s.State, s.Metas, s.Log, s.Logs = nil, nil, nil, nil
+	return err
+}
+
+func (s *Store) openLog() (err error) {
+	cfg := raftlog.Config{
+		FS: s.cfg.FS, Dir: s.path(logDir), Salt: s.label.Store.Disk, SegmentBytes: s.cfg.SegmentBytes,
+		Runtime: s.cfg.Runtime, Observer: s.cfg.Observer, Fatal: s.Fail,
+	}
+	s.logLost = s.label.Cluster != 0 && !s.exists(logDir)
+	if s.Log, s.Logs, err = raftlog.Open(cfg); !errors.Is(err, raftlog.ErrDamaged) {
+		return err
+	}
+	s.logLost = true
+	s.cfg.Logger.Error("setting the log aside", "error", err)
+	if err := s.setAside(s.cfg.Runtime.Random(), logDir); err != nil {
+		return err
+	}
+	s.Log, s.Logs, err = raftlog.Open(cfg)
+	return err
+}
+
+// markReplicas records a new doubt in every log, and gives a log to any state that lacks one.
+// State comes before its log, so in a store that has forgotten nothing, that replica has promised nothing.
+func (s *Store) markReplicas(doubt raftlog.Doubt) {
+	logged := map[keyspace.RangeID]bool{}
+	for _, log := range s.Logs {
+		logged[log.ID()] = true
+		if doubt > log.Doubt {
+			log.Doubt = doubt
+			log.Append(nil, nil)
+		}
+	}
+	for _, meta := range s.Metas {
+		if self, _ := meta.Range.On(s.label.Node); !logged[meta.Range.ID] {
+			s.Logs = append(s.Logs, s.Log.NewRange(meta.Range.ID, self.Replica, meta.Applied, s.DoubtOfNew(self)))
+		}
+	}
+	slices.SortFunc(s.Logs, func(a, b *raftlog.Range) int { return cmp.Compare(a.ID(), b.ID()) })
+}
+
+// DoubtOfNew says how far to trust a new, empty log for a member. One that was
+// added in an earlier era may have existed here before, and been forgotten.
+func (s *Store) DoubtOfNew(m keyspace.Member) raftlog.Doubt {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if m.Store == s.label.Store {
+		return raftlog.Trusted
+	}
+	return max(s.label.Doubt, raftlog.Unproven)
+}
+
+// Fail stops the node. Corruption of the state is noted first, so that the next start does not trust it.
+func (s *Store) Fail(err error) {
+	if statedb.Corrupt(err) {
+		err = errors.Join(err, s.writeFile(damagedFile, []byte(err.Error())))
+	}
+	s.cfg.Fatal(err)
+}
+
+// Close releases the folder. The runtime must have stopped.
+func (s *Store) Close() error {
+	err := s.closeData()
+	if s.mark != nil {
+		err = errors.Join(err, s.mark.Close())
+	}
+	return errors.Join(err, s.lock.Close())
+}

@@ -1,0 +1,51 @@
+package raftlog
+
+import (
+	"encoding/binary"
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/sched"
+)
+
+// FuzzRecovery opens a log of one batch with a true checksum and any records, followed by any bytes.
+func FuzzRecovery(f *testing.F) {
+	f.Add([]byte{byte(replace), 2, 1, 6, 1, 11, 0, 10, 5, 2, 11, 6, 0, 1, 'a', 6, 1, 0}, []byte{})
+	f.Add([]byte{byte(extend), 2, 1, 6, 1, 10, 0, 10, 5, 0, byte(drop), 2, 0, 0, 0, 0, 0, 0, 0, 0}, []byte("torn"))
+	f.Fuzz(func(t *testing.T, records, tail []byte) {
+		rt := sched.NewSystem()
+		defer rt.Stop()
+		cfg := Config{FS: vfs.NewMem(), Dir: "log", SegmentBytes: 4 << 10, Runtime: rt, Observer: observe.Nobody{}, Fatal: func(err error) { t.Error(err) }}
+		s := segments{cfg: &cfg}
+		batch := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.salt(1)), 1)
+		batch = binary.LittleEndian.AppendUint32(batch, uint32(headerBytes+len(records)))
+		batch = append(append(batch, 0, 0, 0, 0), records...)
+		binary.LittleEndian.PutUint32(batch[20:], checksum(batch))
+
+		cfg.FS.MkdirAll(cfg.Dir, 0o750)
+		file, err := cfg.FS.Create(s.path(1), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			t.Fatal(err)
+		}
+		file.Write(append(batch, tail...))
+		file.Close()
+
+		log, ranges, err := Open(cfg)
+		if err != nil {
+			if !errors.Is(err, ErrDamaged) {
+				t.Errorf("damage was reported as: %v", err)
+			}
+			return
+		}
+		for _, r := range ranges {
+			if entries, err := r.FetchAll().Load(); err != nil || uint64(len(entries)) != r.Last().Index-r.base.Index {
+				t.Errorf("r%d has (%d, %d] but gives %d entries: %v", r.id, r.base.Index, r.Last().Index, len(entries), err)
+			}
+		}
+		rt.Stop()
+		log.Close()
+	})
+}

@@ -1,0 +1,251 @@
+package raftlog
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+)
+
+// EntryID names an entry.
+type EntryID struct{ Index, Term uint64 }
+
+// Before reports whether a log that ends at e is less up to date than one that ends at o.
+func (e EntryID) Before(o EntryID) bool {
+	return e.Term < o.Term || e.Term == o.Term && e.Index < o.Index
+}
+
+// Doubt says whether a replica's log can be trusted to hold all that it ever acknowledged.
+type Doubt uint8
+
+const (
+	// Trusted is the ordinary state.
+	Trusted Doubt = iota
+	// Unproven means that the node started without evidence that its disk is current.
+	Unproven
+	// Forgetful means that the disk is known to have lost something.
+	Forgetful
+)
+
+// State is what a replica must remember besides its entries.
+// Changes to it are saved with the range's next record.
+type State struct {
+	Replica            keyspace.ReplicaID
+	Term, Vote, Commit uint64
+	Doubt              Doubt
+}
+
+// Range is one replica's part of the log: the entries after its base.
+type Range struct {
+	State
+	log *Log
+	id  keyspace.RangeID
+
+	base   EntryID     // the last entry trimmed away
+	slots  []slot      // one for each entry
+	terms  []EntryID   // where each term begins
+	cached []*pb.Entry // the newest entries, including all that are uncommitted or unsynced
+
+	newest       uint32 // the segment with the latest record
+	pin          atomic.Uint32
+	recordedBase uint64 // used only in recovery
+}
+
+// slot locates an entry's data on disk.
+type slot struct {
+	at   position
+	size uint32 // changeBit marks a change of members
+	sum  uint32
+}
+
+const changeBit = 1 << 31
+
+func (s slot) length() int { return int(s.size &^ changeBit) }
+
+// NewRange starts a range's log after base, superseding any that the id had.
+func (l *Log) NewRange(id keyspace.RangeID, replica keyspace.ReplicaID, base EntryID, doubt Doubt) *Range {
+	r := &Range{log: l, id: id, State: State{Replica: replica, Doubt: doubt}}
+	r.Reset(base)
+	return r
+}
+
+// ID returns the range's id.
+func (r *Range) ID() keyspace.RangeID { return r.id }
+
+// Base returns the entry just before the first that the log holds.
+func (r *Range) Base() EntryID { return r.base }
+
+// Last returns the newest entry, or the base if there is none.
+func (r *Range) Last() EntryID {
+	if len(r.slots) == 0 {
+		return r.base
+	}
+	return EntryID{Index: r.base.Index + uint64(len(r.slots)), Term: r.terms[len(r.terms)-1].Term}
+}
+
+// TermAt returns the term of an entry from the base to the last.
+func (r *Range) TermAt(index uint64) (term uint64, ok bool) {
+	if index < r.base.Index || index > r.Last().Index {
+		return 0, false
+	}
+	for i := len(r.terms) - 1; i >= 0 && index > r.base.Index; i-- {
+		if r.terms[i].Index <= index {
+			return r.terms[i].Term, true
+		}
+	}
+	return r.base.Term, true
+}
+
+// HasChange reports whether an entry after one index, and up to another, is a change of members.
+func (r *Range) HasChange(after, upTo uint64) bool {
+	return slices.ContainsFunc(r.slots[after-r.base.Index:upTo-r.base.Index], func(s slot) bool { return s.size&changeBit != 0 })
+}
+
+// Append records State and entries, which replace any that they overlap. The
+// range shows them at once; w, if not nil, is told when they are durable.
+func (r *Range) Append(entries []*pb.Entry, w Waiter) {
+	if len(entries) > 0 {
+		first := entries[0].GetIndex()
+		if first <= r.base.Index || first > r.Last().Index+1 {
+			panic(fmt.Sprintf("r%d: append at %d to log (%d, %d]", r.id, first, r.base.Index, r.Last().Index))
+		}
+		r.cut(first)
+		r.cache(entries)
+	}
+	r.write(extend, entries, w)
+}
+
+// Barrier calls w once everything appended so far is durable.
+func (r *Range) Barrier(w Waiter) { r.log.Barrier(w) }
+
+// Trim discards the entries up to index, whose effects must be durable elsewhere.
+func (r *Range) Trim(index uint64) {
+	term, ok := r.TermAt(index)
+	if !ok || index > r.Commit {
+		panic(fmt.Sprintf("r%d: trim to %d of log (%d, %d], commit %d", r.id, index, r.base.Index, r.Last().Index, r.Commit))
+	}
+	r.forget(EntryID{Index: index, Term: term})
+	r.write(extend, nil, nil)
+}
+
+// Reset discards every entry, term and bound together, and goes on from base,
+// which must be committed. It forgets a vote only by moving to a later term.
+func (r *Range) Reset(base EntryID) {
+	r.cut(r.base.Index + 1)
+	r.base, r.Commit = base, base.Index
+	if r.Term < base.Term {
+		r.Term, r.Vote = base.Term, 0
+	}
+	r.write(replace, nil, nil)
+}
+
+// Drop ends the range's log.
+func (r *Range) Drop() {
+	r.cut(r.base.Index + 1)
+	r.Commit = r.base.Index
+	r.write(drop, nil, nil)
+}
+
+// Pin is the oldest segment that the range needs. Any goroutine may ask.
+func (r *Range) Pin() uint32 { return r.pin.Load() }
+
+// Carry writes the whole range again at the head of the log, so that a range
+// which cannot be trimmed does not keep old segments alive. whole is what
+// FetchAll loaded; if the range has changed since, Carry does nothing.
+func (r *Range) Carry(whole []*pb.Entry) {
+	if len(whole) != len(r.slots) {
+		return
+	}
+	if n := len(whole); n > 0 && r.Last() != (EntryID{Index: whole[n-1].GetIndex(), Term: whole[n-1].GetTerm()}) {
+		return
+	}
+	r.cut(r.base.Index + 1)
+	r.cache(whole)
+	r.write(replace, whole, nil)
+	r.Evict(r.Commit)
+}
+
+// Evict drops from memory the entries up to index, as far as they are committed and durable.
+func (r *Range) Evict(index uint64) {
+	synced := position(r.log.synced.Load())
+	slots := r.slots[len(r.slots)-len(r.cached):]
+	n := 0
+	for n < len(slots) && r.cached[n].GetIndex() <= min(index, r.Commit) && slots[n].at+position(slots[n].length()) <= synced {
+		n++
+	}
+	r.uncache(0, n)
+}
+
+// cut removes the entries from index on.
+func (r *Range) cut(index uint64) {
+	gone := int(r.Last().Index + 1 - index)
+	if gone == 0 {
+		return
+	}
+	r.uncache(max(0, len(r.cached)-gone), len(r.cached))
+	r.slots = r.slots[:len(r.slots)-gone]
+	r.terms = slices.DeleteFunc(r.terms, func(t EntryID) bool { return t.Index >= index })
+	if len(r.slots) == 0 {
+		r.slots, r.terms = nil, nil
+	}
+}
+
+// forget moves the base forward.
+func (r *Range) forget(base EntryID) {
+	gone := int(min(base.Index-r.base.Index, uint64(len(r.slots))))
+	// What is left tells whether the range is still busy, and so will grow as long again.
+	left := r.slots[gone:]
+	r.base, r.slots = base, append(make([]slot, 0, min(len(r.slots), 4*len(left))), left...)
+	r.uncache(0, max(0, len(r.cached)-len(r.slots)))
+	for len(r.terms) > 1 && r.terms[1].Index <= base.Index+1 {
+		r.terms = r.terms[1:]
+	}
+	if len(r.slots) == 0 {
+		r.slots, r.terms = nil, nil
+	} else {
+		r.terms[0].Index = base.Index + 1
+	}
+}
+
+// entryOverheadBytes is roughly what an entry takes in memory beyond its data.
+const entryOverheadBytes = 128
+
+// Weight is the memory that entries take.
+func Weight(entries []*pb.Entry) int64 {
+	n := int64(len(entries)) * entryOverheadBytes
+	for _, e := range entries {
+		n += int64(len(e.Data))
+	}
+	return n
+}
+
+func (r *Range) cache(entries []*pb.Entry) {
+	r.cached = append(r.cached, entries...)
+	r.log.cached.Add(Weight(entries))
+}
+
+func (r *Range) uncache(from, to int) {
+	if from == to {
+		return
+	}
+	r.log.cached.Add(-Weight(r.cached[from:to]))
+	if from == 0 && len(r.cached) > 16 {
+		clear(r.cached[:to])
+		r.cached = r.cached[to:] // a long queue is not worth shifting
+	} else {
+		r.cached = slices.Delete(r.cached, from, to)
+	}
+}
+
+func (r *Range) repin() {
+	pin := r.newest
+	if len(r.slots) > 0 {
+		pin = r.slots[0].at.segment()
+	}
+	if r.pin.Load() != pin {
+		r.pin.Store(pin)
+	}
+}

@@ -1,0 +1,108 @@
+package raftlog
+
+import (
+	"fmt"
+	"hash/crc32"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/wire"
+)
+
+// A record is one range's whole State and base, then any entries:
+//
+//	kind range replica term vote commit doubt base.index base.term
+//	count [first.index {term isChange data}...]
+//
+// Repeating the state costs a dozen bytes. In return a range needs nothing from
+// an old segment but its live entries, and a commit index is always saved with
+// the entries that it arrived with.
+type recordKind uint8
+
+const (
+	extend  recordKind = iota + 1 // its entries replace any suffix that they overlap
+	replace                       // earlier records of the range no longer count
+	drop                          // the range is gone
+)
+
+// write appends a record, and notes where its entries lie.
+func (r *Range) write(kind recordKind, entries []*pb.Entry, w Waiter) {
+	b := r.log.lock()
+	out := wire.Uint(wire.Uint(append(b.data, byte(kind)), r.id), r.Replica)
+	out = wire.Uint(wire.Uint(wire.Uint(out, r.Term), r.Vote), r.Commit)
+	out = wire.Uint(wire.Uint(append(out, byte(r.Doubt)), r.base.Index), r.base.Term)
+	out = wire.Len(out, len(entries))
+	if len(entries) > 0 {
+		out = wire.Uint(out, entries[0].GetIndex())
+	}
+	for _, e := range entries {
+		change := e.GetType() == pb.EntryConfChange
+		out = wire.Bytes(wire.Bool(wire.Uint(out, e.GetTerm()), change), e.Data)
+		r.push(e.GetTerm(), change, e.Data, b.start+position(len(out)))
+	}
+	grown := len(out) - len(b.data)
+	b.data, r.newest = out, b.start.segment()
+	r.log.backlog.Add(int64(grown))
+	r.log.unlock(w)
+	r.repin()
+}
+
+// push indexes the entry after the last, whose data ends at end.
+func (r *Range) push(term uint64, change bool, data []byte, end position) {
+	if n := len(r.terms); n == 0 || r.terms[n-1].Term != term {
+		r.terms = append(r.terms, EntryID{Index: r.Last().Index + 1, Term: term})
+	}
+	s := slot{at: end - position(len(data)), size: uint32(len(data)), sum: crc32.Checksum(data, castagnoli)}
+	if change {
+		s.size |= changeBit
+	}
+	r.slots = append(r.slots, s)
+}
+
+// replay reads the rest of a record from a batch that ends at end.
+//
+// The segments that held the range's earlier entries may be gone. Then the
+// entries found start beyond the base for a while, until a later record's base
+// catches up with them.
+func (r *Range) replay(in *wire.Reader, end position) {
+	r.Replica, r.Term, r.Vote, r.Commit = keyspace.ReplicaID(in.Uint()), in.Uint(), in.Uint(), in.Uint()
+	r.Doubt = Doubt(in.Byte())
+	base := EntryID{Index: in.Uint(), Term: in.Uint()}
+	r.newest = end.segment()
+	if base.Index > r.base.Index {
+		r.forget(base)
+	}
+	if count := in.Len(); count > 0 {
+		r.replayEntries(in, count, end)
+	}
+	if r.recordedBase = base.Index; base.Index == r.base.Index {
+		r.base = base // the entries alone could not tell its term
+	}
+}
+
+func (r *Range) replayEntries(in *wire.Reader, count int, end position) {
+	first := in.Uint()
+	if first <= r.base.Index || first > r.Last().Index+1 {
+		r.base, r.slots, r.terms = EntryID{Index: first - 1}, nil, nil
+	}
+	r.cut(first)
+	for ; count > 0 && in.Err() == nil; count-- {
+		term, change, data := in.Uint(), in.Bool(), in.Bytes()
+		r.push(term, change, data, end-position(len(in.Rest())))
+	}
+}
+
+// finishRecovery checks the replayed range, and reads in the entries that are
+// not known to be committed: those always stay in memory, so that they can be carried.
+func (r *Range) finishRecovery() error {
+	last := r.Last().Index
+	if r.base.Index != r.recordedBase || r.Commit < r.base.Index || r.Commit > last {
+		return fmt.Errorf("%w: r%d has entries (%d, %d] for base %d and commit %d",
+			ErrDamaged, r.id, r.base.Index, last, r.recordedBase, r.Commit)
+	}
+	r.repin()
+	entries, err := r.fetchFrom(r.Commit + 1).Load()
+	r.cache(entries)
+	return err
+}

@@ -1,0 +1,228 @@
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/sys/netpoll"
+)
+
+const (
+	// maxSpares is how many released files are kept for reuse. Segments are
+	// released in bursts, and each one deleted must later be zeroed again.
+	maxSpares = 16
+	// zeroBytes is the unit of zeroing. Small writes keep the kernel's pages small, and so syncs cheap.
+	zeroBytes = 16 << 10
+)
+
+// segments is the log's files, numbered without gaps. Those beyond the one
+// being written are spares, already at full size: syncing a write within a
+// file's allocated blocks needs no metadata, and is several times cheaper.
+type segments struct {
+	cfg    *Config
+	dir    vfs.File
+	keeper *sched.Serial
+
+	writing  atomic.Uint32 // the segment that the writer has reached
+	released atomic.Uint32 // those before it are no longer needed
+	frugal   atomic.Bool   // only one spare is kept
+
+	mu    sync.Mutex // never held across I/O
+	first uint32     // the number of files[0]
+	files []*segment
+}
+
+type segment struct {
+	vfs.File
+	readers atomic.Int32 // fetches that have yet to read from it
+}
+
+func (s *segments) path(number uint32) string {
+	return s.cfg.FS.PathJoin(s.cfg.Dir, fmt.Sprintf("%010d.log", number))
+}
+
+func (s *segments) salt(number uint32) uint64 {
+	return s.cfg.Salt ^ uint64(number)*0x9e3779b97f4a7c15
+}
+
+// get returns a segment, or nil if it does not exist yet.
+func (s *segments) get(number uint32) *segment {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if i := int(number - s.first); i < len(s.files) {
+		return s.files[i]
+	}
+	return nil
+}
+
+func (s *segments) next() uint32 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.first + uint32(len(s.files))
+}
+
+func (s *segments) start(rt sched.Runtime) {
+	s.keeper = sched.NewSerial(rt.Pool("segments", 1), func() {
+		if err := s.tend(); err != nil {
+			s.cfg.Fatal(fmt.Errorf("recycling log segments: %w", err))
+		}
+	})
+	s.keeper.Wake()
+}
+
+func (s *segments) write(p position, data []byte) error {
+	seg := s.get(p.segment())
+	if seg == nil {
+		// The keeper has fallen behind. A growing file is slower to sync, but better than waiting.
+		if err := awaitRoom(func() error { return s.add(p.segment(), "") }); err != nil {
+			return err
+		}
+		seg = s.get(p.segment())
+	}
+	if s.writing.Swap(p.segment()) != p.segment() {
+		// Whoever named the file, the name must be durable before its contents count.
+		if err := s.dir.Sync(); err != nil {
+			return err
+		}
+		if s.keeper != nil {
+			s.keeper.Wake()
+		}
+	}
+	if err := awaitRoom(func() error { _, err := seg.WriteAt(data, p.offset()); return err }); err != nil {
+		return err
+	}
+	return seg.SyncData()
+}
+
+// awaitRoom repeats a write until the disk has room for it, so that a full disk is only a stalled one.
+// A sync that fails can never be repeated, but a write can. The simulator's disk is never quite full, so this may sleep in real time.
+func awaitRoom(write func() error) error {
+	const pause = 100 * time.Millisecond
+	err := write()
+	for ; errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT); err = write() {
+		time.Sleep(pause)
+	}
+	return err
+}
+
+// add opens segment number, giving it the file named spare, if any. The writer
+// and the keeper may both try: linking fails if the name is taken, and opening
+// twice is harmless, so neither ever waits for the other.
+func (s *segments) add(number uint32, spare string) error {
+	if spare != "" {
+		if err := s.cfg.FS.Link(spare, s.path(number)); err != nil && s.missing(number) {
+			return err
+		}
+		if err := s.cfg.FS.Remove(spare); err != nil {
+			return err
+		}
+	}
+	f, err := s.cfg.FS.OpenReadWrite(s.path(number), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	won := number == s.first+uint32(len(s.files))
+	if won {
+		s.files = append(s.files, &segment{File: f})
+	}
+	s.mu.Unlock()
+	if !won {
+		return f.Close()
+	}
+	return nil
+}
+
+func (s *segments) missing(number uint32) bool {
+	_, err := s.cfg.FS.Stat(s.path(number))
+	return err != nil
+}
+
+func (s *segments) release(before uint32) {
+	if before > s.released.Load() {
+		s.released.Store(before)
+	}
+	s.keeper.Wake()
+}
+
+func (s *segments) sparePath() string { return s.cfg.FS.PathJoin(s.cfg.Dir, "spare") }
+
+// tend is the keeper. It retires released segments, oldest first so that what
+// remains is always a suffix of the log, and keeps a spare ready.
+func (s *segments) tend() error {
+	for {
+		number, seg := s.takeReleased()
+		if seg == nil {
+			break
+		}
+		if err := s.retire(number, seg); err != nil {
+			return err
+		}
+	}
+	if s.next() > s.writing.Load()+1 {
+		return nil
+	}
+	if err := s.zero(s.sparePath()); err != nil {
+		// Most likely the disk is full. The writer can do without.
+		_ = s.cfg.FS.Remove(s.sparePath())
+		return nil
+	}
+	return s.add(s.next(), s.sparePath())
+}
+
+func (s *segments) takeReleased() (uint32, *segment) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.first >= s.released.Load() || s.files[0].readers.Load() > 0 {
+		return 0, nil
+	}
+	seg := s.files[0]
+	s.files = slices.Delete(s.files, 0, 1)
+	s.first++
+	return s.first - 1, seg
+}
+
+func (s *segments) retire(number uint32, seg *segment) error {
+	// The old name must be gone for good before the file can be written under a new one.
+	err := errors.Join(seg.Close(), s.cfg.FS.Rename(s.path(number), s.sparePath()), s.dir.Sync())
+	if err != nil {
+		return err
+	}
+	next, writing := s.next(), s.writing.Load()
+	if next > writing+maxSpares || next > writing+1 && s.frugal.Load() {
+		return s.cfg.FS.Remove(s.sparePath())
+	}
+	return s.add(s.next(), s.sparePath())
+}
+
+func (s *segments) zero(path string) error {
+	f, err := s.cfg.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	// Writing back as we go keeps one large sync from delaying the writer's small ones.
+	f = vfs.NewSyncingFile(f, vfs.SyncingFileOptions{BytesPerSync: 256 << 10})
+	zeros := make([]byte, min(s.cfg.SegmentBytes, zeroBytes))
+	for left := s.cfg.SegmentBytes; left > 0 && err == nil; left -= zeroBytes {
+		clear(zeros) // a file may use the buffer as scratch space
+		_, err = f.Write(zeros[:min(left, zeroBytes)])
+		netpoll.Yield()
+	}
+	return errors.Join(err, f.Sync(), f.Close())
+}
+
+func (s *segments) close() error {
+	err := s.dir.Close()
+	for _, seg := range s.files {
+		err = errors.Join(err, seg.Close())
+	}
+	return err
+}

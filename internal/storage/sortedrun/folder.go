@@ -1,0 +1,230 @@
+package sortedrun
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larchkv/larch/internal/sys/pread"
+)
+
+const suffix = ".run"
+
+// Limits bounds the files that a Folder keeps open and, apart from that, the memory of the indexes and filters
+// that it keeps. Nearly every look-up of an id tests all its tree's filters, and very few go on to read a file.
+type Limits struct {
+	Files int
+	Bytes int64
+}
+
+// Folder is a directory of runs, each in a numbered file. It does not know which of them matter: its
+// owner names those when it opens the folder, and holds a reference to each for as long as a restart might.
+type Folder struct {
+	fs  vfs.FS
+	dir string
+
+	number atomic.Uint64 // the highest in use
+	bytes  atomic.Int64
+	waits  pread.Waits
+
+	mu                   sync.Mutex
+	descriptors, indexes clock
+	discarded            []*Run
+}
+
+// OpenFolder opens or creates a folder, and returns the named runs, each with one reference.
+// It fails if one of them is missing, and otherwise deletes all others.
+func OpenFolder(fs vfs.FS, dir string, limits Limits, named map[uint64]Summary) (*Folder, map[uint64]*Run, error) {
+	f, runs := &Folder{fs: fs, dir: dir}, map[uint64]*Run{}
+	f.descriptors = clock{
+		limit: int64(limits.Files),
+		weigh: func(*Run) int64 { return 1 },
+		used:  func(r *Run) bool { return r.descriptor.Load().used.Swap(false) },
+		take:  func(r *Run) { r.descriptor.Swap(nil).release() },
+	}
+	f.indexes = clock{
+		limit: limits.Bytes,
+		weigh: func(r *Run) int64 { return r.indexBytes },
+		used:  func(r *Run) bool { return r.reader.Load().used.Swap(false) },
+		take:  func(r *Run) { r.reader.Store(nil) },
+	}
+	if err := errors.Join(fs.MkdirAll(dir, 0o750), syncDir(fs, fs.PathDir(dir))); err != nil {
+		return nil, nil, err
+	}
+	for _, number := range slices.Sorted(maps.Keys(named)) {
+		r := f.adopt(number, named[number])
+		if err := r.checkSize(); err != nil {
+			return nil, nil, err
+		}
+		runs[number] = r
+		f.number.Store(number)
+	}
+	names, err := fs.List(dir)
+	slices.Sort(names)
+	for _, name := range names {
+		digits, ours := strings.CutSuffix(name, suffix)
+		if number, malformed := strconv.ParseUint(digits, 10, 64); ours && malformed == nil && runs[number] == nil {
+			err = errors.Join(err, fs.Remove(f.path(number)))
+		}
+	}
+	return f, runs, err
+}
+
+func (r *Run) checkSize() error {
+	info, err := r.folder.fs.Stat(r.name())
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return r.damaged("is missing")
+	case err == nil && info.Size() != r.Bytes:
+		return r.damaged(fmt.Sprintf("has %d bytes, and should have %d", info.Size(), r.Bytes))
+	}
+	return err
+}
+
+func (f *Folder) path(number uint64) string {
+	return f.fs.PathJoin(f.dir, fmt.Sprintf("%08d%s", number, suffix))
+}
+
+func (f *Folder) adopt(number uint64, s Summary) *Run {
+	r := &Run{Summary: s, Number: number, folder: f}
+	r.refs.Store(1)
+	f.bytes.Add(s.Bytes)
+	return r
+}
+
+func syncDir(fs vfs.FS, path string) error {
+	dir, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// Bytes is the size of the folder's finished files.
+func (f *Folder) Bytes() int64 { return f.bytes.Load() }
+
+// DiskReads counts the reads that the page cache could not serve, and their time.
+func (f *Folder) DiskReads() (count uint64, took time.Duration) { return f.waits.Total() }
+
+// openFile returns a descriptor of a run's file, which the caller must release. The folder keeps it too, unless it has come too late.
+func (f *Folder) openFile(r *Run) (*descriptor, error) {
+	file, err := f.fs.Open(r.name(), vfs.RandomReadsOption)
+	switch {
+	case err != nil && r.deleted.Load():
+		return nil, ErrDeleted
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, r.damaged("is missing")
+	case err != nil:
+		return nil, err
+	}
+	d := &descriptor{file: file, fd: file.Fd()}
+	d.users.Store(1)
+	d.used.Store(true)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if r.descriptor.Load() == nil && !r.deleted.Load() {
+		d.users.Add(1)
+		r.descriptor.Store(d)
+		f.descriptors.add(r)
+	}
+	return d, nil
+}
+
+// keepIndex returns a reader for a run's index, and keeps it likewise.
+func (f *Folder) keepIndex(r *Run, encoded []byte) *reader {
+	rd := &reader{index: readIndex(encoded)}
+	rd.used.Store(true)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if r.reader.Load() == nil && !r.deleted.Load() {
+		r.reader.Store(rd)
+		f.indexes.add(r)
+	}
+	return rd
+}
+
+func (f *Folder) discard(r *Run) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.discarded = append(f.discarded, r)
+}
+
+// Sweep deletes the files that have no references left.
+func (f *Folder) Sweep() (err error) {
+	f.mu.Lock()
+	discarded := f.discarded
+	f.discarded = nil
+	for _, r := range discarded {
+		r.deleted.Store(true)
+		f.descriptors.remove(r)
+		f.indexes.remove(r)
+	}
+	f.mu.Unlock()
+	for _, r := range discarded {
+		f.bytes.Add(-r.Bytes)
+		err = errors.Join(err, f.fs.Remove(r.name()))
+	}
+	return err
+}
+
+// Close closes the open files.
+func (f *Folder) Close() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.descriptors.clear()
+	f.indexes.clear()
+}
+
+// File is a run that is being written. It ends with Finish or Abandon.
+type File struct {
+	folder *Folder
+	number uint64
+	file   vfs.File // nil once it is closed
+	writer *Writer
+}
+
+// Create begins a file for what a Writer has, and will be given.
+func (f *Folder) Create(w *Writer) (*File, error) {
+	number := f.number.Add(1)
+	file, err := f.fs.Create(f.path(number), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	// Syncing as we go keeps one large write-back from delaying the log's syncs.
+	return &File{f, number, vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 512 << 10}), w}, nil
+}
+
+// Drain writes out what the Writer has gathered.
+func (f *File) Drain() error { return f.writer.drain(f.file.Write) }
+
+// Finish makes the file and its name durable, and returns its run, with one reference.
+func (f *File) Finish() (*Run, error) {
+	defer f.writer.release()
+	encoded := bytes.Clone(f.writer.finish())
+	err := errors.Join(f.Drain(), f.file.Sync(), f.file.Close(), syncDir(f.folder.fs, f.folder.dir))
+	if f.file = nil; err != nil {
+		f.Abandon()
+		return nil, err
+	}
+	r := f.folder.adopt(f.number, f.writer.summary)
+	f.folder.keepIndex(r, encoded) // to spare its first reader the wait
+	return r, nil
+}
+
+// Abandon deletes an unfinished file. What cannot be deleted now goes when the folder is next opened.
+func (f *File) Abandon() {
+	if f.file != nil {
+		_ = f.file.Close()
+	}
+	_ = f.folder.fs.Remove(f.folder.path(f.number))
+}

@@ -1,0 +1,144 @@
+package sortedrun
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/larchkv/larch/internal/base/wire"
+)
+
+// Hash is what filters know a key by. It is part of the disk format.
+func Hash(key []byte) uint64 { return xxh3.Hash(key) }
+
+// Filter is a Bloom filter with all of a key's bits in one word, so that a test is one access to memory.
+// It errs for about one key in two hundred. An empty one rules nothing out.
+type Filter []byte
+
+const filterBytesPerKey = 2
+
+// newFilter returns one that suits so many keys, in the memory of an old one if it can.
+func newFilter(old Filter, keys int64) Filter {
+	size := int(keys*filterBytesPerKey+7) &^ 7
+	f := slices.Grow(old[:0], size)[:size]
+	clear(f)
+	return f
+}
+
+// Probe is a key's Hash, and the bits that it has in any Filter.
+type Probe struct{ hash, mask uint64 }
+
+// NewProbe returns the Probe for a Hash.
+func NewProbe(hash uint64) Probe {
+	return Probe{hash, 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63) | 1<<(hash>>30&63)}
+}
+
+func (f Filter) word(p Probe) []byte {
+	i, _ := bits.Mul64(p.hash, uint64(len(f)/8))
+	return f[8*i:]
+}
+
+func (f Filter) add(p Probe) {
+	word := f.word(p)
+	binary.LittleEndian.PutUint64(word, binary.LittleEndian.Uint64(word)|p.mask)
+}
+
+// MayHold reports whether a key may have been added. Look-ups are much slower if it is too long to be inlined.
+func (f Filter) MayHold(p Probe) bool {
+	return len(f) == 0 || binary.LittleEndian.Uint64(f.word(p))&p.mask == p.mask
+}
+
+// index finds a key's page. It is searched as it lies on disk, so opening a run decodes nothing.
+//
+// Each page has a separator: a short key, above all of the page before and above none of its own. Without the
+// prefix that the whole run shares, most separators fit in a number, and a search compares only those.
+type index struct {
+	filter  Filter
+	prefix  []byte
+	entries []byte // for each page, the head of its separator, where the page ends, where the separator's tail does, and the page's checksum
+	tails   []byte // what the heads have no room for
+}
+
+const entryBytes, headBytes = 24, 7
+
+// headOf orders keys by their first bytes and then by their lengths. Equal heads are equal keys, unless both have tails.
+func headOf(key []byte) (head uint64, tail []byte) {
+	var b [8]byte
+	n := copy(b[:headBytes], key)
+	b[headBytes] = byte(min(len(key), headBytes+1))
+	return binary.BigEndian.Uint64(b[:]), key[n:]
+}
+
+// pageEnd is what is known of a page once it is complete.
+type pageEnd struct {
+	offset   int64
+	checksum uint32
+}
+
+func (x *index) addPage(separator []byte, end pageEnd) {
+	head, tail := headOf(separator)
+	x.tails = append(x.tails, tail...)
+	x.entries = wire.Fixed(wire.Fixed(x.entries, head), uint64(end.offset))
+	x.entries = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(x.entries, uint32(len(x.tails))), end.checksum)
+}
+
+func (x *index) append(b []byte) []byte {
+	return wire.Bytes(wire.Bytes(wire.Bytes(wire.Bytes(b, []byte(x.filter)), x.prefix), x.entries), x.tails)
+}
+
+func readIndex(data []byte) index {
+	r := wire.Read(data)
+	return index{r.Bytes(), r.Bytes(), r.Bytes(), r.Bytes()}
+}
+
+func (x *index) pages() int { return len(x.entries) / entryBytes }
+
+// starts returns where a page and its separator's tail begin. The page after the last will do.
+func (x *index) starts(page int) (offset int64, tail int) {
+	if page == 0 {
+		return 0, 0
+	}
+	before := x.entries[(page-1)*entryBytes:]
+	return int64(binary.LittleEndian.Uint64(before[8:])), int(binary.LittleEndian.Uint32(before[16:]))
+}
+
+func (x *index) offset(page int) int64 {
+	offset, _ := x.starts(page)
+	return offset
+}
+
+func (x *index) checksum(page int) uint32 {
+	return binary.LittleEndian.Uint32(x.entries[page*entryBytes+20:])
+}
+
+func (x *index) tail(page int) []byte {
+	_, from := x.starts(page)
+	_, to := x.starts(page + 1)
+	return x.tails[from:to]
+}
+
+// locate returns the only page that can hold a key. If it is plain that none does, it
+// reports so, and returns the page with the keys that follow, which may be the one after the last.
+func (x *index) locate(key []byte) (page int, possible bool) {
+	rest, possible := bytes.CutPrefix(key, x.prefix)
+	switch {
+	case !possible && bytes.Compare(key, x.prefix) > 0:
+		return x.pages(), false
+	case !possible || x.pages() == 0:
+		return 0, false
+	}
+	head, tail := headOf(rest)
+	for end := x.pages(); end-page > 1; {
+		middle := (page + end) / 2
+		other := binary.LittleEndian.Uint64(x.entries[middle*entryBytes:])
+		if other < head || other == head && bytes.Compare(x.tail(middle), tail) <= 0 {
+			page = middle
+		} else {
+			end = middle
+		}
+	}
+	return page, true
+}

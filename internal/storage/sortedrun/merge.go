@@ -1,0 +1,147 @@
+package sortedrun
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/larchkv/larch/internal/storage/page"
+)
+
+// maxReadAhead is the most pages that a cursor reads at once. It begins with one, since most scans are short.
+const maxReadAhead, maxReadAheadBytes = 64, 128 << 10
+
+// cursor reads through one run.
+type cursor struct {
+	page.Cursor
+	run *Run
+	rd  *reader
+	age int // the higher, the older the run
+
+	page   int    // the next to be opened
+	loaded []byte // it, and any that follow
+	buffer []byte
+	ahead  int // the pages to read next time
+}
+
+// next moves to the next pair, and reports whether there is one.
+func (c *cursor) next() (more bool, err error) {
+	for !c.Next() {
+		if c.Err() != nil || c.page == c.rd.pages() {
+			return false, c.Err()
+		}
+		if err := c.turnPage(); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func (c *cursor) turnPage() (err error) {
+	start := c.rd.offset(c.page)
+	if len(c.loaded) == 0 {
+		end := c.page + 1
+		for end < min(c.page+c.ahead, c.rd.pages()) && c.rd.offset(end+1)-start <= maxReadAheadBytes {
+			end++
+		}
+		if c.loaded, err = c.run.load(c.rd, c.page, end, c.buffer, true); err != nil {
+			return err
+		}
+		if c.ahead = min(4*c.ahead, maxReadAhead); c.run.InFile() {
+			c.buffer = c.loaded
+		}
+	}
+	size := c.rd.offset(c.page+1) - start
+	if err := c.run.verify(c.rd, c.page, c.loaded[:size]); err != nil {
+		return err
+	}
+	c.Open(c.loaded[:size])
+	c.page, c.loaded = c.page+1, c.loaded[size:]
+	return nil
+}
+
+// seek moves to the first pair whose key is no lower than key.
+func (c *cursor) seek(key []byte) (more bool, err error) {
+	if c.rd, err = c.run.open(true); err != nil {
+		return false, err
+	}
+	c.page, _ = c.rd.locate(key)
+	for more, err = c.next(); more && bytes.Compare(c.Key, key) < 0; {
+		more, err = c.next()
+	}
+	return more, err
+}
+
+// Merge reads several runs as one, in which a key has the value that the newest run gives it.
+// The caller must hold a reference to each. Key and Value are valid until the Merge moves.
+type Merge struct {
+	Key, Value []byte
+
+	upper   []byte
+	current *cursor
+	waiting []*cursor // the others that have not ended, each at a key of its own, the highest first
+	err     error
+}
+
+// NewMerge returns a Merge, before its first pair, of the keys from lower up to upper. The runs
+// come newest first. An empty upper is no bound.
+func NewMerge(runs []*Run, lower, upper []byte) *Merge {
+	m := &Merge{upper: upper, waiting: make([]*cursor, 0, len(runs))}
+	cursors := make([]cursor, len(runs))
+	for age, r := range runs {
+		c := &cursors[age]
+		c.run, c.age, c.ahead = r, age, 1
+		if m.note(c.seek(lower)) {
+			m.place(c)
+		}
+	}
+	return m
+}
+
+func (m *Merge) note(more bool, err error) bool {
+	if err != nil {
+		m.err = cmp.Or(m.err, err)
+	}
+	return more
+}
+
+// place puts a cursor among those that wait. Of two that meet at a key, the older moves on.
+func (m *Merge) place(c *cursor) {
+	for {
+		i, meets := slices.BinarySearchFunc(m.waiting, c, func(a, b *cursor) int { return bytes.Compare(b.Key, a.Key) })
+		if !meets {
+			m.waiting = slices.Insert(m.waiting, i, c)
+			return
+		}
+		if c.age < m.waiting[i].age {
+			c, m.waiting[i] = m.waiting[i], c
+		}
+		if !m.note(c.next()) {
+			return
+		}
+	}
+}
+
+// Next moves to the next pair, and reports whether there is one.
+func (m *Merge) Next() bool {
+	c := m.current
+	if c != nil && !m.note(c.next()) {
+		c = nil
+	}
+	if n := len(m.waiting); n > 0 && (c == nil || bytes.Compare(c.Key, m.waiting[n-1].Key) >= 0) {
+		if c != nil {
+			m.place(c)
+		}
+		n = len(m.waiting) - 1
+		c, m.waiting = m.waiting[n], m.waiting[:n]
+	}
+	if c == nil || m.err != nil || len(m.upper) > 0 && bytes.Compare(c.Key, m.upper) >= 0 {
+		m.current, m.waiting = nil, nil
+		return false
+	}
+	m.current, m.Key, m.Value = c, c.Key, c.Value
+	return true
+}
+
+// Err returns what stopped the Merge before its end, if anything did.
+func (m *Merge) Err() error { return m.err }

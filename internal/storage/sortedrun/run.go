@@ -1,0 +1,269 @@
+// Package sortedrun reads and writes sorted runs: immutable sequences of pairs, in order of key.
+//
+// A run is pages of about a kilobyte, and then an index and a Bloom filter. The
+// bytes are the same in memory as in a file. While a file is in use its index and filter are in memory,
+// so a look-up is at most one read of one page. No page is cached here, since the kernel does that.
+//
+// The index has the checksums of the pages, and the run's Summary that of the index. So a page
+// that is sound in itself, but belongs to another run or another place, is found out too.
+//
+// Any goroutine may read a Run.
+package sortedrun
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/storage/page"
+	"github.com/larchkv/larch/internal/sys/pread"
+)
+
+var (
+	// ErrWouldWait ends a look-up that must not wait for the disk, and would have had to.
+	ErrWouldWait = errors.New("the page is not in memory")
+	// ErrDeleted ends a look-up in a file to which the caller held no reference, and which has gone meanwhile.
+	ErrDeleted = errors.New("the run has been deleted")
+)
+
+// Summary describes a run. It is kept with the run's name, so a file need not be opened until it is read.
+type Summary struct {
+	Bytes   int64 // as stored
+	Pairs   int64
+	Logical int64 // the bytes of its keys and values
+
+	indexBytes int64
+	indexSum   uint32
+}
+
+// Append encodes s.
+func (s *Summary) Append(b []byte) []byte {
+	return wire.Uint(wire.Int(wire.Int(wire.Int(wire.Int(b, s.Bytes), s.Pairs), s.Logical), s.indexBytes), s.indexSum)
+}
+
+// ReadSummary decodes a Summary.
+func ReadSummary(r *wire.Reader) Summary {
+	return Summary{r.Int(), r.Int(), r.Int(), r.Int(), uint32(r.Uint())}
+}
+
+// Run is a sorted run, in memory or in a file.
+type Run struct {
+	reader     atomic.Pointer[reader]     // nil while its index is not in memory
+	descriptor atomic.Pointer[descriptor] // nil while its file is not open
+	Summary
+	Number uint64 // of its file, or zero
+
+	folder  *Folder
+	refs    atomic.Int32
+	deleted atomic.Bool
+}
+
+// reader is what a run has in memory. Most look-ups end at the filter, so that and used share a cache line.
+type reader struct {
+	used atomic.Bool // since the folder last asked
+	index
+	data []byte // all of a run that has no file
+}
+
+// descriptor is a run's open file.
+type descriptor struct {
+	file  vfs.File
+	fd    uintptr
+	users atomic.Int32 // the folder is one, until it closes the file
+	used  atomic.Bool  // since the folder last asked
+}
+
+// InMemory returns the run that has those bytes, and keeps them.
+func InMemory(s Summary, data []byte) *Run {
+	r := &Run{Summary: s}
+	r.reader.Store(&reader{index: readIndex(data[s.Bytes-s.indexBytes:]), data: data})
+	return r
+}
+
+// InFile reports whether the run is not in memory.
+func (r *Run) InFile() bool { return r.Number != 0 }
+
+// Data returns the bytes of a run that is in memory.
+func (r *Run) Data() []byte { return r.reader.Load().data }
+
+// Ref keeps the run's file from being deleted until Unref. The caller must be sure of another reference meanwhile.
+func (r *Run) Ref() {
+	if r.InFile() && r.refs.Add(1) == 1 {
+		panic(fmt.Sprintf("%s was taken up after its last reference had gone", r.name()))
+	}
+}
+
+// Unref gives up a reference. After the last, the folder's next Sweep deletes the file.
+func (r *Run) Unref() {
+	if r.InFile() && r.refs.Add(-1) == 0 {
+		r.folder.discard(r)
+	}
+}
+
+func (d *descriptor) acquire() bool {
+	for users := d.users.Load(); users > 0; users = d.users.Load() {
+		if d.users.CompareAndSwap(users, users+1) {
+			return true
+		}
+	}
+	return false
+}
+
+func (d *descriptor) release() {
+	if d.users.Add(-1) == 0 {
+		_ = d.file.Close() // it was only read
+	}
+}
+
+// Filter returns the run's filter, which the caller must not keep, or else an empty one if the run has not
+// been read lately. The Get that follows then brings it into memory, or tells the folder to leave it there.
+func (r *Run) Filter() Filter {
+	if rd := r.reader.Load(); rd != nil && rd.used.Load() {
+		return rd.filter
+	}
+	return nil
+}
+
+// open returns the run's reader, which stays good after the folder has let go of it.
+func (r *Run) open(wait bool) (*reader, error) {
+	rd := r.reader.Load()
+	switch {
+	case rd == nil && wait:
+		return r.loadIndex()
+	case rd == nil:
+		return nil, ErrWouldWait
+	case !rd.used.Load():
+		rd.used.Store(true)
+	}
+	return rd, nil
+}
+
+func (r *Run) loadIndex() (*reader, error) {
+	encoded := make([]byte, r.indexBytes)
+	if err := r.read(encoded, r.Bytes-r.indexBytes, true); err != nil {
+		return nil, err
+	}
+	if crc32.Checksum(encoded, castagnoli) != r.indexSum {
+		return nil, r.damaged("has an index that fails its checksum")
+	}
+	return r.folder.keepIndex(r, encoded), nil
+}
+
+// borrow returns the run's descriptor, which the caller must release.
+func (r *Run) borrow(wait bool) (*descriptor, error) {
+	switch d := r.descriptor.Load(); {
+	case d != nil && d.acquire():
+		d.used.Store(true)
+		return d, nil
+	case wait:
+		return r.folder.openFile(r)
+	}
+	return nil, ErrWouldWait
+}
+
+// read fills p from the run's file.
+func (r *Run) read(p []byte, offset int64, wait bool) error {
+	d, err := r.borrow(wait)
+	if err != nil {
+		return err
+	}
+	defer d.release()
+	switch {
+	case d.fd == vfs.InvalidFd && wait:
+		_, err = d.file.ReadAt(p, offset)
+	case wait:
+		_, err = pread.At(d.fd, d.file, p, offset, &r.folder.waits)
+	case d.fd == vfs.InvalidFd || !pread.Cached(d.fd, p, offset):
+		return ErrWouldWait
+	}
+	if errors.Is(err, io.EOF) {
+		return r.damaged("is too short")
+	}
+	return err
+}
+
+// Warm loads the run's index, and has the kernel cache whatever of its file seems not to be cached. Errors are left for a look-up to meet.
+func (r *Run) Warm(buffer []byte) {
+	const probeBytes = 8 << 10
+	if _, err := r.open(true); err != nil || !r.InFile() {
+		return
+	}
+	for offset := int64(0); offset < r.Bytes; offset += int64(len(buffer)) {
+		chunk := buffer[:min(int64(len(buffer)), r.Bytes-offset)]
+		if r.read(chunk[:min(probeBytes, len(chunk))], offset, false) != nil && r.read(chunk, offset, true) != nil {
+			return
+		}
+	}
+}
+
+func (r *Run) name() string { return r.folder.path(r.Number) }
+
+func (r *Run) damaged(how string) error {
+	return fmt.Errorf("%w: the file %s %s", pebble.ErrCorruption, r.name(), how)
+}
+
+// verify checks that data is the run's page of that number.
+func (r *Run) verify(rd *reader, page int, data []byte) error {
+	if r.InFile() && crc32.Checksum(data, castagnoli) != rd.checksum(page) {
+		return r.damaged("has a page that fails its checksum")
+	}
+	return nil
+}
+
+// scratch is the memory of one look-up.
+type scratch struct {
+	value [16]byte
+	page  [2 * maxPageBytes]byte
+}
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+// Get passes a key's value, if the run has one, to use, which must not keep it. hash is the key's Hash.
+func (r *Run) Get(key []byte, hash uint64, wait bool, use func(value []byte) error) (found bool, err error) {
+	rd, err := r.open(wait)
+	if err != nil || !rd.filter.MayHold(NewProbe(hash)) {
+		return false, err
+	}
+	i, possible := rd.locate(key)
+	if !possible {
+		return false, nil
+	}
+	s := scratches.Get().(*scratch)
+	defer scratches.Put(s)
+	data, err := r.load(rd, i, i+1, s.page[:], wait)
+	if err == nil {
+		err = r.verify(rd, i, data)
+	}
+	if err != nil {
+		return false, err
+	}
+	value, found := page.Find(data, key, s.value[:])
+	if !found {
+		return false, nil
+	}
+	return true, use(value)
+}
+
+// load returns the pages from one up to another, unverified. It reads them into buffer if they fit.
+func (r *Run) load(rd *reader, from, to int, buffer []byte, wait bool) ([]byte, error) {
+	start, end := rd.offset(from), rd.offset(to)
+	switch size := int(end - start); {
+	case rd.data != nil:
+		return rd.data[start:end], nil
+	case size <= cap(buffer):
+		buffer = buffer[:size]
+	case !wait:
+		return nil, ErrWouldWait // so much is not worth reading twice
+	default:
+		buffer = slices.Grow(buffer[:0], size)[:size]
+	}
+	return buffer, r.read(buffer, start, wait)
+}

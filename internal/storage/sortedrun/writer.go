@@ -1,0 +1,122 @@
+package sortedrun
+
+import (
+	"bytes"
+	"hash/crc32"
+	"slices"
+	"sync"
+
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/storage/page"
+)
+
+const (
+	// pageBytes keeps the search of a page, which is linear, to a fraction of a microsecond.
+	pageBytes = 1000
+	// A page takes leastPagePairs, and as many times a key's length, unless it reaches maxPageBytes.
+	// With large values or long keys, the index would otherwise be a large part of the run.
+	leastPagePairs, maxPageBytes = 12, 16 << 10
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Writer makes a run of pairs in ascending order. It does no I/O: a File drains it, or it ends in memory.
+type Writer struct {
+	summary Summary
+	filter  Filter
+	builder page.Builder
+
+	buffer  []byte
+	drained int64 // the bytes that came before the buffer
+	start   int   // of the open page, in the buffer
+	pairs   int   // in the open page
+
+	first      []byte // key
+	separators []byte // each after its length
+	ends       []pageEnd
+}
+
+// spareWriters have ended, and lend their memory to the next. Making a run thus allocates little but the run.
+var spareWriters = sync.Pool{New: func() any { return new(Writer) }}
+
+// NewWriter returns a Writer whose filter suits that many keys. With zero it makes none.
+// Once it has been made into a run, it must not be used.
+func NewWriter(keys int64) *Writer {
+	w := spareWriters.Get().(*Writer)
+	*w = Writer{filter: newFilter(w.filter, keys), builder: w.builder, buffer: w.buffer[:0], separators: w.separators[:0], ends: w.ends[:0]}
+	w.builder.Begin()
+	return w
+}
+
+// release makes a finished Writer a spare, unless it is unusually large. The buffer has held the index, and so tells.
+func (w *Writer) release() {
+	const maxKeptBytes = 1 << 20
+	if cap(w.buffer) <= maxKeptBytes {
+		spareWriters.Put(w)
+	}
+}
+
+// Add appends a pair.
+func (w *Writer) Add(key, value []byte) {
+	size := len(w.buffer) - w.start
+	switch {
+	case w.summary.Pairs == 0:
+		w.first = bytes.Clone(key)
+	case size >= max(pageBytes, leastPagePairs*len(key)) && w.pairs >= leastPagePairs, size+len(value) >= maxPageBytes:
+		w.separators = wire.Bytes(w.separators, key[:page.Shared(key, w.builder.Key())+1])
+		w.endPage()
+	}
+	w.buffer = w.builder.Append(w.buffer, key, value)
+	w.pairs++
+	w.summary.Pairs++
+	w.summary.Logical += int64(len(key) + len(value))
+	if len(w.filter) > 0 {
+		w.filter.add(NewProbe(Hash(key)))
+	}
+}
+
+// Last returns the last key that was added.
+func (w *Writer) Last() []byte { return w.builder.Key() }
+
+// Buffered is how many bytes the Writer holds.
+func (w *Writer) Buffered() int { return len(w.buffer) }
+
+func (w *Writer) endPage() {
+	w.ends = append(w.ends, pageEnd{w.drained + int64(len(w.buffer)), crc32.Checksum(w.buffer[w.start:], castagnoli)})
+	w.start, w.pairs = len(w.buffer), 0
+	w.builder.Begin()
+}
+
+// drain passes the pages that are complete to write, and forgets them.
+func (w *Writer) drain(write func([]byte) (int, error)) error {
+	_, err := write(w.buffer[:w.start])
+	w.drained, w.buffer, w.start = w.drained+int64(w.start), slices.Delete(w.buffer, 0, w.start), 0
+	return err
+}
+
+// finish adds the index, which it returns, to the buffer.
+func (w *Writer) finish() (encoded []byte) {
+	x := index{filter: w.filter, prefix: w.first[:page.Shared(w.first, w.Last())]}
+	if w.pairs > 0 {
+		w.endPage()
+		x.entries = make([]byte, 0, len(w.ends)*entryBytes)
+		x.addPage(nil, w.ends[0])
+		r := wire.Read(w.separators)
+		for _, end := range w.ends[1:] {
+			x.addPage(r.Bytes()[len(x.prefix):], end)
+		}
+	}
+	w.buffer = x.append(w.buffer)
+	encoded = w.buffer[w.start:]
+	w.start = len(w.buffer)
+	w.summary.Bytes = w.drained + int64(len(w.buffer))
+	w.summary.indexBytes, w.summary.indexSum = int64(len(encoded)), crc32.Checksum(encoded, castagnoli)
+	return encoded
+}
+
+// InMemory ends a Writer that no File has drained.
+func (w *Writer) InMemory() *Run {
+	w.finish()
+	defer w.release()
+	return InMemory(w.summary, bytes.Clone(w.buffer))
+}

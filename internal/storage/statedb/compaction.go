@@ -1,0 +1,269 @@
+package statedb
+
+import (
+	"math"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/storage/sortedrun"
+)
+
+// Runs are merged by size: one joins a merge of all that are newer once those are as large as it is. A
+// tree thus has a few runs, and a pair is rewritten a few times. Only a merge that takes in the oldest run
+// can drop deletions and forgotten ids, since any other would uncover what they hide.
+//
+// Small merges are part of a save, and stay in memory. The others are Compactions, and write a file.
+
+const (
+	// A save merges no more than this, which takes about a millisecond.
+	smallBytes, smallPairs = 256 << 10, 24 << 10
+	// maxSaves is how many runs in the journal one in memory may stand for, since a restart reads them all.
+	maxSaves = 64
+	// baseShare of the oldest run of the rows is how large the others may grow together. Those have filters in memory.
+	baseShare = 8
+)
+
+func (t total) small() bool { return t.bytes <= smallBytes && t.pairs <= smallPairs }
+
+// bySize returns how many of a tree's newest layers should be merged, among those that may be.
+func (t Tree) bySize(layers []layer, allowed int) (n int) {
+	var newer int64
+	for i, l := range layers[:allowed] {
+		if newer >= l.Bytes || t == Rows && i == len(layers)-1 && l.InFile() && newer >= l.Bytes/baseShare {
+			n = i + 1
+		}
+		newer += l.Bytes
+	}
+	return n
+}
+
+// wasteful reports whether so much of a tree is garbage that all its runs should be merged. The range must be locked.
+func (r *Range) wasteful(t Tree) bool {
+	layers, garbage, share := r.trees[t].current(), r.trees[t].garbage, int64(4)
+	if r.store.policy.Load().Scarce {
+		share = 16
+	}
+	for _, l := range layers {
+		if t == IDs && l.halfLife < r.forgotten {
+			garbage += l.Logical/2 + 1
+		}
+	}
+	return garbage > sum(layers).logical/share && len(layers) > 0 && leading(layers, true) == len(layers)
+}
+
+// merge is some of a tree's layers on their way into one.
+type merge struct {
+	*output
+	inputs    []layer
+	whole     bool // they include the oldest
+	garbage   int64
+	bounds    Bounds
+	forgotten time.Duration
+	reader    *sortedrun.Merge
+}
+
+// newMerge begins a merge of a tree's newest layers. The range must be locked.
+func (r *Range) newMerge(t Tree, n int) *merge {
+	layers := r.trees[t].current()
+	m := &merge{inputs: layers[:n], whole: n == len(layers), bounds: t.Bounds(r.span), forgotten: r.forgotten}
+	if m.whole {
+		m.garbage = r.trees[t].garbage
+	}
+	m.output = newOutput(t, m.whole, sum(m.inputs).pairs)
+	return m
+}
+
+// advance merges up to that many pairs or bytes, and reports whether more remain.
+func (m *merge) advance(pairs, bytes int) (more bool, err error) {
+	if m.reader == nil {
+		m.reader = sortedrun.NewMerge(runsOf(m.inputs), m.bounds.Lower, m.bounds.Upper)
+	}
+	for in := m.reader; pairs > 0 && m.writer.Buffered() < bytes; pairs-- {
+		if !in.Next() {
+			return false, in.Err()
+		}
+		if !m.whole || m.tree.counts(in.Value, m.forgotten) {
+			m.add(in.Key, in.Value)
+		}
+	}
+	return true, nil
+}
+
+// mergeInMemory does the small merge that a tree is due, if any. The range must be locked.
+//
+// The journal keeps the runs as they were saved, so most such merges write nothing. It gets
+// the result in their place only if that is much less, or if the merge has taken in files.
+func (r *Range) mergeInMemory(b *batch, t Tree) error {
+	tree := &r.trees[t]
+	layers := tree.current()
+	n := leading(layers, false)
+	for !sum(layers[:n]).small() {
+		n--
+	}
+	wasteful := sum(layers).small() && r.wasteful(t)
+	if n = t.bySize(layers, n); wasteful {
+		n = len(layers)
+	} else if n < 2 {
+		return nil
+	}
+	in := sum(layers[:n])
+	m := r.newMerge(t, n)
+	if _, err := m.advance(math.MaxInt, math.MaxInt); err != nil {
+		return err
+	}
+	made, _ := m.finish()
+	if wasteful || in.saves > maxSaves || sum(made).bytes < in.journalBytes/4 {
+		r.drop(b, t, m.inputs)
+		tree.saves -= in.saves // so that the numbers in the journal stay consecutive
+		r.number(b, t, made)
+	} else {
+		made[0].firstSave, made[0].lastSave, made[0].journalBytes = layers[n-1].firstSave, layers[0].lastSave, in.journalBytes
+	}
+	tree.replace(0, n, made...)
+	if in.files > 0 || m.garbage > 0 {
+		tree.garbage -= m.garbage
+		r.stageFiles(b)
+	}
+	return nil
+}
+
+// Compaction merges some of a tree's runs into a file, beside the range's commands.
+//
+// It has one commit point. The file and its name are synced, and only then does a batch put it in the place
+// of its inputs. Their files are deleted once that batch is durable, and their last readers have gone.
+// A crash at any moment therefore leaves either the inputs or the output named, and whole.
+//
+// Saves meanwhile add runs above the inputs. A split gives the child references of its own to them,
+// and it merges them itself. If the range is erased or replaced, the output is thrown away.
+type Compaction struct {
+	*merge
+	owner *Range
+}
+
+// compact begins the Compaction that a tree is due, if any. evict says that its runs in memory must go to a file.
+func (r *Range) compact(t Tree, evict bool) *Compaction {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	layers := r.trees[t].current()
+	free := leading(layers, true)
+	n := free
+	for n > 0 && layers[n-1].InFile() {
+		n--
+	}
+	var needed int64
+	switch {
+	case r.overgrown(t):
+		n, needed = free, r.liveBytes(t)
+	case evict && n > 0:
+		n = max(n, t.bySize(layers, free))
+		needed = sum(layers[:n]).bytes
+	default:
+		return nil
+	}
+	if needed > max(r.store.room.Load(), 0) {
+		return nil
+	}
+	c := &Compaction{merge: r.newMerge(t, n), owner: r}
+	ref(runsOf(c.inputs))
+	r.markBusy(t, c.inputs, true)
+	return c
+}
+
+// liveBytes estimates what a merge of all a tree's runs would write. Garbage and forgotten
+// ids need no room, and a full disk depends on that. The range must be locked.
+func (r *Range) liveBytes(t Tree) int64 {
+	layers := r.trees[t].current()
+	live := sum(slices.DeleteFunc(slices.Clone(layers), func(l layer) bool { return t == IDs && l.life < r.forgotten }))
+	return int64(float64(live.bytes) * (1 - min(float64(r.trees[t].garbage)/float64(sum(layers).logical), 1)))
+}
+
+// overgrown is wasteful, for a tree that a save is not likely to see to. The range must be locked.
+func (r *Range) overgrown(t Tree) bool {
+	all := sum(r.trees[t].current())
+	return (all.files > 0 || !all.small()) && r.wasteful(t)
+}
+
+// markBusy marks a compaction's inputs, and returns where they begin. The range must be locked.
+func (r *Range) markBusy(t Tree, inputs []layer, busy bool) (from int) {
+	layers := slices.Clone(r.trees[t].current())
+	from = slices.IndexFunc(layers, func(l layer) bool { return l.Run == inputs[0].Run })
+	for i := range inputs {
+		layers[from+i].busy = busy
+	}
+	r.trees[t].layers.Store(&layers)
+	return from
+}
+
+// Range returns the id of the range whose tree it is.
+func (c *Compaction) Range() keyspace.RangeID { return c.owner.id }
+
+// Step does a fraction of a millisecond's work, or one wait for the disk, and reports whether the compaction has
+// ended. Any error ends it too, and leaves the tree as it was. Only one that is Corrupt means that the store has failed.
+func (c *Compaction) Step() (ended bool, err error) {
+	const pairsPerStep = 4096
+	r := c.owner
+	more, err := c.advance(pairsPerStep, drainBytes+c.writer.Buffered())
+	if err == nil && c.added > 0 && (!more || c.writer.Buffered() >= drainBytes) {
+		err = c.write()
+	}
+	if err == nil && more {
+		return false, nil
+	}
+	defer unref(runsOf(c.inputs))
+	var made []layer
+	if err == nil {
+		r.event(observe.CompactionWritten)
+		made, err = c.finish()
+	}
+	if err != nil {
+		c.abandon()
+		c.giveUp()
+		return true, err
+	}
+	r.event(observe.CompactionSynced)
+	if err = c.commit(made); err != nil {
+		r.store.cfg.Fatal(err) // memory shows what the store does not
+	}
+	r.event(observe.CompactionCommitted)
+	return true, err
+}
+
+func (c *Compaction) write() error {
+	s := c.owner.store
+	if s.room.Add(-int64(c.writer.Buffered())) < 0 {
+		return syscall.ENOSPC
+	}
+	return c.spill(s.folder)
+}
+
+func (c *Compaction) giveUp() {
+	r := c.owner
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.closed {
+		r.markBusy(c.tree, c.inputs, false)
+	}
+}
+
+func (c *Compaction) commit(made []layer) error {
+	r := c.owner
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.closed {
+		unref(runsOf(made))
+		return nil
+	}
+	tree, b := &r.trees[c.tree], r.store.newBatch()
+	from := r.markBusy(c.tree, c.inputs, false)
+	r.drop(b, c.tree, c.inputs)
+	for i := range made {
+		made[i].lastSave = c.inputs[0].lastSave
+	}
+	tree.replace(from, from+len(c.inputs), made...)
+	tree.garbage -= c.garbage
+	r.stageFiles(b)
+	return b.commit()
+}

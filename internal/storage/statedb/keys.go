@@ -1,0 +1,132 @@
+package statedb
+
+import (
+	"encoding/binary"
+	"strings"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/wire"
+)
+
+// Pebble's keys, by first byte:
+//
+//	e                     how many tombstones have been written
+//	f range               the files of a range's trees
+//	j range tree number   a run that is in memory: the journal
+//	m range               a range's Meta
+//	t range               the newest replica that was removed from here
+const (
+	erasuresPrefix  = 'e'
+	filesPrefix     = 'f'
+	journalPrefix   = 'j'
+	metaPrefix      = 'm'
+	probePrefix     = 'p' // only ever deleted; see checkSequence
+	tombstonePrefix = 't'
+)
+
+func rangeKey(prefix byte, id keyspace.RangeID) []byte {
+	return binary.BigEndian.AppendUint64([]byte{prefix}, uint64(id))
+}
+
+func rangeOfKey(key []byte) keyspace.RangeID {
+	return keyspace.RangeID(binary.BigEndian.Uint64(key[1:]))
+}
+
+// journalKeyBytes is about what a pair of the journal costs besides its run.
+const journalKeyBytes = 48
+
+func journalKey(id keyspace.RangeID, t Tree, number uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(rangeKey(journalPrefix, id), byte(t)), number)
+}
+
+func treeOfJournalKey(key []byte) Tree { return Tree(key[9]) }
+
+// Tree names one of a range's two trees. The numbers are part of the disk format.
+type Tree uint8
+
+const (
+	// Rows has each plain value and stock record under its key. Most of them seldom change.
+	Rows Tree = iota
+	// IDs has what belongs to a key for a while, under a name. Each value begins with a time of the
+	// range's clock, and counts as deleted once that is before Meta.Forgotten.
+	IDs
+
+	trees
+)
+
+// A name is a key, escaped and terminated so that it sorts as the key does, then one of these, and then the rest.
+const (
+	idName     = 1 // a caller's id
+	tokenName  = 2 // a request's token
+	expiryName = 3 // the time at which some of the key's holds expire
+)
+
+func beginName(b []byte, key string, kind byte) []byte {
+	return append(escape(b, key), 0, kind)
+}
+
+func escape(b []byte, key string) []byte {
+	if strings.IndexByte(key, 0) < 0 {
+		return append(b, key...)
+	}
+	return append(b, strings.ReplaceAll(key, "\x00", "\x00\xff")...)
+}
+
+// Name appends the name of an id that is scoped to a key.
+func Name(b []byte, key, id string) []byte { return append(beginName(b, key, idName), id...) }
+
+// TokenName appends the name of a token, which no caller's id can have.
+func TokenName(b []byte, key string, sender, serial uint64) []byte {
+	return wire.Uint(wire.Fixed(beginName(b, key, tokenName), sender), serial)
+}
+
+// ExpiryName appends the name of those of a key's holds that expire at a time. Such names sort by time.
+func ExpiryName(b []byte, key string, at time.Duration) []byte {
+	var millis [8]byte
+	binary.BigEndian.PutUint64(millis[:], uint64(at.Milliseconds()))
+	return append(beginName(b, key, expiryName), millis[2:]...)
+}
+
+// SplitName returns the key of any name, and the id of a Name. It may not copy them.
+func SplitName(name []byte) (key, id string) {
+	end := 0
+	for end+1 < len(name) && (name[end] != 0 || name[end+1] == 0xff) {
+		end++
+	}
+	return strings.ReplaceAll(wire.View(name[:end]), "\x00\xff", "\x00"), wire.View(name[min(end+2, len(name)):])
+}
+
+// Dated appends the beginning of a value of the IDs. The time must be whole milliseconds.
+func Dated(b []byte, at time.Duration) []byte { return wire.Uint(b, uint64(at.Milliseconds())) }
+
+// SplitDate undoes Dated. A deleted value has the time zero.
+func SplitDate(value []byte) (at time.Duration, rest []byte) {
+	millis, n := binary.Uvarint(value)
+	return time.Duration(millis) * time.Millisecond, value[max(n, 0):]
+}
+
+// Bounds is a tree's keys from Lower up to Upper. An empty Upper is no bound.
+type Bounds struct{ Lower, Upper []byte }
+
+func (b Bounds) contain(key []byte) bool {
+	return string(key) >= string(b.Lower) && (len(b.Upper) == 0 || string(key) < string(b.Upper))
+}
+
+// Bounds covers what the tree has for the keys in a span.
+func (t Tree) Bounds(span keyspace.Span) Bounds {
+	if t == Rows {
+		return Bounds{[]byte(span.Start), []byte(span.End)}
+	}
+	return Bounds{escape(nil, span.Start), escape(nil, span.End)}
+}
+
+// IDBounds covers the Names of a key's ids that come after one.
+func IDBounds(key, after string) Bounds {
+	return Bounds{Name(nil, key, after+"\x00"), beginName(nil, key, idName+1)}
+}
+
+// ExpiryBounds covers a key's ExpiryNames from a time on.
+func ExpiryBounds(key string, from time.Duration) Bounds {
+	return Bounds{ExpiryName(nil, key, from), beginName(nil, key, expiryName+1)}
+}

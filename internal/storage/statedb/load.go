@@ -1,0 +1,109 @@
+package statedb
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/storage/sortedrun"
+)
+
+// load makes the ranges' trees from what Pebble has, and opens the folder of their files.
+func (s *Store) load() error {
+	metas, err := s.Metas()
+	if err != nil {
+		return err
+	}
+	for _, meta := range metas {
+		r := s.newRange(meta.Range.ID)
+		r.span, r.forgotten = meta.Range.Span, meta.Forgotten
+		s.add(r)
+	}
+	if err := s.each(journalPrefix, s.loadSave); err != nil {
+		return err
+	}
+	if err := s.loadFiles(); err != nil {
+		return err
+	}
+	s.pebbleBytes.Store(int64(s.db.Metrics().DiskSpaceUsage()))
+	s.deletedBytes.Store(max(0, s.pebbleBytes.Load()-s.journalBytes.Load()))
+	return nil
+}
+
+func (s *Store) treeOf(id keyspace.RangeID, t Tree) (*tree, error) {
+	r := s.Range(id)
+	if r == nil || t >= trees {
+		return nil, fmt.Errorf("%w: there are runs for tree %d of r%d, which is not in the store", wire.ErrMalformed, t, id)
+	}
+	return &r.trees[t], nil
+}
+
+// restore puts a layer in its place in a tree that is being loaded.
+func (t *tree) restore(l layer) {
+	i, _ := slices.BinarySearchFunc(t.current(), l, func(a, b layer) int { return cmp.Compare(b.lastSave, a.lastSave) })
+	t.replace(i, i, l)
+	t.saves = max(t.saves, l.lastSave)
+}
+
+func (s *Store) loadSave(key, value []byte) error {
+	r := wire.Read(value)
+	summary, l := readLayer(&r)
+	tree, err := s.treeOf(rangeOfKey(key), treeOfJournalKey(key))
+	if err = cmp.Or(err, r.Err()); err != nil {
+		return err
+	}
+	l.Run, l.firstSave, l.journalBytes = sortedrun.InMemory(summary, bytes.Clone(r.Rest())), l.lastSave, summary.Bytes+journalKeyBytes
+	s.journalBytes.Add(l.journalBytes)
+	tree.restore(l)
+	return nil
+}
+
+// namedFile is a layer whose folder has yet to be opened.
+type namedFile struct {
+	layer
+	tree   *tree
+	number uint64
+}
+
+func (s *Store) loadFiles() error {
+	var files []namedFile
+	summaries := map[uint64]sortedrun.Summary{}
+	err := s.each(filesPrefix, func(key, value []byte) error {
+		r := wire.Read(value)
+		for t := range trees {
+			tree, err := s.treeOf(rangeOfKey(key), t)
+			if err != nil {
+				return err
+			}
+			tree.garbage = r.Int()
+			for range r.Len() {
+				f := namedFile{tree: tree, number: r.Uint()}
+				summaries[f.number], f.layer = readLayer(&r)
+				files = append(files, f)
+			}
+		}
+		return r.Err()
+	})
+	if err != nil {
+		return err
+	}
+	const leastFiles, leastBytes = 16, 4 << 20
+	limits := sortedrun.Limits{Files: max(s.cfg.OpenFiles-pebbleFiles, leastFiles), Bytes: max(s.cfg.MemoryBytes/indexShare, leastBytes)}
+	folder, runs, err := sortedrun.OpenFolder(s.cfg.FS, s.cfg.FS.PathJoin(s.cfg.Dir, RunsDir), limits, summaries)
+	if err != nil {
+		return err
+	}
+	s.folder = folder
+	for _, f := range files {
+		f.Run = runs[f.number]
+		f.Ref() // the halves of a split each have one
+		f.tree.restore(f.layer)
+	}
+	for _, r := range runs {
+		r.Unref()
+	}
+	return nil
+}

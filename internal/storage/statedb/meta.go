@@ -1,0 +1,61 @@
+package statedb
+
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/storage/calendar"
+	"github.com/larchkv/larch/internal/storage/raftlog"
+)
+
+// Birth is where every range's log begins. It is not zero, so that raft can
+// tell a replica that has a range's first state from one that has nothing.
+var Birth = raftlog.EntryID{Index: 10, Term: 5}
+
+// Meta is a range's replicated state other than its trees.
+// It is written in every batch that changes what they hold.
+type Meta struct {
+	Range   *keyspace.Descriptor
+	Applied raftlog.EntryID
+	// Child is the right half of the range's last split, until the descriptor changes again. Otherwise it is zero.
+	Child keyspace.RangeID
+
+	// Clock is the range's own time, by which holds expire and receipts age. Each
+	// entry advances it by no more than the real time since the entry before.
+	Clock time.Duration
+	// Forgotten is the time of that clock before which no request can see anything in the IDs. It never goes back.
+	Forgotten time.Duration
+	// Revoked is later than the date of any receipt that has been revoked.
+	Revoked time.Duration
+	// Expiries has the times of that clock at which live holds expire.
+	Expiries calendar.Calendar
+
+	// Now is cluster time as the log has told it. It advances at least as fast as Clock.
+	Now time.Duration
+	// Horizon is the cluster time before which requests count as stale. It never goes back.
+	Horizon time.Duration
+	// Window is the longest id window that an entry has had. A leader that has lost the cluster's setting cannot shorten it.
+	Window time.Duration
+
+	Bytes     int64  // of the rows
+	Estimated bool   // a split has halved that blindly
+	Version   uint64 // in the directory: of the newest record
+}
+
+// Append encodes m.
+func (m *Meta) Append(b []byte) []byte {
+	b = wire.Uint(wire.Uint(wire.Uint(m.Range.Append(b), m.Applied.Index), m.Applied.Term), m.Child)
+	b = m.Expiries.Append(wire.Int(wire.Int(wire.Int(b, m.Clock), m.Forgotten), m.Revoked))
+	b = wire.Int(wire.Int(wire.Int(b, m.Now), m.Horizon), m.Window)
+	return wire.Uint(wire.Bool(wire.Int(b, m.Bytes), m.Estimated), m.Version)
+}
+
+// ReadMeta decodes a Meta, which shares no memory with the input.
+func ReadMeta(r *wire.Reader) Meta {
+	m := Meta{Range: keyspace.ReadDescriptor(r), Applied: raftlog.EntryID{Index: r.Uint(), Term: r.Uint()}, Child: keyspace.RangeID(r.Uint())}
+	m.Clock, m.Forgotten, m.Revoked, m.Expiries = time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int()), calendar.Read(r)
+	m.Now, m.Horizon, m.Window = time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int())
+	m.Bytes, m.Estimated, m.Version = r.Int(), r.Bool(), r.Uint()
+	return m
+}

@@ -1,0 +1,249 @@
+package statedb
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/storage/sortedrun"
+)
+
+// ErrWouldWait ends a look-up that must not wait for the disk, and would have had to.
+var ErrWouldWait = sortedrun.ErrWouldWait
+
+// Range is the trees of one replica. It has one owner, who alone may use it but for SavedRow and
+// IDBytes. Compactions change its runs meanwhile, and never what they hold.
+//
+// After a split both halves have the parent's runs, with keys beyond their own spans in them.
+// Nobody may ask for those, and merges leave them out.
+type Range struct {
+	store *Store
+	id    keyspace.RangeID
+	trees [trees]tree
+	freed int64 // the owner's addition to the garbage of the rows, since the last save
+
+	// mu orders the batches that change the range, and guards its trees.
+	mu        sync.Mutex
+	span      keyspace.Span // as saved
+	forgotten time.Duration // likewise
+	closed    bool          // it has been erased or replaced
+}
+
+// Put sets a key's value, and copies both. An empty value deletes the key.
+func (r *Range) Put(t Tree, key, value []byte) {
+	r.trees[t].memtable.put(key, value, sortedrun.Hash(key))
+}
+
+// Free notes that the rows have become smaller, by bytes that a compaction could give back.
+func (r *Range) Free(bytes int64) { r.freed += bytes }
+
+// Get passes a key's value, which is empty if it has none, to use, which must not keep it.
+func (r *Range) Get(t Tree, key []byte, use func(value []byte) error) error {
+	hash := sortedrun.Hash(key)
+	if value, found := r.trees[t].memtable.get(key, hash); found {
+		return use(value)
+	}
+	return r.trees[t].get(key, hash, true, use)
+}
+
+// SavedRow is Get of a row as it was last saved, for any goroutine. It may show
+// anything of a key that is no longer the range's, or of a range that has been closed.
+func (r *Range) SavedRow(key []byte, wait bool, use func(value []byte) error) error {
+	return r.trees[Rows].get(key, sortedrun.Hash(key), wait, use)
+}
+
+// Scan passes the pairs within b, in order, to visit until it returns false. It must not keep them.
+func (r *Range) Scan(t Tree, b Bounds, visit func(key, value []byte) bool) error {
+	runs := append(runsOf(r.unsaved(t, b)), r.hold(t)...)
+	defer unref(runs)
+	m := sortedrun.NewMerge(runs, b.Lower, b.Upper)
+	for m.Next() && (len(m.Value) == 0 || visit(m.Key, m.Value)) {
+	}
+	return m.Err()
+}
+
+// hold returns a tree's runs, each with a reference.
+func (r *Range) hold(t Tree) []*sortedrun.Run {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return ref(runsOf(r.trees[t].current()))
+}
+
+// unsaved returns what a memtable has within b, as a layer if it has anything.
+func (r *Range) unsaved(t Tree, b Bounds) []layer {
+	m, places := &r.trees[t].memtable, sparePlaces.Get().(*[]place)
+	defer sparePlaces.Put(places)
+	*places = m.sorted(b, *places)
+	if len(*places) == 0 {
+		return nil
+	}
+	o := newOutput(t, false, int64(len(*places)))
+	for _, p := range *places {
+		o.add(m.key(m.pairs[p.pair]), m.value(m.pairs[p.pair]))
+	}
+	made, _ := o.finish()
+	return made
+}
+
+// UnsavedBytes is roughly the memory that Save would free.
+func (r *Range) UnsavedBytes() int {
+	return r.trees[Rows].memtable.bytes() + r.trees[IDs].memtable.bytes()
+}
+
+// Idle reports whether the range has nothing to save, and nothing to Release.
+func (r *Range) Idle() bool {
+	return r.trees[Rows].memtable.buffer == nil && r.trees[IDs].memtable.buffer == nil
+}
+
+// Release frees the memory that the last Save kept, unless it is in use.
+func (r *Range) Release() {
+	for t := range trees {
+		if m := &r.trees[t].memtable; len(m.pairs) == 0 {
+			*m = memtable{}
+		}
+	}
+}
+
+// HasIDs reports whether that tree takes any space.
+func (r *Range) HasIDs() bool {
+	return len(r.trees[IDs].memtable.pairs)+len(r.trees[IDs].current()) > 0
+}
+
+// IDBytes estimates the logical size of the saved IDs, with those that are forgotten and still take space.
+func (r *Range) IDBytes() int64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return max(0, sum(r.trees[IDs].current()).logical-r.trees[IDs].garbage)
+}
+
+// Save writes the memtables and a Meta in one batch.
+func (r *Range) Save(meta *Meta) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	b := r.store.newBatch()
+	r.stage(b, meta)
+	for t := range trees {
+		b.note(r.mergeInMemory(b, t))
+		r.store.noteGrowth(sum(r.trees[t].current()).journalBytes)
+	}
+	return b.commit()
+}
+
+// stage moves the memtables into the trees, and into a batch with the Meta.
+func (r *Range) stage(b *batch, meta *Meta) {
+	for t := range trees {
+		r.push(b, t, r.unsaved(t, Bounds{}))
+		r.trees[t].memtable.reset()
+	}
+	if r.freed > 0 {
+		r.trees[Rows].garbage, r.freed = r.trees[Rows].garbage+r.freed, 0
+		r.stageFiles(b)
+	}
+	r.span, r.forgotten = meta.Range.Span, meta.Forgotten
+	b.set(rangeKey(metaPrefix, r.id), meta.Append(nil))
+}
+
+// push puts layers, newest first, on top of a tree. The caller's references become the tree's.
+func (r *Range) push(b *batch, t Tree, layers []layer) {
+	if len(layers) > 0 {
+		r.number(b, t, layers)
+		r.trees[t].replace(0, 0, layers...)
+	}
+}
+
+// number makes each of some layers a tree's next save, and has a batch write those that are in memory to the journal.
+func (r *Range) number(b *batch, t Tree, layers []layer) {
+	for i := range slices.Backward(layers) {
+		r.trees[t].saves++
+		l := &layers[i]
+		l.firstSave, l.lastSave = r.trees[t].saves, r.trees[t].saves
+		if !l.InFile() {
+			l.journalBytes = l.Bytes + journalKeyBytes
+			b.set(journalKey(r.id, t, l.lastSave), l.append(nil), l.Data())
+			r.store.journalBytes.Add(l.journalBytes)
+		}
+	}
+}
+
+// drop has a batch delete layers from the journal, and give up their files once it is durable.
+func (r *Range) drop(b *batch, t Tree, layers []layer) {
+	for _, l := range layers {
+		if l.InFile() {
+			b.retired = append(b.retired, l.Run)
+			continue
+		}
+		for number := l.firstSave; number <= l.lastSave; number++ {
+			b.delete(journalKey(r.id, t, number))
+		}
+		r.store.journalBytes.Add(-l.journalBytes)
+		r.store.deletedBytes.Add(l.journalBytes)
+	}
+}
+
+// stageFiles names the range's files in a batch.
+func (r *Range) stageFiles(b *batch) {
+	var encoded []byte
+	for t := range trees {
+		files := slices.DeleteFunc(slices.Clone(r.trees[t].current()), func(l layer) bool { return !l.InFile() })
+		encoded = wire.Len(wire.Int(encoded, r.trees[t].garbage), len(files))
+		for _, l := range files {
+			encoded = l.append(wire.Uint(encoded, l.Number))
+		}
+	}
+	b.set(rangeKey(filesPrefix, r.id), encoded)
+}
+
+// Split saves the range as the left half, and in the same batch makes the right. No file is read or written.
+func (r *Range) Split(left, right *Meta) (*Range, error) {
+	child, b := r.store.newRange(right.Range.ID), r.store.newBatch()
+	r.mu.Lock()
+	r.stage(b, left)
+	for t := range trees {
+		tree := &r.trees[t]
+		layers := slices.Clone(tree.current())
+		for i := range layers {
+			layers[i].busy = false
+			layers[i].Ref()
+		}
+		child.push(b, t, layers)
+		tree.garbage += (sum(layers).logical - tree.garbage + 1) / 2
+		child.trees[t].garbage = tree.garbage
+	}
+	child.stage(b, right)
+	child.stageFiles(b)
+	r.stageFiles(b)
+	err := b.commit()
+	r.mu.Unlock()
+	r.store.add(child)
+	return child, err
+}
+
+// clear closes the range, and has a batch delete all of it. No other batch will change it.
+func (r *Range) clear(b *batch) {
+	r.store.remove(r)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.closed = true
+	for t := range trees {
+		r.drop(b, t, r.trees[t].current())
+		r.trees[t].layers.Store(nil)
+	}
+	b.delete(rangeKey(filesPrefix, r.id))
+	b.delete(rangeKey(metaPrefix, r.id))
+}
+
+// Erase deletes the range. A replica id other than zero is left on a tombstone.
+func (r *Range) Erase(tombstone keyspace.ReplicaID) error {
+	b := r.store.newBatch()
+	r.clear(b)
+	if tombstone == 0 {
+		return b.commit()
+	}
+	b.set(rangeKey(tombstonePrefix, r.id), wire.Uint(nil, tombstone))
+	return r.store.erasures.commit(b)
+}
+
+func (r *Range) event(e observe.Event) { r.store.cfg.Observer.Event(e, r.id) }

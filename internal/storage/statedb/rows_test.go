@@ -1,0 +1,212 @@
+package statedb
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/harness/sim/disk"
+)
+
+// shop is some ranges beside maps that say what their trees should hold.
+type shop struct {
+	*Store
+	t       *testing.T
+	disk    *disk.Disk
+	hook    disk.Hook // nil, or told of the store's use of the disk
+	random  *rand.Rand
+	metas   []*Meta
+	want    [trees]map[string]string
+	running []*Compaction
+}
+
+const shopKeys = 30_000
+
+func shopKey(i int) string { return fmt.Sprintf("s/%07d%s", i*37, strings.Repeat("x", i%500/499)) }
+
+func newShop(t *testing.T, seed uint64) *shop {
+	s := &shop{t: t, random: rand.New(rand.NewPCG(seed, 2)), want: [trees]map[string]string{{}, {}}}
+	s.mount(disk.New())
+	s.metas = []*Meta{{Range: describe(2, "", "")}}
+	treesOf(t, s.Store, s.metas[0].Range)
+	return s
+}
+
+func (s *shop) mount(d *disk.Disk) {
+	cfg := config(d.Mount(func(op disk.Op, path string) error {
+		if strings.HasSuffix(path, ".sst") && op == disk.Read || !strings.Contains(path, RunsDir) && op == disk.Remove || s.hook == nil {
+			return nil
+		}
+		return s.hook(op, path)
+	}))
+	cfg.OpenFiles = 1
+	cfg.Tune = func(o *pebble.Options) { o.DisableAutomaticCompactions, o.MemTableSize = true, 64<<20 }
+	s.Store, s.disk, s.running = openWith(s.t, cfg), d, nil
+}
+
+// reopen goes on after a flush and a power cut.
+func (s *shop) reopen() {
+	must(s.t, s.Flush())
+	after := s.disk.Copy()
+	after.LosePower(s.random.Uint64())
+	s.mount(after)
+}
+
+// write saves up to that many rows and their ids, of which some are large and some are deleted.
+func (s *shop) write(m *Meta, most int) {
+	r, stride := s.Range(m.Range.ID), 1+s.random.IntN(3)*s.random.IntN(200)
+	for i, n := s.random.IntN(shopKeys), 1+s.random.IntN(most); n > 0; i, n = (i+stride)%shopKeys, n-1 {
+		key, value := shopKey(i), fmt.Sprint("<", s.random.IntN(1000), ">")
+		if !m.Range.Contains(key) {
+			continue
+		}
+		name, dated := Name(nil, key, fmt.Sprint(s.random.IntN(2))), Dated(nil, m.Forgotten+time.Duration(s.random.IntN(20))*time.Second)
+		if luck := s.random.IntN(2000); luck < 200 {
+			value, dated = "", nil
+		} else if luck < 400 {
+			value = strings.Repeat(value, 20+luck/399*5000)
+		}
+		r.Free(int64(max(0, len(s.want[Rows][key])-len(value))))
+		r.Put(Rows, []byte(key), []byte(value))
+		r.Put(IDs, name, dated)
+		s.want[Rows][key], s.want[IDs][string(name)] = value, string(dated)
+	}
+	m.Applied.Index++
+	must(s.t, r.Save(m))
+}
+
+func (s *shop) split(m *Meta, key string) {
+	if m.Range.Contains(key) && key != m.Range.Start {
+		right := *m
+		m.Range, right.Range = m.Range.Split(key, keyspace.RangeID(10+len(s.metas)))
+		_, err := s.Range(m.Range.ID).Split(m, &right)
+		must(s.t, err)
+		s.metas = append(s.metas, &right)
+	}
+}
+
+// reinstall sends a range to its own store as a snapshot, which may first have erased it.
+func (s *shop) reinstall(m *Meta, erase bool) {
+	r := s.Range(m.Range.ID)
+	view := r.View(m)
+	if erase {
+		must(s.t, errors.Join(r.Erase(0), s.Flush(), s.Reclaim()))
+	}
+	must(s.t, stage(s.t, view, s.Store, 1<<(12+s.random.IntN(9))).Install())
+}
+
+// advance begins a compaction, if one is due, and takes a step of each. Some find no room.
+func (s *shop) advance() {
+	s.SetPolicy(Policy{Room: math.MaxInt64, Scarce: s.random.IntN(4) == 0, TreeBytes: 1 << s.random.IntN(18)})
+	if c := s.NextCompaction(); c != nil {
+		s.running = append(s.running, c)
+	}
+	if s.random.IntN(10) == 0 {
+		s.SetPolicy(Policy{TreeBytes: 1})
+	}
+	s.running = slices.DeleteFunc(s.running, func(c *Compaction) bool {
+		if s.random.IntN(2) == 0 {
+			return false
+		}
+		ended, err := c.Step()
+		if !errors.Is(err, syscall.ENOSPC) {
+			must(s.t, err)
+		}
+		return ended
+	})
+}
+
+// check compares a range with the maps, by its view, its scan and its look-ups.
+func (s *shop) check(m *Meta) {
+	s.t.Helper()
+	r, viewed := s.Range(m.Range.ID), [trees]map[string]string{{}, {}}
+	view := r.View(m)
+	defer view.Close()
+	_, err := view.read(func(t Tree, key, value []byte) bool { viewed[t][string(key)] = string(value); return true })
+	must(s.t, err)
+	for t := range trees {
+		bounds, want, scanned := t.Bounds(m.Range.Span), maps.Clone(s.want[t]), 0
+		maps.DeleteFunc(want, func(key, value string) bool {
+			return !bounds.contain([]byte(key)) || !t.counts([]byte(value), m.Forgotten)
+		})
+		must(s.t, r.Scan(t, bounds, func(key, value []byte) bool {
+			if t.counts(value, m.Forgotten) {
+				scanned++
+			}
+			return string(value) == s.want[t][string(key)]
+		}))
+		if !maps.Equal(viewed[t], want) || scanned != len(want) {
+			s.t.Fatalf("tree %d of %v shows %d pairs to a view and %d to a scan, which are not its %d", t, m.Range, len(viewed[t]), scanned, len(want))
+		}
+	}
+	for range 100 {
+		if key := shopKey(s.random.IntN(shopKeys)); m.Range.Contains(key) {
+			must(s.t, r.SavedRow([]byte(key), true, func(value []byte) error {
+				if string(value) != s.want[Rows][key] {
+					return fmt.Errorf("%s is %q, want %q", key, value, s.want[Rows][key])
+				}
+				return nil
+			}))
+		}
+	}
+}
+
+func (s *shop) checkAll() {
+	s.t.Helper()
+	for _, c := range s.running {
+		s.SetPolicy(eager)
+		must(s.t, finish(c))
+	}
+	s.running = nil
+	requireTidy(s.t, s.Store)
+	for _, m := range s.metas {
+		s.check(m)
+	}
+}
+
+func TestPairsAreTheSameHoweverTheyAreStored(t *testing.T) {
+	seeds := uint64(8)
+	if testing.Short() {
+		seeds = 2
+	}
+	for seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s, most := newShop(t, seed), []int{2000, 20}[seed%2]
+			for step := range 500 {
+				switch m, luck := s.metas[s.random.IntN(len(s.metas))], s.random.IntN(100); {
+				case luck < 40:
+					s.write(m, most)
+				case luck < 45:
+					m.Forgotten += time.Duration(s.random.IntN(8)) * time.Second
+					s.write(m, 1)
+				case luck < 47:
+					s.split(m, shopKey(s.random.IntN(shopKeys)))
+				case luck < 50:
+					s.reinstall(m, luck%2 == 0)
+				case luck < 52:
+					s.reopen()
+				case luck < 56:
+					must(t, errors.Join(s.Flush(), s.Reclaim()))
+				case luck < 62:
+					s.check(m)
+				default:
+					s.advance()
+				}
+				if step%250 == 249 {
+					s.checkAll()
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,93 @@
+package statedb
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/storage/page"
+)
+
+// Staging is a snapshot on its way in. Each tree becomes one run, which goes to
+// a file as it comes unless it is small. Nothing in the store changes until Install.
+type Staging struct {
+	Meta Meta
+
+	store   *Store
+	outputs [trees]*output
+	made    [trees][]layer
+}
+
+// Stage prepares to receive a range.
+func (s *Store) Stage(meta Meta) *Staging { return &Staging{Meta: meta, store: s} }
+
+// ErrBadSnapshot reports pairs that are out of order, or are not the range's own.
+var ErrBadSnapshot = errors.New("malformed snapshot")
+
+// Add takes the next chunk that View.Next made. After the last, the files are durable.
+func (st *Staging) Add(chunk []byte, last bool) (err error) {
+	r := wire.Read(chunk)
+	for t := range trees {
+		pairs, data := r.Int(), r.Bytes()
+		if r.Err() != nil {
+			return ErrBadSnapshot
+		}
+		if err := st.add(t, pairs, data); err != nil {
+			return err
+		}
+	}
+	for t := Rows; t < trees && last && err == nil; t++ {
+		st.made[t], err = st.outputs[t].finish()
+	}
+	return err
+}
+
+func (st *Staging) add(t Tree, pairs int64, data []byte) error {
+	const mostFiltered = 1 << 24 // more only make the filter err more often
+	if st.outputs[t] == nil {
+		st.outputs[t] = newOutput(t, true, min(max(pairs, 1), mostFiltered))
+	}
+	o, bounds := st.outputs[t], t.Bounds(st.Meta.Range.Span)
+	var c page.Cursor
+	for c.Open(data); c.Next(); {
+		if o.added == 0 && !bounds.contain(c.Key) || o.added > 0 && bytes.Compare(c.Key, o.writer.Last()) <= 0 {
+			return ErrBadSnapshot
+		}
+		o.add(c.Key, c.Value)
+	}
+	switch {
+	case c.Err() != nil || len(data) > 0 && !bounds.contain(c.Key):
+		return ErrBadSnapshot
+	case int64(o.writer.Buffered()) >= min(drainBytes, st.store.policy.Load().TreeBytes):
+		return o.spill(st.store.folder)
+	}
+	return nil
+}
+
+// Install atomically replaces the range's state, if it has one, with the snapshot. It is durable after the next Flush.
+func (st *Staging) Install() error {
+	s, id := st.store, st.Meta.Range.ID
+	r, b := s.newRange(id), s.newBatch()
+	if old := s.Range(id); old != nil {
+		old.clear(b)
+	}
+	for t := range trees {
+		r.push(b, t, st.made[t])
+		st.made[t] = nil
+	}
+	r.stage(b, &st.Meta)
+	r.stageFiles(b)
+	defer s.add(r)
+	return b.commit()
+}
+
+// Discard gives up the staging's files, unless they have been installed.
+func (st *Staging) Discard() {
+	for t := range trees {
+		if st.outputs[t] != nil {
+			st.outputs[t].abandon()
+		}
+		unref(runsOf(st.made[t]))
+		st.made[t] = nil
+	}
+}

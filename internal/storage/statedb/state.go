@@ -1,0 +1,354 @@
+// Package statedb keeps the state of all of a node's replicas.
+//
+// Each range has its Meta and two small log-structured merge trees of its own, one of rows and one of
+// ids. Most of a tree is immutable files, which are read directly (package sortedrun). Its newest runs are
+// in memory, so a range that is small never needs a file.
+//
+// One Pebble database makes all of that durable, and is read only at a restart. It has the Metas, the
+// names of the files, and a journal of the runs that are in memory. Pebble's own log is off, since the Raft
+// log can replay whatever a crash loses. What survives a crash is therefore some prefix of the committed
+// batches, reaching at least to the last Flush. Three rules make any such prefix a whole state:
+//
+//   - A batch that changes what a range holds also writes its Meta, with the applied index.
+//   - A file and its name in the folder are synced before a batch names it.
+//   - A file is deleted only after the batch that gave it up has been flushed.
+//
+// Replicas of a range merge their runs at different times. Their snapshots and checksums are of pairs, and so agree.
+package statedb
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/storage/sortedrun"
+)
+
+// Config is what Open needs.
+type Config struct {
+	FS          vfs.FS
+	Dir         string
+	MustExist   bool  // a store that has gone missing is an error, not an empty one
+	MemoryBytes int64 // the node's whole budget
+	OpenFiles   int   // the most descriptors to use, or zero for no limit
+	Observer    observe.Observer
+	Logger      *slog.Logger
+	Fatal       func(error) // told of failures in the background
+	Tune        func(*pebble.Options)
+}
+
+// The store's shares of the node's memory: one part in so many.
+const (
+	journalShare  = 8   // beyond it the largest runs in memory go to files, and at twice that, writes are refused
+	indexShare    = 8   // the indexes and filters that have not been used lately are dropped
+	memtableShare = 128 // for each of Pebble's, of which there are mostly two
+)
+
+// RunsDir is the folder, within a store's, that has the files of its trees.
+const RunsDir = "runs"
+
+// Store is the state of all of a node's replicas.
+type Store struct {
+	cfg    Config
+	db     *pebble.DB
+	folder *sortedrun.Folder
+
+	erasures  erasures
+	unflushed atomic.Int64
+	flushEnds atomic.Pointer[chan struct{}] // closed when Pebble's latest flush has ended
+	upkeep
+
+	mu      sync.Mutex
+	ranges  []*Range         // in order of id
+	retired []*sortedrun.Run // files that committed batches have given up, since the last Flush began
+}
+
+// Corrupt reports whether err is the finding that the store's files are not what it wrote.
+// What is whole and cannot be decoded is not: that is a bug or another version, and is so on every replica.
+func Corrupt(err error) bool { return pebble.IsCorruptionError(err) }
+
+// Open opens a store, or creates one.
+func Open(cfg Config) (*Store, error) {
+	cfg.Observer = cmp.Or[observe.Observer](cfg.Observer, observe.Nobody{})
+	cfg.OpenFiles = cmp.Or(cfg.OpenFiles, math.MaxInt32)
+	s := &Store{cfg: cfg}
+	s.SetPolicy(Policy{Room: math.MaxInt64, TreeBytes: DefaultTreeBytes})
+	options := newOptions(cfg, gentleFS{cfg.FS, &s.room})
+	var flushing int64 // one flush runs at a time
+	options.EventListener.FlushBegin = func(pebble.FlushInfo) {
+		flushing = s.unflushed.Load()
+		s.flushEnds.Store(new(make(chan struct{})))
+	}
+	options.EventListener.FlushEnd = func(info pebble.FlushInfo) {
+		if !errors.Is(info.Err, syscall.ENOSPC) {
+			s.unflushed.Add(-flushing)
+		}
+		close(*s.flushEnds.Load())
+	}
+	db, err := pebble.Open(cfg.Dir, options)
+	if err != nil {
+		return nil, err
+	}
+	s.db = db
+	if err = errors.Join(checkSequence(db), s.erasures.load(s)); err == nil {
+		err = s.load()
+	}
+	if err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return s, nil
+}
+
+// Peek returns a store's Metas and Tombstones, and changes nothing. Open would delete
+// the files that the manifest does not list, even if it is the manifest that is short.
+func Peek(cfg Config) ([]Meta, map[keyspace.RangeID]keyspace.ReplicaID, error) {
+	options := newOptions(cfg, cfg.FS)
+	options.ReadOnly = true
+	db, err := pebble.Open(cfg.Dir, options)
+	if err != nil {
+		return nil, nil, err
+	}
+	s := &Store{db: db}
+	metas, metasErr := s.Metas()
+	tombstones, err := s.Tombstones()
+	return metas, tombstones, errors.Join(metasErr, err, db.Close())
+}
+
+// checkSequence catches the one kind of damage to its manifest that Pebble
+// neither reports nor survives. It takes a bad record for a torn end, which
+// mostly leaves an older state, for which see Erasures. But if only the first
+// record is left, it has its tables and not its sequence number: pairs are then
+// hidden, and reappear later on top of newer ones.
+func checkSequence(db *pebble.DB) error {
+	probe := db.NewBatch()
+	defer probe.Close()
+	levels, err := db.SSTables()
+	if err := errors.Join(err, probe.Delete([]byte{probePrefix}, nil), probe.Commit(pebble.NoSync)); err != nil {
+		return err
+	}
+	for _, table := range slices.Concat(levels...) {
+		if table.LargestSeqNum >= probe.SeqNum() {
+			return fmt.Errorf("%w: table %v is newer than the manifest that lists it", pebble.ErrCorruption, table.FileNum)
+		}
+	}
+	return nil
+}
+
+// pebbleFiles is how many of its tables Pebble may keep open.
+const pebbleFiles = 80
+
+// newOptions suits a database that is written all the time and hardly ever read. Its
+// layers may be many, and it is compacted when that gives space back: see Reclaim.
+func newOptions(cfg Config, fs vfs.FS) *pebble.Options {
+	memtable := min(max(cfg.MemoryBytes/memtableShare, 2<<20), 32<<20)
+	o := &pebble.Options{
+		FS:                          fs,
+		DisableWAL:                  true,
+		DisableTableStats:           true,
+		FormatMajorVersion:          pebble.FormatValueSeparation, // never FormatNewest: a new Pebble must not change the disk unasked
+		ErrorIfNotExists:            cfg.MustExist,
+		CacheSize:                   memtable,
+		MemTableSize:                uint64(memtable),
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       96,
+		L0StopWritesThreshold:       math.MaxInt32, // a write stall would stop every range at once
+		LBaseMaxBytes:               math.MaxInt32, // so that one level is enough
+		MaxOpenFiles:                pebbleFiles,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 1 },
+		Logger:                      logger{cfg, new(atomic.Uint64)},
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) { cfg.Fatal(info.Details) },
+		},
+	}
+	o.TargetFileSizes[0] = 2 * memtable
+	o.FlushSplitBytes = math.MaxInt64
+	for i := range o.Levels {
+		o.Levels[i].BlockSize = 32 << 10
+		o.Levels[i].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression } // runs are packed already
+	}
+	o.Experimental.ReadSamplingMultiplier = -1
+	if cfg.Tune != nil {
+		cfg.Tune(o)
+	}
+	o.EnsureDefaults()
+	return o
+}
+
+type logger struct {
+	Config
+	errors *atomic.Uint64
+}
+
+func (l logger) Infof(string, ...any) {}
+
+// Errorf thins out as errors mount, since Pebble retries a failed flush for ever.
+func (l logger) Errorf(format string, args ...any) {
+	const early, every = 20, 1000
+	if n := l.errors.Add(1); n <= early || n%every == 0 {
+		l.Logger.Error("state store: "+fmt.Sprintf(format, args...), "so_far", n)
+	}
+}
+
+func (l logger) Fatalf(format string, args ...any) {
+	err := fmt.Errorf("state store: "+format, args...)
+	l.Fatal(err)
+	panic(err) // Pebble must not go on
+}
+
+// Flush makes every batch committed so far durable, and so lets go of the files that those have given up.
+//
+// It lets a flush that Pebble has begun end first, so that the two take turns with
+// the same memtables. Every commit would have to wait while a third was allocated.
+func (s *Store) Flush() error {
+	if ends := s.flushEnds.Load(); ends != nil {
+		<-*ends
+	}
+	s.mu.Lock()
+	erased, retired := s.erasures.committed.Load(), s.retired
+	s.retired = nil
+	s.mu.Unlock()
+	if err := s.db.Flush(); err != nil {
+		return err
+	}
+	s.erasures.noteFlushed(erased)
+	unref(retired)
+	return nil
+}
+
+// Unflushed is about how many bytes have been committed and are not yet on disk.
+func (s *Store) Unflushed() int64 { return s.unflushed.Load() }
+
+// DiskReads counts the reads of runs that the page cache could not serve, those of compactions included, and their time.
+func (s *Store) DiskReads() (count uint64, took time.Duration) { return s.folder.DiskReads() }
+
+// Close closes the store without flushing it.
+func (s *Store) Close() error {
+	s.folder.Close()
+	return s.db.Close()
+}
+
+// each passes Pebble's pairs of one kind to visit, which must not keep them.
+func (s *Store) each(prefix byte, visit func(key, value []byte) error) error {
+	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{prefix}, UpperBound: []byte{prefix + 1}})
+	if err != nil {
+		return err
+	}
+	for ok := it.First(); ok && err == nil; ok = it.Next() {
+		var value []byte
+		if value, err = it.ValueAndErr(); err == nil {
+			err = visit(it.Key(), value)
+		}
+	}
+	return errors.Join(err, it.Close())
+}
+
+// Metas returns the Meta of every range, in order of id.
+func (s *Store) Metas() (metas []Meta, err error) {
+	err = s.each(metaPrefix, func(_, value []byte) error {
+		r := wire.Read(value)
+		metas = append(metas, ReadMeta(&r))
+		return r.Err()
+	})
+	return metas, err
+}
+
+// Tombstones returns, for each range that has left this store, the newest replica that it had here.
+func (s *Store) Tombstones() (map[keyspace.RangeID]keyspace.ReplicaID, error) {
+	tombstones := map[keyspace.RangeID]keyspace.ReplicaID{}
+	err := s.each(tombstonePrefix, func(key, value []byte) error {
+		r := wire.Read(value)
+		tombstones[rangeOfKey(key)] = keyspace.ReplicaID(r.Uint())
+		return nil
+	})
+	return tombstones, err
+}
+
+// Range returns the trees of a range that is in the store, or nil.
+func (s *Store) Range(id keyspace.RangeID) *Range {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if i, found := s.find(id); found {
+		return s.ranges[i]
+	}
+	return nil
+}
+
+func (s *Store) find(id keyspace.RangeID) (place int, found bool) {
+	return slices.BinarySearchFunc(s.ranges, id, func(r *Range, id keyspace.RangeID) int { return cmp.Compare(r.id, id) })
+}
+
+func (s *Store) newRange(id keyspace.RangeID) *Range { return &Range{store: s, id: id} }
+
+func (s *Store) add(r *Range) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	i, found := s.find(r.id)
+	if found {
+		panic(fmt.Sprintf("r%d is in the store already", r.id))
+	}
+	s.ranges = slices.Insert(s.ranges, i, r)
+}
+
+func (s *Store) remove(r *Range) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.ranges = slices.DeleteFunc(s.ranges, func(other *Range) bool { return other == r })
+}
+
+// batch is changes that take effect, and survive a crash, all together or not at all.
+// Its first failure is reported by commit.
+type batch struct {
+	store   *Store
+	batch   *pebble.Batch
+	retired []*sortedrun.Run // the files that it gives up
+	err     error
+}
+
+func (s *Store) newBatch() *batch { return &batch{store: s, batch: s.db.NewBatch()} }
+
+func (b *batch) note(err error) { b.err = cmp.Or(b.err, err) }
+
+// set copies a pair into the batch. Its value is all the parts.
+func (b *batch) set(key []byte, parts ...[]byte) {
+	size := 0
+	for _, part := range parts {
+		size += len(part)
+	}
+	op := b.batch.SetDeferred(len(key), size)
+	copy(op.Key, key)
+	for _, part := range parts {
+		op.Value = op.Value[copy(op.Value, part):]
+	}
+	b.note(op.Finish())
+}
+
+func (b *batch) delete(key []byte) { b.note(b.batch.Delete(key, nil)) }
+
+// commit hands the batch to Pebble. It is durable after the next Flush.
+func (b *batch) commit() error {
+	s := b.store
+	if b.err == nil {
+		s.unflushed.Add(int64(b.batch.Len()))
+		b.err = b.batch.Commit(pebble.NoSync)
+	}
+	if b.err == nil && len(b.retired) > 0 {
+		s.mu.Lock()
+		s.retired = append(s.retired, b.retired...)
+		s.mu.Unlock()
+	}
+	return errors.Join(b.err, b.batch.Close())
+}

@@ -1,0 +1,232 @@
+package statedb
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/storage/sortedrun"
+)
+
+// tree is a small log-structured merge tree: a memtable, and sorted runs from the newest to the oldest.
+// A key has the value that it has in the first of those, and an empty value says that it has been deleted.
+//
+// Saves are numbered, and a run stands for some consecutive ones. While it is in memory, the journal has those.
+type tree struct {
+	memtable memtable                // belongs to the range's owner
+	layers   atomic.Pointer[[]layer] // any goroutine may read it; it is replaced, never changed
+
+	// The range's lock guards the rest.
+
+	saves uint64 // the number of the last
+	// garbage is about how many logical bytes of the runs a merge of them all would drop, as far as is known
+	// without reading them: rows that were deleted or made smaller, and the other half of a split.
+	garbage int64
+}
+
+// layer is a run in its tree.
+type layer struct {
+	*sortedrun.Run
+	// halfLife is about the median of the times in a run of the IDs, and life about the latest.
+	halfLife, life time.Duration
+	// Only a run in memory has a firstSave and journalBytes.
+	firstSave, lastSave uint64
+	journalBytes        int64
+	// busy says that a Compaction has it as an input.
+	busy bool
+}
+
+func (l *layer) append(b []byte) []byte {
+	return wire.Uint(wire.Int(wire.Int(l.Summary.Append(b), l.halfLife), l.life), l.lastSave)
+}
+
+// readLayer returns a layer that still lacks its run.
+func readLayer(r *wire.Reader) (sortedrun.Summary, layer) {
+	return sortedrun.ReadSummary(r), layer{halfLife: time.Duration(r.Int()), life: time.Duration(r.Int()), lastSave: r.Uint()}
+}
+
+func (t *tree) current() []layer {
+	if layers := t.layers.Load(); layers != nil {
+		return *layers
+	}
+	return nil
+}
+
+// replace puts some layers in the place of those from one up to another.
+func (t *tree) replace(from, to int, with ...layer) {
+	old := t.current()
+	t.layers.Store(new(slices.Concat(old[:from], with, old[to:])))
+}
+
+// get passes a key's saved value, which may be empty, to use.
+func (t *tree) get(key []byte, hash uint64, wait bool, use func(value []byte) error) error {
+	for {
+		layers := t.layers.Load()
+		err := getFrom(layers, key, hash, wait, use)
+		// A look-up holds no references, so a compaction can overtake it.
+		if err == nil || !errors.Is(err, sortedrun.ErrDeleted) || t.layers.Load() == layers {
+			return err
+		}
+	}
+}
+
+// getFrom finds all the filters before it tests any. Each is three cache misses
+// away, and only in loops as short as these do the misses of several runs overlap.
+func getFrom(layers *[]layer, key []byte, hash uint64, wait bool, use func(value []byte) error) error {
+	if layers == nil {
+		return use(nil)
+	}
+	var filters [12]sortedrun.Filter
+	probe := sortedrun.NewProbe(hash)
+	for some := range slices.Chunk(*layers, len(filters)) {
+		for i := range some {
+			filters[i] = some[i].Filter()
+		}
+		for i := range some {
+			if !filters[i].MayHold(probe) {
+				continue
+			}
+			if found, err := some[i].Get(key, hash, wait, use); found || err != nil {
+				return err
+			}
+		}
+	}
+	return use(nil)
+}
+
+// total is the sum of some layers.
+type total struct {
+	bytes, pairs, logical, journalBytes int64
+	saves                               uint64
+	files                               int
+}
+
+func sum(layers []layer) (t total) {
+	for i := range layers {
+		l := &layers[i]
+		t.bytes, t.pairs, t.logical = t.bytes+l.Bytes, t.pairs+l.Pairs, t.logical+l.Logical
+		if l.InFile() {
+			t.files++
+		} else {
+			t.journalBytes, t.saves = t.journalBytes+l.journalBytes, t.saves+l.lastSave-l.firstSave+1
+		}
+	}
+	return t
+}
+
+// leading counts the newest layers, up to the first that is busy or, unless files will do, in a file.
+func leading(layers []layer, files bool) (n int) {
+	for n < len(layers) && !layers[n].busy && (files || !layers[n].InFile()) {
+		n++
+	}
+	return n
+}
+
+func runsOf(layers []layer) []*sortedrun.Run {
+	runs := make([]*sortedrun.Run, len(layers))
+	for i := range layers {
+		runs[i] = layers[i].Run
+	}
+	return runs
+}
+
+func ref(runs []*sortedrun.Run) []*sortedrun.Run {
+	for _, r := range runs {
+		r.Ref()
+	}
+	return runs
+}
+
+func unref(runs []*sortedrun.Run) {
+	for _, r := range runs {
+		r.Unref()
+	}
+}
+
+// output is a run that is being made for a tree. It is in memory unless it has been spilled.
+type output struct {
+	tree   Tree
+	writer *sortedrun.Writer // nil once it is finished
+	file   *sortedrun.File
+
+	// times is those of every so many pairs.
+	times       []time.Duration
+	added, skip int
+}
+
+const (
+	// drainBytes is how much an output gathers before it is worth writing.
+	drainBytes = 64 << 10
+	// timeSamples is about how many times a layer's halfLife is the median of.
+	timeSamples = 16
+)
+
+// newOutput begins a run of about so many pairs. The oldest run of the rows gets no filter:
+// that would be a third as large as the rows, and a look-up that comes so far is mostly for a key that is there.
+func newOutput(t Tree, oldest bool, pairs int64) *output {
+	o := &output{tree: t, skip: int(pairs/timeSamples + 1)}
+	if oldest && t == Rows {
+		pairs = 0
+	}
+	o.writer = sortedrun.NewWriter(pairs)
+	return o
+}
+
+func (o *output) add(key, value []byte) {
+	o.writer.Add(key, value)
+	if o.tree == IDs && o.added%o.skip == 0 {
+		at, _ := SplitDate(value)
+		o.times = append(o.times, at)
+	}
+	o.added++
+}
+
+// spill writes what has gathered to the output's file, which it makes if need be.
+func (o *output) spill(folder *sortedrun.Folder) (err error) {
+	if o.file == nil {
+		o.file, err = folder.Create(o.writer)
+	}
+	if err != nil {
+		return err
+	}
+	return o.file.Drain()
+}
+
+// finish returns the output as a layer, or as none if it is empty. Only one that has been spilled can fail.
+func (o *output) finish() (made []layer, err error) {
+	var l layer
+	writer, file := o.writer, o.file
+	o.writer, o.file = nil, nil
+	switch {
+	case o.added == 0:
+		return nil, nil
+	case file == nil:
+		l.Run = writer.InMemory()
+	default:
+		if l.Run, err = file.Finish(); err != nil {
+			return nil, err
+		}
+	}
+	if slices.Sort(o.times); len(o.times) > 0 {
+		l.halfLife, l.life = o.times[len(o.times)/2], o.times[len(o.times)-1]
+	}
+	return []layer{l}, nil
+}
+
+func (o *output) abandon() {
+	if o.file != nil {
+		o.file.Abandon()
+		o.file = nil
+	}
+}
+
+// counts reports whether a pair is part of its tree's contents, and not a deletion or a forgotten id.
+func (t Tree) counts(value []byte, forgotten time.Duration) bool {
+	if t == Rows || len(value) == 0 {
+		return len(value) > 0
+	}
+	at, _ := SplitDate(value)
+	return at >= forgotten
+}

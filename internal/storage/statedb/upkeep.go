@@ -1,0 +1,164 @@
+package statedb
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// DefaultTreeBytes suits a server. It bounds what a split copies.
+const DefaultTreeBytes = 1 << 20
+
+// Policy is what the store's upkeep may take, and must achieve.
+type Policy struct {
+	// Room is how many bytes compactions may write, until the next Policy. One that needs more
+	// fails and is tried later, which leaves the last of the disk to flushes and the log.
+	Room int64
+	// Scarce says that even a little garbage is worth a compaction.
+	Scarce bool
+	// TreeBytes is the size in the journal at which a tree's runs go to a file, whatever memory there is.
+	TreeBytes int64
+	// JournalBytes, unless it is zero, replaces the journal's share of memory. Tests have too little data to fill that.
+	JournalBytes int64
+}
+
+// upkeep is how a Store chooses its compactions.
+type upkeep struct {
+	policy atomic.Pointer[Policy]
+	room   atomic.Int64 // what is left of the policy's
+
+	journalBytes atomic.Int64 // of all trees
+	deletedBytes atomic.Int64 // from the journal, since Pebble was last compacted
+	pebbleBytes  atomic.Int64 // on disk, at the last Reclaim
+	outdated     atomic.Bool  // the list is
+
+	listMu  sync.Mutex
+	list    []candidate // the most pressing last
+	skipped int         // where among the wasteful trees the last list began
+}
+
+type candidate struct {
+	*Range
+	tree         Tree
+	journalBytes int64
+	evict        bool
+}
+
+// SetPolicy should be called about twice a second. The store then looks for compactions afresh.
+func (s *Store) SetPolicy(p Policy) {
+	s.policy.Store(&p)
+	s.room.Store(p.Room)
+	s.outdated.Store(true)
+}
+
+func (s *Store) journalMemory() int64 {
+	return cmp.Or(s.policy.Load().JournalBytes, max(s.cfg.MemoryBytes/journalShare, 4<<20))
+}
+
+// journalBudget shrinks as the disk fills, since Pebble needs as much room again to give any of it back.
+func (s *Store) journalBudget() int64 {
+	return min(s.journalMemory(), max(s.policy.Load().Room/4, 1<<20))
+}
+
+// Behind reports whether compactions should no longer give way to other work.
+func (s *Store) Behind() bool { return s.journalBytes.Load() > s.journalMemory()*9/8 }
+
+// Swamped reports whether compactions are so far behind that work in bulk should wait.
+func (s *Store) Swamped() bool { return s.journalBytes.Load() > s.journalMemory()*3/2 }
+
+// Overdrawn reports whether they are so far behind that no write should be taken.
+func (s *Store) Overdrawn() bool { return s.journalBytes.Load() > s.journalMemory()*2 }
+
+// noteGrowth is told a tree's size in the journal after a save, lest the next Policy come too late.
+func (s *Store) noteGrowth(journalBytes int64) {
+	if journalBytes >= s.policy.Load().TreeBytes || s.Behind() {
+		s.outdated.Store(true)
+	}
+}
+
+// MayHaveWork reports whether NextCompaction has anything new to consider.
+func (s *Store) MayHaveWork() bool { return s.outdated.Load() }
+
+// NextCompaction begins one that is due, or returns nil. Several may be under way at once.
+func (s *Store) NextCompaction() *Compaction {
+	s.listMu.Lock()
+	defer s.listMu.Unlock()
+	for listed := false; ; {
+		if len(s.list) == 0 && !listed && s.outdated.Swap(false) {
+			s.list, listed = s.candidates(), true
+		}
+		if len(s.list) == 0 {
+			return nil
+		}
+		last := len(s.list) - 1
+		next := s.list[last]
+		s.list = slices.Delete(s.list, last, last+1)
+		if c := next.compact(next.tree, next.evict); c != nil {
+			return c
+		}
+	}
+}
+
+// candidates lists the trees that are wasteful, and then those that must leave memory for the
+// journal to fit its budget. Those are the largest, so that each file is worth its syncs.
+func (s *Store) candidates() []candidate {
+	const mostWasteful = 16 // so that memory is soon looked at again
+	s.mu.Lock()
+	ranges := slices.Clone(s.ranges)
+	s.mu.Unlock()
+	var wasteful, inMemory []candidate
+	excess, treeBytes := -s.journalBudget(), s.policy.Load().TreeBytes
+	smallest := treeBytes
+	if s.journalBytes.Load() > s.journalBudget() {
+		smallest = s.journalBytes.Load() / int64(len(ranges)*int(trees)+1)
+	}
+	for _, r := range ranges {
+		r.mu.Lock()
+		for t := range trees {
+			layers := r.trees[t].current()
+			c := candidate{Range: r, tree: t, journalBytes: sum(layers[:leading(layers, true)]).journalBytes}
+			excess += c.journalBytes
+			if r.overgrown(t) {
+				wasteful = append(wasteful, c)
+			} else if c.journalBytes >= min(smallest, treeBytes) {
+				inMemory = append(inMemory, c)
+			}
+		}
+		r.mu.Unlock()
+	}
+	if len(wasteful) > mostWasteful {
+		s.skipped += mostWasteful // those that have no room must not keep the others waiting
+		from := s.skipped % len(wasteful)
+		wasteful = slices.Concat(wasteful[from:], wasteful[:from])[:mostWasteful]
+	}
+	slices.SortStableFunc(inMemory, func(a, b candidate) int { return cmp.Compare(a.journalBytes, b.journalBytes) })
+	first := len(inMemory)
+	for first > 0 && (excess > 0 || inMemory[first-1].journalBytes >= treeBytes) {
+		first--
+		inMemory[first].evict, excess = true, excess-inMemory[first].journalBytes
+	}
+	return append(wasteful, inMemory[first:]...)
+}
+
+// Bytes returns the store's size on disk, with Pebble's part as of the last Reclaim.
+func (s *Store) Bytes() int64 { return s.pebbleBytes.Load() + s.folder.Bytes() }
+
+// Reclaim gives back the space of the files that nothing needs, and that of the journal's deleted runs
+// if they are many. It may take seconds. It should be called about twice a second, and calls must not overlap.
+func (s *Store) Reclaim() error {
+	err := s.folder.Sweep()
+	live, deleted := s.journalBytes.Load(), s.deletedBytes.Load()
+	worthwhile := max(live, 32<<20)
+	if s.policy.Load().Scarce {
+		worthwhile = max(live/4, 64<<10)
+	}
+	if deleted > worthwhile && live < s.room.Load() && err == nil {
+		if err = s.db.Compact(context.Background(), []byte{0}, []byte{0xff}, false); err == nil {
+			s.deletedBytes.Add(-deleted)
+		}
+	}
+	s.pebbleBytes.Store(int64(s.db.Metrics().DiskSpaceUsage()))
+	return err
+}

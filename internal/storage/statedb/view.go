@@ -1,0 +1,115 @@
+package statedb
+
+import (
+	"io"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/storage/page"
+	"github.com/larchkv/larch/internal/storage/sortedrun"
+)
+
+// View is one range as it stood at one applied index. Runs never change, so it is only a Meta and
+// references to them. One goroutine at a time may use it, and must close it.
+type View struct {
+	Meta Meta
+	runs [trees][]*sortedrun.Run
+
+	tree   Tree             // that is being read
+	reader *sortedrun.Merge // of that tree, once it has been begun
+}
+
+// View captures a range that has just been saved with that Meta.
+func (r *Range) View(meta *Meta) *View {
+	encoded := wire.Read(meta.Append(nil))
+	v := &View{Meta: ReadMeta(&encoded)}
+	for t := range trees {
+		v.runs[t] = r.hold(t)
+	}
+	return v
+}
+
+// Close releases the view.
+func (v *View) Close() {
+	for t := range trees {
+		unref(v.runs[t])
+		v.runs[t] = nil
+	}
+}
+
+// read passes pairs to visit, the rows and then the ids, until it returns false. The next call
+// goes on from there. It reports whether it has reached the end.
+func (v *View) read(visit func(t Tree, key, value []byte) bool) (ended bool, err error) {
+	for ; v.tree < trees; v.tree, v.reader = v.tree+1, nil {
+		if v.reader == nil {
+			b := v.tree.Bounds(v.Meta.Range.Span)
+			v.reader = sortedrun.NewMerge(v.runs[v.tree], b.Lower, b.Upper)
+		}
+		for in := v.reader; in.Next(); {
+			if v.tree.counts(in.Value, v.Meta.Forgotten) && !visit(v.tree, in.Key, in.Value) {
+				return false, nil
+			}
+		}
+		if err := v.reader.Err(); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// Next appends about maxBytes of the view's pairs to b, going on from the last call, and reports whether
+// they were the last. For each tree, a chunk has a bound on how many pairs it holds in all, and one page.
+func (v *View) Next(b []byte, maxBytes int) (chunk []byte, last bool, err error) {
+	var pages [trees][]byte
+	var builders [trees]page.Builder
+	last, err = v.read(func(t Tree, key, value []byte) bool {
+		pages[t] = builders[t].Append(pages[t], key, value)
+		return len(pages[Rows])+len(pages[IDs]) < maxBytes
+	})
+	for t := range trees {
+		var pairs int64
+		for _, r := range v.runs[t] {
+			pairs += r.Pairs
+		}
+		b = wire.Bytes(wire.Int(b, pairs), pages[t])
+	}
+	return b, last, err
+}
+
+// Dump writes the Meta and then every pair, using up the view.
+func (v *View) Dump(w io.Writer) error {
+	const chunkBytes = 256 << 10
+	chunk := v.Meta.Append(nil)
+	for last := false; !last; chunk = chunk[:0] {
+		var err error
+		last, err = v.read(func(t Tree, key, value []byte) bool {
+			chunk = wire.Bytes(wire.Bytes(append(chunk, byte(t)), key), value)
+			return len(chunk) < chunkBytes
+		})
+		if err != nil {
+			return err
+		}
+		if _, err := w.Write(chunk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Checksum hashes all of the range's replicated state, using up the view. It calls giveWay every so often.
+func (v *View) Checksum(giveWay func()) (uint64, error) {
+	h := xxh3.New()
+	err := v.Dump(politeWriter{h, giveWay})
+	return h.Sum64(), err
+}
+
+type politeWriter struct {
+	io.Writer
+	giveWay func()
+}
+
+func (w politeWriter) Write(p []byte) (int, error) {
+	w.giveWay()
+	return w.Writer.Write(p)
+}

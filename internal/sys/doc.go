@@ -1,0 +1,6 @@
+// Package sys has the workarounds of Go's runtime that a real process needs to be prompt. No answer depends on them.
+//
+//   - netpoll yields to the network, and has timers that fire on time.
+//   - rawconn and pread make system calls without giving up a processor.
+//   - hugepages spares the TLB.
+package sys

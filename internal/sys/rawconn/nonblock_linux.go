@@ -1,0 +1,41 @@
+package rawconn
+
+import (
+	"net"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const askUnread = syscall.TIOCINQ
+
+func moved(fd int) uint64 {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return info.Bytes_acked + info.Bytes_received
+}
+
+// LimitUnsent has a write to c wait while the kernel holds that many bytes which it has yet to send.
+func LimitUnsent(c net.Conn, bytes int) {
+	control(c, func(fd int) { unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })
+}
+
+// Read is one system call on a socket that does not block. b must not be empty.
+func Read(fd uintptr, b []byte) (int, error) { return move(syscall.SYS_READ, fd, b) }
+
+// Write is like Read.
+func Write(fd uintptr, b []byte) (int, error) { return move(syscall.SYS_WRITE, fd, b) }
+
+func move(call, fd uintptr, b []byte) (int, error) {
+	for {
+		n, _, errno := syscall.RawSyscall(call, fd, uintptr(unsafe.Pointer(&b[0])), uintptr(min(len(b), MaxCallBytes)))
+		if errno == 0 {
+			return int(n), nil
+		} else if errno != syscall.EINTR {
+			return 0, errno
+		}
+	}
+}

@@ -1,0 +1,27 @@
+//go:build !linux
+
+package rawconn
+
+import (
+	"net"
+	"syscall"
+)
+
+const askUnread = 0x4004667f // FIONREAD on macOS and the BSDs
+
+func moved(int) uint64 { return 0 }
+
+// LimitUnsent does nothing.
+func LimitUnsent(net.Conn, int) {}
+
+// Read is one system call on a socket that does not block.
+func Read(fd uintptr, b []byte) (int, error) {
+	n, err := syscall.Read(int(fd), b)
+	return max(n, 0), err
+}
+
+// Write is like Read.
+func Write(fd uintptr, b []byte) (int, error) {
+	n, err := syscall.Write(int(fd), b)
+	return max(n, 0), err
+}

@@ -1,8 +1,0 @@
-//go:build !linux
-
-package yield
-
-import "runtime"
-
-// Now can only give way to goroutines that are already runnable.
-func Now() { runtime.Gosched() }
