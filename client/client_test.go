@@ -115,10 +115,10 @@ func TestAWriteIsDatedByTheClockOfTheNodeThatGetsIt(t *testing.T) {
 	f = newFake(t, func(node keyspace.NodeID, c *command.Call) {
 		if node != 2 {
 			c.Leader = 2
-			c.Finish(command.Elsewhere)
+			c.Finish(command.Redirect)
 			return
 		}
-		answer(c, command.Result{N: int64(f.clocks[node].Now() - c.Born)})
+		answer(c, command.Result{N: int64(f.clocks[node].Now() - c.IssuedAt)})
 	})
 	if age, err := f.dial(t).Increment(t.Context(), "k", 1); err != nil || age < 0 || time.Duration(age) > time.Minute {
 		t.Fatalf("to a node an hour behind the client, a new write looked %v old: %v", time.Duration(age), err)
@@ -131,7 +131,7 @@ func TestEveryWriteAppliesOnceThroughALeadersDeath(t *testing.T) {
 	f := newFake(t, func(node keyspace.NodeID, c *command.Call) {
 		if node != leader {
 			c.Leader = leader
-			c.Finish(command.Elsewhere)
+			c.Finish(command.Redirect)
 			return
 		}
 		if applied[c.Token] != 0 && !c.Resent {

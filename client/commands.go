@@ -162,7 +162,7 @@ const listingBytes = 4 << 20
 func list[T any](ctx context.Context, c *Client, first Op, limit int, convert func(command.Item) T) iter.Seq2[T, error] {
 	first.command.N = cmp.Or(int64(limit), math.MaxInt64)
 	return func(yield func(T, error) bool) {
-		l := router.Listing{Source: c.router, Key: first.key, Command: first.command, Room: listingBytes}
+		l := router.Listing{Source: c.router, Key: first.key, Command: first.command, MaxReplyBytes: listingBytes}
 		l.Timeout, l.Deadline = c.timeFor(ctx)
 		for page := range l.Pages(ctx.Done()) {
 			if err := c.failure(page, ctx.Err()); err != nil {

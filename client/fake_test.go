@@ -80,7 +80,7 @@ func newFake(t testing.TB, script func(keyspace.NodeID, *command.Call)) *fake {
 		cache.Apply([]command.Record{{Name: name, Epoch: 1, Version: version, Value: string(value)}}, version)
 	}
 	members := []keyspace.Member{{Node: 1}, {Node: 2}, {Node: 3}}
-	publish("range/2", keyspace.Founding(keyspace.FirstRange, members).Append(nil))
+	publish("range/2", keyspace.Initial(keyspace.FirstRange, members).Append(nil))
 	for _, m := range members {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		check(t, err)
@@ -88,10 +88,10 @@ func newFake(t testing.TB, script func(keyspace.NodeID, *command.Call)) *fake {
 		entry := m.Store.Append(wire.Bytes(wire.Bytes(wire.Uint(nil, m.Node), addr), "zone"))
 		publish(fmt.Sprint("node/", m.Node), wire.Bool(wire.Uint(entry, directory.Active), false))
 
-		desk := clustertime.Desk{Clock: f.clocks[m.Node], Window: 4 * time.Second}
+		desk := clustertime.Receiver{Clock: f.clocks[m.Node], Window: 4 * time.Second}
 		node := &clientapi.Node{
-			ID: m.Node, Runtime: rt, Beat: pace.NewNode(rt, desk.Clock, pace.DefaultBusyRate),
-			Host: fakeHost{f, m.Node}, Directory: cache, Desk: desk, Router: router.New(router.Config{Runtime: rt}),
+			ID: m.Node, Runtime: rt, Rounds: pace.NewNode(rt, desk.Clock, pace.DefaultBusyRate),
+			Host: fakeHost{f, m.Node}, Directory: cache, Timestamps: desk, Router: router.New(router.Config{Runtime: rt}),
 		}
 		member := func() *clientapi.Node { return node }
 		clientapi.Register(server, clientapi.Config{Node: member, Authorize: authorize})
@@ -99,7 +99,7 @@ func newFake(t testing.TB, script func(keyspace.NodeID, *command.Call)) *fake {
 		port, stalls := transport.Split(listener, transport.DefaultLimits), slowclient.NewWatcher(memory, slowclient.DefaultPatience)
 		go server.Serve(clientapi.Meter(port.GRPC(), memory, stalls))
 		clients, streams := reactor.New(stalls), &clientapi.Streams{Node: member, Authorize: authorizeStream, Budget: memory}
-		clients.Open(rt.Pool("main", 1), &node.Beat.Beat)
+		clients.Open(rt.Pool("main", 1), &node.Rounds.Ticker)
 		go func() {
 			defer clients.Close()
 			clients.Serve(port.Streams(), streams.Accept)

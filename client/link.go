@@ -53,14 +53,14 @@ type link struct {
 
 func newLink(c *Client, node keyspace.NodeID) *link {
 	s := &link{client: c, node: node, alarm: pace.NewAlarm()}
-	s.calls = call.NewClient(call.ClientConfig{Runtime: c.runtime, Clock: c.follower.Clock, Beat: &c.beat.Beat, Wake: s.alarm})
+	s.calls = call.NewClient(call.ClientConfig{Runtime: c.runtime, Clock: c.follower.Clock, Rounds: &c.beat.Ticker, Wake: s.alarm})
 	return s
 }
 
 func (s *link) submit(calls []*command.Call) {
 	for _, c := range calls {
 		if get := &c.Commands[0]; get.Op == command.Get {
-			get.M = int64(max(s.guess.Room(), call.FreeRoomBytes))
+			get.M = int64(max(s.guess.ReplyBytes(), call.FreeReplyBytes))
 		}
 	}
 	s.used.Add(1)

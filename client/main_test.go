@@ -42,7 +42,7 @@ var clusterAddrs = sync.OnceValue(func() []string {
 	running.Go(func() {
 		err := node.Run(ctx, node.Config{
 			Dir: filepath.Join(dir, "data"), MarksDir: dir, Listen: addrs[0], Resp: "127.0.0.1:0", HTTP: "localhost:0",
-			Host: host.DefaultTuning(2, node.MinMemoryBytes), Steward: rebalancer.DefaultTuning(),
+			Host: host.DefaultTuning(2, node.MinMemoryBytes), Rebalancer: rebalancer.DefaultTuning(),
 			Logger: slog.New(slog.DiscardHandler),
 		})
 		must(0, err)

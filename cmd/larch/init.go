@@ -32,7 +32,7 @@ func (c *initCmd) Run(ctx context.Context) error {
 		return err
 	}
 	charter, err := cluster.Init(ctx, c.Replicas)
-	if errors.Is(err, admin.ErrFounded) {
+	if errors.Is(err, admin.ErrInitialized) {
 		return fmt.Errorf("%w, so nothing changed; to add a node, start it with --join", err)
 	} else if err != nil {
 		return err

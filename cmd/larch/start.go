@@ -80,10 +80,10 @@ func (c *startCmd) Run(ctx context.Context) error {
 	cfg := node.Config{
 		Dir: c.Data, Listen: c.Listen, Resp: c.Resp, HTTP: c.HTTP, Advertise: c.Advertise, Join: c.Join, Cluster: c.ClusterID.id,
 		Zone: c.Zone, Certs: c.Certs, Insecure: c.Insecure, MarksDir: c.Marks, Version: version(), Logger: c.logger(),
-		Steward: rebalancer.DefaultTuning(),
+		Rebalancer: rebalancer.DefaultTuning(),
 	}
 	cfg.Host = node.FitProcess(c.Cores, memory, cfg.Logger)
-	cfg.Host.IDWindow, cfg.Steward.SplitBytes, cfg.Steward.ReplaceAfter = c.IDWindow, int64(c.SplitSize), c.ReplaceAfter
+	cfg.Host.IDWindow, cfg.Rebalancer.SplitBytes, cfg.Rebalancer.ReplaceAfter = c.IDWindow, int64(c.SplitSize), c.ReplaceAfter
 	if err := tune(&cfg, c.Tune); err != nil {
 		return err
 	}
@@ -111,9 +111,9 @@ func tune(cfg *node.Config, settings map[string]string) error {
 		"segment-bytes":        &cfg.SegmentBytes,
 		"slow-after":           &cfg.Host.Outliers.SlowAfter,
 		"free-bytes-file":      &cfg.FreeBytesFile,
-		"split-rate":           &cfg.Steward.SplitRate,
-		"verify-bytes-per-sec": &cfg.Steward.VerifyBytesPerSec,
-		"still":                &cfg.Steward.Still,
+		"split-rate":           &cfg.Rebalancer.SplitRate,
+		"verify-bytes-per-sec": &cfg.Rebalancer.VerifyBytesPerSec,
+		"still":                &cfg.Rebalancer.Still,
 	}
 	for name, value := range settings {
 		var err error

@@ -31,30 +31,30 @@ const (
 
 // Budget is one node's.
 type Budget struct {
-	Spare    Spare // for clients' commands and replies, when they need not wait
-	Calls    Spare // for gRPC calls, which cannot be made to wait, and are refused
-	Requests Pool  // for a large command, from before it is read until it is answered
-	Replies  Pool  // for a large reply, from before it is asked for until the client has it
-	Peers    Pool  // likewise for a large reply to another node
-	Outbox   Spare // for Raft's messages, while they wait for a slow node
+	TryPool  TryPool // for clients' commands and replies, when they need not wait
+	Calls    TryPool // for gRPC calls, which cannot be made to wait, and are refused
+	Requests Pool    // for a large command, from before it is read until it is answered
+	Replies  Pool    // for a large reply, from before it is asked for until the client has it
+	Peers    Pool    // likewise for a large reply to another node
+	Outbox   TryPool // for Raft's messages, while they wait for a slow node
 }
 
 // New returns the budget of a node with that much memory in all.
 func New(memoryBytes int64) *Budget {
 	total, b := int(min(memoryBytes, AmpleBytes)), new(Budget)
-	b.Spare.limit, b.Calls.limit, b.Outbox.limit = total/spareShare, total/callsShare, total/outboxShare
+	b.TryPool.limit, b.Calls.limit, b.Outbox.limit = total/spareShare, total/callsShare, total/outboxShare
 	b.Requests.limit, b.Replies.limit, b.Peers.limit = total/requestsShare, total/repliesShare, total/peersShare
 	return b
 }
 
 // Used returns the bytes that are claimed.
 func (b *Budget) Used() int {
-	return b.Spare.Used() + b.Calls.Used() + b.Requests.Used() + b.Replies.Used() + b.Peers.Used() + b.Outbox.Used()
+	return b.TryPool.Used() + b.Calls.Used() + b.Requests.Used() + b.Replies.Used() + b.Peers.Used() + b.Outbox.Used()
 }
 
 // Limit returns the bytes that can be.
 func (b *Budget) Limit() int {
-	return b.Spare.limit + b.Calls.limit + b.Requests.limit + b.Replies.limit + b.Peers.limit + b.Outbox.limit
+	return b.TryPool.limit + b.Calls.limit + b.Requests.limit + b.Replies.limit + b.Peers.limit + b.Outbox.limit
 }
 
 // Waiting counts the claims that await their turn.

@@ -28,7 +28,7 @@ func TestAPoolGrantsInOrder(t *testing.T) {
 
 func TestTheGreedyLeaveSomeToSpare(t *testing.T) {
 	const allowance, bite = 100, 64 << 10
-	s := &Spare{limit: 16 << 20}
+	s := &TryPool{limit: 16 << 20}
 	var greedy []Account
 	for range 1000 {
 		a := s.Open(allowance)

@@ -5,24 +5,26 @@ import "sync/atomic"
 // stepBytes is how much an Account takes at a time, so that most commands leave the Spare's cache line alone.
 const stepBytes = 16 << 10
 
-// Spare is memory that nobody waits for. It is claimed through accounts.
-type Spare struct {
+// TryPool is memory that nobody waits for. It is claimed through accounts.
+type TryPool struct {
 	limit int
 	used  atomic.Int64
 }
 
 // Used returns the bytes that accounts have taken.
-func (s *Spare) Used() int { return int(s.used.Load()) }
+func (s *TryPool) Used() int { return int(s.used.Load()) }
 
 // Open returns an account that can always hold an allowance, whatever the others do.
-func (s *Spare) Open(allowanceBytes int) Account { return Account{spare: s, allowance: allowanceBytes} }
+func (s *TryPool) Open(allowanceBytes int) Account {
+	return Account{spare: s, allowance: allowanceBytes}
+}
 
 // Account is what one connection holds. It has no lock of its own.
 //
 // It may take no more of the Spare than it leaves for others. So the greedy
 // get even shares, and some is always left for the modest.
 type Account struct {
-	spare     *Spare
+	spare     *TryPool
 	allowance int
 	used      int
 	taken     int // from the Spare
@@ -73,7 +75,7 @@ func (a *Account) Release(bytes int) {
 // Close gives everything back.
 func (a *Account) Close() {
 	a.Release(a.used)
-	a.spare = new(Spare) // whatever is still under way counts against nobody
+	a.spare = new(TryPool) // whatever is still under way counts against nobody
 }
 
 // lacks returns what a must take to hold that many more bytes.

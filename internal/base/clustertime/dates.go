@@ -19,8 +19,8 @@ import (
 	"github.com/larchkv/larch/internal/base/sched"
 )
 
-// Line travels with requests, and says how to read their dates.
-type Line struct {
+// Header travels with requests, and says how to read their dates.
+type Header struct {
 	Boot  uint64        // the receiver's run, of which the sender knows; a message can outlive it, and its clock
 	Sent  time.Duration // the time of sending, by the clock that gave the dates
 	Least time.Duration // the least that the receiver's clock read then
@@ -32,26 +32,26 @@ type Line struct {
 // drift is twice the part by which a monotonic clock may be wrong.
 const drift = 500
 
-// Bearing is what a sender knows of the clock of one run of one node. It has no lock of its own.
-type Bearing struct {
+// Offset is what a sender knows of the clock of one run of one node. It has no lock of its own.
+type Offset struct {
 	boot      uint64
 	heard     time.Duration
 	least, at time.Duration // the node's clock read at least that, at that local time
 }
 
 // Meet names the run from which the next reading comes. What was known of another is dropped.
-func (b *Bearing) Meet(boot uint64) {
+func (b *Offset) Meet(boot uint64) {
 	if b.boot != boot {
-		*b = Bearing{boot: boot}
+		*b = Offset{boot: boot}
 	}
 }
 
 // Hear notes a reading that arrived at a local time. One that was slow to arrive adds nothing.
-func (b *Bearing) Hear(reading, local time.Duration) {
+func (b *Offset) Hear(reading, local time.Duration) {
 	b.heard, b.least, b.at = max(b.heard, reading), max(b.leastAt(local), reading), local
 }
 
-func (b *Bearing) leastAt(local time.Duration) time.Duration {
+func (b *Offset) leastAt(local time.Duration) time.Duration {
 	if b.heard == 0 {
 		return 0
 	}
@@ -59,14 +59,14 @@ func (b *Bearing) leastAt(local time.Duration) time.Duration {
 	return b.least + passed - passed/drift
 }
 
-// Line returns the line for requests that have been dated by clock.
-func (b *Bearing) Line(clock *Clock, rt sched.Runtime) Line {
+// Header returns the line for requests that have been dated by clock.
+func (b *Offset) Header(clock *Clock, rt sched.Runtime) Header {
 	least := b.leastAt(rt.Now()) // first, so that a pause here can only make a write look older
-	return Line{Boot: b.boot, Sent: clock.Now(), Least: least, Heard: b.heard}
+	return Header{Boot: b.boot, Sent: clock.Now(), Least: least, Heard: b.heard}
 }
 
-// Desk is where a node receives the writes that others have dated.
-type Desk struct {
+// Receiver is where a node receives the writes that others have dated.
+type Receiver struct {
 	Boot   uint64 // differs for each run of the process, and is not zero
 	Clock  *Clock
 	Window time.Duration // the id window
@@ -77,7 +77,7 @@ type Desk struct {
 // A reading from another run says nothing of this clock. One from long ago, or from
 // before a leap, would make a write look older than it is. In each case the write
 // ends Early, and the reply brings a better reading.
-func (d Desk) Receive(line Line, calls []*command.Call) []*command.Call {
+func (d Receiver) Receive(line Header, calls []*command.Call) []*command.Call {
 	now := d.Clock.Now()
 	if line.Boot != d.Boot || now-line.Heard > d.Window/4 || d.Clock.LeaptSince(line.Heard) {
 		return turnBack(calls)
@@ -88,7 +88,7 @@ func (d Desk) Receive(line Line, calls []*command.Call) []*command.Call {
 		deadline = line.Least + line.Deadline - line.Sent // early by the time that a reply takes
 	}
 	for _, c := range calls {
-		c.Born -= ahead
+		c.IssuedAt -= ahead
 		c.Deadline = deadline
 	}
 	return calls

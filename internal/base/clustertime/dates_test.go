@@ -23,14 +23,14 @@ func (m *machine) Now() time.Duration { return m.now }
 type link struct {
 	client, node machine
 	follower     clustertime.Follower
-	bearing      clustertime.Bearing
-	desk         clustertime.Desk
+	bearing      clustertime.Offset
+	desk         clustertime.Receiver
 }
 
 func newLink(clientReads, nodeReads time.Duration) *link {
 	l := new(link)
 	l.follower.Runtime, l.follower.Clock = &l.client, clustertime.NewClock(&l.client)
-	l.desk = clustertime.Desk{Clock: clustertime.NewClock(&l.node), Window: window}
+	l.desk = clustertime.Receiver{Clock: clustertime.NewClock(&l.node), Window: window}
 	l.follower.Observe(clientReads)
 	l.desk.Clock.Observe(nodeReads)
 	l.hear()
@@ -46,12 +46,12 @@ func (l *link) pass(d time.Duration) { l.client.now, l.node.now = l.client.now+d
 
 // send returns a function that delivers a copy, and says how old it looks, or that it was turned back.
 func (l *link) send(op command.Op, born time.Duration) func() (age time.Duration, served bool) {
-	line := l.bearing.Line(l.follower.Clock, &l.client)
+	line := l.bearing.Header(l.follower.Clock, &l.client)
 	return func() (time.Duration, bool) {
 		c := &command.Call{Caller: command.CallerFunc(func(*command.Call) {})}
-		c.Commands, c.Born = []command.Command{{Op: op}}, born
+		c.Commands, c.IssuedAt = []command.Command{{Op: op}}, born
 		served := len(l.desk.Receive(line, []*command.Call{c})) == 1
-		return l.desk.Clock.Now() - c.Born, served
+		return l.desk.Clock.Now() - c.IssuedAt, served
 	}
 }
 

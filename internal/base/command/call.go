@@ -32,9 +32,9 @@ type Request struct {
 	// The rest matters only for writes.
 
 	Token Token
-	// Born is the cluster time just before the first copy was sent. No later
+	// IssuedAt is the cluster time just before the first copy was sent. No later
 	// copy has a later one, which is how a range knows one that was held up.
-	Born time.Duration
+	IssuedAt time.Duration
 	// Resent says that an earlier copy may still be on its way. The range then
 	// remembers this one's answer whatever it is, so that the other does nothing.
 	Resent bool
@@ -58,9 +58,9 @@ func (q *Request) Grows() bool {
 	return slices.ContainsFunc(q.Commands, func(c Command) bool { return c.Op.Grows() })
 }
 
-// Urgent reports whether q should be served first when not all can be: it ends or
+// HighPriority reports whether q should be served first when not all can be: it ends or
 // prolongs a hold, settles a write that is in doubt, or is the cluster's own.
-func (q *Request) Urgent() bool {
+func (q *Request) HighPriority() bool {
 	for i := range q.Commands {
 		if op := q.Commands[i].Op; op == Commit || op == Release || op == Extend || op.System() {
 			return true
@@ -69,8 +69,8 @@ func (q *Request) Urgent() bool {
 	return q.Resent
 }
 
-// Room returns the bytes that the asker has for q's answer.
-func (q *Request) Room() (bytes int) {
+// MaxReplyBytes returns the bytes that the asker has for q's answer.
+func (q *Request) MaxReplyBytes() (bytes int) {
 	for i := range q.Commands {
 		if c := &q.Commands[i]; c.Op.Bulky() {
 			bytes = max(bytes, int(c.M))
@@ -126,8 +126,8 @@ const (
 
 	// After any of the following, this copy was not applied and never will be.
 
-	// Elsewhere means that another node should be asked; Range and Leader may say which.
-	Elsewhere
+	// Redirect means that another node should be asked; Range and Leader may say which.
+	Redirect
 	// Unavailable means that the range has no leader with a majority just now.
 	Unavailable
 	// Overloaded means that the node has more work than it can do in time.
@@ -153,7 +153,7 @@ var statusNames = [...]string{
 func (s Status) String() string { return statusNames[s] }
 
 // Retryable reports whether s is a refusal that may pass by itself.
-func (s Status) Retryable() bool { return s >= Elsewhere && s <= Early }
+func (s Status) Retryable() bool { return s >= Redirect && s <= Early }
 
 // Cause says what a refusal was for, where that decides what its caller should do next.
 // The numbers are part of the wire format.
@@ -204,12 +204,12 @@ type Call struct {
 	// Deadline is the cluster time after which nobody waits for the answer, or zero.
 	// A copy that has yet to be proposed may then be refused, and that is all it is for.
 	Deadline time.Duration
-	// Patient asks a router to wait out an overload, for a caller that would rather be slowed than refused.
-	Patient bool
+	// WaitOnOverload asks a router to wait out an overload, for a caller that would rather be slowed than refused.
+	WaitOnOverload bool
 }
 
-// Forsaken reports whether c's Deadline has passed. It reads the clock only if there is one.
-func (c *Call) Forsaken(clock interface{ Now() time.Duration }) bool {
+// PastDeadline reports whether c's Deadline has passed. It reads the clock only if there is one.
+func (c *Call) PastDeadline(clock interface{ Now() time.Duration }) bool {
 	return c.Deadline != 0 && clock.Now() > c.Deadline
 }
 

@@ -44,7 +44,7 @@ func (q *Request) Append(b []byte) []byte {
 	}
 	if len(q.Commands) > 0 && q.Writes() {
 		b = wire.Uint(wire.Fixed(b, q.Token.Sender), q.Token.Serial)
-		b = wire.Bool(wire.Int(b, q.Born), q.Resent)
+		b = wire.Bool(wire.Int(b, q.IssuedAt), q.Resent)
 	}
 	return b
 }
@@ -63,7 +63,7 @@ func (q *Request) Read(r *wire.Reader) {
 	}
 	if q.Writes() {
 		q.Token = Token{Sender: r.Fixed(), Serial: r.Uint()}
-		q.Born, q.Resent = time.Duration(r.Int()), r.Bool()
+		q.IssuedAt, q.Resent = time.Duration(r.Int()), r.Bool()
 	}
 }
 

@@ -44,7 +44,7 @@ func FuzzRequest(f *testing.F) {
 			}
 		}
 	},
-		&Request{Key: "k", Commands: []Command{{Op: Set, If: IfEqual, Value: "v", Expect: "e"}, {Op: Get}}, Token: Token{1, 2}, Born: 3},
+		&Request{Key: "k", Commands: []Command{{Op: Set, If: IfEqual, Value: "v", Expect: "e"}, {Op: Get}}, Token: Token{1, 2}, IssuedAt: 3},
 		&Request{Key: "k", Commands: []Command{{Op: Reserve, ID: "h", N: 1, M: 1000}}, Resent: true},
 		&Request{Commands: []Command{{Op: Scan, End: "z", N: 5}}},
 		loadOf("a", "c", "a", "b", "c"),
@@ -59,6 +59,6 @@ func FuzzReply(f *testing.F) {
 		}
 	},
 		&Reply{Results: []Result{{Found: true, Value: "v"}, {Code: Conflict}, {More: true, Items: []Item{{Key: "k", Stock: true, N: 1}}}}},
-		&Reply{Status: Elsewhere, Reason: "r", Leader: 2, Range: keyspace.Founding(2, []keyspace.Member{{Node: 1}})},
+		&Reply{Status: Redirect, Reason: "r", Leader: 2, Range: keyspace.Initial(2, []keyspace.Member{{Node: 1}})},
 	)
 }

@@ -28,17 +28,17 @@ import (
 // for leastBytes at least, which leaves room for a question from each of 20,000 ranges at once.
 const maxWaitingBytes, leastBytes = 16 << 20, 512
 
-// Eras is the latest era that is known of some nodes.
-type Eras map[keyspace.NodeID]keyspace.Era
+// Incarnations is the latest era that is known of some nodes.
+type Incarnations map[keyspace.NodeID]keyspace.Incarnation
 
 // Config is what a Fence needs.
 type Config struct {
-	Runtime sched.Runtime
-	Node    keyspace.NodeID
-	Era     keyspace.Era
-	Known   Eras // as last saved
+	Runtime     sched.Runtime
+	Node        keyspace.NodeID
+	Incarnation keyspace.Incarnation
+	Known       Incarnations // as last saved
 	// Save makes the eras durable, or stops the node and reports false.
-	Save func(Eras) bool
+	Save func(Incarnations) bool
 	// Superseded is called once it is saved that this node has had a later era than Era.
 	Superseded func()
 }
@@ -49,46 +49,48 @@ type Fence struct {
 	saver *sched.Serial
 
 	// latest is replaced, never changed, so the hot path reads it without a lock.
-	latest     atomic.Pointer[Eras]
+	latest     atomic.Pointer[Incarnations]
 	superseded atomic.Bool
 
 	mu           sync.Mutex
-	saved        *Eras
+	saved        *Incarnations
 	waiting      []func()
 	waitingBytes int // also of those that a save under way has taken
 }
 
 // New returns a Fence that knows what was saved.
 func New(cfg Config) *Fence {
-	known := Eras{}
+	known := Incarnations{}
 	maps.Copy(known, cfg.Known)
-	known[cfg.Node] = cfg.Era
+	known[cfg.Node] = cfg.Incarnation
 	f := &Fence{cfg: cfg, saved: &known}
 	f.latest.Store(&known)
 	f.saver = sched.NewSerial(cfg.Runtime.Pool("fence", 1), f.save)
 	return f
 }
 
-// Era returns the era that this node is in.
-func (f *Fence) Era() keyspace.Era { return f.cfg.Era }
+// Incarnation returns the era that this node is in.
+func (f *Fence) Incarnation() keyspace.Incarnation { return f.cfg.Incarnation }
 
 // Stamp is what a message says of the eras at its two ends.
-type Stamp struct{ From, To keyspace.Era }
+type Stamp struct{ From, To keyspace.Incarnation }
 
 // Append encodes s.
 func (s Stamp) Append(b []byte) []byte { return wire.Uint(wire.Uint(b, s.From), s.To) }
 
 // ReadStamp decodes a Stamp.
 func ReadStamp(r *wire.Reader) Stamp {
-	return Stamp{From: keyspace.Era(r.Uint()), To: keyspace.Era(r.Uint())}
+	return Stamp{From: keyspace.Incarnation(r.Uint()), To: keyspace.Incarnation(r.Uint())}
 }
 
 // Stamp returns the stamp for a message to a node.
-func (f *Fence) Stamp(to keyspace.NodeID) Stamp { return Stamp{From: f.cfg.Era, To: f.Latest(to)} }
+func (f *Fence) Stamp(to keyspace.NodeID) Stamp {
+	return Stamp{From: f.cfg.Incarnation, To: f.Latest(to)}
+}
 
 // Admit learns from a message's stamp, and reports whether both ends are in their latest eras.
 func (f *Fence) Admit(from keyspace.NodeID, s Stamp) bool {
-	if s.To > f.cfg.Era {
+	if s.To > f.cfg.Incarnation {
 		f.Learn(f.cfg.Node, s.To)
 	}
 	latest := f.Latest(from)
@@ -99,17 +101,17 @@ func (f *Fence) Admit(from keyspace.NodeID, s Stamp) bool {
 }
 
 // Latest returns a node's latest known era, or zero.
-func (f *Fence) Latest(node keyspace.NodeID) keyspace.Era { return f.All()[node] }
+func (f *Fence) Latest(node keyspace.NodeID) keyspace.Incarnation { return f.All()[node] }
 
 // Learn notes that a node has been in an era. Earlier ones are shut out at once, and for good soon after.
-func (f *Fence) Learn(node keyspace.NodeID, era keyspace.Era) {
+func (f *Fence) Learn(node keyspace.NodeID, era keyspace.Incarnation) {
 	if era > f.Latest(node) {
-		f.LearnAll(Eras{node: era})
+		f.LearnAll(Incarnations{node: era})
 	}
 }
 
 // LearnAll takes what another node knows.
-func (f *Fence) LearnAll(eras Eras) {
+func (f *Fence) LearnAll(eras Incarnations) {
 	if f.All().cover(eras) {
 		return
 	}
@@ -118,14 +120,14 @@ func (f *Fence) LearnAll(eras Eras) {
 	for node, era := range eras {
 		next[node] = max(next[node], era)
 	}
-	f.superseded.Store(next[f.cfg.Node] > f.cfg.Era)
+	f.superseded.Store(next[f.cfg.Node] > f.cfg.Incarnation)
 	f.latest.Store(&next)
 	f.mu.Unlock()
 	f.saver.Wake()
 }
 
 // cover reports whether e knows all that other does.
-func (e Eras) cover(other Eras) bool {
+func (e Incarnations) cover(other Incarnations) bool {
 	for node, era := range other {
 		if era > e[node] {
 			return false
@@ -135,11 +137,11 @@ func (e Eras) cover(other Eras) bool {
 }
 
 // All returns all that is known. The map must not be changed.
-func (f *Fence) All() Eras { return *f.latest.Load() }
+func (f *Fence) All() Incarnations { return *f.latest.Load() }
 
 // Of returns what is known of a range's members.
-func (f *Fence) Of(d *keyspace.Descriptor) Eras {
-	eras := Eras{}
+func (f *Fence) Of(d *keyspace.Descriptor) Incarnations {
+	eras := Incarnations{}
 	for _, m := range d.Members {
 		eras[m.Node] = f.Latest(m.Node)
 	}
@@ -147,7 +149,7 @@ func (f *Fence) Of(d *keyspace.Descriptor) Eras {
 }
 
 // Append encodes e.
-func (e Eras) Append(b []byte) []byte {
+func (e Incarnations) Append(b []byte) []byte {
 	if b = wire.Len(b, len(e)); len(e) == 0 {
 		return b
 	}
@@ -157,14 +159,14 @@ func (e Eras) Append(b []byte) []byte {
 	return b
 }
 
-// ReadEras decodes Eras, which are nil if there are none.
-func ReadEras(r *wire.Reader) (eras Eras) {
+// ReadIncarnations decodes Eras, which are nil if there are none.
+func ReadIncarnations(r *wire.Reader) (eras Incarnations) {
 	for n := r.Len(); n > 0 && r.Err() == nil; n-- {
 		if eras == nil {
-			eras = Eras{}
+			eras = Incarnations{}
 		}
 		node := keyspace.NodeID(r.Uint())
-		eras[node] = keyspace.Era(r.Uint())
+		eras[node] = keyspace.Incarnation(r.Uint())
 	}
 	return eras
 }
@@ -201,7 +203,7 @@ func (f *Fence) save() {
 	for _, done := range waiting {
 		done()
 	}
-	if (*latest)[f.cfg.Node] > f.cfg.Era && (*saved)[f.cfg.Node] == f.cfg.Era {
+	if (*latest)[f.cfg.Node] > f.cfg.Incarnation && (*saved)[f.cfg.Node] == f.cfg.Incarnation {
 		f.cfg.Superseded()
 	}
 }

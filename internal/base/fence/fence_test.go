@@ -26,7 +26,7 @@ func (s *stalled) run() {
 func TestWhatWaitsForAStalledDiskIsBounded(t *testing.T) {
 	for _, bytes := range []int{0, 1 << 20} {
 		rt, called := &stalled{}, 0
-		f := New(Config{Runtime: rt, Node: 1, Era: 1, Save: func(Eras) bool { return true }})
+		f := New(Config{Runtime: rt, Node: 1, Incarnation: 1, Save: func(Incarnations) bool { return true }})
 		count, room := func() { called++ }, maxWaitingBytes/max(bytes, leastBytes)
 		f.Learn(2, 1)
 		for i := range room + 10 {

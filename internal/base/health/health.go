@@ -8,10 +8,10 @@ import "github.com/larchkv/larch/internal/base/wire"
 
 // State is a node's health. The zero State is well.
 type State struct {
-	Leaving   bool // it is shutting down
-	Stalled   bool // its disk has stopped answering
-	Full      bool // its disk is down to its reserve
-	Exhausted bool // and has used that up too
+	Leaving          bool // it is shutting down
+	Stalled          bool // its disk has stopped answering
+	Full             bool // its disk is down to its reserve
+	ReserveExhausted bool // and has used that up too
 	// Slow is why its neighbours find it slower than the others, if they do.
 	Slow Slowness
 	// Starved means that it is kept from running for much of the time, whether or not the others are too.
@@ -37,7 +37,7 @@ func (s State) Ailing() bool { return s.Unfit() || s.Full || s.Slow != "" }
 // Shortage ranks nodes by the room on their disks. It is zero for one that has plenty.
 func (s State) Shortage() int {
 	switch {
-	case s.Exhausted:
+	case s.ReserveExhausted:
 		return 2
 	case s.Full:
 		return 1
@@ -48,10 +48,10 @@ func (s State) Shortage() int {
 // Append encodes s.
 func (s State) Append(b []byte) []byte {
 	b = wire.Bool(wire.Bool(wire.Bool(b, s.Leaving), s.Stalled), s.Full)
-	return wire.Bool(wire.Bytes(wire.Bool(b, s.Exhausted), s.Slow), s.Starved)
+	return wire.Bool(wire.Bytes(wire.Bool(b, s.ReserveExhausted), s.Slow), s.Starved)
 }
 
 // Read decodes a State, which shares no memory with the input.
 func Read(r *wire.Reader) State {
-	return State{Leaving: r.Bool(), Stalled: r.Bool(), Full: r.Bool(), Exhausted: r.Bool(), Slow: Slowness(r.Bytes()), Starved: r.Bool()}
+	return State{Leaving: r.Bool(), Stalled: r.Bool(), Full: r.Bool(), ReserveExhausted: r.Bool(), Slow: Slowness(r.Bytes()), Starved: r.Bool()}
 }

@@ -27,9 +27,9 @@ type Descriptor struct {
 	NextReplica ReplicaID
 }
 
-// Founding returns the first descriptor of a range that covers every key.
+// Initial returns the first descriptor of a range that covers every key.
 // Only Node and Store of each voter are used.
-func Founding(id RangeID, voters []Member) *Descriptor {
+func Initial(id RangeID, voters []Member) *Descriptor {
 	d := &Descriptor{ID: id, Epoch: 1, NextReplica: 1}
 	for _, v := range voters {
 		d.Members = append(d.Members, Member{Replica: d.NextReplica, Node: v.Node, Store: v.Store})
@@ -88,10 +88,10 @@ func (d *Descriptor) Split(key string, child RangeID) (left, right *Descriptor) 
 	return &l, &r
 }
 
-// BornOn returns a split's child with its members dated to their stores' present
+// CreatedOn returns a split's child with its members dated to their stores' present
 // eras. No earlier era can have known the child, so a member that is still in
 // that one has forgotten nothing of it, even if its state comes by snapshot.
-func (d *Descriptor) BornOn(stores []StoreID) *Descriptor {
+func (d *Descriptor) CreatedOn(stores []StoreID) *Descriptor {
 	next := *d
 	next.Members = slices.Clone(d.Members)
 	for i, m := range next.Members {
@@ -162,10 +162,14 @@ func (d *Descriptor) String() string {
 }
 
 // Append encodes s.
-func (s StoreID) Append(b []byte) []byte { return wire.Fixed(wire.Fixed(b, s.Disk), uint64(s.Era)) }
+func (s StoreID) Append(b []byte) []byte {
+	return wire.Fixed(wire.Fixed(b, s.Disk), uint64(s.Incarnation))
+}
 
 // ReadStoreID decodes a store id.
-func ReadStoreID(r *wire.Reader) StoreID { return StoreID{Disk: r.Fixed(), Era: Era(r.Fixed())} }
+func ReadStoreID(r *wire.Reader) StoreID {
+	return StoreID{Disk: r.Fixed(), Incarnation: Incarnation(r.Fixed())}
+}
 
 // Append encodes d.
 func (d *Descriptor) Append(b []byte) []byte {

@@ -36,18 +36,20 @@ const ImportPrefix = ToolPrefix + "import/"
 type StoreID struct {
 	// Disk is drawn when the folder is first used. An emptied folder gets another.
 	Disk uint64
-	// Era begins whenever the node starts without evidence that the folder is
+	// Incarnation begins whenever the node starts without evidence that the folder is
 	// current. A replica added in the present era cannot have been forgotten.
-	Era Era
+	Incarnation Incarnation
 }
 
-// Era is a stretch of a node's life in which its folder is known to have forgotten nothing.
+// Incarnation is a stretch of a node's life in which its folder is known to have forgotten nothing.
 // Later ones are greater. The upper half counts them, and the lower tells apart those
 // that two copies of one folder began.
-type Era uint64
+type Incarnation uint64
 
 // Next returns an era after e.
-func (e Era) Next(random uint64) Era { return (e>>32+1)<<32 | Era(uint32(random)) }
+func (e Incarnation) Next(random uint64) Incarnation {
+	return (e>>32+1)<<32 | Incarnation(uint32(random))
+}
 
 // Span is the keys from Start up to, but not including, End.
 // An empty End means no upper bound.

@@ -68,7 +68,7 @@ func TestMapAgreesWithAValueForEachKey(t *testing.T) {
 }
 
 func TestAMemberGoesThroughItsStepsInOrderAndNeverGetsItsIDBack(t *testing.T) {
-	d := Founding(FirstRange, []Member{{Node: 1}})
+	d := Initial(FirstRange, []Member{{Node: 1}})
 	for _, step := range []struct {
 		Change
 		want string // empty if refused
@@ -98,7 +98,7 @@ func TestAMemberGoesThroughItsStepsInOrderAndNeverGetsItsIDBack(t *testing.T) {
 }
 
 func TestASplitsHalvesTileTheParentAndSurviveEncoding(t *testing.T) {
-	left, right := Founding(FirstRange, []Member{{Node: 1, Store: StoreID{2, 3}}}).Split("m", 7)
+	left, right := Initial(FirstRange, []Member{{Node: 1, Store: StoreID{2, 3}}}).Split("m", 7)
 	if got := left.String() + right.String(); got != `r2@2 ["", "m") {n1/1}r7@2 ["m", end) {n1/1}` {
 		t.Errorf("got %s", got)
 	}

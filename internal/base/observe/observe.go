@@ -65,7 +65,7 @@ const (
 	MembersChanged   Event = "members-changed"
 	ContactedEarly   Event = "contacted-early" // a message came for a replica that is not here yet
 	ReplicaRemoved   Event = "replica-removed"
-	ReplicaVouched   Event = "replica-vouched"
+	ReplicaRecovered Event = "replica-vouched"
 	ChecksumMismatch Event = "checksum-mismatch"
 )
 

@@ -22,8 +22,8 @@ type Runtime interface {
 	AfterPoll(f func())
 	// Random returns 64 random bits.
 	Random() uint64
-	// GiveWay lets other work run. A long task calls it every fraction of a millisecond, with no lock held.
-	GiveWay()
+	// Yield lets other work run. A long task calls it every fraction of a millisecond, with no lock held.
+	Yield()
 	// Pool starts a fixed number of workers.
 	Pool(name string, workers int) Pool
 	// MainPool is Pool for the tasks that produce most of what a node writes. They never wait for a disk. A node has one.
@@ -31,8 +31,8 @@ type Runtime interface {
 	// Defer wakes w when the main pool has run out of tasks, or has been at them for a fraction of a millisecond.
 	// What those tasks produce then shares a packet or a sync, with no timer. It may be now.
 	Defer(w Waker)
-	// LeisurelyPool is Pool for work that nobody waits for. Its workers give way to all others.
-	LeisurelyPool(name string, workers int) Pool
+	// LowPriorityPool is Pool for work that nobody waits for. Its workers give way to all others.
+	LowPriorityPool(name string, workers int) Pool
 	// DiskPool is Pool for tasks that may each wait for the disk. It is quick to wake another worker.
 	DiskPool(name string, workers int) Pool
 }

@@ -43,7 +43,7 @@ func TestASerialRunsAloneAndMissesNoWake(t *testing.T) {
 }
 
 func TestALineKeepsItsOrder(t *testing.T) {
-	line, done := sched.NewLine(system(t).Pool("test", 4)), make(chan struct{})
+	line, done := sched.NewQueue(system(t).Pool("test", 4)), make(chan struct{})
 	var order []int
 	for i := range 5000 {
 		line.Do(func() { order = append(order, i) })
@@ -156,11 +156,11 @@ type busy struct {
 }
 
 func (b *busy) Now() time.Duration { return b.now }
-func (b *busy) GiveWay()           { b.now += 10 * time.Millisecond }
+func (b *busy) Yield()             { b.now += 10 * time.Millisecond }
 
 func TestAnAwaitedTaskGivesWayForAQuarterOfItsTime(t *testing.T) {
 	rt := new(busy)
-	giveWay := sched.GiveWaySparingly(rt)
+	giveWay := sched.YieldSparingly(rt)
 	for range 3000 {
 		giveWay()
 		rt.now += time.Millisecond

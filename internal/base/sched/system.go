@@ -36,8 +36,8 @@ func (s *System) Now() time.Duration { return time.Since(s.started) }
 // Random implements Runtime.
 func (s *System) Random() uint64 { return rand.Uint64() }
 
-// GiveWay implements Runtime.
-func (s *System) GiveWay() { netpoll.Yield() }
+// Yield implements Runtime.
+func (s *System) Yield() { netpoll.Yield() }
 
 // After implements Runtime.
 func (s *System) After(d time.Duration, f func()) {
@@ -88,8 +88,8 @@ func (s *System) Defer(w Waker) {
 	}
 }
 
-// LeisurelyPool implements Runtime.
-func (s *System) LeisurelyPool(name string, workers int) Pool {
+// LowPriorityPool implements Runtime.
+func (s *System) LowPriorityPool(name string, workers int) Pool {
 	return s.start(name, &workerPool{workers: workers, depth: tasksPerWorker, patience: 4 * leisure, giveWay: func() { netpoll.YieldWhileBusy(leisure) }})
 }
 

@@ -5,30 +5,30 @@ import (
 	"time"
 )
 
-// Line runs functions on a pool, one at a time, in the order given. State that
+// Queue runs functions on a pool, one at a time, in the order given. State that
 // only a Line's functions touch needs no lock. Callers bound what they queue.
-type Line struct {
+type Queue struct {
 	serial *Serial
 	mu     sync.Mutex
 	queue  []func()
 }
 
-// NewLine returns an empty Line.
-func NewLine(pool Pool) *Line {
-	l := &Line{}
+// NewQueue returns an empty Line.
+func NewQueue(pool Pool) *Queue {
+	l := &Queue{}
 	l.serial = NewSerial(pool, l.run)
 	return l
 }
 
 // Do queues f.
-func (l *Line) Do(f func()) {
+func (l *Queue) Do(f func()) {
 	l.mu.Lock()
 	l.queue = append(l.queue, f)
 	l.mu.Unlock()
 	l.serial.Wake()
 }
 
-func (l *Line) run() {
+func (l *Queue) run() {
 	l.mu.Lock()
 	queue := l.queue
 	l.queue = nil
@@ -96,14 +96,14 @@ func (p *Pacer) Delay(now time.Duration, bytes int) time.Duration {
 	return start - now
 }
 
-// GiveWaySparingly returns a GiveWay for one long task that somebody waits for. On a busy node each
-// GiveWay lasts as long as all other work takes to go round, which leaves the task a few
+// YieldSparingly returns a Yield for one long task that somebody waits for. On a busy node each
+// Yield lasts as long as all other work takes to go round, which leaves the task a few
 // hundredths of a processor. This one lets the task run three times as long as it last waited.
-func GiveWaySparingly(rt Runtime) func() {
+func YieldSparingly(rt Runtime) func() {
 	var next time.Duration
 	return func() {
 		if before := rt.Now(); before >= next {
-			rt.GiveWay()
+			rt.Yield()
 			after := rt.Now()
 			next = after + 3*(after-before)
 		}

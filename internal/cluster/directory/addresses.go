@@ -29,7 +29,7 @@ const (
 type address struct {
 	node keyspace.NodeID
 	addr string
-	era  keyspace.Era
+	era  keyspace.Incarnation
 }
 
 func addressName(id keyspace.NodeID) string {
@@ -46,7 +46,7 @@ func parseAddress(rec command.Record) (address, bool) {
 		return address{}, false
 	}
 	r := wire.ReadString(rec.Value)
-	a := address{node: keyspace.NodeID(r.Uint()), addr: r.Text(), era: keyspace.Era(r.Uint())}
+	a := address{node: keyspace.NodeID(r.Uint()), addr: r.Text(), era: keyspace.Incarnation(r.Uint())}
 	return a, r.Err() == nil && rec.Name == addressName(a.node)
 }
 
@@ -80,14 +80,14 @@ func (a *addresses) claim() {
 	}
 	old := a.d.Record(addressName(cfg.Self.ID))
 	rival, _ := parseAddress(old)
-	if latest := max(rival.era, known.Store.Era); latest > cfg.Self.Store.Era {
+	if latest := max(rival.era, known.Store.Incarnation); latest > cfg.Self.Store.Incarnation {
 		cfg.Fence.Learn(cfg.Self.ID, latest)
 		return
 	}
 	cfg.Logger.Info("this node's address has changed", "from", known.Addr, "to", cfg.Self.Addr)
 	// Others may have heard a claim that we made in an earlier era, and forgot. Each era starts above those.
-	epoch := max(old.Epoch, int64(cfg.Self.Store.Era)) + 1 + int64(cfg.Runtime.Random()%epochSpread)
-	a.d.hear(address{cfg.Self.ID, cfg.Self.Addr, cfg.Self.Store.Era}.record(epoch))
+	epoch := max(old.Epoch, int64(cfg.Self.Store.Incarnation)) + 1 + int64(cfg.Runtime.Random()%epochSpread)
+	a.d.hear(address{cfg.Self.ID, cfg.Self.Addr, cfg.Self.Store.Incarnation}.record(epoch))
 }
 
 func (a *addresses) tick() {

@@ -58,7 +58,7 @@ type Directory struct {
 	addresses addresses
 	spared    sync.Map // by an empty folder's disk id, until when it may succeed its node without further reads
 
-	charter *Charter // if the node was named to init
+	charter *BootstrapPlan // if the node was named to init
 	// founding is the charter's records, until the directory is known to have them.
 	founding   []command.Record
 	announcing turn
@@ -95,8 +95,8 @@ func (d *Directory) Start(router command.Submitter) {
 	})
 }
 
-// Founding returns the ranges that this node is to found, or has: none unless it was named to init.
-func (d *Directory) Founding() (mine []*keyspace.Descriptor) {
+// InitialRanges returns the ranges that this node is to found, or has: none unless it was named to init.
+func (d *Directory) InitialRanges() (mine []*keyspace.Descriptor) {
 	if d.charter == nil {
 		return nil
 	}

@@ -189,7 +189,7 @@ func (c *testCluster) checkCurrent() {
 
 func manyRanges(n int) (ranges []*keyspace.Descriptor) {
 	for i := range n {
-		d := keyspace.Founding(keyspace.RangeID(10+i), []keyspace.Member{{Node: 1}})
+		d := keyspace.Initial(keyspace.RangeID(10+i), []keyspace.Member{{Node: 1}})
 		d.Start = fmt.Sprintf("%0300d", i) // so that they fill several pages
 		ranges = append(ranges, d)
 	}
@@ -353,13 +353,13 @@ func TestAnAddressOutbidsOneThatARebootForgot(t *testing.T) {
 	c := newTestCluster(t, 3)
 	id := c.seat%3 + 1
 	self := c.nodes[id].cfg.Self
-	forgotten := address{id, "elsewhere", self.Store.Era}.record(epochSpread + 1)
+	forgotten := address{id, "elsewhere", self.Store.Incarnation}.record(epochSpread + 1)
 	for other, n := range c.nodes {
 		if other != id {
 			n.hear(forgotten)
 		}
 	}
-	self.Addr, self.Store.Era = "elsewhere", self.Store.Era.Next(0)
+	self.Addr, self.Store.Incarnation = "elsewhere", self.Store.Incarnation.Next(0)
 	n := c.start(self, c.nodes[id].files)
 	c.run(10 * time.Second)
 	if n.Record(addressName(id)).Version == 0 {
@@ -370,7 +370,7 @@ func TestAnAddressOutbidsOneThatARebootForgot(t *testing.T) {
 func TestAnOldCopyDrawsNoTraffic(t *testing.T) {
 	c := newTestCluster(t, 3)
 	later := c.nodes[1].cfg.Self
-	later.Addr, later.Store.Era = "later", later.Store.Era.Next(0)
+	later.Addr, later.Store.Incarnation = "later", later.Store.Incarnation.Next(0)
 	c.start(later, c.nodes[1].files)
 	c.run(2 * time.Second)
 	claim := address{node: 1, addr: "old"}.record(1 << 40)

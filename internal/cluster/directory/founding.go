@@ -15,8 +15,8 @@ import (
 const pledgeFile = "charter"
 
 var (
-	// ErrFounded means that init found nothing left to do.
-	ErrFounded = errors.New("these nodes already form a cluster")
+	// ErrInitialized means that init found nothing left to do.
+	ErrInitialized = errors.New("these nodes already form a cluster")
 	// ErrOtherCluster means that a node belongs, or is pledged, to another founding.
 	ErrOtherCluster = errors.New("the node belongs to another cluster")
 )
@@ -27,33 +27,33 @@ type Profile struct {
 	Store      keyspace.StoreID
 	Cluster    uint64          // zero until it has joined one
 	Node       keyspace.NodeID // likewise
-	Pledge     *Charter        // the founding that it has promised itself to, if any
+	Pledge     *BootstrapPlan  // the founding that it has promised itself to, if any
 	IDWindow   time.Duration   // that it would found a cluster with
 	// Addresses is what a member knows of the nodes that have moved, itself included. It tells only its seeds.
 	Addresses []command.Record
 }
 
-// Charter is the plan of a founding. It is carried out in two rounds: every
+// BootstrapPlan is the plan of a founding. It is carried out in two rounds: every
 // node named is pledged to it, durably and to no other, and only then is any told to found.
-type Charter struct {
+type BootstrapPlan struct {
 	Cluster  uint64
 	Settings Settings
 	Nodes    []Node // in order of address, and so of id
 }
 
-// Founder is init's way to a started node. An engine is one; so is a connection to one.
+// Bootstrapper is init's way to a started node. An engine is one; so is a connection to one.
 // The calls wait for the node's disk, and are safe to repeat.
-type Founder interface {
+type Bootstrapper interface {
 	Profile() (Profile, error)
 	// Pledge promises the node to a charter, or fails if it is promised to another.
-	Pledge(Charter) error
-	// Found makes the node a member of the cluster to which it is pledged.
-	Found(cluster uint64) error
+	Pledge(BootstrapPlan) error
+	// Bootstrap makes the node a member of the cluster to which it is pledged.
+	Bootstrap(cluster uint64) error
 }
 
 // Init founds a cluster on nodes, or finishes a founding that was interrupted.
 // random becomes the id of a new cluster.
-func Init(nodes []Founder, settings Settings, random uint64) (Charter, error) {
+func Init(nodes []Bootstrapper, settings Settings, random uint64) (BootstrapPlan, error) {
 	charter, err := initOnce(nodes, settings, random)
 	if errors.Is(err, errPledgeRefused) {
 		// Another init got there first. If it names the same nodes, help it finish.
@@ -64,13 +64,13 @@ func Init(nodes []Founder, settings Settings, random uint64) (Charter, error) {
 
 var errPledgeRefused = errors.New("cannot pledge")
 
-func initOnce(nodes []Founder, settings Settings, random uint64) (Charter, error) {
-	byAddr := map[string]Founder{}
+func initOnce(nodes []Bootstrapper, settings Settings, random uint64) (BootstrapPlan, error) {
+	byAddr := map[string]Bootstrapper{}
 	var profiles []Profile
 	for _, n := range nodes {
 		p, err := n.Profile()
 		if err != nil {
-			return Charter{}, err
+			return BootstrapPlan{}, err
 		}
 		if byAddr[p.Addr] == nil {
 			byAddr[p.Addr], profiles = n, append(profiles, p)
@@ -93,7 +93,7 @@ func initOnce(nodes []Founder, settings Settings, random uint64) (Charter, error
 		if begun && p.Cluster == 0 && p.Pledge == nil {
 			continue // its folder was emptied since; it has to join
 		}
-		if err := byAddr[p.Addr].Found(charter.Cluster); err != nil {
+		if err := byAddr[p.Addr].Bootstrap(charter.Cluster); err != nil {
 			return charter, fmt.Errorf("founding on %s: %w; run init again to finish", p.Addr, err)
 		}
 	}
@@ -102,14 +102,14 @@ func initOnce(nodes []Founder, settings Settings, random uint64) (Charter, error
 
 // Draft decides what init does with these nodes: found a new cluster, or go on
 // with a charter that some are pledged to. begun says that the pledging is over.
-func Draft(profiles []Profile, settings Settings, random uint64) (charter Charter, begun bool, err error) {
+func Draft(profiles []Profile, settings Settings, random uint64) (charter BootstrapPlan, begun bool, err error) {
 	if len(profiles) == 0 {
 		return charter, false, errors.New("name at least one node")
 	}
 	profiles = slices.SortedFunc(slices.Values(profiles), func(a, b Profile) int { return cmp.Compare(a.Addr, b.Addr) })
 	i := slices.IndexFunc(profiles, func(p Profile) bool { return p.allegiance() != 0 })
 	if i < 0 {
-		charter = Charter{Cluster: random | 1, Settings: settings}
+		charter = BootstrapPlan{Cluster: random | 1, Settings: settings}
 		for i, p := range profiles {
 			charter.Nodes = append(charter.Nodes, Node{ID: keyspace.NodeID(i + 1), Addr: p.Addr, Zone: p.Zone, Store: p.Store})
 			charter.Settings.IDWindow = max(charter.Settings.IDWindow, p.IDWindow)
@@ -138,7 +138,7 @@ func Draft(profiles []Profile, settings Settings, random uint64) (charter Charte
 		}
 	}
 	if !unfounded {
-		return charter, true, ErrFounded
+		return charter, true, ErrInitialized
 	}
 	return charter, true, nil
 }
@@ -151,7 +151,7 @@ func (p Profile) allegiance() uint64 {
 	return p.Cluster
 }
 
-func (c Charter) checkResumable(profiles []Profile, witness string) error {
+func (c BootstrapPlan) checkResumable(profiles []Profile, witness string) error {
 	if slices.EqualFunc(c.Nodes, profiles, func(n Node, p Profile) bool { return n.Addr == p.Addr && n.Store.Disk == p.Store.Disk }) {
 		return nil
 	}
@@ -164,7 +164,7 @@ func (c Charter) checkResumable(profiles []Profile, witness string) error {
 }
 
 // Place finds a node in the charter, which must name its very disk.
-func (c Charter) Place(p Profile) (keyspace.NodeID, error) {
+func (c BootstrapPlan) Place(p Profile) (keyspace.NodeID, error) {
 	for _, n := range c.Nodes {
 		if n.Store.Disk == p.Store.Disk && n.Addr == p.Addr {
 			return n.ID, nil
@@ -174,7 +174,7 @@ func (c Charter) Place(p Profile) (keyspace.NodeID, error) {
 }
 
 // ranges returns the directory range and the first user range, on nodes of as many zones as there are.
-func (c Charter) ranges() []*keyspace.Descriptor {
+func (c BootstrapPlan) ranges() []*keyspace.Descriptor {
 	seen, rank := map[string]int{}, map[keyspace.NodeID]int{}
 	for _, n := range c.Nodes {
 		rank[n.ID] = seen[n.Zone]
@@ -186,13 +186,13 @@ func (c Charter) ranges() []*keyspace.Descriptor {
 		voters = append(voters, keyspace.Member{Node: n.ID, Store: n.Store})
 	}
 	return []*keyspace.Descriptor{
-		keyspace.Founding(keyspace.DirectoryRange, voters),
-		keyspace.Founding(keyspace.FirstRange, voters),
+		keyspace.Initial(keyspace.DirectoryRange, voters),
+		keyspace.Initial(keyspace.FirstRange, voters),
 	}
 }
 
 // records returns the directory's first content. Every founder publishes the same.
-func (c Charter) records() []command.Record {
+func (c BootstrapPlan) records() []command.Record {
 	records := []command.Record{c.Settings.record()}
 	for _, n := range c.Nodes {
 		records = append(records, n.record(1))
@@ -204,16 +204,18 @@ func (c Charter) records() []command.Record {
 }
 
 // Append encodes c.
-func (c Charter) Append(b []byte) []byte { return appendRecords(wire.Fixed(b, c.Cluster), c.records()) }
+func (c BootstrapPlan) Append(b []byte) []byte {
+	return appendRecords(wire.Fixed(b, c.Cluster), c.records())
+}
 
-// ReadCharter decodes a charter, which shares no memory with the input.
-func ReadCharter(r *wire.Reader) Charter {
+// ReadBootstrapPlan decodes a charter, which shares no memory with the input.
+func ReadBootstrapPlan(r *wire.Reader) BootstrapPlan {
 	cluster, fleet := r.Fixed(), new(Fleet).with(readRecords(r))
-	return Charter{Cluster: cluster, Settings: fleet.Settings, Nodes: fleet.Nodes}
+	return BootstrapPlan{Cluster: cluster, Settings: fleet.Settings, Nodes: fleet.Nodes}
 }
 
 // Pledge durably promises the node that self describes to a charter. Calls must not overlap.
-func Pledge(files Files, self Profile, c Charter) error {
+func Pledge(files Files, self Profile, c BootstrapPlan) error {
 	switch cluster := self.allegiance(); {
 	case cluster == c.Cluster:
 		return nil
@@ -230,13 +232,13 @@ func Pledge(files Files, self Profile, c Charter) error {
 }
 
 // Pledged returns the charter that a node has promised itself to, or nil.
-func Pledged(files Files) (*Charter, error) {
+func Pledged(files Files) (*BootstrapPlan, error) {
 	data, err := files.ReadFile(pledgeFile)
 	if data == nil || err != nil {
 		return nil, err
 	}
 	r := wire.Read(data)
-	format, charter := r.Byte(), ReadCharter(&r)
+	format, charter := r.Byte(), ReadBootstrapPlan(&r)
 	if r.Err() != nil || format != fileFormat {
 		return nil, unreadable(pledgeFile)
 	}

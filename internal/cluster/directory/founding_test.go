@@ -25,7 +25,7 @@ func candidates(n int) (all []*candidate) {
 	return all
 }
 
-func asFounders(all ...*candidate) (founders []Founder) {
+func asFounders(all ...*candidate) (founders []Bootstrapper) {
 	for _, c := range all {
 		founders = append(founders, c)
 	}
@@ -38,7 +38,7 @@ func (c *candidate) Profile() (p Profile, err error) {
 	return p, err
 }
 
-func (c *candidate) Pledge(charter Charter) error {
+func (c *candidate) Pledge(charter BootstrapPlan) error {
 	if err := c.before(); err != nil {
 		return err
 	}
@@ -46,7 +46,7 @@ func (c *candidate) Pledge(charter Charter) error {
 	return Pledge(c.files, self, charter)
 }
 
-func (c *candidate) Found(cluster uint64) error {
+func (c *candidate) Bootstrap(cluster uint64) error {
 	if err := c.before(); err != nil {
 		return err
 	}
@@ -85,11 +85,11 @@ func TestInitResumesFromAnyStep(t *testing.T) {
 		all := candidates(3)
 		atStep(all, step, func() error { return errors.New("cut off") })
 		Init(asFounders(all...), three, 11)
-		if _, err := Init(asFounders(all...), three, 13); err != nil && !errors.Is(err, ErrFounded) {
+		if _, err := Init(asFounders(all...), three, 13); err != nil && !errors.Is(err, ErrInitialized) {
 			t.Errorf("after step %d: %v", step, err)
 		}
 		checkOneCluster(t, all)
-		if _, err := Init(asFounders(all...), three, 15); !errors.Is(err, ErrFounded) {
+		if _, err := Init(asFounders(all...), three, 15); !errors.Is(err, ErrInitialized) {
 			t.Errorf("once more: %v", err)
 		}
 	}

@@ -90,7 +90,7 @@ func (d *Directory) readAll(reads []command.Request, answered func()) {
 		}
 	})
 	for i := range calls {
-		calls[i] = &command.Call{Request: reads[i], Caller: count, Patient: true}
+		calls[i] = &command.Call{Request: reads[i], Caller: count, WaitOnOverload: true}
 	}
 	d.writer.router.Submit(calls)
 }

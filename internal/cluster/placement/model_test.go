@@ -61,7 +61,7 @@ func on(id keyspace.RangeID, set Copyset) *keyspace.Descriptor {
 	for _, node := range set {
 		voters = append(voters, keyspace.Member{Node: node})
 	}
-	return keyspace.Founding(id, voters)
+	return keyspace.Initial(id, voters)
 }
 
 // newModel puts every range on one copyset, under one leader, as if just split from one.

@@ -83,11 +83,11 @@ type Verb uint8
 
 // The verbs.
 const (
-	Arrived  Verb = iota // the range is on the copyset
-	Change               // apply Step to Node
-	HandOver             // give the leadership to Node, which finishes the move
-	Wait                 // Node is catching up
-	Stuck                // Node is down
+	Arrived        Verb = iota // the range is on the copyset
+	Change                     // apply Step to Node
+	TransferLeader             // give the leadership to Node, which finishes the move
+	Wait                       // Node is catching up
+	Stuck                      // Node is down
 )
 
 // Action is the next thing to do about a range.
@@ -168,7 +168,7 @@ func (v *View) leave(r *Range, to Copyset) Action {
 	// The heir is the newest member that will have it: of the copysets within these voters, it prefers its own.
 	for _, m := range slices.Backward(r.Members) {
 		if m.Node != v.Self && !v.refuses(m.Node) {
-			return Action{Verb: HandOver, Node: m.Node}
+			return Action{Verb: TransferLeader, Node: m.Node}
 		}
 	}
 	return Action{Verb: Stuck, Node: to[0]}

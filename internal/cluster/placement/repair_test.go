@@ -34,7 +34,7 @@ func walk(t *testing.T, v *View, r *Range, to Copyset) string {
 			return strings.Join(append(story, fmt.Sprint("stuck:", a.Node)), " ")
 		case Wait:
 			story, r.Lagging = append(story, "wait"), nil
-		case HandOver:
+		case TransferLeader:
 			story, v.Self = append(story, fmt.Sprint("lead:", a.Node)), a.Node
 			to = v.Home(r)
 		case Change:

@@ -184,7 +184,7 @@ func (p *Probe) progress(id keyspace.RangeID, said standing) *progress {
 // caughtUp reports whether there is no more to wait for in one range.
 func (p *Probe) caughtUp(s host.Status, said standing) bool {
 	now, r := p.cfg.Runtime.Now(), p.progress(s.Range.ID, said)
-	if said.state == current && !s.Doubted && !r.current {
+	if said.state == current && !s.Recovering && !r.current {
 		r.current, r.target = true, said.committed
 	}
 	switch {

@@ -29,7 +29,7 @@ func (f *fleet) read(next func(i int) int) {
 
 func TestAHotRangeSplitsAtTheMiddleOfItsTraffic(t *testing.T) {
 	// At the default rate each half would be just at the threshold, and might split at any later moment.
-	f := newFleet(t, 3, 1, func(cfg *cluster.Config) { cfg.Steward.SplitRate = 700 })
+	f := newFleet(t, 3, 1, func(cfg *cluster.Config) { cfg.Rebalancer.SplitRate = 700 })
 	f.within(10*time.Second, nil)
 	f.read(func(int) int { return 5000 + f.IntN(1000) })
 	f.within(5*time.Second, func() error {

@@ -36,7 +36,7 @@ const (
 // from the answers of some strangers, drawn at random, which let a range go
 // straight to a distant copyset instead of seeping there.
 type lookout struct {
-	*Steward
+	*Rebalancer
 	layout     *placement.Layout
 	told       map[keyspace.NodeID]told
 	eagerUntil time.Duration

@@ -42,7 +42,7 @@ type message struct {
 	load    placement.Load
 }
 
-func (s *Steward) send(to keyspace.NodeID, m message) {
+func (s *Rebalancer) send(to keyspace.NodeID, m message) {
 	if to == s.cfg.Node {
 		s.post(func() { s.handle(to, m) })
 		return
@@ -51,7 +51,7 @@ func (s *Steward) send(to keyspace.NodeID, m message) {
 	s.cfg.Network.Send(to, peer.Placement, m.load.Append(m.weight.Append(m.store.Append(b))))
 }
 
-func (s *Steward) receive(from keyspace.NodeID, data []byte) error {
+func (s *Rebalancer) receive(from keyspace.NodeID, data []byte) error {
 	r := wire.Read(data)
 	m := message{kind: kind(r.Byte()), role: role(r.Byte()), yes: r.Bool()}
 	m.rangeID, m.node = keyspace.RangeID(r.Uint()), keyspace.NodeID(r.Uint())
@@ -66,7 +66,7 @@ func (s *Steward) receive(from keyspace.NodeID, data []byte) error {
 	return r.Err()
 }
 
-func (s *Steward) handle(from keyspace.NodeID, m message) {
+func (s *Rebalancer) handle(from keyspace.NodeID, m message) {
 	if s.view == nil {
 		return // before the first round
 	}

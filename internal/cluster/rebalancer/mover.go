@@ -33,7 +33,7 @@ const (
 
 // mover takes ranges to other copysets and other leaders, a step at a time.
 type mover struct {
-	*Steward
+	*Rebalancer
 	plans      []*move // of this round, not yet begun
 	moves      []*move // under way, or just ended
 	sending    float64 // the cost of those under way
@@ -210,7 +210,7 @@ func (v *mover) advance(m *move) {
 		return
 	}
 	v.refresh(w, &status)
-	next := placement.Action{Verb: placement.HandOver, Node: m.heir}
+	next := placement.Action{Verb: placement.TransferLeader, Node: m.heir}
 	if m.heir == 0 {
 		next = v.view.Next(&w.Range, m.to)
 	}
@@ -221,7 +221,7 @@ func (v *mover) advance(m *move) {
 		v.finish(m)
 	case next.Verb == placement.Stuck, unasked, v.now()-m.stepped > stepPatience+seconds(w.bytes()/stepBytesPerSec):
 		v.abandon(m)
-	case next.Verb == placement.HandOver:
+	case next.Verb == placement.TransferLeader:
 		if m.heir == 0 {
 			v.send(next.Node, message{kind: relieve, rangeID: w.ID, yes: m.scatters, weight: m.weight})
 		}

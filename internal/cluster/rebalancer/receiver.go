@@ -34,7 +34,7 @@ const (
 // change that the node has agreed to, so of two leaders that want to close the
 // same gap, the second finds it closed.
 type receiver struct {
-	*Steward
+	*Rebalancer
 	current   placement.Load // as last weighed, with promises
 	announced bool
 	promises  map[keyspace.RangeID]promise // bounded by the budgets of the leaders that asked

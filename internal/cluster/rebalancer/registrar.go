@@ -18,7 +18,7 @@ const inquiryTime = 3 * time.Second
 // is on the right side of any partition, checks and marks them gone. Their
 // places in the copysets then go to others, and every leader moves its ranges to match.
 type registrar struct {
-	*Steward
+	*Rebalancer
 	suspects map[keyspace.NodeID]suspicion
 	writing  bool
 }

@@ -25,7 +25,7 @@ type shop struct {
 
 func newShop(t *testing.T, nodes int) *shop {
 	s := &shop{ranges: 6 * nodes, fleet: newFleet(t, nodes, 1, func(c *cluster.Config) {
-		c.Steward.SplitRate, c.Host.Outliers.ProbeRate = 0, 10
+		c.Rebalancer.SplitRate, c.Host.Outliers.ProbeRate = 0, 10
 	})}
 	s.split(s.ranges)
 	s.within(time.Minute, s.even())

@@ -17,7 +17,7 @@ const (
 
 // splitter divides the ranges that are too large or too hot, and measures those whose size is a guess.
 type splitter struct {
-	*Steward
+	*Rebalancer
 	pieces    map[keyspace.RangeID]piece // that no round has yet found
 	queue     []*ward
 	wanted    bool // the last round found some

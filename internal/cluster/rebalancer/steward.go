@@ -86,10 +86,10 @@ type Config struct {
 	Tuning
 }
 
-// Steward is one node's steward.
-type Steward struct {
+// Rebalancer is one node's steward.
+type Rebalancer struct {
 	cfg    Config
-	worker *sched.Line
+	worker *sched.Queue
 	report atomic.Pointer[string]
 	unread atomic.Int64 // messages that wait for the worker
 
@@ -113,39 +113,39 @@ type Steward struct {
 }
 
 // New returns a Steward that has registered with Mux and does nothing until Start.
-func New(cfg Config) *Steward {
-	s := &Steward{cfg: cfg, period: roundPeriod, wards: map[keyspace.RangeID]*ward{}}
-	s.worker = sched.NewLine(cfg.Runtime.Pool("steward", 1))
+func New(cfg Config) *Rebalancer {
+	s := &Rebalancer{cfg: cfg, period: roundPeriod, wards: map[keyspace.RangeID]*ward{}}
+	s.worker = sched.NewQueue(cfg.Runtime.Pool("steward", 1))
 	s.report.Store(new(string))
-	s.lookout = lookout{Steward: s, told: map[keyspace.NodeID]told{}}
-	s.receiver = receiver{Steward: s, promises: map[keyspace.RangeID]promise{}}
-	s.mover = mover{Steward: s, crowded: map[keyspace.NodeID]time.Duration{}, inheriting: map[keyspace.RangeID]bool{}}
-	s.splitter = splitter{Steward: s, pieces: map[keyspace.RangeID]piece{}}
-	s.verifier = verifier{Steward: s}
-	s.registrar = registrar{Steward: s, suspects: map[keyspace.NodeID]suspicion{}}
+	s.lookout = lookout{Rebalancer: s, told: map[keyspace.NodeID]told{}}
+	s.receiver = receiver{Rebalancer: s, promises: map[keyspace.RangeID]promise{}}
+	s.mover = mover{Rebalancer: s, crowded: map[keyspace.NodeID]time.Duration{}, inheriting: map[keyspace.RangeID]bool{}}
+	s.splitter = splitter{Rebalancer: s, pieces: map[keyspace.RangeID]piece{}}
+	s.verifier = verifier{Rebalancer: s}
+	s.registrar = registrar{Rebalancer: s, suspects: map[keyspace.NodeID]suspicion{}}
 	cfg.Mux.Handle(peer.Placement, s.receive)
 	return s
 }
 
 // Start begins the rounds.
-func (s *Steward) Start() { s.post(s.tick) }
+func (s *Rebalancer) Start() { s.post(s.tick) }
 
 // Load returns the node's load, encoded for its beats.
-func (s *Steward) Load() string { return *s.report.Load() }
+func (s *Rebalancer) Load() string { return *s.report.Load() }
 
 // post has the worker run f. What is posted is bounded by the operations under way, and by maxUnread.
-func (s *Steward) post(f func()) {
+func (s *Rebalancer) post(f func()) {
 	s.worker.Do(func() {
 		f()
 		s.receiver.announce()
 	})
 }
 
-func (s *Steward) after(d time.Duration, f func()) { s.cfg.Runtime.After(d, func() { s.post(f) }) }
+func (s *Rebalancer) after(d time.Duration, f func()) { s.cfg.Runtime.After(d, func() { s.post(f) }) }
 
-func (s *Steward) now() time.Duration { return s.cfg.Runtime.Now() }
+func (s *Rebalancer) now() time.Duration { return s.cfg.Runtime.Now() }
 
-func (s *Steward) tick() {
+func (s *Rebalancer) tick() {
 	stats := s.cfg.Host.Stats()
 	s.period = roundPeriod + time.Duration(stats.Replicas)*roundPeriodPerReplica
 	if !s.quiet(stats) || s.now()-s.lastRound > min(time.Duration(stats.Replicas)*quietPeriodPerReplica, maxQuietPeriod) {
@@ -161,7 +161,7 @@ func (s *Steward) tick() {
 }
 
 // hurry asks for an extra round, for the pieces of a hot range. Each may need three, on as many nodes.
-func (s *Steward) hurry() {
+func (s *Rebalancer) hurry() {
 	s.hurries++
 	latest := s.hurries
 	s.after(hurryDelay, func() {
@@ -177,7 +177,7 @@ func (s *Steward) hurry() {
 }
 
 // quiet reports whether the last round left nothing to do, and little has happened since.
-func (s *Steward) quiet(now host.Stats) bool {
+func (s *Rebalancer) quiet(now host.Stats) bool {
 	const few = 100 // commands
 	then := s.lastStats
 	return s.view != nil && s.view.Fleet == s.cfg.Directory.Fleet() &&
@@ -186,7 +186,7 @@ func (s *Steward) quiet(now host.Stats) bool {
 }
 
 // round looks at everything afresh, and starts what is needed, the most pressing first.
-func (s *Steward) round() {
+func (s *Rebalancer) round() {
 	replicas := s.cfg.Host.Replicas()
 	led := s.enrol(replicas)
 	s.receiver.weigh(replicas, led)
@@ -214,7 +214,7 @@ func (s *Steward) round() {
 
 // publish brings the directory up to date with the ranges led here. One that is
 // moving changes a dozen times, and is left until it has arrived or is slow to.
-func (s *Steward) publish(led []*ward) {
+func (s *Rebalancer) publish(led []*ward) {
 	if s.publishing {
 		return
 	}

@@ -36,11 +36,11 @@ type fleet struct {
 func newFleet(t *testing.T, nodes, zones int, tune func(*cluster.Config)) *fleet {
 	t.Parallel()
 	cfg := cluster.Config{
-		Nodes: nodes, Replicas: 3, Zones: zones, Host: host.DefaultTuning(2, 64<<20), Steward: rebalancer.DefaultTuning(),
+		Nodes: nodes, Replicas: 3, Zones: zones, Host: host.DefaultTuning(2, 64<<20), Rebalancer: rebalancer.DefaultTuning(),
 		SegmentBytes: 256 << 10, Weather: network.Weather{Delay: time.Millisecond},
 		Latency: 50 * time.Microsecond, SyncTime: time.Millisecond,
 	}
-	cfg.Steward.ReplaceAfter, cfg.Host.FollowerPatience = replaceAfter, replaceAfter
+	cfg.Rebalancer.ReplaceAfter, cfg.Host.FollowerPatience = replaceAfter, replaceAfter
 	if tune != nil {
 		tune(&cfg)
 	}
@@ -332,7 +332,7 @@ func TestADrainedNodeEmptiesAndFillsAgain(t *testing.T) {
 
 func TestLargeRangesSplit(t *testing.T) {
 	const splitBytes, values = 64 << 10, 200
-	f := newFleet(t, 3, 1, func(c *cluster.Config) { c.Steward.SplitBytes = splitBytes })
+	f := newFleet(t, 3, 1, func(c *cluster.Config) { c.Rebalancer.SplitBytes = splitBytes })
 	for i := range values {
 		f.do(key(i), command.Command{Op: command.Set, Value: strings.Repeat("x", 2<<10)})
 	}
@@ -376,7 +376,7 @@ func TestWorkGoesOnWithoutTheDirectoryAfterARestart(t *testing.T) {
 
 func TestMovesHoldUpNoCommand(t *testing.T) {
 	const ranges, limit = 24, 150 * time.Millisecond // far less than any time-out
-	f := newFleet(t, 6, 1, func(c *cluster.Config) { c.Steward.SplitRate, c.Latency = 0, 2*time.Millisecond })
+	f := newFleet(t, 6, 1, func(c *cluster.Config) { c.Rebalancer.SplitRate, c.Latency = 0, 2*time.Millisecond })
 	f.split(ranges)
 	f.within(time.Minute, f.even())
 	var slowest time.Duration
@@ -403,7 +403,7 @@ func TestMovesHoldUpNoCommand(t *testing.T) {
 
 func TestARebootedNodeDoesNotDeposeAllItsLeadersAtOnce(t *testing.T) {
 	const ranges = 300
-	f := newFleet(t, 3, 1, func(c *cluster.Config) { c.Steward.Still = true })
+	f := newFleet(t, 3, 1, func(c *cluster.Config) { c.Rebalancer.Still = true })
 	f.split(ranges)
 	f.within(30*time.Second, nil)
 	m := f.Machine(2)
@@ -414,7 +414,7 @@ func TestARebootedNodeDoesNotDeposeAllItsLeadersAtOnce(t *testing.T) {
 	for vouched < ranges {
 		f.Run(20 * time.Millisecond)
 		before := vouched
-		if vouched = f.count(observe.ReplicaVouched); vouched-before > ranges/4 || f.Now() > 10*time.Minute {
+		if vouched = f.count(observe.ReplicaRecovered); vouched-before > ranges/4 || f.Now() > 10*time.Minute {
 			t.Fatalf("%d replicas rejoined in 20 ms, and %d before that", vouched-before, before)
 		}
 	}
@@ -423,7 +423,7 @@ func TestARebootedNodeDoesNotDeposeAllItsLeadersAtOnce(t *testing.T) {
 
 func TestLeadershipsAreSharedSoonAfterAnOutage(t *testing.T) {
 	const ranges = 18
-	f := newFleet(t, 3, 1, func(c *cluster.Config) { c.Steward.SplitRate = 0 })
+	f := newFleet(t, 3, 1, func(c *cluster.Config) { c.Rebalancer.SplitRate = 0 })
 	f.split(ranges)
 	f.within(time.Minute, f.even())
 	var serve func()

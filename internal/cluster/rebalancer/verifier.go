@@ -15,7 +15,7 @@ const leastVerifyGap = time.Second
 // verifier has the ranges led here compare their checksums, in turn. The host
 // does the rest: it reports a replica that differs, and sets it aside as Lost.
 type verifier struct {
-	*Steward
+	*Rebalancer
 	last    keyspace.RangeID
 	lastAt  time.Duration
 	bytes   float64 // of the last

@@ -34,7 +34,7 @@ type ward struct {
 }
 
 // enrol brings the wards up to date, and returns them in order of id.
-func (s *Steward) enrol(replicas []host.Status) (led []*ward) {
+func (s *Rebalancer) enrol(replicas []host.Status) (led []*ward) {
 	now, splits, unlisted := s.now(), 0, 0
 	for i := range replicas {
 		status := &replicas[i]
@@ -68,7 +68,7 @@ func (s *Steward) enrol(replicas []host.Status) (led []*ward) {
 }
 
 // ward returns a range's ward, brought up to date.
-func (s *Steward) ward(status *host.Status) *ward {
+func (s *Rebalancer) ward(status *host.Status) *ward {
 	w := s.wards[status.Range.ID]
 	if w == nil {
 		// What the last leader measured is better than what one round here would.
@@ -79,7 +79,7 @@ func (s *Steward) ward(status *host.Status) *ward {
 	return w
 }
 
-func (s *Steward) refresh(w *ward, status *host.Status) {
+func (s *Rebalancer) refresh(w *ward, status *host.Status) {
 	if w.Descriptor == nil || w.Epoch != status.Range.Epoch {
 		w.changed = s.now()
 	}

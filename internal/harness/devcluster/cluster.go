@@ -199,7 +199,7 @@ func (c *Cluster) Found(ctx context.Context) error {
 	}
 	client := c.Admin()
 	defer client.Close()
-	if _, err := client.Init(ctx, c.cfg.Replicas); err != nil && !errors.Is(err, admin.ErrFounded) {
+	if _, err := client.Init(ctx, c.cfg.Replicas); err != nil && !errors.Is(err, admin.ErrInitialized) {
 		return err
 	}
 	if err := c.each(ctx, (*Node).AwaitReady); err != nil {

@@ -75,7 +75,7 @@ var bugs = []bug{
 		{"multiraft/replica/ready.go", "candidacy = append(candidacy, m)", "r.host.Send(r.wrap(m))"},
 	}},
 	{name: "voter-skips-vouching", edits: []edit{
-		{"multiraft/replica/replica.go", "r.inquire()", "r.log.Doubt = raftlog.Trusted"},
+		{"multiraft/replica/replica.go", "r.inquire()", "r.log.Recovery = raftlog.Normal"},
 	}},
 	{name: "witness-hides-new-member", edits: []edit{
 		{"multiraft/replica/vouch.go", "if r.log.HasChange(", "if false && r.log.HasChange("},
@@ -113,7 +113,7 @@ var bugs = []bug{
 		{"statemachine/apply/load.go", "m.env.Cache.ForgetAll(m.shared.owner, changed)", ""},
 	}},
 	{name: "holds-lost-in-split", edits: []edit{
-		{"statemachine/apply/orders.go", "right.Applied = statedb.Birth", "right.Applied, right.Expiries = statedb.Birth, nil"},
+		{"statemachine/apply/orders.go", "right.Applied = statedb.InitialApplied", "right.Applied, right.Expiries = statedb.InitialApplied, nil"},
 	}},
 	{name: "size-omits-ids", edits: []edit{
 		{"multiraft/host/applier.go", " + shared.IDBytes()", ""},
@@ -205,7 +205,7 @@ var bugs = []bug{
 		{"storage/datadir/store.go", "explain(err error) error {\n\tif statedb.Corrupt(err) {", "explain(err error) error {\nif err != nil {"},
 	}},
 	{name: "change-omits-former-members", edits: []edit{
-		{"multiraft/host/messages.go", "m.Eras = h.cfg.Fence.All()", "if g := h.group(m.Range); g != nil { m.Eras = h.cfg.Fence.Of(g.desc.Load()) }"},
+		{"multiraft/host/messages.go", "m.Incarnations = h.cfg.Fence.All()", "if g := h.group(m.Range); g != nil { m.Incarnations = h.cfg.Fence.Of(g.desc.Load()) }"},
 	}},
 	{name: "copy-is-heard-anywhere", unit: "network/transport", edits: []edit{
 		{"network/transport/handshake.go", "case h.address != onRecord:", "case false:"},
@@ -287,7 +287,7 @@ var bugs = []bug{
 
 	// Reads.
 	{name: "read-without-leadership-check", edits: []edit{
-		{"multiraft/readindex/confirm.go", "read.Reign.Need == 0", "true"},
+		{"multiraft/readindex/confirm.go", "read.State.Need == 0", "true"},
 	}},
 	{name: "read-ignores-pending-split", edits: []edit{ // trap 14
 		{"multiraft/replica/propose.go", "r.barrier = id.Index", ""},
@@ -305,10 +305,10 @@ var bugs = []bug{
 		{"multiraft/replica/ready.go", "s.term = 0", ""},
 	}},
 	{name: "look-up-outlasts-reign", edits: []edit{
-		{"multiraft/host/fetcher.go", " && c.group.reigns(c.reign.Reign)", ""},
+		{"multiraft/host/fetcher.go", " && c.group.reigns(c.reign.ReadState)", ""},
 	}},
 	{name: "queued-read-outlasts-reign", edits: []edit{
-		{"multiraft/host/applier.go", "if !g.reigns(read.Reign) {", "if false {"},
+		{"multiraft/host/applier.go", "if !g.reigns(read.State) {", "if false {"},
 	}},
 	{name: "one-voter-confirms-read", edits: []edit{
 		{"multiraft/replica/leader.go", "Need: r.desc.Majority() - 1}", "Need: min(1, r.desc.Majority()-1)}"},

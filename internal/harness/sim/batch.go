@@ -24,7 +24,7 @@ var RareEvents = []observe.Event{
 	observe.SplitReplayed, observe.HoldExpired, observe.RepeatAnswered, observe.StaleRefused,
 	observe.OutOfBounds, observe.SnapshotOverlapped, observe.SnapshotOverApplies, observe.SnapshotNarrowed,
 	observe.LogTrimmed, observe.LogOverwritten, observe.LogDiscarded, observe.LogCarried, observe.LogFetched,
-	observe.MembersChanged, observe.ContactedEarly, observe.ReplicaRemoved, observe.ReplicaVouched,
+	observe.MembersChanged, observe.ContactedEarly, observe.ReplicaRemoved, observe.ReplicaRecovered,
 	observe.RowFetched, observe.CompactionCommitted, observe.FoundSlow, cluster.JournalOverBudget, cluster.FilesOverLimit, RunHarmed,
 }
 

@@ -24,7 +24,7 @@ var faultKinds = []func(*run){
 
 // crashPoints lie between two steps that recovery must reconcile.
 var crashPoints = append([]observe.Event{
-	observe.ReplicaVouched, observe.SnapshotInstalled, observe.LogTrimmed, observe.LogOverwritten,
+	observe.ReplicaRecovered, observe.SnapshotInstalled, observe.LogTrimmed, observe.LogOverwritten,
 	observe.LogCarried, observe.Campaigned, observe.Elected, observe.MembersChanged, observe.ReplicaRemoved,
 }, cluster.StallPoints...)
 
@@ -184,7 +184,7 @@ func (r *run) slowLinks() {
 
 // sale floods one range with reads of absent keys, until it may have been cut up and handed out under the other traffic.
 func (r *run) sale() {
-	if r.Config.Steward.SplitRate == 0 || r.Now() < r.saleEnds {
+	if r.Config.Rebalancer.SplitRate == 0 || r.Now() < r.saleEnds {
 		return
 	}
 	span, shoppers := r.RangeOf(r.load.AnyKey()).Span, r.NewClient()

@@ -49,7 +49,7 @@ func newTimeWarp(seed uint64) *timeWarp {
 	host, tending := host.DefaultTuning(2, 1<<20), rebalancer.DefaultTuning()
 	host.IDWindow, tending.Still, tending.VerifyPeriod = warpWindow, true, 0
 	c := cluster.Found(world.New(seed, nil), cluster.Config{
-		Nodes: 4, Replicas: 3, Zones: 1, Host: host, Steward: tending, SegmentBytes: 64 << 10,
+		Nodes: 4, Replicas: 3, Zones: 1, Host: host, Rebalancer: tending, SegmentBytes: 64 << 10,
 		Weather: network.Weather{Delay: time.Millisecond}, Latency: 50 * time.Microsecond, SyncTime: time.Millisecond, Drift: 0.0005,
 	})
 	return &timeWarp{Cluster: c, clients: []command.Submitter{c.NewClient(), c.NewClient()}}

@@ -36,7 +36,7 @@ func drawPlan(w *world.World) plan {
 	}
 	p.Config = cluster.Config{
 		Nodes: world.Pick(w, 3, 3, 3, 3, 4, 4, 5, 5, 6), Replicas: 3, Zones: world.Pick(w, 1, 3),
-		Host: drawHost(w), Steward: drawSteward(w), SegmentBytes: world.Pick[int64](w, 16<<10, 32<<10, 128<<10),
+		Host: drawHost(w), Rebalancer: drawSteward(w), SegmentBytes: world.Pick[int64](w, 16<<10, 32<<10, 128<<10),
 		OpenFiles: world.Pick(w, 0, 1),
 		Weather:   drawWeather(w),
 		Latency:   w.Spread(10*time.Microsecond, 3*time.Millisecond),
@@ -64,7 +64,7 @@ func drawHost(w *world.World) host.Tuning {
 	t.LogBytes = world.Pick[int64](w, 64<<10, 256<<10, 16<<20)
 	t.FollowerPatience = w.Spread(100*time.Millisecond, 10*time.Second)
 	t.ApplyBytes = world.Pick(w, 1, 500, t.ApplyBytes)
-	t.ThriftyCommands = world.Pick(w, 1, 20, t.ThriftyCommands)
+	t.DeferFlushCommands = world.Pick(w, 1, 20, t.DeferFlushCommands)
 	t.BusyRate = world.Pick(w, 1, 20, t.BusyRate)
 	t.SaveBytes = world.Pick(w, 1, 200, 2000, 1<<20)
 	t.TreeBytes = world.Pick(w, 1, 300, 2000, t.TreeBytes)

@@ -128,7 +128,7 @@ func (c *Controller) Open(stage Stage, underWay int64) Quota {
 
 // Take reports whether a call may begin. An urgent one may go beyond the limit by half.
 func (q *Quota) Take(call *command.Call) bool {
-	if q.left <= 0 && (q.left+q.reserve <= 0 || !call.Urgent()) {
+	if q.left <= 0 && (q.left+q.reserve <= 0 || !call.HighPriority()) {
 		q.refused++
 		return false
 	}

@@ -116,11 +116,11 @@ func (a *applier) run() {
 
 func (a *applier) answer(read readindex.Read) error {
 	g, call := a.group, read.Call
-	if !g.reigns(read.Reign) { // only this worker changes the state, so it can ask beforehand
+	if !g.reigns(read.State) { // only this worker changes the state, so it can ask beforehand
 		g.Reroute([]*command.Call{call})
 		return nil
 	}
-	if call.Status = command.Elsewhere; a.machine != nil {
+	if call.Status = command.Redirect; a.machine != nil {
 		if err := a.machine.Read(call); err != nil {
 			return err
 		}
@@ -184,7 +184,7 @@ func (a *applier) carryOut(w *replica.Work, e *pb.Entry, effect apply.Effect) {
 	case effect.View != nil:
 		g.checksum(effect.View, effect.Asker, entry.IsAwaited(e))
 	case effect.Child != nil:
-		child := g.host.enrol(effect.Child, g.self, w.Doubt, func() { g.occupy(effect.Range) })
+		child := g.host.enrol(effect.Child, g.self, w.Recovery, func() { g.occupy(effect.Range) })
 		g.host.cfg.Observer.Event(observe.SplitPublished, g.id)
 		child.launch(false, w.Leading)
 	default:

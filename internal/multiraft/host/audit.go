@@ -35,7 +35,7 @@ func (h *Host) Verify(id keyspace.RangeID, awaited bool, done func(Verdict, erro
 	fail := h.outside(func(err error) { done(Verdict{}, err) })
 	within(g, fail, func(r *replica.Replica) {
 		a := &audit{Verdict: Verdict{Sums: map[keyspace.NodeID]uint64{}}, done: done}
-		a.Index = r.Order(entry.Order{Kind: entry.Checksum, Asker: g.self, Awaited: awaited}, func(err error) {
+		a.Index = r.ProposeAdmin(entry.AdminCommand{Kind: entry.Checksum, Asker: g.self, Awaited: awaited}, func(err error) {
 			if err != nil && (a.Index == 0 || g.audits[a.Index] == a) {
 				delete(g.audits, a.Index)
 				fail(err)
@@ -53,9 +53,9 @@ func (h *Host) Verify(id keyspace.RangeID, awaited bool, done func(Verdict, erro
 // checksum hashes a view away from the apply worker, and tells the replica that asked.
 func (g *group) checksum(view *statedb.View, asker keyspace.ReplicaID, awaited bool) {
 	h, meta := g.host, &view.Meta
-	pool, giveWay := h.background, h.cfg.Runtime.GiveWay
+	pool, giveWay := h.background, h.cfg.Runtime.Yield
 	if awaited { // on a busy node, a routine checksum keeps its worker for many seconds
-		pool, giveWay = h.verifiers, sched.GiveWaySparingly(h.cfg.Runtime)
+		pool, giveWay = h.verifiers, sched.YieldSparingly(h.cfg.Runtime)
 	}
 	pool.Submit(sched.Func(func() {
 		sum, err := view.Checksum(giveWay)

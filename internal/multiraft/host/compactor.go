@@ -18,7 +18,7 @@ type compactor struct {
 
 func (c *compactor) start(h *Host) {
 	rt := h.cfg.Runtime
-	c.host, c.leisurely, c.brisk = h, rt.LeisurelyPool("compact", compactions), rt.DiskPool("compact-behind", compactions)
+	c.host, c.leisurely, c.brisk = h, rt.LowPriorityPool("compact", compactions), rt.DiskPool("compact-behind", compactions)
 	c.reclaimer = sched.NewSerial(rt.Pool("reclaim", 1), c.reclaim)
 	for i := range c.workers {
 		var running *statedb.Compaction
@@ -32,7 +32,7 @@ func (c *compactor) start(h *Host) {
 
 // Submit implements sched.Pool. Compactions give way to commands for as long as memory allows.
 func (c *compactor) Submit(step sched.Task) {
-	if c.host.cfg.Store.State.Behind() {
+	if c.host.cfg.Store.State.CompactionUrgent() {
 		c.brisk.Submit(step)
 	} else {
 		c.leisurely.Submit(step)

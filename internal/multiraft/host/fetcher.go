@@ -35,15 +35,15 @@ func (g *group) readCold(call *command.Call, r *reign) readindex.Read {
 	c.group, c.reign, c.call, c.standIn.Caller = g, r, call, c
 	c.awaited.Store(2)
 	g.host.fetchers.Submit(c)
-	return readindex.Read{Call: &c.standIn, Reign: r.Reign}
+	return readindex.Read{Call: &c.standIn, State: r.ReadState}
 }
 
 // Run makes the look-up.
 func (c *coldRead) Run() {
 	h := c.group.host
-	if c.dropped = c.call.Forsaken(h.cfg.Clock); !c.dropped {
+	if c.dropped = c.call.PastDeadline(h.cfg.Clock); !c.dropped {
 		outcome, err := c.reign.rows.Read(c.call, true)
-		c.found = !h.failed(err) && outcome == apply.Found && c.group.reigns(c.reign.Reign)
+		c.found = !h.failed(err) && outcome == apply.Found && c.group.reigns(c.reign.ReadState)
 	}
 	c.Answer(nil)
 }
@@ -60,7 +60,7 @@ func (c *coldRead) Answer(*command.Call) {
 	c.group, c.reign, c.call = nil, nil, nil
 	spareColdReads.Put(c)
 	if status == command.Done && !found {
-		g.applier.queue(job{read: readindex.Read{Call: call, Reign: r.Reign}})
+		g.applier.queue(job{read: readindex.Read{Call: call, State: r.ReadState}})
 		return
 	}
 	g.discharge(call)

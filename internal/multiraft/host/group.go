@@ -59,15 +59,15 @@ type group struct {
 
 // reign is what a read needs to go ahead without visiting the step half.
 type reign struct {
-	*replica.Reign
+	*replica.ReadState
 	rows *apply.Shared
 }
 
 // reigns reports whether r still lasts. A read must ask this once it has its value. After r, the replica or its child may follow
 // another node, and apply a write before that leader does. A read that showed it could be followed by one that did not.
-func (g *group) reigns(r *replica.Reign) bool {
+func (g *group) reigns(r *replica.ReadState) bool {
 	present := g.reign.Load()
-	return present != nil && present.Reign == r
+	return present != nil && present.ReadState == r
 }
 
 type inbox struct {
@@ -127,7 +127,7 @@ func (g *group) step() {
 		g.take(m)
 	}
 	if r := g.replica; r == nil {
-		g.Refuse(in.calls, command.Elsewhere)
+		g.Refuse(in.calls, command.Redirect)
 	} else {
 		if denied {
 			r.Poll()
@@ -208,7 +208,7 @@ func (g *group) applied(w *replica.Work) {
 }
 
 // Publish implements replica.Host.
-func (g *group) Publish(term uint64, leader keyspace.NodeID, r *replica.Reign) {
+func (g *group) Publish(term uint64, leader keyspace.NodeID, r *replica.ReadState) {
 	if r == nil {
 		g.reign.Store(nil)
 	} else {
@@ -236,11 +236,13 @@ func (g *group) Neighbour(node keyspace.NodeID) liveness.Neighbour {
 	return g.host.cfg.Liveness.Get(node)
 }
 
-// LatestEra implements replica.Host.
-func (g *group) LatestEra(node keyspace.NodeID) keyspace.Era { return g.host.cfg.Fence.Latest(node) }
+// LatestIncarnation implements replica.Host.
+func (g *group) LatestIncarnation(node keyspace.NodeID) keyspace.Incarnation {
+	return g.host.cfg.Fence.Latest(node)
+}
 
-// Crowded implements replica.Host.
-func (g *group) Crowded() bool {
+// EntryCacheFull implements replica.Host.
+func (g *group) EntryCacheFull() bool {
 	return g.host.cfg.Store.Log.CachedBytes() > g.host.cfg.MemoryBytes/entriesShare
 }
 

@@ -21,7 +21,7 @@ const (
 // Health returns the node's. It is cheap.
 func (h *Host) Health() health.State {
 	s := h.cfg.Liveness.Health()
-	s.Leaving, s.Stalled, s.Full, s.Exhausted = h.leaving.Load(), h.stalled.Load(), h.space.isFull(), h.space.get().Exhausted()
+	s.Leaving, s.Stalled, s.Full, s.ReserveExhausted = h.leaving.Load(), h.stalled.Load(), h.space.isFull(), h.space.get().ReserveExhausted()
 	return s
 }
 

@@ -88,7 +88,7 @@ type Tuning struct {
 	SaveBytes           int           // a range's changed rows are saved at this size
 	SavePeriod          time.Duration // or at this age
 	FlushPeriod         time.Duration
-	ThriftyCommands     uint64 // a node that serves this many in half a second puts off flushes for moves, to share them
+	DeferFlushCommands  uint64 // a node that serves this many in half a second puts off flushes for moves, to share them
 	TreeBytes           int64  // see statedb.Policy
 	JournalBytes        int64  // likewise
 	SnapshotChunkBytes  int
@@ -105,7 +105,7 @@ func DefaultTuning(cores int, memoryBytes int64) Tuning {
 		Cores: cores, MemoryBytes: memoryBytes, RowCacheBytes: memoryBytes / rowCacheShare, IDWindow: 10 * time.Minute,
 		TrimEntries: 10_000, LogBytes: 2 << 30, FollowerPatience: 10 * time.Minute,
 		BusyRate: pace.DefaultBusyRate, SaveBytes: 96 << 10, SavePeriod: 8 * time.Second, FlushPeriod: 30 * time.Second,
-		ApplyBytes: 1 << 20, ThriftyCommands: 500, TreeBytes: statedb.DefaultTreeBytes,
+		ApplyBytes: 1 << 20, DeferFlushCommands: 500, TreeBytes: statedb.DefaultTreeBytes,
 		SnapshotChunkBytes: 128 << 10, SnapshotBytesPerSec: 64 << 20, Outliers: liveness.DefaultTuning(),
 	}
 }
@@ -183,7 +183,7 @@ func Open(cfg Config) (*Host, error) {
 	var groups []*group
 	for _, m := range machines {
 		self, _ := m.Meta().Range.On(h.self.Node)
-		groups = append(groups, h.enrol(m, self.Replica, cfg.Store.DoubtOfNew(self), nil))
+		groups = append(groups, h.enrol(m, self.Replica, cfg.Store.RecoveryOfNew(self), nil))
 	}
 	for _, g := range groups {
 		g.launch(true, false)
@@ -211,7 +211,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 		steppers: cfg.Workers,
 		// Apply workers wait for the disk for what the page cache lacks, so there are more of them than cores.
 		appliers:   rt.Pool("apply", max(4, 4*cfg.Cores)),
-		trailers:   rt.LeisurelyPool("trail", max(4, 4*cfg.Cores)),
+		trailers:   rt.LowPriorityPool("trail", max(4, 4*cfg.Cores)),
 		fetchers:   rt.DiskPool("fetch", fetchersPerCore*max(1, cfg.Cores)),
 		background: rt.Pool("background", 2),
 		verifiers:  rt.Pool("verify", 2),
@@ -224,7 +224,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 	h.flusher.start(h)
 	h.compactor.start(h)
 	h.space.host = h
-	h.catchUp = catchUp{host: h, line: sched.NewLine(rt.Pool("catch-up", 1)), pacer: sched.Pacer{BytesPerSec: cfg.SnapshotBytesPerSec}}
+	h.catchUp = catchUp{host: h, line: sched.NewQueue(rt.Pool("catch-up", 1)), pacer: sched.Pacer{BytesPerSec: cfg.SnapshotBytesPerSec}}
 	h.confirm = readindex.New(readindex.Config{
 		Runtime: rt, Network: cfg.Network, Mux: cfg.Mux, Fence: cfg.Fence, Observer: cfg.Observer,
 		Check: h.checkClaims, Denied: h.denied,

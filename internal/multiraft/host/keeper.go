@@ -166,7 +166,7 @@ func (k *keeper) watchCache() {
 func (k *keeper) shareFlush() {
 	h, f := k.host, &k.host.flusher
 	commands := h.served.Load() + h.written.Load()
-	f.thrifty.Store(commands >= k.commands+h.cfg.ThriftyCommands)
+	f.thrifty.Store(commands >= k.commands+h.cfg.DeferFlushCommands)
 	k.commands = commands
 	if f.owed.Load() {
 		f.serial.Wake()

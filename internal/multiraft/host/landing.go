@@ -135,7 +135,7 @@ func (h *Host) ingest(st *statedb.Staging) (*apply.Machine, error) {
 }
 
 func (a *arrival) land(m *apply.Machine, claim bool) {
-	a.host.enrol(m, a.self.Replica, a.host.cfg.Store.DoubtOfNew(a.self), nil).launch(true, claim)
+	a.host.enrol(m, a.self.Replica, a.host.cfg.Store.RecoveryOfNew(a.self), nil).launch(true, claim)
 }
 
 // replaceState runs in the group's step.
@@ -190,10 +190,10 @@ func (g *group) relaunch(done func()) {
 	})
 }
 
-// Found creates this node's replica of a founding range, and returns once that
+// Bootstrap creates this node's replica of a founding range, and returns once that
 // is durable. It does nothing if the replica has ever existed. A founding
 // member that never calls it is sent a snapshot instead.
-func (h *Host) Found(d *keyspace.Descriptor) error {
+func (h *Host) Bootstrap(d *keyspace.Descriptor) error {
 	self, _ := d.On(h.self.Node)
 	reservation, _ := (*landing)(h).Reserve(d, self.Replica, 0)
 	if reservation == nil {
@@ -204,7 +204,7 @@ func (h *Host) Found(d *keyspace.Descriptor) error {
 	if a.group != nil {
 		return nil
 	}
-	m, err := h.ingest(h.cfg.Store.State.Stage(statedb.Meta{Range: d, Applied: statedb.Birth}))
+	m, err := h.ingest(h.cfg.Store.State.Stage(statedb.Meta{Range: d, Applied: statedb.InitialApplied}))
 	if err = errors.Join(err, h.cfg.Store.State.Flush()); err != nil {
 		return err
 	}

@@ -32,7 +32,7 @@ import (
 
 // enrol makes a group of a machine. makeRoom, if not nil, runs in the same
 // critical section, so that at no moment do the group's keys look free.
-func (h *Host) enrol(m *apply.Machine, self keyspace.ReplicaID, doubt raftlog.Doubt, makeRoom func()) *group {
+func (h *Host) enrol(m *apply.Machine, self keyspace.ReplicaID, doubt raftlog.Recovery, makeRoom func()) *group {
 	meta := m.Meta()
 	g := &group{host: h, id: meta.Range.ID, self: self}
 	g.stepper = sched.NewSerial(h.steppers, g.step)
@@ -46,8 +46,8 @@ func (h *Host) enrol(m *apply.Machine, self keyspace.ReplicaID, doubt raftlog.Do
 	}
 	if g.log = h.orphans[g.id]; g.log == nil || g.log.Replica < self {
 		g.log = h.cfg.Store.Log.NewRange(g.id, self, meta.Applied, doubt)
-	} else if g.log.Doubt < doubt && makeRoom != nil {
-		g.log.Doubt = doubt // a split replayed by a doubted parent
+	} else if g.log.Recovery < doubt && makeRoom != nil {
+		g.log.Recovery = doubt // a split replayed by a doubted parent
 		g.log.Append(nil, nil)
 	}
 	g.adopted, g.buried = g.log == h.orphans[g.id], h.tombstones[g.id]
@@ -77,7 +77,7 @@ func (g *group) vacateKeys() {
 
 func (h *Host) announce(d *keyspace.Descriptor) {
 	for _, m := range d.Members {
-		h.cfg.Fence.Learn(m.Node, m.Store.Era) // it was trusted from the start in this one, so nobody has vouched for it
+		h.cfg.Fence.Learn(m.Node, m.Store.Incarnation) // it was trusted from the start in this one, so nobody has vouched for it
 		if m.Node != h.self.Node {
 			h.cfg.Liveness.Watch(m.Node)
 		}
@@ -110,7 +110,7 @@ func (g *group) launch(flushed, claim bool) {
 			start.After, g.stopped = g.stopped, nil
 			g.rows, g.replica = rows, replica.New(&h.settings, g, start)
 			if claim {
-				g.replica.Claim()
+				g.replica.Campaign()
 			}
 			// Word of its removal may have come while there was no replica to take it, and does not come twice.
 			if published := h.cfg.RangeOf(g.id); published != nil && published.Removed(g.self) {
@@ -206,7 +206,7 @@ func (h *Host) removeOrphan(d *keyspace.Descriptor, orphan *raftlog.Range) {
 	default:
 		// This tombstone is only in memory. So the log stays, empty, to say that the
 		// replica has forgotten, should an old snapshot bring it back.
-		h.tombstones[d.ID], orphan.Doubt = orphan.Replica, raftlog.Forgetful
+		h.tombstones[d.ID], orphan.Recovery = orphan.Replica, raftlog.Amnesiac
 		orphan.Reset(orphan.Base())
 	}
 }

@@ -32,13 +32,13 @@ func (h *Host) send(m *replica.Message) {
 
 func (h *Host) encode(b []byte, m *replica.Message) []byte {
 	m.Stamp = h.cfg.Fence.Stamp(m.Node)
-	m.Eras = nil
+	m.Incarnations = nil
 	switch {
 	case m.ChangesMembers():
-		m.Eras = h.cfg.Fence.All() // the change may be an old one, and its members not ours
-	case m.TellsEras():
+		m.Incarnations = h.cfg.Fence.All() // the change may be an old one, and its members not ours
+	case m.TellsIncarnations():
 		if g := h.group(m.Range); g != nil {
-			m.Eras = h.cfg.Fence.Of(g.desc.Load())
+			m.Incarnations = h.cfg.Fence.Of(g.desc.Load())
 		}
 	}
 	return m.Append(b)
@@ -48,11 +48,11 @@ func (h *Host) receive(from keyspace.NodeID, data []byte) error {
 	m, err := replica.Decode(from, data)
 	switch f := h.cfg.Fence; {
 	case err != nil:
-	case m.Kind != replica.Ask && m.Eras == nil:
+	case m.Kind != replica.RecoveryRequest && m.Incarnations == nil:
 		h.deliver(m)
 	case f.Admit(from, m.Stamp):
 		// Nobody acts on these while a restart could let an earlier era back in. One that cannot wait is lost, as on the network.
-		f.LearnAll(m.Eras)
+		f.LearnAll(m.Incarnations)
 		f.WhenSaved(len(data), func() { h.deliver(m) })
 	}
 	return err
@@ -88,7 +88,7 @@ func (h *Host) swamped(g *group) bool {
 	// Only a range that is far behind with applying can keep the log from being trimmed to its budget.
 	hoarding := h.keeper.overgrown.Load() && g.log.Pin() <= log.Tail()
 	behind, full := h.backlogged()
-	return full || h.cfg.Store.State.Overdrawn() && !h.space.isFull() || (behind || hoarding) && g.applier.busy() || log.BacklogBytes() > maxLogBacklogBytes
+	return full || h.cfg.Store.State.WriteStalled() && !h.space.isFull() || (behind || hoarding) && g.applier.busy() || log.BacklogBytes() > maxLogBacklogBytes
 }
 
 func (a *applier) busy() bool {
@@ -179,7 +179,7 @@ func (e *early) age() {
 // Each follower has at most one message in its queue.
 type catchUp struct {
 	host  *Host
-	line  *sched.Line
+	line  *sched.Queue
 	pacer sched.Pacer
 }
 

@@ -57,7 +57,7 @@ func (h *Host) established(id keyspace.RangeID, epoch uint64) bool {
 	h.mu.RLock()
 	child, removed := h.groups[id], h.tombstones[id] != 0
 	h.mu.RUnlock()
-	if id == 0 || removed || child != nil && child.applier.applied.Load() > statedb.Birth.Index {
+	if id == 0 || removed || child != nil && child.applier.applied.Load() > statedb.InitialApplied.Index {
 		return true
 	}
 	published := h.cfg.RangeOf(id)
@@ -75,7 +75,7 @@ func (h *Host) Split(key string, child keyspace.RangeID, done func(error)) {
 		if d := r.Range(); d.Start == key {
 			done(nil)
 		} else {
-			r.Order(entry.Order{Kind: entry.Split, Epoch: d.Epoch, Key: key, Child: child, Stores: h.storesOf(d)}, done)
+			r.ProposeAdmin(entry.AdminCommand{Kind: entry.Split, Epoch: d.Epoch, Key: key, Child: child, Stores: h.storesOf(d)}, done)
 		}
 	})
 }
@@ -103,7 +103,7 @@ func (h *Host) Change(id keyspace.RangeID, epoch uint64, c keyspace.Change, done
 		if _, err := r.Range().With(c); r.Range().Epoch == epoch && (err != nil || c.Node == h.self.Node) {
 			done(keyspace.ErrBadChange)
 		} else {
-			r.Order(entry.Order{Kind: entry.Change, Epoch: epoch, Change: c}, done)
+			r.ProposeAdmin(entry.AdminCommand{Kind: entry.Change, Epoch: epoch, Change: c}, done)
 		}
 	})
 }
@@ -145,14 +145,14 @@ func (h *Host) Survey(id keyspace.RangeID, done func(middle string, err error)) 
 			return
 		}
 		h.background.Submit(sched.Func(func() {
-			measured, err := view.Measure(apply.RowSize, h.cfg.Runtime.GiveWay)
+			measured, err := view.Measure(apply.RowSize, h.cfg.Runtime.Yield)
 			view.Close()
 			finish := h.outside(func(err error) { done(measured.Middle, err) })
 			if h.failed(err) || !view.Meta.Estimated {
 				finish(err)
 				return
 			}
-			within(g, finish, func(r *replica.Replica) { r.Order(apply.Correction(&view.Meta, measured), finish) })
+			within(g, finish, func(r *replica.Replica) { r.ProposeAdmin(apply.Correction(&view.Meta, measured), finish) })
 		}))
 	})
 }
@@ -173,7 +173,7 @@ func (h *Host) Reform(id keyspace.RangeID, done func(error)) {
 	g := h.group(id)
 	within(g, done, func(r *replica.Replica) {
 		h.cfg.Logger.Warn("reforming a range around this replica alone", "range", r.Range().ID, "keys", r.Range().Span.String())
-		r.Concede()
+		r.ForceCommit()
 		g.replica = nil
 		g.applier.do(func() error {
 			if g.applier.machine == nil {

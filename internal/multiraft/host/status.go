@@ -63,7 +63,7 @@ type Stats struct {
 	health.State
 	// With either of these, followers are dropping entries, for their leaders to send again.
 	ApplyBehind, LogBehind bool
-	Swamped                bool // the store is behind with compacting
+	CompactionBehind       bool // the store is behind with compacting
 
 	// Calls are under way. New ones are refused if too many are while tasks wait for longer than they should.
 	Calls      int64
@@ -92,8 +92,8 @@ func (h *Host) Stats() Stats {
 	return Stats{
 		State:       h.Health(),
 		ApplyBehind: behind || full, LogBehind: k.overgrown.Load() || h.cfg.Store.Log.BacklogBytes() > maxLogBacklogBytes,
-		Swamped: h.cfg.Store.State.Swamped(),
-		Calls:   h.underWay(), QueueDelay: h.admission.Delay(),
+		CompactionBehind: h.cfg.Store.State.CompactionBehind(),
+		Calls:            h.underWay(), QueueDelay: h.admission.Delay(),
 		Replicas: replicas, Leaders: int(h.leaders.Load()),
 		LogBytes: h.cfg.Store.Log.Bytes(), StateBytes: h.cfg.Store.State.Bytes(),
 		DiskFreeBytes: disk.Free, DiskBytes: disk.Total,

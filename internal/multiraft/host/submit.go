@@ -67,12 +67,12 @@ func (h *Host) accept(g *group, c *command.Call, quota *admission.Quota) bool {
 		c.Finish(command.Invalid)
 	case g == nil:
 		c.Range, c.Leader = nil, 0
-		c.Finish(command.Elsewhere)
+		c.Finish(command.Redirect)
 	case g.follows():
 		g.redirect(c)
-	case h.cfg.Store.State.Swamped() && !h.takesDespiteCompactions(c):
+	case h.cfg.Store.State.CompactionBehind() && !h.takesDespiteCompactions(c):
 		h.admission.Refuse(c, command.Overloaded, command.Storage)
-	case c.Forsaken(h.cfg.Clock):
+	case c.PastDeadline(h.cfg.Clock):
 		h.admission.Refuse(c, command.Unavailable, command.NoCause)
 	case quota.Take(c):
 		return true
@@ -86,14 +86,14 @@ func (h *Host) accept(g *group, c *command.Call, quota *admission.Quota) bool {
 
 // takesDespiteCompactions reports whether a call can go ahead while the store is Swamped.
 func (h *Host) takesDespiteCompactions(c *command.Call) bool {
-	return c.Commands[0].Op != command.StockLoad && (!h.cfg.Store.State.Overdrawn() || !c.Grows() || c.System())
+	return c.Commands[0].Op != command.StockLoad && (!h.cfg.Store.State.WriteStalled() || !c.Grows() || c.System())
 }
 
 func (g *group) redirect(c *command.Call) {
 	if c.Range, c.Leader = g.desc.Load(), g.leaderNode(); c.Leader == g.host.self.Node {
 		c.Leader = 0
 	}
-	c.Finish(command.Elsewhere)
+	c.Finish(command.Redirect)
 }
 
 // dispatch sends a call on its way. A read of one row seldom visits the range's workers:
@@ -111,14 +111,14 @@ func (g *group) dispatch(c *command.Call) readindex.Read {
 		_, _, _ = r.rows.Fetch(c.Key, false) // the disk reads the row while the write is being replicated
 	}
 	switch {
-	case outcome == apply.Found && g.reigns(r.Reign):
-		return readindex.Read{Call: c, Reign: r.Reign}
+	case outcome == apply.Found && g.reigns(r.ReadState):
+		return readindex.Read{Call: c, State: r.ReadState}
 	case !g.host.admission.Book(&g.share, c):
 		g.host.admission.Refuse(c, command.Overloaded, command.Memory)
 	case outcome == apply.NeedsDisk:
 		return g.readCold(c, r)
 	case reigning && !writes:
-		g.applier.queue(job{read: readindex.Read{Call: c, Reign: r.Reign}})
+		g.applier.queue(job{read: readindex.Read{Call: c, State: r.ReadState}})
 	default:
 		g.give(c)
 	}
@@ -139,7 +139,7 @@ func (g *group) give(c *command.Call) {
 // finish answers calls that have been applied.
 func (g *group) finish(calls []*command.Call) {
 	for _, c := range calls {
-		if g.discharge(c); c.Status == command.Elsewhere {
+		if g.discharge(c); c.Status == command.Redirect {
 			g.host.reroute(g, c)
 		} else if c.Status == command.DiskFull {
 			g.host.admission.Refuse(c, c.Status, command.NoCause)
@@ -162,7 +162,7 @@ func (h *Host) reroute(g *group, c *command.Call) {
 // Refuse implements replica.Host.
 func (g *group) Refuse(calls []*command.Call, why command.Status) {
 	for _, c := range calls {
-		if g.discharge(c); why == command.Elsewhere {
+		if g.discharge(c); why == command.Redirect {
 			g.redirect(c)
 		} else {
 			g.host.admission.Refuse(c, why, command.NoCause)
@@ -179,7 +179,7 @@ func (g *group) Reroute(calls []*command.Call) {
 }
 
 // checkClaims answers another node's leaders: see package readindex.
-func (h *Host) checkClaims(b []byte, claims []readindex.Claim) []byte {
+func (h *Host) checkClaims(b []byte, claims []readindex.TermCheck) []byte {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
 	for _, c := range claims {

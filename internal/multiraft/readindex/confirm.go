@@ -33,37 +33,37 @@ const (
 // Read is a call that has its results, taken during a reign.
 type Read struct {
 	Call  *command.Call
-	Reign *replica.Reign
+	State *replica.ReadState
 }
 
-// Claim is a leader's question to one voter.
-type Claim struct {
+// TermCheck is a leader's question to one voter.
+type TermCheck struct {
 	Range   keyspace.RangeID
 	Replica keyspace.ReplicaID
 	Term    uint64
 }
 
-// Verdict is a voter's answer to a Claim. The numbers are part of the wire format.
-type Verdict byte
+// Result is a voter's answer to a Claim. The numbers are part of the wire format.
+type Result byte
 
 const (
-	// CannotSay is the answer of a replica that is missing, or does not trust its disk.
-	CannotSay Verdict = iota
-	// Stands means that the voter is in no later term.
-	Stands
-	// Overtaken means that it is. The leader's time is up, so its read need not wait for the others.
-	Overtaken
+	// Abstained is the answer of a replica that is missing, or does not trust its disk.
+	Abstained Result = iota
+	// Confirmed means that the voter is in no later term.
+	Confirmed
+	// Superseded means that it is. The leader's time is up, so its read need not wait for the others.
+	Superseded
 )
 
 // Judge returns the verdict of a replica in a term, or of none if that is zero.
-func (c Claim) Judge(term uint64) Verdict {
+func (c TermCheck) Judge(term uint64) Result {
 	switch {
 	case term == 0:
-		return CannotSay
+		return Abstained
 	case term <= c.Term:
-		return Stands
+		return Confirmed
 	}
-	return Overtaken
+	return Superseded
 }
 
 // Config is what a Service needs.
@@ -74,7 +74,7 @@ type Config struct {
 	Fence    *fence.Fence
 	Observer observe.Observer
 	// Check appends to b, the local replica's Verdict on each claim.
-	Check func(b []byte, claims []Claim) []byte
+	Check func(b []byte, claims []TermCheck) []byte
 	// Denied is told of a range that may have another leader.
 	Denied func(keyspace.RangeID)
 }
@@ -110,7 +110,7 @@ func (s *Service) Confirm(reads []Read) {
 	r := newRound(s.cfg.Runtime.Now())
 	defer r.release()
 	for _, read := range reads {
-		if read.Reign.Need == 0 {
+		if read.State.Need == 0 {
 			read.Call.Finish(command.Done)
 		} else {
 			r.add(read)
@@ -142,12 +142,12 @@ func (s *Service) Confirm(reads []Read) {
 const headerBytes = 17
 
 func (s *Service) header(b []byte, kind byte, number uint64) []byte {
-	return wire.Fixed(wire.Fixed(append(b, kind), number), uint64(s.cfg.Fence.Era()))
+	return wire.Fixed(wire.Fixed(append(b, kind), number), uint64(s.cfg.Fence.Incarnation()))
 }
 
 func (s *Service) receive(from keyspace.NodeID, message []byte) error {
 	in := wire.Read(message)
-	kind, number, era := in.Byte(), in.Fixed(), keyspace.Era(in.Fixed())
+	kind, number, era := in.Byte(), in.Fixed(), keyspace.Incarnation(in.Fixed())
 	if in.Err() != nil || !s.cfg.Fence.Admit(from, fence.Stamp{From: era}) {
 		return in.Err() // an old copy of a node knows nothing of the elections that a later one took part in
 	}
@@ -158,7 +158,7 @@ func (s *Service) receive(from keyspace.NodeID, message []byte) error {
 	x := spareExchanges.Get().(*exchange)
 	defer spareExchanges.Put(x)
 	for x.claims = x.claims[:0]; in.More(); {
-		x.claims = append(x.claims, Claim{keyspace.RangeID(in.Uint()), keyspace.ReplicaID(in.Uint()), in.Uint()})
+		x.claims = append(x.claims, TermCheck{keyspace.RangeID(in.Uint()), keyspace.ReplicaID(in.Uint()), in.Uint()})
 	}
 	if in.Err() == nil {
 		x.reply = s.cfg.Check(s.header(x.reply[:0], answer, number), x.claims)
@@ -169,7 +169,7 @@ func (s *Service) receive(from keyspace.NodeID, message []byte) error {
 
 // exchange is room for a voter to read questions and write answers.
 type exchange struct {
-	claims []Claim
+	claims []TermCheck
 	reply  []byte
 }
 
@@ -185,7 +185,7 @@ func (s *Service) hear(from keyspace.NodeID, number uint64, verdicts []byte) {
 		call.Finish(command.Done)
 	}
 	for _, read := range a.denied {
-		s.cfg.Denied(read.Reign.Range.ID)
+		s.cfg.Denied(read.State.Range.ID)
 		read.Call.Finish(command.Unavailable)
 	}
 }
@@ -213,7 +213,7 @@ func (s *Service) count(from keyspace.NodeID, number uint64, verdicts []byte) (*
 	return r, a
 }
 
-// GiveUpOn stops waiting for a node that has fallen silent. It answers CannotSay in its place.
+// GiveUpOn stops waiting for a node that has fallen silent. It answers Abstained in its place.
 func (s *Service) GiveUpOn(node keyspace.NodeID) {
 	type owed struct {
 		number uint64

@@ -28,7 +28,7 @@ func (*still) Send(keyspace.NodeID, peer.Topic, []byte) bool { return true }
 func TestAReadEndsAsSoonAsItsVotersHaveDecided(t *testing.T) {
 	type answer struct {
 		from    keyspace.NodeID
-		verdict Verdict
+		verdict Result
 	}
 	// The range has five voters, so the leader needs two of the others.
 	for name, test := range map[string]struct {
@@ -36,11 +36,11 @@ func TestAReadEndsAsSoonAsItsVotersHaveDecided(t *testing.T) {
 		timeout bool
 		want    command.Status
 	}{
-		"two stand by it":            {answers: []answer{{2, Stands}, {3, CannotSay}, {4, Stands}}, want: command.Done},
-		"one is in a later term":     {answers: []answer{{2, Stands}, {3, Overtaken}}, want: command.Unavailable},
-		"too few can say":            {answers: []answer{{2, CannotSay}, {3, CannotSay}, {4, CannotSay}}, want: command.Unavailable},
-		"a repeat counts once":       {answers: []answer{{2, Stands}, {2, Stands}}, timeout: true, want: command.Unavailable},
-		"a stranger counts for none": {answers: []answer{{2, Stands}, {9, Stands}}, timeout: true, want: command.Unavailable},
+		"two stand by it":            {answers: []answer{{2, Confirmed}, {3, Abstained}, {4, Confirmed}}, want: command.Done},
+		"one is in a later term":     {answers: []answer{{2, Confirmed}, {3, Superseded}}, want: command.Unavailable},
+		"too few can say":            {answers: []answer{{2, Abstained}, {3, Abstained}, {4, Abstained}}, want: command.Unavailable},
+		"a repeat counts once":       {answers: []answer{{2, Confirmed}, {2, Confirmed}}, timeout: true, want: command.Unavailable},
+		"a stranger counts for none": {answers: []answer{{2, Confirmed}, {9, Confirmed}}, timeout: true, want: command.Unavailable},
 	} {
 		t.Run(name, func(t *testing.T) {
 			world := &still{}
@@ -48,7 +48,7 @@ func TestAReadEndsAsSoonAsItsVotersHaveDecided(t *testing.T) {
 			finished := 0
 			call := &command.Call{Caller: command.CallerFunc(func(*command.Call) { finished++ })}
 			voters := []keyspace.Member{{Node: 2}, {Node: 3}, {Node: 4}, {Node: 5}}
-			s.Confirm([]Read{{call, &replica.Reign{Range: &keyspace.Descriptor{}, Voters: voters, Need: 2}}})
+			s.Confirm([]Read{{call, &replica.ReadState{Range: &keyspace.Descriptor{}, Voters: voters, Need: 2}}})
 
 			for _, a := range test.answers {
 				if finished > 0 {

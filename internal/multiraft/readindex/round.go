@@ -61,7 +61,7 @@ func (r *round) release() {
 }
 
 func (r *round) add(read Read) {
-	reign := read.Reign
+	reign := read.State
 	for i := range reign.Voters {
 		voter := &reign.Voters[i]
 		a := r.asking(voter.Node)
@@ -96,13 +96,13 @@ func (r *round) asking(node keyspace.NodeID) *asking {
 func (r *round) decide(a *asking, verdicts []byte) {
 	for i, read := range a.reads {
 		p := &r.reads[read]
-		verdict := Verdict(verdicts[i])
-		if p.unheard--; verdict == Stands {
+		verdict := Result(verdicts[i])
+		if p.unheard--; verdict == Confirmed {
 			p.need--
 		}
 		if p.Call != nil && p.need == 0 {
 			a.confirmed, p.Call = append(a.confirmed, p.Call), nil
-		} else if p.Call != nil && (p.need > p.unheard || verdict == Overtaken) {
+		} else if p.Call != nil && (p.need > p.unheard || verdict == Superseded) {
 			a.denied, p.Call = append(a.denied, p.Read), nil
 		}
 	}

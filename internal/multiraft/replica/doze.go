@@ -38,7 +38,7 @@ func (r *Replica) dozing() bool { return r.raft == nil }
 // doze lets go of raft, if nothing is under way.
 func (r *Replica) doze() {
 	following := r.leadership == nil && r.leader != 0 && !r.summoned() && !r.stirred
-	if following && r.log.Doubt == raftlog.Trusted && r.applied.Index >= r.structural && !r.waiting() {
+	if following && r.log.Recovery == raftlog.Normal && r.applied.Index >= r.structural && !r.waiting() {
 		r.raft = nil
 	}
 }

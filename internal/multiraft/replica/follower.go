@@ -45,13 +45,13 @@ type election struct {
 // origin is who sent a message, and in which era.
 type origin struct {
 	node keyspace.NodeID
-	era  keyspace.Era
+	era  keyspace.Incarnation
 }
 
 func originOf(m *Message) origin { return origin{m.Node, m.Stamp.From} }
 
 // outlived reports whether the sender has since begun another era, in which it may have forgotten what it said.
-func (r *Replica) outlived(o origin) bool { return o.era < r.host.LatestEra(o.node) }
+func (r *Replica) outlived(o origin) bool { return o.era < r.host.LatestIncarnation(o.node) }
 
 func (r *Replica) awaitLeader() {
 	r.leaderlessAt, r.backoff = r.now, turn
@@ -61,9 +61,9 @@ func (r *Replica) awaitLeader() {
 	}
 }
 
-// Claim makes a new range's replica stand for election at once. No leader can
+// Campaign makes a new range's replica stand for election at once. No leader can
 // exist yet to be disturbed, so it does without the round of pre-votes.
-func (r *Replica) Claim() {
+func (r *Replica) Campaign() {
 	if r.inquiry == nil && r.log.Last() == r.applied && r.log.Term == r.applied.Term && r.mayLead() {
 		r.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(r.self))})
 		r.campaignAt = r.now + sched.Jitter(r.Runtime, 2*turn)

@@ -13,13 +13,13 @@ import (
 
 // FuzzMessage covers the messages between replicas, and the entries that they carry.
 func FuzzMessage(f *testing.F) {
-	split := entry.Order{Kind: entry.Split, Epoch: 1, Key: "m", Child: 3}
+	split := entry.AdminCommand{Kind: entry.Split, Epoch: 1, Key: "m", Child: 3}
 	for _, seed := range []Message{
 		{Kind: Raft, Range: 2, From: 1, To: 2, Raft: &pb.Message{Type: new(pb.MsgApp), Term: new(uint64(6)), Entries: []*pb.Entry{
 			raftlog.NewEntry(raftlog.EntryID{Index: 1, Term: 6}, false, split.Append(nil, entry.Stamp{})),
 			raftlog.NewEntry(raftlog.EntryID{Index: 2, Term: 6}, true, []byte{8, 1}),
 		}}},
-		{Kind: Vouch, Descriptor: keyspace.Founding(2, []keyspace.Member{{Node: 1}})},
+		{Kind: RecoveryResponse, Descriptor: keyspace.Initial(2, []keyspace.Member{{Node: 1}})},
 		{Kind: Checksum, Number: 7},
 	} {
 		f.Add(seed.Append(nil))

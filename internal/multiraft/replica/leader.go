@@ -31,7 +31,7 @@ type leadership struct {
 	// barrier is the last entry that reads must wait for: the first of this
 	// term, or a later one that changes the descriptor.
 	barrier uint64
-	reign   *Reign
+	reign   *ReadState
 	synced  uint64 // the last entry of this term that is on our own disk
 
 	tickAt  time.Duration // zero while asleep
@@ -106,12 +106,12 @@ func (r *Replica) follower(id keyspace.ReplicaID) *follower {
 	return nil
 }
 
-func (r *Replica) currentReign() *Reign {
+func (r *Replica) currentReign() *ReadState {
 	if r.applied.Index < r.barrier || !r.quorate {
 		return nil
 	}
 	if r.reign == nil {
-		r.reign = &Reign{Range: r.desc, Term: r.log.Term, Need: r.desc.Majority() - 1}
+		r.reign = &ReadState{Range: r.desc, Term: r.log.Term, Need: r.desc.Majority() - 1}
 		for _, f := range r.followers {
 			if !f.Learner {
 				r.reign.Voters = append(r.reign.Voters, f.Member)

@@ -17,23 +17,23 @@ type Kind uint8
 
 // Each kind lists the fields of Message that it uses.
 const (
-	Raft     Kind = iota + 1 // Raft; from a leader also its Boot, and Number, up to which followers may trim
-	Missing                  // the replica addressed has no state on its node
-	Removed                  // the recipient has been removed from the range
-	Ask                      // Number, to be echoed: will you vouch for me? End, which I have applied; Term, to move to first
-	Vouch                    // Number, Term, End, Descriptor, Trusted
-	Checksum                 // Number is the sum of the state at End
-	Diverged                 // the recipient's state differs from the majority's
+	Raft             Kind = iota + 1 // Raft; from a leader also its Boot, and Number, up to which followers may trim
+	Missing                          // the replica addressed has no state on its node
+	Removed                          // the recipient has been removed from the range
+	RecoveryRequest                  // Number, to be echoed: will you vouch for me? End, which I have applied; Term, to move to first
+	RecoveryResponse                 // Number, Term, End, Descriptor, Trusted
+	Checksum                         // Number is the sum of the state at End
+	Diverged                         // the recipient's state differs from the majority's
 )
 
 // Message goes from one replica of a range to another.
 type Message struct {
-	Kind     Kind
-	Node     keyspace.NodeID // at the other end; not encoded
-	Range    keyspace.RangeID
-	From, To keyspace.ReplicaID
-	Stamp    fence.Stamp // for the host to set, and to check
-	Eras     fence.Eras  // likewise, if the message TellsEras or ChangesMembers
+	Kind         Kind
+	Node         keyspace.NodeID // at the other end; not encoded
+	Range        keyspace.RangeID
+	From, To     keyspace.ReplicaID
+	Stamp        fence.Stamp        // for the host to set, and to check
+	Incarnations fence.Incarnations // likewise, if the message TellsIncarnations or ChangesMembers
 
 	Raft       *pb.Message
 	Number     uint64
@@ -54,11 +54,13 @@ func (m *Message) Reply(kind Kind) Message {
 // ExpectsReply reports whether m's sender is waiting to hear from its recipient.
 func (m *Message) ExpectsReply() bool {
 	t := m.Raft.GetType()
-	return m.Kind == Ask || t == pb.MsgApp || t == pb.MsgHeartbeat || t == pb.MsgPreVote || t == pb.MsgVote
+	return m.Kind == RecoveryRequest || t == pb.MsgApp || t == pb.MsgHeartbeat || t == pb.MsgPreVote || t == pb.MsgVote
 }
 
-// TellsEras reports whether m must say what its sender knows of the members' eras: see package fence.
-func (m *Message) TellsEras() bool { return m.Kind == Vouch || m.Raft.GetType() == pb.MsgVoteResp }
+// TellsIncarnations reports whether m must say what its sender knows of the members' eras: see package fence.
+func (m *Message) TellsIncarnations() bool {
+	return m.Kind == RecoveryResponse || m.Raft.GetType() == pb.MsgVoteResp
+}
 
 // ChangesMembers reports whether m carries a change of members, with which eras go too.
 func (m *Message) ChangesMembers() bool {
@@ -74,14 +76,14 @@ func (m *Message) Acknowledges(index uint64) bool {
 // with two allocations where protobuf takes a dozen.
 func (m *Message) Append(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(append(b, byte(m.Kind)), m.Range), m.From), m.To)
-	b = wire.Uint(m.Eras.Append(m.Stamp.Append(b)), m.Number)
+	b = wire.Uint(m.Incarnations.Append(m.Stamp.Append(b)), m.Number)
 	switch m.Kind {
 	case Raft:
 		return appendRaft(wire.Uint(b, m.Boot), m.Raft)
-	case Vouch:
+	case RecoveryResponse:
 		b = wire.Uint(wire.Uint(wire.Uint(b, m.Term), m.End.Index), m.End.Term)
 		return wire.Bool(m.Descriptor.Append(b), m.Trusted)
-	case Ask:
+	case RecoveryRequest:
 		return wire.Uint(wire.Uint(wire.Uint(b, m.Term), m.End.Index), m.End.Term)
 	case Checksum:
 		return wire.Uint(b, m.End.Index)
@@ -128,15 +130,15 @@ func Decode(from keyspace.NodeID, data []byte) (*Message, error) {
 	m.decoded = d
 	m.Kind, m.Range, m.Node = Kind(r.Byte()), keyspace.RangeID(r.Uint()), from
 	m.From, m.To = keyspace.ReplicaID(r.Uint()), keyspace.ReplicaID(r.Uint())
-	m.Stamp, m.Eras, m.Number = fence.ReadStamp(&r), fence.ReadEras(&r), r.Uint()
+	m.Stamp, m.Incarnations, m.Number = fence.ReadStamp(&r), fence.ReadIncarnations(&r), r.Uint()
 	switch m.Kind {
 	case Raft:
 		m.Boot = r.Uint()
 		d.readRaft(&r, len(data))
-	case Vouch:
+	case RecoveryResponse:
 		m.Term, m.End.Index, m.End.Term, m.Descriptor = r.Uint(), r.Uint(), r.Uint(), keyspace.ReadDescriptor(&r)
 		m.Trusted = r.Bool()
-	case Ask:
+	case RecoveryRequest:
 		m.Term, m.End.Index, m.End.Term = r.Uint(), r.Uint(), r.Uint()
 	case Checksum:
 		m.End.Index = r.Uint()

@@ -82,7 +82,7 @@ func (r *Replica) serve() {
 	case len(r.writes)+len(r.reads) == 0:
 	case r.leadership == nil:
 		if r.leader != 0 || r.inquiry != nil || r.now > r.leaderlessAt+electionPending {
-			r.host.Refuse(r.takeQueued(), command.Elsewhere)
+			r.host.Refuse(r.takeQueued(), command.Redirect)
 		}
 	case !r.quorate:
 		r.host.Refuse(r.takeQueued(), command.Unavailable)
@@ -118,7 +118,7 @@ func (r *Replica) room() (full, exhausted bool) {
 			roomy++
 		}
 	}
-	return roomy < r.desc.Majority() || own.Exhausted, own.Exhausted
+	return roomy < r.desc.Majority() || own.ReserveExhausted, own.ReserveExhausted
 }
 
 // refuseForSpace turns away the queued writes that no majority has room for. Whether
@@ -144,7 +144,7 @@ func (r *Replica) refuseForSpace() {
 // dropForsaken refuses the oldest writes, if their callers have given up. Once proposed, they could not be.
 func (r *Replica) dropForsaken() {
 	n := 0
-	for n < len(r.writes) && r.writes[n].Forsaken(r.Clock) {
+	for n < len(r.writes) && r.writes[n].PastDeadline(r.Clock) {
 		n++
 	}
 	if n > 0 {
@@ -196,8 +196,8 @@ func (r *Replica) proposed() raftlog.EntryID {
 	return id
 }
 
-// Order proposes an order, and calls done when it has been applied. It returns the order's index, or zero.
-func (r *Replica) Order(o entry.Order, done func(error)) uint64 {
+// ProposeAdmin proposes an order, and calls done when it has been applied. It returns the order's index, or zero.
+func (r *Replica) ProposeAdmin(o entry.AdminCommand, done func(error)) uint64 {
 	r.drain()
 	if err := r.proposeOrder(&o); err != nil {
 		done(err)
@@ -213,7 +213,7 @@ func (r *Replica) Order(o entry.Order, done func(error)) uint64 {
 	return id.Index
 }
 
-func (r *Replica) proposeOrder(o *entry.Order) error {
+func (r *Replica) proposeOrder(o *entry.AdminCommand) error {
 	switch {
 	case r.leadership == nil || !r.quorate:
 		return ErrNotLeader
@@ -246,7 +246,7 @@ func (r *Replica) takeCommitted() (ours []Proposal) {
 			ours = append(ours, p)
 			r.sample(p.EntryID, observe.Replicate, r.now-p.proposed)
 		} else {
-			r.host.Refuse(p.Calls, command.Elsewhere)
+			r.host.Refuse(p.Calls, command.Redirect)
 		}
 	}
 	r.proposals = slices.Delete(r.proposals, 0, n)

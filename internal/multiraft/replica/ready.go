@@ -39,7 +39,7 @@ type Work struct {
 	Proposals []Proposal     // the entries that were proposed here, in order
 	Weight    int64          // of Entries
 	Leading   bool
-	Doubt     raftlog.Doubt // a split's child inherits it
+	Recovery  raftlog.Recovery // a split's child inherits it
 	Committed time.Duration
 
 	// The apply worker fills in the rest.
@@ -185,7 +185,7 @@ func (r *Replica) handOver() {
 }
 
 func (r *Replica) newWork(entries []*pb.Entry) *Work {
-	w := &Work{Replica: r, Entries: entries, Leading: r.leadership != nil, Doubt: r.log.Doubt, Committed: r.now}
+	w := &Work{Replica: r, Entries: entries, Leading: r.leadership != nil, Recovery: r.log.Recovery, Committed: r.now}
 	if raftlog.NeedFetch(entries) {
 		w.Fetch = r.log.Fetch(entries)
 		r.event(observe.LogFetched)
@@ -217,9 +217,9 @@ func (r *Replica) Retire(child keyspace.RangeID) {
 	r.applyUpTo(min(r.log.Commit, r.structural))
 }
 
-// Concede stops the replica, and has every entry in its log applied, committed
+// ForceCommit stops the replica, and has every entry in its log applied, committed
 // or not. It is for an operator who has given up on the range's majority.
-func (r *Replica) Concede() {
+func (r *Replica) ForceCommit() {
 	r.drain()
 	r.Stop()
 	r.log.Commit = r.log.Last().Index

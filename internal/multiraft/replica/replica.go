@@ -37,16 +37,16 @@ import (
 // Host is a replica's world. None of its methods may block or call back into the replica.
 type Host interface {
 	Neighbour(keyspace.NodeID) liveness.Neighbour
-	// LatestEra is the latest that a node is known to have been in.
-	LatestEra(keyspace.NodeID) keyspace.Era
+	// LatestIncarnation is the latest that a node is known to have been in.
+	LatestIncarnation(keyspace.NodeID) keyspace.Incarnation
 	// Health is this node's.
 	Health() health.State
-	// Crowded reports whether the node has too many entries in memory.
-	Crowded() bool
+	// EntryCacheFull reports whether the node has too many entries in memory.
+	EntryCacheFull() bool
 
 	// Publish tells other goroutines the replica's standing. It is called before
 	// any message that depends on a change has left. Term zero confirms nobody.
-	Publish(term uint64, leader keyspace.NodeID, reign *Reign)
+	Publish(term uint64, leader keyspace.NodeID, reign *ReadState)
 	// Send keeps nothing of the message.
 	Send(Message)
 	// CatchUp sends an append whose entries must first be fetched, and calls CaughtUp.
@@ -78,11 +78,11 @@ type Settings struct {
 	CrossCheck  bool          // see crosscheck.go
 }
 
-// Reign describes a leader that may serve reads: it has applied an entry of its
+// ReadState describes a leader that may serve reads: it has applied an entry of its
 // own term, and has no split or change of members under way. Every write that
 // has been answered is then in its applied state, unless it has been deposed,
 // and Need of its Voters can tell it that it has not. A Reign never changes.
-type Reign struct {
+type ReadState struct {
 	Range  *keyspace.Descriptor
 	Term   uint64
 	Voters []keyspace.Member // the others
@@ -137,7 +137,7 @@ type Replica struct {
 type standing struct {
 	term   uint64
 	leader keyspace.ReplicaID
-	reign  *Reign
+	reign  *ReadState
 }
 
 // Start is the state from which a replica begins.
@@ -170,7 +170,7 @@ func New(settings *Settings, host Host, s Start) *Replica {
 	if s.After != nil && s.After.vouched != nil {
 		r.vouched = s.After.vouched // a snapshot forgets nothing
 		r.dispelDoubt()
-	} else if r.log.Doubt != raftlog.Trusted {
+	} else if r.log.Recovery != raftlog.Normal {
 		r.inquire()
 	}
 	return r
@@ -206,10 +206,10 @@ func (r *Replica) Step(m *Message) {
 		r.stepRaft(m)
 	case Missing:
 		r.missed(m.From)
-	case Ask:
+	case RecoveryRequest:
 		r.learnCommit(m)
 		r.testify(m)
-	case Vouch:
+	case RecoveryResponse:
 		r.hear(m)
 	}
 }
@@ -311,7 +311,7 @@ func (r *Replica) Eager() bool {
 	if r.dozing() {
 		return r.overdue()
 	}
-	if r.log.Commit > r.handed || r.log.Doubt != raftlog.Trusted || len(r.orders) > 0 {
+	if r.log.Commit > r.handed || r.log.Recovery != raftlog.Normal || len(r.orders) > 0 {
 		return true
 	}
 	if r.leadership != nil {
@@ -333,7 +333,7 @@ func (r *Replica) Settled() uint64 {
 func (r *Replica) Stop() {
 	r.host.Publish(r.published.term, 0, nil)
 	r.abandon(0)
-	r.host.Refuse(r.takeQueued(), command.Elsewhere)
+	r.host.Refuse(r.takeQueued(), command.Redirect)
 }
 
 // Range returns the range's descriptor as of the applied index.

@@ -20,9 +20,9 @@ type Status struct {
 	LastTerm                                     uint64
 
 	// Waiting lists the nodes that must still vouch for a replica whose disk may be old.
-	Waiting   []keyspace.NodeID
-	Doubted   bool       // it is waiting, or has not yet caught up since
-	Followers []Follower // on a leader
+	Waiting    []keyspace.NodeID
+	Recovering bool       // it is waiting, or has not yet caught up since
+	Followers  []Follower // on a leader
 }
 
 // Follower is a leader's view of another member.
@@ -40,7 +40,7 @@ func (r *Replica) Status() Status {
 	s := Status{
 		Range: r.desc, Replica: r.self, Term: r.log.Term, Leader: r.nodeOf(r.leader),
 		Truncated: r.log.Base().Index, Durable: r.durable, Applied: r.applied.Index, Committed: r.log.Commit,
-		Last: r.log.Last().Index, LastTerm: r.log.Last().Term, Doubted: r.log.Doubt != raftlog.Trusted,
+		Last: r.log.Last().Index, LastTerm: r.log.Last().Term, Recovering: r.log.Recovery != raftlog.Normal,
 	}
 	if r.inquiry != nil {
 		for _, m := range r.unheard() {

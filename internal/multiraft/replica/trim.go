@@ -28,7 +28,7 @@ func (r *Replica) tidyLog() {
 			}
 		}
 	}
-	if r.host.Crowded() {
+	if r.host.EntryCacheFull() {
 		keep = r.log.Commit
 	}
 	r.log.Evict(keep)

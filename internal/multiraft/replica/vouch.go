@@ -97,7 +97,7 @@ func (r *Replica) pursueInquiry() {
 	// With no witness, nothing can restore what is known to be lost. That is for an operator to accept.
 	// Nor can learners, if we were a majority by ourselves.
 	self, _ := q.members.Member(r.self)
-	hopeless := r.log.Doubt == raftlog.Forgetful && (len(q.answered) == 0 || q.members.Voters() == 1 && !self.Learner)
+	hopeless := r.log.Recovery == raftlog.Amnesiac && (len(q.answered) == 0 || q.members.Voters() == 1 && !self.Learner)
 	if q.beyond == 0 && r.now >= q.patientUntil && r.majorityTestified() {
 		q.beyond, q.askAt = q.term+1, r.now
 	}
@@ -156,7 +156,7 @@ func (r *Replica) askAround(number uint64) {
 	}
 	for _, m := range members {
 		if m.Replica != r.self {
-			r.host.Send(Message{Kind: Ask, Range: r.desc.ID, From: r.self, To: m.Replica, Node: m.Node, Number: number, Term: term, End: r.applied})
+			r.host.Send(Message{Kind: RecoveryRequest, Range: r.desc.ID, From: r.self, To: m.Replica, Node: m.Node, Number: number, Term: term, End: r.applied})
 		}
 	}
 }
@@ -167,8 +167,8 @@ func (r *Replica) testify(ask *Message) {
 	if ask.Term > r.log.Term && r.inquiry == nil {
 		r.moveToTerm(ask.Term)
 	}
-	if ask.Number != 0 && (r.inquiry == nil || r.log.Doubt != raftlog.Forgetful) {
-		answer := ask.Reply(Vouch)
+	if ask.Number != 0 && (r.inquiry == nil || r.log.Recovery != raftlog.Amnesiac) {
+		answer := ask.Reply(RecoveryResponse)
 		answer.Number = ask.Number
 		r.answers = append(r.answers, answer)
 	}
@@ -190,7 +190,7 @@ func (r *Replica) sendTestimony() {
 	}
 	for i := range r.answers {
 		m := &r.answers[i]
-		m.Term, m.End, m.Descriptor, m.Trusted = r.log.Term, end, r.desc, r.log.Doubt == raftlog.Trusted
+		m.Term, m.End, m.Descriptor, m.Trusted = r.log.Term, end, r.desc, r.log.Recovery == raftlog.Normal
 	}
 	// A record advances the machine's mark, so no copy of the folder that predates the asker's era looks current.
 	r.log.Append(nil, &Write{Replica: r, Messages: r.answers})
@@ -242,7 +242,7 @@ func (r *Replica) StopWaiting() {
 	case r.inquiry != nil:
 		r.moveToTerm(r.inquiry.term + 1)
 		r.vouched, r.inquiry = r.inquiry.conclude(), nil
-		r.event(observe.ReplicaVouched)
+		r.event(observe.ReplicaRecovered)
 	case r.stranded():
 		r.vouched.end = r.log.Last()
 	default:
@@ -256,7 +256,7 @@ func (r *Replica) StopWaiting() {
 // Whatever we may have forgotten was committed before that entry, or never will be.
 func (r *Replica) dispelDoubt() {
 	if r.vouched != nil && r.applied.Term > r.vouched.term {
-		r.vouched, r.log.Doubt = nil, raftlog.Trusted
+		r.vouched, r.log.Recovery = nil, raftlog.Normal
 		r.drain()
 		r.log.Append(nil, raftlog.WaiterFunc(func() {}))
 	}

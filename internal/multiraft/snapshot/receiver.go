@@ -14,7 +14,7 @@ import (
 
 type receiver struct {
 	cfg    Config
-	line   *sched.Line
+	line   *sched.Queue
 	active map[uint64]*incoming
 	count  *atomic.Int32 // of the transfers that are active, here and in the node's other receivers
 }
@@ -85,7 +85,7 @@ func (r *receiver) take(in *incoming, body *wire.Reader) {
 	last := body.Bool()
 	if in.wanted == 0 {
 		meta := statedb.ReadMeta(body)
-		eras := fence.ReadEras(body)
+		eras := fence.ReadIncarnations(body)
 		if body.Err() != nil || !in.fits(meta.Range) {
 			r.finish(in, Failed)
 			return

@@ -22,7 +22,7 @@ type Transfer struct {
 
 type sender struct {
 	cfg    Config
-	line   *sched.Line
+	line   *sched.Queue
 	pacer  sched.Pacer
 	queue  []Transfer
 	active map[uint64]*outgoing

@@ -79,13 +79,13 @@ type Service struct {
 func New(cfg Config) *Service {
 	s := &Service{
 		sender: sender{
-			cfg: cfg, line: sched.NewLine(cfg.Runtime.Pool("snapshots-out", 1)),
+			cfg: cfg, line: sched.NewQueue(cfg.Runtime.Pool("snapshots-out", 1)),
 			pacer: sched.Pacer{BytesPerSec: cfg.BytesPerSec}, active: map[uint64]*outgoing{},
 		},
 	}
 	pool := cfg.Runtime.Pool("snapshots-in", len(s.receivers))
 	for i := range s.receivers {
-		s.receivers[i] = receiver{cfg: cfg, line: sched.NewLine(pool), active: map[uint64]*incoming{}, count: &s.receiving}
+		s.receivers[i] = receiver{cfg: cfg, line: sched.NewQueue(pool), active: map[uint64]*incoming{}, count: &s.receiving}
 	}
 	cfg.Mux.Handle(peer.Snapshot, s.receive)
 	return s

@@ -76,7 +76,7 @@ func TestOnlyANodePassesForANode(t *testing.T) {
 		Nobody: {client(t, authority), client(t, forgedDir)},
 	} {
 		for _, c := range config {
-			if got, err := shake(t, c, node.Door()); got != want || err != nil {
+			if got, err := shake(t, c, node.API()); got != want || err != nil {
 				t.Errorf("at a door, %q was taken for %q: %v", want, got, err)
 			}
 			if _, err := shake(t, c, node.Peer()); (err == nil) != (want == Node) {
@@ -98,7 +98,7 @@ func TestOnlyANodePassesForANode(t *testing.T) {
 func TestReload(t *testing.T) {
 	first, second := newAuthority(t), newAuthority(t)
 	node := newNode(t, first)
-	door := node.Door()
+	door := node.API()
 	if changed, err := node.Reload(); changed || err != nil {
 		t.Errorf("with nothing new: %v, %v", changed, err)
 	}

@@ -88,9 +88,9 @@ func (r *Ring) Peer() *tls.Config {
 	return c
 }
 
-// Door returns the settings for a port that clients use, with or without a
+// API returns the settings for a port that clients use, with or without a
 // certificate of their own. They follow reloads.
-func (r *Ring) Door() *tls.Config {
+func (r *Ring) API() *tls.Config {
 	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		c := r.config()
 		c.MinVersion, c.ClientAuth = tls.VersionTLS12, tls.VerifyClientCertIfGiven

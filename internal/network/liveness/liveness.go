@@ -131,7 +131,7 @@ func New(cfg Config) *Tracker {
 	t.detector = detector{Tuning: cfg.Tuning, self: vitals{next: 1}}
 	t.health.Store(new(health.State))
 	t.publish()
-	cfg.Mux.Handle(peer.Beat, t.receive)
+	cfg.Mux.Handle(peer.Heartbeat, t.receive)
 	cfg.Mux.OnReset(t.reset)
 	return t
 }
@@ -245,7 +245,7 @@ func review(links []*link, now time.Duration, paused bool) (died []keyspace.Node
 func (t *Tracker) send(l *link, b beat) {
 	b.eras, b.boot, b.cluster = t.cfg.Fence.Stamp(l.node), t.boot, t.cfg.Clock.Now()
 	b.echoBoot, b.echo, b.watching = l.Boot, l.theirStamp, b.stamp <= l.wantedUntil
-	t.cfg.Network.Send(l.node, peer.Beat, b.append(make([]byte, 0, 128)))
+	t.cfg.Network.Send(l.node, peer.Heartbeat, b.append(make([]byte, 0, 128)))
 }
 
 func (t *Tracker) receive(from keyspace.NodeID, message []byte) error {

@@ -21,7 +21,7 @@ const (
 
 // Node is the Beat of a node, whose period follows its traffic.
 type Node struct {
-	Beat
+	Ticker
 	busyRate float64
 
 	clients, commands atomic.Int64
@@ -31,7 +31,7 @@ type Node struct {
 // NewNode returns the Beat of a node that works in rounds from so many commands a second on.
 // Twice as many make the period twice as long.
 func NewNode(rt sched.Runtime, clock *clustertime.Clock, busyRate int) *Node {
-	return &Node{Beat: Beat{rt: rt, clock: clock, lags: true}, busyRate: float64(busyRate)}
+	return &Node{Ticker: Ticker{rt: rt, clock: clock, lags: true}, busyRate: float64(busyRate)}
 }
 
 // Enter counts a client that keeps to the period, until Leave.

@@ -26,8 +26,8 @@ const (
 	reviewPeriod = 200 * time.Millisecond
 )
 
-// Beat wakes those who wait for it, all together, once in each period. Any goroutine may use it.
-type Beat struct {
+// Ticker wakes those who wait for it, all together, once in each period. Any goroutine may use it.
+type Ticker struct {
 	rt     sched.Runtime
 	clock  *clustertime.Clock
 	lags   bool
@@ -39,10 +39,10 @@ type Beat struct {
 }
 
 // Period is the time between two beats, or zero.
-func (b *Beat) Period() time.Duration { return time.Duration(b.period.Load()) }
+func (b *Ticker) Period() time.Duration { return time.Duration(b.period.Load()) }
 
 // Next wakes w at the next beat, which is now if the period is zero.
-func (b *Beat) Next(w sched.Waker) {
+func (b *Ticker) Next(w sched.Waker) {
 	period := b.Period()
 	if period == 0 {
 		w.Wake()
@@ -61,7 +61,7 @@ func (b *Beat) Next(w sched.Waker) {
 	b.rt.After(period-since%period, b.strike)
 }
 
-func (b *Beat) strike() {
+func (b *Ticker) strike() {
 	b.mu.Lock()
 	waiting := b.waiting
 	b.waiting, b.spare = b.spare, nil
@@ -77,13 +77,13 @@ func (b *Beat) strike() {
 
 // Client is the Beat of a process that writes to nodes.
 type Client struct {
-	Beat
+	Ticker
 	heardAt atomic.Int64 // of the present period
 }
 
 // NewClient returns a Client that holds nothing back until it is told to.
 func NewClient(rt sched.Runtime, clock *clustertime.Clock) *Client {
-	return &Client{Beat: Beat{rt: rt, clock: clock}}
+	return &Client{Ticker: Ticker{rt: rt, clock: clock}}
 }
 
 // Hear takes a node's period. The client keeps to the longest that it has heard of lately.

@@ -31,7 +31,7 @@ func (b bench) offer(n *Node, rate int) time.Duration {
 }
 
 // next returns the cluster time at which a beat wakes one who asks now.
-func (b bench) next(beat *Beat) (at time.Duration) {
+func (b bench) next(beat *Ticker) (at time.Duration) {
 	beat.Next(sched.Func(func() { at = b.clock.Now() }))
 	b.Run(2 * LongestPeriod)
 	return at
@@ -70,15 +70,15 @@ func TestThePeriodFollowsTheRateAndTheClients(t *testing.T) {
 func TestANodesRoundFollowsItsClientsWriting(t *testing.T) {
 	b := newBench()
 	n, c := NewNode(b.rt, b.clock, 1), NewClient(b.rt, b.clock)
-	if now := b.clock.Now(); b.next(&n.Beat) != now {
+	if now := b.clock.Now(); b.next(&n.Ticker) != now {
 		t.Error("a quiet node kept a command waiting")
 	}
 	c.Hear(b.offer(n, 1000), b.rt.Now())
 	for range 20 {
 		b.Run(b.Between(0, LongestPeriod))
 		asked := b.clock.Now()
-		wrote := b.next(&c.Beat)
-		if round := b.next(&n.Beat); phase(wrote) != 0 || wrote-asked > LongestPeriod || phase(round) != LongestPeriod/lagShare {
+		wrote := b.next(&c.Ticker)
+		if round := b.next(&n.Ticker); phase(wrote) != 0 || wrote-asked > LongestPeriod || phase(round) != LongestPeriod/lagShare {
 			t.Fatalf("a command of %v was written at %v, and a round began at %v", asked, wrote, round)
 		}
 	}

@@ -19,7 +19,7 @@ type Topic uint8
 
 // The topics.
 const (
-	Beat      Topic = iota + 1 // node liveness
+	Heartbeat Topic = iota + 1 // node liveness
 	Replica                    // between the replicas of one range
 	Confirm                    // a leader checks, for its reads, that it still leads
 	Snapshot                   // a range's state, in chunks

@@ -449,7 +449,7 @@ func TestFloodDoesNotShutOutPeers(t *testing.T) {
 
 func FuzzFrames(f *testing.F) {
 	var b batch
-	b.add(peer.Beat, []byte("one"))
+	b.add(peer.Heartbeat, []byte("one"))
 	b.add(peer.Reply, nil)
 	f.Add(b.seal())
 	f.Add(appendFrame([]byte(magic), hello{format: format, from: 3, address: "a:1"}.append(nil)))

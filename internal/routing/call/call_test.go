@@ -34,9 +34,9 @@ func newPair(t testing.TB) *pair {
 	rt, nobody := p.Spawn(0), sched.Func(func() {})
 	clock := clustertime.NewClock(rt)
 	beat := pace.NewNode(rt, clock, pace.DefaultBusyRate)
-	p.client = call.NewClient(call.ClientConfig{Runtime: rt, Clock: clock, Beat: &beat.Beat, Wake: nobody})
+	p.client = call.NewClient(call.ClientConfig{Runtime: rt, Clock: clock, Rounds: &beat.Ticker, Wake: nobody})
 	p.server = call.NewServer(call.ServerConfig{
-		Runtime: rt, Desk: clustertime.Desk{Clock: clock, Window: time.Hour}, Beat: beat, Host: p, Wake: nobody,
+		Runtime: rt, Timestamps: clustertime.Receiver{Clock: clock, Window: time.Hour}, Rounds: beat, Host: p, Wake: nobody,
 		Locate: func(*command.Request) *keyspace.Descriptor { return nil }, Pool: p.pool, PoolBytes: 4 * command.MaxValueBytes,
 	})
 	return p
@@ -271,7 +271,7 @@ func FuzzSettle(f *testing.F) {
 		case 2:
 			echo(c)
 		default:
-			c.Status, c.Range = command.Elsewhere, keyspace.Founding(2, []keyspace.Member{{Node: 1}})
+			c.Status, c.Range = command.Redirect, keyspace.Initial(2, []keyspace.Member{{Node: 1}})
 		}
 	})[0])
 	f.Fuzz(func(t *testing.T, message []byte) {

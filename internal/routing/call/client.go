@@ -19,7 +19,7 @@ const maxUnsentBytes = 64 << 20
 type ClientConfig struct {
 	Runtime sched.Runtime
 	Clock   *clustertime.Clock // which dated the calls
-	Beat    *pace.Beat
+	Rounds  *pace.Ticker
 	Wake    sched.Waker // must lead to a Flush
 }
 
@@ -29,7 +29,7 @@ type Client struct {
 	cfg ClientConfig
 
 	mu      sync.Mutex
-	bearing clustertime.Bearing
+	bearing clustertime.Offset
 	// open has the calls in the order of their tags, and nil for those that have been taken out. Whoever takes one must finish it.
 	open        []*command.Call
 	first       uint64 // the tag of open[0]
@@ -70,7 +70,7 @@ func (c *Client) Submit(calls []*command.Call) {
 	if before+bytes >= fullBytes {
 		c.cfg.Wake.Wake()
 	} else if before == 0 {
-		c.cfg.Beat.Next(c.cfg.Wake)
+		c.cfg.Rounds.Next(c.cfg.Wake)
 	}
 }
 
@@ -112,7 +112,7 @@ func (c *Client) encode(b []byte) []byte {
 	for ; n < len(calls) && bytes < fullBytes; n++ {
 		bytes += calls[n].Size()
 	}
-	line := c.bearing.Line(c.cfg.Clock, c.cfg.Runtime)
+	line := c.bearing.Header(c.cfg.Clock, c.cfg.Runtime)
 	line.Deadline = lastDeadline(calls[:n])
 	b = appendLine(b, line)
 	for _, call := range calls[:n] {

@@ -13,8 +13,8 @@ import (
 // and waits here until the node has as much. Other calls go past it.
 
 const (
-	// FreeRoomBytes is the room up to which a reply is not much larger than its call, and is counted with that.
-	FreeRoomBytes = 1 << 10
+	// FreeReplyBytes is the room up to which a reply is not much larger than its call, and is counted with that.
+	FreeReplyBytes = 1 << 10
 	// maxWait is how long a call waits for memory. Soon after that its router would send another copy.
 	maxWait = router.AttemptLimit * 2 / 3
 )
@@ -69,7 +69,7 @@ func (s *Server) holdBack(c *command.Call) {
 	w := &s.waiting
 	refused := s.closed || s.cfg.MaxWaitingBytes > 0 && w.bytes > s.cfg.MaxWaitingBytes
 	if !refused {
-		w.calls = append(w.calls, &large{server: s, call: c, room: c.Room(), arrived: s.cfg.Runtime.Now()})
+		w.calls = append(w.calls, &large{server: s, call: c, room: c.MaxReplyBytes(), arrived: s.cfg.Runtime.Now()})
 		w.bytes += waitingWeight(c)
 	}
 	s.mu.Unlock()

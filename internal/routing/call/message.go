@@ -28,11 +28,11 @@ const (
 
 // Requests is a Client's message. One without entries is a ping.
 type Requests struct {
-	Line    clustertime.Line
+	Header  clustertime.Header
 	Entries []byte
 }
 
-func appendLine(b []byte, line clustertime.Line) []byte {
+func appendLine(b []byte, line clustertime.Header) []byte {
 	b = wire.Int(wire.Int(wire.Fixed(b, line.Boot), line.Sent), line.Least)
 	return wire.Int(wire.Int(b, line.Heard), line.Deadline)
 }
@@ -40,8 +40,8 @@ func appendLine(b []byte, line clustertime.Line) []byte {
 // ReadRequests decodes a message's header.
 func ReadRequests(message []byte) (m Requests, _ error) {
 	r := wire.Read(message)
-	m.Line.Boot, m.Line.Sent, m.Line.Least = r.Fixed(), time.Duration(r.Int()), time.Duration(r.Int())
-	m.Line.Heard, m.Line.Deadline = time.Duration(r.Int()), time.Duration(r.Int())
+	m.Header.Boot, m.Header.Sent, m.Header.Least = r.Fixed(), time.Duration(r.Int()), time.Duration(r.Int())
+	m.Header.Heard, m.Header.Deadline = time.Duration(r.Int()), time.Duration(r.Int())
 	m.Entries = r.Rest()
 	return m, r.Err()
 }

@@ -21,10 +21,10 @@ const (
 
 // ServerConfig is what a Server needs.
 type ServerConfig struct {
-	Runtime sched.Runtime
-	Desk    clustertime.Desk
-	Beat    *pace.Node
-	Host    command.Submitter
+	Runtime    sched.Runtime
+	Timestamps clustertime.Receiver
+	Rounds     *pace.Node
+	Host       command.Submitter
 	// Locate completes redirects for ranges of which Host knows nothing. It is router.Router's.
 	Locate func(*command.Request) *keyspace.Descriptor
 	// Permit, if set, lets a request in with command.Done, and keeps it out with any other status.
@@ -95,7 +95,7 @@ func recycle(c *command.Call) {
 
 func weight(c *command.Call) int {
 	bytes := callBytes + commandBytes*len(c.Commands) + len(c.Key)
-	if room := c.Room(); room <= FreeRoomBytes {
+	if room := c.MaxReplyBytes(); room <= FreeReplyBytes {
 		bytes += room
 	}
 	return bytes
@@ -127,8 +127,8 @@ func (s *Server) Serve(m *Requests, maxBytes int) error {
 		s.cfg.Wake.Wake()
 		return nil
 	}
-	s.cfg.Beat.Count(len(calls))
-	s.submit(s.cfg.Desk.Receive(m.Line, calls))
+	s.cfg.Rounds.Count(len(calls))
+	s.submit(s.cfg.Timestamps.Receive(m.Header, calls))
 	return nil
 }
 
@@ -141,7 +141,7 @@ func (s *Server) submit(calls []*command.Call) {
 		switch {
 		case c.Status != command.Done:
 			c.Finish(c.Status)
-		case c.Room() > FreeRoomBytes:
+		case c.MaxReplyBytes() > FreeReplyBytes:
 			s.holdBack(c)
 			held = true
 		default:
@@ -161,7 +161,7 @@ func (s *Server) Answer(c *command.Call) { s.answer(c, nil) }
 
 func (s *Server) answer(c *command.Call, l *large) {
 	defer recycle(c)
-	if c.Status == command.Elsewhere && c.Range == nil {
+	if c.Status == command.Redirect && c.Range == nil {
 		c.Range = s.cfg.Locate(&c.Request)
 	}
 	s.mu.Lock()
@@ -183,7 +183,7 @@ func (s *Server) answer(c *command.Call, l *large) {
 	if due {
 		s.cfg.Wake.Wake()
 	} else if before == 0 {
-		s.cfg.Beat.Next(s.cfg.Wake)
+		s.cfg.Rounds.Next(s.cfg.Wake)
 	}
 }
 
@@ -222,7 +222,7 @@ func (s *Server) Flush(send func(message []byte)) Receipt {
 
 	sent := s.sending
 	for _, message := range sent.messages {
-		Replies{Boot: s.cfg.Desk.Boot, Clock: s.cfg.Desk.Clock.Now(), Period: s.cfg.Beat.Period()}.putHeader(message)
+		Replies{Boot: s.cfg.Timestamps.Boot, Clock: s.cfg.Timestamps.Clock.Now(), Period: s.cfg.Rounds.Period()}.putHeader(message)
 		send(message)
 	}
 	s.sending = batch{}

@@ -26,15 +26,15 @@ const maxWaitingBytes = 1 << 20
 
 // Config is what Links need.
 type Config struct {
-	Self    keyspace.NodeID
-	Runtime sched.Runtime
-	Workers sched.Pool // the node's main pool
-	Beat    *pace.Node
-	Desk    clustertime.Desk
-	Network peer.Network
-	Mux     *peer.Mux
-	Host    command.Submitter // serves the ranges led here
-	Budget  *budget.Budget    // nil means that of an ample node
+	Self       keyspace.NodeID
+	Runtime    sched.Runtime
+	Workers    sched.Pool // the node's main pool
+	Rounds     *pace.Node
+	Timestamps clustertime.Receiver
+	Network    peer.Network
+	Mux        *peer.Mux
+	Host       command.Submitter // serves the ranges led here
+	Budget     *budget.Budget    // nil means that of an ample node
 	// Locate is router.Router's; see call.ServerConfig.
 	Locate func(*command.Request) *keyspace.Descriptor
 }
@@ -65,7 +65,7 @@ func New(cfg Config) *Links {
 
 // Send implements router.Links.
 func (l *Links) Send(node keyspace.NodeID, calls []*command.Call) {
-	l.cfg.Beat.Count(len(calls))
+	l.cfg.Rounds.Count(len(calls))
 	if node == l.cfg.Self {
 		l.cfg.Host.Submit(calls)
 	} else {
@@ -83,9 +83,9 @@ func (l *Links) link(node keyspace.NodeID) *link {
 
 func newLink(cfg *Config, node keyspace.NodeID) *link {
 	k, pool := &link{cfg: cfg, node: node}, &cfg.Budget.Peers
-	k.client = call.NewClient(call.ClientConfig{Runtime: cfg.Runtime, Clock: cfg.Desk.Clock, Beat: new(pace.Beat), Wake: sched.NewSerial(cfg.Workers, k.ask)})
+	k.client = call.NewClient(call.ClientConfig{Runtime: cfg.Runtime, Clock: cfg.Timestamps.Clock, Rounds: new(pace.Ticker), Wake: sched.NewSerial(cfg.Workers, k.ask)})
 	k.server = call.NewServer(call.ServerConfig{
-		Runtime: cfg.Runtime, Desk: cfg.Desk, Beat: cfg.Beat, Host: cfg.Host, Locate: cfg.Locate,
+		Runtime: cfg.Runtime, Timestamps: cfg.Timestamps, Rounds: cfg.Rounds, Host: cfg.Host, Locate: cfg.Locate,
 		// A node at the end of a slow link leaves half of the pool for the rest.
 		Pool: pool, PoolBytes: pool.Limit() / 2, MaxWaitingBytes: maxWaitingBytes, Wake: sched.NewSerial(cfg.Workers, k.reply),
 	})
@@ -101,7 +101,7 @@ func (k *link) serve(message []byte) error {
 	if err != nil {
 		return err
 	}
-	k.cfg.Desk.Clock.Observe(m.Line.Sent)
+	k.cfg.Timestamps.Clock.Observe(m.Header.Sent)
 	return k.server.Serve(&m, len(m.Entries))
 }
 
@@ -120,7 +120,7 @@ func (k *link) settle(message []byte) error {
 	if err != nil {
 		return err
 	}
-	k.cfg.Desk.Clock.Observe(m.Clock)
+	k.cfg.Timestamps.Clock.Observe(m.Clock)
 	calls, err := k.client.Settle(m, make([]*command.Call, 0, 128))
 	for _, c := range calls {
 		unpin(c.Results, len(message))
@@ -134,7 +134,7 @@ func (k *link) settle(message []byte) error {
 func unpin(results []command.Result, messageBytes int) {
 	for i := range results {
 		res := &results[i]
-		if size := res.Size(); size == 0 || messageBytes <= size+size/4+budget.LeastRoomBytes {
+		if size := res.Size(); size == 0 || messageBytes <= size+size/4+budget.MinReplyBytes {
 			continue
 		}
 		res.Value = strings.Clone(res.Value)

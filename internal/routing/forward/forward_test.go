@@ -37,14 +37,14 @@ type message struct {
 	body  []byte
 }
 
-var known = keyspace.Founding(2, []keyspace.Member{{Node: 3}})
+var known = keyspace.Initial(2, []keyspace.Member{{Node: 3}})
 
 func newNode(id keyspace.NodeID) *node {
 	n := &node{id: id}
 	n.clock = clustertime.NewClock(n)
 	n.Links = forward.New(forward.Config{
-		Self: id, Runtime: n, Workers: n, Beat: pace.NewNode(n, n.clock, pace.DefaultBusyRate),
-		Desk: clustertime.Desk{Boot: n.Random() | 1, Clock: n.clock, Window: time.Minute}, Network: network{n}, Mux: &n.mux, Host: host{n},
+		Self: id, Runtime: n, Workers: n, Rounds: pace.NewNode(n, n.clock, pace.DefaultBusyRate),
+		Timestamps: clustertime.Receiver{Boot: n.Random() | 1, Clock: n.clock, Window: time.Minute}, Network: network{n}, Mux: &n.mux, Host: host{n},
 		Locate: func(*command.Request) *keyspace.Descriptor { return known },
 	})
 	return n
@@ -204,7 +204,7 @@ func TestABareRedirectIsCompleted(t *testing.T) {
 	c.Key, c.Commands = "k", []command.Command{{Op: command.Get}}
 	a.Send(2, []*command.Call{c})
 	a.deliver(t, b)
-	b.hosted[0].Finish(command.Elsewhere)
+	b.hosted[0].Finish(command.Redirect)
 	b.deliver(t, a)
 	if c.Range == nil || c.Range.String() != known.String() {
 		t.Fatalf("the redirect names %v", c.Range)
@@ -224,13 +224,13 @@ func TestLargeRepliesToAPeerWaitForMemory(t *testing.T) {
 	for i := range gets + 1 {
 		get := command.Command{Op: command.Get, M: command.MaxValueBytes}
 		if i == gets {
-			get.M = budget.LeastRoomBytes
+			get.M = budget.MinReplyBytes
 		}
 		calls = append(calls, &command.Call{Request: command.Request{Key: "k", Commands: []command.Command{get}}, Caller: count})
 	}
 	a.Send(2, calls)
 	a.deliver(t, b)
-	if b.hosted[0].Room() != budget.LeastRoomBytes {
+	if b.hosted[0].MaxReplyBytes() != budget.MinReplyBytes {
 		t.Error("a small read waited behind large ones")
 	}
 	for most := budget.New(budget.AmpleBytes).Peers.Limit()/2/command.MaxValueBytes + 1; len(b.hosted) > 0; {

@@ -130,8 +130,8 @@ func (r *Router) admit(w *work, f *flight, quota *admission.Quota) {
 	if c.Writes() && c.Token == (command.Token{}) {
 		r.token.Serial++
 		c.Token = r.token
-		if c.Born == 0 {
-			c.Born = r.cfg.Clock.Now()
+		if c.IssuedAt == 0 {
+			c.IssuedAt = r.cfg.Clock.Now()
 		}
 	}
 	r.dispatch(w, f)
@@ -148,9 +148,9 @@ func (r *Router) objection(f *flight, resumed bool, quota *admission.Quota) outc
 	case len(r.flights) >= r.cfg.MaxCalls || r.bytes+f.bytes > r.cfg.MaxBytes:
 		return crowded
 	case resumed || c.System():
-	case c.Writes() && (r.cfg.AwaitTime || c.Born != 0 && c.Born < r.earliest):
+	case c.Writes() && (r.cfg.AwaitTime || c.IssuedAt != 0 && c.IssuedAt < r.earliest):
 		return timeless
-	case !c.Patient && !quota.Take(c):
+	case !c.WaitOnOverload && !quota.Take(c):
 		return overloaded
 	}
 	return outcome{status: command.Done}
@@ -274,7 +274,7 @@ func (r *Router) judge(w *work, f *flight, a *attempt) {
 		if a.Cause == command.NodeLoad {
 			a.node.window.noteOverloaded(r.now(w))
 		}
-		if a.Status == command.Overloaded && f.call.Patient || a.node.window.mayRetry(f) {
+		if a.Status == command.Overloaded && f.call.WaitOnOverload || a.node.window.mayRetry(f) {
 			r.pause(w, f)
 		} else {
 			r.giveUp(w, f)
@@ -305,7 +305,7 @@ const (
 )
 
 func (r *Router) ageOf(w *work, f *flight) age {
-	switch born := f.call.Born; {
+	switch born := f.call.IssuedAt; {
 	case r.cfg.Clock.Now()-born < r.cfg.Window:
 		return young
 	case r.cfg.Clock.LeaptSince(born) || r.now(w)-f.started < r.cfg.Window:
@@ -398,7 +398,7 @@ func (r *Router) land(w *work, f *flight, end outcome) {
 	c := f.call
 	c.Resent = end.status == command.Unknown
 	if !c.Resent {
-		c.Token, c.Born = command.Token{}, 0
+		c.Token, c.IssuedAt = command.Token{}, 0
 	}
 	w.finish(c, end)
 

@@ -13,7 +13,7 @@ func TestAnOverloadedNodeIsSparedMostOfTheExcess(t *testing.T) {
 	const capacity, offered, millis = 10, 100, 2000
 	room := 0
 	w := newWorld(router.Config{}, func(_ keyspace.NodeID, c *command.Call) {
-		if room--; room >= 0 || c.Urgent() {
+		if room--; room >= 0 || c.HighPriority() {
 			done(c)
 		} else {
 			c.Fail(command.Overloaded, command.NodeLoad)
@@ -35,7 +35,7 @@ func TestAnOverloadedNodeIsSparedMostOfTheExcess(t *testing.T) {
 	}
 
 	release, patient := w.call("k", command.Release), w.call("k", command.StockGet)
-	release.Commands[0].ID, patient.Patient, room = "hold", true, 0
+	release.Commands[0].ID, patient.WaitOnOverload, room = "hold", true, 0
 	w.Submit([]*command.Call{&release.Call, &patient.Call})
 	release.want(t, command.Done)
 	for range 1000 {

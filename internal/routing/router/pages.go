@@ -14,7 +14,7 @@ const (
 	widening  = 7
 	maxWindow = 256
 
-	// What FirstRoom allows for a range, and for an item.
+	// What FirstReplyBytes allows for a range, and for an item.
 	rangeGuessBytes = 4 << 10
 	itemGuessBytes  = 2 * command.ItemBytes
 )
@@ -39,8 +39,8 @@ type Listing struct {
 	Command  command.Command
 	Timeout  time.Duration // for each page
 	Deadline time.Duration // as in a Call
-	// Room is the bytes shared by all pages that have yet to be yielded. The caller may lower it by what it keeps.
-	Room int
+	// MaxReplyBytes is the bytes shared by all pages that have yet to be yielded. The caller may lower it by what it keeps.
+	MaxReplyBytes int
 
 	asked        []*page // in key order
 	window       int     // how many more may be asked for besides the first
@@ -81,7 +81,7 @@ func (l *Listing) Pages(quit <-chan struct{}) iter.Seq[*command.Call] {
 
 // ask makes sure that the next page is on its way, and reads ahead.
 func (l *Listing) ask() {
-	free := l.Room
+	free := l.MaxReplyBytes
 	for _, p := range l.asked {
 		free -= int(p.Commands[0].M)
 	}
@@ -94,7 +94,7 @@ func (l *Listing) ask() {
 		p := &page{done: make(chan struct{})}
 		p.Key, p.Commands, p.Caller, p.Deadline = key, []command.Command{l.Command}, p, l.Deadline
 		p.Commands[0].End, p.Commands[0].M = end, int64(room)
-		p.Patient = l.begun // or a listing of many pages would never get through an overload
+		p.WaitOnOverload = l.begun // or a listing of many pages would never get through an overload
 		p.ticket = l.Source.Start(&p.Call, l.Timeout)
 		l.asked, free = slices.Insert(l.asked, at, p), free-room
 	}
@@ -157,9 +157,9 @@ func (l *Listing) drop() {
 	l.asked, l.window = nil, 0
 }
 
-// FirstRoom returns the room, from least to most, with which to try a listing first. One over many ranges
+// FirstReplyBytes returns the room, from least to most, with which to try a listing first. One over many ranges
 // needs some for each, if it is to read them at once.
-func FirstRoom(s Source, key string, c *command.Command, least, most int) int {
+func FirstReplyBytes(s Source, key string, c *command.Command, least, most int) int {
 	most, room := min(most, int(min(c.N, int64(most)))*itemGuessBytes), least
 	for key = pageEnd(s, key, c); key != c.End && room < min(most, maxWindow*rangeGuessBytes); key = pageEnd(s, key, c) {
 		room = min(room+rangeGuessBytes, most)
@@ -171,7 +171,7 @@ func FirstRoom(s Source, key string, c *command.Command, least, most int) int {
 // limit, at the end, or before the item that would take it past maxBytes, whose size it then Needs.
 // Unless it reached the end, More is set, and for a Scan, Value is the key to go on from.
 func Gather(s Source, c *command.Call, maxBytes int, quit <-chan struct{}) {
-	l := Listing{Source: s, Key: c.Key, Command: c.Commands[0], Timeout: DefaultTimeout, Deadline: c.Deadline, Room: maxBytes}
+	l := Listing{Source: s, Key: c.Key, Command: c.Commands[0], Timeout: DefaultTimeout, Deadline: c.Deadline, MaxReplyBytes: maxBytes}
 	var items []command.Item
 	for p := range l.Pages(quit) {
 		c.Reply = p.Reply
@@ -180,11 +180,11 @@ func Gather(s Source, c *command.Call, maxBytes int, quit <-chan struct{}) {
 		}
 		res := &c.Results[0]
 		for i := range res.Items {
-			l.Room -= res.Items[i].Size()
+			l.MaxReplyBytes -= res.Items[i].Size()
 		}
 		items = append(items, res.Items...)
 		res.Items = items
-		if res.Needs() > l.Room {
+		if res.Needs() > l.MaxReplyBytes {
 			return
 		}
 	}

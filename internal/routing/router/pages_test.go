@@ -111,7 +111,7 @@ func TestAScanReadsSmallRangesAtOnce(t *testing.T) {
 		r.add(true, make([]string, i%4)...)
 	}
 	for _, limit := range []int64{math.MaxInt64, int64(len(r.items))} {
-		room := router.FirstRoom(r, "", &command.Command{Op: command.Scan, N: limit}, 4<<10, 32<<20)
+		room := router.FirstReplyBytes(r, "", &command.Command{Op: command.Scan, N: limit}, 4<<10, 32<<20)
 		if res, trips := r.gather(t, "", limit, room); !slices.Equal(res.Items, r.items) || trips > 12 {
 			t.Errorf("limit %d: got %d of %d items in %d round trips", limit, len(res.Items), len(r.items), trips)
 		}

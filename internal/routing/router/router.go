@@ -167,7 +167,7 @@ func (r *Router) Submit(calls []*command.Call) {
 
 // Start is Submit for one call with a timeout of its own, which can be cancelled.
 func (r *Router) Start(c *command.Call, timeout time.Duration) Ticket {
-	if !c.Patient && !resumes(c) && r.inbox.backlogged(r.cfg.Runtime) {
+	if !c.WaitOnOverload && !resumes(c) && r.inbox.backlogged(r.cfg.Runtime) {
 		crowded.fill(c)
 		c.Finish(c.Status)
 		return Ticket{}

@@ -131,7 +131,7 @@ func led(leader, at keyspace.NodeID, c *command.Call) {
 		return
 	}
 	c.Leader = leader
-	c.Finish(command.Elsewhere)
+	c.Finish(command.Redirect)
 }
 
 // script answers copies with statuses in turn, and then with the last for ever.
@@ -179,7 +179,7 @@ func TestARangeThatLeftAllItsMembersIsFound(t *testing.T) {
 		if n == 4 {
 			done(c)
 		} else {
-			c.Finish(command.Elsewhere)
+			c.Finish(command.Redirect)
 		}
 	})
 	w.SetNodes([]keyspace.NodeID{1, 2, 3, 4})
@@ -222,7 +222,7 @@ func TestOutcomes(t *testing.T) {
 		replies statuses
 		want    command.Status
 	}{
-		{command.Incr, statuses{command.Elsewhere}, command.Unavailable},
+		{command.Incr, statuses{command.Redirect}, command.Unavailable},
 		{command.Incr, statuses{command.Early}, command.Unavailable},
 		{command.Incr, statuses{command.Overloaded}, command.Overloaded},
 		{command.Incr, statuses{command.DiskFull}, command.DiskFull},
@@ -249,7 +249,7 @@ func TestOutcomes(t *testing.T) {
 }
 
 func TestCopiesShareTokenAndDateAndAdmitDoubt(t *testing.T) {
-	w := newWorld(router.Config{}, script(command.Elsewhere, command.Unknown, command.Early, command.Unavailable))
+	w := newWorld(router.Config{}, script(command.Redirect, command.Unknown, command.Early, command.Unavailable))
 	o := w.submit("a", command.Incr)
 	w.pass(2 * router.DefaultTimeout)
 	o.want(t, command.Unknown)
@@ -260,12 +260,12 @@ func TestCopiesShareTokenAndDateAndAdmitDoubt(t *testing.T) {
 	o.want(t, command.Done)
 	first := w.copies[0]
 	for i, c := range w.copies {
-		if c.Token != first.Token || c.Born != time.Hour || c.Resent != (i > 1) {
+		if c.Token != first.Token || c.IssuedAt != time.Hour || c.Resent != (i > 1) {
 			t.Fatalf("copy %d is %+v; the first was %+v", i, c, first)
 		}
 	}
 	w.Submit([]*command.Call{&o.Call})
-	if again := w.copies[len(w.copies)-1]; again.Token == first.Token || again.Resent || again.Born != w.clock.Now() {
+	if again := w.copies[len(w.copies)-1]; again.Token == first.Token || again.Resent || again.IssuedAt != w.clock.Now() {
 		t.Fatalf("a call used again after its answer went out as %+v", again)
 	}
 }
@@ -275,7 +275,7 @@ func TestACallThatWasDatedEarlyIsNotCalledStale(t *testing.T) {
 	const window = 2 * time.Second
 	w := newWorld(router.Config{Window: window}, script(command.Stale))
 	o := w.call("a", command.Incr)
-	o.Born = w.clock.Now()
+	o.IssuedAt = w.clock.Now()
 	w.pass(window / 2)
 	w.Submit([]*command.Call{&o.Call})
 	w.pass(window)
@@ -288,7 +288,7 @@ func TestStaleIsBelievedOnlyOnceTheWindowHasPassed(t *testing.T) {
 		w := newWorld(router.Config{Window: window}, script(command.Stale))
 		o := w.call("a", command.Incr)
 		if resumed {
-			o.Token, o.Born, o.Resent = command.Token{Sender: 1, Serial: 1}, w.clock.Now(), true
+			o.Token, o.IssuedAt, o.Resent = command.Token{Sender: 1, Serial: 1}, w.clock.Now(), true
 		}
 		w.Submit([]*command.Call{&o.Call})
 		if w.pass(window - time.Millisecond); o.answers != 0 {
@@ -305,7 +305,7 @@ func TestNoWriteIsDatedByAClockThatHasNotBeenSet(t *testing.T) {
 	w.submit("a", command.Get).want(t, command.Done)
 
 	queued := w.call("a", command.Incr)
-	queued.Born = w.clock.Now()
+	queued.IssuedAt = w.clock.Now()
 	w.clock.Observe(2 * time.Hour)
 	w.TimeHeard()
 	w.Submit([]*command.Call{&queued.Call})

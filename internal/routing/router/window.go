@@ -125,9 +125,9 @@ func (f *flight) largeBytes() int {
 func (r *Router) holdBack(w *work, f *flight, n *node) bool {
 	win := &n.window
 	switch {
-	case !f.doubt && !f.call.Urgent() && !win.allows(r.cfg.Runtime, r.now(w)):
+	case !f.doubt && !f.call.HighPriority() && !win.allows(r.cfg.Runtime, r.now(w)):
 		f.refusal = overloaded
-		if f.call.Patient {
+		if f.call.WaitOnOverload {
 			r.pause(w, f)
 		} else {
 			r.giveUp(w, f)

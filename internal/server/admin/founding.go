@@ -12,8 +12,8 @@ import (
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 )
 
-// ErrFounded reports that Init found nothing left to do.
-var ErrFounded = directory.ErrFounded
+// ErrInitialized reports that Init found nothing left to do.
+var ErrInitialized = directory.ErrInitialized
 
 // DefaultReplicas is how many replicas a range gets in a local cluster of that many nodes.
 func DefaultReplicas(nodes int) int {
@@ -57,8 +57,8 @@ func (c *Client) AwaitListening(ctx context.Context) error {
 }
 
 // Init founds a cluster on the client's nodes, or finishes a founding that was interrupted.
-func (c *Client) Init(ctx context.Context, replicas int) (directory.Charter, error) {
-	founders := make([]directory.Founder, len(c.seeds))
+func (c *Client) Init(ctx context.Context, replicas int) (directory.BootstrapPlan, error) {
+	founders := make([]directory.Bootstrapper, len(c.seeds))
 	for i, addr := range c.seeds {
 		founders[i] = founder{ctx, c, addr}
 	}
@@ -77,19 +77,19 @@ func (f founder) Profile() (directory.Profile, error) {
 	return who.Profile, err
 }
 
-func (f founder) Pledge(c directory.Charter) error {
+func (f founder) Pledge(c directory.BootstrapPlan) error {
 	_, err := call(f.ctx, f.client, f.addr, callTimeout, adminpb.AdminClient.Pledge, &adminpb.PledgeRequest{Charter: c.Append(nil)})
 	return err
 }
 
-func (f founder) Found(cluster uint64) error {
+func (f founder) Bootstrap(cluster uint64) error {
 	_, err := call(f.ctx, f.client, f.addr, callTimeout, adminpb.AdminClient.Found, &adminpb.FoundRequest{Cluster: cluster})
 	return err
 }
 
 func encodeProfile(p directory.Profile) *adminpb.Profile {
 	m := &adminpb.Profile{
-		Addr: p.Addr, Zone: p.Zone, Disk: p.Store.Disk, Era: uint64(p.Store.Era),
+		Addr: p.Addr, Zone: p.Zone, Disk: p.Store.Disk, Incarnation: uint64(p.Store.Incarnation),
 		Cluster: p.Cluster, Node: uint32(p.Node), IdWindowNs: int64(p.IDWindow),
 	}
 	// A charter names every founder, and matters only until the node is a member.
@@ -101,7 +101,7 @@ func encodeProfile(p directory.Profile) *adminpb.Profile {
 
 func decodeProfile(m *adminpb.Profile) (directory.Profile, error) {
 	p := directory.Profile{
-		Addr: m.GetAddr(), Zone: m.GetZone(), Store: keyspace.StoreID{Disk: m.GetDisk(), Era: keyspace.Era(m.GetEra())},
+		Addr: m.GetAddr(), Zone: m.GetZone(), Store: keyspace.StoreID{Disk: m.GetDisk(), Incarnation: keyspace.Incarnation(m.GetEra())},
 		Cluster: m.GetCluster(), Node: keyspace.NodeID(m.GetNode()), IDWindow: time.Duration(m.GetIdWindowNs()),
 	}
 	if len(m.GetPledge()) == 0 {
@@ -112,8 +112,8 @@ func decodeProfile(m *adminpb.Profile) (directory.Profile, error) {
 	return p, err
 }
 
-func decodeCharter(b []byte) (directory.Charter, error) {
+func decodeCharter(b []byte) (directory.BootstrapPlan, error) {
 	r := wire.Read(b)
-	charter := directory.ReadCharter(&r)
+	charter := directory.ReadBootstrapPlan(&r)
 	return charter, r.Err()
 }

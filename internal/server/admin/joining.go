@@ -62,7 +62,7 @@ func decodeRecords(encoded [][]byte) (records []command.Record, _ error) {
 // membership serves Join.
 type membership struct {
 	adminpb.UnimplementedMembershipServer
-	engine *core.Engine
+	engine *core.Core
 }
 
 func (s membership) Join(ctx context.Context, request *adminpb.Profile) (*adminpb.Welcome, error) {

@@ -40,7 +40,7 @@ func addressee(cluster uint64, node keyspace.NodeID) string {
 
 // Node is what the services need of the node that they run on.
 type Node struct {
-	Engine     *core.Engine
+	Core       *core.Core
 	Resp, HTTP string // its other addresses
 	Ready      func() bool
 	Problems   *problem.Watch
@@ -53,7 +53,7 @@ type Node struct {
 // Register adds the Admin and Membership services to a server.
 func Register(server grpc.ServiceRegistrar, n Node) {
 	adminpb.RegisterAdminServer(server, service{Node: n})
-	adminpb.RegisterMembershipServer(server, membership{engine: n.Engine})
+	adminpb.RegisterMembershipServer(server, membership{engine: n.Core})
 }
 
 type service struct {
@@ -62,7 +62,7 @@ type service struct {
 }
 
 // member returns the running node, if it is one and the call is meant for it.
-func member(ctx context.Context, e *core.Engine) (*core.Member, error) {
+func member(ctx context.Context, e *core.Core) (*core.Member, error) {
 	m := e.Member()
 	if m == nil {
 		return nil, toStatus(e.Absence())
@@ -119,7 +119,7 @@ func awaitEach(ctx context.Context, n int, start func(i int, done func(error))) 
 
 func (s service) Identify(context.Context, *adminpb.Empty) (*adminpb.Identity, error) {
 	ready := s.Ready() // first, so that a ready node's profile has its id
-	profile, err := s.Engine.Profile()
+	profile, err := s.Core.Profile()
 	return &adminpb.Identity{Profile: encodeProfile(profile), Pid: int64(os.Getpid()), Ready: ready}, toStatus(err)
 }
 
@@ -128,20 +128,20 @@ func (s service) Pledge(_ context.Context, request *adminpb.PledgeRequest) (*adm
 	if err != nil {
 		return nil, refusal(err)
 	}
-	return &adminpb.Empty{}, toStatus(s.Engine.Pledge(charter))
+	return &adminpb.Empty{}, toStatus(s.Core.Pledge(charter))
 }
 
 func (s service) Found(_ context.Context, request *adminpb.FoundRequest) (*adminpb.Empty, error) {
-	return &adminpb.Empty{}, toStatus(s.Engine.Found(request.Cluster))
+	return &adminpb.Empty{}, toStatus(s.Core.Bootstrap(request.Cluster))
 }
 
 func (s service) Directory(ctx context.Context, request *adminpb.DirectoryRequest) (*adminpb.DirectoryReply, error) {
-	m, err := member(ctx, s.Engine)
+	m, err := member(ctx, s.Core)
 	if err != nil {
 		return nil, err
 	}
 	fleet := m.Directory.Fleet()
-	reply := &adminpb.DirectoryReply{Cluster: m.Cluster, Replicas: uint32(fleet.Replicas), IdWindowNs: int64(m.Desk.Window)}
+	reply := &adminpb.DirectoryReply{Cluster: m.Cluster, Replicas: uint32(fleet.Replicas), IdWindowNs: int64(m.Timestamps.Window)}
 	for _, n := range fleet.Nodes {
 		if n.State != directory.Removed {
 			reply.Nodes = append(reply.Nodes, &adminpb.Node{Id: uint32(n.ID), Addr: n.Addr, Zone: n.Zone, State: n.State.String()})
@@ -159,7 +159,7 @@ func (s service) Directory(ctx context.Context, request *adminpb.DirectoryReques
 }
 
 func (s service) Summarize(ctx context.Context, _ *adminpb.Empty) (*adminpb.Summary, error) {
-	m, err := member(ctx, s.Engine)
+	m, err := member(ctx, s.Core)
 	if err != nil {
 		return nil, err
 	}
@@ -197,7 +197,7 @@ func usage() (cpuSeconds float64, residentBytes int64) {
 // troubled reports whether a replica has reason to think that its range deserves a closer look.
 func troubled(r host.Status, wanted int) bool {
 	if !r.Leading {
-		return r.Leader == 0 || r.Doubted
+		return r.Leader == 0 || r.Recovering
 	}
 	voters := r.Range.Voters()
 	return voters < wanted || voters < len(r.Range.Members) ||
@@ -205,7 +205,7 @@ func troubled(r host.Status, wanted int) bool {
 }
 
 func (s service) ListReplicas(ctx context.Context, filter *adminpb.ReplicaFilter) (*adminpb.ReplicaList, error) {
-	m, err := member(ctx, s.Engine)
+	m, err := member(ctx, s.Core)
 	if err != nil {
 		return nil, err
 	}
@@ -234,7 +234,7 @@ func candidates(host *host.Host, filter *adminpb.ReplicaFilter) (some []host.Sta
 }
 
 func (s service) TakePulse(ctx context.Context, _ *adminpb.Empty) (*adminpb.Pulse, error) {
-	m, err := member(ctx, s.Engine)
+	m, err := member(ctx, s.Core)
 	if err != nil {
 		return nil, err
 	}
@@ -242,7 +242,7 @@ func (s service) TakePulse(ctx context.Context, _ *adminpb.Empty) (*adminpb.Puls
 }
 
 func (s service) Split(ctx context.Context, request *adminpb.SplitRequest) (*adminpb.SplitReply, error) {
-	m, err := member(ctx, s.Engine)
+	m, err := member(ctx, s.Core)
 	if err != nil {
 		return nil, err
 	}
@@ -269,7 +269,7 @@ func (s service) Split(ctx context.Context, request *adminpb.SplitRequest) (*adm
 func validateKey(key string) error { return (&command.Command{Op: command.Get}).Validate(key) }
 
 func (s service) Verify(ctx context.Context, request *adminpb.VerifyRequest) (*adminpb.VerifyReply, error) {
-	m, err := member(ctx, s.Engine)
+	m, err := member(ctx, s.Core)
 	if err != nil {
 		return nil, err
 	}
@@ -287,7 +287,7 @@ func (s service) Verify(ctx context.Context, request *adminpb.VerifyRequest) (*a
 }
 
 func (s service) Recover(ctx context.Context, request *adminpb.RecoverRequest) (*adminpb.Empty, error) {
-	m, err := member(ctx, s.Engine)
+	m, err := member(ctx, s.Core)
 	if err != nil {
 		return nil, err
 	}
@@ -299,7 +299,7 @@ func (s service) Recover(ctx context.Context, request *adminpb.RecoverRequest) (
 }
 
 func (s service) SetNodeState(ctx context.Context, request *adminpb.NodeStateRequest) (*adminpb.Empty, error) {
-	m, err := member(ctx, s.Engine)
+	m, err := member(ctx, s.Core)
 	if err != nil {
 		return nil, err
 	}
@@ -323,7 +323,7 @@ func encodeReplica(node keyspace.NodeID, s host.Status) *adminpb.Replica {
 	r := &adminpb.Replica{
 		Range: encodeRange(s.Range), Id: uint64(s.Replica), Node: uint32(node), Term: s.Term, Leading: s.Leading,
 		Truncated: s.Truncated, Durable: s.Durable, Applied: s.Applied, Committed: s.Committed,
-		Last: s.Last, LastTerm: s.LastTerm, Doubted: s.Doubted, Bytes: s.Bytes, Holds: int64(s.Holds),
+		Last: s.Last, LastTerm: s.LastTerm, Doubted: s.Recovering, Bytes: s.Bytes, Holds: int64(s.Holds),
 	}
 	for _, witness := range s.Waiting {
 		r.Waiting = append(r.Waiting, uint32(witness))

@@ -93,7 +93,7 @@ func (r *roll) awaitToken(ctx context.Context, node uint32, name string, wanted 
 }
 
 func (s service) ListTokens(ctx context.Context, _ *adminpb.Empty) (*adminpb.TokenList, error) {
-	m, err := member(ctx, s.Engine)
+	m, err := member(ctx, s.Core)
 	if err != nil {
 		return nil, err
 	}
@@ -111,7 +111,7 @@ func (s service) ListTokens(ctx context.Context, _ *adminpb.Empty) (*adminpb.Tok
 }
 
 func (s service) PutToken(ctx context.Context, request *adminpb.PutTokenRequest) (*adminpb.Empty, error) {
-	m, err := member(ctx, s.Engine)
+	m, err := member(ctx, s.Core)
 	if err != nil {
 		return nil, err
 	}

@@ -123,7 +123,7 @@ func (c *conn) dataOut(stream uint32, p []byte) {
 	}
 }
 
-func (c *conn) look() (debt slowclient.Debt, moved uint64) {
+func (c *conn) look() (debt slowclient.Stall, moved uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, k := range c.calls {

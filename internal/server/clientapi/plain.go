@@ -28,17 +28,17 @@ func (s *service) run(ctx context.Context, key []byte, cmd command.Command) (com
 		return command.Result{}, failure(verdict, reason)
 	}
 	if deadline, ok := ctx.Deadline(); ok {
-		c.Deadline = v.Desk.Clock.Now() + min(time.Until(deadline), time.Hour)
+		c.Deadline = v.Timestamps.Clock.Now() + min(time.Until(deadline), time.Hour)
 	}
 	if cmd.Op.Bulky() {
 		return v.read(ctx, c)
 	}
 	if c.Writes() {
 		var sure bool
-		if c.Born, sure = v.Date(); !sure {
+		if c.IssuedAt, sure = v.Timestamp(); !sure {
 			return command.Result{}, failure(command.Unavailable, "this node has just woken from a long pause")
 		}
-		c.Born -= callOf(ctx).waited
+		c.IssuedAt -= callOf(ctx).waited
 	}
 	return v.route(ctx, c)
 }
@@ -49,7 +49,7 @@ func (v visit) read(ctx context.Context, c *command.Call) (command.Result, error
 	if cmd.Op == command.Get {
 		room = k.conn.valueRoom()
 	} else {
-		room = router.FirstRoom(v.Router, c.Key, cmd, smallBytes, gatherBytes)
+		room = router.FirstReplyBytes(v.Router, c.Key, cmd, smallBytes, gatherBytes)
 	}
 	for {
 		var held *lease

@@ -39,7 +39,7 @@ func newForger(t *testing.T, node *clientapi.Node, messageBytes uint32) *forger 
 	check(t, certs.IssueNode(authority, folder, []string{"127.0.0.1"}, time.Hour))
 	ring, err := certs.Open(folder, "127.0.0.1")
 	check(t, err)
-	socket, err := net.Dial("tcp", setup{node: node, tls: ring.Door()}.listen(t))
+	socket, err := net.Dial("tcp", setup{node: node, tls: ring.API()}.listen(t))
 	check(t, err)
 	t.Cleanup(func() { socket.Close() })
 	io.WriteString(socket, stream.Magic)

@@ -52,16 +52,16 @@ const (
 
 // Node is the parts of a member of a cluster that the door leads to.
 type Node struct {
-	Cluster   uint64
-	ID        keyspace.NodeID
-	Host      command.Submitter
-	Runtime   sched.Runtime
-	Beat      *pace.Node
-	Router    *router.Router
-	Directory *directory.Cache
-	Desk      clustertime.Desk
-	// Date returns the cluster time at which a plain call may have arrived, if it can tell.
-	Date func() (born time.Duration, sure bool)
+	Cluster    uint64
+	ID         keyspace.NodeID
+	Host       command.Submitter
+	Runtime    sched.Runtime
+	Rounds     *pace.Node
+	Router     *router.Router
+	Directory  *directory.Cache
+	Timestamps clustertime.Receiver
+	// Timestamp returns the cluster time at which a plain call may have arrived, if it can tell.
+	Timestamp func() (born time.Duration, sure bool)
 }
 
 // Permit judges one request: command.Done lets it in, and any other
@@ -162,8 +162,8 @@ func (s *service) Topology(ctx context.Context, in *larchpb.TopologyRequest) (*l
 		Version:       max(through, in.GetSince()),
 		More:          through > in.GetSince() && through < v.Directory.Version(),
 		Cluster:       v.Cluster,
-		ClusterTimeNs: int64(v.Desk.Clock.Now()),
-		IdWindowNs:    int64(v.Desk.Window),
+		ClusterTimeNs: int64(v.Timestamps.Clock.Now()),
+		IdWindowNs:    int64(v.Timestamps.Window),
 	}
 	if !out.More {
 		// A node that has just been founded, or has just moved, is known before its record has a version.

@@ -55,12 +55,12 @@ func answer(c *command.Call, res command.Result) {
 func newNode(t *testing.T, h host) *clientapi.Node {
 	rt := sched.NewSystem()
 	t.Cleanup(rt.Stop)
-	n := &clientapi.Node{Host: h, Directory: directory.NewCache(), Desk: clustertime.Desk{Clock: clustertime.NewClock(rt), Window: time.Hour}}
+	n := &clientapi.Node{Host: h, Directory: directory.NewCache(), Timestamps: clustertime.Receiver{Clock: clustertime.NewClock(rt), Window: time.Hour}}
 	n.Runtime = rt
-	n.Beat = pace.NewNode(rt, n.Desk.Clock, pace.DefaultBusyRate)
-	n.Desk.Clock.Observe(time.Hour)
-	n.Date = func() (time.Duration, bool) { return n.Desk.Clock.Now(), true }
-	n.Router = router.New(router.Config{Runtime: rt, Clock: n.Desk.Clock, Links: h})
+	n.Rounds = pace.NewNode(rt, n.Timestamps.Clock, pace.DefaultBusyRate)
+	n.Timestamps.Clock.Observe(time.Hour)
+	n.Timestamp = func() (time.Duration, bool) { return n.Timestamps.Clock.Now(), true }
+	n.Router = router.New(router.Config{Runtime: rt, Clock: n.Timestamps.Clock, Links: h})
 	n.Router.SetNodes([]keyspace.NodeID{1})
 	return n
 }
@@ -94,7 +94,7 @@ func (d setup) listen(t *testing.T) (address string) {
 	go server.Serve(clientapi.Meter(port.GRPC(), memory, stalls))
 	clients, streams := reactor.New(stalls), &clientapi.Streams{Node: member, TLS: d.tls, Authorize: d.login, Budget: memory}
 	if d.node != nil {
-		clients.Open(d.node.Runtime.MainPool("main", 2), &d.node.Beat.Beat)
+		clients.Open(d.node.Runtime.MainPool("main", 2), &d.node.Rounds.Ticker)
 	}
 	go func() {
 		defer clients.Close()
@@ -237,7 +237,7 @@ func TestTopologyComesInPages(t *testing.T) {
 	node := newNode(t, nil)
 	records := []command.Record{{Name: "tokens", Epoch: 1, Version: 1, Value: "secret"}}
 	for id := range keyspace.RangeID(ranges + 1) {
-		d := keyspace.Founding(keyspace.DirectoryRange+id, []keyspace.Member{{Node: 1}})
+		d := keyspace.Initial(keyspace.DirectoryRange+id, []keyspace.Member{{Node: 1}})
 		d.Start = strings.Repeat("k", 1000)
 		records = append(records, command.Record{
 			Name: fmt.Sprint("range/", d.ID), Epoch: 1, Version: uint64(len(records) + 1), Value: string(d.Append(nil)),

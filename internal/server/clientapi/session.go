@@ -143,9 +143,9 @@ func (st *session) Close() {
 	st.account.Close()
 }
 
-// Debt implements reactor.Protocol. It also ends a stream whose client has
+// Stall implements reactor.Protocol. It also ends a stream whose client has
 // gone, since a live one pings every second or two while it is sent nothing.
-func (st *session) Debt(_, writing bool) slowclient.Debt {
+func (st *session) Stall(_, writing bool) slowclient.Stall {
 	claimed := st.claim != nil && st.claim.Granted()
 	switch {
 	case st.partial && claimed, writing && (claimed || st.server.Usage().Large):

@@ -28,7 +28,7 @@ func (s *sizes) valueRoom() int {
 	if !s.seen.Load() && s.probes.Add(1) > maxProbes {
 		return command.MaxValueBytes
 	}
-	return s.Room()
+	return s.ReplyBytes()
 }
 
 func (s *sizes) sawValue(bytes int) {

@@ -29,7 +29,7 @@ type Streams struct {
 
 // Accept is for a reactor.Reactor to Serve.
 func (s *Streams) Accept(c *reactor.Conn) reactor.Protocol {
-	return &session{conn: c, streams: s, account: s.Budget.Spare.Open(0)}
+	return &session{conn: c, streams: s, account: s.Budget.TryPool.Open(0)}
 }
 
 // Greet implements reactor.Protocol.
@@ -49,8 +49,8 @@ func (st *session) Greet() bool {
 		return false
 	}
 	rawconn.LimitUnsent(c.Socket, unsentBytes)
-	st.beat, st.server = v.Beat, call.NewServer(call.ServerConfig{
-		Runtime: v.Runtime, Desk: v.Desk, Beat: v.Beat, Host: v.Host, Locate: v.Router.Locate, Permit: v.judge,
+	st.beat, st.server = v.Rounds, call.NewServer(call.ServerConfig{
+		Runtime: v.Runtime, Timestamps: v.Timestamps, Rounds: v.Rounds, Host: v.Host, Locate: v.Router.Locate, Permit: v.judge,
 		Pool: &s.Budget.Replies, PoolBytes: s.Budget.Replies.Limit() / poolShare, Wake: c,
 	})
 	st.beat.Enter()

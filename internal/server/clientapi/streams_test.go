@@ -47,7 +47,7 @@ func openStream(t *testing.T, address, token string) *streamer {
 	t.Cleanup(rt.Stop)
 	clock := clustertime.NewClock(rt)
 	// Its timers never run, so that it waits for every answer.
-	s.calls = call.NewClient(call.ClientConfig{Runtime: patient{rt}, Clock: clock, Beat: &pace.NewClient(rt, clock).Beat, Wake: pace.NewAlarm()})
+	s.calls = call.NewClient(call.ClientConfig{Runtime: patient{rt}, Clock: clock, Rounds: &pace.NewClient(rt, clock).Ticker, Wake: pace.NewAlarm()})
 	_, err = conn.Write(stream.Hello{Token: token}.Append([]byte(stream.Magic)))
 	check(t, err)
 	s.welcome, err = s.in.Welcome()
@@ -123,12 +123,12 @@ func login(_ *tls.ConnectionState, token string) (clientapi.Permit, error) {
 func TestStream(t *testing.T) {
 	node := newNode(t, func(c *command.Call) {
 		if c.Key == "far" {
-			c.Finish(command.Elsewhere)
+			c.Finish(command.Redirect)
 		} else {
 			go answer(c, command.Result{})
 		}
 	})
-	node.Router.Learn(keyspace.Founding(keyspace.FirstRange, []keyspace.Member{{Node: 2}}))
+	node.Router.Learn(keyspace.Initial(keyspace.FirstRange, []keyspace.Member{{Node: 2}}))
 	s := openStream(t, setup{node: node, login: login}.listen(t), "token")
 	for range 2 { // the greeting, and the answer to a ping
 		in, _, err := s.receive()
@@ -151,7 +151,7 @@ func TestStream(t *testing.T) {
 	ask(command.Forbidden, "k", command.Command{Op: command.Publish})
 	ask(command.Invalid, "k", command.Command{Op: command.Del}, command.Command{Op: command.Publish})
 	ask(command.Invalid, "k", get, get) // the reply might not fit in a message
-	far := ask(command.Elsewhere, "far", get)
+	far := ask(command.Redirect, "far", get)
 	s.send()
 	check(t, s.conn.CloseWrite())
 	s.finish()

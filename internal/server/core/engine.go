@@ -33,8 +33,8 @@ type Config struct {
 	Addr, Zone string // Addr is where others reach the node
 	Cluster    uint64 // if not zero, the only one that the node may belong to
 
-	Host    host.Tuning
-	Steward rebalancer.Tuning
+	Host       host.Tuning
+	Rebalancer rebalancer.Tuning
 
 	CPUTime func() time.Duration // that the process has used; nil if that is not known
 
@@ -56,8 +56,8 @@ type Config struct {
 // ErrNotMember is the answer of a node that has joined no cluster yet.
 var ErrNotMember = errors.New("this node is not part of a cluster yet: run larch init, or start it with --join")
 
-// Engine is a node, member or not. Its methods wait for the disk.
-type Engine struct {
+// Core is a node, member or not. Its methods wait for the disk.
+type Core struct {
 	cfg    Config
 	store  *datadir.Store
 	member atomic.Pointer[Member]
@@ -67,7 +67,7 @@ type Engine struct {
 
 // Open recovers a data folder, and starts the node if it is a member of a cluster.
 // If it is the start that fails, workers may be using the store, so the Engine is returned too, for Close.
-func Open(cfg Config) (*Engine, error) {
+func Open(cfg Config) (*Core, error) {
 	if cfg.Observer == nil {
 		cfg.Observer = observe.Nobody{}
 	}
@@ -84,7 +84,7 @@ func Open(cfg Config) (*Engine, error) {
 	if err := cfg.allow(s.Identity().Cluster); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
-	e := &Engine{cfg: cfg, store: s}
+	e := &Core{cfg: cfg, store: s}
 	if s.Identity().Cluster != 0 && cfg.StandBy == nil {
 		err = e.start()
 	}
@@ -100,22 +100,22 @@ func (cfg *Config) allow(cluster uint64) error {
 }
 
 // Close releases the data folder. The runtime must have stopped.
-func (e *Engine) Close() error { return e.store.Close() }
+func (e *Core) Close() error { return e.store.Close() }
 
 // Member returns the running node, or nil if it has not joined a cluster. It does not wait.
-func (e *Engine) Member() *Member { return e.member.Load() }
+func (e *Core) Member() *Member { return e.member.Load() }
 
 // Absence says why there is no Member.
-func (e *Engine) Absence() error { return cmp.Or(e.cfg.StandBy, ErrNotMember) }
+func (e *Core) Absence() error { return cmp.Or(e.cfg.StandBy, ErrNotMember) }
 
 // Profile implements directory.Founder. It is also what a node sends when it asks to join.
-func (e *Engine) Profile() (directory.Profile, error) {
+func (e *Core) Profile() (directory.Profile, error) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	return e.profile()
 }
 
-func (e *Engine) profile() (directory.Profile, error) {
+func (e *Core) profile() (directory.Profile, error) {
 	if e.cfg.StandBy != nil {
 		return directory.Profile{}, e.cfg.StandBy
 	}
@@ -130,7 +130,7 @@ func (e *Engine) profile() (directory.Profile, error) {
 }
 
 // Pledge implements directory.Founder.
-func (e *Engine) Pledge(c directory.Charter) error {
+func (e *Core) Pledge(c directory.BootstrapPlan) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	self, err := e.profile()
@@ -140,8 +140,8 @@ func (e *Engine) Pledge(c directory.Charter) error {
 	return directory.Pledge(e.store, self, c)
 }
 
-// Found implements directory.Founder.
-func (e *Engine) Found(cluster uint64) error {
+// Bootstrap implements directory.Founder.
+func (e *Core) Bootstrap(cluster uint64) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	self, err := e.profile()
@@ -161,7 +161,7 @@ func (e *Engine) Found(cluster uint64) error {
 }
 
 // Join takes the answer that some member's Directory.Admit gave to this node's Profile.
-func (e *Engine) Join(w directory.Welcome) error {
+func (e *Core) Join(w directory.Welcome) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if m := e.Member(); m != nil {
@@ -179,14 +179,14 @@ func (e *Engine) Join(w directory.Welcome) error {
 	return e.adopt(w.Cluster, w.Node, previous.Store, fleet.Settings)
 }
 
-func (e *Engine) adopt(cluster uint64, id keyspace.NodeID, previous keyspace.StoreID, settings directory.Settings) error {
+func (e *Core) adopt(cluster uint64, id keyspace.NodeID, previous keyspace.StoreID, settings directory.Settings) error {
 	if err := e.store.Adopt(cluster, id, previous, settings.IDWindow); err != nil {
 		return err
 	}
 	return e.start()
 }
 
-func (e *Engine) start() error {
+func (e *Core) start() error {
 	m, err := assemble(e.cfg, e.store)
 	if err != nil {
 		return err

@@ -33,12 +33,12 @@ func FuzzPeerMessages(f *testing.F) {
 			FS: vfs.NewMem(), Dir: "data", Marks: datadir.MachineMarks(f.TempDir()), Runtime: rt,
 			Fatal: func(err error) { panic(err) }, MemoryBytes: memoryBytes, SegmentBytes: 1 << 20,
 		},
-		Addr: "a:1", Host: host.DefaultTuning(1, memoryBytes), Steward: rebalancer.DefaultTuning(), Mux: mux,
+		Addr: "a:1", Host: host.DefaultTuning(1, memoryBytes), Rebalancer: rebalancer.DefaultTuning(), Mux: mux,
 		Connect:  func(datadir.Identity, func(keyspace.NodeID) string) peer.Network { return nowhere{} },
 		OnMember: func(*core.Member) {},
 	})
 	if err == nil {
-		_, err = directory.Init([]directory.Founder{e}, directory.Settings{Replicas: 1}, 1)
+		_, err = directory.Init([]directory.Bootstrapper{e}, directory.Settings{Replicas: 1}, 1)
 	}
 	if err != nil {
 		f.Fatal(err)
@@ -50,8 +50,8 @@ func FuzzPeerMessages(f *testing.F) {
 
 	const headerAndTagBytes = 13
 	request := command.Request{Key: "k", Commands: []command.Command{{Op: command.Incr, N: 1}}}
-	meta := statedb.Meta{Range: keyspace.Founding(9, []keyspace.Member{{Node: 1, Store: e.Member().Store}})}
-	for topic := peer.Beat; topic <= peer.Reply; topic++ {
+	meta := statedb.Meta{Range: keyspace.Initial(9, []keyspace.Member{{Node: 1, Store: e.Member().Store}})}
+	for topic := peer.Heartbeat; topic <= peer.Reply; topic++ {
 		f.Add(byte(topic), make([]byte, 64))
 		f.Add(byte(topic), request.Append(make([]byte, headerAndTagBytes)))
 		f.Add(byte(topic), meta.Append([]byte{1, 0, 0, 0, 0, 0, 0, 0, 0, 1}))

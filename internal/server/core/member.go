@@ -35,20 +35,20 @@ const (
 // Member is a node that is part of a cluster. Its methods never block.
 type Member struct {
 	datadir.Identity
-	Clock     *clustertime.Clock
-	Workers   sched.Pool       // read streams and step ranges
-	Beat      *pace.Node       // of its rounds
-	Desk      clustertime.Desk // for writes that others have dated
-	Liveness  *liveness.Tracker
-	Host      *host.Host
-	Directory *directory.Directory
-	Readiness *readiness.Probe
-	Router    *router.Router // runs calls wherever their ranges are led
+	Clock      *clustertime.Clock
+	Workers    sched.Pool           // read streams and step ranges
+	Rounds     *pace.Node           // of its rounds
+	Timestamps clustertime.Receiver // for writes that others have dated
+	Liveness   *liveness.Tracker
+	Host       *host.Host
+	Directory  *directory.Directory
+	Readiness  *readiness.Probe
+	Router     *router.Router // runs calls wherever their ranges are led
 
 	rt      sched.Runtime
 	started time.Duration
 	fence   *fence.Fence
-	steward *rebalancer.Steward
+	steward *rebalancer.Rebalancer
 
 	mu     sync.Mutex
 	routed *directory.Fleet // whose nodes the router has
@@ -57,10 +57,10 @@ type Member struct {
 func assemble(cfg Config, s *datadir.Store) (*Member, error) {
 	rt := cfg.Runtime
 	m := &Member{Identity: s.Identity(), Clock: clustertime.NewClock(rt), rt: rt}
-	m.Workers, m.Beat = rt.MainPool("step", max(2, cfg.Host.Cores)), pace.NewNode(rt, m.Clock, cfg.Host.BusyRate)
+	m.Workers, m.Rounds = rt.MainPool("step", max(2, cfg.Host.Cores)), pace.NewNode(rt, m.Clock, cfg.Host.BusyRate)
 	network := cfg.Connect(m.Identity, m.address)
 	m.fence = fence.New(fence.Config{
-		Runtime: rt, Node: m.Node, Era: m.Store.Era, Known: s.Eras(), Save: s.SaveEras, Superseded: cfg.OnSuperseded,
+		Runtime: rt, Node: m.Node, Incarnation: m.Store.Incarnation, Known: s.Incarnations(), Save: s.SaveIncarnations, Superseded: cfg.OnSuperseded,
 	})
 	m.Liveness = liveness.New(liveness.Config{Runtime: rt, Clock: m.Clock, Network: network, Mux: cfg.Mux, Fence: m.fence, Tuning: cfg.Host.Outliers})
 	m.Liveness.OnChange(m.logSilences(cfg.Logger))
@@ -69,9 +69,9 @@ func assemble(cfg Config, s *datadir.Store) (*Member, error) {
 	}
 	// A range forgets ids by its leader's window, so one node's own would do for all that it leads.
 	cfg.Host.IDWindow = idWindow(cfg, s)
-	m.Desk = clustertime.Desk{Boot: m.Liveness.Boot(), Clock: m.Clock, Window: cfg.Host.IDWindow}
-	m.Router = router.New(router.Config{Runtime: rt, Clock: m.Clock, Window: m.Desk.Window, AwaitTime: true, Links: forward.New(forward.Config{
-		Self: m.Node, Runtime: rt, Workers: m.Workers, Beat: m.Beat, Desk: m.Desk, Budget: cfg.Budget,
+	m.Timestamps = clustertime.Receiver{Boot: m.Liveness.Boot(), Clock: m.Clock, Window: cfg.Host.IDWindow}
+	m.Router = router.New(router.Config{Runtime: rt, Clock: m.Clock, Window: m.Timestamps.Window, AwaitTime: true, Links: forward.New(forward.Config{
+		Self: m.Node, Runtime: rt, Workers: m.Workers, Rounds: m.Rounds, Timestamps: m.Timestamps, Budget: cfg.Budget,
 		Network: network, Mux: cfg.Mux, Host: local{m}, Locate: local{m}.locate,
 	})})
 	if err := m.openHost(cfg, s, network); err != nil {
@@ -80,7 +80,7 @@ func assemble(cfg Config, s *datadir.Store) (*Member, error) {
 	m.Router.SetAdmission(m.Host.Admission())
 	m.steward = rebalancer.New(rebalancer.Config{
 		Node: m.Node, Store: m.Store, Runtime: rt, Network: network, Mux: cfg.Mux,
-		Liveness: m.Liveness, Directory: m.Directory, Host: m.Host, Logger: cfg.Logger, Tuning: cfg.Steward,
+		Liveness: m.Liveness, Directory: m.Directory, Host: m.Host, Logger: cfg.Logger, Tuning: cfg.Rebalancer,
 	})
 	m.Readiness = readiness.Start(readiness.Config{
 		Node: m.Node, Runtime: rt, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Replicas: m.Host.Replicas,
@@ -127,8 +127,8 @@ func (m *Member) openHost(cfg Config, s *datadir.Store, network peer.Network) (e
 	if err != nil {
 		return err
 	}
-	for _, d := range m.Directory.Founding() {
-		if err := m.Host.Found(d); err != nil {
+	for _, d := range m.Directory.InitialRanges() {
+		if err := m.Host.Bootstrap(d); err != nil {
 			return err
 		}
 	}

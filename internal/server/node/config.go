@@ -24,7 +24,7 @@ type Config struct {
 	Insecure           bool   // serve off loopback without them
 
 	Host         host.Tuning // with the node's cores and memory
-	Steward      rebalancer.Tuning
+	Rebalancer   rebalancer.Tuning
 	SegmentBytes int64 // of the log; zero for the default
 
 	MarksDir      string // see datadir.MachineMarks

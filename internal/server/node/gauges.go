@@ -82,7 +82,7 @@ func (g gauges) replicas(out scrape) {
 	for _, r := range g.member.Host.Replicas() {
 		// A leader without a majority in reach is no leader.
 		leaderless += one(r.Leader == 0 || r.Leader == g.member.Node && !r.Leading)
-		doubted += one(r.Doubted)
+		doubted += one(r.Recovering)
 		lag = max(lag, int64(r.Committed)-int64(r.Applied))
 		if r.Leading {
 			well := 1

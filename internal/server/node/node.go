@@ -51,7 +51,7 @@ type node struct {
 	cfg      Config
 	runtime  *sched.System
 	metrics  *metrics
-	engine   *core.Engine
+	engine   *core.Core
 	limits   limits
 	budget   *budget.Budget
 	problems problem.Watch
@@ -164,7 +164,7 @@ func (n *node) open(startAnew bool, superseded func()) (err error) {
 			MemoryBytes: cfg.Host.MemoryBytes, SegmentBytes: cfg.SegmentBytes,
 			OpenFiles: n.limits.tables,
 		},
-		Addr: cfg.Advertise, Zone: cfg.Zone, Cluster: cfg.Cluster, Host: cfg.Host, Steward: cfg.Steward, Mux: mux, Budget: n.budget, CPUTime: cpuTime,
+		Addr: cfg.Advertise, Zone: cfg.Zone, Cluster: cfg.Cluster, Host: cfg.Host, Rebalancer: cfg.Rebalancer, Mux: mux, Budget: n.budget, CPUTime: cpuTime,
 		Connect: func(self datadir.Identity, address func(keyspace.NodeID) string) peer.Network {
 			n.network = transport.New(transport.Config{
 				Cluster: self.Cluster, Node: self.Node, Advertise: cfg.Advertise, Address: address,
@@ -184,25 +184,25 @@ func (n *node) fatal(err error) {
 }
 
 func (n *node) becomeMember(m *core.Member) {
-	n.pauses.main.SetLimit(m.Desk.Window / 2)
-	n.pauses.resp.SetLimit(m.Desk.Window / 2)
+	n.pauses.main.SetLimit(m.Timestamps.Window / 2)
+	n.pauses.resp.SetLimit(m.Timestamps.Window / 2)
 	if n.tokens != nil {
 		n.tokens.follow(m)
 	}
 	n.network.Start(n.port)
-	n.reactor.Open(m.Workers, &m.Beat.Beat)
+	n.reactor.Open(m.Workers, &m.Rounds.Ticker)
 	date := func() (born time.Duration, sure bool) {
 		now := m.Clock.Now()
 		lag, sure := n.pauses.resp.Lag()
 		return now - lag, sure
 	}
 	// The Redis port need not be sure, since it asks its connection afterwards.
-	n.redis.Open(resp.Node{Router: m.Router, Date: func() time.Duration { born, _ := date(); return born }})
+	n.redis.Open(resp.Node{Router: m.Router, Timestamp: func() time.Duration { born, _ := date(); return born }})
 	n.watchProblems(m)
 	n.metrics.registry.MustRegister(gauges{n, m})
 	n.door.Store(&clientapi.Node{
-		Cluster: m.Cluster, ID: m.Node, Host: m.Host, Runtime: n.runtime, Beat: m.Beat,
-		Router: m.Router, Directory: m.Directory.Cache, Desk: m.Desk, Date: date,
+		Cluster: m.Cluster, ID: m.Node, Host: m.Host, Runtime: n.runtime, Rounds: m.Rounds,
+		Router: m.Router, Directory: m.Directory.Cache, Timestamps: m.Timestamps, Timestamp: date,
 	})
 	n.cfg.Logger.Info("member of a cluster", "cluster", fmt.Sprintf("%x", m.Cluster), "node", m.Node)
 }
@@ -213,7 +213,7 @@ func (n *node) serve() {
 	n.grpc = grpc.NewServer(options...)
 	clientapi.Register(n.grpc, clientapi.Config{Node: n.door.Load, Authorize: authorize})
 	admin.Register(n.grpc, admin.Node{
-		Engine: n.engine, Resp: n.advertised(n.listeners.resp), HTTP: n.advertised(n.listeners.http), Problems: &n.problems,
+		Core: n.engine, Resp: n.advertised(n.listeners.resp), HTTP: n.advertised(n.listeners.http), Problems: &n.problems,
 		Ready: func() bool { return n.unready() == nil }, Pulse: console.NewMeter(n.runtime, n.metrics.latencies).Pulse,
 		Session: sessionOf, SureOfTokens: n.tokens.sure,
 	})

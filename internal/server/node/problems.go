@@ -36,7 +36,7 @@ func diskChecks(m *core.Member) []problem.Check {
 		Why:     "the store is far behind with compacting, so bulk loads are held back and reads from disk are slow",
 		Advice:  "load more slowly, or give the node more cores or a faster disk",
 		Lasting: 5 * time.Second,
-		Present: func() bool { return m.Host.Stats().Swamped },
+		Present: func() bool { return m.Host.Stats().CompactionBehind },
 	}, {
 		Kind:    "log-behind",
 		Why:     "the log cannot be written or trimmed as fast as it grows, so writes are held back",

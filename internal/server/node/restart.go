@@ -100,7 +100,7 @@ func (s *security) excuse(addr string) (stop func(), err error) {
 	}
 	options := []grpc.ServerOption{grpc.UnknownServiceHandler(admin.AnswerCorrupt)}
 	if s.ring != nil {
-		options = append(options, grpc.Creds(credentials.NewTLS(s.ring.Door())))
+		options = append(options, grpc.Creds(credentials.NewTLS(s.ring.API())))
 	}
 	server := grpc.NewServer(options...)
 	go server.Serve(l)

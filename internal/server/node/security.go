@@ -56,7 +56,7 @@ func (n *node) secure() (err error) {
 		return err
 	}
 	s.tokens = &tokens{runtime: n.runtime}
-	s.gate, s.doorTLS, s.peerTLS = &auth.Gate{Record: s.tokens.record, Sure: s.tokens.sure}, s.ring.Door(), s.ring.Peer
+	s.gate, s.doorTLS, s.peerTLS = &auth.Gate{Record: s.tokens.record, Sure: s.tokens.sure}, s.ring.API(), s.ring.Peer
 	n.metrics.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "larch_certificate_expiry_timestamp_seconds", Help: "When this node's certificate runs out.",
 	}, func() float64 { return float64(s.ring.Expires().Unix()) }))

@@ -57,7 +57,7 @@ func readsAnyRange(m *core.Member) bool {
 	for i := range count {
 		call := &command.Call{Caller: command.CallerFunc(func(c *command.Call) { statuses <- c.Status })}
 		call.Key, call.Commands = max(ranges[i*len(ranges)/count].Start, "\x00"), []command.Command{{Op: command.Exists}}
-		call.Patient = true // to take out a node for being overloaded would only overload the next
+		call.WaitOnOverload = true // to take out a node for being overloaded would only overload the next
 		m.Router.Start(call, sampleTimeout)
 	}
 	for range count {

@@ -117,13 +117,13 @@ func (c *Conn) writeSome() error {
 	return nil
 }
 
-func (c *Conn) look() (_ slowclient.Debt, moved uint64) {
+func (c *Conn) look() (_ slowclient.Stall, moved uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.open {
 		return slowclient.None, 0
 	}
-	return c.protocol.Debt(c.reading, c.writing), c.Socket.Moved()
+	return c.protocol.Stall(c.reading, c.writing), c.Socket.Moved()
 }
 
 func (c *Conn) close() {

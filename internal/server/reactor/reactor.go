@@ -32,8 +32,8 @@ type Protocol interface {
 	Replies(buffer []byte) []byte
 	// Sent says that the socket has taken those.
 	Sent()
-	// Debt says what the client is waited for, given whether the connection can neither read nor write for want of it.
-	Debt(reading, writing bool) slowclient.Debt
+	// Stall says what the client is waited for, given whether the connection can neither read nor write for want of it.
+	Stall(reading, writing bool) slowclient.Stall
 	// Close gives back the connection's memory. It is called last, even if the client was not welcome.
 	Close()
 }
@@ -47,7 +47,7 @@ type Reactor struct {
 
 type rounds struct {
 	workers sched.Pool
-	beat    *pace.Beat
+	beat    *pace.Ticker
 }
 
 // goroutines stands in for the main pool, which a node lacks until it has joined a cluster.
@@ -58,13 +58,13 @@ func (goroutines) Submit(t sched.Task) { go t.Run() }
 // New returns a Reactor that knows no rounds until Open.
 func New(stalls *slowclient.Watcher) *Reactor {
 	r := &Reactor{stalls: stalls}
-	r.Open(goroutines{}, new(pace.Beat))
+	r.Open(goroutines{}, new(pace.Ticker))
 	r.poller = poller.New(func(w sched.Waker) { r.rounds.Load().beat.Next(w) })
 	return r
 }
 
 // Open has turns run on a node's main pool, and sockets looked at on its beat.
-func (r *Reactor) Open(workers sched.Pool, beat *pace.Beat) { r.rounds.Store(&rounds{workers, beat}) }
+func (r *Reactor) Open(workers sched.Pool, beat *pace.Ticker) { r.rounds.Store(&rounds{workers, beat}) }
 
 // Submit implements sched.Pool.
 func (r *Reactor) Submit(t sched.Task) { r.rounds.Load().workers.Submit(t) }

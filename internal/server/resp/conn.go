@@ -179,8 +179,8 @@ func (c *conn) Replies(buffer []byte) (replies []byte) {
 // Sent implements reactor.Protocol.
 func (c *conn) Sent() { c.pipeline.settleDebt(c.writing) }
 
-// Debt implements reactor.Protocol. It also ends a connection that has not logged in by now.
-func (c *conn) Debt(reading, writing bool) slowclient.Debt {
+// Stall implements reactor.Protocol. It also ends a connection that has not logged in by now.
+func (c *conn) Stall(reading, writing bool) slowclient.Stall {
 	if c.login == (auth.Session{}) && time.Since(c.opened) > c.server.cfg.Patience {
 		c.HangUp()
 	}

@@ -51,7 +51,7 @@ func (c *conn) execute(t *task, name string, args []string) *task {
 		if problem := c.prepare(t, v, name, args); problem != "" {
 			t.refuse(problem)
 		} else if p := &t.parts[0]; isListing(p.command.Op) {
-			p.command.M = int64(router.FirstRoom(c.server.node.Load().Router, p.key, &p.command, firstListingBytes, c.pipeline.maxAnswer))
+			p.command.M = int64(router.FirstReplyBytes(c.server.node.Load().Router, p.key, &p.command, firstListingBytes, c.pipeline.maxAnswer))
 		}
 	}
 	return t

@@ -161,7 +161,7 @@ func serve(t testing.TB, submitter command.Submitter, cfg Config) testServer {
 }
 
 func (s testServer) open(submitter command.Submitter) {
-	s.Open(Node{Router: oneRange{submitter}, Date: clustertime.NewClock(sched.NewSystem()).Now})
+	s.Open(Node{Router: oneRange{submitter}, Timestamp: clustertime.NewClock(sched.NewSystem()).Now})
 }
 
 func serveUnopened(t testing.TB, cfg Config) testServer {
@@ -171,7 +171,7 @@ func serveUnopened(t testing.TB, cfg Config) testServer {
 	}
 	s, rt := New(cfg), sched.NewSystem()
 	clients := reactor.New(slowclient.NewWatcher(s.cfg.Budget, s.cfg.Patience))
-	clients.Open(rt.MainPool("main", 2), new(pace.Beat))
+	clients.Open(rt.MainPool("main", 2), new(pace.Ticker))
 	var serving sync.WaitGroup
 	serving.Go(func() { clients.Serve(l, s.Accept) })
 	t.Cleanup(func() {

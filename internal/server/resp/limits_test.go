@@ -172,13 +172,13 @@ func TestACommandIsNotDatedFromTheSilenceBeforeIt(t *testing.T) {
 	f := new(fake)
 	held := f.hold(func(*command.Call) bool { return true })
 	s := serve(t, f, Config{})
-	date, c := s.node.Load().Date, s.dial(t)
+	date, c := s.node.Load().Timestamp, s.dial(t)
 	c.script("PING => PONG")
 	time.Sleep(500 * time.Millisecond)
 	sent := date()
 	c.send("INCR a")
 	call := next(t, held)
-	if early := sent - call.Born; early > 250*time.Millisecond {
+	if early := sent - call.IssuedAt; early > 250*time.Millisecond {
 		t.Errorf("it is dated %v before it was sent", early)
 	}
 	f.finish(call)
@@ -190,7 +190,7 @@ func TestCommandsAreDatedFromBeforeTheyWaitedInTheSocket(t *testing.T) {
 	f := new(fake)
 	held := f.hold(func(c *command.Call) bool { return c.Key == "stuck" || c.Key == "timed" })
 	s := serve(t, f, Config{})
-	date, c := s.node.Load().Date, s.dial(t)
+	date, c := s.node.Load().Timestamp, s.dial(t)
 	c.send(`INCR stuck`, `RANGE a b`) // a listing waits for all before it, and nothing is read meanwhile
 	stuck := next(t, held)
 	time.Sleep(100 * time.Millisecond)
@@ -199,8 +199,8 @@ func TestCommandsAreDatedFromBeforeTheyWaitedInTheSocket(t *testing.T) {
 	time.Sleep(500 * time.Millisecond)
 	f.finish(stuck)
 	late := next(t, held)
-	if late.Born > sent+10*time.Millisecond {
-		t.Errorf("it is dated %v after it was sent", late.Born-sent)
+	if late.IssuedAt > sent+10*time.Millisecond {
+		t.Errorf("it is dated %v after it was sent", late.IssuedAt-sent)
 	}
 	f.finish(late)
 	c.expect(append(append([]string{"1", "[]"}, slices.Repeat([]string{"PONG"}, 2000)...), "1")...)

@@ -41,7 +41,7 @@ func (c *conn) gathers(call *command.Call) bool {
 		return false
 	}
 	go func() {
-		router.Gather(c.server.node.Load().Router, call, call.Room(), c.Context.Done())
+		router.Gather(c.server.node.Load().Router, call, call.MaxReplyBytes(), c.Context.Done())
 		call.Finish(call.Status)
 	}()
 	return true

@@ -156,7 +156,7 @@ func (p *pipeline) dispatch(calls []*command.Call, patient bool) []*command.Call
 	p.readsLarge = p.readsLarge && p.head != nil
 	for _, l := range p.ready {
 		l.pack()
-		l.Patient = patient || !l.Writes() && (p.readsLarge || !p.sized && l.Room() > 0)
+		l.WaitOnOverload = patient || !l.Writes() && (p.readsLarge || !p.sized && l.MaxReplyBytes() > 0)
 		calls = append(calls, &l.Call)
 	}
 	clear(p.ready)
@@ -177,7 +177,7 @@ func (p *pipeline) redispatch(calls []*command.Call) []*command.Call {
 // Reads with no write between them see one state, so equal ones share a command.
 func (l *lane) pack() {
 	clear(l.Commands)
-	l.Request = command.Request{Key: l.Key, Commands: l.Commands[:0], Born: l.head.task.born}
+	l.Request = command.Request{Key: l.Key, Commands: l.Commands[:0], IssuedAt: l.head.task.born}
 	writable, reads, bytes := true, 0, 0 // reads is where those since the last write start
 	for part := l.head; part != nil && part.needs == 0 && len(l.Commands) < command.MaxCommands; part = part.next {
 		op := part.command.Op
@@ -205,7 +205,7 @@ func (p *pipeline) settle(l *lane) {
 		p.settleDoubt(l)
 		return
 	}
-	if l.Status == command.Overloaded && l.Cause != command.NodeLoad && l.retries < maxRetries && l.Room() > 0 && !l.Writes() {
+	if l.Status == command.Overloaded && l.Cause != command.NodeLoad && l.retries < maxRetries && l.MaxReplyBytes() > 0 && !l.Writes() {
 		l.retries, p.getWindow = l.retries+1, p.getWindow/2
 		p.again = append(p.again, l)
 		return

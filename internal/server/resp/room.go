@@ -18,7 +18,7 @@ const (
 	maxUnwrittenBytes = 32 << 20
 	// leastGets may always be out; see pipeline.getWindow.
 	leastGets = 4
-	// partBytes is what a part costs in memory besides its strings: its lane, and budget.LeastRoomBytes.
+	// partBytes is what a part costs in memory besides its strings: its lane, and budget.MinReplyBytes.
 	partBytes = 1 << 10
 
 	valuesGrew = tryAgain + "the values grew while they were being read, and the node has no memory to spare"
@@ -75,10 +75,10 @@ func (p *pipeline) admit(t *task) bool {
 	if gets > 0 && p.gets >= leastGets+p.getWindow {
 		return false
 	}
-	room := p.guess.Room()
-	switch ample := bytes + gets*(room-budget.LeastRoomBytes); {
+	room := p.guess.ReplyBytes()
+	switch ample := bytes + gets*(room-budget.MinReplyBytes); {
 	case t.claimed:
-		room = budget.LeastRoomBytes
+		room = budget.MinReplyBytes
 	case p.account.Try(ample - t.bytes):
 		t.bytes = ample
 	case !p.idle():
@@ -88,7 +88,7 @@ func (p *pipeline) admit(t *task) bool {
 		if gets == 1 && room > allowanceBytes {
 			p.lack(&t.parts[0], room) // to ask without room would most likely be to read the value twice
 		}
-		t.bytes, room = bytes, budget.LeastRoomBytes
+		t.bytes, room = bytes, budget.MinReplyBytes
 	}
 	for i := range gets {
 		t.parts[i].command.M = int64(room)

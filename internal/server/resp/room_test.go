@@ -23,7 +23,7 @@ const tinyNodeBytes = 16 << 20
 func TestWaitingForMemoryKeepsOrderAndDropsNobody(t *testing.T) {
 	slow, memory := new(fake), budget.New(tinyNodeBytes)
 	slow.divert = func(c *command.Call) bool {
-		if room := c.Room(); room > allowanceBytes+memory.Used() || memory.Used() > memory.Limit() {
+		if room := c.MaxReplyBytes(); room > allowanceBytes+memory.Used() || memory.Used() > memory.Limit() {
 			t.Errorf("%d bytes of room were offered while %d were claimed", room, memory.Used())
 		}
 		time.AfterFunc(rand.N(time.Millisecond), func() { slow.finish(c) })

@@ -40,8 +40,8 @@ type Node struct {
 		command.Submitter
 		router.Source
 	}
-	// Date returns the cluster time at which what has just been read may have arrived.
-	Date func() time.Duration
+	// Timestamp returns the cluster time at which what has just been read may have arrived.
+	Timestamp func() time.Duration
 }
 
 // Config is what a Server needs. Zero limits stand for the defaults.
@@ -94,7 +94,7 @@ func (s *Server) Accept(client *reactor.Conn) reactor.Protocol {
 	s.connections.Add(1)
 	c := &conn{Conn: client, server: s, inbox: inbox{landed: client.Wake}, session: session{id: s.accepted.Add(1), opened: time.Now()}}
 	c.pipeline = pipeline{inbox: &c.inbox, lanes: map[string]*lane{}, purse: purse{
-		budget: s.cfg.Budget, account: s.cfg.Budget.Spare.Open(allowanceBytes), maxAnswer: s.cfg.MaxAnswerBytes, granted: client.Wake,
+		budget: s.cfg.Budget, account: s.cfg.Budget.TryPool.Open(allowanceBytes), maxAnswer: s.cfg.MaxAnswerBytes, granted: client.Wake,
 	}}
 	return c
 }

@@ -26,13 +26,13 @@ const (
 	looks = 30
 )
 
-// Debt is what the node is waiting for a client to do.
-type Debt int
+// Stall is what the node is waiting for a client to do.
+type Stall int
 
 const (
-	None    Debt = iota
-	Private      // it delays nobody else
-	Shared       // it keeps a claim on a budget.Pool
+	None    Stall = iota
+	Private       // it delays nobody else
+	Shared        // it keeps a claim on a budget.Pool
 )
 
 // Watcher closes the connections that have stalled.
@@ -48,7 +48,7 @@ func NewWatcher(b *budget.Budget, patience time.Duration) *Watcher {
 }
 
 // Watch follows a socket until stop. look returns its client's debt, and the bytes that it has moved, for where the kernel does not count them.
-func (w *Watcher) Watch(socket net.Conn, look func() (Debt, uint64), hangUp func()) (stop func()) {
+func (w *Watcher) Watch(socket net.Conn, look func() (Stall, uint64), hangUp func()) (stop func()) {
 	var steps, mark uint64 // of progress, and what had moved at the last
 	indebted := false      // at the last look
 	return w.watchdog.Watch(func() (progress uint64, patience time.Duration) {

@@ -83,9 +83,9 @@ func (t traffic) entry(n int) *pb.Entry {
 	calls := make([]*command.Call, t.perEntry)
 	for i := range calls {
 		calls[i] = &command.Call{Request: t.request(n%t.ranges, n/t.ranges*t.perEntry+i)}
-		calls[i].Born = stamp.Now
+		calls[i].IssuedAt = stamp.Now
 	}
-	id := raftlog.EntryID{Index: statedb.Birth.Index + 1 + uint64(n/t.ranges), Term: 6}
+	id := raftlog.EntryID{Index: statedb.InitialApplied.Index + 1 + uint64(n/t.ranges), Term: 6}
 	return raftlog.NewEntry(id, false, entry.AppendWrites(nil, stamp, calls))
 }
 
@@ -95,7 +95,7 @@ func (t traffic) run(b *testing.B) {
 	env := &Env{Store: store, Cache: rowcache.New(64<<20, 1), Runtime: world.New(1, nil).Spawn(0), Observer: observe.Nobody{}}
 	machines := make([]*Machine, t.ranges)
 	for r := range machines {
-		meta := statedb.Meta{Range: keyspace.Founding(keyspace.FirstRange+keyspace.RangeID(r), nil), Applied: statedb.Birth}
+		meta := statedb.Meta{Range: keyspace.Initial(keyspace.FirstRange+keyspace.RangeID(r), nil), Applied: statedb.InitialApplied}
 		must(b, store.Stage(meta).Install())
 		machines[r], err = Open(env, meta)
 		must(b, err)

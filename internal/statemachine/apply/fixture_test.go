@@ -47,7 +47,7 @@ func must(t testing.TB, err error) {
 func newNode(t *testing.T, cacheBytes int64) *node {
 	n := &node{t: t, disk: disk.New(), cacheBytes: cacheBytes, logs: map[keyspace.RangeID][]*pb.Entry{}}
 	n.open()
-	first := statedb.Meta{Range: keyspace.Founding(keyspace.FirstRange, nil), Applied: statedb.Birth}
+	first := statedb.Meta{Range: keyspace.Initial(keyspace.FirstRange, nil), Applied: statedb.InitialApplied}
 	must(t, errors.Join(n.env.Store.Stage(first).Install(), n.env.Store.Flush()))
 	n.crash()
 	t.Cleanup(func() { must(t, n.env.Store.Close()) })
@@ -94,7 +94,7 @@ func (n *node) replay() {
 func (n *node) catchUp(with *node) {
 	for i := 0; i < len(n.machines); i++ { // splits add to them
 		m := n.machines[i]
-		for _, e := range with.logs[m.Meta().Range.ID][m.Meta().Applied.Index-statedb.Birth.Index:] {
+		for _, e := range with.logs[m.Meta().Range.ID][m.Meta().Applied.Index-statedb.InitialApplied.Index:] {
 			n.apply(m, e, nil)
 		}
 	}
@@ -143,7 +143,7 @@ func (n *node) pass(d time.Duration) {
 
 func (n *node) split(key string) Effect {
 	m := n.owner(key)
-	o := entry.Order{Kind: entry.Split, Epoch: m.Meta().Range.Epoch, Key: key, Child: keyspace.FirstRange + keyspace.RangeID(len(n.machines))}
+	o := entry.AdminCommand{Kind: entry.Split, Epoch: m.Meta().Range.Epoch, Key: key, Child: keyspace.FirstRange + keyspace.RangeID(len(n.machines))}
 	return n.commit(m, o.Append(nil, n.stamp(m)), nil)
 }
 
@@ -160,7 +160,7 @@ func (n *node) sendTo(m *Machine, q command.Request) command.Reply {
 }
 
 func (n *node) request(key string, c command.Command) command.Request {
-	return command.Request{Key: key, Commands: []command.Command{c}, Born: n.now}
+	return command.Request{Key: key, Commands: []command.Command{c}, IssuedAt: n.now}
 }
 
 // expect sends a request, and checks its status, its refusal, or its numbers.

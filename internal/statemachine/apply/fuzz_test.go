@@ -42,7 +42,7 @@ func newSubject(t *testing.T) *subject {
 	s.must(err)
 	t.Cleanup(func() { store.Close() })
 	s.env = &apply.Env{Store: store, Cache: rowcache.New(1<<20, 1), Runtime: sched.NewSystem(), Observer: observe.Nobody{}, Window: fuzzWindow}
-	meta := statedb.Meta{Range: keyspace.Founding(keyspace.FirstRange, []keyspace.Member{{Node: 1}}), Applied: statedb.Birth}
+	meta := statedb.Meta{Range: keyspace.Initial(keyspace.FirstRange, []keyspace.Member{{Node: 1}}), Applied: statedb.InitialApplied}
 	s.must(store.Stage(meta).Install())
 	s.reopen()
 	return s
@@ -67,7 +67,7 @@ func (s *subject) reopen() {
 func (s *subject) run(q command.Request) []byte {
 	call := &command.Call{Request: q}
 	if q.Writes() {
-		calls, id := []*command.Call{call}, raftlog.EntryID{Index: s.Meta().Applied.Index + 1, Term: statedb.Birth.Term}
+		calls, id := []*command.Call{call}, raftlog.EntryID{Index: s.Meta().Applied.Index + 1, Term: statedb.InitialApplied.Term}
 		data := entry.AppendWrites(nil, entry.Stamp{Elapsed: time.Second, Window: fuzzWindow}, calls)
 		_, err := s.Apply(raftlog.NewEntry(id, false, data), calls)
 		s.must(err)
@@ -141,9 +141,9 @@ func FuzzRequests(f *testing.F) {
 // FuzzSnapshot installs any Meta and chunks that staging accepts. The result may
 // be refused as damaged, but nothing may panic.
 func FuzzSnapshot(f *testing.F) {
-	meta := statedb.Meta{Range: keyspace.Founding(keyspace.FirstRange, []keyspace.Member{{Node: 1}}), Applied: statedb.Birth}
+	meta := statedb.Meta{Range: keyspace.Initial(keyspace.FirstRange, []keyspace.Member{{Node: 1}}), Applied: statedb.InitialApplied}
 	row := rules.Row{Kind: rules.Stock, OnHand: 5, Held: 2, Due: time.Second, Indexed: true}
-	hold := holds.Hold{Receipt: rules.Receipt{Op: command.Reserve, N: 2, Fate: rules.Live}, Deadline: time.Second}
+	hold := holds.Hold{Outcome: rules.Outcome{Op: command.Reserve, N: 2, Fate: rules.Live}, Deadline: time.Second}
 	chunk := wire.Bytes(wire.Int(nil, 1), new(page.Builder).Append(nil, []byte("k"), row.Append(nil)))
 	chunk = wire.Bytes(wire.Int(chunk, 1), new(page.Builder).Append(nil, statedb.Name(nil, "k", "h"), hold.Append(statedb.Dated(nil, hold.Expiry()))))
 	f.Add(append(meta.Append(nil), chunk...), []byte{})

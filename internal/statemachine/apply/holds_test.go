@@ -71,7 +71,7 @@ func TestHoldsAgreeWithAPlainModel(t *testing.T) {
 				c.Op, c.N = command.Reserve, live[old].quantity
 				live[c.ID] = liveHold{c.N, rules.Deadline(&c, n.now, 0)}
 				delete(live, old)
-				n.send(command.Request{Key: key, Commands: []command.Command{{Op: command.Release, ID: old}, c}, Born: n.now})
+				n.send(command.Request{Key: key, Commands: []command.Command{{Op: command.Release, ID: old}, c}, IssuedAt: n.now})
 			case luck < 140:
 				n.pass(time.Duration(r.Int64N(int64(time.Second))))
 			case luck < 142:
@@ -128,7 +128,7 @@ func TestReplicasAgreeAfterARequestThatChangesOnlyARowsIndex(t *testing.T) {
 			n.send(n.request("k", hold(fmt.Sprint(i), ttl)))
 		}
 		n.pass(2 * time.Second)
-		q := command.Request{Key: "k", Commands: commands, Born: n.now}
+		q := command.Request{Key: "k", Commands: commands, IssuedAt: n.now}
 		must(t, q.Validate())
 		n.send(q)
 		n.expect(n.request("k", add("more", 1)), "10")

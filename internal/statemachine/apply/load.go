@@ -29,15 +29,15 @@ func (m *Machine) writeLoad(key string, c *command.Command, sent time.Duration) 
 	if before.Payload != nil {
 		m.event(observe.RepeatAnswered)
 		r := wire.Read(before.Payload)
-		if first := rules.ReadReceipt(&r); first.Op == c.Op && first.N == digest {
+		if first := rules.ReadOutcome(&r); first.Op == c.Op && first.N == digest {
 			return command.Result{N: first.Answer, Value: string(r.Rest())}, r.Err()
 		}
 		return command.Result{Code: command.Conflict}, r.Err()
 	}
 	result, err := m.setCounts(c)
 	if err == nil {
-		receipt := rules.Receipt{Op: c.Op, N: digest, Answer: result.N}
-		m.receipts.File(m.name, append(receipt.Append(nil), result.Value...))
+		receipt := rules.Outcome{Op: c.Op, N: digest, Answer: result.N}
+		m.receipts.Put(m.name, append(receipt.Append(nil), result.Value...))
 	}
 	return result, err
 }
@@ -58,7 +58,7 @@ func (m *Machine) setCounts(c *command.Command) (command.Result, error) {
 	changed := make([]string, 0, len(rows))
 	for i, r := range rows {
 		row, set := r.old, command.Command{Op: command.StockSet, N: r.count, If: c.If, M: c.M}
-		if code := rules.WriteStock(&set, &row, new(rules.Receipt)).Code; code != command.OK {
+		if code := rules.WriteStock(&set, &row, new(rules.Outcome)).Code; code != command.OK {
 			codes = append(append(codes, make([]byte, i-len(codes))...), byte(code))
 		} else if row != r.old {
 			m.changeRow(r.key, r.old, row)

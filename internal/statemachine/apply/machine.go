@@ -59,7 +59,7 @@ type Machine struct {
 
 	trees    *statedb.Range
 	holds    holds.Index
-	receipts dedup.Book
+	receipts dedup.Table
 
 	diskFull bool          // as the entry being applied says
 	clockAt  time.Duration // the local time at which meta.Clock was last advanced
@@ -81,7 +81,7 @@ func Open(env *Env, meta statedb.Meta) (*Machine, error) {
 func newMachine(env *Env, meta statedb.Meta, trees *statedb.Range, owner rowcache.Owner) *Machine {
 	m := &Machine{env: env, meta: meta, saved: meta.Applied.Index, trees: trees, clockAt: env.Runtime.Now(), tokenAt: meta.Clock}
 	m.meta.Expiries = slices.Clone(meta.Expiries)
-	m.holds, m.receipts = holds.NewIndex(trees, &m.meta), dedup.NewBook(trees, &m.meta)
+	m.holds, m.receipts = holds.NewIndex(trees, &m.meta), dedup.NewTable(trees, &m.meta)
 	m.shared = &Shared{env: env, trees: trees, owner: owner}
 	m.shared.clock.Store(int64(meta.Clock))
 	m.shared.current.Store(&interval{desc: meta.Range})
@@ -130,7 +130,7 @@ func (m *Machine) Apply(raw *pb.Entry, calls []*command.Call) (Effect, error) {
 	}
 	m.advanceTime(e.Stamp)
 	if e.Kind != entry.Writes {
-		return m.obey(&e.Order)
+		return m.obey(&e.AdminCommand)
 	}
 	return Effect{}, m.writeAll(&e.Requests, calls)
 }

@@ -124,10 +124,10 @@ func TestASplitCutShortAtAnyStepHappensOnce(t *testing.T) {
 func TestWhatWasProposedBeforeASplitIsJudgedAfterIt(t *testing.T) {
 	n := newNode(t, 1<<20)
 	parent := n.machines[0]
-	late := entry.Order{Kind: entry.Split, Epoch: parent.Meta().Range.Epoch, Key: "f", Child: 9}
+	late := entry.AdminCommand{Kind: entry.Split, Epoch: parent.Meta().Range.Epoch, Key: "f", Child: 9}
 	n.split("m")
 	for _, c := range []command.Command{add("id", 1), counts} {
-		if reply := n.sendTo(parent, n.request("z", c)); reply.Status != command.Elsewhere {
+		if reply := n.sendTo(parent, n.request("z", c)); reply.Status != command.Redirect {
 			t.Errorf("the parent answered %+v for its child's key", reply)
 		}
 	}
@@ -227,7 +227,7 @@ func TestACopyThatWasHeldUpIsNeverAppliedTwice(t *testing.T) {
 			n.pass(window / 10)
 			n.expect(q, "stale")
 		}
-		q.Born = n.now + window
+		q.IssuedAt = n.now + window
 		n.expect(q, "early")
 	}
 }

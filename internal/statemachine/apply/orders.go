@@ -7,7 +7,7 @@ import (
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
-func (m *Machine) obey(o *entry.Order) (Effect, error) {
+func (m *Machine) obey(o *entry.AdminCommand) (Effect, error) {
 	d := m.meta.Range
 	switch {
 	case o.Kind == entry.Checksum:
@@ -29,21 +29,21 @@ func (m *Machine) obey(o *entry.Order) (Effect, error) {
 }
 
 // Correction returns the order that makes a range's estimated size right, given a Measure of it.
-func Correction(meta *statedb.Meta, measured statedb.Measurement) entry.Order {
-	return entry.Order{Kind: entry.Resize, Epoch: meta.Range.Epoch, Bytes: measured.Bytes - meta.Bytes}
+func Correction(meta *statedb.Meta, measured statedb.Measurement) entry.AdminCommand {
+	return entry.AdminCommand{Kind: entry.Resize, Epoch: meta.Range.Epoch, Bytes: measured.Bytes - meta.Bytes}
 }
 
 // split moves no rows. Both halves' Metas, the applied index and everything
 // unsaved go into one batch, so the split has either happened or will be replayed.
-func (m *Machine) split(o *entry.Order) (Effect, error) {
+func (m *Machine) split(o *entry.AdminCommand) (Effect, error) {
 	m.event(observe.SplitStarting)
 	left := m.meta
 	left.Estimated, left.Expiries = left.Estimated || left.Bytes != 0, left.Expiries.Halved()
 	right := left
 	left.Range, right.Range = m.meta.Range.Split(o.Key, o.Child)
-	right.Range = right.Range.BornOn(o.Stores)
+	right.Range = right.Range.CreatedOn(o.Stores)
 	left.Child, right.Child = o.Child, 0
-	right.Applied = statedb.Birth
+	right.Applied = statedb.InitialApplied
 	right.Bytes /= 2
 	left.Bytes -= right.Bytes
 

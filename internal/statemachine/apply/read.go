@@ -17,7 +17,7 @@ import (
 func (m *Machine) Read(call *command.Call) error {
 	call.Status, call.Results = command.Done, call.Results[:0]
 	if !m.owns(call) {
-		call.Status = command.Elsewhere
+		call.Status = command.Redirect
 		return nil
 	}
 	var result command.Result
@@ -118,7 +118,7 @@ func (m *Machine) listHolds(key string, c *command.Command) (command.Result, err
 			h, malformed = holds.Decode(dated, payload, m.meta.Clock)
 		}
 		_, id := statedb.SplitName(name)
-		if h.Receipt.Fate == rules.Live && !p.add(command.Item{Key: strings.Clone(id), N: h.Receipt.N, M: rules.MillisLeft(h.Deadline, clock)}) {
+		if h.Outcome.Fate == rules.Live && !p.add(command.Item{Key: strings.Clone(id), N: h.Outcome.N, M: rules.MillisLeft(h.Deadline, clock)}) {
 			return false
 		}
 		listed++

@@ -95,7 +95,7 @@ func twins(t *testing.T, seed uint64) {
 			continue
 		}
 		if r.IntN(3) == 0 {
-			q.Born -= time.Duration(r.Int64N(int64(window)))
+			q.IssuedAt -= time.Duration(r.Int64N(int64(window)))
 		}
 		var replies []command.Reply
 		for _, n := range both {
@@ -104,7 +104,7 @@ func twins(t *testing.T, seed uint64) {
 		if !reflect.DeepEqual(replies[0], replies[1]) {
 			t.Fatalf("step %d, %+v:\n%+v\n%+v", step, q, replies[0], replies[1])
 		}
-		if replies[0].Status == command.Stale && q.Born >= calm.owner(q.Key).Meta().Horizon {
+		if replies[0].Status == command.Stale && q.IssuedAt >= calm.owner(q.Key).Meta().Horizon {
 			stale++
 		}
 	}

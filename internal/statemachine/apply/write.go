@@ -46,14 +46,14 @@ func (m *Machine) write(call *command.Call) (err error) {
 	call.Status, call.Results = command.Done, call.Results[:0]
 	switch {
 	case !m.owns(call):
-		call.Status = command.Elsewhere
+		call.Status = command.Redirect
 		m.event(observe.OutOfBounds)
 	case call.System():
 		err = m.publish(call)
-	case call.Born < m.meta.Horizon:
+	case call.IssuedAt < m.meta.Horizon:
 		call.Status = command.Stale
 		m.event(observe.StaleRefused)
-	case call.Born > m.meta.Now+dedup.Tolerance(m.meta.Window):
+	case call.IssuedAt > m.meta.Now+dedup.Tolerance(m.meta.Window):
 		call.Status = command.Early
 	default:
 		err = m.writeOnce(call)
@@ -73,9 +73,9 @@ func (m *Machine) writeOnce(call *command.Call) error {
 		return err
 	}
 	row := old
-	sent := m.meta.Clock - (m.meta.Now - call.Born) // by the range's clock
+	sent := m.meta.Clock - (m.meta.Now - call.IssuedAt) // by the range's clock
 
-	var first dedup.Receipt
+	var first dedup.Record
 	if m.receipts.Counts(m.tokenAt, sent) { // few requests file a token, and most ranges have none
 		first, err = m.receipts.Find(m.nameToken(call), sent)
 	}
@@ -135,7 +135,7 @@ func (m *Machine) weigh(call *command.Call, row *rules.Row, sent time.Duration) 
 			m.name = statedb.Name(m.name[:0], call.Key, c.ID)
 			h, err = m.remembered(sent)
 			deletes := c.Op == command.StockDel && row.Kind == rules.Stock && row.Held == 0
-			frees, repeats = frees || deletes || h.Receipt.Fate == rules.Live, repeats && h.Receipt.Op != 0
+			frees, repeats = frees || deletes || h.Outcome.Fate == rules.Live, repeats && h.Outcome.Op != 0
 		}
 	}
 	return frees, repeats, err
@@ -205,7 +205,7 @@ func (m *Machine) fileToken(call *command.Call) {
 		for i := range call.Results {
 			m.payload = call.Results[i].Append(m.payload)
 		}
-		m.receipts.File(m.nameToken(call), m.payload)
+		m.receipts.Put(m.nameToken(call), m.payload)
 		m.tokenAt = m.meta.Clock
 	}
 }
@@ -217,24 +217,24 @@ func (m *Machine) writeStock(key string, c *command.Command, row *rules.Row, sen
 		return command.Result{}, err
 	}
 	after := before
-	result := rules.WriteStock(c, row, &after.Receipt)
+	result := rules.WriteStock(c, row, &after.Outcome)
 	switch {
 	case c.Op == command.Extend && result.Code == command.OK:
 		after.Deadline = rules.Deadline(c, m.meta.Clock, before.Deadline)
 		m.fileHold(after)
 		err = m.holds.Postpone(key, row, before, after)
-	case after.Receipt.Op == 0:
+	case after.Outcome.Op == 0:
 		err = m.receipts.Revoke(m.name)
 	case after == before:
 		m.event(observe.RepeatAnswered)
-	case after.Receipt.Fate == rules.Live:
+	case after.Outcome.Fate == rules.Live:
 		after.Deadline = rules.Deadline(c, m.meta.Clock, 0)
 		m.fileHold(after)
 		err = m.holds.Add(key, row, after)
 	default:
-		m.payload = after.Receipt.Append(m.payload[:0])
-		m.receipts.File(m.name, m.payload)
-		if before.Receipt.Fate == rules.Live {
+		m.payload = after.Outcome.Append(m.payload[:0])
+		m.receipts.Put(m.name, m.payload)
+		if before.Outcome.Fate == rules.Live {
 			err = m.holds.Remove(key, row, before)
 		}
 	}
@@ -252,5 +252,5 @@ func (m *Machine) remembered(sent time.Duration) (holds.Hold, error) {
 
 func (m *Machine) fileHold(h holds.Hold) {
 	m.payload = h.Append(m.payload[:0])
-	m.receipts.FileAt(m.name, m.payload, h.Expiry())
+	m.receipts.PutAt(m.name, m.payload, h.Expiry())
 }

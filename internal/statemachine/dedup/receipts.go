@@ -19,32 +19,32 @@ import (
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
-// Book is one range's receipts.
-type Book struct {
+// Table is one range's receipts.
+type Table struct {
 	trees        *statedb.Range
 	meta         *statedb.Meta
 	found, value []byte // scratch
 }
 
-// NewBook returns the book of the range whose Meta is at meta.
-func NewBook(trees *statedb.Range, meta *statedb.Meta) Book { return Book{trees: trees, meta: meta} }
+// NewTable returns the book of the range whose Meta is at meta.
+func NewTable(trees *statedb.Range, meta *statedb.Meta) Table { return Table{trees: trees, meta: meta} }
 
 // Tolerance is how far into the future a request may be dated.
 func Tolerance(window time.Duration) time.Duration { return min(window/8, time.Second) }
 
 // lifetime is the window, padded so that neither Tolerance nor a clock's drift can cut it short.
-func (b *Book) lifetime() time.Duration {
+func (b *Table) lifetime() time.Duration {
 	window := b.meta.Window
 	return window + Tolerance(window) + window/1000
 }
 
 // Advance must follow each advance of the range's clock.
-func (b *Book) Advance() {
+func (b *Table) Advance() {
 	b.meta.Forgotten = max(b.meta.Forgotten, b.meta.Clock-b.meta.Window-b.lifetime())
 }
 
-// Receipt is what has been filed under a name.
-type Receipt struct {
+// Record is what has been filed under a name.
+type Record struct {
 	Dated   time.Duration
 	Payload []byte // valid until the book is next asked; nil if there is none, or it has been revoked
 
@@ -52,20 +52,20 @@ type Receipt struct {
 }
 
 // Find returns what is filed under name, if that still counted at the range time asOf.
-func (b *Book) Find(name []byte, asOf time.Duration) (Receipt, error) {
+func (b *Table) Find(name []byte, asOf time.Duration) (Record, error) {
 	return b.since(name, asOf-b.lifetime())
 }
 
 // Counts reports whether what was filed at one time of the range's clock could be found as of another.
-func (b *Book) Counts(filed, asOf time.Duration) bool {
+func (b *Table) Counts(filed, asOf time.Duration) bool {
 	return filed+time.Millisecond >= asOf-b.lifetime()
 }
 
-func (b *Book) since(name []byte, oldest time.Duration) (r Receipt, err error) {
+func (b *Table) since(name []byte, oldest time.Duration) (r Record, err error) {
 	err = b.trees.Get(statedb.IDs, name, func(value []byte) error {
 		// What is forgotten must not show, since some replicas still have it and some do not.
 		if dated, payload := statedb.SplitDate(value); len(value) > 0 && dated >= max(oldest, b.meta.Forgotten) {
-			r = Receipt{Dated: dated, filed: true}
+			r = Record{Dated: dated, filed: true}
 			if len(payload) > 0 {
 				b.found = append(b.found[:0], payload...)
 				r.Payload = b.found
@@ -78,17 +78,17 @@ func (b *Book) since(name []byte, oldest time.Duration) (r Receipt, err error) {
 
 // Revoke is for a name that Find has missed, if an answer will show it and nothing is to be filed in its place.
 // A receipt that is still kept under the name loses its payload.
-func (b *Book) Revoke(name []byte) error {
+func (b *Table) Revoke(name []byte) error {
 	r, err := b.since(name, 0)
 	if r.Payload != nil {
 		b.meta.Revoked = max(b.meta.Revoked, r.Dated+1)
-		b.FileAt(name, nil, r.Dated)
+		b.PutAt(name, nil, r.Dated)
 	}
 	return err
 }
 
 // Revoked reports whether Find would have found something, had it not been revoked.
-func (b *Book) Revoked(name []byte, asOf time.Duration) (bool, error) {
+func (b *Table) Revoked(name []byte, asOf time.Duration) (bool, error) {
 	if b.meta.Revoked <= max(asOf-b.lifetime(), 0) {
 		return false, nil
 	}
@@ -96,14 +96,14 @@ func (b *Book) Revoked(name []byte, asOf time.Duration) (bool, error) {
 	return r.filed && r.Payload == nil, err
 }
 
-// File records a payload under name, as settled now.
-func (b *Book) File(name, payload []byte) {
+// Put records a payload under name, as settled now.
+func (b *Table) Put(name, payload []byte) {
 	// Rounding up to a millisecond keeps the receipt small, and never forgets it early.
-	b.FileAt(name, payload, (b.meta.Clock + time.Millisecond - 1).Truncate(time.Millisecond))
+	b.PutAt(name, payload, (b.meta.Clock + time.Millisecond - 1).Truncate(time.Millisecond))
 }
 
-// FileAt records a payload under name, as settled at a whole millisecond of the range's clock.
-func (b *Book) FileAt(name, payload []byte, dated time.Duration) {
+// PutAt records a payload under name, as settled at a whole millisecond of the range's clock.
+func (b *Table) PutAt(name, payload []byte, dated time.Duration) {
 	b.value = append(statedb.Dated(b.value[:0], dated), payload...)
 	b.trees.Put(statedb.IDs, name, b.value)
 }

@@ -38,8 +38,8 @@ const (
 	Resize                   // Epoch, Bytes
 )
 
-// Order is an entry about the range itself. One made for another Epoch is refused.
-type Order struct {
+// AdminCommand is an entry about the range itself. One made for another Epoch is refused.
+type AdminCommand struct {
 	Kind    Kind
 	Epoch   uint64
 	Key     string
@@ -52,12 +52,12 @@ type Order struct {
 }
 
 // Structural reports whether the order changes the range's descriptor.
-func (o *Order) Structural() bool { return o.Kind == Split || o.Kind == Change }
+func (o *AdminCommand) Structural() bool { return o.Kind == Split || o.Kind == Change }
 
 // Entry is a decoded entry.
 type Entry struct {
 	Stamp
-	Order
+	AdminCommand
 	Requests wire.Reader // for Writes: encoded requests, to the end
 }
 
@@ -75,7 +75,7 @@ func AppendWrites(b []byte, s Stamp, calls []*command.Call) []byte {
 }
 
 // Append encodes an entry that holds o. A Change is then to be wrapped in raft's ConfChange, as its context.
-func (o *Order) Append(b []byte, s Stamp) []byte {
+func (o *AdminCommand) Append(b []byte, s Stamp) []byte {
 	b = wire.Uint(wire.Bytes(wire.Uint(header(b, o.Kind, s), o.Epoch), o.Key), o.Child)
 	b = o.Change.Store.Append(wire.Uint(wire.Uint(b, o.Change.Step), o.Change.Node))
 	b = wire.Bool(wire.Int(wire.Uint(b, o.Asker), o.Bytes), o.Awaited)

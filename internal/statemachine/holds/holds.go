@@ -24,7 +24,7 @@ import (
 
 // Hold is a receipt, with its deadline if it was made for a hold that has been neither committed nor released.
 type Hold struct {
-	Receipt  rules.Receipt
+	Outcome  rules.Outcome
 	Deadline time.Duration // by the range's clock, in whole milliseconds
 }
 
@@ -33,17 +33,17 @@ func (h Hold) Expiry() time.Duration { return calendar.Round(h.Deadline) }
 
 // Append encodes a live hold as a payload, which is to be dated with its Expiry.
 func (h Hold) Append(b []byte) []byte {
-	return append(h.Receipt.Append(b), byte((h.Expiry()-h.Deadline)/time.Millisecond))
+	return append(h.Outcome.Append(b), byte((h.Expiry()-h.Deadline)/time.Millisecond))
 }
 
 // Decode reads a receipt's payload, as it stands at a time of the range's clock.
 func Decode(dated time.Duration, payload []byte, clock time.Duration) (Hold, error) {
 	r := wire.Read(payload)
-	h := Hold{Receipt: rules.ReadReceipt(&r)}
-	if h.Receipt.Fate == rules.Live {
+	h := Hold{Outcome: rules.ReadOutcome(&r)}
+	if h.Outcome.Fate == rules.Live {
 		h.Deadline = dated - time.Duration(r.Byte())*time.Millisecond
 		if dated < clock {
-			h.Receipt.Fate = rules.Expired
+			h.Outcome.Fate = rules.Expired
 		}
 	}
 	return h, r.Err()
@@ -106,7 +106,7 @@ func readQuantity(value []byte) (expiry time.Duration, quantity int64) {
 
 // Add enters a hold that a settled row already counts as held.
 func (x *Index) Add(key string, row *rules.Row, h Hold) error {
-	quantity, expiry := h.Receipt.N, h.Expiry()
+	quantity, expiry := h.Outcome.N, h.Expiry()
 	x.meta.Expiries.Add(expiry)
 	switch {
 	case row.Held == quantity:
@@ -125,7 +125,7 @@ func (x *Index) Add(key string, row *rules.Row, h Hold) error {
 func (x *Index) Remove(key string, row *rules.Row, h Hold) (err error) {
 	x.meta.Expiries.Remove(h.Expiry())
 	if row.Indexed {
-		err = x.change(key, h.Expiry(), -h.Receipt.N)
+		err = x.change(key, h.Expiry(), -h.Outcome.N)
 	}
 	if row.Held == 0 {
 		row.Due, row.Indexed = 0, false
@@ -135,9 +135,9 @@ func (x *Index) Remove(key string, row *rules.Row, h Hold) (err error) {
 
 // Postpone replaces a live hold with one that differs only in its deadline.
 func (x *Index) Postpone(key string, row *rules.Row, old, later Hold) error {
-	row.Held -= old.Receipt.N
+	row.Held -= old.Outcome.N
 	err := x.Remove(key, row, old)
-	row.Held += later.Receipt.N
+	row.Held += later.Outcome.N
 	return cmp.Or(err, x.Add(key, row, later))
 }
 

@@ -52,19 +52,19 @@ func (row Row) Size(key string) int64 {
 }
 
 // Append encodes r.
-func (r Receipt) Append(b []byte) []byte {
+func (r Outcome) Append(b []byte) []byte {
 	b = append(b, byte(r.Op), byte(r.If)<<4|byte(r.Fate), byte(r.Code))
 	return wire.Int(wire.Int(wire.Int(b, r.N), r.M), r.Answer)
 }
 
-// ReadReceipt decodes a receipt.
-func ReadReceipt(in *wire.Reader) Receipt {
+// ReadOutcome decodes a receipt.
+func ReadOutcome(in *wire.Reader) Outcome {
 	op, packed, code := in.Byte(), in.Byte(), in.Byte()
-	r := Receipt{Op: command.Op(op), If: command.Condition(packed >> 4), Fate: Fate(packed & 15), Code: command.Code(code)}
+	r := Outcome{Op: command.Op(op), If: command.Condition(packed >> 4), Fate: Fate(packed & 15), Code: command.Code(code)}
 	r.N, r.M, r.Answer = in.Int(), in.Int(), in.Int()
 	if r.Fate > Expired {
 		in.Fail()
-		return Receipt{}
+		return Outcome{}
 	}
 	return r
 }

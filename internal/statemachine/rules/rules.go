@@ -48,9 +48,9 @@ const (
 	Expired
 )
 
-// Receipt is what is remembered under an id: the command that first used it,
+// Outcome is what is remembered under an id: the command that first used it,
 // and that command's answer. The zero Receipt is an unused id.
-type Receipt struct {
+type Outcome struct {
 	Op     command.Op
 	If     command.Condition
 	Code   command.Code
@@ -117,7 +117,7 @@ func overflows(a, b int64) bool {
 
 // WriteStock carries out a stock command, given the receipt under its id. If it
 // makes a hold or accepts an Extend, the caller must then set the hold's Deadline.
-func WriteStock(c *command.Command, row *Row, receipt *Receipt) command.Result {
+func WriteStock(c *command.Command, row *Row, receipt *Outcome) command.Result {
 	unused := receipt.Op == 0
 	switch {
 	case unused && row.Kind == Plain:
@@ -142,8 +142,8 @@ func WriteStock(c *command.Command, row *Row, receipt *Receipt) command.Result {
 
 // first carries out an add, a stock-take, a delete or a reserve whose id is new. Refusals
 // get a receipt too, or a delayed copy could succeed after its caller was told no.
-func first(c *command.Command, row *Row) Receipt {
-	r := Receipt{Op: c.Op, If: c.If, N: c.N, M: c.M}
+func first(c *command.Command, row *Row) Outcome {
+	r := Outcome{Op: c.Op, If: c.If, N: c.N, M: c.M}
 	switch {
 	case c.Op == command.StockAdd && row.OnHand+c.N >= row.Held:
 		row.OnHand += c.N
@@ -178,10 +178,10 @@ var (
 )
 
 // end carries out a commit or a release.
-func end(op command.Op, row *Row, r *Receipt) command.Code {
+func end(op command.Op, row *Row, r *Outcome) command.Code {
 	switch {
 	case r.Op == 0 && op == command.Release:
-		*r = Receipt{Op: command.Release, Fate: Released} // in case the reserve is still on its way
+		*r = Outcome{Op: command.Release, Fate: Released} // in case the reserve is still on its way
 	case r.Fate == Live && op == command.Commit:
 		row.OnHand -= r.N
 		row.Held -= r.N

@@ -102,7 +102,7 @@ var stories = map[string][]struct {
 func TestStories(t *testing.T) {
 	for name, story := range stories {
 		var row Row
-		receipts := map[string]Receipt{}
+		receipts := map[string]Outcome{}
 		for i, step := range story {
 			receipt := receipts[step.ID]
 			if got := run(&step.cmd, &row, &receipt); got != step.want {
@@ -110,7 +110,7 @@ func TestStories(t *testing.T) {
 			}
 			// Both go through their encodings, as they do in a store.
 			in := wire.Read(receipt.Append(nil))
-			receipts[step.ID] = ReadReceipt(&in)
+			receipts[step.ID] = ReadOutcome(&in)
 			row, _ = DecodeRow(row.Append(nil))
 			if row.Held < 0 || row.Held > row.OnHand {
 				t.Errorf("%s, step %d: the row is %+v", name, i+1, row)
@@ -136,7 +136,7 @@ func TestADeadlineIsNeverEarlyAndNeverMovesBack(t *testing.T) {
 	}
 }
 
-func run(c *cmd, row *Row, receipt *Receipt) string {
+func run(c *cmd, row *Row, receipt *Outcome) string {
 	var r command.Result
 	switch {
 	case c.Op == 0:

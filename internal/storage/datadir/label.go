@@ -26,9 +26,9 @@ type Identity struct {
 type label struct {
 	Format int
 	Identity
-	IDWindow time.Duration // the cluster's; the node's copy of the directory has it too, but may be lost
-	Doubt    raftlog.Doubt // with which the present era began
-	Eras     fence.Eras    // of other nodes; and of this one, as others know it
+	IDWindow     time.Duration      // the cluster's; the node's copy of the directory has it too, but may be lost
+	Recovery     raftlog.Recovery   // with which the present era began
+	Incarnations fence.Incarnations // of other nodes; and of this one, as others know it
 }
 
 // Identity returns who the store belongs to.
@@ -43,7 +43,7 @@ func (s *Store) Adopt(cluster uint64, node keyspace.NodeID, previous keyspace.St
 	l := s.currentLabel()
 	l.Cluster, l.Node, l.IDWindow = cluster, node, idWindow
 	if previous.Disk != 0 && previous != l.Store {
-		l.Store.Era = max(l.Store.Era, previous.Era).Next(s.cfg.Runtime.Random())
+		l.Store.Incarnation = max(l.Store.Incarnation, previous.Incarnation).Next(s.cfg.Runtime.Random())
 	}
 	if err := s.writeLabel(l); err != nil {
 		return err
@@ -52,13 +52,13 @@ func (s *Store) Adopt(cluster uint64, node keyspace.NodeID, previous keyspace.St
 	return nil
 }
 
-// Eras returns what SaveEras last saved.
-func (s *Store) Eras() fence.Eras { return s.currentLabel().Eras }
+// Incarnations returns what SaveIncarnations last saved.
+func (s *Store) Incarnations() fence.Incarnations { return s.currentLabel().Incarnations }
 
-// SaveEras durably records eras, or stops the node and reports false. The store must have been adopted.
-func (s *Store) SaveEras(eras fence.Eras) bool {
+// SaveIncarnations durably records eras, or stops the node and reports false. The store must have been adopted.
+func (s *Store) SaveIncarnations(eras fence.Incarnations) bool {
 	l := s.currentLabel()
-	l.Eras = eras
+	l.Incarnations = eras
 	err := s.writeLabel(l)
 	if err != nil {
 		s.Fail(err)

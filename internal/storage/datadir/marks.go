@@ -30,16 +30,16 @@ type Mark interface {
 
 // Progress is how far a store has come.
 type Progress struct {
-	Era      keyspace.Era
-	Syncs    uint64 // of the log
-	Tail     uint32 // the log has kept every segment from this one on
-	Erasures uint64 // see statedb.Store.Erasures
+	Incarnation keyspace.Incarnation
+	Syncs       uint64 // of the log
+	Tail        uint32 // the log has kept every segment from this one on
+	Erasures    uint64 // see statedb.Store.Erasures
 }
 
 // lacks reports whether a store at p has lost something that it had when it was marked.
 // The mark of an earlier era shows nothing: the folder has been elsewhere since.
 func (p Progress) lacks(marked Progress) bool {
-	return p.Era < marked.Era || p.Era == marked.Era && (p.Syncs < marked.Syncs || p.Tail > marked.Tail || p.Erasures < marked.Erasures)
+	return p.Incarnation < marked.Incarnation || p.Incarnation == marked.Incarnation && (p.Syncs < marked.Syncs || p.Tail > marked.Tail || p.Erasures < marked.Erasures)
 }
 
 // MachineMarks keeps marks in dir, which must not outlive a reboot. Empty means the default.
@@ -112,7 +112,7 @@ func bootID() uint64 {
 }
 
 func (m *mappedMark) Get() Progress {
-	return Progress{Era: keyspace.Era(m.era.Load()), Syncs: m.syncs.Load(), Tail: uint32(m.tail.Load()), Erasures: m.erasures.Load()}
+	return Progress{Incarnation: keyspace.Incarnation(m.era.Load()), Syncs: m.syncs.Load(), Tail: uint32(m.tail.Load()), Erasures: m.erasures.Load()}
 }
 
 // Set stores the era last, so that a kill half way leaves a mark that proves nothing new.
@@ -120,7 +120,7 @@ func (m *mappedMark) Set(p Progress) {
 	m.syncs.Store(p.Syncs)
 	m.tail.Store(uint64(p.Tail))
 	m.erasures.Store(p.Erasures)
-	m.era.Store(uint64(p.Era))
+	m.era.Store(uint64(p.Incarnation))
 }
 
 func (m *mappedMark) Close() error { return errors.Join(syscall.Munmap(m.memory), m.file.Close()) }

@@ -29,8 +29,8 @@ type Space struct {
 	Promised       int64 // of Free, to what the state has yet to flush
 }
 
-// Exhausted reports whether the reserve is used up.
-func (s Space) Exhausted() bool { return s.Free < s.Floor }
+// ReserveExhausted reports whether the reserve is used up.
+func (s Space) ReserveExhausted() bool { return s.Free < s.Floor }
 
 // CheckSpace measures the disk, and lets the ballast go or makes it again.
 // It waits for the disk, and calls must not overlap.

@@ -120,7 +120,7 @@ func (s *Store) recover() error {
 			return err
 		}
 	}
-	doubt := raftlog.Trusted
+	doubt := raftlog.Normal
 	if !fresh {
 		if doubt, err = s.judge(); err != nil {
 			return err
@@ -136,27 +136,27 @@ func (s *Store) recover() error {
 func (s *Store) advanceMark(serial uint64) { s.mark.Set(s.progress(serial)) }
 
 func (s *Store) progress(serial uint64) Progress {
-	return Progress{Era: s.Identity().Store.Era, Syncs: serial, Tail: s.Log.Kept(), Erasures: s.State.Erasures()}
+	return Progress{Incarnation: s.Identity().Store.Incarnation, Syncs: serial, Tail: s.Log.Kept(), Erasures: s.State.Erasures()}
 }
 
 // judge decides how far to trust the replicas, and begins a new era unless that is fully.
-func (s *Store) judge() (raftlog.Doubt, error) {
+func (s *Store) judge() (raftlog.Recovery, error) {
 	l, marked := s.label, s.mark.Get()
-	latest := max(l.Store.Era, l.Eras[l.Node])
+	latest := max(l.Store.Incarnation, l.Incarnations[l.Node])
 	switch {
-	case s.logLost || latest != l.Store.Era || s.progress(s.Log.Serial()).lacks(marked):
-		l.Doubt = raftlog.Forgetful
+	case s.logLost || latest != l.Store.Incarnation || s.progress(s.Log.Serial()).lacks(marked):
+		l.Recovery = raftlog.Amnesiac
 		s.cfg.Logger.Warn("this disk has lost writes, or is an old copy; its replicas will catch up before they vote")
-	case marked.Era != latest:
-		l.Doubt = raftlog.Unproven
+	case marked.Incarnation != latest:
+		l.Recovery = raftlog.Unverified
 	default:
-		return raftlog.Trusted, nil
+		return raftlog.Normal, nil
 	}
-	l.Store.Era = max(latest, marked.Era).Next(s.cfg.Runtime.Random())
-	if l.Doubt == raftlog.Forgetful {
-		s.mark.Set(Progress{Era: l.Store.Era, Syncs: math.MaxUint64}) // out of reach, should we die before the logs say so
+	l.Store.Incarnation = max(latest, marked.Incarnation).Next(s.cfg.Runtime.Random())
+	if l.Recovery == raftlog.Amnesiac {
+		s.mark.Set(Progress{Incarnation: l.Store.Incarnation, Syncs: math.MaxUint64}) // out of reach, should we die before the logs say so
 	}
-	return l.Doubt, s.writeLabel(l)
+	return l.Recovery, s.writeLabel(l)
 }
 
 // openState reads the label and the state, and reports whether the store is new.
@@ -192,8 +192,8 @@ func (s *Store) openState() (fresh bool, err error) {
 // begin makes an empty store under a new disk id.
 func (s *Store) begin() error {
 	l, rt := s.label, s.cfg.Runtime
-	l.Format, l.Doubt = format, raftlog.Trusted
-	l.Store = keyspace.StoreID{Disk: rt.Random() | 1, Era: max(l.Store.Era, l.Eras[l.Node]).Next(rt.Random())}
+	l.Format, l.Recovery = format, raftlog.Normal
+	l.Store = keyspace.StoreID{Disk: rt.Random() | 1, Incarnation: max(l.Store.Incarnation, l.Incarnations[l.Node]).Next(rt.Random())}
 	if err := s.writeLabel(l); err != nil {
 		return err
 	}
@@ -227,7 +227,7 @@ func (s *Store) checkLogsLeadOn(metas []statedb.Meta, tombstones map[keyspace.Ra
 	}
 	for _, log := range s.Logs {
 		id, base := log.ID(), log.Base().Index
-		if log.Replica > tombstones[id] && base > max(applied[id], statedb.Birth.Index) {
+		if log.Replica > tombstones[id] && base > max(applied[id], statedb.InitialApplied.Index) {
 			return fmt.Errorf("%w: the state of r%d was flushed up to entry %d, and is now at %d", ErrCorrupt, id, base, applied[id])
 		}
 	}
@@ -292,32 +292,32 @@ func (s *Store) openLog() (err error) {
 
 // markReplicas records a new doubt in every log, and gives a log to any state that lacks one.
 // State comes before its log, so in a store that has forgotten nothing, that replica has promised nothing.
-func (s *Store) markReplicas(doubt raftlog.Doubt) {
+func (s *Store) markReplicas(doubt raftlog.Recovery) {
 	logged := map[keyspace.RangeID]bool{}
 	for _, log := range s.Logs {
 		logged[log.ID()] = true
-		if doubt > log.Doubt {
-			log.Doubt = doubt
+		if doubt > log.Recovery {
+			log.Recovery = doubt
 			log.Append(nil, nil)
 		}
 	}
 	for _, meta := range s.Metas {
 		if self, _ := meta.Range.On(s.label.Node); !logged[meta.Range.ID] {
-			s.Logs = append(s.Logs, s.Log.NewRange(meta.Range.ID, self.Replica, meta.Applied, s.DoubtOfNew(self)))
+			s.Logs = append(s.Logs, s.Log.NewRange(meta.Range.ID, self.Replica, meta.Applied, s.RecoveryOfNew(self)))
 		}
 	}
 	slices.SortFunc(s.Logs, func(a, b *raftlog.Range) int { return cmp.Compare(a.ID(), b.ID()) })
 }
 
-// DoubtOfNew says how far to trust a new, empty log for a member. One that was
+// RecoveryOfNew says how far to trust a new, empty log for a member. One that was
 // added in an earlier era may have existed here before, and been forgotten.
-func (s *Store) DoubtOfNew(m keyspace.Member) raftlog.Doubt {
+func (s *Store) RecoveryOfNew(m keyspace.Member) raftlog.Recovery {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if m.Store == s.label.Store {
-		return raftlog.Trusted
+		return raftlog.Normal
 	}
-	return max(s.label.Doubt, raftlog.Unproven)
+	return max(s.label.Recovery, raftlog.Unverified)
 }
 
 // Fail stops the node. Corruption of the state is noted first, so that the next start does not trust it.

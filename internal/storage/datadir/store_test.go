@@ -43,10 +43,10 @@ func newMachine(t *testing.T) *machine {
 	m := &machine{World: world.New(1, nil), t: t, disk: disk.New(), marks: MachineMarks(t.TempDir())}
 	must(t, m.start())
 	must(t, m.Adopt(7, 1, keyspace.StoreID{}, 0))
-	d := keyspace.Founding(keyspace.FirstRange, []keyspace.Member{{Node: 1, Store: m.Identity().Store}})
-	must(t, m.State.Stage(statedb.Meta{Range: d, Applied: statedb.Birth}).Install())
+	d := keyspace.Initial(keyspace.FirstRange, []keyspace.Member{{Node: 1, Store: m.Identity().Store}})
+	must(t, m.State.Stage(statedb.Meta{Range: d, Applied: statedb.InitialApplied}).Install())
 	must(t, m.State.Flush())
-	m.Logs = append(m.Logs, m.Log.NewRange(d.ID, 1, statedb.Birth, raftlog.Trusted))
+	m.Logs = append(m.Logs, m.Log.NewRange(d.ID, 1, statedb.InitialApplied, raftlog.Normal))
 	m.acknowledge("first")
 	m.acknowledge("second")
 	t.Cleanup(m.stop)
@@ -129,7 +129,7 @@ func (m *machine) restoreOldState() {
 // deleteOldestSegment leaves a log that is whole in itself, and has never heard of the replica.
 func (m *machine) deleteOldestSegment() {
 	must(m.t, m.start())
-	m.Log.NewRange(99, 1, statedb.Birth, raftlog.Trusted).Drop()
+	m.Log.NewRange(99, 1, statedb.InitialApplied, raftlog.Normal).Drop()
 	m.Log.Barrier(raftlog.WaiterFunc(func() {}))
 	m.stop()
 	must(m.t, m.disk.Mount(nil).Remove(m.under("/data/log")[0]))
@@ -137,7 +137,7 @@ func (m *machine) deleteOldestSegment() {
 
 func (m *machine) supersede() {
 	must(m.t, m.start())
-	m.SaveEras(fence.Eras{1: m.Identity().Store.Era.Next(0)})
+	m.SaveIncarnations(fence.Incarnations{1: m.Identity().Store.Incarnation.Next(0)})
 	m.stop()
 }
 
@@ -145,21 +145,21 @@ func TestEvidenceDecidesHowFarAReplicaIsTrusted(t *testing.T) {
 	cases := []struct {
 		name  string
 		event func(*machine)
-		want  raftlog.Doubt
+		want  raftlog.Recovery
 	}{
-		{"the process restarts", func(*machine) {}, raftlog.Trusted},
-		{"the machine reboots", (*machine).reboot, raftlog.Unproven},
-		{"an old copy", (*machine).restoreOldCopy, raftlog.Forgetful},
-		{"an old copy and a reboot", func(m *machine) { m.restoreOldCopy(); m.reboot() }, raftlog.Unproven},
-		{"a copy from an earlier era", func(m *machine) { m.reboot(); m.restoreOldCopy() }, raftlog.Forgetful},
-		{"others know of a later copy", (*machine).supersede, raftlog.Forgetful},
-		{"damage within the log", func(m *machine) { m.overwrite("/data/log", "first"); m.reboot() }, raftlog.Forgetful},
-		{"damage that looks like a torn tail", func(m *machine) { m.overwrite("/data/log", "second") }, raftlog.Forgetful},
-		{"the folder is back from another machine", (*machine).runElsewhere, raftlog.Unproven},
-		{"the state has lost a tombstone", (*machine).restoreOldState, raftlog.Forgetful},
-		{"the oldest segment is deleted", (*machine).deleteOldestSegment, raftlog.Forgetful},
-		{"the log is deleted, and a reboot", func(m *machine) { m.reboot(); must(t, m.disk.Mount(nil).RemoveAll("/data/log")) }, raftlog.Forgetful},
-		{"the log is deleted", func(m *machine) { must(t, m.disk.Mount(nil).RemoveAll("/data/log")) }, raftlog.Forgetful},
+		{"the process restarts", func(*machine) {}, raftlog.Normal},
+		{"the machine reboots", (*machine).reboot, raftlog.Unverified},
+		{"an old copy", (*machine).restoreOldCopy, raftlog.Amnesiac},
+		{"an old copy and a reboot", func(m *machine) { m.restoreOldCopy(); m.reboot() }, raftlog.Unverified},
+		{"a copy from an earlier era", func(m *machine) { m.reboot(); m.restoreOldCopy() }, raftlog.Amnesiac},
+		{"others know of a later copy", (*machine).supersede, raftlog.Amnesiac},
+		{"damage within the log", func(m *machine) { m.overwrite("/data/log", "first"); m.reboot() }, raftlog.Amnesiac},
+		{"damage that looks like a torn tail", func(m *machine) { m.overwrite("/data/log", "second") }, raftlog.Amnesiac},
+		{"the folder is back from another machine", (*machine).runElsewhere, raftlog.Unverified},
+		{"the state has lost a tombstone", (*machine).restoreOldState, raftlog.Amnesiac},
+		{"the oldest segment is deleted", (*machine).deleteOldestSegment, raftlog.Amnesiac},
+		{"the log is deleted, and a reboot", func(m *machine) { m.reboot(); must(t, m.disk.Mount(nil).RemoveAll("/data/log")) }, raftlog.Amnesiac},
+		{"the log is deleted", func(m *machine) { must(t, m.disk.Mount(nil).RemoveAll("/data/log")) }, raftlog.Amnesiac},
 	}
 	for _, c := range cases {
 		t.Run(c.name, func(t *testing.T) {
@@ -170,13 +170,13 @@ func TestEvidenceDecidesHowFarAReplicaIsTrusted(t *testing.T) {
 			// The second start has a mark that agrees with the disk. That must not wash the doubt away.
 			for range 2 {
 				must(t, m.start())
-				if len(m.Metas) != 1 || len(m.Logs) != 1 || m.Logs[0].Doubt != c.want {
+				if len(m.Metas) != 1 || len(m.Logs) != 1 || m.Logs[0].Recovery != c.want {
 					t.Fatalf("found %d states and %d logs, the first with %+v", len(m.Metas), len(m.Logs), m.Logs[0].State)
 				}
-				if got := m.DoubtOfNew(m.Metas[0].Range.Members[0]); got != c.want {
+				if got := m.RecoveryOfNew(m.Metas[0].Range.Members[0]); got != c.want {
 					t.Errorf("a new log for an old member would have doubt %d", got)
 				}
-				if got := m.DoubtOfNew(keyspace.Member{Store: m.Identity().Store}); got != raftlog.Trusted {
+				if got := m.RecoveryOfNew(keyspace.Member{Store: m.Identity().Store}); got != raftlog.Normal {
 					t.Errorf("a member added from now on would have doubt %d", got)
 				}
 				if m.Identity().Store.Disk != before.Store.Disk {
@@ -217,7 +217,7 @@ func TestADamagedFolderIsSetAsideAndStartsAnew(t *testing.T) {
 
 func TestAStateThatIsBehindItsLogIsCorruptAndKeepsItsTables(t *testing.T) {
 	m := newMachine(t)
-	meta := statedb.Meta{Range: keyspace.Founding(keyspace.FirstRange, []keyspace.Member{{Node: 1}}), Applied: m.Logs[0].Last()}
+	meta := statedb.Meta{Range: keyspace.Initial(keyspace.FirstRange, []keyspace.Member{{Node: 1}}), Applied: m.Logs[0].Last()}
 	must(t, errors.Join(m.State.Stage(meta).Install(), m.State.Flush()))
 	m.Logs[0].Commit = meta.Applied.Index
 	m.Logs[0].Trim(meta.Applied.Index)

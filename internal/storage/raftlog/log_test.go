@@ -110,7 +110,7 @@ func (f *fixture) releaseUnpinned() {
 }
 
 func (f *fixture) create(id keyspace.RangeID) *Range {
-	f.ranges[id] = f.log.NewRange(id, 1, EntryID{Index: 10, Term: 5}, Trusted)
+	f.ranges[id] = f.log.NewRange(id, 1, EntryID{Index: 10, Term: 5}, Normal)
 	return f.ranges[id]
 }
 

@@ -99,8 +99,8 @@ func (m *model) step(id keyspace.RangeID) {
 	switch n := m.IntN(20); {
 	case r == nil:
 		base, replica := EntryID{Index: 10, Term: 5}, keyspace.ReplicaID(1+m.IntN(9))
-		m.ranges[id] = m.log.NewRange(id, replica, base, Unproven)
-		m.twins[id] = &twin{State: State{Replica: replica, Term: 5, Commit: 10, Doubt: Unproven}, base: base}
+		m.ranges[id] = m.log.NewRange(id, replica, base, Unverified)
+		m.twins[id] = &twin{State: State{Replica: replica, Term: 5, Commit: 10, Recovery: Unverified}, base: base}
 	case n < 8:
 		m.append(r, tw, tw.last()+1)
 	case n < 12: // a new leader overwrites what is not committed

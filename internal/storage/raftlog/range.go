@@ -18,16 +18,16 @@ func (e EntryID) Before(o EntryID) bool {
 	return e.Term < o.Term || e.Term == o.Term && e.Index < o.Index
 }
 
-// Doubt says whether a replica's log can be trusted to hold all that it ever acknowledged.
-type Doubt uint8
+// Recovery says whether a replica's log can be trusted to hold all that it ever acknowledged.
+type Recovery uint8
 
 const (
-	// Trusted is the ordinary state.
-	Trusted Doubt = iota
-	// Unproven means that the node started without evidence that its disk is current.
-	Unproven
-	// Forgetful means that the disk is known to have lost something.
-	Forgetful
+	// Normal is the ordinary state.
+	Normal Recovery = iota
+	// Unverified means that the node started without evidence that its disk is current.
+	Unverified
+	// Amnesiac means that the disk is known to have lost something.
+	Amnesiac
 )
 
 // State is what a replica must remember besides its entries.
@@ -35,7 +35,7 @@ const (
 type State struct {
 	Replica            keyspace.ReplicaID
 	Term, Vote, Commit uint64
-	Doubt              Doubt
+	Recovery           Recovery
 }
 
 // Range is one replica's part of the log: the entries after its base.
@@ -66,8 +66,8 @@ const changeBit = 1 << 31
 func (s slot) length() int { return int(s.size &^ changeBit) }
 
 // NewRange starts a range's log after base, superseding any that the id had.
-func (l *Log) NewRange(id keyspace.RangeID, replica keyspace.ReplicaID, base EntryID, doubt Doubt) *Range {
-	r := &Range{log: l, id: id, State: State{Replica: replica, Doubt: doubt}}
+func (l *Log) NewRange(id keyspace.RangeID, replica keyspace.ReplicaID, base EntryID, doubt Recovery) *Range {
+	r := &Range{log: l, id: id, State: State{Replica: replica, Recovery: doubt}}
 	r.Reset(base)
 	return r
 }

@@ -31,7 +31,7 @@ func (r *Range) write(kind recordKind, entries []*pb.Entry, w Waiter) {
 	b := r.log.lock()
 	out := wire.Uint(wire.Uint(append(b.data, byte(kind)), r.id), r.Replica)
 	out = wire.Uint(wire.Uint(wire.Uint(out, r.Term), r.Vote), r.Commit)
-	out = wire.Uint(wire.Uint(append(out, byte(r.Doubt)), r.base.Index), r.base.Term)
+	out = wire.Uint(wire.Uint(append(out, byte(r.Recovery)), r.base.Index), r.base.Term)
 	out = wire.Len(out, len(entries))
 	if len(entries) > 0 {
 		out = wire.Uint(out, entries[0].GetIndex())
@@ -67,7 +67,7 @@ func (r *Range) push(term uint64, change bool, data []byte, end position) {
 // catches up with them.
 func (r *Range) replay(in *wire.Reader, end position) {
 	r.Replica, r.Term, r.Vote, r.Commit = keyspace.ReplicaID(in.Uint()), in.Uint(), in.Uint(), in.Uint()
-	r.Doubt = Doubt(in.Byte())
+	r.Recovery = Recovery(in.Byte())
 	base := EntryID{Index: in.Uint(), Term: in.Uint()}
 	r.newest = end.segment()
 	if base.Index > r.base.Index {

@@ -9,9 +9,9 @@ import (
 	"github.com/larchkv/larch/internal/storage/raftlog"
 )
 
-// Birth is where every range's log begins. It is not zero, so that raft can
+// InitialApplied is where every range's log begins. It is not zero, so that raft can
 // tell a replica that has a range's first state from one that has nothing.
-var Birth = raftlog.EntryID{Index: 10, Term: 5}
+var InitialApplied = raftlog.EntryID{Index: 10, Term: 5}
 
 // Meta is a range's replicated state other than its trees.
 // It is written in every batch that changes what they hold.

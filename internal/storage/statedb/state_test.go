@@ -91,7 +91,7 @@ func fill(t *testing.T, s *Store, d *keyspace.Descriptor, value string, n int) *
 			r.Put(IDs, Name(nil, key, fmt.Sprint(value, i)), dated)
 		}
 	}
-	meta := &Meta{Range: d, Applied: Birth, Bytes: int64(len(value))}
+	meta := &Meta{Range: d, Applied: InitialApplied, Bytes: int64(len(value))}
 	must(t, r.Save(meta))
 	return meta
 }
@@ -284,13 +284,13 @@ func TestAChecksumCoversEveryKindOfRow(t *testing.T) {
 
 func TestAStoreIsSwampedUntilItsCompactionsCatchUp(t *testing.T) {
 	s := open(t, disk.New())
-	for i := 0; !s.Swamped(); i++ {
-		if i > 100 || s.Overdrawn() {
+	for i := 0; !s.CompactionBehind(); i++ {
+		if i > 100 || s.WriteStalled() {
 			t.Fatal("runs pile up in memory unnoticed")
 		}
 		fill(t, s, describe(keyspace.RangeID(i), "", ""), strings.Repeat("x", 4<<10), 0)
 	}
-	if compactAll(t, s, Policy{Room: math.MaxInt64, TreeBytes: DefaultTreeBytes}); s.Behind() || s.Swamped() {
+	if compactAll(t, s, Policy{Room: math.MaxInt64, TreeBytes: DefaultTreeBytes}); s.CompactionUrgent() || s.CompactionBehind() {
 		t.Error("still behind")
 	}
 	if journal := s.journalBytes.Load(); journal < s.journalBudget()/2 {

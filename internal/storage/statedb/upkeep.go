@@ -62,18 +62,18 @@ func (s *Store) journalBudget() int64 {
 	return min(s.journalMemory(), max(s.policy.Load().Room/4, 1<<20))
 }
 
-// Behind reports whether compactions should no longer give way to other work.
-func (s *Store) Behind() bool { return s.journalBytes.Load() > s.journalMemory()*9/8 }
+// CompactionUrgent reports whether compactions should no longer give way to other work.
+func (s *Store) CompactionUrgent() bool { return s.journalBytes.Load() > s.journalMemory()*9/8 }
 
-// Swamped reports whether compactions are so far behind that work in bulk should wait.
-func (s *Store) Swamped() bool { return s.journalBytes.Load() > s.journalMemory()*3/2 }
+// CompactionBehind reports whether compactions are so far behind that work in bulk should wait.
+func (s *Store) CompactionBehind() bool { return s.journalBytes.Load() > s.journalMemory()*3/2 }
 
-// Overdrawn reports whether they are so far behind that no write should be taken.
-func (s *Store) Overdrawn() bool { return s.journalBytes.Load() > s.journalMemory()*2 }
+// WriteStalled reports whether they are so far behind that no write should be taken.
+func (s *Store) WriteStalled() bool { return s.journalBytes.Load() > s.journalMemory()*2 }
 
 // noteGrowth is told a tree's size in the journal after a save, lest the next Policy come too late.
 func (s *Store) noteGrowth(journalBytes int64) {
-	if journalBytes >= s.policy.Load().TreeBytes || s.Behind() {
+	if journalBytes >= s.policy.Load().TreeBytes || s.CompactionUrgent() {
 		s.outdated.Store(true)
 	}
 }

@@ -19,7 +19,7 @@ const clientTimeout = 3 * time.Second
 // each other, and its messages are lost and held up like theirs.
 func (c *Cluster) NewClient() *Client {
 	process := c.Spawn(c.Config.Drift * (2*c.Float64() - 1))
-	s := &streams{cluster: c, open: map[*life][]*exchange{}, bearings: map[*life]*clustertime.Bearing{}}
+	s := &streams{cluster: c, open: map[*life][]*exchange{}, bearings: map[*life]*clustertime.Offset{}}
 	s.Runtime, s.Clock = process, clustertime.NewClock(process)
 	router := router.New(router.Config{Runtime: process, Clock: s.Clock, Window: c.Config.Host.IDWindow, Links: s, Timeout: clientTimeout})
 	var nodes []keyspace.NodeID
@@ -49,7 +49,7 @@ func (c *Client) SubmitWithin(call *command.Call, d time.Duration) {
 type streams struct {
 	clustertime.Follower
 	cluster  *Cluster
-	bearings map[*life]*clustertime.Bearing
+	bearings map[*life]*clustertime.Offset
 	open     map[*life][]*exchange // unanswered
 }
 
@@ -66,8 +66,8 @@ func (s *streams) Send(node keyspace.NodeID, calls []*command.Call) {
 		}
 		if _, known := s.open[l]; !known {
 			l.mourn = append(l.mourn, func() { s.lose(l, s.open[l]...) })
-			s.bearings[l] = new(clustertime.Bearing)
-			s.bearings[l].Meet(l.member.Desk.Boot)
+			s.bearings[l] = new(clustertime.Offset)
+			s.bearings[l].Meet(l.member.Timestamps.Boot)
 			s.hear(l, l.member.Clock.Now()) // the greeting
 		}
 		x := &exchange{call}
@@ -75,9 +75,9 @@ func (s *streams) Send(node keyspace.NodeID, calls []*command.Call) {
 		sent := copyOf(call, func(answer *command.Call) { s.reply(l, x, answer) })
 		delay := c.Net.Transit() + c.Net.Lag() + c.HoldUp
 		c.Net.LastRequest = max(c.Net.LastRequest, c.Now()+delay)
-		line := s.bearings[l].Line(s.Clock, s.Runtime)
+		line := s.bearings[l].Header(s.Clock, s.Runtime)
 		line.Deadline = call.Deadline
-		l.process.Post(delay, func() { l.member.Host.Submit(l.member.Desk.Receive(line, []*command.Call{sent})) })
+		l.process.Post(delay, func() { l.member.Host.Submit(l.member.Timestamps.Receive(line, []*command.Call{sent})) })
 		if c.Chance(c.Net.Loss) {
 			s.lose(l, x) // the connection breaks, though the request is on its way
 		}
@@ -99,7 +99,7 @@ func (s *streams) reply(l *life, x *exchange, answer *command.Call) {
 	if !l.process.Alive() {
 		return
 	}
-	if answer.Status == command.Elsewhere && answer.Range == nil {
+	if answer.Status == command.Redirect && answer.Range == nil {
 		answer.Range = l.member.Router.Locate(&answer.Request)
 	}
 	c, now := s.cluster, l.member.Clock.Now()

@@ -24,7 +24,7 @@ type Config struct {
 	Nodes, Replicas, Zones int
 
 	Host         host.Tuning
-	Steward      rebalancer.Tuning
+	Rebalancer   rebalancer.Tuning
 	SegmentBytes int64
 	OpenFiles    int // see statedb.Config
 
@@ -74,7 +74,7 @@ func Found(w *world.World, cfg Config) *Cluster {
 func (c *Cluster) init() {
 	c.founding = true
 	defer func() { c.founding = false }()
-	var founders []directory.Founder
+	var founders []directory.Bootstrapper
 	for _, m := range c.Machines {
 		founders = append(founders, m.life.engine)
 	}

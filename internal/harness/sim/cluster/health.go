@@ -53,7 +53,7 @@ func (c *Cluster) Lagging() error {
 		for _, member := range d.Members {
 			m := c.Machine(member.Node)
 			s, ok := m.Replica(d.ID)
-			if m.Process() != nil && (!ok || s.Replica != member.Replica || s.Doubted || s.Applied < led.Committed) {
+			if m.Process() != nil && (!ok || s.Replica != member.Replica || s.Recovering || s.Applied < led.Committed) {
 				return fmt.Errorf("%v is not current in %v", m, d)
 			}
 		}
@@ -163,7 +163,7 @@ func (c *Cluster) Describe() string {
 func describe(m *Machine, s host.Status) string {
 	text := fmt.Sprintf("%v: %v term=%d leader=n%d truncated=%d durable=%d applied=%d committed=%d last=%d/%d",
 		m, s.Range, s.Term, s.Leader, s.Truncated, s.Durable, s.Applied, s.Committed, s.Last, s.LastTerm)
-	if s.Doubted {
+	if s.Recovering {
 		text += fmt.Sprint(" doubted, waiting for ", s.Waiting)
 	}
 	if s.Leading {

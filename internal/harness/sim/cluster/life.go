@@ -49,7 +49,7 @@ type life struct {
 	process    *world.Process
 	main       sched.Pool // opens and joins
 	fs         *disk.FS
-	engine     *core.Engine
+	engine     *core.Core
 	member     *core.Member
 	cpu, cpuAt time.Duration // used, and when that was last asked
 	mourn      []func()      // told when the process dies
@@ -77,7 +77,7 @@ func (l *life) open() {
 			StartAnew: m.Damaged, Fatal: l.fatal, MemoryBytes: storeMemoryBytes, SegmentBytes: c.Config.SegmentBytes, TunePebble: tame,
 			OpenFiles: c.Config.OpenFiles,
 		},
-		Addr: m.Addr, Zone: m.zone, Host: c.Config.Host, Steward: c.Config.Steward, Mux: mux, CPUTime: l.cpuTime,
+		Addr: m.Addr, Zone: m.zone, Host: c.Config.Host, Rebalancer: c.Config.Rebalancer, Mux: mux, CPUTime: l.cpuTime,
 		Connect: func(self datadir.Identity, book func(keyspace.NodeID) string) peer.Network {
 			if self.Node != m.ID {
 				c.Failf("%v came up as n%d", m, self.Node)
@@ -218,7 +218,7 @@ const (
 
 func (l *life) notePressure() {
 	const leastOpenFiles = 16 // a store keeps these, whatever its limit
-	if l.member != nil && l.member.Host.Stats().Swamped {
+	if l.member != nil && l.member.Host.Stats().CompactionBehind {
 		l.machine.Events[JournalOverBudget]++
 	}
 	if names, _ := l.fs.List(RunsDir); l.cluster.Config.OpenFiles != 0 && len(names) > 2*leastOpenFiles {

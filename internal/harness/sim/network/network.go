@@ -185,7 +185,7 @@ func (p *Port) Send(to keyspace.NodeID, topic peer.Topic, message []byte) bool {
 	}
 	message = slices.Clone(message)
 	deliver := func() { n.deliver(p.node, receiver(), topic, message) }
-	if l.holding && !(l.beating && topic == peer.Beat) {
+	if l.holding && !(l.beating && topic == peer.Heartbeat) {
 		l.held = append(l.held, deliver)
 		return true
 	}

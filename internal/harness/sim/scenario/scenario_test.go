@@ -90,7 +90,7 @@ func newStory(l line) *story {
 	tending.ReplaceAfter = l.duration("replace-after", tending.ReplaceAfter)
 
 	c := cluster.Found(world.New(arg[uint64](l, "seed", 1), trace), cluster.Config{
-		Nodes: arg(l, "nodes", 3), Replicas: arg(l, "replicas", 3), Zones: 1, Host: host, Steward: tending,
+		Nodes: arg(l, "nodes", 3), Replicas: arg(l, "replicas", 3), Zones: 1, Host: host, Rebalancer: tending,
 		SegmentBytes: arg[int64](l, "segment-bytes", 64<<10), Weather: network.Weather{Delay: time.Millisecond},
 		Latency: 50 * time.Microsecond, SyncTime: time.Millisecond,
 	})
@@ -199,7 +199,7 @@ func standing(s host.Status, committed uint64, l line) string {
 		}
 	}
 	say(len(s.Waiting) > 0, fmt.Sprint("waits for ", s.Waiting))
-	say(s.Doubted && len(s.Waiting) == 0, "doubted")
+	say(s.Recovering && len(s.Waiting) == 0, "doubted")
 	say(s.Committed < committed, "behind")
 	say(s.Applied < s.Committed, "has entries to apply")
 	say(l.HasArg("tail") && s.Committed < s.Last, "has uncommitted entries")

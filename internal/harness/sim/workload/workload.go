@@ -174,7 +174,7 @@ func (r *request) attempt() {
 	if r.door != nil {
 		r.via = r.door()
 	}
-	r.Token, r.Born, r.Resent, r.resumed, r.since = command.Token{}, 0, false, false, c.Now()
+	r.Token, r.IssuedAt, r.Resent, r.resumed, r.since = command.Token{}, 0, false, false, c.Now()
 	r.submit()
 }
 

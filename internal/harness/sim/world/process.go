@@ -75,8 +75,8 @@ func (p *Process) AfterPoll(f func()) { p.After(0, f) }
 // Random implements sched.Runtime.
 func (p *Process) Random() uint64 { return p.world.Uint64() }
 
-// GiveWay implements sched.Runtime. Tasks take no time here, so there is nothing to give.
-func (p *Process) GiveWay() {}
+// Yield implements sched.Runtime. Tasks take no time here, so there is nothing to give.
+func (p *Process) Yield() {}
 
 // Pool implements sched.Runtime.
 func (p *Process) Pool(name string, workers int) sched.Pool {
@@ -91,8 +91,8 @@ func (p *Process) MainPool(name string, workers int) sched.Pool { return p.Pool(
 // Defer implements sched.Runtime. Tasks take no time here, so w need not wait for them.
 func (p *Process) Defer(w sched.Waker) { w.Wake() }
 
-// LeisurelyPool implements sched.Runtime. Any task may be held up here, so it is a pool like the others.
-func (p *Process) LeisurelyPool(name string, workers int) sched.Pool { return p.Pool(name, workers) }
+// LowPriorityPool implements sched.Runtime. Any task may be held up here, so it is a pool like the others.
+func (p *Process) LowPriorityPool(name string, workers int) sched.Pool { return p.Pool(name, workers) }
 
 // DiskPool implements sched.Runtime, likewise.
 func (p *Process) DiskPool(name string, workers int) sched.Pool { return p.Pool(name, workers) }

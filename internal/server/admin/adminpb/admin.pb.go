@@ -62,7 +62,7 @@ type Profile struct {
 	Addr          string                 `protobuf:"bytes,1,opt,name=addr,proto3" json:"addr,omitempty"`
 	Zone          string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
 	Disk          uint64                 `protobuf:"fixed64,3,opt,name=disk,proto3" json:"disk,omitempty"`
-	Era           uint64                 `protobuf:"fixed64,4,opt,name=era,proto3" json:"era,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,4,opt,name=era,proto3" json:"era,omitempty"`
 	Cluster       uint64                 `protobuf:"fixed64,5,opt,name=cluster,proto3" json:"cluster,omitempty"` // zero until the node has joined one
 	Node          uint32                 `protobuf:"varint,6,opt,name=node,proto3" json:"node,omitempty"`
 	Pledge        []byte                 `protobuf:"bytes,7,opt,name=pledge,proto3" json:"pledge,omitempty"`                              // a charter, in package directory's encoding
@@ -125,7 +125,7 @@ func (x *Profile) GetDisk() uint64 {
 
 func (x *Profile) GetEra() uint64 {
 	if x != nil {
-		return x.Era
+		return x.Incarnation
 	}
 	return 0
 }
