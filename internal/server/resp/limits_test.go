@@ -1,6 +1,8 @@
 package resp
 
 import (
+	"bufio"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -8,11 +10,13 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/network/certs"
 	"github.com/larchkv/larch/internal/server/auth"
 )
 
@@ -204,4 +208,54 @@ func TestCommandsAreDatedFromBeforeTheyWaitedInTheSocket(t *testing.T) {
 	}
 	f.finish(late)
 	c.expect(append(append([]string{"1", "[]"}, slices.Repeat([]string{"PONG"}, 2000)...), "1")...)
+}
+
+// corked keeps what is written until it is next read, so that many TLS records arrive together.
+type corked struct {
+	net.Conn
+	*bufio.Writer
+}
+
+func (c corked) Write(b []byte) (int, error) { return c.Writer.Write(b) }
+
+func (c corked) Read(b []byte) (int, error) {
+	c.Flush()
+	return c.Conn.Read(b)
+}
+
+// Date allows for a pause only for a while, and what came during one may stay in TLS's buffers, or behind them, for longer.
+func TestWhatWaitsUnderTLSKeepsItsAllowanceForAPause(t *testing.T) {
+	authority, folder := t.TempDir(), t.TempDir()
+	if err := errors.Join(certs.NewAuthority(authority, time.Hour), certs.IssueNode(authority, folder, []string{"127.0.0.1"}, time.Hour)); err != nil {
+		t.Fatal(err)
+	}
+	ring, err := certs.Open(folder, "127.0.0.1")
+	if err != nil {
+		t.Fatal(err)
+	}
+	f, s := new(fake), serveUnopened(t, Config{TLS: ring.Door()})
+	held := f.hold(func(c *command.Call) bool { return c.Writes() })
+	var date atomic.Int64
+	s.Open(Node{Router: oneRange{f}, Timestamp: func() time.Duration { return time.Duration(date.Load()) }})
+	for _, pings := range []int{0, 1000} {
+		c := s.dial(t)
+		socket := corked{c.Conn, bufio.NewWriterSize(c.Conn, 64<<10)}
+		c.Conn = tls.Client(socket, &tls.Config{InsecureSkipVerify: true})
+		c.r.Reset(c.Conn)
+		c.script("PING => PONG")
+
+		date.Store(int64(time.Hour))
+		c.send("SET stuck v", "RANGE a b") // a listing waits for all before it, and nothing is read meanwhile
+		c.send(append(slices.Repeat([]string{"PING"}, pings), "SET timed v")...)
+		socket.Flush()
+		stuck := next(t, held)
+		date.Store(int64(2 * time.Hour))
+		f.finish(stuck)
+		late := next(t, held)
+		if late.IssuedAt > time.Hour {
+			t.Errorf("behind %d others, it has lost the allowance", pings)
+		}
+		f.finish(late)
+		c.expect(append(append([]string{"OK", "[]"}, slices.Repeat([]string{"PONG"}, pings)...), "OK")...)
+	}
 }
