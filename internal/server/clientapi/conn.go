@@ -93,6 +93,7 @@ func (c *conn) frameIn(f http2.FrameHeader) {
 	case f.Type == http2.FrameHeaders:
 		c.latest, c.bodiless = f.StreamID, f.Flags.Has(http2.FlagHeadersEndStream)
 	case f.Type == http2.FrameData && k != nil:
+		k.finished = true
 		k.begin(0)
 	}
 }
@@ -127,7 +128,7 @@ func (c *conn) look() (debt slowclient.Stall, moved uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, k := range c.calls {
-		unread, unfinished := k.queued > k.written, len(k.kept) > 0 && k.left > 0
+		unread, unfinished := k.queued > k.written, len(k.kept) > 0 && !k.finished
 		switch {
 		case unfinished, unread && c.replies.own.Used() > 0:
 			debt = slowclient.Shared

@@ -43,6 +43,7 @@ type grpcCall struct {
 	prefix   [prefixBytes]byte
 	filled   int           // of prefix
 	left     int           // of the latest message
+	finished bool          // the client has ended them, which gRPC waits for even after a whole one
 	waited   time.Duration // for memory, which a write must be dated back by; it belongs to the handler
 
 	// Replies.

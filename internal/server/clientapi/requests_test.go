@@ -13,6 +13,7 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
@@ -107,6 +108,17 @@ func TestRequestsThatAreNeverFinishedHoldOnlyWhatIsClaimed(t *testing.T) {
 	for _, c := range rude {
 		eventually(t, "the others are closed", func() bool { return !c.connected() })
 	}
+}
+
+// gRPC serves a call only once its client has said that no second request will follow.
+func TestAWholeRequestThatIsNeverEndedGivesUpItsClaim(t *testing.T) {
+	memory := budget.New(smallNodeBytes)
+	conn := dial(t, setup{node: newNode(t, nil), memory: memory, patience: time.Second}.listen(t))
+	call, err := conn.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true}, larchpb.Larch_Set_FullMethodName)
+	check(t, err)
+	check(t, call.SendMsg(&larchpb.SetRequest{Key: []byte("k"), Value: make([]byte, command.MaxValueBytes)}))
+	eventually(t, "its request is claimed", func() bool { return memory.Requests.Used() > 0 })
+	eventually(t, "the claim is given up", func() bool { return memory.Requests.Used() == 0 })
 }
 
 func TestAClientThatIgnoresItsWindowCostsNothing(t *testing.T) {
