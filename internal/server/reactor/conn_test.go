@@ -49,17 +49,23 @@ func (g *greedy) Replies([]byte) (replies []byte) {
 
 func (g *greedy) Sent() { g.unsent = 0 }
 
+// Each comes alone, or it could make do with the turns that the other asks for.
 func TestALargeRequestAndALargeReplyTakeSeveralTurns(t *testing.T) {
+	t.Run("request", func(t *testing.T) { exchange(t, 4*readBytes, nil) })
+	t.Run("reply", func(t *testing.T) { exchange(t, 0, bytes.Repeat([]byte("0123456789"), writeBytes)) })
+}
+
+func exchange(t *testing.T, requestBytes int, reply []byte) {
 	w, sock := world.New(1, nil), new(socket)
 	defer w.Close()
-	workers, reply := w.Spawn(0).MainPool("step", 1), bytes.Repeat([]byte("0123456789"), writeBytes)
-	sock.arrived.Write(make([]byte, 4*readBytes))
+	workers := w.Spawn(0).MainPool("step", 1)
+	sock.arrived.Write(make([]byte, requestBytes))
 	c := newConn(t.Context(), sock, workers)
 	protocol := &greedy{conn: c, replies: bytes.Clone(reply)}
 	c.protocol, c.open = protocol, true
 	c.Wake()
 	workers.Submit(sched.Func(func() {
-		if sock.arrived.Len() < 3*readBytes || sock.written.Len() > 2*writeBytes || sock.written.Len() > 0 && protocol.unsent == 0 {
+		if sock.arrived.Len() < requestBytes-readBytes || sock.written.Len() > 2*writeBytes || sock.written.Len() > 0 && protocol.unsent == 0 {
 			t.Errorf("one turn left only %d bytes, wrote %d, and called %d unsent", sock.arrived.Len(), sock.written.Len(), protocol.unsent)
 		}
 	}))
