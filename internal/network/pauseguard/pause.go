@@ -77,6 +77,7 @@ type Listener struct {
 	lastSeen atomic.Int64 // when the process last ran; it moves only after the next two have
 	pauses   atomic.Uint64
 	recent   atomic.Pointer[standstill] // nil if there has been none for a while
+	past     atomic.Pointer[standstill] // the longest of those before, for input that is read very late
 
 	drained uint64 // the pauses that the accept queue has been emptied for
 }
@@ -86,6 +87,7 @@ type standstill struct {
 	length      time.Duration // at most the limit
 	ended       time.Duration
 	wakingUntil time.Duration
+	forgotten   time.Duration // when the last ceased to be recent
 }
 
 func (l *Listener) pulse() {
@@ -100,15 +102,19 @@ func (l *Listener) pulse() {
 	}
 }
 
-// Lag returns for how long input that has just been read may have waited for this
-// process to run. Ask after reading the clock. Just after a long pause it is not
+// Lag returns for how long input may have waited for this process to run, before it was
+// noticed so long ago. Ask after reading the clock. Just after a long pause it is not
 // sure: input that was read before the pause may be older than that.
-func (l *Listener) Lag() (lag time.Duration, sure bool) {
+func (l *Listener) Lag(noticedAgo time.Duration) (lag time.Duration, sure bool) {
 	now := l.look()
+	lag, sure = 0, true
 	if s := l.recent.Load(); s != nil {
-		return s.length, now >= s.wakingUntil
+		lag, sure = s.length, now >= s.wakingUntil
 	}
-	return 0, true
+	if s := l.past.Load(); s != nil && now-noticedAgo < s.forgotten {
+		lag += s.length
+	}
+	return lag, sure
 }
 
 // look returns the time, having noticed any standstill that has only just ended.
@@ -145,6 +151,11 @@ func (l *Listener) remember(gap, now time.Duration) {
 	old := l.recent.Load()
 	if int64(gap) <= l.slack.Load() {
 		if old != nil && now > max(old.ended+l.limit/4, old.wakingUntil) {
+			past := standstill{length: old.length, forgotten: now}
+			if earlier := l.past.Load(); earlier != nil {
+				past.length = max(past.length, earlier.length)
+			}
+			l.past.Store(&past)
 			l.recent.Store(nil)
 		}
 		return

@@ -122,7 +122,7 @@ func TestLagCoversRecentStandstills(t *testing.T) {
 	}
 	want := func(when string, lag time.Duration, sure bool) {
 		t.Helper()
-		if got, gotSure := f.Lag(); got != lag || gotSure != sure {
+		if got, gotSure := f.Lag(0); got != lag || gotSure != sure {
 			t.Errorf("%s: the lag is %v, sure: %v", when, got, gotSure)
 		}
 	}
@@ -135,6 +135,9 @@ func TestLagCoversRecentStandstills(t *testing.T) {
 	want("after another", 15*time.Second, true)
 	run(limit)
 	want("much later", 0, true)
+	if lag, _ := f.Lag(limit); lag != 15*time.Second {
+		t.Errorf("for what was noticed on waking, and is read only now, the lag is %v", lag)
+	}
 	f.clock.Add(int64(time.Hour))
 	want("after a long pause", limit, false)
 	run(wakingTime)

@@ -191,18 +191,19 @@ func (n *node) becomeMember(m *core.Member) {
 	}
 	n.network.Start(n.port)
 	n.reactor.Open(m.Workers, &m.Rounds.Ticker)
-	date := func() (born time.Duration, sure bool) {
+	arrival := func(noticedAgo time.Duration) (at time.Duration, sure bool) {
 		now := m.Clock.Now()
-		lag, sure := n.pauses.resp.Lag()
-		return now - lag, sure
+		lag, sure := n.pauses.resp.Lag(noticedAgo)
+		return now - noticedAgo - lag, sure
 	}
 	// The Redis port need not be sure, since it asks its connection afterwards.
-	n.redis.Open(resp.Node{Router: m.Router, Timestamp: func() time.Duration { born, _ := date(); return born }})
+	n.redis.Open(resp.Node{Router: m.Router, Timestamp: func(ago time.Duration) time.Duration { at, _ := arrival(ago); return at }})
 	n.watchProblems(m)
 	n.metrics.registry.MustRegister(gauges{n, m})
 	n.door.Store(&clientapi.Node{
 		Cluster: m.Cluster, ID: m.Node, Host: m.Host, Runtime: n.runtime, Rounds: m.Rounds,
-		Router: m.Router, Directory: m.Directory.Cache, Timestamps: m.Timestamps, Timestamp: date,
+		Router: m.Router, Directory: m.Directory.Cache, Timestamps: m.Timestamps,
+		Timestamp: func() (time.Duration, bool) { return arrival(0) },
 	})
 	n.cfg.Logger.Info("member of a cluster", "cluster", fmt.Sprintf("%x", m.Cluster), "node", m.Node)
 }

@@ -161,7 +161,8 @@ func serve(t testing.TB, submitter command.Submitter, cfg Config) testServer {
 }
 
 func (s testServer) open(submitter command.Submitter) {
-	s.Open(Node{Router: oneRange{submitter}, Timestamp: clustertime.NewClock(sched.NewSystem()).Now})
+	clock := clustertime.NewClock(sched.NewSystem())
+	s.Open(Node{Router: oneRange{submitter}, Timestamp: func(ago time.Duration) time.Duration { return clock.Now() - ago }})
 }
 
 func serveUnopened(t testing.TB, cfg Config) testServer {

@@ -59,7 +59,7 @@ func (c *conn) fill() error {
 	}
 	c.parser.filled(n)
 	if node, arrived := c.server.node.Load(), c.Socket.Arrived(); node != nil && !arrived.Equal(c.arrived) {
-		c.joined, c.arrived, c.born = true, arrived, node.Timestamp()-time.Since(arrived)
+		c.joined, c.arrived, c.born = true, arrived, node.Timestamp(time.Since(arrived))
 	}
 	c.grant, c.denied = c.login.Grant()
 	if pauseguard.Paused(c.Socket.Conn) { // last, since the process may have stood still just before it looked at the clock

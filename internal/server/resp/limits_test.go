@@ -179,7 +179,7 @@ func TestACommandIsNotDatedFromTheSilenceBeforeIt(t *testing.T) {
 	date, c := s.node.Load().Timestamp, s.dial(t)
 	c.script("PING => PONG")
 	time.Sleep(500 * time.Millisecond)
-	sent := date()
+	sent := date(0)
 	c.send("INCR a")
 	call := next(t, held)
 	if early := sent - call.IssuedAt; early > 250*time.Millisecond {
@@ -199,7 +199,7 @@ func TestCommandsAreDatedFromBeforeTheyWaitedInTheSocket(t *testing.T) {
 	stuck := next(t, held)
 	time.Sleep(100 * time.Millisecond)
 	c.send(append(slices.Repeat([]string{"PING"}, 2000), "INCR timed")...)
-	sent := date()
+	sent := date(0)
 	time.Sleep(500 * time.Millisecond)
 	f.finish(stuck)
 	late := next(t, held)
@@ -233,10 +233,10 @@ func TestWhatWaitsUnderTLSKeepsItsAllowanceForAPause(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	f, s := new(fake), serveUnopened(t, Config{TLS: ring.Door()})
+	f, s := new(fake), serveUnopened(t, Config{TLS: ring.API()})
 	held := f.hold(func(c *command.Call) bool { return c.Writes() })
 	var date atomic.Int64
-	s.Open(Node{Router: oneRange{f}, Timestamp: func() time.Duration { return time.Duration(date.Load()) }})
+	s.Open(Node{Router: oneRange{f}, Timestamp: func(ago time.Duration) time.Duration { return time.Duration(date.Load()) - ago }})
 	for _, pings := range []int{0, 1000} {
 		c := s.dial(t)
 		socket := corked{c.Conn, bufio.NewWriterSize(c.Conn, 64<<10)}

@@ -40,8 +40,8 @@ type Node struct {
 		command.Submitter
 		router.Source
 	}
-	// Timestamp returns the cluster time at which what has just been read may have arrived.
-	Timestamp func() time.Duration
+	// Timestamp returns the cluster time at which input that was noticed so long ago may have arrived.
+	Timestamp func(noticedAgo time.Duration) time.Duration
 }
 
 // Config is what a Server needs. Zero limits stand for the defaults.
