@@ -130,7 +130,7 @@ func (g *group) step() {
 		g.Refuse(in.calls, command.Redirect)
 	} else {
 		if denied {
-			r.Poll()
+			r.RequestHeartbeat()
 		}
 		r.Submit(in.calls)
 		g.rest(r.Advance(), now)

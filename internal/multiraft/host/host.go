@@ -96,6 +96,7 @@ type Tuning struct {
 
 	Outliers liveness.Tuning
 
+	NoFastPath bool // replicate through raft alone
 	CrossCheck bool // ask raft whether it agrees with all that is done without it; too slow for a server
 }
 
@@ -201,8 +202,8 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 		orphans: map[keyspace.RangeID]*raftlog.Range{}, postponed: map[keyspace.RangeID]*keyspace.Descriptor{},
 		settings: replica.Settings{
 			Runtime: rt, Clock: cfg.Clock, Observer: cfg.Observer, Boot: cfg.Liveness.Boot(),
-			Window: cfg.IDWindow, TrimEntries: cfg.TrimEntries, Patience: cfg.FollowerPatience, ApplyBytes: cfg.ApplyBytes,
-			Stagger: time.Duration(len(cfg.Store.Logs)) * electionGap, CrossCheck: cfg.CrossCheck,
+			Window: cfg.IDWindow, TrimEntries: cfg.TrimEntries, FollowerPatience: cfg.FollowerPatience, ApplyBytes: cfg.ApplyBytes,
+			RejoinSpread: time.Duration(len(cfg.Store.Logs)) * electionGap, NoFastPath: cfg.NoFastPath, CrossCheck: cfg.CrossCheck,
 		},
 		env: apply.Env{
 			Store: cfg.Store.State, Cache: rowcache.New(cfg.RowCacheBytes, rt.Random()),

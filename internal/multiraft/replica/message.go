@@ -20,8 +20,8 @@ const (
 	Raft             Kind = iota + 1 // Raft; from a leader also its Boot, and Number, up to which followers may trim
 	Missing                          // the replica addressed has no state on its node
 	Removed                          // the recipient has been removed from the range
-	RecoveryRequest                  // Number, to be echoed: will you vouch for me? End, which I have applied; Term, to move to first
-	RecoveryResponse                 // Number, Term, End, Descriptor, Trusted
+	RecoveryRequest                  // Number, to be echoed, or zero for no response; End, which I have applied; Term, to move to first
+	RecoveryResponse                 // Number, Term, End, Descriptor, Normal
 	Checksum                         // Number is the sum of the state at End
 	Diverged                         // the recipient's state differs from the majority's
 )
@@ -41,7 +41,7 @@ type Message struct {
 	Term       uint64
 	End        raftlog.EntryID
 	Descriptor *keyspace.Descriptor
-	Trusted    bool
+	Normal     bool // the sender is not recovering itself
 
 	decoded *decoded // that it is part of, if any
 }
@@ -57,12 +57,12 @@ func (m *Message) ExpectsReply() bool {
 	return m.Kind == RecoveryRequest || t == pb.MsgApp || t == pb.MsgHeartbeat || t == pb.MsgPreVote || t == pb.MsgVote
 }
 
-// TellsIncarnations reports whether m must say what its sender knows of the members' eras: see package fence.
+// TellsIncarnations reports whether m must say what its sender knows of the members' incarnations: see package fence.
 func (m *Message) TellsIncarnations() bool {
 	return m.Kind == RecoveryResponse || m.Raft.GetType() == pb.MsgVoteResp
 }
 
-// ChangesMembers reports whether m carries a change of members, with which eras go too.
+// ChangesMembers reports whether m carries a change of members, with which incarnations go too.
 func (m *Message) ChangesMembers() bool {
 	return slices.ContainsFunc(m.Raft.GetEntries(), func(e *pb.Entry) bool { return e.GetType() == pb.EntryConfChange })
 }
@@ -82,7 +82,7 @@ func (m *Message) Append(b []byte) []byte {
 		return appendRaft(wire.Uint(b, m.Boot), m.Raft)
 	case RecoveryResponse:
 		b = wire.Uint(wire.Uint(wire.Uint(b, m.Term), m.End.Index), m.End.Term)
-		return wire.Bool(m.Descriptor.Append(b), m.Trusted)
+		return wire.Bool(m.Descriptor.Append(b), m.Normal)
 	case RecoveryRequest:
 		return wire.Uint(wire.Uint(wire.Uint(b, m.Term), m.End.Index), m.End.Term)
 	case Checksum:
@@ -102,7 +102,7 @@ func appendRaft(b []byte, m *pb.Message) []byte {
 	return b
 }
 
-// decoded is a message with room for all that raft's message points to.
+// decoded is a message with the memory for all that raft's message points to.
 type decoded struct {
 	Message
 	raft                               pb.Message
@@ -137,7 +137,7 @@ func Decode(from keyspace.NodeID, data []byte) (*Message, error) {
 		d.readRaft(&r, len(data))
 	case RecoveryResponse:
 		m.Term, m.End.Index, m.End.Term, m.Descriptor = r.Uint(), r.Uint(), r.Uint(), keyspace.ReadDescriptor(&r)
-		m.Trusted = r.Bool()
+		m.Normal = r.Bool()
 	case RecoveryRequest:
 		m.Term, m.End.Index, m.End.Term = r.Uint(), r.Uint(), r.Uint()
 	case Checksum:

@@ -2,18 +2,25 @@ package replica
 
 import (
 	"bytes"
-	"math"
+	"fmt"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/storage/raftlog"
+)
+
+// This file drives raft. Its storage writes are asynchronous: a Ready's entries go to the log's
+// buffer at once, and the messages that promise them wait in a Write until the log has synced.
+// Raft's own queue of committed entries is not used. The dispatcher takes those from the log.
+
+const (
+	maxMessageBytes  = 512 << 10
+	maxInflightBytes = 1 << 20
 )
 
 // Write is what waits for the log to be durable.
@@ -31,49 +38,69 @@ func (w *Write) Awaited() bool { return len(w.own) > 0 || w.end.Index != 0 }
 // Synced implements raftlog.Waiter.
 func (w *Write) Synced() { w.Replica.host.Synced(w) }
 
-// Work is committed entries for the apply worker, and what came of them.
-type Work struct {
-	Replica   *Replica
-	Entries   []*pb.Entry
-	Fetch     *raftlog.Fetch // if not nil, its entries replace Entries
-	Proposals []Proposal     // the entries that were proposed here, in order
-	Weight    int64          // of Entries
-	Leading   bool
-	Recovery  raftlog.Recovery // a split's child inherits it
-	Committed time.Duration
+func (r *Replica) startRaft() { r.raft, r.mayBeReady = r.newRaft(), true }
 
-	// The apply worker fills in the rest.
-
-	Ranges  []*keyspace.Descriptor // each new descriptor, in order
-	Refused []uint64               // the indexes of refused orders
-	Due     time.Duration          // see apply.Machine.Due
-}
-
-// Proposal is an entry of writes, and the calls that wait for it.
-type Proposal struct {
-	raftlog.EntryID
-	Calls    []*command.Call
-	proposed time.Duration
-}
-
-// drain carries out whatever raft wants done, and has what is committed applied.
-func (r *Replica) drain() {
-	if r.stirred && r.raft.HasReady() {
-		r.carryOut(r.raft.Ready())
+// newRaft makes a RawNode from the log. No entry that has been dispatched may be a change that is still to be applied.
+func (r *Replica) newRaft() *raft.RawNode {
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: uint64(r.self), Applied: r.dispatcher.last, Storage: storage{r.log, r.desc, &r.leaderFast.unreported}, Logger: quietLogger,
+		ElectionTick: quorumTicks, HeartbeatTick: 1,
+		MaxSizePerMsg: maxMessageBytes, MaxInflightMsgs: 256, MaxInflightBytes: maxInflightBytes,
+		MaxCommittedSizePerReady: 1,
+		AsyncStorageWrites:       true, PreVote: true, CheckQuorum: true,
+		StepDownOnRemoval: true, DisableProposalForwarding: true,
+	})
+	if err != nil {
+		panic(fmt.Sprintf("%v: %v", r.desc, err))
 	}
-	r.stirred = false
-	r.publish()
-	r.handOver()
+	return node
 }
 
-func (r *Replica) carryOut(rd raft.Ready) {
+// rawNode returns raft, after leaving either fast path. Whoever may be on one asks raft for nothing in any other way.
+func (r *Replica) rawNode() *raft.RawNode {
+	if r.followerFast.active() {
+		r.followerFast.leave()
+	} else if r.leaderFast.active() {
+		r.leaderFast.report()
+	}
+	return r.raft
+}
+
+func (r *Replica) step(m *pb.Message) {
+	_ = r.rawNode().Step(m) // it fails only for a reply from a replica that is no longer a member
+	r.mayBeReady = true
+}
+
+// moveToTerm makes us a follower of nobody in a later term.
+func (r *Replica) moveToTerm(term uint64) {
+	r.step(&pb.Message{Type: pb.MsgForgetLeader.Enum(), Term: &term})
+	r.processReady()
+}
+
+// reportApplied lets raft know that no change of members is pending up to the applied index.
+func (r *Replica) reportApplied() {
+	applied := []*pb.Entry{{Index: new(r.applied.Index)}}
+	r.step(&pb.Message{Type: pb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: applied})
+}
+
+// processReady carries out whatever raft wants done, and has what is committed applied.
+func (r *Replica) processReady() {
+	if r.mayBeReady && r.raft.HasReady() {
+		r.handleReady(r.raft.Ready())
+	}
+	r.mayBeReady = false
+	r.publish()
+	r.dispatcher.dispatchCommitted()
+}
+
+func (r *Replica) handleReady(rd raft.Ready) {
 	voted := false
 	if hs := rd.HardState; hs != nil {
 		voted = hs.GetTerm() != r.log.Term || hs.GetVote() != r.log.Vote
 		r.log.Term, r.log.Vote, r.log.Commit = hs.GetTerm(), hs.GetVote(), hs.GetCommit()
 	}
 	if ss := rd.SoftState; ss != nil {
-		r.becomes(ss.RaftState, keyspace.ReplicaID(ss.Lead), rd.Entries)
+		r.changeRole(ss.RaftState == raft.StateLeader, keyspace.ReplicaID(ss.Lead), rd.Entries)
 	}
 	r.publish()
 
@@ -95,12 +122,39 @@ func (r *Replica) carryOut(rd raft.Ready) {
 		case pb.MsgSnap:
 			r.sendSnapshot(keyspace.ReplicaID(m.GetTo()))
 		case pb.MsgApp:
-			r.sendAppend(m)
+			r.leadership.sendAppend(m)
 		default:
-			if !bytes.Equal(m.Context, reminder) {
+			if !bytes.Equal(m.Context, localHeartbeat) {
 				r.host.Send(r.wrap(m))
 			}
 		}
+	}
+}
+
+// changeRole notes a change of role or of leader. A new leader has appended the first entry of its term.
+func (r *Replica) changeRole(leads bool, leader keyspace.ReplicaID, appended []*pb.Entry) {
+	r.election.leaderChanging(leader)
+	r.leader = leader
+	if !leads && r.leadership != nil {
+		r.leadership = nil
+		r.proposer.deposed()
+	} else if leads && r.leadership == nil {
+		r.leadership = newLeadership(r, appended[len(appended)-1].GetIndex())
+		r.event(observe.Elected)
+	}
+}
+
+func (r *Replica) publish() {
+	p := published{term: r.log.Term, leader: r.leader}
+	switch r.role() {
+	case recovering:
+		p.term = 0
+	case leading:
+		p.reads = r.leadership.readState()
+	}
+	if p != r.published {
+		r.published = p
+		r.host.Publish(p.term, r.nodeOf(p.leader), p.reads)
 	}
 }
 
@@ -109,9 +163,9 @@ func (r *Replica) wrap(m *pb.Message) Message {
 	out.Raft = m
 	switch m.GetType() {
 	case pb.MsgHeartbeatResp:
-		m.Commit = new(r.log.Commit) // so that the leader knows when it may sleep
+		m.Commit = new(r.log.Commit) // so that the leader knows when it may quiesce
 	case pb.MsgApp, pb.MsgHeartbeat:
-		out.Number, out.Boot = r.floor, r.Boot
+		out.Number, out.Boot = r.trimmer.floor, r.Boot
 	}
 	return out
 }
@@ -137,7 +191,7 @@ func (r *Replica) persist(entries []*pb.Entry, voted bool, responses []*pb.Messa
 		r.event(observe.LogOverwritten)
 	}
 	if slices.ContainsFunc(entries, entry.MayBeStructural) {
-		r.structural = max(r.structural, entries[len(entries)-1].GetIndex())
+		r.lastStructural = max(r.lastStructural, entries[len(entries)-1].GetIndex())
 	}
 	r.write(entries, voted, waiter)
 }
@@ -157,127 +211,16 @@ func (r *Replica) write(entries []*pb.Entry, voted bool, waiter raftlog.Waiter) 
 func (r *Replica) Durable(w *Write) {
 	ours := r.leadership != nil && w.end.Term == r.log.Term
 	if ours {
-		r.synced = w.end.Index
+		r.leadership.noteSynced(w.end.Index)
 	}
 	switch {
 	case w.raft != nil && w.raft == r.raft:
 		for _, m := range w.own {
 			r.step(m)
 		}
-	case ours && r.coasting():
-		r.commitCoasted()
-	case ours:
-		r.tellOfAcknowledgement(r.self, r.synced)
-	}
-}
-
-// handOver gives the apply worker the committed entries, as far as it has room.
-// They need not be on our own disk yet: a restart discards a log that ends before its state.
-func (r *Replica) handOver() {
-	if r.handed == r.log.Commit || r.dozing() && r.gather() || r.applying >= r.ApplyBytes {
-		return
-	}
-	w := r.newWork(r.log.Entries(r.handed+1, r.log.Commit+1, uint64(r.ApplyBytes)))
-	if w.Proposals = r.takeCommitted(); r.handed == r.log.Commit {
-		r.dozer = dozer{}
-	}
-	r.host.Apply(w)
-}
-
-func (r *Replica) newWork(entries []*pb.Entry) *Work {
-	w := &Work{Replica: r, Entries: entries, Leading: r.leadership != nil, Recovery: r.log.Recovery, Committed: r.now}
-	if raftlog.NeedFetch(entries) {
-		w.Fetch = r.log.Fetch(entries)
-		r.event(observe.LogFetched)
-	}
-	if w.Fetch != nil || slices.ContainsFunc(entries, entry.MayBeStructural) {
-		// Record the commit ahead of anything that a child logs. If a crash then
-		// forgets the split, the parent replays it without needing a leader.
-		r.log.Append(nil, nil)
-	}
-	w.Weight = raftlog.Weight(entries)
-	r.applying += w.Weight
-	r.handed = entries[len(entries)-1].GetIndex()
-	return w
-}
-
-// Retire stops a replica whose state is about to be erased or replaced, and first has
-// it apply the splits that its log holds. The keys that those give to children are not
-// the parent's to discard: this copy may be one of the children's majority, or their last.
-//
-// child, unless zero, is known to have been born. So its split is committed, whether or not we were told.
-func (r *Replica) Retire(child keyspace.RangeID) {
-	r.drain()
-	r.Stop()
-	for _, e := range r.log.Entries(r.log.Commit+1, r.log.Last().Index+1, math.MaxUint64) {
-		if entry.Bears(e, child) {
-			r.log.Commit = e.GetIndex()
-		}
-	}
-	r.applyUpTo(min(r.log.Commit, r.structural))
-}
-
-// ForceCommit stops the replica, and has every entry in its log applied, committed
-// or not. It is for an operator who has given up on the range's majority.
-func (r *Replica) ForceCommit() {
-	r.drain()
-	r.Stop()
-	r.log.Commit = r.log.Last().Index
-	r.applyUpTo(r.log.Commit)
-}
-
-func (r *Replica) applyUpTo(index uint64) {
-	for r.handed < index {
-		r.host.Apply(r.newWork(r.log.Entries(r.handed+1, index+1, uint64(r.ApplyBytes))))
-	}
-}
-
-// Applied takes back a Work that has been applied.
-func (r *Replica) Applied(w *Work) {
-	last := w.Entries[len(w.Entries)-1]
-	r.applied, r.due = raftlog.EntryID{Index: last.GetIndex(), Term: last.GetTerm()}, w.Due
-	for _, d := range w.Ranges {
-		r.adopt(d)
-	}
-	if r.applying -= w.Weight; !r.dozing() && !r.coasting() {
-		r.tellOfApplied()
-	}
-	r.concludeOrders(w.Refused)
-	r.dispelDoubt()
-}
-
-// tellOfApplied lets raft know that no change of members is pending up to the applied index.
-func (r *Replica) tellOfApplied() {
-	applied := []*pb.Entry{{Index: new(r.applied.Index)}}
-	r.step(&pb.Message{Type: pb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: applied})
-}
-
-// adopt takes on a descriptor that has been applied.
-func (r *Replica) adopt(d *keyspace.Descriptor) {
-	if change := confChange(r.desc, d); change != nil {
-		r.rouse().ApplyConfChange(change)
-		r.event(observe.MembersChanged)
-		if gone := keyspace.ReplicaID(change.GetNodeId()); d.Removed(gone) && r.leadership != nil {
-			r.host.Send(r.message(Removed, gone))
-		}
-	}
-	r.desc = d
-	r.strangers = slices.DeleteFunc(r.strangers, func(m keyspace.Member) bool { return m.Replica < d.NextReplica })
-	if r.leadership != nil {
-		r.muster()
-	}
-}
-
-func (r *Replica) publish() {
-	s := standing{term: r.log.Term, leader: r.leader}
-	if r.inquiry != nil {
-		s.term = 0
-	}
-	if r.leadership != nil {
-		s.reign = r.currentReign()
-	}
-	if s != r.published {
-		r.published = s
-		r.host.Publish(s.term, r.nodeOf(s.leader), s.reign)
+	case ours && r.leaderFast.active():
+		r.leaderFast.commit()
+	case ours: // it was appended on the fast path, which we have since left
+		r.leaderFast.reportAcknowledgement(r.self, w.end.Index)
 	}
 }

@@ -1,28 +1,12 @@
-// Package replica is one range's Raft on one node: events in, work out.
-//
-// A Replica owns no goroutine, clock, disk or socket. Its host tells it the
-// time, feeds it messages, calls and completions, and then calls Advance, which
-// hands back what must be sent and applied, appends what must be logged, and
-// says when to call again. An idle replica asks for nothing but a rare sweep:
-// followers are never ticked, and elect when the leader's node falls silent.
-//
-// Every decision is raft's. In the steady state there is none to make, so a
-// follower dozes and a leader coasts: they extend their logs without it.
-//
-// A Replica always has state behind it, and never outlives that state. To
-// install a snapshot the host stops it, lets the apply queue drain, replaces
-// the state and starts another, exactly as after a crash. So no queued entry,
-// cached term or half-applied change of members can survive a snapshot.
-//
-// Throughout, truncated <= durable <= applied <= committed.
 package replica
 
 import (
 	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchkv/larch/internal/base/clustertime"
 	"github.com/larchkv/larch/internal/base/command"
@@ -31,22 +15,23 @@ import (
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/network/liveness"
+	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/storage/raftlog"
 )
 
 // Host is a replica's world. None of its methods may block or call back into the replica.
 type Host interface {
 	Neighbour(keyspace.NodeID) liveness.Neighbour
-	// LatestIncarnation is the latest that a node is known to have been in.
+	// LatestIncarnation is the latest that a node is known to have had.
 	LatestIncarnation(keyspace.NodeID) keyspace.Incarnation
 	// Health is this node's.
 	Health() health.State
 	// EntryCacheFull reports whether the node has too many entries in memory.
 	EntryCacheFull() bool
 
-	// Publish tells other goroutines the replica's standing. It is called before
-	// any message that depends on a change has left. Term zero confirms nobody.
-	Publish(term uint64, leader keyspace.NodeID, reign *ReadState)
+	// Publish tells other goroutines the replica's term, its leader, and whether it may serve reads.
+	// It is called before any message that depends on a change has left. Term zero confirms nobody's read.
+	Publish(term uint64, leader keyspace.NodeID, reads *ReadState)
 	// Send keeps nothing of the message.
 	Send(Message)
 	// CatchUp sends an append whose entries must first be fetched, and calls CaughtUp.
@@ -66,22 +51,23 @@ type Host interface {
 
 // Settings is what all of a node's replicas share.
 type Settings struct {
-	Runtime     sched.Runtime
-	Clock       *clustertime.Clock
-	Observer    observe.Observer
-	Boot        uint64        // of this process; see liveness.Neighbour
-	Window      time.Duration // the id window
-	TrimEntries uint64
-	ApplyBytes  int64         // handed to the apply worker and not yet applied
-	Patience    time.Duration // how long entries are kept for an absent follower
-	Stagger     time.Duration // the time over which doubted replicas rejoin their ranges
-	CrossCheck  bool          // see crosscheck.go
+	Runtime          sched.Runtime
+	Clock            *clustertime.Clock
+	Observer         observe.Observer
+	Boot             uint64        // of this process; see liveness.Neighbour
+	Window           time.Duration // the id window
+	TrimEntries      uint64        // the log is trimmed when this many can go
+	ApplyBytes       int64         // dispatched to the apply worker and not yet applied
+	FollowerPatience time.Duration // how long entries are kept for an absent follower
+	RejoinSpread     time.Duration // the time over which recovering replicas rejoin their ranges
+	NoFastPath       bool          // everything goes through raft
+	CrossCheck       bool          // see fastpath_check.go
 }
 
 // ReadState describes a leader that may serve reads: it has applied an entry of its
 // own term, and has no split or change of members under way. Every write that
 // has been answered is then in its applied state, unless it has been deposed,
-// and Need of its Voters can tell it that it has not. A Reign never changes.
+// and Need of its Voters can tell it that it has not. A ReadState never changes.
 type ReadState struct {
 	Range  *keyspace.Descriptor
 	Term   uint64
@@ -89,55 +75,66 @@ type ReadState struct {
 	Need   int
 }
 
-const (
-	maxMessageBytes  = 512 << 10
-	maxInflightBytes = 1 << 20
-)
-
 // Replica is one range's Raft. One goroutine at a time may use it.
 type Replica struct {
 	*Settings
 	host Host
-	raft *raft.RawNode // nil while dozing
-	log  *raftlog.Range
-	desc *keyspace.Descriptor // as of applied
 	self keyspace.ReplicaID
 
-	now     time.Duration
-	born    time.Duration
-	stirred bool // raft may have a Ready
+	now, startedAt time.Duration
 
-	leader    keyspace.ReplicaID
-	strangers []keyspace.Member // who have written to us, but are not in desc yet
-
-	handed   uint64 // the last entry given to the apply worker
-	applying int64  // the weight of the entries that it has yet to give back
-	applied  raftlog.EntryID
-	durable  uint64
-	floor    uint64        // as the leader last said: every member has the entries up to here
-	due      time.Duration // when the state wants another entry; zero for never
-	// structural is the last entry that is, or may be, a split or a change of members.
-	structural uint64
+	log *raftlog.Range
 	// stampedAt is when the newest stamped entry was made or received here. It
 	// may be later than that entry's true time, never earlier.
 	stampedAt time.Duration
+	// lastStructural is the last entry that is, or may be, a split or a change of members.
+	lastStructural uint64
 
-	*leadership // nil unless leader
-	election
-	dozer
-	coaster
-	proposer
-	inquiry   *inquiry                    // nil unless waiting for witnesses
-	vouched   *verdict                    // nil unless catching up since
-	answers   []Message                   // to those who have asked us to vouch
-	sending   map[keyspace.ReplicaID]bool // snapshots on their way
-	published standing
+	applied raftlog.EntryID
+	desc    *keyspace.Descriptor // as of applied
+	due     time.Duration        // when the state wants another entry, to expire a hold; zero for never
+
+	raft       *raft.RawNode // nil on the follower's fast path; see rawNode
+	mayBeReady bool          // raft has been given something since processReady
+	leader     keyspace.ReplicaID
+	unlisted   []keyspace.Member // who have written to us, but are not in desc yet
+	published  published
+
+	election     election
+	leadership   *leadership // nil unless leading
+	proposer     proposer
+	dispatcher   dispatcher
+	trimmer      trimmer
+	recovery     recovery
+	leaderFast   leaderFastPath
+	followerFast followerFastPath
+	snapshots    map[keyspace.ReplicaID]bool // the members to which one is being sent
 }
 
-type standing struct {
+// published is what the host was last told.
+type published struct {
 	term   uint64
 	leader keyspace.ReplicaID
-	reign  *ReadState
+	reads  *ReadState
+}
+
+// role is one of those in the package's diagram.
+type role uint8
+
+const (
+	recovering role = iota
+	following
+	leading
+)
+
+func (r *Replica) role() role {
+	switch {
+	case r.recovery.survey != nil:
+		return recovering
+	case r.leadership != nil:
+		return leading
+	}
+	return following
 }
 
 // Start is the state from which a replica begins.
@@ -154,109 +151,228 @@ func New(settings *Settings, host Host, s Start) *Replica {
 	now := settings.Runtime.Now()
 	r := &Replica{
 		Settings: settings, host: host, log: s.Log, desc: s.Range, self: s.Log.Replica,
-		now: now, born: now, stampedAt: now, handed: s.Applied.Index, applied: s.Applied, due: s.Due,
+		now: now, startedAt: now, stampedAt: now, applied: s.Applied, due: s.Due,
 	}
-	if !r.holds(s.Applied) {
+	if !r.logHas(s.Applied) {
 		// The log ends before the applied entry, or was written by a deposed leader. Its length says nothing.
 		r.log.Reset(s.Applied)
 		r.event(observe.LogDiscarded)
 	}
 	r.log.Commit = max(r.log.Commit, s.Applied.Index) // commit is saved lazily
-	r.durable = r.log.Base().Index
-	r.structural = r.log.Last().Index
+	r.lastStructural = r.log.Last().Index
+	r.election, r.proposer, r.recovery = election{r: r}, proposer{r: r}, recovery{r: r}
+	r.dispatcher, r.trimmer = dispatcher{r: r, last: s.Applied.Index}, trimmer{r: r, durable: r.log.Base().Index}
+	r.leaderFast, r.followerFast = leaderFastPath{r: r}, followerFastPath{r: r}
+	r.checkMarks()
 
 	r.startRaft()
-	r.awaitLeader()
-	if s.After != nil && s.After.vouched != nil {
-		r.vouched = s.After.vouched // a snapshot forgets nothing
-		r.dispelDoubt()
-	} else if r.log.Recovery != raftlog.Normal {
-		r.inquire()
-	}
+	r.election.awaitLeader()
+	r.recovery.start(s.After)
 	return r
 }
 
-func (r *Replica) startRaft() { r.raft, r.stirred = r.newRaft(), true }
-
-// newRaft makes a RawNode from the log. No entry that has been handed over may be a change that is still to be applied.
-func (r *Replica) newRaft() *raft.RawNode {
-	node, err := raft.NewRawNode(&raft.Config{
-		ID: uint64(r.self), Applied: r.handed, Storage: storage{r.log, r.desc, &r.untold}, Logger: quietLogger,
-		ElectionTick: quorumTicks, HeartbeatTick: 1,
-		MaxSizePerMsg: maxMessageBytes, MaxInflightMsgs: 256, MaxInflightBytes: maxInflightBytes,
-		MaxCommittedSizePerReady: 1, // we take committed entries from the log ourselves
-		AsyncStorageWrites:       true, PreVote: true, CheckQuorum: true,
-		StepDownOnRemoval: true, DisableProposalForwarding: true,
-	})
-	if err != nil {
-		panic(fmt.Sprintf("%v: %v", r.desc, err))
-	}
-	return node
-}
-
-// SetTime begins a round of events. They must all have arrived before now:
+// SetTime begins a step. Its events must all have arrived before now:
 // then no entry is stamped earlier than its commands, or than its predecessor.
 func (r *Replica) SetTime(now time.Duration) { r.now = max(r.now, now) }
 
 // Step takes a message from another replica. The caller must not use it again.
 func (r *Replica) Step(m *Message) {
-	r.meet(m)
+	if r.nodeOf(m.From) == 0 { // we have yet to apply its adding, and it may be our leader
+		r.unlisted = append(r.unlisted, keyspace.Member{Replica: m.From, Node: m.Node})
+	}
 	switch m.Kind {
 	case Raft:
 		r.stepRaft(m)
 	case Missing:
-		r.missed(m.From)
+		r.stepMissing(m.From)
 	case RecoveryRequest:
-		r.learnCommit(m)
-		r.testify(m)
+		r.election.learnCommit(m)
+		r.RequestHeartbeat()
+		r.election.hearLeaderless(m.From)
+		r.recovery.takeRequest(m)
 	case RecoveryResponse:
-		r.hear(m)
+		r.recovery.takeResponse(m)
 	}
 }
 
 func (r *Replica) stepRaft(m *Message) {
-	if r.inquiry != nil {
+	switch r.role() {
+	case recovering:
 		return // we do not know what we may have promised
+	case leading:
+		r.leadership.observe(m)
+	case following:
+		if !r.election.observe(m) {
+			return
+		}
 	}
-	if r.leadership != nil {
-		r.heardFromFollower(m)
-	} else if !r.heardAsFollower(m) {
-		return
-	}
-	if r.coasting() && r.takeCoasting(m) || r.dozing() && r.takeDozing(m) {
+	if r.leaderFast.take(m) || r.followerFast.take(m) {
 		m.recycle()
 		return
 	}
 	r.step(m.Raft)
 	if m.Raft.GetTerm() > r.log.Term {
-		r.drain() // so that the next message is judged by our new role
+		r.processReady() // so that the next message is judged by our new role
 	}
 }
 
-// rouse returns raft, after bringing it up to date with all that was done without it.
-func (r *Replica) rouse() *raft.RawNode {
-	if r.dozing() {
-		r.awaken()
-	} else if r.coasting() {
-		r.tell()
+// Submit takes writes, and reads that found no ReadState.
+func (r *Replica) Submit(calls []*command.Call) { r.proposer.queue(calls) }
+
+// Advance does all that is due, and returns the time by which it must be called again.
+func (r *Replica) Advance() time.Duration {
+	r.processReady()
+	switch r.role() {
+	case recovering:
+		r.recovery.advance()
+	case following:
+		r.election.advance()
+	case leading:
+		r.leadership.advance()
 	}
-	return r.raft
+	r.processReady()
+	r.proposer.advance()
+	r.recovery.sendResponses()
+	r.followerFast.tryEnter()
+	r.trimmer.advance()
+	return r.nextAlarm()
 }
 
-func (r *Replica) step(m *pb.Message) {
-	_ = r.rouse().Step(m) // it fails only for a reply from a replica that is no longer a member
-	r.stirred = true
+func (r *Replica) nextAlarm() (at time.Duration) {
+	switch r.role() {
+	case recovering:
+		at = r.recovery.survey.askAt
+	case following:
+		at = r.election.alarm()
+	case leading:
+		at = r.leadership.alarm()
+	}
+	if f := &r.followerFast; f.dispatchAt != 0 && !f.overdue() {
+		at = min(at, f.dispatchAt)
+	}
+	if r.proposer.waiting() {
+		at = min(at, r.now+tick)
+	}
+	return at
 }
 
-// meet notes where a replica lives that we have not yet applied the adding of. It may be our leader.
-func (r *Replica) meet(m *Message) {
-	if r.nodeOf(m.From) == 0 {
-		r.strangers = append(r.strangers, keyspace.Member{Replica: m.From, Node: m.Node})
+// Eager reports whether a Write or a Work that comes back now needs an Advance.
+// Most do not, and can wait for the next message.
+func (r *Replica) Eager() bool {
+	switch {
+	case r.followerFast.active():
+		return r.followerFast.overdue()
+	case r.log.Commit > r.dispatcher.last || r.log.Recovery != raftlog.Normal || len(r.proposer.admin) > 0:
+		return true
+	case r.leadership != nil:
+		return r.leadership.eager()
 	}
+	return r.leader == 0 || r.election.isTransferee()
+}
+
+// Settled returns a leader's last index if that is committed and its next tick
+// is near, and otherwise zero. Further acknowledgements of it need no Advance.
+func (r *Replica) Settled() uint64 {
+	l := r.leadership
+	if l == nil || l.quiesced() || l.transferring() || l.idleTicks > 0 || r.log.Commit != r.log.Last().Index {
+		return 0
+	}
+	return r.log.Commit
+}
+
+// NeighbourChanged tells the replica that a member's node has died, returned or restarted.
+func (r *Replica) NeighbourChanged() {
+	if r.role() == recovering {
+		r.recovery.askNow()
+	} else {
+		r.election.resetBackoff()
+	}
+}
+
+// Stop ends the replica, and answers all that was waiting for it.
+func (r *Replica) Stop() {
+	r.host.Publish(r.published.term, 0, nil)
+	r.proposer.abandon(0)
+	r.proposer.refuseQueued(command.Redirect)
+}
+
+// Retire stops a replica whose state is about to be erased or replaced, and first has
+// it apply the splits that its log holds. The keys that those give to children are not
+// the parent's to discard: this copy may be one of the children's majority, or their last.
+//
+// child, unless zero, is known to exist. So its split is committed, whether or not we were told.
+func (r *Replica) Retire(child keyspace.RangeID) {
+	r.processReady()
+	r.Stop()
+	for _, e := range r.log.Entries(r.log.Commit+1, r.log.Last().Index+1, math.MaxUint64) {
+		if entry.Bears(e, child) {
+			r.log.Commit = e.GetIndex()
+		}
+	}
+	r.dispatcher.dispatchAll(min(r.log.Commit, r.lastStructural))
+}
+
+// ForceCommit stops the replica, and has every entry in its log applied, committed
+// or not. It is for an operator who has given up on the range's majority.
+func (r *Replica) ForceCommit() {
+	r.processReady()
+	r.Stop()
+	r.log.Commit = r.log.Last().Index
+	r.dispatcher.dispatchAll(r.log.Commit)
+}
+
+// Applied takes back a Work that has been applied.
+func (r *Replica) Applied(w *Work) {
+	last := w.Entries[len(w.Entries)-1]
+	r.applied, r.due = raftlog.EntryID{Index: last.GetIndex(), Term: last.GetTerm()}, w.Due
+	r.checkMarks()
+	for _, d := range w.Ranges {
+		r.adopt(d)
+	}
+	r.dispatcher.finished(w)
+	if !r.followerFast.active() && !r.leaderFast.active() {
+		r.reportApplied()
+	}
+	r.proposer.concludeAdmin(w.Refused)
+	r.recovery.finishIfCaughtUp()
+}
+
+// adopt takes on a descriptor that has been applied.
+func (r *Replica) adopt(d *keyspace.Descriptor) {
+	if change := confChange(r.desc, d); change != nil {
+		r.rawNode().ApplyConfChange(change)
+		r.event(observe.MembersChanged)
+		if gone := keyspace.ReplicaID(change.GetNodeId()); d.Removed(gone) && r.leadership != nil {
+			r.host.Send(r.message(Removed, gone))
+		}
+	}
+	r.desc = d
+	r.unlisted = slices.DeleteFunc(r.unlisted, func(m keyspace.Member) bool { return m.Replica < d.NextReplica })
+	if r.leadership != nil {
+		r.leadership.syncFollowers()
+	}
+}
+
+// checkMarks runs at the start, and whenever the applied index or the log's base moves. Trimming past
+// the durable index would discard entries that a restart must replay, and applying past the commit
+// would show a write that may yet be overwritten.
+func (r *Replica) checkMarks() {
+	marks := [...]uint64{r.log.Base().Index, r.trimmer.durable, r.applied.Index, r.dispatcher.last, r.log.Commit, r.log.Last().Index}
+	if !slices.IsSorted(marks[:]) {
+		panic(fmt.Sprintf("%v: truncated, durable, applied, dispatched, committed and last are out of order: %d", r.desc, marks))
+	}
+}
+
+// Range returns the range's descriptor as of the applied index.
+func (r *Replica) Range() *keyspace.Descriptor { return r.desc }
+
+// Backlog returns the applied index, the last entry that has been given to the apply worker, and the commit index.
+func (r *Replica) Backlog() (applied, dispatched, committed uint64) {
+	return r.applied.Index, r.dispatcher.last, r.log.Commit
 }
 
 func (r *Replica) nodeOf(id keyspace.ReplicaID) keyspace.NodeID {
-	for _, members := range [...][]keyspace.Member{r.desc.Members, r.strangers} {
+	for _, members := range [...][]keyspace.Member{r.desc.Members, r.unlisted} {
 		for i := range members {
 			if members[i].Replica == id {
 				return members[i].Node
@@ -270,81 +386,7 @@ func (r *Replica) message(kind Kind, to keyspace.ReplicaID) Message {
 	return Message{Kind: kind, Range: r.desc.ID, From: r.self, To: to, Node: r.nodeOf(to)}
 }
 
-// Advance does all that is due, and returns the time by which it must be called again.
-func (r *Replica) Advance() time.Duration {
-	r.drain()
-	switch {
-	case r.inquiry != nil:
-		r.pursueInquiry()
-	case r.leadership != nil:
-		r.lead()
-	default:
-		r.follow()
-	}
-	r.drain()
-	r.serve()
-	r.sendTestimony()
-	r.doze()
-	r.tidyLog()
-	return r.nextAlarm()
-}
-
-func (r *Replica) nextAlarm() time.Duration {
-	at := r.followerAlarm()
-	if r.inquiry != nil {
-		at = r.inquiry.askAt
-	} else if r.leadership != nil {
-		at = r.leaderAlarm()
-	}
-	if r.handAt != 0 && !r.overdue() {
-		at = min(at, r.handAt)
-	}
-	if r.waiting() {
-		at = min(at, r.now+tick)
-	}
-	return at
-}
-
-// Eager reports whether a Write or a Work that comes back now needs an Advance.
-// Most do not, and can wait for the next message.
-func (r *Replica) Eager() bool {
-	if r.dozing() {
-		return r.overdue()
-	}
-	if r.log.Commit > r.handed || r.log.Recovery != raftlog.Normal || len(r.orders) > 0 {
-		return true
-	}
-	if r.leadership != nil {
-		return r.leaderEager()
-	}
-	return r.leader == 0 || r.summoned()
-}
-
-// Settled returns a leader's last index if that is committed and its next tick
-// is near, and otherwise zero. Further acknowledgements of it need no Advance.
-func (r *Replica) Settled() uint64 {
-	if r.leadership == nil || r.tickAt == 0 || r.heir != 0 || r.idle > 0 || r.log.Commit != r.log.Last().Index {
-		return 0
-	}
-	return r.log.Commit
-}
-
-// Stop ends the replica, and answers all that was waiting for it.
-func (r *Replica) Stop() {
-	r.host.Publish(r.published.term, 0, nil)
-	r.abandon(0)
-	r.host.Refuse(r.takeQueued(), command.Redirect)
-}
-
-// Range returns the range's descriptor as of the applied index.
-func (r *Replica) Range() *keyspace.Descriptor { return r.desc }
-
-// Backlog returns the applied index, the last entry that has been given to the apply worker, and the commit index.
-func (r *Replica) Backlog() (applied, handed, committed uint64) {
-	return r.applied.Index, r.handed, r.log.Commit
-}
-
-func (r *Replica) holds(id raftlog.EntryID) bool {
+func (r *Replica) logHas(id raftlog.EntryID) bool {
 	term, ok := r.log.TermAt(id.Index)
 	return ok && term == id.Term
 }

@@ -19,7 +19,7 @@ type Status struct {
 	Truncated, Durable, Applied, Committed, Last uint64
 	LastTerm                                     uint64
 
-	// Waiting lists the nodes that must still vouch for a replica whose disk may be old.
+	// Waiting lists the nodes that a replica whose disk may be old is waiting to hear from.
 	Waiting    []keyspace.NodeID
 	Recovering bool       // it is waiting, or has not yet caught up since
 	Followers  []Follower // on a leader
@@ -39,24 +39,19 @@ type Follower struct {
 func (r *Replica) Status() Status {
 	s := Status{
 		Range: r.desc, Replica: r.self, Term: r.log.Term, Leader: r.nodeOf(r.leader),
-		Truncated: r.log.Base().Index, Durable: r.durable, Applied: r.applied.Index, Committed: r.log.Commit,
+		Truncated: r.log.Base().Index, Durable: r.trimmer.durable, Applied: r.applied.Index, Committed: r.log.Commit,
 		Last: r.log.Last().Index, LastTerm: r.log.Last().Term, Recovering: r.log.Recovery != raftlog.Normal,
+		Waiting: r.recovery.waitingFor(),
 	}
-	if r.inquiry != nil {
-		for _, m := range r.unheard() {
-			s.Waiting = append(s.Waiting, m.Node)
-		}
-	} else if r.stranded() {
-		s.Waiting = []keyspace.NodeID{r.vouched.at}
-	}
-	if r.leadership == nil {
+	l := r.leadership
+	if l == nil {
 		return s
 	}
-	s.Leading = r.quorate
-	for i := range r.followers {
-		f := &r.followers[i]
-		view := Follower{Node: f.Node, Current: r.current(f), Lost: f.lost}
-		if f.silentSince != 0 && !r.sending[f.Replica] {
+	s.Leading = l.quorate
+	for i := range l.followers {
+		f := &l.followers[i]
+		view := Follower{Node: f.Node, Current: l.current(f), Lost: f.lost}
+		if f.silentSince != 0 && !r.snapshots[f.Replica] {
 			view.Silent = r.Runtime.Now() - f.silentSince
 		}
 		s.Followers = append(s.Followers, view)

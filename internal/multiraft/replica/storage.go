@@ -14,9 +14,9 @@ import (
 // storage shows raft a range's log. It keeps nothing of its own, so there is
 // no second copy of a term or a bound to go stale.
 type storage struct {
-	log     *raftlog.Range
-	members *keyspace.Descriptor // as of the applied index at which raft was started
-	untold  *uint64              // entries at the end of the log that raft must not see yet
+	log        *raftlog.Range
+	members    *keyspace.Descriptor // as of the applied index at which raft was started
+	unreported *uint64              // entries at the end of the log that raft must not see yet
 }
 
 func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
@@ -49,7 +49,7 @@ func (s storage) Term(index uint64) (uint64, error) {
 }
 
 func (s storage) FirstIndex() (uint64, error) { return s.log.Base().Index + 1, nil }
-func (s storage) LastIndex() (uint64, error)  { return s.log.Last().Index - *s.untold, nil }
+func (s storage) LastIndex() (uint64, error)  { return s.log.Last().Index - *s.unreported, nil }
 
 // Snapshot only lets raft say that a follower needs one. The real one is made
 // later, at whatever index has then been applied, and never passes through raft.

@@ -8,21 +8,22 @@ import (
 	"github.com/larchkv/larch/internal/storage/raftlog"
 )
 
-// Coasting and dozing claim to do just what raft would. With Settings.CrossCheck,
+// The fast paths claim to do just what raft would. With Settings.CrossCheck,
 // raft is asked each time, and a difference is a panic. The simulator sets it.
 
-// checkCoasted requires that raft, now told of the entries after told, has come to our commit and our matches.
+// check requires that raft, now told of the entries after those that it knew, has come to our commit and our matches.
 // It hears of no acknowledgement of an earlier entry, so its match may lag there.
-func (r *Replica) checkCoasted(told uint64) {
+func (p *leaderFastPath) check(known uint64) {
+	r, l := p.r, p.r.leadership
 	s := r.raft.Status()
 	own := s.Progress[uint64(r.self)].Match
-	if s.GetCommit() != r.log.Commit || own != r.synced {
-		panic(fmt.Sprintf("%v: coasted to commit %d with %d synced; raft has %d and %d", r.desc, r.log.Commit, r.synced, s.GetCommit(), own))
+	if s.GetCommit() != r.log.Commit || own != l.synced {
+		panic(fmt.Sprintf("%v: the fast path has commit %d with %d synced; raft has %d and %d", r.desc, r.log.Commit, l.synced, s.GetCommit(), own))
 	}
-	for _, f := range r.followers {
+	for _, f := range l.followers {
 		match := s.Progress[uint64(f.Replica)].Match
-		if match > f.match || match < f.match && f.match > told {
-			panic(fmt.Sprintf("%v: coasted to a match of %d for n%d; raft has %d", r.desc, f.match, f.Node, match))
+		if match > f.match || match < f.match && f.match > known {
+			panic(fmt.Sprintf("%v: the fast path has a match of %d for n%d; raft has %d", r.desc, f.match, f.Node, match))
 		}
 	}
 }
@@ -35,11 +36,11 @@ type outcome struct {
 }
 
 // raftsOutcome gives a message to a RawNode that is then thrown away.
-func (r *Replica) raftsOutcome(in *pb.Message) outcome {
-	node := r.newRaft()
+func (p *followerFastPath) raftsOutcome(in *pb.Message) outcome {
+	node := p.r.newRaft()
 	_ = node.Step(in) // it fails only for a reply
 	s, rd := node.BasicStatus(), node.Ready()
-	o := outcome{term: s.GetTerm(), vote: s.GetVote(), commit: s.GetCommit(), last: r.log.Last()}
+	o := outcome{term: s.GetTerm(), vote: s.GetVote(), commit: s.GetCommit(), last: p.r.log.Last()}
 	for _, e := range rd.Entries {
 		o.last = raftlog.EntryID{Index: e.GetIndex(), Term: e.GetTerm()}
 	}
@@ -53,10 +54,11 @@ func (r *Replica) raftsOutcome(in *pb.Message) outcome {
 	return o
 }
 
-// checkDozed requires that we have come to where raft did.
-func (r *Replica) checkDozed(rafts outcome, acknowledged uint64) {
+// check requires that we have come to where raft did.
+func (p *followerFastPath) check(rafts outcome, acknowledged uint64) {
+	r := p.r
 	ours := outcome{term: r.log.Term, vote: r.log.Vote, commit: r.log.Commit, last: r.log.Last(), acknowledged: acknowledged}
 	if ours != rafts {
-		panic(fmt.Sprintf("%v: dozed to %+v; raft has %+v", r.desc, ours, rafts))
+		panic(fmt.Sprintf("%v: the fast path has %+v; raft has %+v", r.desc, ours, rafts))
 	}
 }

@@ -1,0 +1,50 @@
+// Package replica is one range's Raft on one node.
+//
+// A Replica owns no goroutine, clock, disk or socket. Its host drives it in steps:
+//
+//  1. SetTime.
+//  2. Durable and Applied, for whatever the log and the apply worker have finished.
+//  3. Step for each message, and Submit for the calls that have come.
+//  4. Advance, which returns the time by which the next step is due.
+//
+// During any of these the replica may append to its log, and ask its Host to send,
+// apply or refuse something. None of that waits. An idle replica asks for nothing but a
+// rare heartbeat: followers are never ticked, and elect when the leader's node falls silent.
+//
+// # Its parts
+//
+// Every decision is made by etcd's raft. Around it are these values, and each is changed only by its own methods:
+//
+//	election          when to stand, and whom to trust as leader
+//	leadership        a leader's followers, heartbeats, quiescence and transfers
+//	proposer          the calls and admin commands that wait for the log
+//	dispatcher        the committed entries on their way to the apply worker
+//	trimmer           how much of the log is kept
+//	recovery          the way back into Raft for a replica whose disk may be old
+//	leaderFastPath    appending, counting the quorum and committing, without raft
+//	followerFastPath  appending and acknowledging, without raft
+//
+// The last two are Larch's own replication, and carry nearly every write. Each file
+// argues why its path does just what raft would. Settings.NoFastPath turns both off.
+//
+// # Its roles
+//
+//	New, with a log that may be old         New, with a current log
+//	               │                                  │
+//	               ▼      the members have answered   ▼      elected
+//	          recovering ───────────────────────▶ following ─────────▶ leading
+//	                                               ▲  │  ▲   deposed    ▲  │
+//	                                               │  ▼  └───────────── │  ▼
+//	                                             fast path            fast path
+//
+// A candidate counts as following. Stop, Retire and ForceCommit end a replica in any role.
+//
+// # Its state
+//
+// A Replica always has state behind it, and never outlives that state. To
+// install a snapshot the host stops it, lets the apply queue drain, replaces
+// the state and starts another, exactly as after a crash. So no queued entry,
+// cached term or half-applied change of members can survive a snapshot.
+//
+// Throughout, truncated <= durable <= applied <= committed: see checkMarks.
+package replica

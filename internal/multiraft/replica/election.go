@@ -1,0 +1,284 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/network/liveness"
+	"github.com/larchkv/larch/internal/storage/raftlog"
+)
+
+const (
+	// electionTimeout is how long a follower trusts a leader whose node is live but who
+	// says nothing: two of a quiesced leader's heartbeats, and slack.
+	electionTimeout = 35 * time.Second
+	// shortElectionTimeout replaces it once another replica has lost faith in that leader.
+	shortElectionTimeout = 2 * time.Second
+	// campaignGap separates the followers' first attempts at an election, so that they rarely collide.
+	campaignGap = 150 * time.Millisecond
+	// startupGrace is how long a replica that has just started waits to hear from a leader.
+	startupGrace = 500 * time.Millisecond
+	maxBackoff   = 1600 * time.Millisecond
+)
+
+// election takes the place of raft's election timer, since followers are never ticked. It makes raft
+// forget a leader whose node has died or restarted, and decides when to campaign. Its timing affects
+// only how soon a range has a leader. Safety rests on it only where it withholds or discounts a vote.
+type election struct {
+	r            *Replica
+	leaderBoot   uint64        // of the process that last spoke as our leader
+	trustUntil   time.Duration // with a leader
+	campaignAt   time.Duration // without one
+	backoff      time.Duration
+	leaderlessAt time.Duration
+	// Raft ignores a leader's MsgTimeoutNow while a change of members is
+	// still to be applied, so we repeat it for as long as that leader waits.
+	transferTerm  uint64
+	transferUntil time.Duration
+
+	votes     []origin // that we have been given in votesTerm
+	votesTerm uint64
+}
+
+// origin is who sent a message, and in which incarnation.
+type origin struct {
+	node        keyspace.NodeID
+	incarnation keyspace.Incarnation
+}
+
+func originOf(m *Message) origin { return origin{m.Node, m.Stamp.From} }
+
+// superseded reports whether the sender has since begun another incarnation, in which it may have forgotten what it said.
+func (o origin) superseded(host Host) bool { return o.incarnation < host.LatestIncarnation(o.node) }
+
+// Campaign makes a new range's replica stand for election at once. No leader can
+// exist yet to be disturbed, so it does without the round of pre-votes.
+func (r *Replica) Campaign() {
+	if r.role() != recovering && r.log.Last() == r.applied && r.log.Term == r.applied.Term && r.election.mayLead() {
+		r.election.skipPreVote()
+		r.election.campaignIn(2 * campaignGap)
+	}
+}
+
+func (e *election) skipPreVote() {
+	e.r.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(uint64(e.r.self))})
+}
+
+func (e *election) campaignIn(about time.Duration) {
+	e.campaignAt = e.r.now + sched.Jitter(e.r.Runtime, about)
+}
+
+func (e *election) awaitLeader() {
+	e.leaderlessAt, e.backoff = e.r.now, campaignGap
+	e.campaignIn(startupGrace)
+	if e.r.desc.Voters() == 1 {
+		e.campaignAt = e.r.now
+	}
+}
+
+// rejoin follows a recovery, which has deposed any leader.
+func (e *election) rejoin() {
+	e.awaitLeader()
+	e.campaignAt = min(e.campaignAt, e.r.now+e.rankDelay())
+}
+
+// leaderChanging is told of the new leader, or of zero, while the replica still has the old one.
+func (e *election) leaderChanging(leader keyspace.ReplicaID) {
+	r := e.r
+	if leader == 0 && r.leader != 0 {
+		e.leaderlessAt, e.backoff = r.now, campaignGap
+		switch {
+		case r.log.Vote != 0 && r.log.Vote != uint64(r.leader):
+			// We have just voted, or stand ourselves. That election needs time.
+			e.campaignIn(2 * campaignGap)
+		case r.leadership != nil:
+			e.campaignAt = r.now // if nobody has been elected, we are still the best placed
+		default:
+			e.campaignAt = r.now + e.rankDelay()
+		}
+	}
+	if leader != 0 && leader != r.leader {
+		e.trustUntil = r.now + electionTimeout
+	}
+}
+
+// rankDelay ranks the voters in reach differently for each range, which spreads a dead node's leaderships.
+func (e *election) rankDelay() time.Duration {
+	r := e.r
+	var live, rank uint64
+	for _, m := range r.desc.Members {
+		if m.Replica == r.self {
+			rank = live
+			live++
+		} else if !m.Learner && m.Replica != r.leader && r.host.Neighbour(m.Node).Fit() {
+			live++
+		}
+	}
+	return time.Duration((rank+uint64(r.desc.ID))%max(live, 1)) * campaignGap
+}
+
+// observe sees a message before raft does, and reports whether raft should.
+func (e *election) observe(m *Message) bool {
+	r := e.r
+	switch m.Raft.GetType() {
+	case pb.MsgApp, pb.MsgHeartbeat:
+		if m.Raft.GetTerm() >= r.log.Term {
+			e.trustUntil, e.leaderBoot = r.now+electionTimeout, m.Boot
+			r.trimmer.hearFloor(m.Number)
+		}
+	case pb.MsgTimeoutNow:
+		e.transferTerm, e.transferUntil = m.Raft.GetTerm(), r.now+quorumTicks*tick
+		return e.mayLead()
+	case pb.MsgVoteResp:
+		return e.countVote(m)
+	case pb.MsgPreVote, pb.MsgVote:
+		// Raft ignores candidates while it knows a leader, and never forgets one by itself.
+		if r.leader != 0 && m.Raft.GetTerm() > r.log.Term && (m.From == r.leader || e.leaderIsSuspect()) {
+			e.forgetLeader()
+		}
+		e.trustUntil = min(e.trustUntil, r.now+shortElectionTimeout)
+		end := raftlog.EntryID{Index: m.Raft.GetIndex(), Term: m.Raft.GetLogTerm()}
+		if !r.recovery.mayVoteFor(end) {
+			return false
+		}
+		if !end.Before(r.log.Last()) { // it can have our vote, so give it time to win
+			e.campaignAt = max(e.campaignAt, r.now+sched.Jitter(r.Runtime, campaignGap))
+		}
+	}
+	return true
+}
+
+// countVote gives up an election in which a voter may have forgotten its vote, and could give it again to
+// another. We would also need the vote of a member that answered its recovery request, and that tells us so.
+func (e *election) countVote(m *Message) bool {
+	r := e.r
+	if r.leader != 0 || m.Raft.GetTerm() != r.log.Term || m.Raft.GetReject() {
+		return true
+	}
+	if e.votesTerm != r.log.Term {
+		e.votes, e.votesTerm = nil, r.log.Term
+	}
+	if slices.ContainsFunc(e.votes, func(o origin) bool { return o.superseded(r.host) }) {
+		r.moveToTerm(r.log.Term + 1)
+		return false
+	}
+	e.votes = append(e.votes, originOf(m))
+	return true
+}
+
+// hearLeaderless hears that a replica which cannot stand for election has no leader.
+// Ours may be that very replica, demoted while it led, and this is all that we shall hear of it.
+func (e *election) hearLeaderless(from keyspace.ReplicaID) {
+	if from == e.r.leader {
+		e.forgetLeader()
+	}
+	e.trustUntil = min(e.trustUntil, e.r.now+shortElectionTimeout)
+}
+
+// learnCommit takes a recovery request's word for what is committed, while there is no leader to say.
+//
+// A change of members can otherwise stop a range that has a majority: if only the
+// demoted voter knows of the commit, it may not stand, and the others need its
+// vote, which it refuses them if its log is longer.
+func (e *election) learnCommit(request *Message) {
+	r := e.r
+	r.processReady()
+	if r.leader == 0 && r.role() != recovering && request.End.Index > r.log.Commit && r.logHas(request.End) {
+		// Raft takes a commit index only from a leader, so the sender plays one for an instant.
+		r.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(uint64(request.From)), Term: new(r.log.Term), Commit: &request.End.Index})
+		e.forgetLeader()
+	}
+}
+
+func (e *election) leaderNode() liveness.Neighbour { return e.r.host.Neighbour(e.r.nodeOf(e.r.leader)) }
+
+// leaderSeemsWell asks after the very process that spoke as leader. Its last
+// messages can arrive when its node is already back, and leads nothing.
+func (e *election) leaderSeemsWell() bool {
+	n := e.leaderNode()
+	return n.Live && (n.Boot == e.leaderBoot || n.Boot == 0)
+}
+
+// leaderIsSuspect is quicker to think the leader gone, if a candidate does. Followers
+// miss a leader at slightly different moments, and the first must not ask in vain.
+func (e *election) leaderIsSuspect() bool { return !e.leaderSeemsWell() || e.leaderNode().Overdue }
+
+func (e *election) forgetLeader() {
+	_ = e.r.rawNode().ForgetLeader() // it cannot fail
+	e.r.mayBeReady = true
+	e.r.processReady()
+}
+
+func (e *election) mayLead() bool {
+	return !e.r.host.Health().Unfit() && e.r.recovery.mayVoteFor(e.r.log.Last())
+}
+
+// isTransferee reports whether the leader is waiting for us to take over.
+func (e *election) isTransferee() bool {
+	return e.transferTerm == e.r.log.Term && e.r.now < e.transferUntil
+}
+
+func (e *election) advance() {
+	r := e.r
+	if e.isTransferee() && e.mayLead() {
+		e.skipPreVote()
+	}
+	if r.leader != 0 {
+		if r.now <= e.trustUntil && e.leaderSeemsWell() {
+			return
+		}
+		e.forgetLeader()
+	}
+	if r.now < e.campaignAt {
+		return
+	}
+	e.backoff = min(2*e.backoff, maxBackoff)
+	e.campaignIn(e.backoff)
+	switch self, _ := r.desc.Member(r.self); {
+	case self.Learner || !e.mayLead():
+		e.announceLeaderless() // so that we hear from a leader, or of our removal
+	case e.majorityInReach():
+		_ = r.raft.Campaign() // it cannot fail
+		r.mayBeReady = true
+		r.event(observe.Campaigned)
+		if e.backoff == maxBackoff {
+			e.announceLeaderless() // the voters may be waiting for a learner that only we can give its state
+		}
+	case e.backoff == maxBackoff:
+		e.campaignAt = r.now + quiescedHeartbeatPeriod // or sooner: see resetBackoff
+		e.announceLeaderless()
+	}
+}
+
+// announceLeaderless sends a recovery request that asks for no response.
+func (e *election) announceLeaderless() { e.r.recovery.sendRequests(e.r.desc.Members, 0, 0) }
+
+func (e *election) majorityInReach() bool {
+	r, n := e.r, 0
+	for _, m := range r.desc.Members {
+		if !m.Learner && (m.Replica == r.self || r.host.Neighbour(m.Node).Live) {
+			n++
+		}
+	}
+	return n >= r.desc.Majority()
+}
+
+// resetBackoff hastens the next campaign, since a member's node has come or gone.
+func (e *election) resetBackoff() {
+	if e.r.leader == 0 && e.backoff > campaignGap {
+		e.backoff = campaignGap
+		e.campaignAt = min(e.campaignAt, e.r.now+campaignGap+e.rankDelay())
+	}
+}
+
+func (e *election) alarm() time.Duration {
+	if e.r.leader != 0 {
+		return e.trustUntil + 1
+	}
+	return e.campaignAt
+}

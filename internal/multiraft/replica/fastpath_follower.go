@@ -1,0 +1,152 @@
+package replica
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larchkv/larch/internal/statemachine/entry"
+	"github.com/larchkv/larch/internal/storage/raftlog"
+)
+
+// Committed entries that nobody is waiting for are batched this far before they are applied.
+// Together they find the range's memory in the processor's cache, and wake fewer workers.
+const (
+	applyBatchBytes = 24 << 10
+	applyBatchTime  = 200 * time.Millisecond
+)
+
+// followerFastPath takes the leader's next entries and acknowledges them, without raft. It drops the
+// RawNode altogether, and makes a new one as soon as there is anything to decide.
+//
+// This is safe because all of a follower's state is in its log, apart from who leads. A new RawNode
+// is thus what raft would have after a restart, and one heartbeat tells it the leader. Meanwhile:
+//
+//   - The term and the vote cannot change. It takes messages only from the leader that
+//     it knows, in the present term, and only heartbeats and appends.
+//   - No entry is overwritten. An append must follow on from the last entry, by index and
+//     by term, which is Raft's own check that the two logs match up to there.
+//   - The commit index never passes an entry that is known to match the leader's.
+//   - An acknowledgement leaves only when the log has synced its entries.
+//   - The members cannot change. It is entered only when every split and change of members in
+//     the log has been applied, and it takes no entry that may be one. So a new RawNode, which
+//     gets its members from the applied descriptor, has the right ones.
+//
+// A replica that is recovering, or has not yet caught up since, never enters it.
+type followerFastPath struct {
+	r          *Replica
+	batchBytes int64         // the weight of the entries taken since the last were dispatched
+	dispatchAt time.Duration // zero if none of them is committed
+}
+
+func (p *followerFastPath) active() bool { return p.r.raft == nil }
+
+// tryEnter lets go of raft, if nothing is under way.
+func (p *followerFastPath) tryEnter() {
+	r := p.r
+	steady := r.leadership == nil && r.leader != 0 && !r.election.isTransferee() && !r.mayBeReady && !r.proposer.waiting()
+	if !r.NoFastPath && steady && r.log.Recovery == raftlog.Normal && r.applied.Index >= r.lastStructural {
+		r.raft = nil
+	}
+}
+
+// leave makes a new RawNode, which follows the leader that we do.
+func (p *followerFastPath) leave() {
+	r := p.r
+	r.startRaft()
+	p.endBatch()
+	r.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(uint64(r.leader)), Term: new(r.log.Term), Context: localHeartbeat})
+	r.processReady() // raft reports only changes, so it must have reported this leader before it can report losing it
+}
+
+// localHeartbeat marks the heartbeat by which a new RawNode learns its leader, so that the answer is not sent.
+var localHeartbeat = []byte{0}
+
+// take deals with a message if that needs no decision, and reports whether it did.
+func (p *followerFastPath) take(m *Message) bool {
+	switch {
+	case !p.active() || !p.followsOn(m):
+		return false
+	case p.r.CrossCheck:
+		rafts := p.raftsOutcome(m.Raft)
+		p.check(rafts, p.extend(m.Raft))
+	default:
+		p.extend(m.Raft)
+	}
+	return true
+}
+
+// followsOn reports whether a message is our leader's heartbeat, or its next entries of writes.
+func (p *followerFastPath) followsOn(m *Message) bool {
+	r, in, last := p.r, m.Raft, p.r.log.Last()
+	if m.From != r.leader || in.GetTerm() != r.log.Term {
+		return false
+	}
+	if in.GetType() == pb.MsgHeartbeat {
+		return in.GetCommit() <= last.Index
+	}
+	return in.GetType() == pb.MsgApp && last == raftlog.EntryID{Index: in.GetIndex(), Term: in.GetLogTerm()} &&
+		!slices.ContainsFunc(in.Entries, entry.MayBeStructural)
+}
+
+// extend takes a message that follows on, and returns the index that it will acknowledge, if any.
+func (p *followerFastPath) extend(in *pb.Message) uint64 {
+	r := p.r
+	if in.GetType() == pb.MsgHeartbeat {
+		r.log.Commit = max(r.log.Commit, in.GetCommit())
+		r.host.Send(r.wrap(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), To: in.From, Term: in.Term}))
+		return 0
+	}
+	end := r.log.Last().Index + uint64(len(in.Entries))
+	r.log.Commit = max(r.log.Commit, min(in.GetCommit(), end))
+	p.batchBytes += raftlog.Weight(in.Entries)
+	r.write(in.Entries, false, p.acknowledge(end))
+	return end
+}
+
+// acknowledgement is a Write with the memory for its one message: the promise to the leader that we have some entries.
+type acknowledgement struct {
+	Write
+	message     [1]Message
+	raft        pb.Message
+	term, index uint64
+}
+
+var spareAcknowledgements = sync.Pool{New: func() any { return new(acknowledgement) }}
+
+func (p *followerFastPath) acknowledge(index uint64) *acknowledgement {
+	r, a := p.r, spareAcknowledgements.Get().(*acknowledgement)
+	a.term, a.index = r.log.Term, index
+	a.raft.Type, a.raft.Term, a.raft.Index = appendResponse, &a.term, &a.index
+	a.message[0] = r.message(Raft, r.leader)
+	a.message[0].Raft, a.Replica, a.Messages = &a.raft, r, a.message[:]
+	return a
+}
+
+// Synced implements raftlog.Waiter.
+func (a *acknowledgement) Synced() {
+	a.Write.Synced() // it is not Awaited, so the host has done with it
+	spareAcknowledgements.Put(a)
+}
+
+// holdsBack is told that there are committed entries, and reports whether they should wait for more.
+func (p *followerFastPath) holdsBack() bool {
+	switch {
+	case !p.active():
+		return false
+	case p.r.desc.IsDirectory():
+		p.dispatchAt = p.r.now // its followers feed their nodes' maps and tokens
+	case p.dispatchAt == 0:
+		p.dispatchAt = p.r.now + applyBatchTime
+	}
+	return !p.overdue()
+}
+
+// overdue reports whether the batch of committed entries is large or old enough.
+func (p *followerFastPath) overdue() bool {
+	return p.dispatchAt != 0 && (p.r.now >= p.dispatchAt || p.batchBytes >= applyBatchBytes)
+}
+
+func (p *followerFastPath) endBatch() { p.batchBytes, p.dispatchAt = 0, 0 }

@@ -1,0 +1,339 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/storage/raftlog"
+)
+
+const (
+	// tick paces a leader that is not quiesced. Each tick that finds it not busy is a heartbeat.
+	tick = 100 * time.Millisecond
+	// quorumTicks is how many heartbeats may go unanswered before a leader steps down or gives up a transfer.
+	quorumTicks = 10
+	// quiescedHeartbeatPeriod is the longest that a leader is silent, whatever it believes of its followers.
+	quiescedHeartbeatPeriod = 15 * time.Second
+	// catchUpTimeout is how long a follower has to acknowledge entries fetched for it.
+	catchUpTimeout = time.Second
+)
+
+// leadership is what only a leader knows, and lasts for one term. It follows each follower's progress
+// beside raft, since the fast path needs that too. It ticks raft only while there is something to wait for,
+// and otherwise quiesces: that needs every follower in reach to know all that has been committed.
+type leadership struct {
+	r         *Replica
+	followers []follower
+	quorate   bool // a majority's nodes are live
+
+	// barrier is the last entry that reads must wait for: the first of this
+	// term, or a later one that changes the descriptor.
+	barrier uint64
+	reads   *ReadState // nil until it is next asked for
+	synced  uint64     // the last entry of this term that is on our own disk
+
+	tickAt        time.Duration // zero while quiesced
+	heartbeatAt   time.Duration // of the last
+	heartbeatBy   time.Duration // the next goes by then, even if quiesced
+	heartbeatSoon bool          // some replica may not know that we lead, or we that we do not
+	idleTicks     int           // heartbeats since anything moved
+	busy          bool          // something was proposed since the last tick
+	probing       bool          // a follower's answer needs an append, even an empty one
+	restamp       bool          // a follower's idea of the range's time is out of date
+
+	transfer transfer
+}
+
+type follower struct {
+	keyspace.Member
+	match, commit uint64
+	live, full    bool
+	boot          uint64
+	liveAt        time.Duration // when its node was last seen live, and not held back by a full disk
+	silentSince   time.Duration // of the oldest heartbeat unanswered; zero if none
+	acked         bool          // since the last tick
+	lost          bool          // see Follower
+
+	// While entries are fetched for it from disk it gets no others, so a long
+	// catch-up goes one message at a time.
+	fetching   bool
+	awaitUntil time.Duration
+}
+
+func (f *follower) reachable() bool { return f.live && !f.lost }
+
+// newLeadership begins a term, whose first entry has been appended at an index.
+func newLeadership(r *Replica, first uint64) *leadership {
+	l := &leadership{r: r, barrier: first, busy: true, quorate: true}
+	l.scheduleHeartbeat()
+	l.syncFollowers()
+	l.unquiesce()
+	return l
+}
+
+// RequestHeartbeat makes a leader send one soon, to tell its followers that it leads or learn that it does not.
+func (r *Replica) RequestHeartbeat() {
+	if r.leadership != nil {
+		r.leadership.heartbeatSoon = true
+	}
+}
+
+// CaughtUp reports that the host is sending what CatchUp was given.
+func (r *Replica) CaughtUp(to keyspace.ReplicaID) {
+	if f := r.leadership.follower(to); f != nil && f.fetching {
+		f.fetching, f.awaitUntil = false, r.now+catchUpTimeout
+		r.rawNode().ReportUnreachable(uint64(to)) // forget the appends that we dropped meanwhile
+	}
+}
+
+// syncFollowers brings the followers into line with the descriptor.
+func (l *leadership) syncFollowers() {
+	var followers []follower
+	for _, m := range l.r.desc.Members {
+		if m.Replica == l.r.self {
+			continue
+		}
+		f := follower{live: true, liveAt: l.r.now}
+		if old := l.follower(m.Replica); old != nil {
+			f = *old
+		}
+		f.Member = m
+		followers = append(followers, f)
+	}
+	l.followers, l.reads, l.probing = followers, nil, true
+}
+
+// follower returns nil for one that is no member, and for any if l is nil.
+func (l *leadership) follower(id keyspace.ReplicaID) *follower {
+	if l == nil {
+		return nil
+	}
+	for i := range l.followers {
+		if l.followers[i].Replica == id {
+			return &l.followers[i]
+		}
+	}
+	return nil
+}
+
+// current reports whether a follower is within a few entries of the commit.
+func (l *leadership) current(f *follower) bool {
+	const slack = 64
+	r := l.r
+	silent := f.silentSince != 0 && r.now > f.silentSince+5*tick
+	return f.reachable() && f.match > 0 && f.match+slack >= r.log.Commit && !silent && !r.snapshots[f.Replica]
+}
+
+func (l *leadership) pastBarrier() bool { return l.r.applied.Index >= l.barrier }
+
+// raiseBarrier stops reads until an entry has been applied.
+func (l *leadership) raiseBarrier(index uint64) { l.barrier = index }
+
+// readState returns nil if reads must wait.
+func (l *leadership) readState() *ReadState {
+	if !l.pastBarrier() || !l.quorate {
+		return nil
+	}
+	if r := l.r; l.reads == nil {
+		l.reads = &ReadState{Range: r.desc, Term: r.log.Term, Need: r.desc.Majority() - 1}
+		for _, f := range l.followers {
+			if !f.Learner {
+				l.reads.Voters = append(l.reads.Voters, f.Member)
+			}
+		}
+	}
+	return l.reads
+}
+
+func (l *leadership) noteSynced(index uint64) { l.synced = index }
+
+func (l *leadership) noteProposal() {
+	l.busy, l.restamp = true, false
+	l.unquiesce()
+}
+
+// observe sees a message before raft or the fast path does.
+func (l *leadership) observe(m *Message) {
+	kind := m.Raft.GetType()
+	if kind == pb.MsgPreVote {
+		l.heartbeatSoon = true
+	}
+	f := l.follower(m.From)
+	if f == nil || m.Raft.GetTerm() != l.r.log.Term {
+		return
+	}
+	switch {
+	case kind == pb.MsgHeartbeatResp:
+		f.commit, f.silentSince, l.probing = m.Raft.GetCommit(), 0, true
+	case kind == pb.MsgAppResp && m.Raft.GetReject():
+		f.silentSince, f.awaitUntil, l.probing = 0, 0, true
+	case kind == pb.MsgAppResp && m.Raft.GetIndex() > f.match:
+		f.match, f.acked = m.Raft.GetIndex(), true
+		f.silentSince, f.awaitUntil, l.idleTicks = 0, 0, 0
+	case kind == pb.MsgAppResp && f.awaitUntil != 0:
+		// It had the fetched entries already, which is no news to raft. That may be waiting
+		// for the answer to an append that we withheld, and only a heartbeat's would move it.
+		f.awaitUntil = 0
+		l.r.step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(uint64(f.Replica)), Term: new(l.r.log.Term)})
+	}
+}
+
+// sendAppend sends one of raft's appends, unless it can be done without. l is nil if we have been deposed since raft made it.
+func (l *leadership) sendAppend(m *pb.Message) {
+	f := l.follower(keyspace.ReplicaID(m.GetTo()))
+	if f == nil || m.GetTerm() != l.r.log.Term || f.fetching || l.r.now < f.awaitUntil {
+		return
+	}
+	// Raft announces every commit, which would double the messages of a write. The
+	// next append or heartbeat will do, except that a split's child needs its followers now.
+	if len(m.Entries) == 0 && !l.probing && l.pastBarrier() {
+		return
+	}
+	if r := l.r; !raftlog.NeedFetch(m.Entries) {
+		r.host.Send(r.wrap(m))
+	} else if f.live {
+		f.fetching = true
+		r.host.CatchUp(r.wrap(m), r.log.Fetch(m.Entries))
+		r.event(observe.LogFetched)
+	}
+}
+
+func (l *leadership) advance() {
+	r := l.r
+	l.probing = false
+	l.reviewFollowers()
+	l.advanceTransfer()
+	if l.mayTellTime() && (l.restamp || r.now >= r.due) && len(r.proposer.writes) == 0 {
+		r.proposer.proposeWrites()
+	}
+	switch {
+	case r.now >= l.heartbeatBy || l.heartbeatSoon && r.now >= l.heartbeatAt+tick/2:
+		l.heartbeat()
+	case l.quiesced() && !l.mayQuiesce():
+		l.unquiesce()
+	case !l.quiesced() && r.now >= l.tickAt:
+		l.tick()
+	}
+}
+
+// mayTellTime reports whether the state is waiting for time to pass, and no entry is on its way to tell it.
+func (l *leadership) mayTellTime() bool {
+	return l.r.due != 0 && l.quorate && !l.transferring() && l.r.applied == l.r.log.Last()
+}
+
+// reviewFollowers takes in what liveness says of the followers' nodes.
+func (l *leadership) reviewFollowers() {
+	r, liveVoters := l.r, 1
+	for i := range l.followers {
+		f := &l.followers[i]
+		n := r.host.Neighbour(f.Node)
+		if f.live && (!f.full || l.current(f)) {
+			f.liveAt = r.now
+		}
+		if n.Live != f.live || n.Boot != f.boot && f.boot != 0 {
+			// Messages have been lost, and a restart forgets the commit index.
+			r.rawNode().ReportUnreachable(uint64(f.Replica))
+			f.commit, f.silentSince, f.awaitUntil = 0, 0, 0
+			l.heartbeatSoon, l.restamp, l.idleTicks = l.heartbeatSoon || n.Live, l.restamp || n.Live, 0
+		}
+		f.live, f.full, f.boot = n.Live, n.Full, n.Boot
+		if f.live && !f.Learner {
+			liveVoters++
+		}
+	}
+	l.quorate = liveVoters >= r.desc.Majority()
+}
+
+func (l *leadership) quiesced() bool { return l.tickAt == 0 }
+
+// mayQuiesce reports whether all is applied, and every follower in reach knows that it is committed.
+func (l *leadership) mayQuiesce() bool {
+	last := l.r.log.Last().Index
+	if !l.quorate || l.transferring() || l.heartbeatSoon || l.r.applied.Index < last {
+		return false
+	}
+	return !slices.ContainsFunc(l.followers, func(f follower) bool {
+		return f.reachable() && (f.match < last || f.commit < last)
+	})
+}
+
+func (l *leadership) unquiesce() {
+	if l.quiesced() {
+		l.tickAt, l.idleTicks = l.r.now+tick, 0
+	}
+}
+
+func (l *leadership) tick() {
+	flowing := l.busy && !l.transferring() && l.quorate
+	for i := range l.followers {
+		f := &l.followers[i]
+		flowing = flowing && (f.acked || !f.reachable())
+		f.acked = false
+	}
+	l.busy = false
+	switch {
+	case l.mayQuiesce():
+		l.tickAt = 0
+	case flowing: // appends do the work of heartbeats
+		l.tickAt = l.r.now + 2*tick
+	default:
+		l.heartbeat()
+	}
+}
+
+func (l *leadership) heartbeat() {
+	r := l.r
+	r.rawNode().Tick()
+	r.mayBeReady, l.heartbeatSoon, l.heartbeatAt = true, false, r.now
+	l.scheduleHeartbeat()
+	for i := range l.followers {
+		if f := &l.followers[i]; f.silentSince == 0 {
+			f.silentSince = r.now
+		}
+	}
+	// A follower that is waiting for a snapshot, or is recovering, may take long. Keep asking, but less often.
+	l.idleTicks++
+	l.tickAt = r.now + tick
+	if l.idleTicks > 2*quorumTicks && l.quorate && !l.transferring() {
+		l.tickAt = r.now + 5*tick
+	}
+}
+
+func (l *leadership) scheduleHeartbeat() {
+	// Heartbeats that fall together share their frames and wake-ups, which are most of what an idle node costs.
+	const grid = 500 * time.Millisecond
+	early := time.Duration(l.r.Runtime.Random() % uint64(quiescedHeartbeatPeriod/3))
+	l.heartbeatBy = (l.r.now + quiescedHeartbeatPeriod - early).Truncate(grid)
+}
+
+func (l *leadership) alarm() time.Duration {
+	at := l.heartbeatBy
+	if !l.quiesced() {
+		at = min(at, l.tickAt)
+	}
+	if l.heartbeatSoon {
+		at = min(at, l.heartbeatAt+tick/2)
+	}
+	if l.mayTellTime() {
+		at = min(at, l.r.due)
+	}
+	return at
+}
+
+// eager reports whether our own sync or apply may be what somebody is waiting for.
+func (l *leadership) eager() bool {
+	r := l.r
+	if !l.pastBarrier() || l.transferring() || r.desc.Voters() == 1 || r.due != 0 && r.due <= r.now {
+		return true
+	}
+	for i := range l.followers {
+		if l.followers[i].match > r.log.Commit {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,310 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/statemachine/entry"
+	"github.com/larchkv/larch/internal/storage/raftlog"
+)
+
+// Errors with which an admin command can end.
+var (
+	ErrNotLeader = errors.New("this node does not lead the range")
+	ErrChanged   = errors.New("the range has changed meanwhile")
+	ErrBusy      = errors.New("the range is busy with another change")
+	ErrUnknown   = errors.New("leadership was lost; the change may yet happen")
+)
+
+const (
+	// maxUncommitted is how many entries of writes may be in flight. Writes that
+	// come meanwhile share the next entry, so the hotter a range, the less each costs.
+	maxUncommitted  = 2
+	entryBytes      = 256 << 10 // an entry takes no more requests once it is this large
+	maxQueueing     = 750 * time.Millisecond
+	electionPending = 300 * time.Millisecond // how long calls wait for a leader to emerge
+)
+
+// proposer has the calls and admin commands that wait for a replica. The host bounds their number.
+//
+// Each leaves it exactly once, and is told no more than is known. One that was never proposed may be
+// refused in any way. One that is in the log is dispatched with its entry, or redirected once another
+// entry has been committed in its place. Short of that it can only end Unknown, since a later leader may commit it.
+type proposer struct {
+	r         *Replica
+	writes    []*command.Call // not yet proposed
+	reads     []*command.Call // waiting for a ReadState
+	queuedAt  time.Duration   // since when neither has moved
+	deposedAt time.Duration
+	diskFull  bool // no majority had disk space for the last writes
+
+	proposals []Proposal // in the log, not yet dispatched; ascending
+	admin     []adminProposal
+}
+
+// Proposal is an entry of writes, and the calls that wait for it.
+type Proposal struct {
+	raftlog.EntryID
+	Calls    []*command.Call
+	proposed time.Duration
+}
+
+type adminProposal struct {
+	raftlog.EntryID
+	done func(error)
+}
+
+func (p *proposer) queued() bool { return len(p.writes)+len(p.reads) > 0 }
+
+func (p *proposer) queue(calls []*command.Call) {
+	if !p.queued() {
+		p.queuedAt = p.r.now
+	}
+	for _, c := range calls {
+		if c.Writes() {
+			p.writes = append(p.writes, c)
+		} else {
+			p.reads = append(p.reads, c)
+		}
+	}
+}
+
+func (p *proposer) refuseQueued(why command.Status) {
+	calls := append(p.writes, p.reads...)
+	p.writes, p.reads = nil, nil
+	p.r.host.Refuse(calls, why)
+}
+
+func (p *proposer) deposed() { p.deposedAt = p.r.now }
+
+// waiting reports whether any caller is waiting for something that may never come.
+func (p *proposer) waiting() bool {
+	return p.queued() || p.r.leadership == nil && len(p.proposals)+len(p.admin) > 0
+}
+
+// advance proposes what can be proposed, and turns away what has no prospect here.
+func (p *proposer) advance() {
+	r, l := p.r, p.r.leadership
+	if l == nil && r.now > p.deposedAt+electionPending {
+		p.abandon(0)
+	} else if l != nil && !l.quorate {
+		p.abandon(r.log.Commit + 1) // their callers may be able to reach the majority that we cannot
+	}
+	switch {
+	case !p.queued():
+	case l == nil:
+		if r.leader != 0 || r.role() == recovering || r.now > r.election.leaderlessAt+electionPending {
+			p.refuseQueued(command.Redirect)
+		}
+	case !l.quorate:
+		p.refuseQueued(command.Unavailable)
+	default:
+		p.serve(l)
+	}
+}
+
+func (p *proposer) serve(l *leadership) {
+	r := p.r
+	if len(p.reads) > 0 && r.published.reads != nil {
+		r.host.Reroute(p.reads)
+		p.reads = nil
+	}
+	if len(p.writes) > 0 && !l.transferring() && !r.desc.IsDirectory() {
+		p.refuseForSpace(l)
+	}
+	p.refusePastDeadline()
+	for len(p.writes) > 0 && !l.transferring() && r.log.Last().Index < r.log.Commit+maxUncommitted {
+		if !p.proposeWrites() {
+			break
+		}
+	}
+	if r.now > p.queuedAt+maxQueueing {
+		p.refuseQueued(command.Unavailable)
+	}
+}
+
+// refuseForSpace turns away the queued writes that no majority has disk space for. Whether
+// the others free anything shows only when they are applied, so their entries are marked.
+func (p *proposer) refuseForSpace(l *leadership) {
+	own, withSpace := p.r.host.Health(), 0
+	if !own.Full {
+		withSpace++
+	}
+	for i := range l.followers {
+		if f := &l.followers[i]; !f.Learner && f.live && !f.full {
+			withSpace++
+		}
+	}
+	p.diskFull = withSpace < p.r.desc.Majority() || own.ReserveExhausted
+	if !p.diskFull {
+		return
+	}
+	var kept, refused []*command.Call
+	for _, c := range p.writes {
+		if own.ReserveExhausted || c.Grows() {
+			refused = append(refused, c)
+		} else {
+			kept = append(kept, c)
+		}
+	}
+	p.writes = kept
+	p.r.host.Refuse(refused, command.DiskFull)
+}
+
+// refusePastDeadline refuses the oldest writes, if their callers have given up. Once proposed, they could not be.
+func (p *proposer) refusePastDeadline() {
+	n := 0
+	for n < len(p.writes) && p.writes[n].PastDeadline(p.r.Clock) {
+		n++
+	}
+	if n > 0 {
+		p.r.host.Refuse(p.writes[:n], command.Unavailable)
+		p.writes = p.writes[n:]
+	}
+}
+
+// proposeWrites makes one entry of as many queued writes as fit, or of none, to tell the time.
+func (p *proposer) proposeWrites() bool {
+	const stampBytes = 32
+	r, n, size := p.r, 0, stampBytes
+	for ; n < len(p.writes) && size < entryBytes; n++ {
+		size += p.writes[n].Size()
+	}
+	calls := p.writes[:n:n]
+	data := entry.AppendWrites(make([]byte, 0, size), p.stamp(), calls)
+	fast := r.leaderFast.admitsNext()
+	if !fast && r.raft.Propose(data) != nil {
+		return false
+	}
+	id := p.claimNext()
+	r.mayBeReady = !fast
+	if fast {
+		r.leaderFast.propose(data)
+	}
+	if n > 0 {
+		p.proposals = append(p.proposals, Proposal{EntryID: id, Calls: calls, proposed: r.now})
+		p.sample(id, observe.Queue, r.now-p.queuedAt)
+		p.writes = p.writes[n:]
+		if len(p.writes) == 0 {
+			p.writes = nil
+		}
+		if len(p.reads) == 0 {
+			p.queuedAt = r.now
+		}
+	}
+	r.processReady()
+	return true
+}
+
+func (p *proposer) stamp() entry.Stamp {
+	r := p.r
+	return entry.Stamp{Elapsed: r.now - r.stampedAt, Now: r.Clock.Now(), Window: r.Window, Full: p.diskFull}
+}
+
+// claimNext returns the place of the entry that is about to be appended.
+func (p *proposer) claimNext() raftlog.EntryID {
+	id := raftlog.EntryID{Index: p.r.log.Last().Index + 1, Term: p.r.log.Term}
+	p.abandon(id.Index) // anything of ours that was there has been overwritten, but may live on elsewhere
+	p.r.leadership.noteProposal()
+	return id
+}
+
+// ProposeAdmin proposes an admin command, and calls done when it has been applied. It returns the command's index, or zero.
+func (r *Replica) ProposeAdmin(c entry.AdminCommand, done func(error)) uint64 {
+	r.processReady()
+	index, err := r.proposer.proposeAdmin(&c, done)
+	if err != nil {
+		done(err)
+		return 0
+	}
+	r.processReady()
+	return index
+}
+
+func (p *proposer) proposeAdmin(c *entry.AdminCommand, done func(error)) (index uint64, err error) {
+	r, l := p.r, p.r.leadership
+	switch {
+	case l == nil || !l.quorate:
+		return 0, ErrNotLeader
+	case l.transferring() || c.Structural() && !l.pastBarrier():
+		return 0, ErrBusy
+	case c.Kind == entry.Split && l.sendingSnapshot():
+		return 0, ErrBusy // the snapshot would be out of date before it had arrived
+	case c.Kind != entry.Checksum && c.Epoch != r.desc.Epoch:
+		return 0, ErrChanged
+	}
+	data := c.Append(nil, p.stamp())
+	if c.Kind == entry.Change {
+		err = r.rawNode().ProposeConfChange(&pb.ConfChange{Context: data})
+	} else {
+		err = r.rawNode().Propose(data)
+	}
+	if err != nil {
+		return 0, ErrBusy
+	}
+	id := p.claimNext()
+	p.admin, r.mayBeReady = append(p.admin, adminProposal{id, done}), true
+	if c.Structural() {
+		// A child may be led elsewhere as soon as this commits. Reads must wait until we know our bounds and our voters.
+		l.raiseBarrier(id.Index)
+	}
+	return id.Index, nil
+}
+
+// takeCommitted returns the proposals up to an index that are still ours.
+// Where another entry has been committed in its place, one never will be applied.
+func (p *proposer) takeCommitted(index uint64) (ours []Proposal) {
+	n := 0
+	for ; n < len(p.proposals) && p.proposals[n].Index <= index; n++ {
+		if proposal := p.proposals[n]; p.r.logHas(proposal.EntryID) {
+			ours = append(ours, proposal)
+			p.sample(proposal.EntryID, observe.Replicate, p.r.now-proposal.proposed)
+		} else {
+			p.r.host.Refuse(proposal.Calls, command.Redirect)
+		}
+	}
+	p.proposals = slices.Delete(p.proposals, 0, n)
+	return ours
+}
+
+// concludeAdmin ends the admin commands whose places in the log have been applied.
+func (p *proposer) concludeAdmin(refused []uint64) {
+	for len(p.admin) > 0 && p.admin[0].Index <= p.r.applied.Index {
+		a := p.admin[0]
+		p.admin = p.admin[1:]
+		switch {
+		case !p.r.logHas(a.EntryID):
+			a.done(ErrNotLeader)
+		case slices.Contains(refused, a.Index):
+			a.done(ErrChanged)
+		default:
+			a.done(nil)
+		}
+	}
+}
+
+// abandon stops waiting for our entries from index on.
+func (p *proposer) abandon(index uint64) {
+	for n := len(p.proposals); n > 0 && p.proposals[n-1].Index >= index; n-- {
+		p.r.host.Refuse(p.proposals[n-1].Calls, command.Unknown)
+		p.proposals = slices.Delete(p.proposals, n-1, n)
+	}
+	for n := len(p.admin); n > 0 && p.admin[n-1].Index >= index; n-- {
+		p.admin[n-1].done(ErrUnknown)
+		p.admin = slices.Delete(p.admin, n-1, n)
+	}
+}
+
+// Sampled reports whether an entry is one of the few whose stages are timed.
+func Sampled(index uint64) bool { return index%16 == 0 }
+
+func (p *proposer) sample(id raftlog.EntryID, stage observe.Stage, d time.Duration) {
+	if Sampled(id.Index) {
+		p.r.Observer.Took(stage, d)
+	}
+}

@@ -1,0 +1,307 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/storage/raftlog"
+)
+
+const recoveryRequestPeriod = 500 * time.Millisecond
+
+// recovery brings a replica back from amnesia, much as in Viewstamped Replication. One whose disk may be
+// old may have voted, or acknowledged entries, and forgotten. Until it knows the worst, it takes no part in Raft.
+//
+//	surveying ── the members have answered ──▶ catching up ── it has applied a later term's entry ──▶ normal
+//
+// It asks every other member for its term and the end of its log. Any vote that
+// it gave was asked for by one of them, in a term that was durable there; any
+// entry that it helped to commit is durable at one of them too. So it moves to
+// a term beyond all of theirs, which also voids whatever a leader believed of
+// it, and votes only for a log as up to date as the best of theirs. Once it has
+// applied an entry of a later term it has nothing left to have forgotten.
+//
+// Recovering replicas answer each other, so a range recovers from a total power
+// cut by itself. One that is known to have lost something does not answer: two
+// such could otherwise agree that a write never happened.
+//
+// Among five voters or more, it can do without some answers. Those who give them must then be
+// normal, and a majority by themselves, so that every majority has one of them. The
+// others may still be counting what we forgot, and that is stopped in two ways:
+//
+//   - A leader that holds an acknowledgement was elected in a term that one who answered has
+//     seen. So we ask twice, and the second time they move beyond all the terms
+//     that we heard of the first. That leader then commits nothing more.
+//   - A candidate that holds a vote may be in any term. But it also needs the vote of one who
+//     answered, which tells it of our incarnation, and it gives up: see countVote.
+type recovery struct {
+	r         *Replica
+	survey    *survey   // nil unless surveying
+	bound     *bound    // nil unless catching up
+	responses []Message // owed to other members that are recovering
+}
+
+// bound is the most that a recovering replica may have forgotten.
+type bound struct {
+	term uint64
+	end  raftlog.EntryID
+	at   keyspace.NodeID // whose log ended there
+}
+
+// survey is a recovering replica's requests, and the responses so far.
+type survey struct {
+	bound
+	nonce    uint64                                 // ties responses to this survey, and so to after our start
+	members  *keyspace.Descriptor                   // the newest that anyone has shown us
+	answered map[keyspace.ReplicaID]raftlog.EntryID // where their logs end
+	lost     map[keyspace.ReplicaID]bool            // their nodes say that they are gone for good
+	askAt    time.Duration
+
+	normal map[keyspace.ReplicaID]response // the latest from members that are not recovering themselves
+	// beyond is zero in the first round. In the second it is the term that the members are to move to.
+	beyond uint64
+	// awaitAllUntil is for how long it waits for all, which spares the range an election.
+	awaitAllUntil time.Duration
+	// rejoinAt is when it may end once all have answered, if the range can do without us until then. That deposes the leader, and
+	// thousands of elections at once would each take as long as all of them together.
+	rejoinAt time.Duration
+}
+
+type response struct {
+	origin
+	term, epoch uint64
+}
+
+// start begins a survey if the log needs one. previous is the replica that was stopped for a snapshot, if any.
+func (c *recovery) start(previous *Replica) {
+	r := c.r
+	if previous != nil && previous.recovery.bound != nil {
+		c.bound = previous.recovery.bound // a snapshot forgets nothing
+		c.finishIfCaughtUp()
+	} else if r.log.Recovery != raftlog.Normal {
+		c.survey = &survey{
+			bound: bound{term: r.log.Term, end: r.log.Last()},
+			nonce: r.Runtime.Random() | 1, members: r.desc, askAt: r.now,
+			answered: map[keyspace.ReplicaID]raftlog.EntryID{}, lost: map[keyspace.ReplicaID]bool{},
+			normal: map[keyspace.ReplicaID]response{}, awaitAllUntil: r.now + recoveryRequestPeriod,
+		}
+	}
+}
+
+func (c *recovery) askNow() { c.survey.askAt = c.r.now }
+
+func (c *recovery) noteLost(id keyspace.ReplicaID) {
+	if c.survey != nil {
+		c.survey.lost[id] = true
+	}
+}
+
+// unheard returns the members who have yet to answer.
+//
+// A learner that is gone for good is not waited for. Most likely its removal was
+// committed, and a power cut has made every voter forget that it was.
+func (c *recovery) unheard() (members []keyspace.Member) {
+	for _, m := range c.survey.members.Members {
+		_, answered := c.survey.answered[m.Replica]
+		if m.Replica != c.r.self && !answered && !(m.Learner && c.survey.lost[m.Replica]) {
+			members = append(members, m)
+		}
+	}
+	return members
+}
+
+func (c *recovery) advance() {
+	r, s := c.r, c.survey
+	if r.desc.Epoch > s.members.Epoch {
+		s.members = r.desc
+	}
+	// With no answer, nothing can restore what is known to be lost. That is for an operator to accept.
+	// Nor can learners, if we were a majority by ourselves.
+	self, _ := s.members.Member(r.self)
+	hopeless := r.log.Recovery == raftlog.Amnesiac && (len(s.answered) == 0 || s.members.Voters() == 1 && !self.Learner)
+	if s.beyond == 0 && r.now >= s.awaitAllUntil && c.majorityAnswered() {
+		s.beyond, s.askAt = s.term+1, r.now
+	}
+	heardAll := len(c.unheard()) == 0 && !hopeless
+	if heardAll && s.rejoinAt == 0 {
+		s.rejoinAt = r.now + time.Duration(r.Runtime.Random()%uint64(r.RejoinSpread+1))
+	}
+	switch {
+	case heardAll && r.now < s.rejoinAt && c.othersSuffice():
+		s.askAt = s.rejoinAt
+	case heardAll, s.beyond != 0 && c.majorityAnswered():
+		c.endSurvey()
+	case r.now >= s.askAt:
+		s.askAt = r.now + sched.Jitter(r.Runtime, recoveryRequestPeriod)
+		// Even those who have answered: they may since have removed the one who has not.
+		c.sendRequests(c.addressees(), s.nonce, s.beyond)
+	}
+}
+
+// othersSuffice reports whether a majority of the voters seem able to serve without us.
+func (c *recovery) othersSuffice() bool {
+	s, able := c.survey, 0
+	for _, m := range s.members.Members {
+		_, normal := s.normal[m.Replica]
+		if n := c.r.host.Neighbour(m.Node); normal && !m.Learner && (n.Fit() || n.Boot == 0) { // it may answer before its first heartbeat
+			able++
+		}
+	}
+	return able >= s.members.Majority()
+}
+
+// majorityAnswered reports whether a majority of the voters, without us, have answered in this
+// round. They must agree on the members, and none may have begun another incarnation since.
+func (c *recovery) majorityAnswered() bool {
+	const fewestVoters = 5 // among fewer, a majority without us is all the others
+	s, answers := c.survey, 0
+	for _, m := range s.members.Members {
+		if a, ok := s.normal[m.Replica]; ok && !m.Learner && a.epoch == s.members.Epoch && a.term >= s.beyond && !a.superseded(c.r.host) {
+			answers++
+		}
+	}
+	return s.members.Voters() >= fewestVoters && answers >= s.members.Majority()
+}
+
+// addressees adds to the members whoever has written to us since. Every member that we know of may have left.
+func (c *recovery) addressees() []keyspace.Member {
+	members := slices.Clip(c.survey.members.Members)
+	for _, m := range c.r.unlisted {
+		if m.Replica >= c.survey.members.NextReplica {
+			members = append(members, m)
+		}
+	}
+	return members
+}
+
+func (c *recovery) sendRequests(to []keyspace.Member, nonce, term uint64) {
+	r := c.r
+	for _, m := range to {
+		if m.Replica != r.self {
+			r.host.Send(Message{Kind: RecoveryRequest, Range: r.desc.ID, From: r.self, To: m.Replica, Node: m.Node, Number: nonce, Term: term, End: r.applied})
+		}
+	}
+}
+
+func (c *recovery) takeRequest(request *Message) {
+	r := c.r
+	if request.Term > r.log.Term && c.survey == nil {
+		r.moveToTerm(request.Term)
+	}
+	if request.Number != 0 && (c.survey == nil || r.log.Recovery != raftlog.Amnesiac) {
+		m := request.Reply(RecoveryResponse)
+		m.Number = request.Number
+		c.responses = append(c.responses, m)
+	}
+}
+
+// sendResponses answers those who asked, once what it says is durable.
+func (c *recovery) sendResponses() {
+	r, responses := c.r, c.responses
+	if len(responses) == 0 {
+		return
+	}
+	c.responses = nil
+	if r.log.HasChange(r.applied.Index, r.log.Commit) {
+		return // our descriptor may lack a member who alone has what was forgotten; they will ask again
+	}
+	end := r.log.Last()
+	if !c.mayVoteFor(end) {
+		end = c.bound.end
+	}
+	for i := range responses {
+		m := &responses[i]
+		m.Term, m.End, m.Descriptor, m.Normal = r.log.Term, end, r.desc, r.log.Recovery == raftlog.Normal
+	}
+	// A record advances the machine's mark, so no copy of the folder that predates the asker's incarnation looks current.
+	r.log.Append(nil, &Write{Replica: r, Messages: responses})
+}
+
+func (c *recovery) takeResponse(m *Message) {
+	s := c.survey
+	if s == nil || m.Number != s.nonce {
+		return
+	}
+	s.term = max(s.term, m.Term)
+	if s.answered[m.From].Before(m.End) {
+		s.answered[m.From] = m.End
+	}
+	if m.Normal {
+		s.normal[m.From] = response{originOf(m), m.Term, m.Descriptor.Epoch}
+	}
+	if m.Descriptor.Epoch > s.members.Epoch {
+		s.members, s.askAt = m.Descriptor, c.r.now
+	}
+}
+
+func (c *recovery) endSurvey() {
+	c.r.moveToTerm(c.survey.term + 1)
+	c.bound, c.survey = c.survey.conclude(), nil
+	c.r.event(observe.ReplicaRecovered)
+	c.r.election.rejoin()
+}
+
+// conclude finds the best of the logs that could have made a majority with ours.
+//
+// A learner's does not count: it cannot be elected, so holding out for its
+// entries would stop the range for good. It may have been a voter lately, or be
+// one by now, but even then every majority had another of the voters in it, unless there are just two.
+func (s *survey) conclude() *bound {
+	for _, m := range s.members.Members {
+		if end := s.answered[m.Replica]; s.end.Before(end) && (!m.Learner || s.members.Voters() == 2) {
+			s.end, s.at = end, m.Node
+		}
+	}
+	return &s.bound
+}
+
+// stranded reports whether we have long been without a leader, while holding out
+// for entries that we lack. The member who had them may since have lost its disk.
+func (c *recovery) stranded() bool {
+	const after = 5 * time.Second
+	r := c.r
+	return r.leader == 0 && !c.mayVoteFor(r.log.Last()) && r.Runtime.Now() > r.election.leaderlessAt+after
+}
+
+// waitingFor lists the nodes without which the recovery cannot go on.
+func (c *recovery) waitingFor() (nodes []keyspace.NodeID) {
+	if c.survey != nil {
+		for _, m := range c.unheard() {
+			nodes = append(nodes, m.Node)
+		}
+	} else if c.stranded() {
+		nodes = append(nodes, c.bound.at)
+	}
+	return nodes
+}
+
+// StopWaiting ends a recovery's survey with the answers that it has, or gives up on the entries
+// that a stranded replica holds out for. That risks acknowledged writes.
+func (r *Replica) StopWaiting() { r.recovery.stopWaiting() }
+
+func (c *recovery) stopWaiting() {
+	if c.survey != nil {
+		c.endSurvey()
+	} else if c.stranded() {
+		c.bound.end = c.r.log.Last()
+		c.r.election.rejoin()
+	}
+}
+
+// finishIfCaughtUp trusts the log again once an entry of a later term has been applied.
+// Whatever we may have forgotten was committed before that entry, or never will be.
+func (c *recovery) finishIfCaughtUp() {
+	if r := c.r; c.bound != nil && r.applied.Term > c.bound.term {
+		c.bound, r.log.Recovery = nil, raftlog.Normal
+		r.processReady()
+		r.log.Append(nil, raftlog.WaiterFunc(func() {}))
+	}
+}
+
+// mayVoteFor reports whether a log that ends at end holds all that we may have acknowledged.
+func (c *recovery) mayVoteFor(end raftlog.EntryID) bool {
+	return c.bound == nil || !end.Before(c.bound.end)
+}

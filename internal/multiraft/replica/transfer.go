@@ -1,0 +1,92 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+)
+
+const (
+	// transferLimit is how long writes are held back for a transferee that is not quite current.
+	transferLimit = 200 * time.Millisecond
+	// slowTransferLimit replaces it on a slow node, which might otherwise never hear from the transferee in time.
+	slowTransferLimit = time.Second
+)
+
+// transfer is a leader's attempt to pass its leadership on. Writes wait meanwhile, and are then redirected.
+type transfer struct {
+	to       keyspace.ReplicaID // zero if there is none
+	since    time.Duration
+	raftTold bool // as it is once the transferee has every entry
+}
+
+// Transfer begins to pass the leadership to the voter on a node, if that is keeping up.
+func (r *Replica) Transfer(to keyspace.NodeID) {
+	r.processReady()
+	m, _ := r.desc.On(to)
+	l := r.leadership
+	if f := l.follower(m.Replica); f != nil && !l.transferring() && l.eligible(f) {
+		l.beginTransfer(f)
+	}
+}
+
+func (l *leadership) transferring() bool { return l.transfer.to != 0 }
+
+func (l *leadership) eligible(f *follower) bool {
+	r, n := l.r, l.r.host.Neighbour(f.Node)
+	// Writes will wait for the transferee, so it must be no further behind than what is in flight.
+	abreast := f.match+2*maxUncommitted >= r.log.Commit && !f.fetching && r.now >= f.awaitUntil
+	return !f.Learner && n.Fit() && !n.Leaving && l.current(f) && abreast && (r.host.Health().Unfit() || l.compareDisk(f) >= 0)
+}
+
+// compareDisk is positive if a follower is less short of disk space than we are.
+func (l *leadership) compareDisk(f *follower) int {
+	return l.r.host.Health().Shortage() - l.r.host.Neighbour(f.Node).Shortage()
+}
+
+func (l *leadership) beginTransfer(f *follower) {
+	// A last entry flushes the queue, and gives the transferee a fresh reading of the range's clock.
+	if l.r.proposer.proposeWrites() {
+		l.transfer = transfer{to: f.Replica, since: l.r.now}
+	}
+}
+
+// seekTransferee picks a follower that had better lead, if this node is unfit, short of disk space or slow. The order differs
+// from range to range. Space comes before speed, and no node transfers to its like, so leaderships cannot go round.
+func (l *leadership) seekTransferee() {
+	r, own := l.r, l.r.host.Health()
+	if !own.Ailing() {
+		return
+	}
+	for i := range l.followers {
+		f := &l.followers[(i+int(r.desc.ID%8))%len(l.followers)]
+		better := own.Unfit() || l.compareDisk(f) > 0 || own.Slow != "" && r.host.Neighbour(f.Node).Slow == ""
+		if better && l.eligible(f) {
+			l.beginTransfer(f)
+			return
+		}
+	}
+}
+
+// advanceTransfer carries a transfer forward, and starts one if this node should not lead.
+func (l *leadership) advanceTransfer() {
+	r, t, limit := l.r, &l.transfer, transferLimit
+	if r.host.Health().Slow != "" {
+		limit = slowTransferLimit
+	}
+	if !l.transferring() {
+		l.seekTransferee()
+	}
+	switch f := l.follower(t.to); {
+	case !l.transferring():
+	case t.raftTold:
+		if r.raft.BasicStatus().LeadTransferee == 0 {
+			*t = transfer{} // raft has given up
+		}
+	case f != nil && f.match == r.log.Last().Index:
+		r.rawNode().TransferLeader(uint64(t.to))
+		t.raftTold, r.mayBeReady = true, true
+	case r.now > t.since+limit:
+		*t = transfer{}
+	}
+}

@@ -1,0 +1,82 @@
+package replica
+
+import "github.com/larchkv/larch/internal/base/observe"
+
+// trimmer lets go of entries: from memory once nobody in reach needs them, and from the log once
+// the state has them durably. Each replica trims for itself, so no entry is needed to order it.
+//
+// It never passes durable, or a restart could not replay its way back. It passes floor only
+// when the node's log is over its budget, and a follower that is behind then needs a snapshot.
+type trimmer struct {
+	r       *Replica
+	durable uint64 // the state has been flushed up to here
+	floor   uint64 // as the leader last said: every member that is waited for has the entries up to here
+}
+
+// Flushed reports that the state is durable up to index.
+func (r *Replica) Flushed(index uint64) {
+	r.trimmer.durable = max(r.trimmer.durable, min(index, r.applied.Index))
+}
+
+// Vacate gives up what it can of the log's segments before a number. If the log is over
+// its budget, it keeps nothing for followers.
+func (r *Replica) Vacate(before uint32, overBudget bool) error {
+	r.processReady() // raft's unsent appends may refer to entries that are about to go
+	return r.trimmer.vacate(before, overBudget)
+}
+
+func (t *trimmer) hearFloor(floor uint64) { t.floor = floor }
+
+func (t *trimmer) advance() {
+	// A follower keeps the last few that another may lack, in case it is elected.
+	const spare = 8
+	r, dispatched := t.r, t.r.dispatcher.last
+	evictTo := min(dispatched, max(t.floor, dispatched-spare))
+	if l := r.leadership; l != nil {
+		evictTo, t.floor = dispatched, r.log.Commit
+		for i := range l.followers {
+			f := &l.followers[i]
+			if !f.lost && r.now-f.liveAt <= r.FollowerPatience {
+				t.floor = min(t.floor, f.match)
+			}
+			if l.current(f) {
+				evictTo = min(evictTo, f.match)
+			}
+		}
+	}
+	if r.host.EntryCacheFull() {
+		evictTo = r.log.Commit
+	}
+	r.log.Evict(evictTo)
+	if to := min(t.durable, t.floor); to >= r.log.Base().Index+r.TrimEntries {
+		t.trim(to)
+	}
+}
+
+func (t *trimmer) trim(to uint64) {
+	r := t.r
+	r.leaderFast.leave() // raft must not find the log gone from under what it knows
+	r.log.Trim(to)
+	r.event(observe.LogTrimmed)
+	r.checkMarks()
+}
+
+func (t *trimmer) vacate(before uint32, overBudget bool) error {
+	log, to := t.r.log, t.durable
+	if !overBudget {
+		to = min(to, t.floor)
+	}
+	if to > log.Base().Index {
+		t.trim(to)
+	}
+	// What remains of an idle range is its vote; of one without a majority, its uncommitted entries too.
+	if log.Pin() < before && log.Base().Index == log.Commit {
+		t.r.event(observe.LogCarried)
+		whole, err := log.FetchAll().Load() // reads nothing: uncommitted entries are always in memory
+		if err != nil {
+			return err
+		}
+		log.Carry(whole)
+	}
+	return nil
+}
