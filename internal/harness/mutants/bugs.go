@@ -20,7 +20,7 @@ var bugs = []bug{
 		{"storage/raftlog/range.go", "Reset(base EntryID) {", "Reset(base EntryID) {\nif r.base.Index != 0 { base.Term = r.Last().Term }"},
 	}},
 	{name: "snapshot-overtakes-applies", edits: []edit{
-		{"multiraft/host/landing.go", "a.do(func() (err error) {", "func(f func() error) { h.appliers.Submit(sched.Func(func() { h.failed(f()) })) }(func() (err error) {"},
+		{"multiraft/host/snapshots.go", "a.do(func() (err error) {", "func(f func() error) { h.pools.apply.Submit(sched.Func(func() { h.failed(f()) })) }(func() (err error) {"},
 	}},
 	{name: "appends-queue-behind-purges", edits: []edit{
 		{"storage/raftlog/log.go", `l.cfg.Runtime.Pool("log", 1), l.drain)`, `l.cfg.Runtime.Pool("segments", 1), func() { _ = l.segments.tend(); l.drain() })`},
@@ -31,7 +31,7 @@ var bugs = []bug{
 	}},
 	{name: "network-reader-purges", edits: []edit{
 		before("storage/raftlog/log.go", "// Close closes", "func (l *Log) Purge() { _ = l.segments.tend() }"),
-		{"multiraft/host/messages.go", "swamped(g *group) bool {", "swamped(g *group) bool {\nh.cfg.Store.Log.Purge()"},
+		{"multiraft/host/messages.go", "shouldDropAppends(g *group) bool {", "shouldDropAppends(g *group) bool {\nh.cfg.Store.Log.Purge()"},
 	}},
 	{name: "index-saved-before-split", edits: []edit{
 		before("statemachine/apply/orders.go", "m.event(observe.SplitStarting)", "_ = m.Save()"),
@@ -48,55 +48,55 @@ var bugs = []bug{
 			"if waiter != nil && !voted { defer waiter.Synced(); waiter = raftlog.WaiterFunc(func() {}) }"),
 	}},
 	{name: "coasting-commits-alone", edits: []edit{
-		{"multiraft/replica/coast.go", "if have < r.desc.Majority() {", "if have == 0 {"},
+		{"multiraft/replica/fastpath_leader.go", "if have < p.r.desc.Majority() {", "if have == 0 {"},
 	}},
 	{name: "dozing-takes-any-term", edits: []edit{
-		{"multiraft/replica/doze.go", "if m.From != r.leader || in.GetTerm() != r.log.Term {", "if false {"},
+		{"multiraft/replica/fastpath_follower.go", "if m.From != r.leader || in.GetTerm() != r.log.Term {", "if false {"},
 	}},
 	{name: "coasting-counts-learners", edits: []edit{
-		{"multiraft/replica/coast.go", "!f.Learner && f.match > r.log.Commit", "f.match > r.log.Commit"},
+		{"multiraft/replica/fastpath_leader.go", "!f.Learner && f.match > log.Commit", "f.match > log.Commit"},
 	}},
 	{name: "coasting-counts-itself-unsynced", edits: []edit{
-		{"multiraft/replica/coast.go", "if r.synced > r.log.Commit {", "if true {"},
+		{"multiraft/replica/fastpath_leader.go", "if l.synced > log.Commit {", "if true {"},
 	}},
 	{name: "coasting-takes-any-term", edits: []edit{
-		{"multiraft/replica/coast.go", " && m.Raft.GetTerm() == r.log.Term", ""},
+		{"multiraft/replica/fastpath_leader.go", " && m.Raft.GetTerm() == p.r.log.Term", ""},
 	}},
 	{name: "dozing-ignores-previous-term", edits: []edit{
-		{"multiraft/replica/doze.go", "last == raftlog.EntryID{Index: in.GetIndex(), Term: in.GetLogTerm()}", "last.Index == in.GetIndex()"},
+		{"multiraft/replica/fastpath_follower.go", "last == raftlog.EntryID{Index: in.GetIndex(), Term: in.GetLogTerm()}", "last.Index == in.GetIndex()"},
 	}},
 	{name: "dozing-answers-before-sync", edits: []edit{
-		{"multiraft/replica/doze.go", "r.acknowledge(end))", "raftlog.WaiterFunc(func() {})); r.acknowledge(end).Synced()"},
+		{"multiraft/replica/fastpath_follower.go", "p.acknowledge(end))", "raftlog.WaiterFunc(func() {})); p.acknowledge(end).Synced()"},
 	}},
 	{name: "dozing-over-a-change", edits: []edit{
-		{"multiraft/replica/doze.go", " && r.applied.Index >= r.structural", ""},
+		{"multiraft/replica/fastpath_follower.go", " && r.applied.Index >= r.lastStructural", ""},
 	}},
 	{name: "early-vote", edits: []edit{
 		{"multiraft/replica/ready.go", "candidacy = append(candidacy, m)", "r.host.Send(r.wrap(m))"},
 	}},
 	{name: "voter-skips-vouching", edits: []edit{
-		{"multiraft/replica/replica.go", "r.inquire()", "r.log.Recovery = raftlog.Normal"},
+		{"multiraft/replica/replica.go", "r.recovery.start(s.After)", "r.log.Recovery = raftlog.Normal"},
 	}},
 	{name: "witness-hides-new-member", edits: []edit{
-		{"multiraft/replica/vouch.go", "if r.log.HasChange(", "if false && r.log.HasChange("},
+		{"multiraft/replica/recovery.go", "if r.log.HasChange(", "if false && r.log.HasChange("},
 	}},
 	{name: "trim-to-undurable-index", edits: []edit{
 		before("multiraft/host/applier.go", "a.announced = saved", "g.durable.Store(saved)"),
 	}},
 	{name: "log-judged-by-its-length", edits: []edit{ // trap 5
-		{"multiraft/replica/replica.go", "if !r.holds(s.Applied) {", "if r.log.Last().Index < s.Applied.Index {"},
+		{"multiraft/replica/replica.go", "if !r.logHas(s.Applied) {", "if r.log.Last().Index < s.Applied.Index {"},
 	}},
 	{name: "snapshot-counts-unflushed", edits: []edit{ // trap 6
-		{"multiraft/host/landing.go", "g.host.flusher.soon(func() {", "g.post(func() {"},
+		{"multiraft/host/snapshots.go", "g.host.flusher.soon(func() {", "g.post(func() {"},
 	}},
 	{name: "trim-outruns-snapshot", edits: []edit{ // trap 8
-		{"multiraft/replica/trim.go", "!f.lost &&", "r.current(f) &&"},
+		{"multiraft/replica/trimmer.go", "!f.lost &&", "l.current(f) &&"},
 	}},
 	{name: "commit-below-applied", edits: []edit{ // trap 10
 		{"multiraft/replica/replica.go", "r.log.Commit = max(r.log.Commit, s.Applied.Index)", ""},
 	}},
 	{name: "idle-range-pins-log", edits: []edit{ // trap 20
-		{"multiraft/replica/trim.go", "if r.log.Pin() < before &&", "if false &&"},
+		{"multiraft/replica/trimmer.go", "if log.Pin() < before &&", "if false &&"},
 	}},
 	{name: "failed-sync-ignored", edits: []edit{ // trap 21
 		{"storage/raftlog/segments.go", "return seg.SyncData()", "_ = seg.SyncData(); return nil"},
@@ -119,27 +119,27 @@ var bugs = []bug{
 		{"multiraft/host/applier.go", " + shared.IDBytes()", ""},
 	}},
 	{name: "replayed-split-resets-child", edits: []edit{ // trap 11
-		{"multiraft/host/lifecycle.go", "g.log == nil ||", "g.log == nil || makeRoom != nil ||"},
+		{"multiraft/host/lifecycle.go", "orphan == nil ||", "orphan == nil || from != nil ||"},
 	}},
 	{name: "snapshots-overlap", edits: []edit{ // trap 13
-		{"multiraft/host/landing.go", "h.overlaps(a)", "false"},
+		{"multiraft/host/registry.go", "r.overlaps(in)", "false"},
 	}},
 	{name: "bounds-unchecked-at-apply", edits: []edit{ // trap 15
 		{"statemachine/apply/write.go", "case !m.owns(call):", "case false:"},
 	}},
 	{name: "removed-replica-returns", edits: []edit{ // trap 17
-		{"multiraft/host/landing.go", "id <= h.tombstones[d.ID] ||", ""},
-		{"multiraft/host/lifecycle.go", "g.self <= g.buried ||", ""},
+		{"multiraft/host/registry.go", "replica <= r.tombstones[id] ||", ""},
+		{"multiraft/host/lifecycle.go", "g.self <= g.tombstone ||", ""},
 	}},
 	{name: "crash-loses-tombstone", edits: []edit{ // trap 17
-		{"multiraft/host/lifecycle.go", "g.log.Replica, g.buried)", "g.buried)"},
-		{"multiraft/host/lifecycle.go", "if tombstone != 0 {", "if tombstone != 0 || g.self == 0 {"},
+		{"multiraft/host/lifecycle.go", "g.log.Replica, g.tombstone)", "g.tombstone)"},
+		{"multiraft/host/registry.go", "if tombstone != 0 {", "if tombstone != 0 || g.self == 0 {"},
 	}},
 	{name: "leader-sleeps-on-laggard", edits: []edit{ // trap 19
-		{"multiraft/replica/leader.go", "r.poll || n.Live,", "r.poll,"},
-		{"multiraft/replica/leader.go", "sweepPeriod = 15 * time.Second", "sweepPeriod = time.Hour"},
-		{"multiraft/replica/follower.go", "silenceLimit = 35 * time.Second", "silenceLimit = time.Hour"},
-		{"multiraft/replica/leader.go", "if kind == pb.MsgPreVote {", "if false {"},
+		{"multiraft/replica/leadership.go", "l.heartbeatSoon || n.Live,", "l.heartbeatSoon,"},
+		{"multiraft/replica/leadership.go", "quiescedHeartbeatPeriod = 15 * time.Second", "quiescedHeartbeatPeriod = time.Hour"},
+		{"multiraft/replica/election.go", "electionTimeout = 35 * time.Second", "electionTimeout = time.Hour"},
+		{"multiraft/replica/leadership.go", "if kind == pb.MsgPreVote {", "if false {"},
 	}},
 
 	// Stock.
@@ -161,16 +161,16 @@ var bugs = []bug{
 		{"multiraft/host/lifecycle.go", "r.Retire(0)", "r.Stop()"},
 	}},
 	{name: "orphan-emptied-before-replay", edits: []edit{
-		{"multiraft/host/lifecycle.go", "case ancestor != nil &&", "case false && ancestor != nil &&"},
+		{"multiraft/host/registry.go", "case ancestor != nil &&", "case false && ancestor != nil &&"},
 	}},
 	{name: "snapshot-skips-splits", edits: []edit{
-		{"multiraft/host/landing.go", "r.Retire(st.Meta.Child)", "r.Stop()"},
+		{"multiraft/host/snapshots.go", "r.Retire(st.Meta.Child)", "r.Stop()"},
 	}},
 	{name: "snapshot-skips-last-split", edits: []edit{
-		{"multiraft/host/landing.go", "r.Retire(st.Meta.Child)", "r.Retire(0)"},
+		{"multiraft/host/snapshots.go", "r.Retire(st.Meta.Child)", "r.Retire(0)"},
 	}},
 	{name: "parent-outruns-child", edits: []edit{
-		{"multiraft/host/orders.go", "if id == 0 ||", "if true ||"},
+		{"multiraft/host/admin.go", "if id == 0 ||", "if true ||"},
 	}},
 	{name: "removal-heard-too-soon", edits: []edit{
 		{"multiraft/host/lifecycle.go", "published != nil &&", "false &&"},
@@ -193,10 +193,10 @@ var bugs = []bug{
 		{"multiraft/readindex/confirm.go", "|| !s.cfg.Fence.Admit(", "|| false && !s.cfg.Fence.Admit("},
 	}},
 	{name: "forgotten-acknowledgement-counts", edits: []edit{
-		{"multiraft/replica/vouch.go", "q.beyond, q.askAt = q.term+1, r.now", "q.beyond, q.askAt = 1, r.now"},
+		{"multiraft/replica/recovery.go", "s.beyond, s.askAt = s.term+1, r.now", "s.beyond, s.askAt = 1, r.now"},
 	}},
 	{name: "forgotten-vote-counts", edits: []edit{
-		{"multiraft/replica/follower.go", "slices.ContainsFunc(r.votes, r.outlived)", "slices.ContainsFunc(r.votes[:0], r.outlived)"},
+		{"multiraft/replica/election.go", "slices.ContainsFunc(e.votes,", "slices.ContainsFunc(e.votes[:0],"},
 	}},
 	{name: "snapshot-omits-eras", edits: []edit{
 		{"multiraft/snapshot/receiver.go", "r.cfg.Fence.LearnAll(eras)", "_ = eras"},
@@ -205,7 +205,7 @@ var bugs = []bug{
 		{"storage/datadir/store.go", "explain(err error) error {\n\tif statedb.Corrupt(err) {", "explain(err error) error {\nif err != nil {"},
 	}},
 	{name: "change-omits-former-members", edits: []edit{
-		{"multiraft/host/messages.go", "m.Incarnations = h.cfg.Fence.All()", "if g := h.group(m.Range); g != nil { m.Incarnations = h.cfg.Fence.Of(g.desc.Load()) }"},
+		{"multiraft/host/messages.go", "m.Incarnations = h.cfg.Fence.All()", "if g := h.ranges.group(m.Range); g != nil { m.Incarnations = h.cfg.Fence.Of(g.desc.Load()) }"},
 	}},
 	{name: "copy-is-heard-anywhere", unit: "network/transport", edits: []edit{
 		{"network/transport/handshake.go", "case h.address != onRecord:", "case false:"},
@@ -282,7 +282,7 @@ var bugs = []bug{
 		{"statemachine/apply/write.go", "if m.diskFull {", "if false {"},
 	}},
 	{name: "full-disk-stops-the-clock", edits: []edit{
-		{"multiraft/host/space.go", "!entry.TellsOnlyTime(e)", "true || entry.TellsOnlyTime(e)"},
+		{"multiraft/host/disk.go", "!entry.TellsOnlyTime(e)", "true || entry.TellsOnlyTime(e)"},
 	}},
 
 	// Reads.
@@ -290,27 +290,27 @@ var bugs = []bug{
 		{"multiraft/readindex/confirm.go", "read.State.Need == 0", "true"},
 	}},
 	{name: "read-ignores-pending-split", edits: []edit{ // trap 14
-		{"multiraft/replica/propose.go", "r.barrier = id.Index", ""},
+		{"multiraft/replica/proposer.go", "l.raiseBarrier(id.Index)", ""},
 	}},
 	{name: "change-sets-no-barrier", edits: []edit{
-		{"multiraft/replica/propose.go", "if o.Structural() {", "if o.Kind == entry.Split {"},
+		{"multiraft/replica/proposer.go", "if c.Structural() {", "if c.Kind == entry.Split {"},
 	}},
 	{name: "read-before-first-entry", edits: []edit{
-		{"multiraft/replica/leader.go", "barrier: first,", ""},
+		{"multiraft/replica/leadership.go", "barrier: first,", ""},
 	}},
 	{name: "learner-confirms-read", edits: []edit{
-		{"multiraft/replica/leader.go", "if !f.Learner {\n\t\t\t\tr.reign.Voters", "if true {\nr.reign.Voters"},
+		{"multiraft/replica/leadership.go", "if !f.Learner {\n\t\t\t\tl.reads.Voters", "if true {\nl.reads.Voters"},
 	}},
 	{name: "doubted-replica-confirms-read", edits: []edit{
-		{"multiraft/replica/ready.go", "s.term = 0", ""},
+		{"multiraft/replica/ready.go", "p.term = 0", ""},
 	}},
 	{name: "look-up-outlasts-reign", edits: []edit{
-		{"multiraft/host/fetcher.go", " && c.group.reigns(c.reign.ReadState)", ""},
+		{"multiraft/host/fetcher.go", " && c.group.stillReads(c.state.ReadState)", ""},
 	}},
 	{name: "queued-read-outlasts-reign", edits: []edit{
-		{"multiraft/host/applier.go", "if !g.reigns(read.State) {", "if false {"},
+		{"multiraft/host/applier.go", "if !g.stillReads(read.State) {", "if false {"},
 	}},
 	{name: "one-voter-confirms-read", edits: []edit{
-		{"multiraft/replica/leader.go", "Need: r.desc.Majority() - 1}", "Need: min(1, r.desc.Majority()-1)}"},
+		{"multiraft/replica/leadership.go", "Need: r.desc.Majority() - 1}", "Need: min(1, r.desc.Majority()-1)}"},
 	}},
 }

@@ -11,9 +11,9 @@ import (
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
-// outside returns a done that runs on a later task. Called from within a step, it could not ask for the group's status.
-func (h *Host) outside(done func(error)) func(error) {
-	return func(err error) { h.steppers.Submit(sched.Func(func() { done(err) })) }
+// later returns a done that runs on a later task. Called from within a step, it could not ask for the group's status.
+func (h *Host) later(done func(error)) func(error) {
+	return func(err error) { h.pools.step.Submit(sched.Func(func() { done(err) })) }
 }
 
 // within runs f in the step of a group whose replica is running, or else ends with ErrNoReplica.
@@ -31,7 +31,7 @@ func within(g *group, done func(error), f func(*replica.Replica)) {
 	})
 }
 
-// awaitChild is like within, for an order that changes the descriptor. It holds f back until the
+// awaitChild is like within, for an admin command that changes the descriptor. It holds f back until the
 // child of the range's last split can do without its parent, or else ends with ErrBusy.
 func (h *Host) awaitChild(g *group, done func(error), f func(*replica.Replica)) {
 	const firstDelay, lastDelay = 2 * time.Millisecond, 512 * time.Millisecond
@@ -51,13 +51,11 @@ func (h *Host) awaitChild(g *group, done func(error), f func(*replica.Replica)) 
 	try(firstDelay)
 }
 
-// established reports whether a child that was born at an epoch is known to have committed an entry, or is
+// established reports whether a child that was created at an epoch is known to have committed an entry, or is
 // no range at all. A majority of its members then have its state, or will get it by replaying their own logs.
 func (h *Host) established(id keyspace.RangeID, epoch uint64) bool {
-	h.mu.RLock()
-	child, removed := h.groups[id], h.tombstones[id] != 0
-	h.mu.RUnlock()
-	if id == 0 || removed || child != nil && child.applier.applied.Load() > statedb.InitialApplied.Index {
+	child, _, tombstone := h.ranges.lookUp(id)
+	if id == 0 || tombstone != 0 || child != nil && child.applier.applied.Load() > statedb.InitialApplied.Index {
 		return true
 	}
 	published := h.cfg.RangeOf(id)
@@ -67,11 +65,8 @@ func (h *Host) established(id keyspace.RangeID, epoch uint64) bool {
 // Split divides the range led here that holds key; child must be an unused id.
 // A key that already starts a range is a success.
 func (h *Host) Split(key string, child keyspace.RangeID, done func(error)) {
-	done = h.outside(done)
-	h.mu.RLock()
-	g, _ := h.byKey.Find(key)
-	h.mu.RUnlock()
-	h.awaitChild(g, done, func(r *replica.Replica) {
+	done = h.later(done)
+	h.awaitChild(h.ranges.groupAt(key), done, func(r *replica.Replica) {
 		if d := r.Range(); d.Start == key {
 			done(nil)
 		} else {
@@ -98,8 +93,8 @@ func (h *Host) storesOf(d *keyspace.Descriptor) (stores []keyspace.StoreID) {
 // Change alters the members of a range led here, if it is still at epoch.
 // A learner is sent its snapshot unasked. A leader cannot demote itself.
 func (h *Host) Change(id keyspace.RangeID, epoch uint64, c keyspace.Change, done func(error)) {
-	done = h.outside(done)
-	h.awaitChild(h.group(id), done, func(r *replica.Replica) {
+	done = h.later(done)
+	h.awaitChild(h.ranges.group(id), done, func(r *replica.Replica) {
 		if _, err := r.Range().With(c); r.Range().Epoch == epoch && (err != nil || c.Node == h.self.Node) {
 			done(keyspace.ErrBadChange)
 		} else {
@@ -110,19 +105,19 @@ func (h *Host) Change(id keyspace.RangeID, epoch uint64, c keyspace.Change, done
 
 // Transfer hands a range's leadership to the voter on another node, if that one is current.
 func (h *Host) Transfer(id keyspace.RangeID, to keyspace.NodeID) {
-	if g := h.group(id); g != nil {
+	if g := h.ranges.group(id); g != nil {
 		g.do(func(r *replica.Replica) { r.Transfer(to) })
 	}
 }
 
-// Leave hands over every leadership, takes no more, and calls done when none is left or time is up.
+// Leave transfers every leadership, takes no more, and calls done when none is left or time is up.
 func (h *Host) Leave(done func()) {
 	const patience, period = 3 * time.Second, 20 * time.Millisecond
-	h.leaving.Store(true)
+	h.health.leaving.Store(true)
 	deadline := h.cfg.Runtime.Now() + patience
 	var check func()
 	check = func() {
-		if h.leaders.Load() == 0 || h.cfg.Runtime.Now() > deadline {
+		if h.counts.leaders.Load() == 0 || h.cfg.Runtime.Now() > deadline {
 			done()
 			return
 		}
@@ -134,7 +129,7 @@ func (h *Host) Leave(done func()) {
 
 // Survey reads through a range led here, corrects its size, and finds the key that halves it, if any does.
 func (h *Host) Survey(id keyspace.RangeID, done func(middle string, err error)) {
-	g := h.group(id)
+	g := h.ranges.group(id)
 	if g == nil {
 		done("", ErrNoReplica)
 		return
@@ -144,10 +139,10 @@ func (h *Host) Survey(id keyspace.RangeID, done func(middle string, err error)) 
 			done("", ErrNoReplica)
 			return
 		}
-		h.background.Submit(sched.Func(func() {
+		h.pools.background.Submit(sched.Func(func() {
 			measured, err := view.Measure(apply.RowSize, h.cfg.Runtime.Yield)
 			view.Close()
-			finish := h.outside(func(err error) { done(measured.Middle, err) })
+			finish := h.later(func(err error) { done(measured.Middle, err) })
 			if h.failed(err) || !view.Meta.Estimated {
 				finish(err)
 				return
@@ -157,10 +152,10 @@ func (h *Host) Survey(id keyspace.RangeID, done func(middle string, err error)) 
 	})
 }
 
-// StopWaiting is an operator's decision that a Waiting replica shall trust the witnesses it has.
+// StopWaiting is an operator's decision that a Waiting replica shall make do with the answers that it has.
 func (h *Host) StopWaiting(id keyspace.RangeID, done func(error)) {
-	done = h.outside(done)
-	within(h.group(id), done, func(r *replica.Replica) {
+	done = h.later(done)
+	within(h.ranges.group(id), done, func(r *replica.Replica) {
 		r.StopWaiting()
 		done(nil)
 	})
@@ -169,19 +164,20 @@ func (h *Host) StopWaiting(id keyspace.RangeID, done func(error)) {
 // Reform is an operator's decision that the local replica shall be its range's
 // only member, with whatever its log holds. Acknowledged writes may be lost.
 func (h *Host) Reform(id keyspace.RangeID, done func(error)) {
-	done = h.outside(done)
-	g := h.group(id)
+	done = h.later(done)
+	g := h.ranges.group(id)
 	within(g, done, func(r *replica.Replica) {
 		h.cfg.Logger.Warn("reforming a range around this replica alone", "range", r.Range().ID, "keys", r.Range().Span.String())
-		r.ForceCommit()
-		g.replica = nil
+		g.stop((*replica.Replica).ForceCommit)
+		g.stopped = nil // the next replica inherits nothing
+		g.enter(replacing)
 		g.applier.do(func() error {
 			if g.applier.machine == nil {
 				return nil
 			}
 			err := g.applier.machine.Reform(keyspace.Member{Replica: g.self, Node: h.self.Node, Store: h.self.Store})
-			// With no other member to ask, a doubted replica would now wait for this same decision.
-			g.relaunch(func() { h.StopWaiting(id, done) })
+			// With no other member to ask, a recovering replica would now wait for this same decision.
+			g.restart(func() { h.StopWaiting(id, done) })
 			return err
 		})
 	})

@@ -56,17 +56,17 @@ func (a *applier) queue(j job) {
 
 // Submit implements sched.Pool.
 func (a *applier) Submit(run sched.Task) {
-	if h := a.group.host; a.trails() {
-		h.trailers.Submit(run)
+	if h := a.group.host; a.lowPriority() {
+		h.pools.applyLowPriority.Submit(run)
 	} else {
-		h.appliers.Submit(run)
+		h.pools.apply.Submit(run)
 	}
 }
 
-// trails reports whether the replica's work should give way to the leaders'. Nobody is
-// waiting for a follower, unless it has only just handed over and still has callers.
+// lowPriority reports whether the replica's work should yield to the leaders'. Nobody is
+// waiting for a follower, unless it has only just transferred its leadership and still has callers.
 // But it must not fall so far behind that it would be slow to take over.
-func (a *applier) trails() bool {
+func (a *applier) lowPriority() bool {
 	const farBytes = 4 << 20
 	return a.group.follows() && a.group.share.Idle() && a.group.host.memory.applyBacklog.Load() <= farBytes
 }
@@ -110,22 +110,23 @@ func (a *applier) run() {
 			a.machine = nil // its memory may be half changed
 		}
 	}
-	h.confirm.Confirm(a.read)
+	h.readIndex.Confirm(a.read)
 	a.read, a.spare = emptied(a.read), emptied(jobs)
 }
 
 func (a *applier) answer(read readindex.Read) error {
 	g, call := a.group, read.Call
-	if !g.reigns(read.State) { // only this worker changes the state, so it can ask beforehand
+	if !g.stillReads(read.State) { // only this worker changes the state, so it can ask beforehand
 		g.Reroute([]*command.Call{call})
 		return nil
 	}
-	if call.Status = command.Redirect; a.machine != nil {
+	call.Status = command.Redirect
+	if a.machine != nil {
 		if err := a.machine.Read(call); err != nil {
 			return err
 		}
 	}
-	g.discharge(call)
+	g.release(call)
 	if call.Status == command.Done {
 		a.read = append(a.read, read)
 	} else {
@@ -145,7 +146,7 @@ func (a *applier) work(w *replica.Work) (err error) {
 	if err != nil || a.machine == nil {
 		return err
 	}
-	if h.keeper.cold.Load() && !w.Leading { // a leader has done so as the writes came in
+	if h.janitor.cold.Load() && !w.Leading { // a leader has done so as the writes came in
 		a.machine.Prefetch(entries)
 	}
 	return a.apply(w, entries)
@@ -184,9 +185,9 @@ func (a *applier) carryOut(w *replica.Work, e *pb.Entry, effect apply.Effect) {
 	case effect.View != nil:
 		g.checksum(effect.View, effect.Asker, entry.IsAwaited(e))
 	case effect.Child != nil:
-		child := g.host.enrol(effect.Child, g.self, w.Recovery, func() { g.occupy(effect.Range) })
+		child := g.host.register(effect.Child, g.self, w.Recovery, &split{g, effect.Range})
 		g.host.cfg.Observer.Event(observe.SplitPublished, g.id)
-		child.launch(false, w.Leading)
+		child.start(false, w.Leading)
 	default:
 		g.desc.Store(effect.Range)
 	}
@@ -206,7 +207,7 @@ func (a *applier) showProgress() {
 	a.group.host.cfg.Clock.Observe(meta.Now) // this is how cluster time survives a restart of every node
 }
 
-// size is what the range counts as for splitting and moving: its rows, holds and receipts.
+// size is what the range counts as for splitting and moving: its rows, holds and ids.
 func (a *applier) size() int64 {
 	if shared := a.shared.Load(); shared != nil {
 		return a.bytes.Load() + shared.IDBytes()
@@ -237,7 +238,8 @@ func (a *applier) tidy() error {
 }
 
 func (a *applier) save() error {
-	if a.saveSet = false; a.machine == nil {
+	a.saveSet = false
+	if a.machine == nil {
 		return nil
 	}
 	a.machine.Release()

@@ -10,38 +10,39 @@ const compactions = 3
 
 // compactor runs the store's compactions a step at a time, and gives back the space that they free.
 type compactor struct {
-	host             *Host
-	leisurely, brisk sched.Pool
-	workers          [compactions]*sched.Serial
-	reclaimer        *sched.Serial
+	host                *Host
+	lowPriority, urgent sched.Pool
+	workers             [compactions]*sched.Serial
+	reclaimer           *sched.Serial
 }
 
 func (c *compactor) start(h *Host) {
 	rt := h.cfg.Runtime
-	c.host, c.leisurely, c.brisk = h, rt.LowPriorityPool("compact", compactions), rt.DiskPool("compact-behind", compactions)
+	c.host, c.lowPriority, c.urgent = h, rt.LowPriorityPool("compact", compactions), rt.DiskPool("compact-behind", compactions)
 	c.reclaimer = sched.NewSerial(rt.Pool("reclaim", 1), c.reclaim)
 	for i := range c.workers {
 		var running *statedb.Compaction
 		c.workers[i] = sched.NewSerial(c, func() {
-			if running = c.step(running); running != nil {
+			running = c.step(running)
+			if running != nil {
 				c.workers[i].Wake()
 			}
 		})
 	}
 }
 
-// Submit implements sched.Pool. Compactions give way to commands for as long as memory allows.
+// Submit implements sched.Pool. Compactions yield to commands for as long as memory allows.
 func (c *compactor) Submit(step sched.Task) {
 	if c.host.cfg.Store.State.CompactionUrgent() {
-		c.brisk.Submit(step)
+		c.urgent.Submit(step)
 	} else {
-		c.leisurely.Submit(step)
+		c.lowPriority.Submit(step)
 	}
 }
 
-// round is the compactor's part of the keeper's.
+// round is the compactor's part of the janitor's.
 func (c *compactor) round() {
-	c.host.cfg.Store.State.SetPolicy(c.host.space.policy())
+	c.host.cfg.Store.State.SetPolicy(c.host.disk.policy())
 	c.wake()
 	c.reclaimer.Wake()
 }
@@ -69,7 +70,7 @@ func (c *compactor) step(running *statedb.Compaction) *statedb.Compaction {
 	case err != nil:
 		h.cfg.Logger.Debug("cannot compact just now", "range", running.Range(), "error", err)
 		return nil // until the next round
-	case h.space.reclaiming.Load():
+	case h.disk.reclaiming.Load():
 		h.flusher.soon(c.reclaimer.Wake)
 	default:
 		h.flusher.eventually(c.reclaimer.Wake)

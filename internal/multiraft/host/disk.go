@@ -13,21 +13,21 @@ import (
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
-// space is what a node does as its disk fills; datadir.Space has the thresholds.
+// diskSpace is what a node does as its disk fills; datadir.Space has the thresholds.
 //
-// A full node hands over its leaderships, and goes on as a follower for as long as it
-// safely can. A range refuses writes only once no majority of it has room, and even then
+// A full node transfers its leaderships, and goes on as a follower for as long as it
+// safely can. A range refuses writes only once no majority of it has space, and even then
 // takes those that free space or end a hold. Half of the reserve is kept for those.
-type space struct {
+type diskSpace struct {
 	host *Host
 
 	latest           atomic.Pointer[datadir.Space] // nil if the file system cannot say
 	full, reclaiming atomic.Bool
-	// lastsUntil is how far the log can get on the room that the last check found. A small disk can fill before the next.
+	// lastsUntil is how far the log can get on the space that the last check found. A small disk can fill before the next.
 	lastsUntil atomic.Int64
 }
 
-func (s *space) get() datadir.Space {
+func (s *diskSpace) get() datadir.Space {
 	if latest := s.latest.Load(); latest != nil {
 		return *latest
 	}
@@ -35,15 +35,15 @@ func (s *space) get() datadir.Space {
 }
 
 // spare estimates the bytes that would be free if all that has been logged were flushed.
-func (s *space) spare() int64 { return 2 * (s.lastsUntil.Load() - s.host.cfg.Store.Log.Written()) }
+func (s *diskSpace) spare() int64 { return 2 * (s.lastsUntil.Load() - s.host.cfg.Store.Log.Written()) }
 
-func (s *space) isFull() bool {
+func (s *diskSpace) isFull() bool {
 	latest := s.latest.Load()
 	return latest != nil && (s.full.Load() || s.spare() < latest.Reserve)
 }
 
 // check measures the disk, and returns how large the log may be.
-func (s *space) check() (logBytes int64) {
+func (s *diskSpace) check() (logBytes int64) {
 	cfg := &s.host.cfg
 	now, err := cfg.Store.CheckSpace()
 	if err != nil {
@@ -58,9 +58,9 @@ func (s *space) check() (logBytes int64) {
 	s.full.Store(full)
 	switch {
 	case full && !was:
-		cfg.Logger.Error("the disk is nearly full; handing over leaderships", "free_bytes", now.Free)
+		cfg.Logger.Error("the disk is nearly full; transferring leaderships", "free_bytes", now.Free)
 	case was && !full:
-		cfg.Logger.Info("the disk has room again", "free_bytes", now.Free)
+		cfg.Logger.Info("the disk has space again", "free_bytes", now.Free)
 	}
 	plenty := free - 2*now.Reserve
 	// A store that has only just ceased to be full goes on, or it would be full again at once.
@@ -70,7 +70,7 @@ func (s *space) check() (logBytes int64) {
 }
 
 // policy tells the store how much of the disk its compactions may take.
-func (s *space) policy() statedb.Policy {
+func (s *diskSpace) policy() statedb.Policy {
 	p := statedb.Policy{Room: math.MaxInt64, Scarce: s.reclaiming.Load(), TreeBytes: s.host.cfg.TreeBytes, JournalBytes: s.host.cfg.JournalBytes}
 	if now := s.latest.Load(); now != nil {
 		p.Room = now.Free - now.Promised - 2*now.Floor
@@ -78,30 +78,30 @@ func (s *space) policy() statedb.Policy {
 	return p
 }
 
-// declines reports whether a follower of d should not take some entries, for want of room.
+// declines reports whether a follower of d should not take some entries, for want of space.
 // It always takes those that only tell the time: they are tiny, and ids are forgotten by them.
-func (s *space) declines(d *keyspace.Descriptor, entries []*pb.Entry) bool {
+func (s *diskSpace) declines(d *keyspace.Descriptor, entries []*pb.Entry) bool {
 	if !s.isFull() || !slices.ContainsFunc(entries, func(e *pb.Entry) bool { return !entry.TellsOnlyTime(e) }) {
 		return false
 	}
 	now, spare := s.get(), s.spare()
-	return spare < now.Floor || spare < now.Reserve/2 && !d.IsDirectory() && s.othersHaveRoom(d)
+	return spare < now.Floor || spare < now.Reserve/2 && !d.IsDirectory() && s.othersHaveSpace(d)
 }
 
-func (s *space) othersHaveRoom(d *keyspace.Descriptor) bool {
-	roomy := slices.DeleteFunc(slices.Clone(d.Members), func(m keyspace.Member) bool {
+func (s *diskSpace) othersHaveSpace(d *keyspace.Descriptor) bool {
+	withSpace := slices.DeleteFunc(slices.Clone(d.Members), func(m keyspace.Member) bool {
 		n := s.host.cfg.Liveness.Get(m.Node)
 		return m.Learner || !n.Live || n.Full
 	})
-	return len(roomy) >= d.Majority()
+	return len(withSpace) >= d.Majority()
 }
 
-// admits reports whether there is room for a snapshot of that size, in place of a group's state if g is not nil.
+// admits reports whether there is space for a snapshot of that size, in place of a group's state if g is not nil.
 // A full node takes one that is smaller than what it replaces: it may have missed the very deletions that would save it.
-func (s *space) admits(bytes int64, g *group, othersArriving int) bool {
+func (s *diskSpace) admits(bytes int64, g *group, othersIncoming int) bool {
 	if !s.full.Load() {
 		return true
 	}
 	now := s.get()
-	return g != nil && othersArriving == 0 && bytes < g.applier.size() && bytes < now.Free-2*now.Floor
+	return g != nil && othersIncoming == 0 && bytes < g.applier.size() && bytes < now.Free-2*now.Floor
 }

@@ -15,10 +15,10 @@ import (
 const fetchersPerCore = 8
 
 // coldRead is a read whose row is looked up while its leader is being confirmed.
-// Both must come after the read began, and the look-up before the reign ends.
+// Both must come after the read began, and the look-up while its read state lasts.
 type coldRead struct {
 	group   *group
-	reign   *reign
+	state   *readState
 	call    *command.Call
 	standIn command.Call // is confirmed in its place
 
@@ -30,20 +30,21 @@ type coldRead struct {
 var spareColdReads = sync.Pool{New: func() any { return new(coldRead) }}
 
 // readCold begins the look-up for an admitted call, and returns what is to be confirmed.
-func (g *group) readCold(call *command.Call, r *reign) readindex.Read {
+func (g *group) readCold(call *command.Call, r *readState) readindex.Read {
 	c := spareColdReads.Get().(*coldRead)
-	c.group, c.reign, c.call, c.standIn.Caller = g, r, call, c
+	c.group, c.state, c.call, c.standIn.Caller = g, r, call, c
 	c.awaited.Store(2)
-	g.host.fetchers.Submit(c)
+	g.host.pools.fetch.Submit(c)
 	return readindex.Read{Call: &c.standIn, State: r.ReadState}
 }
 
 // Run makes the look-up.
 func (c *coldRead) Run() {
 	h := c.group.host
-	if c.dropped = c.call.PastDeadline(h.cfg.Clock); !c.dropped {
-		outcome, err := c.reign.rows.Read(c.call, true)
-		c.found = !h.failed(err) && outcome == apply.Found && c.group.reigns(c.reign.ReadState)
+	c.dropped = c.call.PastDeadline(h.cfg.Clock)
+	if !c.dropped {
+		outcome, err := c.state.rows.Read(c.call, true)
+		c.found = !h.failed(err) && outcome == apply.Found && c.group.stillReads(c.state.ReadState)
 	}
 	c.Answer(nil)
 }
@@ -53,17 +54,17 @@ func (c *coldRead) Answer(*command.Call) {
 	if c.awaited.Add(-1) > 0 {
 		return
 	}
-	g, call, r, status, found := c.group, c.call, c.reign, c.standIn.Status, c.found
+	g, call, r, status, found := c.group, c.call, c.state, c.standIn.Status, c.found
 	if c.dropped {
 		status = command.Unavailable
 	}
-	c.group, c.reign, c.call = nil, nil, nil
+	c.group, c.state, c.call = nil, nil, nil
 	spareColdReads.Put(c)
 	if status == command.Done && !found {
 		g.applier.queue(job{read: readindex.Read{Call: call, State: r.ReadState}})
 		return
 	}
-	g.discharge(call)
+	g.release(call)
 	call.Finish(status)
 }
 

@@ -24,14 +24,14 @@ type group struct {
 	log  *raftlog.Range
 	// adopted says that the log was here before the state.
 	adopted bool
-	// buried is the range's tombstone when the group was made. A split can bring back a replica that has one.
-	buried keyspace.ReplicaID
+	// tombstone is the range's tombstone when the group was made. A split can bring back a replica that has one.
+	tombstone keyspace.ReplicaID
 
 	// Any goroutine may read these.
 	desc   atomic.Pointer[keyspace.Descriptor] // the keys that it occupies in the store
 	term   atomic.Uint64                       // see replica.Host.Publish
 	leader atomic.Uint32
-	reign  atomic.Pointer[reign]
+	reads  atomic.Pointer[readState]
 	_      [64]byte // every read looks at the above, so it gets cache lines that writes leave alone
 
 	durable atomic.Uint64
@@ -46,27 +46,28 @@ type group struct {
 	stepper *sched.Serial
 
 	// stepping is held while the group is stepped, and guards the rest.
-	stepping sync.Mutex
-	replica  *replica.Replica // nil while the state is being replaced or erased
-	stopped  *replica.Replica // the last one, meanwhile
-	rows     *apply.Shared
-	spare    inbox
-	alarmAt  time.Duration
-	audits   map[uint64]*audit
+	stepping      sync.Mutex
+	phase         phase
+	replica       *replica.Replica // nil unless running
+	stopped       *replica.Replica // the last one, meanwhile
+	rows          *apply.Shared
+	spare         inbox
+	alarmAt       time.Duration
+	verifications map[uint64]*verification
 
 	applier applier
 }
 
-// reign is what a read needs to go ahead without visiting the step half.
-type reign struct {
+// readState is what a read needs to go ahead without visiting the step half.
+type readState struct {
 	*replica.ReadState
 	rows *apply.Shared
 }
 
-// reigns reports whether r still lasts. A read must ask this once it has its value. After r, the replica or its child may follow
+// stillReads reports whether r is still the group's. A read must ask this once it has its value. After r, the replica or its child may follow
 // another node, and apply a write before that leader does. A read that showed it could be followed by one that did not.
-func (g *group) reigns(r *replica.ReadState) bool {
-	present := g.reign.Load()
+func (g *group) stillReads(r *replica.ReadState) bool {
+	present := g.reads.Load()
 	return present != nil && present.ReadState == r
 }
 
@@ -133,7 +134,7 @@ func (g *group) step() {
 			r.RequestHeartbeat()
 		}
 		r.Submit(in.calls)
-		g.rest(r.Advance(), now)
+		g.schedule(r.Advance(), now)
 	}
 	g.host.memory.noteUnstepped(-in.weight)
 	in.reset()
@@ -164,8 +165,8 @@ func (g *group) complete(in *inbox, now time.Duration) {
 	}
 }
 
-// rest arranges for the next step.
-func (g *group) rest(alarm, now time.Duration) {
+// schedule arranges for the next step.
+func (g *group) schedule(alarm, now time.Duration) {
 	if alarm < g.alarmAt || g.alarmAt <= now {
 		g.alarmAt = alarm
 		g.host.wheel.At(alarm, g.stepper)
@@ -210,16 +211,16 @@ func (g *group) applied(w *replica.Work) {
 // Publish implements replica.Host.
 func (g *group) Publish(term uint64, leader keyspace.NodeID, r *replica.ReadState) {
 	if r == nil {
-		g.reign.Store(nil)
+		g.reads.Store(nil)
 	} else {
-		g.reign.Store(&reign{r, g.rows})
+		g.reads.Store(&readState{r, g.rows})
 	}
 	g.term.Store(term)
 	switch was, self := keyspace.NodeID(g.leader.Swap(uint32(leader))), g.host.self.Node; {
 	case was != self && leader == self:
-		g.host.leaders.Add(1)
+		g.host.counts.leaders.Add(1)
 	case was == self && leader != self:
-		g.host.leaders.Add(-1)
+		g.host.counts.leaders.Add(-1)
 	}
 }
 

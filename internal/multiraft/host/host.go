@@ -1,28 +1,8 @@
-// Package host runs all of a node's replicas on a few fixed pools of workers.
-//
-// Each replica is a group with two halves. Its step half feeds a
-// replica.Replica, and never waits for a disk. Its apply half feeds an
-// apply.Machine, and may. Each half runs on one worker at a time, and they
-// speak through queues, so a slow range holds up no other and the applied
-// index trails the commit.
-//
-//	calls ─▶ step ─▶ log writer ─▶ step ─▶ apply ─▶ answers
-//	          └─▶ peers                      └─▶ save ─▶ flush ─▶ trim
-//
-// Waiting runs one way: nothing to the left ever waits for anything to its
-// right. What cannot be taken on is refused at Submit, or dropped on arrival
-// for Raft to send again.
-//
-// No two groups, and no group and an arriving snapshot, ever share a key.
 package host
 
 import (
-	"cmp"
 	"errors"
 	"log/slog"
-	"maps"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -42,7 +22,6 @@ import (
 	"github.com/larchkv/larch/internal/statemachine/apply"
 	"github.com/larchkv/larch/internal/statemachine/rowcache"
 	"github.com/larchkv/larch/internal/storage/datadir"
-	"github.com/larchkv/larch/internal/storage/raftlog"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
@@ -84,7 +63,7 @@ type Tuning struct {
 	LogBytes            int64         // beyond this, the log is trimmed whoever needs it
 	FollowerPatience    time.Duration // how long entries are kept for an absent follower
 	BusyRate            int           // commands a second from which the node works in rounds
-	ApplyBytes          int64         // of one range's entries, handed to an apply worker and not yet applied
+	ApplyBytes          int64         // of one range's entries, dispatched to an apply worker and not yet applied
 	SaveBytes           int           // a range's changed rows are saved at this size
 	SavePeriod          time.Duration // or at this age
 	FlushPeriod         time.Duration
@@ -126,35 +105,63 @@ type Host struct {
 	settings replica.Settings
 	env      apply.Env
 
-	steppers, appliers, trailers, fetchers, background, verifiers, landings sched.Pool
+	pools  pools
+	wheel  *sched.Wheel
+	ranges *registry
 
-	wheel     *sched.Wheel
-	confirm   *readindex.Service
-	snapshots *snapshot.Service
-	flusher   flusher
-	compactor compactor
-	keeper    keeper
-	space     space
-	catchUp   catchUp
-	early     early
+	// On a call's way:
 	admission *admission.Controller
-	reads     reads
-	memory    memory
-	news      news
+	reads     pendingReads
+	readIndex *readindex.Service
+	counts    counts
 
-	served, written  atomic.Uint64 // commands: reads, and writes
-	leaders          atomic.Int64
-	leaving, stalled atomic.Bool
+	// On a message's way:
+	early     earlyMessages
+	catchUp   catchUp
+	snapshots *snapshot.Service
 
-	// mu guards what follows. Nothing is called back while it is held.
-	mu         sync.RWMutex
-	groups     map[keyspace.RangeID]*group
-	byKey      keyspace.Map[*group]
-	arriving   map[keyspace.RangeID]*arrival
-	orphans    map[keyspace.RangeID]*raftlog.Range // logs whose state has yet to come, by a split or a snapshot
-	tombstones map[keyspace.RangeID]keyspace.ReplicaID
-	postponed  map[keyspace.RangeID]*keyspace.Descriptor // that remove an orphan; see Learn
+	// Beside those:
+	flusher    flusher
+	compactor  compactor
+	janitor    janitor
+	disk       diskSpace
+	memory     memory
+	health     localHealth
+	neighbours neighbourChanges
 }
+
+// pools are a node's workers, apart from those that belong to one of its parts.
+type pools struct {
+	step             sched.Pool // never waits for a disk
+	apply            sched.Pool // for ranges whose callers are waiting
+	applyLowPriority sched.Pool // for the others
+	fetch            sched.Pool // see coldRead
+	background       sched.Pool // routine checksums, and measuring ranges
+	verify           sched.Pool // checksums that an operator awaits
+	install          sched.Pool // on apply workers, new replicas would hold up every range
+}
+
+func newPools(cfg *Config) pools {
+	rt := cfg.Runtime
+	// Apply workers wait for the disk for what the page cache lacks, so there are more of them than cores.
+	appliers := max(4, 4*cfg.Cores)
+	return pools{
+		step:             cfg.Workers,
+		apply:            rt.Pool("apply", appliers),
+		applyLowPriority: rt.LowPriorityPool("apply-low", appliers),
+		fetch:            rt.DiskPool("fetch", fetchersPerCore*max(1, cfg.Cores)),
+		background:       rt.Pool("background", 2),
+		verify:           rt.Pool("verify", 2),
+		install:          rt.Pool("install", 2),
+	}
+}
+
+type counts struct {
+	reads, writes atomic.Uint64 // commands served
+	leaders       atomic.Int64
+}
+
+func (c *counts) commands() uint64 { return c.reads.Load() + c.writes.Load() }
 
 // Open loads the store's replicas, registers with Mux and Liveness, and starts them.
 func Open(cfg Config) (*Host, error) {
@@ -171,35 +178,26 @@ func Open(cfg Config) (*Host, error) {
 		}
 		machines = append(machines, m)
 	}
-	for _, log := range cfg.Store.Logs {
-		if log.Replica <= tombstones[log.ID()] && log.Replica != 0 {
-			log.Drop() // its removal was flushed, and then we crashed
-		} else {
-			h.orphans[log.ID()] = log
-		}
-	}
 	cfg.Store.Metas, cfg.Store.Logs = nil, nil
 
 	// All must be in place before any replays a split or takes a snapshot.
 	var groups []*group
 	for _, m := range machines {
 		self, _ := m.Meta().Range.On(h.self.Node)
-		groups = append(groups, h.enrol(m, self.Replica, cfg.Store.RecoveryOfNew(self), nil))
+		groups = append(groups, h.register(m, self.Replica, cfg.Store.RecoveryOfNew(self), nil))
 	}
 	for _, g := range groups {
-		g.launch(true, false)
+		g.start(true, false)
 	}
 	h.warmUp()
-	h.keeper.start(h)
+	h.janitor.start(h)
 	return h, nil
 }
 
 func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Host {
 	rt := cfg.Runtime
 	h := &Host{
-		cfg: cfg, self: cfg.Store.Identity(), tombstones: tombstones,
-		groups: map[keyspace.RangeID]*group{}, arriving: map[keyspace.RangeID]*arrival{},
-		orphans: map[keyspace.RangeID]*raftlog.Range{}, postponed: map[keyspace.RangeID]*keyspace.Descriptor{},
+		cfg: cfg, self: cfg.Store.Identity(), ranges: newRegistry(cfg.Store.Logs, tombstones),
 		settings: replica.Settings{
 			Runtime: rt, Clock: cfg.Clock, Observer: cfg.Observer, Boot: cfg.Liveness.Boot(),
 			Window: cfg.IDWindow, TrimEntries: cfg.TrimEntries, FollowerPatience: cfg.FollowerPatience, ApplyBytes: cfg.ApplyBytes,
@@ -209,59 +207,38 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 			Store: cfg.Store.State, Cache: rowcache.New(cfg.RowCacheBytes, rt.Random()),
 			Runtime: rt, Observer: cfg.Observer, Window: cfg.IDWindow, OnRecords: cfg.OnRecords,
 		},
-		steppers: cfg.Workers,
-		// Apply workers wait for the disk for what the page cache lacks, so there are more of them than cores.
-		appliers:   rt.Pool("apply", max(4, 4*cfg.Cores)),
-		trailers:   rt.LowPriorityPool("trail", max(4, 4*cfg.Cores)),
-		fetchers:   rt.DiskPool("fetch", fetchersPerCore*max(1, cfg.Cores)),
-		background: rt.Pool("background", 2),
-		verifiers:  rt.Pool("verify", 2),
-		landings:   rt.Pool("landing", 2), // on apply workers, new replicas would hold up every range
-		wheel:      sched.NewWheel(rt, 50*time.Millisecond),
+		pools: newPools(&cfg),
+		wheel: sched.NewWheel(rt, 50*time.Millisecond),
 	}
-	h.admission = admission.New(admission.Config{Runtime: rt, Cores: cfg.Cores, Main: h.steppers, Disk: []sched.Pool{h.appliers, h.fetchers}})
-	h.reads.host, h.reads.serial = h, sched.NewSerial(h.steppers, h.reads.confirm)
+	h.admission = admission.New(admission.Config{Runtime: rt, Cores: cfg.Cores, Main: h.pools.step, Disk: []sched.Pool{h.pools.apply, h.pools.fetch}})
+	h.reads.host, h.reads.serial = h, sched.NewSerial(h.pools.step, h.reads.confirm)
 	h.memory.saveBytes.Store(int64(cfg.SaveBytes))
 	h.flusher.start(h)
 	h.compactor.start(h)
-	h.space.host = h
+	h.disk.host, h.health.host = h, h
 	h.catchUp = catchUp{host: h, line: sched.NewQueue(rt.Pool("catch-up", 1)), pacer: sched.Pacer{BytesPerSec: cfg.SnapshotBytesPerSec}}
-	h.confirm = readindex.New(readindex.Config{
+	h.readIndex = readindex.New(readindex.Config{
 		Runtime: rt, Network: cfg.Network, Mux: cfg.Mux, Fence: cfg.Fence, Observer: cfg.Observer,
-		Check: h.checkClaims, Denied: h.denied,
+		Check: h.ranges.checkTerms, Denied: h.denied,
 	})
 	h.snapshots = snapshot.New(snapshot.Config{
-		Runtime: rt, Network: cfg.Network, Mux: cfg.Mux, Fence: cfg.Fence, Store: cfg.Store.State, Receiver: (*landing)(h),
+		Runtime: rt, Network: cfg.Network, Mux: cfg.Mux, Fence: cfg.Fence, Store: cfg.Store.State, Receiver: (*snapshotReceiver)(h),
 		ChunkBytes: cfg.SnapshotChunkBytes, BytesPerSec: cfg.SnapshotBytesPerSec, Fatal: cfg.Store.Fail,
 	})
 	cfg.Mux.Handle(peer.Replica, h.receive)
 	cfg.Mux.Handle(peer.CatchUp, h.receive)
-	h.news.host = h
+	h.neighbours.host = h
 	cfg.Liveness.OnChange(func(node keyspace.NodeID) {
-		if h.news.add(node); !cfg.Liveness.Get(node).Live {
-			h.confirm.GiveUpOn(node)
+		h.neighbours.add(node)
+		if !cfg.Liveness.Get(node).Live {
+			h.readIndex.GiveUpOn(node)
 		}
 	})
 	return h
 }
 
-func (h *Host) group(id keyspace.RangeID) *group {
-	h.mu.RLock()
-	defer h.mu.RUnlock()
-	return h.groups[id]
-}
-
-// allGroups returns the groups in order of range id.
-func (h *Host) allGroups() []*group {
-	h.mu.RLock()
-	groups := slices.AppendSeq(make([]*group, 0, len(h.groups)), maps.Values(h.groups))
-	h.mu.RUnlock()
-	slices.SortFunc(groups, func(a, b *group) int { return cmp.Compare(a.id, b.id) })
-	return groups
-}
-
 func (h *Host) wakeLeaders() {
-	for _, g := range h.allGroups() {
+	for _, g := range h.ranges.all() {
 		if g.leaderNode() == h.self.Node {
 			g.stepper.Wake()
 		}

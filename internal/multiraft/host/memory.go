@@ -34,7 +34,7 @@ func (m *memory) noteUnstepped(bytes int64) {
 
 // shareMemory works out the limit that depends on the number of ranges.
 func (h *Host) shareMemory() {
-	unsaved := h.cfg.MemoryBytes / unsavedShare / int64(h.Stats().Replicas+1)
+	unsaved := h.cfg.MemoryBytes / unsavedShare / int64(h.ranges.size()+1)
 	h.memory.saveBytes.Store(min(int64(h.cfg.SaveBytes), max(unsaved, leastSaveBytes)))
 }
 

@@ -37,7 +37,7 @@ func (h *Host) encode(b []byte, m *replica.Message) []byte {
 	case m.ChangesMembers():
 		m.Incarnations = h.cfg.Fence.All() // the change may be an old one, and its members not ours
 	case m.TellsIncarnations():
-		if g := h.group(m.Range); g != nil {
+		if g := h.ranges.group(m.Range); g != nil {
 			m.Incarnations = h.cfg.Fence.Of(g.desc.Load())
 		}
 	}
@@ -51,7 +51,7 @@ func (h *Host) receive(from keyspace.NodeID, data []byte) error {
 	case m.Kind != replica.RecoveryRequest && m.Incarnations == nil:
 		h.deliver(m)
 	case f.Admit(from, m.Stamp):
-		// Nobody acts on these while a restart could let an earlier era back in. One that cannot wait is lost, as on the network.
+		// Nobody acts on these while a restart could let an earlier incarnation back in. One that cannot wait is lost, as on the network.
 		f.LearnAll(m.Incarnations)
 		f.WhenSaved(len(data), func() { h.deliver(m) })
 	}
@@ -59,13 +59,13 @@ func (h *Host) receive(from keyspace.NodeID, data []byte) error {
 }
 
 func (h *Host) deliver(m *replica.Message) {
-	g := h.group(m.Range)
+	g := h.ranges.group(m.Range)
 	if g == nil || g.self != m.To {
-		h.bounce(m, g)
+		h.deliverToMissing(m, g)
 		return
 	}
 	weight := raftlog.Weight(m.Raft.GetEntries())
-	if weight > 0 && (h.swamped(g) || h.space.declines(g.desc.Load(), m.Raft.Entries)) {
+	if weight > 0 && (h.shouldDropAppends(g) || h.disk.declines(g.desc.Load(), m.Raft.Entries)) {
 		return
 	}
 	g.mu.Lock()
@@ -81,14 +81,14 @@ func (h *Host) deliver(m *replica.Message) {
 	}
 }
 
-// swamped reports whether a follower should take no more entries for now. Its
+// shouldDropAppends reports whether a follower should take no more entries for now. Its
 // leader then goes on with the others, and sends them again later.
-func (h *Host) swamped(g *group) bool {
+func (h *Host) shouldDropAppends(g *group) bool {
 	log := h.cfg.Store.Log
 	// Only a range that is far behind with applying can keep the log from being trimmed to its budget.
-	hoarding := h.keeper.overgrown.Load() && g.log.Pin() <= log.Tail()
+	pinsLog := h.janitor.logOverBudget.Load() && g.log.Pin() <= log.Tail()
 	behind, full := h.backlogged()
-	return full || h.cfg.Store.State.WriteStalled() && !h.space.isFull() || (behind || hoarding) && g.applier.busy() || log.BacklogBytes() > maxLogBacklogBytes
+	return full || h.cfg.Store.State.WriteStalled() && !h.disk.isFull() || (behind || pinsLog) && g.applier.busy() || log.BacklogBytes() > maxLogBacklogBytes
 }
 
 func (a *applier) busy() bool {
@@ -97,8 +97,8 @@ func (a *applier) busy() bool {
 	return len(a.jobs) > 0
 }
 
-// bounce deals with a message for a replica that is not here. g is the one that is, if any.
-func (h *Host) bounce(m *replica.Message, g *group) {
+// deliverToMissing deals with a message for a replica that is not here. g is the one that is, if any.
+func (h *Host) deliverToMissing(m *replica.Message, g *group) {
 	if !m.ExpectsReply() {
 		return
 	}
@@ -106,7 +106,7 @@ func (h *Host) bounce(m *replica.Message, g *group) {
 	if g == nil {
 		h.cfg.Observer.Event(observe.ContactedEarly, m.Range)
 		h.early.keep(m)
-		if h.group(missing.Range) != nil { // it has arrived meanwhile
+		if h.ranges.group(missing.Range) != nil { // it has arrived meanwhile
 			for _, m := range h.early.take(missing.Range) {
 				h.deliver(m)
 			}
@@ -123,7 +123,7 @@ func (g *group) take(m *replica.Message) {
 	r := g.replica
 	switch {
 	case r == nil:
-	case !g.host.cfg.Fence.Admit(m.Node, m.Stamp): // here, so that nothing of an earlier era comes after we vouch for a later
+	case !g.host.cfg.Fence.Admit(m.Node, m.Stamp): // here, so that nothing of an earlier incarnation comes after we answer a later one's recovery request
 	case m.Kind == replica.Removed:
 		g.remove()
 	case r.Range().Removed(m.From):
@@ -139,16 +139,16 @@ func (g *group) take(m *replica.Message) {
 	}
 }
 
-// early holds messages for ranges that are not here, for a moment. A split's
+// earlyMessages holds messages for ranges that are not here, for a moment. A split's
 // child asks for votes at once, often before the voters have applied the split.
-type early struct {
+type earlyMessages struct {
 	mu       sync.Mutex
 	now, old map[keyspace.RangeID][]*replica.Message
 }
 
 const maxEarlyRanges, maxEarlyMessages, maxEarlyBytes = 4096, 4, 4 << 10
 
-func (e *early) keep(m *replica.Message) {
+func (e *earlyMessages) keep(m *replica.Message) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.now == nil {
@@ -159,7 +159,7 @@ func (e *early) keep(m *replica.Message) {
 	}
 }
 
-func (e *early) take(id keyspace.RangeID) []*replica.Message {
+func (e *earlyMessages) take(id keyspace.RangeID) []*replica.Message {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	messages := append(e.old[id], e.now[id]...)
@@ -169,7 +169,7 @@ func (e *early) take(id keyspace.RangeID) []*replica.Message {
 }
 
 // age drops what has been kept since before the previous call.
-func (e *early) age() {
+func (e *earlyMessages) age() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.old, e.now = e.now, nil

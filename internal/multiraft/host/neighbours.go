@@ -8,12 +8,12 @@ import (
 	"github.com/larchkv/larch/internal/multiraft/replica"
 )
 
-// news tells replicas that a node which they work with has died, returned or been met.
+// neighbourChanges tells replicas that a node which they work with has died, returned or been met.
 //
 // Finding them takes a pass over all groups, and a node that is giving ranges away
 // meets hundreds of others in a second. So one pass serves all the changes that have
 // gathered, and only one is queued or running: the other step workers stay free.
-type news struct {
+type neighbourChanges struct {
 	host *Host
 
 	mu      sync.Mutex
@@ -21,7 +21,7 @@ type news struct {
 	due     bool                     // a pass is queued or running
 }
 
-func (n *news) add(node keyspace.NodeID) {
+func (n *neighbourChanges) add(node keyspace.NodeID) {
 	n.mu.Lock()
 	if n.changed == nil {
 		n.changed = map[keyspace.NodeID]bool{}
@@ -30,19 +30,19 @@ func (n *news) add(node keyspace.NodeID) {
 	n.changed[node], n.due = true, true
 	n.mu.Unlock()
 	if first {
-		n.host.steppers.Submit(n)
+		n.host.pools.step.Submit(n)
 	}
 }
 
 // Run makes one pass.
-func (n *news) Run() {
+func (n *neighbourChanges) Run() {
 	n.mu.Lock()
 	changed := n.changed
 	n.changed = nil
 	n.mu.Unlock()
 
 	isChanged := func(m keyspace.Member) bool { return changed[m.Node] }
-	for _, g := range n.host.allGroups() {
+	for _, g := range n.host.ranges.all() {
 		if changed[g.leaderNode()] || slices.ContainsFunc(g.desc.Load().Members, isChanged) {
 			g.do((*replica.Replica).NeighbourChanged)
 		}
@@ -53,6 +53,6 @@ func (n *news) Run() {
 	n.due = again
 	n.mu.Unlock()
 	if again {
-		n.host.steppers.Submit(n)
+		n.host.pools.step.Submit(n)
 	}
 }

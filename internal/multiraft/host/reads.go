@@ -8,9 +8,9 @@ import (
 	"github.com/larchkv/larch/internal/multiraft/readindex"
 )
 
-// reads have their results, and have yet to be confirmed. That is queued on the main pool,
+// pendingReads have their results, and have yet to be confirmed. That is queued on the main pool,
 // behind the other streams of the round, so all of a round's reads share their questions.
-type reads struct {
+type pendingReads struct {
 	host   *Host
 	serial *sched.Serial
 	spare  []readindex.Read // belongs to confirm
@@ -20,7 +20,7 @@ type reads struct {
 	pending []readindex.Read
 }
 
-func (r *reads) add(reads []readindex.Read) {
+func (r *pendingReads) add(reads []readindex.Read) {
 	if len(reads) == 0 {
 		return
 	}
@@ -34,12 +34,12 @@ func (r *reads) add(reads []readindex.Read) {
 	}
 }
 
-func (r *reads) confirm() {
+func (r *pendingReads) confirm() {
 	r.mu.Lock()
 	pending := r.pending
 	r.pending = r.spare
 	r.count.Store(0)
 	r.mu.Unlock()
-	r.host.confirm.Confirm(pending)
+	r.host.readIndex.Confirm(pending)
 	r.spare = emptied(pending)
 }

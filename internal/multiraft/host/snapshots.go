@@ -30,11 +30,11 @@ func (g *group) SendSnapshot(to keyspace.Member) {
 	})
 }
 
-// landing is the Host as a snapshot.Receiver.
-type landing Host
+// snapshotReceiver is the Host as a snapshot.Receiver.
+type snapshotReceiver Host
 
-// arrival is a snapshot's reservation: no other state may come for its range or its keys.
-type arrival struct {
+// incomingSnapshot is a snapshot's reservation: no other state may come for its range or its keys.
+type incomingSnapshot struct {
 	host  *Host
 	desc  *keyspace.Descriptor
 	self  keyspace.Member
@@ -42,85 +42,53 @@ type arrival struct {
 }
 
 // Reserve implements snapshot.Receiver.
-func (l *landing) Reserve(d *keyspace.Descriptor, id keyspace.ReplicaID, bytes int64) (snapshot.Reservation, snapshot.Outcome) {
-	h := (*Host)(l)
+func (r *snapshotReceiver) Reserve(d *keyspace.Descriptor, id keyspace.ReplicaID, bytes int64) (snapshot.Reservation, snapshot.Outcome) {
+	h := (*Host)(r)
 	self, _ := d.Member(id)
 	if self.Node != h.self.Node || self.Store.Disk != h.self.Store.Disk {
 		return nil, snapshot.Lost
 	}
-	h.mu.Lock()
-	a := &arrival{host: h, desc: d, self: self, group: h.groups[d.ID]}
-	g, orphan := a.group, h.orphans[d.ID]
-	lost := id <= h.tombstones[d.ID] || g != nil && id < g.self || orphan != nil && id < orphan.Replica
-	superseded, overlaps := g != nil && id > g.self, h.overlaps(a)
-	ok := !lost && !superseded && !overlaps && h.arriving[d.ID] == nil && h.space.admits(bytes, g, len(h.arriving))
-	if ok {
-		h.arriving[d.ID] = a
-	}
-	h.mu.Unlock()
-	switch {
-	case ok:
-		return a, snapshot.Installed
-	case lost:
+	in := &incomingSnapshot{host: h, desc: d, self: self}
+	switch h.ranges.reserve(in, func(others int) bool { return h.disk.admits(bytes, in.group, others) }) {
+	case reserved:
+		return in, snapshot.Installed
+	case tooOld:
 		return nil, snapshot.Lost
-	case superseded:
-		g.post(g.remove) // a node has one replica of a range, so ours was removed before this one was added
-	case overlaps:
+	case supersedes:
+		in.group.post(in.group.remove) // a node has one replica of a range, so ours was removed before this one was added
+	case overlapping:
 		h.cfg.Observer.Event(observe.SnapshotOverlapped, d.ID)
 	}
 	return nil, snapshot.Failed
 }
 
-// overlaps reports whether another range has any of an arrival's keys. Usually
-// that is its parent, which has yet to apply the split and may still write them.
-func (h *Host) overlaps(a *arrival) bool {
-	if a.desc.IsDirectory() {
-		return false
-	}
-	for _, g := range h.byKey.Overlapping(a.desc.Span) {
-		if g != a.group {
-			return true
-		}
-	}
-	for _, other := range h.arriving {
-		if !other.desc.IsDirectory() && other.desc.Overlaps(a.desc.Span) {
-			return true
-		}
-	}
-	return false
-}
-
 // Cancel implements snapshot.Reservation.
-func (a *arrival) Cancel() {
-	a.host.mu.Lock()
-	defer a.host.mu.Unlock()
-	delete(a.host.arriving, a.desc.ID)
-}
+func (in *incomingSnapshot) Cancel() { in.host.ranges.cancel(in) }
 
 // Install implements snapshot.Reservation.
 //
 // The order is always state, flush, log. After a crash between any two, the
 // replica finds a log that does not lead on from its state, and resets it.
-func (a *arrival) Install(st *statedb.Staging, done func(snapshot.Outcome)) {
-	h := a.host
+func (in *incomingSnapshot) Install(st *statedb.Staging, done func(snapshot.Outcome)) {
+	h := in.host
 	finish := func(outcome snapshot.Outcome) {
-		a.Cancel()
+		in.Cancel()
 		if outcome == snapshot.Installed {
-			h.cfg.Observer.Event(observe.SnapshotInstalled, a.desc.ID)
+			h.cfg.Observer.Event(observe.SnapshotInstalled, in.desc.ID)
 		}
 		done(outcome)
 	}
-	if g := a.group; g != nil {
+	if g := in.group; g != nil {
 		g.post(func() { g.replaceState(st, finish) })
 		return
 	}
-	h.landings.Submit(sched.Func(func() {
+	h.pools.install.Submit(sched.Func(func() {
 		m, err := h.ingest(st)
 		if h.failed(err) {
 			return
 		}
 		h.flusher.shortly(func() {
-			a.land(m, false)
+			in.startGroup(m, false)
 			finish(snapshot.Installed)
 		})
 	}))
@@ -134,23 +102,23 @@ func (h *Host) ingest(st *statedb.Staging) (*apply.Machine, error) {
 	return apply.Open(&h.env, st.Meta)
 }
 
-func (a *arrival) land(m *apply.Machine, claim bool) {
-	a.host.enrol(m, a.self.Replica, a.host.cfg.Store.RecoveryOfNew(a.self), nil).launch(true, claim)
+func (in *incomingSnapshot) startGroup(m *apply.Machine, campaign bool) {
+	in.host.register(m, in.self.Replica, in.host.cfg.Store.RecoveryOfNew(in.self), nil).start(true, campaign)
 }
 
 // replaceState runs in the group's step.
 func (g *group) replaceState(st *statedb.Staging, finish func(snapshot.Outcome)) {
 	h, a := g.host, &g.applier
-	if g.replica == nil {
+	if g.phase != running {
 		finish(snapshot.Failed)
 		return
 	}
-	applied, handed, committed := g.replica.Backlog()
+	applied, dispatched, committed := g.replica.Backlog()
 	if st.Meta.Applied.Index <= committed {
 		finish(snapshot.Installed) // the log takes us as far
 		return
 	}
-	if max(applied, a.applied.Load()) < handed {
+	if max(applied, a.applied.Load()) < dispatched {
 		h.cfg.Observer.Event(observe.SnapshotOverApplies, g.id)
 	}
 	if st.Meta.Range.End == g.replica.Range().End {
@@ -158,6 +126,7 @@ func (g *group) replaceState(st *statedb.Staging, finish func(snapshot.Outcome))
 	} else {
 		g.stop(func(r *replica.Replica) { r.Retire(st.Meta.Child) })
 	}
+	g.enter(replacing)
 	a.do(func() (err error) {
 		if a.machine == nil {
 			return nil
@@ -167,22 +136,21 @@ func (g *group) replaceState(st *statedb.Staging, finish func(snapshot.Outcome))
 		if old.End != st.Meta.Range.End {
 			h.cfg.Observer.Event(observe.SnapshotNarrowed, g.id)
 		}
-		if a.machine, err = h.ingest(st); err == nil {
-			g.relaunch(func() { finish(snapshot.Installed) })
+		a.machine, err = h.ingest(st)
+		if err == nil {
+			g.restart(func() { finish(snapshot.Installed) })
 		}
 		return err
 	})
 }
 
-// relaunch starts a stopped group again, once the state that its applier has just written is durable.
-func (g *group) relaunch(done func()) {
+// restart starts a stopped group again, once the state that its applier has just written is durable.
+func (g *group) restart(done func()) {
 	g.host.flusher.soon(func() {
 		g.applier.do(func() error {
 			if g.applier.machine != nil {
-				g.host.mu.Lock()
-				g.occupy(g.applier.machine.Meta().Range)
-				g.host.mu.Unlock()
-				g.launch(true, false)
+				g.host.ranges.resize(g, g.applier.machine.Meta().Range)
+				g.start(true, false)
 				done()
 			}
 			return nil
@@ -190,24 +158,24 @@ func (g *group) relaunch(done func()) {
 	})
 }
 
-// Bootstrap creates this node's replica of a founding range, and returns once that
-// is durable. It does nothing if the replica has ever existed. A founding
-// member that never calls it is sent a snapshot instead.
+// Bootstrap creates this node's replica of one of a cluster's first ranges, and returns
+// once that is durable. It does nothing if the replica has ever existed.
+// A member that never calls it is sent a snapshot instead.
 func (h *Host) Bootstrap(d *keyspace.Descriptor) error {
 	self, _ := d.On(h.self.Node)
-	reservation, _ := (*landing)(h).Reserve(d, self.Replica, 0)
+	reservation, _ := (*snapshotReceiver)(h).Reserve(d, self.Replica, 0)
 	if reservation == nil {
 		return nil
 	}
 	defer reservation.Cancel()
-	a := reservation.(*arrival)
-	if a.group != nil {
+	in := reservation.(*incomingSnapshot)
+	if in.group != nil {
 		return nil
 	}
 	m, err := h.ingest(h.cfg.Store.State.Stage(statedb.Meta{Range: d, Applied: statedb.InitialApplied}))
-	if err = errors.Join(err, h.cfg.Store.State.Flush()); err != nil {
+	if err := errors.Join(err, h.cfg.Store.State.Flush()); err != nil {
 		return err
 	}
-	a.land(m, self == d.Members[0])
+	in.startGroup(m, self == d.Members[0])
 	return nil
 }

@@ -23,7 +23,7 @@ type Status struct {
 
 // Replicas describes every local replica, in order of range id.
 func (h *Host) Replicas() []Status {
-	groups := h.allGroups()
+	groups := h.ranges.all()
 	all := make([]Status, len(groups))
 	for i, g := range groups {
 		all[i] = g.status()
@@ -33,7 +33,7 @@ func (h *Host) Replicas() []Status {
 
 // Replica describes one local replica.
 func (h *Host) Replica(id keyspace.RangeID) (Status, bool) {
-	if g := h.group(id); g != nil {
+	if g := h.ranges.group(id); g != nil {
 		return g.status(), true
 	}
 	return Status{}, false
@@ -83,22 +83,19 @@ type Stats struct {
 
 // Stats describes the host as a whole. It is cheap.
 func (h *Host) Stats() Stats {
-	h.mu.RLock()
-	replicas := len(h.groups)
-	h.mu.RUnlock()
-	k, disk := &h.keeper, h.space.get()
+	disk := h.disk.get()
 	behind, full := h.backlogged()
 	diskReads, _ := h.cfg.Store.State.DiskReads()
 	return Stats{
 		State:       h.Health(),
-		ApplyBehind: behind || full, LogBehind: k.overgrown.Load() || h.cfg.Store.Log.BacklogBytes() > maxLogBacklogBytes,
+		ApplyBehind: behind || full, LogBehind: h.janitor.logOverBudget.Load() || h.cfg.Store.Log.BacklogBytes() > maxLogBacklogBytes,
 		CompactionBehind: h.cfg.Store.State.CompactionBehind(),
 		Calls:            h.underWay(), QueueDelay: h.admission.Delay(),
-		Replicas: replicas, Leaders: int(h.leaders.Load()),
+		Replicas: h.ranges.size(), Leaders: int(h.counts.leaders.Load()),
 		LogBytes: h.cfg.Store.Log.Bytes(), StateBytes: h.cfg.Store.State.Bytes(),
 		DiskFreeBytes: disk.Free, DiskBytes: disk.Total,
 		ApplyBacklogBytes: h.memory.applyBacklog.Load(), SnapshotsIn: h.snapshots.Receiving(),
-		Reads: h.served.Load(), Writes: h.written.Load(),
+		Reads: h.counts.reads.Load(), Writes: h.counts.writes.Load(),
 		Applied: h.env.Requests.Load(), Lookups: h.env.Lookups.Load(), DiskReads: diskReads,
 	}
 }

@@ -8,10 +8,10 @@ import (
 	"github.com/larchkv/larch/internal/statemachine/apply"
 )
 
-// discharge ends a call's wait in the group.
-func (g *group) discharge(c *command.Call) { g.host.admission.Release(&g.share, c) }
+// release ends a call's wait in the group.
+func (g *group) release(c *command.Call) { g.host.admission.Release(&g.share, c) }
 
-// Submit runs calls on the ranges led here, and answers the rest Elsewhere. It validates them.
+// Submit runs calls on the ranges led here, and redirects the rest. It validates them.
 func (h *Host) Submit(calls []*command.Call) {
 	const batch = 256
 	var groups [batch]*group
@@ -19,24 +19,25 @@ func (h *Host) Submit(calls []*command.Call) {
 	quota := h.admission.Open(admission.Serving, h.underWay())
 	for len(calls) > 0 {
 		n := min(len(calls), batch)
-		h.locate(calls[:n], groups[:n])
-		var served, written uint64
+		h.ranges.locate(calls[:n], groups[:n])
+		var readCount, writeCount uint64
 		for i, c := range calls[:n] {
 			g := groups[i]
 			if !h.accept(g, c, &quota) {
 				continue
 			}
-			if g.traffic.count(c); c.Writes() {
-				written += uint64(len(c.Commands))
+			g.traffic.count(c)
+			if c.Writes() {
+				writeCount += uint64(len(c.Commands))
 			} else {
-				served += uint64(len(c.Commands))
+				readCount += uint64(len(c.Commands))
 			}
 			if read := g.dispatch(c); read.Call != nil {
 				reads = append(reads, read)
 			}
 		}
-		h.served.Add(served)
-		h.written.Add(written)
+		h.counts.reads.Add(readCount)
+		h.counts.writes.Add(writeCount)
 		calls = calls[n:]
 	}
 	quota.Close()
@@ -44,19 +45,7 @@ func (h *Host) Submit(calls []*command.Call) {
 }
 
 func (h *Host) underWay() int64 {
-	return h.admission.Booked() + h.reads.count.Load() + h.confirm.Waiting()
-}
-
-func (h *Host) locate(calls []*command.Call, groups []*group) {
-	h.mu.RLock()
-	defer h.mu.RUnlock()
-	for i, c := range calls {
-		if len(c.Commands) > 0 && c.System() {
-			groups[i] = h.groups[keyspace.DirectoryRange]
-		} else {
-			groups[i], _ = h.byKey.Find(c.Key)
-		}
-	}
+	return h.admission.Booked() + h.reads.count.Load() + h.readIndex.Waiting()
 }
 
 // accept reports whether a call has business with g. If not, it finishes the call.
@@ -84,13 +73,14 @@ func (h *Host) accept(g *group, c *command.Call, quota *admission.Quota) bool {
 	return false
 }
 
-// takesDespiteCompactions reports whether a call can go ahead while the store is Swamped.
+// takesDespiteCompactions reports whether a call can go ahead while compactions are behind.
 func (h *Host) takesDespiteCompactions(c *command.Call) bool {
 	return c.Commands[0].Op != command.StockLoad && (!h.cfg.Store.State.WriteStalled() || !c.Grows() || c.System())
 }
 
 func (g *group) redirect(c *command.Call) {
-	if c.Range, c.Leader = g.desc.Load(), g.leaderNode(); c.Leader == g.host.self.Node {
+	c.Range, c.Leader = g.desc.Load(), g.leaderNode()
+	if c.Leader == g.host.self.Node {
 		c.Leader = 0
 	}
 	c.Finish(command.Redirect)
@@ -99,34 +89,34 @@ func (g *group) redirect(c *command.Call) {
 // dispatch sends a call on its way. A read of one row seldom visits the range's workers:
 // it is returned to be confirmed, with its results unless the row must come from the disk.
 func (g *group) dispatch(c *command.Call) readindex.Read {
-	r, writes := g.reign.Load(), c.Writes()
-	reigning := r != nil && r.Range.Contains(c.Key)
+	r, writes := g.reads.Load(), c.Writes()
+	mayRead := r != nil && r.Range.Contains(c.Key)
 	outcome := apply.NeedsMachine
 	// An error is met again by whoever looks next, and may wait for the disk to report it.
 	switch {
-	case !reigning || !apply.OfOneRow(c):
+	case !mayRead || !apply.OfOneRow(c):
 	case !writes:
 		outcome, _ = r.rows.Read(c, false)
-	case g.host.keeper.cold.Load():
+	case g.host.janitor.cold.Load():
 		_, _, _ = r.rows.Fetch(c.Key, false) // the disk reads the row while the write is being replicated
 	}
 	switch {
-	case outcome == apply.Found && g.reigns(r.ReadState):
+	case outcome == apply.Found && g.stillReads(r.ReadState):
 		return readindex.Read{Call: c, State: r.ReadState}
 	case !g.host.admission.Book(&g.share, c):
 		g.host.admission.Refuse(c, command.Overloaded, command.Memory)
 	case outcome == apply.NeedsDisk:
 		return g.readCold(c, r)
-	case reigning && !writes:
+	case mayRead && !writes:
 		g.applier.queue(job{read: readindex.Read{Call: c, State: r.ReadState}})
 	default:
-		g.give(c)
+		g.enqueue(c)
 	}
 	return readindex.Read{}
 }
 
-// give puts a call into the group's inbox.
-func (g *group) give(c *command.Call) {
+// enqueue puts a call into the group's inbox.
+func (g *group) enqueue(c *command.Call) {
 	g.mu.Lock()
 	g.inbox.calls = append(g.inbox.calls, c)
 	first := len(g.inbox.calls) == 1
@@ -139,20 +129,23 @@ func (g *group) give(c *command.Call) {
 // finish answers calls that have been applied.
 func (g *group) finish(calls []*command.Call) {
 	for _, c := range calls {
-		if g.discharge(c); c.Status == command.Redirect {
+		g.release(c)
+		switch c.Status {
+		case command.Redirect:
 			g.host.reroute(g, c)
-		} else if c.Status == command.DiskFull {
+		case command.DiskFull:
 			g.host.admission.Refuse(c, c.Status, command.NoCause)
-		} else {
+		default:
 			c.Finish(c.Status)
 		}
 	}
 }
 
-// reroute takes a call whose key has left g. After a split it is most likely next door.
+// reroute takes a call whose key has left g. After a split it is most likely in g's child.
 func (h *Host) reroute(g *group, c *command.Call) {
 	calls, next := []*command.Call{c}, []*group{nil}
-	if h.locate(calls, next); next[0] == g {
+	h.ranges.locate(calls, next)
+	if next[0] == g {
 		g.redirect(c) // g's state is being replaced or erased
 	} else {
 		h.Submit(calls)
@@ -162,7 +155,8 @@ func (h *Host) reroute(g *group, c *command.Call) {
 // Refuse implements replica.Host.
 func (g *group) Refuse(calls []*command.Call, why command.Status) {
 	for _, c := range calls {
-		if g.discharge(c); why == command.Redirect {
+		g.release(c)
+		if why == command.Redirect {
 			g.redirect(c)
 		} else {
 			g.host.admission.Refuse(c, why, command.NoCause)
@@ -173,27 +167,13 @@ func (g *group) Refuse(calls []*command.Call, why command.Status) {
 // Reroute implements replica.Host.
 func (g *group) Reroute(calls []*command.Call) {
 	for _, c := range calls {
-		g.discharge(c)
+		g.release(c)
 	}
 	g.host.Submit(calls)
 }
 
-// checkClaims answers another node's leaders: see package readindex.
-func (h *Host) checkClaims(b []byte, claims []readindex.TermCheck) []byte {
-	h.mu.RLock()
-	defer h.mu.RUnlock()
-	for _, c := range claims {
-		var term uint64
-		if g := h.groups[c.Range]; g != nil && g.self == c.Replica {
-			term = g.term.Load()
-		}
-		b = append(b, byte(c.Judge(term)))
-	}
-	return b
-}
-
 func (h *Host) denied(id keyspace.RangeID) {
-	if g := h.group(id); g != nil {
+	if g := h.ranges.group(id); g != nil {
 		g.mu.Lock()
 		g.denied = true
 		g.mu.Unlock()

@@ -59,7 +59,7 @@ func (s *sample) take() (keys []string) {
 // Sample returns the keys of some of the requests to a range that followed the
 // last call. A range that nobody asks about keeps no keys, or no new ones.
 func (h *Host) Sample(id keyspace.RangeID) []string {
-	if g := h.group(id); g != nil {
+	if g := h.ranges.group(id); g != nil {
 		return g.traffic.toSplit.take()
 	}
 	return nil
@@ -67,7 +67,7 @@ func (h *Host) Sample(id keyspace.RangeID) []string {
 
 // Glance is a second Sample, for people to look at.
 func (h *Host) Glance(id keyspace.RangeID) []string {
-	if g := h.group(id); g != nil {
+	if g := h.ranges.group(id); g != nil {
 		return g.traffic.toShow.take()
 	}
 	return nil
@@ -80,11 +80,11 @@ type Traffic struct {
 }
 
 // Traffic lists the replicas that have served any command, in order of range id. It disturbs none of them.
-func (h *Host) Traffic() (served []Traffic) {
-	for _, g := range h.allGroups() {
+func (h *Host) Traffic() (readCount []Traffic) {
+	for _, g := range h.ranges.all() {
 		if t := (Traffic{g.id, g.traffic.reads.Load(), g.traffic.writes.Load()}); t.Reads+t.Writes > 0 {
-			served = append(served, t)
+			readCount = append(readCount, t)
 		}
 	}
-	return served
+	return readCount
 }

@@ -12,8 +12,8 @@ import (
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
-// auditPatience is how long the other replicas have after the leader has its own checksum.
-const auditPatience = 10 * time.Second
+// verifyTimeout is how long the other replicas have after the leader has its own checksum.
+const verifyTimeout = 10 * time.Second
 
 // Verdict is the outcome of Verify.
 type Verdict struct {
@@ -22,30 +22,30 @@ type Verdict struct {
 	Sums  map[keyspace.NodeID]uint64 // lacks the members that did not answer
 }
 
-type audit struct {
+type verification struct {
 	Verdict
 	done func(Verdict, error)
 }
 
 // Verify has every replica of a range led here checksum its state at one log
 // index. A replica that differs from a majority is set aside and then rebuilt.
-// Unless an operator awaits the verdict, the replicas give way to all other work.
+// Unless an operator awaits the verdict, the replicas yield to all other work.
 func (h *Host) Verify(id keyspace.RangeID, awaited bool, done func(Verdict, error)) {
-	g := h.group(id)
-	fail := h.outside(func(err error) { done(Verdict{}, err) })
+	g := h.ranges.group(id)
+	fail := h.later(func(err error) { done(Verdict{}, err) })
 	within(g, fail, func(r *replica.Replica) {
-		a := &audit{Verdict: Verdict{Sums: map[keyspace.NodeID]uint64{}}, done: done}
-		a.Index = r.ProposeAdmin(entry.AdminCommand{Kind: entry.Checksum, Asker: g.self, Awaited: awaited}, func(err error) {
-			if err != nil && (a.Index == 0 || g.audits[a.Index] == a) {
-				delete(g.audits, a.Index)
+		v := &verification{Verdict: Verdict{Sums: map[keyspace.NodeID]uint64{}}, done: done}
+		v.Index = r.ProposeAdmin(entry.AdminCommand{Kind: entry.Checksum, Asker: g.self, Awaited: awaited}, func(err error) {
+			if err != nil && (v.Index == 0 || g.verifications[v.Index] == v) {
+				delete(g.verifications, v.Index)
 				fail(err)
 			}
 		})
-		if a.Index != 0 {
-			if g.audits == nil {
-				g.audits = map[uint64]*audit{}
+		if v.Index != 0 {
+			if g.verifications == nil {
+				g.verifications = map[uint64]*verification{}
 			}
-			g.audits[a.Index] = a
+			g.verifications[v.Index] = v
 		}
 	})
 }
@@ -53,12 +53,12 @@ func (h *Host) Verify(id keyspace.RangeID, awaited bool, done func(Verdict, erro
 // checksum hashes a view away from the apply worker, and tells the replica that asked.
 func (g *group) checksum(view *statedb.View, asker keyspace.ReplicaID, awaited bool) {
 	h, meta := g.host, &view.Meta
-	pool, giveWay := h.background, h.cfg.Runtime.Yield
+	pool, yield := h.pools.background, h.cfg.Runtime.Yield
 	if awaited { // on a busy node, a routine checksum keeps its worker for many seconds
-		pool, giveWay = h.verifiers, sched.YieldSparingly(h.cfg.Runtime)
+		pool, yield = h.pools.verify, sched.YieldSparingly(h.cfg.Runtime)
 	}
 	pool.Submit(sched.Func(func() {
-		sum, err := view.Checksum(giveWay)
+		sum, err := view.Checksum(yield)
 		view.Close()
 		if h.failed(err) {
 			return
@@ -70,52 +70,53 @@ func (g *group) checksum(view *statedb.View, asker keyspace.ReplicaID, awaited b
 		}
 		index := meta.Applied.Index
 		g.post(func() {
-			if a := g.audits[index]; a != nil {
-				a.Range = meta.Range
+			if v := g.verifications[index]; v != nil {
+				v.Range = meta.Range
 				g.collect(index, h.self.Node, sum)
 			}
 		})
-		h.wheel.At(h.cfg.Runtime.Now()+auditPatience, sched.Func(func() { g.post(func() { g.conclude(index) }) }))
+		h.wheel.At(h.cfg.Runtime.Now()+verifyTimeout, sched.Func(func() { g.post(func() { g.conclude(index) }) }))
 	}))
 }
 
 func (g *group) collect(index uint64, node keyspace.NodeID, sum uint64) {
-	if a := g.audits[index]; a != nil {
-		if a.Sums[node] = sum; a.Range != nil && len(a.Sums) == len(a.Range.Members) {
+	if v := g.verifications[index]; v != nil {
+		v.Sums[node] = sum
+		if v.Range != nil && len(v.Sums) == len(v.Range.Members) {
 			g.conclude(index)
 		}
 	}
 }
 
 func (g *group) conclude(index uint64) {
-	a := g.audits[index]
-	if a == nil || a.Range == nil {
+	v := g.verifications[index]
+	if v == nil || v.Range == nil {
 		return
 	}
-	delete(g.audits, index)
+	delete(g.verifications, index)
 	votes := map[uint64]int{}
-	for _, m := range a.Range.Members {
-		if sum, ok := a.Sums[m.Node]; ok && !m.Learner {
+	for _, m := range v.Range.Members {
+		if sum, ok := v.Sums[m.Node]; ok && !m.Learner {
 			votes[sum]++
 		}
 	}
 	agreed := false
 	for _, n := range votes {
-		agreed = agreed || n >= a.Range.Majority()
+		agreed = agreed || n >= v.Range.Majority()
 	}
-	for _, m := range a.Range.Members {
-		if sum, ok := a.Sums[m.Node]; ok && votes[sum] < a.Range.Majority() && (agreed || len(votes) > 1) {
-			g.accuse(m, a, agreed)
+	for _, m := range v.Range.Members {
+		if sum, ok := v.Sums[m.Node]; ok && votes[sum] < v.Range.Majority() && (agreed || len(votes) > 1) {
+			g.reportMismatch(m, v, agreed)
 		}
 	}
-	g.host.outside(func(error) { a.done(a.Verdict, nil) })(nil)
+	g.host.later(func(error) { v.done(v.Verdict, nil) })(nil)
 }
 
-// accuse reports a replica that differs from the others. If a majority agree, it is the one in the wrong.
-func (g *group) accuse(m keyspace.Member, a *audit, outvoted bool) {
+// reportMismatch reports a replica that differs from the others. If a majority agree, it is the one in the wrong.
+func (g *group) reportMismatch(m keyspace.Member, v *verification, outvoted bool) {
 	h := g.host
 	h.cfg.Observer.Event(observe.ChecksumMismatch, g.id)
-	h.cfg.Logger.Error("replicas of a range differ", "range", a.Range, "index", a.Index, "node", m.Node, "checksums", a.Sums)
+	h.cfg.Logger.Error("replicas of a range differ", "range", v.Range, "index", v.Index, "node", m.Node, "checksums", v.Sums)
 	if outvoted && m.Replica == g.self {
 		g.quarantine()
 	} else if outvoted {
@@ -126,9 +127,10 @@ func (g *group) accuse(m keyspace.Member, a *audit, outvoted bool) {
 // quarantine stops a replica whose state is wrong, keeps a copy for study, and
 // erases it. Its leader then finds it Lost, and has it rebuilt under a new id.
 func (g *group) quarantine() {
-	if !g.stop((*replica.Replica).Stop) {
+	if g.phase != running {
 		return
 	}
+	g.stop((*replica.Replica).Stop)
 	h := g.host
 	h.cfg.Observer.Event(observe.ChecksumMismatch, g.id)
 	g.applier.view(func(view *statedb.View) {

@@ -1,0 +1,304 @@
+package host
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/invariants"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/multiraft/readindex"
+	"github.com/larchkv/larch/internal/storage/raftlog"
+)
+
+// registry is what this node has of each range: a group, an incoming snapshot, an orphan log or a tombstone.
+//
+// No two groups ever share a key, and a snapshot is accepted only for keys that no other group or snapshot has.
+// A range has a group or an orphan log, never both. Nothing is called back while the registry is locked, unless it says so.
+type registry struct {
+	mu         sync.RWMutex
+	groups     map[keyspace.RangeID]*group
+	byKey      keyspace.Map[*group]
+	incoming   map[keyspace.RangeID]*incomingSnapshot
+	orphans    map[keyspace.RangeID]*raftlog.Range // logs whose state has yet to come, by a split or a snapshot
+	tombstones map[keyspace.RangeID]keyspace.ReplicaID
+	postponed  map[keyspace.RangeID]*keyspace.Descriptor // that remove an orphan; see removeOrphan
+}
+
+// newRegistry begins with every log an orphan.
+func newRegistry(logs []*raftlog.Range, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *registry {
+	r := &registry{
+		groups: map[keyspace.RangeID]*group{}, incoming: map[keyspace.RangeID]*incomingSnapshot{}, tombstones: tombstones,
+		orphans: map[keyspace.RangeID]*raftlog.Range{}, postponed: map[keyspace.RangeID]*keyspace.Descriptor{},
+	}
+	for _, log := range logs {
+		if log.Replica <= tombstones[log.ID()] && log.Replica != 0 {
+			log.Drop() // its removal was flushed, and then we crashed
+		} else {
+			r.orphans[log.ID()] = log
+		}
+	}
+	return r
+}
+
+func (r *registry) group(id keyspace.RangeID) *group {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.groups[id]
+}
+
+// lookUp returns all that is here of a range.
+func (r *registry) lookUp(id keyspace.RangeID) (g *group, orphan *raftlog.Range, tombstone keyspace.ReplicaID) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.groups[id], r.orphans[id], r.tombstones[id]
+}
+
+func (r *registry) groupAt(key string) *group {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	g, _ := r.byKey.Find(key)
+	return g
+}
+
+// locate finds each call's group, or nil.
+func (r *registry) locate(calls []*command.Call, groups []*group) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	for i, c := range calls {
+		if len(c.Commands) > 0 && c.System() {
+			groups[i] = r.groups[keyspace.DirectoryRange]
+		} else {
+			groups[i], _ = r.byKey.Find(c.Key)
+		}
+	}
+}
+
+func (r *registry) size() int {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return len(r.groups)
+}
+
+// all returns the groups in order of range id.
+func (r *registry) all() []*group {
+	r.mu.RLock()
+	groups := slices.AppendSeq(make([]*group, 0, len(r.groups)), maps.Values(r.groups))
+	r.mu.RUnlock()
+	slices.SortFunc(groups, func(a, b *group) int { return cmp.Compare(a.id, b.id) })
+	return groups
+}
+
+// nodes returns those that are members of any group's range, in order.
+func (r *registry) nodes() []keyspace.NodeID {
+	nodes := map[keyspace.NodeID]bool{}
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	for _, g := range r.groups {
+		for _, m := range g.desc.Load().Members {
+			nodes[m.Node] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(nodes))
+}
+
+// checkTerms answers another node's leaders: see package readindex.
+func (r *registry) checkTerms(b []byte, checks []readindex.TermCheck) []byte {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	for _, c := range checks {
+		var term uint64
+		if g := r.groups[c.Range]; g != nil && g.self == c.Replica {
+			term = g.term.Load()
+		}
+		b = append(b, byte(c.Judge(term)))
+	}
+	return b
+}
+
+// split is a parent, and the descriptor that a split has left it with.
+type split struct {
+	parent *group
+	left   *keyspace.Descriptor
+}
+
+// add registers a group with a descriptor's keys. logFor, which is called with the registry locked, is given the range's
+// orphan log, if any, and returns the group's. If the group is the child of a split, its parent shrinks at the
+// same moment, so that the child's keys never look free.
+func (r *registry) add(g *group, d *keyspace.Descriptor, from *split, logFor func(orphan *raftlog.Range) *raftlog.Range) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.groups[g.id] != nil {
+		panic(fmt.Sprintf("%v: the range is here already", d))
+	}
+	g.log = logFor(r.orphans[g.id])
+	g.adopted, g.tombstone = g.log == r.orphans[g.id], r.tombstones[g.id]
+	delete(r.orphans, g.id)
+	if from != nil {
+		r.occupy(from.parent, from.left)
+	}
+	r.groups[g.id] = g
+	r.occupy(g, d)
+}
+
+// resize gives a group the keys of a state that has replaced its own.
+func (r *registry) resize(g *group, d *keyspace.Descriptor) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.occupy(g, d)
+}
+
+func (r *registry) occupy(g *group, d *keyspace.Descriptor) {
+	r.freeKeys(g)
+	g.desc.Store(d)
+	if d.IsDirectory() {
+		return
+	}
+	if invariants.Enabled {
+		for span, other := range r.byKey.Overlapping(d.Span) {
+			panic(fmt.Sprintf("%v: r%d has %v already", d, other.id, span))
+		}
+	}
+	r.byKey.Put(d.Span, g)
+}
+
+func (r *registry) freeKeys(g *group) {
+	if d := g.desc.Load(); d != nil && !d.IsDirectory() {
+		r.byKey.Clear(d.Span)
+	}
+}
+
+// remove frees the keys of a group whose erasure is durable. Without a tombstone, its log becomes an orphan.
+func (r *registry) remove(g *group, tombstone keyspace.ReplicaID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.freeKeys(g)
+	delete(r.groups, g.id)
+	if tombstone != 0 {
+		r.tombstones[g.id] = max(r.tombstones[g.id], tombstone)
+		g.log.Drop()
+	} else {
+		r.orphans[g.id] = g.log
+	}
+}
+
+// reservation is the registry's answer to a snapshot.
+type reservation uint8
+
+const (
+	reserved    reservation = iota
+	tooOld                  // its replica has been removed from this node
+	supersedes              // it is for a later replica than the group that is here
+	overlapping             // another range has some of its keys
+	notNow                  // another is coming for the range, or it does not fit
+)
+
+// reserve keeps any other state from coming for a snapshot's range or keys, until cancel. It sets the
+// snapshot's group. fits is called with the registry locked, and told how many others are incoming.
+func (r *registry) reserve(in *incomingSnapshot, fits func(others int) bool) reservation {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	id, replica := in.desc.ID, in.self.Replica
+	g, orphan := r.groups[id], r.orphans[id]
+	in.group = g
+	switch {
+	case replica <= r.tombstones[id] || g != nil && replica < g.self || orphan != nil && replica < orphan.Replica:
+		return tooOld
+	case g != nil && replica > g.self:
+		return supersedes
+	case r.overlaps(in):
+		return overlapping
+	case r.incoming[id] != nil || !fits(len(r.incoming)):
+		return notNow
+	}
+	r.incoming[id] = in
+	return reserved
+}
+
+// overlaps reports whether another range has any of a snapshot's keys. Usually
+// that is its parent, which has yet to apply the split and may still write them.
+func (r *registry) overlaps(in *incomingSnapshot) bool {
+	if in.desc.IsDirectory() {
+		return false
+	}
+	for _, g := range r.byKey.Overlapping(in.desc.Span) {
+		if g != in.group {
+			return true
+		}
+	}
+	for _, other := range r.incoming {
+		if !other.desc.IsDirectory() && other.desc.Overlaps(in.desc.Span) {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *registry) cancel(in *incomingSnapshot) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.incoming, in.desc.ID)
+}
+
+// removeOrphan empties an orphan log, if d proves its replica removed.
+func (r *registry) removeOrphan(d *keyspace.Descriptor, orphan *raftlog.Range) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	ancestor, _ := r.byKey.Find(d.Start)
+	switch {
+	case r.orphans[d.ID] != orphan:
+		r.postponed[d.ID] = d // it has just been adopted
+	case !d.Removed(orphan.Replica) || orphan.Replica <= r.tombstones[d.ID]:
+	case ancestor != nil && !d.IsDirectory():
+		r.postponed[d.ID] = d // a replay may yet bring its state, and its log may hold splits of its own
+	default:
+		// This tombstone is only in memory. So the log stays, empty, to say that the
+		// replica has forgotten, should an old snapshot bring it back.
+		r.tombstones[d.ID], orphan.Recovery = orphan.Replica, raftlog.Amnesiac
+		orphan.Reset(orphan.Base())
+	}
+}
+
+// takePostponed returns the descriptors that removeOrphan had to put off, in order of range id.
+func (r *registry) takePostponed() []*keyspace.Descriptor {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	postponed := slices.SortedFunc(maps.Values(r.postponed), func(a, b *keyspace.Descriptor) int { return cmp.Compare(a.ID, b.ID) })
+	clear(r.postponed)
+	return postponed
+}
+
+func (r *registry) orphanIDs() []keyspace.RangeID {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return slices.Sorted(maps.Keys(r.orphans))
+}
+
+// withOrphan calls f, with the registry locked, if a range's log is still an orphan.
+func (r *registry) withOrphan(id keyspace.RangeID, f func(*raftlog.Range)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if log := r.orphans[id]; log != nil {
+		f(log)
+	}
+}
+
+// oldestPin returns the oldest segment that any log pins, or head if that is older. At tail or below it is not exact.
+func (r *registry) oldestPin(tail, head uint32) uint32 {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	oldest := head
+	for _, g := range r.groups {
+		oldest = min(oldest, g.log.Pin())
+		if oldest <= tail {
+			return oldest // as it nearly always is, and there may be a great many more
+		}
+	}
+	for _, orphan := range r.orphans {
+		oldest = min(oldest, orphan.Pin())
+	}
+	return oldest
+}
