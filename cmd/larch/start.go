@@ -36,6 +36,8 @@ type startCmd struct {
 	Marks     string    `help:"Folder for the proof that the disk is current. It should outlive the process, and not a reboot. The default is in /dev/shm." placeholder:"DIR"`
 	policyFlags
 
+	NoFastPath bool `help:"Replicate through the Raft library alone. It costs CPU, and changes no answer."`
+
 	LogLevel slog.Level `help:"Least level to log: debug, info, warn or error." default:"info"`
 	LogJSON  bool       `help:"Log in JSON." name:"log-json"`
 
@@ -83,6 +85,7 @@ func (c *startCmd) Run(ctx context.Context) error {
 		Rebalancer: rebalancer.DefaultTuning(),
 	}
 	cfg.Host = node.FitProcess(c.Cores, memory, cfg.Logger)
+	cfg.Host.NoFastPath = c.NoFastPath
 	cfg.Host.IDWindow, cfg.Rebalancer.SplitBytes, cfg.Rebalancer.ReplaceAfter = c.IDWindow, int64(c.SplitSize), c.ReplaceAfter
 	if err := tune(&cfg, c.Tune); err != nil {
 		return err

@@ -1,0 +1,213 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larchkv/larch/internal/base/clustertime"
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/health"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/harness/sim/world"
+	"github.com/larchkv/larch/internal/network/liveness"
+	"github.com/larchkv/larch/internal/storage/raftlog"
+	"github.com/larchkv/larch/internal/storage/statedb"
+)
+
+// group is the replicas of one range, each with a real log and a host that a test steers.
+type group struct {
+	*testing.T
+	world    *world.World
+	settings Settings
+	nodes    []*node
+}
+
+// node is a Host. It has no state: to apply an entry is to note it.
+type node struct {
+	*Replica
+	group *group
+	id    keyspace.NodeID
+	log   *raftlog.Range
+
+	cutOff, syncsHeld, appliesHeld bool
+
+	inbox   []*Message
+	synced  []*Write
+	work    []*Work
+	sent    []pb.MessageType
+	applied []raftlog.EntryID
+	term    uint64
+	reads   *ReadState
+}
+
+// bothWays runs a test with the fast paths, and without.
+func bothWays(t *testing.T, test func(*group)) {
+	t.Run("fast", func(t *testing.T) { test(newGroup(t, Settings{CrossCheck: true}, 3, 0)) })
+	t.Run("raft", func(t *testing.T) { test(newGroup(t, Settings{NoFastPath: true}, 3, 0)) })
+}
+
+// newGroup returns a range that its first node leads, and that has settled.
+func newGroup(t *testing.T, s Settings, voters, learners int) *group {
+	g := &group{T: t, world: world.New(1, nil), settings: s}
+	process := g.world.Spawn(0)
+	t.Cleanup(func() {
+		process.Kill(func() {})
+		g.world.Close()
+	})
+	g.settings.Runtime, g.settings.Clock, g.settings.Observer = process, clustertime.NewClock(process), observe.Nobody{}
+	g.settings.Boot, g.settings.TrimEntries, g.settings.ApplyBytes, g.settings.FollowerPatience = 1, 1, 1<<20, time.Hour
+
+	members := make([]keyspace.Member, voters+learners)
+	for i := range members {
+		members[i].Node = keyspace.NodeID(i + 1)
+	}
+	desc := keyspace.Initial(keyspace.FirstRange, members)
+	for i, m := range desc.Members {
+		desc.Members[i].Learner = i >= voters
+		log, _, err := raftlog.Open(raftlog.Config{
+			FS: vfs.NewMem(), Dir: "log", SegmentBytes: 64 << 10, Runtime: process, Observer: observe.Nobody{}, Fatal: func(err error) { t.Error(err) },
+		})
+		if err != nil || log.Start(func(uint64) {}) != nil {
+			t.Fatal("cannot start a log:", err)
+		}
+		g.nodes = append(g.nodes, &node{group: g, id: m.Node, log: log.NewRange(desc.ID, m.Replica, statedb.InitialApplied, raftlog.Normal)})
+	}
+	for _, n := range g.nodes {
+		n.Replica = New(&g.settings, n, Start{Range: desc, Applied: statedb.InitialApplied, Log: n.log})
+	}
+	g.nodes[0].Campaign()
+	g.run(time.Second)
+	return g
+}
+
+// run steps every replica each millisecond.
+func (g *group) run(d time.Duration) {
+	for range d / time.Millisecond {
+		g.world.Run(time.Millisecond)
+		for _, n := range g.nodes {
+			n.runStep()
+		}
+	}
+}
+
+func (n *node) runStep() {
+	n.SetTime(n.Runtime.Now())
+	if !n.syncsHeld {
+		for _, w := range take(&n.synced) {
+			for _, m := range w.Messages {
+				n.Send(m)
+			}
+			if w.Awaited() && w.Replica == n.Replica {
+				n.Durable(w)
+			}
+		}
+	}
+	if !n.appliesHeld {
+		for _, w := range take(&n.work) {
+			n.apply(w)
+		}
+	}
+	for _, m := range take(&n.inbox) {
+		n.Step(m)
+	}
+	n.Advance()
+}
+
+func take[T any](s *[]T) []T {
+	taken := *s
+	*s = nil
+	return taken
+}
+
+func (n *node) apply(w *Work) {
+	for _, e := range w.Entries {
+		n.applied = append(n.applied, raftlog.EntryID{Index: e.GetIndex(), Term: e.GetTerm()})
+	}
+	for _, p := range w.Proposals {
+		n.Refuse(p.Calls, command.Done)
+	}
+	n.Applied(w)
+}
+
+// reboot starts a replica again, with no proof that its log is current.
+func (n *node) reboot() {
+	n.Stop()
+	n.term, n.log.Recovery = 0, raftlog.Unverified
+	n.Replica = New(&n.group.settings, n, Start{Range: n.desc, Applied: n.Replica.applied, Log: n.log})
+}
+
+// write is a call, and how it has ended so far.
+type write struct{ ends []command.Status }
+
+func (w *write) Answer(c *command.Call) { w.ends = append(w.ends, c.Status) }
+
+func (n *node) submitWrite() *write {
+	w := new(write)
+	n.Submit([]*command.Call{{Request: command.Request{Key: "k", Commands: []command.Command{{Op: command.Del}}}, Caller: w}})
+	return w
+}
+
+// expect runs for a while, and then requires a write to have ended just so, or not at all.
+func (g *group) expect(w *write, when string, ends ...command.Status) {
+	g.Helper()
+	g.run(50 * time.Millisecond)
+	if !slices.Equal(w.ends, ends) {
+		g.Fatalf("%s, the write has ended %v, not %v", when, w.ends, ends)
+	}
+}
+
+func (n *node) Neighbour(id keyspace.NodeID) liveness.Neighbour {
+	return liveness.Neighbour{Live: !n.cutOff && !n.group.nodes[id-1].cutOff, Boot: 1}
+}
+
+func (n *node) Send(m Message) {
+	n.sent = append(n.sent, m.Raft.GetType())
+	received, err := Decode(n.id, m.Append(nil))
+	if err != nil {
+		n.group.Fatal(err)
+	}
+	if n.Neighbour(m.Node).Live {
+		to := n.group.nodes[m.Node-1]
+		to.inbox = append(to.inbox, received)
+	}
+}
+
+func (n *node) CatchUp(m Message, fetch *raftlog.Fetch) {
+	n.Runtime.After(0, func() {
+		m.Raft.Entries, _ = fetch.Load() // from memory
+		n.CaughtUp(m.To)
+		n.Send(m)
+	})
+}
+
+// Synced keeps a copy, since a Write that is not awaited is used again.
+func (n *node) Synced(w *Write) {
+	kept := *w
+	kept.Messages = nil
+	for _, m := range w.Messages {
+		again, _ := Decode(m.Node, m.Append(nil))
+		kept.Messages = append(kept.Messages, *again)
+	}
+	n.synced = append(n.synced, &kept)
+}
+
+func (n *node) Refuse(calls []*command.Call, why command.Status) {
+	for _, c := range calls {
+		c.Finish(why)
+	}
+}
+
+func (n *node) Publish(term uint64, _ keyspace.NodeID, reads *ReadState) {
+	n.term, n.reads = term, reads
+}
+func (n *node) Apply(w *Work)                                          { n.work = append(n.work, w) }
+func (n *node) LatestIncarnation(keyspace.NodeID) keyspace.Incarnation { return 0 }
+func (n *node) Health() health.State                                   { return health.State{} }
+func (n *node) EntryCacheFull() bool                                   { return false }
+func (n *node) SendSnapshot(keyspace.Member)                           { n.group.Error("a snapshot was needed") }
+func (n *node) Reroute([]*command.Call)                                {}

@@ -1,0 +1,150 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/statemachine/entry"
+	"github.com/larchkv/larch/internal/storage/statedb"
+)
+
+func TestAWriteWaitsForAMajorityOfDisks(t *testing.T) {
+	for last := range 3 { // the leader's own disk is one like the others
+		bothWays(t, func(g *group) {
+			g.nodes[last].syncsHeld, g.nodes[(last+1)%3].syncsHeld = true, true
+			w := g.nodes[0].submitWrite()
+			g.expect(w, "on one disk")
+			if fast := g.nodes[0].leaderFast.active() && g.nodes[1].followerFast.active(); fast == g.settings.NoFastPath {
+				g.Errorf("the fast paths are in use: %v", fast)
+			}
+			g.nodes[last].syncsHeld = false
+			g.expect(w, "on two disks", command.Done)
+		})
+	}
+}
+
+func TestALearnersDiskDoesNotCount(t *testing.T) {
+	g := newGroup(t, Settings{}, 3, 1)
+	g.nodes[1].syncsHeld, g.nodes[2].syncsHeld = true, true
+	g.expect(g.nodes[0].submitWrite(), "on the disks of the leader and a learner")
+}
+
+func TestEveryReplicaAppliesEachEntryOnceAndInOrder(t *testing.T) {
+	bothWays(t, func(g *group) {
+		for i := range 3 * maxUnreportedEntries {
+			g.nodes[2].cutOff = i/10 == 5
+			g.nodes[0].submitWrite()
+			g.run(5 * time.Millisecond)
+		}
+		g.run(time.Second)
+		for _, n := range g.nodes {
+			for i, id := range n.applied {
+				if id.Index != statedb.InitialApplied.Index+1+uint64(i) {
+					g.Fatalf("n%d applied %v", n.id, n.applied)
+				}
+			}
+			if len(n.applied) <= 3*maxUnreportedEntries || !slices.Equal(n.applied, g.nodes[0].applied) {
+				g.Errorf("n%d applied %d entries, and its leader %d", n.id, len(n.applied), len(g.nodes[0].applied))
+			}
+		}
+	})
+}
+
+func TestAWriteThatMayYetCommitEndsUnknown(t *testing.T) {
+	bothWays(t, func(g *group) {
+		g.nodes[1].syncsHeld, g.nodes[2].syncsHeld = true, true
+		w := g.nodes[0].submitWrite()
+		g.expect(w, "on one disk")
+		g.nodes[0].cutOff = true
+		g.expect(w, "with its leader cut off", command.Unknown)
+		g.expect(g.nodes[0].submitWrite(), "never proposed", command.Unavailable)
+	})
+}
+
+func TestReadsWaitUntilANewLeaderHasAppliedItsFirstEntry(t *testing.T) {
+	bothWays(t, func(g *group) {
+		next := g.nodes[1]
+		next.appliesHeld = true
+		g.nodes[0].Transfer(next.id)
+		g.expect(g.nodes[0].submitWrite(), "during a transfer", command.Redirect)
+		if !next.Status().Leading || next.reads != nil || g.nodes[0].reads != nil {
+			g.Fatalf("after a transfer: %+v, with read states %v and %v", next.Status(), next.reads, g.nodes[0].reads)
+		}
+		next.appliesHeld = false
+		g.run(10 * time.Millisecond)
+		if r := next.reads; r == nil || r.Term != next.term || r.Need != 1 || len(r.Voters) != 2 {
+			g.Errorf("its read state is %+v", r)
+		}
+	})
+}
+
+func TestReadsWaitFromWhenASplitIsProposed(t *testing.T) {
+	g := newGroup(t, Settings{}, 3, 0)
+	leader := g.nodes[0]
+	split := entry.AdminCommand{Kind: entry.Split, Epoch: leader.desc.Epoch, Key: "m", Child: 9}
+	var ends []error
+	for range 2 {
+		leader.ProposeAdmin(split, func(err error) { ends = append(ends, err) })
+	}
+	if leader.reads != nil {
+		t.Error("reads go on")
+	}
+	g.run(50 * time.Millisecond)
+	if leader.reads == nil || !slices.Equal(ends, []error{ErrBusy, nil}) {
+		t.Errorf("two splits at once ended %v, and the read state is %v", ends, leader.reads)
+	}
+}
+
+func TestAnIdleRangeSendsNothing(t *testing.T) {
+	bothWays(t, func(g *group) {
+		g.nodes[0].sent = nil
+		g.run(quiescedHeartbeatPeriod / 2)
+		if len(g.nodes[0].sent) > 0 {
+			g.Errorf("its leader sent %v", g.nodes[0].sent)
+		}
+	})
+}
+
+func TestARebootedReplicaTakesNoPartUntilEveryMemberHasAnswered(t *testing.T) {
+	bothWays(t, func(g *group) {
+		rebooted, absent := g.nodes[1], g.nodes[0]
+		absent.cutOff, rebooted.sent = true, nil
+		rebooted.reboot()
+		g.run(3 * time.Second)
+		if s := rebooted.Status(); !slices.Equal(s.Waiting, []keyspace.NodeID{absent.id}) || rebooted.term != 0 {
+			g.Fatalf("it waits for %v, and confirms reads of term %d", s.Waiting, rebooted.term)
+		}
+		if slices.Contains(rebooted.sent, pb.MsgPreVoteResp) || g.nodes[2].Status().Leading {
+			g.Fatal("it has voted")
+		}
+		absent.cutOff = false
+		g.run(3 * time.Second)
+		if s := rebooted.Status(); s.Recovering || s.Leader == 0 {
+			g.Errorf("once all have answered: %+v", s)
+		}
+	})
+}
+
+func TestTheLogKeepsWhatIsUnflushedAndWhatAFollowerLacks(t *testing.T) {
+	g := newGroup(t, Settings{}, 3, 0)
+	leader, start := g.nodes[0], g.nodes[0].Status()
+	truncated := func(when string, want uint64) {
+		t.Helper()
+		g.run(time.Second)
+		if got := leader.Status().Truncated; got != want {
+			t.Fatalf("%s, the log is truncated to %d, not %d", when, got, want)
+		}
+	}
+	g.nodes[2].cutOff = true
+	g.expect(leader.submitWrite(), "with one follower", command.Done)
+	truncated("before a flush", start.Truncated)
+	leader.Flushed(start.Last + 1)
+	truncated("while a follower lacks the last entry", start.Last)
+	g.nodes[2].cutOff = false
+	truncated("once it has that", start.Last+1)
+}
