@@ -13,7 +13,8 @@ func TestClusterTimeMovesOnlyForward(t *testing.T) {
 	c := clustertime.NewClock(w.Spawn(0))
 	c.Observe(time.Hour)
 	c.Observe(time.Minute)
-	if w.Run(time.Second); c.Now() != time.Hour+time.Second {
+	w.Run(time.Second)
+	if c.Now() != time.Hour+time.Second {
 		t.Errorf("the clock reads %v", c.Now())
 	}
 }

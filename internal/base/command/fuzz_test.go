@@ -21,13 +21,15 @@ func fuzzCodec[T any, P codec[T]](f *testing.F, use func(*testing.T, P), seeds .
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		first, second, r := P(new(T)), P(new(T)), wire.Read(input)
-		if first.Read(&r); r.Err() != nil {
+		first.Read(&r)
+		if r.Err() != nil {
 			return
 		}
 		use(t, first)
 		encoded := first.Append(nil)
 		r = wire.Read(encoded)
-		if second.Read(&r); r.Err() != nil || r.More() || !bytes.Equal(second.Append(nil), encoded) {
+		second.Read(&r)
+		if r.Err() != nil || r.More() || !bytes.Equal(second.Append(nil), encoded) {
 			t.Errorf("%+v came back as %+v: %v", first, second, r.Err())
 		}
 	})

@@ -150,7 +150,8 @@ func (f *Fence) Of(d *keyspace.Descriptor) Incarnations {
 
 // Append encodes e.
 func (e Incarnations) Append(b []byte) []byte {
-	if b = wire.Len(b, len(e)); len(e) == 0 {
+	b = wire.Len(b, len(e))
+	if len(e) == 0 {
 		return b
 	}
 	for _, node := range slices.Sorted(maps.Keys(e)) {

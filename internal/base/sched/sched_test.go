@@ -49,7 +49,8 @@ func TestALineKeepsItsOrder(t *testing.T) {
 		line.Do(func() { order = append(order, i) })
 	}
 	line.Do(func() { close(done) })
-	if <-done; len(order) != 5000 || !slices.IsSorted(order) {
+	<-done
+	if len(order) != 5000 || !slices.IsSorted(order) {
 		t.Error("the functions ran out of order")
 	}
 }
@@ -77,7 +78,8 @@ func TestStopWaitsForWhatRunsAndDropsTheRest(t *testing.T) {
 		finished = true
 	}))
 	<-started
-	if s.Stop(); !finished {
+	s.Stop()
+	if !finished {
 		t.Error("Stop did not wait")
 	}
 	late := sched.Func(func() { t.Error("something ran after Stop") })
@@ -94,13 +96,15 @@ func TestAWheelIsNeverEarlyAndAboutASlotLate(t *testing.T) {
 	for range 200 {
 		at := rt.Now() + w.Between(0, time.Second)
 		wheel.At(at, sched.Func(func() {
-			if woken++; rt.Now() < at || rt.Now() > at+3*slot {
+			woken++
+			if rt.Now() < at || rt.Now() > at+3*slot {
 				t.Errorf("an alarm for %v rang at %v", at, rt.Now())
 			}
 		}))
 		w.Run(w.Between(0, slot))
 	}
-	if w.Run(2 * time.Second); woken != 200 {
+	w.Run(2 * time.Second)
+	if woken != 200 {
 		t.Errorf("%d alarms rang", woken)
 	}
 }

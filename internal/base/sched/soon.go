@@ -34,7 +34,8 @@ func (s *soon) after(d time.Duration, f func()) {
 		s.timer = netpoll.NewTimer(s.fire)
 	}
 	i, _ := slices.BinarySearchFunc(s.waiting, at, func(t timed, at time.Duration) int { return cmp.Compare(t.at, at) })
-	if s.waiting = slices.Insert(s.waiting, i, timed{at, f}); i == 0 {
+	s.waiting = slices.Insert(s.waiting, i, timed{at, f})
+	if i == 0 {
 		s.timer.Set(d)
 	}
 }

@@ -259,7 +259,8 @@ func (p *workerPool) take(running *time.Duration) Task {
 	if p.stopped {
 		return nil
 	}
-	if p.movedAt = p.clock.Now(); waited {
+	p.movedAt = p.clock.Now()
+	if waited {
 		*running = p.movedAt
 	}
 	t := p.queue[p.head]

@@ -26,7 +26,8 @@ func TestWhatIsWrittenIsReadAndNoPartOfItIs(t *testing.T) {
 		}
 		for n := range data {
 			r := Read(data[:n])
-			if decode(&r); r.Err() != ErrMalformed || r.More() {
+			decode(&r)
+			if r.Err() != ErrMalformed || r.More() {
 				t.Errorf("%d bytes of %+v were accepted", n, s)
 			}
 		}

@@ -131,7 +131,8 @@ func (c *Cache) Changes(since uint64, maxBytes int) (records []command.Record, t
 		}
 		rec := c.get(name)
 		records = append(records, rec)
-		if maxBytes -= len(rec.Name) + len(rec.Value); maxBytes <= 0 {
+		maxBytes -= len(rec.Name) + len(rec.Value)
+		if maxBytes <= 0 {
 			through = version
 		}
 		return true

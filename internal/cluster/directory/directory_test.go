@@ -344,7 +344,8 @@ func TestAnAddressSpreadsWhileTheDirectoryIsDown(t *testing.T) {
 	}
 	c.down = false
 	c.run(10 * time.Second)
-	if c.checkCurrent(); c.records[addressName(7)].Version == 0 {
+	c.checkCurrent()
+	if c.records[addressName(7)].Version == 0 {
 		t.Error("the address was never published")
 	}
 }

@@ -61,7 +61,8 @@ func (c *candidate) Bootstrap(cluster uint64) error {
 func atStep(all []*candidate, n int, f func() error) {
 	for _, c := range all {
 		c.before = func() error {
-			if n--; n == -1 {
+			n--
+			if n == -1 {
 				return f()
 			}
 			return nil

@@ -85,7 +85,8 @@ func NewBalancer(v *View) *Balancer {
 		b.ledUnit[i] = max(b.ledUnit[i]/serving, least)
 	}
 	// Two leaders must weigh rates alike, or each will undo the other's transfers. By the mean, a hot key's neighbours would not.
-	if b.meanRate = b.ledUnit[Rate]; len(rates) > 0 {
+	b.meanRate = b.ledUnit[Rate]
+	if len(rates) > 0 {
 		slices.Sort(rates)
 		b.ledUnit[Rate] = max(rates[len(rates)/2], leastUnit[Rate])
 	}
@@ -112,7 +113,8 @@ func (b *Balancer) moveGain(w Weight, parties []Party) float64 {
 		}
 	}
 	if w[Rate] < heavyShare*max(b.ledUnit[Rate], busiest-b.heldUnit[Rate]) {
-		if w[Rate] = 0; !b.calledFor(parties) {
+		w[Rate] = 0
+		if !b.calledFor(parties) {
 			return 0
 		}
 	}

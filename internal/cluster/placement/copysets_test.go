@@ -30,7 +30,8 @@ func checkCopysets(t *testing.T, f *directory.Fleet, size, perZone int) (most in
 		zones := map[string]int{}
 		for _, id := range set {
 			n, _ := f.Node(id)
-			if zones[n.Zone]++; zones[n.Zone] > perZone || !n.InService() {
+			zones[n.Zone]++
+			if zones[n.Zone] > perZone || !n.InService() {
 				t.Fatalf("n%d should not be in %v", id, set)
 			}
 		}

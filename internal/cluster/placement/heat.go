@@ -79,7 +79,8 @@ func Cut(span keyspace.Span, samples [][]string, middle string, n int) []Piece {
 		}
 	}
 	drifts := func(key string) bool { return math.Abs(below(key, first)-below(key, last)) > maxDrift }
-	if cuts = slices.Compact(cuts); len(cuts) < 2 || slices.ContainsFunc(cuts, drifts) {
+	cuts = slices.Compact(cuts)
+	if len(cuts) < 2 || slices.ContainsFunc(cuts, drifts) {
 		cuts = []string{middle}
 	}
 	pieces := []Piece{{Start: span.Start, Share: 1}}

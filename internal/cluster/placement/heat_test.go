@@ -72,7 +72,8 @@ func TestOnlySteadyTrafficIsCutIntoManyPieces(t *testing.T) {
 		}
 		pieces, sum := Cut(keyspace.Span{}, samples, Halve(keyspace.Span{}, samples[0]), 12), 0.0
 		for i, p := range pieces {
-			if sum += p.Share; p.Share <= 0 || i > 0 && p.Start <= pieces[i-1].Start {
+			sum += p.Share
+			if p.Share <= 0 || i > 0 && p.Start <= pieces[i-1].Start {
 				t.Errorf("%s: piece %d of %v", name, i, pieces)
 			}
 		}

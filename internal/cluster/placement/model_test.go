@@ -134,7 +134,8 @@ func (m *model) view(self keyspace.NodeID, stale []Load) *View {
 	v := &View{Layout: m.layout, Self: self, Ranges: len(m.ranges), Nodes: map[keyspace.NodeID]*Node{}}
 	sets, probes := slices.Clone(m.layout.Around(self)), 0
 	v.Nodes[self] = &Node{Load: m.loads[self]}
-	if m.eager[self]--; m.eager[self] > 0 && v.Surplus() > 0 {
+	m.eager[self]--
+	if m.eager[self] > 0 && v.Surplus() > 0 {
 		probes = min(8, 1+v.Surplus()/4)
 	} else if (m.rounds+int(self))%40 == 0 {
 		probes = 1
@@ -160,9 +161,13 @@ func (m *model) tend(v *View, led []*modelRange) {
 	for _, r := range led {
 		if !v.Settled(&r.Range) {
 			m.move(r, v.Home(&r.Range))
-		} else if fruitless++; fruitless > 32 || m.copies > before+maxCopies {
 			continue
-		} else if heir := b.Transfer(&r.Range); heir != 0 {
+		}
+		fruitless++
+		if fruitless > 32 || m.copies > before+maxCopies {
+			continue
+		}
+		if heir := b.Transfer(&r.Range); heir != 0 {
 			if b.WorthTransferring(r.Weight, m.loads[r.leader].Led.Plus(-1, m.loads[heir].Led)) {
 				m.lead(r, heir)
 			}

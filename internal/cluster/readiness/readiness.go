@@ -118,7 +118,8 @@ func (p *Probe) round() {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.obstacle = obstacle; obstacle == nil {
+	p.obstacle = obstacle
+	if obstacle == nil {
 		p.answers, p.ranges = nil, nil
 		return
 	}

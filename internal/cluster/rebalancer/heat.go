@@ -84,7 +84,10 @@ func (p *splitter) cool(led []*ward) {
 		}
 		if !wanted || w.IsDirectory() || w.splitting || !p.balancer.Hot(rate, p.cfg.SplitRate) {
 			w.trial = nil
-		} else if trials++; trials <= maxTrials {
+			continue
+		}
+		trials++
+		if trials <= maxTrials {
 			p.try(w)
 			p.trying = p.trying || w.cooling()
 		}
@@ -97,7 +100,8 @@ func (p *splitter) try(w *ward) {
 		w.trial = &trial{since: now} // those keys are from some earlier trial
 		return
 	}
-	if t.sample = append(t.sample, keys...); now-t.since < sampleTime || len(t.sample) < sampleKeys {
+	t.sample = append(t.sample, keys...)
+	if now-t.since < sampleTime || len(t.sample) < sampleKeys {
 		return
 	}
 	t.borne = append(t.borne[max(0, len(t.borne)-keptSamples+1):], t.sample)

@@ -115,7 +115,8 @@ func (v *mover) balance(led []*ward) {
 		}
 	}
 	for _, w := range candidates {
-		if fruitless++; fruitless > maxFruitless {
+		fruitless++
+		if fruitless > maxFruitless {
 			break
 		}
 		if transfers > 0 {
@@ -158,7 +159,8 @@ func (v *mover) dropPlans(which func(*move) bool) { v.plans = slices.DeleteFunc(
 func (v *mover) admit() {
 	now, blocked := v.now(), false
 	v.dropPlans(func(m *move) bool {
-		if blocked = blocked || v.sending > 0 && v.sending+m.cost() > sendBudgetBytes; blocked {
+		blocked = blocked || v.sending > 0 && v.sending+m.cost() > sendBudgetBytes
+		if blocked {
 			return false
 		}
 		if slices.ContainsFunc(m.parties, func(p party) bool { return p.role == take && now < v.crowded[p.node] }) {

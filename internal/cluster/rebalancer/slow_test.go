@@ -63,7 +63,8 @@ func (s *shop) checkPrompt(d time.Duration) {
 func (s *shop) checkNoElections(d time.Duration) {
 	s.t.Helper()
 	before := s.count(observe.Elected)
-	if s.Run(d); s.count(observe.Elected) != before {
+	s.Run(d)
+	if s.count(observe.Elected) != before {
 		s.t.Errorf("there were %d elections", s.count(observe.Elected)-before)
 	}
 }
@@ -230,7 +231,8 @@ func TestABusyNodeIsNotSick(t *testing.T) {
 			s.hot, m.Busy = c.hot, c.busy
 			s.Run(3 * time.Second)
 			m.Stutter(30 * time.Millisecond)
-			if s.Run(10 * time.Second); c.slow {
+			s.Run(10 * time.Second)
+			if c.slow {
 				s.checkSlow(health.CPU, m.ID)
 			} else {
 				s.checkNeverSlow()

@@ -98,7 +98,8 @@ func (p *splitter) split(w *ward, key, cause string, then func(child keyspace.Ra
 		done := func(err error) {
 			p.cfg.Logger.Debug("split a range", "range", parent, "key", key, "cause", cause, "error", err)
 			p.post(func() {
-				if w.splitting = false; err == nil {
+				w.splitting = false
+				if err == nil {
 					p.publishHalves(parent, child)
 					then(child)
 				}

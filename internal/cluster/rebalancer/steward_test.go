@@ -385,7 +385,8 @@ func TestMovesHoldUpNoCommand(t *testing.T) {
 		k, sent := key(f.IntN(ranges)), f.Now()
 		f.send(k, command.Command{Op: world.Pick(f.World, command.Get, command.Incr), N: 1}, func(c *command.Call) {
 			took := f.Now() - sent
-			if slowest = max(slowest, took); c.Status != command.Done || took > limit {
+			slowest = max(slowest, took)
+			if c.Status != command.Done || took > limit {
 				f.Failf("a command on %v ended %v after %v", f.RangeOf(k), c.Status, took)
 			}
 		})
@@ -414,7 +415,8 @@ func TestARebootedNodeDoesNotDeposeAllItsLeadersAtOnce(t *testing.T) {
 	for vouched < ranges {
 		f.Run(20 * time.Millisecond)
 		before := vouched
-		if vouched = f.count(observe.ReplicaRecovered); vouched-before > ranges/4 || f.Now() > 10*time.Minute {
+		vouched = f.count(observe.ReplicaRecovered)
+		if vouched-before > ranges/4 || f.Now() > 10*time.Minute {
 			t.Fatalf("%d replicas rejoined in 20 ms, and %d before that", vouched-before, before)
 		}
 	}

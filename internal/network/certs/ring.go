@@ -32,10 +32,12 @@ func Open(dir, host string) (*Ring, error) {
 // renewal that is half copied, are an error and leave the Ring as it was.
 func (r *Ring) Reload() (changed bool, err error) {
 	var k keys
-	if k.own, err = readPair(r.dir, Node); err != nil {
+	k.own, err = readPair(r.dir, Node)
+	if err != nil {
 		return false, err
 	}
-	if k.roots, err = readRoots(r.dir); err != nil {
+	k.roots, err = readRoots(r.dir)
+	if err != nil {
 		return false, err
 	}
 	if old := r.current.Load(); old != nil && old.roots.Equal(k.roots) && bytes.Equal(old.own.Leaf.Raw, k.own.Leaf.Raw) {

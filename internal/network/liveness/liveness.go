@@ -228,7 +228,8 @@ func review(links []*link, now time.Duration, paused bool) (died []keyspace.Node
 			l.liveUntil, l.heardAt = max(l.liveUntil, now+echoLimit/2), max(l.heardAt, now)
 		}
 		due := l.heardAt + overdueAfter
-		if l.Overdue = now >= due; l.Overdue {
+		l.Overdue = now >= due
+		if l.Overdue {
 			due = l.heardAt + gapLimit
 		}
 		if now >= due || now > l.liveUntil {

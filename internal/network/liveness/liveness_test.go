@@ -71,7 +71,8 @@ func TestALinkThatWorksOneWayIsDeadAtBothEnds(t *testing.T) {
 	p.expect(echoLimit/2, true, true)
 	p.expect(echoLimit, false, false)
 	mend()
-	if p.expect(2*beatPeriod, true, true); p.nodes[1].changes != 2 {
+	p.expect(2*beatPeriod, true, true)
+	if p.nodes[1].changes != 2 {
 		t.Errorf("%d changes were announced", p.nodes[1].changes)
 	}
 }
@@ -83,7 +84,8 @@ func TestAKilledProcessIsMissedAtOnceAndItsSuccessorToldApart(t *testing.T) {
 	p.net.Refuse(2)
 	p.expect(10*time.Millisecond, false, true)
 	p.start(2)
-	if p.expect(2*beatPeriod, true, true); p.nodes[1].Get(2).Boot == boot {
+	p.expect(2*beatPeriod, true, true)
+	if p.nodes[1].Get(2).Boot == boot {
 		t.Error("the restart went unnoticed")
 	}
 }
@@ -93,7 +95,8 @@ func TestANodeThatWasPausedDoesNotBlameItsNeighbour(t *testing.T) {
 	p.nodes[1].process.Pause()
 	p.expect(5*time.Second, true, false)
 	p.nodes[1].process.Resume()
-	if p.expect(time.Second, true, true); p.nodes[1].changes != 0 {
+	p.expect(time.Second, true, true)
+	if p.nodes[1].changes != 0 {
 		t.Errorf("%d changes were announced", p.nodes[1].changes)
 	}
 }
@@ -111,7 +114,8 @@ func TestBeatsCarryReportsAndClusterTime(t *testing.T) {
 func TestBeatsStopWhenNobodyWatches(t *testing.T) {
 	p := newPair(t)
 	p.nodes[1].watching = false
-	if p.expect(3*interestLasts, false, false); len(p.nodes[1].All())+len(p.nodes[2].All()) > 0 {
+	p.expect(3*interestLasts, false, false)
+	if len(p.nodes[1].All())+len(p.nodes[2].All()) > 0 {
 		t.Error("the nodes still keep track of each other")
 	}
 }

@@ -64,7 +64,8 @@ func newTrio() *trio {
 func TestADiskThatIsSlowToReadAndToSyncIsFoundWithinThreeSeconds(t *testing.T) {
 	c := newTrio()
 	c.nodes[1].syncing, c.nodes[1].eachRead = 80*time.Millisecond, 20*time.Millisecond
-	if c.Run(2500 * time.Millisecond); c.nodes[1].Slow() != health.Disk {
+	c.Run(2500 * time.Millisecond)
+	if c.nodes[1].Slow() != health.Disk {
 		t.Errorf("it is slow for %q", c.nodes[1].Slow())
 	}
 }
@@ -74,7 +75,8 @@ func TestDisksThatAreAllSlowAreNobodysFault(t *testing.T) {
 	for _, n := range c.nodes[1:] {
 		n.syncing, n.eachRead = 80*time.Millisecond, 20*time.Millisecond
 	}
-	if c.Run(20 * time.Second); c.nodes[1].Slow() != "" {
+	c.Run(20 * time.Second)
+	if c.nodes[1].Slow() != "" {
 		t.Errorf("it is slow for %q", c.nodes[1].Slow())
 	}
 }

@@ -89,7 +89,8 @@ func (h *history) delays(v *vitals, now time.Duration) (answers, syncs delay) {
 	var took, syncing [window]time.Duration
 	for i := range uint64(window - 1) {
 		at := (v.next + i) % window
-		if took[i], syncing[i] = h.answers[at], h.syncs[at]; took[i] == unanswered {
+		took[i], syncing[i] = h.answers[at], h.syncs[at]
+		if took[i] == unanswered {
 			took[i] = now - v.readings[at].at
 		}
 	}

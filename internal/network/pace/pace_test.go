@@ -88,10 +88,12 @@ func TestAClientKeepsToTheLongestPeriodOfLate(t *testing.T) {
 	b := newBench()
 	c := NewClient(b.rt, b.clock)
 	c.Hear(time.Hour, 0)
-	if c.Hear(0, reviewPeriod); c.Period() != LongestPeriod {
+	c.Hear(0, reviewPeriod)
+	if c.Period() != LongestPeriod {
 		t.Errorf("the period is %v", c.Period())
 	}
-	if c.Hear(0, reviewPeriod+1); c.Period() != 0 {
+	c.Hear(0, reviewPeriod+1)
+	if c.Period() != 0 {
 		t.Errorf("a period of %v outlasts the node's asking for it", c.Period())
 	}
 }

@@ -164,7 +164,8 @@ func (l *Listener) remember(gap, now time.Duration) {
 	if old != nil {
 		s = *old
 	}
-	if s.length, s.ended = min(s.length+gap, l.limit), now; gap > l.limit {
+	s.length, s.ended = min(s.length+gap, l.limit), now
+	if gap > l.limit {
 		s.wakingUntil = now + wakingTime
 	}
 	l.recent.Store(&s)

@@ -125,7 +125,8 @@ func (c *Conn) Write(b []byte) (int, error) {
 	rest := b
 	if len(c.unsent) == 0 {
 		var err error
-		if rest, err = c.send(b); err != nil {
+		rest, err = c.send(b)
+		if err != nil {
 			return 0, err
 		}
 	}

@@ -142,7 +142,8 @@ func (n *Network) welcome(conn net.Conn, h hello) (net.Conn, hello, error) {
 		}
 		conn = tls.Server(conn, n.cfg.TLS())
 		var err error
-		if h, err = takeHello(conn); err != nil {
+		h, err = takeHello(conn)
+		if err != nil {
 			return nil, h, err
 		}
 	}

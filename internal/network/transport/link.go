@@ -190,7 +190,8 @@ func (l *link) dial() (*session, error) {
 	s := &session{address: address}
 	s.ctx, s.end = context.WithCancelCause(n.ctx)
 	context.AfterFunc(s.ctx, func() { abort(raw) })
-	if s.conn, err = n.greet(rawconn.Wrap(raw), l.to.id, address); err != nil {
+	s.conn, err = n.greet(rawconn.Wrap(raw), l.to.id, address)
+	if err != nil {
 		s.end(err)
 		return nil, err
 	}

@@ -44,7 +44,8 @@ func (n *Network) serve(raw net.Conn, first hello, known func()) {
 	}
 	for err == nil {
 		var body []byte
-		if body, err = frames.next(); err == nil {
+		body, err = frames.next()
+		if err == nil {
 			err = unpack(body, deliver)
 		}
 	}

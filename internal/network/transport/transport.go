@@ -125,7 +125,8 @@ func (n *Network) Usage() (messages uint64, connections int) {
 	for _, r := range n.remotes.Range {
 		for _, l := range r.(*remote).links {
 			l.mu.Lock()
-			if messages += l.messages; l.running {
+			messages += l.messages
+			if l.running {
 				connections++
 			}
 			l.mu.Unlock()

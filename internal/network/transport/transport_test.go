@@ -326,7 +326,8 @@ func TestQueueIsBounded(t *testing.T) {
 	defer n.Close()
 	message, queued := make([]byte, 1<<20), 0
 	for n.Send(2, peer.Snapshot, message) {
-		if queued += len(message); queued > maxQueuedBytes {
+		queued += len(message)
+		if queued > maxQueuedBytes {
 			t.Fatal("the queue has no bound")
 		}
 	}

@@ -44,7 +44,8 @@ func TestAnswersThatComeTogetherAreAllTaken(t *testing.T) {
 			calls[i].Key, calls[i].Commands = "k", []command.Command{{Op: command.Exists}}
 		}
 		r.Submit(calls)
-		if links.answering.Wait(); caller.done.Load() != (round+1)*batch {
+		links.answering.Wait()
+		if caller.done.Load() != (round+1)*batch {
 			t.Fatalf("%d calls are done after %d answers", caller.done.Load(), (round+1)*batch)
 		}
 	}

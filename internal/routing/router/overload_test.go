@@ -13,7 +13,8 @@ func TestAnOverloadedNodeIsSparedMostOfTheExcess(t *testing.T) {
 	const capacity, offered, millis = 10, 100, 2000
 	room := 0
 	w := newWorld(router.Config{}, func(_ keyspace.NodeID, c *command.Call) {
-		if room--; room >= 0 || c.HighPriority() {
+		room--
+		if room >= 0 || c.HighPriority() {
 			done(c)
 		} else {
 			c.Fail(command.Overloaded, command.NodeLoad)

@@ -107,7 +107,8 @@ func (w *world) wantPath(t *testing.T, path ...keyspace.NodeID) {
 	for _, c := range w.copies {
 		got = append(got, c.to)
 	}
-	if w.copies = nil; !slices.Equal(got, path) {
+	w.copies = nil
+	if !slices.Equal(got, path) {
 		t.Fatalf("copies went to %v, want %v", got, path)
 	}
 }
@@ -152,7 +153,8 @@ func script(statuses ...command.Status) func(keyspace.NodeID, *command.Call) {
 func TestARedirectIsFollowedAtOnceAndRemembered(t *testing.T) {
 	w := newWorld(router.Config{}, func(n keyspace.NodeID, c *command.Call) { led(3, n, c) })
 	o := w.submit("a", command.Incr)
-	if o.want(t, command.Done); o.Results[0].N != 7 {
+	o.want(t, command.Done)
+	if o.Results[0].N != 7 {
 		t.Fatalf("results %v", o.Results)
 	}
 	w.submit("b", command.Get).want(t, command.Done)
@@ -241,7 +243,8 @@ func TestOutcomes(t *testing.T) {
 			o := w.submit("a", c.op)
 			w.pass(router.DefaultTimeout + 100*time.Millisecond)
 			o.want(t, c.want)
-			if w.pass(time.Second); len(w.timers) > 0 {
+			w.pass(time.Second)
+			if len(w.timers) > 0 {
 				t.Fatal("an idle router keeps a timer")
 			}
 		})
@@ -291,7 +294,8 @@ func TestStaleIsBelievedOnlyOnceTheWindowHasPassed(t *testing.T) {
 			o.Token, o.IssuedAt, o.Resent = command.Token{Sender: 1, Serial: 1}, w.clock.Now(), true
 		}
 		w.Submit([]*command.Call{&o.Call})
-		if w.pass(window - time.Millisecond); o.answers != 0 {
+		w.pass(window - time.Millisecond)
+		if o.answers != 0 {
 			t.Fatalf("within its window the call ended %v", o.Status)
 		}
 		w.pass(time.Second)
@@ -323,7 +327,8 @@ func TestAFrozenNodeIsPaidForOnce(t *testing.T) {
 	w.Learn(span(3, 2, "m", "", 1, 2, 3))
 	o := w.submit("a", command.Incr)
 	w.pass(1200 * time.Millisecond)
-	if o.want(t, command.Done); !w.copies[1].Resent {
+	o.want(t, command.Done)
+	if !w.copies[1].Resent {
 		t.Fatal("the copy after a silence does not admit doubt")
 	}
 	w.submit("x", command.Incr).want(t, command.Done)
@@ -350,7 +355,8 @@ func TestASlowAnswerFromABusyNodeIsAwaited(t *testing.T) {
 		w.submit("a", command.Get).want(t, command.Done)
 	}
 	done(slow)
-	if o.want(t, command.Done); len(w.copies) != 21 {
+	o.want(t, command.Done)
+	if len(w.copies) != 21 {
 		t.Fatalf("%d copies of 21 calls", len(w.copies))
 	}
 }
@@ -412,7 +418,8 @@ func TestCancel(t *testing.T) {
 	if held[0].Key != "a" || held[0].Commands[0].N != 0 {
 		t.Fatalf("a copy changed while the links had it: %+v", held[0].Request)
 	}
-	if done(held[0]); second.answers != 0 {
+	done(held[0])
+	if second.answers != 0 {
 		t.Fatal("the second call was finished for the first")
 	}
 	done(held[1])

@@ -64,7 +64,8 @@ func TestWindowSitsOutAPause(t *testing.T) {
 	l := &line{now: time.Hour}
 	refused := l.run(time.Second, 100, 400).refused
 	refused += l.run(700*time.Millisecond, 100, 0).refused
-	if refused += l.run(time.Second, 100, 400).refused; refused > 0 {
+	refused += l.run(time.Second, 100, 400).refused
+	if refused > 0 {
 		t.Errorf("%d calls were refused", refused)
 	}
 }

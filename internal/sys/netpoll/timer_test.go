@@ -19,7 +19,8 @@ func TestATimerRunsOutOnceForItsLastSetting(t *testing.T) {
 			t.Errorf("one for %v fired %v early", d, due.Sub(at))
 		}
 	}
-	if time.Sleep(10 * time.Millisecond); len(fired) > 0 {
+	time.Sleep(10 * time.Millisecond)
+	if len(fired) > 0 {
 		t.Error("it fired again")
 	}
 }

@@ -11,7 +11,8 @@ func YieldWhileBusy(limit time.Duration) {
 	for start, waited := time.Now(), time.Duration(0); waited < limit; {
 		Yield()
 		before := waited
-		if waited = time.Since(start); waited-before < prompt {
+		waited = time.Since(start)
+		if waited-before < prompt {
 			return
 		}
 	}

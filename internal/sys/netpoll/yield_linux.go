@@ -44,12 +44,14 @@ func Yield() {
 	b, _ := spareBells.Get().(*bell)
 	if b == nil {
 		var err error
-		if b, err = newBell(); err != nil {
+		b, err = newBell()
+		if err != nil {
 			runtime.Gosched() // out of descriptors
 			return
 		}
 	}
-	if b.rung = false; b.conn.Read(b.ring) == nil {
+	b.rung = false
+	if b.conn.Read(b.ring) == nil {
 		spareBells.Put(b)
 	}
 }

@@ -14,7 +14,8 @@ func TestItIsANetConn(t *testing.T) {
 			return nil, nil, nil, err
 		}
 		defer l.Close()
-		if near, err = net.Dial("tcp", l.Addr().String()); err != nil {
+		near, err = net.Dial("tcp", l.Addr().String())
+		if err != nil {
 			return nil, nil, nil, err
 		}
 		far, err = l.Accept()
