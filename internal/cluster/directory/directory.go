@@ -72,7 +72,7 @@ func Open(cfg Config) (*Directory, error) {
 	if err := d.saver.load(); err != nil {
 		return nil, err
 	}
-	charter, err := Pledged(cfg.Files)
+	charter, err := PreparedPlan(cfg.Files)
 	if err != nil {
 		return nil, err
 	}

@@ -421,7 +421,7 @@ func TestRangeIDsAreNeverGivenTwice(t *testing.T) {
 	}
 	c.lostRate = 0
 	c.run(time.Second)
-	c.nodes[1].StockRangeIDs()
+	c.nodes[1].PrefetchRangeIDs()
 	c.run(time.Second)
 	c.down = true
 	before := len(given)

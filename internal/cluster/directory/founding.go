@@ -27,7 +27,7 @@ type Profile struct {
 	Store      keyspace.StoreID
 	Cluster    uint64          // zero until it has joined one
 	Node       keyspace.NodeID // likewise
-	Pledge     *BootstrapPlan  // the founding that it has promised itself to, if any
+	Prepared   *BootstrapPlan  // the founding that it has promised itself to, if any
 	IDWindow   time.Duration   // that it would found a cluster with
 	// Addresses is what a member knows of the nodes that have moved, itself included. It tells only its seeds.
 	Addresses []command.Record
@@ -45,8 +45,8 @@ type BootstrapPlan struct {
 // The calls wait for the node's disk, and are safe to repeat.
 type Bootstrapper interface {
 	Profile() (Profile, error)
-	// Pledge promises the node to a charter, or fails if it is promised to another.
-	Pledge(BootstrapPlan) error
+	// Prepare promises the node to a charter, or fails if it is promised to another.
+	Prepare(BootstrapPlan) error
 	// Bootstrap makes the node a member of the cluster to which it is pledged.
 	Bootstrap(cluster uint64) error
 }
@@ -85,12 +85,12 @@ func initOnce(nodes []Bootstrapper, settings Settings, random uint64) (Bootstrap
 		if begun {
 			break
 		}
-		if err := byAddr[n.Addr].Pledge(charter); err != nil {
+		if err := byAddr[n.Addr].Prepare(charter); err != nil {
 			return charter, fmt.Errorf("%w %s: %w", errPledgeRefused, n.Addr, err)
 		}
 	}
 	for _, p := range profiles {
-		if begun && p.Cluster == 0 && p.Pledge == nil {
+		if begun && p.Cluster == 0 && p.Prepared == nil {
 			continue // its folder was emptied since; it has to join
 		}
 		if err := byAddr[p.Addr].Bootstrap(charter.Cluster); err != nil {
@@ -124,8 +124,8 @@ func Draft(profiles []Profile, settings Settings, random uint64) (charter Bootst
 				"leave one out, or empty its data folder", ErrOtherCluster, first.Addr, charter.Cluster, p.Addr, p.allegiance())
 		}
 		begun = begun || p.Cluster != 0
-		if p.Cluster == 0 && p.Pledge != nil {
-			charter, unfounded = *p.Pledge, true
+		if p.Cluster == 0 && p.Prepared != nil {
+			charter, unfounded = *p.Prepared, true
 		}
 	}
 	if !begun {
@@ -145,8 +145,8 @@ func Draft(profiles []Profile, settings Settings, random uint64) (charter Bootst
 
 // allegiance returns the cluster that a node belongs or is pledged to, or zero.
 func (p Profile) allegiance() uint64 {
-	if p.Cluster == 0 && p.Pledge != nil {
-		return p.Pledge.Cluster
+	if p.Cluster == 0 && p.Prepared != nil {
+		return p.Prepared.Cluster
 	}
 	return p.Cluster
 }
@@ -214,8 +214,8 @@ func ReadBootstrapPlan(r *wire.Reader) BootstrapPlan {
 	return BootstrapPlan{Cluster: cluster, Settings: fleet.Settings, Nodes: fleet.Nodes}
 }
 
-// Pledge durably promises the node that self describes to a charter. Calls must not overlap.
-func Pledge(files Files, self Profile, c BootstrapPlan) error {
+// Prepare durably promises the node that self describes to a charter. Calls must not overlap.
+func Prepare(files Files, self Profile, c BootstrapPlan) error {
 	switch cluster := self.allegiance(); {
 	case cluster == c.Cluster:
 		return nil
@@ -231,8 +231,8 @@ func Pledge(files Files, self Profile, c BootstrapPlan) error {
 	return files.WriteFile(pledgeFile, c.Append([]byte{fileFormat}))
 }
 
-// Pledged returns the charter that a node has promised itself to, or nil.
-func Pledged(files Files) (*BootstrapPlan, error) {
+// PreparedPlan returns the charter that a node has promised itself to, or nil.
+func PreparedPlan(files Files) (*BootstrapPlan, error) {
 	data, err := files.ReadFile(pledgeFile)
 	if data == nil || err != nil {
 		return nil, err

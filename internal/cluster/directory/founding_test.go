@@ -34,16 +34,16 @@ func asFounders(all ...*candidate) (founders []Bootstrapper) {
 
 func (c *candidate) Profile() (p Profile, err error) {
 	p = c.profile
-	p.Pledge, err = Pledged(c.files)
+	p.Prepared, err = PreparedPlan(c.files)
 	return p, err
 }
 
-func (c *candidate) Pledge(charter BootstrapPlan) error {
+func (c *candidate) Prepare(charter BootstrapPlan) error {
 	if err := c.before(); err != nil {
 		return err
 	}
 	self, _ := c.Profile()
-	return Pledge(c.files, self, charter)
+	return Prepare(c.files, self, charter)
 }
 
 func (c *candidate) Bootstrap(cluster uint64) error {

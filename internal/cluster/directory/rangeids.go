@@ -40,8 +40,8 @@ func (d *Directory) NewRangeID(done func(keyspace.RangeID, error)) {
 	b.serve(nil)
 }
 
-// StockRangeIDs claims a block ahead of need, so that ranges can split while the directory is down.
-func (d *Directory) StockRangeIDs() {
+// PrefetchRangeIDs claims a block ahead of need, so that ranges can split while the directory is down.
+func (d *Directory) PrefetchRangeIDs() {
 	d.blocks.mu.Lock()
 	d.blocks.serve(nil)
 }

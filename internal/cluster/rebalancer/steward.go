@@ -198,7 +198,7 @@ func (s *Rebalancer) round() {
 		s.mover.plans = nil
 		return
 	}
-	s.cfg.Directory.StockRangeIDs()
+	s.cfg.Directory.PrefetchRangeIDs()
 	s.mover.repair(led)
 	s.balancer = placement.NewBalancer(s.view)
 	s.splitter.round(led)

@@ -94,7 +94,7 @@ func New(cfg Config) *Service {
 	// Starting at random keeps an answer meant for an earlier process from matching a round of ours.
 	first := cfg.Runtime.Random() >> 1
 	s := &Service{cfg: cfg, rounds: map[uint64]*round{}, oldest: first, next: first}
-	cfg.Mux.Handle(peer.Confirm, s.receive)
+	cfg.Mux.Handle(peer.ReadIndex, s.receive)
 	sched.Every(cfg.Runtime, timeout/4, s.expire)
 	return s
 }
@@ -134,7 +134,7 @@ func (s *Service) Confirm(reads []Read) {
 	for i := range r.asked {
 		a := &r.asked[i]
 		s.header(a.message[:0], question, number)
-		s.cfg.Network.Send(a.node, peer.Confirm, a.message)
+		s.cfg.Network.Send(a.node, peer.ReadIndex, a.message)
 	}
 }
 
@@ -162,7 +162,7 @@ func (s *Service) receive(from keyspace.NodeID, message []byte) error {
 	}
 	if in.Err() == nil {
 		x.reply = s.cfg.Check(s.header(x.reply[:0], answer, number), x.claims)
-		s.cfg.Network.Send(from, peer.Confirm, x.reply)
+		s.cfg.Network.Send(from, peer.ReadIndex, x.reply)
 	}
 	return in.Err()
 }

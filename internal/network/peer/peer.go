@@ -21,7 +21,7 @@ type Topic uint8
 const (
 	Heartbeat Topic = iota + 1 // node liveness
 	Replica                    // between the replicas of one range
-	Confirm                    // a leader checks, for its reads, that it still leads
+	ReadIndex                  // a leader checks, for its reads, that it still leads
 	Snapshot                   // a range's state, in chunks
 	Directory                  // changes to the directory, passed from node to node
 	Placement                  // a receiver's consent to a move

@@ -58,17 +58,17 @@ type Server struct {
 type batch struct {
 	messages [][]byte // beyond its length may lie a buffer to use again
 	bytes    int
-	Receipt
+	Reservation
 }
 
-// Receipt is the memory that some replies hold until they have left the process.
-type Receipt struct {
+// Reservation is the memory that some replies hold until they have left the process.
+type Reservation struct {
 	weight int
 	large  []*large
 }
 
 // Large reports whether any of the memory is the pool's.
-func (r Receipt) Large() bool { return len(r.large) > 0 }
+func (r Reservation) Large() bool { return len(r.large) > 0 }
 
 // NewServer returns a Server that owes its Client a message, which will bring the node's clock.
 func NewServer(cfg ServerConfig) *Server { return &Server{cfg: cfg, pinged: true} }
@@ -211,7 +211,7 @@ func (b *batch) last() *[]byte {
 
 // Flush submits the calls whose memory has come, and passes the replies so far to send, which keeps nothing.
 // The Receipt must go to Sent.
-func (s *Server) Flush(send func(message []byte)) Receipt {
+func (s *Server) Flush(send func(message []byte)) Reservation {
 	s.resume()
 	s.mu.Lock()
 	if s.pinged && s.unsent.bytes == 0 {
@@ -229,11 +229,11 @@ func (s *Server) Flush(send func(message []byte)) Receipt {
 	if sent.bytes <= keptBytes {
 		s.sending.messages = sent.messages[:0]
 	}
-	return sent.Receipt
+	return sent.Reservation
 }
 
 // Sent gives back the memory of replies that have left the process, or never will.
-func (s *Server) Sent(r Receipt) {
+func (s *Server) Sent(r Reservation) {
 	if r.weight == 0 {
 		return
 	}

@@ -77,7 +77,7 @@ func (f founder) Profile() (directory.Profile, error) {
 	return who.Profile, err
 }
 
-func (f founder) Pledge(c directory.BootstrapPlan) error {
+func (f founder) Prepare(c directory.BootstrapPlan) error {
 	_, err := call(f.ctx, f.client, f.addr, callTimeout, adminpb.AdminClient.Pledge, &adminpb.PledgeRequest{Charter: c.Append(nil)})
 	return err
 }
@@ -93,8 +93,8 @@ func encodeProfile(p directory.Profile) *adminpb.Profile {
 		Cluster: p.Cluster, Node: uint32(p.Node), IdWindowNs: int64(p.IDWindow),
 	}
 	// A charter names every founder, and matters only until the node is a member.
-	if p.Pledge != nil && p.Cluster == 0 {
-		m.Pledge = p.Pledge.Append(nil)
+	if p.Prepared != nil && p.Cluster == 0 {
+		m.Pledge = p.Prepared.Append(nil)
 	}
 	return m
 }
@@ -108,7 +108,7 @@ func decodeProfile(m *adminpb.Profile) (directory.Profile, error) {
 		return p, nil
 	}
 	charter, err := decodeCharter(m.Pledge)
-	p.Pledge = &charter
+	p.Prepared = &charter
 	return p, err
 }
 

@@ -128,7 +128,7 @@ func (s service) Pledge(_ context.Context, request *adminpb.PledgeRequest) (*adm
 	if err != nil {
 		return nil, refusal(err)
 	}
-	return &adminpb.Empty{}, toStatus(s.Core.Pledge(charter))
+	return &adminpb.Empty{}, toStatus(s.Core.Prepare(charter))
 }
 
 func (s service) Found(_ context.Context, request *adminpb.FoundRequest) (*adminpb.Empty, error) {

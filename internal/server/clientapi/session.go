@@ -30,13 +30,13 @@ type session struct {
 	beat    *pace.Node
 	server  *call.Server // nil unless the client was welcome
 
-	account budget.Account // for the server's calls
-	claim   *budget.Claim  // for a large message, until its calls have gone to the host
-	partial bool           // that message has not all come
-	unread  call.Requests  // the part of the latest message that has yet to be served
-	receipt call.Receipt   // for the replies that the socket has yet to take
-	silence int            // looks since a message came
-	ended   bool           // the client has stopped asking
+	account budget.Account   // for the server's calls
+	claim   *budget.Claim    // for a large message, until its calls have gone to the host
+	partial bool             // that message has not all come
+	unread  call.Requests    // the part of the latest message that has yet to be served
+	receipt call.Reservation // for the replies that the socket has yet to take
+	silence int              // looks since a message came
+	ended   bool             // the client has stopped asking
 }
 
 // Replies implements reactor.Protocol.
@@ -48,7 +48,7 @@ func (st *session) Replies(b []byte) []byte {
 // Sent implements reactor.Protocol.
 func (st *session) Sent() {
 	st.server.Sent(st.receipt)
-	st.receipt = call.Receipt{}
+	st.receipt = call.Reservation{}
 	st.settle()
 }
 

@@ -120,8 +120,8 @@ func (e *Core) profile() (directory.Profile, error) {
 		return directory.Profile{}, e.cfg.StandBy
 	}
 	id := e.store.Identity()
-	pledge, err := directory.Pledged(e.store)
-	p := directory.Profile{Addr: e.cfg.Addr, Zone: e.cfg.Zone, Store: id.Store, Cluster: id.Cluster, Node: id.Node, Pledge: pledge}
+	pledge, err := directory.PreparedPlan(e.store)
+	p := directory.Profile{Addr: e.cfg.Addr, Zone: e.cfg.Zone, Store: id.Store, Cluster: id.Cluster, Node: id.Node, Prepared: pledge}
 	p.IDWindow = e.cfg.Host.IDWindow
 	if m := e.Member(); m != nil {
 		p.Addresses = m.Directory.Addresses()
@@ -129,15 +129,15 @@ func (e *Core) profile() (directory.Profile, error) {
 	return p, err
 }
 
-// Pledge implements directory.Founder.
-func (e *Core) Pledge(c directory.BootstrapPlan) error {
+// Prepare implements directory.Founder.
+func (e *Core) Prepare(c directory.BootstrapPlan) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	self, err := e.profile()
 	if err := errors.Join(err, e.cfg.allow(c.Cluster)); err != nil {
 		return err
 	}
-	return directory.Pledge(e.store, self, c)
+	return directory.Prepare(e.store, self, c)
 }
 
 // Bootstrap implements directory.Founder.
@@ -150,14 +150,14 @@ func (e *Core) Bootstrap(cluster uint64) error {
 		return err
 	case self.Cluster != 0:
 		return fmt.Errorf("%w: %s is of cluster %x", directory.ErrOtherCluster, self.Addr, self.Cluster)
-	case self.Pledge == nil || self.Pledge.Cluster != cluster:
+	case self.Prepared == nil || self.Prepared.Cluster != cluster:
 		return fmt.Errorf("%s is not pledged to cluster %x", self.Addr, cluster)
 	}
-	id, err := self.Pledge.Place(self)
+	id, err := self.Prepared.Place(self)
 	if err != nil {
 		return err
 	}
-	return e.adopt(cluster, id, keyspace.StoreID{}, self.Pledge.Settings)
+	return e.adopt(cluster, id, keyspace.StoreID{}, self.Prepared.Settings)
 }
 
 // Join takes the answer that some member's Directory.Admit gave to this node's Profile.
