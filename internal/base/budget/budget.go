@@ -6,11 +6,11 @@
 // time, and waits its turn for that one's memory: see Pool. Three rules keep
 // this free of deadlock:
 //
-//   - Nobody waits for a Spare, so it may be held while waiting for anything.
+//   - Nobody waits for a TryPool, so its memory may be held while waiting for anything.
 //   - The pools are taken in order: Requests, Replies, and then another node's Peers.
 //   - Nobody who waits for a pool holds a part of it that cannot be released meanwhile.
 //
-// A reply's size is not known beforehand, so a read names the room that has been
+// A reply's size is not known beforehand. So a read carries a reply size limit, which is the memory that has been
 // claimed for it, and is told what it needs if that is too little: see command.Command.
 //
 // The package starts no goroutine and reads no clock.
@@ -18,7 +18,7 @@ package budget
 
 const (
 	// Each part of a Budget is one in so many of the node's memory.
-	spareShare    = 16
+	tryPoolShare  = 16
 	requestsShare = 32
 	repliesShare  = 16
 	peersShare    = 32
@@ -29,7 +29,7 @@ const (
 	AmpleBytes = 4 << 30
 )
 
-// Budget is one node's.
+// Budget is one node's memory for requests and replies, divided by use.
 type Budget struct {
 	TryPool  TryPool // for clients' commands and replies, when they need not wait
 	Calls    TryPool // for gRPC calls, which cannot be made to wait, and are refused
@@ -42,7 +42,7 @@ type Budget struct {
 // New returns the budget of a node with that much memory in all.
 func New(memoryBytes int64) *Budget {
 	total, b := int(min(memoryBytes, AmpleBytes)), new(Budget)
-	b.TryPool.limit, b.Calls.limit, b.Outbox.limit = total/spareShare, total/callsShare, total/outboxShare
+	b.TryPool.limit, b.Calls.limit, b.Outbox.limit = total/tryPoolShare, total/callsShare, total/outboxShare
 	b.Requests.limit, b.Replies.limit, b.Peers.limit = total/requestsShare, total/repliesShare, total/peersShare
 	return b
 }
@@ -52,7 +52,7 @@ func (b *Budget) Used() int {
 	return b.TryPool.Used() + b.Calls.Used() + b.Requests.Used() + b.Replies.Used() + b.Peers.Used() + b.Outbox.Used()
 }
 
-// Limit returns the bytes that can be.
+// Limit returns the bytes that can be claimed.
 func (b *Budget) Limit() int {
 	return b.TryPool.limit + b.Calls.limit + b.Requests.limit + b.Replies.limit + b.Peers.limit + b.Outbox.limit
 }

@@ -26,7 +26,7 @@ func TestAPoolGrantsInOrder(t *testing.T) {
 	}
 }
 
-func TestTheGreedyLeaveSomeToSpare(t *testing.T) {
+func TestGreedyAccountsLeaveSomeOfATryPool(t *testing.T) {
 	const allowance, bite = 100, 64 << 10
 	s := &TryPool{limit: 16 << 20}
 	var greedy []Account
@@ -42,7 +42,7 @@ func TestTheGreedyLeaveSomeToSpare(t *testing.T) {
 	}
 	modest.Force(s.limit)
 	if last := s.Open(allowance); !last.Overdrawn() || !last.Try(allowance) || last.Try(1) {
-		t.Fatal("an overdrawn Spare should grant allowances, and nothing else")
+		t.Fatal("an overdrawn TryPool should grant allowances, and nothing else")
 	}
 	modest.Close()
 	for i := range greedy {

@@ -27,7 +27,7 @@ type Claim struct {
 	place *list.Element // nil unless it is waiting
 }
 
-// NewPool returns one of that size.
+// NewPool returns a Pool of that size.
 func NewPool(bytes int) *Pool { return &Pool{limit: bytes} }
 
 // Limit returns the pool's size.
@@ -40,7 +40,7 @@ func (p *Pool) Used() int {
 	return p.used
 }
 
-// Waiting counts the claims that have not.
+// Waiting counts the claims that have yet to be granted.
 func (p *Pool) Waiting() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -48,7 +48,7 @@ func (p *Pool) Waiting() int {
 }
 
 // Ask returns a claim, which may have been granted at once. If not, granted is called
-// when it is. That happens under the locks of whoever made room, so it may only signal.
+// when it is. That happens under the locks of whoever released memory, so it may only signal.
 func (p *Pool) Ask(bytes int, granted func()) *Claim {
 	c := &Claim{pool: p, granted: granted, bytes: bytes}
 	p.mu.Lock()

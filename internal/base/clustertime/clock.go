@@ -7,11 +7,9 @@ import (
 	"github.com/larchkv/larch/internal/base/sched"
 )
 
-// Clock is a process's reading of cluster time, by which commands are
-// dated. It runs with the local monotonic clock and jumps forward to any later
-// reading that it hears of, so all connected processes agree on it to within a
-// message's delay, whatever their wall clocks say.
-// It never goes back. A Receiver deals with clocks that do not agree.
+// Clock is a process's reading of cluster time, by which commands are timestamped. It runs with the local monotonic
+// clock and jumps forward to any later reading that it hears of, so all connected processes agree on it to within a
+// message's delay, whatever their wall clocks say. It never goes back. A Receiver deals with clocks that do not agree.
 type Clock struct {
 	rt     sched.Runtime
 	offset atomic.Int64 // cluster time less local time

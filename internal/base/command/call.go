@@ -132,9 +132,9 @@ const (
 	Unavailable
 	// Overloaded means that the node has more work than it can do in time.
 	Overloaded
-	// DiskFull means that too few of the range's nodes have room for the write.
+	// DiskFull means that too few of the range's nodes have free disk space for the write.
 	DiskFull
-	// Early means that the request's date lay in the node's future, or could not be compared with its clock.
+	// Early means that the request's timestamp lay in the node's future, or could not be compared with its clock.
 	Early
 	// Invalid means that the request failed Validate; Reason says how.
 	Invalid
@@ -188,8 +188,8 @@ type Reply struct {
 	Results []Result // if Done
 
 	Reason string               // optional words for a person; no program may go by them
-	Range  *keyspace.Descriptor // with Elsewhere: the key's range, if the node knows it
-	Leader keyspace.NodeID      // with Elsewhere: its leader, or zero
+	Range  *keyspace.Descriptor // with Redirect: the key's range, if the node knows it
+	Leader keyspace.NodeID      // with Redirect: its leader, or zero
 }
 
 // Call is a request on its way to an answer. Whoever it is submitted to owns it

@@ -2,7 +2,7 @@ package command
 
 import "testing"
 
-// A reply has room for one value, and a repeat is answered from a record that has none.
+// A reply can carry one value, and a repeat is answered from a record that has none.
 func TestARequestHasOneGetAndThatAfterItsWrites(t *testing.T) {
 	for _, c := range []struct {
 		ops   []Op

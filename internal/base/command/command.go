@@ -23,7 +23,7 @@ const (
 
 	// ItemBytes is what an Item takes in memory besides its strings, with a little to spare.
 	ItemBytes = 64
-	// MaxItemBytes is room enough for any value, and for any one Item.
+	// MaxItemBytes is a reply size limit that suffices for any value, and for any one Item.
 	MaxItemBytes = ItemBytes + MaxKeyBytes + MaxValueBytes
 )
 
@@ -32,8 +32,7 @@ type Op uint8
 
 // Each op lists the fields of Command that it uses, then those of Result that it fills.
 //
-// A Get, a Scan and a Holds also use M: the room, in bytes, that the asker has for
-// the answer, or zero for no limit. What does not fit is left out; see Result.Needs.
+// A Get, a Scan and a Holds also use M: the reply size limit in bytes, or zero for none. What does not fit is left out; see Result.Needs.
 const (
 	Get      Op = 1 // → Found, Value
 	Exists   Op = 2 // → Found
@@ -112,7 +111,7 @@ type Command struct {
 	End    string
 }
 
-// Fits reports whether a Bulky read has room for an answer of that size.
+// Fits reports whether an answer of that size is within a Bulky read's reply size limit.
 func (c *Command) Fits(bytes int) bool { return c.M <= 0 || int64(bytes) <= c.M }
 
 // Validate says what is wrong with c as a command on key, in words for the caller.
@@ -217,7 +216,7 @@ type Result struct {
 	Items   []Item
 }
 
-// Needs returns the size of the value or the item that a Bulky read had no room for, or zero.
+// Needs returns the size of the value or the item that exceeded a Bulky read's limit, or zero.
 func (res *Result) Needs() int {
 	if res.More {
 		return int(res.N)

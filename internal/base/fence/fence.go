@@ -1,16 +1,18 @@
 // Package fence shuts out copies of a node that a later one has replaced.
 //
-// A machine's mark proves that a folder is the latest that ran on that machine,
-// but not that no copy of it has run elsewhere since. Only the other nodes can know
-// that. A copy starts a later era, and takes part in a range only once so many other members
-// have vouched for it that every majority has one of them. Each records that era first,
-// durably, and from then on ignores the earlier ones. What a replica knows of its members'
-// eras goes with its testimony, its votes, its snapshots and every change of members. So
-// a member that was away, or came later, learns it before it could count on an old copy.
+// A machine's mark proves that a folder is the latest that ran on that machine, but not that no copy of it has run
+// elsewhere since. Only the other nodes can know that. Two copies that both took part in a range could vote twice in a
+// term, or acknowledge entries that only one of them has.
 //
-// A message says in which era it was sent, and the latest that its sender knows
-// of the recipient. That is how an old copy finds out. It then starts again in a
-// new era, as a disk that has forgotten.
+// So a copy starts a later incarnation, and takes part in a range only once so many other members have answered its
+// recovery request that every majority includes one of them. Before it answers, each records that incarnation durably,
+// and from then on it ignores the earlier ones.
+//
+// What a replica knows of its members' incarnations goes with its recovery responses, its votes, its snapshots and
+// every membership change. So a member that was away, or came later, learns it before it could count on an old copy.
+//
+// A message's Stamp says in which incarnation it was sent, and the latest that its sender knows of the recipient. That
+// is how an old copy finds out. It then starts again in a new incarnation, and recovers as any amnesiac node does.
 package fence
 
 import (
@@ -24,11 +26,11 @@ import (
 	"github.com/larchkv/larch/internal/base/wire"
 )
 
-// maxWaitingBytes bounds what waits for eras to be saved, should the disk stall. Each waiter counts
-// for leastBytes at least, which leaves room for a question from each of 20,000 ranges at once.
+// maxWaitingBytes bounds what waits for incarnations to be saved, should the disk stall. Each waiter counts for
+// leastBytes at least, which still allows a recovery request from each of 20,000 ranges at once.
 const maxWaitingBytes, leastBytes = 16 << 20, 512
 
-// Incarnations is the latest era that is known of some nodes.
+// Incarnations is the latest incarnation that is known of some nodes.
 type Incarnations map[keyspace.NodeID]keyspace.Incarnation
 
 // Config is what a Fence needs.
@@ -37,13 +39,13 @@ type Config struct {
 	Node        keyspace.NodeID
 	Incarnation keyspace.Incarnation
 	Known       Incarnations // as last saved
-	// Save makes the eras durable, or stops the node and reports false.
+	// Save makes the incarnations durable, or stops the node and reports false.
 	Save func(Incarnations) bool
-	// Superseded is called once it is saved that this node has had a later era than Era.
+	// Superseded is called once it is saved that this node has had a later incarnation than its present one.
 	Superseded func()
 }
 
-// Fence is one node's knowledge of eras. Its methods never block.
+// Fence is one node's knowledge of incarnations. Its methods never block.
 type Fence struct {
 	cfg   Config
 	saver *sched.Serial
@@ -69,10 +71,10 @@ func New(cfg Config) *Fence {
 	return f
 }
 
-// Incarnation returns the era that this node is in.
+// Incarnation returns the incarnation that this node is in.
 func (f *Fence) Incarnation() keyspace.Incarnation { return f.cfg.Incarnation }
 
-// Stamp is what a message says of the eras at its two ends.
+// Stamp is what a message says of the incarnations at its two ends.
 type Stamp struct{ From, To keyspace.Incarnation }
 
 // Append encodes s.
@@ -88,7 +90,7 @@ func (f *Fence) Stamp(to keyspace.NodeID) Stamp {
 	return Stamp{From: f.cfg.Incarnation, To: f.Latest(to)}
 }
 
-// Admit learns from a message's stamp, and reports whether both ends are in their latest eras.
+// Admit learns from a message's stamp, and reports whether both ends are in their latest incarnations.
 func (f *Fence) Admit(from keyspace.NodeID, s Stamp) bool {
 	if s.To > f.cfg.Incarnation {
 		f.Learn(f.cfg.Node, s.To)
@@ -100,25 +102,25 @@ func (f *Fence) Admit(from keyspace.NodeID, s Stamp) bool {
 	return s.From >= latest && !f.superseded.Load()
 }
 
-// Latest returns a node's latest known era, or zero.
+// Latest returns a node's latest known incarnation, or zero.
 func (f *Fence) Latest(node keyspace.NodeID) keyspace.Incarnation { return f.All()[node] }
 
-// Learn notes that a node has been in an era. Earlier ones are shut out at once, and for good soon after.
-func (f *Fence) Learn(node keyspace.NodeID, era keyspace.Incarnation) {
-	if era > f.Latest(node) {
-		f.LearnAll(Incarnations{node: era})
+// Learn notes that a node has been in an incarnation. Earlier ones are shut out at once, and for good soon after.
+func (f *Fence) Learn(node keyspace.NodeID, incarnation keyspace.Incarnation) {
+	if incarnation > f.Latest(node) {
+		f.LearnAll(Incarnations{node: incarnation})
 	}
 }
 
 // LearnAll takes what another node knows.
-func (f *Fence) LearnAll(eras Incarnations) {
-	if f.All().cover(eras) {
+func (f *Fence) LearnAll(incarnations Incarnations) {
+	if f.All().cover(incarnations) {
 		return
 	}
 	f.mu.Lock()
 	next := maps.Clone(f.All())
-	for node, era := range eras {
-		next[node] = max(next[node], era)
+	for node, incarnation := range incarnations {
+		next[node] = max(next[node], incarnation)
 	}
 	f.superseded.Store(next[f.cfg.Node] > f.cfg.Incarnation)
 	f.latest.Store(&next)
@@ -128,8 +130,8 @@ func (f *Fence) LearnAll(eras Incarnations) {
 
 // cover reports whether e knows all that other does.
 func (e Incarnations) cover(other Incarnations) bool {
-	for node, era := range other {
-		if era > e[node] {
+	for node, incarnation := range other {
+		if incarnation > e[node] {
 			return false
 		}
 	}
@@ -141,11 +143,11 @@ func (f *Fence) All() Incarnations { return *f.latest.Load() }
 
 // Of returns what is known of a range's members.
 func (f *Fence) Of(d *keyspace.Descriptor) Incarnations {
-	eras := Incarnations{}
+	incarnations := Incarnations{}
 	for _, m := range d.Members {
-		eras[m.Node] = f.Latest(m.Node)
+		incarnations[m.Node] = f.Latest(m.Node)
 	}
-	return eras
+	return incarnations
 }
 
 // Append encodes e.
@@ -160,24 +162,24 @@ func (e Incarnations) Append(b []byte) []byte {
 	return b
 }
 
-// ReadIncarnations decodes Eras, which are nil if there are none.
-func ReadIncarnations(r *wire.Reader) (eras Incarnations) {
+// ReadIncarnations decodes what Append wrote. It returns nil if there are none.
+func ReadIncarnations(r *wire.Reader) (incarnations Incarnations) {
 	for n := r.Len(); n > 0 && r.Err() == nil; n-- {
-		if eras == nil {
-			eras = Incarnations{}
+		if incarnations == nil {
+			incarnations = Incarnations{}
 		}
 		node := keyspace.NodeID(r.Uint())
-		eras[node] = keyspace.Incarnation(r.Uint())
+		incarnations[node] = keyspace.Incarnation(r.Uint())
 	}
-	return eras
+	return incarnations
 }
 
 // WhenSaved calls done, which must not block, once all that has been learnt so far is durable.
 // bytes is the memory that done keeps. If too much is waiting already, it reports false, and never calls done.
 func (f *Fence) WhenSaved(bytes int, done func()) bool {
 	f.mu.Lock()
-	saved, room := f.saved == f.latest.Load(), f.waitingBytes < maxWaitingBytes
-	if !saved && room {
+	saved, fits := f.saved == f.latest.Load(), f.waitingBytes < maxWaitingBytes
+	if !saved && fits {
 		f.waiting = append(f.waiting, done)
 		f.waitingBytes += max(bytes, leastBytes)
 	}
@@ -187,7 +189,7 @@ func (f *Fence) WhenSaved(bytes int, done func()) bool {
 	} else {
 		f.saver.Wake()
 	}
-	return saved || room
+	return saved || fits
 }
 
 func (f *Fence) save() {

@@ -27,20 +27,20 @@ func TestWhatWaitsForAStalledDiskIsBounded(t *testing.T) {
 	for _, bytes := range []int{0, 1 << 20} {
 		rt, called := &stalled{}, 0
 		f := New(Config{Runtime: rt, Node: 1, Incarnation: 1, Save: func(Incarnations) bool { return true }})
-		count, room := func() { called++ }, maxWaitingBytes/max(bytes, leastBytes)
+		count, capacity := func() { called++ }, maxWaitingBytes/max(bytes, leastBytes)
 		f.Learn(2, 1)
-		for i := range room + 10 {
-			if taken := f.WhenSaved(bytes, count); taken != (i < room) || called > 0 {
+		for i := range capacity + 10 {
+			if taken := f.WhenSaved(bytes, count); taken != (i < capacity) || called > 0 {
 				t.Fatalf("waiter %d of %d bytes: taken %v, with %d called before the save", i, bytes, taken, called)
 			}
 		}
 		rt.run()
-		if called != room {
-			t.Errorf("%d were called, of %d that were taken", called, room)
+		if called != capacity {
+			t.Errorf("%d were called, of %d that were taken", called, capacity)
 		}
 		f.Learn(2, 2)
 		if !f.WhenSaved(bytes, count) {
-			t.Error("a save did not give the room back")
+			t.Error("a save did not release the waiters' bytes")
 		}
 	}
 }

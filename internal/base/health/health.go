@@ -1,5 +1,5 @@
 // Package health is what a node thinks of itself: one value, from which it decides what to lead and to store,
-// which it tells its neighbours in every beat, and which larch status explains.
+// which it tells its neighbours in every heartbeat, and which larch status explains.
 //
 // All of it is a hint. It decides who had better lead, never who may.
 package health
@@ -34,7 +34,7 @@ func (s State) Unfit() bool { return s.Leaving || s.Stalled }
 // Ailing reports whether the node should lead only what no healthier one can.
 func (s State) Ailing() bool { return s.Unfit() || s.Full || s.Slow != "" }
 
-// Shortage ranks nodes by the room on their disks. It is zero for one that has plenty.
+// Shortage ranks nodes by their lack of free disk space. It is zero for one that has plenty.
 func (s State) Shortage() int {
 	switch {
 	case s.ReserveExhausted:

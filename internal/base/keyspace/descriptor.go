@@ -13,7 +13,7 @@ import (
 type Member struct {
 	Replica ReplicaID
 	Node    NodeID
-	Store   StoreID // as it was when the member was added, or its range was born
+	Store   StoreID // as it was when the member was added, or its range was created
 	Learner bool    // receives the log, but is part of no majority
 }
 
@@ -88,9 +88,9 @@ func (d *Descriptor) Split(key string, child RangeID) (left, right *Descriptor) 
 	return &l, &r
 }
 
-// CreatedOn returns a split's child with its members dated to their stores' present
-// eras. No earlier era can have known the child, so a member that is still in
-// that one has forgotten nothing of it, even if its state comes by snapshot.
+// CreatedOn returns a split's child in which each member has its store's present incarnation. No earlier incarnation
+// can have known the child, so a member that is still in that one has forgotten nothing of it, even if its state comes
+// by snapshot.
 func (d *Descriptor) CreatedOn(stores []StoreID) *Descriptor {
 	next := *d
 	next.Members = slices.Clone(d.Members)

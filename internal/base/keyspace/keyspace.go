@@ -21,7 +21,7 @@ type ReplicaID uint64
 const (
 	// DirectoryRange holds the cluster's own records. It covers no user key and never splits.
 	DirectoryRange RangeID = 1
-	// FirstRange covers every user key when a cluster is founded.
+	// FirstRange covers every user key when a cluster is bootstrapped.
 	FirstRange RangeID = 2
 )
 
@@ -37,7 +37,7 @@ type StoreID struct {
 	// Disk is drawn when the folder is first used. An emptied folder gets another.
 	Disk uint64
 	// Incarnation begins whenever the node starts without evidence that the folder is
-	// current. A replica added in the present era cannot have been forgotten.
+	// current. A replica added in the present incarnation cannot have been forgotten.
 	Incarnation Incarnation
 }
 
@@ -46,7 +46,7 @@ type StoreID struct {
 // that two copies of one folder began.
 type Incarnation uint64
 
-// Next returns an era after e.
+// Next returns an incarnation after e.
 func (e Incarnation) Next(random uint64) Incarnation {
 	return (e>>32+1)<<32 | Incarnation(uint32(random))
 }

@@ -1,6 +1,6 @@
 // Package sched is where time, chance and concurrency enter a node.
 //
-// Code below the doors starts no goroutine, reads no clock and draws no random
+// Code below the APIs starts no goroutine, reads no clock and draws no random
 // number of its own: it asks a Runtime. A server passes System; the simulator
 // passes a runtime that runs one task at a time in an order drawn from a seed.
 // For that to work a task may wait for its disk, and briefly for a mutex, but
@@ -31,7 +31,7 @@ type Runtime interface {
 	// Defer wakes w when the main pool has run out of tasks, or has been at them for a fraction of a millisecond.
 	// What those tasks produce then shares a packet or a sync, with no timer. It may be now.
 	Defer(w Waker)
-	// LowPriorityPool is Pool for work that nobody waits for. Its workers give way to all others.
+	// LowPriorityPool is Pool for work that nobody waits for. Its workers yield to all others.
 	LowPriorityPool(name string, workers int) Pool
 	// DiskPool is Pool for tasks that may each wait for the disk. It is quick to wake another worker.
 	DiskPool(name string, workers int) Pool

@@ -42,13 +42,13 @@ func TestASerialRunsAloneAndMissesNoWake(t *testing.T) {
 	<-done
 }
 
-func TestALineKeepsItsOrder(t *testing.T) {
-	line, done := sched.NewQueue(system(t).Pool("test", 4)), make(chan struct{})
+func TestAQueueKeepsItsOrder(t *testing.T) {
+	queue, done := sched.NewQueue(system(t).Pool("test", 4)), make(chan struct{})
 	var order []int
 	for i := range 5000 {
-		line.Do(func() { order = append(order, i) })
+		queue.Do(func() { order = append(order, i) })
 	}
-	line.Do(func() { close(done) })
+	queue.Do(func() { close(done) })
 	<-done
 	if len(order) != 5000 || !slices.IsSorted(order) {
 		t.Error("the functions ran out of order")
@@ -153,7 +153,7 @@ func TestWhatIsDeferredWaitsForTheMainPoolButNotForALongTask(t *testing.T) {
 	<-woken
 }
 
-// busy is a Runtime on which giving way takes 10 ms.
+// busy is a Runtime on which yielding takes 10 ms.
 type busy struct {
 	sched.Runtime
 	now time.Duration
@@ -162,11 +162,11 @@ type busy struct {
 func (b *busy) Now() time.Duration { return b.now }
 func (b *busy) Yield()             { b.now += 10 * time.Millisecond }
 
-func TestAnAwaitedTaskGivesWayForAQuarterOfItsTime(t *testing.T) {
+func TestAnAwaitedTaskYieldsForAQuarterOfItsTime(t *testing.T) {
 	rt := new(busy)
-	giveWay := sched.YieldSparingly(rt)
+	yield := sched.YieldSparingly(rt)
 	for range 3000 {
-		giveWay()
+		yield()
 		rt.now += time.Millisecond
 	}
 	if rt.now != 4*time.Second {

@@ -71,7 +71,7 @@ func (s *System) run(f func()) {
 
 // Pool implements Runtime.
 func (s *System) Pool(name string, workers int) Pool {
-	return s.start(name, &workerPool{workers: workers, depth: tasksPerWorker, patience: patience, giveWay: netpoll.Yield})
+	return s.start(name, &workerPool{workers: workers, depth: tasksPerWorker, stallAfter: stallAfter, yield: netpoll.Yield})
 }
 
 // MainPool implements Runtime.
@@ -90,12 +90,12 @@ func (s *System) Defer(w Waker) {
 
 // LowPriorityPool implements Runtime.
 func (s *System) LowPriorityPool(name string, workers int) Pool {
-	return s.start(name, &workerPool{workers: workers, depth: tasksPerWorker, patience: 4 * leisure, giveWay: func() { netpoll.YieldWhileBusy(leisure) }})
+	return s.start(name, &workerPool{workers: workers, depth: tasksPerWorker, stallAfter: 4 * lowPriorityYield, yield: func() { netpoll.YieldWhileBusy(lowPriorityYield) }})
 }
 
 // DiskPool implements Runtime.
 func (s *System) DiskPool(name string, workers int) Pool {
-	return s.start(name, &workerPool{workers: workers, depth: lookupsPerWorker, patience: patience / 2, giveWay: netpoll.Yield})
+	return s.start(name, &workerPool{workers: workers, depth: lookupsPerWorker, stallAfter: stallAfter / 2, yield: netpoll.Yield})
 }
 
 // start sets a pool's workers going. Profiles label each with the name.
@@ -133,23 +133,23 @@ const (
 	tasksPerWorker = 24
 	// lookupsPerWorker replaces it where a task may take as long as the disk does.
 	lookupsPerWorker = 4
-	// patience is how long queued tasks wait behind one that is slow or blocked.
-	patience = 300 * time.Microsecond
-	// turn is how long a worker runs before it lets the network, and the goroutines that it has readied, have a go.
-	turn = 250 * time.Microsecond
-	// leisure is how long workers give way for in a pool whose work can wait.
-	leisure = 3 * time.Millisecond
+	// stallAfter is how long queued tasks wait behind one that is slow or blocked.
+	stallAfter = 300 * time.Microsecond
+	// timeSlice is how long a worker runs before it lets the network, and the goroutines that it has readied, have a go.
+	timeSlice = 250 * time.Microsecond
+	// lowPriorityYield is how long workers yield for in a pool whose work can wait.
+	lowPriorityYield = 3 * time.Millisecond
 )
 
 // workerPool keeps as few workers awake as will do. Waking one costs as much as
 // ten short tasks, so another is woken only when the queue is long or has stopped moving.
 type workerPool struct {
-	clock    *System
-	workers  int
-	depth    int // see tasksPerWorker
-	patience time.Duration
-	giveWay  func()      // at the end of a turn
-	watch    *time.Timer // notices a stopped queue when no new task comes to do so
+	clock      *System
+	workers    int
+	depth      int // see tasksPerWorker
+	stallAfter time.Duration
+	yield      func()      // at the end of a time slice
+	watch      *time.Timer // notices a stopped queue when no new task comes to do so
 
 	mu       sync.Mutex
 	work     sync.Cond
@@ -159,7 +159,7 @@ type workerPool struct {
 	idle     int           // workers waiting on work
 	waking   bool          // one of them has been signalled and has not yet looked
 	watching bool
-	deferred []Waker // until a worker finds the queue empty, or ends its turn
+	deferred []Waker // until a worker finds the queue empty, or ends its time slice
 	stopped  bool
 }
 
@@ -167,16 +167,16 @@ func (p *workerPool) Submit(t Task) {
 	p.mu.Lock()
 	if !p.stopped {
 		p.queue = append(p.queue, t)
-		p.staff()
+		p.wakeWorker()
 	}
 	p.mu.Unlock()
 }
 
-func (p *workerPool) staff() {
+func (p *workerPool) wakeWorker() {
 	queued, awake := len(p.queue)-p.head, p.workers-p.idle
 	switch {
 	case queued == 0 || p.idle == 0 || p.waking:
-	case queued > awake*p.depth || p.clock.Now() > p.movedAt+p.patience:
+	case queued > awake*p.depth || p.clock.Now() > p.movedAt+p.stallAfter:
 		p.waking = true
 		p.work.Signal()
 	default:
@@ -205,8 +205,8 @@ func (p *workerPool) postpone(w Waker) bool {
 
 // wakeDeferred needs the lock, which it gives up meanwhile.
 func (p *workerPool) wakeDeferred() {
-	var room [8]Waker
-	deferred := append(room[:0], p.deferred...)
+	var buffer [8]Waker
+	deferred := append(buffer[:0], p.deferred...)
 	p.deferred = p.deferred[:0]
 	p.mu.Unlock()
 	defer p.mu.Lock()
@@ -220,25 +220,25 @@ func (p *workerPool) check() {
 	defer p.mu.Unlock()
 	p.watching = false
 	p.wakeDeferred()
-	p.staff()
+	p.wakeWorker()
 }
 
 func (p *workerPool) serve() {
 	var running time.Duration // since when, without a break
 	for t := p.take(&running); t != nil; t = p.take(&running) {
 		t.Run()
-		if now := p.clock.Now(); now > running+turn {
-			p.endTurn()
+		if now := p.clock.Now(); now > running+timeSlice {
+			p.endTimeSlice()
 			running = p.clock.Now()
 		}
 	}
 }
 
-func (p *workerPool) endTurn() {
+func (p *workerPool) endTimeSlice() {
 	p.mu.Lock()
 	p.wakeDeferred()
 	p.mu.Unlock()
-	p.giveWay()
+	p.yield()
 }
 
 // take waits for a task. It returns nil once the pool has stopped.
@@ -270,7 +270,7 @@ func (p *workerPool) take(running *time.Duration) Task {
 		clear(p.queue[n:])
 		p.queue, p.head = p.queue[:n], 0
 	}
-	p.staff()
+	p.wakeWorker()
 	return t
 }
 

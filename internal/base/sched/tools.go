@@ -6,14 +6,14 @@ import (
 )
 
 // Queue runs functions on a pool, one at a time, in the order given. State that
-// only a Line's functions touch needs no lock. Callers bound what they queue.
+// only a Queue's functions touch needs no lock. Callers bound what they queue.
 type Queue struct {
 	serial *Serial
 	mu     sync.Mutex
 	queue  []func()
 }
 
-// NewQueue returns an empty Line.
+// NewQueue returns an empty Queue.
 func NewQueue(pool Pool) *Queue {
 	l := &Queue{}
 	l.serial = NewSerial(pool, l.run)
@@ -89,7 +89,7 @@ type Pacer struct {
 	free        time.Duration // when all that was granted will have been paid for
 }
 
-// Delay books that many bytes, and returns how long to wait before using them.
+// Delay reserves that many bytes, and returns how long to wait before using them.
 func (p *Pacer) Delay(now time.Duration, bytes int) time.Duration {
 	start := max(p.free, now)
 	p.free = start + time.Duration(int64(bytes)*int64(time.Second)/p.BytesPerSec)

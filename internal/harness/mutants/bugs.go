@@ -178,7 +178,7 @@ var bugs = []bug{
 
 	// Trusting a disk.
 	{name: "no-fence", edits: []edit{
-		{"base/fence/fence.go", "if f.All().cover(eras) {", "if true {"},
+		{"base/fence/fence.go", "if f.All().cover(incarnations) {", "if true {"},
 	}},
 	{name: "restart-forgets-eras", edits: []edit{
 		{"base/fence/fence.go", "maps.Copy(known, cfg.Known)", ""},

@@ -4,5 +4,5 @@ package netpoll
 
 import "runtime"
 
-// Yield can only give way to goroutines that are already runnable.
+// Yield can only make way for goroutines that are already runnable.
 func Yield() { runtime.Gosched() }

@@ -23,35 +23,35 @@ func (m *machine) Now() time.Duration { return m.now }
 type link struct {
 	client, node machine
 	follower     clustertime.Follower
-	bearing      clustertime.Offset
-	desk         clustertime.Receiver
+	offset       clustertime.Offset
+	receiver     clustertime.Receiver
 }
 
 func newLink(clientReads, nodeReads time.Duration) *link {
 	l := new(link)
 	l.follower.Runtime, l.follower.Clock = &l.client, clustertime.NewClock(&l.client)
-	l.desk = clustertime.Receiver{Clock: clustertime.NewClock(&l.node), Window: window}
+	l.receiver = clustertime.Receiver{Clock: clustertime.NewClock(&l.node), Window: window}
 	l.follower.Observe(clientReads)
-	l.desk.Clock.Observe(nodeReads)
+	l.receiver.Clock.Observe(nodeReads)
 	l.hear()
 	return l
 }
 
 func (l *link) hear() {
-	l.follower.Observe(l.desk.Clock.Now())
-	l.bearing.Hear(l.desk.Clock.Now(), l.client.now)
+	l.follower.Observe(l.receiver.Clock.Now())
+	l.offset.Hear(l.receiver.Clock.Now(), l.client.now)
 }
 
 func (l *link) pass(d time.Duration) { l.client.now, l.node.now = l.client.now+d, l.node.now+d }
 
 // send returns a function that delivers a copy, and says how old it looks, or that it was turned back.
-func (l *link) send(op command.Op, born time.Duration) func() (age time.Duration, served bool) {
-	line := l.bearing.Header(l.follower.Clock, &l.client)
+func (l *link) send(op command.Op, issuedAt time.Duration) func() (age time.Duration, served bool) {
+	header := l.offset.Header(l.follower.Clock, &l.client)
 	return func() (time.Duration, bool) {
 		c := &command.Call{Caller: command.CallerFunc(func(*command.Call) {})}
-		c.Commands, c.IssuedAt = []command.Command{{Op: op}}, born
-		served := len(l.desk.Receive(line, []*command.Call{c})) == 1
-		return l.desk.Clock.Now() - c.IssuedAt, served
+		c.Commands, c.IssuedAt = []command.Command{{Op: op}}, issuedAt
+		served := len(l.receiver.Receive(header, []*command.Call{c})) == 1
+		return l.receiver.Clock.Now() - c.IssuedAt, served
 	}
 }
 
@@ -61,10 +61,10 @@ func TestACopyNeverLooksYoungerThanItIs(t *testing.T) {
 		for _, beforeSending := range delays {
 			for _, onTheWay := range delays {
 				l := newLink(time.Hour+lead, time.Hour)
-				born := l.follower.Clock.Now()
+				issuedAt := l.follower.Clock.Now()
 				l.pass(beforeSending)
 				l.hear()
-				deliver := l.send(command.Incr, born)
+				deliver := l.send(command.Incr, issuedAt)
 				l.pass(onTheWay)
 				age, served := deliver()
 				if served != (onTheWay <= window/4) || served && age != beforeSending+onTheWay {
@@ -77,16 +77,16 @@ func TestACopyNeverLooksYoungerThanItIs(t *testing.T) {
 
 func TestANodeThatHasLeaptTurnsBackWritesButNotReads(t *testing.T) {
 	l := newLink(time.Hour, 0)
-	born := l.follower.Clock.Now()
-	l.desk.Clock.Observe(time.Hour)
-	if _, served := l.send(command.Incr, born)(); served {
+	issuedAt := l.follower.Clock.Now()
+	l.receiver.Clock.Observe(time.Hour)
+	if _, served := l.send(command.Incr, issuedAt)(); served {
 		t.Fatal("a fresh write was served as an hour old")
 	}
-	if _, served := l.send(command.Get, born)(); !served {
+	if _, served := l.send(command.Get, issuedAt)(); !served {
 		t.Fatal("a read was turned back")
 	}
 	l.hear()
-	if age, served := l.send(command.Incr, born)(); !served || age != 0 {
+	if age, served := l.send(command.Incr, issuedAt)(); !served || age != 0 {
 		t.Fatalf("the next copy: served=%v, and looked %v old", served, age)
 	}
 }
@@ -97,32 +97,32 @@ func TestAClientThatStoodStillFindsOutEvenIfItWasAhead(t *testing.T) {
 		l.pass(time.Second)
 		l.hear()
 	}
-	born := l.follower.Clock.Now()
+	issuedAt := l.follower.Clock.Now()
 	l.node.now += time.Hour
 	l.hear()
-	if age, _ := l.send(command.Incr, born)(); age != time.Hour {
+	if age, _ := l.send(command.Incr, issuedAt)(); age != time.Hour {
 		t.Fatalf("a write that was frozen for an hour looked %v old", age)
 	}
 }
 
-func TestAReadingFromAnotherRunDatesNoWrite(t *testing.T) {
+func TestAReadingFromAnotherRunTimestampsNoWrite(t *testing.T) {
 	l := newLink(time.Hour, time.Hour)
-	born := l.follower.Clock.Now()
-	deliver := l.send(command.Incr, born)
+	issuedAt := l.follower.Clock.Now()
+	deliver := l.send(command.Incr, issuedAt)
 	l.pass(time.Minute)
-	l.desk.Boot++ // and its clock happens to read much as before
+	l.receiver.Boot++ // and its clock happens to read much as before
 	if _, served := deliver(); served {
 		t.Fatal("a write for an earlier run was served")
 	}
-	if _, served := l.send(command.Get, born)(); !served {
+	if _, served := l.send(command.Get, issuedAt)(); !served {
 		t.Fatal("a read was turned back")
 	}
-	l.bearing.Meet(l.desk.Boot)
-	if _, served := l.send(command.Incr, born)(); served {
+	l.offset.Meet(l.receiver.Boot)
+	if _, served := l.send(command.Incr, issuedAt)(); served {
 		t.Fatal("the earlier run's reading passed for this one's")
 	}
 	l.hear()
-	if age, served := l.send(command.Incr, born)(); !served || age != time.Minute {
+	if age, served := l.send(command.Incr, issuedAt)(); !served || age != time.Minute {
 		t.Fatalf("the next copy: served=%v, and looked %v old", served, age)
 	}
 }

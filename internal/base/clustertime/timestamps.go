@@ -1,14 +1,17 @@
-// Package clustertime carries a write's date from the clock that gave it to the
-// clock of the node that is to propose it.
+// Package clustertime has the clock by which writes are timestamped, and converts a write's timestamp from the clock
+// that gave it to the clock of the node that is to propose it.
 //
-// The two usually agree. But cluster time stands still while a range's nodes are
-// all down, and goes on wherever a process survives. Taken as it is, a survivor's
-// date would lie in the node's future, ripen, and make a copy look new however
-// long it had been held up. So only a write's age crosses a link. It is counted
-// back from a reading that the receiver itself has given, and therefore:
+// A range remembers its answer to a write only for the id window, and refuses a write whose timestamp is older than
+// that. So a timestamp that is too early at worst has a write refused, but one that is too late could let a delayed
+// copy apply again after the first had been forgotten.
 //
-// The date that a node proposes is no later than the one given, nor than
-// its own clock was when the write began. It may be earlier, by a message's delay.
+// The two clocks usually agree. But cluster time stands still while a range's nodes are all down, and goes on wherever
+// a process survives. Taken as it is, a survivor's timestamp would lie in the node's future, and a copy that had been
+// held up would look new once the node's clock got there. So only a write's age crosses a link. The age is counted back
+// from a reading that the receiver itself has given, which yields this package's promise:
+//
+// The timestamp that a node proposes is no later than the one given, nor than the node's own clock was when the write
+// began. It may be earlier, by a message's delay.
 package clustertime
 
 import (
@@ -19,14 +22,14 @@ import (
 	"github.com/larchkv/larch/internal/base/sched"
 )
 
-// Header travels with requests, and says how to read their dates.
+// Header travels with requests, and says how to read their timestamps.
 type Header struct {
 	Boot  uint64        // the receiver's run, of which the sender knows; a message can outlive it, and its clock
-	Sent  time.Duration // the time of sending, by the clock that gave the dates
+	Sent  time.Duration // the time of sending, by the clock that gave the timestamps
 	Least time.Duration // the least that the receiver's clock read then
 	Heard time.Duration // the receiver's last reading to reach the sender
 
-	Deadline time.Duration // the last of the calls', by the clock that gave the dates; zero if any has none
+	Deadline time.Duration // the last of the calls', by the clock that gave the timestamps; zero if any has none
 }
 
 // drift is twice the part by which a monotonic clock may be wrong.
@@ -59,33 +62,33 @@ func (b *Offset) leastAt(local time.Duration) time.Duration {
 	return b.least + passed - passed/drift
 }
 
-// Header returns the line for requests that have been dated by clock.
+// Header returns the header for requests that have been timestamped by clock.
 func (b *Offset) Header(clock *Clock, rt sched.Runtime) Header {
 	least := b.leastAt(rt.Now()) // first, so that a pause here can only make a write look older
 	return Header{Boot: b.boot, Sent: clock.Now(), Least: least, Heard: b.heard}
 }
 
-// Receiver is where a node receives the writes that others have dated.
+// Receiver is where a node receives the writes that others have timestamped.
 type Receiver struct {
 	Boot   uint64 // differs for each run of the process, and is not zero
 	Clock  *Clock
 	Window time.Duration // the id window
 }
 
-// Receive dates writes by the node's clock, and returns the calls that are to be served.
+// Receive converts the writes' timestamps to the node's clock, and returns the calls that are to be served.
 //
 // A reading from another run says nothing of this clock. One from long ago, or from
 // before a leap, would make a write look older than it is. In each case the write
 // ends Early, and the reply brings a better reading.
-func (d Receiver) Receive(line Header, calls []*command.Call) []*command.Call {
+func (d Receiver) Receive(header Header, calls []*command.Call) []*command.Call {
 	now := d.Clock.Now()
-	if line.Boot != d.Boot || now-line.Heard > d.Window/4 || d.Clock.LeaptSince(line.Heard) {
-		return turnBack(calls)
+	if header.Boot != d.Boot || now-header.Heard > d.Window/4 || d.Clock.LeaptSince(header.Heard) {
+		return refuseWrites(calls)
 	}
-	ahead := max(0, line.Sent-min(line.Least, now))
+	ahead := max(0, header.Sent-min(header.Least, now))
 	var deadline time.Duration
-	if line.Deadline != 0 {
-		deadline = line.Least + line.Deadline - line.Sent // early by the time that a reply takes
+	if header.Deadline != 0 {
+		deadline = header.Least + header.Deadline - header.Sent // early by the time that a reply takes
 	}
 	for _, c := range calls {
 		c.IssuedAt -= ahead
@@ -94,17 +97,17 @@ func (d Receiver) Receive(line Header, calls []*command.Call) []*command.Call {
 	return calls
 }
 
-// turnBack finishes as Early the calls that need a date, and returns the others.
-func turnBack(calls []*command.Call) []*command.Call {
-	undated := calls[:0]
+// refuseWrites finishes as Early the calls that need a timestamp, and returns the others.
+func refuseWrites(calls []*command.Call) []*command.Call {
+	rest := calls[:0]
 	for _, c := range calls {
 		if c.Writes() && !c.System() {
 			c.Finish(command.Early)
 		} else {
-			undated = append(undated, c)
+			rest = append(rest, c)
 		}
 	}
-	return undated
+	return rest
 }
 
 // leadPeriod is long enough for a client to hear from every node that it uses.

@@ -2,7 +2,7 @@ package budget
 
 import "sync/atomic"
 
-// stepBytes is how much an Account takes at a time, so that most commands leave the Spare's cache line alone.
+// stepBytes is how much an Account takes at a time, so that most commands leave the TryPool's cache line alone.
 const stepBytes = 16 << 10
 
 // TryPool is memory that nobody waits for. It is claimed through accounts.
@@ -16,25 +16,25 @@ func (s *TryPool) Used() int { return int(s.used.Load()) }
 
 // Open returns an account that can always hold an allowance, whatever the others do.
 func (s *TryPool) Open(allowanceBytes int) Account {
-	return Account{spare: s, allowance: allowanceBytes}
+	return Account{pool: s, allowance: allowanceBytes}
 }
 
 // Account is what one connection holds. It has no lock of its own.
 //
-// It may take no more of the Spare than it leaves for others. So the greedy
+// It may take no more of the TryPool than it leaves for others. So the greedy
 // get even shares, and some is always left for the modest.
 type Account struct {
-	spare     *TryPool
+	pool      *TryPool
 	allowance int
 	used      int
-	taken     int // from the Spare
+	taken     int // from the TryPool
 }
 
 // Used returns the bytes that a holds.
 func (a *Account) Used() int { return a.used }
 
-// Overdrawn reports whether Force has taken the Spare past its limit.
-func (a *Account) Overdrawn() bool { return a.spare.Used() > a.spare.limit }
+// Overdrawn reports whether Force has taken the TryPool past its limit.
+func (a *Account) Overdrawn() bool { return a.pool.Used() > a.pool.limit }
 
 // Try claims bytes if they are to be had. Any that are negative are released.
 func (a *Account) Try(bytes int) bool {
@@ -43,7 +43,7 @@ func (a *Account) Try(bytes int) bool {
 		return true
 	}
 	if more := a.lacks(bytes); more > 0 {
-		if a.taken+more > a.spare.limit-a.spare.Used()-more {
+		if a.taken+more > a.pool.limit-a.pool.Used()-more {
 			return false
 		}
 		a.take(more) // others may be doing the same, but each was to leave as much again
@@ -75,7 +75,7 @@ func (a *Account) Release(bytes int) {
 // Close gives everything back.
 func (a *Account) Close() {
 	a.Release(a.used)
-	a.spare = new(TryPool) // whatever is still under way counts against nobody
+	a.pool = new(TryPool) // whatever is still under way counts against nobody
 }
 
 // lacks returns what a must take to hold that many more bytes.
@@ -86,5 +86,5 @@ func (a *Account) lacks(bytes int) int {
 
 func (a *Account) take(bytes int) {
 	a.taken += bytes
-	a.spare.used.Add(int64(bytes))
+	a.pool.used.Add(int64(bytes))
 }
