@@ -77,7 +77,7 @@ func TestOnlyANodePassesForANode(t *testing.T) {
 	} {
 		for _, c := range config {
 			if got, err := shake(t, c, node.API()); got != want || err != nil {
-				t.Errorf("at a door, %q was taken for %q: %v", want, got, err)
+				t.Errorf("at an API port, %q was taken for %q: %v", want, got, err)
 			}
 			if _, err := shake(t, c, node.Peer()); (err == nil) != (want == Node) {
 				t.Errorf("%q, dialling as a peer: %v", want, err)
@@ -98,7 +98,7 @@ func TestOnlyANodePassesForANode(t *testing.T) {
 func TestReload(t *testing.T) {
 	first, second := newAuthority(t), newAuthority(t)
 	node := newNode(t, first)
-	door := node.API()
+	api := node.API()
 	if changed, err := node.Reload(); changed || err != nil {
 		t.Errorf("with nothing new: %v, %v", changed, err)
 	}
@@ -107,14 +107,14 @@ func TestReload(t *testing.T) {
 	if _, err := node.Reload(); err == nil {
 		t.Error("a damaged certificate was loaded")
 	}
-	_, err := shake(t, client(t, first), door)
+	_, err := shake(t, client(t, first), api)
 	must(t, err)
 
 	must(t, IssueNode(second, node.dir, []string{host}, time.Hour))
 	if changed, err := node.Reload(); !changed || err != nil {
 		t.Fatalf("after a renewal: %v, %v", changed, err)
 	}
-	_, err = shake(t, client(t, second), door)
+	_, err = shake(t, client(t, second), api)
 	must(t, err)
 }
 

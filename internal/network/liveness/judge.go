@@ -16,10 +16,10 @@ const (
 	diskAllowance = 3
 	// Late syncs alone delay nobody, since the followers make a majority. Unless its reads are
 	// slow too, a node has this long to get over them, before its store may fall behind.
-	syncPatience = 10 * time.Second
+	slowSyncGrace = 10 * time.Second
 
 	// A node with late timers is starved if it uses less than starvedShare of its cores. Any other that answers late is
-	// merely busy if it uses busyShare of them, or serves hotTimes what its neighbours do. Its heirs would fare no better.
+	// merely busy if it uses busyShare of them, or serves hotTimes what its neighbours do. Other leaders would fare no better.
 	starvedShare, busyShare = 0.5, 0.6
 	hotTimes                = 1.5
 )
@@ -86,7 +86,7 @@ func (d *detector) judgeSelf(now time.Duration, links []*link) {
 	switch cause, slow := d.diagnose(now, heard), d.slow != ""; {
 	case cause != "" && slow:
 		d.wellAt = now + d.probation
-	case cause != "" && canBeSpared(links):
+	case cause != "" && canShedLeaders(links):
 		if now > d.wellAt+relapseTime {
 			d.probation = 0
 		}
@@ -98,9 +98,9 @@ func (d *detector) judgeSelf(now time.Duration, links []*link) {
 	}
 }
 
-// canBeSpared reports whether half of the neighbourhood would still lead. Slow nodes are idle, and so
-// make their heirs look slow: without this limit, the load would be passed round in ever larger lumps.
-func canBeSpared(links []*link) bool {
+// canShedLeaders reports whether half of the neighbourhood would still lead. Slow nodes are idle, and so make the nodes
+// that took their leaderships look slow: without this limit, the load would be passed round in ever larger lumps.
+func canShedLeaders(links []*link) bool {
 	leading, slow := 0, 1
 	for _, l := range links {
 		if l.Live && l.Slow != "" {
@@ -127,7 +127,7 @@ func (d *detector) diagnose(now time.Duration, heard opinions) health.Slowness {
 		return health.CPU
 	case late && (!d.busy(heard) || heard.most(func(v verdict) bool { return v.distant })):
 		return health.Network
-	case !late && now > d.syncedAt && (d.slow != "" || now > d.syncedAt+syncPatience || d.self.readTime() > d.SlowAfter/2):
+	case !late && now > d.syncedAt && (d.slow != "" || now > d.syncedAt+slowSyncGrace || d.self.readTime() > d.SlowAfter/2):
 		return health.Disk
 	}
 	return ""

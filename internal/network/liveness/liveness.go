@@ -1,9 +1,9 @@
 // Package liveness is a node's one monitor of its peers. It tells which of its neighbours it can talk to,
 // how they say they are, and whether they find it slow.
 //
-// Nodes exchange beats so that ranges need not. A neighbour is live while its beats keep coming and echo our
-// recent ones, so a link that works one way only counts as dead at both ends. Under traffic the beats come
-// faster and are answered at once, as probes, by which a node that is slow is found out.
+// Nodes exchange heartbeats so that ranges need not. A neighbour is live while its heartbeats keep coming and echo our
+// recent ones, so a link that works one way only counts as dead at both ends. Under traffic the heartbeats come faster
+// and are answered at once, as probes, by which a node that is slow is found out.
 //
 // All of this is a hint: it decides when to hold an election, never who may win one.
 package liveness
@@ -26,19 +26,19 @@ import (
 )
 
 const (
-	beatPeriod = 200 * time.Millisecond
+	heartbeatPeriod = 200 * time.Millisecond
 	// echoLimit is how old an echo may be. A healthy one is up to two periods and a round trip old.
 	echoLimit = 1300 * time.Millisecond
-	// gapLimit is the longest wait for a neighbour's next beat. It is overdue a little sooner.
-	gapLimit     = 3 * beatPeriod
-	overdueAfter = gapLimit - beatPeriod/2
-	// interestLasts is how long one Watch, by either side, keeps beats flowing.
+	// gapLimit is the longest wait for a neighbour's next heartbeat. It is overdue a little sooner.
+	gapLimit     = 3 * heartbeatPeriod
+	overdueAfter = gapLimit - heartbeatPeriod/2
+	// interestLasts is how long one Watch, by either side, keeps heartbeats flowing.
 	interestLasts = 15 * time.Second
 	// bootBits keeps a Boot to five bytes, since every append carries one.
 	bootBits = 35
 )
 
-// Report is what a node says of itself in every beat.
+// Report is what a node says of itself in every heartbeat.
 type Report struct {
 	Store keyspace.StoreID
 	health.State
@@ -64,10 +64,10 @@ func (n Neighbour) Fit() bool { return n.Live && !n.Stalled }
 // Config is what a Tracker needs.
 type Config struct {
 	Runtime sched.Runtime
-	Clock   *clustertime.Clock // beats keep it in step with the neighbours'
+	Clock   *clustertime.Clock // heartbeats keep it in step with the neighbours'
 	Network peer.Network
 	Mux     *peer.Mux
-	Fence   *fence.Fence // beats tell an old copy of a node that it is one
+	Fence   *fence.Fence // heartbeats tell an old copy of a node that it is one
 	Tuning
 }
 
@@ -78,7 +78,7 @@ type Self struct {
 	Syncing func() time.Duration // for how long the log's present sync has been going
 }
 
-// Tracker exchanges beats with the nodes that are watched, or that watch us.
+// Tracker exchanges heartbeats with the nodes that are watched, or that watch us.
 type Tracker struct {
 	cfg       Config
 	boot      uint64
@@ -100,20 +100,20 @@ type link struct {
 	node        keyspace.NodeID
 	wantedUntil time.Duration // we watch it
 	wantsUntil  time.Duration // it watches us
-	beatAt      time.Duration // when its next beat is due, unless it is probed sooner
-	theirStamp  time.Duration // of its newest beat, to be echoed
+	heartbeatAt time.Duration // when its next heartbeat is due, unless it is probed sooner
+	theirStamp  time.Duration // of its newest heartbeat, to be echoed
 	liveUntil   time.Duration // by its echoes
 	heardAt     time.Duration // or later, if it is being given time
-	resetAt     time.Duration // echoes of beats sent before this prove nothing
+	resetAt     time.Duration // echoes of heartbeats sent before this prove nothing
 
 	history      *history // nil unless it is probed
 	opinion      probe    // its latest
 	opinionUntil time.Duration
 }
 
-type beat struct {
+type heartbeat struct {
 	Report
-	eras           fence.Stamp
+	incarnations   fence.Stamp
 	boot, echoBoot uint64
 	stamp, echo    time.Duration
 	cluster        time.Duration
@@ -143,16 +143,16 @@ func (t *Tracker) Boot() uint64 { return t.boot }
 // stalls or recovers. It must be called before Start, and f must not block.
 func (t *Tracker) OnChange(f func(keyspace.NodeID)) { t.listeners = append(t.listeners, f) }
 
-// Start begins beating, before the network starts.
+// Start begins to send heartbeats, before the network starts.
 func (t *Tracker) Start(self Self) {
 	t.self, t.lastTick = self, t.cfg.Runtime.Now()
-	t.cfg.Runtime.After(beatPeriod, t.tick)
+	t.cfg.Runtime.After(heartbeatPeriod, t.tick)
 }
 
 // Health returns what the Tracker knows of this node's own: whether it is slow or starved.
 func (t *Tracker) Health() health.State { return *t.health.Load() }
 
-// Watch keeps beats flowing with node for some seconds. Callers repeat it while they care.
+// Watch keeps heartbeats flowing with node for some seconds. Callers repeat it while they care.
 func (t *Tracker) Watch(node keyspace.NodeID) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -192,9 +192,9 @@ func (t *Tracker) publish() {
 func (t *Tracker) tick() {
 	report, vitals := t.self.Report(), t.self.Vitals()
 	t.mu.Lock()
-	now, period := t.cfg.Runtime.Now(), beatPeriod
+	now, period := t.cfg.Runtime.Now(), heartbeatPeriod
 	links := slices.SortedFunc(maps.Values(t.links), func(a, b *link) int { return cmp.Compare(a.node, b.node) })
-	paused := now-t.lastTick > beatPeriod*3/2
+	paused := now-t.lastTick > heartbeatPeriod*3/2
 	died, due := review(links, now, paused)
 	t.lastTick = now
 	t.detector.tick(now, vitals, links)
@@ -206,9 +206,9 @@ func (t *Tracker) tick() {
 		switch probe := t.detector.nextProbe(l); {
 		case now > max(l.wantedUntil, l.wantsUntil) && !paused:
 			delete(t.links, l.node)
-		case probe.number != 0 || now+period > l.beatAt:
-			l.beatAt = now + beatPeriod
-			t.send(l, beat{Report: report, stamp: now, hurry: !l.Live, probe: probe})
+		case probe.number != 0 || now+period > l.heartbeatAt:
+			l.heartbeatAt = now + heartbeatPeriod
+			t.send(l, heartbeat{Report: report, stamp: now, hurry: !l.Live, probe: probe})
 		}
 	}
 	t.publish()
@@ -219,7 +219,7 @@ func (t *Tracker) tick() {
 
 // review gives up the neighbours whose time has run out, and returns them, and when to look again.
 func review(links []*link, now time.Duration, paused bool) (died []keyspace.NodeID, next time.Duration) {
-	next = now + beatPeriod
+	next = now + heartbeatPeriod
 	for _, l := range links {
 		if !l.Live {
 			continue
@@ -242,23 +242,23 @@ func review(links []*link, now time.Duration, paused bool) (died []keyspace.Node
 	return died, next
 }
 
-// send completes a beat that has its report, its stamp and its reason.
-func (t *Tracker) send(l *link, b beat) {
-	b.eras, b.boot, b.cluster = t.cfg.Fence.Stamp(l.node), t.boot, t.cfg.Clock.Now()
+// send completes a heartbeat that has its report, its stamp and its reason.
+func (t *Tracker) send(l *link, b heartbeat) {
+	b.incarnations, b.boot, b.cluster = t.cfg.Fence.Stamp(l.node), t.boot, t.cfg.Clock.Now()
 	b.echoBoot, b.echo, b.watching = l.Boot, l.theirStamp, b.stamp <= l.wantedUntil
 	t.cfg.Network.Send(l.node, peer.Heartbeat, b.append(make([]byte, 0, 128)))
 }
 
 func (t *Tracker) receive(from keyspace.NodeID, message []byte) error {
-	b, err := readBeat(message)
+	b, err := readHeartbeat(message)
 	if err != nil {
 		return err
 	}
 	t.cfg.Clock.Observe(b.cluster)
 	report := t.self.Report()
-	if !t.cfg.Fence.Admit(from, b.eras) {
+	if !t.cfg.Fence.Admit(from, b.incarnations) {
 		if b.watching || b.hurry { // the reply is neither, so it draws none
-			t.send(&link{node: from, wantedUntil: -1}, beat{Report: report, stamp: t.cfg.Runtime.Now()})
+			t.send(&link{node: from, wantedUntil: -1}, heartbeat{Report: report, stamp: t.cfg.Runtime.Now()})
 		}
 		return nil
 	}
@@ -274,7 +274,7 @@ func (t *Tracker) receive(from keyspace.NodeID, message []byte) error {
 		t.detector.hear(now, l, &b)
 	}
 	if met := l.Boot != before.Boot; met || b.hurry || b.probe.number != 0 {
-		t.send(l, beat{Report: report, stamp: now, hurry: met && !l.Live, answered: b.probe.number, syncing: t.self.Syncing()})
+		t.send(l, heartbeat{Report: report, stamp: now, hurry: met && !l.Live, answered: b.probe.number, syncing: t.self.Syncing()})
 	}
 	if l.Neighbour != before {
 		t.publish()
@@ -287,7 +287,7 @@ func (t *Tracker) receive(from keyspace.NodeID, message []byte) error {
 	return nil
 }
 
-func (t *Tracker) hear(l *link, b *beat, now time.Duration) {
+func (t *Tracker) hear(l *link, b *heartbeat, now time.Duration) {
 	l.Report, l.Boot, l.theirStamp = b.Report, b.boot, b.stamp
 	l.heardAt, l.Overdue = max(l.heardAt, now), false
 	if b.watching {
@@ -324,17 +324,17 @@ func (t *Tracker) announce(nodes ...keyspace.NodeID) {
 	}
 }
 
-func (b *beat) append(out []byte) []byte {
-	out = wire.Fixed(wire.Fixed(b.eras.Append(out), b.boot), b.echoBoot)
+func (b *heartbeat) append(out []byte) []byte {
+	out = wire.Fixed(wire.Fixed(b.incarnations.Append(out), b.boot), b.echoBoot)
 	out = wire.Int(wire.Int(wire.Int(out, b.stamp), b.echo), b.cluster)
 	out = b.Store.Append(wire.Bool(wire.Bool(out, b.watching), b.hurry))
 	out = wire.Int(wire.Uint(b.probe.append(b.State.Append(out)), b.answered), b.syncing)
 	return wire.Bytes(wire.Uint(out, b.Directory), b.Load)
 }
 
-func readBeat(message []byte) (beat, error) {
+func readHeartbeat(message []byte) (heartbeat, error) {
 	r := wire.Read(message)
-	b := beat{eras: fence.ReadStamp(&r), boot: r.Fixed(), echoBoot: r.Fixed()}
+	b := heartbeat{incarnations: fence.ReadStamp(&r), boot: r.Fixed(), echoBoot: r.Fixed()}
 	b.stamp, b.echo, b.cluster = time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int())
 	b.watching, b.hurry, b.Store = r.Bool(), r.Bool(), keyspace.ReadStoreID(&r)
 	b.State, b.probe, b.answered, b.syncing = health.Read(&r), readProbe(&r), r.Uint(), time.Duration(r.Int())

@@ -47,7 +47,7 @@ func (p *pair) start(id keyspace.NodeID) *node {
 	n.OnChange(func(keyspace.NodeID) { n.changes++ })
 	n.Start(Self{Report: func() Report { return n.says }, Vitals: func() (none Vitals) { return }, Syncing: func() time.Duration { return 0 }})
 	port.Listen()
-	sched.Every(n.process, beatPeriod, func() {
+	sched.Every(n.process, heartbeatPeriod, func() {
 		if n.watching {
 			n.Watch(3 - id)
 		}
@@ -71,7 +71,7 @@ func TestALinkThatWorksOneWayIsDeadAtBothEnds(t *testing.T) {
 	p.expect(echoLimit/2, true, true)
 	p.expect(echoLimit, false, false)
 	mend()
-	p.expect(2*beatPeriod, true, true)
+	p.expect(2*heartbeatPeriod, true, true)
 	if p.nodes[1].changes != 2 {
 		t.Errorf("%d changes were announced", p.nodes[1].changes)
 	}
@@ -84,7 +84,7 @@ func TestAKilledProcessIsMissedAtOnceAndItsSuccessorToldApart(t *testing.T) {
 	p.net.Refuse(2)
 	p.expect(10*time.Millisecond, false, true)
 	p.start(2)
-	p.expect(2*beatPeriod, true, true)
+	p.expect(2*heartbeatPeriod, true, true)
 	if p.nodes[1].Get(2).Boot == boot {
 		t.Error("the restart went unnoticed")
 	}
@@ -101,17 +101,17 @@ func TestANodeThatWasPausedDoesNotBlameItsNeighbour(t *testing.T) {
 	}
 }
 
-func TestBeatsCarryReportsAndClusterTime(t *testing.T) {
+func TestHeartbeatsCarryReportsAndClusterTime(t *testing.T) {
 	p := newPair(t)
 	p.nodes[2].says = Report{State: health.State{Stalled: true, Slow: health.Disk}, Directory: 7, Load: "load"}
 	p.nodes[2].cfg.Clock.Observe(time.Hour)
-	p.expect(2*beatPeriod, true, true)
+	p.expect(2*heartbeatPeriod, true, true)
 	if n := p.nodes[1]; n.Get(2).Report != p.nodes[2].says || n.Get(2).Fit() || n.changes != 1 || n.cfg.Clock.Now() < time.Hour {
 		t.Errorf("got %+v after %d changes, at %v", n.Get(2), n.changes, n.cfg.Clock.Now())
 	}
 }
 
-func TestBeatsStopWhenNobodyWatches(t *testing.T) {
+func TestHeartbeatsStopWhenNobodyWatches(t *testing.T) {
 	p := newPair(t)
 	p.nodes[1].watching = false
 	p.expect(3*interestLasts, false, false)

@@ -123,7 +123,7 @@ func (d *detector) chooseProbed(now time.Duration, links []*link) {
 	}
 }
 
-// nextProbe returns this tick's for a neighbour.
+// nextProbe returns this tick's probe for a neighbour.
 func (d *detector) nextProbe(l *link) probe {
 	if l.history == nil {
 		return probe{}
@@ -132,8 +132,8 @@ func (d *detector) nextProbe(l *link) probe {
 	return probe{number: d.self.next - 1, verdict: l.history.verdict, wanting: d.wanting, rate: uint64(d.self.rate())}
 }
 
-// hear takes the probe that a beat is, and the answer that it is, if it is either.
-func (d *detector) hear(now time.Duration, l *link, b *beat) {
+// hear takes in a heartbeat, which may carry a probe, the answer to one, or both.
+func (d *detector) hear(now time.Duration, l *link, b *heartbeat) {
 	if b.probe.number != 0 {
 		l.opinion, l.opinionUntil = b.probe, now+heardLasts
 	}

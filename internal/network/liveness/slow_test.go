@@ -19,9 +19,9 @@ import (
 // trio is three nodes, of which only the first has traffic.
 type trio struct {
 	*world.World
-	net   *network.Network
-	nodes [4]*loaded
-	beats int
+	net        *network.Network
+	nodes      [4]*loaded
+	heartbeats int
 }
 
 type loaded struct {
@@ -43,7 +43,7 @@ func (n *loaded) read() Vitals {
 func newTrio() *trio {
 	c := &trio{World: world.New(1, nil)}
 	c.net = network.New(c.World, network.Weather{Delay: time.Millisecond})
-	c.net.Lose = func(peer.Topic, []byte) bool { c.beats++; return false }
+	c.net.Lose = func(peer.Topic, []byte) bool { c.heartbeats++; return false }
 	for id := keyspace.NodeID(1); id <= 3; id++ {
 		n, mux := &loaded{process: c.Spawn(0)}, &peer.Mux{}
 		port := c.net.Port(id, n.process, mux)
@@ -53,7 +53,7 @@ func newTrio() *trio {
 		})
 		n.Start(Self{Report: func() Report { return Report{State: health.State{Slow: n.Slow()}} }, Vitals: n.read, Syncing: func() time.Duration { return n.syncing }})
 		port.Listen()
-		sched.Every(n.process, beatPeriod, func() { n.Watch(id%3 + 1) })
+		sched.Every(n.process, heartbeatPeriod, func() { n.Watch(id%3 + 1) })
 		c.nodes[id] = n
 	}
 	c.nodes[1].rate = 100
@@ -100,19 +100,19 @@ func TestOneNeighboursWordIsNotEnough(t *testing.T) {
 	}
 }
 
-func TestBeatsSlowDownWhenTheTrafficStops(t *testing.T) {
-	const quiet = int(3 * 2 * time.Minute / beatPeriod)
+func TestHeartbeatsSlowDownWhenTheTrafficStops(t *testing.T) {
+	const quiet = int(3 * 2 * time.Minute / heartbeatPeriod)
 	c := newTrio()
 	count := func() int {
-		before := c.beats
+		before := c.heartbeats
 		c.Run(time.Minute)
-		return c.beats - before
+		return c.heartbeats - before
 	}
 	busy := count()
 	c.nodes[1].rate = 0
 	c.Run(5 * time.Second)
 	if idle := count(); busy < 10*quiet || idle > quiet {
-		t.Errorf("%d beats in a minute of traffic, and %d in one without", busy, idle)
+		t.Errorf("%d heartbeats in a minute of traffic, and %d in one without", busy, idle)
 	}
 }
 

@@ -12,14 +12,14 @@ import (
 const DefaultBusyRate = 16_000
 
 const (
-	// crowdClients make the shortest period worthwhile at crowdShare of the busy rate, and twice as many, twice that period.
+	// manyClients make the shortest period worthwhile at manyClientsShare of the busy rate, and twice as many, twice that period.
 	// Each client sends a packet in a period however little it has to say, so this bounds a node's packets a second.
-	crowdClients, crowdShare = 12, 0.4
+	manyClients, manyClientsShare = 12, 0.4
 	// stickiness keeps a steady load from changing its period back and forth.
 	stickiness = 0.75
 )
 
-// Node is the Beat of a node, whose period follows its traffic.
+// Node is the Ticker of a node, whose period follows its traffic.
 type Node struct {
 	Ticker
 	busyRate float64
@@ -28,7 +28,7 @@ type Node struct {
 	began             atomic.Int64 // the present review
 }
 
-// NewNode returns the Beat of a node that works in rounds from so many commands a second on.
+// NewNode returns the Ticker of a node that works in rounds from so many commands a second on.
 // Twice as many make the period twice as long.
 func NewNode(rt sched.Runtime, clock *clustertime.Clock, busyRate int) *Node {
 	return &Node{Ticker: Ticker{rt: rt, clock: clock, lags: true}, busyRate: float64(busyRate)}
@@ -52,8 +52,8 @@ func (n *Node) Count(commands int) {
 
 func (n *Node) periodFor(rate float64) time.Duration {
 	times := rate / n.busyRate
-	if times >= crowdShare {
-		times = max(times, float64(n.clients.Load())/crowdClients)
+	if times >= manyClientsShare {
+		times = max(times, float64(n.clients.Load())/manyClients)
 	}
 	for period := LongestPeriod; period >= shortestPeriod; period /= 2 {
 		if times >= float64(period/shortestPeriod) {

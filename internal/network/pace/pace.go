@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// A period is one of these, or a half of the longest. So a client's beats fall on those of every node that it writes to.
+	// A period is one of these, or a half of the longest. So a client's ticks fall on those of every node that it writes to.
 	shortestPeriod, LongestPeriod = 750 * time.Microsecond, 3 * time.Millisecond
 	// lagShare of a period lies between the clients' writing and the node's round, for their packets to arrive in.
 	lagShare = 3
@@ -38,10 +38,10 @@ type Ticker struct {
 	spare   []sched.Waker
 }
 
-// Period is the time between two beats, or zero.
+// Period is the time between two ticks, or zero.
 func (b *Ticker) Period() time.Duration { return time.Duration(b.period.Load()) }
 
-// Next wakes w at the next beat, which is now if the period is zero.
+// Next wakes w at the next tick, which is now if the period is zero.
 func (b *Ticker) Next(w sched.Waker) {
 	period := b.Period()
 	if period == 0 {
@@ -58,10 +58,10 @@ func (b *Ticker) Next(w sched.Waker) {
 	if b.lags {
 		since += period - period/lagShare
 	}
-	b.rt.After(period-since%period, b.strike)
+	b.rt.After(period-since%period, b.tick)
 }
 
-func (b *Ticker) strike() {
+func (b *Ticker) tick() {
 	b.mu.Lock()
 	waiting := b.waiting
 	b.waiting, b.spare = b.spare, nil
@@ -75,7 +75,7 @@ func (b *Ticker) strike() {
 	b.mu.Unlock()
 }
 
-// Client is the Beat of a process that writes to nodes.
+// Client is the Ticker of a process that writes to nodes.
 type Client struct {
 	Ticker
 	heardAt atomic.Int64 // of the present period

@@ -30,9 +30,9 @@ func (b bench) offer(n *Node, rate int) time.Duration {
 	return n.Period()
 }
 
-// next returns the cluster time at which a beat wakes one who asks now.
-func (b bench) next(beat *Ticker) (at time.Duration) {
-	beat.Next(sched.Func(func() { at = b.clock.Now() }))
+// next returns the cluster time at which a tick wakes one who asks now.
+func (b bench) next(ticker *Ticker) (at time.Duration) {
+	ticker.Next(sched.Func(func() { at = b.clock.Now() }))
 	b.Run(2 * LongestPeriod)
 	return at
 }

@@ -37,8 +37,8 @@ type Lane uint8
 
 // The lanes.
 const (
-	Consensus Lane = iota // small and urgent
-	Bulk                  // large and patient
+	Consensus Lane = iota // small, and must be prompt
+	Bulk                  // large, and can wait
 	Forward               // on behalf of clients
 	Lanes
 )

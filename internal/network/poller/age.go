@@ -2,11 +2,11 @@ package poller
 
 import "time"
 
-// overlooked is a wait that is not worth a system call to measure. A date may be wrong by far more.
+// overlooked is a wait that is not worth a system call to measure. A timestamp may be wrong by far more.
 const overlooked = 10 * time.Millisecond
 
-// age knows for how long what is read from a socket may have lain there. A connection with no room for more is not
-// read, and a repeat that waited meanwhile could otherwise be dated after its id had been forgotten.
+// age knows for how long what is read from a socket may have lain there. A connection that has used up its quota is not
+// read, and a repeat that waited meanwhile could otherwise be timestamped after its id had been forgotten.
 type age struct {
 	arrived time.Time // what was last read came no earlier
 	ahead   int       // bytes that came between arrived and mark, and are still unread

@@ -133,7 +133,7 @@ func offer(conn net.Conn, prefix string, h hello) error {
 
 // welcome is the listener's half of the handshake, after the first hello.
 func (n *Network) welcome(conn net.Conn, h hello) (net.Conn, hello, error) {
-	if reason := n.checkManner(h); reason != "" {
+	if reason := n.checkCompatible(h); reason != "" {
 		return nil, h, answer(conn, reason)
 	}
 	if h.secure {
@@ -158,7 +158,7 @@ func answer(conn net.Conn, reason refusal) error {
 	return err
 }
 
-func (n *Network) checkManner(h hello) refusal {
+func (n *Network) checkCompatible(h hello) refusal {
 	switch {
 	case h.format != format:
 		return refusal(fmt.Sprintf("the dialler speaks wire format %d and the listener %d: run the same release of Larch on both", h.format, format))

@@ -21,7 +21,7 @@ const (
 	maxQueuedBytes = 2 * peer.MaxMessageBytes
 	// keptBytes is the largest buffer that a link reuses, and what it may hold whatever the other links do.
 	keptBytes = 1 << 20
-	// largeBytes is the size from which a message is dropped if the node's budget has no room for it.
+	// largeBytes is the size from which a message is dropped if the node's budget has no memory for it.
 	largeBytes = 4 << 10
 
 	// dialTimeout allows TCP one repeat of its first packet. The next would come 2 s later.
@@ -32,8 +32,8 @@ const (
 	failureLasts = 2 * time.Second
 
 	watchPeriod = 250 * time.Millisecond
-	// receiptLimit is how long sent bytes may go without a receipt.
-	receiptLimit = 2 * time.Second
+	// ackTimeout is how long sent bytes may go unacknowledged by the other process.
+	ackTimeout = 2 * time.Second
 )
 
 var (
@@ -74,7 +74,7 @@ func (l *link) send(topic peer.Topic, message []byte) bool {
 	return true
 }
 
-// claim finds room for a message. What is forwarded has been claimed by those who send it.
+// claim reserves memory for a message. What is forwarded has been claimed by those who send it.
 func (l *link) claim(bytes int) bool {
 	switch {
 	case l.lane == peer.Forward:
@@ -211,7 +211,7 @@ func abort(conn net.Conn) {
 func (l *link) pump(s *session) error {
 	var reader sync.WaitGroup
 	defer reader.Wait()
-	reader.Go(s.readReceipts)
+	reader.Go(s.readAcks)
 	idle := pace.NewAlarm()
 	defer l.watch(s, idle)()
 
@@ -223,7 +223,7 @@ func (l *link) pump(s *session) error {
 			spare = s.write(b)
 			l.release(b)
 		case <-idle:
-			if !s.awaitsReceipt() && l.retire() {
+			if !s.awaitsAck() && l.retire() {
 				s.end(errIdle)
 				return errIdle
 			}
@@ -236,18 +236,18 @@ func (l *link) pump(s *session) error {
 // watch has the watchdog end a session that is silent or has the wrong address, and tell of one that is idle.
 func (l *link) watch(s *session, idle pace.Alarm) (stop func()) {
 	awaiting := false // at the last look
-	return l.network.watchdog.Watch(func() (progress uint64, patience time.Duration) {
+	return l.network.watchdog.Watch(func() (progress uint64, timeout time.Duration) {
 		if l.network.cfg.Address(l.to.id) != s.address { // whoever is still there is an old copy
 			s.end(errSilent)
 		}
-		awaiting, progress = s.awaitsReceipt(), 2*s.received.Load()
+		awaiting, progress = s.awaitsAck(), 2*s.received.Load()
 		if awaiting {
-			return progress + 1, receiptLimit
+			return progress + 1, ackTimeout
 		}
 		return progress, l.network.cfg.IdleTimeout
 	}, func() {
 		if awaiting {
-			l.to.distrust()
+			l.to.endSessions()
 		} else {
 			idle.Wake()
 		}
@@ -284,7 +284,7 @@ type session struct {
 	sent, received atomic.Uint64 // bytes given to conn; bytes that the other end has read
 }
 
-func (s *session) awaitsReceipt() bool { return s.sent.Load() > s.received.Load() }
+func (s *session) awaitsAck() bool { return s.sent.Load() > s.received.Load() }
 
 // write sends b and returns its buffer for reuse.
 func (s *session) write(b batch) []byte {
@@ -300,14 +300,14 @@ func (s *session) write(b batch) []byte {
 	return b.buf[:0]
 }
 
-// readReceipts is also how the death of the other process is noticed at once.
-func (s *session) readReceipts() {
-	receipt := make([]byte, receiptBytes)
+// readAcks is also how the death of the other process is noticed at once.
+func (s *session) readAcks() {
+	ack := make([]byte, ackBytes)
 	for {
-		if _, err := io.ReadFull(s.conn, receipt); err != nil {
+		if _, err := io.ReadFull(s.conn, ack); err != nil {
 			s.end(err)
 			return
 		}
-		s.received.Store(max(s.received.Load(), binary.LittleEndian.Uint64(receipt)))
+		s.received.Store(max(s.received.Load(), binary.LittleEndian.Uint64(ack)))
 	}
 }

@@ -14,9 +14,9 @@ import (
 
 const (
 	readBufferBytes = 32 << 10
-	// receiptDelay is how long a receiver gathers bytes before it says that it has them.
-	receiptDelay = 250 * time.Millisecond
-	receiptBytes = 8
+	// ackDelay is how long a receiver gathers bytes before it says that it has them.
+	ackDelay = 250 * time.Millisecond
+	ackBytes = 8
 )
 
 // serve finishes the handshake, then delivers messages until the connection ends.
@@ -36,7 +36,7 @@ func (n *Network) serve(raw net.Conn, first hello, known func()) {
 	raw.SetDeadline(time.Time{})
 	n.remote(h.from).heardFrom()
 
-	frames := frameReader{from: bufio.NewReaderSize(&receipts{conn: conn}, readBufferBytes), limit: maxFrameBytes}
+	frames := frameReader{from: bufio.NewReaderSize(&ackingReader{conn: conn}, readBufferBytes), limit: maxFrameBytes}
 	deliver := func(topic peer.Topic, message []byte) {
 		if err := n.cfg.Mux.Deliver(h.from, topic, message); err != nil {
 			n.complain("dropped a malformed message", "peer", h.from, "topic", topic, "error", err)
@@ -54,26 +54,26 @@ func (n *Network) serve(raw net.Conn, first hello, known func()) {
 	}
 }
 
-// receipts reads from a connection, and tells the sender how much it has read.
+// ackingReader reads from a connection, and tells the sender how much it has read.
 // TCP's own acknowledgements would not do: a frozen process's kernel sends them too.
-type receipts struct {
+type ackingReader struct {
 	conn  net.Conn
 	total atomic.Uint64
 	due   atomic.Bool
 }
 
-func (r *receipts) Read(b []byte) (int, error) {
+func (r *ackingReader) Read(b []byte) (int, error) {
 	n, err := r.conn.Read(b)
 	r.total.Add(uint64(n))
 	if n > 0 && r.due.CompareAndSwap(false, true) {
-		time.AfterFunc(receiptDelay, r.send)
+		time.AfterFunc(ackDelay, r.send)
 	}
 	return n, err
 }
 
-func (r *receipts) send() {
+func (r *ackingReader) send() {
 	r.due.Store(false)
-	r.conn.SetWriteDeadline(time.Now().Add(receiptLimit))
+	r.conn.SetWriteDeadline(time.Now().Add(ackTimeout))
 	if _, err := r.conn.Write(binary.LittleEndian.AppendUint64(nil, r.total.Load())); err != nil {
 		r.conn.Close()
 	}

@@ -1,7 +1,7 @@
 // Package transport carries package peer's messages over TCP.
 //
 // A node dials one connection for each peer and lane that it sends on, and only
-// sends on it; all that comes back is a receipt for the bytes read. Many messages
+// sends on it; all that comes back is an acknowledgement of the bytes read. Many messages
 // share a checksummed frame and a system call.
 //
 // A message is written to at most one connection, once, so none is ever
@@ -11,7 +11,7 @@
 // A connection that is broken or refused is reported as a Reset, since it is
 // the first sign of a dead process. When one only goes silent, all those to its node are
 // replaced, without a Reset. A new connection must first carry a large greeting. So over a
-// link that loses large packets and passes small ones, no beat gets through to hide the fault.
+// link that loses large packets and passes small ones, no heartbeat gets through to hide the fault.
 package transport
 
 import (
@@ -64,7 +64,7 @@ type Config struct {
 // Network is a peer.Network over TCP.
 type Network struct {
 	cfg      Config
-	born     time.Time
+	created  time.Time
 	watchdog *watchdog.Watchdog
 	started  chan struct{}
 	remotes  sync.Map // keyspace.NodeID to *remote
@@ -90,7 +90,7 @@ func New(cfg Config) *Network {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
 		}
 	}
-	n := &Network{cfg: cfg, born: time.Now(), watchdog: watchdog.New(watchPeriod), started: make(chan struct{})}
+	n := &Network{cfg: cfg, created: time.Now(), watchdog: watchdog.New(watchPeriod), started: make(chan struct{})}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	return n
 }
@@ -135,7 +135,7 @@ func (n *Network) Usage() (messages uint64, connections int) {
 	return messages, connections
 }
 
-func (n *Network) now() time.Duration { return time.Since(n.born) }
+func (n *Network) now() time.Duration { return time.Since(n.created) }
 
 // enter counts a goroutine that Close must wait for, unless it is too late.
 func (n *Network) enter() bool {
@@ -173,8 +173,8 @@ func (n *Network) remote(id keyspace.NodeID) *remote {
 	return known.(*remote)
 }
 
-// distrust ends all the connections to a node, of which one has gone silent.
-func (r *remote) distrust() {
+// endSessions ends all the connections to a node, of which one has gone silent.
+func (r *remote) endSessions() {
 	for _, l := range r.links {
 		l.mu.Lock()
 		if l.session != nil {

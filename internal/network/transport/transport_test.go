@@ -19,8 +19,8 @@ import (
 	"github.com/larchkv/larch/internal/routing/stream"
 )
 
-// patience is how long a test waits for what should take milliseconds, or a few seconds.
-const patience = 20 * time.Second
+// testTimeout is how long a test waits for what should take milliseconds, or a few seconds.
+const testTimeout = 20 * time.Second
 
 var testLimits = Limits{Strangers: 16, Clients: 2}
 
@@ -31,11 +31,11 @@ type received struct {
 
 type testNode struct {
 	*Network
-	port   *Port
-	book   sync.Map
-	inbox  chan received
-	resets atomic.Int64
-	dials  atomic.Int64
+	port      *Port
+	addresses sync.Map
+	inbox     chan received
+	resets    atomic.Int64
+	dials     atomic.Int64
 }
 
 func listen(t testing.TB, address string) *Port {
@@ -53,7 +53,7 @@ func startNode(t testing.TB, id keyspace.NodeID, adjust ...func(*Config)) *testN
 	n := &testNode{port: listen(t, "127.0.0.1:0"), inbox: make(chan received, 1<<16)}
 	cfg := Config{Cluster: 7, Node: id, Advertise: n.address(), Mux: new(peer.Mux)}
 	cfg.Address = func(id keyspace.NodeID) string {
-		address, _ := n.book.LoadOrStore(id, "")
+		address, _ := n.addresses.LoadOrStore(id, "")
 		return address.(string)
 	}
 	cfg.Dial = func(ctx context.Context, address string) (net.Conn, error) {
@@ -78,10 +78,10 @@ func startNode(t testing.TB, id keyspace.NodeID, adjust ...func(*Config)) *testN
 
 func (n *testNode) address() string { return n.port.Addr().String() }
 
-// meet puts two nodes in each other's books.
+// meet gives two nodes each other's addresses.
 func (n *testNode) meet(other *testNode) {
-	n.book.Store(other.cfg.Node, other.address())
-	other.book.Store(n.cfg.Node, n.address())
+	n.addresses.Store(other.cfg.Node, other.address())
+	other.addresses.Store(n.cfg.Node, n.address())
 }
 
 func (n *testNode) next(t testing.TB) received {
@@ -89,7 +89,7 @@ func (n *testNode) next(t testing.TB) received {
 	select {
 	case r := <-n.inbox:
 		return r
-	case <-time.After(patience):
+	case <-time.After(testTimeout):
 		t.Fatal("no message came")
 		panic("unreachable")
 	}
@@ -98,7 +98,7 @@ func (n *testNode) next(t testing.TB) received {
 func eventually(t *testing.T, what string, ok func() bool) {
 	t.Helper()
 	for start := time.Now(); !ok(); time.Sleep(5 * time.Millisecond) {
-		if time.Since(start) > patience {
+		if time.Since(start) > testTimeout {
 			t.Fatalf("gave up waiting until %s", what)
 		}
 	}
@@ -136,12 +136,12 @@ func TestMessagesArriveWholeAndInOrder(t *testing.T) {
 	}
 }
 
-func TestANodeIsHeardOnlyFromItsAddressInTheBook(t *testing.T) {
+func TestANodeIsHeardOnlyFromItsAddressOnRecord(t *testing.T) {
 	t.Parallel()
 	a, b := startNode(t, 1), startNode(t, 2)
-	a.book.Store(keyspace.NodeID(2), b.address())
+	a.addresses.Store(keyspace.NodeID(2), b.address())
 	for _, wrong := range []string{"", "elsewhere"} {
-		b.book.Store(keyspace.NodeID(1), wrong)
+		b.addresses.Store(keyspace.NodeID(1), wrong)
 		before := a.resets.Load()
 		eventually(t, "it is refused", func() bool {
 			a.Send(2, peer.Request, []byte("early"))
@@ -213,26 +213,26 @@ func newBlackHole(t *testing.T, to string) *blackHole {
 	h := &blackHole{Listener: l}
 	go func() {
 		for in, err := l.Accept(); err == nil; in, err = l.Accept() {
-			r, born := bufio.NewReader(in), h.generation.Load()
+			r, generation := bufio.NewReader(in), h.generation.Load()
 			from, _ := PeekDialler(r)
 			h.dialler.Store(uint32(from))
 			if out, err := net.Dial("tcp", to); err == nil {
-				go h.relay(out, r, born)
-				go h.relay(in, out, born)
+				go h.relay(out, r, generation)
+				go h.relay(in, out, generation)
 			}
 		}
 	}()
 	return h
 }
 
-func (h *blackHole) relay(to net.Conn, from io.Reader, born int64) {
+func (h *blackHole) relay(to net.Conn, from io.Reader, generation int64) {
 	defer to.Close()
 	buf := make([]byte, 4096)
 	for n, err := from.Read(buf); err == nil; n, err = from.Read(buf) {
 		if h.narrow.Load() && n > 1000 {
-			born = -1
+			generation = -1
 		}
-		if h.generation.Load() == born {
+		if h.generation.Load() == generation {
 			to.Write(buf[:n])
 		}
 	}
@@ -243,7 +243,7 @@ func TestSilentConnectionIsReplacedAndNothingRepeats(t *testing.T) {
 	a, b := startNode(t, 1), startNode(t, 2)
 	hole := newBlackHole(t, b.address())
 	a.meet(b)
-	a.book.Store(keyspace.NodeID(2), hole.Addr().String())
+	a.addresses.Store(keyspace.NodeID(2), hole.Addr().String())
 	a.Send(2, peer.Request, []byte("before"))
 	b.next(t)
 	if from := hole.dialler.Load(); from != 1 {
@@ -266,7 +266,7 @@ func TestSmallMessagesDoNotHideALinkThatLosesLargePackets(t *testing.T) {
 	a, b := startNode(t, 1), startNode(t, 2)
 	hole := newBlackHole(t, b.address())
 	a.meet(b)
-	a.book.Store(keyspace.NodeID(2), hole.Addr().String())
+	a.addresses.Store(keyspace.NodeID(2), hole.Addr().String())
 	for _, topic := range []peer.Topic{peer.Replica, peer.Request} {
 		a.Send(2, topic, []byte("small"))
 		b.next(t)
@@ -307,7 +307,7 @@ func TestALinkComesBackAfterASilentReboot(t *testing.T) {
 	}), startNode(t, 2)
 	hole := newBlackHole(t, b.address())
 	a.meet(b)
-	a.book.Store(keyspace.NodeID(2), hole.Addr().String())
+	a.addresses.Store(keyspace.NodeID(2), hole.Addr().String())
 	a.Send(2, peer.Replica, nil)
 	b.next(t)
 
@@ -339,7 +339,7 @@ func TestQueueIsBounded(t *testing.T) {
 func TestRefusalsSayWhatToDo(t *testing.T) {
 	t.Parallel()
 	node := startNode(t, 2)
-	node.book.Store(keyspace.NodeID(3), "production")
+	node.addresses.Store(keyspace.NodeID(3), "production")
 	member, unjoined := node.address(), listen(t, "127.0.0.1:0").Addr().String()
 	for advice, c := range map[string]struct {
 		address string
@@ -369,7 +369,7 @@ func TestRefusalsSayWhatToDo(t *testing.T) {
 func TestDamagedFrameClosesTheConnection(t *testing.T) {
 	t.Parallel()
 	n := startNode(t, 2)
-	n.book.Store(keyspace.NodeID(1), "a")
+	n.addresses.Store(keyspace.NodeID(1), "a")
 	var b batch
 	b.add(peer.Replica, []byte("message"))
 	flipped := b.seal()
@@ -380,7 +380,7 @@ func TestDamagedFrameClosesTheConnection(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer conn.Close()
-		conn.SetDeadline(time.Now().Add(patience))
+		conn.SetDeadline(time.Now().Add(testTimeout))
 		if err := offer(conn, magic, hello{format: format, cluster: 7, from: 1, to: 2, address: "a"}); err != nil {
 			t.Fatal(err)
 		}

@@ -20,7 +20,7 @@ type Watchdog struct {
 }
 
 type watch struct {
-	look     func() (progress uint64, patience time.Duration)
+	look     func() (progress uint64, timeout time.Duration)
 	expire   func()
 	progress uint64
 	still    time.Duration // for which it has not changed
@@ -33,7 +33,7 @@ func New(period time.Duration) *Watchdog {
 
 // Watch follows a connection until stop. look returns a number that changes whenever the connection makes progress, and for how
 // long it may stay the same. expire is called at each look after that. Neither may block, and either may be called once more after stop.
-func (d *Watchdog) Watch(look func() (progress uint64, patience time.Duration), expire func()) (stop func()) {
+func (d *Watchdog) Watch(look func() (progress uint64, timeout time.Duration), expire func()) (stop func()) {
 	w := &watch{look: look, expire: expire, still: -d.period} // the first look may come at once
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -57,7 +57,7 @@ func (d *Watchdog) run() {
 		running = len(watches) > 0
 		d.running = running
 		d.mu.Unlock()
-		// All are judged first, since to end one may make the others' looks more patient.
+		// All are judged first, since to end one may lengthen the others' timeouts.
 		for _, w := range slices.DeleteFunc(watches, d.alive) {
 			w.expire()
 		}
@@ -65,10 +65,10 @@ func (d *Watchdog) run() {
 }
 
 func (d *Watchdog) alive(w *watch) bool {
-	progress, patience := w.look()
+	progress, timeout := w.look()
 	w.still += d.period
 	if progress != w.progress {
 		w.progress, w.still = progress, 0
 	}
-	return w.still < patience
+	return w.still < timeout
 }

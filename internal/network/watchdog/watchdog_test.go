@@ -9,28 +9,28 @@ import (
 	"github.com/larchkv/larch/internal/network/watchdog"
 )
 
-func TestAConnectionExpiresOnlyOnceItHasStoodStillForItsPatience(t *testing.T) {
+func TestAConnectionExpiresOnlyOnceItHasStoodStillForItsTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const period, patience = time.Second, 5 * time.Second
+		const period, timeout = time.Second, 5 * time.Second
 		var progress atomic.Uint64
 		var expired atomic.Bool
-		stop := watchdog.New(period).Watch(func() (uint64, time.Duration) { return progress.Load(), patience }, func() { expired.Store(true) })
+		stop := watchdog.New(period).Watch(func() (uint64, time.Duration) { return progress.Load(), timeout }, func() { expired.Store(true) })
 		time.Sleep(period / 2)
 		for range 10 {
 			progress.Add(1)
-			time.Sleep(patience)
+			time.Sleep(timeout)
 		}
 		early := expired.Load()
 		time.Sleep(period)
 		if early || !expired.Load() {
-			t.Errorf("within its patience it had expired: %v; a period later: %v", early, expired.Load())
+			t.Errorf("within its timeout it had expired: %v; a period later: %v", early, expired.Load())
 		}
 		stop()
 		time.Sleep(2 * period) // for the watchdog's goroutine to end, which synctest requires
 	})
 }
 
-// A client that holds what others wait for has less patience. Whether it is ended must not depend on who is looked at first.
+// A client that holds what others wait for has a shorter timeout. Whether it is ended must not depend on who is looked at first.
 func TestEndingOneConnectionSparesNoOtherThatWasDue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const period, connections = time.Second, 3

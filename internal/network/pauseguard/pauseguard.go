@@ -1,13 +1,13 @@
 // Package pauseguard keeps a process that stood still from acting on old input.
 //
 // A Redis command, like a plain gRPC call, does not say when it was sent. One
-// that lay in a socket while the process was frozen would be dated on waking,
+// that lay in a socket while the process was frozen would be timestamped on waking,
 // and could be applied a second time after its id had been forgotten. So a
 // guarded listener hands out no byte that may have waited through a long pause:
 // it closes every connection that was open, or awaiting accept, at the time.
 //
 // A shorter standstill can still carry a repeat past the end of its id's window.
-// For a while after one, Lag says by how much to move dates back.
+// For a while after one, Lag says by how much to move timestamps back.
 package pauseguard
 
 import (
@@ -30,7 +30,7 @@ const (
 	pulsesPerLimit = 8
 	// longestPulse keeps a standstill that goes unnoticed, of two pulses, within dedup.Tolerance.
 	longestPulse = 250 * time.Millisecond
-	// wakingTime lets whatever had been read before a pause, and was not yet dated, ask for its Lag.
+	// wakingTime lets whatever had been read before a pause, and was not yet timestamped, ask for its Lag.
 	wakingTime = time.Second
 	// maxBacklog is beyond any kernel's accept queue. It ends a drain that a flood would keep going.
 	maxBacklog = 1 << 17
@@ -82,7 +82,7 @@ type Listener struct {
 	drained uint64 // the pauses that the accept queue has been emptied for
 }
 
-// standstill is those of late, taken together.
+// standstill is the recent times at which the process did not run, taken together.
 type standstill struct {
 	length      time.Duration // at most the limit
 	ended       time.Duration
