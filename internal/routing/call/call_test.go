@@ -33,10 +33,10 @@ func newPair(t testing.TB) *pair {
 	p := &pair{World: world.New(1, nil), t: t, pool: &budget.New(budget.AmpleBytes).Replies}
 	rt, nobody := p.Spawn(0), sched.Func(func() {})
 	clock := clustertime.NewClock(rt)
-	beat := pace.NewNode(rt, clock, pace.DefaultBusyRate)
-	p.client = call.NewClient(call.ClientConfig{Runtime: rt, Clock: clock, Rounds: &beat.Ticker, Wake: nobody})
+	rounds := pace.NewNode(rt, clock, pace.DefaultBusyRate)
+	p.client = call.NewClient(call.ClientConfig{Runtime: rt, Clock: clock, Rounds: &rounds.Ticker, Wake: nobody})
 	p.server = call.NewServer(call.ServerConfig{
-		Runtime: rt, Timestamps: clustertime.Receiver{Clock: clock, Window: time.Hour}, Rounds: beat, Host: p, Wake: nobody,
+		Runtime: rt, Timestamps: clustertime.Receiver{Clock: clock, Window: time.Hour}, Rounds: rounds, Host: p, Wake: nobody,
 		Locate: func(*command.Request) *keyspace.Descriptor { return nil }, Pool: p.pool, PoolBytes: 4 * command.MaxValueBytes,
 	})
 	return p
@@ -181,7 +181,7 @@ func TestClosingTellsWhatWasSentFromWhatWasNot(t *testing.T) {
 	}
 }
 
-func TestAReadThatNamesNoRoomWaitsForTheMost(t *testing.T) {
+func TestAReadWithNoReplyLimitReservesTheMost(t *testing.T) {
 	p := newPair(t)
 	for range 10 {
 		p.ask("k", command.Get)
@@ -196,7 +196,7 @@ func TestAReadThatNamesNoRoomWaitsForTheMost(t *testing.T) {
 	}
 }
 
-func TestCallsThatWaitForRoomHoldOnlyWhatIsCounted(t *testing.T) {
+func TestCallsThatWaitForMemoryHoldOnlyWhatIsCounted(t *testing.T) {
 	const messages = 500
 	value := strings.Repeat("v", 60<<10)
 	get, set := command.Command{Op: command.Get}, command.Command{Op: command.Set, Value: value}
@@ -210,7 +210,7 @@ func TestCallsThatWaitForRoomHoldOnlyWhatIsCounted(t *testing.T) {
 		for range 4 {
 			p.ask("k", command.Get)
 		}
-		p.serve(p.requests()[0]) // these take all the room, and keep it
+		p.serve(p.requests()[0]) // these take all the memory, and keep it
 		p.hosted = nil
 		for _, commands := range requests {
 			p.client.Submit([]*command.Call{{Request: command.Request{Key: "k", Commands: commands}}})

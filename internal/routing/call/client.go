@@ -18,7 +18,7 @@ const maxUnsentBytes = 64 << 20
 // ClientConfig is what a Client needs.
 type ClientConfig struct {
 	Runtime sched.Runtime
-	Clock   *clustertime.Clock // which dated the calls
+	Clock   *clustertime.Clock // which timestamped the calls
 	Rounds  *pace.Ticker
 	Wake    sched.Waker // must lead to a Flush
 }
@@ -28,8 +28,8 @@ type ClientConfig struct {
 type Client struct {
 	cfg ClientConfig
 
-	mu      sync.Mutex
-	bearing clustertime.Offset
+	mu     sync.Mutex
+	offset clustertime.Offset
 	// open has the calls in the order of their tags, and nil for those that have been taken out. Whoever takes one must finish it.
 	open        []*command.Call
 	first       uint64 // the tag of open[0]
@@ -112,9 +112,9 @@ func (c *Client) encode(b []byte) []byte {
 	for ; n < len(calls) && bytes < fullBytes; n++ {
 		bytes += calls[n].Size()
 	}
-	line := c.bearing.Header(c.cfg.Clock, c.cfg.Runtime)
-	line.Deadline = lastDeadline(calls[:n])
-	b = appendLine(b, line)
+	header := c.offset.Header(c.cfg.Clock, c.cfg.Runtime)
+	header.Deadline = lastDeadline(calls[:n])
+	b = appendHeader(b, header)
 	for _, call := range calls[:n] {
 		b = call.Request.Append(wire.Uint(b, c.unsent))
 		c.unsent++
@@ -138,8 +138,8 @@ func lastDeadline(calls []*command.Call) (last time.Duration) {
 func (c *Client) Settle(m Replies, settled []*command.Call) ([]*command.Call, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.bearing.Meet(m.Boot)
-	c.bearing.Hear(m.Clock, c.cfg.Runtime.Now())
+	c.offset.Meet(m.Boot)
+	c.offset.Hear(m.Clock, c.cfg.Runtime.Now())
 	r := wire.Read(m.Entries)
 	for r.More() {
 		tag := r.Uint()

@@ -9,18 +9,18 @@ import (
 	"github.com/larchkv/larch/internal/routing/router"
 )
 
-// A few bytes can ask for a megabyte. So each read names the room that its asker has for the answer,
-// and waits here until the node has as much. Other calls go past it.
+// A few bytes can ask for a megabyte. So each read carries a reply size limit, and waits here until the node has
+// reserved that much memory. Other calls go past it.
 
 const (
-	// FreeReplyBytes is the room up to which a reply is not much larger than its call, and is counted with that.
+	// FreeReplyBytes is the limit up to which a reply is not much larger than its call, and is counted with that.
 	FreeReplyBytes = 1 << 10
 	// maxWait is how long a call waits for memory. Soon after that its router would send another copy.
 	maxWait = router.AttemptLimit * 2 / 3
 )
 
-// limitRoom gives a read that names no room, or too much, the most that any needs.
-func limitRoom(c *command.Call) {
+// capReplyLimit gives a read that has no reply size limit, or too high a one, the most that any needs.
+func capReplyLimit(c *command.Call) {
 	for i := range c.Commands {
 		if cmd := &c.Commands[i]; cmd.Op.Bulky() && (cmd.M <= 0 || cmd.M > command.MaxItemBytes) {
 			cmd.M = command.MaxItemBytes
@@ -32,14 +32,14 @@ func limitRoom(c *command.Call) {
 type waiting struct {
 	calls   []*large
 	bytes   int // of those calls
-	granted int // the room of those that have gone ahead, until their replies have left
+	granted int // the reply size limits of those that have been submitted, until their replies have left
 }
 
 // large is a call that may have a large reply, from its arrival until that has left the process.
 type large struct {
 	server  *Server
 	call    *command.Call
-	room    int
+	limit   int
 	arrived time.Duration
 	claim   *budget.Claim
 }
@@ -69,7 +69,7 @@ func (s *Server) holdBack(c *command.Call) {
 	w := &s.waiting
 	refused := s.closed || s.cfg.MaxWaitingBytes > 0 && w.bytes > s.cfg.MaxWaitingBytes
 	if !refused {
-		w.calls = append(w.calls, &large{server: s, call: c, room: c.MaxReplyBytes(), arrived: s.cfg.Runtime.Now()})
+		w.calls = append(w.calls, &large{server: s, call: c, limit: c.MaxReplyBytes(), arrived: s.cfg.Runtime.Now()})
 		w.bytes += waitingWeight(c)
 	}
 	s.mu.Unlock()
@@ -88,12 +88,12 @@ func (s *Server) resume() {
 	for w := &s.waiting; len(w.calls) > 0 && w.granted < s.cfg.PoolBytes; {
 		l := w.calls[0]
 		if l.claim == nil && s.cfg.Runtime.Now() < l.arrived+maxWait {
-			l.claim = s.cfg.Pool.Ask(l.room, s.cfg.Wake.Wake)
+			l.claim = s.cfg.Pool.Ask(l.limit, s.cfg.Wake.Wake)
 		}
 		if l.claim == nil {
 			late = append(late, l.call)
 		} else if l.claim.Granted() {
-			w.granted, l.call.Caller = w.granted+l.room, l
+			w.granted, l.call.Caller = w.granted+l.limit, l
 			ready = append(ready, l.call)
 		} else {
 			break

@@ -32,9 +32,9 @@ type Requests struct {
 	Entries []byte
 }
 
-func appendLine(b []byte, line clustertime.Header) []byte {
-	b = wire.Int(wire.Int(wire.Fixed(b, line.Boot), line.Sent), line.Least)
-	return wire.Int(wire.Int(b, line.Heard), line.Deadline)
+func appendHeader(b []byte, header clustertime.Header) []byte {
+	b = wire.Int(wire.Int(wire.Fixed(b, header.Boot), header.Sent), header.Least)
+	return wire.Int(wire.Int(b, header.Heard), header.Deadline)
 }
 
 // ReadRequests decodes a message's header.

@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	// A call takes callBytes in memory, commandBytes for each of its commands, its key, and its room if that is free.
+	// A call takes callBytes in memory, commandBytes for each of its commands, its key, and its reply size limit if that
+	// is within FreeReplyBytes.
 	callBytes, commandBytes = 384, 160
 	// Expansion is the most that a byte of a message's entries can take once it is decoded.
 	Expansion = 224
@@ -95,8 +96,8 @@ func recycle(c *command.Call) {
 
 func weight(c *command.Call) int {
 	bytes := callBytes + commandBytes*len(c.Commands) + len(c.Key)
-	if room := c.MaxReplyBytes(); room <= FreeReplyBytes {
-		bytes += room
+	if limit := c.MaxReplyBytes(); limit <= FreeReplyBytes {
+		bytes += limit
 	}
 	return bytes
 }
@@ -111,7 +112,7 @@ func (s *Server) Serve(m *Requests, maxBytes int) error {
 		c := spareCalls.Get().(*command.Call)
 		c.Caller, c.Tag = s, r.Uint()
 		c.Request.Read(&r)
-		limitRoom(c)
+		capReplyLimit(c)
 		calls, bytes = append(calls, c), bytes+weight(c)
 	}
 	*list, m.Entries = calls, r.Rest()
@@ -210,7 +211,7 @@ func (b *batch) last() *[]byte {
 }
 
 // Flush submits the calls whose memory has come, and passes the replies so far to send, which keeps nothing.
-// The Receipt must go to Sent.
+// The Reservation must go to Sent.
 func (s *Server) Flush(send func(message []byte)) Reservation {
 	s.resume()
 	s.mu.Lock()
@@ -240,7 +241,7 @@ func (s *Server) Sent(r Reservation) {
 	s.mu.Lock()
 	s.bytes -= r.weight
 	for _, l := range r.large {
-		s.waiting.granted -= l.room
+		s.waiting.granted -= l.limit
 		l.release()
 	}
 	more := r.Large() && len(s.waiting.calls) > 0

@@ -107,11 +107,11 @@ func (k *link) serve(message []byte) error {
 
 // reply sends the replies so far. If the network drops them, the asker's router tries again.
 func (k *link) reply() {
-	receipt := k.server.Flush(func(message []byte) { k.cfg.Network.Send(k.node, peer.Reply, message) })
-	if network, ok := k.cfg.Network.(peer.Buffered); ok && receipt.Large() {
-		network.AfterSending(k.node, peer.Reply, func() { k.server.Sent(receipt) })
+	reservation := k.server.Flush(func(message []byte) { k.cfg.Network.Send(k.node, peer.Reply, message) })
+	if network, ok := k.cfg.Network.(peer.Buffered); ok && reservation.Large() {
+		network.AfterSending(k.node, peer.Reply, func() { k.server.Sent(reservation) })
 	} else {
-		k.server.Sent(receipt)
+		k.server.Sent(reservation)
 	}
 }
 

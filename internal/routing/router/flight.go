@@ -17,8 +17,8 @@ const (
 	// Pauses grow from minPause to maxPause, and jitter doubles them at most.
 	minPause = 5 * time.Millisecond
 	maxPause = 40 * time.Millisecond
-	// Every strayPeriod-th copy goes to any node, in case the range has left all its known members.
-	strayPeriod = 8
+	// Every anyNodePeriod-th copy goes to any node, in case the range has left all its known members.
+	anyNodePeriod = 8
 )
 
 // outcome is how a call ends.
@@ -36,16 +36,16 @@ func outcomeOf(a *attempt) outcome { return outcome{a.Status, a.Cause, a.Reason}
 
 // The refusals that a Router makes by itself.
 var (
-	overloaded = outcome{status: command.Overloaded, cause: command.NodeLoad}
-	crowded    = outcome{command.Overloaded, command.Memory, "too many commands are waiting for an answer"}
-	tooLarge   = outcome{command.Overloaded, command.Memory, "large values are being written faster than the node can take them"}
-	closed     = outcome{status: command.Unavailable, reason: "shutting down"}
-	timeless   = outcome{status: command.Unavailable, reason: "this node has only just started, and had yet to hear from the others"}
-	undatable  = outcome{status: command.Unavailable, reason: "the node could not tell how old the command was"}
-	unanswered = outcome{status: command.Unavailable, reason: "no answer came in time"}
+	overloaded   = outcome{status: command.Overloaded, cause: command.NodeLoad}
+	tooManyCalls = outcome{command.Overloaded, command.Memory, "too many commands are waiting for an answer"}
+	tooLarge     = outcome{command.Overloaded, command.Memory, "large values are being written faster than the node can take them"}
+	closed       = outcome{status: command.Unavailable, reason: "shutting down"}
+	clockUnset   = outcome{status: command.Unavailable, reason: "this node has only just started, and had yet to hear from the others"}
+	ageUnknown   = outcome{status: command.Unavailable, reason: "the node could not tell how old the command was"}
+	unanswered   = outcome{status: command.Unavailable, reason: "no answer came in time"}
 )
 
-// flight is a call from its start to its end.
+// flight is a call in flight: the router's state for it, from its start to its end.
 type flight struct {
 	// These are set before the router's lock is taken.
 	call    *command.Call
@@ -66,7 +66,7 @@ type flight struct {
 	hint    keyspace.NodeID
 	tries   int
 	retries int // after refusals
-	doubt   bool
+	inDoubt bool
 	age     age  // when a copy was last refused as stale
 	resumed bool // its caller was told Unknown before, and waits to hear that no copy can apply
 
@@ -113,7 +113,7 @@ func resumes(c *command.Call) bool { return c.Writes() && (c.Resent || c.Token !
 func (r *Router) admit(w *work, f *flight, quota *admission.Quota) {
 	c := f.call
 	bytes, resumed := f.bytes, resumes(c)
-	if refusal := r.objection(f, resumed, quota); refusal.status != command.Done {
+	if refusal := r.checkStart(f, resumed, quota); refusal.status != command.Done {
 		if resumed && refusal.status != command.Invalid {
 			refusal.status = command.Unknown
 		}
@@ -124,7 +124,7 @@ func (r *Router) admit(w *work, f *flight, quota *admission.Quota) {
 	now := r.now(w)
 	*f = flight{
 		call: c, serial: f.serial, place: len(r.flights), bytes: bytes, started: now, deadline: now + f.timeout,
-		attempt: f.attempt, doubt: resumed, resumed: resumed, refusal: outcome{status: command.Unavailable},
+		attempt: f.attempt, inDoubt: resumed, resumed: resumed, refusal: outcome{status: command.Unavailable},
 	}
 	r.flights, r.bytes = append(r.flights, f), r.bytes+bytes
 	if c.Writes() && c.Token == (command.Token{}) {
@@ -138,18 +138,18 @@ func (r *Router) admit(w *work, f *flight, quota *admission.Quota) {
 	r.tickBy(w, now+watchPeriod)
 }
 
-// objection returns why a call may not begin, or the status Done.
-func (r *Router) objection(f *flight, resumed bool, quota *admission.Quota) outcome {
+// checkStart returns why a call may not begin, or the status Done.
+func (r *Router) checkStart(f *flight, resumed bool, quota *admission.Quota) outcome {
 	switch c := f.call; {
 	case f.invalid != nil:
 		return outcome{status: command.Invalid, reason: f.invalid.Error()}
 	case r.closed:
 		return closed
 	case len(r.flights) >= r.cfg.MaxCalls || r.bytes+f.bytes > r.cfg.MaxBytes:
-		return crowded
+		return tooManyCalls
 	case resumed || c.System():
 	case c.Writes() && (r.cfg.AwaitTime || c.IssuedAt != 0 && c.IssuedAt < r.earliest):
-		return timeless
+		return clockUnset
 	case !c.WaitOnOverload && !quota.Take(c):
 		return overloaded
 	}
@@ -184,7 +184,7 @@ func (r *Router) dispatch(w *work, f *flight) {
 	a := f.attempt
 	commands := append(a.Commands[:0], f.call.Commands...)
 	a.Request, a.Reply = f.call.Request, command.Reply{Results: a.Results[:0]}
-	a.Commands, a.Resent, a.Deadline = commands, f.doubt, f.call.Deadline
+	a.Commands, a.Resent, a.Deadline = commands, f.inDoubt, f.call.Deadline
 	a.flight, a.node, a.target, a.sent = f, n, to, r.now(w)
 	a.ahead, a.large = n.window.open, f.largeBytes()
 	n.window.open, n.window.largeOut = a.ahead+1, n.window.largeOut+a.large
@@ -203,7 +203,7 @@ func (r *Router) choose(w *work, f *flight, to *target) *node {
 	if to != nil && f.tries == 0 && to.leader != 0 && r.nodes.get(to.leader).resigned() {
 		to.passOver(to.leader) // another member knows who leads
 	}
-	if to != nil && f.tries%strayPeriod != strayPeriod-1 {
+	if to != nil && f.tries%anyNodePeriod != anyNodePeriod-1 {
 		for range len(to.Members) + 1 {
 			if n := r.usable(w, to.leader); n != nil {
 				return n
@@ -244,7 +244,7 @@ func (r *Router) take(w *work, a *attempt) {
 	}
 	a.node.window.open--
 	if a.large > 0 {
-		r.letGo(w, a)
+		r.sendWaitingLarge(w, a)
 	}
 	if f := a.flight; f != nil {
 		f.out = false
@@ -258,14 +258,14 @@ func (r *Router) judge(w *work, f *flight, a *attempt) {
 		a.node.window.noteServed()
 		a.node.redirects = 0
 		if a.target != nil {
-			a.target.leader, a.target.served, a.target.troubled = a.node.id, a.node.id, false
+			a.target.leader, a.target.served, a.target.leaderless = a.node.id, a.node.id, false
 		}
 		f.call.Results = append(f.call.Results[:0], a.Results...)
-		r.land(w, f, outcome{status: command.Done})
+		r.complete(w, f, outcome{status: command.Done})
 	case command.Stale:
 		r.judgeStale(w, f)
 	case command.Invalid:
-		r.land(w, f, outcomeOf(a))
+		r.complete(w, f, outcomeOf(a))
 	case command.Unauthenticated, command.Forbidden:
 		f.refusal = outcomeOf(a)
 		r.giveUp(w, f)
@@ -280,10 +280,10 @@ func (r *Router) judge(w *work, f *flight, a *attempt) {
 			r.giveUp(w, f)
 		}
 	case command.Early:
-		f.refusal = undatable
+		f.refusal = ageUnknown
 		r.retry(w, f, nil)
 	default:
-		f.doubt = f.doubt || a.Status == command.Unknown && a.Writes()
+		f.inDoubt = f.inDoubt || a.Status == command.Unknown && a.Writes()
 		f.refusal = outcome{command.Unavailable, a.Cause, a.Reason}
 		if a.Cause == command.Memory { // no other node would do better
 			r.pause(w, f)
@@ -298,17 +298,17 @@ type age uint8
 
 const (
 	young age = iota
-	// perhapsOld is a write whose date is older than the window, but may have been too
-	// early: given by a clock that was behind, or by a door that allowed for a wait.
+	// perhapsOld is a write whose timestamp is older than the window, but may have been too early: given by a clock that
+	// was behind, or by an API that allowed for a wait.
 	perhapsOld
 	old // the router has itself held it for that long
 )
 
 func (r *Router) ageOf(w *work, f *flight) age {
-	switch born := f.call.IssuedAt; {
-	case r.cfg.Clock.Now()-born < r.cfg.Window:
+	switch issuedAt := f.call.IssuedAt; {
+	case r.cfg.Clock.Now()-issuedAt < r.cfg.Window:
 		return young
-	case r.cfg.Clock.LeaptSince(born) || r.now(w)-f.started < r.cfg.Window:
+	case r.cfg.Clock.LeaptSince(issuedAt) || r.now(w)-f.started < r.cfg.Window:
 		return perhapsOld
 	}
 	return old
@@ -318,15 +318,15 @@ func (r *Router) ageOf(w *work, f *flight) age {
 func (r *Router) judgeStale(w *work, f *flight) {
 	whenSent := f.age
 	f.age = r.ageOf(w, f)
-	f.refusal = undatable
+	f.refusal = ageUnknown
 	switch {
 	case f.age == young, f.resumed && whenSent == young:
-		// Only a copy that was sent after the window takes the range's time past the dates of all the others.
+		// Only a copy that was sent after the window takes the range's time past the timestamps of all the others.
 		r.retry(w, f, nil)
 	case f.age == old, f.resumed:
-		r.land(w, f, outcome{status: command.Stale})
+		r.complete(w, f, outcome{status: command.Stale})
 	default:
-		r.giveUp(w, f) // we may neither date it again nor forbid the caller to retry
+		r.giveUp(w, f) // we may neither give it a new timestamp nor forbid the caller to retry
 	}
 }
 
@@ -362,7 +362,7 @@ func (r *Router) retry(w *work, f *flight, to *target) {
 		r.dispatch(w, f)
 	default:
 		if to != nil {
-			to.troubled = true
+			to.leaderless = true
 		}
 		r.pause(w, f)
 	}
@@ -377,7 +377,7 @@ func (r *Router) pause(w *work, f *flight) {
 
 // abandon stops waiting for the copy that is out. The links still own it.
 func (f *flight) abandon() {
-	f.doubt = f.doubt || f.call.Writes()
+	f.inDoubt = f.inDoubt || f.call.Writes()
 	f.refusal = unanswered
 	f.attempt.flight = nil
 	f.attempt, f.out = nil, false
@@ -387,14 +387,14 @@ func (r *Router) giveUp(w *work, f *flight) {
 	if f.out {
 		f.abandon()
 	}
-	if f.doubt {
+	if f.inDoubt {
 		f.refusal.status = command.Unknown
 	}
-	r.land(w, f, f.refusal)
+	r.complete(w, f, f.refusal)
 }
 
-// land ends f, which has no copy out.
-func (r *Router) land(w *work, f *flight, end outcome) {
+// complete ends f, which has no copy out.
+func (r *Router) complete(w *work, f *flight, end outcome) {
 	c := f.call
 	c.Resent = end.status == command.Unknown
 	if !c.Resent {

@@ -16,7 +16,7 @@ const (
 	// A node that owes an answer and says nothing at all for answerLimit is
 	// avoided. One that is answering other calls has until AttemptLimit.
 	answerLimit = 400 * time.Millisecond
-	// deposedLimit replaces that once other calls have found another leader. The copy may be waiting for a stalled disk.
+	// deposedLimit replaces AttemptLimit once other calls have found another leader. The copy may be waiting for a stalled disk.
 	deposedLimit = time.Second
 	// AttemptLimit is the longest that a Router waits for one copy of a call.
 	AttemptLimit = 3 * time.Second
@@ -112,7 +112,7 @@ func (r *Router) tick(at time.Duration) {
 	now := r.now(w)
 	// If this process was the one that stood still, the silence is not the nodes' fault.
 	stoodStill := now-at > answerLimit/2
-	// Backwards, because a flight that lands is replaced by the last one.
+	// Backwards, because a flight that completes is replaced by the last one.
 	for i := len(r.flights) - 1; i >= 0; i-- {
 		switch f := r.flights[i]; {
 		case now >= f.deadline:

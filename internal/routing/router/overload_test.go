@@ -11,17 +11,17 @@ import (
 
 func TestAnOverloadedNodeIsSparedMostOfTheExcess(t *testing.T) {
 	const capacity, offered, millis = 10, 100, 2000
-	room := 0
+	quota := 0
 	w := newWorld(router.Config{}, func(_ keyspace.NodeID, c *command.Call) {
-		room--
-		if room >= 0 || c.HighPriority() {
+		quota--
+		if quota >= 0 || c.HighPriority() {
 			done(c)
 		} else {
 			c.Fail(command.Overloaded, command.NodeLoad)
 		}
 	})
 	offer := func(calls int) (last *outcome) {
-		room = capacity
+		quota = capacity
 		for range calls {
 			last = w.submit("k", command.StockGet)
 		}
@@ -35,14 +35,14 @@ func TestAnOverloadedNodeIsSparedMostOfTheExcess(t *testing.T) {
 		t.Errorf("the node was sent %d copies, and served %d", n, capacity*millis)
 	}
 
-	release, patient := w.call("k", command.Release), w.call("k", command.StockGet)
-	release.Commands[0].ID, patient.WaitOnOverload, room = "hold", true, 0
-	w.Submit([]*command.Call{&release.Call, &patient.Call})
+	release, waiting := w.call("k", command.Release), w.call("k", command.StockGet)
+	release.Commands[0].ID, waiting.WaitOnOverload, quota = "hold", true, 0
+	w.Submit([]*command.Call{&release.Call, &waiting.Call})
 	release.want(t, command.Done)
 	for range 1000 {
 		offer(capacity / 2)
 	}
-	patient.want(t, command.Done)
+	waiting.want(t, command.Done)
 	offer(capacity).want(t, command.Done)
 }
 

@@ -28,9 +28,9 @@ type Source interface {
 
 // Listing is a Scan or a Holds, read page after page. Unlike a Router, it blocks its caller.
 //
-// A Scan reads ahead: it asks for the first pages of the next ranges, as many as its room
-// and its limit seem to call for, going by the last few. Each such page has an End of its
-// own, so they never overlap, however wrong the Source is about the ranges' bounds.
+// A Scan reads ahead: it asks for the first pages of the next ranges, as many as its reply size limit and its limit on
+// items seem to call for, going by the last few. Each such page has an End of its own, so they never overlap, however
+// wrong the Source is about the ranges' bounds.
 //
 // Each page is linearizable. Together they are not one atomic read, nor read in order.
 type Listing struct {
@@ -73,7 +73,7 @@ func (l *Listing) Pages(quit <-chan struct{}) iter.Seq[*command.Call] {
 				return
 			}
 			l.asked, l.begun = slices.Delete(l.asked, 0, 1), true
-			more = p.Status == command.Done && p.Results[0].Code == command.OK && l.turn(p)
+			more = p.Status == command.Done && p.Results[0].Code == command.OK && l.advance(p)
 			more = yield(&p.Call) && more
 		}
 	}
@@ -90,13 +90,13 @@ func (l *Listing) ask() {
 		return min(max(even, 2*l.bytes, 2*itemGuessBytes), command.MaxItemBytes)
 	}
 	start := func(at int, key, end string) {
-		room := max(min(share(), free), 1)
+		replyBytes := max(min(share(), free), 1)
 		p := &page{done: make(chan struct{})}
 		p.Key, p.Commands, p.Caller, p.Deadline = key, []command.Command{l.Command}, p, l.Deadline
-		p.Commands[0].End, p.Commands[0].M = end, int64(room)
+		p.Commands[0].End, p.Commands[0].M = end, int64(replyBytes)
 		p.WaitOnOverload = l.begun // or a listing of many pages would never get through an overload
 		p.ticket = l.Source.Start(&p.Call, l.Timeout)
-		l.asked, free = slices.Insert(l.asked, at, p), free-room
+		l.asked, free = slices.Insert(l.asked, at, p), free-replyBytes
 	}
 	if len(l.asked) == 0 {
 		start(0, l.Key, pageEnd(l.Source, l.Key, &l.Command))
@@ -124,14 +124,14 @@ func pageEnd(s Source, key string, c *command.Command) string {
 	return d.End
 }
 
-// turn moves on past a page, makes its result speak of the whole listing, and reports whether to go on.
-func (l *Listing) turn(p *page) bool {
+// advance moves on past a page, makes its result speak of the whole listing, and reports whether to go on.
+func (l *Listing) advance(p *page) bool {
 	c, res := &l.Command, &p.Results[0]
 	l.bytes, l.items = max(res.Size(), l.bytes/2), max(len(res.Items), l.items/2)
 	switch end := p.Commands[0].End; {
-	case int64(len(res.Items)) > c.N: // it was asked for before others had used up the limit
+	case int64(len(res.Items)) > c.N: // it was asked for before others had used up the replyBytes
 		*res = command.Result{Items: res.Items[:c.N], More: true, Value: res.Items[c.N].Key}
-	case res.Needs() > 0: // this range needs the room that those after it have
+	case res.Needs() > 0: // this range needs the reply bytes that those after it have
 		l.drop()
 	case !res.More && end != c.End:
 		res.More, res.Value = true, end
@@ -157,14 +157,14 @@ func (l *Listing) drop() {
 	l.asked, l.window = nil, 0
 }
 
-// FirstReplyBytes returns the room, from least to most, with which to try a listing first. One over many ranges
+// FirstReplyBytes returns the reply size limit, from least to most, with which to try a listing first. One over many ranges
 // needs some for each, if it is to read them at once.
 func FirstReplyBytes(s Source, key string, c *command.Command, least, most int) int {
-	most, room := min(most, int(min(c.N, int64(most)))*itemGuessBytes), least
-	for key = pageEnd(s, key, c); key != c.End && room < min(most, maxWindow*rangeGuessBytes); key = pageEnd(s, key, c) {
-		room = min(room+rangeGuessBytes, most)
+	most, replyBytes := min(most, int(min(c.N, int64(most)))*itemGuessBytes), least
+	for key = pageEnd(s, key, c); key != c.End && replyBytes < min(most, maxWindow*rangeGuessBytes); key = pageEnd(s, key, c) {
+		replyBytes = min(replyBytes+rangeGuessBytes, most)
 	}
-	return room
+	return replyBytes
 }
 
 // Gather runs a Scan or a Holds, and gives c one result for all its pages. It stops at the command's

@@ -21,7 +21,7 @@ type ranges struct {
 	ends, known []string // where ranges end, and those of the ends that Locate knows
 	down        string   // a range's start, if not empty: it never answers
 	out         []*command.Call
-	read, peak  int // items in all pages; the most room that pages had at once
+	read, peak  int // items in all pages; the most reply bytes that pages had at once
 }
 
 func (r *ranges) add(known bool, values ...string) {
@@ -77,24 +77,24 @@ func (r *ranges) page(key string, c *command.Command) (res command.Result) {
 }
 
 // gather scans from the first key, and counts the round trips.
-func (r *ranges) gather(t *testing.T, end string, limit int64, room int) (res command.Result, trips int) {
+func (r *ranges) gather(t *testing.T, end string, limit int64, replyBytes int) (res command.Result, trips int) {
 	synctest.Test(t, func(t *testing.T) {
 		c, quit := new(command.Call), make(chan struct{})
 		defer close(quit)
 		c.Commands = []command.Command{{Op: command.Scan, End: end, N: limit}}
-		go router.Gather(r, c, room, quit)
+		go router.Gather(r, c, replyBytes, quit)
 		for synctest.Wait(); len(r.out) > 0; trips++ {
-			out, rooms := r.out, 0
+			out, asked := r.out, 0
 			r.out = nil
 			for _, p := range slices.Backward(out) { // so that the Listing wakes only once all are answered
-				rooms += int(p.Commands[0].M)
+				asked += int(p.Commands[0].M)
 				if r.down == "" || p.Key != r.down {
 					p.Results = []command.Result{r.page(p.Key, &p.Commands[0])}
 					r.read += len(p.Results[0].Items)
 					p.Finish(command.Done)
 				}
 			}
-			r.peak = max(r.peak, rooms)
+			r.peak = max(r.peak, asked)
 			synctest.Wait()
 		}
 		if len(c.Results) == 0 || c.Results[0].More && c.Results[0].Needs() == 0 && int64(len(c.Results[0].Items)) < limit {
@@ -111,8 +111,8 @@ func TestAScanReadsSmallRangesAtOnce(t *testing.T) {
 		r.add(true, make([]string, i%4)...)
 	}
 	for _, limit := range []int64{math.MaxInt64, int64(len(r.items))} {
-		room := router.FirstReplyBytes(r, "", &command.Command{Op: command.Scan, N: limit}, 4<<10, 32<<20)
-		if res, trips := r.gather(t, "", limit, room); !slices.Equal(res.Items, r.items) || trips > 12 {
+		replyBytes := router.FirstReplyBytes(r, "", &command.Command{Op: command.Scan, N: limit}, 4<<10, 32<<20)
+		if res, trips := r.gather(t, "", limit, replyBytes); !slices.Equal(res.Items, r.items) || trips > 12 {
 			t.Errorf("limit %d: got %d of %d items in %d round trips", limit, len(res.Items), len(r.items), trips)
 		}
 	}
@@ -149,14 +149,14 @@ func TestAScanIsRightWhateverTheSizesAndUnknownSplits(t *testing.T) {
 			r.add(random.IntN(4) > 0, values...)
 		}
 		end := []string{"", r.ends[random.IntN(40)], r.items[random.IntN(len(r.items))].Key}[random.IntN(3)]
-		limit, room := int64(1+skewed(12)), 4096+skewed(20)
-		res, _ := r.gather(t, end, limit, room)
+		limit, replyBytes := int64(1+skewed(12)), 4096+skewed(20)
+		res, _ := r.gather(t, end, limit, replyBytes)
 
 		whole := ranges{items: r.items}
-		want := whole.page("", &command.Command{End: end, N: limit, M: int64(room)})
-		if !slices.Equal(res.Items, want.Items) || res.Needs() != want.Needs() || r.peak > room {
+		want := whole.page("", &command.Command{End: end, N: limit, M: int64(replyBytes)})
+		if !slices.Equal(res.Items, want.Items) || res.Needs() != want.Needs() || r.peak > replyBytes {
 			t.Fatalf("seed %d: got %d items needing %d, with %d of %d bytes at once; want %d needing %d",
-				seed, len(res.Items), res.Needs(), r.peak, room, len(want.Items), want.Needs())
+				seed, len(res.Items), res.Needs(), r.peak, replyBytes, len(want.Items), want.Needs())
 		}
 		if want.More && (!res.More || res.Value <= res.Items[len(res.Items)-1].Key || res.Value > want.Value) {
 			t.Fatalf("seed %d: it says to go on from %q, and the next key is %q", seed, res.Value, want.Value)

@@ -1,9 +1,9 @@
 // Package router finds the leader for a request and retries until it has an answer.
 //
-// One Router serves the Go client, a node's own doors and the simulator, so the
+// One Router serves the Go client, a node's own APIs and the simulator, so the
 // rules that make our retries safe exist once:
 //
-//   - Every copy of a write has the same Token and the same Born, which Links must carry by package clustertime.
+//   - Every copy of a write has the same Token and the same IssuedAt, which Links must carry by package clustertime.
 //   - A copy that was not definitely refused is in doubt. Later copies say so,
 //     and the call can then end only Done, Stale or Unknown.
 //
@@ -53,11 +53,11 @@ func Lost(c *command.Call) { c.Fail(command.Unknown, command.Unreachable) }
 // Config is what a Router needs. Zero limits stand for the defaults.
 type Config struct {
 	Runtime sched.Runtime
-	Clock   *clustertime.Clock // dates writes; it must have heard cluster time by the first
+	Clock   *clustertime.Clock // timestamps writes; it must have heard cluster time by the first
 	Window  time.Duration      // the id window; see also SetWindow
 	Links   Links
 	// AwaitTime has users' writes refused until TimeHeard. A node that has just started may be any amount behind
-	// the cluster's time, and what it dated then would be taken for a command that had been held up.
+	// the cluster's time, and what it timestamped then would be taken for a command that had been held up.
 	AwaitTime bool
 
 	Timeout time.Duration // how long Submit keeps trying
@@ -79,7 +79,7 @@ type Router struct {
 	bytes     int                   // in them
 	admission *admission.Controller // nil in a client
 	closed    bool
-	// earliest is the first date that the clock is known to have given rightly.
+	// earliest is the first timestamp that the clock is known to have given rightly.
 	earliest time.Duration
 
 	ticking bool
@@ -115,7 +115,7 @@ func (r *Router) SetAdmission(c *admission.Controller) {
 	r.admission = c
 }
 
-// TimeHeard ends AwaitTime, except for writes that were dated long before now.
+// TimeHeard ends AwaitTime, except for writes that were timestamped long before now.
 func (r *Router) TimeHeard() {
 	r.mu.Lock()
 	defer r.unlock()
@@ -124,7 +124,7 @@ func (r *Router) TimeHeard() {
 	}
 }
 
-// KnowsTime reports whether the Router's clock is fit to date writes.
+// KnowsTime reports whether the Router's clock is fit to timestamp writes.
 func (r *Router) KnowsTime() bool {
 	r.mu.Lock()
 	defer r.unlock()
@@ -148,11 +148,11 @@ func (r *Router) Locate(q *command.Request) *keyspace.Descriptor {
 	return nil
 }
 
-// Submit finishes each call within about Config.Timeout, and never as Elsewhere
+// Submit finishes each call within about Config.Timeout, and never as Redirect
 // or Early. A Scan or Holds yields one page; see Listing.
 //
-// A write is dated now, unless its caller has set Born to an earlier moment.
-// If it ends Unknown it is handed back with its Token, Born and Resent set, and
+// A write is timestamped now, unless its caller has set IssuedAt to an earlier moment.
+// If it ends Unknown it is handed back with its Token, IssuedAt and Resent set, and
 // otherwise with them cleared. Submitting it again as it is therefore
 // carries on where it stopped, and cannot apply it twice.
 func (r *Router) Submit(calls []*command.Call) {
@@ -168,7 +168,7 @@ func (r *Router) Submit(calls []*command.Call) {
 // Start is Submit for one call with a timeout of its own, which can be cancelled.
 func (r *Router) Start(c *command.Call, timeout time.Duration) Ticket {
 	if !c.WaitOnOverload && !resumes(c) && r.inbox.backlogged(r.cfg.Runtime) {
-		crowded.fill(c)
+		tooManyCalls.fill(c)
 		c.Finish(c.Status)
 		return Ticket{}
 	}

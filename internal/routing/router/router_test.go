@@ -251,7 +251,7 @@ func TestOutcomes(t *testing.T) {
 	}
 }
 
-func TestCopiesShareTokenAndDateAndAdmitDoubt(t *testing.T) {
+func TestCopiesShareTokenAndTimestampAndSayWhenResent(t *testing.T) {
 	w := newWorld(router.Config{}, script(command.Redirect, command.Unknown, command.Early, command.Unavailable))
 	o := w.submit("a", command.Incr)
 	w.pass(2 * router.DefaultTimeout)
@@ -273,8 +273,8 @@ func TestCopiesShareTokenAndDateAndAdmitDoubt(t *testing.T) {
 	}
 }
 
-// A door that has stood still moves dates back, by more than a command may have waited.
-func TestACallThatWasDatedEarlyIsNotCalledStale(t *testing.T) {
+// An API whose process has stood still moves timestamps back, by more than a command may have waited.
+func TestACallThatWasTimestampedEarlyIsNotCalledStale(t *testing.T) {
 	const window = 2 * time.Second
 	w := newWorld(router.Config{Window: window}, script(command.Stale))
 	o := w.call("a", command.Incr)
@@ -303,7 +303,7 @@ func TestStaleIsBelievedOnlyOnceTheWindowHasPassed(t *testing.T) {
 	}
 }
 
-func TestNoWriteIsDatedByAClockThatHasNotBeenSet(t *testing.T) {
+func TestNoWriteIsTimestampedByAClockThatHasNotBeenSet(t *testing.T) {
 	w := newWorld(router.Config{AwaitTime: true}, func(_ keyspace.NodeID, c *command.Call) { done(c) })
 	w.submit("a", command.Incr).want(t, command.Unavailable)
 	w.submit("a", command.Get).want(t, command.Done)
@@ -329,7 +329,7 @@ func TestAFrozenNodeIsPaidForOnce(t *testing.T) {
 	w.pass(1200 * time.Millisecond)
 	o.want(t, command.Done)
 	if !w.copies[1].Resent {
-		t.Fatal("the copy after a silence does not admit doubt")
+		t.Fatal("the copy after a silence is not marked Resent")
 	}
 	w.submit("x", command.Incr).want(t, command.Done)
 	w.wantPath(t, 1, 2, 2)
@@ -481,7 +481,7 @@ func TestGather(t *testing.T) {
 	}
 }
 
-func TestWriteDatedByAClockThatWasBehindMayBeRetried(t *testing.T) {
+func TestAWriteTimestampedByAClockThatWasBehindMayBeRetried(t *testing.T) {
 	var w *world
 	w = newWorld(router.Config{}, func(_ keyspace.NodeID, c *command.Call) {
 		w.clock.Observe(2 * time.Hour)

@@ -8,28 +8,28 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 )
 
-// scoutPeriod is how often a troubled range is asked whether it has a leader again.
-const scoutPeriod = 20 * time.Millisecond
+// leaderlessPeriod is how often a leaderless range is asked whether it has a leader again.
+const leaderlessPeriod = 20 * time.Millisecond
 
 // target is a range, and our guess at its leader.
 type target struct {
 	*keyspace.Descriptor
 	leader keyspace.NodeID
-	served keyspace.NodeID // the last that did, where leader may be hearsay
+	served keyspace.NodeID // the last node to serve a call, whereas leader may come from a redirect
 
-	// troubled means that a call has asked around in vain. Until one succeeds,
-	// calls go out only as scouts, so an election is not buried in retries.
-	troubled bool
-	scoutAt  time.Duration
+	// leaderless means that a call has asked around in vain. Until one succeeds,
+	// only one call goes out in each leaderlessPeriod, so an election is not buried in retries.
+	leaderless bool
+	retryAt    time.Duration
 }
 
 // admits reports whether a copy may be sent now.
 func (t *target) admits(now time.Duration) bool {
-	if t.troubled {
-		if now < t.scoutAt {
+	if t.leaderless {
+		if now < t.retryAt {
 			return false
 		}
-		t.scoutAt = now + scoutPeriod
+		t.retryAt = now + leaderlessPeriod
 	}
 	return true
 }

@@ -9,18 +9,18 @@ import (
 )
 
 const (
-	// excess is how many calls a node is sent for each that it serves. Its refusals are how we learn that it has room again.
+	// excess is how many calls a node is sent for each that it serves. Its refusals are how we learn that it has capacity again.
 	excess = 1.5
-	// benefit is how many refusals are put down to chance.
-	benefit = 8
-	// recall is the time in which an outcome loses all but 1/e of its weight.
-	recall = 200 * time.Millisecond
+	// toleratedRefusals is how many refusals are put down to chance.
+	toleratedRefusals = 8
+	// decayTime is the time in which an outcome loses all but 1/e of its weight.
+	decayTime = 200 * time.Millisecond
 
 	// queueTarget is how long calls may wait on their way to a node and back, when there are more than can be served.
 	queueTarget = 50 * time.Millisecond
-	// queuePatience is how long they must have waited longer than that before any is refused.
+	// queueGrace is how long they must have waited longer than that before any is refused.
 	// A burst, or the crowd that a pause leaves behind, should be served.
-	queuePatience = 100 * time.Millisecond
+	queueGrace = 100 * time.Millisecond
 	// leastOpen copies may always be out to a node.
 	leastOpen = 8192
 	// limitLasts is for how long a limit outlives the node's answers. Refusals must not hide a silent node.
@@ -46,13 +46,13 @@ const (
 type window struct {
 	served, refused float64 // lately; the latter by the node or by us
 	agedAt          time.Duration
-	until           time.Duration // the throttling lapses unless the node goes on refusing, as one that has handed over its ranges does not
+	until           time.Duration // the throttling lapses unless the node goes on refusing, as one that has transferred its leaderships does not
 
 	open, maxOpen int           // copies that are out, whether or not their calls still wait for them
 	base          time.Duration // what one takes when it meets no queue to speak of
 	promptAt      time.Duration // of the last answer that was not late
 	limitedUntil  time.Duration // maxOpen is in force
-	pressed       bool          // it has refused a call since the last answer
+	limited       bool          // it has refused a call since the last answer
 
 	spent int // of the budget for retries
 
@@ -63,7 +63,7 @@ type window struct {
 func (win *window) noteServed() { win.served, win.spent = win.served+1, max(win.spent-1, 0) }
 
 func (win *window) noteOverloaded(now time.Duration) {
-	win.refused, win.until = win.refused+1, now+recall/2
+	win.refused, win.until = win.refused+1, now+decayTime/2
 }
 
 // noteAnswer takes any answer to a copy that was sent behind so many others. The node has served them all in that time.
@@ -77,24 +77,24 @@ func (win *window) noteAnswer(now, sent time.Duration, ahead int) {
 		win.promptAt = now
 	}
 	win.maxOpen = max(leastOpen, int(time.Duration(ahead)*allowed/took))
-	if win.pressed || now >= win.promptAt+queuePatience {
-		win.limitedUntil, win.pressed = now+limitLasts, false
+	if win.limited || now >= win.promptAt+queueGrace {
+		win.limitedUntil, win.limited = now+limitLasts, false
 	}
 }
 
 func (win *window) allows(rt sched.Runtime, now time.Duration) bool {
 	if now < win.limitedUntil && win.open >= win.maxOpen {
-		win.pressed = true
+		win.limited = true
 		return false
 	}
-	if elapsed := now - win.agedAt; elapsed >= recall/16 {
-		kept := math.Exp(-float64(elapsed) / float64(recall))
+	if elapsed := now - win.agedAt; elapsed >= decayTime/16 {
+		kept := math.Exp(-float64(elapsed) / float64(decayTime))
 		win.served, win.refused, win.agedAt = win.served*kept, win.refused*kept, now
 	}
 	if now >= win.until {
 		win.refused = 0
 	}
-	asked, wanted := win.served+win.refused, excess*win.served+benefit
+	asked, wanted := win.served+win.refused, excess*win.served+toleratedRefusals
 	if asked <= wanted || float64(rt.Random())/math.MaxUint64 < wanted/asked {
 		return true
 	}
@@ -121,11 +121,11 @@ func (f *flight) largeBytes() int {
 	return f.bytes
 }
 
-// holdBack reports whether n's window has no room for f. If so it refuses f, or has it wait.
+// holdBack reports whether n's window is too full for f. If so it refuses f, or has it wait.
 func (r *Router) holdBack(w *work, f *flight, n *node) bool {
 	win := &n.window
 	switch {
-	case !f.doubt && !f.call.HighPriority() && !win.allows(r.cfg.Runtime, r.now(w)):
+	case !f.inDoubt && !f.call.HighPriority() && !win.allows(r.cfg.Runtime, r.now(w)):
 		f.refusal = overloaded
 		if f.call.WaitOnOverload {
 			r.pause(w, f)
@@ -144,8 +144,8 @@ func (r *Router) holdBack(w *work, f *flight, n *node) bool {
 	return true
 }
 
-// letGo sends what was waiting for the room that an answered copy had.
-func (r *Router) letGo(w *work, a *attempt) {
+// sendWaitingLarge sends the large writes that were waiting for the part of the window that an answered copy had.
+func (r *Router) sendWaitingLarge(w *work, a *attempt) {
 	win := &a.node.window
 	win.largeOut, a.large = win.largeOut-a.large, 0
 	for len(win.largeWaiting) > 0 && win.largeOut < largeWindowBytes {

@@ -66,14 +66,14 @@ type Reader struct {
 // NewReader returns a Reader from r.
 func NewReader(r io.Reader) *Reader { return &Reader{in: bufio.NewReaderSize(r, bufferBytes)} }
 
-// Hello reads one.
+// Hello reads the client's greeting.
 func (r *Reader) Hello() (Hello, error) {
 	body, err := r.greeting()
 	m := Hello{Token: body.Text()}
 	return m, cmp.Or(err, body.Err())
 }
 
-// Welcome reads one.
+// Welcome reads the node's answer to it.
 func (r *Reader) Welcome() (m Welcome, _ error) {
 	body, err := r.greeting()
 	m.Status, m.Reason = command.Status(body.Uint()), body.Text()
@@ -89,7 +89,7 @@ func (r *Reader) greeting() (wire.Reader, error) {
 	return wire.Read(body), err
 }
 
-// Size returns that of the next message, and takes no memory for it.
+// Size returns the size of the next message, and takes no memory for it.
 func (r *Reader) Size() (int, error) {
 	if r.body != nil {
 		return len(r.body), nil
@@ -106,7 +106,7 @@ func (r *Reader) Size() (int, error) {
 	return int(binary.LittleEndian.Uint32(length)), nil
 }
 
-// Message reads the next one.
+// Message reads the next message.
 func (r *Reader) Message() (body []byte, _ error) {
 	if r.body == nil {
 		size, err := r.Size()
