@@ -1,6 +1,7 @@
 // Package cluster knows where ranges are, and decides where they should be.
 //
-//   - directory is the cluster's map: a replicated range, of which every node keeps a copy.
+//   - directory is the cluster's map: a replicated range, of which every node keeps a copy. It also bootstraps a
+//     cluster and lets nodes join.
 //   - placement makes the decisions, as pure functions, and rebalancer carries them out for the ranges that a node leads.
 //   - readiness tells when a restarted node can stand in for another.
 //

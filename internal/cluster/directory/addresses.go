@@ -20,16 +20,16 @@ const (
 	// at random, so that two copies of a node, which know nothing of each other, do not tie.
 	epochSpread = 1 << 20
 
-	// movePatience is how long a seed waits for a node to fall silent at its old address. That takes it less, even if it has to begin watching.
-	movePatience = 2 * time.Second
-	movePoll     = 50 * time.Millisecond
+	// moveWait is how long a seed waits for a node to fall silent at its old address. That takes it less, even if it has to begin watching.
+	moveWait = 2 * time.Second
+	movePoll = 50 * time.Millisecond
 )
 
-// address is where a node has moved to, and the era in which it said so.
+// address is where a node has moved to, and the incarnation in which it said so.
 type address struct {
-	node keyspace.NodeID
-	addr string
-	era  keyspace.Incarnation
+	node        keyspace.NodeID
+	addr        string
+	incarnation keyspace.Incarnation
 }
 
 func addressName(id keyspace.NodeID) string {
@@ -37,7 +37,7 @@ func addressName(id keyspace.NodeID) string {
 }
 
 func (a address) record(epoch int64) command.Record {
-	b := wire.Uint(wire.Bytes(wire.Uint(nil, a.node), a.addr), a.era)
+	b := wire.Uint(wire.Bytes(wire.Uint(nil, a.node), a.addr), a.incarnation)
 	return command.Record{Name: addressName(a.node), Epoch: epoch, Value: string(b)}
 }
 
@@ -46,7 +46,7 @@ func parseAddress(rec command.Record) (address, bool) {
 		return address{}, false
 	}
 	r := wire.ReadString(rec.Value)
-	a := address{node: keyspace.NodeID(r.Uint()), addr: r.Text(), era: keyspace.Incarnation(r.Uint())}
+	a := address{node: keyspace.NodeID(r.Uint()), addr: r.Text(), incarnation: keyspace.Incarnation(r.Uint())}
 	return a, r.Err() == nil && rec.Name == addressName(a.node)
 }
 
@@ -60,13 +60,13 @@ func parseAddress(rec command.Record) (address, bool) {
 // believes in no move while the node is live where it was. So a copy of a folder is not heard beside its original.
 //
 // A node that finds another address on record for itself writes its own again, unless
-// that was given in a later era: then it is an old copy, and the fence is told.
+// that was given in a later incarnation: then it is an old copy, and the fence is told.
 // An address is only a hint. Whoever answers there must still prove to be the node.
 type addresses struct {
 	d *Directory
 
 	mu         sync.Mutex // orders claims
-	publishing turn
+	publishing singleFlight
 }
 
 // claim makes the cache's address for this node the true one.
@@ -80,21 +80,21 @@ func (a *addresses) claim() {
 	}
 	old := a.d.Record(addressName(cfg.Self.ID))
 	rival, _ := parseAddress(old)
-	if latest := max(rival.era, known.Store.Incarnation); latest > cfg.Self.Store.Incarnation {
+	if latest := max(rival.incarnation, known.Store.Incarnation); latest > cfg.Self.Store.Incarnation {
 		cfg.Fence.Learn(cfg.Self.ID, latest)
 		return
 	}
 	cfg.Logger.Info("this node's address has changed", "from", known.Addr, "to", cfg.Self.Addr)
-	// Others may have heard a claim that we made in an earlier era, and forgot. Each era starts above those.
+	// Others may have heard a claim that we made in an earlier incarnation, and forgot. Each incarnation starts above those.
 	epoch := max(old.Epoch, int64(cfg.Self.Store.Incarnation)) + 1 + int64(cfg.Runtime.Random()%epochSpread)
-	a.d.hear(address{cfg.Self.ID, cfg.Self.Addr, cfg.Self.Store.Incarnation}.record(epoch))
+	a.d.applyUnversioned(address{cfg.Self.ID, cfg.Self.Addr, cfg.Self.Store.Incarnation}.record(epoch))
 }
 
 func (a *addresses) tick() {
 	a.claim()
 	own := a.d.Record(addressName(a.d.cfg.Self.ID))
 	if own.Epoch != 0 && own.Version == 0 {
-		a.publishing.take(func(done func()) { a.d.writer.publish(own, func(error) { done() }) })
+		a.publishing.run(func(done func()) { a.d.writer.publish(own, func(error) { done() }) })
 	}
 	var live []keyspace.NodeID
 	neighbours := a.d.cfg.Liveness.All()
@@ -111,14 +111,14 @@ func (a *addresses) tick() {
 }
 
 // hearFrom takes the word of a member that has asked us as its seed, unless that node stays live at another address.
-func (a *addresses) hearFrom(p Profile, patience time.Duration, done func()) {
+func (a *addresses) hearFrom(p Profile, wait time.Duration, done func()) {
 	known, _ := a.d.Fleet().Node(p.Node)
 	switch {
 	case len(p.Addresses) == 0:
 	case known.Addr == p.Addr || a.d.silent(p.Node, 0):
 		a.hear(p.Addresses)
-	case patience > 0:
-		a.d.cfg.Runtime.After(movePoll, func() { a.hearFrom(p, patience-movePoll, done) })
+	case wait > 0:
+		a.d.cfg.Runtime.After(movePoll, func() { a.hearFrom(p, wait-movePoll, done) })
 		return
 	}
 	done()
@@ -130,11 +130,11 @@ func (a *addresses) hear(records []command.Record) {
 	for _, rec := range records {
 		told, ok := parseAddress(rec)
 		known, _ := parseAddress(a.d.Record(rec.Name))
-		if ok && told.era >= known.era {
+		if ok && told.incarnation >= known.incarnation {
 			news = append(news, rec)
 		}
 	}
-	a.d.hear(news...)
+	a.d.applyUnversioned(news...)
 }
 
 // Addresses returns the record of each node that has ever moved, unless it has since been removed.

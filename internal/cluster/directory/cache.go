@@ -15,10 +15,9 @@ import (
 
 // Cache is one node's copy of the directory.
 //
-// It has every record whose last change has a version up to its own. It may
-// also hold hearsay: records with version zero, learned from a charter or from
-// the answer to a Publish. Hearsay is used here but not passed on, since the
-// same record will arrive in its turn with its version.
+// It has every record whose last change has a version up to its own. It may also hold unversioned records, whose
+// version is zero: those learned from a bootstrap plan or from the answer to a Publish. They are used here but not
+// passed on, since the same record will arrive in due course with its version.
 type Cache struct {
 	fleet   atomic.Pointer[Fleet]
 	version atomic.Uint64
@@ -160,8 +159,8 @@ func (c *Cache) Apply(records []command.Record, through uint64) {
 	}
 }
 
-// hear takes records as hearsay.
-func (c *Cache) hear(records ...command.Record) {
+// applyUnversioned takes records that did not come in the order of the directory's changes, and so drops their versions.
+func (c *Cache) applyUnversioned(records ...command.Record) {
 	records = slices.Clone(records)
 	for i := range records {
 		records[i].Version = 0

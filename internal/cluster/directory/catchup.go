@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	catchUpPoll     = 10 * time.Millisecond
-	catchUpPatience = 5 * time.Second
+	catchUpPoll    = 10 * time.Millisecond
+	catchUpTimeout = 5 * time.Second
 )
 
 // CatchUp succeeds once the cache has every change that was made before the call. It needs the directory range's majority.
@@ -20,7 +20,7 @@ func (d *Directory) CatchUp(done func(error)) {
 			done(fmt.Errorf("%w (%v)", ErrUnavailable, c.Status))
 			return
 		}
-		d.awaitVersion(uint64(c.Results[0].Held), d.cfg.Runtime.Now()+catchUpPatience, done)
+		d.awaitVersion(uint64(c.Results[0].Held), d.cfg.Runtime.Now()+catchUpTimeout, done)
 	})
 	d.writer.router.Submit([]*command.Call{call})
 }

@@ -50,35 +50,35 @@ type Directory struct {
 	*Cache
 	cfg Config
 
-	writer    writer
-	gossip    gossip
-	saver     saver
-	blocks    blocks
-	sponsor   sponsor
-	addresses addresses
-	spared    sync.Map // by an empty folder's disk id, until when it may succeed its node without further reads
+	writer      writer
+	gossip      gossip
+	saver       saver
+	blocks      blocks
+	joins       joinHandler
+	addresses   addresses
+	replaceable sync.Map // by an empty folder's disk id, until when it may succeed its node without further reads
 
-	charter *BootstrapPlan // if the node was named to init
-	// founding is the charter's records, until the directory is known to have them.
-	founding   []command.Record
-	announcing turn
+	plan *BootstrapPlan // if the node was named to init
+	// unpublished is the plan's records, until the directory is known to have them.
+	unpublished []command.Record
+	announcing  singleFlight
 }
 
 // Open loads what the node saved, and registers with Mux.
 func Open(cfg Config) (*Directory, error) {
 	d := &Directory{Cache: NewCache(), cfg: cfg}
 	d.writer.cache = d.Cache
-	d.gossip.d, d.saver.d, d.blocks.d, d.sponsor.d, d.addresses.d = d, d, d, d, d
+	d.gossip.d, d.saver.d, d.blocks.d, d.joins.d, d.addresses.d = d, d, d, d, d
 	if err := d.saver.load(); err != nil {
 		return nil, err
 	}
-	charter, err := PreparedPlan(cfg.Files)
+	plan, err := PreparedPlan(cfg.Files)
 	if err != nil {
 		return nil, err
 	}
-	if charter != nil && charter.Cluster == cfg.Cluster {
-		d.charter, d.founding = charter, charter.records()
-		d.hear(d.founding...)
+	if plan != nil && plan.Cluster == cfg.Cluster {
+		d.plan, d.unpublished = plan, plan.records()
+		d.applyUnversioned(d.unpublished...)
 	}
 	cfg.Mux.Handle(peer.Directory, d.gossip.receive)
 	return d, nil
@@ -95,12 +95,12 @@ func (d *Directory) Start(router command.Submitter) {
 	})
 }
 
-// InitialRanges returns the ranges that this node is to found, or has: none unless it was named to init.
+// InitialRanges returns the ranges that this node is to bootstrap, or has: none unless it was named to init.
 func (d *Directory) InitialRanges() (mine []*keyspace.Descriptor) {
-	if d.charter == nil {
+	if d.plan == nil {
 		return nil
 	}
-	for _, r := range d.charter.ranges() {
+	for _, r := range d.plan.ranges() {
 		if m, member := r.On(d.cfg.Self.ID); member && m.Store.Disk == d.cfg.Self.Store.Disk {
 			mine = append(mine, r)
 		}
@@ -114,16 +114,16 @@ func (d *Directory) Established() bool { return d.Record(settingsName).Version >
 func (d *Directory) upkeep() {
 	d.gossip.tick()
 	d.addresses.tick()
-	d.announcing.take(d.announce)
+	d.announcing.run(d.announce)
 }
 
 // announce publishes one thing that the directory should have from this node but lacks.
 func (d *Directory) announce(done func()) {
-	for len(d.founding) > 0 && d.Record(d.founding[0].Name).Version > 0 {
-		d.founding = d.founding[1:]
+	for len(d.unpublished) > 0 && d.Record(d.unpublished[0].Name).Version > 0 {
+		d.unpublished = d.unpublished[1:]
 	}
-	if len(d.founding) > 0 {
-		d.writer.publishAll(d.founding, done)
+	if len(d.unpublished) > 0 {
+		d.writer.publishAll(d.unpublished, done)
 		return
 	}
 	self := d.cfg.Self

@@ -25,13 +25,13 @@ type testCluster struct {
 	now    time.Duration
 	timers []timer
 
-	nodes    map[keyspace.NodeID]*testNode
-	records  map[string]command.Record
-	version  uint64
-	seat     keyspace.NodeID // holds the only replica
-	down     bool            // the range takes no writes
-	lostRate float64         // of its answers
-	distance time.Duration   // to every range
+	nodes         map[keyspace.NodeID]*testNode
+	records       map[string]command.Record
+	version       uint64
+	directoryNode keyspace.NodeID // holds the only replica
+	down          bool            // the range takes no writes
+	lostRate      float64         // of its answers
+	distance      time.Duration   // to every range
 }
 
 type timer struct {
@@ -126,7 +126,7 @@ func (c *testCluster) publish(rec command.Record) command.Result {
 		c.version++
 		rec.Version = c.version
 		c.records[rec.Name] = rec
-		c.nodes[c.seat].Apply([]command.Record{rec}, c.version)
+		c.nodes[c.directoryNode].Apply([]command.Record{rec}, c.version)
 	case rec.Epoch < old.Epoch || rec.Value != old.Value:
 		return command.Result{Code: command.Mismatch, N: old.Epoch, Value: old.Value}
 	}
@@ -141,11 +141,11 @@ func (c *testCluster) start(self Node, f files) *testNode {
 	}
 	n := &testNode{c: c, id: self.ID, mux: &peer.Mux{}, files: f}
 	c.nodes[self.ID] = n
-	eras := fence.New(fence.Config{Runtime: n})
-	tracker := liveness.New(liveness.Config{Runtime: n, Clock: clustertime.NewClock(n), Network: n, Mux: n.mux, Fence: eras})
+	incarnations := fence.New(fence.Config{Runtime: n})
+	tracker := liveness.New(liveness.Config{Runtime: n, Clock: clustertime.NewClock(n), Network: n, Mux: n.mux, Fence: incarnations})
 	var err error
 	n.Directory, err = Open(Config{
-		Cluster: testClusterID, Self: self, Runtime: n, Network: n, Mux: n.mux, Liveness: tracker, Fence: eras, Files: f,
+		Cluster: testClusterID, Self: self, Runtime: n, Network: n, Mux: n.mux, Liveness: tracker, Fence: incarnations, Files: f,
 		Logger: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {
@@ -161,16 +161,16 @@ func (c *testCluster) start(self Node, f files) *testNode {
 
 func newTestCluster(t *testing.T, nodes int) *testCluster {
 	c := &testCluster{
-		t: t, rand: rand.New(rand.NewPCG(1, 2)), seat: keyspace.NodeID(nodes),
+		t: t, rand: rand.New(rand.NewPCG(1, 2)), directoryNode: keyspace.NodeID(nodes),
 		nodes: map[keyspace.NodeID]*testNode{}, records: map[string]command.Record{},
 	}
-	founders := candidates(nodes)
-	charter, err := Init(asFounders(founders...), Settings{Replicas: 3}, testClusterID)
+	bootstrappers := candidates(nodes)
+	plan, err := Init(asBootstrappers(bootstrappers...), Settings{Replicas: 3}, testClusterID)
 	if err != nil {
 		t.Fatal(err)
 	}
-	for i, n := range charter.Nodes {
-		c.start(n, founders[i].files)
+	for i, n := range plan.Nodes {
+		c.start(n, bootstrappers[i].files)
 	}
 	c.run(5 * time.Second)
 	return c
@@ -200,7 +200,7 @@ func TestChangesReachEveryNodeThoughManyDie(t *testing.T) {
 	c := newTestCluster(t, 40)
 	c.checkCurrent()
 	for id := range keyspace.NodeID(15) {
-		c.nodes[id+1].dead = true // the low ids, which most nodes have for guides
+		c.nodes[id+1].dead = true // the low ids, which most nodes have for gossip parents
 	}
 	c.nodes[20].PublishRanges(manyRanges(2000), func() {})
 	c.run(30 * time.Second)
@@ -252,13 +252,13 @@ func TestAnAddressGetsOneID(t *testing.T) {
 	}
 }
 
-// apply has an empty folder ask a sponsor until it is admitted, and says how long that took.
-func (c *testCluster) apply(sponsor keyspace.NodeID, addr string) (welcome Welcome, took time.Duration) {
+// apply has an empty folder ask a member until it is admitted, and says how long that took.
+func (c *testCluster) apply(via keyspace.NodeID, addr string) (welcome Welcome, took time.Duration) {
 	for began := c.now; welcome.Node == 0; took = c.now - began {
 		if took > time.Minute {
 			c.t.Fatalf("%s is never admitted", addr)
 		}
-		c.nodes[sponsor].Admit(Profile{Addr: addr, Store: keyspace.StoreID{Disk: 99}}, func(w Welcome, err error) {
+		c.nodes[via].Admit(Profile{Addr: addr, Store: keyspace.StoreID{Disk: 99}}, func(w Welcome, err error) {
 			if err == nil {
 				welcome = w
 			}
@@ -274,7 +274,7 @@ func TestAnEmptiedNodeKeepsItsIDAndPublishesItsStore(t *testing.T) {
 	self, emptied := c.nodes[1].cfg.Self, files{}
 	self.Store.Disk = 99
 	w, took := c.apply(2, self.Addr)
-	if w.Node != 1 || took < successionPatience || took > successionPatience+time.Second || w.Save(emptied) != nil {
+	if w.Node != 1 || took < successionSilence || took > successionSilence+time.Second || w.Save(emptied) != nil {
 		t.Fatalf("welcomed as n%d after %v", w.Node, took)
 	}
 	c.down = true
@@ -311,12 +311,12 @@ func TestAnEmptyFolderIsAdmittedThoughItsRangesTakeLongToRead(t *testing.T) {
 	c.nodes[2].PublishRanges(manyRanges(20_000), func() {})
 	c.run(10 * time.Second)
 	c.distance, c.nodes[1].dead = 50*time.Millisecond, true
-	w, patience := Welcome{}, 20*time.Second
-	for end := c.now + patience; w.Node == 0 && c.now < end; c.run(readPatience + time.Second) {
+	w, wait := Welcome{}, 20*time.Second
+	for end := c.now + wait; w.Node == 0 && c.now < end; c.run(successionReadTimeout + time.Second) {
 		c.nodes[2].Admit(Profile{Addr: c.nodes[1].cfg.Self.Addr, Store: keyspace.StoreID{Disk: 99}}, func(got Welcome, _ error) { w = got })
 	}
 	if ranges := c.nodes[2].RangeCount(); w.Node != 1 || ranges < 20_000 {
-		t.Errorf("welcomed as n%d within %v, among %d ranges", w.Node, patience, ranges)
+		t.Errorf("welcomed as n%d within %v, among %d ranges", w.Node, wait, ranges)
 	}
 }
 
@@ -352,12 +352,12 @@ func TestAnAddressSpreadsWhileTheDirectoryIsDown(t *testing.T) {
 
 func TestAnAddressOutbidsOneThatARebootForgot(t *testing.T) {
 	c := newTestCluster(t, 3)
-	id := c.seat%3 + 1
+	id := c.directoryNode%3 + 1
 	self := c.nodes[id].cfg.Self
 	forgotten := address{id, "elsewhere", self.Store.Incarnation}.record(epochSpread + 1)
 	for other, n := range c.nodes {
 		if other != id {
-			n.hear(forgotten)
+			n.applyUnversioned(forgotten)
 		}
 	}
 	self.Addr, self.Store.Incarnation = "elsewhere", self.Store.Incarnation.Next(0)

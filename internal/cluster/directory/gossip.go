@@ -11,14 +11,14 @@ import (
 )
 
 const (
-	pageBytes    = 256 << 10
-	pullPatience = time.Second
-	// guidePatience is how long a guide may seem dead before another is drawn.
-	guidePatience = time.Second
-	// guideTerm is the least time for which a live guide is kept.
-	guideTerm = time.Minute
-	// standInTerm is the same for one drawn after a failure, with which a node may be on an island.
-	standInTerm = 3 * time.Second
+	pageBytes   = 256 << 10
+	pullTimeout = time.Second
+	// parentTimeout is how long a gossip parent may seem dead before another is drawn.
+	parentTimeout = time.Second
+	// parentLasts is the least time for which a live parent is kept.
+	parentLasts = time.Minute
+	// fallbackParentLasts replaces it for a parent drawn after a failure, with which a node may be on an island.
+	fallbackParentLasts = 3 * time.Second
 )
 
 // The kinds of message on peer.Directory.
@@ -28,27 +28,26 @@ const (
 	addressMessage                 // zero, records; see addresses
 )
 
-// gossip pulls changes from whichever neighbour's beat shows the latest version.
+// gossip pulls changes from whichever neighbour's heartbeat shows the latest version.
 //
-// Nodes are neighbours because they share ranges, which need not connect them
-// all. So each also watches a guide: a node with a lower id, drawn at random.
-// Guides form a random tree, whose depth and degrees grow with the logarithm
-// of the cluster's size. They are redrawn now and then, and at once when one
-// fails, then from all nodes, so that no failure parts the graph for long.
+// Nodes are neighbours because they share ranges, which need not connect them all. So each also watches a gossip
+// parent: a node with a lower id, drawn at random. Parents form a random tree, whose depth and degrees grow with the
+// logarithm of the cluster's size. They are redrawn now and then, and at once when one fails, then from all nodes, so
+// that no failure parts the graph for long.
 type gossip struct {
 	d *Directory
 
-	mu         sync.Mutex
-	pullUntil  time.Duration // a pull is under way
-	guide      keyspace.NodeID
-	guideUntil time.Duration
+	mu          sync.Mutex
+	pullUntil   time.Duration // a pull is under way
+	parent      keyspace.NodeID
+	parentUntil time.Duration
 }
 
 func (g *gossip) tick() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := g.d.cfg.Runtime.Now()
-	g.watchGuide(now)
+	g.watchParent(now)
 	if now >= g.pullUntil {
 		if source := g.source(); source != 0 {
 			g.pull(source, now)
@@ -56,29 +55,29 @@ func (g *gossip) tick() {
 	}
 }
 
-func (g *gossip) watchGuide(now time.Duration) {
+func (g *gossip) watchParent(now time.Duration) {
 	cfg := &g.d.cfg
-	n, watched := cfg.Liveness.All()[g.guide]
-	failed := watched && !n.Live && now-n.Since > guidePatience
-	if g.guide == 0 || failed || now > g.guideUntil {
+	n, watched := cfg.Liveness.All()[g.parent]
+	failed := watched && !n.Live && now-n.Since > parentTimeout
+	if g.parent == 0 || failed || now > g.parentUntil {
 		var candidates []keyspace.NodeID
 		for _, n := range g.d.Fleet().Nodes {
 			if n.State != Removed && (!n.Gone || failed) && n.ID != cfg.Self.ID && (failed || n.ID < cfg.Self.ID) {
 				candidates = append(candidates, n.ID)
 			}
 		}
-		g.guide = 0
+		g.parent = 0
 		if len(candidates) == 0 {
 			return
 		}
-		g.guide = candidates[cfg.Runtime.Random()%uint64(len(candidates))]
-		term := guideTerm
+		g.parent = candidates[cfg.Runtime.Random()%uint64(len(candidates))]
+		lasts := parentLasts
 		if failed {
-			term = standInTerm
+			lasts = fallbackParentLasts
 		}
-		g.guideUntil = now + sched.Jitter(cfg.Runtime, term)
+		g.parentUntil = now + sched.Jitter(cfg.Runtime, lasts)
 	}
-	cfg.Liveness.Watch(g.guide)
+	cfg.Liveness.Watch(g.parent)
 }
 
 // source picks one of the live neighbours that are furthest ahead, if any is ahead.
@@ -94,7 +93,7 @@ func (g *gossip) source() (best keyspace.NodeID) {
 }
 
 func (g *gossip) pull(from keyspace.NodeID, now time.Duration) {
-	g.pullUntil = now + pullPatience
+	g.pullUntil = now + pullTimeout
 	g.d.cfg.Network.Send(from, peer.Directory, wire.Uint([]byte{pullMessage}, g.d.Version()))
 }
 

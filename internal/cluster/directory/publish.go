@@ -68,10 +68,10 @@ func (w *writer) settle(rec command.Record, reply *command.Reply) error {
 	if res := reply.Results[0]; res.Code == command.Conflict {
 		return ErrGuard
 	} else if res.Code != command.OK {
-		w.cache.hear(command.Record{Name: rec.Name, Epoch: res.N, Value: strings.Clone(res.Value)})
+		w.cache.applyUnversioned(command.Record{Name: rec.Name, Epoch: res.N, Value: strings.Clone(res.Value)})
 		return ErrConflict
 	}
-	w.cache.hear(rec)
+	w.cache.applyUnversioned(rec)
 	return nil
 }
 
@@ -164,12 +164,12 @@ func (d *Directory) PublishRanges(ranges []*keyspace.Descriptor, done func()) {
 	})
 }
 
-// turn lets one run of an asynchronous job be under way at a time.
-type turn struct{ taken atomic.Bool }
+// singleFlight lets one run of an asynchronous job be under way at a time.
+type singleFlight struct{ running atomic.Bool }
 
-// take starts job, unless its last run has yet to call done.
-func (t *turn) take(job func(done func())) {
-	if t.taken.CompareAndSwap(false, true) {
-		job(func() { t.taken.Store(false) })
+// run starts job, unless its last run has yet to call done.
+func (t *singleFlight) run(job func(done func())) {
+	if t.running.CompareAndSwap(false, true) {
+		job(func() { t.running.Store(false) })
 	}
 }

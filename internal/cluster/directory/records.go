@@ -24,10 +24,10 @@ const (
 	rangePrefix  = "range/"
 )
 
-// Settings are what a cluster is founded with.
+// Settings are what a cluster is bootstrapped with.
 type Settings struct {
 	Replicas int // of each range: 1, 3 or 5
-	// IDWindow is the longest that any founder asked for.
+	// IDWindow is the longest that any of the first nodes asked for.
 	IDWindow time.Duration
 }
 

@@ -37,7 +37,7 @@ type saver struct {
 func SavedNodes(files Files) (cluster uint64, _ []Node, _ error) {
 	saved, err := readFile(files, essentialsFile)
 	c := NewCache()
-	c.hear(saved.records...)
+	c.applyUnversioned(saved.records...)
 	return saved.cluster, c.Fleet().Nodes, err
 }
 

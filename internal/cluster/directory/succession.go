@@ -12,44 +12,44 @@ import (
 )
 
 const (
-	// successionPatience is how long a node must have been silent before an empty folder at its address is taken for it.
-	successionPatience = 2 * time.Second
-	// readPatience is how long its ranges have to answer. The applicant waits a little longer, and so hears why it is refused.
-	readPatience = 3 * time.Second
-	// sparedFor is how long their answers count. Many ranges, or far ones, answer only in time for the applicant's next asking.
-	sparedFor = 10 * time.Second
+	// successionSilence is how long a node must have been silent before an empty folder at its address is taken for it.
+	successionSilence = 2 * time.Second
+	// successionReadTimeout is how long its ranges have to answer. The applicant waits a little longer, and so hears why it is refused.
+	successionReadTimeout = 3 * time.Second
+	// replaceableFor is how long their answers count. Many ranges, or far ones, answer only in time for the applicant's next asking.
+	replaceableFor = 10 * time.Second
 	// readsAtOnce bounds the reads under way for one applicant.
 	readsAtOnce = 256
 )
 
 // succeed gives an applicant a node's id, once that node is silent and its ranges are served without it.
 //
-// The successor begins a later era, which makes an old copy of the node's own folder. That folder may
-// only be waiting to be mounted, and an old copy vouches for nobody, so no range may still have need of it.
+// The successor begins a later incarnation, which turns the node's own folder into an old copy. That folder may only be
+// waiting to be mounted, and an old copy can answer nobody's recovery request, so no range may still have need of it.
 func (d *Directory) succeed(n Node, p Profile, done func(Welcome, error)) {
 	if n.Store.Disk == p.Store.Disk && n.Addr == p.Addr {
 		done(d.welcome(n.ID), nil) // it was admitted before, and the answer was lost
 		return
 	}
-	if !d.silent(n.ID, successionPatience) {
+	if !d.silent(n.ID, successionSilence) {
 		done(Welcome{}, fmt.Errorf("%s has the address or the disk of n%d, which may be running elsewhere; "+
-			"it takes that node's place only once that has been silent for %v", p.Addr, n.ID, successionPatience))
+			"it takes that node's place only once that has been silent for %v", p.Addr, n.ID, successionSilence))
 		return
 	}
-	if until, ok := d.spared.Load(p.Store.Disk); ok && d.cfg.Runtime.Now() < until.(time.Duration) {
+	if until, ok := d.replaceable.Load(p.Store.Disk); ok && d.cfg.Runtime.Now() < until.(time.Duration) {
 		done(d.welcome(n.ID), nil)
 		return
 	}
 	var answer sync.Once
-	d.cfg.Runtime.After(readPatience, func() {
+	d.cfg.Runtime.After(successionReadTimeout, func() {
 		answer.Do(func() {
 			done(Welcome{}, fmt.Errorf("%s has the address of n%d and an empty folder, but some ranges are not served without n%[2]d's data; "+
 				"if its disk is not mounted, mount it and start the node again, and otherwise see larch status", p.Addr, n.ID))
 		})
 	})
 	d.readAll(d.readsOf(n.ID), func() {
-		if d.silent(n.ID, successionPatience) {
-			d.spared.Store(p.Store.Disk, d.cfg.Runtime.Now()+sparedFor)
+		if d.silent(n.ID, successionSilence) {
+			d.replaceable.Store(p.Store.Disk, d.cfg.Runtime.Now()+replaceableFor)
 			answer.Do(func() { done(d.welcome(n.ID), nil) })
 		}
 	})

@@ -15,7 +15,7 @@ import (
 // zone's total, the least sum is the one in which the zone's nodes are equal.
 var (
 	// A friction is the gap, in means, that is left alone for each copy or transfer
-	// that closing it would take. Rates are noisy and get more room.
+	// that closing it would take. Rates are noisy and get a wider gap.
 	moveFriction     = Weight{Count: 0.04, Bytes: 0.04, Rate: 0.12}
 	transferFriction = Weight{Count: 0.04, Rate: 0.06}
 	// leastUnit keeps trifles from being evened out.
@@ -60,7 +60,7 @@ type Balancer struct {
 	heldUnit, ledUnit Weight
 	meanRate          float64   // that a node serves
 	open              []Copyset // whose nodes are all known to accept replicas
-	thrifty           bool      // it makes no move of more than one copy
+	oneCopyOnly       bool      // it makes no move of more than one copy
 }
 
 // NewBalancer starts a round.
@@ -149,8 +149,8 @@ func (b *Balancer) transferGain(w Weight, gap Weight) float64 {
 	}
 	// A rate is known only as well as some seconds of counting can tell. The transfer must do good
 	// whether it is higher or lower, or a range that is a node's whole load would go to and fro.
-	low, high, doubt := w.Leading(), w.Leading(), math.Sqrt(w[Rate])
-	low[Rate], high[Rate] = max(0, w[Rate]-doubt), w[Rate]+doubt
+	low, high, noise := w.Leading(), w.Leading(), math.Sqrt(w[Rate])
+	low[Rate], high[Rate] = max(0, w[Rate]-noise), w[Rate]+noise
 	return min(gain(low, 1, gap, b.ledUnit, transferFriction), gain(high, 1, gap, b.ledUnit, transferFriction))
 }
 
@@ -160,7 +160,7 @@ func (b *Balancer) WorthMoving(w Weight, parties []Party) bool { return b.moveGa
 // WorthTransferring reports whether a range should go to a leader that leads gap less than its own.
 func (b *Balancer) WorthTransferring(w Weight, gap Weight) bool { return b.transferGain(w, gap) > 0 }
 
-// Surplus counts the replicas for which this node should look beyond its neighbours for room.
+// Surplus counts the replicas for which this node should look for homes beyond its neighbours.
 func (v *View) Surplus() int {
 	return max(0, int(v.Nodes[v.Self].Held[Count]-highWater*v.share(v.Self)))
 }
@@ -171,14 +171,14 @@ func (v *View) share(id keyspace.NodeID) float64 { return float64(v.Ranges) * v.
 // Preview shows the Balancer a range that it may be asked to Move. While any can do good by a single
 // copy, none is moved by more: a newcomer would be filled sooner, but at twice the cost.
 func (b *Balancer) Preview(r *Range) {
-	if !b.thrifty && b.Surplus() == 0 {
-		b.thrifty = b.bestSet(r, true) != nil
+	if !b.oneCopyOnly && b.Surplus() == 0 {
+		b.oneCopyOnly = b.bestSet(r, true) != nil
 	}
 }
 
 // Move returns a copyset to which a Sound range had better move, or nil.
 func (b *Balancer) Move(r *Range) Copyset {
-	best := b.bestSet(r, b.thrifty)
+	best := b.bestSet(r, b.oneCopyOnly)
 	if best != nil {
 		b.Shift(r, best)
 	}

@@ -159,9 +159,9 @@ func (d *draft) addTwins(id keyspace.NodeID) {
 				}
 				strangers, busiest := d.strangers(rest, id)
 				rank := [3]uint64{uint64(strangers), uint64(busiest), scramble(other, int(id)+i<<16)}
-				room := busiest < d.mostNeighbours() && d.neighbours(id)+strangers <= d.mostNeighbours()
-				room = room && !slices.ContainsFunc(rest, func(id keyspace.NodeID) bool { return len(d.of[id]) > d.quota+1 })
-				if room && (best == nil || slices.Compare(rank[:], bestRank[:]) < 0) {
+				allowed := busiest < d.mostNeighbours() && d.neighbours(id)+strangers <= d.mostNeighbours()
+				allowed = allowed && !slices.ContainsFunc(rest, func(id keyspace.NodeID) bool { return len(d.of[id]) > d.quota+1 })
+				if allowed && (best == nil || slices.Compare(rank[:], bestRank[:]) < 0) {
 					best, donor, bestRank = with(rest, id), other, rank
 				}
 			}

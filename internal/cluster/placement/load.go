@@ -46,7 +46,7 @@ func ReadWeight(r *wire.Reader) (w Weight) {
 	return w
 }
 
-// Load is what a node carries. It travels in the node's beats.
+// Load is what a node carries. It travels in the node's heartbeats.
 type Load struct {
 	Held Weight // its replicas, and those that it has agreed to take
 	Led  Weight // the ranges that it leads

@@ -12,7 +12,7 @@ import (
 )
 
 // model is a cluster in which moves take no time, and in each round every
-// leader proposes from loads that are a round old and checks against present ones, as a steward does.
+// leader proposes from loads that are a round old and checks against present ones, as a rebalancer does.
 type model struct {
 	rand   *rand.Rand
 	fleet  *directory.Fleet
@@ -167,9 +167,9 @@ func (m *model) tend(v *View, led []*modelRange) {
 		if fruitless > 32 || m.copies > before+maxCopies {
 			continue
 		}
-		if heir := b.Transfer(&r.Range); heir != 0 {
-			if b.WorthTransferring(r.Weight, m.loads[r.leader].Led.Plus(-1, m.loads[heir].Led)) {
-				m.lead(r, heir)
+		if transferee := b.Transfer(&r.Range); transferee != 0 {
+			if b.WorthTransferring(r.Weight, m.loads[r.leader].Led.Plus(-1, m.loads[transferee].Led)) {
+				m.lead(r, transferee)
 			}
 			fruitless = 0
 		} else if to := b.Move(&r.Range); to != nil {
@@ -198,10 +198,10 @@ func (m *model) move(r *modelRange, to Copyset) {
 	r.Descriptor = on(r.ID, to)
 }
 
-func (m *model) lead(r *modelRange, heir keyspace.NodeID) {
+func (m *model) lead(r *modelRange, transferee keyspace.NodeID) {
 	m.loads[r.leader].Led = m.loads[r.leader].Led.Plus(-1, r.Weight.Leading())
-	m.loads[heir].Led = m.loads[heir].Led.Plus(1, r.Weight.Leading())
-	r.leader = heir
+	m.loads[transferee].Led = m.loads[transferee].Led.Plus(1, r.Weight.Leading())
+	r.leader = transferee
 	m.transfers++
 }
 

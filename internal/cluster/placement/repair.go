@@ -165,7 +165,7 @@ func (v *View) leave(r *Range, to Copyset) Action {
 	if leaver != v.Self {
 		return Action{Change, keyspace.Demote, leaver}
 	}
-	// The heir is the newest member that will have it: of the copysets within these voters, it prefers its own.
+	// The transferee is the newest member that will have it: of the copysets within these voters, it prefers its own.
 	for _, m := range slices.Backward(r.Members) {
 		if m.Node != v.Self && !v.refuses(m.Node) {
 			return Action{Verb: TransferLeader, Node: m.Node}

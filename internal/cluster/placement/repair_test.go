@@ -62,7 +62,7 @@ func TestStepsOfAMove(t *testing.T) {
 		want                               string
 	}{
 		{name: "settled", voters: ids{1, 2, 3}, want: ""},
-		{name: "founded on one node", voters: ids{1}, want: "+2 +3 wait ^3 ^2"},
+		{name: "bootstrapped on one node", voters: ids{1}, want: "+2 +3 wait ^3 ^2"},
 		{name: "one replica", voters: ids{1, 2, 3}, to: ids{1, 2, 4}, want: "+4 wait ^4 v3 -3"},
 		{name: "the leader's replica", voters: ids{1, 2, 3}, to: ids{2, 3, 4}, want: "+4 wait ^4 lead:4 v1 -1"},
 		{name: "all three", voters: ids{1, 2, 3}, to: ids{4, 5, 6}, want: "+4 +5 +6 wait ^6 ^5 ^4 v2 -2 v3 -3 lead:6 v1 -1"},
@@ -109,8 +109,8 @@ func TestNothingGoesToANodeThatCannotTakeIt(t *testing.T) {
 			t.Errorf("n4 is %s, and the range moves to %v", name, to)
 		}
 		spoil(v.Nodes[2])
-		if heir := NewBalancer(v).Transfer(r); (heir == 2) != (name == "fit") {
-			t.Errorf("n2 is %s, and the range goes to n%d", name, heir)
+		if transferee := NewBalancer(v).Transfer(r); (transferee == 2) != (name == "fit") {
+			t.Errorf("n2 is %s, and the range goes to n%d", name, transferee)
 		}
 	}
 }

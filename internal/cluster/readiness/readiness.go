@@ -30,10 +30,10 @@ const (
 	askPeriod = 200 * time.Millisecond
 	// answerLasts is for how long a neighbour's word on what it leads is believed.
 	answerLasts = 2 * time.Second
-	// absencePatience is how long a range is waited for, if it is stuck for want of a silent node.
-	absencePatience = 5 * time.Second
-	// patience is how long one is waited for that lacks a leader though its nodes are there, or that lacks a member.
-	patience = 30 * time.Second
+	// absenceTimeout is how long a range is waited for, if it is stuck for want of a silent node.
+	absenceTimeout = 5 * time.Second
+	// leaderlessTimeout is how long a range is waited for that lacks a leader though its nodes are there, or that lacks a member.
+	leaderlessTimeout = 30 * time.Second
 )
 
 // The kinds of message on peer.Readiness. Each begins with its kind and the asker's boot.
@@ -160,7 +160,7 @@ func (p *Probe) review(reported map[keyspace.RangeID]standing) error {
 		}
 	}
 	for id, said := range reported { // these have yet to come, by a split or a snapshot
-		if r := p.progress(id, said); p.cfg.Runtime.Now()-r.ledAt < patience {
+		if r := p.progress(id, said); p.cfg.Runtime.Now()-r.ledAt < leaderlessTimeout {
 			awaited = append(awaited, id)
 		}
 	}
@@ -194,14 +194,14 @@ func (p *Probe) caughtUp(s host.Status, said standing) bool {
 	case slices.ContainsFunc(s.Waiting, p.absent):
 		return true
 	case slices.ContainsFunc(s.Range.Members, func(m keyspace.Member) bool { return p.absent(m.Node) }):
-		return now-r.ledAt > absencePatience/2 // an election takes less
+		return now-r.ledAt > absenceTimeout/2 // an election takes less
 	}
-	return now-r.ledAt > patience
+	return now-r.ledAt > leaderlessTimeout
 }
 
 func (p *Probe) absent(id keyspace.NodeID) bool {
 	n, watched := p.cfg.Liveness.All()[id]
-	return watched && !n.Live && p.cfg.Runtime.Now()-n.Since > absencePatience
+	return watched && !n.Live && p.cfg.Runtime.Now()-n.Since > absenceTimeout
 }
 
 func (p *Probe) receive(from keyspace.NodeID, message []byte) error {

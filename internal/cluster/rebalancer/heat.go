@@ -65,17 +65,17 @@ func (m *meter) halve() { *m = meter{smooth: m.smooth / 2} }
 // trial is the search for a key at which to split a hot range. One sample
 // suggests the key, and all those that are taken afterwards must bear it out.
 type trial struct {
-	since  time.Duration // when the present sample began
-	sample []string
-	key    string
-	keyAt  time.Duration
-	borne  [][]string // the samples that the key divides
-	futile bool       // a key has failed, or could not be used
+	since      time.Duration // when the present sample began
+	sample     []string
+	key        string
+	keyAt      time.Duration
+	confirming [][]string // the samples that the key divides
+	futile     bool       // a key has failed, or could not be used
 }
 
-// cool splits the ranges that stay hot on both sides of one key.
-func (p *splitter) cool(led []*ward) {
-	// A full node leads only what no other has room for, so the pieces would have nowhere to go.
+// splitHot splits the ranges that stay hot on both sides of one key.
+func (p *splitter) splitHot(led []*ledRange) {
+	// A full node leads only what no other has disk space for, so the pieces would have nowhere to go.
 	trials, wanted := 0, p.cfg.SplitRate != 0 && !p.cfg.Host.Stats().Full
 	for _, w := range led {
 		rate := w.meter.latest
@@ -89,12 +89,12 @@ func (p *splitter) cool(led []*ward) {
 		trials++
 		if trials <= maxTrials {
 			p.try(w)
-			p.trying = p.trying || w.cooling()
+			p.trying = p.trying || w.splitPending()
 		}
 	}
 }
 
-func (p *splitter) try(w *ward) {
+func (p *splitter) try(w *ledRange) {
 	keys, now, t := p.cfg.Host.Sample(w.ID), p.now(), w.trial
 	if t == nil {
 		w.trial = &trial{since: now} // those keys are from some earlier trial
@@ -104,15 +104,15 @@ func (p *splitter) try(w *ward) {
 	if now-t.since < sampleTime || len(t.sample) < sampleKeys {
 		return
 	}
-	t.borne = append(t.borne[max(0, len(t.borne)-keptSamples+1):], t.sample)
+	t.confirming = append(t.confirming[max(0, len(t.confirming)-keptSamples+1):], t.sample)
 	switch {
 	case t.key == "" || !placement.Divides(w.Span, t.key, t.sample):
 		t.futile = t.keyAt != 0
-		t.key, t.keyAt, t.borne = placement.Halve(w.Span, t.sample), now, [][]string{t.sample}
+		t.key, t.keyAt, t.confirming = placement.Halve(w.Span, t.sample), now, [][]string{t.sample}
 	case now-t.keyAt < trialTime:
 	case !w.busy() && p.divisible(w) && p.balancer.Hot(w.meter.sure(), p.cfg.SplitRate):
 		rate := w.meter.sure()
-		p.cut(w, rate, placement.Cut(w.Span, t.borne, t.key, p.balancer.Pieces(rate, p.cfg.SplitRate)))
+		p.cut(w, rate, placement.Cut(w.Span, t.confirming, t.key, p.balancer.Pieces(rate, p.cfg.SplitRate)))
 		w.trial = &trial{since: now}
 	default:
 		t.futile = true
@@ -121,7 +121,7 @@ func (p *splitter) try(w *ward) {
 }
 
 // cut splits off a hot range's pieces, from the last to the first, so that it is always w that splits.
-func (p *splitter) cut(w *ward, rate float64, pieces []placement.Piece) {
+func (p *splitter) cut(w *ledRange, rate float64, pieces []placement.Piece) {
 	last := pieces[len(pieces)-1]
 	if len(pieces) == 1 {
 		p.expect(w.ID, rate*last.Share)
@@ -145,12 +145,12 @@ func (p *splitter) expect(id keyspace.RangeID, rate float64) {
 }
 
 // adopt starts w's meter from the samples by which it was cut, if it is such a piece.
-func (p *splitter) adopt(w *ward) {
+func (p *splitter) adopt(w *ledRange) {
 	if known, ok := p.pieces[w.ID]; ok {
 		w.meter, w.scatterUntil = inherited(known.rate), known.until
 		delete(p.pieces, w.ID)
 	}
 }
 
-// cooling reports whether w is hot, and likely to be split in a moment.
-func (w *ward) cooling() bool { return w.trial != nil && !w.trial.futile }
+// splitPending reports whether w is hot, and likely to be split in a moment.
+func (w *ledRange) splitPending() bool { return w.trial != nil && !w.trial.futile }

@@ -11,13 +11,13 @@ import (
 type kind uint8
 
 const (
-	ask      kind = iota + 1 // how loaded are you?
-	tell                     // yes (it takes replicas), load
-	offer                    // rangeID, role, weight, yes (the range is in danger; or, to a leader, is being scattered)
-	consent                  // rangeID, role, yes, store, load (without this range's change)
-	withdraw                 // rangeID: the offer is off
-	relieve                  // rangeID, weight, yes (scattered): you are about to lead it; finish its move by removing me
-	missing                  // node: to the directory's leader, of a neighbour long absent
+	askLoad    kind = iota + 1 // how loaded are you?
+	loadReport                 // yes (it takes replicas), load
+	offer                      // rangeID, role, weight, yes (the range is in danger; or, to a leader, is being scattered)
+	consent                    // rangeID, role, yes, store, load (without this range's change)
+	withdraw                   // rangeID: the offer is off
+	finishMove                 // rangeID, weight, yes (scattered): you are about to lead it; finish its move by removing me
+	missing                    // node: to the directory's leader, of a neighbour long absent
 )
 
 // role is a node's part in a move or a transfer.
@@ -71,17 +71,17 @@ func (s *Rebalancer) handle(from keyspace.NodeID, m message) {
 		return // before the first round
 	}
 	switch m.kind {
-	case ask:
-		s.send(from, message{kind: tell, yes: s.receiver.open(), load: s.receiver.current})
-	case tell:
-		s.lookout.hear(from, placement.Node{Closed: !m.yes, Load: m.load})
+	case askLoad:
+		s.send(from, message{kind: loadReport, yes: s.receiver.open(), load: s.receiver.current})
+	case loadReport:
+		s.nodePool.hear(from, placement.Node{Closed: !m.yes, Load: m.load})
 	case offer:
 		s.send(from, s.receiver.consider(m))
 	case consent:
 		s.mover.answered(from, m)
 	case withdraw:
 		s.receiver.forget(m.rangeID)
-	case relieve:
+	case finishMove:
 		if m.yes {
 			s.splitter.expect(m.rangeID, m.weight[placement.Rate])
 		}

@@ -9,18 +9,18 @@ import (
 )
 
 const (
-	offerPeriod   = 500 * time.Millisecond
-	offerPatience = 2 * time.Second
+	offerPeriod  = 500 * time.Millisecond
+	offerTimeout = 2 * time.Second
 )
 
-// move is a range on its way to a copyset or, if heir is set, to another leader.
+// move is a range on its way to a copyset or, if transferee is set, to another leader.
 // It begins with an offer to each node concerned. Nothing is done until they agree.
 type move struct {
-	ward       *ward
+	ledRange   *ledRange
 	epoch      uint64           // of the range, when the move was planned
 	weight     placement.Weight // likewise
 	to         placement.Copyset
-	heir       keyspace.NodeID
+	transferee keyspace.NodeID
 	optional   bool // only for balance, and so only if the parties' own figures bear it out
 	endangered bool
 	scatters   bool // the range is a new piece of a hot one, which its next leader is told
@@ -42,8 +42,8 @@ type party struct {
 	load     placement.Load
 }
 
-func newMove(w *ward, to placement.Copyset) *move {
-	m := &move{ward: w, epoch: w.Epoch, weight: w.Weight, to: to}
+func newMove(w *ledRange, to placement.Copyset) *move {
+	m := &move{ledRange: w, epoch: w.Epoch, weight: w.Weight, to: to}
 	for _, id := range placement.Newcomers(&w.Range, to) {
 		m.parties = append(m.parties, party{node: id, role: take})
 		m.copies++
@@ -56,16 +56,16 @@ func newMove(w *ward, to placement.Copyset) *move {
 	return m
 }
 
-func newTransfer(w *ward, self, heir keyspace.NodeID) *move {
+func newTransfer(w *ledRange, self, transferee keyspace.NodeID) *move {
 	return &move{
-		ward: w, epoch: w.Epoch, weight: w.Weight, heir: heir, optional: true,
-		parties: []party{{node: heir, role: lead}, {node: self, role: yield}},
+		ledRange: w, epoch: w.Epoch, weight: w.Weight, transferee: transferee, optional: true,
+		parties: []party{{node: transferee, role: lead}, {node: self, role: yield}},
 	}
 }
 
 // cost is what m counts against the sender's budget.
 func (m *move) cost() float64 {
-	if m.heir != 0 {
+	if m.transferee != 0 {
 		return 0
 	}
 	return copyOverheadBytes + float64(m.copies)*m.weight[placement.Bytes]
@@ -84,9 +84,9 @@ func (m *move) awaits(p party) bool { return !p.answered && (m.optional || p.rol
 
 // worthwhile checks an optional move against the loads that its parties have just given.
 func (m *move) worthwhile(b *placement.Balancer) bool {
-	if m.heir != 0 {
-		heir, self := m.parties[0].load, m.parties[1].load
-		return b.WorthTransferring(m.weight, self.Led.Plus(-1, heir.Led))
+	if m.transferee != 0 {
+		transferee, self := m.parties[0].load, m.parties[1].load
+		return b.WorthTransferring(m.weight, self.Led.Plus(-1, transferee.Led))
 	}
 	var parties []placement.Party
 	for _, p := range m.parties {
@@ -99,14 +99,14 @@ func (v *mover) offer(m *move) {
 	m.offered = v.now()
 	for _, p := range m.parties {
 		if !p.answered {
-			urgent := m.endangered || m.scatters && p.role == lead
-			v.send(p.node, message{kind: offer, rangeID: m.ward.ID, role: p.role, weight: m.weight, yes: urgent})
+			flagged := m.endangered || m.scatters && p.role == lead
+			v.send(p.node, message{kind: offer, rangeID: m.ledRange.ID, role: p.role, weight: m.weight, yes: flagged})
 		}
 	}
 }
 
 func (v *mover) answered(from keyspace.NodeID, answer message) {
-	w := v.wards[answer.rangeID]
+	w := v.ledRanges[answer.rangeID]
 	if w == nil || w.move == nil {
 		return
 	}
@@ -117,7 +117,7 @@ func (v *mover) answered(from keyspace.NodeID, answer message) {
 	}
 	if !answer.yes {
 		v.abandon(m)
-		v.crowded[from] = v.now() + crowdedTime
+		v.refusedUntil[from] = v.now() + refusalPause
 		return
 	}
 	p.answered, p.store, p.load = true, answer.store, answer.load
@@ -132,10 +132,10 @@ func (v *mover) negotiate(m *move) {
 	case !waiting:
 		v.abandon(m)
 		v.dropPlans(func(plan *move) bool { return plan.optional && slices.Equal(plan.to, m.to) })
-	case now-m.began > offerPatience:
+	case now-m.began > offerTimeout:
 		for _, p := range m.parties {
 			if m.awaits(p) {
-				v.lookout.shun(p.node)
+				v.nodePool.markDown(p.node)
 			}
 		}
 		v.abandon(m)

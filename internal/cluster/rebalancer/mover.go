@@ -17,15 +17,15 @@ const (
 	maxTransfers = 512
 	// A round looks at ranges until this many in a row had best stay, so an even cluster costs next to nothing.
 	maxFruitless = 32
-	// A leader that serves busyRate commands a second begins one move for balance in a round. It hands
-	// over one in busyShare of its ranges, since a new leader has none of a range's reads in its cache.
+	// A leader that serves busyRate commands a second begins one move for balance in a round. It transfers the leadership
+	// of one in busyShare of its ranges, since a new leader has none of a range's reads in its cache.
 	busyRate, busyShare = 1000, 16
 
 	// pollPeriod is how often a move that waits for a follower looks again.
-	pollPeriod  = 20 * time.Millisecond
-	crowdedTime = 100 * time.Millisecond
+	pollPeriod   = 20 * time.Millisecond
+	refusalPause = 100 * time.Millisecond
 	// A move that makes no step in this time, and at this rate, is given up.
-	stepPatience    = time.Minute
+	stepTimeout     = time.Minute
 	stepBytesPerSec = 1 << 20
 	// restTime is how long a range is left alone after a transfer, or a move that came to nothing.
 	restTime = time.Second
@@ -34,18 +34,18 @@ const (
 // mover takes ranges to other copysets and other leaders, a step at a time.
 type mover struct {
 	*Rebalancer
-	plans      []*move // of this round, not yet begun
-	moves      []*move // under way, or just ended
-	sending    float64 // the cost of those under way
-	polling    bool
-	crowded    map[keyspace.NodeID]time.Duration // until when a node that had no room is not asked again
-	inheriting map[keyspace.RangeID]bool
+	plans        []*move // of this round, not yet begun
+	moves        []*move // under way, or just ended
+	sending      float64 // the cost of those under way
+	polling      bool
+	refusedUntil map[keyspace.NodeID]time.Duration // until when a node that refused an offer is not asked again
+	inheriting   map[keyspace.RangeID]bool
 }
 
 // repair plans a move for each range that is not as it should be: first those
 // that need no copying, then the directory and those in danger, then the rest.
-func (v *mover) repair(led []*ward) {
-	clear(v.crowded)
+func (v *mover) repair(led []*ledRange) {
+	clear(v.refusedUntil)
 	var ranked [3][]*move
 	now := v.now()
 	for _, w := range led {
@@ -57,7 +57,7 @@ func (v *mover) repair(led []*ward) {
 		case next.Verb == placement.Arrived, next.Verb == placement.Stuck:
 			continue
 		case w.lost && slices.Contains(w.Broken, next.Node):
-			// A lost member leaves without waiting for its turn to be copied. Until then, no member that reboots can be vouched for.
+			// A lost member leaves without waiting for its turn to be copied. Until then, no member that reboots can complete its recovery.
 			home = placement.Unbroken(&w.Range)
 		}
 		m, rank := newMove(w, home), 2
@@ -77,15 +77,15 @@ func (v *mover) repair(led []*ward) {
 
 // scatter finds leaders for the new pieces of hot ranges, the busiest first, or failing that other copysets.
 // Unlike other transfers and moves these wait neither for each other nor for splitting to end, which in a sale may take many seconds.
-func (v *mover) scatter(led []*ward) {
+func (v *mover) scatter(led []*ledRange) {
 	now := v.now()
-	pieces := slices.DeleteFunc(slices.Clone(led), func(w *ward) bool {
+	pieces := slices.DeleteFunc(slices.Clone(led), func(w *ledRange) bool {
 		return now >= w.scatterUntil || now < w.restUntil || w.busy() || !v.view.Settled(&w.Range)
 	})
-	slices.SortStableFunc(pieces, func(a, b *ward) int { return cmp.Compare(b.meter.smooth, a.meter.smooth) })
+	slices.SortStableFunc(pieces, func(a, b *ledRange) int { return cmp.Compare(b.meter.smooth, a.meter.smooth) })
 	for _, w := range pieces {
-		if heir := v.balancer.Transfer(&w.Range); heir != 0 {
-			v.begin(newTransfer(w, v.cfg.Node, heir))
+		if transferee := v.balancer.Transfer(&w.Range); transferee != 0 {
+			v.begin(newTransfer(w, v.cfg.Node, transferee))
 		} else if v.view.Sound(&w.Range) {
 			v.planMove(w)
 		}
@@ -93,7 +93,7 @@ func (v *mover) scatter(led []*ward) {
 }
 
 // planMove reports whether w had better be on another copyset, and plans its move if so.
-func (v *mover) planMove(w *ward) bool {
+func (v *mover) planMove(w *ledRange) bool {
 	to := v.balancer.Move(&w.Range)
 	if to != nil {
 		m := newMove(w, to)
@@ -103,7 +103,7 @@ func (v *mover) planMove(w *ward) bool {
 }
 
 // balance plans moves, behind the repairs, and begins transfers that even out the load.
-func (v *mover) balance(led []*ward) {
+func (v *mover) balance(led []*ledRange) {
 	repairs, plans, transfers, fruitless := len(v.plans), maxPlans, maxTransfers, 0
 	if v.receiver.current.Led[placement.Rate] >= busyRate {
 		plans, transfers = 1, 1+len(led)/busyShare
@@ -120,24 +120,24 @@ func (v *mover) balance(led []*ward) {
 			break
 		}
 		if transfers > 0 {
-			if heir := v.balancer.Transfer(&w.Range); heir != 0 {
-				v.begin(newTransfer(w, v.cfg.Node, heir))
+			if transferee := v.balancer.Transfer(&w.Range); transferee != 0 {
+				v.begin(newTransfer(w, v.cfg.Node, transferee))
 				transfers, fruitless = transfers-1, 0
 				continue
 			}
 		}
-		if len(v.plans) < plans && !w.cooling() && v.view.Sound(&w.Range) && v.planMove(w) {
+		if len(v.plans) < plans && !w.splitPending() && v.view.Sound(&w.Range) && v.planMove(w) {
 			fruitless = 0
 		}
 	}
-	v.lookout.probe(len(v.plans) > repairs)
+	v.nodePool.probe(len(v.plans) > repairs)
 }
 
 // candidates returns the ranges that may be moved for balance, from a random one on. The directory
 // is not among them, so that all know where it is; nor is a range that is yet to be measured, or has just changed.
-func (v *mover) candidates(led []*ward) []*ward {
+func (v *mover) candidates(led []*ledRange) []*ledRange {
 	now, start := v.now(), v.cfg.Runtime.Random()%uint64(len(led))
-	free := slices.DeleteFunc(slices.Concat(led[start:], led[:start]), func(w *ward) bool {
+	free := slices.DeleteFunc(slices.Concat(led[start:], led[:start]), func(w *ledRange) bool {
 		unsettled := now < w.restUntil || w.meter.age == 0 || now < w.changed+v.period/2
 		return w.busy() || w.IsDirectory() || unsettled || !v.view.Settled(&w.Range)
 	})
@@ -163,10 +163,10 @@ func (v *mover) admit() {
 		if blocked {
 			return false
 		}
-		if slices.ContainsFunc(m.parties, func(p party) bool { return p.role == take && now < v.crowded[p.node] }) {
+		if slices.ContainsFunc(m.parties, func(p party) bool { return p.role == take && now < v.refusedUntil[p.node] }) {
 			return false
 		}
-		if !m.ward.busy() && m.ward.Epoch == m.epoch {
+		if !m.ledRange.busy() && m.ledRange.Epoch == m.epoch {
 			v.begin(m)
 		}
 		return true
@@ -174,8 +174,8 @@ func (v *mover) admit() {
 }
 
 func (v *mover) begin(m *move) {
-	m.ward.move, m.began, m.stepped = m, v.now(), v.now()
-	m.scatters = m.optional && v.now() < m.ward.scatterUntil
+	m.ledRange.move, m.began, m.stepped = m, v.now(), v.now()
+	m.scatters = m.optional && v.now() < m.ledRange.scatterUntil
 	v.moves, v.sending = append(v.moves, m), v.sending+m.cost()
 	v.offer(m)
 	v.pollSoon()
@@ -191,7 +191,7 @@ func (v *mover) pollSoon() {
 		for _, m := range v.moves {
 			v.advance(m)
 		}
-		v.moves = slices.DeleteFunc(v.moves, func(m *move) bool { return m.ward.move != m })
+		v.moves = slices.DeleteFunc(v.moves, func(m *move) bool { return m.ledRange.move != m })
 		v.admit()
 		v.pollSoon()
 	})
@@ -199,7 +199,7 @@ func (v *mover) pollSoon() {
 
 // advance takes a move's next step, if it is ready for one.
 func (v *mover) advance(m *move) {
-	w := m.ward
+	w := m.ledRange
 	if w.move == m && !m.agreed {
 		v.negotiate(m)
 	}
@@ -212,8 +212,8 @@ func (v *mover) advance(m *move) {
 		return
 	}
 	v.refresh(w, &status)
-	next := placement.Action{Verb: placement.TransferLeader, Node: m.heir}
-	if m.heir == 0 {
+	next := placement.Action{Verb: placement.TransferLeader, Node: m.transferee}
+	if m.transferee == 0 {
 		next = v.view.Next(&w.Range, m.to)
 	}
 	p := m.party(next.Node)
@@ -221,11 +221,11 @@ func (v *mover) advance(m *move) {
 	switch {
 	case next.Verb == placement.Arrived:
 		v.finish(m)
-	case next.Verb == placement.Stuck, unasked, v.now()-m.stepped > stepPatience+seconds(w.bytes()/stepBytesPerSec):
+	case next.Verb == placement.Stuck, unasked, v.now()-m.stepped > stepTimeout+seconds(w.bytes()/stepBytesPerSec):
 		v.abandon(m)
 	case next.Verb == placement.TransferLeader:
-		if m.heir == 0 {
-			v.send(next.Node, message{kind: relieve, rangeID: w.ID, yes: m.scatters, weight: m.weight})
+		if m.transferee == 0 {
+			v.send(next.Node, message{kind: finishMove, rangeID: w.ID, yes: m.scatters, weight: m.weight})
 		}
 		v.cfg.Host.Transfer(w.ID, next.Node)
 		w.restUntil = v.now() + restTime // lest it look half done, and be undone
@@ -237,7 +237,7 @@ func (v *mover) advance(m *move) {
 	}
 }
 
-// inherit finishes another node's move, once it has handed over the range. Home
+// inherit finishes another node's move, once that has transferred the leadership here. Home
 // would find a copyset among the voters too, but if there are two, perhaps not the one meant.
 func (v *mover) inherit(id keyspace.RangeID, from keyspace.NodeID, deadline time.Duration) {
 	delete(v.inheriting, id)
@@ -256,14 +256,14 @@ func (v *mover) inherit(id keyspace.RangeID, from keyspace.NodeID, deadline time
 			to = append(to, m.Node)
 		}
 	}
-	if w := v.ward(&status); !w.busy() {
+	if w := v.trackRange(&status); !w.busy() {
 		v.begin(newMove(w, to))
 	}
 }
 
 func (v *mover) change(m *move, c keyspace.Change) {
 	m.changing = true
-	v.cfg.Host.Change(m.ward.ID, m.ward.Epoch, c, func(err error) {
+	v.cfg.Host.Change(m.ledRange.ID, m.ledRange.Epoch, c, func(err error) {
 		v.post(func() {
 			m.changing = false
 			if err == nil { // otherwise the next poll sees how things stand
@@ -278,19 +278,19 @@ func (v *mover) change(m *move, c keyspace.Change) {
 }
 
 func (v *mover) finish(m *move) {
-	m.ward.move, v.sending = nil, v.sending-m.cost()
+	m.ledRange.move, v.sending = nil, v.sending-m.cost()
 	if m.scatters {
-		m.ward.scatterUntil = v.now() + scatterTime // its leadership may be next
+		m.ledRange.scatterUntil = v.now() + scatterTime // its leadership may be next
 		v.hurry()
 	}
-	v.cfg.Logger.Debug("moved a range", "range", m.ward.Descriptor, "to", m.to, "heir", m.heir, "took", v.now()-m.began)
+	v.cfg.Logger.Debug("moved a range", "range", m.ledRange.Descriptor, "to", m.to, "transferee", m.transferee, "took", v.now()-m.began)
 }
 
 // abandon leaves a range as it is. If that is half-way, a later round finds its nearest home.
 func (v *mover) abandon(m *move) {
-	m.ward.move, v.sending = nil, v.sending-m.cost()
-	m.ward.restUntil = v.now() + restTime
+	m.ledRange.move, v.sending = nil, v.sending-m.cost()
+	m.ledRange.restUntil = v.now() + restTime
 	for _, p := range m.parties {
-		v.send(p.node, message{kind: withdraw, rangeID: m.ward.ID})
+		v.send(p.node, message{kind: withdraw, rangeID: m.ledRange.ID})
 	}
 }

@@ -26,7 +26,7 @@ const (
 	// A node with more than this waiting to be applied is catching up, or overloaded, and asks for no leaderships.
 	behindBytes = 256 << 10
 
-	// maxShares keeps beats small on a node that, for a while, follows many.
+	// maxShares keeps heartbeats small on a node that, for a while, follows many.
 	maxShares = 24
 )
 
@@ -47,7 +47,7 @@ type promise struct {
 	until  time.Duration
 }
 
-func (r *receiver) weigh(replicas []host.Status, led []*ward) {
+func (r *receiver) weigh(replicas []host.Status, led []*ledRange) {
 	var load placement.Load
 	for i := range replicas {
 		load.Held = load.Held.Plus(1, placement.Weight{placement.Count: 1, placement.Bytes: float64(max(replicas[i].Bytes, 0))})
@@ -118,7 +118,7 @@ func (r *receiver) count(p promise, times float64) {
 	r.announced = false
 }
 
-// announce makes the current load the one that beats carry.
+// announce makes the current load the one that heartbeats carry.
 func (r *receiver) announce() {
 	if !r.announced {
 		encoded := string(r.current.Append(nil))
@@ -139,7 +139,7 @@ func (r *receiver) consider(o message) message {
 	answer := message{kind: consent, rangeID: o.rangeID, role: o.role, store: r.cfg.Store}
 	answer.load = placement.Load{Held: r.current.Held, Led: r.current.Led}
 	bytes := o.weight[placement.Bytes]
-	if (o.role == take || o.role == lead) && !r.open() || o.role == take && !r.hasRoom(bytes, o.yes) {
+	if (o.role == take || o.role == lead) && !r.open() || o.role == take && !r.fitsBudget(bytes, o.yes) {
 		return answer
 	}
 	if h := r.cfg.Host.Stats(); o.role == lead && (h.Slow != "" || h.ApplyBacklogBytes > behindBytes) {
@@ -161,7 +161,7 @@ func (r *receiver) consider(o message) message {
 	return answer
 }
 
-func (r *receiver) hasRoom(bytes float64, endangered bool) bool {
+func (r *receiver) fitsBudget(bytes float64, endangered bool) bool {
 	r.arriving = slices.DeleteFunc(r.arriving, func(id keyspace.RangeID) bool {
 		_, come := r.cfg.Host.Replica(id)
 		return come || r.promises[id].role != take

@@ -9,9 +9,9 @@ import (
 	"github.com/larchkv/larch/internal/cluster/directory"
 )
 
-// inquiryTime is for how long the directory's leader must itself fail to reach a
+// absenceCheckTime is for how long the directory's leader must itself fail to reach a
 // node that is reported missing. A report older than that is forgotten.
-const inquiryTime = 3 * time.Second
+const absenceCheckTime = 3 * time.Second
 
 // registrar keeps the directory's nodes and copysets true. Every node reports
 // the neighbours that it has missed for too long; the directory's leader, which
@@ -27,12 +27,12 @@ type suspicion struct{ since, renewed time.Duration }
 
 func (r *registrar) round() {
 	r.reportMissing()
-	if r.wards[keyspace.DirectoryRange] == nil {
+	if r.ledRanges[keyspace.DirectoryRange] == nil {
 		clear(r.suspects)
 		return
 	}
 	for _, id := range slices.Sorted(maps.Keys(r.suspects)) {
-		r.inquire(id)
+		r.checkAbsence(id)
 	}
 	if !r.writing && !r.view.Published() && r.view.Fleet == r.cfg.Directory.Fleet() {
 		r.writing = true
@@ -49,11 +49,11 @@ func (r *registrar) reportMissing() {
 	}
 	slices.Sort(absent)
 	for _, id := range absent {
-		seat := r.cfg.Directory.Range(keyspace.DirectoryRange)
-		if n, known := r.view.Fleet.Node(id); !known || n.Gone || n.State == directory.Removed || seat == nil {
+		directoryRange := r.cfg.Directory.Range(keyspace.DirectoryRange)
+		if n, known := r.view.Fleet.Node(id); !known || n.Gone || n.State == directory.Removed || directoryRange == nil {
 			continue
 		}
-		for _, m := range seat.Members {
+		for _, m := range directoryRange.Members {
 			r.send(m.Node, message{kind: missing, node: id})
 		}
 	}
@@ -71,13 +71,13 @@ func (r *registrar) suspect(id keyspace.NodeID) {
 	r.suspects[id] = s
 }
 
-func (r *registrar) inquire(id keyspace.NodeID) {
+func (r *registrar) checkAbsence(id keyspace.NodeID) {
 	r.cfg.Liveness.Watch(id)
 	s, n, now := r.suspects[id], r.cfg.Liveness.Get(id), r.now()
 	switch {
-	case now-s.renewed > inquiryTime:
+	case now-s.renewed > absenceCheckTime:
 		delete(r.suspects, id)
-	case !n.Live && now-max(s.since, n.Since) > inquiryTime:
+	case !n.Live && now-max(s.since, n.Since) > absenceCheckTime:
 		delete(r.suspects, id)
 		r.cfg.Logger.Warn("a node has been away too long; its replicas will be rebuilt elsewhere", "absent", id)
 		// If this fails, the neighbours' reports go on.

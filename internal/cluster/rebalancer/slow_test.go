@@ -94,7 +94,7 @@ func (s *shop) leaders(node keyspace.NodeID) int {
 	return s.Machine(node).Member().Host.Stats().Leaders
 }
 
-func TestASlowNodeHandsOverWithinThreeSecondsAndLeadsAgainOnceWell(t *testing.T) {
+func TestASlowNodeShedsItsLeadersWithinThreeSecondsAndLeadsAgainOnceWell(t *testing.T) {
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {
 		nodes int
@@ -105,7 +105,7 @@ func TestASlowNodeHandsOverWithinThreeSecondsAndLeadsAgainOnceWell(t *testing.T)
 		"stopped for half a second":   {5, health.CPU, func(_ *shop, m *cluster.Machine) func() { return m.Stutter(500 * ms) }},
 		"stopped until it seems dead": {5, health.CPU, func(_ *shop, m *cluster.Machine) func() { return m.Stutter(580 * ms) }},
 		"behind a slow link":          {3, health.Network, func(s *shop, m *cluster.Machine) func() { return s.Net.Slow(m.ID, 25*ms) }},
-		"further than a handover is":  {3, health.Network, func(s *shop, m *cluster.Machine) func() { return s.Net.Slow(m.ID, 250*ms) }},
+		"further than a transfer is":  {3, health.Network, func(s *shop, m *cluster.Machine) func() { return s.Net.Slow(m.ID, 250*ms) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newShop(t, c.nodes)
@@ -147,7 +147,7 @@ func TestLateSyncsDelayNobodyAndAreBorneForAWhile(t *testing.T) {
 	s.checkSlow("")
 }
 
-func TestSeveralSlowNodesAllHandOverAndNothingCircles(t *testing.T) {
+func TestSeveralSlowNodesAllShedTheirLeadersAndNothingCircles(t *testing.T) {
 	for nodes, slow := range map[int][]keyspace.NodeID{5: {1, 4}, 9: {2, 5, 7}} {
 		t.Run("", func(t *testing.T) {
 			s := newShop(t, nodes)
@@ -167,7 +167,7 @@ func TestSeveralSlowNodesAllHandOverAndNothingCircles(t *testing.T) {
 	}
 }
 
-func TestWhenMostNodesAreSlowNoneHandsOver(t *testing.T) {
+func TestWhenMostNodesAreSlowNoneShedsItsLeaders(t *testing.T) {
 	s := newShop(t, 3)
 	s.Machine(1).Stutter(40 * time.Millisecond)
 	s.Machine(2).Stutter(53 * time.Millisecond)
@@ -175,8 +175,8 @@ func TestWhenMostNodesAreSlowNoneHandsOver(t *testing.T) {
 	s.checkNeverSlow()
 }
 
-// A node that has handed over is idle, and makes its heirs look slow by comparison.
-func TestTheHeirsOfASlowNodeDoNotPassItsLoadOn(t *testing.T) {
+// A node that has shed its leaderships is idle, and makes the transferees look slow by comparison.
+func TestTheTransfereesOfASlowNodeDoNotPassItsLoadOn(t *testing.T) {
 	s := newShop(t, 3)
 	s.Machine(2).SlowSync = 100 * time.Millisecond
 	s.Run(20 * time.Second)

@@ -19,16 +19,16 @@ const (
 type splitter struct {
 	*Rebalancer
 	pieces    map[keyspace.RangeID]piece // that no round has yet found
-	queue     []*ward
+	queue     []*ledRange
 	wanted    bool // the last round found some
 	trying    bool // the last round found a hot range that is likely to be split
 	surveying bool
 	notBefore time.Duration // for a paced survey
 }
 
-func (p *splitter) round(led []*ward) {
-	p.cool(led)
-	var guessed []*ward
+func (p *splitter) round(led []*ledRange) {
+	p.splitHot(led)
+	var guessed []*ledRange
 	p.queue = nil
 	for _, w := range led {
 		switch {
@@ -44,14 +44,14 @@ func (p *splitter) round(led []*ward) {
 	p.survey()
 }
 
-func (p *splitter) large(w *ward) bool {
+func (p *splitter) large(w *ledRange) bool {
 	return p.cfg.SplitBytes > 0 && w.bytes() > max(float64(p.cfg.SplitBytes), w.indivisible*5/4)
 }
 
 // divisible reports whether now is a good time to split w. A follower that is up but behind may
 // be receiving a snapshot, and would then need one of each half; it is waited for, within reason.
-func (p *splitter) divisible(w *ward) bool {
-	catchingUp := slices.ContainsFunc(w.Lagging, func(id keyspace.NodeID) bool { return p.lookout.wellFor(id) > 0 })
+func (p *splitter) divisible(w *ledRange) bool {
+	catchingUp := slices.ContainsFunc(w.Lagging, func(id keyspace.NodeID) bool { return p.nodePool.wellFor(id) > 0 })
 	return !catchingUp || w.bytes() > 2*float64(p.cfg.SplitBytes)
 }
 
@@ -80,7 +80,7 @@ func (p *splitter) survey() {
 	})
 }
 
-func (p *splitter) surveyed(w *ward, middle string) {
+func (p *splitter) surveyed(w *ledRange, middle string) {
 	switch {
 	case !p.large(w):
 	case middle == "":
@@ -91,7 +91,7 @@ func (p *splitter) surveyed(w *ward, middle string) {
 }
 
 // split calls then, on the worker, if it succeeds.
-func (p *splitter) split(w *ward, key, cause string, then func(child keyspace.RangeID)) {
+func (p *splitter) split(w *ledRange, key, cause string, then func(child keyspace.RangeID)) {
 	w.splitting = true
 	parent := w.ID
 	p.cfg.Directory.NewRangeID(func(child keyspace.RangeID, err error) {

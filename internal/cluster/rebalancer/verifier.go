@@ -22,7 +22,7 @@ type verifier struct {
 	running bool
 }
 
-func (v *verifier) round(led []*ward) {
+func (v *verifier) round(led []*ledRange) {
 	if v.cfg.VerifyPeriod == 0 || v.cfg.VerifyBytesPerSec == 0 || v.running {
 		return
 	}
@@ -34,7 +34,7 @@ func (v *verifier) round(led []*ward) {
 	if v.now()-v.lastAt < max(paced, v.cfg.VerifyPeriod/time.Duration(len(led)), leastVerifyGap) {
 		return
 	}
-	i, _ := slices.BinarySearchFunc(led, v.last+1, func(w *ward, id keyspace.RangeID) int { return cmp.Compare(w.ID, id) })
+	i, _ := slices.BinarySearchFunc(led, v.last+1, func(w *ledRange, id keyspace.RangeID) int { return cmp.Compare(w.ID, id) })
 	w := led[i%len(led)]
 	v.last = w.ID
 	if w.busy() || !v.view.Sound(&w.Range) {

@@ -12,12 +12,13 @@ import (
 	"github.com/larchkv/larch/internal/base/wire"
 )
 
-const pledgeFile = "charter"
+// planFile holds the plan for which the node is prepared. Its name is part of the disk format.
+const planFile = "charter"
 
 var (
 	// ErrInitialized means that init found nothing left to do.
 	ErrInitialized = errors.New("these nodes already form a cluster")
-	// ErrOtherCluster means that a node belongs, or is pledged, to another founding.
+	// ErrOtherCluster means that a node belongs to another cluster, or is prepared for another's bootstrap.
 	ErrOtherCluster = errors.New("the node belongs to another cluster")
 )
 
@@ -27,42 +28,43 @@ type Profile struct {
 	Store      keyspace.StoreID
 	Cluster    uint64          // zero until it has joined one
 	Node       keyspace.NodeID // likewise
-	Prepared   *BootstrapPlan  // the founding that it has promised itself to, if any
-	IDWindow   time.Duration   // that it would found a cluster with
+	Prepared   *BootstrapPlan  // the plan for which it is prepared, if any
+	IDWindow   time.Duration   // that it would bootstrap a cluster with
 	// Addresses is what a member knows of the nodes that have moved, itself included. It tells only its seeds.
 	Addresses []command.Record
 }
 
-// BootstrapPlan is the plan of a founding. It is carried out in two rounds: every
-// node named is pledged to it, durably and to no other, and only then is any told to found.
+// BootstrapPlan names a new cluster's first nodes. It is carried out in two phases. First every node named is prepared:
+// it durably accepts this plan, and will accept no other. Only then is any told to bootstrap. So of two inits that race
+// for a node, at most one makes a cluster, and an init that is cut off can be finished by running it again.
 type BootstrapPlan struct {
 	Cluster  uint64
 	Settings Settings
 	Nodes    []Node // in order of address, and so of id
 }
 
-// Bootstrapper is init's way to a started node. An engine is one; so is a connection to one.
+// Bootstrapper is init's way to a started node. A node's core is one; so is a connection to one.
 // The calls wait for the node's disk, and are safe to repeat.
 type Bootstrapper interface {
 	Profile() (Profile, error)
-	// Prepare promises the node to a charter, or fails if it is promised to another.
+	// Prepare binds the node to a plan, or fails if it is bound to another.
 	Prepare(BootstrapPlan) error
-	// Bootstrap makes the node a member of the cluster to which it is pledged.
+	// Bootstrap makes the node a member of the cluster for which it is prepared.
 	Bootstrap(cluster uint64) error
 }
 
-// Init founds a cluster on nodes, or finishes a founding that was interrupted.
+// Init bootstraps a cluster on nodes, or finishes a bootstrap that was interrupted.
 // random becomes the id of a new cluster.
 func Init(nodes []Bootstrapper, settings Settings, random uint64) (BootstrapPlan, error) {
-	charter, err := initOnce(nodes, settings, random)
-	if errors.Is(err, errPledgeRefused) {
+	plan, err := initOnce(nodes, settings, random)
+	if errors.Is(err, errPrepareRefused) {
 		// Another init got there first. If it names the same nodes, help it finish.
 		return initOnce(nodes, settings, random)
 	}
-	return charter, err
+	return plan, err
 }
 
-var errPledgeRefused = errors.New("cannot pledge")
+var errPrepareRefused = errors.New("cannot prepare")
 
 func initOnce(nodes []Bootstrapper, settings Settings, random uint64) (BootstrapPlan, error) {
 	byAddr := map[string]Bootstrapper{}
@@ -76,82 +78,82 @@ func initOnce(nodes []Bootstrapper, settings Settings, random uint64) (Bootstrap
 			byAddr[p.Addr], profiles = n, append(profiles, p)
 		}
 	}
-	charter, begun, err := Draft(profiles, settings, random)
+	plan, begun, err := Draft(profiles, settings, random)
 	if err != nil {
-		return charter, err
+		return plan, err
 	}
-	// All inits pledge in the same order, so of two that race, one gets every node that they share.
-	for _, n := range charter.Nodes {
+	// All inits prepare nodes in the same order, so of two that race, one gets every node that they share.
+	for _, n := range plan.Nodes {
 		if begun {
 			break
 		}
-		if err := byAddr[n.Addr].Prepare(charter); err != nil {
-			return charter, fmt.Errorf("%w %s: %w", errPledgeRefused, n.Addr, err)
+		if err := byAddr[n.Addr].Prepare(plan); err != nil {
+			return plan, fmt.Errorf("%w %s: %w", errPrepareRefused, n.Addr, err)
 		}
 	}
 	for _, p := range profiles {
 		if begun && p.Cluster == 0 && p.Prepared == nil {
 			continue // its folder was emptied since; it has to join
 		}
-		if err := byAddr[p.Addr].Bootstrap(charter.Cluster); err != nil {
-			return charter, fmt.Errorf("founding on %s: %w; run init again to finish", p.Addr, err)
+		if err := byAddr[p.Addr].Bootstrap(plan.Cluster); err != nil {
+			return plan, fmt.Errorf("initializing %s: %w; run init again to finish", p.Addr, err)
 		}
 	}
-	return charter, nil
+	return plan, nil
 }
 
-// Draft decides what init does with these nodes: found a new cluster, or go on
-// with a charter that some are pledged to. begun says that the pledging is over.
-func Draft(profiles []Profile, settings Settings, random uint64) (charter BootstrapPlan, begun bool, err error) {
+// Draft decides what init does with these nodes: bootstrap a new cluster, or go on with a plan for which some are
+// prepared. begun says that the prepare phase is over.
+func Draft(profiles []Profile, settings Settings, random uint64) (plan BootstrapPlan, begun bool, err error) {
 	if len(profiles) == 0 {
-		return charter, false, errors.New("name at least one node")
+		return plan, false, errors.New("name at least one node")
 	}
 	profiles = slices.SortedFunc(slices.Values(profiles), func(a, b Profile) int { return cmp.Compare(a.Addr, b.Addr) })
-	i := slices.IndexFunc(profiles, func(p Profile) bool { return p.allegiance() != 0 })
+	i := slices.IndexFunc(profiles, func(p Profile) bool { return p.boundCluster() != 0 })
 	if i < 0 {
-		charter = BootstrapPlan{Cluster: random | 1, Settings: settings}
+		plan = BootstrapPlan{Cluster: random | 1, Settings: settings}
 		for i, p := range profiles {
-			charter.Nodes = append(charter.Nodes, Node{ID: keyspace.NodeID(i + 1), Addr: p.Addr, Zone: p.Zone, Store: p.Store})
-			charter.Settings.IDWindow = max(charter.Settings.IDWindow, p.IDWindow)
+			plan.Nodes = append(plan.Nodes, Node{ID: keyspace.NodeID(i + 1), Addr: p.Addr, Zone: p.Zone, Store: p.Store})
+			plan.Settings.IDWindow = max(plan.Settings.IDWindow, p.IDWindow)
 		}
-		return charter, false, settings.Validate()
+		return plan, false, settings.Validate()
 	}
-	first, unfounded := profiles[i], false
-	charter.Cluster = first.allegiance()
+	first, unfinished := profiles[i], false
+	plan.Cluster = first.boundCluster()
 	for _, p := range profiles {
-		if p.allegiance() != 0 && p.allegiance() != charter.Cluster {
-			return charter, false, fmt.Errorf("%w: %s is of cluster %x and %s of cluster %x; "+
-				"leave one out, or empty its data folder", ErrOtherCluster, first.Addr, charter.Cluster, p.Addr, p.allegiance())
+		if p.boundCluster() != 0 && p.boundCluster() != plan.Cluster {
+			return plan, false, fmt.Errorf("%w: %s is of cluster %x and %s of cluster %x; "+
+				"leave one out, or empty its data folder", ErrOtherCluster, first.Addr, plan.Cluster, p.Addr, p.boundCluster())
 		}
 		begun = begun || p.Cluster != 0
 		if p.Cluster == 0 && p.Prepared != nil {
-			charter, unfounded = *p.Prepared, true
+			plan, unfinished = *p.Prepared, true
 		}
 	}
 	if !begun {
-		return charter, false, charter.checkResumable(profiles, first.Addr)
+		return plan, false, plan.checkResumable(profiles, first.Addr)
 	}
 	for _, p := range profiles {
-		if p.allegiance() == 0 && !unfounded {
-			return charter, true, fmt.Errorf("%w: %s is of cluster %x already; to add %s to it, start that node with --join %s",
-				ErrOtherCluster, first.Addr, charter.Cluster, p.Addr, first.Addr)
+		if p.boundCluster() == 0 && !unfinished {
+			return plan, true, fmt.Errorf("%w: %s is of cluster %x already; to add %s to it, start that node with --join %s",
+				ErrOtherCluster, first.Addr, plan.Cluster, p.Addr, first.Addr)
 		}
 	}
-	if !unfounded {
-		return charter, true, ErrInitialized
+	if !unfinished {
+		return plan, true, ErrInitialized
 	}
-	return charter, true, nil
+	return plan, true, nil
 }
 
-// allegiance returns the cluster that a node belongs or is pledged to, or zero.
-func (p Profile) allegiance() uint64 {
+// boundCluster returns the cluster that a node belongs to or is prepared for, or zero.
+func (p Profile) boundCluster() uint64 {
 	if p.Cluster == 0 && p.Prepared != nil {
 		return p.Prepared.Cluster
 	}
 	return p.Cluster
 }
 
-func (c BootstrapPlan) checkResumable(profiles []Profile, witness string) error {
+func (c BootstrapPlan) checkResumable(profiles []Profile, prepared string) error {
 	if slices.EqualFunc(c.Nodes, profiles, func(n Node, p Profile) bool { return n.Addr == p.Addr && n.Store.Disk == p.Store.Disk }) {
 		return nil
 	}
@@ -159,18 +161,18 @@ func (c BootstrapPlan) checkResumable(profiles []Profile, witness string) error 
 	for i, n := range c.Nodes {
 		addrs[i] = n.Addr
 	}
-	return fmt.Errorf("%w: %s is pledged to an unfinished founding on %v; run init with exactly those nodes "+
-		"and their data folders as they were, or empty its data folder", ErrOtherCluster, witness, addrs)
+	return fmt.Errorf("%w: %s is part of an unfinished init of %v; run init with exactly those nodes "+
+		"and their data folders as they were, or empty its data folder", ErrOtherCluster, prepared, addrs)
 }
 
-// Place finds a node in the charter, which must name its very disk.
+// Place finds a node in the plan, which must name its very disk.
 func (c BootstrapPlan) Place(p Profile) (keyspace.NodeID, error) {
 	for _, n := range c.Nodes {
 		if n.Store.Disk == p.Store.Disk && n.Addr == p.Addr {
 			return n.ID, nil
 		}
 	}
-	return 0, fmt.Errorf("the founding does not name %s with its present data folder", p.Addr)
+	return 0, fmt.Errorf("this init does not name %s with its present data folder", p.Addr)
 }
 
 // ranges returns the directory range and the first user range, on nodes of as many zones as there are.
@@ -191,7 +193,7 @@ func (c BootstrapPlan) ranges() []*keyspace.Descriptor {
 	}
 }
 
-// records returns the directory's first content. Every founder publishes the same.
+// records returns the directory's first content. Every node of the plan publishes the same.
 func (c BootstrapPlan) records() []command.Record {
 	records := []command.Record{c.Settings.record()}
 	for _, n := range c.Nodes {
@@ -208,15 +210,15 @@ func (c BootstrapPlan) Append(b []byte) []byte {
 	return appendRecords(wire.Fixed(b, c.Cluster), c.records())
 }
 
-// ReadBootstrapPlan decodes a charter, which shares no memory with the input.
+// ReadBootstrapPlan decodes a plan, which shares no memory with the input.
 func ReadBootstrapPlan(r *wire.Reader) BootstrapPlan {
 	cluster, fleet := r.Fixed(), new(Fleet).with(readRecords(r))
 	return BootstrapPlan{Cluster: cluster, Settings: fleet.Settings, Nodes: fleet.Nodes}
 }
 
-// Prepare durably promises the node that self describes to a charter. Calls must not overlap.
+// Prepare durably binds the node that self describes to a plan. Calls must not overlap.
 func Prepare(files Files, self Profile, c BootstrapPlan) error {
-	switch cluster := self.allegiance(); {
+	switch cluster := self.boundCluster(); {
 	case cluster == c.Cluster:
 		return nil
 	case cluster != 0:
@@ -228,19 +230,19 @@ func Prepare(files Files, self Profile, c BootstrapPlan) error {
 	if err := c.Settings.Validate(); err != nil {
 		return err
 	}
-	return files.WriteFile(pledgeFile, c.Append([]byte{fileFormat}))
+	return files.WriteFile(planFile, c.Append([]byte{fileFormat}))
 }
 
-// PreparedPlan returns the charter that a node has promised itself to, or nil.
+// PreparedPlan returns the plan for which a node is prepared, or nil.
 func PreparedPlan(files Files) (*BootstrapPlan, error) {
-	data, err := files.ReadFile(pledgeFile)
+	data, err := files.ReadFile(planFile)
 	if data == nil || err != nil {
 		return nil, err
 	}
 	r := wire.Read(data)
-	format, charter := r.Byte(), ReadBootstrapPlan(&r)
+	format, plan := r.Byte(), ReadBootstrapPlan(&r)
 	if r.Err() != nil || format != fileFormat {
-		return nil, unreadable(pledgeFile)
+		return nil, unreadable(planFile)
 	}
-	return &charter, nil
+	return &plan, nil
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 )
 
-// maxApplicants bounds the nodes waiting for an id from one sponsor. More are refused with ErrUnavailable.
+// maxApplicants bounds the nodes waiting for an id from this one. More are refused with ErrUnavailable.
 const maxApplicants = 2048
 
 // Welcome is a member's answer to a node that asks to join.
@@ -24,20 +24,19 @@ func (w Welcome) Save(files Files) error {
 	return files.WriteFile(essentialsFile, encodeFile(w.Cluster, 0, w.Records))
 }
 
-// Fleet returns the cluster as the sponsor knew it. The node in it has the store that it had before, if any.
+// Fleet returns the cluster as the node that handled the join knew it. The node in it has the store that it had before, if any.
 func (w Welcome) Fleet() *Fleet {
 	c := NewCache()
-	c.hear(w.Records...)
+	c.applyUnversioned(w.Records...)
 	return c.Fleet()
 }
 
-// sponsor gives ids to the nodes that ask this one, in turn.
+// joinHandler gives ids to the nodes that ask this one, in turn.
 //
-// A node's id is claimed by publishing its entry at epoch 1. Every sponsor
-// claims only the lowest id that it knows to be free, having seen that no entry
-// below has the applicant's address. So an address never gets two ids, however
-// many sponsors it asks and whichever answers are lost.
-type sponsor struct {
+// A node's id is claimed by publishing its entry at epoch 1. Every handler claims only the lowest id that it knows to
+// be free, having seen that no entry below has the applicant's address. So an address never gets two ids, however many
+// members it asks and whichever answers are lost.
+type joinHandler struct {
 	d *Directory
 
 	mu    sync.Mutex
@@ -62,7 +61,7 @@ func (d *Directory) Admit(p Profile, done func(Welcome, error)) {
 	case ok:
 		d.succeed(known, p, done)
 	default:
-		d.sponsor.enqueue(applicant{p, done})
+		d.joins.enqueue(applicant{p, done})
 	}
 }
 
@@ -71,7 +70,7 @@ func (d *Directory) readmit(p Profile, done func(Welcome, error)) {
 		done(Welcome{}, fmt.Errorf("%w; empty its data folder to add it as a new node", ErrRemoved))
 		return
 	}
-	d.addresses.hearFrom(p, movePatience, func() { done(d.welcome(p.Node), nil) })
+	d.addresses.hearFrom(p, moveWait, func() { done(d.welcome(p.Node), nil) })
 }
 
 // predecessor finds the node that has an applicant's disk, or else the last to have come to its address.
@@ -103,16 +102,16 @@ func (d *Directory) welcome(id keyspace.NodeID) Welcome {
 // Greet takes what is news in a welcome to a node that was a member already.
 func (d *Directory) Greet(w Welcome) {
 	for _, rec := range w.Records {
-		// The cache may prefer our own address, by its epoch, where the others go by its era.
+		// The cache may prefer our own address, by its epoch, where the others go by its incarnation.
 		if a, ok := parseAddress(rec); ok && a.node == d.cfg.Self.ID {
-			d.cfg.Fence.Learn(a.node, a.era)
+			d.cfg.Fence.Learn(a.node, a.incarnation)
 		}
 	}
-	d.hear(w.Records...)
+	d.applyUnversioned(w.Records...)
 	d.addresses.claim()
 }
 
-func (s *sponsor) enqueue(a applicant) {
+func (s *joinHandler) enqueue(a applicant) {
 	s.mu.Lock()
 	ahead := len(s.queue)
 	if ahead < maxApplicants {
@@ -127,7 +126,7 @@ func (s *sponsor) enqueue(a applicant) {
 	}
 }
 
-func (s *sponsor) serve(p Profile) {
+func (s *joinHandler) serve(p Profile) {
 	fleet := s.d.Fleet()
 	if n, ok := s.d.predecessor(p); ok {
 		s.d.succeed(n, p, s.finish)
@@ -150,7 +149,7 @@ func (s *sponsor) serve(p Profile) {
 }
 
 // finish answers the first applicant. The directory's failure is the answer to all: they would only wait for the same.
-func (s *sponsor) finish(w Welcome, err error) {
+func (s *joinHandler) finish(w Welcome, err error) {
 	s.mu.Lock()
 	n := 1
 	if errors.Is(err, ErrUnavailable) {

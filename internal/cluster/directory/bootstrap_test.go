@@ -12,7 +12,7 @@ import (
 type candidate struct {
 	profile Profile
 	files   files
-	before  func() error // is called ahead of each pledge and founding
+	before  func() error // is called ahead of each Prepare and Bootstrap
 }
 
 func candidates(n int) (all []*candidate) {
@@ -25,11 +25,11 @@ func candidates(n int) (all []*candidate) {
 	return all
 }
 
-func asFounders(all ...*candidate) (founders []Bootstrapper) {
+func asBootstrappers(all ...*candidate) (bootstrappers []Bootstrapper) {
 	for _, c := range all {
-		founders = append(founders, c)
+		bootstrappers = append(bootstrappers, c)
 	}
-	return founders
+	return bootstrappers
 }
 
 func (c *candidate) Profile() (p Profile, err error) {
@@ -38,26 +38,26 @@ func (c *candidate) Profile() (p Profile, err error) {
 	return p, err
 }
 
-func (c *candidate) Prepare(charter BootstrapPlan) error {
+func (c *candidate) Prepare(plan BootstrapPlan) error {
 	if err := c.before(); err != nil {
 		return err
 	}
 	self, _ := c.Profile()
-	return Prepare(c.files, self, charter)
+	return Prepare(c.files, self, plan)
 }
 
 func (c *candidate) Bootstrap(cluster uint64) error {
 	if err := c.before(); err != nil {
 		return err
 	}
-	if self, _ := c.Profile(); self.allegiance() != cluster {
+	if self, _ := c.Profile(); self.boundCluster() != cluster {
 		return ErrOtherCluster
 	}
 	c.profile.Cluster = cluster
 	return nil
 }
 
-// atStep has f run once, ahead of the nth pledge or founding among some nodes.
+// atStep has f run once, ahead of the nth Prepare or Bootstrap among some nodes.
 func atStep(all []*candidate, n int, f func() error) {
 	for _, c := range all {
 		c.before = func() error {
@@ -85,34 +85,34 @@ func TestInitResumesFromAnyStep(t *testing.T) {
 	for step := range 6 {
 		all := candidates(3)
 		atStep(all, step, func() error { return errors.New("cut off") })
-		Init(asFounders(all...), three, 11)
-		if _, err := Init(asFounders(all...), three, 13); err != nil && !errors.Is(err, ErrInitialized) {
+		Init(asBootstrappers(all...), three, 11)
+		if _, err := Init(asBootstrappers(all...), three, 13); err != nil && !errors.Is(err, ErrInitialized) {
 			t.Errorf("after step %d: %v", step, err)
 		}
 		checkOneCluster(t, all)
-		if _, err := Init(asFounders(all...), three, 15); !errors.Is(err, ErrInitialized) {
+		if _, err := Init(asBootstrappers(all...), three, 15); !errors.Is(err, ErrInitialized) {
 			t.Errorf("once more: %v", err)
 		}
 	}
 }
 
-func TestRacingInitsFoundOneCluster(t *testing.T) {
+func TestRacingInitsBootstrapOneCluster(t *testing.T) {
 	for step := range 6 {
 		all := candidates(3)
 		atStep(all, step, func() error {
-			Init(asFounders(all[2], all[1], all[0]), three, 13)
+			Init(asBootstrappers(all[2], all[1], all[0]), three, 13)
 			return nil
 		})
-		Init(asFounders(all...), three, 11)
+		Init(asBootstrappers(all...), three, 11)
 		checkOneCluster(t, all)
 
 		all = candidates(4)
 		var rival error
 		atStep(all, step, func() error {
-			_, rival = Init(asFounders(all[1:]...), three, 13)
+			_, rival = Init(asBootstrappers(all[1:]...), three, 13)
 			return nil
 		})
-		if _, err := Init(asFounders(all[:3]...), three, 11); (err == nil) == (rival == nil) && all[3].profile.Cluster != 0 {
+		if _, err := Init(asBootstrappers(all[:3]...), three, 11); (err == nil) == (rival == nil) && all[3].profile.Cluster != 0 {
 			t.Errorf("at step %d, inits that share nodes ended with %v and %v", step, err, rival)
 		}
 		checkOneCluster(t, all[1:3])
@@ -121,24 +121,24 @@ func TestRacingInitsFoundOneCluster(t *testing.T) {
 
 func TestInitRefusesAndChangesNothing(t *testing.T) {
 	all := candidates(4)
-	Init(asFounders(all[0]), three, 11)
-	Init(asFounders(all[1]), three, 13)
+	Init(asBootstrappers(all[0]), three, 11)
+	Init(asBootstrappers(all[1]), three, 13)
 	for _, named := range [][]*candidate{{all[0], all[1]}, {all[0], all[2]}, all} {
-		if _, err := Init(asFounders(named...), three, 15); !errors.Is(err, ErrOtherCluster) {
+		if _, err := Init(asBootstrappers(named...), three, 15); !errors.Is(err, ErrOtherCluster) {
 			t.Errorf("got %v", err)
 		}
 	}
-	if _, err := Init(asFounders(all[2:]...), Settings{Replicas: 2}, 15); err == nil {
+	if _, err := Init(asBootstrappers(all[2:]...), Settings{Replicas: 2}, 15); err == nil {
 		t.Error("two replicas were accepted")
 	}
 	if len(all[2].files)+len(all[3].files) > 0 {
-		t.Error("a node was pledged")
+		t.Error("a node was prepared")
 	}
 }
 
 func TestTheFirstRangesSpanZones(t *testing.T) {
-	charter, _ := Init(asFounders(candidates(6)...), three, 11)
-	if got := charter.ranges()[1].String(); got != `r2@1 ["", end) {n1/1 n3/2 n5/3}` {
+	plan, _ := Init(asBootstrappers(candidates(6)...), three, 11)
+	if got := plan.ranges()[1].String(); got != `r2@1 ["", end) {n1/1 n3/2 n5/3}` {
 		t.Error(got)
 	}
 }

@@ -10,12 +10,12 @@ import (
 	"github.com/larchkv/larch/internal/multiraft/replica"
 )
 
-// silenceLimit is how long a follower may ignore its leader, on a node that is
+// followerSilenceLimit is how long a follower may ignore its leader, on a node that is
 // well, before it is replaced. It leaves time to rebuild it within the minute.
-const silenceLimit = 30 * time.Second
+const followerSilenceLimit = 30 * time.Second
 
-// ward is a range that is led here.
-type ward struct {
+// ledRange is a range that is led here.
+type ledRange struct {
 	placement.Range
 	estimated bool // its size is a guess
 	lost      bool // a member's disk or replica is known to be gone
@@ -33,18 +33,18 @@ type ward struct {
 	indivisible float64 // a size at which it was found to have no middle
 }
 
-// enrol brings the wards up to date, and returns them in order of id.
-func (s *Rebalancer) enrol(replicas []host.Status) (led []*ward) {
+// trackLed brings ledRanges up to date, and returns them in order of id.
+func (s *Rebalancer) trackLed(replicas []host.Status) (led []*ledRange) {
 	now, splits, unlisted := s.now(), 0, 0
 	for i := range replicas {
 		status := &replicas[i]
 		if !status.Leading {
 			continue
 		}
-		if was := s.wards[status.Range.ID]; was != nil && was.End != status.Range.End {
+		if was := s.ledRanges[status.Range.ID]; was != nil && was.End != status.Range.End {
 			splits++
 		}
-		w := s.ward(status)
+		w := s.trackRange(status)
 		if w.published == 0 && s.cfg.Directory.Range(w.ID) == nil {
 			unlisted++
 		}
@@ -56,30 +56,30 @@ func (s *Rebalancer) enrol(replicas []host.Status) (led []*ward) {
 	}
 	maps.DeleteFunc(s.splitter.pieces, func(_ keyspace.RangeID, p piece) bool { return now > p.until })
 	// A node's share is reckoned from the directory's count. Until that has caught up, all seem to have too many.
-	s.lookout.noteSplits(max(splits, unlisted), len(led))
-	if len(led) < len(s.wards) {
-		for id, w := range s.wards {
+	s.nodePool.noteSplits(max(splits, unlisted), len(led))
+	if len(led) < len(s.ledRanges) {
+		for id, w := range s.ledRanges {
 			if w.seen != now && w.move == nil {
-				delete(s.wards, id)
+				delete(s.ledRanges, id)
 			}
 		}
 	}
 	return led
 }
 
-// ward returns a range's ward, brought up to date.
-func (s *Rebalancer) ward(status *host.Status) *ward {
-	w := s.wards[status.Range.ID]
+// trackRange returns a range's ledRange, brought up to date.
+func (s *Rebalancer) trackRange(status *host.Status) *ledRange {
+	w := s.ledRanges[status.Range.ID]
 	if w == nil {
 		// What the last leader measured is better than what one round here would.
-		w = &ward{meter: inherited(s.receiver.promises[status.Range.ID].weight[placement.Rate])}
-		s.wards[status.Range.ID] = w
+		w = &ledRange{meter: inherited(s.receiver.promises[status.Range.ID].weight[placement.Rate])}
+		s.ledRanges[status.Range.ID] = w
 	}
 	s.refresh(w, status)
 	return w
 }
 
-func (s *Rebalancer) refresh(w *ward, status *host.Status) {
+func (s *Rebalancer) refresh(w *ledRange, status *host.Status) {
 	if w.Descriptor == nil || w.Epoch != status.Range.Epoch {
 		w.changed = s.now()
 	}
@@ -93,7 +93,7 @@ func (s *Rebalancer) refresh(w *ward, status *host.Status) {
 		f := follower(status, m.Node)
 		switch {
 		case m.Node == s.cfg.Node:
-		case f.Lost || f.Silent > silenceLimit && s.lookout.wellFor(m.Node) > silenceLimit:
+		case f.Lost || f.Silent > followerSilenceLimit && s.nodePool.wellFor(m.Node) > followerSilenceLimit:
 			w.Broken, w.lost = append(w.Broken, m.Node), w.lost || f.Lost
 		case !f.Current:
 			w.Lagging = append(w.Lagging, m.Node)
@@ -111,7 +111,7 @@ func follower(status *host.Status, node keyspace.NodeID) replica.Follower {
 	return replica.Follower{}
 }
 
-// busy reports whether the steward is doing something to w.
-func (w *ward) busy() bool { return w.move != nil || w.splitting }
+// busy reports whether the rebalancer is doing something to w.
+func (w *ledRange) busy() bool { return w.move != nil || w.splitting }
 
-func (w *ward) bytes() float64 { return w.Weight[placement.Bytes] }
+func (w *ledRange) bytes() float64 { return w.Weight[placement.Bytes] }

@@ -14,17 +14,17 @@ const (
 	// calmTime is how long balancing pauses when several neighbours fail or return at once.
 	// If the cause is overload, moves would only add to it.
 	calmTime = 3 * time.Second
-	// multiplyTime is the same while ranges are being split wholesale, when no two nodes' counts can be compared.
+	// multiplyTime is that pause while ranges are being split wholesale, when no two nodes' counts can be compared.
 	multiplyTime = 1500 * time.Millisecond
-	// lullTime is the same, at most, while traffic has stopped, lest a short lull undo all that was done for it.
+	// lullTime is the longest such pause while traffic has stopped, lest a short lull undo all that was done for it.
 	lullTime = 15 * time.Second
 	// rushTime is how long new neighbours go ungreeted after several nodes have joined in one round.
 	rushTime = time.Second
-	// shunTime is how long a stranger that left an offer unanswered counts as down.
-	shunTime = 20 * time.Second
+	// markedDownTime is how long a node that left an offer unanswered counts as down.
+	markedDownTime = 20 * time.Second
 
-	// Each stranger costs two connections for a while. So only while it has a surplus, and
-	// finds moves to make, does a steward ask after copysets in every round: this many at most.
+	// Each distant node that is probed costs two connections for a while. So only while it has a surplus, and
+	// finds moves to make, does a rebalancer ask after copysets in every round: this many at most.
 	eagerProbes     = 8
 	surplusPerProbe = 4
 	eagerTime       = 5 * time.Second
@@ -32,13 +32,13 @@ const (
 	idleProbePeriod = 20 * time.Second
 )
 
-// lookout builds the steward's view: from the beats of its neighbours, and
-// from the answers of some strangers, drawn at random, which let a range go
-// straight to a distant copyset instead of seeping there.
-type lookout struct {
+// nodePool builds the rebalancer's view of other nodes, as CockroachDB's store pool does. It goes by the neighbours'
+// heartbeats, and by probes of some distant nodes, drawn at random, which let a range go straight to a distant copyset
+// instead of reaching it by many moves.
+type nodePool struct {
 	*Rebalancer
 	layout     *placement.Layout
-	told       map[keyspace.NodeID]told
+	probed     map[keyspace.NodeID]probed
 	eagerUntil time.Duration
 	nextProbe  time.Duration
 	calmAt     time.Duration
@@ -47,21 +47,21 @@ type lookout struct {
 	lullEnds   time.Duration // at the latest
 }
 
-// told is what a stranger said of itself.
-type told struct {
+// probed is what a distant node said of itself.
+type probed struct {
 	placement.Node
 	until time.Duration
 }
 
-func (l *lookout) look() *placement.View {
+func (l *nodePool) buildView() *placement.View {
 	l.followLayout()
 	now := l.now()
 	v := &placement.View{
 		Layout: l.layout, Self: l.cfg.Node, Ranges: l.cfg.Directory.RangeCount(), Nodes: map[keyspace.NodeID]*placement.Node{},
 	}
-	for id, t := range l.told {
+	for id, t := range l.probed {
 		if now > t.until {
-			delete(l.told, id)
+			delete(l.probed, id)
 		} else {
 			v.Nodes[id] = &t.Node
 		}
@@ -88,7 +88,7 @@ func (l *lookout) look() *placement.View {
 
 // followLayout keeps in touch with the nodes of this one's copysets. While nodes join in a
 // rush, each round has other copysets, and greeting them all would cost hundreds of connections.
-func (l *lookout) followLayout() {
+func (l *nodePool) followLayout() {
 	fleet, before := l.cfg.Directory.Fleet(), l.layout
 	if before == nil || before.Fleet != fleet {
 		l.layout = placement.NewLayout(fleet)
@@ -109,7 +109,7 @@ func (l *lookout) followLayout() {
 }
 
 // noteSplits pauses balancing if the last round's splits are many among some ranges.
-func (l *lookout) noteSplits(splits, ranges int) {
+func (l *nodePool) noteSplits(splits, ranges int) {
 	if splits >= max(4, ranges/10) {
 		l.calmAt = max(l.calmAt, l.now()+multiplyTime)
 	}
@@ -117,9 +117,9 @@ func (l *lookout) noteSplits(splits, ranges int) {
 
 // noteRate finds a lull, which lasts from when a busy node's traffic falls away until it is back. The directory's
 // does not count: it comes in bursts, and one is over just when new ranges are to be spread.
-func (l *lookout) noteRate() {
+func (l *nodePool) noteRate() {
 	rate := l.receiver.current.Led[placement.Rate]
-	if w := l.wards[keyspace.DirectoryRange]; w != nil {
+	if w := l.ledRanges[keyspace.DirectoryRange]; w != nil {
 		rate -= w.Weight[placement.Rate]
 	}
 	if rate >= busyRate {
@@ -135,7 +135,7 @@ func readLoad(encoded string) (placement.Load, bool) {
 }
 
 // justBack reports whether a node was down a moment ago. One that we have only just met was not.
-func (l *lookout) justBack(id keyspace.NodeID) bool {
+func (l *nodePool) justBack(id keyspace.NodeID) bool {
 	if l.view == nil || l.view.Nodes[id] == nil {
 		return false
 	}
@@ -144,15 +144,15 @@ func (l *lookout) justBack(id keyspace.NodeID) bool {
 }
 
 // wellFor returns for how long a neighbour has been live, if it is fit.
-func (l *lookout) wellFor(id keyspace.NodeID) time.Duration {
+func (l *nodePool) wellFor(id keyspace.NodeID) time.Duration {
 	if n := l.cfg.Liveness.Get(id); n.Fit() && !n.Full {
 		return l.now() - n.Since
 	}
 	return 0
 }
 
-// probe asks strangers for their loads, for the next round.
-func (l *lookout) probe(moving bool) {
+// probe asks distant nodes for their loads, for the next round.
+func (l *nodePool) probe(moving bool) {
 	now, sets := l.now(), 0
 	if moving {
 		l.eagerUntil = now + eagerTime
@@ -166,16 +166,16 @@ func (l *lookout) probe(moving bool) {
 	for range sets {
 		for _, id := range l.layout.Sets[l.cfg.Runtime.Random()%uint64(len(l.layout.Sets))] {
 			if id != l.cfg.Node && l.cfg.Liveness.Get(id).Boot == 0 {
-				l.send(id, message{kind: ask})
+				l.send(id, message{kind: askLoad})
 			}
 		}
 	}
 }
 
-func (l *lookout) hear(id keyspace.NodeID, n placement.Node) {
-	l.told[id] = told{Node: n, until: l.now() + l.period*5/4}
+func (l *nodePool) hear(id keyspace.NodeID, n placement.Node) {
+	l.probed[id] = probed{Node: n, until: l.now() + l.period*5/4}
 }
 
-func (l *lookout) shun(id keyspace.NodeID) {
-	l.told[id] = told{Node: placement.Node{Down: true}, until: l.now() + shunTime}
+func (l *nodePool) markDown(id keyspace.NodeID) {
+	l.probed[id] = probed{Node: placement.Node{Down: true}, until: l.now() + markedDownTime}
 }

@@ -1,10 +1,9 @@
-// Package rebalancer tends the ranges that a node leads: it publishes, repairs,
-// splits, moves and checks them, as package placement decides.
+// Package rebalancer looks after the ranges that a node leads: it publishes, repairs, splits, moves and checks them, as
+// package placement decides. It does the work of CockroachDB's replicate, split and consistency queues.
 //
-// No node tends another's ranges, and a steward hears only from its neighbours
-// and from a few nodes that it asks, so its work does not grow with the cluster.
-// It keeps nothing that matters: whoever leads a range next sees from the
-// descriptor what is half done.
+// No node looks after another's ranges, and a rebalancer hears only from its neighbours and from a few nodes that it
+// asks, so its work does not grow with the cluster. It keeps nothing that matters: whoever leads a range next sees from
+// the descriptor what is half done.
 //
 // All its state belongs to one worker. Timers, callbacks and messages only post to that worker.
 package rebalancer
@@ -59,7 +58,7 @@ func DefaultTuning() Tuning {
 	}
 }
 
-// Host is the part of a host.Host that a steward uses.
+// Host is the part of a host.Host that a Rebalancer uses.
 type Host interface {
 	Replicas() []host.Status
 	Replica(keyspace.RangeID) (host.Status, bool)
@@ -72,7 +71,7 @@ type Host interface {
 	Verify(id keyspace.RangeID, awaited bool, done func(host.Verdict, error))
 }
 
-// Config is what a Steward needs.
+// Config is what a Rebalancer needs.
 type Config struct {
 	Node      keyspace.NodeID
 	Store     keyspace.StoreID
@@ -86,7 +85,7 @@ type Config struct {
 	Tuning
 }
 
-// Rebalancer is one node's steward.
+// Rebalancer looks after the ranges that one node leads.
 type Rebalancer struct {
 	cfg    Config
 	worker *sched.Queue
@@ -101,10 +100,10 @@ type Rebalancer struct {
 	lastStats  host.Stats
 	view       *placement.View
 	balancer   *placement.Balancer
-	wards      map[keyspace.RangeID]*ward
+	ledRanges  map[keyspace.RangeID]*ledRange
 	publishing bool
 
-	lookout   lookout
+	nodePool  nodePool
 	receiver  receiver
 	mover     mover
 	splitter  splitter
@@ -112,14 +111,14 @@ type Rebalancer struct {
 	registrar registrar
 }
 
-// New returns a Steward that has registered with Mux and does nothing until Start.
+// New returns a Rebalancer that has registered with Mux and does nothing until Start.
 func New(cfg Config) *Rebalancer {
-	s := &Rebalancer{cfg: cfg, period: roundPeriod, wards: map[keyspace.RangeID]*ward{}}
+	s := &Rebalancer{cfg: cfg, period: roundPeriod, ledRanges: map[keyspace.RangeID]*ledRange{}}
 	s.worker = sched.NewQueue(cfg.Runtime.Pool("steward", 1))
 	s.report.Store(new(string))
-	s.lookout = lookout{Rebalancer: s, told: map[keyspace.NodeID]told{}}
+	s.nodePool = nodePool{Rebalancer: s, probed: map[keyspace.NodeID]probed{}}
 	s.receiver = receiver{Rebalancer: s, promises: map[keyspace.RangeID]promise{}}
-	s.mover = mover{Rebalancer: s, crowded: map[keyspace.NodeID]time.Duration{}, inheriting: map[keyspace.RangeID]bool{}}
+	s.mover = mover{Rebalancer: s, refusedUntil: map[keyspace.NodeID]time.Duration{}, inheriting: map[keyspace.RangeID]bool{}}
 	s.splitter = splitter{Rebalancer: s, pieces: map[keyspace.RangeID]piece{}}
 	s.verifier = verifier{Rebalancer: s}
 	s.registrar = registrar{Rebalancer: s, suspects: map[keyspace.NodeID]suspicion{}}
@@ -130,7 +129,7 @@ func New(cfg Config) *Rebalancer {
 // Start begins the rounds.
 func (s *Rebalancer) Start() { s.post(s.tick) }
 
-// Load returns the node's load, encoded for its beats.
+// Load returns the node's load, encoded for its heartbeats.
 func (s *Rebalancer) Load() string { return *s.report.Load() }
 
 // post has the worker run f. What is posted is bounded by the operations under way, and by maxUnread.
@@ -188,9 +187,9 @@ func (s *Rebalancer) quiet(now host.Stats) bool {
 // round looks at everything afresh, and starts what is needed, the most pressing first.
 func (s *Rebalancer) round() {
 	replicas := s.cfg.Host.Replicas()
-	led := s.enrol(replicas)
+	led := s.trackLed(replicas)
 	s.receiver.weigh(replicas, led)
-	s.view = s.lookout.look()
+	s.view = s.nodePool.buildView()
 	s.publish(led)
 	s.registrar.round()
 	s.splitter.trying = false
@@ -204,7 +203,7 @@ func (s *Rebalancer) round() {
 	s.splitter.round(led)
 	if !s.cfg.Still && !s.cfg.Host.Stats().Leaving {
 		s.mover.scatter(led)
-		if s.now() >= s.lookout.calmAt && !s.lookout.lull {
+		if s.now() >= s.nodePool.calmAt && !s.nodePool.lull {
 			s.mover.balance(led)
 		}
 	}
@@ -214,7 +213,7 @@ func (s *Rebalancer) round() {
 
 // publish brings the directory up to date with the ranges led here. One that is
 // moving changes a dozen times, and is left until it has arrived or is slow to.
-func (s *Rebalancer) publish(led []*ward) {
+func (s *Rebalancer) publish(led []*ledRange) {
 	if s.publishing {
 		return
 	}

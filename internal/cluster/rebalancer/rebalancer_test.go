@@ -176,7 +176,7 @@ func TestRangesSpreadAndANewNodeTakesItsShare(t *testing.T) {
 	f.checkStill()
 }
 
-// Founding a large cluster is such a burst, and its first ranges follow at once.
+// Bootstrapping a large cluster is such a burst, and its first ranges follow at once.
 func TestABurstOfPublishingIsNotTakenForTrafficThatHasPaused(t *testing.T) {
 	f := newFleet(t, 6, 3, nil)
 	f.within(10*time.Second, nil)
@@ -206,7 +206,7 @@ func TestEveryRangeKeepsOneReplicaInEachZone(t *testing.T) {
 	}
 }
 
-func TestAClusterFoundedOnOneNodeGrowsToThreeReplicas(t *testing.T) {
+func TestAClusterBootstrappedOnOneNodeGrowsToThreeReplicas(t *testing.T) {
 	f := newFleet(t, 1, 1, nil)
 	f.split(6)
 	f.add()
@@ -262,7 +262,7 @@ func TestAFollowerThatIgnoresItsLeaderIsReplaced(t *testing.T) {
 	d := f.RangeOf(key(0))
 	leader, _ := f.Leader(d.ID)
 	deaf, _ := d.On(leader.ID%3 + 1)
-	// Its node beats, and its other replicas work.
+	// Its node sends heartbeats, and its other replicas work.
 	f.Net.Lose = func(topic peer.Topic, message []byte) bool {
 		if topic != peer.Replica && topic != peer.CatchUp {
 			return false
@@ -357,15 +357,15 @@ func TestWorkGoesOnWithoutTheDirectoryAfterARestart(t *testing.T) {
 	for _, m := range f.Machines {
 		m.Kill()
 	}
-	seat := f.Ranges()[0]
-	lost := []keyspace.NodeID{seat.Members[0].Node, seat.Members[1].Node}
+	directoryRange := f.Ranges()[0]
+	lost := []keyspace.NodeID{directoryRange.Members[0].Node, directoryRange.Members[1].Node}
 	for _, m := range f.Machines {
 		if m.ID != lost[0] && m.ID != lost[1] {
 			m.Start()
 		}
 	}
 	f.Run(5 * time.Second)
-	f.client = f.Machine(seat.Members[2].Node).Door()
+	f.client = f.Machine(directoryRange.Members[2].Node).Door()
 	for _, d := range f.Ranges()[2:] {
 		_, first := d.On(lost[0])
 		if _, second := d.On(lost[1]); !first || !second {
@@ -411,13 +411,13 @@ func TestARebootedNodeDoesNotDeposeAllItsLeadersAtOnce(t *testing.T) {
 	m.LosePower()
 	f.Run(5 * time.Second)
 	m.Start()
-	vouched := 0
-	for vouched < ranges {
+	recovered := 0
+	for recovered < ranges {
 		f.Run(20 * time.Millisecond)
-		before := vouched
-		vouched = f.count(observe.ReplicaRecovered)
-		if vouched-before > ranges/4 || f.Now() > 10*time.Minute {
-			t.Fatalf("%d replicas rejoined in 20 ms, and %d before that", vouched-before, before)
+		before := recovered
+		recovered = f.count(observe.ReplicaRecovered)
+		if recovered-before > ranges/4 || f.Now() > 10*time.Minute {
+			t.Fatalf("%d replicas rejoined in 20 ms, and %d before that", recovered-before, before)
 		}
 	}
 	f.within(5*time.Second, nil)
