@@ -129,7 +129,7 @@ func (l *Listing) advance(p *page) bool {
 	c, res := &l.Command, &p.Results[0]
 	l.bytes, l.items = max(res.Size(), l.bytes/2), max(len(res.Items), l.items/2)
 	switch end := p.Commands[0].End; {
-	case int64(len(res.Items)) > c.N: // it was asked for before others had used up the replyBytes
+	case int64(len(res.Items)) > c.N: // it was asked for before others had used up the limit on items
 		*res = command.Result{Items: res.Items[:c.N], More: true, Value: res.Items[c.N].Key}
 	case res.Needs() > 0: // this range needs the reply bytes that those after it have
 		l.drop()
