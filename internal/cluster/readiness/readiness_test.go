@@ -92,7 +92,9 @@ func TestANodeIsReadyOnceItHasRecoveredAndAppliedWhatItsLeaderHadCommitted(t *te
 	p.follower.Recovering = false
 	p.wantObstacle(time.Second, "r2")
 
-	p.leader.Committed, p.follower.Applied = 30, 20 // the target does not move, or a busy range would never reach it
+	p.leader.Committed = 30
+	p.wantObstacle(time.Second, "r2")
+	p.follower.Applied = 20 // the target does not move, or a busy range would never reach it
 	p.wantReady(time.Second)
 
 	p.leader.Followers[0].Current = false // and the answer never turns back
