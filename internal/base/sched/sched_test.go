@@ -42,14 +42,15 @@ func TestASerialRunsAloneAndMissesNoWake(t *testing.T) {
 	<-done
 }
 
-func TestALineKeepsItsOrder(t *testing.T) {
-	line, done := sched.NewQueue(system(t).Pool("test", 4)), make(chan struct{})
+func TestAQueueKeepsItsOrder(t *testing.T) {
+	queue, done := sched.NewQueue(system(t).Pool("test", 4)), make(chan struct{})
 	var order []int
 	for i := range 5000 {
-		line.Do(func() { order = append(order, i) })
+		queue.Do(func() { order = append(order, i) })
 	}
-	line.Do(func() { close(done) })
-	if <-done; len(order) != 5000 || !slices.IsSorted(order) {
+	queue.Do(func() { close(done) })
+	<-done
+	if len(order) != 5000 || !slices.IsSorted(order) {
 		t.Error("the functions ran out of order")
 	}
 }
@@ -77,7 +78,8 @@ func TestStopWaitsForWhatRunsAndDropsTheRest(t *testing.T) {
 		finished = true
 	}))
 	<-started
-	if s.Stop(); !finished {
+	s.Stop()
+	if !finished {
 		t.Error("Stop did not wait")
 	}
 	late := sched.Func(func() { t.Error("something ran after Stop") })
@@ -94,13 +96,15 @@ func TestAWheelIsNeverEarlyAndAboutASlotLate(t *testing.T) {
 	for range 200 {
 		at := rt.Now() + w.Between(0, time.Second)
 		wheel.At(at, sched.Func(func() {
-			if woken++; rt.Now() < at || rt.Now() > at+3*slot {
+			woken++
+			if rt.Now() < at || rt.Now() > at+3*slot {
 				t.Errorf("an alarm for %v rang at %v", at, rt.Now())
 			}
 		}))
 		w.Run(w.Between(0, slot))
 	}
-	if w.Run(2 * time.Second); woken != 200 {
+	w.Run(2 * time.Second)
+	if woken != 200 {
 		t.Errorf("%d alarms rang", woken)
 	}
 }
@@ -149,7 +153,7 @@ func TestWhatIsDeferredWaitsForTheMainPoolButNotForALongTask(t *testing.T) {
 	<-woken
 }
 
-// busy is a Runtime on which giving way takes 10 ms.
+// busy is a Runtime on which yielding takes 10 ms.
 type busy struct {
 	sched.Runtime
 	now time.Duration
@@ -158,11 +162,11 @@ type busy struct {
 func (b *busy) Now() time.Duration { return b.now }
 func (b *busy) Yield()             { b.now += 10 * time.Millisecond }
 
-func TestAnAwaitedTaskGivesWayForAQuarterOfItsTime(t *testing.T) {
+func TestAnAwaitedTaskYieldsForAQuarterOfItsTime(t *testing.T) {
 	rt := new(busy)
-	giveWay := sched.YieldSparingly(rt)
+	yield := sched.YieldSparingly(rt)
 	for range 3000 {
-		giveWay()
+		yield()
 		rt.now += time.Millisecond
 	}
 	if rt.now != 4*time.Second {

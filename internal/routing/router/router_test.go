@@ -107,7 +107,8 @@ func (w *world) wantPath(t *testing.T, path ...keyspace.NodeID) {
 	for _, c := range w.copies {
 		got = append(got, c.to)
 	}
-	if w.copies = nil; !slices.Equal(got, path) {
+	w.copies = nil
+	if !slices.Equal(got, path) {
 		t.Fatalf("copies went to %v, want %v", got, path)
 	}
 }
@@ -152,7 +153,8 @@ func script(statuses ...command.Status) func(keyspace.NodeID, *command.Call) {
 func TestARedirectIsFollowedAtOnceAndRemembered(t *testing.T) {
 	w := newWorld(router.Config{}, func(n keyspace.NodeID, c *command.Call) { led(3, n, c) })
 	o := w.submit("a", command.Incr)
-	if o.want(t, command.Done); o.Results[0].N != 7 {
+	o.want(t, command.Done)
+	if o.Results[0].N != 7 {
 		t.Fatalf("results %v", o.Results)
 	}
 	w.submit("b", command.Get).want(t, command.Done)
@@ -241,14 +243,15 @@ func TestOutcomes(t *testing.T) {
 			o := w.submit("a", c.op)
 			w.pass(router.DefaultTimeout + 100*time.Millisecond)
 			o.want(t, c.want)
-			if w.pass(time.Second); len(w.timers) > 0 {
+			w.pass(time.Second)
+			if len(w.timers) > 0 {
 				t.Fatal("an idle router keeps a timer")
 			}
 		})
 	}
 }
 
-func TestCopiesShareTokenAndDateAndAdmitDoubt(t *testing.T) {
+func TestCopiesShareTokenAndTimestampAndSayWhenResent(t *testing.T) {
 	w := newWorld(router.Config{}, script(command.Redirect, command.Unknown, command.Early, command.Unavailable))
 	o := w.submit("a", command.Incr)
 	w.pass(2 * router.DefaultTimeout)
@@ -270,8 +273,8 @@ func TestCopiesShareTokenAndDateAndAdmitDoubt(t *testing.T) {
 	}
 }
 
-// A door that has stood still moves dates back, by more than a command may have waited.
-func TestACallThatWasDatedEarlyIsNotCalledStale(t *testing.T) {
+// An API whose process has stood still moves timestamps back, by more than a command may have waited.
+func TestACallThatWasTimestampedEarlyIsNotCalledStale(t *testing.T) {
 	const window = 2 * time.Second
 	w := newWorld(router.Config{Window: window}, script(command.Stale))
 	o := w.call("a", command.Incr)
@@ -291,7 +294,8 @@ func TestStaleIsBelievedOnlyOnceTheWindowHasPassed(t *testing.T) {
 			o.Token, o.IssuedAt, o.Resent = command.Token{Sender: 1, Serial: 1}, w.clock.Now(), true
 		}
 		w.Submit([]*command.Call{&o.Call})
-		if w.pass(window - time.Millisecond); o.answers != 0 {
+		w.pass(window - time.Millisecond)
+		if o.answers != 0 {
 			t.Fatalf("within its window the call ended %v", o.Status)
 		}
 		w.pass(time.Second)
@@ -299,7 +303,7 @@ func TestStaleIsBelievedOnlyOnceTheWindowHasPassed(t *testing.T) {
 	}
 }
 
-func TestNoWriteIsDatedByAClockThatHasNotBeenSet(t *testing.T) {
+func TestNoWriteIsTimestampedByAClockThatHasNotBeenSet(t *testing.T) {
 	w := newWorld(router.Config{AwaitTime: true}, func(_ keyspace.NodeID, c *command.Call) { done(c) })
 	w.submit("a", command.Incr).want(t, command.Unavailable)
 	w.submit("a", command.Get).want(t, command.Done)
@@ -323,8 +327,9 @@ func TestAFrozenNodeIsPaidForOnce(t *testing.T) {
 	w.Learn(span(3, 2, "m", "", 1, 2, 3))
 	o := w.submit("a", command.Incr)
 	w.pass(1200 * time.Millisecond)
-	if o.want(t, command.Done); !w.copies[1].Resent {
-		t.Fatal("the copy after a silence does not admit doubt")
+	o.want(t, command.Done)
+	if !w.copies[1].Resent {
+		t.Fatal("the copy after a silence is not marked Resent")
 	}
 	w.submit("x", command.Incr).want(t, command.Done)
 	w.wantPath(t, 1, 2, 2)
@@ -350,7 +355,8 @@ func TestASlowAnswerFromABusyNodeIsAwaited(t *testing.T) {
 		w.submit("a", command.Get).want(t, command.Done)
 	}
 	done(slow)
-	if o.want(t, command.Done); len(w.copies) != 21 {
+	o.want(t, command.Done)
+	if len(w.copies) != 21 {
 		t.Fatalf("%d copies of 21 calls", len(w.copies))
 	}
 }
@@ -412,7 +418,8 @@ func TestCancel(t *testing.T) {
 	if held[0].Key != "a" || held[0].Commands[0].N != 0 {
 		t.Fatalf("a copy changed while the links had it: %+v", held[0].Request)
 	}
-	if done(held[0]); second.answers != 0 {
+	done(held[0])
+	if second.answers != 0 {
 		t.Fatal("the second call was finished for the first")
 	}
 	done(held[1])
@@ -474,7 +481,7 @@ func TestGather(t *testing.T) {
 	}
 }
 
-func TestWriteDatedByAClockThatWasBehindMayBeRetried(t *testing.T) {
+func TestAWriteTimestampedByAClockThatWasBehindMayBeRetried(t *testing.T) {
 	var w *world
 	w = newWorld(router.Config{}, func(_ keyspace.NodeID, c *command.Call) {
 		w.clock.Observe(2 * time.Hour)
