@@ -168,7 +168,8 @@ func (c *Client) GoAll(ops []Op, done func(i int, res Result, err error)) {
 	for i := range ops {
 		p := newPending(ops[i])
 		p.client, p.done, p.Tag = c, done, uint64(i)
-		if calls = append(calls, &p.Call); len(calls) == len(room) || i == len(ops)-1 {
+		calls = append(calls, &p.Call)
+		if len(calls) == len(room) || i == len(ops)-1 {
 			c.router.Submit(calls)
 			calls = calls[:0]
 		}

@@ -151,7 +151,8 @@ func TestEveryWriteAppliesOnceThroughALeadersDeath(t *testing.T) {
 	var waiting sync.WaitGroup
 	waiting.Add(writes)
 	f.dial(t).GoAll(slices.Repeat([]client.Op{client.Increment("k", 1)}, writes), func(i int, res client.Result, err error) {
-		if answers[i] = res.N; err != nil {
+		answers[i] = res.N
+		if err != nil {
 			t.Error(err)
 		}
 		waiting.Done()
@@ -192,7 +193,8 @@ func TestAFailedCartReleasesWhatItMayHold(t *testing.T) {
 	wantKinds(t, err, client.ErrUnknown, client.ErrRefused, client.ErrConflict)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if slices.Sort(released); !slices.Equal(slices.Compact(released), []string{"good", "lost"}) {
+	slices.Sort(released)
+	if !slices.Equal(slices.Compact(released), []string{"good", "lost"}) {
 		t.Fatalf("released %q", released)
 	}
 }

@@ -192,7 +192,8 @@ func TestIncrementsApplyOnceWhileNodesFail(t *testing.T) {
 		}
 		for w := range counts {
 			for counts[w].Load() < betweenFaults {
-				if time.Sleep(10 * time.Millisecond); t.Failed() {
+				time.Sleep(10 * time.Millisecond)
+				if t.Failed() {
 					t.FailNow()
 				}
 			}

@@ -106,7 +106,8 @@ func (c *Client) connectStream(ctx context.Context, addr string) (net.Conn, erro
 		return conn, err
 	}
 	config := c.tls.Clone()
-	if config.NextProtos = nil; config.ServerName == "" {
+	config.NextProtos = nil
+	if config.ServerName == "" {
 		config.ServerName, _, _ = net.SplitHostPort(addr)
 	}
 	return tls.Client(conn, config), nil

@@ -66,7 +66,8 @@ func (c *benchCluster) start(ctx context.Context, f *benchClusterFlags) (err err
 		Flags: append([]string{"--id-window", f.IDWindow.String()}, f.NodeFlag...),
 	}
 	if cfg.Dir == "" {
-		if cfg.Dir, err = os.MkdirTemp("", "larch-bench-"); err != nil {
+		cfg.Dir, err = os.MkdirTemp("", "larch-bench-")
+		if err != nil {
 			return err
 		}
 		c.temporary = cfg.Dir
@@ -78,7 +79,8 @@ func (c *benchCluster) start(ctx context.Context, f *benchClusterFlags) (err err
 		fmt.Fprintf(os.Stderr, "nodes on cores %v, load on cores %v\n", plan.Servers, plan.Load)
 		cfg.Customize = func(i int, spec *devcluster.Spec) { spec.CPUs = plan.Servers[i%f.Nodes].String() }
 	}
-	if c.local, err = devcluster.Start(ctx, cfg); err != nil {
+	c.local, err = devcluster.Start(ctx, cfg)
+	if err != nil {
 		return err
 	}
 	c.flags.Addr, c.flags.ClusterID = c.local.Addrs(), clusterID{}

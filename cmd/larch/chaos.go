@@ -53,7 +53,8 @@ func (c *chaosCmd) Validate() error {
 
 func (c *chaosCmd) Run(ctx context.Context) (err error) {
 	if c.Dir == "" {
-		if c.Dir, err = os.MkdirTemp("", "larch-chaos-"); err != nil {
+		c.Dir, err = os.MkdirTemp("", "larch-chaos-")
+		if err != nil {
 			return err
 		}
 	}

@@ -64,7 +64,8 @@ func (c *demoCmd) Run(ctx context.Context) error {
 func (c *demoCmd) runIn(ctx context.Context, dir string) (err error) {
 	d := &demo{demoCmd: c}
 	announce("Starting three nodes in %s", dir)
-	if d.cluster, err = startLocal(ctx, devcluster.Config{Dir: dir, MemoryBytes: demoMemoryBytes}); err != nil {
+	d.cluster, err = startLocal(ctx, devcluster.Config{Dir: dir, MemoryBytes: demoMemoryBytes})
+	if err != nil {
 		return err
 	}
 	defer d.cluster.Close()

@@ -58,7 +58,8 @@ func (c *devCmd) Run(ctx context.Context) error {
 	fmt.Printf("  larch stock add store1/kettle 10\n  redis-cli -u redis://%s STOCK.GET store1/kettle\n", cluster.Node(0).Resp)
 	for _, n := range cluster.Nodes() {
 		go func() {
-			if <-n.Exited(); ctx.Err() == nil {
+			<-n.Exited()
+			if ctx.Err() == nil {
 				fmt.Printf("n%d has ended, and stays dead. Its log is %s; its command is in cluster.json.\n", n.ID(), n.Log)
 			}
 		}()

@@ -58,7 +58,8 @@ type certsFolder struct {
 }
 
 func (f *certsFolder) UnmarshalText(text []byte) (err error) {
-	if *f = (certsFolder{dir: string(text)}); f.dir != "" {
+	*f = certsFolder{dir: string(text)}
+	if f.dir != "" {
 		f.config, err = certs.Client(f.dir)
 	}
 	return err

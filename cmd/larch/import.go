@@ -63,12 +63,14 @@ func (c *importCmd) Run(ctx context.Context) error {
 func (c *importCmd) check(ctx context.Context) (source *bulk.Source, err error) {
 	file := os.Stdin
 	if c.File != "-" {
-		if file, err = os.Open(c.File); err != nil {
+		file, err = os.Open(c.File)
+		if err != nil {
 			return nil, err
 		}
 	}
 	defer file.Close()
-	if source, err = bulk.Check(ctx, file); err != nil {
+	source, err = bulk.Check(ctx, file)
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w; nothing was imported", c.File, err)
 	}
 	return source, nil

@@ -42,7 +42,8 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 		if err := c.carryOut(ctx, cluster, plan); err != nil || len(c.Range) > 0 {
 			return err
 		}
-		if plan, err = cluster.PlanFurtherRecovery(ctx); err != nil {
+		plan, err = cluster.PlanFurtherRecovery(ctx)
+		if err != nil {
 			return err
 		}
 		if len(plan) > 0 && !c.JSON {

@@ -61,7 +61,8 @@ type putCmd struct {
 func (c *putCmd) Run(ctx context.Context) (err error) {
 	value := []byte(c.Value)
 	if c.Value == "-" {
-		if value, err = io.ReadAll(io.LimitReader(os.Stdin, command.MaxValueBytes+1)); err != nil {
+		value, err = io.ReadAll(io.LimitReader(os.Stdin, command.MaxValueBytes+1))
+		if err != nil {
 			return err
 		}
 	}

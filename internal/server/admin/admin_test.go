@@ -27,7 +27,8 @@ func replicaOf(r *adminpb.Range, node uint32, lastTerm, last uint64) *adminpb.Re
 func rollOf(nodes int, absent ...uint32) *roll {
 	r := &roll{wanted: nodes, nodes: map[uint32]*adminpb.Node{}, present: map[uint32]*adminpb.Summary{}, absent: map[uint32]error{}}
 	for id := uint32(1); id <= uint32(nodes); id++ {
-		if r.nodes[id] = (&adminpb.Node{Id: id}); slices.Contains(absent, id) {
+		r.nodes[id] = &adminpb.Node{Id: id}
+		if slices.Contains(absent, id) {
 			r.absent[id] = errors.New("gone")
 		} else {
 			r.present[id] = &adminpb.Summary{}

@@ -48,7 +48,8 @@ func (c *Client) Drain(ctx context.Context, node keyspace.NodeID, report func(Dr
 			return err
 		}
 		p.Total = max(p.Left, last.Total)
-		if report(p); p.Left == 0 {
+		report(p)
+		if p.Left == 0 {
 			return nil
 		}
 		if p.Left != last.Left || p.Obstacle == "" {

@@ -41,7 +41,8 @@ func (c *Client) Split(ctx context.Context, keys []string) error {
 	for progress := time.Now(); ; {
 		before := len(pending)
 		var round map[uint32][][]byte
-		if pending, round = bisect(r.led(ctx), pending); len(pending) == 0 {
+		pending, round = bisect(r.led(ctx), pending)
+		if len(pending) == 0 {
 			return nil
 		}
 		if len(pending) < before {
@@ -58,14 +59,16 @@ func (c *Client) Split(ctx context.Context, keys []string) error {
 			continue
 		}
 		done, err := r.split(ctx, round)
-		if obstacle = cmp.Or(err, obstacle); errors.Is(err, ErrRefused) {
+		obstacle = cmp.Or(err, obstacle)
+		if errors.Is(err, ErrRefused) {
 			return err
 		}
 		if done == 0 {
 			if err := pause(ctx); err != nil {
 				return err
 			}
-			if r, err = c.callRoll(ctx, rollCallTimeout); err != nil {
+			r, err = c.callRoll(ctx, rollCallTimeout)
+			if err != nil {
 				return err
 			}
 		}

@@ -298,7 +298,8 @@ func (c *Client) await(ctx context.Context, object func(*Status) error) error {
 			return err
 		}
 		if err == nil {
-			if objection = object(s); objection == nil {
+			objection = object(s)
+			if objection == nil {
 				return nil
 			}
 		} else if objection == nil || ctx.Err() == nil {

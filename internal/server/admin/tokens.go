@@ -41,7 +41,8 @@ func (c *Client) CreateToken(ctx context.Context, name string, g auth.Grant) (to
 	if err != nil {
 		return "", nil, err
 	}
-	if behind, err = c.putToken(ctx, name, record); err != nil {
+	behind, err = c.putToken(ctx, name, record)
+	if err != nil {
 		return "", nil, err
 	}
 	return token, behind, nil

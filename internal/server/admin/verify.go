@@ -134,7 +134,8 @@ func (a audit) record(asked *adminpb.Range, v *adminpb.Verdict) {
 	}
 	f := finding{Range: v.Range}
 	missing := silent(v.Range, func(node uint32) bool { _, ok := v.Sums[node]; return ok })
-	if f.differ = len(setOf(slices.Collect(maps.Values(v.Sums)))) > 1; f.differ {
+	f.differ = len(setOf(slices.Collect(maps.Values(v.Sums)))) > 1
+	if f.differ {
 		var sums []string
 		for _, node := range slices.Sorted(maps.Keys(v.Sums)) {
 			sums = append(sums, fmt.Sprintf("n%d has %016x", node, v.Sums[node]))

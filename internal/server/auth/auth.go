@@ -131,7 +131,8 @@ func (g Grant) PermitRequest(q *command.Request) error {
 func prefixEnd(prefix string) string {
 	end := []byte(prefix)
 	for i := len(end) - 1; i >= 0; i-- {
-		if end[i]++; end[i] != 0 {
+		end[i]++
+		if end[i] != 0 {
 			return string(end[:i+1])
 		}
 	}

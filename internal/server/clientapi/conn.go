@@ -137,7 +137,8 @@ func (c *conn) look() (debt slowclient.Stall, moved uint64) {
 		default:
 			continue
 		}
-		if k.idleLooks++; k.idleLooks > maxIdleLooks {
+		k.idleLooks++
+		if k.idleLooks > maxIdleLooks {
 			c.Conn.Close()
 		}
 	}

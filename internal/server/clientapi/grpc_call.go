@@ -63,7 +63,8 @@ func admit(guard tap.ServerInHandle) tap.ServerInHandle {
 	return func(ctx context.Context, info *tap.Info) (_ context.Context, err error) {
 		ctx = timeless{Context: ctx}
 		if guard != nil {
-			if ctx, err = guard(ctx, info); err != nil {
+			ctx, err = guard(ctx, info)
+			if err != nil {
 				return ctx, err
 			}
 		}
@@ -74,10 +75,12 @@ func admit(guard tap.ServerInHandle) tap.ServerInHandle {
 		}
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if k.alone = len(c.calls) == 0; !k.alone {
+		k.alone = len(c.calls) == 0
+		if !k.alone {
 			k.bytes += window - k.window
 		}
-		if k.window = window; c.calls == nil || !c.account.Try(k.bytes) {
+		k.window = window
+		if c.calls == nil || !c.account.Try(k.bytes) {
 			return ctx, failure(command.Overloaded, "the node has no memory for so many calls at once")
 		}
 		c.calls[c.latest] = k
@@ -107,7 +110,8 @@ func (k *grpcCall) receive(p []byte) bool {
 	k.received, k.idleLooks = k.received+len(p), 0
 	for len(p) > 0 {
 		n := min(k.left, len(p))
-		if k.left -= n; n == 0 {
+		k.left -= n
+		if n == 0 {
 			n = copy(k.prefix[k.filled:], p)
 			k.filled += n
 		}

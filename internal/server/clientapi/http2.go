@@ -93,7 +93,8 @@ func (f *follower) readPayload(p []byte) int {
 
 func (f *follower) readHeader(p []byte) int {
 	n := copy(f.header[f.filled:], p)
-	if f.filled += n; f.filled == len(f.header) {
+	f.filled += n
+	if f.filled == len(f.header) {
 		f.frame = http2.FrameHeader{
 			Length: binary.BigEndian.Uint32(f.header[:]) >> 8, Type: http2.FrameType(f.header[3]),
 			Flags: http2.Flags(f.header[4]), StreamID: binary.BigEndian.Uint32(f.header[5:]) &^ (1 << 31),

@@ -35,7 +35,8 @@ func (s *service) run(ctx context.Context, key []byte, cmd command.Command) (com
 	}
 	if c.Writes() {
 		var sure bool
-		if c.IssuedAt, sure = v.Timestamp(); !sure {
+		c.IssuedAt, sure = v.Timestamp()
+		if !sure {
 			return command.Result{}, failure(command.Unavailable, "this node has just woken from a long pause")
 		}
 		c.IssuedAt -= callOf(ctx).waited
@@ -54,7 +55,8 @@ func (v visit) read(ctx context.Context, c *command.Call) (command.Result, error
 	for {
 		var held *lease
 		if room > smallBytes {
-			if held = k.conn.replies.await(ctx, room); held == nil {
+			held = k.conn.replies.await(ctx, room)
+			if held == nil {
 				return command.Result{}, status.FromContextError(ctx.Err()).Err()
 			}
 		}
@@ -71,7 +73,8 @@ func (v visit) read(ctx context.Context, c *command.Call) (command.Result, error
 			return res, err
 		}
 		held.release()
-		if room = gatherBytes; cmd.Op == command.Get {
+		room = gatherBytes
+		if cmd.Op == command.Get {
 			room = res.Needs()
 		}
 	}

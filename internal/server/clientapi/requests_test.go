@@ -125,7 +125,8 @@ func TestAClientThatIgnoresItsWindowCostsNothing(t *testing.T) {
 	memory := budget.New(smallNodeBytes)
 	c := newCaller(t, setup{node: newNode(t, nil), memory: memory}.listen(t))
 	c.begin(100, "", command.MaxValueBytes)
-	if c.connected(); memory.Used() > memory.Limit()/4 {
+	c.connected()
+	if memory.Used() > memory.Limit()/4 {
 		t.Errorf("%d bytes are claimed", memory.Used())
 	}
 }
@@ -143,7 +144,8 @@ func TestAStrangerClaimsNothing(t *testing.T) {
 	eventually(t, "its request is claimed", func() bool { return memory.Requests.Used() > 0 })
 	before := memory.Used()
 	stranger.begin(300, "none", command.MaxValueBytes)
-	if stranger.connected(); !behind.connected() || memory.Used() != before {
+	stranger.connected()
+	if !behind.connected() || memory.Used() != before {
 		t.Fatalf("a stranger took the claims from %d bytes to %d, or had a client disconnected", before, memory.Used())
 	}
 }
@@ -163,7 +165,8 @@ func TestLargeRequestsWaitTheirTurn(t *testing.T) {
 			calls.Go(func() error { _, err := door.Set(t.Context(), large); return err })
 		}
 	}
-	if check(t, calls.Wait()); held.bytes < command.MaxValueBytes || held.bytes > memory.Requests.Limit() {
+	check(t, calls.Wait())
+	if held.bytes < command.MaxValueBytes || held.bytes > memory.Requests.Limit() {
 		t.Errorf("at most %d bytes were claimed", held.bytes)
 	}
 }

@@ -116,11 +116,13 @@ type visit struct {
 
 func (s *service) enter(ctx context.Context) (v visit, err error) {
 	if s.cfg.Authorize != nil {
-		if v.permit, err = s.cfg.Authorize(ctx); err != nil {
+		v.permit, err = s.cfg.Authorize(ctx)
+		if err != nil {
 			return v, failure(command.Unauthenticated, err.Error())
 		}
 	}
-	if v.Node = s.cfg.Node(); v.Node == nil {
+	v.Node = s.cfg.Node()
+	if v.Node == nil {
 		return v, failure(command.Unavailable, notJoined)
 	}
 	return v, nil

@@ -257,7 +257,8 @@ func TestTopologyComesInPages(t *testing.T) {
 	}
 	// A client may have heard from a node that is further on.
 	ahead, err := door.Topology(t.Context(), &larchpb.TopologyRequest{Since: 1 << 40})
-	if check(t, err); ahead.More || ahead.Version != 1<<40 {
+	check(t, err)
+	if ahead.More || ahead.Version != 1<<40 {
 		t.Fatalf("a client that is ahead was told {%v}", ahead)
 	}
 }

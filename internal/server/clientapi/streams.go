@@ -61,7 +61,8 @@ func (st *session) Greet() bool {
 func (s *Streams) secure(c *reactor.Conn) (_ tls.ConnectionState, ok bool) {
 	magic := make([]byte, len(stream.Magic))
 	_, err := io.ReadFull(c.Socket, magic)
-	if ok = err == nil && string(magic) == stream.Magic; !ok || s.TLS == nil {
+	ok = err == nil && string(magic) == stream.Magic
+	if !ok || s.TLS == nil {
 		return tls.ConnectionState{}, ok
 	}
 	secured := tls.Server(c.Socket, s.TLS)
@@ -70,12 +71,14 @@ func (s *Streams) secure(c *reactor.Conn) (_ tls.ConnectionState, ok bool) {
 }
 
 func (s *Streams) admit(state *tls.ConnectionState, hello stream.Hello) (v visit, _ stream.Welcome) {
-	if v.Node = s.Node(); v.Node == nil { // and so knows no tokens either
+	v.Node = s.Node()
+	if v.Node == nil { // and so knows no tokens either
 		return v, stream.Welcome{Status: command.Unavailable, Reason: notJoined}
 	}
 	if s.Authorize != nil {
 		var err error
-		if v.permit, err = s.Authorize(state, hello.Token); err != nil {
+		v.permit, err = s.Authorize(state, hello.Token)
+		if err != nil {
 			return v, stream.Welcome{Status: auth.StatusOf(err), Reason: err.Error(), Cluster: v.Cluster, Node: v.ID}
 		}
 	}

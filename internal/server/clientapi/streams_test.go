@@ -132,7 +132,8 @@ func TestStream(t *testing.T) {
 	s := openStream(t, setup{node: node, login: login}.listen(t), "token")
 	for range 2 { // the greeting, and the answer to a ping
 		in, _, err := s.receive()
-		if check(t, err); len(in.Entries) > 0 || in.Clock < time.Hour {
+		check(t, err)
+		if len(in.Entries) > 0 || in.Clock < time.Hour {
 			t.Fatalf("got %+v", in)
 		}
 		s.send()

@@ -96,7 +96,8 @@ func (c *Console) answer(find func(*watch, *http.Request) any) http.Handler {
 func (c *Console) look(m *core.Member) *watch {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.askedAt = time.Now(); c.watch == nil {
+	c.askedAt = time.Now()
+	if c.watch == nil {
 		c.watch = newWatch(m, c.cfg.Connect())
 		go c.watch.run(c.ctx, c.retire)
 	}

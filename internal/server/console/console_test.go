@@ -119,7 +119,8 @@ func TestAMeterGivesRatesSinceItWasLastAsked(t *testing.T) {
 	if got := fmt.Sprint(p.Ranges, p.Reads, p.Writes, p.Latencies[0].Count); got != "[2 3 5] [100 0 0] [0 5 1] 3" {
 		t.Errorf("the pulse is %s", got)
 	}
-	if n.now += minSpan / 2; m.measure(n) != p {
+	n.now += minSpan / 2
+	if m.measure(n) != p {
 		t.Error("a second viewer got a pulse of its own")
 	}
 	n.now, n.traffic = n.now+time.Hour, []host.Traffic{{Range: 2, Reads: 1e6}}
@@ -158,7 +159,8 @@ func TestThePageIsServedBeforeTheNodeHasJoined(t *testing.T) {
 	c.Register(mux)
 	for path, want := range map[string]int{"/": 200, "/console/draw.js": 200, "/console/view": 503, "/other": 404} {
 		reply := httptest.NewRecorder()
-		if mux.ServeHTTP(reply, httptest.NewRequest("GET", path, nil)); reply.Code != want {
+		mux.ServeHTTP(reply, httptest.NewRequest("GET", path, nil))
+		if reply.Code != want {
 			t.Errorf("%s: %d, not %d", path, reply.Code, want)
 		}
 	}
@@ -166,10 +168,12 @@ func TestThePageIsServedBeforeTheNodeHasJoined(t *testing.T) {
 
 func TestTheWatchEndsWhenNobodyLooks(t *testing.T) {
 	c := &Console{watch: &watch{}}
-	if c.look(nil); c.retire() {
+	c.look(nil)
+	if c.retire() {
 		t.Error("it ended while somebody was looking")
 	}
-	if c.askedAt = c.askedAt.Add(-2 * linger); !c.retire() || c.watch != nil {
+	c.askedAt = c.askedAt.Add(-2 * linger)
+	if !c.retire() || c.watch != nil {
 		t.Error("it went on")
 	}
 }

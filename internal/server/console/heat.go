@@ -116,7 +116,8 @@ func (h *heat) draw(from, to keyspace.RangeID) heatMap {
 		next := 0
 		advance := func() (born bool) {
 			slot := all[next].slot
-			if next++; slot < len(column) {
+			next++
+			if slot < len(column) {
 				rate = column[slot]
 			}
 			return older <= slot && slot < len(column)

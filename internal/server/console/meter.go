@@ -140,7 +140,8 @@ func (m *Meter) hotKeys(h source, p *adminpb.Pulse) (hot []*adminpb.HotKey) {
 	kept := map[string]*estimate{}
 	for _, key := range top(slices.Collect(maps.Keys(m.keys)), keptKeys, func(key string) float64 { return m.keys[key].rate }) {
 		e := m.keys[key]
-		if kept[key] = e; e.sightings >= leastSightings && len(hot) < listed {
+		kept[key] = e
+		if e.sightings >= leastSightings && len(hot) < listed {
 			hot = append(hot, &adminpb.HotKey{Key: []byte(key), Range: uint64(e.in), Rate: float32(e.rate)})
 		}
 	}

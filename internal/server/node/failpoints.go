@@ -97,7 +97,8 @@ func (f *failpoints) serve(mux *http.ServeMux) {
 				http.Error(w, err.Error(), http.StatusBadRequest)
 				return
 			}
-			if f.set.Store(name, p); old != nil {
+			f.set.Store(name, p)
+			if old != nil {
 				old.release()
 			}
 		case old == nil:

@@ -129,7 +129,8 @@ func (n *node) listen() error {
 	for i, l := range []*net.Listener{&n.listeners.main, &n.listeners.resp, &n.listeners.http} {
 		d := n.cfg.doors()[i]
 		var err error
-		if *l, err = net.Listen("tcp", d.addr); err == nil {
+		*l, err = net.Listen("tcp", d.addr)
+		if err == nil {
 			continue
 		}
 		n.closeListeners()

@@ -62,11 +62,13 @@ func awaitSpared(ctx context.Context, cfg Config, corruption error) error {
 	for _, n := range known {
 		others = append(others, n.Addr)
 	}
-	if others = cfg.withoutSelf(others); len(others) == 0 {
+	others = cfg.withoutSelf(others)
+	if len(others) == 0 {
 		return fmt.Errorf("%w; no other node is known from which to rebuild it, so it has been left as it is", corruption)
 	}
 	var s security
-	if s.ring, err = cfg.openCerts(); err != nil {
+	s.ring, err = cfg.openCerts()
+	if err != nil {
 		return err
 	}
 	stop, err := s.excuse(cfg.Listen)

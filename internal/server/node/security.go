@@ -52,7 +52,8 @@ func (c *Config) openCerts() (*certs.Ring, error) {
 // secure loads the node's certificates, if it has any, and keeps them fresh.
 func (n *node) secure() (err error) {
 	s := &n.security
-	if s.ring, err = n.cfg.openCerts(); s.ring == nil || err != nil {
+	s.ring, err = n.cfg.openCerts()
+	if s.ring == nil || err != nil {
 		return err
 	}
 	s.tokens = &tokens{runtime: n.runtime}
@@ -64,7 +65,8 @@ func (n *node) secure() (err error) {
 	failures := 0
 	sched.Every(n.runtime, reloadPeriod, func() {
 		changed, err := s.ring.Reload()
-		if failures++; err == nil {
+		failures++
+		if err == nil {
 			failures = 0
 		} else if failures == 2 { // one may be a renewal caught half way
 			n.cfg.Logger.Warn("keeping the certificates in use, since the new ones would not work", "error", err)
@@ -130,7 +132,8 @@ func (s *security) streamGuard() func(*tls.ConnectionState, string) (clientapi.P
 }
 
 func (s *security) login(state *tls.ConnectionState, token string) (session auth.Session, grant auth.Grant, err error) {
-	if session, err = s.gate.Login(state, token); err == nil {
+	session, err = s.gate.Login(state, token)
+	if err == nil {
 		grant, err = session.Grant()
 	}
 	return session, grant, err

@@ -84,7 +84,8 @@ func (r *Reactor) Serve(l net.Listener, accept func(*Conn) Protocol) {
 			return
 		}
 		c := newConn(ctx, socket, r)
-		if c.protocol = accept(c); c.protocol != nil {
+		c.protocol = accept(c)
+		if c.protocol != nil {
 			running.Go(func() { r.serve(c) })
 		} else {
 			c.HangUp()

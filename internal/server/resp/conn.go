@@ -108,7 +108,8 @@ func (c *conn) admit() (err error) {
 		case c.quitting:
 			return c.linger()
 		default:
-			if c.next, err = c.parse(); c.next == nil && !c.quitting {
+			c.next, err = c.parse()
+			if c.next == nil && !c.quitting {
 				return err
 			}
 		}

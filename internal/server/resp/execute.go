@@ -40,7 +40,8 @@ func (c *conn) execute(t *task, name string, args []string) *task {
 		t.refuse(fmt.Sprintf("ERR wrong number of arguments for '%s' command; %s", strings.ToLower(name), v.help(name)))
 	case v.local != nil:
 		var err error
-		if t.text, err = v.local(c, args); err == errSyntax {
+		t.text, err = v.local(c, args)
+		if err == errSyntax {
 			t.refuse("ERR syntax error; " + v.help(name))
 		} else if err != nil {
 			t.refuse(err.Error())

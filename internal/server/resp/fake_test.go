@@ -90,7 +90,8 @@ func (f *fake) apply(key string, c command.Command) command.Result {
 		f.values[key] = strconv.FormatInt(n+c.N, 10)
 		return command.Result{N: n + c.N}
 	}
-	if f.last = c; c.Op.Bulky() {
+	f.last = c
+	if c.Op.Bulky() {
 		f.last.M = 0 // the room is the port's own business
 	}
 	return f.stock

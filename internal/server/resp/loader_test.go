@@ -16,7 +16,8 @@ func TestAFewLoadersAreSlowedAndACrowdIsRefused(t *testing.T) {
 			t.Errorf("loader %d is patient: %v", i+1, got)
 		}
 	}
-	if conns[1].patient(&loaders, 0); !conns[0].patient(&loaders, loaderParts) {
+	conns[1].patient(&loaders, 0)
+	if !conns[0].patient(&loaders, loaderParts) {
 		t.Error("a loader that has finished is still counted")
 	}
 }

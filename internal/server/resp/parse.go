@@ -100,7 +100,8 @@ func (p *parser) shed() { *p = parser{buf: bytes.Clone(p.buf)} }
 func (p *parser) next(maxBytes int) ([]string, error) {
 	for p.missing == 0 {
 		clear(p.args)
-		if p.args, p.bytes = p.args[:0], 0; cap(p.args) > minReadBytes {
+		p.args, p.bytes = p.args[:0], 0
+		if cap(p.args) > minReadBytes {
 			p.args = nil
 		}
 		if len(p.buf) == 0 {
@@ -149,7 +150,8 @@ func (p *parser) skip(bytes, maxBytes int) error {
 
 func (p *parser) argument(maxBytes int) (whole bool, err error) {
 	if !p.sized {
-		if p.size, p.sized, err = p.header('$'); !p.sized {
+		p.size, p.sized, err = p.header('$')
+		if !p.sized {
 			return false, err
 		}
 		if p.skipping || p.bytes+p.size+argumentBytes*len(p.args) > maxBytes {

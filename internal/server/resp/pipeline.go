@@ -146,7 +146,8 @@ func (p *pipeline) enqueue(part *part) {
 
 // proceed takes a lane that has parts and no call out.
 func (p *pipeline) proceed(l *lane) {
-	if l.parked = l.head.needs > 0; !l.parked {
+	l.parked = l.head.needs > 0
+	if !l.parked {
 		p.ready = append(p.ready, l)
 	}
 }
@@ -182,14 +183,16 @@ func (l *lane) pack() {
 	for part := l.head; part != nil && part.needs == 0 && len(l.Commands) < command.MaxCommands; part = part.next {
 		op := part.command.Op
 		if op.Writes() {
-			if bytes += part.size(); !writable || part != l.head && bytes > command.MaxRequestBytes/2 {
+			bytes += part.size()
+			if !writable || part != l.head && bytes > command.MaxRequestBytes/2 {
 				return
 			}
 			reads = len(l.Commands) + 1
 		} else {
 			writable = writable && op.Brief()
 		}
-		for part.slot = min(reads, len(l.Commands)); part.slot < len(l.Commands) && l.Commands[part.slot].Op != op; {
+		part.slot = min(reads, len(l.Commands))
+		for part.slot < len(l.Commands) && l.Commands[part.slot].Op != op {
 			part.slot++
 		}
 		if part.slot == len(l.Commands) {
@@ -210,7 +213,8 @@ func (p *pipeline) settle(l *lane) {
 		p.again = append(p.again, l)
 		return
 	}
-	for l.retries = 0; l.flying > 0; l.flying-- {
+	l.retries = 0
+	for ; l.flying > 0; l.flying-- {
 		if l.Status == command.Done && !p.take(l.head, &l.Results[l.head.slot]) {
 			l.flying = 0
 			break
@@ -291,7 +295,8 @@ func (p *pipeline) finish(part *part, status command.Status, reason string) {
 	if part.command.Op != command.Get {
 		return
 	}
-	if p.gets--; status == command.Done {
+	p.gets--
+	if status == command.Done {
 		p.getWindow = min(p.getWindow+1, maxPendingParts)
 	} else {
 		p.getWindow /= 2
@@ -304,7 +309,8 @@ func (p *pipeline) answerable() bool { return p.head != nil && p.head.waiting ==
 // answer appends the reply to the oldest task, whose memory becomes part of what is owed.
 func (p *pipeline) answer(out []byte, owed *debt) []byte {
 	t, before := p.head, len(out)
-	if p.head = t.next; p.head == nil {
+	p.head = t.next
+	if p.head == nil {
 		p.tail = nil
 	}
 	if t.valueBytes > p.maxAnswer {

@@ -57,7 +57,8 @@ func TestNothingOvertakesAnUnknownWrite(t *testing.T) {
 		}
 
 		for _, status := range []command.Status{command.Unknown, command.Overloaded, ending} {
-			if call = next(t, held); fmt.Sprint(call.Request) != sent {
+			call = next(t, held)
+			if fmt.Sprint(call.Request) != sent {
 				t.Fatalf("submitted again as %v; it was %v", call.Request, sent)
 			}
 			c.script("SET k later => -TRYAGAIN", "MGET j k => -TRYAGAIN", "RANGE a z => -TRYAGAIN", "STOCK.HOLDS k => -TRYAGAIN",
@@ -98,7 +99,8 @@ func TestPipelineEqualsOneAtATime(t *testing.T) {
 	forms := []string{"INCR K", "INCR K", "GET K", "GET K", "EXISTS K K", "MGET K K K", "DEL K K", "SET K 5 NX", "PING"}
 	commands := make([]string, 2*maxPendingParts)
 	for i := range commands {
-		if commands[i] = forms[rand.N(len(forms))]; i%1000 == 999 {
+		commands[i] = forms[rand.N(len(forms))]
+		if i%1000 == 999 {
 			commands[i] = `RANGE K ""`
 		}
 		for strings.Contains(commands[i], "K") {

@@ -67,7 +67,8 @@ func converse(t *testing.T, c *rawClient) int {
 	endings := [][2]string{{"", "closed"}, {"QUIT\r\nPING\r\n", "OK"}, {"*1\r\n$-5\r\n", "-ERR"}, {"*2\r\n$3\r\nGET\r\n", "closed"}}
 	ending := endings[rand.N(len(endings))]
 	go func() {
-		if c.Write(append(input, ending[0]...)); ending[0] == "" {
+		c.Write(append(input, ending[0]...))
+		if ending[0] == "" {
 			c.Conn.(*net.TCPConn).CloseWrite()
 		}
 	}()

@@ -104,7 +104,8 @@ func (p *pipeline) admit(t *task) bool {
 // measure returns t's size with the least room for its answer, and how many parts are Gets: all or none.
 func (t *task) measure() (bytes, gets int) {
 	for i := range t.parts {
-		if bytes += t.parts[i].size(); t.parts[i].command.Op == command.Get {
+		bytes += t.parts[i].size()
+		if t.parts[i].command.Op == command.Get {
 			gets++
 		}
 	}
@@ -180,7 +181,8 @@ func (p *pipeline) resume(t *task) {
 		if part.needs == 0 {
 			continue
 		}
-		if part.command.M = int64(part.needs); t.problem != "" {
+		part.command.M = int64(part.needs)
+		if t.problem != "" {
 			part.command = command.Command{Op: command.Exists} // the cheapest way out of its lane
 			p.gets--
 		}

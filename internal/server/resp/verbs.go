@@ -75,7 +75,8 @@ func findVerb(name string) *verb {
 	}
 	var upper [longestVerb]byte
 	for i := range len(name) {
-		if upper[i] = name[i]; 'a' <= name[i] && name[i] <= 'z' {
+		upper[i] = name[i]
+		if 'a' <= name[i] && name[i] <= 'z' {
 			upper[i] -= 'a' - 'A'
 		}
 	}
@@ -154,7 +155,8 @@ func parseStockAdd(t *task, args []string) error {
 
 func parseStockSet(t *task, args []string) (err error) {
 	c := command.Command{Op: command.StockSet, ID: args[2]}
-	if c.N, err = integer(args[1], "the count"); err == nil && len(args) > 3 {
+	c.N, err = integer(args[1], "the count")
+	if err == nil && len(args) > 3 {
 		if len(args) != 5 || !strings.EqualFold(args[3], "IFEQ") {
 			return errSyntax
 		}
@@ -167,7 +169,8 @@ func parseStockSet(t *task, args []string) (err error) {
 
 func parseReserve(t *task, args []string) (err error) {
 	c := command.Command{Op: command.Reserve, ID: args[1]}
-	if c.N, err = integer(args[2], "the quantity"); err == nil {
+	c.N, err = integer(args[2], "the quantity")
+	if err == nil {
 		c.M, err = integer(args[3], "the ttl")
 	}
 	t.add(args[0], c)

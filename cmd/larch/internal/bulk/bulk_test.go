@@ -66,7 +66,8 @@ func TestPiecesOfAnySizeReadAlike(t *testing.T) {
 			got = append(got, rowsOf(t, s, b)...)
 		}
 		s.Close()
-		if slices.SortFunc(got, compareRows); !slices.Equal(got, want) {
+		slices.SortFunc(got, compareRows)
+		if !slices.Equal(got, want) {
 			t.Fatalf("in pieces of %d: %v", size, got)
 		}
 		for _, bad := range []string{"k", `"k,1`, `k"x,1`, strings.Repeat("k", size) + ",1"} {
@@ -150,7 +151,8 @@ func dialShop(t *testing.T, cluster *devcluster.Cluster) shop {
 }
 
 func (s shop) must(err error) {
-	if s.Helper(); err != nil {
+	s.Helper()
+	if err != nil {
 		s.Fatal(err)
 	}
 }
@@ -203,7 +205,8 @@ func TestInterruptedImportKeepsSales(t *testing.T) {
 	if s.export() != strings.Replace(text, "k000000,10", "k000000,9", 1) {
 		t.Error("the export is not the file less the sale")
 	}
-	if s.importAll(source, true); s.export() != text {
+	s.importAll(source, true)
+	if s.export() != text {
 		t.Error("importing afresh did not restore the file's counts")
 	}
 }
@@ -312,7 +315,8 @@ func TestEveryKeySurvivesExportAndImport(t *testing.T) {
 	}
 	to.importAll(checked(t, from.export()), false)
 	for r, err := range to.Scan(t.Context(), "", "", 0) {
-		if to.must(err); r.Stock != nil {
+		to.must(err)
+		if r.Stock != nil {
 			got = append(got, client.Count{Key: r.Key, OnHand: r.Stock.OnHand})
 		}
 	}

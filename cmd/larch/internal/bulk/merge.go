@@ -45,14 +45,17 @@ func merge(w *runWriter, runs [][]block, part keyspace.Span) error {
 		if err := c.refill(w.spool); err != nil {
 			return err
 		}
-		if c.rows = slices.DeleteFunc(c.rows, func(r row) bool { return r.Key < part.Start }); len(c.rows) > 0 {
+		c.rows = slices.DeleteFunc(c.rows, func(r row) bool { return r.Key < part.Start })
+		if len(c.rows) > 0 {
 			next = append(next, c)
 		}
 	}
-	for heap.Init(&next); len(next) > 0 && part.Contains(next[0].rows[0].Key); {
+	heap.Init(&next)
+	for len(next) > 0 && part.Contains(next[0].rows[0].Key) {
 		c := next[0]
 		err := w.add(c.rows[0])
-		if c.rows = c.rows[1:]; err == nil && len(c.rows) == 0 {
+		c.rows = c.rows[1:]
+		if err == nil && len(c.rows) == 0 {
 			err = c.refill(w.spool)
 		}
 		if err != nil {

@@ -41,7 +41,8 @@ func sortPieces(file io.Reader, hash io.Writer, size int) iter.Seq[job] {
 				return
 			}
 			hash.Write(p.text)
-			if above += p.lines; !yield(p.sort) || p.last {
+			above += p.lines
+			if !yield(p.sort) || p.last {
 				return
 			}
 		}
@@ -52,7 +53,8 @@ func sortPieces(file io.Reader, hash io.Writer, size int) iter.Seq[job] {
 func nextPiece(in *bufio.Reader, above int) (piece, error) {
 	text, err := in.Peek(in.Size())
 	if err == nil {
-		if text = wholeRows(text); len(text) == 0 {
+		text = wholeRows(text)
+		if len(text) == 0 {
 			return piece{}, LineError{above + 1, "a quote has no partner, or the row is far too long"}
 		}
 	} else if !errors.Is(err, io.EOF) {
@@ -68,7 +70,8 @@ func nextPiece(in *bufio.Reader, above int) (piece, error) {
 func wholeRows(text []byte) []byte {
 	for quotes := bytes.Count(text, quote); ; {
 		end := bytes.LastIndexByte(text, '\n')
-		if quotes -= bytes.Count(text[end+1:], quote); quotes%2 == 0 {
+		quotes -= bytes.Count(text[end+1:], quote)
+		if quotes%2 == 0 {
 			return text[:end+1]
 		}
 		text = text[:end]

@@ -110,7 +110,8 @@ func (s *spool) perform(ctx context.Context, jobs iter.Seq[job]) (runs [][]block
 	}
 	group.Wait()
 	for _, o := range outcomes {
-		if err = cmp.Or(err, o.err); len(o.blocks) > 0 {
+		err = cmp.Or(err, o.err)
+		if len(o.blocks) > 0 {
 			runs = append(runs, o.blocks)
 		}
 	}

@@ -96,7 +96,8 @@ func (w *runWriter) add(r row) error {
 		w.open.first, step = strings.Clone(r.Key), r.line
 	}
 	w.encoded, w.previous = wire.Int(wire.Int(wire.Bytes(w.encoded, r.Key), r.OnHand), step), r
-	if w.open.rows++; w.open.rows == blockRows || len(w.encoded) >= blockBytes {
+	w.open.rows++
+	if w.open.rows == blockRows || len(w.encoded) >= blockBytes {
 		return w.flush()
 	}
 	return nil
