@@ -14,7 +14,7 @@ import (
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/cluster/rebalancer"
 	"github.com/larchkv/larch/internal/multiraft/host"
-	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/adminclient"
 	"github.com/larchkv/larch/internal/server/node"
 )
 
@@ -50,7 +50,7 @@ var clusterAddrs = sync.OnceValue(func() []string {
 
 	starting, stop := context.WithTimeout(ctx, 2*time.Minute)
 	defer stop()
-	operator := admin.NewClient(addrs)
+	operator := adminclient.New(addrs)
 	defer operator.Close()
 	must(0, operator.AwaitListening(starting))
 	must(operator.Init(starting, 1))

@@ -13,7 +13,7 @@ import (
 	"github.com/larchkv/larch/internal/harness/bench/cores"
 	"github.com/larchkv/larch/internal/harness/bench/target"
 	"github.com/larchkv/larch/internal/harness/devcluster"
-	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
 // benchClusterFlags choose the cluster that is measured: --addr, --cluster or --local.
@@ -32,7 +32,7 @@ type benchClusterFlags struct {
 // benchCluster is a cluster that is being measured.
 type benchCluster struct {
 	flags clusterFlags // with its addresses
-	admin *admin.Client
+	admin *adminclient.Client
 	meter bench.Meter
 
 	local     *devcluster.Cluster // if it was started for this run
@@ -196,7 +196,7 @@ func (c *benchCluster) close() {
 }
 
 // splitAndSpread makes ranges for data that is about to be loaded.
-func splitAndSpread(ctx context.Context, a *admin.Client, keys []string, awaitSpread func(context.Context) error) error {
+func splitAndSpread(ctx context.Context, a *adminclient.Client, keys []string, awaitSpread func(context.Context) error) error {
 	if len(keys) == 0 {
 		return nil
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/larchkv/larch/internal/harness/bench"
 	"github.com/larchkv/larch/internal/harness/bench/target"
 	"github.com/larchkv/larch/internal/harness/devcluster"
-	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
 func init() {
@@ -43,7 +43,7 @@ type demoCmd struct {
 type demo struct {
 	*demoCmd
 	cluster *devcluster.Cluster
-	admin   *admin.Client
+	admin   *adminclient.Client
 	bench   *bench.Bench
 }
 
@@ -155,7 +155,7 @@ func (d *demo) killBusiest(ctx context.Context) (*devcluster.Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	busiest := slices.MaxFunc(s.Nodes, func(a, b admin.NodeStatus) int { return a.Leaders - b.Leaders })
+	busiest := slices.MaxFunc(s.Nodes, func(a, b adminclient.NodeStatus) int { return a.Leaders - b.Leaders })
 	nodes := d.cluster.Nodes()
 	victim := nodes[slices.IndexFunc(nodes, func(n *devcluster.Node) bool { return n.ID() == busiest.ID })]
 	announce("Killing n%d with SIGKILL; it leads %d of the %d ranges", busiest.ID, busiest.Leaders, s.Ranges)

@@ -12,7 +12,7 @@ import (
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/network/certs"
 	"github.com/larchkv/larch/internal/routing/seeds"
-	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
 // clusterFlags are embedded by every verb that talks to a cluster.
@@ -25,8 +25,8 @@ type clusterFlags struct {
 }
 
 // admin returns an admin client, which the caller must close.
-func (f clusterFlags) admin() *admin.Client {
-	c := admin.NewClient(f.Addr, admin.Credentials(f.Certs.config, f.Token)...)
+func (f clusterFlags) admin() *adminclient.Client {
+	c := adminclient.New(f.Addr, adminclient.Credentials(f.Certs.config, f.Token)...)
 	c.Pin(f.ClusterID.id)
 	return c
 }

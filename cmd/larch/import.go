@@ -11,7 +11,7 @@ import (
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/cmd/larch/internal/bulk"
 	"github.com/larchkv/larch/internal/harness/bench"
-	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
 func init() {
@@ -48,7 +48,7 @@ func (c *importCmd) Run(ctx context.Context) error {
 		err = errors.New("interrupted")
 	}
 	switch {
-	case errors.Is(err, client.ErrForbidden), errors.Is(err, admin.ErrForbidden): // the same command would fare no better
+	case errors.Is(err, client.ErrForbidden), errors.Is(err, adminclient.ErrForbidden): // the same command would fare no better
 	case err != nil && c.Again && outcome.Settled() == source.Rows:
 		// The record may say that it has finished, and the same command would then start afresh.
 		err = fmt.Errorf("%w; every row was sent, so run it without --again to record that", err)
@@ -84,7 +84,7 @@ func (c *importCmd) split(ctx context.Context, source *bulk.Source) error {
 	ranges := int64(c.Ranges)
 	if ranges == 0 {
 		status, err := operator.Status(ctx)
-		if errors.Is(err, admin.ErrForbidden) {
+		if errors.Is(err, adminclient.ErrForbidden) {
 			fmt.Fprintln(os.Stderr, "only an admin may split ahead of the data, so ranges will split as they grow")
 			return nil
 		} else if err != nil {

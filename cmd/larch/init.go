@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
 func init() {
@@ -32,7 +32,7 @@ func (c *initCmd) Run(ctx context.Context) error {
 		return err
 	}
 	charter, err := cluster.Init(ctx, c.Replicas)
-	if errors.Is(err, admin.ErrInitialized) {
+	if errors.Is(err, adminclient.ErrInitialized) {
 		return fmt.Errorf("%w, so nothing changed; to add a node, start it with --join", err)
 	} else if err != nil {
 		return err

@@ -10,7 +10,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/directory"
-	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
 func init() {
@@ -51,10 +51,10 @@ type drainFlags struct {
 	Timeout time.Duration `help:"How long to go on while something is in the way." default:"30s"`
 }
 
-func (f drainFlags) drain(ctx context.Context, cluster *admin.Client) error {
+func (f drainFlags) drain(ctx context.Context, cluster *adminclient.Client) error {
 	cluster.Patience = f.Timeout
-	var shown admin.DrainProgress
-	return cluster.Drain(ctx, f.id(), func(p admin.DrainProgress) {
+	var shown adminclient.DrainProgress
+	return cluster.Drain(ctx, f.id(), func(p adminclient.DrainProgress) {
 		if p == shown {
 			return
 		}

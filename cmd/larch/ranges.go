@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
-	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
 func init() {
@@ -49,7 +49,7 @@ func bound(key, none string) string {
 	return legible(key)
 }
 
-func progress(replicas []admin.Replica) string {
+func progress(replicas []adminclient.Replica) string {
 	var texts []string
 	for _, r := range replicas {
 		text := fmt.Sprintf("n%d %d/%d", r.Node, r.Applied, r.Commit)

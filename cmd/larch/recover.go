@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
 func init() {
@@ -54,12 +54,12 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	return nil
 }
 
-func (c *recoverCmd) chosen(plan []admin.Remedy) []admin.Remedy {
-	return slices.DeleteFunc(plan, func(r admin.Remedy) bool { return len(c.Range) > 0 && !slices.Contains(c.Range, uint64(r.Range)) })
+func (c *recoverCmd) chosen(plan []adminclient.Remedy) []adminclient.Remedy {
+	return slices.DeleteFunc(plan, func(r adminclient.Remedy) bool { return len(c.Range) > 0 && !slices.Contains(c.Range, uint64(r.Range)) })
 }
 
-func (c *recoverCmd) carryOut(ctx context.Context, cluster *admin.Client, plan []admin.Remedy) error {
-	possible := slices.DeleteFunc(slices.Clone(plan), func(r admin.Remedy) bool { return r.Action == admin.Nothing })
+func (c *recoverCmd) carryOut(ctx context.Context, cluster *adminclient.Client, plan []adminclient.Remedy) error {
+	possible := slices.DeleteFunc(slices.Clone(plan), func(r adminclient.Remedy) bool { return r.Action == adminclient.Nothing })
 	if len(possible) > 0 {
 		if !c.Yes && !confirm(ctx, len(possible)) {
 			return errors.New("not confirmed, so nothing changed; --yes confirms without asking")
@@ -75,7 +75,7 @@ func (c *recoverCmd) carryOut(ctx context.Context, cluster *admin.Client, plan [
 	return nil
 }
 
-func printPlan(plan []admin.Remedy) {
+func printPlan(plan []adminclient.Remedy) {
 	if len(plan) == 0 {
 		fmt.Println("No range has lost its majority or is waiting for a witness. There is nothing to recover.")
 	}
@@ -84,10 +84,10 @@ func printPlan(plan []admin.Remedy) {
 		for _, id := range r.On {
 			nodes = append(nodes, nodeName(id))
 		}
-		remedy := map[admin.Action]string{
-			admin.Reform:      "make " + strings.Join(nodes, ", ") + " its only member, then rebuild the others",
-			admin.StopWaiting: "stop waiting on " + strings.Join(nodes, ", "),
-			admin.Nothing:     "none",
+		remedy := map[adminclient.Action]string{
+			adminclient.Reform:      "make " + strings.Join(nodes, ", ") + " its only member, then rebuild the others",
+			adminclient.StopWaiting: "stop waiting on " + strings.Join(nodes, ", "),
+			adminclient.Nothing:     "none",
 		}[r.Action]
 		fmt.Printf("%s\n  state:  %s\n  remedy: %s\n  risk:   %s\n", r.Name(), r.Why, remedy, r.Risk)
 	}

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
 func init() {
@@ -56,13 +56,13 @@ func (c *statusCmd) Run(ctx context.Context) error {
 			fmt.Printf("PROBLEM: %s\n", problem)
 		}
 		worstFirst := slices.Concat(
-			slices.DeleteFunc(slices.Clone(s.Troubled), func(t admin.Trouble) bool { return !t.Unavailable }),
-			slices.DeleteFunc(s.Troubled, func(t admin.Trouble) bool { return t.Unavailable }))
+			slices.DeleteFunc(slices.Clone(s.Troubled), func(t adminclient.Trouble) bool { return !t.Unavailable }),
+			slices.DeleteFunc(s.Troubled, func(t adminclient.Trouble) bool { return t.Unavailable }))
 		printTroubles(worstFirst, c.limit())
 	})
 }
 
-func printNodes(nodes []admin.NodeStatus) {
+func printNodes(nodes []adminclient.NodeStatus) {
 	t := newTable("NODE", "ADDRESS", "ZONE", "STATE", "REPLICAS", "LEADERS", "LOG", "DATA", "MEMORY")
 	for _, n := range nodes {
 		if !n.Live {

@@ -11,7 +11,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
-	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
 // table prints aligned columns.
@@ -53,7 +53,7 @@ func legible(s string) string {
 }
 
 // printTroubles lists up to limit ranges with what is wrong, and then each distinct piece of advice.
-func printTroubles(troubles []admin.Trouble, limit int) {
+func printTroubles(troubles []adminclient.Trouble, limit int) {
 	for _, t := range troubles[:min(limit, len(troubles))] {
 		fmt.Println(" ", t)
 	}

@@ -2,7 +2,8 @@
 //
 //   - node gives real clocks, disks and sockets to core, which assembles the groups below. The simulator runs core too.
 //   - clientapi serves gRPC and the Go client's streams, and resp the Redis port. reactor gives their connections turns.
-//   - admin, console and problem are for operators.
+//   - admin is each node's service for operators, and adminclient puts all the nodes' answers together.
+//   - console is the live page, and problem lists the reasons why a node refuses or slows commands.
 //   - auth says who a caller is, and slowclient which callers hold memory and make no progress.
 //
 // Every API turns a request into a command.Call, and claims memory for it first. None decides an answer itself.

@@ -24,7 +24,7 @@ import (
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/harness/chaos/traffic"
 	"github.com/larchkv/larch/internal/harness/check"
-	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
 // goClients is how many Go clients share the traffic. Each has its own idea of who leads.
@@ -67,7 +67,7 @@ type run struct {
 	random  *rand.Rand // only for the goroutine that called Run
 	prefix  string     // of every key
 	lab     *lab       // nil if the faults come from elsewhere
-	admin   *admin.Client
+	admin   *adminclient.Client
 	clients []*client.Client
 	watcher *watcher
 
@@ -111,7 +111,7 @@ func (r *run) open(ctx context.Context, abort context.CancelCauseFunc) (err erro
 		}
 		addrs = r.lab.cluster.Addrs()
 	}
-	r.admin = admin.NewClient(addrs, admin.Credentials(r.TLS, r.Token)...)
+	r.admin = adminclient.New(addrs, adminclient.Credentials(r.TLS, r.Token)...)
 	r.admin.Pin(r.Cluster)
 	if r.watcher, err = watch(ctx, r); err != nil {
 		return err

@@ -13,7 +13,7 @@ import (
 	"github.com/larchkv/larch/internal/harness/check"
 	"github.com/larchkv/larch/internal/harness/devcluster"
 	"github.com/larchkv/larch/internal/harness/devcluster/devtest"
-	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
 func mustPass(t *testing.T, cfg Config) {
@@ -57,8 +57,8 @@ func TestAttachedRun(t *testing.T) {
 func TestDoctoredClustersFail(t *testing.T) {
 	a, b := command.Item{Key: "a", Value: "x"}, command.Item{Key: "b", Stock: true, N: 5}
 	rows := []command.Item{a, b}
-	led := func(leader keyspace.NodeID, applied uint64) []admin.Range {
-		return []admin.Range{{ID: 7, Start: "m", Leader: leader, Replicas: []admin.Replica{
+	led := func(leader keyspace.NodeID, applied uint64) []adminclient.Range {
+		return []adminclient.Range{{ID: 7, Start: "m", Leader: leader, Replicas: []adminclient.Replica{
 			{Node: 1, Commit: 9, Applied: 9}, {Node: 2, Commit: 9, Applied: applied},
 		}}}
 	}
@@ -72,7 +72,7 @@ func TestDoctoredClustersFail(t *testing.T) {
 		return v
 	}
 	late := unsettled()
-	lag := func(ranges []admin.Range) error {
+	lag := func(ranges []adminclient.Range) error {
 		return laggards(ranges, map[keyspace.RangeID]uint64{}, func(keyspace.NodeID) bool { return false })
 	}
 	for _, c := range []struct {

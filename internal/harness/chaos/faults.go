@@ -16,7 +16,7 @@ import (
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/harness/chaos/links"
 	"github.com/larchkv/larch/internal/harness/chaos/traffic"
-	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
 // fault is a way to harm a cluster. What inject does to nodes and links is undone when it returns.
@@ -339,7 +339,7 @@ func (s *strike) removeNode() error {
 	s.chores.Go(func() {
 		ctx, cancel := context.WithTimeout(s.ctx, rebuildPatience)
 		defer cancel()
-		err := insist(ctx, func() error { return s.admin.Drain(ctx, m.ID(), func(admin.DrainProgress) {}) })
+		err := insist(ctx, func() error { return s.admin.Drain(ctx, m.ID(), func(adminclient.DrainProgress) {}) })
 		if err == nil {
 			err = insist(ctx, func() error { return s.admin.Remove(ctx, m.ID()) })
 		}

@@ -13,7 +13,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/harness/chaos/traffic"
 	"github.com/larchkv/larch/internal/harness/check"
-	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
 // The promises that are judged by looking at the cluster. Package check has the rest.
@@ -77,7 +77,7 @@ func (r *run) awaitCaughtUp(ctx context.Context) error {
 			return err
 		})
 	}
-	var ranges []admin.Range
+	var ranges []adminclient.Range
 	if err := pursue(func() (err error) { ranges, err = r.admin.Ranges(ctx); return err }); err != nil {
 		return err
 	}
@@ -104,7 +104,7 @@ func (r *run) awaitCaughtUp(ctx context.Context) error {
 }
 
 // probe deletes a key that nobody would use, which is a write that changes nothing.
-func (r *run) probe(ctx context.Context, rng admin.Range) error {
+func (r *run) probe(ctx context.Context, rng adminclient.Range) error {
 	key := rng.Start + "\x00larch chaos probe"
 	if len(key) > command.MaxKeyBytes || rng.End != "" && key >= rng.End {
 		return nil
@@ -125,7 +125,7 @@ func (r *run) exempt(id keyspace.NodeID) bool {
 }
 
 // laggards names replicas that have not applied what their leader had committed when it was first seen.
-func laggards(ranges []admin.Range, targets map[keyspace.RangeID]uint64, exempt func(keyspace.NodeID) bool) error {
+func laggards(ranges []adminclient.Range, targets map[keyspace.RangeID]uint64, exempt func(keyspace.NodeID) bool) error {
 	var behind []string
 	for _, rng := range ranges {
 		for _, replica := range rng.Replicas {
@@ -226,7 +226,7 @@ func (r *run) verify(ctx context.Context) (replicas int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	differs := func(t admin.Trouble) bool { return strings.HasPrefix(t.Why, admin.ChecksumsDiffer) }
+	differs := func(t adminclient.Trouble) bool { return strings.HasPrefix(t.Why, adminclient.ChecksumsDiffer) }
 	if r.lab != nil && r.lab.flipped.Swap(false) && !slices.ContainsFunc(found.Problems, differs) {
 		if err := r.awaitWhole(ctx); err != nil {
 			return 0, err
@@ -266,10 +266,10 @@ func (r *run) findSplits(ctx context.Context) error {
 	return missingSplits(ranges, r.split)
 }
 
-func missingSplits(ranges []admin.Range, keys []string) error {
+func missingSplits(ranges []adminclient.Range, keys []string) error {
 	var missing []string
 	for _, key := range keys {
-		if _, ok := slices.BinarySearchFunc(ranges, key, func(r admin.Range, key string) int { return strings.Compare(r.Start, key) }); !ok {
+		if _, ok := slices.BinarySearchFunc(ranges, key, func(r adminclient.Range, key string) int { return strings.Compare(r.Start, key) }); !ok {
 			missing = append(missing, fmt.Sprintf("no range starts at %q, where a split was acknowledged", key))
 		}
 	}

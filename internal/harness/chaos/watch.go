@@ -14,7 +14,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
-	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
 const (
@@ -27,7 +27,7 @@ const (
 
 // watcher keeps a recent picture of the cluster, by which faults are aimed, and counts what its nodes do.
 type watcher struct {
-	admin   *admin.Client
+	admin   *adminclient.Client
 	ledger  *ledger
 	cancel  context.CancelFunc
 	running sync.WaitGroup
@@ -40,10 +40,10 @@ type watcher struct {
 	counted map[keyspace.NodeID]map[observe.Event]int
 
 	mu        sync.Mutex
-	nodes     []admin.NodeStatus
+	nodes     []adminclient.NodeStatus
 	redis     map[keyspace.NodeID]string // kept while a node is away
-	ranges    []admin.Range
-	directory admin.Range
+	ranges    []adminclient.Range
+	directory adminclient.Range
 }
 
 func watch(ctx context.Context, r *run) (*watcher, error) {
@@ -211,7 +211,7 @@ func (w *watcher) directoryHolders() []keyspace.NodeID {
 	return voters(w.directory)
 }
 
-func voters(r admin.Range) (ids []keyspace.NodeID) {
+func voters(r adminclient.Range) (ids []keyspace.NodeID) {
 	for _, replica := range r.Replicas {
 		if replica.Node == r.Leader {
 			ids = slices.Insert(ids, 0, replica.Node)

@@ -26,7 +26,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchkv/larch/internal/network/certs"
-	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/adminclient"
 	"github.com/larchkv/larch/internal/server/node"
 )
 
@@ -157,7 +157,7 @@ func (c *Cluster) claimFolder() (err error) {
 
 func (cfg *Config) fillDefaults(nodes int) (err error) {
 	if cfg.Replicas == 0 {
-		cfg.Replicas = admin.DefaultReplicas(nodes)
+		cfg.Replicas = adminclient.DefaultReplicas(nodes)
 	}
 	if cfg.Cores == 0 {
 		cfg.Cores = max(minCores, (runtime.GOMAXPROCS(0)+nodes-1)/nodes)
@@ -199,7 +199,7 @@ func (c *Cluster) Found(ctx context.Context) error {
 	}
 	client := c.Admin()
 	defer client.Close()
-	if _, err := client.Init(ctx, c.cfg.Replicas); err != nil && !errors.Is(err, admin.ErrInitialized) {
+	if _, err := client.Init(ctx, c.cfg.Replicas); err != nil && !errors.Is(err, adminclient.ErrInitialized) {
 		return err
 	}
 	if err := c.each(ctx, (*Node).AwaitReady); err != nil {
@@ -270,14 +270,14 @@ func (c *Cluster) Addrs() []string {
 }
 
 // Admin returns a new admin client, which the caller must close.
-func (c *Cluster) Admin() *admin.Client { return c.adminOf(c.Addrs()...) }
+func (c *Cluster) Admin() *adminclient.Client { return c.adminOf(c.Addrs()...) }
 
-func (c *Cluster) adminOf(addrs ...string) *admin.Client {
+func (c *Cluster) adminOf(addrs ...string) *adminclient.Client {
 	var config *tls.Config
 	if c.cfg.Certs != "" {
 		config, _ = certs.Client(c.cfg.Certs) // afresh, since they may have been renewed
 	}
-	return admin.NewClient(addrs, admin.Credentials(config, "")...)
+	return adminclient.New(addrs, adminclient.Credentials(config, "")...)
 }
 
 // Stop stops every node in good order, and then is like Close.

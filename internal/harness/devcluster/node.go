@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
-	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
 const (
@@ -182,7 +182,7 @@ func (n *Node) Spawn() error {
 
 // AwaitReady waits until the node is a member of its cluster, has caught up and takes commands, as /readyz would say.
 func (n *Node) AwaitReady(ctx context.Context) error {
-	return n.await(ctx, "ready", func(who admin.Identity) bool {
+	return n.await(ctx, "ready", func(who adminclient.Identity) bool {
 		if who.Ready {
 			n.id.Store(uint32(who.Node))
 		}
@@ -191,10 +191,10 @@ func (n *Node) AwaitReady(ctx context.Context) error {
 }
 
 func (n *Node) awaitListening(ctx context.Context) error {
-	return n.await(ctx, "listening", func(admin.Identity) bool { return true })
+	return n.await(ctx, "listening", func(adminclient.Identity) bool { return true })
 }
 
-func (n *Node) await(ctx context.Context, state string, reached func(admin.Identity) bool) error {
+func (n *Node) await(ctx context.Context, state string, reached func(adminclient.Identity) bool) error {
 	client := n.cluster.adminOf(n.Addr)
 	defer client.Close()
 	for {

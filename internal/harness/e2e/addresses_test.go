@@ -9,7 +9,7 @@ import (
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/harness/devcluster"
 	"github.com/larchkv/larch/internal/harness/devcluster/devtest"
-	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
 // spareNodes returns stopped nodes of no cluster, whose addresses are free until the test ends.
@@ -43,7 +43,7 @@ func (c *cluster) awaitAddresses() {
 	s, err := cluster.Status(bounded(c.t))
 	must(c.t, err)
 	for _, n := range c.Nodes() {
-		if !slices.ContainsFunc(s.Nodes, func(is admin.NodeStatus) bool { return is.ID == n.ID() && is.Addr == n.Addr }) {
+		if !slices.ContainsFunc(s.Nodes, func(is adminclient.NodeStatus) bool { return is.ID == n.ID() && is.Addr == n.Addr }) {
 			c.t.Errorf("n%d is not shown at %s: %+v", n.ID(), n.Addr, s.Nodes)
 		}
 	}

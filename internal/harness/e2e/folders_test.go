@@ -12,7 +12,7 @@ import (
 
 	"github.com/larchkv/larch/internal/harness/devcluster"
 	"github.com/larchkv/larch/internal/harness/devcluster/devtest"
-	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
 // elsewhere returns a node's spec on another machine, with a copy of its folder. Marks are all that tell machines apart.
@@ -259,7 +259,7 @@ func TestACorruptStoreIsSetAsideOnlyOnceOthersServeItsRanges(t *testing.T) {
 	n1, n2 := c.Node(0), c.Node(1)
 	n1.Kill()
 	n2.Kill()
-	c.awaitStatus("no leader", func(s admin.Status) bool { return s.Unavailable == s.Ranges })
+	c.awaitStatus("no leader", func(s adminclient.Status) bool { return s.Unavailable == s.Ranges })
 	corrupt(t, n1)
 	startCorrupt(t, n1)
 	c.awaitProblem("On n1, the store is corrupt")

@@ -18,7 +18,7 @@ import (
 
 	"github.com/larchkv/larch/internal/harness/devcluster"
 	"github.com/larchkv/larch/internal/harness/devcluster/devtest"
-	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
 // patience is the longest that Larch promises anything to take.
@@ -208,10 +208,10 @@ func (r run) decode(into any) {
 	must(r.t, json.Unmarshal([]byte(r.prints().stdout), into))
 }
 
-func (c *cluster) awaitStatus(want string, is func(admin.Status) bool) {
+func (c *cluster) awaitStatus(want string, is func(adminclient.Status) bool) {
 	c.t.Helper()
 	eventually(c.t, func() error {
-		var s admin.Status
+		var s adminclient.Status
 		if c.verb("status --json").decode(&s); !is(s) {
 			return fmt.Errorf("the status does not show %s: %+v", want, s)
 		}
@@ -222,6 +222,6 @@ func (c *cluster) awaitStatus(want string, is func(admin.Status) bool) {
 // verify waits for every replica to be well, and requires equal checksums.
 func (c *cluster) verify() {
 	c.t.Helper()
-	c.awaitStatus("health", func(s admin.Status) bool { return len(s.Troubled) == 0 })
+	c.awaitStatus("health", func(s adminclient.Status) bool { return len(s.Troubled) == 0 })
 	c.verb("verify").prints("all checksums are equal")
 }

@@ -13,7 +13,7 @@ import (
 
 	"github.com/larchkv/larch/internal/harness/devcluster"
 	"github.com/larchkv/larch/internal/harness/devcluster/devtest"
-	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
 // The JSON that scripts rely on is spelled out here, so that renaming a field fails a test.
@@ -99,7 +99,7 @@ func TestLargeRangesSplitByThemselves(t *testing.T) {
 	for i := range 100 {
 		c.script(fmt.Sprintf("SET key%03d %s -> OK", i, strings.Repeat("v", 10<<10)))
 	}
-	c.awaitStatus("four ranges", func(s admin.Status) bool { return s.Ranges >= 4 })
+	c.awaitStatus("four ranges", func(s adminclient.Status) bool { return s.Ranges >= 4 })
 	if rows := strings.Count(c.verb("scan").prints().stdout, "\n"); rows != 100 {
 		t.Errorf("%d of 100 keys are left", rows)
 	}
@@ -111,7 +111,7 @@ func TestStatusAndVerifyNameADeadNode(t *testing.T) {
 	c.verb("split m").prints()
 	dead := c.Node(0)
 	dead.Kill()
-	c.awaitStatus("two ranges short of a replica", func(s admin.Status) bool {
+	c.awaitStatus("two ranges short of a replica", func(s adminclient.Status) bool {
 		return s.Live() == 2 && s.Ranges == 2 && s.Unavailable == 0 && s.UnderReplicated == 2 && len(s.Troubled) == 3
 	})
 	c.verb("status").prints("DOWN", "the directory", `["m", end)`, fmt.Sprintf("n%d is down", dead.ID()))
@@ -149,12 +149,12 @@ func TestANewNodeJoinsAndAnEmptiedOneIsRebuilt(t *testing.T) {
 	if emptied.ID() != id {
 		t.Errorf("n%d came back as n%d", id, emptied.ID())
 	}
-	c.awaitStatus("its replica rebuilt", func(s admin.Status) bool { return s.Nodes[id-1].Replicas == 1 })
+	c.awaitStatus("its replica rebuilt", func(s adminclient.Status) bool { return s.Nodes[id-1].Replicas == 1 })
 	c.verify()
 
 	added, err := c.Add(bounded(t))
 	must(t, err)
-	c.awaitStatus("four nodes", func(s admin.Status) bool { return s.Live() == 4 })
+	c.awaitStatus("four nodes", func(s adminclient.Status) bool { return s.Live() == 4 })
 	larch(t, "", "stock", "add", "k", "5", "a", "--addr", added.Addr).prints("5 on hand")
 }
 
@@ -165,7 +165,9 @@ func TestRecoverALostMajority(t *testing.T) {
 	c.verify()
 	c.Node(0).Kill()
 	c.Node(1).Kill()
-	unavailable := func(s admin.Status) bool { return s.Unavailable == 2 && !slices.ContainsFunc(s.Troubled, available) }
+	unavailable := func(s adminclient.Status) bool {
+		return s.Unavailable == 2 && !slices.ContainsFunc(s.Troubled, available)
+	}
 	c.awaitStatus("no majority", unavailable)
 	c.verb("status").prints("no majority", "larch recover")
 
@@ -180,7 +182,7 @@ func TestRecoverALostMajority(t *testing.T) {
 	`)
 }
 
-func available(t admin.Trouble) bool { return !t.Unavailable }
+func available(t adminclient.Trouble) bool { return !t.Unavailable }
 
 func TestRecoverAReplicaThatWaitsForAWitness(t *testing.T) {
 	marks := t.TempDir()
@@ -193,8 +195,8 @@ func TestRecoverAReplicaThatWaitsForAWitness(t *testing.T) {
 	rebooted.Flags = []string{"--marks", t.TempDir()} // what a reboot does to them
 	must(t, rebooted.Spawn())
 	awaited := fmt.Sprintf("waits for n%d to vouch", gone.ID())
-	c.awaitStatus("the wait", func(s admin.Status) bool {
-		return len(s.Troubled) == 2 && !slices.ContainsFunc(s.Troubled, func(t admin.Trouble) bool {
+	c.awaitStatus("the wait", func(s adminclient.Status) bool {
+		return len(s.Troubled) == 2 && !slices.ContainsFunc(s.Troubled, func(t adminclient.Trouble) bool {
 			return available(t) || !strings.Contains(t.Why, awaited)
 		})
 	})
@@ -238,7 +240,7 @@ func TestDevLeavesADeadNodeDeadAndResumes(t *testing.T) {
 	}
 	awaitLive := func(want int) {
 		eventually(t, func() error {
-			var s admin.Status
+			var s adminclient.Status
 			if larch(t, "", "status", "--json", "--addr", manifest.Nodes[0].Addr).decode(&s); s.Live() != want {
 				return fmt.Errorf("%d nodes are live, not %d", s.Live(), want)
 			}

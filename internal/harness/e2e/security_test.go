@@ -24,8 +24,8 @@ import (
 	"github.com/larchkv/larch/internal/harness/devcluster"
 	"github.com/larchkv/larch/internal/harness/devcluster/devtest"
 	"github.com/larchkv/larch/internal/network/certs"
-	"github.com/larchkv/larch/internal/server/admin"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
+	"github.com/larchkv/larch/internal/server/adminclient"
 	larchpb "github.com/larchkv/larch/proto"
 )
 
@@ -64,7 +64,7 @@ func (c secureCluster) token(args string) string {
 }
 
 func (c secureCluster) grpc(dir, token string) *grpc.ClientConn {
-	conn, err := grpc.NewClient(c.Node(1).Addr, admin.Credentials(c.tls(dir), token)...)
+	conn, err := grpc.NewClient(c.Node(1).Addr, adminclient.Credentials(c.tls(dir), token)...)
 	must(c.t, err)
 	c.t.Cleanup(func() { conn.Close() })
 	return conn
@@ -302,7 +302,7 @@ func TestStrangeNodesAreNotAdmitted(t *testing.T) {
 	time.Sleep(time.Second) // for the strangers to try
 	_, err := c.Add(bounded(t))
 	must(t, err)
-	var s admin.Status
+	var s adminclient.Status
 	if c.verb("status --json --certs " + c.admin).decode(&s); len(s.Nodes) != 4 {
 		t.Errorf("the cluster has the nodes %+v", s.Nodes)
 	}

@@ -10,11 +10,11 @@ import (
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/harness/devcluster"
 	"github.com/larchkv/larch/internal/harness/devcluster/devtest"
-	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
 func (c *cluster) id() string {
-	var s admin.Status
+	var s adminclient.Status
 	c.verb("status --json").decode(&s)
 	c.verb("status").prints("Cluster " + s.Cluster)
 	return s.Cluster

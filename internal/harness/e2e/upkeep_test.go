@@ -11,12 +11,12 @@ import (
 	"testing"
 
 	"github.com/larchkv/larch/internal/harness/devcluster"
-	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
 func (c *cluster) awaitProblem(phrase string) {
 	c.t.Helper()
-	c.awaitStatus(phrase, func(s admin.Status) bool {
+	c.awaitStatus(phrase, func(s adminclient.Status) bool {
 		return slices.ContainsFunc(s.Problems, func(p string) bool { return strings.Contains(p, phrase) })
 	})
 }
@@ -33,7 +33,7 @@ func TestFullDisks(t *testing.T) {
 
 	fill(0)
 	c.awaitProblem("On n1, the disk is nearly full")
-	c.awaitStatus("a handover", func(s admin.Status) bool { return s.Nodes[0].Leaders == 0 })
+	c.awaitStatus("a handover", func(s adminclient.Status) bool { return s.Nodes[0].Leaders == 0 })
 	must(t, c.ports[0].Do(bounded(t), "STOCK.RESERVE", "k", "cart", 2, 600_000).Err())
 
 	fill(1)
@@ -50,7 +50,7 @@ func TestFullDisks(t *testing.T) {
 
 	must(t, os.RemoveAll(dir))
 	c.script("STOCK.ADD k 1 b -> 4")
-	c.awaitStatus("no problem", func(s admin.Status) bool { return len(s.Problems) == 0 })
+	c.awaitStatus("no problem", func(s adminclient.Status) bool { return len(s.Problems) == 0 })
 	c.verify()
 }
 
@@ -88,7 +88,7 @@ func TestReadyzIsSafeToRebootOn(t *testing.T) {
 		must(t, awaitReadyz(bounded(t), n))
 		next := c.Node((i + 1) % 3)
 		next.Kill()
-		c.awaitStatus("availability", func(s admin.Status) bool { return s.Unavailable == 0 })
+		c.awaitStatus("availability", func(s adminclient.Status) bool { return s.Unavailable == 0 })
 	}
 }
 
@@ -126,8 +126,8 @@ func TestServingzFailsWhileANodeCanServeNothing(t *testing.T) {
 func TestServingzPassesWhileSomeRangesWork(t *testing.T) {
 	c := start(t, devcluster.Config{Nodes: 2, Replicas: 1})
 	c.verb("split b c d e f g h i j k l m n o p").prints()
-	c.awaitStatus("ranges on both nodes", func(s admin.Status) bool { return s.Nodes[0].Leaders > 2 && s.Nodes[1].Leaders > 2 })
+	c.awaitStatus("ranges on both nodes", func(s adminclient.Status) bool { return s.Nodes[0].Leaders > 2 && s.Nodes[1].Leaders > 2 })
 	c.Node(1).Kill()
-	c.awaitStatus("ranges out of reach", func(s admin.Status) bool { return s.Unavailable > 0 })
+	c.awaitStatus("ranges out of reach", func(s adminclient.Status) bool { return s.Unavailable > 0 })
 	awaitServingz(t, c.Node(0), http.StatusOK)
 }

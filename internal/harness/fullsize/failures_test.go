@@ -10,7 +10,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/harness/devcluster"
-	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
 func TestASnapshotReachesAFollowerWithQueuedEntries(t *testing.T) {
@@ -20,7 +20,7 @@ func TestASnapshotReachesAFollowerWithQueuedEntries(t *testing.T) {
 	l.advance(100)
 
 	// The leader's log ends in the term that the range is about to leave.
-	var before admin.Range
+	var before adminclient.Range
 	c.await("the range has a leader", func() bool { before = c.ranges()[0]; return before.Leader != 0 })
 	i := slices.IndexFunc(c.Nodes(), func(n *devcluster.Node) bool { return n.ID() == before.Leader })
 	laggard, other := c.Node(i), c.Node((i+1)%3)
@@ -82,8 +82,8 @@ func TestPurgesAndAppendsShareASlowDisk(t *testing.T) {
 		if round%4 == 1 {
 			heard += c.stopDisk(c.Node(round%3), l)
 		}
-		trimmed = !slices.ContainsFunc(c.ranges(), func(r admin.Range) bool {
-			return slices.ContainsFunc(r.Replicas, func(replica admin.Replica) bool { return replica.Truncated < trimEntries })
+		trimmed = !slices.ContainsFunc(c.ranges(), func(r adminclient.Range) bool {
+			return slices.ContainsFunc(r.Replicas, func(replica adminclient.Replica) bool { return replica.Truncated < trimEntries })
 		})
 		if !trimmed && round > 30 {
 			t.Fatal("some replica does not trim its log")
@@ -132,7 +132,7 @@ func (c *cluster) stopDisk(n *devcluster.Node, l *load) (heard int) {
 			return false
 		}
 		status, err := c.admin.Status(c.bounded())
-		return err == nil && slices.ContainsFunc(status.Nodes, func(s admin.NodeStatus) bool { return s.ID == n.ID() && s.Live && s.Leaders == 0 })
+		return err == nil && slices.ContainsFunc(status.Nodes, func(s adminclient.NodeStatus) bool { return s.ID == n.ID() && s.Live && s.Leaders == 0 })
 	})
 	return heard
 }

@@ -22,7 +22,7 @@ import (
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/harness/devcluster"
 	"github.com/larchkv/larch/internal/harness/devcluster/devtest"
-	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
 // patience is the promise: what waits longer than this has stalled.
@@ -32,7 +32,7 @@ const patience = time.Minute
 type cluster struct {
 	*devcluster.Cluster
 	t      *testing.T
-	admin  *admin.Client
+	admin  *adminclient.Client
 	client *client.Client
 }
 
@@ -76,15 +76,15 @@ func (c *cluster) await(what string, done func() bool) {
 	}
 }
 
-func (c *cluster) ranges() []admin.Range {
+func (c *cluster) ranges() []adminclient.Range {
 	c.t.Helper()
 	ranges, err := c.admin.Ranges(c.bounded())
 	c.must(err)
 	return ranges
 }
 
-func replicaOn(n *devcluster.Node, r admin.Range) admin.Replica {
-	return r.Replicas[slices.IndexFunc(r.Replicas, func(replica admin.Replica) bool { return replica.Node == n.ID() })]
+func replicaOn(n *devcluster.Node, r adminclient.Range) adminclient.Replica {
+	return r.Replicas[slices.IndexFunc(r.Replicas, func(replica adminclient.Replica) bool { return replica.Node == n.ID() })]
 }
 
 // converge requires that every replica is soon current, that checksums match, and that ranges start at just these keys.

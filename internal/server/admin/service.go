@@ -1,3 +1,8 @@
+// Package admin is the gRPC service through which operators and joining nodes reach one node.
+//
+// A node answers only for itself, and asks no other node on a caller's behalf. Package adminclient
+// asks them all, and puts the answers together. A call can name the cluster or the node that it is
+// meant for, and is then turned down by any other that has come to have the same address.
 package admin
 
 import (
@@ -13,7 +18,6 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
-	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/multiraft/host"
@@ -23,20 +27,6 @@ import (
 	"github.com/larchkv/larch/internal/server/core"
 	"github.com/larchkv/larch/internal/server/problem"
 )
-
-// maxBatch bounds the splits or checks that one call starts. More are refused.
-const maxBatch = 1024
-
-// addresseeKey is metadata that names the node a call is meant for, in case another has taken its address.
-const addresseeKey = "larch-addressee"
-
-// clusterKey does the same for a call that any node of one cluster may answer. Others do not refuse it
-// for good, since the next seed may be the right one.
-const clusterKey = "larch-cluster"
-
-func addressee(cluster uint64, node keyspace.NodeID) string {
-	return fmt.Sprintf("%x/%d", cluster, node)
-}
 
 // Node is what the services need of the node that they run on.
 type Node struct {
@@ -56,6 +46,11 @@ func Register(server grpc.ServiceRegistrar, n Node) {
 	adminpb.RegisterMembershipServer(server, membership{engine: n.Core})
 }
 
+// AnswerCorrupt is the whole service of a node that waits with a corrupt store.
+func AnswerCorrupt(any, grpc.ServerStream) error {
+	return status.Error(codes.DataLoss, adminpb.ErrCorrupt.Error())
+}
+
 type service struct {
 	adminpb.UnimplementedAdminServer
 	Node
@@ -67,10 +62,10 @@ func member(ctx context.Context, e *core.Core) (*core.Member, error) {
 	if m == nil {
 		return nil, toStatus(e.Absence())
 	}
-	if to := metadata.ValueFromIncomingContext(ctx, clusterKey); len(to) > 0 && to[0] != fmt.Sprintf("%x", m.Cluster) {
+	if to := metadata.ValueFromIncomingContext(ctx, adminpb.ClusterKey); len(to) > 0 && to[0] != fmt.Sprintf("%x", m.Cluster) {
 		return nil, status.Errorf(codes.Unavailable, "this node is of cluster %x, not %s", m.Cluster, to[0])
 	}
-	if to := metadata.ValueFromIncomingContext(ctx, addresseeKey); len(to) > 0 && to[0] != addressee(m.Cluster, m.Node) {
+	if to := metadata.ValueFromIncomingContext(ctx, adminpb.AddresseeKey); len(to) > 0 && to[0] != adminpb.Addressee(m.Cluster, m.Node) {
 		return nil, refusal(fmt.Errorf("this address now belongs to n%d of cluster %x", m.Node, m.Cluster))
 	}
 	return m, nil
@@ -97,8 +92,8 @@ func await(ctx context.Context, start func(done func(error))) error {
 
 // awaitEach starts n operations, and waits until all have succeeded or one has failed.
 func awaitEach(ctx context.Context, n int, start func(i int, done func(error))) error {
-	if n > maxBatch {
-		return refusal(fmt.Errorf("ask for at most %d at a time", maxBatch))
+	if n > adminpb.MaxBatch {
+		return refusal(fmt.Errorf("ask for at most %d at a time", adminpb.MaxBatch))
 	}
 	outcomes := make(chan error, n)
 	for i := range n {
@@ -120,11 +115,11 @@ func awaitEach(ctx context.Context, n int, start func(i int, done func(error))) 
 func (s service) Identify(context.Context, *adminpb.Empty) (*adminpb.Identity, error) {
 	ready := s.Ready() // first, so that a ready node's profile has its id
 	profile, err := s.Core.Profile()
-	return &adminpb.Identity{Profile: encodeProfile(profile), Pid: int64(os.Getpid()), Ready: ready}, toStatus(err)
+	return &adminpb.Identity{Profile: adminpb.EncodeProfile(profile), Pid: int64(os.Getpid()), Ready: ready}, toStatus(err)
 }
 
 func (s service) Pledge(_ context.Context, request *adminpb.PledgeRequest) (*adminpb.Empty, error) {
-	charter, err := decodeCharter(request.Charter)
+	charter, err := adminpb.DecodePlan(request.Charter)
 	if err != nil {
 		return nil, refusal(err)
 	}
@@ -151,7 +146,7 @@ func (s service) Directory(ctx context.Context, request *adminpb.DirectoryReques
 		except := setOf(request.Except)
 		for _, d := range m.Directory.Ranges() {
 			if !except[uint64(d.ID)] {
-				reply.Ranges = append(reply.Ranges, encodeRange(d))
+				reply.Ranges = append(reply.Ranges, adminpb.EncodeRange(d))
 			}
 		}
 	}
@@ -178,7 +173,7 @@ func (s service) Summarize(ctx context.Context, _ *adminpb.Empty) (*adminpb.Summ
 			reply.Led = append(reply.Led, uint64(r.Range.ID))
 		}
 		if troubled(r, wanted) {
-			reply.Troubled = append(reply.Troubled, encodeRange(r.Range))
+			reply.Troubled = append(reply.Troubled, adminpb.EncodeRange(r.Range))
 		}
 	}
 	return reply, nil
@@ -247,7 +242,7 @@ func (s service) Split(ctx context.Context, request *adminpb.SplitRequest) (*adm
 		return nil, err
 	}
 	for _, key := range request.Keys {
-		if err := validateKey(string(key)); err != nil {
+		if err := adminpb.ValidateSplitKey(string(key)); err != nil {
 			return nil, refusal(err)
 		}
 	}
@@ -265,8 +260,6 @@ func (s service) Split(ctx context.Context, request *adminpb.SplitRequest) (*adm
 	}
 	return reply, nil
 }
-
-func validateKey(key string) error { return (&command.Command{Op: command.Get}).Validate(key) }
 
 func (s service) Verify(ctx context.Context, request *adminpb.VerifyRequest) (*adminpb.VerifyReply, error) {
 	m, err := member(ctx, s.Core)
@@ -311,17 +304,9 @@ func (s service) SetNodeState(ctx context.Context, request *adminpb.NodeStateReq
 	})
 }
 
-func encodeRange(d *keyspace.Descriptor) *adminpb.Range {
-	r := &adminpb.Range{Id: uint64(d.ID), Epoch: d.Epoch, Start: []byte(d.Start), End: []byte(d.End)}
-	for _, m := range d.Members {
-		r.Members = append(r.Members, &adminpb.Member{Replica: uint64(m.Replica), Node: uint32(m.Node), Learner: m.Learner})
-	}
-	return r
-}
-
 func encodeReplica(node keyspace.NodeID, s host.Status) *adminpb.Replica {
 	r := &adminpb.Replica{
-		Range: encodeRange(s.Range), Id: uint64(s.Replica), Node: uint32(node), Term: s.Term, Leading: s.Leading,
+		Range: adminpb.EncodeRange(s.Range), Id: uint64(s.Replica), Node: uint32(node), Term: s.Term, Leading: s.Leading,
 		Truncated: s.Truncated, Durable: s.Durable, Applied: s.Applied, Committed: s.Committed,
 		Last: s.Last, LastTerm: s.LastTerm, Doubted: s.Recovering, Bytes: s.Bytes, Holds: int64(s.Holds),
 	}
@@ -338,11 +323,20 @@ func encodeReplica(node keyspace.NodeID, s host.Status) *adminpb.Replica {
 	return r
 }
 
+func encodeProblems(w *problem.Watch) (listed []*adminpb.Problem) {
+	w.Each(func(c problem.Check, present bool) {
+		if present {
+			listed = append(listed, &adminpb.Problem{Why: c.Why, Advice: c.Advice})
+		}
+	})
+	return listed
+}
+
 func encodeVerdict(v host.Verdict, err error) *adminpb.Verdict {
 	if err != nil {
 		return &adminpb.Verdict{Error: err.Error()}
 	}
-	encoded := &adminpb.Verdict{Range: encodeRange(v.Range), Index: v.Index, Sums: map[uint32]uint64{}}
+	encoded := &adminpb.Verdict{Range: adminpb.EncodeRange(v.Range), Index: v.Index, Sums: map[uint32]uint64{}}
 	for node, sum := range v.Sums {
 		encoded.Sums[uint32(node)] = sum
 	}

@@ -20,7 +20,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
-	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/adminclient"
 	"github.com/larchkv/larch/internal/server/core"
 )
 
@@ -32,8 +32,8 @@ var files embed.FS
 
 // Config is what a Console needs.
 type Config struct {
-	Member  func() *core.Member  // nil until the node has joined a cluster
-	Connect func() *admin.Client // seeded with this node, and speaking as it
+	Member  func() *core.Member        // nil until the node has joined a cluster
+	Connect func() *adminclient.Client // seeded with this node, and speaking as it
 	Version string
 }
 
@@ -134,7 +134,7 @@ func (c *Console) inspect(w *watch, r *http.Request) any {
 	found, trouble := w.cluster.Inspect(r.Context(), m.Cluster, m.Directory.Fleet(), d)
 	found.Start, found.End = legible(found.Start), legible(found.End)
 	return struct {
-		admin.Range
+		adminclient.Range
 		Why string `json:"why"`
 	}{found, trouble.Why}
 }

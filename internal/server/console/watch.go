@@ -10,8 +10,8 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/directory"
-	"github.com/larchkv/larch/internal/server/admin"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
+	"github.com/larchkv/larch/internal/server/adminclient"
 	"github.com/larchkv/larch/internal/server/core"
 )
 
@@ -32,7 +32,7 @@ const (
 // watch follows a cluster for as long as somebody is looking.
 type watch struct {
 	member  *core.Member
-	cluster *admin.Client
+	cluster *adminclient.Client
 
 	mu        sync.Mutex
 	version   uint64 // of the directory, as far as heat has learned it
@@ -79,15 +79,15 @@ type hotKey struct {
 }
 
 type health struct {
-	admin.Status        // with only the first of its gravest troubles
-	Troubles     int    `json:"troubles"`
-	Failure      string `json:"failure"` // why the status is old, if it is
+	adminclient.Status        // with only the first of its gravest troubles
+	Troubles           int    `json:"troubles"`
+	Failure            string `json:"failure"` // why the status is old, if it is
 
 	at    time.Time
 	cores map[keyspace.NodeID]float64 // in use since the status before
 }
 
-func newWatch(m *core.Member, cluster *admin.Client) *watch {
+func newWatch(m *core.Member, cluster *adminclient.Client) *watch {
 	return &watch{member: m, cluster: cluster, heat: newHeat()}
 }
 
@@ -129,10 +129,10 @@ func (w *watch) checkHealth(ctx context.Context) {
 	}
 }
 
-func (h health) next(s *admin.Status, at time.Time) health {
+func (h health) next(s *adminclient.Status, at time.Time) health {
 	next := health{Status: *s, Troubles: len(s.Troubled), at: at, cores: map[keyspace.NodeID]float64{}}
-	if slices.ContainsFunc(s.Troubled, func(t admin.Trouble) bool { return t.Unavailable }) {
-		s.Troubled = slices.DeleteFunc(s.Troubled, func(t admin.Trouble) bool { return !t.Unavailable })
+	if slices.ContainsFunc(s.Troubled, func(t adminclient.Trouble) bool { return t.Unavailable }) {
+		s.Troubled = slices.DeleteFunc(s.Troubled, func(t adminclient.Trouble) bool { return !t.Unavailable })
 	}
 	next.Troubled = slices.Clone(s.Troubled[:min(listed, len(s.Troubled))])
 	used := map[keyspace.NodeID]float64{}

@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchkv/larch/internal/cluster/directory"
-	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/adminclient"
 	"github.com/larchkv/larch/internal/storage/datadir"
 )
 
@@ -44,7 +44,7 @@ func (n *node) findOriginal(ctx context.Context) error {
 }
 
 // findAt returns an error if the node that self describes answers at addr.
-func findAt(ctx context.Context, client *admin.Client, self datadir.Identity, addr string) error {
+func findAt(ctx context.Context, client *adminclient.Client, self datadir.Identity, addr string) error {
 	ctx, cancel := context.WithTimeout(ctx, originalPatience)
 	defer cancel()
 	who, err := client.Identify(ctx, addr)

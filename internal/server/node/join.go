@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/cluster/directory"
-	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/adminclient"
 	"github.com/larchkv/larch/internal/server/core"
 )
 
@@ -102,7 +102,7 @@ func (n *node) askSeeds(ctx context.Context, seeds []string) (final bool, err er
 	}
 	client.Pin(cmp.Or(self.Cluster, n.cfg.Cluster))
 	if err := client.FindCluster(ctx); err != nil {
-		return errors.Is(err, admin.ErrOtherCluster) || errors.Is(err, admin.ErrRefused), fmt.Errorf("cannot go by --join: %w", err)
+		return errors.Is(err, adminclient.ErrOtherCluster) || errors.Is(err, adminclient.ErrRefused), fmt.Errorf("cannot go by --join: %w", err)
 	}
 	type answer struct {
 		directory.Welcome
@@ -125,7 +125,7 @@ func (n *node) askSeeds(ctx context.Context, seeds []string) (final bool, err er
 			open, err = open-1, a.err
 			if err == nil {
 				return true, n.engine.Join(a.Welcome)
-			} else if errors.Is(err, admin.ErrRefused) {
+			} else if errors.Is(err, adminclient.ErrRefused) {
 				refusal = err
 			}
 		}

@@ -28,6 +28,7 @@ import (
 	"github.com/larchkv/larch/internal/network/peer"
 	"github.com/larchkv/larch/internal/network/transport"
 	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/adminclient"
 	"github.com/larchkv/larch/internal/server/clientapi"
 	"github.com/larchkv/larch/internal/server/console"
 	"github.com/larchkv/larch/internal/server/core"
@@ -220,7 +221,7 @@ func (n *node) serve() {
 		Session: sessionOf, SureOfTokens: n.tokens.sure,
 	})
 	n.console = console.New(console.Config{
-		Member: n.engine.Member, Connect: func() *admin.Client { return n.adminClient(n.cfg.Advertise) }, Version: n.cfg.Version,
+		Member: n.engine.Member, Connect: func() *adminclient.Client { return n.adminClient(n.cfg.Advertise) }, Version: n.cfg.Version,
 	})
 	n.http = n.newHTTPServer()
 	streams := &clientapi.Streams{Node: n.door.Load, TLS: n.doorTLS, Authorize: n.streamGuard(), Budget: n.budget}

@@ -12,7 +12,7 @@ import (
 
 // watchProblems begins to look for every reason that this node may have to refuse or slow a command.
 // Each check becomes a sentence in larch status and the console, and a series of larch_problem.
-// The troubles of ranges need several nodes' word, and are worked out by package admin.
+// The troubles of ranges need several nodes' word, and are worked out by package adminclient.
 func (n *node) watchProblems(m *core.Member) {
 	n.problems.Add(diskChecks(m)...)
 	n.problems.Add(n.loadChecks(m)...)

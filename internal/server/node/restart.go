@@ -15,6 +15,7 @@ import (
 
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/adminclient"
 	"github.com/larchkv/larch/internal/storage/datadir"
 )
 
@@ -87,7 +88,7 @@ func awaitSpared(ctx context.Context, cfg Config, corruption error) error {
 		if err == nil || ctx.Err() != nil {
 			return nil
 		}
-		if errors.Is(err, admin.ErrOtherCluster) {
+		if errors.Is(err, adminclient.ErrOtherCluster) {
 			return errors.Join(corruption, err)
 		}
 		cfg.Logger.Error("the store is corrupt, and is left as it is while the cluster cannot do without it; see larch status", "obstacle", err)

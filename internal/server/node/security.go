@@ -21,8 +21,8 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/network/certs"
-	"github.com/larchkv/larch/internal/server/admin"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
+	"github.com/larchkv/larch/internal/server/adminclient"
 	"github.com/larchkv/larch/internal/server/auth"
 	"github.com/larchkv/larch/internal/server/clientapi"
 	"github.com/larchkv/larch/internal/server/core"
@@ -79,11 +79,11 @@ func (n *node) secure() (err error) {
 }
 
 // adminClient returns a client that speaks as this node.
-func (s *security) adminClient(seeds ...string) *admin.Client {
+func (s *security) adminClient(seeds ...string) *adminclient.Client {
 	if s.ring == nil {
-		return admin.NewClient(seeds)
+		return adminclient.New(seeds)
 	}
-	return admin.NewClient(seeds, admin.Credentials(s.ring.Peer(), "")...)
+	return adminclient.New(seeds, adminclient.Credentials(s.ring.Peer(), "")...)
 }
 
 // roleFor returns the role that a gRPC method needs. Data calls are then judged command by command.

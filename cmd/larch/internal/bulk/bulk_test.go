@@ -14,7 +14,7 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/harness/devcluster"
 	"github.com/larchkv/larch/internal/harness/devcluster/devtest"
-	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
 // testPieceBytes makes many runs of a small file.
@@ -252,7 +252,7 @@ func TestKilledImportKeepsSales(t *testing.T) {
 
 func TestImportKilledJustNowKeepsSalesAcrossRanges(t *testing.T) {
 	cluster := devtest.Start(t, devcluster.Config{Nodes: 1})
-	s, text, operator := dialShop(t, cluster), catalogue("k", 2*blockRows), admin.NewClient(cluster.Addrs())
+	s, text, operator := dialShop(t, cluster), catalogue("k", 2*blockRows), adminclient.New(cluster.Addrs())
 	defer operator.Close()
 	source := checked(t, text)
 	s.must(operator.Split(t.Context(), []string{"k000100", "k000101"}))

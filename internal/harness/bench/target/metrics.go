@@ -15,13 +15,13 @@ import (
 	"github.com/prometheus/common/model"
 
 	"github.com/larchkv/larch/internal/harness/bench"
-	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
 const scrapeTimeout = 3 * time.Second
 
 // Metrics reads each node's /metrics. config is nil for a cluster without TLS.
-func Metrics(cluster *admin.Client, config *tls.Config, token string) bench.MetricsReader {
+func Metrics(cluster *adminclient.Client, config *tls.Config, token string) bench.MetricsReader {
 	s := scraper{scheme: "http", token: token, http: &http.Client{Timeout: scrapeTimeout, Transport: &http.Transport{TLSClientConfig: config}}}
 	if config != nil {
 		s.scheme = "https"
@@ -49,7 +49,7 @@ func Metrics(cluster *admin.Client, config *tls.Config, token string) bench.Metr
 }
 
 // httpPorts joins each node's HTTP port to the host that it advertises, since it may listen on all.
-func httpPorts(ctx context.Context, cluster *admin.Client) (addrs []string) {
+func httpPorts(ctx context.Context, cluster *adminclient.Client) (addrs []string) {
 	status, err := cluster.Status(ctx)
 	if err != nil {
 		return nil

@@ -1,4 +1,4 @@
-package admin
+package adminclient
 
 import (
 	"context"
@@ -119,7 +119,7 @@ func (a audit) round(ctx context.Context, r *roll, progress func(compared, range
 func nextBatch(views []*view) *adminpb.VerifyRequest {
 	request, bytes := &adminpb.VerifyRequest{}, int64(0)
 	for _, v := range views {
-		if len(request.Ranges) == maxBatch || bytes >= verifyBatchBytes {
+		if len(request.Ranges) == adminpb.MaxBatch || bytes >= verifyBatchBytes {
 			break
 		}
 		request.Ranges, bytes = append(request.Ranges, v.Id), bytes+v.leader.Bytes

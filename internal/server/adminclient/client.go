@@ -1,11 +1,10 @@
-// Package admin is how operators look at a cluster and act on it: a gRPC
-// service on every node, and the client that puts the nodes' answers together.
+// Package adminclient is how operators look at a cluster and act on it. It asks the admin service
+// of every node, and puts the answers together for status, ranges, split, drain, verify and recover.
 //
-// A node answers only for itself, from memory. The client asks all of them at
-// once, so it needs neither a leader nor the directory's majority, and works
-// best when it is needed most. What it sees is therefore no single moment; where
-// replicas disagree about a range, the highest epoch is taken for the truth.
-package admin
+// A node answers only for itself, from memory. The client asks all of them at once, so it needs
+// neither a leader nor the directory's majority, and still works during an outage. What it sees is
+// therefore no single moment; where replicas disagree about a range, the highest epoch is taken for the truth.
+package adminclient
 
 import (
 	"context"
@@ -60,8 +59,8 @@ type Client struct {
 	conns map[string]*grpc.ClientConn
 }
 
-// NewClient returns a client of the cluster that some nodes belong to. It connects when first used.
-func NewClient(addrs []string, options ...grpc.DialOption) *Client {
+// New returns a client of the cluster that some nodes belong to. It connects when first used.
+func New(addrs []string, options ...grpc.DialOption) *Client {
 	defaults := []grpc.DialOption{
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithNoProxy(),
@@ -97,7 +96,7 @@ func (c *Client) FindCluster(ctx context.Context) error {
 
 // addressed marks a call as meant for the client's cluster.
 func (c *Client) addressed(ctx context.Context) context.Context {
-	return metadata.AppendToOutgoingContext(ctx, clusterKey, fmt.Sprintf("%x", c.cluster.Load()))
+	return metadata.AppendToOutgoingContext(ctx, adminpb.ClusterKey, fmt.Sprintf("%x", c.cluster.Load()))
 }
 
 // Close closes the client's connections.
@@ -197,7 +196,7 @@ func explain(addr string, err error) error {
 	case code == codes.FailedPrecondition, code == codes.Unauthenticated:
 		return fmt.Errorf("%s %w: %s", addr, ErrRefused, s.Message())
 	case code == codes.DataLoss:
-		return fmt.Errorf("%s: %w", addr, errCorrupt)
+		return fmt.Errorf("%s: %w", addr, adminpb.ErrCorrupt)
 	case code == codes.Canceled:
 		return context.Canceled
 	case code == codes.DeadlineExceeded:

@@ -1,13 +1,10 @@
-package admin
+package adminclient
 
 import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"time"
 
-	"github.com/larchkv/larch/internal/base/keyspace"
-	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 )
@@ -36,7 +33,7 @@ func (c *Client) Identify(ctx context.Context, addr string) (Identity, error) {
 	if err != nil {
 		return Identity{}, err
 	}
-	profile, err := decodeProfile(reply.Profile)
+	profile, err := adminpb.DecodeProfile(reply.Profile)
 	return Identity{Profile: profile, PID: int(reply.Pid), Ready: reply.Ready}, err
 }
 
@@ -85,35 +82,4 @@ func (f founder) Pledge(c directory.BootstrapPlan) error {
 func (f founder) Bootstrap(cluster uint64) error {
 	_, err := call(f.ctx, f.client, f.addr, callTimeout, adminpb.AdminClient.Found, &adminpb.FoundRequest{Cluster: cluster})
 	return err
-}
-
-func encodeProfile(p directory.Profile) *adminpb.Profile {
-	m := &adminpb.Profile{
-		Addr: p.Addr, Zone: p.Zone, Disk: p.Store.Disk, Incarnation: uint64(p.Store.Incarnation),
-		Cluster: p.Cluster, Node: uint32(p.Node), IdWindowNs: int64(p.IDWindow),
-	}
-	// A charter names every founder, and matters only until the node is a member.
-	if p.Pledge != nil && p.Cluster == 0 {
-		m.Pledge = p.Pledge.Append(nil)
-	}
-	return m
-}
-
-func decodeProfile(m *adminpb.Profile) (directory.Profile, error) {
-	p := directory.Profile{
-		Addr: m.GetAddr(), Zone: m.GetZone(), Store: keyspace.StoreID{Disk: m.GetDisk(), Incarnation: keyspace.Incarnation(m.GetEra())},
-		Cluster: m.GetCluster(), Node: keyspace.NodeID(m.GetNode()), IDWindow: time.Duration(m.GetIdWindowNs()),
-	}
-	if len(m.GetPledge()) == 0 {
-		return p, nil
-	}
-	charter, err := decodeCharter(m.Pledge)
-	p.Pledge = &charter
-	return p, err
-}
-
-func decodeCharter(b []byte) (directory.BootstrapPlan, error) {
-	r := wire.Read(b)
-	charter := directory.ReadBootstrapPlan(&r)
-	return charter, r.Err()
 }

@@ -1,4 +1,4 @@
-package admin
+package adminclient
 
 import (
 	"context"
@@ -49,7 +49,7 @@ func (c *Client) Inspect(ctx context.Context, cluster uint64, fleet *directory.F
 	})
 	ctx, cancel := context.WithTimeout(ctx, rollCallTimeout)
 	defer cancel()
-	v := r.gather(ctx, []*adminpb.Range{encodeRange(d)}, func(uint32) *adminpb.ReplicaFilter {
+	v := r.gather(ctx, []*adminpb.Range{adminpb.EncodeRange(d)}, func(uint32) *adminpb.ReplicaFilter {
 		return &adminpb.ReplicaFilter{Ranges: []uint64{uint64(d.ID)}}
 	})[0]
 	return describe(v), r.diagnose(v)

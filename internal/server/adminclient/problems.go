@@ -1,4 +1,4 @@
-package admin
+package adminclient
 
 import (
 	"errors"
@@ -7,12 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
-	"github.com/larchkv/larch/internal/server/problem"
 )
 
 const (
@@ -23,15 +18,6 @@ const (
 
 // maxNamed bounds the nodes that one sentence names. The rest are counted.
 const maxNamed = 8
-
-func encodeProblems(w *problem.Watch) (listed []*adminpb.Problem) {
-	w.Each(func(c problem.Check, present bool) {
-		if present {
-			listed = append(listed, &adminpb.Problem{Why: c.Why, Advice: c.Advice})
-		}
-	})
-	return listed
-}
 
 // problems returns a sentence for each reason why commands are being refused or slowed, the gravest first.
 func (r *roll) problems(views []*view) []string {
@@ -114,19 +100,12 @@ func (o *outage) sentence(p condition) string {
 	}
 }
 
-var errCorrupt = errors.New("the store is corrupt, and is left as it is until every range is served without it")
-
-// AnswerCorrupt is the whole service of a node that waits with a corrupt store.
-func AnswerCorrupt(any, grpc.ServerStream) error {
-	return status.Error(codes.DataLoss, errCorrupt.Error())
-}
-
 func (r *roll) corruptions() []string {
-	corrupt := slices.DeleteFunc(slices.Sorted(maps.Keys(r.absent)), func(node uint32) bool { return !errors.Is(r.absent[node], errCorrupt) })
+	corrupt := slices.DeleteFunc(slices.Sorted(maps.Keys(r.absent)), func(node uint32) bool { return !errors.Is(r.absent[node], adminpb.ErrCorrupt) })
 	if len(corrupt) == 0 {
 		return nil
 	}
-	return []string{fmt.Sprintf("On %s, %v: bring the other nodes back, and it will be rebuilt from them.", someNames(corrupt), errCorrupt)}
+	return []string{fmt.Sprintf("On %s, %v: bring the other nodes back, and it will be rebuilt from them.", someNames(corrupt), adminpb.ErrCorrupt)}
 }
 
 // complaints returns what the nodes say of themselves.

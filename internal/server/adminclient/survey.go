@@ -1,4 +1,4 @@
-package admin
+package adminclient
 
 import (
 	"bytes"
@@ -60,7 +60,7 @@ func (c *Client) callRoll(ctx context.Context, timeout time.Duration) (*roll, er
 
 // ask makes one call to a node on the roll.
 func ask[Request, Reply any](ctx context.Context, r *roll, node uint32, timeout time.Duration, m method[Request, Reply], request Request) (Reply, error) {
-	ctx = metadata.AppendToOutgoingContext(ctx, addresseeKey, addressee(r.cluster, keyspace.NodeID(node)))
+	ctx = metadata.AppendToOutgoingContext(ctx, adminpb.AddresseeKey, adminpb.Addressee(r.cluster, keyspace.NodeID(node)))
 	return call(ctx, r.client, r.nodes[node].Addr, timeout, m, request)
 }
 
@@ -203,4 +203,12 @@ func (l Label) Name() string {
 	default:
 		return fmt.Sprintf("r%d %v", l.Range, span)
 	}
+}
+
+func setOf[T comparable](items []T) map[T]bool {
+	set := make(map[T]bool, len(items))
+	for _, item := range items {
+		set[item] = true
+	}
+	return set
 }

@@ -1,4 +1,4 @@
-package admin
+package adminclient
 
 import (
 	"cmp"
@@ -27,7 +27,7 @@ const (
 // stops to let the shares spread, so that most ranges are born where they belong.
 func (c *Client) Split(ctx context.Context, keys []string) error {
 	for _, key := range keys {
-		if err := validateKey(key); err != nil {
+		if err := adminpb.ValidateSplitKey(key); err != nil {
 			return err
 		}
 	}
@@ -128,7 +128,7 @@ func bisect(led []*view, sorted []string) (pending []string, round map[uint32][]
 func (r *roll) split(ctx context.Context, round map[uint32][][]byte) (done int, obstacle error) {
 	var mu sync.Mutex
 	inParallel(round, func(node uint32, keys [][]byte) {
-		for batch := range slices.Chunk(keys, maxBatch) {
+		for batch := range slices.Chunk(keys, adminpb.MaxBatch) {
 			reply, err := ask(ctx, r, node, callTimeout, adminpb.AdminClient.Split, &adminpb.SplitRequest{Keys: batch})
 			mu.Lock()
 			obstacle = cmp.Or(err, obstacle)

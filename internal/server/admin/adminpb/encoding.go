@@ -1,0 +1,73 @@
+package adminpb
+
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/cluster/directory"
+)
+
+// EncodeProfile leaves out the profile's addresses, which only Join sends.
+func EncodeProfile(p directory.Profile) *Profile {
+	m := &Profile{
+		Addr: p.Addr, Zone: p.Zone, Disk: p.Store.Disk, Incarnation: uint64(p.Store.Incarnation),
+		Cluster: p.Cluster, Node: uint32(p.Node), IdWindowNs: int64(p.IDWindow),
+	}
+	// A charter names every founder, and matters only until the node is a member.
+	if p.Pledge != nil && p.Cluster == 0 {
+		m.Pledge = p.Pledge.Append(nil)
+	}
+	return m
+}
+
+// DecodeProfile undoes EncodeProfile.
+func DecodeProfile(m *Profile) (directory.Profile, error) {
+	p := directory.Profile{
+		Addr: m.GetAddr(), Zone: m.GetZone(), Store: keyspace.StoreID{Disk: m.GetDisk(), Incarnation: keyspace.Incarnation(m.GetEra())},
+		Cluster: m.GetCluster(), Node: keyspace.NodeID(m.GetNode()), IDWindow: time.Duration(m.GetIdWindowNs()),
+	}
+	if len(m.GetPledge()) == 0 {
+		return p, nil
+	}
+	charter, err := DecodePlan(m.Pledge)
+	p.Pledge = &charter
+	return p, err
+}
+
+// DecodePlan reads a bootstrap plan in package directory's encoding.
+func DecodePlan(b []byte) (directory.BootstrapPlan, error) {
+	r := wire.Read(b)
+	charter := directory.ReadBootstrapPlan(&r)
+	return charter, r.Err()
+}
+
+// EncodeRecords puts each of the directory's records in package command's encoding.
+func EncodeRecords(records []command.Record) (encoded [][]byte) {
+	for _, rec := range records {
+		encoded = append(encoded, rec.Append(nil))
+	}
+	return encoded
+}
+
+// DecodeRecords undoes EncodeRecords.
+func DecodeRecords(encoded [][]byte) (records []command.Record, _ error) {
+	for _, b := range encoded {
+		r := wire.Read(b)
+		records = append(records, command.ReadRecord(&r))
+		if r.Err() != nil {
+			return nil, r.Err()
+		}
+	}
+	return records, nil
+}
+
+// EncodeRange converts a descriptor.
+func EncodeRange(d *keyspace.Descriptor) *Range {
+	r := &Range{Id: uint64(d.ID), Epoch: d.Epoch, Start: []byte(d.Start), End: []byte(d.End)}
+	for _, m := range d.Members {
+		r.Members = append(r.Members, &Member{Replica: uint64(m.Replica), Node: uint32(m.Node), Learner: m.Learner})
+	}
+	return r
+}

@@ -1,0 +1,40 @@
+package admin
+
+import (
+	"context"
+
+	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/server/admin/adminpb"
+	"github.com/larchkv/larch/internal/server/core"
+)
+
+// membership serves Join.
+type membership struct {
+	adminpb.UnimplementedMembershipServer
+	engine *core.Core
+}
+
+func (s membership) Join(ctx context.Context, request *adminpb.Profile) (*adminpb.Welcome, error) {
+	m, err := member(ctx, s.engine)
+	if err != nil {
+		return nil, err
+	}
+	profile, err := adminpb.DecodeProfile(request)
+	if err == nil {
+		profile.Addresses, err = adminpb.DecodeRecords(request.Addresses)
+	}
+	if err != nil {
+		return nil, refusal(err)
+	}
+	reply := &adminpb.Welcome{}
+	err = await(ctx, func(done func(error)) {
+		m.Directory.Admit(profile, func(w directory.Welcome, err error) {
+			reply.Cluster, reply.Node, reply.Records = w.Cluster, uint32(w.Node), adminpb.EncodeRecords(w.Records)
+			done(err)
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	return reply, nil
+}

@@ -1,0 +1,39 @@
+package adminclient
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/server/admin/adminpb"
+)
+
+// Join asks the member at addr to admit the node that self describes. Only a node may call it, after FindCluster.
+func (c *Client) Join(ctx context.Context, addr string, self directory.Profile) (directory.Welcome, error) {
+	conn, err := c.conn(addr)
+	if err != nil {
+		return directory.Welcome{}, err
+	}
+	ctx, cancel := context.WithTimeout(c.addressed(ctx), seedTimeout)
+	defer cancel()
+	request := adminpb.EncodeProfile(self)
+	request.Addresses = adminpb.EncodeRecords(self.Addresses)
+	reply, err := adminpb.NewMembershipClient(conn).Join(ctx, request)
+	if err != nil {
+		return directory.Welcome{}, explain(addr, err)
+	}
+	records, err := adminpb.DecodeRecords(reply.Records)
+	return directory.Welcome{Cluster: reply.Cluster, Node: keyspace.NodeID(reply.Node), Records: records}, explain(addr, err)
+}
+
+// Address returns where a node listens, as the first seed to answer knows it.
+func (c *Client) Address(ctx context.Context, node keyspace.NodeID) (string, error) {
+	dir, err := callAny(ctx, c, seedTimeout, adminpb.AdminClient.Directory, &adminpb.DirectoryRequest{})
+	for _, n := range dir.GetNodes() {
+		if keyspace.NodeID(n.Id) == node {
+			return n.Addr, nil
+		}
+	}
+	return "", cmp.Or(err, directory.ErrNoNode)
+}
