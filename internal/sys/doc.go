@@ -3,4 +3,5 @@
 //   - netpoll yields to the network, and has timers that fire on time.
 //   - rawconn and pread make system calls without giving up a processor.
 //   - hugepages spares the TLB.
+//   - gcpace makes garbage collections as rare as the memory budget allows.
 package sys

@@ -5,13 +5,13 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
-	runtimemetrics "runtime/metrics"
 	"syscall"
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"github.com/larchkv/larch/internal/multiraft/host"
+	"github.com/larchkv/larch/internal/sys/gcpace"
 	"github.com/larchkv/larch/internal/sys/hugepages"
 )
 
@@ -19,16 +19,10 @@ const (
 	// MinMemoryBytes is the least that a node can work in.
 	MinMemoryBytes = 128 << 20
 
-	// maxGCPercent keeps a small heap from growing to the whole budget for no gain.
-	maxGCPercent = 1500
 	// goSharePercent of the budget is the Go runtime's. A quarter is the row cache's; the rest is for the binary and for overshoot.
 	goSharePercent = 65
 	// slackBytes come out of the row cache and the budget for requests, since neither the binary nor the overshoot shrinks with the memory.
 	slackBytes = 64 << 20
-	// leastRoomPercent of the live heap is what the runtime needs to collect at a tolerable cost.
-	leastRoomPercent = 140
-	// tightRoomPercent will do, at more cost, if it keeps the process within its memory.
-	tightRoomPercent = 125
 	// binaryBytes are resident besides the heap and the row cache.
 	binaryBytes = 40 << 20
 )
@@ -62,54 +56,17 @@ func FitProcess(cores int, memoryBytes int64, logger *slog.Logger) host.Tuning {
 	heapBytes := memoryBytes / 100 * (goSharePercent - outsideHeapPercent)
 	hugepages.AdviseHeap(heapBytes)
 	if os.Getenv("GOGC") == "" {
-		go paceCollector(heapBytes)
+		go gcpace.Pace(heapBytes)
 	}
 	tuning := host.DefaultTuning(runtime.GOMAXPROCS(0), memoryBytes)
 	tuning.RowCacheBytes -= min(tuning.RowCacheBytes/2, slackBytes)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(heapBytes)
 		// Half of the tenth that a node may go over is left for the collector's overshoot.
-		go relieveCollector(heapBytes, memoryBytes/100*(105-outsideHeapPercent)-tuning.RowCacheBytes-binaryBytes, logger)
+		ceilingBytes := memoryBytes/100*(105-outsideHeapPercent) - tuning.RowCacheBytes - binaryBytes
+		go gcpace.AdjustLimit(heapBytes, ceilingBytes, heapBytes+slackBytes, func(liveBytes int64) {
+			logger.Warn("this node holds more than its memory allows for; give it more --memory, or fewer ranges", "live_mib", liveBytes>>20)
+		})
 	}
 	return tuning
-}
-
-// paceCollector aims each collection at four fifths of the heap's limit. Every
-// collection delays some commands, so they should be as rare as memory allows.
-// The limit alone would do that too, but a heap that lives at its limit keeps
-// returning pages to the kernel and faulting them in again.
-func paceCollector(limitBytes int64) {
-	live := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for percent := int64(100); ; time.Sleep(time.Second) {
-		runtimemetrics.Read(live)
-		wanted := min(max(limitBytes*80/int64(live[0].Value.Uint64()+1)-100, 50), maxGCPercent)
-		if wanted > percent*9/8 || wanted < percent*15/16 { // setting it stops the world
-			percent = wanted
-			debug.SetGCPercent(int(percent))
-		}
-	}
-}
-
-// relieveCollector lifts the heap's limit while too much is live to keep to it.
-// The collector would otherwise run without a pause and free nothing, and a node
-// that is starved like that falls behind, which takes more memory still.
-// It stops at the ceiling for as long as that is bearable.
-func relieveCollector(limitBytes, ceilingBytes int64, logger *slog.Logger) {
-	live := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for limit := limitBytes; ; time.Sleep(time.Second) {
-		runtimemetrics.Read(live)
-		liveBytes := int64(live[0].Value.Uint64())
-		wanted := liveBytes * leastRoomPercent / 100
-		if liveBytes*tightRoomPercent/100 <= ceilingBytes {
-			wanted = min(wanted, ceilingBytes)
-		}
-		wanted = max(wanted, limitBytes)
-		if wanted > limitBytes+slackBytes && limit <= limitBytes+slackBytes {
-			logger.Warn("this node holds more than its memory allows for; give it more --memory, or fewer ranges", "live_mib", liveBytes>>20)
-		}
-		if wanted != limit {
-			limit = wanted
-			debug.SetMemoryLimit(limit)
-		}
-	}
 }

@@ -1,0 +1,64 @@
+// Package gcpace steers Go's garbage collector in a process that has a memory budget.
+//
+// Both of its loops look at the live heap once a second, change a setting of the whole process, and never return.
+package gcpace
+
+import (
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	// maxGCPercent keeps a small heap from growing to the whole budget for no gain.
+	maxGCPercent = 1500
+	// ampleLimitPercent of the live heap is the limit under which the runtime collects at a tolerable cost.
+	ampleLimitPercent = 140
+	// tightLimitPercent will do, at more cost, if it keeps the process within its memory.
+	tightLimitPercent = 125
+)
+
+// Pace sets GOGC so as to aim each collection at four fifths of the heap's limit. Every
+// collection delays some commands, so they should be as rare as memory allows.
+// The limit alone would do that too, but a heap that lives at its limit keeps
+// returning pages to the kernel and faulting them in again.
+func Pace(limitBytes int64) {
+	for percent := int64(100); ; time.Sleep(time.Second) {
+		wanted := min(max(limitBytes*80/(liveBytes()+1)-100, 50), maxGCPercent)
+		if wanted > percent*9/8 || wanted < percent*15/16 { // setting it stops the world
+			percent = wanted
+			debug.SetGCPercent(int(percent))
+		}
+	}
+}
+
+// AdjustLimit lifts the heap's limit above limitBytes while too much is live to keep to it.
+// The collector would otherwise run without a pause and free nothing, and a node
+// that is starved like that falls behind, which takes more memory still.
+//
+// The limit stops at ceilingBytes for as long as that leaves tightLimitPercent of the live heap.
+// warn is called each time that the limit rises past warnBytes.
+func AdjustLimit(limitBytes, ceilingBytes, warnBytes int64, warn func(liveBytes int64)) {
+	for limit := limitBytes; ; time.Sleep(time.Second) {
+		live := liveBytes()
+		wanted := live * ampleLimitPercent / 100
+		if live*tightLimitPercent/100 <= ceilingBytes {
+			wanted = min(wanted, ceilingBytes)
+		}
+		wanted = max(wanted, limitBytes)
+		if wanted > warnBytes && limit <= warnBytes {
+			warn(live)
+		}
+		if wanted != limit {
+			limit = wanted
+			debug.SetMemoryLimit(limit)
+		}
+	}
+}
+
+// liveBytes returns what the last collection found live.
+func liveBytes() int64 {
+	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(sample)
+	return int64(sample[0].Value.Uint64())
+}
