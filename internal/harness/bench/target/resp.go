@@ -13,7 +13,7 @@ import (
 	"github.com/tidwall/redcon"
 
 	"github.com/larchkv/larch/internal/base/command"
-	"github.com/larchkv/larch/internal/server/resp"
+	"github.com/larchkv/larch/internal/harness/redisconn"
 )
 
 const (
@@ -74,7 +74,7 @@ func (c *connection) close() {
 func (c *connection) connect() error {
 	ctx, cancel := context.WithTimeout(context.Background(), replyTimeout)
 	defer cancel()
-	conn, err := resp.Dial(ctx, c.Addr, c.TLS, c.Token)
+	conn, err := redisconn.Dial(ctx, c.Addr, c.TLS, c.Token)
 	if err == nil {
 		c.conn, c.in = conn, bufio.NewReader(conn)
 	}

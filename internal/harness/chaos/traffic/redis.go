@@ -12,7 +12,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/harness/check"
-	"github.com/larchkv/larch/internal/server/resp"
+	"github.com/larchkv/larch/internal/harness/redisconn"
 )
 
 // redisDoor is one connection to the Redis port. It retries nothing, so the history shows every attempt.
@@ -70,7 +70,7 @@ func (d *redisDoor) write(ctx context.Context, request []byte) bool {
 	if d.conn == nil {
 		dialling, cancel := context.WithTimeout(ctx, shortPatience)
 		defer cancel()
-		conn, err := resp.Dial(dialling, d.choose(), d.cfg.TLS, d.cfg.Token)
+		conn, err := redisconn.Dial(dialling, d.choose(), d.cfg.TLS, d.cfg.Token)
 		if err != nil {
 			return false
 		}

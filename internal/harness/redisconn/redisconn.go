@@ -1,4 +1,5 @@
-package resp
+// Package redisconn opens a connection to a node's Redis port, and logs in, for the tools that send load.
+package redisconn
 
 import (
 	"bufio"
@@ -12,7 +13,7 @@ import (
 	"github.com/tidwall/redcon"
 )
 
-// Dial connects to a Redis port for Larch's own tools. With a config it uses
+// Dial connects to a Redis port. With a config it uses
 // TLS, and only then presents the token, if there is one. ctx must have a deadline.
 func Dial(ctx context.Context, addr string, config *tls.Config, token string) (net.Conn, error) {
 	if config == nil {
