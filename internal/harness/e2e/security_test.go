@@ -186,7 +186,7 @@ func TestEveryDoorJudgesAlike(t *testing.T) {
 		ctx, conn := bounded(t), c.grpc(who.dir, who.token)
 		got := strings.Join([]string{
 			second(adminpb.NewAdminClient(conn).ListTokens(ctx, &adminpb.Empty{})),
-			second(adminpb.NewAdminClient(conn).Found(ctx, &adminpb.FoundRequest{})),
+			second(adminpb.NewAdminClient(conn).Bootstrap(ctx, &adminpb.BootstrapRequest{})),
 			second(adminpb.NewMembershipClient(conn).Join(ctx, &adminpb.Profile{Addr: "127.0.0.1:1"})),
 		}, " ")
 		if got != who.admin {

@@ -34,7 +34,7 @@ type Node struct {
 	Resp, HTTP string // its other addresses
 	Ready      func() bool
 	Problems   *problem.Watch
-	Pulse      func(*host.Host) *adminpb.Pulse
+	Pulse      func(*host.Host) *adminpb.TrafficReport
 
 	Session      func(context.Context) auth.Session // who makes a call
 	SureOfTokens func() bool                        // see auth.Gate
@@ -118,15 +118,15 @@ func (s service) Identify(context.Context, *adminpb.Empty) (*adminpb.Identity, e
 	return &adminpb.Identity{Profile: adminpb.EncodeProfile(profile), Pid: int64(os.Getpid()), Ready: ready}, toStatus(err)
 }
 
-func (s service) Pledge(_ context.Context, request *adminpb.PledgeRequest) (*adminpb.Empty, error) {
-	charter, err := adminpb.DecodePlan(request.Charter)
+func (s service) Prepare(_ context.Context, request *adminpb.PrepareRequest) (*adminpb.Empty, error) {
+	charter, err := adminpb.DecodePlan(request.Plan)
 	if err != nil {
 		return nil, refusal(err)
 	}
 	return &adminpb.Empty{}, toStatus(s.Core.Pledge(charter))
 }
 
-func (s service) Found(_ context.Context, request *adminpb.FoundRequest) (*adminpb.Empty, error) {
+func (s service) Bootstrap(_ context.Context, request *adminpb.BootstrapRequest) (*adminpb.Empty, error) {
 	return &adminpb.Empty{}, toStatus(s.Core.Bootstrap(request.Cluster))
 }
 
@@ -228,7 +228,7 @@ func candidates(host *host.Host, filter *adminpb.ReplicaFilter) (some []host.Sta
 	return some
 }
 
-func (s service) TakePulse(ctx context.Context, _ *adminpb.Empty) (*adminpb.Pulse, error) {
+func (s service) ReportTraffic(ctx context.Context, _ *adminpb.Empty) (*adminpb.TrafficReport, error) {
 	m, err := member(ctx, s.Core)
 	if err != nil {
 		return nil, err
@@ -308,7 +308,7 @@ func encodeReplica(node keyspace.NodeID, s host.Status) *adminpb.Replica {
 	r := &adminpb.Replica{
 		Range: adminpb.EncodeRange(s.Range), Id: uint64(s.Replica), Node: uint32(node), Term: s.Term, Leading: s.Leading,
 		Truncated: s.Truncated, Durable: s.Durable, Applied: s.Applied, Committed: s.Committed,
-		Last: s.Last, LastTerm: s.LastTerm, Doubted: s.Recovering, Bytes: s.Bytes, Holds: int64(s.Holds),
+		Last: s.Last, LastTerm: s.LastTerm, Recovering: s.Recovering, Bytes: s.Bytes, Holds: int64(s.Holds),
 	}
 	for _, witness := range s.Waiting {
 		r.Waiting = append(r.Waiting, uint32(witness))

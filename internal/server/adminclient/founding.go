@@ -75,11 +75,11 @@ func (f founder) Profile() (directory.Profile, error) {
 }
 
 func (f founder) Pledge(c directory.BootstrapPlan) error {
-	_, err := call(f.ctx, f.client, f.addr, callTimeout, adminpb.AdminClient.Pledge, &adminpb.PledgeRequest{Charter: c.Append(nil)})
+	_, err := call(f.ctx, f.client, f.addr, callTimeout, adminpb.AdminClient.Prepare, &adminpb.PrepareRequest{Plan: c.Append(nil)})
 	return err
 }
 
 func (f founder) Bootstrap(cluster uint64) error {
-	_, err := call(f.ctx, f.client, f.addr, callTimeout, adminpb.AdminClient.Found, &adminpb.FoundRequest{Cluster: cluster})
+	_, err := call(f.ctx, f.client, f.addr, callTimeout, adminpb.AdminClient.Bootstrap, &adminpb.BootstrapRequest{Cluster: cluster})
 	return err
 }

@@ -27,12 +27,12 @@ func (c *Client) presume(cluster uint64, fleet *directory.Fleet, wanted func(key
 }
 
 // Pulses takes the pulse of every node that answers in time.
-func (c *Client) Pulses(ctx context.Context, cluster uint64, fleet *directory.Fleet, timeout time.Duration) map[keyspace.NodeID]*adminpb.Pulse {
+func (c *Client) Pulses(ctx context.Context, cluster uint64, fleet *directory.Fleet, timeout time.Duration) map[keyspace.NodeID]*adminpb.TrafficReport {
 	r := c.presume(cluster, fleet, func(keyspace.NodeID) bool { return true })
 	var mu sync.Mutex
-	pulses := map[keyspace.NodeID]*adminpb.Pulse{}
+	pulses := map[keyspace.NodeID]*adminpb.TrafficReport{}
 	inParallel(r.nodes, func(id uint32, _ *adminpb.Node) {
-		if pulse, err := ask(ctx, r, id, timeout, adminpb.AdminClient.TakePulse, &adminpb.Empty{}); err == nil {
+		if pulse, err := ask(ctx, r, id, timeout, adminpb.AdminClient.ReportTraffic, &adminpb.Empty{}); err == nil {
 			mu.Lock()
 			defer mu.Unlock()
 			pulses[keyspace.NodeID(id)] = pulse

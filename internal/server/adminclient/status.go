@@ -246,7 +246,7 @@ func (r *roll) ailment(v *view, m *adminpb.Member) string {
 		return "has no replica"
 	case len(replica.Waiting) > 0:
 		return "cannot prove that its disk is current, and waits for " + names(replica.Waiting) + " to vouch for it"
-	case replica.Doubted:
+	case replica.Recovering:
 		return "is catching up after a reboot"
 	case slices.Contains(v.leader.GetLagging(), m.Node):
 		return "is behind"

@@ -132,7 +132,7 @@ func TestAMeterGivesRatesSinceItWasLastAsked(t *testing.T) {
 func TestAMeterTellsHotKeysFromDrawnOnes(t *testing.T) {
 	n := &fakeNode{}
 	m := NewMeter(n, n.latencies)
-	var p *adminpb.Pulse
+	var p *adminpb.TrafficReport
 	for i := range uint64(400) {
 		n.now, n.traffic = n.now+time.Second, []host.Traffic{{Range: 2, Reads: 1000 * i}}
 		n.sample = []string{"hot", "hot", "hot", fmt.Sprint("cold", i)}

@@ -43,7 +43,7 @@ type Meter struct {
 
 	mu    sync.Mutex
 	last  reading
-	pulse *adminpb.Pulse
+	pulse *adminpb.TrafficReport
 	keys  map[string]*estimate
 }
 
@@ -66,9 +66,9 @@ func NewMeter(c clock, latencies func() []*adminpb.Bucket) *Meter {
 }
 
 // Pulse describes the traffic since the last call. The result must not be changed.
-func (m *Meter) Pulse(h *host.Host) *adminpb.Pulse { return m.measure(h) }
+func (m *Meter) Pulse(h *host.Host) *adminpb.TrafficReport { return m.measure(h) }
 
-func (m *Meter) measure(h source) *adminpb.Pulse {
+func (m *Meter) measure(h source) *adminpb.TrafficReport {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	span := m.clock.Now() - m.last.at
@@ -81,7 +81,7 @@ func (m *Meter) measure(h source) *adminpb.Pulse {
 		refused: h.Refused(command.Unavailable) + h.Refused(command.Overloaded) + h.Refused(command.DiskFull),
 	}
 	if first {
-		m.pulse, m.keys = &adminpb.Pulse{}, map[string]*estimate{}
+		m.pulse, m.keys = &adminpb.TrafficReport{}, map[string]*estimate{}
 	} else {
 		m.pulse = m.last.since(before)
 		m.pulse.Keys = m.hotKeys(h, m.pulse)
@@ -89,14 +89,14 @@ func (m *Meter) measure(h source) *adminpb.Pulse {
 	return m.pulse
 }
 
-func (r reading) since(before reading) *adminpb.Pulse {
+func (r reading) since(before reading) *adminpb.TrafficReport {
 	rate := func(now, then uint64) float32 {
 		if now < then {
 			then = 0 // the replica left, and came back
 		}
 		return float32(float64(now-then) / (r.at - before.at).Seconds())
 	}
-	p := &adminpb.Pulse{Refused: rate(r.refused, before.refused)}
+	p := &adminpb.TrafficReport{Refused: rate(r.refused, before.refused)}
 	earlier := before.traffic // in order of id, like the later
 	for _, now := range r.traffic {
 		for len(earlier) > 0 && earlier[0].Range < now.Range {
@@ -120,7 +120,7 @@ func (r reading) since(before reading) *adminpb.Pulse {
 }
 
 // hotKeys shares out each hot range's rate among the keys in its sample, and blends that with earlier pulses.
-func (m *Meter) hotKeys(h source, p *adminpb.Pulse) (hot []*adminpb.HotKey) {
+func (m *Meter) hotKeys(h source, p *adminpb.TrafficReport) (hot []*adminpb.HotKey) {
 	for _, e := range m.keys {
 		e.rate, e.sightings = e.rate*(1-keyFading), e.sightings*(1-keyFading)
 	}

@@ -158,7 +158,7 @@ func (w *watch) learnRanges() {
 	w.version = through
 }
 
-func (w *watch) record(pulses map[keyspace.NodeID]*adminpb.Pulse) {
+func (w *watch) record(pulses map[keyspace.NodeID]*adminpb.TrafficReport) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.learnRanges()

@@ -92,7 +92,7 @@ func roleFor(method string) auth.Role {
 	case strings.HasPrefix(method, "/larch.v1.Larch/"), strings.HasPrefix(method, "/grpc.reflection."):
 		return auth.Read
 	case strings.HasPrefix(method, "/"+adminpb.Admin_ServiceDesc.ServiceName+"/") &&
-		method != adminpb.Admin_Pledge_FullMethodName && method != adminpb.Admin_Found_FullMethodName:
+		method != adminpb.Admin_Prepare_FullMethodName && method != adminpb.Admin_Bootstrap_FullMethodName:
 		return auth.Admin
 	}
 	return auth.Node

@@ -62,12 +62,12 @@ type Profile struct {
 	Addr          string                 `protobuf:"bytes,1,opt,name=addr,proto3" json:"addr,omitempty"`
 	Zone          string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
 	Disk          uint64                 `protobuf:"fixed64,3,opt,name=disk,proto3" json:"disk,omitempty"`
-	Incarnation   uint64                 `protobuf:"fixed64,4,opt,name=era,proto3" json:"era,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Cluster       uint64                 `protobuf:"fixed64,5,opt,name=cluster,proto3" json:"cluster,omitempty"` // zero until the node has joined one
 	Node          uint32                 `protobuf:"varint,6,opt,name=node,proto3" json:"node,omitempty"`
-	Pledge        []byte                 `protobuf:"bytes,7,opt,name=pledge,proto3" json:"pledge,omitempty"`                              // a charter, in package directory's encoding
+	Prepared      []byte                 `protobuf:"bytes,7,opt,name=prepared,proto3" json:"prepared,omitempty"`                          // the bootstrap plan that the node is prepared for, in package directory's encoding
 	Addresses     [][]byte               `protobuf:"bytes,8,rep,name=addresses,proto3" json:"addresses,omitempty"`                        // records, in package command's encoding; only to Join
-	IdWindowNs    int64                  `protobuf:"varint,9,opt,name=id_window_ns,json=idWindowNs,proto3" json:"id_window_ns,omitempty"` // that the node would found a cluster with
+	IdWindowNs    int64                  `protobuf:"varint,9,opt,name=id_window_ns,json=idWindowNs,proto3" json:"id_window_ns,omitempty"` // that the node would bootstrap a cluster with
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -123,7 +123,7 @@ func (x *Profile) GetDisk() uint64 {
 	return 0
 }
 
-func (x *Profile) GetEra() uint64 {
+func (x *Profile) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
 	}
@@ -144,9 +144,9 @@ func (x *Profile) GetNode() uint32 {
 	return 0
 }
 
-func (x *Profile) GetPledge() []byte {
+func (x *Profile) GetPrepared() []byte {
 	if x != nil {
-		return x.Pledge
+		return x.Prepared
 	}
 	return nil
 }
@@ -225,27 +225,27 @@ func (x *Identity) GetReady() bool {
 	return false
 }
 
-type PledgeRequest struct {
+type PrepareRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Charter       []byte                 `protobuf:"bytes,1,opt,name=charter,proto3" json:"charter,omitempty"`
+	Plan          []byte                 `protobuf:"bytes,1,opt,name=plan,proto3" json:"plan,omitempty"` // in package directory's encoding
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *PledgeRequest) Reset() {
-	*x = PledgeRequest{}
+func (x *PrepareRequest) Reset() {
+	*x = PrepareRequest{}
 	mi := &file_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *PledgeRequest) String() string {
+func (x *PrepareRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*PledgeRequest) ProtoMessage() {}
+func (*PrepareRequest) ProtoMessage() {}
 
-func (x *PledgeRequest) ProtoReflect() protoreflect.Message {
+func (x *PrepareRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -257,39 +257,39 @@ func (x *PledgeRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use PledgeRequest.ProtoReflect.Descriptor instead.
-func (*PledgeRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use PrepareRequest.ProtoReflect.Descriptor instead.
+func (*PrepareRequest) Descriptor() ([]byte, []int) {
 	return file_admin_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *PledgeRequest) GetCharter() []byte {
+func (x *PrepareRequest) GetPlan() []byte {
 	if x != nil {
-		return x.Charter
+		return x.Plan
 	}
 	return nil
 }
 
-type FoundRequest struct {
+type BootstrapRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cluster       uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *FoundRequest) Reset() {
-	*x = FoundRequest{}
+func (x *BootstrapRequest) Reset() {
+	*x = BootstrapRequest{}
 	mi := &file_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *FoundRequest) String() string {
+func (x *BootstrapRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*FoundRequest) ProtoMessage() {}
+func (*BootstrapRequest) ProtoMessage() {}
 
-func (x *FoundRequest) ProtoReflect() protoreflect.Message {
+func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -301,12 +301,12 @@ func (x *FoundRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use FoundRequest.ProtoReflect.Descriptor instead.
-func (*FoundRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use BootstrapRequest.ProtoReflect.Descriptor instead.
+func (*BootstrapRequest) Descriptor() ([]byte, []int) {
 	return file_admin_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *FoundRequest) GetCluster() uint64 {
+func (x *BootstrapRequest) GetCluster() uint64 {
 	if x != nil {
 		return x.Cluster
 	}
@@ -1032,8 +1032,8 @@ type Replica struct {
 	Committed     uint64                 `protobuf:"varint,9,opt,name=committed,proto3" json:"committed,omitempty"`
 	Last          uint64                 `protobuf:"varint,10,opt,name=last,proto3" json:"last,omitempty"`
 	LastTerm      uint64                 `protobuf:"varint,11,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	Waiting       []uint32               `protobuf:"varint,12,rep,packed,name=waiting,proto3" json:"waiting,omitempty"` // nodes that must still vouch for it
-	Doubted       bool                   `protobuf:"varint,13,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	Waiting       []uint32               `protobuf:"varint,12,rep,packed,name=waiting,proto3" json:"waiting,omitempty"` // nodes that have yet to answer its recovery request
+	Recovering    bool                   `protobuf:"varint,13,opt,name=recovering,proto3" json:"recovering,omitempty"`  // it cannot yet prove that its disk is current
 	Lagging       []uint32               `protobuf:"varint,14,rep,packed,name=lagging,proto3" json:"lagging,omitempty"` // on a leader: followers that are not keeping up
 	Lost          []uint32               `protobuf:"varint,15,rep,packed,name=lost,proto3" json:"lost,omitempty"`       // on a leader: followers that will never work again
 	Bytes         int64                  `protobuf:"varint,16,opt,name=bytes,proto3" json:"bytes,omitempty"`
@@ -1156,9 +1156,9 @@ func (x *Replica) GetWaiting() []uint32 {
 	return nil
 }
 
-func (x *Replica) GetDoubted() bool {
+func (x *Replica) GetRecovering() bool {
 	if x != nil {
-		return x.Doubted
+		return x.Recovering
 	}
 	return false
 }
@@ -1191,8 +1191,8 @@ func (x *Replica) GetHolds() int64 {
 	return 0
 }
 
-// Pulse is empty if the node has not been asked lately. Its rates are for one second.
-type Pulse struct {
+// TrafficReport is empty if the node has not been asked lately. Its rates are for one second.
+type TrafficReport struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Refused float32                `protobuf:"fixed32,1,opt,name=refused,proto3" json:"refused,omitempty"`
 	// These three run in parallel, and leave out ranges without traffic.
@@ -1205,20 +1205,20 @@ type Pulse struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Pulse) Reset() {
-	*x = Pulse{}
+func (x *TrafficReport) Reset() {
+	*x = TrafficReport{}
 	mi := &file_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Pulse) String() string {
+func (x *TrafficReport) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Pulse) ProtoMessage() {}
+func (*TrafficReport) ProtoMessage() {}
 
-func (x *Pulse) ProtoReflect() protoreflect.Message {
+func (x *TrafficReport) ProtoReflect() protoreflect.Message {
 	mi := &file_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1230,47 +1230,47 @@ func (x *Pulse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Pulse.ProtoReflect.Descriptor instead.
-func (*Pulse) Descriptor() ([]byte, []int) {
+// Deprecated: Use TrafficReport.ProtoReflect.Descriptor instead.
+func (*TrafficReport) Descriptor() ([]byte, []int) {
 	return file_admin_proto_rawDescGZIP(), []int{16}
 }
 
-func (x *Pulse) GetRefused() float32 {
+func (x *TrafficReport) GetRefused() float32 {
 	if x != nil {
 		return x.Refused
 	}
 	return 0
 }
 
-func (x *Pulse) GetRanges() []uint64 {
+func (x *TrafficReport) GetRanges() []uint64 {
 	if x != nil {
 		return x.Ranges
 	}
 	return nil
 }
 
-func (x *Pulse) GetReads() []float32 {
+func (x *TrafficReport) GetReads() []float32 {
 	if x != nil {
 		return x.Reads
 	}
 	return nil
 }
 
-func (x *Pulse) GetWrites() []float32 {
+func (x *TrafficReport) GetWrites() []float32 {
 	if x != nil {
 		return x.Writes
 	}
 	return nil
 }
 
-func (x *Pulse) GetKeys() []*HotKey {
+func (x *TrafficReport) GetKeys() []*HotKey {
 	if x != nil {
 		return x.Keys
 	}
 	return nil
 }
 
-func (x *Pulse) GetLatencies() []*Bucket {
+func (x *TrafficReport) GetLatencies() []*Bucket {
 	if x != nil {
 		return x.Latencies
 	}
@@ -1645,7 +1645,7 @@ func (x *Verdict) GetSums() map[uint32]uint64 {
 type RecoverRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range uint64                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
-	// With reform the replica becomes its range's only member. Without, it stops waiting for witnesses.
+	// With reform the replica becomes its range's only member. Without, it stops waiting for answers to its recovery request.
 	Reform        bool `protobuf:"varint,2,opt,name=reform,proto3" json:"reform,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1908,25 +1908,25 @@ var File_admin_proto protoreflect.FileDescriptor
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\x0elarch.admin.v1\"\a\n" +
-	"\x05Empty\"\xdd\x01\n" +
+	"\x05Empty\"\xf1\x01\n" +
 	"\aProfile\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x12\n" +
-	"\x04disk\x18\x03 \x01(\x06R\x04disk\x12\x10\n" +
-	"\x03era\x18\x04 \x01(\x06R\x03era\x12\x18\n" +
+	"\x04disk\x18\x03 \x01(\x06R\x04disk\x12 \n" +
+	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\acluster\x18\x05 \x01(\x06R\acluster\x12\x12\n" +
-	"\x04node\x18\x06 \x01(\rR\x04node\x12\x16\n" +
-	"\x06pledge\x18\a \x01(\fR\x06pledge\x12\x1c\n" +
+	"\x04node\x18\x06 \x01(\rR\x04node\x12\x1a\n" +
+	"\bprepared\x18\a \x01(\fR\bprepared\x12\x1c\n" +
 	"\taddresses\x18\b \x03(\fR\taddresses\x12 \n" +
 	"\fid_window_ns\x18\t \x01(\x03R\n" +
 	"idWindowNs\"e\n" +
 	"\bIdentity\x121\n" +
 	"\aprofile\x18\x01 \x01(\v2\x17.larch.admin.v1.ProfileR\aprofile\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x03R\x03pid\x12\x14\n" +
-	"\x05ready\x18\x03 \x01(\bR\x05ready\")\n" +
-	"\rPledgeRequest\x12\x18\n" +
-	"\acharter\x18\x01 \x01(\fR\acharter\"(\n" +
-	"\fFoundRequest\x12\x18\n" +
+	"\x05ready\x18\x03 \x01(\bR\x05ready\"$\n" +
+	"\x0ePrepareRequest\x12\x12\n" +
+	"\x04plan\x18\x01 \x01(\fR\x04plan\",\n" +
+	"\x10BootstrapRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\"Q\n" +
 	"\aWelcome\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
@@ -1986,7 +1986,7 @@ const file_admin_proto_rawDesc = "" +
 	"\vshared_with\x18\x04 \x03(\rR\n" +
 	"sharedWith\"B\n" +
 	"\vReplicaList\x123\n" +
-	"\breplicas\x18\x01 \x03(\v2\x17.larch.admin.v1.ReplicaR\breplicas\"\xb7\x03\n" +
+	"\breplicas\x18\x01 \x03(\v2\x17.larch.admin.v1.ReplicaR\breplicas\"\xbd\x03\n" +
 	"\aReplica\x12+\n" +
 	"\x05range\x18\x01 \x01(\v2\x15.larch.admin.v1.RangeR\x05range\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -2000,13 +2000,15 @@ const file_admin_proto_rawDesc = "" +
 	"\x04last\x18\n" +
 	" \x01(\x04R\x04last\x12\x1b\n" +
 	"\tlast_term\x18\v \x01(\x04R\blastTerm\x12\x18\n" +
-	"\awaiting\x18\f \x03(\rR\awaiting\x12\x18\n" +
-	"\adoubted\x18\r \x01(\bR\adoubted\x12\x18\n" +
+	"\awaiting\x18\f \x03(\rR\awaiting\x12\x1e\n" +
+	"\n" +
+	"recovering\x18\r \x01(\bR\n" +
+	"recovering\x12\x18\n" +
 	"\alagging\x18\x0e \x03(\rR\alagging\x12\x12\n" +
 	"\x04lost\x18\x0f \x03(\rR\x04lost\x12\x14\n" +
 	"\x05bytes\x18\x10 \x01(\x03R\x05bytes\x12\x14\n" +
-	"\x05holds\x18\x11 \x01(\x03R\x05holds\"\xc9\x01\n" +
-	"\x05Pulse\x12\x18\n" +
+	"\x05holds\x18\x11 \x01(\x03R\x05holds\"\xd1\x01\n" +
+	"\rTrafficReport\x12\x18\n" +
 	"\arefused\x18\x01 \x01(\x02R\arefused\x12\x16\n" +
 	"\x06ranges\x18\x02 \x03(\x04R\x06ranges\x12\x14\n" +
 	"\x05reads\x18\x03 \x03(\x02R\x05reads\x12\x16\n" +
@@ -2052,15 +2054,15 @@ const file_admin_proto_rawDesc = "" +
 	"\x06prefix\x18\x03 \x01(\fR\x06prefix\"=\n" +
 	"\x0fPutTokenRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06record\x18\x02 \x01(\fR\x06record2\xed\x06\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record2\x83\a\n" +
 	"\x05Admin\x12;\n" +
-	"\bIdentify\x12\x15.larch.admin.v1.Empty\x1a\x18.larch.admin.v1.Identity\x12>\n" +
-	"\x06Pledge\x12\x1d.larch.admin.v1.PledgeRequest\x1a\x15.larch.admin.v1.Empty\x12<\n" +
-	"\x05Found\x12\x1c.larch.admin.v1.FoundRequest\x1a\x15.larch.admin.v1.Empty\x12M\n" +
+	"\bIdentify\x12\x15.larch.admin.v1.Empty\x1a\x18.larch.admin.v1.Identity\x12@\n" +
+	"\aPrepare\x12\x1e.larch.admin.v1.PrepareRequest\x1a\x15.larch.admin.v1.Empty\x12D\n" +
+	"\tBootstrap\x12 .larch.admin.v1.BootstrapRequest\x1a\x15.larch.admin.v1.Empty\x12M\n" +
 	"\tDirectory\x12 .larch.admin.v1.DirectoryRequest\x1a\x1e.larch.admin.v1.DirectoryReply\x12;\n" +
 	"\tSummarize\x12\x15.larch.admin.v1.Empty\x1a\x17.larch.admin.v1.Summary\x12J\n" +
-	"\fListReplicas\x12\x1d.larch.admin.v1.ReplicaFilter\x1a\x1b.larch.admin.v1.ReplicaList\x129\n" +
-	"\tTakePulse\x12\x15.larch.admin.v1.Empty\x1a\x15.larch.admin.v1.Pulse\x12A\n" +
+	"\fListReplicas\x12\x1d.larch.admin.v1.ReplicaFilter\x1a\x1b.larch.admin.v1.ReplicaList\x12E\n" +
+	"\rReportTraffic\x12\x15.larch.admin.v1.Empty\x1a\x1d.larch.admin.v1.TrafficReport\x12A\n" +
 	"\x05Split\x12\x1c.larch.admin.v1.SplitRequest\x1a\x1a.larch.admin.v1.SplitReply\x12D\n" +
 	"\x06Verify\x12\x1d.larch.admin.v1.VerifyRequest\x1a\x1b.larch.admin.v1.VerifyReply\x12@\n" +
 	"\aRecover\x12\x1e.larch.admin.v1.RecoverRequest\x1a\x15.larch.admin.v1.Empty\x12G\n" +
@@ -2089,8 +2091,8 @@ var file_admin_proto_goTypes = []any{
 	(*Empty)(nil),            // 0: larch.admin.v1.Empty
 	(*Profile)(nil),          // 1: larch.admin.v1.Profile
 	(*Identity)(nil),         // 2: larch.admin.v1.Identity
-	(*PledgeRequest)(nil),    // 3: larch.admin.v1.PledgeRequest
-	(*FoundRequest)(nil),     // 4: larch.admin.v1.FoundRequest
+	(*PrepareRequest)(nil),   // 3: larch.admin.v1.PrepareRequest
+	(*BootstrapRequest)(nil), // 4: larch.admin.v1.BootstrapRequest
 	(*Welcome)(nil),          // 5: larch.admin.v1.Welcome
 	(*DirectoryRequest)(nil), // 6: larch.admin.v1.DirectoryRequest
 	(*DirectoryReply)(nil),   // 7: larch.admin.v1.DirectoryReply
@@ -2102,7 +2104,7 @@ var file_admin_proto_goTypes = []any{
 	(*ReplicaFilter)(nil),    // 13: larch.admin.v1.ReplicaFilter
 	(*ReplicaList)(nil),      // 14: larch.admin.v1.ReplicaList
 	(*Replica)(nil),          // 15: larch.admin.v1.Replica
-	(*Pulse)(nil),            // 16: larch.admin.v1.Pulse
+	(*TrafficReport)(nil),    // 16: larch.admin.v1.TrafficReport
 	(*HotKey)(nil),           // 17: larch.admin.v1.HotKey
 	(*Bucket)(nil),           // 18: larch.admin.v1.Bucket
 	(*SplitRequest)(nil),     // 19: larch.admin.v1.SplitRequest
@@ -2126,19 +2128,19 @@ var file_admin_proto_depIdxs = []int32{
 	12, // 5: larch.admin.v1.Summary.problems:type_name -> larch.admin.v1.Problem
 	15, // 6: larch.admin.v1.ReplicaList.replicas:type_name -> larch.admin.v1.Replica
 	9,  // 7: larch.admin.v1.Replica.range:type_name -> larch.admin.v1.Range
-	17, // 8: larch.admin.v1.Pulse.keys:type_name -> larch.admin.v1.HotKey
-	18, // 9: larch.admin.v1.Pulse.latencies:type_name -> larch.admin.v1.Bucket
+	17, // 8: larch.admin.v1.TrafficReport.keys:type_name -> larch.admin.v1.HotKey
+	18, // 9: larch.admin.v1.TrafficReport.latencies:type_name -> larch.admin.v1.Bucket
 	23, // 10: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
 	9,  // 11: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
 	29, // 12: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
 	27, // 13: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
 	0,  // 14: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
-	3,  // 15: larch.admin.v1.Admin.Pledge:input_type -> larch.admin.v1.PledgeRequest
-	4,  // 16: larch.admin.v1.Admin.Found:input_type -> larch.admin.v1.FoundRequest
+	3,  // 15: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
+	4,  // 16: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
 	6,  // 17: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
 	0,  // 18: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.Empty
 	13, // 19: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
-	0,  // 20: larch.admin.v1.Admin.TakePulse:input_type -> larch.admin.v1.Empty
+	0,  // 20: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
 	19, // 21: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
 	21, // 22: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
 	24, // 23: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoverRequest
@@ -2147,12 +2149,12 @@ var file_admin_proto_depIdxs = []int32{
 	28, // 26: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
 	1,  // 27: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
 	2,  // 28: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
-	0,  // 29: larch.admin.v1.Admin.Pledge:output_type -> larch.admin.v1.Empty
-	0,  // 30: larch.admin.v1.Admin.Found:output_type -> larch.admin.v1.Empty
+	0,  // 29: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
+	0,  // 30: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
 	7,  // 31: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
 	11, // 32: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
 	14, // 33: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
-	16, // 34: larch.admin.v1.Admin.TakePulse:output_type -> larch.admin.v1.Pulse
+	16, // 34: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
 	20, // 35: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
 	22, // 36: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
 	0,  // 37: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty

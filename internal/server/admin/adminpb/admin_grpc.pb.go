@@ -19,19 +19,19 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_Identify_FullMethodName     = "/larch.admin.v1.Admin/Identify"
-	Admin_Pledge_FullMethodName       = "/larch.admin.v1.Admin/Pledge"
-	Admin_Found_FullMethodName        = "/larch.admin.v1.Admin/Found"
-	Admin_Directory_FullMethodName    = "/larch.admin.v1.Admin/Directory"
-	Admin_Summarize_FullMethodName    = "/larch.admin.v1.Admin/Summarize"
-	Admin_ListReplicas_FullMethodName = "/larch.admin.v1.Admin/ListReplicas"
-	Admin_TakePulse_FullMethodName    = "/larch.admin.v1.Admin/TakePulse"
-	Admin_Split_FullMethodName        = "/larch.admin.v1.Admin/Split"
-	Admin_Verify_FullMethodName       = "/larch.admin.v1.Admin/Verify"
-	Admin_Recover_FullMethodName      = "/larch.admin.v1.Admin/Recover"
-	Admin_SetNodeState_FullMethodName = "/larch.admin.v1.Admin/SetNodeState"
-	Admin_ListTokens_FullMethodName   = "/larch.admin.v1.Admin/ListTokens"
-	Admin_PutToken_FullMethodName     = "/larch.admin.v1.Admin/PutToken"
+	Admin_Identify_FullMethodName      = "/larch.admin.v1.Admin/Identify"
+	Admin_Prepare_FullMethodName       = "/larch.admin.v1.Admin/Prepare"
+	Admin_Bootstrap_FullMethodName     = "/larch.admin.v1.Admin/Bootstrap"
+	Admin_Directory_FullMethodName     = "/larch.admin.v1.Admin/Directory"
+	Admin_Summarize_FullMethodName     = "/larch.admin.v1.Admin/Summarize"
+	Admin_ListReplicas_FullMethodName  = "/larch.admin.v1.Admin/ListReplicas"
+	Admin_ReportTraffic_FullMethodName = "/larch.admin.v1.Admin/ReportTraffic"
+	Admin_Split_FullMethodName         = "/larch.admin.v1.Admin/Split"
+	Admin_Verify_FullMethodName        = "/larch.admin.v1.Admin/Verify"
+	Admin_Recover_FullMethodName       = "/larch.admin.v1.Admin/Recover"
+	Admin_SetNodeState_FullMethodName  = "/larch.admin.v1.Admin/SetNodeState"
+	Admin_ListTokens_FullMethodName    = "/larch.admin.v1.Admin/ListTokens"
+	Admin_PutToken_FullMethodName      = "/larch.admin.v1.Admin/PutToken"
 )
 
 // AdminClient is the client API for Admin service.
@@ -43,18 +43,18 @@ const (
 //
 // UNAVAILABLE may pass by itself. FAILED_PRECONDITION will not.
 type AdminClient interface {
-	// Identify, Pledge and Found work on a node that has joined no cluster.
-	// The last two need a node's certificate.
+	// Identify, Prepare and Bootstrap work on a node that has joined no cluster.
+	// The last two are the phases of larch init, and need a node's certificate.
 	Identify(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Identity, error)
-	Pledge(ctx context.Context, in *PledgeRequest, opts ...grpc.CallOption) (*Empty, error)
-	Found(ctx context.Context, in *FoundRequest, opts ...grpc.CallOption) (*Empty, error)
+	Prepare(ctx context.Context, in *PrepareRequest, opts ...grpc.CallOption) (*Empty, error)
+	Bootstrap(ctx context.Context, in *BootstrapRequest, opts ...grpc.CallOption) (*Empty, error)
 	// Directory reads the node's copy of the directory.
 	Directory(ctx context.Context, in *DirectoryRequest, opts ...grpc.CallOption) (*DirectoryReply, error)
 	// Summarize is small however many replicas the node has, as long as they are well.
 	Summarize(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Summary, error)
 	ListReplicas(ctx context.Context, in *ReplicaFilter, opts ...grpc.CallOption) (*ReplicaList, error)
-	// TakePulse measures the node's traffic since it was last asked.
-	TakePulse(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Pulse, error)
+	// ReportTraffic measures the node's traffic since it was last asked.
+	ReportTraffic(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*TrafficReport, error)
 	// Split and Verify act on ranges that the node leads, all at once.
 	Split(ctx context.Context, in *SplitRequest, opts ...grpc.CallOption) (*SplitReply, error)
 	Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (*VerifyReply, error)
@@ -85,20 +85,20 @@ func (c *adminClient) Identify(ctx context.Context, in *Empty, opts ...grpc.Call
 	return out, nil
 }
 
-func (c *adminClient) Pledge(ctx context.Context, in *PledgeRequest, opts ...grpc.CallOption) (*Empty, error) {
+func (c *adminClient) Prepare(ctx context.Context, in *PrepareRequest, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
-	err := c.cc.Invoke(ctx, Admin_Pledge_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, Admin_Prepare_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-func (c *adminClient) Found(ctx context.Context, in *FoundRequest, opts ...grpc.CallOption) (*Empty, error) {
+func (c *adminClient) Bootstrap(ctx context.Context, in *BootstrapRequest, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
-	err := c.cc.Invoke(ctx, Admin_Found_FullMethodName, in, out, cOpts...)
+	err := c.cc.Invoke(ctx, Admin_Bootstrap_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -135,10 +135,10 @@ func (c *adminClient) ListReplicas(ctx context.Context, in *ReplicaFilter, opts 
 	return out, nil
 }
 
-func (c *adminClient) TakePulse(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Pulse, error) {
+func (c *adminClient) ReportTraffic(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*TrafficReport, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Pulse)
-	err := c.cc.Invoke(ctx, Admin_TakePulse_FullMethodName, in, out, cOpts...)
+	out := new(TrafficReport)
+	err := c.cc.Invoke(ctx, Admin_ReportTraffic_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -214,18 +214,18 @@ func (c *adminClient) PutToken(ctx context.Context, in *PutTokenRequest, opts ..
 //
 // UNAVAILABLE may pass by itself. FAILED_PRECONDITION will not.
 type AdminServer interface {
-	// Identify, Pledge and Found work on a node that has joined no cluster.
-	// The last two need a node's certificate.
+	// Identify, Prepare and Bootstrap work on a node that has joined no cluster.
+	// The last two are the phases of larch init, and need a node's certificate.
 	Identify(context.Context, *Empty) (*Identity, error)
-	Pledge(context.Context, *PledgeRequest) (*Empty, error)
-	Found(context.Context, *FoundRequest) (*Empty, error)
+	Prepare(context.Context, *PrepareRequest) (*Empty, error)
+	Bootstrap(context.Context, *BootstrapRequest) (*Empty, error)
 	// Directory reads the node's copy of the directory.
 	Directory(context.Context, *DirectoryRequest) (*DirectoryReply, error)
 	// Summarize is small however many replicas the node has, as long as they are well.
 	Summarize(context.Context, *Empty) (*Summary, error)
 	ListReplicas(context.Context, *ReplicaFilter) (*ReplicaList, error)
-	// TakePulse measures the node's traffic since it was last asked.
-	TakePulse(context.Context, *Empty) (*Pulse, error)
+	// ReportTraffic measures the node's traffic since it was last asked.
+	ReportTraffic(context.Context, *Empty) (*TrafficReport, error)
 	// Split and Verify act on ranges that the node leads, all at once.
 	Split(context.Context, *SplitRequest) (*SplitReply, error)
 	Verify(context.Context, *VerifyRequest) (*VerifyReply, error)
@@ -249,11 +249,11 @@ type UnimplementedAdminServer struct{}
 func (UnimplementedAdminServer) Identify(context.Context, *Empty) (*Identity, error) {
 	return nil, status.Error(codes.Unimplemented, "method Identify not implemented")
 }
-func (UnimplementedAdminServer) Pledge(context.Context, *PledgeRequest) (*Empty, error) {
-	return nil, status.Error(codes.Unimplemented, "method Pledge not implemented")
+func (UnimplementedAdminServer) Prepare(context.Context, *PrepareRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method Prepare not implemented")
 }
-func (UnimplementedAdminServer) Found(context.Context, *FoundRequest) (*Empty, error) {
-	return nil, status.Error(codes.Unimplemented, "method Found not implemented")
+func (UnimplementedAdminServer) Bootstrap(context.Context, *BootstrapRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method Bootstrap not implemented")
 }
 func (UnimplementedAdminServer) Directory(context.Context, *DirectoryRequest) (*DirectoryReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Directory not implemented")
@@ -264,8 +264,8 @@ func (UnimplementedAdminServer) Summarize(context.Context, *Empty) (*Summary, er
 func (UnimplementedAdminServer) ListReplicas(context.Context, *ReplicaFilter) (*ReplicaList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListReplicas not implemented")
 }
-func (UnimplementedAdminServer) TakePulse(context.Context, *Empty) (*Pulse, error) {
-	return nil, status.Error(codes.Unimplemented, "method TakePulse not implemented")
+func (UnimplementedAdminServer) ReportTraffic(context.Context, *Empty) (*TrafficReport, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReportTraffic not implemented")
 }
 func (UnimplementedAdminServer) Split(context.Context, *SplitRequest) (*SplitReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Split not implemented")
@@ -324,38 +324,38 @@ func _Admin_Identify_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Admin_Pledge_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(PledgeRequest)
+func _Admin_Prepare_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PrepareRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(AdminServer).Pledge(ctx, in)
+		return srv.(AdminServer).Prepare(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Admin_Pledge_FullMethodName,
+		FullMethod: Admin_Prepare_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AdminServer).Pledge(ctx, req.(*PledgeRequest))
+		return srv.(AdminServer).Prepare(ctx, req.(*PrepareRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Admin_Found_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(FoundRequest)
+func _Admin_Bootstrap_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BootstrapRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(AdminServer).Found(ctx, in)
+		return srv.(AdminServer).Bootstrap(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Admin_Found_FullMethodName,
+		FullMethod: Admin_Bootstrap_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AdminServer).Found(ctx, req.(*FoundRequest))
+		return srv.(AdminServer).Bootstrap(ctx, req.(*BootstrapRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -414,20 +414,20 @@ func _Admin_ListReplicas_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Admin_TakePulse_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+func _Admin_ReportTraffic_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Empty)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(AdminServer).TakePulse(ctx, in)
+		return srv.(AdminServer).ReportTraffic(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Admin_TakePulse_FullMethodName,
+		FullMethod: Admin_ReportTraffic_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AdminServer).TakePulse(ctx, req.(*Empty))
+		return srv.(AdminServer).ReportTraffic(ctx, req.(*Empty))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -552,12 +552,12 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Admin_Identify_Handler,
 		},
 		{
-			MethodName: "Pledge",
-			Handler:    _Admin_Pledge_Handler,
+			MethodName: "Prepare",
+			Handler:    _Admin_Prepare_Handler,
 		},
 		{
-			MethodName: "Found",
-			Handler:    _Admin_Found_Handler,
+			MethodName: "Bootstrap",
+			Handler:    _Admin_Bootstrap_Handler,
 		},
 		{
 			MethodName: "Directory",
@@ -572,8 +572,8 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Admin_ListReplicas_Handler,
 		},
 		{
-			MethodName: "TakePulse",
-			Handler:    _Admin_TakePulse_Handler,
+			MethodName: "ReportTraffic",
+			Handler:    _Admin_ReportTraffic_Handler,
 		},
 		{
 			MethodName: "Split",

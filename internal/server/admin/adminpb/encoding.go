@@ -17,7 +17,7 @@ func EncodeProfile(p directory.Profile) *Profile {
 	}
 	// A charter names every founder, and matters only until the node is a member.
 	if p.Pledge != nil && p.Cluster == 0 {
-		m.Pledge = p.Pledge.Append(nil)
+		m.Prepared = p.Pledge.Append(nil)
 	}
 	return m
 }
@@ -25,13 +25,13 @@ func EncodeProfile(p directory.Profile) *Profile {
 // DecodeProfile undoes EncodeProfile.
 func DecodeProfile(m *Profile) (directory.Profile, error) {
 	p := directory.Profile{
-		Addr: m.GetAddr(), Zone: m.GetZone(), Store: keyspace.StoreID{Disk: m.GetDisk(), Incarnation: keyspace.Incarnation(m.GetEra())},
+		Addr: m.GetAddr(), Zone: m.GetZone(), Store: keyspace.StoreID{Disk: m.GetDisk(), Incarnation: keyspace.Incarnation(m.GetIncarnation())},
 		Cluster: m.GetCluster(), Node: keyspace.NodeID(m.GetNode()), IDWindow: time.Duration(m.GetIdWindowNs()),
 	}
-	if len(m.GetPledge()) == 0 {
+	if len(m.GetPrepared()) == 0 {
 		return p, nil
 	}
-	charter, err := DecodePlan(m.Pledge)
+	charter, err := DecodePlan(m.Prepared)
 	p.Pledge = &charter
 	return p, err
 }
