@@ -96,7 +96,7 @@ func newFake(t testing.TB, script func(keyspace.NodeID, *command.Call)) *fake {
 		member := func() *clientapi.Node { return node }
 		clientapi.Register(server, clientapi.Config{Node: member, Authorize: authorize})
 		memory := budget.New(budget.AmpleBytes)
-		port, stalls := transport.Split(listener, transport.DefaultLimits), slowclient.NewWatcher(memory, slowclient.DefaultPatience)
+		port, stalls := transport.Split(listener, transport.DefaultLimits), slowclient.NewWatcher(memory, slowclient.DefaultTimeout)
 		go server.Serve(clientapi.Meter(port.GRPC(), memory, stalls))
 		clients, streams := reactor.New(stalls), &clientapi.Streams{Node: member, Authorize: authorizeStream, Budget: memory}
 		clients.Open(rt.Pool("main", 1), &node.Rounds.Ticker)

@@ -52,7 +52,7 @@ type drainFlags struct {
 }
 
 func (f drainFlags) drain(ctx context.Context, cluster *adminclient.Client) error {
-	cluster.Patience = f.Timeout
+	cluster.ProgressTimeout = f.Timeout
 	var shown adminclient.DrainProgress
 	return cluster.Drain(ctx, f.id(), func(p adminclient.DrainProgress) {
 		if p == shown {

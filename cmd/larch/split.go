@@ -23,7 +23,7 @@ func (c *splitCmd) Run(ctx context.Context) error {
 	}
 	cluster := c.admin()
 	defer cluster.Close()
-	cluster.Patience = c.Timeout
+	cluster.ProgressTimeout = c.Timeout
 	began := time.Now()
 	if err := cluster.Split(ctx, keys); err != nil {
 		return err

@@ -22,7 +22,7 @@ type verifyCmd struct {
 func (c *verifyCmd) Run(ctx context.Context) error {
 	cluster := c.admin()
 	defer cluster.Close()
-	cluster.Patience = c.Timeout
+	cluster.ProgressTimeout = c.Timeout
 	shown := time.Now()
 	cluster.Verified = func(compared, ranges int) {
 		if time.Since(shown) >= verifyProgressPeriod {

@@ -45,7 +45,7 @@ func start(t *testing.T, tuning ...string) *cluster {
 	c := &cluster{t: t}
 	c.Cluster = devtest.Start(t, devcluster.Config{Binary: devtest.Binary(t, "failpoints"), MemoryBytes: 1 << 30, Flags: flags})
 	c.admin = c.Admin()
-	c.admin.Patience = patience
+	c.admin.ProgressTimeout = patience
 	t.Cleanup(c.admin.Close)
 	var err error
 	c.client, err = client.Dial(c.bounded(), c.Addrs())

@@ -34,7 +34,7 @@ type Node struct {
 	Resp, HTTP string // its other addresses
 	Ready      func() bool
 	Problems   *problem.Watch
-	Pulse      func(*host.Host) *adminpb.TrafficReport
+	Traffic    func(*host.Host) *adminpb.TrafficReport
 
 	Session      func(context.Context) auth.Session // who makes a call
 	SureOfTokens func() bool                        // see auth.Gate
@@ -233,7 +233,7 @@ func (s service) ReportTraffic(ctx context.Context, _ *adminpb.Empty) (*adminpb.
 	if err != nil {
 		return nil, err
 	}
-	return s.Pulse(m.Host), nil
+	return s.Traffic(m.Host), nil
 }
 
 func (s service) Split(ctx context.Context, request *adminpb.SplitRequest) (*adminpb.SplitReply, error) {

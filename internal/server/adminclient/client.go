@@ -29,8 +29,8 @@ import (
 )
 
 const (
-	// DefaultPatience outlasts several elections.
-	DefaultPatience = 15 * time.Second
+	// DefaultProgressTimeout outlasts several elections.
+	DefaultProgressTimeout = 15 * time.Second
 
 	// callTimeout bounds a call to a node that has just been seen to answer.
 	callTimeout = 30 * time.Second
@@ -45,8 +45,8 @@ const (
 
 // Client operates one cluster. It is safe for concurrent use.
 type Client struct {
-	// Patience is how long Split and Verify go on without progress.
-	Patience time.Duration
+	// ProgressTimeout is how long Split and Verify go on without progress.
+	ProgressTimeout time.Duration
 	// Verified, if set, is told as Verify goes along how many ranges have had their checksums compared,
 	// and how many are known. Neither counts the directory. Calls do not overlap.
 	Verified func(compared, ranges int)
@@ -72,7 +72,7 @@ func New(addrs []string, options ...grpc.DialOption) *Client {
 		}),
 	}
 	return &Client{
-		Patience: DefaultPatience, seeds: addrs, options: append(defaults, options...),
+		ProgressTimeout: DefaultProgressTimeout, seeds: addrs, options: append(defaults, options...),
 		conns: map[string]*grpc.ClientConn{},
 	}
 }

@@ -54,7 +54,7 @@ func (c *Client) Drain(ctx context.Context, node keyspace.NodeID, report func(Dr
 		}
 		if p.Left != last.Left || p.Obstacle == "" {
 			progressed = time.Now()
-		} else if time.Since(progressed) > c.Patience {
+		} else if time.Since(progressed) > c.ProgressTimeout {
 			return fmt.Errorf("n%d still has %d replicas, and will shed them when it can: %s", node, p.Left, p.Obstacle)
 		}
 		last = p

@@ -26,8 +26,8 @@ func (c *Client) presume(cluster uint64, fleet *directory.Fleet, wanted func(key
 	return r
 }
 
-// Pulses takes the pulse of every node that answers in time.
-func (c *Client) Pulses(ctx context.Context, cluster uint64, fleet *directory.Fleet, timeout time.Duration) map[keyspace.NodeID]*adminpb.TrafficReport {
+// TrafficReports takes the pulse of every node that answers in time.
+func (c *Client) TrafficReports(ctx context.Context, cluster uint64, fleet *directory.Fleet, timeout time.Duration) map[keyspace.NodeID]*adminpb.TrafficReport {
 	r := c.presume(cluster, fleet, func(keyspace.NodeID) bool { return true })
 	var mu sync.Mutex
 	pulses := map[keyspace.NodeID]*adminpb.TrafficReport{}

@@ -47,7 +47,7 @@ func (c *Client) Split(ctx context.Context, keys []string) error {
 		}
 		if len(pending) < before {
 			progress, obstacle = time.Now(), nil
-		} else if time.Since(progress) > c.Patience {
+		} else if time.Since(progress) > c.ProgressTimeout {
 			obstacle = cmp.Or(obstacle, errors.New("its range has no leader; see larch status"))
 			return fmt.Errorf("%d splits are not done, the first at %q: %w", len(pending), pending[0], obstacle)
 		}

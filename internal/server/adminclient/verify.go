@@ -53,7 +53,7 @@ func (c *Client) Verify(ctx context.Context) (*Verification, error) {
 		if settled > best {
 			best, progress = settled, time.Now()
 		}
-		if final || time.Since(progress) > c.Patience {
+		if final || time.Since(progress) > c.ProgressTimeout {
 			return outcome, nil
 		}
 		if err := pause(ctx); err != nil {

@@ -90,7 +90,7 @@ func (d setup) listen(t *testing.T) (address string) {
 	server, memory := grpc.NewServer(clientapi.ServerOptions(d.guard)...), cmp.Or(d.memory, budget.New(budget.AmpleBytes))
 	member := func() *clientapi.Node { return d.node }
 	clientapi.Register(server, clientapi.Config{Node: member, Authorize: d.authorize})
-	port, stalls := transport.Split(listener, transport.DefaultLimits), slowclient.NewWatcher(memory, cmp.Or(d.patience, slowclient.DefaultPatience))
+	port, stalls := transport.Split(listener, transport.DefaultLimits), slowclient.NewWatcher(memory, cmp.Or(d.patience, slowclient.DefaultTimeout))
 	go server.Serve(clientapi.Meter(port.GRPC(), memory, stalls))
 	clients, streams := reactor.New(stalls), &clientapi.Streams{Node: member, TLS: d.tls, Authorize: d.login, Budget: memory}
 	if d.node != nil {

@@ -65,8 +65,8 @@ func NewMeter(c clock, latencies func() []*adminpb.Bucket) *Meter {
 	return &Meter{clock: c, latencies: latencies}
 }
 
-// Pulse describes the traffic since the last call. The result must not be changed.
-func (m *Meter) Pulse(h *host.Host) *adminpb.TrafficReport { return m.measure(h) }
+// Report describes the traffic since the last call. The result must not be changed.
+func (m *Meter) Report(h *host.Host) *adminpb.TrafficReport { return m.measure(h) }
 
 func (m *Meter) measure(h source) *adminpb.TrafficReport {
 	m.mu.Lock()

@@ -103,7 +103,7 @@ func (w *watch) run(ctx context.Context, retire func() bool) {
 	ticker := time.NewTicker(period)
 	defer ticker.Stop()
 	for primed := false; ctx.Err() == nil && !retire(); primed = true {
-		pulses := w.cluster.Pulses(ctx, w.member.Cluster, w.member.Directory.Fleet(), pulseTimeout)
+		pulses := w.cluster.TrafficReports(ctx, w.member.Cluster, w.member.Directory.Fleet(), pulseTimeout)
 		if primed { // the first pulse only starts the meters
 			w.record(pulses)
 		}

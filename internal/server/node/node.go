@@ -100,7 +100,7 @@ func run(parent context.Context, cfg Config, startAnew, superseded bool) error {
 	if err := n.listen(); err != nil {
 		return err
 	}
-	n.stalls = slowclient.NewWatcher(n.budget, slowclient.DefaultPatience)
+	n.stalls = slowclient.NewWatcher(n.budget, slowclient.DefaultTimeout)
 	n.reactor = reactor.New(n.stalls)
 	defer n.reactor.Close()
 	n.redis = resp.New(resp.Config{
@@ -217,7 +217,7 @@ func (n *node) serve() {
 	clientapi.Register(n.grpc, clientapi.Config{Node: n.door.Load, Authorize: authorize})
 	admin.Register(n.grpc, admin.Node{
 		Core: n.engine, Resp: n.advertised(n.listeners.resp), HTTP: n.advertised(n.listeners.http), Problems: &n.problems,
-		Ready: func() bool { return n.unready() == nil }, Pulse: console.NewMeter(n.runtime, n.metrics.latencies).Pulse,
+		Ready: func() bool { return n.unready() == nil }, Traffic: console.NewMeter(n.runtime, n.metrics.latencies).Report,
 		Session: sessionOf, SureOfTokens: n.tokens.sure,
 	})
 	n.console = console.New(console.Config{

@@ -182,7 +182,7 @@ func (c *conn) Sent() { c.pipeline.settleDebt(c.writing) }
 
 // Stall implements reactor.Protocol. It also ends a connection that has not logged in by now.
 func (c *conn) Stall(reading, writing bool) slowclient.Stall {
-	if c.login == (auth.Session{}) && time.Since(c.opened) > c.server.cfg.Patience {
+	if c.login == (auth.Session{}) && time.Since(c.opened) > c.server.cfg.LoginTimeout {
 		c.HangUp()
 	}
 	switch p, unfinished := &c.pipeline, reading && c.parser.midCommand(); {

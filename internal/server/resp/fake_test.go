@@ -172,7 +172,7 @@ func serveUnopened(t testing.TB, cfg Config) testServer {
 		t.Fatal(err)
 	}
 	s, rt := New(cfg), sched.NewSystem()
-	clients := reactor.New(slowclient.NewWatcher(s.cfg.Budget, s.cfg.Patience))
+	clients := reactor.New(slowclient.NewWatcher(s.cfg.Budget, s.cfg.LoginTimeout))
 	clients.Open(rt.MainPool("main", 2), new(pace.Ticker))
 	var serving sync.WaitGroup
 	serving.Go(func() { clients.Serve(l, s.Accept) })

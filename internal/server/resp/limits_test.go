@@ -71,7 +71,7 @@ func TestClientMaySendALongPipelineBeforeReading(t *testing.T) {
 }
 
 func TestClientsThatNeverReadAreBounded(t *testing.T) {
-	s := serve(t, new(fake), Config{Budget: budget.New(128 << 20), Patience: 2 * time.Second})
+	s := serve(t, new(fake), Config{Budget: budget.New(128 << 20), LoginTimeout: 2 * time.Second})
 	modest := s.dial(t)
 	modest.script("SET big " + strings.Repeat("v", 1<<20) + " => OK")
 	flood := encode(slices.Repeat([]string{"GET big"}, 1000)...)
@@ -92,12 +92,12 @@ func TestClientsThatNeverReadAreBounded(t *testing.T) {
 
 func TestStalledClientsAreClosedAndIdleOnesAreNot(t *testing.T) {
 	const patience = 300 * time.Millisecond
-	s := serve(t, new(fake), Config{Patience: patience})
+	s := serve(t, new(fake), Config{LoginTimeout: patience})
 	idle, stalled := s.dial(t), s.dial(t)
 	idle.script("PING => PONG")
 	stalled.Write([]byte("*2\r\n$3\r\nGET\r\n$1000000\r\n"))
 	stalled.expect("closed")
-	serve(t, new(fake), Config{Patience: patience, Gate: new(auth.Gate)}).dial(t).expect("closed")
+	serve(t, new(fake), Config{LoginTimeout: patience, Gate: new(auth.Gate)}).dial(t).expect("closed")
 	idle.script("PING => PONG")
 }
 

@@ -73,7 +73,7 @@ func TestAnAnswerHasALimit(t *testing.T) {
 func TestThoseWhoStallMakeWayAndASlowReaderDoesNot(t *testing.T) {
 	const gets = 12
 	memory := budget.New(tinyNodeBytes)
-	s := serve(t, new(fake), Config{Budget: memory, Patience: 6 * time.Second})
+	s := serve(t, new(fake), Config{Budget: memory, LoginTimeout: 6 * time.Second})
 	value := strings.Repeat("v", command.MaxValueBytes)
 	set, flood := encode("SET big "+value), encode(slices.Repeat([]string{"GET big"}, gets)...)
 	slow, prompt := s.dial(t), s.dial(t)

@@ -54,8 +54,8 @@ type Config struct {
 	Budget         *budget.Budget
 	// MaxAnswerBytes bounds the answer to an MGET, a RANGE or a STOCK.HOLDS.
 	MaxAnswerBytes int
-	// Patience is how long a client may take to authenticate.
-	Patience time.Duration
+	// LoginTimeout is how long a client may take to authenticate.
+	LoginTimeout time.Duration
 }
 
 // Server serves Redis clients.
@@ -74,7 +74,7 @@ func New(cfg Config) *Server {
 	cfg.MaxConnections = cmp.Or(cfg.MaxConnections, DefaultMaxConnections)
 	cfg.MaxAnswerBytes = cmp.Or(cfg.MaxAnswerBytes, DefaultMaxAnswerBytes)
 	cfg.Budget = cmp.Or(cfg.Budget, budget.New(budget.AmpleBytes))
-	cfg.Patience = cmp.Or(cfg.Patience, slowclient.DefaultPatience)
+	cfg.LoginTimeout = cmp.Or(cfg.LoginTimeout, slowclient.DefaultTimeout)
 	return &Server{cfg: cfg, started: time.Now()}
 }
 

@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	// DefaultPatience is how long a connection that is waited for may take to move stepBytes.
-	DefaultPatience = 30 * time.Second
-	stepBytes       = 32 << 10
+	// DefaultTimeout is how long a connection that is waited for may take to move stepBytes.
+	DefaultTimeout = 30 * time.Second
+	stepBytes      = 32 << 10
 	// hurry divides the patience for one that holds what others are waiting for.
 	hurry = 6
 	// looks is how often connections are looked at within the patience.
