@@ -42,7 +42,7 @@ func TestGoRedisDoesNotRepeatAPipelineForARefusal(t *testing.T) {
 			return true
 		}}
 		ctx := t.Context()
-		c := redis.NewClient(&redis.Options{Addr: serve(t, f, Config{}).address, ReadTimeout: patience})
+		c := redis.NewClient(&redis.Options{Addr: serve(t, f, Config{}).address, ReadTimeout: testTimeout})
 		defer c.Close()
 		pipe := c.Pipeline()
 		set, count := pipe.Set(ctx, "refused", "x", 0), pipe.Incr(ctx, "n")

@@ -31,33 +31,33 @@ type conn struct {
 	session
 	input
 
-	next      *task // waits for room in the pipeline
+	next      *task // has been parsed, and waits for the pipeline to admit it
 	lingering bool  // it has quit, and has been sent all its replies
 	pipeline  pipeline
 	loader    loader
 	resendAt  time.Time // when the pipeline's calls that are to go again will, if it has any
 
-	out           []byte // replies that the reactor has yet to take
-	owed, writing debt   // for those, and for the ones that it has
+	out                      []byte      // replies that the reactor has yet to take
+	outMemory, writingMemory replyMemory // held by those, and by the ones that the reactor is writing
 
-	settled []*lane // swapped with the inbox's
+	settled []*keyQueue // swapped with the inbox's
 	calls   []*command.Call
-	widest  int // the most lanes that those, and the pipeline, have grown for
+	widest  int // the most key queues that those two, and the pipeline's own, have grown to hold
 }
 
-// inbox is where answers land, from any goroutine.
+// inbox takes the key queues whose calls have been answered, from any goroutine.
 type inbox struct {
-	mu     sync.Mutex
-	lanes  []*lane
-	flying int    // calls that have yet to land
-	landed func() // is called under the lock after each
+	mu       sync.Mutex
+	queues   []*keyQueue
+	inFlight int    // calls that have yet to be answered
+	onAnswer func() // is called under the lock after each answer
 }
 
-func (in *inbox) put(l *lane) {
+func (in *inbox) put(q *keyQueue) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.lanes, in.flying = append(in.lanes, l), in.flying-1
-	in.landed()
+	in.queues, in.inFlight = append(in.queues, q), in.inFlight-1
+	in.onAnswer()
 }
 
 // Greet sets up TLS, and lets the client in if the gate is open or its certificate is enough.
@@ -86,18 +86,18 @@ func (c *conn) Read() error {
 	err := c.admit()
 	c.collect()
 	c.submit()
-	if p := &c.pipeline; len(p.lanes) > 0 {
-		c.widest = max(c.widest, len(p.lanes))
+	if p := &c.pipeline; len(p.queues) > 0 {
+		c.widest = max(c.widest, len(p.queues))
 	} else if c.widest > turnParts { // no budget counts these, and they never shrink
-		c.widest, p.lanes, p.ready, c.calls, c.settled, c.inbox.lanes = 0, map[string]*lane{}, nil, nil, nil, nil
+		c.widest, p.queues, p.ready, c.calls, c.settled, c.inbox.queues = 0, map[string]*keyQueue{}, nil, nil, nil, nil
 	}
 	if len(c.out) > before {
-		c.Wake() // to write those, or to use the room that they have left
+		c.Wake() // to write those, or to use the memory that they have freed
 	}
 	return err
 }
 
-// admit puts commands in the pipeline, for as long as it has room.
+// admit puts commands in the pipeline, for as long as it takes them.
 func (c *conn) admit() (err error) {
 	for parts := 0; parts < turnParts; {
 		switch {
@@ -136,14 +136,14 @@ func (c *conn) linger() error {
 // collect takes in answers, and encodes the replies that are due.
 func (c *conn) collect() {
 	c.inbox.mu.Lock()
-	c.settled, c.inbox.lanes = c.inbox.lanes, c.settled[:0]
+	c.settled, c.inbox.queues = c.inbox.queues, c.settled[:0]
 	c.inbox.mu.Unlock()
-	for _, l := range c.settled {
-		c.pipeline.settle(l)
+	for _, q := range c.settled {
+		c.pipeline.settle(q)
 	}
 	clear(c.settled)
 	for c.pipeline.answerable() {
-		c.out = c.pipeline.answer(c.out, &c.owed)
+		c.out = c.pipeline.answer(c.out, &c.outMemory)
 	}
 }
 
@@ -158,13 +158,13 @@ func (c *conn) submit() {
 	case time.Since(c.resendAt) >= 0:
 		c.resendAt, calls = time.Time{}, p.redispatch(calls)
 	}
-	p.makeRoom()
-	c.calls = p.dispatch(calls, c.loader.patient(&c.server.loaders, p.parts))
+	p.claimForWaiting()
+	c.calls = p.dispatch(calls, c.loader.waitsOnOverload(&c.server.loaders, p.parts))
 	if len(c.calls) == 0 {
 		return
 	}
 	c.inbox.mu.Lock()
-	c.inbox.flying += len(c.calls)
+	c.inbox.inFlight += len(c.calls)
 	c.inbox.mu.Unlock()
 	c.server.node.Load().Router.Submit(slices.DeleteFunc(c.calls, c.gathers))
 	clear(c.calls)
@@ -173,12 +173,12 @@ func (c *conn) submit() {
 // Replies implements reactor.Protocol.
 func (c *conn) Replies(buffer []byte) (replies []byte) {
 	c.collect()
-	replies, c.out, c.writing, c.owed = c.out, buffer, c.owed, debt{}
+	replies, c.out, c.writingMemory, c.outMemory = c.out, buffer, c.outMemory, replyMemory{}
 	return replies
 }
 
 // Sent implements reactor.Protocol.
-func (c *conn) Sent() { c.pipeline.settleDebt(c.writing) }
+func (c *conn) Sent() { c.pipeline.releaseReplies(c.writingMemory) }
 
 // Stall implements reactor.Protocol. It also ends a connection that has not logged in by now.
 func (c *conn) Stall(reading, writing bool) slowclient.Stall {
@@ -200,11 +200,11 @@ func (c *conn) Close() {
 	c.loader.count(&c.server.loaders, false)
 	c.inbox.mu.Lock()
 	defer c.inbox.mu.Unlock()
-	c.inbox.landed = func() {
-		if c.inbox.flying == 0 {
+	c.inbox.onAnswer = func() {
+		if c.inbox.inFlight == 0 {
 			c.pipeline.releaseClaims()
 			c.pipeline.account.Close()
 		}
 	}
-	c.inbox.landed()
+	c.inbox.onAnswer()
 }

@@ -14,8 +14,8 @@ const (
 )
 
 func (c *conn) newTask() *task {
-	t := spareTasks.Get().(*task)
-	t.born, t.resp3 = c.born, c.resp3
+	t := taskPool.Get().(*task)
+	t.issuedAt, t.resp3 = c.issuedAt, c.resp3
 	return t
 }
 

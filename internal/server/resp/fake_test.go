@@ -25,8 +25,8 @@ import (
 	"github.com/larchkv/larch/internal/server/slowclient"
 )
 
-// patience is how long a test waits for what should take milliseconds.
-const patience = 20 * time.Second
+// testTimeout is how long a test waits for what should take milliseconds.
+const testTimeout = 20 * time.Second
 
 // fake is a Submitter with plain values in a map. It records stock commands and answers them with stock.
 type fake struct {
@@ -92,7 +92,7 @@ func (f *fake) apply(key string, c command.Command) command.Result {
 	}
 	f.last = c
 	if c.Op.Bulky() {
-		f.last.M = 0 // the room is the port's own business
+		f.last.M = 0 // the port chooses the reply size limit
 	}
 	return f.stock
 }
@@ -133,7 +133,7 @@ func next(t *testing.T, held <-chan *command.Call) *command.Call {
 	select {
 	case c := <-held:
 		return c
-	case <-time.After(patience):
+	case <-time.After(testTimeout):
 		t.Fatal("no call was submitted")
 		return nil
 	}
@@ -172,6 +172,7 @@ func serveUnopened(t testing.TB, cfg Config) testServer {
 		t.Fatal(err)
 	}
 	s, rt := New(cfg), sched.NewSystem()
+	// The tests have one timeout, for logins and for stalls.
 	clients := reactor.New(slowclient.NewWatcher(s.cfg.Budget, s.cfg.LoginTimeout))
 	clients.Open(rt.MainPool("main", 2), new(pace.Ticker))
 	var serving sync.WaitGroup
@@ -201,7 +202,7 @@ func (s testServer) dial(t *testing.T) *rawClient {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { conn.Close() })
-	conn.SetDeadline(time.Now().Add(patience))
+	conn.SetDeadline(time.Now().Add(testTimeout))
 	return &rawClient{conn, t, bufio.NewReader(conn)}
 }
 
@@ -280,7 +281,7 @@ func (c *rawClient) script(lines ...string) {
 func eventually(t *testing.T, what string, ok func() bool) {
 	t.Helper()
 	for start := time.Now(); !ok(); time.Sleep(5 * time.Millisecond) {
-		if time.Since(start) > patience {
+		if time.Since(start) > testTimeout {
 			t.Fatalf("gave up waiting until %s", what)
 		}
 	}

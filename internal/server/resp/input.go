@@ -17,11 +17,11 @@ type input struct {
 	parser  parser
 	args    []string // if it is whole, and waits for memory
 	bytes   int      // that it has from the account
-	claimed bool     // it has the purse's request instead
+	claimed bool     // it has the connQuota's request claim instead
 
-	arrived time.Time     // the earliest that its last bytes can have come
-	born    time.Duration // that as a date; it is made once, since Date soon forgets a pause
-	joined  bool          // the server was open by then
+	arrived  time.Time     // the earliest that its last bytes can have come
+	issuedAt time.Duration // that in cluster time; it is worked out once, since Node.Timestamp soon forgets a pause
+	joined   bool          // the server was open by then
 }
 
 // parse returns the next command's task. If that is nil and so is the error, it waits for memory, or the client has finished.
@@ -50,7 +50,7 @@ func (c *conn) parse() (*task, error) {
 	}
 }
 
-// fill reads more input, and dates it.
+// fill reads more input, and timestamps it.
 func (c *conn) fill() error {
 	n, err := c.Stream.Read(c.parser.space())
 	if n == 0 {
@@ -59,7 +59,7 @@ func (c *conn) fill() error {
 	}
 	c.parser.filled(n)
 	if node, arrived := c.server.node.Load(), c.Socket.Arrived(); node != nil && !arrived.Equal(c.arrived) {
-		c.joined, c.arrived, c.born = true, arrived, node.Timestamp(time.Since(arrived))
+		c.joined, c.arrived, c.issuedAt = true, arrived, node.Timestamp(time.Since(arrived))
 	}
 	c.grant, c.denied = c.login.Grant()
 	if pauseguard.Paused(c.Socket.Conn) { // last, since the process may have stood still just before it looked at the clock
@@ -95,7 +95,7 @@ func (c *conn) endCommand() *task {
 		c.pipeline.request.Keep(bytes)
 	}
 	if c.parser.trusted {
-		c.parser.shed()
+		c.parser.dropBuffer()
 	}
 	c.args, c.bytes, c.claimed = nil, 0, false
 	return t

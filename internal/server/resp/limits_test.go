@@ -91,13 +91,13 @@ func TestClientsThatNeverReadAreBounded(t *testing.T) {
 }
 
 func TestStalledClientsAreClosedAndIdleOnesAreNot(t *testing.T) {
-	const patience = 300 * time.Millisecond
-	s := serve(t, new(fake), Config{LoginTimeout: patience})
+	const timeout = 300 * time.Millisecond
+	s := serve(t, new(fake), Config{LoginTimeout: timeout})
 	idle, stalled := s.dial(t), s.dial(t)
 	idle.script("PING => PONG")
 	stalled.Write([]byte("*2\r\n$3\r\nGET\r\n$1000000\r\n"))
 	stalled.expect("closed")
-	serve(t, new(fake), Config{LoginTimeout: patience, Gate: new(auth.Gate)}).dial(t).expect("closed")
+	serve(t, new(fake), Config{LoginTimeout: timeout, Gate: new(auth.Gate)}).dial(t).expect("closed")
 	idle.script("PING => PONG")
 }
 
@@ -108,7 +108,7 @@ func TestConnectionsAreBounded(t *testing.T) {
 	s.dial(t).script("PING => PONG")
 	s.dial(t).expect("-ERR", "closed")
 	first.Close()
-	eventually(t, "there is room", func() bool { return s.Connections() == 1 })
+	eventually(t, "the first is closed", func() bool { return s.Connections() == 1 })
 	s.dial(t).script("PING => PONG")
 }
 
@@ -172,39 +172,39 @@ func FuzzConnection(f *testing.F) {
 }
 
 // Or the first write after a quiet spell would be refused as too old.
-func TestACommandIsNotDatedFromTheSilenceBeforeIt(t *testing.T) {
+func TestACommandIsNotTimestampedFromTheSilenceBeforeIt(t *testing.T) {
 	f := new(fake)
 	held := f.hold(func(*command.Call) bool { return true })
 	s := serve(t, f, Config{})
-	date, c := s.node.Load().Timestamp, s.dial(t)
+	timestamp, c := s.node.Load().Timestamp, s.dial(t)
 	c.script("PING => PONG")
 	time.Sleep(500 * time.Millisecond)
-	sent := date(0)
+	sent := timestamp(0)
 	c.send("INCR a")
 	call := next(t, held)
 	if early := sent - call.IssuedAt; early > 250*time.Millisecond {
-		t.Errorf("it is dated %v before it was sent", early)
+		t.Errorf("it is timestamped %v before it was sent", early)
 	}
 	f.finish(call)
 	c.expect("1")
 }
 
 // A repeat must not look new because it waited in the socket while its connection was not read.
-func TestCommandsAreDatedFromBeforeTheyWaitedInTheSocket(t *testing.T) {
+func TestCommandsAreTimestampedFromBeforeTheyWaitedInTheSocket(t *testing.T) {
 	f := new(fake)
 	held := f.hold(func(c *command.Call) bool { return c.Key == "stuck" || c.Key == "timed" })
 	s := serve(t, f, Config{})
-	date, c := s.node.Load().Timestamp, s.dial(t)
+	timestamp, c := s.node.Load().Timestamp, s.dial(t)
 	c.send(`INCR stuck`, `RANGE a b`) // a listing waits for all before it, and nothing is read meanwhile
 	stuck := next(t, held)
 	time.Sleep(100 * time.Millisecond)
 	c.send(append(slices.Repeat([]string{"PING"}, 2000), "INCR timed")...)
-	sent := date(0)
+	sent := timestamp(0)
 	time.Sleep(500 * time.Millisecond)
 	f.finish(stuck)
 	late := next(t, held)
 	if late.IssuedAt > sent+10*time.Millisecond {
-		t.Errorf("it is dated %v after it was sent", late.IssuedAt-sent)
+		t.Errorf("it is timestamped %v after it was sent", late.IssuedAt-sent)
 	}
 	f.finish(late)
 	c.expect(append(append([]string{"1", "[]"}, slices.Repeat([]string{"PONG"}, 2000)...), "1")...)
@@ -223,7 +223,7 @@ func (c corked) Read(b []byte) (int, error) {
 	return c.Conn.Read(b)
 }
 
-// Date allows for a pause only for a while, and what came during one may stay in TLS's buffers, or behind them, for longer.
+// Timestamp allows for a pause only for a while, and what came during one may stay in TLS's buffers, or behind them, for longer.
 func TestWhatWaitsUnderTLSKeepsItsAllowanceForAPause(t *testing.T) {
 	authority, folder := t.TempDir(), t.TempDir()
 	if err := errors.Join(certs.NewAuthority(authority, time.Hour), certs.IssueNode(authority, folder, []string{"127.0.0.1"}, time.Hour)); err != nil {
@@ -235,8 +235,8 @@ func TestWhatWaitsUnderTLSKeepsItsAllowanceForAPause(t *testing.T) {
 	}
 	f, s := new(fake), serveUnopened(t, Config{TLS: ring.API()})
 	held := f.hold(func(c *command.Call) bool { return c.Writes() })
-	var date atomic.Int64
-	s.Open(Node{Router: oneRange{f}, Timestamp: func(ago time.Duration) time.Duration { return time.Duration(date.Load()) - ago }})
+	var timestamp atomic.Int64
+	s.Open(Node{Router: oneRange{f}, Timestamp: func(ago time.Duration) time.Duration { return time.Duration(timestamp.Load()) - ago }})
 	for _, pings := range []int{0, 1000} {
 		c := s.dial(t)
 		socket := corked{c.Conn, bufio.NewWriterSize(c.Conn, 64<<10)}
@@ -244,12 +244,12 @@ func TestWhatWaitsUnderTLSKeepsItsAllowanceForAPause(t *testing.T) {
 		c.r.Reset(c.Conn)
 		c.script("PING => PONG")
 
-		date.Store(int64(time.Hour))
+		timestamp.Store(int64(time.Hour))
 		c.send("SET stuck v", "RANGE a b") // a listing waits for all before it, and nothing is read meanwhile
 		c.send(append(slices.Repeat([]string{"PING"}, pings), "SET timed v")...)
 		socket.Flush()
 		stuck := next(t, held)
-		date.Store(int64(2 * time.Hour))
+		timestamp.Store(int64(2 * time.Hour))
 		f.finish(stuck)
 		late := next(t, held)
 		if late.IssuedAt > time.Hour {

@@ -7,9 +7,9 @@ import (
 )
 
 // A listing is a RANGE or a STOCK.HOLDS. It takes many pages, and a range covers keys that it does not name. So to keep
-// its place in each key's order it has the pipeline to itself. Otherwise it waits for room, and goes again, as a Get does.
+// its place in each key's order it has the pipeline to itself. Otherwise it waits for memory, and goes again, as a Get does.
 
-// A listing of one range has this much room at first. One that proves too large starts again with listingGrowth times as much.
+// A listing of one range has this reply size limit at first. One that proves too large starts again with listingGrowth times as much.
 const firstListingBytes, listingGrowth = 4 << 10, 8
 
 func isListing(op command.Op) bool { return op == command.Scan || op == command.Holds }
@@ -26,9 +26,9 @@ func (p *pipeline) settlesListing(part *part) bool {
 		p.finish(part, command.Done, "")
 		return true
 	}
-	for key := range p.lanes { // only those in doubt are left
+	for key := range p.queues { // only those with a write of unknown outcome are left
 		if span.Contains(key) {
-			p.finish(part, command.Unavailable, behindDoubt)
+			p.finish(part, command.Unavailable, behindUnknown)
 			return true
 		}
 	}
@@ -49,14 +49,14 @@ func (c *conn) gathers(call *command.Call) bool {
 
 // takeListing is take for a listing.
 func (p *pipeline) takeListing(part *part, res *command.Result) bool {
-	room, cutShort := int(part.command.M), res.More && int64(len(res.Items)) < part.command.N
+	replyBytes, cutShort := int(part.command.M), res.More && int64(len(res.Items)) < part.command.N
 	switch {
 	case !cutShort:
-		part.result, part.task.valueBytes = *res, min(res.Size(), room)
-	case room == p.maxAnswer:
+		part.result, part.task.valueBytes = *res, min(res.Size(), replyBytes)
+	case replyBytes == p.maxAnswer:
 		part.task.problem = p.tooLarge("ask for it in pages, with LIMIT")
 	default:
-		p.lack(part, min(listingGrowth*max(room, res.Needs()/2), p.maxAnswer))
+		p.markShort(part, min(listingGrowth*max(replyBytes, res.Needs()/2), p.maxAnswer))
 		return false
 	}
 	return true

@@ -10,7 +10,7 @@ const (
 	loaderParts = 1024
 	// loaderLasts is how long a connection remains a loader after its pipeline was that deep.
 	loaderLasts = time.Second
-	// maxLoaders may be at work on a node. Any more are a crowd, which must be refused like any other.
+	// maxLoaders may be at work on a node. If there are more, all are refused under overload, like any other client.
 	maxLoaders = 4
 )
 
@@ -21,8 +21,8 @@ type loader struct {
 	counted bool // it is a loader, and has commands unanswered
 }
 
-// patient reports whether the calls of a connection with so many parts unanswered should wait out an overload.
-func (l *loader) patient(loaders *atomic.Int32, parts int) bool {
+// waitsOnOverload reports whether the calls of a connection with so many parts unanswered should wait out an overload.
+func (l *loader) waitsOnOverload(loaders *atomic.Int32, parts int) bool {
 	if parts >= loaderParts {
 		l.deepAt = time.Now()
 	}

@@ -92,8 +92,8 @@ func (p *parser) announced() (bytes, most int) {
 	return bytes, bytes
 }
 
-// shed lets go of the buffer, between commands.
-func (p *parser) shed() { *p = parser{buf: bytes.Clone(p.buf)} }
+// dropBuffer lets go of the buffer, between commands.
+func (p *parser) dropBuffer() { *p = parser{buf: bytes.Clone(p.buf)} }
 
 // next returns the next command, or none if it needs more input. The slice, but
 // not its strings, is reused by the next call. Of its errors, only errTooLarge lets it go on.

@@ -7,36 +7,36 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 )
 
-// maxDoubtBytes bounds the unsettled writes of a connection. Beyond it, new writes are refused.
-const maxDoubtBytes = 4 << 20
+// maxUnknownBytes bounds the unsettled writes of a connection. Beyond it, new writes are refused.
+const maxUnknownBytes = 4 << 20
 
-// maxRetries is how often Gets go again when their leader has no room for them. Each time their
+// maxRetries is how often Gets go again when their leader has no memory for their replies. Each time their
 // connection slows down, so that clients which only read are not refused for reading too fast.
 const maxRetries = 8
 
 // Reasons for TRYAGAIN that arise in a connection itself.
 const (
-	behindDoubt   = "an earlier write to this key on this connection is not settled yet"
-	behindFailure = "an earlier command on this key did not get through"
-	tooManyDoubts = "too many earlier writes on this connection are not settled yet"
+	behindUnknown  = "an earlier write to this key on this connection is not settled yet"
+	behindFailure  = "an earlier command on this key did not get through"
+	tooManyUnknown = "too many earlier writes on this connection are not settled yet"
 )
 
 // task is one Redis command, from its parsing to its reply.
 type task struct {
-	parts   []part // one for each key
-	one     [1]part
-	waiting int           // parts without an outcome
-	born    time.Duration // the cluster time at which it was read
-	resp3   bool
-	lenient bool                       // a key of the wrong type counts as missing, as it does for MGET in Redis
-	render  func([]byte, *task) []byte // if nil, the reply is text
-	text    []byte
-	problem string // if not empty, the error to answer with
-	next    *task
+	parts    []part // one for each key
+	one      [1]part
+	waiting  int           // parts without an outcome
+	issuedAt time.Duration // the cluster time at which it was read
+	resp3    bool
+	lenient  bool                       // a key of the wrong type counts as missing, as it does for MGET in Redis
+	render   func([]byte, *task) []byte // if nil, the reply is text
+	text     []byte
+	problem  string // if not empty, the error to answer with
+	next     *task
 
 	bytes      int  // that it has from the connection's account
-	claimed    bool // it has the purse's claims as well
-	short      int  // parts that need more room
+	claimed    bool // it has the connQuota's claims as well
+	short      int  // parts that need more memory for their replies
 	valueBytes int  // that the others have brought
 }
 
@@ -45,9 +45,9 @@ type part struct {
 	task    *task
 	key     string
 	command command.Command
-	next    *part // in its lane
+	next    *part // in its keyQueue
 	slot    int   // its place in the request that carries it
-	needs   int   // the room for which a Get is waiting, or zero
+	needs   int   // the bytes of reply for which a read is waiting, or zero
 
 	status command.Status
 	reason string
@@ -55,8 +55,8 @@ type part struct {
 }
 
 var (
-	spareTasks = sync.Pool{New: func() any { return new(task) }}
-	spareLanes = sync.Pool{New: func() any { return new(lane) }}
+	taskPool  = sync.Pool{New: func() any { return new(task) }}
+	queuePool = sync.Pool{New: func() any { return new(keyQueue) }}
 )
 
 // add gives t a part. All must be added before t enters a pipeline.
@@ -69,41 +69,44 @@ func (t *task) add(key string, c command.Command) {
 
 func (t *task) release() {
 	*t = task{}
-	spareTasks.Put(t)
+	taskPool.Put(t)
 }
 
-// lane is a key with work outstanding on a connection.
-type lane struct {
+// keyQueue is a connection's unanswered parts on one key, and the call that carries the first of them.
+type keyQueue struct {
 	command.Call
-	inbox      *inbox
-	head, tail *part // in the order sent
-	flying     int   // how many of them, from the head, the call carries
-	retries    int   // of the call
-	parked     bool  // the head is waiting for room
-	doubtBytes int   // not zero while the call is a write whose outcome is unknown
+	inbox        *inbox
+	head, tail   *part // in the order sent
+	inFlight     int   // how many of them, from the head, the call carries
+	retries      int   // of the call
+	parked       bool  // the head is waiting for memory
+	unknownBytes int   // not zero while the call is a write whose outcome is unknown
 }
 
 // Answer implements command.Caller.
-func (l *lane) Answer(*command.Call) { l.inbox.put(l) }
+func (q *keyQueue) Answer(*command.Call) { q.inbox.put(q) }
 
 // pipeline orders the commands of one connection. It does no I/O and never waits.
 //
-// A key has one lane, and a lane has one call. What queues behind that call goes
+// A key has one keyQueue, and that has at most one call out. What queues behind the call goes
 // next as one request, so a hot key is not held to one command a round trip.
-// A write that ends Unknown could still apply after a later one, so its lane
-// stays, refusing all commands, until submitting it again has settled it.
-// A Get whose value did not fit its room stays in its lane, with all that follows it, and goes again.
+//
+// A write that ends Unknown could still apply after a later one. So its keyQueue
+// stays, refusing all commands, until submitting the write again has settled it.
+//
+// A Get whose value exceeded its reply size limit stays in its keyQueue, with all
+// that follows it, and goes again once the connection has claimed enough memory.
 type pipeline struct {
-	purse
+	connQuota
 	inbox      *inbox
 	head, tail *task // awaiting their replies, in the order sent
-	lanes      map[string]*lane
-	ready      []*lane // with parts queued and no call out
-	again      []*lane // whose calls are to be submitted again, after a pause
+	queues     map[string]*keyQueue
+	ready      []*keyQueue // with parts queued and no call out
+	again      []*keyQueue // whose calls are to be submitted again, after a pause
 
 	parts, bytes int
-	short        int // parts that need more room
-	doubtBytes   int
+	short        int // parts that need more memory for their replies
+	unknownBytes int
 	// A leader may have to read a megabyte to find that it does not fit. So getWindow bounds the
 	// Gets without an outcome: it grows by one with each that succeeds, and halves with each that does not.
 	gets, getWindow int
@@ -127,38 +130,38 @@ func (p *pipeline) add(t *task) {
 }
 
 func (p *pipeline) enqueue(part *part) {
-	l := p.lanes[part.key]
+	q := p.queues[part.key]
 	switch {
 	case isListing(part.command.Op) && p.settlesListing(part):
-	case l != nil && l.doubtBytes > 0:
-		p.finish(part, command.Unavailable, behindDoubt)
-	case part.command.Op.Writes() && (p.doubtBytes > maxDoubtBytes || part.size() > allowanceBytes && p.account.Overdrawn()):
-		p.finish(part, command.Overloaded, tooManyDoubts)
-	case l != nil:
-		l.tail.next, l.tail = part, part
+	case q != nil && q.unknownBytes > 0:
+		p.finish(part, command.Unavailable, behindUnknown)
+	case part.command.Op.Writes() && (p.unknownBytes > maxUnknownBytes || part.size() > allowanceBytes && p.account.Overdrawn()):
+		p.finish(part, command.Overloaded, tooManyUnknown)
+	case q != nil:
+		q.tail.next, q.tail = part, part
 	default:
-		l = spareLanes.Get().(*lane)
-		l.Key, l.Caller, l.inbox, l.head, l.tail = part.key, l, p.inbox, part, part
-		p.lanes[part.key] = l
-		p.proceed(l)
+		q = queuePool.Get().(*keyQueue)
+		q.Key, q.Caller, q.inbox, q.head, q.tail = part.key, q, p.inbox, part, part
+		p.queues[part.key] = q
+		p.proceed(q)
 	}
 }
 
-// proceed takes a lane that has parts and no call out.
-func (p *pipeline) proceed(l *lane) {
-	l.parked = l.head.needs > 0
-	if !l.parked {
-		p.ready = append(p.ready, l)
+// proceed takes a key queue that has parts and no call out.
+func (p *pipeline) proceed(q *keyQueue) {
+	q.parked = q.head.needs > 0
+	if !q.parked {
+		p.ready = append(p.ready, q)
 	}
 }
 
-// dispatch appends a call for each ready lane.
-func (p *pipeline) dispatch(calls []*command.Call, patient bool) []*command.Call {
+// dispatch appends a call for each key queue that is ready.
+func (p *pipeline) dispatch(calls []*command.Call, waitOnOverload bool) []*command.Call {
 	p.readsLarge = p.readsLarge && p.head != nil
-	for _, l := range p.ready {
-		l.pack()
-		l.WaitOnOverload = patient || !l.Writes() && (p.readsLarge || !p.sized && l.MaxReplyBytes() > 0)
-		calls = append(calls, &l.Call)
+	for _, q := range p.ready {
+		q.pack()
+		q.WaitOnOverload = waitOnOverload || !q.Writes() && (p.readsLarge || !p.sized && q.MaxReplyBytes() > 0)
+		calls = append(calls, &q.Call)
 	}
 	clear(p.ready)
 	p.ready = p.ready[:0]
@@ -167,8 +170,8 @@ func (p *pipeline) dispatch(calls []*command.Call, patient bool) []*command.Call
 
 // redispatch appends the calls that are to go again, just as they were.
 func (p *pipeline) redispatch(calls []*command.Call) []*command.Call {
-	for _, l := range p.again {
-		calls = append(calls, &l.Call)
+	for _, q := range p.again {
+		calls = append(calls, &q.Call)
 	}
 	p.again = nil
 	return calls
@@ -176,71 +179,71 @@ func (p *pipeline) redispatch(calls []*command.Call) []*command.Call {
 
 // pack makes a request of as many queued parts as command.Request lets share one.
 // Reads with no write between them see one state, so equal ones share a command.
-func (l *lane) pack() {
-	clear(l.Commands)
-	l.Request = command.Request{Key: l.Key, Commands: l.Commands[:0], IssuedAt: l.head.task.born}
+func (q *keyQueue) pack() {
+	clear(q.Commands)
+	q.Request = command.Request{Key: q.Key, Commands: q.Commands[:0], IssuedAt: q.head.task.issuedAt}
 	writable, reads, bytes := true, 0, 0 // reads is where those since the last write start
-	for part := l.head; part != nil && part.needs == 0 && len(l.Commands) < command.MaxCommands; part = part.next {
+	for part := q.head; part != nil && part.needs == 0 && len(q.Commands) < command.MaxCommands; part = part.next {
 		op := part.command.Op
 		if op.Writes() {
 			bytes += part.size()
-			if !writable || part != l.head && bytes > command.MaxRequestBytes/2 {
+			if !writable || part != q.head && bytes > command.MaxRequestBytes/2 {
 				return
 			}
-			reads = len(l.Commands) + 1
+			reads = len(q.Commands) + 1
 		} else {
 			writable = writable && op.Brief()
 		}
-		part.slot = min(reads, len(l.Commands))
-		for part.slot < len(l.Commands) && l.Commands[part.slot].Op != op {
+		part.slot = min(reads, len(q.Commands))
+		for part.slot < len(q.Commands) && q.Commands[part.slot].Op != op {
 			part.slot++
 		}
-		if part.slot == len(l.Commands) {
-			l.Commands = append(l.Commands, part.command)
+		if part.slot == len(q.Commands) {
+			q.Commands = append(q.Commands, part.command)
 		}
-		l.flying++
+		q.inFlight++
 	}
 }
 
-// settle takes a lane whose call has been answered.
-func (p *pipeline) settle(l *lane) {
-	if l.doubtBytes > 0 {
-		p.settleDoubt(l)
+// settle takes a key queue whose call has been answered.
+func (p *pipeline) settle(q *keyQueue) {
+	if q.unknownBytes > 0 {
+		p.settleUnknown(q)
 		return
 	}
-	if l.Status == command.Overloaded && l.Cause != command.NodeLoad && l.retries < maxRetries && l.MaxReplyBytes() > 0 && !l.Writes() {
-		l.retries, p.getWindow = l.retries+1, p.getWindow/2
-		p.again = append(p.again, l)
+	if q.Status == command.Overloaded && q.Cause != command.NodeLoad && q.retries < maxRetries && q.MaxReplyBytes() > 0 && !q.Writes() {
+		q.retries, p.getWindow = q.retries+1, p.getWindow/2
+		p.again = append(p.again, q)
 		return
 	}
-	l.retries = 0
-	for ; l.flying > 0; l.flying-- {
-		if l.Status == command.Done && !p.take(l.head, &l.Results[l.head.slot]) {
-			l.flying = 0
+	q.retries = 0
+	for ; q.inFlight > 0; q.inFlight-- {
+		if q.Status == command.Done && !p.take(q.head, &q.Results[q.head.slot]) {
+			q.inFlight = 0
 			break
 		}
-		p.finish(l.head, l.Status, l.Reason)
-		l.head = l.head.next
+		p.finish(q.head, q.Status, q.Reason)
+		q.head = q.head.next
 	}
 	// What queued behind a failure has waited long enough, and would most likely share it.
-	for ; l.Status != command.Done && l.head != nil; l.head = l.head.next {
-		p.finish(l.head, command.Unavailable, behindFailure)
+	for ; q.Status != command.Done && q.head != nil; q.head = q.head.next {
+		p.finish(q.head, command.Unavailable, behindFailure)
 	}
 	switch {
-	case l.Status == command.Unknown && l.Writes():
-		l.tail, l.doubtBytes = nil, partBytes+l.Size()
-		p.doubtBytes += l.doubtBytes
-		p.account.Force(l.doubtBytes) // it outlives its tasks
-		p.again = append(p.again, l)
-	case l.head != nil:
-		clear(l.Results)
-		p.proceed(l)
+	case q.Status == command.Unknown && q.Writes():
+		q.tail, q.unknownBytes = nil, partBytes+q.Size()
+		p.unknownBytes += q.unknownBytes
+		p.account.Force(q.unknownBytes) // it outlives its tasks
+		p.again = append(p.again, q)
+	case q.head != nil:
+		clear(q.Results)
+		p.proceed(q)
 	default:
-		p.retire(l)
+		p.retire(q)
 	}
 }
 
-// take gives a part its result, unless that is a value for which it has no room.
+// take gives a part its result, unless that is a value that exceeds its reply size limit.
 // The Gets behind it, up to the next write, would then find the same.
 func (p *pipeline) take(first *part, res *command.Result) bool {
 	if isListing(first.command.Op) {
@@ -254,7 +257,7 @@ func (p *pipeline) take(first *part, res *command.Result) bool {
 			p.getWindow /= 2
 			for part := first; part != nil && !part.command.Op.Writes(); part = part.next {
 				if part.command.Op == command.Get && !part.command.Fits(size) {
-					p.lack(part, size)
+					p.markShort(part, size)
 				}
 			}
 			return false
@@ -265,32 +268,33 @@ func (p *pipeline) take(first *part, res *command.Result) bool {
 	return true
 }
 
-// settleDoubt needs an answer that binds every copy. A refusal speaks only for its own.
-func (p *pipeline) settleDoubt(l *lane) {
-	if l.Status != command.Done && l.Status != command.Stale {
-		p.again = append(p.again, l)
+// settleUnknown takes the answer to a write that was submitted again after it ended Unknown.
+// Only an answer that binds every copy settles it: a refusal speaks for its own copy alone.
+func (p *pipeline) settleUnknown(q *keyQueue) {
+	if q.Status != command.Done && q.Status != command.Stale {
+		p.again = append(p.again, q)
 		return
 	}
-	p.doubtBytes -= l.doubtBytes
-	p.account.Release(l.doubtBytes)
-	p.retire(l)
+	p.unknownBytes -= q.unknownBytes
+	p.account.Release(q.unknownBytes)
+	p.retire(q)
 }
 
-func (p *pipeline) retire(l *lane) {
-	delete(p.lanes, l.Key)
-	clear(l.Commands)
-	clear(l.Results)
-	commands, results := l.Commands[:0], l.Results[:0]
-	*l = lane{}
-	l.Commands, l.Results = commands, results
-	spareLanes.Put(l)
+func (p *pipeline) retire(q *keyQueue) {
+	delete(p.queues, q.Key)
+	clear(q.Commands)
+	clear(q.Results)
+	commands, results := q.Commands[:0], q.Results[:0]
+	*q = keyQueue{}
+	q.Commands, q.Results = commands, results
+	queuePool.Put(q)
 }
 
 func (p *pipeline) finish(part *part, status command.Status, reason string) {
 	part.status, part.reason = status, reason
 	part.task.waiting--
 	if part.needs > 0 {
-		p.supply(part)
+		p.clearShort(part)
 	}
 	if part.command.Op != command.Get {
 		return
@@ -306,8 +310,8 @@ func (p *pipeline) finish(part *part, status command.Status, reason string) {
 // answerable reports whether the oldest task has its outcome.
 func (p *pipeline) answerable() bool { return p.head != nil && p.head.waiting == 0 }
 
-// answer appends the reply to the oldest task, whose memory becomes part of what is owed.
-func (p *pipeline) answer(out []byte, owed *debt) []byte {
+// answer appends the reply to the oldest task, and moves the memory that the reply needs from the task to held.
+func (p *pipeline) answer(out []byte, held *replyMemory) []byte {
 	t, before := p.head, len(out)
 	p.head = t.next
 	if p.head == nil {
@@ -323,7 +327,7 @@ func (p *pipeline) answer(out []byte, owed *debt) []byte {
 		p.reply.Keep(size)
 	}
 	p.account.Release(t.bytes - kept)
-	*owed = debt{owed.bytes + size, owed.account + kept, owed.claims || t.claimed}
+	*held = replyMemory{held.bytes + size, held.account + kept, held.claims || t.claimed}
 	p.parts, p.bytes, p.unwritten = p.parts-max(len(t.parts), 1), p.bytes-t.bytes, p.unwritten+size
 	t.release()
 	return out

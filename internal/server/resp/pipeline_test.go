@@ -72,7 +72,7 @@ func TestNothingOvertakesAnUnknownWrite(t *testing.T) {
 	}
 }
 
-func TestWritesInOneRequestShareItsDoubt(t *testing.T) {
+func TestWritesInOneRequestShareItsUnknownOutcome(t *testing.T) {
 	f := new(fake)
 	held := f.hold(func(*command.Call) bool { return true })
 	c := serve(t, f, Config{}).dial(t)

@@ -19,7 +19,7 @@ func TestANodeThatHasNotJoinedAnswersOnlyWhatItIsAsked(t *testing.T) {
 	c := s.dial(t)
 	c.SetReadDeadline(time.Now().Add(200 * time.Millisecond))
 	c.expect("timeout")
-	c.SetReadDeadline(time.Now().Add(patience))
+	c.SetReadDeadline(time.Now().Add(testTimeout))
 	c.script("AUTH token => -TRYAGAIN", "INCR a => -TRYAGAIN", "RANGE a b => -TRYAGAIN")
 	s.open(new(fake))
 	c.script("INCR a => 1")
@@ -72,7 +72,7 @@ func converse(t *testing.T, c *rawClient) int {
 			c.Conn.(*net.TCPConn).CloseWrite()
 		}
 	}()
-	// For want of patience the server may close at any point, with or without an error first.
+	// With so short a timeout the server may close at any point, with or without an error first.
 	over := func(reply string) bool { return reply == "closed" || reply == "-ERR" && c.reply() == "closed" }
 	for i := range commands {
 		if rand.N(1000) == 0 {

@@ -106,7 +106,7 @@ func retryReason(s command.Status) string {
 	case command.Overloaded:
 		return "the node is overloaded; retry after a pause"
 	case command.DiskFull:
-		return "the range's disks are full; deletes and the ends of holds still work, and other writes resume when there is room"
+		return "the range's disks are full; deletes and the ends of holds still work, and other writes resume when there is space"
 	}
 	return "the key's range has no leader with a majority just now"
 }

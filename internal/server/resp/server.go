@@ -2,13 +2,13 @@
 //
 // A connection's commands run concurrently and are answered in order. Those on
 // one key take effect in the order sent, because the connection has at most one
-// request for a key in flight or in doubt; see pipeline.
+// request for a key in flight or with an unknown outcome; see pipeline.
 //
 // Every command gets one reply, and nothing else is ever sent, except for an
 // error that is the last thing on a connection which we are closing.
 //
 // A connection is served in turns; see package reactor. It claims its memory from the
-// node's budget, and is read no further while it waits for that; see purse. It is
+// node's budget, and is read no further while it waits for that; see connQuota. It is
 // closed only if its client stalls; see package slowclient.
 package resp
 
@@ -32,7 +32,7 @@ const (
 	DefaultMaxAnswerBytes = 32 << 20
 )
 
-// Node is the parts of a member of a cluster that the port leads to.
+// Node is the parts of a member of a cluster that the port uses.
 type Node struct {
 	// Router must hand back a write that ended Unknown in such a state that
 	// submitting it again cannot apply it twice, as a router.Router does.
@@ -92,8 +92,8 @@ func (s *Server) Accept(client *reactor.Conn) reactor.Protocol {
 		return nil
 	}
 	s.connections.Add(1)
-	c := &conn{Conn: client, server: s, inbox: inbox{landed: client.Wake}, session: session{id: s.accepted.Add(1), opened: time.Now()}}
-	c.pipeline = pipeline{inbox: &c.inbox, lanes: map[string]*lane{}, purse: purse{
+	c := &conn{Conn: client, server: s, inbox: inbox{onAnswer: client.Wake}, session: session{id: s.accepted.Add(1), opened: time.Now()}}
+	c.pipeline = pipeline{inbox: &c.inbox, queues: map[string]*keyQueue{}, connQuota: connQuota{
 		budget: s.cfg.Budget, account: s.cfg.Budget.TryPool.Open(allowanceBytes), maxAnswer: s.cfg.MaxAnswerBytes, granted: client.Wake,
 	}}
 	return c

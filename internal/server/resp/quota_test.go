@@ -19,12 +19,12 @@ import (
 // tinyNodeBytes leaves a MiB to spare, a MiB for large replies, and half of one for large requests.
 const tinyNodeBytes = 16 << 20
 
-// Values of every size are written and read back in one pipeline, so most reads are first given the wrong room.
+// Values of every size are written and read back in one pipeline, so most reads are first given the wrong reply size limit.
 func TestWaitingForMemoryKeepsOrderAndDropsNobody(t *testing.T) {
 	slow, memory := new(fake), budget.New(tinyNodeBytes)
 	slow.divert = func(c *command.Call) bool {
-		if room := c.MaxReplyBytes(); room > allowanceBytes+memory.Used() || memory.Used() > memory.Limit() {
-			t.Errorf("%d bytes of room were offered while %d were claimed", room, memory.Used())
+		if replyBytes := c.MaxReplyBytes(); replyBytes > allowanceBytes+memory.Used() || memory.Used() > memory.Limit() {
+			t.Errorf("%d bytes of reply were allowed while %d were claimed", replyBytes, memory.Used())
 		}
 		time.AfterFunc(rand.N(time.Millisecond), func() { slow.finish(c) })
 		return true

@@ -18,18 +18,18 @@ const (
 	maxUnwrittenBytes = 32 << 20
 	// leastGets may always be out; see pipeline.getWindow.
 	leastGets = 4
-	// partBytes is what a part costs in memory besides its strings: its lane, and budget.MinReplyBytes.
+	// partBytes is what a part costs in memory besides its strings: its keyQueue, and budget.MinReplyBytes.
 	partBytes = 1 << 10
 
 	valuesGrew = tryAgain + "the values grew while they were being read, and the node has no memory to spare"
 )
 
-// purse is a connection's memory; see package budget.
+// connQuota is the memory that a connection has claimed; see package budget.
 //
 // Tasks take theirs from the account. One for which that has too little waits until
 // it is the oldest, and all earlier replies have been written, and then waits its turn
 // in a pool. So a connection has at most one claim in each, and needs no other to end it.
-type purse struct {
+type connQuota struct {
 	budget    *budget.Budget
 	account   budget.Account
 	guess     budget.Guess
@@ -41,25 +41,25 @@ type purse struct {
 	unwritten      int           // bytes of replies
 }
 
-// debt is the memory that some replies hold until they have been written.
-type debt struct {
+// replyMemory is the memory that some replies hold until they have been written.
+type replyMemory struct {
 	bytes   int  // their length
 	account int  // what the account has for them
-	claims  bool // the purse's claims are theirs too
+	claims  bool // the connQuota's claims are theirs too
 }
 
-func (p *purse) settleDebt(d debt) {
-	p.unwritten -= d.bytes
-	p.account.Release(d.account)
-	if d.claims {
-		p.releaseClaims()
+func (q *connQuota) releaseReplies(m replyMemory) {
+	q.unwritten -= m.bytes
+	q.account.Release(m.account)
+	if m.claims {
+		q.releaseClaims()
 	}
 }
 
-func (p *purse) releaseClaims() {
-	p.request.Release()
-	p.reply.Release()
-	p.request, p.reply = nil, nil
+func (q *connQuota) releaseClaims() {
+	q.request.Release()
+	q.reply.Release()
+	q.request, q.reply = nil, nil
 }
 
 // idle reports whether every task has been answered, and every answer written.
@@ -75,33 +75,33 @@ func (p *pipeline) admit(t *task) bool {
 	if gets > 0 && p.gets >= leastGets+p.getWindow {
 		return false
 	}
-	room := p.guess.ReplyBytes()
-	switch ample := bytes + gets*(room-budget.MinReplyBytes); {
+	replyBytes := p.guess.ReplyBytes()
+	switch ample := bytes + gets*(replyBytes-budget.MinReplyBytes); {
 	case t.claimed:
-		room = budget.MinReplyBytes
+		replyBytes = budget.MinReplyBytes
 	case p.account.Try(ample - t.bytes):
 		t.bytes = ample
 	case !p.idle():
 		return false
 	default:
 		p.account.Force(bytes - t.bytes)
-		if gets == 1 && room > allowanceBytes {
-			p.lack(&t.parts[0], room) // to ask without room would most likely be to read the value twice
+		if gets == 1 && replyBytes > allowanceBytes {
+			p.markShort(&t.parts[0], replyBytes) // to ask with a small limit would most likely be to read the value twice
 		}
-		t.bytes, room = bytes, budget.MinReplyBytes
+		t.bytes, replyBytes = bytes, budget.MinReplyBytes
 	}
 	for i := range gets {
-		t.parts[i].command.M = int64(room)
+		t.parts[i].command.M = int64(replyBytes)
 	}
 	if t.lists() {
-		p.lack(&t.parts[0], int(t.parts[0].command.M))
+		p.markShort(&t.parts[0], int(t.parts[0].command.M))
 	}
 	p.gets += gets
 	p.add(t)
 	return true
 }
 
-// measure returns t's size with the least room for its answer, and how many parts are Gets: all or none.
+// measure returns t's size with the least reply size limit, and how many parts are Gets: all or none.
 func (t *task) measure() (bytes, gets int) {
 	for i := range t.parts {
 		bytes += t.parts[i].size()
@@ -116,8 +116,8 @@ func (p *part) size() int {
 	return partBytes + len(p.key) + len(p.command.ID) + len(p.command.Value) + len(p.command.Expect)
 }
 
-// lack notes that a read cannot go until it has more room.
-func (p *pipeline) lack(part *part, bytes int) {
+// markShort notes that a read cannot go until that many bytes have been claimed for its reply.
+func (p *pipeline) markShort(part *part, bytes int) {
 	if part.needs == 0 {
 		part.task.short++
 		p.short++
@@ -125,17 +125,17 @@ func (p *pipeline) lack(part *part, bytes int) {
 	part.needs, p.readsLarge = bytes, p.readsLarge || part.command.Op == command.Get
 }
 
-func (p *pipeline) supply(part *part) {
+func (p *pipeline) clearShort(part *part) {
 	part.needs = 0
 	part.task.short--
 	p.short--
 }
 
-// makeRoom finds memory for the tasks that wait for nothing else, oldest first.
-func (p *pipeline) makeRoom() {
+// claimForWaiting finds memory for the tasks that wait for nothing else, oldest first.
+func (p *pipeline) claimForWaiting() {
 	for t := p.head; t != nil && p.short > 0; t = t.next {
 		if t.short > 0 && t.short == t.waiting {
-			if !p.claimRoom(t) {
+			if !p.claimFor(t) {
 				return
 			}
 			p.resume(t)
@@ -143,8 +143,8 @@ func (p *pipeline) makeRoom() {
 	}
 }
 
-// claimRoom reports whether t's wait is over: it has the room that it needs, or a problem.
-func (p *pipeline) claimRoom(t *task) bool {
+// claimFor reports whether t's wait is over: it has the memory that it needs, or a problem.
+func (p *pipeline) claimFor(t *task) bool {
 	oldest, needs := t == p.head, 0
 	for i := range t.parts {
 		needs += t.parts[i].needs
@@ -170,11 +170,11 @@ func (p *pipeline) claimRoom(t *task) bool {
 	return !p.queued
 }
 
-func (p *purse) tooLarge(advice string) string {
-	return fmt.Sprintf("ERR the answer is larger than %d MiB; %s", p.maxAnswer>>20, advice)
+func (q *connQuota) tooLarge(advice string) string {
+	return fmt.Sprintf("ERR the answer is larger than %d MiB; %s", q.maxAnswer>>20, advice)
 }
 
-// resume lets the parts of t go that were short of room.
+// resume lets the parts of t go that were short of memory.
 func (p *pipeline) resume(t *task) {
 	for i := range t.parts {
 		part := &t.parts[i]
@@ -183,12 +183,12 @@ func (p *pipeline) resume(t *task) {
 		}
 		part.command.M = int64(part.needs)
 		if t.problem != "" {
-			part.command = command.Command{Op: command.Exists} // the cheapest way out of its lane
+			part.command = command.Command{Op: command.Exists} // the cheapest way out of its keyQueue
 			p.gets--
 		}
-		p.supply(part)
-		if l := p.lanes[part.key]; l.parked && l.head == part {
-			l.parked, p.ready = false, append(p.ready, l)
+		p.clearShort(part)
+		if q := p.queues[part.key]; q.parked && q.head == part {
+			q.parked, p.ready = false, append(p.ready, q)
 		}
 	}
 }
