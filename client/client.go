@@ -80,7 +80,7 @@ type Client struct {
 	cluster  uint64 // set by Dial
 	idWindow atomic.Int64
 	runtime  *sched.System
-	beat     *pace.Client
+	rounds   *pace.Client
 	follower *clustertime.Follower
 	router   *router.Router
 	watchdog *watchdog.Watchdog
@@ -114,13 +114,13 @@ func Dial(ctx context.Context, addrs []string, opts ...Option) (*Client, error) 
 	c.refresh = make(chan struct{}, 1)
 	c.runtime = sched.NewSystem()
 	c.follower = &clustertime.Follower{Runtime: c.runtime, Clock: clustertime.NewClock(c.runtime)}
-	c.beat = pace.NewClient(c.runtime, c.follower.Clock)
+	c.rounds = pace.NewClient(c.runtime, c.follower.Clock)
 	c.links.client, c.watchdog = c, watchdog.New(watchPeriod)
 	c.router = router.New(router.Config{
 		Runtime: c.runtime, Clock: c.follower.Clock, Links: &c.links, Timeout: c.timeout, MaxCalls: c.maxPending,
 	})
 
-	// No command exists before this succeeds, so none is dated before cluster time is heard.
+	// No command exists before this succeeds, so none is timestamped before the cluster time is known.
 	t := &topology{client: c}
 	if err := t.first(ctx); err != nil {
 		c.Close()
@@ -163,13 +163,13 @@ func (c *Client) Go(op Op, done func(Result, error)) {
 // each, with its place in ops. The slice is not kept, and the ops are
 // independent: they take effect in any order.
 func (c *Client) GoAll(ops []Op, done func(i int, res Result, err error)) {
-	var room [128]*command.Call
-	calls := room[:0]
+	var batch [128]*command.Call
+	calls := batch[:0]
 	for i := range ops {
 		p := newPending(ops[i])
 		p.client, p.done, p.Tag = c, done, uint64(i)
 		calls = append(calls, &p.Call)
-		if len(calls) == len(room) || i == len(ops)-1 {
+		if len(calls) == len(batch) || i == len(ops)-1 {
 			c.router.Submit(calls)
 			calls = calls[:0]
 		}
@@ -226,10 +226,10 @@ type pending struct {
 	finished chan struct{}
 }
 
-var sparePending = sync.Pool{New: func() any { return new(pending) }}
+var pendingPool = sync.Pool{New: func() any { return new(pending) }}
 
 func newPending(op Op) *pending {
-	p := sparePending.Get().(*pending)
+	p := pendingPool.Get().(*pending)
 	p.command[0] = op.command
 	p.Key, p.Commands, p.Results, p.Caller = op.key, p.command[:], p.result[:0], p
 	return p
@@ -237,7 +237,7 @@ func newPending(op Op) *pending {
 
 func (p *pending) release() {
 	*p = pending{finished: p.finished}
-	sparePending.Put(p)
+	pendingPool.Put(p)
 }
 
 // Answer takes the call back from the router.

@@ -31,10 +31,10 @@ func wantKinds(t *testing.T, err error, want ...error) {
 }
 
 func TestKindsOfError(t *testing.T) {
-	var doubted sync.Map // the keys for which the client has given up waiting for a copy
+	var resent sync.Map // the keys for which the client has given up waiting for a copy
 	f := newFake(t, func(_ keyspace.NodeID, c *command.Call) {
 		if c.Resent {
-			doubted.Store(c.Key, true)
+			resent.Store(c.Key, true)
 		}
 		switch {
 		case c.Key == "short":
@@ -59,8 +59,8 @@ func TestKindsOfError(t *testing.T) {
 		r, err := c.Reserve(t.Context(), key, "", 1, time.Minute)
 		// On a starved machine a node may seem silent, and then a refusal of the next copy says nothing of the first.
 		for range 3 {
-			if _, inDoubt := doubted.Load(key); inDoubt && errors.Is(err, client.ErrUnknown) && (key == "secret" || key == "busy") {
-				doubted.Delete(key)
+			if _, inDoubt := resent.Load(key); inDoubt && errors.Is(err, client.ErrUnknown) && (key == "secret" || key == "busy") {
+				resent.Delete(key)
 				r, err = c.Reserve(t.Context(), key, "", 1, time.Minute)
 			}
 		}
@@ -110,7 +110,7 @@ func TestEndingACommandTellsWhetherItCanHaveApplied(t *testing.T) {
 	wantKinds(t, c.Set(t.Context(), "k", nil), client.ErrClosed)
 }
 
-func TestAWriteIsDatedByTheClockOfTheNodeThatGetsIt(t *testing.T) {
+func TestAWriteIsTimestampedByTheClockOfTheNodeThatGetsIt(t *testing.T) {
 	var f *fake
 	f = newFake(t, func(node keyspace.NodeID, c *command.Call) {
 		if node != 2 {
@@ -135,7 +135,7 @@ func TestEveryWriteAppliesOnceThroughALeadersDeath(t *testing.T) {
 			return
 		}
 		if applied[c.Token] != 0 && !c.Resent {
-			t.Errorf("a second copy of %v admits no doubt", c.Token)
+			t.Errorf("a second copy of %v is not marked as resent", c.Token)
 		}
 		if applied[c.Token] == 0 {
 			applied[c.Token] = int64(len(applied) + 1)
@@ -242,7 +242,7 @@ func TestAValueThatIsLargerThanTheLastIsAskedForAgain(t *testing.T) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if asked < len(sizes)+2 {
-		t.Errorf("the node was asked %d times, so it must have been given more room than any value so far had needed", asked)
+		t.Errorf("the node was asked %d times, so it must have been given a higher reply size limit than any value so far had needed", asked)
 	}
 }
 
@@ -271,7 +271,7 @@ func TestListingsTurnPages(t *testing.T) {
 	}
 }
 
-// BenchmarkGoAll measures both ends of the stream, with nothing behind the door.
+// BenchmarkGoAll measures both ends of the stream, with nothing behind the API.
 func BenchmarkGoAll(b *testing.B) {
 	const batch, window = 100, 32
 	c := newFake(b, func(_ keyspace.NodeID, c *command.Call) { answer(c, command.Result{N: 100}) }).dial(b)

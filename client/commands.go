@@ -156,7 +156,7 @@ func (c *Client) Holds(ctx context.Context, key, after string, limit int) iter.S
 	})
 }
 
-// listingBytes is the room for the pages that one listing has asked for.
+// listingBytes bounds the pages that one listing has asked for at a time.
 const listingBytes = 4 << 20
 
 func list[T any](ctx context.Context, c *Client, first Op, limit int, convert func(command.Item) T) iter.Seq2[T, error] {

@@ -33,7 +33,7 @@ import (
 
 const fakeToken = "sesame"
 
-// fake is three real doors in front of a script.
+// fake is the real client APIs of three nodes, in front of a script.
 type fake struct {
 	addrs   []string
 	servers []*grpc.Server                         // to stop one is to close its port, and so its streams
@@ -88,10 +88,10 @@ func newFake(t testing.TB, script func(keyspace.NodeID, *command.Call)) *fake {
 		entry := m.Store.Append(wire.Bytes(wire.Bytes(wire.Uint(nil, m.Node), addr), "zone"))
 		publish(fmt.Sprint("node/", m.Node), wire.Bool(wire.Uint(entry, directory.Active), false))
 
-		desk := clustertime.Receiver{Clock: f.clocks[m.Node], Window: 4 * time.Second}
+		timestamps := clustertime.Receiver{Clock: f.clocks[m.Node], Window: 4 * time.Second}
 		node := &clientapi.Node{
-			ID: m.Node, Runtime: rt, Rounds: pace.NewNode(rt, desk.Clock, pace.DefaultBusyRate),
-			Host: fakeHost{f, m.Node}, Directory: cache, Timestamps: desk, Router: router.New(router.Config{Runtime: rt}),
+			ID: m.Node, Runtime: rt, Rounds: pace.NewNode(rt, timestamps.Clock, pace.DefaultBusyRate),
+			Host: fakeHost{f, m.Node}, Directory: cache, Timestamps: timestamps, Router: router.New(router.Config{Runtime: rt}),
 		}
 		member := func() *clientapi.Node { return node }
 		clientapi.Register(server, clientapi.Config{Node: member, Authorize: authorize})

@@ -29,7 +29,7 @@ const (
 	keptBytes = 64 << 10
 )
 
-var errStranger = errors.New("another node has taken the address")
+var errWrongNode = errors.New("another node has taken the address")
 
 // errRefused is a node's refusal of a stream.
 type errRefused stream.Welcome
@@ -53,7 +53,7 @@ type link struct {
 
 func newLink(c *Client, node keyspace.NodeID) *link {
 	s := &link{client: c, node: node, alarm: pace.NewAlarm()}
-	s.calls = call.NewClient(call.ClientConfig{Runtime: c.runtime, Clock: c.follower.Clock, Rounds: &c.beat.Ticker, Wake: s.alarm})
+	s.calls = call.NewClient(call.ClientConfig{Runtime: c.runtime, Clock: c.follower.Clock, Rounds: &c.rounds.Ticker, Wake: s.alarm})
 	return s
 }
 
@@ -73,7 +73,7 @@ func (s *link) run(ctx context.Context, addr string) error {
 	defer writer.Wait()
 	defer s.alarm.Wake() // for the writer to see that ctx has ended
 	defer s.cancel()
-	defer s.client.watchdog.Watch(s.listen, s.cancel)()
+	defer s.client.watchdog.Watch(s.checkSilence, s.cancel)()
 	defer s.client.watchdog.Watch(func() (uint64, time.Duration) { return s.used.Load(), idleLimit }, s.cancel)()
 	in, conn, err := s.greet(ctx, addr)
 	for calls := []*command.Call(nil); err == nil; {
@@ -86,8 +86,8 @@ func (s *link) run(ctx context.Context, addr string) error {
 	return err
 }
 
-// listen is the watchdog's look at the node.
-func (s *link) listen() (progress uint64, patience time.Duration) {
+// checkSilence is called by the watchdog. It pings a node that has said nothing since the last call.
+func (s *link) checkSilence() (progress uint64, timeout time.Duration) {
 	heard := s.heard.Load()
 	if heard == s.heardBefore {
 		s.calls.Ping()
@@ -110,7 +110,7 @@ func (s *link) greet(ctx context.Context, addr string) (*stream.Reader, net.Conn
 	switch {
 	case err != nil:
 	case welcome.Cluster != s.client.cluster || welcome.Node != s.node:
-		err = errStranger // whose opinion of our token is no answer to our commands
+		err = errWrongNode // whose opinion of our token is no answer to our commands
 	case welcome.Status != command.Done:
 		err = errRefused(welcome)
 	}
@@ -127,14 +127,14 @@ func (s *link) receive(in *stream.Reader, calls []*command.Call) ([]*command.Cal
 		return nil, err
 	}
 	s.client.follower.Observe(m.Clock)
-	s.client.beat.Hear(m.Period, s.client.runtime.Now())
+	s.client.rounds.Hear(m.Period, s.client.runtime.Now())
 	s.heard.Add(1)
 	calls, err = s.calls.Settle(m, calls)
 	router.FinishAll(slices.DeleteFunc(calls, s.askAgain))
 	return calls, err
 }
 
-// askAgain repeats a Get whose value did not fit the room that it was given, and reports whether it has.
+// askAgain repeats a Get whose value exceeded its reply size limit, and reports whether it has.
 func (s *link) askAgain(c *command.Call) bool {
 	if c.Status != command.Done || c.Commands[0].Op != command.Get {
 		return false

@@ -148,7 +148,7 @@ func (t *topology) fetch(ctx context.Context, addr string) error {
 			return err
 		}
 		if page.GetCluster() != t.client.cluster {
-			return errStranger
+			return errWrongNode
 		}
 		t.take(page)
 		more = page.GetMore()

@@ -1,4 +1,4 @@
-// Package auth decides who a caller is and what it may do. All three doors ask
+// Package auth decides who a caller is and what it may do. All three APIs ask
 // it, so a token means the same at each.
 //
 // A token is a name and 130 random bits. The directory keeps only its SHA-256,
@@ -25,7 +25,7 @@ const (
 	Read  Role = iota + 1 // read keys
 	Write                 // and change them
 	Admin                 // and inspect and operate the cluster, tokens included
-	Node                  // and found or join it; only a node's certificate confers this
+	Node                  // and bootstrap or join it; only a node's certificate confers this
 )
 
 var roleNames = [...]string{"none", Read: "read", Write: "write", Admin: "admin", Node: "node"}

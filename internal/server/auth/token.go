@@ -127,7 +127,7 @@ type Session struct {
 // Record returns the directory record on which s rests, or nothing if it rests on no token.
 func (s Session) Record() (name, value string) { return s.name, s.record }
 
-// Grant returns what the caller may do now. Doors ask once for each batch of commands.
+// Grant returns what the caller may do now. An API asks once for each batch of commands.
 func (s Session) Grant() (Grant, error) {
 	switch {
 	case s.grant.Role == 0:

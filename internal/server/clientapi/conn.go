@@ -37,7 +37,7 @@ func (l *listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	c := &conn{Conn: raw, account: l.budget.Calls.Open(allowanceBytes), calls: map[uint32]*grpcCall{}}
-	c.requests, c.replies = newShare(&l.budget.Requests), newShare(&l.budget.Replies)
+	c.requests, c.replies = newQuota(&l.budget.Requests), newQuota(&l.budget.Replies)
 	c.unwatch = l.stalls.Watch(raw, c.look, func() { raw.Close() })
 	return c, nil
 }
@@ -46,7 +46,7 @@ func (l *listener) Accept() (net.Conn, error) {
 type conn struct {
 	net.Conn
 	unwatch           func()
-	requests, replies share
+	requests, replies quota
 	sizes
 
 	mu       sync.Mutex
@@ -124,16 +124,16 @@ func (c *conn) dataOut(stream uint32, p []byte) {
 	}
 }
 
-func (c *conn) look() (debt slowclient.Stall, moved uint64) {
+func (c *conn) look() (stall slowclient.Stall, moved uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, k := range c.calls {
 		unread, unfinished := k.queued > k.written, len(k.kept) > 0 && !k.finished
 		switch {
 		case unfinished, unread && c.replies.own.Used() > 0:
-			debt = slowclient.Shared
+			stall = slowclient.Shared
 		case unread:
-			debt = max(debt, slowclient.Private)
+			stall = max(stall, slowclient.Private)
 		default:
 			continue
 		}
@@ -142,5 +142,5 @@ func (c *conn) look() (debt slowclient.Stall, moved uint64) {
 			c.Conn.Close()
 		}
 	}
-	return debt, c.moved
+	return stall, c.moved
 }

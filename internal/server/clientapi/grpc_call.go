@@ -44,12 +44,12 @@ type grpcCall struct {
 	filled   int           // of prefix
 	left     int           // of the latest message
 	finished bool          // the client has ended them, which gRPC waits for even after a whole one
-	waited   time.Duration // for memory, which a write must be dated back by; it belongs to the handler
+	waited   time.Duration // for memory; a write's timestamp is set back by this. Only the handler uses it
 
 	// Replies.
 	queued, written int // bytes given to gRPC, and bytes that it has sent
 
-	kept      []*lease
+	kept      []*reservation
 	idleLooks int
 }
 
@@ -58,10 +58,10 @@ type callKey struct{}
 func callOf(ctx context.Context) *grpcCall { return ctx.Value(callKey{}).(*grpcCall) }
 
 // admit sees each call's headers. It runs on the connection's reader, which cannot wait
-// without holding up the replies of other calls too, so a call with no room is refused.
+// without holding up the replies of other calls too, so a call for which there is no memory is refused.
 func admit(guard tap.ServerInHandle) tap.ServerInHandle {
 	return func(ctx context.Context, info *tap.Info) (_ context.Context, err error) {
-		ctx = timeless{Context: ctx}
+		ctx = timerless{Context: ctx}
 		if guard != nil {
 			ctx, err = guard(ctx, info)
 			if err != nil {
@@ -100,8 +100,8 @@ func (c *conn) end(stream uint32) {
 	delete(c.calls, stream)
 	k.ended = true
 	c.account.Release(k.bytes)
-	for _, l := range k.kept {
-		l.release()
+	for _, r := range k.kept {
+		r.release()
 	}
 }
 
@@ -165,14 +165,14 @@ func (k *grpcCall) awaitRequest(ctx context.Context, streaming bool) {
 	}
 }
 
-// keep holds a lease until the call has ended, and so its replies have left.
-func (k *grpcCall) keep(l *lease) {
+// keep holds a reservation until the call has ended, and so its replies have left.
+func (k *grpcCall) keep(r *reservation) {
 	k.conn.mu.Lock()
 	defer k.conn.mu.Unlock()
 	if k.ended {
-		l.release()
+		r.release()
 	} else {
-		k.kept = append(k.kept, l)
+		k.kept = append(k.kept, r)
 	}
 }
 
@@ -195,20 +195,20 @@ func (events) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context {
 func (events) HandleConn(context.Context, stats.ConnStats)                     {}
 
 func (events) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context {
-	return timeless{Context: ctx, overdue: true}
+	return timerless{Context: ctx, overdue: true}
 }
 
-// timeless keeps a call's context from having a timer. gRPC never cancels that of a call
+// timerless keeps a call's context from having a timer. gRPC never cancels that of a call
 // which is refused at its headers, so anyone could leave millions behind, each for years.
 //
 // Package context starts no timer under a parent whose own deadline is sooner. So a connection claims
 // to be overdue, and a call hides that again. gRPC ends admitted calls with a timer of its own.
-type timeless struct {
+type timerless struct {
 	context.Context
 	overdue bool
 }
 
-func (t timeless) Deadline() (time.Time, bool) { return time.Time{}, t.overdue }
+func (t timerless) Deadline() (time.Time, bool) { return time.Time{}, t.overdue }
 
 // codec is gRPC's own, except that a large reply takes only the memory that was
 // claimed for it. gRPC's pool has nothing between 32 KiB and 1 MiB.

@@ -18,54 +18,54 @@ const gatherBytes = command.MaxItemBytes
 
 // run takes one command through the router. Its result is zero if it fails.
 func (s *service) run(ctx context.Context, key []byte, cmd command.Command) (command.Result, error) {
-	v, err := s.enter(ctx)
+	a, err := s.accessFor(ctx)
 	if err != nil {
 		return command.Result{}, err
 	}
 	c := new(command.Call)
 	c.Key, c.Commands = wire.View(key), []command.Command{cmd}
-	if verdict, reason := v.judge(&c.Request); verdict != command.Done {
+	if verdict, reason := a.check(&c.Request); verdict != command.Done {
 		return command.Result{}, failure(verdict, reason)
 	}
 	if deadline, ok := ctx.Deadline(); ok {
-		c.Deadline = v.Timestamps.Clock.Now() + min(time.Until(deadline), time.Hour)
+		c.Deadline = a.Timestamps.Clock.Now() + min(time.Until(deadline), time.Hour)
 	}
 	if cmd.Op.Bulky() {
-		return v.read(ctx, c)
+		return a.read(ctx, c)
 	}
 	if c.Writes() {
 		var sure bool
-		c.IssuedAt, sure = v.Timestamp()
+		c.IssuedAt, sure = a.Timestamp()
 		if !sure {
 			return command.Result{}, failure(command.Unavailable, "this node has just woken from a long pause")
 		}
 		c.IssuedAt -= callOf(ctx).waited
 	}
-	return v.route(ctx, c)
+	return a.route(ctx, c)
 }
 
-// read runs a call whose reply may be large, with more room each time until it has enough.
-func (v visit) read(ctx context.Context, c *command.Call) (command.Result, error) {
-	k, cmd, room := callOf(ctx), &c.Commands[0], smallBytes
+// read runs a call whose reply may be large, and repeats it with a higher reply size limit until the reply fits.
+func (a access) read(ctx context.Context, c *command.Call) (command.Result, error) {
+	k, cmd, replyBytes := callOf(ctx), &c.Commands[0], smallBytes
 	if cmd.Op == command.Get {
-		room = k.conn.valueRoom()
+		replyBytes = k.conn.nextValueBytes()
 	} else {
-		room = router.FirstReplyBytes(v.Router, c.Key, cmd, smallBytes, gatherBytes)
+		replyBytes = router.FirstReplyBytes(a.Router, c.Key, cmd, smallBytes, gatherBytes)
 	}
 	for {
-		var held *lease
-		if room > smallBytes {
-			held = k.conn.replies.await(ctx, room)
+		var held *reservation
+		if replyBytes > smallBytes {
+			held = k.conn.replies.await(ctx, replyBytes)
 			if held == nil {
 				return command.Result{}, status.FromContextError(ctx.Err()).Err()
 			}
 		}
-		cmd.M = int64(room)
-		res, err := v.route(ctx, c)
+		cmd.M = int64(replyBytes)
+		res, err := a.route(ctx, c)
 		if cmd.Op == command.Get && err == nil {
 			k.conn.sawValue(max(len(res.Value), res.Needs()))
 		}
-		if res.Needs() == 0 || room == gatherBytes {
+		if res.Needs() == 0 || replyBytes == gatherBytes {
 			if held != nil {
 				held.pooled.Keep(res.Size())
 				k.keep(held)
@@ -73,27 +73,27 @@ func (v visit) read(ctx context.Context, c *command.Call) (command.Result, error
 			return res, err
 		}
 		held.release()
-		room = gatherBytes
+		replyBytes = gatherBytes
 		if cmd.Op == command.Get {
-			room = res.Needs()
+			replyBytes = res.Needs()
 		}
 	}
 }
 
-func (v visit) route(ctx context.Context, c *command.Call) (command.Result, error) {
+func (a access) route(ctx context.Context, c *command.Call) (command.Result, error) {
 	if cmd := &c.Commands[0]; cmd.Op == command.Scan || cmd.Op == command.Holds {
-		router.Gather(v.Router, c, int(cmd.M), ctx.Done())
+		router.Gather(a.Router, c, int(cmd.M), ctx.Done())
 		if ctx.Err() != nil {
 			return command.Result{}, status.FromContextError(ctx.Err()).Err()
 		}
 	} else {
 		done := make(chan struct{})
 		c.Caller = command.CallerFunc(func(*command.Call) { close(done) })
-		ticket := v.Router.Start(c, router.DefaultTimeout)
+		ticket := a.Router.Start(c, router.DefaultTimeout)
 		select {
 		case <-done:
 		case <-ctx.Done():
-			v.Router.Cancel(ticket)
+			a.Router.Cancel(ticket)
 			return command.Result{}, status.FromContextError(ctx.Err()).Err()
 		}
 	}

@@ -34,8 +34,8 @@ func (p *peak) note(bytes int) {
 	p.bytes = max(p.bytes, bytes)
 }
 
-// warehouse is a small node whose every value is as large as can be.
-type warehouse struct {
+// largeValueNode is a small node whose every value is as large as can be.
+type largeValueNode struct {
 	address string
 	memory  *budget.Budget
 
@@ -43,10 +43,10 @@ type warehouse struct {
 	made int // values
 }
 
-func openWarehouse(t *testing.T, patience time.Duration) *warehouse {
-	w := &warehouse{memory: budget.New(smallNodeBytes)}
+func startLargeValueNode(t *testing.T, stallTimeout time.Duration) *largeValueNode {
+	w := &largeValueNode{memory: budget.New(smallNodeBytes)}
 	large := command.Result{Found: true, Value: strings.Repeat("v", command.MaxValueBytes)}
-	w.address = setup{memory: w.memory, patience: patience, node: newNode(t, func(c *command.Call) {
+	w.address = setup{memory: w.memory, stallTimeout: stallTimeout, node: newNode(t, func(c *command.Call) {
 		if cmd := &c.Commands[0]; cmd.Op == command.Get && cmd.Fits(len(large.Value)) {
 			if used := w.memory.Replies.Used(); used < len(large.Value) || used > w.memory.Replies.Limit() {
 				t.Errorf("a value was read while %d bytes were claimed", used)
@@ -60,13 +60,13 @@ func openWarehouse(t *testing.T, patience time.Duration) *warehouse {
 	return w
 }
 
-func (w *warehouse) values() int {
+func (w *largeValueNode) values() int {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.made
 }
 
-func (w *warehouse) dial(t *testing.T) *grpc.ClientConn {
+func (w *largeValueNode) dial(t *testing.T) *grpc.ClientConn {
 	return dial(t, w.address, grpc.WithStaticStreamWindowSize(windowBytes))
 }
 
@@ -86,7 +86,7 @@ func get(ctx context.Context, conn *grpc.ClientConn) error {
 }
 
 func TestReadersAreAllServed(t *testing.T) {
-	w := openWarehouse(t, 0)
+	w := startLargeValueNode(t, 0)
 	var calls errgroup.Group
 	for range 20 {
 		conn := w.dial(t)
@@ -98,7 +98,7 @@ func TestReadersAreAllServed(t *testing.T) {
 }
 
 func TestOneConnectionCannotTakeThePool(t *testing.T) {
-	w := openWarehouse(t, 0)
+	w := startLargeValueNode(t, 0)
 	conn := w.dial(t)
 	ctx, cancel := context.WithCancel(t.Context())
 	for range 62 {
@@ -110,15 +110,15 @@ func TestOneConnectionCannotTakeThePool(t *testing.T) {
 	if made := w.values(); made > 2 {
 		t.Errorf("%d values were read for a client that takes none, and one that takes one", made)
 	}
-	cancel() // replies that are given up are owed no longer
+	cancel() // replies that are given up hold no memory
 	check(t, get(t.Context(), conn))
 }
 
-// longPatience does not run out in these tests, but a client that holds others up has only a sixth of it.
-const longPatience = 12 * time.Second
+// longStallTimeout does not run out in these tests, but a client that holds others up has only a sixth of it.
+const longStallTimeout = 12 * time.Second
 
 func TestThoseWhoDoNotReadMakeWay(t *testing.T) {
-	w := openWarehouse(t, longPatience)
+	w := startLargeValueNode(t, longStallTimeout)
 	first := askWithoutReading(t.Context(), t, w.dial(t))
 	eventually(t, "the first has its value", func() bool { return w.values() > 0 })
 	for range 10 {
@@ -126,13 +126,13 @@ func TestThoseWhoDoNotReadMakeWay(t *testing.T) {
 	}
 	eventually(t, "the pool is full", w.memory.Contended)
 	last := askWithoutReading(t.Context(), t, w.dial(t))
-	ctx, cancel := context.WithTimeout(t.Context(), longPatience*5/6)
+	ctx, cancel := context.WithTimeout(t.Context(), longStallTimeout*5/6)
 	defer cancel()
 	check(t, get(ctx, w.dial(t)))
 	if err := first.RecvMsg(new(larchpb.GetResponse)); status.Code(err) != codes.Unavailable {
 		t.Errorf("the call that had stalled for longest ended with %v", err)
 	}
-	time.Sleep(longPatience / 4) // it has its value by now, but nobody waits
+	time.Sleep(longStallTimeout / 4) // it has its value by now, but nobody waits
 	if err := last.RecvMsg(new(larchpb.GetResponse)); err != nil {
 		t.Errorf("a call that had held nobody up ended with %v", err)
 	}
@@ -162,7 +162,7 @@ func readAll(t *testing.T, s *streamer) (values int) {
 }
 
 func TestAStreamThatIsNotReadIsNotServed(t *testing.T) {
-	w := openWarehouse(t, 0)
+	w := startLargeValueNode(t, 0)
 	s := askOnAStream(t, w.address, 200)
 	time.Sleep(500 * time.Millisecond) // a slower machine only makes this easier to pass
 	if made := w.values(); made > 1 {
@@ -174,7 +174,7 @@ func TestAStreamThatIsNotReadIsNotServed(t *testing.T) {
 }
 
 func TestStreamsThatAreNotReadMakeWay(t *testing.T) {
-	w := openWarehouse(t, longPatience)
+	w := startLargeValueNode(t, longStallTimeout)
 	first := askOnAStream(t, w.address, 16)
 	eventually(t, "the first has a value", func() bool { return w.values() > 0 })
 	for range 10 {

@@ -91,7 +91,7 @@ func (c *caller) connected() bool {
 func TestRequestsThatAreNeverFinishedHoldOnlyWhatIsClaimed(t *testing.T) {
 	memory := budget.New(smallNodeBytes)
 	stored := newNode(t, func(c *command.Call) { answer(c, command.Result{Found: true}) })
-	address := setup{node: stored, memory: memory, patience: 3 * time.Second}.listen(t)
+	address := setup{node: stored, memory: memory, stallTimeout: 3 * time.Second}.listen(t)
 	var rude []*caller
 	for range 8 {
 		c := newCaller(t, address)
@@ -113,7 +113,7 @@ func TestRequestsThatAreNeverFinishedHoldOnlyWhatIsClaimed(t *testing.T) {
 // gRPC serves a call only once its client has said that no second request will follow.
 func TestAWholeRequestThatIsNeverEndedGivesUpItsClaim(t *testing.T) {
 	memory := budget.New(smallNodeBytes)
-	conn := dial(t, setup{node: newNode(t, nil), memory: memory, patience: time.Second}.listen(t))
+	conn := dial(t, setup{node: newNode(t, nil), memory: memory, stallTimeout: time.Second}.listen(t))
 	call, err := conn.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true}, larchpb.Larch_Set_FullMethodName)
 	check(t, err)
 	check(t, call.SendMsg(&larchpb.SetRequest{Key: []byte("k"), Value: make([]byte, command.MaxValueBytes)}))
@@ -160,9 +160,9 @@ func TestLargeRequestsWaitTheirTurn(t *testing.T) {
 	large := &larchpb.SetRequest{Key: []byte("k"), Value: make([]byte, command.MaxValueBytes)}
 	var calls errgroup.Group
 	for range 10 {
-		door := larchpb.NewLarchClient(dial(t, address))
+		api := larchpb.NewLarchClient(dial(t, address))
 		for range 4 {
-			calls.Go(func() error { _, err := door.Set(t.Context(), large); return err })
+			calls.Go(func() error { _, err := api.Set(t.Context(), large); return err })
 		}
 	}
 	check(t, calls.Wait())
@@ -173,7 +173,7 @@ func TestLargeRequestsWaitTheirTurn(t *testing.T) {
 
 func TestRefusedCallsLeaveNothingBehind(t *testing.T) {
 	const calls, mostBytesEach = 10_000, 100
-	door := larchpb.NewLarchClient(dial(t, setup{node: newNode(t, nil), guard: func(ctx context.Context, _ *tap.Info) (context.Context, error) {
+	api := larchpb.NewLarchClient(dial(t, setup{node: newNode(t, nil), guard: func(ctx context.Context, _ *tap.Info) (context.Context, error) {
 		return ctx, status.Error(codes.Unauthenticated, "NOAUTH")
 	}}.listen(t)))
 	live := func() int {
@@ -186,7 +186,7 @@ func TestRefusedCallsLeaveNothingBehind(t *testing.T) {
 	defer cancel()
 	before := live()
 	for range calls {
-		if _, err := door.Exists(ctx, largeKey); status.Code(err) != codes.Unauthenticated {
+		if _, err := api.Exists(ctx, largeKey); status.Code(err) != codes.Unauthenticated {
 			t.Fatal(err)
 		}
 	}

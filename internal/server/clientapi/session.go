@@ -27,28 +27,28 @@ type session struct {
 	conn    *reactor.Conn
 	streams *Streams
 	in      *stream.Reader
-	beat    *pace.Node
+	rounds  *pace.Node
 	server  *call.Server // nil unless the client was welcome
 
 	account budget.Account // for the server's calls
 	claim   *budget.Claim  // for a large message, until its calls have gone to the host
 	partial bool           // that message has not all come
 	unread  call.Requests  // the part of the latest message that has yet to be served
-	receipt call.Receipt   // for the replies that the socket has yet to take
+	unsent  call.Receipt   // for the replies that the socket has yet to take
 	silence int            // looks since a message came
 	ended   bool           // the client has stopped asking
 }
 
 // Replies implements reactor.Protocol.
 func (st *session) Replies(b []byte) []byte {
-	st.receipt = st.server.Flush(func(message []byte) { b = stream.Append(b, message) })
+	st.unsent = st.server.Flush(func(message []byte) { b = stream.Append(b, message) })
 	return b
 }
 
 // Sent implements reactor.Protocol.
 func (st *session) Sent() {
-	st.server.Sent(st.receipt)
-	st.receipt = call.Receipt{}
+	st.server.Sent(st.unsent)
+	st.unsent = call.Receipt{}
 	st.settle()
 }
 
@@ -135,8 +135,8 @@ func (st *session) claimPiece(bytes int) int {
 // Close implements reactor.Protocol.
 func (st *session) Close() {
 	if st.server != nil {
-		st.beat.Leave()
-		st.server.Sent(st.receipt)
+		st.rounds.Leave()
+		st.server.Sent(st.unsent)
 		st.server.Close()
 	}
 	st.claim.Release()

@@ -44,16 +44,16 @@ func (st *session) Greet() bool {
 	if err != nil {
 		return false
 	}
-	v, welcome := s.admit(&state, hello)
+	a, welcome := s.admit(&state, hello)
 	if _, err := c.Stream.Write(welcome.Append(nil)); err != nil || welcome.Status != command.Done {
 		return false
 	}
 	rawconn.LimitUnsent(c.Socket, unsentBytes)
-	st.beat, st.server = v.Rounds, call.NewServer(call.ServerConfig{
-		Runtime: v.Runtime, Timestamps: v.Timestamps, Rounds: v.Rounds, Host: v.Host, Locate: v.Router.Locate, Permit: v.judge,
-		Pool: &s.Budget.Replies, PoolBytes: s.Budget.Replies.Limit() / poolShare, Wake: c,
+	st.rounds, st.server = a.Rounds, call.NewServer(call.ServerConfig{
+		Runtime: a.Runtime, Timestamps: a.Timestamps, Rounds: a.Rounds, Host: a.Host, Locate: a.Router.Locate, Permit: a.check,
+		Pool: &s.Budget.Replies, PoolBytes: s.Budget.Replies.Limit() / quotaDivisor, Wake: c,
 	})
-	st.beat.Enter()
+	st.rounds.Enter()
 	return true
 }
 
@@ -70,17 +70,17 @@ func (s *Streams) secure(c *reactor.Conn) (_ tls.ConnectionState, ok bool) {
 	return secured.ConnectionState(), err == nil
 }
 
-func (s *Streams) admit(state *tls.ConnectionState, hello stream.Hello) (v visit, _ stream.Welcome) {
-	v.Node = s.Node()
-	if v.Node == nil { // and so knows no tokens either
-		return v, stream.Welcome{Status: command.Unavailable, Reason: notJoined}
+func (s *Streams) admit(state *tls.ConnectionState, hello stream.Hello) (a access, _ stream.Welcome) {
+	a.Node = s.Node()
+	if a.Node == nil { // a node that has not joined knows no tokens either
+		return a, stream.Welcome{Status: command.Unavailable, Reason: notJoined}
 	}
 	if s.Authorize != nil {
 		var err error
-		v.permit, err = s.Authorize(state, hello.Token)
+		a.permit, err = s.Authorize(state, hello.Token)
 		if err != nil {
-			return v, stream.Welcome{Status: auth.StatusOf(err), Reason: err.Error(), Cluster: v.Cluster, Node: v.ID}
+			return a, stream.Welcome{Status: auth.StatusOf(err), Reason: err.Error(), Cluster: a.Cluster, Node: a.ID}
 		}
 	}
-	return v, stream.Welcome{Status: command.Done, Cluster: v.Cluster, Node: v.ID}
+	return a, stream.Welcome{Status: command.Done, Cluster: a.Cluster, Node: a.ID}
 }

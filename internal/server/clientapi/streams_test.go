@@ -33,9 +33,9 @@ type streamer struct {
 	open    int
 }
 
-type patient struct{ sched.Runtime }
+type noTimers struct{ sched.Runtime }
 
-func (patient) After(time.Duration, func()) {}
+func (noTimers) After(time.Duration, func()) {}
 
 func openStream(t *testing.T, address, token string) *streamer {
 	conn, err := net.Dial("tcp", address)
@@ -47,7 +47,7 @@ func openStream(t *testing.T, address, token string) *streamer {
 	t.Cleanup(rt.Stop)
 	clock := clustertime.NewClock(rt)
 	// Its timers never run, so that it waits for every answer.
-	s.calls = call.NewClient(call.ClientConfig{Runtime: patient{rt}, Clock: clock, Rounds: &pace.NewClient(rt, clock).Ticker, Wake: pace.NewAlarm()})
+	s.calls = call.NewClient(call.ClientConfig{Runtime: noTimers{rt}, Clock: clock, Rounds: &pace.NewClient(rt, clock).Ticker, Wake: pace.NewAlarm()})
 	_, err = conn.Write(stream.Hello{Token: token}.Append([]byte(stream.Magic)))
 	check(t, err)
 	s.welcome, err = s.in.Welcome()
@@ -168,8 +168,8 @@ func TestStream(t *testing.T) {
 
 func TestAMalformedFrameEndsItsStream(t *testing.T) {
 	node := newNode(t, func(c *command.Call) { t.Errorf("%+v was served", c.Request) })
-	s := openStream(t, setup{node: node, patience: time.Hour}.listen(t), "") // so that it is not closed for its silence
-	_, _, err := s.receive()                                                 // the greeting
+	s := openStream(t, setup{node: node, stallTimeout: time.Hour}.listen(t), "") // so that it is not closed for its silence
+	_, _, err := s.receive()                                                     // the greeting
 	check(t, err)
 	s.send()
 	_, _, err = s.receive()
@@ -182,11 +182,11 @@ func TestAMalformedFrameEndsItsStream(t *testing.T) {
 }
 
 func TestARefusedStreamIsToldWhyAndClosed(t *testing.T) {
-	for want, door := range map[command.Status]setup{
+	for want, api := range map[command.Status]setup{
 		command.Unauthenticated: {node: newNode(t, nil), login: login},
 		command.Unavailable:     {login: login},
 	} {
-		s := openStream(t, door.listen(t), "wrong")
+		s := openStream(t, api.listen(t), "wrong")
 		if _, err := s.in.Message(); s.welcome.Status != want || s.welcome.Reason == "" || err != io.EOF {
 			t.Errorf("got %+v and then %v; want %v", s.welcome, err, want)
 		}
@@ -196,7 +196,7 @@ func TestARefusedStreamIsToldWhyAndClosed(t *testing.T) {
 func TestFramesThatAreNeverFinishedHoldOnlyWhatIsClaimed(t *testing.T) {
 	memory := budget.New(smallNodeBytes)
 	stored := newNode(t, func(c *command.Call) { answer(c, command.Result{Found: true}) })
-	address := setup{node: stored, memory: memory, patience: 3 * time.Second}.listen(t)
+	address := setup{node: stored, memory: memory, stallTimeout: 3 * time.Second}.listen(t)
 	var rude []*streamer
 	for range 8 {
 		s := openStream(t, address, "")
@@ -210,7 +210,7 @@ func TestFramesThatAreNeverFinishedHoldOnlyWhatIsClaimed(t *testing.T) {
 	}
 
 	s := openStream(t, address, "")
-	_, _, err := s.receive() // the clock, by which to date a write
+	_, _, err := s.receive() // the clock, by which to timestamp a write
 	check(t, err)
 	set := s.ask("k", command.Command{Op: command.Set, Value: strings.Repeat("v", command.MaxValueBytes)})
 	s.send()
@@ -227,20 +227,20 @@ func TestFramesThatAreNeverFinishedHoldOnlyWhatIsClaimed(t *testing.T) {
 }
 
 func TestASilentStreamIsClosed(t *testing.T) {
-	openStream(t, setup{node: newNode(t, nil), patience: 300 * time.Millisecond}.listen(t), "").awaitEnd()
+	openStream(t, setup{node: newNode(t, nil), stallTimeout: 300 * time.Millisecond}.listen(t), "").awaitEnd()
 }
 
-func TestAListingIsGivenNoMoreRoomThanItsClientHas(t *testing.T) {
-	const room = 1000
+func TestAListingKeepsItsClientsReplySizeLimit(t *testing.T) {
+	const replyBytes = 1000
 	given := make(chan int64, 1)
 	node := newNode(t, func(c *command.Call) {
 		given <- c.Commands[0].M
 		answer(c, command.Result{})
 	})
 	s := openStream(t, setup{node: node}.listen(t), "")
-	s.ask("", command.Command{Op: command.Scan, N: command.MaxPageItems, M: room})
+	s.ask("", command.Command{Op: command.Scan, N: command.MaxPageItems, M: replyBytes})
 	s.send()
-	if got := <-given; got != room {
+	if got := <-given; got != replyBytes {
 		t.Errorf("it was given %d bytes", got)
 	}
 }

@@ -47,7 +47,7 @@ type Reactor struct {
 
 type rounds struct {
 	workers sched.Pool
-	beat    *pace.Ticker
+	ticker  *pace.Ticker
 }
 
 // goroutines stands in for the main pool, which a node lacks until it has joined a cluster.
@@ -59,12 +59,14 @@ func (goroutines) Submit(t sched.Task) { go t.Run() }
 func New(stalls *slowclient.Watcher) *Reactor {
 	r := &Reactor{stalls: stalls}
 	r.Open(goroutines{}, new(pace.Ticker))
-	r.poller = poller.New(func(w sched.Waker) { r.rounds.Load().beat.Next(w) })
+	r.poller = poller.New(func(w sched.Waker) { r.rounds.Load().ticker.Next(w) })
 	return r
 }
 
-// Open has turns run on a node's main pool, and sockets looked at on its beat.
-func (r *Reactor) Open(workers sched.Pool, beat *pace.Ticker) { r.rounds.Store(&rounds{workers, beat}) }
+// Open has turns run on a node's main pool, and sockets polled at the tick of each round.
+func (r *Reactor) Open(workers sched.Pool, ticker *pace.Ticker) {
+	r.rounds.Store(&rounds{workers, ticker})
+}
 
 // Submit implements sched.Pool.
 func (r *Reactor) Submit(t sched.Task) { r.rounds.Load().workers.Submit(t) }

@@ -1,4 +1,4 @@
-// Package clientapi is a node's door for data on its main port: gRPC calls, and the Go client's streams.
+// Package clientapi serves data on a node's main port, through two APIs: gRPC calls, and the Go client's streams.
 //
 // Plain calls go through the node's router, so any node answers for any key.
 // A stream goes straight to the ranges led here, and leaves retries to
@@ -50,7 +50,7 @@ const (
 	notJoined = "this node has not joined a cluster yet; a new cluster needs `larch init`"
 )
 
-// Node is the parts of a member of a cluster that the door leads to.
+// Node is the parts of a member of a cluster that the APIs use.
 type Node struct {
 	Cluster    uint64
 	ID         keyspace.NodeID
@@ -61,14 +61,14 @@ type Node struct {
 	Directory  *directory.Cache
 	Timestamps clustertime.Receiver
 	// Timestamp returns the cluster time at which a plain call may have arrived, if it can tell.
-	Timestamp func() (born time.Duration, sure bool)
+	Timestamp func() (at time.Duration, sure bool)
 }
 
 // Permit judges one request: command.Done lets it in, and any other
 // status keeps it out, for the reason given. The request is valid.
 type Permit func(*command.Request) (status command.Status, reason string)
 
-// Config is what the door needs.
+// Config is what the gRPC service needs.
 type Config struct {
 	// Node returns nil until the node has joined a cluster.
 	Node func() *Node
@@ -77,7 +77,7 @@ type Config struct {
 	Authorize func(context.Context) (Permit, error)
 }
 
-// ServerOptions returns the limits that the door expects of its server,
+// ServerOptions returns the limits that the gRPC service expects of its server,
 // which must serve a listener from Meter. guard, if not nil, may refuse a call at its headers.
 func ServerOptions(guard tap.ServerInHandle) []grpc.ServerOption {
 	return []grpc.ServerOption{
@@ -108,69 +108,69 @@ type service struct {
 	cfg Config
 }
 
-// visit is one caller's way in.
-type visit struct {
+// access is the node, and what one caller may do on it.
+type access struct {
 	*Node
 	permit Permit // nil allows everything
 }
 
-func (s *service) enter(ctx context.Context) (v visit, err error) {
+func (s *service) accessFor(ctx context.Context) (a access, err error) {
 	if s.cfg.Authorize != nil {
-		v.permit, err = s.cfg.Authorize(ctx)
+		a.permit, err = s.cfg.Authorize(ctx)
 		if err != nil {
-			return v, failure(command.Unauthenticated, err.Error())
+			return a, failure(command.Unauthenticated, err.Error())
 		}
 	}
-	v.Node = s.cfg.Node()
-	if v.Node == nil {
-		return v, failure(command.Unavailable, notJoined)
+	a.Node = s.cfg.Node()
+	if a.Node == nil {
+		return a, failure(command.Unavailable, notJoined)
 	}
-	return v, nil
+	return a, nil
 }
 
-// judge returns command.Done if q may be submitted.
-func (v visit) judge(q *command.Request) (status command.Status, reason string) {
+// check returns command.Done if q may be submitted.
+func (a access) check(q *command.Request) (status command.Status, reason string) {
 	if err := q.Validate(); err != nil {
 		return command.Invalid, err.Error()
 	}
 	if q.System() {
 		return command.Forbidden, "only nodes may address the directory"
 	}
-	if v.permit == nil {
+	if a.permit == nil {
 		return command.Done, ""
 	}
-	return v.permit(q)
+	return a.permit(q)
 }
 
 // Topology shows a client the directory's nodes and ranges, and nothing else of it.
 func (s *service) Topology(ctx context.Context, in *larchpb.TopologyRequest) (*larchpb.TopologyResponse, error) {
-	v, err := s.enter(ctx)
+	a, err := s.accessFor(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if !v.Router.KnowsTime() { // and so would misdate a new client's writes
+	if !a.Router.KnowsTime() { // a new client would take this node's time, and timestamp its writes wrongly
 		return nil, failure(command.Unavailable, "this node has not heard from the others since it started")
 	}
-	records, through := v.Directory.Changes(in.GetSince(), smallBytes)
-	if through < v.Directory.Version() {
+	records, through := a.Directory.Changes(in.GetSince(), smallBytes)
+	if through < a.Directory.Version() {
 		page := callOf(ctx).conn.replies.await(ctx, topologyCopies*topologyPageBytes)
 		if page == nil {
 			return nil, status.FromContextError(ctx.Err()).Err()
 		}
 		defer callOf(ctx).keep(page)
-		records, through = v.Directory.Changes(in.GetSince(), topologyPageBytes)
+		records, through = a.Directory.Changes(in.GetSince(), topologyPageBytes)
 	}
 	out := &larchpb.TopologyResponse{
 		Version:       max(through, in.GetSince()),
-		More:          through > in.GetSince() && through < v.Directory.Version(),
-		Cluster:       v.Cluster,
-		ClusterTimeNs: int64(v.Timestamps.Clock.Now()),
-		IdWindowNs:    int64(v.Timestamps.Window),
+		More:          through > in.GetSince() && through < a.Directory.Version(),
+		Cluster:       a.Cluster,
+		ClusterTimeNs: int64(a.Timestamps.Clock.Now()),
+		IdWindowNs:    int64(a.Timestamps.Window),
 	}
 	if !out.More {
-		// A node that has just been founded, or has just moved, is known before its record has a version.
-		for _, n := range v.Directory.Fleet().Nodes {
-			addr, epoch := v.Directory.Address(n.ID)
+		// A node that has just been bootstrapped, or has just moved, is known before its record has a version.
+		for _, n := range a.Directory.Fleet().Nodes {
+			addr, epoch := a.Directory.Address(n.ID)
 			out.Nodes = append(out.Nodes, &larchpb.Node{Id: uint32(n.ID), Address: addr, AddressEpoch: epoch, Removed: n.State == directory.Removed})
 		}
 	}

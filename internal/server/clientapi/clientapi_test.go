@@ -75,13 +75,13 @@ func listen(t *testing.T, n *clientapi.Node, authorize func(context.Context) (cl
 
 // setup is a server to be. Only its node is required.
 type setup struct {
-	node      *clientapi.Node
-	authorize func(context.Context) (clientapi.Permit, error)
-	login     func(*tls.ConnectionState, string) (clientapi.Permit, error) // authorize, for streams
-	guard     tap.ServerInHandle
-	memory    *budget.Budget
-	patience  time.Duration
-	tls       *tls.Config // for streams
+	node         *clientapi.Node
+	authorize    func(context.Context) (clientapi.Permit, error)
+	login        func(*tls.ConnectionState, string) (clientapi.Permit, error) // authorize, for streams
+	guard        tap.ServerInHandle
+	memory       *budget.Budget
+	stallTimeout time.Duration
+	tls          *tls.Config // for streams
 }
 
 func (d setup) listen(t *testing.T) (address string) {
@@ -90,7 +90,7 @@ func (d setup) listen(t *testing.T) (address string) {
 	server, memory := grpc.NewServer(clientapi.ServerOptions(d.guard)...), cmp.Or(d.memory, budget.New(budget.AmpleBytes))
 	member := func() *clientapi.Node { return d.node }
 	clientapi.Register(server, clientapi.Config{Node: member, Authorize: d.authorize})
-	port, stalls := transport.Split(listener, transport.DefaultLimits), slowclient.NewWatcher(memory, cmp.Or(d.patience, slowclient.DefaultTimeout))
+	port, stalls := transport.Split(listener, transport.DefaultLimits), slowclient.NewWatcher(memory, cmp.Or(d.stallTimeout, slowclient.DefaultTimeout))
 	go server.Serve(clientapi.Meter(port.GRPC(), memory, stalls))
 	clients, streams := reactor.New(stalls), &clientapi.Streams{Node: member, TLS: d.tls, Authorize: d.login, Budget: memory}
 	if d.node != nil {
@@ -132,10 +132,10 @@ func check(t *testing.T, err error) {
 
 func TestPlainCalls(t *testing.T) {
 	asked := make(chan command.Command, 1)
-	door := serve(t, newNode(t, func(c *command.Call) {
+	api := serve(t, newNode(t, func(c *command.Call) {
 		cmd := c.Commands[0]
 		if cmd.Op.Bulky() {
-			cmd.M = 0 // the room is the door's own business
+			cmd.M = 0 // the API chooses the reply size limit
 		}
 		asked <- cmd
 		items := []command.Item{{Key: "a", Value: "v"}, {Key: "b", Stock: true, N: 2, M: 1}}
@@ -157,29 +157,29 @@ func TestPlainCalls(t *testing.T) {
 			}
 		}
 	}
-	expect(door.StockGet(ctx, key))(cmd{Op: command.StockGet}, &larchpb.Stock{OnHand: 5, Held: 3})
-	expect(door.StockAdd(ctx, &larchpb.StockAddRequest{Key: k, Delta: -2, Id: id}))(
+	expect(api.StockGet(ctx, key))(cmd{Op: command.StockGet}, &larchpb.Stock{OnHand: 5, Held: 3})
+	expect(api.StockAdd(ctx, &larchpb.StockAddRequest{Key: k, Delta: -2, Id: id}))(
 		cmd{Op: command.StockAdd, N: -2, ID: "id"}, &larchpb.StockAddResponse{OnHand: 5})
-	expect(door.StockSet(ctx, &larchpb.StockSetRequest{Key: k, Count: 4, Id: id, IfOnHand: new(int64)}))(
+	expect(api.StockSet(ctx, &larchpb.StockSetRequest{Key: k, Count: 4, Id: id, IfOnHand: new(int64)}))(
 		cmd{Op: command.StockSet, N: 4, ID: "id", If: command.IfEqual}, &larchpb.Done{})
-	expect(door.Reserve(ctx, &larchpb.ReserveRequest{Key: k, Hold: id, Quantity: 2, TtlMs: 9}))(
+	expect(api.Reserve(ctx, &larchpb.ReserveRequest{Key: k, Hold: id, Quantity: 2, TtlMs: 9}))(
 		cmd{Op: command.Reserve, ID: "id", N: 2, M: 9}, &larchpb.ReserveResponse{Available: 5})
-	expect(door.StockDelete(ctx, &larchpb.StockDeleteRequest{Key: k, Id: id}))(cmd{Op: command.StockDel, ID: "id"}, &larchpb.Done{})
-	expect(door.Extend(ctx, &larchpb.ExtendRequest{Key: k, Hold: id, TtlMs: 9}))(cmd{Op: command.Extend, ID: "id", M: 9}, &larchpb.Done{})
-	expect(door.Commit(ctx, hold))(cmd{Op: command.Commit, ID: "id"}, &larchpb.Done{})
-	expect(door.Release(ctx, hold))(cmd{Op: command.Release, ID: "id"}, &larchpb.Done{})
-	expect(door.Holds(ctx, &larchpb.HoldsRequest{Key: k, After: id, Limit: 2}))(
+	expect(api.StockDelete(ctx, &larchpb.StockDeleteRequest{Key: k, Id: id}))(cmd{Op: command.StockDel, ID: "id"}, &larchpb.Done{})
+	expect(api.Extend(ctx, &larchpb.ExtendRequest{Key: k, Hold: id, TtlMs: 9}))(cmd{Op: command.Extend, ID: "id", M: 9}, &larchpb.Done{})
+	expect(api.Commit(ctx, hold))(cmd{Op: command.Commit, ID: "id"}, &larchpb.Done{})
+	expect(api.Release(ctx, hold))(cmd{Op: command.Release, ID: "id"}, &larchpb.Done{})
+	expect(api.Holds(ctx, &larchpb.HoldsRequest{Key: k, After: id, Limit: 2}))(
 		cmd{Op: command.Holds, ID: "id", N: 2},
 		&larchpb.HoldsResponse{More: true, Holds: []*larchpb.Hold{{Hold: []byte("a")}, {Hold: []byte("b"), Quantity: 2, MsLeft: 1}}})
-	expect(door.Get(ctx, key))(cmd{Op: command.Get}, &larchpb.GetResponse{Found: true, Value: []byte("c")})
-	expect(door.Exists(ctx, key))(cmd{Op: command.Exists}, &larchpb.FoundResponse{Found: true})
-	expect(door.Delete(ctx, key))(cmd{Op: command.Del}, &larchpb.FoundResponse{Found: true})
-	expect(door.Increment(ctx, &larchpb.IncrementRequest{Key: k, Delta: 2}))(cmd{Op: command.Incr, N: 2}, &larchpb.IncrementResponse{Value: 5})
-	expect(door.Set(ctx, &larchpb.SetRequest{Key: k, Value: k, Condition: &larchpb.SetRequest_IfExists{}}))(
+	expect(api.Get(ctx, key))(cmd{Op: command.Get}, &larchpb.GetResponse{Found: true, Value: []byte("c")})
+	expect(api.Exists(ctx, key))(cmd{Op: command.Exists}, &larchpb.FoundResponse{Found: true})
+	expect(api.Delete(ctx, key))(cmd{Op: command.Del}, &larchpb.FoundResponse{Found: true})
+	expect(api.Increment(ctx, &larchpb.IncrementRequest{Key: k, Delta: 2}))(cmd{Op: command.Incr, N: 2}, &larchpb.IncrementResponse{Value: 5})
+	expect(api.Set(ctx, &larchpb.SetRequest{Key: k, Value: k, Condition: &larchpb.SetRequest_IfExists{}}))(
 		cmd{Op: command.Set, Value: "k", If: command.IfAbsent}, &larchpb.SetResponse{Stored: true})
-	expect(door.Set(ctx, &larchpb.SetRequest{Key: k, Condition: &larchpb.SetRequest_IfEqual{IfEqual: id}}))(
+	expect(api.Set(ctx, &larchpb.SetRequest{Key: k, Condition: &larchpb.SetRequest_IfEqual{IfEqual: id}}))(
 		cmd{Op: command.Set, If: command.IfEqual, Expect: "id"}, &larchpb.SetResponse{Stored: true})
-	expect(door.Scan(ctx, &larchpb.ScanRequest{End: k, Limit: 2}))(cmd{Op: command.Scan, End: "k", N: 2},
+	expect(api.Scan(ctx, &larchpb.ScanRequest{End: k, Limit: 2}))(cmd{Op: command.Scan, End: "k", N: 2},
 		&larchpb.ScanResponse{Next: []byte("c"), Rows: []*larchpb.Row{
 			{Key: []byte("a"), Content: &larchpb.Row_Value{Value: []byte("v")}},
 			{Key: []byte("b"), Content: &larchpb.Row_Stock{Stock: &larchpb.Stock{OnHand: 2, Held: 1}}},
@@ -209,23 +209,23 @@ func TestCodesTellRefusedFromUnknown(t *testing.T) {
 			c.Finish(command.Overloaded)
 		}
 	})
-	door := serve(t, node, guard)
+	api := serve(t, node, guard)
 	nobody := func(context.Context) (clientapi.Permit, error) { return nil, errors.New("no token") }
 	for _, c := range []struct {
-		door      larchpb.LarchClient
+		api       larchpb.LarchClient
 		key, word string
 		code      codes.Code
 	}{
-		{door, "wrong", "WRONGTYPE", codes.FailedPrecondition},
-		{door, "stale", "STALE", codes.OutOfRange},
-		{door, "lost", "UNKNOWN", codes.Unknown},
-		{door, "busy", "TRYAGAIN", codes.Aborted},
-		{door, "", "ERR", codes.InvalidArgument},
-		{door, "secret", "NOPERM", codes.PermissionDenied},
+		{api, "wrong", "WRONGTYPE", codes.FailedPrecondition},
+		{api, "stale", "STALE", codes.OutOfRange},
+		{api, "lost", "UNKNOWN", codes.Unknown},
+		{api, "busy", "TRYAGAIN", codes.Aborted},
+		{api, "", "ERR", codes.InvalidArgument},
+		{api, "secret", "NOPERM", codes.PermissionDenied},
 		{serve(t, node, nobody), "k", "NOAUTH", codes.Unauthenticated},
 		{serve(t, nil, nil), "k", "TRYAGAIN", codes.Aborted},
 	} {
-		_, err := c.door.Increment(t.Context(), &larchpb.IncrementRequest{Key: []byte(c.key)})
+		_, err := c.api.Increment(t.Context(), &larchpb.IncrementRequest{Key: []byte(c.key)})
 		if s := status.Convert(err); s.Code() != c.code || !strings.HasPrefix(s.Message(), c.word+" ") || len(s.Details()) != 1 {
 			t.Errorf("%q: %v; want %v %s", c.key, err, c.code, c.word)
 		}
@@ -244,11 +244,11 @@ func TestTopologyComesInPages(t *testing.T) {
 		})
 	}
 	node.Directory.Apply(records, uint64(len(records)))
-	door := serve(t, node, nil)
+	api := serve(t, node, nil)
 	got, pages := 0, 0
 	for page := (&larchpb.TopologyResponse{More: true}); page.More; pages++ {
 		var err error
-		page, err = door.Topology(t.Context(), &larchpb.TopologyRequest{Since: page.Version})
+		page, err = api.Topology(t.Context(), &larchpb.TopologyRequest{Since: page.Version})
 		check(t, err)
 		got += len(page.Ranges)
 	}
@@ -256,7 +256,7 @@ func TestTopologyComesInPages(t *testing.T) {
 		t.Fatalf("%d ranges in %d pages", got, pages)
 	}
 	// A client may have heard from a node that is further on.
-	ahead, err := door.Topology(t.Context(), &larchpb.TopologyRequest{Since: 1 << 40})
+	ahead, err := api.Topology(t.Context(), &larchpb.TopologyRequest{Since: 1 << 40})
 	check(t, err)
 	if ahead.More || ahead.Version != 1<<40 {
 		t.Fatalf("a client that is ahead was told {%v}", ahead)
