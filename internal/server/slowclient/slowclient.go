@@ -20,9 +20,9 @@ const (
 	// DefaultTimeout is how long a connection that is waited for may take to move stepBytes.
 	DefaultTimeout = 30 * time.Second
 	stepBytes      = 32 << 10
-	// hurry divides the patience for one that holds what others are waiting for.
-	hurry = 6
-	// looks is how often connections are looked at within the patience.
+	// contendedDivisor shortens the timeout of a connection that holds memory which others are waiting for.
+	contendedDivisor = 6
+	// looks is how often connections are looked at within the timeout.
 	looks = 30
 )
 
@@ -30,39 +30,40 @@ const (
 type Stall int
 
 const (
-	None    Stall = iota
-	Private       // it delays nobody else
-	Shared        // it keeps a claim on a budget.Pool
+	None    Stall = iota // nothing
+	Private              // it delays nobody else
+	Shared               // it keeps a claim on a budget.Pool
 )
 
 // Watcher closes the connections that have stalled.
 type Watcher struct {
 	budget   *budget.Budget
-	patience time.Duration
+	timeout  time.Duration
 	watchdog *watchdog.Watchdog
 }
 
 // NewWatcher returns a Watcher with no connections.
-func NewWatcher(b *budget.Budget, patience time.Duration) *Watcher {
-	return &Watcher{budget: b, patience: patience, watchdog: watchdog.New(patience / looks)}
+func NewWatcher(b *budget.Budget, timeout time.Duration) *Watcher {
+	return &Watcher{budget: b, timeout: timeout, watchdog: watchdog.New(timeout / looks)}
 }
 
-// Watch follows a socket until stop. look returns its client's debt, and the bytes that it has moved, for where the kernel does not count them.
+// Watch follows a socket until stop. It calls hangUp once the client has stalled for the timeout without moving stepBytes.
+// look returns the client's Stall, and the bytes that the connection has moved, which are used where the kernel does not count them.
 func (w *Watcher) Watch(socket net.Conn, look func() (Stall, uint64), hangUp func()) (stop func()) {
 	var steps, mark uint64 // of progress, and what had moved at the last
-	indebted := false      // at the last look
-	return w.watchdog.Watch(func() (progress uint64, patience time.Duration) {
-		debt, moved := look()
-		if debt != None {
+	stalled := false       // at the last look
+	return w.watchdog.Watch(func() (progress uint64, timeout time.Duration) {
+		stall, moved := look()
+		if stall != None {
 			moved = cmp.Or(rawconn.Moved(socket), moved)
 		}
-		if debt == None || !indebted || moved-mark >= stepBytes {
+		if stall == None || !stalled || moved-mark >= stepBytes {
 			steps, mark = steps+1, moved
 		}
-		indebted = debt != None
-		if debt == Shared && w.budget.Contended() {
-			return steps, w.patience / hurry
+		stalled = stall != None
+		if stall == Shared && w.budget.Contended() {
+			return steps, w.timeout / contendedDivisor
 		}
-		return steps, w.patience
+		return steps, w.timeout
 	}, hangUp)
 }
