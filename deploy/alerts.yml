@@ -50,8 +50,8 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Some ranges are short of current replicas."}
 
-      - alert: LarchAwaitingWitness
-        expr: larch_replicas_doubted > 0
+      - alert: LarchReplicasRecovering
+        expr: larch_replicas_recovering > 0
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} cannot prove that its disk is current."}

@@ -84,10 +84,10 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'larch_replicas_doubted{job="larch",instance="a"}', values: 0+0x4 3+0x60}
+      - {series: 'larch_replicas_recovering{job="larch",instance="a"}', values: 0+0x4 3+0x60}
     alert_rule_test:
-      - {alertname: LarchAwaitingWitness, eval_time: 4m}
-      - alertname: LarchAwaitingWitness
+      - {alertname: LarchReplicasRecovering, eval_time: 4m}
+      - alertname: LarchReplicasRecovering
         eval_time: 11m
         exp_alerts:
           - exp_labels: {job: larch, severity: ticket, instance: a}

@@ -107,7 +107,7 @@ func requireIDWindow(ctx context.Context, local *devcluster.Cluster, window time
 	if err != nil || s.IDWindow == window {
 		return err
 	}
-	return fmt.Errorf("the cluster in %s was founded with an id window of %v, not %v: give that --id-window, or another --dir", local.Dir(), s.IDWindow, window)
+	return fmt.Errorf("the cluster in %s was initialized with an id window of %v, not %v: give that --id-window, or another --dir", local.Dir(), s.IDWindow, window)
 }
 
 func (c *benchCluster) attach(path string) error {

@@ -10,7 +10,7 @@ import (
 )
 
 func init() {
-	register(running, "init", "Found a cluster on the started nodes that --addr names, once.", &initCmd{})
+	register(running, "init", "Initialize a cluster on the started nodes that --addr names, once.", &initCmd{})
 }
 
 type initCmd struct {
@@ -25,31 +25,31 @@ func (c *initCmd) Run(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
-	c.Token = "" // none can exist yet; a secure cluster is founded with a node's certificate
+	c.Token = "" // none can exist yet; a secure cluster is initialized with a node's certificate
 	cluster := c.admin()
 	defer cluster.Close()
 	if err := cluster.AwaitListening(ctx); err != nil {
 		return err
 	}
-	charter, err := cluster.Init(ctx, c.Replicas)
+	plan, err := cluster.Init(ctx, c.Replicas)
 	if errors.Is(err, adminclient.ErrInitialized) {
 		return fmt.Errorf("%w, so nothing changed; to add a node, start it with --join", err)
 	} else if err != nil {
 		return err
 	}
-	if err := cluster.AwaitAvailable(ctx, len(charter.Nodes)); err != nil {
-		return fmt.Errorf("the cluster is founded, but does not serve yet; see larch status: %w", err)
+	if err := cluster.AwaitAvailable(ctx, len(plan.Nodes)); err != nil {
+		return fmt.Errorf("the cluster is initialized, but does not serve yet; see larch status: %w", err)
 	}
-	founded := struct {
+	created := struct {
 		Cluster  string        `json:"cluster"`
 		Nodes    int           `json:"nodes"`
 		Replicas int           `json:"replicas"`
 		IDWindow time.Duration `json:"id_window_ns"`
-	}{fmt.Sprintf("%x", charter.Cluster), len(charter.Nodes), charter.Settings.Replicas, charter.Settings.IDWindow}
-	return c.print(founded, func() {
-		fmt.Printf("Founded cluster %s on %s, with %s of each range and an id window of %v.\n",
-			founded.Cluster, plural(founded.Nodes, "node"), plural(founded.Replicas, "replica"), founded.IDWindow)
-		if founded.Nodes < founded.Replicas {
+	}{fmt.Sprintf("%x", plan.Cluster), len(plan.Nodes), plan.Settings.Replicas, plan.Settings.IDWindow}
+	return c.print(created, func() {
+		fmt.Printf("Initialized cluster %s on %s, with %s of each range and an id window of %v.\n",
+			created.Cluster, plural(created.Nodes, "node"), plural(created.Replicas, "replica"), created.IDWindow)
+		if created.Nodes < created.Replicas {
 			fmt.Printf("Ranges are short of replicas until more nodes start with --join %s.\n", c.Addr[0])
 		}
 	})

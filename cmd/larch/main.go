@@ -33,7 +33,7 @@ var groupTitles = [...]string{
 	running:   "Run Larch:",
 	operating: "Operate a cluster:",
 	using:     "Read and write:",
-	measuring: "Measure and doubt:",
+	measuring: "Measure and test:",
 }
 
 type verb struct {

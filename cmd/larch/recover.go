@@ -77,7 +77,7 @@ func (c *recoverCmd) carryOut(ctx context.Context, cluster *adminclient.Client, 
 
 func printPlan(plan []adminclient.Remedy) {
 	if len(plan) == 0 {
-		fmt.Println("No range has lost its majority or is waiting for a witness. There is nothing to recover.")
+		fmt.Println("No range has lost its majority or is waiting for an absent member after a reboot. There is nothing to recover.")
 	}
 	for _, r := range plan {
 		var nodes []string

@@ -44,7 +44,7 @@ type startCmd struct {
 
 // policyFlags should be the same on every node of a cluster.
 type policyFlags struct {
-	IDWindow     time.Duration `help:"How long an id is remembered after it settles. It is fixed when the cluster is founded." default:"10m" name:"id-window"`
+	IDWindow     time.Duration `help:"How long an id is remembered after it settles. It is fixed when the cluster is initialized." default:"10m" name:"id-window"`
 	SplitSize    byteSize      `help:"A range larger than this is split." default:"128MiB"`
 	ReplaceAfter time.Duration `help:"A node absent for this long has its replicas rebuilt elsewhere." default:"10m"`
 }

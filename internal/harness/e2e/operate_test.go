@@ -194,7 +194,7 @@ func TestRecoverAReplicaThatWaitsForAWitness(t *testing.T) {
 	rebooted.Kill()
 	rebooted.Flags = []string{"--marks", t.TempDir()} // what a reboot does to them
 	must(t, rebooted.Spawn())
-	awaited := fmt.Sprintf("waits for n%d to vouch", gone.ID())
+	awaited := fmt.Sprintf("waits for n%d to answer its recovery request", gone.ID())
 	c.awaitStatus("the wait", func(s adminclient.Status) bool {
 		return len(s.Troubled) == 2 && !slices.ContainsFunc(s.Troubled, func(t adminclient.Trouble) bool {
 			return available(t) || !strings.Contains(t.Why, awaited)

@@ -47,7 +47,7 @@ func startSecureOf(t *testing.T, nodes int) secureCluster {
 	larch(t, "", "cert", "admin", "--ca", c.ca, "--out", c.admin, "ann").prints()
 	c.cluster = &cluster{t: t, Cluster: devtest.Launch(t, devcluster.Config{Nodes: nodes, Certs: c.node})}
 	c.verb("init --certs " + c.admin).fails("only a node's certificate")
-	c.verb(fmt.Sprint("init --replicas ", nodes, " --certs ", c.node)).prints("Founded")
+	c.verb(fmt.Sprint("init --replicas ", nodes, " --certs ", c.node)).prints("Initialized")
 	must(t, c.Found(bounded(t)))
 	return c
 }

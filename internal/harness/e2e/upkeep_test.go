@@ -98,7 +98,7 @@ func TestReadyzDoesNotWaitForEverOnAnAbsentNode(t *testing.T) {
 	reboot(t, c.Node(1))
 	must(t, awaitReadyz(bounded(t), c.Node(1)))
 	requireHTTP(t, c.Node(2), "/readyz", http.StatusOK)
-	c.awaitProblem("waits for n1 to vouch")
+	c.awaitProblem("waits for n1 to answer its recovery request")
 }
 
 func awaitServingz(t *testing.T, n *devcluster.Node, want int) {

@@ -11,11 +11,11 @@ import (
 // membership serves Join.
 type membership struct {
 	adminpb.UnimplementedMembershipServer
-	engine *core.Core
+	core *core.Core
 }
 
 func (s membership) Join(ctx context.Context, request *adminpb.Profile) (*adminpb.Welcome, error) {
-	m, err := member(ctx, s.engine)
+	m, err := member(ctx, s.core)
 	if err != nil {
 		return nil, err
 	}

@@ -43,7 +43,7 @@ type Node struct {
 // Register adds the Admin and Membership services to a server.
 func Register(server grpc.ServiceRegistrar, n Node) {
 	adminpb.RegisterAdminServer(server, service{Node: n})
-	adminpb.RegisterMembershipServer(server, membership{engine: n.Core})
+	adminpb.RegisterMembershipServer(server, membership{core: n.Core})
 }
 
 // AnswerCorrupt is the whole service of a node that waits with a corrupt store.
@@ -57,10 +57,10 @@ type service struct {
 }
 
 // member returns the running node, if it is one and the call is meant for it.
-func member(ctx context.Context, e *core.Core) (*core.Member, error) {
-	m := e.Member()
+func member(ctx context.Context, c *core.Core) (*core.Member, error) {
+	m := c.Member()
 	if m == nil {
-		return nil, toStatus(e.Absence())
+		return nil, toStatus(c.Absence())
 	}
 	if to := metadata.ValueFromIncomingContext(ctx, adminpb.ClusterKey); len(to) > 0 && to[0] != fmt.Sprintf("%x", m.Cluster) {
 		return nil, status.Errorf(codes.Unavailable, "this node is of cluster %x, not %s", m.Cluster, to[0])
@@ -119,11 +119,11 @@ func (s service) Identify(context.Context, *adminpb.Empty) (*adminpb.Identity, e
 }
 
 func (s service) Prepare(_ context.Context, request *adminpb.PrepareRequest) (*adminpb.Empty, error) {
-	charter, err := adminpb.DecodePlan(request.Plan)
+	plan, err := adminpb.DecodePlan(request.Plan)
 	if err != nil {
 		return nil, refusal(err)
 	}
-	return &adminpb.Empty{}, toStatus(s.Core.Pledge(charter))
+	return &adminpb.Empty{}, toStatus(s.Core.Pledge(plan))
 }
 
 func (s service) Bootstrap(_ context.Context, request *adminpb.BootstrapRequest) (*adminpb.Empty, error) {
@@ -310,8 +310,8 @@ func encodeReplica(node keyspace.NodeID, s host.Status) *adminpb.Replica {
 		Truncated: s.Truncated, Durable: s.Durable, Applied: s.Applied, Committed: s.Committed,
 		Last: s.Last, LastTerm: s.LastTerm, Recovering: s.Recovering, Bytes: s.Bytes, Holds: int64(s.Holds),
 	}
-	for _, witness := range s.Waiting {
-		r.Waiting = append(r.Waiting, uint32(witness))
+	for _, member := range s.Waiting {
+		r.Waiting = append(r.Waiting, uint32(member))
 	}
 	for _, f := range s.Followers {
 		if f.Lost {

@@ -24,8 +24,8 @@ func replicaOf(r *adminpb.Range, node uint32, lastTerm, last uint64) *adminpb.Re
 	return &adminpb.Replica{Range: r, Id: uint64(node), Node: node, LastTerm: lastTerm, Last: last}
 }
 
-func rollOf(nodes int, absent ...uint32) *roll {
-	r := &roll{wanted: nodes, nodes: map[uint32]*adminpb.Node{}, present: map[uint32]*adminpb.Summary{}, absent: map[uint32]error{}}
+func rosterOf(nodes int, absent ...uint32) *roster {
+	r := &roster{wanted: nodes, nodes: map[uint32]*adminpb.Node{}, present: map[uint32]*adminpb.Summary{}, absent: map[uint32]error{}}
 	for id := uint32(1); id <= uint32(nodes); id++ {
 		r.nodes[id] = &adminpb.Node{Id: id}
 		if slices.Contains(absent, id) {
@@ -88,7 +88,7 @@ func TestBisectingTakesLogarithmicRounds(t *testing.T) {
 	}
 }
 
-func TestNoNodeStartsWithThousandsOfShares(t *testing.T) {
+func TestNoNodeStartsWithThousandsOfRanges(t *testing.T) {
 	for nodes, want := range map[int][]int{3: nil, 12: {72}, 120: {720}, 1000: {512, 6000}} {
 		if got := stopsFor(nodes, 3); !slices.Equal(got, want) {
 			t.Errorf("%d nodes: stops at %v, want %v", nodes, got, want)
@@ -110,7 +110,7 @@ func TestVerificationCanFail(t *testing.T) {
 		{&adminpb.Verdict{Range: bounded(2, "", "m", 3), Sums: equal}, "no range", false},
 		{&adminpb.Verdict{Error: "deposed"}, "deposed", false},
 	} {
-		a := audit{}
+		a := findings{}
 		a.record(dir, &adminpb.Verdict{Range: dir, Sums: equal})
 		a.record(all, c.verdict)
 		v, _, final := a.outcome()
@@ -126,7 +126,7 @@ func TestAReplicaThatWasRemovedIsNoTrouble(t *testing.T) {
 	leader := replicaOf(now, 1, 1, 9)
 	leader.Leading = true
 	views := assemble(nil, []*adminpb.Replica{replicaOf(old, 4, 1, 5), leader, replicaOf(now, 2, 1, 9), replicaOf(now, 3, 1, 9)})
-	if s := rollOf(3).status(map[uint64]uint32{2: 1}, views); s.Ranges != 1 || len(s.Troubled) > 0 {
+	if s := rosterOf(3).status(map[uint64]uint32{2: 1}, views); s.Ranges != 1 || len(s.Troubled) > 0 {
 		t.Errorf("the status is %+v", s)
 	}
 }
@@ -135,36 +135,36 @@ func TestRecoveryPlans(t *testing.T) {
 	five, three := bounded(2, "", "", 5), bounded(2, "", "", 3)
 	parent, child := bounded(2, "", "m", 3), bounded(3, "m", "", 3)
 	parent.Epoch++
-	doubted := replicaOf(three, 2, 1, 5)
-	doubted.Waiting = []uint32{3}
+	recovering := replicaOf(three, 2, 1, 5)
+	recovering.Waiting = []uint32{3}
 	for name, c := range map[string]struct {
-		roll     *roll
+		roster   *roster
 		known    []*adminpb.Range
 		replicas []*adminpb.Replica
 		want     Action
 		on       []keyspace.NodeID
 	}{
 		"an election needs no help": {
-			roll: rollOf(3, 3), replicas: []*adminpb.Replica{replicaOf(three, 1, 1, 5), replicaOf(three, 2, 1, 5)},
+			roster: rosterOf(3, 3), replicas: []*adminpb.Replica{replicaOf(three, 1, 1, 5), replicaOf(three, 2, 1, 5)},
 		},
 		"a later term beats a longer log": {
-			roll: rollOf(5, 3, 4, 5), replicas: []*adminpb.Replica{replicaOf(five, 1, 1, 90), replicaOf(five, 2, 2, 80)},
+			roster: rosterOf(5, 3, 4, 5), replicas: []*adminpb.Replica{replicaOf(five, 1, 1, 90), replicaOf(five, 2, 2, 80)},
 			want: Reform, on: []keyspace.NodeID{2},
 		},
 		"only those who wait are told to stop": {
-			roll: rollOf(3, 3), replicas: []*adminpb.Replica{replicaOf(three, 1, 1, 5), doubted},
+			roster: rosterOf(3, 3), replicas: []*adminpb.Replica{replicaOf(three, 1, 1, 5), recovering},
 			want: StopWaiting, on: []keyspace.NodeID{2},
 		},
 		"nobody is left": {
-			roll: rollOf(3, 1, 2, 3), known: []*adminpb.Range{three}, want: Nothing,
+			roster: rosterOf(3, 1, 2, 3), known: []*adminpb.Range{three}, want: Nothing,
 		},
 		"the survivor missed a split whose child lives": {
-			roll: rollOf(3, 3), known: []*adminpb.Range{parent},
+			roster: rosterOf(3, 3), known: []*adminpb.Range{parent},
 			replicas: []*adminpb.Replica{replicaOf(three, 1, 1, 5), replicaOf(child, 2, 1, 5)}, want: Nothing,
 		},
 	} {
 		var got Remedy
-		if plan := c.roll.plan(assemble(c.known, c.replicas)); len(plan) > 0 {
+		if plan := c.roster.plan(assemble(c.known, c.replicas)); len(plan) > 0 {
 			got = plan[0]
 		}
 		if got.Action != c.want || !slices.Equal(got.On, c.on) {
@@ -174,19 +174,19 @@ func TestRecoveryPlans(t *testing.T) {
 }
 
 func TestProblemsSayWhereAndWhyOnce(t *testing.T) {
-	if got := rollOf(3).status(nil, nil).Problems; got == nil || len(got) > 0 {
+	if got := rosterOf(3).status(nil, nil).Problems; got == nil || len(got) > 0 {
 		t.Errorf("a healthy cluster has the problems %#v", got)
 	}
-	r := rollOf(4, 3, 4)
+	r := rosterOf(4, 3, 4)
 	for _, summary := range r.present {
 		summary.Problems = []*adminpb.Problem{{Why: "it rains", Advice: "wait"}}
 	}
 	lost, waits := bounded(2, "", "m", 4), bounded(3, "m", "", 3)
-	doubted := replicaOf(waits, 2, 1, 5)
-	doubted.Waiting = []uint32{3}
-	views := assemble(nil, []*adminpb.Replica{replicaOf(lost, 1, 1, 5), replicaOf(lost, 2, 1, 5), replicaOf(waits, 1, 1, 5), doubted})
+	recovering := replicaOf(waits, 2, 1, 5)
+	recovering.Waiting = []uint32{3}
+	views := assemble(nil, []*adminpb.Replica{replicaOf(lost, 1, 1, 5), replicaOf(lost, 2, 1, 5), replicaOf(waits, 1, 1, 5), recovering})
 	got := r.problems(views)
-	for i, want := range []string{`r2 ["", "m") is unavailable, since it has no majority without n3 and n4:`, "waits for n3 to vouch", "On n1 and n2, it rains: wait."} {
+	for i, want := range []string{`r2 ["", "m") is unavailable, since it has no majority without n3 and n4:`, "waits for n3 to answer its recovery request", "On n1 and n2, it rains: wait."} {
 		if len(got) != 3 || !strings.Contains(got[i], want) {
 			t.Errorf("problem %d should say %q: %q", i, want, got)
 		}
@@ -199,12 +199,12 @@ func TestARangeWhoseMajorityNeedsAFullFollowerThatIsBehindIsUnavailable(t *testi
 	leader.Leading, leader.Lagging = true, []uint32{2, 3}
 	views := assemble(nil, []*adminpb.Replica{leader, replicaOf(d, 2, 1, 5)})
 	for _, c := range []struct {
-		roll *roll
-		full bool
-		want int
-	}{{rollOf(3, 3), true, 1}, {rollOf(3, 3), false, 0}, {rollOf(3), true, 0}} {
-		c.roll.present[2].Full = c.full
-		s := c.roll.status(map[uint64]uint32{2: 1}, views)
+		roster *roster
+		full   bool
+		want   int
+	}{{rosterOf(3, 3), true, 1}, {rosterOf(3, 3), false, 0}, {rosterOf(3), true, 0}} {
+		c.roster.present[2].Full = c.full
+		s := c.roster.status(map[uint64]uint32{2: 1}, views)
 		if s.Unavailable != c.want || len(s.Problems) != c.want || c.want > 0 && !strings.Contains(s.Problems[0], "n2, which has no disk space") {
 			t.Errorf("with %d nodes live, n2 full (%v): %d ranges are unavailable, and the problems are %q", s.Live(), c.full, s.Unavailable, s.Problems)
 		}

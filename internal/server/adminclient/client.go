@@ -45,7 +45,7 @@ const (
 
 // Client operates one cluster. It is safe for concurrent use.
 type Client struct {
-	// ProgressTimeout is how long Split and Verify go on without progress.
+	// ProgressTimeout is how long Split, Drain and Verify go on without progress.
 	ProgressTimeout time.Duration
 	// Verified, if set, is told as Verify goes along how many ranges have had their checksums compared,
 	// and how many are known. Neither counts the directory. Calls do not overlap.

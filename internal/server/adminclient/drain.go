@@ -25,10 +25,10 @@ type DrainProgress struct {
 }
 
 // Drain moves every replica off a node, live or not, and reports progress until none is left.
-// It gives up after Patience with an obstacle and no progress; the node then stays draining.
+// It gives up after ProgressTimeout with an obstacle and no progress; the node then stays draining.
 // If the other nodes are too few to take over, it changes nothing.
 func (c *Client) Drain(ctx context.Context, node keyspace.NodeID, report func(DrainProgress)) error {
-	r, err := c.callRoll(ctx, rollCallTimeout)
+	r, err := c.fetchRoster(ctx, rosterTimeout)
 	if err != nil {
 		return err
 	}
@@ -68,7 +68,7 @@ func (c *Client) Drain(ctx context.Context, node keyspace.NodeID, report func(Dr
 
 func (c *Client) drainProgress(ctx context.Context, node keyspace.NodeID) (DrainProgress, error) {
 	p := DrainProgress{Node: node}
-	r, err := c.callRoll(ctx, rollCallTimeout)
+	r, err := c.fetchRoster(ctx, rosterTimeout)
 	if err != nil {
 		return p, err
 	}
@@ -95,7 +95,7 @@ func (c *Client) drainProgress(ctx context.Context, node keyspace.NodeID) (Drain
 		p.Leaders += count(v.leader.GetNode() == id)
 		p.Moving += count(len(v.Members) > r.wanted)
 		if p.Obstacle == "" {
-			p.Obstacle = r.hindrance(v, id)
+			p.Obstacle = r.drainObstacle(v, id)
 		}
 	}
 	if unable := r.unable(id); p.Obstacle == "" && p.Left > 0 && p.Moving == 0 && len(unable) > 0 {
@@ -108,7 +108,7 @@ func (c *Client) drainProgress(ctx context.Context, node keyspace.NodeID) (Drain
 }
 
 // unable lists the active nodes, but for one, that can take no replica.
-func (r *roll) unable(leaver uint32) (nodes []uint32) {
+func (r *roster) unable(leaver uint32) (nodes []uint32) {
 	for id, n := range r.nodes {
 		if s := r.present[id]; id != leaver && n.State == directory.Active.String() && (s == nil || s.Full || s.Stalled) {
 			nodes = append(nodes, id)
@@ -119,7 +119,7 @@ func (r *roll) unable(leaver uint32) (nodes []uint32) {
 }
 
 // shortage says why the other nodes cannot take over from one, if they cannot.
-func (r *roll) shortage(leaver uint32) string {
+func (r *roster) shortage(leaver uint32) string {
 	able := -len(r.unable(leaver))
 	for id, n := range r.nodes {
 		able += count(id != leaver && n.State == directory.Active.String())
@@ -127,14 +127,14 @@ func (r *roll) shortage(leaver uint32) string {
 	if able >= r.wanted {
 		return ""
 	}
-	return fmt.Sprintf("each range needs %d nodes, and only %d others are up, active and have room; add a node first", r.wanted, able)
+	return fmt.Sprintf("each range needs %d nodes, and only %d others are up, active and have disk space; add a node first", r.wanted, able)
 }
 
-// hindrance says what keeps a range from leaving a node, if anything does.
-func (r *roll) hindrance(v *view, leaver uint32) string {
+// drainObstacle says what keeps a range from leaving a node, if anything does.
+func (r *roster) drainObstacle(v *view, leaver uint32) string {
 	// A range that has only just left may be known from the leaver's stale replica alone. Its other nodes are up.
 	voterDown := slices.ContainsFunc(v.voters(), func(node uint32) bool { return r.present[node] == nil })
-	if v.leader == nil && voterDown && plight(v) != electing {
+	if v.leader == nil && voterDown && conditionOf(v) != electing {
 		return r.diagnose(v).String()
 	}
 	for _, m := range v.Members {

@@ -13,15 +13,15 @@ import (
 const (
 	adviceOnMajority = "bring the missing nodes back; if they are gone for good, `larch recover` shows what would be lost"
 	adviceOnSpace    = "free some space there, or bring the missing nodes back"
-	adviceOnWitness  = "bring the awaited nodes back with their disks; to decide not to wait, at the risk of losing writes, run `larch recover`"
+	adviceOnRecovery = "bring the awaited nodes back with their disks; to decide not to wait, at the risk of losing writes, run `larch recover`"
 )
 
 // maxNamed bounds the nodes that one sentence names. The rest are counted.
 const maxNamed = 8
 
 // problems returns a sentence for each reason why commands are being refused or slowed, the gravest first.
-func (r *roll) problems(views []*view) []string {
-	return append([]string{}, slices.Concat(r.outages(views), r.shortages(views), r.corruptions(), r.complaints())...) // [] in JSON, not null
+func (r *roster) problems(views []*view) []string {
+	return append([]string{}, slices.Concat(r.outages(views), r.spaceOutages(views), r.corruptions(), r.nodeProblems())...) // [] in JSON, not null
 }
 
 // outage is the ranges that are unavailable for one reason, and the nodes that they need.
@@ -30,20 +30,20 @@ type outage struct {
 	needed map[uint32]bool
 }
 
-func (r *roll) outages(views []*view) (sentences []string) {
-	byPlight := map[condition]*outage{}
+func (r *roster) outages(views []*view) (sentences []string) {
+	byCondition := map[condition]*outage{}
 	for _, v := range views {
 		if v.leader != nil {
 			continue
 		}
-		p := plight(v)
-		if byPlight[p] == nil {
-			byPlight[p] = &outage{needed: map[uint32]bool{}}
+		p := conditionOf(v)
+		if byCondition[p] == nil {
+			byCondition[p] = &outage{needed: map[uint32]bool{}}
 		}
-		byPlight[p].add(v, p)
+		byCondition[p].add(v, p)
 	}
 	for _, p := range []condition{majorityLost, waiting, electing} {
-		if o := byPlight[p]; o != nil {
+		if o := byCondition[p]; o != nil {
 			sentences = append(sentences, o.sentence(p))
 		}
 	}
@@ -63,8 +63,8 @@ func (o *outage) add(v *view, p condition) {
 	}
 }
 
-// shortages tells of the ranges that have a leader, and yet can commit nothing.
-func (r *roll) shortages(views []*view) []string {
+// spaceOutages describes the ranges that have a leader, and yet can commit nothing.
+func (r *roster) spaceOutages(views []*view) []string {
 	o := outage{needed: map[uint32]bool{}}
 	for _, v := range views {
 		if nodes := r.outOfSpace(v); len(nodes) > 0 {
@@ -94,13 +94,13 @@ func (o *outage) sentence(p condition) string {
 	case majorityLost:
 		return fmt.Sprintf("%s is unavailable, since it has no majority without %s: %s.", where, nodes, adviceOnMajority)
 	case waiting:
-		return fmt.Sprintf("%s is unavailable, since a replica that has rebooted waits for %s to vouch for its disk: %s.", where, nodes, adviceOnWitness)
+		return fmt.Sprintf("%s is unavailable, since a replica that has rebooted waits for %s to answer its recovery request: %s.", where, nodes, adviceOnRecovery)
 	default:
 		return fmt.Sprintf("%s is unavailable, since it has yet to elect a leader: if that lasts, check that %s can reach each other.", where, nodes)
 	}
 }
 
-func (r *roll) corruptions() []string {
+func (r *roster) corruptions() []string {
 	corrupt := slices.DeleteFunc(slices.Sorted(maps.Keys(r.absent)), func(node uint32) bool { return !errors.Is(r.absent[node], adminpb.ErrCorrupt) })
 	if len(corrupt) == 0 {
 		return nil
@@ -108,8 +108,8 @@ func (r *roll) corruptions() []string {
 	return []string{fmt.Sprintf("On %s, %v: bring the other nodes back, and it will be rebuilt from them.", someNames(corrupt), adminpb.ErrCorrupt)}
 }
 
-// complaints returns what the nodes say of themselves.
-func (r *roll) complaints() (sentences []string) {
+// nodeProblems returns what the nodes say of themselves.
+func (r *roster) nodeProblems() (sentences []string) {
 	var order []string
 	where := map[string][]uint32{}
 	for _, node := range slices.Sorted(maps.Keys(r.present)) {

@@ -63,7 +63,7 @@ func (c *Client) Directory(ctx context.Context) (Range, error) {
 
 // AllRanges lists the directory range, and then the others in key order.
 func (c *Client) AllRanges(ctx context.Context) ([]Range, error) {
-	r, err := c.callRoll(ctx, rollCallTimeout)
+	r, err := c.fetchRoster(ctx, rosterTimeout)
 	if err != nil {
 		return nil, err
 	}

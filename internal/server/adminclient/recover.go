@@ -26,7 +26,7 @@ const (
 	majorityLost                  // too few voters are left
 )
 
-func plight(v *view) condition {
+func conditionOf(v *view) condition {
 	voters, heard, free := v.voters(), 0, 0
 	for _, node := range voters {
 		if r := v.on(node); r != nil {
@@ -48,7 +48,7 @@ func plight(v *view) condition {
 type Action string
 
 const (
-	// StopWaiting has replicas vote without the witnesses that they are waiting for.
+	// StopWaiting lets recovering replicas vote, though some members have not answered their recovery requests.
 	StopWaiting Action = "stop-waiting"
 	// Reform makes one survivor the range's only member. Others are then added as usual.
 	Reform Action = "reform"
@@ -67,7 +67,8 @@ type Remedy struct {
 	Risk      string `json:"risk"`
 }
 
-// PlanRecovery finds the ranges that have lost their majority or wait for witnesses. It changes nothing.
+// PlanRecovery finds the ranges that have lost their majority or whose recovering replicas
+// wait for an absent member. It changes nothing.
 func (c *Client) PlanRecovery(ctx context.Context) ([]Remedy, error) {
 	_, plan, err := c.planRecovery(ctx)
 	return plan, err
@@ -76,8 +77,8 @@ func (c *Client) PlanRecovery(ctx context.Context) ([]Remedy, error) {
 // PlanFurtherRecovery follows Recover. It waits until every range has a leader,
 // or until those that have none have had time to show why, and plans for them.
 func (c *Client) PlanFurtherRecovery(ctx context.Context) ([]Remedy, error) {
-	const patience, period = 7 * time.Second, 500 * time.Millisecond
-	for deadline := time.Now().Add(patience); time.Now().Before(deadline) && ctx.Err() == nil; {
+	const timeout, period = 7 * time.Second, 500 * time.Millisecond
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline) && ctx.Err() == nil; {
 		time.Sleep(period)
 		if status, err := c.Status(ctx); err == nil && status.Unavailable == 0 {
 			break
@@ -86,9 +87,9 @@ func (c *Client) PlanFurtherRecovery(ctx context.Context) ([]Remedy, error) {
 	return c.PlanRecovery(ctx)
 }
 
-func (c *Client) planRecovery(ctx context.Context) (*roll, []Remedy, error) {
+func (c *Client) planRecovery(ctx context.Context) (*roster, []Remedy, error) {
 	// Taking a slow node for a dead one is dearer here than anywhere else.
-	r, err := c.callRoll(ctx, seedTimeout)
+	r, err := c.fetchRoster(ctx, seedTimeout)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -96,21 +97,21 @@ func (c *Client) planRecovery(ctx context.Context) (*roll, []Remedy, error) {
 	return r, r.plan(views), err
 }
 
-func (r *roll) plan(views []*view) []Remedy {
+func (r *roster) plan(views []*view) []Remedy {
 	plan := []Remedy{}
 	for i, v := range views {
-		if v.leader != nil || plight(v) == electing {
+		if v.leader != nil || conditionOf(v) == electing {
 			continue
 		}
-		remedy := prescribe(v, views[i+1:])
+		remedy := chooseRemedy(v, views[i+1:])
 		remedy.Label, remedy.Why = labelOf(v.Range), r.diagnose(v).Why
 		plan = append(plan, remedy)
 	}
 	return plan
 }
 
-// prescribe chooses the remedy for v. later is the ranges that follow it in key order.
-func prescribe(v *view, later []*view) Remedy {
+// chooseRemedy chooses the remedy for v. later is the ranges that follow it in key order.
+func chooseRemedy(v *view, later []*view) Remedy {
 	if len(v.replicas) == 0 {
 		return Remedy{Action: Nothing, Risk: "no replica is left: its keys are lost unless one of its nodes returns"}
 	}
@@ -120,10 +121,10 @@ func prescribe(v *view, later []*view) Remedy {
 	remedy := Remedy{KeptIndex: best.Last}
 	gone := silent(v.Range, func(node uint32) bool { return v.on(node) != nil })
 	remedy.Risk = fmt.Sprintf("keeps n%d's log up to index %d; later writes, if %s acknowledged any, are lost", best.Node, best.Last, cmp.Or(names(gone), "a replica"))
-	if other := supplanter(best.Range, later); other != nil {
+	if other := overlappingRange(best.Range, later); other != nil {
 		remedy.Action = Nothing
 		remedy.Risk = fmt.Sprintf("its survivors missed the split that made %s, and the two would hold the same keys", labelOf(other.Range).Name())
-	} else if plight(v) == majorityLost {
+	} else if conditionOf(v) == majorityLost {
 		remedy.Action, remedy.On = Reform, []keyspace.NodeID{keyspace.NodeID(best.Node)}
 	} else {
 		remedy.Action = StopWaiting
@@ -137,8 +138,8 @@ func prescribe(v *view, later []*view) Remedy {
 	return remedy
 }
 
-// supplanter finds a range with a living replica that starts within the bounds that a survivor believes in.
-func supplanter(believed *adminpb.Range, later []*view) *view {
+// overlappingRange finds a range with a living replica that starts within the bounds that a survivor believes in.
+func overlappingRange(believed *adminpb.Range, later []*view) *view {
 	for _, other := range later {
 		if isDirectory(believed) || !spanOf(believed).Contains(string(other.Start)) {
 			break
@@ -177,7 +178,7 @@ func (c *Client) Recover(ctx context.Context, confirmed []Remedy) error {
 	return errors.Join(failures...)
 }
 
-func (r *roll) apply(ctx context.Context, confirmed, current Remedy) error {
+func (r *roster) apply(ctx context.Context, confirmed, current Remedy) error {
 	if current.Action != confirmed.Action || !slices.Equal(current.On, confirmed.On) || current.KeptIndex < confirmed.KeptIndex {
 		return errors.New("left alone, because its state has changed; run larch recover again")
 	}

@@ -13,18 +13,18 @@ import (
 )
 
 const (
-	// firstShares is as many as the few nodes that hold a new range can give away in some seconds.
-	firstShares     = 512
-	sharesPerNode   = 6
-	scatterPatience = 30 * time.Second
+	// firstStopRanges is as many as the few nodes that hold a new range can give away in some seconds.
+	firstStopRanges = 512
+	rangesPerNode   = 6
+	spreadTimeout   = 30 * time.Second
 )
 
 // Split makes each key the start of a range, and returns once all those ranges
 // have leaders. A key that starts one already is no mistake, so it can be run again.
 //
-// A range splits at one key at a time. So each round halves every range's share
-// of the keys, and n keys take log n rounds instead of n. On the way it
-// stops to let the shares spread, so that most ranges are born where they belong.
+// A range splits at one key at a time. So each round splits every range at the middle one of
+// its keys, and n keys take log n rounds instead of n. On the way Split stops for the rebalancer
+// to spread the ranges that exist so far, so that most of the rest are created where they belong.
 func (c *Client) Split(ctx context.Context, keys []string) error {
 	for _, key := range keys {
 		if err := adminpb.ValidateSplitKey(key); err != nil {
@@ -32,7 +32,7 @@ func (c *Client) Split(ctx context.Context, keys []string) error {
 		}
 	}
 	pending := slices.Compact(slices.Sorted(slices.Values(keys)))
-	r, err := c.callRoll(ctx, rollCallTimeout)
+	r, err := c.fetchRoster(ctx, rosterTimeout)
 	if err != nil {
 		return err
 	}
@@ -51,11 +51,11 @@ func (c *Client) Split(ctx context.Context, keys []string) error {
 			obstacle = cmp.Or(obstacle, errors.New("its range has no leader; see larch status"))
 			return fmt.Errorf("%d splits are not done, the first at %q: %w", len(pending), pending[0], obstacle)
 		}
-		if shares := size(round); len(stops) > 0 && shares >= stops[0] && len(pending) >= 3*shares {
-			spreading, cancel := context.WithTimeout(ctx, scatterPatience)
+		if splitting := size(round); len(stops) > 0 && splitting >= stops[0] && len(pending) >= 3*splitting {
+			spreading, cancel := context.WithTimeout(ctx, spreadTimeout)
 			_ = c.AwaitSpread(spreading) // it only saves moves later
 			cancel()
-			stops, progress = slices.DeleteFunc(stops, func(stop int) bool { return stop <= shares }), time.Now()
+			stops, progress = slices.DeleteFunc(stops, func(stop int) bool { return stop <= splitting }), time.Now()
 			continue
 		}
 		done, err := r.split(ctx, round)
@@ -67,7 +67,7 @@ func (c *Client) Split(ctx context.Context, keys []string) error {
 			if err := pause(ctx); err != nil {
 				return err
 			}
-			r, err = c.callRoll(ctx, rollCallTimeout)
+			r, err = c.fetchRoster(ctx, rosterTimeout)
 			if err != nil {
 				return err
 			}
@@ -75,16 +75,16 @@ func (c *Client) Split(ctx context.Context, keys []string) error {
 	}
 }
 
-// stopsFor returns the numbers of shares at which to let them spread. The last is a few for each
-// node. In a large cluster that would bury the nodes where they begin, so an earlier one scatters them.
+// stopsFor returns the numbers of ranges at which Split stops to let them spread. The last stop is at a few for
+// each node. In a large cluster so many would overload the nodes where they begin, so an earlier stop comes first.
 func stopsFor(nodes, replicas int) []int {
-	switch last := sharesPerNode * nodes; {
+	switch last := rangesPerNode * nodes; {
 	case nodes <= replicas:
 		return nil
-	case last <= 2*firstShares:
+	case last <= 2*firstStopRanges:
 		return []int{last}
 	default:
-		return []int{firstShares, last}
+		return []int{firstStopRanges, last}
 	}
 }
 
@@ -125,7 +125,7 @@ func bisect(led []*view, sorted []string) (pending []string, round map[uint32][]
 }
 
 // split sends each node its keys. It returns how many splits were done, and a reason why another was not.
-func (r *roll) split(ctx context.Context, round map[uint32][][]byte) (done int, obstacle error) {
+func (r *roster) split(ctx context.Context, round map[uint32][][]byte) (done int, obstacle error) {
 	var mu sync.Mutex
 	inParallel(round, func(node uint32, keys [][]byte) {
 		for batch := range slices.Chunk(keys, adminpb.MaxBatch) {

@@ -21,7 +21,7 @@ func leaders(n NodeStatus) int  { return n.Leaders }
 func replicas(n NodeStatus) int { return n.Replicas }
 
 func (c *Client) awaitNone(ctx context.Context, misplaced func(*Status) int) error {
-	const period, patience = 250 * time.Millisecond, 10 * time.Second
+	const period, timeout = 250 * time.Millisecond, 10 * time.Second
 	least, improved := -1, time.Now()
 	for {
 		status, err := c.Status(ctx)
@@ -32,7 +32,7 @@ func (c *Client) awaitNone(ctx context.Context, misplaced func(*Status) int) err
 		if least < 0 || excess < least {
 			least, improved = excess, time.Now()
 		}
-		if excess == 0 || time.Since(improved) > patience {
+		if excess == 0 || time.Since(improved) > timeout {
 			return nil
 		}
 		select {

@@ -72,9 +72,9 @@ func (s *Status) Live() (n int) {
 }
 
 // Status asks every node for a summary, and then for details of only those
-// ranges that someone doubts, that nobody leads, or that an absent node holds.
+// ranges that some node calls troubled, that nobody leads, or that an absent node holds.
 func (c *Client) Status(ctx context.Context) (*Status, error) {
-	r, err := c.callRoll(ctx, rollCallTimeout)
+	r, err := c.fetchRoster(ctx, rosterTimeout)
 	if err != nil {
 		return nil, err
 	}
@@ -99,7 +99,7 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 }
 
 // examine gathers the replicas of some ranges, and of those with a member on some nodes.
-func (r *roll) examine(ctx context.Context, ranges []*adminpb.Range, leaders map[uint64]uint32, sharedWith []uint32) []*view {
+func (r *roster) examine(ctx context.Context, ranges []*adminpb.Range, leaders map[uint64]uint32, sharedWith []uint32) []*view {
 	questions := map[uint32][]uint64{}
 	for _, d := range ranges {
 		questions[leaders[d.Id]] = append(questions[leaders[d.Id]], d.Id)
@@ -114,24 +114,24 @@ func (r *roll) examine(ctx context.Context, ranges []*adminpb.Range, leaders map
 
 // lookAgain asks again, a few times, about ranges that have no leader and might be about to. Nodes answer at
 // different moments, so a leadership in transit can be seen at neither end, and a split's child nowhere.
-func (r *roll) lookAgain(ctx context.Context, views []*view, times int) []*view {
-	var doubtful []*adminpb.Range
+func (r *roster) lookAgain(ctx context.Context, views []*view, times int) []*view {
+	var leaderless []*adminpb.Range
 	place := map[uint64]int{}
 	for i, v := range views {
-		if v.leader == nil && (plight(v) == electing || plight(v) == majorityLost && len(r.absent) == 0) {
-			doubtful, place[v.Id] = append(doubtful, v.Range), i
+		if v.leader == nil && (conditionOf(v) == electing || conditionOf(v) == majorityLost && len(r.absent) == 0) {
+			leaderless, place[v.Id] = append(leaderless, v.Range), i
 		}
 	}
-	if times == 0 || len(doubtful) == 0 || pause(ctx) != nil {
+	if times == 0 || len(leaderless) == 0 || pause(ctx) != nil {
 		return views
 	}
-	for _, v := range r.examine(ctx, doubtful, nil, nil) {
+	for _, v := range r.examine(ctx, leaderless, nil, nil) {
 		views[place[v.Id]] = v
 	}
 	return r.lookAgain(ctx, views, times-1)
 }
 
-func (r *roll) status(leaders map[uint64]uint32, views []*view) *Status {
+func (r *roster) status(leaders map[uint64]uint32, views []*view) *Status {
 	s := &Status{Cluster: fmt.Sprintf("%x", r.cluster), IDWindow: r.window, Troubled: []Trouble{}, Problems: r.problems(views)}
 	for _, id := range slices.Sorted(maps.Keys(r.nodes)) {
 		s.Nodes = append(s.Nodes, r.nodeStatus(id))
@@ -159,7 +159,7 @@ func count(b bool) int {
 	return 0
 }
 
-func (r *roll) nodeStatus(id uint32) NodeStatus {
+func (r *roster) nodeStatus(id uint32) NodeStatus {
 	entry, summary := r.nodes[id], r.present[id]
 	n := NodeStatus{ID: keyspace.NodeID(id), Addr: entry.Addr, Zone: entry.Zone, State: entry.State}
 	if summary == nil {
@@ -182,11 +182,11 @@ func (r *roll) nodeStatus(id uint32) NodeStatus {
 }
 
 // diagnose says what is wrong with a range. Why is empty if nothing is.
-func (r *roll) diagnose(v *view) Trouble {
+func (r *roster) diagnose(v *view) Trouble {
 	var whys []string
 	voters, well := v.voters(), 0
 	for _, m := range v.Members {
-		if why := r.ailment(v, m); why != "" {
+		if why := r.memberTrouble(v, m); why != "" {
 			whys = append(whys, fmt.Sprintf("n%d %s", m.Node, why))
 		} else {
 			well++
@@ -201,12 +201,12 @@ func (r *roll) diagnose(v *view) Trouble {
 		whys = slices.Insert(whys, 0, "no majority can take a write, for want of disk space")
 	} else if t.Unavailable {
 		why := "no leader"
-		switch plight(v) {
+		switch conditionOf(v) {
 		case majorityLost:
 			why = "no majority"
 			t.Advice = adviceOnMajority
 		case waiting:
-			t.Advice = adviceOnWitness
+			t.Advice = adviceOnRecovery
 		}
 		whys = slices.Insert(whys, 0, why)
 	}
@@ -215,7 +215,7 @@ func (r *roll) diagnose(v *view) Trouble {
 }
 
 // outOfSpace returns the voters whose full disks keep them from catching up, if a range's leader has no majority without them.
-func (r *roll) outOfSpace(v *view) (nodes []uint32) {
+func (r *roster) outOfSpace(v *view) (nodes []uint32) {
 	voters, able := v.voters(), 0
 	for _, node := range voters {
 		if r.present[node].GetFull() && slices.Contains(v.leader.GetLagging(), node) {
@@ -230,8 +230,8 @@ func (r *roll) outOfSpace(v *view) (nodes []uint32) {
 	return nodes
 }
 
-// ailment says why a member is not a voter in good standing, if it is not.
-func (r *roll) ailment(v *view, m *adminpb.Member) string {
+// memberTrouble says why a member is not a voter in good standing, if it is not.
+func (r *roster) memberTrouble(v *view, m *adminpb.Member) string {
 	replica := v.on(m.Node)
 	switch {
 	case r.nodes[m.Node] == nil:
@@ -245,7 +245,7 @@ func (r *roll) ailment(v *view, m *adminpb.Member) string {
 	case replica == nil:
 		return "has no replica"
 	case len(replica.Waiting) > 0:
-		return "cannot prove that its disk is current, and waits for " + names(replica.Waiting) + " to vouch for it"
+		return "cannot prove that its disk is current, and waits for " + names(replica.Waiting) + " to answer its recovery request"
 	case replica.Recovering:
 		return "is catching up after a reboot"
 	case slices.Contains(v.leader.GetLagging(), m.Node):

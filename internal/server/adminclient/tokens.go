@@ -11,9 +11,9 @@ import (
 	"github.com/larchkv/larch/internal/server/auth"
 )
 
-// spreadPatience is how long a node may take to hear that a token was made or revoked.
+// tokenGossipTimeout is how long a node may take to hear that a token was made or revoked.
 // By then one that is frozen or cut off has noticed its neighbours' silence, and accepts no token.
-const spreadPatience = 2 * auth.Trust
+const tokenGossipTimeout = 2 * auth.Trust
 
 // Token describes a token. The cluster does not know the token itself.
 type Token struct {
@@ -52,8 +52,8 @@ func (c *Client) RevokeToken(ctx context.Context, name string) (behind []keyspac
 }
 
 func (c *Client) putToken(ctx context.Context, name, record string) (behind []keyspace.NodeID, err error) {
-	// The roll comes first, in case the caller is revoking its own token.
-	r, err := c.callRoll(ctx, rollCallTimeout)
+	// The roster comes first, in case the caller is revoking its own token.
+	r, err := c.fetchRoster(ctx, rosterTimeout)
 	if err != nil {
 		return nil, err
 	}
@@ -61,11 +61,11 @@ func (c *Client) putToken(ctx context.Context, name, record string) (behind []ke
 	if _, err := callAny(ctx, c, callTimeout, adminpb.AdminClient.PutToken, request); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, spreadPatience)
+	ctx, cancel := context.WithTimeout(ctx, tokenGossipTimeout)
 	defer cancel()
 	var mu sync.Mutex
 	inParallel(r.nodes, func(id uint32, _ *adminpb.Node) {
-		wanted := record != "" // a revocation waits for absent nodes too; see spreadPatience
+		wanted := record != "" // a revocation waits for absent nodes too; see tokenGossipTimeout
 		if wanted && r.present[id] == nil || !r.awaitToken(ctx, id, name, wanted) {
 			mu.Lock()
 			defer mu.Unlock()
@@ -77,7 +77,7 @@ func (c *Client) putToken(ctx context.Context, name, record string) (behind []ke
 }
 
 // awaitToken reports whether a node came to have a token, or to lack it.
-func (r *roll) awaitToken(ctx context.Context, node uint32, name string, wanted bool) bool {
+func (r *roster) awaitToken(ctx context.Context, node uint32, name string, wanted bool) bool {
 	for {
 		list, err := ask(ctx, r, node, seedTimeout, adminpb.AdminClient.ListTokens, &adminpb.Empty{})
 		has := slices.ContainsFunc(list.GetTokens(), func(t *adminpb.Token) bool { return t.Name == name })

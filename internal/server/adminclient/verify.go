@@ -42,14 +42,14 @@ func (v *Verification) Err() error {
 // checks that the ranges tile the key space. What an election, a split or a
 // slow replica may explain is tried again; checksums that differ never are.
 func (c *Client) Verify(ctx context.Context) (*Verification, error) {
-	a := audit{}
+	all := findings{}
 	for best, progress := 0, time.Now(); ; {
-		r, err := c.callRoll(ctx, rollCallTimeout)
+		r, err := c.fetchRoster(ctx, rosterTimeout)
 		if err != nil {
 			return nil, err
 		}
-		a.round(ctx, r, c.Verified)
-		outcome, settled, final := a.outcome()
+		all.round(ctx, r, c.Verified)
+		outcome, settled, final := all.outcome()
 		if settled > best {
 			best, progress = settled, time.Now()
 		}
@@ -62,8 +62,8 @@ func (c *Client) Verify(ctx context.Context) (*Verification, error) {
 	}
 }
 
-// An audit is the latest finding about each range.
-type audit map[uint64]finding
+// findings has the latest finding about each range.
+type findings map[uint64]finding
 
 type finding struct {
 	*adminpb.Range        // as it was when checked
@@ -74,18 +74,18 @@ type finding struct {
 func (f finding) compared() bool { return f.why == "" || f.differ }
 
 // round checks every led range that has not yet passed with its present bounds.
-func (a audit) round(ctx context.Context, r *roll, progress func(compared, ranges int)) {
+func (all findings) round(ctx context.Context, r *roster, progress func(compared, ranges int)) {
 	work := map[uint32][]*view{}
 	compared, ranges := 0, 0
 	for _, v := range r.led(ctx) {
 		ranges += count(!isDirectory(v.Range))
-		if f, ok := a[v.Id]; ok && (f.differ || f.why == "" && spanOf(f.Range) == spanOf(v.Range)) {
+		if f, ok := all[v.Id]; ok && (f.differ || f.why == "" && spanOf(f.Range) == spanOf(v.Range)) {
 			compared += count(!isDirectory(v.Range))
 			continue
 		}
 		// Asking would only wait out the missing checksum, range after range.
 		if down := silent(v.Range, func(node uint32) bool { return r.present[node] != nil }); len(down) > 0 {
-			a[v.Id] = finding{Range: v.Range, why: "no answer from " + names(down)}
+			all[v.Id] = finding{Range: v.Range, why: "no answer from " + names(down)}
 		} else {
 			work[v.leader.Node] = append(work[v.leader.Node], v)
 		}
@@ -98,11 +98,11 @@ func (a audit) round(ctx context.Context, r *roll, progress func(compared, range
 			mu.Lock()
 			for i, v := range views[:len(request.Ranges)] {
 				if err != nil {
-					a.record(v.Range, &adminpb.Verdict{Error: err.Error()})
+					all.record(v.Range, &adminpb.Verdict{Error: err.Error()})
 				} else {
-					a.record(v.Range, reply.Verdicts[i])
+					all.record(v.Range, reply.Verdicts[i])
 				}
-				compared += count(a[v.Id].compared() && !isDirectory(v.Range))
+				compared += count(all[v.Id].compared() && !isDirectory(v.Range))
 			}
 			if progress != nil {
 				progress(compared, ranges)
@@ -127,9 +127,9 @@ func nextBatch(views []*view) *adminpb.VerifyRequest {
 	return request
 }
 
-func (a audit) record(asked *adminpb.Range, v *adminpb.Verdict) {
+func (all findings) record(asked *adminpb.Range, v *adminpb.Verdict) {
 	if v.Error != "" {
-		a[asked.Id] = finding{Range: asked, why: "not checked: " + v.Error}
+		all[asked.Id] = finding{Range: asked, why: "not checked: " + v.Error}
 		return
 	}
 	f := finding{Range: v.Range}
@@ -144,7 +144,7 @@ func (a audit) record(asked *adminpb.Range, v *adminpb.Verdict) {
 	} else if len(missing) > 0 {
 		f.why = "no checksum from " + names(missing)
 	}
-	a[asked.Id] = f
+	all[asked.Id] = f
 }
 
 // silent returns the members' nodes that have not answered.
@@ -158,11 +158,11 @@ func silent(r *adminpb.Range, answered func(node uint32) bool) (nodes []uint32) 
 }
 
 // outcome sums up. settled counts the findings that another round would not change, and final says that all are such.
-func (a audit) outcome() (v *Verification, settled int, final bool) {
+func (all findings) outcome() (v *Verification, settled int, final bool) {
 	v = &Verification{Problems: []Trouble{}}
 	var bounds []*adminpb.Range
 	differing := 0
-	for _, f := range slices.SortedFunc(maps.Values(a), func(x, y finding) int { return inKeyOrder(x.Range, y.Range) }) {
+	for _, f := range slices.SortedFunc(maps.Values(all), func(x, y finding) int { return inKeyOrder(x.Range, y.Range) }) {
 		bounds = append(bounds, f.Range)
 		if f.why != "" {
 			v.Problems = append(v.Problems, Trouble{Label: labelOf(f.Range), Why: f.why})
@@ -174,7 +174,7 @@ func (a audit) outcome() (v *Verification, settled int, final bool) {
 			v.Replicas += count(f.compared()) * len(f.Members)
 		}
 	}
-	if _, ok := a[uint64(keyspace.DirectoryRange)]; !ok {
+	if _, ok := all[uint64(keyspace.DirectoryRange)]; !ok {
 		v.Problems = append(v.Problems, Trouble{Label: Label{Range: keyspace.DirectoryRange}, Why: "it has no leader"})
 	}
 	v.Problems = append(v.Problems, checkTiling(bounds)...)

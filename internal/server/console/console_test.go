@@ -111,17 +111,17 @@ func TestAMeterGivesRatesSinceItWasLastAsked(t *testing.T) {
 	n := &fakeNode{timings: 5, traffic: []host.Traffic{{Range: 2, Reads: 100}, {Range: 4, Writes: 7}, {Range: 5, Writes: 900}}}
 	m := NewMeter(n, n.latencies)
 	if p := m.measure(n); len(p.Ranges)+len(p.Latencies) > 0 {
-		t.Fatalf("the first pulse is %v", p)
+		t.Fatalf("the first report is %v", p)
 	}
 	n.now, n.timings = 2*time.Second, 8
 	n.traffic = []host.Traffic{{Range: 2, Reads: 300}, {Range: 3, Writes: 10}, {Range: 4, Writes: 7}, {Range: 5, Writes: 2}}
 	p := m.measure(n)
 	if got := fmt.Sprint(p.Ranges, p.Reads, p.Writes, p.Latencies[0].Count); got != "[2 3 5] [100 0 0] [0 5 1] 3" {
-		t.Errorf("the pulse is %s", got)
+		t.Errorf("the report is %s", got)
 	}
 	n.now += minSpan / 2
 	if m.measure(n) != p {
-		t.Error("a second viewer got a pulse of its own")
+		t.Error("a second viewer got a report of its own")
 	}
 	n.now, n.traffic = n.now+time.Hour, []host.Traffic{{Range: 2, Reads: 1e6}}
 	if p := m.measure(n); len(p.Ranges) > 0 {

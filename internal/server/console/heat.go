@@ -114,7 +114,7 @@ func (h *heat) draw(from, to keyspace.RangeID) heatMap {
 		older := len(h.columns[max(0, c-1)]) // slots from here on are new in this column
 		var rate float32
 		next := 0
-		advance := func() (born bool) {
+		advance := func() (isNew bool) {
 			slot := all[next].slot
 			next++
 			if slot < len(column) {

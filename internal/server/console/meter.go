@@ -14,14 +14,14 @@ import (
 )
 
 const (
-	// A pulse is given to all who ask within minSpan. After maxSpan, a rate would be old news.
+	// A report is given to all who ask within minSpan. After maxSpan, a rate would be old news.
 	minSpan = period / 2
 	maxSpan = 5 * period
 
 	// Keys are looked for in a node's sampledRanges hottest ranges, and keptKeys are remembered.
 	sampledRanges = 16
 	keptKeys      = 256
-	// keyFading is the share of a key's estimate that each pulse replaces.
+	// keyFading is the share of a key's estimate that each report replaces.
 	keyFading = 0.3
 	// leastSightings tells a hot key from one that was merely drawn.
 	leastSightings = 3
@@ -41,10 +41,10 @@ type Meter struct {
 	clock     clock
 	latencies func() []*adminpb.Bucket
 
-	mu    sync.Mutex
-	last  reading
-	pulse *adminpb.TrafficReport
-	keys  map[string]*estimate
+	mu     sync.Mutex
+	last   reading
+	report *adminpb.TrafficReport
+	keys   map[string]*estimate
 }
 
 // reading is a node's counters at one moment.
@@ -72,21 +72,21 @@ func (m *Meter) measure(h source) *adminpb.TrafficReport {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	span := m.clock.Now() - m.last.at
-	if m.pulse != nil && span < minSpan {
-		return m.pulse
+	if m.report != nil && span < minSpan {
+		return m.report
 	}
-	before, first := m.last, m.pulse == nil || span > maxSpan
+	before, first := m.last, m.report == nil || span > maxSpan
 	m.last = reading{
 		at: m.clock.Now(), traffic: h.Traffic(), latencies: m.latencies(),
 		refused: h.Refused(command.Unavailable) + h.Refused(command.Overloaded) + h.Refused(command.DiskFull),
 	}
 	if first {
-		m.pulse, m.keys = &adminpb.TrafficReport{}, map[string]*estimate{}
+		m.report, m.keys = &adminpb.TrafficReport{}, map[string]*estimate{}
 	} else {
-		m.pulse = m.last.since(before)
-		m.pulse.Keys = m.hotKeys(h, m.pulse)
+		m.report = m.last.since(before)
+		m.report.Keys = m.hotKeys(h, m.report)
 	}
-	return m.pulse
+	return m.report
 }
 
 func (r reading) since(before reading) *adminpb.TrafficReport {
@@ -119,7 +119,7 @@ func (r reading) since(before reading) *adminpb.TrafficReport {
 	return p
 }
 
-// hotKeys shares out each hot range's rate among the keys in its sample, and blends that with earlier pulses.
+// hotKeys shares out each hot range's rate among the keys in its sample, and blends that with earlier reports.
 func (m *Meter) hotKeys(h source, p *adminpb.TrafficReport) (hot []*adminpb.HotKey) {
 	for _, e := range m.keys {
 		e.rate, e.sightings = e.rate*(1-keyFading), e.sightings*(1-keyFading)

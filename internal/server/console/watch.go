@@ -17,8 +17,8 @@ import (
 
 const (
 	period = time.Second
-	// pulseTimeout keeps a frozen node from making a period late.
-	pulseTimeout = period * 9 / 10
+	// reportTimeout keeps a frozen node from making a period late.
+	reportTimeout = period * 9 / 10
 
 	// A status costs the nodes more the more is wrong, which is when they have least to spare.
 	// So it is followed by a rest of restFactor times what it took, within these bounds.
@@ -103,9 +103,9 @@ func (w *watch) run(ctx context.Context, retire func() bool) {
 	ticker := time.NewTicker(period)
 	defer ticker.Stop()
 	for primed := false; ctx.Err() == nil && !retire(); primed = true {
-		pulses := w.cluster.TrafficReports(ctx, w.member.Cluster, w.member.Directory.Fleet(), pulseTimeout)
-		if primed { // the first pulse only starts the meters
-			w.record(pulses)
+		reports := w.cluster.TrafficReports(ctx, w.member.Cluster, w.member.Directory.Fleet(), reportTimeout)
+		if primed { // the first report only starts the meters
+			w.record(reports)
 		}
 		<-ticker.C
 	}
@@ -158,7 +158,7 @@ func (w *watch) learnRanges() {
 	w.version = through
 }
 
-func (w *watch) record(pulses map[keyspace.NodeID]*adminpb.TrafficReport) {
+func (w *watch) record(reports map[keyspace.NodeID]*adminpb.TrafficReport) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.learnRanges()
@@ -167,7 +167,7 @@ func (w *watch) record(pulses map[keyspace.NodeID]*adminpb.TrafficReport) {
 	var buckets []*adminpb.Bucket
 	keys := map[string]hotKey{}
 	w.traffic = map[keyspace.NodeID]rates{}
-	for node, p := range pulses {
+	for node, p := range reports {
 		var served rates
 		for i := range min(len(p.Ranges), len(p.Reads), len(p.Writes)) {
 			r := hotRange{Range: keyspace.RangeID(p.Ranges[i]), Node: node, rates: rates{p.Reads[i], p.Writes[i]}}

@@ -25,9 +25,9 @@ import (
 )
 
 const (
-	// clockPatience is how long a starting node waits to hear the cluster's time before it calls itself ready anyway.
-	clockPatience = 2 * time.Second
-	clockPoll     = 20 * time.Millisecond
+	// clockTimeout is how long a starting node waits to hear the cluster's time before it calls itself ready anyway.
+	clockTimeout = 2 * time.Second
+	clockPoll    = 20 * time.Millisecond
 	// notableSilence is longer than a neighbour's restart takes.
 	notableSilence = 3 * time.Second
 )
@@ -37,18 +37,18 @@ type Member struct {
 	datadir.Identity
 	Clock      *clustertime.Clock
 	Workers    sched.Pool           // read streams and step ranges
-	Rounds     *pace.Node           // of its rounds
-	Timestamps clustertime.Receiver // for writes that others have dated
+	Rounds     *pace.Node           // paces its rounds
+	Timestamps clustertime.Receiver // for writes that others have timestamped
 	Liveness   *liveness.Tracker
 	Host       *host.Host
 	Directory  *directory.Directory
 	Readiness  *readiness.Probe
 	Router     *router.Router // runs calls wherever their ranges are led
 
-	rt      sched.Runtime
-	started time.Duration
-	fence   *fence.Fence
-	steward *rebalancer.Rebalancer
+	rt         sched.Runtime
+	started    time.Duration
+	fence      *fence.Fence
+	rebalancer *rebalancer.Rebalancer
 
 	mu     sync.Mutex
 	routed *directory.Fleet // whose nodes the router has
@@ -78,7 +78,7 @@ func assemble(cfg Config, s *datadir.Store) (*Member, error) {
 		return nil, err
 	}
 	m.Router.SetAdmission(m.Host.Admission())
-	m.steward = rebalancer.New(rebalancer.Config{
+	m.rebalancer = rebalancer.New(rebalancer.Config{
 		Node: m.Node, Store: m.Store, Runtime: rt, Network: network, Mux: cfg.Mux,
 		Liveness: m.Liveness, Directory: m.Directory, Host: m.Host, Logger: cfg.Logger, Tuning: cfg.Rebalancer,
 	})
@@ -95,7 +95,7 @@ func assemble(cfg Config, s *datadir.Store) (*Member, error) {
 	m.started = rt.Now()
 	m.Liveness.Start(liveness.Self{Report: m.report, Vitals: m.Host.Vitals, Syncing: s.Log.Stuck})
 	m.Directory.Start(m.Router)
-	m.steward.Start()
+	m.rebalancer.Start()
 	m.awaitTime()
 	return m, nil
 }
@@ -108,16 +108,16 @@ func (m *Member) openDirectory(cfg Config, s *datadir.Store, network peer.Networ
 	return err
 }
 
-// idWindow returns the cluster's, which a member has had from its charter or its welcome.
+// idWindow returns the cluster's, which a member learned from its bootstrap plan, or when it joined.
 func idWindow(cfg Config, s *datadir.Store) time.Duration {
 	window := cmp.Or(s.IDWindow(), cfg.Host.IDWindow)
 	if window != cfg.Host.IDWindow {
-		cfg.Logger.Warn("ignoring this node's --id-window, since the cluster's was fixed when it was founded", "flag", cfg.Host.IDWindow, "id_window", window)
+		cfg.Logger.Warn("ignoring this node's --id-window, since the cluster's was fixed when it was initialized", "flag", cfg.Host.IDWindow, "id_window", window)
 	}
 	return window
 }
 
-// openHost loads the replicas, and founds those that the node's charter gives it.
+// openHost loads the replicas, and creates those that the bootstrap plan gives the node.
 func (m *Member) openHost(cfg Config, s *datadir.Store, network peer.Network) (err error) {
 	m.Host, err = host.Open(host.Config{
 		Store: s, Runtime: m.rt, Workers: m.Workers, Clock: m.Clock, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Fence: m.fence,
@@ -135,7 +135,7 @@ func (m *Member) openHost(cfg Config, s *datadir.Store, network peer.Network) (e
 	return nil
 }
 
-// local unties a knot: the router needs its links, they need the host, and the host tells the router of its ranges.
+// local breaks a cycle in the assembly: the router needs its links, they need the host, and the host tells the router of its ranges.
 type local struct{ *Member }
 
 func (l local) Submit(calls []*command.Call) { l.Host.Submit(calls) }
@@ -211,17 +211,17 @@ func (m *Member) logSilences(logger *slog.Logger) func(keyspace.NodeID) {
 }
 
 func (m *Member) report() liveness.Report {
-	return liveness.Report{Store: m.Store, State: m.Host.Health(), Directory: m.Directory.Version(), Load: m.steward.Load()}
+	return liveness.Report{Store: m.Store, State: m.Host.Health(), Directory: m.Directory.Version(), Load: m.rebalancer.Load()}
 }
 
 // Ready reports whether the node can route commands: it has a map of a cluster
-// that has worked, and has heard the time by which to date them, or has nobody to hear it from.
+// that has worked, and has heard the time with which to timestamp them, or has nobody to hear it from.
 func (m *Member) Ready() bool {
-	return (m.knowsTime() || m.rt.Now()-m.started > clockPatience) && m.Directory.Established()
+	return (m.knowsTime() || m.rt.Now()-m.started > clockTimeout) && m.Directory.Established()
 }
 
 // knowsTime lets the router take writes once there is a reason to believe the
-// clock: a neighbour's beat, or a range that this node can lead by itself.
+// clock: a neighbour's heartbeat, or a range that this node can lead by itself.
 func (m *Member) knowsTime() bool {
 	if m.Router.KnowsTime() {
 		return true
@@ -269,5 +269,5 @@ func (m *Member) SetState(node keyspace.NodeID, state directory.State, done func
 	m.Directory.UpdateNode(node, func(n *directory.Node) { n.State = state }, done)
 }
 
-// Leave hands over the node's leaderships, ahead of a shutdown.
+// Leave transfers the node's leaderships, ahead of a shutdown.
 func (m *Member) Leave(done func()) { m.Host.Leave(done) }

@@ -28,24 +28,24 @@ type Config struct {
 	SegmentBytes int64 // of the log; zero for the default
 
 	MarksDir      string // see datadir.MachineMarks
-	FreeBytesFile string // for tests; see cramped
+	FreeBytesFile string // for tests; see limitedDisk
 
 	Version string
 	Logger  *slog.Logger
 }
 
-// A door is one of the node's addresses.
-type door struct{ flag, addr string }
+// A listenAddr is one of the node's addresses, and the flag that sets it.
+type listenAddr struct{ flag, addr string }
 
-func (c *Config) doors() []door {
-	return []door{{"--listen", c.Listen}, {"--resp", c.Resp}, {"--http", c.HTTP}}
+func (c *Config) listenAddrs() []listenAddr {
+	return []listenAddr{{"--listen", c.Listen}, {"--resp", c.Resp}, {"--http", c.HTTP}}
 }
 
 func (c *Config) validate() error {
 	if c.Certs != "" && c.Insecure {
 		return errors.New("--certs and --insecure contradict each other: leave one out")
 	}
-	for _, d := range c.doors() {
+	for _, d := range c.listenAddrs() {
 		host, _, err := net.SplitHostPort(d.addr)
 		if err != nil {
 			return fmt.Errorf("%s %q is not an address: write it as HOST:PORT", d.flag, d.addr)

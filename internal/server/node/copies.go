@@ -13,8 +13,8 @@ import (
 	"github.com/larchkv/larch/internal/storage/datadir"
 )
 
-// originalPatience is how long a start may be held up by each question to which nothing answers.
-const originalPatience = time.Second
+// originalTimeout is how long a start may be held up by each question to which nothing answers.
+const originalTimeout = time.Second
 
 // findOriginal returns an error if the node that the folder belongs to is running, at the address that the folder remembers or
 // where the seeds say. We have yet to listen, so that is another process. Whatever is wrong with the folder is left for the store to find.
@@ -34,7 +34,7 @@ func (n *node) findOriginal(ctx context.Context) error {
 		return err
 	}
 	// The node may have moved since the folder was copied.
-	asking, cancel := context.WithTimeout(ctx, originalPatience)
+	asking, cancel := context.WithTimeout(ctx, originalTimeout)
 	defer cancel()
 	current, err := client.Address(asking, self.Node)
 	if err != nil || current == remembered {
@@ -45,7 +45,7 @@ func (n *node) findOriginal(ctx context.Context) error {
 
 // findAt returns an error if the node that self describes answers at addr.
 func findAt(ctx context.Context, client *adminclient.Client, self datadir.Identity, addr string) error {
-	ctx, cancel := context.WithTimeout(ctx, originalPatience)
+	ctx, cancel := context.WithTimeout(ctx, originalTimeout)
 	defer cancel()
 	who, err := client.Identify(ctx, addr)
 	if err != nil || who.Cluster != self.Cluster || who.Node != self.Node {
@@ -61,5 +61,5 @@ func adviseCopy(copied error) error {
 		return nil
 	}
 	return fmt.Errorf("%w, so this node waits and takes no part; to move the node here, stop that one and then start this one again, "+
-		"and to make a second cluster, found it on empty folders and fill it with larch export and larch import", copied)
+		"and to make a second cluster, initialize it on empty folders and fill it with larch export and larch import", copied)
 }

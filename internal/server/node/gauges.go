@@ -54,7 +54,7 @@ func (g gauges) host(out scrape) {
 	out.gauge("log_bytes", "Size of the Raft log on disk.", h.LogBytes)
 	out.gauge("log_budget_bytes", "Size beyond which the log is trimmed whoever needs it.", g.node.cfg.Host.LogBytes)
 	out.gauge("state_bytes", "Size of the state store on disk.", h.StateBytes)
-	out.gauge("disk_free_bytes", "Room left on the data folder's file system.", h.DiskFreeBytes)
+	out.gauge("disk_free_bytes", "Free space on the data folder's file system.", h.DiskFreeBytes)
 	out.gauge("disk_size_bytes", "Size of that file system.", h.DiskBytes)
 	out.gauge("disk_full", "Whether the disk is down to its reserve.", one(h.Full))
 	out.gauge("disk_stalled", "Whether a sync of the log is overdue.", one(h.Stalled))
@@ -77,12 +77,12 @@ func (g gauges) host(out scrape) {
 }
 
 func (g gauges) replicas(out scrape) {
-	var leaderless, doubted, short, holds, lag int64
+	var leaderless, recovering, short, holds, lag int64
 	wanted := g.member.Directory.Fleet().Replicas
 	for _, r := range g.member.Host.Replicas() {
 		// A leader without a majority in reach is no leader.
 		leaderless += one(r.Leader == 0 || r.Leader == g.member.Node && !r.Leading)
-		doubted += one(r.Recovering)
+		recovering += one(r.Recovering)
 		lag = max(lag, int64(r.Committed)-int64(r.Applied))
 		if r.Leading {
 			well := 1
@@ -96,7 +96,7 @@ func (g gauges) replicas(out scrape) {
 		}
 	}
 	out.gauge("replicas_leaderless", "Replicas here that know of no working leader.", leaderless)
-	out.gauge("replicas_doubted", "Replicas here that may not vote until their disk is proven current.", doubted)
+	out.gauge("replicas_recovering", "Replicas here that may not vote until their disk is proven current.", recovering)
 	out.gauge("ranges_under_replicated", "Ranges led here with fewer current voters than they should have.", short)
 	out.gauge("apply_lag_entries", "The most that a replica here has committed and not yet applied.", lag)
 	out.gauge("holds", "Live holds in the ranges led here.", holds)

@@ -25,8 +25,8 @@ const maxPages = 8
 
 func (n *node) serveHTTP() {
 	l := n.listeners.http
-	if n.doorTLS != nil {
-		l = tls.NewListener(l, n.doorTLS)
+	if n.apiTLS != nil {
+		l = tls.NewListener(l, n.apiTLS)
 	}
 	n.http.Serve(l)
 }
@@ -47,7 +47,7 @@ func (n *node) newHTTPServer() *http.Server {
 	all.Handle("GET /servingz", probe(n.notServing))
 	all.Handle("/", fewAtOnce(mux))
 	return &http.Server{
-		Handler: n.guardHTTP(all), ConnState: (&visitors{limit: n.limits.http}).note, MaxHeaderBytes: maxHeaderBytes,
+		Handler: n.guardHTTP(all), ConnState: (&httpConns{limit: n.limits.http}).track, MaxHeaderBytes: maxHeaderBytes,
 		ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
 		// Most of these are failed handshakes, with which a stranger could fill the log.
 		ErrorLog: slog.NewLogLogger(n.cfg.Logger.Handler(), slog.LevelDebug),
@@ -66,32 +66,32 @@ func fewAtOnce(next http.Handler) http.Handler {
 	})
 }
 
-// visitors bounds the HTTP connections. A new one displaces the one that has been
-// quiet the longest, so that no crowd of idle ones can keep a probe waiting.
-type visitors struct {
+// httpConns bounds the HTTP connections. A new one displaces the one that has been
+// quiet the longest, so that idle ones cannot keep a probe waiting.
+type httpConns struct {
 	limit int
 
 	mu    sync.Mutex
 	conns []net.Conn // the longest quiet first
 }
 
-func (v *visitors) note(c net.Conn, state http.ConnState) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	i := slices.Index(v.conns, c)
+func (h *httpConns) track(c net.Conn, state http.ConnState) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	i := slices.Index(h.conns, c)
 	if i >= 0 {
-		v.conns = slices.Delete(v.conns, i, i+1)
+		h.conns = slices.Delete(h.conns, i, i+1)
 	}
 	if state == http.StateNew || i >= 0 && state != http.StateClosed {
-		v.conns = append(v.conns, c)
+		h.conns = append(h.conns, c)
 	}
-	if len(v.conns) > v.limit {
-		quietest := v.conns[0]
+	if len(h.conns) > h.limit {
+		quietest := h.conns[0]
 		if secured, ok := quietest.(*tls.Conn); ok {
 			quietest = secured.NetConn() // which does not wait to say goodbye
 		}
 		quietest.Close()
-		v.conns = slices.Delete(v.conns, 0, 1)
+		h.conns = slices.Delete(h.conns, 0, 1)
 	}
 }
 

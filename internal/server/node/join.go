@@ -38,7 +38,7 @@ func (n *node) join(ctx context.Context) error {
 	}
 	seeds := n.cfg.withoutSelf(n.cfg.Join)
 	if len(seeds) == 0 {
-		if n.engine.Member() == nil {
+		if n.core.Member() == nil {
 			n.cfg.Logger.Info("waiting for larch init")
 		}
 		return nil
@@ -49,7 +49,7 @@ func (n *node) join(ctx context.Context) error {
 		if final {
 			return err
 		}
-		if time.Now().After(complainAt) && n.engine.Member() == nil {
+		if time.Now().After(complainAt) && n.core.Member() == nil {
 			n.cfg.Logger.Warn("not admitted to a cluster yet: if it is a new one, run larch init; otherwise check --join, and that the disk is mounted", "error", err)
 			complainAt = time.Now().Add(6 * joinQuiet)
 		}
@@ -65,7 +65,7 @@ func (n *node) join(ctx context.Context) error {
 func (n *node) search(ctx context.Context) {
 	const lookPeriod = 500 * time.Millisecond
 	for delay, due := lookPeriod, time.Now(); sleep(ctx, lookPeriod); {
-		m := n.engine.Member()
+		m := n.core.Member()
 		if m == nil || len(m.Silent()) == 0 {
 			delay, due = lookPeriod, time.Now()
 			continue
@@ -96,7 +96,7 @@ func (n *node) someOthers(m *core.Member) []string {
 func (n *node) askSeeds(ctx context.Context, seeds []string) (final bool, err error) {
 	client := n.adminClient(seeds...) // anew each round, since the certificates may have been mended
 	defer client.Close()
-	self, err := n.engine.Profile()
+	self, err := n.core.Profile()
 	if err != nil {
 		return true, err
 	}
@@ -124,7 +124,7 @@ func (n *node) askSeeds(ctx context.Context, seeds []string) (final bool, err er
 		case a := <-answers:
 			open, err = open-1, a.err
 			if err == nil {
-				return true, n.engine.Join(a.Welcome)
+				return true, n.core.Join(a.Welcome)
 			} else if errors.Is(err, adminclient.ErrRefused) {
 				refusal = err
 			}

@@ -1,8 +1,8 @@
-// Package node runs one Larch process: an engine, with real sockets, disks and
-// clocks below it and the doors above.
+// Package node runs one Larch process: a core.Core, with real sockets, disks and
+// clocks below it and the APIs above.
 //
 // A node takes its ports before it touches its folder, so a start that is
-// refused changes nothing. It never founds a cluster by itself. It may be
+// refused changes nothing. It never bootstraps a cluster by itself. It may be
 // killed at any moment; a stop in good order only spares the clients a delay.
 package node
 
@@ -52,7 +52,7 @@ type node struct {
 	cfg      Config
 	runtime  *sched.System
 	metrics  *metrics
-	engine   *core.Core
+	core     *core.Core
 	limits   limits
 	budget   *budget.Budget
 	problems problem.Watch
@@ -71,9 +71,9 @@ type node struct {
 	http      *http.Server
 	console   *console.Console
 
-	// These are set when the node becomes a member, and may be read once door is not nil.
+	// These are set when the node becomes a member, and may be read once api is not nil.
 	network *transport.Network
-	door    atomic.Pointer[clientapi.Node]
+	api     atomic.Pointer[clientapi.Node]
 
 	leaving atomic.Bool
 	sample  sample
@@ -104,7 +104,7 @@ func run(parent context.Context, cfg Config, startAnew, superseded bool) error {
 	n.reactor = reactor.New(n.stalls)
 	defer n.reactor.Close()
 	n.redis = resp.New(resp.Config{
-		Gate: n.gate, TLS: n.doorTLS, Version: cfg.Version,
+		Gate: n.gate, TLS: n.apiTLS, Version: cfg.Version,
 		MaxConnections: n.limits.redis, Budget: n.budget,
 		MaxAnswerBytes: int(min(cfg.Host.MemoryBytes/answerShare, resp.DefaultMaxAnswerBytes)),
 	})
@@ -128,7 +128,7 @@ func run(parent context.Context, cfg Config, startAnew, superseded bool) error {
 
 func (n *node) listen() error {
 	for i, l := range []*net.Listener{&n.listeners.main, &n.listeners.resp, &n.listeners.http} {
-		d := n.cfg.doors()[i]
+		d := n.cfg.listenAddrs()[i]
 		var err error
 		*l, err = net.Listen("tcp", d.addr)
 		if err == nil {
@@ -140,7 +140,7 @@ func (n *node) listen() error {
 		}
 		return fmt.Errorf("%w: choose an address of this machine with %s", err, d.flag)
 	}
-	// A command that waited in a socket for half the id window must not be dated as new.
+	// A command that waited in a socket for half the id window must not be timestamped as new.
 	// The node's own window stands in until it is a member, and knows the cluster's.
 	n.pauses.main = pauseguard.Guard(n.listeners.main, n.cfg.Host.IDWindow/2)
 	n.pauses.resp = pauseguard.Guard(n.listeners.resp, n.cfg.Host.IDWindow/2)
@@ -159,7 +159,7 @@ func (n *node) closeListeners() {
 
 func (n *node) open(startAnew bool, superseded func()) (err error) {
 	cfg, mux := &n.cfg, &peer.Mux{}
-	n.engine, err = core.Open(core.Config{
+	n.core, err = core.Open(core.Config{
 		Config: datadir.Config{
 			FS: n.failpoints.disk(cfg.disk()), Dir: cfg.Dir, Marks: datadir.MachineMarks(cfg.MarksDir),
 			Runtime: n.runtime, Observer: n.failpoints.observer(n.metrics), Logger: cfg.Logger, Fatal: n.fatal, StartAnew: startAnew,
@@ -193,6 +193,9 @@ func (n *node) becomeMember(m *core.Member) {
 	}
 	n.network.Start(n.port)
 	n.reactor.Open(m.Workers, &m.Rounds.Ticker)
+	// Redis clients and plain gRPC calls bring no timestamp, so the node gives each write the earliest time at which it can
+	// have arrived. A later one is dangerous: a repeat that had waited in a socket, or through a pause of this process,
+	// until its id was forgotten would look new, and be applied twice. An earlier one can only get it refused as stale.
 	arrival := func(noticedAgo time.Duration) (at time.Duration, sure bool) {
 		now := m.Clock.Now()
 		lag, sure := n.pauses.resp.Lag(noticedAgo)
@@ -202,7 +205,7 @@ func (n *node) becomeMember(m *core.Member) {
 	n.redis.Open(resp.Node{Router: m.Router, Timestamp: func(ago time.Duration) time.Duration { at, _ := arrival(ago); return at }})
 	n.watchProblems(m)
 	n.metrics.registry.MustRegister(gauges{n, m})
-	n.door.Store(&clientapi.Node{
+	n.api.Store(&clientapi.Node{
 		Cluster: m.Cluster, ID: m.Node, Host: m.Host, Runtime: n.runtime, Rounds: m.Rounds,
 		Router: m.Router, Directory: m.Directory.Cache, Timestamps: m.Timestamps,
 		Timestamp: func() (time.Duration, bool) { return arrival(0) },
@@ -210,21 +213,21 @@ func (n *node) becomeMember(m *core.Member) {
 	n.cfg.Logger.Info("member of a cluster", "cluster", fmt.Sprintf("%x", m.Cluster), "node", m.Node)
 }
 
-// serve opens the doors. Each server runs until stop closes it.
+// serve starts the APIs. Each server runs until stop closes it.
 func (n *node) serve() {
 	options, authorize := n.grpcGuard()
 	n.grpc = grpc.NewServer(options...)
-	clientapi.Register(n.grpc, clientapi.Config{Node: n.door.Load, Authorize: authorize})
+	clientapi.Register(n.grpc, clientapi.Config{Node: n.api.Load, Authorize: authorize})
 	admin.Register(n.grpc, admin.Node{
-		Core: n.engine, Resp: n.advertised(n.listeners.resp), HTTP: n.advertised(n.listeners.http), Problems: &n.problems,
+		Core: n.core, Resp: n.advertised(n.listeners.resp), HTTP: n.advertised(n.listeners.http), Problems: &n.problems,
 		Ready: func() bool { return n.unready() == nil }, Traffic: console.NewMeter(n.runtime, n.metrics.latencies).Report,
 		Session: sessionOf, SureOfTokens: n.tokens.sure,
 	})
 	n.console = console.New(console.Config{
-		Member: n.engine.Member, Connect: func() *adminclient.Client { return n.adminClient(n.cfg.Advertise) }, Version: n.cfg.Version,
+		Member: n.core.Member, Connect: func() *adminclient.Client { return n.adminClient(n.cfg.Advertise) }, Version: n.cfg.Version,
 	})
 	n.http = n.newHTTPServer()
-	streams := &clientapi.Streams{Node: n.door.Load, TLS: n.doorTLS, Authorize: n.streamGuard(), Budget: n.budget}
+	streams := &clientapi.Streams{Node: n.api.Load, TLS: n.apiTLS, Authorize: n.streamGuard(), Budget: n.budget}
 	n.serving.Go(func() { n.reactor.Serve(n.port.Streams(), streams.Accept) })
 	n.serving.Go(func() { n.reactor.Serve(n.listeners.resp, n.redis.Accept) })
 	go n.grpc.Serve(clientapi.Meter(n.port.GRPC(), n.budget, n.stalls))
@@ -246,10 +249,10 @@ func (n *node) advertised(l net.Listener) string {
 
 // unready says why the node should be sent no commands, and no other node be restarted yet, if that is so.
 func (n *node) unready() error {
-	m := n.engine.Member()
+	m := n.core.Member()
 	switch {
-	case n.door.Load() == nil:
-		return n.engine.Absence()
+	case n.api.Load() == nil:
+		return n.core.Absence()
 	case n.leaving.Load():
 		return errors.New("this node is shutting down")
 	case m == nil || !m.Ready():
@@ -262,10 +265,10 @@ func (n *node) stop() error {
 	n.leaving.Store(true)
 	stopped := make(chan error, 1)
 	go func() {
-		n.handOver()
-		n.closeDoors()
+		n.transferLeaderships()
+		n.closeAPIs()
 		n.runtime.Stop()
-		stopped <- n.engine.Close()
+		stopped <- n.core.Close()
 	}()
 	select {
 	case err := <-stopped:
@@ -276,8 +279,8 @@ func (n *node) stop() error {
 	}
 }
 
-func (n *node) handOver() {
-	if m := n.engine.Member(); m != nil {
+func (n *node) transferLeaderships() {
+	if m := n.core.Member(); m != nil {
 		var left sync.WaitGroup
 		left.Add(1)
 		m.Leave(left.Done)
@@ -286,13 +289,13 @@ func (n *node) handOver() {
 	}
 }
 
-func (n *node) closeDoors() {
+func (n *node) closeAPIs() {
 	n.grpc.Stop()
 	n.http.Close()
 	n.console.Close()
 	n.closeListeners()
 	n.serving.Wait()
-	if n.door.Load() != nil {
+	if n.api.Load() != nil {
 		n.network.Close()
 	}
 }

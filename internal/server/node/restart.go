@@ -39,7 +39,7 @@ func Run(ctx context.Context, cfg Config) error {
 		case errors.Is(err, errSuperseded):
 			return fmt.Errorf("%w, and seems to be running still: stop one of the two", err)
 		case errors.Is(err, datadir.ErrCorrupt) && !startAnew:
-			if err := awaitSpared(ctx, cfg, err); err != nil {
+			if err := awaitServedByOthers(ctx, cfg, err); err != nil {
 				return err
 			}
 			startAnew = true
@@ -50,10 +50,10 @@ func Run(ctx context.Context, cfg Config) error {
 	return nil
 }
 
-// awaitSpared waits until every range has a leader without this node, which shows that
+// awaitServedByOthers waits until every range has a leader without this node, which shows that
 // all that its corrupt store holds can be copied again. Whatever corrupted it may have
 // done the same to others, and then what is still readable here could be all that is left.
-func awaitSpared(ctx context.Context, cfg Config, corruption error) error {
+func awaitServedByOthers(ctx context.Context, cfg Config, corruption error) error {
 	const complaintPeriod = 30 * time.Second
 	cluster, known, err := directory.SavedNodes(datadir.Folder{FS: vfs.Default, Dir: cfg.Dir, Logger: cfg.Logger})
 	if err != nil {
@@ -72,7 +72,7 @@ func awaitSpared(ctx context.Context, cfg Config, corruption error) error {
 	if err != nil {
 		return err
 	}
-	stop, err := s.excuse(cfg.Listen)
+	stop, err := s.serveCorrupt(cfg.Listen)
 	if err != nil {
 		return errors.Join(corruption, err)
 	}
@@ -95,8 +95,8 @@ func awaitSpared(ctx context.Context, cfg Config, corruption error) error {
 	}
 }
 
-// excuse answers every call at the node's address with the news that its store is corrupt, so that larch status can tell.
-func (s *security) excuse(addr string) (stop func(), err error) {
+// serveCorrupt answers every call at the node's address with the news that its store is corrupt, so that larch status can tell.
+func (s *security) serveCorrupt(addr string) (stop func(), err error) {
 	l, err := net.Listen("tcp", addr)
 	if err != nil {
 		return nil, err

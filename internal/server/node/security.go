@@ -31,11 +31,11 @@ import (
 // reloadPeriod is how often the folder of certificates is read again.
 const reloadPeriod = 2 * time.Second
 
-// security is what guards a node's doors. In a node without --certs every field is zero, and all is open.
+// security is what guards a node's ports. In a node without --certs every field is zero, and all is open.
 type security struct {
 	ring    *certs.Ring
 	gate    *auth.Gate
-	doorTLS *tls.Config
+	apiTLS  *tls.Config
 	peerTLS func() *tls.Config
 	tokens  *tokens
 }
@@ -57,7 +57,7 @@ func (n *node) secure() (err error) {
 		return err
 	}
 	s.tokens = &tokens{runtime: n.runtime}
-	s.gate, s.doorTLS, s.peerTLS = &auth.Gate{Record: s.tokens.record, Sure: s.tokens.sure}, s.ring.API(), s.ring.Peer
+	s.gate, s.apiTLS, s.peerTLS = &auth.Gate{Record: s.tokens.record, Sure: s.tokens.sure}, s.ring.API(), s.ring.Peer
 	n.metrics.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "larch_certificate_expiry_timestamp_seconds", Help: "When this node's certificate runs out.",
 	}, func() float64 { return float64(s.ring.Expires().Unix()) }))
@@ -112,7 +112,7 @@ func (n *node) grpcGuard() ([]grpc.ServerOption, func(context.Context) (clientap
 		return clientapi.ServerOptions(nil), nil
 	}
 	// A tap sees a call's headers before anything is spent on its body; an interceptor does not.
-	return append(clientapi.ServerOptions(n.admitCall), clientapi.Creds(credentials.NewTLS(n.doorTLS))), func(ctx context.Context) (clientapi.Permit, error) {
+	return append(clientapi.ServerOptions(n.admitCall), clientapi.Creds(credentials.NewTLS(n.apiTLS))), func(ctx context.Context) (clientapi.Permit, error) {
 		return permit(sessionOf(ctx)), nil
 	}
 }
@@ -147,7 +147,7 @@ func (n *node) admitCall(ctx context.Context, call *tap.Info) (context.Context, 
 	}
 	session, grant, err := n.login(&state, tokenIn(call.Header))
 	if errors.Is(err, auth.ErrUnsure) {
-		if n.door.Load() == nil {
+		if n.api.Load() == nil {
 			err = core.ErrNotMember
 		}
 		return ctx, status.Error(codes.Aborted, "TRYAGAIN "+err.Error())

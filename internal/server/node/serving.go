@@ -40,7 +40,7 @@ func (n *node) notServing() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if time.Since(s.at) > sampleLasts {
-		s.answered = readsAnyRange(n.engine.Member())
+		s.answered = readsAnyRange(n.core.Member())
 		s.at = time.Now()
 	}
 	if !s.answered {

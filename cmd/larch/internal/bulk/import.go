@@ -20,8 +20,8 @@ const (
 	// maxListed bounds the refused rows that are kept to be shown.
 	maxListed  = 20
 	retryDelay = 50 * time.Millisecond
-	// maxPatience is how long a load is retried, unless the id window is short.
-	maxPatience = time.Minute
+	// maxRetryTime is how long a load is retried, unless the id window is short.
+	maxRetryTime = time.Minute
 )
 
 // Options adjust an import.
@@ -149,7 +149,7 @@ func (m *importer) send(i int) error {
 		if err != nil {
 			return fmt.Errorf("line %d: %w", rows[0].line, err)
 		}
-		m.book(rows[:res.N], res)
+		m.tally(rows[:res.N], res)
 		rows = rows[res.N:]
 	}
 	m.mu.Lock()
@@ -176,14 +176,14 @@ func (m *importer) load(rows []row, cautious bool) (client.Result, error) {
 		if err == nil && (res.N < 1 || res.N > int64(len(rows))) {
 			err = fmt.Errorf("the cluster took %d of %d rows", res.N, len(rows))
 		}
-		if !passing(err) || time.Since(began) > min(maxPatience, m.cluster.IDWindow()/4) {
+		if !retryable(err) || time.Since(began) > min(maxRetryTime, m.cluster.IDWindow()/4) {
 			return res, err
 		}
 	}
 }
 
-// book counts what became of the rows that a load took.
-func (m *importer) book(rows []row, res client.Result) {
+// tally counts what became of the rows that a load took.
+func (m *importer) tally(rows []row, res client.Result) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	o := &m.outcome

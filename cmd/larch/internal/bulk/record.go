@@ -105,12 +105,12 @@ func (r *record) save() error {
 			r.stored = value
 			return nil
 		}
-		if !passing(err) || time.Since(began) > maxPatience {
+		if !retryable(err) || time.Since(began) > maxRetryTime {
 			return fmt.Errorf("recording the import's progress: %w", err)
 		}
 	}
 }
 
-func passing(err error) bool {
+func retryable(err error) bool {
 	return errors.Is(err, client.ErrTryAgain) || errors.Is(err, client.ErrUnknown)
 }

@@ -80,7 +80,7 @@ func check(ctx context.Context, file io.Reader, pieceBytes int) (*Source, error)
 	return s, nil
 }
 
-// Close frees the room that the sorted rows take.
+// Close frees the disk space that the sorted rows take.
 func (s *Source) Close() { s.spool.file.Close() }
 
 // A job writes rows, in key order, to the spool.

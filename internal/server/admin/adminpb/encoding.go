@@ -15,7 +15,7 @@ func EncodeProfile(p directory.Profile) *Profile {
 		Addr: p.Addr, Zone: p.Zone, Disk: p.Store.Disk, Incarnation: uint64(p.Store.Incarnation),
 		Cluster: p.Cluster, Node: uint32(p.Node), IdWindowNs: int64(p.IDWindow),
 	}
-	// A charter names every founder, and matters only until the node is a member.
+	// A bootstrap plan names all of the first nodes, and matters only until the node is a member.
 	if p.Pledge != nil && p.Cluster == 0 {
 		m.Prepared = p.Pledge.Append(nil)
 	}
@@ -31,16 +31,16 @@ func DecodeProfile(m *Profile) (directory.Profile, error) {
 	if len(m.GetPrepared()) == 0 {
 		return p, nil
 	}
-	charter, err := DecodePlan(m.Prepared)
-	p.Pledge = &charter
+	plan, err := DecodePlan(m.Prepared)
+	p.Pledge = &plan
 	return p, err
 }
 
 // DecodePlan reads a bootstrap plan in package directory's encoding.
 func DecodePlan(b []byte) (directory.BootstrapPlan, error) {
 	r := wire.Read(b)
-	charter := directory.ReadBootstrapPlan(&r)
-	return charter, r.Err()
+	plan := directory.ReadBootstrapPlan(&r)
+	return plan, r.Err()
 }
 
 // EncodeRecords puts each of the directory's records in package command's encoding.

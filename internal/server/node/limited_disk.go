@@ -8,18 +8,18 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// cramped is a disk that claims no more free bytes than a file says, while that file exists.
+// limitedDisk is a disk that claims no more free bytes than a file says, while that file exists.
 // With it, tests can fill a disk without the right to mount one.
-type cramped struct {
+type limitedDisk struct {
 	vfs.FS
 	file string
 }
 
-func (c cramped) Unwrap() vfs.FS { return c.FS }
+func (d limitedDisk) Unwrap() vfs.FS { return d.FS }
 
-func (c cramped) GetDiskUsage(path string) (vfs.DiskUsage, error) {
-	usage, err := c.FS.GetDiskUsage(path)
-	text, _ := os.ReadFile(c.file)
+func (d limitedDisk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage, err := d.FS.GetDiskUsage(path)
+	text, _ := os.ReadFile(d.file)
 	free, unset := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64)
 	if unset == nil {
 		usage.AvailBytes = min(usage.AvailBytes, free)
@@ -31,5 +31,5 @@ func (c *Config) disk() vfs.FS {
 	if c.FreeBytesFile == "" {
 		return vfs.Default
 	}
-	return cramped{vfs.Default, c.FreeBytesFile}
+	return limitedDisk{vfs.Default, c.FreeBytesFile}
 }

@@ -1,10 +1,10 @@
-// Package core assembles the deterministic part of a node: everything below
-// the doors and above the sockets. A server gives it real clocks, disks and
+// Package core assembles the deterministic part of a node: everything between
+// the APIs and the sockets. A server gives it real clocks, disks and
 // connections; the simulator gives it its own.
 //
-// An Engine starts as no more than an open data folder. It becomes a Member,
-// once, by being founded, by being welcomed, or on opening a folder that has
-// been either. Nothing is sent, and no message must be delivered, before that.
+// A Core starts as no more than an open data folder. It becomes a Member once: when a
+// cluster is bootstrapped on it, when it joins one, or on opening a folder that has done
+// either. Before that it sends nothing, and no message may be delivered to it.
 package core
 
 import (
@@ -26,7 +26,7 @@ import (
 	"github.com/larchkv/larch/internal/storage/datadir"
 )
 
-// Config is what an Engine needs.
+// Config is what a Core needs.
 type Config struct {
 	// Config has the disk, and the Runtime, Observer and Logger of the whole node.
 	datadir.Config
@@ -38,18 +38,18 @@ type Config struct {
 
 	CPUTime func() time.Duration // that the process has used; nil if that is not known
 
-	Budget *budget.Budget // which the doors share; nil means that of an ample node
+	Budget *budget.Budget // which the APIs share; nil means that of an ample node
 	Mux    *peer.Mux
 	// Connect returns the node's network, once it knows who it is. The network
 	// must take messages at once, and must deliver none until OnMember.
 	// address returns "" for a node that the directory does not know.
 	Connect func(self datadir.Identity, address func(keyspace.NodeID) string) peer.Network
-	// OnMember is called once, from Open, Found or Join, when every handler is registered with Mux.
+	// OnMember is called once, from Open, Bootstrap or Join, when every handler is registered with Mux.
 	OnMember func(*Member)
 	// OnSuperseded is told that another copy of this folder has run since this one did. The
 	// member then takes part in nothing, and must be stopped. Opened again, it catches up.
 	OnSuperseded func()
-	// StandBy, if set, is why the folder must take no part in its cluster. The engine then never becomes a Member.
+	// StandBy, if set, is why the folder must take no part in its cluster. The Core then never becomes a Member.
 	StandBy error
 }
 
@@ -62,11 +62,11 @@ type Core struct {
 	store  *datadir.Store
 	member atomic.Pointer[Member]
 
-	mu sync.Mutex // orders pledging, founding and joining
+	mu sync.Mutex // orders the two phases of a bootstrap, and joining
 }
 
 // Open recovers a data folder, and starts the node if it is a member of a cluster.
-// If it is the start that fails, workers may be using the store, so the Engine is returned too, for Close.
+// If it is the start that fails, workers may be using the store, so the Core is returned too, for Close.
 func Open(cfg Config) (*Core, error) {
 	if cfg.Observer == nil {
 		cfg.Observer = observe.Nobody{}
@@ -84,11 +84,11 @@ func Open(cfg Config) (*Core, error) {
 	if err := cfg.allow(s.Identity().Cluster); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
-	e := &Core{cfg: cfg, store: s}
+	c := &Core{cfg: cfg, store: s}
 	if s.Identity().Cluster != 0 && cfg.StandBy == nil {
-		err = e.start()
+		err = c.start()
 	}
-	return e, err
+	return c, err
 }
 
 // allow says why the node may not belong to a cluster, if it may not.
@@ -100,100 +100,100 @@ func (cfg *Config) allow(cluster uint64) error {
 }
 
 // Close releases the data folder. The runtime must have stopped.
-func (e *Core) Close() error { return e.store.Close() }
+func (c *Core) Close() error { return c.store.Close() }
 
 // Member returns the running node, or nil if it has not joined a cluster. It does not wait.
-func (e *Core) Member() *Member { return e.member.Load() }
+func (c *Core) Member() *Member { return c.member.Load() }
 
 // Absence says why there is no Member.
-func (e *Core) Absence() error { return cmp.Or(e.cfg.StandBy, ErrNotMember) }
+func (c *Core) Absence() error { return cmp.Or(c.cfg.StandBy, ErrNotMember) }
 
-// Profile implements directory.Founder. It is also what a node sends when it asks to join.
-func (e *Core) Profile() (directory.Profile, error) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	return e.profile()
+// Profile implements directory.Bootstrapper. It is also what a node sends when it asks to join.
+func (c *Core) Profile() (directory.Profile, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.profile()
 }
 
-func (e *Core) profile() (directory.Profile, error) {
-	if e.cfg.StandBy != nil {
-		return directory.Profile{}, e.cfg.StandBy
+func (c *Core) profile() (directory.Profile, error) {
+	if c.cfg.StandBy != nil {
+		return directory.Profile{}, c.cfg.StandBy
 	}
-	id := e.store.Identity()
-	pledge, err := directory.Pledged(e.store)
-	p := directory.Profile{Addr: e.cfg.Addr, Zone: e.cfg.Zone, Store: id.Store, Cluster: id.Cluster, Node: id.Node, Pledge: pledge}
-	p.IDWindow = e.cfg.Host.IDWindow
-	if m := e.Member(); m != nil {
+	id := c.store.Identity()
+	prepared, err := directory.Pledged(c.store)
+	p := directory.Profile{Addr: c.cfg.Addr, Zone: c.cfg.Zone, Store: id.Store, Cluster: id.Cluster, Node: id.Node, Pledge: prepared}
+	p.IDWindow = c.cfg.Host.IDWindow
+	if m := c.Member(); m != nil {
 		p.Addresses = m.Directory.Addresses()
 	}
 	return p, err
 }
 
-// Pledge implements directory.Founder.
-func (e *Core) Pledge(c directory.BootstrapPlan) error {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	self, err := e.profile()
-	if err := errors.Join(err, e.cfg.allow(c.Cluster)); err != nil {
+// Pledge implements directory.Bootstrapper.
+func (c *Core) Pledge(plan directory.BootstrapPlan) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	self, err := c.profile()
+	if err := errors.Join(err, c.cfg.allow(plan.Cluster)); err != nil {
 		return err
 	}
-	return directory.Pledge(e.store, self, c)
+	return directory.Pledge(c.store, self, plan)
 }
 
-// Bootstrap implements directory.Founder.
-func (e *Core) Bootstrap(cluster uint64) error {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	self, err := e.profile()
+// Bootstrap implements directory.Bootstrapper.
+func (c *Core) Bootstrap(cluster uint64) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	self, err := c.profile()
 	switch {
 	case err != nil || self.Cluster == cluster:
 		return err
 	case self.Cluster != 0:
 		return fmt.Errorf("%w: %s is of cluster %x", directory.ErrOtherCluster, self.Addr, self.Cluster)
 	case self.Pledge == nil || self.Pledge.Cluster != cluster:
-		return fmt.Errorf("%s is not pledged to cluster %x", self.Addr, cluster)
+		return fmt.Errorf("%s is not prepared to bootstrap cluster %x", self.Addr, cluster)
 	}
 	id, err := self.Pledge.Place(self)
 	if err != nil {
 		return err
 	}
-	return e.adopt(cluster, id, keyspace.StoreID{}, self.Pledge.Settings)
+	return c.adopt(cluster, id, keyspace.StoreID{}, self.Pledge.Settings)
 }
 
 // Join takes the answer that some member's Directory.Admit gave to this node's Profile.
-func (e *Core) Join(w directory.Welcome) error {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if m := e.Member(); m != nil {
+func (c *Core) Join(w directory.Welcome) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if m := c.Member(); m != nil {
 		if m.Cluster != w.Cluster {
-			return fmt.Errorf("%w: %s is of cluster %x, not %x", directory.ErrOtherCluster, e.cfg.Addr, m.Cluster, w.Cluster)
+			return fmt.Errorf("%w: %s is of cluster %x, not %x", directory.ErrOtherCluster, c.cfg.Addr, m.Cluster, w.Cluster)
 		}
 		m.Directory.Greet(w)
 		return nil
 	}
-	if err := w.Save(e.store); err != nil {
+	if err := w.Save(c.store); err != nil {
 		return err
 	}
 	fleet := w.Fleet()
 	previous, _ := fleet.Node(w.Node)
-	return e.adopt(w.Cluster, w.Node, previous.Store, fleet.Settings)
+	return c.adopt(w.Cluster, w.Node, previous.Store, fleet.Settings)
 }
 
-func (e *Core) adopt(cluster uint64, id keyspace.NodeID, previous keyspace.StoreID, settings directory.Settings) error {
-	if err := e.store.Adopt(cluster, id, previous, settings.IDWindow); err != nil {
+func (c *Core) adopt(cluster uint64, id keyspace.NodeID, previous keyspace.StoreID, settings directory.Settings) error {
+	if err := c.store.Adopt(cluster, id, previous, settings.IDWindow); err != nil {
 		return err
 	}
-	return e.start()
+	return c.start()
 }
 
-func (e *Core) start() error {
-	m, err := assemble(e.cfg, e.store)
+func (c *Core) start() error {
+	m, err := assemble(c.cfg, c.store)
 	if err != nil {
 		return err
 	}
-	e.member.Store(m)
-	if e.cfg.OnMember != nil {
-		e.cfg.OnMember(m)
+	c.member.Store(m)
+	if c.cfg.OnMember != nil {
+		c.cfg.OnMember(m)
 	}
 	return nil
 }

@@ -53,33 +53,33 @@ func (c *Client) AwaitListening(ctx context.Context) error {
 	return nil
 }
 
-// Init founds a cluster on the client's nodes, or finishes a founding that was interrupted.
+// Init bootstraps a cluster on the client's nodes, or finishes a bootstrap that was interrupted.
 func (c *Client) Init(ctx context.Context, replicas int) (directory.BootstrapPlan, error) {
-	founders := make([]directory.Bootstrapper, len(c.seeds))
+	nodes := make([]directory.Bootstrapper, len(c.seeds))
 	for i, addr := range c.seeds {
-		founders[i] = founder{ctx, c, addr}
+		nodes[i] = remoteNode{ctx, c, addr}
 	}
-	return directory.Init(founders, directory.Settings{Replicas: replicas}, rand.Uint64())
+	return directory.Init(nodes, directory.Settings{Replicas: replicas}, rand.Uint64())
 }
 
-// founder is a directory.Founder at the other end of a connection.
-type founder struct {
+// remoteNode is a directory.Bootstrapper at the other end of a connection.
+type remoteNode struct {
 	ctx    context.Context
 	client *Client
 	addr   string
 }
 
-func (f founder) Profile() (directory.Profile, error) {
-	who, err := f.client.Identify(f.ctx, f.addr)
+func (n remoteNode) Profile() (directory.Profile, error) {
+	who, err := n.client.Identify(n.ctx, n.addr)
 	return who.Profile, err
 }
 
-func (f founder) Pledge(c directory.BootstrapPlan) error {
-	_, err := call(f.ctx, f.client, f.addr, callTimeout, adminpb.AdminClient.Prepare, &adminpb.PrepareRequest{Plan: c.Append(nil)})
+func (n remoteNode) Pledge(plan directory.BootstrapPlan) error {
+	_, err := call(n.ctx, n.client, n.addr, callTimeout, adminpb.AdminClient.Prepare, &adminpb.PrepareRequest{Plan: plan.Append(nil)})
 	return err
 }
 
-func (f founder) Bootstrap(cluster uint64) error {
-	_, err := call(f.ctx, f.client, f.addr, callTimeout, adminpb.AdminClient.Bootstrap, &adminpb.BootstrapRequest{Cluster: cluster})
+func (n remoteNode) Bootstrap(cluster uint64) error {
+	_, err := call(n.ctx, n.client, n.addr, callTimeout, adminpb.AdminClient.Bootstrap, &adminpb.BootstrapRequest{Cluster: cluster})
 	return err
 }

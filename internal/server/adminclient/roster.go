@@ -17,12 +17,12 @@ import (
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 )
 
-// rollCallTimeout is how long a node may take to say that it is there.
-const rollCallTimeout = 1500 * time.Millisecond
+// rosterTimeout is how long a node may take to say that it is there.
+const rosterTimeout = 1500 * time.Millisecond
 
-// A roll is a cluster's nodes, and which of them answer. Later calls go only to
+// A roster is a cluster's nodes, and which of them answer. Later calls go only to
 // those, so that a frozen node costs one timeout and not one for each step.
-type roll struct {
+type roster struct {
 	client  *Client
 	cluster uint64
 	wanted  int // replicas a range
@@ -32,12 +32,12 @@ type roll struct {
 	absent  map[uint32]error
 }
 
-func (c *Client) callRoll(ctx context.Context, timeout time.Duration) (*roll, error) {
+func (c *Client) fetchRoster(ctx context.Context, timeout time.Duration) (*roster, error) {
 	dir, err := callAny(ctx, c, seedTimeout, adminpb.AdminClient.Directory, &adminpb.DirectoryRequest{})
 	if err != nil {
 		return nil, err
 	}
-	r := &roll{
+	r := &roster{
 		client: c, cluster: dir.Cluster, wanted: int(dir.Replicas), window: time.Duration(dir.IdWindowNs),
 		nodes: map[uint32]*adminpb.Node{}, present: map[uint32]*adminpb.Summary{}, absent: map[uint32]error{},
 	}
@@ -58,8 +58,8 @@ func (c *Client) callRoll(ctx context.Context, timeout time.Duration) (*roll, er
 	return r, ctx.Err()
 }
 
-// ask makes one call to a node on the roll.
-func ask[Request, Reply any](ctx context.Context, r *roll, node uint32, timeout time.Duration, m method[Request, Reply], request Request) (Reply, error) {
+// ask makes one call to a node on the roster.
+func ask[Request, Reply any](ctx context.Context, r *roster, node uint32, timeout time.Duration, m method[Request, Reply], request Request) (Reply, error) {
 	ctx = metadata.AppendToOutgoingContext(ctx, adminpb.AddresseeKey, adminpb.Addressee(r.cluster, keyspace.NodeID(node)))
 	return call(ctx, r.client, r.nodes[node].Addr, timeout, m, request)
 }
@@ -73,7 +73,7 @@ func inParallel[V any](byNode map[uint32]V, f func(node uint32, v V)) {
 }
 
 // published returns the ranges in the directory, but for some.
-func (r *roll) published(ctx context.Context, except []uint64) ([]*adminpb.Range, error) {
+func (r *roster) published(ctx context.Context, except []uint64) ([]*adminpb.Range, error) {
 	request := &adminpb.DirectoryRequest{WithRanges: true, Except: except}
 	dir, err := callAny(ctx, r.client, callTimeout, adminpb.AdminClient.Directory, request)
 	return dir.GetRanges(), err
@@ -81,7 +81,7 @@ func (r *roll) published(ctx context.Context, except []uint64) ([]*adminpb.Range
 
 // gather asks each present node for the replicas that its filter selects, and
 // groups them by range, together with ranges known otherwise. A node that fails becomes absent.
-func (r *roll) gather(ctx context.Context, known []*adminpb.Range, filter func(node uint32) *adminpb.ReplicaFilter) []*view {
+func (r *roster) gather(ctx context.Context, known []*adminpb.Range, filter func(node uint32) *adminpb.ReplicaFilter) []*view {
 	var mu sync.Mutex
 	var replicas []*adminpb.Replica
 	inParallel(maps.Clone(r.present), func(node uint32, _ *adminpb.Summary) {
@@ -98,7 +98,7 @@ func (r *roll) gather(ctx context.Context, known []*adminpb.Range, filter func(n
 }
 
 // everything returns every range that the directory or any present node knows of.
-func (r *roll) everything(ctx context.Context) ([]*view, error) {
+func (r *roster) everything(ctx context.Context) ([]*view, error) {
 	known, err := r.published(ctx, nil)
 	if err != nil {
 		return nil, err
@@ -107,7 +107,7 @@ func (r *roll) everything(ctx context.Context) ([]*view, error) {
 }
 
 // led returns the ranges that have a leader, with no replica but that one.
-func (r *roll) led(ctx context.Context) []*view {
+func (r *roster) led(ctx context.Context) []*view {
 	views := r.gather(ctx, nil, func(uint32) *adminpb.ReplicaFilter { return &adminpb.ReplicaFilter{Leading: true} })
 	return slices.DeleteFunc(views, func(v *view) bool { return v.leader == nil })
 }
