@@ -13,7 +13,7 @@ import (
 	"github.com/larchkv/larch/internal/harness/bench/cores"
 	"github.com/larchkv/larch/internal/harness/bench/target"
 	"github.com/larchkv/larch/internal/harness/devcluster"
-	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
 // benchClusterFlags choose the cluster that is measured: --addr, --cluster or --local.
@@ -32,7 +32,7 @@ type benchClusterFlags struct {
 // benchCluster is a cluster that is being measured.
 type benchCluster struct {
 	flags clusterFlags // with its addresses
-	admin *admin.Client
+	admin *adminclient.Client
 	meter bench.Meter
 
 	local     *devcluster.Cluster // if it was started for this run
@@ -66,7 +66,8 @@ func (c *benchCluster) start(ctx context.Context, f *benchClusterFlags) (err err
 		Flags: append([]string{"--id-window", f.IDWindow.String()}, f.NodeFlag...),
 	}
 	if cfg.Dir == "" {
-		if cfg.Dir, err = os.MkdirTemp("", "larch-bench-"); err != nil {
+		cfg.Dir, err = os.MkdirTemp("", "larch-bench-")
+		if err != nil {
 			return err
 		}
 		c.temporary = cfg.Dir
@@ -78,7 +79,8 @@ func (c *benchCluster) start(ctx context.Context, f *benchClusterFlags) (err err
 		fmt.Fprintf(os.Stderr, "nodes on cores %v, load on cores %v\n", plan.Servers, plan.Load)
 		cfg.Customize = func(i int, spec *devcluster.Spec) { spec.CPUs = plan.Servers[i%f.Nodes].String() }
 	}
-	if c.local, err = devcluster.Start(ctx, cfg); err != nil {
+	c.local, err = devcluster.Start(ctx, cfg)
+	if err != nil {
 		return err
 	}
 	c.flags.Addr, c.flags.ClusterID = c.local.Addrs(), clusterID{}
@@ -105,7 +107,7 @@ func requireIDWindow(ctx context.Context, local *devcluster.Cluster, window time
 	if err != nil || s.IDWindow == window {
 		return err
 	}
-	return fmt.Errorf("the cluster in %s was founded with an id window of %v, not %v: give that --id-window, or another --dir", local.Dir(), s.IDWindow, window)
+	return fmt.Errorf("the cluster in %s was initialized with an id window of %v, not %v: give that --id-window, or another --dir", local.Dir(), s.IDWindow, window)
 }
 
 func (c *benchCluster) attach(path string) error {
@@ -194,7 +196,7 @@ func (c *benchCluster) close() {
 }
 
 // splitAndSpread makes ranges for data that is about to be loaded.
-func splitAndSpread(ctx context.Context, a *admin.Client, keys []string, awaitSpread func(context.Context) error) error {
+func splitAndSpread(ctx context.Context, a *adminclient.Client, keys []string, awaitSpread func(context.Context) error) error {
 	if len(keys) == 0 {
 		return nil
 	}

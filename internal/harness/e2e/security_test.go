@@ -24,8 +24,8 @@ import (
 	"github.com/larchkv/larch/internal/harness/devcluster"
 	"github.com/larchkv/larch/internal/harness/devcluster/devtest"
 	"github.com/larchkv/larch/internal/network/certs"
-	"github.com/larchkv/larch/internal/server/admin"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
+	"github.com/larchkv/larch/internal/server/adminclient"
 	larchpb "github.com/larchkv/larch/proto"
 )
 
@@ -47,7 +47,7 @@ func startSecureOf(t *testing.T, nodes int) secureCluster {
 	larch(t, "", "cert", "admin", "--ca", c.ca, "--out", c.admin, "ann").prints()
 	c.cluster = &cluster{t: t, Cluster: devtest.Launch(t, devcluster.Config{Nodes: nodes, Certs: c.node})}
 	c.verb("init --certs " + c.admin).fails("only a node's certificate")
-	c.verb(fmt.Sprint("init --replicas ", nodes, " --certs ", c.node)).prints("Founded")
+	c.verb(fmt.Sprint("init --replicas ", nodes, " --certs ", c.node)).prints("Initialized")
 	must(t, c.Found(bounded(t)))
 	return c
 }
@@ -64,7 +64,7 @@ func (c secureCluster) token(args string) string {
 }
 
 func (c secureCluster) grpc(dir, token string) *grpc.ClientConn {
-	conn, err := grpc.NewClient(c.Node(1).Addr, admin.Credentials(c.tls(dir), token)...)
+	conn, err := grpc.NewClient(c.Node(1).Addr, adminclient.Credentials(c.tls(dir), token)...)
 	must(c.t, err)
 	c.t.Cleanup(func() { conn.Close() })
 	return conn
@@ -186,7 +186,7 @@ func TestEveryDoorJudgesAlike(t *testing.T) {
 		ctx, conn := bounded(t), c.grpc(who.dir, who.token)
 		got := strings.Join([]string{
 			second(adminpb.NewAdminClient(conn).ListTokens(ctx, &adminpb.Empty{})),
-			second(adminpb.NewAdminClient(conn).Found(ctx, &adminpb.FoundRequest{})),
+			second(adminpb.NewAdminClient(conn).Bootstrap(ctx, &adminpb.BootstrapRequest{})),
 			second(adminpb.NewMembershipClient(conn).Join(ctx, &adminpb.Profile{Addr: "127.0.0.1:1"})),
 		}, " ")
 		if got != who.admin {
@@ -302,7 +302,7 @@ func TestStrangeNodesAreNotAdmitted(t *testing.T) {
 	time.Sleep(time.Second) // for the strangers to try
 	_, err := c.Add(bounded(t))
 	must(t, err)
-	var s admin.Status
+	var s adminclient.Status
 	if c.verb("status --json --certs " + c.admin).decode(&s); len(s.Nodes) != 4 {
 		t.Errorf("the cluster has the nodes %+v", s.Nodes)
 	}

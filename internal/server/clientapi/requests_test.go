@@ -91,7 +91,7 @@ func (c *caller) connected() bool {
 func TestRequestsThatAreNeverFinishedHoldOnlyWhatIsClaimed(t *testing.T) {
 	memory := budget.New(smallNodeBytes)
 	stored := newNode(t, func(c *command.Call) { answer(c, command.Result{Found: true}) })
-	address := setup{node: stored, memory: memory, patience: 3 * time.Second}.listen(t)
+	address := setup{node: stored, memory: memory, stallTimeout: 3 * time.Second}.listen(t)
 	var rude []*caller
 	for range 8 {
 		c := newCaller(t, address)
@@ -113,7 +113,7 @@ func TestRequestsThatAreNeverFinishedHoldOnlyWhatIsClaimed(t *testing.T) {
 // gRPC serves a call only once its client has said that no second request will follow.
 func TestAWholeRequestThatIsNeverEndedGivesUpItsClaim(t *testing.T) {
 	memory := budget.New(smallNodeBytes)
-	conn := dial(t, setup{node: newNode(t, nil), memory: memory, patience: time.Second}.listen(t))
+	conn := dial(t, setup{node: newNode(t, nil), memory: memory, stallTimeout: time.Second}.listen(t))
 	call, err := conn.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true}, larchpb.Larch_Set_FullMethodName)
 	check(t, err)
 	check(t, call.SendMsg(&larchpb.SetRequest{Key: []byte("k"), Value: make([]byte, command.MaxValueBytes)}))
@@ -125,7 +125,8 @@ func TestAClientThatIgnoresItsWindowCostsNothing(t *testing.T) {
 	memory := budget.New(smallNodeBytes)
 	c := newCaller(t, setup{node: newNode(t, nil), memory: memory}.listen(t))
 	c.begin(100, "", command.MaxValueBytes)
-	if c.connected(); memory.Used() > memory.Limit()/4 {
+	c.connected()
+	if memory.Used() > memory.Limit()/4 {
 		t.Errorf("%d bytes are claimed", memory.Used())
 	}
 }
@@ -143,7 +144,8 @@ func TestAStrangerClaimsNothing(t *testing.T) {
 	eventually(t, "its request is claimed", func() bool { return memory.Requests.Used() > 0 })
 	before := memory.Used()
 	stranger.begin(300, "none", command.MaxValueBytes)
-	if stranger.connected(); !behind.connected() || memory.Used() != before {
+	stranger.connected()
+	if !behind.connected() || memory.Used() != before {
 		t.Fatalf("a stranger took the claims from %d bytes to %d, or had a client disconnected", before, memory.Used())
 	}
 }
@@ -158,19 +160,20 @@ func TestLargeRequestsWaitTheirTurn(t *testing.T) {
 	large := &larchpb.SetRequest{Key: []byte("k"), Value: make([]byte, command.MaxValueBytes)}
 	var calls errgroup.Group
 	for range 10 {
-		door := larchpb.NewLarchClient(dial(t, address))
+		api := larchpb.NewLarchClient(dial(t, address))
 		for range 4 {
-			calls.Go(func() error { _, err := door.Set(t.Context(), large); return err })
+			calls.Go(func() error { _, err := api.Set(t.Context(), large); return err })
 		}
 	}
-	if check(t, calls.Wait()); held.bytes < command.MaxValueBytes || held.bytes > memory.Requests.Limit() {
+	check(t, calls.Wait())
+	if held.bytes < command.MaxValueBytes || held.bytes > memory.Requests.Limit() {
 		t.Errorf("at most %d bytes were claimed", held.bytes)
 	}
 }
 
 func TestRefusedCallsLeaveNothingBehind(t *testing.T) {
 	const calls, mostBytesEach = 10_000, 100
-	door := larchpb.NewLarchClient(dial(t, setup{node: newNode(t, nil), guard: func(ctx context.Context, _ *tap.Info) (context.Context, error) {
+	api := larchpb.NewLarchClient(dial(t, setup{node: newNode(t, nil), guard: func(ctx context.Context, _ *tap.Info) (context.Context, error) {
 		return ctx, status.Error(codes.Unauthenticated, "NOAUTH")
 	}}.listen(t)))
 	live := func() int {
@@ -183,7 +186,7 @@ func TestRefusedCallsLeaveNothingBehind(t *testing.T) {
 	defer cancel()
 	before := live()
 	for range calls {
-		if _, err := door.Exists(ctx, largeKey); status.Code(err) != codes.Unauthenticated {
+		if _, err := api.Exists(ctx, largeKey); status.Code(err) != codes.Unauthenticated {
 			t.Fatal(err)
 		}
 	}

@@ -111,16 +111,17 @@ func TestAMeterGivesRatesSinceItWasLastAsked(t *testing.T) {
 	n := &fakeNode{timings: 5, traffic: []host.Traffic{{Range: 2, Reads: 100}, {Range: 4, Writes: 7}, {Range: 5, Writes: 900}}}
 	m := NewMeter(n, n.latencies)
 	if p := m.measure(n); len(p.Ranges)+len(p.Latencies) > 0 {
-		t.Fatalf("the first pulse is %v", p)
+		t.Fatalf("the first report is %v", p)
 	}
 	n.now, n.timings = 2*time.Second, 8
 	n.traffic = []host.Traffic{{Range: 2, Reads: 300}, {Range: 3, Writes: 10}, {Range: 4, Writes: 7}, {Range: 5, Writes: 2}}
 	p := m.measure(n)
 	if got := fmt.Sprint(p.Ranges, p.Reads, p.Writes, p.Latencies[0].Count); got != "[2 3 5] [100 0 0] [0 5 1] 3" {
-		t.Errorf("the pulse is %s", got)
+		t.Errorf("the report is %s", got)
 	}
-	if n.now += minSpan / 2; m.measure(n) != p {
-		t.Error("a second viewer got a pulse of its own")
+	n.now += minSpan / 2
+	if m.measure(n) != p {
+		t.Error("a second viewer got a report of its own")
 	}
 	n.now, n.traffic = n.now+time.Hour, []host.Traffic{{Range: 2, Reads: 1e6}}
 	if p := m.measure(n); len(p.Ranges) > 0 {
@@ -131,7 +132,7 @@ func TestAMeterGivesRatesSinceItWasLastAsked(t *testing.T) {
 func TestAMeterTellsHotKeysFromDrawnOnes(t *testing.T) {
 	n := &fakeNode{}
 	m := NewMeter(n, n.latencies)
-	var p *adminpb.Pulse
+	var p *adminpb.TrafficReport
 	for i := range uint64(400) {
 		n.now, n.traffic = n.now+time.Second, []host.Traffic{{Range: 2, Reads: 1000 * i}}
 		n.sample = []string{"hot", "hot", "hot", fmt.Sprint("cold", i)}
@@ -158,7 +159,8 @@ func TestThePageIsServedBeforeTheNodeHasJoined(t *testing.T) {
 	c.Register(mux)
 	for path, want := range map[string]int{"/": 200, "/console/draw.js": 200, "/console/view": 503, "/other": 404} {
 		reply := httptest.NewRecorder()
-		if mux.ServeHTTP(reply, httptest.NewRequest("GET", path, nil)); reply.Code != want {
+		mux.ServeHTTP(reply, httptest.NewRequest("GET", path, nil))
+		if reply.Code != want {
 			t.Errorf("%s: %d, not %d", path, reply.Code, want)
 		}
 	}
@@ -166,10 +168,12 @@ func TestThePageIsServedBeforeTheNodeHasJoined(t *testing.T) {
 
 func TestTheWatchEndsWhenNobodyLooks(t *testing.T) {
 	c := &Console{watch: &watch{}}
-	if c.look(nil); c.retire() {
+	c.look(nil)
+	if c.retire() {
 		t.Error("it ended while somebody was looking")
 	}
-	if c.askedAt = c.askedAt.Add(-2 * linger); !c.retire() || c.watch != nil {
+	c.askedAt = c.askedAt.Add(-2 * linger)
+	if !c.retire() || c.watch != nil {
 		t.Error("it went on")
 	}
 }

@@ -14,14 +14,14 @@ import (
 )
 
 const (
-	// A pulse is given to all who ask within minSpan. After maxSpan, a rate would be old news.
+	// A report is given to all who ask within minSpan. After maxSpan, a rate would be old news.
 	minSpan = period / 2
 	maxSpan = 5 * period
 
 	// Keys are looked for in a node's sampledRanges hottest ranges, and keptKeys are remembered.
 	sampledRanges = 16
 	keptKeys      = 256
-	// keyFading is the share of a key's estimate that each pulse replaces.
+	// keyFading is the share of a key's estimate that each report replaces.
 	keyFading = 0.3
 	// leastSightings tells a hot key from one that was merely drawn.
 	leastSightings = 3
@@ -41,10 +41,10 @@ type Meter struct {
 	clock     clock
 	latencies func() []*adminpb.Bucket
 
-	mu    sync.Mutex
-	last  reading
-	pulse *adminpb.Pulse
-	keys  map[string]*estimate
+	mu     sync.Mutex
+	last   reading
+	report *adminpb.TrafficReport
+	keys   map[string]*estimate
 }
 
 // reading is a node's counters at one moment.
@@ -65,38 +65,38 @@ func NewMeter(c clock, latencies func() []*adminpb.Bucket) *Meter {
 	return &Meter{clock: c, latencies: latencies}
 }
 
-// Pulse describes the traffic since the last call. The result must not be changed.
-func (m *Meter) Pulse(h *host.Host) *adminpb.Pulse { return m.measure(h) }
+// Report describes the traffic since the last call. The result must not be changed.
+func (m *Meter) Report(h *host.Host) *adminpb.TrafficReport { return m.measure(h) }
 
-func (m *Meter) measure(h source) *adminpb.Pulse {
+func (m *Meter) measure(h source) *adminpb.TrafficReport {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	span := m.clock.Now() - m.last.at
-	if m.pulse != nil && span < minSpan {
-		return m.pulse
+	if m.report != nil && span < minSpan {
+		return m.report
 	}
-	before, first := m.last, m.pulse == nil || span > maxSpan
+	before, first := m.last, m.report == nil || span > maxSpan
 	m.last = reading{
 		at: m.clock.Now(), traffic: h.Traffic(), latencies: m.latencies(),
 		refused: h.Refused(command.Unavailable) + h.Refused(command.Overloaded) + h.Refused(command.DiskFull),
 	}
 	if first {
-		m.pulse, m.keys = &adminpb.Pulse{}, map[string]*estimate{}
+		m.report, m.keys = &adminpb.TrafficReport{}, map[string]*estimate{}
 	} else {
-		m.pulse = m.last.since(before)
-		m.pulse.Keys = m.hotKeys(h, m.pulse)
+		m.report = m.last.since(before)
+		m.report.Keys = m.hotKeys(h, m.report)
 	}
-	return m.pulse
+	return m.report
 }
 
-func (r reading) since(before reading) *adminpb.Pulse {
+func (r reading) since(before reading) *adminpb.TrafficReport {
 	rate := func(now, then uint64) float32 {
 		if now < then {
 			then = 0 // the replica left, and came back
 		}
 		return float32(float64(now-then) / (r.at - before.at).Seconds())
 	}
-	p := &adminpb.Pulse{Refused: rate(r.refused, before.refused)}
+	p := &adminpb.TrafficReport{Refused: rate(r.refused, before.refused)}
 	earlier := before.traffic // in order of id, like the later
 	for _, now := range r.traffic {
 		for len(earlier) > 0 && earlier[0].Range < now.Range {
@@ -119,8 +119,8 @@ func (r reading) since(before reading) *adminpb.Pulse {
 	return p
 }
 
-// hotKeys shares out each hot range's rate among the keys in its sample, and blends that with earlier pulses.
-func (m *Meter) hotKeys(h source, p *adminpb.Pulse) (hot []*adminpb.HotKey) {
+// hotKeys shares out each hot range's rate among the keys in its sample, and blends that with earlier reports.
+func (m *Meter) hotKeys(h source, p *adminpb.TrafficReport) (hot []*adminpb.HotKey) {
 	for _, e := range m.keys {
 		e.rate, e.sightings = e.rate*(1-keyFading), e.sightings*(1-keyFading)
 	}
@@ -140,7 +140,8 @@ func (m *Meter) hotKeys(h source, p *adminpb.Pulse) (hot []*adminpb.HotKey) {
 	kept := map[string]*estimate{}
 	for _, key := range top(slices.Collect(maps.Keys(m.keys)), keptKeys, func(key string) float64 { return m.keys[key].rate }) {
 		e := m.keys[key]
-		if kept[key] = e; e.sightings >= leastSightings && len(hot) < listed {
+		kept[key] = e
+		if e.sightings >= leastSightings && len(hot) < listed {
 			hot = append(hot, &adminpb.HotKey{Key: []byte(key), Range: uint64(e.in), Rate: float32(e.rate)})
 		}
 	}

@@ -10,15 +10,15 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/directory"
-	"github.com/larchkv/larch/internal/server/admin"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
+	"github.com/larchkv/larch/internal/server/adminclient"
 	"github.com/larchkv/larch/internal/server/core"
 )
 
 const (
 	period = time.Second
-	// pulseTimeout keeps a frozen node from making a period late.
-	pulseTimeout = period * 9 / 10
+	// reportTimeout keeps a frozen node from making a period late.
+	reportTimeout = period * 9 / 10
 
 	// A status costs the nodes more the more is wrong, which is when they have least to spare.
 	// So it is followed by a rest of restFactor times what it took, within these bounds.
@@ -32,7 +32,7 @@ const (
 // watch follows a cluster for as long as somebody is looking.
 type watch struct {
 	member  *core.Member
-	cluster *admin.Client
+	cluster *adminclient.Client
 
 	mu        sync.Mutex
 	version   uint64 // of the directory, as far as heat has learned it
@@ -79,15 +79,15 @@ type hotKey struct {
 }
 
 type health struct {
-	admin.Status        // with only the first of its gravest troubles
-	Troubles     int    `json:"troubles"`
-	Failure      string `json:"failure"` // why the status is old, if it is
+	adminclient.Status        // with only the first of its gravest troubles
+	Troubles           int    `json:"troubles"`
+	Failure            string `json:"failure"` // why the status is old, if it is
 
 	at    time.Time
 	cores map[keyspace.NodeID]float64 // in use since the status before
 }
 
-func newWatch(m *core.Member, cluster *admin.Client) *watch {
+func newWatch(m *core.Member, cluster *adminclient.Client) *watch {
 	return &watch{member: m, cluster: cluster, heat: newHeat()}
 }
 
@@ -103,9 +103,9 @@ func (w *watch) run(ctx context.Context, retire func() bool) {
 	ticker := time.NewTicker(period)
 	defer ticker.Stop()
 	for primed := false; ctx.Err() == nil && !retire(); primed = true {
-		pulses := w.cluster.Pulses(ctx, w.member.Cluster, w.member.Directory.Fleet(), pulseTimeout)
-		if primed { // the first pulse only starts the meters
-			w.record(pulses)
+		reports := w.cluster.TrafficReports(ctx, w.member.Cluster, w.member.Directory.Fleet(), reportTimeout)
+		if primed { // the first report only starts the meters
+			w.record(reports)
 		}
 		<-ticker.C
 	}
@@ -129,10 +129,10 @@ func (w *watch) checkHealth(ctx context.Context) {
 	}
 }
 
-func (h health) next(s *admin.Status, at time.Time) health {
+func (h health) next(s *adminclient.Status, at time.Time) health {
 	next := health{Status: *s, Troubles: len(s.Troubled), at: at, cores: map[keyspace.NodeID]float64{}}
-	if slices.ContainsFunc(s.Troubled, func(t admin.Trouble) bool { return t.Unavailable }) {
-		s.Troubled = slices.DeleteFunc(s.Troubled, func(t admin.Trouble) bool { return !t.Unavailable })
+	if slices.ContainsFunc(s.Troubled, func(t adminclient.Trouble) bool { return t.Unavailable }) {
+		s.Troubled = slices.DeleteFunc(s.Troubled, func(t adminclient.Trouble) bool { return !t.Unavailable })
 	}
 	next.Troubled = slices.Clone(s.Troubled[:min(listed, len(s.Troubled))])
 	used := map[keyspace.NodeID]float64{}
@@ -158,7 +158,7 @@ func (w *watch) learnRanges() {
 	w.version = through
 }
 
-func (w *watch) record(pulses map[keyspace.NodeID]*adminpb.Pulse) {
+func (w *watch) record(reports map[keyspace.NodeID]*adminpb.TrafficReport) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.learnRanges()
@@ -167,7 +167,7 @@ func (w *watch) record(pulses map[keyspace.NodeID]*adminpb.Pulse) {
 	var buckets []*adminpb.Bucket
 	keys := map[string]hotKey{}
 	w.traffic = map[keyspace.NodeID]rates{}
-	for node, p := range pulses {
+	for node, p := range reports {
 		var served rates
 		for i := range min(len(p.Ranges), len(p.Reads), len(p.Writes)) {
 			r := hotRange{Range: keyspace.RangeID(p.Ranges[i]), Node: node, rates: rates{p.Reads[i], p.Writes[i]}}

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/cluster/directory"
-	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/adminclient"
 	"github.com/larchkv/larch/internal/server/core"
 )
 
@@ -38,7 +38,7 @@ func (n *node) join(ctx context.Context) error {
 	}
 	seeds := n.cfg.withoutSelf(n.cfg.Join)
 	if len(seeds) == 0 {
-		if n.engine.Member() == nil {
+		if n.core.Member() == nil {
 			n.cfg.Logger.Info("waiting for larch init")
 		}
 		return nil
@@ -49,7 +49,7 @@ func (n *node) join(ctx context.Context) error {
 		if final {
 			return err
 		}
-		if time.Now().After(complainAt) && n.engine.Member() == nil {
+		if time.Now().After(complainAt) && n.core.Member() == nil {
 			n.cfg.Logger.Warn("not admitted to a cluster yet: if it is a new one, run larch init; otherwise check --join, and that the disk is mounted", "error", err)
 			complainAt = time.Now().Add(6 * joinQuiet)
 		}
@@ -65,7 +65,7 @@ func (n *node) join(ctx context.Context) error {
 func (n *node) search(ctx context.Context) {
 	const lookPeriod = 500 * time.Millisecond
 	for delay, due := lookPeriod, time.Now(); sleep(ctx, lookPeriod); {
-		m := n.engine.Member()
+		m := n.core.Member()
 		if m == nil || len(m.Silent()) == 0 {
 			delay, due = lookPeriod, time.Now()
 			continue
@@ -96,13 +96,13 @@ func (n *node) someOthers(m *core.Member) []string {
 func (n *node) askSeeds(ctx context.Context, seeds []string) (final bool, err error) {
 	client := n.adminClient(seeds...) // anew each round, since the certificates may have been mended
 	defer client.Close()
-	self, err := n.engine.Profile()
+	self, err := n.core.Profile()
 	if err != nil {
 		return true, err
 	}
 	client.Pin(cmp.Or(self.Cluster, n.cfg.Cluster))
 	if err := client.FindCluster(ctx); err != nil {
-		return errors.Is(err, admin.ErrOtherCluster) || errors.Is(err, admin.ErrRefused), fmt.Errorf("cannot go by --join: %w", err)
+		return errors.Is(err, adminclient.ErrOtherCluster) || errors.Is(err, adminclient.ErrRefused), fmt.Errorf("cannot go by --join: %w", err)
 	}
 	type answer struct {
 		directory.Welcome
@@ -124,8 +124,8 @@ func (n *node) askSeeds(ctx context.Context, seeds []string) (final bool, err er
 		case a := <-answers:
 			open, err = open-1, a.err
 			if err == nil {
-				return true, n.engine.Join(a.Welcome)
-			} else if errors.Is(err, admin.ErrRefused) {
+				return true, n.core.Join(a.Welcome)
+			} else if errors.Is(err, adminclient.ErrRefused) {
 				refusal = err
 			}
 		}

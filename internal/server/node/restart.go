@@ -15,6 +15,7 @@ import (
 
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/server/admin"
+	"github.com/larchkv/larch/internal/server/adminclient"
 	"github.com/larchkv/larch/internal/storage/datadir"
 )
 
@@ -38,7 +39,7 @@ func Run(ctx context.Context, cfg Config) error {
 		case errors.Is(err, errSuperseded):
 			return fmt.Errorf("%w, and seems to be running still: stop one of the two", err)
 		case errors.Is(err, datadir.ErrCorrupt) && !startAnew:
-			if err := awaitSpared(ctx, cfg, err); err != nil {
+			if err := awaitServedByOthers(ctx, cfg, err); err != nil {
 				return err
 			}
 			startAnew = true
@@ -49,10 +50,10 @@ func Run(ctx context.Context, cfg Config) error {
 	return nil
 }
 
-// awaitSpared waits until every range has a leader without this node, which shows that
+// awaitServedByOthers waits until every range has a leader without this node, which shows that
 // all that its corrupt store holds can be copied again. Whatever corrupted it may have
 // done the same to others, and then what is still readable here could be all that is left.
-func awaitSpared(ctx context.Context, cfg Config, corruption error) error {
+func awaitServedByOthers(ctx context.Context, cfg Config, corruption error) error {
 	const complaintPeriod = 30 * time.Second
 	cluster, known, err := directory.SavedNodes(datadir.Folder{FS: vfs.Default, Dir: cfg.Dir, Logger: cfg.Logger})
 	if err != nil {
@@ -62,14 +63,16 @@ func awaitSpared(ctx context.Context, cfg Config, corruption error) error {
 	for _, n := range known {
 		others = append(others, n.Addr)
 	}
-	if others = cfg.withoutSelf(others); len(others) == 0 {
+	others = cfg.withoutSelf(others)
+	if len(others) == 0 {
 		return fmt.Errorf("%w; no other node is known from which to rebuild it, so it has been left as it is", corruption)
 	}
 	var s security
-	if s.ring, err = cfg.openCerts(); err != nil {
+	s.ring, err = cfg.openCerts()
+	if err != nil {
 		return err
 	}
-	stop, err := s.excuse(cfg.Listen)
+	stop, err := s.serveCorrupt(cfg.Listen)
 	if err != nil {
 		return errors.Join(corruption, err)
 	}
@@ -85,15 +88,15 @@ func awaitSpared(ctx context.Context, cfg Config, corruption error) error {
 		if err == nil || ctx.Err() != nil {
 			return nil
 		}
-		if errors.Is(err, admin.ErrOtherCluster) {
+		if errors.Is(err, adminclient.ErrOtherCluster) {
 			return errors.Join(corruption, err)
 		}
 		cfg.Logger.Error("the store is corrupt, and is left as it is while the cluster cannot do without it; see larch status", "obstacle", err)
 	}
 }
 
-// excuse answers every call at the node's address with the news that its store is corrupt, so that larch status can tell.
-func (s *security) excuse(addr string) (stop func(), err error) {
+// serveCorrupt answers every call at the node's address with the news that its store is corrupt, so that larch status can tell.
+func (s *security) serveCorrupt(addr string) (stop func(), err error) {
 	l, err := net.Listen("tcp", addr)
 	if err != nil {
 		return nil, err

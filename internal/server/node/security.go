@@ -21,8 +21,8 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/network/certs"
-	"github.com/larchkv/larch/internal/server/admin"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
+	"github.com/larchkv/larch/internal/server/adminclient"
 	"github.com/larchkv/larch/internal/server/auth"
 	"github.com/larchkv/larch/internal/server/clientapi"
 	"github.com/larchkv/larch/internal/server/core"
@@ -31,11 +31,11 @@ import (
 // reloadPeriod is how often the folder of certificates is read again.
 const reloadPeriod = 2 * time.Second
 
-// security is what guards a node's doors. In a node without --certs every field is zero, and all is open.
+// security is what guards a node's ports. In a node without --certs every field is zero, and all is open.
 type security struct {
 	ring    *certs.Ring
 	gate    *auth.Gate
-	doorTLS *tls.Config
+	apiTLS  *tls.Config
 	peerTLS func() *tls.Config
 	tokens  *tokens
 }
@@ -52,11 +52,12 @@ func (c *Config) openCerts() (*certs.Ring, error) {
 // secure loads the node's certificates, if it has any, and keeps them fresh.
 func (n *node) secure() (err error) {
 	s := &n.security
-	if s.ring, err = n.cfg.openCerts(); s.ring == nil || err != nil {
+	s.ring, err = n.cfg.openCerts()
+	if s.ring == nil || err != nil {
 		return err
 	}
 	s.tokens = &tokens{runtime: n.runtime}
-	s.gate, s.doorTLS, s.peerTLS = &auth.Gate{Record: s.tokens.record, Sure: s.tokens.sure}, s.ring.API(), s.ring.Peer
+	s.gate, s.apiTLS, s.peerTLS = &auth.Gate{Record: s.tokens.record, Sure: s.tokens.sure}, s.ring.API(), s.ring.Peer
 	n.metrics.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "larch_certificate_expiry_timestamp_seconds", Help: "When this node's certificate runs out.",
 	}, func() float64 { return float64(s.ring.Expires().Unix()) }))
@@ -64,7 +65,8 @@ func (n *node) secure() (err error) {
 	failures := 0
 	sched.Every(n.runtime, reloadPeriod, func() {
 		changed, err := s.ring.Reload()
-		if failures++; err == nil {
+		failures++
+		if err == nil {
 			failures = 0
 		} else if failures == 2 { // one may be a renewal caught half way
 			n.cfg.Logger.Warn("keeping the certificates in use, since the new ones would not work", "error", err)
@@ -77,11 +79,11 @@ func (n *node) secure() (err error) {
 }
 
 // adminClient returns a client that speaks as this node.
-func (s *security) adminClient(seeds ...string) *admin.Client {
+func (s *security) adminClient(seeds ...string) *adminclient.Client {
 	if s.ring == nil {
-		return admin.NewClient(seeds)
+		return adminclient.New(seeds)
 	}
-	return admin.NewClient(seeds, admin.Credentials(s.ring.Peer(), "")...)
+	return adminclient.New(seeds, adminclient.Credentials(s.ring.Peer(), "")...)
 }
 
 // roleFor returns the role that a gRPC method needs. Data calls are then judged command by command.
@@ -90,7 +92,7 @@ func roleFor(method string) auth.Role {
 	case strings.HasPrefix(method, "/larch.v1.Larch/"), strings.HasPrefix(method, "/grpc.reflection."):
 		return auth.Read
 	case strings.HasPrefix(method, "/"+adminpb.Admin_ServiceDesc.ServiceName+"/") &&
-		method != adminpb.Admin_Pledge_FullMethodName && method != adminpb.Admin_Found_FullMethodName:
+		method != adminpb.Admin_Prepare_FullMethodName && method != adminpb.Admin_Bootstrap_FullMethodName:
 		return auth.Admin
 	}
 	return auth.Node
@@ -110,7 +112,7 @@ func (n *node) grpcGuard() ([]grpc.ServerOption, func(context.Context) (clientap
 		return clientapi.ServerOptions(nil), nil
 	}
 	// A tap sees a call's headers before anything is spent on its body; an interceptor does not.
-	return append(clientapi.ServerOptions(n.admitCall), clientapi.Creds(credentials.NewTLS(n.doorTLS))), func(ctx context.Context) (clientapi.Permit, error) {
+	return append(clientapi.ServerOptions(n.admitCall), clientapi.Creds(credentials.NewTLS(n.apiTLS))), func(ctx context.Context) (clientapi.Permit, error) {
 		return permit(sessionOf(ctx)), nil
 	}
 }
@@ -130,7 +132,8 @@ func (s *security) streamGuard() func(*tls.ConnectionState, string) (clientapi.P
 }
 
 func (s *security) login(state *tls.ConnectionState, token string) (session auth.Session, grant auth.Grant, err error) {
-	if session, err = s.gate.Login(state, token); err == nil {
+	session, err = s.gate.Login(state, token)
+	if err == nil {
 		grant, err = session.Grant()
 	}
 	return session, grant, err
@@ -144,7 +147,7 @@ func (n *node) admitCall(ctx context.Context, call *tap.Info) (context.Context, 
 	}
 	session, grant, err := n.login(&state, tokenIn(call.Header))
 	if errors.Is(err, auth.ErrUnsure) {
-		if n.door.Load() == nil {
+		if n.api.Load() == nil {
 			err = core.ErrNotMember
 		}
 		return ctx, status.Error(codes.Aborted, "TRYAGAIN "+err.Error())

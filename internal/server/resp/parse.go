@@ -92,15 +92,16 @@ func (p *parser) announced() (bytes, most int) {
 	return bytes, bytes
 }
 
-// shed lets go of the buffer, between commands.
-func (p *parser) shed() { *p = parser{buf: bytes.Clone(p.buf)} }
+// dropBuffer lets go of the buffer, between commands.
+func (p *parser) dropBuffer() { *p = parser{buf: bytes.Clone(p.buf)} }
 
 // next returns the next command, or none if it needs more input. The slice, but
 // not its strings, is reused by the next call. Of its errors, only errTooLarge lets it go on.
 func (p *parser) next(maxBytes int) ([]string, error) {
 	for p.missing == 0 {
 		clear(p.args)
-		if p.args, p.bytes = p.args[:0], 0; cap(p.args) > minReadBytes {
+		p.args, p.bytes = p.args[:0], 0
+		if cap(p.args) > minReadBytes {
 			p.args = nil
 		}
 		if len(p.buf) == 0 {
@@ -149,7 +150,8 @@ func (p *parser) skip(bytes, maxBytes int) error {
 
 func (p *parser) argument(maxBytes int) (whole bool, err error) {
 	if !p.sized {
-		if p.size, p.sized, err = p.header('$'); !p.sized {
+		p.size, p.sized, err = p.header('$')
+		if !p.sized {
 			return false, err
 		}
 		if p.skipping || p.bytes+p.size+argumentBytes*len(p.args) > maxBytes {

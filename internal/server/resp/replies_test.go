@@ -19,7 +19,7 @@ func TestANodeThatHasNotJoinedAnswersOnlyWhatItIsAsked(t *testing.T) {
 	c := s.dial(t)
 	c.SetReadDeadline(time.Now().Add(200 * time.Millisecond))
 	c.expect("timeout")
-	c.SetReadDeadline(time.Now().Add(patience))
+	c.SetReadDeadline(time.Now().Add(testTimeout))
 	c.script("AUTH token => -TRYAGAIN", "INCR a => -TRYAGAIN", "RANGE a b => -TRYAGAIN")
 	s.open(new(fake))
 	c.script("INCR a => 1")
@@ -39,7 +39,7 @@ func TestEachCommandGetsOneReplyWhateverGoesWrong(t *testing.T) {
 		})
 		return true
 	}
-	s := serve(t, erratic, Config{Budget: budget.New(8 << 20), Patience: 100 * time.Millisecond})
+	s := serve(t, erratic, Config{Budget: budget.New(8 << 20), LoginTimeout: 100 * time.Millisecond})
 	var clients sync.WaitGroup
 	var answered atomic.Int64
 	for range 16 {
@@ -67,11 +67,12 @@ func converse(t *testing.T, c *rawClient) int {
 	endings := [][2]string{{"", "closed"}, {"QUIT\r\nPING\r\n", "OK"}, {"*1\r\n$-5\r\n", "-ERR"}, {"*2\r\n$3\r\nGET\r\n", "closed"}}
 	ending := endings[rand.N(len(endings))]
 	go func() {
-		if c.Write(append(input, ending[0]...)); ending[0] == "" {
+		c.Write(append(input, ending[0]...))
+		if ending[0] == "" {
 			c.Conn.(*net.TCPConn).CloseWrite()
 		}
 	}()
-	// For want of patience the server may close at any point, with or without an error first.
+	// With so short a timeout the server may close at any point, with or without an error first.
 	over := func(reply string) bool { return reply == "closed" || reply == "-ERR" && c.reply() == "closed" }
 	for i := range commands {
 		if rand.N(1000) == 0 {

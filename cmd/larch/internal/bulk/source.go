@@ -80,7 +80,7 @@ func check(ctx context.Context, file io.Reader, pieceBytes int) (*Source, error)
 	return s, nil
 }
 
-// Close frees the room that the sorted rows take.
+// Close frees the disk space that the sorted rows take.
 func (s *Source) Close() { s.spool.file.Close() }
 
 // A job writes rows, in key order, to the spool.
@@ -110,7 +110,8 @@ func (s *spool) perform(ctx context.Context, jobs iter.Seq[job]) (runs [][]block
 	}
 	group.Wait()
 	for _, o := range outcomes {
-		if err = cmp.Or(err, o.err); len(o.blocks) > 0 {
+		err = cmp.Or(err, o.err)
+		if len(o.blocks) > 0 {
 			runs = append(runs, o.blocks)
 		}
 	}

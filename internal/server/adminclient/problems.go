@@ -1,4 +1,4 @@
-package admin
+package adminclient
 
 import (
 	"errors"
@@ -7,35 +7,21 @@ import (
 	"slices"
 	"strings"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
-	"github.com/larchkv/larch/internal/server/problem"
 )
 
 const (
 	adviceOnMajority = "bring the missing nodes back; if they are gone for good, `larch recover` shows what would be lost"
 	adviceOnSpace    = "free some space there, or bring the missing nodes back"
-	adviceOnWitness  = "bring the awaited nodes back with their disks; to decide not to wait, at the risk of losing writes, run `larch recover`"
+	adviceOnRecovery = "bring the awaited nodes back with their disks; to decide not to wait, at the risk of losing writes, run `larch recover`"
 )
 
 // maxNamed bounds the nodes that one sentence names. The rest are counted.
 const maxNamed = 8
 
-func encodeProblems(w *problem.Watch) (listed []*adminpb.Problem) {
-	w.Each(func(c problem.Check, present bool) {
-		if present {
-			listed = append(listed, &adminpb.Problem{Why: c.Why, Advice: c.Advice})
-		}
-	})
-	return listed
-}
-
 // problems returns a sentence for each reason why commands are being refused or slowed, the gravest first.
-func (r *roll) problems(views []*view) []string {
-	return append([]string{}, slices.Concat(r.outages(views), r.shortages(views), r.corruptions(), r.complaints())...) // [] in JSON, not null
+func (r *roster) problems(views []*view) []string {
+	return append([]string{}, slices.Concat(r.outages(views), r.spaceOutages(views), r.corruptions(), r.nodeProblems())...) // [] in JSON, not null
 }
 
 // outage is the ranges that are unavailable for one reason, and the nodes that they need.
@@ -44,20 +30,20 @@ type outage struct {
 	needed map[uint32]bool
 }
 
-func (r *roll) outages(views []*view) (sentences []string) {
-	byPlight := map[condition]*outage{}
+func (r *roster) outages(views []*view) (sentences []string) {
+	byCondition := map[condition]*outage{}
 	for _, v := range views {
 		if v.leader != nil {
 			continue
 		}
-		p := plight(v)
-		if byPlight[p] == nil {
-			byPlight[p] = &outage{needed: map[uint32]bool{}}
+		p := conditionOf(v)
+		if byCondition[p] == nil {
+			byCondition[p] = &outage{needed: map[uint32]bool{}}
 		}
-		byPlight[p].add(v, p)
+		byCondition[p].add(v, p)
 	}
 	for _, p := range []condition{majorityLost, waiting, electing} {
-		if o := byPlight[p]; o != nil {
+		if o := byCondition[p]; o != nil {
 			sentences = append(sentences, o.sentence(p))
 		}
 	}
@@ -77,8 +63,8 @@ func (o *outage) add(v *view, p condition) {
 	}
 }
 
-// shortages tells of the ranges that have a leader, and yet can commit nothing.
-func (r *roll) shortages(views []*view) []string {
+// spaceOutages describes the ranges that have a leader, and yet can commit nothing.
+func (r *roster) spaceOutages(views []*view) []string {
 	o := outage{needed: map[uint32]bool{}}
 	for _, v := range views {
 		if nodes := r.outOfSpace(v); len(nodes) > 0 {
@@ -108,29 +94,22 @@ func (o *outage) sentence(p condition) string {
 	case majorityLost:
 		return fmt.Sprintf("%s is unavailable, since it has no majority without %s: %s.", where, nodes, adviceOnMajority)
 	case waiting:
-		return fmt.Sprintf("%s is unavailable, since a replica that has rebooted waits for %s to vouch for its disk: %s.", where, nodes, adviceOnWitness)
+		return fmt.Sprintf("%s is unavailable, since a replica that has rebooted waits for %s to answer its recovery request: %s.", where, nodes, adviceOnRecovery)
 	default:
 		return fmt.Sprintf("%s is unavailable, since it has yet to elect a leader: if that lasts, check that %s can reach each other.", where, nodes)
 	}
 }
 
-var errCorrupt = errors.New("the store is corrupt, and is left as it is until every range is served without it")
-
-// AnswerCorrupt is the whole service of a node that waits with a corrupt store.
-func AnswerCorrupt(any, grpc.ServerStream) error {
-	return status.Error(codes.DataLoss, errCorrupt.Error())
-}
-
-func (r *roll) corruptions() []string {
-	corrupt := slices.DeleteFunc(slices.Sorted(maps.Keys(r.absent)), func(node uint32) bool { return !errors.Is(r.absent[node], errCorrupt) })
+func (r *roster) corruptions() []string {
+	corrupt := slices.DeleteFunc(slices.Sorted(maps.Keys(r.absent)), func(node uint32) bool { return !errors.Is(r.absent[node], adminpb.ErrCorrupt) })
 	if len(corrupt) == 0 {
 		return nil
 	}
-	return []string{fmt.Sprintf("On %s, %v: bring the other nodes back, and it will be rebuilt from them.", someNames(corrupt), errCorrupt)}
+	return []string{fmt.Sprintf("On %s, %v: bring the other nodes back, and it will be rebuilt from them.", someNames(corrupt), adminpb.ErrCorrupt)}
 }
 
-// complaints returns what the nodes say of themselves.
-func (r *roll) complaints() (sentences []string) {
+// nodeProblems returns what the nodes say of themselves.
+func (r *roster) nodeProblems() (sentences []string) {
 	var order []string
 	where := map[string][]uint32{}
 	for _, node := range slices.Sorted(maps.Keys(r.present)) {

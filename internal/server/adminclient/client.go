@@ -1,11 +1,10 @@
-// Package admin is how operators look at a cluster and act on it: a gRPC
-// service on every node, and the client that puts the nodes' answers together.
+// Package adminclient is how operators look at a cluster and act on it. It asks the admin service
+// of every node, and puts the answers together for status, ranges, split, drain, verify and recover.
 //
-// A node answers only for itself, from memory. The client asks all of them at
-// once, so it needs neither a leader nor the directory's majority, and works
-// best when it is needed most. What it sees is therefore no single moment; where
-// replicas disagree about a range, the highest epoch is taken for the truth.
-package admin
+// A node answers only for itself, from memory. The client asks all of them at once, so it needs
+// neither a leader nor the directory's majority, and still works during an outage. What it sees is
+// therefore no single moment; where replicas disagree about a range, the highest epoch is taken for the truth.
+package adminclient
 
 import (
 	"context"
@@ -30,8 +29,8 @@ import (
 )
 
 const (
-	// DefaultPatience outlasts several elections.
-	DefaultPatience = 15 * time.Second
+	// DefaultProgressTimeout outlasts several elections.
+	DefaultProgressTimeout = 15 * time.Second
 
 	// callTimeout bounds a call to a node that has just been seen to answer.
 	callTimeout = 30 * time.Second
@@ -46,8 +45,8 @@ const (
 
 // Client operates one cluster. It is safe for concurrent use.
 type Client struct {
-	// Patience is how long Split and Verify go on without progress.
-	Patience time.Duration
+	// ProgressTimeout is how long Split, Drain and Verify go on without progress.
+	ProgressTimeout time.Duration
 	// Verified, if set, is told as Verify goes along how many ranges have had their checksums compared,
 	// and how many are known. Neither counts the directory. Calls do not overlap.
 	Verified func(compared, ranges int)
@@ -60,8 +59,8 @@ type Client struct {
 	conns map[string]*grpc.ClientConn
 }
 
-// NewClient returns a client of the cluster that some nodes belong to. It connects when first used.
-func NewClient(addrs []string, options ...grpc.DialOption) *Client {
+// New returns a client of the cluster that some nodes belong to. It connects when first used.
+func New(addrs []string, options ...grpc.DialOption) *Client {
 	defaults := []grpc.DialOption{
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithNoProxy(),
@@ -73,7 +72,7 @@ func NewClient(addrs []string, options ...grpc.DialOption) *Client {
 		}),
 	}
 	return &Client{
-		Patience: DefaultPatience, seeds: addrs, options: append(defaults, options...),
+		ProgressTimeout: DefaultProgressTimeout, seeds: addrs, options: append(defaults, options...),
 		conns: map[string]*grpc.ClientConn{},
 	}
 }
@@ -97,7 +96,7 @@ func (c *Client) FindCluster(ctx context.Context) error {
 
 // addressed marks a call as meant for the client's cluster.
 func (c *Client) addressed(ctx context.Context) context.Context {
-	return metadata.AppendToOutgoingContext(ctx, clusterKey, fmt.Sprintf("%x", c.cluster.Load()))
+	return metadata.AppendToOutgoingContext(ctx, adminpb.ClusterKey, fmt.Sprintf("%x", c.cluster.Load()))
 }
 
 // Close closes the client's connections.
@@ -197,7 +196,7 @@ func explain(addr string, err error) error {
 	case code == codes.FailedPrecondition, code == codes.Unauthenticated:
 		return fmt.Errorf("%s %w: %s", addr, ErrRefused, s.Message())
 	case code == codes.DataLoss:
-		return fmt.Errorf("%s: %w", addr, errCorrupt)
+		return fmt.Errorf("%s: %w", addr, adminpb.ErrCorrupt)
 	case code == codes.Canceled:
 		return context.Canceled
 	case code == codes.DeadlineExceeded:

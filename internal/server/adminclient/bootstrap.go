@@ -1,0 +1,85 @@
+package adminclient
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+
+	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/server/admin/adminpb"
+)
+
+// ErrInitialized reports that Init found nothing left to do.
+var ErrInitialized = directory.ErrInitialized
+
+// DefaultReplicas is how many replicas a range gets in a local cluster of that many nodes.
+func DefaultReplicas(nodes int) int {
+	if nodes < 3 {
+		return 1
+	}
+	return 3
+}
+
+// Identity is what a node says of itself.
+type Identity struct {
+	directory.Profile
+	PID   int
+	Ready bool // it is a member, and takes commands
+}
+
+// Identify asks one node who it is.
+func (c *Client) Identify(ctx context.Context, addr string) (Identity, error) {
+	reply, err := call(ctx, c, addr, seedTimeout, adminpb.AdminClient.Identify, &adminpb.Empty{})
+	if err != nil {
+		return Identity{}, err
+	}
+	profile, err := adminpb.DecodeProfile(reply.Profile)
+	return Identity{Profile: profile, PID: int(reply.Pid), Ready: reply.Ready}, err
+}
+
+// AwaitListening waits until each of the client's nodes answers, member or not.
+func (c *Client) AwaitListening(ctx context.Context) error {
+	for _, addr := range c.seeds {
+		for {
+			_, err := c.Identify(ctx, addr)
+			if err == nil {
+				break
+			}
+			if errors.Is(err, ErrRefused) || pause(ctx) != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Init bootstraps a cluster on the client's nodes, or finishes a bootstrap that was interrupted.
+func (c *Client) Init(ctx context.Context, replicas int) (directory.BootstrapPlan, error) {
+	nodes := make([]directory.Bootstrapper, len(c.seeds))
+	for i, addr := range c.seeds {
+		nodes[i] = remoteNode{ctx, c, addr}
+	}
+	return directory.Init(nodes, directory.Settings{Replicas: replicas}, rand.Uint64())
+}
+
+// remoteNode is a directory.Bootstrapper at the other end of a connection.
+type remoteNode struct {
+	ctx    context.Context
+	client *Client
+	addr   string
+}
+
+func (n remoteNode) Profile() (directory.Profile, error) {
+	who, err := n.client.Identify(n.ctx, n.addr)
+	return who.Profile, err
+}
+
+func (n remoteNode) Prepare(plan directory.BootstrapPlan) error {
+	_, err := call(n.ctx, n.client, n.addr, callTimeout, adminpb.AdminClient.Prepare, &adminpb.PrepareRequest{Plan: plan.Append(nil)})
+	return err
+}
+
+func (n remoteNode) Bootstrap(cluster uint64) error {
+	_, err := call(n.ctx, n.client, n.addr, callTimeout, adminpb.AdminClient.Bootstrap, &adminpb.BootstrapRequest{Cluster: cluster})
+	return err
+}
