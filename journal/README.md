@@ -1,99 +1,108 @@
 # The journal
 
-One file for each decision: the problem, what was tried, the numbers, and what we got wrong.
+Each entry records one decision: the problem, what was tried, the numbers, and what we got wrong. Entries are history. Some have been
+superseded, and most use [earlier names](the-house.md#old-and-new-names) for things. [The architecture](../docs/architecture.md) says what is true today.
 
-## The core
+## Raft, storage and time
 
-| Decision | Wrong guess |
+| Decision | What we got wrong |
 |---|---|
-| [A snapshot is a restart](snapshot-is-a-restart.md), and no replica exists without state | That a flush for each snapshot was harmless |
-| [One log](shared-log.md), whose index belongs to the step worker | That replay always kept the term of a range's base |
-| [Read first, confirm afterwards](reads.md) | That a voter's "no" is one answer |
-| [Ids in generations, and two clocks](ids-and-time.md) | That a wrong date could only get a write refused |
-| [Extensions without ids, deletes with them, and carts](extend-and-delete.md) | That the checker needed only two more commands |
-| [A disk without evidence asks every member](old-disks.md) | That a witness's applied descriptor names all the members |
-| [A parent keeps a child's keys](children-outlive-parents.md) until the child can do without it | That the simulator would have found it |
-| [Peers remember a node's latest era](ordered-eras.md), and only proven corruption costs data | That a damaged manifest which looks torn does no harm |
-| [Copies and empty folders are kept out](copies-and-empty-folders.md) before they can begin an era | That a node which nobody knows can safely be heard |
+| [Installing a snapshot restarts the replica, and no replica exists without state](snapshot-is-a-restart.md) | We thought that a flush for each snapshot was harmless. Under load, many small moves slowed the whole store. |
+| [All ranges share one log, and each range's step worker owns its index](shared-log.md) | We thought that replaying the log always restored the term of its truncation point. After some overwrites it did not. |
+| [A leader reads first, and confirms its term afterwards](reads.md) | We treated a voter in a later term like one that could not answer, so some reads waited a second for a dead node. |
+| [Reads are confirmed by a majority, not served under a lease](leases.md) | None is recorded. |
+| [Steady-state replication is Larch's own code, and raft makes every other decision](without-raft.md) | We thought that raft would repeat any message that we dropped. It asks for a snapshot only once. |
+| [Holds expire by a clock in the log, and only a request's age crosses a link](ids-and-time.md) | We thought that a wrong timestamp could only get a write refused. It could get one applied twice. |
+| [An extension has no id, a delete has one, and a cart is extended before it is committed](extend-and-delete.md) | We thought that the history checker needed only two more commands. It also allowed two answers that would have hidden a faulty delete. |
+| [A replica whose disk is unverified asks every other member before it votes](old-disks.md) | We let a member answer while a change of members was unapplied, so the newest member was never asked and a write was lost. |
+| [A parent keeps a child's keys until the child can do without it](children-outlive-parents.md) | We thought that the simulator would have found the loss. Its log replay took no time, so a removal never overtook a split. |
+| [Peers remember a node's latest incarnation, and refuse earlier ones](ordered-eras.md) | We thought it harmless that Pebble takes a damaged manifest for a torn one. It lost the tombstone of a removed replica. |
+| [Copied and empty data folders are kept out before they can begin an incarnation](copies-and-empty-folders.md) | We accepted messages from a node that was not yet in the directory. A copy of that node could then get in first. |
 
 ## Speed
 
-| Decision | Wrong guess |
+| Decision | What we got wrong |
 |---|---|
-| [Fewer wake-ups, fuller entries, rarer collections](wake-ups.md) | That the state store would be the cost |
-| [The tail was the Go runtime's](the-tail.md) | That compactions caused it, and then that the collector's assists did |
-| [Less to collect](less-to-collect.md), and a lock that made it worse | That a smaller block cache would cost cold reads something |
-| [The steady state does without raft](without-raft.md) | That raft says again whatever we drop |
-| [More data than memory](density.md) | That Go was what kept the disk's queue short |
-| [Look rows up ahead of applying](prefetch.md), on every replica | That look-ups were what limited the shop's rate |
-| [Stock rows are packed into pages](packed-rows.md) | That a load arrives in order |
-| [Holds spill to the store](spilled-holds.md) | That a hold costs a fixed number of bytes |
-| [Each range has trees of its own, in files](rows-in-files.md) | That moving only the pages out would be the small change |
-| [A busy node works in rounds](rounds.md) | None recorded |
-| [One framed call, and one poller](one-call.md) | That a poller would halve the CPU of thin traffic |
-| [One admission controller, and one send window](one-admission.md) | That the node could see every queue that matters |
-| [One view of health](one-health.md) | None recorded |
-| [A hold expires when its row is used](lazy-holds.md), and an index by deadline lost | That a row which a request leaves as it was need not be saved |
-| [The clients of a crowded node write together](crowded-nodes.md) | That a lower rate would have a lower tail |
-| [The collector's first settings](garbage-collection.md) | That they would show in CPU |
-| [Overload, and small memory](overload.md) | That the collector was the cause |
-| [Refusing by queueing delay](refusing.md) | That a task in an idle pool waits as long as a message does |
-| [Scans and `larch verify` under overload](scans-and-verify.md) | None recorded |
-| [One budget for requests and replies](memory-budget.md), and descriptors | That bounding requests and replies would bound a flood |
-| [What a slow node holds](slow-node.md) | That large values alone would fill the memory |
-| [Connections write on a shared beat, when busy](send-policy.md) | That CPU use would say when |
-| [TCP frames between nodes, not gRPC](peer-protocol.md) | That gRPC would cost half as much again |
-| [The Go client's frames leave gRPC](client-frames.md) | That most of a thin frame's cost was gRPC; much of it is the system calls |
+| [Speed is compared with one baseline, commit `e035359`](baseline.md) | We thought that the baseline's rate did not depend on the load generator. A better generator raised it. |
+| [Workers wake less often, and writes gather into fuller entries](wake-ups.md) | We expected the state store to cost most. Raft's bookkeeping and Go's scheduler did. |
+| [Workers yield through the network poller, and short timers are the kernel's](the-tail.md) | We blamed the slowest commands on compactions, and then on the garbage collector's assists. The cause was how Go polls sockets and fires timers. |
+| [The block cache shrinks, to give the garbage collector less to mark](less-to-collect.md) | We expected a smaller block cache to slow uncached reads. They became faster. |
+| [The heap may grow to five times what is live, within `--memory`](garbage-collection.md) | We expected the setting to show in CPU. It made no difference that we could measure. |
+| [Entries are applied on a pool of their own, for isolation and not for speed](inline-apply.md) | None is recorded. |
+| [A busy node waits briefly before it syncs and proposes](at-once.md) ([superseded](rounds.md)) | None is recorded. |
+| [Ids keep their generations and filters, since a plain layout is too slow](plain-ids.md) ([superseded](rows-in-files.md)) | None is recorded. |
+| [Large tables go without Bloom filters, so that data can outgrow memory](density.md) ([superseded](rows-in-files.md)) | We thought that Go's scheduler limited reads from the disk. The VMs' buffered reads had a limit of their own. |
+| [Every replica looks rows up ahead of applying](prefetch.md) ([superseded](rows-in-files.md)) | We thought that look-ups limited the shop's rate. Once they were out of the way, the clients' packets did. |
+| [Stock rows are packed into pages](packed-rows.md) ([superseded](rows-in-files.md)) | We assumed that a bulk load arrives in key order. It comes in several streams, so at first nothing was packed. |
+| [Holds spill to the store, and a scan brings them back to expire](spilled-holds.md) ([superseded](lazy-holds.md)) | We budgeted a fixed number of bytes for a hold, though its names may take over a kilobyte. |
+| [Each range has trees of its own, in files](rows-in-files.md) | We thought that moving only the packed rows out of Pebble would be the smaller change. Moving everything deleted more code than it added. |
+| [An expired hold leaves its row's count when the row is next used](lazy-holds.md) | We did not save a row whose counts a request had left unchanged. Its index of holds could still change, and replicas diverged. |
+| [Nodes talk to each other in plain TCP frames, not gRPC](peer-protocol.md) | We expected gRPC to cost half as much CPU again. The difference was within the noise. |
+| [The Go client sends its commands in plain TCP frames, not gRPC](client-frames.md) | We blamed gRPC for most of the cost of a small message. Much of it is the system calls. |
+| [A busy node's connections write on one shared tick](send-policy.md) ([superseded](rounds.md)) | We meant to detect a busy node by its CPU use. What mattered was how many connections its messages were spread over. |
+| [Many clients of one node write at the same moments](crowded-nodes.md) ([superseded](rounds.md)) | We expected a lower rate to have a lower p99. At a low rate each command travels alone, which kept the VMs nearly as busy. |
+| [A busy node works in rounds](rounds.md) | None is recorded. |
+| [Clients and nodes share one call protocol, and one poller reads the clients' sockets](one-call.md) | We expected the poller to halve the CPU of light traffic. It saved 8%. |
 
-## The doors
+## Overload and memory
 
-| Decision | Wrong guess |
+| Decision | What we got wrong |
 |---|---|
-| [One router for every retry](retries.md) | That a lock for each reply was cheap |
-| [Noticing silence, whatever the deadlines](silence.md) | That the client's throttle alone kept callers from a stalled node's heirs |
-| [The Redis port keeps order by key](redis-port.md) | That any connection which grows over budget is the guilty one |
-| [Refusals that no library acts on](library-retries.md) | That Redis's own spelling of `TRYAGAIN` was the safest |
-| [Certificates for nodes, tokens for clients](security.md) | That a reply stops taking memory when its handler returns |
-| [Admin verbs ask every node](admin-verbs.md) | That `verify` should send a leader 128 ranges at a time |
-| [An import that can be run again](import.md), a block of rows to a command | That sending in waves would leave nothing to compact |
-| [A console that aggregates on the nodes](console.md) | That a late node could be left out of a second's totals |
+| [Whatever grows has a share of memory, and the excess load is refused](overload.md) | We blamed the garbage collector for a slow node with little memory. Open iterators were keeping old memtables alive. |
+| [A node refuses commands when tasks wait too long for its workers](refusing.md) | We took a task's wait in an idle pool for a message's wait, so a saturated node refused nothing. |
+| [A node has one admission controller, and a router one send window for each node](one-admission.md) | We thought that a node could see every queue that matters. The worst was inside the client. |
+| [Requests and replies claim memory from one budget](memory-budget.md) | We thought that bounding requests and replies would bound a flood. Followers and gRPC held memory outside the budget. |
+| [A slow follower drops the entries that it has no memory for](slow-node.md) | We blamed large values for a node that outgrew its memory. We could repeat that only with a node that was slower than the rest. |
+| [Scans read several ranges at once, and `larch verify` does not wait for a quiet moment](scans-and-verify.md) | None is recorded. |
 
-## The fleet
+## Clients and APIs
 
-| Decision | Wrong guess |
+| Decision | What we got wrong |
 |---|---|
-| [A directory that spreads by gossip](directory.md) | That a stand-in guide could be kept as long as any other |
-| [Balancing without a balancer](balance.md) | That a fixed caution could be both quick and stable |
-| [When a range is hot, and where to cut it](hot-ranges.md) | That two looks at one ring of keys were two samples |
-| [A slow node is found by its neighbours](outliers.md), and hedged reads were not needed | That a slow log delays a leader's callers |
-| [A sale is cut up at once](sale.md) | That halving was the only thing that was slow |
-| [Moves that end, and that nobody notices](coming-to-rest.md) | That stalls of a second were a time-out |
-| [At the fleet's size, and at 1,000 nodes](the-fleet.md) | That three nodes could spread the first ranges of a cluster of any size |
-| [A full disk hands over, and keeps a reserve](full-disks.md) | That compacting the tables with deletions would give space back |
-| [An address counts before the directory has it](new-addresses.md) | That clients were what made a restart of all nodes slow |
-| [A probe for rolling, which asks the leaders](readiness.md), one for balancers, and the list of problems | That a node which is behind stays a voter until it has caught up |
-| [One window, one cluster, and a revocation that lasts](identity.md) | None recorded |
+| [One router makes every retry](retries.md) | We thought that taking the router's lock for each reply was cheap. On four cores it made a command three times as slow. |
+| [A router judges a node by its silence, whatever its callers' deadlines](silence.md) | We blamed the client's throttle for keeping callers from the new leaders after a disk stalled. The stalled node's own refusals did so too. |
+| [A Redis connection has one request in flight for each key](redis-port.md) | We closed whichever connection grew while memory was short. That could close an innocent one. |
+| [Refusals are worded so that no Redis library repeats a pipeline](library-retries.md) | We thought it safest to spell `TRYAGAIN` as Redis does. go-redis then sent whole pipelines again. |
+| [Nodes and admins have certificates, and applications have tokens](security.md) | We thought that a reply stops taking memory when its handler returns. gRPC keeps it until the client reads it. |
+| [The admin verbs ask every node, and no node asks another](admin-verbs.md) | We had `verify` send a leader 128 ranges at a time. Most of its time went on waiting for each batch's slowest range. |
+| [An import sends blocks of rows, and records its progress in the cluster](import.md) | We expected rows that are sent to a few places at a time to leave nothing to compact. They left a minute's work. |
+| [The node that serves the console gathers the rates and keeps their history](console.md) | We left a late node out of a second's totals, which looked like a fall in traffic. |
 
-## Doubt
+## The cluster
 
-| Decision | Wrong guess |
+| Decision | What we got wrong |
 |---|---|
-| [The simulator](simulator.md), and the bugs that it found | That changes to a directory survive a power cut independently |
-| [Tests that can fail](tests-that-can-fail.md) | That crashing a split at each step would show a half-saved one |
-| [Seeds that reach a replica's end](sharper-seeds.md), and old machines | That slow replay and late flushes, drawn at random, would be enough |
-| [Checking from outside](chaos.md), and what that found | That ordinary callers would expose a stale read |
-| [A load generator that checks every answer](load-generator.md) | That the Go client would cost 2 or 3 µs a command; it took 8 |
-| [Larchmont's shop as a benchmark](the-shop.md) | That checking would be the generator's main cost; it is the clients' thin frames |
-| [The shop on small VMs](shop-on-vms.md) | That a p99 on those VMs would measure Larch |
-| [The generator's own stalls](generator-stalls.md) | That the ledger was what took long to mark |
-| [Power, clocks, disks and failover on separate machines](separate-machines.md) | That losing a node is harder than getting it back |
+| [The directory spreads by gossip, so no node depends on its leader](directory.md) | We kept a temporary gossip parent as long as a permanent one. Nodes could then form an island that heard nothing. |
+| [Each leader balances its own ranges, and asks the nodes concerned first](balance.md) | We had leaders act on stale loads with a fixed safety margin. No margin was both quick and stable. |
+| [A hot range splits only at a key that two samples agree on](hot-ranges.md) | We took two looks at one buffer of recent keys for independent samples. At low rates both saw the same keys. |
+| [A range with a sudden sale is split into many pieces at once](sale.md) | We thought that only the repeated halving was slow. Three rules of balancing also held the pieces back. |
+| [A range moves only for a clear gain, and moves share their flushes](coming-to-rest.md) | We took stalls of a second during moves for a time-out. They came mostly from flushes. |
+| [A large cluster spreads its first ranges in two steps](the-fleet.md) | We thought that three nodes could spread the first ranges of a cluster of any size. With 1,008 nodes they could not. |
+| [A slow node is found by its neighbours, and stops leading](outliers.md) | We thought that a leader's slow log delays its callers. Its two followers make a majority without it. |
+| [One monitor watches peers, one watchdog connections, and one value gives a node's health](one-health.md) | None is recorded. |
+| [A node with a full disk transfers its leaderships, and keeps a reserve](full-disks.md) | We thought that compacting the tables with deletions would give space back. That compaction did not fit on the disk. |
+| [A node's new address counts before the directory has it](new-addresses.md) | We blamed the clients for a slow return after all nodes restarted. The nodes were replaying their logs. |
+| [`/readyz` waits until a node has caught up, and load balancers have a probe of their own](readiness.md) | We assumed that a node which is behind stays a voter until it has caught up. Its leaders may remove it, and add it again. |
+| [A cluster fixes its id window, clients keep to one cluster, and a revocation lasts](identity.md) | None is recorded. |
 
-## Speed, measured both ways
+## Testing and measuring
 
-| Decision | Wrong guess |
+| Decision | What we got wrong |
 |---|---|
-| [The baseline](baseline.md) | That its rate did not depend on the generator |
-| [Confirmed reads, not leases](leases.md) | None recorded |
-| [A pool for applying](inline-apply.md), for isolation and not for speed | None recorded |
-| [Shelves and filters for ids](plain-ids.md) | None recorded |
-| [Short delays before syncing and proposing](at-once.md) | None recorded |
+| [Whole clusters of the production code run in a deterministic simulator](simulator.md) | We let changes to one folder survive a simulated power cut in any order. Pebble relies on a file system that keeps their order. |
+| [Known bugs are put back, to prove that the tests can fail](tests-that-can-fail.md) | We thought that crashing a split at each step would expose a half-saved one. Nothing had been flushed, so the crash forgot the evidence too. |
+| [The simulator aims its faults at removals and old machines](sharper-seeds.md) | We expected slow replay, late flushes and moves to meet by chance. They did in none of 600 seeds. |
+| [`larch chaos` checks real processes by what their clients saw](chaos.md) | We expected ordinary callers to expose a stale read. They leave a failing node too soon. |
+| [An independent audit is repeated as Larch changes, and every run is kept on record](audits.md) | We took a checksum beside each page for enough. An older file, copied over an open one, passed and gave wrong answers. |
+| [The load generator checks every answer](load-generator.md) | We expected the generator and the Go client to cost 2 or 3 µs a command. They took 8. |
+| [The main benchmark is Larchmont's shop, with more rows than memory](the-shop.md) | We expected checking to be the generator's main cost. It is the many clients' small messages. |
+| [The shop is measured on one quiet machine, not on small VMs](shop-on-vms.md) | We thought that a p99 on those VMs would measure Larch. A program with no store missed it there too. |
+| [The load generator keeps few pointers, so that its own pauses are not measured](generator-stalls.md) | We blamed its long garbage collections on its ledger of keys, which had no pointers. Its schedules of commands were one of three causes. |
+| [Power cuts, wrong clocks and failover are tested on separate machines](separate-machines.md) | We expected losing a node to be harder than getting it back. Losing it cost 2 s, and its return 13. |
+| [The pages name no commits, so the builds behind their figures are recorded here](earlier-figures.md) | None is recorded. |
+
+## The code
+
+| Decision | What we got wrong |
+|---|---|
+| [The packages form ten groups, and things have the field's names](the-house.md) | We planned for `routing` to lie below `multiraft`. The imports run the other way. |

@@ -1,4 +1,4 @@
-# Syncing and proposing at once
+# A busy node waits briefly before it syncs and proposes
 
 **Problem.** The log waits 0.5 ms from one sync to the next, and on a busy node writes gather for up to 4 ms before
 they are proposed. Both add latency on purpose. [When a connection writes](send-policy.md) has the wire's side.

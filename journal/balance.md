@@ -1,4 +1,4 @@
-# Balancing without a balancer
+# Each leader balances its own ranges, and asks the nodes concerned first
 
 **The problem.** Replicas, bytes, leaders and traffic must end up within 15% of a zone's mean and then stay put.
 No node may loop over all ranges or hear from all nodes, so each leader decides alone, from figures that are up to

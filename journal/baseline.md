@@ -1,6 +1,6 @@
-# The baseline
+# Speed is compared with one baseline, commit `e035359`
 
-The tag `baseline`, commit `e03535985f1c`, is the version from before the work on speed. Later figures are compared
+Commit `e035359` is the version from before the work on speed. Later figures are compared
 with it.
 
 Three nodes of four cores, 500 ranges, 2 million keys, a 30 s id window, trials of 10 s. Both builds were driven by the

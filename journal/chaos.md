@@ -1,4 +1,4 @@
-# Checking from outside
+# `larch chaos` checks real processes by what their clients saw
 
 ## Keeping the search small
 

@@ -1,4 +1,4 @@
-# The Go client's frames leave gRPC
+# The Go client sends its commands in plain TCP frames, not gRPC
 
 **Problem.** In the shop 48 clients make blocking calls, so a frame holds one or two commands. On three four-core VMs at 50,000
 commands a second, a node's profile put about 47% of its CPU on the clients' connections, the scheduler's 12% included. Each frame

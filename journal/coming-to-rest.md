@@ -1,4 +1,4 @@
-# Moves that end, and that nobody notices
+# A range moves only for a clear gain, and moves share their flushes
 
 **The problem.** On twelve nodes and more, a few commands took half a second to a second, every ten seconds or so. On
 120 nodes replicas were still moving after ten minutes of steady traffic, and on 1,000 they never stopped, with 1,400

@@ -1,4 +1,4 @@
-# A console that 20,000 ranges do not swamp
+# The node that serves the console gathers the rates and keeps their history
 
 **The problem.** A heat map needs every range's rate every second, and a past in which the ranges were other than they
 are now. Metrics must have no series per range, and a cluster that nobody watches should pay nothing.

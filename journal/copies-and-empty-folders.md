@@ -1,4 +1,4 @@
-# Copies and empty folders are kept out before they can begin an era
+# Copied and empty data folders are kept out before they can begin an incarnation
 
 **Problem.** An independent audit stopped a cluster in two ways, with every disk intact and nothing lost.
 

@@ -1,4 +1,4 @@
-# The clients of a crowded node write together
+# Many clients of one node write at the same moments
 
 **Problem.** The shop has 48 clients, each with a blocking call for each command. At 30,000 commands a second, each of their 144 connections carries 200, so nearly every command is a packet, a system call and a wake-up, in each direction.
 With 4 million rows, all in memory, client connections were 47% of a node's CPU, and a command cost 85 to 100 µs where the first benchmark's cost 12.

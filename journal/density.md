@@ -1,4 +1,4 @@
-# More data than memory
+# Large tables go without Bloom filters, so that data can outgrow memory
 
 **Problem.** Nothing had run with more rows than its caches hold. We imported 400 million stock rows, 4.8 GB on disk,
 into three four-core VMs, restarted them with `--memory 1GiB`, and offered 100,000 commands a second. They answered

@@ -1,4 +1,4 @@
-# A directory that nobody reads
+# The directory spreads by gossip, so no node depends on its leader
 
 **The problem.** Every node needs the map of nodes and ranges, at 1,000 nodes too, and must work on when the
 range that stores it has no majority.

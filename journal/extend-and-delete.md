@@ -1,4 +1,4 @@
-# Extending a hold, deleting a record, and selling a cart
+# An extension has no id, a delete has one, and a cart is extended before it is committed
 
 **Problem.** `CommitCart` committed every line at once, so a cart with one lapsed hold was sold but for that line. A
 shopper who was slow to pay could not be given more time, and a delisted product stayed in the store for ever. These

@@ -1,4 +1,4 @@
-# A full disk hands over, and keeps a reserve
+# A node with a full disk transfers its leaderships, and keeps a reserve
 
 **Problem.** A node with a full disk kept leading, and refused the writes of 6 ranges in 20 although the other two nodes had room.
 With every disk full, `DEL` was refused too, so nothing could free space.

@@ -1,4 +1,4 @@
-# The garbage collector's settings
+# The heap may grow to five times what is live, within `--memory`
 
 The settings below were the first. [wake-ups.md](wake-ups.md) says what replaced them once the tail was measured at
 high rates.

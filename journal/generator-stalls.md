@@ -1,4 +1,4 @@
-# The generator's own stalls
+# The load generator keeps few pointers, so that its own pauses are not measured
 
 In a full run of the shop at 165,000 commands a second, every command stalled for 70 to 200 ms, exactly every two minutes. That is when Go forces
 a collection. A profile of the generator showed 215 ms of marking on three of its twelve processors, while only eight cores were busy.

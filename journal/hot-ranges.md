@@ -1,4 +1,4 @@
-# When a range is hot, and where to cut it
+# A hot range splits only at a key that two samples agree on
 
 **The problem.** A hot range must split within 5 s at the key that halves its traffic. Ranges are never merged, so
 a useless split is for ever: one for a single hot key, for keys that arrive in order, or because everything is busy.

@@ -1,4 +1,4 @@
-# One window, one cluster, and a revocation that lasts
+# A cluster fixes its id window, clients keep to one cluster, and a revocation lasts
 
 An independent audit found three ways in which a node or a client went by what it happened to have, and not by what its cluster had decided.
 

@@ -1,4 +1,4 @@
-# An import that can be run again
+# An import sends blocks of rows, and records its progress in the cluster
 
 **Problem.** An import must survive an interruption without applying a row twice. Ids give that for ten minutes, and an
 operator may come back the next morning, after the shops have been selling from the half that went in.

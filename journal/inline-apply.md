@@ -1,4 +1,4 @@
-# What the apply pool buys
+# Entries are applied on a pool of their own, for isolation and not for speed
 
 **Problem.** Committed entries pass to a second pool of workers, and their results pass back. Is that worth two queues?
 

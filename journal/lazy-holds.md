@@ -1,4 +1,4 @@
-# A hold expires when its row is used
+# An expired hold leaves its row's count when the row is next used
 
 **Problem.** At `a21dd54` a range found its due holds by [scanning all of them](spilled-holds.md), and could do so again and again while it applied entries.
 An independent audit let two million holds fall due together on nodes of 256 MiB. Other writes took 4.4 s, the holds were 13 s late, memory reached 427 MiB,

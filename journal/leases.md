@@ -1,4 +1,4 @@
-# What a lease would save
+# Reads are confirmed by a majority, not served under a lease
 
 **Problem.** Every read waits for a round trip to a follower ([reads](reads.md)). A leader with a lease would not.
 

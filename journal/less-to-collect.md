@@ -1,4 +1,4 @@
-# Less to collect, and a lock that made it worse
+# The block cache shrinks, to give the garbage collector less to mark
 
 **Problem.** Long runs held less than half of what short ones did, and their slow seconds were those of a collection. An
 execution trace showed why: marking takes one of a node's four processors for its whole length, so a node that was 70% busy is

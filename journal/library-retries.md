@@ -1,4 +1,4 @@
-# Refusals that no library acts on
+# Refusals are worded so that no Redis library repeats a pipeline
 
 **Problem.** An independent audit sent one pipeline through go-redis at its defaults: a `SET` that was refused for a full disk, and an `INCR` on another
 range. The `INCR` was applied four times. go-redis sends a whole pipeline again if its first reply begins with `TRYAGAIN` and a space. That suits a

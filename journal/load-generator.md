@@ -1,4 +1,4 @@
-# A load generator that checks every answer
+# The load generator checks every answer
 
 **Problem.** A rate is worth quoting only if the answers were right. A full linearizability check cannot keep up with a
 million commands a second, and a ledger at the end alone would miss stale reads and early expiry. The fleet's load also

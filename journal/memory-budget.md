@@ -1,4 +1,4 @@
-# One budget for requests and replies
+# Requests and replies claim memory from one budget
 
 **Problem.** An independent audit ran every node out of memory with ordinary reads. We repeated it on 9965a09, with three
 nodes of `--memory 512MiB` and two cores, on six cores of a busy 32-core VM. Each figure is from one run unless it says otherwise.

@@ -1,4 +1,4 @@
-# An address counts before the directory has it
+# A node's new address counts before the directory has it
 
 **Problem.** A node's address was a field of its entry in the directory. If a majority of the directory's replicas moved, they could not
 find each other to record where they were, and the cluster stayed down with every disk intact.

@@ -1,4 +1,4 @@
-# Disks that come back old
+# A replica whose disk is unverified asks every other member before it votes
 
 **Problem.** A replica restored from an older copy may have voted, or acknowledged entries, and forgotten. After a
 reboot nothing on the machine can tell it from an honest one.

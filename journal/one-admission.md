@@ -1,4 +1,4 @@
-# One admission controller, and one send window
+# A node has one admission controller, and a router one send window for each node
 
 **Problem.** Nine limits acted on a client's call, and nobody could say what they did together. One Go client with blocking callers held 150,000 commands a second, and collapsed at 300,000.
 

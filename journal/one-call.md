@@ -1,4 +1,4 @@
-# One framed call, and one poller
+# Clients and nodes share one call protocol, and one poller reads the clients' sockets
 
 **Problem.** The Go client's streams and the forwarding between nodes did the same job twice. Each had its own encoding of dates, its own sweep of unanswered calls, and its own queue of
 reads that wait for memory. And each stream had two goroutines on the node, so every packet of 48 clients woke a thread, and then cost a second system call to find that nothing was left.

@@ -1,4 +1,4 @@
-# One view of health
+# One monitor watches peers, one watchdog connections, and one value gives a node's health
 
 **Problem.** Ten detectors watched peers, connections and the node itself, each with its own timer, and three faults fell between them.
 

@@ -1,4 +1,4 @@
-# Peers remember a node's latest era, and refuse earlier ones
+# Peers remember a node's latest incarnation, and refuse earlier ones
 
 **Problem.** A node's folder was copied to another machine and ran there. When the operator went back to the first machine,
 which had not rebooted, its mark still matched its folder. It voted, and a sale was lost. With the other nodes healthy it

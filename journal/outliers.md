@@ -1,4 +1,4 @@
-# Finding a slow node
+# A slow node is found by its neighbours, and stops leading
 
 **The problem.** A node that was stopped for 50 ms in every 100 kept its leaderships, and took the cluster's p99 from about 13 ms to 62.
 A slow follower holds up nobody, so the cure is to stop leading. The difficulty is in deciding when: on three nodes, a false alarm puts

@@ -1,4 +1,4 @@
-# Overload, and small memory
+# Whatever grows has a share of memory, and the excess load is refused
 
 **Goal.** Offered three times what it can do, a node refuses the excess quickly, keeps 80% of its goodput, stays within
 `--memory`, and is normal 5 s afterwards. All figures are from a shared machine with other work on the same cores and

@@ -1,4 +1,4 @@
-# Between nodes: gRPC streams or plain TCP frames
+# Nodes talk to each other in plain TCP frames, not gRPC
 
 **Question.** Clients already speak gRPC. Carrying peer messages on it too would save us a frame format and a handshake.
 

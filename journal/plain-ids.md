@@ -1,4 +1,4 @@
-# Ids without generations or filters
+# Ids keep their generations and filters, since a plain layout is too slow
 
 **Problem.** [The layout of ids](ids-and-time.md) was chosen on arithmetic and micro-benchmarks. Does a whole cluster
 need it?

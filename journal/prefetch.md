@@ -1,4 +1,4 @@
-# Look rows up ahead of applying, on every replica
+# Every replica looks rows up ahead of applying
 
 **Problem.** With 900 million rows a node, half of the shop's commands are for rows that are not in the row cache. `9965a09` looked each up on an
 apply worker, one after another, so a whole range waited for each. It held 10,000 commands a second on three four-core VMs, and collapsed at 40,000.

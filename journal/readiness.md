@@ -1,4 +1,4 @@
-# A probe for rolling, which asks the leaders
+# `/readyz` waits until a node has caught up, and load balancers have a probe of their own
 
 **Problem.** `/readyz` passed as soon as a node had a map of the cluster, before its replicas could vote. Rebooting three machines in turn on its word left 2,450 of 3,020 ranges unavailable.
 

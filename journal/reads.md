@@ -1,4 +1,4 @@
-# Read first, confirm afterwards
+# A leader reads first, and confirms its term afterwards
 
 **Problem.** Three commands in four are reads, they must be linearizable whatever clocks do, and raft's own
 `ReadIndex` was measured at 4 µs and 46 allocations a round, for one range, before any scheduling.

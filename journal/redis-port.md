@@ -1,4 +1,4 @@
-# The Redis port
+# A Redis connection has one request in flight for each key
 
 **Order on a key.** Pipelined commands must run concurrently, yet take effect on each key in the order sent, even
 around one that was answered `UNKNOWN`. Sequence numbers checked at apply would allow many in flight, at the price of

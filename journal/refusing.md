@@ -1,4 +1,4 @@
-# Refusing by queueing delay
+# A node refuses commands when tasks wait too long for its workers
 
 **Problem.** Admission was a fixed 2 MiB a core, about 13,000 commands on a node. That is a few tens of milliseconds for rows in memory,
 and seconds for cold ones, and it never refused a cached read. Three nodes of two cores, with 48 clients and the shop's callers, were offered

@@ -1,4 +1,4 @@
-# One router for every retry
+# One router makes every retry
 
 ## The problem
 

@@ -1,4 +1,4 @@
-# A sale on one range
+# A range with a sudden sale is split into many pieces at once
 
 **The problem.** On a new cluster of three nodes, an independent audit found one node leading 76 of 80 ranges after 17 s of load.
 On three VMs at 100,000 commands a second we saw one node serve everything for ten seconds. The goal is five.

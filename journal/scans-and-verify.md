@@ -1,4 +1,4 @@
-# Scans and `larch verify` under overload
+# Scans read several ranges at once, and `larch verify` does not wait for a quiet moment
 
 **Problem.** An independent audit found that on an overloaded cluster a `RANGE` over 300 ranges took 25 s, and `larch verify` over three minutes.
 

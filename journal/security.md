@@ -1,4 +1,4 @@
-# Who gets in
+# Nodes and admins have certificates, and applications have tokens
 
 **The first admin.** Tokens live in the directory, which does not exist before `init` and may be down when an operator
 needs to act. A password printed at the first start would end up in a log; one given by a flag, in a unit file. The

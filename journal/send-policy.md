@@ -1,4 +1,4 @@
-# When a connection writes
+# A busy node's connections write on one shared tick
 
 **Problem.** In a large fleet a node sends a few thousand small messages a second to each neighbour. A system call
 and the wake-up that it causes cost tens of microseconds; a message costs a fraction of one. But a lone caller, whose

@@ -1,4 +1,4 @@
-# On separate machines: power, clocks, disks and failover
+# Power cuts, wrong clocks and failover are tested on separate machines
 
 **The problem.** On one machine a killed process still has its page cache written out, there is one clock, and one
 disk. So these runs used VMs whose power could be cut, dropping all that was not synced. Their network is tunnelled

@@ -1,4 +1,4 @@
-# One log, whose index belongs to the step worker
+# All ranges share one log, and each range's step worker owns its index
 
 **Problem.** Thousands of ranges must share syncs, a purge must never wait behind an append or hold one up, and a
 step worker must never wait for the disk. Earlier micro-benchmarks had a log in Pebble at about 8 µs an entry with a

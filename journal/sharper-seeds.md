@@ -1,4 +1,4 @@
-# Seeds that reach a replica's end, and old machines
+# The simulator aims its faults at removals and old machines
 
 ## The problem
 

@@ -1,4 +1,4 @@
-# Noticing silence, whatever the deadlines
+# A router judges a node by its silence, whatever its callers' deadlines
 
 **Problem.** A frozen node cost patient callers 1.4 s, and callers with deadlines of 100 or 500 ms 5.4 s. The router judged a node by how long
 one *call* had waited for it, and no call lived for the second that this took. Only the stream's own watchdog ended it, after four seconds.

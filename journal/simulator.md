@@ -1,4 +1,4 @@
-# The simulator
+# Whole clusters of the production code run in a deterministic simulator
 
 The [failures that bite at scale](../docs/prior-art.md#the-three-that-bite-at-scale) need three or four unlikely things at once. Real processes meet them rarely and
 never twice. [docs/simulator.md](../docs/simulator.md) says how to use what we built; this says why it is so, and

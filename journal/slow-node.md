@@ -1,4 +1,4 @@
-# What a slow node holds
+# A slow follower drops the entries that it has no memory for
 
 **Problem.** While they took `SET`s of 1,000 random bytes in scattered order, two nodes with `--memory 1GiB` grew to 1.2 GiB.
 Their disks were the bottleneck then, and no profile was kept. What follows is from three nodes of three cores on a shared

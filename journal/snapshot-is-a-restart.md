@@ -1,4 +1,4 @@
-# A snapshot is a restart, and there are no replicas without state
+# Installing a snapshot restarts the replica, and no replica exists without state
 
 **Problem.** The first and third of the failures that Larch is meant to survive come from state that lives across
 an installation or a split: cached terms, queued entries, a change of members applied to a raft node that a snapshot

@@ -1,4 +1,4 @@
-# Tests that can fail
+# Known bugs are put back, to prove that the tests can fail
 
 ## The problem
 

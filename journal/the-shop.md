@@ -1,4 +1,4 @@
-# Larchmont's shop as a benchmark
+# The main benchmark is Larchmont's shop, with more rows than memory
 
 **Problem.** The first benchmark kept every busy row in memory and ended holds within a second. Larchmont has 36 billion
 rows and shoppers who think for minutes. The generator could not offer that: it spent eight bytes on every key, loaded one

@@ -1,4 +1,4 @@
-# The tail was the Go runtime's
+# Workers yield through the network poller, and short timers are the kernel's
 
 **Problem.** Three four-core nodes kept up with 850,000 commands/s on 20 million keys, but missed the p99 at 450,000 by
 just as much (48 ms for writes, both times). In a 13-minute run it also grew with time. So it was not a matter of load.

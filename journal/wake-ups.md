@@ -1,4 +1,4 @@
-# Where the time went after the baseline
+# Workers wake less often, and writes gather into fuller entries
 
 All figures are for three nodes of four cores and 500 ranges, with 3 or 4 million keys, in single short runs on a
 quiet machine unless it says otherwise. `docs/performance.md` has the careful ones.

@@ -1,4 +1,4 @@
-# The steady state does without raft
+# Steady-state replication is Larch's own code, and raft makes every other decision
 
 **Problem.** With 500 ranges most entries hold one or two writes, and a node handles some 55,000 entries a second. In a
 profile at 450,000 commands/s, stepping was 32% of a node, as much as applying, and etcd's raft made about 45% of its

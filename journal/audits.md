@@ -1,0 +1,96 @@
+# An independent audit is repeated as Larch changes, and every run is kept on record
+
+[Guarantees](../docs/guarantees.md#what-was-run) has the audit of `5dba77e`, after the serving path was rewritten. This entry has those before it, the latest first.
+
+## Since rows were kept in files
+
+The whole audit passed on `2941a7c`, `d293c58` and `b45aa65`. An audit of `e35a764`, earlier that day, had found a wrong answer, which is mended.
+
+| Check | Commit | What it covered | Result |
+|---|---|---|---|
+| The audit, seed 4, and its scenarios of full disks | `2941a7c` | All 17 scenarios: 2,260,726 linearizable answers, 11,584,312 about loaded rows, 4,969 splits, 5,900 snapshots and 17,597 compactions | Passed; the slowest recovery took 14.6 s |
+| 20,000 new seeds; 15,000 more, and the scenarios `churn`, `disks` and `upheavals` | `2941a7c`; `b08d218` | | All passed |
+| The audit, seed 3, twice | `d293c58` | All 17 scenarios | Passed in a network namespace. Outside it, five scenarios failed: that VM's ephemeral ports overlap the audit's, and the logs that were read said that an address was in use |
+| 20,000 new seeds, twice | `072f418`, `d293c58` | | Six failed, each through [a mistake of the simulator's](../internal/harness/sim/testdata/failed-seeds). Tracing them found that a damaged file could leave a node with its own id window, which is mended |
+| All 89 mutants | `072f418` | | All were caught. The two of late look-ups are now caught by a unit test, and no longer by the simulator |
+| [Power cuts on separate machines](../docs/faults.md#when-the-power-fails) | `072f418`, `e35a764` | 297 power losses | Nothing was lost |
+| The audit, seed 2 | `b45aa65` | The 16 scenarios that it then had: 1,947,981 linearizable answers; 10,110,439 about loaded rows; 421,292 about crowded holds; 55,241 while 555 files were harmed; 4,409 splits, 4,892 snapshots, 9,488 compactions and 146 recoveries | Passed in 19 minutes; the slowest recovery took 11.0 s |
+| `upheavals`, `full-disks` and `outgrown-disks`, once each | `b45aa65` | 401,015 linearizable answers, and 122,816 more that were known beforehand; 60,763 refused writes; 2,130 splits, 3,506 snapshots, 20,286 compactions and 26 recoveries | No violation; the slowest recovery took 14.3 s |
+| `files` and `identity` again, each with a new check | `b45aa65` | An older file over an open one; a copy of a folder on the same machine | No violation |
+| By hand, four trials | `b45aa65` | A leader's log segments were overwritten with its later ones or with a peer's, while it ran or was stopped, and a follower needed them | No wrong answer. Three times the node set its log aside; once it noticed nothing. Checksums were equal each time |
+| The audit, seed 1 | `e35a764` | 15 scenarios; 1,865,865 linearizable answers | Passed |
+| By hand | `e35a764` | An older run file was copied, in place, over one that the leader had open | **Wrong answers**: see below |
+
+**The wrong answers on `e35a764`.** Each page carried its own checksum, so the older file's pages were sound, and they lay where the open file's index expected
+them. The node served old counts as current, and added to them. Since `c758bf9` a page's checksum is kept in its run's index, so another run's page fails it, and
+the node stops and is rebuilt. The audit's `files` had exchanged hundreds of files without showing this; `older-file` now makes the case on purpose.
+
+`identity` failed once before these runs, through a fault of its own: it started the copy with the original's `--marks`, so a lock refused it, with another message than
+the one expected. It now tries both cases. In `full-disks`, nodes exited while another program held the last byte, and could not start until it was freed.
+
+Wrong clocks on real machines and the hour's soak have not been repeated since rows were kept in files.
+
+## Before rows were kept in files
+
+| Check | Commit | What it covered | Result |
+|---|---|---|---|
+| The audit, seed 1 | `d911721` | All 13 scenarios | Passed |
+| The same | `dca16c5` | 2,190,280 linearizable answers; 26 million about loaded rows that were sold, deleted and loaded again; 972,366 refused writes; 523,229 answers about holds; 4,304 splits, 4,613 snapshots and 117 recoveries | **Failed** three checks: see below |
+| Five of its scenarios, built without cgo | `2cfe63c` | `laggards`, `crowds`, `clocks`, `processes` and `shelves` | Four had no violation. **`shelves` did not finish**: after its ninth fault, `larch verify` ran for over three minutes on the overloaded cluster. Its nodes peaked at 501 MiB of 512. A first run of `processes` was spoiled when the shell that had started it hung up on a paused node |
+| [The simulator](../docs/simulator.md) | `7cd6f8b` | Seeds 20,000,000 to 20,100,007 | All passed. 86 had to be run again alone, because a leak in the simulator, since mended, had their processes killed for want of memory |
+| Three independent reviews, with tests | to `76532af` | Removal, orphans, snapshots, splits and disk trust together; then also pages, spilled holds and five replicas | The first two found eleven bugs. The third found none that loses data or answers wrongly, and one that kept a full disk full. All are mended |
+
+The failures on `dca16c5` were these:
+
+- **`memory`, four times.** Nodes of 256 MiB reached 259 to 267, where the audit allows nothing over. Its binary had been built with cgo; the static one passed.
+- **`range`, twice.** On an overloaded cluster, a `RANGE` over hundreds of ranges took longer than the 10 s that the audit gives an attempt. A scan now [reads small ranges at once](scans-and-verify.md).
+- **`checksums`, once.** Under the same overload, `larch verify` had no checksum from one node within 60 s. Later ones were equal. Checksums gave way to all other work; those of `larch verify` [no longer do](scans-and-verify.md).
+
+The audit ended the load of `shelves` early, after those failures. It also changed that scenario so that a scan without an answer fails `range` and lets the run go on; an independent check found that as strict.
+
+## In the first round
+
+These were all on `7c40c94`. Nothing failed or was run again, but for one seed of the simulator.
+
+| Check | What it covered | Result |
+|---|---|---|
+| The audit, with seeds 1 and 6, and `5a6a639` as `--older` | 2,909,220 definite answers, and 2,685,201 more in deep pipelines; 6,792,159 to the crowds; 767,469 about crowded holds; 50,985 about large values; 129,656 repeats; 26 imports interfered with, and 1,102,800 reads that raced them; 135 hot splits; 196 recoveries | Passed; the slowest recovery took 11.7 s |
+| [The soak](../docs/chaos.md): 60 minutes on five processes, seed 2158828579 | 900 faults, 3,646 splits and 71,302 snapshots; 4,826,330 operations judged | All kept; the slowest catch-up took 3.3 s |
+| [Power cuts](separate-machines.md) on five two-core VMs, under `larch chaos --addr` | 58 cuts: 15 of one node, 21 of two, 22 of all five; 33 were followed by a loss of the mark, as at a reboot. 1,135,928 operations judged, and 4.6 million answers to `larch bench` | All kept; current 1.0 s after |
+| Imports on the same VMs | 24 million shuffled rows in three files. All five nodes lost power 9 times meanwhile, and 8 times afterwards | The export equalled the files, and checksums were equal |
+| [The simulator](../docs/simulator.md) | Seeds 8,000,000 to 8,099,999 | 99,999 passed, and one failed: see below. The slowest recovery took 21.3 s |
+| `make mutants` | 33 known bugs put back | All caught |
+| `make full-size` | Four tests | Passed |
+
+The independent audit ran all but the last three, whose counts are the developers'.
+
+In seed 8054669 a hold expired 3.2 s late. A node that had been told to stop during the faults did so 3 s after they had ended,
+and it had the range's only replica; the simulator timed the hold as if the cluster had been healthy. It now counts the same limit from
+such a restart (`be3492b`, which changes only the simulator), and the seed passes. The audit replayed it, agreed that the test was
+wrong, and found the new one the same for every run without such a restart. The other seeds were not run again.
+
+Not tried on this commit: wrong clocks, packet loss and slow or full disks on real machines (only in the simulator), sales from an
+import through a power cut, and [120 machines](../docs/scale.md). The power cuts drop what was not synced, but tear no block.
+
+## What earlier audits found
+
+Every whole run before `7c40c94` passed but the first, in which `catch-up` failed twice with no wrong answer. That was put down to
+the audit's own relay, one overloaded process, which was replaced by a process for each connection; the limit, the scenario and
+the seed stayed as they were. Runs and trials by hand also turned up these, all since mended:
+
+- `larch` altered arguments that were not UTF-8, so that two keys could share one count.
+- `larch recover` could report success, and leave ranges waiting for a second run.
+- Soon after all nodes had been killed, an import sent nothing for a minute, waiting for the whole cluster to even out.
+- One connection got a reply that it had not asked for. A node that had not joined yet did write one
+  ([the Redis port](redis-port.md)); that it was this reply is likely, not proven.
+
+A pass is not a proof. The older file was served by code that had just passed the audit. The double application after a short pause, and another after outages had set the cluster's time back, were
+also in code that it had passed. A review found the first and the simulator the second ([ids and time](ids-and-time.md)).
+
+## Checks that have failed on real bugs
+
+The checks were tried once on a real loss, made by forcing `larch recover` onto an old disk, and `linearizable` and `conserved` both failed.
+The short pauses were tried on `e9c1a20`, which had passed the audit without them: it applied all 72 repeats twice that
+waited through a pause of 0.4 of a window. Before rows were kept in files, three heavy scenarios were tried on builds with [a known bug](../internal/harness/mutants/bugs.go) put back:
+`crowds` caught `read-without-leadership-check`, `holds` caught `holds-lost-in-split`, and `shuffled-imports` caught `load-leaves-cache-stale`.
+`older-file` failed three runs of three on `e35a764`, and passed all three on `b45aa65`.
