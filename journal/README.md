@@ -99,7 +99,7 @@ superseded, and most use [earlier names](the-house.md#old-and-new-names) for thi
 | [The shop is measured on one quiet machine, not on small VMs](shop-on-vms.md) | We thought that a p99 on those VMs would measure Larch. A program with no store missed it there too. |
 | [The load generator keeps few pointers, so that its own pauses are not measured](generator-stalls.md) | We blamed its long garbage collections on its ledger of keys, which had no pointers. Its schedules of commands were one of three causes. |
 | [Power cuts, wrong clocks and failover are tested on separate machines](separate-machines.md) | We expected losing a node to be harder than getting it back. Losing it cost 2 s, and its return 13. |
-| [The pages name no commits, so the builds behind their figures are recorded here](earlier-figures.md) | None is recorded. |
+| [Earlier figures, and the builds behind them, are kept in the journal](earlier-figures.md) | None is recorded. |
 
 ## The code
 

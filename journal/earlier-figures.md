@@ -1,6 +1,6 @@
-# The pages name no commits, so the builds behind their figures are recorded here
+# Earlier figures, and the builds behind them, are kept in the journal
 
-The pages in `docs/` say only that a figure is from an earlier build. This entry says which, and keeps the runs that those pages no longer show.
+The pages on scale, imports and placement say only that a figure is from an earlier build. This entry says which, and keeps the runs that those pages no longer show.
 
 ## The builds behind the page on scale
 
@@ -17,7 +17,7 @@ killed. The slowest command took 1.8 s, none of 3.8 million answers was wrong, a
 
 ## More data than memory
 
-[The shop](../docs/performance.md#the-shop) has since been run with 900 million rows a node. What follows is from earlier commits, before rows were packed: three such VMs with `--memory 1GiB`, and 500 ranges of 400 million stock rows: 13.6 GB a node as Larch counts it, 9 GB as
+[The shop](../docs/performance.md#the-shop) has since been run with 900 million rows a node. What follows is from earlier commits, before rows were packed: three [four-core VMs](../docs/scale.md#the-machines) with `--memory 1GiB`, and 500 ranges of 400 million stock rows: 13.6 GB a node as Larch counts it, 9 GB as
 CSV. To one such cluster we then added ten million random values of 1,000 bytes, which made 640 replicas and 23.7 GB a node.
 Each figure is from one run, and [the journal](density.md) says what broke on the way.
 

@@ -61,7 +61,7 @@ writes, twelve clients, asked for 2,400,000 a second (2,700,000 in the last row)
 | and the reader yields after 256 calls | 2.4 M | 0.7 to 0.9 M | 200 ms | 0, 0.2 s | none |
 | or after 1,024 (kept) | 2.6 M | 0.9 to 1.0 M | 180 ms | 0, 0.5 s | none |
 
-The window (`client/window.go`) times a few calls, and allows as many to be open as the node serves in 150 ms beyond
+The window (now `internal/routing/router/window.go`) times a few calls, and allows as many to be open as the node serves in 150 ms beyond
 the round trip. Dating each frame for the node to judge was the other idea, and was not built: the node would still
 pay to read what it refuses, and distance and clocks would look like queueing.
 
