@@ -293,7 +293,7 @@ var bugs = []bug{
 		{"multiraft/replica/propose.go", "r.barrier = id.Index", ""},
 	}},
 	{name: "change-sets-no-barrier", edits: []edit{
-		{"multiraft/replica/propose.go", "if o.Structural() {", "if o.Kind == entry.Split {"},
+		{"multiraft/replica/propose.go", "if o.ChangesDescriptor() {", "if o.Kind == entry.Split {"},
 	}},
 	{name: "read-before-first-entry", edits: []edit{
 		{"multiraft/replica/leader.go", "barrier: first,", ""},

@@ -71,9 +71,9 @@ func (s *space) check() (logBytes int64) {
 
 // policy tells the store how much of the disk its compactions may take.
 func (s *space) policy() statedb.Policy {
-	p := statedb.Policy{Room: math.MaxInt64, Scarce: s.reclaiming.Load(), TreeBytes: s.host.cfg.TreeBytes, JournalBytes: s.host.cfg.JournalBytes}
+	p := statedb.Policy{QuotaBytes: math.MaxInt64, Scarce: s.reclaiming.Load(), TreeBytes: s.host.cfg.TreeBytes, JournalBytes: s.host.cfg.JournalBytes}
 	if now := s.latest.Load(); now != nil {
-		p.Room = now.Free - now.Promised - 2*now.Floor
+		p.QuotaBytes = now.Free - now.Promised - 2*now.Floor
 	}
 	return p
 }

@@ -78,7 +78,7 @@ func (r *Replica) followsOn(m *Message) bool {
 		return in.GetCommit() <= last.Index
 	}
 	return in.GetType() == pb.MsgApp && last == raftlog.EntryID{Index: in.GetIndex(), Term: in.GetLogTerm()} &&
-		!slices.ContainsFunc(in.Entries, entry.MayBeStructural)
+		!slices.ContainsFunc(in.Entries, entry.MayChangeDescriptor)
 }
 
 // extend takes a message that follows on, and returns the index that it will acknowledge, if any.

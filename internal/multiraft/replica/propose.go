@@ -205,7 +205,7 @@ func (r *Replica) ProposeAdmin(o entry.AdminCommand, done func(error)) uint64 {
 	}
 	id := r.proposed()
 	r.orders = append(r.orders, pendingOrder{id, done})
-	if o.Structural() {
+	if o.ChangesDescriptor() {
 		// The child may be led elsewhere as soon as this commits. Reads must wait until we know our bounds.
 		r.barrier = id.Index
 	}
@@ -217,7 +217,7 @@ func (r *Replica) proposeOrder(o *entry.AdminCommand) error {
 	switch {
 	case r.leadership == nil || !r.quorate:
 		return ErrNotLeader
-	case r.heir != 0 || o.Structural() && r.applied.Index < r.barrier:
+	case r.heir != 0 || o.ChangesDescriptor() && r.applied.Index < r.barrier:
 		return ErrBusy
 	case o.Kind == entry.Split && r.sendingToLiveFollower():
 		return ErrBusy // the snapshot would be out of date before it had arrived

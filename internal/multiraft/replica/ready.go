@@ -136,7 +136,7 @@ func (r *Replica) persist(entries []*pb.Entry, voted bool, responses []*pb.Messa
 	if len(entries) > 0 && entries[0].GetIndex() <= r.log.Last().Index {
 		r.event(observe.LogOverwritten)
 	}
-	if slices.ContainsFunc(entries, entry.MayBeStructural) {
+	if slices.ContainsFunc(entries, entry.MayChangeDescriptor) {
 		r.structural = max(r.structural, entries[len(entries)-1].GetIndex())
 	}
 	r.write(entries, voted, waiter)
@@ -190,7 +190,7 @@ func (r *Replica) newWork(entries []*pb.Entry) *Work {
 		w.Fetch = r.log.Fetch(entries)
 		r.event(observe.LogFetched)
 	}
-	if w.Fetch != nil || slices.ContainsFunc(entries, entry.MayBeStructural) {
+	if w.Fetch != nil || slices.ContainsFunc(entries, entry.MayChangeDescriptor) {
 		// Record the commit ahead of anything that a child logs. If a crash then
 		// forgets the split, the parent replays it without needing a leader.
 		r.log.Append(nil, nil)
@@ -210,7 +210,7 @@ func (r *Replica) Retire(child keyspace.RangeID) {
 	r.drain()
 	r.Stop()
 	for _, e := range r.log.Entries(r.log.Commit+1, r.log.Last().Index+1, math.MaxUint64) {
-		if entry.Bears(e, child) {
+		if entry.CreatesChild(e, child) {
 			r.log.Commit = e.GetIndex()
 		}
 	}

@@ -198,7 +198,7 @@ func (n *node) checksums() map[keyspace.RangeID]uint64 {
 // compact puts all that has been saved into files, and deletes those that are then needless.
 func (n *node) compact() {
 	store := n.env.Store
-	store.SetPolicy(statedb.Policy{Room: math.MaxInt64, TreeBytes: 1})
+	store.SetPolicy(statedb.Policy{QuotaBytes: math.MaxInt64, TreeBytes: 1})
 	for c := store.NextCompaction(); c != nil; c = store.NextCompaction() {
 		for ended, err := false, error(nil); !ended; must(n.t, err) {
 			ended, err = c.Step()

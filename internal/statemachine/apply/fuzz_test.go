@@ -145,7 +145,7 @@ func FuzzSnapshot(f *testing.F) {
 	row := rules.Row{Kind: rules.Stock, OnHand: 5, Held: 2, Due: time.Second, Indexed: true}
 	hold := holds.Hold{Outcome: rules.Outcome{Op: command.Reserve, N: 2, Fate: rules.Live}, Deadline: time.Second}
 	chunk := wire.Bytes(wire.Int(nil, 1), new(page.Builder).Append(nil, []byte("k"), row.Append(nil)))
-	chunk = wire.Bytes(wire.Int(chunk, 1), new(page.Builder).Append(nil, statedb.Name(nil, "k", "h"), hold.Append(statedb.Dated(nil, hold.Expiry()))))
+	chunk = wire.Bytes(wire.Int(chunk, 1), new(page.Builder).Append(nil, statedb.Name(nil, "k", "h"), hold.Append(statedb.AppendTimestamp(nil, hold.Expiry()))))
 	f.Add(append(meta.Append(nil), chunk...), []byte{})
 	meta.Clock = 2 * time.Second
 	meta.Expiries.Add(hold.Expiry())

@@ -114,7 +114,7 @@ func (m *Machine) listHolds(key string, c *command.Command) (command.Result, err
 	var malformed error
 	err = m.trees.Scan(statedb.IDs, statedb.IDBounds(key, c.ID), func(name, value []byte) bool {
 		var h holds.Hold
-		if dated, payload := statedb.SplitDate(value); dated >= m.meta.Clock && len(payload) > 0 {
+		if dated, payload := statedb.SplitTimestamp(value); dated >= m.meta.Clock && len(payload) > 0 {
 			h, malformed = holds.Decode(dated, payload, m.meta.Clock)
 		}
 		_, id := statedb.SplitName(name)

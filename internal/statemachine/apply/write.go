@@ -247,7 +247,7 @@ func (m *Machine) remembered(sent time.Duration) (holds.Hold, error) {
 	if r.Payload == nil || err != nil {
 		return holds.Hold{}, err
 	}
-	return holds.Decode(r.Dated, r.Payload, m.meta.Clock)
+	return holds.Decode(r.Timestamp, r.Payload, m.meta.Clock)
 }
 
 func (m *Machine) fileHold(h holds.Hold) {

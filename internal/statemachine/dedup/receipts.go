@@ -45,8 +45,8 @@ func (b *Table) Advance() {
 
 // Record is what has been filed under a name.
 type Record struct {
-	Dated   time.Duration
-	Payload []byte // valid until the book is next asked; nil if there is none, or it has been revoked
+	Timestamp time.Duration
+	Payload   []byte // valid until the book is next asked; nil if there is none, or it has been revoked
 
 	filed bool
 }
@@ -64,8 +64,8 @@ func (b *Table) Counts(filed, asOf time.Duration) bool {
 func (b *Table) since(name []byte, oldest time.Duration) (r Record, err error) {
 	err = b.trees.Get(statedb.IDs, name, func(value []byte) error {
 		// What is forgotten must not show, since some replicas still have it and some do not.
-		if dated, payload := statedb.SplitDate(value); len(value) > 0 && dated >= max(oldest, b.meta.Forgotten) {
-			r = Record{Dated: dated, filed: true}
+		if dated, payload := statedb.SplitTimestamp(value); len(value) > 0 && dated >= max(oldest, b.meta.Forgotten) {
+			r = Record{Timestamp: dated, filed: true}
 			if len(payload) > 0 {
 				b.found = append(b.found[:0], payload...)
 				r.Payload = b.found
@@ -81,8 +81,8 @@ func (b *Table) since(name []byte, oldest time.Duration) (r Record, err error) {
 func (b *Table) Revoke(name []byte) error {
 	r, err := b.since(name, 0)
 	if r.Payload != nil {
-		b.meta.Revoked = max(b.meta.Revoked, r.Dated+1)
-		b.PutAt(name, nil, r.Dated)
+		b.meta.Revoked = max(b.meta.Revoked, r.Timestamp+1)
+		b.PutAt(name, nil, r.Timestamp)
 	}
 	return err
 }
@@ -104,6 +104,6 @@ func (b *Table) Put(name, payload []byte) {
 
 // PutAt records a payload under name, as settled at a whole millisecond of the range's clock.
 func (b *Table) PutAt(name, payload []byte, dated time.Duration) {
-	b.value = append(statedb.Dated(b.value[:0], dated), payload...)
+	b.value = append(statedb.AppendTimestamp(b.value[:0], dated), payload...)
 	b.trees.Put(statedb.IDs, name, b.value)
 }

@@ -51,8 +51,8 @@ type AdminCommand struct {
 	Awaited bool  // by an operator, and so not to be left until the node has time
 }
 
-// Structural reports whether the order changes the range's descriptor.
-func (o *AdminCommand) Structural() bool { return o.Kind == Split || o.Kind == Change }
+// ChangesDescriptor reports whether the order changes the range's descriptor.
+func (o *AdminCommand) ChangesDescriptor() bool { return o.Kind == Split || o.Kind == Change }
 
 // Entry is a decoded entry.
 type Entry struct {
@@ -85,8 +85,8 @@ func (o *AdminCommand) Append(b []byte, s Stamp) []byte {
 	return b
 }
 
-// MayBeStructural reports, without decoding, whether e is a split or a change of members.
-func MayBeStructural(e *pb.Entry) bool {
+// MayChangeDescriptor reports, without decoding, whether e is a split or a change of members.
+func MayChangeDescriptor(e *pb.Entry) bool {
 	return e.GetType() == pb.EntryConfChange || len(e.Data) > 0 && Kind(e.Data[0]) == Split
 }
 
@@ -99,9 +99,9 @@ func TellsOnlyTime(e *pb.Entry) bool {
 	return err == nil && decoded.Kind == Writes && !decoded.Requests.More()
 }
 
-// Bears reports whether e is the split that makes child.
-func Bears(e *pb.Entry, child keyspace.RangeID) bool {
-	if !MayBeStructural(e) {
+// CreatesChild reports whether e is the split that makes child.
+func CreatesChild(e *pb.Entry, child keyspace.RangeID) bool {
+	if !MayChangeDescriptor(e) {
 		return false
 	}
 	decoded, err := Decode(e)

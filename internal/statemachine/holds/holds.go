@@ -99,7 +99,7 @@ func (x *Index) Settle(key string, row rules.Row) (rules.Row, error) {
 }
 
 func readQuantity(value []byte) (expiry time.Duration, quantity int64) {
-	expiry, rest := statedb.SplitDate(value)
+	expiry, rest := statedb.SplitTimestamp(value)
 	r := wire.Read(rest)
 	return expiry, r.Int()
 }
@@ -155,7 +155,7 @@ func (x *Index) change(key string, expiry time.Duration, by int64) error {
 func (x *Index) put(key string, expiry time.Duration, quantity int64) {
 	x.name, x.value = statedb.ExpiryName(x.name[:0], key, expiry), x.value[:0]
 	if quantity != 0 {
-		x.value = wire.Int(statedb.Dated(x.value, expiry), quantity)
+		x.value = wire.Int(statedb.AppendTimestamp(x.value, expiry), quantity)
 	}
 	x.trees.Put(statedb.IDs, x.name, x.value)
 }

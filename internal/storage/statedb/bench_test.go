@@ -55,7 +55,7 @@ func BenchmarkLookUp(b *testing.B) {
 // BenchmarkSave saves 100 rows and 100 ids, with the merges in memory that follow. Each range is saved 32 times.
 func BenchmarkSave(b *testing.B) {
 	var key, name []byte
-	dated := append(Dated(nil, time.Second), "done"...)
+	dated := append(AppendTimestamp(nil, time.Second), "done"...)
 	for b.Loop() {
 		cfg := config(vfs.Default)
 		cfg.Dir, cfg.MemoryBytes = b.TempDir(), 4<<30

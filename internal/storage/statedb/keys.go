@@ -97,11 +97,13 @@ func SplitName(name []byte) (key, id string) {
 	return strings.ReplaceAll(wire.View(name[:end]), "\x00\xff", "\x00"), wire.View(name[min(end+2, len(name)):])
 }
 
-// Dated appends the beginning of a value of the IDs. The time must be whole milliseconds.
-func Dated(b []byte, at time.Duration) []byte { return wire.Uint(b, uint64(at.Milliseconds())) }
+// AppendTimestamp appends the beginning of a value of the IDs. The time must be whole milliseconds.
+func AppendTimestamp(b []byte, at time.Duration) []byte {
+	return wire.Uint(b, uint64(at.Milliseconds()))
+}
 
-// SplitDate undoes Dated. A deleted value has the time zero.
-func SplitDate(value []byte) (at time.Duration, rest []byte) {
+// SplitTimestamp undoes Dated. A deleted value has the time zero.
+func SplitTimestamp(value []byte) (at time.Duration, rest []byte) {
 	millis, n := binary.Uvarint(value)
 	return time.Duration(millis) * time.Millisecond, value[max(n, 0):]
 }

@@ -40,7 +40,7 @@ func TestACrampedStoreGivesSpaceBack(t *testing.T) {
 	must(t, s.Flush())
 	s = open(t, platter.Copy()) // the garbage must not be forgotten
 	for range ranges {
-		compactAll(t, s, Policy{Room: whole / 4, Scarce: true, TreeBytes: DefaultTreeBytes})
+		compactAll(t, s, Policy{QuotaBytes: whole / 4, Scarce: true, TreeBytes: DefaultTreeBytes})
 		must(t, errors.Join(s.Flush(), s.Reclaim()))
 	}
 	if left := s.Bytes(); left > whole*3/4 {
@@ -52,9 +52,9 @@ func TestForgottenIDsGiveTheirSpaceBackUntouched(t *testing.T) {
 	for _, ids := range []int{10, 30_000} {
 		for _, treeBytes := range []int64{1, math.MaxInt64} {
 			s, d := open(t, disk.New()), describe(2, "", "")
-			r, policy := treesOf(t, s, d), Policy{Room: math.MaxInt64, TreeBytes: treeBytes}
+			r, policy := treesOf(t, s, d), Policy{QuotaBytes: math.MaxInt64, TreeBytes: treeBytes}
 			for i := range ids {
-				r.Put(IDs, Name(nil, fmt.Sprint(i), "id"), Dated(nil, time.Duration(1+i)*time.Millisecond))
+				r.Put(IDs, Name(nil, fmt.Sprint(i), "id"), AppendTimestamp(nil, time.Duration(1+i)*time.Millisecond))
 			}
 			for _, forgotten := range []int{0, ids * 3 / 4, ids + 1} {
 				must(t, r.Save(&Meta{Range: d, Forgotten: time.Duration(forgotten) * time.Millisecond}))
@@ -76,7 +76,7 @@ func TestFilesThatHoldOnlyGarbageGoThoughThereIsNoRoom(t *testing.T) {
 	r := treesOf(t, s, d)
 	for i := range pairs {
 		r.Put(Rows, fmt.Append(nil, i), []byte("row"))
-		r.Put(IDs, Name(nil, fmt.Sprint(i), "id"), Dated(nil, time.Duration(1+i)*time.Millisecond))
+		r.Put(IDs, Name(nil, fmt.Sprint(i), "id"), AppendTimestamp(nil, time.Duration(1+i)*time.Millisecond))
 	}
 	must(t, r.Save(&Meta{Range: d}))
 	compactAll(t, s, eager)
@@ -85,7 +85,7 @@ func TestFilesThatHoldOnlyGarbageGoThoughThereIsNoRoom(t *testing.T) {
 		r.Free(20)
 	}
 	must(t, r.Save(&Meta{Range: d, Forgotten: time.Hour}))
-	compactAll(t, s, Policy{Room: -1, Scarce: true, TreeBytes: DefaultTreeBytes})
+	compactAll(t, s, Policy{QuotaBytes: -1, Scarce: true, TreeBytes: DefaultTreeBytes})
 	if requireTidy(t, s); len(runFiles(t, s)) > 0 {
 		t.Errorf("%v remain", runFiles(t, s))
 	}
@@ -98,14 +98,14 @@ func TestThousandsOfSmallRangesMakeNoFile(t *testing.T) {
 	r := treesOf(t, s, meta.Range)
 	for i := 1; i <= 3000; i++ {
 		r.Put(Rows, []byte(key(i-1)), []byte("row"))
-		r.Put(IDs, Name(nil, key(i-1), "id"), Dated(nil, time.Second))
+		r.Put(IDs, Name(nil, key(i-1), "id"), AppendTimestamp(nil, time.Second))
 		left, right := meta.Range.Split(key(i), keyspace.RangeID(i))
 		meta = &Meta{Range: right}
 		var err error
 		r, err = r.Split(&Meta{Range: left}, meta)
 		must(t, errors.Join(err, r.Save(meta)))
 	}
-	if compactAll(t, s, Policy{Room: math.MaxInt64, TreeBytes: DefaultTreeBytes}); len(runFiles(t, s)) > 0 {
+	if compactAll(t, s, Policy{QuotaBytes: math.MaxInt64, TreeBytes: DefaultTreeBytes}); len(runFiles(t, s)) > 0 {
 		t.Errorf("there are %d files", len(runFiles(t, s)))
 	}
 	requireTidy(t, s)

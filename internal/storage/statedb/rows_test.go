@@ -70,7 +70,7 @@ func (s *shop) write(m *Meta, most int) {
 		if !m.Range.Contains(key) {
 			continue
 		}
-		name, dated := Name(nil, key, fmt.Sprint(s.random.IntN(2))), Dated(nil, m.Forgotten+time.Duration(s.random.IntN(20))*time.Second)
+		name, dated := Name(nil, key, fmt.Sprint(s.random.IntN(2))), AppendTimestamp(nil, m.Forgotten+time.Duration(s.random.IntN(20))*time.Second)
 		if luck := s.random.IntN(2000); luck < 200 {
 			value, dated = "", nil
 		} else if luck < 400 {
@@ -107,7 +107,7 @@ func (s *shop) reinstall(m *Meta, erase bool) {
 
 // advance begins a compaction, if one is due, and takes a step of each. Some find no room.
 func (s *shop) advance() {
-	s.SetPolicy(Policy{Room: math.MaxInt64, Scarce: s.random.IntN(4) == 0, TreeBytes: 1 << s.random.IntN(18)})
+	s.SetPolicy(Policy{QuotaBytes: math.MaxInt64, Scarce: s.random.IntN(4) == 0, TreeBytes: 1 << s.random.IntN(18)})
 	if c := s.NextCompaction(); c != nil {
 		s.running = append(s.running, c)
 	}

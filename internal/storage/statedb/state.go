@@ -86,7 +86,7 @@ func Open(cfg Config) (*Store, error) {
 	cfg.Observer = cmp.Or[observe.Observer](cfg.Observer, observe.Nobody{})
 	cfg.OpenFiles = cmp.Or(cfg.OpenFiles, math.MaxInt32)
 	s := &Store{cfg: cfg}
-	s.SetPolicy(Policy{Room: math.MaxInt64, TreeBytes: DefaultTreeBytes})
+	s.SetPolicy(Policy{QuotaBytes: math.MaxInt64, TreeBytes: DefaultTreeBytes})
 	options := newOptions(cfg, gentleFS{cfg.FS, &s.room})
 	var flushing int64 // one flush runs at a time
 	options.EventListener.FlushBegin = func(pebble.FlushInfo) {

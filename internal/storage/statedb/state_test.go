@@ -46,7 +46,7 @@ func openWith(t *testing.T, cfg Config) *Store {
 }
 
 // eager has every run go to a file.
-var eager = Policy{Room: math.MaxInt64, TreeBytes: 1}
+var eager = Policy{QuotaBytes: math.MaxInt64, TreeBytes: 1}
 
 func finish(c *Compaction) error {
 	for {
@@ -79,7 +79,7 @@ func describe(id keyspace.RangeID, start, end string) *keyspace.Descriptor {
 
 // fill gives a range's awkward keys a row, a hold, a token and n receipts each.
 func fill(t *testing.T, s *Store, d *keyspace.Descriptor, value string, n int) *Meta {
-	r, dated := treesOf(t, s, d), append(Dated(nil, time.Second), value...)
+	r, dated := treesOf(t, s, d), append(AppendTimestamp(nil, time.Second), value...)
 	for _, key := range awkward {
 		if !d.Contains(key) {
 			continue
@@ -210,7 +210,7 @@ func TestASnapshotReplacesItsRangeAndNothingElse(t *testing.T) {
 				}
 				fill(t, receiver, old, "old", 20)
 				fill(t, want, next, "new", 3)
-				compactAll(t, receiver, Policy{Room: math.MaxInt64, TreeBytes: treeBytes})
+				compactAll(t, receiver, Policy{QuotaBytes: math.MaxInt64, TreeBytes: treeBytes})
 				fill(t, receiver, old, "less old", 2)
 				meta := fill(t, sender, next, "new", 3)
 				fill(t, sender, describe(7, end, ""), "the sender's neighbour", 1)
@@ -290,7 +290,7 @@ func TestAStoreIsSwampedUntilItsCompactionsCatchUp(t *testing.T) {
 		}
 		fill(t, s, describe(keyspace.RangeID(i), "", ""), strings.Repeat("x", 4<<10), 0)
 	}
-	if compactAll(t, s, Policy{Room: math.MaxInt64, TreeBytes: DefaultTreeBytes}); s.CompactionUrgent() || s.CompactionBehind() {
+	if compactAll(t, s, Policy{QuotaBytes: math.MaxInt64, TreeBytes: DefaultTreeBytes}); s.CompactionUrgent() || s.CompactionBehind() {
 		t.Error("still behind")
 	}
 	if journal := s.journalBytes.Load(); journal < s.journalBudget()/2 {

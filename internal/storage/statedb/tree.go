@@ -177,7 +177,7 @@ func newOutput(t Tree, oldest bool, pairs int64) *output {
 func (o *output) add(key, value []byte) {
 	o.writer.Add(key, value)
 	if o.tree == IDs && o.added%o.skip == 0 {
-		at, _ := SplitDate(value)
+		at, _ := SplitTimestamp(value)
 		o.times = append(o.times, at)
 	}
 	o.added++
@@ -227,6 +227,6 @@ func (t Tree) counts(value []byte, forgotten time.Duration) bool {
 	if t == Rows || len(value) == 0 {
 		return len(value) > 0
 	}
-	at, _ := SplitDate(value)
+	at, _ := SplitTimestamp(value)
 	return at >= forgotten
 }

@@ -13,9 +13,9 @@ const DefaultTreeBytes = 1 << 20
 
 // Policy is what the store's upkeep may take, and must achieve.
 type Policy struct {
-	// Room is how many bytes compactions may write, until the next Policy. One that needs more
+	// QuotaBytes is how many bytes compactions may write, until the next Policy. One that needs more
 	// fails and is tried later, which leaves the last of the disk to flushes and the log.
-	Room int64
+	QuotaBytes int64
 	// Scarce says that even a little garbage is worth a compaction.
 	Scarce bool
 	// TreeBytes is the size in the journal at which a tree's runs go to a file, whatever memory there is.
@@ -49,7 +49,7 @@ type candidate struct {
 // SetPolicy should be called about twice a second. The store then looks for compactions afresh.
 func (s *Store) SetPolicy(p Policy) {
 	s.policy.Store(&p)
-	s.room.Store(p.Room)
+	s.room.Store(p.QuotaBytes)
 	s.outdated.Store(true)
 }
 
@@ -59,7 +59,7 @@ func (s *Store) journalMemory() int64 {
 
 // journalBudget shrinks as the disk fills, since Pebble needs as much room again to give any of it back.
 func (s *Store) journalBudget() int64 {
-	return min(s.journalMemory(), max(s.policy.Load().Room/4, 1<<20))
+	return min(s.journalMemory(), max(s.policy.Load().QuotaBytes/4, 1<<20))
 }
 
 // CompactionUrgent reports whether compactions should no longer give way to other work.
