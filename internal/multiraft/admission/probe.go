@@ -32,7 +32,8 @@ func (p *probe) wait(now time.Duration) time.Duration {
 	if p.queued && ran == 0 {
 		return max(p.last, now-p.sent)
 	}
-	if p.last = 0; p.queued && now < ran+linger {
+	p.last = 0
+	if p.queued && now < ran+linger {
 		p.last = ran - p.sent
 	}
 	p.queued, p.sent = true, now

@@ -116,7 +116,8 @@ func (s *Service) Confirm(reads []Read) {
 			r.add(read)
 		}
 	}
-	if r.open = len(r.reads); r.open == 0 {
+	r.open = len(r.reads)
+	if r.open == 0 {
 		return
 	}
 	s.mu.Lock()
@@ -203,7 +204,8 @@ func (s *Service) count(from keyspace.NodeID, number uint64, verdicts []byte) (*
 		return nil, nil // a repeat must not count twice
 	}
 	r.hold().decide(a, verdicts)
-	if s.waiting.Add(-int64(len(a.confirmed) + len(a.denied))); r.open == 0 {
+	s.waiting.Add(-int64(len(a.confirmed) + len(a.denied)))
+	if r.open == 0 {
 		delete(s.rounds, number)
 		r.release()
 		if number%16 == 0 {

@@ -60,7 +60,8 @@ func TestAReadEndsAsSoonAsItsVotersHaveDecided(t *testing.T) {
 				t.Fatalf("still waiting: %v, want %v", waiting, test.timeout)
 			}
 			world.now = timeout
-			if s.expire(); finished != 1 || call.Status != test.want {
+			s.expire()
+			if finished != 1 || call.Status != test.want {
 				t.Fatalf("finished %d times, as %v; want once, as %v", finished, call.Status, test.want)
 			}
 		})

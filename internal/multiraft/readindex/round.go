@@ -97,7 +97,8 @@ func (r *round) decide(a *asking, verdicts []byte) {
 	for i, read := range a.reads {
 		p := &r.reads[read]
 		verdict := Result(verdicts[i])
-		if p.unheard--; verdict == Confirmed {
+		p.unheard--
+		if verdict == Confirmed {
 			p.need--
 		}
 		if p.Call != nil && p.need == 0 {

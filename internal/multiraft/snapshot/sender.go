@@ -128,7 +128,8 @@ func (s *sender) sendChunk(o *outgoing, number uint64) {
 		message = s.cfg.Fence.Of(o.view.Meta.Range).Append(o.view.Meta.Append(message))
 	}
 	var err error
-	if message, o.finished, err = o.view.Next(message, s.cfg.ChunkBytes); err != nil {
+	message, o.finished, err = o.view.Next(message, s.cfg.ChunkBytes)
+	if err != nil {
 		s.finish(o, Failed)
 		s.cfg.Fatal(err)
 		return

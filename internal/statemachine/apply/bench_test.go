@@ -147,7 +147,8 @@ func (t traffic) run(b *testing.B) {
 func compactAll(b *testing.B, store *statedb.Store) {
 	for c := store.NextCompaction(); c != nil; c = store.NextCompaction() {
 		for ended, err := false, error(nil); !ended; {
-			if ended, err = c.Step(); err != nil {
+			ended, err = c.Step()
+			if err != nil {
 				b.Error(err)
 			}
 		}

@@ -35,7 +35,8 @@ func (m *Machine) publish(call *command.Call) error {
 	}
 	var guard, result command.Result
 	if c.ID != "" {
-		if guard, err = m.lookUp(c.ID); err != nil {
+		guard, err = m.lookUp(c.ID)
+		if err != nil {
 			return err
 		}
 	}

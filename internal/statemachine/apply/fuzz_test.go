@@ -118,7 +118,8 @@ func FuzzRequests(f *testing.F) {
 		steady, restless := newSubject(t), newSubject(t)
 		for r := wire.Read(input); r.More(); {
 			var q command.Request
-			if q.Read(&r); r.Err() != nil || q.Validate() != nil || q.System() {
+			q.Read(&r)
+			if r.Err() != nil || q.Validate() != nil || q.System() {
 				continue
 			}
 			if a, b := steady.run(q), restless.run(q); !bytes.Equal(a, b) {
@@ -128,7 +129,8 @@ func FuzzRequests(f *testing.F) {
 			restless.reopen()
 
 			stock := &command.Call{Request: command.Request{Key: q.Key, Commands: []c{{Op: command.StockGet}}}}
-			if steady.must(steady.Read(stock)); stock.Results[0].Held < 0 || stock.Results[0].Held > stock.Results[0].N {
+			steady.must(steady.Read(stock))
+			if stock.Results[0].Held < 0 || stock.Results[0].Held > stock.Results[0].N {
 				t.Fatalf("%+v left %+v", q, stock.Results[0])
 			}
 		}

@@ -61,7 +61,8 @@ func TestHoldsAgreeWithAPlainModel(t *testing.T) {
 				c.Op, c.ID = []command.Op{command.Extend, command.Extend, command.Commit, command.Release}[r.IntN(4)], ids[r.IntN(len(ids))]
 				n.expect(n.request(key, c), "0")
 				h := live[c.ID]
-				if delete(live, c.ID); c.Op == command.Extend {
+				delete(live, c.ID)
+				if c.Op == command.Extend {
 					live[c.ID] = liveHold{h.quantity, rules.Deadline(&c, n.now, h.deadline)}
 				} else if c.Op == command.Commit {
 					sold[key] += h.quantity
@@ -132,7 +133,8 @@ func TestReplicasAgreeAfterARequestThatChangesOnlyARowsIndex(t *testing.T) {
 		must(t, q.Validate())
 		n.send(q)
 		n.expect(n.request("k", add("more", 1)), "10")
-		if follower.catchUp(n); !maps.Equal(n.checksums(), follower.checksums()) {
+		follower.catchUp(n)
+		if !maps.Equal(n.checksums(), follower.checksums()) {
 			t.Errorf("after %s, a replica without a cache differs", name)
 		}
 	}
@@ -160,7 +162,8 @@ func TestAForgottenIDDoesNotReturnWithALongerWindow(t *testing.T) {
 	m, calls := n.owner("k"), []*command.Call{{Request: n.request("k", add("id", 1))}}
 	stamp := n.stamp(m)
 	stamp.Window *= 10
-	if n.commit(m, entry.AppendWrites(nil, stamp, calls), calls); calls[0].Results[0].N != 2 {
+	n.commit(m, entry.AppendWrites(nil, stamp, calls), calls)
+	if calls[0].Results[0].N != 2 {
 		t.Errorf("a replica that has yet to merge its runs answers %+v", calls[0].Reply)
 	}
 }

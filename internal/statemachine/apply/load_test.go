@@ -81,7 +81,8 @@ func TestALoadIsItsStockTakesOneByOne(t *testing.T) {
 	}
 	follower := newNode(t, 1<<20)
 	follower.logs = loaded.logs
-	if follower.crash(); !maps.Equal(loaded.checksums(), follower.checksums()) {
+	follower.crash()
+	if !maps.Equal(loaded.checksums(), follower.checksums()) {
 		t.Error("a replica that only read the log differs")
 	}
 }

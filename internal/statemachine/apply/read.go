@@ -91,7 +91,8 @@ func (m *Machine) scan(start string, c *command.Command) (command.Result, error)
 		return err == nil && p.add(command.Item{Key: p.Value, Stock: row.Kind == rules.Stock, Value: row.Value, N: row.OnHand, M: row.Held})
 	})
 	if !p.More {
-		if p.More, p.Value = beyond, ""; beyond {
+		p.More, p.Value = beyond, ""
+		if beyond {
 			p.Value = d.End
 		}
 	}

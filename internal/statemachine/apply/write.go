@@ -22,7 +22,8 @@ func (m *Machine) writeAll(encoded *wire.Reader, calls []*command.Call) error {
 	requests := len(calls)
 	defer m.forgetReplayed()
 	for ; calls == nil && encoded.More(); requests++ {
-		if m.replayed.Request.Read(encoded); encoded.Err() != nil {
+		m.replayed.Request.Read(encoded)
+		if encoded.Err() != nil {
 			return m.unreadable(encoded.Err())
 		}
 		if err := m.write(&m.replayed); err != nil {
@@ -181,13 +182,12 @@ func (m *Machine) runWrites(call *command.Call, row *rules.Row, sent time.Durati
 		case c.Op.Plain():
 			result = rules.WritePlain(c, row)
 		case c.Op == command.StockLoad:
-			if result, err = m.writeLoad(call.Key, c, sent); err != nil {
-				return err
-			}
+			result, err = m.writeLoad(call.Key, c, sent)
 		default:
-			if result, err = m.writeStock(call.Key, c, row, sent); err != nil {
-				return err
-			}
+			result, err = m.writeStock(call.Key, c, row, sent)
+		}
+		if err != nil {
+			return err
 		}
 		call.Results = append(call.Results, result)
 	}

@@ -52,7 +52,8 @@ func (b *bucket) forget(tag byte, owner Owner, key string) {
 func (b *bucket) add(tag byte, bytes int) int {
 	for b.count == maxItems || b.offset(int(b.count))+bytes > dataBytes {
 		i := int(b.hand % b.count)
-		if b.hand = uint8(i); b.places[i]&used == 0 {
+		b.hand = uint8(i)
+		if b.places[i]&used == 0 {
 			b.remove(i)
 		} else {
 			b.places[i] &^= used

@@ -66,7 +66,8 @@ func encode(b []byte, key string, row rules.Row) []byte {
 	if len(key)+len(row.Value) >= maxBytes {
 		return nil
 	}
-	if b = row.Append(b); len(key)+len(b) > maxBytes {
+	b = row.Append(b)
+	if len(key)+len(b) > maxBytes {
 		return nil
 	}
 	return b

@@ -28,7 +28,8 @@ func DecodeRow(data []byte) (row Row, err error) {
 		return row, nil
 	}
 	r := wire.Read(data)
-	if row.Kind = Kind(r.Byte()); row.Kind != Stock {
+	row.Kind = Kind(r.Byte())
+	if row.Kind != Stock {
 		row.Value = string(r.Rest())
 		return row, nil
 	}

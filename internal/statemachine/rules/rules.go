@@ -99,8 +99,9 @@ func increment(by int64, row *Row) command.Result {
 	var n int64
 	if row.Kind == Plain {
 		var err error
+		n, err = strconv.ParseInt(row.Value, 10, 64)
 		// Like Redis, accept only the one way of writing each number.
-		if n, err = strconv.ParseInt(row.Value, 10, 64); err != nil || strconv.FormatInt(n, 10) != row.Value {
+		if err != nil || strconv.FormatInt(n, 10) != row.Value {
 			return command.Result{Code: command.NotInteger}
 		}
 	}

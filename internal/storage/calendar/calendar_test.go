@@ -53,7 +53,8 @@ func TestNoLiveHoldIsOmitted(t *testing.T) {
 				t.Fatalf("seed %d: %v does not survive its encoding", seed, c)
 			}
 		}
-		if c.Pass(now + longest + Grain); len(c) > 0 {
+		c.Pass(now + longest + Grain)
+		if len(c) > 0 {
 			t.Errorf("seed %d: %v outlives every hold", seed, c)
 		}
 	}

@@ -34,7 +34,8 @@ func (d Folder) ReadFile(name string) ([]byte, error) {
 		return nil, err
 	}
 	data, err := io.ReadAll(f)
-	if err = errors.Join(err, f.Close()); err != nil {
+	err = errors.Join(err, f.Close())
+	if err != nil {
 		return nil, err
 	}
 	n := len(data) - crc32.Size

@@ -112,7 +112,8 @@ func (s *Store) recover() error {
 	if err != nil {
 		return err
 	}
-	if s.mark, err = s.cfg.Marks.Open(s.label.Store.Disk); err != nil {
+	s.mark, err = s.cfg.Marks.Open(s.label.Store.Disk)
+	if err != nil {
 		return err
 	}
 	if s.Log == nil {
@@ -122,7 +123,8 @@ func (s *Store) recover() error {
 	}
 	doubt := raftlog.Normal
 	if !fresh {
-		if doubt, err = s.judge(); err != nil {
+		doubt, err = s.judge()
+		if err != nil {
 			return err
 		}
 	}
@@ -167,7 +169,8 @@ func (s *Store) openState() (fresh bool, err error) {
 		}
 		return true, s.begin()
 	}
-	if err = s.readLabel(); err == nil {
+	err = s.readLabel()
+	if err == nil {
 		err = s.reopenState()
 	}
 	if !errors.Is(err, ErrCorrupt) || !s.cfg.StartAnew {
@@ -278,7 +281,8 @@ func (s *Store) openLog() (err error) {
 		Runtime: s.cfg.Runtime, Observer: s.cfg.Observer, Fatal: s.Fail,
 	}
 	s.logLost = s.label.Cluster != 0 && !s.exists(logDir)
-	if s.Log, s.Logs, err = raftlog.Open(cfg); !errors.Is(err, raftlog.ErrDamaged) {
+	s.Log, s.Logs, err = raftlog.Open(cfg)
+	if !errors.Is(err, raftlog.ErrDamaged) {
 		return err
 	}
 	s.logLost = true

@@ -44,7 +44,8 @@ func (r *Range) Entries(lo, hi, maxBytes uint64) []*pb.Entry {
 	entries := make([]*pb.Entry, 0, min(hi-lo, 1024))
 	for i, size := lo, uint64(0); i < hi; i++ {
 		s := r.slot(i)
-		if size += uint64(s.length()) + framingBytes; size > maxBytes && i > lo {
+		size += uint64(s.length()) + framingBytes
+		if size > maxBytes && i > lo {
 			break
 		}
 		if i >= firstCached {

@@ -89,7 +89,8 @@ func (m *model) live() {
 		m.releaseUnpinned()
 		m.run(m.Between(0, 100*time.Microsecond))
 	}
-	if m.kill(); m.Chance(0.5) {
+	m.kill()
+	if m.Chance(0.5) {
 		m.disk.LosePower(m.Uint64())
 	}
 }

@@ -76,7 +76,8 @@ func (r *Range) replay(in *wire.Reader, end position) {
 	if count := in.Len(); count > 0 {
 		r.replayEntries(in, count, end)
 	}
-	if r.recordedBase = base.Index; base.Index == r.base.Index {
+	r.recordedBase = base.Index
+	if base.Index == r.base.Index {
 		r.base = base // the entries alone could not tell its term
 	}
 }

@@ -149,7 +149,8 @@ func (rec *recovery) replaySegment(number uint32, seg *segment) error {
 		if i < 0 {
 			return nil
 		}
-		if rest = rest[i:]; batchAt(rest, salt) != nil {
+		rest = rest[i:]
+		if batchAt(rest, salt) != nil {
 			return fmt.Errorf("%w: segment %d is unreadable at byte %d, before a batch that is whole", ErrDamaged, number, offset)
 		}
 	}

@@ -212,7 +212,8 @@ func (f *File) Finish() (*Run, error) {
 	defer f.writer.release()
 	encoded := bytes.Clone(f.writer.finish())
 	err := errors.Join(f.Drain(), f.file.Sync(), f.file.Close(), syncDir(f.folder.fs, f.folder.dir))
-	if f.file = nil; err != nil {
+	f.file = nil
+	if err != nil {
 		f.Abandon()
 		return nil, err
 	}

@@ -44,10 +44,12 @@ func (c *cursor) turnPage() (err error) {
 		for end < min(c.page+c.ahead, c.rd.pages()) && c.rd.offset(end+1)-start <= maxReadAheadBytes {
 			end++
 		}
-		if c.loaded, err = c.run.load(c.rd, c.page, end, c.buffer, true); err != nil {
+		c.loaded, err = c.run.load(c.rd, c.page, end, c.buffer, true)
+		if err != nil {
 			return err
 		}
-		if c.ahead = min(4*c.ahead, maxReadAhead); c.run.InFile() {
+		c.ahead = min(4*c.ahead, maxReadAhead)
+		if c.run.InFile() {
 			c.buffer = c.loaded
 		}
 	}
@@ -62,7 +64,8 @@ func (c *cursor) turnPage() (err error) {
 
 // seek moves to the first pair whose key is no lower than key.
 func (c *cursor) seek(key []byte) (more bool, err error) {
-	if c.rd, err = c.run.open(true); err != nil {
+	c.rd, err = c.run.open(true)
+	if err != nil {
 		return false, err
 	}
 	c.page, _ = c.rd.locate(key)

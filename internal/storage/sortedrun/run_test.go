@@ -42,7 +42,8 @@ func write(t *testing.T, f *Folder, pairs map[string]string) *Run {
 		must(t, err)
 	}
 	for i, key := range slices.Sorted(maps.Keys(pairs)) {
-		if w.Add([]byte(key), []byte(pairs[key])); f != nil && i%100 == 0 {
+		w.Add([]byte(key), []byte(pairs[key]))
+		if f != nil && i%100 == 0 {
 			must(t, file.Drain())
 		}
 	}

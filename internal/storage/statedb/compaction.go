@@ -104,7 +104,8 @@ func (r *Range) mergeInMemory(b *batch, t Tree) error {
 		n--
 	}
 	wasteful := sum(layers).small() && r.wasteful(t)
-	if n = t.bySize(layers, n); wasteful {
+	n = t.bySize(layers, n)
+	if wasteful {
 		n = len(layers)
 	} else if n < 2 {
 		return nil
@@ -224,7 +225,8 @@ func (c *Compaction) Step() (ended bool, err error) {
 		return true, err
 	}
 	r.event(observe.CompactionSynced)
-	if err = c.commit(made); err != nil {
+	err = c.commit(made)
+	if err != nil {
 		r.store.cfg.Fatal(err) // memory shows what the store does not
 	}
 	r.event(observe.CompactionCommitted)

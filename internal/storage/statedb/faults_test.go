@@ -114,7 +114,8 @@ func TestACrashAtAnyUseOfTheDiskLeavesTheStateBeforeOrAfter(t *testing.T) {
 						t.Fatalf("after a crash at use %d of %d: %v", i, len(crashes), err)
 					}
 					got := checksums(t, restarted)
-					if seen[got] = true; got != before && got != after {
+					seen[got] = true
+					if got != before && got != after {
 						t.Fatalf("a crash at use %d of %d leaves %s, which is neither %s nor %s", i, len(crashes), got, before, after)
 					}
 					requireTidy(t, restarted)
@@ -136,7 +137,8 @@ func TestACompactionMeetsEachChangeAtEachStep(t *testing.T) {
 				s, m := stocked(t)
 				steps := 0
 				step := func(observe.Event) {
-					if steps++; steps == at+1 {
+					steps++
+					if steps == at+1 {
 						s.write(m, 100)
 						change(s, m)
 						must(t, errors.Join(s.Flush(), s.Reclaim()))
@@ -149,7 +151,8 @@ func TestACompactionMeetsEachChangeAtEachStep(t *testing.T) {
 					step("")
 					ended, err = c.Step()
 				}
-				if met = steps > at; steps < 5 {
+				met = steps > at
+				if steps < 5 {
 					t.Fatalf("the compaction took only %d steps", steps)
 				}
 				s.checkAll()
@@ -170,7 +173,8 @@ func TestACompactionThatFindsTheDiskFullLeavesNoTraceAndIsTriedAgain(t *testing.
 			if op == disk.Read || op == disk.Remove || op == disk.Synced || !strings.Contains(path, RunsDir) {
 				return nil
 			}
-			if uses++; uses >= failAt {
+			uses++
+			if uses >= failAt {
 				return syscall.ENOSPC
 			}
 			return nil
@@ -179,7 +183,8 @@ func TestACompactionThatFindsTheDiskFullLeavesNoTraceAndIsTriedAgain(t *testing.
 		s.list = nil // so that it is the same tree each time
 		err := finish(s.NextCompaction())
 		s.hook = nil
-		if s.checkAll(); err == nil && uses < failAt && failAt > 4 {
+		s.checkAll()
+		if err == nil && uses < failAt && failAt > 4 {
 			break
 		}
 		if !errors.Is(err, syscall.ENOSPC) || Corrupt(err) || !slices.Equal(runFiles(t, s.Store), files) {

@@ -52,7 +52,8 @@ func (s *Store) loadSave(key, value []byte) error {
 	r := wire.Read(value)
 	summary, l := readLayer(&r)
 	tree, err := s.treeOf(rangeOfKey(key), treeOfJournalKey(key))
-	if err = cmp.Or(err, r.Err()); err != nil {
+	err = cmp.Or(err, r.Err())
+	if err != nil {
 		return err
 	}
 	l.Run, l.firstSave, l.journalBytes = sortedrun.InMemory(summary, bytes.Clone(r.Rest())), l.lastSave, summary.Bytes+journalKeyBytes

@@ -19,7 +19,8 @@ func (v *View) Measure(rowSize func(key, value []byte) int64, giveWay func()) (m
 	const pairsPerTurn = 8192
 	tallies, pairs := [trees]tally{{step: 1}, {step: 1}}, 0
 	_, err = v.read(func(t Tree, key, value []byte) bool {
-		if pairs++; pairs%pairsPerTurn == 0 {
+		pairs++
+		if pairs%pairsPerTurn == 0 {
 			giveWay()
 		}
 		if t == IDs {

@@ -63,7 +63,8 @@ func TestForgottenIDsGiveTheirSpaceBackUntouched(t *testing.T) {
 					t.Errorf("%d of %d ids are left when %d are forgotten", left, ids, forgotten)
 				}
 			}
-			if requireTidy(t, s); r.HasIDs() || len(runFiles(t, s)) > 0 {
+			requireTidy(t, s)
+			if r.HasIDs() || len(runFiles(t, s)) > 0 {
 				t.Errorf("%d forgotten ids leave %v", ids, runFiles(t, s))
 			}
 		}
@@ -86,7 +87,8 @@ func TestFilesThatHoldOnlyGarbageGoThoughThereIsNoRoom(t *testing.T) {
 	}
 	must(t, r.Save(&Meta{Range: d, Forgotten: time.Hour}))
 	compactAll(t, s, Policy{QuotaBytes: -1, Scarce: true, TreeBytes: DefaultTreeBytes})
-	if requireTidy(t, s); len(runFiles(t, s)) > 0 {
+	requireTidy(t, s)
+	if len(runFiles(t, s)) > 0 {
 		t.Errorf("%v remain", runFiles(t, s))
 	}
 }
@@ -105,7 +107,8 @@ func TestThousandsOfSmallRangesMakeNoFile(t *testing.T) {
 		r, err = r.Split(&Meta{Range: left}, meta)
 		must(t, errors.Join(err, r.Save(meta)))
 	}
-	if compactAll(t, s, Policy{QuotaBytes: math.MaxInt64, TreeBytes: DefaultTreeBytes}); len(runFiles(t, s)) > 0 {
+	compactAll(t, s, Policy{QuotaBytes: math.MaxInt64, TreeBytes: DefaultTreeBytes})
+	if len(runFiles(t, s)) > 0 {
 		t.Errorf("there are %d files", len(runFiles(t, s)))
 	}
 	requireTidy(t, s)

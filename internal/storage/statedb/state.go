@@ -104,7 +104,8 @@ func Open(cfg Config) (*Store, error) {
 		return nil, err
 	}
 	s.db = db
-	if err = errors.Join(checkSequence(db), s.erasures.load(s)); err == nil {
+	err = errors.Join(checkSequence(db), s.erasures.load(s))
+	if err == nil {
 		err = s.load()
 	}
 	if err != nil {
@@ -249,7 +250,8 @@ func (s *Store) each(prefix byte, visit func(key, value []byte) error) error {
 	}
 	for ok := it.First(); ok && err == nil; ok = it.Next() {
 		var value []byte
-		if value, err = it.ValueAndErr(); err == nil {
+		value, err = it.ValueAndErr()
+		if err == nil {
 			err = visit(it.Key(), value)
 		}
 	}

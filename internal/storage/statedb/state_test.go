@@ -146,7 +146,8 @@ func requireTidy(t *testing.T, s *Store) {
 		}
 	}
 	must(t, it.Close())
-	if slices.Sort(kept); !slices.Equal(kept, slices.Sorted(maps.Keys(needed))) {
+	slices.Sort(kept)
+	if !slices.Equal(kept, slices.Sorted(maps.Keys(needed))) {
 		t.Fatalf("the store keeps\n%q\nand needs\n%q", kept, slices.Sorted(maps.Keys(needed)))
 	}
 	if s.journalBytes.Load() != journalBytes || s.folder.Bytes() != fileBytes {
@@ -290,7 +291,8 @@ func TestAStoreIsSwampedUntilItsCompactionsCatchUp(t *testing.T) {
 		}
 		fill(t, s, describe(keyspace.RangeID(i), "", ""), strings.Repeat("x", 4<<10), 0)
 	}
-	if compactAll(t, s, Policy{QuotaBytes: math.MaxInt64, TreeBytes: DefaultTreeBytes}); s.CompactionUrgent() || s.CompactionBehind() {
+	compactAll(t, s, Policy{QuotaBytes: math.MaxInt64, TreeBytes: DefaultTreeBytes})
+	if s.CompactionUrgent() || s.CompactionBehind() {
 		t.Error("still behind")
 	}
 	if journal := s.journalBytes.Load(); journal < s.journalBudget()/2 {

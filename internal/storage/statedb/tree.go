@@ -205,11 +205,13 @@ func (o *output) finish() (made []layer, err error) {
 	case file == nil:
 		l.Run = writer.InMemory()
 	default:
-		if l.Run, err = file.Finish(); err != nil {
+		l.Run, err = file.Finish()
+		if err != nil {
 			return nil, err
 		}
 	}
-	if slices.Sort(o.times); len(o.times) > 0 {
+	slices.Sort(o.times)
+	if len(o.times) > 0 {
 		l.halfLife, l.life = o.times[len(o.times)/2], o.times[len(o.times)-1]
 	}
 	return []layer{l}, nil

@@ -155,7 +155,8 @@ func (s *Store) Reclaim() error {
 		worthwhile = max(live/4, 64<<10)
 	}
 	if deleted > worthwhile && live < s.room.Load() && err == nil {
-		if err = s.db.Compact(context.Background(), []byte{0}, []byte{0xff}, false); err == nil {
+		err = s.db.Compact(context.Background(), []byte{0}, []byte{0xff}, false)
+		if err == nil {
 			s.deletedBytes.Add(-deleted)
 		}
 	}
