@@ -23,22 +23,22 @@ var bugs = []bug{
 		{"multiraft/host/landing.go", "a.do(func() (err error) {", "func(f func() error) { h.appliers.Submit(sched.Func(func() { h.failed(f()) })) }(func() (err error) {"},
 	}},
 	{name: "appends-queue-behind-purges", edits: []edit{
-		{"storage/raftlog/log.go", `l.cfg.Runtime.Pool("log", 1), l.drain)`, `l.cfg.Runtime.Pool("segments", 1), func() { _ = l.segments.tend(); l.drain() })`},
-		{"storage/raftlog/log.go", "l.segments.start(l.cfg.Runtime)", "l.segments.keeper = l.writer"},
+		{"storage/raftlog/log.go", `l.cfg.Runtime.Pool("log", 1), l.drain)`, `l.cfg.Runtime.Pool("segments", 1), func() { _ = l.segments.recycle(); l.drain() })`},
+		{"storage/raftlog/log.go", "l.segments.start(l.cfg.Runtime)", "l.segments.recycler = l.writer"},
 	}},
 	{name: "purge-swallows-a-sync", edits: []edit{
 		{"storage/raftlog/log.go", "Release(before uint32) {", "Release(before uint32) {\nl.mu.Lock(); l.called = true; l.mu.Unlock()"},
 	}},
 	{name: "network-reader-purges", edits: []edit{
-		before("storage/raftlog/log.go", "// Close closes", "func (l *Log) Purge() { _ = l.segments.tend() }"),
+		before("storage/raftlog/log.go", "// Close closes", "func (l *Log) Purge() { _ = l.segments.recycle() }"),
 		{"multiraft/host/messages.go", "swamped(g *group) bool {", "swamped(g *group) bool {\nh.cfg.Store.Log.Purge()"},
 	}},
 	{name: "index-saved-before-split", edits: []edit{
-		before("statemachine/apply/orders.go", "m.event(observe.SplitStarting)", "_ = m.Save()"),
+		before("statemachine/apply/admin.go", "m.event(observe.SplitStarting)", "_ = m.Save()"),
 	}},
 	{name: "child-saved-before-parent", edits: []edit{
 		{"storage/statedb/range.go", "child.stage(b, right)", "alone := r.store.newBatch(); child.stage(alone, right); _ = alone.commit()"},
-		{"statemachine/apply/orders.go", "m.event(observe.SplitStaged)", ""},
+		{"statemachine/apply/admin.go", "m.event(observe.SplitStaged)", ""},
 		{"storage/statedb/range.go", "\terr := b.commit()\n\tr.mu.Unlock()", "r.mu.Unlock(); r.event(observe.SplitStaged); err := b.commit()"},
 	}},
 
@@ -113,7 +113,7 @@ var bugs = []bug{
 		{"statemachine/apply/load.go", "m.env.Cache.ForgetAll(m.shared.owner, changed)", ""},
 	}},
 	{name: "holds-lost-in-split", edits: []edit{
-		{"statemachine/apply/orders.go", "right.Applied = statedb.InitialApplied", "right.Applied, right.Expiries = statedb.InitialApplied, nil"},
+		{"statemachine/apply/admin.go", "right.Applied = statedb.InitialApplied", "right.Applied, right.Expiries = statedb.InitialApplied, nil"},
 	}},
 	{name: "size-omits-ids", edits: []edit{
 		{"multiraft/host/applier.go", " + shared.IDBytes()", ""},
@@ -190,7 +190,7 @@ var bugs = []bug{
 		{"multiraft/host/messages.go", "case !g.host.cfg.Fence.Admit(m.Node, m.Stamp):", "case false:"},
 	}},
 	{name: "old-copy-confirms-read", edits: []edit{
-		{"multiraft/readindex/confirm.go", "|| !s.cfg.Fence.Admit(", "|| false && !s.cfg.Fence.Admit("},
+		{"multiraft/readindex/readindex.go", "|| !s.cfg.Fence.Admit(", "|| false && !s.cfg.Fence.Admit("},
 	}},
 	{name: "forgotten-acknowledgement-counts", edits: []edit{
 		{"multiraft/replica/vouch.go", "q.beyond, q.askAt = q.term+1, r.now", "q.beyond, q.askAt = 1, r.now"},
@@ -199,7 +199,7 @@ var bugs = []bug{
 		{"multiraft/replica/follower.go", "slices.ContainsFunc(r.votes, r.outlived)", "slices.ContainsFunc(r.votes[:0], r.outlived)"},
 	}},
 	{name: "snapshot-omits-eras", edits: []edit{
-		{"multiraft/snapshot/receiver.go", "r.cfg.Fence.LearnAll(eras)", "_ = eras"},
+		{"multiraft/snapshot/receiver.go", "r.cfg.Fence.LearnAll(incarnations)", "_ = incarnations"},
 	}},
 	{name: "unknown-store-set-aside", unit: "storage/datadir", edits: []edit{
 		{"storage/datadir/store.go", "explain(err error) error {\n\tif statedb.Corrupt(err) {", "explain(err error) error {\nif err != nil {"},
@@ -243,7 +243,7 @@ var bugs = []bug{
 		{"statemachine/apply/write.go", "return c.Op.OnHold()", "return c.Op == command.Extend"},
 	}},
 	{name: "forgotten-receipt-shows", unit: "statemachine/apply", edits: []edit{
-		{"statemachine/dedup/receipts.go", "max(oldest, b.meta.Forgotten)", "oldest"},
+		{"statemachine/dedup/dedup.go", "max(oldest, t.meta.Forgotten)", "oldest"},
 	}},
 
 	// Runs and their files.
@@ -274,7 +274,7 @@ var bugs = []bug{
 		{"storage/statedb/range.go", "r.drop(b, t, r.trees[t].current())", "if t == IDs { r.drop(b, t, r.trees[t].current()) }"},
 	}},
 	{name: "forgotten-name-returns", edits: []edit{
-		{"statemachine/apply/write.go", "err = m.receipts.Revoke(m.name)", ""},
+		{"statemachine/apply/write.go", "err = m.dedup.Revoke(m.name)", ""},
 	}},
 
 	// Full disks.
@@ -287,7 +287,7 @@ var bugs = []bug{
 
 	// Reads.
 	{name: "read-without-leadership-check", edits: []edit{
-		{"multiraft/readindex/confirm.go", "read.State.Need == 0", "true"},
+		{"multiraft/readindex/readindex.go", "read.State.Need == 0", "true"},
 	}},
 	{name: "read-ignores-pending-split", edits: []edit{ // trap 14
 		{"multiraft/replica/propose.go", "r.barrier = id.Index", ""},

@@ -21,7 +21,7 @@ import (
 const (
 	// target is the time that a task may wait for a processor and in all the pools together. A write waits in each more than once.
 	target = 18 * time.Millisecond
-	// hiccup is the longest stop whose crowd is served in full.
+	// hiccup is the longest pause whose backlog of calls is served in full.
 	hiccup = 90 * time.Millisecond
 	// leastCalls may always be under way, so a few callers who each wait for their answer are never refused.
 	leastCalls = 256
@@ -29,10 +29,10 @@ const (
 	burstCalls = 1024
 
 	samplePeriod = 5 * time.Millisecond
-	// A limit changes by a factor of e in no less than response.
-	response = 200 * time.Millisecond
-	// recall is the time over which the usual traffic is averaged.
-	recall = time.Second
+	// A limit changes by a factor of e in no less than responseTime.
+	responseTime = 200 * time.Millisecond
+	// averagingPeriod is the time over which the usual traffic is averaged.
+	averagingPeriod = time.Second
 	// linger is how long a limit stays in force after a refusal, though the queues be short.
 	linger = 100 * time.Millisecond
 )
@@ -126,7 +126,7 @@ func (c *Controller) Open(stage Stage, underWay int64) Quota {
 	return Quota{controller: c, stage: stage, left: calls - underWay, reserve: calls / 2}
 }
 
-// Take reports whether a call may begin. An urgent one may go beyond the limit by half.
+// Take reports whether a call may begin. One of high priority may go beyond the limit by half.
 func (q *Quota) Take(call *command.Call) bool {
 	if q.left <= 0 && (q.left+q.reserve <= 0 || !call.HighPriority()) {
 		q.refused++
@@ -194,7 +194,7 @@ type limit struct {
 func (l *limit) refusing(now time.Duration) bool { return int64(now) < l.refusingUntil.Load() }
 
 func (l *limit) adjust(now, elapsed, delay time.Duration) {
-	weight := min(1, float64(elapsed)/float64(recall))
+	weight := min(1, float64(elapsed)/float64(averagingPeriod))
 	l.rate += weight * (float64(l.admitted.Swap(0))/elapsed.Seconds() - l.rate)
 	l.open += weight * (float64(l.underWay.Swap(0)) - l.open)
 	ceiling := max(burstCalls, l.open+l.rate*hiccup.Seconds())
@@ -204,7 +204,7 @@ func (l *limit) adjust(now, elapsed, delay time.Duration) {
 		elapsed = min(elapsed, 4*samplePeriod)
 	}
 	ease := float64(target-delay) / float64(max(target, delay))
-	l.share = min(1, max(leastCalls/ceiling, l.share*math.Exp(ease*float64(elapsed)/float64(response))))
+	l.share = min(1, max(leastCalls/ceiling, l.share*math.Exp(ease*float64(elapsed)/float64(responseTime))))
 	if delay > target || l.refusing(now) {
 		l.calls.Store(int64(l.share * ceiling))
 	} else {

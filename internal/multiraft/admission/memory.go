@@ -21,7 +21,7 @@ type memory struct {
 	bytes, calls atomic.Int64
 }
 
-// Share is one range's part of that.
+// Share is the memory that the calls waiting in one range take.
 type Share struct{ bytes atomic.Int64 }
 
 // Idle reports whether no call waits in the range.

@@ -15,7 +15,7 @@ import (
 type round struct {
 	started time.Duration
 	reads   []pending
-	asked   []asking
+	asked   []nodeQuery
 	open    int // reads not yet decided
 
 	// A round's memory is used again when nobody holds it. The list is one holder,
@@ -28,10 +28,10 @@ type pending struct {
 	need, unheard int32
 }
 
-// asking is a round's business with one node.
-type asking struct {
+// nodeQuery is a round's term checks for one node, and what its answer decided.
+type nodeQuery struct {
 	node    keyspace.NodeID
-	reads   []int32 // in the order of the claims
+	reads   []int32 // in the order of the checks
 	message []byte
 
 	// These are set once, by the node's answer.
@@ -61,29 +61,29 @@ func (r *round) release() {
 }
 
 func (r *round) add(read Read) {
-	reign := read.State
-	for i := range reign.Voters {
-		voter := &reign.Voters[i]
-		a := r.asking(voter.Node)
+	state := read.State
+	for i := range state.Voters {
+		voter := &state.Voters[i]
+		a := r.queryOf(voter.Node)
 		if a == nil {
 			a = r.begin(voter.Node)
 		}
 		a.reads = append(a.reads, int32(len(r.reads)))
-		a.message = wire.Uint(wire.Uint(wire.Uint(a.message, reign.Range.ID), voter.Replica), reign.Term)
+		a.message = wire.Uint(wire.Uint(wire.Uint(a.message, state.Range.ID), voter.Replica), state.Term)
 	}
-	r.reads = append(r.reads, pending{Read: read, need: int32(reign.Need), unheard: int32(len(reign.Voters))})
+	r.reads = append(r.reads, pending{Read: read, need: int32(state.Need), unheard: int32(len(state.Voters))})
 }
 
 // begin adds a node to ask, in whatever memory an earlier round has left.
-func (r *round) begin(node keyspace.NodeID) *asking {
+func (r *round) begin(node keyspace.NodeID) *nodeQuery {
 	var header [headerBytes]byte
 	r.asked = slices.Grow(r.asked, 1)[:len(r.asked)+1]
 	a := &r.asked[len(r.asked)-1]
-	*a = asking{node: node, reads: a.reads[:0], message: append(a.message[:0], header[:]...), confirmed: a.confirmed[:0]}
+	*a = nodeQuery{node: node, reads: a.reads[:0], message: append(a.message[:0], header[:]...), confirmed: a.confirmed[:0]}
 	return a
 }
 
-func (r *round) asking(node keyspace.NodeID) *asking {
+func (r *round) queryOf(node keyspace.NodeID) *nodeQuery {
 	for i := range r.asked {
 		if r.asked[i].node == node {
 			return &r.asked[i]
@@ -92,18 +92,18 @@ func (r *round) asking(node keyspace.NodeID) *asking {
 	return nil
 }
 
-// decide counts a node's verdicts, and moves the reads that they decide to a.
-func (r *round) decide(a *asking, verdicts []byte) {
+// decide counts a node's results, and moves the reads that they decide to a.
+func (r *round) decide(a *nodeQuery, results []byte) {
 	for i, read := range a.reads {
 		p := &r.reads[read]
-		verdict := Result(verdicts[i])
+		result := Result(results[i])
 		p.unheard--
-		if verdict == Confirmed {
+		if result == Confirmed {
 			p.need--
 		}
 		if p.Call != nil && p.need == 0 {
 			a.confirmed, p.Call = append(a.confirmed, p.Call), nil
-		} else if p.Call != nil && (p.need > p.unheard || verdict == Superseded) {
+		} else if p.Call != nil && (p.need > p.unheard || result == Superseded) {
 			a.denied, p.Call = append(a.denied, p.Read), nil
 		}
 	}

@@ -14,7 +14,7 @@ import (
 
 type receiver struct {
 	cfg    Config
-	line   *sched.Queue
+	worker *sched.Queue
 	active map[uint64]*incoming
 	count  *atomic.Int32 // of the transfers that are active, here and in the node's other receivers
 }
@@ -30,24 +30,24 @@ type incoming struct {
 	heardAt     time.Duration
 }
 
-func (r *receiver) hear(from keyspace.NodeID, k kind, id, number uint64, body wire.Reader) {
+func (r *receiver) handle(from keyspace.NodeID, k kind, id, number uint64, body wire.Reader) {
 	in := r.active[id]
 	switch {
 	case in == nil && k == offer:
-		r.consider(&incoming{id: id, from: from, replica: keyspace.ReplicaID(number)}, &body)
+		r.handleOffer(&incoming{id: id, from: from, replica: keyspace.ReplicaID(number)}, &body)
 	case in == nil && k == chunk:
 		r.cfg.Network.Send(from, peer.Snapshot, header(end, id, uint64(Failed)))
 	case in == nil:
 	case k == withdrawn && in.reservation != nil:
 		r.finish(in, Failed)
 	case k == chunk && number == in.wanted && in.reservation != nil:
-		r.take(in, &body)
+		r.handleChunk(in, &body)
 	case k != withdrawn:
 		r.ask(in)
 	}
 }
 
-func (r *receiver) consider(in *incoming, body *wire.Reader) {
+func (r *receiver) handleOffer(in *incoming, body *wire.Reader) {
 	outcome := Failed
 	bytes := body.Int()
 	in.offered = keyspace.ReadDescriptor(body)
@@ -70,9 +70,9 @@ func (r *receiver) ask(in *incoming) {
 }
 
 func (r *receiver) watch(in *incoming) {
-	r.cfg.Runtime.After(patience/4, func() {
-		r.line.Do(func() {
-			if in.reservation != nil && r.cfg.Runtime.Now() > in.heardAt+patience {
+	r.cfg.Runtime.After(transferTimeout/4, func() {
+		r.worker.Do(func() {
+			if in.reservation != nil && r.cfg.Runtime.Now() > in.heardAt+transferTimeout {
 				r.finish(in, Failed)
 			} else if in.reservation != nil {
 				r.watch(in)
@@ -81,16 +81,16 @@ func (r *receiver) watch(in *incoming) {
 	})
 }
 
-func (r *receiver) take(in *incoming, body *wire.Reader) {
+func (r *receiver) handleChunk(in *incoming, body *wire.Reader) {
 	last := body.Bool()
 	if in.wanted == 0 {
 		meta := statedb.ReadMeta(body)
-		eras := fence.ReadIncarnations(body)
+		incarnations := fence.ReadIncarnations(body)
 		if body.Err() != nil || !in.fits(meta.Range) {
 			r.finish(in, Failed)
 			return
 		}
-		r.cfg.Fence.LearnAll(eras)
+		r.cfg.Fence.LearnAll(incarnations)
 		in.staging = r.cfg.Store.Stage(meta)
 	}
 	// Nothing has been promised yet, so even a full disk only fails the transfer.
@@ -105,10 +105,10 @@ func (r *receiver) take(in *incoming, body *wire.Reader) {
 	}
 }
 
-// install hands a whole snapshot over, once the eras that came with it are durable.
+// install hands a whole snapshot over, once the incarnations that came with it are durable.
 func (r *receiver) install(in *incoming) {
 	reservation := in.reservation
-	done := func(o Outcome) { r.line.Do(func() { r.finish(in, o) }) }
+	done := func(o Outcome) { r.worker.Do(func() { r.finish(in, o) }) }
 	if r.cfg.Fence.WhenSaved(0, func() { reservation.Install(in.staging, done) }) {
 		in.reservation = nil
 	} else {

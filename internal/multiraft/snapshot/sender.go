@@ -22,7 +22,7 @@ type Transfer struct {
 
 type sender struct {
 	cfg    Config
-	line   *sched.Queue
+	worker *sched.Queue
 	pacer  sched.Pacer
 	queue  []Transfer
 	active map[uint64]*outgoing
@@ -41,7 +41,7 @@ type outgoing struct {
 
 // Send queues a transfer.
 func (s *sender) Send(t Transfer) {
-	s.line.Do(func() {
+	s.worker.Do(func() {
 		s.queue = append(s.queue, t)
 		s.startQueued()
 	})
@@ -56,10 +56,10 @@ func (s *sender) startQueued() {
 	}
 }
 
-// later runs f on the sender's line, unless the transfer has ended by then.
+// later runs f on the sender's worker, unless the transfer has ended by then.
 func (s *sender) later(o *outgoing, d time.Duration, f func()) {
 	s.cfg.Runtime.After(d, func() {
-		s.line.Do(func() {
+		s.worker.Do(func() {
 			if s.active[o.id] == o {
 				f()
 			}
@@ -76,7 +76,7 @@ func (s *sender) transmit(o *outgoing, message []byte) {
 func (s *sender) watch(o *outgoing) {
 	s.later(o, resendPeriod, func() {
 		now := s.cfg.Runtime.Now()
-		if o.message != nil && now > o.heardAt+patience {
+		if o.message != nil && now > o.heardAt+transferTimeout {
 			s.finish(o, Failed)
 			return
 		}
@@ -91,7 +91,7 @@ func (s *sender) watch(o *outgoing) {
 	})
 }
 
-func (s *sender) hear(from keyspace.NodeID, k kind, id, number uint64) {
+func (s *sender) handle(from keyspace.NodeID, k kind, id, number uint64) {
 	o := s.active[id]
 	switch {
 	case o == nil && k == want:
@@ -105,7 +105,7 @@ func (s *sender) hear(from keyspace.NodeID, k kind, id, number uint64) {
 		o.heardAt = s.cfg.Runtime.Now()
 	case number == 0:
 		o.wanted, o.message = 1, nil
-		o.Capture(func(view *statedb.View) { s.line.Do(func() { s.captured(o, view) }) })
+		o.Capture(func(view *statedb.View) { s.worker.Do(func() { s.captured(o, view) }) })
 	default:
 		o.wanted, o.message = number+1, nil
 		s.sendChunk(o, number)

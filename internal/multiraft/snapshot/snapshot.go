@@ -4,6 +4,19 @@
 // one chunk at a time. So each transfer holds a single chunk in memory at each
 // end, a slow disk slows its sender, and any lost message is simply sent again.
 // The state is captured only once the offer has been accepted.
+//
+//	sender                      receiver
+//	offer(descriptor, size) ->  Reserve
+//	Capture                 <-  want(0)
+//	chunk(0, Meta, pairs)   ->  staged
+//	                        <-  want(1)
+//	...
+//	chunk(n, last, pairs)   ->  staged, and then installed
+//	Done                    <-  end(Outcome)
+//
+// The receiving replica does not change until the last chunk has been staged, so a transfer may
+// fail at any earlier point. Every reservation is either installed or cancelled, exactly once.
+// A sender is told Installed only if that is true, but may be told Failed of a snapshot that was installed.
 package snapshot
 
 import (
@@ -22,10 +35,10 @@ const (
 	// maxTransfers bounds each direction. A sender queues more; a receiver refuses them.
 	maxTransfers = 32
 	resendPeriod = 500 * time.Millisecond
-	// patience is how long either end goes without a word from the other. It is
+	// transferTimeout is how long either end waits for a message from the other. It is
 	// short, since until then a dead sender's reservation shuts out every other.
-	patience = 4 * time.Second
-	// maxPreparing is for how long a sender that waits for its apply queue, or its turn, says so.
+	transferTimeout = 4 * time.Second
+	// maxPreparing is for how long a sender that waits for its apply queue, or for the rate limit, says so.
 	maxPreparing = 15 * time.Second
 )
 
@@ -43,7 +56,7 @@ const (
 
 // Receiver is the node at the receiving end.
 type Receiver interface {
-	// Reserve makes room for a member's state, of about that size, or says why not.
+	// Reserve sets aside the keys and the disk space for a member's state, of about that size, or says why not.
 	Reserve(d *keyspace.Descriptor, id keyspace.ReplicaID, bytes int64) (Reservation, Outcome)
 }
 
@@ -79,13 +92,13 @@ type Service struct {
 func New(cfg Config) *Service {
 	s := &Service{
 		sender: sender{
-			cfg: cfg, line: sched.NewQueue(cfg.Runtime.Pool("snapshots-out", 1)),
+			cfg: cfg, worker: sched.NewQueue(cfg.Runtime.Pool("snapshots-out", 1)),
 			pacer: sched.Pacer{BytesPerSec: cfg.BytesPerSec}, active: map[uint64]*outgoing{},
 		},
 	}
 	pool := cfg.Runtime.Pool("snapshots-in", len(s.receivers))
 	for i := range s.receivers {
-		s.receivers[i] = receiver{cfg: cfg, line: sched.NewQueue(pool), active: map[uint64]*incoming{}, count: &s.receiving}
+		s.receivers[i] = receiver{cfg: cfg, worker: sched.NewQueue(pool), active: map[uint64]*incoming{}, count: &s.receiving}
 	}
 	cfg.Mux.Handle(peer.Snapshot, s.receive)
 	return s
@@ -100,7 +113,7 @@ type kind uint8
 const (
 	offer     kind = iota + 1 // the replica id; then the size and the descriptor
 	want                      // the number of the chunk wanted; also says "still here"
-	chunk                     // its number; then whether it is the last, the Meta and the members' eras if it is the first, and pairs
+	chunk                     // its number; then whether it is the last, the Meta and the members' incarnations if it is the first, and pairs
 	end                       // the Outcome
 	withdrawn                 // the sender has given up
 	preparing                 // the sender is still there, but has no chunk yet
@@ -117,10 +130,10 @@ func (s *Service) receive(from keyspace.NodeID, message []byte) error {
 		return r.Err()
 	}
 	if k == want || k == end {
-		s.sender.line.Do(func() { s.sender.hear(from, k, id, number) })
+		s.sender.worker.Do(func() { s.sender.handle(from, k, id, number) })
 	} else {
 		to := &s.receivers[id%uint64(len(s.receivers))]
-		to.line.Do(func() { to.hear(from, k, id, number, r) })
+		to.worker.Do(func() { to.handle(from, k, id, number, r) })
 	}
 	return nil
 }

@@ -209,7 +209,7 @@ func TestAPageOfAScanSettlesFewRowsFromTheirIndexes(t *testing.T) {
 	}
 }
 
-func TestOnFullDisksOnlyWhatFreesSomethingLeavesAReceipt(t *testing.T) {
+func TestOnFullDisksOnlyWhatFreesSomethingLeavesADedupRecord(t *testing.T) {
 	n := newNode(t, 1<<20)
 	n.send(n.request("plain", command.Command{Op: command.Set, Value: "x"}))
 	n.expect(n.request("old", add("restock", 5)), "5")

@@ -16,12 +16,12 @@ import (
 
 // writeLoad carries out a StockLoad, unless its id has been used.
 //
-// One receipt, under the first key, stands for all the rows. That is enough
+// One dedup record, under the first key, stands for all the rows. That is enough
 // even if a split later parts them: every copy of the request goes to the first
 // key, and learns there how many rows the first copy took.
 func (m *Machine) writeLoad(key string, c *command.Command, sent time.Duration) (command.Result, error) {
 	m.name = statedb.Name(m.name[:0], key, c.ID)
-	before, err := m.receipts.Find(m.name, sent)
+	before, err := m.dedup.Find(m.name, sent)
 	if err != nil {
 		return command.Result{}, err
 	}
@@ -36,8 +36,8 @@ func (m *Machine) writeLoad(key string, c *command.Command, sent time.Duration) 
 	}
 	result, err := m.setCounts(c)
 	if err == nil {
-		receipt := rules.Outcome{Op: c.Op, N: digest, Answer: result.N}
-		m.receipts.Put(m.name, append(receipt.Append(nil), result.Value...))
+		outcome := rules.Outcome{Op: c.Op, N: digest, Answer: result.N}
+		m.dedup.Put(m.name, append(outcome.Append(nil), result.Value...))
 	}
 	return result, err
 }
@@ -80,7 +80,7 @@ type loadRow struct {
 }
 
 // findAll finds what ascending keys hold, and leaves the cache to the busy rows.
-// Most loads are of neighbours, which one scan finds for much less than
+// Most loads are of adjacent keys, which one scan finds for much less than
 // looking each up. Those that lie more than scanBytes along are looked up.
 func (m *Machine) findAll(rows []loadRow, scanBytes int) (err error) {
 	if len(rows) == 0 {

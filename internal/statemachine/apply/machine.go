@@ -57,13 +57,13 @@ type Machine struct {
 	saved  uint64 // the applied index in the store
 	shared *Shared
 
-	trees    *statedb.Range
-	holds    holds.Index
-	receipts dedup.Table
+	trees *statedb.Range
+	holds holds.Index
+	dedup dedup.Table
 
 	diskFull bool          // as the entry being applied says
 	clockAt  time.Duration // the local time at which meta.Clock was last advanced
-	tokenAt  time.Duration // by the range's clock, no token has been filed since
+	tokenAt  time.Duration // by the range's clock, no token has been stored since
 
 	name, payload []byte // scratch
 	replayed      command.Call
@@ -81,7 +81,7 @@ func Open(env *Env, meta statedb.Meta) (*Machine, error) {
 func newMachine(env *Env, meta statedb.Meta, trees *statedb.Range, owner rowcache.Owner) *Machine {
 	m := &Machine{env: env, meta: meta, saved: meta.Applied.Index, trees: trees, clockAt: env.Runtime.Now(), tokenAt: meta.Clock}
 	m.meta.Expiries = slices.Clone(meta.Expiries)
-	m.holds, m.receipts = holds.NewIndex(trees, &m.meta), dedup.NewTable(trees, &m.meta)
+	m.holds, m.dedup = holds.NewIndex(trees, &m.meta), dedup.NewTable(trees, &m.meta)
 	m.shared = &Shared{env: env, trees: trees, owner: owner}
 	m.shared.clock.Store(int64(meta.Clock))
 	m.shared.current.Store(&interval{desc: meta.Range})
@@ -105,7 +105,7 @@ func (m *Machine) Holds() int { return m.meta.Expiries.Holds(m.meta.Clock) }
 
 // Effect is what an entry did beyond the range's rows.
 type Effect struct {
-	Refused bool                 // an order did not fit the range, and did nothing
+	Refused bool                 // an admin command did not fit the range, and did nothing
 	Range   *keyspace.Descriptor // the range's new descriptor, if it has one
 	Child   *Machine             // the right half of a split
 	View    *statedb.View        // the state to checksum, which the caller must close
@@ -130,7 +130,7 @@ func (m *Machine) Apply(raw *pb.Entry, calls []*command.Call) (Effect, error) {
 	}
 	m.advanceTime(e.Stamp)
 	if e.Kind != entry.Writes {
-		return m.obey(&e.AdminCommand)
+		return m.applyAdmin(&e.AdminCommand)
 	}
 	return Effect{}, m.writeAll(&e.Requests, calls)
 }
@@ -148,7 +148,7 @@ func (m *Machine) advanceTime(s entry.Stamp) {
 	m.meta.Now = max(s.Now, m.meta.Now+s.Elapsed)
 	m.meta.Horizon = max(m.meta.Horizon, m.meta.Now-m.meta.Window)
 	m.meta.Expiries.Pass(m.meta.Clock)
-	m.receipts.Advance()
+	m.dedup.Advance()
 	m.shared.clock.Store(int64(m.meta.Clock))
 }
 
@@ -156,12 +156,12 @@ func (m *Machine) advanceTime(s entry.Stamp) {
 // empty one, to expire a hold or to forget old ids. It is zero if it needs none.
 func (m *Machine) Due() (at time.Duration) {
 	// Waiting a little lets one entry expire many holds, and a busy range needs none at all.
-	const patience = 500 * time.Millisecond
+	const slack = 500 * time.Millisecond
 	if m.trees.HasIDs() {
 		at = m.clockAt + m.env.Window/2
 	}
 	if expiry, ok := m.meta.Expiries.Next(m.meta.Clock); ok {
-		at = min(cmp.Or(at, math.MaxInt64), m.clockAt+expiry-m.meta.Clock+patience)
+		at = min(cmp.Or(at, math.MaxInt64), m.clockAt+expiry-m.meta.Clock+slack)
 	}
 	return at
 }
@@ -198,7 +198,7 @@ func (m *Machine) noteSaved(meta *statedb.Meta) {
 // Idle reports whether the machine has nothing to save, and nothing to Release.
 func (m *Machine) Idle() bool { return m.saved == m.meta.Applied.Index && m.trees.Idle() }
 
-// Release frees spare memory. It should be called every few seconds while the machine is not Idle.
+// Release frees unused memory. It should be called every few seconds while the machine is not Idle.
 func (m *Machine) Release() { m.trees.Release() }
 
 // View saves the range and captures it.

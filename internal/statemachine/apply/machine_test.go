@@ -132,7 +132,7 @@ func TestWhatWasProposedBeforeASplitIsJudgedAfterIt(t *testing.T) {
 		}
 	}
 	if effect := n.commit(parent, late.Append(nil, n.stamp(parent)), nil); !effect.Refused || !n.split("m").Refused {
-		t.Error("an order for an old epoch, or a split at a range's start, was obeyed")
+		t.Error("an admin command for an old epoch, or a split at a range's start, was carried out")
 	}
 	n.expect(n.request("z", counts), "0")
 }

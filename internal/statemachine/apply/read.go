@@ -38,7 +38,7 @@ func (m *Machine) Read(call *command.Call) error {
 	return err
 }
 
-// page gathers items up to a command's limit, and within its room.
+// page gathers items up to a command's limit, and within its reply size limit.
 type page struct {
 	command.Result
 	asked *command.Command
@@ -115,8 +115,8 @@ func (m *Machine) listHolds(key string, c *command.Command) (command.Result, err
 	var malformed error
 	err = m.trees.Scan(statedb.IDs, statedb.IDBounds(key, c.ID), func(name, value []byte) bool {
 		var h holds.Hold
-		if dated, payload := statedb.SplitTimestamp(value); dated >= m.meta.Clock && len(payload) > 0 {
-			h, malformed = holds.Decode(dated, payload, m.meta.Clock)
+		if timestamp, payload := statedb.SplitTimestamp(value); timestamp >= m.meta.Clock && len(payload) > 0 {
+			h, malformed = holds.Decode(timestamp, payload, m.meta.Clock)
 		}
 		_, id := statedb.SplitName(name)
 		if h.Outcome.Fate == rules.Live && !p.add(command.Item{Key: strings.Clone(id), N: h.Outcome.N, M: rules.MillisLeft(h.Deadline, clock)}) {

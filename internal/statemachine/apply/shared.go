@@ -71,7 +71,7 @@ func (iv *interval) mayHaveChanged(tag uint32) bool {
 // Shared returns what other goroutines may use of the machine.
 func (m *Machine) Shared() *Shared { return m.shared }
 
-// IDBytes estimates the size of the range's holds and receipts.
+// IDBytes estimates the size of the range's holds and dedup records.
 func (s *Shared) IDBytes() int64 { return s.trees.IDBytes() }
 
 // OfOneRow reports whether all that a call needs of the rows is its key's.

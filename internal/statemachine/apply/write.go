@@ -13,6 +13,7 @@ import (
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
+// writeAll applies an entry's requests. They are the calls if the entry was proposed here, and are otherwise decoded one at a time.
 func (m *Machine) writeAll(encoded *wire.Reader, calls []*command.Call) error {
 	for _, call := range calls {
 		if err := m.write(call); err != nil {
@@ -77,14 +78,14 @@ func (m *Machine) writeOnce(call *command.Call) error {
 	sent := m.meta.Clock - (m.meta.Now - call.IssuedAt) // by the range's clock
 
 	var first dedup.Record
-	if m.receipts.Counts(m.tokenAt, sent) { // few requests file a token, and most ranges have none
-		first, err = m.receipts.Find(m.nameToken(call), sent)
+	if m.dedup.Counts(m.tokenAt, sent) { // few requests store a token, and most ranges have none
+		first, err = m.dedup.Find(m.nameToken(call), sent)
 	}
 	switch {
 	case err != nil:
 	case first.Payload != nil:
 		m.event(observe.RepeatAnswered)
-		recall(call, first.Payload)
+		repeatAnswers(call, first.Payload)
 	default:
 		err = m.writeFirst(call, &row, sent)
 	}
@@ -109,7 +110,7 @@ func (m *Machine) writeFirst(call *command.Call, row *rules.Row, sent time.Durat
 	}
 	frees, repeats, err := true, false, error(nil)
 	if m.diskFull {
-		frees, repeats, err = m.weigh(call, row, sent)
+		frees, repeats, err = m.effectOnFullDisk(call, row, sent)
 	}
 	if err != nil || !frees && !repeats {
 		call.Status = command.DiskFull
@@ -118,13 +119,13 @@ func (m *Machine) writeFirst(call *command.Call, row *rules.Row, sent time.Durat
 	if err := m.runWrites(call, row, sent); err != nil || !frees {
 		return err
 	}
-	m.fileToken(call)
+	m.putToken(call)
 	return nil
 }
 
-// weigh reports whether any of a request's writes deletes a row or concerns a live hold, and whether
-// all have been answered before. Any other request would take some of a full disk's reserve, and give nothing back.
-func (m *Machine) weigh(call *command.Call, row *rules.Row, sent time.Duration) (frees, repeats bool, err error) {
+// effectOnFullDisk reports whether any of a request's writes deletes a row or concerns a live hold, and whether all have
+// been answered before. Any other request would take some of a full disk's reserve, and give nothing back.
+func (m *Machine) effectOnFullDisk(call *command.Call, row *rules.Row, sent time.Duration) (frees, repeats bool, err error) {
 	repeats = true
 	for i := 0; i < len(call.Commands) && err == nil; i++ {
 		switch c := &call.Commands[i]; {
@@ -134,7 +135,7 @@ func (m *Machine) weigh(call *command.Call, row *rules.Row, sent time.Duration) 
 		default:
 			var h holds.Hold
 			m.name = statedb.Name(m.name[:0], call.Key, c.ID)
-			h, err = m.remembered(sent)
+			h, err = m.findOutcome(sent)
 			deletes := c.Op == command.StockDel && row.Kind == rules.Stock && row.Held == 0
 			frees, repeats = frees || deletes || h.Outcome.Fate == rules.Live, repeats && h.Outcome.Op != 0
 		}
@@ -149,7 +150,7 @@ func (m *Machine) anyRevoked(call *command.Call, sent time.Duration) (revoked bo
 	for i := 0; i < len(call.Commands) && !revoked && err == nil; i++ {
 		if c := &call.Commands[i]; c.Op.Writes() && !c.Op.Plain() {
 			m.name = statedb.Name(m.name[:0], call.Key, c.ID)
-			revoked, err = m.receipts.Revoked(m.name, sent)
+			revoked, err = m.dedup.Revoked(m.name, sent)
 		}
 	}
 	return revoked, err
@@ -160,7 +161,8 @@ func (m *Machine) nameToken(call *command.Call) []byte {
 	return m.name
 }
 
-func recall(call *command.Call, answers []byte) {
+// repeatAnswers gives a call the answers that putToken stored for its first copy.
+func repeatAnswers(call *command.Call, answers []byte) {
 	for r := wire.ReadString(string(answers)); r.More() && len(call.Results) < len(call.Commands); {
 		var result command.Result
 		result.Read(&r)
@@ -194,8 +196,8 @@ func (m *Machine) runWrites(call *command.Call, row *rules.Row, sent time.Durati
 	return nil
 }
 
-// fileToken remembers the answers of a request's writes, if another copy of it would need them.
-func (m *Machine) fileToken(call *command.Call) {
+// putToken stores the answers of a request's writes under its token, if another copy of it would need them.
+func (m *Machine) putToken(call *command.Call) {
 	// The first copy of a lone stock command needs no token: if it did anything,
 	// its id says so, and if it did nothing, a later copy may as well try again.
 	// So may that of an extension, which counts from whenever it applies.
@@ -205,14 +207,15 @@ func (m *Machine) fileToken(call *command.Call) {
 		for i := range call.Results {
 			m.payload = call.Results[i].Append(m.payload)
 		}
-		m.receipts.Put(m.nameToken(call), m.payload)
+		m.dedup.Put(m.nameToken(call), m.payload)
 		m.tokenAt = m.meta.Clock
 	}
 }
 
+// writeStock runs a stock command, and brings the dedup table and the index of holds into line with what it did.
 func (m *Machine) writeStock(key string, c *command.Command, row *rules.Row, sent time.Duration) (command.Result, error) {
 	m.name = statedb.Name(m.name[:0], key, c.ID)
-	before, err := m.remembered(sent)
+	before, err := m.findOutcome(sent)
 	if err != nil {
 		return command.Result{}, err
 	}
@@ -221,19 +224,19 @@ func (m *Machine) writeStock(key string, c *command.Command, row *rules.Row, sen
 	switch {
 	case c.Op == command.Extend && result.Code == command.OK:
 		after.Deadline = rules.Deadline(c, m.meta.Clock, before.Deadline)
-		m.fileHold(after)
+		m.putHold(after)
 		err = m.holds.Postpone(key, row, before, after)
-	case after.Outcome.Op == 0:
-		err = m.receipts.Revoke(m.name)
+	case after.Outcome.Op == 0: // the answer shows that the id is unused, and it stays so
+		err = m.dedup.Revoke(m.name)
 	case after == before:
 		m.event(observe.RepeatAnswered)
 	case after.Outcome.Fate == rules.Live:
 		after.Deadline = rules.Deadline(c, m.meta.Clock, 0)
-		m.fileHold(after)
+		m.putHold(after)
 		err = m.holds.Add(key, row, after)
 	default:
 		m.payload = after.Outcome.Append(m.payload[:0])
-		m.receipts.Put(m.name, m.payload)
+		m.dedup.Put(m.name, m.payload)
 		if before.Outcome.Fate == rules.Live {
 			err = m.holds.Remove(key, row, before)
 		}
@@ -241,16 +244,16 @@ func (m *Machine) writeStock(key string, c *command.Command, row *rules.Row, sen
 	return result, err
 }
 
-// remembered returns the receipt under m.name.
-func (m *Machine) remembered(sent time.Duration) (holds.Hold, error) {
-	r, err := m.receipts.Find(m.name, sent)
+// findOutcome returns what the dedup table has under m.name, which is the zero Hold for an unused id.
+func (m *Machine) findOutcome(sent time.Duration) (holds.Hold, error) {
+	r, err := m.dedup.Find(m.name, sent)
 	if r.Payload == nil || err != nil {
 		return holds.Hold{}, err
 	}
 	return holds.Decode(r.Timestamp, r.Payload, m.meta.Clock)
 }
 
-func (m *Machine) fileHold(h holds.Hold) {
+func (m *Machine) putHold(h holds.Hold) {
 	m.payload = h.Append(m.payload[:0])
-	m.receipts.PutAt(m.name, m.payload, h.Expiry())
+	m.dedup.PutAt(m.name, m.payload, h.Expiry())
 }

@@ -1,7 +1,7 @@
 // Package entry is the format of what a range writes in its log.
 //
-// An entry is a Stamp and either a run of write requests or one Order. Raft's
-// own empty entries have neither.
+// An entry is a Stamp and either a run of write requests or one AdminCommand.
+// Raft's own empty entries have neither.
 package entry
 
 import (
@@ -22,14 +22,14 @@ type Stamp struct {
 	Elapsed time.Duration
 	Now     time.Duration // cluster time
 	Window  time.Duration // the id window
-	// Full says that no majority of the range has room on its disks. Writes that would only leave a receipt are then refused.
+	// Full says that no majority of the range has free disk space. Writes that would only leave a dedup record are then refused.
 	Full bool
 }
 
 // Kind says what an entry does. The numbers are part of the disk format.
 type Kind uint8
 
-// Each kind lists the fields of Order that it uses.
+// Each kind lists the fields of AdminCommand that it uses.
 const (
 	Writes   Kind = iota + 1 // none; with no requests, it only tells the time
 	Split                    // Epoch, Key, Child, Stores
@@ -51,8 +51,8 @@ type AdminCommand struct {
 	Awaited bool  // by an operator, and so not to be left until the node has time
 }
 
-// ChangesDescriptor reports whether the order changes the range's descriptor.
-func (o *AdminCommand) ChangesDescriptor() bool { return o.Kind == Split || o.Kind == Change }
+// ChangesDescriptor reports whether the command changes the range's descriptor.
+func (c *AdminCommand) ChangesDescriptor() bool { return c.Kind == Split || c.Kind == Change }
 
 // Entry is a decoded entry.
 type Entry struct {
@@ -74,12 +74,12 @@ func AppendWrites(b []byte, s Stamp, calls []*command.Call) []byte {
 	return b
 }
 
-// Append encodes an entry that holds o. A Change is then to be wrapped in raft's ConfChange, as its context.
-func (o *AdminCommand) Append(b []byte, s Stamp) []byte {
-	b = wire.Uint(wire.Bytes(wire.Uint(header(b, o.Kind, s), o.Epoch), o.Key), o.Child)
-	b = o.Change.Store.Append(wire.Uint(wire.Uint(b, o.Change.Step), o.Change.Node))
-	b = wire.Bool(wire.Int(wire.Uint(b, o.Asker), o.Bytes), o.Awaited)
-	for _, store := range o.Stores {
+// Append encodes an entry that holds c. A Change is then to be wrapped in raft's ConfChange, as its context.
+func (c *AdminCommand) Append(b []byte, s Stamp) []byte {
+	b = wire.Uint(wire.Bytes(wire.Uint(header(b, c.Kind, s), c.Epoch), c.Key), c.Child)
+	b = c.Change.Store.Append(wire.Uint(wire.Uint(b, c.Change.Step), c.Change.Node))
+	b = wire.Bool(wire.Int(wire.Uint(b, c.Asker), c.Bytes), c.Awaited)
+	for _, store := range c.Stores {
 		b = store.Append(b)
 	}
 	return b
@@ -90,7 +90,7 @@ func MayChangeDescriptor(e *pb.Entry) bool {
 	return e.GetType() == pb.EntryConfChange || len(e.Data) > 0 && Kind(e.Data[0]) == Split
 }
 
-// TellsOnlyTime reports whether e has no request or order in it.
+// TellsOnlyTime reports whether e has no request or admin command in it.
 func TellsOnlyTime(e *pb.Entry) bool {
 	if len(e.Data) == 0 {
 		return true
@@ -108,7 +108,7 @@ func CreatesChild(e *pb.Entry, child keyspace.RangeID) bool {
 	return err == nil && decoded.Kind == Split && decoded.Child == child
 }
 
-// IsAwaited reports whether e is an order that an operator waits for.
+// IsAwaited reports whether e is an admin command that an operator waits for.
 func IsAwaited(e *pb.Entry) bool {
 	decoded, err := Decode(e)
 	return err == nil && decoded.Awaited

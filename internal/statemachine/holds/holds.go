@@ -1,6 +1,6 @@
 // Package holds lets a range's holds expire without being touched.
 //
-// A hold is a receipt that is dated with its expiry. Once the range's clock has passed that, the hold has
+// A hold is a dedup record whose timestamp is its expiry. Once the range's clock has passed that, the hold has
 // expired, and nothing need be written. What remains is to take it out of its row's count of what is held.
 //
 // A row therefore knows when its first hold may be due. Whoever uses the row after that first *settles* it.
@@ -9,7 +9,7 @@
 //
 // Settling is a pure function of the saved state and the clock, and is never saved for its own sake.
 // So replicas stay alike whichever keys they are asked for, and a million holds that fall due together
-// cost nothing until their rows are used. Receipts and quantities go when they are forgotten, like any id.
+// cost nothing until their rows are used. Records and quantities go when they are forgotten, like any id.
 package holds
 
 import (
@@ -22,7 +22,7 @@ import (
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
-// Hold is a receipt, with its deadline if it was made for a hold that has been neither committed nor released.
+// Hold is an Outcome, with its deadline if it was made for a hold that has been neither committed nor released.
 type Hold struct {
 	Outcome  rules.Outcome
 	Deadline time.Duration // by the range's clock, in whole milliseconds
@@ -31,18 +31,18 @@ type Hold struct {
 // Expiry is the last moment at which h is live.
 func (h Hold) Expiry() time.Duration { return calendar.Round(h.Deadline) }
 
-// Append encodes a live hold as a payload, which is to be dated with its Expiry.
+// Append encodes a live hold as a payload, whose timestamp is to be its Expiry.
 func (h Hold) Append(b []byte) []byte {
 	return append(h.Outcome.Append(b), byte((h.Expiry()-h.Deadline)/time.Millisecond))
 }
 
-// Decode reads a receipt's payload, as it stands at a time of the range's clock.
-func Decode(dated time.Duration, payload []byte, clock time.Duration) (Hold, error) {
+// Decode reads a dedup record's payload, as it stands at a time of the range's clock.
+func Decode(timestamp time.Duration, payload []byte, clock time.Duration) (Hold, error) {
 	r := wire.Read(payload)
 	h := Hold{Outcome: rules.ReadOutcome(&r)}
 	if h.Outcome.Fate == rules.Live {
-		h.Deadline = dated - time.Duration(r.Byte())*time.Millisecond
-		if dated < clock {
+		h.Deadline = timestamp - time.Duration(r.Byte())*time.Millisecond
+		if timestamp < clock {
 			h.Outcome.Fate = rules.Expired
 		}
 	}

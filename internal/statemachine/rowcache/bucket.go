@@ -48,7 +48,7 @@ func (b *bucket) forget(tag byte, owner Owner, key string) {
 }
 
 // add makes room for an item. It starts unused, so keys that are touched once
-// give way before keys that are touched again.
+// are evicted before keys that are touched again.
 func (b *bucket) add(tag byte, bytes int) int {
 	for b.count == maxItems || b.offset(int(b.count))+bytes > dataBytes {
 		i := int(b.hand % b.count)

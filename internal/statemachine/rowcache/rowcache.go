@@ -3,7 +3,7 @@
 //
 // A key's range writes to its place in the cache with every change, and others only
 // fill in what is missing, so a row that is found is that range's newest applied value.
-// Rows are filed under an Owner. A range whose state is replaced takes a new
+// Rows are stored under an Owner. A range whose state is replaced takes a new
 // one, which disowns all that it had cached at no cost.
 package rowcache
 
@@ -19,7 +19,7 @@ import (
 	"github.com/larchkv/larch/internal/sys/hugepages"
 )
 
-// Owner is a range's claim on its cached rows. A split's child shares its parent's.
+// Owner identifies the range to which cached rows belong. A split's child shares its parent's.
 type Owner uint32
 
 // maxBytes bounds a key and its encoded row together.

@@ -58,7 +58,7 @@ func (r Outcome) Append(b []byte) []byte {
 	return wire.Int(wire.Int(wire.Int(b, r.N), r.M), r.Answer)
 }
 
-// ReadOutcome decodes a receipt.
+// ReadOutcome decodes an Outcome.
 func ReadOutcome(in *wire.Reader) Outcome {
 	op, packed, code := in.Byte(), in.Byte(), in.Byte()
 	r := Outcome{Op: command.Op(op), If: command.Condition(packed >> 4), Fate: Fate(packed & 15), Code: command.Code(code)}

@@ -1,9 +1,9 @@
 // Package rules is the meaning of every command on one key, as pure functions.
 //
-// A command sees the key's row and the receipt kept under the command's id, and
+// A command sees the key's row and the Outcome kept under the command's id, and
 // may change both. Where they are stored, and for how long, is not known here.
 // For a stock record, 0 <= Held <= OnHand always, and Held is the sum of the
-// quantities of the receipts that are Live. Receipts outlast a deleted record,
+// quantities of the Outcomes that are Live. Outcomes outlast a deleted record,
 // so the row beside one that is not Live may be of any Kind.
 package rules
 
@@ -49,7 +49,7 @@ const (
 )
 
 // Outcome is what is remembered under an id: the command that first used it,
-// and that command's answer. The zero Receipt is an unused id.
+// and that command's answer. The zero Outcome is an unused id.
 type Outcome struct {
 	Op     command.Op
 	If     command.Condition
@@ -116,33 +116,33 @@ func overflows(a, b int64) bool {
 	return b > 0 && a > math.MaxInt64-b || b < 0 && a < math.MinInt64-b
 }
 
-// WriteStock carries out a stock command, given the receipt under its id. If it
+// WriteStock carries out a stock command, given the Outcome under its id. If it
 // makes a hold or accepts an Extend, the caller must then set the hold's Deadline.
-func WriteStock(c *command.Command, row *Row, receipt *Outcome) command.Result {
-	unused := receipt.Op == 0
+func WriteStock(c *command.Command, row *Row, outcome *Outcome) command.Result {
+	unused := outcome.Op == 0
 	switch {
 	case unused && row.Kind == Plain:
 		return command.Result{Code: command.WrongType}
-	case c.Op.OnHold() && !unused && receipt.Op != command.Reserve && receipt.Op != command.Release:
+	case c.Op.OnHold() && !unused && outcome.Op != command.Reserve && outcome.Op != command.Release:
 		return command.Result{Code: command.Conflict}
-	case c.Op == command.Extend: // the receipt stays as it is, for repeats of the reserve
-		return command.Result{Code: extendAnswers[receipt.Fate]}
+	case c.Op == command.Extend: // the outcome stays as it is, for repeats of the reserve
+		return command.Result{Code: extendAnswers[outcome.Fate]}
 	case c.Op.OnHold():
-		return command.Result{Code: end(c.Op, row, receipt)}
+		return command.Result{Code: end(c.Op, row, outcome)}
 	case unused && c.Op == command.StockAdd && overflows(row.OnHand, c.N):
 		return command.Result{Code: command.Overflow}
 	case unused:
-		*receipt = first(c, row)
-	case receipt.Op == command.Release && c.Op == command.Reserve:
+		*outcome = first(c, row)
+	case outcome.Op == command.Release && c.Op == command.Reserve:
 		return command.Result{Code: command.Released}
-	case receipt.Op != c.Op || receipt.If != c.If || receipt.N != c.N || receipt.M != c.M:
+	case outcome.Op != c.Op || outcome.If != c.If || outcome.N != c.N || outcome.M != c.M:
 		return command.Result{Code: command.Conflict}
 	}
-	return command.Result{Code: receipt.Code, N: receipt.Answer}
+	return command.Result{Code: outcome.Code, N: outcome.Answer}
 }
 
 // first carries out an add, a stock-take, a delete or a reserve whose id is new. Refusals
-// get a receipt too, or a delayed copy could succeed after its caller was told no.
+// get an Outcome too, or a delayed copy could succeed after its caller was told no.
 func first(c *command.Command, row *Row) Outcome {
 	r := Outcome{Op: c.Op, If: c.If, N: c.N, M: c.M}
 	switch {

@@ -102,15 +102,15 @@ var stories = map[string][]struct {
 func TestStories(t *testing.T) {
 	for name, story := range stories {
 		var row Row
-		receipts := map[string]Outcome{}
+		outcomes := map[string]Outcome{}
 		for i, step := range story {
-			receipt := receipts[step.ID]
-			if got := run(&step.cmd, &row, &receipt); got != step.want {
+			outcome := outcomes[step.ID]
+			if got := run(&step.cmd, &row, &outcome); got != step.want {
 				t.Errorf("%s, step %d: got %s, want %s", name, i+1, got, step.want)
 			}
 			// Both go through their encodings, as they do in a store.
-			in := wire.Read(receipt.Append(nil))
-			receipts[step.ID] = ReadOutcome(&in)
+			in := wire.Read(outcome.Append(nil))
+			outcomes[step.ID] = ReadOutcome(&in)
 			row, _ = DecodeRow(row.Append(nil))
 			if row.Held < 0 || row.Held > row.OnHand {
 				t.Errorf("%s, step %d: the row is %+v", name, i+1, row)
@@ -136,18 +136,18 @@ func TestADeadlineIsNeverEarlyAndNeverMovesBack(t *testing.T) {
 	}
 }
 
-func run(c *cmd, row *Row, receipt *Outcome) string {
+func run(c *cmd, row *Row, outcome *Outcome) string {
 	var r command.Result
 	switch {
 	case c.Op == 0:
-		row.Held, receipt.Fate = row.Held-receipt.N, Expired // as package holds would have it
+		row.Held, outcome.Fate = row.Held-outcome.N, Expired // as package holds would have it
 		return ""
 	case !c.Op.Writes():
 		r = Read(c, *row)
 	case c.Op.Plain():
 		r = WritePlain(c, row)
 	default:
-		r = WriteStock(c, row, receipt)
+		r = WriteStock(c, row, outcome)
 	}
 	switch {
 	case r.Code != command.OK:

@@ -27,7 +27,7 @@ type label struct {
 	Format int
 	Identity
 	IDWindow     time.Duration      // the cluster's; the node's copy of the directory has it too, but may be lost
-	Recovery     raftlog.Recovery   // with which the present era began
+	Recovery     raftlog.Recovery   // with which the present incarnation began
 	Incarnations fence.Incarnations // of other nodes; and of this one, as others know it
 }
 
@@ -38,7 +38,7 @@ func (s *Store) Identity() Identity { return s.currentLabel().Identity }
 func (s *Store) IDWindow() time.Duration { return s.currentLabel().IDWindow }
 
 // Adopt durably records the cluster and node that the store has joined as.
-// If another folder has been that node, this one's era comes after that one's.
+// If another folder has been that node, this one's incarnation comes after that one's.
 func (s *Store) Adopt(cluster uint64, node keyspace.NodeID, previous keyspace.StoreID, idWindow time.Duration) error {
 	l := s.currentLabel()
 	l.Cluster, l.Node, l.IDWindow = cluster, node, idWindow
@@ -55,10 +55,10 @@ func (s *Store) Adopt(cluster uint64, node keyspace.NodeID, previous keyspace.St
 // Incarnations returns what SaveIncarnations last saved.
 func (s *Store) Incarnations() fence.Incarnations { return s.currentLabel().Incarnations }
 
-// SaveIncarnations durably records eras, or stops the node and reports false. The store must have been adopted.
-func (s *Store) SaveIncarnations(eras fence.Incarnations) bool {
+// SaveIncarnations durably records incarnations, or stops the node and reports false. The store must have been adopted.
+func (s *Store) SaveIncarnations(incarnations fence.Incarnations) bool {
 	l := s.currentLabel()
-	l.Incarnations = eras
+	l.Incarnations = incarnations
 	err := s.writeLabel(l)
 	if err != nil {
 		s.Fail(err)

@@ -21,7 +21,7 @@ type Marks interface {
 	Open(disk uint64) (Mark, error)
 }
 
-// Mark remembers one store's Progress. A blank one has era zero.
+// Mark remembers one store's Progress. A blank one has incarnation zero.
 type Mark interface {
 	Get() Progress
 	Set(Progress)
@@ -37,7 +37,7 @@ type Progress struct {
 }
 
 // lacks reports whether a store at p has lost something that it had when it was marked.
-// The mark of an earlier era shows nothing: the folder has been elsewhere since.
+// The mark of an earlier incarnation shows nothing: the folder has been elsewhere since.
 func (p Progress) lacks(marked Progress) bool {
 	return p.Incarnation < marked.Incarnation || p.Incarnation == marked.Incarnation && (p.Syncs < marked.Syncs || p.Tail > marked.Tail || p.Erasures < marked.Erasures)
 }
@@ -63,7 +63,7 @@ type mappedMark struct {
 	*markWords
 }
 
-type markWords struct{ boot, era, syncs, tail, erasures atomic.Uint64 }
+type markWords struct{ boot, incarnation, syncs, tail, erasures atomic.Uint64 }
 
 func (dir machineMarks) Open(disk uint64) (Mark, error) {
 	if err := os.MkdirAll(string(dir), 0o700); err != nil {
@@ -84,7 +84,7 @@ func (dir machineMarks) Open(disk uint64) (Mark, error) {
 	m := &mappedMark{file: f, memory: memory, markWords: (*markWords)(unsafe.Pointer(&memory[0]))}
 	// A mark that did outlive a reboot was never synced, and could be as old as any copy of the disk.
 	if boot := bootID(); m.boot.Load() != boot {
-		m.era.Store(0)
+		m.incarnation.Store(0)
 		m.boot.Store(boot)
 	}
 	return m, nil
@@ -112,15 +112,15 @@ func bootID() uint64 {
 }
 
 func (m *mappedMark) Get() Progress {
-	return Progress{Incarnation: keyspace.Incarnation(m.era.Load()), Syncs: m.syncs.Load(), Tail: uint32(m.tail.Load()), Erasures: m.erasures.Load()}
+	return Progress{Incarnation: keyspace.Incarnation(m.incarnation.Load()), Syncs: m.syncs.Load(), Tail: uint32(m.tail.Load()), Erasures: m.erasures.Load()}
 }
 
-// Set stores the era last, so that a kill half way leaves a mark that proves nothing new.
+// Set stores the incarnation last, so that a kill half way leaves a mark that proves nothing new.
 func (m *mappedMark) Set(p Progress) {
 	m.syncs.Store(p.Syncs)
 	m.tail.Store(uint64(p.Tail))
 	m.erasures.Store(p.Erasures)
-	m.era.Store(uint64(p.Incarnation))
+	m.incarnation.Store(uint64(p.Incarnation))
 }
 
 func (m *mappedMark) Close() error { return errors.Join(syscall.Munmap(m.memory), m.file.Close()) }

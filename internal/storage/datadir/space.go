@@ -17,7 +17,7 @@ const (
 	ballastSegments = 4
 )
 
-// Space is the room on a store's disk. As it runs out, a node passes these thresholds in turn:
+// Space is the free space on a store's disk. As it runs out, a node passes these thresholds in turn:
 //
 //	2 × Reserve   the log keeps only what the node itself needs
 //	Reserve       the disk counts as full
@@ -35,12 +35,12 @@ func (s Space) ReserveExhausted() bool { return s.Free < s.Floor }
 // CheckSpace measures the disk, and lets the ballast go or makes it again.
 // It waits for the disk, and calls must not overlap.
 func (s *Store) CheckSpace() (Space, error) {
-	space, err := s.tendBallast()
+	space, err := s.adjustBallast()
 	space.Promised = s.State.Unflushed()
 	return space, err
 }
 
-func (s *Store) tendBallast() (Space, error) {
+func (s *Store) adjustBallast() (Space, error) {
 	usage, err := s.FS.GetDiskUsage(s.Dir)
 	if err != nil {
 		return Space{}, err
@@ -53,7 +53,7 @@ func (s *Store) tendBallast() (Space, error) {
 	case space.Free < size && s.exists(ballastFile):
 		s.ballasted = false
 		if s.FS.Remove(s.path(ballastFile)) == nil {
-			return s.tendBallast()
+			return s.adjustBallast()
 		}
 	case space.Free > 2*space.Reserve && !s.ballasted:
 		s.ballasted = true // a file system that cannot allocate ahead is not asked again

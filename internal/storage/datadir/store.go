@@ -100,7 +100,7 @@ func Open(cfg Config) (*Store, error) {
 		return nil, fmt.Errorf("the data folder %s is in use by another process; stop that one, or give this node a folder of its own (%w)", cfg.Dir, err)
 	}
 	s.lock = lock
-	_, _ = s.tendBallast() // recovery needs room; not every file system can say how much there is
+	_, _ = s.adjustBallast() // recovery needs space; not every file system can say how much there is
 	if err := s.recover(); err != nil {
 		return nil, errors.Join(fmt.Errorf("opening %s: %w", cfg.Dir, err), s.Close())
 	}

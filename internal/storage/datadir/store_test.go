@@ -151,7 +151,7 @@ func TestEvidenceDecidesHowFarAReplicaIsTrusted(t *testing.T) {
 		{"the machine reboots", (*machine).reboot, raftlog.Unverified},
 		{"an old copy", (*machine).restoreOldCopy, raftlog.Amnesiac},
 		{"an old copy and a reboot", func(m *machine) { m.restoreOldCopy(); m.reboot() }, raftlog.Unverified},
-		{"a copy from an earlier era", func(m *machine) { m.reboot(); m.restoreOldCopy() }, raftlog.Amnesiac},
+		{"a copy from an earlier incarnation", func(m *machine) { m.reboot(); m.restoreOldCopy() }, raftlog.Amnesiac},
 		{"others know of a later copy", (*machine).supersede, raftlog.Amnesiac},
 		{"damage within the log", func(m *machine) { m.overwrite("/data/log", "first"); m.reboot() }, raftlog.Amnesiac},
 		{"damage that looks like a torn tail", func(m *machine) { m.overwrite("/data/log", "second") }, raftlog.Amnesiac},
@@ -167,17 +167,17 @@ func TestEvidenceDecidesHowFarAReplicaIsTrusted(t *testing.T) {
 			before := m.Identity()
 			m.stop()
 			c.event(m)
-			// The second start has a mark that agrees with the disk. That must not wash the doubt away.
+			// The second start has a mark that agrees with the disk. That must not make the replica trusted again.
 			for range 2 {
 				must(t, m.start())
 				if len(m.Metas) != 1 || len(m.Logs) != 1 || m.Logs[0].Recovery != c.want {
 					t.Fatalf("found %d states and %d logs, the first with %+v", len(m.Metas), len(m.Logs), m.Logs[0].State)
 				}
 				if got := m.RecoveryOfNew(m.Metas[0].Range.Members[0]); got != c.want {
-					t.Errorf("a new log for an old member would have doubt %d", got)
+					t.Errorf("a new log for an old member would have the recovery %d", got)
 				}
 				if got := m.RecoveryOfNew(keyspace.Member{Store: m.Identity().Store}); got != raftlog.Normal {
-					t.Errorf("a member added from now on would have doubt %d", got)
+					t.Errorf("a member added from now on would have the recovery %d", got)
 				}
 				if m.Identity().Store.Disk != before.Store.Disk {
 					t.Error("the disk has a new id")
@@ -201,7 +201,7 @@ func TestADamagedFolderIsSetAsideAndStartsAnew(t *testing.T) {
 			m.stop()
 			harm(m)
 			if err := m.start(); !errors.Is(err, ErrCorrupt) || len(m.under("/data/"+asideDir)) > 0 {
-				t.Fatalf("without leave: %v, and the folder holds %v", err, m.disk.Files())
+				t.Fatalf("without StartAnew: %v, and the folder holds %v", err, m.disk.Files())
 			}
 			m.anew = true
 			must(t, m.start())
@@ -287,7 +287,7 @@ func TestWhatIsNotUnderstoodStopsTheNodeAndIsLeftAlone(t *testing.T) {
 	}
 }
 
-func TestAnEntryThatCannotBeDecodedCondemnsNothing(t *testing.T) {
+func TestAnEntryThatCannotBeDecodedMarksNothingAsCorrupt(t *testing.T) {
 	m := newMachine(t)
 	m.Fail(wire.ErrMalformed)
 	m.stop()

@@ -80,7 +80,7 @@ func checksum(batch []byte) uint32 {
 // batch is records that will share a sync, and those who wait for it.
 type batch struct {
 	start   position
-	data    []byte // begins with room for the header
+	data    []byte // begins with space for the header
 	waiters []Waiter
 }
 
@@ -241,8 +241,8 @@ func (l *Log) Written() int64 {
 	return int64(p.segment())*l.cfg.SegmentBytes + p.offset()
 }
 
-// KeepSpares says whether the disk has room to keep released segments for reuse, as it is taken to at first.
-func (l *Log) KeepSpares(keep bool) { l.segments.frugal.Store(!keep) }
+// KeepSpares says whether the disk has space to keep released segments for reuse, as it is taken to at first.
+func (l *Log) KeepSpares(keep bool) { l.segments.oneSpare.Store(!keep) }
 
 // Head is the number of the newest segment with anything durable in it.
 func (l *Log) Head() uint32 { return position(l.synced.Load()).segment() }

@@ -211,7 +211,7 @@ func TestAFailedSyncIsNeverAcknowledged(t *testing.T) {
 		}
 		return nil
 	}
-	if f.put(r, 12, "doubtful") || f.put(r, 13, "later") || !errors.Is(f.fatal, failure) {
+	if f.put(r, 12, "uncertain") || f.put(r, 13, "later") || !errors.Is(f.fatal, failure) {
 		t.Fatalf("the log went on; it reported %v", f.fatal)
 	}
 

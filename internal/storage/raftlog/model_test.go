@@ -53,7 +53,7 @@ type model struct {
 	*fixture
 	twins   twins
 	history []string // the twins after each step
-	durable int      // the last step that a Waiter has vouched for
+	durable int      // the last step that a Waiter has reported durable
 }
 
 func TestPowerLossAtEveryWriteKeepsAPrefixWithAllThatWasSynced(t *testing.T) {

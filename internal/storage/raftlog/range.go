@@ -66,8 +66,8 @@ const changeBit = 1 << 31
 func (s slot) length() int { return int(s.size &^ changeBit) }
 
 // NewRange starts a range's log after base, superseding any that the id had.
-func (l *Log) NewRange(id keyspace.RangeID, replica keyspace.ReplicaID, base EntryID, doubt Recovery) *Range {
-	r := &Range{log: l, id: id, State: State{Replica: replica, Recovery: doubt}}
+func (l *Log) NewRange(id keyspace.RangeID, replica keyspace.ReplicaID, base EntryID, recovery Recovery) *Range {
+	r := &Range{log: l, id: id, State: State{Replica: replica, Recovery: recovery}}
 	r.Reset(base)
 	return r
 }

@@ -12,7 +12,7 @@ import (
 
 // A record is one range's whole State and base, then any entries:
 //
-//	kind range replica term vote commit doubt base.index base.term
+//	kind range replica term vote commit recovery base.index base.term
 //	count [first.index {term isChange data}...]
 //
 // Repeating the state costs a dozen bytes. In return a range needs nothing from

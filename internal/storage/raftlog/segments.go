@@ -27,13 +27,13 @@ const (
 // being written are spares, already at full size: syncing a write within a
 // file's allocated blocks needs no metadata, and is several times cheaper.
 type segments struct {
-	cfg    *Config
-	dir    vfs.File
-	keeper *sched.Serial
+	cfg      *Config
+	dir      vfs.File
+	recycler *sched.Serial
 
 	writing  atomic.Uint32 // the segment that the writer has reached
 	released atomic.Uint32 // those before it are no longer needed
-	frugal   atomic.Bool   // only one spare is kept
+	oneSpare atomic.Bool   // only one spare is kept
 
 	mu    sync.Mutex // never held across I/O
 	first uint32     // the number of files[0]
@@ -70,19 +70,19 @@ func (s *segments) next() uint32 {
 }
 
 func (s *segments) start(rt sched.Runtime) {
-	s.keeper = sched.NewSerial(rt.Pool("segments", 1), func() {
-		if err := s.tend(); err != nil {
+	s.recycler = sched.NewSerial(rt.Pool("segments", 1), func() {
+		if err := s.recycle(); err != nil {
 			s.cfg.Fatal(fmt.Errorf("recycling log segments: %w", err))
 		}
 	})
-	s.keeper.Wake()
+	s.recycler.Wake()
 }
 
 func (s *segments) write(p position, data []byte) error {
 	seg := s.get(p.segment())
 	if seg == nil {
-		// The keeper has fallen behind. A growing file is slower to sync, but better than waiting.
-		if err := awaitRoom(func() error { return s.add(p.segment(), "") }); err != nil {
+		// The recycler has fallen behind. A growing file is slower to sync, but better than waiting.
+		if err := awaitSpace(func() error { return s.add(p.segment(), "") }); err != nil {
 			return err
 		}
 		seg = s.get(p.segment())
@@ -92,19 +92,19 @@ func (s *segments) write(p position, data []byte) error {
 		if err := s.dir.Sync(); err != nil {
 			return err
 		}
-		if s.keeper != nil {
-			s.keeper.Wake()
+		if s.recycler != nil {
+			s.recycler.Wake()
 		}
 	}
-	if err := awaitRoom(func() error { _, err := seg.WriteAt(data, p.offset()); return err }); err != nil {
+	if err := awaitSpace(func() error { _, err := seg.WriteAt(data, p.offset()); return err }); err != nil {
 		return err
 	}
 	return seg.SyncData()
 }
 
-// awaitRoom repeats a write until the disk has room for it, so that a full disk is only a stalled one.
+// awaitSpace repeats a write until the disk has space for it, so that a full disk is only a stalled one.
 // A sync that fails can never be repeated, but a write can. The simulator's disk is never quite full, so this may sleep in real time.
-func awaitRoom(write func() error) error {
+func awaitSpace(write func() error) error {
 	const pause = 100 * time.Millisecond
 	err := write()
 	for ; errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT); err = write() {
@@ -114,7 +114,7 @@ func awaitRoom(write func() error) error {
 }
 
 // add opens segment number, giving it the file named spare, if any. The writer
-// and the keeper may both try: linking fails if the name is taken, and opening
+// and the recycler may both try: linking fails if the name is taken, and opening
 // twice is harmless, so neither ever waits for the other.
 func (s *segments) add(number uint32, spare string) error {
 	if spare != "" {
@@ -150,14 +150,14 @@ func (s *segments) release(before uint32) {
 	if before > s.released.Load() {
 		s.released.Store(before)
 	}
-	s.keeper.Wake()
+	s.recycler.Wake()
 }
 
 func (s *segments) sparePath() string { return s.cfg.FS.PathJoin(s.cfg.Dir, "spare") }
 
-// tend is the keeper. It retires released segments, oldest first so that what
-// remains is always a suffix of the log, and keeps a spare ready.
-func (s *segments) tend() error {
+// recycle is the recycler's task. It retires released segments, oldest first so that
+// what remains is always a suffix of the log, and keeps a spare ready.
+func (s *segments) recycle() error {
 	for {
 		number, seg := s.takeReleased()
 		if seg == nil {
@@ -197,7 +197,7 @@ func (s *segments) retire(number uint32, seg *segment) error {
 		return err
 	}
 	next, writing := s.next(), s.writing.Load()
-	if next > writing+maxSpares || next > writing+1 && s.frugal.Load() {
+	if next > writing+maxSpares || next > writing+1 && s.oneSpare.Load() {
 		return s.cfg.FS.Remove(s.sparePath())
 	}
 	return s.add(s.next(), s.sparePath())

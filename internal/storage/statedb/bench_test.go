@@ -55,7 +55,7 @@ func BenchmarkLookUp(b *testing.B) {
 // BenchmarkSave saves 100 rows and 100 ids, with the merges in memory that follow. Each range is saved 32 times.
 func BenchmarkSave(b *testing.B) {
 	var key, name []byte
-	dated := append(AppendTimestamp(nil, time.Second), "done"...)
+	stamped := append(AppendTimestamp(nil, time.Second), "done"...)
 	for b.Loop() {
 		cfg := config(vfs.Default)
 		cfg.Dir, cfg.MemoryBytes = b.TempDir(), 4<<30
@@ -69,7 +69,7 @@ func BenchmarkSave(b *testing.B) {
 				key = benchKey(key, rand.IntN(benchRows))
 				name = strconv.AppendUint(append(name[:0], key...), rand.Uint64(), 36)
 				r.Put(Rows, key, []byte("<12>"))
-				r.Put(IDs, name, dated)
+				r.Put(IDs, name, stamped)
 			}
 			err = r.Save(&Meta{Range: describe(r.id, "", "")})
 		}

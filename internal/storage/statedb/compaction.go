@@ -156,7 +156,7 @@ func (r *Range) compact(t Tree, evict bool) *Compaction {
 	}
 	var needed int64
 	switch {
-	case r.overgrown(t):
+	case r.needsFullCompaction(t):
 		n, needed = free, r.liveBytes(t)
 	case evict && n > 0:
 		n = max(n, t.bySize(layers, free))
@@ -164,7 +164,7 @@ func (r *Range) compact(t Tree, evict bool) *Compaction {
 	default:
 		return nil
 	}
-	if needed > max(r.store.room.Load(), 0) {
+	if needed > max(r.store.quota.Load(), 0) {
 		return nil
 	}
 	c := &Compaction{merge: r.newMerge(t, n), owner: r}
@@ -174,15 +174,15 @@ func (r *Range) compact(t Tree, evict bool) *Compaction {
 }
 
 // liveBytes estimates what a merge of all a tree's runs would write. Garbage and forgotten
-// ids need no room, and a full disk depends on that. The range must be locked.
+// ids need no space, and a full disk depends on that. The range must be locked.
 func (r *Range) liveBytes(t Tree) int64 {
 	layers := r.trees[t].current()
 	live := sum(slices.DeleteFunc(slices.Clone(layers), func(l layer) bool { return t == IDs && l.life < r.forgotten }))
 	return int64(float64(live.bytes) * (1 - min(float64(r.trees[t].garbage)/float64(sum(layers).logical), 1)))
 }
 
-// overgrown is wasteful, for a tree that a save is not likely to see to. The range must be locked.
-func (r *Range) overgrown(t Tree) bool {
+// needsFullCompaction reports whether a tree is wasteful, and is not one that a save is likely to merge. The range must be locked.
+func (r *Range) needsFullCompaction(t Tree) bool {
 	all := sum(r.trees[t].current())
 	return (all.files > 0 || !all.small()) && r.wasteful(t)
 }
@@ -235,7 +235,7 @@ func (c *Compaction) Step() (ended bool, err error) {
 
 func (c *Compaction) write() error {
 	s := c.owner.store
-	if s.room.Add(-int64(c.writer.Buffered())) < 0 {
+	if s.quota.Add(-int64(c.writer.Buffered())) < 0 {
 		return syscall.ENOSPC
 	}
 	return c.spill(s.folder)

@@ -56,8 +56,8 @@ func checksums(t *testing.T, s *Store) (sums string) {
 	return sums
 }
 
-// structural has what may befall a range, beside saves.
-var structural = map[string]func(*shop, *Meta){
+// wholeRangeChanges has what may happen to a range, beside saves.
+var wholeRangeChanges = map[string]func(*shop, *Meta){
 	"a split": func(s *shop, m *Meta) { s.split(m, shopKey(shopKeys/2)) },
 	"a snapshot": func(s *shop, m *Meta) {
 		view := s.Range(m.Range.ID).View(m)
@@ -80,7 +80,7 @@ type eventFunc struct {
 func (f eventFunc) Event(e observe.Event, _ keyspace.RangeID) { f.do(e) }
 
 func TestACrashAtAnyUseOfTheDiskLeavesTheStateBeforeOrAfter(t *testing.T) {
-	changes := maps.Clone(structural)
+	changes := maps.Clone(wholeRangeChanges)
 	changes["only compactions"] = func(*shop, *Meta) {}
 	for name, change := range changes {
 		t.Run(name, func(t *testing.T) {
@@ -98,10 +98,10 @@ func TestACrashAtAnyUseOfTheDiskLeavesTheStateBeforeOrAfter(t *testing.T) {
 				return nil
 			}
 			// Somebody else may flush, and then sweep, at any moment.
-			tidy := func(observe.Event) { must(t, errors.Join(s.Reclaim(), s.Flush(), s.Reclaim())) }
-			s.cfg.Observer = eventFunc{do: tidy}
+			reclaim := func(observe.Event) { must(t, errors.Join(s.Reclaim(), s.Flush(), s.Reclaim())) }
+			s.cfg.Observer = eventFunc{do: reclaim}
 			change(s, m)
-			tidy("")
+			reclaim("")
 			compactAll(t, s.Store, eager)
 			s.hook = nil
 			after, seen := checksums(t, s.Store), map[string]bool{}
@@ -118,7 +118,7 @@ func TestACrashAtAnyUseOfTheDiskLeavesTheStateBeforeOrAfter(t *testing.T) {
 					if got != before && got != after {
 						t.Fatalf("a crash at use %d of %d leaves %s, which is neither %s nor %s", i, len(crashes), got, before, after)
 					}
-					requireTidy(t, restarted)
+					requireNoLeaks(t, restarted)
 					must(t, restarted.Close())
 				}
 			}
@@ -130,7 +130,7 @@ func TestACrashAtAnyUseOfTheDiskLeavesTheStateBeforeOrAfter(t *testing.T) {
 }
 
 func TestACompactionMeetsEachChangeAtEachStep(t *testing.T) {
-	for name, change := range structural {
+	for name, change := range wholeRangeChanges {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for at, met := 0, true; met; at++ {
@@ -188,7 +188,7 @@ func TestACompactionThatFindsTheDiskFullLeavesNoTraceAndIsTriedAgain(t *testing.
 			break
 		}
 		if !errors.Is(err, syscall.ENOSPC) || Corrupt(err) || !slices.Equal(runFiles(t, s.Store), files) {
-			t.Fatalf("with no room at use %d, it ends with %v and leaves %v", failAt, err, runFiles(t, s.Store))
+			t.Fatalf("with no space at use %d, it ends with %v and leaves %v", failAt, err, runFiles(t, s.Store))
 		}
 	}
 	s.reopen()
@@ -280,7 +280,7 @@ func TestALookUpNeverGoesBackWhileFilesComeAndGo(t *testing.T) {
 		time.Sleep(100 * time.Microsecond)
 	}
 	others.Wait()
-	requireTidy(t, s)
+	requireNoLeaks(t, s)
 }
 
 func TestAWarmupReadsEveryFileAndKeepsNone(t *testing.T) {

@@ -102,7 +102,7 @@ func AppendTimestamp(b []byte, at time.Duration) []byte {
 	return wire.Uint(b, uint64(at.Milliseconds()))
 }
 
-// SplitTimestamp undoes Dated. A deleted value has the time zero.
+// SplitTimestamp undoes AppendTimestamp. A deleted value has the time zero.
 func SplitTimestamp(value []byte) (at time.Duration, rest []byte) {
 	millis, n := binary.Uvarint(value)
 	return time.Duration(millis) * time.Millisecond, value[max(n, 0):]

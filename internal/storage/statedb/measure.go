@@ -14,14 +14,14 @@ type Measurement struct {
 	Middle string
 }
 
-// Measure reads through the range, whose rows have the given size, using up the view. It calls giveWay every so often.
-func (v *View) Measure(rowSize func(key, value []byte) int64, giveWay func()) (m Measurement, err error) {
-	const pairsPerTurn = 8192
+// Measure reads through the range, whose rows have the given size, using up the view. It calls yield every so often.
+func (v *View) Measure(rowSize func(key, value []byte) int64, yield func()) (m Measurement, err error) {
+	const pairsPerYield = 8192
 	tallies, pairs := [trees]tally{{step: 1}, {step: 1}}, 0
 	_, err = v.read(func(t Tree, key, value []byte) bool {
 		pairs++
-		if pairs%pairsPerTurn == 0 {
-			giveWay()
+		if pairs%pairsPerYield == 0 {
+			yield()
 		}
 		if t == IDs {
 			tallies[t].add(int64(len(key)+len(value)), key, keyOfName)

@@ -21,12 +21,12 @@ type Meta struct {
 	// Child is the right half of the range's last split, until the descriptor changes again. Otherwise it is zero.
 	Child keyspace.RangeID
 
-	// Clock is the range's own time, by which holds expire and receipts age. Each
+	// Clock is the range's own time, by which holds expire and dedup records age. Each
 	// entry advances it by no more than the real time since the entry before.
 	Clock time.Duration
 	// Forgotten is the time of that clock before which no request can see anything in the IDs. It never goes back.
 	Forgotten time.Duration
-	// Revoked is later than the date of any receipt that has been revoked.
+	// Revoked is later than the timestamp of any dedup record that has been revoked.
 	Revoked time.Duration
 	// Expiries has the times of that clock at which live holds expire.
 	Expiries calendar.Calendar

@@ -12,8 +12,8 @@ import (
 	"github.com/larchkv/larch/internal/harness/sim/disk"
 )
 
-// A third of the rows are deleted, all over the key space, with room for only a quarter of the store.
-func TestACrampedStoreGivesSpaceBack(t *testing.T) {
+// A third of the rows are deleted, all over the key space, with a quota of only a quarter of the store.
+func TestAStoreWithLimitedCompactionsGivesSpaceBack(t *testing.T) {
 	const ranges, rows, rowBytes = 10, 300, 2 << 10
 	const whole = ranges * rows * rowBytes
 	platter := disk.New()
@@ -63,7 +63,7 @@ func TestForgottenIDsGiveTheirSpaceBackUntouched(t *testing.T) {
 					t.Errorf("%d of %d ids are left when %d are forgotten", left, ids, forgotten)
 				}
 			}
-			requireTidy(t, s)
+			requireNoLeaks(t, s)
 			if r.HasIDs() || len(runFiles(t, s)) > 0 {
 				t.Errorf("%d forgotten ids leave %v", ids, runFiles(t, s))
 			}
@@ -71,7 +71,7 @@ func TestForgottenIDsGiveTheirSpaceBackUntouched(t *testing.T) {
 	}
 }
 
-func TestFilesThatHoldOnlyGarbageGoThoughThereIsNoRoom(t *testing.T) {
+func TestFilesThatHoldOnlyGarbageGoThoughThereIsNoQuota(t *testing.T) {
 	const pairs = 30_000 // too many for a save to merge
 	s, d := open(t, disk.New()), describe(2, "", "")
 	r := treesOf(t, s, d)
@@ -87,7 +87,7 @@ func TestFilesThatHoldOnlyGarbageGoThoughThereIsNoRoom(t *testing.T) {
 	}
 	must(t, r.Save(&Meta{Range: d, Forgotten: time.Hour}))
 	compactAll(t, s, Policy{QuotaBytes: -1, Scarce: true, TreeBytes: DefaultTreeBytes})
-	requireTidy(t, s)
+	requireNoLeaks(t, s)
 	if len(runFiles(t, s)) > 0 {
 		t.Errorf("%v remain", runFiles(t, s))
 	}
@@ -111,5 +111,5 @@ func TestThousandsOfSmallRangesMakeNoFile(t *testing.T) {
 	if len(runFiles(t, s)) > 0 {
 		t.Errorf("there are %d files", len(runFiles(t, s)))
 	}
-	requireTidy(t, s)
+	requireNoLeaks(t, s)
 }

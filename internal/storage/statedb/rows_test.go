@@ -70,16 +70,16 @@ func (s *shop) write(m *Meta, most int) {
 		if !m.Range.Contains(key) {
 			continue
 		}
-		name, dated := Name(nil, key, fmt.Sprint(s.random.IntN(2))), AppendTimestamp(nil, m.Forgotten+time.Duration(s.random.IntN(20))*time.Second)
+		name, stamped := Name(nil, key, fmt.Sprint(s.random.IntN(2))), AppendTimestamp(nil, m.Forgotten+time.Duration(s.random.IntN(20))*time.Second)
 		if luck := s.random.IntN(2000); luck < 200 {
-			value, dated = "", nil
+			value, stamped = "", nil
 		} else if luck < 400 {
 			value = strings.Repeat(value, 20+luck/399*5000)
 		}
 		r.Free(int64(max(0, len(s.want[Rows][key])-len(value))))
 		r.Put(Rows, []byte(key), []byte(value))
-		r.Put(IDs, name, dated)
-		s.want[Rows][key], s.want[IDs][string(name)] = value, string(dated)
+		r.Put(IDs, name, stamped)
+		s.want[Rows][key], s.want[IDs][string(name)] = value, string(stamped)
 	}
 	m.Applied.Index++
 	must(s.t, r.Save(m))
@@ -105,7 +105,7 @@ func (s *shop) reinstall(m *Meta, erase bool) {
 	must(s.t, stage(s.t, view, s.Store, 1<<(12+s.random.IntN(9))).Install())
 }
 
-// advance begins a compaction, if one is due, and takes a step of each. Some find no room.
+// advance begins a compaction, if one is due, and takes a step of each. Some find no quota.
 func (s *shop) advance() {
 	s.SetPolicy(Policy{QuotaBytes: math.MaxInt64, Scarce: s.random.IntN(4) == 0, TreeBytes: 1 << s.random.IntN(18)})
 	if c := s.NextCompaction(); c != nil {
@@ -168,7 +168,7 @@ func (s *shop) checkAll() {
 		must(s.t, finish(c))
 	}
 	s.running = nil
-	requireTidy(s.t, s.Store)
+	requireNoLeaks(s.t, s.Store)
 	for _, m := range s.metas {
 		s.check(m)
 	}

@@ -70,7 +70,7 @@ type Store struct {
 	erasures  erasures
 	unflushed atomic.Int64
 	flushEnds atomic.Pointer[chan struct{}] // closed when Pebble's latest flush has ended
-	upkeep
+	planner
 
 	mu      sync.Mutex
 	ranges  []*Range         // in order of id
@@ -87,7 +87,7 @@ func Open(cfg Config) (*Store, error) {
 	cfg.OpenFiles = cmp.Or(cfg.OpenFiles, math.MaxInt32)
 	s := &Store{cfg: cfg}
 	s.SetPolicy(Policy{QuotaBytes: math.MaxInt64, TreeBytes: DefaultTreeBytes})
-	options := newOptions(cfg, gentleFS{cfg.FS, &s.room})
+	options := newOptions(cfg, yieldingFS{cfg.FS, &s.quota})
 	var flushing int64 // one flush runs at a time
 	options.EventListener.FlushBegin = func(pebble.FlushInfo) {
 		flushing = s.unflushed.Load()

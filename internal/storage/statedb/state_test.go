@@ -77,18 +77,18 @@ func describe(id keyspace.RangeID, start, end string) *keyspace.Descriptor {
 	return &keyspace.Descriptor{ID: id, Epoch: 1, Span: keyspace.Span{Start: start, End: end}}
 }
 
-// fill gives a range's awkward keys a row, a hold, a token and n receipts each.
+// fill gives a range's awkward keys a row, a hold, a token and n dedup records each.
 func fill(t *testing.T, s *Store, d *keyspace.Descriptor, value string, n int) *Meta {
-	r, dated := treesOf(t, s, d), append(AppendTimestamp(nil, time.Second), value...)
+	r, stamped := treesOf(t, s, d), append(AppendTimestamp(nil, time.Second), value...)
 	for _, key := range awkward {
 		if !d.Contains(key) {
 			continue
 		}
 		r.Put(Rows, []byte(key), []byte(value))
-		r.Put(IDs, ExpiryName(nil, key, time.Second), dated)
-		r.Put(IDs, TokenName(nil, key, 1, 2), dated)
+		r.Put(IDs, ExpiryName(nil, key, time.Second), stamped)
+		r.Put(IDs, TokenName(nil, key, 1, 2), stamped)
 		for i := range n {
-			r.Put(IDs, Name(nil, key, fmt.Sprint(value, i)), dated)
+			r.Put(IDs, Name(nil, key, fmt.Sprint(value, i)), stamped)
 		}
 	}
 	meta := &Meta{Range: d, Applied: InitialApplied, Bytes: int64(len(value))}
@@ -99,7 +99,7 @@ func fill(t *testing.T, s *Store, d *keyspace.Descriptor, value string, n int) *
 // everything lists Pebble's own pairs and those of every tree, beyond its span too, and checks that the store keeps nothing else.
 func everything(t *testing.T, s *Store) (pairs []string) {
 	t.Helper()
-	requireTidy(t, s)
+	requireNoLeaks(t, s)
 	for _, prefix := range []byte{erasuresPrefix, metaPrefix, tombstonePrefix} {
 		must(t, s.each(prefix, func(key, value []byte) error {
 			pairs = append(pairs, fmt.Sprintf("%q=%q", key, value))
@@ -117,8 +117,8 @@ func everything(t *testing.T, s *Store) (pairs []string) {
 	return pairs
 }
 
-// requireTidy checks that after a flush, Pebble's pairs and the folder's files are just those that the ranges need.
-func requireTidy(t *testing.T, s *Store) {
+// requireNoLeaks checks that after a flush, Pebble's pairs and the folder's files are just those that the ranges need.
+func requireNoLeaks(t *testing.T, s *Store) {
 	t.Helper()
 	must(t, errors.Join(s.Flush(), s.Reclaim()))
 	var journalBytes, fileBytes int64
@@ -283,7 +283,7 @@ func TestAChecksumCoversEveryKindOfRow(t *testing.T) {
 	}
 }
 
-func TestAStoreIsSwampedUntilItsCompactionsCatchUp(t *testing.T) {
+func TestAStoreReportsThatCompactionsAreBehindUntilTheyCatchUp(t *testing.T) {
 	s := open(t, disk.New())
 	for i := 0; !s.CompactionBehind(); i++ {
 		if i > 100 || s.WriteStalled() {

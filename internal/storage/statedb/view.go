@@ -97,19 +97,19 @@ func (v *View) Dump(w io.Writer) error {
 	return nil
 }
 
-// Checksum hashes all of the range's replicated state, using up the view. It calls giveWay every so often.
-func (v *View) Checksum(giveWay func()) (uint64, error) {
+// Checksum hashes all of the range's replicated state, using up the view. It calls yield every so often.
+func (v *View) Checksum(yield func()) (uint64, error) {
 	h := xxh3.New()
-	err := v.Dump(politeWriter{h, giveWay})
+	err := v.Dump(yieldingWriter{h, yield})
 	return h.Sum64(), err
 }
 
-type politeWriter struct {
+type yieldingWriter struct {
 	io.Writer
-	giveWay func()
+	yield func()
 }
 
-func (w politeWriter) Write(p []byte) (int, error) {
-	w.giveWay()
+func (w yieldingWriter) Write(p []byte) (int, error) {
+	w.yield()
 	return w.Writer.Write(p)
 }

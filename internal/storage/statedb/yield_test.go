@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-func TestAFlushOnAFullDiskPausesBetweenTriesAndEndsWhenThereIsRoom(t *testing.T) {
+func TestAFlushOnAFullDiskPausesBetweenTriesAndEndsWhenThereIsSpace(t *testing.T) {
 	const refusals = 4
 	for _, kind := range []errorfs.OpKind{errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileSyncData} {
 		var tries atomic.Int32

@@ -1,10 +1,16 @@
-// Package readindex makes reads linearizable without trusting any clock.
+// Package readindex is a batched form of Raft's ReadIndex. It makes reads linearizable without trusting any clock.
 //
-// A leader reads its applied state first, and then asks its range's voters
-// whether they have moved to a later term. If enough say no, nobody else had
-// been elected when the read was made, so it was current. The questions of a
-// whole batch of reads, whatever their ranges, travel in one message to each
-// node, and are answered there by the network reader: no replica is stepped.
+// A leader reads its applied state first, and then sends its range's voters a term check, which asks
+// whether they have moved to a later term. If enough say no to make a majority with the leader, nobody
+// else had been elected when the read was made, so it was current. Raft's own ReadIndex asks first and
+// reads afterwards. This order is as safe, because a write is answered only once the leader has applied it,
+// and a new leader serves no read until it has applied all that earlier leaders committed.
+//
+// An answer proves this only if the voter gave it after the read was made. So a read never joins a round
+// that has been sent, no round's number is used twice, and a node's answer to a round counts once.
+//
+// The term checks of a whole round, whatever their ranges, travel in one message to each node,
+// and are answered there by the network reader: no replica is stepped.
 package readindex
 
 import (
@@ -30,7 +36,7 @@ const (
 	question, answer = 1, 2
 )
 
-// Read is a call that has its results, taken during a reign.
+// Read is a call that has its results, and the state of the leader that read them.
 type Read struct {
 	Call  *command.Call
 	State *replica.ReadState
@@ -43,7 +49,7 @@ type TermCheck struct {
 	Term    uint64
 }
 
-// Result is a voter's answer to a Claim. The numbers are part of the wire format.
+// Result is a voter's answer to a TermCheck. The numbers are part of the wire format.
 type Result byte
 
 const (
@@ -51,11 +57,11 @@ const (
 	Abstained Result = iota
 	// Confirmed means that the voter is in no later term.
 	Confirmed
-	// Superseded means that it is. The leader's time is up, so its read need not wait for the others.
+	// Superseded means that the voter is in a later term. The read is then refused, without waiting for the others.
 	Superseded
 )
 
-// Judge returns the verdict of a replica in a term, or of none if that is zero.
+// Judge returns the answer of a replica that is in a term. Zero stands for a replica that cannot answer.
 func (c TermCheck) Judge(term uint64) Result {
 	switch {
 	case term == 0:
@@ -73,8 +79,8 @@ type Config struct {
 	Mux      *peer.Mux
 	Fence    *fence.Fence
 	Observer observe.Observer
-	// Check appends to b, the local replica's Verdict on each claim.
-	Check func(b []byte, claims []TermCheck) []byte
+	// Check appends to b the local replica's Result for each check.
+	Check func(b []byte, checks []TermCheck) []byte
 	// Denied is told of a range that may have another leader.
 	Denied func(keyspace.RangeID)
 }
@@ -102,7 +108,7 @@ func New(cfg Config) *Service {
 // Waiting counts the reads that wait for answers.
 func (s *Service) Waiting() int64 { return s.waiting.Load() }
 
-// Confirm finishes each read: Done if its reign still stood, and with a refusal otherwise.
+// Confirm finishes each read: Done if its leader still led, and with a refusal otherwise.
 func (s *Service) Confirm(reads []Read) {
 	if len(reads) == 0 {
 		return
@@ -148,36 +154,36 @@ func (s *Service) header(b []byte, kind byte, number uint64) []byte {
 
 func (s *Service) receive(from keyspace.NodeID, message []byte) error {
 	in := wire.Read(message)
-	kind, number, era := in.Byte(), in.Fixed(), keyspace.Incarnation(in.Fixed())
-	if in.Err() != nil || !s.cfg.Fence.Admit(from, fence.Stamp{From: era}) {
+	kind, number, incarnation := in.Byte(), in.Fixed(), keyspace.Incarnation(in.Fixed())
+	if in.Err() != nil || !s.cfg.Fence.Admit(from, fence.Stamp{From: incarnation}) {
 		return in.Err() // an old copy of a node knows nothing of the elections that a later one took part in
 	}
 	if kind == answer {
-		s.hear(from, number, in.Rest())
+		s.handleAnswer(from, number, in.Rest())
 		return in.Err()
 	}
 	x := spareExchanges.Get().(*exchange)
 	defer spareExchanges.Put(x)
-	for x.claims = x.claims[:0]; in.More(); {
-		x.claims = append(x.claims, TermCheck{keyspace.RangeID(in.Uint()), keyspace.ReplicaID(in.Uint()), in.Uint()})
+	for x.checks = x.checks[:0]; in.More(); {
+		x.checks = append(x.checks, TermCheck{keyspace.RangeID(in.Uint()), keyspace.ReplicaID(in.Uint()), in.Uint()})
 	}
 	if in.Err() == nil {
-		x.reply = s.cfg.Check(s.header(x.reply[:0], answer, number), x.claims)
+		x.reply = s.cfg.Check(s.header(x.reply[:0], answer, number), x.checks)
 		s.cfg.Network.Send(from, peer.Confirm, x.reply)
 	}
 	return in.Err()
 }
 
-// exchange is room for a voter to read questions and write answers.
+// exchange is scratch memory for a voter to read questions and write answers.
 type exchange struct {
-	claims []TermCheck
+	checks []TermCheck
 	reply  []byte
 }
 
 var spareExchanges = sync.Pool{New: func() any { return new(exchange) }}
 
-func (s *Service) hear(from keyspace.NodeID, number uint64, verdicts []byte) {
-	r, a := s.count(from, number, verdicts)
+func (s *Service) handleAnswer(from keyspace.NodeID, number uint64, results []byte) {
+	r, a := s.count(from, number, results)
 	if r == nil {
 		return
 	}
@@ -192,18 +198,18 @@ func (s *Service) hear(from keyspace.NodeID, number uint64, verdicts []byte) {
 }
 
 // count takes one node's answers. If they were awaited, it returns their round, held, and what they decide.
-func (s *Service) count(from keyspace.NodeID, number uint64, verdicts []byte) (*round, *asking) {
+func (s *Service) count(from keyspace.NodeID, number uint64, results []byte) (*round, *nodeQuery) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	r := s.rounds[number]
 	if r == nil {
 		return nil, nil
 	}
-	a := r.asking(from)
-	if a == nil || a.answered || len(a.reads) != len(verdicts) {
+	a := r.queryOf(from)
+	if a == nil || a.answered || len(a.reads) != len(results) {
 		return nil, nil // a repeat must not count twice
 	}
-	r.hold().decide(a, verdicts)
+	r.hold().decide(a, results)
 	s.waiting.Add(-int64(len(a.confirmed) + len(a.denied)))
 	if r.open == 0 {
 		delete(s.rounds, number)
@@ -219,18 +225,18 @@ func (s *Service) count(from keyspace.NodeID, number uint64, verdicts []byte) (*
 func (s *Service) GiveUpOn(node keyspace.NodeID) {
 	type owed struct {
 		number uint64
-		claims int
+		checks int
 	}
 	var all []owed
 	s.mu.Lock()
 	for number := s.oldest; number < s.next; number++ {
-		if r := s.rounds[number]; r != nil && r.asking(node) != nil {
-			all = append(all, owed{number, len(r.asking(node).reads)})
+		if r := s.rounds[number]; r != nil && r.queryOf(node) != nil {
+			all = append(all, owed{number, len(r.queryOf(node).reads)})
 		}
 	}
 	s.mu.Unlock()
 	for _, o := range all {
-		s.hear(node, o.number, make([]byte, o.claims))
+		s.handleAnswer(node, o.number, make([]byte, o.checks))
 	}
 }
 

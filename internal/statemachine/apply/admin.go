@@ -7,42 +7,47 @@ import (
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
-func (m *Machine) obey(o *entry.AdminCommand) (Effect, error) {
+// applyAdmin carries out an admin command, or refuses one that no longer fits the range.
+func (m *Machine) applyAdmin(cmd *entry.AdminCommand) (Effect, error) {
 	d := m.meta.Range
 	switch {
-	case o.Kind == entry.Checksum:
+	case cmd.Kind == entry.Checksum:
 		view, err := m.View()
-		return Effect{View: view, Asker: o.Asker}, err
-	case o.Epoch != d.Epoch:
-	case o.Kind == entry.Split && !d.IsDirectory() && d.Contains(o.Key) && o.Key != d.Start:
-		return m.split(o)
-	case o.Kind == entry.Change:
-		if next, err := d.With(o.Change); err == nil {
+		return Effect{View: view, Asker: cmd.Asker}, err
+	case cmd.Epoch != d.Epoch: // the descriptor has changed since it was proposed
+	case cmd.Kind == entry.Split && !d.IsDirectory() && d.Contains(cmd.Key) && cmd.Key != d.Start:
+		return m.split(cmd)
+	case cmd.Kind == entry.Change:
+		if next, err := d.With(cmd.Change); err == nil {
 			m.meta.Range, m.meta.Child = next, 0
 			return Effect{Range: next}, m.Save()
 		}
-	case o.Kind == entry.Resize && m.meta.Estimated:
-		m.meta.Bytes, m.meta.Estimated = m.meta.Bytes+o.Bytes, false
+	case cmd.Kind == entry.Resize && m.meta.Estimated:
+		m.meta.Bytes, m.meta.Estimated = m.meta.Bytes+cmd.Bytes, false
 		return Effect{}, nil
 	}
 	return Effect{Refused: true}, nil
 }
 
-// Correction returns the order that makes a range's estimated size right, given a Measure of it.
+// Correction returns the admin command that makes a range's estimated size right, given a Measure of it.
 func Correction(meta *statedb.Meta, measured statedb.Measurement) entry.AdminCommand {
 	return entry.AdminCommand{Kind: entry.Resize, Epoch: meta.Range.Epoch, Bytes: measured.Bytes - meta.Bytes}
 }
 
-// split moves no rows. Both halves' Metas, the applied index and everything
-// unsaved go into one batch, so the split has either happened or will be replayed.
-func (m *Machine) split(o *entry.AdminCommand) (Effect, error) {
+// split divides the range at a key, and moves no rows: both halves begin with the parent's sorted runs.
+//
+// Both halves' Metas, the applied index and everything unsaved go into one batch, so after a crash the split
+// has either happened or will be replayed. Nothing may save the machine between Apply's advance of the applied
+// index and that batch, or a restart would skip the entry and the child would never exist. For the same reason
+// the split is built in a copy of the Meta, and the machine shows it only once the batch is committed.
+func (m *Machine) split(cmd *entry.AdminCommand) (Effect, error) {
 	m.event(observe.SplitStarting)
 	left := m.meta
 	left.Estimated, left.Expiries = left.Estimated || left.Bytes != 0, left.Expiries.Halved()
 	right := left
-	left.Range, right.Range = m.meta.Range.Split(o.Key, o.Child)
-	right.Range = right.Range.CreatedOn(o.Stores)
-	left.Child, right.Child = o.Child, 0
+	left.Range, right.Range = m.meta.Range.Split(cmd.Key, cmd.Child)
+	right.Range = right.Range.CreatedOn(cmd.Stores)
+	left.Child, right.Child = cmd.Child, 0
 	right.Applied = statedb.InitialApplied
 	right.Bytes /= 2
 	left.Bytes -= right.Bytes

@@ -11,7 +11,7 @@ import (
 // DefaultTreeBytes suits a server. It bounds what a split copies.
 const DefaultTreeBytes = 1 << 20
 
-// Policy is what the store's upkeep may take, and must achieve.
+// Policy is what the store's compactions may take, and must achieve.
 type Policy struct {
 	// QuotaBytes is how many bytes compactions may write, until the next Policy. One that needs more
 	// fails and is tried later, which leaves the last of the disk to flushes and the log.
@@ -24,15 +24,15 @@ type Policy struct {
 	JournalBytes int64
 }
 
-// upkeep is how a Store chooses its compactions.
-type upkeep struct {
+// planner is how a Store chooses its compactions.
+type planner struct {
 	policy atomic.Pointer[Policy]
-	room   atomic.Int64 // what is left of the policy's
+	quota  atomic.Int64 // what is left of the policy's QuotaBytes
 
 	journalBytes atomic.Int64 // of all trees
 	deletedBytes atomic.Int64 // from the journal, since Pebble was last compacted
 	pebbleBytes  atomic.Int64 // on disk, at the last Reclaim
-	outdated     atomic.Bool  // the list is
+	outdated     atomic.Bool  // the list must be made again
 
 	listMu  sync.Mutex
 	list    []candidate // the most pressing last
@@ -49,7 +49,7 @@ type candidate struct {
 // SetPolicy should be called about twice a second. The store then looks for compactions afresh.
 func (s *Store) SetPolicy(p Policy) {
 	s.policy.Store(&p)
-	s.room.Store(p.QuotaBytes)
+	s.quota.Store(p.QuotaBytes)
 	s.outdated.Store(true)
 }
 
@@ -57,18 +57,18 @@ func (s *Store) journalMemory() int64 {
 	return cmp.Or(s.policy.Load().JournalBytes, max(s.cfg.MemoryBytes/journalShare, 4<<20))
 }
 
-// journalBudget shrinks as the disk fills, since Pebble needs as much room again to give any of it back.
+// journalBudget shrinks as the disk fills, since Pebble needs as much space again to give any of it back.
 func (s *Store) journalBudget() int64 {
 	return min(s.journalMemory(), max(s.policy.Load().QuotaBytes/4, 1<<20))
 }
 
-// CompactionUrgent reports whether compactions should no longer give way to other work.
+// CompactionUrgent reports whether compactions should no longer yield to other work.
 func (s *Store) CompactionUrgent() bool { return s.journalBytes.Load() > s.journalMemory()*9/8 }
 
 // CompactionBehind reports whether compactions are so far behind that work in bulk should wait.
 func (s *Store) CompactionBehind() bool { return s.journalBytes.Load() > s.journalMemory()*3/2 }
 
-// WriteStalled reports whether they are so far behind that no write should be taken.
+// WriteStalled reports whether compactions are so far behind that no write should be taken.
 func (s *Store) WriteStalled() bool { return s.journalBytes.Load() > s.journalMemory()*2 }
 
 // noteGrowth is told a tree's size in the journal after a save, lest the next Policy come too late.
@@ -120,7 +120,7 @@ func (s *Store) candidates() []candidate {
 			layers := r.trees[t].current()
 			c := candidate{Range: r, tree: t, journalBytes: sum(layers[:leading(layers, true)]).journalBytes}
 			excess += c.journalBytes
-			if r.overgrown(t) {
+			if r.needsFullCompaction(t) {
 				wasteful = append(wasteful, c)
 			} else if c.journalBytes >= min(smallest, treeBytes) {
 				inMemory = append(inMemory, c)
@@ -129,7 +129,7 @@ func (s *Store) candidates() []candidate {
 		r.mu.Unlock()
 	}
 	if len(wasteful) > mostWasteful {
-		s.skipped += mostWasteful // those that have no room must not keep the others waiting
+		s.skipped += mostWasteful // those that the quota does not allow must not keep the others waiting
 		from := s.skipped % len(wasteful)
 		wasteful = slices.Concat(wasteful[from:], wasteful[:from])[:mostWasteful]
 	}
@@ -154,7 +154,7 @@ func (s *Store) Reclaim() error {
 	if s.policy.Load().Scarce {
 		worthwhile = max(live/4, 64<<10)
 	}
-	if deleted > worthwhile && live < s.room.Load() && err == nil {
+	if deleted > worthwhile && live < s.quota.Load() && err == nil {
 		err = s.db.Compact(context.Background(), []byte{0}, []byte{0xff}, false)
 		if err == nil {
 			s.deletedBytes.Add(-deleted)

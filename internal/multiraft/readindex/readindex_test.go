@@ -27,8 +27,8 @@ func (*still) Send(keyspace.NodeID, peer.Topic, []byte) bool { return true }
 
 func TestAReadEndsAsSoonAsItsVotersHaveDecided(t *testing.T) {
 	type answer struct {
-		from    keyspace.NodeID
-		verdict Result
+		from   keyspace.NodeID
+		result Result
 	}
 	// The range has five voters, so the leader needs two of the others.
 	for name, test := range map[string]struct {
@@ -54,7 +54,7 @@ func TestAReadEndsAsSoonAsItsVotersHaveDecided(t *testing.T) {
 				if finished > 0 {
 					t.Fatalf("finished before n%d had answered", a.from)
 				}
-				s.hear(a.from, 0, []byte{byte(a.verdict)})
+				s.handleAnswer(a.from, 0, []byte{byte(a.result)})
 			}
 			if waiting := finished == 0; waiting != test.timeout {
 				t.Fatalf("still waiting: %v, want %v", waiting, test.timeout)
