@@ -23,6 +23,7 @@ type Identity struct {
 	Store   keyspace.StoreID
 }
 
+// label is the contents of labelFile.
 type label struct {
 	Format int
 	Identity
@@ -30,6 +31,14 @@ type label struct {
 	Recovery     raftlog.Recovery   // with which the present incarnation began
 	Incarnations fence.Incarnations // of other nodes; and of this one, as others know it
 }
+
+// latestIncarnation is the store's own, or a later one in which other nodes have seen a copy of it.
+func (l *label) latestIncarnation() keyspace.Incarnation {
+	return max(l.Store.Incarnation, l.Incarnations[l.Node])
+}
+
+// adopted reports whether the store has joined a cluster.
+func (l *label) adopted() bool { return l.Cluster != 0 }
 
 // Identity returns who the store belongs to.
 func (s *Store) Identity() Identity { return s.currentLabel().Identity }

@@ -1,18 +1,39 @@
 // Package datadir opens a node's data folder and decides how far to trust it.
 //
-// Raft assumes that a voter remembers, and an old copy of a folder looks just
-// like the real one. So the machine keeps a mark outside the folder, advanced
-// after each sync of the log and before anything is acknowledged. A store that
-// has reached the mark is current. With no mark, as after a reboot, nothing is
-// proven; a log or a state that falls short of it has forgotten. In both cases every
-// replica is marked as doubted, durably, before the mark is set again.
+// Raft assumes that a voter remembers, and an old copy of a folder looks just like the real one. So the
+// machine keeps a mark outside the folder, advanced after each sync of the log and before anything is
+// acknowledged. Open compares the folder with that mark, and takes it through these states:
 //
-// A mark says nothing of copies that have run on other machines: see package fence.
+//	          no label, and no data
+//	Open -+---------------------------> empty ------------------------------------------+
+//	      |                               ^                                             |
+//	      |                               | StartAnew: the data is set aside            |
+//	      |   a failed checksum           |                                             |
+//	      +---------------------------> corrupt ---> ErrCorrupt                         |
+//	      |                                                                             |
+//	      |   anything not understood                                                   |
+//	      +---------------------------> unreadable ---> an error                        |
+//	      |                                                                             |
+//	      +--> intact -+- at its mark ----------> current ------------------------------+--> open
+//	                   |                                                                |
+//	                   +- no mark of its own ---> unverified -+                         |
+//	                   |                                      +--> a new incarnation, --+
+//	                   +- has lost something ---> amnesiac ---+    replicas recovering
 //
-// Only a failed checksum, or a gap in what was synced, costs a node its data, and
-// that is set aside, never deleted. A log goes by itself, and its replicas are then
-// forgetful. The state goes only with the caller's leave, since the same cause may have
-// struck the other replicas too. Whatever else is not understood is left as it is.
+// An empty folder gets a new disk id. It belongs to nobody until its node joins a cluster and calls Adopt,
+// which records the cluster and the node in its label. From then on, a missing log or state is a loss.
+//
+// An unverified or amnesiac folder keeps its data, but each of its replicas must recover from the other
+// members before it votes (package replica). That is recorded in every range's log, durably, before the
+// mark is set again. Otherwise a second start would find the folder at its mark, and trust it.
+//
+// A copy of a folder is no state of its own, since nothing in it says that it is one. On the same machine
+// it is amnesiac if the original has gone further, and is refused while the original is open. On another
+// machine it is unverified. A mark says nothing of copies that have run elsewhere: see package fence.
+//
+// Only a failed checksum, or a gap in what was synced, costs a node its data, and that is set aside, never
+// deleted. A damaged log is set aside at once, which leaves the folder amnesiac. A corrupt state is set
+// aside only if the caller allows it, since the same cause may have struck the other replicas too.
 package datadir
 
 import (
@@ -21,7 +42,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math"
 	"slices"
 	"sync"
 
@@ -107,107 +127,18 @@ func Open(cfg Config) (*Store, error) {
 	return s, nil
 }
 
-func (s *Store) recover() error {
-	fresh, err := s.openState()
-	if err != nil {
-		return err
-	}
-	s.mark, err = s.cfg.Marks.Open(s.label.Store.Disk)
-	if err != nil {
-		return err
-	}
-	if s.Log == nil {
-		if err := s.openLog(); err != nil {
-			return err
-		}
-	}
-	doubt := raftlog.Normal
-	if !fresh {
-		doubt, err = s.judge()
-		if err != nil {
-			return err
-		}
-	}
-	s.markReplicas(doubt)
-	if err := errors.Join(s.syncDir(s.cfg.Dir), s.syncDir(s.cfg.FS.PathDir(s.cfg.Dir))); err != nil {
-		return err
-	}
-	return s.Log.Start(s.advanceMark)
-}
-
 func (s *Store) advanceMark(serial uint64) { s.mark.Set(s.progress(serial)) }
 
 func (s *Store) progress(serial uint64) Progress {
 	return Progress{Incarnation: s.Identity().Store.Incarnation, Syncs: serial, Tail: s.Log.Kept(), Erasures: s.State.Erasures()}
 }
 
-// judge decides how far to trust the replicas, and begins a new era unless that is fully.
-func (s *Store) judge() (raftlog.Recovery, error) {
-	l, marked := s.label, s.mark.Get()
-	latest := max(l.Store.Incarnation, l.Incarnations[l.Node])
-	switch {
-	case s.logLost || latest != l.Store.Incarnation || s.progress(s.Log.Serial()).lacks(marked):
-		l.Recovery = raftlog.Amnesiac
-		s.cfg.Logger.Warn("this disk has lost writes, or is an old copy; its replicas will catch up before they vote")
-	case marked.Incarnation != latest:
-		l.Recovery = raftlog.Unverified
-	default:
-		return raftlog.Normal, nil
-	}
-	l.Store.Incarnation = max(latest, marked.Incarnation).Next(s.cfg.Runtime.Random())
-	if l.Recovery == raftlog.Amnesiac {
-		s.mark.Set(Progress{Incarnation: l.Store.Incarnation, Syncs: math.MaxUint64}) // out of reach, should we die before the logs say so
-	}
-	return l.Recovery, s.writeLabel(l)
-}
-
-// openState reads the label and the state, and reports whether the store is new.
-func (s *Store) openState() (fresh bool, err error) {
-	if !s.exists(labelFile) {
-		if s.exists(stateDir) || s.exists(logDir) {
-			return false, fmt.Errorf("it holds data but no file named %s; put that back, or empty the folder to have the node rebuilt", labelFile)
-		}
-		return true, s.begin()
-	}
-	err = s.readLabel()
-	if err == nil {
-		err = s.reopenState()
-	}
-	if !errors.Is(err, ErrCorrupt) || !s.cfg.StartAnew {
-		return false, err
-	}
-	s.cfg.Logger.Error("setting the data aside, and starting as a new store", "error", err)
-	// The note goes last, so that a crash leaves us to do all this again.
-	for _, step := range []func() error{
-		func() error { return s.writeFile(damagedFile, []byte(err.Error())) },
-		s.closeData,
-		func() error { return s.setAside(s.cfg.Runtime.Random(), stateDir, logDir) },
-		s.begin,
-		func() error { return s.FS.Remove(s.path(damagedFile)) },
-	} {
-		if err := step(); err != nil {
-			return false, err
-		}
-	}
-	return true, nil
-}
-
-// begin makes an empty store under a new disk id.
-func (s *Store) begin() error {
-	l, rt := s.label, s.cfg.Runtime
-	l.Format, l.Recovery = format, raftlog.Normal
-	l.Store = keyspace.StoreID{Disk: rt.Random() | 1, Incarnation: max(l.Store.Incarnation, l.Incarnations[l.Node]).Next(rt.Random())}
-	if err := s.writeLabel(l); err != nil {
-		return err
-	}
-	return errors.Join(s.loadState(false), s.syncDir(s.Dir))
-}
-
+// reopenState opens the state of a folder that has a label.
 func (s *Store) reopenState() error {
 	if s.exists(damagedFile) {
 		return fmt.Errorf("%w: the file %s says how", ErrCorrupt, damagedFile)
 	}
-	if s.label.Cluster != 0 {
+	if s.label.adopted() {
 		metas, tombstones, err := statedb.Peek(s.stateConfig(true))
 		if err != nil {
 			return explain(err)
@@ -219,7 +150,7 @@ func (s *Store) reopenState() error {
 			return err
 		}
 	}
-	return explain(s.loadState(s.label.Cluster != 0))
+	return explain(s.loadState(s.label.adopted()))
 }
 
 // checkLogsLeadOn finds a state that has gone back to before what its log has let go of.
@@ -275,12 +206,13 @@ func (s *Store) closeData() (err error) {
 	return err
 }
 
+// openLog opens the log. One that is damaged is set aside, and an empty one takes its place.
 func (s *Store) openLog() (err error) {
 	cfg := raftlog.Config{
 		FS: s.cfg.FS, Dir: s.path(logDir), Salt: s.label.Store.Disk, SegmentBytes: s.cfg.SegmentBytes,
 		Runtime: s.cfg.Runtime, Observer: s.cfg.Observer, Fatal: s.Fail,
 	}
-	s.logLost = s.label.Cluster != 0 && !s.exists(logDir)
+	s.logLost = s.label.adopted() && !s.exists(logDir)
 	s.Log, s.Logs, err = raftlog.Open(cfg)
 	if !errors.Is(err, raftlog.ErrDamaged) {
 		return err
@@ -294,14 +226,14 @@ func (s *Store) openLog() (err error) {
 	return err
 }
 
-// markReplicas records a new doubt in every log, and gives a log to any state that lacks one.
+// markReplicas records in every log that its replica must recover, if it must, and gives a log to any state that lacks one.
 // State comes before its log, so in a store that has forgotten nothing, that replica has promised nothing.
-func (s *Store) markReplicas(doubt raftlog.Recovery) {
+func (s *Store) markReplicas(recovery raftlog.Recovery) {
 	logged := map[keyspace.RangeID]bool{}
 	for _, log := range s.Logs {
 		logged[log.ID()] = true
-		if doubt > log.Recovery {
-			log.Recovery = doubt
+		if recovery > log.Recovery {
+			log.Recovery = recovery
 			log.Append(nil, nil)
 		}
 	}
@@ -314,7 +246,7 @@ func (s *Store) markReplicas(doubt raftlog.Recovery) {
 }
 
 // RecoveryOfNew says how far to trust a new, empty log for a member. One that was
-// added in an earlier era may have existed here before, and been forgotten.
+// added in an earlier incarnation may have existed here before, and been forgotten.
 func (s *Store) RecoveryOfNew(m keyspace.Member) raftlog.Recovery {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -1,0 +1,154 @@
+package datadir
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/storage/raftlog"
+)
+
+// condition is a state in a folder's life cycle. The package comment has the diagram.
+type condition uint8
+
+const (
+	// An unreadable folder has something that this build does not understand. It is left as it is.
+	unreadable condition = iota
+	// An empty folder has no label and no data.
+	empty
+	// A corrupt folder has a label or a state that is proven not to be what was written.
+	corrupt
+	// An intact folder has been read, and has yet to be compared with its mark. It is one of the next three.
+	intact
+	// A current folder has reached its mark, and so has all that it ever acknowledged on this machine.
+	current
+	// An unverified folder has no mark of its present incarnation, as after a reboot. It may be an old copy.
+	unverified
+	// An amnesiac folder is known to have lost something: it falls short of its
+	// mark, its log is gone, or other nodes have seen a later copy of it.
+	amnesiac
+)
+
+// recovery says what the replicas in such a folder must do before they are trusted.
+func (c condition) recovery() raftlog.Recovery {
+	switch c {
+	case unverified:
+		return raftlog.Unverified
+	case amnesiac:
+		return raftlog.Amnesiac
+	}
+	return raftlog.Normal
+}
+
+// recover takes a locked folder through its life cycle, until it is open.
+func (s *Store) recover() error {
+	found, err := s.inspect()
+	switch {
+	case found == empty:
+		err = s.begin()
+	case found == corrupt && s.cfg.StartAnew:
+		found, err = empty, s.startAnew(err)
+	}
+	if err != nil {
+		return err
+	}
+	s.mark, err = s.cfg.Marks.Open(s.label.Store.Disk)
+	if err != nil {
+		return err
+	}
+	if s.Log == nil {
+		if err := s.openLog(); err != nil {
+			return err
+		}
+	}
+	if found == intact {
+		found = s.compareWithMark()
+	}
+	if found == unverified || found == amnesiac {
+		if err := s.beginIncarnation(found); err != nil {
+			return err
+		}
+	}
+	s.markReplicas(found.recovery())
+	if err := errors.Join(s.syncDir(s.cfg.Dir), s.syncDir(s.cfg.FS.PathDir(s.cfg.Dir))); err != nil {
+		return err
+	}
+	return s.Log.Start(s.advanceMark) // which syncs what markReplicas appended, and only then sets the mark
+}
+
+// inspect reads the label and the state. The folder is then empty or intact, or else corrupt or unreadable, and the error says why.
+func (s *Store) inspect() (condition, error) {
+	if !s.exists(labelFile) {
+		if s.exists(stateDir) || s.exists(logDir) {
+			return unreadable, fmt.Errorf("it holds data but no file named %s; put that back, or empty the folder to have the node rebuilt", labelFile)
+		}
+		return empty, nil
+	}
+	err := s.readLabel()
+	if err == nil {
+		err = s.reopenState()
+	}
+	switch {
+	case err == nil:
+		return intact, nil
+	case errors.Is(err, ErrCorrupt):
+		return corrupt, err
+	}
+	return unreadable, err
+}
+
+// begin makes an empty store under a new disk id.
+func (s *Store) begin() error {
+	l, rt := s.label, s.cfg.Runtime
+	l.Format, l.Recovery = format, raftlog.Normal
+	l.Store = keyspace.StoreID{Disk: rt.Random() | 1, Incarnation: l.latestIncarnation().Next(rt.Random())}
+	if err := s.writeLabel(l); err != nil {
+		return err
+	}
+	return errors.Join(s.loadState(false), s.syncDir(s.Dir))
+}
+
+// startAnew sets a corrupt folder's data aside, and begins an empty store in its place.
+func (s *Store) startAnew(cause error) error {
+	s.cfg.Logger.Error("setting the data aside, and starting as a new store", "error", cause)
+	// damagedFile is written first and removed last, so that a crash leaves us to do all this again.
+	for _, step := range []func() error{
+		func() error { return s.writeFile(damagedFile, []byte(cause.Error())) },
+		s.closeData,
+		func() error { return s.setAside(s.cfg.Runtime.Random(), stateDir, logDir) },
+		s.begin,
+		func() error { return s.FS.Remove(s.path(damagedFile)) },
+	} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// compareWithMark decides whether an intact folder is current, unverified or amnesiac.
+func (s *Store) compareWithMark() condition {
+	own, marked := s.label.Store.Incarnation, s.mark.Get()
+	switch {
+	case s.logLost || s.label.latestIncarnation() != own || s.progress(s.Log.Serial()).lacks(marked):
+		return amnesiac
+	case marked.Incarnation != own:
+		return unverified
+	}
+	return current
+}
+
+// beginIncarnation gives an unverified or amnesiac folder an incarnation later than any that it is known to have had.
+func (s *Store) beginIncarnation(found condition) error {
+	l := s.label
+	l.Recovery = found.recovery()
+	l.Store.Incarnation = max(l.latestIncarnation(), s.mark.Get().Incarnation).Next(s.cfg.Runtime.Random())
+	if found == amnesiac {
+		s.cfg.Logger.Warn("this disk has lost writes, or is an old copy; its replicas will catch up before they vote")
+		// The logs do not record the loss yet. Should the process die before they do,
+		// a mark that no folder can reach makes the next start find it amnesiac again.
+		s.mark.Set(Progress{Incarnation: l.Store.Incarnation, Syncs: math.MaxUint64})
+	}
+	return s.writeLabel(l)
+}
