@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchkv/larch/internal/base/sched"
-	"github.com/larchkv/larch/internal/sys/netpoll"
 )
 
 const (
@@ -214,7 +213,7 @@ func (s *segments) zero(path string) error {
 	for left := s.cfg.SegmentBytes; left > 0 && err == nil; left -= zeroBytes {
 		clear(zeros) // a file may use the buffer as scratch space
 		_, err = f.Write(zeros[:min(left, zeroBytes)])
-		netpoll.Yield()
+		s.cfg.Runtime.Yield()
 	}
 	return errors.Join(err, f.Sync(), f.Close())
 }
