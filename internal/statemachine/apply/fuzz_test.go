@@ -173,6 +173,6 @@ func FuzzSnapshot(f *testing.F) {
 			m.Read(&command.Call{Request: command.Request{Key: "k", Commands: []command.Command{{Op: op, N: 100}}}})
 		}
 		data := entry.AppendWrites(nil, entry.Stamp{Elapsed: time.Hour, Window: fuzzWindow}, nil)
-		m.Apply(raftlog.NewEntry(raftlog.EntryID{Index: meta.Applied.Index + 1}, false, data), nil)
+		m.Apply(raftlog.NewEntry(raftlog.EntryID{Index: meta.Applied.Index + 1, Term: meta.Applied.Term}, false, data), nil)
 	})
 }

@@ -24,6 +24,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/invariants"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/sched"
@@ -116,9 +117,7 @@ type Effect struct {
 // requests, and each gets its Status and Results; the caller finishes them.
 func (m *Machine) Apply(raw *pb.Entry, calls []*command.Call) (Effect, error) {
 	id := raftlog.EntryID{Index: raw.GetIndex(), Term: raw.GetTerm()}
-	if id.Index != m.meta.Applied.Index+1 {
-		panic(fmt.Sprintf("r%d: entry %d follows applied %d", m.meta.Range.ID, id.Index, m.meta.Applied.Index))
-	}
+	m.assertNext(id)
 	// Nothing can see this index before the entry's effects: it is saved only together with them.
 	m.meta.Applied = id
 	if len(raw.Data) == 0 {
@@ -142,6 +141,9 @@ func (m *Machine) unreadable(err error) error {
 
 // advanceTime is all that it takes to expire holds and to forget ids.
 func (m *Machine) advanceTime(s entry.Stamp) {
+	if invariants.Enabled && s.Elapsed < 0 {
+		panic(fmt.Sprintf("r%d: entry %d turns the clock back by %v", m.meta.Range.ID, m.meta.Applied.Index, -s.Elapsed))
+	}
 	m.diskFull, m.clockAt = s.Full, m.env.Runtime.Now()
 	m.meta.Clock += s.Elapsed
 	m.meta.Window = max(m.meta.Window, s.Window)

@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"github.com/larchkv/larch/internal/base/invariants"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/statemachine/rules"
@@ -54,6 +55,9 @@ func (m *Machine) putRow(key string, old, row rules.Row) {
 
 // changeRow is putRow without the cache, which the caller must then have forget the key.
 func (m *Machine) changeRow(key string, old, row rules.Row) {
+	if invariants.Enabled {
+		m.assertRow(key, row)
+	}
 	m.shared.current.Load().noteChange(tag(key))
 	growth := row.Size(key) - old.Size(key)
 	m.meta.Bytes += growth

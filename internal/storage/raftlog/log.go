@@ -211,6 +211,7 @@ func (l *Log) write(b *batch) error {
 	if b.empty() {
 		return nil
 	}
+	l.assertNext(b)
 	began := l.cfg.Runtime.Now()
 	l.writingSince.Store(int64(began) + 1)
 	binary.LittleEndian.PutUint64(b.data, l.segments.salt(b.start.segment()))

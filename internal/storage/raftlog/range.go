@@ -108,11 +108,8 @@ func (r *Range) HasChange(after, upTo uint64) bool {
 // range shows them at once; w, if not nil, is told when they are durable.
 func (r *Range) Append(entries []*pb.Entry, w Waiter) {
 	if len(entries) > 0 {
-		first := entries[0].GetIndex()
-		if first <= r.base.Index || first > r.Last().Index+1 {
-			panic(fmt.Sprintf("r%d: append at %d to log (%d, %d]", r.id, first, r.base.Index, r.Last().Index))
-		}
-		r.cut(first)
+		r.assertAppendable(entries)
+		r.cut(entries[0].GetIndex())
 		r.cache(entries)
 	}
 	r.write(extend, entries, w)

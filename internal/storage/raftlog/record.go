@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/larchkv/larch/internal/base/invariants"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 )
@@ -46,6 +47,9 @@ func (r *Range) write(kind recordKind, entries []*pb.Entry, w Waiter) {
 	r.log.backlog.Add(int64(grown))
 	r.log.unlock(w)
 	r.repin()
+	if invariants.Enabled {
+		r.assertConsistent()
+	}
 }
 
 // push indexes the entry after the last, whose data ends at end.

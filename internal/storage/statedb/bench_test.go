@@ -34,7 +34,7 @@ func benchTrees(t Tree, sizes ...int) []tree {
 		}
 		made, _ := o.finish()
 		for _, i := range rand.Perm(len(all)) {
-			all[i].replace(age, age, layer{Run: sortedrun.InMemory(made[0].Summary, bytes.Clone(made[0].Data()))})
+			all[i].replace(age, age, layer{Run: sortedrun.InMemory(made[0].Summary, bytes.Clone(made[0].Data())), lastSave: uint64(len(sizes) - age)})
 		}
 	}
 	return all

@@ -19,7 +19,7 @@ func (s *Store) load() error {
 	}
 	for _, meta := range metas {
 		r := s.newRange(meta.Range.ID)
-		r.span, r.forgotten = meta.Range.Span, meta.Forgotten
+		r.noteMeta(&meta)
 		s.add(r)
 	}
 	if err := s.each(journalPrefix, s.loadSave); err != nil {

@@ -28,6 +28,7 @@ type Range struct {
 	// mu orders the batches that change the range, and guards its trees.
 	mu        sync.Mutex
 	span      keyspace.Span // as saved
+	applied   uint64        // likewise
 	forgotten time.Duration // likewise
 	closed    bool          // it has been erased or replaced
 }
@@ -123,6 +124,7 @@ func (r *Range) IDBytes() int64 {
 func (r *Range) Save(meta *Meta) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.assertFollows(meta, meta.Range.Span)
 	b := r.store.newBatch()
 	r.stage(b, meta)
 	for t := range trees {
@@ -142,8 +144,13 @@ func (r *Range) stage(b *batch, meta *Meta) {
 		r.trees[Rows].garbage, r.freed = r.trees[Rows].garbage+r.freed, 0
 		r.stageFiles(b)
 	}
-	r.span, r.forgotten = meta.Range.Span, meta.Forgotten
+	r.noteMeta(meta)
 	b.set(rangeKey(metaPrefix, r.id), meta.Append(nil))
+}
+
+// noteMeta keeps what the range needs to know of the Meta that the store has.
+func (r *Range) noteMeta(meta *Meta) {
+	r.span, r.applied, r.forgotten = meta.Range.Span, meta.Applied.Index, meta.Forgotten
 }
 
 // push puts layers, newest first, on top of a tree. The caller's references become the tree's.
@@ -200,6 +207,7 @@ func (r *Range) stageFiles(b *batch) {
 func (r *Range) Split(left, right *Meta) (*Range, error) {
 	child, b := r.store.newRange(right.Range.ID), r.store.newBatch()
 	r.mu.Lock()
+	r.assertSplit(left, right)
 	r.stage(b, left)
 	for t := range trees {
 		tree := &r.trees[t]

@@ -308,7 +308,9 @@ func TestALookUpFindsTheNewestValueAmongManyRuns(t *testing.T) {
 		for key := save; key < runs; key++ {
 			r.Put(Rows, fmt.Append(nil, key), fmt.Append(nil, save))
 		}
-		r.trees[Rows].replace(0, 0, r.unsaved(Rows, Bounds{})...)
+		made := r.unsaved(Rows, Bounds{})
+		made[0].lastSave = uint64(save)
+		r.trees[Rows].replace(0, 0, made...)
 		r.trees[Rows].memtable.reset()
 	}
 	for key := range runs {

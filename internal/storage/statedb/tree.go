@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/invariants"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/storage/sortedrun"
 )
@@ -58,6 +59,9 @@ func (t *tree) current() []layer {
 func (t *tree) replace(from, to int, with ...layer) {
 	old := t.current()
 	t.layers.Store(new(slices.Concat(old[:from], with, old[to:])))
+	if invariants.Enabled {
+		t.assertOrdered()
+	}
 }
 
 // get passes a key's saved value, which may be empty, to use.

@@ -1,0 +1,26 @@
+package apply
+
+import (
+	"fmt"
+
+	"github.com/larchkv/larch/internal/statemachine/rules"
+	"github.com/larchkv/larch/internal/storage/raftlog"
+)
+
+// assertNext checks that the applied index advances by one entry, and that its term does not go back.
+// Package statedb checks the index again when it is saved, and that a split's halves tile their parent.
+func (m *Machine) assertNext(id raftlog.EntryID) {
+	if applied := m.meta.Applied; id.Index != applied.Index+1 || id.Term < applied.Term {
+		panic(fmt.Sprintf("r%d: entry %+v follows applied %+v", m.meta.Range.ID, id, applied))
+	}
+}
+
+// assertRow checks a row that is about to be written: it is the range's own, it
+// holds no more than is on hand, and it says when its holds expire only if it has any.
+func (m *Machine) assertRow(key string, row rules.Row) {
+	counts := 0 <= row.Held && row.Held <= row.OnHand
+	expiry := row.Held > 0 && row.Due >= m.meta.Clock || row.Held == 0 && row.Due == 0 && !row.Indexed
+	if !m.meta.Range.Contains(key) || !counts || !expiry {
+		panic(fmt.Sprintf("r%d %v: entry %d writes %q = %+v at %v", m.meta.Range.ID, m.meta.Range.Span, m.meta.Applied.Index, key, row, m.meta.Clock))
+	}
+}
