@@ -8,7 +8,7 @@
 //	Open -+---------------------------> empty ------------------------------------------+
 //	      |                               ^                                             |
 //	      |                               | StartAnew: the data is set aside            |
-//	      |   a failed checksum           |                                             |
+//	      |   proven damage to the state  |                                             |
 //	      +---------------------------> corrupt ---> ErrCorrupt                         |
 //	      |                                                                             |
 //	      |   anything not understood                                                   |
@@ -25,7 +25,7 @@
 //
 // An unverified or amnesiac folder keeps its data, but each of its replicas must recover from the other
 // members before it votes (package replica). That is recorded in every range's log, durably, before the
-// mark is set again. Otherwise a second start would find the folder at its mark, and trust it.
+// mark is set to match. Otherwise a second start would find the folder at its mark, and trust it.
 //
 // A copy of a folder is no state of its own, since nothing in it says that it is one. On the same machine
 // it is amnesiac if the original has gone further, and is refused while the original is open. On another
