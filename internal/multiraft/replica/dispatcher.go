@@ -68,7 +68,7 @@ func (d *dispatcher) next(index uint64) *Work {
 		w.Fetch = r.log.Fetch(entries)
 		r.event(observe.LogFetched)
 	}
-	if w.Fetch != nil || slices.ContainsFunc(entries, entry.MayBeStructural) {
+	if w.Fetch != nil || slices.ContainsFunc(entries, entry.MayChangeDescriptor) {
 		// Record the commit ahead of anything that a child logs. If a crash then
 		// forgets the split, the parent replays it without needing a leader.
 		r.log.Append(nil, nil)

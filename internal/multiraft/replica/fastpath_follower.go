@@ -47,7 +47,7 @@ func (p *followerFastPath) active() bool { return p.r.raft == nil }
 func (p *followerFastPath) tryEnter() {
 	r := p.r
 	steady := r.leadership == nil && r.leader != 0 && !r.election.isTransferee() && !r.mayBeReady && !r.proposer.waiting()
-	if !r.NoFastPath && steady && r.log.Recovery == raftlog.Normal && r.applied.Index >= r.lastStructural {
+	if !r.NoFastPath && steady && r.log.Recovery == raftlog.Normal && r.applied.Index >= r.lastDescriptorChange {
 		r.raft = nil
 	}
 }
@@ -88,7 +88,7 @@ func (p *followerFastPath) followsOn(m *Message) bool {
 		return in.GetCommit() <= last.Index
 	}
 	return in.GetType() == pb.MsgApp && last == raftlog.EntryID{Index: in.GetIndex(), Term: in.GetLogTerm()} &&
-		!slices.ContainsFunc(in.Entries, entry.MayBeStructural)
+		!slices.ContainsFunc(in.Entries, entry.MayChangeDescriptor)
 }
 
 // extend takes a message that follows on, and returns the index that it will acknowledge, if any.

@@ -231,7 +231,7 @@ func (p *proposer) proposeAdmin(c *entry.AdminCommand, done func(error)) (index 
 	switch {
 	case l == nil || !l.quorate:
 		return 0, ErrNotLeader
-	case l.transferring() || c.Structural() && !l.pastBarrier():
+	case l.transferring() || c.ChangesDescriptor() && !l.pastBarrier():
 		return 0, ErrBusy
 	case c.Kind == entry.Split && l.sendingSnapshot():
 		return 0, ErrBusy // the snapshot would be out of date before it had arrived
@@ -249,7 +249,7 @@ func (p *proposer) proposeAdmin(c *entry.AdminCommand, done func(error)) (index 
 	}
 	id := p.claimNext()
 	p.admin, r.mayBeReady = append(p.admin, adminProposal{id, done}), true
-	if c.Structural() {
+	if c.ChangesDescriptor() {
 		// A child may be led elsewhere as soon as this commits. Reads must wait until we know our bounds and our voters.
 		l.raiseBarrier(id.Index)
 	}

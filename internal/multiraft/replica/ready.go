@@ -190,8 +190,8 @@ func (r *Replica) persist(entries []*pb.Entry, voted bool, responses []*pb.Messa
 	if len(entries) > 0 && entries[0].GetIndex() <= r.log.Last().Index {
 		r.event(observe.LogOverwritten)
 	}
-	if slices.ContainsFunc(entries, entry.MayBeStructural) {
-		r.lastStructural = max(r.lastStructural, entries[len(entries)-1].GetIndex())
+	if slices.ContainsFunc(entries, entry.MayChangeDescriptor) {
+		r.lastDescriptorChange = max(r.lastDescriptorChange, entries[len(entries)-1].GetIndex())
 	}
 	r.write(entries, voted, waiter)
 }

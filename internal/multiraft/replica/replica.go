@@ -87,8 +87,8 @@ type Replica struct {
 	// stampedAt is when the newest stamped entry was made or received here. It
 	// may be later than that entry's true time, never earlier.
 	stampedAt time.Duration
-	// lastStructural is the last entry that is, or may be, a split or a change of members.
-	lastStructural uint64
+	// lastDescriptorChange is the last entry that is, or may be, a split or a change of members.
+	lastDescriptorChange uint64
 
 	applied raftlog.EntryID
 	desc    *keyspace.Descriptor // as of applied
@@ -159,7 +159,7 @@ func New(settings *Settings, host Host, s Start) *Replica {
 		r.event(observe.LogDiscarded)
 	}
 	r.log.Commit = max(r.log.Commit, s.Applied.Index) // commit is saved lazily
-	r.lastStructural = r.log.Last().Index
+	r.lastDescriptorChange = r.log.Last().Index
 	r.election, r.proposer, r.recovery = election{r: r}, proposer{r: r}, recovery{r: r}
 	r.dispatcher, r.trimmer = dispatcher{r: r, last: s.Applied.Index}, trimmer{r: r, durable: r.log.Base().Index}
 	r.leaderFast, r.followerFast = leaderFastPath{r: r}, followerFastPath{r: r}
@@ -305,11 +305,11 @@ func (r *Replica) Retire(child keyspace.RangeID) {
 	r.processReady()
 	r.Stop()
 	for _, e := range r.log.Entries(r.log.Commit+1, r.log.Last().Index+1, math.MaxUint64) {
-		if entry.Bears(e, child) {
+		if entry.CreatesChild(e, child) {
 			r.log.Commit = e.GetIndex()
 		}
 	}
-	r.dispatcher.dispatchAll(min(r.log.Commit, r.lastStructural))
+	r.dispatcher.dispatchAll(min(r.log.Commit, r.lastDescriptorChange))
 }
 
 // ForceCommit stops the replica, and has every entry in its log applied, committed

@@ -118,7 +118,8 @@ func FuzzRequests(f *testing.F) {
 		steady, restless := newSubject(t), newSubject(t)
 		for r := wire.Read(input); r.More(); {
 			var q command.Request
-			if q.Read(&r); r.Err() != nil || q.Validate() != nil || q.System() {
+			q.Read(&r)
+			if r.Err() != nil || q.Validate() != nil || q.System() {
 				continue
 			}
 			if a, b := steady.run(q), restless.run(q); !bytes.Equal(a, b) {
@@ -128,7 +129,8 @@ func FuzzRequests(f *testing.F) {
 			restless.reopen()
 
 			stock := &command.Call{Request: command.Request{Key: q.Key, Commands: []c{{Op: command.StockGet}}}}
-			if steady.must(steady.Read(stock)); stock.Results[0].Held < 0 || stock.Results[0].Held > stock.Results[0].N {
+			steady.must(steady.Read(stock))
+			if stock.Results[0].Held < 0 || stock.Results[0].Held > stock.Results[0].N {
 				t.Fatalf("%+v left %+v", q, stock.Results[0])
 			}
 		}
@@ -145,7 +147,7 @@ func FuzzSnapshot(f *testing.F) {
 	row := rules.Row{Kind: rules.Stock, OnHand: 5, Held: 2, Due: time.Second, Indexed: true}
 	hold := holds.Hold{Outcome: rules.Outcome{Op: command.Reserve, N: 2, Fate: rules.Live}, Deadline: time.Second}
 	chunk := wire.Bytes(wire.Int(nil, 1), new(page.Builder).Append(nil, []byte("k"), row.Append(nil)))
-	chunk = wire.Bytes(wire.Int(chunk, 1), new(page.Builder).Append(nil, statedb.Name(nil, "k", "h"), hold.Append(statedb.Dated(nil, hold.Expiry()))))
+	chunk = wire.Bytes(wire.Int(chunk, 1), new(page.Builder).Append(nil, statedb.Name(nil, "k", "h"), hold.Append(statedb.AppendTimestamp(nil, hold.Expiry()))))
 	f.Add(append(meta.Append(nil), chunk...), []byte{})
 	meta.Clock = 2 * time.Second
 	meta.Expiries.Add(hold.Expiry())
@@ -171,6 +173,6 @@ func FuzzSnapshot(f *testing.F) {
 			m.Read(&command.Call{Request: command.Request{Key: "k", Commands: []command.Command{{Op: op, N: 100}}}})
 		}
 		data := entry.AppendWrites(nil, entry.Stamp{Elapsed: time.Hour, Window: fuzzWindow}, nil)
-		m.Apply(raftlog.NewEntry(raftlog.EntryID{Index: meta.Applied.Index + 1}, false, data), nil)
+		m.Apply(raftlog.NewEntry(raftlog.EntryID{Index: meta.Applied.Index + 1, Term: meta.Applied.Term}, false, data), nil)
 	})
 }

@@ -53,7 +53,7 @@ type model struct {
 	*fixture
 	twins   twins
 	history []string // the twins after each step
-	durable int      // the last step that a Waiter has vouched for
+	durable int      // the last step that a Waiter has reported durable
 }
 
 func TestPowerLossAtEveryWriteKeepsAPrefixWithAllThatWasSynced(t *testing.T) {
@@ -89,7 +89,8 @@ func (m *model) live() {
 		m.releaseUnpinned()
 		m.run(m.Between(0, 100*time.Microsecond))
 	}
-	if m.kill(); m.Chance(0.5) {
+	m.kill()
+	if m.Chance(0.5) {
 		m.disk.LosePower(m.Uint64())
 	}
 }

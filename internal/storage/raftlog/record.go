@@ -6,13 +6,14 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/larchkv/larch/internal/base/invariants"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 )
 
 // A record is one range's whole State and base, then any entries:
 //
-//	kind range replica term vote commit doubt base.index base.term
+//	kind range replica term vote commit recovery base.index base.term
 //	count [first.index {term isChange data}...]
 //
 // Repeating the state costs a dozen bytes. In return a range needs nothing from
@@ -46,6 +47,9 @@ func (r *Range) write(kind recordKind, entries []*pb.Entry, w Waiter) {
 	r.log.backlog.Add(int64(grown))
 	r.log.unlock(w)
 	r.repin()
+	if invariants.Enabled {
+		r.assertConsistent()
+	}
 }
 
 // push indexes the entry after the last, whose data ends at end.
@@ -76,7 +80,8 @@ func (r *Range) replay(in *wire.Reader, end position) {
 	if count := in.Len(); count > 0 {
 		r.replayEntries(in, count, end)
 	}
-	if r.recordedBase = base.Index; base.Index == r.base.Index {
+	r.recordedBase = base.Index
+	if base.Index == r.base.Index {
 		r.base = base // the entries alone could not tell its term
 	}
 }

@@ -56,8 +56,8 @@ func checksums(t *testing.T, s *Store) (sums string) {
 	return sums
 }
 
-// structural has what may befall a range, beside saves.
-var structural = map[string]func(*shop, *Meta){
+// wholeRangeChanges has what may happen to a range, beside saves.
+var wholeRangeChanges = map[string]func(*shop, *Meta){
 	"a split": func(s *shop, m *Meta) { s.split(m, shopKey(shopKeys/2)) },
 	"a snapshot": func(s *shop, m *Meta) {
 		view := s.Range(m.Range.ID).View(m)
@@ -80,7 +80,7 @@ type eventFunc struct {
 func (f eventFunc) Event(e observe.Event, _ keyspace.RangeID) { f.do(e) }
 
 func TestACrashAtAnyUseOfTheDiskLeavesTheStateBeforeOrAfter(t *testing.T) {
-	changes := maps.Clone(structural)
+	changes := maps.Clone(wholeRangeChanges)
 	changes["only compactions"] = func(*shop, *Meta) {}
 	for name, change := range changes {
 		t.Run(name, func(t *testing.T) {
@@ -98,10 +98,10 @@ func TestACrashAtAnyUseOfTheDiskLeavesTheStateBeforeOrAfter(t *testing.T) {
 				return nil
 			}
 			// Somebody else may flush, and then sweep, at any moment.
-			tidy := func(observe.Event) { must(t, errors.Join(s.Reclaim(), s.Flush(), s.Reclaim())) }
-			s.cfg.Observer = eventFunc{do: tidy}
+			reclaim := func(observe.Event) { must(t, errors.Join(s.Reclaim(), s.Flush(), s.Reclaim())) }
+			s.cfg.Observer = eventFunc{do: reclaim}
 			change(s, m)
-			tidy("")
+			reclaim("")
 			compactAll(t, s.Store, eager)
 			s.hook = nil
 			after, seen := checksums(t, s.Store), map[string]bool{}
@@ -114,10 +114,11 @@ func TestACrashAtAnyUseOfTheDiskLeavesTheStateBeforeOrAfter(t *testing.T) {
 						t.Fatalf("after a crash at use %d of %d: %v", i, len(crashes), err)
 					}
 					got := checksums(t, restarted)
-					if seen[got] = true; got != before && got != after {
+					seen[got] = true
+					if got != before && got != after {
 						t.Fatalf("a crash at use %d of %d leaves %s, which is neither %s nor %s", i, len(crashes), got, before, after)
 					}
-					requireTidy(t, restarted)
+					requireNoLeaks(t, restarted)
 					must(t, restarted.Close())
 				}
 			}
@@ -129,14 +130,15 @@ func TestACrashAtAnyUseOfTheDiskLeavesTheStateBeforeOrAfter(t *testing.T) {
 }
 
 func TestACompactionMeetsEachChangeAtEachStep(t *testing.T) {
-	for name, change := range structural {
+	for name, change := range wholeRangeChanges {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for at, met := 0, true; met; at++ {
 				s, m := stocked(t)
 				steps := 0
 				step := func(observe.Event) {
-					if steps++; steps == at+1 {
+					steps++
+					if steps == at+1 {
 						s.write(m, 100)
 						change(s, m)
 						must(t, errors.Join(s.Flush(), s.Reclaim()))
@@ -149,7 +151,8 @@ func TestACompactionMeetsEachChangeAtEachStep(t *testing.T) {
 					step("")
 					ended, err = c.Step()
 				}
-				if met = steps > at; steps < 5 {
+				met = steps > at
+				if steps < 5 {
 					t.Fatalf("the compaction took only %d steps", steps)
 				}
 				s.checkAll()
@@ -170,7 +173,8 @@ func TestACompactionThatFindsTheDiskFullLeavesNoTraceAndIsTriedAgain(t *testing.
 			if op == disk.Read || op == disk.Remove || op == disk.Synced || !strings.Contains(path, RunsDir) {
 				return nil
 			}
-			if uses++; uses >= failAt {
+			uses++
+			if uses >= failAt {
 				return syscall.ENOSPC
 			}
 			return nil
@@ -179,11 +183,12 @@ func TestACompactionThatFindsTheDiskFullLeavesNoTraceAndIsTriedAgain(t *testing.
 		s.list = nil // so that it is the same tree each time
 		err := finish(s.NextCompaction())
 		s.hook = nil
-		if s.checkAll(); err == nil && uses < failAt && failAt > 4 {
+		s.checkAll()
+		if err == nil && uses < failAt && failAt > 4 {
 			break
 		}
 		if !errors.Is(err, syscall.ENOSPC) || Corrupt(err) || !slices.Equal(runFiles(t, s.Store), files) {
-			t.Fatalf("with no room at use %d, it ends with %v and leaves %v", failAt, err, runFiles(t, s.Store))
+			t.Fatalf("with no space at use %d, it ends with %v and leaves %v", failAt, err, runFiles(t, s.Store))
 		}
 	}
 	s.reopen()
@@ -275,7 +280,7 @@ func TestALookUpNeverGoesBackWhileFilesComeAndGo(t *testing.T) {
 		time.Sleep(100 * time.Microsecond)
 	}
 	others.Wait()
-	requireTidy(t, s)
+	requireNoLeaks(t, s)
 }
 
 func TestAWarmupReadsEveryFileAndKeepsNone(t *testing.T) {

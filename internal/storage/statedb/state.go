@@ -70,7 +70,7 @@ type Store struct {
 	erasures  erasures
 	unflushed atomic.Int64
 	flushEnds atomic.Pointer[chan struct{}] // closed when Pebble's latest flush has ended
-	upkeep
+	planner
 
 	mu      sync.Mutex
 	ranges  []*Range         // in order of id
@@ -86,8 +86,8 @@ func Open(cfg Config) (*Store, error) {
 	cfg.Observer = cmp.Or[observe.Observer](cfg.Observer, observe.Nobody{})
 	cfg.OpenFiles = cmp.Or(cfg.OpenFiles, math.MaxInt32)
 	s := &Store{cfg: cfg}
-	s.SetPolicy(Policy{Room: math.MaxInt64, TreeBytes: DefaultTreeBytes})
-	options := newOptions(cfg, gentleFS{cfg.FS, &s.room})
+	s.SetPolicy(Policy{QuotaBytes: math.MaxInt64, TreeBytes: DefaultTreeBytes})
+	options := newOptions(cfg, yieldingFS{cfg.FS, &s.quota})
 	var flushing int64 // one flush runs at a time
 	options.EventListener.FlushBegin = func(pebble.FlushInfo) {
 		flushing = s.unflushed.Load()
@@ -104,7 +104,8 @@ func Open(cfg Config) (*Store, error) {
 		return nil, err
 	}
 	s.db = db
-	if err = errors.Join(checkSequence(db), s.erasures.load(s)); err == nil {
+	err = errors.Join(checkSequence(db), s.erasures.load(s))
+	if err == nil {
 		err = s.load()
 	}
 	if err != nil {
@@ -249,7 +250,8 @@ func (s *Store) each(prefix byte, visit func(key, value []byte) error) error {
 	}
 	for ok := it.First(); ok && err == nil; ok = it.Next() {
 		var value []byte
-		if value, err = it.ValueAndErr(); err == nil {
+		value, err = it.ValueAndErr()
+		if err == nil {
 			err = visit(it.Key(), value)
 		}
 	}

@@ -46,7 +46,7 @@ func openWith(t *testing.T, cfg Config) *Store {
 }
 
 // eager has every run go to a file.
-var eager = Policy{Room: math.MaxInt64, TreeBytes: 1}
+var eager = Policy{QuotaBytes: math.MaxInt64, TreeBytes: 1}
 
 func finish(c *Compaction) error {
 	for {
@@ -77,18 +77,18 @@ func describe(id keyspace.RangeID, start, end string) *keyspace.Descriptor {
 	return &keyspace.Descriptor{ID: id, Epoch: 1, Span: keyspace.Span{Start: start, End: end}}
 }
 
-// fill gives a range's awkward keys a row, a hold, a token and n receipts each.
+// fill gives a range's awkward keys a row, a hold, a token and n dedup records each.
 func fill(t *testing.T, s *Store, d *keyspace.Descriptor, value string, n int) *Meta {
-	r, dated := treesOf(t, s, d), append(Dated(nil, time.Second), value...)
+	r, stamped := treesOf(t, s, d), append(AppendTimestamp(nil, time.Second), value...)
 	for _, key := range awkward {
 		if !d.Contains(key) {
 			continue
 		}
 		r.Put(Rows, []byte(key), []byte(value))
-		r.Put(IDs, ExpiryName(nil, key, time.Second), dated)
-		r.Put(IDs, TokenName(nil, key, 1, 2), dated)
+		r.Put(IDs, ExpiryName(nil, key, time.Second), stamped)
+		r.Put(IDs, TokenName(nil, key, 1, 2), stamped)
 		for i := range n {
-			r.Put(IDs, Name(nil, key, fmt.Sprint(value, i)), dated)
+			r.Put(IDs, Name(nil, key, fmt.Sprint(value, i)), stamped)
 		}
 	}
 	meta := &Meta{Range: d, Applied: InitialApplied, Bytes: int64(len(value))}
@@ -99,7 +99,7 @@ func fill(t *testing.T, s *Store, d *keyspace.Descriptor, value string, n int) *
 // everything lists Pebble's own pairs and those of every tree, beyond its span too, and checks that the store keeps nothing else.
 func everything(t *testing.T, s *Store) (pairs []string) {
 	t.Helper()
-	requireTidy(t, s)
+	requireNoLeaks(t, s)
 	for _, prefix := range []byte{erasuresPrefix, metaPrefix, tombstonePrefix} {
 		must(t, s.each(prefix, func(key, value []byte) error {
 			pairs = append(pairs, fmt.Sprintf("%q=%q", key, value))
@@ -117,8 +117,8 @@ func everything(t *testing.T, s *Store) (pairs []string) {
 	return pairs
 }
 
-// requireTidy checks that after a flush, Pebble's pairs and the folder's files are just those that the ranges need.
-func requireTidy(t *testing.T, s *Store) {
+// requireNoLeaks checks that after a flush, Pebble's pairs and the folder's files are just those that the ranges need.
+func requireNoLeaks(t *testing.T, s *Store) {
 	t.Helper()
 	must(t, errors.Join(s.Flush(), s.Reclaim()))
 	var journalBytes, fileBytes int64
@@ -146,7 +146,8 @@ func requireTidy(t *testing.T, s *Store) {
 		}
 	}
 	must(t, it.Close())
-	if slices.Sort(kept); !slices.Equal(kept, slices.Sorted(maps.Keys(needed))) {
+	slices.Sort(kept)
+	if !slices.Equal(kept, slices.Sorted(maps.Keys(needed))) {
 		t.Fatalf("the store keeps\n%q\nand needs\n%q", kept, slices.Sorted(maps.Keys(needed)))
 	}
 	if s.journalBytes.Load() != journalBytes || s.folder.Bytes() != fileBytes {
@@ -210,7 +211,7 @@ func TestASnapshotReplacesItsRangeAndNothingElse(t *testing.T) {
 				}
 				fill(t, receiver, old, "old", 20)
 				fill(t, want, next, "new", 3)
-				compactAll(t, receiver, Policy{Room: math.MaxInt64, TreeBytes: treeBytes})
+				compactAll(t, receiver, Policy{QuotaBytes: math.MaxInt64, TreeBytes: treeBytes})
 				fill(t, receiver, old, "less old", 2)
 				meta := fill(t, sender, next, "new", 3)
 				fill(t, sender, describe(7, end, ""), "the sender's neighbour", 1)
@@ -282,7 +283,7 @@ func TestAChecksumCoversEveryKindOfRow(t *testing.T) {
 	}
 }
 
-func TestAStoreIsSwampedUntilItsCompactionsCatchUp(t *testing.T) {
+func TestAStoreReportsThatCompactionsAreBehindUntilTheyCatchUp(t *testing.T) {
 	s := open(t, disk.New())
 	for i := 0; !s.CompactionBehind(); i++ {
 		if i > 100 || s.WriteStalled() {
@@ -290,7 +291,8 @@ func TestAStoreIsSwampedUntilItsCompactionsCatchUp(t *testing.T) {
 		}
 		fill(t, s, describe(keyspace.RangeID(i), "", ""), strings.Repeat("x", 4<<10), 0)
 	}
-	if compactAll(t, s, Policy{Room: math.MaxInt64, TreeBytes: DefaultTreeBytes}); s.CompactionUrgent() || s.CompactionBehind() {
+	compactAll(t, s, Policy{QuotaBytes: math.MaxInt64, TreeBytes: DefaultTreeBytes})
+	if s.CompactionUrgent() || s.CompactionBehind() {
 		t.Error("still behind")
 	}
 	if journal := s.journalBytes.Load(); journal < s.journalBudget()/2 {
@@ -306,7 +308,9 @@ func TestALookUpFindsTheNewestValueAmongManyRuns(t *testing.T) {
 		for key := save; key < runs; key++ {
 			r.Put(Rows, fmt.Append(nil, key), fmt.Append(nil, save))
 		}
-		r.trees[Rows].replace(0, 0, r.unsaved(Rows, Bounds{})...)
+		made := r.unsaved(Rows, Bounds{})
+		made[0].lastSave = uint64(save)
+		r.trees[Rows].replace(0, 0, made...)
 		r.trees[Rows].memtable.reset()
 	}
 	for key := range runs {

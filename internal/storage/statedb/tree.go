@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/invariants"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/storage/sortedrun"
 )
@@ -58,6 +59,9 @@ func (t *tree) current() []layer {
 func (t *tree) replace(from, to int, with ...layer) {
 	old := t.current()
 	t.layers.Store(new(slices.Concat(old[:from], with, old[to:])))
+	if invariants.Enabled {
+		t.assertOrdered()
+	}
 }
 
 // get passes a key's saved value, which may be empty, to use.
@@ -177,7 +181,7 @@ func newOutput(t Tree, oldest bool, pairs int64) *output {
 func (o *output) add(key, value []byte) {
 	o.writer.Add(key, value)
 	if o.tree == IDs && o.added%o.skip == 0 {
-		at, _ := SplitDate(value)
+		at, _ := SplitTimestamp(value)
 		o.times = append(o.times, at)
 	}
 	o.added++
@@ -205,11 +209,13 @@ func (o *output) finish() (made []layer, err error) {
 	case file == nil:
 		l.Run = writer.InMemory()
 	default:
-		if l.Run, err = file.Finish(); err != nil {
+		l.Run, err = file.Finish()
+		if err != nil {
 			return nil, err
 		}
 	}
-	if slices.Sort(o.times); len(o.times) > 0 {
+	slices.Sort(o.times)
+	if len(o.times) > 0 {
 		l.halfLife, l.life = o.times[len(o.times)/2], o.times[len(o.times)-1]
 	}
 	return []layer{l}, nil
@@ -227,6 +233,6 @@ func (t Tree) counts(value []byte, forgotten time.Duration) bool {
 	if t == Rows || len(value) == 0 {
 		return len(value) > 0
 	}
-	at, _ := SplitDate(value)
+	at, _ := SplitTimestamp(value)
 	return at >= forgotten
 }
