@@ -14,27 +14,38 @@ SEEDS ?= 1000
 FROM ?= 1
 
 sim: ## Simulate SEEDS seeds starting at FROM, or replay one with its trace: make sim SEED=7
-	CGO_ENABLED=0 $(GO) build -trimpath -o bin/sim ./internal/harness/sim/cmd/sim
+	CGO_ENABLED=0 $(GO) build -tags invariants -trimpath -o bin/sim ./internal/harness/sim/cmd/sim
 	bin/sim $(if $(SEED),seed $(SEED),span --from $(FROM) --count $(SEEDS))
 
-test: lint test-unit test-processes test-racing-nodes ## Everything that must pass before a change lands
+# The tests overlap as far as the cores allow: one of the four targets at a time for every
+# eight cores, and one package of test-processes for every four, but at least two.
+CORES ?= $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+TARGETS_AT_ONCE = $(shell echo $$(($(CORES) < 8 ? 1 : $(CORES) / 8)))
+PACKAGES_AT_ONCE = $(shell echo $$(($(CORES) < 8 ? 2 : $(CORES) / 4)))
 
+test: ## Everything that must pass before a change lands
+	$(MAKE) -j $(TARGETS_AT_ONCE) lint test-unit test-processes test-racing-nodes
+
+# compare/ is a module of its own, since it needs etcd's server. It is vetted once that has been downloaded.
 lint: ## gofmt, vet and staticcheck
 	@unformatted=$$($$($(GO) env GOROOT)/bin/gofmt -l .); \
 		if [ -n "$$unformatted" ]; then echo "run gofmt -w on:" $$unformatted; exit 1; fi
 	$(GO) vet ./...
-	$(GO) vet -tags failpoints ./...
+	$(GO) vet -tags failpoints,invariants ./...
 	$(GO) tool staticcheck ./...
+	@if GOPROXY=off $(GO) -C compare list -deps go.etcd.io/etcd/server/v3/etcdmain github.com/jackc/pgx/v5 >/dev/null 2>&1; \
+		then $(GO) -C compare vet ./...; \
+		else echo "compare/ was not vetted: run 'go mod tidy' there first"; fi
 
 test-unit: ## Tests that start no process, under the race detector
-	$(GO) test -race -short -timeout 20m ./...
+	$(GO) test -tags invariants -race -short -timeout 20m ./...
 
 # A test's result depends on the binary that it builds, which Go's cache cannot see.
 test-processes: ## Tests that -short leaves out: those on real processes above all
-	$(GO) test -count 1 -p 2 -timeout 30m ./...
+	$(GO) test -count 1 -p $(PACKAGES_AT_ONCE) -timeout 30m ./...
 
 test-racing-nodes: ## Kills and splits under traffic, with the nodes themselves under the race detector
-	GOFLAGS="$(GOFLAGS) -race" $(GO) test -count 1 -run TestEverySaleCountsOnce ./internal/harness/e2e
+	GOFLAGS="$(GOFLAGS) -race -tags=invariants" $(GO) test -count 1 -run TestEverySaleCountsOnce ./internal/harness/e2e
 
 full-size: ## The three failures that bite at scale, at that scale, on real processes; see docs/prior-art.md
 	$(GO) test -tags failpoints -count 1 -timeout 2h -v ./internal/harness/fullsize

@@ -73,6 +73,7 @@ func (c *cluster) moveAbout(options ...client.Option) {
 }
 
 func TestNodesAndClientsFollowNewAddresses(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{})
 	c.verb("split b c d").prints()
 	c.moveAbout()
@@ -80,11 +81,13 @@ func TestNodesAndClientsFollowNewAddresses(t *testing.T) {
 }
 
 func TestNodesAndClientsFollowNewAddressesOverTLS(t *testing.T) {
+	t.Parallel()
 	c := startSecure(t)
 	c.moveAbout(client.WithTLS(c.tls(c.admin)))
 }
 
 func TestAnEmptyFolderOnALiveNodesOldAddressIsANewNode(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{})
 	n1, newcomer := c.Node(0), spareNodes(t, 1)[0]
 	n1.Kill()

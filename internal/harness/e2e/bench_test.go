@@ -13,6 +13,7 @@ import (
 const shortTrial = " --keys 5000 --rate 2000 --warmup 0s --duration 2s --json"
 
 func TestBenchChecksEveryDoor(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{})
 	c.verb("bench --catalogue shop --keys 5000 --ranges 6 --load-only").prints("5,000 answers checked")
 	for _, via := range []string{"client", "redis", "redis-unpipelined"} {
@@ -26,6 +27,7 @@ func TestBenchChecksEveryDoor(t *testing.T) {
 }
 
 func TestLarchmontIsLoadedOnceAndCheckedInEveryRun(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{})
 	shop := "bench --profile larchmont --keys 5000 --clients 4 --ledger " + filepath.Join(t.TempDir(), "ledger")
 	c.verb(shop + " --ranges 6 --load-only").prints("4,992 rows each")
@@ -40,6 +42,7 @@ func TestLarchmontIsLoadedOnceAndCheckedInEveryRun(t *testing.T) {
 }
 
 func TestBenchShardsMerge(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{Nodes: 1})
 	args := []string{"bench", "--json", "--merge"}
 	for shard := range 2 {
@@ -57,6 +60,7 @@ func TestBenchShardsMerge(t *testing.T) {
 }
 
 func TestImportAndExport(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{Nodes: 1})
 	const rows = "key,on_hand\napples,3\npears,0\nplums,7\n"
 	c.feed(rows+"quinces,many\n", "import -").fails("line 5", "nothing was imported")

@@ -10,6 +10,7 @@ import (
 )
 
 func TestStockCommands(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{})
 	c.script(`
 		STOCK.GET k                     -> [0 0]
@@ -77,6 +78,7 @@ func TestStockCommands(t *testing.T) {
 }
 
 func TestPlainCommands(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{})
 	c.verb("split b n").prints()
 	c.script(`
@@ -111,6 +113,7 @@ func TestPlainCommands(t *testing.T) {
 }
 
 func TestDataVerbs(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{})
 	c.verb("stock add k 10 a1").prints("10 on hand")
 	c.verb("stock add k 10 a1").prints("10 on hand")
@@ -149,6 +152,7 @@ func TestDataVerbs(t *testing.T) {
 }
 
 func TestHoldsExpireNoSoonerThanTheirTTL(t *testing.T) {
+	t.Parallel()
 	const ttl = 2 * time.Second
 	c := start(t, devcluster.Config{})
 	c.script("STOCK.ADD k 10 a -> 10")
@@ -171,6 +175,7 @@ func TestHoldsExpireNoSoonerThanTheirTTL(t *testing.T) {
 }
 
 func TestAnExtensionOutlastsItsReserveAndEveryNode(t *testing.T) {
+	t.Parallel()
 	const ttl = 4 * time.Second
 	c := start(t, devcluster.Config{})
 	c.script("STOCK.ADD k 10 a -> 10")
@@ -199,6 +204,7 @@ func TestAnExtensionOutlastsItsReserveAndEveryNode(t *testing.T) {
 }
 
 func TestADeletedRecordIsGoneAndItsIDsAreNot(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{})
 	const story = `
 		STOCK.ADD k 10 a               -> 10
@@ -231,6 +237,7 @@ func TestADeletedRecordIsGoneAndItsIDsAreNot(t *testing.T) {
 }
 
 func TestIDsAreForgottenAfterTheWindow(t *testing.T) {
+	t.Parallel()
 	const window = 6 * time.Second
 	c := start(t, devcluster.Config{Flags: []string{"--id-window", window.String()}})
 	c.script(`

@@ -16,6 +16,7 @@ import (
 )
 
 func TestADivergedReplicaIsKeptAsideAndRebuilt(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{Flags: []string{"--tune", "flush-period=200ms;save-period=100ms"}})
 	c.script("STOCK.ADD k 5 a -> 5")
 	c.verify()

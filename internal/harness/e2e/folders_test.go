@@ -42,6 +42,7 @@ func awaitLog(t *testing.T, n *devcluster.Node, phrase string) {
 }
 
 func TestASaleSurvivesAFallBackToTheOldMachine(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{})
 	n1, n2, n3 := c.Node(0), c.Node(1), c.Node(2)
 	c.script("STOCK.ADD k 1 delivery -> 1")
@@ -69,6 +70,7 @@ func TestASaleSurvivesAFallBackToTheOldMachine(t *testing.T) {
 }
 
 func TestANodeWithoutSeedsFallsBackToItsOldAddress(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{})
 	n1 := c.Node(0)
 	n1.Kill()
@@ -83,6 +85,7 @@ func TestANodeWithoutSeedsFallsBackToItsOldAddress(t *testing.T) {
 }
 
 func TestOneOfTwoClonesGivesWay(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{})
 	n1 := c.Node(0)
 	n1.Pause() // and is taken for dead
@@ -151,6 +154,7 @@ func (c *cluster) requireNoneDisplaced() {
 }
 
 func TestCopiesOfRunningNodesWaitAndSayWhy(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{})
 	copies := c.stage()
 	spawn(t, c.Nodes()...)
@@ -175,6 +179,7 @@ func TestCopiesOfRunningNodesWaitAndSayWhy(t *testing.T) {
 }
 
 func TestACopyFromBeforeAMoveFindsItsOriginalThroughTheSeeds(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{})
 	n1 := c.Node(0)
 	n1.Kill()
@@ -191,6 +196,7 @@ func TestACopyFromBeforeAMoveFindsItsOriginalThroughTheSeeds(t *testing.T) {
 }
 
 func TestCopiesThatStartFirstAreNotHeard(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{})
 	copies := c.stage()
 	spawn(t, copies[0], copies[1])
@@ -205,6 +211,7 @@ func TestCopiesThatStartFirstAreNotHeard(t *testing.T) {
 }
 
 func TestNodesThatStartedWithoutTheirDisksServeOnceTheyHaveThem(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{})
 	c.script("STOCK.ADD k 1 a -> 1")
 	forgetful, mounted := c.Nodes()[1:], map[*devcluster.Node]string{}
@@ -254,6 +261,7 @@ func startCorrupt(t *testing.T, n *devcluster.Node) {
 }
 
 func TestACorruptStoreIsSetAsideOnlyOnceOthersServeItsRanges(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{})
 	c.script("STOCK.ADD k 5 a -> 5")
 	n1, n2 := c.Node(0), c.Node(1)
@@ -277,6 +285,7 @@ func TestACorruptStoreIsSetAsideOnlyOnceOthersServeItsRanges(t *testing.T) {
 }
 
 func TestStoresThatAreAllCorruptAreLeftAlone(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{})
 	c.script("STOCK.ADD k 5 a -> 5")
 	for _, n := range c.Nodes() {
@@ -298,6 +307,7 @@ func TestStoresThatAreAllCorruptAreLeftAlone(t *testing.T) {
 }
 
 func TestANodeWithDamagedOrMissingRunsIsRebuilt(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{Flags: []string{"--tune", "flush-period=200ms;save-period=100ms;tree-bytes=1"}})
 	c.script("STOCK.ADD k 5 a -> 5")
 	victim := c.Node(1)

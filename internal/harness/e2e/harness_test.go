@@ -5,9 +5,12 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -24,7 +27,17 @@ import (
 // patience is the longest that Larch promises anything to take.
 const patience = time.Minute
 
-func init() { logging.Disable() } // go-redis would report each dial to a node that we killed
+// coresPerTest decides how many tests run at once, unless -parallel is given. A test mostly waits,
+// but its three nodes may take 512 MiB each, and must be scheduled in time to hear each other.
+const coresPerTest = 2
+
+func TestMain(m *testing.M) {
+	logging.Disable() // go-redis would report each dial to a node that we killed
+	if err := flag.Set("test.parallel", strconv.Itoa(max(1, runtime.GOMAXPROCS(0)/coresPerTest))); err != nil {
+		panic(err)
+	}
+	m.Run()
+}
 
 type cluster struct {
 	*devcluster.Cluster

@@ -15,6 +15,7 @@ import (
 )
 
 func TestBadCommandsChangeNothing(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{})
 	c.script(`
 		STOCK.ADD stock 5 a                       -> 5
@@ -72,6 +73,7 @@ func argsOf(n *devcluster.Node, overrides ...string) []string {
 }
 
 func TestBadStartsAreRefused(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{Nodes: 1})
 	c.script("STOCK.ADD k 1 a -> 1")
 	spare := devtest.Launch(t, devcluster.Config{Nodes: 1}).Node(0)
@@ -95,6 +97,7 @@ func TestBadStartsAreRefused(t *testing.T) {
 }
 
 func TestNodeOfAnotherClusterIsRefused(t *testing.T) {
+	t.Parallel()
 	ours, theirs := start(t, devcluster.Config{Nodes: 1}), start(t, devcluster.Config{Nodes: 1})
 	theirs.script("STOCK.ADD k 1 a -> 1")
 	stranger := theirs.Node(0)
@@ -108,6 +111,7 @@ func TestNodeOfAnotherClusterIsRefused(t *testing.T) {
 }
 
 func TestNodesWaitForInit(t *testing.T) {
+	t.Parallel()
 	c := devtest.Launch(t, devcluster.Config{})
 	addrs, n := strings.Join(c.Addrs(), ","), c.Node(0)
 	client := c.Admin()

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 )
 
 func TestAFloodOfLargeValuesIsSlowedAndFitsInMemory(t *testing.T) {
+	t.Parallel()
 	const memoryBytes = 512 << 20
 	c := start(t, devcluster.Config{MemoryBytes: memoryBytes})
 	var targets []flood.Target
@@ -76,11 +78,15 @@ func peakMemory(t *testing.T, n *devcluster.Node) uint64 {
 func withOpenFiles(t *testing.T, limit int) string {
 	path := filepath.Join(t.TempDir(), "larch")
 	script := fmt.Sprintf("#!/bin/sh\nulimit -n %d && exec %q \"$@\"\n", limit, devtest.Binary(t))
+	// A child that another test forks meanwhile would inherit the open file, and the script could not be run.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	must(t, os.WriteFile(path, []byte(script), 0o755))
 	return path
 }
 
 func TestANodeWithTooFewDescriptorsDoesNotStart(t *testing.T) {
+	t.Parallel()
 	dir := filepath.Join(t.TempDir(), "data")
 	out, err := exec.CommandContext(bounded(t), withOpenFiles(t, 256), "start", "--data", dir).CombinedOutput()
 	if err == nil || !strings.Contains(string(out), "only 256 files") || !strings.Contains(string(out), "ulimit -n") {
@@ -92,6 +98,7 @@ func TestANodeWithTooFewDescriptorsDoesNotStart(t *testing.T) {
 }
 
 func TestIdleConnectionsStarveNeitherTheStoreNorProbes(t *testing.T) {
+	t.Parallel()
 	const limit = 1024
 	c := start(t, devcluster.Config{Binary: withOpenFiles(t, limit), Flags: []string{"--tune", "flush-period=200ms"}})
 	n := c.Node(0)

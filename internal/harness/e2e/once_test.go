@@ -17,6 +17,7 @@ import (
 )
 
 func TestRepeatsGetTheirFirstAnswer(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{})
 	const story = `
 		STOCK.ADD m 10 a               -> 10
@@ -76,6 +77,7 @@ func (s *shoppers) sell(t *testing.T, more int64) {
 }
 
 func TestEverySaleCountsOnceThroughKillsAndSplits(t *testing.T) {
+	t.Parallel()
 	// Short logs, so that a node that was away needs snapshots.
 	c := start(t, devcluster.Config{Flags: []string{"--tune", "trim-entries=50;follower-patience=100ms;flush-period=200ms;save-period=100ms"}})
 	var s shoppers
@@ -101,6 +103,7 @@ func TestEverySaleCountsOnceThroughKillsAndSplits(t *testing.T) {
 
 // A Redis command says nothing of its age, so one that waited in a frozen node's socket must never run.
 func TestCommandsThatWaitedThroughAPauseAreDropped(t *testing.T) {
+	t.Parallel()
 	const window = 4 * time.Second
 	c := start(t, devcluster.Config{Flags: []string{"--id-window", window.String()}})
 	dial := func() net.Conn {
@@ -134,6 +137,7 @@ func TestCommandsThatWaitedThroughAPauseAreDropped(t *testing.T) {
 
 // A pause too short to close connections can still carry a repeat past the end of its id's window.
 func TestARepeatThatWaitedThroughAShortPauseIsKnown(t *testing.T) {
+	t.Parallel()
 	const window = 8 * time.Second
 	c := start(t, devcluster.Config{Flags: []string{"--id-window", window.String()}})
 	c.script("STOCK.GET sku -> [0 0]")
@@ -159,6 +163,7 @@ func TestARepeatThatWaitedThroughAShortPauseIsKnown(t *testing.T) {
 
 // A node makes allowance for a short pause only for a while. A connection that has no room may be read later than that.
 func TestARepeatThatIsReadLongAfterAShortPauseIsKnown(t *testing.T) {
+	t.Parallel()
 	const window = 8 * time.Second
 	c := start(t, devcluster.Config{Flags: []string{"--id-window", window.String()}})
 	must(t, c.ports[0].Set(t.Context(), "big", strings.Repeat("v", 1<<20), 0).Err())

@@ -55,6 +55,7 @@ type (
 )
 
 func TestSplitFromStandardInput(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{})
 	bounds := []string{""}
 	for i := range 500 {
@@ -95,6 +96,7 @@ func TestSplitFromStandardInput(t *testing.T) {
 }
 
 func TestLargeRangesSplitByThemselves(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{Flags: []string{"--split-size", "256KiB"}})
 	for i := range 100 {
 		c.script(fmt.Sprintf("SET key%03d %s -> OK", i, strings.Repeat("v", 10<<10)))
@@ -107,6 +109,7 @@ func TestLargeRangesSplitByThemselves(t *testing.T) {
 }
 
 func TestStatusAndVerifyNameADeadNode(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{})
 	c.verb("split m").prints()
 	dead := c.Node(0)
@@ -124,6 +127,7 @@ func TestStatusAndVerifyNameADeadNode(t *testing.T) {
 }
 
 func TestVerifyTellsHowFarItHasGot(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{})
 	c.verb("split g m").prints()
 	c.verify()
@@ -139,6 +143,7 @@ func TestVerifyTellsHowFarItHasGot(t *testing.T) {
 }
 
 func TestANewNodeJoinsAndAnEmptiedOneIsRebuilt(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{})
 	c.script("STOCK.ADD k 5 a -> 5")
 	emptied := c.Node(1)
@@ -159,6 +164,7 @@ func TestANewNodeJoinsAndAnEmptiedOneIsRebuilt(t *testing.T) {
 }
 
 func TestRecoverALostMajority(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{})
 	c.verb("split m").prints()
 	c.script("STOCK.ADD a 1 id -> 1\nSTOCK.ADD z 2 id -> 2")
@@ -183,6 +189,7 @@ func TestRecoverALostMajority(t *testing.T) {
 func available(t admin.Trouble) bool { return !t.Unavailable }
 
 func TestRecoverAReplicaThatWaitsForAWitness(t *testing.T) {
+	t.Parallel()
 	marks := t.TempDir()
 	c := start(t, devcluster.Config{Flags: []string{"--marks", marks}})
 	c.script("STOCK.ADD k 1 id -> 1")
@@ -222,6 +229,7 @@ func interrupt(t *testing.T, cmd *exec.Cmd) {
 }
 
 func TestDevLeavesADeadNodeDeadAndResumes(t *testing.T) {
+	t.Parallel()
 	binary, dir := devtest.Binary(t), t.TempDir()
 	var manifest clusterJSON
 	dev := func() *exec.Cmd {
@@ -269,5 +277,6 @@ func TestDevLeavesADeadNodeDeadAndResumes(t *testing.T) {
 }
 
 func TestDemo(t *testing.T) {
+	t.Parallel()
 	larch(t, "", "demo", "--keys", "5000", "--rate", "1000", "--duration", "6s").prints("Killing", "64 ranges", "PASS")
 }

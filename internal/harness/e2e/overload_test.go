@@ -14,6 +14,7 @@ import (
 )
 
 func TestHoldsBeyondTheirMemoryAreSpilledAndNotRefused(t *testing.T) {
+	t.Parallel()
 	const batch, rounds = 500, 160 // their names alone are over half of the node's memory
 	c := start(t, devcluster.Config{Nodes: 1, MemoryBytes: node.MinMemoryBytes})
 	shop, err := client.Dial(bounded(t), c.Addrs())

@@ -48,6 +48,7 @@ func (c secureCluster) awaitAnswer(token, want string) {
 }
 
 func TestANodeThatMissedARevocationRefusesTheToken(t *testing.T) {
+	t.Parallel()
 	c := startSecure(t)
 	absent, kept := c.Node(1), c.token("kept --role admin")
 	for name, way := range map[string]struct{ leave, comeBack func() }{
@@ -81,6 +82,7 @@ func TestANodeThatMissedARevocationRefusesTheToken(t *testing.T) {
 }
 
 func TestALateCopyOfACreationDoesNotUndoARevocation(t *testing.T) {
+	t.Parallel()
 	c := startSecure(t)
 	token, record, err := auth.Issue("till", auth.Grant{Role: auth.Admin})
 	must(t, err)
@@ -97,6 +99,7 @@ func TestALateCopyOfACreationDoesNotUndoARevocation(t *testing.T) {
 
 // A node judges a call by its headers, and the thief sends the rest only after the revocation.
 func TestARevokedTokenCreatesNoOther(t *testing.T) {
+	t.Parallel()
 	c := startSecure(t)
 	conn := c.grpc(c.ca, c.token("stolen --role admin"))
 	call, err := conn.NewStream(bounded(t), &grpc.StreamDesc{}, adminpb.Admin_PutToken_FullMethodName)
@@ -117,6 +120,7 @@ func TestARevokedTokenCreatesNoOther(t *testing.T) {
 }
 
 func TestRunningNodesAcceptTokensWithoutTheDirectory(t *testing.T) {
+	t.Parallel()
 	c := startSecureOf(t, 5)
 	token := c.token("kept --role admin")
 	for _, n := range c.Nodes()[2:] {
@@ -129,6 +133,7 @@ func TestRunningNodesAcceptTokensWithoutTheDirectory(t *testing.T) {
 }
 
 func TestARevocationFailsWhileTwoNodesMayNotKnow(t *testing.T) {
+	t.Parallel()
 	c := startSecureOf(t, 5)
 	c.token("stolen --role admin")
 	c.Node(3).Pause()

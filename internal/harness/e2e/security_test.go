@@ -164,6 +164,7 @@ func (c secureCluster) httpStatuses(dir, token string) string {
 }
 
 func TestEveryDoorJudgesAlike(t *testing.T) {
+	t.Parallel()
 	c := startSecure(t)
 	reader, till, boss := c.token("reader --role read"), c.token("till --role write --prefix s1/"), c.token("boss --role admin")
 	const none, all = "NOAUTH NOAUTH NOAUTH NOAUTH NOAUTH NOAUTH", "OK OK OK OK OK OK"
@@ -214,6 +215,7 @@ func TestEveryDoorJudgesAlike(t *testing.T) {
 }
 
 func TestWriteTokenImportsWithinItsPrefix(t *testing.T) {
+	t.Parallel()
 	c := startSecure(t)
 	as := func(token string) string { return " --certs " + c.ca + " --token " + c.token(token) }
 	writer, till := as("writer --role write"), as("till --role write --prefix s1/")
@@ -260,6 +262,7 @@ func (c secureCluster) awaitHandshakes(config *tls.Config) {
 }
 
 func TestAuthorityIsReplacedWithoutARestart(t *testing.T) {
+	t.Parallel()
 	c := startSecure(t)
 	token := c.token("till --role write")
 	open, old := c.ways(c.ca, token)["Redis"], c.tls(c.ca)
@@ -289,6 +292,7 @@ func TestAuthorityIsReplacedWithoutARestart(t *testing.T) {
 }
 
 func TestStrangeNodesAreNotAdmitted(t *testing.T) {
+	t.Parallel()
 	c := startSecure(t)
 	other, foreign := t.TempDir(), t.TempDir()
 	larch(t, "", "cert", "ca", "--ca", other).prints()
@@ -309,6 +313,7 @@ func TestStrangeNodesAreNotAdmitted(t *testing.T) {
 }
 
 func TestChaosAttachesToASecureCluster(t *testing.T) {
+	t.Parallel()
 	c := startSecure(t)
 	credentials := " --certs " + c.ca + " --token " + c.token("chaos --role admin")
 	c.verb("chaos --duration 8s --rate 1000 --id-window 10m --min-faults 0 --dir " + t.TempDir() + credentials).prints()

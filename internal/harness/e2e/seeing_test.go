@@ -61,6 +61,7 @@ func shows(t *testing.T, text func() string, patterns ...string) {
 }
 
 func TestAlertRules(t *testing.T) {
+	t.Parallel()
 	tool(t, "", "promtool", "check", "config", "--syntax-only", deploy+"prometheus.yml")
 	tool(t, "", "promtool", "check", "rules", deploy+"alerts.yml")
 	tool(t, "", "promtool", "test", "rules", deploy+"alerts_test.yml")
@@ -73,6 +74,7 @@ func matchesIn(t *testing.T, file, pattern string) []string {
 }
 
 func TestEveryAlertIsTestedAndExplained(t *testing.T) {
+	t.Parallel()
 	for _, alert := range matchesIn(t, deploy+"alerts.yml", `Larch[A-Z]\w+`) {
 		for _, file := range []string{deploy + "alerts_test.yml", "../../../docs/operations.md"} {
 			if matchesIn(t, file, alert+`\b`) == nil {
@@ -83,6 +85,7 @@ func TestEveryAlertIsTestedAndExplained(t *testing.T) {
 }
 
 func TestMetricsFeedTheAlerts(t *testing.T) {
+	t.Parallel()
 	c := startSecure(t)
 	token, survivor := c.token("monitor --role read"), c.Node(0)
 	metrics := func() string { return strings.TrimPrefix(c.fetch(survivor, "/metrics", token), "200\n") }
@@ -98,6 +101,7 @@ func TestMetricsFeedTheAlerts(t *testing.T) {
 }
 
 func TestTheConsoleInABrowser(t *testing.T) {
+	t.Parallel()
 	const hostile = "z<img src=x>"
 	c := startSecure(t)
 	reader, token, node := c.token("reader --role read"), c.token("ann --role admin"), c.Node(0)

@@ -21,6 +21,7 @@ func (c *cluster) id() string {
 }
 
 func TestSeedsOfDifferentClustersAreRefused(t *testing.T) {
+	t.Parallel()
 	ours, theirs := start(t, devcluster.Config{Nodes: 1}), start(t, devcluster.Config{Nodes: 1})
 	id, stranger, spare := ours.id(), theirs.Node(0).Addr, spareNodes(t, 1)[0]
 	mixed := []string{stranger, ours.Node(0).Addr}
@@ -47,6 +48,7 @@ func TestSeedsOfDifferentClustersAreRefused(t *testing.T) {
 }
 
 func TestAPinnedNodeBelongsToNoOtherCluster(t *testing.T) {
+	t.Parallel()
 	c := devtest.Launch(t, devcluster.Config{Nodes: 1, Flags: []string{"--cluster-id", "abc"}})
 	n := c.Node(0)
 	larch(t, "", "init", "--addr", n.Addr).fails("--cluster-id")
@@ -58,6 +60,7 @@ func TestAPinnedNodeBelongsToNoOtherCluster(t *testing.T) {
 }
 
 func TestClientsKeepToTheirClusterWhenItsAddressPassesOn(t *testing.T) {
+	t.Parallel()
 	ours, theirs := start(t, devcluster.Config{Nodes: 1}), start(t, devcluster.Config{Nodes: 1})
 	shop, err := client.Dial(bounded(t), ours.Addrs())
 	must(t, err)

@@ -22,6 +22,7 @@ func (c *cluster) awaitProblem(phrase string) {
 }
 
 func TestFullDisks(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	file := func(i int) string { return filepath.Join(dir, fmt.Sprint(i)) }
 	fill := func(i int) { must(t, os.WriteFile(file(i), []byte("40000000"), 0o644)) }
@@ -77,6 +78,7 @@ func awaitReadyz(ctx context.Context, n *devcluster.Node) error {
 
 // The next machine stays down until every range has a leader, which none can elect if the last one was not ready.
 func TestReadyzIsSafeToRebootOn(t *testing.T) {
+	t.Parallel()
 	c := startWithOwnMarks(t)
 	var keys strings.Builder
 	for i := range 200 {
@@ -93,6 +95,7 @@ func TestReadyzIsSafeToRebootOn(t *testing.T) {
 }
 
 func TestReadyzDoesNotWaitForEverOnAnAbsentNode(t *testing.T) {
+	t.Parallel()
 	c := startWithOwnMarks(t)
 	c.Node(0).Kill()
 	reboot(t, c.Node(1))
@@ -113,6 +116,7 @@ func awaitServingz(t *testing.T, n *devcluster.Node, want int) {
 }
 
 func TestServingzFailsWhileANodeCanServeNothing(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{})
 	awaitServingz(t, c.Node(0), http.StatusOK)
 	c.Node(1).Kill()
@@ -124,6 +128,7 @@ func TestServingzFailsWhileANodeCanServeNothing(t *testing.T) {
 }
 
 func TestServingzPassesWhileSomeRangesWork(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{Nodes: 2, Replicas: 1})
 	c.verb("split b c d e f g h i j k l m n o p").prints()
 	c.awaitStatus("ranges on both nodes", func(s admin.Status) bool { return s.Nodes[0].Leaders > 2 && s.Nodes[1].Leaders > 2 })

@@ -24,6 +24,7 @@ func (c *cluster) restartWithWindow(n *devcluster.Node, window string) {
 }
 
 func TestAClusterIsFoundedWithTheLongestIDWindow(t *testing.T) {
+	t.Parallel()
 	windows := []string{"2s", "1h", "10m"}
 	c := start(t, devcluster.Config{Customize: func(i int, s *devcluster.Spec) { s.Flags = []string{"--id-window", windows[i%3]} }})
 	_, err := c.Add(bounded(t))
@@ -34,6 +35,7 @@ func TestAClusterIsFoundedWithTheLongestIDWindow(t *testing.T) {
 }
 
 func TestANodeThatLosesItsCopyOfTheDirectoryKeepsTheIDWindow(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{Nodes: 1})
 	n, err := c.Add(bounded(t))
 	must(t, err)
@@ -48,6 +50,7 @@ func TestANodeThatLosesItsCopyOfTheDirectoryKeepsTheIDWindow(t *testing.T) {
 }
 
 func TestANodesFlagCannotShortenTheIDWindow(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{Nodes: 1})
 	c.restartWithWindow(c.Node(0), "1s")
 	for range 6 {
@@ -57,6 +60,7 @@ func TestANodesFlagCannotShortenTheIDWindow(t *testing.T) {
 }
 
 func TestAPauseIsJudgedByTheClustersIDWindow(t *testing.T) {
+	t.Parallel()
 	const window = 2 * time.Second
 	c := start(t, devcluster.Config{Nodes: 1, Flags: []string{"--id-window", window.String()}})
 	n := c.Node(0)

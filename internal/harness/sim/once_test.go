@@ -18,6 +18,7 @@ import (
 // the time by an id window. Here they nearly always do: long quiet spells and
 // outages set cluster time back, while clients and some nodes live on.
 func TestNoWriteAppliesTwiceWhileClocksDisagree(t *testing.T) {
+	t.Parallel()
 	seeds := uint64(40)
 	if testing.Short() {
 		seeds = 4

@@ -84,6 +84,7 @@ func (w *till) insist(q command.Request, deadline, since time.Duration, slowest 
 }
 
 func TestASilentNodeCostsLessThanASecondWhateverTheDeadlines(t *testing.T) {
+	t.Parallel()
 	deadlines := []time.Duration{30 * time.Millisecond, 100 * time.Millisecond, 500 * time.Millisecond, 10 * time.Second}
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -157,6 +158,7 @@ func strained(t *testing.T) (w *till, leader *cluster.Machine) {
 }
 
 func TestTheExcessIsRefusedAndTheRestAnsweredPromptly(t *testing.T) {
+	t.Parallel()
 	const held, seconds = 12, 2
 	w, leader := strained(t)
 	elections := leader.Events[observe.Elected]
@@ -176,6 +178,7 @@ func TestTheExcessIsRefusedAndTheRestAnsweredPromptly(t *testing.T) {
 }
 
 func TestAHiccupGetsNothingRefused(t *testing.T) {
+	t.Parallel()
 	w, leader := strained(t)
 	w.After(100*time.Millisecond, leader.Process().Pause)
 	w.After(150*time.Millisecond, leader.Process().Resume)
@@ -185,6 +188,7 @@ func TestAHiccupGetsNothingRefused(t *testing.T) {
 }
 
 func TestWorkIsDroppedOnceItsCallerHasGivenUp(t *testing.T) {
+	t.Parallel()
 	w := newTill(t, 1)
 	leader, _ := w.Leader(w.RangeOf("0").ID)
 	w.offer(1, 100*time.Millisecond)
@@ -200,6 +204,7 @@ func TestWorkIsDroppedOnceItsCallerHasGivenUp(t *testing.T) {
 }
 
 func TestAnOperatorsChecksumDoesNotQueueBehindRoutineOnes(t *testing.T) {
+	t.Parallel()
 	w := newTill(t, 1)
 	for _, m := range w.Machines {
 		for _, pool := range m.Process().Pools() {

@@ -13,6 +13,7 @@ import (
 )
 
 func TestOneSeedGivesOneTrace(t *testing.T) {
+	t.Parallel()
 	seeds := uint64(10)
 	if testing.Short() {
 		seeds = 1
@@ -72,8 +73,9 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	runAll(t, seeds)
 }
 
+// runAll counts the goroutines of the whole process, so a test that calls it must not be parallel.
 func runAll(t *testing.T, seeds []uint64) *Batch {
-	const lanes = 4
+	lanes := max(4, runtime.GOMAXPROCS(0)/2)
 	results, goroutines := make([]Result, len(seeds)), runtime.NumGoroutine()
 	var running sync.WaitGroup
 	for lane := range lanes {

@@ -48,7 +48,11 @@ func build(tags []string) (string, error) {
 		return "", fmt.Errorf("finding the module: %w", err)
 	}
 	root := strings.TrimSpace(string(out))
-	dir := filepath.Join(root, "bin", strings.Join(append([]string{"test"}, tags...), "-"))
+	name := append([]string{"test"}, tags...)
+	if strings.Contains(os.Getenv("GOFLAGS"), "-race") {
+		name = append(name, "race") // make test runs both kinds at once
+	}
+	dir := filepath.Join(root, "bin", strings.Join(name, "-"))
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return "", err
 	}
@@ -61,7 +65,11 @@ func build(tags []string) (string, error) {
 		return "", err
 	}
 	path := filepath.Join(dir, "larch")
-	cmd := exec.Command("go", "build", "-buildvcs=false", "-tags", strings.Join(tags, ","), "-o", path, "./cmd/larch")
+	args := []string{"build", "-buildvcs=false", "-o", path}
+	if len(tags) > 0 { // even an empty -tags would override those in GOFLAGS
+		args = append(args, "-tags", strings.Join(tags, ","))
+	}
+	cmd := exec.Command("go", append(args, "./cmd/larch")...)
 	cmd.Dir = root
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building larch: %w\n%s", err, out)
