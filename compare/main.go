@@ -141,14 +141,17 @@ func compare(ctx context.Context, s *settings) (err error) {
 		return err
 	}
 	if len(s.Postgres) == 0 {
-		if all.Cores, err = cores.Divide(machines, s.Cores); err == nil {
+		all.Cores, err = cores.Divide(machines, s.Cores)
+		if err == nil {
 			err = all.Cores.Load.Confine()
 		}
 	}
-	if err = errors.Join(err, os.MkdirAll(s.Out, 0o755)); err != nil {
+	err = errors.Join(err, os.MkdirAll(s.Out, 0o755))
+	if err != nil {
 		return err
 	}
-	if all.Machine, err = describeMachine(s.Data); err != nil {
+	all.Machine, err = describeMachine(s.Data)
+	if err != nil {
 		return err
 	}
 	bench.CalmCollector()

@@ -62,10 +62,12 @@ func (style postgresStyle) start(ctx context.Context, s *site) (bench.Target, er
 	// The ids' table starts empty, which would mislead the planner for good.
 	options := fmt.Sprintf("enable_seqscan=off&enable_bitmapscan=off&plan_cache_mode=force_generic_plan&stock.id_window_ms=%d", s.IDWindow.Milliseconds())
 	const sweepers = 2
-	if t.pool, err = connectPostgres(ctx, s, addrs[0], style.readers+style.writers+sweepers, options); err != nil {
+	t.pool, err = connectPostgres(ctx, s, addrs[0], style.readers+style.writers+sweepers, options)
+	if err != nil {
 		return nil, err
 	}
-	if t.loaders, err = connectPostgres(ctx, s, addrs[0], postgresLoaders, ""); err != nil {
+	t.loaders, err = connectPostgres(ctx, s, addrs[0], postgresLoaders, "")
+	if err != nil {
 		return nil, err
 	}
 	if err := await(ctx, "PostgreSQL's standbys", t.standbysAreCurrent); err != nil {

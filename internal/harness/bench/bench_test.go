@@ -84,7 +84,8 @@ func TestReusedCatalogue(t *testing.T) {
 
 	again := Config{Catalogue: first.Catalogue(), Lanes: 3}
 	g := trade(t, newBench(t, f, again), shortPlan).Ledger
-	if must(t, g.Err()); g.KeysAudited == 0 {
+	must(t, g.Err())
+	if g.KeysAudited == 0 {
 		t.Error("no key was audited")
 	}
 
@@ -167,7 +168,8 @@ func TestDoctoredStoreIsCaught(t *testing.T) {
 		"stale reads while holds live": func(f *fake, key string, c command.Command) command.Result {
 			res := f.apply(key, c)
 			if old, ok := stale[key]; c.Op == command.StockGet {
-				if stale[key] = res; ok && res.Held > 0 {
+				stale[key] = res
+				if ok && res.Held > 0 {
 					return old
 				}
 			}
@@ -364,7 +366,8 @@ func BenchmarkLane(b *testing.B) {
 	l := bench.lanes[0]
 	l.tally = newRecorder(&schedule{}, &bench.cfg, nil).newTally(0)
 	for i := 0; b.Loop(); i++ {
-		if l.shoppers.next(l.now, 0); i%100 == 0 {
+		l.shoppers.next(l.now, 0)
+		if i%100 == 0 {
 			l.flush(l.target)
 			l.collect()
 		}

@@ -35,8 +35,11 @@ func (s *slab[T]) take() (uint32, *T) {
 	index := s.made
 	if n := len(s.spare); n > 0 {
 		index, s.spare = s.spare[n-1], s.spare[:n-1]
-	} else if s.made++; index%slabChunk == 0 {
-		s.chunks = append(s.chunks, new([slabChunk]T))
+	} else {
+		s.made++
+		if index%slabChunk == 0 {
+			s.chunks = append(s.chunks, new([slabChunk]T))
+		}
 	}
 	return index, s.at(index)
 }

@@ -235,7 +235,8 @@ func (s *larchmontShoppers) gone(h *hold) {
 
 func (s *larchmontShoppers) lineAnswered(index uint32) {
 	c := s.carts.at(index)
-	switch c.waiting--; {
+	c.waiting--
+	switch {
 	case c.waiting > 0:
 	case c.paying || c.kept == 0:
 		s.endCart(index)

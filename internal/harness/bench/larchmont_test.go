@@ -62,7 +62,8 @@ func TestLarchmontPassesACorrectStore(t *testing.T) {
 			f := newFake(t)
 			b := loadedShop(t, f, cfg)
 			g := trade(t, b, shortPlan).Ledger
-			if must(t, g.Err()); g.Extends == 0 || g.KeysAudited == 0 || g.Unsettled != 0 || g.ExpiredLate != 0 || g.Learned {
+			must(t, g.Err())
+			if g.Extends == 0 || g.KeysAudited == 0 || g.Unsettled != 0 || g.ExpiredLate != 0 || g.Learned {
 				t.Errorf("ledger: %+v", g)
 			}
 			remembered := 0
@@ -272,7 +273,8 @@ func TestLarchmontShardsMerge(t *testing.T) {
 	wg.Wait()
 	all, err := Merge(reports)
 	must(t, err)
-	if must(t, all.Ledger.Err()); math.Abs(all.Trials[0].Share-1) > 0.001 || len(f.stock) != int(all.Catalogue.Keys) {
+	must(t, all.Ledger.Err())
+	if math.Abs(all.Trials[0].Share-1) > 0.001 || len(f.stock) != int(all.Catalogue.Keys) {
 		t.Errorf("a share of %v, and %d keys", all.Trials[0].Share, len(f.stock))
 	}
 }
@@ -330,7 +332,8 @@ func TestARateWhoseHoldsAreRefusedDoesNotHold(t *testing.T) {
 	b.cfg.IDWindow = 400 * time.Millisecond
 	must(t, b.Load(t.Context()))
 	trial, err := b.Run(t.Context(), shortPlan)
-	if must(t, err); trial.Held || trial.Unfilled == "" || b.Report().Ledger.FillRefusals == 0 {
+	must(t, err)
+	if trial.Held || trial.Unfilled == "" || b.Report().Ledger.FillRefusals == 0 {
 		t.Errorf("held %v: %q", trial.Held, trial.Why)
 	}
 }
@@ -421,7 +424,8 @@ func TestTheMixOfCommands(t *testing.T) {
 		"extends": {float64(g.Extends) / granted, cartsCommitted}, "commits": {float64(g.Commits) / granted, cartsCommitted},
 		"releases": {float64(g.Releases) / granted, cartsReleased},
 	} {
-		if t.Log(name, share); math.Abs(share[0]-share[1]) > 0.03 {
+		t.Log(name, share)
+		if math.Abs(share[0]-share[1]) > 0.03 {
 			t.Errorf("the share of %s is %.3f, not %.3f", name, share[0], share[1])
 		}
 	}

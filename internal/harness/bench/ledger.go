@@ -200,7 +200,8 @@ func (g *ledger) write(a *account) {
 
 // leave drops one user. An account that nobody uses goes back into its row, or a note.
 func (g *ledger) leave(a *account) {
-	if a.users--; a.users > 0 {
+	a.users--
+	if a.users > 0 {
 		return
 	}
 	change := a.sure.added - a.sure.taken - a.sure.sold
@@ -272,7 +273,8 @@ const maxExamples = 10
 func (w *wrongAnswers) add(describe func() string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.count++; len(w.examples) < maxExamples {
+	w.count++
+	if len(w.examples) < maxExamples {
 		w.examples = append(w.examples, describe())
 	}
 }

@@ -89,7 +89,8 @@ func Run(ctx context.Context, cfg Config) (*Report, error) {
 	}
 	for number, last := 1, false; !last && r.ledger.passing(); number++ {
 		var err error
-		if last, err = r.round(ctx, number); err != nil {
+		last, err = r.round(ctx, number)
+		if err != nil {
 			r.ledger.failf(Completed, "round %d: %v", number, err)
 		}
 		if err := r.ledger.save(); err != nil {
@@ -106,14 +107,16 @@ func (r *run) open(ctx context.Context, abort context.CancelCauseFunc) (err erro
 	}
 	addrs := r.Addrs
 	if len(addrs) == 0 {
-		if r.lab, err = openLab(ctx, r, abort); err != nil {
+		r.lab, err = openLab(ctx, r, abort)
+		if err != nil {
 			return err
 		}
 		addrs = r.lab.cluster.Addrs()
 	}
 	r.admin = admin.NewClient(addrs, admin.Credentials(r.TLS, r.Token)...)
 	r.admin.Pin(r.Cluster)
-	if r.watcher, err = watch(ctx, r); err != nil {
+	r.watcher, err = watch(ctx, r)
+	if err != nil {
 		return err
 	}
 	var options []client.Option

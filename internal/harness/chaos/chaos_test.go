@@ -109,7 +109,8 @@ func TestAQuietRunFails(t *testing.T) {
 
 func TestAMendedMismatchStillFails(t *testing.T) {
 	l := newLedger(Config{})
-	if l.countEvent(observe.ChecksumMismatch, 1); l.passing() {
+	l.countEvent(observe.ChecksumMismatch, 1)
+	if l.passing() {
 		t.Error("it passes")
 	}
 }

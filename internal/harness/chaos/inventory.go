@@ -68,7 +68,8 @@ func (v *inventory) compare(got []command.Item, began, ended time.Duration) erro
 	v.settle(seen, began)
 	for key, row := range seen {
 		was, ok := v.rows[key]
-		if was.M = row.M; !ok {
+		was.M = row.M
+		if !ok {
 			found = append(found, fmt.Sprintf("%q should not be there", key))
 		} else if was != row {
 			found = append(found, fmt.Sprintf("%q was %d %.40q and is %d %.40q", key, was.N, was.Value, row.N, row.Value))
@@ -84,7 +85,8 @@ func (v *inventory) compare(got []command.Item, began, ended time.Duration) erro
 
 func (v *inventory) settle(seen map[string]command.Item, began time.Duration) {
 	for key, d := range v.unsettled {
-		if delete(v.rows, key); seen[key].Key != "" {
+		delete(v.rows, key)
+		if seen[key].Key != "" {
 			v.rows[key] = seen[key]
 		}
 		if d.until < began {

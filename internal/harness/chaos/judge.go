@@ -282,7 +282,8 @@ func (r *run) awaitExpiry(ctx context.Context, key string) error {
 	var last check.Op
 	run := func(c command.Command) error {
 		return insist(ctx, func() error {
-			if last = traffic.Once(ctx, r.clients[0], key, c); last.Status != command.Done || last.Result.Code != command.OK {
+			last = traffic.Once(ctx, r.clients[0], key, c)
+			if last.Status != command.Done || last.Result.Code != command.OK {
 				return fmt.Errorf("%v", last)
 			}
 			return nil

@@ -81,7 +81,8 @@ func (m *member) release() { <-m.claim }
 
 func openLab(ctx context.Context, r *run, abort context.CancelCauseFunc) (_ *lab, err error) {
 	l := &lab{run: r, abort: abort, network: links.New()}
-	if l.brief, l.grave, err = chooseFaults(r.Faults); err != nil {
+	l.brief, l.grave, err = chooseFaults(r.Faults)
+	if err != nil {
 		return nil, err
 	}
 	dir := filepath.Join(r.Dir, "cluster")

@@ -249,10 +249,12 @@ func (r *Report) requireEnough() {
 func (l *ledger) save() (err error) {
 	l.with(func(r *Report) {
 		files := map[string][]byte{}
-		if files[jsonFile], err = json.MarshalIndent(r, "", " "); err != nil {
+		files[jsonFile], err = json.MarshalIndent(r, "", " ")
+		if err != nil {
 			return
 		}
-		if files[PageFile], err = r.page(files); err != nil {
+		files[PageFile], err = r.page(files)
+		if err != nil {
 			return
 		}
 		if r.Err() != nil {

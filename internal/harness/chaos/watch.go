@@ -120,7 +120,8 @@ func (w *watcher) lookAtRanges(ctx context.Context) error {
 	directory, err := w.admin.Directory(ctx)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.ranges = ranges; err == nil {
+	w.ranges = ranges
+	if err == nil {
 		w.directory = directory
 	}
 	return err

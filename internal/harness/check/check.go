@@ -41,7 +41,8 @@ func LoadOps(load Op) (ops []Op) {
 		if load.Status == command.Done && int64(i) == load.Result.N {
 			break
 		}
-		if op.Key = key; load.Status == command.Done {
+		op.Key = key
+		if load.Status == command.Done {
 			op.Result = command.Result{Code: load.Result.RowCode(i)}
 		}
 		op.Command = command.Command{Op: command.StockSet, ID: load.Command.ID, N: count, If: load.Command.If, M: load.Command.M}

@@ -139,7 +139,8 @@ func (k *keyHistory) mergeRepeats(v *Verdict, window time.Duration) {
 		if !e.hasID() || e.Command.Op == command.Extend || !e.unsure && !binding(e.Result.Code) {
 			return false
 		}
-		if e.repeat = e.Call-firstSent[e.Command.ID] >= window; e.repeat {
+		e.repeat = e.Call-firstSent[e.Command.ID] >= window
+		if e.repeat {
 			return false
 		}
 		first := merged[e.Command]

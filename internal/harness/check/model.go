@@ -103,7 +103,8 @@ func replace[T any](list []T, item T, keep bool, number func(T) int) []T {
 
 // step yields each state that can follow from e's taking effect in s with the answer that it got.
 func (m *model) step(s state, e *event, yield func(state)) {
-	if m.budget--; m.budget < 0 || e.Return < s.now {
+	m.budget--
+	if m.budget < 0 || e.Return < s.now {
 		return
 	}
 	s.now = max(s.now, e.Call)
@@ -223,7 +224,8 @@ func (m *model) choose(s state, due []memory, need, total int64, yield func(stat
 		quantity, next := due[i].first.Command.N, s
 		total -= quantity
 		m.expire(&next, due[i])
-		if m.choose(next, due[i+1:], need-quantity, total, yield); m.shortestFirst {
+		m.choose(next, due[i+1:], need-quantity, total, yield)
+		if m.shortestFirst {
 			return
 		}
 	}

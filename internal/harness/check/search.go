@@ -37,7 +37,8 @@ func (k *keyHistory) judgeOrder(r *Report, opts Options) {
 	case porcupine.Unknown:
 		// While a range's clock stands still, holds pile up, and then they go in the order of their ttls.
 		guess := strict
-		if guess.shortestFirst = true; k.search(guess) == porcupine.Ok {
+		guess.shortestFirst = true
+		if k.search(guess) == porcupine.Ok {
 			return
 		}
 		r.Of(Linearizable).fail(Failure{Key: k.key, Text: fmt.Sprintf(
@@ -113,7 +114,8 @@ func stack(ops []porcupine.Operation) []porcupine.Operation {
 	slices.SortStableFunc(byCall, func(a, b *porcupine.Operation) int { return cmp.Compare(a.Call, b.Call) })
 	var busyUntil []int64
 	for _, o := range byCall {
-		if o.ClientId = slices.IndexFunc(busyUntil, func(t int64) bool { return t < o.Call }); o.ClientId < 0 {
+		o.ClientId = slices.IndexFunc(busyUntil, func(t int64) bool { return t < o.Call })
+		if o.ClientId < 0 {
 			o.ClientId, busyUntil = len(busyUntil), append(busyUntil, 0)
 		}
 		busyUntil[o.ClientId], o.Metadata = o.Return, fmt.Sprint("client ", o.Input.(*event).Client)

@@ -128,7 +128,8 @@ func (c *Cluster) checkCerts() (err error) {
 		c.cfg.Env = append([]string{"LARCH_CERTS="}, c.cfg.Env...)
 		return nil
 	}
-	if c.cfg.Certs, err = filepath.Abs(c.cfg.Certs); err != nil {
+	c.cfg.Certs, err = filepath.Abs(c.cfg.Certs)
+	if err != nil {
 		return err
 	}
 	c.cfg.Flags = append([]string{"--certs", c.cfg.Certs}, c.cfg.Flags...)
@@ -138,7 +139,8 @@ func (c *Cluster) checkCerts() (err error) {
 
 // claimFolder locks the folder, and removes the manifest of an earlier run.
 func (c *Cluster) claimFolder() (err error) {
-	if c.cfg.Dir, err = filepath.Abs(c.cfg.Dir); err != nil {
+	c.cfg.Dir, err = filepath.Abs(c.cfg.Dir)
+	if err != nil {
 		return err
 	}
 	if err := os.MkdirAll(c.cfg.Dir, 0o755); err != nil {

@@ -67,8 +67,11 @@ func (c *Cluster) choosePorts(index int) (p ports, err error) {
 	for i, addr := range []*string{&p.Addr, &p.Resp, &p.HTTP} {
 		if c.cfg.BasePort == 0 {
 			*addr, err = c.freePort()
-		} else if *addr = loopback(c.cfg.BasePort + 3*index + i); !unused(*addr) {
-			err = fmt.Errorf("%s is taken or is no port: choose another base port, or none", *addr)
+		} else {
+			*addr = loopback(c.cfg.BasePort + 3*index + i)
+			if !unused(*addr) {
+				err = fmt.Errorf("%s is taken or is no port: choose another base port, or none", *addr)
+			}
 		}
 		if err != nil {
 			return ports{}, err

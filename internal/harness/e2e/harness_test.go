@@ -225,7 +225,8 @@ func (c *cluster) awaitStatus(want string, is func(admin.Status) bool) {
 	c.t.Helper()
 	eventually(c.t, func() error {
 		var s admin.Status
-		if c.verb("status --json").decode(&s); !is(s) {
+		c.verb("status --json").decode(&s)
+		if !is(s) {
 			return fmt.Errorf("the status does not show %s: %+v", want, s)
 		}
 		return nil

@@ -48,7 +48,8 @@ func TestAFloodOfLargeValuesIsSlowedAndFitsInMemory(t *testing.T) {
 		crowds.Go(func() {
 			// A slow machine may make some time out, but nobody may be cut off.
 			got := f.Run(ctx, targets...)
-			if t.Logf("%s: %+v", f.Kind, got); got.Served+got.Refused != int64(f.Connections*f.Depth) {
+			t.Logf("%s: %+v", f.Kind, got)
+			if got.Served+got.Refused != int64(f.Connections*f.Depth) {
 				t.Errorf("%s was not answered in full", f.Kind)
 			}
 			if f.Kind == flood.RedisGet && got.Refused > got.Served/10 {

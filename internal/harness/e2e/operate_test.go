@@ -66,7 +66,8 @@ func TestSplitFromStandardInput(t *testing.T) {
 	c.verify()
 
 	var ranges rangesJSON
-	if c.verb("ranges --json").decode(&ranges); len(ranges) != len(bounds) {
+	c.verb("ranges --json").decode(&ranges)
+	if len(ranges) != len(bounds) {
 		t.Fatalf("%d ranges, not %d", len(ranges), len(bounds))
 	}
 	bounds = append(bounds, "")
@@ -247,7 +248,8 @@ func TestDevLeavesADeadNodeDeadAndResumes(t *testing.T) {
 	awaitLive := func(want int) {
 		eventually(t, func() error {
 			var s admin.Status
-			if larch(t, "", "status", "--json", "--addr", manifest.Nodes[0].Addr).decode(&s); s.Live() != want {
+			larch(t, "", "status", "--json", "--addr", manifest.Nodes[0].Addr).decode(&s)
+			if s.Live() != want {
 				return fmt.Errorf("%d nodes are live, not %d", s.Live(), want)
 			}
 			return nil

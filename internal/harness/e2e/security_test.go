@@ -307,7 +307,8 @@ func TestStrangeNodesAreNotAdmitted(t *testing.T) {
 	_, err := c.Add(bounded(t))
 	must(t, err)
 	var s admin.Status
-	if c.verb("status --json --certs " + c.admin).decode(&s); len(s.Nodes) != 4 {
+	c.verb("status --json --certs " + c.admin).decode(&s)
+	if len(s.Nodes) != 4 {
 		t.Errorf("the cluster has the nodes %+v", s.Nodes)
 	}
 }

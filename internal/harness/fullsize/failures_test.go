@@ -44,7 +44,8 @@ func TestASnapshotReachesAFollowerWithQueuedEntries(t *testing.T) {
 
 	laggard.Resume()
 	arrived.await()
-	if l.advance(100); installed.hits() > 0 {
+	l.advance(100)
+	if installed.hits() > 0 {
 		t.Fatal("the snapshot overtook the queued entries")
 	}
 	applying.release()
@@ -58,7 +59,8 @@ func TestASnapshotReachesAFollowerWithQueuedEntries(t *testing.T) {
 	l.advance(100)
 	c.must(other.Start(c.bounded()))
 	c.converge(nil)
-	if l.finish(); installed.hits() != 1 {
+	l.finish()
+	if installed.hits() != 1 {
 		t.Errorf("it took %d snapshots", installed.hits())
 	}
 }
@@ -122,7 +124,8 @@ func (c *cluster) stopDisk(n *devcluster.Node, l *load) (heard int) {
 				return false
 			}
 			if before[i].Leader != n.ID() {
-				if followed++; advanced {
+				followed++
+				if advanced {
 					heard++
 				}
 			}

@@ -213,7 +213,8 @@ func (l *load) advance(n int64) {
 	}
 	for i := range targets {
 		for l.counts[i].Load() < targets[i] {
-			if time.Sleep(5 * time.Millisecond); l.c.t.Failed() {
+			time.Sleep(5 * time.Millisecond)
+			if l.c.t.Failed() {
 				l.c.t.FailNow()
 			}
 		}

@@ -33,7 +33,8 @@ func (r *run) strike() {
 	r.load.Burst(r.IntN(8))
 	start := func(mark *cluster.Machine) error {
 		r.After(r.Spread(50*time.Microsecond, 20*time.Millisecond), func() {
-			if r.mark = mark; r.storm {
+			r.mark = mark
+			if r.storm {
 				world.Pick(r.World, r.plan.faultKinds...)(r)
 			}
 		})

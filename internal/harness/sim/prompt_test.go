@@ -39,7 +39,8 @@ func tunedTill(t *testing.T, seed uint64, host host.Tuning) *till {
 		Weather: network.Weather{Delay: time.Millisecond}, Latency: 50 * time.Microsecond, SyncTime: time.Millisecond,
 	})
 	t.Cleanup(func() {
-		if c.Close(); c.Failure() != nil {
+		c.Close()
+		if c.Failure() != nil {
 			t.Error(c.Failure())
 		}
 	})
@@ -77,7 +78,8 @@ func (w *till) attempt(q command.Request, deadline time.Duration, done func(s co
 // insist repeats q until it is answered, and keeps the longest wait so far.
 func (w *till) insist(q command.Request, deadline, since time.Duration, slowest *time.Duration) {
 	w.attempt(q, deadline, func(s command.Status, _ time.Duration) {
-		if *slowest = max(*slowest, w.Now()-since); s != command.Done {
+		*slowest = max(*slowest, w.Now()-since)
+		if s != command.Done {
 			w.After(5*time.Millisecond, func() { w.insist(q, deadline, since, slowest) })
 		}
 	})
@@ -96,7 +98,8 @@ func TestASilentNodeCostsLessThanASecondWhateverTheDeadlines(t *testing.T) {
 				w.insist(w.next([]command.Op{command.StockGet, command.StockAdd}[i/tillRanges%2]), deadline, w.Now(), &slowest)
 				w.Run(5 * time.Millisecond)
 			}
-			if t.Log(slowest); slowest > time.Second {
+			t.Log(slowest)
+			if slowest > time.Second {
 				t.Errorf("with deadlines of %v, a command took %v", deadline, slowest)
 			}
 		})
@@ -198,7 +201,8 @@ func TestWorkIsDroppedOnceItsCallerHasGivenUp(t *testing.T) {
 	w.attempt(w.next(command.StockAdd), 100*time.Millisecond, func(command.Status, time.Duration) {})
 	w.Run(200 * time.Millisecond)
 	leader.Process().Resume()
-	if w.Run(time.Second); leader.Member().Host.Stats().Writes != before {
+	w.Run(time.Second)
+	if leader.Member().Host.Stats().Writes != before {
 		t.Error("the write was taken on")
 	}
 }

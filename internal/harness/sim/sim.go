@@ -92,7 +92,8 @@ func Run(seed uint64, trace io.Writer) Result {
 			result.Events[e] += n
 		}
 	}
-	if r.Close(); w.Failure() != nil {
+	r.Close()
+	if w.Failure() != nil {
 		result.Failure = w.Failure().Error()
 	}
 	return result

@@ -88,7 +88,8 @@ func runAll(t *testing.T, seeds []uint64) *Batch {
 	running.Wait()
 	batch := new(Batch)
 	for _, r := range results {
-		if batch.Add(r); r.Failure != "" {
+		batch.Add(r)
+		if r.Failure != "" {
 			t.Errorf("make sim SEED=%d fails %s", r.Seed, r.Failure)
 		}
 	}

@@ -65,7 +65,8 @@ func (t *GRPC) call(ctx context.Context, call *command.Call) {
 	switch failure := status.Convert(err); failure.Code() {
 	case codes.OK:
 	case codes.DeadlineExceeded, codes.Unavailable, codes.Canceled:
-		if fate = command.Unavailable; call.Writes() {
+		fate = command.Unavailable
+		if call.Writes() {
 			fate = command.Unknown
 		}
 	default:

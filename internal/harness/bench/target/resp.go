@@ -146,11 +146,13 @@ func (c *connection) readReply(call *command.Call) error {
 	case line[0] == ':':
 		res.N, err = strconv.ParseInt(string(line[1:]), 10, 64)
 	case line[0] == '-':
-		if call.Status, res.Code = classify(line[1:]); call.Status != command.Done {
+		call.Status, res.Code = classify(line[1:])
+		if call.Status != command.Done {
 			call.Reason = string(line[1:])
 		}
 	case string(line) == "*2":
-		if res.N, err = c.readNumber(); err == nil {
+		res.N, err = c.readNumber()
+		if err == nil {
 			res.Held, err = c.readNumber()
 		}
 	default:
@@ -167,7 +169,8 @@ func (c *connection) readNumber() (int64, error) {
 	case err != nil || string(line) == "$-1":
 		return 0, err
 	case line[0] == '$':
-		if line, err = c.readLine(); err != nil {
+		line, err = c.readLine()
+		if err != nil {
 			return 0, err
 		}
 	default:

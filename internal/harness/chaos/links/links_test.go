@@ -25,7 +25,8 @@ func TestACutHoldsBytesUntilEveryCutHeals(t *testing.T) {
 		time.AfterFunc(time.Minute, healSecond)
 
 		start := time.Now()
-		if n.await(t.Context(), 2, 1); time.Since(start) != 0 {
+		n.await(t.Context(), 2, 1)
+		if time.Since(start) != 0 {
 			t.Error("the way back was cut too")
 		}
 		arrived, out := io.Pipe()

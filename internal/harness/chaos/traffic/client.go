@@ -105,7 +105,8 @@ func (d goDoor) do(ctx context.Context, o *check.Op) {
 			o.Result.N, o.Result.Held = res.Stock.OnHand, res.Stock.Held
 		}
 	}
-	if o.Status = command.Done; err != nil {
+	o.Status = command.Done
+	if err != nil {
 		o.Status, o.Result = classify(err)
 	}
 }

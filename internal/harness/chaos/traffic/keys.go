@@ -103,7 +103,8 @@ func (p *pool) give(k *key, commands int, unsettledAt time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	k.users--
-	if k.commands += commands; unsettledAt != 0 {
+	k.commands += commands
+	if unsettledAt != 0 {
 		k.commands, k.unsettledAt = commandsPerKey, max(k.unsettledAt, unsettledAt)
 	}
 }

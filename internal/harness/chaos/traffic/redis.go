@@ -92,7 +92,8 @@ func (d *redisDoor) read() (redcon.RESP, bool) {
 		}
 		d.unread = slices.Grow(d.unread, 4<<10)
 		n, err := d.conn.Read(d.unread[len(d.unread):cap(d.unread)])
-		if d.unread = d.unread[:len(d.unread)+n]; err != nil {
+		d.unread = d.unread[:len(d.unread)+n]
+		if err != nil {
 			d.close()
 		}
 	}
@@ -182,7 +183,8 @@ func interpret(o *check.Op, reply redcon.RESP) {
 	default:
 		shaped = ok
 	}
-	if o.Status = command.Done; !shaped {
+	o.Status = command.Done
+	if !shaped {
 		o.Status, o.Result = command.Invalid, command.Result{Value: string(reply.Raw)}
 	}
 }

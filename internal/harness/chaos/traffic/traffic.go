@@ -321,7 +321,8 @@ func (c *caller) attempt(ctx context.Context, key string, commands ...command.Co
 	defer cancel()
 	ops, pipeline := make([]check.Op, len(commands)), c.pipelines.Add(1)
 	for i := range ops {
-		if ops[i] = c.begin(key, commands[i]); len(ops) > 1 {
+		ops[i] = c.begin(key, commands[i])
+		if len(ops) > 1 {
 			ops[i].Pipeline = pipeline
 		}
 	}

@@ -24,7 +24,8 @@ func (c *Cluster) NewClient() *Client {
 	router := router.New(router.Config{Runtime: process, Clock: s.Clock, Window: c.Config.Host.IDWindow, Links: s, Timeout: clientTimeout})
 	var nodes []keyspace.NodeID
 	for _, m := range c.Machines {
-		if nodes = append(nodes, m.ID); m.Member() != nil {
+		nodes = append(nodes, m.ID)
+		if m.Member() != nil {
 			s.Observe(m.Member().Clock.Now())
 		}
 	}
@@ -104,7 +105,8 @@ func (s *streams) reply(l *life, x *exchange, answer *command.Call) {
 	}
 	c, now := s.cluster, l.member.Clock.Now()
 	c.After(c.Net.Transit()+c.Net.Lag(), func() {
-		if s.hear(l, now); s.take(l, x) {
+		s.hear(l, now)
+		if s.take(l, x) {
 			x.Reply = answer.Reply
 			x.Finish(answer.Status)
 		}

@@ -194,7 +194,8 @@ func (l *life) Event(e observe.Event, id keyspace.RangeID) {
 	if l.cluster.Tracing() && e != observe.ApplyStarting && e != observe.RowFetched {
 		l.cluster.Logf("%v r%d %s", l.machine, id, e)
 	}
-	if l.machine.Events[e]++; id == keyspace.DirectoryRange {
+	l.machine.Events[e]++
+	if id == keyspace.DirectoryRange {
 		l.machine.DirectoryEvents[e]++
 	}
 	if e == observe.CompactionSynced {

@@ -230,7 +230,8 @@ func (m *Machine) reach(e observe.Event, id keyspace.RangeID) error {
 		if t.Event != e || t.Range != 0 && t.Range != id {
 			continue
 		}
-		if t.Skip--; t.Skip >= 0 {
+		t.Skip--
+		if t.Skip >= 0 {
 			continue
 		}
 		m.remove(t)

@@ -70,7 +70,8 @@ func TestPebbleSurvivesAPowerCutAtEveryWrite(t *testing.T) {
 		cut = false
 		fs := d.Mount(func(op Op, _ string) error {
 			if op != Read && op != Remove {
-				if ops++; ops == cutAt {
+				ops++
+				if ops == cutAt {
 					cut = true
 					d.Unmount()
 				}
@@ -80,7 +81,8 @@ func TestPebbleSurvivesAPowerCutAtEveryWrite(t *testing.T) {
 		db := must(pebble.Open("/db", &pebble.Options{FS: fs, DisableWAL: true, Logger: quiet{pebble.DefaultLogger}}))
 		for i := 1; i <= 3; i++ {
 			check(db.Set(fmt.Append(nil, i), nil, pebble.NoSync))
-			if check(db.Flush()); !cut {
+			check(db.Flush())
+			if !cut {
 				flushed = i
 			}
 		}

@@ -182,7 +182,8 @@ func (f *FS) MkdirAll(name string, _ os.FileMode) error {
 		if dir.entries[base] == nil {
 			dir.change(rename{to: base, inode: newDir()})
 		}
-		if dir = dir.entries[base]; !dir.isDir() {
+		dir = dir.entries[base]
+		if !dir.isDir() {
 			return &fs.PathError{Op: "mkdir", Path: name, Err: syscall.ENOTDIR}
 		}
 	}

@@ -87,7 +87,8 @@ func (s *story) add(l line) (answer string) {
 func (s *story) addEverywhere(l line) string {
 	sent, answered, done := 0, 0, 0
 	count := command.CallerFunc(func(c *command.Call) {
-		if answered++; c.Status == command.Done {
+		answered++
+		if c.Status == command.Done {
 			done++
 		}
 	})

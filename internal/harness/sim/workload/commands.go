@@ -94,7 +94,8 @@ func (w *Workload) stockWrite(k *key) command.Command {
 	} else if ok && roll < 65 && (earlier.Op == command.Reserve || earlier.Op.OnHold()) {
 		return command.Command{Op: command.Extend, ID: earlier.ID, M: w.ttl()}
 	}
-	switch roll = w.c.IntN(100); {
+	roll = w.c.IntN(100)
+	switch {
 	case roll < 45:
 		return command.Command{Op: command.Reserve, ID: w.newID(), N: 1 + w.c.Int64N(20), M: w.ttl()}
 	case roll < 47:

@@ -78,7 +78,8 @@ func (c *spanCmd) serve(self string) bool {
 			end()
 			r.Failure = "with its process: " + stderr.String()
 		}
-		if c.add(r); r.Failure != "" {
+		c.add(r)
+		if r.Failure != "" {
 			return true
 		}
 	}
