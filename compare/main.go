@@ -154,7 +154,7 @@ func compare(ctx context.Context, s *settings) (err error) {
 	if err != nil {
 		return err
 	}
-	bench.CalmCollector()
+	bench.ReduceCollections()
 	held := map[string]float64{}
 	var failures error
 	for round := 1; round <= s.Rounds; round++ {

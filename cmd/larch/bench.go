@@ -100,7 +100,7 @@ func (c *benchCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer cluster.close()
-	bench.CalmCollector()
+	bench.ReduceCollections()
 	to, err := c.dial(ctx, cluster)
 	if err != nil {
 		return err

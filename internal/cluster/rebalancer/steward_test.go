@@ -37,7 +37,7 @@ func newFleet(t *testing.T, nodes, zones int, tune func(*cluster.Config)) *fleet
 	t.Parallel()
 	cfg := cluster.Config{
 		Nodes: nodes, Replicas: 3, Zones: zones, Host: host.DefaultTuning(2, 64<<20), Rebalancer: rebalancer.DefaultTuning(),
-		SegmentBytes: 256 << 10, Weather: network.Weather{Delay: time.Millisecond},
+		SegmentBytes: 256 << 10, Conditions: network.Conditions{Delay: time.Millisecond},
 		Latency: 50 * time.Microsecond, SyncTime: time.Millisecond,
 	}
 	cfg.Rebalancer.ReplaceAfter, cfg.Host.FollowerPatience = replaceAfter, replaceAfter
@@ -48,7 +48,7 @@ func newFleet(t *testing.T, nodes, zones int, tune func(*cluster.Config)) *fleet
 	if os.Getenv("LARCH_TRACE") != "" {
 		w = world.New(1, t.Output())
 	}
-	f := &fleet{Cluster: cluster.Found(w, cfg), t: t}
+	f := &fleet{Cluster: cluster.Bootstrap(w, cfg), t: t}
 	f.client = f.NewClient()
 	t.Cleanup(func() {
 		if err := f.Failure(); err != nil {
@@ -66,7 +66,7 @@ func (f *fleet) within(limit time.Duration, trouble func() error) {
 	f.t.Helper()
 	began := f.Now()
 	f.Settle(began+limit, func() error {
-		if err := f.Untidy(); err != nil || trouble == nil {
+		if err := f.NeedsRepair(); err != nil || trouble == nil {
 			return err
 		}
 		return trouble()
@@ -365,7 +365,7 @@ func TestWorkGoesOnWithoutTheDirectoryAfterARestart(t *testing.T) {
 		}
 	}
 	f.Run(5 * time.Second)
-	f.client = f.Machine(seat.Members[2].Node).Door()
+	f.client = f.Machine(seat.Members[2].Node).Router()
 	for _, d := range f.Ranges()[2:] {
 		_, first := d.On(lost[0])
 		if _, second := d.On(lost[1]); !first || !second {

@@ -9,10 +9,10 @@ import (
 // ballast is never touched, so it takes no memory. It only counts as live heap.
 var ballast [][]byte
 
-// CalmCollector lets this process gather much more garbage between collections.
+// ReduceCollections lets this process gather much more garbage between collections.
 // A collection delays commands for tens of milliseconds, which is charged to the
 // store, and at the usual pace that is often enough to show in a p99.
-func CalmCollector() {
+func ReduceCollections() {
 	const bytesPerLane, maxLanes = 256 << 20, 6
 	ballast = make([][]byte, min(DefaultLanes(), maxLanes))
 	for i := range ballast {

@@ -79,7 +79,7 @@ func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := c.Found(ctx); err != nil {
+	if err := c.Init(ctx); err != nil {
 		c.Close()
 		return nil, err
 	}
@@ -194,8 +194,8 @@ func (c *Cluster) newNode(own ports, all []ports) *Node {
 	return n
 }
 
-// Found founds a launched cluster, unless that was done before, and waits until it serves every key.
-func (c *Cluster) Found(ctx context.Context) error {
+// Init founds a launched cluster, unless that was done before, and waits until it serves every key.
+func (c *Cluster) Init(ctx context.Context) error {
 	if err := c.each(ctx, (*Node).awaitListening); err != nil {
 		return err
 	}

@@ -48,7 +48,7 @@ func startSecureOf(t *testing.T, nodes int) secureCluster {
 	c.cluster = &cluster{t: t, Cluster: devtest.Launch(t, devcluster.Config{Nodes: nodes, Certs: c.node})}
 	c.verb("init --certs " + c.admin).fails("only a node's certificate")
 	c.verb(fmt.Sprint("init --replicas ", nodes, " --certs ", c.node)).prints("Founded")
-	must(t, c.Found(bounded(t)))
+	must(t, c.Init(bounded(t)))
 	return c
 }
 

@@ -54,7 +54,7 @@ func TestAPinnedNodeBelongsToNoOtherCluster(t *testing.T) {
 	larch(t, "", "init", "--addr", n.Addr).fails("--cluster-id")
 	n.Kill()
 	n.Flags = nil
-	must(t, errors.Join(n.Spawn(), c.Found(bounded(t))))
+	must(t, errors.Join(n.Spawn(), c.Init(bounded(t))))
 	n.Stop()
 	larch(t, "", argsOf(n, "--cluster-id", "abc")...).fails("another cluster", "--cluster-id")
 }

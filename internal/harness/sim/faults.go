@@ -264,8 +264,8 @@ func (r *run) surge() {
 
 // hurry has customers give up early, so that nodes drop their commands at every stage.
 func (r *run) hurry() {
-	r.load.Patience = r.Spread(time.Millisecond, 500*time.Millisecond)
-	r.fault(func() { r.load.Patience = 0 }, "customers give up after %v", r.load.Patience)
+	r.load.Timeout = r.Spread(time.Millisecond, 500*time.Millisecond)
+	r.fault(func() { r.load.Timeout = 0 }, "customers give up after %v", r.load.Timeout)
 }
 
 func (r *run) flushLate() { r.delayFlushes(r.victim(), r.Spread(100*time.Millisecond, 8*time.Second)) }
@@ -341,7 +341,7 @@ func (r *run) resetLink() {
 
 func (r *run) squall() {
 	r.Net.Loss, r.Net.Repeat, r.Net.Straggle = r.Float64()/3, r.Float64()/3, r.Float64()/3
-	r.fault(func() { r.Net.Weather = r.plan.Weather }, "a squall: %+v", r.Net.Weather)
+	r.fault(func() { r.Net.Conditions = r.plan.Conditions }, "a squall: %+v", r.Net.Conditions)
 }
 
 // holdUp delays a few requests until long after they have been sent again: about when their ids are forgotten.

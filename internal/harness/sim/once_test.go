@@ -49,9 +49,9 @@ type bump struct {
 func newTimeWarp(seed uint64) *timeWarp {
 	host, tending := host.DefaultTuning(2, 1<<20), rebalancer.DefaultTuning()
 	host.IDWindow, tending.Still, tending.VerifyPeriod = warpWindow, true, 0
-	c := cluster.Found(world.New(seed, nil), cluster.Config{
+	c := cluster.Bootstrap(world.New(seed, nil), cluster.Config{
 		Nodes: 4, Replicas: 3, Zones: 1, Host: host, Rebalancer: tending, SegmentBytes: 64 << 10,
-		Weather: network.Weather{Delay: time.Millisecond}, Latency: 50 * time.Microsecond, SyncTime: time.Millisecond, Drift: 0.0005,
+		Conditions: network.Conditions{Delay: time.Millisecond}, Latency: 50 * time.Microsecond, SyncTime: time.Millisecond, Drift: 0.0005,
 	})
 	return &timeWarp{Cluster: c, clients: []command.Submitter{c.NewClient(), c.NewClient()}}
 }
@@ -130,7 +130,7 @@ func (w *timeWarp) volley() {
 
 // send repeats a command with an id as a caller may: by any way, while the id is sure to be remembered.
 func (w *timeWarp) send(b *bump, first time.Duration) {
-	via := world.Pick(w.World, w.Any().Door(), world.Pick(w.World, w.clients...))
+	via := world.Pick(w.World, w.Any().Router(), world.Pick(w.World, w.clients...))
 	via.Submit([]*command.Call{{Request: b.Request, Caller: command.CallerFunc(func(c *command.Call) {
 		b.done = b.done || c.Status == command.Done
 		b.doubt = b.doubt || c.Status == command.Unknown || c.Status == command.Stale

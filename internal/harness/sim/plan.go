@@ -38,7 +38,7 @@ func drawPlan(w *world.World) plan {
 		Nodes: world.Pick(w, 3, 3, 3, 3, 4, 4, 5, 5, 6), Replicas: 3, Zones: world.Pick(w, 1, 3),
 		Host: drawHost(w), Rebalancer: drawSteward(w), SegmentBytes: world.Pick[int64](w, 16<<10, 32<<10, 128<<10),
 		OpenFiles: world.Pick(w, 0, 1),
-		Weather:   drawWeather(w),
+		Conditions:   drawWeather(w),
 		Latency:   w.Spread(10*time.Microsecond, 3*time.Millisecond),
 		SyncTime:  w.Spread(200*time.Microsecond, 20*time.Millisecond),
 		Hiccups:   world.Pick(w, 0, 0.02, 0.2),
@@ -87,9 +87,9 @@ func drawSteward(w *world.World) rebalancer.Tuning {
 	return t
 }
 
-func drawWeather(w *world.World) network.Weather {
+func drawWeather(w *world.World) network.Conditions {
 	sometimes := func() float64 { return world.Pick(w, 0, 0, 0.002, 0.03) }
-	return network.Weather{
+	return network.Conditions{
 		Delay: w.Spread(100*time.Microsecond, 10*time.Millisecond),
 		Loss:  sometimes(), Repeat: sometimes(), Straggle: sometimes(),
 		StraggleFor: w.Spread(50*time.Millisecond, 15*time.Second),

@@ -34,9 +34,9 @@ func newTill(t *testing.T, seed uint64) *till {
 func tunedTill(t *testing.T, seed uint64, host host.Tuning) *till {
 	tending := rebalancer.DefaultTuning()
 	tending.Still, tending.VerifyPeriod, tending.SplitRate = true, 0, 0
-	c := cluster.Found(world.New(seed, nil), cluster.Config{
+	c := cluster.Bootstrap(world.New(seed, nil), cluster.Config{
 		Nodes: 3, Replicas: 3, Zones: 1, Host: host, Rebalancer: tending, SegmentBytes: 1 << 20,
-		Weather: network.Weather{Delay: time.Millisecond}, Latency: 50 * time.Microsecond, SyncTime: time.Millisecond,
+		Conditions: network.Conditions{Delay: time.Millisecond}, Latency: 50 * time.Microsecond, SyncTime: time.Millisecond,
 	})
 	t.Cleanup(func() {
 		c.Close()

@@ -46,7 +46,7 @@ func (r *run) moveAway(d *keyspace.Descriptor) {
 	r.Logf("order: move r%d to %v", d.ID, to)
 	unstall := func() {}
 	if r.Chance(0.7) {
-		unstall = r.undoLater(r.StallStewards())
+		unstall = r.undoLater(r.StallRebalancers())
 		r.After(relocationLimit, unstall)
 	}
 	r.when(relocationLimit, func() bool { return r.stepTowards(d.ID, to) }, func() {

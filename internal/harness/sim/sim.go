@@ -72,13 +72,13 @@ func Run(seed uint64, trace io.Writer) Result {
 	w := world.New(seed, trace)
 	r := &run{plan: drawPlan(w)}
 	w.Logf("seed %d: %+v", seed, r.plan)
-	r.Cluster = cluster.Found(w, r.plan.Config)
+	r.Cluster = cluster.Bootstrap(w, r.plan.Config)
 	r.load = workload.New(r.Cluster, r.plan.keys)
 
 	r.weatherStorm()
 	r.recover()
 	recovery := r.Now() - r.calm
-	r.Settle(r.Now()+tidyLimit, r.Untidy)
+	r.Settle(r.Now()+tidyLimit, r.NeedsRepair)
 	r.Require("every node is ready", tidyLimit, r.AllReady)
 	r.inspect()
 	r.requireNoneDisplaced()

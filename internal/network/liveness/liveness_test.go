@@ -32,7 +32,7 @@ type node struct {
 
 func newPair(t *testing.T) *pair {
 	p := &pair{World: world.New(1, nil), t: t}
-	p.net = network.New(p.World, network.Weather{Delay: time.Millisecond})
+	p.net = network.New(p.World, network.Conditions{Delay: time.Millisecond})
 	p.start(1).watching = true
 	p.start(2)
 	p.expect(time.Second, true, true)

@@ -42,7 +42,7 @@ func (n *loaded) read() Vitals {
 
 func newTrio() *trio {
 	c := &trio{World: world.New(1, nil)}
-	c.net = network.New(c.World, network.Weather{Delay: time.Millisecond})
+	c.net = network.New(c.World, network.Conditions{Delay: time.Millisecond})
 	c.net.Lose = func(peer.Topic, []byte) bool { c.beats++; return false }
 	for id := keyspace.NodeID(1); id <= 3; id++ {
 		n, mux := &loaded{process: c.Spawn(0)}, &peer.Mux{}

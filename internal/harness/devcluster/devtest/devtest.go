@@ -84,7 +84,7 @@ func Start(t testing.TB, cfg devcluster.Config) *devcluster.Cluster {
 	c := Launch(t, cfg)
 	ctx, cancel := context.WithTimeout(t.Context(), startPatience)
 	defer cancel()
-	if err := c.Found(ctx); err != nil {
+	if err := c.Init(ctx); err != nil {
 		t.Fatal(err)
 	}
 	return c

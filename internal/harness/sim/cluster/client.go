@@ -128,8 +128,8 @@ func (s *streams) take(l *life, x *exchange) bool {
 	return i >= 0
 }
 
-// Door returns what a Redis client has: one node, which routes for it. It sends each call once.
-func (m *Machine) Door() command.Submitter {
+// Router returns what a Redis client has: one node, which routes for it. It sends each call once.
+func (m *Machine) Router() command.Submitter {
 	return door{m, func(m *core.Member, calls []*command.Call) { m.Router.Submit(calls) }}
 }
 

@@ -28,7 +28,7 @@ type Config struct {
 	SegmentBytes int64
 	OpenFiles    int // see statedb.Config
 
-	Weather  network.Weather
+	Conditions  network.Conditions
 	Latency  time.Duration // see world.Process
 	SyncTime time.Duration // the longest that a healthy disk takes over a sync of the log
 	Hiccups  float64       // the chance that a task is held up for a moment at each of StallPoints
@@ -52,10 +52,10 @@ type Cluster struct {
 	founding    bool // the disks are being used from outside any process
 }
 
-// Found starts cfg.Nodes machines, makes a cluster of them, and waits until all can serve.
-func Found(w *world.World, cfg Config) *Cluster {
+// Bootstrap starts cfg.Nodes machines, makes a cluster of them, and waits until all can serve.
+func Bootstrap(w *world.World, cfg Config) *Cluster {
 	cfg.Host.CrossCheck = true
-	c := &Cluster{World: w, Config: cfg, Net: network.New(w, cfg.Weather)}
+	c := &Cluster{World: w, Config: cfg, Net: network.New(w, cfg.Conditions)}
 	c.Net.Addr = func(id keyspace.NodeID) string { return c.Machine(id).Addr }
 	c.audit.start(c)
 	for range cfg.Nodes {
@@ -121,8 +121,8 @@ func (c *Cluster) Cut(cuts func(from, to *Machine) bool) (mend func()) {
 	return together(mends)
 }
 
-// StallStewards keeps the running nodes from taking back a move that is made by hand.
-func (c *Cluster) StallStewards() (release func()) {
+// StallRebalancers keeps the running nodes from taking back a move that is made by hand.
+func (c *Cluster) StallRebalancers() (release func()) {
 	var releases []func()
 	for _, m := range c.Machines {
 		if m.Process() == nil {

@@ -61,8 +61,8 @@ func (c *Cluster) Lagging() error {
 	return nil
 }
 
-// Untidy says what is left for a current cluster to put right, or returns nil.
-func (c *Cluster) Untidy() error {
+// NeedsRepair says what is left for a current cluster to put right, or returns nil.
+func (c *Cluster) NeedsRepair() error {
 	if err := c.Lagging(); err != nil {
 		return err
 	}

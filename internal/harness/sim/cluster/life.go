@@ -83,7 +83,7 @@ func (l *life) open() {
 				c.Failf("%v came up as n%d", m, self.Node)
 			}
 			port = c.Net.Port(m.ID, l.process, mux)
-			port.Book, port.Addr = book, m.Addr
+			port.AddrOf, port.Addr = book, m.Addr
 			return port
 		},
 		OnSuperseded: l.renew,

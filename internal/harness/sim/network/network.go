@@ -15,8 +15,8 @@ import (
 // MaxNodes bounds node ids.
 const MaxNodes = 15
 
-// Weather is how the network treats messages on links that are not cut.
-type Weather struct {
+// Conditions is how the network treats messages on links that are not cut.
+type Conditions struct {
 	Delay time.Duration // a message takes between a half of this and all of it
 
 	// The chances that a message is lost, sent twice, or held up and overtaken.
@@ -27,7 +27,7 @@ type Weather struct {
 
 // Network joins the nodes of one world.
 type Network struct {
-	Weather
+	Conditions
 	// LastRequest is when the last of the requests that have been sent so far will have arrived.
 	LastRequest time.Duration
 	// Lose, if set, picks messages to be lost.
@@ -55,8 +55,8 @@ type link struct {
 }
 
 // New returns a network with no nodes.
-func New(w *world.World, weather Weather) *Network {
-	return &Network{Weather: weather, Addr: noAddress, world: w}
+func New(w *world.World, weather Conditions) *Network {
+	return &Network{Conditions: weather, Addr: noAddress, world: w}
 }
 
 // noAddress suits a test in which nobody moves: every node is then where the others think.
@@ -64,8 +64,8 @@ func noAddress(keyspace.NodeID) string { return "" }
 
 // Port is one process's peer.Network.
 type Port struct {
-	// Book says where the process thinks that a node is.
-	Book func(keyspace.NodeID) string
+	// AddrOf says where the process thinks that a node is.
+	AddrOf func(keyspace.NodeID) string
 	// Addr is where the process says that it listens.
 	Addr string
 
@@ -78,7 +78,7 @@ type Port struct {
 
 // Port returns a port that can send. It receives once it is told to Listen.
 func (n *Network) Port(node keyspace.NodeID, p *world.Process, mux *peer.Mux) *Port {
-	return &Port{Book: noAddress, network: n, node: node, process: p, mux: mux}
+	return &Port{AddrOf: noAddress, network: n, node: node, process: p, mux: mux}
 }
 
 // Listen makes p the receiver of its node's messages, those on their way included.
@@ -143,8 +143,8 @@ func (n *Network) Hold(from, to keyspace.NodeID) (release func()) {
 	}
 }
 
-// PassBeats exempts beats from a Hold, so that the sender is not taken for dead.
-func (n *Network) PassBeats(from, to keyspace.NodeID) { n.links[from][to].beating = true }
+// PassHeartbeats exempts beats from a Hold, so that the sender is not taken for dead.
+func (n *Network) PassHeartbeats(from, to keyspace.NodeID) { n.links[from][to].beating = true }
 
 // Overtake lets what from sends next pass what is held, as a new connection passes an old one.
 func (n *Network) Overtake(from, to keyspace.NodeID) { n.links[from][to].holding = false }
@@ -169,7 +169,7 @@ func (p *Port) Send(to keyspace.NodeID, topic peer.Topic, message []byte) bool {
 	if to == 0 || to == p.node || len(message) > peer.MaxMessageBytes {
 		w.Failf("n%d sent %d bytes on topic %d to n%d", p.node, len(message), topic, to)
 	}
-	w.Witness(message)
+	w.AddToDigest(message)
 	receiver, reaches := p.route(to)
 	if !reaches {
 		return true
@@ -180,7 +180,7 @@ func (p *Port) Send(to keyspace.NodeID, topic peer.Topic, message []byte) bool {
 	}
 	if r := receiver(); r != nil && r.refusing {
 		return false
-	} else if r != nil && r.Book(p.node) != p.Addr {
+	} else if r != nil && r.AddrOf(p.node) != p.Addr {
 		return true
 	}
 	message = slices.Clone(message)
@@ -204,7 +204,7 @@ func (p *Port) Send(to keyspace.NodeID, topic peer.Topic, message []byte) bool {
 
 // route reports whether a node is where p thinks, and returns how to find the process that is there when a message arrives.
 func (p *Port) route(to keyspace.NodeID) (receiver func() *Port, reaches bool) {
-	n, addr := p.network, p.Book(to)
+	n, addr := p.network, p.AddrOf(to)
 	if n.copies[to] != nil && n.copies[to].Addr == addr {
 		return func() *Port { return n.copies[to] }, true
 	}

@@ -59,7 +59,7 @@ func (s *story) hold(l line) string {
 	from, to := s.machine(l, 0).ID, s.machine(l, 1).ID
 	s.holds[[2]keyspace.NodeID{from, to}] = s.Net.Hold(from, to)
 	if l.HasArg("but-beats") {
-		s.Net.PassBeats(from, to)
+		s.Net.PassHeartbeats(from, to)
 	}
 	return ""
 }

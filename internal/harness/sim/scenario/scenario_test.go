@@ -89,9 +89,9 @@ func newStory(l line) *story {
 	tending.SplitBytes = arg(l, "split-bytes", tending.SplitBytes)
 	tending.ReplaceAfter = l.duration("replace-after", tending.ReplaceAfter)
 
-	c := cluster.Found(world.New(arg[uint64](l, "seed", 1), trace), cluster.Config{
+	c := cluster.Bootstrap(world.New(arg[uint64](l, "seed", 1), trace), cluster.Config{
 		Nodes: arg(l, "nodes", 3), Replicas: arg(l, "replicas", 3), Zones: 1, Host: host, Rebalancer: tending,
-		SegmentBytes: arg[int64](l, "segment-bytes", 64<<10), Weather: network.Weather{Delay: time.Millisecond},
+		SegmentBytes: arg[int64](l, "segment-bytes", 64<<10), Conditions: network.Conditions{Delay: time.Millisecond},
 		Latency: 50 * time.Microsecond, SyncTime: time.Millisecond,
 	})
 	return &story{

@@ -331,7 +331,7 @@ func (s *story) awaitLeader(l line) string {
 func (s *story) converge(l line) string {
 	s.Settle(s.Now()+l.duration("within", limit), s.Lagging)
 	if l.HasArg("tidy") {
-		s.Settle(s.Now()+limit, s.Untidy)
+		s.Settle(s.Now()+limit, s.NeedsRepair)
 	}
 	s.VerifyAll(s.Now() + limit)
 	ranges := s.Ranges()[1:]

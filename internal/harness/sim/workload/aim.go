@@ -32,7 +32,7 @@ func (w *Workload) WriteAt(m *cluster.Machine, name string) {
 		c = command.Command{Op: command.StockAdd, ID: w.newID(), N: 1}
 	}
 	if k.unknown < maxUnknown {
-		w.startOn([]*key{k}, []command.Command{c}, m.Door)
+		w.startOn([]*key{k}, []command.Command{c}, m.Router)
 	}
 }
 

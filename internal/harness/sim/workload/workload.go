@@ -30,8 +30,8 @@ const (
 type Workload struct {
 	// Answered counts the commands that got an answer.
 	Answered int
-	// Patience, unless zero, is how soon customers who use the Go client give up on an attempt.
-	Patience time.Duration
+	// Timeout, unless zero, is how soon customers who use the Go client give up on an attempt.
+	Timeout time.Duration
 
 	c       *cluster.Cluster
 	clients []*cluster.Client
@@ -91,7 +91,7 @@ func (w *Workload) startAny() {
 	k := w.anyKey()
 	var door func() command.Submitter
 	if w.c.Chance(0.3) {
-		door = func() command.Submitter { return w.c.Any().Door() }
+		door = func() command.Submitter { return w.c.Any().Router() }
 	}
 	switch {
 	case w.c.Chance(0.03):
@@ -181,8 +181,8 @@ func (r *request) attempt() {
 func (r *request) submit() {
 	r.attempts++
 	r.Reply, r.Deadline = command.Reply{}, 0
-	if client, ok := r.via.(*cluster.Client); ok && r.w.Patience > 0 {
-		client.SubmitWithin(&r.Call, r.w.Patience)
+	if client, ok := r.via.(*cluster.Client); ok && r.w.Timeout > 0 {
+		client.SubmitWithin(&r.Call, r.w.Timeout)
 	} else {
 		r.via.Submit([]*command.Call{&r.Call})
 	}

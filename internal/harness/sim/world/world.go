@@ -108,8 +108,8 @@ func (w *World) Logf(format string, args ...any) {
 	}
 }
 
-// Witness folds data into the digest.
-func (w *World) Witness(data []byte) { w.mix(uint64(crc32.ChecksumIEEE(data))) }
+// AddToDigest folds data into the digest.
+func (w *World) AddToDigest(data []byte) { w.mix(uint64(crc32.ChecksumIEEE(data))) }
 
 // Digest sums up the time of every event so far and all that was witnessed.
 func (w *World) Digest() uint64 { return w.digest }
