@@ -383,8 +383,8 @@ def check_watch(counts, reads, deadlines, verdicts):
 
 def check_crowd(lines, verdicts):
     for line in lines:
-        door, _, least, count, most = line.split()
-        verdicts.expect(f"crowd-{door}", int(least) <= int(count) <= int(most), line)
+        api, _, least, count, most = line.split()
+        verdicts.expect(f"crowd-{api}", int(least) <= int(count) <= int(most), line)
 
 
 def check_shelves(lines, verdicts):

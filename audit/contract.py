@@ -236,7 +236,7 @@ def check_access(cluster, verdicts):
     cluster.start_nodes(1, flags=("--certs", certs))
     time.sleep(5)
     status = cluster.run("status", "--certs", certs, "--wait", "1s")
-    verdicts.expect("command-line", status.returncode != 0, "a node founded a cluster by itself")
+    verdicts.expect("command-line", status.returncode != 0, "a node initialized a cluster by itself")
     cluster.run("init", "--certs", certs, "--replicas", "1").check_returncode()
     reader, writer = (cluster.run("token", "create", role, "--role", role, "--prefix", "s/", "--certs", certs)
                       .stdout.strip() for role in ("read", "write"))

@@ -24,14 +24,14 @@ def exact_start(listed):
 
 
 class Trial:
-    """A founded cluster with recorded clients, background load and splits, all going on until finish."""
+    """An initialized cluster with recorded clients, background load and splits, all going on until finish."""
 
-    def __init__(self, cluster, verdicts, seed, door="client"):
+    def __init__(self, cluster, verdicts, seed, via="client"):
         self.cluster, self.nodes, self.verdicts = cluster, cluster.nodes, verdicts
         self.dice, self.record, self.serials = random.Random(seed), Record(), itertools.count()
         self.splits, self.splitting, self.events = [], threading.Lock(), {}
         bench = ["--addr", cluster.addresses, "--catalogue", "load", "--keys", "20000", "--ranges", "8",
-                 "--id-window", f"{ID_WINDOW}s", "--via", door]
+                 "--id-window", f"{ID_WINDOW}s", "--via", via]
         cluster.run("bench", *bench, "--load-only").check_returncode()
         self.load = cluster.spawn("bench", *bench, "--reuse", "--rate", str(BACKGROUND_RATE), "--duration", "30m")
         self.split([key_name(lane, 0) for lane in range(LANES)])
@@ -419,7 +419,7 @@ def old_disk_without_witness(trial, how):
     b.start()
     c.start()
     expect_waiting(trial, (b, c), reads, 12)
-    b.stop()  # Its doubt must survive a restart.
+    b.stop()  # It must still be recovering after a restart.
     b.start()
     expect_waiting(trial, (b, c), reads, 8)
     a.start()
@@ -461,7 +461,7 @@ def processes(cluster, verdicts, seed):
 def network(cluster, verdicts, seed):
     cluster.start_nodes(5, relayed=True)
     cluster.run("init").check_returncode()
-    with Trial(cluster, verdicts, seed, door="redis") as trial:
+    with Trial(cluster, verdicts, seed, via="redis") as trial:
         for how, seconds in (("wholly", 2.5 * ID_WINDOW), ("deaf", 7), ("mute", 7), ("two", 7), ("partly", 7)):
             trial.inflict(cut_off, how, seconds)
         trial.inflict(long_pause)

@@ -1,4 +1,4 @@
-"""Faults that strike while a node is still dealing with the last: as it starts, is rebuilt, or has no room."""
+"""Faults that strike while a node is still dealing with the last: as it starts, is rebuilt, or has a full disk."""
 
 import contextlib
 import os
@@ -109,7 +109,7 @@ def filler_of(node):
 
 
 def fill(node, spare):
-    """Takes all the room on the node's disk, but for so many bytes."""
+    """Takes all the free space on the node's disk, but for so many bytes."""
     with open(filler_of(node), "ab", buffering=0) as filler, contextlib.suppress(OSError):
         while (excess := shutil.disk_usage(node.data).free - spare) > 0:
             filler.write(bytes(min(excess, 1 << 20)))

@@ -1,4 +1,4 @@
-// Command bench measures Larch, Redis, etcd and PostgreSQL in turn, on the same cores and
+// Command compare measures Larch, Redis, etcd and PostgreSQL in turn, on the same cores and
 // under the same checked load, and the floor beside them. It is a module of its own to keep their
 // dependencies out of Larch's. Run it with `make compare`.
 package main

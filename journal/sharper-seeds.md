@@ -61,13 +61,13 @@ Three of the first 2,500 failed on the fixed code, for one reason, older than th
 that its replica has been removed. A replica that was born of a split just afterwards, or was in the middle of a snapshot, missed
 that. Once all its old members had left too, nobody told it again, since a node with no replica answers only "missing". It
 then stayed for ever, and kept out the snapshot of its own child, which in two of the seeds therefore never had a leader. A
-replica now looks itself up in the directory whenever it starts (scenario `born-after-removal`).
+replica now looks itself up in the directory whenever it starts (scenario `created-after-removal`).
 
 ## The three mutants that looked harmless
 
 **A coasting leader takes an answer of any term.** This is safe, since a follower's match moves only for the leader's own
 term. But an answer from a later term is how a deposed leader finds out, and the mutant waits for its next heartbeat
-instead. Scenario `deposed-while-coasting` catches it.
+instead. Scenario `deposed-on-the-fast-path` catches it.
 
 **A change of members sets no barrier.** Reads stay safe. A leader cannot make a second change before it has applied the first,
 so its successor is elected by a majority at most one change away, and that shares a voter with any that confirms a read.

@@ -1,9 +1,9 @@
-// Crowd is the audit's way in at the doors that Python lacks. Hundreds of callers read a few
+// Crowd is the audit's way in at the APIs that Python lacks. Hundreds of callers read a few
 // counts through the Go client, gRPC and the Redis ports at once, while one for each count adds ones to it.
 //
 // It judges nothing. Until it is interrupted, it writes a line for every answer:
 //
-//	DOOR KEY LEAST COUNT MOST
+//	API KEY LEAST COUNT MOST
 //
 // LEAST follows from the highest count that anybody had been told when the command left, and MOST
 // from the additions that had been sent, and not refused, when its answer came.
@@ -29,7 +29,7 @@ import (
 const (
 	counts   = 96
 	spacing  = 1_000_000_000 // between the counts, so that one key's answer cannot pass for another's
-	patience = 2 * time.Second
+	timeout  = 2 * time.Second
 	noAnswer = -1
 )
 
@@ -44,7 +44,7 @@ type record struct {
 	out *bufio.Writer
 }
 
-func (r *record) note(d door, c *count, least, answer int64) {
+func (r *record) note(d api, c *count, least, answer int64) {
 	most := c.most.Load()
 	for known := c.least.Load(); known < answer && answer <= most; known = c.least.Load() {
 		c.least.CompareAndSwap(known, answer)
@@ -61,17 +61,17 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
 
-	larch, err := client.Dial(ctx, strings.Split(*addrs, ","), client.WithTimeout(patience))
+	larch, err := client.Dial(ctx, strings.Split(*addrs, ","), client.WithTimeout(timeout))
 	must(err)
-	doors := openDoors(larch, strings.Split(*addrs, ","), strings.Split(*resps, ","))
+	apis := openAPIs(larch, strings.Split(*addrs, ","), strings.Split(*resps, ","))
 	all, r := createCounts(ctx, larch), &record{out: bufio.NewWriter(os.Stdout)}
 	var callers sync.WaitGroup
 	for i, c := range all {
 		callers.Go(func() {
-			repeat(ctx, 10*time.Millisecond, func(ctx context.Context) { add(ctx, doors[i%len(doors)], c, r) })
+			repeat(ctx, 10*time.Millisecond, func(ctx context.Context) { add(ctx, apis[i%len(apis)], c, r) })
 		})
 	}
-	for _, d := range doors {
+	for _, d := range apis {
 		readers, keysEach := d.crowd()
 		for range readers {
 			callers.Go(func() {
@@ -100,7 +100,7 @@ func createCounts(ctx context.Context, larch *client.Client) []*count {
 
 func repeat(ctx context.Context, longestRest time.Duration, turn func(context.Context)) {
 	for ctx.Err() == nil {
-		bounded, cancel := context.WithTimeout(ctx, patience)
+		bounded, cancel := context.WithTimeout(ctx, timeout)
 		turn(bounded)
 		cancel()
 		time.Sleep(rand.N(longestRest))
@@ -115,7 +115,7 @@ func pick(all []*count, most int) []*count {
 	return some
 }
 
-func add(ctx context.Context, d door, c *count, r *record) {
+func add(ctx context.Context, d api, c *count, r *record) {
 	least := c.least.Load() + 1
 	c.most.Add(1)
 	if answer, refused := d.add(ctx, c); refused {
@@ -125,7 +125,7 @@ func add(ctx context.Context, d door, c *count, r *record) {
 	}
 }
 
-func read(ctx context.Context, d door, some []*count, r *record) {
+func read(ctx context.Context, d api, some []*count, r *record) {
 	least := make([]int64, len(some))
 	for i, c := range some {
 		least[i] = c.least.Load()

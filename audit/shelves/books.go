@@ -39,11 +39,11 @@ type command struct {
 	repeat bool
 	answer string
 	// Whether some attempt was answered UNKNOWN.
-	doubted bool
+	inDoubt bool
 }
 
 func (c *command) String() string {
-	return fmt.Sprintf("%s %.40q %s %d (repeat %t, doubted %t)", c.verb, c.row.key, c.name, c.n, c.repeat, c.doubted)
+	return fmt.Sprintf("%s %.40q %s %d (repeat %t, in doubt %t)", c.verb, c.row.key, c.name, c.n, c.repeat, c.inDoubt)
 }
 
 func (c *command) reads() bool { return c.verb == "STOCK.GET" || c.verb == "EXISTS" }

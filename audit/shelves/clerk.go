@@ -15,7 +15,7 @@ import (
 const batch = 1000
 
 type clerk struct {
-	*doors
+	*apis
 	dice   *rand.Rand
 	rows   []*row // in key order
 	serial int64
@@ -75,7 +75,7 @@ func (c *clerk) choose(r *row) *command {
 	switch {
 	case roll < 10 && r.named != nil:
 		repeat := *r.named
-		repeat.repeat, repeat.doubted = true, false
+		repeat.repeat, repeat.inDoubt = true, false
 		return &repeat
 	case roll < 20:
 		return &command{row: r, verb: "STOCK.GET"}
@@ -109,16 +109,16 @@ func (c *clerk) send(rows []*row, choose func(*row) *command) {
 		}
 	}
 	judged, refused := 0, 0
-	for door := c.any(c.dice); len(open) > 0; door = c.patiently {
-		answers, again := door(open), []*command(nil)
+	for api := c.any(c.dice); len(open) > 0; api = c.patiently {
+		answers, again := api(open), []*command(nil)
 		for i, cmd := range open {
 			switch answer := answers[i]; {
-			case answer == "TRYAGAIN" && !cmd.doubted && !cmd.reads():
+			case answer == "TRYAGAIN" && !cmd.inDoubt && !cmd.reads():
 				refused++
 			case answer == "UNKNOWN" && cmd.plain():
 				cmd.row.kind = lost
 			case answer == "UNKNOWN" || answer == "TRYAGAIN":
-				cmd.doubted = true
+				cmd.inDoubt = true
 				again = append(again, cmd)
 			default:
 				judged++
@@ -141,7 +141,7 @@ func judge(c *command, answer string) {
 		report("shelves", 0, c, "on", strconv.Quote(before), "gave", answer, "and not", c.answer)
 		r.kind = lost
 	case answer == "WRONGTYPE":
-		if c.doubted && !c.reads() { // That answer is not remembered, so the other copy may yet apply.
+		if c.inDoubt && !c.reads() { // That answer is not remembered, so the other copy may yet apply.
 			r.kind = lost
 		}
 	case c.name != "" && c.verb != "STOCK.EXTEND" && c.verb != "STOCK.COMMIT" && c.verb != "STOCK.RELEASE":

@@ -37,10 +37,10 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
 
-	doors := openDoors(strings.Split(*addrs, ","), strings.Split(*resps, ","))
+	apis := openAPIs(strings.Split(*addrs, ","), strings.Split(*resps, ","))
 	all := make([]*clerk, clerks)
 	for i := range all {
-		all[i] = &clerk{doors: doors, dice: rand.New(rand.NewPCG(*seed, uint64(i)))}
+		all[i] = &clerk{apis: apis, dice: rand.New(rand.NewPCG(*seed, uint64(i)))}
 	}
 	for i := range *size {
 		c := all[i/run%clerks]

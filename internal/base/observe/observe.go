@@ -65,11 +65,11 @@ const (
 	MembersChanged   Event = "members-changed"
 	ContactedEarly   Event = "contacted-early" // a message came for a replica that is not here yet
 	ReplicaRemoved   Event = "replica-removed"
-	ReplicaRecovered Event = "replica-vouched"
+	ReplicaRecovered Event = "replica-recovered" // from amnesia: the other members have answered, and it votes again
 	ChecksumMismatch Event = "checksum-mismatch"
 )
 
-// FoundSlow concerns no one range: the node is to hand over all its leaderships.
+// FoundSlow concerns no one range: the node is to transfer all its leaderships.
 const FoundSlow Event = "found-slow"
 
 // Stage is a part of the pipeline whose duration is worth knowing.

@@ -115,7 +115,7 @@ type Rebalancer struct {
 // New returns a Steward that has registered with Mux and does nothing until Start.
 func New(cfg Config) *Rebalancer {
 	s := &Rebalancer{cfg: cfg, period: roundPeriod, wards: map[keyspace.RangeID]*ward{}}
-	s.worker = sched.NewQueue(cfg.Runtime.Pool("steward", 1))
+	s.worker = sched.NewQueue(cfg.Runtime.Pool("rebalancer", 1))
 	s.report.Store(new(string))
 	s.lookout = lookout{Rebalancer: s, told: map[keyspace.NodeID]told{}}
 	s.receiver = receiver{Rebalancer: s, promises: map[keyspace.RangeID]promise{}}

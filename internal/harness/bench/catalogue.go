@@ -98,16 +98,16 @@ func (p partition) key(slot int64) int64 { return p.first + slot*p.stride }
 // so a target may keep them.
 type arena struct{ free []byte }
 
-// room returns an empty slice to append one string to.
-func (a *arena) room() []byte {
-	const chunkBytes, roomBytes = 16 << 10, 256
-	if cap(a.free) < roomBytes {
+// next returns an empty slice to append one string to.
+func (a *arena) next() []byte {
+	const chunkBytes, maxStringBytes = 16 << 10, 256
+	if cap(a.free) < maxStringBytes {
 		a.free = make([]byte, 0, chunkBytes)
 	}
 	return a.free
 }
 
-// keep turns what was appended to room into a string.
+// keep turns what was appended to next into a string.
 func (a *arena) keep(b []byte) string {
 	a.free = b[len(b):]
 	return unsafe.String(unsafe.SliceData(b), len(b))

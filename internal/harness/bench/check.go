@@ -11,7 +11,7 @@ var opNames = map[command.Op]string{
 	command.Reserve: "reserve", command.Commit: "commit", command.Release: "release", command.Extend: "extend",
 }
 
-// check holds a definite answer against the ledger, and books it.
+// check holds a definite answer against the ledger, and records it.
 func (l *lane) check(o *op, res *command.Result) {
 	l.totals.Checked++
 	if o.account == nil {
@@ -155,7 +155,7 @@ func (l *lane) checkCommit(o *op, res *command.Result) {
 // checkExpiry is for a refusal that only the hold's expiry can explain.
 func (l *lane) checkExpiry(o *op, res *command.Result) {
 	h := o.hold
-	forgotten := res.Code == command.NoHold && o.answered > h.earliest+l.patience()
+	forgotten := res.Code == command.NoHold && o.answered > h.earliest+l.retryWindow()
 	switch {
 	case res.Code != command.Expired && !forgotten:
 		l.complain(o, "answered %v for a hold that was granted and never released", res.Code)

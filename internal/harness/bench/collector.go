@@ -18,18 +18,18 @@ func ReduceCollections() {
 	for i := range ballast {
 		ballast[i] = make([]byte, bytesPerLane)
 	}
-	// The room for that garbage is touched now, so that no trial pays for the page faults.
-	room := make([][]byte, len(ballast))
+	// The memory for that garbage is touched now, so that no trial pays for the page faults.
+	memory := make([][]byte, len(ballast))
 	var wg sync.WaitGroup
-	for i := range room {
+	for i := range memory {
 		wg.Go(func() {
-			room[i] = make([]byte, bytesPerLane)
+			memory[i] = make([]byte, bytesPerLane)
 			for at := 0; at < bytesPerLane; at += os.Getpagesize() {
-				room[i][at] = 1
+				memory[i][at] = 1
 			}
 		})
 	}
 	wg.Wait()
-	clear(room)
+	clear(memory)
 	runtime.GC()
 }

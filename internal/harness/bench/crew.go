@@ -14,7 +14,7 @@ const (
 	// commands. The wait counts as latency, so the tick is short while traffic is thin.
 	minTick, maxTick = 100 * time.Microsecond, time.Millisecond
 	maxTickRate      = 100_000
-	// lateGrace is how long after a trial's end a lane goes on sending commands that it had no room for.
+	// lateGrace is how long after a trial's end a lane goes on sending commands that its limit on commands in flight held back.
 	lateGrace = 5 * time.Second
 )
 
@@ -88,9 +88,9 @@ func newPacer(l *lane, s *schedule, rate float64) *pacer {
 
 // shed drops the commands that are due if all callers are busy, or if the generator is a deadline behind.
 // To send them late would keep every later command late too, whatever the store did.
-func (p *pacer) shed(room int) {
+func (p *pacer) shed(limit int) {
 	until := min(float64(p.now), p.end)
-	if p.inFlight < room && p.due+float64(Deadline) > float64(p.now) {
+	if p.inFlight < limit && p.due+float64(Deadline) > float64(p.now) {
 		return
 	}
 	for ; p.due < until; p.due += p.rng.ExpFloat64() * p.meanGap {
@@ -101,12 +101,12 @@ func (p *pacer) shed(room int) {
 // step takes in answers, queues the commands that are due, and says when to step again.
 func (p *pacer) step(tick time.Duration) time.Duration {
 	p.collect()
-	s, now, room := p.schedule, float64(p.now), maxInFlight/p.cfg.Lanes
+	s, now, limit := p.schedule, float64(p.now), maxInFlight/p.cfg.Lanes
 	if p.cfg.Profile == Larchmont {
-		room = maxCallers / p.cfg.Lanes
-		p.shed(room)
+		limit = maxCallers / p.cfg.Lanes
+		p.shed(limit)
 	}
-	for burst := 0; p.due <= now && p.due < p.end && p.inFlight < room && burst < maxBurst; burst++ {
+	for burst := 0; p.due <= now && p.due < p.end && p.inFlight < limit && burst < maxBurst; burst++ {
 		p.shoppers.next(time.Duration(p.due), time.Duration(p.due)-s.start)
 		p.due += p.rng.ExpFloat64() * p.meanGap / s.pace(time.Duration(p.due))
 	}
@@ -121,7 +121,7 @@ func (p *pacer) step(tick time.Duration) time.Duration {
 		p.due = p.end
 	}
 	switch {
-	case p.due >= p.end || p.inFlight >= room:
+	case p.due >= p.end || p.inFlight >= limit:
 		return p.now + maxTick
 	case p.due <= now:
 		return p.now

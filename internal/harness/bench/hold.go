@@ -138,7 +138,7 @@ func (l *lane) sendFor(due time.Duration, h *hold, c command.Command) {
 // repeat sends a recent write again, if it finds one.
 func (l *lane) repeat(due time.Duration) bool {
 	first := l.recent[l.rng.IntN(len(l.recent))]
-	if first.command.Op == 0 || l.now-first.sent > min(maxRepeatAge, l.patience()/2) {
+	if first.command.Op == 0 || l.now-first.sent > min(maxRepeatAge, l.retryWindow()/2) {
 		return false
 	}
 	o := l.send(due, first.slot, nil, first.command)
@@ -180,7 +180,7 @@ func (l *lane) lapse(h *hold) {
 	l.close(h, flows{freed: h.quantity})
 }
 
-// close takes back what the hold was allowed to do, and books what it did.
+// close takes back what the hold was allowed to do, and records what it did.
 // Its fields can be read until the next reserve.
 func (l *lane) close(h *hold, did flows) {
 	a := l.accountOf(h)

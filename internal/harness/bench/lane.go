@@ -28,7 +28,7 @@ const (
 	// coldWalkInFlight replaces it where rows come from the disk, and more would be refused as an overload.
 	coldWalkInFlight = 1 << 11
 	retryDelay       = 20 * time.Millisecond
-	maxPatience      = 2 * time.Minute
+	maxRetryWindow   = 2 * time.Minute
 	// minOutage is how long a lane must wait without any definite answer for the cluster to count as down.
 	minOutage = time.Second
 
@@ -169,17 +169,17 @@ func (l *lane) newID() int64 {
 // idText gives Larchmont ids like the Go client's own, which neither sort nor compress.
 func (l *lane) idText(id int64) string {
 	if l.cfg.Profile != Larchmont {
-		prefix := append(strconv.AppendUint(l.text.room(), l.idSeed>>24, 32), '-')
+		prefix := append(strconv.AppendUint(l.text.next(), l.idSeed>>24, 32), '-')
 		return l.text.keep(strconv.AppendInt(prefix, id, 32))
 	}
 	var bits [16]byte
 	binary.LittleEndian.PutUint64(bits[:], mix(l.idSeed+uint64(id)))
 	binary.LittleEndian.PutUint64(bits[8:], mix(mix(l.idSeed)^uint64(id)))
-	return l.text.keep(base64.RawURLEncoding.AppendEncode(l.text.room(), bits[:]))
+	return l.text.keep(base64.RawURLEncoding.AppendEncode(l.text.next(), bits[:]))
 }
 
 func (l *lane) key(slot int64) string {
-	return l.text.keep(l.cfg.Catalogue.appendKey(l.text.room(), l.own.key(slot)))
+	return l.text.keep(l.cfg.Catalogue.appendKey(l.text.next(), l.own.key(slot)))
 }
 
 // send queues a command for the next flush. It takes over one user of a, if there is one.
@@ -258,7 +258,7 @@ func (l *lane) hear() {
 	l.heard = l.now
 }
 
-// failed books an attempt that got no answer, and reports whether to make another.
+// failed records an attempt that got no answer, and reports whether to make another.
 func (l *lane) failed(o *op) (again bool) {
 	status, op := o.call.Status, o.command[0].Op
 	o.doubtful = o.doubtful || !status.Retryable()
@@ -266,11 +266,11 @@ func (l *lane) failed(o *op) (again bool) {
 	if l.tally == nil && op == command.Reserve && status.Retryable() {
 		l.totals.FillRefusals++
 	}
-	patience := l.patience()
+	retryWindow := l.retryWindow()
 	if op == command.StockGet || op == command.StockSet {
-		patience = maxPatience // reading and loading can be repeated without an id
+		retryWindow = maxRetryWindow // reading and loading can be repeated without an id
 	}
-	if status != command.Unknown && !status.Retryable() || l.now-o.sent >= patience {
+	if status != command.Unknown && !status.Retryable() || l.now-o.sent >= retryWindow {
 		return false
 	}
 	return l.cfg.Profile != Larchmont || l.tally == nil || o.attempts < maxAttempts || !o.dispensable()
@@ -297,8 +297,8 @@ func (l *lane) pause(o *op) time.Duration {
 	return mean/2 + time.Duration(l.rng.Int64N(int64(mean)))
 }
 
-// patience is how long a command may be sent again under its id.
-func (l *lane) patience() time.Duration { return min(l.cfg.IDWindow/2, maxPatience) }
+// retryWindow is how long a command may be sent again under its id.
+func (l *lane) retryWindow() time.Duration { return min(l.cfg.IDWindow/2, maxRetryWindow) }
 
 // giveUp leaves a write that may have been applied possible for good. Its account stays open, with bounds that allow either fate.
 func (l *lane) giveUp(o *op) {

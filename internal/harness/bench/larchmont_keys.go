@@ -29,9 +29,9 @@ func (c Catalogue) products() int64 { return c.Keys / c.Stores }
 
 // appendLarchmontKey spreads the products over all numbers of twelve digits, at uneven distances.
 func (c Catalogue) appendLarchmontKey(b []byte, i int64) []byte {
-	const room = 1_000_000_000_000 / maxProducts
+	const spacing = 1_000_000_000_000 / maxProducts
 	product := i % c.products()
-	number := product*room + int64(mix(uint64(product))%room)
+	number := product*spacing + int64(mix(uint64(product))%spacing)
 	b = appendDigits(append(append(b, c.Name...), "/store/"...), i/c.products(), 4)
 	b = appendDigits(append(b, "/gtin/"...), number, 13)
 	return append(b, checkDigit(b[len(b)-13:]))

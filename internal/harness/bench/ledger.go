@@ -21,7 +21,7 @@ type flows struct {
 	stray int64
 }
 
-// change books an add, or with a sign of -1 takes it back.
+// change records an add, or with a sign of -1 takes it back.
 func (f *flows) change(delta, sign int64) {
 	if delta < 0 {
 		f.taken -= delta * sign

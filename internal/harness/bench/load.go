@@ -83,7 +83,7 @@ func (c Catalogue) firstCounts(block partition) []client.Count {
 	var text arena
 	rows := make([]client.Count, block.slots)
 	for i := range block.slots {
-		rows[i] = client.Count{Key: text.keep(c.appendKey(text.room(), block.key(i))), OnHand: firstCount(larchmontSeed, block.key(i))}
+		rows[i] = client.Count{Key: text.keep(c.appendKey(text.next(), block.key(i))), OnHand: firstCount(larchmontSeed, block.key(i))}
 	}
 	return rows
 }

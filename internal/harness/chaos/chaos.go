@@ -158,7 +158,7 @@ func (r *run) round(ctx context.Context, number int) (last bool, err error) {
 		Prefix: prefix, Seed: r.random.Uint64(), Rate: r.Rate, IDWindow: r.IDWindow, Began: r.ledger.began,
 		Clients: r.clients, Redis: r.watcher.redisAddrs, TLS: r.TLS, Token: r.Token,
 	})
-	r.storm(ctx, load)
+	r.runFaults(ctx, load)
 
 	// Faults from elsewhere are known to be over only at the end.
 	last = r.ledger.now() >= r.Duration
@@ -182,20 +182,20 @@ func (r *run) round(ctx context.Context, number int) (last bool, err error) {
 	return last, err
 }
 
-// storm splits ranges and injects faults for the length of a round, and returns when the last fault has ended.
-func (r *run) storm(ctx context.Context, load *traffic.Round) {
-	calm, endSplits := context.WithCancel(ctx)
+// runFaults splits ranges and injects faults for the length of a round, and returns when the last fault has ended.
+func (r *run) runFaults(ctx context.Context, load *traffic.Round) {
+	splitting, endSplits := context.WithCancel(ctx)
 	var splits sync.WaitGroup
 	random := r.fork()
 	splits.Go(func() {
-		for r.Splits > 0 && calm.Err() == nil {
+		for r.Splits > 0 && splitting.Err() == nil {
 			key := load.SplitKey(random.IntN(traffic.Slots))
-			splits.Go(func() { r.splitAt(calm, key) })
-			sleep(calm, time.Duration(float64(time.Second)/r.Splits))
+			splits.Go(func() { r.splitAt(splitting, key) })
+			sleep(splitting, time.Duration(float64(time.Second)/r.Splits))
 		}
 	})
 	if r.lab != nil {
-		r.lab.storm(ctx, load)
+		r.lab.runFaults(ctx, load)
 	} else {
 		sleep(ctx, min(r.Round, r.Duration-r.ledger.now()))
 	}

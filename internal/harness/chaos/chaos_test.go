@@ -65,7 +65,7 @@ func TestDoctoredClustersFail(t *testing.T) {
 	differences := func(got, want []command.Item) error { return newInventory(want).compare(got, 0, 0) }
 	unsettled := func() *inventory {
 		v := newInventory(rows)
-		v.unsettled["a"] = &doubt{until: 4, history: []check.Op{
+		v.unsettled["a"] = &unsettledKey{until: 4, history: []check.Op{
 			{Key: "a", Command: command.Command{Op: command.Set, Value: "x"}, Status: command.Done, Result: command.Result{Found: true}, Return: 1},
 			{Key: "a", Command: command.Command{Op: command.Set, Value: "y"}, Status: command.Unknown, Call: 2, Return: 3},
 		}}

@@ -19,7 +19,7 @@ func reboot(m *member) error {
 func wipe(m *member) error { return os.RemoveAll(m.Data) }
 
 // onDisk kills a node and harms its data folder.
-func (s *strike) onDisk(harm blow) error {
+func (s *injection) onDisk(harm action) error {
 	return s.onOne(s.aimed(), func(m *member) error {
 		m.Kill()
 		m.harmed.Store(true)
@@ -29,7 +29,7 @@ func (s *strike) onDisk(harm blow) error {
 
 // oldDisk puts back a copy from a few seconds ago, or one that an earlier round
 // left. Half the time the machine reboots too, and so cannot tell that it is old.
-func (s *strike) oldDisk() error {
+func (s *injection) oldDisk() error {
 	m := s.claimOne(s.aimed())
 	if m == nil {
 		return nil
@@ -61,7 +61,7 @@ func copyFolder(to, from string) error {
 }
 
 // flipIn flips a bit in each of a few files in a part of the data folder.
-func (s *strike) flipIn(part string) blow {
+func (s *injection) flipIn(part string) action {
 	const files = 3
 	return func(m *member) error {
 		s.flipped.Store(true)
@@ -80,7 +80,7 @@ func (s *strike) flipIn(part string) blow {
 }
 
 // flip spares the zeros at a file's end, where it would do no harm.
-func (s *strike) flip(path string) error {
+func (s *injection) flip(path string) error {
 	content, err := os.ReadFile(path)
 	used := len(bytes.TrimRight(content, "\x00"))
 	if err != nil || used == 0 {

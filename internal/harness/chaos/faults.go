@@ -22,50 +22,50 @@ import (
 // fault is a way to harm a cluster. What inject does to nodes and links is undone when it returns.
 type fault struct {
 	name   string
-	inject func(*strike) error
+	inject func(*injection) error
 }
 
 // briefFaults may overlap in any way.
 var briefFaults = []fault{
-	{"kill", func(s *strike) error { return s.onOne(s.shuffled(), kill) }},
-	{"kill-leader", func(s *strike) error { return s.onOne(s.aimed(), kill) }},
-	{"pause", func(s *strike) error { return s.onOne(s.shuffled(), pause) }},
-	{"pause-leader", func(s *strike) error { return s.onOne(s.aimed(), pause) }},
-	{"stutter", (*strike).stutter},
-	{"restart", (*strike).restart},
-	{"kill-all", func(s *strike) error { return s.onAll(s.all(), kill) }},
-	{"directory-majority", (*strike).directoryMajority},
-	{"isolate-leader", (*strike).isolateLeader},
-	{"wake-deposed", (*strike).wakeDeposed},
-	{"partition", (*strike).partition},
-	{"one-way-partition", (*strike).oneWayPartition},
-	{"partial-partition", (*strike).partialPartition},
-	{"slow-links", (*strike).slowLinks},
-	{"sale", (*strike).sale},
-	{"surge", (*strike).surge},
-	{"during-split", (*strike).duringSplit},
-	{"during-snapshot", (*strike).duringSnapshot},
-	{"flood", (*strike).flood},
+	{"kill", func(s *injection) error { return s.onOne(s.shuffled(), kill) }},
+	{"kill-leader", func(s *injection) error { return s.onOne(s.aimed(), kill) }},
+	{"pause", func(s *injection) error { return s.onOne(s.shuffled(), pause) }},
+	{"pause-leader", func(s *injection) error { return s.onOne(s.aimed(), pause) }},
+	{"stutter", (*injection).stutter},
+	{"restart", (*injection).restart},
+	{"kill-all", func(s *injection) error { return s.onAll(s.all(), kill) }},
+	{"directory-majority", (*injection).directoryMajority},
+	{"isolate-leader", (*injection).isolateLeader},
+	{"wake-deposed", (*injection).wakeDeposed},
+	{"partition", (*injection).partition},
+	{"one-way-partition", (*injection).oneWayPartition},
+	{"partial-partition", (*injection).partialPartition},
+	{"slow-links", (*injection).slowLinks},
+	{"sale", (*injection).sale},
+	{"surge", (*injection).surge},
+	{"during-split", (*injection).duringSplit},
+	{"during-snapshot", (*injection).duringSnapshot},
+	{"flood", (*injection).flood},
 }
 
 // graveFaults come one to a round: two of them could go beyond what is promised.
 var graveFaults = []fault{
-	{"wipe-disk", func(s *strike) error { return s.onDisk(wipe) }},
-	{"old-disk", (*strike).oldDisk},
-	{"move-folder", (*strike).moveFolder},
-	{"fall-back", (*strike).fallBack},
-	{"staging-copy", (*strike).stagingCopy},
-	{"forgotten-mount", (*strike).forgottenMount},
-	{"flip-log", func(s *strike) error { return s.onDisk(s.flipIn("log")) }},
-	{"flip-state", func(s *strike) error { return s.onDisk(s.flipIn("state")) }},
-	{"reboot", func(s *strike) error { return s.onOne(s.aimed(), reboot) }},
-	{"reboot-all", func(s *strike) error { return s.onAll(s.all(), reboot) }},
-	{"rolling-reboot", (*strike).rollingReboot},
-	{"new-addresses", (*strike).newAddresses},
-	{"full-disk", (*strike).fillDisks},
-	{"long-pause", (*strike).longPause},
-	{"add-node", (*strike).addNode},
-	{"remove-node", (*strike).removeNode},
+	{"wipe-disk", func(s *injection) error { return s.onDisk(wipe) }},
+	{"old-disk", (*injection).oldDisk},
+	{"move-folder", (*injection).moveFolder},
+	{"fall-back", (*injection).fallBack},
+	{"staging-copy", (*injection).stagingCopy},
+	{"forgotten-mount", (*injection).forgottenMount},
+	{"flip-log", func(s *injection) error { return s.onDisk(s.flipIn("log")) }},
+	{"flip-state", func(s *injection) error { return s.onDisk(s.flipIn("state")) }},
+	{"reboot", func(s *injection) error { return s.onOne(s.aimed(), reboot) }},
+	{"reboot-all", func(s *injection) error { return s.onAll(s.all(), reboot) }},
+	{"rolling-reboot", (*injection).rollingReboot},
+	{"new-addresses", (*injection).newAddresses},
+	{"full-disk", (*injection).fillDisks},
+	{"long-pause", (*injection).longPause},
+	{"add-node", (*injection).addNode},
+	{"remove-node", (*injection).removeNode},
 }
 
 // FaultNames lists the faults that a run can inject.
@@ -88,22 +88,22 @@ func chooseFaults(names []string) (brief, grave deck, err error) {
 	return brief, grave, nil
 }
 
-// blow is done to a claimed node.
-type blow func(*member) error
+// action is done to a claimed node.
+type action func(*member) error
 
 func kill(m *member) error  { m.Kill(); return nil }
 func pause(m *member) error { m.Pause(); return nil }
 
-func (s *strike) killOrPause() blow { return []blow{kill, pause}[s.random.IntN(2)] }
+func (s *injection) killOrPause() action { return []action{kill, pause}[s.random.IntN(2)] }
 
-func (s *strike) onOne(candidates []*member, b blow) error {
+func (s *injection) onOne(candidates []*member, b action) error {
 	if m := s.claimOne(candidates); m != nil {
 		return s.deal(b, m)
 	}
 	return nil
 }
 
-func (s *strike) onAll(victims []*member, b blow) error {
+func (s *injection) onAll(victims []*member, b action) error {
 	if s.claim(victims...) {
 		return s.deal(b, victims...)
 	}
@@ -111,19 +111,19 @@ func (s *strike) onAll(victims []*member, b blow) error {
 }
 
 // deal strikes claimed nodes, all at once.
-func (s *strike) deal(b blow, victims ...*member) error {
+func (s *injection) deal(b action, victims ...*member) error {
 	s.begin(victims...)
-	var blows errgroup.Group
+	var actions errgroup.Group
 	for _, m := range victims {
-		blows.Go(func() error { return b(m) })
+		actions.Go(func() error { return b(m) })
 	}
 	defer s.linger()
-	return blows.Wait()
+	return actions.Wait()
 }
 
 // stutter stops a leader for half of the time, in spells too short for it to be taken
-// for dead, and for long enough to be found slow and hand over its leaderships.
-func (s *strike) stutter() error {
+// for dead, and for long enough to be found slow and transfer its leaderships.
+func (s *injection) stutter() error {
 	m := s.claimOne(s.aimed())
 	if m == nil {
 		return nil
@@ -140,7 +140,7 @@ func (s *strike) stutter() error {
 }
 
 // restart brings a node back at once, while its peers may not have noticed that it went.
-func (s *strike) restart() error {
+func (s *injection) restart() error {
 	if m := s.claimOne(s.aimed()); m != nil {
 		s.begin(m)
 		[]func(){m.Kill, m.Stop}[s.random.IntN(2)]()
@@ -148,7 +148,7 @@ func (s *strike) restart() error {
 	return nil
 }
 
-func (s *strike) directoryMajority() error {
+func (s *injection) directoryMajority() error {
 	holders := s.watcher.directoryHolders()
 	members := s.putFirst(holders)
 	return s.onAll(members[:min(len(holders)/2+1, len(members))], s.killOrPause())
@@ -156,7 +156,7 @@ func (s *strike) directoryMajority() error {
 
 // longPause outlasts the id window far enough for ids to have been forgotten.
 // Commands wait in the node's sockets meanwhile, and their callers retry elsewhere.
-func (s *strike) longPause() error {
+func (s *injection) longPause() error {
 	if m := s.claimOne(s.aimed()); m != nil {
 		s.begin(m)
 		m.Pause()
@@ -174,22 +174,22 @@ func across(side ...*member) func(from, to keyspace.NodeID) bool {
 	return func(from, to keyspace.NodeID) bool { return has(side, from) != has(side, to) }
 }
 
-func (s *strike) impair(i links.Impairment, victims ...*member) error {
+func (s *injection) impair(i links.Impairment, victims ...*member) error {
 	s.begin(victims...)
 	defer s.network.Impair(i)()
 	s.linger()
 	return nil
 }
 
-func (s *strike) isolateLeader() error {
+func (s *injection) isolateLeader() error {
 	leader := s.aimed()[0]
 	return s.impair(links.Impairment{Affects: across(leader)}, leader)
 }
 
 // wakeDeposed freezes a leader until others have taken over, and wakes it where
 // only clients can reach it. For a moment it has every reason to think that it leads.
-func (s *strike) wakeDeposed() error {
-	const takeover, delusion = 2500 * time.Millisecond, 1500 * time.Millisecond
+func (s *injection) wakeDeposed() error {
+	const takeover, staleFor = 2500 * time.Millisecond, 1500 * time.Millisecond
 	m := s.claimOne(s.aimed())
 	if m == nil {
 		return nil
@@ -199,18 +199,18 @@ func (s *strike) wakeDeposed() error {
 	defer s.network.Impair(links.Impairment{Affects: across(m)})()
 	sleep(s.ctx, takeover)
 	m.Resume()
-	sleep(s.ctx, delusion)
+	sleep(s.ctx, staleFor)
 	return nil
 }
 
-func (s *strike) partition() error {
+func (s *injection) partition() error {
 	members := s.shuffled()
 	side := members[:len(members)/2]
 	return s.impair(links.Impairment{Affects: across(side...)}, side...)
 }
 
 // oneWayPartition leaves a leader deaf, or mute.
-func (s *strike) oneWayPartition() error {
+func (s *injection) oneWayPartition() error {
 	leader, deaf := s.aimed()[0], s.random.IntN(2) == 0
 	return s.impair(links.Impairment{Affects: func(from, to keyspace.NodeID) bool {
 		return deaf && to == leader.ID() || !deaf && from == leader.ID()
@@ -218,20 +218,20 @@ func (s *strike) oneWayPartition() error {
 }
 
 // partialPartition parts a leader from one follower. The other still reaches both.
-func (s *strike) partialPartition() error {
+func (s *injection) partialPartition() error {
 	pair := s.aimed()[:2]
 	return s.impair(links.Impairment{Affects: func(from, to keyspace.NodeID) bool {
 		return has(pair, from) && has(pair, to)
 	}}, pair...)
 }
 
-func (s *strike) slowLinks() error {
+func (s *injection) slowLinks() error {
 	m := s.aimed()[s.random.IntN(2)]
 	return s.impair(links.Impairment{Affects: across(m), Delay: between(s.random, 10*time.Millisecond, 600*time.Millisecond)}, m)
 }
 
-// sale floods a narrow span with reads of absent keys, until its range has been cut up and handed out under the other traffic.
-func (s *strike) sale() error {
+// sale floods a narrow span with reads of absent keys, until its range has been cut up and spread over the nodes under the other traffic.
+func (s *injection) sale() error {
 	const shoppers, width = 16, traffic.Slots / 100
 	first := s.random.IntN(traffic.Slots - width)
 	s.begin()
@@ -250,7 +250,7 @@ func (s *strike) sale() error {
 }
 
 // surge offers far more than the cluster can do, beside the traffic that is judged.
-func (s *strike) surge() error {
+func (s *injection) surge() error {
 	s.begin()
 	ctx, cancel := context.WithTimeout(s.ctx, between(s.random, minLength, maxLength))
 	defer cancel()
@@ -259,7 +259,7 @@ func (s *strike) surge() error {
 }
 
 // duringSplit asks for several splits of one range, and strikes one of its replicas as the first is acknowledged.
-func (s *strike) duringSplit() error {
+func (s *injection) duringSplit() error {
 	const burst = 4
 	slot := s.random.IntN(traffic.Slots - burst*100)
 	m := s.claimOne(s.around(s.load.SplitKey(slot))[s.random.IntN(2):])
@@ -283,8 +283,8 @@ func (s *strike) duringSplit() error {
 // duringSnapshot cuts a node off until logs are trimmed past it, and lets it
 // back over slow links. When its first snapshot is in, others are on their way:
 // it then strikes the node, or a leader that may be sending them.
-func (s *strike) duringSnapshot() error {
-	const absence, slowness, patience = 4 * time.Second, 15 * time.Millisecond, 3 * time.Second
+func (s *injection) duringSnapshot() error {
+	const absence, slowness, snapshotTimeout = 4 * time.Second, 15 * time.Millisecond, 3 * time.Second
 	members := s.aimed()
 	receiver, victim := members[1], members[s.random.IntN(2)]
 	s.begin(receiver, victim)
@@ -294,7 +294,7 @@ func (s *strike) duringSnapshot() error {
 	before := s.watcher.scrape(s.ctx, receiver.HTTP)[observe.SnapshotInstalled]
 	heal()
 
-	ctx, cancel := context.WithTimeout(s.ctx, patience)
+	ctx, cancel := context.WithTimeout(s.ctx, snapshotTimeout)
 	defer cancel()
 	for s.watcher.scrape(ctx, receiver.HTTP)[observe.SnapshotInstalled] <= before {
 		if !sleep(ctx, slowness) {
@@ -311,24 +311,24 @@ func (s *strike) duringSnapshot() error {
 }
 
 // addNode and removeNode each do the other's work rather than let the cluster stray far from its size.
-func (s *strike) addNode() error {
+func (s *injection) addNode() error {
 	if len(s.all()) > s.Nodes {
 		return s.removeNode()
 	}
 	s.name = "add-node"
 	s.begin()
-	s.chores.Go(func() {
-		ctx, cancel := context.WithTimeout(s.ctx, rebuildPatience)
+	s.resizes.Go(func() {
+		ctx, cancel := context.WithTimeout(s.ctx, rebuildTimeout)
 		defer cancel()
 		n, err := s.cluster.Add(ctx)
 		if s.ledger.judge(Rebuilt, err) {
-			s.enrol(n).release()
+			s.addMember(n).release()
 		}
 	})
 	return nil
 }
 
-func (s *strike) removeNode() error {
+func (s *injection) removeNode() error {
 	if len(s.all()) < max(s.Nodes, 4, s.Replicas+1) {
 		return s.addNode()
 	}
@@ -336,8 +336,8 @@ func (s *strike) removeNode() error {
 	s.name = "remove-node"
 	s.begin(m)
 	m.leaving.Store(true)
-	s.chores.Go(func() {
-		ctx, cancel := context.WithTimeout(s.ctx, rebuildPatience)
+	s.resizes.Go(func() {
+		ctx, cancel := context.WithTimeout(s.ctx, rebuildTimeout)
 		defer cancel()
 		err := insist(ctx, func() error { return s.admin.Drain(ctx, m.ID(), func(admin.DrainProgress) {}) })
 		if err == nil {

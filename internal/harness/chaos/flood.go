@@ -31,10 +31,10 @@ var crowds = []flood.Flood{
 
 // flood sends crowds after large values through two nodes, and then looks at every node's memory.
 // Other faults may break their connections, so only their answers are judged.
-func (s *strike) flood() error {
+func (s *injection) flood() error {
 	victims := s.shuffled()[:2]
 	targets := []flood.Target{{Addr: victims[0].Addr, Resp: victims[0].Resp}, {Addr: victims[1].Addr, Resp: victims[1].Resp}}
-	loading, cancel := context.WithTimeout(s.ctx, claimPatience)
+	loading, cancel := context.WithTimeout(s.ctx, claimTimeout)
 	defer cancel()
 	if s.admin.Split(loading, []string{floodValues.Prefix}) != nil {
 		return nil

@@ -12,18 +12,18 @@ import (
 // inventory is what some keys hold, now that nobody writes to them.
 type inventory struct {
 	rows      map[string]command.Item
-	unsettled map[string]*doubt
+	unsettled map[string]*unsettledKey
 }
 
-// doubt is a key that a write of unknown outcome may still change. Meanwhile each scan
+// unsettledKey is a key that a write of unknown outcome may still change. Meanwhile each scan
 // must fit the key's history; after that it is held to what a scan has seen.
-type doubt struct {
+type unsettledKey struct {
 	until, window time.Duration
 	history       []check.Op
 }
 
 // see judges what a scan found under a key. A row without a key is none.
-func (d *doubt) see(key string, row command.Item, began, ended time.Duration) error {
+func (d *unsettledKey) see(key string, row command.Item, began, ended time.Duration) error {
 	scan := check.Op{
 		Key: key, Command: command.Command{Op: command.Scan, End: key + "\x00", N: 2},
 		Status: command.Done, Call: began, Return: ended,
@@ -36,7 +36,7 @@ func (d *doubt) see(key string, row command.Item, began, ended time.Duration) er
 }
 
 func newInventory(rows []command.Item) *inventory {
-	v := &inventory{rows: map[string]command.Item{}, unsettled: map[string]*doubt{}}
+	v := &inventory{rows: map[string]command.Item{}, unsettled: map[string]*unsettledKey{}}
 	for _, row := range rows {
 		v.rows[row.Key] = row
 	}

@@ -33,9 +33,9 @@ const (
 const (
 	catchUpLimit = 60 * time.Second
 	expiryLimit  = 2 * time.Second
-	// rebuildPatience is for what is promised without a time limit.
-	rebuildPatience = 5 * time.Minute
-	pollPeriod      = 250 * time.Millisecond
+	// rebuildTimeout is for what is promised without a time limit.
+	rebuildTimeout = 5 * time.Minute
+	pollPeriod     = 250 * time.Millisecond
 	// probesAtOnce is large, or a slow disk would spend the time limit on our own queue.
 	probesAtOnce = 1024
 )
@@ -58,7 +58,7 @@ func (r *run) judgeRecovery(ctx context.Context) {
 		return
 	}
 	if r.lab != nil {
-		r.lab.chores.Wait()
+		r.lab.resizes.Wait()
 	}
 	if err := r.awaitWhole(ctx); ctx.Err() == nil {
 		r.ledger.judge(Rebuilt, err)
@@ -158,7 +158,7 @@ func problems(all []string) error {
 
 // awaitWhole waits until every node is live and no range is troubled.
 func (r *run) awaitWhole(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, rebuildPatience)
+	ctx, cancel := context.WithTimeout(ctx, rebuildTimeout)
 	defer cancel()
 	return insist(ctx, func() error {
 		status, err := r.admin.Status(ctx)
@@ -179,11 +179,11 @@ func (r *run) awaitWhole(ctx context.Context) error {
 }
 
 func (r *run) readBack(ctx context.Context, load *traffic.Round) (*inventory, error) {
-	patience := rebuildPatience
+	timeout := rebuildTimeout
 	if !r.ledger.passing() {
-		patience = watchPatience
+		timeout = watchTimeout
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	began := r.ledger.now()
 	rows, err := load.ReadBack(ctx)
@@ -191,7 +191,7 @@ func (r *run) readBack(ctx context.Context, load *traffic.Round) (*inventory, er
 	for key, at := range load.Unsettled() {
 		// A write is taken for one window after it was sent. The second is for its way through the log.
 		if until := at + 2*r.IDWindow; until > began {
-			read.unsettled[key] = &doubt{until: until, window: r.IDWindow}
+			read.unsettled[key] = &unsettledKey{until: until, window: r.IDWindow}
 		}
 	}
 	for _, o := range load.History() {
@@ -204,19 +204,19 @@ func (r *run) readBack(ctx context.Context, load *traffic.Round) (*inventory, er
 
 // judgeAtRest looks at a healed cluster without traffic. read is what this round's keys hold.
 func (r *run) judgeAtRest(ctx context.Context, load *traffic.Round, prefix string, read *inventory) {
-	patient, cancel := context.WithTimeout(ctx, rebuildPatience)
+	bounded, cancel := context.WithTimeout(ctx, rebuildTimeout)
 	defer cancel()
 	judge := func(p check.Promise, cases int, err error) {
 		if ctx.Err() == nil && r.ledger.judge(p, err) {
 			r.ledger.pass(p, cases-1)
 		}
 	}
-	replicas, err := r.verify(patient)
+	replicas, err := r.verify(bounded)
 	judge(ChecksumsEqual, replicas, err)
-	judge(Durable, len(r.earlier.rows), r.rescan(patient, prefix))
-	judge(SplitsExact, len(read.rows), r.scanBack(patient, load, read))
-	judge(SplitsExact, 1, r.findSplits(patient))
-	judge(HoldsExpire, 1, r.awaitExpiry(patient, "chaos/expiry/"+prefix))
+	judge(Durable, len(r.earlier.rows), r.rescan(bounded, prefix))
+	judge(SplitsExact, len(read.rows), r.scanBack(bounded, load, read))
+	judge(SplitsExact, 1, r.findSplits(bounded))
+	judge(HoldsExpire, 1, r.awaitExpiry(bounded, "chaos/expiry/"+prefix))
 }
 
 // verify compares checksums. Reading everything is also how a node finds

@@ -18,14 +18,14 @@ import (
 )
 
 const (
-	startPatience   = 2 * time.Minute
+	startTimeout    = 2 * time.Minute
 	supervisePeriod = 100 * time.Millisecond
 	nodeMemoryBytes = 768 << 20
 	nodeCores       = 2
 )
 
-// restless makes a node do every few seconds what it would otherwise do every few hours.
-var restless = []string{
+// eagerFlags make a node do every few seconds what it would otherwise do every few hours.
+var eagerFlags = []string{
 	"--replace-after", "20s",
 	"--tune", "trim-entries=40",
 	"--tune", "follower-patience=1s",
@@ -48,8 +48,8 @@ type lab struct {
 
 	endSupervision context.CancelFunc
 	supervisor     sync.WaitGroup
-	// chores are joinings and removals, which may outlast the faults of their round.
-	chores sync.WaitGroup
+	// resizes are joinings and removals, which may outlast the faults of their round.
+	resizes sync.WaitGroup
 
 	mu      sync.Mutex
 	members []*member
@@ -89,18 +89,18 @@ func openLab(ctx context.Context, r *run, abort context.CancelCauseFunc) (_ *lab
 	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("%s holds an earlier run's cluster: remove it, or choose another folder", dir)
 	}
-	starting, cancel := context.WithTimeout(ctx, startPatience)
+	starting, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	l.cluster, err = devcluster.Start(starting, devcluster.Config{
 		Dir: dir, Binary: r.Binary, Nodes: r.Nodes, Replicas: r.Replicas, MemoryBytes: nodeMemoryBytes, Cores: nodeCores,
-		Flags: append([]string{"--id-window", r.IDWindow.String()}, restless...), Customize: l.customize,
+		Flags: append([]string{"--id-window", r.IDWindow.String()}, eagerFlags...), Customize: l.customize,
 	})
 	if err != nil {
 		l.network.Close()
 		return nil, err
 	}
 	for _, n := range l.cluster.Nodes() {
-		l.enrol(n).release()
+		l.addMember(n).release()
 	}
 	ctx, l.endSupervision = context.WithCancel(ctx)
 	l.supervisor.Go(func() { l.supervise(ctx) })
@@ -120,7 +120,7 @@ func (l *lab) customize(_ int, spec *devcluster.Spec) {
 		l.abort(err)
 	}
 	spec.Advertise = proxy
-	spec.Flags = append(spec.Flags, "--marks", spec.Data+".marks", "--tune", "free-bytes-file="+crampFile(spec.Data))
+	spec.Flags = append(spec.Flags, "--marks", spec.Data+".marks", "--tune", "free-bytes-file="+freeBytesFile(spec.Data))
 	if members := l.all(); len(members) > 0 {
 		spec.Join = addresses(members)
 	}
@@ -137,7 +137,7 @@ func (l *lab) close() {
 	l.abort(nil)
 	l.endSupervision()
 	l.supervisor.Wait()
-	l.chores.Wait()
+	l.resizes.Wait()
 	l.cluster.Close()
 	l.network.Close()
 	if l.ledger.passing() {
@@ -145,8 +145,8 @@ func (l *lab) close() {
 	}
 }
 
-// enrol returns the new member, claimed.
-func (l *lab) enrol(n *devcluster.Node) *member {
+// addMember returns the new member, claimed.
+func (l *lab) addMember(n *devcluster.Node) *member {
 	m := &member{Node: n, claim: make(chan struct{}, 1)}
 	m.tryClaim()
 	l.mu.Lock()

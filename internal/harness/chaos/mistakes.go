@@ -14,7 +14,7 @@ import (
 
 // stagingCopy starts a second cluster from copies of all the folders, with addresses, marks and seeds of its own.
 // Half the time it starts first, and so cannot find the originals running.
-func (s *strike) stagingCopy() error {
+func (s *injection) stagingCopy() error {
 	members, dir := s.all(), filepath.Join(s.cluster.Dir(), "staging")
 	if !s.claim(members...) {
 		return nil
@@ -47,12 +47,12 @@ func (s *strike) stagingCopy() error {
 }
 
 // startAndAwait starts claimed nodes, and gives them time to be ready. Other faults may keep one from ever catching up.
-func (s *strike) startAndAwait(members ...*member) {
-	const patience = 10 * time.Second
+func (s *injection) startAndAwait(members ...*member) {
+	const timeout = 10 * time.Second
 	for _, m := range members {
 		s.start(m)
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, patience)
+	ctx, cancel := context.WithTimeout(s.ctx, timeout)
 	defer cancel()
 	for _, m := range members {
 		_ = m.AwaitReady(ctx)
@@ -61,13 +61,13 @@ func (s *strike) startAndAwait(members ...*member) {
 
 // forgottenMount starts nodes on empty folders, and later on their own again. It spares less than a majority
 // of any range. Otherwise the empty folders would rightly be admitted, and several disks would then come back old.
-func (s *strike) forgottenMount() (err error) {
+func (s *injection) forgottenMount() (err error) {
 	victims := s.shuffled()[s.Replicas/2:]
 	if !s.claim(victims...) {
 		return nil
 	}
 	s.begin(victims...)
-	stop := []blow{kill, reboot}[s.random.IntN(2)]
+	stop := []action{kill, reboot}[s.random.IntN(2)]
 	for _, m := range victims {
 		err = errors.Join(err, stop(m), replace(m.unmounted(), m.Data))
 	}

@@ -38,7 +38,7 @@ func replace(to, from string) error {
 }
 
 // runElsewhere moves a claimed node to another machine, and lets it run there for a while.
-func (s *strike) runElsewhere(m *member) error {
+func (s *injection) runElsewhere(m *member) error {
 	if err := leaveMachine(m); err != nil {
 		return err
 	}
@@ -48,7 +48,7 @@ func (s *strike) runElsewhere(m *member) error {
 }
 
 // moveFolder copies a node's folder to another machine, and later back over the one that it left.
-func (s *strike) moveFolder() error {
+func (s *injection) moveFolder() error {
 	m := s.claimOne(s.aimed())
 	if m == nil {
 		return nil
@@ -62,7 +62,7 @@ func (s *strike) moveFolder() error {
 
 // fallBack moves a follower to another machine, and then starts it on the old one, whose mark still matches
 // the folder there. Just before, it and its leader take writes without another node. Just after, the leader is cut off.
-func (s *strike) fallBack() error {
+func (s *injection) fallBack() error {
 	const absence = 2 * time.Second
 	members := s.aimed()
 	leader, m, absentee := members[0], members[1], members[2%len(members)]

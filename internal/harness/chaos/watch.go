@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	watchPeriod   = time.Second
-	watchPatience = 5 * time.Second
+	watchPeriod  = time.Second
+	watchTimeout = 5 * time.Second
 
 	// unreachable is all that can be said of a fault that came from elsewhere.
 	unreachable = "unreachable"
@@ -67,7 +67,7 @@ func watch(ctx context.Context, r *run) (*watcher, error) {
 	for _, look := range []func(context.Context) error{w.lookAtNodes, w.lookAtRanges, w.countEvents} {
 		w.running.Go(func() {
 			for sleep(ctx, watchPeriod) {
-				ctx, cancel := context.WithTimeout(ctx, watchPatience)
+				ctx, cancel := context.WithTimeout(ctx, watchTimeout)
 				_ = look(ctx) // the last picture will do
 				cancel()
 			}
@@ -155,8 +155,8 @@ func (w *watcher) countEvents(ctx context.Context) error {
 
 // scrape returns a node's counts of events since it started, or nil if it does not say.
 func (w *watcher) scrape(ctx context.Context, addr string) map[observe.Event]int {
-	const patience = 300 * time.Millisecond
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	const timeout = 300 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, w.scheme+"://"+addr+"/metrics", nil)
 	if err != nil {

@@ -147,8 +147,8 @@ func (r *Report) Add(other *Report) {
 		to := r.Of(from.Promise)
 		to.Cases += from.Cases
 		to.Failures += from.Failures
-		room := maxExamples - len(to.Examples)
-		to.Examples = append(to.Examples, from.Examples[:min(room, len(from.Examples))]...)
+		free := maxExamples - len(to.Examples)
+		to.Examples = append(to.Examples, from.Examples[:min(free, len(from.Examples))]...)
 	}
 }
 

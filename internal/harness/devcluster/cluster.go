@@ -73,7 +73,7 @@ type Cluster struct {
 	held  []io.Closer // the folder's lock, and our claims on ports
 }
 
-// Start starts or resumes a cluster, founds it if need be, and returns once it serves every key.
+// Start starts or resumes a cluster, initializes it if need be, and returns once it serves every key.
 func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 	c, err := Launch(cfg)
 	if err != nil {
@@ -86,7 +86,7 @@ func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 	return c, nil
 }
 
-// Launch starts the processes, and neither founds the cluster nor waits for it.
+// Launch starts the processes, and neither initializes the cluster nor waits for it.
 func Launch(cfg Config) (*Cluster, error) {
 	c := &Cluster{cfg: cfg}
 	if err := c.launch(); err != nil {
@@ -194,7 +194,7 @@ func (c *Cluster) newNode(own ports, all []ports) *Node {
 	return n
 }
 
-// Init founds a launched cluster, unless that was done before, and waits until it serves every key.
+// Init initializes a launched cluster, unless that was done before, and waits until it serves every key.
 func (c *Cluster) Init(ctx context.Context) error {
 	if err := c.each(ctx, (*Node).awaitListening); err != nil {
 		return err

@@ -18,8 +18,8 @@ import (
 
 const (
 	pollPeriod = 25 * time.Millisecond
-	// stopPatience is how long Stop waits before it kills.
-	stopPatience = 15 * time.Second
+	// stopTimeout is how long Stop waits before it kills.
+	stopTimeout  = 15 * time.Second
 	logTailBytes = 8 << 10
 )
 
@@ -227,7 +227,7 @@ func (n *Node) Stop() {
 	n.Resume()
 	select {
 	case <-n.Exited():
-	case <-time.After(stopPatience):
+	case <-time.After(stopTimeout):
 		n.Kill()
 	}
 }

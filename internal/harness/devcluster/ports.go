@@ -58,7 +58,7 @@ func (c *Cluster) layOut() ([]ports, error) {
 		}
 		all = append(all, p)
 	}
-	// Founders are numbered in order of address. This puts n1 in the folder node1.
+	// The first nodes are numbered in order of address. This puts n1 in the folder node1.
 	slices.SortFunc(all, func(a, b ports) int { return cmp.Compare(a.Addr, b.Addr) })
 	return all, c.writeJSON(portsFile, all)
 }

@@ -12,7 +12,7 @@ import (
 
 const shortTrial = " --keys 5000 --rate 2000 --warmup 0s --duration 2s --json"
 
-func TestBenchChecksEveryDoor(t *testing.T) {
+func TestBenchChecksEveryAPI(t *testing.T) {
 	t.Parallel()
 	c := start(t, devcluster.Config{})
 	c.verb("bench --catalogue shop --keys 5000 --ranges 6 --load-only").prints("5,000 answers checked")

@@ -84,7 +84,7 @@ func TestANodeWithoutSeedsFallsBackToItsOldAddress(t *testing.T) {
 	c.verify()
 }
 
-func TestOneOfTwoClonesGivesWay(t *testing.T) {
+func TestOneOfTwoClonesStops(t *testing.T) {
 	t.Parallel()
 	c := start(t, devcluster.Config{})
 	n1 := c.Node(0)
@@ -112,7 +112,7 @@ func TestOneOfTwoClonesGivesWay(t *testing.T) {
 			t.Error(n.Crashed())
 		}
 	}
-	// Whichever gave way, the operator keeps the first. The harness wants the other to end at its bidding.
+	// Whichever stopped, the operator keeps the first. The harness wants the other to end at its bidding.
 	n1.Kill()
 	if !clone.Running() {
 		must(t, clone.Spawn())
@@ -214,20 +214,20 @@ func TestNodesThatStartedWithoutTheirDisksServeOnceTheyHaveThem(t *testing.T) {
 	t.Parallel()
 	c := start(t, devcluster.Config{})
 	c.script("STOCK.ADD k 1 a -> 1")
-	forgetful, mounted := c.Nodes()[1:], map[*devcluster.Node]string{}
-	for _, n := range forgetful {
+	unmounted, mounted := c.Nodes()[1:], map[*devcluster.Node]string{}
+	for _, n := range unmounted {
 		n.Kill()
 		mounted[n], n.Data = n.Data, t.TempDir()
 	}
-	spawn(t, forgetful...)
-	for _, n := range forgetful {
+	spawn(t, unmounted...)
+	for _, n := range unmounted {
 		awaitLog(t, n, "if its disk is not mounted")
 	}
-	for _, n := range forgetful {
+	for _, n := range unmounted {
 		n.Kill()
 		n.Data = mounted[n]
 	}
-	spawn(t, forgetful...)
+	spawn(t, unmounted...)
 	c.script("STOCK.ADD k 1 b -> 2")
 	c.requireNoneDisplaced()
 }

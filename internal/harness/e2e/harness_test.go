@@ -24,8 +24,8 @@ import (
 	"github.com/larchkv/larch/internal/server/admin"
 )
 
-// patience is the longest that Larch promises anything to take.
-const patience = time.Minute
+// waitLimit is the longest that Larch promises anything to take.
+const waitLimit = time.Minute
 
 // coresPerTest decides how many tests run at once, unless -parallel is given. A test mostly waits,
 // but its three nodes may take 512 MiB each, and must be scheduled in time to hear each other.
@@ -51,7 +51,7 @@ func start(t *testing.T, cfg devcluster.Config) *cluster {
 	c := &cluster{Cluster: devtest.Start(t, cfg), t: t}
 	for _, n := range c.Nodes() {
 		// The tests do their own retrying, so that they know what was sent twice.
-		port := redis.NewClient(&redis.Options{Addr: n.Resp, MaxRetries: -1, DialerRetries: 1, ReadTimeout: patience, WriteTimeout: patience})
+		port := redis.NewClient(&redis.Options{Addr: n.Resp, MaxRetries: -1, DialerRetries: 1, ReadTimeout: waitLimit, WriteTimeout: waitLimit})
 		t.Cleanup(func() { port.Close() })
 		c.ports = append(c.ports, port)
 	}
@@ -76,7 +76,7 @@ func must(t *testing.T, err error) {
 }
 
 func bounded(t *testing.T) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), waitLimit)
 	t.Cleanup(cancel)
 	return ctx
 }
@@ -84,12 +84,12 @@ func bounded(t *testing.T) context.Context {
 // eventually waits until check has no objection.
 func eventually(t *testing.T, check func() error) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); ; time.Sleep(50 * time.Millisecond) {
+	for deadline := time.Now().Add(waitLimit); ; time.Sleep(50 * time.Millisecond) {
 		err := check()
 		if err == nil {
 			return
 		} else if time.Now().After(deadline) {
-			t.Fatalf("after %v: %v", patience, err)
+			t.Fatalf("after %v: %v", waitLimit, err)
 		}
 	}
 }
@@ -100,7 +100,7 @@ func eventually(t *testing.T, check func() error) {
 func (c *cluster) send(args ...any) string {
 	name := strings.ToUpper(args[0].(string))
 	repeatable := strings.HasPrefix(name, "STOCK.") || name == "GET" || name == "RANGE"
-	for deadline := time.Now().Add(patience); ; {
+	for deadline := time.Now().Add(waitLimit); ; {
 		i := int(c.turn.Add(1)) % len(c.ports)
 		if !c.Node(i).Running() && time.Now().Before(deadline) {
 			time.Sleep(time.Millisecond)
@@ -169,7 +169,7 @@ type run struct {
 func larch(t *testing.T, stdin string, args ...string) run {
 	t.Helper()
 	binary := devtest.Binary(t)
-	ctx, cancel := context.WithTimeout(t.Context(), 5*patience)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*waitLimit)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, binary, args...)
 	var stdout, stderr bytes.Buffer

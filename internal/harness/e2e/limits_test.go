@@ -32,7 +32,7 @@ func TestAFloodOfLargeValuesIsSlowedAndFitsInMemory(t *testing.T) {
 	values := flood.Values{Prefix: "large/", Bytes: 1 << 20}
 	must(t, values.Load(bounded(t), targets[0]))
 
-	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*waitLimit)
 	defer cancel()
 	var crowds sync.WaitGroup
 	for _, f := range []flood.Flood{

@@ -110,7 +110,7 @@ func TestCommandsThatWaitedThroughAPauseAreDropped(t *testing.T) {
 		conn, err := net.Dial("tcp", c.Node(0).Resp)
 		must(t, err)
 		t.Cleanup(func() { conn.Close() })
-		must(t, conn.SetDeadline(time.Now().Add(patience)))
+		must(t, conn.SetDeadline(time.Now().Add(waitLimit)))
 		return conn
 	}
 	open := dial()
@@ -156,12 +156,12 @@ func TestARepeatThatWaitedThroughAShortPauseIsKnown(t *testing.T) {
 	}
 	time.Sleep(window * 2 / 5)
 	c.Node(0).Resume()
-	must(t, conn.SetDeadline(time.Now().Add(patience)))
+	must(t, conn.SetDeadline(time.Now().Add(waitLimit)))
 	_, _ = conn.Read(make([]byte, 1)) // any answer will do, or a closed connection
 	c.script("STOCK.GET sku -> [5 0]")
 }
 
-// A node makes allowance for a short pause only for a while. A connection that has no room may be read later than that.
+// A node makes allowance for a short pause only for a while. A connection that has used up its quota may be read later than that.
 func TestARepeatThatIsReadLongAfterAShortPauseIsKnown(t *testing.T) {
 	t.Parallel()
 	const window = 8 * time.Second
@@ -195,7 +195,7 @@ func TestARepeatThatIsReadLongAfterAShortPauseIsKnown(t *testing.T) {
 	c.Node(0).Resume()
 	time.Sleep(window / 4)
 	for key, conn := range conns {
-		must(t, conn.SetDeadline(time.Now().Add(patience)))
+		must(t, conn.SetDeadline(time.Now().Add(waitLimit)))
 		_, _ = io.Copy(io.Discard, conn) // any answers will do, or a closed connection
 		c.script("STOCK.GET " + key + " -> [5 0]")
 	}

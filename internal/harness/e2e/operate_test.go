@@ -189,7 +189,7 @@ func TestRecoverALostMajority(t *testing.T) {
 
 func available(t admin.Trouble) bool { return !t.Unavailable }
 
-func TestRecoverAReplicaThatWaitsForAWitness(t *testing.T) {
+func TestRecoverAReplicaThatWaitsForAnAbsentMember(t *testing.T) {
 	t.Parallel()
 	marks := t.TempDir()
 	c := start(t, devcluster.Config{Flags: []string{"--marks", marks}})

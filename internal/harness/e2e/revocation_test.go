@@ -19,7 +19,7 @@ import (
 
 // offer shows a token to the second node by gRPC and by Redis, and returns the first word of each answer.
 func (c secureCluster) offer(token string) string {
-	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
+	ctx, cancel := context.WithTimeout(c.t.Context(), waitLimit)
 	defer cancel()
 	conn := c.grpc(c.ca, token)
 	defer conn.Close()
@@ -31,7 +31,7 @@ func (c secureCluster) offer(token string) string {
 	port, err := tls.Dial("tcp", c.Node(1).Resp, c.tls(c.ca))
 	must(c.t, err)
 	defer port.Close()
-	must(c.t, port.SetDeadline(time.Now().Add(patience)))
+	must(c.t, port.SetDeadline(time.Now().Add(waitLimit)))
 	fmt.Fprintf(port, "AUTH %s\r\nQUIT\r\n", token)
 	reply, _ := io.ReadAll(port)
 	return strings.TrimSpace(byGRPC + " " + strings.Fields(string(reply) + " closed")[0])
@@ -67,7 +67,7 @@ func TestANodeThatMissedARevocationRefusesTheToken(t *testing.T) {
 		time.Sleep(200 * time.Millisecond) // for the signals to land
 		way.comeBack()
 		got := c.offer(stolen)
-		for deadline := time.Now().Add(patience); got == "closed" && time.Now().Before(deadline); got = c.offer(stolen) {
+		for deadline := time.Now().Add(waitLimit); got == "closed" && time.Now().Before(deadline); got = c.offer(stolen) {
 			time.Sleep(20 * time.Millisecond)
 		}
 		// What the others had sent to a frozen node may have told it, but it cannot be sure.

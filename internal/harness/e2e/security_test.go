@@ -70,7 +70,7 @@ func (c secureCluster) grpc(dir, token string) *grpc.ClientConn {
 	return conn
 }
 
-// A way is one connection, through one door, on which to try things. Each function reports OK, NOAUTH or NOPERM.
+// A way is one connection, through one API, on which to try things. Each function reports OK, NOAUTH or NOPERM.
 type way struct {
 	get, set func(key string) string
 	scan     func(start, end string) string
@@ -93,10 +93,10 @@ func second[T any](_ T, err error) string { return verdict(err) }
 
 func (c secureCluster) ways(dir, token string) map[string]way {
 	ctx := c.t.Context()
-	port := redis.NewClient(&redis.Options{Addr: c.Node(2).Resp, TLSConfig: c.tls(dir), Password: token, ReadTimeout: patience})
+	port := redis.NewClient(&redis.Options{Addr: c.Node(2).Resp, TLSConfig: c.tls(dir), Password: token, ReadTimeout: waitLimit})
 	c.t.Cleanup(func() { port.Close() })
 	plain := larchpb.NewLarchClient(c.grpc(dir, token))
-	batch, refused := client.Dial(ctx, c.Addrs(), client.WithTLS(c.tls(dir)), client.WithToken(token), client.WithTimeout(patience))
+	batch, refused := client.Dial(ctx, c.Addrs(), client.WithTLS(c.tls(dir)), client.WithToken(token), client.WithTimeout(waitLimit))
 	if refused == nil {
 		c.t.Cleanup(func() { batch.Close() })
 	}
@@ -163,7 +163,7 @@ func (c secureCluster) httpStatuses(dir, token string) string {
 	return fmt.Sprint(statuses)
 }
 
-func TestEveryDoorJudgesAlike(t *testing.T) {
+func TestEveryAPIAuthorizesAlike(t *testing.T) {
 	t.Parallel()
 	c := startSecure(t)
 	reader, till, boss := c.token("reader --role read"), c.token("till --role write --prefix s1/"), c.token("boss --role admin")
@@ -176,9 +176,9 @@ func TestEveryDoorJudgesAlike(t *testing.T) {
 		"admin token": {c.ca, boss, all, "[200 200 200 200 200]", "OK NOPERM NOPERM"},
 		"admin cert":  {c.admin, "", all, "[200 200 200 200 200]", "OK NOPERM NOPERM"},
 	} {
-		for door, w := range c.ways(who.dir, who.token) {
+		for api, w := range c.ways(who.dir, who.token) {
 			if got := w.tryAll(); got != who.data {
-				t.Errorf("%s, by %s: got %s, want %s", name, door, got, who.data)
+				t.Errorf("%s, by %s: got %s, want %s", name, api, got, who.data)
 			}
 		}
 		if got := c.httpStatuses(who.dir, who.token); got != who.http {
@@ -191,7 +191,7 @@ func TestEveryDoorJudgesAlike(t *testing.T) {
 			second(adminpb.NewMembershipClient(conn).Join(ctx, &adminpb.Profile{Addr: "127.0.0.1:1"})),
 		}, " ")
 		if got != who.admin {
-			t.Errorf("%s, listing tokens, founding and joining: got %s, want %s", name, got, who.admin)
+			t.Errorf("%s, listing tokens, initializing and joining: got %s, want %s", name, got, who.admin)
 		}
 	}
 
@@ -203,9 +203,9 @@ func TestEveryDoorJudgesAlike(t *testing.T) {
 		w.tryAll()
 	}
 	c.verb("token revoke till" + asBoss).prints("Revoked")
-	for door, w := range open {
+	for api, w := range open {
 		if got := w.tryAll(); got != none {
-			t.Errorf("revoked, by %s: got %s", door, got)
+			t.Errorf("revoked, by %s: got %s", api, got)
 		}
 	}
 	c.verb("status").fails("--certs")
@@ -251,7 +251,7 @@ func (c secureCluster) awaitHandshakes(config *tls.Config) {
 	for _, n := range c.Nodes() {
 		for _, addr := range []string{n.Addr, n.Resp, n.HTTP} {
 			eventually(c.t, func() error {
-				conn, err := tls.DialWithDialer(&net.Dialer{Timeout: patience}, "tcp", addr, config)
+				conn, err := tls.DialWithDialer(&net.Dialer{Timeout: waitLimit}, "tcp", addr, config)
 				if err == nil {
 					conn.Close()
 				}

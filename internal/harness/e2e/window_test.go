@@ -23,7 +23,7 @@ func (c *cluster) restartWithWindow(n *devcluster.Node, window string) {
 	}
 }
 
-func TestAClusterIsFoundedWithTheLongestIDWindow(t *testing.T) {
+func TestAClusterIsInitializedWithTheLongestIDWindow(t *testing.T) {
 	t.Parallel()
 	windows := []string{"2s", "1h", "10m"}
 	c := start(t, devcluster.Config{Customize: func(i int, s *devcluster.Spec) { s.Flags = []string{"--id-window", windows[i%3]} }})
@@ -73,7 +73,7 @@ func TestAPauseIsJudgedByTheClustersIDWindow(t *testing.T) {
 	fmt.Fprint(conn, "STOCK.ADD sku 5 delivery\r\nQUIT\r\n")
 	time.Sleep(window)
 	n.Resume()
-	must(t, conn.SetDeadline(time.Now().Add(patience)))
+	must(t, conn.SetDeadline(time.Now().Add(waitLimit)))
 	if reply, err := io.ReadAll(conn); len(reply) > 0 || errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Errorf("the connection was not closed unread: %q, %v", reply, err)
 	}

@@ -25,8 +25,8 @@ import (
 	"github.com/larchkv/larch/internal/server/admin"
 )
 
-// patience is the promise: what waits longer than this has stalled.
-const patience = time.Minute
+// waitLimit is the promise: what waits longer than this has stalled.
+const waitLimit = time.Minute
 
 // cluster is three nodes with failpoints, which split and move nothing unasked.
 type cluster struct {
@@ -45,7 +45,7 @@ func start(t *testing.T, tuning ...string) *cluster {
 	c := &cluster{t: t}
 	c.Cluster = devtest.Start(t, devcluster.Config{Binary: devtest.Binary(t, "failpoints"), MemoryBytes: 1 << 30, Flags: flags})
 	c.admin = c.Admin()
-	c.admin.Patience = patience
+	c.admin.Patience = waitLimit
 	t.Cleanup(c.admin.Close)
 	var err error
 	c.client, err = client.Dial(c.bounded(), c.Addrs())
@@ -62,14 +62,14 @@ func (c *cluster) must(err error) {
 }
 
 func (c *cluster) bounded() context.Context {
-	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
+	ctx, cancel := context.WithTimeout(c.t.Context(), waitLimit)
 	c.t.Cleanup(cancel)
 	return ctx
 }
 
 func (c *cluster) await(what string, done func() bool) {
 	c.t.Helper()
-	for deadline := time.Now().Add(patience); !done(); time.Sleep(20 * time.Millisecond) {
+	for deadline := time.Now().Add(waitLimit); !done(); time.Sleep(20 * time.Millisecond) {
 		if time.Now().After(deadline) || c.t.Failed() {
 			c.t.Fatalf("gave up waiting until %s", what)
 		}
@@ -189,7 +189,7 @@ func (l *load) add(i int, n int64) {
 		for old := l.slowest.Load(); int64(took) > old && !l.slowest.CompareAndSwap(old, int64(took)); {
 			old = l.slowest.Load()
 		}
-		if retry := errors.Is(err, client.ErrTryAgain) || errors.Is(err, client.ErrUnknown); !retry || took > patience {
+		if retry := errors.Is(err, client.ErrTryAgain) || errors.Is(err, client.ErrUnknown); !retry || took > waitLimit {
 			if err != nil || got != n {
 				l.c.t.Errorf("add %d to %s answered %d, %v, after %v", n, l.keys[i], got, err, took)
 			}

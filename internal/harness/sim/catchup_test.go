@@ -10,7 +10,7 @@ import (
 
 func TestCatchingUpBringsWhatANodeHasMissed(t *testing.T) {
 	t.Parallel()
-	w := newTill(t, 1)
+	w := newTestCluster(t, 1)
 	away, other := w.Machines[0], w.Machines[1]
 	// succeed repeats an operation on a node's directory until it does.
 	succeed := func(what string, attempt func(done func(error))) {

@@ -8,14 +8,14 @@ import (
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 )
 
-// schismLimit is how long a majority has to elect a leader of its own before the fault is given up.
-const schismLimit = 4 * time.Second
+// electionLimit is how long a majority has to elect a leader of its own before the fault is given up.
+const electionLimit = 4 * time.Second
 
-// schism is a range whose majority has taken a write, while a minority was cut off.
-type schism struct {
+// partition is a range whose majority has taken a write, while a minority was cut off.
+type partition struct {
 	minority []*cluster.Machine
 	key      string // that was written
-	resume   func() // wakes the old leader
+	resume   func() // resumes the old leader
 	mend     func()
 }
 
@@ -26,9 +26,9 @@ func (r *run) depose() {
 	if _, member := d.On(learner.ID); !member {
 		r.change(d, keyspace.AddLearner, learner)
 	}
-	landed := func() bool { _, ok := learner.Replica(d.ID); return ok }
-	r.when(time.Second, landed, func() {
-		r.divide(d.ID, nil, func(s *schism) {
+	installed := func() bool { _, ok := learner.Replica(d.ID); return ok }
+	r.when(time.Second, installed, func() {
+		r.divide(d.ID, nil, func(s *partition) {
 			r.aimReads(s, s.minority)
 			r.later(r.Between(100*time.Millisecond, time.Second), s.mend)
 		})
@@ -36,26 +36,26 @@ func (r *run) depose() {
 }
 
 // divide cuts off a minority of a range, never with spared in it, and calls then once the rest have been sent a write.
-func (r *run) divide(id keyspace.RangeID, spared *cluster.Machine, then func(*schism)) {
+func (r *run) divide(id keyspace.RangeID, spared *cluster.Machine, then func(*partition)) {
 	leader, status := r.Leader(id)
 	if leader == nil {
 		return
 	}
 	r.faults++
-	s := &schism{minority: r.minority(status.Range, leader, spared), key: r.load.KeyIn(status.Range.Span), resume: func() {}}
+	s := &partition{minority: r.minority(status.Range, leader, spared), key: r.load.KeyIn(status.Range.Span), resume: func() {}}
 	r.Logf("FAULT: %v are cut off until r%d has gone on without them", s.minority, id)
 	s.mend = r.undoLater(r.Isolate(s.minority...))
 	if p := leader.Process(); slices.Contains(s.minority, leader) && r.Chance(0.8) {
 		p.Pause() // or it would notice that it has lost its majority
 		s.resume = r.undoLater(p.Resume)
 	}
-	r.After(schismLimit+time.Second, func() { s.resume(); s.mend() })
+	r.After(electionLimit+time.Second, func() { s.resume(); s.mend() })
 
 	elected := func() bool {
 		leader, _ = r.Leader(id)
 		return leader != nil && !slices.Contains(s.minority, leader)
 	}
-	r.when(schismLimit, elected, func() {
+	r.when(electionLimit, elected, func() {
 		r.load.WriteAt(leader, s.key)
 		r.later(r.Between(50*time.Millisecond, 300*time.Millisecond), func() { then(s) })
 	})
@@ -63,21 +63,21 @@ func (r *run) divide(id keyspace.RangeID, spared *cluster.Machine, then func(*sc
 
 // minority draws as many of a range's voters as can be outvoted, and all its learners. The leader is first in line.
 func (r *run) minority(d *keyspace.Descriptor, leader, spared *cluster.Machine) (minority []*cluster.Machine) {
-	room := d.Voters() - d.Majority()
+	votersLeft := d.Voters() - d.Majority()
 	for _, m := range append([]*cluster.Machine{leader}, r.shuffled(r.machinesOf(d))...) {
 		switch member, _ := d.On(m.ID); {
 		case m == spared || slices.Contains(minority, m):
 		case member.Learner:
 			minority = append(minority, m)
-		case room > 0:
-			minority, room = append(minority, m), room-1
+		case votersLeft > 0:
+			minority, votersLeft = append(minority, m), votersLeft-1
 		}
 	}
 	return minority
 }
 
-// aimReads wakes the old leader, and asks each machine for the key: at once, and again as it learns its standing.
-func (r *run) aimReads(s *schism, machines []*cluster.Machine) {
+// aimReads resumes the old leader, and asks each machine for the key: at once, and again as it learns its standing.
+func (r *run) aimReads(s *partition, machines []*cluster.Machine) {
 	s.resume()
 	for _, m := range machines {
 		r.load.ReadAt(m, s.key)

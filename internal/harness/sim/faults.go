@@ -17,9 +17,9 @@ import (
 var faultKinds = []func(*run){
 	(*run).crashNow, (*run).crashAtWrite, (*run).crashAtEvent, (*run).blackout, (*run).failSync, (*run).shutDown,
 	(*run).pause, (*run).freezeClock, (*run).stallPool, (*run).stallAtEvent, (*run).slowDisk, (*run).fillDisk,
-	(*run).isolate, (*run).cutOneWay, (*run).cutAtRandom, (*run).resetLink, (*run).squall, (*run).leaveBehind,
+	(*run).isolate, (*run).cutOneWay, (*run).cutAtRandom, (*run).resetLink, (*run).degradeNetwork, (*run).leaveBehind,
 	(*run).holdUp, (*run).flushLate, (*run).moveFolder, (*run).depose, (*run).readdress, (*run).rebootInTurn,
-	(*run).stutter, (*run).slowLinks, (*run).sale, (*run).surge, (*run).hurry, (*run).stage, (*run).forgetMounts,
+	(*run).stutter, (*run).slowLinks, (*run).sale, (*run).surge, (*run).shortenTimeouts, (*run).stage, (*run).forgetMounts,
 }
 
 // crashPoints lie between two steps that recovery must reconcile.
@@ -28,26 +28,26 @@ var crashPoints = append([]observe.Event{
 	observe.LogCarried, observe.Campaigned, observe.Elected, observe.MembersChanged, observe.ReplicaRemoved,
 }, cluster.StallPoints...)
 
-// strike starts a fault, with requests in the air: soon, or just after a machine has next taken some delicate step.
-func (r *run) strike() {
+// injectFault starts a fault, with requests in the air: soon, or just after a machine has next taken some delicate step.
+func (r *run) injectFault() {
 	r.load.Burst(r.IntN(8))
-	start := func(mark *cluster.Machine) error {
+	start := func(trapped *cluster.Machine) error {
 		r.After(r.Spread(50*time.Microsecond, 20*time.Millisecond), func() {
-			r.mark = mark
-			if r.storm {
+			r.trapped = trapped
+			if r.injecting {
 				world.Pick(r.World, r.plan.faultKinds...)(r)
 			}
 		})
 		return nil
 	}
-	if r.Chance(r.plan.ambushes) {
+	if r.Chance(r.plan.trappedShare) {
 		r.trap(world.Pick(r.World, crashPoints...), r.IntN(2), start)
 	} else {
 		_ = start(nil)
 	}
 }
 
-// fault counts a fault, and undoes it after a while or when the storm ends.
+// fault counts a fault, and undoes it after a while or when the fault phase ends.
 func (r *run) fault(undo func(), format string, args ...any) {
 	r.faults++
 	lasts := r.Spread(20*time.Millisecond, 8*time.Second)
@@ -55,17 +55,17 @@ func (r *run) fault(undo func(), format string, args ...any) {
 	r.After(lasts, r.undoLater(undo))
 }
 
-// undoLater has undo called when the storm ends, unless what it returns is called first.
+// undoLater has undo called when the fault phase ends, unless what it returns is called first.
 func (r *run) undoLater(undo func()) func() {
 	undo = sync.OnceFunc(undo)
 	r.undos = append(r.undos, undo)
 	return undo
 }
 
-// victim draws a machine, with a liking for the one that was ambushed, and for leaders.
+// victim draws a machine, with a liking for the one that sprang a trap, and for leaders.
 func (r *run) victim() *cluster.Machine {
-	if r.mark != nil && r.Chance(0.7) {
-		return r.mark
+	if r.trapped != nil && r.Chance(0.7) {
+		return r.trapped
 	}
 	if leader, _ := r.Leader(world.Pick(r.World, r.Ranges()...).ID); leader != nil && r.Chance(0.4) {
 		return leader
@@ -94,7 +94,7 @@ func (r *run) trap(e observe.Event, skip int, spring func(*cluster.Machine) erro
 // restart counts a fault that stops m. When it starts again, its replay may be slow for a while.
 func (r *run) restart(m *cluster.Machine, why string) {
 	r.fault(func() {
-		if r.storm && r.Chance(r.plan.slowReplays) {
+		if r.injecting && r.Chance(r.plan.slowReplays) {
 			m.SlowReplay = r.Spread(5*time.Millisecond, 2*time.Second)
 			r.fault(func() { m.SlowReplay = 0 }, "each batch of %v's replay takes %v", m, m.SlowReplay)
 		}
@@ -151,7 +151,7 @@ func (r *run) shutDown() {
 				return
 			}
 			m.Kill()
-			if r.storm {
+			if r.injecting {
 				r.fault(m.Start, "%v is shut down", m)
 			} else {
 				r.lateStop = r.Now()
@@ -183,7 +183,7 @@ func (r *run) slowLinks() {
 	r.fault(r.Net.Slow(m.ID, delay), "what %v sends takes %v longer", m, delay)
 }
 
-// sale floods one range with reads of absent keys, until it may have been cut up and handed out under the other traffic.
+// sale floods one range with reads of absent keys, until it may have been cut up and spread over the nodes under the other traffic.
 func (r *run) sale() {
 	if r.Config.Rebalancer.SplitRate == 0 || r.Now() < r.saleEnds {
 		return
@@ -198,7 +198,7 @@ func (r *run) sale() {
 			read := command.Request{Key: fmt.Sprint(r.load.KeyIn(span), ".", r.IntN(10)), Commands: []command.Command{{Op: command.Exists}}}
 			shoppers.Submit([]*command.Call{{Request: read, Caller: command.CallerFunc(func(*command.Call) {})}})
 		}
-		if r.storm && r.Now() < r.saleEnds {
+		if r.injecting && r.Now() < r.saleEnds {
 			r.After(25*time.Millisecond, burst)
 		}
 	}
@@ -262,8 +262,8 @@ func (r *run) surge() {
 	}
 }
 
-// hurry has customers give up early, so that nodes drop their commands at every stage.
-func (r *run) hurry() {
+// shortenTimeouts has customers give up early, so that nodes drop their commands at every stage.
+func (r *run) shortenTimeouts() {
 	r.load.Timeout = r.Spread(time.Millisecond, 500*time.Millisecond)
 	r.fault(func() { r.load.Timeout = 0 }, "customers give up after %v", r.load.Timeout)
 }
@@ -339,9 +339,9 @@ func (r *run) resetLink() {
 	r.fault(func() {}, "%v's connection from %v is reset", to, from)
 }
 
-func (r *run) squall() {
+func (r *run) degradeNetwork() {
 	r.Net.Loss, r.Net.Repeat, r.Net.Straggle = r.Float64()/3, r.Float64()/3, r.Float64()/3
-	r.fault(func() { r.Net.Conditions = r.plan.Conditions }, "a squall: %+v", r.Net.Conditions)
+	r.fault(func() { r.Net.Conditions = r.plan.Conditions }, "the network is degraded: %+v", r.Net.Conditions)
 }
 
 // holdUp delays a few requests until long after they have been sent again: about when their ids are forgotten.
@@ -371,7 +371,7 @@ func (r *run) leaveBehind() {
 	})
 	r.load.Burst(10)
 	r.After(200*time.Millisecond, func() {
-		if r.storm {
+		if r.injecting {
 			r.faults++
 			away := r.Between(2*time.Second, 6*time.Second)
 			r.Logf("FAULT for %v: %v is cut off with a worker stalled", away, m)

@@ -49,7 +49,7 @@ func (r *run) planHarm() {
 // forgetMajority is the hard case. m helps to make a majority that takes a write, and is then
 // harmed, and left alone with the minority that never saw the write.
 func (r *run) forgetMajority(m *cluster.Machine, harm func()) {
-	r.divide(r.RangeOf(r.load.AnyKey()).ID, m, func(s *schism) {
+	r.divide(r.RangeOf(r.load.AnyKey()).ID, m, func(s *partition) {
 		harm()
 		m.Start()
 		s.mend()
@@ -146,13 +146,13 @@ func (r *run) harmRun(m *cluster.Machine, file string) {
 	}
 }
 
-// excuseLostWitness acts as the operator in the one case that needs one. A
+// stopWaitingForHarmed acts as the operator in the one case that needs one. A
 // machine that lost power cannot know that its disk is current until its peers
-// vouch, and one whose disk was harmed may never be able to. What that one said
-// before is passed on as testimony, so a replica may be waiting for it through another.
-func (r *run) excuseLostWitness() {
-	const patience = 20 * time.Second
-	if r.harmed == nil || r.Now() < r.calm+patience {
+// answer its recovery requests, and one whose disk was harmed may never be able to. Its earlier
+// answers are passed on in the others' responses, so a replica may be waiting for it through another.
+func (r *run) stopWaitingForHarmed() {
+	const operatorDelay = 20 * time.Second
+	if r.harmed == nil || r.Now() < r.healedAt+operatorDelay {
 		return
 	}
 	shared := map[keyspace.RangeID]bool{} // by any replica's account, since the one that waits may be behind

@@ -43,14 +43,14 @@ type timeWarp struct {
 // bump adds one to a key of its own.
 type bump struct {
 	command.Request
-	done, doubt bool
+	done, inDoubt bool
 }
 
 func newTimeWarp(seed uint64) *timeWarp {
-	host, tending := host.DefaultTuning(2, 1<<20), rebalancer.DefaultTuning()
-	host.IDWindow, tending.Still, tending.VerifyPeriod = warpWindow, true, 0
+	host, balancing := host.DefaultTuning(2, 1<<20), rebalancer.DefaultTuning()
+	host.IDWindow, balancing.Still, balancing.VerifyPeriod = warpWindow, true, 0
 	c := cluster.Bootstrap(world.New(seed, nil), cluster.Config{
-		Nodes: 4, Replicas: 3, Zones: 1, Host: host, Rebalancer: tending, SegmentBytes: 64 << 10,
+		Nodes: 4, Replicas: 3, Zones: 1, Host: host, Rebalancer: balancing, SegmentBytes: 64 << 10,
 		Conditions: network.Conditions{Delay: time.Millisecond}, Latency: 50 * time.Microsecond, SyncTime: time.Millisecond, Drift: 0.0005,
 	})
 	return &timeWarp{Cluster: c, clients: []command.Submitter{c.NewClient(), c.NewClient()}}
@@ -67,8 +67,8 @@ func (w *timeWarp) run() error {
 	w.Run(max(w.quietAt, w.Net.LastRequest, w.Now()) - w.Now() + warpWindow)
 	w.Settle(w.Now()+recoveryLimit, w.Lagging)
 	for _, b := range w.writes {
-		if n := w.count(b); n > 1 || b.done && n == 0 || !b.done && !b.doubt && n != 0 {
-			w.Failf("%s was applied %d times (answered: %v, in doubt: %v)", b.Key, n, b.done, b.doubt)
+		if n := w.count(b); n > 1 || b.done && n == 0 || !b.done && !b.inDoubt && n != 0 {
+			w.Failf("%s was applied %d times (answered: %v, in doubt: %v)", b.Key, n, b.done, b.inDoubt)
 		}
 	}
 	return w.Failure()
@@ -133,7 +133,7 @@ func (w *timeWarp) send(b *bump, first time.Duration) {
 	via := world.Pick(w.World, w.Any().Router(), world.Pick(w.World, w.clients...))
 	via.Submit([]*command.Call{{Request: b.Request, Caller: command.CallerFunc(func(c *command.Call) {
 		b.done = b.done || c.Status == command.Done
-		b.doubt = b.doubt || c.Status == command.Unknown || c.Status == command.Stale
+		b.inDoubt = b.inDoubt || c.Status == command.Unknown || c.Status == command.Stale
 		if c.Status == command.Unknown && b.Commands[0].ID != "" && w.Now()-first < warpWindow/2 {
 			w.After(0, func() { w.send(b, first) })
 		}

@@ -14,35 +14,35 @@ import (
 type plan struct {
 	cluster.Config
 
-	length      time.Duration // of the storm
-	keys        int
-	burst       int // the most requests that arrive together
-	orders      int // about how many the operators give
-	faults      int
-	ambushes    float64 // the share of faults that wait for an event
-	slowReplays float64 // the share of restarts
-	// Each seed knows only some kinds of fault and of order. A rare race needs
+	length        time.Duration // of the fault phase
+	keys          int
+	burst         int // the most requests that arrive together
+	adminCommands int // about how many the operators give
+	faults        int
+	trappedShare  float64 // the share of faults that wait for an event
+	slowReplays   float64 // the share of restarts
+	// Each seed knows only some kinds of fault and of admin command. A rare race needs
 	// several of one kind in a row, which an even mix of all would seldom give.
-	faultKinds, orderKinds []func(*run)
+	faultKinds, adminKinds []func(*run)
 	harms                  bool // one machine's disk comes back wrong
 }
 
 func drawPlan(w *world.World) plan {
 	p := plan{
 		length: w.Between(6*time.Second, 20*time.Second), keys: 24 + w.IntN(30), burst: world.Pick(w, 2, 8, 24),
-		orders: 5 + w.IntN(25), faults: 6 + w.IntN(world.Pick(w, 10, 10, 30)), ambushes: world.Pick(w, 0, 0.3, 0.7),
+		adminCommands: 5 + w.IntN(25), faults: 6 + w.IntN(world.Pick(w, 10, 10, 30)), trappedShare: world.Pick(w, 0, 0.3, 0.7),
 		harms: w.Chance(0.3), slowReplays: world.Pick(w, 0, 0.3, 1),
-		faultKinds: someOf(w, faultKinds), orderKinds: append(someOf(w, orderKinds), (*run).split),
+		faultKinds: someOf(w, faultKinds), adminKinds: append(someOf(w, adminKinds), (*run).split),
 	}
 	p.Config = cluster.Config{
 		Nodes: world.Pick(w, 3, 3, 3, 3, 4, 4, 5, 5, 6), Replicas: 3, Zones: world.Pick(w, 1, 3),
-		Host: drawHost(w), Rebalancer: drawSteward(w), SegmentBytes: world.Pick[int64](w, 16<<10, 32<<10, 128<<10),
-		OpenFiles: world.Pick(w, 0, 1),
-		Conditions:   drawWeather(w),
-		Latency:   w.Spread(10*time.Microsecond, 3*time.Millisecond),
-		SyncTime:  w.Spread(200*time.Microsecond, 20*time.Millisecond),
-		Hiccups:   world.Pick(w, 0, 0.02, 0.2),
-		Drift:     0.0005, // so that any two clocks differ by at most 0.1%
+		Host: drawHost(w), Rebalancer: drawRebalancer(w), SegmentBytes: world.Pick[int64](w, 16<<10, 32<<10, 128<<10),
+		OpenFiles:  world.Pick(w, 0, 1),
+		Conditions: drawConditions(w),
+		Latency:    w.Spread(10*time.Microsecond, 3*time.Millisecond),
+		SyncTime:   w.Spread(200*time.Microsecond, 20*time.Millisecond),
+		Hiccups:    world.Pick(w, 0, 0.02, 0.2),
+		Drift:      0.0005, // so that any two clocks differ by at most 0.1%
 	}
 	if p.Nodes >= 5 && w.Chance(0.35) {
 		p.Replicas = 5
@@ -50,8 +50,8 @@ func drawPlan(w *world.World) plan {
 	if p.Nodes == 3 && !p.harms && w.Chance(0.15) {
 		p.Replicas = 1
 	}
-	if p.Nodes >= 2*p.Replicas { // few seeds have room for a range to leave all its nodes, so these use it
-		p.orderKinds = append(p.orderKinds, (*run).relocate, (*run).relocate)
+	if p.Nodes >= 2*p.Replicas { // few seeds have enough nodes for a range to leave all its nodes, so these use it
+		p.adminKinds = append(p.adminKinds, (*run).relocate, (*run).relocate)
 	}
 	return p
 }
@@ -77,7 +77,7 @@ func drawHost(w *world.World) host.Tuning {
 	return t
 }
 
-func drawSteward(w *world.World) rebalancer.Tuning {
+func drawRebalancer(w *world.World) rebalancer.Tuning {
 	t := rebalancer.DefaultTuning()
 	t.SplitBytes = world.Pick(w, t.SplitBytes, t.SplitBytes, 4<<10)
 	t.SplitRate = world.Pick(w, 0, 0, 40.0)
@@ -87,7 +87,7 @@ func drawSteward(w *world.World) rebalancer.Tuning {
 	return t
 }
 
-func drawWeather(w *world.World) network.Conditions {
+func drawConditions(w *world.World) network.Conditions {
 	sometimes := func() float64 { return world.Pick(w, 0, 0, 0.002, 0.03) }
 	return network.Conditions{
 		Delay: w.Spread(100*time.Microsecond, 10*time.Millisecond),

@@ -43,7 +43,7 @@ func (r *run) relocate() {
 func (r *run) moveAway(d *keyspace.Descriptor) {
 	old := r.machinesOf(d)
 	to := append(r.shuffled(without(r.Machines, old)), r.shuffled(old)...)[:r.Config.Replicas]
-	r.Logf("order: move r%d to %v", d.ID, to)
+	r.Logf("admin: move r%d to %v", d.ID, to)
 	unstall := func() {}
 	if r.Chance(0.7) {
 		unstall = r.undoLater(r.StallRebalancers())
@@ -52,7 +52,7 @@ func (r *run) moveAway(d *keyspace.Descriptor) {
 	r.when(relocationLimit, func() bool { return r.stepTowards(d.ID, to) }, func() {
 		unstall()
 		r.relocating = 0
-		r.Logf("order: r%d has moved to %v", d.ID, to)
+		r.Logf("admin: r%d has moved to %v", d.ID, to)
 		if r.Chance(0.7) {
 			for _, m := range without(old, to) {
 				r.later(r.Spread(time.Millisecond, 300*time.Millisecond), func() { _ = r.crash(m) })
@@ -61,7 +61,7 @@ func (r *run) moveAway(d *keyspace.Descriptor) {
 	})
 }
 
-// stepTowards orders the next step of a move, and reports whether none is left. It never leaves too few voters.
+// stepTowards asks for the next step of a move, and reports whether none is left. It never leaves too few voters.
 func (r *run) stepTowards(id keyspace.RangeID, to []*cluster.Machine) (arrived bool) {
 	leader, s := r.Leader(id)
 	if leader == nil {
@@ -76,7 +76,7 @@ func (r *run) stepTowards(id keyspace.RangeID, to []*cluster.Machine) (arrived b
 	}
 	for _, m := range to {
 		if member, _ := d.On(m.ID); member.Learner {
-			if _, landed := m.Replica(id); landed {
+			if _, installed := m.Replica(id); installed {
 				r.change(d, keyspace.Promote, m)
 			}
 			return false
@@ -98,7 +98,7 @@ func (r *run) stepTowards(id keyspace.RangeID, to []*cluster.Machine) (arrived b
 	return true
 }
 
-// change orders one step, which is refused if d is out of date. Only a running node can be added.
+// change asks for one step, which is refused if d is out of date. Only a running node can be added.
 func (r *run) change(d *keyspace.Descriptor, step keyspace.Step, m *cluster.Machine) {
 	change := keyspace.Change{Step: step, Node: m.ID}
 	if member := m.Member(); member != nil {
@@ -107,7 +107,7 @@ func (r *run) change(d *keyspace.Descriptor, step keyspace.Step, m *cluster.Mach
 		return
 	}
 	r.atLeader(d.ID, func(leader *core.Member, _ *keyspace.Descriptor) {
-		leader.Host.Change(d.ID, d.Epoch, change, r.told("%v: step %d for %v", d, step, m))
+		leader.Host.Change(d.ID, d.Epoch, change, r.traceOutcome("%v: step %d for %v", d, step, m))
 	})
 }
 

@@ -1,10 +1,14 @@
 // Package sim turns a seed into a cluster, a workload and a run of bad luck,
 // and says whether Larch kept its promises.
 //
-// The nodes are the production engine on the real log and real Pebble. Below
+// The nodes are the production core on the real log and real Pebble. Below
 // them, packages world, network and disk stand in for the operating system; one
 // seed gives one run, event for event. Packages cluster and workload check
 // invariants throughout and the history at the end.
+//
+// A run begins with a fault phase, in which traffic, admin commands and faults are
+// all drawn at random. Then every fault is undone, and the cluster must recover,
+// repair itself and pass the last checks, each within a limit of simulated time.
 package sim
 
 import (
@@ -24,8 +28,8 @@ import (
 const (
 	// recoveryLimit is the promise: this long after the faults end, every replica applies new writes.
 	recoveryLimit = 60 * time.Second
-	// tidyLimit is how much longer it may take to replace lost replicas and remove spare ones.
-	tidyLimit = 3 * time.Minute
+	// repairLimit is how much longer it may take to replace lost replicas and remove spare ones.
+	repairLimit = 3 * time.Minute
 	// expiryLimit is the promise of how late a hold may expire on a healthy cluster.
 	expiryLimit = 2 * time.Second
 	// minCommands is how many commands every seed has answered.
@@ -47,16 +51,16 @@ type Result struct {
 // run is one seed under way.
 type run struct {
 	*cluster.Cluster
-	plan   plan
-	load   *workload.Workload
-	storm  bool     // faults and traffic are being drawn
-	undos  []func() // of the faults so far; each does nothing the second time
-	faults int
-	calm   time.Duration // when the storm ended
-	// lateStop is when a node that was told to stop during the storm last did so after it.
+	plan      plan
+	load      *workload.Workload
+	injecting bool     // faults and traffic are being drawn
+	undos     []func() // of the faults so far; each does nothing the second time
+	faults    int
+	healedAt  time.Duration // when the fault phase ended
+	// lateStop is when a node that was told to stop during the fault phase last did so after it.
 	lateStop time.Duration
 
-	mark    *cluster.Machine // the one that was ambushed, if the fault being started is an ambush
+	trapped *cluster.Machine // the one that sprang the trap, if the fault being started waited for an event
 	harmed  *cluster.Machine // nil if every disk is sound
 	drained bool
 	staging bool // copies of folders are running
@@ -75,11 +79,11 @@ func Run(seed uint64, trace io.Writer) Result {
 	r.Cluster = cluster.Bootstrap(w, r.plan.Config)
 	r.load = workload.New(r.Cluster, r.plan.keys)
 
-	r.weatherStorm()
+	r.runFaults()
 	r.recover()
-	recovery := r.Now() - r.calm
-	r.Settle(r.Now()+tidyLimit, r.NeedsRepair)
-	r.Require("every node is ready", tidyLimit, r.AllReady)
+	recovery := r.Now() - r.healedAt
+	r.Settle(r.Now()+repairLimit, r.NeedsRepair)
+	r.Require("every node is ready", repairLimit, r.AllReady)
 	r.inspect()
 	r.requireNoneDisplaced()
 
@@ -99,14 +103,14 @@ func Run(seed uint64, trace io.Writer) Result {
 	return result
 }
 
-// weatherStorm runs traffic, operators and faults side by side, and then ends every fault.
-func (r *run) weatherStorm() {
+// runFaults is the fault phase. It runs traffic, operators and faults side by side, and then ends every fault.
+func (r *run) runFaults() {
 	p := &r.plan
-	r.storm = true
+	r.injecting = true
 	r.repeat(p.length*time.Duration(p.burst+1)/(2*minCommands), func() { r.load.Burst(1 + r.IntN(p.burst)) })
-	r.repeat(p.length/time.Duration(p.orders), r.order)
+	r.repeat(p.length/time.Duration(p.adminCommands), r.adminCommand)
 	for range p.faults {
-		r.After(r.Between(0, p.length), r.strike)
+		r.After(r.Between(0, p.length), r.injectFault)
 	}
 	if p.harms {
 		r.planHarm()
@@ -114,7 +118,7 @@ func (r *run) weatherStorm() {
 	r.Run(p.length)
 
 	r.Logf("the faults end")
-	r.storm, r.calm = false, r.Now()
+	r.injecting, r.healedAt = false, r.Now()
 	for _, undo := range r.undos {
 		undo()
 	}
@@ -124,7 +128,7 @@ func (r *run) weatherStorm() {
 	}
 }
 
-// repeat calls f at random moments, that far apart on average, while the storm lasts.
+// repeat calls f at random moments, that far apart on average, while the fault phase lasts.
 func (r *run) repeat(gap time.Duration, f func()) {
 	r.later(time.Duration(r.ExpFloat64()*float64(gap)), func() {
 		f()
@@ -132,22 +136,22 @@ func (r *run) repeat(gap time.Duration, f func()) {
 	})
 }
 
-// later calls f after d, if the storm lasts that long.
+// later calls f after d, if the fault phase lasts that long.
 func (r *run) later(d time.Duration, f func()) {
 	r.After(d, func() {
-		if r.storm {
+		if r.injecting {
 			f()
 		}
 	})
 }
 
-// when calls f once ready is true, unless patience or the storm runs out first.
-func (r *run) when(patience time.Duration, ready func() bool, f func()) {
+// when calls f once ready is true, unless limit passes or the fault phase ends first.
+func (r *run) when(limit time.Duration, ready func() bool, f func()) {
 	const period = 20 * time.Millisecond
 	if ready() {
 		f()
-	} else if patience > 0 {
-		r.later(period, func() { r.when(patience-period, ready, f) })
+	} else if limit > 0 {
+		r.later(period, func() { r.when(limit-period, ready, f) })
 	}
 }
 
@@ -155,8 +159,8 @@ func (r *run) when(patience time.Duration, ready func() bool, f func()) {
 func (r *run) recover() {
 	client, written := r.NewClient(), map[keyspace.RangeID]bool{}
 	writing := 0
-	r.Settle(r.calm+recoveryLimit, func() error {
-		r.excuseLostWitness()
+	r.Settle(r.healedAt+recoveryLimit, func() error {
+		r.stopWaitingForHarmed()
 		if err := r.Lagging(); err != nil {
 			return err
 		}

@@ -68,13 +68,13 @@ func (t *Callers) LoadBlock(ctx context.Context, rows []client.Count) error {
 
 // load may outlast the id window, since nothing else writes meanwhile and a second time does no harm.
 func (t *Callers) load(ctx context.Context, op client.Op) (client.Result, error) {
-	const pause, patience = 50 * time.Millisecond, 5 * time.Minute
+	const pause, limit = 50 * time.Millisecond, 5 * time.Minute
 	const spread = 4 // clients, so that no one connection limits the load
 	c := t.clients[rand.IntN(min(spread, len(t.clients)))]
 	for began := time.Now(); ; time.Sleep(pause) {
 		res, err := c.Do(ctx, op)
 		passing := errors.Is(err, client.ErrTryAgain) || errors.Is(err, client.ErrUnknown) || errors.Is(err, client.ErrStale)
-		if !passing || ctx.Err() != nil || time.Since(began) > patience {
+		if !passing || ctx.Err() != nil || time.Since(began) > limit {
 			return res, err
 		}
 	}

@@ -60,12 +60,12 @@ func (t Client) Submit(calls []*command.Call) { t[0].Submit(calls) }
 func (t Client) Lane(i int) bench.Target { return t[i%len(t)] }
 
 func (c single) Submit(calls []*command.Call) {
-	var room [128]client.Op
-	for batch := range slices.Chunk(slices.Clone(calls), len(room)) {
+	var ops [128]client.Op
+	for batch := range slices.Chunk(slices.Clone(calls), len(ops)) {
 		for i, call := range batch {
-			room[i] = opOf(call)
+			ops[i] = opOf(call)
 		}
-		c.GoAll(room[:len(batch)], func(i int, res client.Result, err error) { finish(batch[i], &res, err) })
+		c.GoAll(ops[:len(batch)], func(i int, res client.Result, err error) { finish(batch[i], &res, err) })
 	}
 }
 

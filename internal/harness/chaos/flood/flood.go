@@ -1,5 +1,5 @@
 // Package flood asks nodes for more large values at once than they have memory
-// for, at every door, and checks that those who read are served in full.
+// for, through every API, and checks that those who read are served in full.
 package flood
 
 import (
@@ -36,7 +36,7 @@ const (
 	GRPCDeaf   Kind = "grpc-deaf"
 )
 
-// Target is a node's doors.
+// Target is a node's client addresses.
 type Target struct{ Addr, Resp string }
 
 // Flood is a crowd of one kind.

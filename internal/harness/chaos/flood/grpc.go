@@ -58,13 +58,13 @@ func (c *crowd) overGRPC(ctx context.Context, addr string, first int) error {
 }
 
 func (c *crowd) callGRPC(ctx context.Context, conn *grpc.ClientConn, key int) error {
-	door, name := larchpb.NewLarchClient(conn), []byte(c.key(key))
+	api, name := larchpb.NewLarchClient(conn), []byte(c.key(key))
 	switch c.Kind {
 	case GRPCSet:
-		_, err := door.Set(ctx, &larchpb.SetRequest{Key: name, Value: c.values[key%Keys]})
+		_, err := api.Set(ctx, &larchpb.SetRequest{Key: name, Value: c.values[key%Keys]})
 		return err
 	case GRPCScan:
-		res, err := door.Scan(ctx, &larchpb.ScanRequest{Start: name, End: []byte(c.key(Keys-1) + "\x00")})
+		res, err := api.Scan(ctx, &larchpb.ScanRequest{Start: name, End: []byte(c.key(Keys-1) + "\x00")})
 		if err == nil && len(res.GetRows()) == 0 {
 			return fmt.Errorf("%w: a scan from %s gave no rows", ErrWrong, name)
 		}
@@ -79,7 +79,7 @@ func (c *crowd) callGRPC(ctx context.Context, conn *grpc.ClientConn, key int) er
 		}
 		return errRefused
 	}
-	res, err := door.Get(ctx, &larchpb.KeyRequest{Key: name})
+	res, err := api.Get(ctx, &larchpb.KeyRequest{Key: name})
 	if err != nil {
 		return err
 	}

@@ -37,14 +37,14 @@ type Network struct {
 	running sync.WaitGroup
 
 	mu      sync.Mutex
-	doors   map[string]net.Listener // by address
+	proxies map[string]net.Listener // by address
 	active  map[*Impairment]bool
 	changed chan struct{} // closed and replaced whenever an impairment heals
 }
 
 // New returns a network with nothing wrong.
 func New() *Network {
-	n := &Network{doors: map[string]net.Listener{}, active: map[*Impairment]bool{}, changed: make(chan struct{})}
+	n := &Network{proxies: map[string]net.Listener{}, active: map[*Impairment]bool{}, changed: make(chan struct{})}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	return n
 }
@@ -78,7 +78,7 @@ func (n *Network) Proxy(target string, id func() keyspace.NodeID) (string, error
 	}
 	context.AfterFunc(n.ctx, func() { l.Close() })
 	n.mu.Lock()
-	n.doors[l.Addr().String()] = l
+	n.proxies[l.Addr().String()] = l
 	n.mu.Unlock()
 	n.running.Go(func() {
 		for {
@@ -96,8 +96,8 @@ func (n *Network) Proxy(target string, id func() keyspace.NodeID) (string, error
 func (n *Network) Withdraw(addr string) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.doors[addr].Close()
-	delete(n.doors, addr)
+	n.proxies[addr].Close()
+	delete(n.proxies, addr)
 }
 
 func (n *Network) serve(dialler net.Conn, target string, to func() keyspace.NodeID) {

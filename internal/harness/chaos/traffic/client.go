@@ -12,20 +12,20 @@ import (
 	"github.com/larchkv/larch/internal/harness/check"
 )
 
-// goDoor is the Go client, used as any program would. An attempt includes the client's own retries.
-type goDoor struct{ *client.Client }
+// goAPI is the Go client, used as any program would. An attempt includes the client's own retries.
+type goAPI struct{ *client.Client }
 
-func (goDoor) pipelines() bool { return false }
-func (goDoor) close()          {}
+func (goAPI) pipelines() bool { return false }
+func (goAPI) close()          {}
 
-func (d goDoor) send(ctx context.Context, ops []check.Op, answered func(*check.Op)) {
+func (d goAPI) send(ctx context.Context, ops []check.Op, answered func(*check.Op)) {
 	for i := range ops {
 		d.do(ctx, &ops[i])
 		answered(&ops[i])
 	}
 }
 
-func (d goDoor) getMany(ctx context.Context, ops []check.Op) {
+func (d goAPI) getMany(ctx context.Context, ops []check.Op) {
 	var gets sync.WaitGroup
 	for i := range ops {
 		gets.Go(func() { d.do(ctx, &ops[i]) })
@@ -35,10 +35,10 @@ func (d goDoor) getMany(ctx context.Context, ops []check.Op) {
 
 // Once runs a command through the Go client, outside any history.
 func Once(ctx context.Context, c *client.Client, key string, cmd command.Command) check.Op {
-	ctx, cancel := context.WithTimeout(ctx, longPatience)
+	ctx, cancel := context.WithTimeout(ctx, longTimeout)
 	defer cancel()
 	o := check.Op{Key: key, Command: cmd}
-	goDoor{c}.do(ctx, &o)
+	goAPI{c}.do(ctx, &o)
 	return o
 }
 
@@ -57,7 +57,7 @@ func Scan(ctx context.Context, c *client.Client, start, end string, limit int) (
 	return rows, nil
 }
 
-func (d goDoor) holds(ctx context.Context, key string, limit int) (rows []command.Item, err error) {
+func (d goAPI) holds(ctx context.Context, key string, limit int) (rows []command.Item, err error) {
 	for hold, err := range d.Holds(ctx, key, "", limit) {
 		if err != nil {
 			return nil, err
@@ -67,7 +67,7 @@ func (d goDoor) holds(ctx context.Context, key string, limit int) (rows []comman
 	return rows, nil
 }
 
-func (d goDoor) load(ctx context.Context, c *command.Command) (command.Result, error) {
+func (d goAPI) load(ctx context.Context, c *command.Command) (command.Result, error) {
 	var counts []client.Count
 	for key, count := range c.LoadRows() {
 		counts = append(counts, client.Count{Key: key, OnHand: count})
@@ -88,7 +88,7 @@ func (d goDoor) load(ctx context.Context, c *command.Command) (command.Result, e
 	return command.Result{N: res.N, Value: string(codes)}, nil
 }
 
-func (d goDoor) do(ctx context.Context, o *check.Op) {
+func (d goAPI) do(ctx context.Context, o *check.Op) {
 	var err error
 	switch c := &o.Command; c.Op {
 	case command.Scan:

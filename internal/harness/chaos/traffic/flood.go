@@ -15,17 +15,17 @@ const floodCalls = 1 << 15
 // the round's own clients, and delete keys that do not exist, so they cost much and change nothing.
 func (r *Round) Flood(ctx context.Context) {
 	var open sync.WaitGroup
-	room := make(chan struct{}, floodCalls)
+	inFlight := make(chan struct{}, floodCalls)
 	for ctx.Err() == nil {
 		select {
-		case room <- struct{}{}:
+		case inFlight <- struct{}{}:
 		case <-ctx.Done():
 			continue
 		}
 		open.Add(1)
 		absent := r.SplitKey(rand.IntN(Slots)) + "/flood"
 		r.cfg.Clients[rand.IntN(len(r.cfg.Clients))].Go(client.Delete(absent), func(client.Result, error) {
-			<-room
+			<-inFlight
 			open.Done()
 		})
 	}

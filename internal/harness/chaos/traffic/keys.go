@@ -84,7 +84,7 @@ func (p *pool) take() *key {
 	return k
 }
 
-// takeForLoad returns, in order, the keys that take stock and have room for another user. Each must be given back.
+// takeForLoad returns, in order, the keys that take stock and can have another user. Each must be given back.
 func (p *pool) takeForLoad() (keys []*key) {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -15,24 +15,24 @@ import (
 	"github.com/larchkv/larch/internal/server/resp"
 )
 
-// redisDoor is one connection to the Redis port. It retries nothing, so the history shows every attempt.
-type redisDoor struct {
+// redisAPI is one connection to the Redis port. It retries nothing, so the history shows every attempt.
+type redisAPI struct {
 	cfg    *Config
 	choose func() string // an address for the next connection
 	conn   net.Conn
 	unread []byte
 }
 
-func (d *redisDoor) pipelines() bool { return true }
+func (d *redisAPI) pipelines() bool { return true }
 
-func (d *redisDoor) close() {
+func (d *redisAPI) close() {
 	if d.conn != nil {
 		d.conn.Close()
 	}
 	d.conn, d.unread = nil, nil
 }
 
-func (d *redisDoor) send(ctx context.Context, ops []check.Op, answered func(*check.Op)) {
+func (d *redisAPI) send(ctx context.Context, ops []check.Op, answered func(*check.Op)) {
 	var request []byte
 	for i := range ops {
 		request = appendWords(request, words(&ops[i]))
@@ -48,7 +48,7 @@ func (d *redisDoor) send(ctx context.Context, ops []check.Op, answered func(*che
 	}
 }
 
-func (d *redisDoor) getMany(ctx context.Context, ops []check.Op) {
+func (d *redisAPI) getMany(ctx context.Context, ops []check.Op) {
 	request := []string{"MGET"}
 	for _, o := range ops {
 		request = append(request, o.Key)
@@ -66,9 +66,9 @@ func (d *redisDoor) getMany(ctx context.Context, ops []check.Op) {
 }
 
 // write reports whether any of the request may have left.
-func (d *redisDoor) write(ctx context.Context, request []byte) bool {
+func (d *redisAPI) write(ctx context.Context, request []byte) bool {
 	if d.conn == nil {
-		dialling, cancel := context.WithTimeout(ctx, shortPatience)
+		dialling, cancel := context.WithTimeout(ctx, shortTimeout)
 		defer cancel()
 		conn, err := resp.Dial(dialling, d.choose(), d.cfg.TLS, d.cfg.Token)
 		if err != nil {
@@ -84,7 +84,7 @@ func (d *redisDoor) write(ctx context.Context, request []byte) bool {
 	return true
 }
 
-func (d *redisDoor) read() (redcon.RESP, bool) {
+func (d *redisAPI) read() (redcon.RESP, bool) {
 	for d.conn != nil {
 		if n, reply := redcon.ReadNextRESP(d.unread); n > 0 {
 			d.unread = d.unread[n:]

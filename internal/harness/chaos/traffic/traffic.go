@@ -31,9 +31,9 @@ const (
 
 	// Most callers give up soon, and leave copies of their commands behind.
 	// The rest wait to hear what the cluster makes of an outage.
-	shortPatience = 1500 * time.Millisecond
-	longPatience  = 10 * time.Second
-	retryPause    = 50 * time.Millisecond
+	shortTimeout = 1500 * time.Millisecond
+	longTimeout  = 10 * time.Second
+	retryPause   = 50 * time.Millisecond
 )
 
 // Config describes a round of traffic.
@@ -50,8 +50,8 @@ type Config struct {
 	Token   string
 }
 
-// door is a way into the cluster. It leaves an op that got no answer as it found it, Unknown.
-type door interface {
+// api is a way into the cluster. It leaves an op that got no answer as it found it, Unknown.
+type api interface {
 	// send runs ops, those on one key in order, and calls answered as each one ends.
 	send(ctx context.Context, ops []check.Op, answered func(*check.Op))
 	// getMany runs Gets on several keys as one command.
@@ -82,7 +82,7 @@ func Start(ctx context.Context, cfg Config) *Round {
 		r.running.Go(func() { r.newCaller(i).run(ctx) })
 	}
 	for i, addr := range cfg.Redis() {
-		c := &caller{Round: r, number: clients + i, door: &redisDoor{cfg: &r.cfg, choose: func() string { return addr }}}
+		c := &caller{Round: r, number: clients + i, api: &redisAPI{cfg: &r.cfg, choose: func() string { return addr }}}
 		r.running.Go(func() { c.patrol(ctx) })
 	}
 	return r
@@ -120,7 +120,7 @@ func (r *Round) ReadBack(ctx context.Context) ([]command.Item, error) {
 	for i := range clients {
 		readers.Go(func() error {
 			c := r.newCaller(i)
-			defer c.door.close()
+			defer c.api.close()
 			for j := i; j < len(keys); j += clients {
 				res, err := c.insist(ctx, keys[j].name, keys[j].read())
 				if err != nil {
@@ -160,16 +160,16 @@ type caller struct {
 	*Round
 	number int
 	random *rand.Rand
-	door   door
+	api    api
 }
 
 func (r *Round) newCaller(number int) *caller {
 	c := &caller{Round: r, number: number, random: rand.New(rand.NewPCG(r.cfg.Seed, uint64(number)))}
 	if number%2 == 0 {
-		c.door = goDoor{r.cfg.Clients[number/2%len(r.cfg.Clients)]}
+		c.api = goAPI{r.cfg.Clients[number/2%len(r.cfg.Clients)]}
 		return c
 	}
-	c.door = &redisDoor{cfg: &r.cfg, choose: func() string {
+	c.api = &redisAPI{cfg: &r.cfg, choose: func() string {
 		addrs := r.cfg.Redis()
 		return addrs[c.random.IntN(len(addrs))]
 	}}
@@ -177,8 +177,8 @@ func (r *Round) newCaller(number int) *caller {
 }
 
 func (c *caller) run(ctx context.Context) {
-	defer c.door.close()
-	_, canLoad := c.door.(goDoor)
+	defer c.api.close()
+	_, canLoad := c.api.(goAPI)
 	const commandsPerTurn = 1.3
 	period := time.Duration(commandsPerTurn * clients * float64(time.Second) / float64(c.cfg.Rate))
 	for !c.stopped.Load() && ctx.Err() == nil {
@@ -188,7 +188,7 @@ func (c *caller) run(ctx context.Context) {
 		case n < 6:
 			c.readWide(ctx, n < 4)
 		case n == 6:
-			c.door.close() // or callers would gather on the nodes that have not failed
+			c.api.close() // or callers would gather on the nodes that have not failed
 		case n < 9 && canLoad:
 			c.load(ctx)
 		default:
@@ -200,16 +200,16 @@ func (c *caller) run(ctx context.Context) {
 // patrol keeps reading through one node, however ill. Other callers soon leave
 // such a node, but a stale read is likeliest from one that has only just woken.
 func (c *caller) patrol(ctx context.Context) {
-	const period, patience, keys = 250 * time.Millisecond, 400 * time.Millisecond, 16
-	defer c.door.close()
+	const period, timeout, keys = 250 * time.Millisecond, 400 * time.Millisecond, 16
+	defer c.api.close()
 	for !c.stopped.Load() && ctx.Err() == nil {
 		var ops []check.Op
 		for _, k := range c.keys.some(keys, stockKey, valueKey, counterKey) {
 			ops = append(ops, c.begin(k.name, k.read()))
 		}
 		next := time.Now().Add(period)
-		ctx, cancel := context.WithTimeout(ctx, patience)
-		c.door.send(ctx, ops, c.record)
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		c.api.send(ctx, ops, c.record)
 		cancel()
 		time.Sleep(time.Until(next))
 	}
@@ -223,7 +223,7 @@ func (c *caller) useKey(ctx context.Context) {
 		return
 	}
 	commands := make([]command.Command, 1, 4)
-	if c.door.pipelines() && c.random.IntN(3) == 0 {
+	if c.api.pipelines() && c.random.IntN(3) == 0 {
 		commands = commands[:2+c.random.IntN(3)]
 	}
 	for i := range commands {
@@ -303,9 +303,9 @@ func (c *caller) readWide(ctx context.Context, scan bool) {
 	if len(ops) == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, shortPatience)
+	ctx, cancel := context.WithTimeout(ctx, shortTimeout)
 	defer cancel()
-	c.door.getMany(ctx, ops)
+	c.api.getMany(ctx, ops)
 	for i := range ops {
 		c.record(&ops[i])
 	}
@@ -313,11 +313,11 @@ func (c *caller) readWide(ctx context.Context, scan bool) {
 
 // attempt sends commands once, as a pipeline if there are several.
 func (c *caller) attempt(ctx context.Context, key string, commands ...command.Command) []check.Op {
-	patience := shortPatience
+	timeout := shortTimeout
 	if c.random.IntN(5) == 0 {
-		patience = longPatience
+		timeout = longTimeout
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	ops, pipeline := make([]check.Op, len(commands)), c.pipelines.Add(1)
 	for i := range ops {
@@ -326,7 +326,7 @@ func (c *caller) attempt(ctx context.Context, key string, commands ...command.Co
 			ops[i].Pipeline = pipeline
 		}
 	}
-	c.door.send(ctx, ops, c.record)
+	c.api.send(ctx, ops, c.record)
 	return ops
 }
 

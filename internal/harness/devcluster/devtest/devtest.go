@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	startPatience   = 2 * time.Minute
+	startTimeout    = 2 * time.Minute
 	nodeMemoryBytes = 512 << 20
 	nodeCores       = 2
 )
@@ -77,12 +77,12 @@ func build(tags []string) (string, error) {
 	return path, nil
 }
 
-// Start runs a founded cluster of small nodes until the test ends. The test
+// Start runs an initialized cluster of small nodes until the test ends. The test
 // fails if by then a node has ended by itself and has not been started again.
 func Start(t testing.TB, cfg devcluster.Config) *devcluster.Cluster {
 	t.Helper()
 	c := Launch(t, cfg)
-	ctx, cancel := context.WithTimeout(t.Context(), startPatience)
+	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
 	defer cancel()
 	if err := c.Init(ctx); err != nil {
 		t.Fatal(err)
@@ -90,7 +90,7 @@ func Start(t testing.TB, cfg devcluster.Config) *devcluster.Cluster {
 	return c
 }
 
-// Launch is Start without the founding.
+// Launch is Start without initializing the cluster.
 func Launch(t testing.TB, cfg devcluster.Config) *devcluster.Cluster {
 	t.Helper()
 	if cfg.Binary == "" {

@@ -16,7 +16,7 @@ type audit struct {
 	c           *Cluster
 	descriptors map[numbered]*keyspace.Descriptor // by epoch
 	entryTerms  map[numbered]uint64               // by index, of committed entries
-	leaders     map[numbered]reign                // by term
+	leaders     map[numbered]winner               // by term
 	newest      map[keyspace.RangeID]*keyspace.Descriptor
 	due         map[*Machine]bool
 }
@@ -27,16 +27,16 @@ type numbered struct {
 	n  uint64
 }
 
-// reign names a process and not only a node, because one that wins a term twice may write two logs in it.
-type reign struct {
-	life    *life
-	replica keyspace.ReplicaID
+// winner is who led in a term. It names a process and not only a node, because one that wins a term twice may write two logs in it.
+type winner struct {
+	instance *instance
+	replica  keyspace.ReplicaID
 }
 
 func (a *audit) start(c *Cluster) {
 	*a = audit{
 		c: c, descriptors: map[numbered]*keyspace.Descriptor{},
-		entryTerms: map[numbered]uint64{}, leaders: map[numbered]reign{},
+		entryTerms: map[numbered]uint64{}, leaders: map[numbered]winner{},
 		newest: map[keyspace.RangeID]*keyspace.Descriptor{}, due: map[*Machine]bool{},
 	}
 	var round func()
@@ -70,7 +70,7 @@ func (a *audit) machine(m *Machine) {
 			a.c.Failf("log marks out of order: %s", describe(m, s))
 		}
 		a.descriptor(m, s.Range)
-		if s.Leading && !agrees(a.leaders, numbered{s.Range.ID, s.Term}, reign{m.life, s.Replica}) {
+		if s.Leading && !agrees(a.leaders, numbered{s.Range.ID, s.Term}, winner{m.instance, s.Replica}) {
 			a.c.Failf("a term was won twice: %s", describe(m, s))
 		}
 		if s.Committed == s.Last && !agrees(a.entryTerms, numbered{s.Range.ID, s.Last}, s.LastTerm) {

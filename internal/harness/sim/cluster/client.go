@@ -19,7 +19,7 @@ const clientTimeout = 3 * time.Second
 // each other, and its messages are lost and held up like theirs.
 func (c *Cluster) NewClient() *Client {
 	process := c.Spawn(c.Config.Drift * (2*c.Float64() - 1))
-	s := &streams{cluster: c, open: map[*life][]*exchange{}, bearings: map[*life]*clustertime.Offset{}}
+	s := &streams{cluster: c, open: map[*instance][]*exchange{}, offsets: map[*instance]*clustertime.Offset{}}
 	s.Runtime, s.Clock = process, clustertime.NewClock(process)
 	router := router.New(router.Config{Runtime: process, Clock: s.Clock, Window: c.Config.Host.IDWindow, Links: s, Timeout: clientTimeout})
 	var nodes []keyspace.NodeID
@@ -49,9 +49,9 @@ func (c *Client) SubmitWithin(call *command.Call, d time.Duration) {
 // streams is a client's router.Links.
 type streams struct {
 	clustertime.Follower
-	cluster  *Cluster
-	bearings map[*life]*clustertime.Offset
-	open     map[*life][]*exchange // unanswered
+	cluster *Cluster
+	offsets map[*instance]*clustertime.Offset
+	open    map[*instance][]*exchange // unanswered
 }
 
 // exchange is one sending of a call. The router uses the same call again for the next.
@@ -59,16 +59,16 @@ type exchange struct{ *command.Call }
 
 func (s *streams) Send(node keyspace.NodeID, calls []*command.Call) {
 	c := s.cluster
-	l := c.Machine(node).life
+	l := c.Machine(node).instance
 	for _, call := range calls {
 		if l == nil || l.member == nil {
 			c.After(c.Net.Transit(), func() { router.Unsent(call) })
 			continue
 		}
 		if _, known := s.open[l]; !known {
-			l.mourn = append(l.mourn, func() { s.lose(l, s.open[l]...) })
-			s.bearings[l] = new(clustertime.Offset)
-			s.bearings[l].Meet(l.member.Timestamps.Boot)
+			l.onExit = append(l.onExit, func() { s.lose(l, s.open[l]...) })
+			s.offsets[l] = new(clustertime.Offset)
+			s.offsets[l].Meet(l.member.Timestamps.Boot)
 			s.hear(l, l.member.Clock.Now()) // the greeting
 		}
 		x := &exchange{call}
@@ -76,18 +76,18 @@ func (s *streams) Send(node keyspace.NodeID, calls []*command.Call) {
 		sent := copyOf(call, func(answer *command.Call) { s.reply(l, x, answer) })
 		delay := c.Net.Transit() + c.Net.Lag() + c.HoldUp
 		c.Net.LastRequest = max(c.Net.LastRequest, c.Now()+delay)
-		line := s.bearings[l].Header(s.Clock, s.Runtime)
-		line.Deadline = call.Deadline
-		l.process.Post(delay, func() { l.member.Host.Submit(l.member.Timestamps.Receive(line, []*command.Call{sent})) })
+		header := s.offsets[l].Header(s.Clock, s.Runtime)
+		header.Deadline = call.Deadline
+		l.process.Post(delay, func() { l.member.Host.Submit(l.member.Timestamps.Receive(header, []*command.Call{sent})) })
 		if c.Chance(c.Net.Loss) {
 			s.lose(l, x) // the connection breaks, though the request is on its way
 		}
 	}
 }
 
-func (s *streams) hear(l *life, reading time.Duration) {
+func (s *streams) hear(l *instance, reading time.Duration) {
 	s.Observe(reading)
-	s.bearings[l].Hear(reading, s.Runtime.Now())
+	s.offsets[l].Hear(reading, s.Runtime.Now())
 }
 
 func copyOf(call *command.Call, answer command.CallerFunc) *command.Call {
@@ -96,7 +96,7 @@ func copyOf(call *command.Call, answer command.CallerFunc) *command.Call {
 	return sent
 }
 
-func (s *streams) reply(l *life, x *exchange, answer *command.Call) {
+func (s *streams) reply(l *instance, x *exchange, answer *command.Call) {
 	if !l.process.Alive() {
 		return
 	}
@@ -113,14 +113,14 @@ func (s *streams) reply(l *life, x *exchange, answer *command.Call) {
 	})
 }
 
-func (s *streams) lose(l *life, exchanges ...*exchange) {
+func (s *streams) lose(l *instance, exchanges ...*exchange) {
 	for _, x := range slices.Clone(exchanges) {
 		s.take(l, x)
 		s.cluster.After(s.cluster.Net.Transit(), func() { router.Lost(x.Call) })
 	}
 }
 
-func (s *streams) take(l *life, x *exchange) bool {
+func (s *streams) take(l *instance, x *exchange) bool {
 	i := slices.Index(s.open[l], x)
 	if i >= 0 {
 		s.open[l] = slices.Delete(s.open[l], i, i+1)
@@ -130,27 +130,27 @@ func (s *streams) take(l *life, x *exchange) bool {
 
 // Router returns what a Redis client has: one node, which routes for it. It sends each call once.
 func (m *Machine) Router() command.Submitter {
-	return door{m, func(m *core.Member, calls []*command.Call) { m.Router.Submit(calls) }}
+	return nodeAPI{m, func(m *core.Member, calls []*command.Call) { m.Router.Submit(calls) }}
 }
 
-// Host is like Door, but goes straight to the node's own replicas. It is for reads, which need no token or date.
+// Host is like Router, but goes straight to the node's own replicas. It is for reads, which need no token or timestamp.
 func (m *Machine) Host() command.Submitter {
-	return door{m, func(m *core.Member, calls []*command.Call) { m.Host.Submit(calls) }}
+	return nodeAPI{m, func(m *core.Member, calls []*command.Call) { m.Host.Submit(calls) }}
 }
 
-type door struct {
+type nodeAPI struct {
 	*Machine
 	pass func(*core.Member, []*command.Call)
 }
 
-func (d door) Submit(calls []*command.Call) {
+func (d nodeAPI) Submit(calls []*command.Call) {
 	for _, call := range calls {
 		d.submit(call)
 	}
 }
 
-func (d door) submit(call *command.Call) {
-	c, l, finished := d.cluster, d.life, false
+func (d nodeAPI) submit(call *command.Call) {
+	c, l, finished := d.cluster, d.instance, false
 	finish := func(after time.Duration, reply command.Reply) {
 		c.After(after, func() {
 			if !finished {

@@ -1,4 +1,4 @@
-// Package cluster runs Larch's engine on simulated machines, and audits it as it runs.
+// Package cluster runs Larch's core on simulated machines, and audits it as it runs.
 //
 // It decides nothing: what to ask of the cluster and what to break is up to a
 // seed or a scenario. Whatever they do, a broken invariant fails the world.
@@ -28,11 +28,11 @@ type Config struct {
 	SegmentBytes int64
 	OpenFiles    int // see statedb.Config
 
-	Conditions  network.Conditions
-	Latency  time.Duration // see world.Process
-	SyncTime time.Duration // the longest that a healthy disk takes over a sync of the log
-	Hiccups  float64       // the chance that a task is held up for a moment at each of StallPoints
-	Drift    float64       // the most by which a clock's rate is off
+	Conditions network.Conditions
+	Latency    time.Duration // see world.Process
+	SyncTime   time.Duration // the longest that a healthy disk takes over a sync of the log
+	Hiccups    float64       // the chance that a task is held up for a moment at each of StallPoints
+	Drift      float64       // the most by which a clock's rate is off
 }
 
 // Cluster is some machines in a world of their own.
@@ -46,10 +46,10 @@ type Cluster struct {
 	// HoldUp is for how long each request that a client now sends is held up on its way.
 	HoldUp time.Duration
 
-	audit       audit
-	readdressed int  // the addresses that Readdress has given out
-	staged      int  // the copies that Stage has made
-	founding    bool // the disks are being used from outside any process
+	audit         audit
+	readdressed   int  // the addresses that Readdress has given out
+	staged        int  // the copies that Stage has made
+	bootstrapping bool // the disks are being used from outside any process
 }
 
 // Bootstrap starts cfg.Nodes machines, makes a cluster of them, and waits until all can serve.
@@ -62,7 +62,7 @@ func Bootstrap(w *world.World, cfg Config) *Cluster {
 		c.Add().Start()
 	}
 	c.Require("the machines start", time.Second, func() bool {
-		return c.all(func(m *Machine) bool { return m.life != nil && m.life.engine != nil })
+		return c.all(func(m *Machine) bool { return m.instance != nil && m.instance.node != nil })
 	})
 	c.After(0, c.init)
 	c.Require("a new cluster serves", 30*time.Second, func() bool {
@@ -72,13 +72,13 @@ func Bootstrap(w *world.World, cfg Config) *Cluster {
 }
 
 func (c *Cluster) init() {
-	c.founding = true
-	defer func() { c.founding = false }()
-	var founders []directory.Bootstrapper
+	c.bootstrapping = true
+	defer func() { c.bootstrapping = false }()
+	var nodes []directory.Bootstrapper
 	for _, m := range c.Machines {
-		founders = append(founders, m.life.engine)
+		nodes = append(nodes, m.instance.node)
 	}
-	if _, err := directory.Init(founders, directory.Settings{Replicas: c.Config.Replicas}, c.Uint64()); err != nil {
+	if _, err := directory.Init(nodes, directory.Settings{Replicas: c.Config.Replicas}, c.Uint64()); err != nil {
 		c.Failf("init: %w", err)
 	}
 }
@@ -129,7 +129,7 @@ func (c *Cluster) StallRebalancers() (release func()) {
 			continue
 		}
 		for _, pool := range m.Process().Pools() {
-			if pool.Name == stewardPool {
+			if pool.Name == rebalancerPool {
 				releases = append(releases, pool.Stall())
 			}
 		}

@@ -112,7 +112,7 @@ func (c *Cluster) Verify(id keyspace.RangeID, done func(complete bool)) {
 			done(complete)
 		}
 	}
-	leader.life.mourn = append(leader.life.mourn, func() { end(false) })
+	leader.instance.onExit = append(leader.instance.onExit, func() { end(false) })
 	leader.Do(func(m *core.Member) {
 		m.Host.Verify(id, true, func(v host.Verdict, err error) {
 			differ := len(slices.Compact(slices.Sorted(maps.Values(v.Sums)))) > 1
@@ -164,7 +164,7 @@ func describe(m *Machine, s host.Status) string {
 	text := fmt.Sprintf("%v: %v term=%d leader=n%d truncated=%d durable=%d applied=%d committed=%d last=%d/%d",
 		m, s.Range, s.Term, s.Leader, s.Truncated, s.Durable, s.Applied, s.Committed, s.Last, s.LastTerm)
 	if s.Recovering {
-		text += fmt.Sprint(" doubted, waiting for ", s.Waiting)
+		text += fmt.Sprint(" recovering, waiting for ", s.Waiting)
 	}
 	if s.Leading {
 		text += fmt.Sprintf(" leading %+v", s.Followers)

@@ -44,15 +44,15 @@ type Machine struct {
 	// DirectoryEvents counts those of them that concerned the directory range.
 	DirectoryEvents map[observe.Event]int
 
-	cluster *Cluster
-	zone    string
-	marks   marks
-	box     string
-	left    map[string]box
-	cloned  bool       // it is not one of Machines, but a second copy of one
-	seeds   []*Machine // of a copy that has an address of its own; see Stage
-	life    *life      // nil while there is no process
-	traps   []*Trap
+	cluster  *Cluster
+	zone     string
+	marks    marks
+	box      string
+	left     map[string]box
+	cloned   bool       // it is not one of Machines, but a second copy of one
+	seeds    []*Machine // of a copy that has an address of its own; see Stage
+	instance *instance  // nil while there is no process
+	traps    []*Trap
 }
 
 func (m *Machine) String() string {
@@ -64,18 +64,18 @@ func (m *Machine) String() string {
 
 // Process returns the machine's process, or nil.
 func (m *Machine) Process() *world.Process {
-	if m.life == nil {
+	if m.instance == nil {
 		return nil
 	}
-	return m.life.process
+	return m.instance.process
 }
 
 // Member returns the node that the machine runs, or nil if it is down or has yet to join.
 func (m *Machine) Member() *core.Member {
-	if m.life == nil {
+	if m.instance == nil {
 		return nil
 	}
-	return m.life.member
+	return m.instance.member
 }
 
 // Ready is the machine's /readyz.
@@ -99,7 +99,7 @@ func (m *Machine) Replica(id keyspace.RangeID) (host.Status, bool) {
 	return m.Member().Host.Replica(id)
 }
 
-// Do calls f within the machine's process, as a door would, if it has one that is a member.
+// Do calls f within the machine's process, as an API would, if it has one that is a member.
 func (m *Machine) Do(f func(*core.Member)) {
 	if member := m.Member(); member != nil {
 		m.Process().Post(0, func() { f(member) })
@@ -108,10 +108,10 @@ func (m *Machine) Do(f func(*core.Member)) {
 
 // Start starts the process, if there is none.
 func (m *Machine) Start() {
-	if m.life == nil && !m.Scrapped {
+	if m.instance == nil && !m.Scrapped {
 		m.cluster.Logf("%v starts", m)
 		m.refuse()
-		m.life = begin(m)
+		m.instance = begin(m)
 	}
 }
 
@@ -135,7 +135,7 @@ func (m *Machine) Stutter(spell time.Duration) (mend func()) {
 
 // Kill ends the process at this very instruction. The page cache and the marks stay.
 func (m *Machine) Kill() {
-	if m.life != nil {
+	if m.instance != nil {
 		m.cluster.Logf("%v is killed", m)
 		m.stop()
 		m.refuse()
@@ -174,7 +174,7 @@ func (m *Machine) LoseUnsynced() {
 
 func (m *Machine) reboot() {
 	m.cluster.Logf("%v loses power", m)
-	if m.life != nil {
+	if m.instance != nil {
 		m.stop()
 	}
 	m.marks = marks{}
@@ -182,8 +182,8 @@ func (m *Machine) reboot() {
 
 func (m *Machine) stop() {
 	m.Disk.Unmount()
-	m.life.end()
-	m.life = nil
+	m.instance.end()
+	m.instance = nil
 }
 
 // Points in the use of a disk, at which a Trap can be set as at any other event.
@@ -202,7 +202,7 @@ var StallPoints = []observe.Event{
 	observe.CompactionWritten, observe.CompactionSynced, observe.CompactionCommitted, LogSync, LogSynced,
 }
 
-// CanStall reports whether a task that has reached one of StallPoints may wait. One that opens or founds a node may not.
+// CanStall reports whether a task that has reached one of StallPoints may wait. One that opens or bootstraps a node may not.
 func (c *Cluster) CanStall() bool { return c.Working() != nil && c.Working().Name != mainPool }
 
 // Trap waits for an event on one machine, through restarts.
@@ -260,7 +260,7 @@ func (m mark) Set(p datadir.Progress) {
 }
 
 // Open implements datadir.Marks.
-func (l *life) Open(disk uint64) (datadir.Mark, error) {
+func (l *instance) Open(disk uint64) (datadir.Mark, error) {
 	if l.machine.marks[disk] == nil {
 		l.machine.marks[disk] = new(datadir.Progress)
 	}

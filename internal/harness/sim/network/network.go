@@ -46,17 +46,17 @@ type Network struct {
 
 // link is one direction between two nodes.
 type link struct {
-	cuts     int
-	arrival  [peer.Lanes]time.Duration // of the last message that kept its place
-	holding  bool
-	beating  bool     // beats pass what is held
-	diverted bool     // to the receiver's clone
-	held     []func() // deliveries
+	cuts           int
+	arrival        [peer.Lanes]time.Duration // of the last message that kept its place
+	holding        bool
+	passHeartbeats bool     // despite holding
+	diverted       bool     // to the receiver's clone
+	held           []func() // deliveries
 }
 
 // New returns a network with no nodes.
-func New(w *world.World, weather Conditions) *Network {
-	return &Network{Conditions: weather, Addr: noAddress, world: w}
+func New(w *world.World, conditions Conditions) *Network {
+	return &Network{Conditions: conditions, Addr: noAddress, world: w}
 }
 
 // noAddress suits a test in which nobody moves: every node is then where the others think.
@@ -139,12 +139,12 @@ func (n *Network) Hold(from, to keyspace.NodeID) (release func()) {
 		for _, deliver := range l.held {
 			n.world.After(0, deliver)
 		}
-		l.holding, l.beating, l.held = false, false, nil
+		l.holding, l.passHeartbeats, l.held = false, false, nil
 	}
 }
 
-// PassHeartbeats exempts beats from a Hold, so that the sender is not taken for dead.
-func (n *Network) PassHeartbeats(from, to keyspace.NodeID) { n.links[from][to].beating = true }
+// PassHeartbeats exempts heartbeats from a Hold, so that the sender is not taken for dead.
+func (n *Network) PassHeartbeats(from, to keyspace.NodeID) { n.links[from][to].passHeartbeats = true }
 
 // Overtake lets what from sends next pass what is held, as a new connection passes an old one.
 func (n *Network) Overtake(from, to keyspace.NodeID) { n.links[from][to].holding = false }
@@ -185,7 +185,7 @@ func (p *Port) Send(to keyspace.NodeID, topic peer.Topic, message []byte) bool {
 	}
 	message = slices.Clone(message)
 	deliver := func() { n.deliver(p.node, receiver(), topic, message) }
-	if l.holding && !(l.beating && topic == peer.Heartbeat) {
+	if l.holding && !(l.passHeartbeats && topic == peer.Heartbeat) {
 		l.held = append(l.held, deliver)
 		return true
 	}

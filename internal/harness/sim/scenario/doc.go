@@ -9,7 +9,7 @@
 //
 // Nodes are n1, n2 and so on. key= picks a range by a key in it, and is "k" if left out.
 //
-//	cluster [nodes=3] [trim-entries=N] ...  found one; see newStory for the settings
+//	cluster [nodes=3] [trim-entries=N] ...  bootstrap one; see newStory for the settings
 //	add delta=N [id=X] [repeat=N] [via=n1]  STOCK.ADD, one at a time; via asks only that node's Host
 //	reserve id=X qty=N ttl=D                STOCK.RESERVE
 //	extend | commit | release-hold id=X     the rest of a hold's life
@@ -17,11 +17,11 @@
 //	get [via=n1]                            STOCK.GET
 //	  ... background                        with any of these: do not wait; see answers
 //	  ... within=D                          with any of these, or converge: fail if it takes longer
-//	flood n1                                more writes at once than a node has room for
+//	flood n1                                more writes at once than a node admits
 //	add-everywhere [repeat=N]               STOCK.ADD in every range at once
 //	answers                                 wait for what was sent in the background
 //	split KEY [background] | split-many N   divide a range, or N times
-//	lead n1 [background]                    hand a range's leadership over
+//	lead n1 [background]                    transfer a range's leadership
 //	change n4 step=add|promote|demote|remove [background]
 //	verify | remove-node n1                 as an operator would
 //	reform n1 | stop-waiting n1             what larch recover does, for all of a node's replicas
@@ -29,10 +29,11 @@
 //	kill n1... | shut-down n1 | power-off n1... | start n1... | pause n1 | resume n1
 //	isolate n1 | cut n1 n2 | heal           cut is one way
 //	partition n1 n2...                      cut these off from the rest
-//	hold n1 n2 [but-beats] | release n1 n2  keep messages back, and deliver them late
+//	hold n1 n2 [but-heartbeats]             keep messages back
+//	release n1 n2                           deliver them late
 //	overtake n1 n2                          let later messages pass those that are held
 //	stall n1 at=EVENT|pool=NAME | unstall n1...
-//	stall-stewards                          on every node, so that none takes back a change made by hand
+//	stall-rebalancers                       on every node, so that none takes back a change made by hand
 //	crash n1 at=EVENT [power]               like stall, it takes key= and skip=N
 //	slow-disk n1... D                       each sync of the log takes D; 0s ends this, and the next two
 //	slow-replay n1... D                     so does each batch of entries read back from the log; see apply-bytes
@@ -53,5 +54,6 @@
 //	ready n1 | await-ready n1 [within=D]    what /readyz says
 //	in-files n1 TEXT                        whether any file of its runs has that in it
 //	show [tail|uncommitted]                 each replica's standing
-//	converge [tidy]                         require that all are current within 60 s, with equal checksums
+//	converge [repaired]                     require that all are current within 60 s, with equal checksums;
+//	                                        repaired also requires the right number of voters, and no stray replica
 package scenario

@@ -58,7 +58,7 @@ func (s *story) heal(line) string {
 func (s *story) hold(l line) string {
 	from, to := s.machine(l, 0).ID, s.machine(l, 1).ID
 	s.holds[[2]keyspace.NodeID{from, to}] = s.Net.Hold(from, to)
-	if l.HasArg("but-beats") {
+	if l.HasArg("but-heartbeats") {
 		s.Net.PassHeartbeats(from, to)
 	}
 	return ""
@@ -95,10 +95,10 @@ func (s *story) stall(l line) string {
 	return s.stallPool(m, arg(l, "pool", ""))
 }
 
-// stallStewards keeps them from taking back a move that the story makes by hand.
-func (s *story) stallStewards(line) string {
+// stallRebalancers keeps the nodes from taking back a move that the story makes by hand.
+func (s *story) stallRebalancers(line) string {
 	for _, m := range s.Machines {
-		s.stallPool(m, "steward")
+		s.stallPool(m, "rebalancer")
 	}
 	return ""
 }

@@ -80,17 +80,17 @@ func newStory(l line) *story {
 	host.TreeBytes = arg(l, "tree-bytes", host.TreeBytes)
 	host.ApplyBytes = arg(l, "apply-bytes", host.ApplyBytes)
 	host.SnapshotChunkBytes = arg(l, "chunk-bytes", host.SnapshotChunkBytes)
-	host.FollowerPatience = l.duration("patience", host.FollowerPatience)
+	host.FollowerPatience = l.duration("follower-patience", host.FollowerPatience)
 	host.SavePeriod = l.duration("save-period", host.SavePeriod)
 	host.FlushPeriod = l.duration("flush-period", host.FlushPeriod)
 	host.IDWindow = l.duration("id-window", host.IDWindow)
-	tending := rebalancer.DefaultTuning()
-	tending.Still, tending.SplitRate, tending.VerifyPeriod = true, 0, l.duration("verify-period", 0)
-	tending.SplitBytes = arg(l, "split-bytes", tending.SplitBytes)
-	tending.ReplaceAfter = l.duration("replace-after", tending.ReplaceAfter)
+	balancing := rebalancer.DefaultTuning()
+	balancing.Still, balancing.SplitRate, balancing.VerifyPeriod = true, 0, l.duration("verify-period", 0)
+	balancing.SplitBytes = arg(l, "split-bytes", balancing.SplitBytes)
+	balancing.ReplaceAfter = l.duration("replace-after", balancing.ReplaceAfter)
 
 	c := cluster.Bootstrap(world.New(arg[uint64](l, "seed", 1), trace), cluster.Config{
-		Nodes: arg(l, "nodes", 3), Replicas: arg(l, "replicas", 3), Zones: 1, Host: host, Rebalancer: tending,
+		Nodes: arg(l, "nodes", 3), Replicas: arg(l, "replicas", 3), Zones: 1, Host: host, Rebalancer: balancing,
 		SegmentBytes: arg[int64](l, "segment-bytes", 64<<10), Conditions: network.Conditions{Delay: time.Millisecond},
 		Latency: 50 * time.Microsecond, SyncTime: time.Millisecond,
 	})
@@ -199,7 +199,7 @@ func standing(s host.Status, committed uint64, l line) string {
 		}
 	}
 	say(len(s.Waiting) > 0, fmt.Sprint("waits for ", s.Waiting))
-	say(s.Recovering && len(s.Waiting) == 0, "doubted")
+	say(s.Recovering && len(s.Waiting) == 0, "recovering")
 	say(s.Committed < committed, "behind")
 	say(s.Applied < s.Committed, "has entries to apply")
 	say(l.HasArg("tail") && s.Committed < s.Last, "has uncommitted entries")

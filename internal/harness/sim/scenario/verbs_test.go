@@ -40,7 +40,7 @@ var verbs = map[string]func(*story, line) string{
 	"cut":       (*story).cut, "partition": (*story).partition, "heal": (*story).heal,
 	"hold": (*story).hold, "overtake": (*story).overtake, "release": (*story).release,
 	"stall": (*story).stall, "unstall": each((*story).unstall), "crash": (*story).crash,
-	"stall-stewards": (*story).stallStewards,
+	"stall-rebalancers": (*story).stallRebalancers,
 
 	"slow-disk":      eachFor(func(m *cluster.Machine, d time.Duration) { m.SlowSync = d }),
 	"slow-replay":    eachFor(func(m *cluster.Machine, d time.Duration) { m.SlowReplay = d }),
@@ -104,7 +104,7 @@ func (s *story) addEverywhere(l line) string {
 	return fmt.Sprintf("%d of %d were done", done, sent)
 }
 
-// flood sends one node more writes at once than it has room for.
+// flood sends one node more writes at once than it admits.
 func (s *story) flood(l line) string {
 	const writes = 20_000
 	answered, answers := 0, map[command.Status]int{}
@@ -194,17 +194,17 @@ func (s *story) answers(line) string {
 	return strings.Join(answers, "\n")
 }
 
-// insist gives an order to a range's leader until it succeeds.
-func (s *story) insist(id func() keyspace.RangeID, order func(*core.Member, *keyspace.Descriptor, func(error))) {
+// insist gives an admin command to a range's leader until it succeeds.
+func (s *story) insist(id func() keyspace.RangeID, give func(*core.Member, *keyspace.Descriptor, func(error))) {
 	err, out := errors.New("the range has no leader"), false
 	if !s.Await(10*time.Millisecond, limit, func() bool {
 		if leader, status := s.Leader(id()); leader != nil && !out && err != nil {
 			out = true
-			leader.Do(func(m *core.Member) { order(m, status.Range, func(e error) { err, out = e, false }) })
+			leader.Do(func(m *core.Member) { give(m, status.Range, func(e error) { err, out = e, false }) })
 		}
 		return err == nil
 	}) {
-		s.Failf("an order was not carried out: %w\n%s", err, s.Describe())
+		s.Failf("an admin command was not carried out: %w\n%s", err, s.Describe())
 	}
 }
 
@@ -330,7 +330,7 @@ func (s *story) awaitLeader(l line) string {
 
 func (s *story) converge(l line) string {
 	s.Settle(s.Now()+l.duration("within", limit), s.Lagging)
-	if l.HasArg("tidy") {
+	if l.HasArg("repaired") {
 		s.Settle(s.Now()+limit, s.NeedsRepair)
 	}
 	s.VerifyAll(s.Now() + limit)

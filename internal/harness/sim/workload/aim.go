@@ -24,7 +24,7 @@ func (w *Workload) ReadAt(m *cluster.Machine, name string) {
 	w.startOn([]*key{k}, []command.Command{k.read()}, m.Host)
 }
 
-// WriteAt changes a key, by way of one machine's door.
+// WriteAt changes a key, by way of one machine's router.
 func (w *Workload) WriteAt(m *cluster.Machine, name string) {
 	k := w.named(name)
 	c := command.Command{Op: command.Set, Value: w.newID()}

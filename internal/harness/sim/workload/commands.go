@@ -32,7 +32,7 @@ func (w *Workload) draw(k *key) []command.Command {
 }
 
 // mix makes up two writes with a read between them, and perhaps one before or after, as the Redis port does of a pipeline.
-// On a retry such a read is answered from the request's receipt, and one after the last write afresh.
+// On a retry such a read is answered from the request's dedup record, and one after the last write afresh.
 func (w *Workload) mix(k *key) []command.Command {
 	between := k.read()
 	if !between.Op.Brief() {

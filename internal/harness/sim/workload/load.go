@@ -10,7 +10,7 @@ import (
 const maxLoadSpan = 6
 
 // startLoad sends one stock-take for several keys from first on.
-func (w *Workload) startLoad(first *key, door func() command.Submitter) {
+func (w *Workload) startLoad(first *key, viaNode func() command.Submitter) {
 	c := command.Command{Op: command.StockLoad, ID: w.newID()}
 	if w.c.Chance(0.2) {
 		c.If = command.IfEqual
@@ -25,5 +25,5 @@ func (w *Workload) startLoad(first *key, door func() command.Submitter) {
 		}
 	}
 	c.Value = string(rows)
-	w.startOn(keys, []command.Command{c}, door)
+	w.startOn(keys, []command.Command{c}, viaNode)
 }

@@ -89,17 +89,17 @@ func (w *Workload) Burst(requests int) {
 
 func (w *Workload) startAny() {
 	k := w.anyKey()
-	var door func() command.Submitter
+	var viaNode func() command.Submitter
 	if w.c.Chance(0.3) {
-		door = func() command.Submitter { return w.c.Any().Router() }
+		viaNode = func() command.Submitter { return w.c.Any().Router() }
 	}
 	switch {
 	case w.c.Chance(0.03):
 		w.ReadAt(w.c.Any(), k.name)
 	case k.stock && k.unknown == 0 && w.c.Chance(0.03):
-		w.startLoad(k, door)
+		w.startLoad(k, viaNode)
 	default:
-		w.start(k, w.draw(k), door)
+		w.start(k, w.draw(k), viaNode)
 	}
 }
 
@@ -138,22 +138,22 @@ type request struct {
 	w        *Workload
 	keys     []*key // one, but for a load
 	via      command.Submitter
-	door     func() command.Submitter // chooses one for each attempt; nil for the Go client
+	viaNode  func() command.Submitter // chooses a node for each attempt; nil for the Go client
 	number   uint64
 	first    time.Duration // when it was first sent
 	since    time.Duration // when this attempt was
 	attempts int
-	doubt    bool
+	inDoubt  bool
 	resumed  bool
 }
 
-func (w *Workload) start(k *key, commands []command.Command, door func() command.Submitter) {
-	w.startOn([]*key{k}, commands, door)
+func (w *Workload) start(k *key, commands []command.Command, viaNode func() command.Submitter) {
+	w.startOn([]*key{k}, commands, viaNode)
 }
 
-func (w *Workload) startOn(keys []*key, commands []command.Command, door func() command.Submitter) {
+func (w *Workload) startOn(keys []*key, commands []command.Command, viaNode func() command.Submitter) {
 	w.serial++
-	r := &request{w: w, keys: keys, door: door, number: w.serial, first: w.c.Now()}
+	r := &request{w: w, keys: keys, viaNode: viaNode, number: w.serial, first: w.c.Now()}
 	r.Key, r.Commands, r.Caller = keys[0].name, commands, r
 	if r.Writes() {
 		r.countUnknown(1)
@@ -171,8 +171,8 @@ func (r *request) countUnknown(n int) {
 func (r *request) attempt() {
 	c := r.w.c
 	r.via = world.Pick(c.World, r.w.clients...)
-	if r.door != nil {
-		r.via = r.door()
+	if r.viaNode != nil {
+		r.via = r.viaNode()
 	}
 	r.Token, r.IssuedAt, r.Resent, r.resumed, r.since = command.Token{}, 0, false, false, c.Now()
 	r.submit()
@@ -193,7 +193,7 @@ func (r *request) Answer(*command.Call) {
 	w, c := r.w, r.w.c
 	unsure := r.Writes() && (r.Status == command.Unknown || r.Status == command.Stale)
 	again := r.Status == command.Unknown && unsure && r.attempts < maxAttempts
-	if again && r.door == nil && (r.plain() || c.Chance(0.5)) {
+	if again && r.viaNode == nil && (r.plain() || c.Chance(0.5)) {
 		// The router goes on with the same attempt, as it does for the Redis port.
 		r.resumed = true
 		c.After(0, r.submit)
@@ -203,12 +203,12 @@ func (r *request) Answer(*command.Call) {
 		r.Status = command.Unknown // that tells the port to stop asking; its customer was told UNKNOWN before
 	}
 	r.record()
-	r.doubt = (r.doubt || unsure) && r.Status != command.Done
+	r.inDoubt = (r.inDoubt || unsure) && r.Status != command.Done
 	if again && r.repeatable() {
 		c.After(c.Spread(time.Millisecond, 100*time.Millisecond), r.attempt)
 		return
 	}
-	if r.Writes() && !r.doubt {
+	if r.Writes() && !r.inDoubt {
 		r.countUnknown(-1)
 	}
 	delete(w.open, r)

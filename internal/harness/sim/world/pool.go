@@ -47,7 +47,7 @@ func (p *Pool) dispatch() {
 			wait += p.process.Lag(p.Name)
 		}
 		p.process.Post(wait, func() {
-			k := w.hire()
+			k := w.takeWorker()
 			k.pool, k.task = p, task
 			k.resume()
 		})
@@ -64,10 +64,10 @@ type worker struct {
 	stop  func()
 }
 
-func (w *World) hire() *worker {
-	if n := len(w.spare); n > 0 {
-		k := w.spare[n-1]
-		w.spare = w.spare[:n-1]
+func (w *World) takeWorker() *worker {
+	if n := len(w.idle); n > 0 {
+		k := w.idle[n-1]
+		w.idle = w.idle[:n-1]
 		return k
 	}
 	k := &worker{world: w}
@@ -99,7 +99,7 @@ func (k *worker) resume() {
 		p.parked = append(p.parked, k)
 		return
 	}
-	w.spare = append(w.spare, k)
+	w.idle = append(w.idle, k)
 	k.pool.free++
 	k.pool.dispatch()
 }

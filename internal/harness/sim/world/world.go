@@ -24,7 +24,7 @@ type World struct {
 	now     time.Duration
 	queue   queue
 	running *worker   // the coroutine that has the thread, if any
-	spare   []*worker // coroutines between tasks
+	idle    []*worker // coroutines between tasks
 	digest  uint64
 	failure error
 	trace   io.Writer
@@ -74,10 +74,10 @@ func (w *World) Await(period, limit time.Duration, done func() bool) bool {
 // Close ends the world's coroutines. Every process must have been killed.
 func (w *World) Close() {
 	w.Run(0)
-	for _, k := range w.spare {
+	for _, k := range w.idle {
 		k.stop()
 	}
-	w.spare = nil
+	w.idle = nil
 }
 
 // Failf stops the world. Only the first failure is kept.
@@ -111,7 +111,7 @@ func (w *World) Logf(format string, args ...any) {
 // AddToDigest folds data into the digest.
 func (w *World) AddToDigest(data []byte) { w.mix(uint64(crc32.ChecksumIEEE(data))) }
 
-// Digest sums up the time of every event so far and all that was witnessed.
+// Digest sums up the time of every event so far and all that was given to AddToDigest.
 func (w *World) Digest() uint64 { return w.digest }
 
 func (w *World) mix(v uint64) {

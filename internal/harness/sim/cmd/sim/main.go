@@ -17,8 +17,8 @@ import (
 	"github.com/larchkv/larch/internal/harness/sim"
 )
 
-// patience is how much real time a seed gets before it is taken to have hung.
-const patience = 2 * time.Minute
+// hangLimit is how much real time a seed gets before it is taken to have hung.
+const hangLimit = 2 * time.Minute
 
 func main() {
 	var cli struct {
@@ -47,7 +47,7 @@ func (c *seedCmd) Run() error {
 
 // watch ends the process, with every stack, if a seed hangs: a task that waits for another does that.
 func watch() *time.Timer {
-	return time.AfterFunc(patience, func() {
+	return time.AfterFunc(hangLimit, func() {
 		debug.SetTraceback("all")
 		panic("the seed hangs")
 	})

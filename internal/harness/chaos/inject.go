@@ -20,8 +20,8 @@ const (
 	minGap, maxGap       = 500 * time.Millisecond, 6500 * time.Millisecond
 	minLength, maxLength = 300 * time.Millisecond, 5 * time.Second
 
-	// claimPatience is how long a fault waits for nodes that another is holding.
-	claimPatience = 8 * time.Second
+	// claimTimeout is how long a fault waits for nodes that another is holding.
+	claimTimeout = 8 * time.Second
 )
 
 // deck deals each of its faults once before it deals any again.
@@ -38,16 +38,16 @@ func (d *deck) deal(random *rand.Rand) fault {
 	return d.faults[(d.dealt-1)%len(d.faults)]
 }
 
-// storm injects one grave fault among a stream of brief ones, and returns when all have ended.
-func (l *lab) storm(ctx context.Context, load *traffic.Round) {
+// runFaults injects one grave fault among a stream of brief ones, and returns when all have ended.
+func (l *lab) runFaults(ctx context.Context, load *traffic.Round) {
 	l.flipped.Store(false)
 	for _, m := range l.all() {
 		m.harmed.Store(false)
 	}
-	var strikes sync.WaitGroup
+	var injections sync.WaitGroup
 	launch := func(d *deck, at time.Duration) {
-		f, s := d.deal(l.random), &strike{lab: l, ctx: ctx, random: l.fork(), load: load}
-		strikes.Go(func() {
+		f, s := d.deal(l.random), &injection{lab: l, ctx: ctx, random: l.fork(), load: load}
+		injections.Go(func() {
 			if sleep(ctx, at) {
 				s.inject(f)
 			}
@@ -60,15 +60,15 @@ func (l *lab) storm(ctx context.Context, load *traffic.Round) {
 		launch(&l.brief, at)
 	}
 	sleep(ctx, l.Round)
-	strikes.Wait()
+	injections.Wait()
 }
 
 func between(random *rand.Rand, least, most time.Duration) time.Duration {
 	return least + time.Duration(random.Int64N(int64(most-least)+1))
 }
 
-// strike is one injection of a fault.
-type strike struct {
+// injection is one fault under way, and what must be undone when it ends.
+type injection struct {
 	*lab
 	ctx    context.Context
 	random *rand.Rand
@@ -79,7 +79,7 @@ type strike struct {
 	undo    []func()
 }
 
-func (s *strike) inject(f fault) {
+func (s *injection) inject(f fault) {
 	s.name = f.name
 	if err := f.inject(s); err != nil {
 		s.abort(fmt.Errorf("injecting %s: %w", f.name, err))
@@ -95,7 +95,7 @@ func (s *strike) inject(f fault) {
 }
 
 // begin puts the fault on record. One that never begins, for want of a victim, is not counted.
-func (s *strike) begin(victims ...*member) {
+func (s *injection) begin(victims ...*member) {
 	names := make([]string, len(victims))
 	for i, m := range victims {
 		names[i] = m.String()
@@ -104,17 +104,17 @@ func (s *strike) begin(victims ...*member) {
 }
 
 // linger lets the fault last for a while.
-func (s *strike) linger() { sleep(s.ctx, between(s.random, minLength, maxLength)) }
+func (s *injection) linger() { sleep(s.ctx, between(s.random, minLength, maxLength)) }
 
 // claim takes the nodes for this fault until it ends, when they are resumed or restarted.
-func (s *strike) claim(victims ...*member) bool {
-	patience := time.After(claimPatience)
+func (s *injection) claim(victims ...*member) bool {
+	timeout := time.After(claimTimeout)
 	// Taking them in one order keeps two faults from waiting for each other.
 	for _, m := range slices.SortedFunc(slices.Values(victims), func(a, b *member) int { return a.Index - b.Index }) {
 		select {
 		case m.claim <- struct{}{}:
 			s.claimed = append(s.claimed, m)
-		case <-patience:
+		case <-timeout:
 			return false
 		case <-s.ctx.Done():
 			return false
@@ -124,7 +124,7 @@ func (s *strike) claim(victims ...*member) bool {
 }
 
 // claimOne claims the first of the nodes that is free, or waits for the first of all.
-func (s *strike) claimOne(candidates []*member) *member {
+func (s *injection) claimOne(candidates []*member) *member {
 	for _, m := range candidates {
 		if m.tryClaim() {
 			s.claimed = append(s.claimed, m)
@@ -138,18 +138,18 @@ func (s *strike) claimOne(candidates []*member) *member {
 }
 
 // shuffled returns every node, in random order.
-func (s *strike) shuffled() []*member {
+func (s *injection) shuffled() []*member {
 	members := s.all()
 	s.random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
 	return members
 }
 
 // aimed returns every node, with the replicas of a busy range first and its leader before them.
-func (s *strike) aimed() []*member { return s.around(s.load.BusyKey()) }
+func (s *injection) aimed() []*member { return s.around(s.load.BusyKey()) }
 
-func (s *strike) around(key string) []*member { return s.putFirst(s.watcher.holders(key)) }
+func (s *injection) around(key string) []*member { return s.putFirst(s.watcher.holders(key)) }
 
-func (s *strike) putFirst(ids []keyspace.NodeID) []*member {
+func (s *injection) putFirst(ids []keyspace.NodeID) []*member {
 	rank := func(m *member) uint { return uint(slices.Index(ids, m.ID())) } // the absent come last
 	members := s.shuffled()
 	slices.SortStableFunc(members, func(a, b *member) int { return cmp.Compare(rank(a), rank(b)) })

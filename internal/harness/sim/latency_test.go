@@ -18,24 +18,24 @@ import (
 
 // These tests are of how soon answers come. All their times are the simulator's.
 
-const tillRanges = 6
+const testRanges = 6
 
-// till is a healthy cluster of three, and a client.
-type till struct {
+// testCluster is a healthy cluster of three, and a client.
+type testCluster struct {
 	*cluster.Cluster
 	client *cluster.Client
 	serial int
 }
 
-func newTill(t *testing.T, seed uint64) *till {
-	return tunedTill(t, seed, host.DefaultTuning(1, 64<<20))
+func newTestCluster(t *testing.T, seed uint64) *testCluster {
+	return tunedTestCluster(t, seed, host.DefaultTuning(1, 64<<20))
 }
 
-func tunedTill(t *testing.T, seed uint64, host host.Tuning) *till {
-	tending := rebalancer.DefaultTuning()
-	tending.Still, tending.VerifyPeriod, tending.SplitRate = true, 0, 0
+func tunedTestCluster(t *testing.T, seed uint64, host host.Tuning) *testCluster {
+	balancing := rebalancer.DefaultTuning()
+	balancing.Still, balancing.VerifyPeriod, balancing.SplitRate = true, 0, 0
 	c := cluster.Bootstrap(world.New(seed, nil), cluster.Config{
-		Nodes: 3, Replicas: 3, Zones: 1, Host: host, Rebalancer: tending, SegmentBytes: 1 << 20,
+		Nodes: 3, Replicas: 3, Zones: 1, Host: host, Rebalancer: balancing, SegmentBytes: 1 << 20,
 		Conditions: network.Conditions{Delay: time.Millisecond}, Latency: 50 * time.Microsecond, SyncTime: time.Millisecond,
 	})
 	t.Cleanup(func() {
@@ -44,7 +44,7 @@ func tunedTill(t *testing.T, seed uint64, host host.Tuning) *till {
 			t.Error(c.Failure())
 		}
 	})
-	for i := 1; i < tillRanges; i++ {
+	for i := 1; i < testRanges; i++ {
 		key := fmt.Sprint(i)
 		c.Require("a split", time.Minute, func() bool {
 			if leader, _ := c.Leader(c.RangeOf(key).ID); leader != nil {
@@ -54,11 +54,11 @@ func tunedTill(t *testing.T, seed uint64, host host.Tuning) *till {
 			return c.RangeOf(key).Start == key
 		})
 	}
-	return &till{Cluster: c, client: c.NewClient()}
+	return &testCluster{Cluster: c, client: c.NewClient()}
 }
 
 // next returns a command on a new key.
-func (w *till) next(op command.Op) command.Request {
+func (w *testCluster) next(op command.Op) command.Request {
 	w.serial++
 	c := command.Command{Op: op}
 	if op.Writes() {
@@ -67,16 +67,16 @@ func (w *till) next(op command.Op) command.Request {
 	if op == command.StockAdd {
 		c.N = 1
 	}
-	return command.Request{Key: fmt.Sprint(w.serial%tillRanges, "/", w.serial), Commands: []command.Command{c}}
+	return command.Request{Key: fmt.Sprint(w.serial%testRanges, "/", w.serial), Commands: []command.Command{c}}
 }
 
-func (w *till) attempt(q command.Request, deadline time.Duration, done func(s command.Status, took time.Duration)) {
+func (w *testCluster) attempt(q command.Request, deadline time.Duration, done func(s command.Status, took time.Duration)) {
 	sent := w.Now()
 	w.client.SubmitWithin(&command.Call{Request: q, Caller: command.CallerFunc(func(c *command.Call) { done(c.Status, w.Now()-sent) })}, deadline)
 }
 
 // insist repeats q until it is answered, and keeps the longest wait so far.
-func (w *till) insist(q command.Request, deadline, since time.Duration, slowest *time.Duration) {
+func (w *testCluster) insist(q command.Request, deadline, since time.Duration, slowest *time.Duration) {
 	w.attempt(q, deadline, func(s command.Status, _ time.Duration) {
 		*slowest = max(*slowest, w.Now()-since)
 		if s != command.Done {
@@ -90,12 +90,12 @@ func TestASilentNodeCostsLessThanASecondWhateverTheDeadlines(t *testing.T) {
 	deadlines := []time.Duration{30 * time.Millisecond, 100 * time.Millisecond, 500 * time.Millisecond, 10 * time.Second}
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			w, deadline, slowest := newTill(t, seed), deadlines[seed%4], time.Duration(0)
+			w, deadline, slowest := newTestCluster(t, seed), deadlines[seed%4], time.Duration(0)
 			victim, _ := w.Leader(w.RangeOf("0").ID)
-			strike := []func(){victim.Process().Pause, func() { w.Isolate(victim) }, victim.LosePower}[seed%3]
-			w.After(w.Between(time.Second, 2*time.Second), strike)
+			injectFault := []func(){victim.Process().Pause, func() { w.Isolate(victim) }, victim.LosePower}[seed%3]
+			w.After(w.Between(time.Second, 2*time.Second), injectFault)
 			for i := range 800 {
-				w.insist(w.next([]command.Op{command.StockGet, command.StockAdd}[i/tillRanges%2]), deadline, w.Now(), &slowest)
+				w.insist(w.next([]command.Op{command.StockGet, command.StockAdd}[i/testRanges%2]), deadline, w.Now(), &slowest)
 				w.Run(5 * time.Millisecond)
 			}
 			t.Log(slowest)
@@ -128,7 +128,7 @@ func (o *outcomes) p99() time.Duration {
 }
 
 // offer sends so many reads of cold rows a millisecond, and a release in every tenth.
-func (w *till) offer(perMilli int, d time.Duration) (reads, releases *outcomes) {
+func (w *testCluster) offer(perMilli int, d time.Duration) (reads, releases *outcomes) {
 	reads, releases = new(outcomes), new(outcomes)
 	for i := range d.Milliseconds() {
 		for range perMilli {
@@ -142,13 +142,13 @@ func (w *till) offer(perMilli int, d time.Duration) (reads, releases *outcomes) 
 	return reads, releases
 }
 
-// strained returns a till whose one leader can look up about 15 rows a millisecond.
-func strained(t *testing.T) (w *till, leader *cluster.Machine) {
+// strained returns a cluster whose one leader can look up about 15 rows a millisecond.
+func strained(t *testing.T) (w *testCluster, leader *cluster.Machine) {
 	host := host.DefaultTuning(1, 64<<20)
 	host.TreeBytes = 1
-	w = tunedTill(t, 1, host)
+	w = tunedTestCluster(t, 1, host)
 	// Only a look-up in a file waits for a worker. These rows make one for each range, around the keys that will be read.
-	for i := range 2 * tillRanges {
+	for i := range 2 * testRanges {
 		q := w.next(command.StockAdd)
 		q.Key = fmt.Sprint(i/2, "/", "!~"[i%2:][:1])
 		w.attempt(q, time.Second, func(command.Status, time.Duration) {})
@@ -192,7 +192,7 @@ func TestAHiccupGetsNothingRefused(t *testing.T) {
 
 func TestWorkIsDroppedOnceItsCallerHasGivenUp(t *testing.T) {
 	t.Parallel()
-	w := newTill(t, 1)
+	w := newTestCluster(t, 1)
 	leader, _ := w.Leader(w.RangeOf("0").ID)
 	w.offer(1, 100*time.Millisecond)
 	w.Run(time.Second)
@@ -209,7 +209,7 @@ func TestWorkIsDroppedOnceItsCallerHasGivenUp(t *testing.T) {
 
 func TestAnOperatorsChecksumDoesNotQueueBehindRoutineOnes(t *testing.T) {
 	t.Parallel()
-	w := newTill(t, 1)
+	w := newTestCluster(t, 1)
 	for _, m := range w.Machines {
 		for _, pool := range m.Process().Pools() {
 			if pool.Name == "background" {

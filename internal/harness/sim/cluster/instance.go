@@ -23,12 +23,12 @@ import (
 )
 
 const (
-	dataDir     = "/data"
-	logDir      = dataDir + "/log/"
-	mainPool    = "main"
-	flushPool   = "flush"
-	stewardPool = "steward"
-	joinRetry   = 500 * time.Millisecond
+	dataDir        = "/data"
+	logDir         = dataDir + "/log/"
+	mainPool       = "main"
+	flushPool      = "flush"
+	rebalancerPool = "rebalancer"
+	joinRetry      = 500 * time.Millisecond
 
 	storeMemoryBytes = 16 << 20
 )
@@ -39,34 +39,34 @@ const RunsDir = dataDir + "/state/runs/"
 // ErrSync is for traps that fail a sync. A node may stop because of it.
 var ErrSync = errors.New("injected sync failure")
 
-// life is one run of a machine's process. It does what package node does for a real one.
+// instance is one run of a machine's process. It does what package node does for a real one.
 //
 // A killed process runs on to the end of its tasks, so each way out of it
 // (the disk, the marks, the network, the observer) is closed when it dies.
-type life struct {
+type instance struct {
 	machine    *Machine
 	cluster    *Cluster
 	process    *world.Process
 	main       sched.Pool // opens and joins
 	fs         *disk.FS
-	engine     *core.Core
+	node       *core.Core
 	member     *core.Member
 	cpu, cpuAt time.Duration // used, and when that was last asked
-	mourn      []func()      // told when the process dies
+	onExit     []func()      // called when the process dies
 	// fetched holds the ranges that have asked for entries from the disk since they last applied any.
 	fetched map[keyspace.RangeID]bool
 }
 
-func begin(m *Machine) *life {
+func begin(m *Machine) *instance {
 	c := m.cluster
-	l := &life{machine: m, cluster: c, process: c.Spawn(c.Config.Drift * world.Pick(c.World, -1, 1, 2*c.Float64()-1))}
+	l := &instance{machine: m, cluster: c, process: c.Spawn(c.Config.Drift * world.Pick(c.World, -1, 1, 2*c.Float64()-1))}
 	l.process.Latency, l.process.Lag, l.fetched = c.Config.Latency, l.lag, map[keyspace.RangeID]bool{}
 	l.main = l.process.Pool(mainPool, 1)
 	l.main.Submit(sched.Func(l.open))
 	return l
 }
 
-func (l *life) open() {
+func (l *instance) open() {
 	c, m := l.cluster, l.machine
 	mux := new(peer.Mux)
 	var port *network.Port
@@ -78,12 +78,12 @@ func (l *life) open() {
 			OpenFiles: c.Config.OpenFiles,
 		},
 		Addr: m.Addr, Zone: m.zone, Host: c.Config.Host, Rebalancer: c.Config.Rebalancer, Mux: mux, CPUTime: l.cpuTime,
-		Connect: func(self datadir.Identity, book func(keyspace.NodeID) string) peer.Network {
+		Connect: func(self datadir.Identity, addrOf func(keyspace.NodeID) string) peer.Network {
 			if self.Node != m.ID {
 				c.Failf("%v came up as n%d", m, self.Node)
 			}
 			port = c.Net.Port(m.ID, l.process, mux)
-			port.AddrOf, port.Addr = book, m.Addr
+			port.AddrOf, port.Addr = addrOf, m.Addr
 			return port
 		},
 		OnSuperseded: l.renew,
@@ -94,7 +94,7 @@ func (l *life) open() {
 			}
 		},
 	})
-	l.engine = e
+	l.node = e
 	if err != nil {
 		refused := l.process.Alive() && m.Damaged && !errors.Is(err, ErrSync) && strings.Contains(err.Error(), "empty the folder")
 		l.fatal(err)
@@ -118,13 +118,13 @@ func tame(o *pebble.Options) {
 
 // askToJoin asks any node to admit this one, until it is a member that knows its cluster; and then while it misses a neighbour.
 // All machines are each other's seeds, but a staged copy has its own, and tells its address only to those.
-func (l *life) askToJoin() {
+func (l *instance) askToJoin() {
 	l.process.After(joinRetry, l.askToJoin)
 	if l.member != nil && len(l.member.Silent()) == 0 && l.member.Directory.Fleet().Replicas > 0 {
 		return
 	}
 	l.main.Submit(sched.Func(func() {
-		profile, err := l.engine.Profile()
+		profile, err := l.node.Profile()
 		if err != nil {
 			l.fatal(err)
 			return
@@ -136,23 +136,23 @@ func (l *life) askToJoin() {
 		if seeds != nil && !slices.Contains(seeds, asked) {
 			profile.Addresses = nil
 		}
-		asked.Do(func(sponsor *core.Member) { sponsor.Directory.Admit(profile, l.welcomed) })
+		asked.Do(func(handler *core.Member) { handler.Directory.Admit(profile, l.onAdmitted) })
 	}))
 }
 
-func (l *life) welcomed(w directory.Welcome, err error) {
+func (l *instance) onAdmitted(w directory.Welcome, err error) {
 	if err != nil {
 		return
 	}
 	l.main.Submit(sched.Func(func() {
-		if err := l.engine.Join(w); err != nil {
+		if err := l.node.Join(w); err != nil {
 			l.fatal(err)
 		}
 	}))
 }
 
 // renew starts the process again, as a real one does of itself. That takes a while, or two clones would take turns all the time.
-func (l *life) renew() {
+func (l *instance) renew() {
 	if m := l.machine; l.process.Alive() {
 		l.cluster.Logf("%v hears of a later copy of itself", m)
 		m.Superseded++
@@ -162,7 +162,7 @@ func (l *life) renew() {
 }
 
 // fatal stops the process, which something restarts after a while, as a service manager would.
-func (l *life) fatal(err error) {
+func (l *instance) fatal(err error) {
 	if !l.process.Alive() {
 		return
 	}
@@ -175,19 +175,19 @@ func (l *life) fatal(err error) {
 	c.After(c.Spread(10*time.Millisecond, 2*time.Second), m.Start)
 }
 
-func (l *life) end() {
+func (l *instance) end() {
 	l.process.Kill(func() {
-		if l.engine != nil {
-			_ = l.engine.Close() // only to free Pebble's memory: the files are no longer the disk's
+		if l.node != nil {
+			_ = l.node.Close() // only to free Pebble's memory: the files are no longer the disk's
 		}
 	})
-	for _, f := range l.mourn {
+	for _, f := range l.onExit {
 		f()
 	}
 }
 
 // Event implements observe.Observer.
-func (l *life) Event(e observe.Event, id keyspace.RangeID) {
+func (l *instance) Event(e observe.Event, id keyspace.RangeID) {
 	if !l.process.Alive() {
 		return
 	}
@@ -217,7 +217,7 @@ const (
 	FilesOverLimit    observe.Event = "files-over-limit" // so some must be closed and opened again
 )
 
-func (l *life) notePressure() {
+func (l *instance) notePressure() {
 	const leastOpenFiles = 16 // a store keeps these, whatever its limit
 	if l.member != nil && l.member.Host.Stats().CompactionBehind {
 		l.machine.Events[JournalOverBudget]++
@@ -227,7 +227,7 @@ func (l *life) notePressure() {
 	}
 }
 
-func (l *life) slowReplay(e observe.Event, id keyspace.RangeID) {
+func (l *instance) slowReplay(e observe.Event, id keyspace.RangeID) {
 	switch {
 	case e == observe.LogFetched:
 		l.fetched[id] = true
@@ -239,7 +239,7 @@ func (l *life) slowReplay(e observe.Event, id keyspace.RangeID) {
 	}
 }
 
-func (l *life) cpuTime() time.Duration {
+func (l *instance) cpuTime() time.Duration {
 	now := l.process.Now()
 	l.cpu += time.Duration(float64(now-l.cpuAt) * l.machine.Busy * float64(l.cluster.Config.Host.Cores))
 	l.cpuAt = now
@@ -247,7 +247,7 @@ func (l *life) cpuTime() time.Duration {
 }
 
 // lag is the process's Lag.
-func (l *life) lag(pool string) time.Duration {
+func (l *instance) lag(pool string) time.Duration {
 	if pool == flushPool {
 		return l.machine.LateFlush
 	}
@@ -258,27 +258,27 @@ func (l *life) lag(pool string) time.Duration {
 }
 
 // hiccup may let other tasks overtake this one, as a preemption would.
-func (l *life) hiccup() {
+func (l *instance) hiccup() {
 	if c := l.cluster; c.CanStall() && c.Chance(c.Config.Hiccups) {
 		c.Sleep(c.Spread(10*time.Microsecond, 30*time.Millisecond))
 	}
 }
 
 // Took implements observe.Observer.
-func (l *life) Took(stage observe.Stage, _ time.Duration) {
+func (l *instance) Took(stage observe.Stage, _ time.Duration) {
 	if stage == observe.Flush {
 		l.hiccup()
 	}
 }
 
 // useDisk is the process's disk.Hook.
-func (l *life) useDisk(op disk.Op, path string) error {
+func (l *instance) useDisk(op disk.Op, path string) error {
 	inLog := strings.HasPrefix(path, logDir)
 	if !inLog && !strings.HasPrefix(path, RunsDir) && (op == disk.Read || op == disk.Remove) {
 		return nil // Pebble does these at times of its own choosing
 	}
 	c, m := l.cluster, l.machine
-	if !l.process.Alive() || c.founding {
+	if !l.process.Alive() || c.bootstrapping {
 		return nil
 	}
 	if c.Working() == nil {
@@ -304,7 +304,7 @@ func (l *life) useDisk(op disk.Op, path string) error {
 	return nil
 }
 
-func (l *life) logger() *slog.Logger {
+func (l *instance) logger() *slog.Logger {
 	if !l.cluster.Tracing() {
 		return slog.New(slog.DiscardHandler)
 	}
@@ -319,7 +319,7 @@ func (l *life) logger() *slog.Logger {
 }
 
 // Write puts the process's log into the trace.
-func (l *life) Write(line []byte) (int, error) {
+func (l *instance) Write(line []byte) (int, error) {
 	if l.process.Alive() {
 		l.cluster.Logf("%v %s", l.machine, strings.TrimSpace(string(line)))
 	}

@@ -37,7 +37,7 @@ func tool(t *testing.T, stdin, name string, args ...string) string {
 
 // fetch returns a reply's status, followed by its body.
 func (c secureCluster) fetch(n *devcluster.Node, path, token string) string {
-	web := &http.Client{Transport: &http.Transport{TLSClientConfig: c.tls(c.ca), DisableKeepAlives: true}, Timeout: patience}
+	web := &http.Client{Transport: &http.Transport{TLSClientConfig: c.tls(c.ca), DisableKeepAlives: true}, Timeout: waitLimit}
 	reply, err := web.Get("https://:" + token + "@" + n.HTTP + path)
 	must(c.t, err)
 	defer reply.Body.Close()

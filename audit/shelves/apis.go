@@ -16,35 +16,35 @@ import (
 
 const forEver = time.Hour
 
-// A door sends commands, and gives their answers as the Redis port would, with errors cut down to their codes.
-type door func([]*command) []string
+// An api sends commands, and gives their answers as the Redis port would, with errors cut down to their codes.
+type api func([]*command) []string
 
-type doors struct {
+type apis struct {
 	patient, hasty *client.Client
 	nodes          []*redis.Client
 }
 
-func openDoors(addrs, resps []string) *doors {
+func openAPIs(addrs, resps []string) *apis {
 	patient, err := client.Dial(context.Background(), addrs)
 	must(err)
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
 	hasty, err := client.Dial(ctx, addrs, client.WithTimeout(50*time.Millisecond))
 	must(err)
-	d := &doors{patient: patient, hasty: hasty}
+	d := &apis{patient: patient, hasty: hasty}
 	for _, addr := range resps {
 		d.nodes = append(d.nodes, redis.NewClient(&redis.Options{Addr: addr, PoolSize: clerks, MaxRetries: -1}))
 	}
 	return d
 }
 
-func (d *doors) any(dice *rand.Rand) door {
-	return []door{d.patiently, d.patiently, d.hastily, d.byDeadlines, d.byRedis}[dice.IntN(5)]
+func (d *apis) any(dice *rand.Rand) api {
+	return []api{d.patiently, d.patiently, d.hastily, d.byDeadlines, d.byRedis}[dice.IntN(5)]
 }
 
-func (d *doors) patiently(commands []*command) []string { return goAll(d.patient, commands) }
+func (d *apis) patiently(commands []*command) []string { return goAll(d.patient, commands) }
 
-func (d *doors) hastily(commands []*command) []string { return goAll(d.hasty, commands) }
+func (d *apis) hastily(commands []*command) []string { return goAll(d.hasty, commands) }
 
 func goAll(larch *client.Client, commands []*command) []string {
 	ops, answers := make([]client.Op, len(commands)), make([]string, len(commands))
@@ -62,7 +62,7 @@ func goAll(larch *client.Client, commands []*command) []string {
 }
 
 // byDeadlines gives up on each command at a moment of its own, while it may be anywhere on its way.
-func (d *doors) byDeadlines(commands []*command) []string {
+func (d *apis) byDeadlines(commands []*command) []string {
 	answers := make([]string, len(commands))
 	var waiting sync.WaitGroup
 	for i, c := range commands {
@@ -77,7 +77,7 @@ func (d *doors) byDeadlines(commands []*command) []string {
 	return answers
 }
 
-func (d *doors) byRedis(commands []*command) (answers []string) {
+func (d *apis) byRedis(commands []*command) (answers []string) {
 	ctx, pipeline := context.Background(), d.nodes[rand.N(len(d.nodes))].Pipeline()
 	var replies []*redis.Cmd
 	for _, c := range commands {

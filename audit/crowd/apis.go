@@ -17,27 +17,27 @@ import (
 	larchpb "github.com/larchkv/larch/proto"
 )
 
-// A door gives noAnswer for an error, and zero, which no count is, for a key that it finds missing.
-type door interface {
+// An api gives noAnswer for an error, and zero, which no count is, for a key that it finds missing.
+type api interface {
 	name() string
 	// crowd says how many readers to send in, and how many keys each may ask for at once.
 	crowd() (readers, keysEach int)
-	// add adds one. It is refused if the door said that it never will be applied.
+	// add adds one. It is refused if the API said that it never will be applied.
 	add(context.Context, *count) (answer int64, refused bool)
 	read(context.Context, []*count) []int64
 }
 
-// openDoors returns the Go client's, and two for each node, whose callers stay with it however ill it is.
-func openDoors(larch *client.Client, addrs, resps []string) []door {
-	doors := []door{goDoor{larch}}
+// openAPIs returns the Go client's, and two for each node, whose callers stay with it however ill it is.
+func openAPIs(larch *client.Client, addrs, resps []string) []api {
+	apis := []api{goAPI{larch}}
 	for i, addr := range addrs {
 		conn, err := grpc.NewClient(addr, grpc.WithTransportCredentials(insecure.NewCredentials()))
 		must(err)
-		doors = append(doors, grpcDoor{larchpb.NewLarchClient(conn)}, redisDoor{redis.NewClient(&redis.Options{
+		apis = append(apis, grpcAPI{larchpb.NewLarchClient(conn)}, redisAPI{redis.NewClient(&redis.Options{
 			Addr: resps[i], PoolSize: 64, MaxRetries: -1, ContextTimeoutEnabled: true,
 		})})
 	}
-	return doors
+	return apis
 }
 
 func answer(n int64, err error) int64 {
@@ -52,10 +52,10 @@ func number(value string) int64 {
 	return n
 }
 
-type goDoor struct{ larch *client.Client }
+type goAPI struct{ larch *client.Client }
 
-func (goDoor) name() string      { return "client" }
-func (goDoor) crowd() (int, int) { return 64, 32 }
+func (goAPI) name() string      { return "client" }
+func (goAPI) crowd() (int, int) { return 64, 32 }
 
 func addition(c *count, n int64) client.Op {
 	if c.stock {
@@ -64,12 +64,12 @@ func addition(c *count, n int64) client.Op {
 	return client.Increment(c.key, n)
 }
 
-func (d goDoor) add(ctx context.Context, c *count) (int64, bool) {
+func (d goAPI) add(ctx context.Context, c *count) (int64, bool) {
 	res, err := d.larch.Do(ctx, addition(c, 1))
 	return answer(res.N, err), errors.Is(err, client.ErrTryAgain)
 }
 
-func (d goDoor) read(_ context.Context, some []*count) []int64 {
+func (d goAPI) read(_ context.Context, some []*count) []int64 {
 	ops, answers := make([]client.Op, len(some)), make([]int64, len(some))
 	for i, c := range some {
 		if ops[i] = client.Get(c.key); c.stock {
@@ -86,12 +86,12 @@ func (d goDoor) read(_ context.Context, some []*count) []int64 {
 	return answers
 }
 
-type grpcDoor struct{ larch larchpb.LarchClient }
+type grpcAPI struct{ larch larchpb.LarchClient }
 
-func (grpcDoor) name() string      { return "grpc" }
-func (grpcDoor) crowd() (int, int) { return 48, 1 }
+func (grpcAPI) name() string      { return "grpc" }
+func (grpcAPI) crowd() (int, int) { return 48, 1 }
 
-func (d grpcDoor) add(ctx context.Context, c *count) (int64, bool) {
+func (d grpcAPI) add(ctx context.Context, c *count) (int64, bool) {
 	if c.stock {
 		res, err := d.larch.StockAdd(ctx, &larchpb.StockAddRequest{Key: []byte(c.key), Delta: 1, Id: []byte(client.NewID())})
 		return answer(res.GetOnHand(), err), status.Code(err) == codes.Aborted
@@ -100,14 +100,14 @@ func (d grpcDoor) add(ctx context.Context, c *count) (int64, bool) {
 	return answer(res.GetValue(), err), status.Code(err) == codes.Aborted
 }
 
-func (d grpcDoor) read(ctx context.Context, some []*count) (answers []int64) {
+func (d grpcAPI) read(ctx context.Context, some []*count) (answers []int64) {
 	for _, c := range some {
 		answers = append(answers, answer(d.readOne(ctx, c)))
 	}
 	return answers
 }
 
-func (d grpcDoor) readOne(ctx context.Context, c *count) (int64, error) {
+func (d grpcAPI) readOne(ctx context.Context, c *count) (int64, error) {
 	key := []byte(c.key)
 	switch {
 	case rand.N(8) == 0:
@@ -125,12 +125,12 @@ func (d grpcDoor) readOne(ctx context.Context, c *count) (int64, error) {
 	}
 }
 
-type redisDoor struct{ larch *redis.Client }
+type redisAPI struct{ larch *redis.Client }
 
-func (redisDoor) name() string      { return "redis" }
-func (redisDoor) crowd() (int, int) { return 12, 32 }
+func (redisAPI) name() string      { return "redis" }
+func (redisAPI) crowd() (int, int) { return 12, 32 }
 
-func (d redisDoor) add(ctx context.Context, c *count) (int64, bool) {
+func (d redisAPI) add(ctx context.Context, c *count) (int64, bool) {
 	words := []any{"INCR", c.key}
 	if c.stock {
 		words = []any{"STOCK.ADD", c.key, 1, client.NewID()}
@@ -139,7 +139,7 @@ func (d redisDoor) add(ctx context.Context, c *count) (int64, bool) {
 	return answer(n, err), redis.HasErrorPrefix(err, "TRYAGAIN")
 }
 
-func (d redisDoor) read(ctx context.Context, some []*count) (answers []int64) {
+func (d redisAPI) read(ctx context.Context, some []*count) (answers []int64) {
 	pipeline := d.larch.Pipeline()
 	var replies []*redis.Cmd
 	for _, c := range some {

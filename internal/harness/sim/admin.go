@@ -9,17 +9,17 @@ import (
 	"github.com/larchkv/larch/internal/server/core"
 )
 
-// orderKinds are what operators do, at the worst of times, on top of what the stewards do unasked.
-var orderKinds = []func(*run){
+// adminKinds are the admin commands that operators give, at the worst of times, on top of what the rebalancers do unasked.
+var adminKinds = []func(*run){
 	(*run).split, (*run).transfer, (*run).verify, (*run).changeMember, (*run).relocate, (*run).drain, (*run).grow,
 }
 
-func (r *run) order() {
+func (r *run) adminCommand() {
 	r.load.Burst(r.IntN(4))
-	world.Pick(r.World, r.plan.orderKinds...)(r)
+	world.Pick(r.World, r.plan.adminKinds...)(r)
 }
 
-// atLeader gives an order to the leader of a range, if it has one.
+// atLeader gives an admin command to the leader of a range, if it has one.
 func (r *run) atLeader(id keyspace.RangeID, f func(*core.Member, *keyspace.Descriptor)) {
 	if leader, s := r.Leader(id); leader != nil {
 		leader.Do(func(m *core.Member) { f(m, s.Range) })
@@ -28,31 +28,31 @@ func (r *run) atLeader(id keyspace.RangeID, f func(*core.Member, *keyspace.Descr
 
 func (r *run) anyRange() keyspace.RangeID { return world.Pick(r.World, r.Ranges()...).ID }
 
-// told returns a callback that puts an order's outcome in the trace.
-func (r *run) told(format string, args ...any) func(error) {
-	r.Logf("order: "+format, args...)
-	return func(err error) { r.Logf("order: "+format+": %v", append(args, err)...) }
+// traceOutcome returns a callback that puts an admin command's outcome in the trace.
+func (r *run) traceOutcome(format string, args ...any) func(error) {
+	r.Logf("admin: "+format, args...)
+	return func(err error) { r.Logf("admin: "+format+": %v", append(args, err)...) }
 }
 
 func (r *run) split() { r.splitAt(r.load.AnyKey()) }
 
 func (r *run) splitAt(key string) {
 	r.atLeader(r.RangeOf(key).ID, func(m *core.Member, d *keyspace.Descriptor) {
-		m.Split(key, r.told("split r%d at %s", d.ID, key))
+		m.Split(key, r.traceOutcome("split r%d at %s", d.ID, key))
 	})
 }
 
 func (r *run) transfer() {
 	r.atLeader(r.anyRange(), func(m *core.Member, d *keyspace.Descriptor) {
 		to := world.Pick(r.World, d.Members...).Node
-		r.Logf("order: hand r%d to n%d", d.ID, to)
+		r.Logf("admin: transfer the leadership of r%d to n%d", d.ID, to)
 		m.Host.Transfer(d.ID, to)
 	})
 }
 
 func (r *run) verify() { r.Verify(r.anyRange(), func(bool) {}) }
 
-// changeMember starts a move that the steward has to finish or take back. It never leaves too few voters.
+// changeMember starts a move that the rebalancer has to finish or take back. It never leaves too few voters.
 func (r *run) changeMember() {
 	to := r.Any().Member()
 	if to == nil {
@@ -68,7 +68,7 @@ func (r *run) changeMember() {
 		case ok:
 			return
 		}
-		m.Host.Change(d.ID, d.Epoch, change, r.told("%v: step %d for n%d", d, change.Step, to.Node))
+		m.Host.Change(d.ID, d.Epoch, change, r.traceOutcome("%v: step %d for n%d", d, change.Step, to.Node))
 	})
 }
 
@@ -79,9 +79,9 @@ func (r *run) drain() {
 	}
 	r.drained = true
 	node := r.Any().ID
-	r.Any().Do(func(m *core.Member) { m.SetState(node, directory.Draining, r.told("drain n%d", node)) })
+	r.Any().Do(func(m *core.Member) { m.SetState(node, directory.Draining, r.traceOutcome("drain n%d", node)) })
 	r.After(r.Between(time.Second, r.plan.length), func() {
-		r.Any().Do(func(m *core.Member) { m.SetState(node, directory.Active, r.told("undrain n%d", node)) })
+		r.Any().Do(func(m *core.Member) { m.SetState(node, directory.Active, r.traceOutcome("undrain n%d", node)) })
 	})
 }
 

@@ -5,11 +5,11 @@ import (
 	"os"
 )
 
-// crampFile tells a node how little room its disk is to claim.
-func crampFile(data string) string { return data + ".free" }
+// freeBytesFile tells a node how little free space its disk is to claim.
+func freeBytesFile(data string) string { return data + ".free" }
 
 // fillDisks has one disk, or every disk, claim to be down to its reserve or beyond.
-func (s *strike) fillDisks() error {
+func (s *injection) fillDisks() error {
 	victims := s.aimed()
 	if s.random.IntN(2) == 0 {
 		victims = victims[:1]
@@ -18,8 +18,8 @@ func (s *strike) fillDisks() error {
 	var err error
 	for _, m := range victims {
 		free := []string{"8000000", "0"}[s.random.IntN(2)]
-		err = errors.Join(err, os.WriteFile(crampFile(m.Data), []byte(free), 0o644))
-		defer os.Remove(crampFile(m.Data))
+		err = errors.Join(err, os.WriteFile(freeBytesFile(m.Data), []byte(free), 0o644))
+		defer os.Remove(freeBytesFile(m.Data))
 	}
 	s.linger()
 	s.linger()
@@ -27,7 +27,7 @@ func (s *strike) fillDisks() error {
 }
 
 // newAddresses restarts a majority of the nodes, or all, on addresses that nobody knows.
-func (s *strike) newAddresses() error {
+func (s *injection) newAddresses() error {
 	victims := s.putFirst(s.watcher.directoryHolders())
 	if s.random.IntN(2) == 0 {
 		victims = victims[:len(victims)/2+1]
@@ -42,7 +42,7 @@ func (s *strike) newAddresses() error {
 
 // rollingReboot reboots every machine in turn, and waits for each node to be ready, as an operator's script would.
 // With five replicas, one of the nodes is away throughout.
-func (s *strike) rollingReboot() error {
+func (s *injection) rollingReboot() error {
 	members := s.shuffled()
 	if !s.claim(members...) {
 		return nil

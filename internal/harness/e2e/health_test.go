@@ -34,7 +34,7 @@ func TestFullDisks(t *testing.T) {
 
 	fill(0)
 	c.awaitProblem("On n1, the disk is nearly full")
-	c.awaitStatus("a handover", func(s admin.Status) bool { return s.Nodes[0].Leaders == 0 })
+	c.awaitStatus("a transfer of its leaderships", func(s admin.Status) bool { return s.Nodes[0].Leaders == 0 })
 	must(t, c.ports[0].Do(bounded(t), "STOCK.RESERVE", "k", "cart", 2, 600_000).Err())
 
 	fill(1)
