@@ -129,14 +129,14 @@ func startMembers(ctx context.Context, s *site) ([]*etcd.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	var members []string
+	var initial []string
 	for i := range machines {
-		members = append(members, fmt.Sprintf("m%d=http://%s", i, addrs[machines+i]))
+		initial = append(initial, fmt.Sprintf("m%d=http://%s", i, addrs[machines+i]))
 	}
 	var members []*etcd.Client
 	for i := range machines {
 		name, clientURL, peerURL := fmt.Sprint("m", i), "http://"+addrs[i], "http://"+addrs[machines+i]
-		err := s.spawn(name, i, self, etcdVerb, "--name", name, "--initial-cluster", strings.Join(members, ","),
+		err := s.spawn(name, i, self, etcdVerb, "--name", name, "--initial-cluster", strings.Join(initial, ","),
 			"--listen-client-urls", clientURL, "--advertise-client-urls", clientURL,
 			"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL,
 			"--max-txn-ops", fmt.Sprint(2*etcdWriteDepth), "--quota-backend-bytes", fmt.Sprint(etcdQuotaBytes),

@@ -10,6 +10,7 @@ import (
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/harness/bench"
+	"github.com/larchkv/larch/internal/harness/translate"
 )
 
 // Callers drives a cluster as a fleet of services would: each command is a
@@ -42,7 +43,7 @@ func (t *Callers) Submit(calls []*command.Call) {
 }
 
 func (t *Callers) call(ctx context.Context, call *command.Call) {
-	res, err := t.clients[rand.IntN(len(t.clients))].Do(ctx, opOf(call))
+	res, err := t.clients[rand.IntN(len(t.clients))].Do(ctx, translate.Op(call.Key, &call.Commands[0]))
 	finish(call, &res, err)
 }
 

@@ -2,13 +2,12 @@ package target
 
 import (
 	"context"
-	"errors"
 	"slices"
-	"time"
 
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/harness/bench"
+	"github.com/larchkv/larch/internal/harness/translate"
 )
 
 // Client drives a cluster through the public Go client, as an application would.
@@ -63,44 +62,11 @@ func (c single) Submit(calls []*command.Call) {
 	var ops [128]client.Op
 	for batch := range slices.Chunk(slices.Clone(calls), len(ops)) {
 		for i, call := range batch {
-			ops[i] = opOf(call)
+			ops[i] = translate.Op(call.Key, &call.Commands[0])
 		}
 		c.GoAll(ops[:len(batch)], func(i int, res client.Result, err error) { finish(batch[i], &res, err) })
 	}
 }
-
-func opOf(call *command.Call) client.Op {
-	switch c := &call.Commands[0]; c.Op {
-	case command.StockAdd:
-		return client.StockAdd(call.Key, c.N, c.ID)
-	case command.StockSet:
-		return client.StockSet(call.Key, c.N, c.ID)
-	case command.Reserve:
-		return client.Reserve(call.Key, c.ID, c.N, time.Duration(c.M)*time.Millisecond)
-	case command.Commit:
-		return client.Commit(call.Key, c.ID)
-	case command.Release:
-		return client.Release(call.Key, c.ID)
-	case command.Extend:
-		return client.Extend(call.Key, c.ID, time.Duration(c.M)*time.Millisecond)
-	default:
-		return client.StockGet(call.Key)
-	}
-}
-
-var (
-	refusals = map[error]command.Code{
-		client.ErrInsufficient: command.Insufficient, client.ErrMismatch: command.Mismatch,
-		client.ErrConflict: command.Conflict, client.ErrExpired: command.Expired,
-		client.ErrReleased: command.Released, client.ErrCommitted: command.Committed,
-		client.ErrNoHold: command.NoHold, client.ErrWrongType: command.WrongType,
-		client.ErrOverflow: command.Overflow,
-	}
-	failures = map[error]command.Status{
-		client.ErrTryAgain: command.Unavailable, client.ErrUnknown: command.Unknown, client.ErrStale: command.Stale,
-		client.ErrUnauthenticated: command.Unauthenticated, client.ErrForbidden: command.Forbidden,
-	}
-)
 
 func finish(call *command.Call, res *client.Result, err error) {
 	if err == nil {
@@ -110,17 +76,10 @@ func finish(call *command.Call, res *client.Result, err error) {
 		Answer(call, command.Result{N: res.N, Held: res.Stock.Held})
 		return
 	}
-	kind := err
-	if e, ok := errors.AsType[*client.Error](err); ok {
-		kind = e.Err
-	}
-	if code, ok := refusals[kind]; ok {
+	status, code := translate.ClientError(err)
+	if status == command.Done {
 		Answer(call, command.Result{Code: code})
 		return
-	}
-	status, ok := failures[kind]
-	if !ok {
-		status = command.Invalid
 	}
 	if status != command.Unavailable { // those come in floods, and words for each would slow the generator
 		call.Reason = err.Error()

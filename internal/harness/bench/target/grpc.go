@@ -14,6 +14,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/harness/bench"
+	"github.com/larchkv/larch/internal/harness/translate"
 	larchpb "github.com/larchkv/larch/proto"
 )
 
@@ -70,7 +71,7 @@ func (t *GRPC) call(ctx context.Context, call *command.Call) {
 			fate = command.Unknown
 		}
 	default:
-		fate, res.Code = classify([]byte(failure.Message()))
+		fate, res.Code = translate.ErrorText([]byte(failure.Message()))
 	}
 	if fate == command.Done {
 		Answer(call, res)

@@ -13,6 +13,7 @@ import (
 	"github.com/tidwall/redcon"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/harness/translate"
 	"github.com/larchkv/larch/internal/server/resp"
 )
 
@@ -146,7 +147,7 @@ func (c *connection) readReply(call *command.Call) error {
 	case line[0] == ':':
 		res.N, err = strconv.ParseInt(string(line[1:]), 10, 64)
 	case line[0] == '-':
-		call.Status, res.Code = classify(line[1:])
+		call.Status, res.Code = translate.ErrorText(line[1:])
 		if call.Status != command.Done {
 			call.Reason = string(line[1:])
 		}
@@ -177,28 +178,6 @@ func (c *connection) readNumber() (int64, error) {
 		line = line[1:]
 	}
 	return strconv.ParseInt(string(line), 10, 64)
-}
-
-// classify reads an error's first word.
-func classify(message []byte) (command.Status, command.Code) {
-	word := message
-	if end := bytes.IndexAny(message, " \t"); end >= 0 {
-		word = message[:end]
-	}
-	for code := command.Insufficient; code <= command.WrongType; code++ {
-		if string(word) == code.String() {
-			return command.Done, code
-		}
-	}
-	switch string(word) {
-	case "TRYAGAIN":
-		return command.Unavailable, 0
-	case "UNKNOWN":
-		return command.Unknown, 0
-	case "STALE":
-		return command.Stale, 0
-	}
-	return command.Invalid, 0
 }
 
 func appendStock(b []byte, call *command.Call) []byte {

@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"time"
 
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/harness/check"
+	"github.com/larchkv/larch/internal/harness/translate"
 )
 
 // goAPI is the Go client, used as any program would. An attempt includes the client's own retries.
@@ -81,8 +81,8 @@ func (d goAPI) load(ctx context.Context, c *command.Command) (command.Result, er
 	codes := make([]byte, res.N)
 	for i := range codes {
 		if err := res.Refusal(i); err != nil {
-			_, row := classify(err)
-			codes[i] = byte(row.Code)
+			_, code := translate.ClientError(err)
+			codes[i] = byte(code)
 		}
 	}
 	return command.Result{N: res.N, Value: string(codes)}, nil
@@ -99,7 +99,7 @@ func (d goAPI) do(ctx context.Context, o *check.Op) {
 		o.Result, err = d.load(ctx, c)
 	default:
 		var res client.Result
-		res, err = d.Do(ctx, clientOp(o.Key, c))
+		res, err = d.Do(ctx, translate.Op(o.Key, c))
 		o.Result = command.Result{Found: res.Found, Value: string(res.Value), N: res.N}
 		if c.Op == command.StockGet {
 			o.Result.N, o.Result.Held = res.Stock.OnHand, res.Stock.Held
@@ -107,75 +107,15 @@ func (d goAPI) do(ctx context.Context, o *check.Op) {
 	}
 	o.Status = command.Done
 	if err != nil {
-		o.Status, o.Result = classify(err)
+		status, code := translate.ClientError(err)
+		setError(o, status, code, err.Error())
 	}
 }
 
-func clientOp(key string, c *command.Command) client.Op {
-	switch c.Op {
-	case command.Get:
-		return client.Get(key)
-	case command.Exists:
-		return client.Exists(key)
-	case command.StockGet:
-		return client.StockGet(key)
-	case command.Set:
-		conditions := [...]client.Condition{
-			command.IfAbsent: client.IfAbsent(), command.IfPresent: client.IfPresent(), command.IfEqual: client.IfEqual([]byte(c.Expect)),
-		}
-		return client.SetIf(key, []byte(c.Value), conditions[c.If])
-	case command.Del:
-		return client.Delete(key)
-	case command.Incr:
-		return client.Increment(key, c.N)
-	case command.StockAdd:
-		return client.StockAdd(key, c.N, c.ID)
-	case command.StockSet:
-		if c.If == command.IfEqual {
-			return client.StockSetIf(key, c.N, c.ID, c.M)
-		}
-		return client.StockSet(key, c.N, c.ID)
-	case command.Reserve:
-		return client.Reserve(key, c.ID, c.N, time.Duration(c.M)*time.Millisecond)
-	case command.StockDel:
-		return client.StockDelete(key, c.ID)
-	case command.Extend:
-		return client.Extend(key, c.ID, time.Duration(c.M)*time.Millisecond)
-	case command.Commit:
-		return client.Commit(key, c.ID)
-	case command.Release:
-		return client.Release(key, c.ID)
+// setError records an error in place of an answer. The text is kept if it is going to fail the run.
+func setError(o *check.Op, status command.Status, code command.Code, text string) {
+	o.Status, o.Result = status, command.Result{Code: code}
+	if status != command.Done && status != command.Unknown && status != command.Stale && !status.Retryable() {
+		o.Result.Value = text
 	}
-	panic(fmt.Sprintf("operation %d is not the Go client's", c.Op))
-}
-
-var refusals = [...]error{
-	command.Insufficient: client.ErrInsufficient,
-	command.Mismatch:     client.ErrMismatch,
-	command.Conflict:     client.ErrConflict,
-	command.Expired:      client.ErrExpired,
-	command.Released:     client.ErrReleased,
-	command.Committed:    client.ErrCommitted,
-	command.NoHold:       client.ErrNoHold,
-	command.WrongType:    client.ErrWrongType,
-	command.NotInteger:   client.ErrNotInteger,
-	command.Overflow:     client.ErrOverflow,
-}
-
-// classify makes Invalid, which fails the run, of any error that the client does not document for an outage.
-func classify(err error) (command.Status, command.Result) {
-	switch {
-	case errors.Is(err, client.ErrUnknown):
-		return command.Unknown, command.Result{}
-	case errors.Is(err, client.ErrTryAgain):
-		return command.Unavailable, command.Result{}
-	case errors.Is(err, client.ErrStale):
-		return command.Stale, command.Result{}
-	}
-	for code, refusal := range refusals {
-		if errors.Is(err, refusal) {
-			return command.Done, command.Result{Code: command.Code(code)}
-		}
-	}
-	return command.Invalid, command.Result{Value: err.Error()}
 }

@@ -6,12 +6,12 @@ import (
 	"net"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/tidwall/redcon"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/harness/check"
+	"github.com/larchkv/larch/internal/harness/translate"
 	"github.com/larchkv/larch/internal/server/resp"
 )
 
@@ -161,7 +161,8 @@ func condition(c command.Condition, expected string) []string {
 // interpret turns a reply into an answer. One of the wrong shape becomes Invalid, which fails the run.
 func interpret(o *check.Op, reply redcon.RESP) {
 	if reply.Type == redcon.Error {
-		o.Status, o.Result = interpretError(reply.String())
+		status, code := translate.ErrorText(reply.Data)
+		setError(o, status, code, reply.String())
 		return
 	}
 	res, shaped := &o.Result, false
@@ -187,24 +188,6 @@ func interpret(o *check.Op, reply redcon.RESP) {
 	if !shaped {
 		o.Status, o.Result = command.Invalid, command.Result{Value: string(reply.Raw)}
 	}
-}
-
-func interpretError(text string) (command.Status, command.Result) {
-	word, _, _ := strings.Cut(strings.ReplaceAll(text, "\t", " "), " ")
-	switch word {
-	case "TRYAGAIN":
-		return command.Unavailable, command.Result{}
-	case "UNKNOWN":
-		return command.Unknown, command.Result{}
-	case "STALE":
-		return command.Stale, command.Result{}
-	}
-	for code := command.Insufficient; code <= command.Overflow; code++ {
-		if word == code.String() && (word != "ERR" || strings.Contains(text, code.Advice())) {
-			return command.Done, command.Result{Code: code}
-		}
-	}
-	return command.Invalid, command.Result{Value: text}
 }
 
 func elements(array redcon.RESP) (all []redcon.RESP) {
