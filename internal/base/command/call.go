@@ -145,7 +145,7 @@ const (
 )
 
 var statusNames = [...]string{
-	"done", "unknown", "stale", "elsewhere", "unavailable", "overloaded",
+	"done", "unknown", "stale", "redirect", "unavailable", "overloaded",
 	"disk full", "early", "invalid", "unauthenticated", "forbidden",
 }
 
