@@ -1,4 +1,4 @@
-// Command bench measures Larch, Redis, etcd and PostgreSQL in turn, on the same cores and
+// Command compare measures Larch, Redis, etcd and PostgreSQL in turn, on the same cores and
 // under the same checked load, and the floor beside them. It is a module of its own to keep their
 // dependencies out of Larch's. Run it with `make compare`.
 package main
@@ -141,17 +141,20 @@ func compare(ctx context.Context, s *settings) (err error) {
 		return err
 	}
 	if len(s.Postgres) == 0 {
-		if all.Cores, err = cores.Divide(machines, s.Cores); err == nil {
+		all.Cores, err = cores.Divide(machines, s.Cores)
+		if err == nil {
 			err = all.Cores.Load.Confine()
 		}
 	}
-	if err = errors.Join(err, os.MkdirAll(s.Out, 0o755)); err != nil {
+	err = errors.Join(err, os.MkdirAll(s.Out, 0o755))
+	if err != nil {
 		return err
 	}
-	if all.Machine, err = describeMachine(s.Data); err != nil {
+	all.Machine, err = describeMachine(s.Data)
+	if err != nil {
 		return err
 	}
-	bench.CalmCollector()
+	bench.ReduceCollections()
 	held := map[string]float64{}
 	var failures error
 	for round := 1; round <= s.Rounds; round++ {

@@ -30,7 +30,7 @@ type pair struct {
 
 func newPair(t *testing.T) *pair {
 	p := &pair{World: world.New(1, nil), t: t}
-	p.net = network.New(p.World, network.Weather{Delay: time.Millisecond})
+	p.net = network.New(p.World, network.Conditions{Delay: time.Millisecond})
 	d := keyspace.Initial(keyspace.FirstRange, []keyspace.Member{{Node: 1}, {Node: 2}})
 	p.leader.Status = replica.Status{Range: d, Leading: true, Applied: 10, Committed: 10, Followers: []replica.Follower{{Node: 2}}}
 	p.follower.Range = d

@@ -114,7 +114,7 @@ type Rebalancer struct {
 // New returns a Rebalancer that has registered with Mux and does nothing until Start.
 func New(cfg Config) *Rebalancer {
 	s := &Rebalancer{cfg: cfg, period: roundPeriod, ledRanges: map[keyspace.RangeID]*ledRange{}}
-	s.worker = sched.NewQueue(cfg.Runtime.Pool("steward", 1))
+	s.worker = sched.NewQueue(cfg.Runtime.Pool("rebalancer", 1))
 	s.report.Store(new(string))
 	s.nodePool = nodePool{Rebalancer: s, probed: map[keyspace.NodeID]probed{}}
 	s.receiver = receiver{Rebalancer: s, promises: map[keyspace.RangeID]promise{}}

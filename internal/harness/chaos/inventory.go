@@ -12,18 +12,18 @@ import (
 // inventory is what some keys hold, now that nobody writes to them.
 type inventory struct {
 	rows      map[string]command.Item
-	unsettled map[string]*doubt
+	unsettled map[string]*unsettledKey
 }
 
-// doubt is a key that a write of unknown outcome may still change. Meanwhile each scan
+// unsettledKey is a key that a write of unknown outcome may still change. Meanwhile each scan
 // must fit the key's history; after that it is held to what a scan has seen.
-type doubt struct {
+type unsettledKey struct {
 	until, window time.Duration
 	history       []check.Op
 }
 
 // see judges what a scan found under a key. A row without a key is none.
-func (d *doubt) see(key string, row command.Item, began, ended time.Duration) error {
+func (d *unsettledKey) see(key string, row command.Item, began, ended time.Duration) error {
 	scan := check.Op{
 		Key: key, Command: command.Command{Op: command.Scan, End: key + "\x00", N: 2},
 		Status: command.Done, Call: began, Return: ended,
@@ -36,7 +36,7 @@ func (d *doubt) see(key string, row command.Item, began, ended time.Duration) er
 }
 
 func newInventory(rows []command.Item) *inventory {
-	v := &inventory{rows: map[string]command.Item{}, unsettled: map[string]*doubt{}}
+	v := &inventory{rows: map[string]command.Item{}, unsettled: map[string]*unsettledKey{}}
 	for _, row := range rows {
 		v.rows[row.Key] = row
 	}
@@ -68,7 +68,8 @@ func (v *inventory) compare(got []command.Item, began, ended time.Duration) erro
 	v.settle(seen, began)
 	for key, row := range seen {
 		was, ok := v.rows[key]
-		if was.M = row.M; !ok {
+		was.M = row.M
+		if !ok {
 			found = append(found, fmt.Sprintf("%q should not be there", key))
 		} else if was != row {
 			found = append(found, fmt.Sprintf("%q was %d %.40q and is %d %.40q", key, was.N, was.Value, row.N, row.Value))
@@ -84,7 +85,8 @@ func (v *inventory) compare(got []command.Item, began, ended time.Duration) erro
 
 func (v *inventory) settle(seen map[string]command.Item, began time.Duration) {
 	for key, d := range v.unsettled {
-		if delete(v.rows, key); seen[key].Key != "" {
+		delete(v.rows, key)
+		if seen[key].Key != "" {
 			v.rows[key] = seen[key]
 		}
 		if d.until < began {

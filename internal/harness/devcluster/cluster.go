@@ -73,20 +73,20 @@ type Cluster struct {
 	held  []io.Closer // the folder's lock, and our claims on ports
 }
 
-// Start starts or resumes a cluster, founds it if need be, and returns once it serves every key.
+// Start starts or resumes a cluster, initializes it if need be, and returns once it serves every key.
 func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 	c, err := Launch(cfg)
 	if err != nil {
 		return nil, err
 	}
-	if err := c.Found(ctx); err != nil {
+	if err := c.Init(ctx); err != nil {
 		c.Close()
 		return nil, err
 	}
 	return c, nil
 }
 
-// Launch starts the processes, and neither founds the cluster nor waits for it.
+// Launch starts the processes, and neither initializes the cluster nor waits for it.
 func Launch(cfg Config) (*Cluster, error) {
 	c := &Cluster{cfg: cfg}
 	if err := c.launch(); err != nil {
@@ -128,7 +128,8 @@ func (c *Cluster) checkCerts() (err error) {
 		c.cfg.Env = append([]string{"LARCH_CERTS="}, c.cfg.Env...)
 		return nil
 	}
-	if c.cfg.Certs, err = filepath.Abs(c.cfg.Certs); err != nil {
+	c.cfg.Certs, err = filepath.Abs(c.cfg.Certs)
+	if err != nil {
 		return err
 	}
 	c.cfg.Flags = append([]string{"--certs", c.cfg.Certs}, c.cfg.Flags...)
@@ -138,7 +139,8 @@ func (c *Cluster) checkCerts() (err error) {
 
 // claimFolder locks the folder, and removes the manifest of an earlier run.
 func (c *Cluster) claimFolder() (err error) {
-	if c.cfg.Dir, err = filepath.Abs(c.cfg.Dir); err != nil {
+	c.cfg.Dir, err = filepath.Abs(c.cfg.Dir)
+	if err != nil {
 		return err
 	}
 	if err := os.MkdirAll(c.cfg.Dir, 0o755); err != nil {
@@ -192,8 +194,8 @@ func (c *Cluster) newNode(own ports, all []ports) *Node {
 	return n
 }
 
-// Found founds a launched cluster, unless that was done before, and waits until it serves every key.
-func (c *Cluster) Found(ctx context.Context) error {
+// Init initializes a launched cluster, unless that was done before, and waits until it serves every key.
+func (c *Cluster) Init(ctx context.Context) error {
 	if err := c.each(ctx, (*Node).awaitListening); err != nil {
 		return err
 	}

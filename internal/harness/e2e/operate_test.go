@@ -55,6 +55,7 @@ type (
 )
 
 func TestSplitFromStandardInput(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{})
 	bounds := []string{""}
 	for i := range 500 {
@@ -65,7 +66,8 @@ func TestSplitFromStandardInput(t *testing.T) {
 	c.verify()
 
 	var ranges rangesJSON
-	if c.verb("ranges --json").decode(&ranges); len(ranges) != len(bounds) {
+	c.verb("ranges --json").decode(&ranges)
+	if len(ranges) != len(bounds) {
 		t.Fatalf("%d ranges, not %d", len(ranges), len(bounds))
 	}
 	bounds = append(bounds, "")
@@ -95,6 +97,7 @@ func TestSplitFromStandardInput(t *testing.T) {
 }
 
 func TestLargeRangesSplitByThemselves(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{Flags: []string{"--split-size", "256KiB"}})
 	for i := range 100 {
 		c.script(fmt.Sprintf("SET key%03d %s -> OK", i, strings.Repeat("v", 10<<10)))
@@ -107,6 +110,7 @@ func TestLargeRangesSplitByThemselves(t *testing.T) {
 }
 
 func TestStatusAndVerifyNameADeadNode(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{})
 	c.verb("split m").prints()
 	dead := c.Node(0)
@@ -124,6 +128,7 @@ func TestStatusAndVerifyNameADeadNode(t *testing.T) {
 }
 
 func TestVerifyTellsHowFarItHasGot(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{})
 	c.verb("split g m").prints()
 	c.verify()
@@ -139,6 +144,7 @@ func TestVerifyTellsHowFarItHasGot(t *testing.T) {
 }
 
 func TestANewNodeJoinsAndAnEmptiedOneIsRebuilt(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{})
 	c.script("STOCK.ADD k 5 a -> 5")
 	emptied := c.Node(1)
@@ -159,6 +165,7 @@ func TestANewNodeJoinsAndAnEmptiedOneIsRebuilt(t *testing.T) {
 }
 
 func TestRecoverALostMajority(t *testing.T) {
+	t.Parallel()
 	c := start(t, devcluster.Config{})
 	c.verb("split m").prints()
 	c.script("STOCK.ADD a 1 id -> 1\nSTOCK.ADD z 2 id -> 2")
@@ -184,7 +191,8 @@ func TestRecoverALostMajority(t *testing.T) {
 
 func available(t adminclient.Trouble) bool { return !t.Unavailable }
 
-func TestRecoverAReplicaThatWaitsForAWitness(t *testing.T) {
+func TestRecoverAReplicaThatWaitsForAnAbsentMember(t *testing.T) {
+	t.Parallel()
 	marks := t.TempDir()
 	c := start(t, devcluster.Config{Flags: []string{"--marks", marks}})
 	c.script("STOCK.ADD k 1 id -> 1")
@@ -224,6 +232,7 @@ func interrupt(t *testing.T, cmd *exec.Cmd) {
 }
 
 func TestDevLeavesADeadNodeDeadAndResumes(t *testing.T) {
+	t.Parallel()
 	binary, dir := devtest.Binary(t), t.TempDir()
 	var manifest clusterJSON
 	dev := func() *exec.Cmd {
@@ -241,7 +250,8 @@ func TestDevLeavesADeadNodeDeadAndResumes(t *testing.T) {
 	awaitLive := func(want int) {
 		eventually(t, func() error {
 			var s adminclient.Status
-			if larch(t, "", "status", "--json", "--addr", manifest.Nodes[0].Addr).decode(&s); s.Live() != want {
+			larch(t, "", "status", "--json", "--addr", manifest.Nodes[0].Addr).decode(&s)
+			if s.Live() != want {
 				return fmt.Errorf("%d nodes are live, not %d", s.Live(), want)
 			}
 			return nil
@@ -271,5 +281,6 @@ func TestDevLeavesADeadNodeDeadAndResumes(t *testing.T) {
 }
 
 func TestDemo(t *testing.T) {
+	t.Parallel()
 	larch(t, "", "demo", "--keys", "5000", "--rate", "1000", "--duration", "6s").prints("Killing", "64 ranges", "PASS")
 }

@@ -19,7 +19,7 @@ import (
 
 // offer shows a token to the second node by gRPC and by Redis, and returns the first word of each answer.
 func (c secureCluster) offer(token string) string {
-	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
+	ctx, cancel := context.WithTimeout(c.t.Context(), waitLimit)
 	defer cancel()
 	conn := c.grpc(c.ca, token)
 	defer conn.Close()
@@ -31,7 +31,7 @@ func (c secureCluster) offer(token string) string {
 	port, err := tls.Dial("tcp", c.Node(1).Resp, c.tls(c.ca))
 	must(c.t, err)
 	defer port.Close()
-	must(c.t, port.SetDeadline(time.Now().Add(patience)))
+	must(c.t, port.SetDeadline(time.Now().Add(waitLimit)))
 	fmt.Fprintf(port, "AUTH %s\r\nQUIT\r\n", token)
 	reply, _ := io.ReadAll(port)
 	return strings.TrimSpace(byGRPC + " " + strings.Fields(string(reply) + " closed")[0])
@@ -48,6 +48,7 @@ func (c secureCluster) awaitAnswer(token, want string) {
 }
 
 func TestANodeThatMissedARevocationRefusesTheToken(t *testing.T) {
+	t.Parallel()
 	c := startSecure(t)
 	absent, kept := c.Node(1), c.token("kept --role admin")
 	for name, way := range map[string]struct{ leave, comeBack func() }{
@@ -66,7 +67,7 @@ func TestANodeThatMissedARevocationRefusesTheToken(t *testing.T) {
 		time.Sleep(200 * time.Millisecond) // for the signals to land
 		way.comeBack()
 		got := c.offer(stolen)
-		for deadline := time.Now().Add(patience); got == "closed" && time.Now().Before(deadline); got = c.offer(stolen) {
+		for deadline := time.Now().Add(waitLimit); got == "closed" && time.Now().Before(deadline); got = c.offer(stolen) {
 			time.Sleep(20 * time.Millisecond)
 		}
 		// What the others had sent to a frozen node may have told it, but it cannot be sure.
@@ -81,6 +82,7 @@ func TestANodeThatMissedARevocationRefusesTheToken(t *testing.T) {
 }
 
 func TestALateCopyOfACreationDoesNotUndoARevocation(t *testing.T) {
+	t.Parallel()
 	c := startSecure(t)
 	token, record, err := auth.Issue("till", auth.Grant{Role: auth.Admin})
 	must(t, err)
@@ -97,6 +99,7 @@ func TestALateCopyOfACreationDoesNotUndoARevocation(t *testing.T) {
 
 // A node judges a call by its headers, and the thief sends the rest only after the revocation.
 func TestARevokedTokenCreatesNoOther(t *testing.T) {
+	t.Parallel()
 	c := startSecure(t)
 	conn := c.grpc(c.ca, c.token("stolen --role admin"))
 	call, err := conn.NewStream(bounded(t), &grpc.StreamDesc{}, adminpb.Admin_PutToken_FullMethodName)
@@ -117,6 +120,7 @@ func TestARevokedTokenCreatesNoOther(t *testing.T) {
 }
 
 func TestRunningNodesAcceptTokensWithoutTheDirectory(t *testing.T) {
+	t.Parallel()
 	c := startSecureOf(t, 5)
 	token := c.token("kept --role admin")
 	for _, n := range c.Nodes()[2:] {
@@ -129,6 +133,7 @@ func TestRunningNodesAcceptTokensWithoutTheDirectory(t *testing.T) {
 }
 
 func TestARevocationFailsWhileTwoNodesMayNotKnow(t *testing.T) {
+	t.Parallel()
 	c := startSecureOf(t, 5)
 	c.token("stolen --role admin")
 	c.Node(3).Pause()

@@ -47,37 +47,37 @@ var bugs = []bug{
 		before("multiraft/replica/ready.go", "if len(entries) > 0 || voted {",
 			"if waiter != nil && !voted { defer waiter.Synced(); waiter = raftlog.WaiterFunc(func() {}) }"),
 	}},
-	{name: "coasting-commits-alone", edits: []edit{
+	{name: "fast-leader-commits-alone", edits: []edit{
 		{"multiraft/replica/fastpath_leader.go", "if have < p.r.desc.Majority() {", "if have == 0 {"},
 	}},
-	{name: "dozing-takes-any-term", edits: []edit{
+	{name: "fast-follower-takes-any-term", edits: []edit{
 		{"multiraft/replica/fastpath_follower.go", "if m.From != r.leader || in.GetTerm() != r.log.Term {", "if false {"},
 	}},
-	{name: "coasting-counts-learners", edits: []edit{
+	{name: "fast-leader-counts-learners", edits: []edit{
 		{"multiraft/replica/fastpath_leader.go", "!f.Learner && f.match > log.Commit", "f.match > log.Commit"},
 	}},
-	{name: "coasting-counts-itself-unsynced", edits: []edit{
+	{name: "fast-leader-counts-itself-unsynced", edits: []edit{
 		{"multiraft/replica/fastpath_leader.go", "if l.synced > log.Commit {", "if true {"},
 	}},
-	{name: "coasting-takes-any-term", edits: []edit{
+	{name: "fast-leader-takes-any-term", edits: []edit{
 		{"multiraft/replica/fastpath_leader.go", " && m.Raft.GetTerm() == p.r.log.Term", ""},
 	}},
-	{name: "dozing-ignores-previous-term", edits: []edit{
+	{name: "fast-follower-ignores-previous-term", edits: []edit{
 		{"multiraft/replica/fastpath_follower.go", "last == raftlog.EntryID{Index: in.GetIndex(), Term: in.GetLogTerm()}", "last.Index == in.GetIndex()"},
 	}},
-	{name: "dozing-answers-before-sync", edits: []edit{
+	{name: "fast-follower-answers-before-sync", edits: []edit{
 		{"multiraft/replica/fastpath_follower.go", "p.acknowledge(end))", "raftlog.WaiterFunc(func() {})); p.acknowledge(end).Synced()"},
 	}},
-	{name: "dozing-over-a-change", edits: []edit{
+	{name: "fast-follower-passes-a-change", edits: []edit{
 		{"multiraft/replica/fastpath_follower.go", " && r.applied.Index >= r.lastDescriptorChange", ""},
 	}},
 	{name: "early-vote", edits: []edit{
 		{"multiraft/replica/ready.go", "candidacy = append(candidacy, m)", "r.host.Send(r.wrap(m))"},
 	}},
-	{name: "voter-skips-vouching", edits: []edit{
+	{name: "voter-skips-recovery", edits: []edit{
 		{"multiraft/replica/replica.go", "r.recovery.start(s.After)", "r.log.Recovery = raftlog.Normal"},
 	}},
-	{name: "witness-hides-new-member", edits: []edit{
+	{name: "recovery-response-hides-new-member", edits: []edit{
 		{"multiraft/replica/recovery.go", "if r.log.HasChange(", "if false && r.log.HasChange("},
 	}},
 	{name: "trim-to-undurable-index", edits: []edit{
@@ -135,7 +135,7 @@ var bugs = []bug{
 		{"multiraft/host/lifecycle.go", "g.log.Replica, g.tombstone)", "g.tombstone)"},
 		{"multiraft/host/registry.go", "if tombstone != 0 {", "if tombstone != 0 || g.self == 0 {"},
 	}},
-	{name: "leader-sleeps-on-laggard", edits: []edit{ // trap 19
+	{name: "leader-quiesces-on-laggard", edits: []edit{ // trap 19
 		{"multiraft/replica/leadership.go", "l.heartbeatSoon || n.Live,", "l.heartbeatSoon,"},
 		{"multiraft/replica/leadership.go", "quiescedHeartbeatPeriod = 15 * time.Second", "quiescedHeartbeatPeriod = time.Hour"},
 		{"multiraft/replica/election.go", "electionTimeout = 35 * time.Second", "electionTimeout = time.Hour"},
@@ -180,10 +180,10 @@ var bugs = []bug{
 	{name: "no-fence", edits: []edit{
 		{"base/fence/fence.go", "if f.All().cover(incarnations) {", "if true {"},
 	}},
-	{name: "restart-forgets-eras", edits: []edit{
+	{name: "restart-forgets-incarnations", edits: []edit{
 		{"base/fence/fence.go", "maps.Copy(known, cfg.Known)", ""},
 	}},
-	{name: "vouch-before-era-is-saved", edits: []edit{
+	{name: "response-before-incarnation-is-saved", edits: []edit{
 		{"multiraft/host/messages.go", "f.WhenSaved(len(data), func() { h.deliver(m) })", "h.deliver(m)"},
 	}},
 	{name: "old-copy-votes", edits: []edit{
@@ -198,7 +198,7 @@ var bugs = []bug{
 	{name: "forgotten-vote-counts", edits: []edit{
 		{"multiraft/replica/election.go", "slices.ContainsFunc(e.votes,", "slices.ContainsFunc(e.votes[:0],"},
 	}},
-	{name: "snapshot-omits-eras", edits: []edit{
+	{name: "snapshot-omits-incarnations", edits: []edit{
 		{"multiraft/snapshot/receiver.go", "r.cfg.Fence.LearnAll(incarnations)", "_ = incarnations"},
 	}},
 	{name: "unknown-store-set-aside", unit: "storage/datadir", edits: []edit{
@@ -242,7 +242,7 @@ var bugs = []bug{
 	{name: "swap-leaves-indexed-row", unit: "statemachine/apply", edits: []edit{
 		{"statemachine/apply/write.go", "return c.Op.OnHold()", "return c.Op == command.Extend"},
 	}},
-	{name: "forgotten-receipt-shows", unit: "statemachine/apply", edits: []edit{
+	{name: "forgotten-id-shows", unit: "statemachine/apply", edits: []edit{
 		{"statemachine/dedup/dedup.go", "max(oldest, t.meta.Forgotten)", "oldest"},
 	}},
 
@@ -278,7 +278,7 @@ var bugs = []bug{
 	}},
 
 	// Full disks.
-	{name: "full-disk-files-any-receipt", edits: []edit{
+	{name: "full-disk-records-any-id", edits: []edit{
 		{"statemachine/apply/write.go", "if m.diskFull {", "if false {"},
 	}},
 	{name: "full-disk-stops-the-clock", edits: []edit{
@@ -301,13 +301,13 @@ var bugs = []bug{
 	{name: "learner-confirms-read", edits: []edit{
 		{"multiraft/replica/leadership.go", "if !f.Learner {\n\t\t\t\tl.reads.Voters", "if true {\nl.reads.Voters"},
 	}},
-	{name: "doubted-replica-confirms-read", edits: []edit{
+	{name: "recovering-replica-confirms-read", edits: []edit{
 		{"multiraft/replica/ready.go", "p.term = 0", ""},
 	}},
-	{name: "look-up-outlasts-reign", edits: []edit{
+	{name: "look-up-outlasts-read-state", edits: []edit{
 		{"multiraft/host/fetcher.go", " && c.group.stillReads(c.state.ReadState)", ""},
 	}},
-	{name: "queued-read-outlasts-reign", edits: []edit{
+	{name: "queued-read-outlasts-read-state", edits: []edit{
 		{"multiraft/host/applier.go", "if !g.stillReads(read.State) {", "if false {"},
 	}},
 	{name: "one-voter-confirms-read", edits: []edit{

@@ -18,6 +18,7 @@ import (
 // the time by an id window. Here they nearly always do: long quiet spells and
 // outages set cluster time back, while clients and some nodes live on.
 func TestNoWriteAppliesTwiceWhileClocksDisagree(t *testing.T) {
+	t.Parallel()
 	seeds := uint64(40)
 	if testing.Short() {
 		seeds = 4
@@ -42,15 +43,15 @@ type timeWarp struct {
 // bump adds one to a key of its own.
 type bump struct {
 	command.Request
-	done, doubt bool
+	done, inDoubt bool
 }
 
 func newTimeWarp(seed uint64) *timeWarp {
-	host, tending := host.DefaultTuning(2, 1<<20), rebalancer.DefaultTuning()
-	host.IDWindow, tending.Still, tending.VerifyPeriod = warpWindow, true, 0
-	c := cluster.Found(world.New(seed, nil), cluster.Config{
-		Nodes: 4, Replicas: 3, Zones: 1, Host: host, Rebalancer: tending, SegmentBytes: 64 << 10,
-		Weather: network.Weather{Delay: time.Millisecond}, Latency: 50 * time.Microsecond, SyncTime: time.Millisecond, Drift: 0.0005,
+	host, balancing := host.DefaultTuning(2, 1<<20), rebalancer.DefaultTuning()
+	host.IDWindow, balancing.Still, balancing.VerifyPeriod = warpWindow, true, 0
+	c := cluster.Bootstrap(world.New(seed, nil), cluster.Config{
+		Nodes: 4, Replicas: 3, Zones: 1, Host: host, Rebalancer: balancing, SegmentBytes: 64 << 10,
+		Conditions: network.Conditions{Delay: time.Millisecond}, Latency: 50 * time.Microsecond, SyncTime: time.Millisecond, Drift: 0.0005,
 	})
 	return &timeWarp{Cluster: c, clients: []command.Submitter{c.NewClient(), c.NewClient()}}
 }
@@ -66,8 +67,8 @@ func (w *timeWarp) run() error {
 	w.Run(max(w.quietAt, w.Net.LastRequest, w.Now()) - w.Now() + warpWindow)
 	w.Settle(w.Now()+recoveryLimit, w.Lagging)
 	for _, b := range w.writes {
-		if n := w.count(b); n > 1 || b.done && n == 0 || !b.done && !b.doubt && n != 0 {
-			w.Failf("%s was applied %d times (answered: %v, in doubt: %v)", b.Key, n, b.done, b.doubt)
+		if n := w.count(b); n > 1 || b.done && n == 0 || !b.done && !b.inDoubt && n != 0 {
+			w.Failf("%s was applied %d times (answered: %v, in doubt: %v)", b.Key, n, b.done, b.inDoubt)
 		}
 	}
 	return w.Failure()
@@ -129,10 +130,10 @@ func (w *timeWarp) volley() {
 
 // send repeats a command with an id as a caller may: by any way, while the id is sure to be remembered.
 func (w *timeWarp) send(b *bump, first time.Duration) {
-	via := world.Pick(w.World, w.Any().Door(), world.Pick(w.World, w.clients...))
+	via := world.Pick(w.World, w.Any().Router(), world.Pick(w.World, w.clients...))
 	via.Submit([]*command.Call{{Request: b.Request, Caller: command.CallerFunc(func(c *command.Call) {
 		b.done = b.done || c.Status == command.Done
-		b.doubt = b.doubt || c.Status == command.Unknown || c.Status == command.Stale
+		b.inDoubt = b.inDoubt || c.Status == command.Unknown || c.Status == command.Stale
 		if c.Status == command.Unknown && b.Commands[0].ID != "" && w.Now()-first < warpWindow/2 {
 			w.After(0, func() { w.send(b, first) })
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/harness/bench"
+	"github.com/larchkv/larch/internal/harness/translate"
 )
 
 // Callers drives a cluster as a fleet of services would: each command is a
@@ -42,7 +43,7 @@ func (t *Callers) Submit(calls []*command.Call) {
 }
 
 func (t *Callers) call(ctx context.Context, call *command.Call) {
-	res, err := t.clients[rand.IntN(len(t.clients))].Do(ctx, opOf(call))
+	res, err := t.clients[rand.IntN(len(t.clients))].Do(ctx, translate.Op(call.Key, &call.Commands[0]))
 	finish(call, &res, err)
 }
 
@@ -68,13 +69,13 @@ func (t *Callers) LoadBlock(ctx context.Context, rows []client.Count) error {
 
 // load may outlast the id window, since nothing else writes meanwhile and a second time does no harm.
 func (t *Callers) load(ctx context.Context, op client.Op) (client.Result, error) {
-	const pause, patience = 50 * time.Millisecond, 5 * time.Minute
+	const pause, limit = 50 * time.Millisecond, 5 * time.Minute
 	const spread = 4 // clients, so that no one connection limits the load
 	c := t.clients[rand.IntN(min(spread, len(t.clients)))]
 	for began := time.Now(); ; time.Sleep(pause) {
 		res, err := c.Do(ctx, op)
 		passing := errors.Is(err, client.ErrTryAgain) || errors.Is(err, client.ErrUnknown) || errors.Is(err, client.ErrStale)
-		if !passing || ctx.Err() != nil || time.Since(began) > patience {
+		if !passing || ctx.Err() != nil || time.Since(began) > limit {
 			return res, err
 		}
 	}

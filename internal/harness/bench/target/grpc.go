@@ -14,6 +14,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/harness/bench"
+	"github.com/larchkv/larch/internal/harness/translate"
 	larchpb "github.com/larchkv/larch/proto"
 )
 
@@ -65,11 +66,12 @@ func (t *GRPC) call(ctx context.Context, call *command.Call) {
 	switch failure := status.Convert(err); failure.Code() {
 	case codes.OK:
 	case codes.DeadlineExceeded, codes.Unavailable, codes.Canceled:
-		if fate = command.Unavailable; call.Writes() {
+		fate = command.Unavailable
+		if call.Writes() {
 			fate = command.Unknown
 		}
 	default:
-		fate, res.Code = classify([]byte(failure.Message()))
+		fate, res.Code = translate.ErrorText([]byte(failure.Message()))
 	}
 	if fate == command.Done {
 		Answer(call, res)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/harness/redisconn"
+	"github.com/larchkv/larch/internal/harness/translate"
 )
 
 const (
@@ -146,11 +147,13 @@ func (c *connection) readReply(call *command.Call) error {
 	case line[0] == ':':
 		res.N, err = strconv.ParseInt(string(line[1:]), 10, 64)
 	case line[0] == '-':
-		if call.Status, res.Code = classify(line[1:]); call.Status != command.Done {
+		call.Status, res.Code = translate.ErrorText(line[1:])
+		if call.Status != command.Done {
 			call.Reason = string(line[1:])
 		}
 	case string(line) == "*2":
-		if res.N, err = c.readNumber(); err == nil {
+		res.N, err = c.readNumber()
+		if err == nil {
 			res.Held, err = c.readNumber()
 		}
 	default:
@@ -167,35 +170,14 @@ func (c *connection) readNumber() (int64, error) {
 	case err != nil || string(line) == "$-1":
 		return 0, err
 	case line[0] == '$':
-		if line, err = c.readLine(); err != nil {
+		line, err = c.readLine()
+		if err != nil {
 			return 0, err
 		}
 	default:
 		line = line[1:]
 	}
 	return strconv.ParseInt(string(line), 10, 64)
-}
-
-// classify reads an error's first word.
-func classify(message []byte) (command.Status, command.Code) {
-	word := message
-	if end := bytes.IndexAny(message, " \t"); end >= 0 {
-		word = message[:end]
-	}
-	for code := command.Insufficient; code <= command.WrongType; code++ {
-		if string(word) == code.String() {
-			return command.Done, code
-		}
-	}
-	switch string(word) {
-	case "TRYAGAIN":
-		return command.Unavailable, 0
-	case "UNKNOWN":
-		return command.Unknown, 0
-	case "STALE":
-		return command.Stale, 0
-	}
-	return command.Invalid, 0
 }
 
 func appendStock(b []byte, call *command.Call) []byte {

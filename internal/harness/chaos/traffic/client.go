@@ -5,27 +5,27 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"time"
 
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/harness/check"
+	"github.com/larchkv/larch/internal/harness/translate"
 )
 
-// goDoor is the Go client, used as any program would. An attempt includes the client's own retries.
-type goDoor struct{ *client.Client }
+// goAPI is the Go client, used as any program would. An attempt includes the client's own retries.
+type goAPI struct{ *client.Client }
 
-func (goDoor) pipelines() bool { return false }
-func (goDoor) close()          {}
+func (goAPI) pipelines() bool { return false }
+func (goAPI) close()          {}
 
-func (d goDoor) send(ctx context.Context, ops []check.Op, answered func(*check.Op)) {
+func (d goAPI) send(ctx context.Context, ops []check.Op, answered func(*check.Op)) {
 	for i := range ops {
 		d.do(ctx, &ops[i])
 		answered(&ops[i])
 	}
 }
 
-func (d goDoor) getMany(ctx context.Context, ops []check.Op) {
+func (d goAPI) getMany(ctx context.Context, ops []check.Op) {
 	var gets sync.WaitGroup
 	for i := range ops {
 		gets.Go(func() { d.do(ctx, &ops[i]) })
@@ -35,10 +35,10 @@ func (d goDoor) getMany(ctx context.Context, ops []check.Op) {
 
 // Once runs a command through the Go client, outside any history.
 func Once(ctx context.Context, c *client.Client, key string, cmd command.Command) check.Op {
-	ctx, cancel := context.WithTimeout(ctx, longPatience)
+	ctx, cancel := context.WithTimeout(ctx, longTimeout)
 	defer cancel()
 	o := check.Op{Key: key, Command: cmd}
-	goDoor{c}.do(ctx, &o)
+	goAPI{c}.do(ctx, &o)
 	return o
 }
 
@@ -57,7 +57,7 @@ func Scan(ctx context.Context, c *client.Client, start, end string, limit int) (
 	return rows, nil
 }
 
-func (d goDoor) holds(ctx context.Context, key string, limit int) (rows []command.Item, err error) {
+func (d goAPI) holds(ctx context.Context, key string, limit int) (rows []command.Item, err error) {
 	for hold, err := range d.Holds(ctx, key, "", limit) {
 		if err != nil {
 			return nil, err
@@ -67,7 +67,7 @@ func (d goDoor) holds(ctx context.Context, key string, limit int) (rows []comman
 	return rows, nil
 }
 
-func (d goDoor) load(ctx context.Context, c *command.Command) (command.Result, error) {
+func (d goAPI) load(ctx context.Context, c *command.Command) (command.Result, error) {
 	var counts []client.Count
 	for key, count := range c.LoadRows() {
 		counts = append(counts, client.Count{Key: key, OnHand: count})
@@ -81,14 +81,14 @@ func (d goDoor) load(ctx context.Context, c *command.Command) (command.Result, e
 	codes := make([]byte, res.N)
 	for i := range codes {
 		if err := res.Refusal(i); err != nil {
-			_, row := classify(err)
-			codes[i] = byte(row.Code)
+			_, code := translate.ClientError(err)
+			codes[i] = byte(code)
 		}
 	}
 	return command.Result{N: res.N, Value: string(codes)}, nil
 }
 
-func (d goDoor) do(ctx context.Context, o *check.Op) {
+func (d goAPI) do(ctx context.Context, o *check.Op) {
 	var err error
 	switch c := &o.Command; c.Op {
 	case command.Scan:
@@ -99,82 +99,23 @@ func (d goDoor) do(ctx context.Context, o *check.Op) {
 		o.Result, err = d.load(ctx, c)
 	default:
 		var res client.Result
-		res, err = d.Do(ctx, clientOp(o.Key, c))
+		res, err = d.Do(ctx, translate.Op(o.Key, c))
 		o.Result = command.Result{Found: res.Found, Value: string(res.Value), N: res.N}
 		if c.Op == command.StockGet {
 			o.Result.N, o.Result.Held = res.Stock.OnHand, res.Stock.Held
 		}
 	}
-	if o.Status = command.Done; err != nil {
-		o.Status, o.Result = classify(err)
+	o.Status = command.Done
+	if err != nil {
+		status, code := translate.ClientError(err)
+		setError(o, status, code, err.Error())
 	}
 }
 
-func clientOp(key string, c *command.Command) client.Op {
-	switch c.Op {
-	case command.Get:
-		return client.Get(key)
-	case command.Exists:
-		return client.Exists(key)
-	case command.StockGet:
-		return client.StockGet(key)
-	case command.Set:
-		conditions := [...]client.Condition{
-			command.IfAbsent: client.IfAbsent(), command.IfPresent: client.IfPresent(), command.IfEqual: client.IfEqual([]byte(c.Expect)),
-		}
-		return client.SetIf(key, []byte(c.Value), conditions[c.If])
-	case command.Del:
-		return client.Delete(key)
-	case command.Incr:
-		return client.Increment(key, c.N)
-	case command.StockAdd:
-		return client.StockAdd(key, c.N, c.ID)
-	case command.StockSet:
-		if c.If == command.IfEqual {
-			return client.StockSetIf(key, c.N, c.ID, c.M)
-		}
-		return client.StockSet(key, c.N, c.ID)
-	case command.Reserve:
-		return client.Reserve(key, c.ID, c.N, time.Duration(c.M)*time.Millisecond)
-	case command.StockDel:
-		return client.StockDelete(key, c.ID)
-	case command.Extend:
-		return client.Extend(key, c.ID, time.Duration(c.M)*time.Millisecond)
-	case command.Commit:
-		return client.Commit(key, c.ID)
-	case command.Release:
-		return client.Release(key, c.ID)
+// setError records an error in place of an answer. The text is kept if it is going to fail the run.
+func setError(o *check.Op, status command.Status, code command.Code, text string) {
+	o.Status, o.Result = status, command.Result{Code: code}
+	if status != command.Done && status != command.Unknown && status != command.Stale && !status.Retryable() {
+		o.Result.Value = text
 	}
-	panic(fmt.Sprintf("operation %d is not the Go client's", c.Op))
-}
-
-var refusals = [...]error{
-	command.Insufficient: client.ErrInsufficient,
-	command.Mismatch:     client.ErrMismatch,
-	command.Conflict:     client.ErrConflict,
-	command.Expired:      client.ErrExpired,
-	command.Released:     client.ErrReleased,
-	command.Committed:    client.ErrCommitted,
-	command.NoHold:       client.ErrNoHold,
-	command.WrongType:    client.ErrWrongType,
-	command.NotInteger:   client.ErrNotInteger,
-	command.Overflow:     client.ErrOverflow,
-}
-
-// classify makes Invalid, which fails the run, of any error that the client does not document for an outage.
-func classify(err error) (command.Status, command.Result) {
-	switch {
-	case errors.Is(err, client.ErrUnknown):
-		return command.Unknown, command.Result{}
-	case errors.Is(err, client.ErrTryAgain):
-		return command.Unavailable, command.Result{}
-	case errors.Is(err, client.ErrStale):
-		return command.Stale, command.Result{}
-	}
-	for code, refusal := range refusals {
-		if errors.Is(err, refusal) {
-			return command.Done, command.Result{Code: command.Code(code)}
-		}
-	}
-	return command.Invalid, command.Result{Value: err.Error()}
 }

@@ -84,7 +84,7 @@ func (p *pool) take() *key {
 	return k
 }
 
-// takeForLoad returns, in order, the keys that take stock and have room for another user. Each must be given back.
+// takeForLoad returns, in order, the keys that take stock and can have another user. Each must be given back.
 func (p *pool) takeForLoad() (keys []*key) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -103,7 +103,8 @@ func (p *pool) give(k *key, commands int, unsettledAt time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	k.users--
-	if k.commands += commands; unsettledAt != 0 {
+	k.commands += commands
+	if unsettledAt != 0 {
 		k.commands, k.unsettledAt = commandsPerKey, max(k.unsettledAt, unsettledAt)
 	}
 }

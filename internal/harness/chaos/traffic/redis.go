@@ -6,33 +6,33 @@ import (
 	"net"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/tidwall/redcon"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/harness/check"
 	"github.com/larchkv/larch/internal/harness/redisconn"
+	"github.com/larchkv/larch/internal/harness/translate"
 )
 
-// redisDoor is one connection to the Redis port. It retries nothing, so the history shows every attempt.
-type redisDoor struct {
+// redisAPI is one connection to the Redis port. It retries nothing, so the history shows every attempt.
+type redisAPI struct {
 	cfg    *Config
 	choose func() string // an address for the next connection
 	conn   net.Conn
 	unread []byte
 }
 
-func (d *redisDoor) pipelines() bool { return true }
+func (d *redisAPI) pipelines() bool { return true }
 
-func (d *redisDoor) close() {
+func (d *redisAPI) close() {
 	if d.conn != nil {
 		d.conn.Close()
 	}
 	d.conn, d.unread = nil, nil
 }
 
-func (d *redisDoor) send(ctx context.Context, ops []check.Op, answered func(*check.Op)) {
+func (d *redisAPI) send(ctx context.Context, ops []check.Op, answered func(*check.Op)) {
 	var request []byte
 	for i := range ops {
 		request = appendWords(request, words(&ops[i]))
@@ -48,7 +48,7 @@ func (d *redisDoor) send(ctx context.Context, ops []check.Op, answered func(*che
 	}
 }
 
-func (d *redisDoor) getMany(ctx context.Context, ops []check.Op) {
+func (d *redisAPI) getMany(ctx context.Context, ops []check.Op) {
 	request := []string{"MGET"}
 	for _, o := range ops {
 		request = append(request, o.Key)
@@ -66,9 +66,9 @@ func (d *redisDoor) getMany(ctx context.Context, ops []check.Op) {
 }
 
 // write reports whether any of the request may have left.
-func (d *redisDoor) write(ctx context.Context, request []byte) bool {
+func (d *redisAPI) write(ctx context.Context, request []byte) bool {
 	if d.conn == nil {
-		dialling, cancel := context.WithTimeout(ctx, shortPatience)
+		dialling, cancel := context.WithTimeout(ctx, shortTimeout)
 		defer cancel()
 		conn, err := redisconn.Dial(dialling, d.choose(), d.cfg.TLS, d.cfg.Token)
 		if err != nil {
@@ -84,7 +84,7 @@ func (d *redisDoor) write(ctx context.Context, request []byte) bool {
 	return true
 }
 
-func (d *redisDoor) read() (redcon.RESP, bool) {
+func (d *redisAPI) read() (redcon.RESP, bool) {
 	for d.conn != nil {
 		if n, reply := redcon.ReadNextRESP(d.unread); n > 0 {
 			d.unread = d.unread[n:]
@@ -92,7 +92,8 @@ func (d *redisDoor) read() (redcon.RESP, bool) {
 		}
 		d.unread = slices.Grow(d.unread, 4<<10)
 		n, err := d.conn.Read(d.unread[len(d.unread):cap(d.unread)])
-		if d.unread = d.unread[:len(d.unread)+n]; err != nil {
+		d.unread = d.unread[:len(d.unread)+n]
+		if err != nil {
 			d.close()
 		}
 	}
@@ -160,7 +161,8 @@ func condition(c command.Condition, expected string) []string {
 // interpret turns a reply into an answer. One of the wrong shape becomes Invalid, which fails the run.
 func interpret(o *check.Op, reply redcon.RESP) {
 	if reply.Type == redcon.Error {
-		o.Status, o.Result = interpretError(reply.String())
+		status, code := translate.ErrorText(reply.Data)
+		setError(o, status, code, reply.String())
 		return
 	}
 	res, shaped := &o.Result, false
@@ -182,27 +184,10 @@ func interpret(o *check.Op, reply redcon.RESP) {
 	default:
 		shaped = ok
 	}
-	if o.Status = command.Done; !shaped {
+	o.Status = command.Done
+	if !shaped {
 		o.Status, o.Result = command.Invalid, command.Result{Value: string(reply.Raw)}
 	}
-}
-
-func interpretError(text string) (command.Status, command.Result) {
-	word, _, _ := strings.Cut(strings.ReplaceAll(text, "\t", " "), " ")
-	switch word {
-	case "TRYAGAIN":
-		return command.Unavailable, command.Result{}
-	case "UNKNOWN":
-		return command.Unknown, command.Result{}
-	case "STALE":
-		return command.Stale, command.Result{}
-	}
-	for code := command.Insufficient; code <= command.Overflow; code++ {
-		if word == code.String() && (word != "ERR" || strings.Contains(text, code.Advice())) {
-			return command.Done, command.Result{Code: code}
-		}
-	}
-	return command.Invalid, command.Result{Value: text}
 }
 
 func elements(array redcon.RESP) (all []redcon.RESP) {

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	startPatience   = 2 * time.Minute
+	startTimeout    = 2 * time.Minute
 	nodeMemoryBytes = 512 << 20
 	nodeCores       = 2
 )
@@ -48,7 +48,11 @@ func build(tags []string) (string, error) {
 		return "", fmt.Errorf("finding the module: %w", err)
 	}
 	root := strings.TrimSpace(string(out))
-	dir := filepath.Join(root, "bin", strings.Join(append([]string{"test"}, tags...), "-"))
+	name := append([]string{"test"}, tags...)
+	if strings.Contains(os.Getenv("GOFLAGS"), "-race") {
+		name = append(name, "race") // make test runs both kinds at once
+	}
+	dir := filepath.Join(root, "bin", strings.Join(name, "-"))
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return "", err
 	}
@@ -61,7 +65,11 @@ func build(tags []string) (string, error) {
 		return "", err
 	}
 	path := filepath.Join(dir, "larch")
-	cmd := exec.Command("go", "build", "-buildvcs=false", "-tags", strings.Join(tags, ","), "-o", path, "./cmd/larch")
+	args := []string{"build", "-buildvcs=false", "-o", path}
+	if len(tags) > 0 { // even an empty -tags would override those in GOFLAGS
+		args = append(args, "-tags", strings.Join(tags, ","))
+	}
+	cmd := exec.Command("go", append(args, "./cmd/larch")...)
 	cmd.Dir = root
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building larch: %w\n%s", err, out)
@@ -69,20 +77,20 @@ func build(tags []string) (string, error) {
 	return path, nil
 }
 
-// Start runs a founded cluster of small nodes until the test ends. The test
+// Start runs an initialized cluster of small nodes until the test ends. The test
 // fails if by then a node has ended by itself and has not been started again.
 func Start(t testing.TB, cfg devcluster.Config) *devcluster.Cluster {
 	t.Helper()
 	c := Launch(t, cfg)
-	ctx, cancel := context.WithTimeout(t.Context(), startPatience)
+	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
 	defer cancel()
-	if err := c.Found(ctx); err != nil {
+	if err := c.Init(ctx); err != nil {
 		t.Fatal(err)
 	}
 	return c
 }
 
-// Launch is Start without the founding.
+// Launch is Start without initializing the cluster.
 func Launch(t testing.TB, cfg devcluster.Config) *devcluster.Cluster {
 	t.Helper()
 	if cfg.Binary == "" {

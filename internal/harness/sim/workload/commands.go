@@ -32,7 +32,7 @@ func (w *Workload) draw(k *key) []command.Command {
 }
 
 // mix makes up two writes with a read between them, and perhaps one before or after, as the Redis port does of a pipeline.
-// On a retry such a read is answered from the request's receipt, and one after the last write afresh.
+// On a retry such a read is answered from the request's dedup record, and one after the last write afresh.
 func (w *Workload) mix(k *key) []command.Command {
 	between := k.read()
 	if !between.Op.Brief() {
@@ -94,7 +94,8 @@ func (w *Workload) stockWrite(k *key) command.Command {
 	} else if ok && roll < 65 && (earlier.Op == command.Reserve || earlier.Op.OnHold()) {
 		return command.Command{Op: command.Extend, ID: earlier.ID, M: w.ttl()}
 	}
-	switch roll = w.c.IntN(100); {
+	roll = w.c.IntN(100)
+	switch {
 	case roll < 45:
 		return command.Command{Op: command.Reserve, ID: w.newID(), N: 1 + w.c.Int64N(20), M: w.ttl()}
 	case roll < 47:

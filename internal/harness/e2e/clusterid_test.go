@@ -21,6 +21,7 @@ func (c *cluster) id() string {
 }
 
 func TestSeedsOfDifferentClustersAreRefused(t *testing.T) {
+	t.Parallel()
 	ours, theirs := start(t, devcluster.Config{Nodes: 1}), start(t, devcluster.Config{Nodes: 1})
 	id, stranger, spare := ours.id(), theirs.Node(0).Addr, spareNodes(t, 1)[0]
 	mixed := []string{stranger, ours.Node(0).Addr}
@@ -47,17 +48,19 @@ func TestSeedsOfDifferentClustersAreRefused(t *testing.T) {
 }
 
 func TestAPinnedNodeBelongsToNoOtherCluster(t *testing.T) {
+	t.Parallel()
 	c := devtest.Launch(t, devcluster.Config{Nodes: 1, Flags: []string{"--cluster-id", "abc"}})
 	n := c.Node(0)
 	larch(t, "", "init", "--addr", n.Addr).fails("--cluster-id")
 	n.Kill()
 	n.Flags = nil
-	must(t, errors.Join(n.Spawn(), c.Found(bounded(t))))
+	must(t, errors.Join(n.Spawn(), c.Init(bounded(t))))
 	n.Stop()
 	larch(t, "", argsOf(n, "--cluster-id", "abc")...).fails("another cluster", "--cluster-id")
 }
 
 func TestClientsKeepToTheirClusterWhenItsAddressPassesOn(t *testing.T) {
+	t.Parallel()
 	ours, theirs := start(t, devcluster.Config{Nodes: 1}), start(t, devcluster.Config{Nodes: 1})
 	shop, err := client.Dial(bounded(t), ours.Addrs())
 	must(t, err)
