@@ -18,7 +18,7 @@ const originalPatience = time.Second
 
 // findOriginal returns an error if the node that the folder belongs to is running, at the address that the folder remembers or
 // where the seeds say. We have yet to listen, so that is another process. Whatever is wrong with the folder is left for the store to find.
-func (n *node) findOriginal(ctx context.Context) error {
+func (n *node) findOriginal(ctx context.Context, superseded bool) error {
 	folder := datadir.Folder{FS: vfs.Default, Dir: n.cfg.Dir, Logger: n.cfg.Logger}
 	self, _ := folder.SavedIdentity()
 	_, known, _ := directory.SavedNodes(folder)
@@ -30,8 +30,13 @@ func (n *node) findOriginal(ctx context.Context) error {
 	defer client.Close()
 	client.Pin(self.Cluster)
 	remembered := known[i].Addr
-	if err := findAt(ctx, client, self, remembered); err != nil || remembered == n.cfg.Advertise {
+	if err := findAt(ctx, client, self, remembered); err != nil {
 		return err
+	}
+	// An ordinary restart does not wait for the seeds. A superseded one must ask them, since it
+	// may have heard that a later copy has run without hearing at which address.
+	if remembered == n.cfg.Advertise && !superseded {
+		return nil
 	}
 	// The node may have moved since the folder was copied.
 	asking, cancel := context.WithTimeout(ctx, originalPatience)

@@ -91,7 +91,7 @@ func run(parent context.Context, cfg Config, startAnew, superseded bool) error {
 	if err := n.secure(); err != nil {
 		return err
 	}
-	copied := n.findOriginal(ctx)
+	copied := n.findOriginal(ctx, superseded)
 	if copied != nil && superseded {
 		return fmt.Errorf("%w: stop one of the two", copied)
 	}
