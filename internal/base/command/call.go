@@ -128,7 +128,7 @@ const (
 
 	// Redirect means that another node should be asked; Range and Leader may say which.
 	Redirect
-	// Unavailable means that the range has no leader with a majority just now.
+	// Unavailable means that the range cannot serve it just now, as when it has no leader with a majority, or that its deadline has passed.
 	Unavailable
 	// Overloaded means that the node has more work than it can do in time.
 	Overloaded

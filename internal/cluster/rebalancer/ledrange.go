@@ -29,7 +29,7 @@ type ledRange struct {
 	published    uint64        // an epoch that the directory is known to have
 
 	move        *move   // under way
-	splitting   bool    // being surveyed or split
+	splitting   bool    // being measured or split
 	indivisible float64 // a size at which it was found to have no middle
 }
 

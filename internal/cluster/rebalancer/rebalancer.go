@@ -67,7 +67,7 @@ type Host interface {
 	Split(key string, child keyspace.RangeID, done func(error))
 	Change(id keyspace.RangeID, epoch uint64, c keyspace.Change, done func(error))
 	Transfer(id keyspace.RangeID, to keyspace.NodeID)
-	Survey(id keyspace.RangeID, done func(middle string, err error))
+	Measure(id keyspace.RangeID, done func(middle string, err error))
 	Verify(id keyspace.RangeID, awaited bool, done func(host.Verdict, error))
 }
 

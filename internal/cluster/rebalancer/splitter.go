@@ -8,11 +8,11 @@ import (
 )
 
 const (
-	// Surveys that only correct an estimate are paced. Those of ranges that are too large are not.
-	surveyBytesPerSec = 16 << 20
-	leastSurveyGap    = 2 * time.Millisecond
-	// maxSurveys bounds those queued in a round. The rest are found again in the next.
-	maxSurveys = 512
+	// Measurements that only correct an estimate are paced. Those of ranges that are too large are not.
+	measureBytesPerSec = 16 << 20
+	leastMeasureGap    = 2 * time.Millisecond
+	// maxMeasurements bounds those queued in a round. The rest are found again in the next.
+	maxMeasurements = 512
 )
 
 // splitter divides the ranges that are too large or too hot, and measures those whose size is a guess.
@@ -22,8 +22,8 @@ type splitter struct {
 	queue     []*ledRange
 	wanted    bool // the last round found some
 	trying    bool // the last round found a hot range that is likely to be split
-	surveying bool
-	notBefore time.Duration // for a paced survey
+	measuring bool
+	notBefore time.Duration // for a paced measurement
 }
 
 func (p *splitter) round(led []*ledRange) {
@@ -35,13 +35,13 @@ func (p *splitter) round(led []*ledRange) {
 		case w.IsDirectory() || w.busy():
 		case p.large(w) && p.divisible(w):
 			p.queue = append(p.queue, w)
-		case w.estimated && len(guessed) < maxSurveys && p.now() > w.changed:
+		case w.estimated && len(guessed) < maxMeasurements && p.now() > w.changed:
 			guessed = append(guessed, w)
 		}
 	}
-	p.queue = append(p.queue[:min(len(p.queue), maxSurveys)], guessed...)
+	p.queue = append(p.queue[:min(len(p.queue), maxMeasurements)], guessed...)
 	p.wanted = len(p.queue) > 0
-	p.survey()
+	p.measure()
 }
 
 func (p *splitter) large(w *ledRange) bool {
@@ -55,32 +55,32 @@ func (p *splitter) divisible(w *ledRange) bool {
 	return !catchingUp || w.bytes() > 2*float64(p.cfg.SplitBytes)
 }
 
-// survey reads through the queued ranges, one at a time.
-func (p *splitter) survey() {
+// measure reads through the queued ranges, one at a time.
+func (p *splitter) measure() {
 	for len(p.queue) > 0 && p.queue[0].busy() {
 		p.queue = p.queue[1:]
 	}
-	if p.surveying || len(p.queue) == 0 || !p.large(p.queue[0]) && p.now() < p.notBefore {
+	if p.measuring || len(p.queue) == 0 || !p.large(p.queue[0]) && p.now() < p.notBefore {
 		return
 	}
 	w := p.queue[0]
-	p.queue, p.surveying, w.splitting = p.queue[1:], true, true
-	p.cfg.Host.Survey(w.ID, func(middle string, err error) {
+	p.queue, p.measuring, w.splitting = p.queue[1:], true, true
+	p.cfg.Host.Measure(w.ID, func(middle string, err error) {
 		p.post(func() {
-			p.surveying, w.splitting = false, false
+			p.measuring, w.splitting = false, false
 			if status, ok := p.cfg.Host.Replica(w.ID); ok && status.Leading && err == nil {
 				p.refresh(w, &status)
-				p.surveyed(w, middle)
+				p.measured(w, middle)
 			}
-			gap := leastSurveyGap + seconds(w.bytes()/surveyBytesPerSec)
+			gap := leastMeasureGap + seconds(w.bytes()/measureBytesPerSec)
 			p.notBefore = p.now() + gap
-			p.after(gap, p.survey)
-			p.survey()
+			p.after(gap, p.measure)
+			p.measure()
 		})
 	})
 }
 
-func (p *splitter) surveyed(w *ledRange, middle string) {
+func (p *splitter) measured(w *ledRange, middle string) {
 	switch {
 	case !p.large(w):
 	case middle == "":

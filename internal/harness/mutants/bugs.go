@@ -290,13 +290,13 @@ var bugs = []bug{
 		{"multiraft/readindex/readindex.go", "read.State.Need == 0", "true"},
 	}},
 	{name: "read-ignores-pending-split", edits: []edit{ // trap 14
-		{"multiraft/replica/proposer.go", "l.raiseBarrier(id.Index)", ""},
+		{"multiraft/replica/proposer.go", "l.raiseReadBarrier(id.Index)", ""},
 	}},
 	{name: "change-sets-no-barrier", edits: []edit{
 		{"multiraft/replica/proposer.go", "if c.ChangesDescriptor() {", "if c.Kind == entry.Split {"},
 	}},
 	{name: "read-before-first-entry", edits: []edit{
-		{"multiraft/replica/leadership.go", "barrier: first,", ""},
+		{"multiraft/replica/leadership.go", "readBarrier: first,", ""},
 	}},
 	{name: "learner-confirms-read", edits: []edit{
 		{"multiraft/replica/leadership.go", "if !f.Learner {\n\t\t\t\tl.reads.Voters", "if true {\nl.reads.Voters"},

@@ -4,8 +4,8 @@
 // too long it limits the calls under way. It also bounds the memory of the calls that wait in ranges. Whoever is
 // refused for the load sends less: see package router.
 //
-// Only a copy of a call that has not been proposed is ever refused, and it never will be.
-// So the clock decides how much is refused, and never whether an answer is true.
+// It turns away only a copy of a call that has not been proposed, and that copy never will be. So the clock decides
+// how much is refused, and never whether an answer is true. Refuse also counts what others turn away.
 package admission
 
 import (

@@ -71,14 +71,14 @@ func TestOnlyTheStagesThatWaitForAPoolAreLimitedByIt(t *testing.T) {
 func TestAStuckRangeLeavesMemoryForOthersAndLargeWritesForStock(t *testing.T) {
 	var stuck, other Share
 	n, large, stock := newNode(), callOf(command.Set, strings.Repeat("v", largeCallBytes)), callOf(command.Reserve, "")
-	for n.Book(&stuck, large) {
+	for n.Charge(&stuck, large) {
 	}
-	if !n.Book(&stuck, stock) {
+	if !n.Charge(&stuck, stock) {
 		t.Error("large writes have shut out stock")
 	}
-	for n.Book(&stuck, stock) {
+	for n.Charge(&stuck, stock) {
 	}
-	if !n.Book(&other, stock) {
+	if !n.Charge(&other, stock) {
 		t.Error("one range has shut out another")
 	}
 	n.Release(&other, stock)

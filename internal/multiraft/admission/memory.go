@@ -29,8 +29,8 @@ func (s *Share) Idle() bool { return s.bytes.Load() == 0 }
 
 func weight(c *command.Call) int64 { return callBytes + int64(c.Size()) }
 
-// Book reports whether a call may wait in a range, until Release. One range may have half of the memory, so that a stuck one cannot shut out the rest.
-func (m *memory) Book(s *Share, c *command.Call) bool {
+// Charge reports whether a call may wait in a range, until Release. One range may have half of the memory, so that a stuck one cannot shut out the rest.
+func (m *memory) Charge(s *Share, c *command.Call) bool {
 	w, forNode, forRange := weight(c), m.maxBytes, m.maxBytes/2
 	switch op := c.Commands[0].Op; {
 	case op.Bulky():
@@ -45,7 +45,7 @@ func (m *memory) Book(s *Share, c *command.Call) bool {
 	return true
 }
 
-// Release undoes Book.
+// Release undoes Charge.
 func (m *memory) Release(s *Share, c *command.Call) { m.add(s, -1, -weight(c)) }
 
 func (m *memory) add(s *Share, calls, bytes int64) {
@@ -54,5 +54,5 @@ func (m *memory) add(s *Share, calls, bytes int64) {
 	s.bytes.Add(bytes)
 }
 
-// Booked counts the calls that wait in ranges.
-func (m *memory) Booked() int64 { return m.calls.Load() }
+// Charged counts the calls that wait in ranges.
+func (m *memory) Charged() int64 { return m.calls.Load() }

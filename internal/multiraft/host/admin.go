@@ -127,8 +127,8 @@ func (h *Host) Leave(done func()) {
 	check()
 }
 
-// Survey reads through a range led here, corrects its size, and finds the key that halves it, if any does.
-func (h *Host) Survey(id keyspace.RangeID, done func(middle string, err error)) {
+// Measure reads through a range led here, corrects its size, and finds the key that halves it, if any does.
+func (h *Host) Measure(id keyspace.RangeID, done func(middle string, err error)) {
 	g := h.ranges.group(id)
 	if g == nil {
 		done("", ErrNoReplica)

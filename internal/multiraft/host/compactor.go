@@ -40,8 +40,8 @@ func (c *compactor) Submit(step sched.Task) {
 	}
 }
 
-// round is the compactor's part of the janitor's.
-func (c *compactor) round() {
+// pass is the compactor's part of the janitor's.
+func (c *compactor) pass() {
 	c.host.cfg.Store.State.SetPolicy(c.host.disk.policy())
 	c.wake()
 	c.reclaimer.Wake()
@@ -69,7 +69,7 @@ func (c *compactor) step(running *statedb.Compaction) *statedb.Compaction {
 		return nil
 	case err != nil:
 		h.cfg.Logger.Debug("cannot compact just now", "range", running.Range(), "error", err)
-		return nil // until the next round
+		return nil // until the next pass
 	case h.disk.reclaiming.Load():
 		h.flusher.soon(c.reclaimer.Wake)
 	default:

@@ -15,7 +15,8 @@ import (
 const fetchersPerCore = 8
 
 // coldRead is a read whose row is looked up while its leader is being confirmed.
-// Both must come after the read began, and the look-up while its read state lasts.
+// Both come after the read began, so every write that had been answered by then is in the value. Any later write
+// that it shows was applied here as leader, since the look-up counts only if the read state still lasts after it.
 type coldRead struct {
 	group   *group
 	state   *readState

@@ -38,12 +38,12 @@ type group struct {
 	share   admission.Share
 	traffic traffic
 
-	mu      sync.Mutex
-	inbox   inbox
-	settled uint64 // a follower's acknowledgement of this index can wait for the next step
-	eager   bool   // completions must wake the stepper
-	denied  bool   // a voter refused to confirm a read
-	stepper *sched.Serial
+	mu               sync.Mutex
+	inbox            inbox
+	committedEnd     uint64 // a follower's acknowledgement of this index can wait for the next step
+	awaitsCompletion bool   // completions must wake the stepper
+	denied           bool   // a voter refused to confirm a read
+	stepper          *sched.Serial
 
 	// stepping is held while the group is stepped, and guards the rest.
 	stepping      sync.Mutex
@@ -72,7 +72,7 @@ func (g *group) stillReads(r *replica.ReadState) bool {
 }
 
 type inbox struct {
-	synced   []*replica.Write
+	synced   []*replica.LogWrite
 	applied  []*replica.Work
 	tasks    []func()
 	messages []*replica.Message
@@ -116,7 +116,7 @@ func (g *group) step() {
 	defer g.stepping.Unlock()
 	g.mu.Lock()
 	in, denied := g.inbox, g.denied
-	g.inbox, g.eager, g.denied, g.settled = g.spare, false, false, 0
+	g.inbox, g.awaitsCompletion, g.denied, g.committedEnd = g.spare, false, false, 0
 	g.mu.Unlock()
 
 	now := g.host.cfg.Runtime.Now()
@@ -151,7 +151,7 @@ func (g *group) complete(in *inbox, now time.Duration) {
 	r.SetTime(now)
 	for _, w := range in.synced {
 		if w.Replica == r {
-			r.Durable(w)
+			r.LogSynced(w)
 		}
 	}
 	for _, w := range in.applied {
@@ -171,10 +171,10 @@ func (g *group) schedule(alarm, now time.Duration) {
 		g.alarmAt = alarm
 		g.host.wheel.At(alarm, g.stepper)
 	}
-	eager, settled := g.replica.Eager(), g.replica.Settled()
+	awaited, committedEnd := g.replica.AwaitsCompletion(), g.replica.CommittedEnd()
 	g.mu.Lock()
-	g.eager, g.settled = eager, settled
-	missed := eager && len(g.inbox.synced)+len(g.inbox.applied) > 0
+	g.awaitsCompletion, g.committedEnd = awaited, committedEnd
+	missed := awaited && len(g.inbox.synced)+len(g.inbox.applied) > 0
 	g.mu.Unlock()
 	if missed {
 		g.stepper.Wake()
@@ -182,7 +182,7 @@ func (g *group) schedule(alarm, now time.Duration) {
 }
 
 // Synced implements replica.Host.
-func (g *group) Synced(w *replica.Write) {
+func (g *group) Synced(w *replica.LogWrite) {
 	for i := range w.Messages {
 		g.host.send(&w.Messages[i])
 	}
@@ -191,9 +191,9 @@ func (g *group) Synced(w *replica.Write) {
 	}
 	g.mu.Lock()
 	g.inbox.synced = append(g.inbox.synced, w)
-	eager := g.eager
+	awaited := g.awaitsCompletion
 	g.mu.Unlock()
-	if eager {
+	if awaited {
 		g.stepper.Wake()
 	}
 }
@@ -201,9 +201,9 @@ func (g *group) Synced(w *replica.Write) {
 func (g *group) applied(w *replica.Work) {
 	g.mu.Lock()
 	g.inbox.applied = append(g.inbox.applied, w)
-	eager := g.eager || len(w.Ranges) > 0
+	awaited := g.awaitsCompletion || len(w.Ranges) > 0
 	g.mu.Unlock()
-	if eager {
+	if awaited {
 		g.stepper.Wake()
 	}
 }

@@ -12,7 +12,7 @@ import (
 const (
 	janitorPeriod = 500 * time.Millisecond
 	watchPeriod   = 5 * time.Second
-	// coldReads from the disk in one round show that the page cache lacks much of the store.
+	// coldReads from the disk in one pass show that the page cache lacks much of the store.
 	coldReads = 50
 )
 
@@ -23,7 +23,7 @@ type janitor struct {
 	cold          atomic.Bool // rows are worth asking the disk for before they are needed
 	logOverBudget atomic.Bool // the log is far beyond its budget
 
-	// These belong to the round.
+	// These belong to the pass.
 	flushedAt   time.Duration
 	flushedHead uint32
 	vacatedAt   uint64 // the count of flushes
@@ -35,14 +35,14 @@ type janitor struct {
 func (j *janitor) start(h *Host) {
 	rt := h.cfg.Runtime
 	j.host, j.flushedAt, j.flushedHead, j.watchedAt = h, rt.Now(), h.cfg.Store.Log.Head(), rt.Now()
-	round := sched.NewSerial(rt.Pool("janitor", 1), j.round)
-	round.Wake()
+	pass := sched.NewSerial(rt.Pool("janitor", 1), j.pass)
+	pass.Wake()
 	sched.Every(rt, healthPeriod, h.health.look)
 	sched.Every(rt, janitorPeriod, func() {
-		// These must not wait behind a round that is itself waiting for the disk.
+		// These must not wait behind a pass that is itself waiting for the disk.
 		j.watchNeighbours()
 		h.early.age()
-		round.Wake()
+		pass.Wake()
 	})
 }
 
@@ -58,14 +58,14 @@ func (j *janitor) watchNeighbours() {
 	}
 }
 
-func (j *janitor) round() {
+func (j *janitor) pass() {
 	budget := j.host.disk.check()
 	j.reviewDeferredFlush()
 	j.host.shareMemory()
 	for _, d := range j.host.ranges.takePostponed() {
 		j.host.Learn(d)
 	}
-	j.host.compactor.round()
+	j.host.compactor.pass()
 	j.watchCache()
 	h, log := j.host, j.host.cfg.Store.Log
 	now, head := h.cfg.Runtime.Now(), log.Head()

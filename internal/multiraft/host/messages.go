@@ -74,7 +74,7 @@ func (h *Host) deliver(m *replica.Message) {
 		g.inbox.weight += weight
 		h.memory.noteUnstepped(weight)
 	}
-	idle := g.settled != 0 && m.Acknowledges(g.settled)
+	idle := g.committedEnd != 0 && m.Acknowledges(g.committedEnd)
 	g.mu.Unlock()
 	if !idle {
 		g.stepper.Wake()

@@ -15,7 +15,7 @@ type Status struct {
 	replica.Status
 
 	Bytes     int64 // of rows, holds and ids
-	Estimated bool  // Bytes is a guess, after a split, until Survey
+	Estimated bool  // Bytes is a guess, after a split, until Measure
 	Holds     int
 
 	Reads, Writes uint64 // commands served here since the process started

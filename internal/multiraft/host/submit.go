@@ -32,7 +32,7 @@ func (h *Host) Submit(calls []*command.Call) {
 			} else {
 				readCount += uint64(len(c.Commands))
 			}
-			if read := g.dispatch(c); read.Call != nil {
+			if read := g.serve(c); read.Call != nil {
 				reads = append(reads, read)
 			}
 		}
@@ -45,7 +45,7 @@ func (h *Host) Submit(calls []*command.Call) {
 }
 
 func (h *Host) underWay() int64 {
-	return h.admission.Booked() + h.reads.count.Load() + h.readIndex.Waiting()
+	return h.admission.Charged() + h.reads.count.Load() + h.readIndex.Waiting()
 }
 
 // accept reports whether a call has business with g. If not, it finishes the call.
@@ -86,9 +86,9 @@ func (g *group) redirect(c *command.Call) {
 	c.Finish(command.Redirect)
 }
 
-// dispatch sends a call on its way. A read of one row seldom visits the range's workers:
+// serve sends a call on its way. A read of one row seldom visits the range's workers:
 // it is returned to be confirmed, with its results unless the row must come from the disk.
-func (g *group) dispatch(c *command.Call) readindex.Read {
+func (g *group) serve(c *command.Call) readindex.Read {
 	r, writes := g.reads.Load(), c.Writes()
 	mayRead := r != nil && r.Range.Contains(c.Key)
 	outcome := apply.NeedsMachine
@@ -103,7 +103,7 @@ func (g *group) dispatch(c *command.Call) readindex.Read {
 	switch {
 	case outcome == apply.Found && g.stillReads(r.ReadState):
 		return readindex.Read{Call: c, State: r.ReadState}
-	case !g.host.admission.Book(&g.share, c):
+	case !g.host.admission.Charge(&g.share, c):
 		g.host.admission.Refuse(c, command.Overloaded, command.Memory)
 	case outcome == apply.NeedsDisk:
 		return g.readCold(c, r)

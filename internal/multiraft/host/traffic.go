@@ -65,8 +65,8 @@ func (h *Host) Sample(id keyspace.RangeID) []string {
 	return nil
 }
 
-// Glance is a second Sample, for people to look at.
-func (h *Host) Glance(id keyspace.RangeID) []string {
+// SampleForDisplay is a second Sample, for people to look at.
+func (h *Host) SampleForDisplay(id keyspace.RangeID) []string {
 	if g := h.ranges.group(id); g != nil {
 		return g.traffic.toShow.take()
 	}

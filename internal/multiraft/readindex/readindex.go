@@ -8,6 +8,7 @@
 //
 // An answer proves this only if the voter gave it after the read was made. So a read never joins a round
 // that has been sent, no round's number is used twice, and a node's answer to a round counts once.
+// (A row that must come from the disk is read while its check is out. Package host's coldRead says why that is safe.)
 //
 // The term checks of a whole round, whatever their ranges, travel in one message to each node,
 // and are answered there by the network reader: no replica is stepped.

@@ -3,7 +3,7 @@
 // A Replica owns no goroutine, clock, disk or socket. Its host drives it in steps:
 //
 //  1. SetTime.
-//  2. Durable and Applied, for whatever the log and the apply worker have finished.
+//  2. LogSynced and Applied, for whatever the log and the apply worker have finished.
 //  3. Step for each message, and Submit for the calls that have come.
 //  4. Advance, which returns the time by which the next step is due.
 //
@@ -13,7 +13,8 @@
 //
 // # Its parts
 //
-// Every decision is made by etcd's raft. Around it are these values, and each is changed only by its own methods:
+// etcd's raft counts votes, repairs logs and changes members. The parts around it say when it campaigns, and
+// withhold some votes from it. Each is a value that only its own methods change:
 //
 //	election          when to stand, and whom to trust as leader
 //	leadership        a leader's followers, heartbeats, quiescence and transfers
@@ -25,7 +26,8 @@
 //	followerFastPath  appending and acknowledging, without raft
 //
 // The last two are Larch's own replication, and carry nearly every write. Each file
-// argues why its path does just what raft would. Settings.NoFastPath turns both off.
+// argues why its path is safe. Settings.NoFastPath turns both off. Beyond those, the commit index
+// moves without a leader's word only in election.learnCommit, Retire and ForceCommit.
 //
 // # Its roles
 //

@@ -8,8 +8,9 @@ import (
 	"github.com/larchkv/larch/internal/storage/raftlog"
 )
 
-// The fast paths claim to do just what raft would. With Settings.CrossCheck,
-// raft is asked each time, and a difference is a panic. The simulator sets it.
+// With Settings.CrossCheck, which the simulator sets, the fast paths are compared with raft, and a difference is a panic.
+// The follower's is compared at each message. The leader's is compared only when it reports, and raft is then given the same
+// acknowledgements. So that finds a wrong count, but not a commit that came early: scenarios and mutants cover that.
 
 // check requires that raft, now told of the entries after those that it knew, has come to our commit and our matches.
 // It hears of no acknowledgement of an earlier entry, so its match may lag there.

@@ -22,13 +22,18 @@ const (
 // RawNode altogether, and makes a new one as soon as there is anything to decide.
 //
 // This is safe because all of a follower's state is in its log, apart from who leads. A new RawNode
-// is thus what raft would have after a restart, and one heartbeat tells it the leader. Meanwhile:
+// starts from that log, as after a restart, and one heartbeat tells it the leader. Unlike after a restart,
+// it may take for stable some entries that have yet to be synced. That does no harm, since persist holds back every
+// acknowledgement and vote until all before it is synced, and LogSynced drops what was meant for an earlier RawNode.
+//
+// While it is active:
 //
 //   - The term and the vote cannot change. It takes messages only from the leader that
 //     it knows, in the present term, and only heartbeats and appends.
 //   - No entry is overwritten. An append must follow on from the last entry, by index and
 //     by term, which is Raft's own check that the two logs match up to there.
-//   - The commit index never passes an entry that is known to match the leader's.
+//   - The commit index never passes the last entry that is known to match the leader's. After an append that is the
+//     append's last. A heartbeat's commit index has been capped by the leader at what we have acknowledged.
 //   - An acknowledgement leaves only when the log has synced its entries.
 //   - The members cannot change. It is entered only when every split and change of members in
 //     the log has been applied, and it takes no entry that may be one. So a new RawNode, which
@@ -106,9 +111,9 @@ func (p *followerFastPath) extend(in *pb.Message) uint64 {
 	return end
 }
 
-// acknowledgement is a Write with the memory for its one message: the promise to the leader that we have some entries.
+// acknowledgement is a LogWrite with the memory for its one message: the promise to the leader that we have some entries.
 type acknowledgement struct {
-	Write
+	LogWrite
 	message     [1]Message
 	raft        pb.Message
 	term, index uint64
@@ -127,7 +132,7 @@ func (p *followerFastPath) acknowledge(index uint64) *acknowledgement {
 
 // Synced implements raftlog.Waiter.
 func (a *acknowledgement) Synced() {
-	a.Write.Synced() // it is not Awaited, so the host has done with it
+	a.LogWrite.Synced() // it is not Awaited, so the host has done with it
 	spareAcknowledgements.Put(a)
 }
 

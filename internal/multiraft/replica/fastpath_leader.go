@@ -24,17 +24,20 @@ const (
 //
 //   - The term cannot change. The only message that it takes is an acknowledgement in our own term.
 //     Any other goes through rawNode, which reports first, and so does every tick.
-//   - The members cannot change. It is entered only once the barrier has been applied, and
-//     it appends only entries of writes. An admin command goes through rawNode too.
+//   - The members cannot change. It is entered only once every split and change of members that we have
+//     proposed has been applied, and it appends only entries of writes. An admin command goes through rawNode too.
+//     We are therefore a voter throughout: raft deposes a leader as soon as it applies its own demotion.
 //   - Every uncommitted entry is of our own term, since it is entered with nothing uncommitted.
 //     So Raft's rule against counting the replicas of an earlier term's entry never arises,
 //     and an entry is committed just when a majority of the voters have it on disk.
-//   - Our own copy counts only once the log has synced it, and a learner's never does.
-//   - It sends what raft would: each entry after its predecessor, with the commit index. A follower
-//     that has missed one rejects the next, which ends the fast path, and raft then repairs its log.
+//   - Our own copy counts only once the log has synced it, and a learner's never does. A follower's match
+//     never falls within a term. One whose disk has gone back deposes us before it takes part again: see recovery.
+//   - It sends each entry after its predecessor, with the commit index, to the followers that are live. One
+//     that has missed an entry rejects the next, which ends the fast path, and raft then repairs its log.
 //
 // While it is active, storage hides the unreported entries. Raft therefore sees a leader that has
-// been idle, and then one that proposes some entries and hears them acknowledged.
+// been idle, and then one that proposes some entries and hears them acknowledged. It must come to the
+// same commit index, and handleReady stops the node if it comes to a lower one.
 type leaderFastPath struct {
 	r               *Replica
 	unreported      uint64 // entries at the end of the log
@@ -63,7 +66,7 @@ func (p *leaderFastPath) admitsNext() bool {
 	behind := func(f follower) bool { return f.reachable() && (f.match < last || f.fetching) }
 	// Raft will hear only of acknowledgements of our entries, so it must need no others.
 	done := r.log.Commit == last && l.synced == last && !r.mayBeReady
-	return !r.NoFastPath && done && !l.transferring() && l.pastBarrier() && !slices.ContainsFunc(l.followers, behind)
+	return !r.NoFastPath && done && !l.transferring() && l.pastReadBarrier() && !slices.ContainsFunc(l.followers, behind)
 }
 
 // appendMessage is raft's message for one entry, with the memory for all that it points to.
@@ -87,7 +90,7 @@ func (p *leaderFastPath) propose(data []byte) {
 	id := raftlog.EntryID{Index: a.after.Index + 1, Term: a.term}
 	a.entries[0] = raftlog.NewEntry(id, false, data)
 	p.unreported, p.unreportedBytes = p.unreported+1, p.unreportedBytes+len(data)
-	r.write(a.entries[:], false, &Write{Replica: r, end: id})
+	r.write(a.entries[:], false, &LogWrite{Replica: r, end: id})
 
 	m := &a.raft
 	m.Type, m.Term, m.Index, m.LogTerm, m.Commit, m.Entries = appendRequest, &a.term, &a.after.Index, &a.after.Term, &a.commit, a.entries[:]

@@ -37,7 +37,7 @@ type node struct {
 	cutOff, syncsHeld, appliesHeld bool
 
 	inbox   []*Message
-	synced  []*Write
+	synced  []*LogWrite
 	work    []*Work
 	sent    []pb.MessageType
 	applied []raftlog.EntryID
@@ -103,7 +103,7 @@ func (n *node) runStep() {
 				n.Send(m)
 			}
 			if w.Awaited() && w.Replica == n.Replica {
-				n.Durable(w)
+				n.LogSynced(w)
 			}
 		}
 	}
@@ -185,8 +185,8 @@ func (n *node) CatchUp(m Message, fetch *raftlog.Fetch) {
 	})
 }
 
-// Synced keeps a copy, since a Write that is not awaited is used again.
-func (n *node) Synced(w *Write) {
+// Synced keeps a copy, since a LogWrite that is not awaited is used again.
+func (n *node) Synced(w *LogWrite) {
 	kept := *w
 	kept.Messages = nil
 	for _, m := range w.Messages {

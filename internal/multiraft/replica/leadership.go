@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// tick paces a leader that is not quiesced. Each tick that finds it not busy is a heartbeat.
+	// tick paces a leader that is not quiesced. Raft is ticked, and sends heartbeats, only when no appends are flowing.
 	tick = 100 * time.Millisecond
 	// quorumTicks is how many heartbeats may go unanswered before a leader steps down or gives up a transfer.
 	quorumTicks = 10
@@ -30,11 +30,11 @@ type leadership struct {
 	followers []follower
 	quorate   bool // a majority's nodes are live
 
-	// barrier is the last entry that reads must wait for: the first of this
+	// readBarrier is the last entry that reads must wait for: the first of this
 	// term, or a later one that changes the descriptor.
-	barrier uint64
-	reads   *ReadState // nil until it is next asked for
-	synced  uint64     // the last entry of this term that is on our own disk
+	readBarrier uint64
+	reads       *ReadState // nil until it is next asked for
+	synced      uint64     // the last entry of this term that is on our own disk
 
 	tickAt        time.Duration // zero while quiesced
 	heartbeatAt   time.Duration // of the last
@@ -56,7 +56,7 @@ type follower struct {
 	liveAt        time.Duration // when its node was last seen live, and not held back by a full disk
 	silentSince   time.Duration // of the oldest heartbeat unanswered; zero if none
 	acked         bool          // since the last tick
-	lost          bool          // see Follower
+	lost          bool          // it can never work again; see Follower.Lost
 
 	// While entries are fetched for it from disk it gets no others, so a long
 	// catch-up goes one message at a time.
@@ -68,7 +68,7 @@ func (f *follower) reachable() bool { return f.live && !f.lost }
 
 // newLeadership begins a term, whose first entry has been appended at an index.
 func newLeadership(r *Replica, first uint64) *leadership {
-	l := &leadership{r: r, barrier: first, busy: true, quorate: true}
+	l := &leadership{r: r, readBarrier: first, busy: true, quorate: true}
 	l.scheduleHeartbeat()
 	l.syncFollowers()
 	l.unquiesce()
@@ -128,14 +128,14 @@ func (l *leadership) current(f *follower) bool {
 	return f.reachable() && f.match > 0 && f.match+slack >= r.log.Commit && !silent && !r.snapshots[f.Replica]
 }
 
-func (l *leadership) pastBarrier() bool { return l.r.applied.Index >= l.barrier }
+func (l *leadership) pastReadBarrier() bool { return l.r.applied.Index >= l.readBarrier }
 
-// raiseBarrier stops reads until an entry has been applied.
-func (l *leadership) raiseBarrier(index uint64) { l.barrier = index }
+// raiseReadBarrier stops reads until an entry has been applied.
+func (l *leadership) raiseReadBarrier(index uint64) { l.readBarrier = index }
 
 // readState returns nil if reads must wait.
 func (l *leadership) readState() *ReadState {
-	if !l.pastBarrier() || !l.quorate {
+	if !l.pastReadBarrier() || !l.quorate {
 		return nil
 	}
 	if r := l.r; l.reads == nil {
@@ -190,7 +190,7 @@ func (l *leadership) sendAppend(m *pb.Message) {
 	}
 	// Raft announces every commit, which would double the messages of a write. The
 	// next append or heartbeat will do, except that a split's child needs its followers now.
-	if len(m.Entries) == 0 && !l.probing && l.pastBarrier() {
+	if len(m.Entries) == 0 && !l.probing && l.pastReadBarrier() {
 		return
 	}
 	if r := l.r; !raftlog.NeedFetch(m.Entries) {
@@ -216,7 +216,7 @@ func (l *leadership) advance() {
 	case l.quiesced() && !l.mayQuiesce():
 		l.unquiesce()
 	case !l.quiesced() && r.now >= l.tickAt:
-		l.tick()
+		l.onTick()
 	}
 }
 
@@ -267,7 +267,7 @@ func (l *leadership) unquiesce() {
 	}
 }
 
-func (l *leadership) tick() {
+func (l *leadership) onTick() {
 	flowing := l.busy && !l.transferring() && l.quorate
 	for i := range l.followers {
 		f := &l.followers[i]
@@ -324,10 +324,10 @@ func (l *leadership) alarm() time.Duration {
 	return at
 }
 
-// eager reports whether our own sync or apply may be what somebody is waiting for.
-func (l *leadership) eager() bool {
+// awaitsCompletion reports whether our own sync or apply may be what somebody is waiting for.
+func (l *leadership) awaitsCompletion() bool {
 	r := l.r
-	if !l.pastBarrier() || l.transferring() || r.desc.Voters() == 1 || r.due != 0 && r.due <= r.now {
+	if !l.pastReadBarrier() || l.transferring() || r.desc.Voters() == 1 || r.due != 0 && r.due <= r.now {
 		return true
 	}
 	for i := range l.followers {

@@ -168,7 +168,7 @@ func (p *proposer) refusePastDeadline() {
 	}
 }
 
-// proposeWrites makes one entry of as many queued writes as fit, or of none, to tell the time.
+// proposeWrites makes one entry of as many queued writes as fit, or of none, which only advances the range's clock.
 func (p *proposer) proposeWrites() bool {
 	const stampBytes = 32
 	r, n, size := p.r, 0, stampBytes
@@ -231,7 +231,7 @@ func (p *proposer) proposeAdmin(c *entry.AdminCommand, done func(error)) (index 
 	switch {
 	case l == nil || !l.quorate:
 		return 0, ErrNotLeader
-	case l.transferring() || c.ChangesDescriptor() && !l.pastBarrier():
+	case l.transferring() || c.ChangesDescriptor() && !l.pastReadBarrier():
 		return 0, ErrBusy
 	case c.Kind == entry.Split && l.sendingSnapshot():
 		return 0, ErrBusy // the snapshot would be out of date before it had arrived
@@ -251,7 +251,7 @@ func (p *proposer) proposeAdmin(c *entry.AdminCommand, done func(error)) (index 
 	p.admin, r.mayBeReady = append(p.admin, adminProposal{id, done}), true
 	if c.ChangesDescriptor() {
 		// A child may be led elsewhere as soon as this commits. Reads must wait until we know our bounds and our voters.
-		l.raiseBarrier(id.Index)
+		l.raiseReadBarrier(id.Index)
 	}
 	return id.Index, nil
 }

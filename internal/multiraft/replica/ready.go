@@ -15,7 +15,7 @@ import (
 )
 
 // This file drives raft. Its storage writes are asynchronous: a Ready's entries go to the log's
-// buffer at once, and the messages that promise them wait in a Write until the log has synced.
+// buffer at once, and the messages that promise them wait in a LogWrite until the log has synced.
 // Raft's own queue of committed entries is not used. The dispatcher takes those from the log.
 
 const (
@@ -23,8 +23,8 @@ const (
 	maxInflightBytes = 1 << 20
 )
 
-// Write is what waits for the log to be durable.
-type Write struct {
+// LogWrite is what waits for the log to be durable.
+type LogWrite struct {
 	Replica  *Replica
 	Messages []Message       // promises to other replicas
 	own      []*pb.Message   // and to ourselves
@@ -33,10 +33,10 @@ type Write struct {
 }
 
 // Awaited reports whether the replica needs w back.
-func (w *Write) Awaited() bool { return len(w.own) > 0 || w.end.Index != 0 }
+func (w *LogWrite) Awaited() bool { return len(w.own) > 0 || w.end.Index != 0 }
 
 // Synced implements raftlog.Waiter.
-func (w *Write) Synced() { w.Replica.host.Synced(w) }
+func (w *LogWrite) Synced() { w.Replica.host.Synced(w) }
 
 func (r *Replica) startRaft() { r.raft, r.mayBeReady = r.newRaft(), true }
 
@@ -96,6 +96,9 @@ func (r *Replica) processReady() {
 func (r *Replica) handleReady(rd raft.Ready) {
 	voted := false
 	if hs := rd.HardState; hs != nil {
+		if hs.GetCommit() < r.log.Commit {
+			panic(fmt.Sprintf("%v: raft takes the commit index back from %d to %d", r.desc, r.log.Commit, hs.GetCommit()))
+		}
 		voted = hs.GetTerm() != r.log.Term || hs.GetVote() != r.log.Vote
 		r.log.Term, r.log.Vote, r.log.Commit = hs.GetTerm(), hs.GetVote(), hs.GetCommit()
 	}
@@ -174,7 +177,7 @@ func (r *Replica) wrap(m *pb.Message) Message {
 func (r *Replica) persist(entries []*pb.Entry, voted bool, responses []*pb.Message) {
 	var waiter raftlog.Waiter
 	if len(responses) > 0 {
-		w := &Write{Replica: r, own: responses[:0], raft: r.raft}
+		w := &LogWrite{Replica: r, own: responses[:0], raft: r.raft}
 		for _, m := range responses {
 			if m.GetTo() == uint64(r.self) {
 				w.own = append(w.own, m)
@@ -207,8 +210,8 @@ func (r *Replica) write(entries []*pb.Entry, voted bool, waiter raftlog.Waiter) 
 	}
 }
 
-// Durable takes back a Write whose messages have been sent.
-func (r *Replica) Durable(w *Write) {
+// LogSynced takes back a LogWrite whose messages have been sent.
+func (r *Replica) LogSynced(w *LogWrite) {
 	ours := r.leadership != nil && w.end.Term == r.log.Term
 	if ours {
 		r.leadership.noteSynced(w.end.Index)

@@ -217,7 +217,7 @@ func (c *recovery) sendResponses() {
 		m.Term, m.End, m.Descriptor, m.Normal = r.log.Term, end, r.desc, r.log.Recovery == raftlog.Normal
 	}
 	// A record advances the machine's mark, so no copy of the folder that predates the asker's incarnation looks current.
-	r.log.Append(nil, &Write{Replica: r, Messages: responses})
+	r.log.Append(nil, &LogWrite{Replica: r, Messages: responses})
 }
 
 func (c *recovery) takeResponse(m *Message) {

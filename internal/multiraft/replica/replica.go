@@ -38,12 +38,12 @@ type Host interface {
 	CatchUp(Message, *raftlog.Fetch)
 	// SendSnapshot sends the applied state to a member, and then calls SnapshotEnded.
 	SendSnapshot(keyspace.Member)
-	// Synced runs on the log's writer. It sends w.Messages, and passes w to Durable if it is Awaited.
-	Synced(w *Write)
+	// Synced runs on the log's writer. It sends w.Messages, and passes w to LogSynced if it is Awaited.
+	Synced(w *LogWrite)
 	// Apply applies w's entries on another worker, and then passes w to Applied.
 	Apply(w *Work)
 
-	// Refuse finishes calls that will not be applied, or whose fate is Unknown.
+	// Refuse ends calls without a result. With any status but Unknown, they will never be applied.
 	Refuse(calls []*command.Call, why command.Status)
 	// Reroute takes back calls, to be submitted afresh.
 	Reroute(calls []*command.Call)
@@ -256,23 +256,23 @@ func (r *Replica) nextAlarm() (at time.Duration) {
 	return at
 }
 
-// Eager reports whether a Write or a Work that comes back now needs an Advance.
+// AwaitsCompletion reports whether a LogWrite or a Work that comes back now needs an Advance.
 // Most do not, and can wait for the next message.
-func (r *Replica) Eager() bool {
+func (r *Replica) AwaitsCompletion() bool {
 	switch {
 	case r.followerFast.active():
 		return r.followerFast.overdue()
 	case r.log.Commit > r.dispatcher.last || r.log.Recovery != raftlog.Normal || len(r.proposer.admin) > 0:
 		return true
 	case r.leadership != nil:
-		return r.leadership.eager()
+		return r.leadership.awaitsCompletion()
 	}
 	return r.leader == 0 || r.election.isTransferee()
 }
 
-// Settled returns a leader's last index if that is committed and its next tick
+// CommittedEnd returns a leader's last index if that is committed and its next tick
 // is near, and otherwise zero. Further acknowledgements of it need no Advance.
-func (r *Replica) Settled() uint64 {
+func (r *Replica) CommittedEnd() uint64 {
 	l := r.leadership
 	if l == nil || l.quiesced() || l.transferring() || l.idleTicks > 0 || r.log.Commit != r.log.Last().Index {
 		return 0

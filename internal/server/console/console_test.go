@@ -98,10 +98,10 @@ type fakeNode struct {
 	timings uint64
 }
 
-func (n *fakeNode) Now() time.Duration               { return n.now }
-func (n *fakeNode) Traffic() []host.Traffic          { return n.traffic }
-func (n *fakeNode) Glance(keyspace.RangeID) []string { return n.sample }
-func (n *fakeNode) Refused(command.Status) uint64    { return 0 }
+func (n *fakeNode) Now() time.Duration                         { return n.now }
+func (n *fakeNode) Traffic() []host.Traffic                    { return n.traffic }
+func (n *fakeNode) SampleForDisplay(keyspace.RangeID) []string { return n.sample }
+func (n *fakeNode) Refused(command.Status) uint64              { return 0 }
 
 func (n *fakeNode) latencies() []*adminpb.Bucket {
 	return []*adminpb.Bucket{{Stage: "sync", BoundSeconds: 0.002, Count: n.timings}}

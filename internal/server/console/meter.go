@@ -30,7 +30,7 @@ const (
 // source is the part of host.Host that a Meter reads.
 type source interface {
 	Traffic() []host.Traffic
-	Glance(keyspace.RangeID) []string
+	SampleForDisplay(keyspace.RangeID) []string
 	Refused(command.Status) uint64
 }
 
@@ -131,7 +131,7 @@ func (m *Meter) hotKeys(h source, p *adminpb.TrafficReport) (hot []*adminpb.HotK
 	rate := func(i int) float64 { return float64(p.Reads[i] + p.Writes[i]) }
 	for _, i := range top(ranges, sampledRanges, rate) {
 		id := keyspace.RangeID(p.Ranges[i])
-		sample := h.Glance(id)
+		sample := h.SampleForDisplay(id)
 		for _, key := range sample {
 			e := cmp.Or(m.keys[key], &estimate{})
 			m.keys[key] = &estimate{id, e.rate + keyFading*rate(i)/float64(len(sample)), e.sightings + 1}
