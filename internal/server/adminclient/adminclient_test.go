@@ -137,6 +137,11 @@ func TestRecoveryPlans(t *testing.T) {
 	parent.Epoch++
 	recovering := replicaOf(three, 2, 1, 5)
 	recovering.Waiting = []uint32{3}
+	leading := func(lagging ...uint32) *adminpb.Replica {
+		r := replicaOf(three, 1, 1, 5)
+		r.Leading, r.Lagging = true, lagging
+		return r
+	}
 	for name, c := range map[string]struct {
 		roster   *roster
 		known    []*adminpb.Range
@@ -154,6 +159,13 @@ func TestRecoveryPlans(t *testing.T) {
 		"only those who wait are told to stop": {
 			roster: rosterOf(3, 3), replicas: []*adminpb.Replica{replicaOf(three, 1, 1, 5), recovering},
 			want: StopWaiting, on: []keyspace.NodeID{2},
+		},
+		"a leader whose majority needs one who waits is about to step down": {
+			roster: rosterOf(3, 3), replicas: []*adminpb.Replica{leading(3), recovering},
+			want: StopWaiting, on: []keyspace.NodeID{2},
+		},
+		"a leader that reaches a node which we cannot needs no help": {
+			roster: rosterOf(3, 3), replicas: []*adminpb.Replica{leading(2), recovering},
 		},
 		"nobody is left": {
 			roster: rosterOf(3, 1, 2, 3), known: []*adminpb.Range{three}, want: Nothing,

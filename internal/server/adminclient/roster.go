@@ -143,7 +143,26 @@ func assemble(known []*adminpb.Range, replicas []*adminpb.Replica) []*view {
 			v.leader = r
 		}
 	}
+	for _, v := range byID {
+		if v.leader != nil && conditionOf(v) == waiting && !v.leaderHasMajority() {
+			v.leader = nil
+		}
+	}
 	return slices.SortedFunc(maps.Values(byID), func(a, b *view) int { return inKeyOrder(a.Range, b.Range) })
+}
+
+// leaderHasMajority leaves out the followers that are waiting to recover. The leader counts them
+// for a second or two before it steps down, since their nodes are live.
+func (v *view) leaderHasMajority() bool {
+	voters, able := v.voters(), 0
+	for _, node := range voters {
+		if r := v.on(node); r != nil {
+			able += count(len(r.Waiting) == 0)
+		} else { // the leader may reach it, though we do not
+			able += count(!slices.Contains(v.leader.Lagging, node) && !slices.Contains(v.leader.Lost, node))
+		}
+	}
+	return able > len(voters)/2
 }
 
 func inKeyOrder(a, b *adminpb.Range) int {
