@@ -51,7 +51,7 @@ var bugs = []bug{
 		{"multiraft/replica/fastpath_leader.go", "if have < p.r.desc.Majority() {", "if have == 0 {"},
 	}},
 	{name: "fast-follower-takes-any-term", edits: []edit{
-		{"multiraft/replica/fastpath_follower.go", "if m.From != r.leader || in.GetTerm() != r.log.Term {", "if false {"},
+		{"multiraft/replica/fastpath_follower.go", "if m.From != r.leader || in.GetTerm() != r.log.Term {", "if r == nil {"},
 	}},
 	{name: "fast-leader-counts-learners", edits: []edit{
 		{"multiraft/replica/fastpath_leader.go", "!f.Learner && f.match > log.Commit", "f.match > log.Commit"},
