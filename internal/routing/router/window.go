@@ -21,8 +21,9 @@ const (
 	// queueGrace is how long they must have waited longer than that before any is refused.
 	// A burst, or the crowd that a pause leaves behind, should be served.
 	queueGrace = 100 * time.Millisecond
-	// leastOpen copies may always be out to a node.
-	leastOpen = 8192
+	// leastOpen copies may be out to a node whose answers still find their callers waiting. But a node's queue is the
+	// sum over all its clients, and with so many from each it can outlast every deadline. Then only narrowOpen may.
+	leastOpen, narrowOpen = 8192, 128
 	// limitLasts is for how long a limit outlives the node's answers. Refusals must not hide a silent node.
 	limitLasts = 500 * time.Millisecond
 
@@ -53,6 +54,7 @@ type window struct {
 	promptAt      time.Duration // of the last answer that was not late
 	limitedUntil  time.Duration // maxOpen is in force
 	limited       bool          // it has refused a call since the last answer
+	narrowUntil   time.Duration // maxOpen may be less than leastOpen
 
 	spent int // of the budget for retries
 
@@ -66,17 +68,29 @@ func (win *window) noteOverloaded(now time.Duration) {
 	win.refused, win.until = win.refused+1, now+decayTime/2
 }
 
+// noteWasted precedes noteAnswer if nobody was waiting for the answer any more.
+func (win *window) noteWasted(now time.Duration) {
+	win.narrowUntil, win.base = now+limitLasts, 0 // the base had followed the queue upwards
+}
+
 // noteAnswer takes any answer to a copy that was sent behind so many others. The node has served them all in that time.
 func (win *window) noteAnswer(now, sent time.Duration, ahead int) {
-	took := max(now-sent, time.Microsecond)
-	if ahead < leastOpen || took < win.base {
+	took, least := max(now-sent, time.Microsecond), leastOpen
+	if now < win.narrowUntil {
+		// What was served lately keeps one slow answer from shutting a busy client's window.
+		least = min(max(narrowOpen, int(win.served/2)), leastOpen)
+		if win.limited {
+			win.narrowUntil = now + limitLasts
+		}
+	}
+	if ahead < least || took < win.base {
 		win.base = took
 	}
 	allowed := win.base + queueTarget
 	if took <= allowed {
 		win.promptAt = now
 	}
-	win.maxOpen = max(leastOpen, int(time.Duration(ahead)*allowed/took))
+	win.maxOpen = max(least, int(time.Duration(ahead)*allowed/took))
 	if win.limited || now >= win.promptAt+queueGrace {
 		win.limitedUntil, win.limited = now+limitLasts, false
 	}

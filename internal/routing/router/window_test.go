@@ -9,6 +9,7 @@ import (
 type line struct {
 	window
 	roundTrip time.Duration
+	deadline  time.Duration // of each call, or zero for none
 	now       time.Duration
 	copies    []sending // that are out
 }
@@ -36,7 +37,11 @@ func (l *line) run(d time.Duration, offered, capacity int) (o tally) {
 		}
 		for n := 0; n < capacity && l.open > 0 && l.copies[0].at+l.roundTrip <= l.now; n++ {
 			o.served, o.slowest = o.served+1, max(o.slowest, l.now-l.copies[0].at)
+			if l.deadline > 0 && l.now > l.copies[0].at+l.deadline {
+				l.noteWasted(l.now)
+			}
 			l.noteAnswer(l.now, l.copies[0].at, l.copies[0].ahead)
+			l.noteServed()
 			l.copies, l.open = l.copies[1:], l.open-1
 		}
 	}
@@ -57,6 +62,20 @@ func TestWindowRefusesOnlyTheExcess(t *testing.T) {
 		if o := l.run(time.Second, 100, 200); o.refused > 0 || o.slowest > roundTrip {
 			t.Errorf("%v away, afterwards: %+v", roundTrip, o)
 		}
+	}
+}
+
+// One of many clients has a small share of a node, and so has few calls out even when the node's queue is long.
+func TestWindowNarrowsOnlyIfAnswersComeTooLate(t *testing.T) {
+	l := &line{roundTrip: time.Millisecond, deadline: 250 * time.Millisecond, now: time.Hour}
+	l.run(4*time.Second, 10, 2)
+	if o := l.run(5*time.Second, 10, 2); o.served < 9_900 || o.slowest > l.deadline {
+		t.Errorf("overloaded: %+v", o)
+	}
+	l.run(time.Second, 1, 2)
+	l.deadline = 0
+	if o := l.run(800*time.Millisecond, 10, 2); o.refused > 0 {
+		t.Errorf("a burst from callers who can wait: %+v", o)
 	}
 }
 
