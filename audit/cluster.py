@@ -32,14 +32,26 @@ def eventually(condition, timeout, every=0.1):
     return None
 
 
+claims = []
+
+
 def free_addresses(count):
-    found = set()
+    """A stopped node's ports must stay free. So they lie below any that a kernel gives to outgoing connections, and
+    are claimed as larch dev claims its own, by holding the UDP port of the same number."""
+    found = []
     while len(found) < count:
-        port = random.SystemRandom().randrange(10000, 32000)
+        address = "127.0.0.1", random.SystemRandom().randrange(10000, 16384)
+        claim = socket.socket(type=socket.SOCK_DGRAM)
+        try:
+            claim.bind(address)
+        except OSError:
+            claim.close()
+            continue
+        claims.append(claim)
         with socket.socket() as sock:
-            if sock.connect_ex(("127.0.0.1", port)):
-                found.add(f"127.0.0.1:{port}")
-    return list(found)
+            if sock.connect_ex(address):
+                found.append("%s:%d" % address)
+    return found
 
 
 class Node:

@@ -18,7 +18,7 @@ import (
 // connections, one of which could otherwise take a port while its node is down.
 const (
 	firstFreePort = 10_000
-	lastFreePort  = 32_000
+	lastFreePort  = 16_384 // Linux begins at 32,768 by default, but some systems begin here
 	portDraws     = 1000
 )
 
