@@ -39,7 +39,7 @@ def free_addresses(count):
     """A stopped node's ports must stay free. So they lie below any that a kernel gives to outgoing connections, and
     are claimed as larch dev claims its own, by holding the UDP port of the same number."""
     found = []
-    while len(found) < count:
+    for _ in range(10_000):
         address = "127.0.0.1", random.SystemRandom().randrange(10000, 16384)
         claim = socket.socket(type=socket.SOCK_DGRAM)
         try:
@@ -51,7 +51,9 @@ def free_addresses(count):
         with socket.socket() as sock:
             if sock.connect_ex(address):
                 found.append("%s:%d" % address)
-    return found
+        if len(found) == count:
+            return found
+    raise OSError("found no free port on loopback")
 
 
 class Node:

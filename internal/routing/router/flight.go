@@ -240,7 +240,7 @@ func (r *Router) take(w *work, a *attempt) {
 		a.node.avoided = true
 	} else {
 		a.node.avoided, a.node.heard, a.node.owes = false, r.now(w), false
-		if a.flight == nil && a.target != nil {
+		if a.PastDeadline(r.cfg.Clock) {
 			a.node.window.noteWasted(r.now(w))
 		}
 		a.node.window.noteAnswer(r.now(w), a.sent, a.ahead)

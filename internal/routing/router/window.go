@@ -51,6 +51,7 @@ type window struct {
 
 	open, maxOpen int           // copies that are out, whether or not their calls still wait for them
 	base          time.Duration // what one takes when it meets no queue to speak of
+	unqueued      time.Duration // the same, going only by answers to copies that had fewer than narrowOpen ahead
 	promptAt      time.Duration // of the last answer that was not late
 	limitedUntil  time.Duration // maxOpen is in force
 	limited       bool          // it has refused a call since the last answer
@@ -68,9 +69,9 @@ func (win *window) noteOverloaded(now time.Duration) {
 	win.refused, win.until = win.refused+1, now+decayTime/2
 }
 
-// noteWasted precedes noteAnswer if nobody was waiting for the answer any more.
+// noteWasted precedes noteAnswer if the answer came after its caller's deadline.
 func (win *window) noteWasted(now time.Duration) {
-	win.narrowUntil, win.base = now+limitLasts, 0 // the base had followed the queue upwards
+	win.narrowUntil, win.base = now+limitLasts, win.unqueued // the base had followed the queue upwards
 }
 
 // noteAnswer takes any answer to a copy that was sent behind so many others. The node has served them all in that time.
@@ -79,9 +80,12 @@ func (win *window) noteAnswer(now, sent time.Duration, ahead int) {
 	if now < win.narrowUntil {
 		// What was served lately keeps one slow answer from shutting a busy client's window.
 		least = min(max(narrowOpen, int(win.served/2)), leastOpen)
-		if win.limited {
+		if win.limited && took > win.base+queueTarget/2 { // refusals alone are no reason, since the narrowing causes them
 			win.narrowUntil = now + limitLasts
 		}
+	}
+	if ahead < narrowOpen || took < win.unqueued {
+		win.unqueued = took
 	}
 	if ahead < least || took < win.base {
 		win.base = took

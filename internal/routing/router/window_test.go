@@ -79,6 +79,32 @@ func TestWindowNarrowsOnlyIfAnswersComeTooLate(t *testing.T) {
 	}
 }
 
+func TestWindowWidensAgainForBursts(t *testing.T) {
+	l := &line{roundTrip: time.Millisecond, deadline: 250 * time.Millisecond, now: time.Hour}
+	bursts := func(n, capacity int) (refused int) {
+		for range n {
+			refused += l.run(time.Millisecond, 1000, capacity).refused
+			for range 25 {
+				refused += l.run(time.Millisecond, 1, capacity).refused + l.run(9*time.Millisecond, 0, capacity).refused
+			}
+		}
+		return refused
+	}
+	bursts(4, 20)
+	bursts(3, 0)
+	bursts(8, 20)
+	if refused := bursts(20, 20); refused > 0 {
+		t.Errorf("long after a pause, %d calls were refused", refused)
+	}
+}
+
+func TestWindowDoesNotTakeDistanceForAQueue(t *testing.T) {
+	l := &line{roundTrip: 200 * time.Millisecond, deadline: 50 * time.Millisecond, now: time.Hour}
+	if o := l.run(5*time.Second, 10, 1000); o.refused > 0 {
+		t.Errorf("%+v", o)
+	}
+}
+
 func TestWindowSitsOutAPause(t *testing.T) {
 	l := &line{now: time.Hour}
 	refused := l.run(time.Second, 100, 400).refused
