@@ -43,6 +43,7 @@ superseded, and most use [earlier names](the-house.md#old-and-new-names) for thi
 | [Many clients of one node write at the same moments](crowded-nodes.md) ([superseded](rounds.md)) | We expected a lower rate to have a lower p99. At a low rate each command travels alone, which kept the VMs nearly as busy. |
 | [A busy node works in rounds](rounds.md) | None is recorded. |
 | [Clients and nodes share one call protocol, and one poller reads the clients' sockets](one-call.md) | We expected the poller to halve the CPU of light traffic. It saved 8%. |
+| [A hot key's ids are looked up by its one apply worker](hot-key.md) | We expected a second worker for the look-ups to raise the rate. It mostly cost more CPU, and the limit stayed where it was. |
 
 ## Overload and memory
 
@@ -100,6 +101,7 @@ superseded, and most use [earlier names](the-house.md#old-and-new-names) for thi
 | [The load generator keeps few pointers, so that its own pauses are not measured](generator-stalls.md) | We blamed its long garbage collections on its ledger of keys, which had no pointers. Its schedules of commands were one of three causes. |
 | [Power cuts, wrong clocks and failover are tested on separate machines](separate-machines.md) | We expected losing a node to be harder than getting it back. Losing it cost 2 s, and its return 13. |
 | [Earlier figures, and the builds behind them, are kept in the journal](earlier-figures.md) | None is recorded. |
+| [The performance page gives today's figures, and the earlier ones are kept here](earlier-performance.md) | None is recorded. |
 
 ## The code
 

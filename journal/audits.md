@@ -1,6 +1,27 @@
 # An independent audit is repeated as Larch changes, and every run is kept on record
 
-[Guarantees](../docs/guarantees.md#what-was-run) has the audit of `5dba77e`, after the serving path was rewritten. This entry has those before it, the latest first.
+[Guarantees](../docs/guarantees.md#what-was-run) has the audit of `4f1d1d7`. This entry has those before it, the latest first.
+
+## Since the serving path was rewritten
+
+**On `8d5032a`**, 20,000 seeds passed. All 89 mutants were caught, one of them after its own text had been mended, since it no longer compiled. The audit, with seed 7, **failed** in five scenarios, each because a node's port was in use:
+that VM gave outgoing connections ports from 16,384, as had happened once before. The audit and `larch dev` now draw theirs from below that (`d308fdd`), a change that an independent review checked. The seed stayed the same. A run on that commit was stopped when the router changed again.
+
+**On `0b57636`** an independent audit ran the whole audit with seed 6, which passed: 2,028,110 linearizable answers, 6,919,555 about loaded rows, 5,200 splits and 6,844 snapshots. It did not run the scenarios of full disks.
+The six programs with which earlier reviews had shown faults all passed. Its new attack was on the Redis port, and one of its checks failed: a large request waited far longer than 5 s behind senders that had stalled. That is not mended.
+
+**The whole audit passed on `5dba77e`.**
+
+| Check | What it covered | Result |
+|---|---|---|
+| The audit, seed 5, and its scenarios of full disks | All 17 scenarios: 2,219,540 linearizable answers, 11,321,251 about loaded rows, 5,127 splits, 6,208 snapshots and 15,430 compactions | Passed; the slowest recovery took 10.6 s. The two of full disks had no violation |
+| Impatient callers, six runs: see below | 33.9 million answers, 2.1 million of them about values that change size; 143,565 writes refused with `TRYAGAIN`, and 10.5 million `UNKNOWN` | No wrong answer, and no refused write was applied |
+| [Faults on separate machines](../docs/faults.md), under `larch bench` | Freezes, cuts, slow nodes and disks, kills, new addresses and 13 power losses, mostly at 110,000 commands a second | No wrong answer. Several goals for latency were missed |
+
+**Impatient callers** was a program written for that audit, and is not in the repository. Through the Go client, 4,000 callers gave up after 20 µs to 2 s, by deadline or by cancelling, amid
+bursts of 60,000 commands. Each addition was another power of four, so every count showed exactly which attempts had been applied, and how often. Values of up to 1 MiB named their writer.
+Nodes were killed and paused, connections were reset, and ranges split. Five runs used TLS, and two of those were on separate machines whose links lost 1% of packets, duplicated 2% and reordered 5%.
+In one of these two, five calls returned 1 to 3.3 s after their context had ended. That did not recur, and its cause was not found.
 
 ## Since rows were kept in files
 

@@ -25,6 +25,29 @@ The limit on late answers does harm when the client's own process is what is slo
 **This is not finished.** One client holds about 360,000 a second, and beyond that it answers far fewer than it could. A program that needs more should open several clients. Sharing the table of ranges
 among several routers would do that for it. Our load generator, with a goroutine for each call, cannot itself offer much more than 450,000 a second on twelve cores.
 
+## Many clients
+
+Offered five times what they could serve, three two-core VMs answered most commands after their deadline of 250 ms, and refused few. The queue stood in the sockets, where the node does not see it.
+The window should have stopped that, but each of 48 clients could always have 8,192 calls out to a node, which is seconds of work in all. So it never came into force.
+
+Each row is five seconds at 650,000 a second. The first five are one of the four generators, in one to three runs on different hosts, and so show only large differences.
+
+| The least width of a window | Attempts that timed out in the worst second | |
+|---|--:|---|
+| 8,192 | 156,000 | It had not recovered five seconds later. |
+| 64 | 6,000 | It refused commands before the surge, whenever the VMs' tail was long. |
+| 256, or what was served in 100 ms | 6,000 | It answered fewer than the next. |
+| 128, likewise | 4,000 to 7,000 | The best under the surge. But a scenario failed: 52 of 2,000 writes were refused because a disk was slow, though their callers could have waited. |
+| 128, but only once an answer has found its caller gone (`6ed100a`) | 15,000 to 31,000 | An independent review showed that one cancelled call narrowed it, that a node 200 ms away then looked like a queue, and that its own refusals kept it narrow for good. |
+| **The same, only once an answer has come after its deadline, and only while there is a queue** (`4f1d1d7`) | | Chosen. |
+
+Over all four generators, 8,192 gave 21,450, 152,162 and 241,600 `UNKNOWN` attempts, and the chosen design, a few minutes later, 7,585, 16,042 and 28,342. At twice the rate it changed nothing.
+It acts only after the first deadlines have passed, so it cannot bring `UNKNOWN` to zero. Callers without deadlines, which includes the Redis port's, are as they were.
+
+We also froze a node nine times at 225,000 a second, in turn with `0b57636`. That build had one bad run, with 12,583 commands given up, and this one had two, with 35,475 and 17,765. All three came when the same VM was frozen. So few runs cannot rule out a cost.
+
+**Wrong guess.** That a floor which one client needs would do no harm with many.
+
 ## Options that lost
 
 **The node times its own streams.** A node can tell from the client's timestamps how long a message lay behind others of its stream, and refuse it after 50 ms. That would have let us delete the client's window, and we built it (`a45b6c5`, removed in `e99267a`).

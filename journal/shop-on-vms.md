@@ -98,7 +98,7 @@ A program that only passes packets and syncs later missed a p99 of 20 ms on such
 | Node CPU a command, at the held rate | 45 µs | 169 µs; `9965a09` took 405 | **missed** |
 | Offered twice the rate | 90% of it still answered | All of 50,000/s was answered. Of 150,000/s, 74,000 to 86,000 were, and the rest refused | met |
 | 20 million live holds | none refused or late, within memory, three quarters of the rate, a restart in 10 s | [Kept, within 5% of `--memory`, but some expired late](#twenty-million-holds) | **missed** |
-| The first benchmark, in memory | a tenth slower at most | [850,000/s in three runs of three, as before](../docs/performance.md#in-memory) | met |
+| The first benchmark, in memory | a tenth slower at most | [850,000/s in three runs of three, as before](earlier-performance.md#in-memory) | met |
 
 **The machines** were VMs with four AMD EPYC cores and 16 GB, and `--memory 4GiB`. A sync took 0.4 to 0.8 ms under load, and a bare round trip 1.5 to 2.5 ms. The 48 clients ran on four other VMs.
 Two things about them set these figures. Their network is a tunnel, whose processes took 0.9 of each VM's four cores. And their hosts were shared, also with our own other runs: at times a VM lost half a core or more, and its p99 doubled.
@@ -162,7 +162,7 @@ A second run, with no node killed and holds falling due at 103,000 a second, als
 
 ### Against Redis and etcd
 
-Neither can hold the shop's rows, so this is a small shop that fits in memory, on the quiet 32-core VM described [in the performance page](../docs/performance.md#in-memory), with time scaled by 20. Larch is `65688c6`. Each cell is one trial of 10 s: the p99 of writes in ms, and the CPU a command in µs.
+Neither can hold the shop's rows, so this is a small shop that fits in memory, on the quiet 32-core VM described [in the performance page](earlier-performance.md#in-memory), with time scaled by 20. Larch is `65688c6`. Each cell is one trial of 10 s: the p99 of writes in ms, and the CPU a command in µs.
 
 | Offered/s | Larch, 20 million rows | Redis 7.0, 20 million | Offered/s | etcd, batched, 1 million |
 |--:|---|---|--:|---|

@@ -13,6 +13,21 @@ From the top, the groups are `harness`, `server`, `routing`, `cluster`, `multira
 Our plan had `routing` low in the tree, beside the network. It lies above `multiraft` instead, since the router uses the admission controller, and nothing in `multiraft` routes.
 That is also the order of a write: it is read, routed by the cluster's map, replicated, applied and stored. So a reader who follows one write reads down the tree.
 
+## How we know that nothing changed
+
+The simulator gave the same trace for each of 150 seeds before and after. The builds before (`0b57636`) and after (`4f1d1d7`) also took turns three times in the shop, on three VMs with the nodes pinned to four cores, 30 million rows and 1,800 ranges.
+
+| Offered/s | CPU µs a command, before | After | p99 of writes in ms, before | After |
+|--:|---|---|---|---|
+| 225,000 | 23.3, 24.2, 24.6 | 22.7, 24.7, 25.2 | 44, 51, 26 | 37, 52, 51 |
+| 500,000 | 14.8, 16.3, 16.5 | 14.6, 15.9, 15.4 | 29, 70, 114 | 80, 69, 93 |
+
+A first attempt at that comparison reported millions of wrong answers, through a fault of its script. It swapped the two builds on the same addresses, one node at a time, so an empty node joined the other build's cluster, and two ledgers then described one set of counts.
+
+**One thing did change.** The data folder's label is JSON, whose keys were the names of Go fields, so renaming those changed the disk format. No test noticed, since each reads what the same build wrote. The format's number was raised, and a test now pins the encoding (`8d5032a`).
+
+**Two bugs came to light**, and are mended. A copy of a node that had been superseded did not ask its seeds (`8971f23`). And `larch recover` and `larch status` trusted a leader whose majority needed a replica that was still waiting, which failed about one run in 400 of a test (`23f14d2`).
+
 ## Old and new names
 
 The other entries are history, and keep the names of their time.

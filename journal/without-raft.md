@@ -31,6 +31,10 @@ One 10 or 20 s profile of one node each, on a busy Xeon VM, 20 million keys, 450
 The total hardly fell (23 to 24 µs a command throughout), because a node with time to spare spends it on smaller frames.
 What was gained is room, and fewer collections.
 
+**Measured again, with a switch.** Each side is now a type of its own, and `--no-fast-path` turns both off. We had agreed to delete them if they were worth less than a tenth of the held rate.
+In the shop [they save a fifth of the CPU](../docs/performance.md#what-the-fast-paths-are-worth), and without them the nodes fell behind at a rate that they otherwise kept up with. So they stay.
+The first figures above had hidden that, because a node with one client and time to spare spends what it saves.
+
 **What failed.** The first coasting leader dropped *everything* that raft wanted sent when it was told. One of those things
 can be raft's only request for a snapshot, and a follower then never caught up: 2 seeds of 3,000. An independent review found
 the other fault: coasting could begin with an entry still uncommitted, and a late acknowledgement then committed it
