@@ -5,6 +5,7 @@
 //   - check judges a record of what clients saw against Larch's promises.
 //   - redisconn connects bench and chaos to the Redis port.
 //   - translate puts commands into the form of the public APIs, for bench and chaos.
+//   - knownissue marks the tests of open bugs as expected to fail.
 //   - layers tests that imports run downwards.
 //
 // Three of them make traffic, and each draws its own, because they need different histories.
