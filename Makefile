@@ -2,7 +2,7 @@
 
 GO ?= go
 
-.PHONY: build fuzz demo sim test lint test-unit test-processes test-racing-nodes full-size mutants soak compare clean
+.PHONY: build fuzz demo sim test lint test-unit test-processes test-racing-nodes full-size mutants soak promises compare clean
 
 build: ## Build bin/larch, one static binary
 	CGO_ENABLED=0 $(GO) build -trimpath -o bin/larch ./cmd/larch
@@ -65,6 +65,10 @@ fuzz: ## Run every fuzzer for FUZZTIME; the tests run only their seeds
 soak: build ## An hour of faults on real processes; see docs/chaos.md
 	rm -rf out/soak
 	bin/larch chaos --dir out/soak --duration 1h --splits 1.3 --min-faults 500 --min-splits 2000 --min-snapshots 200
+
+promises: build ## As root: record clients under faults, and judge every promise; see audit/promises
+	CGO_ENABLED=0 $(GO) build -trimpath -o bin/promises ./audit/promises
+	bin/promises $(FLAGS)
 
 ROUNDS ?= 1
 

@@ -1,0 +1,90 @@
+//go:build linux
+
+package main
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+// Each history is sound with the words before a bar, and breaks its promise with those after.
+// A line is: call and return in seconds, the command, "=", the reply. A "+" first puts it in the pipeline.
+var doctored = []struct{ breaks, history string }{
+	{"P2 no-order", "0 1 SET k a = OK; 2 3 SET k b = OK; 4 5 GET k = $b|$a"},
+	{"P2 no-order", "0 1 SET k a = UNKNOWN; 2 3 GET k = $a; 4 5 SEEN k = $a|nil"},
+	{"P2 no-order", "0 1 INCRBY k 1 = UNKNOWN; 2 3 GET k = $1|$2"},
+	{"P2 no-order", "0 1 STOCK.ADD k 5 i = :5; 2 3 GET k = WRONGTYPE|nil"},
+	{"P2 no-order", "0 1 STOCK.ADD k 5 i = :5; 9 25 STOCK.ADD k 5 i = STALE; 26 27 STOCK.GET k = [5_0]|[10_0]"},
+	{"P2 no-order", "0 1 STOCK.ADD k 5 i = :5; 2 3 STOCK.ADD k 6 i = CONFLICT|:11"},
+	{"P2 no-order", "0 1 STOCK.ADD k 5 i = :5; 2 3 STOCK.RELEASE k h = OK; 4 5 STOCK.RESERVE k h 1 9000 = RELEASED|:4"},
+	{"P2 no-order", "0 1 STOCK.ADD k 5 i = :5; 2 3 STOCK.RESERVE k h 1 9000 = :4; 4 5 STOCK.DEL k d = INSUFFICIENT|OK"},
+	{"P2 no-order", "0 1 STOCK.ADD k 5 i = :5; 2 3 STOCK.RESERVE k h 1 100 = :4; 4 4 STOCK.HOLDS k = []; 5 5 STOCK.GET k = [5_0]|[5_1]"},
+	{"P2 no-order", "0 1 STOCK.ADD k 5 i = :5; 2 3 STOCK.RESERVE k h 1 100 = :4; 4 5 STOCK.COMMIT k h = EXPIRED|NOHOLD"},
+	{"P15 bounds", "0 1 STOCK.GET k = [0_0]|[0_1]"},
+	{"P16 other-answer", "0 1 STOCK.ADD k -1 i = INSUFFICIENT; 2 3 STOCK.ADD k 5 j = :5; 4 5 STOCK.ADD k -1 i = INSUFFICIENT|:4"},
+	{"P16 wrongtype-forgotten", "0 1 SET k a = OK; 2 3 STOCK.ADD k 5 i = WRONGTYPE; 4 5 DEL k = :1; 6 7 STOCK.ADD k 5 i = WRONGTYPE|:5"},
+	{"P18 other-answer", "0 1 STOCK.ADD k 5 i = :5; 8 9 STOCK.ADD k 5 i = :5|:10"},
+	{"P17 two-endings", "0 1 STOCK.ADD k 5 i = :5; 2 3 STOCK.RESERVE k h 1 9000 = :4; 4 5 STOCK.COMMIT k h = OK; 6 7 STOCK.EXTEND k h 1 = COMMITTED|RELEASED"},
+	{"P20 no-order", "0 1 STOCK.ADD k 5 i = :5; 2 3 STOCK.RESERVE k h 1 4000 = :4; 3 3 STOCK.ADD k -9 j = UNKNOWN; 4 5 STOCK.GET k = [5_1]|[5_0]"},
+	{"P20 no-order", "0 1 STOCK.ADD k 5 i = :5; 2 2 STOCK.RESERVE k h 1 2000 = :4; 3 3 STOCK.EXTEND k h 4000 = OK; 5 6 STOCK.COMMIT k h = OK|EXPIRED"},
+	{"P21 late-expiry", "100 101 STOCK.ADD k 5 i = :5; 102 102 STOCK.RESERVE k h 1 1000 = :4; 106 107 STOCK.GET k = [5_0]|[5_1]"},
+	{"P21 hold-outlasts-a-fault", "0 1 STOCK.ADD k 5 i = :5; 2 2 STOCK.RESERVE k h 1 1000 = :4; 106 107 STOCK.GET k = [5_0]|[5_1]"},
+	{"P21 hold-outlasts-a-fault", "0 1 STOCK.ADD k 5 i = :5; 97 97 STOCK.RESERVE k h 1 1000 = :4; 97.4 97.4 STOCK.GET k = [5_1]; 97.8 97.8 STOCK.GET k = [5_1]; 99 99 STOCK.GET k = TRYAGAIN; 102.1 102.1 STOCK.GET k = [5_1]; 102.3 102.3 SEEN k = [5_0]|[5_1]"},
+	{"P21 late-during-a-fault", "0 1 STOCK.ADD k 5 i = :5; 2 2 STOCK.RESERVE k h 1 1 = :4; 2.5 2.5 EXISTS k = :1; 3 3 EXISTS k = :1; 3.5 3.5 EXISTS k = :1; 4 4 STOCK.GET k = [5_1]; 4.5 4.5 STOCK.GET k = [5_0]|[5_1]"},
+	{"P21 late-expiry", "100 101 STOCK.ADD k 5 i = :5; 101 101 STOCK.RESERVE k h 1 1000 = UNKNOWN; 102 102 STOCK.RESERVE k h 1 1000 = :4; 106 107 STOCK.EXTEND k h 9000 = EXPIRED|OK"},
+	{"P28 no-order", "+0 1 SET k a = OK; +0 1 SET k b = OK; 2 3 GET k = $b|$a"},
+	{"P28 no-order", "+0 1 SET k a = UNKNOWN; +0 1 SET k b = OK; 2 3 GET k = $b|$a"},
+	{"P30 no-order", "0 1 SET k a = TRYAGAIN; 2 3 GET k = nil|$a"},
+	{"P31 early-stale", "0 1 STOCK.ADD k 5 i = UNKNOWN|STALE"},
+	{"P42 silence", "0 60 GET k = TRYAGAIN|SILENT"},
+}
+
+func TestEachCheckPassesASoundHistoryAndFailsADoctoredOne(t *testing.T) {
+	for _, d := range doctored {
+		for side := range 2 {
+			r := newRecord(10 * time.Second)
+			r.Calm = []Span{{100 * time.Second, never}}
+			for i, line := range strings.Split(d.history, "; ") {
+				w := strings.Fields(line)
+				replies := strings.Split(strings.ReplaceAll(w[len(w)-1], "_", " "), "|")
+				o := &Op{Words: w[2 : len(w)-2], Reply: replies[side%len(replies)]}
+				o.Call, _ = time.ParseDuration(w[0] + "s")
+				o.Ret, _ = time.ParseDuration(w[1] + "s")
+				if line[0] == '+' {
+					o.Pipe, o.Seq = 1, i+1
+				}
+				r.add(o)
+			}
+			if r.check(); side == 0 && len(r.Broken) > 0 || side == 1 && r.Broken[d.breaks] == nil {
+				t.Errorf("%v gave %v", d, r.Broken)
+			}
+		}
+	}
+}
+
+func TestTheOtherChecksCanFail(t *testing.T) {
+	counted := func(final int64) bool {
+		r := newRecord(time.Second)
+		r.Tallies["k"] = &Tally{Acked: 5, Unknown: 1, Final: final}
+		r.check()
+		return len(r.Broken) == 0
+	}
+	ranges := func(applied int, end string) []Range {
+		return []Range{{ID: 1, End: end, Replicas: []Replica{{1, 9, 9}, {2, applied, applied}}}, {ID: 2, Start: "m"}}
+	}
+	good, keys := ranges(9, "m"), strings.Fields
+	for check, works := range map[string]bool{
+		"counts":   counted(5) && counted(6) && !counted(4) && !counted(7),
+		"catch-up": behind(good, good) == "" && behind(good, ranges(8, "m")) != "",
+		"tiling":   tiles(good, keys("m")) && !tiles(good, keys("n")) && !tiles(ranges(9, "l"), nil) && !tiles(ranges(9, "n"), nil) && !tiles(good[:1], nil),
+		"listing":  listed(keys("a b"), "a", "c", 2) && !listed(keys("b a"), "a", "c", 0) && !listed(keys("a a"), "a", "c", 0) && !listed(keys("c"), "a", "c", 0) && !listed(keys("a b"), "a", "c", 1),
+		"values":   shrink(expand("B1:99")) == "B1:99" && shrink(expand("B1:99")[:98]+"?") != "B1:99",
+		"crash":    !alarm.MatchString("level=INFO") && alarm.MatchString("x\npanic: y"),
+		"import":   wrongRows("key,on_hand\na,1\n", map[string]int{"a": 1}) == 0 && wrongRows("a,9\n", map[string]int{"a": 1, "b": 2}) == 2,
+	} {
+		if !works {
+			t.Errorf("the check of %s passes a doctored record, or fails a sound one", check)
+		}
+	}
+}

@@ -1,0 +1,294 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/larchkv/larch/client"
+	pb "github.com/larchkv/larch/proto"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials/insecure"
+)
+
+// A Node is one process. Its first port is also its group, by which the firewall knows its connections.
+type Node struct {
+	name, data string
+	port       int
+	listen     atomic.Int64 // its port for other nodes, which can change
+	uptime     int          // how far its machine's monotonic clock is ahead, in seconds
+	process    *os.Process
+	gone       chan bool
+	mayExit    atomic.Bool
+	paused     atomic.Bool
+	idle       chan redisConn
+	grpc       pb.LarchClient
+}
+
+// addr gives its address for nodes (0), for Redis (1) or for HTTP (2).
+func (n *Node) addr(which int) string {
+	return fmt.Sprint("127.0.0.1:", []int{int(n.listen.Load()), n.port + 1, n.port + 2}[which])
+}
+
+// free tells the node how many bytes its disk has left.
+func (n *Node) free(bytes int64) {
+	shell(fmt.Sprintf("echo %d > %s.free.new; mv %[2]s.free.new %[2]s.free", bytes, n.data))
+}
+
+const plenty = 100 << 30
+
+// A Cluster is the nodes of one cluster, and the record into which what befalls them goes.
+type Cluster struct {
+	*Record
+	dir            string
+	port, replicas int
+	flags          []string
+	client         *client.Client
+	mu             sync.Mutex
+	nodes, ever    []*Node
+	splits         []string
+}
+
+func say(format string, args ...any) {
+	fmt.Printf("%7.1f  %s\n", now().Seconds(), fmt.Sprintf(format, args...))
+}
+
+// must ends a run whose own set-up has failed. The nodes die with it.
+func must(ok bool, what ...any) {
+	if !ok {
+		fmt.Println(append([]any{"set-up failed:"}, what...)...)
+		os.Exit(2)
+	}
+}
+
+func shell(script string) {
+	out, err := exec.Command("sh", "-ec", script).CombinedOutput()
+	must(err == nil, script, string(out))
+}
+
+func (c *Cluster) all() []*Node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.nodes)
+}
+
+func (c *Cluster) addrs() string {
+	var addrs []string
+	for _, n := range c.all() {
+		addrs = append(addrs, n.addr(0))
+	}
+	return strings.Join(addrs, ",")
+}
+
+func (c *Cluster) newNode() *Node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	n := &Node{name: fmt.Sprint("n", len(c.ever)+1), port: c.port + 3*len(c.ever), idle: make(chan redisConn, 20)}
+	n.data = filepath.Join(c.dir, n.name)
+	n.listen.Store(int64(n.port))
+	n.free(plenty)
+	conn, err := grpc.NewClient(n.addr(0), grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: 100 * time.Millisecond, MaxDelay: 100 * time.Millisecond, Multiplier: 1}, MinConnectTimeout: 20 * time.Second}),
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { // so that the firewall can tell it from the Go client
+			return (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}).DialContext(ctx, "tcp", n.addr(0))
+		}))
+	must(err == nil, err)
+	n.grpc, c.nodes, c.ever = pb.NewLarchClient(conn), append(c.nodes, n), append(c.ever, n)
+	shell(fmt.Sprintf("nft add rule ip check leaving meta skgid %d ct state new ct mark set %[1]d", n.port))
+	return n
+}
+
+func (c *Cluster) start(nodes ...*Node) {
+	for _, n := range nodes {
+		cmd := exec.Command("unshare", append([]string{"--time", "--monotonic", fmt.Sprint(n.uptime), *binary, "start", "--data", n.data, "--marks", n.data + ".marks",
+			"--listen", n.addr(0), "--resp", n.addr(1), "--http", n.addr(2), "--join", c.addrs(), "--memory", "512MiB", "--cores", "2",
+			"--tune", "free-bytes-file=" + n.data + ".free"}, c.flags...)...)
+		log, err := os.OpenFile(n.data+".log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
+		must(err == nil, err)
+		cmd.Stderr = log
+		cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Gid: uint32(n.port)}, Pdeathsig: syscall.SIGKILL}
+		must(cmd.Start() == nil, "could not start", n.name)
+		gone := make(chan bool)
+		n.process, n.gone = cmd.Process, gone
+		n.mayExit.Store(false)
+		go func() {
+			err := cmd.Wait()
+			c.judge("P41", "exit", n.mayExit.Load(), "%s ended by itself at %v: %v", n.name, now(), err)
+			log.Close()
+			close(gone)
+		}()
+	}
+}
+
+func (c *Cluster) stop(how syscall.Signal, nodes ...*Node) {
+	for _, n := range nodes {
+		n.mayExit.Store(true)
+		n.process.Signal(how)
+	}
+	for _, n := range nodes {
+		select {
+		case <-n.gone:
+		case <-time.After(30 * time.Second):
+			c.judge("P41", "deaf-to-sigterm", false, "%s at %v", n.name, now())
+			n.process.Kill()
+			<-n.gone
+		}
+		n.paused.Store(false)
+	}
+}
+
+func (c *Cluster) kill(nodes ...*Node) { c.stop(syscall.SIGKILL, nodes...) }
+
+func (c *Cluster) pause(paused bool, nodes ...*Node) {
+	for _, n := range nodes {
+		n.paused.Store(paused)
+		n.process.Signal(map[bool]syscall.Signal{true: syscall.SIGSTOP, false: syscall.SIGCONT}[paused])
+	}
+}
+
+// drop loses the packets from some nodes to others. Clients still reach them all.
+func (c *Cluster) drop(from, to []*Node) {
+	rules := ""
+	for _, a := range from {
+		for _, b := range to {
+			rules += fmt.Sprintf("add rule ip check arriving ct mark %d tcp dport %d drop; add rule ip check arriving ct mark %d tcp sport %d drop;",
+				a.port, b.listen.Load(), b.port, a.listen.Load())
+		}
+	}
+	shell("nft '" + rules + "'")
+}
+
+func (c *Cluster) cut(some, others []*Node) { c.drop(some, others); c.drop(others, some) }
+func (c *Cluster) mend()                    { shell("nft flush chain ip check arriving") }
+
+func (c *Cluster) command(args ...string) *exec.Cmd {
+	cmd := exec.Command(*binary, append(args, "--addr", c.addrs())...)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return cmd
+}
+
+// larch runs a verb, and returns its output, with its complaint if it failed.
+func (c *Cluster) larch(args ...string) (string, bool) {
+	out, err := c.command(args...).Output()
+	if exit, ok := err.(*exec.ExitError); ok {
+		out = append(out[:min(len(out), 2000)], exit.Stderr...)
+	}
+	return string(out), err == nil
+}
+
+func (c *Cluster) ranges() (ranges []Range) {
+	out, _ := c.larch("ranges", "--json")
+	json.Unmarshal([]byte(out), &ranges)
+	return ranges
+}
+
+func (c *Cluster) id(n *Node) string {
+	var status struct {
+		Nodes []struct {
+			ID   int
+			Addr string
+		}
+	}
+	out, _ := c.larch("status", "--json")
+	json.Unmarshal([]byte(out), &status)
+	for _, s := range status.Nodes {
+		if s.Addr == n.addr(0) {
+			return fmt.Sprint("n", s.ID)
+		}
+	}
+	return ""
+}
+
+func (c *Cluster) found(nodes int) {
+	for range nodes {
+		c.newNode()
+	}
+	c.start(c.nodes...)
+	for _, verb := range []string{fmt.Sprint("init --replicas ", c.replicas), "split b c d e f g", "status --wait 60s"} {
+		out, ok := c.larch(strings.Fields(verb)...)
+		must(ok, out)
+	}
+	var err error
+	c.client, err = client.Dial(context.Background(), strings.Split(c.addrs(), ","))
+	must(err == nil, err)
+}
+
+// end kills the nodes, and reads their logs for alarms.
+func (c *Cluster) end() {
+	c.kill(c.all()...)
+	for _, n := range c.ever {
+		log, _ := os.ReadFile(n.data + ".log")
+		c.judge("P41", "log", !alarm.Match(log), "%s: %s", n.name, alarm.Find(log))
+	}
+}
+
+// unserved writes to every range through one node until all have taken it, or time is up, and returns the keys that are left.
+func (c *Cluster) unserved(via *Node, ranges []Range, deadline time.Duration) (left [][]string) {
+	for _, r := range ranges {
+		left = append(left, []string{"SET", r.Start + "!probe", "1"})
+	}
+	for ; len(left) > 0 && now() < deadline; time.Sleep(100 * time.Millisecond) {
+		if ops, _ := via.redis(never, left...); ops != nil {
+			left = nil
+			for _, o := range ops {
+				if o.Reply != "OK" {
+					left = append(left, o.Words)
+				}
+			}
+		}
+	}
+	return left
+}
+
+// heal judges the cluster once a fault has ended, and says whether it is whole.
+func (c *Cluster) heal(fault, promises string, via *Node) bool {
+	start, trouble := now(), "no ranges were listed"
+	var written []Range
+	for ; trouble != "" && now() < start+time.Minute; time.Sleep(200 * time.Millisecond) {
+		if ranges := c.ranges(); ranges == nil {
+			continue
+		} else if written != nil {
+			trouble = behind(written, ranges)
+		} else if left := c.unserved(via, ranges, start+time.Minute); left != nil {
+			trouble = fmt.Sprint(len(left), " ranges take no write, such as that of ", left[0][1])
+		} else {
+			written = c.ranges()
+		}
+	}
+	c.judge(promises, "not-caught-up-after-"+fault, trouble == "", "60 s after %v: %s", start, trouble)
+	caughtUp := now()
+	out, whole := c.larch("status", "--wait", "90s")
+	if !c.judge("P40", "not-whole-after-"+fault, whole, "%s", out) {
+		return false
+	}
+	say("   caught up after %.1f s, and whole after %.1f s", (caughtUp - start).Seconds(), (now() - start).Seconds())
+	return true
+}
+
+func (c *Cluster) verify() {
+	c.mu.Lock()
+	splits := slices.Clone(c.splits)
+	c.mu.Unlock()
+	out, ok := c.larch("verify", "--timeout", "60s")
+	c.judge("P4", "verify", ok, "at %v: %s", now(), out)
+	for try := 0; try < 20; try++ { // a listing is not of one moment, and ranges are splitting
+		if ok = tiles(c.ranges(), splits); ok {
+			break
+		}
+		time.Sleep(200 * time.Millisecond)
+	}
+	c.judge("P3 P9 P64", "tiling", ok, "at %v", now())
+}

@@ -1,0 +1,268 @@
+//go:build linux
+
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/larchkv/larch/client"
+	pb "github.com/larchkv/larch/proto"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// This file sends commands in the three ways, and puts their replies into one form.
+
+// expand turns a tag such as B7:4096 into a value of that size, and shrink turns it back if every byte is right.
+func expand(tag string) string {
+	if _, size, large := strings.Cut(tag, ":"); large && tag[0] == 'B' {
+		return strings.Repeat(tag+"|", int(num(size))/len(tag)+1)[:num(size)]
+	}
+	return tag
+}
+
+func shrink(value string) string {
+	if tag, _, large := strings.Cut(value, "|"); large && expand(tag) == value {
+		return tag
+	}
+	return value[:min(len(value), 40)]
+}
+
+type redisConn struct {
+	net.Conn
+	in *bufio.Reader
+}
+
+// read returns a reply, or a list of them.
+func (c redisConn) read() (any, error) {
+	line, err := c.in.ReadString('\n')
+	if err != nil {
+		return nil, err
+	}
+	switch rest := strings.TrimSpace(line[1:]); {
+	case line[0] == ':':
+		return ":" + rest, nil
+	case rest == "-1":
+		return "nil", nil
+	case line[0] == '$':
+		value := make([]byte, num(rest)+2)
+		_, err := io.ReadFull(c.in, value)
+		return "$" + shrink(string(value[:len(value)-2])), err
+	case line[0] == '*':
+		list := make([]any, num(rest))
+		for i := 0; i < len(list) && err == nil; i++ {
+			list[i], err = c.read()
+		}
+		return list, err
+	default:
+		return strings.Fields(rest)[0], nil
+	}
+}
+
+// flat gives a reply the form of Op.Reply.
+func flat(reply any) string {
+	list, ok := reply.([]any)
+	if !ok {
+		return reply.(string)
+	}
+	var parts []string
+	for _, item := range list {
+		if hold, ok := item.([]any); ok {
+			parts = append(parts, flat(hold[0])[1:]+"="+flat(hold[1])[1:])
+		} else {
+			parts = append(parts, flat(item)[1:])
+		}
+	}
+	return fmt.Sprint(parts)
+}
+
+var pipelines atomic.Int64
+
+// redis sends the commands as one pipeline, unless it is too late by then, and waits up to a minute for each reply.
+func (n *Node) redis(sendBy time.Duration, commands ...[]string) (ops []*Op, replies []any) {
+	var c redisConn
+	select {
+	case c = <-n.idle:
+	default:
+		conn, err := net.DialTimeout("tcp", n.addr(1), time.Second)
+		if err != nil {
+			return nil, nil
+		}
+		c = redisConn{conn, bufio.NewReader(conn)}
+	}
+	var out []byte
+	for _, words := range commands {
+		out = fmt.Appendf(out, "*%d\r\n", len(words))
+		for _, w := range words {
+			w = expand(w)
+			out = fmt.Appendf(out, "$%d\r\n%s\r\n", len(w), w)
+		}
+	}
+	call, pipe := now(), int(pipelines.Add(1))
+	if call > sendBy {
+		c.Close()
+		return nil, nil
+	}
+	c.SetDeadline(time.Now().Add(time.Minute))
+	_, err := c.Write(out)
+	for i, words := range commands {
+		var reply any
+		if err == nil {
+			c.SetDeadline(time.Now().Add(time.Minute))
+			reply, err = c.read()
+		}
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			reply = "SILENT"
+		} else if err != nil {
+			reply = "BROKEN"
+		}
+		o := &Op{Words: words, Call: call, Ret: now(), Via: "redis-" + n.name}
+		if len(commands) > 1 {
+			o.Pipe, o.Seq = pipe, i+1
+		}
+		if _, list := reply.([]any); !list || !o.is("RANGE", "MGET") {
+			o.Reply = flat(reply)
+		}
+		ops, replies = append(ops, o), append(replies, reply)
+	}
+	if err == nil {
+		select {
+		case n.idle <- c:
+			return ops, replies
+		default:
+		}
+	}
+	c.Close()
+	return ops, replies
+}
+
+func found(is bool, reply string) string { return map[bool]string{true: reply, false: "nil"}[is] }
+
+func goError(err error) string {
+	for code, kind := range map[string]error{
+		"TRYAGAIN": client.ErrTryAgain, "UNKNOWN": client.ErrUnknown, "STALE": client.ErrStale, "INSUFFICIENT": client.ErrInsufficient,
+		"MISMATCH": client.ErrMismatch, "CONFLICT": client.ErrConflict, "EXPIRED": client.ErrExpired, "RELEASED": client.ErrReleased,
+		"COMMITTED": client.ErrCommitted, "NOHOLD": client.ErrNoHold, "WRONGTYPE": client.ErrWrongType, "ERR": client.ErrNotInteger,
+	} {
+		if errors.Is(err, kind) {
+			return code
+		}
+	}
+	return err.Error()
+}
+
+func viaGo(ctx context.Context, c *client.Client, o *Op) string {
+	w, key := o.Words, o.Words[1]
+	var op client.Op
+	switch w[0] {
+	case "GET":
+		op = client.Get(key)
+	case "EXISTS":
+		op = client.Exists(key)
+	case "DEL":
+		op = client.Delete(key)
+	case "INCRBY":
+		op = client.Increment(key, num(w[2]))
+	case "SET":
+		var cond client.Condition
+		if len(w) > 3 {
+			cond = map[string]client.Condition{"NX": client.IfAbsent(), "XX": client.IfPresent(), "IFEQ": client.IfEqual([]byte(expand(w[len(w)-1])))}[w[3]]
+		}
+		op = client.SetIf(key, []byte(expand(w[2])), cond)
+	case "STOCK.GET":
+		op = client.StockGet(key)
+	case "STOCK.ADD":
+		op = client.StockAdd(key, num(w[2]), w[3])
+	case "STOCK.SET":
+		if op = client.StockSet(key, num(w[2]), w[3]); len(w) > 4 {
+			op = client.StockSetIf(key, num(w[2]), w[3], num(w[5]))
+		}
+	case "STOCK.DEL":
+		op = client.StockDelete(key, w[2])
+	case "STOCK.RESERVE":
+		op = client.Reserve(key, w[2], num(w[3]), o.ttl())
+	case "STOCK.EXTEND":
+		op = client.Extend(key, w[2], o.ttl())
+	case "STOCK.COMMIT":
+		op = client.Commit(key, w[2])
+	case "STOCK.RELEASE":
+		op = client.Release(key, w[2])
+	case "STOCK.HOLDS":
+		var live []string
+		for h, err := range c.Holds(ctx, key, "", 0) {
+			if err != nil {
+				return goError(err)
+			}
+			live = append(live, fmt.Sprint(h.Hold, "=", h.Quantity))
+		}
+		return fmt.Sprint(live)
+	}
+	switch res, err := c.Do(ctx, op); {
+	case err != nil:
+		return goError(err)
+	case o.is("GET"):
+		return found(res.Found, "$"+shrink(string(res.Value)))
+	case o.is("SET"):
+		return found(res.Found, "OK")
+	case o.is("EXISTS", "DEL"):
+		return flag01(res.Found)
+	case o.is("INCRBY", "STOCK.ADD", "STOCK.RESERVE"):
+		return integer(res.N)
+	case o.is("STOCK.GET"):
+		return fmt.Sprintf("[%d %d]", res.Stock.OnHand, res.Stock.Held)
+	}
+	return "OK"
+}
+
+// viaGRPC returns "" for a command that it does not send.
+func viaGRPC(ctx context.Context, c pb.LarchClient, o *Op) string {
+	w, key, name := o.Words, []byte(o.Words[1]), []byte(o.name())
+	or := func(reply string, err error) string {
+		switch s := status.Convert(err); s.Code() {
+		case codes.OK:
+			return reply
+		case codes.FailedPrecondition, codes.Aborted, codes.OutOfRange, codes.InvalidArgument:
+			return strings.Fields(s.Message())[0]
+		}
+		return "UNKNOWN"
+	}
+	done := func(_ *pb.Done, err error) string { return or("OK", err) }
+	switch w[0] {
+	case "GET":
+		r, err := c.Get(ctx, &pb.KeyRequest{Key: key})
+		return or(found(r.GetFound(), "$"+shrink(string(r.GetValue()))), err)
+	case "DEL":
+		r, err := c.Delete(ctx, &pb.KeyRequest{Key: key})
+		return or(flag01(r.GetFound()), err)
+	case "INCRBY":
+		r, err := c.Increment(ctx, &pb.IncrementRequest{Key: key, Delta: num(w[2])})
+		return or(integer(r.GetValue()), err)
+	case "STOCK.GET":
+		r, err := c.StockGet(ctx, &pb.KeyRequest{Key: key})
+		return or(fmt.Sprintf("[%d %d]", r.GetOnHand(), r.GetHeld()), err)
+	case "STOCK.ADD":
+		r, err := c.StockAdd(ctx, &pb.StockAddRequest{Key: key, Delta: num(w[2]), Id: name})
+		return or(integer(r.GetOnHand()), err)
+	case "STOCK.RESERVE":
+		r, err := c.Reserve(ctx, &pb.ReserveRequest{Key: key, Hold: name, Quantity: num(w[3]), TtlMs: num(w[4])})
+		return or(integer(r.GetAvailable()), err)
+	case "STOCK.DEL":
+		return done(c.StockDelete(ctx, &pb.StockDeleteRequest{Key: key, Id: name}))
+	case "STOCK.EXTEND":
+		return done(c.Extend(ctx, &pb.ExtendRequest{Key: key, Hold: name, TtlMs: num(w[3])}))
+	case "STOCK.COMMIT":
+		return done(c.Commit(ctx, &pb.HoldRequest{Key: key, Hold: name}))
+	case "STOCK.RELEASE":
+		return done(c.Release(ctx, &pb.HoldRequest{Key: key, Hold: name}))
+	}
+	return ""
+}

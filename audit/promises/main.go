@@ -1,0 +1,174 @@
+//go:build linux
+
+// Command promises records what clients see of a failing cluster, and judges it by promises.md. See README.md.
+package main
+
+import (
+	"cmp"
+	"context"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+const tinyFlags = "--id-window 10s --split-size 4MiB --replace-after 20s --tune trim-entries=50 --tune follower-patience=2s --tune flush-period=500ms " +
+	"--tune save-period=200ms --tune segment-bytes=4194304 --tune snapshot-chunk-bytes=16384 --tune tree-bytes=16384"
+
+var (
+	binary   = flag.String("binary", "bin/larch", "the binary to judge")
+	seed     = flag.Uint64("seed", 1, "fixes the shape of the cluster, and the faults")
+	duration = flag.Duration("duration", 10*time.Minute, "no fault begins after this")
+	shape    = flag.String("shape", "", "nodes/replicas/settings, such as 3/3/tiny or 5/5/default; by default the seed picks one")
+	only     = flag.String("faults", "", "only these faults, separated by commas")
+	skip     = flag.String("skip", "", "all but these faults")
+	bulk     = flag.Int("bulk", 4, "callers that each add to about 2,500 tallies a second")
+	extra    = flag.String("flags", "", "more flags for every node")
+)
+
+func main() {
+	flag.Parse()
+	isolate()
+	runtime.LockOSThread() // nodes are killed when the thread that started them ends
+	dir, err := os.MkdirTemp("", "promises-")
+	must(err == nil, err)
+	record := newRecord(10 * time.Minute)
+	suspects := underLoad(record, dir)
+	if record.report() {
+		os.RemoveAll(dir)
+		return
+	}
+	record.keep(filepath.Join(dir, "history.txt"), slices.Collect(maps.Keys(record.Keys)))
+	record.keep(filepath.Join(dir, "suspects.txt"), suspects)
+	fmt.Println("FAIL: the history, the keys in question, and the nodes' folders and logs are in", dir)
+	os.Exit(1)
+}
+
+// isolate starts the program again in a network namespace of its own, so that its ports and its firewall touch nothing else.
+func isolate() {
+	const inside = "PROMISES_ISOLATED"
+	if os.Getenv(inside) == "" {
+		unshare, err := exec.LookPath("unshare")
+		must(err == nil && os.Geteuid() == 0, "this needs root, unshare, ip and nft")
+		must(false, syscall.Exec(unshare, append([]string{unshare, "--net"}, os.Args...), append(os.Environ(), inside+"=1")))
+	}
+	shell(`ip link set lo up; nft 'add table ip check; add chain ip check leaving { type filter hook output priority 0; }; add chain ip check arriving { type filter hook input priority 0; }'`)
+}
+
+// underLoad puts one cluster through fault after fault, judges the record, and returns the keys in question.
+func underLoad(record *Record, dir string) (suspects []string) {
+	shape := cmp.Or(*shape, []string{"5/5/default", "3/3/tiny", "5/3/tiny", "3/3/default", "5/5/tiny", "5/3/default"}[*seed%6])
+	parts := strings.Split(shape, "/")
+	must(len(parts) == 3, "there is no shape", shape)
+	c := &Cluster{Record: record, dir: dir, port: 20000, replicas: int(num(parts[1]))}
+	if parts[2] == "tiny" {
+		c.Window, c.flags = 10*time.Second, strings.Fields(tinyFlags)
+	}
+	c.flags = append(c.flags, strings.Fields(*extra)...)
+	say("seed %d, shape %s, in %s; the clock began at %s", *seed, shape, dir, began.UTC().Format("15:04:05.000"))
+	c.found(int(num(parts[0])))
+
+	ctx, stop := context.WithCancel(context.Background())
+	load := &Load{Cluster: c, ctx: ctx}
+	load.start(*seed, *bulk)
+	r, whole := rand.New(rand.NewPCG(*seed, 0)), true
+	deck := shuffledFaults(r)
+	for round := 0; whole && now() < *duration; round++ {
+		whole = load.round(r, deck[round%len(deck)], round%lanes)
+	}
+	stop()
+	load.wg.Wait()
+	load.readBack(whole)
+	c.end()
+
+	say("checking %d keys and %d tallies", len(c.Keys), len(c.Tallies))
+	suspects = c.check()
+	for _, p := range []string{"P2", "P10", "P16", "P20", "P21", "P26", "P28"} {
+		c.judge(p, "too-few-cases", c.Cases[p] > 100 || !whole, "%d", c.Cases[p])
+	}
+	return suspects
+}
+
+func shuffledFaults(r *rand.Rand) (deck []Fault) {
+	for _, i := range r.Perm(len(faults)) {
+		if name := faults[i].name; named(*only, name) || *only == "" && name != byNameOnly && !named(*skip, name) {
+			deck = append(deck, faults[i])
+		}
+	}
+	must(deck != nil, "there is no such fault")
+	return deck
+}
+
+func named(list, name string) bool { return slices.Contains(strings.Split(list, ","), name) }
+
+// round is a calm, one fault, and the healing. It says whether the cluster became whole.
+func (l *Load) round(r *rand.Rand, f Fault, lane int) bool {
+	from := now()
+	l.calm.Store(true)
+	time.Sleep(4 * time.Second)
+	l.verify()
+	l.sweep(lane)
+	nodes, few := l.all(), l.replicas/2
+	r.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	stage := Stage{l.Cluster, rand.New(rand.NewPCG(r.Uint64(), 0)), nodes[:few], nodes[few:], l.ranges()}
+	l.Calm = append(l.Calm, Span{from, now()})
+	l.calm.Store(false)
+	say("%s: %d ranges; the minority is %s, and then come %s", f.name, len(stage.before), names(stage.few), names(stage.rest))
+	f.run(stage)
+	return l.heal(f.name, f.promises, stage.few[0])
+}
+
+// readBack reads every key once the callers have stopped, if the cluster is whole.
+func (l *Load) readBack(whole bool) {
+	if whole {
+		l.verify()
+	}
+	for _, t := range l.Tallies {
+		t.Final = 0 // or one that has vanished would keep its count from an earlier sweep
+	}
+	for lane := range lanes {
+		if !whole || !l.judge("P13", "unreadable", l.sweep(lane), "lane %d", lane) {
+			clear(l.Tallies) // they have no final counts
+			return
+		}
+	}
+}
+
+func names(nodes []*Node) (list []string) {
+	for _, n := range nodes {
+		list = append(list, n.name)
+	}
+	return list
+}
+
+func (r *Record) report() bool {
+	for _, p := range slices.SortedFunc(maps.Keys(r.Cases), func(a, b string) int { return int(num(a[1:]) - num(b[1:])) }) {
+		verdict := "kept"
+		for _, kind := range slices.Sorted(maps.Keys(r.Broken)) {
+			if examples := r.Broken[kind]; strings.HasPrefix(kind, p+" ") {
+				verdict = strings.Replace(verdict, "kept", "BROKEN", 1) + fmt.Sprintf("\n\t%s, %d times:\n\t\t%s", kind, len(examples), strings.Join(examples[:min(2, len(examples))], "\n\t\t"))
+			}
+		}
+		fmt.Printf("%-4s %9d cases  %s\n", p, r.Cases[p], verdict)
+	}
+	return len(r.Broken) == 0
+}
+
+func (r *Record) keep(file string, keys []string) {
+	var out []byte
+	for _, key := range slices.Sorted(slices.Values(keys)) {
+		for _, o := range r.Keys[key] {
+			out = fmt.Appendln(out, o)
+		}
+		out = append(out, '\n')
+	}
+	must(os.WriteFile(file, out, 0o644) == nil, file)
+}
