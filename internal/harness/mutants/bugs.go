@@ -233,6 +233,9 @@ var bugs = []bug{
 	{name: "indexed-hold-never-expires", edits: []edit{
 		{"statemachine/holds/holds.go", "row.Held -= quantity", ""},
 	}},
+	{name: "held-recount", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/holds/holds.go", "= calendar.Round(clock), 0", "= clock, 0"},
+	}},
 	{name: "clock-read-after-row", unit: "statemachine/apply", edits: []edit{
 		{"statemachine/apply/shared.go", "holds.Settled(row, clock)", "holds.Settled(row, max(clock, time.Duration(s.clock.Load())))"},
 	}},

@@ -241,3 +241,33 @@ func TestOnFullDisksOnlyWhatFreesSomethingLeavesADedupRecord(t *testing.T) {
 	}
 	n.expect(n.request("k", counts), "3")
 }
+
+// A row that has lain idle for two windows is counted afresh from its index, whose names have only whole milliseconds.
+func TestARecountWithinAMillisecondOfAnExpiryKeepsEveryLiveHold(t *testing.T) {
+	hold := func(id string, quantity int64, ttl time.Duration) command.Command {
+		return command.Command{Op: command.Reserve, ID: id, N: quantity, M: ttl.Milliseconds()}
+	}
+	lapsing := hold("lapsing", 10, 3*window)
+	expiry := calendar.Round(rules.Deadline(&lapsing, 0, 0))
+	for past, want := range map[time.Duration]string{-1: "1000/110", 0: "1000/110", 1: "1000/100", time.Millisecond - 1: "1000/100", time.Millisecond: "1000/100"} {
+		n := newNode(t, 1<<20)
+		for _, c := range []command.Command{add("restock", 1000), hold("abandoned", 1, time.Second), lapsing, hold("order", 100, time.Hour)} {
+			n.send(n.request("k", c))
+		}
+		n.pass(expiry + past)
+		n.expect(n.request("k", counts), want)
+	}
+}
+
+func TestImpossibleCountsStopTheNodeInEveryBuild(t *testing.T) {
+	for _, held := range []int64{-1, 6} {
+		func() {
+			defer func() {
+				if recover() == nil {
+					t.Errorf("a row was written with %d of 5 held", held)
+				}
+			}()
+			newNode(t, 1<<20).machines[0].putRow("k", rules.Row{}, rules.Row{Kind: rules.Stock, OnHand: 5, Held: held})
+		}()
+	}
+}

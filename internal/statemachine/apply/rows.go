@@ -1,7 +1,6 @@
 package apply
 
 import (
-	"github.com/larchkv/larch/internal/base/invariants"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/statemachine/rules"
@@ -41,7 +40,8 @@ func (m *Machine) settle(key string, row rules.Row) (rules.Row, error) {
 		return row, nil
 	}
 	settled, err := m.holds.Settle(key, row)
-	if settled.Held != row.Held {
+	if err == nil && settled.Held != row.Held {
+		m.assertRow(key, settled)
 		m.event(observe.HoldExpired)
 	}
 	return settled, err
@@ -55,9 +55,7 @@ func (m *Machine) putRow(key string, old, row rules.Row) {
 
 // changeRow is putRow without the cache, which the caller must then have forget the key.
 func (m *Machine) changeRow(key string, old, row rules.Row) {
-	if invariants.Enabled {
-		m.assertRow(key, row)
-	}
+	m.assertRow(key, row)
 	m.shared.current.Load().noteChange(tag(key))
 	growth := row.Size(key) - old.Size(key)
 	m.meta.Bytes += growth

@@ -79,7 +79,7 @@ func (x *Index) Settle(key string, row rules.Row) (rules.Row, error) {
 	// We take away what has expired, which is little. But if some of that has been forgotten, we add up the rest.
 	from, recount := row.Due, row.Due < x.meta.Forgotten
 	if recount {
-		from, row.Held = clock, 0
+		from, row.Held = calendar.Round(clock), 0 // the first expiry that has not passed
 	}
 	row.Due = 0
 	err := x.trees.Scan(statedb.IDs, statedb.ExpiryBounds(key, from), func(_, value []byte) bool {

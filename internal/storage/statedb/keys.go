@@ -81,7 +81,7 @@ func TokenName(b []byte, key string, sender, serial uint64) []byte {
 	return wire.Uint(wire.Fixed(beginName(b, key, tokenName), sender), serial)
 }
 
-// ExpiryName appends the name of those of a key's holds that expire at a time. Such names sort by time.
+// ExpiryName appends the name of those of a key's holds that expire at a time, which must be whole milliseconds. Such names sort by time.
 func ExpiryName(b []byte, key string, at time.Duration) []byte {
 	var millis [8]byte
 	binary.BigEndian.PutUint64(millis[:], uint64(at.Milliseconds()))
@@ -128,7 +128,7 @@ func IDBounds(key, after string) Bounds {
 	return Bounds{Name(nil, key, after+"\x00"), beginName(nil, key, idName+1)}
 }
 
-// ExpiryBounds covers a key's ExpiryNames from a time on.
+// ExpiryBounds covers a key's ExpiryNames from a whole millisecond on.
 func ExpiryBounds(key string, from time.Duration) Bounds {
 	return Bounds{ExpiryName(nil, key, from), beginName(nil, key, expiryName+1)}
 }
