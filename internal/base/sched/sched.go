@@ -20,7 +20,7 @@ type Runtime interface {
 	After(d time.Duration, f func())
 	// AfterPoll calls f once, after a wait for a processor like that of a message which arrives now. f must not wait for a disk.
 	AfterPoll(f func())
-	// Random returns 64 random bits.
+	// Random returns 64 random bits. Outside the simulator, no others give them away.
 	Random() uint64
 	// Yield lets other work run. A long task calls it every fraction of a millisecond, with no lock held.
 	Yield()

@@ -1,7 +1,9 @@
 package datadir
 
 import (
+	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"log/slog"
 	"slices"
 	"strings"
@@ -75,6 +77,15 @@ func (m *machine) acknowledge(data string) {
 	id := raftlog.EntryID{Index: log.Last().Index + 1, Term: log.Term}
 	log.Append([]*pb.Entry{raftlog.NewEntry(id, false, []byte(data))}, raftlog.WaiterFunc(func() {}))
 	m.Run(time.Second)
+}
+
+// trim flushes a state that has all the entries, and lets go of them.
+func (m *machine) trim() {
+	meta := statedb.Meta{Range: keyspace.Initial(keyspace.FirstRange, []keyspace.Member{{Node: 1}}), Applied: m.Logs[0].Last()}
+	must(m.t, errors.Join(m.State.Stage(meta).Install(), m.State.Flush()))
+	m.Logs[0].Commit = meta.Applied.Index
+	m.Logs[0].Trim(meta.Applied.Index)
+	m.acknowledge("third")
 }
 
 func (m *machine) reboot() {
@@ -188,6 +199,29 @@ func TestEvidenceDecidesHowFarAReplicaIsTrusted(t *testing.T) {
 	}
 }
 
+// A client learns the ids of disks from any redirect, and what it stores stays in the files that the log uses again.
+func TestNoValuePassesForABatchOfTheLog(t *testing.T) {
+	m := newMachine(t)
+	var forged []byte
+	for _, known := range []uint64{0, m.Identity().Cluster, m.Identity().Store.Disk, uint64(m.Identity().Store.Incarnation)} {
+		for segment := range uint64(20) {
+			header := wire.Fixed(wire.Fixed(nil, known^segment*0x9e3779b97f4a7c15), uint64(0))
+			header = binary.LittleEndian.AppendUint32(header, 24)
+			forged = binary.LittleEndian.AppendUint32(append(forged, header...), crc32.Checksum(header, crc32.MakeTable(crc32.Castagnoli)))
+		}
+	}
+	for range 10 {
+		m.acknowledge(string(forged))
+	}
+	m.trim()
+	m.Log.Release(m.Logs[0].Pin())
+	m.stop()
+	must(t, m.start())
+	if aside := m.under("/data/" + asideDir); m.Log.Tail() == 1 || len(aside) > 0 || m.Logs[0].Recovery != raftlog.Normal {
+		t.Errorf("the log begins at segment %d, with %+v, and %v has been set aside", m.Log.Tail(), m.Logs[0].State, aside)
+	}
+}
+
 func TestADamagedFolderIsSetAsideAndStartsAnew(t *testing.T) {
 	harms := map[string]func(*machine){
 		"label":    func(m *machine) { m.overwrite("/data/"+labelFile, "Cluster") },
@@ -217,11 +251,7 @@ func TestADamagedFolderIsSetAsideAndStartsAnew(t *testing.T) {
 
 func TestAStateThatIsBehindItsLogIsCorruptAndKeepsItsTables(t *testing.T) {
 	m := newMachine(t)
-	meta := statedb.Meta{Range: keyspace.Initial(keyspace.FirstRange, []keyspace.Member{{Node: 1}}), Applied: m.Logs[0].Last()}
-	must(t, errors.Join(m.State.Stage(meta).Install(), m.State.Flush()))
-	m.Logs[0].Commit = meta.Applied.Index
-	m.Logs[0].Trim(meta.Applied.Index)
-	m.acknowledge("third")
+	m.trim()
 	m.stop()
 
 	// Pebble takes damage to its manifest's last record for a torn write.
