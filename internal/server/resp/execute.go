@@ -10,7 +10,7 @@ import (
 
 const (
 	notJoined      = tryAgain + "this node is not part of a cluster yet: run larch init, or start it with --join"
-	noTransactions = "ERR Larch has no transactions; send these commands in a plain pipeline"
+	noTransactions = "ERR Larch has no transactions, and runs nothing from MULTI until EXEC or DISCARD; send these commands in a plain pipeline"
 )
 
 func (c *conn) newTask() *task {
@@ -22,6 +22,8 @@ func (c *conn) newTask() *task {
 // execute fills in a command's task.
 func (c *conn) execute(t *task, name string, args []string) *task {
 	switch v := findVerb(name); {
+	case v == nil && c.boundsTransaction(name): // first, so that no other refusal lets the commands behind it through
+		t.refuse(noTransactions)
 	case v == nil && (strings.EqualFold(name, "POST") || strings.EqualFold(name, "Host:")):
 		// A web page is trying to smuggle commands to us in the body of a request.
 		c.quitting = true
@@ -31,7 +33,7 @@ func (c *conn) execute(t *task, name string, args []string) *task {
 	case c.denied == auth.ErrUnsure && (v == nil || !v.open):
 		t.refuse(unsure)
 	case v == nil:
-		t.refuse(c.unknown(name))
+		t.refuse(fmt.Sprintf("ERR unknown command '%.32s'; COMMAND lists those that Larch has", name))
 	case c.denied != nil && !v.open && c.login != (auth.Session{}):
 		t.refuse(revoked + c.denied.Error() + "; send another with AUTH")
 	case c.denied != nil && !v.open:
@@ -60,19 +62,15 @@ func (c *conn) execute(t *task, name string, args []string) *task {
 
 func (v *verb) help(name string) string { return "usage: " + strings.ToUpper(name) + " " + v.usage }
 
-// unknown explains a verb that is not in the table. Clients send a transaction
-// in one go, without waiting to hear that MULTI failed, so the commands that
-// came with it are refused too rather than run one by one.
-func (c *conn) unknown(name string) string {
-	switch strings.ToUpper(name) {
-	case "MULTI":
-		c.inMulti = true
-		return noTransactions
-	case "EXEC", "DISCARD":
-		c.inMulti = false
-		return noTransactions
+// boundsTransaction reports whether a verb begins or ends a transaction, and notes which. Clients send one without
+// waiting to hear that MULTI failed, and a pause in it proves nothing, so all of it is refused, however late it comes.
+func (c *conn) boundsTransaction(name string) bool {
+	begins := strings.EqualFold(name, "MULTI")
+	if !begins && !strings.EqualFold(name, "EXEC") && !strings.EqualFold(name, "DISCARD") {
+		return false
 	}
-	return fmt.Sprintf("ERR unknown command '%.32s'; COMMAND lists those that Larch has", name)
+	c.inMulti = begins
+	return true
 }
 
 // prepare gives t its parts, or says what is wrong with any of them.

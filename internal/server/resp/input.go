@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/network/pauseguard"
-	"github.com/larchkv/larch/internal/network/poller"
 	"github.com/larchkv/larch/internal/server/auth"
 )
 
@@ -54,7 +53,6 @@ func (c *conn) parse() (*task, error) {
 func (c *conn) fill() error {
 	n, err := c.Stream.Read(c.parser.space())
 	if n == 0 {
-		c.inMulti = c.inMulti && (err != poller.ErrNotReady || c.parser.midCommand())
 		return err
 	}
 	c.parser.filled(n)

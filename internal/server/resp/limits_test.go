@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -133,6 +134,37 @@ func parseAll(t *testing.T, input []byte, step int) (commands []string) {
 			if held := cap(p.buf) + p.bytes + argumentBytes*cap(p.args); held > 2*chunkBytes+32*total {
 				t.Fatalf("%d bytes held for %d of input", held, total)
 			}
+		}
+	}
+}
+
+func TestInlineCommands(t *testing.T) {
+	for line, want := range map[string]string{
+		`  a  b `: `["a" "b"]`, `a "b c" '' 'd"'`: `["a" "b c" "" "d\""]`, `"\n\"\\" a\n`: `["\n\"\\" "a\\n"]`,
+		`a"b"`: "error", `"a"b`: "error", `"a\"`: "error", `'a\`: "error",
+	} {
+		if got := parseAll(t, []byte(line+"\r\n"), 1); len(got) != 1 || got[0] != want {
+			t.Errorf("%s was read as %s", line, got)
+		}
+	}
+}
+
+// Memory stands for work here, since it does not depend on the machine.
+func TestNoLineCostsMuchMoreThanItsLength(t *testing.T) {
+	const lines = 100
+	for _, word := range []string{" ", "a ", `"" `, `"\n" `} {
+		line := strings.Repeat(word, (maxInlineBytes-1)/len(word)) + "\n"
+		p := parser{buf: []byte(strings.Repeat(line, lines))}
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		for len(p.buf) > 0 {
+			if _, err := p.next(maxGreetingBytes); err != nil {
+				t.Fatal(err)
+			}
+		}
+		runtime.ReadMemStats(&after)
+		if cost := int(after.TotalAlloc-before.TotalAlloc) / lines; cost > 64*len(line) {
+			t.Errorf("a line of %q, %d bytes long, took %d", word, len(line), cost)
 		}
 	}
 }

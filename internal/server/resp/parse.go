@@ -3,8 +3,7 @@ package resp
 import (
 	"bytes"
 	"fmt"
-
-	"github.com/tidwall/redcon"
+	"strings"
 
 	"github.com/larchkv/larch/internal/base/wire"
 )
@@ -42,8 +41,7 @@ func (e protocolError) Error() string { return "ERR Protocol error: " + string(e
 // so it never writes a byte twice; a full buffer is left to the collector.
 //
 // It looks at each byte once however the stream is cut up, and allocates for
-// a declared length only once that has been claimed. redcon's reader does
-// neither, and panics on a negative length, so it gets only inline commands.
+// a declared length only once that has been claimed. redcon's readers do neither.
 type parser struct {
 	buf []byte // what has been read and not parsed; its capacity is still free
 
@@ -210,13 +208,38 @@ func (p *parser) inline() (whole bool, err error) {
 	case end < 0:
 		return false, nil
 	}
-	_, words, _, _, err := redcon.ReadNextCommand(p.buf[:end+1], nil)
-	if err != nil {
-		return false, protocolError("unbalanced quotes in request")
-	}
-	for _, word := range words {
-		p.args = append(p.args, string(word))
+	line := bytes.TrimSuffix(p.buf[:end], []byte("\r"))
+	for line = bytes.TrimLeft(line, " "); len(line) > 0; line = bytes.TrimLeft(line, " ") {
+		word, rest, ok := cutWord(line)
+		if !ok {
+			return false, protocolError("unbalanced quotes in request")
+		}
+		p.args, line = append(p.args, wire.View(word)), rest
 	}
 	p.buf = p.buf[end+1:]
 	return true, nil
+}
+
+// cutWord returns the word with which a line begins, and what follows it. Quotes must enclose a whole word.
+func cutWord(line []byte) (word, rest []byte, ok bool) {
+	quote := line[0]
+	if quote != '"' && quote != '\'' {
+		word, rest, _ = bytes.Cut(line, []byte(" "))
+		return word, rest, !bytes.ContainsAny(word, `"'`)
+	}
+	for i := 1; i < len(line); i++ {
+		b := line[i]
+		if b == quote {
+			return word, line[i+1:], i+1 == len(line) || line[i+1] == ' '
+		}
+		if b == '\\' && i+1 < len(line) {
+			i++
+			b = line[i]
+			if at := strings.IndexByte("nrt", b); at >= 0 {
+				b = "\n\r\t"[at]
+			}
+		}
+		word = append(word, b)
+	}
+	return nil, nil, false
 }

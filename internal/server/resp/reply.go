@@ -45,14 +45,16 @@ func (t *task) failure() string {
 	var worst *part
 	deleted := false
 	for i := range t.parts {
+		deleted = deleted || t.parts[i].command.Op == command.Del && t.parts[i].result.Found
+	}
+	for i := range t.parts {
 		p := &t.parts[i]
-		if t.lenient && p.result.Code == command.WrongType {
+		if (t.lenient || deleted) && p.result.Code == command.WrongType { // a DEL that has changed something gives its count
 			continue
 		}
 		if p.severity() > worst.severity() {
 			worst = p
 		}
-		deleted = deleted || p.command.Op == command.Del && p.result.Found
 	}
 	switch {
 	case worst == nil:

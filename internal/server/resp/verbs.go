@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -86,9 +87,11 @@ func findVerb(name string) *verb {
 // errSyntax is answered with the verb's usage.
 var errSyntax = errors.New("syntax error")
 
+// integer accepts, like Redis, only the one way of writing each number.
 func integer(text, what string) (int64, error) {
-	n, err := strconv.ParseInt(text, 10, 64)
-	if err != nil || text[0] == '+' {
+	var written [len("-9223372036854775808")]byte
+	n, err := strconv.ParseInt(text[:min(len(text), len(written))], 10, 64)
+	if err != nil || string(strconv.AppendInt(written[:0], n, 10)) != text {
 		return 0, fmt.Errorf("%s is not an integer or out of range", what)
 	}
 	return n, nil
@@ -113,11 +116,15 @@ func parseMGet(t *task, keys []string) error {
 
 func parseSet(t *task, args []string) error {
 	c := command.Command{Op: command.Set, Value: args[1]}
-	switch options := args[2:]; {
+	options := args[2:]
+	only := func(flag string) bool { // Redis lets it be repeated
+		return !slices.ContainsFunc(options, func(option string) bool { return !strings.EqualFold(option, flag) })
+	}
+	switch {
 	case len(options) == 0:
-	case len(options) == 1 && strings.EqualFold(options[0], "NX"):
+	case only("NX"):
 		c.If = command.IfAbsent
-	case len(options) == 1 && strings.EqualFold(options[0], "XX"):
+	case only("XX"):
 		c.If = command.IfPresent
 	case len(options) == 2 && strings.EqualFold(options[0], "IFEQ"):
 		c.If, c.Expect = command.IfEqual, options[1]

@@ -39,6 +39,35 @@ func TestBadInputChangesNothing(t *testing.T) {
 	c.script("MULTI => -ERR", "INCR a => -ERR", "EXEC => -ERR", "PING => PONG")
 }
 
+func TestNothingOfARefusedTransactionRuns(t *testing.T) {
+	s := serveUnopened(t, Config{})
+	early := s.dial(t)
+	early.script("MULTI => -ERR")
+	s.open(new(fake))
+	early.script("INCR n => -ERR", "EXEC => -ERR")
+
+	c := s.dial(t)
+	for _, end := range []string{"EXEC", "discard"} {
+		for _, line := range []string{"multi", "INCR n", "INCR n", end} { // the socket runs dry after each
+			c.script(line + " => -ERR")
+		}
+		c.script("GET n => nil")
+	}
+}
+
+func TestADeleteOfBothKindsCountsThePlainKeys(t *testing.T) {
+	serve(t, new(fake), Config{}).dial(t).script(
+		"SET a 1 => OK", "SET b 1 => OK", "DEL a stock b => 2", "MGET a b => [nil nil]", "DEL a stock b => -WRONGTYPE")
+}
+
+func TestNumbersAndFlagsAreReadAsRedisReadsThem(t *testing.T) {
+	serve(t, new(fake), Config{}).dial(t).script(
+		"INCRBY n 007 => -ERR", "DECRBY n -01 => -ERR", "INCRBY n -0 => -ERR", "INCRBY n +1 => -ERR", "STOCK.ADD k 01 i => -ERR",
+		"INCRBY n -92233720368547758080 => -ERR", "INCRBY n 0 => 0", "INCRBY n -9223372036854775808 => -9223372036854775808",
+		"SET a 1 NX nx => OK", "SET a 2 NX NX => nil", "SET a 3 XX XX XX => OK", "SET a 4 XX XX NX => -ERR", "GET a => 3",
+	)
+}
+
 func TestStockCommands(t *testing.T) {
 	f := &fake{stock: command.Result{N: 7, Held: 2, Items: []command.Item{{Key: "h", N: 2, M: 900}}}}
 	c := serve(t, f, Config{}).dial(t)
@@ -83,7 +112,7 @@ func TestErrorCodes(t *testing.T) {
 		{"INCR unknown => -UNKNOWN"},
 		{"GET unknown => -TRYAGAIN", "MGET a down => -TRYAGAIN"},
 		{"DEL missing down => -TRYAGAIN", "DEL missing stock => -WRONGTYPE", "DEL down unknown => -UNKNOWN"},
-		{"SET a 1 => OK", "DEL a down => -UNKNOWN", "SET a 1 => OK", "DEL stock a => -UNKNOWN"},
+		{"SET a 1 => OK", "DEL a down => -UNKNOWN", "SET a 1 => OK", "DEL stock a down => -UNKNOWN"},
 	} {
 		s.dial(t).script(lines...)
 	}
