@@ -90,6 +90,17 @@ func (r *Ring) Peer() *tls.Config {
 	return c
 }
 
+// Offering returns settings from API that also name the protocol which is spoken over TLS.
+func Offering(api *tls.Config, protocol string) *tls.Config {
+	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		c, err := api.GetConfigForClient(hello)
+		if err == nil {
+			c.NextProtos = []string{protocol}
+		}
+		return c, err
+	}}
+}
+
 // API returns the settings for a port that clients use, with or without a
 // certificate of their own. They follow reloads.
 func (r *Ring) API() *tls.Config {

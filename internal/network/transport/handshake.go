@@ -140,9 +140,12 @@ func (n *Network) welcome(conn net.Conn, h hello) (net.Conn, hello, error) {
 		if err := answer(conn, ""); err != nil {
 			return nil, h, err
 		}
-		conn = tls.Server(conn, n.cfg.TLS())
-		var err error
-		h, err = takeHello(conn)
+		secured := n.tls.Accept(conn, n.cfg.TLS())
+		err := secured.Handshake()
+		if err == nil {
+			conn = secured
+			h, err = takeHello(conn)
+		}
 		if err != nil {
 			return nil, h, err
 		}

@@ -27,6 +27,7 @@ import (
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/network/certs"
 	"github.com/larchkv/larch/internal/network/pace"
 	"github.com/larchkv/larch/internal/network/peer"
 	"github.com/larchkv/larch/internal/network/watchdog"
@@ -36,6 +37,8 @@ const (
 	defaultIdleTimeout = 30 * time.Second
 	// complaintPeriod keeps a misconfigured or hostile peer from flooding the log.
 	complaintPeriod = 5 * time.Second
+	// maxWaitingHandshakes is more than a cluster has nodes. A stranger that is displaced goes on waiting.
+	maxWaitingHandshakes = 512
 )
 
 // Config is what a Network needs.
@@ -66,6 +69,7 @@ type Network struct {
 	cfg      Config
 	created  time.Time
 	watchdog *watchdog.Watchdog
+	tls      *certs.Server
 	started  chan struct{}
 	remotes  sync.Map // keyspace.NodeID to *remote
 
@@ -90,7 +94,7 @@ func New(cfg Config) *Network {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
 		}
 	}
-	n := &Network{cfg: cfg, created: time.Now(), watchdog: watchdog.New(watchPeriod), started: make(chan struct{})}
+	n := &Network{tls: certs.NewServer(maxWaitingHandshakes), cfg: cfg, created: time.Now(), watchdog: watchdog.New(watchPeriod), started: make(chan struct{})}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	return n
 }

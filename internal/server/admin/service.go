@@ -36,8 +36,7 @@ type Node struct {
 	Problems   *problem.Watch
 	Traffic    func(*host.Host) *adminpb.TrafficReport
 
-	Session      func(context.Context) auth.Session // who makes a call
-	SureOfTokens func() bool                        // see auth.Gate
+	SureOfTokens func() bool // see auth.Gate
 }
 
 // Register adds the Admin and Membership services to a server.

@@ -45,7 +45,7 @@ func (s service) PutToken(ctx context.Context, request *adminpb.PutTokenRequest)
 	}
 	// The directory itself checks the caller's token, since it may be revoked while this is on its way.
 	var caller directory.Guard
-	caller.Name, caller.Value = s.Session(ctx).Record()
+	caller.Name, caller.Value = auth.SessionOf(ctx).Record()
 	return &adminpb.Empty{}, await(ctx, func(done func(error)) {
 		change := func(old string) (string, error) { return replaceToken(old, record) }
 		m.Directory.UpdateIf(caller, auth.RecordPrefix+request.Name, change, func(err error) {

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
@@ -127,6 +128,25 @@ type Session struct {
 // Record returns the directory record on which s rests, or nothing if it rests on no token.
 func (s Session) Record() (name, value string) { return s.name, s.record }
 
+// Welcome reports whether the caller may keep its connection: its standing is good, or cannot be judged just now.
+func (s Session) Welcome() bool { return s.grant.Role != 0 && !s.Revoked() }
+
+// Revoked reports whether s rests on a token that is known to be gone.
+func (s Session) Revoked() bool { return s.gate != nil && s.gate.Record(s.name) != s.record }
+
+type sessionKey struct{}
+
+// WithSession returns the context of a call that s makes.
+func WithSession(ctx context.Context, s Session) context.Context {
+	return context.WithValue(ctx, sessionKey{}, s)
+}
+
+// SessionOf returns who makes a call. It is nobody in a node without certificates.
+func SessionOf(ctx context.Context) Session {
+	s, _ := ctx.Value(sessionKey{}).(Session)
+	return s
+}
+
 // Grant returns what the caller may do now. An API asks once for each batch of commands.
 func (s Session) Grant() (Grant, error) {
 	switch {
@@ -134,7 +154,7 @@ func (s Session) Grant() (Grant, error) {
 		return Grant{}, ErrNoToken
 	case s.gate != nil && s.gate.unsure():
 		return Grant{}, ErrUnsure
-	case s.gate != nil && s.gate.Record(s.name) != s.record:
+	case s.Revoked():
 		return Grant{}, ErrBadToken
 	}
 	return s.grant, nil

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/encoding"
 	grpcproto "google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/keepalive"
@@ -85,7 +84,7 @@ func ServerOptions(guard tap.ServerInHandle) []grpc.ServerOption {
 		grpc.ForceServerCodecV2(codec{encoding.GetCodecV2(grpcproto.Name)}),
 		grpc.InTapHandle(admit(guard)),
 		grpc.ReadBufferSize(0), // see followedConn
-		Creds(insecure.NewCredentials()),
+		Creds(nil),
 		grpc.StatsHandler(events{}),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.ConnectionTimeout(handshakeTimeout),

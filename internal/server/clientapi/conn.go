@@ -4,11 +4,14 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/peer"
 
 	"github.com/larchkv/larch/internal/base/budget"
+	"github.com/larchkv/larch/internal/server/auth"
 	"github.com/larchkv/larch/internal/server/slowclient"
 )
 
@@ -18,17 +21,23 @@ const (
 	// maxIdleLooks is for how many of the slowclient.Watcher's looks one call may keep a claim, and move no byte.
 	// It catches a client that leaves some calls unread while it keeps the connection busy with others.
 	maxIdleLooks = 60
+
+	// A stranger has freeReads, which are ample for a call. After those, the port's strangers
+	// share one read in each readInterval, and one byte that must be decoded in each byteInterval.
+	freeReads                  = 64
+	readInterval, byteInterval = 25 * time.Microsecond, 200 * time.Nanosecond
 )
 
 // Meter has l's connections claim their memory from b, and closes those whose clients stall.
 func Meter(l net.Listener, b *budget.Budget, stalls *slowclient.Watcher) net.Listener {
-	return &listener{l, b, stalls}
+	return &listener{Listener: l, budget: b, stalls: stalls}
 }
 
 type listener struct {
 	net.Listener
-	budget *budget.Budget
-	stalls *slowclient.Watcher
+	budget    *budget.Budget
+	stalls    *slowclient.Watcher
+	strangers slowclient.Throttle
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -36,7 +45,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{Conn: raw, account: l.budget.Calls.Open(allowanceBytes), calls: map[uint32]*grpcCall{}}
+	c := &conn{Conn: raw, strangers: &l.strangers, account: l.budget.Calls.Open(allowanceBytes), calls: map[uint32]*grpcCall{}}
 	c.requests, c.replies = newQuota(&l.budget.Requests), newQuota(&l.budget.Replies)
 	c.unwatch = l.stalls.Watch(raw, c.look, func() { raw.Close() })
 	return c, nil
@@ -49,12 +58,18 @@ type conn struct {
 	requests, replies quota
 	sizes
 
+	stranger      atomic.Bool // its latest call was refused at its headers, or it needs a token and has made none
+	strangerReads int         // since it became one; only its reader uses this
+	strangers     *slowclient.Throttle
+
 	mu       sync.Mutex
 	account  budget.Account
 	calls    map[uint32]*grpcCall // by HTTP/2 stream; nil once closed
 	latest   uint32               // the stream whose headers were read last
 	bodiless bool                 // and they ended it
 	moved    uint64               // bytes of messages, both ways
+	caller   auth.Session         // of its latest call
+	unknown  bool                 // that had no valid token
 }
 
 // address leads from a call to its connection, of which gRPC shows nothing else.
@@ -79,6 +94,18 @@ func (c *conn) Close() error {
 	c.calls = nil
 	c.mu.Unlock()
 	return c.Conn.Close()
+}
+
+// throttle follows each read, which brought so many bytes to decode.
+func (c *conn) throttle(bytes int) {
+	switch {
+	case !c.stranger.Load():
+		c.strangerReads = 0
+	case c.strangerReads < freeReads:
+		c.strangerReads++
+	default:
+		c.strangers.Wait(readInterval + time.Duration(bytes)*byteInterval)
+	}
 }
 
 func (c *conn) frameIn(f http2.FrameHeader) {
@@ -127,7 +154,13 @@ func (c *conn) dataOut(stream uint32, p []byte) {
 func (c *conn) look() (stall slowclient.Stall, moved uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if len(c.calls) == 0 && (c.unknown || c.caller.Revoked()) {
+		return slowclient.Unwelcome, c.moved
+	}
 	for _, k := range c.calls {
+		if k.caller.Revoked() {
+			return slowclient.Unwelcome, c.moved
+		}
 		unread, unfinished := k.queued > k.written, len(k.kept) > 0 && !k.finished
 		switch {
 		case unfinished, unread && c.replies.own.Used() > 0:

@@ -5,13 +5,16 @@ import (
 	"encoding/binary"
 	"time"
 
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/stats"
+	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/server/auth"
 	larchpb "github.com/larchkv/larch/proto"
 )
 
@@ -35,6 +38,8 @@ type grpcCall struct {
 	window int  // what those leave for data that has not been received
 	alone  bool // it began as the connection's only call, so its window is counted with the connection
 	ended  bool
+
+	caller auth.Session
 
 	// Requests. Only the first can be large, since it is only reflection that takes more than one.
 	begun    chan struct{} // closed once size is known, or no request will come
@@ -62,20 +67,21 @@ func callOf(ctx context.Context) *grpcCall { return ctx.Value(callKey{}).(*grpcC
 func admit(guard tap.ServerInHandle) tap.ServerInHandle {
 	return func(ctx context.Context, info *tap.Info) (_ context.Context, err error) {
 		ctx = timerless{Context: ctx}
+		c := connOf(ctx)
 		if guard != nil {
 			ctx, err = guard(ctx, info)
+			c.noteCaller(auth.SessionOf(ctx), err)
 			if err != nil {
 				return ctx, err
 			}
 		}
-		c := connOf(ctx)
 		k, window := &grpcCall{conn: c, bytes: callBytes, window: smallBytes, size: unknownSize, begun: make(chan struct{})}, smallBytes
 		if info.FullMethodName == larchpb.Larch_Set_FullMethodName {
 			window = windowBytes
 		}
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		k.alone = len(c.calls) == 0
+		k.alone, k.caller = len(c.calls) == 0, auth.SessionOf(ctx)
 		if !k.alone {
 			k.bytes += window - k.window
 		}
@@ -89,6 +95,14 @@ func admit(guard tap.ServerInHandle) tap.ServerInHandle {
 		}
 		return context.WithValue(ctx, callKey{}, k), nil
 	}
+}
+
+// noteCaller takes the guard's verdict on the latest call.
+func (c *conn) noteCaller(caller auth.Session, refusal error) {
+	c.stranger.Store(refusal != nil)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.caller, c.unknown = caller, status.Code(refusal) == codes.Unauthenticated
 }
 
 // end gives back a call's memory.

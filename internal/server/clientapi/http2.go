@@ -2,12 +2,17 @@ package clientapi
 
 import (
 	"bufio"
+	"crypto/tls"
 	"encoding/binary"
+	"math"
 	"net"
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/larchkv/larch/internal/network/certs"
 )
 
 // gRPC says neither how large a request will be before it reads it, nor when a
@@ -15,21 +20,39 @@ import (
 
 const readBufferBytes = 8 << 10
 
-// Creds is grpc.Creds for a server with ServerOptions. Frames can be tracked only once they are decrypted.
-func Creds(c credentials.TransportCredentials) grpc.ServerOption { return grpc.Creds(trackingCreds{c}) }
+// Creds is grpc.Creds for a server with ServerOptions. Frames can be tracked only once they are decrypted. config is nil without TLS.
+func Creds(config *tls.Config) grpc.ServerOption {
+	creds := trackingCreds{TransportCredentials: insecure.NewCredentials()}
+	if config != nil {
+		creds.tls, creds.config = certs.NewServer(math.MaxInt), certs.Offering(config, http2.NextProtoTLS) // a connection keeps its place while it waits
+	}
+	return grpc.Creds(creds)
+}
 
 type trackingCreds struct {
 	credentials.TransportCredentials
+	tls    *certs.Server
+	config *tls.Config
+}
+
+func (t trackingCreds) secure(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	if t.config == nil {
+		return t.TransportCredentials.ServerHandshake(raw)
+	}
+	secured := t.tls.Accept(raw, t.config)
+	err := secured.Handshake()
+	return secured, credentials.TLSInfo{State: secured.ConnectionState()}, err
 }
 
 func (t trackingCreds) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	plain, info, err := t.TransportCredentials.ServerHandshake(raw)
+	plain, info, err := t.secure(raw)
 	if err != nil {
 		return nil, nil, err
 	}
 	c := raw.(*conn)
+	c.stranger.Store(t.config != nil)
 	return &trackedConn{
-		Conn: plain, buffered: bufio.NewReaderSize(plain, readBufferBytes),
+		Conn: plain, owner: c, buffered: bufio.NewReaderSize(plain, readBufferBytes),
 		in:  frameTracker{data: c.dataIn, end: c.frameIn, left: len(http2.ClientPreface), frame: http2.FrameHeader{Type: http2.FrameSettings}},
 		out: frameTracker{data: c.dataOut, end: c.frameOut},
 	}, info, nil
@@ -38,6 +61,7 @@ func (t trackingCreds) ServerHandshake(raw net.Conn) (net.Conn, credentials.Auth
 // trackedConn does gRPC's buffering for it. The frame that we saw last is then the one that it is handling.
 type trackedConn struct {
 	net.Conn
+	owner    *conn
 	buffered *bufio.Reader
 	in, out  frameTracker
 }
@@ -45,6 +69,11 @@ type trackedConn struct {
 func (c *trackedConn) Read(p []byte) (int, error) {
 	n, err := c.buffered.Read(p)
 	c.in.track(p[:n])
+	if c.in.frame.Type == http2.FrameData { // a stranger's is thrown away
+		c.owner.throttle(0)
+	} else {
+		c.owner.throttle(n)
+	}
 	return n, err
 }
 

@@ -29,6 +29,7 @@ type session struct {
 	in      *stream.Reader
 	rounds  *pace.Node
 	server  *call.Server // nil unless the client was welcome
+	permit  Permit       // nil if anyone may do anything
 
 	account budget.Account   // for the server's calls
 	claim   *budget.Claim    // for a large message, until its calls have gone to the host

@@ -53,8 +53,21 @@ func (st *session) Greet() bool {
 		Runtime: a.Runtime, Timestamps: a.Timestamps, Rounds: a.Rounds, Host: a.Host, Locate: a.Router.Locate, Permit: a.check,
 		Pool: &s.Budget.Replies, PoolBytes: s.Budget.Replies.Limit() / quotaDivisor, Wake: c,
 	})
+	st.permit = a.permit
 	st.rounds.Enter()
 	return true
+}
+
+// nothing is a request that any valid token allows.
+var nothing command.Request
+
+// Welcome implements reactor.Protocol.
+func (st *session) Welcome() bool {
+	if st.permit == nil {
+		return true
+	}
+	status, _ := st.permit(&nothing)
+	return status != command.Unauthenticated
 }
 
 // secure reads the magic, and starts TLS if the node uses it.
@@ -65,9 +78,8 @@ func (s *Streams) secure(c *reactor.Conn) (_ tls.ConnectionState, ok bool) {
 	if !ok || s.TLS == nil {
 		return tls.ConnectionState{}, ok
 	}
-	secured := tls.Server(c.Socket, s.TLS)
-	c.Stream, err = secured, secured.Handshake()
-	return secured.ConnectionState(), err == nil
+	state, err := c.Secure(s.TLS)
+	return state, err == nil
 }
 
 func (s *Streams) admit(state *tls.ConnectionState, hello stream.Hello) (a access, _ stream.Welcome) {

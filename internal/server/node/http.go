@@ -2,7 +2,9 @@ package node
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -10,6 +12,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/larchkv/larch/internal/network/certs"
 )
 
 // Limits that keep a slow or silent client from holding a connection. A profile extends its own deadline.
@@ -26,9 +30,35 @@ const maxPages = 8
 func (n *node) serveHTTP() {
 	l := n.listeners.http
 	if n.apiTLS != nil {
-		l = tls.NewListener(l, n.apiTLS)
+		l = tlsListener{l, certs.NewServer(n.limits.http), n.apiTLS}
 	}
 	n.http.Serve(l)
+}
+
+type tlsListener struct {
+	net.Listener
+	server *certs.Server
+	config *tls.Config
+}
+
+func (l tlsListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return httpsConn{l.server.Accept(socket, l.config)}, nil
+}
+
+type httpsConn struct{ *certs.Conn }
+
+// ConnectionState does the handshake, since package http asks for it first, on the connection's own goroutine.
+// If that fails, so does every read.
+func (c httpsConn) ConnectionState() tls.ConnectionState {
+	c.SetDeadline(time.Now().Add(readTimeout))
+	if plain, ok := errors.AsType[tls.RecordHeaderError](c.Handshake()); ok && plain.Conn != nil {
+		io.WriteString(plain.Conn, "HTTP/1.0 400 Bad Request\r\n\r\nThis port needs TLS: use https.\n")
+	}
+	return c.Conn.ConnectionState()
 }
 
 func (n *node) newHTTPServer() *http.Server {
@@ -87,7 +117,7 @@ func (h *httpConns) track(c net.Conn, state http.ConnState) {
 	}
 	if len(h.conns) > h.limit {
 		quietest := h.conns[0]
-		if secured, ok := quietest.(*tls.Conn); ok {
+		if secured, ok := quietest.(httpsConn); ok {
 			quietest = secured.NetConn() // which does not wait to say goodbye
 		}
 		quietest.Close()

@@ -221,7 +221,7 @@ func (n *node) serve() {
 	admin.Register(n.grpc, admin.Node{
 		Core: n.core, Resp: n.advertised(n.listeners.resp), HTTP: n.advertised(n.listeners.http), Problems: &n.problems,
 		Ready: func() bool { return n.unready() == nil }, Traffic: console.NewMeter(n.runtime, n.metrics.latencies).Report,
-		Session: sessionOf, SureOfTokens: n.tokens.sure,
+		SureOfTokens: n.tokens.sure,
 	})
 	n.console = console.New(console.Config{
 		Member: n.core.Member, Connect: func() *adminclient.Client { return n.adminClient(n.cfg.Advertise) }, Version: n.cfg.Version,

@@ -26,10 +26,15 @@ import (
 	"github.com/larchkv/larch/internal/server/auth"
 	"github.com/larchkv/larch/internal/server/clientapi"
 	"github.com/larchkv/larch/internal/server/core"
+	"github.com/larchkv/larch/internal/server/slowclient"
 )
 
-// reloadPeriod is how often the folder of certificates is read again.
-const reloadPeriod = 2 * time.Second
+const (
+	// reloadPeriod is how often the folder of certificates is read again.
+	reloadPeriod = 2 * time.Second
+	// strangerInterval lies between the HTTP requests that need no token, or lack one. A probe waits that long for each connection at most.
+	strangerInterval = 500 * time.Microsecond
+)
 
 // security is what guards a node's ports. In a node without --certs every field is zero, and all is open.
 type security struct {
@@ -98,22 +103,14 @@ func roleFor(method string) auth.Role {
 	return auth.Node
 }
 
-type sessionKey struct{}
-
-// sessionOf returns who makes a gRPC call. It is nobody in a node without certificates.
-func sessionOf(ctx context.Context) auth.Session {
-	session, _ := ctx.Value(sessionKey{}).(auth.Session)
-	return session
-}
-
 // grpcGuard returns what a gRPC server, and the data service on it, need to keep strangers out.
 func (n *node) grpcGuard() ([]grpc.ServerOption, func(context.Context) (clientapi.Permit, error)) {
 	if n.gate == nil {
 		return clientapi.ServerOptions(nil), nil
 	}
 	// A tap sees a call's headers before anything is spent on its body; an interceptor does not.
-	return append(clientapi.ServerOptions(n.admitCall), clientapi.Creds(credentials.NewTLS(n.apiTLS))), func(ctx context.Context) (clientapi.Permit, error) {
-		return permit(sessionOf(ctx)), nil
+	return append(clientapi.ServerOptions(n.admitCall), clientapi.Creds(n.apiTLS)), func(ctx context.Context) (clientapi.Permit, error) {
+		return permit(auth.SessionOf(ctx)), nil
 	}
 }
 
@@ -158,7 +155,7 @@ func (n *node) admitCall(ctx context.Context, call *tap.Info) (context.Context, 
 	if err := grant.Require(roleFor(call.FullMethodName)); err != nil {
 		return ctx, status.Error(codes.PermissionDenied, "NOPERM "+err.Error())
 	}
-	return context.WithValue(ctx, sessionKey{}, session), nil
+	return auth.WithSession(ctx, session), nil
 }
 
 func tokenIn(header metadata.MD) string {
@@ -185,10 +182,12 @@ func permit(session auth.Session) clientapi.Permit {
 // guardHTTP leaves the probes open, shows metrics to any token, and keeps all else for admins.
 // A browser gives its token as the password of basic authentication.
 func (s *security) guardHTTP(next http.Handler) http.Handler {
+	var strangers slowclient.Throttle
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		needs := auth.Admin
 		switch r.URL.Path {
 		case "/healthz", "/readyz", "/servingz":
+			strangers.Wait(strangerInterval)
 			next.ServeHTTP(w, r)
 			return
 		case "/metrics":
@@ -199,6 +198,9 @@ func (s *security) guardHTTP(next http.Handler) http.Handler {
 			token = strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
 		}
 		_, grant, err := s.login(r.TLS, token)
+		if err != nil {
+			strangers.Wait(strangerInterval)
+		}
 		if errors.Is(err, auth.ErrUnsure) {
 			http.Error(w, "TRYAGAIN "+err.Error(), http.StatusServiceUnavailable)
 		} else if err != nil {

@@ -2,11 +2,14 @@ package reactor
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/network/certs"
 	"github.com/larchkv/larch/internal/network/poller"
 	"github.com/larchkv/larch/internal/server/slowclient"
 )
@@ -14,6 +17,8 @@ import (
 const (
 	// A turn reads at most readBytes from the socket, even if they complete no request, and writes at most twice writeBytes.
 	readBytes, writeBytes = 64 << 10, 128 << 10
+	// maxReads is how often a turn reads through TLS, whose records may bring one byte each.
+	maxReads = 256
 	// keptBytes is the largest buffer for replies that is used again.
 	keptBytes = 8 << 10
 )
@@ -24,31 +29,83 @@ var errUnasked = errors.New("reading the connection left more to write")
 // Conn is one client's connection.
 type Conn struct {
 	Socket *poller.Conn
-	// Stream is the Socket, unless Greet has put TLS over it. After that it never waits.
+	// Stream is the Socket, unless Greet has had it made Secure. After Greet it never waits.
 	Stream net.Conn
 	// Any goroutine may HangUp, which ends the Context, or Wake the connection for a turn. Neither waits.
 	Context context.Context
 	HangUp  context.CancelFunc
 	*sched.Serial
 
+	reactor *Reactor
+	lane    atomic.Pointer[lane] // for its next turn, or nil
+
 	mu               sync.Mutex // held for a turn
 	protocol         Protocol
 	open             bool   // it has turns
 	reading, writing bool   // it waits for the socket
+	reads            int    // in this turn
 	replies          []byte // the latest
 	written          int    // of those
 }
 
-func newConn(ctx context.Context, socket net.Conn, workers sched.Pool) *Conn {
-	c := &Conn{Socket: poller.NewConn(socket)}
-	c.Stream, c.Serial = c.Socket, sched.NewSerial(workers, c.turn)
+func newConn(ctx context.Context, socket net.Conn, r *Reactor) *Conn {
+	c := &Conn{Socket: poller.NewConn(socket), reactor: r}
+	c.Stream, c.Serial = c.Socket, sched.NewSerial(turns{c}, c.turn)
 	c.Context, c.HangUp = context.WithCancel(ctx)
 	return c
+}
+
+// turns is the sched.Pool of one connection.
+type turns struct{ conn *Conn }
+
+func (p turns) Submit(t sched.Task) {
+	if l := p.conn.lane.Load(); l != nil {
+		l.Submit(t)
+	} else {
+		p.conn.reactor.Submit(t)
+	}
+}
+
+// chooseLane follows a turn, which may have been used up.
+func (c *Conn) chooseLane(usedUp bool) {
+	switch {
+	case !c.protocol.Welcome():
+		c.lane.Store(&c.reactor.strangers)
+	case usedUp:
+		c.lane.Store(&c.reactor.busy)
+	default:
+		c.lane.Store(nil)
+	}
+}
+
+// Secure is for Greet. It does the handshake of TLS, and puts that into the Stream unless it fails.
+func (c *Conn) Secure(config *tls.Config) (tls.ConnectionState, error) {
+	secured := c.reactor.tls.Accept(c.Socket, config)
+	err := secured.Handshake()
+	if err == nil {
+		c.Stream = securedStream{secured, c}
+	}
+	return secured.ConnectionState(), err
+}
+
+// securedStream ends a turn after maxReads.
+type securedStream struct {
+	*certs.Conn
+	owner *Conn
+}
+
+func (s securedStream) Read(b []byte) (int, error) {
+	if s.owner.reads == maxReads {
+		return 0, poller.ErrTurnOver
+	}
+	s.owner.reads++
+	return s.Conn.Read(b)
 }
 
 func (c *Conn) watch(p *poller.Poller) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.chooseLane(false)
 	err := p.Watch(c.Socket, c)
 	c.open = err == nil
 	return err
@@ -65,6 +122,7 @@ func (c *Conn) turn() {
 		err = c.read()
 	}
 	c.reading = err == poller.ErrNotReady
+	c.chooseLane(err == poller.ErrTurnOver)
 	switch err {
 	case nil, poller.ErrNotReady:
 	case poller.ErrTurnOver:
@@ -78,6 +136,7 @@ func (c *Conn) turn() {
 func (c *Conn) read() error {
 	unsent := c.Socket.Unsent()
 	c.Socket.Allow(readBytes)
+	c.reads = 0
 	err := c.protocol.Read()
 	if c.Socket.Unsent() > unsent {
 		return errUnasked
@@ -122,6 +181,9 @@ func (c *Conn) look() (_ slowclient.Stall, moved uint64) {
 	defer c.mu.Unlock()
 	if !c.open {
 		return slowclient.None, 0
+	}
+	if !c.protocol.Welcome() {
+		return slowclient.Unwelcome, 0
 	}
 	return c.protocol.Stall(c.reading, c.writing), c.Socket.Moved()
 }

@@ -34,6 +34,8 @@ type greedy struct {
 	conn    *Conn
 	replies []byte
 	unsent  int
+
+	stranger bool
 }
 
 func (g *greedy) Read() error {
@@ -47,7 +49,16 @@ func (g *greedy) Replies([]byte) (replies []byte) {
 	return replies
 }
 
+func (g *greedy) Welcome() bool { return !g.stranger }
+
 func (g *greedy) Sent() { g.unsent = 0 }
+
+func newReactor(t *testing.T, workers sched.Pool) *Reactor {
+	r := New(nil)
+	t.Cleanup(r.Close)
+	r.Open(workers, nil)
+	return r
+}
 
 // Each comes alone, or it could make do with the turns that the other asks for.
 func TestALargeRequestAndALargeReplyTakeSeveralTurns(t *testing.T) {
@@ -60,7 +71,7 @@ func exchange(t *testing.T, requestBytes int, reply []byte) {
 	defer w.Close()
 	workers := w.Spawn(0).MainPool("step", 1)
 	sock.arrived.Write(make([]byte, requestBytes))
-	c := newConn(t.Context(), sock, workers)
+	c := newConn(t.Context(), sock, newReactor(t, workers))
 	protocol := &greedy{conn: c, replies: bytes.Clone(reply)}
 	c.protocol, c.open = protocol, true
 	c.Wake()
@@ -72,5 +83,55 @@ func exchange(t *testing.T, requestBytes int, reply []byte) {
 	w.Run(time.Second)
 	if sock.arrived.Len() > 0 || !bytes.Equal(sock.written.Bytes(), reply) || protocol.unsent > 0 || c.Context.Err() != nil {
 		t.Error("the rest was not read and written")
+	}
+}
+
+// queue is a pool that runs nothing by itself.
+type queue []sched.Task
+
+func (q *queue) Submit(t sched.Task) { *q = append(*q, t) }
+
+func (q *queue) runOne() {
+	t := (*q)[0]
+	*q = (*q)[1:]
+	t.Run()
+}
+
+// crowd returns the sockets of many connections that have each been sent several turns' worth.
+func crowd(t *testing.T, r *Reactor, strangers bool) (sockets []*socket) {
+	for range 3 * maxLongTurns {
+		sock := new(socket)
+		sock.arrived.Write(make([]byte, 2*readBytes+1))
+		c := newConn(t.Context(), sock, r)
+		c.protocol, c.open, sockets = &greedy{conn: c, stranger: strangers}, true, append(sockets, sock)
+		c.chooseLane(false)
+		c.Wake()
+	}
+	return sockets
+}
+
+func TestFewLongTurnsAreAheadOfRaft(t *testing.T) {
+	var workers, aside queue
+	r := newReactor(t, &workers)
+	r.strangers.pool = &aside
+	strangers := crowd(t, r, true)
+	for ; len(aside) > 0; aside.runOne() {
+		if len(aside) > 1 || len(workers) > 0 {
+			t.Fatalf("strangers have %d turns at once, and %d in the main pool", len(aside), len(workers))
+		}
+	}
+	clients := crowd(t, r, false)
+	for range clients { // their first turns
+		workers.runOne()
+	}
+	for ; len(workers) > 0; workers.runOne() {
+		if len(workers) > maxLongTurns {
+			t.Fatalf("%d long turns are in the main pool", len(workers))
+		}
+	}
+	for _, sock := range append(strangers, clients...) {
+		if sock.arrived.Len() > 0 {
+			t.Fatal("a connection was left unread")
+		}
 	}
 }

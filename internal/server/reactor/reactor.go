@@ -3,28 +3,39 @@
 // A connection has a turn at the beginning of a round if its socket is ready, and whenever its Protocol asks for one.
 // In a turn it writes the replies that are ready, and then serves what it can read. It never waits: while it has no
 // memory for more it does not read, and TCP holds the client back. The Go client's streams and the Redis port are Protocols.
+//
+// Raft shares the pool, so a turn's work is bounded, and so is the number of long turns that can be ahead of it. A connection that
+// has used up its turn queues in a lane for the next. One without a valid token has its turns off the pool, one at a time.
 package reactor
 
 import (
 	"context"
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/network/certs"
 	"github.com/larchkv/larch/internal/network/pace"
 	"github.com/larchkv/larch/internal/network/poller"
 	"github.com/larchkv/larch/internal/server/slowclient"
 )
 
-// greetingTimeout keeps a client that never finishes its handshake from holding a connection.
-const greetingTimeout = 10 * time.Second
+const (
+	// greetingTimeout keeps a client that never finishes its handshake from holding a connection.
+	greetingTimeout = 10 * time.Second
+	// maxLongTurns is how many connections that have used up their last turn may be in the main pool at once.
+	maxLongTurns = 32
+)
 
 // Protocol is what is spoken on one connection. Its methods are never called at the same time, and only Greet may wait.
 type Protocol interface {
 	// Greet does the handshake, and reports whether the client is welcome.
 	Greet() bool
+	// Welcome reports whether it is welcome still: see auth.Session. If not, it is closed after the slowclient.Watcher's timeout.
+	Welcome() bool
 	// Read serves requests until it must stop. It returns nil if it will Wake the connection when it can go on, and
 	// poller.ErrTurnOver if it could go on at once. Otherwise it returns the Stream's error, or any other to hang up.
 	Read() error
@@ -43,6 +54,9 @@ type Reactor struct {
 	stalls *slowclient.Watcher
 	poller *poller.Poller
 	rounds atomic.Pointer[rounds]
+	tls    *certs.Server
+
+	busy, strangers lane
 }
 
 type rounds struct {
@@ -50,14 +64,16 @@ type rounds struct {
 	ticker  *pace.Ticker
 }
 
-// goroutines stands in for the main pool, which a node lacks until it has joined a cluster.
+// goroutines serves strangers, and stands in for the main pool, which a node lacks until it has joined a cluster.
 type goroutines struct{}
 
 func (goroutines) Submit(t sched.Task) { go t.Run() }
 
 // New returns a Reactor that knows no rounds until Open.
 func New(stalls *slowclient.Watcher) *Reactor {
-	r := &Reactor{stalls: stalls}
+	r := &Reactor{stalls: stalls, tls: certs.NewServer(math.MaxInt)} // a connection keeps its place while it waits
+	r.busy.pool, r.busy.free = r, maxLongTurns
+	r.strangers.pool, r.strangers.free = goroutines{}, 1
 	r.Open(goroutines{}, new(pace.Ticker))
 	r.poller = poller.New(func(w sched.Waker) { r.rounds.Load().ticker.Next(w) })
 	return r

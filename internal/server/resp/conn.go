@@ -10,7 +10,6 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/network/poller"
-	"github.com/larchkv/larch/internal/server/auth"
 	"github.com/larchkv/larch/internal/server/reactor"
 	"github.com/larchkv/larch/internal/server/slowclient"
 )
@@ -65,15 +64,14 @@ func (c *conn) Greet() bool {
 	cfg := &c.server.cfg
 	var state tls.ConnectionState
 	if cfg.TLS != nil {
-		secured := tls.Server(c.Socket, cfg.TLS)
-		err := secured.Handshake()
+		var err error
+		state, err = c.Secure(cfg.TLS)
 		if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
 			c.next, c.quitting = c.newTask().refuse("ERR this port needs TLS; with redis-cli, add --tls --cacert ca.crt"), true
 			return true
 		} else if err != nil {
 			return false
 		}
-		c.Stream, state = secured, secured.ConnectionState()
 	}
 	c.login, _ = cfg.Gate.Login(&state, "")
 	return true
@@ -180,11 +178,11 @@ func (c *conn) Replies(buffer []byte) (replies []byte) {
 // Sent implements reactor.Protocol.
 func (c *conn) Sent() { c.pipeline.releaseReplies(c.writingMemory) }
 
-// Stall implements reactor.Protocol. It also ends a connection that has not logged in by now.
+// Welcome implements reactor.Protocol.
+func (c *conn) Welcome() bool { return c.login.Welcome() }
+
+// Stall implements reactor.Protocol.
 func (c *conn) Stall(reading, writing bool) slowclient.Stall {
-	if c.login == (auth.Session{}) && time.Since(c.opened) > c.server.cfg.LoginTimeout {
-		c.HangUp()
-	}
 	switch p, unfinished := &c.pipeline, reading && c.parser.midCommand(); {
 	case unfinished && c.claimed, writing && (p.request != nil || p.reply != nil):
 		return slowclient.Shared

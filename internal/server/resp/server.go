@@ -92,7 +92,7 @@ func (s *Server) Accept(client *reactor.Conn) reactor.Protocol {
 		return nil
 	}
 	s.connections.Add(1)
-	c := &conn{Conn: client, server: s, inbox: inbox{onAnswer: client.Wake}, session: session{id: s.accepted.Add(1), opened: time.Now()}}
+	c := &conn{Conn: client, server: s, inbox: inbox{onAnswer: client.Wake}, session: session{id: s.accepted.Add(1)}}
 	c.pipeline = pipeline{inbox: &c.inbox, queues: map[string]*keyQueue{}, connQuota: connQuota{
 		budget: s.cfg.Budget, account: s.cfg.Budget.TryPool.Open(allowanceBytes), maxAnswer: s.cfg.MaxAnswerBytes, granted: client.Wake,
 	}}

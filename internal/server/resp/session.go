@@ -22,10 +22,9 @@ const (
 
 // session is what a client has told us about itself.
 type session struct {
-	id     int64
-	opened time.Time
-	name   string
-	resp3  bool
+	id    int64
+	name  string
+	resp3 bool
 
 	login  auth.Session
 	grant  auth.Grant // login's, as of the latest read

@@ -1,5 +1,5 @@
 // Package slowclient finds the clients that hold memory, and neither finish their
-// requests nor take their replies.
+// requests nor take their replies, and those that stay without a valid token.
 //
 // A client is judged by the bytes that its connection has moved, as the kernel
 // counts them. A blocked write would be a poor judge: it is not woken until a
@@ -33,6 +33,8 @@ const (
 	None    Stall = iota // nothing
 	Private              // it delays nobody else
 	Shared               // it keeps a claim on a budget.Pool
+	// Unwelcome is a wait for a valid token, which the client has never had, or has lost. No bytes that it moves count.
+	Unwelcome
 )
 
 // Watcher closes the connections that have stalled.
@@ -57,11 +59,11 @@ func (w *Watcher) Watch(socket net.Conn, look func() (Stall, uint64), hangUp fun
 		if stall != None {
 			moved = cmp.Or(rawconn.Moved(socket), moved)
 		}
-		if stall == None || !stalled || moved-mark >= stepBytes {
+		if stall == None || !stalled || stall != Unwelcome && moved-mark >= stepBytes {
 			steps, mark = steps+1, moved
 		}
 		stalled = stall != None
-		if stall == Shared && w.budget.Contended() {
+		if stall >= Shared && w.budget.Contended() {
 			return steps, w.timeout / contendedDivisor
 		}
 		return steps, w.timeout

@@ -50,6 +50,8 @@ func TestOnlyAClientThatStallsIsHungUp(t *testing.T) {
 		{"only trickles", calm, Private, stepBytes / (2 * looks), usual},
 		{"delays nobody else", contended, Private, 0, usual},
 		{"holds memory that nobody waits for", calm, Shared, 0, usual},
+		{"has no valid token, however much it sends", calm, Unwelcome, stepBytes, usual},
+		{"has no valid token, while another waits for memory", contended, Unwelcome, stepBytes, early},
 		{"holds memory that another waits for", contended, Shared, 0, early},
 	} {
 		if got := looksUntilHangUp(c.budget, c.stall, c.bytesEach); got != c.want {

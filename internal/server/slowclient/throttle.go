@@ -1,0 +1,26 @@
+package slowclient
+
+import (
+	"sync"
+	"time"
+)
+
+// Throttle has the strangers on a port take turns, where each has a goroutine. Go shares the processors
+// out by goroutine, so a few hundred that are always busy would leave Raft nothing. The zero Throttle is ready.
+type Throttle struct {
+	mu   sync.Mutex
+	next time.Time // when all that has been asked for is over
+}
+
+// Wait sleeps as need be for the calls so far to have lain that far apart.
+func (t *Throttle) Wait(interval time.Duration) {
+	const shortestSleep = 2 * time.Millisecond
+	t.mu.Lock()
+	now := time.Now()
+	wait := max(t.next.Sub(now), 0)
+	t.next = now.Add(wait + interval)
+	t.mu.Unlock()
+	if wait >= shortestSleep {
+		time.Sleep(wait)
+	}
+}
