@@ -2,7 +2,7 @@
 
 GO ?= go
 
-.PHONY: build fuzz demo sim test lint test-unit test-processes test-racing-nodes full-size mutants soak promises compare clean
+.PHONY: build fuzz demo sim test lint test-unit test-processes test-racing-nodes full-size mutants soak power-loss promises compare clean
 
 build: ## Build bin/larch, one static binary
 	CGO_ENABLED=0 $(GO) build -trimpath -o bin/larch ./cmd/larch
@@ -69,6 +69,9 @@ soak: build ## An hour of faults on real processes; see docs/chaos.md
 promises: build ## As root: record clients under faults, and judge every promise; see audit/promises
 	CGO_ENABLED=0 $(GO) build -trimpath -o bin/promises ./audit/promises
 	bin/promises $(FLAGS)
+
+power-loss: build ## Real losses of unsynced data, on loop devices; needs root and mkfs.ext4
+	LARCH=bin/larch unshare --net sh -c 'ip link set lo up && audit/staged/power-loss.py $(FLAGS)'
 
 ROUNDS ?= 1
 
