@@ -13,4 +13,6 @@ for host in "$@"; do
 	# Until the machine has gone down, it is the old process that answers.
 	until now=$(boot "$host") && [ "$now" != "$before" ]; do sleep 1; done
 	until curl --fail --silent --max-time 5 --cacert "$LARCH_CERTS/ca.crt" "https://$host:7402/readyz"; do sleep 1; done
+	# A node that is cut off cannot tell that from a cluster that is starting, and passes /readyz after a while.
+	larch status --wait 5m
 done

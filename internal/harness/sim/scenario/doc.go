@@ -17,6 +17,7 @@
 //	get [via=n1]                            STOCK.GET
 //	  ... background                        with any of these: do not wait; see answers
 //	  ... within=D                          with any of these, or converge: fail if it takes longer
+//	  ... known-issue=(NAME, OUTPUT)        with any line: it is expected to fail, by printing OUTPUT
 //	flood n1                                more writes at once than a node admits
 //	add-everywhere [repeat=N]               STOCK.ADD in every range at once
 //	answers                                 wait for what was sent in the background

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/rebalancer"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/harness/sim/disk"
 	"github.com/larchkv/larch/internal/harness/sim/network"
@@ -46,13 +48,27 @@ func TestScenarios(t *testing.T) {
 			if err := s.Failure(); err != nil {
 				d.Fatalf(t, "%v", err)
 			}
-			if out == "" {
-				return "ok"
-			}
-			return out
+			return l.excuse(cmp.Or(out, "ok"))
 		})
 		s.Close()
 	})
+}
+
+// excuse lets a line with known-issue=(NAME, OUTPUT) print OUTPUT, and not yet what it should.
+func (l line) excuse(out string) string {
+	if !l.HasArg("known-issue") {
+		return out
+	}
+	var name, shows string
+	l.ScanArgs(l.t, "known-issue", &name, &shows)
+	switch want := strings.TrimSpace(l.Expected); out {
+	case shows:
+		knownissue.Expect(l.t, name, fmt.Errorf("%s: %s, and not %s", l.Pos, out, want))
+		return want
+	case want:
+		knownissue.Expect(l.t, name, nil)
+	}
+	return out
 }
 
 // story is a cluster, and what has been done to it that must be undone.

@@ -1,0 +1,11 @@
+# Open: two nodes that start without their disks, one after the other, leave their ranges waiting
+
+**How it showed.** Two machines reboot ten seconds apart, and both nodes start before their disks are mounted. With the disks back, all three nodes are up and the ranges wait for `larch recover`.
+
+**Cause.** The cluster could do without the first, so it was rebuilt in its empty folder and took part in writes there. Its real disk is now an old one, and cannot answer for those writes. The second has rebooted, and needs that answer.
+
+**Why no fix is possible.** It is [the same wait](bug-reboot-after-new-disk.md), with the same twin: the folder in which the first node was rebuilt is the disk that is lost.
+
+**What to do.** `larch recover` ends the wait. Have the service manager require the mount before it starts a node.
+
+**Test.** The scenario `known-issue-mounts-lost-in-turn` is expected to fail.
