@@ -6,6 +6,6 @@
 
 **Why no fix is possible.** It is [the same wait](bug-reboot-after-new-disk.md), with the same twin: the folder in which the first node was rebuilt is the disk that is lost.
 
-**What to do.** `larch recover` ends the wait. Have the service manager require the mount before it starts a node.
+**What to do.** `larch recover` ends the wait. Have the service manager require the mount before it starts a node, as `deploy/larch.service` does.
 
 **Test.** The scenario `known-issue-mounts-lost-in-turn` is expected to fail.

@@ -171,6 +171,9 @@ func (r *run) round(ctx context.Context, number int) (last bool, err error) {
 	if err == nil && healed && r.ledger.passing() {
 		r.judgeAtRest(ctx, load, prefix, read)
 	}
+	if r.lab != nil {
+		r.lab.judgeLogs()
+	}
 	r.earlier.add(read)
 
 	history := load.History()

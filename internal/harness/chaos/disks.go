@@ -65,6 +65,7 @@ func (s *injection) flipIn(part string) action {
 	const files = 3
 	return func(m *member) error {
 		s.flipped.Store(true)
+		m.flipped.Store(true)
 		var paths []string
 		err := filepath.WalkDir(filepath.Join(m.Data, part), func(path string, d fs.DirEntry, err error) error {
 			if err == nil && d.Type().IsRegular() {

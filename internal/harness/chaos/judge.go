@@ -3,6 +3,7 @@ package chaos
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -27,6 +28,7 @@ const (
 	FloodsAnswered check.Promise = "a flood of large values gets right answers"
 	WithinMemory   check.Promise = "nodes stay within a tenth over --memory"
 	NodesStayUp    check.Promise = "no node crashes"
+	DisksTrusted   check.Promise = "no sound disk is called damaged or old"
 	Completed      check.Promise = "the run did all that it set out to"
 )
 
@@ -217,6 +219,21 @@ func (r *run) judgeAtRest(ctx context.Context, load *traffic.Round, prefix strin
 	judge(SplitsExact, len(read.rows), r.scanBack(bounded, load, read))
 	judge(SplitsExact, 1, r.findSplits(bounded))
 	judge(HoldsExpire, 1, r.awaitExpiry(bounded, "chaos/expiry/"+prefix))
+}
+
+// distrust matches what a node logs of a disk that it takes for damaged or old.
+var distrust = regexp.MustCompile(`.*(setting the (log|data) aside|will be set aside|has lost writes|ignoring a damaged file).*`)
+
+// judgeLogs reads what the nodes have logged in this round. A node that rebuilds a sound disk gives no wrong answer, so nothing else would show it.
+func (l *lab) judgeLogs() {
+	for _, m := range l.all() {
+		l.ledger.judge(NodesStayUp, m.Broken())
+		log := m.LogFrom(m.judgedBytes)
+		m.judgedBytes += len(log)
+		if !m.harmed.Load() && !m.flipped.Load() {
+			l.ledger.judge(DisksTrusted, problems(distrust.FindAllString(log, -1)))
+		}
+	}
 }
 
 // verify compares checksums. Reading everything is also how a node finds

@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -62,6 +61,10 @@ type member struct {
 	// harmed says that its disk has been, in this round. leaving says that it is being removed.
 	// Either is a reason for it to stop by itself, though not to panic.
 	harmed, leaving atomic.Bool
+	// flipped says that bits on its disk ever were. They may come to light in any later round.
+	flipped atomic.Bool
+	// judgedBytes is how much of its log judgeLogs has read.
+	judgedBytes int
 }
 
 func (m *member) String() string { return fmt.Sprint("n", m.ID()) }
@@ -159,6 +162,7 @@ func (l *lab) addMember(n *devcluster.Node) *member {
 func (l *lab) retire(m *member) {
 	m.claim <- struct{}{}
 	m.Kill()
+	l.ledger.judge(NodesStayUp, m.Broken())
 	os.RemoveAll(m.Data)
 	os.RemoveAll(m.backup())
 	l.mu.Lock()
@@ -202,13 +206,14 @@ func (l *lab) start(m *member) {
 		return
 	}
 	l.ledger.pass(NodesStayUp, 1)
-	if err := m.Crashed(); err != nil {
-		excused := m.harmed.Load() || m.leaving.Load()
-		if !excused || strings.HasPrefix(m.LogTail(), "panic: ") {
-			l.ledger.failf(NodesStayUp, "%v", err)
-			l.abort(fmt.Errorf("%v crashed", m))
-			return
-		}
+	crashed := m.Crashed
+	if m.harmed.Load() || m.leaving.Load() {
+		crashed = m.Broken
+	}
+	if err := crashed(); err != nil {
+		l.ledger.failf(NodesStayUp, "%v", err)
+		l.abort(fmt.Errorf("%v crashed", m))
+		return
 	}
 	m.Join = addresses(l.all()) // those that it first joined through may have been removed
 	if err := m.Spawn(); err != nil {

@@ -108,7 +108,7 @@ type ledger struct {
 func newLedger(cfg Config) *ledger {
 	l := &ledger{began: time.Now(), report: Report{Config: cfg, Events: map[observe.Event]int{}}}
 	for _, p := range slices.Concat(check.Promises, []check.Promise{
-		Durable, SplitsExact, ChecksumsEqual, CaughtUp, Rebuilt, HoldsExpire, FloodsAnswered, WithinMemory, NodesStayUp, Completed,
+		Durable, SplitsExact, ChecksumsEqual, CaughtUp, Rebuilt, HoldsExpire, FloodsAnswered, WithinMemory, NodesStayUp, DisksTrusted, Completed,
 	}) {
 		l.report.Of(p)
 	}

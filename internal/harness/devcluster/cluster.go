@@ -21,6 +21,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
@@ -196,27 +197,54 @@ func (c *Cluster) newNode(own ports, all []ports) *Node {
 
 // Init initializes a launched cluster, unless that was done before, and waits until it serves every key.
 func (c *Cluster) Init(ctx context.Context) error {
-	if err := c.each(ctx, (*Node).awaitListening); err != nil {
+	resumed, err := c.initializedBefore(ctx)
+	if err != nil {
 		return err
 	}
 	client := c.Admin()
 	defer client.Close()
-	if _, err := client.Init(ctx, c.cfg.Replicas); err != nil && !errors.Is(err, adminclient.ErrInitialized) {
-		return err
+	live := 1 // a node that was removed may be ready before it hears of that, and is never live
+	if !resumed {
+		live = len(c.Nodes())
+		if _, err := client.Init(ctx, c.cfg.Replicas); err != nil && !errors.Is(err, adminclient.ErrInitialized) {
+			return err
+		}
 	}
 	if err := c.each(ctx, (*Node).AwaitReady); err != nil {
 		return err
 	}
-	if err := client.AwaitAvailable(ctx, len(c.Nodes())); err != nil {
+	if err := client.AwaitAvailable(ctx, live); err != nil {
 		return err
 	}
 	return c.writeManifest()
 }
 
+// initializedBefore waits until the nodes listen, and reports whether an earlier init ran to its end. If so, an empty folder joins by itself.
+func (c *Cluster) initializedBefore(ctx context.Context) (bool, error) {
+	var member, unfinished atomic.Bool
+	err := c.each(ctx, func(n *Node, ctx context.Context) error {
+		return n.await(ctx, "listening", func(who adminclient.Identity) bool {
+			if who.Profile.Cluster != 0 {
+				member.Store(true)
+			} else if who.Profile.Prepared != nil {
+				unfinished.Store(true)
+			}
+			return true
+		})
+	})
+	return member.Load() && !unfinished.Load(), err
+}
+
+// each calls f for all the nodes at once. It does not fail for one that has ended because it was removed.
 func (c *Cluster) each(ctx context.Context, f func(*Node, context.Context) error) error {
 	all, ctx := errgroup.WithContext(ctx)
 	for _, n := range c.Nodes() {
-		all.Go(func() error { return f(n, ctx) })
+		all.Go(func() error {
+			if err := f(n, ctx); err != nil && !n.removed() {
+				return err
+			}
+			return nil
+		})
 	}
 	return all.Wait()
 }

@@ -1,7 +1,9 @@
 package devcluster
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -13,6 +15,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
@@ -69,6 +72,7 @@ type Node struct {
 	cluster *Cluster
 	id      atomic.Uint32
 	process atomic.Pointer[process] // the latest
+	badStop atomic.Pointer[error]   // of any process
 }
 
 type process struct {
@@ -79,7 +83,7 @@ type process struct {
 	ended    atomic.Bool // we asked it to end
 }
 
-// ID returns the id that the cluster gave the node, or zero if it has not yet been ready.
+// ID returns the id that the cluster gave the node, or zero if it has not yet been awaited as a member.
 func (n *Node) ID() keyspace.NodeID { return keyspace.NodeID(n.id.Load()) }
 
 // PID returns the id of the node's latest process.
@@ -107,25 +111,50 @@ func (n *Node) Running() bool {
 	}
 }
 
-// Crashed returns an error, with the end of the node's log, if its latest process ended unasked.
+// Broken returns an error if any of the node's processes has done what no fault excuses: panicked, raced, or failed to stop when told.
+func (n *Node) Broken() error {
+	if err := n.badStop.Load(); err != nil {
+		return *err
+	}
+	if report := findCrash(n.LogFrom(0)); report != "" {
+		return fmt.Errorf("node %d crashed; %s has:\n%s", n.Index+1, n.Log, report)
+	}
+	return nil
+}
+
+// Crashed is like Broken, but also returns an error, with the end of the node's log, if its latest process ended unasked.
 func (n *Node) Crashed() error {
 	p := n.process.Load()
-	if p == nil || n.Running() || p.ended.Load() {
-		return nil
+	if err := n.Broken(); err != nil || p == nil || n.Running() || p.ended.Load() {
+		return err
 	}
 	return fmt.Errorf("node %d ended by itself (%v); %s ends with:\n%s", n.Index+1, p.err, n.Log, n.LogTail())
 }
 
 // LogTail returns the end of what the node's latest process has logged, or the start of its panic.
 func (n *Node) LogTail() string {
+	log := n.LogFrom(int(n.process.Load().logStart))
+	return cmp.Or(findCrash(log), log[max(0, len(log)-logTailBytes):])
+}
+
+// LogFrom returns what all the node's processes have logged, less the first bytes.
+func (n *Node) LogFrom(offset int) string {
 	text, _ := os.ReadFile(n.Log)
-	log := string(text[min(int(n.process.Load().logStart), len(text)):])
+	return string(text[min(offset, len(text)):])
+}
+
+func findCrash(log string) (report string) {
 	for _, sign := range []string{"WARNING: DATA RACE", "panic: ", "fatal error: "} {
 		if i := strings.Index(log, sign); i >= 0 {
 			return log[i:min(len(log), i+logTailBytes)]
 		}
 	}
-	return log[max(0, len(log)-logTailBytes):]
+	return ""
+}
+
+// removed reports whether the node has ended because its cluster has removed it.
+func (n *Node) removed() bool {
+	return !n.Running() && strings.Contains(n.LogTail(), directory.ErrRemoved.Error())
 }
 
 // Start starts a node that is not running, and waits until it is ready.
@@ -183,15 +212,11 @@ func (n *Node) Spawn() error {
 // AwaitReady waits until the node is a member of its cluster, has caught up and takes commands, as /readyz would say.
 func (n *Node) AwaitReady(ctx context.Context) error {
 	return n.await(ctx, "ready", func(who adminclient.Identity) bool {
-		if who.Ready {
+		if who.Node != 0 {
 			n.id.Store(uint32(who.Node))
 		}
 		return who.Ready
 	})
-}
-
-func (n *Node) awaitListening(ctx context.Context) error {
-	return n.await(ctx, "listening", func(adminclient.Identity) bool { return true })
 }
 
 func (n *Node) await(ctx context.Context, state string, reached func(adminclient.Identity) bool) error {
@@ -219,7 +244,7 @@ func (n *Node) Kill() {
 	}
 }
 
-// Stop ends the node with SIGTERM, and waits until it is gone.
+// Stop ends the node with SIGTERM, and waits until it is gone. Broken tells if that went wrong.
 func (n *Node) Stop() {
 	if !n.end(syscall.SIGTERM) {
 		return
@@ -230,6 +255,16 @@ func (n *Node) Stop() {
 	case <-time.After(stopTimeout):
 		n.Kill()
 	}
+	if p := n.process.Load(); p.err != nil && !p.terminated() && !n.removed() {
+		err := fmt.Errorf("node %d did not stop in good order (%v); %s ends with:\n%s", n.Index+1, p.err, n.Log, n.LogTail())
+		n.badStop.Store(&err)
+	}
+}
+
+// terminated reports whether SIGTERM ended the process before it had begun to handle signals.
+func (p *process) terminated() bool {
+	exit, ok := errors.AsType[*exec.ExitError](p.err)
+	return ok && exit.Sys().(syscall.WaitStatus).Signal() == syscall.SIGTERM
 }
 
 func (n *Node) end(with syscall.Signal) bool {

@@ -176,13 +176,16 @@ func TestHoldsExpireNoSoonerThanTheirTTL(t *testing.T) {
 
 func TestAnExtensionOutlastsItsReserveAndEveryNode(t *testing.T) {
 	t.Parallel()
-	const ttl = 4 * time.Second
+	inTime(t, 4*time.Second, extensionOutlasts)
+}
+
+func extensionOutlasts(t *testing.T, ttl time.Duration) (staged bool) {
 	c := start(t, devcluster.Config{})
 	c.script("STOCK.ADD k 10 a -> 10")
-	reserve := fmt.Sprintf("STOCK.RESERVE k long 3 %d", ttl.Milliseconds())
+	reserve, began := fmt.Sprintf("STOCK.RESERVE k long 3 %d", ttl.Milliseconds()), time.Now()
 	c.script(reserve + " -> 7")
-	if c.line("STOCK.EXTEND k long 600000") == "EXPIRED" {
-		t.Skip("the machine is too slow to extend a hold within its ttl")
+	if c.line("STOCK.EXTEND k long 600000") == "EXPIRED" && time.Since(began) > ttl {
+		return false
 	}
 	c.script(fmt.Sprintf(`
 		STOCK.EXTEND k long 1       -> OK
@@ -201,6 +204,7 @@ func TestAnExtensionOutlastsItsReserveAndEveryNode(t *testing.T) {
 		STOCK.GET k                    -> [7 0]
 	`)
 	c.verify()
+	return true
 }
 
 func TestADeletedRecordIsGoneAndItsIDsAreNot(t *testing.T) {

@@ -138,7 +138,10 @@ func TestCommandsThatWaitedThroughAPauseAreDropped(t *testing.T) {
 // A pause too short to close connections can still carry a repeat past the end of its id's window.
 func TestARepeatThatWaitedThroughAShortPauseIsKnown(t *testing.T) {
 	t.Parallel()
-	const window = 8 * time.Second
+	inTime(t, 8*time.Second, repeatThroughAShortPause)
+}
+
+func repeatThroughAShortPause(t *testing.T, window time.Duration) (staged bool) {
 	c := start(t, devcluster.Config{Flags: []string{"--id-window", window.String()}})
 	c.script("STOCK.GET sku -> [0 0]")
 	conn, err := net.Dial("tcp", c.Node(0).Resp)
@@ -152,19 +155,23 @@ func TestARepeatThatWaitedThroughAShortPauseIsKnown(t *testing.T) {
 	time.Sleep(window / 20) // for the signal to land
 	fmt.Fprint(conn, "STOCK.ADD sku 5 delivery\r\n")
 	if time.Since(began) > window {
-		t.Skip("the machine is too slow to repeat a command within its window")
+		return false
 	}
 	time.Sleep(window * 2 / 5)
 	c.Node(0).Resume()
 	must(t, conn.SetDeadline(time.Now().Add(waitLimit)))
 	_, _ = conn.Read(make([]byte, 1)) // any answer will do, or a closed connection
 	c.script("STOCK.GET sku -> [5 0]")
+	return true
 }
 
 // A node makes allowance for a short pause only for a while. A connection that has used up its quota may be read later than that.
 func TestARepeatThatIsReadLongAfterAShortPauseIsKnown(t *testing.T) {
 	t.Parallel()
-	const window = 8 * time.Second
+	inTime(t, 8*time.Second, repeatLongAfterAShortPause)
+}
+
+func repeatLongAfterAShortPause(t *testing.T, window time.Duration) (staged bool) {
 	c := start(t, devcluster.Config{Flags: []string{"--id-window", window.String()}})
 	must(t, c.ports[0].Set(t.Context(), "big", strings.Repeat("v", 1<<20), 0).Err())
 	clog := strings.Repeat("GET big\r\n", 100)
@@ -189,7 +196,7 @@ func TestARepeatThatIsReadLongAfterAShortPauseIsKnown(t *testing.T) {
 		fmt.Fprint(conn, sends[key].during+"STOCK.ADD "+key+" 5 delivery\r\nQUIT\r\n")
 	}
 	if time.Since(began) > window {
-		t.Skip("the machine is too slow to repeat a command within its window")
+		return false
 	}
 	time.Sleep(window * 2 / 5)
 	c.Node(0).Resume()
@@ -199,4 +206,5 @@ func TestARepeatThatIsReadLongAfterAShortPauseIsKnown(t *testing.T) {
 		_, _ = io.Copy(io.Discard, conn) // any answers will do, or a closed connection
 		c.script("STOCK.GET " + key + " -> [5 0]")
 	}
+	return true
 }

@@ -231,22 +231,44 @@ func interrupt(t *testing.T, cmd *exec.Cmd) {
 	must(t, cmd.Wait())
 }
 
+// startDev runs larch dev in a folder, and returns once its cluster is ready.
+func startDev(t *testing.T, dir string, flags ...string) (cmd *exec.Cmd, manifest clusterJSON) {
+	t.Helper()
+	os.Remove(filepath.Join(dir, "cluster.json"))
+	cmd = background(t, append([]string{devtest.Binary(t), "dev", "--dir", dir, "--memory", "256MiB", "--cores", "2"}, flags...)...)
+	eventually(t, func() error {
+		text, err := os.ReadFile(filepath.Join(dir, "cluster.json"))
+		if err != nil {
+			return err
+		}
+		return json.Unmarshal(text, &manifest)
+	})
+	return cmd, manifest
+}
+
+func TestDevResumesWithoutARemovedNodeAndWithAnEmptiedFolder(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	dev, manifest := startDev(t, dir, "--nodes", "4")
+	addr := manifest.Nodes[0].Addr
+	larch(t, "", "stock", "add", "k", "3", "--addr", addr).prints("3 on hand")
+	larch(t, "", "node", "remove", fmt.Sprint(manifest.Nodes[3].ID), "--addr", addr).prints()
+	interrupt(t, dev)
+
+	dev, _ = startDev(t, dir)
+	larch(t, "", "status", "--wait", waitLimit.String(), "--addr", addr).prints()
+	interrupt(t, dev)
+
+	must(t, os.RemoveAll(manifest.Nodes[1].Data))
+	dev, _ = startDev(t, dir)
+	larch(t, "", "stock", "get", "k", "--addr", manifest.Nodes[1].Addr).prints("3 on hand")
+	interrupt(t, dev)
+}
+
 func TestDevLeavesADeadNodeDeadAndResumes(t *testing.T) {
 	t.Parallel()
-	binary, dir := devtest.Binary(t), t.TempDir()
-	var manifest clusterJSON
-	dev := func() *exec.Cmd {
-		os.Remove(filepath.Join(dir, "cluster.json"))
-		cmd := background(t, binary, "dev", "--dir", dir, "--memory", "256MiB", "--cores", "2")
-		eventually(t, func() error {
-			text, err := os.ReadFile(filepath.Join(dir, "cluster.json"))
-			if err != nil {
-				return err
-			}
-			return json.Unmarshal(text, &manifest)
-		})
-		return cmd
-	}
+	dir := t.TempDir()
+	first, manifest := startDev(t, dir)
 	awaitLive := func(want int) {
 		eventually(t, func() error {
 			var s adminclient.Status
@@ -257,7 +279,6 @@ func TestDevLeavesADeadNodeDeadAndResumes(t *testing.T) {
 			return nil
 		})
 	}
-	first := dev()
 	larch(t, "", "stock", "add", "k", "3", "--addr", manifest.Nodes[0].Addr).prints("3 on hand")
 	victim := manifest.Nodes[2]
 	if victim.ID == 0 || victim.Resp == "" || victim.HTTP == "" || victim.Data == "" {
@@ -275,7 +296,7 @@ func TestDevLeavesADeadNodeDeadAndResumes(t *testing.T) {
 		t.Error("a node outlived larch dev")
 	}
 
-	second := dev()
+	second, _ := startDev(t, dir)
 	larch(t, "", "stock", "get", "k", "--addr", victim.Addr).prints("7 on hand")
 	interrupt(t, second)
 }

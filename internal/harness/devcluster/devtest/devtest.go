@@ -1,7 +1,7 @@
 // Package devtest gives a test the larch binary, and clusters that end with it.
 //
-// The binary is built with the environment's GOFLAGS, so GOFLAGS=-race puts the
-// nodes themselves under the race detector. Under -short these tests are skipped.
+// The binary is built without cgo, as it ships, and with the environment's GOFLAGS. GOFLAGS=-race puts the
+// nodes themselves under the race detector, which needs cgo. Under -short these tests are skipped.
 package devtest
 
 import (
@@ -48,9 +48,9 @@ func build(tags []string) (string, error) {
 		return "", fmt.Errorf("finding the module: %w", err)
 	}
 	root := strings.TrimSpace(string(out))
-	name := append([]string{"test"}, tags...)
+	name, cgo := append([]string{"test"}, tags...), "CGO_ENABLED=0"
 	if strings.Contains(os.Getenv("GOFLAGS"), "-race") {
-		name = append(name, "race") // make test runs both kinds at once
+		name, cgo = append(name, "race"), "CGO_ENABLED=1" // make test runs both kinds at once
 	}
 	dir := filepath.Join(root, "bin", strings.Join(name, "-"))
 	if err := os.MkdirAll(dir, 0o755); err != nil {
@@ -70,7 +70,7 @@ func build(tags []string) (string, error) {
 		args = append(args, "-tags", strings.Join(tags, ","))
 	}
 	cmd := exec.Command("go", append(args, "./cmd/larch")...)
-	cmd.Dir = root
+	cmd.Dir, cmd.Env = root, append(os.Environ(), cgo)
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building larch: %w\n%s", err, out)
 	}
@@ -78,7 +78,7 @@ func build(tags []string) (string, error) {
 }
 
 // Start runs an initialized cluster of small nodes until the test ends. The test
-// fails if by then a node has ended by itself and has not been started again.
+// fails if by then a node has ended by itself and has not been started again, or was ever broken.
 func Start(t testing.TB, cfg devcluster.Config) *devcluster.Cluster {
 	t.Helper()
 	c := Launch(t, cfg)

@@ -71,6 +71,8 @@ func (l *instance) open() {
 	mux := new(peer.Mux)
 	var port *network.Port
 	l.fs = m.Disk.Mount(l.useDisk)
+	before := m.store
+	m.store = 0
 	e, err := core.Open(core.Config{
 		Config: datadir.Config{
 			FS: l.fs, Dir: dataDir, Marks: l, Runtime: l.process, Observer: l, Logger: l.logger(),
@@ -103,6 +105,10 @@ func (l *instance) open() {
 			m.Disk = disk.New()
 		}
 		return
+	}
+	if profile, err := e.Profile(); err == nil && l.process.Alive() {
+		m.store = profile.Store.Disk
+		m.Damaged = m.Damaged && (before == 0 || before == m.store)
 	}
 	l.process.After(joinRetry, l.askToJoin)
 }
@@ -167,8 +173,12 @@ func (l *instance) fatal(err error) {
 		return
 	}
 	c, m := l.cluster, l.machine
-	if !errors.Is(err, ErrSync) && !m.Damaged {
+	switch {
+	case errors.Is(err, ErrSync):
+	case !m.Damaged:
 		c.Failf("%v stopped on a sound disk: %w", m, err)
+	case !errors.Is(err, datadir.ErrCorrupt) && !pebble.IsCorruptionError(err) && !strings.Contains(err.Error(), "empty the folder"):
+		c.Failf("%v stopped for something other than its damage: %w", m, err)
 	}
 	c.Logf("%v stops: %v", m, err)
 	m.Kill()

@@ -21,8 +21,9 @@ type Machine struct {
 	Addr string // see Readdress
 	// Disk may be harmed or replaced while there is no process.
 	Disk *disk.Disk
-	// Damaged excuses the process for stopping over what it finds on the disk.
+	// Damaged excuses the process for stopping over what it finds on the disk, until it has begun a new store.
 	Damaged bool
+	store   uint64 // the disk id of the store that was last opened, or zero if that failed
 	// Joined means that one of its processes has been a member.
 	Joined bool
 	// Scrapped means that the machine will never start again.
