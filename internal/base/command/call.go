@@ -50,6 +50,10 @@ func (q *Request) Writes() bool {
 	return false
 }
 
+// AnswerBinds reports whether any later copy of q is sure to get the answer that this one does.
+// The first copy of a stock command may leave no trace, if it does nothing, and a later one may then do something.
+func (q *Request) AnswerBinds() bool { return q.Resent || q.Commands[0].Op.Plain() }
+
 // System reports whether q addresses the directory range.
 func (q *Request) System() bool { return q.Commands[0].Op.System() }
 

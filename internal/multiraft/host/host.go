@@ -219,7 +219,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 	h.catchUp = catchUp{host: h, line: sched.NewQueue(rt.Pool("catch-up", 1)), pacer: sched.Pacer{BytesPerSec: cfg.SnapshotBytesPerSec}}
 	h.readIndex = readindex.New(readindex.Config{
 		Runtime: rt, Network: cfg.Network, Mux: cfg.Mux, Fence: cfg.Fence, Observer: cfg.Observer,
-		Check: h.ranges.checkTerms, Denied: h.denied,
+		Check: h.ranges.checkTerms, Denied: h.denied, Live: h.isLive,
 	})
 	h.snapshots = snapshot.New(snapshot.Config{
 		Runtime: rt, Network: cfg.Network, Mux: cfg.Mux, Fence: cfg.Fence, Store: cfg.Store.State, Receiver: (*snapshotReceiver)(h),
@@ -231,11 +231,13 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 	cfg.Liveness.OnChange(func(node keyspace.NodeID) {
 		h.neighbours.add(node)
 		if !cfg.Liveness.Get(node).Live {
-			h.readIndex.GiveUpOn(node)
+			h.readIndex.GiveUpOnSilent()
 		}
 	})
 	return h
 }
+
+func (h *Host) isLive(node keyspace.NodeID) bool { return h.cfg.Liveness.Get(node).Live }
 
 func (h *Host) wakeLeaders() {
 	for _, g := range h.ranges.all() {

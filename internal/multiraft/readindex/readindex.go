@@ -30,7 +30,9 @@ import (
 )
 
 const (
-	timeout = 500 * time.Millisecond
+	// timeout is for a question that was lost. It allows for the longest round trip to a node that still counts as live.
+	timeout      = 1300 * time.Millisecond
+	expiryPeriod = 100 * time.Millisecond
 	// maxWaiting bounds the reads that wait for answers. More are refused as Overloaded.
 	maxWaiting = 1 << 17
 
@@ -84,6 +86,8 @@ type Config struct {
 	Check func(b []byte, checks []TermCheck) []byte
 	// Denied is told of a range that may have another leader.
 	Denied func(keyspace.RangeID)
+	// Live reports whether a node can be expected to answer.
+	Live func(keyspace.NodeID) bool
 }
 
 // Service asks and answers the questions.
@@ -102,7 +106,7 @@ func New(cfg Config) *Service {
 	first := cfg.Runtime.Random() >> 1
 	s := &Service{cfg: cfg, rounds: map[uint64]*round{}, oldest: first, next: first}
 	cfg.Mux.Handle(peer.ReadIndex, s.receive)
-	sched.Every(cfg.Runtime, timeout/4, s.expire)
+	sched.Every(cfg.Runtime, expiryPeriod, s.expire)
 	return s
 }
 
@@ -222,26 +226,31 @@ func (s *Service) count(from keyspace.NodeID, number uint64, results []byte) (*r
 	return r, a
 }
 
-// GiveUpOn stops waiting for a node that has fallen silent. It answers Abstained in its place.
-func (s *Service) GiveUpOn(node keyspace.NodeID) {
+// GiveUpOnSilent stops waiting for the nodes that are not live. It answers Abstained in their place.
+func (s *Service) GiveUpOnSilent() {
 	type owed struct {
+		node   keyspace.NodeID
 		number uint64
 		checks int
 	}
 	var all []owed
 	s.mu.Lock()
 	for number := s.oldest; number < s.next; number++ {
-		if r := s.rounds[number]; r != nil && r.queryOf(node) != nil {
-			all = append(all, owed{number, len(r.queryOf(node).reads)})
+		r := s.rounds[number]
+		for i := 0; r != nil && i < len(r.asked); i++ {
+			if a := &r.asked[i]; !a.answered && !s.cfg.Live(a.node) {
+				all = append(all, owed{a.node, number, len(a.reads)})
+			}
 		}
 	}
 	s.mu.Unlock()
 	for _, o := range all {
-		s.handleAnswer(node, o.number, make([]byte, o.checks))
+		s.handleAnswer(o.node, o.number, make([]byte, o.checks))
 	}
 }
 
 func (s *Service) expire() {
+	s.GiveUpOnSilent() // they may have been asked after they fell silent
 	var expired []*round
 	s.mu.Lock()
 	for now := s.cfg.Runtime.Now(); s.oldest < s.next; s.oldest++ {

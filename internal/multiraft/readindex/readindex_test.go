@@ -16,7 +16,15 @@ import (
 // still is a runtime whose clock moves only when set, and a network that loses everything.
 type still struct {
 	sched.Runtime
-	now time.Duration
+	now    time.Duration
+	silent keyspace.NodeID
+}
+
+func (s *still) start() *Service {
+	return New(Config{
+		Runtime: s, Network: s, Mux: &peer.Mux{}, Fence: fence.New(fence.Config{Runtime: s}), Observer: observe.Nobody{},
+		Denied: func(keyspace.RangeID) {}, Live: func(node keyspace.NodeID) bool { return node != s.silent },
+	})
 }
 
 func (s *still) Now() time.Duration                          { return s.now }
@@ -44,7 +52,7 @@ func TestAReadEndsAsSoonAsItsVotersHaveDecided(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			world := &still{}
-			s := New(Config{Runtime: world, Network: world, Mux: &peer.Mux{}, Fence: fence.New(fence.Config{Runtime: world}), Observer: observe.Nobody{}, Denied: func(keyspace.RangeID) {}})
+			s := world.start()
 			finished := 0
 			call := &command.Call{Caller: command.CallerFunc(func(*command.Call) { finished++ })}
 			voters := []keyspace.Member{{Node: 2}, {Node: 3}, {Node: 4}, {Node: 5}}
@@ -65,5 +73,24 @@ func TestAReadEndsAsSoonAsItsVotersHaveDecided(t *testing.T) {
 				t.Fatalf("finished %d times, as %v; want once, as %v", finished, call.Status, test.want)
 			}
 		})
+	}
+}
+
+func TestAReadWaitsForASlowVoterButNotForOneThatWasSilentAlready(t *testing.T) {
+	for silent, want := range map[keyspace.NodeID]command.Status{0: command.Done, 2: command.Unavailable} {
+		world := &still{silent: silent}
+		s := world.start()
+		s.GiveUpOnSilent()
+		var finishedAt time.Duration
+		call := &command.Call{Caller: command.CallerFunc(func(*command.Call) { finishedAt = world.now })}
+		s.Confirm([]Read{{call, &replica.ReadState{Range: &keyspace.Descriptor{}, Voters: []keyspace.Member{{Node: 2}}, Need: 1}}})
+		for world.now < 800*time.Millisecond {
+			world.now += expiryPeriod
+			s.expire()
+		}
+		s.handleAnswer(2, 0, []byte{byte(Confirmed)})
+		if call.Status != want || silent != 0 && finishedAt > expiryPeriod {
+			t.Errorf("with n%d silent, the read ended %v after %v", silent, call.Status, finishedAt)
+		}
 	}
 }

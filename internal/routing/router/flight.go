@@ -61,6 +61,7 @@ type flight struct {
 
 	attempt *attempt      // kept between copies, to be used again
 	out     bool          // attempt is with the links
+	sent    time.Duration // when the last copy was
 	due     time.Duration // if not out: when to send the next copy
 	awaits  *node         // if not nil, it is a large write in that one's queue
 	hint    keyspace.NodeID
@@ -69,6 +70,8 @@ type flight struct {
 	inDoubt bool
 	age     age  // when a copy was last refused as stale
 	resumed bool // its caller was told Unknown before, and waits to hear that no copy can apply
+	// patience is the least that a copy is waited for. It grows with each that is overdue, so that slow work is not repeated ever faster.
+	patience time.Duration
 
 	refusal outcome // the last one, which stands if time runs out
 }
@@ -79,6 +82,7 @@ type attempt struct {
 	command.Call
 	router *Router
 	flight *flight // nil for a probe, or once the flight has stopped waiting for it
+	late   Ticket  // in that case the flight, which its answer may still end
 	node   *node
 	target *target // nil if the range is unknown
 	sent   time.Duration
@@ -126,6 +130,7 @@ func (r *Router) admit(w *work, f *flight, quota *admission.Quota) {
 		call: c, serial: f.serial, place: len(r.flights), bytes: bytes, started: now, deadline: now + f.timeout,
 		attempt: f.attempt, inDoubt: resumed, resumed: resumed, refusal: outcome{status: command.Unavailable},
 	}
+	f.patience = time.Duration(f.largeBytes()) * patiencePerByte
 	r.flights, r.bytes = append(r.flights, f), r.bytes+bytes
 	if c.Writes() && c.Token == (command.Token{}) {
 		r.token.Serial++
@@ -188,7 +193,7 @@ func (r *Router) dispatch(w *work, f *flight) {
 	a.flight, a.node, a.target, a.sent = f, n, to, r.now(w)
 	a.ahead, a.large = n.window.open, f.largeBytes()
 	n.window.open, n.window.largeOut = a.ahead+1, n.window.largeOut+a.large
-	f.out, f.hint = true, 0
+	f.out, f.sent, f.hint = true, a.sent, 0
 	f.tries++
 	if !n.owes {
 		n.owes, n.askedAt = true, a.sent
@@ -252,7 +257,17 @@ func (r *Router) take(w *work, a *attempt) {
 	if f := a.flight; f != nil {
 		f.out = false
 		r.judge(w, f, a)
+	} else if f := a.late.flight; f != nil && f.serial == a.late.serial && a.speaksForLater() {
+		if f.out {
+			f.abandon()
+		}
+		r.judge(w, f, a)
 	}
+}
+
+// speaksForLater reports whether the answer to a can stand, whatever becomes of the copies that were sent after it.
+func (a *attempt) speaksForLater() bool {
+	return a.Status == command.Done && (!a.Writes() || a.AnswerBinds())
 }
 
 func (r *Router) judge(w *work, f *flight, a *attempt) {
@@ -261,7 +276,7 @@ func (r *Router) judge(w *work, f *flight, a *attempt) {
 		a.node.window.noteServed()
 		a.node.redirects = 0
 		if a.target != nil {
-			a.target.leader, a.target.served, a.target.leaderless = a.node.id, a.node.id, false
+			a.target.noteServed(a.node.id, a.sent)
 		}
 		f.call.Results = append(f.call.Results[:0], a.Results...)
 		r.complete(w, f, outcome{status: command.Done})
@@ -365,7 +380,8 @@ func (r *Router) retry(w *work, f *flight, to *target) {
 		r.dispatch(w, f)
 	default:
 		if to != nil {
-			to.leaderless = true
+			// The range's guess has taken in the hint, and will be the fresher after the pause.
+			f.hint, to.leaderless = 0, to.leaderless || to.servedAt <= f.sent
 		}
 		r.pause(w, f)
 	}
@@ -378,11 +394,11 @@ func (r *Router) pause(w *work, f *flight) {
 	r.tickBy(w, now+retryPeriod)
 }
 
-// abandon stops waiting for the copy that is out. The links still own it.
+// abandon stops counting on the copy that is out. The links still own it.
 func (f *flight) abandon() {
 	f.inDoubt = f.inDoubt || f.call.Writes()
 	f.refusal = unanswered
-	f.attempt.flight = nil
+	f.attempt.flight, f.attempt.late = nil, Ticket{f, f.serial}
 	f.attempt, f.out = nil, false
 }
 

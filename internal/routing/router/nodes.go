@@ -16,10 +16,12 @@ const (
 	// A node that owes an answer and says nothing at all for answerLimit is
 	// avoided. One that is answering other calls has until AttemptLimit.
 	answerLimit = 400 * time.Millisecond
-	// deposedLimit replaces AttemptLimit once other calls have found another leader. The copy may be waiting for a stalled disk.
+	// deposedLimit replaces AttemptLimit once other calls have been sent on to another leader. The copy may be waiting for a stalled disk.
 	deposedLimit = time.Second
-	// AttemptLimit is the longest that a Router waits for one copy of a call.
+	// AttemptLimit is the longest that a Router waits for one copy of a call before it sends another.
 	AttemptLimit = 3 * time.Second
+	// patiencePerByte gives a large write the time to cross a narrow link before a second copy competes with it.
+	patiencePerByte = time.Microsecond
 
 	probePeriod = 100 * time.Millisecond
 )
@@ -144,13 +146,26 @@ func (r *Router) watch(w *work, f *flight, excused bool) {
 	if now-max(since, n.heard) >= answerLimit {
 		n.avoided = true
 	}
-	deposed := a.target != nil && a.target.leader != n.id && now-a.sent >= deposedLimit
-	// A link that refuses new calls may still answer old ones, so avoidance alone is not enough.
-	if n.avoided && now-n.heard >= answerLimit || deposed || now-a.sent >= AttemptLimit {
+	if a.overdue(now, f.patience) {
 		if a.target != nil {
 			a.target.passOver(n.id)
 		}
+		f.patience = min(2*max(f.patience, answerLimit), AttemptLimit)
 		f.abandon()
 		r.retry(w, f, a.target)
 	}
+}
+
+// overdue reports whether another copy would stand a better chance than a.
+func (a *attempt) overdue(now, patience time.Duration) bool {
+	n, to, waited := a.node, a.target, now-a.sent
+	// A link that refuses new calls may still answer old ones, so avoidance alone is not enough.
+	silent := n.avoided && now-n.heard >= answerLimit
+	switch {
+	case to != nil && to.served != n.id && to.servedAt > a.sent: // another node has served a later call
+		return silent || waited >= answerLimit/2
+	case waited < patience:
+		return false
+	}
+	return silent || to != nil && to.leader != n.id && waited >= deposedLimit || waited >= AttemptLimit
 }

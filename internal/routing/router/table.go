@@ -15,12 +15,21 @@ const leaderlessPeriod = 20 * time.Millisecond
 type target struct {
 	*keyspace.Descriptor
 	leader keyspace.NodeID
-	served keyspace.NodeID // the last node to serve a call, whereas leader may come from a redirect
+	// served is the last node to serve a call, whereas leader may come from a redirect. That copy was sent at servedAt.
+	served   keyspace.NodeID
+	servedAt time.Duration
 
 	// leaderless means that a call has asked around in vain. Until one succeeds,
 	// only one call goes out in each leaderlessPeriod, so an election is not buried in retries.
 	leaderless bool
 	retryAt    time.Duration
+}
+
+// noteServed takes the answer to a copy that was sent at a time. A late one says nothing of who leads now.
+func (t *target) noteServed(node keyspace.NodeID, sent time.Duration) {
+	if sent >= t.servedAt {
+		t.leader, t.served, t.servedAt, t.leaderless = node, node, sent, false
+	}
 }
 
 // admits reports whether a copy may be sent now.

@@ -201,7 +201,7 @@ func (m *Machine) putToken(call *command.Call) {
 	// The first copy of a lone stock command needs no token: if it did anything,
 	// its id says so, and if it did nothing, a later copy may as well try again.
 	// So may that of an extension, which counts from whenever it applies.
-	lone := len(call.Results) == 1 && !call.Commands[0].Op.Plain() && !call.Resent
+	lone := len(call.Results) == 1 && !call.AnswerBinds()
 	if !lone && call.Token != (command.Token{}) {
 		m.payload = m.payload[:0]
 		for i := range call.Results {

@@ -1,0 +1,105 @@
+package router_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/routing/router"
+)
+
+// slowLeader is a world in which n1 leads, and takes so long over anything but a probe.
+func slowLeader(takes time.Duration) (w *world) {
+	w = newWorld(router.Config{}, func(n keyspace.NodeID, c *command.Call) {
+		if n == 1 && c.Commands[0].Op != command.Exists {
+			w.After(takes, func() { done(c) })
+		} else {
+			led(1, n, c)
+		}
+	})
+	return w
+}
+
+func TestAnAnswerThatComesLateIsTaken(t *testing.T) {
+	for _, takes := range []time.Duration{500 * time.Millisecond, 1100 * time.Millisecond, 2500 * time.Millisecond} {
+		w := slowLeader(takes)
+		o := w.submit("a", command.Incr)
+		w.pass(takes)
+		o.want(t, command.Done)
+		if n := len(slices.DeleteFunc(w.copies, func(c sent) bool { return c.to != 1 })); n > 3 {
+			t.Errorf("a leader that takes %v was sent %d copies", takes, n)
+		}
+
+		// The answers to the other copies are not taken for those of the next call.
+		w.serve = func(keyspace.NodeID, *command.Call) {}
+		next := w.submit("a", command.Incr)
+		w.pass(takes)
+		if o.answers != 1 || next.answers != 0 {
+			t.Errorf("the call was answered %d times, and the next one %d", o.answers, next.answers)
+		}
+	}
+}
+
+func TestALargeWriteHasTimeToCrossANarrowLink(t *testing.T) {
+	w := slowLeader(900 * time.Millisecond)
+	o := w.call("a", command.Set)
+	o.Commands[0].Value = strings.Repeat("v", 1<<20)
+	w.Submit([]*command.Call{&o.Call})
+	w.pass(time.Second)
+	o.want(t, command.Done)
+	w.wantPath(t, 1)
+}
+
+func TestCallsThatWaitedForAnElectionDoNotReturnToTheOldLeader(t *testing.T) {
+	const election = 200 * time.Millisecond
+	var w *world
+	w = newWorld(router.Config{}, func(n keyspace.NodeID, c *command.Call) {
+		w.After(time.Millisecond, func() {
+			switch {
+			case n == 1: // it is cut off from the others
+				c.Finish(command.Unavailable)
+			case w.now < election:
+				led(1, n, c)
+			default:
+				led(3, n, c)
+			}
+		})
+	})
+	var all []*outcome
+	for range 100 {
+		all = append(all, w.submit("a", command.Incr))
+	}
+	w.pass(election + 200*time.Millisecond)
+	for _, o := range all {
+		o.want(t, command.Done)
+	}
+}
+
+func TestACopyIsNotAwaitedFromANodeWhoseRangeAnotherServes(t *testing.T) {
+	w := newWorld(router.Config{}, func(n keyspace.NodeID, c *command.Call) {
+		if n != 1 || c.Key != "stuck" {
+			led(2, n, c)
+		}
+	})
+	o := w.submit("stuck", command.Get)
+	w.pass(100 * time.Millisecond)
+	w.submit("a", command.Get).want(t, command.Done)
+	w.pass(150 * time.Millisecond)
+	o.want(t, command.Done)
+}
+
+func TestALateAnswerThatLeftNoTraceIsNotTaken(t *testing.T) {
+	w := slowLeader(500 * time.Millisecond)
+	o := w.call("a", command.Commit)
+	o.Commands[0].ID = "hold"
+	w.Submit([]*command.Call{&o.Call})
+	w.pass(500 * time.Millisecond)
+	if o.answers != 0 {
+		t.Fatal("the first copy's answer was taken, though the second may yet find the hold")
+	}
+	w.pass(time.Second)
+	o.want(t, command.Done)
+}
