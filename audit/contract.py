@@ -75,9 +75,9 @@ PLAIN = [
     ("HELLO 3", lambda reply: reply["proto"] == 3), ("QUIT", OK),
 ]
 BAD = [(command, WRONGTYPE) for command in (
-    "GET s", "SET s 1", "INCR s", "DECRBY s 1", "DEL s", "STOCK.GET p", "STOCK.ADD p 1 x", "STOCK.SET p 1 x",
-    "STOCK.RESERVE p x 1 1000", "STOCK.COMMIT p x", "STOCK.RELEASE p x", "STOCK.HOLDS p",
-    "STOCK.EXTEND p x 1000", "STOCK.DEL p x",
+    "GET s", "SET s 1", "INCR s", "DECRBY s 1", "DEL s", "STOCK.GET p", "STOCK.ADD p 1 a", "STOCK.SET p 1 b",
+    "STOCK.RESERVE p c 1 1000", "STOCK.COMMIT p x", "STOCK.RELEASE p x", "STOCK.HOLDS p",
+    "STOCK.EXTEND p x 1000", "STOCK.DEL p d",
 )] + [(command, ERR) for command in (
     "NONSENSE", "MULTI", "SELECT 1", "GET", "GET ''", "SET '' v", "SET p", "SET p 1 NX XX", "SET p 1 IFEQ",
     "SET p 1 EX 10", "INCRBY p one", "INCRBY p 1.5", f"INCRBY p {MOST + 1}", "DEL", "MGET", "DEL p ''",
@@ -89,7 +89,12 @@ BAD = [(command, WRONGTYPE) for command in (
     "STOCK.HOLDS s AFTER", "RANGE a", "RANGE a b LIMIT", "RANGE a b LIMIT -1",
     "STOCK.EXTEND s later", "STOCK.EXTEND s later 0", f"STOCK.EXTEND s later {MOST}", "STOCK.DEL s", "STOCK.DEL s ''",
 )]
-NOTHING_CHANGED = [("STOCK.GET s", [5, 1]), ("GET p", "-7"), ("STOCK.ADD s 1 x", 6), ("STOCK.ADD s -1 y", 5)]
+NOTHING_CHANGED = [("STOCK.GET s", [5, 1]), ("GET p", "-7"), ("STOCK.ADD s 1 x", 6), ("STOCK.ADD s -1 z", 5)]
+REFUSALS_STAND = [
+    ("DEL p", 1), ("STOCK.ADD p 1 a", WRONGTYPE), ("STOCK.SET p 1 b", WRONGTYPE), ("STOCK.RESERVE p c 1 1000", WRONGTYPE),
+    ("STOCK.DEL p d", WRONGTYPE), ("STOCK.ADD p 2 a", CONFLICT), ("SET p -7 NX", OK),
+    (f"STOCK.SET o {MOST} a", OK), ("STOCK.ADD o 1 b", ERR), ("STOCK.DEL o c", OK), ("STOCK.ADD o 1 b", ERR), ("EXISTS o", 0),
+]
 GARBAGE = (b"*1\r\n$-5\r\n", b"*99999999999\r\n", b"*1\r\n$99999999999\r\n",
            b"*2\r\n:1\r\n\xff\r\n", b"*1\r\n$1\r\nabc\r\n")
 
@@ -117,7 +122,7 @@ def play(cluster, verdicts, script):
 def check_commands(cluster, verdicts):
     play(cluster, verdicts, STOCK + EXTEND_AND_DEL)
     time.sleep(2.2)
-    play(cluster, verdicts, AFTER_THE_TTL + PLAIN + BAD)
+    play(cluster, verdicts, AFTER_THE_TTL + PLAIN + BAD + REFUSALS_STAND)
     node = cluster.nodes[0]
     for garbage in GARBAGE:
         with dial(node.resp) as sock:

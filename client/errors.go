@@ -33,8 +33,10 @@ var (
 // or if none belongs to the one that WithClusterID names.
 var ErrOtherCluster = seeds.ErrOtherCluster
 
-// ErrRefused matches each of the definite refusals below. They change no count
-// and no value, and asking again with the same id gets the same answer.
+// ErrRefused matches each of the definite refusals below. They change no count and no value.
+// An add, a stock-take, a delete of stock or a reserve that is asked again with the same id gets the
+// same answer. Nothing is recorded of a plain command's refusal, or of one that found no hold:
+// after ErrNoHold or ErrWrongType, a Commit or an Extend can still succeed once the hold has been made.
 var ErrRefused = errors.New("refused")
 
 // The refusals.

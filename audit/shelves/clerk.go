@@ -140,12 +140,10 @@ func judge(c *command, answer string) {
 	case answer != c.answer:
 		report("shelves", 0, c, "on", strconv.Quote(before), "gave", answer, "and not", c.answer)
 		r.kind = lost
-	case answer == "WRONGTYPE":
-		if c.inDoubt && !c.reads() { // That answer is not remembered, so the other copy may yet apply.
-			r.kind = lost
-		}
 	case c.name != "" && c.verb != "STOCK.EXTEND" && c.verb != "STOCK.COMMIT" && c.verb != "STOCK.RELEASE":
 		r.named = c
+	case answer == "WRONGTYPE" && c.inDoubt && !c.reads(): // It has no name of its own, so the other copy may yet apply.
+		r.kind = lost
 	}
 }
 

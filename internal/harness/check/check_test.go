@@ -3,6 +3,7 @@ package check
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -24,6 +25,8 @@ func get(value string) Op {
 func set(value string) Op {
 	return done(command.Command{Op: command.Set, Value: value}, command.Result{Found: true})
 }
+
+func del() Op { return done(command.Command{Op: command.Del}, command.Result{Found: true}) }
 
 func incr(answer int64) Op {
 	return done(command.Command{Op: command.Incr, N: 1}, command.Result{N: answer})
@@ -164,6 +167,9 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		"overselling":                    {order, []Op{ten, reserve("g", 11, 500, -1)}},
 		"a repeat with a new answer":     {[]Promise{ExactlyOnce}, []Op{ten, add("a", 10, 20)}},
 		"a refusal that is overturned":   {[]Promise{ExactlyOnce}, []Op{hold.refused(command.Insufficient), ten, hold}},
+		"a wrong type that is forgotten": {[]Promise{ExactlyOnce}, []Op{set("x"), ten.refused(command.WrongType), del(), ten}},
+		"a refused delivery that lands":  {count, []Op{set("x"), ten.refused(command.WrongType), del(), ten.lost(), counts(10, 0)}},
+		"an overflow that is forgotten":  {[]Promise{ExactlyOnce}, []Op{add("m", math.MaxInt64, math.MaxInt64), ten.refused(command.Overflow), remove("d"), ten}},
 		"a conflict that is not told":    {order, []Op{ten, add("a", 5, 15)}},
 		"a hold that ends twice":         {order, []Op{ten, hold, commit("h"), release("h")}},
 		"an expired hold that returns":   {order, []Op{ten, hold, counts(10, 0).during(600, 601), commit("h")}},
@@ -177,7 +183,7 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 		"held stock is deleted":          {order, []Op{ten, hold, remove("d"), commit("h")}},
 		"a deleted record is listed":     {order, []Op{ten, remove("d"), ten, scan(5, command.Item{Key: "k", Stock: true})}},
 		"a delete applied twice":         {order, []Op{remove("d"), ten, remove("d"), counts(0, 0)}},
-		"an id lost with its record":     {order, []Op{ten, remove("d"), set("x"), ten.refused(command.WrongType)}},
+		"an id lost with its record":     {[]Promise{ExactlyOnce}, []Op{ten, remove("d"), set("x"), ten.refused(command.WrongType)}},
 		"an ending lost with its record": {order, []Op{ten, hold, commit("h"), remove("d"), commit("h").refused(command.NoHold)}},
 		"a pipeline out of order":        {[]Promise{PipelineOrder}, []Op{incr(2).piped(), incr(1).piped()}},
 		"an unknown write that follows":  {[]Promise{PipelineOrder}, []Op{set("x").lost().piped(), set("y").piped(), get("x")}},

@@ -118,9 +118,9 @@ func spreadScan(scan *Op, keys []*keyHistory) {
 
 func (e *event) hasID() bool { return e.Command.Op.Stock() }
 
-// binding reports whether an answer must also be given to every repeat.
-func binding(code command.Code) bool {
-	return code != command.NoHold && code != command.WrongType && code != command.Overflow
+// binding reports whether e's answer must also be given to every repeat. One that found no hold need not.
+func (e *event) binding() bool {
+	return !e.Command.Op.OnHold() || e.Result.Code != command.NoHold && e.Result.Code != command.WrongType
 }
 
 // mergeRepeats makes one event of the attempts at a command with an id. They
@@ -136,7 +136,7 @@ func (k *keyHistory) mergeRepeats(v *Verdict, window time.Duration) {
 	}
 	merged := map[command.Command]*event{}
 	k.events = slices.DeleteFunc(k.events, func(e *event) bool {
-		if !e.hasID() || e.Command.Op == command.Extend || !e.unsure && !binding(e.Result.Code) {
+		if !e.hasID() || e.Command.Op == command.Extend || !e.unsure && !e.binding() {
 			return false
 		}
 		e.repeat = e.Call-firstSent[e.Command.ID] >= window

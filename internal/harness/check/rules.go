@@ -138,9 +138,6 @@ func applyFirst(s state, e *event, id memory, may outcome) {
 	}
 	refusals := s.refusals(c)
 	for _, code := range refusals {
-		if !binding(code) {
-			may(s, coded(code))
-		}
 		next := s
 		id.code = code
 		next.remember(id)

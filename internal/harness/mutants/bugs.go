@@ -153,7 +153,10 @@ var bugs = []bug{
 		{"statemachine/rules/rules.go", "command.StockDel && row.Held == 0", "command.StockDel"},
 	}},
 	{name: "plain-value-hides-ids", edits: []edit{
-		{"statemachine/rules/rules.go", "unused && row.Kind == Plain", "row.Kind == Plain"},
+		{"statemachine/rules/rules.go", "unused && row.Kind == Plain && c.Op.OnHold()", "row.Kind == Plain"},
+	}},
+	{name: "wrongtype-forgotten", edits: []edit{
+		{"statemachine/rules/rules.go", "row.Kind == Plain && c.Op.OnHold()", "row.Kind == Plain"},
 	}},
 
 	// A child's keys.

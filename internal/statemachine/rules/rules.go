@@ -121,7 +121,7 @@ func overflows(a, b int64) bool {
 func WriteStock(c *command.Command, row *Row, outcome *Outcome) command.Result {
 	unused := outcome.Op == 0
 	switch {
-	case unused && row.Kind == Plain:
+	case unused && row.Kind == Plain && c.Op.OnHold(): // like NoHold, it leaves the name to a reserve
 		return command.Result{Code: command.WrongType}
 	case c.Op.OnHold() && !unused && outcome.Op != command.Reserve && outcome.Op != command.Release:
 		return command.Result{Code: command.Conflict}
@@ -129,8 +129,6 @@ func WriteStock(c *command.Command, row *Row, outcome *Outcome) command.Result {
 		return command.Result{Code: extendAnswers[outcome.Fate]}
 	case c.Op.OnHold():
 		return command.Result{Code: end(c.Op, row, outcome)}
-	case unused && c.Op == command.StockAdd && overflows(row.OnHand, c.N):
-		return command.Result{Code: command.Overflow}
 	case unused:
 		*outcome = first(c, row)
 	case outcome.Op == command.Release && c.Op == command.Reserve:
@@ -146,6 +144,10 @@ func WriteStock(c *command.Command, row *Row, outcome *Outcome) command.Result {
 func first(c *command.Command, row *Row) Outcome {
 	r := Outcome{Op: c.Op, If: c.If, N: c.N, M: c.M}
 	switch {
+	case row.Kind == Plain:
+		r.Code = command.WrongType
+	case c.Op == command.StockAdd && overflows(row.OnHand, c.N):
+		r.Code = command.Overflow
 	case c.Op == command.StockAdd && row.OnHand+c.N >= row.Held:
 		row.OnHand += c.N
 		r.Answer = row.OnHand

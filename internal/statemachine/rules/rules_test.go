@@ -85,12 +85,21 @@ var stories = map[string][]struct {
 		{set("x", 0), "true"}, {add("a", 10), "10"}, {reserve("h", 3), "7"}, {commit("h"), "0"}, {release("h"), "COMMITTED"},
 		{extend("h"), "COMMITTED"}, {remove("d"), "0"}, {remove("e"), "WRONGTYPE"}, {extend("i"), "WRONGTYPE"}, {get, "x"},
 	},
+	"an overflow is remembered": {
+		{add("a", math.MaxInt64), fmt.Sprint(math.MaxInt64)}, {add("b", 1), "ERR"}, {take("b", 1), "CONFLICT"},
+		{take("c", 1), "0"}, {add("b", 1), "ERR"}, {counts, "1/0"},
+	},
+	"the wrong type is remembered": {
+		{set("x", 0), "true"}, {add("a", 1), "WRONGTYPE"}, {take("t", 1), "WRONGTYPE"}, {remove("d"), "WRONGTYPE"}, {reserve("h", 1), "WRONGTYPE"},
+		{commit("i"), "WRONGTYPE"}, {release("i"), "WRONGTYPE"}, {get, "x"}, {del, "true"}, {add("b", 5), "5"},
+		{add("a", 1), "WRONGTYPE"}, {take("t", 1), "WRONGTYPE"}, {remove("d"), "WRONGTYPE"}, {reserve("h", 1), "WRONGTYPE"},
+		{add("a", 2), "CONFLICT"}, {commit("h"), "NOHOLD"}, {counts, "5/0"}, {reserve("i", 1), "4"},
+	},
 	"a release that comes first":   {{add("a", 5), "5"}, {release("h"), "0"}, {reserve("h", 1), "RELEASED"}, {counts, "5/0"}},
 	"a commit that comes first":    {{add("a", 5), "5"}, {commit("h"), "NOHOLD"}, {reserve("h", 1), "4"}},
 	"a conditional stock-take":     {{takeIf("a", 9, 1), "MISMATCH"}, {takeIf("b", 9, 0), "0"}, {counts, "9/0"}},
-	"an overflow records nothing":  {{add("a", math.MaxInt64), fmt.Sprint(math.MaxInt64)}, {add("b", 1), "ERR"}, {take("b", 1), "0"}},
 	"stock is not a plain value":   {{add("a", 1), "1"}, {get, "WRONGTYPE"}, {set("x", 0), "WRONGTYPE"}, {del, "WRONGTYPE"}, {exists, "true"}},
-	"a plain value is not stock":   {{set("x", 0), "true"}, {counts, "WRONGTYPE"}, {add("a", 1), "WRONGTYPE"}, {del, "true"}, {add("a", 1), "1"}},
+	"a plain value is not stock":   {{set("x", 0), "true"}, {counts, "WRONGTYPE"}, {add("a", 1), "WRONGTYPE"}, {del, "true"}, {add("b", 1), "1"}},
 	"only whole numbers increment": {{set("01", 0), "true"}, {incr(1), "ERR"}, {set("+1", 0), "true"}, {incr(1), "ERR"}},
 	"increments":                   {{incr(-2), "-2"}, {get, "-2"}, {incr(math.MinInt64), "ERR"}, {incr(5), "3"}},
 	"conditions": {

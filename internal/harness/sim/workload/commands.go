@@ -43,11 +43,12 @@ func (w *Workload) mix(k *key) []command.Command {
 	return commands[shape/2 : 4+shape%2]
 }
 
-// borrow makes up a request that deletes a stock record and, while its key holds a plain value, repeats an earlier write.
+// borrow makes up a request that deletes a stock record and, while its key holds a plain value, repeats an earlier write
+// or makes a new one. That is refused, and must be again when it is repeated.
 func (w *Workload) borrow(k *key) []command.Command {
 	earlier, ok := w.recall(k)
-	if !ok {
-		return []command.Command{k.read()}
+	if !ok || w.c.Chance(0.5) {
+		earlier = w.write(k)
 	}
 	return []command.Command{{Op: command.StockDel, ID: w.newID()}, {Op: command.Set, Value: "borrowed"}, earlier, {Op: command.Del}}
 }
