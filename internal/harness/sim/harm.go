@@ -108,7 +108,7 @@ func (r *run) scrap(m *cluster.Machine) {
 
 func (r *run) harm(m *cluster.Machine, old *disk.Disk) {
 	world.Pick(r.World, m.Kill, m.LosePower)()
-	files := m.Disk.Files()
+	files := withoutSuperseded(m.Disk.Files())
 	runs := slices.DeleteFunc(slices.Clone(files), func(file string) bool { return !strings.HasPrefix(file, cluster.RunsDir) })
 	if len(runs) > 0 && r.Chance(0.25) {
 		r.harmRun(m, world.Pick(r.World, runs...))
@@ -132,6 +132,19 @@ func (r *run) harm(m *cluster.Machine, old *disk.Disk) {
 		m.Disk.Free = m.Disk.Size / 2
 		r.Logf("FAULT: %v's disk is put back to an old copy", m)
 	}
+}
+
+// withoutSuperseded leaves out of some sorted files all but Pebble's last manifest and options. Nothing reads the
+// others, and its cleaner removes them on a goroutine of its own, so a seed does not decide whether they are there.
+func withoutSuperseded(files []string) (kept []string) {
+	for i, file := range files {
+		kind, _, _ := strings.Cut(file, "-")
+		numbered := strings.HasSuffix(kind, "/MANIFEST") || strings.HasSuffix(kind, "/OPTIONS")
+		if !numbered || i+1 == len(files) || !strings.HasPrefix(files[i+1], kind) {
+			kept = append(kept, file)
+		}
+	}
+	return kept
 }
 
 func (r *run) harmRun(m *cluster.Machine, file string) {
