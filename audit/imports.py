@@ -16,7 +16,7 @@ WATCHED = 1000  # One row in this many is sold from, so every block of 1,024 has
 
 
 class Import:
-    """One file, and the sales from it. Nothing sells out, which is the gap that docs/import.md admits."""
+    """One file, and the sales from it."""
 
     def __init__(self, trial, folder=""):
         self.trial, self.cluster = trial, trial.cluster

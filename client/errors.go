@@ -47,7 +47,7 @@ var (
 	ErrMismatch error = refusal(command.Mismatch)
 	// ErrConflict means that the id or hold was used before with other arguments.
 	ErrConflict error = refusal(command.Conflict)
-	// ErrExpired means that the hold has run out.
+	// ErrExpired means that the hold has run out, or that a load's deadline has passed.
 	ErrExpired error = refusal(command.Expired)
 	// ErrReleased means that the hold was released.
 	ErrReleased error = refusal(command.Released)

@@ -1,6 +1,10 @@
 package client
 
-import "github.com/larchkv/larch/internal/base/command"
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+)
 
 // MaxLoadRows is the most counts that one StockLoad may have. Their keys may come to about a megabyte.
 const MaxLoadRows = command.MaxLoadRows
@@ -39,6 +43,17 @@ func StockLoadIf(counts []Count, id string, onHand int64) Op {
 	op.command.If, op.command.M = command.IfEqual, onHand
 	return op
 }
+
+// StockLoadUntil is a StockLoad that applies once however late it is repeated, given the same id and the same
+// deadline, which is a ClusterTime. Its id is remembered until then. Later it gets its first answer or ErrExpired.
+func StockLoadUntil(counts []Count, id string, deadline time.Duration) Op {
+	op := StockLoad(counts, id)
+	op.command.N = max(deadline.Milliseconds(), 1)
+	return op
+}
+
+// ClusterTime returns about how long the cluster has run. It is no wall clock, and may lose time in an outage.
+func (c *Client) ClusterTime() time.Duration { return c.follower.Clock.Now() }
 
 // Refusal returns why one of the N counts that a StockLoad took was refused, or nil if it was set.
 func (r Result) Refusal(i int) error {

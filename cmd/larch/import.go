@@ -39,8 +39,13 @@ func (c *importCmd) Run(ctx context.Context) error {
 	defer cluster.Close()
 
 	bar := newProgressBar(source.Rows)
+	problems := os.Stdout
+	if c.JSON {
+		problems = os.Stderr
+	}
 	outcome, err := bulk.Import(ctx, cluster, source, bulk.Options{
 		Again: c.Again, Progress: bar.show,
+		Unset:   func(p bulk.LineError) { bar.clear(); fmt.Fprintln(problems, p) },
 		Prepare: func(ctx context.Context) error { return c.split(ctx, source) },
 	})
 	bar.clear()
@@ -54,6 +59,8 @@ func (c *importCmd) Run(ctx context.Context) error {
 		err = fmt.Errorf("%w; every row was sent, so run it without --again to record that", err)
 	case err != nil:
 		err = fmt.Errorf("%w; run the same command again to go on", err)
+	case outcome.Doubtful > 0:
+		err = fmt.Errorf("%d rows may not have been set, and %d were refused", outcome.Doubtful, outcome.Refused)
 	case outcome.Refused > 0:
 		err = fmt.Errorf("%d rows were refused", outcome.Refused)
 	}
@@ -100,8 +107,8 @@ func (c *importCmd) split(ctx context.Context, source *bulk.Source) error {
 }
 
 func printImport(o bulk.Outcome, rate float64) {
-	for _, p := range o.Problems {
-		fmt.Println(p)
+	if o.Unlisted > 0 {
+		fmt.Printf("%s more rows were not set, and were named by the run that sent them.\n", bench.Grouped(o.Unlisted))
 	}
 	fmt.Printf("Imported %s of %s rows", bench.Grouped(o.Imported), bench.Grouped(o.Rows))
 	if rate > 0 {
@@ -109,13 +116,10 @@ func printImport(o bulk.Outcome, rate float64) {
 	}
 	fmt.Println(".")
 	switch {
-	case o.Earlier == o.Rows && o.Rows > 0:
+	case o.FinishedEarlier && o.Rows > 0:
 		fmt.Println("These contents were imported before. To set every count afresh, add --again.")
 	case o.Earlier > 0:
 		fmt.Printf("An earlier, unfinished run had done %s, which were not set again.\n", bench.Grouped(o.Earlier))
-	}
-	if o.Doubtful > 0 {
-		fmt.Printf("%s were on their way when an earlier run was killed, and were left as they are.\n", bench.Grouped(o.Doubtful))
 	}
 }
 

@@ -109,6 +109,12 @@ var bugs = []bug{
 	{name: "load-passes-the-end", edits: []edit{
 		{"statemachine/apply/load.go", "!m.meta.Range.Contains(key)", "false"},
 	}},
+	{name: "load-forgotten-before-deadline", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/apply/load.go", "m.dedup.Keep(m.name, payload, left)", "m.dedup.Put(m.name, payload)"},
+	}},
+	{name: "load-applies-after-deadline", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/apply/load.go", "c.N != 0 && left < 0", "false"},
+	}},
 	{name: "load-leaves-cache-stale", edits: []edit{
 		{"statemachine/apply/load.go", "m.env.Cache.ForgetAll(m.shared.owner, changed)", ""},
 	}},

@@ -19,6 +19,9 @@ import (
 // One dedup record, under the first key, stands for all the rows. That is enough
 // even if a split later parts them: every copy of the request goes to the first
 // key, and learns there how many rows the first copy took.
+//
+// With a deadline, the record lasts for as much of the range's clock as cluster time has left. Cluster time
+// advances at least as fast, so any copy either finds the record or is past the deadline.
 func (m *Machine) writeLoad(key string, c *command.Command, sent time.Duration) (command.Result, error) {
 	m.name = statedb.Name(m.name[:0], key, c.ID)
 	before, err := m.dedup.Find(m.name, sent)
@@ -34,12 +37,21 @@ func (m *Machine) writeLoad(key string, c *command.Command, sent time.Duration) 
 		}
 		return command.Result{Code: command.Conflict}, r.Err()
 	}
-	result, err := m.setCounts(c)
-	if err == nil {
-		outcome := rules.Outcome{Op: c.Op, N: digest, Answer: result.N}
-		m.dedup.Put(m.name, append(outcome.Append(nil), result.Value...))
+	left := time.Duration(c.N)*time.Millisecond - m.meta.Now
+	if c.N != 0 && left < 0 {
+		return command.Result{Code: command.Expired}, m.dedup.Revoke(m.name)
 	}
-	return result, err
+	result, err := m.setCounts(c)
+	if err != nil {
+		return result, err
+	}
+	payload := append(rules.Outcome{Op: c.Op, N: digest, Answer: result.N}.Append(nil), result.Value...)
+	if c.N == 0 {
+		m.dedup.Put(m.name, payload)
+	} else {
+		m.dedup.Keep(m.name, payload, left)
+	}
+	return result, nil
 }
 
 // setCounts runs a stock-take on each of a load's rows, up to the range's end.

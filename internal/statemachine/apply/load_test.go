@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/statemachine/entry"
 )
 
 // load makes a request that sets each of the keys to one count.
@@ -96,5 +97,46 @@ func TestASparseLoadFindsRowsBeyondItsScan(t *testing.T) {
 	if res := n.send(n.load("take", 1, "a", "b", "c", "d")).Results[0]; res.N != 4 ||
 		res.RowCode(0) != command.OK || res.RowCode(1) != command.WrongType || res.RowCode(2) != command.Insufficient || res.RowCode(3) != command.OK {
 		t.Errorf("%+v", res)
+	}
+}
+
+func TestALoadWithADeadlineAppliesOnceHoweverLateItComes(t *testing.T) {
+	const deadline = 1000 * window
+	for _, lost := range []time.Duration{0, deadline / 2} { // by the range's clock
+		n := newNode(t, 1<<20)
+		load := func(id string) command.Result {
+			m, calls := n.owner("a"), []*command.Call{{Request: n.load(id, 5, "a", "n")}}
+			calls[0].Commands[0].N = deadline.Milliseconds()
+			s := entry.Stamp{Elapsed: max(n.now-lost-m.Meta().Clock, 0), Now: n.now, Window: window}
+			n.commit(m, entry.AppendWrites(nil, s, calls), calls)
+			return calls[0].Results[0]
+		}
+		load("take")
+		n.expect(n.request("n", add("sold out", -5)), "0")
+		for _, n.now = range []time.Duration{3 * window, deadline / 2, deadline, deadline + 1, deadline + 3*window, 2 * deadline} {
+			if res := load("take"); res.N != 2 && (res.Code != command.Expired || n.now <= deadline) {
+				t.Errorf("at %v a copy got %+v", n.now, res)
+			}
+			n.expect(n.request("n", counts), "0")
+			n.stored()
+			n.crash()
+		}
+		if res, pairs := load("never sent"), n.stored(); res.Code != command.Expired || pairs != 2 {
+			t.Errorf("a late load got %+v, and %d pairs remain of two rows", res, pairs)
+		}
+	}
+}
+
+func TestARangeThatRemembersOnlyLoadsStaysIdle(t *testing.T) {
+	n := newNode(t, 1<<20)
+	q := n.load("take", 5, "a")
+	q.Commands[0].N = (24 * time.Hour).Milliseconds()
+	n.expect(q, "1")
+	n.expect(n.request("a", add("sale", -1)), "4")
+	for _, want := range []time.Duration{window / 2, window / 2, time.Hour} {
+		n.pass(window)
+		if due := n.owner("a").Due() - n.env.Runtime.Now(); due != want {
+			t.Errorf("at %v the range wants an entry in %v, not %v", n.now, due, want)
+		}
 	}
 }

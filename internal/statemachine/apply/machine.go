@@ -159,8 +159,12 @@ func (m *Machine) advanceTime(s entry.Stamp) {
 func (m *Machine) Due() (at time.Duration) {
 	// Waiting a little lets one entry expire many holds, and a busy range needs none at all.
 	const slack = 500 * time.Millisecond
-	if m.trees.HasIDs() {
+	switch {
+	case !m.trees.HasIDs():
+	case m.dedup.Forgetting():
 		at = m.clockAt + m.env.Window/2
+	default: // only loads are remembered, for weeks
+		at = m.clockAt + max(m.env.Window/2, time.Hour)
 	}
 	if expiry, ok := m.meta.Expiries.Next(m.meta.Clock); ok {
 		at = min(cmp.Or(at, math.MaxInt64), m.clockAt+expiry-m.meta.Clock+slack)

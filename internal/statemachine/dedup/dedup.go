@@ -2,7 +2,7 @@
 //
 // A record lies in the range's tree of ids, under a name that begins with its key, so it follows the key
 // through splits, snapshots and checksums. Its timestamp is the time, by the range's clock, at which its
-// command settled or its hold will expire. Nothing deletes a record: compactions leave it out once its
+// command settled, or its hold or its load's deadline will expire. Nothing deletes a record: compactions leave it out once its
 // timestamp is before Meta.Forgotten. Replicas compact at different times, so from then on it must not be
 // found, even where it is still stored.
 //
@@ -25,11 +25,14 @@ import (
 type Table struct {
 	trees        *statedb.Range
 	meta         *statedb.Meta
-	found, value []byte // scratch
+	latest       time.Duration // of the timestamps, but for those of Keep
+	found, value []byte        // scratch
 }
 
 // NewTable returns the table of the range whose Meta is at meta.
-func NewTable(trees *statedb.Range, meta *statedb.Meta) Table { return Table{trees: trees, meta: meta} }
+func NewTable(trees *statedb.Range, meta *statedb.Meta) Table {
+	return Table{trees: trees, meta: meta, latest: max(roundUp(meta.Clock), meta.Expiries.Last())}
+}
 
 // Tolerance is how far into the future a request's timestamp may lie.
 func Tolerance(window time.Duration) time.Duration { return min(window/8, time.Second) }
@@ -99,13 +102,28 @@ func (t *Table) Revoked(name []byte, asOf time.Duration) (bool, error) {
 }
 
 // Put records a payload under name, as settled now.
-func (t *Table) Put(name, payload []byte) {
-	// Rounding up to a millisecond keeps the record small, and never forgets it early.
-	t.PutAt(name, payload, (t.meta.Clock + time.Millisecond - 1).Truncate(time.Millisecond))
-}
+func (t *Table) Put(name, payload []byte) { t.PutAt(name, payload, roundUp(t.meta.Clock)) }
 
 // PutAt records a payload under name, as settled at a whole millisecond of the range's clock.
 func (t *Table) PutAt(name, payload []byte, timestamp time.Duration) {
+	t.latest = max(t.latest, timestamp)
+	t.put(name, payload, timestamp)
+}
+
+// Keep is Put of a record that is to last much longer. Such records are few, and not worth Forgetting.
+func (t *Table) Keep(name, payload []byte, longer time.Duration) {
+	t.put(name, payload, roundUp(t.meta.Clock+longer))
+}
+
+// Forgetting reports whether the range's clock should go on being advanced, so that records give their space back.
+func (t *Table) Forgetting() bool { return t.meta.Forgotten <= t.latest }
+
+func (t *Table) put(name, payload []byte, timestamp time.Duration) {
 	t.value = append(statedb.AppendTimestamp(t.value[:0], timestamp), payload...)
 	t.trees.Put(statedb.IDs, name, t.value)
+}
+
+// roundUp goes to a whole millisecond, which keeps a record small, and never forgets it early.
+func roundUp(t time.Duration) time.Duration {
+	return (t + time.Millisecond - 1).Truncate(time.Millisecond)
 }

@@ -87,6 +87,14 @@ func (c Calendar) Next(now time.Duration) (at time.Duration, ok bool) {
 	return max(c[0].first, Round(now)), true
 }
 
+// Last returns the last time at which a hold may fall due, or zero.
+func (c Calendar) Last() time.Duration {
+	if len(c) == 0 {
+		return 0
+	}
+	return c[len(c)-1].last
+}
+
 // Holds estimates how many are live. It is zero only if none is.
 func (c Calendar) Holds(now time.Duration) (holds int) {
 	for _, p := range c {

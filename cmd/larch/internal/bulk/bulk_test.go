@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -171,14 +172,12 @@ func (s shop) export() string {
 	return b.String()
 }
 
-// sellOne sells a unit of a key, and waits until the key has forgotten an import's id.
-func (s shop) sellOne(source *Source, key string) {
-	_, err := s.Do(s.Context(), client.StockAdd(key, -1, ""))
-	s.must(err)
-	rec, err := openRecord(s.Context(), s.Client, source, false)
+// sell writes stock off, and waits until its key has forgotten all that it keeps for an id window.
+func (s shop) sell(key string, units int64) {
+	_, err := s.Do(s.Context(), client.StockAdd(key, -units, "sale"))
 	s.must(err)
 	for {
-		if _, err := s.Do(s.Context(), client.Commit(key, rec.ID)); errors.Is(err, client.ErrNoHold) {
+		if _, err := s.Do(s.Context(), client.Commit(key, "sale")); errors.Is(err, client.ErrNoHold) {
 			return
 		} else if !errors.Is(err, client.ErrConflict) {
 			s.Fatal(err)
@@ -187,7 +186,27 @@ func (s shop) sellOne(source *Source, key string) {
 	}
 }
 
+// killedRun leaves what a run would that had claimed two blocks, with so much time left, and had sent the first.
+func (s shop) killedRun(source *Source, left time.Duration) *importer {
+	rec, err := openRecord(s.Context(), s.Client, source, false)
+	s.must(err)
+	rec.Claimed, rec.Until = 2, s.ClusterTime()+left
+	s.must(rec.save())
+	m := &importer{cluster: s.Client, source: source, record: rec, answered: map[int][]stretch{}}
+	s.must(m.send(0, false))
+	return m
+}
+
+// importNaming returns the lines that an import says are not set.
+func (s shop) importNaming(source *Source) (o Outcome, lines []int) {
+	o, err := Import(s.Context(), s.Client, source, Options{Unset: func(p LineError) { lines = append(lines, p.Line) }})
+	s.must(err)
+	slices.Sort(lines)
+	return o, lines
+}
+
 func TestInterruptedImportKeepsSales(t *testing.T) {
+	t.Parallel()
 	s, text := openShop(t), catalogue("k", 2*senders*blockRows)
 	source := checked(t, text)
 	ctx, interrupt := context.WithCancel(t.Context())
@@ -195,7 +214,7 @@ func TestInterruptedImportKeepsSales(t *testing.T) {
 	if !errors.Is(err, context.Canceled) || first.Imported == 0 || first.Imported == first.Rows {
 		t.Fatalf("%+v, %v", first, err)
 	}
-	s.sellOne(source, "k000000")
+	s.sell("k000000", 1)
 	if o := s.importAll(source, false); o.Earlier != first.Imported || o.Earlier+o.Imported != o.Rows {
 		t.Errorf("%+v after %+v", o, first)
 	}
@@ -231,22 +250,80 @@ func TestInterruptedStockTakeGoesOn(t *testing.T) {
 }
 
 func TestKilledImportKeepsSales(t *testing.T) {
+	t.Parallel()
 	s, text := openShop(t), catalogue("k", 3*blockRows)
+	s.importAll(checked(t, strings.ReplaceAll(text, ",", ",1")[len("key,1on_hand\n"):]), false) // every key has other stock
 	source := checked(t, text)
-	// A run claimed two blocks, and was killed one id window ago, after sending one row.
-	rec, err := openRecord(t.Context(), s.Client, source, false)
+	woken := s.killedRun(source, resumeLimit)
+	_, err := s.Do(t.Context(), client.StockDelete("k000002", ""))
 	s.must(err)
-	rec.Claimed, rec.Since = 2, time.Now().Add(-idWindow)
-	s.must(rec.save())
-	_, err = s.Do(t.Context(), client.StockSet("k000000", 10, rec.ID))
+	_, err = s.Do(t.Context(), client.StockAdd("k000001", -1, ""))
 	s.must(err)
-	s.sellOne(source, "k000000")
+	s.sell("k000000", 10)
+	want := strings.NewReplacer("k000000,10", "k000000,0", "k000001,11", "k000001,10", "k000002,12\n", "").Replace(text)
 
-	if o := s.importAll(source, false); o.Doubtful != 1 || o.Imported != o.Rows-1 || o.Problems[0].Line != 2 {
-		t.Errorf("%+v", o)
+	if o := s.importAll(source, false); o.Imported != o.Rows || s.export() != want {
+		t.Errorf("the export is not the file less the sales: %+v", o)
 	}
-	if s.export() != strings.Replace(text, "k000000,10", "k000000,9", 1) {
-		t.Error("the export is not the file less the sale")
+
+	// The first run was only suspended, and now sends the block that it had yet to.
+	sold := rowsOf(t, source, source.blocks[1])[0]
+	s.sell(sold.Key, 1)
+	want = s.export()
+	s.must(woken.send(1, false))
+	if err := woken.save(); err == nil || s.export() != want {
+		t.Errorf("a run that woke changed a count, or the record: %v", err)
+	}
+}
+
+func TestAnImportThatIsResumedTooLateNamesEveryRowInDoubt(t *testing.T) {
+	t.Parallel()
+	s, source := openShop(t), checked(t, catalogue("k", 3*blockRows))
+	s.killedRun(source, idWindow)
+	s.sell("k000000", 10)
+	for i := range 2 { // until the first block's id is forgotten too
+		s.sell(fmt.Sprint("other", i), 0)
+	}
+	for run := range 2 {
+		o, named := s.importNaming(source)
+		if o.Doubtful != 2*blockRows || len(slices.Compact(named)) != 2*blockRows || o.Imported+o.Earlier != blockRows {
+			t.Errorf("run %d named %d rows: %+v", run, len(named), o)
+		}
+	}
+	if stock, err := s.StockGet(t.Context(), "k000000"); err != nil || stock.OnHand != 0 {
+		t.Errorf("a row that sold out has %+v, %v", stock, err)
+	}
+}
+
+func TestEveryRunNamesTheRowsThatAnEarlierOneDidNotSet(t *testing.T) {
+	s, source := openShop(t), checked(t, catalogue("k", 3*blockRows))
+	var want []int
+	for _, i := range []int{0, 1} { // the record will have passed the first, and not the second
+		for j, r := range rowsOf(t, source, source.blocks[i])[:3*maxListed] {
+			if j%3 > 0 {
+				s.must(s.Set(t.Context(), r.Key, []byte("x")))
+				want = append(want, r.line)
+			}
+		}
+	}
+	slices.Sort(want)
+	killed := s.killedRun(source, resumeLimit)
+	s.must(killed.save())
+	s.must(killed.send(1, false))
+	for run := range 2 {
+		if o, named := s.importNaming(source); o.Refused != int64(len(want)) || o.Settled() != o.Rows || !slices.Equal(named, want) {
+			t.Errorf("run %d named %v: %+v", run, named, o)
+		}
+	}
+}
+
+func TestARecordOfVeryManyRefusalsFitsInAValue(t *testing.T) {
+	var rec record
+	for range 3 * maxStretches {
+		rec.pass([]stretch{{Block: 1 << 30, From: blockRows, Rows: blockRows, Why: plainValue}})
+	}
+	if value, err := json.Marshal(rec.progress); err != nil || len(value) > command.MaxValueBytes || rec.Unlisted != 2*maxStretches*blockRows {
+		t.Errorf("%d bytes, with %d rows unlisted: %v", len(value), rec.Unlisted, err)
 	}
 }
 

@@ -17,10 +17,10 @@ const (
 	senders = 64
 	// claimBlocks are entered in the record of progress at a time.
 	claimBlocks = 64
-	// maxListed bounds the refused rows that are kept to be shown.
+	// maxListed bounds an Outcome's Problems.
 	maxListed  = 20
 	retryDelay = 50 * time.Millisecond
-	// maxRetryTime is how long a load is retried, unless the id window is short.
+	// maxRetryTime is how long a load is retried.
 	maxRetryTime = time.Minute
 )
 
@@ -32,18 +32,25 @@ type Options struct {
 	Prepare func(context.Context) error
 	// Progress, if set, is told often how many rows are behind it.
 	Progress func(rows int64)
+	// Unset, if set, is told of every row that this run or an earlier one has not set. Calls do not overlap.
+	Unset func(LineError)
 }
 
 // Outcome counts what became of a file's rows.
 type Outcome struct {
 	Rows     int64 `json:"rows"`
 	Imported int64 `json:"imported"`
-	// Earlier rows were dealt with by an earlier run.
+	// Earlier rows were set by an earlier run.
 	Earlier int64 `json:"earlier"`
-	// Doubtful rows were on their way when an earlier run was killed, too long ago
-	// for their ids to be remembered. Their keys have stock, which was left as it is.
+	// Doubtful rows were on their way when a run was cut short, too long ago to tell
+	// whether they arrived. They were left as they are. Earlier runs' are counted too.
 	Doubtful int64 `json:"doubtful"`
-	Refused  int64 `json:"refused"`
+	// Refused rows were not set, by this run or an earlier one.
+	Refused int64 `json:"refused"`
+	// Unlisted is how many of those only an earlier run has named, since the record had no room for them.
+	Unlisted int64 `json:"unlisted"`
+	// FinishedEarlier says that an earlier run had dealt with every row, so that this one sent nothing.
+	FinishedEarlier bool `json:"finished_earlier"`
 	// Problems lists some of the doubtful and refused rows.
 	Problems []LineError `json:"problems"`
 }
@@ -55,62 +62,91 @@ func (o *Outcome) Settled() int64 { return o.Earlier + o.Imported + o.Doubtful +
 type importer struct {
 	cluster *client.Client
 	source  *Source
+	record  *record // the senders only read its ID and Until
 	Options
-	id        string
-	forgotten int // blocks before this one may have been applied under ids that are gone
 
 	mu       sync.Mutex
-	finished []bool // by block
+	answered map[int][]stretch // the blocks that the record has yet to pass, and their rows that were not set
 	outcome  Outcome
 }
 
 // Import sets each key's count, going on from where an earlier import of the same
 // contents stopped. If ctx ends, it waits for the rows on their way, so that none
-// is left in doubt. Rows that the cluster refuses are in the Outcome, not the error.
+// is left in doubt. Rows that are not set are in the Outcome, not the error.
 func Import(ctx context.Context, cluster *client.Client, source *Source, opts Options) (Outcome, error) {
 	rec, err := openRecord(ctx, cluster, source, opts.Again)
 	if err != nil {
 		return Outcome{}, err
 	}
-	m := &importer{cluster: cluster, source: source, Options: opts, id: rec.ID, finished: make([]bool, len(source.blocks))}
-	m.outcome = Outcome{Rows: source.Rows, Problems: []LineError{}}
-	for _, b := range source.blocks[:min(rec.Done, len(source.blocks))] {
-		m.outcome.Earlier += int64(b.rows)
+	m := &importer{cluster: cluster, source: source, record: rec, Options: opts, answered: map[int][]stretch{}}
+	err = m.recall()
+	if err == nil && !m.outcome.FinishedEarlier {
+		err = m.run(ctx)
 	}
-	if rec.Done >= len(source.blocks) {
-		return m.outcome, nil
-	}
-	if opts.Prepare != nil {
-		if err := opts.Prepare(ctx); err != nil {
-			return m.outcome, err
-		}
-	}
-	if time.Since(rec.Since).Abs() > cluster.IDWindow()/2 {
-		m.forgotten = rec.Claimed
-	}
-	err = m.run(ctx, rec)
 	slices.SortFunc(m.outcome.Problems, func(a, b LineError) int { return cmp.Compare(a.Line, b.Line) })
 	return m.outcome, err
 }
 
-func (m *importer) run(ctx context.Context, rec *record) error {
+// recall counts what earlier runs did, and names again the rows that they did not set.
+func (m *importer) recall() error {
+	rec := m.record
+	m.outcome = Outcome{Rows: m.source.Rows, Earlier: -rec.Unlisted, Refused: rec.Unlisted, Unlisted: rec.Unlisted, Problems: []LineError{}}
+	m.outcome.FinishedEarlier = rec.Done == rec.Blocks
+	for _, b := range m.source.blocks[:rec.Done] {
+		m.outcome.Earlier += int64(b.rows)
+	}
+	for _, s := range rec.Unset {
+		rows, err := m.source.spool.read(m.source.blocks[s.Block])
+		if err != nil {
+			return err
+		}
+		m.outcome.Earlier -= int64(s.Rows)
+		m.report(s, rows)
+	}
+	return nil
+}
+
+// run settles the blocks that were left in doubt, under their old deadline, and then sends the others under a new one.
+func (m *importer) run(ctx context.Context) error {
+	rec := m.record
+	if m.Prepare != nil {
+		if err := m.Prepare(ctx); err != nil {
+			return err
+		}
+	}
+	if rec.Done < rec.Claimed {
+		// An earlier run that is still alive must not give back, as never sent, what we are about to send.
+		if err := rec.save(); err != nil {
+			return err
+		}
+		if err := m.sendUpTo(ctx, rec.Claimed, true); err != nil || rec.Done == rec.Blocks {
+			return err
+		}
+	}
+	rec.Until = m.cluster.ClusterTime() + resumeLimit
+	return m.sendUpTo(ctx, rec.Blocks, false)
+}
+
+// sendUpTo sends the blocks from Done up to end, and records how far it got. Those that it claims and never sends, it gives back.
+func (m *importer) sendUpTo(ctx context.Context, end int, inDoubt bool) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	work := make(chan int)
+	rec, work := m.record, make(chan int)
 	var wg sync.WaitGroup
 	for range senders {
 		wg.Go(func() {
 			for i := range work {
-				if err := m.send(i); err != nil {
+				if err := m.send(i, inDoubt); err != nil {
 					stop(err)
 				}
 			}
 		})
 	}
 	next := rec.Done
-	for ; next < len(m.finished) && ctx.Err() == nil; next++ {
-		if next >= rec.Claimed {
-			if err := rec.claim(m.done(rec.Done), next+claimBlocks); err != nil {
+	for ; next < end && ctx.Err() == nil; next++ {
+		if next == rec.Claimed {
+			rec.Claimed = min(next+claimBlocks, end)
+			if err := m.save(); err != nil {
 				stop(err)
 				break
 			}
@@ -119,100 +155,144 @@ func (m *importer) run(ctx context.Context, rec *record) error {
 	}
 	close(work)
 	wg.Wait()
-	err := rec.release(m.done(rec.Done), next)
-	if rec.Done < len(m.finished) {
+	if !inDoubt {
+		rec.Claimed = next
+	}
+	err := m.save()
+	if rec.Done < end {
 		err = cmp.Or(context.Cause(ctx), err)
 	}
 	return err
 }
 
-// done returns the first block from a given one that is not finished.
-func (m *importer) done(from int) int {
+// save moves the record past the blocks that have been answered.
+func (m *importer) save() error {
+	rec := m.record
 	m.mu.Lock()
-	defer m.mu.Unlock()
-	for from < len(m.finished) && m.finished[from] {
-		from++
+	for unset, ok := m.answered[rec.Done]; ok; unset, ok = m.answered[rec.Done] {
+		delete(m.answered, rec.Done)
+		rec.pass(unset)
 	}
-	return from
+	m.mu.Unlock()
+	return rec.save()
 }
 
 // send gets a definite answer for each of a block's rows. A block that crosses
 // the end of a range takes several loads. Each begins where the answer to the
 // last one says, so a later run, told the same answers, sends the same loads.
-func (m *importer) send(i int) error {
+func (m *importer) send(i int, inDoubt bool) error {
 	rows, err := m.source.spool.read(m.source.blocks[i])
 	if err != nil {
 		return err
 	}
-	for len(rows) > 0 {
-		res, err := m.load(rows, i < m.forgotten)
-		if err != nil {
-			return fmt.Errorf("line %d: %w", rows[0].line, err)
+	var unset []stretch
+	for from := 0; from < len(rows); {
+		res, err := m.load(rows[from:])
+		switch {
+		case errors.Is(err, client.ErrExpired) && inDoubt:
+			unset, from = append(unset, stretch{i, from, len(rows) - from, tooLate}), len(rows)
+		case errors.Is(err, client.ErrExpired): // the next run settles what is in doubt, and sends the rest in time
+			return errors.New("this run has outlasted its deadline")
+		case err != nil:
+			return fmt.Errorf("line %d: %w", rows[from].line, err)
+		default:
+			unset, from = appendRefused(unset, i, from, res), from+int(res.N)
 		}
-		m.tally(rows[:res.N], res)
-		rows = rows[res.N:]
 	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.finished[i] = true
-	if m.Progress != nil {
-		m.Progress(m.outcome.Settled())
-	}
+	m.tally(i, rows, unset)
 	return nil
 }
 
 // load retries one load until it is answered. Ids are scoped to the key, so one serves for all.
-func (m *importer) load(rows []row, cautious bool) (client.Result, error) {
+func (m *importer) load(rows []row) (client.Result, error) {
 	counts := make([]client.Count, len(rows))
 	for i, r := range rows {
 		counts[i] = r.Count
 	}
-	op := client.StockLoad(counts, m.id)
-	if cautious {
-		op = client.StockLoadIf(counts, m.id, 0)
-	}
+	op := client.StockLoadUntil(counts, m.record.ID, m.record.Until)
 	for began := time.Now(); ; time.Sleep(retryDelay) {
 		res, err := m.cluster.Do(context.Background(), op)
 		if err == nil && (res.N < 1 || res.N > int64(len(rows))) {
 			err = fmt.Errorf("the cluster took %d of %d rows", res.N, len(rows))
 		}
-		if !retryable(err) || time.Since(began) > min(maxRetryTime, m.cluster.IDWindow()/4) {
+		if !retryable(err) || time.Since(began) > maxRetryTime {
 			return res, err
 		}
 	}
 }
 
-// tally counts what became of the rows that a load took.
-func (m *importer) tally(rows []row, res client.Result) {
+// appendRefused adds the rows that a load refused. It began at a place in a block.
+func appendRefused(unset []stretch, block, from int, res client.Result) []stretch {
+	for i := range int(res.N) {
+		err := res.Refusal(i)
+		if err == nil {
+			continue
+		}
+		why, last := whyRefused(err), len(unset)-1
+		if last >= 0 && unset[last].Why == why && unset[last].From+unset[last].Rows == from+i {
+			unset[last].Rows++
+		} else {
+			unset = append(unset, stretch{block, from + i, 1, why})
+		}
+	}
+	return unset
+}
+
+// tally counts what became of a block's rows.
+func (m *importer) tally(block int, rows []row, unset []stretch) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.outcome.Imported += int64(len(rows))
+	for _, s := range unset {
+		m.outcome.Imported -= int64(s.Rows)
+		m.report(s, rows)
+	}
+	m.answered[block] = unset
+	if m.Progress != nil {
+		m.Progress(m.outcome.Settled())
+	}
+}
+
+// report counts and names a stretch of a block's rows.
+func (m *importer) report(s stretch, rows []row) {
 	o := &m.outcome
-	for i, r := range rows {
-		switch err := res.Refusal(i); {
-		case err == nil:
-			o.Imported++
-		case errors.Is(err, client.ErrMismatch):
-			o.Doubtful++
-			o.list(r, "may have been imported before, and has stock, which was left as it is")
-		default:
-			o.Refused++
-			o.list(r, whyRefused(err))
+	if s.Why == tooLate {
+		o.Doubtful += int64(s.Rows)
+	} else {
+		o.Refused += int64(s.Rows)
+	}
+	for _, r := range rows[s.From : s.From+s.Rows] {
+		problem := LineError{r.line, fmt.Sprintf("%.100q %s", r.Key, cmp.Or(reasonTexts[s.Why], "was refused"))}
+		if len(o.Problems) < maxListed {
+			o.Problems = append(o.Problems, problem)
+		}
+		if m.Unset != nil {
+			m.Unset(problem)
 		}
 	}
 }
 
-func (o *Outcome) list(r row, why string) {
-	if len(o.Problems) < maxListed {
-		o.Problems = append(o.Problems, LineError{r.line, fmt.Sprintf("%.100q %s", r.Key, why)})
-	}
+// reason is why a row was not set, as a record has it.
+type reason string
+
+const (
+	tooMuchHeld reason = "held"
+	plainValue  reason = "plain"
+	tooLate     reason = "late"
+)
+
+var reasonTexts = map[reason]string{
+	tooMuchHeld: "has more held than this count",
+	plainValue:  "holds a plain value, not stock",
+	tooLate:     "was on its way too long ago to tell whether it arrived, and was left as it is",
 }
 
-func whyRefused(err error) string {
+func whyRefused(err error) reason {
 	switch {
 	case errors.Is(err, client.ErrInsufficient):
-		return "has more held than this count"
+		return tooMuchHeld
 	case errors.Is(err, client.ErrWrongType):
-		return "holds a plain value, not stock"
+		return plainValue
 	}
-	return "was refused: " + err.Error()
+	return ""
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/larchkv/larch/client"
@@ -12,15 +13,44 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 )
 
+const (
+	// resumeLimit is how long after a run has begun its blocks may be sent, by it or by another.
+	resumeLimit = 30 * 24 * time.Hour
+	// maxStretches keeps a record within the size of a value.
+	maxStretches = 10_000
+)
+
 // progress is how far an import has come, in blocks. Those before Done have all
 // been answered, and none from Claimed on has been sent. Any between are in doubt.
+//
+// Whoever sends a block, and whenever, sends it with the same ID and the same Until. That
+// is what makes it apply once, so Until may change only while no block is in doubt.
 type progress struct {
-	ID      string `json:"id"`     // of every load
-	Blocks  int    `json:"blocks"` // in all
-	Done    int    `json:"done"`
-	Claimed int    `json:"claimed"`
-	// Since is no later than the first sending of any block in doubt.
-	Since time.Time `json:"since"`
+	ID      string        `json:"id"`     // of every load
+	Run     string        `json:"run"`    // the one that wrote this, so that an earlier one can write no more
+	Blocks  int           `json:"blocks"` // in all
+	Done    int           `json:"done"`
+	Claimed int           `json:"claimed"`
+	Until   time.Duration `json:"until"` // the deadline of the blocks in doubt, in cluster time
+
+	// Unset has the rows before Done that were not set, as far as it has room, and Unlisted counts the others.
+	Unset    []stretch `json:"unset,omitempty"`
+	Unlisted int64     `json:"unlisted,omitempty"`
+}
+
+// stretch is neighbouring rows of a block that were not set, all for one reason.
+type stretch struct {
+	Block int    `json:"block"`
+	From  int    `json:"from"`
+	Rows  int    `json:"rows"`
+	Why   reason `json:"why"`
+}
+
+// fits reports whether p can be the progress of these blocks.
+func (p *progress) fits(blocks []block) bool {
+	return p.Blocks == len(blocks) && p.Done <= p.Claimed && p.Claimed <= p.Blocks && !slices.ContainsFunc(p.Unset, func(s stretch) bool {
+		return s.Block < 0 || s.Block >= p.Done || s.From < 0 || s.Rows < 0 || s.Rows > blocks[s.Block].rows-s.From
+	})
 }
 
 // record is an import's progress as the cluster keeps it. It lives there, not
@@ -29,9 +59,7 @@ type record struct {
 	progress
 	cluster *client.Client
 	key     string
-	stored  []byte     // nil if there is none
-	claims  []progress // those that cover blocks in doubt, oldest first
-	inherit int        // an earlier run may have sent the blocks before this one
+	stored  []byte // nil if there is none
 }
 
 // recordKey names the record of a file with these sorted blocks. It does not depend on who imports the file.
@@ -55,32 +83,27 @@ func openRecord(ctx context.Context, cluster *client.Client, source *Source, aga
 		return nil, fmt.Errorf("looking for an earlier import: %w", err)
 	}
 	r.stored = res.Value
-	unreadable := json.Unmarshal(res.Value, &r.progress) != nil || r.Done < 0 || r.ID == ""
+	unreadable := json.Unmarshal(res.Value, &r.progress) != nil || r.Done < 0 || r.ID == "" || r.Run == ""
 	switch {
 	case !res.Found, again && !unreadable && r.Done >= r.Blocks:
 		r.progress = progress{ID: client.NewID(), Blocks: len(source.blocks)}
-		return r, nil
-	case unreadable || r.Blocks != len(source.blocks):
+	case unreadable || !r.fits(source.blocks):
 		return nil, fmt.Errorf("%q is not a record that this version can go on from: delete that key to set every count afresh", r.key)
 	}
-	r.claims, r.inherit = []progress{r.progress}, r.Claimed
+	r.Run = client.NewID()
 	return r, nil
 }
 
-// claim records that blocks up to a given one are about to be sent.
-func (r *record) claim(done, claimed int) error {
-	r.claims = append(r.claims, progress{Claimed: claimed, Since: time.Now().UTC()})
-	for r.claims[0].Claimed <= done {
-		r.claims = r.claims[1:]
+// pass moves Done past a block that has been answered.
+func (r *record) pass(unset []stretch) {
+	r.Done++
+	for _, s := range unset {
+		if len(r.Unset) < maxStretches {
+			r.Unset = append(r.Unset, s)
+		} else {
+			r.Unlisted += int64(s.Rows)
+		}
 	}
-	r.Done, r.Claimed, r.Since = done, claimed, r.claims[0].Since
-	return r.save()
-}
-
-// release records the end of a run, giving back the blocks that it claimed and never sent.
-func (r *record) release(done, sent int) error {
-	r.Done, r.Claimed = done, max(sent, r.inherit)
-	return r.save()
 }
 
 // save takes no context: an interrupted import needs it most.

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"slices"
+	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
 )
@@ -14,6 +15,9 @@ func (w *Workload) startLoad(first *key, viaNode func() command.Submitter) {
 	c := command.Command{Op: command.StockLoad, ID: w.newID()}
 	if w.c.Chance(0.2) {
 		c.If = command.IfEqual
+	}
+	if w.c.Chance(0.5) {
+		c.N = (30 * 24 * time.Hour).Milliseconds() // a deadline like an import's
 	}
 	var keys []*key
 	var rows []byte
