@@ -62,6 +62,13 @@ func (q *Request) Grows() bool {
 	return slices.ContainsFunc(q.Commands, func(c Command) bool { return c.Op.Grows() })
 }
 
+// MayFree reports whether q is worth a place in the log when the disks are full: some
+// write of it frees space or leads to the end of a hold, and it carries no value to be stored.
+func (q *Request) MayFree() bool {
+	return slices.ContainsFunc(q.Commands, func(c Command) bool { return c.Op.Writes() && !c.Op.Grows() }) &&
+		!slices.ContainsFunc(q.Commands, func(c Command) bool { return c.Op == Set })
+}
+
 // HighPriority reports whether q should be served first when not all can be: it ends or
 // prolongs a hold, settles a write that is in doubt, or is the cluster's own.
 func (q *Request) HighPriority() bool {
@@ -194,6 +201,14 @@ type Reply struct {
 	Reason string               // optional words for a person; no program may go by them
 	Range  *keyspace.Descriptor // with Redirect: the key's range, if the node knows it
 	Leader keyspace.NodeID      // with Redirect: its leader, or zero
+}
+
+// StatusOf returns the fate of one of the request's commands. On full disks some may be refused, and the others done.
+func (p *Reply) StatusOf(i int) Status {
+	if p.Status == Done && p.Results[i].Code == NoSpace {
+		return DiskFull
+	}
+	return p.Status
 }
 
 // Call is a request on its way to an answer. Whoever it is submitted to owns it

@@ -185,6 +185,8 @@ const (
 	WrongType
 	NotInteger
 	Overflow
+	// NoSpace is no answer. It is the status DiskFull for one command of several; see Reply.StatusOf.
+	NoSpace
 )
 
 var codeTexts = [...]struct{ word, advice string }{
@@ -199,6 +201,7 @@ var codeTexts = [...]struct{ word, advice string }{
 	WrongType:    {"WRONGTYPE", "the key holds the other kind of value; use stock commands on stock and plain commands on plain values"},
 	NotInteger:   {"ERR", "value is not an integer or out of range"},
 	Overflow:     {"ERR", "increment or decrement would overflow"},
+	NoSpace:      {"TRYAGAIN", "the range's disks are full"},
 }
 
 // String returns the word by which the Redis port reports c.

@@ -291,7 +291,10 @@ var bugs = []bug{
 
 	// Full disks.
 	{name: "full-disk-records-any-id", edits: []edit{
-		{"statemachine/apply/write.go", "if m.diskFull {", "if false {"},
+		{"statemachine/apply/write.go", "if m.diskFull && c.Op.Writes() {", "if false {"},
+	}},
+	{name: "extend-drains-reserve", unit: "statemachine/apply", edits: []edit{
+		{"statemachine/apply/write.go", "case does == wastes:", "case does == wastes && did&extends == 0:"},
 	}},
 	{name: "full-disk-stops-the-clock", edits: []edit{
 		{"multiraft/host/disk.go", "!entry.TellsOnlyTime(e)", "true || entry.TellsOnlyTime(e)"},

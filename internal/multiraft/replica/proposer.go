@@ -146,7 +146,7 @@ func (p *proposer) refuseForSpace(l *leadership) {
 	}
 	var kept, refused []*command.Call
 	for _, c := range p.writes {
-		if own.ReserveExhausted || c.Grows() {
+		if own.ReserveExhausted || !c.MayFree() {
 			refused = append(refused, c)
 		} else {
 			kept = append(kept, c)

@@ -23,7 +23,7 @@ const (
 	// magic begins differently from HTTP/2, TLS and stream.Magic.
 	magic = "larch\n"
 	// format is the version of everything that nodes say to each other.
-	format = 6
+	format = 7
 
 	maxHelloBytes = 1 << 10
 	// paddingBytes follow the last hello. They fill a packet, even a jumbo one.

@@ -222,11 +222,11 @@ func (p *pipeline) settle(q *keyQueue) {
 			q.inFlight = 0
 			break
 		}
-		p.finish(q.head, q.Status, q.Reason)
+		p.finish(q.head, q.StatusOf(q.head.slot), q.Reason)
 		q.head = q.head.next
 	}
-	// What queued behind a failure has waited long enough, and would most likely share it.
-	for ; q.Status != command.Done && q.head != nil; q.head = q.head.next {
+	// What queued behind a failure has waited long enough, and would most likely share it. But full disks take some writes.
+	for ; q.Status != command.Done && q.Status != command.DiskFull && q.head != nil; q.head = q.head.next {
 		p.finish(q.head, command.Unavailable, behindFailure)
 	}
 	switch {

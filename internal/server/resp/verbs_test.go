@@ -2,6 +2,7 @@ package resp
 
 import (
 	"math"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -164,4 +165,25 @@ func TestTokens(t *testing.T) {
 	c = s.dial(t)
 	c.send("SET a " + strings.Repeat("v", 2*maxGreetingBytes))
 	c.expect("-ERR", "closed")
+}
+
+func TestOnFullDisksARefusalIsOnlyForItsOwnCommand(t *testing.T) {
+	f := &fake{}
+	f.divert = func(c *command.Call) bool {
+		status := command.DiskFull
+		c.Results = c.Results[:0]
+		for _, cmd := range c.Commands {
+			code := command.NoSpace
+			if cmd.Op == command.Commit {
+				status, code = command.Done, command.OK
+			}
+			c.Results = append(c.Results, command.Result{Code: code})
+		}
+		c.Finish(status)
+		return true
+	}
+	// The last sale does not fit in the request that is refused, and waits behind it.
+	lines := []string{"STOCK.RELEASE a x => -TRYAGAIN", "STOCK.COMMIT a h => OK"}
+	lines = append(lines, slices.Repeat([]string{"STOCK.RELEASE b x => -TRYAGAIN"}, command.MaxCommands)...)
+	serve(t, f, Config{}).dial(t).script(append(lines, "STOCK.COMMIT b h => OK")...)
 }

@@ -271,3 +271,34 @@ func TestImpossibleCountsStopTheNodeInEveryBuild(t *testing.T) {
 		}()
 	}
 }
+
+func TestOnFullDisksEachCommandOfARequestIsJudgedByItself(t *testing.T) {
+	n := newNode(t, 1<<20)
+	n.expect(n.request("k", add("restock", 5)), "5")
+	n.expect(n.request("k", reserve), "3")
+	n.full = true
+	send := func(token uint64, resent bool, want string, commands ...command.Command) {
+		t.Helper()
+		reply := n.send(command.Request{Key: "k", Commands: commands, IssuedAt: n.now, Token: command.Token{Sender: 1, Serial: token}, Resent: resent})
+		var got []command.Status
+		for i := range commands {
+			got = append(got, reply.StatusOf(i))
+		}
+		if fmt.Sprint(got) != want {
+			t.Errorf("request %d: got %v, want %s", token, got, want)
+		}
+	}
+	extend, unknown := command.Command{Op: command.Extend, ID: reserve.ID, M: 1}, command.Command{Op: command.Release, ID: "unknown"}
+	before := n.stored()
+	send(1, false, "[done disk full done disk full]", extend, unknown, extend, add("delivery", 1))
+	send(2, false, "[disk full disk full]", unknown, unknown)
+	if after := n.stored(); after != before {
+		t.Errorf("%d pairs became %d", before, after)
+	}
+	send(3, true, "[done disk full]", extend, unknown)
+	send(4, false, "[disk full done done]", unknown, commit, command.Command{Op: command.StockDel, ID: "delist"})
+	n.full = false
+	send(3, false, "[done disk full]", extend, unknown) // the first copy, which its caller was told would never apply
+	n.expect(n.request("k", command.Command{Op: command.Commit, ID: unknown.ID}), "NOHOLD")
+	n.expect(n.request("k", counts), "0")
+}

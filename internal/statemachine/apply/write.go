@@ -108,39 +108,48 @@ func (m *Machine) writeFirst(call *command.Call, row *rules.Row, sent time.Durat
 		m.event(observe.StaleRefused)
 		return err
 	}
-	frees, repeats, err := true, false, error(nil)
-	if m.diskFull {
-		frees, repeats, err = m.effectOnFullDisk(call, row, sent)
+	did, err := m.runWrites(call, row, sent)
+	switch {
+	case err != nil:
+	case did == wastes:
+		call.Status, call.Results = command.DiskFull, nil
+	// A token takes space too. Without one, a first copy that freed nothing may as well be run again.
+	case !m.diskFull, did&frees != 0, call.Resent && did != repeats:
+		m.putToken(call)
 	}
-	if err != nil || !frees && !repeats {
-		call.Status = command.DiskFull
-		return err
-	}
-	if err := m.runWrites(call, row, sent); err != nil || !frees {
-		return err
-	}
-	m.putToken(call)
-	return nil
+	return err
 }
 
-// effectOnFullDisk reports whether any of a request's writes deletes a row or concerns a live hold, and whether all have
-// been answered before. Any other request would take some of a full disk's reserve, and give nothing back.
-func (m *Machine) effectOnFullDisk(call *command.Call, row *rules.Row, sent time.Duration) (frees, repeats bool, err error) {
-	repeats = true
-	for i := 0; i < len(call.Commands) && err == nil; i++ {
-		switch c := &call.Commands[i]; {
-		case !c.Op.Writes():
-		case c.Op.Plain():
-			frees, repeats = frees || row.Kind == rules.Plain, false
-		default:
-			var h holds.Hold
-			m.name = statedb.Name(m.name[:0], call.Key, c.ID)
-			h, err = m.findOutcome(sent)
-			deletes := c.Op == command.StockDel && row.Kind == rules.Stock && row.Held == 0
-			frees, repeats = frees || deletes || h.Outcome.Fate == rules.Live, repeats && h.Outcome.Op != 0
+// effect is a set of the things that writes would do to a full disk.
+type effect uint8
+
+const (
+	frees   effect = 1 << iota // it deletes a row, or ends a live hold
+	extends                    // a live hold
+	repeats                    // it is answered from a record that is there already
+	wastes                     // it would take some of the reserve and give nothing back, so it is refused
+)
+
+func (m *Machine) effectOnFullDisk(key string, c *command.Command, row *rules.Row, sent time.Duration) (effect, error) {
+	if c.Op.Plain() {
+		if c.Op == command.Del && row.Kind == rules.Plain {
+			return frees, nil
 		}
+		return wastes, nil
 	}
-	return frees, repeats, err
+	m.name = statedb.Name(m.name[:0], key, c.ID)
+	h, err := m.findOutcome(sent)
+	switch live := h.Outcome.Fate == rules.Live; {
+	case live && c.Op == command.Extend:
+		return extends, err
+	case live && c.Op.OnHold():
+		return frees, err
+	case h.Outcome.Op != 0:
+		return repeats, err
+	case c.Op == command.StockDel && row.Kind == rules.Stock && row.Held == 0:
+		return frees, err
+	}
+	return wastes, err
 }
 
 func isOnHold(c command.Command) bool { return c.Op.OnHold() }
@@ -170,15 +179,23 @@ func repeatAnswers(call *command.Call, answers []byte) {
 	}
 }
 
-// runWrites runs a request's commands up to its last write.
-func (m *Machine) runWrites(call *command.Call, row *rules.Row, sent time.Duration) (err error) {
+// runWrites runs a request's commands up to its last write. On a full disk it judges each, and returns their effects.
+func (m *Machine) runWrites(call *command.Call, row *rules.Row, sent time.Duration) (did effect, err error) {
 	last := len(call.Commands) - 1
 	for last > 0 && !call.Commands[last].Op.Writes() {
 		last--
 	}
 	for i := range last + 1 {
+		c := &call.Commands[i]
+		var does effect
+		if m.diskFull && c.Op.Writes() {
+			does, err = m.effectOnFullDisk(call.Key, c, row, sent)
+		}
 		var result command.Result
-		switch c := &call.Commands[i]; {
+		switch {
+		case err != nil:
+		case does == wastes:
+			result.Code = command.NoSpace
 		case !c.Op.Writes():
 			result = rules.Read(c, *row)
 		case c.Op.Plain():
@@ -189,11 +206,11 @@ func (m *Machine) runWrites(call *command.Call, row *rules.Row, sent time.Durati
 			result, err = m.writeStock(call.Key, c, row, sent)
 		}
 		if err != nil {
-			return err
+			return did, err
 		}
-		call.Results = append(call.Results, result)
+		call.Results, did = append(call.Results, result), did|does
 	}
-	return nil
+	return did, nil
 }
 
 // putToken stores the answers of a request's writes under its token, if another copy of it would need them.

@@ -231,11 +231,11 @@ func (r *request) record() {
 	}
 	w.serial++
 	for i, c := range r.Commands {
-		op := check.Op{Client: int(r.number % maxOpen), Key: r.Key, Command: c, Status: r.Status, Call: r.since, Return: w.c.Now()}
+		op := check.Op{Client: int(r.number % maxOpen), Key: r.Key, Command: c, Status: r.StatusOf(i), Call: r.since, Return: w.c.Now()}
 		if len(r.Commands) > 1 {
 			op.Pipeline = w.serial
 		}
-		if r.Status == command.Done {
+		if op.Status == command.Done {
 			op.Result = r.Results[i]
 			w.Answered++
 		}
