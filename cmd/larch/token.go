@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -84,11 +83,8 @@ func (c *tokenRevokeCmd) Run(ctx context.Context) error {
 	defer cluster.Close()
 	behind, err := cluster.RevokeToken(ctx, c.Name)
 	if err != nil {
-		return err
-	}
-	if len(behind) > 1 {
 		warnBehind(behind, "go on accepting the token if they are running, and hear each other")
-		return errors.New("the token is revoked on all other nodes; run this again when those are back, or have been removed")
+		return err
 	}
 	warnBehind(behind, "accepts no token until it has heard of this")
 	return c.print(fields{"name": c.Name, "unconfirmed": append([]keyspace.NodeID{}, behind...)}, func() { fmt.Printf("Revoked %s.\n", c.Name) })

@@ -79,6 +79,9 @@ func (c *Cache) Records(prefix string) (records []command.Record) {
 	return records
 }
 
+// NodeVersion returns the version at which a node's entry last changed.
+func (c *Cache) NodeVersion(id keyspace.NodeID) uint64 { return c.Record(nodeName(id)).Version }
+
 // Range returns a range's published descriptor, or nil.
 func (c *Cache) Range(id keyspace.RangeID) *keyspace.Descriptor {
 	d, _ := ParseRange(c.Record(rangeName(id)))

@@ -105,6 +105,7 @@ type link struct {
 	liveUntil   time.Duration // by its echoes
 	heardAt     time.Duration // or later, if it is being given time
 	resetAt     time.Duration // echoes of heartbeats sent before this prove nothing
+	echo        Echo
 
 	history      *history // nil unless it is probed
 	opinion      probe    // its latest
@@ -165,6 +166,25 @@ func (t *Tracker) Get(node keyspace.NodeID) Neighbour { return (*t.known.Load())
 
 // All returns every neighbour. The map must not be changed.
 func (t *Tracker) All() map[keyspace.NodeID]Neighbour { return *t.known.Load() }
+
+// Echo is a neighbour's answer to one of our heartbeats. Unlike Live it is no hint, and makes no allowance for pauses.
+type Echo struct {
+	Node      keyspace.NodeID
+	Sent      time.Duration // the local time at which that heartbeat left
+	Directory uint64        // the neighbour's version, at some later time
+}
+
+// Echoes returns each neighbour's latest, in no order.
+func (t *Tracker) Echoes() (echoes []Echo) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, l := range t.links {
+		if l.echo.Node != 0 {
+			echoes = append(echoes, l.echo)
+		}
+	}
+	return echoes
+}
 
 // link finds or makes a link. A new one is presumed live for one echoLimit,
 // so that meeting a node is not taken for its failure.
@@ -294,7 +314,7 @@ func (t *Tracker) hear(l *link, b *heartbeat, now time.Duration) {
 		l.wantsUntil = now + interestLasts
 	}
 	if b.echoBoot == t.boot && b.echo >= l.resetAt {
-		l.liveUntil = max(l.liveUntil, b.echo+echoLimit)
+		l.liveUntil, l.echo = max(l.liveUntil, b.echo+echoLimit), Echo{Node: l.node, Sent: b.echo, Directory: b.Directory}
 	}
 	if !l.Live && now <= l.liveUntil {
 		l.Live, l.Since = true, now

@@ -36,7 +36,7 @@ type Node struct {
 	Problems   *problem.Watch
 	Traffic    func(*host.Host) *adminpb.TrafficReport
 
-	SureOfTokens func() bool // see auth.Gate
+	Tokens func(*directory.Cache) (version uint64, heard map[uint32]uint64, err error) // see adminpb.TokenList
 }
 
 // Register adds the Admin and Membership services to a server.
@@ -138,7 +138,7 @@ func (s service) Directory(ctx context.Context, request *adminpb.DirectoryReques
 	reply := &adminpb.DirectoryReply{Cluster: m.Cluster, Replicas: uint32(fleet.Replicas), IdWindowNs: int64(m.Timestamps.Window)}
 	for _, n := range fleet.Nodes {
 		if n.State != directory.Removed {
-			reply.Nodes = append(reply.Nodes, &adminpb.Node{Id: uint32(n.ID), Addr: n.Addr, Zone: n.Zone, State: n.State.String()})
+			reply.Nodes = append(reply.Nodes, encodeNode(n))
 		}
 	}
 	if request.WithRanges {
@@ -150,6 +150,10 @@ func (s service) Directory(ctx context.Context, request *adminpb.DirectoryReques
 		}
 	}
 	return reply, nil
+}
+
+func encodeNode(n directory.Node) *adminpb.Node {
+	return &adminpb.Node{Id: uint32(n.ID), Addr: n.Addr, Zone: n.Zone, State: n.State.String()}
 }
 
 func (s service) Summarize(ctx context.Context, _ *adminpb.Empty) (*adminpb.Summary, error) {

@@ -1,8 +1,10 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
 	"strings"
 
 	"github.com/larchkv/larch/internal/cluster/directory"
@@ -15,10 +17,11 @@ func (s service) ListTokens(ctx context.Context, _ *adminpb.Empty) (*adminpb.Tok
 	if err != nil {
 		return nil, err
 	}
-	if !s.SureOfTokens() {
-		return nil, toStatus(auth.ErrUnsure)
-	}
 	list := &adminpb.TokenList{}
+	list.Version, list.Heard, err = s.Tokens(m.Directory.Cache)
+	if err != nil {
+		return nil, toStatus(err)
+	}
 	for _, rec := range m.Directory.Records(auth.RecordPrefix) {
 		if g, exists := auth.Describe(rec.Value); exists {
 			name := strings.TrimPrefix(rec.Name, auth.RecordPrefix)
@@ -28,7 +31,7 @@ func (s service) ListTokens(ctx context.Context, _ *adminpb.Empty) (*adminpb.Tok
 	return list, nil
 }
 
-func (s service) PutToken(ctx context.Context, request *adminpb.PutTokenRequest) (*adminpb.Empty, error) {
+func (s service) PutToken(ctx context.Context, request *adminpb.PutTokenRequest) (*adminpb.PutTokenReply, error) {
 	m, err := member(ctx, s.Core)
 	if err != nil {
 		return nil, err
@@ -46,15 +49,35 @@ func (s service) PutToken(ctx context.Context, request *adminpb.PutTokenRequest)
 	// The directory itself checks the caller's token, since it may be revoked while this is on its way.
 	var caller directory.Guard
 	caller.Name, caller.Value = auth.SessionOf(ctx).Record()
-	return &adminpb.Empty{}, await(ctx, func(done func(error)) {
+	name := auth.RecordPrefix + request.Name
+	err = await(ctx, func(done func(error)) {
 		change := func(old string) (string, error) { return replaceToken(old, record) }
-		m.Directory.UpdateIf(caller, auth.RecordPrefix+request.Name, change, func(err error) {
+		m.Directory.UpdateIf(caller, name, change, func(err error) {
 			if errors.Is(err, directory.ErrGuard) {
 				err = auth.ErrBadToken
 			}
 			done(err)
 		})
 	})
+	if err == nil {
+		err = await(ctx, m.Directory.CatchUp) // for the change's version, and the nodes that joined before it
+	}
+	if err != nil {
+		return nil, err
+	}
+	return describeChange(m.Directory.Cache, name, caller.Name == name), nil
+}
+
+func describeChange(cache *directory.Cache, name string, own bool) *adminpb.PutTokenReply {
+	// The record lacks a version if it has just been changed again. The cache's covers our change too.
+	reply := &adminpb.PutTokenReply{Version: cmp.Or(cache.Record(name).Version, cache.Version()), Own: own, RemovedAt: map[uint32]uint64{}}
+	for _, n := range cache.Fleet().Nodes {
+		reply.Nodes = append(reply.Nodes, encodeNode(n))
+		if n.State == directory.Removed {
+			reply.RemovedAt[uint32(n.ID)] = cmp.Or(cache.NodeVersion(n.ID), math.MaxUint64)
+		}
+	}
+	return reply
 }
 
 // replaceToken returns what a PutToken of record makes of an old one.

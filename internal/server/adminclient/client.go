@@ -185,6 +185,9 @@ var ErrRefused = errors.New("refused")
 // ErrForbidden is the ErrRefused for a caller whose role is too small.
 var ErrForbidden = fmt.Errorf("%w", ErrRefused)
 
+// errUnknownCaller is the ErrRefused for a caller without a token that the node accepts.
+var errUnknownCaller = fmt.Errorf("%w", ErrRefused)
+
 // explain puts a gRPC error in words for an operator.
 func explain(addr string, err error) error {
 	s, _ := status.FromError(err)
@@ -193,7 +196,9 @@ func explain(addr string, err error) error {
 		return nil
 	case code == codes.PermissionDenied:
 		return fmt.Errorf("%s %w: %s", addr, ErrForbidden, s.Message())
-	case code == codes.FailedPrecondition, code == codes.Unauthenticated:
+	case code == codes.Unauthenticated:
+		return fmt.Errorf("%s %w: %s", addr, errUnknownCaller, s.Message())
+	case code == codes.FailedPrecondition:
 		return fmt.Errorf("%s %w: %s", addr, ErrRefused, s.Message())
 	case code == codes.DataLoss:
 		return fmt.Errorf("%s: %w", addr, adminpb.ErrCorrupt)

@@ -3,17 +3,28 @@ package adminclient
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 	"github.com/larchkv/larch/internal/server/auth"
 )
 
-// tokenGossipTimeout is how long a node may take to hear that a token was made or revoked.
-// By then one that is frozen or cut off has noticed its neighbours' silence, and accepts no token.
-const tokenGossipTimeout = 2 * auth.Trust
+const (
+	// creationTimeout is how long a node may take to hear of a new token.
+	creationTimeout = 10 * time.Second
+	// confirmationTimeout is one round of asking for a revocation. There are maxRounds while nodes come and go.
+	confirmationTimeout = 2 * time.Second
+	maxRounds           = 4
+	// trustMargin allows for the nodes' clocks being slower than ours.
+	trustMargin = auth.Trust / 5
+)
+
+// ErrUnconfirmed reports a revocation that has been made, but that some nodes may go on without.
+var ErrUnconfirmed = errors.New("the token is revoked on all other nodes; run this again when those are back, or have all been removed")
 
 // Token describes a token. The cluster does not know the token itself.
 type Token struct {
@@ -39,54 +50,127 @@ func (c *Client) CreateToken(ctx context.Context, name string, g auth.Grant) (to
 	if err != nil {
 		return "", nil, err
 	}
-	behind, err = c.putToken(ctx, name, record)
+	change, err := c.putToken(ctx, name, record)
 	if err != nil {
 		return "", nil, err
 	}
-	return token, behind, nil
+	change.await(ctx, creationTimeout, func(node uint32) bool { return change.present[node] != nil })
+	return token, change.members(change.unconfirmed()), nil
 }
 
-// RevokeToken waits for every node to refuse a token, and returns those that are not known to. It may be repeated.
+// RevokeToken succeeds once every node refuses a token, or is certain to be refusing all. It returns
+// the nodes that have not said so themselves, with ErrUnconfirmed too. It may be repeated.
+//
+// A node that lacks the news stays sure of its tokens only while it hears another that lacks it too. So if
+// all others had it at one moment, and still have it auth.Trust later, then that node has begun to refuse.
 func (c *Client) RevokeToken(ctx context.Context, name string) (behind []keyspace.NodeID, err error) {
-	return c.putToken(ctx, name, "")
+	change, err := c.putToken(ctx, name, "")
+	if err != nil {
+		return nil, err
+	}
+	var before []uint32
+	for round := 1; ; round++ {
+		change.await(ctx, confirmationTimeout, func(uint32) bool { return true })
+		now := change.unconfirmed()
+		settled := len(now) == 0 || slices.Equal(now, before)
+		if company := change.company(now); settled && len(company) == 0 && ctx.Err() == nil {
+			return change.members(now), nil
+		} else if settled || round == maxRounds {
+			return nodeIDs(append(company, now...), func(node uint32) bool { return !change.removed(node) || slices.Contains(company, node) }), ErrUnconfirmed
+		}
+		select {
+		case <-time.After(auth.Trust + trustMargin):
+			before = now
+		case <-ctx.Done():
+			return change.members(now), ctx.Err()
+		}
+	}
 }
 
-func (c *Client) putToken(ctx context.Context, name, record string) (behind []keyspace.NodeID, err error) {
+// tokenChange is a token's creation or revocation, and what is known of who has heard of it.
+type tokenChange struct {
+	*roster // with the nodes as of after the change, and those that were present before it
+	reply   *adminpb.PutTokenReply
+
+	mu        sync.Mutex
+	confirmed map[uint32]bool   // in the latest round; false for a node that has answered, and lacks it
+	heard     map[uint32]uint64 // the latest version of the directory that each is known to have had
+}
+
+func (c *Client) putToken(ctx context.Context, name, record string) (*tokenChange, error) {
 	// The roster comes first, in case the caller is revoking its own token.
 	r, err := c.fetchRoster(ctx, rosterTimeout)
 	if err != nil {
 		return nil, err
 	}
-	request := &adminpb.PutTokenRequest{Name: name, Record: []byte(record)}
-	if _, err := callAny(ctx, c, callTimeout, adminpb.AdminClient.PutToken, request); err != nil {
+	reply, err := callAny(ctx, c, callTimeout, adminpb.AdminClient.PutToken, &adminpb.PutTokenRequest{Name: name, Record: []byte(record)})
+	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, tokenGossipTimeout)
-	defer cancel()
-	var mu sync.Mutex
-	inParallel(r.nodes, func(id uint32, _ *adminpb.Node) {
-		wanted := record != "" // a revocation waits for absent nodes too; see tokenGossipTimeout
-		if wanted && r.present[id] == nil || !r.awaitToken(ctx, id, name, wanted) {
-			mu.Lock()
-			defer mu.Unlock()
-			behind = append(behind, keyspace.NodeID(id))
-		}
-	})
-	slices.Sort(behind)
-	return behind, nil
+	for _, n := range reply.Nodes {
+		r.nodes[n.Id] = n
+	}
+	return &tokenChange{roster: r, reply: reply, heard: map[uint32]uint64{}}, nil
 }
 
-// awaitToken reports whether a node came to have a token, or to lack it.
-func (r *roster) awaitToken(ctx context.Context, node uint32, name string, wanted bool) bool {
-	for {
-		list, err := ask(ctx, r, node, seedTimeout, adminpb.AdminClient.ListTokens, &adminpb.Empty{})
-		has := slices.ContainsFunc(list.GetTokens(), func(t *adminpb.Token) bool { return t.Name == name })
-		// A node that now refuses us has heard that our own token is revoked.
-		if err == nil && has == wanted || !wanted && errors.Is(err, ErrRefused) {
-			return true
+// await is one round. It asks the nodes that are wanted until they have all confirmed the change, or the time is up.
+func (t *tokenChange) await(ctx context.Context, timeout time.Duration, wanted func(node uint32) bool) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	t.confirmed = map[uint32]bool{}
+	inParallel(t.nodes, func(node uint32, _ *adminpb.Node) {
+		for wanted(node) && !t.confirms(ctx, node) && pause(ctx) == nil {
 		}
-		if pause(ctx) != nil {
-			return false
+	})
+}
+
+func (t *tokenChange) confirms(ctx context.Context, node uint32) bool {
+	list, err := ask(ctx, t.roster, node, seedTimeout, adminpb.AdminClient.ListTokens, &adminpb.Empty{})
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch {
+	case err == nil:
+		t.confirmed[node], t.heard[node] = list.Version >= t.reply.Version, max(t.heard[node], list.Version)
+		for other, version := range list.Heard {
+			t.heard[other] = max(t.heard[other], version)
+		}
+	case errors.Is(err, errUnknownCaller):
+		// That proves the news only if the node knew our token a moment ago, and it is the one that was revoked.
+		t.confirmed[node] = t.reply.Own && t.present[node] != nil
+	}
+	return t.confirmed[node]
+}
+
+func (t *tokenChange) unconfirmed() []uint32 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(t.nodes)), func(node uint32) bool { return t.confirmed[node] })
+}
+
+func (t *tokenChange) removed(node uint32) bool { return t.reply.RemovedAt[node] != 0 }
+
+// company returns those of the unconfirmed nodes that may be keeping each other sure of their tokens.
+// A removed node that is silent is taken for stopped, as it should be, unless a member may not know that it was removed.
+func (t *tokenChange) company(unconfirmed []uint32) (nodes []uint32) {
+	for _, node := range unconfirmed {
+		_, running := t.confirmed[node]
+		for _, other := range unconfirmed {
+			if other != node && (running || !t.removed(node)) && (!t.removed(other) || t.heard[node] < t.reply.RemovedAt[other]) {
+				nodes = append(nodes, node, other)
+			}
 		}
 	}
+	return nodes
+}
+
+func (t *tokenChange) members(nodes []uint32) []keyspace.NodeID {
+	return nodeIDs(nodes, func(node uint32) bool { return !t.removed(node) })
+}
+
+// nodeIDs returns those of the nodes that are wanted, once each and in order.
+func nodeIDs(nodes []uint32, wanted func(uint32) bool) (ids []keyspace.NodeID) {
+	for _, node := range slices.Compact(slices.Sorted(slices.Values(nodes))) {
+		if wanted(node) {
+			ids = append(ids, keyspace.NodeID(node))
+		}
+	}
+	return ids
 }

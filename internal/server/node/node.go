@@ -189,7 +189,7 @@ func (n *node) becomeMember(m *core.Member) {
 	n.pauses.main.SetLimit(m.Timestamps.Window / 2)
 	n.pauses.resp.SetLimit(m.Timestamps.Window / 2)
 	if n.tokens != nil {
-		n.tokens.follow(m)
+		n.tokens.follow(n.runtime, m)
 	}
 	n.network.Start(n.port)
 	n.reactor.Open(m.Workers, &m.Rounds.Ticker)
@@ -221,7 +221,7 @@ func (n *node) serve() {
 	admin.Register(n.grpc, admin.Node{
 		Core: n.core, Resp: n.advertised(n.listeners.resp), HTTP: n.advertised(n.listeners.http), Problems: &n.problems,
 		Ready: func() bool { return n.unready() == nil }, Traffic: console.NewMeter(n.runtime, n.metrics.latencies).Report,
-		SureOfTokens: n.tokens.sure,
+		Tokens: n.tokens.report,
 	})
 	n.console = console.New(console.Config{
 		Member: n.core.Member, Connect: func() *adminclient.Client { return n.adminClient(n.cfg.Advertise) }, Version: n.cfg.Version,

@@ -1,30 +1,56 @@
 package node
 
 import (
+	"maps"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/network/liveness"
 	"github.com/larchkv/larch/internal/server/auth"
 	"github.com/larchkv/larch/internal/server/core"
 )
 
-const renewalPeriod = 250 * time.Millisecond
+const (
+	renewalPeriod = 250 * time.Millisecond
+	// catchUpAfter is how old the latest assurance may be before the directory is asked. An echo is seldom half as old.
+	catchUpAfter = time.Second
+)
 
 // tokens mirrors the directory's records of them, so that a check takes no lock.
 //
-// A node may have missed a revocation while it was down, frozen or cut off. So it becomes sure of
-// its tokens only by catching up with the directory. It stays sure while it hears a neighbour, whose
-// gossip would bring the news, and so a running cluster does not depend on the directory's majority.
+// A node may have missed a revocation while it was down, frozen or cut off. So it becomes sure of its tokens only by catching
+// up with the directory. It stays sure for auth.Trust from any moment after which some member has shown that it knows
+// nothing more, and so a running cluster does not depend on the directory's majority. adminclient.RevokeToken rests on this.
 type tokens struct {
-	runtime   sched.Runtime
-	records   sync.Map
-	mirroring sync.Mutex
-	sureUntil atomic.Int64
+	clock   func() moment
+	records sync.Map
+	assured atomic.Pointer[moment] // the latest such moment; nil before the first
+
+	mu         sync.Mutex
+	version    uint64                            // of the directory, that records has
+	echoes     map[keyspace.NodeID]liveness.Echo // that wait for that to reach theirs
+	heard      map[uint32]uint64                 // see adminpb.TokenList
+	listened   moment                            // the latest time
+	woke       time.Duration                     // when the machine was last found to have been suspended; earlier echoes are older than they look
+	catchingUp bool
+}
+
+// moment is a reading of two clocks. The node's own stands still while its machine is suspended, and the wall's may be set back.
+type moment struct{ own, wall time.Duration }
+
+func (m moment) since(earlier moment) time.Duration {
+	return max(m.own-earlier.own, m.wall-earlier.wall)
+}
+
+func newTokens(rt sched.Runtime) *tokens {
+	clock := func() moment { return moment{rt.Now(), time.Duration(time.Now().UnixNano())} }
+	return &tokens{clock: clock, echoes: map[keyspace.NodeID]liveness.Echo{}, heard: map[uint32]uint64{}}
 }
 
 func (t *tokens) record(name string) string {
@@ -34,16 +60,46 @@ func (t *tokens) record(name string) string {
 }
 
 // sure is always so for a node without certificates, which has no tokens to be unsure of.
-func (t *tokens) sure() bool { return t == nil || int64(t.runtime.Now()) < t.sureUntil.Load() }
+func (t *tokens) sure() bool { return t == nil || t.assuredWithin(auth.Trust) }
 
-func (t *tokens) follow(m *core.Member) {
-	m.Directory.OnChange(func(records []command.Record) { t.mirror(m.Directory.Cache, records) })
-	t.renew(m)
+func (t *tokens) assuredWithin(d time.Duration) bool {
+	assured := t.assured.Load()
+	return assured != nil && t.clock().since(*assured) < d
+}
+
+// report is for admin.Node.
+func (t *tokens) report(cache *directory.Cache) (version uint64, heard map[uint32]uint64, _ error) {
+	if t == nil {
+		return cache.Version(), nil, nil
+	}
+	if !t.sure() {
+		return 0, nil, auth.ErrUnsure
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.mirrorAll(cache)
+	return t.version, maps.Clone(t.heard), nil
+}
+
+// follow runs for as long as the node does.
+func (t *tokens) follow(rt sched.Runtime, m *core.Member) {
+	cache := m.Directory.Cache
+	m.Directory.OnChange(func(records []command.Record) {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.mirror(cache, records)
+	})
+	renew := func() {
+		if isMember(cache, m.Node) {
+			t.listen(cache, m.Liveness.Echoes())
+		}
+		t.catchUp(cache, m.Directory.CatchUp)
+	}
+	renew()
+	sched.Every(rt, renewalPeriod, renew)
 }
 
 func (t *tokens) mirror(cache *directory.Cache, records []command.Record) {
-	t.mirroring.Lock()
-	defer t.mirroring.Unlock()
 	for _, rec := range records {
 		if strings.HasPrefix(rec.Name, auth.RecordPrefix) {
 			t.records.Store(rec.Name, cache.Record(rec.Name).Value) // news may come out of order
@@ -51,29 +107,73 @@ func (t *tokens) mirror(cache *directory.Cache, records []command.Record) {
 	}
 }
 
-// renew runs for as long as the node does. It reads the clock first, so that a pause within it extends nothing.
-func (t *tokens) renew(m *core.Member) {
-	until := int64(t.runtime.Now() + auth.Trust)
-	again := func() { t.runtime.After(renewalPeriod, func() { t.renew(m) }) }
-	if t.sure() && hearsANeighbour(m) {
-		t.sureUntil.Store(until)
-		again()
-		return
+// mirrorAll reaches the cache's version, which its listeners may be behind.
+func (t *tokens) mirrorAll(cache *directory.Cache) {
+	if version := cache.Version(); version != t.version {
+		t.mirror(cache, cache.Records(auth.RecordPrefix))
+		t.version = version
 	}
-	m.Directory.CatchUp(func(err error) {
-		if err == nil {
-			t.mirror(m.Directory.Cache, m.Directory.Records(auth.RecordPrefix)) // the cache's listeners may be behind it
-			t.sureUntil.Store(until)
-		}
-		again()
-	})
 }
 
-func hearsANeighbour(m *core.Member) bool {
-	for _, n := range m.Liveness.All() {
-		if n.Live && n.Boot != 0 {
-			return true
+// listen keeps a node sure, if it is. It reads the clock first, so that a pause within it extends nothing.
+func (t *tokens) listen(cache *directory.Cache, echoes []liveness.Echo) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := t.clock()
+	if now.since(t.listened) > now.own-t.listened.own+renewalPeriod {
+		t.woke = now.own
+	}
+	t.listened = now
+	t.mirrorAll(cache)
+	take := func(e liveness.Echo) {
+		if isMember(cache, e.Node) && e.Sent >= t.woke && t.sure() {
+			t.assure(moment{e.Sent, now.wall - (now.own - e.Sent)})
 		}
 	}
-	return false
+	for node, e := range t.echoes {
+		if e.Directory <= t.version {
+			take(e)
+			delete(t.echoes, node)
+		}
+	}
+	for _, e := range echoes {
+		t.heard[uint32(e.Node)] = max(t.heard[uint32(e.Node)], e.Directory)
+		if _, waiting := t.echoes[e.Node]; e.Directory <= t.version {
+			take(e)
+		} else if !waiting { // while the directory is busy, the latest echo may always be ahead
+			t.echoes[e.Node] = e
+		}
+	}
+}
+
+func isMember(cache *directory.Cache, id keyspace.NodeID) bool {
+	n, known := cache.Fleet().Node(id)
+	return known && n.State != directory.Removed
+}
+
+func (t *tokens) assure(at moment) {
+	if old := t.assured.Load(); old == nil || at.own > old.own {
+		t.assured.Store(&at)
+	}
+}
+
+// catchUp asks the directory, unless the neighbours will do.
+func (t *tokens) catchUp(cache *directory.Cache, ask func(done func(error))) {
+	t.mu.Lock()
+	needless := t.catchingUp || t.assuredWithin(catchUpAfter)
+	t.catchingUp = t.catchingUp || !needless
+	t.mu.Unlock()
+	if needless {
+		return
+	}
+	began := t.clock()
+	ask(func(err error) {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.catchingUp = false
+		if err == nil {
+			t.mirrorAll(cache)
+			t.assure(began)
+		}
+	})
 }

@@ -1750,6 +1750,8 @@ func (x *NodeStateRequest) GetState() uint32 {
 type TokenList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tokens        []*Token               `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`                                                                        // up to which the node goes by the directory
+	Heard         map[uint32]uint64      `protobuf:"bytes,3,rep,name=heard,proto3" json:"heard,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by node, the latest version that a heartbeat has shown it to have
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1787,6 +1789,20 @@ func (*TokenList) Descriptor() ([]byte, []int) {
 func (x *TokenList) GetTokens() []*Token {
 	if x != nil {
 		return x.Tokens
+	}
+	return nil
+}
+
+func (x *TokenList) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *TokenList) GetHeard() map[uint32]uint64 {
+	if x != nil {
+		return x.Heard
 	}
 	return nil
 }
@@ -1899,6 +1915,75 @@ func (x *PutTokenRequest) GetName() string {
 func (x *PutTokenRequest) GetRecord() []byte {
 	if x != nil {
 		return x.Record
+	}
+	return nil
+}
+
+// PutTokenReply is as of after the change. A node that joins later learns of that before it accepts a token.
+type PutTokenReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`                                                                                                 // of the change, in the directory
+	Own           bool                   `protobuf:"varint,2,opt,name=own,proto3" json:"own,omitempty"`                                                                                                         // it was to the caller's own token
+	Nodes         []*Node                `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`                                                                                                      // removed ones too
+	RemovedAt     map[uint32]uint64      `protobuf:"bytes,4,rep,name=removed_at,json=removedAt,proto3" json:"removed_at,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by node, a version that has its removal
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutTokenReply) Reset() {
+	*x = PutTokenReply{}
+	mi := &file_admin_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutTokenReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutTokenReply) ProtoMessage() {}
+
+func (x *PutTokenReply) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutTokenReply.ProtoReflect.Descriptor instead.
+func (*PutTokenReply) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *PutTokenReply) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *PutTokenReply) GetOwn() bool {
+	if x != nil {
+		return x.Own
+	}
+	return false
+}
+
+func (x *PutTokenReply) GetNodes() []*Node {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *PutTokenReply) GetRemovedAt() map[uint32]uint64 {
+	if x != nil {
+		return x.RemovedAt
 	}
 	return nil
 }
@@ -2045,16 +2130,31 @@ const file_admin_proto_rawDesc = "" +
 	"\x06reform\x18\x02 \x01(\bR\x06reform\"<\n" +
 	"\x10NodeStateRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\rR\x05state\":\n" +
+	"\x05state\x18\x02 \x01(\rR\x05state\"\xca\x01\n" +
 	"\tTokenList\x12-\n" +
-	"\x06tokens\x18\x01 \x03(\v2\x15.larch.admin.v1.TokenR\x06tokens\"G\n" +
+	"\x06tokens\x18\x01 \x03(\v2\x15.larch.admin.v1.TokenR\x06tokens\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12:\n" +
+	"\x05heard\x18\x03 \x03(\v2$.larch.admin.v1.TokenList.HeardEntryR\x05heard\x1a8\n" +
+	"\n" +
+	"HeardEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"G\n" +
 	"\x05Token\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\fR\x06prefix\"=\n" +
 	"\x0fPutTokenRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06record\x18\x02 \x01(\fR\x06record2\x83\a\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record\"\xf2\x01\n" +
+	"\rPutTokenReply\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x10\n" +
+	"\x03own\x18\x02 \x01(\bR\x03own\x12*\n" +
+	"\x05nodes\x18\x03 \x03(\v2\x14.larch.admin.v1.NodeR\x05nodes\x12K\n" +
+	"\n" +
+	"removed_at\x18\x04 \x03(\v2,.larch.admin.v1.PutTokenReply.RemovedAtEntryR\tremovedAt\x1a<\n" +
+	"\x0eRemovedAtEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\x8b\a\n" +
 	"\x05Admin\x12;\n" +
 	"\bIdentify\x12\x15.larch.admin.v1.Empty\x1a\x18.larch.admin.v1.Identity\x12@\n" +
 	"\aPrepare\x12\x1e.larch.admin.v1.PrepareRequest\x1a\x15.larch.admin.v1.Empty\x12D\n" +
@@ -2068,8 +2168,8 @@ const file_admin_proto_rawDesc = "" +
 	"\aRecover\x12\x1e.larch.admin.v1.RecoverRequest\x1a\x15.larch.admin.v1.Empty\x12G\n" +
 	"\fSetNodeState\x12 .larch.admin.v1.NodeStateRequest\x1a\x15.larch.admin.v1.Empty\x12>\n" +
 	"\n" +
-	"ListTokens\x12\x15.larch.admin.v1.Empty\x1a\x19.larch.admin.v1.TokenList\x12B\n" +
-	"\bPutToken\x12\x1f.larch.admin.v1.PutTokenRequest\x1a\x15.larch.admin.v1.Empty2F\n" +
+	"ListTokens\x12\x15.larch.admin.v1.Empty\x1a\x19.larch.admin.v1.TokenList\x12J\n" +
+	"\bPutToken\x12\x1f.larch.admin.v1.PutTokenRequest\x1a\x1d.larch.admin.v1.PutTokenReply2F\n" +
 	"\n" +
 	"Membership\x128\n" +
 	"\x04Join\x12\x17.larch.admin.v1.Profile\x1a\x17.larch.admin.v1.WelcomeB8Z6github.com/larchkv/larch/internal/server/admin/adminpbb\x06proto3"
@@ -2086,7 +2186,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_admin_proto_goTypes = []any{
 	(*Empty)(nil),            // 0: larch.admin.v1.Empty
 	(*Profile)(nil),          // 1: larch.admin.v1.Profile
@@ -2117,7 +2217,10 @@ var file_admin_proto_goTypes = []any{
 	(*TokenList)(nil),        // 26: larch.admin.v1.TokenList
 	(*Token)(nil),            // 27: larch.admin.v1.Token
 	(*PutTokenRequest)(nil),  // 28: larch.admin.v1.PutTokenRequest
-	nil,                      // 29: larch.admin.v1.Verdict.SumsEntry
+	(*PutTokenReply)(nil),    // 29: larch.admin.v1.PutTokenReply
+	nil,                      // 30: larch.admin.v1.Verdict.SumsEntry
+	nil,                      // 31: larch.admin.v1.TokenList.HeardEntry
+	nil,                      // 32: larch.admin.v1.PutTokenReply.RemovedAtEntry
 }
 var file_admin_proto_depIdxs = []int32{
 	1,  // 0: larch.admin.v1.Identity.profile:type_name -> larch.admin.v1.Profile
@@ -2132,41 +2235,44 @@ var file_admin_proto_depIdxs = []int32{
 	18, // 9: larch.admin.v1.TrafficReport.latencies:type_name -> larch.admin.v1.Bucket
 	23, // 10: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
 	9,  // 11: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
-	29, // 12: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
+	30, // 12: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
 	27, // 13: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
-	0,  // 14: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
-	3,  // 15: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
-	4,  // 16: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
-	6,  // 17: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
-	0,  // 18: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.Empty
-	13, // 19: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
-	0,  // 20: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
-	19, // 21: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
-	21, // 22: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
-	24, // 23: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoverRequest
-	25, // 24: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
-	0,  // 25: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
-	28, // 26: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
-	1,  // 27: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
-	2,  // 28: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
-	0,  // 29: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
-	0,  // 30: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
-	7,  // 31: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
-	11, // 32: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
-	14, // 33: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
-	16, // 34: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
-	20, // 35: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
-	22, // 36: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
-	0,  // 37: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
-	0,  // 38: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.Empty
-	26, // 39: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
-	0,  // 40: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.Empty
-	5,  // 41: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
-	28, // [28:42] is the sub-list for method output_type
-	14, // [14:28] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	31, // 14: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
+	8,  // 15: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
+	32, // 16: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
+	0,  // 17: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
+	3,  // 18: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
+	4,  // 19: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
+	6,  // 20: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
+	0,  // 21: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.Empty
+	13, // 22: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
+	0,  // 23: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
+	19, // 24: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
+	21, // 25: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
+	24, // 26: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoverRequest
+	25, // 27: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
+	0,  // 28: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
+	28, // 29: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
+	1,  // 30: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
+	2,  // 31: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
+	0,  // 32: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
+	0,  // 33: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
+	7,  // 34: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
+	11, // 35: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
+	14, // 36: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
+	16, // 37: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
+	20, // 38: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
+	22, // 39: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
+	0,  // 40: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
+	0,  // 41: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.Empty
+	26, // 42: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
+	29, // 43: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
+	5,  // 44: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
+	31, // [31:45] is the sub-list for method output_type
+	17, // [17:31] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -2180,7 +2286,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -64,7 +64,7 @@ type AdminClient interface {
 	// ListTokens reads the node's copy, and so says which tokens this node accepts.
 	ListTokens(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*TokenList, error)
 	// PutToken is safe to repeat. It never replaces one token by another.
-	PutToken(ctx context.Context, in *PutTokenRequest, opts ...grpc.CallOption) (*Empty, error)
+	PutToken(ctx context.Context, in *PutTokenRequest, opts ...grpc.CallOption) (*PutTokenReply, error)
 }
 
 type adminClient struct {
@@ -195,9 +195,9 @@ func (c *adminClient) ListTokens(ctx context.Context, in *Empty, opts ...grpc.Ca
 	return out, nil
 }
 
-func (c *adminClient) PutToken(ctx context.Context, in *PutTokenRequest, opts ...grpc.CallOption) (*Empty, error) {
+func (c *adminClient) PutToken(ctx context.Context, in *PutTokenRequest, opts ...grpc.CallOption) (*PutTokenReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Empty)
+	out := new(PutTokenReply)
 	err := c.cc.Invoke(ctx, Admin_PutToken_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -235,7 +235,7 @@ type AdminServer interface {
 	// ListTokens reads the node's copy, and so says which tokens this node accepts.
 	ListTokens(context.Context, *Empty) (*TokenList, error)
 	// PutToken is safe to repeat. It never replaces one token by another.
-	PutToken(context.Context, *PutTokenRequest) (*Empty, error)
+	PutToken(context.Context, *PutTokenRequest) (*PutTokenReply, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -282,7 +282,7 @@ func (UnimplementedAdminServer) SetNodeState(context.Context, *NodeStateRequest)
 func (UnimplementedAdminServer) ListTokens(context.Context, *Empty) (*TokenList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListTokens not implemented")
 }
-func (UnimplementedAdminServer) PutToken(context.Context, *PutTokenRequest) (*Empty, error) {
+func (UnimplementedAdminServer) PutToken(context.Context, *PutTokenRequest) (*PutTokenReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method PutToken not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}

@@ -1,0 +1,100 @@
+package node
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/network/liveness"
+	"github.com/larchkv/larch/internal/server/auth"
+)
+
+const member, removed keyspace.NodeID = 2, 3
+
+// listener is a node's tokens, on clocks that a test moves. It begins sure, at version 10 of the directory.
+type listener struct {
+	*tokens
+	cache *directory.Cache
+	now   moment
+}
+
+func newListener(t *testing.T) *listener {
+	l := &listener{tokens: newTokens(nil), cache: directory.NewCache(), now: moment{time.Hour, 2 * time.Hour}}
+	l.clock = func() moment { return l.now }
+	for id, state := range map[keyspace.NodeID]directory.State{member: directory.Active, removed: directory.Removed} {
+		value := keyspace.StoreID{}.Append(wire.Bytes(wire.Bytes(wire.Uint(nil, id), "address"), "zone"))
+		value = wire.Bool(wire.Uint(value, state), false)
+		l.cache.Apply([]command.Record{{Name: fmt.Sprint("node/", uint32(id)), Epoch: 1, Version: uint64(id), Value: string(value)}}, 10)
+	}
+	l.listen(l.cache, nil)
+	l.catchUp(l.cache, func(done func(error)) { done(nil) })
+	if !l.sure() || len(l.cache.Fleet().Nodes) != 2 {
+		t.Fatal("it has not caught up")
+	}
+	return l
+}
+
+// hear lets time pass, and brings an echo in each period.
+func (l *listener) hear(d time.Duration, echo func() liveness.Echo) {
+	for range d / renewalPeriod {
+		l.now = moment{l.now.own + renewalPeriod, l.now.wall + renewalPeriod}
+		l.listen(l.cache, []liveness.Echo{echo()})
+	}
+}
+
+func TestOnlyAMemberThatKnowsNoMoreKeepsANodeSure(t *testing.T) {
+	var l *listener
+	for _, c := range []struct {
+		neighbour string
+		echo      func() liveness.Echo
+		sure      bool
+	}{
+		{"is level with it", func() liveness.Echo { return liveness.Echo{Node: member, Sent: l.now.own, Directory: 10} }, true},
+		{"is always one change ahead", func() liveness.Echo {
+			l.cache.Apply(nil, l.cache.Version()+1)
+			return liveness.Echo{Node: member, Sent: l.now.own, Directory: l.cache.Version() + 1}
+		}, true},
+		{"has news that never comes", func() liveness.Echo { return liveness.Echo{Node: member, Sent: l.now.own, Directory: 11} }, false},
+		{"has fallen silent", func() liveness.Echo { return liveness.Echo{Node: member, Sent: time.Hour, Directory: 10} }, false},
+		{"was removed", func() liveness.Echo { return liveness.Echo{Node: removed, Sent: l.now.own, Directory: 10} }, false},
+	} {
+		l = newListener(t)
+		l.hear(auth.Trust, c.echo)
+		if l.sure() != c.sure {
+			t.Errorf("beside a neighbour that %s, being sure is %v", c.neighbour, l.sure())
+		}
+	}
+}
+
+func TestASuspendedMachineWakesUnsure(t *testing.T) {
+	l := newListener(t)
+	level := func() liveness.Echo { return liveness.Echo{Node: member, Sent: l.now.own, Directory: 10} }
+	l.now.wall += auth.Trust
+	if l.sure() {
+		t.Error("it is sure on waking")
+	}
+	if l.hear(time.Second, level); l.sure() {
+		t.Error("a neighbour has made it sure")
+	}
+	l.catchUp(l.cache, func(done func(error)) {
+		l.now.wall += auth.Trust
+		done(nil)
+	})
+	if l.sure() {
+		t.Error("it goes by an answer from before it was suspended")
+	}
+	if l.catchUp(l.cache, func(done func(error)) { done(nil) }); !l.sure() {
+		t.Fatal("the directory has not made it sure")
+	}
+
+	l.now.own++
+	last := level()
+	l.now.wall += auth.Trust / 2
+	if l.hear(auth.Trust/2, func() liveness.Echo { return last }); l.sure() {
+		t.Error("an echo from before a short suspension counts from after it")
+	}
+}
