@@ -87,6 +87,7 @@ func TestASuspendedMachineWakesUnsure(t *testing.T) {
 	if l.sure() {
 		t.Error("it goes by an answer from before it was suspended")
 	}
+	l.now.own++
 	if l.catchUp(l.cache, func(done func(error)) { done(nil) }); !l.sure() {
 		t.Fatal("the directory has not made it sure")
 	}
