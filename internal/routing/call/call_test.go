@@ -22,11 +22,12 @@ import (
 // pair is a Client and its Server, whose messages move only when told.
 type pair struct {
 	*world.World
-	t      testing.TB
-	client *call.Client
-	server *call.Server
-	pool   *budget.Pool
-	hosted []*command.Call
+	t       testing.TB
+	client  *call.Client
+	server  *call.Server
+	pool    *budget.Pool
+	hosted  []*command.Call
+	verdict command.Status // on every call
 }
 
 func newPair(t testing.TB) *pair {
@@ -38,6 +39,7 @@ func newPair(t testing.TB) *pair {
 	p.server = call.NewServer(call.ServerConfig{
 		Runtime: rt, Timestamps: clustertime.Receiver{Clock: clock, Window: time.Hour}, Rounds: rounds, Host: p, Wake: nobody,
 		Locate: func(*command.Request) *keyspace.Descriptor { return nil }, Pool: p.pool, PoolBytes: 4 * command.MaxValueBytes,
+		Permit: func(*command.Request) (command.Status, string) { return p.verdict, "" },
 	})
 	return p
 }
@@ -189,7 +191,7 @@ func TestAReadWithNoReplyLimitReservesTheMost(t *testing.T) {
 	if err := p.serve(p.requests()[0]); err != nil || len(p.hosted) != 4 || p.pool.Used() != 4*command.MaxItemBytes {
 		t.Fatalf("%d reads were let in on a claim of %d bytes: %v", len(p.hosted), p.pool.Used(), err)
 	}
-	p.server.Close()
+	p.server.Close(func() {})
 	p.answer(echo)
 	if p.pool.Used() > 0 {
 		t.Errorf("a closed server holds %d bytes", p.pool.Used())
@@ -288,4 +290,17 @@ func FuzzSettle(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestACallThatWaitedForMemoryIsJudgedAgain(t *testing.T) {
+	p := newPair(t)
+	hog := p.pool.Ask(p.pool.Limit(), func() {})
+	get := p.ask("k", command.Get)
+	p.exchange(func(*command.Call) {})
+	p.verdict = command.Unauthenticated
+	hog.Release()
+	p.exchange(func(*command.Call) {})
+	if len(p.hosted) > 0 || get.Status != command.Unauthenticated || p.pool.Used() > 0 {
+		t.Errorf("it ended %v, and %d bytes are claimed", get.Status, p.pool.Used())
+	}
 }

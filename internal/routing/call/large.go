@@ -1,6 +1,7 @@
 package call
 
 import (
+	"slices"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/budget"
@@ -45,7 +46,7 @@ type large struct {
 }
 
 // Answer takes the call back from the host.
-func (l *large) Answer(c *command.Call) { l.server.answer(c, l) }
+func (l *large) Answer(c *command.Call) { l.server.answer(c, l, nil) }
 
 // release gives up the claim. l may be nil.
 func (l *large) release() {
@@ -59,13 +60,16 @@ func waitingWeight(c *command.Call) int { return callBytes + c.Size() }
 // detach gives a call memory of its own size. It would otherwise keep its whole message, and the slices of a longer call before it.
 func detach(c *command.Call) {
 	r := wire.Read(c.Request.Append(make([]byte, 0, c.Size())))
+	clear(c.Commands) // the array may be part of the call, and would keep the message
 	c.Commands, c.Results = nil, nil
 	c.Request.Read(&r)
 }
 
-func (s *Server) holdBack(c *command.Call) {
+func (s *Server) holdBack(c *command.Call, from *pinned) {
 	detach(c)
+	c.Caller = s
 	s.mu.Lock()
+	from.add(-1, false)
 	w := &s.waiting
 	refused := s.closed || s.cfg.MaxWaitingBytes > 0 && w.bytes > s.cfg.MaxWaitingBytes
 	if !refused {
@@ -103,6 +107,7 @@ func (s *Server) resume() {
 	}
 	s.mu.Unlock()
 	finishAll(late, refuse)
+	ready = slices.DeleteFunc(ready, func(c *command.Call) bool { return !s.permit(c) }) // its token may have been revoked meanwhile
 	if len(ready) > 0 {
 		s.cfg.Host.Submit(ready)
 	}

@@ -30,6 +30,7 @@ const (
 type Requests struct {
 	Header  clustertime.Header
 	Entries []byte
+	pinned  *pinned // nil until it is first served
 }
 
 func appendHeader(b []byte, header clustertime.Header) []byte {

@@ -18,6 +18,8 @@ const (
 	callBytes, commandBytes = 384, 160
 	// Expansion is the most that a byte of a message's entries can take once it is decoded.
 	Expansion = 224
+	// maxSpareCommands is the longest call whose memory is used again. A short one that took it over would weigh more than it says.
+	maxSpareCommands = 2
 )
 
 // ServerConfig is what a Server needs.
@@ -46,13 +48,41 @@ type Server struct {
 	cfg     ServerConfig
 	sending batch // belongs to Flush
 
-	mu      sync.Mutex
-	open    int // calls without a reply
-	bytes   int // of the calls whose replies have yet to leave
-	unsent  batch
-	pinged  bool // a message is owed even if there are no replies
-	waiting waiting
-	closed  bool
+	mu          sync.Mutex
+	open        int // calls without a reply
+	bytes       int // of the calls whose replies have yet to leave
+	pinnedBytes int // of the messages that have been served to their end, and in which calls still lie
+	unsent      batch
+	pinged      bool // a message is owed even if there are no replies
+	waiting     waiting
+	closed      bool
+	idle        func() // is called once it is closed, and no call is open
+}
+
+// pinned is a message, which stays in memory for as long as any of its calls does. It is guarded by its Server's lock.
+type pinned struct {
+	server *Server
+	bytes  int
+	calls  int
+	served bool // to its end
+}
+
+// Answer takes one of the message's calls back from the host.
+func (p *pinned) Answer(c *command.Call) { p.server.answer(c, nil, p) }
+
+// counted returns the message's part of pinnedBytes.
+func (p *pinned) counted() int {
+	if p.served && p.calls > 0 {
+		return p.bytes
+	}
+	return 0
+}
+
+// add changes the number of calls, and says whether any more can come.
+func (p *pinned) add(calls int, last bool) {
+	p.server.pinnedBytes -= p.counted()
+	p.calls, p.served = p.calls+calls, p.served || last
+	p.server.pinnedBytes += p.counted()
 }
 
 // batch is replies that leave together.
@@ -88,6 +118,9 @@ var (
 )
 
 func recycle(c *command.Call) {
+	if cap(c.Commands) > maxSpareCommands {
+		return
+	}
 	clear(c.Commands)
 	clear(c.Results)
 	*c = command.Call{Request: command.Request{Commands: c.Commands[:0]}, Reply: command.Reply{Results: c.Results[:0]}}
@@ -107,10 +140,13 @@ func weight(c *command.Call) int {
 func (s *Server) Serve(m *Requests, maxBytes int) error {
 	list := spareLists.Get().(*[]*command.Call)
 	defer spareLists.Put(list)
+	if m.pinned == nil {
+		m.pinned = &pinned{server: s, bytes: len(m.Entries)}
+	}
 	r, calls, bytes := wire.Read(m.Entries), (*list)[:0], 0
 	for r.More() && len(m.Entries)-len(r.Rest()) < maxBytes {
 		c := spareCalls.Get().(*command.Call)
-		c.Caller, c.Tag = s, r.Uint()
+		c.Caller, c.Tag = m.pinned, r.Uint()
 		c.Request.Read(&r)
 		capReplyLimit(c)
 		calls, bytes = append(calls, c), bytes+weight(c)
@@ -123,27 +159,36 @@ func (s *Server) Serve(m *Requests, maxBytes int) error {
 
 	s.mu.Lock()
 	s.open, s.bytes, s.pinged = s.open+len(calls), s.bytes+bytes, s.pinged || len(calls) == 0
+	m.pinned.add(len(calls), len(m.Entries) == 0)
 	s.mu.Unlock()
 	if len(calls) == 0 {
 		s.cfg.Wake.Wake()
 		return nil
 	}
 	s.cfg.Rounds.Count(len(calls))
-	s.submit(s.cfg.Timestamps.Receive(m.Header, calls))
+	s.submit(s.cfg.Timestamps.Receive(m.Header, calls), m.pinned)
 	return nil
 }
 
-func (s *Server) submit(calls []*command.Call) {
+// permit reports whether c may go to the host now. If not, it has been answered.
+func (s *Server) permit(c *command.Call) bool {
+	if s.cfg.Permit != nil {
+		c.Status, c.Reason = s.cfg.Permit(&c.Request)
+	}
+	permitted := c.Status == command.Done
+	if !permitted {
+		c.Finish(c.Status)
+	}
+	return permitted
+}
+
+func (s *Server) submit(calls []*command.Call, from *pinned) {
 	ready, held := calls[:0], false
 	for _, c := range calls {
-		if s.cfg.Permit != nil {
-			c.Status, c.Reason = s.cfg.Permit(&c.Request)
-		}
 		switch {
-		case c.Status != command.Done:
-			c.Finish(c.Status)
+		case !s.permit(c):
 		case c.MaxReplyBytes() > FreeReplyBytes:
-			s.holdBack(c)
+			s.holdBack(c, from)
 			held = true
 		default:
 			ready = append(ready, c)
@@ -157,18 +202,26 @@ func (s *Server) submit(calls []*command.Call) {
 	}
 }
 
-// Answer takes a call back from the host.
-func (s *Server) Answer(c *command.Call) { s.answer(c, nil) }
+// Answer takes back a call that has memory of its own, and no claim.
+func (s *Server) Answer(c *command.Call) { s.answer(c, nil, nil) }
 
-func (s *Server) answer(c *command.Call, l *large) {
+func (s *Server) answer(c *command.Call, l *large, from *pinned) {
 	defer recycle(c)
 	if c.Status == command.Redirect && c.Range == nil {
 		c.Range = s.cfg.Locate(&c.Request)
 	}
 	s.mu.Lock()
+	s.open--
+	if from != nil {
+		from.add(-1, false)
+	}
 	if s.closed {
+		idle := s.open == 0
 		s.mu.Unlock()
 		l.release()
+		if idle {
+			s.idle()
+		}
 		return
 	}
 	before := s.unsent.bytes
@@ -177,7 +230,6 @@ func (s *Server) answer(c *command.Call, l *large) {
 		l.claim.Keep(s.unsent.bytes - before)
 		s.unsent.large = append(s.unsent.large, l)
 	}
-	s.open--
 	due := s.open == 0 || s.unsent.bytes > keptBytes
 	s.mu.Unlock()
 	// Replies wait for the others that are to come, so as to share a packet, but not beyond the next round.
@@ -254,6 +306,7 @@ func (s *Server) Sent(r Reservation) {
 // Usage is what a Server holds.
 type Usage struct {
 	Bytes   int  // of the calls whose replies have yet to leave, without what they have of the pool
+	Pinned  int  // bytes of the messages that have been served to their end, and in which calls still lie
 	Waiting bool // some wait for the pool
 	Large   bool // some have a part of it, or a place in its queue
 }
@@ -263,15 +316,20 @@ func (s *Server) Usage() Usage {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	w := &s.waiting
-	return Usage{Bytes: s.bytes + w.bytes, Waiting: len(w.calls) > 0, Large: w.granted > 0 || len(w.calls) > 0}
+	return Usage{Bytes: s.bytes + w.bytes, Pinned: s.pinnedBytes, Waiting: len(w.calls) > 0, Large: w.granted > 0 || len(w.calls) > 0}
 }
 
-// Close drops the replies that have not been flushed, and all that are to come.
-func (s *Server) Close() {
+// Close drops the replies that have not been flushed, and all that are to come. It calls idle once the host has given back every call.
+func (s *Server) Close(idle func()) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	for _, l := range append(s.unsent.large, s.waiting.calls...) {
 		l.release()
 	}
-	s.closed, s.unsent, s.waiting = true, batch{}, waiting{}
+	s.open -= len(s.waiting.calls)
+	s.closed, s.idle, s.unsent, s.waiting = true, idle, batch{}, waiting{}
+	open := s.open
+	s.mu.Unlock()
+	if open == 0 {
+		idle()
+	}
 }

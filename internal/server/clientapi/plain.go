@@ -60,6 +60,10 @@ func (a access) read(ctx context.Context, c *command.Call) (command.Result, erro
 				return command.Result{}, status.FromContextError(ctx.Err()).Err()
 			}
 		}
+		if verdict, reason := a.check(&c.Request); verdict != command.Done { // its token may have been revoked meanwhile
+			held.release()
+			return command.Result{}, failure(verdict, reason)
+		}
 		cmd.M = int64(replyBytes)
 		res, err := a.route(ctx, c)
 		if cmd.Op == command.Get && err == nil {

@@ -81,7 +81,7 @@ func (f *forger) use(secret []byte) {
 
 // record appends one, whose content ends with its type.
 func (f *forger) record(b, content []byte) []byte {
-	header, nonce := []byte{23, 3, 3, 0, byte(len(content) + f.aead.Overhead())}, slices.Clone(f.iv)
+	header, nonce := binary.BigEndian.AppendUint16([]byte{23, 3, 3}, uint16(len(content)+f.aead.Overhead())), slices.Clone(f.iv)
 	binary.BigEndian.PutUint64(nonce[4:], binary.BigEndian.Uint64(nonce[4:])^f.serial)
 	f.serial++
 	return f.aead.Seal(append(b, header...), nonce, content, header)
@@ -114,4 +114,36 @@ func TestAClientCannotPileUpAnswersFromTLS(t *testing.T) {
 		}
 	}
 	t.Error("the node keeps 12 MB of answers for a client that reads none")
+}
+
+// closesAfter sends records, and reports whether the node then hangs up. It takes all that the node answers.
+func (f *forger) closesAfter(records []byte, patience time.Duration) bool {
+	go f.socket.Write(records)
+	f.socket.SetReadDeadline(time.Now().Add(patience))
+	_, err := io.Copy(io.Discard, f.socket)
+	return !errors.Is(err, os.ErrDeadlineExceeded)
+}
+
+func TestAClientMayChangeItsKeysOnlyNowAndThen(t *testing.T) {
+	f := newForger(t, newNode(t, nil), 60_000)
+	changes := func(n int) (records []byte) {
+		for range n {
+			records = f.data(f.newKey(records), 0)
+		}
+		return records
+	}
+	if f.closesAfter(changes(16), 200*time.Millisecond) {
+		t.Fatal("a few changes were too many")
+	}
+	if !f.closesAfter(changes(1), 20*time.Second) {
+		t.Error("the node goes on changing its keys")
+	}
+}
+
+func TestTLSGathersNoMessageAfterItsHandshake(t *testing.T) {
+	f := newForger(t, newNode(t, nil), 60_000)
+	certificate := append([]byte{11, 4, 0, 0}, make([]byte, 16_000)...) // the beginning of 256 KiB
+	if !f.closesAfter(f.record(nil, append(certificate, 22)), 20*time.Second) {
+		t.Error("the node waits for the rest")
+	}
 }

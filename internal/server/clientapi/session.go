@@ -31,8 +31,9 @@ type session struct {
 	server  *call.Server // nil unless the client was welcome
 	permit  Permit       // nil if anyone may do anything
 
-	account budget.Account   // for the server's calls
-	claim   *budget.Claim    // for a large message, until its calls have gone to the host
+	account budget.Account   // for the server's calls, and the messages that they lie in
+	latest  int              // bytes of the latest message, which is counted with the connection, or has the claim
+	claim   *budget.Claim    // for a large message, until the account has taken it over
 	partial bool             // that message has not all come
 	unread  call.Requests    // the part of the latest message that has yet to be served
 	unsent  call.Reservation // for the replies that the socket has yet to take
@@ -53,8 +54,15 @@ func (st *session) Sent() {
 	st.settle()
 }
 
-// settle makes the account hold what the server does.
-func (st *session) settle() { st.account.Force(st.server.Usage().Bytes - st.account.Used()) }
+// settle makes the account hold what the server does, but for the latest message. It returns the bytes that it has left out.
+func (st *session) settle() (leftOut int) {
+	usage := st.server.Usage()
+	if len(st.unread.Entries) == 0 {
+		leftOut = min(st.latest, usage.Pinned)
+	}
+	st.account.Force(usage.Bytes + usage.Pinned - leftOut - st.account.Used())
+	return leftOut
+}
 
 // Read implements reactor.Protocol. A client that has stopped asking still gets its answers.
 func (st *session) Read() (err error) {
@@ -95,6 +103,11 @@ func (st *session) serve() error {
 
 // next reads a message, if there is memory for it.
 func (st *session) next() (read bool, _ error) {
+	st.unread = call.Requests{}
+	if st.latest > 0 && !st.account.Try(st.settle()) {
+		return false, nil
+	}
+	st.latest = 0
 	if st.claim != nil && !st.partial {
 		if st.server.Usage().Waiting { // those calls may be as large as the last message
 			return false, nil
@@ -102,7 +115,6 @@ func (st *session) next() (read bool, _ error) {
 		st.claim.Release()
 		st.claim = nil
 	}
-	st.unread = call.Requests{}
 	size, err := st.in.Size()
 	if size > freeBytes && st.claim == nil {
 		st.claim, st.partial = st.streams.Budget.Requests.Ask(size, st.conn.Wake), true
@@ -116,6 +128,7 @@ func (st *session) next() (read bool, _ error) {
 	}
 	st.partial, st.silence = false, 0
 	st.unread, err = call.ReadRequests(message)
+	st.latest = len(st.unread.Entries)
 	return err == nil, err
 }
 
@@ -133,15 +146,26 @@ func (st *session) claimPiece(bytes int) int {
 	return 0
 }
 
-// Close implements reactor.Protocol.
+// Close implements reactor.Protocol. The calls that are still out keep their memory claimed.
 func (st *session) Close() {
-	if st.server != nil {
-		st.rounds.Leave()
-		st.server.Sent(st.unsent)
-		st.server.Close()
+	if st.server == nil {
+		return
 	}
-	st.claim.Release()
-	st.account.Close()
+	st.rounds.Leave()
+	st.server.Sent(st.unsent)
+	st.settle()
+	claim := st.claim
+	if claim == nil {
+		st.account.Force(st.latest)
+	} else if st.partial {
+		claim.Release()
+		claim = nil
+	}
+	account := st.account
+	st.server.Close(func() {
+		claim.Release()
+		account.Close()
+	})
 }
 
 // Stall implements reactor.Protocol. It also ends a stream whose client has

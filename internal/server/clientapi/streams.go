@@ -45,6 +45,9 @@ func (st *session) Greet() bool {
 		return false
 	}
 	a, welcome := s.admit(&state, hello)
+	if welcome.Status == command.Done && st.account.Overdrawn() { // as streams that have been closed can make it
+		welcome.Status, welcome.Reason = command.Unavailable, "the node has no memory for another stream just now"
+	}
 	if _, err := c.Stream.Write(welcome.Append(nil)); err != nil || welcome.Status != command.Done {
 		return false
 	}

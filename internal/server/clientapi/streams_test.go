@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -243,4 +244,59 @@ func TestAListingKeepsItsClientsReplySizeLimit(t *testing.T) {
 	if got := <-given; got != replyBytes {
 		t.Errorf("it was given %d bytes", got)
 	}
+}
+
+// Each message has a small call, which the host keeps, and a large one that is refused.
+func TestAMessageIsClaimedForAsLongAsACallLiesInIt(t *testing.T) {
+	for _, size := range []int{60 << 10, command.MaxValueBytes} {
+		memory, kept := budget.New(smallNodeBytes), make(chan *command.Call, 1000)
+		node := newNode(t, func(c *command.Call) { kept <- c })
+		s := openStream(t, setup{node: node, memory: memory, login: login}.listen(t), "token")
+		s.ask("k", command.Command{Op: command.Exists})
+		s.ask("secret", command.Command{Op: command.Set, Value: strings.Repeat("v", size)})
+		var message []byte
+		s.calls.Flush(func(body []byte) bool { message = stream.Append(nil, body); return true })
+		go func() {
+			for range smallNodeBytes / 4 / size {
+				s.conn.Write(message)
+			}
+		}()
+		eventually(t, "two messages have been served", func() bool { return len(kept) >= 2 })
+		for _, when := range []string{"open", "closed"} {
+			time.Sleep(200 * time.Millisecond) // for the node to take all that it will
+			calls := len(kept)
+			eventually(t, "the messages of a stream that is "+when+" are claimed", func() bool { return memory.Used() >= (calls-1)*size })
+			if memory.Used() > memory.Limit() {
+				t.Errorf("%d bytes are claimed", memory.Used())
+			}
+			s.conn.SetLinger(0)
+			s.conn.Close()
+		}
+		eventually(t, "the answers free it all", func() bool {
+			for len(kept) > 0 {
+				answer(<-kept, command.Result{})
+			}
+			return memory.Used() == 0
+		})
+	}
+}
+
+func TestAStreamWhoseTokenIsRevokedIsClosed(t *testing.T) {
+	var revoked atomic.Bool
+	s := openStream(t, setup{node: newNode(t, nil), stallTimeout: 300 * time.Millisecond, login: func(*tls.ConnectionState, string) (clientapi.Permit, error) {
+		return func(*command.Request) (command.Status, string) {
+			if revoked.Load() {
+				return command.Unauthenticated, "revoked"
+			}
+			return command.Done, ""
+		}, nil
+	}}.listen(t), "")
+	revoked.Store(true)
+	var ping []byte
+	s.calls.Ping()
+	s.calls.Flush(func(body []byte) bool { ping = stream.Append(nil, body); return true })
+	eventually(t, "it is closed, though it pings", func() bool {
+		_, err := s.conn.Write(ping)
+		return err != nil
+	})
 }

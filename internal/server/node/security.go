@@ -109,7 +109,7 @@ func (n *node) grpcGuard() ([]grpc.ServerOption, func(context.Context) (clientap
 		return clientapi.ServerOptions(nil), nil
 	}
 	// A tap sees a call's headers before anything is spent on its body; an interceptor does not.
-	return append(clientapi.ServerOptions(n.admitCall), clientapi.Creds(n.apiTLS)), func(ctx context.Context) (clientapi.Permit, error) {
+	return append(clientapi.ServerOptions(n.admitCall), clientapi.Creds(n.apiTLS), grpc.UnaryInterceptor(judgeAgain)), func(ctx context.Context) (clientapi.Permit, error) {
 		return permit(auth.SessionOf(ctx)), nil
 	}
 }
@@ -143,19 +143,31 @@ func (n *node) admitCall(ctx context.Context, call *tap.Info) (context.Context, 
 		state = info.State
 	}
 	session, grant, err := n.login(&state, tokenIn(call.Header))
-	if errors.Is(err, auth.ErrUnsure) {
-		if n.api.Load() == nil {
-			err = core.ErrNotMember
-		}
-		return ctx, status.Error(codes.Aborted, "TRYAGAIN "+err.Error())
+	if errors.Is(err, auth.ErrUnsure) && n.api.Load() == nil {
+		return ctx, status.Error(codes.Aborted, "TRYAGAIN "+core.ErrNotMember.Error())
 	}
 	if err != nil {
-		return ctx, status.Error(codes.Unauthenticated, "NOAUTH "+err.Error())
+		return ctx, refuseCaller(err)
 	}
 	if err := grant.Require(roleFor(call.FullMethodName)); err != nil {
 		return ctx, status.Error(codes.PermissionDenied, "NOPERM "+err.Error())
 	}
 	return auth.WithSession(ctx, session), nil
+}
+
+// judgeAgain precedes a call's handler, since its body may come long after its headers.
+func judgeAgain(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	if _, err := auth.SessionOf(ctx).Grant(); err != nil {
+		return nil, refuseCaller(err)
+	}
+	return handler(ctx, request)
+}
+
+func refuseCaller(err error) error {
+	if errors.Is(err, auth.ErrUnsure) {
+		return status.Error(codes.Aborted, "TRYAGAIN "+err.Error())
+	}
+	return status.Error(codes.Unauthenticated, "NOAUTH "+err.Error())
 }
 
 func tokenIn(header metadata.MD) string {
