@@ -33,17 +33,16 @@ func (r *Record) check() (suspects []string) {
 	}
 	wg.Wait()
 	for key, t := range r.Tallies {
-		promises := "P1 P10 P13 P54"
-		if strings.Contains(key, "#incr") {
-			promises = "P1 P10 P13 P25"
-		}
-		r.judge(promises, "count", t.Acked <= t.Final && t.Final <= t.Acked+t.Unknown, "%s: %+v", key, *t)
+		r.judge(tallyPromises(key), "count", t.Acked <= t.Final && t.Final <= t.Acked+t.Unknown, "%s: %+v", key, *t)
 	}
 	return suspects
 }
 
 // checkOrder looks for an order that explains a key. If there is none, it blames the promise without which there would be.
 func (r *Record) checkOrder(key string, ops []*Op) bool {
+	if strings.Contains(key, quietMark) {
+		return r.checkQuiet(ops) // it has too many holds for a search
+	}
 	r.mu.Lock()
 	failed := len(r.Broken["P2 no-order"]) + len(r.Broken["P2 search-gave-up"])
 	r.mu.Unlock()
@@ -105,6 +104,9 @@ func (r *Record) checkReplies(ops []*Op) bool {
 	for _, o := range ops {
 		if onHand, held, is := counts(o); is {
 			ok = r.judge("P15", "bounds", 0 <= held && held <= onHand, "%v", o) && ok
+		}
+		if o.Due != 0 {
+			ok = r.judge("P42", "late-answer", o.Ret <= o.Due, "%v", o) && ok
 		}
 		if !o.answered() {
 			ok = r.judge("P31", "early-stale", o.Reply != "STALE" || o.Ret-o.Call >= r.Window, "%v", o) && ok
@@ -202,11 +204,11 @@ func (r *Record) checkExpiry(ops []*Op) bool {
 }
 
 // silences lists, latest first, the times in which faults lasted for over half a second and no command on the key was both sent and answered.
-// Any answer shows a leader with a majority.
+// Any answer shows a leader with a majority, unless the majority's disks were hung.
 func (r *Record) silences(ops []*Op) (spans []Span) {
 	next := never // the first answer to a later command
 	for _, o := range slices.Backward(ops) {
-		if !o.answered() {
+		if !o.answered() || slices.ContainsFunc(r.Stalled, func(s Span) bool { return s.From <= o.Call && o.Ret <= s.To }) {
 			continue
 		}
 		if r.troubled(o.Call, next) > time.Second/2 {
@@ -278,4 +280,14 @@ func listed(keys []string, start, end string, limit int) bool {
 	return limit == 0 || len(keys) <= limit
 }
 
-var alarm = regexp.MustCompile(`(?m)^(panic:|fatal error:|.*level=ERROR.*checksum).*`)
+// peakMiB finds in a process's status the most memory that it has had, and says whether that is within a tenth of its budget.
+func peakMiB(status string) (peak int, fits bool) {
+	_, kib, _ := strings.Cut(status, "VmHWM:")
+	fmt.Sscan(kib, &peak)
+	return peak >> 10, peak>>10 <= memoryMiB*11/10
+}
+
+var (
+	crash = regexp.MustCompile(`(?m)^(panic:|fatal error:).*`)
+	alarm = regexp.MustCompile(crash.String() + `|.*level=ERROR.*checksum.*`) // unless a file was damaged on purpose
+)

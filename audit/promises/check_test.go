@@ -3,10 +3,15 @@
 package main
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/larchkv/larch/client"
 )
+
+const quietHolds = "0 1 STOCK.RESERVE k~hold-quiet a 1 500 = :9; 0 1 STOCK.RESERVE k~hold-quiet b 4 9000 = :5; "
 
 // Each history is sound with the words before a bar, and breaks its promise with those after.
 // A line is: call and return in seconds, the command, "=", the reply. A "+" first puts it in the pipeline.
@@ -37,6 +42,9 @@ var doctored = []struct{ breaks, history string }{
 	{"P28 no-order", "+0 1 SET k a = UNKNOWN; +0 1 SET k b = OK; 2 3 GET k = $b|$a"},
 	{"P30 no-order", "0 1 SET k a = TRYAGAIN; 2 3 GET k = nil|$a"},
 	{"P31 early-stale", "0 1 STOCK.ADD k 5 i = UNKNOWN|STALE"},
+	{"P15 quiet-count", quietHolds + "3 3 STOCK.GET k~hold-quiet = [ALL_5]|[ALL_7]"},
+	{"P20 quiet-hold-missing", quietHolds + "3 3 STOCK.GET k~hold-quiet = [ALL_4]|[ALL_1]"},
+	{"P22 quiet-hold-returns", quietHolds + "2 2 STOCK.GET k~hold-quiet = [ALL_4]; 3 3 STOCK.GET k~hold-quiet = [ALL_4]|[ALL_5]"},
 	{"P42 silence", "0 60 GET k = TRYAGAIN|SILENT"},
 }
 
@@ -47,7 +55,7 @@ func TestEachCheckPassesASoundHistoryAndFailsADoctoredOne(t *testing.T) {
 			r.Calm = []Span{{100 * time.Second, never}}
 			for i, line := range strings.Split(d.history, "; ") {
 				w := strings.Fields(line)
-				replies := strings.Split(strings.ReplaceAll(w[len(w)-1], "_", " "), "|")
+				replies := strings.Split(strings.NewReplacer("_", " ", "ALL", fmt.Sprint(quietOnHand)).Replace(w[len(w)-1]), "|")
 				o := &Op{Words: w[2 : len(w)-2], Reply: replies[side%len(replies)]}
 				o.Call, _ = time.ParseDuration(w[0] + "s")
 				o.Ret, _ = time.ParseDuration(w[1] + "s")
@@ -70,6 +78,16 @@ func TestTheOtherChecksCanFail(t *testing.T) {
 		r.check()
 		return len(r.Broken) == 0
 	}
+	prompt := func(ret time.Duration) bool {
+		return newRecord(time.Second).checkReplies([]*Op{{Words: []string{"GET", "k"}, Reply: "nil", Ret: ret, Due: 7}})
+	}
+	ledger := func(read string, excused ...Span) bool {
+		r := newRecord(time.Second)
+		r.checkLedger("P62", "", []*Op{{Words: []string{"STOCK.ADD", "k"}, Reply: ":1", Call: 3, Ret: 4}, {Words: []string{"STOCK.GET", "k"}, Reply: read, Call: 8, Ret: 9}}, excused)
+		return len(r.Broken) == 0
+	}
+	fits := func(status string) bool { _, ok := peakMiB(status); return ok }
+	has := func(text string) bool { _, ok := hasFields([]byte(text), "id"); return ok }
 	ranges := func(applied int, end string) []Range {
 		return []Range{{ID: 1, End: end, Replicas: []Replica{{1, 9, 9}, {2, applied, applied}}}, {ID: 2, Start: "m"}}
 	}
@@ -80,11 +98,31 @@ func TestTheOtherChecksCanFail(t *testing.T) {
 		"tiling":   tiles(good, keys("m")) && !tiles(good, keys("n")) && !tiles(ranges(9, "l"), nil) && !tiles(ranges(9, "n"), nil) && !tiles(good[:1], nil),
 		"listing":  listed(keys("a b"), "a", "c", 2) && !listed(keys("b a"), "a", "c", 0) && !listed(keys("a a"), "a", "c", 0) && !listed(keys("c"), "a", "c", 0) && !listed(keys("a b"), "a", "c", 1),
 		"values":   shrink(expand("B1:99")) == "B1:99" && shrink(expand("B1:99")[:98]+"?") != "B1:99",
+		"lateness": prompt(7) && !prompt(8),
+		"ledgers":  ledger("[1 0]") && !ledger("[0 0]") && ledger("[0 0]", Span{2, 5}) && !ledger("[0 0]", Span{5, 6}) && !ledger("[2 0]", Span{2, 5}),
+		"fields":   has(`[{"id": 1}]`) && !has(`{"name": 1}`) && !has(""),
+		"memory":   fits("VmHWM:\t 570000 kB") && !fits("VmHWM:\t 580000 kB"),
 		"crash":    !alarm.MatchString("level=INFO") && alarm.MatchString("x\npanic: y"),
 		"import":   wrongRows("key,on_hand\na,1\n", map[string]int{"a": 1}) == 0 && wrongRows("a,9\n", map[string]int{"a": 1, "b": 2}) == 2,
 	} {
 		if !works {
 			t.Errorf("the check of %s passes a doctored record, or fails a sound one", check)
+		}
+	}
+}
+
+func TestACartIsJudgedByWhatItsCallsSaid(t *testing.T) {
+	for k, sound := range map[Checkout]bool{
+		{lines: 2, sold: 2}:                                  true,
+		{lines: 2, sold: 1, held: 1}:                         false,
+		{lines: 2, sold: 2, lapsed: true}:                    false,
+		{lines: 2, held: 1, commit: client.ErrExpired}:       true,
+		{lines: 2, sold: 1, commit: client.ErrExpired}:       false,
+		{lines: 2, reserve: client.ErrInsufficient}:          true,
+		{lines: 2, held: 1, reserve: client.ErrInsufficient}: false,
+	} {
+		if k.sound() != sound {
+			t.Errorf("%+v was judged wrongly", k)
 		}
 	}
 }

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -26,16 +28,40 @@ import (
 
 // A Node is one process. Its first port is also its group, by which the firewall knows its connections.
 type Node struct {
-	name, data string
-	port       int
-	listen     atomic.Int64 // its port for other nodes, which can change
-	uptime     int          // how far its machine's monotonic clock is ahead, in seconds
-	process    *os.Process
-	gone       chan bool
-	mayExit    atomic.Bool
-	paused     atomic.Bool
-	idle       chan redisConn
-	grpc       pb.LarchClient
+	name, data     string
+	cluster        *Cluster
+	port           int
+	listen         atomic.Int64 // its port for other nodes, which can change
+	join           string       // its seeds, if they are not its cluster's nodes
+	uptime         int          // how far its machine's monotonic clock is ahead, in seconds
+	logRead        int
+	process        *os.Process
+	gone           chan bool
+	mayExit        atomic.Bool
+	supervised     atomic.Bool // it has been given cause to exit, at this start or any
+	paused, traced atomic.Bool
+	harms          atomic.Int64 // how often it has been stopped, paused or traced
+	idle           chan redisConn
+	grpc           pb.LarchClient
+}
+
+// harmed returns a number by which undisturbed can tell that the node has run freely since.
+func (n *Node) harmed() int64 {
+	if harms := n.harms.Load(); !n.paused.Load() && !n.traced.Load() && !n.mayExit.Load() && !n.supervised.Load() {
+		return harms
+	}
+	return -1
+}
+
+func (n *Node) undisturbed(since int64) bool { return since >= 0 && n.harmed() == since }
+
+func (n *Node) running() bool {
+	select {
+	case <-n.gone:
+		return false
+	default:
+		return n.gone != nil
+	}
 }
 
 // addr gives its address for nodes (0), for Redis (1) or for HTTP (2).
@@ -48,7 +74,10 @@ func (n *Node) free(bytes int64) {
 	shell(fmt.Sprintf("echo %d > %s.free.new; mv %[2]s.free.new %[2]s.free", bytes, n.data))
 }
 
-const plenty = 100 << 30
+const (
+	plenty    = 100 << 30
+	memoryMiB = 512
+)
 
 // A Cluster is the nodes of one cluster, and the record into which what befalls them goes.
 type Cluster struct {
@@ -56,10 +85,16 @@ type Cluster struct {
 	dir            string
 	port, replicas int
 	flags          []string
+	certs, token   string // if it uses TLS: the folder that nodes and operators share, and the callers' token
 	client         *client.Client
 	mu             sync.Mutex
 	nodes, ever    []*Node
 	splits         []string
+}
+
+func newCluster(record *Record, dir string, port, replicas int) *Cluster {
+	shell(fmt.Sprintf("mkdir -p %s; nft 'add chain ip check arriving%d { type filter hook input priority 0; }'", dir, port))
+	return &Cluster{Record: record, dir: dir, port: port, replicas: replicas}
 }
 
 func say(format string, args ...any) {
@@ -96,7 +131,7 @@ func (c *Cluster) addrs() string {
 func (c *Cluster) newNode() *Node {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	n := &Node{name: fmt.Sprint("n", len(c.ever)+1), port: c.port + 3*len(c.ever), idle: make(chan redisConn, 20)}
+	n := &Node{cluster: c, name: fmt.Sprint("n", len(c.ever)+1), port: c.port + 3*len(c.ever), idle: make(chan redisConn, 20)}
 	n.data = filepath.Join(c.dir, n.name)
 	n.listen.Store(int64(n.port))
 	n.free(plenty)
@@ -113,12 +148,12 @@ func (c *Cluster) newNode() *Node {
 
 func (c *Cluster) start(nodes ...*Node) {
 	for _, n := range nodes {
-		cmd := exec.Command("unshare", append([]string{"--time", "--monotonic", fmt.Sprint(n.uptime), *binary, "start", "--data", n.data, "--marks", n.data + ".marks",
-			"--listen", n.addr(0), "--resp", n.addr(1), "--http", n.addr(2), "--join", c.addrs(), "--memory", "512MiB", "--cores", "2",
+		cmd := exec.Command("unshare", append([]string{"--time", "--monotonic", fmt.Sprint(n.uptime), *program, "start", "--data", n.data, "--marks", n.data + ".marks",
+			"--listen", n.addr(0), "--resp", n.addr(1), "--http", n.addr(2), "--join", cmp.Or(n.join, c.addrs()), "--memory", fmt.Sprint(memoryMiB, "MiB"), "--cores", "2",
 			"--tune", "free-bytes-file=" + n.data + ".free"}, c.flags...)...)
 		log, err := os.OpenFile(n.data+".log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
 		must(err == nil, err)
-		cmd.Stderr = log
+		cmd.Stderr, cmd.Env = log, c.env()
 		cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Gid: uint32(n.port)}, Pdeathsig: syscall.SIGKILL}
 		must(cmd.Start() == nil, "could not start", n.name)
 		gone := make(chan bool)
@@ -126,7 +161,7 @@ func (c *Cluster) start(nodes ...*Node) {
 		n.mayExit.Store(false)
 		go func() {
 			err := cmd.Wait()
-			c.judge("P41", "exit", n.mayExit.Load(), "%s ended by itself at %v: %v", n.name, now(), err)
+			c.judge("P41", "exit", n.mayExit.Load() || n.supervised.Load(), "%s ended by itself at %v: %v", n.data, now(), err)
 			log.Close()
 			close(gone)
 		}()
@@ -135,8 +170,13 @@ func (c *Cluster) start(nodes ...*Node) {
 
 func (c *Cluster) stop(how syscall.Signal, nodes ...*Node) {
 	for _, n := range nodes {
-		n.mayExit.Store(true)
-		n.process.Signal(how)
+		n.harms.Add(1)
+		if n.mayExit.Store(true); n.running() {
+			status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.process.Pid))
+			peak, fits := peakMiB(string(status))
+			c.judge("P59", "memory", fits, "%s had reached %d MiB of %d by %v", n.data, peak, memoryMiB, now())
+			n.process.Signal(how)
+		}
 	}
 	for _, n := range nodes {
 		select {
@@ -154,30 +194,53 @@ func (c *Cluster) kill(nodes ...*Node) { c.stop(syscall.SIGKILL, nodes...) }
 
 func (c *Cluster) pause(paused bool, nodes ...*Node) {
 	for _, n := range nodes {
+		n.harms.Add(1)
 		n.paused.Store(paused)
 		n.process.Signal(map[bool]syscall.Signal{true: syscall.SIGSTOP, false: syscall.SIGCONT}[paused])
 	}
 }
 
+// filter adds rules to the firewall, until mend.
+func (c *Cluster) filter(rules ...string) {
+	script := ""
+	for _, rule := range rules {
+		script += fmt.Sprintf("add rule ip check arriving%d %s;", c.port, rule)
+	}
+	shell("nft '" + script + "'")
+}
+
 // drop loses the packets from some nodes to others. Clients still reach them all.
 func (c *Cluster) drop(from, to []*Node) {
-	rules := ""
+	var rules []string
 	for _, a := range from {
 		for _, b := range to {
-			rules += fmt.Sprintf("add rule ip check arriving ct mark %d tcp dport %d drop; add rule ip check arriving ct mark %d tcp sport %d drop;",
-				a.port, b.listen.Load(), b.port, a.listen.Load())
+			rules = append(rules, fmt.Sprintf("ct mark %d tcp dport %d drop", a.port, b.listen.Load()), fmt.Sprintf("ct mark %d tcp sport %d drop", b.port, a.listen.Load()))
 		}
 	}
-	shell("nft '" + rules + "'")
+	c.filter(rules...)
 }
 
 func (c *Cluster) cut(some, others []*Node) { c.drop(some, others); c.drop(others, some) }
-func (c *Cluster) mend()                    { shell("nft flush chain ip check arriving") }
+func (c *Cluster) mend()                    { shell(fmt.Sprint("nft flush chain ip check arriving", c.port)) }
 
-func (c *Cluster) command(args ...string) *exec.Cmd {
-	cmd := exec.Command(*binary, append(args, "--addr", c.addrs())...)
+func bare(args ...string) *exec.Cmd {
+	cmd := exec.Command(*program, args...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	return cmd
+}
+
+// command is a verb for this cluster: for all its nodes, unless it names some.
+func (c *Cluster) command(args ...string) *exec.Cmd {
+	cmd := bare(args...)
+	cmd.Env = append(c.env(), "LARCH_ADDR="+c.addrs())
+	return cmd
+}
+
+func (c *Cluster) env() []string {
+	if c.certs == "" {
+		return os.Environ()
+	}
+	return append(os.Environ(), "LARCH_CERTS="+c.certs)
 }
 
 // larch runs a verb, and returns its output, with its complaint if it failed.
@@ -189,8 +252,10 @@ func (c *Cluster) larch(args ...string) (string, bool) {
 	return string(out), err == nil
 }
 
-func (c *Cluster) ranges() (ranges []Range) {
-	out, _ := c.larch("ranges", "--json")
+func (c *Cluster) ranges() []Range { return c.listing() }
+
+func (c *Cluster) listing(flags ...string) (ranges []Range) {
+	out, _ := c.larch(append([]string{"ranges", "--json"}, flags...)...)
 	json.Unmarshal([]byte(out), &ranges)
 	return ranges
 }
@@ -221,18 +286,21 @@ func (c *Cluster) found(nodes int) {
 		out, ok := c.larch(strings.Fields(verb)...)
 		must(ok, out)
 	}
-	var err error
-	c.client, err = client.Dial(context.Background(), strings.Split(c.addrs(), ","))
-	must(err == nil, err)
 }
 
 // end kills the nodes, and reads their logs for alarms.
 func (c *Cluster) end() {
 	c.kill(c.all()...)
 	for _, n := range c.ever {
-		log, _ := os.ReadFile(n.data + ".log")
-		c.judge("P41", "log", !alarm.Match(log), "%s: %s", n.name, alarm.Find(log))
+		c.readLog(n, alarm)
 	}
+}
+
+// readLog requires that what a node has logged since the last reading does not match.
+func (c *Cluster) readLog(n *Node, bad *regexp.Regexp) {
+	log, _ := os.ReadFile(n.data + ".log")
+	log, n.logRead = log[n.logRead:], len(log)
+	c.judge("P41", "log", !bad.Match(log), "%s: %s", n.data, bad.Find(log))
 }
 
 // unserved writes to every range through one node until all have taken it, or time is up, and returns the keys that are left.
@@ -274,7 +342,7 @@ func (c *Cluster) heal(fault, promises string, via *Node) bool {
 	if !c.judge("P40", "not-whole-after-"+fault, whole, "%s", out) {
 		return false
 	}
-	say("   caught up after %.1f s, and whole after %.1f s", (caughtUp - start).Seconds(), (now() - start).Seconds())
+	say("   %s: caught up after %.1f s, and whole after %.1f s", fault, (caughtUp - start).Seconds(), (now() - start).Seconds())
 	return true
 }
 

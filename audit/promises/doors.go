@@ -5,6 +5,7 @@ package main
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -85,21 +86,7 @@ func flat(reply any) string {
 	return fmt.Sprint(parts)
 }
 
-var pipelines atomic.Int64
-
-// redis sends the commands as one pipeline, unless it is too late by then, and waits up to a minute for each reply.
-func (n *Node) redis(sendBy time.Duration, commands ...[]string) (ops []*Op, replies []any) {
-	var c redisConn
-	select {
-	case c = <-n.idle:
-	default:
-		conn, err := net.DialTimeout("tcp", n.addr(1), time.Second)
-		if err != nil {
-			return nil, nil
-		}
-		c = redisConn{conn, bufio.NewReader(conn)}
-	}
-	var out []byte
+func encode(commands ...[]string) (out []byte) {
 	for _, words := range commands {
 		out = fmt.Appendf(out, "*%d\r\n", len(words))
 		for _, w := range words {
@@ -107,13 +94,79 @@ func (n *Node) redis(sendBy time.Duration, commands ...[]string) (ops []*Op, rep
 			out = fmt.Appendf(out, "$%d\r\n%s\r\n", len(w), w)
 		}
 	}
+	return out
+}
+
+func (n *Node) dial() (redisConn, error) { return n.dialAs(n.cluster.token) }
+
+// dialAs opens a connection to the Redis port. If the token is refused, it returns both that and an error.
+func (n *Node) dialAs(token string) (redisConn, error) {
+	conn, err := net.DialTimeout("tcp", n.addr(1), time.Second)
+	if err != nil {
+		return redisConn{}, err
+	}
+	if n.cluster.certs != "" {
+		conn = tls.Client(conn, n.cluster.trust())
+	}
+	c := redisConn{conn, bufio.NewReader(conn)}
+	if token != "" && c.ask("AUTH", token) != "OK" {
+		return c, errors.New("the token was refused")
+	}
+	return c, nil
+}
+
+func (c redisConn) close() {
+	if c.Conn != nil {
+		c.Close()
+	}
+}
+
+// ask gives the reply to one command, which is not recorded.
+func (c redisConn) ask(words ...string) string {
+	if c.Conn == nil {
+		return "BROKEN"
+	}
+	c.SetDeadline(time.Now().Add(time.Minute))
+	c.Write(encode(words))
+	reply, err := c.read()
+	if err != nil {
+		return "BROKEN"
+	}
+	return flat(reply)
+}
+
+func (n *Node) ask(words ...string) string {
+	if ops, _ := n.redis(never, words); ops != nil {
+		return ops[0].Reply
+	}
+	return "BROKEN"
+}
+
+// answerWithin is "about 5 s".
+const answerWithin = 7 * time.Second
+
+var pipelines atomic.Int64
+
+// redis sends the commands as one pipeline, unless it is too late by then, and waits up to a minute for each reply.
+func (n *Node) redis(sendBy time.Duration, commands ...[]string) (ops []*Op, replies []any) {
+	var c redisConn
+	var err error
+	select {
+	case c = <-n.idle:
+	default:
+		if c, err = n.dial(); err != nil {
+			c.close()
+			return nil, nil
+		}
+	}
+	out, harms := encode(commands...), n.harmed()
 	call, pipe := now(), int(pipelines.Add(1))
 	if call > sendBy {
 		c.Close()
 		return nil, nil
 	}
 	c.SetDeadline(time.Now().Add(time.Minute))
-	_, err := c.Write(out)
+	_, err = c.Write(out)
 	for i, words := range commands {
 		var reply any
 		if err == nil {
@@ -128,6 +181,8 @@ func (n *Node) redis(sendBy time.Duration, commands ...[]string) (ops []*Op, rep
 		o := &Op{Words: words, Call: call, Ret: now(), Via: "redis-" + n.name}
 		if len(commands) > 1 {
 			o.Pipe, o.Seq = pipe, i+1
+		} else if n.undisturbed(harms) {
+			o.Due = call + answerWithin
 		}
 		if _, list := reply.([]any); !list || !o.is("RANGE", "MGET") {
 			o.Reply = flat(reply)
@@ -152,6 +207,7 @@ func goError(err error) string {
 		"TRYAGAIN": client.ErrTryAgain, "UNKNOWN": client.ErrUnknown, "STALE": client.ErrStale, "INSUFFICIENT": client.ErrInsufficient,
 		"MISMATCH": client.ErrMismatch, "CONFLICT": client.ErrConflict, "EXPIRED": client.ErrExpired, "RELEASED": client.ErrReleased,
 		"COMMITTED": client.ErrCommitted, "NOHOLD": client.ErrNoHold, "WRONGTYPE": client.ErrWrongType, "ERR": client.ErrNotInteger,
+		"NOAUTH": client.ErrUnauthenticated, "NOPERM": client.ErrForbidden,
 	} {
 		if errors.Is(err, kind) {
 			return code

@@ -16,6 +16,7 @@ import (
 // A Stage is one round's cast: a minority that is harmed, and the rest.
 type Stage struct {
 	*Cluster
+	load      *Load
 	r         *rand.Rand
 	few, rest []*Node
 	before    []Range
@@ -127,9 +128,6 @@ func (s Stage) verb(args ...string) {
 	s.judge("P60", args[1], ok, "at %v: %s", now(), out)
 }
 
-// This fault loses writes at commit 3ab6a5b, which would hide every other loss, so it runs only if --faults names it.
-const byNameOnly = "old-disk-with-its-mark"
-
 // A Fault ends with every node running and every link mended. Its promises are those that healing from it keeps.
 type Fault struct {
 	name, promises string
@@ -202,7 +200,7 @@ var faults = []Fault{
 	{"one-link", "P6", func(s Stage) { s.cut(s.few[:1], s.rest[:1]); s.wait(1, 3); s.serves("P27 P39", "one-link"); s.mend() }},
 	{"cannot-dial", "P6", func(s Stage) { // a firewall stops the connections that the few open, or those opened to them
 		for _, n := range s.few {
-			shell("nft add rule ip check arriving " + pick(s.r, fmt.Sprint("ct mark ", n.port), fmt.Sprint("ct mark != 0 tcp dport ", n.listen.Load())) + " drop")
+			s.filter(pick(s.r, fmt.Sprint("ct mark ", n.port), fmt.Sprint("ct mark != 0 tcp dport ", n.listen.Load())) + " drop")
 		}
 		s.wait(1, 3)
 		s.serves("P39", "cannot-dial")
@@ -218,7 +216,7 @@ var faults = []Fault{
 	}},
 	{"cut-go-client", "P54", func(s Stage) { // what it had sent may arrive when the link is back
 		s.wait(0, 1)
-		shell(fmt.Sprintf("nft add rule ip check arriving ct mark 0 ip saddr 127.0.0.1 tcp dport %d drop", s.few[0].listen.Load()))
+		s.filter(fmt.Sprintf("ct mark 0 ip saddr 127.0.0.1 tcp dport %d drop", s.few[0].listen.Load()))
 		s.wait(3, 25)
 		s.mend()
 	}},
@@ -291,7 +289,7 @@ var faults = []Fault{
 		s.ready(n)
 		s.witnessAway(func(...*Node) { s.restoreMachine(n) })
 	}},
-	{byNameOnly, "P12 P49", func(s Stage) { // as when a virtual machine is reverted to an image that includes its memory
+	{"old-disk-with-its-mark", "P12 P49", func(s Stage) { // as when a virtual machine is reverted to an image that includes its memory
 		for _, n := range s.few {
 			s.kill(n)
 			shell(fmt.Sprintf("rm -rf %s.old; cp -a %[1]s %[1]s.old; cp -a %[1]s.marks %[1]s.marks.old", n.data))
@@ -346,6 +344,25 @@ var faults = []Fault{
 		os.RemoveAll(n.data)
 	}},
 	{"import", "P40", Stage.imports},
+	{"late-commit", "P40", Stage.lateCommit},
+	{"short-pauses", "P40", Stage.shortPauses},
+	{"backlog", "P40", Stage.backlog},
+	{"damaged-files", "P49 P51", Stage.damage},
+	{"splits-missed", "P40 P43", Stage.splitsMissed},
+	{"hung-disk", "P40", func(s Stage) { defer s.delaySyncs(time.Minute, s.few...)(); s.serves("P39", "hung-disk"); s.wait(2, 8) }},
+	{"hung-majority", "P40", func(s Stage) {
+		from, end := now(), s.delaySyncs(time.Minute, s.rest...)
+		s.wait(3, 14)
+		end()
+		s.Stalled = append(s.Stalled, Span{from, now()})
+	}},
+	{"slow-disks", "P40", func(s Stage) { // an election must end though every vote is slow
+		s.kill(s.few...)
+		end := s.delaySyncs(between(s.r, 50*time.Millisecond, 800*time.Millisecond), s.rest[0])
+		s.serves("P39", "slow-disks")
+		end()
+		s.start(s.few...)
+	}},
 }
 
 // imports kills an import part-way, sells from the rows that have arrived, some of them to the last unit, and runs it again.
@@ -359,12 +376,7 @@ func (s Stage) imports() {
 		fmt.Fprintf(&csv, "%s,5\n", row(i))
 	}
 	must(os.WriteFile(file, []byte(csv.String()), 0o644) == nil, file)
-	ask := func(words ...string) string {
-		if ops, _ := s.rest[0].redis(never, words); ops != nil {
-			return ops[0].Reply
-		}
-		return "BROKEN"
-	}
+	ask := s.rest[0].ask
 	first := s.command("import", file)
 	must(first.Start() == nil, "import")
 	for end := now() + time.Minute; ask("STOCK.GET", row(0)) != "[5 0]" && now() < end; {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/client"
+	"github.com/redis/go-redis/v9"
 )
 
 const lanes = 6 // each is a letter, under which keys are numbered
@@ -114,7 +115,7 @@ func (l *Load) send(way string, n *Node, timeout, sendBy time.Duration, words []
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	if way == "go" && o.Call < sendBy {
-		o.Reply = viaGo(ctx, l.client, o)
+		o.Reply, o.Due = viaGo(ctx, l.client, o), o.Call+timeout+2*time.Second
 	} else if way == "grpc" && o.Call+timeout < sendBy { // its library may hold a call back
 		o.Via, o.Reply = "grpc-"+n.name, viaGRPC(ctx, n.grpc, o)
 	}
@@ -231,7 +232,7 @@ func (l *Load) seen(scan *Op, lane, lo, hi, limit int, keys []string, values map
 		l.add(scan.part("SEEN", keyName(lane, i), found(there, value)))
 	}
 	for _, key := range keys {
-		if strings.Contains(key, "~hold") {
+		if strings.Contains(key, "~hold") && !strings.HasSuffix(key, "!probe") {
 			l.add(scan.part("SEEN", key, values[key]))
 		}
 	}
@@ -384,6 +385,13 @@ func (l *Load) start(seed uint64, bulk int) {
 			l.send("redis", n, 0, never, []string{map[bool]string{true: "GET", false: "STOCK.GET"}[k.kind == "plain"], k.name})
 		}))
 	}
+	for _, n := range l.all() {
+		library := redis.NewClient(&redis.Options{Addr: n.addr(1)})
+		every(300*time.Millisecond, detached(func(r *rand.Rand) { l.library(r, n, library) }))
+	}
+	every(100*time.Millisecond, detached(l.quietProduct))
+	every(100*time.Millisecond, detached(l.transaction))
+	every(100*time.Millisecond, detached(l.checkout))
 	for i := range bulk {
 		every(30*time.Millisecond, func(r *rand.Rand) { l.bulk(r, []string{"go", "redis"}[i%2]) })
 	}

@@ -18,20 +18,23 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/larchkv/larch/client"
 )
 
 const tinyFlags = "--id-window 10s --split-size 4MiB --replace-after 20s --tune trim-entries=50 --tune follower-patience=2s --tune flush-period=500ms " +
 	"--tune save-period=200ms --tune segment-bytes=4194304 --tune snapshot-chunk-bytes=16384 --tune tree-bytes=16384"
 
 var (
-	binary   = flag.String("binary", "bin/larch", "the binary to judge")
-	seed     = flag.Uint64("seed", 1, "fixes the shape of the cluster, and the faults")
-	duration = flag.Duration("duration", 10*time.Minute, "no fault begins after this")
-	shape    = flag.String("shape", "", "nodes/replicas/settings, such as 3/3/tiny or 5/5/default; by default the seed picks one")
-	only     = flag.String("faults", "", "only these faults, separated by commas")
-	skip     = flag.String("skip", "", "all but these faults")
-	bulk     = flag.Int("bulk", 4, "callers that each add to about 2,500 tallies a second")
-	extra    = flag.String("flags", "", "more flags for every node")
+	program    = flag.String("binary", "bin/larch", "the binary to judge")
+	seed       = flag.Uint64("seed", 1, "fixes the shape of the cluster, and the faults")
+	duration   = flag.Duration("duration", 10*time.Minute, "no fault begins after this; with 0 there are only the trials")
+	shape      = flag.String("shape", "", "nodes/replicas/settings, such as 3/3/tiny or 5/5/default; by default the seed picks one")
+	only       = flag.String("faults", "", "only these faults, separated by commas")
+	skip       = flag.String("skip", "", "all but these faults")
+	bulk       = flag.Int("bulk", 4, "callers that each add to about 2,500 tallies a second")
+	trialNames = flag.String("trials", "all", "the trials that follow the faults, separated by commas, or all, or none")
+	extra      = flag.String("flags", "", "more flags for every node")
 )
 
 func main() {
@@ -41,7 +44,12 @@ func main() {
 	dir, err := os.MkdirTemp("", "promises-")
 	must(err == nil, err)
 	record := newRecord(10 * time.Minute)
-	suspects := underLoad(record, dir)
+	say("seed %d, in %s; the clock began at %s", *seed, dir, began.UTC().Format("15:04:05.000"))
+	var suspects []string
+	if *duration > 0 {
+		suspects = underLoad(record, dir)
+	}
+	runTrials(record, dir)
 	if record.report() {
 		os.RemoveAll(dir)
 		return
@@ -57,10 +65,10 @@ func isolate() {
 	const inside = "PROMISES_ISOLATED"
 	if os.Getenv(inside) == "" {
 		unshare, err := exec.LookPath("unshare")
-		must(err == nil && os.Geteuid() == 0, "this needs root, unshare, ip and nft")
+		must(err == nil && os.Geteuid() == 0, "this needs root, unshare, ip, nft and strace")
 		must(false, syscall.Exec(unshare, append([]string{unshare, "--net"}, os.Args...), append(os.Environ(), inside+"=1")))
 	}
-	shell(`ip link set lo up; nft 'add table ip check; add chain ip check leaving { type filter hook output priority 0; }; add chain ip check arriving { type filter hook input priority 0; }'`)
+	shell(`ip link set lo up; nft 'add table ip check; add chain ip check leaving { type filter hook output priority 0; };'`)
 }
 
 // underLoad puts one cluster through fault after fault, judges the record, and returns the keys in question.
@@ -68,13 +76,16 @@ func underLoad(record *Record, dir string) (suspects []string) {
 	shape := cmp.Or(*shape, []string{"5/5/default", "3/3/tiny", "5/3/tiny", "3/3/default", "5/5/tiny", "5/3/default"}[*seed%6])
 	parts := strings.Split(shape, "/")
 	must(len(parts) == 3, "there is no shape", shape)
-	c := &Cluster{Record: record, dir: dir, port: 20000, replicas: int(num(parts[1]))}
+	c := newCluster(record, dir, 20000, int(num(parts[1])))
 	if parts[2] == "tiny" {
 		c.Window, c.flags = 10*time.Second, strings.Fields(tinyFlags)
 	}
 	c.flags = append(c.flags, strings.Fields(*extra)...)
-	say("seed %d, shape %s, in %s; the clock began at %s", *seed, shape, dir, began.UTC().Format("15:04:05.000"))
+	say("the shape is %s", shape)
 	c.found(int(num(parts[0])))
+	var err error
+	c.client, err = client.Dial(context.Background(), strings.Split(c.addrs(), ","))
+	must(err == nil, err)
 
 	ctx, stop := context.WithCancel(context.Background())
 	load := &Load{Cluster: c, ctx: ctx}
@@ -91,7 +102,7 @@ func underLoad(record *Record, dir string) (suspects []string) {
 
 	say("checking %d keys and %d tallies", len(c.Keys), len(c.Tallies))
 	suspects = c.check()
-	for _, p := range []string{"P2", "P10", "P16", "P20", "P21", "P26", "P28"} {
+	for _, p := range []string{"P2", "P10", "P16", "P20", "P21", "P26", "P28", "P29", "P53"} {
 		c.judge(p, "too-few-cases", c.Cases[p] > 100 || !whole, "%d", c.Cases[p])
 	}
 	return suspects
@@ -99,7 +110,7 @@ func underLoad(record *Record, dir string) (suspects []string) {
 
 func shuffledFaults(r *rand.Rand) (deck []Fault) {
 	for _, i := range r.Perm(len(faults)) {
-		if name := faults[i].name; named(*only, name) || *only == "" && name != byNameOnly && !named(*skip, name) {
+		if name := faults[i].name; named(*only, name) || *only == "" && !named(*skip, name) {
 			deck = append(deck, faults[i])
 		}
 	}
@@ -118,7 +129,7 @@ func (l *Load) round(r *rand.Rand, f Fault, lane int) bool {
 	l.sweep(lane)
 	nodes, few := l.all(), l.replicas/2
 	r.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	stage := Stage{l.Cluster, rand.New(rand.NewPCG(r.Uint64(), 0)), nodes[:few], nodes[few:], l.ranges()}
+	stage := Stage{l.Cluster, l, rand.New(rand.NewPCG(r.Uint64(), 0)), nodes[:few], nodes[few:], l.ranges()}
 	l.Calm = append(l.Calm, Span{from, now()})
 	l.calm.Store(false)
 	say("%s: %d ranges; the minority is %s, and then come %s", f.name, len(stage.before), names(stage.few), names(stage.rest))

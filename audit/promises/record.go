@@ -19,8 +19,9 @@ type Op struct {
 	Words     []string
 	Reply     string // OK, nil, :5, $value, [on_hand held], [hold=qty ...], or an error's code
 	Call, Ret time.Duration
+	Due       time.Duration // when it had to be answered by, if its node ran freely
 	Via       string
-	Pipe, Seq int `json:",omitempty"` // its pipeline, and its place there from 1
+	Pipe, Seq int // its pipeline, and its place there from 1
 }
 
 func (o *Op) is(verbs ...string) bool { return slices.Contains(verbs, o.Words[0]) }
@@ -82,6 +83,7 @@ type Record struct {
 	Keys    map[string][]*Op
 	Tallies map[string]*Tally
 	Calm    []Span              // when the cluster was healthy and no fault was under way
+	Stalled []Span              // when no majority could write to its disks, though reads were answered
 	Cases   map[string]int      // by promise
 	Broken  map[string][]string // examples, by "promise kind"
 }
@@ -109,7 +111,10 @@ func (r *Record) tally(key string, change func(*Tally)) {
 func (r *Record) judge(promises, kind string, kept bool, format string, args ...any) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, p := range strings.Fields(promises) {
+	for i, p := range strings.Fields(promises) {
+		if !kept && i == 0 && r.Broken[p+" "+kind] == nil {
+			say("   BROKEN: %s %s: %.300s", promises, kind, fmt.Sprintf(format, args...))
+		}
 		if r.Cases[p]++; !kept {
 			r.Broken[p+" "+kind] = append(r.Broken[p+" "+kind], fmt.Sprintf(format, args...))
 		}
