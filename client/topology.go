@@ -69,14 +69,18 @@ func (t *topology) first(ctx context.Context) error {
 var errNoAnswer = errors.New("no answer")
 
 // clusterAt asks a node which cluster it belongs to, and for none of its ranges.
-func (c *Client) clusterAt(ctx context.Context, addr string) (uint64, error) {
+func (c *Client) clusterAt(ctx context.Context, addr string) (seeds.Seed, error) {
 	conn, err := c.connect(addr)
 	if err != nil {
-		return 0, err
+		return seeds.Seed{}, err
 	}
 	defer conn.Close()
 	page, err := c.page(ctx, conn, math.MaxInt64)
-	return page.GetCluster(), err
+	seed := seeds.Seed{Cluster: page.GetCluster()}
+	for _, n := range page.GetNodes() {
+		seed.Nodes = append(seed.Nodes, n.GetAddress())
+	}
+	return seed, err
 }
 
 // page asks for what has changed since a version, and puts any failure in words for a person.

@@ -1,20 +1,23 @@
 // Package seeds finds out which cluster a list of addresses leads to.
 //
-// An address outlives its node, and may pass to a node of another cluster. So no
-// seed is believed merely for answering first. Only a cluster's id is proof: a
-// stranger that is alone in answering cannot be told from the right cluster without it.
+// An address outlives its node, and may pass to a node of another cluster. Only a cluster's id is
+// proof. Without one, a cluster is believed if no seed contradicts it, and most of the seeds are its
+// own: they say so, or it lists their addresses among its nodes'. So a lone survivor is believed, since
+// it knows the dead, and a stranger is not, however long the right seeds are silent.
 package seeds
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 )
 
-// grace is how long the other seeds have to contradict the first answer. It is what a silent seed costs.
-const grace = 500 * time.Millisecond
+// Silent seeds have so long to contradict an answer: grace once most seeds have given it, and patience until then.
+const grace, patience = 500 * time.Millisecond, 2 * time.Second
 
 // ErrOtherCluster reports seeds that disagree, or that are all of another cluster than the one wanted.
 var ErrOtherCluster = errors.New("an address belongs to another cluster")
@@ -28,54 +31,75 @@ func ParseCluster(text string) (uint64, error) {
 	return id, nil
 }
 
-// Seed is an address, and the cluster that answers there.
+// Seed is what answers at an address.
 type Seed struct {
 	Addr    string
-	Cluster uint64
+	Cluster uint64   // zero for a node that has yet to join one, which then counts as no seed
+	Nodes   []string // the addresses of the cluster's nodes, be they dead or removed
 }
 
-// Find asks all of addrs, of which there must be some, which cluster they belong to. It returns the
-// first that is of the cluster wanted, or, if that is zero, the first to answer unless another contradicts it.
-// Any error but ErrOtherCluster is made of those from ask, and may pass.
-func Find(ctx context.Context, addrs []string, wanted uint64, ask func(ctx context.Context, addr string) (uint64, error)) (Seed, error) {
+// Find asks all of addrs, of which there must be some, which cluster they belong to. It returns
+// the first that is of the cluster wanted or, if that is zero, of the cluster that they agree on.
+// Any error but ErrOtherCluster may pass.
+func Find(ctx context.Context, addrs []string, wanted uint64, ask func(ctx context.Context, addr string) (Seed, error)) (Seed, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
 		Seed
 		err error
 	}
+	addrs = slices.Compact(slices.Sorted(slices.Values(addrs)))
 	answers := make(chan answer, len(addrs))
 	for _, addr := range addrs {
 		go func() {
-			cluster, err := ask(ctx, addr)
-			answers <- answer{Seed{addr, cluster}, err}
+			seed, err := ask(ctx, addr)
+			seed.Addr = addr
+			answers <- answer{seed, err}
 		}()
 	}
-	var first Seed
+	var agreed []Seed
 	var strangers, failures []error
-	for range addrs {
+	for range len(addrs) {
 		switch a := <-answers; {
 		case a.err != nil:
 			failures = append(failures, a.err)
-		case wanted != 0 && a.Cluster == wanted:
+		case a.Cluster == 0:
+			failures = append(failures, fmt.Errorf("%s is not part of a cluster yet", a.Addr))
+			addrs = slices.DeleteFunc(addrs, func(addr string) bool { return addr == a.Addr })
+		case a.Cluster == wanted:
 			return a.Seed, nil
 		case wanted != 0:
 			strangers = append(strangers, fmt.Errorf("%s is of cluster %x, not %x", a.Addr, a.Cluster, wanted))
-		case first.Addr == "":
-			first = a.Seed
-			time.AfterFunc(grace, cancel)
-		case a.Cluster != first.Cluster:
+		case len(agreed) > 0 && a.Cluster != agreed[0].Cluster:
 			return Seed{}, fmt.Errorf("%w: %s is of cluster %x, but %s is of cluster %x; take the wrong one off the list, or give the right cluster's id",
-				ErrOtherCluster, first.Addr, first.Cluster, a.Addr, a.Cluster)
+				ErrOtherCluster, agreed[0].Addr, agreed[0].Cluster, a.Addr, a.Cluster)
+		default:
+			agreed = append(agreed, a.Seed)
+			time.AfterFunc(patience, cancel)
+		}
+		if 2*len(agreed) > len(addrs) {
+			time.AfterFunc(grace, cancel)
 		}
 	}
 	switch {
-	case first.Addr != "":
-		return first, nil
+	case len(agreed) > 0:
+		return believe(agreed, addrs)
 	case len(failures) == 0:
 		return Seed{}, fmt.Errorf("%w: %w", ErrOtherCluster, strangers[0])
 	}
 	const shown = 3
 	all := append(strangers, failures...)
 	return Seed{}, errors.Join(all[:min(shown, len(all))]...)
+}
+
+// believe returns the first of some seeds of one cluster, if most of addrs are that cluster's.
+func believe(agreed []Seed, addrs []string) (Seed, error) {
+	unknown := slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool {
+		return slices.ContainsFunc(agreed, func(s Seed) bool { return s.Addr == addr || slices.Contains(s.Nodes, addr) })
+	})
+	if 2*len(unknown) < len(addrs) {
+		return agreed[0], nil
+	}
+	return Seed{}, fmt.Errorf("%s is of cluster %x, which may be a stranger: it has no node at %s, and none answers there; "+
+		"give the right cluster's id, or take those off the list", agreed[0].Addr, agreed[0].Cluster, strings.Join(unknown, ", "))
 }

@@ -11,20 +11,31 @@ import (
 
 var errDead = errors.New("dead")
 
-// ask answers for an address that is a cluster's id, which "~" delays, or else is dead or silent.
-func ask(ctx context.Context, addr string) (uint64, error) {
-	switch id, slow := strings.CutPrefix(addr, "~"); {
+// ask answers for an address that begins with a cluster's id, which "~" delays and "~~" delays for longer than the grace, or else is dead,
+// silent or new. A dot and a number tell such addresses apart. Cluster c has its other nodes at dead.c and silent.c.
+func ask(ctx context.Context, addr string) (Seed, error) {
+	addr, _, _ = strings.Cut(addr, ".")
+	var delay time.Duration
+	switch {
 	case addr == "dead":
-		return 0, errDead
+		return Seed{}, errDead
+	case addr == "new":
+		return Seed{}, nil
 	case addr == "silent":
-		<-ctx.Done()
-		return 0, ctx.Err()
-	case slow:
-		time.Sleep(grace / 2)
-		fallthrough
-	default:
-		return ParseCluster(id)
+		delay = time.Hour
+	case strings.HasPrefix(addr, "~~"):
+		delay = 2 * grace
+	case strings.HasPrefix(addr, "~"):
+		delay = grace / 2
 	}
+	select {
+	case <-time.After(delay):
+	case <-ctx.Done():
+		return Seed{}, ctx.Err()
+	}
+	name := strings.TrimLeft(addr, "~")
+	id, err := ParseCluster(name)
+	return Seed{Cluster: id, Nodes: []string{"dead." + name, "silent." + name}}, err
 }
 
 func TestFind(t *testing.T) {
@@ -34,11 +45,16 @@ func TestFind(t *testing.T) {
 		err           error
 		takes         time.Duration
 	}{
-		{"a a dead", 0, 0xa, nil, 0},
-		{"a silent", 0, 0xa, nil, grace},
+		{"a.1 a.2 dead", 0, 0xa, nil, 0},
+		{"a.1 a.2 silent", 0, 0xa, nil, grace},
 		{"b ~a silent", 0, 0, ErrOtherCluster, grace / 2},
-		{"dead dead", 0, 0, errDead, 0},
+		{"b ~~a.1 ~~a.2", 0, 0, ErrOtherCluster, 2 * grace},
+		{"a dead.a silent.a", 0, 0xa, nil, patience}, // a lone survivor
+		{"a dead.a dead", 0, 0xa, nil, 0},
+		{"a new.1 new.2", 0, 0xa, nil, 0},
+		{"dead.1 dead.2", 0, 0, errDead, 0},
 		{"b ~a silent", 0xa, 0xa, nil, grace / 2},
+		{"a dead silent", 0xa, 0xa, nil, 0},
 		{"b c", 0xa, 0, ErrOtherCluster, 0},
 		{"b dead", 0xa, 0, errDead, 0}, // the right cluster may yet come back
 	} {
@@ -47,6 +63,16 @@ func TestFind(t *testing.T) {
 			seed, err := Find(t.Context(), strings.Fields(c.addrs), c.wanted, ask)
 			if seed.Cluster != c.found || !errors.Is(err, c.err) || time.Since(began) != c.takes {
 				t.Errorf("%+v: got %+v and %v after %v", c, seed, err, time.Since(began))
+			}
+		})
+	}
+}
+
+func TestAStrangerIsNotBelievedHoweverLongTheRightSeedsAreAway(t *testing.T) {
+	for _, addrs := range []string{"b silent.a", "b dead.a", "b dead.a silent.a", "b b dead.a", "b.1 b.2 dead.a silent.a", "b new dead.a"} {
+		synctest.Test(t, func(t *testing.T) {
+			if seed, err := Find(t.Context(), strings.Fields(addrs), 0, ask); seed.Cluster != 0 || err == nil || errors.Is(err, ErrOtherCluster) {
+				t.Errorf("%s: got %+v and %v", addrs, seed, err)
 			}
 		})
 	}

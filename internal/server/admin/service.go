@@ -139,6 +139,8 @@ func (s service) Directory(ctx context.Context, request *adminpb.DirectoryReques
 	for _, n := range fleet.Nodes {
 		if n.State != directory.Removed {
 			reply.Nodes = append(reply.Nodes, encodeNode(n))
+		} else {
+			reply.RemovedAddrs = append(reply.RemovedAddrs, n.Addr)
 		}
 	}
 	if request.WithRanges {

@@ -82,16 +82,36 @@ func (c *Client) Pin(cluster uint64) { c.cluster.Store(cluster) }
 
 // FindCluster fails unless some seed is of the client's cluster; see seeds.Find.
 // From then on, a node of any other refuses the client's calls.
-func (c *Client) FindCluster(ctx context.Context) error {
+func (c *Client) FindCluster(ctx context.Context) error { return c.find(ctx, c.clusterAt) }
+
+// FindClusterToJoin is FindCluster for a node, whose seeds may be mostly other nodes that are waiting to join.
+func (c *Client) FindClusterToJoin(ctx context.Context) error {
+	return c.find(ctx, func(ctx context.Context, addr string) (seeds.Seed, error) {
+		if c.cluster.Load() == 0 {
+			if who, err := c.Identify(ctx, addr); err != nil || who.Cluster == 0 {
+				return seeds.Seed{}, err
+			}
+		}
+		return c.clusterAt(ctx, addr)
+	})
+}
+
+func (c *Client) find(ctx context.Context, ask func(context.Context, string) (seeds.Seed, error)) error {
 	if len(c.seeds) == 0 {
 		return errors.New("name a node with --addr")
 	}
-	seed, err := seeds.Find(ctx, c.seeds, c.cluster.Load(), func(ctx context.Context, addr string) (uint64, error) {
-		dir, err := call(ctx, c, addr, seedTimeout, adminpb.AdminClient.Directory, &adminpb.DirectoryRequest{})
-		return dir.GetCluster(), err
-	})
+	seed, err := seeds.Find(ctx, c.seeds, c.cluster.Load(), ask)
 	c.cluster.CompareAndSwap(0, seed.Cluster)
 	return err
+}
+
+func (c *Client) clusterAt(ctx context.Context, addr string) (seeds.Seed, error) {
+	dir, err := call(ctx, c, addr, seedTimeout, adminpb.AdminClient.Directory, &adminpb.DirectoryRequest{})
+	seed := seeds.Seed{Cluster: dir.GetCluster(), Nodes: dir.GetRemovedAddrs()}
+	for _, n := range dir.GetNodes() {
+		seed.Nodes = append(seed.Nodes, n.Addr)
+	}
+	return seed, err
 }
 
 // addressed marks a call as meant for the client's cluster.

@@ -101,7 +101,7 @@ func (n *node) askSeeds(ctx context.Context, seeds []string) (final bool, err er
 		return true, err
 	}
 	client.Pin(cmp.Or(self.Cluster, n.cfg.Cluster))
-	if err := client.FindCluster(ctx); err != nil {
+	if err := client.FindClusterToJoin(ctx); err != nil {
 		return errors.Is(err, adminclient.ErrOtherCluster) || errors.Is(err, adminclient.ErrRefused), fmt.Errorf("cannot go by --join: %w", err)
 	}
 	type answer struct {

@@ -432,6 +432,7 @@ type DirectoryReply struct {
 	Nodes         []*Node                `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`        // removed ones are left out
 	Ranges        []*Range               `protobuf:"bytes,4,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	IdWindowNs    int64                  `protobuf:"varint,5,opt,name=id_window_ns,json=idWindowNs,proto3" json:"id_window_ns,omitempty"`
+	RemovedAddrs  []string               `protobuf:"bytes,6,rep,name=removed_addrs,json=removedAddrs,proto3" json:"removed_addrs,omitempty"` // of the nodes that are left out
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -499,6 +500,13 @@ func (x *DirectoryReply) GetIdWindowNs() int64 {
 		return x.IdWindowNs
 	}
 	return 0
+}
+
+func (x *DirectoryReply) GetRemovedAddrs() []string {
+	if x != nil {
+		return x.RemovedAddrs
+	}
+	return nil
 }
 
 type Node struct {
@@ -2020,14 +2028,15 @@ const file_admin_proto_rawDesc = "" +
 	"\x10DirectoryRequest\x12\x1f\n" +
 	"\vwith_ranges\x18\x01 \x01(\bR\n" +
 	"withRanges\x12\x16\n" +
-	"\x06except\x18\x02 \x03(\x04R\x06except\"\xc3\x01\n" +
+	"\x06except\x18\x02 \x03(\x04R\x06except\"\xe8\x01\n" +
 	"\x0eDirectoryReply\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12*\n" +
 	"\x05nodes\x18\x03 \x03(\v2\x14.larch.admin.v1.NodeR\x05nodes\x12-\n" +
 	"\x06ranges\x18\x04 \x03(\v2\x15.larch.admin.v1.RangeR\x06ranges\x12 \n" +
 	"\fid_window_ns\x18\x05 \x01(\x03R\n" +
-	"idWindowNs\"T\n" +
+	"idWindowNs\x12#\n" +
+	"\rremoved_addrs\x18\x06 \x03(\tR\fremovedAddrs\"T\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x12\n" +
