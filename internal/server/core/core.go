@@ -28,10 +28,10 @@ import (
 
 // Config is what a Core needs.
 type Config struct {
-	// Config has the disk, and the Runtime, Observer and Logger of the whole node.
+	// Config has the disk, and the Addr, Runtime, Observer and Logger of the whole node.
 	datadir.Config
-	Addr, Zone string // Addr is where others reach the node
-	Cluster    uint64 // if not zero, the only one that the node may belong to
+	Zone    string
+	Cluster uint64 // if not zero, the only one that the node may belong to
 
 	Host       host.Tuning
 	Rebalancer rebalancer.Tuning

@@ -30,10 +30,10 @@ func FuzzPeerMessages(f *testing.F) {
 	rt, mux := sched.NewSystem(), new(peer.Mux)
 	e, err := core.Open(core.Config{
 		Config: datadir.Config{
-			FS: vfs.NewMem(), Dir: "data", Marks: datadir.MachineMarks(f.TempDir()), Runtime: rt,
+			FS: vfs.NewMem(), Dir: "data", Addr: "a:1", Marks: datadir.MachineMarks(f.TempDir()), Runtime: rt,
 			Fatal: func(err error) { panic(err) }, MemoryBytes: memoryBytes, SegmentBytes: 1 << 20,
 		},
-		Addr: "a:1", Host: host.DefaultTuning(1, memoryBytes), Rebalancer: rebalancer.DefaultTuning(), Mux: mux,
+		Host: host.DefaultTuning(1, memoryBytes), Rebalancer: rebalancer.DefaultTuning(), Mux: mux,
 		Connect:  func(datadir.Identity, func(keyspace.NodeID) string) peer.Network { return nowhere{} },
 		OnMember: func(*core.Member) {},
 	})

@@ -159,14 +159,17 @@ func (n *node) closeListeners() {
 
 func (n *node) open(startAnew bool, superseded func()) (err error) {
 	cfg, mux := &n.cfg, &peer.Mux{}
+	if err := datadir.MakePrivate(cfg.Dir); err != nil {
+		return err
+	}
 	n.core, err = core.Open(core.Config{
 		Config: datadir.Config{
-			FS: n.failpoints.disk(cfg.disk()), Dir: cfg.Dir, Marks: datadir.MachineMarks(cfg.MarksDir),
+			FS: n.failpoints.disk(cfg.disk()), Dir: cfg.Dir, Addr: cfg.Advertise, Marks: datadir.MachineMarks(cfg.MarksDir),
 			Runtime: n.runtime, Observer: n.failpoints.observer(n.metrics), Logger: cfg.Logger, Fatal: n.fatal, StartAnew: startAnew,
 			MemoryBytes: cfg.Host.MemoryBytes, SegmentBytes: cfg.SegmentBytes,
 			OpenFiles: n.limits.tables,
 		},
-		Addr: cfg.Advertise, Zone: cfg.Zone, Cluster: cfg.Cluster, Host: cfg.Host, Rebalancer: cfg.Rebalancer, Mux: mux, Budget: n.budget, CPUTime: cpuTime,
+		Zone: cfg.Zone, Cluster: cfg.Cluster, Host: cfg.Host, Rebalancer: cfg.Rebalancer, Mux: mux, Budget: n.budget, CPUTime: cpuTime,
 		Connect: func(self datadir.Identity, address func(keyspace.NodeID) string) peer.Network {
 			n.network = transport.New(transport.Config{
 				Cluster: self.Cluster, Node: self.Node, Advertise: cfg.Advertise, Address: address,

@@ -8,6 +8,8 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"os"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -110,4 +112,27 @@ func (d Folder) syncDir(path string) error {
 		return err
 	}
 	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// MakePrivate closes a real data folder, if it exists already, to all who could not use one that Open had made.
+// One with other programs' folders in it is not ours to close.
+func MakePrivate(dir string) error {
+	const loose = 0o027
+	info, err := os.Stat(dir)
+	if err != nil || !info.IsDir() || info.Mode()&loose == 0 {
+		return nil // Open makes it, or says why it cannot
+	}
+	entries, err := os.ReadDir(dir)
+	for _, e := range entries {
+		if e.IsDir() && !slices.Contains([]string{logDir, stateDir, asideDir, "lost+found"}, e.Name()) {
+			err = fmt.Errorf("it holds %s, which is not Larch's", e.Name())
+		}
+	}
+	if err == nil {
+		err = os.Chmod(dir, info.Mode()&^loose)
+	}
+	if err != nil {
+		return fmt.Errorf("the data folder %s is open to other users, and cannot be closed: %w; give the node a folder of its own, or run chmod 750 on this one", dir, err)
+	}
+	return nil
 }

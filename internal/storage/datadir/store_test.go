@@ -30,6 +30,7 @@ type machine struct {
 	*Store
 	t     *testing.T
 	disk  *disk.Disk
+	addr  string
 	marks Marks
 	anew  bool
 }
@@ -57,7 +58,7 @@ func newMachine(t *testing.T) *machine {
 
 func (m *machine) start() (err error) {
 	m.Store, err = Open(Config{
-		FS: m.disk.Mount(nil), Dir: "/data", Marks: m.marks, Runtime: m.Spawn(0), Observer: observe.Nobody{},
+		FS: m.disk.Mount(nil), Dir: "/data", Addr: m.addr, Marks: m.marks, Runtime: m.Spawn(0), Observer: observe.Nobody{},
 		Logger: slog.New(slog.DiscardHandler), Fatal: func(error) {}, MemoryBytes: 8 << 20, SegmentBytes: 4 << 10, StartAnew: m.anew,
 	})
 	return err
@@ -329,5 +330,34 @@ func TestTwoCopiesCannotShareAMark(t *testing.T) {
 	twin := &machine{World: m.World, t: t, disk: m.disk.Copy(), marks: m.marks}
 	if err := twin.start(); err == nil || !strings.Contains(err.Error(), "a copy of this folder is in use") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestClonesOfAFolderThatHasJoinedNothingShareNoID(t *testing.T) {
+	open := func(d *disk.Disk, addr string) label {
+		m := &machine{World: world.New(uint64(len(addr)), nil), t: t, disk: d, addr: addr, marks: MachineMarks(t.TempDir())}
+		must(t, m.start())
+		defer m.stop()
+		return m.label
+	}
+	image := disk.New()
+	first := open(image, "a:1")
+	if clone := open(image.Copy(), "bb:1"); clone.Store.Disk == first.Store.Disk || clone.LogSalt == first.LogSalt {
+		t.Errorf("%+v was cloned as %+v", first, clone)
+	}
+	// An init that was cut off by a reboot names the disks that it found.
+	if again := open(image, "a:1"); again.Store.Disk != first.Store.Disk || again.Store.Incarnation == first.Store.Incarnation {
+		t.Errorf("%+v has rebooted as %+v", first, again)
+	}
+}
+
+func TestAMemberKeepsItsDiskIDAtANewAddress(t *testing.T) {
+	m := newMachine(t)
+	before := m.Identity()
+	m.stop()
+	m.addr = "b:1"
+	must(t, m.start())
+	if m.Identity() != before {
+		t.Errorf("%+v has moved, and is %+v", before, m.Identity())
 	}
 }

@@ -75,11 +75,11 @@ func (l *instance) open() {
 	m.store = 0
 	e, err := core.Open(core.Config{
 		Config: datadir.Config{
-			FS: l.fs, Dir: dataDir, Marks: l, Runtime: l.process, Observer: l, Logger: l.logger(),
+			FS: l.fs, Dir: dataDir, Addr: m.Addr, Marks: l, Runtime: l.process, Observer: l, Logger: l.logger(),
 			StartAnew: m.Damaged, Fatal: l.fatal, MemoryBytes: storeMemoryBytes, SegmentBytes: c.Config.SegmentBytes, TunePebble: tame,
 			OpenFiles: c.Config.OpenFiles,
 		},
-		Addr: m.Addr, Zone: m.zone, Host: c.Config.Host, Rebalancer: c.Config.Rebalancer, Mux: mux, CPUTime: l.cpuTime,
+		Zone: m.zone, Host: c.Config.Host, Rebalancer: c.Config.Rebalancer, Mux: mux, CPUTime: l.cpuTime,
 		Connect: func(self datadir.Identity, addrOf func(keyspace.NodeID) string) peer.Network {
 			if self.Node != m.ID {
 				c.Failf("%v came up as n%d", m, self.Node)

@@ -1,0 +1,14 @@
+# A machine that is resumed from an image of its memory trusts its old disk
+
+**This is open.**
+
+**How it shows.** A virtual machine is put back to a snapshot of its memory and its disk. Its node has forgotten what it acknowledged since, and votes.
+If the only other node that has those writes is away, they are lost.
+
+**Why no fix is possible.** Take two runs, in which a snapshot is made of B while it is frozen. In the first, B is then woken, and A has died meanwhile. In the second, B is
+woken, takes a write with A while C is cut off, and is put back to the snapshot as A dies. Every bit of B and of C is the same in both, and so is all that they can hear.
+The first is one pause and one crash, after which B and C must serve. So they serve in the second too. Only the hypervisor knows the difference, and only some tell their guests.
+
+**What was mended.** Every way of putting a mark back [short of that](bug-old-disk-with-its-mark.md).
+
+**Test.** `TestAMachineThatIsResumedFromAnImageOfItsMemoryIsNotTrusted`, which is expected to fail.
