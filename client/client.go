@@ -95,8 +95,8 @@ type Client struct {
 // Dial finds a cluster through any of its nodes, given as host:port. It keeps trying
 // until ctx or the timeout ends. Connections for commands are opened when one needs them.
 //
-// Without WithClusterID it gives all the addresses half a second beyond the first answer, and
-// fails with ErrOtherCluster if they disagree. The Client then keeps to that cluster for good.
+// Without WithClusterID it asks all the addresses, and fails with ErrOtherCluster if they disagree. It believes
+// a cluster only if most of them are its nodes', alive or not. The Client then keeps to that cluster for good.
 func Dial(ctx context.Context, addrs []string, opts ...Option) (*Client, error) {
 	if len(addrs) == 0 {
 		return nil, errors.New("larch: give the address of at least one node")

@@ -34,8 +34,9 @@ func ParseCluster(text string) (uint64, error) {
 // Seed is what answers at an address.
 type Seed struct {
 	Addr    string
-	Cluster uint64   // zero for a node that has yet to join one, which then counts as no seed
+	Cluster uint64
 	Nodes   []string // the addresses of the cluster's nodes, be they dead or removed
+	New     bool     // it has yet to join a cluster, and counts as no seed
 }
 
 // Find asks all of addrs, of which there must be some, which cluster they belong to. It returns
@@ -63,10 +64,10 @@ func Find(ctx context.Context, addrs []string, wanted uint64, ask func(ctx conte
 		switch a := <-answers; {
 		case a.err != nil:
 			failures = append(failures, a.err)
-		case a.Cluster == 0:
+		case a.New:
 			failures = append(failures, fmt.Errorf("%s is not part of a cluster yet", a.Addr))
 			addrs = slices.DeleteFunc(addrs, func(addr string) bool { return addr == a.Addr })
-		case a.Cluster == wanted:
+		case wanted != 0 && a.Cluster == wanted:
 			return a.Seed, nil
 		case wanted != 0:
 			strangers = append(strangers, fmt.Errorf("%s is of cluster %x, not %x", a.Addr, a.Cluster, wanted))

@@ -20,7 +20,7 @@ func ask(ctx context.Context, addr string) (Seed, error) {
 	case addr == "dead":
 		return Seed{}, errDead
 	case addr == "new":
-		return Seed{}, nil
+		return Seed{New: true}, nil
 	case addr == "silent":
 		delay = time.Hour
 	case strings.HasPrefix(addr, "~~"):

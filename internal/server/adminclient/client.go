@@ -89,7 +89,7 @@ func (c *Client) FindClusterToJoin(ctx context.Context) error {
 	return c.find(ctx, func(ctx context.Context, addr string) (seeds.Seed, error) {
 		if c.cluster.Load() == 0 {
 			if who, err := c.Identify(ctx, addr); err != nil || who.Cluster == 0 {
-				return seeds.Seed{}, err
+				return seeds.Seed{New: true}, err
 			}
 		}
 		return c.clusterAt(ctx, addr)
