@@ -66,8 +66,8 @@ const CartGrace = 5 * time.Minute
 var ErrPartlySold = errors.New("larch: some of the cart's lines are sold")
 
 // CommitCart sells every line, or none if one has lapsed. It first extends every
-// hold to CartGrace, and begins to sell only if all are live. From then on it
-// goes on even if ctx ends, for up to the Client's timeout.
+// hold to CartGrace, and begins to sell only if all are live and nearly all of that
+// is left. From then on it goes on even if ctx ends, for up to the Client's timeout.
 //
 // The error joins those of the lines that failed. If it matches ErrTryAgain,
 // ErrUnknown or ErrClosed, or if the caller crashes, some lines may be sold and
@@ -77,18 +77,37 @@ var ErrPartlySold = errors.New("larch: some of the cart's lines are sold")
 // ReleaseCart or sold as a smaller cart. A line that was sold longer ago than the
 // id window has been forgotten, and fails with ErrNoHold.
 func (c *Client) CommitCart(ctx context.Context, cart Cart) error {
-	extended := c.eachLine(ctx, cart, func(l Line) Op { return Extend(l.Key, cart.Hold, CartGrace) })
+	return c.commitCart(ctx, cart, CartGrace)
+}
+
+func (c *Client) commitCart(ctx context.Context, cart Cart, grace time.Duration) error {
+	err := c.extendCart(ctx, cart, grace)
 	// A line that is sold shows that an earlier call found them all live, and there is no way back.
-	begun := slices.ContainsFunc(extended, func(err error) bool { return errors.Is(err, ErrCommitted) })
-	if err := errors.Join(extended...); err != nil && !begun {
+	begun := errors.Is(err, ErrCommitted)
+	if err != nil && !begun {
 		return err
 	}
 	sold := c.eachLine(context.WithoutCancel(ctx), cart, func(l Line) Op { return Commit(l.Key, cart.Hold) })
-	err := errors.Join(sold...)
+	err = errors.Join(sold...)
 	if err != nil && (begun || slices.Contains(sold, nil)) {
 		return errors.Join(ErrPartlySold, err)
 	}
 	return err
+}
+
+// extendCart succeeds only if every line has nearly all of the grace left. While
+// one line is awaited the others use theirs up, so after a long wait it begins again.
+func (c *Client) extendCart(ctx context.Context, cart Cart, grace time.Duration) error {
+	const attempts = 3
+	for range attempts {
+		began := time.Now()
+		err := errors.Join(c.eachLine(ctx, cart, func(l Line) Op { return Extend(l.Key, cart.Hold, grace) })...)
+		// The monotonic clock stands still while a machine sleeps, and the wall clock can be set back.
+		if took := max(time.Since(began), time.Since(began.Round(0))); err != nil || took < grace/10 {
+			return err
+		}
+	}
+	return fmt.Errorf("larch: extending the lines of %q took too long to be sure that they are live: %w", cart.Hold, ErrTryAgain)
 }
 
 // ReleaseCart gives up every line. It is safe to repeat.

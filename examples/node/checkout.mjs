@@ -35,7 +35,9 @@ const attempt = (...command) => stock(...command).catch(error => {
 
 // Sells every line, or none if one has lapsed. After a crash, calling it within five minutes finishes the sale.
 async function sell(hold, keys) {
+  const began = Date.now();
   const answers = await Promise.all(keys.map(key => attempt("EXTEND", key, hold, 300_000)));
+  if (Date.now() - began > 30_000) return sell(hold, keys); // the first lines may have used up their extensions meanwhile
   if (!answers.includes("COMMITTED") && answers.some(answer => answer !== "OK")) {
     throw new Error(`${hold} has lapsed, and nothing was sold`);
   }

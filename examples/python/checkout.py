@@ -39,7 +39,10 @@ def attempt(verb, *args):
 
 def sell(hold, keys):
     """Sells every line, or none if one has lapsed. After a crash, calling it within five minutes finishes the sale."""
+    began = time.time()
     answers = [attempt("EXTEND", key, hold, 300_000) for key in keys]
+    if time.time() - began > 30:  # the first lines may have used up their extensions meanwhile
+        return sell(hold, keys)
     if "COMMITTED" not in answers and set(answers) != {"OK"}:
         raise RuntimeError(f"{hold} has lapsed, and nothing was sold")
     unsold = [key for key in keys if attempt("COMMIT", key, hold) != "OK"]
