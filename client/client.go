@@ -90,6 +90,8 @@ type Client struct {
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 	refresh chan struct{} // asks for the topology ahead of time
+
+	submitting atomic.Int64 // calls of GoAll that have yet to return
 }
 
 // Dial finds a cluster through any of its nodes, given as host:port. It keeps trying
@@ -149,20 +151,29 @@ func (c *Client) Do(ctx context.Context, op Op) (Result, error) {
 	return resultOf(op.command.Op, &res), err
 }
 
-// Go starts op and returns at once. It costs no goroutine and no timer, so
+// Go starts op and returns at once. Unless it fails it costs no goroutine and no timer, so
 // one caller can keep hundreds of thousands of commands under way.
 //
 // done is called once, within about the Client's timeout, on any goroutine and
 // perhaps before Go returns. Other answers wait for it, so it must not block.
-// It may call Go.
+// It may call Go, even to retry at once what was refused. It may be nil.
 func (c *Client) Go(op Op, done func(Result, error)) {
-	c.GoAll([]Op{op}, func(_ int, res Result, err error) { done(res, err) })
+	c.GoAll([]Op{op}, func(_ int, res Result, err error) {
+		if done != nil {
+			done(res, err)
+		}
+	})
 }
 
 // GoAll is Go for many ops at once, which is cheaper still. done is called for
 // each, with its place in ops. The slice is not kept, and the ops are
 // independent: they take effect in any order.
 func (c *Client) GoAll(ops []Op, done func(i int, res Result, err error)) {
+	if done == nil {
+		done = func(int, Result, error) {}
+	}
+	c.submitting.Add(1)
+	defer c.submitting.Add(-1)
 	var batch [128]*command.Call
 	calls := batch[:0]
 	for i := range ops {
@@ -251,6 +262,12 @@ func (p *pending) Answer(*command.Call) {
 	if err == nil {
 		res = resultOf(p.command[0].Op, &p.result[0])
 	}
+	// What fails without a node's answer may do so on the stack of GoAll, to which done may come straight back.
+	nested := p.Status != command.Done && p.client.submitting.Load() > 0
 	p.release()
-	done(i, res, err)
+	if nested {
+		go done(i, res, err)
+	} else {
+		done(i, res, err)
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -219,6 +220,72 @@ func TestACartsSaleBeginsOnlyIfEveryLineIsKnownLiveAndThenGoesOn(t *testing.T) {
 		t.Fatal("a line was sold while another may have lapsed")
 	}
 	check(t, c.CommitCart(ctx, client.Cart{Hold: "h", Lines: []client.Line{{Key: "a"}, {Key: "b"}}}))
+}
+
+func TestACartsLinesAreExtendedAgainIfOneKeptTheOthersWaiting(t *testing.T) {
+	const grace = time.Second
+	var lapsed, sold atomic.Bool
+	f := newFake(t, func(_ keyspace.NodeID, c *command.Call) {
+		sold.CompareAndSwap(false, c.Commands[0].Op == command.Commit)
+		switch {
+		case c.Key == "slow":
+			time.AfterFunc(grace/5, func() { lapsed.Store(true); answer(c, command.Result{}) })
+		case lapsed.Load():
+			answer(c, command.Result{Code: command.Expired})
+		default:
+			answer(c, command.Result{})
+		}
+	})
+	c, cart := f.dial(t), client.Cart{Hold: "h", Lines: []client.Line{{Key: "slow"}, {Key: "a"}}}
+	if err := client.CommitCartWithin(c, t.Context(), cart, grace); !errors.Is(err, client.ErrExpired) || sold.Load() {
+		t.Errorf("a sale began after a line had lapsed: %v", err)
+	}
+	cart.Lines = cart.Lines[:1]
+	if err := client.CommitCartWithin(c, t.Context(), cart, grace); !errors.Is(err, client.ErrTryAgain) || sold.Load() {
+		t.Errorf("a sale began though its line was never extended promptly: %v", err)
+	}
+}
+
+func TestACallbackThatRetriesDoesNotDeepenTheStack(t *testing.T) {
+	f := newFake(t, func(keyspace.NodeID, *command.Call) {}) // which never answers
+	full, err := client.Dial(t.Context(), f.addrs[:1], client.WithToken(fakeToken), client.WithTimeout(time.Minute), client.WithMaxPending(1))
+	check(t, err)
+	defer full.Close()
+	full.Go(client.Get("k"), func(client.Result, error) {})
+	closed := f.dial(t)
+	closed.Close()
+	for op, c := range map[client.Op]*client.Client{client.Get("refused"): full, client.Get(""): f.dial(t), client.Get("late"): closed} {
+		depth := make(chan int, 1)
+		var send func(left int)
+		send = func(left int) {
+			if left == 0 {
+				depth <- runtime.Callers(0, make([]uintptr, 1000))
+				return
+			}
+			c.Go(op, func(client.Result, error) { send(left - 1) })
+		}
+		send(1000)
+		if frames := <-depth; frames > 100 {
+			t.Errorf("%v: the stack is %d deep", op, frames)
+		}
+	}
+}
+
+func TestANilCallbackHoldsUpNoOtherAnswer(t *testing.T) {
+	c := newFake(t, func(_ keyspace.NodeID, c *command.Call) { answer(c, command.Result{}) }).dial(t)
+	finished := make(chan error)
+	go func() {
+		c.GoAll([]client.Op{client.Get(""), client.Get("k")}, nil)
+		c.Go(client.Get("k"), nil)
+		_, _, err := c.Get(t.Context(), "k")
+		finished <- err
+	}()
+	select {
+	case err := <-finished:
+		check(t, err)
+	case <-time.After(20 * time.Second):
+		t.Fatal("an answer is waiting for a caller that does not exist")
+	}
 }
 
 func TestAValueThatIsLargerThanTheLastIsAskedForAgain(t *testing.T) {

@@ -69,7 +69,8 @@ func (l *Listing) Pages(quit <-chan struct{}) iter.Seq[*command.Call] {
 			select {
 			case <-p.done:
 			case <-quit:
-				yield(&command.Call{Request: p.Request, Reply: command.Reply{Status: command.Unavailable, Reason: unanswered.reason}})
+				asked := command.Request{Key: p.Key, Commands: p.Commands} // the router may be writing to the rest
+				yield(&command.Call{Request: asked, Reply: command.Reply{Status: command.Unavailable, Reason: unanswered.reason}})
 				return
 			}
 			l.asked, l.begun = slices.Delete(l.asked, 0, 1), true

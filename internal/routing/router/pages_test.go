@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -160,6 +161,30 @@ func TestAScanIsRightWhateverTheSizesAndUnknownSplits(t *testing.T) {
 		}
 		if want.More && (!res.More || res.Value <= res.Items[len(res.Items)-1].Key || res.Value > want.Value) {
 			t.Fatalf("seed %d: it says to go on from %q, and the next key is %q", seed, res.Value, want.Value)
+		}
+	}
+}
+
+// finishing is a router.Source that is just then ending each call, on a goroutine of its own.
+type finishing struct{ sync.WaitGroup }
+
+func (*finishing) Locate(*command.Request) *keyspace.Descriptor { return nil }
+func (*finishing) Cancel(router.Ticket)                         {}
+
+func (f *finishing) Start(c *command.Call, _ time.Duration) router.Ticket {
+	f.Go(func() { c.Token, c.IssuedAt, c.Resent = command.Token{}, 0, false })
+	return router.Ticket{}
+}
+
+// It is the race detector that fails this.
+func TestAListingThatQuitsLeavesItsPageToTheRouter(t *testing.T) {
+	source, quit := new(finishing), make(chan struct{})
+	defer source.Wait()
+	close(quit)
+	l := router.Listing{Source: source, Key: "k", Command: command.Command{Op: command.Scan, N: 1}}
+	for page := range l.Pages(quit) {
+		if page.Status != command.Unavailable || page.Key != "k" {
+			t.Errorf("the page is %+v", page)
 		}
 	}
 }
