@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
@@ -37,21 +38,29 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	if err := c.print(plan, func() { printPlan(plan) }); err != nil || c.DryRun {
 		return err
 	}
-	// A range that comes back may apply splits that it had missed, and its children need the same decision.
-	for len(plan) > 0 {
-		if err := c.carryOut(ctx, cluster, plan); err != nil || len(c.Range) > 0 {
+	// A range that comes back may bring others to light, which need the same decision.
+	for possible := feasible(plan); len(possible) > 0; possible = feasible(plan) {
+		if err := c.carryOut(ctx, cluster, possible); err != nil {
 			return err
 		}
-		plan, err = cluster.PlanFurtherRecovery(ctx)
+		plan, err = cluster.PlanRecovery(ctx)
 		if err != nil {
 			return err
 		}
-		if len(plan) > 0 && !c.JSON {
+		plan = c.chosen(plan)
+		if len(feasible(plan)) > 0 && !c.JSON {
 			fmt.Println("\nThat has brought more ranges to light:")
 			printPlan(plan)
 		}
 	}
+	if len(plan) > 0 {
+		return fmt.Errorf("%s cannot be recovered as things are; %s: %s", plural(len(plan), "range"), plan[0].Name(), plan[0].Risk)
+	}
 	return nil
+}
+
+func feasible(plan []adminclient.Remedy) []adminclient.Remedy {
+	return slices.DeleteFunc(slices.Clone(plan), func(r adminclient.Remedy) bool { return r.Action == adminclient.Nothing })
 }
 
 func (c *recoverCmd) chosen(plan []adminclient.Remedy) []adminclient.Remedy {
@@ -59,43 +68,44 @@ func (c *recoverCmd) chosen(plan []adminclient.Remedy) []adminclient.Remedy {
 }
 
 func (c *recoverCmd) carryOut(ctx context.Context, cluster *adminclient.Client, plan []adminclient.Remedy) error {
-	possible := slices.DeleteFunc(slices.Clone(plan), func(r adminclient.Remedy) bool { return r.Action == adminclient.Nothing })
-	if len(possible) > 0 {
-		if !c.Yes && !confirm(ctx, len(possible)) {
-			return errors.New("not confirmed, so nothing changed; --yes confirms without asking")
-		}
-		if err := cluster.Recover(ctx, possible); err != nil {
-			return err
-		}
-		fmt.Fprintf(os.Stderr, "Recovered %s. Follow the repair with larch status, and take stock of the keys at risk.\n", plural(len(possible), "range"))
+	if !c.Yes && !confirm(ctx, len(plan)) {
+		return errors.New("not confirmed, so nothing changed; --yes confirms without asking")
 	}
-	if left := len(plan) - len(possible); left > 0 {
-		return fmt.Errorf("%s cannot be recovered without the missing nodes", plural(left, "range"))
+	if err := cluster.Recover(ctx, plan); err != nil {
+		return err
 	}
+	fmt.Fprintf(os.Stderr, "Recovered %s. Follow the repair with larch status, and take stock of the keys at risk.\n", plural(len(plan), "range"))
 	return nil
 }
 
 func printPlan(plan []adminclient.Remedy) {
 	if len(plan) == 0 {
-		fmt.Println("No range has lost its majority or is waiting for an absent member after a reboot. There is nothing to recover.")
+		fmt.Println("Every range has a leader. There is nothing to recover.")
 	}
 	for _, r := range plan {
-		var nodes []string
-		for _, id := range r.On {
-			nodes = append(nodes, nodeName(id))
-		}
 		remedy := map[adminclient.Action]string{
-			adminclient.Reform:      "make " + strings.Join(nodes, ", ") + " its only member, then rebuild the others",
-			adminclient.StopWaiting: "stop waiting on " + strings.Join(nodes, ", "),
-			adminclient.Nothing:     "none",
+			adminclient.Reform:   "make " + nodeNames(r.On) + " its only member, then rebuild the others",
+			adminclient.Recreate: "create it anew on " + nodeNames(r.On),
+			adminclient.Nothing:  "none",
 		}[r.Action]
+		if len(r.Waiting) > 0 {
+			remedy = "stop waiting on " + nodeNames(r.Waiting) + "; " + remedy
+		}
 		fmt.Printf("%s\n  state:  %s\n  remedy: %s\n  risk:   %s\n", r.Name(), r.Why, remedy, r.Risk)
 	}
 }
 
+func nodeNames(ids []keyspace.NodeID) string {
+	var names []string
+	for _, id := range ids {
+		names = append(names, nodeName(id))
+	}
+	return strings.Join(names, ", ")
+}
+
 func confirm(ctx context.Context, ranges int) bool {
-	fmt.Fprintf(os.Stderr, "\nThis may lose acknowledged writes in %s. Go on only if the missing nodes\n"+
-		"will never return with their data. Type %q to go on: ", plural(ranges, "range"), confirmation)
+	fmt.Fprintf(os.Stderr, "\nThis may lose acknowledged writes in %s. Whatever only the missing nodes have\n"+
+		"is given up, even if they return. Type %q to go on: ", plural(ranges, "range"), confirmation)
 	answer := make(chan string, 1)
 	go func() {
 		line, err := bufio.NewReader(os.Stdin).ReadString('\n')

@@ -96,7 +96,7 @@ func (c *Cache) RangeCount() int {
 }
 
 // Ranges returns every published descriptor, the directory's own included, in
-// order of id. Leaders publish each by itself, so after a split they may overlap for a moment.
+// order of id, but for those that have been reclaimed. Leaders publish each by itself, so after a split they may overlap for a moment.
 func (c *Cache) Ranges() []*keyspace.Descriptor {
 	var all []*keyspace.Descriptor
 	records, _ := c.everything()
@@ -105,6 +105,10 @@ func (c *Cache) Ranges() []*keyspace.Descriptor {
 			all = append(all, d)
 		}
 	}
+	slices.SortFunc(all, func(a, b *keyspace.Descriptor) int {
+		return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(b.Epoch, a.Epoch))
+	})
+	all = keyspace.WithoutReclaimed(all, func(d *keyspace.Descriptor) *keyspace.Descriptor { return d })
 	slices.SortFunc(all, func(a, b *keyspace.Descriptor) int { return cmp.Compare(a.ID, b.ID) })
 	return all
 }

@@ -12,6 +12,8 @@ package directory
 
 import (
 	"log/slog"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -110,6 +112,15 @@ func (d *Directory) InitialRanges() (mine []*keyspace.Descriptor) {
 
 // Established reports whether the directory range has been seen to take writes.
 func (d *Directory) Established() bool { return d.Record(settingsName).Version > 0 }
+
+// Salvage returns the records with which a reformed directory is to go on: all that this node has, in order of name.
+func (d *Directory) Salvage() []command.Record {
+	records, _ := d.everything()
+	records = slices.DeleteFunc(records, func(rec command.Record) bool { return rec.Name == blocksName })
+	records = append(records, d.blocks.skipLost())
+	slices.SortFunc(records, func(a, b command.Record) int { return strings.Compare(a.Name, b.Name) })
+	return records
+}
 
 func (d *Directory) upkeep() {
 	d.gossip.tick()

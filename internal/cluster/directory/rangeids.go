@@ -91,3 +91,9 @@ func (b *blocks) claim(conflicts int) {
 		b.serve(err)
 	})
 }
+
+// skipLost returns a count of the blocks that is beyond any which a lost majority of the directory can have given out.
+func (b *blocks) skipLost() command.Record {
+	const many = 1 << 12
+	return command.Record{Name: blocksName, Epoch: b.d.Record(blocksName).Epoch + many + int64(b.d.cfg.Runtime.Random()%many)}
+}

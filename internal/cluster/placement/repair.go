@@ -9,7 +9,7 @@ import (
 // Home returns the copyset that a range which is not Settled should be on: the
 // one that it is nearest to. So a move that lost its leader is undone if the old
 // voters are all still there, and finished if they are not.
-// If no copyset can take the range, its home is its present voters.
+// If no copyset can take the range, its home is its present voters, and more if those are very few.
 func (v *View) Home(r *Range) Copyset {
 	var best Copyset
 	var bestRank [3]float64
@@ -37,7 +37,25 @@ func (v *View) Home(r *Range) Copyset {
 			best = with(best, m.Node)
 		}
 	}
-	return best
+	return v.widen(r, best)
+}
+
+// widen adds to a range's voters, if they are no majority of what it should have, as many
+// of one copyset's nodes as will take it. Otherwise a reformed range would have one copy for as long as any node is away.
+func (v *View) widen(r *Range, voters Copyset) Copyset {
+	widest := voters
+	for _, set := range v.Of(v.Self) {
+		wider := slices.Clone(voters)
+		for _, id := range set {
+			if _, member := r.On(id); !slices.Contains(wider, id) && len(wider) < v.Fleet.Replicas && !v.down(id) && (member || !v.refuses(id)) {
+				wider = with(wider, id)
+			}
+		}
+		if len(voters) <= v.Fleet.Replicas/2 && len(wider) > len(widest) {
+			widest = wider
+		}
+	}
+	return widest
 }
 
 // nearness ranks a copyset as a home for r: by the replicas already there, then

@@ -185,6 +185,31 @@ var bugs = []bug{
 		{"multiraft/host/lifecycle.go", "published != nil &&", "false &&"},
 	}},
 
+	// The operator's last resort.
+	{name: "reform-keeps-replica-id", edits: []edit{
+		{"base/keyspace/reform.go", "{Replica: ReplicaID(first), Node: node,", "{Replica: func() ReplicaID { m, _ := d.On(node); return m.Replica }(), Node: node,"},
+		{"multiraft/host/registry.go", "if keyspace.GenerationOf(old.self) >= keyspace.GenerationOf(g.self) {", "if false {"},
+	}},
+	{name: "reform-overrules-leader", edits: []edit{
+		{"multiraft/replica/halt.go", "r.objectToHalt(heard); err != nil {", "r.objectToHalt(heard); err != nil && r.leadership != nil {"},
+	}},
+	{name: "halted-replica-votes", edits: []edit{
+		{"multiraft/replica/halt.go", "r.log.Recovery = raftlog.Amnesiac", "r.log.Recovery = raftlog.Unverified"},
+		{"multiraft/replica/halt.go", "r.now + haltLasts", "r.now + haltLasts; r.Runtime.After(time.Second, func() { if r.Halted() { r.recovery.endSurvey() } })"},
+	}},
+	{name: "reclaimed-child-lives-on", edits: []edit{
+		{"multiraft/host/registry.go", "if keyspace.GenerationOf(d.Epoch) == 0 ||", "if true ||"},
+	}},
+	{name: "reform-takes-living-childs-keys", edits: []edit{
+		{"multiraft/host/reform.go", "if f.end > d.Start &&", "if false &&"},
+	}},
+	{name: "earlier-reform-wins", edits: []edit{
+		{"base/keyspace/reform.go", "max(least, GenerationOf(d.Epoch)+1)", "GenerationOf(d.Epoch) + 1"},
+	}},
+	{name: "lone-replica-hides-its-wait", edits: []edit{
+		{"multiraft/replica/recovery.go", "if len(nodes) == 0 && c.hopeless() {", "if false {"},
+	}},
+
 	// Trusting a disk.
 	{name: "no-fence", edits: []edit{
 		{"base/fence/fence.go", "if f.All().cover(incarnations) {", "if true {"},

@@ -13,7 +13,7 @@ import (
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 )
 
-// OperatorNeeded is counted beside the nodes' own events, when a replica had to be told to stop waiting.
+// OperatorNeeded is counted beside the nodes' own events, when a range needed larch recover.
 const OperatorNeeded observe.Event = "operator-needed"
 
 // RunHarmed is counted likewise, when the file of a run has a bit flipped or is lost.

@@ -159,13 +159,13 @@ func (r *run) harmRun(m *cluster.Machine, file string) {
 	}
 }
 
-// stopWaitingForHarmed acts as the operator in the one case that needs one. A
+// recoverFromHarm acts as the operator in the one case that needs one. A
 // machine that lost power cannot know that its disk is current until its peers
 // answer its recovery requests, and one whose disk was harmed may never be able to. Its earlier
 // answers are passed on in the others' responses, so a replica may be waiting for it through another.
-func (r *run) stopWaitingForHarmed() {
+func (r *run) recoverFromHarm() {
 	const operatorDelay = 20 * time.Second
-	if r.harmed == nil || r.Now() < r.healedAt+operatorDelay {
+	if r.harmed == nil || r.Now() < max(r.healedAt+operatorDelay, r.recoveringUntil) {
 		return
 	}
 	shared := map[keyspace.RangeID]bool{} // by any replica's account, since the one that waits may be behind
@@ -178,10 +178,13 @@ func (r *run) stopWaitingForHarmed() {
 	}
 	for _, m := range r.Machines {
 		for _, s := range m.Replicas() {
-			if m != r.harmed && (shared[s.Range.ID] && len(s.Waiting) > 0 || slices.Contains(s.Waiting, r.harmed.ID)) {
-				r.Logf("the operator tells %v not to wait in r%d", m, s.Range.ID)
+			id := s.Range.ID
+			stuck := m != r.harmed && (shared[id] && len(s.Waiting) > 0 || slices.Contains(s.Waiting, r.harmed.ID))
+			if leader, _ := r.Leader(id); stuck && leader == nil {
+				r.Logf("the operator recovers r%d, in which %v waits", id, m)
 				m.Events[OperatorNeeded]++
-				m.Do(func(member *core.Member) { member.Host.StopWaiting(s.Range.ID, func(error) {}) })
+				r.recoveringUntil, shared[id] = r.Now()+2*time.Second, false
+				r.Reform(id, r.Machines, r.traceOutcome("recover r%d", id))
 			}
 		}
 	}

@@ -69,6 +69,8 @@ type run struct {
 	// relocating is until when the operators are busy with a move.
 	relocating time.Duration
 	saleEnds   time.Duration
+	// recoveringUntil is until when they are busy with larch recover.
+	recoveringUntil time.Duration
 }
 
 // Run runs one seed. If trace is not nil, the story of the run is written to it.
@@ -161,7 +163,7 @@ func (r *run) recover() {
 	client, written := r.NewClient(), map[keyspace.RangeID]bool{}
 	writing := 0
 	r.Settle(r.healedAt+recoveryLimit, func() error {
-		r.stopWaitingForHarmed()
+		r.recoverFromHarm()
 		if err := r.Lagging(); err != nil {
 			return err
 		}

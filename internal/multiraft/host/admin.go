@@ -151,34 +151,3 @@ func (h *Host) Measure(id keyspace.RangeID, done func(middle string, err error))
 		}))
 	})
 }
-
-// StopWaiting is an operator's decision that a Waiting replica shall make do with the answers that it has.
-func (h *Host) StopWaiting(id keyspace.RangeID, done func(error)) {
-	done = h.later(done)
-	within(h.ranges.group(id), done, func(r *replica.Replica) {
-		r.StopWaiting()
-		done(nil)
-	})
-}
-
-// Reform is an operator's decision that the local replica shall be its range's
-// only member, with whatever its log holds. Acknowledged writes may be lost.
-func (h *Host) Reform(id keyspace.RangeID, done func(error)) {
-	done = h.later(done)
-	g := h.ranges.group(id)
-	within(g, done, func(r *replica.Replica) {
-		h.cfg.Logger.Warn("reforming a range around this replica alone", "range", r.Range().ID, "keys", r.Range().Span.String())
-		g.stop((*replica.Replica).ForceCommit)
-		g.stopped = nil // the next replica inherits nothing
-		g.enter(replacing)
-		g.applier.do(func() error {
-			if g.applier.machine == nil {
-				return nil
-			}
-			err := g.applier.machine.Reform(keyspace.Member{Replica: g.self, Node: h.self.Node, Store: h.self.Store})
-			// With no other member to ask, a recovering replica would now wait for this same decision.
-			g.restart(func() { h.StopWaiting(id, done) })
-			return err
-		})
-	})
-}

@@ -161,7 +161,7 @@ func (g *group) complete(in *inbox, now time.Duration) {
 	}
 	r.Flushed(g.durable.Load())
 	if len(in.applied) > 0 && r.Range().Removed(g.self) {
-		g.remove()
+		g.remove(r.Range().NextReplica)
 	}
 }
 

@@ -50,6 +50,8 @@ type Config struct {
 	// OnRecords is fed by the local replica of the directory, if there is one,
 	// leader or not. With earlier calls, records holds every change up to version.
 	OnRecords func(records []command.Record, version uint64)
+	// Salvage returns the records with which a reformed directory is to go on. It must not block.
+	Salvage func() []command.Record
 }
 
 // Tuning holds the sizes and periods that shape a Host's work.

@@ -10,16 +10,17 @@ import (
 	"github.com/larchkv/larch/internal/multiraft/replica"
 	"github.com/larchkv/larch/internal/statemachine/apply"
 	"github.com/larchkv/larch/internal/storage/raftlog"
+	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
 // phase is where a group is in its life. It changes only in the group's step.
 //
-//	restart, split    opening ──▶ running ◀──▶ replacing    by a snapshot, or an operator's Reform
-//	or snapshot          │           │             │
-//	                     └──────▶ erasing ◀────────┘
-//	                                 │
-//	                                 ▼
-//	                               gone: it leaves a tombstone, or an orphan log
+//	restart, split,   opening ──▶ running ◀──▶ replacing    by a snapshot, or an operator's Reform
+//	snapshot, Reform     │           │          │    │
+//	                     └──────▶ erasing ◀─────┘    │ a new group has the reformed state
+//	                                 │               │
+//	                                 ▼               │
+//	                               gone ◀────────────┘      if erased, it leaves a tombstone, or an orphan log
 //
 // A group has a replica only while it is running. In the other phases it redirects calls and drops
 // messages, but it keeps its keys, so nothing else can take them until its erasure is durable.
@@ -36,7 +37,7 @@ const (
 var nextPhases = map[phase][]phase{
 	opening:   {running, erasing},
 	running:   {replacing, erasing},
-	replacing: {running, erasing},
+	replacing: {running, erasing, gone},
 	erasing:   {gone},
 }
 
@@ -124,7 +125,9 @@ func (g *group) start(flushed, campaign bool) {
 			}
 			// Word of its removal may have come while there was no replica to take it, and does not come twice.
 			if published := h.cfg.RangeOf(g.id); published != nil && published.Removed(g.self) {
-				g.remove()
+				g.remove(published.NextReplica)
+			} else if heir := h.ranges.reclaimerOf(start.Range); heir != nil {
+				g.remove(heir.NextReplica)
 			}
 		}
 	})
@@ -139,12 +142,28 @@ func (g *group) stop(end func(*replica.Replica)) {
 	end(g.stopped)
 }
 
-// remove destroys a replica that has left its range.
-func (g *group) remove() {
-	if g.phase == running {
-		g.stop(func(r *replica.Replica) { r.Retire(0) })
-		g.erase(true)
+// remove destroys a replica that has left its range, as a later replica id shows. If that is of a later
+// generation, and the operator did not hear this replica, it may be all that is left of some writes, and a copy is kept.
+func (g *group) remove(later keyspace.ReplicaID) {
+	if g.phase != running {
+		return
 	}
+	h, unheard := g.host, keyspace.GenerationOf(later) > keyspace.GenerationOf(g.self) && !g.replica.Halted()
+	g.stop(func(r *replica.Replica) { r.Retire(0) })
+	if unheard && g.applier.size() < h.disk.policy().QuotaBytes {
+		g.applier.view(func(view *statedb.View) { g.keepAside(view, "larch recover has gone on without this replica") })
+	}
+	g.erase(true)
+}
+
+// keepAside writes out a state that is about to be discarded, for people to study, and closes the view of it.
+func (g *group) keepAside(view *statedb.View, why string) {
+	if view == nil {
+		return
+	}
+	defer view.Close()
+	path, err := g.host.cfg.Store.KeepAside(fmt.Sprintf("r%d-replica%d-at%d.state", g.id, g.self, view.Meta.Applied.Index), view.Dump)
+	g.host.cfg.Logger.Error(why, "range", g.id, "kept", path, "error", err)
 }
 
 // erase deletes a stopped group's state, behind whatever is still to be applied.
@@ -179,11 +198,15 @@ func (g *group) unregister(tombstone keyspace.ReplicaID) {
 	g.host.cfg.Observer.Event(observe.ReplicaRemoved, g.id)
 }
 
-// Learn tells the host of a descriptor from the directory. A local replica that it proves removed is destroyed.
+// Learn tells the host of a descriptor from elsewhere. The local replicas that it proves removed, or reclaims, are destroyed.
 func (h *Host) Learn(d *keyspace.Descriptor) {
 	g, orphan, _ := h.ranges.lookUp(d.ID)
+	removed := h.ranges.reclaimedBy(d)
 	if g != nil && d.Removed(g.self) {
-		g.post(g.remove)
+		removed = append(removed, g)
+	}
+	for _, g := range removed {
+		g.post(func() { g.remove(d.NextReplica) })
 	}
 	if orphan != nil {
 		h.ranges.removeOrphan(d, orphan)

@@ -112,8 +112,10 @@ func (h *Host) deliverToMissing(m *replica.Message, g *group) {
 			}
 			return
 		}
-	} else if g.self < m.To {
-		g.post(g.remove)
+	} else if d := g.desc.Load(); g.self < m.To {
+		g.post(func() { g.remove(missing.From) })
+	} else if d.Removed(m.From) { // a member from before a reform, which knows this node by an earlier replica
+		missing = m.ReplyRemoved(d)
 	}
 	h.send(&missing)
 }
@@ -125,10 +127,11 @@ func (g *group) take(m *replica.Message) {
 	case r == nil:
 	case !g.host.cfg.Fence.Admit(m.Node, m.Stamp): // here, so that nothing of an earlier incarnation comes after we answer a later one's recovery request
 	case m.Kind == replica.Removed:
-		g.remove()
+		g.remove(m.Descriptor.NextReplica)
+		g.host.Learn(m.Descriptor)
 	case r.Range().Removed(m.From):
 		if m.ExpectsReply() {
-			g.Send(m.Reply(replica.Removed))
+			g.Send(m.ReplyRemoved(r.Range()))
 		}
 	case m.Kind == replica.Checksum:
 		g.collect(m.End.Index, m.Node, m.Number)

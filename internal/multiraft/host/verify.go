@@ -1,7 +1,6 @@
 package host
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -134,12 +133,7 @@ func (g *group) quarantine() {
 	h := g.host
 	h.cfg.Observer.Event(observe.ChecksumMismatch, g.id)
 	g.applier.view(func(view *statedb.View) {
-		if view == nil {
-			return
-		}
-		defer view.Close()
-		path, err := h.cfg.Store.KeepAside(fmt.Sprintf("r%d-replica%d-at%d.state", g.id, g.self, view.Meta.Applied.Index), view.Dump)
-		h.cfg.Logger.Error("this replica differs from its majority; it has stopped, and will be rebuilt", "range", g.id, "kept", path, "error", err)
+		g.keepAside(view, "this replica differs from its majority; it has stopped, and will be rebuilt")
 	})
 	g.erase(true)
 }

@@ -19,7 +19,7 @@ type Kind uint8
 const (
 	Raft             Kind = iota + 1 // Raft; from a leader also its Boot, and Number, up to which followers may trim
 	Missing                          // the replica addressed has no state on its node
-	Removed                          // the recipient has been removed from the range
+	Removed                          // Descriptor, which proves that the recipient has been removed from the range
 	RecoveryRequest                  // Number, to be echoed, or zero for no response; End, which I have applied; Term, to move to first
 	RecoveryResponse                 // Number, Term, End, Descriptor, Normal
 	Checksum                         // Number is the sum of the state at End
@@ -49,6 +49,13 @@ type Message struct {
 // Reply returns a message of the given kind that goes back the way m came.
 func (m *Message) Reply(kind Kind) Message {
 	return Message{Kind: kind, Range: m.Range, From: m.To, To: m.From, Node: m.Node}
+}
+
+// ReplyRemoved tells m's sender of a descriptor that proves its removal.
+func (m *Message) ReplyRemoved(proof *keyspace.Descriptor) Message {
+	reply := m.Reply(Removed)
+	reply.Descriptor = proof
+	return reply
 }
 
 // ExpectsReply reports whether m's sender is waiting to hear from its recipient.
@@ -87,6 +94,8 @@ func (m *Message) Append(b []byte) []byte {
 		return wire.Uint(wire.Uint(wire.Uint(b, m.Term), m.End.Index), m.End.Term)
 	case Checksum:
 		return wire.Uint(b, m.End.Index)
+	case Removed:
+		return m.Descriptor.Append(b)
 	}
 	return b
 }
@@ -142,7 +151,9 @@ func Decode(from keyspace.NodeID, data []byte) (*Message, error) {
 		m.Term, m.End.Index, m.End.Term = r.Uint(), r.Uint(), r.Uint()
 	case Checksum:
 		m.End.Index = r.Uint()
-	case Missing, Removed, Diverged:
+	case Removed:
+		m.Descriptor = keyspace.ReadDescriptor(&r)
+	case Missing, Diverged:
 	default:
 		r.Fail()
 	}

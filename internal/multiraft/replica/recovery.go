@@ -68,6 +68,8 @@ type survey struct {
 	// rejoinAt is when it may end once all have answered, if the range can do without us until then. That deposes the leader, and
 	// thousands of elections at once would each take as long as all of them together.
 	rejoinAt time.Duration
+	// haltedUntil is for how long it takes no response: see Halt.
+	haltedUntil time.Duration
 }
 
 type response struct {
@@ -82,12 +84,17 @@ func (c *recovery) start(previous *Replica) {
 		c.bound = previous.recovery.bound // a snapshot forgets nothing
 		c.finishIfCaughtUp()
 	} else if r.log.Recovery != raftlog.Normal {
-		c.survey = &survey{
-			bound: bound{term: r.log.Term, end: r.log.Last()},
-			nonce: r.Runtime.Random() | 1, members: r.desc, askAt: r.now,
-			answered: map[keyspace.ReplicaID]raftlog.EntryID{}, lost: map[keyspace.ReplicaID]bool{},
-			normal: map[keyspace.ReplicaID]response{}, awaitAllUntil: r.now + recoveryRequestPeriod,
-		}
+		c.beginSurvey()
+	}
+}
+
+func (c *recovery) beginSurvey() {
+	r := c.r
+	c.bound, c.survey = nil, &survey{
+		bound: bound{term: r.log.Term, end: r.log.Last()},
+		nonce: r.Runtime.Random() | 1, members: r.desc, askAt: r.now,
+		answered: map[keyspace.ReplicaID]raftlog.EntryID{}, lost: map[keyspace.ReplicaID]bool{},
+		normal: map[keyspace.ReplicaID]response{}, awaitAllUntil: r.now + recoveryRequestPeriod,
 	}
 }
 
@@ -118,14 +125,10 @@ func (c *recovery) advance() {
 	if r.desc.Epoch > s.members.Epoch {
 		s.members = r.desc
 	}
-	// With no answer, nothing can restore what is known to be lost. That is for an operator to accept.
-	// Nor can learners, if we were a majority by ourselves.
-	self, _ := s.members.Member(r.self)
-	hopeless := r.log.Recovery == raftlog.Amnesiac && (len(s.answered) == 0 || s.members.Voters() == 1 && !self.Learner)
 	if s.beyond == 0 && r.now >= s.awaitAllUntil && c.majorityAnswered() {
 		s.beyond, s.askAt = s.term+1, r.now
 	}
-	heardAll := len(c.unheard()) == 0 && !hopeless
+	heardAll := len(c.unheard()) == 0 && !c.hopeless()
 	if heardAll && s.rejoinAt == 0 {
 		s.rejoinAt = r.now + time.Duration(r.Runtime.Random()%uint64(r.RejoinSpread+1))
 	}
@@ -139,6 +142,14 @@ func (c *recovery) advance() {
 		// Even those who have answered: they may since have removed the one who has not.
 		c.sendRequests(c.addressees(), s.nonce, s.beyond)
 	}
+}
+
+// hopeless reports whether nothing can restore what is known to be lost: there is no answer, or there
+// are only learners and we were a majority by ourselves. That is for an operator to accept.
+func (c *recovery) hopeless() bool {
+	r, s := c.r, c.survey
+	self, _ := s.members.Member(r.self)
+	return r.log.Recovery == raftlog.Amnesiac && (len(s.answered) == 0 || s.members.Voters() == 1 && !self.Learner)
 }
 
 // othersSuffice reports whether a majority of the voters seem able to serve without us.
@@ -222,7 +233,7 @@ func (c *recovery) sendResponses() {
 
 func (c *recovery) takeResponse(m *Message) {
 	s := c.survey
-	if s == nil || m.Number != s.nonce {
+	if s == nil || m.Number != s.nonce || c.r.Halted() {
 		return
 	}
 	s.term = max(s.term, m.Term)
@@ -266,29 +277,19 @@ func (c *recovery) stranded() bool {
 	return r.leader == 0 && !c.mayVoteFor(r.log.Last()) && r.Runtime.Now() > r.election.leaderlessAt+after
 }
 
-// waitingFor lists the nodes without which the recovery cannot go on.
+// waitingFor lists the nodes without which the recovery cannot go on. That is our own, if only what it has lost would do.
 func (c *recovery) waitingFor() (nodes []keyspace.NodeID) {
 	if c.survey != nil {
 		for _, m := range c.unheard() {
 			nodes = append(nodes, m.Node)
 		}
+		if len(nodes) == 0 && c.hopeless() {
+			nodes = append(nodes, c.r.nodeOf(c.r.self))
+		}
 	} else if c.stranded() {
 		nodes = append(nodes, c.bound.at)
 	}
 	return nodes
-}
-
-// StopWaiting ends a recovery's survey with the answers that it has, or gives up on the entries
-// that a stranded replica holds out for. That risks acknowledged writes.
-func (r *Replica) StopWaiting() { r.recovery.stopWaiting() }
-
-func (c *recovery) stopWaiting() {
-	if c.survey != nil {
-		c.endSurvey()
-	} else if c.stranded() {
-		c.bound.end = c.r.log.Last()
-		c.r.election.rejoin()
-	}
 }
 
 // finishIfCaughtUp trusts the log again once an entry of a later term has been applied.

@@ -343,7 +343,9 @@ func (r *Replica) adopt(d *keyspace.Descriptor) {
 		r.rawNode().ApplyConfChange(change)
 		r.event(observe.MembersChanged)
 		if gone := keyspace.ReplicaID(change.GetNodeId()); d.Removed(gone) && r.leadership != nil {
-			r.host.Send(r.message(Removed, gone))
+			m := r.message(Removed, gone)
+			m.Descriptor = d
+			r.host.Send(m)
 		}
 	}
 	r.desc = d

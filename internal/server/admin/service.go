@@ -136,6 +136,7 @@ func (s service) Directory(ctx context.Context, request *adminpb.DirectoryReques
 	}
 	fleet := m.Directory.Fleet()
 	reply := &adminpb.DirectoryReply{Cluster: m.Cluster, Replicas: uint32(fleet.Replicas), IdWindowNs: int64(m.Timestamps.Window)}
+	reply.Node, reply.Version = uint32(m.Node), m.Directory.Version()
 	for _, n := range fleet.Nodes {
 		if n.State != directory.Removed {
 			reply.Nodes = append(reply.Nodes, encodeNode(n))
@@ -169,6 +170,11 @@ func (s service) Summarize(ctx context.Context, _ *adminpb.Empty) (*adminpb.Summ
 		LogBytes: h.LogBytes, StateBytes: h.StateBytes, DiskFreeBytes: h.DiskFreeBytes, Problems: encodeProblems(s.Problems),
 	}
 	reply.CpuSeconds, reply.MemoryBytes = usage()
+	for node, n := range m.Liveness.All() {
+		if n.Live && n.Boot != 0 {
+			reply.InTouch = append(reply.InTouch, uint32(node))
+		}
+	}
 	wanted := m.Directory.Fleet().Replicas
 	for _, r := range m.Host.Replicas() {
 		if !r.Range.IsDirectory() {
@@ -284,16 +290,32 @@ func (s service) Verify(ctx context.Context, request *adminpb.VerifyRequest) (*a
 	return reply, nil
 }
 
-func (s service) Recover(ctx context.Context, request *adminpb.RecoverRequest) (*adminpb.Empty, error) {
+func (s service) Recover(ctx context.Context, request *adminpb.RecoverRequest) (*adminpb.RecoverReply, error) {
 	m, err := member(ctx, s.Core)
 	if err != nil {
 		return nil, err
 	}
-	act := m.Host.StopWaiting
-	if request.Reform {
-		act = m.Host.Reform
+	d, generation := adminpb.DecodeBounds(request.Range), keyspace.Generation(request.Generation)
+	heard := make([]keyspace.NodeID, len(request.Heard))
+	for i, node := range request.Heard {
+		heard[i] = keyspace.NodeID(node)
 	}
-	return &adminpb.Empty{}, await(ctx, func(done func(error)) { act(keyspace.RangeID(request.Range), done) })
+	step := map[adminpb.RecoverRequest_Step]func(done func(error)){
+		adminpb.RecoverRequest_HALT:     func(done func(error)) { m.Host.Halt(d.ID, heard, done) },
+		adminpb.RecoverRequest_REFORM:   func(done func(error)) { m.Host.Reform(d.ID, d.End, generation, done) },
+		adminpb.RecoverRequest_RECREATE: func(done func(error)) { m.Host.Recreate(d, generation, done) },
+	}[request.Step]
+	if step == nil || d.ID == 0 {
+		return nil, refusal(errors.New("this node does not know that request: use the larch command of its own release"))
+	}
+	if err := await(ctx, step); err != nil {
+		return nil, err
+	}
+	r, here := m.Host.Replica(d.ID)
+	if !here {
+		return nil, toStatus(host.ErrNoReplica)
+	}
+	return &adminpb.RecoverReply{Replica: encodeReplica(m.Node, r)}, nil
 }
 
 func (s service) SetNodeState(ctx context.Context, request *adminpb.NodeStateRequest) (*adminpb.Empty, error) {

@@ -135,6 +135,12 @@ func TestRecoveryPlans(t *testing.T) {
 	five, three := bounded(2, "", "", 5), bounded(2, "", "", 3)
 	parent, child := bounded(2, "", "m", 3), bounded(3, "m", "", 3)
 	parent.Epoch++
+	child.Epoch++
+	reformed := replicaOf(bounded(2, "", "", 1), 1, 1, 5)
+	reformed.Range.Epoch, reformed.Leading = 1<<32, true
+	inTouch := rosterOf(3, 1, 2)
+	inTouch.present[3].InTouch = []uint32{1}
+	emptied := func(r *roster, nodes ...uint32) *roster { r.emptied = setOf(nodes); return r }
 	recovering := replicaOf(three, 2, 1, 5)
 	recovering.Waiting = []uint32{3}
 	leading := func(lagging ...uint32) *adminpb.Replica {
@@ -148,6 +154,7 @@ func TestRecoveryPlans(t *testing.T) {
 		replicas []*adminpb.Replica
 		want     Action
 		on       []keyspace.NodeID
+		end      string
 	}{
 		"an election needs no help": {
 			roster: rosterOf(3, 3), replicas: []*adminpb.Replica{replicaOf(three, 1, 1, 5), replicaOf(three, 2, 1, 5)},
@@ -156,13 +163,13 @@ func TestRecoveryPlans(t *testing.T) {
 			roster: rosterOf(5, 3, 4, 5), replicas: []*adminpb.Replica{replicaOf(five, 1, 1, 90), replicaOf(five, 2, 2, 80)},
 			want: Reform, on: []keyspace.NodeID{2},
 		},
-		"only those who wait are told to stop": {
+		"a range that waits goes on from its best log too": {
 			roster: rosterOf(3, 3), replicas: []*adminpb.Replica{replicaOf(three, 1, 1, 5), recovering},
-			want: StopWaiting, on: []keyspace.NodeID{2},
+			want: Reform, on: []keyspace.NodeID{1},
 		},
 		"a leader whose majority needs one who waits is about to step down": {
 			roster: rosterOf(3, 3), replicas: []*adminpb.Replica{leading(3), recovering},
-			want: StopWaiting, on: []keyspace.NodeID{2},
+			want: Reform, on: []keyspace.NodeID{1},
 		},
 		"a leader that reaches a node which we cannot needs no help": {
 			roster: rosterOf(3, 3), replicas: []*adminpb.Replica{leading(2), recovering},
@@ -170,16 +177,32 @@ func TestRecoveryPlans(t *testing.T) {
 		"nobody is left": {
 			roster: rosterOf(3, 1, 2, 3), known: []*adminpb.Range{three}, want: Nothing,
 		},
-		"the survivor missed a split whose child lives": {
+		"nobody is left, but one node may only be out of reach": {
+			roster: emptied(rosterOf(4, 1, 2, 3), 1, 2), known: []*adminpb.Range{three}, want: Nothing,
+		},
+		"an empty folder answers for every member": {
+			roster: emptied(rosterOf(4, 1, 2, 3), 1, 2, 3), known: []*adminpb.Range{three}, want: Recreate, on: []keyspace.NodeID{4},
+		},
+		"a node is in touch with one that does not answer us": {
+			roster: inTouch, replicas: []*adminpb.Replica{replicaOf(three, 3, 1, 5)}, want: Nothing,
+		},
+		"the survivor missed a split whose child lives, and leaves it its keys": {
 			roster: rosterOf(3, 3), known: []*adminpb.Range{parent},
-			replicas: []*adminpb.Replica{replicaOf(three, 1, 1, 5), replicaOf(child, 2, 1, 5)}, want: Nothing,
+			replicas: []*adminpb.Replica{replicaOf(three, 1, 1, 5), replicaOf(child, 2, 1, 5)}, want: Reform, on: []keyspace.NodeID{1}, end: "m",
+		},
+		"the survivor missed a split whose child is lost, and takes back its keys": {
+			roster: rosterOf(3, 2, 3), known: []*adminpb.Range{parent, child},
+			replicas: []*adminpb.Replica{replicaOf(three, 1, 1, 5)}, want: Reform, on: []keyspace.NodeID{1},
+		},
+		"a child that has been reclaimed is not brought back": {
+			roster: rosterOf(3, 2), replicas: []*adminpb.Replica{reformed, replicaOf(child, 3, 1, 5)},
 		},
 	} {
 		var got Remedy
 		if plan := c.roster.plan(assemble(c.known, c.replicas)); len(plan) > 0 {
 			got = plan[0]
 		}
-		if got.Action != c.want || !slices.Equal(got.On, c.on) {
+		if got.Action != c.want || !slices.Equal(got.On, c.on) || got.End != c.end {
 			t.Errorf("%s: the remedy is %+v", name, got)
 		}
 	}

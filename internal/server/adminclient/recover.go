@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -48,127 +49,204 @@ func conditionOf(v *view) condition {
 type Action string
 
 const (
-	// StopWaiting lets recovering replicas vote, though some members have not answered their recovery requests.
-	StopWaiting Action = "stop-waiting"
-	// Reform makes one survivor the range's only member. Others are then added as usual.
+	// Reform makes the replica with the best log the range's only member. Others are then added as usual.
 	Reform Action = "reform"
+	// Recreate begins a range again with no rows.
+	Recreate Action = "recreate"
 	// Nothing can be done, or safely done; Risk says why.
 	Nothing Action = "nothing"
 )
 
 // Remedy is how to bring back one range that will not come back by itself, and at what price.
 type Remedy struct {
-	Label
+	Label                    // with the keys that the range will then have
 	Why    string            `json:"why"`
 	Action Action            `json:"action"`
-	On     []keyspace.NodeID `json:"on"` // the nodes that act
+	On     []keyspace.NodeID `json:"on"` // the node that will be its only member
+	// Waiting is the nodes whose replicas wait for the answer to a recovery request, and would do so no longer.
+	Waiting []keyspace.NodeID `json:"waiting,omitempty"`
 	// KeptIndex is the end of the best log that is left. Any later entry is lost.
 	KeptIndex uint64 `json:"kept_index"`
 	Risk      string `json:"risk"`
+
+	view *view
 }
 
-// PlanRecovery finds the ranges that have lost their majority or whose recovering replicas
-// wait for an absent member. It changes nothing.
+// PlanRecovery lists every range that has no leader, with what can be done for it. It changes nothing.
+// While some may be about to have a leader, it first gives them time to.
 func (c *Client) PlanRecovery(ctx context.Context) ([]Remedy, error) {
-	_, plan, err := c.planRecovery(ctx)
-	return plan, err
-}
-
-// PlanFurtherRecovery follows Recover. It waits until every range has a leader,
-// or until those that have none have had time to show why, and plans for them.
-func (c *Client) PlanFurtherRecovery(ctx context.Context) ([]Remedy, error) {
-	const timeout, period = 7 * time.Second, 500 * time.Millisecond
-	for deadline := time.Now().Add(timeout); time.Now().Before(deadline) && ctx.Err() == nil; {
-		time.Sleep(period)
-		if status, err := c.Status(ctx); err == nil && status.Unavailable == 0 {
-			break
+	const patience, period = 7 * time.Second, 250 * time.Millisecond // it takes a replica five seconds to call itself stranded
+	r, err := c.fetchEveryone(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for deadline := time.Now().Add(patience); ; time.Sleep(period) {
+		views, err := r.everything(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if time.Now().After(deadline) || !slices.ContainsFunc(views, r.mayComeBack) && len(gaps(views)) == 0 {
+			return append(r.plan(views), r.withoutRemedy(views)...), nil
 		}
 	}
-	return c.PlanRecovery(ctx)
 }
 
-func (c *Client) planRecovery(ctx context.Context) (*roster, []Remedy, error) {
-	// Taking a slow node for a dead one is dearer here than anywhere else.
-	r, err := c.fetchRoster(ctx, seedTimeout)
-	if err != nil {
-		return nil, nil, err
+// mayComeBack reports whether a range has no leader, though it is not for want of a node.
+func (r *roster) mayComeBack(v *view) bool {
+	return v.leader == nil && (conditionOf(v) == electing || len(r.unheard(v)) == 0)
+}
+
+// unheard returns a range's members whose nodes have not answered.
+func (r *roster) unheard(v *view) []uint32 {
+	return silent(v.Range, func(node uint32) bool { return r.present[node] != nil })
+}
+
+func gaps(views []*view) (troubles []Trouble) {
+	bounds := make([]*adminpb.Range, len(views))
+	for i, v := range views {
+		bounds[i] = v.Range
 	}
-	views, err := r.everything(ctx)
-	return r, r.plan(views), err
+	return slices.DeleteFunc(checkTiling(bounds), func(t Trouble) bool { return t.Range != 0 })
 }
 
+// withoutRemedy lists the keys that are not served, although no majority is known to be missing or waiting.
+func (r *roster) withoutRemedy(views []*view) (plan []Remedy) {
+	for _, v := range views {
+		if v.leader == nil && conditionOf(v) == electing {
+			risk := fmt.Sprintf("a majority is there and may vote: check that %s can reach each other, and that their disks work", someNames(v.voters()))
+			plan = append(plan, Remedy{Label: labelOf(v.Range), Why: r.diagnose(v).Why, Action: Nothing, Risk: risk})
+		}
+	}
+	for _, gap := range gaps(views) {
+		if !slices.ContainsFunc(views, func(v *view) bool { return v.holds(gap.Start) }) {
+			plan = append(plan, Remedy{Label: gap.Label, Why: "no range is known to hold them", Action: Nothing, Risk: "they are lost unless a node that has them returns"})
+		}
+	}
+	return plan
+}
+
+// holds reports whether any replica that was heard has a key, even one that has yet to apply a split.
+func (v *view) holds(key string) bool {
+	return !isDirectory(v.Range) && slices.ContainsFunc(v.replicas, func(r *adminpb.Replica) bool { return spanOf(r.Range).Contains(key) })
+}
+
+// plan has a remedy for each range that lacks a majority that may vote.
 func (r *roster) plan(views []*view) []Remedy {
 	plan := []Remedy{}
-	for i, v := range views {
+	for i := 0; i < len(views); i++ {
+		v := views[i]
 		if v.leader != nil || conditionOf(v) == electing {
 			continue
 		}
-		remedy := chooseRemedy(v, views[i+1:])
-		remedy.Label, remedy.Why = labelOf(v.Range), r.diagnose(v).Why
+		remedy := Remedy{Label: labelOf(v.Range), Why: r.diagnose(v).Why, Action: Nothing, view: v}
+		if witness, hidden := r.hiddenMember(v); witness != 0 {
+			remedy.Risk = fmt.Sprintf("n%d is running, since n%d is in touch with it: run larch recover from where it can be reached, or stop it", hidden, witness)
+		} else if len(v.replicas) == 0 {
+			r.planRecreation(&remedy, views[:i])
+		} else {
+			i += planReform(&remedy, views[i+1:])
+		}
 		plan = append(plan, remedy)
 	}
 	return plan
 }
 
-// chooseRemedy chooses the remedy for v. later is the ranges that follow it in key order.
-func chooseRemedy(v *view, later []*view) Remedy {
-	if len(v.replicas) == 0 {
-		return Remedy{Action: Nothing, Risk: "no replica is left: its keys are lost unless one of its nodes returns"}
-	}
-	best := slices.MaxFunc(v.replicas, func(a, b *adminpb.Replica) int {
-		return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.Last, b.Last), cmp.Compare(b.Node, a.Node))
-	})
-	remedy := Remedy{KeptIndex: best.Last}
-	gone := silent(v.Range, func(node uint32) bool { return v.on(node) != nil })
-	remedy.Risk = fmt.Sprintf("keeps n%d's log up to index %d; later writes, if %s acknowledged any, are lost", best.Node, best.Last, cmp.Or(names(gone), "a replica"))
-	if other := overlappingRange(best.Range, later); other != nil {
-		remedy.Action = Nothing
-		remedy.Risk = fmt.Sprintf("its survivors missed the split that made %s, and the two would hold the same keys", labelOf(other.Range).Name())
-	} else if conditionOf(v) == majorityLost {
-		remedy.Action, remedy.On = Reform, []keyspace.NodeID{keyspace.NodeID(best.Node)}
-	} else {
-		remedy.Action = StopWaiting
-		for _, r := range v.replicas {
-			if len(r.Waiting) > 0 {
-				remedy.On = append(remedy.On, keyspace.NodeID(r.Node))
+// hiddenMember finds a member's node that does not answer us, and one that does and is in touch with it.
+func (r *roster) hiddenMember(v *view) (witness, hidden uint32) {
+	for _, hidden := range r.unheard(v) {
+		for _, witness := range slices.Sorted(maps.Keys(r.present)) {
+			if slices.Contains(r.present[witness].InTouch, hidden) {
+				return witness, hidden
 			}
 		}
-		slices.Sort(remedy.On)
 	}
-	return remedy
+	return 0, 0
 }
 
-// overlappingRange finds a range with a living replica that starts within the bounds that a survivor believes in.
-func overlappingRange(believed *adminpb.Range, later []*view) *view {
-	for _, other := range later {
-		if isDirectory(believed) || !spanOf(believed).Contains(string(other.Start)) {
-			break
-		}
-		if len(other.replicas) > 0 {
-			return other
+func byLog(a, b *adminpb.Replica) int {
+	return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.Last, b.Last))
+}
+
+func (v *view) best() *adminpb.Replica {
+	return slices.MaxFunc(v.replicas, func(a, b *adminpb.Replica) int { return cmp.Or(byLog(a, b), cmp.Compare(b.Node, a.Node)) })
+}
+
+// planReform goes on from the best log. If that has missed splits, its range takes back the keys of the
+// children that have no replica left, up to the first that has one. It returns how many of the later ranges those are.
+func planReform(remedy *Remedy, later []*view) (reclaimed int) {
+	v := remedy.view
+	best := v.best()
+	remedy.Action, remedy.On, remedy.KeptIndex = Reform, []keyspace.NodeID{keyspace.NodeID(best.Node)}, best.Last
+	gone := silent(v.Range, func(node uint32) bool { return v.on(node) != nil })
+	remedy.Risk = fmt.Sprintf("keeps n%d's log up to index %d; later writes, if %s acknowledged any, are lost", best.Node, best.Last, cmp.Or(names(gone), "a replica"))
+	for _, node := range v.voters() {
+		if len(v.on(node).GetWaiting()) > 0 {
+			remedy.Waiting = append(remedy.Waiting, keyspace.NodeID(node))
 		}
 	}
-	return nil
+	if isDirectory(v.Range) {
+		return 0
+	}
+	remedy.End = string(best.Range.End)
+	for _, child := range later {
+		if !spanOf(best.Range).Contains(string(child.Start)) {
+			break
+		}
+		if len(child.replicas) > 0 {
+			remedy.End = string(child.Start)
+			break
+		}
+		remedy.Risk += fmt.Sprintf("; so are those to %s, which has no replica left, and whose keys go back to what that log says", labelOf(child.Range).Name())
+		reclaimed++
+	}
+	return reclaimed
+}
+
+// planRecreation deals with a range of which no replica was heard. From behind a cut, a range that is well looks just so.
+// It is therefore given up only if every node answers, or an empty folder does in its place.
+func (r *roster) planRecreation(remedy *Remedy, earlier []*view) {
+	v := remedy.view
+	unanswered := slices.DeleteFunc(slices.Sorted(maps.Keys(r.absent)), func(node uint32) bool { return r.emptied[node] })
+	switch {
+	case slices.ContainsFunc(earlier, func(parent *view) bool { return parent.holds(remedy.Start) }):
+		remedy.Risk = "a replica of the range that it was split from still has its keys, and that comes first"
+	case len(unanswered) > 0 || len(r.present) == 0:
+		remedy.Risk = fmt.Sprintf("no replica is left: its keys are lost unless one of its nodes returns; "+
+			"if the disks are gone for good, start %s on empty folders and run larch recover again", names(unanswered))
+	default:
+		nodes := slices.Sorted(maps.Keys(r.present))
+		home := nodes[v.Id%uint64(len(nodes))]
+		remedy.Risk = "no replica is left on any node, so all of its keys are lost; if a disk is only unmounted, mount it instead"
+		if isDirectory(v.Range) {
+			home, remedy.Risk = r.latest, fmt.Sprintf("it goes on from n%d's copy; later changes, such as to tokens, are lost", r.latest)
+		}
+		remedy.Action, remedy.On = Recreate, []keyspace.NodeID{keyspace.NodeID(home)}
+	}
 }
 
 // Recover carries out the remedies that an operator has confirmed. It looks
 // again first, and leaves alone any range whose remedy is no longer the same:
 // a node may have returned while the operator was thinking.
 func (c *Client) Recover(ctx context.Context, confirmed []Remedy) error {
-	r, plan, err := c.planRecovery(ctx)
+	r, err := c.fetchEveryone(ctx)
+	if err != nil {
+		return err
+	}
+	views, err := r.everything(ctx)
 	if err != nil {
 		return err
 	}
 	current := map[keyspace.RangeID]Remedy{}
-	for _, remedy := range plan {
+	for _, remedy := range r.plan(views) {
 		current[remedy.Range] = remedy
 	}
+	generation := nextGeneration(views, time.Now())
 	failures := make([]error, len(confirmed))
 	var all errgroup.Group
 	all.SetLimit(recoverParallelism)
 	for i, remedy := range confirmed {
 		all.Go(func() error {
-			if err := r.apply(ctx, remedy, current[remedy.Range]); err != nil {
+			if err := r.apply(ctx, remedy, current[remedy.Range], generation); err != nil {
 				failures[i] = fmt.Errorf("%s: %w", remedy.Name(), err)
 			}
 			return nil
@@ -178,15 +256,58 @@ func (c *Client) Recover(ctx context.Context, confirmed []Remedy) error {
 	return errors.Join(failures...)
 }
 
-func (r *roster) apply(ctx context.Context, confirmed, current Remedy) error {
-	if current.Action != confirmed.Action || !slices.Equal(current.On, confirmed.On) || current.KeptIndex < confirmed.KeptIndex {
-		return errors.New("left alone, because its state has changed; run larch recover again")
+// nextGeneration is later than any that was heard of. An earlier recover may have gone on from a node that is now
+// away, and that must not win when it returns. Only the operator's clock can know that this one is the later.
+func nextGeneration(views []*view, now time.Time) uint32 {
+	const latest = 1 << 30 // however wrong that clock is, epochs still have room
+	seconds := now.Unix() - time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC).Unix()
+	next := uint32(min(max(seconds, 1), latest))
+	for _, v := range views {
+		next = max(next, uint32(keyspace.GenerationOf(v.Epoch))+1)
 	}
-	for _, node := range confirmed.On {
-		request := &adminpb.RecoverRequest{Range: uint64(confirmed.Range), Reform: confirmed.Action == Reform}
-		if _, err := ask(ctx, r, uint32(node), callTimeout, adminpb.AdminClient.Recover, request); err != nil {
+	return next
+}
+
+var errChanged = errors.New("left alone, because its state has changed; run larch recover again")
+
+func (r *roster) apply(ctx context.Context, confirmed, current Remedy, generation uint32) error {
+	if current.Action != confirmed.Action || current.Label != confirmed.Label || !slices.Equal(current.On, confirmed.On) || current.KeptIndex < confirmed.KeptIndex {
+		return errChanged
+	}
+	v := current.view
+	request := &adminpb.RecoverRequest{
+		Step: adminpb.RecoverRequest_RECREATE, Generation: generation,
+		Range: &adminpb.Range{Id: v.Id, Epoch: v.Epoch, Start: v.Start, End: []byte(current.End)},
+	}
+	if current.Action == Reform {
+		if err := r.halt(ctx, v); err != nil {
 			return err
 		}
+		request.Step = adminpb.RecoverRequest_REFORM
+	}
+	_, err := ask(ctx, r, uint32(current.On[0]), callTimeout, adminpb.AdminClient.Recover, request)
+	return err
+}
+
+// halt halts every replica that was heard, and fails unless the log that was the best still is.
+func (r *roster) halt(ctx context.Context, v *view) error {
+	const patience = 5 * time.Second // in which a leader without a majority steps down, and is forgotten
+	request := &adminpb.RecoverRequest{Step: adminpb.RecoverRequest_HALT, Range: v.Range, Heard: slices.Collect(maps.Keys(r.present))}
+	halted, deadline := &view{Range: v.Range}, time.Now().Add(patience)
+	// One that thinks it leads is the likeliest to refuse for good, so nobody is halted before it is.
+	for _, replica := range slices.SortedFunc(slices.Values(v.replicas), func(a, b *adminpb.Replica) int { return count(b.Leading) - count(a.Leading) }) {
+		reply, err := ask(ctx, r, replica.Node, callTimeout, adminpb.AdminClient.Recover, request)
+		for err != nil && !errors.Is(err, ErrRefused) && time.Now().Before(deadline) && pause(ctx) == nil {
+			reply, err = ask(ctx, r, replica.Node, callTimeout, adminpb.AdminClient.Recover, request)
+		}
+		if err != nil {
+			return err
+		}
+		halted.replicas = append(halted.replicas, reply.Replica)
+	}
+	planned := v.best()
+	if kept := halted.on(planned.Node); kept.Id != planned.Id || byLog(kept, planned) < 0 || byLog(kept, halted.best()) < 0 {
+		return errChanged
 	}
 	return nil
 }

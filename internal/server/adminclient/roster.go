@@ -30,13 +30,24 @@ type roster struct {
 	nodes   map[uint32]*adminpb.Node
 	present map[uint32]*adminpb.Summary
 	absent  map[uint32]error
+
+	// Only fetchEveryone fills these in.
+	latest  uint32          // the node that has followed the directory furthest
+	emptied map[uint32]bool // absent nodes, at whose addresses an empty folder answers
 }
 
+// fetchRoster believes the first seed to answer.
 func (c *Client) fetchRoster(ctx context.Context, timeout time.Duration) (*roster, error) {
 	dir, err := callAny(ctx, c, seedTimeout, adminpb.AdminClient.Directory, &adminpb.DirectoryRequest{})
 	if err != nil {
 		return nil, err
 	}
+	r := c.newRoster(dir)
+	r.callRoll(ctx, timeout)
+	return r, ctx.Err()
+}
+
+func (c *Client) newRoster(dir *adminpb.DirectoryReply) *roster {
 	r := &roster{
 		client: c, cluster: dir.Cluster, wanted: int(dir.Replicas), window: time.Duration(dir.IdWindowNs),
 		nodes: map[uint32]*adminpb.Node{}, present: map[uint32]*adminpb.Summary{}, absent: map[uint32]error{},
@@ -44,8 +55,15 @@ func (c *Client) fetchRoster(ctx context.Context, timeout time.Duration) (*roste
 	for _, n := range dir.Nodes {
 		r.nodes[n.Id] = n
 	}
+	return r
+}
+
+// callRoll finds out which of the nodes answer, unless they are known to be absent.
+func (r *roster) callRoll(ctx context.Context, timeout time.Duration) {
 	var mu sync.Mutex
-	inParallel(r.nodes, func(id uint32, _ *adminpb.Node) {
+	expected := maps.Clone(r.nodes)
+	maps.DeleteFunc(expected, func(id uint32, _ *adminpb.Node) bool { return r.absent[id] != nil })
+	inParallel(expected, func(id uint32, _ *adminpb.Node) {
 		summary, err := ask(ctx, r, id, timeout, adminpb.AdminClient.Summarize, &adminpb.Empty{})
 		mu.Lock()
 		defer mu.Unlock()
@@ -55,7 +73,6 @@ func (c *Client) fetchRoster(ctx context.Context, timeout time.Duration) (*roste
 			r.present[id] = summary
 		}
 	})
-	return r, ctx.Err()
 }
 
 // ask makes one call to a node on the roster.
@@ -75,6 +92,10 @@ func inParallel[V any](byNode map[uint32]V, f func(node uint32, v V)) {
 // published returns the ranges in the directory, but for some.
 func (r *roster) published(ctx context.Context, except []uint64) ([]*adminpb.Range, error) {
 	request := &adminpb.DirectoryRequest{WithRanges: true, Except: except}
+	if r.latest != 0 {
+		dir, err := ask(ctx, r, r.latest, callTimeout, adminpb.AdminClient.Directory, request)
+		return dir.GetRanges(), err
+	}
 	dir, err := callAny(ctx, r.client, callTimeout, adminpb.AdminClient.Directory, request)
 	return dir.GetRanges(), err
 }
@@ -119,7 +140,7 @@ type view struct {
 	leader         *adminpb.Replica   // or nil
 }
 
-// assemble returns views in key order, after that of the directory range.
+// assemble returns views in key order, after that of the directory range. Ranges that have been reclaimed have none.
 func assemble(known []*adminpb.Range, replicas []*adminpb.Replica) []*view {
 	byID := map[uint64]*view{}
 	learn := func(d *adminpb.Range) {
@@ -148,7 +169,8 @@ func assemble(known []*adminpb.Range, replicas []*adminpb.Replica) []*view {
 			v.leader = nil
 		}
 	}
-	return slices.SortedFunc(maps.Values(byID), func(a, b *view) int { return inKeyOrder(a.Range, b.Range) })
+	views := slices.SortedFunc(maps.Values(byID), func(a, b *view) int { return inKeyOrder(a.Range, b.Range) })
+	return keyspace.WithoutReclaimed(views, func(v *view) *keyspace.Descriptor { return adminpb.DecodeBounds(v.Range) })
 }
 
 // leaderHasMajority leaves out the followers that are waiting to recover. The leader counts them
@@ -166,7 +188,8 @@ func (v *view) leaderHasMajority() bool {
 }
 
 func inKeyOrder(a, b *adminpb.Range) int {
-	return cmp.Or(bytes.Compare(a.Start, b.Start), cmp.Compare(a.Id, b.Id))
+	directoryFirst := count(isDirectory(b)) - count(isDirectory(a))
+	return cmp.Or(directoryFirst, bytes.Compare(a.Start, b.Start), cmp.Compare(b.Epoch, a.Epoch), cmp.Compare(a.Id, b.Id))
 }
 
 // on returns the replica on a node, or nil.

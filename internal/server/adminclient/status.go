@@ -126,7 +126,9 @@ func (r *roster) lookAgain(ctx context.Context, views []*view, times int) []*vie
 		return views
 	}
 	for _, v := range r.examine(ctx, leaderless, nil, nil) {
-		views[place[v.Id]] = v
+		if i, asked := place[v.Id]; asked {
+			views[i] = v
+		}
 	}
 	return r.lookAgain(ctx, views, times-1)
 }
@@ -244,6 +246,8 @@ func (r *roster) memberTrouble(v *view, m *adminpb.Member) string {
 		return "is a learner, on its way in or out"
 	case replica == nil:
 		return "has no replica"
+	case slices.Contains(replica.Waiting, m.Node):
+		return "has lost writes that no other member can have"
 	case len(replica.Waiting) > 0:
 		return "cannot prove that its disk is current, and waits for " + names(replica.Waiting) + " to answer its recovery request"
 	case replica.Recovering:

@@ -122,7 +122,7 @@ func (m *Member) openHost(cfg Config, s *datadir.Store, network peer.Network) (e
 	m.Host, err = host.Open(host.Config{
 		Store: s, Runtime: m.rt, Workers: m.Workers, Clock: m.Clock, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Fence: m.fence,
 		Observer: cfg.Observer, Logger: cfg.Logger, Tuning: cfg.Host, CPUTime: cfg.CPUTime,
-		StoreOf: m.storeOf, RangeOf: m.Directory.Range, OnRange: m.Router.Learn, OnRecords: m.Directory.Apply,
+		StoreOf: m.storeOf, RangeOf: m.Directory.Range, OnRange: m.Router.Learn, OnRecords: m.Directory.Apply, Salvage: m.Directory.Salvage,
 	})
 	if err != nil {
 		return err

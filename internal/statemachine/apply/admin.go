@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/statemachine/entry"
@@ -64,19 +65,20 @@ func (m *Machine) split(cmd *entry.AdminCommand) (Effect, error) {
 	return Effect{Range: left.Range, Child: newMachine(m.env, right, trees, m.shared.owner)}, nil
 }
 
-// Reform replaces the range's members with one of them, outside the log. It is
-// the operator's last resort, for a range whose majority is gone for good.
-func (m *Machine) Reform(survivor keyspace.Member) error {
-	// The lost majority may have made changes that we never saw. Leap past any that they could have made.
-	const leap = 1 << 20
-	d := *m.meta.Range
-	survivor.Learner = false
-	d.Members = []keyspace.Member{survivor}
-	d.Epoch += leap
-	d.NextReplica += leap
+// Reform replaces the range's descriptor outside the log, saves it, and closes the machine. The new one may give up keys at its end.
+// It is the operator's last resort, for a range that will not come back by itself.
+//
+// The directory also takes records, unless it has later ones. Their versions, and all from now on, are
+// of the new generation, so that every cache fetches them, whatever it has seen of the abandoned history.
+func (m *Machine) Reform(d *keyspace.Descriptor, records []command.Record) error {
 	if d.IsDirectory() {
-		m.meta.Version += leap // or caches that saw the lost changes would skip as many new ones
+		m.meta.Version = max(m.meta.Version, d.Epoch)
+		if err := m.restore(records); err != nil {
+			return err
+		}
 	}
-	m.meta.Range, m.meta.Child = &d, 0
-	return m.save()
+	had := m.meta.Range.Span
+	m.meta.Range, m.meta.Child, m.meta.Estimated = d, 0, m.meta.Estimated || d.Span != had
+	m.Close()
+	return m.trees.SaveFrom(had, &m.meta)
 }

@@ -44,17 +44,37 @@ func (m *Machine) publish(call *command.Call) error {
 	case news && guard.Value != c.Expect:
 		result.Code = command.Conflict
 	case news:
-		m.meta.Version++
-		encoded := command.Record{Name: call.Key, Epoch: c.N, Version: m.meta.Version, Value: c.Value}.Append(nil)
-		row := rules.Row{Kind: rules.Plain, Value: wire.View(encoded)}
-		m.putRow(call.Key, old, row)
-		rec, err = recordIn(row) // a copy that pins no network buffer
+		rec, err = recordIn(m.putRecord(old, command.Record{Name: call.Key, Epoch: c.N, Value: c.Value})) // a copy that pins no network buffer
 		m.env.OnRecords([]command.Record{rec}, m.meta.Version)
 	case c.N != rec.Epoch || c.Value != rec.Value:
 		result = command.Result{Code: command.Mismatch, N: rec.Epoch, Value: rec.Value}
 	}
 	call.Results = append(call.Results, result)
 	return err
+}
+
+// putRecord replaces a row by a record, under the next version.
+func (m *Machine) putRecord(old rules.Row, rec command.Record) rules.Row {
+	m.meta.Version++
+	rec.Version = m.meta.Version
+	row := rules.Row{Kind: rules.Plain, Value: wire.View(rec.Append(nil))}
+	m.putRow(rec.Name, old, row)
+	return row
+}
+
+// restore writes records outside the log, but for those of which the range has later ones.
+func (m *Machine) restore(records []command.Record) error {
+	for _, rec := range records {
+		old, err := m.row(rec.Name)
+		have, malformed := recordIn(old)
+		if err := errors.Join(err, malformed); err != nil {
+			return err
+		}
+		if rec.Epoch >= have.Epoch {
+			m.putRecord(old, rec)
+		}
+	}
+	return nil
 }
 
 func (m *Machine) announceRecords() error {

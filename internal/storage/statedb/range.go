@@ -121,10 +121,13 @@ func (r *Range) IDBytes() int64 {
 }
 
 // Save writes the memtables and a Meta in one batch.
-func (r *Range) Save(meta *Meta) error {
+func (r *Range) Save(meta *Meta) error { return r.SaveFrom(meta.Range.Span, meta) }
+
+// SaveFrom is Save for a range that has had a span, and gives up what the Meta's lacks of it.
+func (r *Range) SaveFrom(span keyspace.Span, meta *Meta) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.assertFollows(meta, meta.Range.Span)
+	r.assertFollows(meta, span)
 	b := r.store.newBatch()
 	r.stage(b, meta)
 	for t := range trees {

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -21,10 +22,15 @@ type audit struct {
 	due         map[*Machine]bool
 }
 
-// numbered is an epoch, an index or a term of one range.
+// numbered is an epoch, an index or a term of one range. A reform begins a history of its own.
 type numbered struct {
-	id keyspace.RangeID
-	n  uint64
+	id         keyspace.RangeID
+	generation keyspace.Generation
+	n          uint64
+}
+
+func numberIn(d *keyspace.Descriptor, n uint64) numbered {
+	return numbered{d.ID, keyspace.GenerationOf(d.Epoch), n}
 }
 
 // winner is who led in a term. It names a process and not only a node, because one that wins a term twice may write two logs in it.
@@ -70,10 +76,10 @@ func (a *audit) machine(m *Machine) {
 			a.c.Failf("log marks out of order: %s", describe(m, s))
 		}
 		a.descriptor(m, s.Range)
-		if s.Leading && !agrees(a.leaders, numbered{s.Range.ID, s.Term}, winner{m.instance, s.Replica}) {
+		if s.Leading && !agrees(a.leaders, numberIn(s.Range, s.Term), winner{m.instance, s.Replica}) {
 			a.c.Failf("a term was won twice: %s", describe(m, s))
 		}
-		if s.Committed == s.Last && !agrees(a.entryTerms, numbered{s.Range.ID, s.Last}, s.LastTerm) {
+		if s.Committed == s.Last && !agrees(a.entryTerms, numberIn(s.Range, s.Last), s.LastTerm) {
 			a.c.Failf("two entries were committed at one index: %s", describe(m, s))
 		}
 	}
@@ -91,7 +97,7 @@ func agrees[V comparable](seen map[numbered]V, key numbered, value V) bool {
 // descriptor checks that splits and changes form one history: an epoch means the
 // same everywhere, a range only ever gives up its end, and no key has two owners at one epoch.
 func (a *audit) descriptor(m *Machine, d *keyspace.Descriptor) {
-	key := numbered{d.ID, d.Epoch}
+	key := numberIn(d, d.Epoch)
 	if first := a.descriptors[key]; first != nil {
 		if first != d && string(first.Append(nil)) != string(d.Append(nil)) {
 			a.c.Failf("%v has %v, where another had %v", m, d, first)
@@ -115,19 +121,24 @@ func (a *audit) descriptor(m *Machine, d *keyspace.Descriptor) {
 	}
 }
 
-// descends reports whether newer is either apart from older or came of it.
+// descends reports whether newer is either apart from older or came of it. A reform may take back keys.
 func descends(newer, older *keyspace.Descriptor) bool {
 	if newer.ID == older.ID && newer.Start != older.Start {
 		return false
+	}
+	if keyspace.GenerationOf(newer.Epoch) > keyspace.GenerationOf(older.Epoch) {
+		return true
 	}
 	within := newer.Start >= older.Start && (older.End == "" || newer.End != "" && newer.End <= older.End)
 	return !newer.Overlaps(older.Span) || within && newer.Epoch > older.Epoch
 }
 
-// Leader returns the machine that leads a range at the highest term, or nil.
+// Leader returns the machine that leads a range at the highest term of its latest generation, or nil.
 func (c *Cluster) Leader(id keyspace.RangeID) (leader *Machine, status host.Status) {
 	for _, m := range c.Machines {
-		if s, ok := m.Replica(id); ok && s.Leading && s.Term > status.Term {
+		s, ok := m.Replica(id)
+		order := cmp.Or(cmp.Compare(keyspace.GenerationOf(s.Replica), keyspace.GenerationOf(status.Replica)), cmp.Compare(s.Term, status.Term))
+		if ok && s.Leading && order > 0 {
 			leader, status = m, s
 		}
 	}

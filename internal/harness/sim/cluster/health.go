@@ -17,9 +17,10 @@ import (
 // Ranges returns the newest descriptor that any replica has had of each range:
 // the directory's, and then the rest in order of key.
 func (c *Cluster) Ranges() []*keyspace.Descriptor {
-	return slices.SortedFunc(maps.Values(c.audit.newest), func(a, b *keyspace.Descriptor) int {
+	ranges := slices.SortedFunc(maps.Values(c.audit.newest), func(a, b *keyspace.Descriptor) int {
 		return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.ID, b.ID))
 	})
+	return keyspace.WithoutReclaimed(ranges, func(d *keyspace.Descriptor) *keyspace.Descriptor { return d })
 }
 
 // RangeOf returns the last of Ranges that holds key.
@@ -66,7 +67,15 @@ func (c *Cluster) NeedsRepair() error {
 	if err := c.Lagging(); err != nil {
 		return err
 	}
-	for _, d := range c.Ranges() {
+	ranges := c.Ranges()
+	for _, m := range c.Machines {
+		for _, s := range m.Replicas() {
+			if !slices.ContainsFunc(ranges, func(d *keyspace.Descriptor) bool { return d.ID == s.Range.ID }) {
+				return fmt.Errorf("%v still has %v, whose keys have been reclaimed", m, s.Range)
+			}
+		}
+	}
+	for _, d := range ranges {
 		if d.Voters() != c.Config.Replicas || len(d.Members) != d.Voters() {
 			return fmt.Errorf("%v should have %d voters and no learner", d, c.Config.Replicas)
 		}

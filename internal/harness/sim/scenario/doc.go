@@ -25,7 +25,7 @@
 //	lead n1 [background]                    transfer a range's leadership
 //	change n4 step=add|promote|demote|remove [background]
 //	verify | remove-node n1                 as an operator would
-//	reform n1 | stop-waiting n1             what larch recover does, for all of a node's replicas
+//	reform n1...                            larch recover, by an operator who reaches only these; without key=, of all their ranges
 //
 //	kill n1... | shut-down n1 | power-off n1... | start n1... | pause n1 | resume n1
 //	isolate n1 | cut n1 n2 | heal           cut is one way

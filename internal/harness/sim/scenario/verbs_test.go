@@ -3,6 +3,7 @@ package scenario
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,7 +15,6 @@ import (
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/harness/sim/disk"
-	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/server/core"
 )
 
@@ -26,8 +26,8 @@ var verbs = map[string]func(*story, line) string{
 	"add-everywhere": (*story).addEverywhere, "flood": (*story).flood,
 	"split": (*story).split, "split-many": (*story).splitMany, "lead": (*story).lead, "change": (*story).change,
 
-	"verify": func(s *story, l line) string { s.Verify(s.rangeID(l), func(bool) {}); return "" },
-	"reform": decide((*host.Host).Reform), "stop-waiting": decide((*host.Host).StopWaiting),
+	"verify":      func(s *story, l line) string { s.Verify(s.rangeID(l), func(bool) {}); return "" },
+	"reform":      (*story).reform,
 	"remove-node": each((*story).removeNode),
 
 	"shut-down": each((*story).shutDown),
@@ -277,14 +277,33 @@ func (s *story) change(l line) string {
 	return ""
 }
 
-// decide makes a verb of an operator's decision, which is taken for every replica on a node.
-func decide(decision func(*host.Host, keyspace.RangeID, func(error))) func(*story, line) string {
-	return each(func(s *story, m *cluster.Machine) {
-		for _, status := range m.Replicas() {
-			m.Do(func(member *core.Member) { decision(member.Host, status.Range.ID, func(error) {}) })
+// reform plays an operator who can reach only the nodes named, and recovers the line's range or else all of theirs. It lists the refusals.
+func (s *story) reform(l line) string {
+	var reached []*cluster.Machine
+	ranges := map[keyspace.RangeID]bool{}
+	for _, a := range l.CmdArgs {
+		if m := s.named(a.Key); m != nil {
+			reached = append(reached, m)
+			for _, status := range m.Replicas() {
+				ranges[status.Range.ID] = !l.HasArg("key") || status.Range.ID == s.rangeID(l)
+			}
 		}
-		s.Run(100 * time.Millisecond)
-	})
+	}
+	open, refusals := 0, map[string]bool{}
+	for _, id := range slices.Sorted(maps.Keys(ranges)) {
+		if !ranges[id] {
+			continue
+		}
+		open++
+		s.Reform(id, reached, func(err error) {
+			open--
+			if err != nil {
+				refusals[err.Error()] = true
+			}
+		})
+	}
+	s.Require("larch recover ends", limit, func() bool { return open == 0 })
+	return strings.Join(slices.Sorted(maps.Keys(refusals)), "\n")
 }
 
 func (s *story) removeNode(gone *cluster.Machine) {

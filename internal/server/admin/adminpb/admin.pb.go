@@ -21,6 +21,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type RecoverRequest_Step int32
+
+const (
+	RecoverRequest_UNKNOWN  RecoverRequest_Step = 0
+	RecoverRequest_HALT     RecoverRequest_Step = 1
+	RecoverRequest_REFORM   RecoverRequest_Step = 2
+	RecoverRequest_RECREATE RecoverRequest_Step = 3
+)
+
+// Enum value maps for RecoverRequest_Step.
+var (
+	RecoverRequest_Step_name = map[int32]string{
+		0: "UNKNOWN",
+		1: "HALT",
+		2: "REFORM",
+		3: "RECREATE",
+	}
+	RecoverRequest_Step_value = map[string]int32{
+		"UNKNOWN":  0,
+		"HALT":     1,
+		"REFORM":   2,
+		"RECREATE": 3,
+	}
+)
+
+func (x RecoverRequest_Step) Enum() *RecoverRequest_Step {
+	p := new(RecoverRequest_Step)
+	*p = x
+	return p
+}
+
+func (x RecoverRequest_Step) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RecoverRequest_Step) Descriptor() protoreflect.EnumDescriptor {
+	return file_admin_proto_enumTypes[0].Descriptor()
+}
+
+func (RecoverRequest_Step) Type() protoreflect.EnumType {
+	return &file_admin_proto_enumTypes[0]
+}
+
+func (x RecoverRequest_Step) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RecoverRequest_Step.Descriptor instead.
+func (RecoverRequest_Step) EnumDescriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{24, 0}
+}
+
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -68,6 +120,7 @@ type Profile struct {
 	Prepared      []byte                 `protobuf:"bytes,7,opt,name=prepared,proto3" json:"prepared,omitempty"`                          // the bootstrap plan that the node is prepared for, in package directory's encoding
 	Addresses     [][]byte               `protobuf:"bytes,8,rep,name=addresses,proto3" json:"addresses,omitempty"`                        // records, in package command's encoding; only to Join
 	IdWindowNs    int64                  `protobuf:"varint,9,opt,name=id_window_ns,json=idWindowNs,proto3" json:"id_window_ns,omitempty"` // that the node would bootstrap a cluster with
+	Generation    uint32                 `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`                    // the latest of any of its replicas
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -165,11 +218,20 @@ func (x *Profile) GetIdWindowNs() int64 {
 	return 0
 }
 
+func (x *Profile) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 type Identity struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Profile       *Profile               `protobuf:"bytes,1,opt,name=profile,proto3" json:"profile,omitempty"`
 	Pid           int64                  `protobuf:"varint,2,opt,name=pid,proto3" json:"pid,omitempty"`
 	Ready         bool                   `protobuf:"varint,3,opt,name=ready,proto3" json:"ready,omitempty"`
+	UptimeNs      int64                  `protobuf:"varint,4,opt,name=uptime_ns,json=uptimeNs,proto3" json:"uptime_ns,omitempty"`   // of the process
+	MovedFrom     string                 `protobuf:"bytes,5,opt,name=moved_from,json=movedFrom,proto3" json:"moved_from,omitempty"` // where its folder had last run, if the process began at another address
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +285,20 @@ func (x *Identity) GetReady() bool {
 		return x.Ready
 	}
 	return false
+}
+
+func (x *Identity) GetUptimeNs() int64 {
+	if x != nil {
+		return x.UptimeNs
+	}
+	return 0
+}
+
+func (x *Identity) GetMovedFrom() string {
+	if x != nil {
+		return x.MovedFrom
+	}
+	return ""
 }
 
 type PrepareRequest struct {
@@ -433,6 +509,8 @@ type DirectoryReply struct {
 	Ranges        []*Range               `protobuf:"bytes,4,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	IdWindowNs    int64                  `protobuf:"varint,5,opt,name=id_window_ns,json=idWindowNs,proto3" json:"id_window_ns,omitempty"`
 	RemovedAddrs  []string               `protobuf:"bytes,6,rep,name=removed_addrs,json=removedAddrs,proto3" json:"removed_addrs,omitempty"` // of the nodes that are left out
+	Node          uint32                 `protobuf:"varint,7,opt,name=node,proto3" json:"node,omitempty"`                                    // that answers
+	Version       uint64                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`                              // up to which its copy has followed the directory
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -507,6 +585,20 @@ func (x *DirectoryReply) GetRemovedAddrs() []string {
 		return x.RemovedAddrs
 	}
 	return nil
+}
+
+func (x *DirectoryReply) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *DirectoryReply) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 type Node struct {
@@ -729,6 +821,7 @@ type Summary struct {
 	CpuSeconds    float64                `protobuf:"fixed64,12,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`   // since the process started
 	MemoryBytes   int64                  `protobuf:"varint,13,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"` // resident
 	Problems      []*Problem             `protobuf:"bytes,14,rep,name=problems,proto3" json:"problems,omitempty"`
+	InTouch       []uint32               `protobuf:"varint,15,rep,packed,name=in_touch,json=inTouch,proto3" json:"in_touch,omitempty"` // the nodes whose heartbeats it hears
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -857,6 +950,13 @@ func (x *Summary) GetMemoryBytes() int64 {
 func (x *Summary) GetProblems() []*Problem {
 	if x != nil {
 		return x.Problems
+	}
+	return nil
+}
+
+func (x *Summary) GetInTouch() []uint32 {
+	if x != nil {
+		return x.InTouch
 	}
 	return nil
 }
@@ -1650,11 +1750,13 @@ func (x *Verdict) GetSums() map[uint32]uint64 {
 	return nil
 }
 
+// RecoverRequest has the arguments of package host's Halt, Reform and Recreate.
 type RecoverRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Range uint64                 `protobuf:"varint,1,opt,name=range,proto3" json:"range,omitempty"`
-	// With reform the replica becomes its range's only member. Without, it stops waiting for answers to its recovery request.
-	Reform        bool `protobuf:"varint,2,opt,name=reform,proto3" json:"reform,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Step          RecoverRequest_Step    `protobuf:"varint,3,opt,name=step,proto3,enum=larch.admin.v1.RecoverRequest_Step" json:"step,omitempty"`
+	Range         *Range                 `protobuf:"bytes,4,opt,name=range,proto3" json:"range,omitempty"` // with the bounds that it is to have
+	Heard         []uint32               `protobuf:"varint,5,rep,packed,name=heard,proto3" json:"heard,omitempty"`
+	Generation    uint32                 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1689,18 +1791,76 @@ func (*RecoverRequest) Descriptor() ([]byte, []int) {
 	return file_admin_proto_rawDescGZIP(), []int{24}
 }
 
-func (x *RecoverRequest) GetRange() uint64 {
+func (x *RecoverRequest) GetStep() RecoverRequest_Step {
+	if x != nil {
+		return x.Step
+	}
+	return RecoverRequest_UNKNOWN
+}
+
+func (x *RecoverRequest) GetRange() *Range {
 	if x != nil {
 		return x.Range
+	}
+	return nil
+}
+
+func (x *RecoverRequest) GetHeard() []uint32 {
+	if x != nil {
+		return x.Heard
+	}
+	return nil
+}
+
+func (x *RecoverRequest) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
 	}
 	return 0
 }
 
-func (x *RecoverRequest) GetReform() bool {
+type RecoverReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replica       *Replica               `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"` // afterwards
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoverReply) Reset() {
+	*x = RecoverReply{}
+	mi := &file_admin_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverReply) ProtoMessage() {}
+
+func (x *RecoverReply) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[25]
 	if x != nil {
-		return x.Reform
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
 	}
-	return false
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverReply.ProtoReflect.Descriptor instead.
+func (*RecoverReply) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *RecoverReply) GetReplica() *Replica {
+	if x != nil {
+		return x.Replica
+	}
+	return nil
 }
 
 type NodeStateRequest struct {
@@ -1713,7 +1873,7 @@ type NodeStateRequest struct {
 
 func (x *NodeStateRequest) Reset() {
 	*x = NodeStateRequest{}
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1885,7 @@ func (x *NodeStateRequest) String() string {
 func (*NodeStateRequest) ProtoMessage() {}
 
 func (x *NodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1898,7 @@ func (x *NodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStateRequest.ProtoReflect.Descriptor instead.
 func (*NodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{25}
+	return file_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NodeStateRequest) GetNode() uint32 {
@@ -1766,7 +1926,7 @@ type TokenList struct {
 
 func (x *TokenList) Reset() {
 	*x = TokenList{}
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1938,7 @@ func (x *TokenList) String() string {
 func (*TokenList) ProtoMessage() {}
 
 func (x *TokenList) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1951,7 @@ func (x *TokenList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenList.ProtoReflect.Descriptor instead.
 func (*TokenList) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{26}
+	return file_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TokenList) GetTokens() []*Token {
@@ -1826,7 +1986,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +1998,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +2011,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{27}
+	return file_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Token) GetName() string {
@@ -1885,7 +2045,7 @@ type PutTokenRequest struct {
 
 func (x *PutTokenRequest) Reset() {
 	*x = PutTokenRequest{}
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1897,7 +2057,7 @@ func (x *PutTokenRequest) String() string {
 func (*PutTokenRequest) ProtoMessage() {}
 
 func (x *PutTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +2070,7 @@ func (x *PutTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTokenRequest.ProtoReflect.Descriptor instead.
 func (*PutTokenRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{28}
+	return file_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PutTokenRequest) GetName() string {
@@ -1940,7 +2100,7 @@ type PutTokenReply struct {
 
 func (x *PutTokenReply) Reset() {
 	*x = PutTokenReply{}
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2112,7 @@ func (x *PutTokenReply) String() string {
 func (*PutTokenReply) ProtoMessage() {}
 
 func (x *PutTokenReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2125,7 @@ func (x *PutTokenReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTokenReply.ProtoReflect.Descriptor instead.
 func (*PutTokenReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{29}
+	return file_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PutTokenReply) GetVersion() uint64 {
@@ -2001,7 +2161,7 @@ var File_admin_proto protoreflect.FileDescriptor
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\x0elarch.admin.v1\"\a\n" +
-	"\x05Empty\"\xf1\x01\n" +
+	"\x05Empty\"\x91\x02\n" +
 	"\aProfile\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x12\n" +
@@ -2012,11 +2172,18 @@ const file_admin_proto_rawDesc = "" +
 	"\bprepared\x18\a \x01(\fR\bprepared\x12\x1c\n" +
 	"\taddresses\x18\b \x03(\fR\taddresses\x12 \n" +
 	"\fid_window_ns\x18\t \x01(\x03R\n" +
-	"idWindowNs\"e\n" +
+	"idWindowNs\x12\x1e\n" +
+	"\n" +
+	"generation\x18\n" +
+	" \x01(\rR\n" +
+	"generation\"\xa1\x01\n" +
 	"\bIdentity\x121\n" +
 	"\aprofile\x18\x01 \x01(\v2\x17.larch.admin.v1.ProfileR\aprofile\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x03R\x03pid\x12\x14\n" +
-	"\x05ready\x18\x03 \x01(\bR\x05ready\"$\n" +
+	"\x05ready\x18\x03 \x01(\bR\x05ready\x12\x1b\n" +
+	"\tuptime_ns\x18\x04 \x01(\x03R\buptimeNs\x12\x1d\n" +
+	"\n" +
+	"moved_from\x18\x05 \x01(\tR\tmovedFrom\"$\n" +
 	"\x0ePrepareRequest\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\fR\x04plan\",\n" +
 	"\x10BootstrapRequest\x12\x18\n" +
@@ -2028,7 +2195,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x10DirectoryRequest\x12\x1f\n" +
 	"\vwith_ranges\x18\x01 \x01(\bR\n" +
 	"withRanges\x12\x16\n" +
-	"\x06except\x18\x02 \x03(\x04R\x06except\"\xe8\x01\n" +
+	"\x06except\x18\x02 \x03(\x04R\x06except\"\x96\x02\n" +
 	"\x0eDirectoryReply\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12*\n" +
@@ -2036,7 +2203,9 @@ const file_admin_proto_rawDesc = "" +
 	"\x06ranges\x18\x04 \x03(\v2\x15.larch.admin.v1.RangeR\x06ranges\x12 \n" +
 	"\fid_window_ns\x18\x05 \x01(\x03R\n" +
 	"idWindowNs\x12#\n" +
-	"\rremoved_addrs\x18\x06 \x03(\tR\fremovedAddrs\"T\n" +
+	"\rremoved_addrs\x18\x06 \x03(\tR\fremovedAddrs\x12\x12\n" +
+	"\x04node\x18\a \x01(\rR\x04node\x12\x18\n" +
+	"\aversion\x18\b \x01(\x04R\aversion\"T\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x12\n" +
@@ -2051,7 +2220,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x06Member\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
-	"\alearner\x18\x03 \x01(\bR\alearner\"\xb9\x03\n" +
+	"\alearner\x18\x03 \x01(\bR\alearner\"\xd4\x03\n" +
 	"\aSummary\x12\x12\n" +
 	"\x04resp\x18\x01 \x01(\tR\x04resp\x12\x12\n" +
 	"\x04http\x18\x02 \x01(\tR\x04http\x12\x1a\n" +
@@ -2069,7 +2238,8 @@ const file_admin_proto_rawDesc = "" +
 	"\vcpu_seconds\x18\f \x01(\x01R\n" +
 	"cpuSeconds\x12!\n" +
 	"\fmemory_bytes\x18\r \x01(\x03R\vmemoryBytes\x123\n" +
-	"\bproblems\x18\x0e \x03(\v2\x17.larch.admin.v1.ProblemR\bproblems\"3\n" +
+	"\bproblems\x18\x0e \x03(\v2\x17.larch.admin.v1.ProblemR\bproblems\x12\x19\n" +
+	"\bin_touch\x18\x0f \x03(\rR\ainTouch\"3\n" +
 	"\aProblem\x12\x10\n" +
 	"\x03why\x18\x01 \x01(\tR\x03why\x12\x16\n" +
 	"\x06advice\x18\x02 \x01(\tR\x06advice\"t\n" +
@@ -2133,10 +2303,22 @@ const file_admin_proto_rawDesc = "" +
 	"\x04sums\x18\x04 \x03(\v2!.larch.admin.v1.Verdict.SumsEntryR\x04sums\x1a7\n" +
 	"\tSumsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\">\n" +
-	"\x0eRecoverRequest\x12\x14\n" +
-	"\x05range\x18\x01 \x01(\x04R\x05range\x12\x16\n" +
-	"\x06reform\x18\x02 \x01(\bR\x06reform\"<\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xf1\x01\n" +
+	"\x0eRecoverRequest\x127\n" +
+	"\x04step\x18\x03 \x01(\x0e2#.larch.admin.v1.RecoverRequest.StepR\x04step\x12+\n" +
+	"\x05range\x18\x04 \x01(\v2\x15.larch.admin.v1.RangeR\x05range\x12\x14\n" +
+	"\x05heard\x18\x05 \x03(\rR\x05heard\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x06 \x01(\rR\n" +
+	"generation\"7\n" +
+	"\x04Step\x12\v\n" +
+	"\aUNKNOWN\x10\x00\x12\b\n" +
+	"\x04HALT\x10\x01\x12\n" +
+	"\n" +
+	"\x06REFORM\x10\x02\x12\f\n" +
+	"\bRECREATE\x10\x03J\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"A\n" +
+	"\fRecoverReply\x121\n" +
+	"\areplica\x18\x01 \x01(\v2\x17.larch.admin.v1.ReplicaR\areplica\"<\n" +
 	"\x10NodeStateRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\rR\x05state\"\xca\x01\n" +
@@ -2163,7 +2345,7 @@ const file_admin_proto_rawDesc = "" +
 	"removed_at\x18\x04 \x03(\v2,.larch.admin.v1.PutTokenReply.RemovedAtEntryR\tremovedAt\x1a<\n" +
 	"\x0eRemovedAtEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\x8b\a\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\x92\a\n" +
 	"\x05Admin\x12;\n" +
 	"\bIdentify\x12\x15.larch.admin.v1.Empty\x1a\x18.larch.admin.v1.Identity\x12@\n" +
 	"\aPrepare\x12\x1e.larch.admin.v1.PrepareRequest\x1a\x15.larch.admin.v1.Empty\x12D\n" +
@@ -2173,8 +2355,8 @@ const file_admin_proto_rawDesc = "" +
 	"\fListReplicas\x12\x1d.larch.admin.v1.ReplicaFilter\x1a\x1b.larch.admin.v1.ReplicaList\x12E\n" +
 	"\rReportTraffic\x12\x15.larch.admin.v1.Empty\x1a\x1d.larch.admin.v1.TrafficReport\x12A\n" +
 	"\x05Split\x12\x1c.larch.admin.v1.SplitRequest\x1a\x1a.larch.admin.v1.SplitReply\x12D\n" +
-	"\x06Verify\x12\x1d.larch.admin.v1.VerifyRequest\x1a\x1b.larch.admin.v1.VerifyReply\x12@\n" +
-	"\aRecover\x12\x1e.larch.admin.v1.RecoverRequest\x1a\x15.larch.admin.v1.Empty\x12G\n" +
+	"\x06Verify\x12\x1d.larch.admin.v1.VerifyRequest\x1a\x1b.larch.admin.v1.VerifyReply\x12G\n" +
+	"\aRecover\x12\x1e.larch.admin.v1.RecoverRequest\x1a\x1c.larch.admin.v1.RecoverReply\x12G\n" +
 	"\fSetNodeState\x12 .larch.admin.v1.NodeStateRequest\x1a\x15.larch.admin.v1.Empty\x12>\n" +
 	"\n" +
 	"ListTokens\x12\x15.larch.admin.v1.Empty\x1a\x19.larch.admin.v1.TokenList\x12J\n" +
@@ -2195,93 +2377,99 @@ func file_admin_proto_rawDescGZIP() []byte {
 	return file_admin_proto_rawDescData
 }
 
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_admin_proto_goTypes = []any{
-	(*Empty)(nil),            // 0: larch.admin.v1.Empty
-	(*Profile)(nil),          // 1: larch.admin.v1.Profile
-	(*Identity)(nil),         // 2: larch.admin.v1.Identity
-	(*PrepareRequest)(nil),   // 3: larch.admin.v1.PrepareRequest
-	(*BootstrapRequest)(nil), // 4: larch.admin.v1.BootstrapRequest
-	(*Welcome)(nil),          // 5: larch.admin.v1.Welcome
-	(*DirectoryRequest)(nil), // 6: larch.admin.v1.DirectoryRequest
-	(*DirectoryReply)(nil),   // 7: larch.admin.v1.DirectoryReply
-	(*Node)(nil),             // 8: larch.admin.v1.Node
-	(*Range)(nil),            // 9: larch.admin.v1.Range
-	(*Member)(nil),           // 10: larch.admin.v1.Member
-	(*Summary)(nil),          // 11: larch.admin.v1.Summary
-	(*Problem)(nil),          // 12: larch.admin.v1.Problem
-	(*ReplicaFilter)(nil),    // 13: larch.admin.v1.ReplicaFilter
-	(*ReplicaList)(nil),      // 14: larch.admin.v1.ReplicaList
-	(*Replica)(nil),          // 15: larch.admin.v1.Replica
-	(*TrafficReport)(nil),    // 16: larch.admin.v1.TrafficReport
-	(*HotKey)(nil),           // 17: larch.admin.v1.HotKey
-	(*Bucket)(nil),           // 18: larch.admin.v1.Bucket
-	(*SplitRequest)(nil),     // 19: larch.admin.v1.SplitRequest
-	(*SplitReply)(nil),       // 20: larch.admin.v1.SplitReply
-	(*VerifyRequest)(nil),    // 21: larch.admin.v1.VerifyRequest
-	(*VerifyReply)(nil),      // 22: larch.admin.v1.VerifyReply
-	(*Verdict)(nil),          // 23: larch.admin.v1.Verdict
-	(*RecoverRequest)(nil),   // 24: larch.admin.v1.RecoverRequest
-	(*NodeStateRequest)(nil), // 25: larch.admin.v1.NodeStateRequest
-	(*TokenList)(nil),        // 26: larch.admin.v1.TokenList
-	(*Token)(nil),            // 27: larch.admin.v1.Token
-	(*PutTokenRequest)(nil),  // 28: larch.admin.v1.PutTokenRequest
-	(*PutTokenReply)(nil),    // 29: larch.admin.v1.PutTokenReply
-	nil,                      // 30: larch.admin.v1.Verdict.SumsEntry
-	nil,                      // 31: larch.admin.v1.TokenList.HeardEntry
-	nil,                      // 32: larch.admin.v1.PutTokenReply.RemovedAtEntry
+	(RecoverRequest_Step)(0), // 0: larch.admin.v1.RecoverRequest.Step
+	(*Empty)(nil),            // 1: larch.admin.v1.Empty
+	(*Profile)(nil),          // 2: larch.admin.v1.Profile
+	(*Identity)(nil),         // 3: larch.admin.v1.Identity
+	(*PrepareRequest)(nil),   // 4: larch.admin.v1.PrepareRequest
+	(*BootstrapRequest)(nil), // 5: larch.admin.v1.BootstrapRequest
+	(*Welcome)(nil),          // 6: larch.admin.v1.Welcome
+	(*DirectoryRequest)(nil), // 7: larch.admin.v1.DirectoryRequest
+	(*DirectoryReply)(nil),   // 8: larch.admin.v1.DirectoryReply
+	(*Node)(nil),             // 9: larch.admin.v1.Node
+	(*Range)(nil),            // 10: larch.admin.v1.Range
+	(*Member)(nil),           // 11: larch.admin.v1.Member
+	(*Summary)(nil),          // 12: larch.admin.v1.Summary
+	(*Problem)(nil),          // 13: larch.admin.v1.Problem
+	(*ReplicaFilter)(nil),    // 14: larch.admin.v1.ReplicaFilter
+	(*ReplicaList)(nil),      // 15: larch.admin.v1.ReplicaList
+	(*Replica)(nil),          // 16: larch.admin.v1.Replica
+	(*TrafficReport)(nil),    // 17: larch.admin.v1.TrafficReport
+	(*HotKey)(nil),           // 18: larch.admin.v1.HotKey
+	(*Bucket)(nil),           // 19: larch.admin.v1.Bucket
+	(*SplitRequest)(nil),     // 20: larch.admin.v1.SplitRequest
+	(*SplitReply)(nil),       // 21: larch.admin.v1.SplitReply
+	(*VerifyRequest)(nil),    // 22: larch.admin.v1.VerifyRequest
+	(*VerifyReply)(nil),      // 23: larch.admin.v1.VerifyReply
+	(*Verdict)(nil),          // 24: larch.admin.v1.Verdict
+	(*RecoverRequest)(nil),   // 25: larch.admin.v1.RecoverRequest
+	(*RecoverReply)(nil),     // 26: larch.admin.v1.RecoverReply
+	(*NodeStateRequest)(nil), // 27: larch.admin.v1.NodeStateRequest
+	(*TokenList)(nil),        // 28: larch.admin.v1.TokenList
+	(*Token)(nil),            // 29: larch.admin.v1.Token
+	(*PutTokenRequest)(nil),  // 30: larch.admin.v1.PutTokenRequest
+	(*PutTokenReply)(nil),    // 31: larch.admin.v1.PutTokenReply
+	nil,                      // 32: larch.admin.v1.Verdict.SumsEntry
+	nil,                      // 33: larch.admin.v1.TokenList.HeardEntry
+	nil,                      // 34: larch.admin.v1.PutTokenReply.RemovedAtEntry
 }
 var file_admin_proto_depIdxs = []int32{
-	1,  // 0: larch.admin.v1.Identity.profile:type_name -> larch.admin.v1.Profile
-	8,  // 1: larch.admin.v1.DirectoryReply.nodes:type_name -> larch.admin.v1.Node
-	9,  // 2: larch.admin.v1.DirectoryReply.ranges:type_name -> larch.admin.v1.Range
-	10, // 3: larch.admin.v1.Range.members:type_name -> larch.admin.v1.Member
-	9,  // 4: larch.admin.v1.Summary.troubled:type_name -> larch.admin.v1.Range
-	12, // 5: larch.admin.v1.Summary.problems:type_name -> larch.admin.v1.Problem
-	15, // 6: larch.admin.v1.ReplicaList.replicas:type_name -> larch.admin.v1.Replica
-	9,  // 7: larch.admin.v1.Replica.range:type_name -> larch.admin.v1.Range
-	17, // 8: larch.admin.v1.TrafficReport.keys:type_name -> larch.admin.v1.HotKey
-	18, // 9: larch.admin.v1.TrafficReport.latencies:type_name -> larch.admin.v1.Bucket
-	23, // 10: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
-	9,  // 11: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
-	30, // 12: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
-	27, // 13: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
-	31, // 14: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
-	8,  // 15: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
-	32, // 16: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
-	0,  // 17: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
-	3,  // 18: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
-	4,  // 19: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
-	6,  // 20: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
-	0,  // 21: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.Empty
-	13, // 22: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
-	0,  // 23: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
-	19, // 24: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
-	21, // 25: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
-	24, // 26: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoverRequest
-	25, // 27: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
-	0,  // 28: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
-	28, // 29: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
-	1,  // 30: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
-	2,  // 31: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
-	0,  // 32: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
-	0,  // 33: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
-	7,  // 34: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
-	11, // 35: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
-	14, // 36: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
-	16, // 37: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
-	20, // 38: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
-	22, // 39: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
-	0,  // 40: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.Empty
-	0,  // 41: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.Empty
-	26, // 42: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
-	29, // 43: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
-	5,  // 44: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
-	31, // [31:45] is the sub-list for method output_type
-	17, // [17:31] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	2,  // 0: larch.admin.v1.Identity.profile:type_name -> larch.admin.v1.Profile
+	9,  // 1: larch.admin.v1.DirectoryReply.nodes:type_name -> larch.admin.v1.Node
+	10, // 2: larch.admin.v1.DirectoryReply.ranges:type_name -> larch.admin.v1.Range
+	11, // 3: larch.admin.v1.Range.members:type_name -> larch.admin.v1.Member
+	10, // 4: larch.admin.v1.Summary.troubled:type_name -> larch.admin.v1.Range
+	13, // 5: larch.admin.v1.Summary.problems:type_name -> larch.admin.v1.Problem
+	16, // 6: larch.admin.v1.ReplicaList.replicas:type_name -> larch.admin.v1.Replica
+	10, // 7: larch.admin.v1.Replica.range:type_name -> larch.admin.v1.Range
+	18, // 8: larch.admin.v1.TrafficReport.keys:type_name -> larch.admin.v1.HotKey
+	19, // 9: larch.admin.v1.TrafficReport.latencies:type_name -> larch.admin.v1.Bucket
+	24, // 10: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
+	10, // 11: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
+	32, // 12: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
+	0,  // 13: larch.admin.v1.RecoverRequest.step:type_name -> larch.admin.v1.RecoverRequest.Step
+	10, // 14: larch.admin.v1.RecoverRequest.range:type_name -> larch.admin.v1.Range
+	16, // 15: larch.admin.v1.RecoverReply.replica:type_name -> larch.admin.v1.Replica
+	29, // 16: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
+	33, // 17: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
+	9,  // 18: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
+	34, // 19: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
+	1,  // 20: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
+	4,  // 21: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
+	5,  // 22: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
+	7,  // 23: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
+	1,  // 24: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.Empty
+	14, // 25: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
+	1,  // 26: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
+	20, // 27: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
+	22, // 28: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
+	25, // 29: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoverRequest
+	27, // 30: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
+	1,  // 31: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
+	30, // 32: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
+	2,  // 33: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
+	3,  // 34: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
+	1,  // 35: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
+	1,  // 36: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
+	8,  // 37: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
+	12, // 38: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
+	15, // 39: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
+	17, // 40: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
+	21, // 41: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
+	23, // 42: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
+	26, // 43: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.RecoverReply
+	1,  // 44: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.Empty
+	28, // 45: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
+	31, // 46: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
+	6,  // 47: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
+	34, // [34:48] is the sub-list for method output_type
+	20, // [20:34] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -2294,13 +2482,14 @@ func file_admin_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   33,
+			NumEnums:      1,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
 		GoTypes:           file_admin_proto_goTypes,
 		DependencyIndexes: file_admin_proto_depIdxs,
+		EnumInfos:         file_admin_proto_enumTypes,
 		MessageInfos:      file_admin_proto_msgTypes,
 	}.Build()
 	File_admin_proto = out.File

@@ -58,8 +58,8 @@ type AdminClient interface {
 	// Split and Verify act on ranges that the node leads, all at once.
 	Split(ctx context.Context, in *SplitRequest, opts ...grpc.CallOption) (*SplitReply, error)
 	Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (*VerifyReply, error)
-	// Recover acts on the node's replica of a range. It can lose acknowledged writes.
-	Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*Empty, error)
+	// Recover takes one step of larch recover, for one range. It can lose acknowledged writes.
+	Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*RecoverReply, error)
 	SetNodeState(ctx context.Context, in *NodeStateRequest, opts ...grpc.CallOption) (*Empty, error)
 	// ListTokens reads the node's copy, and so says which tokens this node accepts.
 	ListTokens(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*TokenList, error)
@@ -165,9 +165,9 @@ func (c *adminClient) Verify(ctx context.Context, in *VerifyRequest, opts ...grp
 	return out, nil
 }
 
-func (c *adminClient) Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*Empty, error) {
+func (c *adminClient) Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*RecoverReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Empty)
+	out := new(RecoverReply)
 	err := c.cc.Invoke(ctx, Admin_Recover_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -229,8 +229,8 @@ type AdminServer interface {
 	// Split and Verify act on ranges that the node leads, all at once.
 	Split(context.Context, *SplitRequest) (*SplitReply, error)
 	Verify(context.Context, *VerifyRequest) (*VerifyReply, error)
-	// Recover acts on the node's replica of a range. It can lose acknowledged writes.
-	Recover(context.Context, *RecoverRequest) (*Empty, error)
+	// Recover takes one step of larch recover, for one range. It can lose acknowledged writes.
+	Recover(context.Context, *RecoverRequest) (*RecoverReply, error)
 	SetNodeState(context.Context, *NodeStateRequest) (*Empty, error)
 	// ListTokens reads the node's copy, and so says which tokens this node accepts.
 	ListTokens(context.Context, *Empty) (*TokenList, error)
@@ -273,7 +273,7 @@ func (UnimplementedAdminServer) Split(context.Context, *SplitRequest) (*SplitRep
 func (UnimplementedAdminServer) Verify(context.Context, *VerifyRequest) (*VerifyReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Verify not implemented")
 }
-func (UnimplementedAdminServer) Recover(context.Context, *RecoverRequest) (*Empty, error) {
+func (UnimplementedAdminServer) Recover(context.Context, *RecoverRequest) (*RecoverReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Recover not implemented")
 }
 func (UnimplementedAdminServer) SetNodeState(context.Context, *NodeStateRequest) (*Empty, error) {

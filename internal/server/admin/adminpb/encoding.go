@@ -71,3 +71,9 @@ func EncodeRange(d *keyspace.Descriptor) *Range {
 	}
 	return r
 }
+
+// DecodeBounds returns a range's descriptor, without its members.
+func DecodeBounds(r *Range) *keyspace.Descriptor {
+	span := keyspace.Span{Start: string(r.GetStart()), End: string(r.GetEnd())}
+	return &keyspace.Descriptor{ID: keyspace.RangeID(r.GetId()), Epoch: r.GetEpoch(), Span: span}
+}

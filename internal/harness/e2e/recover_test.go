@@ -1,0 +1,40 @@
+package e2e
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/larchkv/larch/internal/harness/devcluster"
+	"github.com/larchkv/larch/internal/server/adminclient"
+)
+
+func TestRecoverARangeThatHasNoReplicaLeft(t *testing.T) {
+	t.Parallel()
+	c := start(t, devcluster.Config{Nodes: 2, Replicas: 1})
+	c.script("STOCK.ADD k 1 a -> 1")
+	var ranges []adminclient.Range
+	c.verb("ranges --json").decode(&ranges)
+	lost := c.Nodes()[slices.IndexFunc(c.Nodes(), func(n *devcluster.Node) bool { return n.ID() == ranges[0].Leader })]
+	kept := c.Node(1 - lost.Index)
+	eventually(t, func() error { // the other node has the map
+		var seen []adminclient.Range
+		larch(t, "", "ranges", "--json", "--addr", kept.Addr).decode(&seen)
+		if len(seen) != 1 {
+			return fmt.Errorf("the ranges are %v", seen)
+		}
+		return nil
+	})
+	lost.Kill()
+	// A node that does not answer may only be out of reach.
+	c.verb("recover --yes").fails("no replica is left", "on empty folders")
+
+	lost.Data = t.TempDir()
+	spawn(t, lost)
+	awaitLog(t, lost, "started")
+	c.verb("recover --yes").prints("create it anew", "all of its keys are lost")
+	must(t, lost.AwaitReady(bounded(t)))
+	c.script("STOCK.ADD k 5 b -> 5")
+	c.verify()
+	c.verb("recover").prints("nothing to recover")
+}

@@ -1,0 +1,97 @@
+package cluster
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/multiraft/host"
+	"github.com/larchkv/larch/internal/server/core"
+)
+
+// haltPatience is for how long larch recover asks a replica that refuses to be halted.
+const haltPatience = 5 * time.Second
+
+// Reform takes the steps of larch recover for one range, as an operator who can reach only some machines.
+// It does not ask whether the range needs that: the replicas must know. done is not called if a machine dies meanwhile.
+func (c *Cluster) Reform(id keyspace.RangeID, reached []*Machine, done func(error)) {
+	f := &reform{c: c, id: id, done: done, deadline: c.Now() + haltPatience}
+	newest := &keyspace.Descriptor{}
+	for _, m := range reached {
+		if m.Member() != nil {
+			f.heard = append(f.heard, m.ID)
+		}
+		if s, ok := m.Replica(id); ok && s.Range.Epoch > newest.Epoch {
+			newest = s.Range
+		}
+	}
+	for _, m := range reached {
+		if s, ok := m.Replica(id); ok && !newest.Removed(s.Replica) {
+			f.holders = append(f.holders, m)
+		}
+	}
+	if len(f.holders) == 0 {
+		done(host.ErrNoReplica)
+		return
+	}
+	f.halt(f.holders)
+}
+
+type reform struct {
+	c        *Cluster
+	id       keyspace.RangeID
+	heard    []keyspace.NodeID
+	holders  []*Machine
+	deadline time.Duration
+	done     func(error)
+}
+
+func (f *reform) halt(left []*Machine) {
+	if len(left) == 0 {
+		f.finish()
+		return
+	}
+	left[0].Do(func(m *core.Member) {
+		m.Host.Halt(f.id, f.heard, func(err error) {
+			switch {
+			case err == nil:
+				f.c.After(0, func() { f.halt(left[1:]) })
+			case f.c.Now() < f.deadline:
+				f.c.After(50*time.Millisecond, func() { f.halt(left) })
+			default:
+				f.done(err)
+			}
+		})
+	})
+}
+
+func (f *reform) finish() {
+	if slices.ContainsFunc(f.holders, func(m *Machine) bool { return m.Member() == nil }) {
+		return
+	}
+	best := slices.MaxFunc(f.holders, func(a, b *Machine) int {
+		x, _ := a.Replica(f.id)
+		y, _ := b.Replica(f.id)
+		return cmp.Or(cmp.Compare(x.LastTerm, y.LastTerm), cmp.Compare(x.Last, y.Last))
+	})
+	s, ok := best.Replica(f.id)
+	if !ok {
+		f.done(host.ErrNoReplica)
+		return
+	}
+	end, generation := f.firstLivingChild(s.Range), keyspace.Generation(f.c.Now()/time.Millisecond)
+	f.c.Logf("the operator reforms r%d around %v", f.id, best)
+	best.Do(func(m *core.Member) { m.Host.Reform(f.id, end, generation, f.done) })
+}
+
+// firstLivingChild returns where the first range begins that was split from d, and of which a replica was heard.
+func (f *reform) firstLivingChild(d *keyspace.Descriptor) string {
+	for _, child := range f.c.Ranges() {
+		living := func(id keyspace.NodeID) bool { _, ok := f.c.Machine(id).Replica(child.ID); return ok }
+		if child.Start > d.Start && d.Contains(child.Start) && slices.ContainsFunc(f.heard, living) {
+			return child.Start
+		}
+	}
+	return d.End
+}

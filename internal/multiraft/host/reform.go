@@ -1,0 +1,131 @@
+package host
+
+import (
+	"errors"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/multiraft/replica"
+	"github.com/larchkv/larch/internal/statemachine/apply"
+	"github.com/larchkv/larch/internal/storage/raftlog"
+	"github.com/larchkv/larch/internal/storage/statedb"
+)
+
+// This file is what larch recover asks of a node. It halts every replica of a range that it can reach, and then reforms
+// the range around the one with the best log. That begins a new keyspace.Generation, with which all the others are removed.
+
+// Halt is replica.Replica.Halt. Once it has succeeded, the replica's log stays as it is.
+func (h *Host) Halt(id keyspace.RangeID, heard []keyspace.NodeID, done func(error)) {
+	done = h.later(done)
+	within(h.ranges.group(id), done, func(r *replica.Replica) { r.Halt(heard, done) })
+}
+
+// Reform is an operator's decision that a halted replica shall be its range's only member, with whatever its log holds.
+// Acknowledged writes may be lost. If the replica has the key end, it gives up the keys from there on.
+func (h *Host) Reform(id keyspace.RangeID, end string, least keyspace.Generation, done func(error)) {
+	done = h.later(done)
+	g := h.ranges.group(id)
+	within(g, done, func(r *replica.Replica) {
+		if !r.Halted() {
+			done(replica.ErrNotHalted)
+			return
+		}
+		g.reform(&reform{had: r.Range().Span, end: end, least: least, done: done})
+	})
+}
+
+// reform is a Reform under way.
+type reform struct {
+	had   keyspace.Span // by the halted replica
+	end   string
+	least keyspace.Generation
+	done  func(error)
+}
+
+// reform runs in the step of a group that is running.
+func (g *group) reform(f *reform) {
+	g.host.cfg.Logger.Warn("reforming a range around this replica alone", "range", g.id, "keys", g.replica.Range().Span.String())
+	g.stop((*replica.Replica).ForceCommit)
+	g.enter(replacing)
+	g.applier.do(func() error { return g.reformState(f) })
+}
+
+// reformState runs on the apply worker, which has applied the whole log.
+func (g *group) reformState(f *reform) error {
+	h, m := g.host, g.applier.machine
+	if m == nil {
+		return nil
+	}
+	d := m.Meta().Range.Reformed(h.self.Node, h.self.Store, f.least)
+	if f.end > d.Start && d.Contains(f.end) && !d.IsDirectory() {
+		d.End = f.end
+		view, err := m.View()
+		if err != nil {
+			return err
+		}
+		g.keepAside(view, "this replica gives up keys that it had kept since before a split")
+	}
+	g.applier.machine = nil
+	return h.startReformed(m, d, func() {
+		g.post(func() { g.enter(gone) })
+		h.reformChildAt(d.End, f)
+	})
+}
+
+// reformChildAt goes on with a child that the halted replica's log has just made. That split may never have been
+// committed, so the child must not be left in a generation in which other splits were. It has been recovering since its birth.
+func (h *Host) reformChildAt(key string, f *reform) {
+	if key == "" || key == f.end || !f.had.Contains(key) {
+		f.done(nil)
+		return
+	}
+	child := h.ranges.groupAt(key)
+	within(child, f.done, func(r *replica.Replica) {
+		if len(r.Status().Waiting) > 0 {
+			child.reform(f)
+		} else {
+			f.done(nil)
+		}
+	})
+}
+
+// Recreate is an operator's decision that a range of which no replica is left shall begin again here, with no rows.
+// The directory begins with what this node remembers of it.
+func (h *Host) Recreate(lost *keyspace.Descriptor, least keyspace.Generation, done func(error)) {
+	done = h.later(done)
+	d := lost.Reformed(h.self.Node, h.self.Store, least)
+	in := &incomingSnapshot{host: h, desc: d, self: d.Members[0]}
+	if h.ranges.reserve(in, func(int) bool { return true }) != reserved {
+		done(errors.New("this node has a replica with some of those keys"))
+		return
+	}
+	h.cfg.Logger.Warn("creating an empty range in the place of one that has no replica left", "range", d.ID, "keys", d.Span.String())
+	h.pools.install.Submit(sched.Func(func() {
+		m, err := h.ingest(h.cfg.Store.State.Stage(statedb.Meta{Range: d, Applied: statedb.InitialApplied}))
+		if !h.failed(err) {
+			h.failed(h.startReformed(m, d, func() { in.Cancel(); done(nil) }))
+		}
+	}))
+}
+
+// startReformed gives a machine a reformed descriptor and, once that is durable, a group and a log of its own.
+// After a crash in between, the state is found with the log of an earlier replica, and gets a new one just the same.
+func (h *Host) startReformed(m *apply.Machine, d *keyspace.Descriptor, started func()) error {
+	var records []command.Record
+	if d.IsDirectory() {
+		records = h.cfg.Salvage()
+	}
+	if err := m.Reform(d, records); err != nil {
+		return err
+	}
+	m, err := apply.Open(&h.env, *m.Meta())
+	if err != nil {
+		return err
+	}
+	h.flusher.soon(func() {
+		h.register(m, d.Members[0].Replica, raftlog.Normal, nil).start(true, false)
+		started()
+	})
+	return nil
+}

@@ -1,0 +1,109 @@
+package adminclient
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/larchkv/larch/internal/server/admin/adminpb"
+)
+
+// An inquiry is what came of asking an address for its copy of the directory.
+type inquiry struct {
+	dir     *adminpb.DirectoryReply
+	err     error
+	emptied bool // a node answers there that belongs to no cluster
+}
+
+// fetchEveryone returns a roster of every node that any node knows of. The one that a seed
+// has yet to hear of may have the only current replicas, so recover cannot go by less.
+func (c *Client) fetchEveryone(ctx context.Context) (*roster, error) {
+	if err := c.FindCluster(ctx); err != nil {
+		return nil, err
+	}
+	byAddr := c.inquireEverywhere(ctx)
+	var dirs []*adminpb.DirectoryReply
+	for _, addr := range slices.Sorted(maps.Keys(byAddr)) {
+		if answer := byAddr[addr]; answer.err == nil {
+			dirs = append(dirs, answer.dir)
+		}
+	}
+	if len(dirs) == 0 {
+		return nil, byAddr[c.seeds[0]].err
+	}
+	slices.SortStableFunc(dirs, func(a, b *adminpb.DirectoryReply) int { return cmp.Compare(b.Version, a.Version) })
+	r := c.newRoster(dirs[0])
+	r.latest, r.emptied = dirs[0].Node, map[uint32]bool{}
+	answering, err := ownEntries(dirs)
+	if err != nil {
+		return nil, err
+	}
+	maps.Copy(r.nodes, answering)
+	for id, n := range r.nodes {
+		if answer := byAddr[n.Addr]; answering[id] == nil && answer.err != nil {
+			r.absent[id], r.emptied[id] = answer.err, answer.emptied
+		}
+	}
+	r.callRoll(ctx, seedTimeout) // taking a slow node for a dead one is dearer here than anywhere else
+	return r, ctx.Err()
+}
+
+// inquireEverywhere asks the seeds, and then each address that any answer names.
+func (c *Client) inquireEverywhere(ctx context.Context) map[string]inquiry {
+	var mu sync.Mutex
+	var all sync.WaitGroup
+	byAddr := map[string]inquiry{}
+	var visit func(addr string) // with mu locked
+	visit = func(addr string) {
+		if _, asked := byAddr[addr]; asked {
+			return
+		}
+		byAddr[addr] = inquiry{}
+		all.Go(func() {
+			answer := c.inquire(ctx, addr)
+			mu.Lock()
+			defer mu.Unlock()
+			byAddr[addr] = answer
+			for _, n := range answer.dir.GetNodes() {
+				visit(n.Addr)
+			}
+		})
+	}
+	mu.Lock()
+	for _, seed := range c.seeds {
+		visit(seed)
+	}
+	mu.Unlock()
+	all.Wait()
+	return byAddr
+}
+
+func (c *Client) inquire(ctx context.Context, addr string) inquiry {
+	ctx, cancel := context.WithTimeout(ctx, seedTimeout)
+	defer cancel()
+	dir, err := call(c.addressed(ctx), c, addr, seedTimeout, adminpb.AdminClient.Directory, &adminpb.DirectoryRequest{})
+	if err == nil {
+		return inquiry{dir: dir}
+	}
+	who, silence := c.Identify(ctx, addr)
+	return inquiry{err: err, emptied: silence == nil && who.Cluster == 0}
+}
+
+// ownEntries returns where the nodes that answered say that they are.
+func ownEntries(dirs []*adminpb.DirectoryReply) (map[uint32]*adminpb.Node, error) {
+	entries := map[uint32]*adminpb.Node{}
+	for _, dir := range dirs {
+		i := slices.IndexFunc(dir.Nodes, func(n *adminpb.Node) bool { return n.Id == dir.Node })
+		if i < 0 {
+			continue // it has been removed
+		}
+		if other := entries[dir.Node]; other != nil && other.Addr != dir.Nodes[i].Addr {
+			return nil, fmt.Errorf("n%d answers both at %s and at %s: stop the one that runs on a copy of its folder", dir.Node, other.Addr, dir.Nodes[i].Addr)
+		}
+		entries[dir.Node] = dir.Nodes[i]
+	}
+	return entries, nil
+}
