@@ -168,6 +168,7 @@ func (r *run) recoverFromHarm() {
 	if r.harmed == nil || r.Now() < max(r.healedAt+operatorDelay, r.recoveringUntil) {
 		return
 	}
+	begun := map[keyspace.RangeID]bool{}
 	shared := map[keyspace.RangeID]bool{} // by any replica's account, since the one that waits may be behind
 	for _, m := range r.Machines {
 		for _, s := range m.Replicas() {
@@ -180,10 +181,10 @@ func (r *run) recoverFromHarm() {
 		for _, s := range m.Replicas() {
 			id := s.Range.ID
 			stuck := m != r.harmed && (shared[id] && len(s.Waiting) > 0 || slices.Contains(s.Waiting, r.harmed.ID))
-			if leader, _ := r.Leader(id); stuck && leader == nil {
+			if leader, _ := r.Leader(id); stuck && leader == nil && !begun[id] {
 				r.Logf("the operator recovers r%d, in which %v waits", id, m)
 				m.Events[OperatorNeeded]++
-				r.recoveringUntil, shared[id] = r.Now()+2*time.Second, false
+				r.recoveringUntil, begun[id] = r.Now()+cluster.HaltPatience, true
 				r.Reform(id, r.Machines, r.traceOutcome("recover r%d", id))
 			}
 		}

@@ -10,13 +10,13 @@ import (
 	"github.com/larchkv/larch/internal/server/core"
 )
 
-// haltPatience is for how long larch recover asks a replica that refuses to be halted.
-const haltPatience = 5 * time.Second
+// HaltPatience is for how long larch recover asks a replica that refuses to be halted.
+const HaltPatience = 5 * time.Second
 
 // Reform takes the steps of larch recover for one range, as an operator who can reach only some machines.
 // It does not ask whether the range needs that: the replicas must know. done is not called if a machine dies meanwhile.
 func (c *Cluster) Reform(id keyspace.RangeID, reached []*Machine, done func(error)) {
-	f := &reform{c: c, id: id, done: done, deadline: c.Now() + haltPatience}
+	f := &reform{c: c, id: id, done: done, deadline: c.Now() + HaltPatience}
 	newest := &keyspace.Descriptor{}
 	for _, m := range reached {
 		if m.Member() != nil {
