@@ -31,7 +31,7 @@ func (c *exportCmd) Run(ctx context.Context) error {
 	}
 	defer cluster.Close()
 	if c.File == "-" {
-		_, err := c.write(ctx, cluster, os.Stdout)
+		_, err := c.write(ctx, cluster, dataOut())
 		return err
 	}
 	// The file gets its name last, so that half an export is never taken for a whole one.

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
-	"os"
 
 	"github.com/dustin/go-humanize"
 
@@ -76,7 +75,7 @@ func (f outputFlags) print(v any, forPeople func()) error {
 		forPeople()
 		return nil
 	}
-	out := json.NewEncoder(os.Stdout)
+	out := json.NewEncoder(dataOut())
 	out.SetEscapeHTML(false)
 	return out.Encode(v)
 }

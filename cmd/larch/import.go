@@ -133,8 +133,7 @@ type progressBar struct {
 }
 
 func newProgressBar(total int64) *progressBar {
-	info, err := os.Stderr.Stat()
-	return &progressBar{total: total, terminal: err == nil && info.Mode()&os.ModeCharDevice != 0}
+	return &progressBar{total: total, terminal: isTerminal(os.Stderr)}
 }
 
 func (b *progressBar) show(done int64) {

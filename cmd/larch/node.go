@@ -48,7 +48,7 @@ func (f nodeFlags) conclude(state directory.State, words string) error {
 
 type drainFlags struct {
 	nodeFlags
-	Timeout time.Duration `help:"How long to go on while something is in the way." default:"30s"`
+	Timeout time.Duration `help:"How long to wait for the next replica to leave." default:"30s"`
 }
 
 func (f drainFlags) drain(ctx context.Context, cluster *adminclient.Client) error {

@@ -45,7 +45,7 @@ func (c *getCmd) Run(ctx context.Context) error {
 		} else if !found {
 			return fmt.Errorf("%s holds no value", legible(c.Key))
 		}
-		return c.print(withBytes(fields{}, "value", value), func() { fmt.Printf("%s\n", value) })
+		return c.print(withBytes(fields{}, "value", value), func() { fmt.Fprintf(dataOut(), "%s\n", value) })
 	})
 }
 

@@ -143,3 +143,43 @@ func TestARevocationFailsWhileTwoNodesMayNotKnow(t *testing.T) {
 	c.Node(4).Resume()
 	c.verb("token revoke stolen --certs " + c.admin).prints("Revoked")
 }
+
+// The second node's ticks all come late, so that it never blames the others for their silence.
+func TestANodeThatStuttersAloneBecomesUnsureOfItsTokens(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t)
+	token := c.token("kept --role admin")
+	c.awaitAnswer(token, "+OK")
+	alone := c.Node(1)
+	alone.Pause()
+	c.Node(0).Pause()
+	c.Node(2).Pause()
+	for began := time.Now(); time.Since(began) < auth.Trust+2*time.Second; {
+		time.Sleep(350 * time.Millisecond)
+		alone.Resume()
+		time.Sleep(100 * time.Millisecond)
+		alone.Pause()
+	}
+	alone.Resume()
+	if got := c.offer(token); got != "TRYAGAIN -TRYAGAIN" {
+		t.Errorf("it answers %q", got)
+	}
+	c.Node(0).Resume()
+	c.Node(2).Resume()
+	c.awaitAnswer(token, "+OK")
+}
+
+func TestACallWhoseBodyComesAfterARevocationIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startSecure(t)
+	conn := c.grpc(c.ca, c.token("stolen --role admin"))
+	call, err := conn.NewStream(bounded(t), &grpc.StreamDesc{}, adminpb.Admin_Summarize_FullMethodName)
+	must(t, err)
+	_, err = adminpb.NewAdminClient(conn).ListTokens(bounded(t), &adminpb.Empty{}) // so the headers have arrived
+	must(t, err)
+	c.verb("token revoke stolen --certs " + c.admin).prints("Revoked")
+	must(t, call.SendMsg(&adminpb.Empty{}))
+	if err := call.RecvMsg(&adminpb.Summary{}); status.Code(err) != codes.Unauthenticated {
+		t.Errorf("it was answered %v", err)
+	}
+}

@@ -101,6 +101,23 @@ func TestANodeThatWasPausedDoesNotBlameItsNeighbour(t *testing.T) {
 	}
 }
 
+func TestPausesProlongNoEcho(t *testing.T) {
+	p := newPair(t)
+	p.expect(time.Second, true, true)
+	p.net.Cut(1, 2)
+	p.net.Cut(2, 1)
+	cut := p.nodes[1].cfg.Runtime.Now()
+	for range 20 {
+		p.nodes[1].process.Pause()
+		p.Run(2 * heartbeatPeriod)
+		p.nodes[1].process.Resume()
+		p.Run(heartbeatPeriod / 2)
+	}
+	if echoes := p.nodes[1].Echoes(); len(echoes) != 1 || echoes[0].Sent > cut || echoes[0].Sent < cut-echoLimit {
+		t.Errorf("after a cut at %v, the echoes are %+v", cut, echoes)
+	}
+}
+
 func TestHeartbeatsCarryReportsAndClusterTime(t *testing.T) {
 	p := newPair(t)
 	p.nodes[2].says = Report{State: health.State{Stalled: true, Slow: health.Disk}, Directory: 7, Load: "load"}

@@ -37,6 +37,8 @@ type Config struct {
 	Budget     *budget.Budget    // nil means that of an ample node
 	// Locate is router.Router's; see call.ServerConfig.
 	Locate func(*command.Request) *keyspace.Descriptor
+	// Removed reports a node that has left the cluster. Nobody waits for such a node to hear of a revocation, so its clients' calls are refused.
+	Removed func(keyspace.NodeID) bool
 }
 
 // Links is a node's router.Links. It also serves the Links of other nodes.
@@ -85,11 +87,18 @@ func newLink(cfg *Config, node keyspace.NodeID) *link {
 	k, pool := &link{cfg: cfg, node: node}, &cfg.Budget.Peers
 	k.client = call.NewClient(call.ClientConfig{Runtime: cfg.Runtime, Clock: cfg.Timestamps.Clock, Rounds: new(pace.Ticker), Wake: sched.NewSerial(cfg.Workers, k.ask)})
 	k.server = call.NewServer(call.ServerConfig{
-		Runtime: cfg.Runtime, Timestamps: cfg.Timestamps, Rounds: cfg.Rounds, Host: cfg.Host, Locate: cfg.Locate,
+		Runtime: cfg.Runtime, Timestamps: cfg.Timestamps, Rounds: cfg.Rounds, Host: cfg.Host, Locate: cfg.Locate, Permit: k.permit,
 		// A node at the end of a slow link leaves half of the pool for the rest.
 		Pool: pool, PoolBytes: pool.Limit() / 2, MaxWaitingBytes: maxWaitingBytes, Wake: sched.NewSerial(cfg.Workers, k.reply),
 	})
 	return k
+}
+
+func (k *link) permit(q *command.Request) (command.Status, string) {
+	if k.cfg.Removed != nil && k.cfg.Removed(k.node) && !q.System() {
+		return command.Unavailable, "this node was removed from the cluster; use another"
+	}
+	return command.Done, ""
 }
 
 func (k *link) ask() {

@@ -25,11 +25,12 @@ type node struct {
 	mux           peer.Mux
 	clock         *clustertime.Clock
 
-	timer  func()
-	tasks  []sched.Task
-	refuse bool
-	outbox []message
-	hosted []*command.Call
+	timer   func()
+	tasks   []sched.Task
+	refuse  bool
+	removed keyspace.NodeID
+	outbox  []message
+	hosted  []*command.Call
 }
 
 type message struct {
@@ -45,7 +46,8 @@ func newNode(id keyspace.NodeID) *node {
 	n.Links = forward.New(forward.Config{
 		Self: id, Runtime: n, Workers: n, Rounds: pace.NewNode(n, n.clock, pace.DefaultBusyRate),
 		Timestamps: clustertime.Receiver{Boot: n.Random() | 1, Clock: n.clock, Window: time.Minute}, Network: network{n}, Mux: &n.mux, Host: host{n},
-		Locate: func(*command.Request) *keyspace.Descriptor { return known },
+		Locate:  func(*command.Request) *keyspace.Descriptor { return known },
+		Removed: func(id keyspace.NodeID) bool { return id == n.removed },
 	})
 	return n
 }
@@ -127,6 +129,15 @@ func meet(t *testing.T, a, b *node) (_, _ *node) {
 func TestAWriteForAnEarlierRunIsTurnedBack(t *testing.T) {
 	a, _ := meet(t, newNode(1), newNode(2))
 	meet(t, a, newNode(2))
+}
+
+func TestCallsThroughARemovedNodeAreRefused(t *testing.T) {
+	a, b := meet(t, newNode(1), newNode(2))
+	b.removed = a.id
+	got := a.ask(b.id, 1, "v")
+	a.deliver(t, b)
+	b.deliver(t, a)
+	want(t, got, 1, command.Unavailable)
 }
 
 func TestAWriteFromALaterTimeIsTurnedBack(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/directory"
@@ -45,9 +46,9 @@ func Register(server grpc.ServiceRegistrar, n Node) {
 	adminpb.RegisterMembershipServer(server, membership{core: n.Core})
 }
 
-// AnswerCorrupt is the whole service of a node that waits with a corrupt store.
-func AnswerCorrupt(any, grpc.ServerStream) error {
-	return status.Error(codes.DataLoss, adminpb.ErrCorrupt.Error())
+// AnswerCorrupt is the whole service of a node that waits with a corrupt store. It answers a call at its headers.
+func AnswerCorrupt(ctx context.Context, _ *tap.Info) (context.Context, error) {
+	return ctx, status.Error(codes.DataLoss, adminpb.ErrCorrupt.Error())
 }
 
 type service struct {

@@ -1,8 +1,10 @@
 package adminclient
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -25,7 +27,7 @@ type DrainProgress struct {
 }
 
 // Drain moves every replica off a node, live or not, and reports progress until none is left.
-// It gives up after ProgressTimeout with an obstacle and no progress; the node then stays draining.
+// It gives up once none has left for ProgressTimeout; the node then stays draining.
 // If the other nodes are too few to take over, it changes nothing.
 func (c *Client) Drain(ctx context.Context, node keyspace.NodeID, report func(DrainProgress)) error {
 	r, err := c.fetchRoster(ctx, rosterTimeout)
@@ -41,23 +43,30 @@ func (c *Client) Drain(ctx context.Context, node keyspace.NodeID, report func(Dr
 	if err := c.SetNodeState(ctx, node, directory.Draining); err != nil {
 		return err
 	}
-	var last DrainProgress
-	for progressed := time.Now(); ; {
-		p, err := c.drainProgress(ctx, node)
+	return c.awaitDrained(ctx, node, report)
+}
+
+func (c *Client) awaitDrained(ctx context.Context, node keyspace.NodeID, report func(DrainProgress)) error {
+	total, least := 0, math.MaxInt
+	for deadline := time.Now().Add(c.ProgressTimeout); ; {
+		look, cancel := context.WithTimeout(ctx, max(time.Until(deadline), seedTimeout))
+		p, err := c.drainProgress(look, node)
+		cancel()
 		if err != nil {
-			return err
+			return fmt.Errorf("n%d goes on draining: %w", node, err)
 		}
-		p.Total = max(p.Left, last.Total)
+		total = max(total, p.Left)
+		p.Total = total
 		report(p)
-		if p.Left == 0 {
+		switch {
+		case p.Left == 0:
 			return nil
+		case p.Left < least:
+			least, deadline = p.Left, time.Now().Add(c.ProgressTimeout)
+		case time.Now().After(deadline):
+			why := cmp.Or(p.Obstacle, fmt.Sprintf("none has left for %v; run this again to go on waiting", c.ProgressTimeout))
+			return fmt.Errorf("n%d still has %d replicas, and goes on draining: %s", node, p.Left, why)
 		}
-		if p.Left != last.Left || p.Obstacle == "" {
-			progressed = time.Now()
-		} else if time.Since(progressed) > c.ProgressTimeout {
-			return fmt.Errorf("n%d still has %d replicas, and will shed them when it can: %s", node, p.Left, p.Obstacle)
-		}
-		last = p
 		select {
 		case <-time.After(drainPollPeriod):
 		case <-ctx.Done():

@@ -72,7 +72,7 @@ func assemble(cfg Config, s *datadir.Store) (*Member, error) {
 	m.Timestamps = clustertime.Receiver{Boot: m.Liveness.Boot(), Clock: m.Clock, Window: cfg.Host.IDWindow}
 	m.Router = router.New(router.Config{Runtime: rt, Clock: m.Clock, Window: m.Timestamps.Window, AwaitTime: true, Links: forward.New(forward.Config{
 		Self: m.Node, Runtime: rt, Workers: m.Workers, Rounds: m.Rounds, Timestamps: m.Timestamps, Budget: cfg.Budget,
-		Network: network, Mux: cfg.Mux, Host: local{m}, Locate: local{m}.locate,
+		Network: network, Mux: cfg.Mux, Host: local{m}, Locate: local{m}.locate, Removed: m.Removed,
 	})})
 	if err := m.openHost(cfg, s, network); err != nil {
 		return nil, err
@@ -177,6 +177,12 @@ func (m *Member) learnNodes() {
 func (m *Member) address(id keyspace.NodeID) string {
 	n, _ := m.Directory.Fleet().Node(id)
 	return n.Addr
+}
+
+// Removed reports whether a node is known to have left the cluster.
+func (m *Member) Removed(id keyspace.NodeID) bool {
+	n, _ := m.Directory.Fleet().Node(id)
+	return n.State == directory.Removed
 }
 
 // belongs reports whether a node is in the cluster, as far as we know.

@@ -9,7 +9,10 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"net/netip"
+	"net/url"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -75,13 +78,29 @@ func (n *node) newHTTPServer() *http.Server {
 	all.Handle("GET /healthz", probe(func() error { return nil }))
 	all.Handle("GET /readyz", probe(n.unready))
 	all.Handle("GET /servingz", probe(n.notServing))
-	all.Handle("/", fewAtOnce(mux))
+	all.Handle("/", n.cfg.guardHost(fewAtOnce(mux)))
 	return &http.Server{
 		Handler: n.guardHTTP(all), ConnState: (&httpConns{limit: n.limits.http}).track, MaxHeaderBytes: maxHeaderBytes,
 		ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
 		// Most of these are failed handshakes, with which a stranger could fill the log.
 		ErrorLog: slog.NewLogLogger(n.cfg.Logger.Handler(), slog.LevelDebug),
 	}
+}
+
+// guardHost keeps web pages out of a port that only loopback protects. A site can have its name lead
+// there, and a browser then lets it read the answers, but still sends that name as the Host.
+func (c *Config) guardHost(next http.Handler) http.Handler {
+	if bound, _, _ := net.SplitHostPort(c.HTTP); c.Certs != "" || !isLoopback(bound) {
+		return next
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		name := (&url.URL{Host: r.Host}).Hostname()
+		if _, err := netip.ParseAddr(name); err != nil && !strings.EqualFold(name, "localhost") {
+			http.Error(w, "NOPERM without --certs, this port answers only to localhost or to an IP address", http.StatusForbidden)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 func fewAtOnce(next http.Handler) http.Handler {

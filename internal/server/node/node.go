@@ -24,6 +24,7 @@ import (
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/network/pauseguard"
 	"github.com/larchkv/larch/internal/network/peer"
 	"github.com/larchkv/larch/internal/network/transport"
@@ -260,6 +261,8 @@ func (n *node) unready() error {
 		return errors.New("this node is shutting down")
 	case m == nil || !m.Ready():
 		return errors.New("this node has not yet heard from its cluster's directory")
+	case m.Removed(m.Node):
+		return directory.ErrRemoved
 	}
 	return m.Readiness.Obstacle()
 }

@@ -10,12 +10,15 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/net/netutil"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 
+	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/server/admin"
 	"github.com/larchkv/larch/internal/server/adminclient"
+	"github.com/larchkv/larch/internal/server/clientapi"
+	"github.com/larchkv/larch/internal/server/slowclient"
 	"github.com/larchkv/larch/internal/storage/datadir"
 )
 
@@ -72,11 +75,15 @@ func awaitServedByOthers(ctx context.Context, cfg Config, corruption error) erro
 	if err != nil {
 		return err
 	}
-	stop, err := s.serveCorrupt(cfg.Listen)
+	limits, err := shareOut(openFileLimit(), cfg.Host.MemoryBytes)
+	if err != nil {
+		return err
+	}
+	l, err := net.Listen("tcp", cfg.Listen)
 	if err != nil {
 		return errors.Join(corruption, err)
 	}
-	defer stop()
+	defer s.serveCorrupt(l, limits.port.Clients)()
 	client := s.adminClient(others...)
 	defer client.Close()
 	client.Pin(cmp.Or(cluster, cfg.Cluster))
@@ -96,21 +103,18 @@ func awaitServedByOthers(ctx context.Context, cfg Config, corruption error) erro
 }
 
 // serveCorrupt answers every call at the node's address with the news that its store is corrupt, so that larch status can tell.
-func (s *security) serveCorrupt(addr string) (stop func(), err error) {
-	l, err := net.Listen("tcp", addr)
-	if err != nil {
-		return nil, err
-	}
-	options := []grpc.ServerOption{grpc.UnknownServiceHandler(admin.AnswerCorrupt)}
+// It takes so many connections at once, and treats them all as a running node does strangers.
+func (s *security) serveCorrupt(l net.Listener, places int) (stop func()) {
+	options := clientapi.ServerOptions(admin.AnswerCorrupt)
 	if s.ring != nil {
-		options = append(options, grpc.Creds(credentials.NewTLS(s.ring.API())))
+		options = append(options, clientapi.Creds(s.ring.API()))
 	}
-	server := grpc.NewServer(options...)
-	go server.Serve(l)
+	server, none := grpc.NewServer(options...), budget.New(0) // no call gets past its headers
+	go server.Serve(clientapi.Meter(netutil.LimitListener(l, places), none, slowclient.NewWatcher(none, slowclient.DefaultTimeout)))
 	return func() {
 		server.Stop()
 		l.Close() // in case Serve has yet to begin
-	}, nil
+	}
 }
 
 func (c *Config) withoutSelf(addrs []string) []string {

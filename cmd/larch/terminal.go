@@ -1,0 +1,45 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"unicode"
+	"unicode/utf8"
+)
+
+func isTerminal(f *os.File) bool {
+	info, err := f.Stat()
+	return err == nil && info.Mode()&os.ModeCharDevice != 0
+}
+
+// dataOut is standard output for keys and values, which anyone may have chosen. A pipe or a file gets their exact bytes.
+func dataOut() io.Writer {
+	if isTerminal(os.Stdout) {
+		return escaping{os.Stdout}
+	}
+	return os.Stdout
+}
+
+// escaping spells out what could drive a terminal. It leaves JSON valid.
+type escaping struct{ io.Writer }
+
+func (e escaping) Write(text []byte) (int, error) {
+	var shown []byte
+	for rest := text; len(rest) > 0; {
+		r, size := utf8.DecodeRune(rest)
+		switch {
+		case r == utf8.RuneError && size == 1:
+			shown = fmt.Appendf(shown, `\x%02x`, rest[0])
+		case r != '\n' && r != '\t' && unicode.In(r, unicode.Cc, unicode.Bidi_Control):
+			shown = fmt.Appendf(shown, `\u%04x`, r)
+		default:
+			shown = append(shown, rest[:size]...)
+		}
+		rest = rest[size:]
+	}
+	if _, err := e.Writer.Write(shown); err != nil {
+		return 0, err
+	}
+	return len(text), nil
+}
