@@ -100,9 +100,6 @@ func (s state) apply(o *Op) (state, string) {
 func (s state) stock(o *Op) (state, string) {
 	w, held := o.Words, s.held()
 	i, known := s.find(o.name())
-	if known && s.entries[i].reply == "WRONGTYPE" { // checkNames judges whether that is remembered; here it may go either way
-		known = o.Reply == "CONFLICT" || o.Reply == "WRONGTYPE" && o.args() == s.entries[i].args
-	}
 	switch {
 	case known && o.named():
 		if e := s.entries[i]; e.args == o.args() {
@@ -114,7 +111,8 @@ func (s state) stock(o *Op) (state, string) {
 	case known:
 		return s.end(o, s.entries[i])
 	case s.kind == "plain" && o.named():
-		return s.with(entry{name: o.name(), args: o.args(), reply: "WRONGTYPE", status: "id"}), "WRONGTYPE"
+		status := map[bool]string{true: "refused", false: "id"}[o.is("STOCK.RESERVE")]
+		return s.with(entry{name: o.name(), args: o.args(), reply: "WRONGTYPE", status: status, until: o.Call}), "WRONGTYPE"
 	case s.kind == "plain":
 		return s, "WRONGTYPE"
 	}
@@ -251,7 +249,7 @@ func next(s state, st step, window time.Duration, lenient leniency) (states []an
 func linearizable(ops []*Op, window time.Duration, lenient leniency) porcupine.CheckResult {
 	settled := map[string]time.Duration{} // once a command with a name has been answered, no copy of it may do anything
 	for _, o := range ops {
-		if o.idempotent() && o.answered() && o.Reply != "NOHOLD" && o.Reply != "WRONGTYPE" {
+		if o.idempotent() && o.answered() && o.Reply != "NOHOLD" && (o.Reply != "WRONGTYPE" || o.named()) {
 			if t, ok := settled[o.args()]; !ok || o.Ret < t {
 				settled[o.args()] = o.Ret
 			}
