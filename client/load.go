@@ -48,7 +48,7 @@ func StockLoadIf(counts []Count, id string, onHand int64) Op {
 // deadline, which is a ClusterTime. Its id is remembered until then. Later it gets its first answer or ErrExpired.
 func StockLoadUntil(counts []Count, id string, deadline time.Duration) Op {
 	op := StockLoad(counts, id)
-	op.command.N = max(deadline.Milliseconds(), 1)
+	op.command.If, op.command.M = command.IfInTime, deadline.Milliseconds()
 	return op
 }
 

@@ -17,7 +17,8 @@ A range that remembers nothing but such loads asks for the time once an hour, an
 `TestAnImportThatIsResumedTooLateNamesEveryRowInDoubt`; and `TestKilledImportKeepsSales`, which used to accept a row that was left alone, and now sells out, deletes, and wakes the first run.
 The model test and the simulator send loads with deadlines too.
 
-**Cost.** One dedup record for each block of 1,024 rows, for 30 days. A load's `N` has a meaning, and the import's record has other fields, so the nodes' wire format is now 7, and the client's stream 5.
+**Cost.** One dedup record for each block of 1,024 rows, for 30 days. A load has a new condition, `IfInTime`, and the import's record has other fields. The nodes' wire format is now 7.
+The client's stream is as it was, since an older node refuses that condition.
 A run retries a block for a minute even where the id window is short.
 
 **Tried and failed.** The review tried keeping every load's record for 60 days. That kept each loaded range writing entries, so that simulated clusters never settled, and it refused nothing that came later still.

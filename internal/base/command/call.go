@@ -52,7 +52,9 @@ func (q *Request) Writes() bool {
 
 // AnswerBinds reports whether any later copy of q is sure to get the answer that this one does.
 // The first copy of a stock command may leave no trace, if it does nothing, and a later one may then do something.
-func (q *Request) AnswerBinds() bool { return q.Resent || q.Commands[0].Op.Plain() }
+func (q *Request) AnswerBinds() bool {
+	return q.Resent || !slices.ContainsFunc(q.Commands, func(c Command) bool { return c.Op.Stock() })
+}
 
 // System reports whether q addresses the directory range.
 func (q *Request) System() bool { return q.Commands[0].Op.System() }

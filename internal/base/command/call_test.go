@@ -21,3 +21,10 @@ func TestARequestHasOneGetAndThatAfterItsWrites(t *testing.T) {
 		}
 	}
 }
+
+// On full disks such a request stores no token, and a later copy may do what the first was refused.
+func TestTheFirstAnswerToAMixedRequestDoesNotBind(t *testing.T) {
+	if q := (Request{Commands: []Command{{Op: Del}, {Op: Extend}}}); q.AnswerBinds() {
+		t.Error("it binds")
+	}
+}

@@ -53,7 +53,7 @@ const (
 
 	// StockLoad is a StockSet of each row in Value, whose keys ascend from the request's key to End.
 	// It takes the rows up to the end of that key's range. ID, If, M → N (rows taken), Value (see RowCode).
-	// N, unless zero, is a deadline in milliseconds of cluster time. The id is remembered until then, and afterwards the load is Expired.
+	// With IfInTime, M is a deadline in milliseconds of cluster time. The id is remembered until then, and afterwards the load is Expired.
 	StockLoad Op = 37
 
 	Extend   Op = 38 // ID (hold), M (ttl in ms)
@@ -99,6 +99,7 @@ const (
 	IfAbsent
 	IfPresent
 	IfEqual
+	IfInTime // only for a load
 )
 
 // Command is one operation on a request's key. See Op for the meaning of its fields.
@@ -150,7 +151,7 @@ func (c *Command) validateArguments(key string) error {
 		if c.N < 0 {
 			return errors.New("the count must not be negative")
 		}
-		if c.If != Always && c.If != IfEqual {
+		if c.If != Always && c.If != IfEqual && (c.If != IfInTime || c.Op != StockLoad) {
 			return errors.New("the only condition on a stock-take is IFEQ")
 		}
 		if c.Op == StockLoad {

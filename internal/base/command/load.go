@@ -33,8 +33,8 @@ func (c *Command) LoadRows() iter.Seq2[string, int64] {
 // validateLoad checks that the rows ascend from key to End. Whoever routes or
 // authorises the request can then go by those two alone.
 func (c *Command) validateLoad(key string) error {
-	if c.N > maxLoadDeadline {
-		return errors.New("the deadline of a load is too far off")
+	if c.If == IfInTime && (c.M < 0 || c.M > maxLoadDeadline) {
+		return errors.New("the deadline of a load must lie in the cluster's first century")
 	}
 	var previous string
 	for r, n := wire.ReadString(c.Value), 0; r.More(); n++ {

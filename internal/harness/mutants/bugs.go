@@ -113,7 +113,7 @@ var bugs = []bug{
 		{"statemachine/apply/load.go", "m.dedup.Keep(m.name, payload, left)", "m.dedup.Put(m.name, payload)"},
 	}},
 	{name: "load-applies-after-deadline", unit: "statemachine/apply", edits: []edit{
-		{"statemachine/apply/load.go", "c.N != 0 && left < 0", "false"},
+		{"statemachine/apply/load.go", "c.If == command.IfInTime && left < 0", "false"},
 	}},
 	{name: "load-leaves-cache-stale", edits: []edit{
 		{"statemachine/apply/load.go", "m.env.Cache.ForgetAll(m.shared.owner, changed)", ""},

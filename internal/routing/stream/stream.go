@@ -22,7 +22,7 @@ import (
 
 const (
 	// Magic begins with transport.StreamPrefix. Its number is the version of this format.
-	Magic = "stream5\n"
+	Magic = "stream4\n"
 
 	maxGreetingBytes = 4 << 10
 	lengthBytes      = 4

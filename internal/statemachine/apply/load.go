@@ -37,8 +37,8 @@ func (m *Machine) writeLoad(key string, c *command.Command, sent time.Duration) 
 		}
 		return command.Result{Code: command.Conflict}, r.Err()
 	}
-	left := time.Duration(c.N)*time.Millisecond - m.meta.Now
-	if c.N != 0 && left < 0 {
+	left := time.Duration(c.M)*time.Millisecond - m.meta.Now
+	if c.If == command.IfInTime && left < 0 {
 		return command.Result{Code: command.Expired}, m.dedup.Revoke(m.name)
 	}
 	result, err := m.setCounts(c)
@@ -46,10 +46,10 @@ func (m *Machine) writeLoad(key string, c *command.Command, sent time.Duration) 
 		return result, err
 	}
 	payload := append(rules.Outcome{Op: c.Op, N: digest, Answer: result.N}.Append(nil), result.Value...)
-	if c.N == 0 {
-		m.dedup.Put(m.name, payload)
-	} else {
+	if c.If == command.IfInTime {
 		m.dedup.Keep(m.name, payload, left)
+	} else {
+		m.dedup.Put(m.name, payload)
 	}
 	return result, nil
 }

@@ -106,7 +106,7 @@ func TestALoadWithADeadlineAppliesOnceHoweverLateItComes(t *testing.T) {
 		n := newNode(t, 1<<20)
 		load := func(id string) command.Result {
 			m, calls := n.owner("a"), []*command.Call{{Request: n.load(id, 5, "a", "n")}}
-			calls[0].Commands[0].N = deadline.Milliseconds()
+			calls[0].Commands[0].If, calls[0].Commands[0].M = command.IfInTime, deadline.Milliseconds()
 			s := entry.Stamp{Elapsed: max(n.now-lost-m.Meta().Clock, 0), Now: n.now, Window: window}
 			n.commit(m, entry.AppendWrites(nil, s, calls), calls)
 			return calls[0].Results[0]
@@ -130,7 +130,7 @@ func TestALoadWithADeadlineAppliesOnceHoweverLateItComes(t *testing.T) {
 func TestARangeThatRemembersOnlyLoadsStaysIdle(t *testing.T) {
 	n := newNode(t, 1<<20)
 	q := n.load("take", 5, "a")
-	q.Commands[0].N = (24 * time.Hour).Milliseconds()
+	q.Commands[0].If, q.Commands[0].M = command.IfInTime, (24 * time.Hour).Milliseconds()
 	n.expect(q, "1")
 	n.expect(n.request("a", add("sale", -1)), "4")
 	for _, want := range []time.Duration{window / 2, window / 2, time.Hour} {

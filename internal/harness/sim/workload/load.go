@@ -16,8 +16,8 @@ func (w *Workload) startLoad(first *key, viaNode func() command.Submitter) {
 	if w.c.Chance(0.2) {
 		c.If = command.IfEqual
 	}
-	if w.c.Chance(0.5) {
-		c.N = (30 * 24 * time.Hour).Milliseconds() // a deadline like an import's
+	if w.c.Chance(0.5) && c.If == command.Always {
+		c.If, c.M = command.IfInTime, (30 * 24 * time.Hour).Milliseconds() // a deadline like an import's
 	}
 	var keys []*key
 	var rows []byte
