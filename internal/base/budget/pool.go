@@ -15,6 +15,7 @@ type Pool struct {
 	mu      sync.Mutex
 	used    int
 	waiting list.List // of *Claim
+	turns   uint64
 }
 
 // Claim is a part of a Pool, or a place in its queue.
@@ -45,6 +46,13 @@ func (p *Pool) Waiting() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.waiting.Len()
+}
+
+// Turns counts the claims that have been granted after a wait. While it grows, the queue is moving.
+func (p *Pool) Turns() uint64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.turns
 }
 
 // Ask returns a claim, which may have been granted at once. If not, granted is called
@@ -109,7 +117,7 @@ func (c *Claim) Keep(bytes int) {
 			return
 		}
 		p.waiting.Remove(next.place)
-		p.used, next.place = p.used+next.bytes, nil
+		p.used, next.place, p.turns = p.used+next.bytes, nil, p.turns+1
 		next.granted()
 	}
 }

@@ -46,14 +46,17 @@ func TestAFloodOfLargeValuesIsSlowedAndFitsInMemory(t *testing.T) {
 	} {
 		f.Values, f.Rounds = values, 1
 		crowds.Go(func() {
-			// A slow machine may make some time out, but nobody may be cut off.
-			got := f.Run(ctx, targets...)
-			t.Logf("%s: %+v", f.Kind, got)
-			if got.Served+got.Refused != int64(f.Connections*f.Depth) {
-				t.Errorf("%s was not answered in full", f.Kind)
-			}
-			if f.Kind == flood.RedisGet && got.Refused > got.Served/10 {
-				t.Errorf("readers were refused, and not slowed")
+			// A slow machine may make any number time out, but nobody may be cut off, and every crowd must have its turn.
+			for served := false; !served && !t.Failed(); time.Sleep(time.Second) {
+				got := f.Run(ctx, targets...)
+				t.Logf("%s: %+v", f.Kind, got)
+				if got.Served+got.Refused != int64(f.Connections*f.Depth) {
+					t.Errorf("%s was not answered in full, or was never served", f.Kind)
+				}
+				if f.Kind == flood.RedisGet && got.Hasty > got.Served/10 {
+					t.Errorf("readers were refused, and not slowed")
+				}
+				served = got.Served > 0
 			}
 		})
 	}

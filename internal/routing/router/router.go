@@ -148,7 +148,7 @@ func (r *Router) Locate(q *command.Request) *keyspace.Descriptor {
 	return nil
 }
 
-// Submit finishes each call within about Config.Timeout, and never as Redirect
+// Submit finishes each call within about its Timeout, or the Config's, and never as Redirect
 // or Early. A Scan or Holds yields one page; see Listing.
 //
 // A write is timestamped now, unless its caller has set IssuedAt to an earlier moment.
@@ -159,7 +159,7 @@ func (r *Router) Submit(calls []*command.Call) {
 	w := r.begin()
 	quota := r.admission.Open(admission.Routing, int64(len(r.flights)))
 	for _, c := range calls {
-		r.admit(w, r.newFlight(c, r.cfg.Timeout), &quota)
+		r.admit(w, r.newFlight(c, cmp.Or(c.Timeout, r.cfg.Timeout)), &quota)
 	}
 	quota.Close()
 	r.end(w)

@@ -217,6 +217,15 @@ func TestTheNewestRangeWinsInAnyOrder(t *testing.T) {
 	}
 }
 
+func TestACallKeepsToItsOwnTimeout(t *testing.T) {
+	w := newWorld(router.Config{}, script(command.Unavailable))
+	o := w.call("a", command.Incr)
+	o.Timeout = time.Second
+	w.Submit([]*command.Call{&o.Call})
+	w.pass(o.Timeout + 100*time.Millisecond)
+	o.want(t, command.Unavailable)
+}
+
 func TestOutcomes(t *testing.T) {
 	type statuses = []command.Status
 	for _, c := range []struct {

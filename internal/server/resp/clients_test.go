@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/redis/rueidis"
@@ -50,6 +51,14 @@ func TestGoRedisDoesNotRepeatAPipelineForARefusal(t *testing.T) {
 		if set.Err() == nil || count.Val() != 1 {
 			t.Errorf("%v: %v, and then %v", status, set, count)
 		}
+	}
+}
+
+func TestTheDeadlineEndsBeforeGoRedisGivesUp(t *testing.T) {
+	c := redis.NewClient(new(redis.Options))
+	defer c.Close()
+	if ours, its := New(Config{}).cfg.Timeout, c.Options().ReadTimeout; ours+time.Second > its {
+		t.Errorf("the port may take %v, and go-redis waits for %v", ours, its)
 	}
 }
 

@@ -35,6 +35,8 @@ type conn struct {
 	pipeline  pipeline
 	loader    loader
 	resendAt  time.Time // when the pipeline's calls that are to go again will, if it has any
+	alarm     *time.Timer
+	alarmAt   time.Time
 
 	out                      []byte      // replies that the reactor has yet to take
 	outMemory, writingMemory replyMemory // held by those, and by the ones that the reactor is writing
@@ -80,10 +82,13 @@ func (c *conn) Greet() bool {
 // Read goes on while the socket takes no replies, since many clients send a whole pipeline before they read any of it.
 func (c *conn) Read() error {
 	before := len(c.out)
+	c.grant, c.denied = c.login.Grant()
 	c.collect()
 	err := c.admit()
 	c.collect()
 	c.submit()
+	c.answer() // what was refused instead
+	c.setAlarm()
 	if p := &c.pipeline; len(p.queues) > 0 {
 		c.widest = max(c.widest, len(p.queues))
 	} else if c.widest > turnParts { // no budget counts these, and they never shrink
@@ -93,6 +98,20 @@ func (c *conn) Read() error {
 		c.Wake() // to write those, or to use the memory that they have freed
 	}
 	return err
+}
+
+// setAlarm has the connection woken when its pipeline asked to be.
+func (c *conn) setAlarm() {
+	p := &c.pipeline
+	switch {
+	case p.wakeAt.IsZero(), c.alarmAt.After(p.now) && !c.alarmAt.After(p.wakeAt):
+	case c.alarm == nil:
+		c.alarmAt, c.alarm = p.wakeAt, time.AfterFunc(time.Until(p.wakeAt), c.Wake)
+	default:
+		c.alarmAt = p.wakeAt
+		c.alarm.Reset(time.Until(p.wakeAt))
+	}
+	p.wakeAt = time.Time{}
 }
 
 // admit puts commands in the pipeline, for as long as it takes them.
@@ -133,6 +152,7 @@ func (c *conn) linger() error {
 
 // collect takes in answers, and encodes the replies that are due.
 func (c *conn) collect() {
+	c.pipeline.now = time.Now()
 	c.inbox.mu.Lock()
 	c.settled, c.inbox.queues = c.inbox.queues, c.settled[:0]
 	c.inbox.mu.Unlock()
@@ -140,6 +160,10 @@ func (c *conn) collect() {
 		c.pipeline.settle(q)
 	}
 	clear(c.settled)
+	c.answer()
+}
+
+func (c *conn) answer() {
 	for c.pipeline.answerable() {
 		c.out = c.pipeline.answer(c.out, &c.outMemory)
 	}
@@ -151,10 +175,16 @@ func (c *conn) submit() {
 	switch {
 	case len(p.again) == 0:
 	case c.resendAt.IsZero():
-		c.resendAt = time.Now().Add(resubmitDelay)
-		time.AfterFunc(resubmitDelay, c.Wake)
-	case time.Since(c.resendAt) >= 0:
+		c.resendAt = p.now.Add(resubmitDelay)
+	case !p.now.Before(c.resendAt):
 		c.resendAt, calls = time.Time{}, p.redispatch(calls)
+		c.quitting = c.quitting || p.stranded
+		if p.stranded || len(p.again) > 0 {
+			c.Wake()
+		}
+	}
+	if !c.resendAt.IsZero() {
+		p.wakeBy(c.resendAt)
 	}
 	p.claimForWaiting()
 	c.calls = p.dispatch(calls, c.loader.waitsOnOverload(&c.server.loaders, p.parts))
@@ -176,7 +206,10 @@ func (c *conn) Replies(buffer []byte) (replies []byte) {
 }
 
 // Sent implements reactor.Protocol.
-func (c *conn) Sent() { c.pipeline.releaseReplies(c.writingMemory) }
+func (c *conn) Sent() {
+	c.pipeline.releaseReplies(c.writingMemory)
+	c.pipeline.taken(c.writingMemory.served)
+}
 
 // Welcome implements reactor.Protocol.
 func (c *conn) Welcome() bool { return c.login.Welcome() }
@@ -196,6 +229,9 @@ func (c *conn) Stall(reading, writing bool) slowclient.Stall {
 func (c *conn) Close() {
 	c.server.connections.Add(-1)
 	c.loader.count(&c.server.loaders, false)
+	if c.alarm != nil {
+		c.alarm.Stop()
+	}
 	c.inbox.mu.Lock()
 	defer c.inbox.mu.Unlock()
 	c.inbox.onAnswer = func() {

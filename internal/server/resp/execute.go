@@ -15,7 +15,7 @@ const (
 
 func (c *conn) newTask() *task {
 	t := taskPool.Get().(*task)
-	t.issuedAt, t.resp3 = c.issuedAt, c.resp3
+	t.arrived, t.issuedAt, t.login, t.resp3 = c.pipeline.since, c.issuedAt, c.login, c.resp3
 	return t
 }
 
@@ -31,13 +31,11 @@ func (c *conn) execute(t *task, name string, args []string) *task {
 	case !c.joined: // so it knows no tokens either
 		t.refuse(notJoined)
 	case c.denied == auth.ErrUnsure && (v == nil || !v.open):
-		t.refuse(unsure)
+		t.refuse(denial(c.denied))
 	case v == nil:
 		t.refuse(fmt.Sprintf("ERR unknown command '%.32s'; COMMAND lists those that Larch has", name))
-	case c.denied != nil && !v.open && c.login != (auth.Session{}):
-		t.refuse(revoked + c.denied.Error() + "; send another with AUTH")
 	case c.denied != nil && !v.open:
-		t.refuse("NOAUTH " + c.denied.Error() + "; send it with AUTH")
+		t.refuse(denial(c.denied))
 	case len(args) < v.min || len(args) > v.max:
 		t.refuse(fmt.Sprintf("ERR wrong number of arguments for '%s' command; %s", strings.ToLower(name), v.help(name)))
 	case v.local != nil:
@@ -89,6 +87,8 @@ func (c *conn) prepare(t *task, v *verb, name string, args []string) (problem st
 		if err := c.grant.Permit(p.key, &p.command); err != nil {
 			return "NOPERM " + err.Error()
 		}
+		cmd := &p.command
+		p.key, cmd.ID, cmd.Value, cmd.Expect, cmd.End = own(p.key), own(cmd.ID), own(cmd.Value), own(cmd.Expect), own(cmd.End)
 	}
 	return ""
 }

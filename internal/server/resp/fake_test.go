@@ -2,6 +2,7 @@ package resp
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -156,7 +157,12 @@ type testServer struct {
 }
 
 func serve(t testing.TB, submitter command.Submitter, cfg Config) testServer {
-	s := serveUnopened(t, cfg)
+	return serveImpatiently(t, submitter, cfg, slowclient.DefaultTimeout)
+}
+
+// serveImpatiently gives clients only so long to log in, or to stall.
+func serveImpatiently(t testing.TB, submitter command.Submitter, cfg Config, patience time.Duration) testServer {
+	s := listen(t, cfg, patience)
 	s.open(submitter)
 	return s
 }
@@ -167,13 +173,17 @@ func (s testServer) open(submitter command.Submitter) {
 }
 
 func serveUnopened(t testing.TB, cfg Config) testServer {
+	return listen(t, cfg, slowclient.DefaultTimeout)
+}
+
+func listen(t testing.TB, cfg Config, patience time.Duration) testServer {
+	cfg.Timeout = cmp.Or(cfg.Timeout, testTimeout) // so that a busy machine refuses nothing
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	s, rt := New(cfg), sched.NewSystem()
-	// The tests have one timeout, for logins and for stalls.
-	clients := reactor.New(slowclient.NewWatcher(s.cfg.Budget, s.cfg.LoginTimeout))
+	clients := reactor.New(slowclient.NewWatcher(s.cfg.Budget, patience))
 	clients.Open(rt.MainPool("main", 2), new(pace.Ticker))
 	var serving sync.WaitGroup
 	serving.Go(func() { clients.Serve(l, s.Accept) })

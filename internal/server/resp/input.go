@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/network/pauseguard"
+	"github.com/larchkv/larch/internal/network/poller"
 	"github.com/larchkv/larch/internal/server/auth"
 )
 
@@ -32,11 +33,21 @@ func (c *conn) parse() (*task, error) {
 		} else if len(c.args) == 0 {
 			c.args, err = c.parser.next(maxCommandBytes)
 		}
-		switch {
-		case err != nil:
-			c.quitting = err != errTooLarge
-			return c.endCommand().refuse(err.Error()), nil
-		case !c.claimCommand():
+		if c.parser.skipping != nil {
+			c.unclaimCommand()
+		}
+		if err != nil {
+			_, skipped := err.(errSkipped)
+			c.quitting = !skipped
+			return c.refuseCommand(err.Error()), nil
+		}
+		switch ready, problem := c.claimCommand(); {
+		case problem != "" && len(c.args) > 0:
+			return c.refuseCommand(problem), nil
+		case problem != "":
+			c.parser.skip(errSkipped(problem))
+			continue
+		case !ready:
 			return nil, nil
 		case len(c.args) > 0:
 			name, args := c.args[0], c.args[1:]
@@ -52,42 +63,75 @@ func (c *conn) parse() (*task, error) {
 // fill reads more input, and timestamps it.
 func (c *conn) fill() error {
 	n, err := c.Stream.Read(c.parser.space())
+	p := &c.pipeline
 	if n == 0 {
+		if err == poller.ErrNotReady {
+			p.ranDry()
+		}
 		return err
 	}
+	midCommand := c.parser.midCommand()
+	p.wrote = p.wrote && (p.dryAt.IsZero() || midCommand || !p.idle())
+	p.received(n, c.Socket.Arrived(), midCommand)
 	c.parser.filled(n)
 	if node, arrived := c.server.node.Load(), c.Socket.Arrived(); node != nil && !arrived.Equal(c.arrived) {
 		c.joined, c.arrived, c.issuedAt = true, arrived, node.Timestamp(time.Since(arrived))
 	}
-	c.grant, c.denied = c.login.Grant()
 	if pauseguard.Paused(c.Socket.Conn) { // last, since the process may have stood still just before it looked at the clock
 		return pauseguard.ErrPaused
 	}
 	return nil
 }
 
-// claimCommand reports whether there is memory for as much of the command as has been announced.
-func (c *conn) claimCommand() bool {
+// claimCommand reports whether there is memory for as much of the command as has been announced, or why the command is to have none.
+func (c *conn) claimCommand() (ready bool, problem string) {
 	p := &c.pipeline
 	switch bytes, most := c.parser.announced(); {
+	case !c.claimed && bytes <= max(c.bytes, smallCommandBytes) || c.login == (auth.Session{}):
+		return true, ""
+	case c.denied != nil:
+		return false, denial(c.denied)
 	case c.claimed:
-	case bytes <= max(c.bytes, smallCommandBytes) || c.login == (auth.Session{}):
-		return true
 	case p.account.Try(bytes - c.bytes):
 		c.bytes = bytes
 	case !p.idle():
-		return false
+		return false, ""
 	default: // it could not wait again while it held this, so it asks for all that the command may come to
 		p.request, c.claimed = p.budget.Requests.Ask(most, p.granted), true
 	}
 	c.parser.trusted = true
-	return !c.claimed || p.request.Granted()
+	if !c.claimed || p.request.Granted() {
+		return true, ""
+	}
+	due := p.due(p.since, false)
+	if p.expired(due) {
+		return false, tryAgain + tooLate
+	}
+	p.wakeBy(due)
+	return false, ""
+}
+
+// unclaimCommand gives back the memory of a command that is no longer kept.
+func (c *conn) unclaimCommand() {
+	p := &c.pipeline
+	if c.claimed {
+		p.request.Release()
+		p.request = nil
+	}
+	p.account.Release(c.bytes)
+	c.bytes, c.claimed = 0, false
+}
+
+func (c *conn) refuseCommand(problem string) *task {
+	c.unclaimCommand()
+	return c.endCommand().refuse(problem)
 }
 
 // endCommand returns a task that has the memory of the command.
 func (c *conn) endCommand() *task {
 	t := c.newTask()
 	t.bytes, t.claimed = c.bytes, c.claimed
+	c.pipeline.commands++
 	if c.claimed {
 		bytes, _ := c.parser.announced()
 		c.pipeline.request.Keep(bytes)

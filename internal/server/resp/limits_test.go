@@ -26,7 +26,7 @@ func TestGarbageGetsAnErrorAndAClose(t *testing.T) {
 	for _, garbage := range []string{
 		"*1\r\n$-5\r\n", "*1\r\n$9999999999999\r\n", "*99999999999\r\n", "*-1\r\n", "*\r\n", "*1\r\n+x\r\n", "*1\r\n$1\r\nxyz\r\n",
 		"*" + strings.Repeat("0", 100), "$5 hello\r\n", "GET \"a\r\n", strings.Repeat("x", 1<<20), "POST / HTTP/1.1\r\n\r\nSET a 1\r\n",
-		string(encode("SET a " + strings.Repeat("v", maxSkippedBytes+1))),
+		fmt.Sprintf("*1\r\n$%d\r\n", maxLength+1),
 	} {
 		c := s.dial(t)
 		c.Write([]byte("PING\r\n" + garbage))
@@ -38,6 +38,7 @@ func TestCommandThatIsTooLargeIsSkipped(t *testing.T) {
 	c, large := serve(t, new(fake), Config{}).dial(t), strings.Repeat("v", maxCommandBytes/2)
 	for i, command := range []string{
 		"SET a " + strings.Repeat(large, 4), "SET a " + large + " IFEQ " + large + " NX", "DEL" + strings.Repeat(" n", maxArguments),
+		"SET a " + strings.Repeat(large, 33),
 	} {
 		c.send("INCR n", command, "GET a", "INCR n")
 		c.expect(fmt.Sprint(2*i+1), "-ERR", "nil", fmt.Sprint(2*i+2))
@@ -72,7 +73,7 @@ func TestClientMaySendALongPipelineBeforeReading(t *testing.T) {
 }
 
 func TestClientsThatNeverReadAreBounded(t *testing.T) {
-	s := serve(t, new(fake), Config{Budget: budget.New(128 << 20), LoginTimeout: 2 * time.Second})
+	s := serveImpatiently(t, new(fake), Config{Budget: budget.New(128 << 20)}, 2*time.Second)
 	modest := s.dial(t)
 	modest.script("SET big " + strings.Repeat("v", 1<<20) + " => OK")
 	flood := encode(slices.Repeat([]string{"GET big"}, 1000)...)
@@ -93,12 +94,12 @@ func TestClientsThatNeverReadAreBounded(t *testing.T) {
 
 func TestStalledClientsAreClosedAndIdleOnesAreNot(t *testing.T) {
 	const timeout = 300 * time.Millisecond
-	s := serve(t, new(fake), Config{LoginTimeout: timeout})
+	s := serveImpatiently(t, new(fake), Config{}, timeout)
 	idle, stalled := s.dial(t), s.dial(t)
 	idle.script("PING => PONG")
 	stalled.Write([]byte("*2\r\n$3\r\nGET\r\n$1000000\r\n"))
 	stalled.expect("closed")
-	serve(t, new(fake), Config{LoginTimeout: timeout, Gate: new(auth.Gate)}).dial(t).expect("closed")
+	serveImpatiently(t, new(fake), Config{Gate: new(auth.Gate)}, timeout).dial(t).expect("closed")
 	idle.script("PING => PONG")
 }
 

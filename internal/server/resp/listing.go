@@ -1,6 +1,8 @@
 package resp
 
 import (
+	"context"
+
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/routing/router"
@@ -41,7 +43,9 @@ func (c *conn) gathers(call *command.Call) bool {
 		return false
 	}
 	go func() {
-		router.Gather(c.server.node.Load().Router, call, call.MaxReplyBytes(), c.Context.Done())
+		ctx, cancel := context.WithTimeout(c.Context, call.Timeout)
+		defer cancel()
+		router.Gather(c.server.node.Load().Router, call, call.MaxReplyBytes(), ctx.Done())
 		call.Finish(call.Status)
 	}()
 	return true

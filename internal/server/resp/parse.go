@@ -3,6 +3,7 @@ package resp
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"strings"
 
 	"github.com/larchkv/larch/internal/base/wire"
@@ -15,12 +16,12 @@ const (
 	maxCommandBytes = 4 << 20
 )
 
-var errTooLarge = fmt.Errorf("ERR a command may have at most %d arguments and %d bytes, and a value 1 MiB", maxArguments, maxCommandBytes)
+var errTooLarge = errSkipped(fmt.Sprintf("ERR a command may have at most %d arguments and %d bytes, and a value 1 MiB", maxArguments, maxCommandBytes))
 
 // Beyond these limits a client is told so, and its connection is closed.
 const (
-	maxSkippedBytes = 64 << 20
-	maxInlineBytes  = 4 << 10
+	maxLength      = math.MaxInt32 - 2 // of an array or an argument; Redis stops at a quarter of that
+	maxInlineBytes = 4 << 10
 	// maxGreetingBytes takes the place of maxCommandBytes until a client has authenticated.
 	maxGreetingBytes = 4 << 10
 	maxHeaderBytes   = 16
@@ -51,16 +52,28 @@ type parser struct {
 	sized    bool // the next one's header has been read
 	size     int  // and said this, less what has been skipped
 	bytes    int
-	trusted  bool // memory has been claimed for it
-	skipping bool // it is too large, so no more of it is kept
-	skipped  int
+	trusted  bool  // memory has been claimed for it
+	skipping error // if not nil, none of it is kept, and this is its answer
+}
+
+// errSkipped is the answer to a command that was read to its end, and not kept.
+type errSkipped string
+
+func (e errSkipped) Error() string { return string(e) }
+
+// own returns a string that keeps no more memory alive than about its length. A large argument has a buffer to itself.
+func own(argument string) string {
+	if len(argument) >= chunkBytes {
+		return argument
+	}
+	return strings.Clone(argument)
 }
 
 // space returns where to read to next.
 func (p *parser) space() []byte {
 	if cap(p.buf)-len(p.buf) < minReadBytes {
 		size := max(chunkBytes, 2*len(p.buf))
-		if whole := p.size + 2 + minReadBytes; p.sized && !p.skipping && whole > chunkBytes && (p.trusted || whole < size) {
+		if whole := p.size + 2 + minReadBytes; p.sized && p.skipping == nil && whole > chunkBytes && (p.trusted || whole < size) {
 			size = whole
 		}
 		p.buf = append(make([]byte, 0, size), p.buf...)
@@ -76,10 +89,10 @@ func (p *parser) midCommand() bool { return len(p.buf) > 0 || p.missing > 0 }
 
 // announced returns what the command is known to cost so far, and the most that it can come to.
 func (p *parser) announced() (bytes, most int) {
-	bytes = p.bytes + partBytes*len(p.args)
-	if p.skipping {
-		return bytes, bytes
+	if p.skipping != nil {
+		return 0, 0
 	}
+	bytes = p.bytes + partBytes*len(p.args)
 	unsized := p.missing
 	if p.sized {
 		bytes, unsized = bytes+p.size+partBytes, unsized-1
@@ -94,7 +107,7 @@ func (p *parser) announced() (bytes, most int) {
 func (p *parser) dropBuffer() { *p = parser{buf: bytes.Clone(p.buf)} }
 
 // next returns the next command, or none if it needs more input. The slice, but
-// not its strings, is reused by the next call. Of its errors, only errTooLarge lets it go on.
+// not its strings, is reused by the next call. Of its errors, only an errSkipped lets it go on.
 func (p *parser) next(maxBytes int) ([]string, error) {
 	for p.missing == 0 {
 		clear(p.args)
@@ -117,7 +130,7 @@ func (p *parser) next(maxBytes int) ([]string, error) {
 		}
 		p.missing = n
 		if n > maxArguments {
-			if err := p.skip(argumentBytes*n, maxBytes); err != nil {
+			if err := p.tooLarge(maxBytes); err != nil {
 				return nil, err
 			}
 		}
@@ -127,23 +140,28 @@ func (p *parser) next(maxBytes int) ([]string, error) {
 			return nil, err
 		}
 	}
-	if p.skipping {
-		p.skipping, p.skipped = false, 0
-		return nil, errTooLarge
+	if err := p.skipping; err != nil {
+		p.skipping = nil
+		return nil, err
 	}
 	return p.args, nil
 }
 
-// skip gives up on the command, of which this much more is to come.
-func (p *parser) skip(bytes, maxBytes int) error {
-	p.skipping, p.skipped = true, p.skipped+bytes
-	switch {
-	case maxBytes == maxGreetingBytes:
+func (p *parser) tooLarge(maxBytes int) error {
+	if maxBytes == maxGreetingBytes {
 		return protocolError("send AUTH before any large command")
-	case p.skipped > maxSkippedBytes:
-		return protocolError(fmt.Sprintf("a command may have at most %d arguments and %d bytes", maxArguments, maxBytes))
 	}
+	p.skip(errTooLarge)
 	return nil
+}
+
+// skip gives up on an unfinished command, and lets go of what has come of it.
+func (p *parser) skip(answer errSkipped) {
+	if p.sized {
+		n := min(p.size, len(p.buf))
+		p.buf, p.size = p.buf[n:], p.size-n
+	}
+	p.buf, p.args, p.trusted, p.skipping = bytes.Clone(p.buf), nil, false, answer
 }
 
 func (p *parser) argument(maxBytes int) (whole bool, err error) {
@@ -152,13 +170,13 @@ func (p *parser) argument(maxBytes int) (whole bool, err error) {
 		if !p.sized {
 			return false, err
 		}
-		if p.skipping || p.bytes+p.size+argumentBytes*len(p.args) > maxBytes {
-			if err := p.skip(p.size, maxBytes); err != nil {
+		if p.skipping == nil && p.size > maxBytes-p.bytes-argumentBytes*len(p.args) {
+			if err := p.tooLarge(maxBytes); err != nil {
 				return false, err
 			}
 		}
 	}
-	if p.skipping {
+	if p.skipping != nil {
 		n := min(p.size, len(p.buf))
 		p.buf, p.size = p.buf[n:], p.size-n
 	}
@@ -168,7 +186,7 @@ func (p *parser) argument(maxBytes int) (whole bool, err error) {
 	if p.buf[p.size] != '\r' || p.buf[p.size+1] != '\n' {
 		return false, protocolError("an argument is longer than it was said to be")
 	}
-	if !p.skipping {
+	if p.skipping == nil {
 		p.args = append(p.args, wire.View(p.buf[:p.size]))
 	}
 	p.buf, p.bytes, p.sized = p.buf[p.size+2:], p.bytes+p.size, false
@@ -184,8 +202,8 @@ func (p *parser) header(mark byte) (n int, whole bool, err error) {
 			if b != mark {
 				return 0, false, protocolError(fmt.Sprintf("expected %q, got %q", mark, b))
 			}
-		case b >= '0' && b <= '9' && i < maxHeaderBytes:
-			n = min(10*n+int(b-'0'), maxSkippedBytes+1)
+		case b >= '0' && b <= '9' && i < maxHeaderBytes && n <= (maxLength-int(b-'0'))/10:
+			n = 10*n + int(b-'0')
 		case b == '\r' && i+1 == len(p.buf):
 		case b == '\r' && i > 1 && p.buf[i+1] == '\n':
 			p.buf = p.buf[i+2:]

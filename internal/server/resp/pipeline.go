@@ -1,10 +1,12 @@
 package resp
 
 import (
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/server/auth"
 )
 
 // maxUnknownBytes bounds the unsettled writes of a connection. Beyond it, new writes are refused.
@@ -13,6 +15,9 @@ const maxUnknownBytes = 4 << 20
 // maxRetries is how often Gets go again when their leader has no memory for their replies. Each time their
 // connection slows down, so that clients which only read are not refused for reading too fast.
 const maxRetries = 8
+
+// A value below sharedValueBytes is copied if its reply has to wait, since it would keep a far larger message alive.
+const sharedValueBytes = command.MaxValueBytes / 2
 
 // Reasons for TRYAGAIN that arise in a connection itself.
 const (
@@ -26,7 +31,9 @@ type task struct {
 	parts    []part // one for each key
 	one      [1]part
 	waiting  int           // parts without an outcome
+	arrived  time.Time     // its deadline runs from then
 	issuedAt time.Duration // the cluster time at which it was read
+	login    auth.Session  // under which it was sent
 	resp3    bool
 	lenient  bool                       // a key of the wrong type counts as missing, as it does for MGET in Redis
 	render   func([]byte, *task) []byte // if nil, the reply is text
@@ -67,6 +74,9 @@ func (t *task) add(key string, c command.Command) {
 	t.parts = append(t.parts, part{task: t, key: key, command: c})
 }
 
+// writes reports whether t's parts do: all or none.
+func (t *task) writes() bool { return len(t.parts) > 0 && t.parts[0].command.Op.Writes() }
+
 func (t *task) release() {
 	*t = task{}
 	taskPool.Put(t)
@@ -81,6 +91,10 @@ type keyQueue struct {
 	retries      int   // of the call
 	parked       bool  // the head is waiting for memory
 	unknownBytes int   // not zero while the call is a write whose outcome is unknown
+
+	// Those of the call's first part.
+	due   time.Time
+	login auth.Session
 }
 
 // Answer implements command.Caller.
@@ -98,6 +112,7 @@ func (q *keyQueue) Answer(*command.Call) { q.inbox.put(q) }
 // that follows it, and goes again once the connection has claimed enough memory.
 type pipeline struct {
 	connQuota
+	deadlines
 	inbox      *inbox
 	head, tail *task // awaiting their replies, in the order sent
 	queues     map[string]*keyQueue
@@ -107,9 +122,11 @@ type pipeline struct {
 	parts, bytes int
 	short        int // parts that need more memory for their replies
 	unknownBytes int
+	stranded     bool // such a write's token has been revoked, so nothing can settle it
 	// A leader may have to read a megabyte to find that it does not fit. So getWindow bounds the
 	// Gets without an outcome: it grows by one with each that succeeds, and halves with each that does not.
 	gets, getWindow int
+	widenAt         time.Time // see widensForGets
 	// readsLarge means that a value has not fitted since the pipeline was last empty. The memory budget
 	// is then slowing the reader, so its reads wait out an overload too. So do its Gets until one has shown a size.
 	readsLarge, sized bool
@@ -158,8 +175,14 @@ func (p *pipeline) proceed(q *keyQueue) {
 // dispatch appends a call for each key queue that is ready.
 func (p *pipeline) dispatch(calls []*command.Call, waitOnOverload bool) []*command.Call {
 	p.readsLarge = p.readsLarge && p.head != nil
+	var tokens verdict
 	for _, q := range p.ready {
+		if !p.refuseUnfit(q, &tokens) {
+			continue
+		}
 		q.pack()
+		q.due = p.due(q.head.task.arrived, q.Writes())
+		q.Timeout = q.due.Sub(p.now)
 		q.WaitOnOverload = waitOnOverload || !q.Writes() && (p.readsLarge || !p.sized && q.MaxReplyBytes() > 0)
 		calls = append(calls, &q.Call)
 	}
@@ -168,12 +191,54 @@ func (p *pipeline) dispatch(calls []*command.Call, waitOnOverload bool) []*comma
 	return calls
 }
 
-// redispatch appends the calls that are to go again, just as they were.
-func (p *pipeline) redispatch(calls []*command.Call) []*command.Call {
-	for _, q := range p.again {
-		calls = append(calls, &q.Call)
+// verdict is the latest word on a login, which serves for all the calls that go together.
+type verdict struct {
+	login  auth.Session
+	denied error
+}
+
+func (v *verdict) on(login auth.Session) error {
+	if v.login != login {
+		v.login = login
+		_, v.denied = login.Grant()
 	}
+	return v.denied
+}
+
+// refuseUnfit refuses q's first parts while they are late, or have lost their token, and reports whether q still has one to send.
+func (p *pipeline) refuseUnfit(q *keyQueue, tokens *verdict) bool {
+	for ; q.head != nil; q.head = q.head.next {
+		t := q.head.task
+		if denied := tokens.on(t.login); denied != nil {
+			p.finish(q.head, auth.StatusOf(denied), denied.Error())
+		} else if p.late(t) {
+			p.finish(q.head, command.Unavailable, tooLate)
+		} else {
+			q.parked = q.head.needs > 0
+			return !q.parked
+		}
+	}
+	p.retire(q)
+	return false
+}
+
+// redispatch appends the writes that are to go again, just as they were, and makes the reads ready.
+func (p *pipeline) redispatch(calls []*command.Call) []*command.Call {
+	var tokens verdict
+	again := p.again
 	p.again = nil
+	for _, q := range again {
+		switch denied := tokens.on(q.login); {
+		case q.unknownBytes == 0:
+			q.inFlight, p.ready = 0, append(p.ready, q)
+		case denied == nil:
+			q.Timeout, calls = 0, append(calls, &q.Call) // nobody waits for it
+		case denied == auth.ErrUnsure:
+			p.again = append(p.again, q)
+		default:
+			p.stranded = true
+		}
+	}
 	return calls
 }
 
@@ -182,8 +247,9 @@ func (p *pipeline) redispatch(calls []*command.Call) []*command.Call {
 func (q *keyQueue) pack() {
 	clear(q.Commands)
 	q.Request = command.Request{Key: q.Key, Commands: q.Commands[:0], IssuedAt: q.head.task.issuedAt}
+	q.login = q.head.task.login
 	writable, reads, bytes := true, 0, 0 // reads is where those since the last write start
-	for part := q.head; part != nil && part.needs == 0 && len(q.Commands) < command.MaxCommands; part = part.next {
+	for part := q.head; part != nil && part.needs == 0 && part.task.login == q.login && len(q.Commands) < command.MaxCommands; part = part.next {
 		op := part.command.Op
 		if op.Writes() {
 			bytes += part.size()
@@ -211,12 +277,12 @@ func (p *pipeline) settle(q *keyQueue) {
 		p.settleUnknown(q)
 		return
 	}
-	if q.Status == command.Overloaded && q.Cause != command.NodeLoad && q.retries < maxRetries && q.MaxReplyBytes() > 0 && !q.Writes() {
+	if p.goesAgain(q) {
 		q.retries, p.getWindow = q.retries+1, p.getWindow/2
 		p.again = append(p.again, q)
 		return
 	}
-	q.retries = 0
+	q.retries, q.Reason = 0, strings.Clone(q.Reason)
 	for ; q.inFlight > 0; q.inFlight-- {
 		if q.Status == command.Done && !p.take(q.head, &q.Results[q.head.slot]) {
 			q.inFlight = 0
@@ -243,6 +309,18 @@ func (p *pipeline) settle(q *keyQueue) {
 	}
 }
 
+// goesAgain reports whether q's call is a read that failed for a reason which should only slow it.
+func (p *pipeline) goesAgain(q *keyQueue) bool {
+	ranOut := p.ranOut(q)
+	switch {
+	case q.Status == command.Done || q.MaxReplyBytes() == 0 || q.Writes():
+		return false
+	case ranOut: // the replies before it have moved meanwhile
+		return p.due(q.head.task.arrived, false).After(q.due) && p.readsLarge
+	}
+	return q.Status == command.Overloaded && q.Cause != command.NodeLoad && q.retries < maxRetries
+}
+
 // take gives a part its result, unless that is a value that exceeds its reply size limit.
 // The Gets behind it, up to the next write, would then find the same.
 func (p *pipeline) take(first *part, res *command.Result) bool {
@@ -265,6 +343,9 @@ func (p *pipeline) take(first *part, res *command.Result) bool {
 		first.task.valueBytes += size
 	}
 	first.result = *res
+	if waits := first.task != p.head || first.task.waiting > 1; waits && len(res.Value) < sharedValueBytes {
+		first.result.Value = strings.Clone(res.Value)
+	}
 	return true
 }
 
@@ -299,7 +380,7 @@ func (p *pipeline) finish(part *part, status command.Status, reason string) {
 	if part.command.Op != command.Get {
 		return
 	}
-	p.gets--
+	p.gets, p.widenAt = p.gets-1, time.Time{}
 	if status == command.Done {
 		p.getWindow = min(p.getWindow+1, maxPendingParts)
 	} else {
@@ -327,7 +408,11 @@ func (p *pipeline) answer(out []byte, held *replyMemory) []byte {
 		p.reply.Keep(size)
 	}
 	p.account.Release(t.bytes - kept)
-	*held = replyMemory{held.bytes + size, held.account + kept, held.claims || t.claimed}
+	*held = replyMemory{held.bytes + size, held.account + kept, held.claims || t.claimed, held.served}
+	if t.wasServed() {
+		p.served()
+		held.served++
+	}
 	p.parts, p.bytes, p.unwritten = p.parts-max(len(t.parts), 1), p.bytes-t.bytes, p.unwritten+size
 	t.release()
 	return out

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/command"
@@ -38,6 +39,7 @@ type connQuota struct {
 
 	request, reply *budget.Claim // the oldest task's, or those of its reply
 	queued         bool          // reply has yet to be put to use
+	turns          uint64        // of its pool, when last looked at
 	unwritten      int           // bytes of replies
 }
 
@@ -46,6 +48,7 @@ type replyMemory struct {
 	bytes   int  // their length
 	account int  // what the account has for them
 	claims  bool // the connQuota's claims are theirs too
+	served  int  // how many of them showed the pipeline to be moving
 }
 
 func (q *connQuota) releaseReplies(m replyMemory) {
@@ -67,12 +70,15 @@ func (p *pipeline) idle() bool { return p.head == nil && p.unwritten == 0 }
 
 // admit adds t if there is memory for it. A connection that is idle always has: t's input was claimed as it was read.
 func (p *pipeline) admit(t *task) bool {
+	if len(t.parts) > 0 && p.late(t) {
+		t.refuse(tryAgain + tooLate)
+	}
 	full := p.parts >= maxPendingParts || p.bytes >= maxPendingBytes
 	if p.head != nil && (full || t.lists() || p.head.lists()) || p.unwritten >= maxUnwrittenBytes {
 		return false
 	}
 	bytes, gets := t.measure()
-	if gets > 0 && p.gets >= leastGets+p.getWindow {
+	if gets > 0 && p.gets >= leastGets+p.getWindow && !p.widensForGets() {
 		return false
 	}
 	replyBytes := p.guess.ReplyBytes()
@@ -96,8 +102,28 @@ func (p *pipeline) admit(t *task) bool {
 	if t.lists() {
 		p.markShort(&t.parts[0], int(t.parts[0].command.M))
 	}
-	p.gets += gets
+	p.gets, p.wrote = p.gets+gets, p.wrote || t.writes()
 	p.add(t)
+	return true
+}
+
+// widensForGets widens the getWindow if the Gets that fill it have long been without an outcome, though memory is
+// not short. They are waiting for their range, and would otherwise use up the time of the commands behind them.
+func (p *pipeline) widensForGets() bool {
+	const growth = 16
+	if p.widenAt.IsZero() {
+		p.widenAt = p.now.Add(p.timeout / 4)
+	}
+	if p.now.Before(p.widenAt) {
+		p.wakeBy(p.widenAt)
+		return false
+	}
+	if p.short > 0 || p.budget.Contended() {
+		p.widenAt = p.now.Add(p.timeout / 4)
+		p.wakeBy(p.widenAt)
+		return false
+	}
+	p.getWindow, p.widenAt = min(growth*p.gets, maxPendingParts), time.Time{}
 	return true
 }
 
@@ -113,7 +139,7 @@ func (t *task) measure() (bytes, gets int) {
 }
 
 func (p *part) size() int {
-	return partBytes + len(p.key) + len(p.command.ID) + len(p.command.Value) + len(p.command.Expect)
+	return partBytes + len(p.key) + len(p.command.ID) + len(p.command.Value) + len(p.command.Expect) + len(p.command.End)
 }
 
 // markShort notes that a read cannot go until that many bytes have been claimed for its reply.
@@ -151,6 +177,9 @@ func (p *pipeline) claimFor(t *task) bool {
 	}
 	switch {
 	case oldest && p.queued:
+	case p.late(t):
+		t.problem = tryAgain + tooLate
+		return true
 	case t.valueBytes+needs > p.maxAnswer:
 		t.problem = p.tooLarge("ask for fewer keys at once")
 		return true
@@ -166,7 +195,23 @@ func (p *pipeline) claimFor(t *task) bool {
 		p.reply.Release()
 		t.claimed, p.reply = true, p.budget.Replies.Ask(needs, p.granted)
 	}
-	p.queued = !p.reply.Granted()
+	return p.endsWait(t)
+}
+
+// endsWait reports whether the oldest task's turn in the pool has come, or its deadline. A pipeline that only reads moves with the pool's queue.
+func (p *pipeline) endsWait(t *task) bool {
+	granted, turns := p.reply.Granted(), p.budget.Replies.Turns()
+	if p.queued && turns != p.turns {
+		p.servedAt = p.now
+	}
+	p.queued, p.turns = !granted && !p.late(t), turns
+	if p.queued {
+		p.wakeBy(p.due(t.arrived, false))
+		p.wakeBy(p.now.Add(p.timeout / 8))
+	} else if !granted {
+		p.reply.Release()
+		p.reply, t.problem = nil, tryAgain+tooLate
+	}
 	return !p.queued
 }
 
@@ -183,8 +228,10 @@ func (p *pipeline) resume(t *task) {
 		}
 		part.command.M = int64(part.needs)
 		if t.problem != "" {
+			if part.command.Op == command.Get {
+				p.gets--
+			}
 			part.command = command.Command{Op: command.Exists} // the cheapest way out of its keyQueue
-			p.gets--
 		}
 		p.clearShort(part)
 		if q := p.queues[part.key]; q.parked && q.head == part {

@@ -73,7 +73,7 @@ func TestAnAnswerHasALimit(t *testing.T) {
 func TestThoseWhoStallMakeWayAndASlowReaderDoesNot(t *testing.T) {
 	const gets = 12
 	memory := budget.New(tinyNodeBytes)
-	s := serve(t, new(fake), Config{Budget: memory, LoginTimeout: 6 * time.Second})
+	s := serveImpatiently(t, new(fake), Config{Budget: memory}, 6*time.Second)
 	value := strings.Repeat("v", command.MaxValueBytes)
 	set, flood := encode("SET big "+value), encode(slices.Repeat([]string{"GET big"}, gets)...)
 	slow, prompt := s.dial(t), s.dial(t)
@@ -110,18 +110,66 @@ func TestReadsThatFindALeaderOverloadedGoAgain(t *testing.T) {
 	serve(t, busy, Config{}).dial(t).script("GET a => nil", "GET never => -TRYAGAIN")
 }
 
+func heap() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC() // the second empties the pools
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}
+
+func TestWaitingCommandsKeepNoMoreThanTheyHaveClaimed(t *testing.T) {
+	padding := strings.Repeat("0", 1<<19)
+	for name, test := range map[string]struct {
+		input []byte
+		times int
+	}{
+		"a key that is too long":     {encode("GET " + padding), 32},
+		"a padded number":            {encode("INCRBY n " + padding + "1"), 32},
+		"blank lines between":        {append(encode("SET stuck v"), strings.Repeat("\n", chunkBytes)...), 2000},
+		"a value in a large message": {encode("GET shared"), 32},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, held, memory := new(fake), make(chan *command.Call, 2), budget.New(budget.AmpleBytes)
+			f.divert = func(c *command.Call) bool {
+				switch c.Key {
+				case "first", "stuck", "last":
+					held <- c
+				case "shared":
+					c.Results = append(c.Results[:0], command.Result{Found: true, Value: strings.Repeat("v", 1<<20)[:10]})
+					c.Finish(command.Done)
+				default:
+					return false
+				}
+				return true
+			}
+			c := serve(t, f, Config{Budget: memory}).dial(t)
+			c.send("INCR first", "INCR stuck")
+			calls := []*command.Call{next(t, held), next(t, held)}
+			before := heap()
+			for range test.times {
+				c.Write(test.input)
+				if test.times < 100 {
+					time.Sleep(2 * time.Millisecond) // so that each has a call of its own
+				}
+			}
+			c.send("INCR last")
+			calls = append(calls, next(t, held))
+			if kept := heap() - before; kept > memory.Used()+1<<20 {
+				t.Errorf("%d KiB are kept, and %d claimed", kept>>10, memory.Used()>>10)
+			}
+			for _, call := range calls {
+				call.Finish(command.Unavailable)
+			}
+		})
+	}
+}
+
 func TestAnIdleConnectionKeepsLittleOfAWidePipeline(t *testing.T) {
 	const connections = 16
 	s, wide := serve(t, new(fake), Config{}), []byte("EXISTS")
 	for i := range maxArguments - 1 {
 		wide = fmt.Append(wide, " ", i)
-	}
-	heap := func() int {
-		var stats runtime.MemStats
-		runtime.GC()
-		runtime.GC() // the second empties the pools
-		runtime.ReadMemStats(&stats)
-		return int(stats.HeapAlloc)
 	}
 	before := heap()
 	for range connections {

@@ -18,7 +18,7 @@ const (
 
 // refuse makes t's reply an error, in place of whatever it was to do.
 func (t *task) refuse(message string) *task {
-	t.parts, t.render, t.text = nil, nil, redcon.AppendError(nil, message)
+	t.parts, t.one, t.render, t.text = nil, [1]part{}, nil, redcon.AppendError(nil, message)
 	return t
 }
 
@@ -65,6 +65,16 @@ func (t *task) failure() string {
 	return worst.failure()
 }
 
+// wasServed reports whether t's ranges answered it, be it with a refusal of their own.
+func (t *task) wasServed() bool {
+	for i := range t.parts {
+		if t.parts[i].status != command.Done {
+			return false
+		}
+	}
+	return len(t.parts) > 0 && t.problem == ""
+}
+
 type severity int
 
 const (
@@ -95,6 +105,8 @@ func (p *part) failure() string {
 		return p.result.Code.String() + " " + p.result.Code.Advice()
 	case p.severity() == retryable:
 		return tryAgain + cmp.Or(p.reason, retryReason(p.status))
+	case p.status == command.Unauthenticated:
+		return revoked + p.reason + "; send another with AUTH"
 	case p.status == command.Unknown:
 		return "UNKNOWN no answer came in time, so this may have been applied; retry with the same id"
 	case p.status == command.Stale:

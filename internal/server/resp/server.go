@@ -23,13 +23,14 @@ import (
 	"github.com/larchkv/larch/internal/routing/router"
 	"github.com/larchkv/larch/internal/server/auth"
 	"github.com/larchkv/larch/internal/server/reactor"
-	"github.com/larchkv/larch/internal/server/slowclient"
 )
 
 // Defaults for Config.
 const (
 	DefaultMaxConnections = 10_000
 	DefaultMaxAnswerBytes = 32 << 20
+	// DefaultTimeout is a second less than that of go-redis and redis-py.
+	DefaultTimeout = 4 * time.Second
 )
 
 // Node is the parts of a member of a cluster that the port uses.
@@ -54,8 +55,8 @@ type Config struct {
 	Budget         *budget.Budget
 	// MaxAnswerBytes bounds the answer to an MGET, a RANGE or a STOCK.HOLDS.
 	MaxAnswerBytes int
-	// LoginTimeout is how long a client may take to authenticate.
-	LoginTimeout time.Duration
+	// Timeout is how long after its arrival a command is answered at the latest; see deadlines.
+	Timeout time.Duration
 }
 
 // Server serves Redis clients.
@@ -73,8 +74,8 @@ type Server struct {
 func New(cfg Config) *Server {
 	cfg.MaxConnections = cmp.Or(cfg.MaxConnections, DefaultMaxConnections)
 	cfg.MaxAnswerBytes = cmp.Or(cfg.MaxAnswerBytes, DefaultMaxAnswerBytes)
+	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
 	cfg.Budget = cmp.Or(cfg.Budget, budget.New(budget.AmpleBytes))
-	cfg.LoginTimeout = cmp.Or(cfg.LoginTimeout, slowclient.DefaultTimeout)
 	return &Server{cfg: cfg, started: time.Now()}
 }
 
@@ -96,6 +97,7 @@ func (s *Server) Accept(client *reactor.Conn) reactor.Protocol {
 	c.pipeline = pipeline{inbox: &c.inbox, queues: map[string]*keyQueue{}, connQuota: connQuota{
 		budget: s.cfg.Budget, account: s.cfg.Budget.TryPool.Open(allowanceBytes), maxAnswer: s.cfg.MaxAnswerBytes, granted: client.Wake,
 	}}
+	c.pipeline.timeout, c.pipeline.dryAt = s.cfg.Timeout, time.Now()
 	return c
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tidwall/redcon"
 
-	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/server/auth"
 )
 
@@ -27,15 +26,20 @@ type session struct {
 	resp3 bool
 
 	login  auth.Session
-	grant  auth.Grant // login's, as of the latest read
+	grant  auth.Grant // login's, as of this turn
 	denied error      // or why it has none
 
 	inMulti  bool
 	quitting bool
 }
 
-// unsure answers a token that the node cannot judge just now.
-var unsure = (&part{status: command.Unavailable, reason: auth.ErrUnsure.Error()}).failure()
+// denial answers a command whose connection has no grant.
+func denial(err error) string {
+	if err == auth.ErrNoToken {
+		return "NOAUTH " + err.Error() + "; send it with AUTH"
+	}
+	return (&part{status: auth.StatusOf(err), reason: err.Error()}).failure()
+}
 
 // ok is shared by all replies, and never changed.
 var ok = redcon.AppendOK(nil)
@@ -62,7 +66,7 @@ func (c *conn) hello(args []string) ([]byte, error) {
 		}
 	}
 	if c.denied == auth.ErrUnsure {
-		return nil, errors.New(unsure)
+		return nil, errors.New(denial(c.denied))
 	} else if c.denied != nil {
 		return nil, fmt.Errorf("NOAUTH %w; send it with HELLO 3 AUTH default TOKEN", c.denied)
 	}
@@ -96,7 +100,7 @@ func (c *conn) auth(args []string) ([]byte, error) {
 	login, err := c.server.cfg.Gate.Login(nil, args[len(args)-1])
 	if err == auth.ErrUnsure {
 		c.quitting = true // a library sends its token once for each connection, and may go on whatever the answer
-		return nil, errors.New(unsure)
+		return nil, errors.New(denial(err))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("NOAUTH %w", err)

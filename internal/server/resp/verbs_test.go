@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/larchkv/larch/internal/base/command"
@@ -132,20 +131,9 @@ func TestHandshakes(t *testing.T) {
 }
 
 func TestTokens(t *testing.T) {
-	var records sync.Map
-	issue := func(name string, g auth.Grant) string {
-		token, record, err := auth.Issue(name, g)
-		if err != nil {
-			t.Fatal(err)
-		}
-		records.Store(auth.RecordPrefix+name, record)
-		return token
-	}
-	s := serve(t, new(fake), Config{Gate: &auth.Gate{Record: func(name string) string {
-		record, _ := records.LoadOrStore(name, "")
-		return record.(string)
-	}}})
-	reader, till := issue("reader", auth.Grant{Role: auth.Read}), issue("till", auth.Grant{Role: auth.Write, Prefix: "s1/"})
+	var records tokenRecords
+	s := serve(t, new(fake), Config{Gate: records.gate()})
+	reader, till := records.issue(t, "reader", auth.Grant{Role: auth.Read}), records.issue(t, "till", auth.Grant{Role: auth.Write, Prefix: "s1/"})
 
 	c := s.dial(t)
 	c.script(
@@ -155,7 +143,7 @@ func TestTokens(t *testing.T) {
 		"AUTH default "+till+" => OK", "SET s1/a 1 => OK", "GET a => -NOPERM", "DEL s1/a s2/a => -NOPERM", "MGET s1/a s2/a => -NOPERM",
 		"RANGE s1/ s10 => [[s1/a 1]]", `RANGE s1/ "" => -NOPERM`, "RANGE s1/ s2 => -NOPERM", "STOCK.HOLDS s2/a => -NOPERM",
 	)
-	records.Store(auth.RecordPrefix+"till", "")
+	records.revoke("till")
 	c.script("GET s1/a => -NOAUTH")
 	c.send("INCR s1/a")
 	if line, _ := c.r.ReadString('\n'); !strings.HasPrefix(line, "-NOAUTH\t") {

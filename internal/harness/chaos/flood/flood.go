@@ -17,6 +17,9 @@ const Keys = 16
 
 const loadRetry = 100 * time.Millisecond
 
+// longWait is a silence that shows a node to be near the Redis port's deadline. A client that is itself held up sees less than all of that.
+const longWait = 2 * time.Second
+
 // Kind is what each connection of a flood does, again and again.
 type Kind string
 
@@ -60,6 +63,7 @@ func (v Values) key(i int) string { return fmt.Sprintf("%s%02d", v.Prefix, i%Key
 type Tally struct {
 	Served  int64
 	Refused int64 // with an error that says to try again
+	Hasty   int64 // of those, by a Redis port that had not kept their connection waiting for longWait
 	Dropped int64 // connections that broke
 	Wrong   error // the first answer that was neither right nor such an error
 }
@@ -70,9 +74,9 @@ var ErrWrong = errors.New("a wrong answer")
 // crowd is a flood that is running.
 type crowd struct {
 	Flood
-	values                   [Keys][]byte
-	served, refused, dropped atomic.Int64
-	wrong                    atomic.Pointer[error]
+	values                          [Keys][]byte
+	served, refused, hasty, dropped atomic.Int64
+	wrong                           atomic.Pointer[error]
 }
 
 // Load stores the values. It tries until it has, or ctx ends.
@@ -104,7 +108,7 @@ func (f Flood) Run(ctx context.Context, targets ...Target) Tally {
 		})
 	}
 	running.Wait()
-	t := Tally{Served: c.served.Load(), Refused: c.refused.Load(), Dropped: c.dropped.Load()}
+	t := Tally{Served: c.served.Load(), Refused: c.refused.Load(), Hasty: c.hasty.Load(), Dropped: c.dropped.Load()}
 	if wrong := c.wrong.Load(); wrong != nil {
 		t.Wrong = *wrong
 	}

@@ -8,6 +8,7 @@ import (
 	"net"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/tidwall/redcon"
 )
@@ -30,9 +31,21 @@ func (c *crowd) overRedis(ctx context.Context, addr string, first int) error {
 	in := bufio.NewReaderSize(conn, bufferBytes)
 	return c.rounds(ctx, func() error {
 		go c.send(conn, first) // if it fails, so does the reading
+		waitedLong := false
 		for i := range c.Depth {
-			if err := c.receive(in, first+i); err != nil {
+			began := time.Now()
+			err := c.receive(in, first+i)
+			waitedLong = waitedLong || time.Since(began) >= longWait
+			switch {
+			case err == nil:
+				c.served.Add(1)
+			case err != errRefused:
 				return err
+			case !waitedLong:
+				c.hasty.Add(1)
+				fallthrough
+			default:
+				c.refused.Add(1)
 			}
 		}
 		return nil
@@ -71,17 +84,13 @@ func (c *crowd) receive(in *bufio.Reader, key int) error {
 	switch {
 	case err != nil:
 	case strings.HasPrefix(line, "-TRYAGAIN"), strings.HasPrefix(line, "-UNKNOWN"), strings.HasPrefix(line, "-STALE"):
-		c.refused.Add(1)
-		return nil
+		return errRefused
 	case c.Kind == RedisGet:
 		err = c.receiveValue(in, line, key)
 	case c.Kind != RedisSet && line == fmt.Sprintf("*%d\r\n", Keys):
 		err = c.receiveAll(in)
 	case c.Kind != RedisSet || line != "+OK\r\n":
 		err = fmt.Errorf("%w: %s gave %q", ErrWrong, c.Kind, line)
-	}
-	if err == nil {
-		c.served.Add(1)
 	}
 	return err
 }

@@ -1,0 +1,134 @@
+package resp
+
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+)
+
+// A library that has waited five seconds for a pipeline's replies sends all of it again, with what was applied. So a
+// command has one deadline, which runs from its arrival through every queue: the socket, the waits for memory, its key's
+// queue and the router. Whatever comes to its turn later than that is refused untried.
+//
+// Two kinds of pipeline are slowed instead, for as long as they are being served: one that only reads, since to repeat it
+// does no harm, and one that is longer than a node can be expected to serve in that time, as a bulk load is.
+
+const (
+	// A backlog is long if it has more than this, at partBytes for each command besides its text.
+	longBacklogBytes = 16 << 20
+	// Behind a backlog of fullSocketBytes, more may be waiting on the client's machine.
+	fullSocketBytes = 32 << 10
+
+	tooLate = "this waited for too long behind other commands, or for memory"
+)
+
+// backlog dates a connection's input. It is all that has been read since the socket last ran dry between two commands.
+type backlog struct {
+	since           time.Time // when the commands that are now being read count as having arrived
+	bytes, commands int
+	dryAt           time.Time // when the socket ran dry, unless more has come
+	overdueAt       time.Time // when one of its commands first ran out of time
+}
+
+// deadlines is what decides when a connection's commands are due.
+type deadlines struct {
+	backlog
+	timeout time.Duration
+	now     time.Time // as of this turn
+	wakeAt  time.Time // when the connection needs a turn, if nothing else gives it one
+
+	wrote    bool      // a write has been admitted since the client last had all its replies, and had sent nothing more
+	servedAt time.Time // when a pipeline that only reads last moved
+	serving  int       // replies that moved it, and that the client has yet to take
+}
+
+// due returns the deadline of a command that arrived at that time.
+func (d *deadlines) due(arrived time.Time, writes bool) time.Time {
+	switch {
+	case writes || d.wrote:
+	case d.serving > 0:
+		arrived = d.now
+	default:
+		arrived = later(arrived, d.servedAt)
+	}
+	return arrived.Add(d.timeout)
+}
+
+// expired reports whether a deadline has passed, and notes it if so.
+func (d *deadlines) expired(due time.Time) bool {
+	if d.now.Before(due) {
+		return false
+	}
+	if d.overdueAt.IsZero() {
+		d.overdueAt = d.now
+	}
+	return true
+}
+
+func (d *deadlines) late(t *task) bool { return d.expired(d.due(t.arrived, t.writes())) }
+
+// ranOut reports whether a call failed for want of time. The router keeps that by a clock of its own, hence the slack.
+func (d *deadlines) ranOut(q *keyQueue) bool {
+	return q.Status != command.Done && d.expired(q.due.Add(-d.timeout/16))
+}
+
+// wakeBy asks for a turn no later than at.
+func (d *deadlines) wakeBy(at time.Time) {
+	if d.wakeAt.IsZero() || at.Before(d.wakeAt) {
+		d.wakeAt = at
+	}
+}
+
+// ranDry notes that the socket has nothing more.
+func (d *deadlines) ranDry() {
+	if d.dryAt.IsZero() {
+		d.dryAt = d.now
+	}
+}
+
+// received takes bytes that came no earlier than arrived.
+func (d *deadlines) received(bytes int, arrived time.Time, midCommand bool) {
+	switch {
+	case d.dryAt.IsZero():
+	case midCommand: // the backlog goes on, but the time that the client took does not count
+		d.since = d.since.Add(d.now.Sub(d.dryAt))
+	case !d.overflowed() || d.outlasted():
+		d.backlog = backlog{since: later(d.dryAt, arrived)}
+	}
+	if d.outlasted() {
+		d.since, d.overdueAt = d.now, time.Time{}
+	}
+	d.bytes, d.dryAt = d.bytes+bytes, time.Time{}
+}
+
+// overflowed reports whether b was still being read when it became overdue, and may have more behind it though the socket has run dry.
+func (b *backlog) overflowed() bool {
+	return !b.overdueAt.IsZero() && !b.dryAt.Before(b.overdueAt) && b.bytes >= fullSocketBytes && b.commands > 1
+}
+
+// outlasted reports whether the backlog has been overdue for so long that a client which is still sending is no impatient library.
+func (d *deadlines) outlasted() bool {
+	return !d.overdueAt.IsZero() && d.now.Sub(d.overdueAt) > d.timeout/4
+}
+
+// served notes a reply that shows the pipeline to be moving.
+func (d *deadlines) served() {
+	d.serving++
+	if d.overdueAt.IsZero() && d.bytes+partBytes*d.commands > longBacklogBytes {
+		d.since = d.now
+	}
+}
+
+// taken notes that the client has so many of those.
+func (d *deadlines) taken(replies int) {
+	if replies > 0 {
+		d.serving, d.servedAt = d.serving-replies, time.Now()
+	}
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}

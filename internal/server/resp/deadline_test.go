@@ -1,0 +1,179 @@
+package resp
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/budget"
+	"github.com/larchkv/larch/internal/base/command"
+)
+
+// sluggish is a fake whose keys that begin with "down" never answer, and whose keys that begin with "slow" take that long.
+func sluggish(slow time.Duration) *fake {
+	f := new(fake)
+	f.divert = func(c *command.Call) bool {
+		switch timeout := cmp.Or(c.Timeout, 2*DefaultTimeout); {
+		case strings.HasPrefix(c.Key, "down"), strings.HasPrefix(c.Key, "slow") && timeout < slow:
+			time.AfterFunc(timeout, func() { c.Finish(command.Unavailable) })
+		case strings.HasPrefix(c.Key, "slow"):
+			time.AfterFunc(slow, func() { f.finish(c) })
+		default:
+			return false
+		}
+		return true
+	}
+	return f
+}
+
+func numbered(format string, n int) (commands []string) {
+	for i := range n {
+		commands = append(commands, fmt.Sprintf(format, i))
+	}
+	return commands
+}
+
+// A second wait, in any queue, would double the time.
+func TestOneDeadlineRunsThroughEveryQueue(t *testing.T) {
+	t.Parallel()
+	const limit = 2*DefaultTimeout - time.Second/2
+	large := strings.Repeat("v", command.MaxValueBytes)
+	f, memory := sluggish(DefaultTimeout/3), budget.New(tinyNodeBytes)
+	f.values = map[string]string{"large": large}
+	defer memory.Requests.Ask(memory.Requests.Limit(), nil).Release()
+	defer memory.Replies.Ask(memory.Replies.Limit(), nil).Release()
+	ample, starved := serve(t, f, Config{Timeout: DefaultTimeout}), serve(t, f, Config{Timeout: DefaultTimeout, Budget: memory})
+
+	failures := make(chan string)
+	tests := map[string]struct {
+		server   testServer
+		commands []string
+		last     string
+	}{
+		"listings":           {ample, numbered("RANGE down%d z", 4), "-TRYAGAIN"},
+		"behind a listing":   {ample, []string{"SET down v", "RANGE a b", "INCR untried"}, "-TRYAGAIN"},
+		"slow listings":      {ample, append([]string{"INCR n"}, numbered("STOCK.HOLDS slow%d", 8)...), "-TRYAGAIN"},
+		"one key":            {ample, slices.Repeat([]string{"SET slow v", "GET slow"}, 8), "-TRYAGAIN"},
+		"in the socket":      {ample, numbered("INCR down%d", 8*maxPendingParts), "-TRYAGAIN"},
+		"gets of one key":    {ample, append(slices.Repeat([]string{"GET down"}, 24), "SET well v"), "OK"},
+		"gets of many keys":  {ample, append(numbered("GET down%d", 24), "GET none"), "nil"},
+		"memory for a value": {starved, []string{"SET k " + large, "SET k " + large, "PING"}, "PONG"},
+		"memory for a reply": {starved, []string{"GET large", "GET large"}, "-TRYAGAIN"},
+	}
+	for name, test := range tests {
+		c, input := test.server.dial(t), encode(test.commands...)
+		go func() {
+			began, last := time.Now(), ""
+			go c.Write(input)
+			for range test.commands {
+				last = c.reply()
+			}
+			if took := time.Since(began); took > limit || last != test.last {
+				failures <- fmt.Sprintf("%s: the last reply was %.20s, after %v", name, last, took)
+			} else {
+				failures <- ""
+			}
+		}()
+	}
+	for range tests {
+		if failure := <-failures; failure != "" {
+			t.Error(failure)
+		}
+	}
+	if memory.Waiting() > 0 {
+		t.Error("a refused command has kept its place")
+	}
+	ample.dial(t).script("GET untried => nil")
+}
+
+func TestAPipelineThatOnlyReadsIsSlowedAndNotRefused(t *testing.T) {
+	t.Parallel()
+	const reads = 24
+	c := serve(t, sluggish(DefaultTimeout/16), Config{Timeout: DefaultTimeout}).dial(t)
+	c.script("INCR n => 1")
+	time.Sleep(100 * time.Millisecond)
+	c.script(append(numbered("STOCK.HOLDS slow%d => []", reads), "INCR n => -TRYAGAIN")...)
+}
+
+func TestAReaderWaitsInAQueueForMemoryThatMovesUnlessItHasWritten(t *testing.T) {
+	t.Parallel()
+	large, memory := strings.Repeat("v", command.MaxValueBytes), budget.New(tinyNodeBytes)
+	var ahead []*budget.Claim
+	for range 24 {
+		ahead = append(ahead, memory.Replies.Ask(memory.Replies.Limit(), func() {}))
+	}
+	s := serve(t, &fake{values: map[string]string{"large": large}}, Config{Timeout: DefaultTimeout, Budget: memory})
+	reader, writer := s.dial(t), s.dial(t)
+	reader.send("GET large", "GET large")
+	writer.send("INCR n", "GET large")
+	for _, claim := range ahead {
+		time.Sleep(DefaultTimeout / 16)
+		claim.Release()
+	}
+	reader.expect(large, large)
+	writer.expect("1", "-TRYAGAIN")
+}
+
+func TestHowABacklogIsDated(t *testing.T) {
+	began := time.Now()
+	var d deadlines
+	pass := func(wait time.Duration) { d.now = d.now.Add(wait) }
+	read := func(commands int) {
+		d.received(32*commands, began, false)
+		d.commands += commands
+	}
+	late := func() bool { return d.expired(d.due(d.since, true)) }
+	for name, story := range map[string]func() bool{
+		"a short one is late although it is served": func() bool {
+			read(maxPendingParts)
+			pass(DefaultTimeout)
+			d.served()
+			return late()
+		},
+		"a long one is not": func() bool {
+			read(8 * maxPendingParts)
+			pass(DefaultTimeout)
+			d.served()
+			return !late()
+		},
+		"an overdue one stays so, across a dry moment, until its library has given up": func() bool {
+			read(8 * maxPendingParts)
+			pass(DefaultTimeout)
+			late()
+			d.served()
+			d.ranDry()
+			pass(time.Millisecond)
+			read(1)
+			stays := late()
+			pass(time.Second)
+			read(1)
+			return stays && !late()
+		},
+		"one that had all been read does not count against the next": func() bool {
+			read(maxPendingParts)
+			d.ranDry()
+			pass(DefaultTimeout)
+			late()
+			d.received(1, d.now, false)
+			return !late()
+		},
+		"a wait for memory counts, and a slow sender's own time does not": func() bool {
+			read(1)
+			pass(DefaultTimeout - time.Second)
+			d.ranDry()
+			pass(time.Minute)
+			d.received(1, d.now, true)
+			early := late()
+			pass(time.Second)
+			return !early && late()
+		},
+	} {
+		d = deadlines{timeout: DefaultTimeout, now: began, backlog: backlog{dryAt: began}}
+		if !story() {
+			t.Errorf("it is untrue that %s", name)
+		}
+	}
+}

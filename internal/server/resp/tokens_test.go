@@ -1,0 +1,96 @@
+package resp
+
+import (
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/budget"
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/server/auth"
+)
+
+// tokenRecords stands for the directory.
+type tokenRecords struct{ sync.Map }
+
+func (r *tokenRecords) gate() *auth.Gate {
+	return &auth.Gate{Record: func(name string) string {
+		record, _ := r.LoadOrStore(name, "")
+		return record.(string)
+	}}
+}
+
+func (r *tokenRecords) issue(t *testing.T, name string, g auth.Grant) string {
+	token, record, err := auth.Issue(name, g)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.Store(auth.RecordPrefix+name, record)
+	return token
+}
+
+func (r *tokenRecords) revoke(name string) { r.Store(auth.RecordPrefix+name, "") }
+
+func TestATokenIsJudgedWhenItsCommandRuns(t *testing.T) {
+	var records tokenRecords
+	f := new(fake)
+	held := f.hold(func(c *command.Call) bool { return c.Commands[0].Value == "first" })
+	s := serve(t, f, Config{Gate: records.gate()})
+	other := records.issue(t, "other", auth.Grant{Role: auth.Write})
+	for _, test := range []struct{ behind, replies []string }{
+		{[]string{"RANGE a z", "RANGE a z", "SET j stolen", "PING"}, []string{"-NOAUTH", "-NOAUTH", "-NOAUTH", "-NOAUTH"}},
+		{[]string{"SET k stolen", "GET k"}, []string{"-NOAUTH", "-NOAUTH"}},
+		{[]string{"SET k stolen", "AUTH " + other, "GET k"}, []string{"-NOAUTH", "OK", "first"}},
+	} {
+		c := s.dial(t)
+		c.script("AUTH " + records.issue(t, "stolen", auth.Grant{Role: auth.Write}) + " => OK")
+		c.send("SET k first")
+		first := next(t, held)
+		c.send(append([]string{"SET marker first"}, test.behind...)...)
+		marker := next(t, held)
+		records.revoke("stolen")
+		f.finish(marker)
+		f.finish(first)
+		c.expect(append([]string{"OK", "OK"}, test.replies...)...)
+	}
+}
+
+func TestAWriteInDoubtIsNotSentAgainOnceItsTokenIsRevoked(t *testing.T) {
+	var records tokenRecords
+	f := new(fake)
+	held := f.hold(func(*command.Call) bool { return true })
+	c := serve(t, f, Config{Gate: records.gate()}).dial(t)
+	c.script("AUTH " + records.issue(t, "stolen", auth.Grant{Role: auth.Write}) + " => OK")
+	c.send("SET k stolen")
+	call := next(t, held)
+	records.revoke("stolen")
+	call.Finish(command.Unknown)
+	c.expect("-UNKNOWN", "closed")
+	if len(held) > 0 {
+		t.Error("it was sent again")
+	}
+}
+
+func TestARevokedTokenClaimsNoMemory(t *testing.T) {
+	var records tokenRecords
+	memory := budget.New(tinyNodeBytes)
+	c := serve(t, new(fake), Config{Gate: records.gate(), Budget: memory}).dial(t)
+	c.script("AUTH " + records.issue(t, "stolen", auth.Grant{Role: auth.Read}) + " => OK")
+	echo := encode("ECHO " + strings.Repeat("v", command.MaxValueBytes))
+	c.Write(echo[:100])
+	eventually(t, "it has memory", func() bool { return memory.Used() >= command.MaxValueBytes })
+	records.revoke("stolen")
+	c.Write(echo[100:200])
+	eventually(t, "it has none", func() bool { return memory.Used() == 0 })
+	c.Write(echo[200:])
+	c.expect("-NOAUTH")
+}
+
+func TestAConnectionWhoseTokenIsRevokedIsClosed(t *testing.T) {
+	var records tokenRecords
+	c := serveImpatiently(t, new(fake), Config{Gate: records.gate()}, 2*time.Second).dial(t)
+	c.script("AUTH " + records.issue(t, "stolen", auth.Grant{Role: auth.Read}) + " => OK")
+	records.revoke("stolen")
+	c.expect("closed")
+}
