@@ -6,7 +6,9 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
@@ -16,6 +18,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
+	"github.com/larchkv/larch/internal/server/auth"
 )
 
 func TestAnOpenConsoleOnLoopbackAnswersOnlyToItsOwnNames(t *testing.T) {
@@ -69,4 +72,65 @@ func TestANodeWithACorruptStoreBoundsItsCallers(t *testing.T) {
 	if _, code := call(300 * time.Millisecond); code == codes.DataLoss {
 		t.Error("it took one connection too many")
 	}
+}
+
+func TestTheNumbersOfConnections(t *testing.T) {
+	for memory, want := range map[int64][4]int{512 << 20: {1024, 1365, 682, 256}, 64 << 30: {2048, 10_000, 10_000, 256}} {
+		l, err := shareOut(1<<20, memory)
+		if got := [4]int{l.port.Strangers, l.redis, l.port.Clients, l.http}; got != want || err != nil {
+			t.Errorf("%d MiB allow %v, %v", memory>>20, got, err)
+		}
+	}
+}
+
+func TestANewHTTPConnectionDisplacesTheQuietest(t *testing.T) {
+	conns := &httpConns{limit: 2}
+	var open [3]net.Conn
+	for i := range open {
+		open[i], _ = net.Pipe()
+	}
+	conns.track(open[0], http.StateNew)
+	conns.track(open[1], http.StateNew)
+	conns.track(open[0], http.StateActive)
+	conns.track(open[2], http.StateNew)
+	for i, c := range open {
+		if closed := c.SetDeadline(time.Time{}) != nil; closed != (i == 1) {
+			t.Errorf("that connection %d is closed is %v", i, closed)
+		}
+	}
+}
+
+func TestEightPagesAreMadeAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var begun atomic.Int64
+		finish := make(chan struct{})
+		defer close(finish)
+		pages := fewAtOnce(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+			begun.Add(1)
+			<-finish
+		}))
+		for range 20 {
+			go pages.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest("GET", "/metrics", nil))
+		}
+		for want := int64(8); want <= 9; want++ {
+			if synctest.Wait(); begun.Load() != want {
+				t.Fatalf("%d have begun, not %d", begun.Load(), want)
+			}
+			finish <- struct{}{}
+		}
+	})
+}
+
+func TestStrangersOnTheHTTPPortTakeTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		guarded := (&security{gate: new(auth.Gate)}).guardHTTP(http.NotFoundHandler())
+		began := time.Now()
+		for range 1010 {
+			guarded.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest("GET", "/healthz", nil))
+			guarded.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest("GET", "/metrics", nil))
+		}
+		if took := time.Since(began); took.Truncate(100*time.Millisecond) != time.Second {
+			t.Errorf("2,020 requests took %v", took)
+		}
+	})
 }

@@ -2,6 +2,8 @@ package reactor
 
 import (
 	"bytes"
+	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"testing"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/harness/sim/world"
+	"github.com/larchkv/larch/internal/network/certs"
 	"github.com/larchkv/larch/internal/network/poller"
 )
 
@@ -133,5 +136,30 @@ func TestFewLongTurnsAreAheadOfRaft(t *testing.T) {
 		if sock.arrived.Len() > 0 {
 			t.Fatal("a connection was left unread")
 		}
+	}
+}
+
+func TestATurnReadsFewRecordsOfTLS(t *testing.T) {
+	authority, folder := t.TempDir(), t.TempDir()
+	err := errors.Join(certs.NewAuthority(authority, time.Hour), certs.IssueNode(authority, folder, []string{"127.0.0.1"}, time.Hour))
+	ring, openErr := certs.Open(folder, "127.0.0.1")
+	ours, theirs := net.Pipe()
+	defer ours.Close()
+	go func() {
+		client := tls.Client(theirs, &tls.Config{InsecureSkipVerify: true})
+		for err := error(nil); err == nil; {
+			_, err = client.Write([]byte{0})
+		}
+	}()
+	if err := errors.Join(err, openErr); err != nil {
+		t.Fatal(err)
+	}
+	c := newConn(t.Context(), ours, newReactor(t, new(queue)))
+	if _, err := c.Secure(ring.API()); err != nil {
+		t.Fatal(err)
+	}
+	c.Socket.Allow(readBytes)
+	if n, err := io.Copy(io.Discard, c.Stream); n != maxReads || err != poller.ErrTurnOver {
+		t.Errorf("a turn read %d records, and ended with %v", n, err)
 	}
 }

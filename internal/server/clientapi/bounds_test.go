@@ -1,0 +1,101 @@
+package clientapi_test
+
+import (
+	"context"
+	"encoding/binary"
+	"io"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/larchkv/larch/internal/base/budget"
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/routing/stream"
+	larchpb "github.com/larchkv/larch/proto"
+)
+
+// These tests spell out the numbers of docs/security.md.
+
+func TestAConnectionHasFewCallsWithSmallHeaders(t *testing.T) {
+	address := setup{node: newNode(t, nil)}.listen(t)
+	conn, err := net.Dial("tcp", address)
+	check(t, err)
+	defer conn.Close()
+	io.WriteString(conn, http2.ClientPreface)
+	frame, err := http2.NewFramer(nil, conn).ReadFrame()
+	check(t, err)
+	for setting, want := range map[http2.SettingID]uint32{http2.SettingMaxConcurrentStreams: 128, http2.SettingMaxHeaderListSize: 16 << 10} {
+		if got, _ := frame.(*http2.SettingsFrame).Value(setting); got != want {
+			t.Errorf("%v is %d", setting, got)
+		}
+	}
+}
+
+func TestAStreamsHelloAndMessagesAreBounded(t *testing.T) {
+	address := setup{node: newNode(t, nil), stallTimeout: time.Hour}.listen(t)
+	if s := openStream(t, address, strings.Repeat("t", 4<<10-2)); s.welcome.Status != command.Done {
+		t.Errorf("a hello of 4 KiB is answered %+v", s.welcome)
+	}
+	conn, err := net.Dial("tcp", address)
+	check(t, err)
+	defer conn.Close()
+	conn.Write(stream.Hello{Token: strings.Repeat("t", 4<<10)}.Append([]byte(stream.Magic)))
+	if welcome, err := stream.NewReader(conn).Welcome(); err == nil {
+		t.Errorf("a larger one is answered %+v", welcome)
+	}
+
+	s := openStream(t, address, "")
+	_, err = s.conn.Write(binary.LittleEndian.AppendUint32(nil, 13<<18+1<<10))
+	check(t, err)
+	s.awaitEnd()
+}
+
+func TestCallsBeyondTheirShareAreRefused(t *testing.T) {
+	const calls = 128
+	memory, kept := budget.New(16<<20), make(chan *command.Call, calls)
+	api := larchpb.NewLarchClient(dial(t, setup{node: newNode(t, func(c *command.Call) { kept <- c }), memory: memory}.listen(t)))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var refused atomic.Int64
+	for range calls {
+		go func() {
+			if _, err := api.Exists(ctx, largeKey); status.Code(err) == codes.Aborted {
+				refused.Add(1)
+			}
+		}()
+	}
+	eventually(t, "each is served or refused", func() bool { return len(kept)+int(refused.Load()) >= calls })
+	if share := 16 << 20 / 16; len(kept) < 2 || len(kept) > 2+share/(16<<10) {
+		t.Errorf("%d calls were let in", len(kept))
+	}
+}
+
+func TestOneUnfinishedCallEndsABusyConnection(t *testing.T) {
+	const timeout = 600 * time.Millisecond
+	node := newNode(t, func(c *command.Call) { answer(c, command.Result{}) })
+	conn := dial(t, setup{node: node, stallTimeout: timeout}.listen(t))
+	began := time.Now()
+	call, err := conn.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true}, larchpb.Larch_Set_FullMethodName)
+	check(t, err)
+	large := &larchpb.SetRequest{Key: []byte("k"), Value: make([]byte, 100_000)}
+	check(t, call.SendMsg(large))
+	var ended atomic.Bool
+	go func() {
+		call.RecvMsg(&larchpb.SetResponse{})
+		ended.Store(true)
+	}()
+	eventually(t, "it is closed", func() bool {
+		larchpb.NewLarchClient(conn).Set(t.Context(), large)
+		return ended.Load()
+	})
+	if took := time.Since(began); took < timeout {
+		t.Errorf("it was closed after %v", took)
+	}
+}
