@@ -2,6 +2,7 @@
 //
 //   - router finds the leader, and retries until it has an answer.
 //   - call batches calls into messages and matches the replies. stream carries those for the Go client, and forward between nodes.
+//   - relay takes what is forwarded round a dead link.
 //   - seeds finds which cluster some addresses lead to.
 //
 // A write is given a token and a timestamp before it is first sent. Every retry repeats both, so it takes effect at most once.

@@ -18,6 +18,7 @@
 //
 //	election          when to stand, and whom to trust as leader
 //	leadership        a leader's followers, heartbeats, quiescence and transfers
+//	catchUp           the old entries that are on their way to one follower
 //	proposer          the calls and admin commands that wait for the log
 //	dispatcher        the committed entries on their way to the apply worker
 //	trimmer           how much of the log is kept

@@ -24,6 +24,10 @@ const (
 	// startupGrace is how long a replica that has just started waits to hear from a leader.
 	startupGrace = 500 * time.Millisecond
 	maxBackoff   = 1600 * time.Millisecond
+	// maxPatience is the longest, before jitter, that an election is given to end. It takes two syncs, one after the other.
+	maxPatience = 8 * time.Second
+	// lastResortAfter is how long a replica whose disk has stalled leaves the election to the others. Its log may be the only one that can win.
+	lastResortAfter = 3 * time.Second
 )
 
 // election takes the place of raft's election timer, since followers are never ticked. It makes raft
@@ -40,6 +44,12 @@ type election struct {
 	// still to be applied, so we repeat it for as long as that leader waits.
 	transferTerm  uint64
 	transferUntil time.Duration
+
+	// A new election throws away the votes that are still being synced. So each that we vote in, for ourselves
+	// or another, is given longer than the last, if that was lately.
+	votedIn            uint64 // a term
+	votedAt, votedTill time.Duration
+	patience           time.Duration // for the next
 
 	votes     []origin // that we have been given in votesTerm
 	votesTerm uint64
@@ -74,7 +84,7 @@ func (e *election) campaignIn(about time.Duration) {
 }
 
 func (e *election) awaitLeader() {
-	e.leaderlessAt, e.backoff = e.r.now, campaignGap
+	e.leaderlessAt, e.backoff, e.votedIn = e.r.now, campaignGap, e.r.log.Term
 	e.campaignIn(startupGrace)
 	if e.r.desc.Voters() == 1 {
 		e.campaignAt = e.r.now
@@ -104,6 +114,11 @@ func (e *election) leaderChanging(leader keyspace.ReplicaID) {
 	}
 	if leader != 0 && leader != r.leader {
 		e.trustUntil = r.now + electionTimeout
+		e.patience = 0
+		if e.votedIn == r.log.Term && e.votedTill != 0 {
+			e.patience = min(2*(r.now-e.votedAt), maxPatience)
+		}
+		e.votedIn, e.votedTill = r.log.Term, 0
 	}
 }
 
@@ -215,7 +230,9 @@ func (e *election) forgetLeader() {
 }
 
 func (e *election) mayLead() bool {
-	return !e.r.host.Health().Unfit() && e.r.recovery.mayVoteFor(e.r.log.Last())
+	r, own := e.r, e.r.host.Health()
+	lastResort := !own.Leaving && r.leader == 0 && r.now > e.leaderlessAt+lastResortAfter
+	return (!own.Unfit() || lastResort) && r.recovery.mayVoteFor(r.log.Last())
 }
 
 // isTransferee reports whether the leader is waiting for us to take over.
@@ -234,6 +251,7 @@ func (e *election) advance() {
 		}
 		e.forgetLeader()
 	}
+	e.awaitVotes()
 	if r.now < e.campaignAt {
 		return
 	}
@@ -253,6 +271,40 @@ func (e *election) advance() {
 		e.campaignAt = r.now + quiescedHeartbeatPeriod // or sooner: see resetBackoff
 		e.announceLeaderless()
 	}
+}
+
+// awaitVotes puts off our next campaign while the election in which we have voted may yet end.
+func (e *election) awaitVotes() {
+	r := e.r
+	if r.log.Vote == 0 {
+		return
+	}
+	if e.votedIn != r.log.Term {
+		if r.now > e.votedAt+electionTimeout {
+			e.patience = 0
+		}
+		if e.needsStallingDisk() {
+			e.patience = max(e.patience, maxPatience/2)
+		}
+		e.votedIn, e.votedAt, e.votedTill = r.log.Term, r.now, r.now+sched.Jitter(r.Runtime, e.patience)
+		e.patience = min(3*max(e.patience, campaignGap), maxPatience)
+	}
+	candidate := keyspace.ReplicaID(r.log.Vote)
+	if r.now >= e.campaignAt && r.now < e.votedTill && (candidate == r.self || r.host.Neighbour(r.nodeOf(candidate)).Live) {
+		e.campaignAt = min(e.votedTill, r.now+maxBackoff)
+	}
+}
+
+// needsStallingDisk reports whether the voters in reach make a majority only with some that have stalled lately.
+func (e *election) needsStallingDisk() bool {
+	r, steady := e.r, 0
+	for _, m := range r.desc.Members {
+		n := r.host.Neighbour(m.Node)
+		if !m.Learner && (m.Replica == r.self && !r.host.Health().Stalled || m.Replica != r.self && n.Fit() && r.now >= n.SteadyAt) {
+			steady++
+		}
+	}
+	return steady < r.desc.Majority() && e.majorityInReach()
 }
 
 // announceLeaderless sends a recovery request that asks for no response.

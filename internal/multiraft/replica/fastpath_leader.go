@@ -63,7 +63,7 @@ func (p *leaderFastPath) admitsNext() bool {
 		return true
 	}
 	r, l, last := p.r, p.r.leadership, p.r.log.Last().Index
-	behind := func(f follower) bool { return f.reachable() && (f.match < last || f.fetching) }
+	behind := func(f follower) bool { return f.reachable() && (f.match < last || f.catchUp.fetching) }
 	// Raft will hear only of acknowledgements of our entries, so it must need no others.
 	done := r.log.Commit == last && l.synced == last && !r.mayBeReady
 	return !r.NoFastPath && done && !l.transferring() && l.pastReadBarrier() && !slices.ContainsFunc(l.followers, behind)

@@ -36,6 +36,12 @@ type node struct {
 
 	cutOff, syncsHeld, appliesHeld bool
 
+	stalled, fetchesHeld, losesEntries bool
+
+	syncTime    time.Duration // added to each
+	catchUpTime time.Duration // that a message from CatchUp takes to arrive
+	caughtUp    int           // the entries in those
+
 	inbox   []*Message
 	synced  []*LogWrite
 	work    []*Work
@@ -162,7 +168,8 @@ func (g *group) expect(w *write, when string, ends ...command.Status) {
 }
 
 func (n *node) Neighbour(id keyspace.NodeID) liveness.Neighbour {
-	return liveness.Neighbour{Live: !n.cutOff && !n.group.nodes[id-1].cutOff, Boot: 1}
+	other := n.group.nodes[id-1]
+	return liveness.Neighbour{Report: liveness.Report{State: other.Health()}, Live: !n.cutOff && !other.cutOff, Boot: 1}
 }
 
 func (n *node) Send(m Message) {
@@ -171,17 +178,20 @@ func (n *node) Send(m Message) {
 	if err != nil {
 		n.group.Fatal(err)
 	}
-	if n.Neighbour(m.Node).Live {
-		to := n.group.nodes[m.Node-1]
+	if to := n.group.nodes[m.Node-1]; n.Neighbour(m.Node).Live && (!to.losesEntries || len(m.Raft.GetEntries()) == 0) {
 		to.inbox = append(to.inbox, received)
 	}
 }
 
 func (n *node) CatchUp(m Message, fetch *raftlog.Fetch) {
+	if n.fetchesHeld {
+		return
+	}
 	n.Runtime.After(0, func() {
 		m.Raft.Entries, _ = fetch.Load() // from memory
+		n.caughtUp += len(m.Raft.Entries)
 		n.CaughtUp(m.To)
-		n.Send(m)
+		n.Runtime.After(n.catchUpTime, func() { n.Send(m) })
 	})
 }
 
@@ -193,7 +203,11 @@ func (n *node) Synced(w *LogWrite) {
 		again, _ := Decode(m.Node, m.Append(nil))
 		kept.Messages = append(kept.Messages, *again)
 	}
-	n.synced = append(n.synced, &kept)
+	if n.syncTime == 0 {
+		n.synced = append(n.synced, &kept)
+	} else {
+		n.Runtime.After(n.syncTime, func() { n.synced = append(n.synced, &kept) })
+	}
 }
 
 func (n *node) Refuse(calls []*command.Call, why command.Status) {
@@ -207,7 +221,7 @@ func (n *node) Publish(term uint64, _ keyspace.NodeID, reads *ReadState) {
 }
 func (n *node) Apply(w *Work)                                          { n.work = append(n.work, w) }
 func (n *node) LatestIncarnation(keyspace.NodeID) keyspace.Incarnation { return 0 }
-func (n *node) Health() health.State                                   { return health.State{} }
+func (n *node) Health() health.State                                   { return health.State{Stalled: n.stalled} }
 func (n *node) EntryCacheFull() bool                                   { return false }
 func (n *node) SendSnapshot(keyspace.Member)                           { n.group.Error("a snapshot was needed") }
 func (n *node) Reroute([]*command.Call)                                {}

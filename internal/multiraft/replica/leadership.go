@@ -7,7 +7,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
-	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/storage/raftlog"
 )
 
@@ -18,8 +17,6 @@ const (
 	quorumTicks = 10
 	// quiescedHeartbeatPeriod is the longest that a leader is silent, whatever it believes of its followers.
 	quiescedHeartbeatPeriod = 15 * time.Second
-	// catchUpTimeout is how long a follower has to acknowledge entries fetched for it.
-	catchUpTimeout = time.Second
 )
 
 // leadership is what only a leader knows, and lasts for one term. It follows each follower's progress
@@ -46,6 +43,8 @@ type leadership struct {
 	restamp       bool          // a follower's idea of the range's time is out of date
 
 	transfer transfer
+	movedTo  raftlog.EntryID // the applied entry, when holdsUpOthers last looked
+	stuckAt  time.Duration   // since when that has not moved on a stalled disk; zero if it has
 }
 
 type follower struct {
@@ -58,10 +57,7 @@ type follower struct {
 	acked         bool          // since the last tick
 	lost          bool          // it can never work again; see Follower.Lost
 
-	// While entries are fetched for it from disk it gets no others, so a long
-	// catch-up goes one message at a time.
-	fetching   bool
-	awaitUntil time.Duration
+	catchUp catchUp
 }
 
 func (f *follower) reachable() bool { return f.live && !f.lost }
@@ -79,14 +75,6 @@ func newLeadership(r *Replica, first uint64) *leadership {
 func (r *Replica) RequestHeartbeat() {
 	if r.leadership != nil {
 		r.leadership.heartbeatSoon = true
-	}
-}
-
-// CaughtUp reports that the host is sending what CatchUp was given.
-func (r *Replica) CaughtUp(to keyspace.ReplicaID) {
-	if f := r.leadership.follower(to); f != nil && f.fetching {
-		f.fetching, f.awaitUntil = false, r.now+catchUpTimeout
-		r.rawNode().ReportUnreachable(uint64(to)) // forget the appends that we dropped meanwhile
 	}
 }
 
@@ -170,14 +158,15 @@ func (l *leadership) observe(m *Message) {
 	case kind == pb.MsgHeartbeatResp:
 		f.commit, f.silentSince, l.probing = m.Raft.GetCommit(), 0, true
 	case kind == pb.MsgAppResp && m.Raft.GetReject():
-		f.silentSince, f.awaitUntil, l.probing = 0, 0, true
+		f.silentSince, l.probing = 0, true
+		f.catchUp.rejected(m.Raft.GetIndex(), l.r.now)
 	case kind == pb.MsgAppResp && m.Raft.GetIndex() > f.match:
 		f.match, f.acked = m.Raft.GetIndex(), true
-		f.silentSince, f.awaitUntil, l.idleTicks = 0, 0, 0
-	case kind == pb.MsgAppResp && f.awaitUntil != 0:
+		f.silentSince, l.idleTicks = 0, 0
+		f.catchUp.acknowledged(m.Raft.GetIndex())
+	case kind == pb.MsgAppResp && f.catchUp.acknowledged(m.Raft.GetIndex()):
 		// It had the fetched entries already, which is no news to raft. That may be waiting
 		// for the answer to an append that we withheld, and only a heartbeat's would move it.
-		f.awaitUntil = 0
 		l.r.step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(), From: new(uint64(f.Replica)), Term: new(l.r.log.Term)})
 	}
 }
@@ -185,7 +174,7 @@ func (l *leadership) observe(m *Message) {
 // sendAppend sends one of raft's appends, unless it can be done without. l is nil if we have been deposed since raft made it.
 func (l *leadership) sendAppend(m *pb.Message) {
 	f := l.follower(keyspace.ReplicaID(m.GetTo()))
-	if f == nil || m.GetTerm() != l.r.log.Term || f.fetching || l.r.now < f.awaitUntil {
+	if f == nil || m.GetTerm() != l.r.log.Term || f.catchUp.busy(l.r.now) {
 		return
 	}
 	// Raft announces every commit, which would double the messages of a write. The
@@ -193,12 +182,10 @@ func (l *leadership) sendAppend(m *pb.Message) {
 	if len(m.Entries) == 0 && !l.probing && l.pastReadBarrier() {
 		return
 	}
-	if r := l.r; !raftlog.NeedFetch(m.Entries) {
-		r.host.Send(r.wrap(m))
+	if !f.catchUp.takes(m) {
+		l.r.host.Send(l.r.wrap(m))
 	} else if f.live {
-		f.fetching = true
-		r.host.CatchUp(r.wrap(m), r.log.Fetch(m.Entries))
-		r.event(observe.LogFetched)
+		f.catchUp.send(l.r, m)
 	}
 }
 
@@ -206,6 +193,10 @@ func (l *leadership) advance() {
 	r := l.r
 	l.probing = false
 	l.reviewFollowers()
+	if l.holdsUpOthers() {
+		l.abdicate()
+		return
+	}
 	l.advanceTransfer()
 	if l.mayTellTime() && (l.restamp || r.now >= r.due) && len(r.proposer.writes) == 0 {
 		r.proposer.proposeWrites()
@@ -237,7 +228,8 @@ func (l *leadership) reviewFollowers() {
 		if n.Live != f.live || n.Boot != f.boot && f.boot != 0 {
 			// Messages have been lost, and a restart forgets the commit index.
 			r.rawNode().ReportUnreachable(uint64(f.Replica))
-			f.commit, f.silentSince, f.awaitUntil = 0, 0, 0
+			f.commit, f.silentSince = 0, 0
+			f.catchUp.doubt(n.Boot != f.boot)
 			l.heartbeatSoon, l.restamp, l.idleTicks = l.heartbeatSoon || n.Live, l.restamp || n.Live, 0
 		}
 		f.live, f.full, f.boot = n.Live, n.Full, n.Boot

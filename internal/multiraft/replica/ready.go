@@ -179,9 +179,13 @@ func (r *Replica) persist(entries []*pb.Entry, voted bool, responses []*pb.Messa
 	if len(responses) > 0 {
 		w := &LogWrite{Replica: r, own: responses[:0], raft: r.raft}
 		for _, m := range responses {
-			if m.GetTo() == uint64(r.self) {
+			switch {
+			case m.GetTo() == uint64(r.self):
 				w.own = append(w.own, m)
-			} else {
+			case onlyTellsTerm(m):
+				// We refuse that leader's term checks already, so it must hear why, even if our disk never syncs again.
+				r.host.Send(r.wrap(m))
+			default:
 				w.Messages = append(w.Messages, r.wrap(m))
 			}
 		}
@@ -197,6 +201,11 @@ func (r *Replica) persist(entries []*pb.Entry, voted bool, responses []*pb.Messa
 		r.lastDescriptorChange = max(r.lastDescriptorChange, entries[len(entries)-1].GetIndex())
 	}
 	r.write(entries, voted, waiter)
+}
+
+// onlyTellsTerm reports whether m is raft's answer to a leader of an earlier term, which promises nothing.
+func onlyTellsTerm(m *pb.Message) bool {
+	return m.GetType() == pb.MsgAppResp && m.GetIndex() == 0 && !m.GetReject()
 }
 
 func (r *Replica) write(entries []*pb.Entry, voted bool, waiter raftlog.Waiter) {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -11,6 +12,8 @@ const (
 	transferLimit = 200 * time.Millisecond
 	// slowTransferLimit replaces it on a slow node, which might otherwise never hear from the transferee in time.
 	slowTransferLimit = time.Second
+	// abdicateAfter is how long a leader whose disk has stalled may get nothing applied, and find no transferee.
+	abdicateAfter = 3 * time.Second
 )
 
 // transfer is a leader's attempt to pass its leadership on. Writes wait meanwhile, and are then redirected.
@@ -35,8 +38,10 @@ func (l *leadership) transferring() bool { return l.transfer.to != 0 }
 func (l *leadership) eligible(f *follower) bool {
 	r, n := l.r, l.r.host.Neighbour(f.Node)
 	// Writes will wait for the transferee, so it must be no further behind than what is in flight.
-	abreast := f.match+2*maxUncommitted >= r.log.Commit && !f.fetching && r.now >= f.awaitUntil
-	return !f.Learner && n.Fit() && !n.Leaving && l.current(f) && abreast && (r.host.Health().Unfit() || l.compareDisk(f) >= 0)
+	abreast := f.match+2*maxUncommitted >= r.log.Commit && !f.catchUp.busy(r.now)
+	// On a disk that stalls on and off its election would take seconds, and it would soon pass the leadership back.
+	steady := r.now >= n.SteadyAt || r.host.Health().Leaving
+	return !f.Learner && n.Fit() && steady && !n.Leaving && l.current(f) && abreast && (r.host.Health().Unfit() || l.compareDisk(f) >= 0)
 }
 
 // compareDisk is positive if a follower is less short of disk space than we are.
@@ -89,4 +94,28 @@ func (l *leadership) advanceTransfer() {
 	case r.now > t.since+limit:
 		*t = transfer{}
 	}
+}
+
+// holdsUpOthers reports whether our stalled disk has long kept the range from moving, while the other voters could make a
+// majority. None may be fit for a transfer: what they lack is on that disk.
+func (l *leadership) holdsUpOthers() bool {
+	r := l.r
+	if r.applied != l.movedTo || r.applied == r.log.Last() || !r.host.Health().Stalled {
+		l.movedTo, l.stuckAt = r.applied, 0
+		return false
+	}
+	l.stuckAt = cmp.Or(l.stuckAt, r.now)
+	fit := 0
+	for i := range l.followers {
+		if f := &l.followers[i]; !f.Learner && !f.lost && r.host.Neighbour(f.Node).Fit() {
+			fit++
+		}
+	}
+	return fit >= r.desc.Majority() && r.now > l.stuckAt+abdicateAfter
+}
+
+// abdicate ends our term, and tells the followers, who would otherwise trust a live node for long.
+func (l *leadership) abdicate() {
+	l.r.moveToTerm(l.r.log.Term + 1)
+	l.r.election.announceLeaderless()
 }

@@ -17,6 +17,8 @@ type receiver struct {
 	worker *sched.Queue
 	active map[uint64]*incoming
 	count  *atomic.Int32 // of the transfers that are active, here and in the node's other receivers
+	// heardAt has the time of each node's last chunk.
+	heardAt map[keyspace.NodeID]time.Duration
 }
 
 type incoming struct {
@@ -35,13 +37,17 @@ func (r *receiver) handle(from keyspace.NodeID, k kind, id, number uint64, body 
 	switch {
 	case in == nil && k == offer:
 		r.handleOffer(&incoming{id: id, from: from, replica: keyspace.ReplicaID(number)}, &body)
-	case in == nil && k == chunk:
+	case in == nil && (k == chunk || k == enquiry):
 		r.cfg.Network.Send(from, peer.Snapshot, header(end, id, uint64(Failed)))
 	case in == nil:
 	case k == withdrawn && in.reservation != nil:
 		r.finish(in, Failed)
 	case k == chunk && number == in.wanted && in.reservation != nil:
+		r.heardAt[from] = r.cfg.Runtime.Now()
 		r.handleChunk(in, &body)
+	case k == enquiry && number == in.wanted:
+		in.heardAt = r.cfg.Runtime.Now()
+		r.cfg.Network.Send(from, peer.Snapshot, header(missed, id, body.Uint()))
 	case k != withdrawn:
 		r.ask(in)
 	}
@@ -72,10 +78,15 @@ func (r *receiver) ask(in *incoming) {
 func (r *receiver) watch(in *incoming) {
 	r.cfg.Runtime.After(transferTimeout/4, func() {
 		r.worker.Do(func() {
-			if in.reservation != nil && r.cfg.Runtime.Now() > in.heardAt+transferTimeout {
-				r.finish(in, Failed)
-			} else if in.reservation != nil {
+			switch since := r.cfg.Runtime.Now() - transferTimeout; {
+			case in.reservation == nil:
+			case in.heardAt >= since:
 				r.watch(in)
+			case r.heardAt[in.from] >= since:
+				r.ask(in) // a sender that has forgotten the transfer says so
+				r.watch(in)
+			default:
+				r.finish(in, Failed)
 			}
 		})
 	})

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"slices"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -24,36 +25,57 @@ type sender struct {
 	cfg    Config
 	worker *sched.Queue
 	pacer  sched.Pacer
-	queue  []Transfer
+	lines  []*line // of the nodes that have transfers
 	active map[uint64]*outgoing
+}
+
+// line is the transfers for one node. Each has its own, so that none waits behind a node that is dead or stuck.
+type line struct {
+	node    keyspace.NodeID
+	queue   []Transfer
+	active  int
+	heardAt time.Duration // when the node last got on with any of them
 }
 
 type outgoing struct {
 	Transfer
 	id       uint64
+	line     *line
 	view     *statedb.View
 	wanted   uint64 // the next chunk that the receiver may ask for
 	finished bool   // the last chunk has been made
 	message  []byte // sent and not yet answered; nil while we prepare the next
 	heardAt  time.Duration
 	sentAt   time.Duration
+	// enquiries counts those made. Only an answer to one after the first stale says anything of the message as last sent.
+	enquiries, stale uint64
 }
 
 // Send queues a transfer.
 func (s *sender) Send(t Transfer) {
 	s.worker.Do(func() {
-		s.queue = append(s.queue, t)
+		at := slices.IndexFunc(s.lines, func(l *line) bool { return l.node == t.To.Node })
+		if at < 0 {
+			at, s.lines = len(s.lines), append(s.lines, &line{node: t.To.Node})
+		}
+		s.lines[at].queue = append(s.lines[at].queue, t)
 		s.startQueued()
 	})
 }
 
+// startQueued gives a node no more places than remain free, and always one. So a node that is
+// alone has maxTransfers, and whatever some hold on to, there are places for the next.
 func (s *sender) startQueued() {
-	for ; len(s.queue) > 0 && len(s.active) < maxTransfers; s.queue = s.queue[1:] {
-		o := &outgoing{Transfer: s.queue[0], id: s.cfg.Runtime.Random()}
-		s.active[o.id] = o
-		s.transmit(o, o.Range.Append(wire.Int(header(offer, o.id, uint64(o.To.Replica)), o.Bytes)))
-		s.watch(o)
+	for _, l := range s.lines {
+		for ; len(l.queue) > 0 && l.active < max(1, 2*maxTransfers-len(s.active)); l.queue = l.queue[1:] {
+			o := &outgoing{Transfer: l.queue[0], id: s.cfg.Runtime.Random(), line: l}
+			s.active[o.id] = o
+			l.active++
+			s.transmit(o, o.Range.Append(wire.Int(header(offer, o.id, uint64(o.To.Replica)), o.Bytes)))
+			s.watch(o)
+		}
 	}
+	s.lines = slices.DeleteFunc(s.lines, func(l *line) bool { return l.active == 0 })
 }
 
 // later runs f on the sender's worker, unless the transfer has ended by then.
@@ -69,26 +91,35 @@ func (s *sender) later(o *outgoing, d time.Duration, f func()) {
 
 func (s *sender) transmit(o *outgoing, message []byte) {
 	now := s.cfg.Runtime.Now()
-	o.message, o.heardAt, o.sentAt = message, now, now
+	o.message, o.heardAt, o.sentAt, o.stale = message, now, now, o.enquiries
 	s.cfg.Network.Send(o.To.Node, peer.Snapshot, message)
 }
 
 func (s *sender) watch(o *outgoing) {
 	s.later(o, resendPeriod, func() {
 		now := s.cfg.Runtime.Now()
-		if o.message != nil && now > o.heardAt+transferTimeout {
+		if o.message != nil && now > max(o.heardAt, o.line.heardAt)+transferTimeout {
 			s.finish(o, Failed)
 			return
 		}
 		if o.message != nil && now >= o.sentAt+resendPeriod {
 			o.sentAt = now
-			s.cfg.Network.Send(o.To.Node, peer.Snapshot, o.message)
+			s.cfg.Network.Send(o.To.Node, peer.Snapshot, o.reminder())
 		}
 		if o.message == nil && now < o.sentAt+maxPreparing {
 			s.cfg.Network.Send(o.To.Node, peer.Snapshot, header(preparing, o.id, 0))
 		}
 		s.watch(o)
 	})
+}
+
+// reminder returns what to send when the message has gone unanswered.
+func (o *outgoing) reminder() []byte {
+	if o.wanted == 0 {
+		return o.message // an offer is small
+	}
+	o.enquiries++
+	return wire.Uint(header(enquiry, o.id, o.wanted-1), o.enquiries)
 }
 
 func (s *sender) handle(from keyspace.NodeID, k kind, id, number uint64) {
@@ -98,7 +129,14 @@ func (s *sender) handle(from keyspace.NodeID, k kind, id, number uint64) {
 		s.cfg.Network.Send(from, peer.Snapshot, header(withdrawn, id, 0))
 	case o == nil:
 	case k == end:
+		if Outcome(number) == Installed {
+			o.line.heardAt = s.cfg.Runtime.Now()
+		}
 		s.finish(o, Outcome(number))
+	case k == missed:
+		if number > o.stale && o.message != nil {
+			s.transmit(o, o.message)
+		}
 	case number+1 < o.wanted:
 		// Overtaken; or from a receiver that has begun again, whom waiting would not help.
 	case number != o.wanted || o.finished:
@@ -107,7 +145,7 @@ func (s *sender) handle(from keyspace.NodeID, k kind, id, number uint64) {
 		o.wanted, o.message = 1, nil
 		o.Capture(func(view *statedb.View) { s.worker.Do(func() { s.captured(o, view) }) })
 	default:
-		o.wanted, o.message = number+1, nil
+		o.wanted, o.message, o.line.heardAt = number+1, nil, s.cfg.Runtime.Now()
 		s.sendChunk(o, number)
 	}
 }
@@ -145,6 +183,7 @@ func (s *sender) finish(o *outgoing, outcome Outcome) {
 	}
 	if s.active[o.id] == o {
 		delete(s.active, o.id)
+		o.line.active--
 		o.Done(outcome)
 		s.startQueued()
 	}

@@ -2,7 +2,8 @@
 //
 // The sender offers; the receiver reserves the range's keys, and then asks for
 // one chunk at a time. So each transfer holds a single chunk in memory at each
-// end, a slow disk slows its sender, and any lost message is simply sent again.
+// end, a slow disk slows its sender, and any lost message is sent again.
+// A chunk may only be slow, so the sender first asks after it, in a small message that goes the same way.
 // The state is captured only once the offer has been accepted.
 //
 //	sender                      receiver
@@ -32,11 +33,11 @@ import (
 )
 
 const (
-	// maxTransfers bounds each direction. A sender queues more; a receiver refuses them.
+	// maxTransfers bounds what a node sends to another, and what it receives. A sender queues more; a receiver refuses them.
 	maxTransfers = 32
 	resendPeriod = 500 * time.Millisecond
-	// transferTimeout is how long either end waits for a message from the other. It is
-	// short, since until then a dead sender's reservation shuts out every other.
+	// transferTimeout is how long either end waits for a message from the other, about any transfer: one may
+	// be queued behind the rest. It is short, since until then a dead sender's reservation shuts out every other.
 	transferTimeout = 4 * time.Second
 	// maxPreparing is for how long a sender that waits for its apply queue, or for the rate limit, says so.
 	maxPreparing = 15 * time.Second
@@ -98,7 +99,7 @@ func New(cfg Config) *Service {
 	}
 	pool := cfg.Runtime.Pool("snapshots-in", len(s.receivers))
 	for i := range s.receivers {
-		s.receivers[i] = receiver{cfg: cfg, worker: sched.NewQueue(pool), active: map[uint64]*incoming{}, count: &s.receiving}
+		s.receivers[i] = receiver{cfg: cfg, worker: sched.NewQueue(pool), active: map[uint64]*incoming{}, heardAt: map[keyspace.NodeID]time.Duration{}, count: &s.receiving}
 	}
 	cfg.Mux.Handle(peer.Snapshot, s.receive)
 	return s
@@ -117,6 +118,8 @@ const (
 	end                       // the Outcome
 	withdrawn                 // the sender has given up
 	preparing                 // the sender is still there, but has no chunk yet
+	enquiry                   // the number of a chunk that has not been answered; then the number of the enquiry
+	missed                    // the number of an enquiry that has come without its chunk
 )
 
 func header(k kind, id, number uint64) []byte {
@@ -129,7 +132,7 @@ func (s *Service) receive(from keyspace.NodeID, message []byte) error {
 	if r.Err() != nil {
 		return r.Err()
 	}
-	if k == want || k == end {
+	if k == want || k == end || k == missed {
 		s.sender.worker.Do(func() { s.sender.handle(from, k, id, number) })
 	} else {
 		to := &s.receivers[id%uint64(len(s.receivers))]

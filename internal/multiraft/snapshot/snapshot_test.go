@@ -28,6 +28,10 @@ type fixture struct {
 	copies       func(kind) int // how many times the network delivers a message
 	captureDelay time.Duration
 	refusal      *Outcome
+	chunkTime    time.Duration // for which each chunk occupies the link
+
+	linkFreeAt time.Duration
+	chunks     int // sent
 
 	events []string // all that the two services have asked of their nodes, in order
 }
@@ -81,7 +85,19 @@ func (f *fixture) newNode(id keyspace.NodeID) *node {
 type network struct{ *node }
 
 func (n network) Send(to keyspace.NodeID, topic peer.Topic, message []byte) bool {
+	if to == 3 { // it is dead
+		return true
+	}
 	mux, message := &[]*node{1: n.from, 2: n.to}[to].mux, bytes.Clone(message)
+	if n.chunkTime > 0 && to == 2 {
+		n.linkFreeAt = max(n.linkFreeAt, n.Now())
+		if kind(message[0]) == chunk {
+			n.linkFreeAt += n.chunkTime
+			n.chunks++
+		}
+		n.After(n.linkFreeAt-n.Now(), func() { n.must(mux.Deliver(n.id, topic, message)) })
+		return true
+	}
 	for range n.copies(kind(message[0])) {
 		n.After(n.Between(time.Millisecond, 5*time.Millisecond), func() { n.must(mux.Deliver(n.id, topic, message)) })
 	}
@@ -133,7 +149,7 @@ func (f *fixture) finish() {
 	f.t.Helper()
 	f.Run(time.Minute)
 	f.must(f.Failure())
-	if out, in := len(f.from.active)+len(f.from.queue), f.to.Receiving(); out != 0 || in != 0 {
+	if out, in := len(f.from.active)+len(f.from.lines), f.to.Receiving(); out != 0 || in != 0 {
 		f.t.Errorf("%d transfers are still being sent, and %d received", out, in)
 	}
 }
@@ -272,5 +288,36 @@ func TestTransfersBeyondTheLimitWaitAtTheSender(t *testing.T) {
 	f.finish()
 	if got := f.count("installed"); got != maxTransfers+3 {
 		t.Errorf("%d of %d were installed", got, maxTransfers+3)
+	}
+}
+
+func TestNoTransferWaitsBehindThoseForADeadNode(t *testing.T) {
+	f := newFixture(t, 1)
+	for range 10 * maxTransfers {
+		f.from.Send(Transfer{Range: f.meta.Range, To: f.meta.Range.Members[2], Done: func(Outcome) {}})
+	}
+	f.send()
+	f.Run(transferTimeout / 2)
+	if f.count("installed") != 1 {
+		t.Errorf("the live node's transfer has got as far as %v", f.events)
+	}
+	f.finish()
+}
+
+func TestANarrowLinkCarriesEachChunkOnce(t *testing.T) {
+	alone := newFixture(t, 1)
+	alone.chunkTime = time.Millisecond
+	alone.send()
+	alone.finish()
+
+	f := newFixture(t, 1)
+	f.chunkTime = 2 * transferTimeout / maxTransfers
+	for range maxTransfers {
+		f.send()
+	}
+	f.Run(time.Duration(maxTransfers*alone.chunks) * f.chunkTime)
+	f.finish()
+	if got := f.count("installed"); got != maxTransfers || f.chunks != maxTransfers*alone.chunks {
+		t.Errorf("%d of %d were installed, in %d chunks where one takes %d", got, maxTransfers, f.chunks, alone.chunks)
 	}
 }

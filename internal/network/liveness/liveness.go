@@ -34,6 +34,8 @@ const (
 	overdueAfter = gapLimit - heartbeatPeriod/2
 	// interestLasts is how long one Watch, by either side, keeps heartbeats flowing.
 	interestLasts = 15 * time.Second
+	// steadyAfter is how long a disk must go without a stall to count as steady.
+	steadyAfter = 10 * time.Second
 	// bootBits keeps a Boot to five bytes, since every append carries one.
 	bootBits = 35
 )
@@ -54,6 +56,8 @@ type Neighbour struct {
 	Overdue bool
 	// Since is the local time at which Live last changed, or we began to watch.
 	Since time.Duration
+	// SteadyAt is the local time from which its last stall is no longer held against it. A disk that is very slow stalls on and off.
+	SteadyAt time.Duration
 	// Boot differs for each run of the node's process. Zero means never heard from.
 	Boot uint64
 }
@@ -308,6 +312,9 @@ func (t *Tracker) receive(from keyspace.NodeID, message []byte) error {
 }
 
 func (t *Tracker) hear(l *link, b *heartbeat, now time.Duration) {
+	if l.Stalled && !b.Stalled {
+		l.SteadyAt = now + steadyAfter
+	}
 	l.Report, l.Boot, l.theirStamp = b.Report, b.boot, b.stamp
 	l.heardAt, l.Overdue = max(l.heardAt, now), false
 	if b.watching {

@@ -29,6 +29,7 @@ const (
 	Reply                      // and their answers
 	CatchUp                    // like Replica, for old entries that a follower missed
 	Readiness                  // a node that has started asks whether it has caught up
+	Relay                      // requests and replies that go round a dead link
 	topics
 )
 
@@ -48,7 +49,7 @@ func (t Topic) Lane() Lane {
 	switch t {
 	case Snapshot, Directory, CatchUp:
 		return Bulk
-	case Request, Reply:
+	case Request, Reply, Relay:
 		return Forward
 	default:
 		return Consensus

@@ -63,7 +63,7 @@ type link struct {
 func (l *link) send(topic peer.Topic, message []byte) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.reachable() || len(l.queue.buf)+len(message) > maxQueuedBytes || !l.claim(len(message)) {
+	if !l.reachable() || len(l.queue.buf)+len(message) > maxQueuedBytes || !l.claim(topic, len(message)) {
 		return false
 	}
 	if len(l.queue.buf) == 0 {
@@ -74,10 +74,10 @@ func (l *link) send(topic peer.Topic, message []byte) bool {
 	return true
 }
 
-// claim reserves memory for a message. What is forwarded has been claimed by those who send it.
-func (l *link) claim(bytes int) bool {
+// claim reserves memory for a message. Requests and replies have been claimed by those who send them.
+func (l *link) claim(topic peer.Topic, bytes int) bool {
 	switch {
-	case l.lane == peer.Forward:
+	case topic == peer.Request || topic == peer.Reply:
 		return true
 	case bytes < largeBytes, l.account.Used() < keptBytes:
 		l.account.Force(bytes)

@@ -354,6 +354,9 @@ func encodeReplica(node keyspace.NodeID, s host.Status) *adminpb.Replica {
 func encodeProblems(w *problem.Watch) (listed []*adminpb.Problem) {
 	w.Each(func(c problem.Check, present bool) {
 		if present {
+			if c.Detail != nil {
+				c.Why += c.Detail()
+			}
 			listed = append(listed, &adminpb.Problem{Why: c.Why, Advice: c.Advice})
 		}
 	})

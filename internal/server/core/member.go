@@ -20,6 +20,7 @@ import (
 	"github.com/larchkv/larch/internal/network/pace"
 	"github.com/larchkv/larch/internal/network/peer"
 	"github.com/larchkv/larch/internal/routing/forward"
+	"github.com/larchkv/larch/internal/routing/relay"
 	"github.com/larchkv/larch/internal/routing/router"
 	"github.com/larchkv/larch/internal/storage/datadir"
 )
@@ -44,6 +45,7 @@ type Member struct {
 	Directory  *directory.Directory
 	Readiness  *readiness.Probe
 	Router     *router.Router // runs calls wherever their ranges are led
+	Relay      *relay.Network // takes them round dead links
 
 	rt         sched.Runtime
 	started    time.Duration
@@ -70,9 +72,10 @@ func assemble(cfg Config, s *datadir.Store) (*Member, error) {
 	// A range forgets ids by its leader's window, so one node's own would do for all that it leads.
 	cfg.Host.IDWindow = idWindow(cfg, s)
 	m.Timestamps = clustertime.Receiver{Boot: m.Liveness.Boot(), Clock: m.Clock, Window: cfg.Host.IDWindow}
+	m.Relay = relay.New(relay.Config{Self: m.Node, Runtime: rt, Network: network, Mux: cfg.Mux, Neighbours: m.Liveness})
 	m.Router = router.New(router.Config{Runtime: rt, Clock: m.Clock, Window: m.Timestamps.Window, AwaitTime: true, Links: forward.New(forward.Config{
 		Self: m.Node, Runtime: rt, Workers: m.Workers, Rounds: m.Rounds, Timestamps: m.Timestamps, Budget: cfg.Budget,
-		Network: network, Mux: cfg.Mux, Host: local{m}, Locate: local{m}.locate, Removed: m.Removed,
+		Network: m.Relay, Mux: &m.Relay.Mux, Host: local{m}, Locate: local{m}.locate, Removed: m.Removed,
 	})})
 	if err := m.openHost(cfg, s, network); err != nil {
 		return nil, err

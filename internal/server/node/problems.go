@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
@@ -17,6 +18,7 @@ func (n *node) watchProblems(m *core.Member) {
 	n.problems.Add(diskChecks(m)...)
 	n.problems.Add(n.loadChecks(m)...)
 	n.problems.Add(slowChecks(m)...)
+	n.problems.Add(linkCheck(m))
 	sched.Every(n.runtime, problem.Period, func() { n.problems.Look(n.runtime.Now()) })
 }
 
@@ -44,6 +46,22 @@ func diskChecks(m *core.Member) []problem.Check {
 		Lasting: 2 * time.Second,
 		Present: func() bool { return m.Host.Stats().LogBehind },
 	}}
+}
+
+func linkCheck(m *core.Member) problem.Check {
+	return problem.Check{
+		Kind:    "dead-link",
+		Why:     "commands take a detour, and replicas may fall behind, since other nodes reach a node that this one cannot",
+		Advice:  "check the firewall and the route between the two, in both directions",
+		Lasting: 2 * time.Second,
+		Present: func() bool { return len(m.Relay.DeadLinks()) > 0 },
+		Detail: func() (links string) {
+			for _, node := range m.Relay.DeadLinks() {
+				links += fmt.Sprintf(" (the link from n%d to n%d is dead)", m.Node, node)
+			}
+			return links
+		},
+	}
 }
 
 func slowChecks(m *core.Member) []problem.Check {

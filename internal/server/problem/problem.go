@@ -28,6 +28,8 @@ type Check struct {
 	Why, Advice string
 	Lasting     time.Duration // how long it must go on before it counts
 	Present     func() bool   // is called from one goroutine at a time, and must not block
+	// Detail, if set, gives what differs from node to node, to follow Why in a node's own list. It must not block.
+	Detail func() string
 }
 
 // Rising returns a Present that reports whether a count has grown since the last look.

@@ -192,7 +192,7 @@ func (p *Port) Send(to keyspace.NodeID, topic peer.Topic, message []byte) bool {
 	arrival := &l.arrival[topic.Lane()]
 	*arrival = max(*arrival, w.Now()+n.Transit()+n.slow[p.node])
 	at := *arrival + n.Lag()
-	if topic == peer.Request {
+	if topic == peer.Request || topic == peer.Relay {
 		n.LastRequest = max(n.LastRequest, at)
 	}
 	w.After(at-w.Now(), deliver)

@@ -1,0 +1,99 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/harness/sim/cluster"
+	"github.com/larchkv/larch/internal/server/core"
+)
+
+// refusals sends a command for each range through a node, and counts those that are not answered.
+func (w *testCluster) refusals(via *cluster.Machine, op command.Op) (refused int) {
+	open := testRanges
+	for range testRanges {
+		via.Router().Submit([]*command.Call{{Request: w.next(op), Caller: command.CallerFunc(func(c *command.Call) {
+			open--
+			if c.Status != command.Done {
+				refused++
+			}
+		})}})
+	}
+	w.Require("every command ends", time.Minute, func() bool { return open == 0 })
+	return refused
+}
+
+func TestEveryNodeServesEveryRangeAcrossADeadLink(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w := newTestCluster(t, seed)
+			a, _ := w.Leader(w.RangeOf("0").ID)
+			b, bothWays := w.Machines[int(a.ID)%3], seed%2 == 0
+			mend := w.Cut(func(from, to *cluster.Machine) bool { return from == a && to == b || bothWays && from == b && to == a })
+			w.Run(2 * time.Second)
+			for range 10 {
+				for _, m := range w.Machines {
+					if refused := w.refusals(m, command.StockAdd) + w.refusals(m, command.StockGet); refused > 0 {
+						t.Fatalf("%v refused %d commands", m, refused)
+					}
+				}
+				w.Run(200 * time.Millisecond)
+			}
+			if dead := b.Member().Relay.DeadLinks(); !slices.Equal(dead, []keyspace.NodeID{a.ID}) {
+				t.Errorf("%v finds its links to %v dead, and not that to %v", b, dead, a)
+			}
+
+			mend()
+			w.Run(3 * time.Second)
+			a.Kill()
+			w.Run(3 * time.Second)
+			if dead := b.Member().Relay.DeadLinks(); len(dead) > 0 {
+				t.Errorf("once the link is mended and the node dead, %v finds its links to %v dead", b, dead)
+			}
+		})
+	}
+}
+
+func TestNoLeadershipGoesToADiskThatStallsOnAndOff(t *testing.T) {
+	t.Parallel()
+	w := newTestCluster(t, 1)
+	leader, _ := w.Leader(w.RangeOf("0").ID)
+	slow, slowest := w.Machines[int(leader.ID)%3], time.Duration(0)
+	slow.SlowSync = 1200 * time.Millisecond
+	for i := range 200 {
+		w.insist(w.next(command.StockAdd), 10*time.Second, w.Now(), &slowest)
+		if i > 50 {
+			leader.Do(func(m *core.Member) { m.Host.Transfer(w.RangeOf("0").ID, slow.ID) })
+		}
+		w.Run(100 * time.Millisecond)
+	}
+	if slowest > time.Second {
+		t.Errorf("a write took %v", slowest)
+	}
+}
+
+func TestAClusterWhoseDisksAreAllSlowGoesOnServing(t *testing.T) {
+	t.Parallel()
+	for _, sync := range []time.Duration{500 * time.Millisecond, 1200 * time.Millisecond, 2 * time.Second} {
+		t.Run(sync.String(), func(t *testing.T) {
+			w, slowest := newTestCluster(t, 1), time.Duration(0)
+			for _, m := range w.Machines {
+				m.SlowSync = sync
+			}
+			for range 60 {
+				w.insist(w.next(command.StockAdd), 10*time.Second, w.Now(), &slowest)
+				w.Run(time.Second)
+			}
+			w.Run(time.Minute)
+			t.Log(slowest)
+			if slowest > 8*sync {
+				t.Errorf("a write took %v", slowest)
+			}
+		})
+	}
+}

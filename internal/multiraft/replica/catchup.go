@@ -1,0 +1,99 @@
+package replica
+
+import (
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/storage/raftlog"
+)
+
+const (
+	// catchUpTimeout is how long a follower has to acknowledge entries before it is asked what became of them.
+	catchUpTimeout = time.Second
+	// bulkyBytes is the weight from which an append is too costly to repeat with every heartbeat.
+	bulkyBytes = 32 << 10
+)
+
+// catchUp sends a follower the entries that it has missed, one message at a time, through Host.CatchUp. Meanwhile it gets no others.
+//
+// Entries that are merely slow are not sent again, which would only lengthen the queue that they are in. An empty append
+// that follows on from them goes the same way instead. If the follower rejects that, they were lost.
+type catchUp struct {
+	fetching bool // the host has a message to send
+	out      bool // entries have been given to it, and nothing is known of their fate
+	after    uint64
+	last     raftlog.EntryID // they are those from after to here
+
+	awaitUntil time.Duration
+	askedAt    time.Duration // when the first empty append was sent after them; zero if none was
+	// lag is how long the last rejection took to come. More may follow for as long, and must not be taken for news.
+	lag time.Duration
+
+	bulkyAfter uint64 // the entry before the last bulky append that went the ordinary way
+}
+
+func (c *catchUp) busy(now time.Duration) bool { return c.fetching || c.out && now < c.awaitUntil }
+
+// takes sees each append that is to be sent, and reports whether it must go this way.
+func (c *catchUp) takes(m *pb.Message) bool {
+	if c.out || raftlog.NeedFetch(m.Entries) {
+		return true
+	}
+	if raftlog.Weight(m.Entries) < bulkyBytes {
+		return false
+	}
+	repeat := m.GetIndex() == c.bulkyAfter
+	c.bulkyAfter = m.GetIndex()
+	return repeat
+}
+
+// send sends an append, or the empty one in its place.
+func (c *catchUp) send(r *Replica, m *pb.Message) {
+	if c.out {
+		m = &pb.Message{Type: m.Type, To: m.To, Term: m.Term, Commit: m.Commit, Index: new(c.last.Index), LogTerm: new(c.last.Term)}
+		if c.askedAt == 0 {
+			c.askedAt = r.now
+		}
+	} else {
+		last := m.Entries[len(m.Entries)-1]
+		c.out, c.after, c.last, c.askedAt = true, m.GetIndex(), raftlog.EntryID{Index: last.GetIndex(), Term: last.GetTerm()}, 0
+	}
+	if raftlog.NeedFetch(m.Entries) {
+		r.event(observe.LogFetched)
+	}
+	c.fetching = true
+	r.host.CatchUp(r.wrap(m), r.log.Fetch(m.Entries))
+}
+
+// CaughtUp reports that the host is sending what CatchUp was given.
+func (r *Replica) CaughtUp(to keyspace.ReplicaID) {
+	if f := r.leadership.follower(to); f != nil && f.catchUp.fetching {
+		c := &f.catchUp
+		c.fetching, c.awaitUntil, c.lag = false, r.now+catchUpTimeout+c.lag, 0
+		r.rawNode().ReportUnreachable(uint64(to)) // forget the appends that we dropped meanwhile
+	}
+}
+
+// acknowledged hears that the follower has the log up to an index, and reports whether that ends the wait.
+func (c *catchUp) acknowledged(index uint64) bool {
+	ends := c.out && index > c.after // or else it answers an earlier message
+	c.out = c.out && !ends
+	return ends
+}
+
+// rejected hears that the follower lacks the entry at an index, on which an append followed.
+func (c *catchUp) rejected(index uint64, now time.Duration) {
+	switch {
+	case !c.out:
+	case index == c.after:
+		c.out = false
+	case index == c.last.Index && c.askedAt != 0:
+		c.out, c.lag = false, min(now-c.askedAt, quiescedHeartbeatPeriod)
+	}
+}
+
+// doubt stops waiting, since the follower's node has fallen silent or come back. Unless it has restarted, the link may only be full.
+func (c *catchUp) doubt(restarted bool) { c.out, c.awaitUntil = c.out && !restarted, 0 }

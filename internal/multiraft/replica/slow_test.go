@@ -1,0 +1,85 @@
+package replica
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+)
+
+// awaitLeader returns the node that leads within a time, other than the first.
+func (g *group) awaitLeader(limit time.Duration) *node {
+	g.Helper()
+	for range limit / tick {
+		g.run(tick)
+		if i := slices.IndexFunc(g.nodes[1:], func(n *node) bool { return n.reads != nil }); i >= 0 {
+			return g.nodes[1+i]
+		}
+	}
+	g.Fatalf("no leader after %v", limit)
+	return nil
+}
+
+// submitBulky submits a write that is worth not sending twice.
+func (n *node) submitBulky() {
+	set := command.Command{Op: command.Set, Value: strings.Repeat("v", bulkyBytes)}
+	n.Submit([]*command.Call{{Request: command.Request{Key: "k", Commands: []command.Command{set}}, Caller: new(write)}})
+}
+
+func TestAnElectionEndsOnSlowDisks(t *testing.T) {
+	for _, syncs := range [][2]time.Duration{{0, 4 * time.Second}, {3 * time.Second, 3 * time.Second}} {
+		g := newGroup(t, Settings{}, 3, 0)
+		g.nodes[0].cutOff, g.nodes[1].syncTime, g.nodes[2].syncTime = true, syncs[0], syncs[1]
+		g.awaitLeader(time.Minute)
+	}
+}
+
+func TestAStalledReplicaLeadsIfNoOtherCan(t *testing.T) {
+	g := newGroup(t, Settings{}, 3, 0)
+	g.nodes[2].cutOff = true
+	g.expect(g.nodes[0].submitWrite(), "with one follower", command.Done)
+	g.nodes[0].cutOff, g.nodes[1].stalled, g.nodes[2].cutOff = true, true, false
+	g.awaitLeader(10 * time.Second)
+}
+
+func TestAHungDiskDoesNotHideALaterTermFromTheLeader(t *testing.T) {
+	bothWays(t, func(g *group) {
+		leader, hung := g.nodes[0], g.nodes[2]
+		hung.syncsHeld, hung.stalled = true, true
+		hung.moveToTerm(hung.term + 1) // as it does when it stands for election
+		leader.RequestHeartbeat()      // as it does when a read is refused
+		g.run(2 * time.Second)
+		if !slices.ContainsFunc(g.nodes, func(n *node) bool { return n.reads != nil && n.reads.Term >= hung.term }) {
+			g.Errorf("the hung replica refuses reads of any term before %d, and the leader is in %d", hung.term, leader.term)
+		}
+	})
+}
+
+func TestALeaderWithAHungDiskStepsDownThoughNobodyCanTakeOver(t *testing.T) {
+	g := newGroup(t, Settings{}, 3, 0)
+	leader := g.nodes[0]
+	g.nodes[1].losesEntries, g.nodes[2].losesEntries = true, true
+	leader.syncsHeld, leader.fetchesHeld = true, true
+	leader.submitBulky()
+	g.run(time.Second)
+	// The entry can now only be sent from the disk.
+	leader.stalled, g.nodes[1].losesEntries, g.nodes[2].losesEntries = true, false, false
+	g.awaitLeader(10 * time.Second)
+}
+
+func TestEntriesThatAreSlowAreNotSentAgainAndThoseThatAreLostAre(t *testing.T) {
+	for lostFor, want := range map[time.Duration]int{time.Second: 1, 7 * time.Second: 2} {
+		g := newGroup(t, Settings{}, 3, 0)
+		leader, late := g.nodes[0], g.nodes[2]
+		leader.catchUpTime, late.losesEntries = 5*time.Second, true
+		leader.submitBulky()
+		g.run(lostFor)
+		late.losesEntries = false
+		g.run(20 * time.Second)
+		if late.log.Last() != leader.log.Last() || leader.caughtUp != want {
+			t.Errorf("the follower has %v of %v, and the entry was fetched %d times, not %d", late.log.Last(), leader.log.Last(), leader.caughtUp, want)
+		}
+	}
+}

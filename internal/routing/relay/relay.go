@@ -1,0 +1,304 @@
+// Package relay takes forwarded calls round a dead link, one hop through a node that reaches both ends.
+//
+// It lies beneath package forward, and passes on whole messages without reading them. So the two ends deal with each
+// other as over a link of their own: a write keeps its token, and its age is counted as ever, however long the detour takes.
+// A message takes one way only, and is never repeated.
+//
+// When a node seems silent, it is pinged both directly and through a neighbour. Requests take the detour only while
+// that answers and the direct link does not, so a node that is simply dead is refused as promptly as without it.
+// Replies go back the way that the last request came.
+package relay
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/network/liveness"
+	"github.com/larchkv/larch/internal/network/peer"
+)
+
+const (
+	// pingPeriod is how long a node may owe an answer before it is pinged, and the least time between pings.
+	pingPeriod = 200 * time.Millisecond
+	// A detour that has brought no pong for doubtAfter is tried against others, and after detourLasts it is given up.
+	doubtAfter, detourLasts = 3 * pingPeriod, 2 * time.Second
+)
+
+// A message on the topic peer.Relay is a leg, a node, a kind and a body.
+const (
+	onward  byte = iota + 1 // the node is the one that it is for
+	arrived                 // the node is the one that it is from
+)
+
+type kind byte
+
+const (
+	request kind = iota + 1
+	reply
+	ping
+	pong
+)
+
+// Neighbours is what a liveness.Tracker knows.
+type Neighbours interface {
+	All() map[keyspace.NodeID]liveness.Neighbour
+	OnChange(func(keyspace.NodeID))
+}
+
+// Config is what a Network needs.
+type Config struct {
+	Self       keyspace.NodeID
+	Runtime    sched.Runtime
+	Network    peer.Network
+	Mux        *peer.Mux
+	Neighbours Neighbours
+}
+
+// Network is a peer.Network for the topics Request and Reply.
+type Network struct {
+	Mux peer.Mux // gets what arrives on those, by either way
+
+	cfg    Config
+	routes sync.Map // keyspace.NodeID to *route
+}
+
+// route is how we deal with one node. A way is the node in between, or zero for the direct link.
+type route struct {
+	node keyspace.NodeID
+
+	mu       sync.Mutex
+	detour   keyspace.NodeID // see way
+	provenAt time.Duration   // when the detour last brought a pong
+	back     keyspace.NodeID // the way that its last request came
+	asked    debt            // a reply, by any way
+	pinged   debt            // a pong, by the direct link
+	pingAt   time.Duration   // the earliest time for the next
+	watched  bool            // it is pinged by a timer
+}
+
+// debt is an answer that a node owes.
+type debt struct {
+	owed  bool
+	since time.Duration
+}
+
+func (d *debt) incur(now time.Duration) {
+	if !d.owed {
+		*d = debt{true, now}
+	}
+}
+
+func (d debt) overdue(now time.Duration) bool { return d.owed && now >= d.since+pingPeriod }
+
+// way returns the one that requests take.
+func (r *route) way(now time.Duration) keyspace.NodeID {
+	if now >= r.provenAt+detourLasts {
+		return 0
+	}
+	return r.detour
+}
+
+// New registers with Mux and Neighbours, so it must be called before they start.
+func New(cfg Config) *Network {
+	n := &Network{cfg: cfg}
+	cfg.Mux.Handle(peer.Request, func(from keyspace.NodeID, message []byte) error { return n.take(from, 0, request, message) })
+	cfg.Mux.Handle(peer.Reply, func(from keyspace.NodeID, message []byte) error { return n.take(from, 0, reply, message) })
+	cfg.Mux.Handle(peer.Relay, n.receive)
+	cfg.Mux.OnReset(n.reset)
+	cfg.Neighbours.OnChange(n.neighbourChanged)
+	return n
+}
+
+func (n *Network) route(node keyspace.NodeID) *route {
+	r, known := n.routes.Load(node)
+	if !known {
+		r, _ = n.routes.LoadOrStore(node, &route{node: node})
+	}
+	return r.(*route)
+}
+
+// Send implements peer.Network.
+func (n *Network) Send(to keyspace.NodeID, topic peer.Topic, message []byte) bool {
+	r, now := n.route(to), n.cfg.Runtime.Now()
+	r.mu.Lock()
+	way, k, doubted := r.back, reply, false
+	if topic == peer.Request {
+		r.asked.incur(now)
+		way, k = r.way(now), request
+		doubted = way != 0 || r.asked.overdue(now)
+	}
+	r.mu.Unlock()
+	if doubted {
+		n.ping(r)
+	}
+	if way == 0 {
+		return n.cfg.Network.Send(to, topic, message)
+	}
+	return n.send(to, way, k, message)
+}
+
+// AfterSending implements peer.Buffered, for replies.
+func (n *Network) AfterSending(to keyspace.NodeID, topic peer.Topic, done func()) {
+	r := n.route(to)
+	r.mu.Lock()
+	direct := r.back == 0
+	r.mu.Unlock()
+	if network, ok := n.cfg.Network.(peer.Buffered); ok && direct {
+		network.AfterSending(to, topic, done)
+	} else {
+		done() // the transport claims memory of its own for what is relayed
+	}
+}
+
+func (n *Network) send(to, way keyspace.NodeID, k kind, body []byte) bool {
+	if way == 0 {
+		return n.cfg.Network.Send(to, peer.Relay, encode(arrived, n.cfg.Self, k, body))
+	}
+	return n.cfg.Network.Send(way, peer.Relay, encode(onward, to, k, body))
+}
+
+func encode(leg byte, node keyspace.NodeID, k kind, body []byte) []byte {
+	const headerBytes = 8
+	b := wire.Uint(append(make([]byte, 0, headerBytes+len(body)), leg), node)
+	return append(append(b, byte(k)), body...)
+}
+
+var errMalformed = errors.New("a relayed message is malformed")
+
+func (n *Network) receive(from keyspace.NodeID, message []byte) error {
+	in := wire.Read(message)
+	leg, node, k := in.Byte(), keyspace.NodeID(in.Uint()), kind(in.Byte())
+	switch {
+	case in.Err() != nil || node == 0 || node == n.cfg.Self:
+		return errMalformed
+	case leg == onward:
+		n.cfg.Network.Send(node, peer.Relay, encode(arrived, from, k, in.Rest()))
+		return nil
+	case node == from:
+		return n.take(node, 0, k, in.Rest())
+	}
+	return n.take(node, from, k, in.Rest())
+}
+
+// take deals with a message that has come from a node by some way.
+func (n *Network) take(from, way keyspace.NodeID, k kind, body []byte) error {
+	n.route(from).hear(way, k, n.cfg.Runtime)
+	switch k {
+	case request:
+		return n.Mux.Deliver(from, peer.Request, body)
+	case reply:
+		return n.Mux.Deliver(from, peer.Reply, body)
+	case ping:
+		n.send(from, way, pong, nil)
+	}
+	return nil
+}
+
+func (r *route) hear(way keyspace.NodeID, k kind, rt sched.Runtime) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case k == request:
+		r.back = way
+	case k == reply:
+		r.asked = debt{}
+	case k == pong && way == 0:
+		r.detour, r.pinged = 0, debt{}
+	case k == pong && r.pinged.overdue(rt.Now()):
+		r.detour, r.provenAt = way, rt.Now()
+	}
+}
+
+// ping tries the direct link and one detour, unless that has only just been done.
+func (n *Network) ping(r *route) {
+	now := n.cfg.Runtime.Now()
+	r.mu.Lock()
+	due, detour := now >= r.pingAt, r.detour
+	if due {
+		r.pingAt = now + pingPeriod
+		r.pinged.incur(now)
+	}
+	if now >= r.provenAt+doubtAfter {
+		detour = 0
+	}
+	r.mu.Unlock()
+	if !due {
+		return
+	}
+	n.send(r.node, 0, ping, nil)
+	if detour == 0 {
+		detour = n.anyNeighbour(r.node)
+	}
+	if detour != 0 {
+		n.send(r.node, detour, ping, nil)
+	}
+}
+
+// anyNeighbour draws a live one, or returns zero.
+func (n *Network) anyNeighbour(but keyspace.NodeID) keyspace.NodeID {
+	var live []keyspace.NodeID
+	for node, neighbour := range n.cfg.Neighbours.All() {
+		if neighbour.Live && node != but {
+			live = append(live, node)
+		}
+	}
+	if len(live) == 0 {
+		return 0
+	}
+	slices.Sort(live)
+	return live[n.cfg.Runtime.Random()%uint64(len(live))]
+}
+
+// neighbourChanged begins to ping a neighbour that has fallen silent, so that a dead link is found before a call needs it.
+func (n *Network) neighbourChanged(node keyspace.NodeID) {
+	r := n.route(node)
+	r.mu.Lock()
+	watched := r.watched
+	r.watched = true
+	r.mu.Unlock()
+	if !watched {
+		n.watch(r)
+	}
+}
+
+func (n *Network) watch(r *route) {
+	r.mu.Lock()
+	neighbour, known := n.cfg.Neighbours.All()[r.node]
+	silent := known && !neighbour.Live
+	r.watched = silent
+	r.mu.Unlock()
+	if silent {
+		n.ping(r)
+		n.cfg.Runtime.After(2*pingPeriod, func() { n.watch(r) })
+	}
+}
+
+// reset passes on the end of a connection, unless the calls to its node do not use it.
+func (n *Network) reset(node keyspace.NodeID) {
+	if !n.route(node).detoured(n.cfg.Runtime.Now()) {
+		n.Mux.Reset(node)
+	}
+}
+
+func (r *route) detoured(now time.Duration) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.way(now) != 0
+}
+
+// DeadLinks returns the nodes that answer only through another, in order.
+func (n *Network) DeadLinks() (nodes []keyspace.NodeID) {
+	now := n.cfg.Runtime.Now()
+	for _, r := range n.routes.Range {
+		if r := r.(*route); r.detoured(now) {
+			nodes = append(nodes, r.node)
+		}
+	}
+	slices.Sort(nodes)
+	return nodes
+}
