@@ -32,7 +32,7 @@ func (r *run) stage() {
 func (r *run) forgetMounts() {
 	victims := r.shuffled(r.Machines)[r.Config.Replicas/2:]
 	// An empty folder at an address that some seed has not heard of would be a new node. So would one of a machine that has yet to join.
-	unknown := func(m *cluster.Machine) bool { return m.Addr != m.String() || !m.Joined }
+	unknown := func(m *cluster.Machine) bool { return m.Readdressed || !m.Joined }
 	if r.harmed != nil || r.unmounted != nil || slices.ContainsFunc(victims, unknown) {
 		return
 	}

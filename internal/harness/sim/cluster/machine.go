@@ -19,6 +19,8 @@ import (
 type Machine struct {
 	ID   keyspace.NodeID
 	Addr string // see Readdress
+	// Readdressed means that it has had another address, if only between two swaps.
+	Readdressed bool
 	// Disk may be harmed or replaced while there is no process.
 	Disk *disk.Disk
 	// Damaged excuses the process for stopping over what it finds on the disk, until it has begun a new store.

@@ -110,6 +110,6 @@ func (c *Cluster) SwapAddresses(a, b *Machine) {
 
 func (m *Machine) takeAddr(addr string) {
 	m.Kill()
-	m.Addr = addr
+	m.Addr, m.Readdressed = addr, true
 	m.cluster.Logf("%v now has the address %s", m, addr)
 }
