@@ -11,7 +11,7 @@ A replica that had been read earlier had the row settled in its cache, and did n
 every build, both when a row is written and when settling changes it. A node stops before it shows or stores a `held` outside zero to `on_hand`.
 
 **Test.** `TestARecountWithinAMillisecondOfAnExpiryKeepsEveryLiveHold`, `TestImpossibleCountsStopTheNodeInEveryBuild`, and [the model test](bug-replicas-agree-with-a-model.md). Each failed without the fix.
-The mutant is `held-recount`.
+The mutant is `held-recount`, which the simulator now catches too: see [the gap in the tests](bug-replicas-agree-with-a-model.md).
 
 **Cost.** A few comparisons for each row that is written. If another bug ever breaks the counts, it stops every replica that meets it, where it used to give a wrong answer.
 

@@ -267,7 +267,7 @@ var bugs = []bug{
 	{name: "indexed-hold-never-expires", edits: []edit{
 		{"statemachine/holds/holds.go", "row.Held -= quantity", ""},
 	}},
-	{name: "held-recount", unit: "statemachine/apply", edits: []edit{
+	{name: "held-recount", edits: []edit{
 		{"statemachine/holds/holds.go", "= calendar.Round(clock), 0", "= clock, 0"},
 	}},
 	{name: "clock-read-after-row", unit: "statemachine/apply", edits: []edit{

@@ -209,12 +209,27 @@ func (r *run) inspect() {
 	if err := r.load.NoneHeld(sent); err != nil {
 		r.Failf("%w", err)
 	}
+	if r.Config.Host.IDWindow < time.Minute && r.Chance(0.5) {
+		r.quietSpell()
+	}
 	r.VerifyAll(r.Now() + recoveryLimit)
 	if r.Failure() == nil {
 		if err := r.load.Check(); err != nil {
 			r.Failf("%w", err)
 		}
 	}
+}
+
+// quietSpell lets some products lie idle for more than two id windows. Sometimes a node restarts meanwhile,
+// so that the replicas differ in what they have saved, compacted and cached when the next visit comes.
+func (r *run) quietSpell() {
+	length := r.load.Quiet()
+	if m := r.Any(); r.Chance(0.3) && m.Member() != nil {
+		r.After(r.Between(0, length), func() { m.Kill(); m.Start() })
+	}
+	r.Run(length)
+	r.Require("every request ends", recoveryLimit, func() bool { return r.load.Open() == 0 })
+	r.Settle(r.Now()+recoveryLimit, r.Lagging)
 }
 
 // awaitExpiry requires every hold to end on time, reckoned from the last moment that can have made or lengthened one.
