@@ -67,7 +67,7 @@ func WithToken(token string) Option { return func(o *options) { o.token = token 
 func WithClusterID(id string) Option { return func(o *options) { o.clusterID = id } }
 
 // WithTimeout sets how long to keep trying when there is no context, or it has no deadline.
-func WithTimeout(d time.Duration) Option { return func(o *options) { o.timeout = d } }
+func WithTimeout(d time.Duration) Option { return func(o *options) { o.timeout = min(d, maxTimeout) } }
 
 // WithMaxPending bounds the commands that await an answer, by default 262,144.
 // Any more fail at once with ErrTryAgain.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"runtime"
 	"slices"
 	"strconv"
@@ -269,6 +270,21 @@ func TestACallbackThatRetriesDoesNotDeepenTheStack(t *testing.T) {
 			t.Errorf("%v: the stack is %d deep", op, frames)
 		}
 	}
+}
+
+func TestTheLongestTimeoutDoesNotOverflow(t *testing.T) {
+	refusals := 1
+	f := newFake(t, func(_ keyspace.NodeID, c *command.Call) {
+		if refusals--; refusals >= 0 {
+			c.Finish(command.Unavailable)
+		} else {
+			answer(c, command.Result{})
+		}
+	})
+	c, err := client.Dial(t.Context(), f.addrs[:1], client.WithToken(fakeToken), client.WithTimeout(math.MaxInt64))
+	check(t, err)
+	defer c.Close()
+	check(t, c.Set(context.WithoutCancel(t.Context()), "k", nil))
 }
 
 func TestANilCallbackHoldsUpNoOtherAnswer(t *testing.T) {
