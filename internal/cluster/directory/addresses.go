@@ -58,6 +58,7 @@ func parseAddress(rec command.Record) (address, bool) {
 //
 // That is the only way in: peers ignore a node at any address but the one on record, and a seed
 // believes in no move while the node is live where it was. So a copy of a folder is not heard beside its original.
+// Nor is one that has run among other copies heard in its stead: see vet.
 //
 // A node that finds another address on record for itself writes its own again, unless
 // that was given in a later incarnation: then it is an old copy, and the fence is told.
@@ -122,6 +123,21 @@ func (a *addresses) hearFrom(p Profile, wait time.Duration, done func()) {
 		return
 	}
 	done()
+}
+
+// movesLive returns a node of which records bring a new address, though it is this one or we hear it where it is. One node is excepted.
+func (a *addresses) movesLive(records []command.Record, except keyspace.NodeID) keyspace.NodeID {
+	for _, rec := range records {
+		told, ok := parseAddress(rec)
+		if !ok || told.node == except {
+			continue
+		}
+		n := a.d.cfg.Liveness.Get(told.node)
+		if addr, epoch := a.d.Address(told.node); told.addr != addr && rec.Epoch > epoch && (told.node == a.d.cfg.Self.ID || n.Live && n.Boot != 0) {
+			return told.node
+		}
+	}
+	return 0
 }
 
 // hear takes other nodes' word, but not an old copy's over a later one's.

@@ -30,9 +30,15 @@ type Profile struct {
 	Node       keyspace.NodeID // likewise
 	Prepared   *BootstrapPlan  // the plan for which it is prepared, if any
 	IDWindow   time.Duration   // that it would bootstrap a cluster with
-	// Addresses is what a member knows of the nodes that have moved, itself included. It tells only its seeds.
-	Addresses []command.Record
+
+	// The rest is a member's, and shows what history it has had.
+	Addresses []command.Record     // of the nodes that have moved, itself included
+	Version   uint64               // of its cache
+	Reformed  *keyspace.Descriptor // of one of its replicas in the latest generation, if that is not the first
 }
+
+// Listening returns the profile with which a member asks a node that is not its seed. That gives no address, and so teaches nothing.
+func (p Profile) Listening() Profile { return Profile{Cluster: p.Cluster, Node: p.Node} }
 
 // BootstrapPlan names a new cluster's first nodes. It is carried out in two phases. First every node named is prepared:
 // it durably accepts this plan, and will accept no other. Only then is any told to bootstrap. So of two inits that race

@@ -70,7 +70,21 @@ func (d *Directory) readmit(p Profile, done func(Welcome, error)) {
 		done(Welcome{}, fmt.Errorf("%w; empty its data folder to add it as a new node", ErrRemoved))
 		return
 	}
-	d.addresses.hearFrom(p, moveWait, func() { done(d.welcome(p.Node), nil) })
+	if p.Addr == "" {
+		done(d.welcome(p.Node), nil)
+		return
+	}
+	d.vet(p, func(err error) {
+		if err != nil {
+			done(Welcome{}, err)
+			return
+		}
+		if _, known := d.Fleet().Node(p.Node); !known {
+			// It joined while we were away, and may be the only node left from which we can hear of that.
+			d.applyUnversioned(Node{ID: p.Node, Addr: p.Addr, Zone: p.Zone, Store: p.Store}.record(1))
+		}
+		d.addresses.hearFrom(p, moveWait, func() { done(d.welcome(p.Node), nil) })
+	})
 }
 
 // predecessor finds the node that has an applicant's disk, or else the last to have come to its address.
@@ -99,8 +113,27 @@ func (d *Directory) welcome(id keyspace.NodeID) Welcome {
 	return Welcome{Cluster: d.cfg.Cluster, Node: id, Records: d.Records("")}
 }
 
-// Greet takes what is news in a welcome to a node that was a member already.
+// Greet takes what is news in a welcome to a node that was a member already, unless it comes from a cluster of copies.
 func (d *Directory) Greet(w Welcome) {
+	told := Profile{Node: d.cfg.Self.ID} // what this node would be, if it believed that
+	for _, rec := range w.Records {
+		told.Version = max(told.Version, rec.Version)
+		if _, ok := parseAddress(rec); ok {
+			told.Addresses = append(told.Addresses, rec)
+		}
+	}
+	if _, listed := d.Fleet().Node(told.Node); !listed { // it has lost its list of nodes, and has nothing to compare with
+		d.believe(w)
+		return
+	}
+	d.vet(told, func(err error) {
+		if err == nil {
+			d.believe(w)
+		}
+	})
+}
+
+func (d *Directory) believe(w Welcome) {
 	for _, rec := range w.Records {
 		// The cache may prefer our own address, by its epoch, where the others go by its incarnation.
 		if a, ok := parseAddress(rec); ok && a.node == d.cfg.Self.ID {

@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"cmp"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -70,7 +69,7 @@ func (d *Directory) readsOf(id keyspace.NodeID) []command.Request {
 	reads := []command.Request{{Key: nodeName(id), Commands: []command.Command{{Op: command.Lookup}}}}
 	for _, r := range d.Ranges() {
 		if _, member := r.On(id); member && !r.IsDirectory() {
-			reads = append(reads, command.Request{Key: cmp.Or(r.Start, "\x00"), Commands: []command.Command{{Op: command.Exists}}})
+			reads = append(reads, readOf(r))
 		}
 	}
 	return reads

@@ -56,6 +56,7 @@ var graveFaults = []fault{
 	{"fall-back", (*injection).fallBack},
 	{"staging-copy", (*injection).stagingCopy},
 	{"forgotten-mount", (*injection).forgottenMount},
+	{"recover", (*injection).recover},
 	{"flip-log", func(s *injection) error { return s.onDisk(s.flipIn("log")) }},
 	{"flip-state", func(s *injection) error { return s.onDisk(s.flipIn("state")) }},
 	{"reboot", func(s *injection) error { return s.onOne(s.aimed(), reboot) }},

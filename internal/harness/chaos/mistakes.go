@@ -5,9 +5,12 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/larchkv/larch/internal/harness/devcluster"
+	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
 // These are an operator's mistakes. They harm no disk, so no node is excused anything afterwards.
@@ -81,6 +84,48 @@ func (s *injection) forgottenMount() (err error) {
 		err = errors.Join(err, replace(m.Data, m.unmounted()))
 	}
 	return err
+}
+
+// recover has a minority of the nodes away, and often reboots another, so that ranges wait. It then runs larch recover, whether
+// or not any does, and again when the others are back. A majority of intact disks is heard throughout, so nothing may be lost.
+func (s *injection) recover() error {
+	members := s.aimed()
+	if !s.claim(members...) {
+		return nil
+	}
+	absent, rebooted := members[:s.Replicas/2], members[s.Replicas/2]
+	s.begin(members[:len(absent)+1]...)
+	for _, m := range absent {
+		m.Kill()
+	}
+	if s.random.IntN(4) > 0 {
+		if err := reboot(rebooted); err != nil {
+			return err
+		}
+		s.start(rebooted)
+	}
+	s.linger()
+	s.runRecover()
+	s.linger()
+	s.startAndAwait(absent...)
+	s.runRecover() // other faults may have cut the first short
+	return nil
+}
+
+// runRecover confirms every remedy but those for a lost majority, which is no more than away.
+func (s *injection) runRecover() {
+	ctx, cancel := context.WithTimeout(s.ctx, catchUpLimit)
+	defer cancel()
+	_ = insist(ctx, func() error { // what is left undone, the round's judges will find
+		plan, err := s.admin.PlanRecovery(ctx)
+		plan = slices.DeleteFunc(plan, func(r adminclient.Remedy) bool {
+			return r.Action != adminclient.Reform || strings.HasPrefix(r.Why, "no majority")
+		})
+		if err != nil || len(plan) == 0 {
+			return err
+		}
+		return s.admin.Recover(ctx, plan)
+	})
 }
 
 func (m *member) unmounted() string { return m.Data + ".unmounted" }

@@ -123,6 +123,30 @@ func TestOneOfTwoClonesStops(t *testing.T) {
 	c.verify()
 }
 
+func TestAnOriginalThatWasOutOfReachTakesItsPlaceBack(t *testing.T) {
+	t.Parallel()
+	c := start(t, devcluster.Config{})
+	n1 := c.Node(0)
+	n1.Pause()
+	clone := cloneOf(t, n1)
+	must(t, clone.Start(bounded(t)))
+	c.verify()
+	must(t, c.ports[1].Do(bounded(t), "STOCK.ADD", "k", 1, "id1").Err())
+	n1.Resume()
+	awaitLog(t, clone, "stop one of the two")
+	eventually(t, func() error {
+		if clone.Running() {
+			return errors.New("the copy is still running")
+		}
+		return nil
+	})
+	spawn(t, clone) // as a service manager would
+	awaitLog(t, clone, "waits and takes no part")
+	c.awaitAddresses()
+	c.script("STOCK.GET k -> [1 0]")
+	c.verify()
+}
+
 // stage returns stopped copies of the cluster's nodes, which are stopped too. They have each other for seeds.
 func (c *cluster) stage() (copies []*devcluster.Node) {
 	var seeds []string
@@ -207,6 +231,28 @@ func TestCopiesThatStartFirstAreNotHeard(t *testing.T) {
 	time.Sleep(4 * time.Second) // in which n1's copy asks the nodes that it remembers, and they miss n1
 	spawn(t, c.Node(0))
 	c.script("STOCK.ADD k 1 a -> 1")
+	c.requireNoneDisplaced()
+}
+
+func TestANodeThatJoinedAClusterOfCopiesIsTurnedAway(t *testing.T) {
+	t.Parallel()
+	c := start(t, devcluster.Config{})
+	c.script("STOCK.ADD k 1 a -> 1")
+	copies := c.stage()
+	spawn(t, copies...)
+	newcomer := devtest.Launch(t, devcluster.Config{Nodes: 1}).Node(0)
+	newcomer.Kill()
+	newcomer.Join = copies[0].Join
+	must(t, newcomer.Start(bounded(t)))
+	for _, n := range append(copies, newcomer) {
+		n.Kill()
+	}
+	spawn(t, c.Nodes()...)
+	c.script("STOCK.ADD k 1 b -> 2")
+	newcomer.Join = c.Addrs()[:1]
+	spawn(t, newcomer)
+	awaitLog(t, c.Node(0), "has run in a cluster of copies")
+	c.script("STOCK.ADD k 1 c -> 3")
 	c.requireNoneDisplaced()
 }
 

@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/larchkv/larch/internal/harness/devcluster"
@@ -11,7 +12,7 @@ import (
 
 func TestRecoverARangeThatHasNoReplicaLeft(t *testing.T) {
 	t.Parallel()
-	c := start(t, devcluster.Config{Nodes: 2, Replicas: 1})
+	c := start(t, devcluster.Config{Nodes: 2, Replicas: 1, Flags: []string{"--tune", "still=true"}})
 	c.script("STOCK.ADD k 1 a -> 1")
 	var ranges []adminclient.Range
 	c.verb("ranges --json").decode(&ranges)
@@ -37,4 +38,30 @@ func TestRecoverARangeThatHasNoReplicaLeft(t *testing.T) {
 	c.script("STOCK.ADD k 5 b -> 5")
 	c.verify()
 	c.verb("recover").prints("nothing to recover")
+}
+
+func TestRecoverAsksANodeThatItsSeedHasNotHeardOf(t *testing.T) {
+	t.Parallel()
+	c := start(t, devcluster.Config{})
+	c.script("STOCK.ADD k 10 delivery -> 10")
+	c.verify()
+	stale := c.Node(2)
+	stale.Kill()
+	added, err := c.Add(bounded(t))
+	must(t, err)
+	c.verb(fmt.Sprint("node drain ", stale.ID())).prints()
+	c.script("STOCK.ADD k -7 sale -> 3")
+	c.verify()
+	c.Node(0).Kill()
+	c.Node(1).Kill()
+	spawn(t, stale)
+	eventually(t, func() error { // the new node looks for its silent neighbours, and so makes itself known
+		plan := larch(t, "", "recover", "--dry-run", "--addr", stale.Addr)
+		if !strings.Contains(plan.stdout, fmt.Sprintf("keeps n%d's log", added.ID())) {
+			return fmt.Errorf("the plan is %s", plan.stdout)
+		}
+		return nil
+	})
+	larch(t, "", "recover", "--yes", "--addr", stale.Addr).prints()
+	c.script("STOCK.GET k -> [3 0]")
 }

@@ -247,6 +247,18 @@ var bugs = []bug{
 	{name: "seed-moves-a-live-node", edits: []edit{
 		{"cluster/directory/addresses.go", "a.d.silent(p.Node, 0)", "true"},
 	}},
+	{name: "seed-believes-news-of-live-nodes", edits: []edit{
+		{"cluster/directory/forks.go", "case moved != 0:", "case false:"},
+	}},
+	{name: "seed-admits-another-history", edits: []edit{
+		{"cluster/directory/forks.go", `case trace != "" && current:`, `case current && false:`},
+	}},
+	{name: "fork-is-forgotten", edits: []edit{
+		{"cluster/directory/forks.go", "d.Record(forkPrefix+trace).Epoch != 0:", "false:"},
+	}},
+	{name: "voters-wait-for-a-learner", edits: []edit{
+		{"multiraft/replica/election.go", "r.askForTail()", ""},
+	}},
 	{name: "empty-folder-succeeds-at-once", edits: []edit{
 		{"cluster/directory/succession.go", "d.readAll(d.readsOf(n.ID),", "d.readAll(nil,"},
 	}},

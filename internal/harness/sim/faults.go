@@ -20,6 +20,7 @@ var faultKinds = []func(*run){
 	(*run).isolate, (*run).cutOneWay, (*run).cutAtRandom, (*run).resetLink, (*run).degradeNetwork, (*run).leaveBehind,
 	(*run).holdUp, (*run).flushLate, (*run).moveFolder, (*run).depose, (*run).readdress, (*run).rebootInTurn,
 	(*run).stutter, (*run).slowLinks, (*run).sale, (*run).surge, (*run).shortenTimeouts, (*run).stage, (*run).forgetMounts,
+	(*run).recoverHastily,
 }
 
 // crashPoints lie between two steps that recovery must reconcile.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -159,34 +160,38 @@ func (r *run) harmRun(m *cluster.Machine, file string) {
 	}
 }
 
-// recoverFromHarm acts as the operator in the one case that needs one. A
-// machine that lost power cannot know that its disk is current until its peers
+// recoverIfNeeded acts as the operator in the two cases that need one. One is a larch recover that was left half done.
+// The other is that a machine which lost power cannot know that its disk is current until its peers
 // answer its recovery requests, and one whose disk was harmed may never be able to. Its earlier
 // answers are passed on in the others' responses, so a replica may be waiting for it through another.
-func (r *run) recoverFromHarm() {
+func (r *run) recoverIfNeeded() {
 	const operatorDelay = 20 * time.Second
-	if r.harmed == nil || r.Now() < max(r.healedAt+operatorDelay, r.recoveringUntil) {
+	if r.Now() < max(r.healedAt+operatorDelay, r.recoveringUntil) {
 		return
 	}
-	begun := map[keyspace.RangeID]bool{}
-	shared := map[keyspace.RangeID]bool{} // by any replica's account, since the one that waits may be behind
-	for _, m := range r.Machines {
-		for _, s := range m.Replicas() {
-			if _, member := s.Range.On(r.harmed.ID); member {
-				shared[s.Range.ID] = true
-			}
-		}
-	}
+	excused, waiting := map[keyspace.RangeID]bool{}, map[keyspace.RangeID]*cluster.Machine{}
 	for _, m := range r.Machines {
 		for _, s := range m.Replicas() {
 			id := s.Range.ID
-			stuck := m != r.harmed && (shared[id] && len(s.Waiting) > 0 || slices.Contains(s.Waiting, r.harmed.ID))
-			if leader, _ := r.Leader(id); stuck && leader == nil && !begun[id] {
-				r.Logf("the operator recovers r%d, in which %v waits", id, m)
-				m.Events[OperatorNeeded]++
-				r.recoveringUntil, begun[id] = r.Now()+cluster.HaltPatience, true
-				r.Reform(id, r.Machines, r.traceOutcome("recover r%d", id))
+			if len(s.Waiting) > 0 && m != r.harmed {
+				waiting[id] = m
 			}
+			// A halted replica passes that on to the children of the splits that it applies.
+			excused[id] = excused[id] || slices.ContainsFunc(r.recovered, func(d *keyspace.Descriptor) bool {
+				return d.IsDirectory() == s.Range.IsDirectory() && d.Overlaps(s.Range.Span)
+			})
+			if r.harmed != nil { // by any replica's account, since the one that waits may be behind
+				_, member := s.Range.On(r.harmed.ID)
+				excused[id] = excused[id] || member || m != r.harmed && slices.Contains(s.Waiting, r.harmed.ID)
+			}
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(waiting)) {
+		if leader, _ := r.Leader(id); leader == nil && excused[id] {
+			r.Logf("the operator recovers r%d, in which %v waits", id, waiting[id])
+			waiting[id].Events[OperatorNeeded]++
+			r.recoveringUntil = r.Now() + cluster.HaltPatience
+			r.Reform(id, r.Machines, r.traceOutcome("recover r%d", id))
 		}
 	}
 }

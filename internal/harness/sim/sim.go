@@ -71,6 +71,7 @@ type run struct {
 	saleEnds   time.Duration
 	// recoveringUntil is until when they are busy with larch recover.
 	recoveringUntil time.Duration
+	recovered       []*keyspace.Descriptor // the ranges on which they have run it without need
 }
 
 // Run runs one seed. If trace is not nil, the story of the run is written to it.
@@ -163,7 +164,7 @@ func (r *run) recover() {
 	client, written := r.NewClient(), map[keyspace.RangeID]bool{}
 	writing := 0
 	r.Settle(r.healedAt+recoveryLimit, func() error {
-		r.recoverFromHarm()
+		r.recoverIfNeeded()
 		if err := r.Lagging(); err != nil {
 			return err
 		}

@@ -90,6 +90,17 @@ func (h *Host) reformChildAt(key string, f *reform) {
 	})
 }
 
+// Reformed returns the descriptor of a replica of the latest generation that is here, or nil if all are of the first.
+func (h *Host) Reformed() (latest *keyspace.Descriptor) {
+	var generation keyspace.Generation
+	for _, g := range h.ranges.all() {
+		if of := keyspace.GenerationOf(g.self); of > generation {
+			latest, generation = g.desc.Load(), of
+		}
+	}
+	return latest
+}
+
 // Recreate is an operator's decision that a range of which no replica is left shall begin again here, with no rows.
 // The directory begins with what this node remembers of it.
 func (h *Host) Recreate(lost *keyspace.Descriptor, least keyspace.Generation, done func(error)) {

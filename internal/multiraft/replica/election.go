@@ -260,6 +260,7 @@ func (e *election) advance() {
 	switch self, _ := r.desc.Member(r.self); {
 	case self.Learner || !e.mayLead():
 		e.announceLeaderless() // so that we hear from a leader, or of our removal
+		r.askForTail()
 	case e.majorityInReach():
 		_ = r.raft.Campaign() // it cannot fail
 		r.mayBeReady = true

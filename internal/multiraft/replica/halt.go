@@ -46,6 +46,8 @@ func (r *Replica) objectToHalt(heard []keyspace.NodeID) error {
 		r.election.hearLeaderless(r.self)
 		r.election.announceLeaderless()
 		return fmt.Errorf("this replica follows a live leader, on n%d", r.nodeOf(r.leader))
+	case r.applied.Index < min(r.log.Commit, r.lastDescriptorChange):
+		return errors.New("this replica is still applying its log, and may have members or children that the operator has not seen")
 	}
 	for _, m := range r.desc.Members {
 		if m.Replica != r.self && !slices.Contains(heard, m.Node) && r.host.Neighbour(m.Node).Live {

@@ -24,6 +24,8 @@ const (
 	RecoveryResponse                 // Number, Term, End, Descriptor, Normal
 	Checksum                         // Number is the sum of the state at End
 	Diverged                         // the recipient's state differs from the majority's
+	TailRequest                      // End, my last entry; Number, my commit index
+	Tail                             // Raft, an append of entries that no leader sends: see offerTail
 )
 
 // Message goes from one replica of a range to another.
@@ -85,12 +87,12 @@ func (m *Message) Append(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(append(b, byte(m.Kind)), m.Range), m.From), m.To)
 	b = wire.Uint(m.Incarnations.Append(m.Stamp.Append(b)), m.Number)
 	switch m.Kind {
-	case Raft:
+	case Raft, Tail:
 		return appendRaft(wire.Uint(b, m.Boot), m.Raft)
 	case RecoveryResponse:
 		b = wire.Uint(wire.Uint(wire.Uint(b, m.Term), m.End.Index), m.End.Term)
 		return wire.Bool(m.Descriptor.Append(b), m.Normal)
-	case RecoveryRequest:
+	case RecoveryRequest, TailRequest:
 		return wire.Uint(wire.Uint(wire.Uint(b, m.Term), m.End.Index), m.End.Term)
 	case Checksum:
 		return wire.Uint(b, m.End.Index)
@@ -141,13 +143,13 @@ func Decode(from keyspace.NodeID, data []byte) (*Message, error) {
 	m.From, m.To = keyspace.ReplicaID(r.Uint()), keyspace.ReplicaID(r.Uint())
 	m.Stamp, m.Incarnations, m.Number = fence.ReadStamp(&r), fence.ReadIncarnations(&r), r.Uint()
 	switch m.Kind {
-	case Raft:
+	case Raft, Tail:
 		m.Boot = r.Uint()
 		d.readRaft(&r, len(data))
 	case RecoveryResponse:
 		m.Term, m.End.Index, m.End.Term, m.Descriptor = r.Uint(), r.Uint(), r.Uint(), keyspace.ReadDescriptor(&r)
 		m.Normal = r.Bool()
-	case RecoveryRequest:
+	case RecoveryRequest, TailRequest:
 		m.Term, m.End.Index, m.End.Term = r.Uint(), r.Uint(), r.Uint()
 	case Checksum:
 		m.End.Index = r.Uint()

@@ -257,9 +257,8 @@ func (c *recovery) endSurvey() {
 
 // conclude finds the best of the logs that could have made a majority with ours.
 //
-// A learner's does not count: it cannot be elected, so holding out for its
-// entries would stop the range for good. It may have been a voter lately, or be
-// one by now, but even then every majority had another of the voters in it, unless there are just two.
+// A learner's does not count, since it cannot be elected. It may have been a voter lately, or be one by
+// now, but even then every majority had another of the voters in it, unless there are just two: see askForTail.
 func (s *survey) conclude() *bound {
 	for _, m := range s.members.Members {
 		if end := s.answered[m.Replica]; s.end.Before(end) && (!m.Learner || s.members.Voters() == 2) {

@@ -192,6 +192,10 @@ func (r *Replica) Step(m *Message) {
 		r.recovery.takeRequest(m)
 	case RecoveryResponse:
 		r.recovery.takeResponse(m)
+	case TailRequest:
+		r.offerTail(m)
+	case Tail:
+		r.takeTail(m)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/prometheus/procfs"
 	"google.golang.org/grpc"
@@ -32,7 +33,9 @@ import (
 // Node is what the services need of the node that they run on.
 type Node struct {
 	Core       *core.Core
-	Resp, HTTP string // its other addresses
+	Resp, HTTP string    // its other addresses
+	Began      time.Time // the process
+	MovedFrom  string    // where its folder had last run, if that was at another address
 	Ready      func() bool
 	Problems   *problem.Watch
 	Traffic    func(*host.Host) *adminpb.TrafficReport
@@ -115,7 +118,10 @@ func awaitEach(ctx context.Context, n int, start func(i int, done func(error))) 
 func (s service) Identify(context.Context, *adminpb.Empty) (*adminpb.Identity, error) {
 	ready := s.Ready() // first, so that a ready node's profile has its id
 	profile, err := s.Core.Profile()
-	return &adminpb.Identity{Profile: adminpb.EncodeProfile(profile), Pid: int64(os.Getpid()), Ready: ready}, toStatus(err)
+	return &adminpb.Identity{
+		Profile: adminpb.EncodeProfile(profile), Pid: int64(os.Getpid()), Ready: ready,
+		UptimeNs: int64(time.Since(s.Began)), MovedFrom: s.MovedFrom,
+	}, toStatus(err)
 }
 
 func (s service) Prepare(_ context.Context, request *adminpb.PrepareRequest) (*adminpb.Empty, error) {

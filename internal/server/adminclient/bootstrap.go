@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"time"
 
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
@@ -25,6 +26,9 @@ type Identity struct {
 	directory.Profile
 	PID   int
 	Ready bool // it is a member, and takes commands
+
+	Uptime    time.Duration // of the process
+	MovedFrom string        // where its folder had last run, if the process began at another address
 }
 
 // Identify asks one node who it is.
@@ -34,7 +38,7 @@ func (c *Client) Identify(ctx context.Context, addr string) (Identity, error) {
 		return Identity{}, err
 	}
 	profile, err := adminpb.DecodeProfile(reply.Profile)
-	return Identity{Profile: profile, PID: int(reply.Pid), Ready: reply.Ready}, err
+	return Identity{Profile: profile, PID: int(reply.Pid), Ready: reply.Ready, Uptime: time.Duration(reply.UptimeNs), MovedFrom: reply.MovedFrom}, err
 }
 
 // AwaitListening waits until each of the client's nodes answers, member or not.

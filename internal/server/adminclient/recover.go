@@ -303,10 +303,13 @@ func (r *roster) halt(ctx context.Context, v *view) error {
 		if err != nil {
 			return err
 		}
+		if reply.Replica.Id != replica.Id || reply.Replica.Range.Epoch != replica.Range.Epoch {
+			return errChanged
+		}
 		halted.replicas = append(halted.replicas, reply.Replica)
 	}
 	planned := v.best()
-	if kept := halted.on(planned.Node); kept.Id != planned.Id || byLog(kept, planned) < 0 || byLog(kept, halted.best()) < 0 {
+	if kept := halted.on(planned.Node); byLog(kept, planned) < 0 || byLog(kept, halted.best()) < 0 {
 		return errChanged
 	}
 	return nil

@@ -124,7 +124,7 @@ func (c *Core) profile() (directory.Profile, error) {
 	p := directory.Profile{Addr: c.cfg.Addr, Zone: c.cfg.Zone, Store: id.Store, Cluster: id.Cluster, Node: id.Node, Prepared: prepared}
 	p.IDWindow = c.cfg.Host.IDWindow
 	if m := c.Member(); m != nil {
-		p.Addresses = m.Directory.Addresses()
+		p.Addresses, p.Version, p.Reformed = m.Directory.Addresses(), m.Directory.Version(), m.Host.Reformed()
 	}
 	return p, err
 }

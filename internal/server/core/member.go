@@ -275,7 +275,14 @@ func (m *Member) Split(key string, done func(error)) {
 
 // SetState records an operator's wish that any node be drained, removed or active again.
 func (m *Member) SetState(node keyspace.NodeID, state directory.State, done func(error)) {
-	m.Directory.UpdateNode(node, func(n *directory.Node) { n.State = state }, done)
+	// A stale cache could show the node in that state already, and nothing would be written.
+	m.Directory.CatchUp(func(err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		m.Directory.UpdateNode(node, func(n *directory.Node) { n.State = state }, done)
+	})
 }
 
 // Leave transfers the node's leaderships, ahead of a shutdown.

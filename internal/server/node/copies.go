@@ -13,8 +13,18 @@ import (
 	"github.com/larchkv/larch/internal/storage/datadir"
 )
 
-// originalTimeout is how long a start may be held up by each question to which nothing answers.
-const originalTimeout = time.Second
+const (
+	// originalTimeout is how long a start may be held up by each question to which nothing answers.
+	originalTimeout = time.Second
+	// originalPeriod is how often a node that has moved looks for its original where it came from.
+	originalPeriod = time.Second
+)
+
+// tenure is what decides between two processes that run as one node. It outlasts a start in a later incarnation.
+type tenure struct {
+	began     time.Time
+	movedFrom string // where the folder had last run, if the process began at another address
+}
 
 // findOriginal returns an error if the node that the folder belongs to is running, at the address that the folder remembers or
 // where the seeds say. We have yet to listen, so that is another process. Whatever is wrong with the folder is left for the store to find.
@@ -30,7 +40,10 @@ func (n *node) findOriginal(ctx context.Context, superseded bool) error {
 	defer client.Close()
 	client.Pin(self.Cluster)
 	remembered := known[i].Addr
-	if err := findAt(ctx, client, self, remembered); err != nil {
+	if remembered != n.cfg.Advertise && !superseded {
+		n.tenure.movedFrom = remembered
+	}
+	if err := n.findAt(ctx, client, self, remembered); err != nil {
 		return err
 	}
 	// An ordinary restart does not wait for the seeds. A superseded one must ask them, since it
@@ -45,18 +58,40 @@ func (n *node) findOriginal(ctx context.Context, superseded bool) error {
 	if err != nil || current == remembered {
 		return nil
 	}
-	return findAt(ctx, client, self, current)
+	return n.findAt(ctx, client, self, current)
 }
 
-// findAt returns an error if the node that self describes answers at addr.
-func findAt(ctx context.Context, client *adminclient.Client, self datadir.Identity, addr string) error {
-	ctx, cancel := context.WithTimeout(ctx, originalTimeout)
-	defer cancel()
-	who, err := client.Identify(ctx, addr)
-	if err != nil || who.Cluster != self.Cluster || who.Node != self.Node {
+// findAt returns an error if the node that self describes answers at addr, unless that took our place while we were running. It will then give way.
+func (n *node) findAt(ctx context.Context, client *adminclient.Client, self datadir.Identity, addr string) error {
+	twin, found := twinAt(ctx, client, self, addr)
+	if !found || twin.MovedFrom == n.cfg.Advertise && twin.Uptime < time.Since(n.tenure.began) {
 		return nil
 	}
 	return fmt.Errorf("this data folder is a copy of n%d of cluster %x, which is running at %s", self.Node, self.Cluster, addr)
+}
+
+func twinAt(ctx context.Context, client *adminclient.Client, self datadir.Identity, addr string) (twin adminclient.Identity, found bool) {
+	ctx, cancel := context.WithTimeout(ctx, originalTimeout)
+	defer cancel()
+	twin, err := client.Identify(ctx, addr)
+	return twin, err == nil && twin.Cluster == self.Cluster && twin.Node == self.Node
+}
+
+// giveWay runs until ctx ends. A node that seemed to have moved here may have been only cut off, and running all along.
+// When that one has heard of us, it begins a later incarnation. We then take its word for where the node is, and so are superseded.
+func (n *node) giveWay(ctx context.Context) {
+	for n.tenure.movedFrom != "" && sleep(ctx, originalPeriod) {
+		m := n.core.Member()
+		if m == nil {
+			continue
+		}
+		client := n.adminClient(n.tenure.movedFrom)
+		twin, found := twinAt(ctx, client, m.Identity, n.tenure.movedFrom)
+		client.Close()
+		if found && twin.Uptime > time.Since(n.tenure.began) && twin.Store.Incarnation > m.Store.Incarnation {
+			_, _ = n.askSeeds(ctx, []string{n.tenure.movedFrom}) // or else at the next look
+		}
+	}
 }
 
 // adviseCopy returns why a copy waits and what to do, or nil if it is none.

@@ -49,8 +49,12 @@ func (n *node) join(ctx context.Context) error {
 		if final {
 			return err
 		}
-		if time.Now().After(complainAt) && n.core.Member() == nil {
-			n.cfg.Logger.Warn("not admitted to a cluster yet: if it is a new one, run larch init; otherwise check --join, and that the disk is mounted", "error", err)
+		if time.Now().After(complainAt) {
+			if n.core.Member() == nil {
+				n.cfg.Logger.Warn("not admitted to a cluster yet: if it is a new one, run larch init; otherwise check --join, and that the disk is mounted", "error", err)
+			} else {
+				n.cfg.Logger.Warn("no node in --join has welcomed this one yet", "error", err)
+			}
 			complainAt = time.Now().Add(6 * joinQuiet)
 		}
 		if !sleep(ctx, delay/2+rand.N(delay/2)) {
@@ -136,8 +140,8 @@ func (n *node) askSeeds(ctx context.Context, seeds []string) (final bool, err er
 // profileFor keeps the addresses that we know from a node that --join leaves out. If this folder is a copy, the
 // nodes that it remembers are its original's, and must not hear of it. Without --join, they are all the seeds there are.
 func (n *node) profileFor(asked string, self directory.Profile) directory.Profile {
-	if len(n.cfg.Join) > 0 && !slices.Contains(n.cfg.Join, asked) {
-		self.Addresses = nil
+	if len(n.cfg.Join) > 0 && !slices.Contains(n.cfg.Join, asked) && self.Cluster != 0 {
+		return self.Listening()
 	}
 	return self
 }

@@ -60,6 +60,7 @@ type node struct {
 	security
 	failpoints failpoints
 	standBy    error // see core.Config
+	tenure     *tenure
 
 	listeners struct{ main, resp, http net.Listener }
 	pauses    struct{ main, resp *pauseguard.Listener } // they both see the same
@@ -82,14 +83,14 @@ type node struct {
 
 // run runs a node on one opening of its folder. For startAnew, see datadir.Config.
 // A copy of a running node stands by, unless it has been superseded: it had clients, so it ends with an error.
-func run(parent context.Context, cfg Config, startAnew, superseded bool) error {
+func run(parent context.Context, cfg Config, tenure *tenure, startAnew, superseded bool) error {
 	limits, err := shareOut(openFileLimit(), cfg.Host.MemoryBytes)
 	if err != nil {
 		return err
 	}
 	ctx, end := context.WithCancelCause(parent)
 	defer end(nil)
-	n := &node{cfg: cfg, runtime: sched.NewSystem(), metrics: newMetrics(cfg.Version), limits: limits, budget: budget.New(cfg.Host.MemoryBytes - slackBytes)}
+	n := &node{cfg: cfg, tenure: tenure, runtime: sched.NewSystem(), metrics: newMetrics(cfg.Version), limits: limits, budget: budget.New(cfg.Host.MemoryBytes - slackBytes)}
 	if err := n.secure(); err != nil {
 		return err
 	}
@@ -116,6 +117,7 @@ func run(parent context.Context, cfg Config, startAnew, superseded bool) error {
 	n.serve()
 	var searching sync.WaitGroup
 	searching.Go(func() { n.search(ctx) })
+	searching.Go(func() { n.giveWay(ctx) })
 	err = n.join(ctx)
 	if err != nil {
 		end(err)
@@ -224,6 +226,7 @@ func (n *node) serve() {
 	clientapi.Register(n.grpc, clientapi.Config{Node: n.api.Load, Authorize: authorize})
 	admin.Register(n.grpc, admin.Node{
 		Core: n.core, Resp: n.advertised(n.listeners.resp), HTTP: n.advertised(n.listeners.http), Problems: &n.problems,
+		Began: n.tenure.began, MovedFrom: n.tenure.movedFrom,
 		Ready: func() bool { return n.unready() == nil }, Traffic: console.NewMeter(n.runtime, n.metrics.latencies).Report,
 		Tokens: n.tokens.report,
 	})

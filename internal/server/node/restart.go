@@ -34,8 +34,9 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := cfg.validate(); err != nil {
 		return err
 	}
+	tenure := &tenure{began: time.Now()}
 	for superseded, startAnew := 0, false; ctx.Err() == nil; {
-		switch err := run(ctx, cfg, startAnew, superseded > 0); {
+		switch err := run(ctx, cfg, tenure, startAnew, superseded > 0); {
 		case errors.Is(err, errSuperseded) && superseded < maxSupersessions:
 			cfg.Logger.Warn("starting again, to catch up before voting", "reason", err)
 			superseded, startAnew = superseded+1, false

@@ -41,6 +41,7 @@ type Cluster struct {
 	Config   Config
 	Net      *network.Network
 	Machines []*Machine // Machines[i] is node i+1
+	Staged   []*Machine // the copies that Stage made last
 	// Tampered says that a replica's state was altered on purpose, so that checksums may differ.
 	Tampered bool
 	// HoldUp is for how long each request that a client now sends is held up on its way.

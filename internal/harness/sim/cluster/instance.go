@@ -140,7 +140,7 @@ func (l *instance) askToJoin() {
 			asked = world.Pick(l.cluster.World, seeds...)
 		}
 		if seeds != nil && !slices.Contains(seeds, asked) {
-			profile.Addresses = nil
+			profile = profile.Listening()
 		}
 		asked.Do(func(handler *core.Member) { handler.Directory.Admit(profile, l.onAdmitted) })
 	}))

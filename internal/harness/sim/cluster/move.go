@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/harness/sim/disk"
 )
@@ -79,6 +80,7 @@ func (c *Cluster) Stage(originals []*Machine, seeds ...*Machine) (stop func()) {
 			cluster: c, zone: m.zone, marks: marks{}, cloned: true,
 		})
 	}
+	c.Staged = copies
 	for _, m := range copies {
 		m.seeds = slices.Concat(copies, seeds)
 		m.Start()
@@ -87,6 +89,17 @@ func (c *Cluster) Stage(originals []*Machine, seeds ...*Machine) (stop func()) {
 		for _, m := range copies {
 			m.Kill()
 			m.Scrapped = true
+		}
+	}
+}
+
+// Misjoin stops the staged copies, and starts one of them again with other seeds.
+func (c *Cluster) Misjoin(id keyspace.NodeID, seeds ...*Machine) {
+	for _, m := range c.Staged {
+		m.Kill()
+		if m.ID == id {
+			m.seeds = seeds
+			m.Start()
 		}
 	}
 }

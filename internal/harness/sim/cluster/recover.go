@@ -16,7 +16,12 @@ const HaltPatience = 5 * time.Second
 // Reform takes the steps of larch recover for one range, as an operator who can reach only some machines.
 // It does not ask whether the range needs that: the replicas must know. done is not called if a machine dies meanwhile.
 func (c *Cluster) Reform(id keyspace.RangeID, reached []*Machine, done func(error)) {
-	f := &reform{c: c, id: id, done: done, deadline: c.Now() + HaltPatience}
+	c.ReformIf(func([]*Machine) bool { return true }, id, reached, done)
+}
+
+// ReformIf is Reform by an operator who walks away after halting some machines' replicas, unless sure of those.
+func (c *Cluster) ReformIf(sure func(halted []*Machine) bool, id keyspace.RangeID, reached []*Machine, done func(error)) {
+	f := &reform{c: c, id: id, sure: sure, done: done, deadline: c.Now() + HaltPatience}
 	newest := &keyspace.Descriptor{}
 	for _, m := range reached {
 		if m.Member() != nil {
@@ -44,6 +49,7 @@ type reform struct {
 	heard    []keyspace.NodeID
 	holders  []*Machine
 	deadline time.Duration
+	sure     func(halted []*Machine) bool
 	done     func(error)
 }
 
@@ -67,7 +73,7 @@ func (f *reform) halt(left []*Machine) {
 }
 
 func (f *reform) finish() {
-	if slices.ContainsFunc(f.holders, func(m *Machine) bool { return m.Member() == nil }) {
+	if slices.ContainsFunc(f.holders, func(m *Machine) bool { return m.Member() == nil }) || !f.sure(f.holders) {
 		return
 	}
 	best := slices.MaxFunc(f.holders, func(a, b *Machine) int {

@@ -25,6 +25,7 @@
 //	lead n1 [background]                    transfer a range's leadership
 //	change n4 step=add|promote|demote|remove [background]
 //	verify | remove-node n1                 as an operator would
+//	drain | activate n4 [via=n1]            likewise, but only ask, and only once
 //	reform n1...                            larch recover, by an operator who reaches only these; without key=, of all their ranges
 //
 //	kill n1... | shut-down n1 | power-off n1... | start n1... | pause n1 | resume n1
@@ -45,6 +46,7 @@
 //	move n1 [to=b]                          kill it, and copy its folder to a machine with other marks; all begin on a
 //	readdress n1... | swap-addresses n1 n2  kill them, and give them other addresses
 //	stage n1... [join=n2]                   until heal, run copies at other addresses, with each other for seeds
+//	misjoin n1 join=n2                      stop those copies, and start n1's again with that seed; see also "reform staged"
 //	fall-back n1 [to=a]                     kill it, and return to the folder and marks that it left there
 //
 //	run D                                   let time pass

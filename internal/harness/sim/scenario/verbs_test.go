@@ -26,8 +26,9 @@ var verbs = map[string]func(*story, line) string{
 	"add-everywhere": (*story).addEverywhere, "flood": (*story).flood,
 	"split": (*story).split, "split-many": (*story).splitMany, "lead": (*story).lead, "change": (*story).change,
 
-	"verify":      func(s *story, l line) string { s.Verify(s.rangeID(l), func(bool) {}); return "" },
-	"reform":      (*story).reform,
+	"verify": func(s *story, l line) string { s.Verify(s.rangeID(l), func(bool) {}); return "" },
+	"reform": (*story).reform,
+	"drain":  setState(directory.Draining), "activate": setState(directory.Active),
 	"remove-node": each((*story).removeNode),
 
 	"shut-down": each((*story).shutDown),
@@ -50,6 +51,7 @@ var verbs = map[string]func(*story, line) string{
 	"readdress":      each(func(s *story, m *cluster.Machine) { s.Readdress(m) }),
 	"swap-addresses": func(s *story, l line) string { s.SwapAddresses(s.machine(l, 0), s.machine(l, 1)); return "" },
 	"stage":          (*story).stage,
+	"misjoin":        func(s *story, l line) string { s.Misjoin(s.machine(l, 0).ID, s.named(arg(l, "join", ""))); return "" },
 	"superseded":     func(s *story, l line) string { return fmt.Sprint(s.machine(l, 0).Superseded, " times") },
 	"fail-sync":      each(failSync),
 	"copy-disk":      each(func(s *story, m *cluster.Machine) { s.copies[m] = m.Disk.Copy() }),
@@ -284,9 +286,13 @@ func (s *story) reform(l line) string {
 	for _, a := range l.CmdArgs {
 		if m := s.named(a.Key); m != nil {
 			reached = append(reached, m)
-			for _, status := range m.Replicas() {
-				ranges[status.Range.ID] = !l.HasArg("key") || status.Range.ID == s.rangeID(l)
-			}
+		} else if a.Key == "staged" {
+			reached = s.Staged
+		}
+	}
+	for _, m := range reached {
+		for _, status := range m.Replicas() {
+			ranges[status.Range.ID] = !l.HasArg("key") || status.Range.ID == s.rangeID(l)
 		}
 	}
 	open, refusals := 0, map[string]bool{}
@@ -304,6 +310,22 @@ func (s *story) reform(l line) string {
 	}
 	s.Require("larch recover ends", limit, func() bool { return open == 0 })
 	return strings.Join(slices.Sorted(maps.Keys(refusals)), "\n")
+}
+
+// setState makes a verb that asks one node, once, to give another a state.
+func setState(state directory.State) func(*story, line) string {
+	return func(s *story, l line) (outcome string) {
+		answered := false
+		s.named(arg(l, "via", "n1")).Do(func(m *core.Member) {
+			m.SetState(s.machine(l, 0).ID, state, func(err error) {
+				if answered = true; err != nil {
+					outcome = "failed"
+				}
+			})
+		})
+		s.Require("an answer comes", limit, func() bool { return answered })
+		return outcome
+	}
 }
 
 func (s *story) removeNode(gone *cluster.Machine) {

@@ -120,7 +120,8 @@ type Profile struct {
 	Prepared      []byte                 `protobuf:"bytes,7,opt,name=prepared,proto3" json:"prepared,omitempty"`                          // the bootstrap plan that the node is prepared for, in package directory's encoding
 	Addresses     [][]byte               `protobuf:"bytes,8,rep,name=addresses,proto3" json:"addresses,omitempty"`                        // records, in package command's encoding; only to Join
 	IdWindowNs    int64                  `protobuf:"varint,9,opt,name=id_window_ns,json=idWindowNs,proto3" json:"id_window_ns,omitempty"` // that the node would bootstrap a cluster with
-	Generation    uint32                 `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`                    // the latest of any of its replicas
+	Version       uint64                 `protobuf:"varint,10,opt,name=version,proto3" json:"version,omitempty"`                          // of its copy of the directory
+	Reformed      *Range                 `protobuf:"bytes,11,opt,name=reformed,proto3" json:"reformed,omitempty"`                         // one of its replicas' in the latest generation, if that is not the first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -218,11 +219,18 @@ func (x *Profile) GetIdWindowNs() int64 {
 	return 0
 }
 
-func (x *Profile) GetGeneration() uint32 {
+func (x *Profile) GetVersion() uint64 {
 	if x != nil {
-		return x.Generation
+		return x.Version
 	}
 	return 0
+}
+
+func (x *Profile) GetReformed() *Range {
+	if x != nil {
+		return x.Reformed
+	}
+	return nil
 }
 
 type Identity struct {
@@ -2161,7 +2169,7 @@ var File_admin_proto protoreflect.FileDescriptor
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\x0elarch.admin.v1\"\a\n" +
-	"\x05Empty\"\x91\x02\n" +
+	"\x05Empty\"\xbe\x02\n" +
 	"\aProfile\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x12\n" +
@@ -2172,11 +2180,10 @@ const file_admin_proto_rawDesc = "" +
 	"\bprepared\x18\a \x01(\fR\bprepared\x12\x1c\n" +
 	"\taddresses\x18\b \x03(\fR\taddresses\x12 \n" +
 	"\fid_window_ns\x18\t \x01(\x03R\n" +
-	"idWindowNs\x12\x1e\n" +
-	"\n" +
-	"generation\x18\n" +
-	" \x01(\rR\n" +
-	"generation\"\xa1\x01\n" +
+	"idWindowNs\x12\x18\n" +
+	"\aversion\x18\n" +
+	" \x01(\x04R\aversion\x121\n" +
+	"\breformed\x18\v \x01(\v2\x15.larch.admin.v1.RangeR\breformed\"\xa1\x01\n" +
 	"\bIdentity\x121\n" +
 	"\aprofile\x18\x01 \x01(\v2\x17.larch.admin.v1.ProfileR\aprofile\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x03R\x03pid\x12\x14\n" +
@@ -2417,59 +2424,60 @@ var file_admin_proto_goTypes = []any{
 	nil,                      // 34: larch.admin.v1.PutTokenReply.RemovedAtEntry
 }
 var file_admin_proto_depIdxs = []int32{
-	2,  // 0: larch.admin.v1.Identity.profile:type_name -> larch.admin.v1.Profile
-	9,  // 1: larch.admin.v1.DirectoryReply.nodes:type_name -> larch.admin.v1.Node
-	10, // 2: larch.admin.v1.DirectoryReply.ranges:type_name -> larch.admin.v1.Range
-	11, // 3: larch.admin.v1.Range.members:type_name -> larch.admin.v1.Member
-	10, // 4: larch.admin.v1.Summary.troubled:type_name -> larch.admin.v1.Range
-	13, // 5: larch.admin.v1.Summary.problems:type_name -> larch.admin.v1.Problem
-	16, // 6: larch.admin.v1.ReplicaList.replicas:type_name -> larch.admin.v1.Replica
-	10, // 7: larch.admin.v1.Replica.range:type_name -> larch.admin.v1.Range
-	18, // 8: larch.admin.v1.TrafficReport.keys:type_name -> larch.admin.v1.HotKey
-	19, // 9: larch.admin.v1.TrafficReport.latencies:type_name -> larch.admin.v1.Bucket
-	24, // 10: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
-	10, // 11: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
-	32, // 12: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
-	0,  // 13: larch.admin.v1.RecoverRequest.step:type_name -> larch.admin.v1.RecoverRequest.Step
-	10, // 14: larch.admin.v1.RecoverRequest.range:type_name -> larch.admin.v1.Range
-	16, // 15: larch.admin.v1.RecoverReply.replica:type_name -> larch.admin.v1.Replica
-	29, // 16: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
-	33, // 17: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
-	9,  // 18: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
-	34, // 19: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
-	1,  // 20: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
-	4,  // 21: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
-	5,  // 22: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
-	7,  // 23: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
-	1,  // 24: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.Empty
-	14, // 25: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
-	1,  // 26: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
-	20, // 27: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
-	22, // 28: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
-	25, // 29: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoverRequest
-	27, // 30: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
-	1,  // 31: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
-	30, // 32: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
-	2,  // 33: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
-	3,  // 34: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
-	1,  // 35: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
-	1,  // 36: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
-	8,  // 37: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
-	12, // 38: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
-	15, // 39: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
-	17, // 40: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
-	21, // 41: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
-	23, // 42: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
-	26, // 43: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.RecoverReply
-	1,  // 44: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.Empty
-	28, // 45: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
-	31, // 46: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
-	6,  // 47: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
-	34, // [34:48] is the sub-list for method output_type
-	20, // [20:34] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	10, // 0: larch.admin.v1.Profile.reformed:type_name -> larch.admin.v1.Range
+	2,  // 1: larch.admin.v1.Identity.profile:type_name -> larch.admin.v1.Profile
+	9,  // 2: larch.admin.v1.DirectoryReply.nodes:type_name -> larch.admin.v1.Node
+	10, // 3: larch.admin.v1.DirectoryReply.ranges:type_name -> larch.admin.v1.Range
+	11, // 4: larch.admin.v1.Range.members:type_name -> larch.admin.v1.Member
+	10, // 5: larch.admin.v1.Summary.troubled:type_name -> larch.admin.v1.Range
+	13, // 6: larch.admin.v1.Summary.problems:type_name -> larch.admin.v1.Problem
+	16, // 7: larch.admin.v1.ReplicaList.replicas:type_name -> larch.admin.v1.Replica
+	10, // 8: larch.admin.v1.Replica.range:type_name -> larch.admin.v1.Range
+	18, // 9: larch.admin.v1.TrafficReport.keys:type_name -> larch.admin.v1.HotKey
+	19, // 10: larch.admin.v1.TrafficReport.latencies:type_name -> larch.admin.v1.Bucket
+	24, // 11: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
+	10, // 12: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
+	32, // 13: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
+	0,  // 14: larch.admin.v1.RecoverRequest.step:type_name -> larch.admin.v1.RecoverRequest.Step
+	10, // 15: larch.admin.v1.RecoverRequest.range:type_name -> larch.admin.v1.Range
+	16, // 16: larch.admin.v1.RecoverReply.replica:type_name -> larch.admin.v1.Replica
+	29, // 17: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
+	33, // 18: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
+	9,  // 19: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
+	34, // 20: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
+	1,  // 21: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
+	4,  // 22: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
+	5,  // 23: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
+	7,  // 24: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
+	1,  // 25: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.Empty
+	14, // 26: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
+	1,  // 27: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
+	20, // 28: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
+	22, // 29: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
+	25, // 30: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoverRequest
+	27, // 31: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
+	1,  // 32: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
+	30, // 33: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
+	2,  // 34: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
+	3,  // 35: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
+	1,  // 36: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
+	1,  // 37: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
+	8,  // 38: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
+	12, // 39: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
+	15, // 40: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
+	17, // 41: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
+	21, // 42: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
+	23, // 43: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
+	26, // 44: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.RecoverReply
+	1,  // 45: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.Empty
+	28, // 46: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
+	31, // 47: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
+	6,  // 48: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
+	35, // [35:49] is the sub-list for method output_type
+	21, // [21:35] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }

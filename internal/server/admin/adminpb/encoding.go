@@ -13,7 +13,10 @@ import (
 func EncodeProfile(p directory.Profile) *Profile {
 	m := &Profile{
 		Addr: p.Addr, Zone: p.Zone, Disk: p.Store.Disk, Incarnation: uint64(p.Store.Incarnation),
-		Cluster: p.Cluster, Node: uint32(p.Node), IdWindowNs: int64(p.IDWindow),
+		Cluster: p.Cluster, Node: uint32(p.Node), IdWindowNs: int64(p.IDWindow), Version: p.Version,
+	}
+	if p.Reformed != nil {
+		m.Reformed = EncodeRange(p.Reformed)
 	}
 	// A bootstrap plan names all of the first nodes, and matters only until the node is a member.
 	if p.Prepared != nil && p.Cluster == 0 {
@@ -26,7 +29,10 @@ func EncodeProfile(p directory.Profile) *Profile {
 func DecodeProfile(m *Profile) (directory.Profile, error) {
 	p := directory.Profile{
 		Addr: m.GetAddr(), Zone: m.GetZone(), Store: keyspace.StoreID{Disk: m.GetDisk(), Incarnation: keyspace.Incarnation(m.GetIncarnation())},
-		Cluster: m.GetCluster(), Node: keyspace.NodeID(m.GetNode()), IDWindow: time.Duration(m.GetIdWindowNs()),
+		Cluster: m.GetCluster(), Node: keyspace.NodeID(m.GetNode()), IDWindow: time.Duration(m.GetIdWindowNs()), Version: m.GetVersion(),
+	}
+	if m.GetReformed() != nil {
+		p.Reformed = DecodeBounds(m.Reformed)
 	}
 	if len(m.GetPrepared()) == 0 {
 		return p, nil
