@@ -108,7 +108,7 @@ func (g *gossip) receive(from keyspace.NodeID, message []byte) error {
 		g.d.cfg.Network.Send(from, peer.Directory, appendRecords(b, records))
 	case kind == addressMessage:
 		records := readRecords(&r)
-		if r.Err() == nil && g.d.addresses.movesLive(records, 0) == 0 {
+		if r.Err() == nil && g.d.addresses.movesLive(records, from) == 0 {
 			g.d.addresses.hear(records)
 		}
 	case kind == pageMessage:
