@@ -19,30 +19,56 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 )
 
 // This file has the trials of tokens and certificates.
 
-func (t *Trial) cert(args ...string) {
+func cert(args ...string) {
 	out, err := bare(append([]string{"cert"}, args...)...).CombinedOutput()
-	t.need("cert-failed", err == nil, string(out))
+	must(err == nil, args, string(out))
 }
 
-func (t *Trial) openSecure(nodes int) {
-	t.certs = t.dir + "/certs"
-	t.cert("ca", "--ca", t.dir+"/ca")
-	t.cert("node", "--ca", t.dir+"/ca", "--out", t.certs, "127.0.0.1")
-	t.open(nodes)
+// secure has a cluster that is yet to be founded use TLS and tokens.
+func (c *Cluster) secure() {
+	c.certs = c.dir + "/certs"
+	cert("ca", "--ca", c.dir+"/ca")
+	cert("node", "--ca", c.dir+"/ca", "--out", c.certs, "127.0.0.1")
 }
 
-// trust is what a client of the cluster trusts just now.
+// trust is what a client of the cluster trusts just now, or nil if there is no TLS.
 func (c *Cluster) trust() *tls.Config {
+	if c.certs == "" {
+		return nil
+	}
 	roots := x509.NewCertPool()
 	pem, _ := os.ReadFile(c.certs + "/ca.crt")
 	roots.AppendCertsFromPEM(pem)
 	return &tls.Config{RootCAs: roots, ServerName: "127.0.0.1"}
+}
+
+func (c *Cluster) grpcCredentials() grpc.DialOption {
+	if c.certs == "" {
+		return grpc.WithTransportCredentials(insecure.NewCredentials())
+	}
+	return grpc.WithTransportCredentials(credentials.NewTLS(c.trust()))
+}
+
+func bearing(ctx context.Context, token string) context.Context {
+	if token == "" {
+		return ctx
+	}
+	return metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+token)
+}
+
+func (c *Cluster) dialClient(ctx context.Context, token string) (*client.Client, error) {
+	var options []client.Option
+	if c.certs != "" {
+		options = append(options, client.WithTLS(c.trust()), client.WithToken(token))
+	}
+	return client.Dial(ctx, strings.Split(c.addrs(), ","), options...)
 }
 
 // A Session is one open connection with a token. It gives the reply to a GET, an INCRBY or a RANGE: OK, or an error's code.
@@ -51,15 +77,15 @@ type Session func(words ...string) string
 // sessions opens one at each API of a node. They are not closed before the run ends.
 func (t *Trial) sessions(n *Node, token string) map[string]Session {
 	link, _ := n.dialAs(token)
-	conn, err := grpc.NewClient(n.addr(0), grpc.WithTransportCredentials(credentials.NewTLS(t.trust())))
+	conn, err := grpc.NewClient(n.addr(0), t.grpcCredentials())
 	must(err == nil, err)
 	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
 	defer cancel()
-	library, dialErr := client.Dial(ctx, strings.Split(t.addrs(), ","), client.WithTLS(t.trust()), client.WithToken(token))
+	library, dialErr := t.dialClient(ctx, token)
 	return map[string]Session{
 		"redis": func(words ...string) string { return verdict(link.ask(words...)) },
 		"grpc": func(words ...string) string {
-			ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(context.Background(), "authorization", "Bearer "+token), 7*time.Second)
+			ctx, cancel := context.WithTimeout(bearing(context.Background(), token), 7*time.Second)
 			defer cancel()
 			c, key := pb.NewLarchClient(conn), []byte(words[1])
 			switch words[0] {
@@ -102,10 +128,13 @@ func verdict(reply string) string {
 	return reply
 }
 
-func (t *Trial) get(n *Node, path, token string) int {
-	request, _ := http.NewRequest("GET", "https://"+n.addr(2)+path, nil)
-	request.Header.Set("Authorization", "Bearer "+token)
-	reply, err := (&http.Client{Timeout: 7 * time.Second, Transport: &http.Transport{TLSClientConfig: t.trust(), DisableKeepAlives: true}}).Do(request)
+// get gives the status of a page, or 0.
+func (c *Cluster) get(n *Node, path, token string) int {
+	request, _ := http.NewRequest("GET", map[bool]string{true: "http://", false: "https://"}[c.certs == ""]+n.addr(2)+path, nil)
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	reply, err := (&http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{TLSClientConfig: c.trust(), DisableKeepAlives: true}}).Do(request)
 	if err != nil {
 		return 0
 	}
@@ -116,7 +145,8 @@ func (t *Trial) get(n *Node, path, token string) int {
 // roles tries each kind of token at each API, within its prefix and outside it.
 func (t *Trial) roles() {
 	t.flags = []string{"--log-level", "debug"}
-	t.openSecure(3)
+	t.secure()
+	t.open(3)
 	n, tokens := t.few[0], map[string]string{"none": "not-a-token"}
 	for _, role := range []string{"read", "write"} {
 		tokens[role] = t.do("token", "create", role, "--role", role, "--prefix", "s/")
@@ -154,7 +184,8 @@ func (t *Trial) roles() {
 
 // revocation revokes an admin's token while nodes are away in one way after another. Once that has succeeded, no node may accept it, on an open connection or a new one.
 func (t *Trial) revocation() {
-	t.openSecure(5)
+	t.secure()
+	t.open(5)
 	nodes := t.all()
 	slices.Reverse(nodes) // the first three have the directory, which must keep its majority
 	t.few, t.rest = nodes[:1], nodes[1:]
@@ -204,7 +235,8 @@ func (t *Trial) revocation() {
 
 // certificates renews them and then replaces their authority, as docs/security.md says, while no delivery may fail.
 func (t *Trial) certificates() {
-	t.openSecure(3)
+	t.secure()
+	t.open(3)
 	from := now()
 	presented := func(n *Node) (serial string) {
 		if c, err := tls.Dial("tcp", n.addr(1), t.trust()); err == nil {
@@ -215,7 +247,7 @@ func (t *Trial) certificates() {
 	}
 	issue := func(ca string) {
 		old := presented(t.few[0])
-		t.cert("node", "--ca", t.dir+ca, "--out", t.dir+"/next", "127.0.0.1")
+		cert("node", "--ca", t.dir+ca, "--out", t.dir+"/next", "127.0.0.1")
 		shell(fmt.Sprintf("cp %s/next/node.* %s", t.dir, t.certs))
 		for _, n := range t.all() {
 			t.expect("not-renewed", soon(10*time.Second, func() bool { return !slices.Contains([]string{old, ""}, presented(n)) }), n.name)
@@ -226,7 +258,7 @@ func (t *Trial) certificates() {
 		t.wait(4, 5)
 	}
 	issue("/ca")
-	t.cert("ca", "--ca", t.dir+"/ca2")
+	cert("ca", "--ca", t.dir+"/ca2")
 	trust("ca/ca.crt ca2/ca.crt")
 	issue("/ca2")
 	trust("ca2/ca.crt")

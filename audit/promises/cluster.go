@@ -23,7 +23,6 @@ import (
 	pb "github.com/larchkv/larch/proto"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/credentials/insecure"
 )
 
 // A Node is one process. Its first port is also its group, by which the firewall knows its connections.
@@ -135,7 +134,10 @@ func (c *Cluster) newNode() *Node {
 	n.data = filepath.Join(c.dir, n.name)
 	n.listen.Store(int64(n.port))
 	n.free(plenty)
-	conn, err := grpc.NewClient(n.addr(0), grpc.WithTransportCredentials(insecure.NewCredentials()),
+	conn, err := grpc.NewClient(n.addr(0), c.grpcCredentials(),
+		grpc.WithUnaryInterceptor(func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, call grpc.UnaryInvoker, options ...grpc.CallOption) error {
+			return call(bearing(ctx, c.token), method, request, reply, conn, options...)
+		}),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: 100 * time.Millisecond, MaxDelay: 100 * time.Millisecond, Multiplier: 1}, MinConnectTimeout: 20 * time.Second}),
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { // so that the firewall can tell it from the Go client
 			return (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}).DialContext(ctx, "tcp", n.addr(0))
@@ -285,6 +287,11 @@ func (c *Cluster) found(nodes int) {
 	for _, verb := range []string{fmt.Sprint("init --replicas ", c.replicas), "split b c d e f g", "status --wait 60s"} {
 		out, ok := c.larch(strings.Fields(verb)...)
 		must(ok, out)
+	}
+	if c.certs != "" {
+		token, ok := c.larch("token", "create", "clerk", "--role", "write")
+		must(ok, token)
+		c.token = strings.TrimSpace(token)
 	}
 }
 

@@ -110,10 +110,7 @@ func (s Stage) storm(faults int, reboots bool) {
 	s.mend()
 }
 
-func (s Stage) probe(n *Node, path string) bool {
-	reply, err := (&http.Client{Timeout: 5 * time.Second}).Get("http://" + n.addr(2) + path)
-	return err == nil && reply.Body.Close() == nil && reply.StatusCode == http.StatusOK
-}
+func (s Stage) probe(n *Node, path string) bool { return s.get(n, path, "") == http.StatusOK }
 
 func (s Stage) ready(n *Node) {
 	ready := false

@@ -386,7 +386,7 @@ func (l *Load) start(seed uint64, bulk int) {
 		}))
 	}
 	for _, n := range l.all() {
-		library := redis.NewClient(&redis.Options{Addr: n.addr(1)})
+		library := redis.NewClient(&redis.Options{Addr: n.addr(1), TLSConfig: l.trust(), Password: l.token})
 		every(300*time.Millisecond, detached(func(r *rand.Rand) { l.library(r, n, library) }))
 	}
 	every(100*time.Millisecond, detached(l.quietProduct))

@@ -18,8 +18,6 @@ import (
 	"strings"
 	"syscall"
 	"time"
-
-	"github.com/larchkv/larch/client"
 )
 
 const tinyFlags = "--id-window 10s --split-size 4MiB --replace-after 20s --tune trim-entries=50 --tune follower-patience=2s --tune flush-period=500ms " +
@@ -34,6 +32,7 @@ var (
 	skip       = flag.String("skip", "", "all but these faults")
 	bulk       = flag.Int("bulk", 4, "callers that each add to about 2,500 tallies a second")
 	trialNames = flag.String("trials", "all", "the trials that follow the faults, separated by commas, or all, or none")
+	withTLS    = flag.Bool("tls", false, "put the load and the faults on a cluster with TLS and tokens")
 	extra      = flag.String("flags", "", "more flags for every node")
 )
 
@@ -82,9 +81,12 @@ func underLoad(record *Record, dir string) (suspects []string) {
 	}
 	c.flags = append(c.flags, strings.Fields(*extra)...)
 	say("the shape is %s", shape)
+	if *withTLS {
+		c.secure()
+	}
 	c.found(int(num(parts[0])))
 	var err error
-	c.client, err = client.Dial(context.Background(), strings.Split(c.addrs(), ","))
+	c.client, err = c.dialClient(context.Background(), c.token)
 	must(err == nil, err)
 
 	ctx, stop := context.WithCancel(context.Background())

@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"os"
@@ -122,7 +123,11 @@ func (s Stage) backlog() {
 		return
 	}
 	defer c.Close()
-	raw, _ := c.Conn.(*net.TCPConn).SyscallConn()
+	socket := c.Conn
+	if secure, is := socket.(*tls.Conn); is {
+		socket = secure.NetConn()
+	}
+	raw, _ := socket.(*net.TCPConn).SyscallConn()
 	raw.Control(func(fd uintptr) { syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_SNDBUFFORCE, 8<<20) })
 	commands := append(slices.Repeat([][]string{{"EXISTS", fmt.Sprintf("%s%0200d", booked[0][1], 0)}}, 12000), booked...)
 	pipeline := encode(commands...)

@@ -109,9 +109,6 @@ func (t *Trial) another(name string, replicas int) *Cluster {
 // open founds the cluster and sets the clerks to work. One node, drawn by lot, is the few.
 func (t *Trial) open(nodes int) {
 	t.found(nodes)
-	if t.certs != "" {
-		t.token = t.do("token", "create", "clerk", "--role", "write")
-	}
 	for lane := range lanes {
 		r := rand.New(rand.NewPCG(t.r.Uint64(), 0))
 		t.clerks.Go(func() { t.clerk(r, lane) })
