@@ -265,6 +265,21 @@ var bugs = []bug{
 	{name: "succession-asks-only-the-directory", edits: []edit{
 		{"cluster/directory/succession.go", "member && !r.IsDirectory()", "member && false"},
 	}},
+	{name: "log-salted-with-disk-id", unit: "storage/datadir", edits: []edit{
+		{"storage/datadir/store.go", "Salt: s.label.LogSalt", "Salt: s.label.Store.Disk"},
+	}},
+	{name: "overwritten-mark-believed", unit: "storage/datadir", edits: []edit{
+		{"storage/datadir/machine.go", "info.Ino, info.Ctim", "info.Ino"},
+	}},
+	{name: "clones-share-a-disk-id", unit: "storage/datadir", edits: []edit{
+		{"storage/datadir/lifecycle.go", "s.label.DrawnAt != s.cfg.Addr", "false"},
+	}},
+	{name: "lone-stranger-believed", unit: "routing/seeds", edits: []edit{
+		{"routing/seeds/seeds.go", "if 2*len(unknown) < len(addrs) {", "if true {"},
+	}},
+	{name: "flipped-manifest-not-corrupt", unit: "storage/statedb", edits: []edit{
+		{"storage/statedb/state.go", "err = errors.Join(err, checkManifest(cfg))", ""},
+	}},
 	{name: "mark-ignores-tombstones", edits: []edit{
 		{"storage/datadir/marks.go", " || p.Erasures < marked.Erasures", ""},
 	}},
@@ -332,6 +347,27 @@ var bugs = []bug{
 	}},
 	{name: "extend-drains-reserve", unit: "statemachine/apply", edits: []edit{
 		{"statemachine/apply/write.go", "case does == wastes:", "case does == wastes && did&extends == 0:"},
+	}},
+	{name: "full-follower-counts-on-lost-member", edits: []edit{
+		{"multiraft/replica/leadership.go", "f.reachable() && !f.stalled && !l.r.snapshots[f.Replica]", "f.live"},
+	}},
+	{name: "compactions-claim-nothing", unit: "storage/statedb", edits: []edit{
+		{"storage/room/room.go", "q.claimed += bytes\n", "bytes = 0\n"},
+	}},
+	{name: "split-begins-without-room-to-end", unit: "storage/statedb", edits: []edit{
+		{"storage/statedb/policy.go", "if familyGrowth[family] <= left {", "if true {"},
+	}},
+	{name: "split-taken-for-even", unit: "storage/statedb", edits: []edit{
+		{"storage/statedb/range.go", "float64(a) / float64(a+b)", "0.5"},
+	}},
+	{name: "manifest-does-not-wait-for-room", unit: "storage/statedb", edits: []edit{
+		{"storage/statedb/yield.go", "return manifestFile{f}, nil", "return f, nil"},
+	}},
+	{name: "flush-outlives-disk-error", unit: "storage/statedb", edits: []edit{
+		{"storage/statedb/state.go", "if Failed(err) {", "if false {"},
+	}},
+	{name: "failing-flush-is-progress", unit: "storage/statedb", edits: []edit{
+		{"storage/statedb/flushes.go", "if !f.failing.Load() {", "if true {"},
 	}},
 	{name: "full-disk-stops-the-clock", edits: []edit{
 		{"multiraft/host/disk.go", "!entry.TellsOnlyTime(e)", "true || entry.TellsOnlyTime(e)"},

@@ -13,13 +13,14 @@ type compactor struct {
 	host                *Host
 	lowPriority, urgent sched.Pool
 	workers             [compactions]*sched.Serial
-	reclaimer           *sched.Serial
+	sweeper, reclaimer  *sched.Serial
 }
 
 func (c *compactor) start(h *Host) {
 	rt := h.cfg.Runtime
 	c.host, c.lowPriority, c.urgent = h, rt.LowPriorityPool("compact", compactions), rt.DiskPool("compact-behind", compactions)
-	c.reclaimer = sched.NewSerial(rt.Pool("reclaim", 1), c.reclaim)
+	c.sweeper = sched.NewSerial(rt.Pool("sweep", 1), func() { c.putOff("delete files", h.cfg.Store.State.Sweep()) })
+	c.reclaimer = sched.NewSerial(rt.Pool("reclaim", 1), func() { c.putOff("reclaim space", h.cfg.Store.State.Reclaim()) })
 	for i := range c.workers {
 		var running *statedb.Compaction
 		c.workers[i] = sched.NewSerial(c, func() {
@@ -44,7 +45,7 @@ func (c *compactor) Submit(step sched.Task) {
 func (c *compactor) pass() {
 	c.host.cfg.Store.State.SetPolicy(c.host.disk.policy())
 	c.wake()
-	c.reclaimer.Wake()
+	c.reclaim()
 }
 
 func (c *compactor) wake() {
@@ -64,24 +65,29 @@ func (c *compactor) step(running *statedb.Compaction) *statedb.Compaction {
 	switch ended, err := running.Step(); {
 	case !ended:
 		return running
-	case statedb.Corrupt(err):
-		h.failed(err)
-		return nil
 	case err != nil:
-		h.cfg.Logger.Debug("cannot compact just now", "range", running.Range(), "error", err)
+		c.putOff("compact", err)
 		return nil // until the next pass
 	case h.disk.reclaiming.Load():
-		h.flusher.soon(c.reclaimer.Wake)
+		h.flusher.soon(c.reclaim)
+	case h.disk.tight(): // the inputs take their space until the next flush
+		h.flusher.shortly(c.reclaim)
 	default:
-		h.flusher.eventually(c.reclaimer.Wake)
+		h.flusher.eventually(c.reclaim)
 	}
 	return h.cfg.Store.State.NextCompaction()
 }
 
 func (c *compactor) reclaim() {
-	if err := c.host.cfg.Store.State.Reclaim(); statedb.Corrupt(err) {
+	c.sweeper.Wake()
+	c.reclaimer.Wake()
+}
+
+// putOff takes the error, if any, of work that can be tried again, unless the disk has failed.
+func (c *compactor) putOff(work string, err error) {
+	if statedb.Failed(err) {
 		c.host.failed(err)
 	} else if err != nil {
-		c.host.cfg.Logger.Debug("cannot reclaim space just now", "error", err)
+		c.host.cfg.Logger.Debug("cannot "+work+" just now", "error", err)
 	}
 }

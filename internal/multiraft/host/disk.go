@@ -8,8 +8,10 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/multiraft/replica"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/storage/datadir"
+	"github.com/larchkv/larch/internal/storage/room"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
@@ -42,6 +44,12 @@ func (s *diskSpace) isFull() bool {
 	return latest != nil && (s.full.Load() || s.spare() < latest.Reserve)
 }
 
+// tight reports whether the disk could soon be full.
+func (s *diskSpace) tight() bool {
+	now := s.get()
+	return now.Free-now.Promised < 3*now.Reserve
+}
+
 // check measures the disk, and returns how large the log may be.
 func (s *diskSpace) check() (logBytes int64) {
 	cfg := &s.host.cfg
@@ -69,7 +77,7 @@ func (s *diskSpace) check() (logBytes int64) {
 	return min(cfg.LogBytes, now.Total/4, max(0, cfg.Store.Log.Bytes()+plenty))
 }
 
-// policy tells the store how much of the disk its compactions may take.
+// policy tells the store how much of the disk its compactions and snapshots may take.
 func (s *diskSpace) policy() statedb.Policy {
 	p := statedb.Policy{QuotaBytes: math.MaxInt64, Scarce: s.reclaiming.Load(), TreeBytes: s.host.cfg.TreeBytes, JournalBytes: s.host.cfg.JournalBytes}
 	if now := s.latest.Load(); now != nil {
@@ -78,30 +86,25 @@ func (s *diskSpace) policy() statedb.Policy {
 	return p
 }
 
-// declines reports whether a follower of d should not take some entries, for want of space.
+// declines reports whether a follower of d should not take a message's entries, for want of space.
 // It always takes those that only tell the time: they are tiny, and ids are forgotten by them.
-func (s *diskSpace) declines(d *keyspace.Descriptor, entries []*pb.Entry) bool {
-	if !s.isFull() || !slices.ContainsFunc(entries, func(e *pb.Entry) bool { return !entry.TellsOnlyTime(e) }) {
+func (s *diskSpace) declines(d *keyspace.Descriptor, m *replica.Message) bool {
+	if !s.isFull() || !slices.ContainsFunc(m.Raft.Entries, func(e *pb.Entry) bool { return !entry.TellsOnlyTime(e) }) {
 		return false
 	}
 	now, spare := s.get(), s.spare()
-	return spare < now.Floor || spare < now.Reserve/2 && !d.IsDirectory() && s.othersHaveSpace(d)
+	return spare < now.Floor || spare < now.Reserve/2 && !d.IsDirectory() && !m.Needed
 }
 
-func (s *diskSpace) othersHaveSpace(d *keyspace.Descriptor) bool {
-	withSpace := slices.DeleteFunc(slices.Clone(d.Members), func(m keyspace.Member) bool {
-		n := s.host.cfg.Liveness.Get(m.Node)
-		return m.Learner || !n.Live || n.Full
-	})
-	return len(withSpace) >= d.Majority()
-}
-
-// admits reports whether there is space for a snapshot of that size, in place of a group's state if g is not nil.
-// A full node takes one that is smaller than what it replaces: it may have missed the very deletions that would save it.
-func (s *diskSpace) admits(bytes int64, g *group, othersIncoming int) bool {
-	if !s.full.Load() {
-		return true
+// claim sets aside the space for a snapshot of that size, in place of a group's state if g is not nil, or returns nil.
+// One that is smaller than what it replaces may draw on the reserve: the node may have missed the very deletions that would save it.
+func (s *diskSpace) claim(bytes int64, g *group) *room.Claim {
+	quota, growth, now := s.host.cfg.Store.State.Quota(), bytes, s.get()
+	if g != nil {
+		growth -= g.applier.size()
 	}
-	now := s.get()
-	return g != nil && othersIncoming == 0 && bytes < g.applier.size() && bytes < now.Free-2*now.Floor
+	if growth >= 0 && (s.full.Load() || growth+now.Reserve/2-2*now.Floor > quota.Unclaimed()) {
+		return nil
+	}
+	return quota.Claim(bytes)
 }

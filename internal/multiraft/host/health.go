@@ -14,7 +14,9 @@ const (
 	stallLimit = time.Second
 	// hurtingStallLimit replaces it if the workers are held up as well, as they are by reads from the same disk.
 	hurtingStallLimit = 400 * time.Millisecond
-	healthPeriod      = hurtingStallLimit / 3
+	// flushStallLimit is how long a flush of the state may get nowhere. Commands do not wait for it at first.
+	flushStallLimit = 2 * time.Second
+	healthPeriod    = hurtingStallLimit / 3
 	// transferPeriod is how often an ailing node's leaders look for transferees, since one that found none quiesces again.
 	transferPeriod = 500 * time.Millisecond
 )
@@ -44,12 +46,24 @@ type localHealth struct {
 	// These belong to look.
 	was           health.State
 	transferredAt time.Duration
+	flushProgress uint64
+	flushStuck    time.Duration
+}
+
+// flushStalled reports whether the state cannot be saved. A disk that is known to be out of space is ranked by that instead.
+func (l *localHealth) flushStalled() bool {
+	progress, pending := l.host.cfg.Store.State.Flushing()
+	l.flushStuck += healthPeriod
+	if !pending || progress != l.flushProgress {
+		l.flushProgress, l.flushStuck = progress, 0
+	}
+	return l.flushStuck > flushStallLimit && !l.host.disk.get().ReserveExhausted()
 }
 
 func (l *localHealth) look() {
 	h := l.host
 	stuck, now := h.cfg.Store.Log.Stuck(), h.cfg.Runtime.Now()
-	l.stalled.Store(stuck > stallLimit || stuck > hurtingStallLimit && (l.was.Stalled || h.admission.Delay() > hurtingStallLimit))
+	l.stalled.Store(l.flushStalled() || stuck > stallLimit || stuck > hurtingStallLimit && (l.was.Stalled || h.admission.Delay() > hurtingStallLimit))
 	is := h.Health()
 	l.report(is)
 	if is.Ailing() && h.counts.leaders.Load() > 0 && (is != l.was || now >= l.transferredAt+transferPeriod) {

@@ -65,7 +65,7 @@ func (h *Host) deliver(m *replica.Message) {
 		return
 	}
 	weight := raftlog.Weight(m.Raft.GetEntries())
-	if weight > 0 && (h.shouldDropAppends(g) || h.disk.declines(g.desc.Load(), m.Raft.Entries)) {
+	if weight > 0 && (h.shouldDropAppends(g) || h.disk.declines(g.desc.Load(), m)) {
 		return
 	}
 	g.mu.Lock()

@@ -107,7 +107,7 @@ func (h *Host) Recreate(lost *keyspace.Descriptor, least keyspace.Generation, do
 	done = h.later(done)
 	d := lost.Reformed(h.self.Node, h.self.Store, least)
 	in := &incomingSnapshot{host: h, desc: d, self: d.Members[0]}
-	if h.ranges.reserve(in, func(int) bool { return true }) != reserved {
+	if h.ranges.reserve(in, func() bool { return true }) != reserved {
 		done(errors.New("this node has a replica with some of those keys"))
 		return
 	}

@@ -231,7 +231,7 @@ const (
 
 // reserve keeps any other state from coming for a snapshot's range or keys, until cancel. It sets the
 // snapshot's group. fits is called with the registry locked, and told how many others are incoming.
-func (r *registry) reserve(in *incomingSnapshot, fits func(others int) bool) reservation {
+func (r *registry) reserve(in *incomingSnapshot, fits func() bool) reservation {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	id, replica := in.desc.ID, in.self.Replica
@@ -244,7 +244,7 @@ func (r *registry) reserve(in *incomingSnapshot, fits func(others int) bool) res
 		return supersedes
 	case r.overlaps(in):
 		return overlapping
-	case r.incoming[id] != nil || !fits(len(r.incoming)):
+	case r.incoming[id] != nil || !fits():
 		return notNow
 	}
 	r.incoming[id] = in

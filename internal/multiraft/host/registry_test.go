@@ -19,7 +19,7 @@ func addGroup(r *registry, d *keyspace.Descriptor, from *split) *group {
 }
 
 func offer(r *registry, d *keyspace.Descriptor, id keyspace.ReplicaID) reservation {
-	return r.reserve(&incomingSnapshot{desc: d, self: keyspace.Member{Replica: id}}, func(int) bool { return true })
+	return r.reserve(&incomingSnapshot{desc: d, self: keyspace.Member{Replica: id}}, func() bool { return true })
 }
 
 func TestASplitLeavesNoKeyFree(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"github.com/larchkv/larch/internal/multiraft/replica"
 	"github.com/larchkv/larch/internal/multiraft/snapshot"
 	"github.com/larchkv/larch/internal/statemachine/apply"
+	"github.com/larchkv/larch/internal/storage/room"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
@@ -38,6 +39,7 @@ type incomingSnapshot struct {
 	host  *Host
 	desc  *keyspace.Descriptor
 	self  keyspace.Member
+	room  *room.Claim
 	group *group // whose state it replaces; nil for a new replica
 }
 
@@ -49,7 +51,11 @@ func (r *snapshotReceiver) Reserve(d *keyspace.Descriptor, id keyspace.ReplicaID
 		return nil, snapshot.Lost
 	}
 	in := &incomingSnapshot{host: h, desc: d, self: self}
-	switch h.ranges.reserve(in, func(others int) bool { return h.disk.admits(bytes, in.group, others) }) {
+	fits := func() bool {
+		in.room = h.disk.claim(bytes, in.group)
+		return in.room != nil
+	}
+	switch h.ranges.reserve(in, fits) {
 	case reserved:
 		return in, snapshot.Installed
 	case tooOld:
@@ -64,7 +70,13 @@ func (r *snapshotReceiver) Reserve(d *keyspace.Descriptor, id keyspace.ReplicaID
 }
 
 // Cancel implements snapshot.Reservation.
-func (in *incomingSnapshot) Cancel() { in.host.ranges.cancel(in) }
+func (in *incomingSnapshot) Cancel() {
+	in.room.Release()
+	in.host.ranges.cancel(in)
+}
+
+// Room implements snapshot.Reservation.
+func (in *incomingSnapshot) Room() *room.Claim { return in.room }
 
 // Install implements snapshot.Reservation.
 //

@@ -51,6 +51,7 @@ type follower struct {
 	keyspace.Member
 	match, commit uint64
 	live, full    bool
+	stalled       bool
 	boot          uint64
 	liveAt        time.Duration // when its node was last seen live, and not held back by a full disk
 	silentSince   time.Duration // of the oldest heartbeat unanswered; zero if none
@@ -216,6 +217,26 @@ func (l *leadership) mayTellTime() bool {
 	return l.r.due != 0 && l.quorate && !l.transferring() && l.r.applied == l.r.log.Last()
 }
 
+// shortOfSpace reports whether nothing can commit without a member whose disk is full. l may be nil.
+func (l *leadership) shortOfSpace() bool {
+	if l == nil {
+		return false
+	}
+	anyFull, withSpace := l.r.host.Health().Full, 0
+	if !anyFull {
+		withSpace++
+	}
+	for i := range l.followers {
+		switch f := &l.followers[i]; {
+		case f.full:
+			anyFull = true
+		case !f.Learner && f.reachable() && !f.stalled && !l.r.snapshots[f.Replica]:
+			withSpace++
+		}
+	}
+	return anyFull && withSpace < l.r.desc.Majority()
+}
+
 // reviewFollowers takes in what liveness says of the followers' nodes.
 func (l *leadership) reviewFollowers() {
 	r, liveVoters := l.r, 1
@@ -232,7 +253,7 @@ func (l *leadership) reviewFollowers() {
 			f.catchUp.doubt(n.Boot != f.boot)
 			l.heartbeatSoon, l.restamp, l.idleTicks = l.heartbeatSoon || n.Live, l.restamp || n.Live, 0
 		}
-		f.live, f.full, f.boot = n.Live, n.Full, n.Boot
+		f.live, f.full, f.stalled, f.boot = n.Live, n.Full, n.Stalled, n.Boot
 		if f.live && !f.Learner {
 			liveVoters++
 		}

@@ -131,16 +131,8 @@ func (p *proposer) serve(l *leadership) {
 // refuseForSpace turns away the queued writes that no majority has disk space for. Whether
 // the others free anything shows only when they are applied, so their entries are marked.
 func (p *proposer) refuseForSpace(l *leadership) {
-	own, withSpace := p.r.host.Health(), 0
-	if !own.Full {
-		withSpace++
-	}
-	for i := range l.followers {
-		if f := &l.followers[i]; !f.Learner && f.live && !f.full {
-			withSpace++
-		}
-	}
-	p.diskFull = withSpace < p.r.desc.Majority() || own.ReserveExhausted
+	own := p.r.host.Health()
+	p.diskFull = own.ReserveExhausted || l.shortOfSpace()
 	if !p.diskFull {
 		return
 	}

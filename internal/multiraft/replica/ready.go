@@ -169,6 +169,7 @@ func (r *Replica) wrap(m *pb.Message) Message {
 		m.Commit = new(r.log.Commit) // so that the leader knows when it may quiesce
 	case pb.MsgApp, pb.MsgHeartbeat:
 		out.Number, out.Boot = r.trimmer.floor, r.Boot
+		out.Needed = r.leadership.shortOfSpace()
 	}
 	return out
 }

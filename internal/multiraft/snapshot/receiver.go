@@ -103,9 +103,17 @@ func (r *receiver) handleChunk(in *incoming, body *wire.Reader) {
 		}
 		r.cfg.Fence.LearnAll(incarnations)
 		in.staging = r.cfg.Store.Stage(meta)
+		in.staging.Room = in.reservation.Room()
 	}
 	// Nothing has been promised yet, so even a full disk only fails the transfer.
-	if body.Err() != nil || in.staging.Add(body.Rest(), last) != nil {
+	err := body.Err()
+	if err == nil {
+		err = in.staging.Add(body.Rest(), last)
+	}
+	if statedb.Failed(err) {
+		r.cfg.Fatal(err)
+	}
+	if err != nil {
 		r.finish(in, Failed)
 		return
 	}

@@ -29,6 +29,7 @@ import (
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/network/peer"
+	"github.com/larchkv/larch/internal/storage/room"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
@@ -63,6 +64,8 @@ type Receiver interface {
 
 // Reservation keeps a range's keys free for it. Exactly one of its methods is called.
 type Reservation interface {
+	// Room is the disk space that has been set aside for it.
+	Room() *room.Claim
 	// Install installs the state, and calls done when it has finished with the staging.
 	Install(st *statedb.Staging, done func(Outcome))
 	Cancel()
@@ -78,7 +81,7 @@ type Config struct {
 	Receiver    Receiver
 	ChunkBytes  int
 	BytesPerSec int64
-	Fatal       func(error) // the store cannot be read
+	Fatal       func(error) // the store cannot be read or written
 }
 
 // Service sends and receives a node's snapshots. It sends on one worker. It receives on two, which

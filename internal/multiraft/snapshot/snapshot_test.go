@@ -14,6 +14,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/network/peer"
+	"github.com/larchkv/larch/internal/storage/room"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
@@ -123,6 +124,8 @@ func (f *fixture) Reserve(*keyspace.Descriptor, keyspace.ReplicaID, int64) (Rese
 	f.note("reserve")
 	return f, Failed
 }
+
+func (f *fixture) Room() *room.Claim { return nil }
 
 func (f *fixture) Cancel() { f.note("cancel") }
 

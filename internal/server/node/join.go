@@ -38,8 +38,11 @@ func (n *node) join(ctx context.Context) error {
 	}
 	seeds := n.cfg.withoutSelf(n.cfg.Join)
 	if len(seeds) == 0 {
-		if n.core.Member() == nil {
+		// A replica of the directory soon makes good a list of nodes that has been lost. Nothing else would.
+		if m := n.core.Member(); m == nil {
 			n.cfg.Logger.Info("waiting for larch init")
+		} else if sleep(ctx, joinQuiet) && len(m.Directory.Fleet().Nodes) == 0 {
+			return errors.New("this node has lost its list of the others, and cannot find its cluster: start it again with --join")
 		}
 		return nil
 	}

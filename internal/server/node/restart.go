@@ -20,21 +20,26 @@ import (
 	"github.com/larchkv/larch/internal/server/clientapi"
 	"github.com/larchkv/larch/internal/server/slowclient"
 	"github.com/larchkv/larch/internal/storage/datadir"
+	"github.com/larchkv/larch/internal/storage/room"
 )
 
 // maxSupersessions is more than a chain of moves explains. Two copies that run at once would go on for ever.
 const maxSupersessions = 3
 
+// complaintPeriod is how often a node that cannot start yet says why.
+const complaintPeriod = 30 * time.Second
+
 var errSuperseded = errors.New("another copy of this node's folder has run since this one did")
 
 // Run runs a node until ctx ends, or until it turns out to be unwelcome in its cluster.
-// If its folder proves to be an old copy, or corrupt, it starts again without trusting that.
+// If its folder proves to be an old copy, or corrupt, it starts again without trusting that. If its disk is full, it waits.
 func Run(ctx context.Context, cfg Config) error {
 	cfg.Advertise = cmp.Or(cfg.Advertise, cfg.Listen)
 	if err := cfg.validate(); err != nil {
 		return err
 	}
 	tenure := &tenure{began: time.Now()}
+	var complainAt time.Time
 	for superseded, startAnew := 0, false; ctx.Err() == nil; {
 		switch err := run(ctx, cfg, tenure, startAnew, superseded > 0); {
 		case errors.Is(err, errSuperseded) && superseded < maxSupersessions:
@@ -47,6 +52,12 @@ func Run(ctx context.Context, cfg Config) error {
 				return err
 			}
 			startAnew = true
+		case room.Lacking(err):
+			if time.Now().After(complainAt) {
+				cfg.Logger.Error("waiting to start until the disk has some space", "error", err)
+				complainAt = time.Now().Add(complaintPeriod)
+			}
+			sleep(ctx, time.Second)
 		default:
 			return err
 		}
@@ -58,7 +69,6 @@ func Run(ctx context.Context, cfg Config) error {
 // all that its corrupt store holds can be copied again. Whatever corrupted it may have
 // done the same to others, and then what is still readable here could be all that is left.
 func awaitServedByOthers(ctx context.Context, cfg Config, corruption error) error {
-	const complaintPeriod = 30 * time.Second
 	cluster, known, err := directory.SavedNodes(datadir.Folder{FS: vfs.Default, Dir: cfg.Dir, Logger: cfg.Logger})
 	if err != nil {
 		return errors.Join(corruption, err)

@@ -19,6 +19,7 @@ const (
 
 // Space is the free space on a store's disk. As it runs out, a node passes these thresholds in turn:
 //
+//	3 × Reserve   the files that compactions have replaced are deleted promptly
 //	2 × Reserve   the log keeps only what the node itself needs
 //	Reserve       the disk counts as full
 //	Reserve / 2   followers take no entries that their ranges can commit without them

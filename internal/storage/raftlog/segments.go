@@ -6,12 +6,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/storage/room"
 )
 
 const (
@@ -81,7 +80,7 @@ func (s *segments) write(p position, data []byte) error {
 	seg := s.get(p.segment())
 	if seg == nil {
 		// The recycler has fallen behind. A growing file is slower to sync, but better than waiting.
-		if err := awaitSpace(func() error { return s.add(p.segment(), "") }); err != nil {
+		if err := s.awaitSpace(func() error { return s.add(p.segment(), "") }); err != nil {
 			return err
 		}
 		seg = s.get(p.segment())
@@ -95,21 +94,18 @@ func (s *segments) write(p position, data []byte) error {
 			s.recycler.Wake()
 		}
 	}
-	if err := awaitSpace(func() error { _, err := seg.WriteAt(data, p.offset()); return err }); err != nil {
+	if err := s.awaitSpace(func() error { _, err := seg.WriteAt(data, p.offset()); return err }); err != nil {
 		return err
 	}
 	return seg.SyncData()
 }
 
-// awaitSpace repeats a write until the disk has space for it, so that a full disk is only a stalled one.
-// A sync that fails can never be repeated, but a write can. The simulator's disk is never quite full, so this may sleep in real time.
-func awaitSpace(write func() error) error {
-	const pause = 100 * time.Millisecond
-	err := write()
-	for ; errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT); err = write() {
-		time.Sleep(pause)
+// awaitSpace waits for room once the log has started. Until then a full disk fails the opening, which can be given up.
+func (s *segments) awaitSpace(write func() error) error {
+	if s.recycler == nil {
+		return write()
 	}
-	return err
+	return room.Await(write)
 }
 
 // add opens segment number, giving it the file named spare, if any. The writer
@@ -117,7 +113,9 @@ func awaitSpace(write func() error) error {
 // twice is harmless, so neither ever waits for the other.
 func (s *segments) add(number uint32, spare string) error {
 	if spare != "" {
-		if err := s.cfg.FS.Link(spare, s.path(number)); err != nil && s.missing(number) {
+		if err := s.cfg.FS.Link(spare, s.path(number)); room.Lacking(err) {
+			return s.cfg.FS.Remove(spare) // the writer can do without
+		} else if err != nil && s.missing(number) {
 			return err
 		}
 		if err := s.cfg.FS.Remove(spare); err != nil {
@@ -191,8 +189,11 @@ func (s *segments) takeReleased() (uint32, *segment) {
 
 func (s *segments) retire(number uint32, seg *segment) error {
 	// The old name must be gone for good before the file can be written under a new one.
-	err := errors.Join(seg.Close(), s.cfg.FS.Rename(s.path(number), s.sparePath()), s.dir.Sync())
-	if err != nil {
+	err := s.cfg.FS.Rename(s.path(number), s.sparePath())
+	if room.Lacking(err) {
+		return errors.Join(seg.Close(), s.cfg.FS.Remove(s.path(number)), s.dir.Sync())
+	}
+	if err := errors.Join(err, seg.Close(), s.dir.Sync()); err != nil {
 		return err
 	}
 	next, writing := s.next(), s.writing.Load()

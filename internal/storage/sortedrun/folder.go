@@ -172,7 +172,9 @@ func (f *Folder) Sweep() (err error) {
 	f.mu.Unlock()
 	for _, r := range discarded {
 		f.bytes.Add(-r.Bytes)
-		err = errors.Join(err, f.fs.Remove(r.name()))
+		if failure := f.fs.Remove(r.name()); !errors.Is(failure, fs.ErrNotExist) {
+			err = errors.Join(err, failure)
+		}
 	}
 	return err
 }

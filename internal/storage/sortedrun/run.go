@@ -190,6 +190,23 @@ func (r *Run) read(p []byte, offset int64, wait bool) error {
 	return err
 }
 
+// BytesWithin returns the size of the pages that may have keys from lower up to upper, which is
+// no bound if it is empty. It may read the index, and leaves any error for a look-up to meet.
+func (r *Run) BytesWithin(lower, upper []byte) int64 {
+	rd, err := r.open(true)
+	if err != nil {
+		return r.Bytes
+	}
+	from, _ := rd.locate(lower)
+	to, possible := rd.locate(upper)
+	if len(upper) == 0 {
+		to = rd.pages()
+	} else if possible {
+		to++
+	}
+	return rd.offset(to) - rd.offset(from)
+}
+
 // Warm loads the run's index, and has the kernel cache whatever of its file seems not to be cached. Errors are left for a look-up to meet.
 func (r *Run) Warm(buffer []byte) {
 	const probeBytes = 8 << 10

@@ -3,7 +3,6 @@ package statedb
 import (
 	"math"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -40,7 +39,7 @@ func (t Tree) bySize(layers []layer, allowed int) (n int) {
 	return n
 }
 
-// wasteful reports whether so much of a tree is garbage that all its runs should be merged. The range must be locked.
+// wasteful reports whether so much of a tree is garbage, or another's, that all its runs should be merged. The range must be locked.
 func (r *Range) wasteful(t Tree) bool {
 	layers, garbage, share := r.trees[t].current(), r.trees[t].garbage, int64(4)
 	if r.store.policy.Load().Scarce {
@@ -51,7 +50,7 @@ func (r *Range) wasteful(t Tree) bool {
 			garbage += l.Logical/2 + 1
 		}
 	}
-	return garbage > sum(layers).logical/share && len(layers) > 0 && leading(layers, true) == len(layers)
+	return (garbage > sum(layers).logical/share || r.trees[t].splits > 0) && len(layers) > 0 && leading(layers, true) == len(layers)
 }
 
 // merge is some of a tree's layers on their way into one.
@@ -60,6 +59,7 @@ type merge struct {
 	inputs    []layer
 	whole     bool // they include the oldest
 	garbage   int64
+	splits    int64
 	bounds    Bounds
 	forgotten time.Duration
 	reader    *sortedrun.Merge
@@ -70,7 +70,7 @@ func (r *Range) newMerge(t Tree, n int) *merge {
 	layers := r.trees[t].current()
 	m := &merge{inputs: layers[:n], whole: n == len(layers), bounds: t.Bounds(r.span), forgotten: r.forgotten}
 	if m.whole {
-		m.garbage = r.trees[t].garbage
+		m.garbage, m.splits = r.trees[t].garbage, r.trees[t].splits
 	}
 	m.output = newOutput(t, m.whole, sum(m.inputs).pairs)
 	return m
@@ -124,8 +124,8 @@ func (r *Range) mergeInMemory(b *batch, t Tree) error {
 		made[0].firstSave, made[0].lastSave, made[0].journalBytes = layers[n-1].firstSave, layers[0].lastSave, in.journalBytes
 	}
 	tree.replace(0, n, made...)
-	if in.files > 0 || m.garbage > 0 {
-		tree.garbage -= m.garbage
+	if in.files > 0 || m.garbage+m.splits > 0 {
+		tree.garbage, tree.splits = tree.garbage-m.garbage, tree.splits-m.splits
 		r.stageFiles(b)
 	}
 	return nil
@@ -156,7 +156,7 @@ func (r *Range) compact(t Tree, evict bool) *Compaction {
 	}
 	var needed int64
 	switch {
-	case r.needsFullCompaction(t):
+	case !evict && r.needsFullCompaction(t):
 		n, needed = free, r.liveBytes(t)
 	case evict && n > 0:
 		n = max(n, t.bySize(layers, free))
@@ -164,10 +164,12 @@ func (r *Range) compact(t Tree, evict bool) *Compaction {
 	default:
 		return nil
 	}
-	if needed > max(r.store.quota.Load(), 0) {
+	claim := r.store.quota.Claim(needed)
+	if claim == nil {
 		return nil
 	}
 	c := &Compaction{merge: r.newMerge(t, n), owner: r}
+	c.claim = claim
 	ref(runsOf(c.inputs))
 	r.markBusy(t, c.inputs, true)
 	return c
@@ -202,18 +204,19 @@ func (r *Range) markBusy(t Tree, inputs []layer, busy bool) (from int) {
 func (c *Compaction) Range() keyspace.RangeID { return c.owner.id }
 
 // Step does a fraction of a millisecond's work, or one wait for the disk, and reports whether the compaction has
-// ended. Any error ends it too, and leaves the tree as it was. Only one that is Corrupt means that the store has failed.
+// ended. Any error ends it too, and leaves the tree as it was. See Failed for those that the store does not survive.
 func (c *Compaction) Step() (ended bool, err error) {
 	const pairsPerStep = 4096
 	r := c.owner
 	more, err := c.advance(pairsPerStep, drainBytes+c.writer.Buffered())
 	if err == nil && c.added > 0 && (!more || c.writer.Buffered() >= drainBytes) {
-		err = c.write()
+		err = c.spill(r.store.folder)
 	}
 	if err == nil && more {
 		return false, nil
 	}
 	defer unref(runsOf(c.inputs))
+	defer c.claim.Release()
 	var made []layer
 	if err == nil {
 		r.event(observe.CompactionWritten)
@@ -233,20 +236,13 @@ func (c *Compaction) Step() (ended bool, err error) {
 	return true, err
 }
 
-func (c *Compaction) write() error {
-	s := c.owner.store
-	if s.quota.Add(-int64(c.writer.Buffered())) < 0 {
-		return syscall.ENOSPC
-	}
-	return c.spill(s.folder)
-}
-
 func (c *Compaction) giveUp() {
 	r := c.owner
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.closed {
 		r.markBusy(c.tree, c.inputs, false)
+		r.trees[c.tree].failures++
 	}
 }
 
@@ -265,7 +261,7 @@ func (c *Compaction) commit(made []layer) error {
 		made[i].lastSave = c.inputs[0].lastSave
 	}
 	tree.replace(from, from+len(c.inputs), made...)
-	tree.garbage -= c.garbage
+	tree.garbage, tree.splits, tree.failures = tree.garbage-c.garbage, tree.splits-c.splits, 0
 	r.stageFiles(b)
 	return b.commit()
 }

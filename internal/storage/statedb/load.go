@@ -79,7 +79,7 @@ func (s *Store) loadFiles() error {
 			if err != nil {
 				return err
 			}
-			tree.garbage = r.Int()
+			tree.garbage, tree.splits = r.Int(), r.Int()
 			for range r.Len() {
 				f := namedFile{tree: tree, number: r.Uint()}
 				summaries[f.number], f.layer = readLayer(&r)

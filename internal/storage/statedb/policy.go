@@ -3,9 +3,12 @@ package statedb
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/larchkv/larch/internal/storage/room"
 )
 
 // DefaultTreeBytes suits a server. It bounds what a split copies.
@@ -13,8 +16,8 @@ const DefaultTreeBytes = 1 << 20
 
 // Policy is what the store's compactions may take, and must achieve.
 type Policy struct {
-	// QuotaBytes is how many bytes compactions may write, until the next Policy. One that needs more
-	// fails and is tried later, which leaves the last of the disk to flushes and the log.
+	// QuotaBytes is how many bytes compactions and snapshots may write, until the next Policy. One that
+	// needs more is put off, which leaves the last of the disk to flushes and the log.
 	QuotaBytes int64
 	// Scarce says that even a little garbage is worth a compaction.
 	Scarce bool
@@ -27,16 +30,17 @@ type Policy struct {
 // planner is how a Store chooses its compactions.
 type planner struct {
 	policy atomic.Pointer[Policy]
-	quota  atomic.Int64 // what is left of the policy's QuotaBytes
+	quota  room.Quota
+	// pebbleClaim belongs to Pebble's compaction. It is nil if there is none, or no room for it.
+	pebbleClaim atomic.Pointer[room.Claim]
 
 	journalBytes atomic.Int64 // of all trees
 	deletedBytes atomic.Int64 // from the journal, since Pebble was last compacted
 	pebbleBytes  atomic.Int64 // on disk, at the last Reclaim
 	outdated     atomic.Bool  // the list must be made again
 
-	listMu  sync.Mutex
-	list    []candidate // the most pressing last
-	skipped int         // where among the wasteful trees the last list began
+	listMu sync.Mutex
+	list   []candidate // the most pressing last
 }
 
 type candidate struct {
@@ -44,14 +48,22 @@ type candidate struct {
 	tree         Tree
 	journalBytes int64
 	evict        bool
+
+	// These are for a wasteful tree.
+	files    []layer
+	needed   int64
+	failures int
 }
 
 // SetPolicy should be called about twice a second. The store then looks for compactions afresh.
 func (s *Store) SetPolicy(p Policy) {
 	s.policy.Store(&p)
-	s.quota.Store(p.QuotaBytes)
+	s.quota.Set(p.QuotaBytes)
 	s.outdated.Store(true)
 }
+
+// Quota returns what is left of the policy's.
+func (s *Store) Quota() *room.Quota { return &s.quota }
 
 func (s *Store) journalMemory() int64 {
 	return cmp.Or(s.policy.Load().JournalBytes, max(s.cfg.MemoryBytes/journalShare, 4<<20))
@@ -104,7 +116,6 @@ func (s *Store) NextCompaction() *Compaction {
 // candidates lists the trees that are wasteful, and then those that must leave memory for the
 // journal to fit its budget. Those are the largest, so that each file is worth its syncs.
 func (s *Store) candidates() []candidate {
-	const mostWasteful = 16 // so that memory is soon looked at again
 	s.mu.Lock()
 	ranges := slices.Clone(s.ranges)
 	s.mu.Unlock()
@@ -121,6 +132,7 @@ func (s *Store) candidates() []candidate {
 			c := candidate{Range: r, tree: t, journalBytes: sum(layers[:leading(layers, true)]).journalBytes}
 			excess += c.journalBytes
 			if r.needsFullCompaction(t) {
+				c.files, c.needed, c.failures = filesOf(layers), r.liveBytes(t), r.trees[t].failures
 				wasteful = append(wasteful, c)
 			} else if c.journalBytes >= min(smallest, treeBytes) {
 				inMemory = append(inMemory, c)
@@ -128,10 +140,11 @@ func (s *Store) candidates() []candidate {
 		}
 		r.mu.Unlock()
 	}
-	if len(wasteful) > mostWasteful {
-		s.skipped += mostWasteful // those that the quota does not allow must not keep the others waiting
-		from := s.skipped % len(wasteful)
-		wasteful = slices.Concat(wasteful[from:], wasteful[:from])[:mostWasteful]
+	wasteful, putOff := choose(wasteful, s.quota.Unclaimed())
+	for _, c := range putOff {
+		if c.journalBytes >= min(smallest, treeBytes) {
+			inMemory = append(inMemory, c)
+		}
 	}
 	slices.SortStableFunc(inMemory, func(a, b candidate) int { return cmp.Compare(a.journalBytes, b.journalBytes) })
 	first := len(inMemory)
@@ -142,19 +155,69 @@ func (s *Store) candidates() []candidate {
 	return append(wasteful, inMemory[first:]...)
 }
 
+// choose returns the wasteful trees to compact next, the first last, and those that there is no room for.
+//
+// The parts of a split share their parent's files, and copying out of those frees nothing until all have
+// done so. So they go one family after another, and a family begins only if there is room for it to end.
+func choose(wasteful []candidate, quota int64) (chosen, putOff []candidate) {
+	const most = 16 // so that memory is soon looked at again
+	sharers, familyGrowth := map[uint64]int{}, map[uint64]int64{}
+	for _, c := range wasteful {
+		for _, l := range c.files {
+			sharers[l.Number]++
+		}
+	}
+	growth := func(c candidate) int64 {
+		own := slices.DeleteFunc(slices.Clone(c.files), func(l layer) bool { return sharers[l.Number] > 1 })
+		return max(0, c.needed-c.journalBytes-sum(own).bytes)
+	}
+	for _, c := range wasteful {
+		familyGrowth[c.family()] += growth(c)
+	}
+	left, fits := quota, map[uint64]bool{}
+	for _, family := range slices.Sorted(maps.Keys(familyGrowth)) {
+		if familyGrowth[family] <= left {
+			left, fits[family] = left-familyGrowth[family], true
+		}
+	}
+	for _, c := range wasteful {
+		if c.needed > quota || growth(c) > 0 && !fits[c.family()] {
+			putOff = append(putOff, c)
+		} else {
+			chosen = append(chosen, c)
+		}
+	}
+	// Those that have proved larger than they look must not keep the others waiting.
+	slices.SortStableFunc(chosen, func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(b.failures, a.failures), cmp.Compare(b.family(), a.family()))
+	})
+	return chosen[max(0, len(chosen)-most):], putOff
+}
+
+// family is the number of a wasteful tree's oldest file, or zero.
+func (c candidate) family() uint64 {
+	if len(c.files) == 0 {
+		return 0
+	}
+	return c.files[len(c.files)-1].Number
+}
+
 // Bytes returns the store's size on disk, with Pebble's part as of the last Reclaim.
 func (s *Store) Bytes() int64 { return s.pebbleBytes.Load() + s.folder.Bytes() }
 
-// Reclaim gives back the space of the files that nothing needs, and that of the journal's deleted runs
-// if they are many. It may take seconds. It should be called about twice a second, and calls must not overlap.
+// Sweep deletes the files that nothing needs. Unlike Reclaim it never waits for Pebble, which may be waiting for their space.
+func (s *Store) Sweep() error { return s.folder.Sweep() }
+
+// Reclaim sweeps, and gives back the space of the journal's deleted runs if they are many.
+// It may take seconds. It should be called about twice a second, and calls must not overlap.
 func (s *Store) Reclaim() error {
-	err := s.folder.Sweep()
+	err := s.Sweep()
 	live, deleted := s.journalBytes.Load(), s.deletedBytes.Load()
 	worthwhile := max(live, 32<<20)
 	if s.policy.Load().Scarce {
 		worthwhile = max(live/4, 64<<10)
 	}
-	if deleted > worthwhile && live < s.quota.Load() && err == nil {
+	if deleted > worthwhile && live < s.quota.Unclaimed() && err == nil {
 		err = s.db.Compact(context.Background(), []byte{0}, []byte{0xff}, false)
 		if err == nil {
 			s.deletedBytes.Add(-deleted)

@@ -1,8 +1,10 @@
 package statedb
 
 import (
+	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -24,6 +26,8 @@ type Range struct {
 	id    keyspace.RangeID
 	trees [trees]tree
 	freed int64 // the owner's addition to the garbage of the rows, since the last save
+
+	idBytes atomic.Int64 // what IDBytes last found
 
 	// mu orders the batches that change the range, and guards its trees.
 	mu        sync.Mutex
@@ -114,10 +118,13 @@ func (r *Range) HasIDs() bool {
 }
 
 // IDBytes estimates the logical size of the saved IDs, with those that are forgotten and still take space.
+// It never waits, since a save holds the lock for as long as Pebble cannot flush.
 func (r *Range) IDBytes() int64 {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return max(0, sum(r.trees[IDs].current()).logical-r.trees[IDs].garbage)
+	if r.mu.TryLock() {
+		r.idBytes.Store(max(0, sum(r.trees[IDs].current()).logical-r.trees[IDs].garbage))
+		r.mu.Unlock()
+	}
+	return r.idBytes.Load()
 }
 
 // Save writes the memtables and a Meta in one batch.
@@ -197,8 +204,8 @@ func (r *Range) drop(b *batch, t Tree, layers []layer) {
 func (r *Range) stageFiles(b *batch) {
 	var encoded []byte
 	for t := range trees {
-		files := slices.DeleteFunc(slices.Clone(r.trees[t].current()), func(l layer) bool { return !l.InFile() })
-		encoded = wire.Len(wire.Int(encoded, r.trees[t].garbage), len(files))
+		files := filesOf(r.trees[t].current())
+		encoded = wire.Len(wire.Int(wire.Int(encoded, r.trees[t].garbage), r.trees[t].splits), len(files))
 		for _, l := range files {
 			encoded = l.append(wire.Uint(encoded, l.Number))
 		}
@@ -206,7 +213,7 @@ func (r *Range) stageFiles(b *batch) {
 	b.set(rangeKey(filesPrefix, r.id), encoded)
 }
 
-// Split saves the range as the left half, and in the same batch makes the right. No file is read or written.
+// Split saves the range as the left half, and in the same batch makes the right. No file is written.
 func (r *Range) Split(left, right *Meta) (*Range, error) {
 	child, b := r.store.newRange(right.Range.ID), r.store.newBatch()
 	r.mu.Lock()
@@ -220,8 +227,12 @@ func (r *Range) Split(left, right *Meta) (*Range, error) {
 			layers[i].Ref()
 		}
 		child.push(b, t, layers)
-		tree.garbage += (sum(layers).logical - tree.garbage + 1) / 2
-		child.trees[t].garbage = tree.garbage
+		live, leftShare := float64(sum(layers).logical-tree.garbage), shareOfFirst(layers, t.Bounds(left.Range.Span), t.Bounds(right.Range.Span))
+		child.trees[t].garbage = tree.garbage + int64(math.Ceil(live*leftShare))
+		tree.garbage += int64(math.Ceil(live * (1 - leftShare)))
+		if len(layers) > 0 {
+			tree.splits, child.trees[t].splits = tree.splits+1, 1
+		}
 	}
 	child.stage(b, right)
 	child.stageFiles(b)
@@ -230,6 +241,15 @@ func (r *Range) Split(left, right *Meta) (*Range, error) {
 	r.mu.Unlock()
 	r.store.add(child)
 	return child, err
+}
+
+// shareOfFirst estimates how the bytes of some layers divide between two bounds. Room for a compaction is claimed by that.
+func shareOfFirst(layers []layer, first, second Bounds) float64 {
+	a, b := int64(1), int64(1)
+	for _, l := range layers {
+		a, b = a+l.BytesWithin(first.Lower, first.Upper), b+l.BytesWithin(second.Lower, second.Upper)
+	}
+	return float64(a) / float64(a+b)
 }
 
 // clear closes the range, and has a batch delete all of it. No other batch will change it.

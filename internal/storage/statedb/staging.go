@@ -6,12 +6,14 @@ import (
 
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/storage/page"
+	"github.com/larchkv/larch/internal/storage/room"
 )
 
 // Staging is a snapshot on its way in. Each tree becomes one run, which goes to
 // a file as it comes unless it is small. Nothing in the store changes until Install.
 type Staging struct {
 	Meta Meta
+	Room *room.Claim // if set before the first chunk, the files draw on it
 
 	store   *Store
 	outputs [trees]*output
@@ -46,6 +48,7 @@ func (st *Staging) add(t Tree, pairs int64, data []byte) error {
 	const mostFiltered = 1 << 24 // more only make the filter err more often
 	if st.outputs[t] == nil {
 		st.outputs[t] = newOutput(t, true, min(max(pairs, 1), mostFiltered))
+		st.outputs[t].claim = st.Room
 	}
 	o, bounds := st.outputs[t], t.Bounds(st.Meta.Range.Span)
 	var c page.Cursor

@@ -20,6 +20,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"log/slog"
 	"math"
 	"slices"
@@ -29,8 +31,10 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
@@ -67,9 +71,8 @@ type Store struct {
 	db     *pebble.DB
 	folder *sortedrun.Folder
 
-	erasures  erasures
-	unflushed atomic.Int64
-	flushEnds atomic.Pointer[chan struct{}] // closed when Pebble's latest flush has ended
+	erasures erasures
+	flushes  flushes
 	planner
 
 	mu      sync.Mutex
@@ -81,23 +84,30 @@ type Store struct {
 // What is whole and cannot be decoded is not: that is a bug or another version, and is so on every replica.
 func Corrupt(err error) bool { return pebble.IsCorruptionError(err) }
 
+// Failed reports whether err shows that the store cannot go on: it is corrupt, or its disk has reported an error.
+// A shortage is no failure.
+func Failed(err error) bool {
+	var errno syscall.Errno
+	passing := []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM}
+	return Corrupt(err) || errors.As(err, &errno) && !slices.Contains(passing, errno)
+}
+
 // Open opens a store, or creates one.
 func Open(cfg Config) (*Store, error) {
 	cfg.Observer = cmp.Or[observe.Observer](cfg.Observer, observe.Nobody{})
 	cfg.OpenFiles = cmp.Or(cfg.OpenFiles, math.MaxInt32)
 	s := &Store{cfg: cfg}
 	s.SetPolicy(Policy{QuotaBytes: math.MaxInt64, TreeBytes: DefaultTreeBytes})
-	options := newOptions(cfg, yieldingFS{cfg.FS, &s.quota})
-	var flushing int64 // one flush runs at a time
-	options.EventListener.FlushBegin = func(pebble.FlushInfo) {
-		flushing = s.unflushed.Load()
-		s.flushEnds.Store(new(make(chan struct{})))
-	}
-	options.EventListener.FlushEnd = func(info pebble.FlushInfo) {
-		if !errors.Is(info.Err, syscall.ENOSPC) {
-			s.unflushed.Add(-flushing)
+	options := newOptions(cfg, yieldingFS{cfg.FS, s})
+	events := options.EventListener
+	events.FlushBegin, events.FlushEnd = s.flushes.begin, s.flushes.end
+	events.CompactionBegin = func(pebble.CompactionInfo) { s.pebbleClaim.Swap(s.quota.Claim(s.journalBytes.Load())).Release() }
+	events.CompactionEnd = func(pebble.CompactionInfo) { s.pebbleClaim.Swap(nil).Release() }
+	events.BackgroundError = func(err error) {
+		options.Logger.Errorf("background error: %v", err)
+		if Failed(err) {
+			cfg.Fatal(fmt.Errorf("state store: %w", err))
 		}
-		close(*s.flushEnds.Load())
 	}
 	db, err := pebble.Open(cfg.Dir, options)
 	if err != nil {
@@ -120,6 +130,9 @@ func Peek(cfg Config) ([]Meta, map[keyspace.RangeID]keyspace.ReplicaID, error) {
 	options := newOptions(cfg, cfg.FS)
 	options.ReadOnly = true
 	db, err := pebble.Open(cfg.Dir, options)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = errors.Join(err, checkManifest(cfg))
+	}
 	if err != nil {
 		return nil, nil, err
 	}
@@ -127,6 +140,30 @@ func Peek(cfg Config) ([]Meta, map[keyspace.RangeID]keyspace.ReplicaID, error) {
 	metas, metasErr := s.Metas()
 	tombstones, err := s.Tombstones()
 	return metas, tombstones, errors.Join(metasErr, err, db.Close())
+}
+
+// checkManifest explains a missing table, if a record of the manifest fails its checksum. Pebble takes
+// that for a torn end, and stops there. But a table is deleted only once the record that gives it up has been synced.
+func checkManifest(cfg Config) error {
+	name, err := atomicfs.ReadMarker(cfg.FS, cfg.Dir, "manifest")
+	if err != nil || name == "" {
+		return nil
+	}
+	f, err := cfg.FS.Open(cfg.FS.PathJoin(cfg.Dir, name))
+	if err != nil {
+		return nil
+	}
+	defer f.Close()
+	for records := record.NewReader(f, 0); err == nil; {
+		var r io.Reader
+		if r, err = records.Next(); err == nil {
+			_, err = io.Copy(io.Discard, r)
+		}
+	}
+	if errors.Is(err, record.ErrInvalidChunk) || errors.Is(err, record.ErrZeroedChunk) || errors.Is(err, record.ErrUnexpectedEOF) {
+		return fmt.Errorf("%w: a record of %s fails its checksum", pebble.ErrCorruption, name)
+	}
+	return nil
 }
 
 // checkSequence catches the one kind of damage to its manifest that Pebble
@@ -215,7 +252,7 @@ func (l logger) Fatalf(format string, args ...any) {
 // It lets a flush that Pebble has begun end first, so that the two take turns with
 // the same memtables. Every commit would have to wait while a third was allocated.
 func (s *Store) Flush() error {
-	if ends := s.flushEnds.Load(); ends != nil {
+	if ends := s.flushes.ends.Load(); ends != nil {
 		<-*ends
 	}
 	s.mu.Lock()
@@ -229,9 +266,6 @@ func (s *Store) Flush() error {
 	unref(retired)
 	return nil
 }
-
-// Unflushed is about how many bytes have been committed and are not yet on disk.
-func (s *Store) Unflushed() int64 { return s.unflushed.Load() }
 
 // DiskReads counts the reads of runs that the page cache could not serve, those of compactions included, and their time.
 func (s *Store) DiskReads() (count uint64, took time.Duration) { return s.folder.DiskReads() }
@@ -344,7 +378,7 @@ func (b *batch) delete(key []byte) { b.note(b.batch.Delete(key, nil)) }
 func (b *batch) commit() error {
 	s := b.store
 	if b.err == nil {
-		s.unflushed.Add(int64(b.batch.Len()))
+		s.flushes.unflushed.Add(int64(b.batch.Len()))
 		b.err = b.batch.Commit(pebble.NoSync)
 	}
 	if b.err == nil && len(b.retired) > 0 {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/invariants"
 	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/storage/room"
 	"github.com/larchkv/larch/internal/storage/sortedrun"
 )
 
@@ -25,6 +26,10 @@ type tree struct {
 	// garbage is about how many logical bytes of the runs a merge of them all would drop, as far as is known
 	// without reading them: rows that were deleted or made smaller, and the other half of a split.
 	garbage int64
+	// splits counts those since all the runs were last merged. Until the next such merge, the runs are shared.
+	splits int64
+	// failures counts the compactions that have failed since one last succeeded.
+	failures int
 }
 
 // layer is a run in its tree.
@@ -128,6 +133,10 @@ func leading(layers []layer, files bool) (n int) {
 	return n
 }
 
+func filesOf(layers []layer) []layer {
+	return slices.DeleteFunc(slices.Clone(layers), func(l layer) bool { return !l.InFile() })
+}
+
 func runsOf(layers []layer) []*sortedrun.Run {
 	runs := make([]*sortedrun.Run, len(layers))
 	for i := range layers {
@@ -154,6 +163,7 @@ type output struct {
 	tree   Tree
 	writer *sortedrun.Writer // nil once it is finished
 	file   *sortedrun.File
+	claim  *room.Claim // on which the file draws, if any
 
 	// times is those of every so many pairs.
 	times       []time.Duration
@@ -189,7 +199,10 @@ func (o *output) add(key, value []byte) {
 
 // spill writes what has gathered to the output's file, which it makes if need be.
 func (o *output) spill(folder *sortedrun.Folder) (err error) {
-	if o.file == nil {
+	if o.claim != nil {
+		err = o.claim.Spend(o.writer.Buffered())
+	}
+	if err == nil && o.file == nil {
 		o.file, err = folder.Create(o.writer)
 	}
 	if err != nil {

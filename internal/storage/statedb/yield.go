@@ -1,19 +1,15 @@
 package statedb
 
 import (
-	"errors"
-	"sync/atomic"
+	"strings"
 	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/larchkv/larch/internal/storage/room"
 	"github.com/larchkv/larch/internal/sys/netpoll"
 )
-
-// fullDiskPause is how long a write takes to fail for want of space. Pebble
-// retries a failed flush or compaction at once, and would otherwise spin.
-const fullDiskPause = 100 * time.Millisecond
 
 const (
 	// A flush or a compaction runs for a time slice before it yields.
@@ -29,29 +25,58 @@ const (
 // Pebble starts those goroutines itself, outside any sched.Runtime, so this file uses real time and package netpoll.
 type yieldingFS struct {
 	vfs.FS
-	quota *atomic.Int64 // the bytes that compactions may still write
+	store *Store
 }
 
 func (fs yieldingFS) Unwrap() vfs.FS { return fs.FS }
 
-func (fs yieldingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	f, err := fs.FS.Create(name, category)
-	if err != nil {
+func (fs yieldingFS) Create(name string, category vfs.DiskWriteCategory) (f vfs.File, err error) {
+	create := func() error {
+		f, err = fs.FS.Create(name, category)
+		return err
+	}
+	if strings.Contains(fs.PathBase(name), "MANIFEST") { // or the marker that names it
+		if err := room.Await(create); err != nil {
+			return nil, err
+		}
+		return manifestFile{f}, nil
+	}
+	var claim *room.Claim
+	if category == "pebble-compaction" {
+		if claim = fs.store.pebbleClaim.Load(); claim == nil {
+			return nil, pauseIfFull(syscall.ENOSPC)
+		}
+	}
+	if err := create(); err != nil {
 		return nil, pauseIfFull(err)
 	}
-	return &yieldingFile{File: f, fs: fs, compaction: category == "pebble-compaction", sliceEnds: time.Now().Add(timeSlice)}, nil
+	return &yieldingFile{File: f, flushes: &fs.store.flushes, compaction: claim, sliceEnds: time.Now().Add(timeSlice)}, nil
+}
+
+// manifestFile waits for room, since Pebble cannot go on after any failure to write it.
+type manifestFile struct{ vfs.File }
+
+func (f manifestFile) Write(p []byte) (written int, _ error) {
+	err := room.Await(func() error {
+		n, err := f.File.Write(p[written:])
+		written += n
+		return err
+	})
+	return written, err
 }
 
 type yieldingFile struct {
 	vfs.File
-	fs         yieldingFS
-	compaction bool
+	flushes    *flushes
+	compaction *room.Claim // nil for a flush
 	sliceEnds  time.Time
 }
 
 func (f *yieldingFile) Write(p []byte) (int, error) {
-	if f.compaction && f.fs.quota.Add(-int64(len(p))) < 0 {
-		return 0, pauseIfFull(syscall.ENOSPC)
+	if f.compaction == nil {
+		f.flushes.advance()
+	} else if err := f.compaction.Spend(len(p)); err != nil {
+		return 0, pauseIfFull(err)
 	}
 	if now := time.Now(); now.After(f.sliceEnds) {
 		f.yield(now)
@@ -63,7 +88,7 @@ func (f *yieldingFile) Write(p []byte) (int, error) {
 // yield lets other work run. A flush then goes on for as long as it has waited, since a
 // starved one would stop every write, and so must have half a processor.
 func (f *yieldingFile) yield(since time.Time) {
-	if f.compaction {
+	if f.compaction != nil {
 		netpoll.YieldWhileBusy(maxYield)
 		f.sliceEnds = time.Now().Add(timeSlice)
 		return
@@ -77,10 +102,10 @@ func (f *yieldingFile) yield(since time.Time) {
 func (f *yieldingFile) Sync() error     { return pauseIfFull(f.File.Sync()) }
 func (f *yieldingFile) SyncData() error { return pauseIfFull(f.File.SyncData()) }
 
-// pauseIfFull sleeps in real time. The simulator's disk is never quite full.
+// pauseIfFull makes a failure for want of space or descriptors slow. Pebble retries a flush or a compaction at once, and would otherwise spin.
 func pauseIfFull(err error) error {
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
-		time.Sleep(fullDiskPause)
+	if err != nil && !Failed(err) {
+		time.Sleep(room.Pause)
 	}
 	return err
 }

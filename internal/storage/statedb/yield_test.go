@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/larchkv/larch/internal/storage/room"
 )
 
 func TestAFlushOnAFullDiskPausesBetweenTriesAndEndsWhenThereIsSpace(t *testing.T) {
@@ -26,7 +28,7 @@ func TestAFlushOnAFullDiskPausesBetweenTriesAndEndsWhenThereIsSpace(t *testing.T
 		must(t, err)
 		began := time.Now()
 		must(t, s.Flush()) // Open has left a key in the memtable
-		if took := time.Since(began); tries.Load() <= refusals || took < refusals*fullDiskPause {
+		if took := time.Since(began); tries.Load() <= refusals || took < refusals*room.Pause {
 			t.Errorf("operation %d was tried %d times in %v", kind, tries.Load(), took)
 		}
 		must(t, s.Close())

@@ -1,0 +1,71 @@
+package host
+
+import (
+	"log/slog"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/larchkv/larch/internal/storage/datadir"
+	"github.com/larchkv/larch/internal/storage/statedb"
+)
+
+// hostOn returns as much of a host as judges its disk.
+func hostOn(t *testing.T, fs vfs.FS, space datadir.Space) *Host {
+	state, err := statedb.Open(statedb.Config{FS: fs, Dir: "state", Logger: slog.New(slog.DiscardHandler)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { state.Close() })
+	h := &Host{cfg: Config{Store: &datadir.Store{State: state}}}
+	h.disk.host, h.health.host = h, h
+	h.disk.latest.Store(&space)
+	state.SetPolicy(h.disk.policy())
+	return h
+}
+
+func TestSnapshotsLeaveHalfOfTheReserve(t *testing.T) {
+	h := hostOn(t, vfs.NewMem(), datadir.Space{Free: 150, Reserve: 100, Floor: 10})
+	first := h.disk.claim(60, nil)
+	if first == nil || h.disk.claim(60, nil) != nil {
+		t.Fatal("one snapshot of 60 bytes should fit, and two should not")
+	}
+	first.Release()
+	if h.disk.claim(101, nil) != nil || h.disk.claim(100, nil) == nil {
+		t.Error("the largest snapshot should be of 100 bytes")
+	}
+}
+
+func TestANodeThatCannotFlushIsStalledThoughItsDiskHasSpace(t *testing.T) {
+	var noInodes atomic.Bool
+	var refusals atomic.Int32
+	h := hostOn(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".sst") && noInodes.Load() {
+			refusals.Add(1)
+			return syscall.ENOSPC
+		}
+		return nil
+	})), datadir.Space{Free: 1000, Reserve: 100, Floor: 10})
+	stalled := func() (is bool) {
+		for range 2 * flushStallLimit / healthPeriod {
+			is = h.health.flushStalled()
+		}
+		return is
+	}
+	noInodes.Store(true)
+	flushed := make(chan error)
+	go func() { flushed <- h.cfg.Store.State.Flush() }()
+	for refusals.Load() < 2 {
+		runtime.Gosched()
+	}
+	during := stalled()
+	noInodes.Store(false)
+	if err := <-flushed; err != nil || !during || stalled() {
+		t.Errorf("stalled was %v during the failures, and %v after them (%v)", during, stalled(), err)
+	}
+}

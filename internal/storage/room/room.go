@@ -1,0 +1,92 @@
+// Package room is how the store lives with a disk that may be full. What must be written
+// waits for room. What can be put off claims its room before it begins, so that several
+// such tasks do not all fail half way, and none takes what the node needs to recover.
+package room
+
+import (
+	"errors"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// Pause is the time between tries on a full disk. It is real time: the simulator's disk is never quite full.
+const Pause = 100 * time.Millisecond
+
+// Lacking reports whether err says that the disk is full.
+func Lacking(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
+// Await repeats a write until there is room for it, so that a full disk is only a stalled one.
+// It is not for a sync: after one has failed, a second try can falsely succeed.
+func Await(write func() error) error {
+	err := write()
+	for ; Lacking(err); err = write() {
+		time.Sleep(Pause)
+	}
+	return err
+}
+
+// Quota is the bytes that may be written by whatever can be put off. It is safe for concurrent use.
+type Quota struct {
+	mu      sync.Mutex
+	left    int64
+	claimed int64 // and not yet written
+}
+
+// Set says how many bytes may be written from now on, those that are claimed included.
+func (q *Quota) Set(bytes int64) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.left = max(bytes, 0)
+}
+
+// Unclaimed returns the most that could be claimed now.
+func (q *Quota) Unclaimed() int64 {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.unclaimed()
+}
+
+func (q *Quota) unclaimed() int64 { return max(q.left-q.claimed, 0) }
+
+// Claim sets bytes aside for one task, or returns nil if there are too few.
+func (q *Quota) Claim(bytes int64) *Claim {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	bytes = max(bytes, 0)
+	if bytes > q.unclaimed() {
+		return nil
+	}
+	q.claimed += bytes
+	return &Claim{q, bytes}
+}
+
+// Claim is one task's share of a Quota.
+type Claim struct {
+	quota *Quota
+	left  int64
+}
+
+// Spend is told of a write beforehand, and refuses it if the room has gone. A task
+// that has misjudged its size may go on, but only with what no other has claimed.
+func (c *Claim) Spend(bytes int) error {
+	q, n := c.quota, int64(bytes)
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	own := min(n, c.left)
+	if n > q.left || n-own > q.unclaimed() {
+		return syscall.ENOSPC
+	}
+	q.left, q.claimed, c.left = q.left-n, q.claimed-own, c.left-own
+	return nil
+}
+
+// Release gives up what has not been spent. It may be called again, and on nil.
+func (c *Claim) Release() {
+	if c == nil {
+		return
+	}
+	c.quota.mu.Lock()
+	defer c.quota.mu.Unlock()
+	c.quota.claimed, c.left = c.quota.claimed-c.left, 0
+}

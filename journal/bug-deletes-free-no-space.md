@@ -1,0 +1,3 @@
+# On full disks, deletes freed no space
+
+With three disks of 512 MiB filled by Larch, deleting 30% of the keys often let no write in again. The cause, the fix and the tests are those of [the splits that filled disks](bug-split-fills-disk.md).
