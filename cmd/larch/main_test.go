@@ -1,6 +1,7 @@
 package main
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -56,5 +57,16 @@ func TestCompletion(t *testing.T) {
 		if got := strings.Join(complete(newParser().Model.Node, strings.Split(line, " ")), " "); got != want {
 			t.Errorf("%q is completed by %q, not %q", line, got, want)
 		}
+	}
+}
+
+func TestAnIDWindowThatWouldOverflowIsRefused(t *testing.T) {
+	flags := policyFlags{IDWindow: math.MaxInt64, SplitSize: 1, ReplaceAfter: 1}
+	if err := flags.validate(); err == nil || !strings.Contains(err.Error(), "--id-window") {
+		t.Errorf("the longest duration: %v", err)
+	}
+	flags.IDWindow = maxIDWindow
+	if err := flags.validate(); err != nil {
+		t.Error(err)
 	}
 }

@@ -20,6 +20,9 @@ func init() { register(running, "start", "Run one node.", &startCmd{}) }
 // minIDWindow leaves a command time to be retried through an election.
 const minIDWindow = time.Second
 
+// maxIDWindow keeps sums of windows within 64 bits, though cluster time leaps by one whenever it is in doubt.
+const maxIDWindow = 30 * 24 * time.Hour
+
 type startCmd struct {
 	Data      string    `help:"Folder for the node's data; created if need be." required:"" placeholder:"DIR"`
 	Listen    string    `help:"Address for other nodes, Go and gRPC clients, and the larch command." default:"127.0.0.1:7400"`
@@ -63,6 +66,8 @@ func (p policyFlags) validate() error {
 	switch {
 	case p.IDWindow < minIDWindow:
 		return fmt.Errorf("--id-window must be at least %v", minIDWindow)
+	case p.IDWindow > maxIDWindow:
+		return fmt.Errorf("--id-window must be at most %v", maxIDWindow)
 	case p.SplitSize <= 0 || p.ReplaceAfter <= 0:
 		return fmt.Errorf("--split-size and --replace-after must be more than zero")
 	}

@@ -70,9 +70,8 @@ func (l *lane) auditDense(ctx context.Context, scope Scope) error {
 }
 
 // auditSparse reads again the keys whose abandoned holds have not expired. That is late at first, and in the end wrong.
-// An outage lengthens holds by as long as it lasts, so it is waited out.
 func (l *lane) auditSparse(ctx context.Context) error {
-	rounds := 30 + int(l.outage/l.cfg.expiryRecheck)
+	const rounds = 30
 	slots := l.ledger.written()
 	l.totals.KeysAudited += int64(len(slots))
 	for round := 0; round < rounds && len(slots) > 0; round++ {

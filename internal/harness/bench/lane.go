@@ -29,8 +29,6 @@ const (
 	coldWalkInFlight = 1 << 11
 	retryDelay       = 20 * time.Millisecond
 	maxRetryWindow   = 2 * time.Minute
-	// minOutage is how long a lane must wait without any definite answer for the cluster to count as down.
-	minOutage = time.Second
 
 	// Deadline is how long one of Larchmont's callers waits for an attempt.
 	Deadline = 250 * time.Millisecond
@@ -121,8 +119,6 @@ type lane struct {
 	retries  calendar[*op]
 	spare    []*op
 	inFlight int
-	heard    time.Duration // the last definite answer, or when the wait for one began
-	outage   time.Duration // the sum of such waits of minOutage or more
 	text     arena
 	idSeed   uint64
 	lastID   int64
@@ -196,9 +192,6 @@ func (l *lane) send(due time.Duration, slot int64, a *account, c command.Command
 		o.before = a.sure
 	}
 	o.call.Request = command.Request{Key: l.key(slot), Commands: o.command[:]}
-	if l.inFlight == 0 {
-		l.heard = l.now
-	}
 	l.inFlight++
 	l.attempt(o)
 	return o
@@ -235,7 +228,6 @@ func (l *lane) collect() {
 func (l *lane) settle(o *op) {
 	switch status := o.call.Status; {
 	case status == command.Done:
-		l.hear()
 		l.check(o, &o.call.Results[0])
 	case l.failed(o):
 		l.tally.retried(o)
@@ -249,13 +241,6 @@ func (l *lane) settle(o *op) {
 	if len(l.spare) < maxSpare {
 		l.spare = append(l.spare, o)
 	}
-}
-
-func (l *lane) hear() {
-	if silence := l.now - l.heard; silence >= minOutage {
-		l.outage += silence
-	}
-	l.heard = l.now
 }
 
 // failed records an attempt that got no answer, and reports whether to make another.

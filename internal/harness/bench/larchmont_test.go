@@ -175,8 +175,8 @@ func TestAnUnfinishedDeliveryTakesNothingFromAFill(t *testing.T) {
 	}
 }
 
-func TestAnOutageMayLengthenHolds(t *testing.T) {
-	const outage = minOutage * 11 / 10
+func TestAnOutageExcusesNoHoldAtTheAudit(t *testing.T) {
+	const outage = 1100 * time.Millisecond
 	f := newFake(t)
 	b := loadedShop(t, f, Config{})
 	l := b.lanes[0]
@@ -192,11 +192,13 @@ func TestAnOutageMayLengthenHolds(t *testing.T) {
 	l.read(l.now, 0)
 	f.mu.Lock()
 	for _, held := range f.at(b.Catalogue().Key(0)).live {
-		held.expires += outage * 3 / 2
+		held.expires += time.Hour
 	}
 	time.AfterFunc(outage, f.mu.Unlock)
 	must(t, b.Audit(t.Context(), AllKeys))
-	must(t, b.Report().Ledger.Err())
+	if b.Report().Ledger.Err() == nil {
+		t.Error("a hold that outlasted the audit was not called wrong")
+	}
 }
 
 func TestTheLedgerFileCarriesCountsOn(t *testing.T) {

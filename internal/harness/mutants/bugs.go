@@ -151,9 +151,28 @@ var bugs = []bug{
 	// Stock.
 	{name: "extension-shortens", edits: []edit{
 		{"statemachine/rules/rules.go", "max(old, (now", "max(0, (now"},
+		{"statemachine/apply/write.go", "max(m.margin, before.Expiry()-after.Deadline)", "m.margin"},
 	}},
 	{name: "extension-ignored", edits: []edit{
 		before("statemachine/rules/rules.go", "ttl := time.Duration(c.M)", "if old != 0 { return old }"),
+	}},
+	{name: "clock-runs-past-a-waiting-entry", edits: []edit{
+		{"multiraft/replica/clock.go", "if len(c.waiting) > 0 {", "if false {"},
+	}},
+	{name: "follower-forgets-what-waits", edits: []edit{
+		{"multiraft/replica/clock.go", "c.waiting = append(c.waiting[:0], waitingEntry{index: index - 1", "_ = append(c.waiting[:0], waitingEntry{index: index - 1"},
+	}},
+	{name: "hold-has-no-margin", edits: []edit{
+		{"statemachine/holds/holds.go", "h.Deadline + h.Margin", "h.Deadline"},
+	}},
+	{name: "slow-range-loses-time", edits: []edit{
+		{"multiraft/replica/clock.go", "if now < c.slowUntil {", "if false {"},
+	}},
+	{name: "idle-clock-not-recorded", edits: []edit{
+		{"statemachine/apply/machine.go", "recordPeriod = time.Second", "recordPeriod = time.Hour"},
+	}},
+	{name: "child-clock-starts-anew", edits: []edit{
+		{"multiraft/host/applier.go", "child.handover = w.Clock", ""},
 	}},
 	{name: "delete-ignores-holds", edits: []edit{
 		{"statemachine/rules/rules.go", "command.StockDel && row.Held == 0", "command.StockDel"},

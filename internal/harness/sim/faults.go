@@ -155,7 +155,6 @@ func (r *run) shutDown() {
 			if r.injecting {
 				r.fault(m.Start, "%v is shut down", m)
 			} else {
-				r.lateStop = r.Now()
 				r.After(0, m.Start)
 			}
 		})

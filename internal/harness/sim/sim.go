@@ -57,8 +57,6 @@ type run struct {
 	undos     []func() // of the faults so far; each does nothing the second time
 	faults    int
 	healedAt  time.Duration // when the fault phase ended
-	// lateStop is when a node that was told to stop during the fault phase last did so after it.
-	lateStop time.Duration
 
 	trapped *cluster.Machine // the one that sprang the trap, if the fault being started waited for an event
 	harmed  *cluster.Machine // nil if every disk is sound
@@ -238,8 +236,7 @@ func (r *run) quietSpell() {
 func (r *run) awaitExpiry() {
 	const limit = workload.LongestHold*101/100 + expiryLimit // a ttl is padded for the drift of clocks
 	from := max(r.Now(), r.Net.LastRequest)                  // a reserve or an extension of unknown outcome may still be on its way
-	r.Await(100*time.Millisecond, from+limit-r.Now(), func() bool { return r.liveHolds() == nil })
-	r.Settle(max(from, r.lateStop)+limit, r.liveHolds)
+	r.Settle(from+limit, r.liveHolds)
 }
 
 func (r *run) liveHolds() error {

@@ -171,7 +171,7 @@ func (a *applier) apply(w *replica.Work, entries []*pb.Entry) error {
 			h.cfg.Observer.Took(observe.Apply, h.cfg.Runtime.Now()-w.Committed)
 		}
 	}
-	w.Due, w.Proposals = a.machine.Due(), nil
+	w.Due, w.AppliedAt, w.Proposals = a.machine.Due(), h.cfg.Runtime.Now(), nil
 	a.showProgress()
 	g.applied(w)
 	return nil
@@ -187,6 +187,9 @@ func (a *applier) carryOut(w *replica.Work, e *pb.Entry, effect apply.Effect) {
 	case effect.Child != nil:
 		child := g.host.register(effect.Child, g.self, w.Recovery, &split{g, effect.Range})
 		g.host.cfg.Observer.Event(observe.SplitPublished, g.id)
+		if !child.adopted { // or its log may have later stamps
+			child.handover = w.Clock
+		}
 		child.start(false, w.Leading)
 	default:
 		g.desc.Store(effect.Range)

@@ -24,6 +24,8 @@ type group struct {
 	log  *raftlog.Range
 	// adopted says that the log was here before the state.
 	adopted bool
+	// handover is for the first replica of a child.
+	handover replica.Handover
 	// tombstone is the range's tombstone when the group was made. A split can bring back a replica that has one.
 	tombstone keyspace.ReplicaID
 

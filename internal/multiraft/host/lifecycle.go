@@ -100,6 +100,7 @@ func (h *Host) announce(d *keyspace.Descriptor) {
 func (g *group) start(flushed, campaign bool) {
 	h, m := g.host, g.applier.machine
 	start := replica.Start{Range: m.Meta().Range, Applied: m.Meta().Applied, Due: m.Due(), Log: g.log}
+	start.Clock, g.handover = g.handover, replica.Handover{}
 	rows := m.Shared()
 	g.applier.shared.Store(rows)
 	g.applier.showProgress()

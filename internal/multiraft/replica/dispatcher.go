@@ -22,12 +22,14 @@ type Work struct {
 	Leading   bool
 	Recovery  raftlog.Recovery // a split's child inherits it
 	Committed time.Duration
+	Clock     Handover // for the child of a split among the entries
 
 	// The apply worker fills in the rest.
 
-	Ranges  []*keyspace.Descriptor // each new descriptor, in order
-	Refused []uint64               // the indexes of refused admin commands
-	Due     time.Duration          // see apply.Machine.Due
+	Ranges    []*keyspace.Descriptor // each new descriptor, in order
+	Refused   []uint64               // the indexes of refused admin commands
+	Due       time.Duration          // see apply.Machine.Due
+	AppliedAt time.Duration
 }
 
 // dispatcher gives the apply worker each committed entry once, in order. The entries need
@@ -63,7 +65,7 @@ func (d *dispatcher) dispatchAll(index uint64) {
 func (d *dispatcher) next(index uint64) *Work {
 	r := d.r
 	entries := r.log.Entries(d.last+1, index+1, uint64(r.ApplyBytes))
-	w := &Work{Replica: r, Entries: entries, Leading: r.leadership != nil, Recovery: r.log.Recovery, Committed: r.now}
+	w := &Work{Replica: r, Entries: entries, Leading: r.leadership != nil, Recovery: r.log.Recovery, Committed: r.now, Clock: r.handover}
 	if raftlog.NeedFetch(entries) {
 		w.Fetch = r.log.Fetch(entries)
 		r.event(observe.LogFetched)

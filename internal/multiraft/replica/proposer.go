@@ -162,7 +162,7 @@ func (p *proposer) refusePastDeadline() {
 
 // proposeWrites makes one entry of as many queued writes as fit, or of none, which only advances the range's clock.
 func (p *proposer) proposeWrites() bool {
-	const stampBytes = 32
+	const stampBytes = 36
 	r, n, size := p.r, 0, stampBytes
 	for ; n < len(p.writes) && size < entryBytes; n++ {
 		size += p.writes[n].Size()
@@ -195,7 +195,7 @@ func (p *proposer) proposeWrites() bool {
 
 func (p *proposer) stamp() entry.Stamp {
 	r := p.r
-	return entry.Stamp{Elapsed: r.now - r.stampedAt, Now: r.Clock.Now(), Window: r.Window, Full: p.diskFull}
+	return entry.Stamp{Elapsed: r.clock.elapsed(r.now), Margin: r.clock.margin(r.now), Now: r.Clock.Now(), Window: r.Window, Full: p.diskFull}
 }
 
 // claimNext returns the place of the entry that is about to be appended.

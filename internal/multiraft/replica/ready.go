@@ -90,6 +90,9 @@ func (r *Replica) processReady() {
 	}
 	r.mayBeReady = false
 	r.publish()
+	if r.leadership == nil { // the leader has applied them, however long we take
+		r.clock.tookEffect(r.log.Commit, r.now)
+	}
 	r.dispatcher.dispatchCommitted()
 }
 
@@ -198,10 +201,10 @@ func (r *Replica) persist(entries []*pb.Entry, voted bool, responses []*pb.Messa
 	if len(entries) > 0 && entries[0].GetIndex() <= r.log.Last().Index {
 		r.event(observe.LogOverwritten)
 	}
-	if slices.ContainsFunc(entries, entry.MayChangeDescriptor) {
-		r.lastDescriptorChange = max(r.lastDescriptorChange, entries[len(entries)-1].GetIndex())
-	}
 	r.write(entries, voted, waiter)
+	if slices.ContainsFunc(entries, entry.MayChangeDescriptor) {
+		r.lastDescriptorChange, r.handover = max(r.lastDescriptorChange, entries[len(entries)-1].GetIndex()), r.clock.handover()
+	}
 }
 
 // onlyTellsTerm reports whether m is raft's answer to a leader of an earlier term, which promises nothing.
@@ -210,8 +213,12 @@ func onlyTellsTerm(m *pb.Message) bool {
 }
 
 func (r *Replica) write(entries []*pb.Entry, voted bool, waiter raftlog.Waiter) {
-	if slices.ContainsFunc(entries, func(e *pb.Entry) bool { return len(e.Data) > 0 }) {
-		r.stampedAt = r.now
+	switch {
+	case !slices.ContainsFunc(entries, func(e *pb.Entry) bool { return len(e.Data) > 0 }):
+	case r.leadership != nil:
+		r.clock.propose(entries[len(entries)-1].GetIndex(), r.now)
+	default:
+		r.clock.inherit(entries[len(entries)-1].GetIndex(), r.now)
 	}
 	if len(entries) > 0 || voted {
 		r.log.Append(entries, waiter)

@@ -83,12 +83,11 @@ type Replica struct {
 
 	now, startedAt time.Duration
 
-	log *raftlog.Range
-	// stampedAt is when the newest stamped entry was made or received here. It
-	// may be later than that entry's true time, never earlier.
-	stampedAt time.Duration
+	log   *raftlog.Range
+	clock rangeClock
 	// lastDescriptorChange is the last entry that is, or may be, a split or a change of members.
 	lastDescriptorChange uint64
+	handover             Handover // as of that
 
 	applied raftlog.EntryID
 	desc    *keyspace.Descriptor // as of applied
@@ -142,6 +141,7 @@ type Start struct {
 	Range   *keyspace.Descriptor
 	Applied raftlog.EntryID
 	Due     time.Duration
+	Clock   Handover       // for a child that has just been made, its Work's; otherwise zero
 	Log     *raftlog.Range // its base must not be beyond Applied
 	After   *Replica       // the one that was stopped to replace the state, if any
 }
@@ -151,7 +151,7 @@ func New(settings *Settings, host Host, s Start) *Replica {
 	now := settings.Runtime.Now()
 	r := &Replica{
 		Settings: settings, host: host, log: s.Log, desc: s.Range, self: s.Log.Replica,
-		now: now, startedAt: now, stampedAt: now, applied: s.Applied, due: s.Due,
+		now: now, startedAt: now, applied: s.Applied, due: s.Due,
 	}
 	if !r.logHas(s.Applied) {
 		// The log ends before the applied entry, or was written by a deposed leader. Its length says nothing.
@@ -160,6 +160,9 @@ func New(settings *Settings, host Host, s Start) *Replica {
 	}
 	r.log.Commit = max(r.log.Commit, s.Applied.Index) // commit is saved lazily
 	r.lastDescriptorChange = r.log.Last().Index
+	r.clock.inherit(r.log.Last().Index, now)
+	r.clock.tookEffect(s.Applied.Index, now)
+	r.clock.stampedAt = max(s.Clock.stampedAt, now-s.Clock.margin)
 	r.election, r.proposer, r.recovery = election{r: r}, proposer{r: r}, recovery{r: r}
 	r.dispatcher, r.trimmer = dispatcher{r: r, last: s.Applied.Index}, trimmer{r: r, durable: r.log.Base().Index}
 	r.leaderFast, r.followerFast = leaderFastPath{r: r}, followerFastPath{r: r}
@@ -330,6 +333,7 @@ func (r *Replica) Applied(w *Work) {
 	last := w.Entries[len(w.Entries)-1]
 	r.applied, r.due = raftlog.EntryID{Index: last.GetIndex(), Term: last.GetTerm()}, w.Due
 	r.checkMarks()
+	r.clock.tookEffect(r.applied.Index, w.AppliedAt)
 	for _, d := range w.Ranges {
 		r.adopt(d)
 	}

@@ -63,8 +63,9 @@ type Machine struct {
 	dedup dedup.Table
 
 	diskFull bool          // as the entry being applied says
+	margin   time.Duration // likewise
 	clockAt  time.Duration // the local time at which meta.Clock was last advanced
-	tokenAt  time.Duration // by the range's clock, no token has been stored since
+	tokenAt  time.Duration // by the range's clock, no token has a later timestamp
 
 	name, payload []byte // scratch
 	replayed      command.Call
@@ -80,7 +81,7 @@ func Open(env *Env, meta statedb.Meta) (*Machine, error) {
 }
 
 func newMachine(env *Env, meta statedb.Meta, trees *statedb.Range, owner rowcache.Owner) *Machine {
-	m := &Machine{env: env, meta: meta, saved: meta.Applied.Index, trees: trees, clockAt: env.Runtime.Now(), tokenAt: meta.Clock}
+	m := &Machine{env: env, meta: meta, saved: meta.Applied.Index, trees: trees, clockAt: env.Runtime.Now(), tokenAt: meta.Clock + entry.MaxMargin}
 	m.meta.Expiries = slices.Clone(meta.Expiries)
 	m.holds, m.dedup = holds.NewIndex(trees, &m.meta), dedup.NewTable(trees, &m.meta)
 	m.shared = &Shared{env: env, trees: trees, owner: owner}
@@ -144,21 +145,26 @@ func (m *Machine) advanceTime(s entry.Stamp) {
 	if invariants.Enabled && s.Elapsed < 0 {
 		panic(fmt.Sprintf("r%d: entry %d turns the clock back by %v", m.meta.Range.ID, m.meta.Applied.Index, -s.Elapsed))
 	}
-	m.diskFull, m.clockAt = s.Full, m.env.Runtime.Now()
+	m.diskFull, m.margin, m.clockAt = s.Full, s.Margin, m.env.Runtime.Now()
 	m.meta.Clock += s.Elapsed
 	m.meta.Window = max(m.meta.Window, s.Window)
 	m.meta.Now = max(s.Now, m.meta.Now+s.Elapsed)
 	m.meta.Horizon = max(m.meta.Horizon, m.meta.Now-m.meta.Window)
 	m.meta.Expiries.Pass(m.meta.Clock)
 	m.dedup.Advance()
+	m.dedup.Margin = s.Margin
 	m.shared.clock.Store(int64(m.meta.Clock))
 }
 
-// Due returns the local time by which the range needs another entry, even an
-// empty one, to expire a hold or to forget old ids. It is zero if it needs none.
+// recordPeriod is how often an idle range records its clock while a hold is live. A replica that restarts, and
+// then leads, has lost what was not recorded. A node's ranges all do it at once, and so share frames and syncs.
+const recordPeriod = time.Second
+
+// Due returns the local time by which the range needs another entry, even an empty
+// one, to record its clock, expire a hold or forget old ids. It is zero if it needs none.
 func (m *Machine) Due() (at time.Duration) {
 	// Waiting a little lets one entry expire many holds, and a busy range needs none at all.
-	const slack = 500 * time.Millisecond
+	const slack = 200 * time.Millisecond
 	switch {
 	case !m.trees.HasIDs():
 	case m.dedup.Forgetting():
@@ -167,7 +173,7 @@ func (m *Machine) Due() (at time.Duration) {
 		at = m.clockAt + max(m.env.Window/2, time.Hour)
 	}
 	if expiry, ok := m.meta.Expiries.Next(m.meta.Clock); ok {
-		at = min(cmp.Or(at, math.MaxInt64), m.clockAt+expiry-m.meta.Clock+slack)
+		at = min(cmp.Or(at, math.MaxInt64), m.clockAt+expiry-m.meta.Clock+slack, (m.clockAt + recordPeriod).Truncate(recordPeriod))
 	}
 	return at
 }

@@ -110,7 +110,6 @@ func (m *Machine) listHolds(key string, c *command.Command) (command.Result, err
 	if row.Held == 0 {
 		return command.Result{}, nil
 	}
-	clock := m.meta.Clock + m.env.Runtime.Now() - m.clockAt
 	p, listed := newPage(c), 0
 	var malformed error
 	err = m.trees.Scan(statedb.IDs, statedb.IDBounds(key, c.ID), func(name, value []byte) bool {
@@ -119,7 +118,7 @@ func (m *Machine) listHolds(key string, c *command.Command) (command.Result, err
 			h, malformed = holds.Decode(timestamp, payload, m.meta.Clock)
 		}
 		_, id := statedb.SplitName(name)
-		if h.Outcome.Fate == rules.Live && !p.add(command.Item{Key: strings.Clone(id), N: h.Outcome.N, M: rules.MillisLeft(h.Deadline, clock)}) {
+		if h.Outcome.Fate == rules.Live && !p.add(command.Item{Key: strings.Clone(id), N: h.Outcome.N, M: m.millisLeft(h)}) {
 			return false
 		}
 		listed++
@@ -129,4 +128,9 @@ func (m *Machine) listHolds(key string, c *command.Command) (command.Result, err
 		return malformed == nil && !p.More
 	})
 	return p.Result, errors.Join(err, malformed)
+}
+
+// millisLeft is how long a hold is sure to last. The range's clock ran on, by up to a margin, before the last entry was applied.
+func (m *Machine) millisLeft(h holds.Hold) int64 {
+	return rules.MillisLeft(min(h.Deadline, h.Expiry()-m.margin), m.meta.Clock+m.env.Runtime.Now()-m.clockAt)
 }

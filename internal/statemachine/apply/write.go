@@ -225,7 +225,7 @@ func (m *Machine) putToken(call *command.Call) {
 			m.payload = call.Results[i].Append(m.payload)
 		}
 		m.dedup.Put(m.nameToken(call), m.payload)
-		m.tokenAt = m.meta.Clock
+		m.tokenAt = max(m.tokenAt, m.meta.Clock+m.margin)
 	}
 }
 
@@ -241,6 +241,7 @@ func (m *Machine) writeStock(key string, c *command.Command, row *rules.Row, sen
 	switch {
 	case c.Op == command.Extend && result.Code == command.OK:
 		after.Deadline = rules.Deadline(c, m.meta.Clock, before.Deadline)
+		after.Margin = max(m.margin, before.Expiry()-after.Deadline)
 		m.putHold(after)
 		err = m.holds.Postpone(key, row, before, after)
 	case after.Outcome.Op == 0: // the answer shows that the id is unused, and it stays so
@@ -248,7 +249,7 @@ func (m *Machine) writeStock(key string, c *command.Command, row *rules.Row, sen
 	case after == before:
 		m.event(observe.RepeatAnswered)
 	case after.Outcome.Fate == rules.Live:
-		after.Deadline = rules.Deadline(c, m.meta.Clock, 0)
+		after.Deadline, after.Margin = rules.Deadline(c, m.meta.Clock, 0), m.margin
 		m.putHold(after)
 		err = m.holds.Add(key, row, after)
 	default:

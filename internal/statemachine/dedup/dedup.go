@@ -23,6 +23,9 @@ import (
 
 // Table is one range's dedup records.
 type Table struct {
+	// Margin is that of the entry which is being applied.
+	Margin time.Duration
+
 	trees        *statedb.Range
 	meta         *statedb.Meta
 	latest       time.Duration // of the timestamps, but for those of Keep
@@ -34,7 +37,7 @@ func NewTable(trees *statedb.Range, meta *statedb.Meta) Table {
 	return Table{trees: trees, meta: meta, latest: max(roundUp(meta.Clock), meta.Expiries.Last())}
 }
 
-// Tolerance is how far into the future a request's timestamp may lie.
+// Tolerance is how far the range's clock may be ahead of when a record took effect, or a request's timestamp ahead of the range.
 func Tolerance(window time.Duration) time.Duration { return min(window/8, time.Second) }
 
 // lifetime is the window, padded so that neither Tolerance nor a clock's drift can cut it short.
@@ -102,7 +105,9 @@ func (t *Table) Revoked(name []byte, asOf time.Duration) (bool, error) {
 }
 
 // Put records a payload under name, as settled now.
-func (t *Table) Put(name, payload []byte) { t.PutAt(name, payload, roundUp(t.meta.Clock)) }
+func (t *Table) Put(name, payload []byte) {
+	t.PutAt(name, payload, roundUp(t.meta.Clock+max(t.Margin-Tolerance(t.meta.Window), 0)))
+}
 
 // PutAt records a payload under name, as settled at a whole millisecond of the range's clock.
 func (t *Table) PutAt(name, payload []byte, timestamp time.Duration) {

@@ -20,11 +20,16 @@ type Stamp struct {
 	// Elapsed is the time since the previous stamp in the log, as the leader saw
 	// it: from when it made or received that entry. It can only be too short.
 	Elapsed time.Duration
-	Now     time.Duration // cluster time
-	Window  time.Duration // the id window
+	// Margin is how far the range's clock may run past this entry before it takes effect, in whole milliseconds.
+	Margin time.Duration
+	Now    time.Duration // cluster time
+	Window time.Duration // the id window
 	// Full says that no majority of the range has free disk space. Writes that would only leave a dedup record are then refused.
 	Full bool
 }
+
+// MaxMargin bounds a Stamp's Margin.
+const MaxMargin = 10 * time.Second
 
 // Kind says what an entry does. The numbers are part of the disk format.
 type Kind uint8
@@ -62,7 +67,8 @@ type Entry struct {
 }
 
 func header(b []byte, kind Kind, s Stamp) []byte {
-	return wire.Bool(wire.Int(wire.Int(wire.Int(append(b, byte(kind)), s.Elapsed), s.Now), s.Window.Milliseconds()), s.Full)
+	b = wire.Int(wire.Int(append(b, byte(kind)), s.Elapsed), s.Margin.Milliseconds())
+	return wire.Bool(wire.Int(wire.Int(b, s.Now), s.Window.Milliseconds()), s.Full)
 }
 
 // AppendWrites encodes an entry of write requests.
@@ -127,7 +133,8 @@ func Decode(e *pb.Entry) (Entry, error) {
 	r := wire.Read(data)
 	var out Entry
 	out.Kind = Kind(r.Byte())
-	out.Stamp = Stamp{time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int()) * time.Millisecond, r.Bool()}
+	out.Elapsed, out.Margin = time.Duration(r.Int()), time.Duration(r.Int())*time.Millisecond
+	out.Now, out.Window, out.Full = time.Duration(r.Int()), time.Duration(r.Int())*time.Millisecond, r.Bool()
 	switch out.Kind {
 	case Writes:
 		out.Requests = r

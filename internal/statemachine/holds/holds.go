@@ -26,14 +26,15 @@ import (
 type Hold struct {
 	Outcome  rules.Outcome
 	Deadline time.Duration // by the range's clock, in whole milliseconds
+	Margin   time.Duration // by which it outlasts that, since its entry may have taken effect late
 }
 
 // Expiry is the last moment at which h is live.
-func (h Hold) Expiry() time.Duration { return calendar.Round(h.Deadline) }
+func (h Hold) Expiry() time.Duration { return calendar.Round(h.Deadline + h.Margin) }
 
 // Append encodes a live hold as a payload, whose timestamp is to be its Expiry.
 func (h Hold) Append(b []byte) []byte {
-	return append(h.Outcome.Append(b), byte((h.Expiry()-h.Deadline)/time.Millisecond))
+	return wire.Uint(h.Outcome.Append(b), uint64((h.Expiry() - h.Deadline).Milliseconds()))
 }
 
 // Decode reads a dedup record's payload, as it stands at a time of the range's clock.
@@ -41,7 +42,8 @@ func Decode(timestamp time.Duration, payload []byte, clock time.Duration) (Hold,
 	r := wire.Read(payload)
 	h := Hold{Outcome: rules.ReadOutcome(&r)}
 	if h.Outcome.Fate == rules.Live {
-		h.Deadline = timestamp - time.Duration(r.Byte())*time.Millisecond
+		h.Margin = time.Duration(r.Uint()) * time.Millisecond
+		h.Deadline = timestamp - h.Margin
 		if timestamp < clock {
 			h.Outcome.Fate = rules.Expired
 		}

@@ -50,6 +50,7 @@
 //	fall-back n1 [to=a]                     kill it, and return to the folder and marks that it left there
 //
 //	run D                                   let time pass
+//	run-until D                             or until the cluster is that old
 //	await n1 EVENT | count n1 EVENT         in any range but the directory, since forget-events
 //	await-leader [not=n1] | leader
 //	superseded n1                           how often it has heard of a later copy of itself

@@ -75,6 +75,7 @@ func (l line) excuse(out string) string {
 type story struct {
 	*cluster.Cluster
 	client     command.Submitter
+	began      time.Duration
 	ids        int
 	background []*string // answers, empty until they come
 
@@ -111,7 +112,7 @@ func newStory(l line) *story {
 		Latency: 50 * time.Microsecond, SyncTime: time.Millisecond,
 	})
 	return &story{
-		Cluster: c, client: c.NewClient(), holds: map[[2]keyspace.NodeID]func(){},
+		Cluster: c, began: c.Now(), client: c.NewClient(), holds: map[[2]keyspace.NodeID]func(){},
 		unstalls: map[*cluster.Machine][]func(){}, copies: map[*cluster.Machine]*disk.Disk{},
 	}
 }

@@ -65,8 +65,9 @@ var verbs = map[string]func(*story, line) string{
 	"lose-files":     harmFiles(func(_ *story, d *disk.Disk, file string) { d.Lose(file) }),
 	"in-files":       (*story).inFiles,
 
-	"run":   func(s *story, l line) string { s.Run(l.parseDuration(l.word(0))); return "" },
-	"await": (*story).await, "count": (*story).count, "await-leader": (*story).awaitLeader,
+	"run":       func(s *story, l line) string { s.Run(l.parseDuration(l.word(0))); return "" },
+	"run-until": func(s *story, l line) string { s.Run(s.began + l.parseDuration(l.word(0)) - s.Now()); return "" },
+	"await":     (*story).await, "count": (*story).count, "await-leader": (*story).awaitLeader,
 	"forget-events": func(s *story, _ line) string { s.forgetEvents(); return "" },
 	"leader":        func(s *story, l line) string { m, _ := s.Leader(s.rangeID(l)); return fmt.Sprint(m) },
 	"ready":         func(s *story, l line) string { return fmt.Sprint(s.machine(l, 0).Ready()) },

@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/larchkv/larch/internal/statemachine/entry"
+)
+
+const (
+	// leastMargin is how long any entry may wait to take effect before the range's clock stops for it.
+	leastMargin = 250 * time.Millisecond
+	// slownessLasts is for how long after a slow entry the next are given more, so that a slow range's clock keeps time.
+	slownessLasts = 2 * time.Second
+)
+
+// rangeClock measures the intervals of which the range's clock is the sum. Each can only be too short.
+//
+// A hold's ttl and an id's window run from when their entry takes effect, which may be long after it was stamped: it
+// waits for a majority, and then for the apply worker. So the clock runs no further than a margin past an entry
+// that has yet to take effect, and there it stops. The entry's stamp declares its margin, and the state machine
+// adds that to whatever the entry begins. Without margins a busy range's clock would hardly run at all.
+type rangeClock struct {
+	// reading is the clock as of the newest stamped entry, from an origin of our own. It has run on since stampedAt.
+	reading, stampedAt time.Duration
+	waiting            []waitingEntry // ascending, by index and by limit
+
+	slowMargin, slowUntil time.Duration
+}
+
+// waitingEntry is a stamped entry that is not known to have taken effect.
+type waitingEntry struct {
+	index uint64
+	limit time.Duration // of the reading
+
+	written, margin time.Duration // zero for another leader's
+}
+
+// elapsed returns how far the clock has run since the newest stamp. Time beyond a limit is lost for good.
+func (c *rangeClock) elapsed(now time.Duration) time.Duration {
+	if len(c.waiting) > 0 {
+		c.stampedAt = max(c.stampedAt, now-(c.waiting[0].limit-c.reading))
+	}
+	return now - c.stampedAt
+}
+
+// margin is that of an entry that is stamped now.
+func (c *rangeClock) margin(now time.Duration) time.Duration {
+	margin := leastMargin
+	if now < c.slowUntil {
+		margin = max(margin, c.slowMargin)
+	}
+	if n := len(c.waiting); n > 0 {
+		margin = max(margin, c.waiting[n-1].limit-c.reading-c.elapsed(now))
+	}
+	return (margin + time.Millisecond - 1).Truncate(time.Millisecond)
+}
+
+// propose notes an entry that we have just stamped.
+func (c *rangeClock) propose(index uint64, now time.Duration) {
+	margin := c.margin(now)
+	c.reading, c.stampedAt = c.reading+c.elapsed(now), now
+	c.waiting = append(c.waiting, waitingEntry{index, c.reading + margin, now, margin})
+}
+
+// inherit notes that the log now ends with another leader's entries. Those before the last may have used up their margins.
+func (c *rangeClock) inherit(index uint64, now time.Duration) {
+	c.stampedAt = now
+	c.waiting = append(c.waiting[:0], waitingEntry{index: index - 1, limit: c.reading}, waitingEntry{index: index, limit: c.reading + leastMargin})
+}
+
+// Handover is how a parent's clock stood at a split. The child's runs on from there, so that splits cost holds no time.
+type Handover struct{ stampedAt, margin time.Duration }
+
+// handover is for the entry that has just been proposed or inherited.
+func (c *rangeClock) handover() Handover {
+	if len(c.waiting) == 0 { // raft's own change of members has no stamp
+		return Handover{}
+	}
+	return Handover{c.stampedAt, c.waiting[0].limit - c.reading}
+}
+
+// tookEffect notes that the entries up to an index had taken effect by a time.
+func (c *rangeClock) tookEffect(index uint64, at time.Duration) {
+	n := 0
+	for n < len(c.waiting) && c.waiting[n].index <= index {
+		n++
+	}
+	if n == 0 {
+		return
+	}
+	c.elapsed(at)
+	if e := c.waiting[0]; e.margin != 0 { // one stall does no more than double the margin
+		c.slowMargin = min(2*min(at-e.written, e.margin), entry.MaxMargin)
+		c.slowUntil = at + slownessLasts
+	}
+	c.waiting = slices.Delete(c.waiting, 0, n)
+}
