@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"slices"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/budget"
+	"github.com/larchkv/larch/internal/base/clustertime"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/network/pace"
@@ -126,10 +128,14 @@ func (s *link) receive(in *stream.Reader, calls []*command.Call) ([]*command.Cal
 	if err != nil {
 		return nil, err
 	}
-	s.client.follower.Observe(m.Clock)
+	_, era := clustertime.SplitRun(m.Boot)
+	s.client.follower.Hear(era, m.Clock, s.client.IDWindow())
 	s.client.rounds.Hear(m.Period, s.client.runtime.Now())
 	s.heard.Add(1)
 	calls, err = s.calls.Settle(m, calls)
+	if slices.ContainsFunc(calls, func(c *command.Call) bool { return c.Status == command.Done }) {
+		s.client.follower.Served()
+	}
 	router.FinishAll(slices.DeleteFunc(calls, s.askAgain))
 	return calls, err
 }
@@ -173,7 +179,8 @@ func (s *link) end(err error) {
 		}
 	}
 	interrupted := s.calls.Close(refuse)
-	if interrupted || !s.greeted {
+	// If the cluster is restarting, it is better to hear of the new era before the next write is in hand.
+	if interrupted || !s.greeted || errors.Is(err, io.EOF) {
 		s.client.refreshSoon()
 	}
 }

@@ -162,8 +162,8 @@ func (t *topology) fetch(ctx context.Context, addr string) error {
 
 func (t *topology) take(page *larchpb.TopologyResponse) {
 	c := t.client
-	c.follower.Observe(time.Duration(page.GetClusterTimeNs()))
 	c.idWindow.Store(page.GetIdWindowNs())
+	c.follower.Hear(page.GetEra(), time.Duration(page.GetClusterTimeNs()), c.IDWindow())
 	c.router.SetWindow(c.IDWindow())
 	t.version = page.GetVersion()
 	t.takeNodes(page.GetNodes())

@@ -1377,7 +1377,9 @@ type TopologyResponse struct {
 	// For how long ids are remembered.
 	IdWindowNs int64 `protobuf:"varint,6,opt,name=id_window_ns,json=idWindowNs,proto3" json:"id_window_ns,omitempty"`
 	// Tells this cluster from any other that comes to use its addresses.
-	Cluster       uint64 `protobuf:"fixed64,7,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Cluster uint64 `protobuf:"fixed64,7,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// Changes when cluster time may have been set back, as it is when all nodes restart.
+	Era           uint64 `protobuf:"varint,8,opt,name=era,proto3" json:"era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1457,6 +1459,13 @@ func (x *TopologyResponse) GetIdWindowNs() int64 {
 func (x *TopologyResponse) GetCluster() uint64 {
 	if x != nil {
 		return x.Cluster
+	}
+	return 0
+}
+
+func (x *TopologyResponse) GetEra() uint64 {
+	if x != nil {
+		return x.Era
 	}
 	return 0
 }
@@ -1695,7 +1704,7 @@ const file_larch_proto_rawDesc = "" +
 	"\x05stock\x18\x03 \x01(\v2\x0f.larch.v1.StockH\x00R\x05stockB\t\n" +
 	"\acontent\"'\n" +
 	"\x0fTopologyRequest\x12\x14\n" +
-	"\x05since\x18\x01 \x01(\x04R\x05since\"\xf3\x01\n" +
+	"\x05since\x18\x01 \x01(\x04R\x05since\"\x85\x02\n" +
 	"\x10TopologyResponse\x12$\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x0e.larch.v1.NodeR\x05nodes\x12'\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x0f.larch.v1.RangeR\x06ranges\x12\x18\n" +
@@ -1704,7 +1713,8 @@ const file_larch_proto_rawDesc = "" +
 	"\x0fcluster_time_ns\x18\x05 \x01(\x03R\rclusterTimeNs\x12 \n" +
 	"\fid_window_ns\x18\x06 \x01(\x03R\n" +
 	"idWindowNs\x12\x18\n" +
-	"\acluster\x18\a \x01(\x06R\acluster\"o\n" +
+	"\acluster\x18\a \x01(\x06R\acluster\x12\x10\n" +
+	"\x03era\x18\b \x01(\x04R\x03era\"o\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x18\n" +

@@ -15,7 +15,9 @@
 package clustertime
 
 import (
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
@@ -64,6 +66,9 @@ func (b *Offset) leastAt(local time.Duration) time.Duration {
 
 // Header returns the header for requests that have been timestamped by clock.
 func (b *Offset) Header(clock *Clock, rt sched.Runtime) Header {
+	if clock.InDoubt(0) { // the writes end Early
+		return Header{Sent: clock.Now()}
+	}
 	least := b.leastAt(rt.Now()) // first, so that a pause here can only make a write look older
 	return Header{Boot: b.boot, Sent: clock.Now(), Least: least, Heard: b.heard}
 }
@@ -75,6 +80,15 @@ type Receiver struct {
 	Window time.Duration // the id window
 }
 
+// BootBits keeps a Boot to five bytes, since every append carries one. An era has the rest of 64.
+const BootBits = 35
+
+// Run is what senders know as the Boot. It has the clock's era in it, so that none can write before it has heard of that.
+func (d Receiver) Run() uint64 { return d.Boot | d.Clock.Era()<<BootBits }
+
+// SplitRun takes a Run apart.
+func SplitRun(run uint64) (boot, era uint64) { return run & (1<<BootBits - 1), run >> BootBits }
+
 // Receive converts the writes' timestamps to the node's clock, and returns the calls that are to be served.
 //
 // A reading from another run says nothing of this clock. One from long ago, or from
@@ -82,7 +96,7 @@ type Receiver struct {
 // ends Early, and the reply brings a better reading.
 func (d Receiver) Receive(header Header, calls []*command.Call) []*command.Call {
 	now := d.Clock.Now()
-	if header.Boot != d.Boot || now-header.Heard > d.Window/4 || d.Clock.LeaptSince(header.Heard) {
+	if header.Boot != d.Run() || now-header.Heard > d.Window/4 || d.Clock.LeaptSince(header.Heard) {
 		return refuseWrites(calls)
 	}
 	ahead := max(0, header.Sent-min(header.Least, now))
@@ -91,7 +105,7 @@ func (d Receiver) Receive(header Header, calls []*command.Call) []*command.Call 
 		deadline = header.Least + header.Deadline - header.Sent // early by the time that a reply takes
 	}
 	for _, c := range calls {
-		c.IssuedAt -= ahead
+		c.IssuedAt = max(c.IssuedAt-ahead, 0) // no id is older than the cluster
 		c.Deadline = deadline
 	}
 	return calls
@@ -120,9 +134,31 @@ type Follower struct {
 	Runtime sched.Runtime
 	Clock   *Clock
 
+	servedAt atomic.Int64
+
 	mu          sync.Mutex
 	lead, least time.Duration // over every reading: of the last period, and of this one
 	periodEnds  time.Duration
+	eras        []uint64 // that it has heard of
+}
+
+// Served notes that a range has answered a command. The cluster was keeping time then.
+func (f *Follower) Served() { f.servedAt.Store(int64(f.Runtime.Now())) }
+
+// Hear takes a node's reading, and that node's Era. A new era may have lost all the time since the client was last served, and would
+// hide as long a standstill of the client's machine. So the clock leaps by that, and the writes in hand are that much older.
+func (f *Follower) Hear(era uint64, reading, window time.Duration) {
+	f.mu.Lock()
+	if era != 0 && !slices.Contains(f.eras, era) {
+		if f.eras = append(f.eras, era); len(f.eras) > 1 {
+			f.Clock.Observe(reading + f.lead)
+			f.Clock.Leap(min(f.Runtime.Now()-time.Duration(f.servedAt.Load()), window))
+			f.lead = f.Clock.Now() - reading
+			f.least, f.periodEnds = f.lead, f.Runtime.Now()+leadPeriod
+		}
+	}
+	f.mu.Unlock()
+	f.Observe(reading)
 }
 
 // Observe takes a node's reading.

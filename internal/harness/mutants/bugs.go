@@ -174,6 +174,15 @@ var bugs = []bug{
 	{name: "child-clock-starts-anew", edits: []edit{
 		{"multiraft/host/applier.go", "child.handover = w.Clock", ""},
 	}},
+	{name: "no-witness-needed", edits: []edit{
+		{"network/liveness/witness.go", "t.cfg.Clock.Leap(min(t.doubt.silence, t.self.IDWindow))", ""},
+	}},
+	{name: "idle-cluster-time-not-recorded", edits: []edit{
+		{"statemachine/apply/machine.go", "case m.meta.Range.IsDirectory():", "case false:"},
+	}},
+	{name: "client-ignores-eras", edits: []edit{
+		{"base/clustertime/timestamps.go", "f.Clock.Leap(min(f.Runtime.Now()-time.Duration(f.servedAt.Load()), window))", ""},
+	}},
 	{name: "delete-ignores-holds", edits: []edit{
 		{"statemachine/rules/rules.go", "command.StockDel && row.Held == 0", "command.StockDel"},
 	}},

@@ -36,8 +36,6 @@ const (
 	interestLasts = 15 * time.Second
 	// steadyAfter is how long a disk must go without a stall to count as steady.
 	steadyAfter = 10 * time.Second
-	// bootBits keeps a Boot to five bytes, since every append carries one.
-	bootBits = 35
 )
 
 // Report is what a node says of itself in every heartbeat.
@@ -77,9 +75,10 @@ type Config struct {
 
 // Self is the node that a Tracker speaks for. None of its functions may block.
 type Self struct {
-	Report  func() Report
-	Vitals  func() Vitals
-	Syncing func() time.Duration // for how long the log's present sync has been going
+	Report   func() Report
+	Vitals   func() Vitals
+	Syncing  func() time.Duration // for how long the log's present sync has been going
+	IDWindow time.Duration
 }
 
 // Tracker exchanges heartbeats with the nodes that are watched, or that watch us.
@@ -97,6 +96,8 @@ type Tracker struct {
 	links    map[keyspace.NodeID]*link
 	detector detector
 	lastTick time.Duration
+	runs     map[keyspace.NodeID]run
+	doubt    doubt
 }
 
 type link struct {
@@ -122,6 +123,7 @@ type heartbeat struct {
 	boot, echoBoot uint64
 	stamp, echo    time.Duration
 	cluster        time.Duration
+	era            uint64
 	watching       bool
 	hurry          bool // the sender does not yet count us live: answer at once
 
@@ -132,7 +134,7 @@ type heartbeat struct {
 
 // New returns a Tracker that is silent until Start.
 func New(cfg Config) *Tracker {
-	t := &Tracker{cfg: cfg, boot: cfg.Runtime.Random()>>(64-bootBits) | 1, links: map[keyspace.NodeID]*link{}}
+	t := &Tracker{cfg: cfg, boot: cfg.Runtime.Random()>>(64-clustertime.BootBits) | 1, links: map[keyspace.NodeID]*link{}, runs: map[keyspace.NodeID]run{}}
 	t.detector = detector{Tuning: cfg.Tuning, self: vitals{next: 1}}
 	t.health.Store(new(health.State))
 	t.publish()
@@ -221,6 +223,7 @@ func (t *Tracker) tick() {
 	paused := now-t.lastTick > heartbeatPeriod*3/2
 	died, due := review(links, now, paused)
 	t.lastTick = now
+	t.reviewDoubt(now)
 	t.detector.tick(now, vitals, links)
 	t.health.Store(&health.State{Slow: t.detector.slow, Starved: t.detector.starved()})
 	if t.detector.probing {
@@ -268,7 +271,7 @@ func review(links []*link, now time.Duration, paused bool) (died []keyspace.Node
 
 // send completes a heartbeat that has its report, its stamp and its reason.
 func (t *Tracker) send(l *link, b heartbeat) {
-	b.incarnations, b.boot, b.cluster = t.cfg.Fence.Stamp(l.node), t.boot, t.cfg.Clock.Now()
+	b.incarnations, b.boot, b.cluster, b.era = t.cfg.Fence.Stamp(l.node), t.boot, t.cfg.Clock.Now(), t.cfg.Clock.Era()
 	b.echoBoot, b.echo, b.watching = l.Boot, l.theirStamp, b.stamp <= l.wantedUntil
 	t.cfg.Network.Send(l.node, peer.Heartbeat, b.append(make([]byte, 0, 128)))
 }
@@ -279,6 +282,7 @@ func (t *Tracker) receive(from keyspace.NodeID, message []byte) error {
 		return err
 	}
 	t.cfg.Clock.Observe(b.cluster)
+	t.cfg.Clock.JoinEra(b.era)
 	report := t.self.Report()
 	if !t.cfg.Fence.Admit(from, b.incarnations) {
 		if b.watching || b.hurry { // the reply is neither, so it draws none
@@ -291,6 +295,8 @@ func (t *Tracker) receive(from keyspace.NodeID, message []byte) error {
 	now := t.cfg.Runtime.Now()
 	l := t.link(from, now)
 	before := l.Neighbour
+	t.meet(from, b.boot, report, now)
+	t.hearWitness(from, &b)
 	if b.boot != l.Boot || b.stamp >= l.theirStamp { // or it has been overtaken
 		t.hear(l, &b, now)
 	}
@@ -353,7 +359,7 @@ func (t *Tracker) announce(nodes ...keyspace.NodeID) {
 
 func (b *heartbeat) append(out []byte) []byte {
 	out = wire.Fixed(wire.Fixed(b.incarnations.Append(out), b.boot), b.echoBoot)
-	out = wire.Int(wire.Int(wire.Int(out, b.stamp), b.echo), b.cluster)
+	out = wire.Uint(wire.Int(wire.Int(wire.Int(out, b.stamp), b.echo), b.cluster), b.era)
 	out = b.Store.Append(wire.Bool(wire.Bool(out, b.watching), b.hurry))
 	out = wire.Int(wire.Uint(b.probe.append(b.State.Append(out)), b.answered), b.syncing)
 	return wire.Bytes(wire.Uint(out, b.Directory), b.Load)
@@ -362,7 +368,7 @@ func (b *heartbeat) append(out []byte) []byte {
 func readHeartbeat(message []byte) (heartbeat, error) {
 	r := wire.Read(message)
 	b := heartbeat{incarnations: fence.ReadStamp(&r), boot: r.Fixed(), echoBoot: r.Fixed()}
-	b.stamp, b.echo, b.cluster = time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int())
+	b.stamp, b.echo, b.cluster, b.era = time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int()), r.Uint()
 	b.watching, b.hurry, b.Store = r.Bool(), r.Bool(), keyspace.ReadStoreID(&r)
 	b.State, b.probe, b.answered, b.syncing = health.Read(&r), readProbe(&r), r.Uint(), time.Duration(r.Int())
 	b.Directory, b.Load = r.Uint(), string(r.Bytes())

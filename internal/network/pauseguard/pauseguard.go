@@ -1,13 +1,11 @@
 // Package pauseguard keeps a process that stood still from acting on old input.
 //
-// A Redis command, like a plain gRPC call, does not say when it was sent. One
-// that lay in a socket while the process was frozen would be timestamped on waking,
-// and could be applied a second time after its id had been forgotten. So a
-// guarded listener hands out no byte that may have waited through a long pause:
-// it closes every connection that was open, or awaiting accept, at the time.
+// A Redis command, like a plain gRPC call, does not say when it was sent. One that lay in a socket while the process was
+// frozen, starved or behind would be timestamped late, and could be applied a second time after its id had been forgotten.
+// So each connection of a guarded listener has an Input, which knows the earliest that its bytes can have been sent.
 //
-// A shorter standstill can still carry a repeat past the end of its id's window.
-// For a while after one, Lag says by how much to move timestamps back.
+// After a long pause their callers have surely given up, and the listener hands out no such byte at
+// all: it closes every connection that was open, or awaiting accept, at the time.
 package pauseguard
 
 import (
@@ -28,10 +26,8 @@ var ErrPaused = errors.New("the process was paused, so what waits on this connec
 const (
 	// pulsesPerLimit is how often the process proves to itself that it is running.
 	pulsesPerLimit = 8
-	// longestPulse keeps a standstill that goes unnoticed, of two pulses, within dedup.Tolerance.
-	longestPulse = 250 * time.Millisecond
-	// wakingTime lets whatever had been read before a pause, and was not yet timestamped, ask for its Lag.
-	wakingTime = time.Second
+	// longestPulse is about how much too early input is timestamped on a node that keeps up.
+	longestPulse = 200 * time.Millisecond
 	// maxBacklog is beyond any kernel's accept queue. It ends a drain that a flood would keep going.
 	maxBacklog = 1 << 17
 	// acceptRetry is the wait after a failed accept, which usually means that file descriptors ran out.
@@ -48,7 +44,7 @@ func Guard(l net.Listener, limit time.Duration) *Listener {
 }
 
 func guard(l *net.TCPListener, limit time.Duration, now func() time.Duration) *Listener {
-	g := &Listener{inner: l, ticker: time.NewTicker(longestPulse), now: now, closed: make(chan struct{})}
+	g := &Listener{inner: l, ticker: time.NewTicker(longestPulse), now: now, hurry: make(chan struct{}, 1), closed: make(chan struct{})}
 	g.SetLimit(limit)
 	return g
 }
@@ -63,31 +59,55 @@ func (l *Listener) SetLimit(limit time.Duration) {
 	l.ticker.Reset(period)
 }
 
+// Clock returns cluster time, and whether the node has heard that from the others.
+type Clock func() (now time.Duration, heard bool)
+
+// SetClock says by what to timestamp input. Until then all of it is as old as can be.
+func (l *Listener) SetClock(c Clock) {
+	l.clock.Store(&c)
+	l.Hurry()
+}
+
+// Hurry brings the next pulse forward. It is for when the clock has leapt, so that new input does not look old for long.
+func (l *Listener) Hurry() {
+	select {
+	case l.hurry <- struct{}{}:
+	default:
+	}
+}
+
+func (l *Listener) clusterTime() (now time.Duration, heard bool) {
+	if c := l.clock.Load(); c != nil {
+		return (*c)()
+	}
+	return 0, false
+}
+
 // Listener is a guarded net.Listener.
 type Listener struct {
 	inner  *net.TCPListener
 	ticker *time.Ticker // the pulse
 	now    func() time.Duration
+	hurry  chan struct{}
 	closed chan struct{}
 	once   sync.Once
 
 	mu       sync.Mutex
 	limit    time.Duration
 	slack    atomic.Int64 // two pulses: a longer gap is a standstill
-	lastSeen atomic.Int64 // when the process last ran; it moves only after the next two have
+	lastSeen atomic.Int64 // when the process last ran; it moves only after pauses has
 	pauses   atomic.Uint64
-	recent   atomic.Pointer[standstill] // nil if there has been none for a while
-	past     atomic.Pointer[standstill] // the longest of those before, for input that is read very late
 
-	drained uint64 // the pauses that the accept queue has been emptied for
-}
+	clock   atomic.Pointer[Clock]
+	sockets sync.Map // syscall.RawConn to *Input
 
-// standstill is the recent times at which the process did not run, taken together.
-type standstill struct {
-	length      time.Duration // at most the limit
-	ended       time.Duration
-	wakingUntil time.Duration
-	forgotten   time.Duration // when the last ceased to be recent
+	// These belong to the pulse.
+	lookedAt time.Duration
+	heard    bool
+
+	// These belong to Accept.
+	drained uint64        // the pauses that the accept queue has been emptied for
+	emptyAt time.Duration // the cluster time at which it was last found empty
 }
 
 func (l *Listener) pulse() {
@@ -95,40 +115,37 @@ func (l *Listener) pulse() {
 	for {
 		select {
 		case <-l.ticker.C:
-			l.notice()
+		case <-l.hurry:
 		case <-l.closed:
 			return
+		}
+		l.notice()
+		l.interruptAccept()
+		l.lookAtSockets()
+	}
+}
+
+func (l *Listener) interruptAccept() { l.inner.SetDeadline(time.Unix(1, 0)) }
+
+func (l *Listener) lookAtSockets() {
+	now, heard := l.clusterTime()
+	var gap time.Duration
+	if l.heard { // or the clock has merely been set
+		gap = now - l.lookedAt
+	}
+	l.lookedAt, l.heard = now, heard
+	for socket, in := range l.sockets.Range {
+		if !in.(*Input).look(socket.(syscall.RawConn), now, gap) {
+			l.sockets.Delete(socket)
 		}
 	}
 }
 
-// Lag returns for how long input may have waited for this process to run, before it was
-// noticed so long ago. Ask after reading the clock. Just after a long pause it is not
-// sure: input that was read before the pause may be older than that.
-func (l *Listener) Lag(noticedAgo time.Duration) (lag time.Duration, sure bool) {
-	now := l.look()
-	lag, sure = 0, true
-	if s := l.recent.Load(); s != nil {
-		lag, sure = s.length, now >= s.wakingUntil
-	}
-	if s := l.past.Load(); s != nil && now-noticedAgo < s.forgotten {
-		lag += s.length
-	}
-	return lag, sure
-}
-
-// look returns the time, having noticed any standstill that has only just ended.
-func (l *Listener) look() time.Duration {
-	now := l.now()
-	if int64(now)-l.lastSeen.Load() > l.slack.Load() {
-		l.notice()
-	}
-	return now
-}
-
 // count returns the number of pauses so far, including one that has only just ended.
 func (l *Listener) count() uint64 {
-	l.look()
+	if int64(l.now())-l.lastSeen.Load() > l.slack.Load() {
+		l.notice()
+	}
 	return l.pauses.Load()
 }
 
@@ -136,45 +153,21 @@ func (l *Listener) notice() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := l.now()
-	gap := now - time.Duration(l.lastSeen.Load())
-	l.remember(gap, now)
-	if gap > l.limit {
-		// Interrupt Accept, or it would blame the pause on the next caller, however much later.
-		l.inner.SetDeadline(time.Unix(1, 0))
+	if now-time.Duration(l.lastSeen.Load()) > l.limit {
+		l.interruptAccept() // or it would blame the pause on the next caller, however much later
 		l.pauses.Add(1)
 	}
 	l.lastSeen.Store(int64(now))
 }
 
-// remember keeps a standstill in mind for long enough to read what gathered during it.
-func (l *Listener) remember(gap, now time.Duration) {
-	old := l.recent.Load()
-	if int64(gap) <= l.slack.Load() {
-		if old != nil && now > max(old.ended+l.limit/4, old.wakingUntil) {
-			past := standstill{length: old.length, forgotten: now}
-			if earlier := l.past.Load(); earlier != nil {
-				past.length = max(past.length, earlier.length)
-			}
-			l.past.Store(&past)
-			l.recent.Store(nil)
-		}
-		return
-	}
-	var s standstill
-	if old != nil {
-		s = *old
-	}
-	s.length, s.ended = min(s.length+gap, l.limit), now
-	if gap > l.limit {
-		s.wakingUntil = now + wakingTime
-	}
-	l.recent.Store(&s)
-}
-
 // Accept implements net.Listener. It fails only once l is closed.
 func (l *Listener) Accept() (net.Conn, error) {
 	for {
+		l.inner.SetDeadline(time.Time{})
 		l.drain()
+		if now, _ := l.clusterTime(); !rawconn.Pending(l.inner) {
+			l.emptyAt = now
+		}
 		c, err := l.inner.Accept()
 		l.notice()
 		switch {
@@ -186,9 +179,17 @@ func (l *Listener) Accept() (net.Conn, error) {
 		case l.pauses.Load() != l.drained:
 			c.Close()
 		default:
-			return &conn{Conn: rawconn.Wrap(c), socket: c.(*net.TCPConn), from: l, pauses: l.drained}, nil
+			return l.adopt(c.(*net.TCPConn)), nil
 		}
 	}
+}
+
+func (l *Listener) adopt(socket *net.TCPConn) *conn {
+	c := &conn{Conn: rawconn.Wrap(socket), socket: socket, input: &Input{from: l, sent: l.emptyAt}, pauses: l.drained}
+	if raw, err := socket.SyscallConn(); err == nil {
+		c.input.Follow(raw)
+	}
+	return c
 }
 
 // drain closes the connections that were awaiting accept during a pause. It
@@ -199,7 +200,6 @@ func (l *Listener) drain() {
 	if l.drained == l.pauses.Load() {
 		return
 	}
-	l.inner.SetDeadline(time.Time{})
 	raw, err := l.inner.SyscallConn()
 	if err != nil {
 		return
@@ -234,7 +234,7 @@ func (l *Listener) Close() error {
 type conn struct {
 	net.Conn
 	socket syscall.Conn
-	from   *Listener
+	input  *Input
 	pauses uint64 // when it was accepted
 }
 
@@ -244,12 +244,13 @@ func (c *conn) SyscallConn() (syscall.RawConn, error) { return c.socket.SyscallC
 // Paused reports whether a connection has lived through a pause. It is for one whose socket is read some other way.
 func Paused(c net.Conn) bool {
 	guarded, ok := c.(*conn)
-	return ok && guarded.from.count() != guarded.pauses
+	return ok && guarded.input.from.count() != guarded.pauses
 }
 
 // Read checks after reading: the pause may have come while it waited.
 func (c *conn) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
+	c.input.NoteRead(n)
 	if Paused(c) {
 		c.Close()
 		return 0, ErrPaused

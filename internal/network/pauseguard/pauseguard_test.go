@@ -112,38 +112,6 @@ func TestFirstCallerAfterAQuietPauseIsServed(t *testing.T) {
 	}
 }
 
-func TestLagCoversRecentStandstills(t *testing.T) {
-	f := start(t)
-	run := func(d time.Duration) {
-		for ; d > 0; d -= longestPulse {
-			f.clock.Add(int64(longestPulse))
-			f.notice()
-		}
-	}
-	want := func(when string, lag time.Duration, sure bool) {
-		t.Helper()
-		if got, gotSure := f.Lag(0); got != lag || gotSure != sure {
-			t.Errorf("%s: the lag is %v, sure: %v", when, got, gotSure)
-		}
-	}
-	run(limit)
-	want("while running", 0, true)
-	f.clock.Add(int64(10 * time.Second))
-	want("on waking", 10*time.Second, true)
-	run(time.Second)
-	f.clock.Add(int64(5 * time.Second))
-	want("after another", 15*time.Second, true)
-	run(limit)
-	want("much later", 0, true)
-	if lag, _ := f.Lag(limit); lag != 15*time.Second {
-		t.Errorf("for what was noticed on waking, and is read only now, the lag is %v", lag)
-	}
-	f.clock.Add(int64(time.Hour))
-	want("after a long pause", limit, false)
-	run(wakingTime)
-	want("once awake", limit, true)
-}
-
 func (f *fixture) awaitDrain() {
 	for drained := false; !drained; time.Sleep(time.Millisecond) {
 		f.mu.Lock()

@@ -2,11 +2,11 @@ package poller
 
 import "time"
 
-// overlooked is a wait that is not worth a system call to measure. A timestamp may be wrong by far more.
+// overlooked is a wait that is not worth a system call to measure.
 const overlooked = 10 * time.Millisecond
 
 // age knows for how long what is read from a socket may have lain there. A connection that has used up its quota is not
-// read, and a repeat that waited meanwhile could otherwise be timestamped after its id had been forgotten.
+// read, and the wait counts against its commands' deadlines. It may miss a standstill, so timestamps come from package pauseguard.
 type age struct {
 	arrived time.Time // what was last read came no earlier
 	ahead   int       // bytes that came between arrived and mark, and are still unread

@@ -49,7 +49,7 @@ func ReadRequests(message []byte) (m Requests, _ error) {
 
 // Replies is a Server's message.
 type Replies struct {
-	Boot    uint64        // the node's run
+	Boot    uint64        // the node's run, and its era; see clustertime.Receiver.Run
 	Clock   time.Duration // its reading of cluster time
 	Period  time.Duration // of its rounds; see package pace
 	Entries []byte

@@ -275,7 +275,7 @@ func (s *Server) Flush(send func(message []byte)) Reservation {
 
 	sent := s.sending
 	for _, message := range sent.messages {
-		Replies{Boot: s.cfg.Timestamps.Boot, Clock: s.cfg.Timestamps.Clock.Now(), Period: s.cfg.Rounds.Period()}.putHeader(message)
+		Replies{Boot: s.cfg.Timestamps.Run(), Clock: s.cfg.Timestamps.Clock.Now(), Period: s.cfg.Rounds.Period()}.putHeader(message)
 		send(message)
 	}
 	s.sending = batch{}

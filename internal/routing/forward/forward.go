@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/clustertime"
@@ -35,6 +36,8 @@ type Config struct {
 	Mux        *peer.Mux
 	Host       command.Submitter // serves the ranges led here
 	Budget     *budget.Budget    // nil means that of an ample node
+	// Meet is told of each run of a node that replies, before any write can be sent to it. It may be nil.
+	Meet func(node keyspace.NodeID, boot uint64)
 	// Locate is router.Router's; see call.ServerConfig.
 	Locate func(*command.Request) *keyspace.Descriptor
 	// Removed reports a node that has left the cluster. Nobody waits for such a node to hear of a revocation, so its clients' calls are refused.
@@ -53,6 +56,7 @@ type link struct {
 	node   keyspace.NodeID
 	client *call.Client
 	server *call.Server
+	boot   atomic.Uint64 // of the last reply
 }
 
 // New registers with Mux, so it must be called before the network starts.
@@ -130,6 +134,10 @@ func (k *link) settle(message []byte) error {
 		return err
 	}
 	k.cfg.Timestamps.Clock.Observe(m.Clock)
+	if boot, _ := clustertime.SplitRun(m.Boot); k.boot.Load() != boot && k.cfg.Meet != nil {
+		k.cfg.Meet(k.node, boot)
+		k.boot.Store(boot)
+	}
 	calls, err := k.client.Settle(m, make([]*command.Call, 0, 128))
 	for _, c := range calls {
 		unpin(c.Results, len(message))

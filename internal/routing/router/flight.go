@@ -127,7 +127,7 @@ func (r *Router) admit(w *work, f *flight, quota *admission.Quota) {
 	}
 	now := r.now(w)
 	*f = flight{
-		call: c, serial: f.serial, place: len(r.flights), bytes: bytes, started: now, deadline: now + f.timeout,
+		call: c, serial: f.serial, place: len(r.flights), bytes: bytes, started: now, deadline: now + min(f.timeout, never-now),
 		attempt: f.attempt, inDoubt: resumed, resumed: resumed, refusal: outcome{status: command.Unavailable},
 	}
 	f.patience = time.Duration(f.largeBytes()) * patiencePerByte
@@ -171,7 +171,7 @@ func (r *Router) retire(f *flight) {
 // dispatch sends f's next copy, or has it wait if there is nobody to ask just now.
 func (r *Router) dispatch(w *work, f *flight) {
 	to := r.table.find(&f.call.Request)
-	if to != nil && !to.admits(r.now(w)) {
+	if r.cfg.Clock.InDoubt(f.call.IssuedAt) && f.call.Writes() && !f.call.System() || to != nil && !to.admits(r.now(w)) {
 		r.pause(w, f)
 		return
 	}

@@ -59,8 +59,6 @@ type Node struct {
 	Router     *router.Router
 	Directory  *directory.Cache
 	Timestamps clustertime.Receiver
-	// Timestamp returns the cluster time at which a plain call may have arrived, if it can tell.
-	Timestamp func() (at time.Duration, sure bool)
 }
 
 // Permit judges one request: command.Done lets it in, and any other
@@ -163,8 +161,8 @@ func (s *service) Topology(ctx context.Context, in *larchpb.TopologyRequest) (*l
 		Version:       max(through, in.GetSince()),
 		More:          through > in.GetSince() && through < a.Directory.Version(),
 		Cluster:       a.Cluster,
-		ClusterTimeNs: int64(a.Timestamps.Clock.Now()),
-		IdWindowNs:    int64(a.Timestamps.Window),
+		ClusterTimeNs: int64(a.Timestamps.Clock.Now()), Era: a.Timestamps.Clock.Era(),
+		IdWindowNs: int64(a.Timestamps.Window),
 	}
 	if !out.More {
 		// A node that has just been bootstrapped, or has just moved, is known before its record has a version.

@@ -59,7 +59,7 @@ func newNode(t *testing.T, h host) *clientapi.Node {
 	n.Runtime = rt
 	n.Rounds = pace.NewNode(rt, n.Timestamps.Clock, pace.DefaultBusyRate)
 	n.Timestamps.Clock.Observe(time.Hour)
-	n.Timestamp = func() (time.Duration, bool) { return n.Timestamps.Clock.Now(), true }
+
 	n.Router = router.New(router.Config{Runtime: rt, Clock: n.Timestamps.Clock, Links: h})
 	n.Router.SetNodes([]keyspace.NodeID{1})
 	return n

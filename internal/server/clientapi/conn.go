@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"github.com/larchkv/larch/internal/base/budget"
+	"github.com/larchkv/larch/internal/network/pauseguard"
 	"github.com/larchkv/larch/internal/server/auth"
 	"github.com/larchkv/larch/internal/server/slowclient"
 )
@@ -45,7 +46,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{Conn: raw, strangers: &l.strangers, account: l.budget.Calls.Open(allowanceBytes), calls: map[uint32]*grpcCall{}}
+	c := &conn{Conn: raw, input: pauseguard.InputOf(raw), strangers: &l.strangers, account: l.budget.Calls.Open(allowanceBytes), calls: map[uint32]*grpcCall{}}
 	c.requests, c.replies = newQuota(&l.budget.Requests), newQuota(&l.budget.Replies)
 	c.unwatch = l.stalls.Watch(raw, c.look, func() { raw.Close() })
 	return c, nil
@@ -54,6 +55,7 @@ func (l *listener) Accept() (net.Conn, error) {
 // conn is a gRPC connection, and the memory that its calls hold.
 type conn struct {
 	net.Conn
+	input             *pauseguard.Input
 	unwatch           func()
 	requests, replies quota
 	sizes

@@ -49,7 +49,7 @@ type grpcCall struct {
 	filled   int           // of prefix
 	left     int           // of the latest message
 	finished bool          // the client has ended them, which gRPC waits for even after a whole one
-	waited   time.Duration // for memory; a write's timestamp is set back by this. Only the handler uses it
+	sent     time.Duration // the earliest cluster time at which its headers can have been sent
 
 	// Replies.
 	queued, written int // bytes given to gRPC, and bytes that it has sent
@@ -76,6 +76,7 @@ func admit(guard tap.ServerInHandle) tap.ServerInHandle {
 			}
 		}
 		k, window := &grpcCall{conn: c, bytes: callBytes, window: smallBytes, size: unknownSize, begun: make(chan struct{})}, smallBytes
+		k.sent = c.input.Sent()
 		if info.FullMethodName == larchpb.Larch_Set_FullMethodName {
 			window = windowBytes
 		}
@@ -173,9 +174,7 @@ func (k *grpcCall) awaitRequest(ctx context.Context, streaming bool) {
 	case streaming: // it could keep its claim for ever
 		k.conn.Conn.Close()
 	default:
-		began := time.Now()
 		k.keep(k.conn.requests.await(ctx, k.size))
-		k.waited = time.Since(began)
 	}
 }
 

@@ -34,12 +34,7 @@ func (s *service) run(ctx context.Context, key []byte, cmd command.Command) (com
 		return a.read(ctx, c)
 	}
 	if c.Writes() {
-		var sure bool
-		c.IssuedAt, sure = a.Timestamp()
-		if !sure {
-			return command.Result{}, failure(command.Unavailable, "this node has just woken from a long pause")
-		}
-		c.IssuedAt -= callOf(ctx).waited
+		c.IssuedAt = callOf(ctx).sent
 	}
 	return a.route(ctx, c)
 }

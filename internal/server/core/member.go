@@ -75,7 +75,7 @@ func assemble(cfg Config, s *datadir.Store) (*Member, error) {
 	m.Relay = relay.New(relay.Config{Self: m.Node, Runtime: rt, Network: network, Mux: cfg.Mux, Neighbours: m.Liveness})
 	m.Router = router.New(router.Config{Runtime: rt, Clock: m.Clock, Window: m.Timestamps.Window, AwaitTime: true, Links: forward.New(forward.Config{
 		Self: m.Node, Runtime: rt, Workers: m.Workers, Rounds: m.Rounds, Timestamps: m.Timestamps, Budget: cfg.Budget,
-		Network: m.Relay, Mux: &m.Relay.Mux, Host: local{m}, Locate: local{m}.locate, Removed: m.Removed,
+		Network: m.Relay, Mux: &m.Relay.Mux, Host: local{m}, Locate: local{m}.locate, Removed: m.Removed, Meet: m.Liveness.Meet,
 	})})
 	if err := m.openHost(cfg, s, network); err != nil {
 		return nil, err
@@ -96,7 +96,7 @@ func assemble(cfg Config, s *datadir.Store) (*Member, error) {
 		m.learnRange(d)
 	}
 	m.started = rt.Now()
-	m.Liveness.Start(liveness.Self{Report: m.report, Vitals: m.Host.Vitals, Syncing: s.Log.Stuck})
+	m.Liveness.Start(liveness.Self{Report: m.report, Vitals: m.Host.Vitals, Syncing: s.Log.Stuck, IDWindow: cfg.Host.IDWindow})
 	m.Directory.Start(m.Router)
 	m.rebalancer.Start()
 	m.awaitTime()
@@ -240,6 +240,7 @@ func (m *Member) knowsTime() bool {
 		heard = heard || n.Boot != 0
 	}
 	if heard {
+		m.Clock.BeginEra()
 		m.Router.TimeHeard()
 	}
 	return heard

@@ -143,7 +143,6 @@ func (n *node) listen() error {
 		}
 		return fmt.Errorf("%w: choose an address of this machine with %s", err, d.flag)
 	}
-	// A command that waited in a socket for half the id window must not be timestamped as new.
 	// The node's own window stands in until it is a member, and knows the cluster's.
 	n.pauses.main = pauseguard.Guard(n.listeners.main, n.cfg.Host.IDWindow/2)
 	n.pauses.resp = pauseguard.Guard(n.listeners.resp, n.cfg.Host.IDWindow/2)
@@ -192,31 +191,35 @@ func (n *node) fatal(err error) {
 }
 
 func (n *node) becomeMember(m *core.Member) {
-	n.pauses.main.SetLimit(m.Timestamps.Window / 2)
-	n.pauses.resp.SetLimit(m.Timestamps.Window / 2)
+	n.timestampInput(m)
 	if n.tokens != nil {
 		n.tokens.follow(n.runtime, m)
 	}
 	n.network.Start(n.port)
 	n.reactor.Open(m.Workers, &m.Rounds.Ticker)
-	// Redis clients and plain gRPC calls bring no timestamp, so the node gives each write the earliest time at which it can
-	// have arrived. A later one is dangerous: a repeat that had waited in a socket, or through a pause of this process,
-	// until its id was forgotten would look new, and be applied twice. An earlier one can only get it refused as stale.
-	arrival := func(noticedAgo time.Duration) (at time.Duration, sure bool) {
-		now := m.Clock.Now()
-		lag, sure := n.pauses.resp.Lag(noticedAgo)
-		return now - noticedAgo - lag, sure
-	}
-	// The Redis port need not be sure, since it asks its connection afterwards.
-	n.redis.Open(resp.Node{Router: m.Router, Timestamp: func(ago time.Duration) time.Duration { at, _ := arrival(ago); return at }})
+	n.redis.Open(resp.Node{Router: m.Router})
 	n.watchProblems(m)
 	n.metrics.registry.MustRegister(gauges{n, m})
 	n.api.Store(&clientapi.Node{
 		Cluster: m.Cluster, ID: m.Node, Host: m.Host, Runtime: n.runtime, Rounds: m.Rounds,
 		Router: m.Router, Directory: m.Directory.Cache, Timestamps: m.Timestamps,
-		Timestamp: func() (time.Duration, bool) { return arrival(0) },
 	})
 	n.cfg.Logger.Info("member of a cluster", "cluster", fmt.Sprintf("%x", m.Cluster), "node", m.Node)
+}
+
+// timestampInput has the ports timestamp what comes from Redis clients and plain gRPC calls, which bring no timestamp of their own.
+func (n *node) timestampInput(m *core.Member) {
+	m.Clock.OnLeap(func() {
+		n.pauses.main.Hurry()
+		n.pauses.resp.Hurry()
+	})
+	for _, guard := range []*pauseguard.Listener{n.pauses.main, n.pauses.resp} {
+		guard.SetLimit(m.Timestamps.Window / 2)
+		guard.SetClock(func() (time.Duration, bool) {
+			heard := m.Clock.Era() != 0 // first, since the clock is set before it joins an era
+			return m.Clock.Now(), heard
+		})
+	}
 }
 
 // serve starts the APIs. Each server runs until stop closes it.

@@ -16,11 +16,11 @@ import (
 
 	"github.com/tidwall/redcon"
 
-	"github.com/larchkv/larch/internal/base/clustertime"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/network/pace"
+	"github.com/larchkv/larch/internal/network/pauseguard"
 	"github.com/larchkv/larch/internal/routing/router"
 	"github.com/larchkv/larch/internal/server/reactor"
 	"github.com/larchkv/larch/internal/server/slowclient"
@@ -154,6 +154,8 @@ func (r oneRange) Start(c *command.Call, _ time.Duration) router.Ticket {
 type testServer struct {
 	*Server
 	address string
+	guard   *pauseguard.Listener
+	now     func() time.Duration // cluster time
 }
 
 func serve(t testing.TB, submitter command.Submitter, cfg Config) testServer {
@@ -168,8 +170,7 @@ func serveImpatiently(t testing.TB, submitter command.Submitter, cfg Config, pat
 }
 
 func (s testServer) open(submitter command.Submitter) {
-	clock := clustertime.NewClock(sched.NewSystem())
-	s.Open(Node{Router: oneRange{submitter}, Timestamp: func(ago time.Duration) time.Duration { return clock.Now() - ago }})
+	s.Open(Node{Router: oneRange{submitter}})
 }
 
 func serveUnopened(t testing.TB, cfg Config) testServer {
@@ -183,6 +184,9 @@ func listen(t testing.TB, cfg Config, patience time.Duration) testServer {
 		t.Fatal(err)
 	}
 	s, rt := New(cfg), sched.NewSystem()
+	guard := pauseguard.Guard(l, time.Hour)
+	guard.SetClock(func() (time.Duration, bool) { return rt.Now(), true })
+	l = guard
 	clients := reactor.New(slowclient.NewWatcher(s.cfg.Budget, patience))
 	clients.Open(rt.MainPool("main", 2), new(pace.Ticker))
 	var serving sync.WaitGroup
@@ -196,7 +200,7 @@ func listen(t testing.TB, cfg Config, patience time.Duration) testServer {
 			t.Errorf("%d bytes are still claimed by closed connections", used)
 		}
 	})
-	return testServer{s, l.Addr().String()}
+	return testServer{s, l.Addr().String(), guard, rt.Now}
 }
 
 // rawClient shows replies as text: an error as its code, a list in brackets.

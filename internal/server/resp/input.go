@@ -19,8 +19,7 @@ type input struct {
 	bytes   int      // that it has from the account
 	claimed bool     // it has the connQuota's request claim instead
 
-	arrived  time.Time     // the earliest that its last bytes can have come
-	issuedAt time.Duration // that in cluster time; it is worked out once, since Node.Timestamp soon forgets a pause
+	issuedAt time.Duration // the earliest cluster time at which its last bytes can have been sent
 	joined   bool          // the server was open by then
 }
 
@@ -74,10 +73,8 @@ func (c *conn) fill() error {
 	p.wrote = p.wrote && (p.dryAt.IsZero() || midCommand || !p.idle())
 	p.received(n, c.Socket.Arrived(), midCommand)
 	c.parser.filled(n)
-	if node, arrived := c.server.node.Load(), c.Socket.Arrived(); node != nil && !arrived.Equal(c.arrived) {
-		c.joined, c.arrived, c.issuedAt = true, arrived, node.Timestamp(time.Since(arrived))
-	}
-	if pauseguard.Paused(c.Socket.Conn) { // last, since the process may have stood still just before it looked at the clock
+	c.joined, c.issuedAt = c.server.node.Load() != nil, c.Socket.Input.Sent()
+	if pauseguard.Paused(c.Socket.Conn) {
 		return pauseguard.ErrPaused
 	}
 	return nil

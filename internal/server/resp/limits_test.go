@@ -209,10 +209,12 @@ func TestACommandIsNotTimestampedFromTheSilenceBeforeIt(t *testing.T) {
 	f := new(fake)
 	held := f.hold(func(*command.Call) bool { return true })
 	s := serve(t, f, Config{})
-	timestamp, c := s.node.Load().Timestamp, s.dial(t)
+	c := s.dial(t)
 	c.script("PING => PONG")
 	time.Sleep(500 * time.Millisecond)
-	sent := timestamp(0)
+	s.guard.Hurry() // or most of the limit below would go on the wait for a pulse
+	time.Sleep(20 * time.Millisecond)
+	sent := s.now()
 	c.send("INCR a")
 	call := next(t, held)
 	if early := sent - call.IssuedAt; early > 250*time.Millisecond {
@@ -227,12 +229,12 @@ func TestCommandsAreTimestampedFromBeforeTheyWaitedInTheSocket(t *testing.T) {
 	f := new(fake)
 	held := f.hold(func(c *command.Call) bool { return c.Key == "stuck" || c.Key == "timed" })
 	s := serve(t, f, Config{})
-	timestamp, c := s.node.Load().Timestamp, s.dial(t)
+	c := s.dial(t)
 	c.send(`INCR stuck`, `RANGE a b`) // a listing waits for all before it, and nothing is read meanwhile
 	stuck := next(t, held)
 	time.Sleep(100 * time.Millisecond)
 	c.send(append(slices.Repeat([]string{"PING"}, 2000), "INCR timed")...)
-	sent := timestamp(0)
+	sent := s.now()
 	time.Sleep(500 * time.Millisecond)
 	f.finish(stuck)
 	late := next(t, held)
@@ -256,7 +258,7 @@ func (c corked) Read(b []byte) (int, error) {
 	return c.Conn.Read(b)
 }
 
-// Timestamp allows for a pause only for a while, and what came during one may stay in TLS's buffers, or behind them, for longer.
+// What came before a pause may stay in TLS's buffers, or behind them, for long after it.
 func TestWhatWaitsUnderTLSKeepsItsAllowanceForAPause(t *testing.T) {
 	authority, folder := t.TempDir(), t.TempDir()
 	if err := errors.Join(certs.NewAuthority(authority, time.Hour), certs.IssueNode(authority, folder, []string{"127.0.0.1"}, time.Hour)); err != nil {
@@ -269,23 +271,26 @@ func TestWhatWaitsUnderTLSKeepsItsAllowanceForAPause(t *testing.T) {
 	f, s := new(fake), serveUnopened(t, Config{TLS: ring.API()})
 	held := f.hold(func(c *command.Call) bool { return c.Writes() })
 	var timestamp atomic.Int64
-	s.Open(Node{Router: oneRange{f}, Timestamp: func(ago time.Duration) time.Duration { return time.Duration(timestamp.Load()) - ago }})
+	s.guard.SetClock(func() (time.Duration, bool) { return time.Duration(timestamp.Load()), false })
+	s.open(f)
 	for _, pings := range []int{0, 1000} {
+		before := time.Duration(timestamp.Add(int64(time.Hour)))
 		c := s.dial(t)
 		socket := corked{c.Conn, bufio.NewWriterSize(c.Conn, 64<<10)}
 		c.Conn = tls.Client(socket, &tls.Config{InsecureSkipVerify: true})
 		c.r.Reset(c.Conn)
 		c.script("PING => PONG")
 
-		timestamp.Store(int64(time.Hour))
 		c.send("SET stuck v", "RANGE a b") // a listing waits for all before it, and nothing is read meanwhile
 		c.send(append(slices.Repeat([]string{"PING"}, pings), "SET timed v")...)
 		socket.Flush()
 		stuck := next(t, held)
-		timestamp.Store(int64(2 * time.Hour))
+		timestamp.Add(int64(time.Hour))
+		s.guard.Hurry()
+		time.Sleep(50 * time.Millisecond)
 		f.finish(stuck)
 		late := next(t, held)
-		if late.IssuedAt > time.Hour {
+		if late.IssuedAt == 0 || late.IssuedAt > before {
 			t.Errorf("behind %d others, it has lost the allowance", pings)
 		}
 		f.finish(late)

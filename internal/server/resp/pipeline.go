@@ -32,7 +32,7 @@ type task struct {
 	one      [1]part
 	waiting  int           // parts without an outcome
 	arrived  time.Time     // its deadline runs from then
-	issuedAt time.Duration // the cluster time at which it was read
+	issuedAt time.Duration // the earliest cluster time at which it can have been sent
 	login    auth.Session  // under which it was sent
 	resp3    bool
 	lenient  bool                       // a key of the wrong type counts as missing, as it does for MGET in Redis

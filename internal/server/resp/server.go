@@ -41,8 +41,6 @@ type Node struct {
 		command.Submitter
 		router.Source
 	}
-	// Timestamp returns the cluster time at which input that was noticed so long ago may have arrived.
-	Timestamp func(noticedAgo time.Duration) time.Duration
 }
 
 // Config is what a Server needs. Zero limits stand for the defaults.

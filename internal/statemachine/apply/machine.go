@@ -156,7 +156,7 @@ func (m *Machine) advanceTime(s entry.Stamp) {
 	m.shared.clock.Store(int64(m.meta.Clock))
 }
 
-// recordPeriod is how often an idle range records its clock while a hold is live. A replica that restarts, and
+// recordPeriod is how often an idle range records its clock while a hold is live; for ids it is ten times as long. A replica that restarts, and
 // then leads, has lost what was not recorded. A node's ranges all do it at once, and so share frames and syncs.
 const recordPeriod = time.Second
 
@@ -166,9 +166,11 @@ func (m *Machine) Due() (at time.Duration) {
 	// Waiting a little lets one entry expire many holds, and a busy range needs none at all.
 	const slack = 200 * time.Millisecond
 	switch {
+	case m.meta.Range.IsDirectory(): // so that a restart of every node sets cluster time back by far less than a window
+		at = m.clockAt + m.env.Window/4
 	case !m.trees.HasIDs():
 	case m.dedup.Forgetting():
-		at = m.clockAt + m.env.Window/2
+		at = m.clockAt + min(m.env.Window/2, 10*recordPeriod)
 	default: // only loads are remembered, for weeks
 		at = m.clockAt + max(m.env.Window/2, time.Hour)
 	}

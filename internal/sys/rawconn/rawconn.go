@@ -28,6 +28,28 @@ func Unread(c net.Conn) (bytes int) {
 	return bytes
 }
 
+// Received returns how many bytes have come to a socket, of which so many have been read.
+// Where the kernel does not count them, it misses those of a read that is just returning.
+func Received(fd uintptr, read uint64) uint64 {
+	if bytes, ok := received(int(fd)); ok {
+		return bytes
+	}
+	unread, _ := unix.IoctlGetInt(int(fd), askUnread)
+	return read + uint64(unread)
+}
+
+// Pending reports whether a connection may be awaiting accept.
+func Pending(l *net.TCPListener) bool {
+	pending := true
+	if raw, err := l.SyscallConn(); err == nil {
+		raw.Control(func(fd uintptr) {
+			n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+			pending = n != 0 || err != nil
+		})
+	}
+	return pending
+}
+
 func control(c net.Conn, f func(fd int)) {
 	if socket, ok := c.(syscall.Conn); ok {
 		if raw, err := socket.SyscallConn(); err == nil {

@@ -18,6 +18,14 @@ func moved(fd int) uint64 {
 	return info.Bytes_acked + info.Bytes_received
 }
 
+func received(fd int) (bytes uint64, ok bool) {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0, false
+	}
+	return info.Bytes_received, info.Bytes_received != 0
+}
+
 // LimitUnsent has a write to c wait while the kernel holds that many bytes which it has yet to send.
 func LimitUnsent(c net.Conn, bytes int) {
 	control(c, func(fd int) { unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) })

@@ -7,6 +7,7 @@ import (
 	"github.com/larchkv/larch/internal/base/clustertime"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/routing/router"
 	"github.com/larchkv/larch/internal/server/core"
 )
@@ -26,16 +27,17 @@ func (c *Cluster) NewClient() *Client {
 	for _, m := range c.Machines {
 		nodes = append(nodes, m.ID)
 		if m.Member() != nil {
-			s.Observe(m.Member().Clock.Now())
+			s.Hear(m.Member().Clock.Era(), m.Member().Clock.Now(), c.Config.Host.IDWindow)
 		}
 	}
 	router.SetNodes(nodes)
-	return &Client{router, s}
+	return &Client{router, process, s}
 }
 
 // Client is a command.Submitter.
 type Client struct {
 	*router.Router
+	Process *world.Process
 	streams *streams
 }
 
@@ -68,8 +70,7 @@ func (s *streams) Send(node keyspace.NodeID, calls []*command.Call) {
 		if _, known := s.open[l]; !known {
 			l.onExit = append(l.onExit, func() { s.lose(l, s.open[l]...) })
 			s.offsets[l] = new(clustertime.Offset)
-			s.offsets[l].Meet(l.member.Timestamps.Boot)
-			s.hear(l, l.member.Clock.Now()) // the greeting
+			s.hear(l, l.member.Timestamps.Run(), l.member.Clock.Now()) // the greeting
 		}
 		x := &exchange{call}
 		s.open[l] = append(s.open[l], x)
@@ -85,8 +86,10 @@ func (s *streams) Send(node keyspace.NodeID, calls []*command.Call) {
 	}
 }
 
-func (s *streams) hear(l *instance, reading time.Duration) {
-	s.Observe(reading)
+func (s *streams) hear(l *instance, run uint64, reading time.Duration) {
+	_, era := clustertime.SplitRun(run)
+	s.Hear(era, reading, s.cluster.Config.Host.IDWindow)
+	s.offsets[l].Meet(run)
 	s.offsets[l].Hear(reading, s.Runtime.Now())
 }
 
@@ -103,10 +106,13 @@ func (s *streams) reply(l *instance, x *exchange, answer *command.Call) {
 	if answer.Status == command.Redirect && answer.Range == nil {
 		answer.Range = l.member.Router.Locate(&answer.Request)
 	}
-	c, now := s.cluster, l.member.Clock.Now()
+	c, now, run := s.cluster, l.member.Clock.Now(), l.member.Timestamps.Run()
 	c.After(c.Net.Transit()+c.Net.Lag(), func() {
-		s.hear(l, now)
+		s.hear(l, run, now)
 		if s.take(l, x) {
+			if answer.Status == command.Done {
+				s.Served()
+			}
 			x.Reply = answer.Reply
 			x.Finish(answer.Status)
 		}

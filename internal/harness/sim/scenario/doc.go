@@ -16,6 +16,7 @@
 //	del                                     STOCK.DEL
 //	get [via=n1]                            STOCK.GET
 //	  ... background                        with any of these: do not wait; see answers
+//	  ... door=n1                           with any of these: have that node route it, as for a Redis client
 //	  ... within=D                          with any of these, or converge: fail if it takes longer
 //	  ... known-issue=(NAME, OUTPUT)        with any line: it is expected to fail, by printing OUTPUT
 //	flood n1                                more writes at once than a node admits
@@ -29,6 +30,7 @@
 //	reform n1...                            larch recover, by an operator who reaches only these; without key=, of all their ranges
 //
 //	kill n1... | shut-down n1 | power-off n1... | start n1... | pause n1 | resume n1
+//	suspend n1|client | wake n1|client      a pause in which the clock stands still too
 //	isolate n1 | cut n1 n2 | heal           cut is one way
 //	partition n1 n2...                      cut these off from the rest
 //	hold n1 n2 [but-heartbeats]             keep messages back

@@ -180,3 +180,19 @@ func (s *story) shutDown(m *cluster.Machine) {
 	m.Do(func(member *core.Member) { member.Leave(m.Kill) })
 	s.Require("the node shuts down", limit, func() bool { return m.Process() == nil })
 }
+
+func suspend(suspended bool) func(*story, line) string {
+	return func(s *story, l line) string {
+		p := s.client.Process
+		if l.word(0) != "client" {
+			p = s.machine(l, 0).Process()
+		}
+		p.FreezeClock(suspended)
+		if suspended {
+			p.Pause()
+		} else {
+			p.Resume()
+		}
+		return ""
+	}
+}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
-	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/rebalancer"
 	"github.com/larchkv/larch/internal/harness/knownissue"
@@ -74,7 +73,7 @@ func (l line) excuse(out string) string {
 // story is a cluster, and what has been done to it that must be undone.
 type story struct {
 	*cluster.Cluster
-	client     command.Submitter
+	client     *cluster.Client
 	began      time.Duration
 	ids        int
 	background []*string // answers, empty until they come

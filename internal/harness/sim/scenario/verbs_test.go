@@ -37,8 +37,9 @@ var verbs = map[string]func(*story, line) string{
 	"start":     each(func(s *story, m *cluster.Machine) { m.Start(); s.Run(time.Millisecond) }),
 	"pause":     each(func(_ *story, m *cluster.Machine) { m.Process().Pause() }),
 	"resume":    each(func(_ *story, m *cluster.Machine) { m.Process().Resume() }),
-	"isolate":   each(func(s *story, m *cluster.Machine) { s.mends = append(s.mends, s.Isolate(m)) }),
-	"cut":       (*story).cut, "partition": (*story).partition, "heal": (*story).heal,
+	"suspend":   suspend(true), "wake": suspend(false),
+	"isolate": each(func(s *story, m *cluster.Machine) { s.mends = append(s.mends, s.Isolate(m)) }),
+	"cut":     (*story).cut, "partition": (*story).partition, "heal": (*story).heal,
 	"hold": (*story).hold, "overtake": (*story).overtake, "release": (*story).release,
 	"stall": (*story).stall, "unstall": each((*story).unstall), "crash": (*story).crash,
 	"stall-rebalancers": (*story).stallRebalancers,
@@ -157,6 +158,8 @@ func (s *story) send(l line, c command.Command) string {
 			call.Token, call.IssuedAt = command.Token{Sender: 1, Serial: s.Uint64()}, m.Clock.Now()
 			m.Host.Submit([]*command.Call{call})
 		})
+	} else if door := s.named(arg(l, "door", "")); door != nil {
+		door.Router().Submit([]*command.Call{call})
 	} else {
 		s.client.Submit([]*command.Call{call})
 	}

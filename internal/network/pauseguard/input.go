@@ -1,0 +1,126 @@
+package pauseguard
+
+import (
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/larchkv/larch/internal/sys/rawconn"
+)
+
+const (
+	// A socket may have stopped its sender if it holds fullBytes, or stuckBytes that its reader leaves for a whole pulse.
+	fullBytes, stuckBytes = 48 << 10, 2 << 10
+	// senderBytes is the most that may then wait on the sender's machine. Linux lets a socket grow to half of it.
+	senderBytes = 8 << 20
+	// settlingLooks is for how many pulses a socket must stay clear before its sender counts as having caught up.
+	settlingLooks = 5
+
+	// What was sent to a machine that stood still for longer than leastStandstill may have been lost. TCP sends
+	// it again after about as long, or longestResend, and resendingLooks are allowed for all of it to come.
+	leastStandstill = time.Second
+	longestResend   = 2 * time.Minute
+	resendingLooks  = 2
+
+	maxMarks = 64
+)
+
+// Input knows the earliest cluster time at which a connection's bytes can have been sent. A nil Input knows nothing.
+//
+// Each pulse reads the clock, and then asks the kernel how many bytes have come. The rest come later, whatever happens to
+// the process or its clock in between or afterwards. They were also sent later, unless they were waiting at the sender.
+type Input struct {
+	from *Listener
+
+	mu    sync.Mutex
+	read  uint64
+	sent  time.Duration // of what was last read
+	marks []mark        // ascending, by both fields
+
+	received    uint64        // at the last look
+	doubtful    int           // for so many more looks, bytes may be waiting at the sender
+	resendUntil time.Duration // or until then, unless some come first
+}
+
+// mark says that all but the first so many bytes were sent after a time.
+type mark struct {
+	bytes uint64
+	after time.Duration
+}
+
+// InputOf returns the Input of a guarded connection, which may be under a wrapper that has NetConn.
+func InputOf(c net.Conn) *Input {
+	if wrapper, ok := c.(interface{ NetConn() net.Conn }); ok {
+		c = wrapper.NetConn()
+	}
+	if guarded, ok := c.(*conn); ok {
+		return guarded.input
+	}
+	return nil
+}
+
+// Follow has the pulses look at a socket until it is closed. Whoever moves the
+// connection to another descriptor must call it again, and report each read.
+func (in *Input) Follow(socket syscall.RawConn) {
+	if in != nil {
+		in.from.sockets.Store(socket, in)
+	}
+}
+
+// NoteRead follows a read of the socket.
+func (in *Input) NoteRead(bytes int) {
+	if in == nil || bytes <= 0 {
+		return
+	}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	passed := 0
+	for ; passed < len(in.marks) && in.marks[passed].bytes <= in.read; passed++ {
+		in.sent = in.marks[passed].after
+	}
+	in.marks, in.read = append(in.marks[:0], in.marks[passed:]...), in.read+uint64(bytes)
+}
+
+// Sent returns a time before which none of what was last read had been sent. It is zero only for a nil Input.
+func (in *Input) Sent() time.Duration {
+	if in == nil {
+		return 0
+	}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return max(in.sent, 1)
+}
+
+// look follows a reading of the clock, which has moved by gap since the last. It reports whether the socket is still open.
+func (in *Input) look(socket syscall.RawConn, now, gap time.Duration) (open bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return socket.Control(func(fd uintptr) { in.note(rawconn.Received(fd, in.read), now, gap) }) == nil
+}
+
+func (in *Input) note(received uint64, now, gap time.Duration) {
+	backlog, stoodStill := received-min(in.read, received), gap > leastStandstill
+	switch {
+	case stoodStill:
+		in.resendUntil = max(in.resendUntil, now+min(gap, longestResend))
+		backlog = max(backlog, received-in.received) // the reader may have been quicker to wake
+	case received > in.received && now < in.resendUntil:
+		in.resendUntil, in.doubtful = 0, max(in.doubtful, resendingLooks)
+	}
+	in.doubtful = max(in.doubtful-1, 0)
+	if backlog >= fullBytes || backlog >= stuckBytes && in.read < in.received {
+		in.doubtful = settlingLooks
+	}
+	in.received = received
+
+	m := mark{received, now}
+	if in.doubtful > 0 || now < in.resendUntil {
+		m.bytes += senderBytes
+	}
+	n := min(len(in.marks), maxMarks-1) // to drop a mark only makes bytes look older
+	for n > 0 && in.marks[n-1].bytes >= m.bytes {
+		n--
+	}
+	in.marks = append(in.marks[:n], m)
+}

@@ -1,0 +1,117 @@
+package pauseguard
+
+import (
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/sys/rawconn"
+)
+
+// dated is a guarded connection whose cluster time and pulses the test has in hand.
+type dated struct {
+	*fixture
+	client, server net.Conn
+	now            time.Duration
+}
+
+func startDated(t *testing.T) *dated {
+	d := &dated{fixture: start(t), now: time.Hour}
+	d.SetClock(func() (time.Duration, bool) { return d.now, true })
+	d.client = d.dial("")
+	var err error
+	if d.server, err = d.Accept(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { d.server.Close() })
+	d.lookAtSockets()
+	return d
+}
+
+// pulses has the process run that many times, after each of which the clock has moved by gap.
+func (d *dated) pulses(n int, gap time.Duration) {
+	for range n {
+		d.now += gap
+		d.lookAtSockets()
+	}
+}
+
+// send returns the time, once the bytes have come.
+func (d *dated) send(bytes int) time.Duration {
+	want := rawconn.Unread(d.server) + bytes
+	d.client.Write(make([]byte, bytes))
+	for end := time.Now().Add(20 * time.Second); rawconn.Unread(d.server) < want && time.Now().Before(end); {
+		time.Sleep(time.Millisecond)
+	}
+	return d.now
+}
+
+func (d *dated) expect(what string, bytes int, sent time.Duration) {
+	d.Helper()
+	if _, err := io.ReadFull(d.server, make([]byte, bytes)); err != nil {
+		d.Fatal(err)
+	}
+	if got := InputOf(d.server).Sent(); got != sent {
+		d.Errorf("%s is timestamped %v after it can have been sent", what, got-sent)
+	}
+}
+
+func TestInputKeepsItsAgeHoweverTheProcessRuns(t *testing.T) {
+	for name, wait := range map[string]func(*dated){
+		"a leap of cluster time": func(d *dated) { d.pulses(1, time.Hour) },
+		"pauses in a row":        func(d *dated) { d.pulses(5, limit*9/10) },
+		"starvation":             func(d *dated) { d.pulses(1000, 50*time.Millisecond) },
+		"no pulse at all":        func(d *dated) { d.now += time.Hour },
+	} {
+		d := startDated(t)
+		d.pulses(10, longestPulse)
+		sent := d.send(10)
+		wait(d)
+		d.expect("what waited through "+name, 5, sent)
+		d.pulses(10, longestPulse)
+		d.expect("the rest of it", 5, sent)
+	}
+}
+
+func TestInputBehindAFullSocketIsAsOldAsTheBacklog(t *testing.T) {
+	d := startDated(t)
+	sent := d.send(fullBytes)
+	d.pulses(100, longestPulse)
+	d.expect("the backlog", fullBytes, sent)
+	d.pulses(1, longestPulse)
+	d.send(10)
+	d.expect("what may have waited at the sender", 10, sent)
+	d.pulses(settlingLooks, longestPulse)
+	d.expect("what comes once the sender has caught up", 10, d.send(10))
+}
+
+func TestWhatComesFirstAfterAStandstillMayHaveBeenSentDuringIt(t *testing.T) {
+	d := startDated(t)
+	before := d.now
+	d.pulses(1, time.Hour)
+	d.pulses(100, longestPulse)
+	d.send(10)
+	d.expect("what TCP may have sent again", 10, before)
+	d.pulses(resendingLooks, longestPulse)
+	d.expect("the next", 10, d.send(10))
+}
+
+func TestInputThatAwaitedAcceptKeepsItsAge(t *testing.T) {
+	d := startDated(t)
+	d.client = d.dial("a")
+	for !rawconn.Pending(d.inner) {
+		time.Sleep(time.Millisecond)
+	}
+	sent := d.now
+	d.pulses(100, longestPulse)
+	c, err := d.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	c.Read(make([]byte, 1))
+	if got := InputOf(c).Sent(); got > sent {
+		t.Errorf("it is timestamped %v after it was sent", got-sent)
+	}
+}
