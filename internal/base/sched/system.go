@@ -13,10 +13,10 @@ import (
 
 // System is the Runtime of a real process.
 type System struct {
-	started time.Time
-	soon    soon
-	main    atomic.Pointer[workerPool]
-	active  sync.WaitGroup // workers and running timers
+	clock  *steadyClock
+	soon   soon
+	main   atomic.Pointer[workerPool]
+	active sync.WaitGroup // workers and running timers
 
 	mu      sync.RWMutex
 	stopped bool
@@ -25,13 +25,15 @@ type System struct {
 
 // NewSystem returns a running System.
 func NewSystem() *System {
-	s := &System{started: time.Now()}
+	started := time.Now()
+	quick := func() time.Duration { return time.Since(started) }
+	s := &System{clock: newSteadyClock(quick, rawClock(quick))}
 	s.soon.clock = s
 	return s
 }
 
 // Now implements Runtime.
-func (s *System) Now() time.Duration { return time.Since(s.started) }
+func (s *System) Now() time.Duration { return s.clock.now() }
 
 // Random implements Runtime.
 func (s *System) Random() uint64 { return rand.Uint64() }
@@ -43,9 +45,18 @@ func (s *System) Yield() { netpoll.Yield() }
 func (s *System) After(d time.Duration, f func()) {
 	if d <= soonest {
 		s.soon.after(d, f)
-	} else {
-		time.AfterFunc(d, func() { s.run(f) })
+		return
 	}
+	began := s.Now()
+	time.AfterFunc(d, func() {
+		s.run(func() {
+			if left := d - (s.Now() - began); left > 0 { // Go's timers run by the clock that is slewed
+				s.After(left, f)
+			} else {
+				f()
+			}
+		})
+	})
 }
 
 // AfterPoll implements Runtime.

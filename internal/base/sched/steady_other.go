@@ -1,0 +1,7 @@
+//go:build !linux
+
+package sched
+
+import "time"
+
+func rawClock(other func() time.Duration) func() time.Duration { return other }
