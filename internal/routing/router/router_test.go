@@ -2,6 +2,7 @@ package router_test
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -215,6 +216,14 @@ func TestTheNewestRangeWinsInAnyOrder(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestTheLongestTimeoutDoesNotOverflow(t *testing.T) {
+	w := newWorld(router.Config{Timeout: math.MaxInt64}, script(command.Unavailable, command.Unavailable, command.Done))
+	w.pass(time.Second)
+	o := w.submit("a", command.Incr)
+	w.pass(time.Second)
+	o.want(t, command.Done)
 }
 
 func TestACallKeepsToItsOwnTimeout(t *testing.T) {

@@ -1,0 +1,26 @@
+# An outage hid a suspension, and what the sleeper held was applied again
+
+**How it showed.** Two nodes were down for three id windows. The third took deliveries, and was suspended. The two returned, the callers repeated the deliveries through them, and
+the third woke two windows later. Each counted twice. The Go client did the same after an outage of every node.
+
+**Cause.** A machine whose clock stops finds out by hearing a later cluster time. But cluster time goes on from the log after a restart, so the others had lost more than the sleeper.
+
+**Fix.** The loss is now bounded, and allowed for.
+
+- The directory's range records cluster time four times in a window, so an idle spell sets it back by little.
+- A node that meets a restarted one holds its earlier writes until a *witness*, a node that has not restarted, has answered a heartbeat (`liveness/witness.go`).
+  If there is none, its clock leaps by as long as the other was silent, up to a window.
+- Nodes share an *era*, which is new if all have restarted. A Go client that hears of a new one leaps by the time since it was last served.
+
+A lone survivor meets nobody, and so goes on taking writes.
+
+**Test.** Scenarios `suspended-after-outage` and `suspended-client`, which catch the mutants `no-witness-needed`, `idle-cluster-time-not-recorded` and `client-ignores-eras`.
+`restart-has-a-witness` shows that an ordinary restart refuses nothing.
+
+**Cost.** When a node restarts, writes in hand wait for one round trip. After an outage of about a window they get `TRYAGAIN` or `UNKNOWN`, as may a Go client's first.
+Heartbeats carry the era, which changes the nodes' wire format. The client's stream has it in spare bits of the node's run, and the topology in a new field.
+
+**Tried and failed.** Timestamping from when a peer was last heard made a lone survivor refuse every write. Leaping by a whole window every time was safe, but refused the first write after
+any restart of a majority, and failed many scenarios.
+
+**What is left**, by reading. A witness that was suspended too, and has not yet found out, vouches wrongly. And while the directory has no majority, the time is recorded only by ranges that have ids or holds.
