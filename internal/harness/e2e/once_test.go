@@ -1,11 +1,10 @@
 package e2e
 
 import (
-	"errors"
+	"bufio"
 	"fmt"
 	"io"
 	"net"
-	"os"
 	"strconv"
 	"strings"
 	"sync"
@@ -101,6 +100,14 @@ func TestEverySaleCountsOnceThroughKillsAndSplits(t *testing.T) {
 	c.verify()
 }
 
+// expectTryAgain requires a refusal. A broken connection would have a library send the command again.
+func expectTryAgain(t *testing.T, conn net.Conn) {
+	t.Helper()
+	if reply, err := bufio.NewReader(conn).ReadString('\n'); !strings.HasPrefix(reply, "-TRYAGAIN") {
+		t.Errorf("a command that had waited for a whole window got %q, %v", reply, err)
+	}
+}
+
 // A Redis command says nothing of its age, so one that waited in a frozen node's socket must never run.
 func TestCommandsThatWaitedThroughAPauseAreDropped(t *testing.T) {
 	t.Parallel()
@@ -126,16 +133,14 @@ func TestCommandsThatWaitedThroughAPauseAreDropped(t *testing.T) {
 	}
 	time.Sleep(window)
 	c.Node(0).Resume()
-	for i, conn := range conns {
-		if reply, err := io.ReadAll(conn); len(reply) > 0 || errors.Is(err, os.ErrDeadlineExceeded) {
-			t.Errorf("connection %d was not closed unread: %q, %v", i, reply, err)
-		}
+	for _, conn := range conns {
+		expectTryAgain(t, conn)
 	}
 	eventually(t, func() error { return c.ports[0].Ping(t.Context()).Err() })
 	c.script("STOCK.GET sku -> [0 0]")
 }
 
-// A pause too short to close connections can still carry a repeat past the end of its id's window.
+// A short pause can still carry a repeat past the end of its id's window.
 func TestARepeatThatWaitedThroughAShortPauseIsKnown(t *testing.T) {
 	t.Parallel()
 	inTime(t, 8*time.Second, repeatThroughAShortPause)
@@ -165,7 +170,7 @@ func repeatThroughAShortPause(t *testing.T, window time.Duration) (staged bool) 
 	return true
 }
 
-// A node makes allowance for a short pause only for a while. A connection that has used up its quota may be read later than that.
+// A connection that has used up its quota may be read long after a pause.
 func TestARepeatThatIsReadLongAfterAShortPauseIsKnown(t *testing.T) {
 	t.Parallel()
 	inTime(t, 8*time.Second, repeatLongAfterAShortPause)

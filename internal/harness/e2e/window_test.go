@@ -1,9 +1,7 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
-	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -74,7 +72,6 @@ func TestAPauseIsJudgedByTheClustersIDWindow(t *testing.T) {
 	time.Sleep(window)
 	n.Resume()
 	must(t, conn.SetDeadline(time.Now().Add(waitLimit)))
-	if reply, err := io.ReadAll(conn); len(reply) > 0 || errors.Is(err, os.ErrDeadlineExceeded) {
-		t.Errorf("the connection was not closed unread: %q, %v", reply, err)
-	}
+	expectTryAgain(t, conn)
+	c.script("STOCK.GET sku -> [0 0]")
 }

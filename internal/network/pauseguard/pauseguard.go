@@ -4,12 +4,13 @@
 // frozen, starved or behind would be timestamped late, and could be applied a second time after its id had been forgotten.
 // So each connection of a guarded listener has an Input, which knows the earliest that its bytes can have been sent.
 //
-// After a long pause their callers have surely given up, and the listener hands out no such byte at
-// all: it closes every connection that was open, or awaiting accept, at the time.
+// An operator's call has no timestamp at all. So after a long pause a listener can also
+// close every connection that was open, or awaiting accept, at the time.
 package pauseguard
 
 import (
 	"errors"
+	"math"
 	"net"
 	"os"
 	"sync"
@@ -33,6 +34,9 @@ const (
 	// acceptRetry is the wait after a failed accept, which usually means that file descriptors ran out.
 	acceptRetry = 50 * time.Millisecond
 )
+
+// NoLimit keeps connections open through any standstill.
+const NoLimit = math.MaxInt64
 
 // Guard wraps a listener straight from net.Listen, and takes any standstill
 // longer than limit for a pause. Only one goroutine may call Accept.
@@ -241,17 +245,11 @@ type conn struct {
 // SyscallConn implements syscall.Conn.
 func (c *conn) SyscallConn() (syscall.RawConn, error) { return c.socket.SyscallConn() }
 
-// Paused reports whether a connection has lived through a pause. It is for one whose socket is read some other way.
-func Paused(c net.Conn) bool {
-	guarded, ok := c.(*conn)
-	return ok && guarded.input.from.count() != guarded.pauses
-}
-
 // Read checks after reading: the pause may have come while it waited.
 func (c *conn) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
 	c.input.NoteRead(n)
-	if Paused(c) {
+	if c.input.from.count() != c.pauses {
 		c.Close()
 		return 0, ErrPaused
 	}

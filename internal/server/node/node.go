@@ -63,7 +63,7 @@ type node struct {
 	tenure     *tenure
 
 	listeners struct{ main, resp, http net.Listener }
-	pauses    struct{ main, resp *pauseguard.Listener } // they both see the same
+	pauses    struct{ main, resp *pauseguard.Listener }
 	port      *transport.Port
 	grpc      *grpc.Server
 	stalls    *slowclient.Watcher
@@ -145,7 +145,8 @@ func (n *node) listen() error {
 	}
 	// The node's own window stands in until it is a member, and knows the cluster's.
 	n.pauses.main = pauseguard.Guard(n.listeners.main, n.cfg.Host.IDWindow/2)
-	n.pauses.resp = pauseguard.Guard(n.listeners.resp, n.cfg.Host.IDWindow/2)
+	// Redis libraries repeat a command when its connection breaks, even one that was applied.
+	n.pauses.resp = pauseguard.Guard(n.listeners.resp, pauseguard.NoLimit)
 	n.listeners.main, n.listeners.resp = n.pauses.main, n.pauses.resp
 	n.port = transport.Split(n.listeners.main, n.limits.port)
 	return nil
@@ -209,12 +210,12 @@ func (n *node) becomeMember(m *core.Member) {
 
 // timestampInput has the ports timestamp what comes from Redis clients and plain gRPC calls, which bring no timestamp of their own.
 func (n *node) timestampInput(m *core.Member) {
+	n.pauses.main.SetLimit(m.Timestamps.Window / 2)
 	m.Clock.OnLeap(func() {
 		n.pauses.main.Hurry()
 		n.pauses.resp.Hurry()
 	})
 	for _, guard := range []*pauseguard.Listener{n.pauses.main, n.pauses.resp} {
-		guard.SetLimit(m.Timestamps.Window / 2)
 		guard.SetClock(func() (time.Duration, bool) {
 			heard := m.Clock.Era() != 0 // first, since the clock is set before it joins an era
 			return m.Clock.Now(), heard

@@ -4,7 +4,6 @@ import (
 	"io"
 	"time"
 
-	"github.com/larchkv/larch/internal/network/pauseguard"
 	"github.com/larchkv/larch/internal/network/poller"
 	"github.com/larchkv/larch/internal/server/auth"
 )
@@ -74,9 +73,6 @@ func (c *conn) fill() error {
 	p.received(n, c.Socket.Arrived(), midCommand)
 	c.parser.filled(n)
 	c.joined, c.issuedAt = c.server.node.Load() != nil, c.Socket.Input.Sent()
-	if pauseguard.Paused(c.Socket.Conn) {
-		return pauseguard.ErrPaused
-	}
 	return nil
 }
 
