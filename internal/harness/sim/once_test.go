@@ -30,6 +30,24 @@ func TestNoWriteAppliesTwiceWhileClocksDisagree(t *testing.T) {
 	}
 }
 
+// A suspended machine's clock stands still, and the nodes that could tell it so have been down themselves.
+func TestNoWriteAppliesTwiceThroughSuspensions(t *testing.T) {
+	t.Parallel()
+	seeds := uint64(20)
+	if testing.Short() {
+		seeds = 2
+	}
+	for seed := range seeds {
+		w := newTimeWarp(seed)
+		w.sleepThroughOutage()
+		w.sleepThroughOutage()
+		if err := w.judge(); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+		w.Close()
+	}
+}
+
 // warpWindow is the id window. Half of it lets a caller time out once, and repeat its id.
 const warpWindow = 8 * time.Second
 
@@ -64,6 +82,10 @@ func (w *timeWarp) run() error {
 		w.Run(2 * time.Second)
 		w.volley()
 	}
+	return w.judge()
+}
+
+func (w *timeWarp) judge() error {
 	w.Run(max(w.quietAt, w.Net.LastRequest, w.Now()) - w.Now() + warpWindow)
 	w.Settle(w.Now()+recoveryLimit, w.Lagging)
 	for _, b := range w.writes {
@@ -97,6 +119,33 @@ func (w *timeWarp) outage() {
 	for _, m := range w.Machines {
 		m.Start()
 	}
+}
+
+// sleepThroughOutage suspends a node that has writes in hand, at the end of the others' outage. They may restart again before it wakes.
+func (w *timeWarp) sleepThroughOutage() {
+	w.Run(w.upTo(5))
+	sleeper := w.Any()
+	others := func(do func(*cluster.Machine)) {
+		for _, m := range w.Machines {
+			if m != sleeper {
+				do(m)
+			}
+		}
+	}
+	others((*cluster.Machine).Kill)
+	w.Run(w.upTo(world.Pick[time.Duration](w.World, 0, 1, 5)))
+	w.volley()
+	w.Run(w.Between(time.Millisecond, time.Second))
+	p := sleeper.Process()
+	p.Pause()
+	p.FreezeClock(true)
+	for range 1 + w.IntN(2) {
+		others((*cluster.Machine).Kill)
+		others((*cluster.Machine).Start)
+		w.Run(w.upTo(4))
+	}
+	p.FreezeClock(false)
+	p.Resume()
 }
 
 func (w *timeWarp) holdOne() { w.hold(w.Any()) }
