@@ -155,6 +155,8 @@ func (r *Router) checkStart(f *flight, resumed bool, quota *admission.Quota) out
 	case resumed || c.System():
 	case c.Writes() && (r.cfg.AwaitTime || c.IssuedAt != 0 && c.IssuedAt < r.earliest):
 		return clockUnset
+	case c.Writes() && c.IssuedAt != 0 && r.cfg.Clock.Now()-c.IssuedAt > r.cfg.Window:
+		return ageUnknown // no range would take it, and once sent it might end Unknown
 	case !c.WaitOnOverload && !quota.Take(c):
 		return overloaded
 	}
