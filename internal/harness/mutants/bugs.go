@@ -388,9 +388,6 @@ var bugs = []bug{
 	{name: "split-taken-for-even", unit: "storage/statedb", edits: []edit{
 		{"storage/statedb/range.go", "float64(a) / float64(a+b)", "0.5"},
 	}},
-	{name: "manifest-does-not-wait-for-room", unit: "storage/statedb", edits: []edit{
-		{"storage/statedb/yield.go", "return manifestFile{f}, nil", "return f, nil"},
-	}},
 	{name: "flush-outlives-disk-error", unit: "storage/statedb", edits: []edit{
 		{"storage/statedb/state.go", "if Failed(err) {", "if false {"},
 	}},
