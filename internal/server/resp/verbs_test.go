@@ -2,7 +2,6 @@ package resp
 
 import (
 	"math"
-	"slices"
 	"strings"
 	"testing"
 
@@ -170,8 +169,8 @@ func TestOnFullDisksARefusalIsOnlyForItsOwnCommand(t *testing.T) {
 		c.Finish(status)
 		return true
 	}
-	// The last sale does not fit in the request that is refused, and waits behind it.
-	lines := []string{"STOCK.RELEASE a x => -TRYAGAIN", "STOCK.COMMIT a h => OK"}
-	lines = append(lines, slices.Repeat([]string{"STOCK.RELEASE b x => -TRYAGAIN"}, command.MaxCommands)...)
-	serve(t, f, Config{}).dial(t).script(append(lines, "STOCK.COMMIT b h => OK")...)
+	c := serve(t, f, Config{}).dial(t)
+	c.script("STOCK.RELEASE k x => -TRYAGAIN", "STOCK.COMMIT k h => OK")
+	// A GET ends a request, so this sale waits behind one that is refused.
+	c.script("STOCK.RELEASE k x => -TRYAGAIN", "GET k => -TRYAGAIN", "STOCK.COMMIT k h => OK")
 }
