@@ -9,10 +9,13 @@ const (
 	entriesShare  = 16 // committed entries are read back from the log
 	backlogShare  = 16 // followers take no entries; from half of it, those that are behind with applying take none
 	arrivedShare  = 64 // followers take no entries until the step workers have caught up
+	unsyncedShare = 32 // followers take no entries until the log has caught up
 	unsavedShare  = 32 // ranges save sooner
 
 	// leastShareBytes is the smallest share that is enforced by refusing.
 	leastShareBytes = 8 << 20
+	// maxLogBacklogBytes bounds what followers append ahead of a slow disk, whatever memory there is.
+	maxLogBacklogBytes = 32 << 20
 	// leastSaveBytes is the size below which saving costs more than the memory is worth.
 	leastSaveBytes = 4 << 10
 )
@@ -44,4 +47,9 @@ func (h *Host) backlogged() (behind, full bool) {
 	backlog, limit := h.memory.applyBacklog.Load(), max(h.cfg.MemoryBytes/backlogShare, 2*leastShareBytes)
 	outrun := h.memory.unstepped.Load() > max(h.cfg.MemoryBytes/arrivedShare, leastShareBytes)
 	return backlog > limit/2, backlog > limit || outrun
+}
+
+// logBacklogged reports whether what waits to be synced has its share.
+func (h *Host) logBacklogged() bool {
+	return h.cfg.Store.Log.BacklogBytes() > min(max(h.cfg.MemoryBytes/unsyncedShare, leastShareBytes), maxLogBacklogBytes)
 }

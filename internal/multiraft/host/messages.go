@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// maxLogBacklogBytes bounds what followers append ahead of a slow disk. Beyond it appends are dropped.
-	maxLogBacklogBytes = 32 << 20
 	// maxInboxMessages bounds a group whose step is late. More are dropped.
 	maxInboxMessages = 1024
 )
@@ -65,7 +63,7 @@ func (h *Host) deliver(m *replica.Message) {
 		return
 	}
 	weight := raftlog.Weight(m.Raft.GetEntries())
-	if weight > 0 && (h.shouldDropAppends(g) || h.disk.declines(g.desc.Load(), m)) {
+	if weight > 0 && (h.shouldDropAppends(g) || h.shouldPutOff(m) || h.disk.declines(g.desc.Load(), m)) {
 		return
 	}
 	g.mu.Lock()
@@ -88,7 +86,14 @@ func (h *Host) shouldDropAppends(g *group) bool {
 	// Only a range that is far behind with applying can keep the log from being trimmed to its budget.
 	pinsLog := h.janitor.logOverBudget.Load() && g.log.Pin() <= log.Tail()
 	behind, full := h.backlogged()
-	return full || h.cfg.Store.State.WriteStalled() && !h.disk.isFull() || (behind || pinsLog) && g.applier.busy() || log.BacklogBytes() > maxLogBacklogBytes
+	return full || h.cfg.Store.State.WriteStalled() && !h.disk.isFull() || (behind || pinsLog) && g.applier.busy() || h.logBacklogged()
+}
+
+// shouldPutOff reports whether an append had better come again later. Catching up is work in bulk, for which
+// nobody waits: it comes as fast as it is taken, and would keep the store's memory at its utmost.
+func (h *Host) shouldPutOff(m *replica.Message) bool {
+	committed := m.Raft.GetIndex()+uint64(len(m.Raft.Entries)) <= m.Raft.GetCommit()
+	return committed && h.cfg.Store.State.CompactionBehind() && !h.disk.isFull()
 }
 
 func (a *applier) busy() bool {

@@ -88,7 +88,7 @@ func (h *Host) Stats() Stats {
 	diskReads, _ := h.cfg.Store.State.DiskReads()
 	return Stats{
 		State:       h.Health(),
-		ApplyBehind: behind || full, LogBehind: h.janitor.logOverBudget.Load() || h.cfg.Store.Log.BacklogBytes() > maxLogBacklogBytes,
+		ApplyBehind: behind || full, LogBehind: h.janitor.logOverBudget.Load() || h.logBacklogged(),
 		CompactionBehind: h.cfg.Store.State.CompactionBehind(),
 		Calls:            h.underWay(), QueueDelay: h.admission.Delay(),
 		Replicas: h.ranges.size(), Leaders: int(h.counts.leaders.Load()),

@@ -36,6 +36,12 @@ func rangeOfKey(key []byte) keyspace.RangeID {
 // journalKeyBytes is about what a pair of the journal costs besides its run.
 const journalKeyBytes = 48
 
+// pieceBytes is the most of a run that one pair of the journal has. When Pebble compacts, it holds a pair
+// from each of up to a hundred layers of tables, and whole runs would take more memory than a small node has.
+const pieceBytes = 64 << 10
+
+func pieces(runBytes int64) uint64 { return uint64(runBytes+pieceBytes-1) / pieceBytes }
+
 func journalKey(id keyspace.RangeID, t Tree, number uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(rangeKey(journalPrefix, id), byte(t)), number)
 }

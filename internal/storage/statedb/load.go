@@ -22,7 +22,7 @@ func (s *Store) load() error {
 		r.noteMeta(&meta)
 		s.add(r)
 	}
-	if err := s.each(journalPrefix, s.loadSave); err != nil {
+	if err := s.loadJournal(); err != nil {
 		return err
 	}
 	if err := s.loadFiles(); err != nil {
@@ -48,18 +48,39 @@ func (t *tree) restore(l layer) {
 	t.saves = max(t.saves, l.lastSave)
 }
 
-func (s *Store) loadSave(key, value []byte) error {
-	r := wire.Read(value)
-	summary, l := readLayer(&r)
-	tree, err := s.treeOf(rangeOfKey(key), treeOfJournalKey(key))
-	err = cmp.Or(err, r.Err())
-	if err != nil {
-		return err
+var errPieces = fmt.Errorf("%w: the pieces of a run in the journal do not add up", wire.ErrMalformed)
+
+// loadJournal puts the saves together again. The first piece of each begins with its layer.
+func (s *Store) loadJournal() error {
+	var summary sortedrun.Summary
+	var l layer
+	var data []byte // nil between saves
+	err := s.each(journalPrefix, func(key, value []byte) error {
+		r, id, t := wire.Read(value), rangeOfKey(key), treeOfJournalKey(key)
+		if data == nil {
+			summary, l = readLayer(&r)
+			l.firstSave, data = l.lastSave+1-pieces(summary.Bytes), []byte{}
+		}
+		tree, err := s.treeOf(id, t)
+		if err := cmp.Or(err, r.Err()); err != nil {
+			return err
+		}
+		number := l.firstSave + pieces(int64(len(data)))
+		data = append(data, r.Rest()...)
+		if !bytes.Equal(key, journalKey(id, t, number)) || number == l.lastSave && int64(len(data)) != summary.Bytes {
+			return errPieces
+		}
+		if number == l.lastSave {
+			l.Run, l.journalBytes, data = sortedrun.InMemory(summary, bytes.Clone(data)), summary.Bytes+journalKeyBytes, nil
+			s.journalBytes.Add(l.journalBytes)
+			tree.restore(l)
+		}
+		return nil
+	})
+	if err == nil && data != nil {
+		return errPieces
 	}
-	l.Run, l.firstSave, l.journalBytes = sortedrun.InMemory(summary, bytes.Clone(r.Rest())), l.lastSave, summary.Bytes+journalKeyBytes
-	s.journalBytes.Add(l.journalBytes)
-	tree.restore(l)
-	return nil
+	return err
 }
 
 // namedFile is a layer whose folder has yet to be opened.

@@ -174,15 +174,24 @@ func (r *Range) push(b *batch, t Tree, layers []layer) {
 // number makes each of some layers a tree's next save, and has a batch write those that are in memory to the journal.
 func (r *Range) number(b *batch, t Tree, layers []layer) {
 	for i := range slices.Backward(layers) {
-		r.trees[t].saves++
-		l := &layers[i]
-		l.firstSave, l.lastSave = r.trees[t].saves, r.trees[t].saves
+		l, tree := &layers[i], &r.trees[t]
+		l.firstSave, l.lastSave = tree.saves+1, tree.saves+1
 		if !l.InFile() {
-			l.journalBytes = l.Bytes + journalKeyBytes
-			b.set(journalKey(r.id, t, l.lastSave), l.append(nil), l.Data())
-			r.store.journalBytes.Add(l.journalBytes)
+			r.journal(b, t, l)
 		}
+		tree.saves = l.lastSave
 	}
+}
+
+// journal has a batch write a layer under the numbers from its firstSave on, one for each piece.
+func (r *Range) journal(b *batch, t Tree, l *layer) {
+	l.lastSave, l.journalBytes = l.firstSave+pieces(l.Bytes)-1, l.Bytes+journalKeyBytes
+	number, header := l.firstSave, l.append(nil)
+	for piece := range slices.Chunk(l.Data(), pieceBytes) {
+		b.set(journalKey(r.id, t, number), header, piece)
+		number, header = number+1, nil
+	}
+	r.store.journalBytes.Add(l.journalBytes)
 }
 
 // drop has a batch delete layers from the journal, and give up their files once it is durable.

@@ -16,6 +16,7 @@ import (
 // A key has the value that it has in the first of those, and an empty value says that it has been deleted.
 //
 // Saves are numbered, and a run stands for some consecutive ones. While it is in memory, the journal has those.
+// A save that the journal has in several pieces takes a number for each.
 type tree struct {
 	memtable memtable                // belongs to the range's owner
 	layers   atomic.Pointer[[]layer] // any goroutine may read it; it is replaced, never changed

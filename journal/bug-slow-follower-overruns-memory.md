@@ -1,0 +1,16 @@
+# A follower of 256 MiB took 341 while it caught up with large values
+
+**How it showed.** One node was stopped for nine tenths of the time under writes of 1 MiB. Profiles showed that it kept to its memory meanwhile, and overran it in the
+seconds after it was let run: 79 MB were runs in memory, and 64 MB were Pebble's buffers.
+
+**Cause.** A run was one pair in Pebble's journal, each large save made a layer of tables, and a compaction holds a pair from every layer. And catching up came as fast as it
+was taken, until the runs in memory had twice their share. The 32 MiB that could wait for the log's sync did not shrink with the memory either.
+
+**Fix.** A run is journalled in pieces of 64 KiB, under consecutive numbers and in one batch. A follower puts off entries that are already committed while compactions are behind, as
+a leader does bulk loads. What waits for the log has a thirty-second of the memory, from 8 to 32 MiB.
+
+**Test.** `TestALargeRunIsJournalledInPieces` and `TestARunThatLacksAPieceIsNotLoaded`. The two limits on appends have no test of their own.
+
+**Cost.** The journal's pieces are part of disk format 6. A follower whose compactions are behind catches up a little later.
+
+**Tried and failed.** The pieces alone brought the peak from 329 to 248 MiB, but left 160 MB live, which is where the collector's limit begins to give way.
