@@ -9,8 +9,9 @@ a live neighbour. While only the detour answers, whole messages go that way, unr
 its age and the truth of "never sent" are as on a direct link. A node that is simply dead answers neither way, and is refused as before.
 A node with a detour lists the problem `dead-link`, and `larch status` names both ends.
 
-Raft's messages are not relayed. A follower that cannot reach its leader stays behind until the link is mended or the range is led elsewhere,
-and the range has its majority meanwhile. A Go client has no detour: it must reach every node.
+**Still open.** Raft's messages are not relayed. A follower that cannot reach its leader stays behind until the link is mended or the range is led elsewhere,
+and the range has its majority meanwhile. And a Go client has no detour: it is refused the ranges of a leader that it cannot reach, since a node serves a stream only from
+the ranges that it leads. Neither was attempted. `TestAFollowerCatchesUpAcrossADeadLink` and `TestAClientIsServedThoughItCannotReachTheLeader` are expected to fail.
 
 **Test.** `TestEveryNodeServesEveryRangeAcrossADeadLink`, with links that are cut both ways and one way.
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/server/core"
 )
@@ -57,6 +59,43 @@ func TestEveryNodeServesEveryRangeAcrossADeadLink(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAFollowerCatchesUpAcrossADeadLink(t *testing.T) {
+	t.Parallel()
+	w := newTestCluster(t, 1)
+	a, _ := w.Leader(w.RangeOf("0").ID)
+	b, slowest := w.Machines[int(a.ID)%3], time.Duration(0)
+	w.Cut(func(from, to *cluster.Machine) bool { return from == a && to == b || from == b && to == a })
+	for range 60 * testRanges { // so that no range is idle, and looks for another leader
+		w.insist(w.next(command.StockAdd), time.Second, w.Now(), &slowest)
+		w.Run(time.Second / testRanges)
+	}
+	w.Run(100 * time.Millisecond)
+	var err error
+	for _, d := range w.Ranges() {
+		_, leading := w.Leader(d.ID)
+		if s, _ := b.Replica(d.ID); s.Last+10 < leading.Last {
+			err = fmt.Errorf("after a minute, %v has %d of the %d entries of r%d", b, s.Last, leading.Last, d.ID)
+		}
+	}
+	knownissue.Expect(t, "one-dead-link", err)
+}
+
+func TestAClientIsServedThoughItCannotReachTheLeader(t *testing.T) {
+	t.Parallel()
+	w := newTestCluster(t, 1)
+	q := w.next(command.StockGet)
+	leader, _ := w.Leader(w.RangeOf(q.Key).ID)
+	w.client.CutOffFrom(leader)
+	err := errors.New("no answer")
+	w.attempt(q, 10*time.Second, func(s command.Status, _ time.Duration) {
+		if s == command.Done {
+			err = nil
+		}
+	})
+	w.Run(11 * time.Second)
+	knownissue.Expect(t, "one-dead-link", err)
 }
 
 func TestNoLeadershipGoesToADiskThatStallsOnAndOff(t *testing.T) {

@@ -48,10 +48,14 @@ func (c *Client) SubmitWithin(call *command.Call, d time.Duration) {
 	c.streams.cluster.After(d, func() { c.Cancel(ticket) })
 }
 
+// CutOffFrom has the client's connections to a machine refused from now on.
+func (c *Client) CutOffFrom(m *Machine) { c.streams.cutOff = m }
+
 // streams is a client's router.Links.
 type streams struct {
 	clustertime.Follower
 	cluster *Cluster
+	cutOff  *Machine
 	offsets map[*instance]*clustertime.Offset
 	open    map[*instance][]*exchange // unanswered
 }
@@ -63,7 +67,7 @@ func (s *streams) Send(node keyspace.NodeID, calls []*command.Call) {
 	c := s.cluster
 	l := c.Machine(node).instance
 	for _, call := range calls {
-		if l == nil || l.member == nil {
+		if l == nil || l.member == nil || l.machine == s.cutOff {
 			c.After(c.Net.Transit(), func() { router.Unsent(call) })
 			continue
 		}
