@@ -43,6 +43,7 @@ func TestANodeThatHasLostItsListOfNodesAsksForSeeds(t *testing.T) {
 	c := start(t, devcluster.Config{Nodes: 1})
 	n, err := c.Add(bounded(t))
 	must(t, err)
+	c.verb("node drain n2").prints() // so that it has no replica of the directory
 	n.Kill()
 	for _, name := range []string{"directory-nodes", "directory"} {
 		must(t, os.WriteFile(filepath.Join(n.Data, name), []byte("damaged"), 0o600))
