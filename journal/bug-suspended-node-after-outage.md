@@ -12,6 +12,7 @@ the third woke two windows later. Each counted twice. The Go client did the same
   If there is none, its clock leaps by as long as the other was silent, up to a window.
 - Nodes share an *era*, which is new if all have restarted. A Go client that hears of a new one leaps by the time since it was last served.
 
+A leap also ate into callers' deadlines, which are in cluster time, so the router now moves those along (`TestALeapOfClusterTimeTakesNothingFromADeadline`).
 A lone survivor meets nobody, and so goes on taking writes.
 
 **Test.** Scenarios `suspended-after-outage` and `suspended-client`, which catch the mutants `no-witness-needed`, `idle-cluster-time-not-recorded` and `client-ignores-eras`.

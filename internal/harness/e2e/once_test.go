@@ -12,7 +12,11 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
 	"github.com/larchkv/larch/internal/harness/devcluster"
+	larchpb "github.com/larchkv/larch/proto"
 )
 
 func TestRepeatsGetTheirFirstAnswer(t *testing.T) {
@@ -168,6 +172,42 @@ func repeatThroughAShortPause(t *testing.T, window time.Duration) (staged bool) 
 	_, _ = conn.Read(make([]byte, 1)) // any answer will do, or a closed connection
 	c.script("STOCK.GET sku -> [5 0]")
 	return true
+}
+
+func TestAGRPCRepeatThatWaitedThroughAShortPauseIsKnown(t *testing.T) {
+	t.Parallel()
+	inTime(t, 8*time.Second, repeatByGRPCThroughAShortPause)
+}
+
+func repeatByGRPCThroughAShortPause(t *testing.T, window time.Duration) (staged bool) {
+	c := start(t, devcluster.Config{Flags: []string{"--id-window", window.String()}})
+	conn, err := grpc.NewClient(c.Node(0).Addr, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	must(t, err)
+	defer conn.Close()
+	plain := larchpb.NewLarchClient(conn)
+	eventually(t, func() error {
+		_, err := plain.StockGet(bounded(t), &larchpb.KeyRequest{Key: []byte("sku")})
+		return err
+	})
+	began := time.Now()
+	c.script("STOCK.ADD sku 5 delivery -> 5")
+
+	time.Sleep(time.Until(began.Add(window * 8 / 10)))
+	c.Node(0).Pause()
+	time.Sleep(window / 20) // for the signal to land
+	var repeat sync.WaitGroup
+	repeat.Go(func() { // any answer will do
+		_, _ = plain.StockAdd(bounded(t), &larchpb.StockAddRequest{Key: []byte("sku"), Delta: 5, Id: []byte("delivery")})
+	})
+	time.Sleep(window / 20) // for the call to leave
+	staged = time.Since(began) < window
+	time.Sleep(window * 7 / 20)
+	c.Node(0).Resume()
+	repeat.Wait()
+	if staged {
+		c.script("STOCK.GET sku -> [5 0]")
+	}
+	return staged
 }
 
 // A connection that has used up its quota may be read long after a pause.

@@ -58,6 +58,7 @@ type flight struct {
 	place    int    // in Router.flights
 	started  time.Duration
 	deadline time.Duration
+	dueAfter time.Duration // how long after it started its call's Deadline was
 
 	attempt *attempt      // kept between copies, to be used again
 	out     bool          // attempt is with the links
@@ -132,6 +133,9 @@ func (r *Router) admit(w *work, f *flight, quota *admission.Quota) {
 	}
 	f.patience = time.Duration(f.largeBytes()) * patiencePerByte
 	r.flights, r.bytes = append(r.flights, f), r.bytes+bytes
+	if c.Deadline != 0 {
+		f.dueAfter = c.Deadline - r.cfg.Clock.Now()
+	}
 	if c.Writes() && c.Token == (command.Token{}) {
 		r.token.Serial++
 		c.Token = r.token
@@ -191,7 +195,7 @@ func (r *Router) dispatch(w *work, f *flight) {
 	a := f.attempt
 	commands := append(a.Commands[:0], f.call.Commands...)
 	a.Request, a.Reply = f.call.Request, command.Reply{Results: a.Results[:0]}
-	a.Commands, a.Resent, a.Deadline = commands, f.inDoubt, f.call.Deadline
+	a.Commands, a.Resent, a.Deadline = commands, f.inDoubt, r.deadlineOf(w, f)
 	a.flight, a.node, a.target, a.sent = f, n, to, r.now(w)
 	a.ahead, a.large = n.window.open, f.largeBytes()
 	n.window.open, n.window.largeOut = a.ahead+1, n.window.largeOut+a.large
@@ -201,6 +205,14 @@ func (r *Router) dispatch(w *work, f *flight) {
 		n.owes, n.askedAt = true, a.sent
 	}
 	w.send(n.id, &a.Call)
+}
+
+// deadlineOf returns the Deadline for f's next copy. Its caller waits no less because cluster time has leapt.
+func (r *Router) deadlineOf(w *work, f *flight) time.Duration {
+	if f.call.Deadline == 0 || !r.cfg.Clock.LeaptSince(f.call.Deadline-f.dueAfter) {
+		return f.call.Deadline
+	}
+	return r.cfg.Clock.Now() + f.started + f.dueAfter - r.now(w)
 }
 
 func (r *Router) choose(w *work, f *flight, to *target) *node {

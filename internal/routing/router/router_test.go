@@ -226,6 +226,27 @@ func TestTheLongestTimeoutDoesNotOverflow(t *testing.T) {
 	o.want(t, command.Done)
 }
 
+func TestALeapOfClusterTimeTakesNothingFromADeadline(t *testing.T) {
+	var w *world
+	var left time.Duration
+	w = newWorld(router.Config{}, func(_ keyspace.NodeID, c *command.Call) {
+		if len(w.copies) == 1 {
+			w.clock.Leap(time.Minute)
+			c.Finish(command.Early)
+			return
+		}
+		left = c.Deadline - w.clock.Now()
+		done(c)
+	})
+	o := w.call("a", command.Incr)
+	o.Deadline = w.clock.Now() + time.Second
+	w.Submit([]*command.Call{&o.Call})
+	o.want(t, command.Done)
+	if left != time.Second {
+		t.Errorf("of a second, %v was left", left)
+	}
+}
+
 func TestACallKeepsToItsOwnTimeout(t *testing.T) {
 	w := newWorld(router.Config{}, script(command.Unavailable))
 	o := w.call("a", command.Incr)
