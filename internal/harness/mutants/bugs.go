@@ -222,8 +222,8 @@ var bugs = []bug{
 		{"multiraft/replica/halt.go", "r.objectToHalt(heard); err != nil {", "r.objectToHalt(heard); err != nil && r.leadership != nil {"},
 	}},
 	{name: "halted-replica-votes", edits: []edit{
-		{"multiraft/replica/halt.go", "r.log.Recovery = raftlog.Amnesiac", "r.log.Recovery = raftlog.Unverified"},
-		{"multiraft/replica/halt.go", "r.now + haltLasts", "r.now + haltLasts; r.Runtime.After(time.Second, func() { if r.Halted() { r.recovery.endSurvey() } })"},
+		before("multiraft/replica/halt.go", "r.moveToTerm(r.log.Term + 1)", "if r.recovery.survey == nil { done(nil); return }"),
+		{"multiraft/host/reform.go", "if !r.Halted() {", "if false {"},
 	}},
 	{name: "reclaimed-child-lives-on", edits: []edit{
 		{"multiraft/host/registry.go", "if keyspace.GenerationOf(d.Epoch) == 0 ||", "if true ||"},

@@ -117,10 +117,10 @@ func (h *Host) deliverToMissing(m *replica.Message, g *group) {
 			}
 			return
 		}
-	} else if d := g.desc.Load(); g.self < m.To {
+	} else if g.self < m.To {
 		g.post(func() { g.remove(missing.From) })
-	} else if d.Removed(m.From) { // a member from before a reform, which knows this node by an earlier replica
-		missing = m.ReplyRemoved(d)
+	} else if keyspace.GenerationOf(m.From) < keyspace.GenerationOf(g.self) { // it knows this node by a replica from before a reform
+		missing = m.ReplyRemoved(g.desc.Load())
 	}
 	h.send(&missing)
 }
