@@ -19,7 +19,7 @@ It was one of nine bugs in a design that nobody had attacked. This page tells of
 **Cost.** The wire format between nodes is raised to 7, since word of a removal now carries its proof. The admin service's `Recover` has new arguments, and refuses an older `larch`.
 A reformed range's epoch and replica ids take nine bytes each in a message, and are too large for a JSON reader that has only doubles. `recover` may wait seven seconds before it plans.
 
-**What no fix can do.** A majority that runs on behind a cut cannot be told from one that is dead, and knows nothing of the reform. One side's later writes must go; they are the old side's.
+**What no fix can do.** [A majority that runs on behind a cut](bug-majority-behind-a-cut.md) cannot be told from one that is dead, and knows nothing of the reform. One side's later writes must go; they are the old side's.
 The same holds of a majority that returns, for as long as it takes to hear from any node that knows of the reform. In three runs on loopback, with readers waiting at both nodes, it gave no stale answer.
 
 **What is left.** A survivor that was an old copy can be told so by a node that returns. Its ranges that have no second member yet then wait for another `recover`, which loses nothing (`recover-from-old-copy`).

@@ -10,14 +10,11 @@
 - A member may bear a *trace* of a decision that the seed's cache lacks: an address that some directory has committed, a node id, or a reform made at an address that is not on record.
   The seed then reads its own directory, through its majority. If the trace is still not there, there are two clusters. That is written in the directory, so it is still known on a day without a majority.
 
-**Test.** The scenarios `forked-copy` and `forked-copy-reformed`, with the mutants `seed-believes-news-of-live-nodes`, `seed-admits-another-history` and `fork-is-forgotten`.
+**Test.** The scenarios `forked-copy`, `forked-copy-reformed` and `forked-copy-as-seed`, with the mutants `seed-believes-news-of-live-nodes`, `seed-admits-another-history` and `fork-is-forgotten`.
 
 **Cost.** A node that has been away while others moved or joined, and cannot reach its directory, believes them two seconds later than it did.
-A survivor that was moved to a new address and then recovered is just like a staging copy to the lost nodes, should a majority of them return on their old folders. They ignore it, and must be emptied.
-Of the two mistakes, that is the one which erases nothing.
+A survivor that was moved and then recovered [looks like a copy too](bug-moved-survivor-ignored.md).
 
-**What is left.** A seed with no majority must believe a trace that it meets for the first time, or a node that had been away could never find the others.
-A copy that is recovered at its original's very address, on a network of its own, is the same as the original behind a cut. A welcome does not say whether its sender has reformed a range, so a node whose
-`--join` names a one-folder copy without a replica of the directory believes it, if the original is down.
+**What is left.** [A seed without a majority](bug-fork-meets-lone-seed.md), and [a copy that never moved](bug-fork-at-own-address.md).
 
 **Tried and failed.** Going by live addresses alone misses a copy of one folder, which has moved nobody else.

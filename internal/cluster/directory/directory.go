@@ -44,6 +44,8 @@ type Config struct {
 	Fence    *fence.Fence
 	Files    Files
 	Logger   *slog.Logger
+	// Reformed returns what the node's Profile has under that name. Nil means that it has no replicas.
+	Reformed func() *keyspace.Descriptor
 }
 
 // Directory is a node's cache of the directory, and its way of writing to it.
@@ -68,6 +70,9 @@ type Directory struct {
 
 // Open loads what the node saved, and registers with Mux.
 func Open(cfg Config) (*Directory, error) {
+	if cfg.Reformed == nil {
+		cfg.Reformed = func() *keyspace.Descriptor { return nil }
+	}
 	d := &Directory{Cache: NewCache(), cfg: cfg}
 	d.writer.cache = d.Cache
 	d.gossip.d, d.saver.d, d.blocks.d, d.joins.d, d.addresses.d = d, d, d, d, d

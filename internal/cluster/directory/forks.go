@@ -20,6 +20,7 @@ var ErrForked = errors.New("the data folder has run in another cluster, made of 
 	"mend --join, or empty the folder")
 
 // vet decides whether a member that asks us as its seed, or answers us as ours, shares our history. Only then may it teach us anything.
+// asker is whichever of the two has asked, and so may be about to hear, or to say, that it has moved.
 //
 // Copies that run apart keep the cluster's id, and their logs and incarnations look later than the real ones.
 // They can be heard only by being taken for nodes that have moved, so this is the one place where they can be stopped. Two things give them away:
@@ -30,7 +31,7 @@ var ErrForked = errors.New("the data folder has run in another cluster, made of 
 //     That is proof, and is remembered for a day when the cluster cannot.
 //
 // A trace alone proves nothing while we have no majority, since it is we who may have been away. We then believe it, as we must to find the others again.
-func (d *Directory) vet(p Profile, done func(error)) {
+func (d *Directory) vet(p Profile, asker keyspace.NodeID, done func(error)) {
 	var current atomic.Bool
 	if d.traceOf(p) != "" {
 		d.CatchUp(func(err error) {
@@ -41,7 +42,7 @@ func (d *Directory) vet(p Profile, done func(error)) {
 	}
 	var look func(wait time.Duration)
 	look = func(wait time.Duration) {
-		current, trace, moved := current.Load(), d.traceOf(p), d.addresses.movesLive(p.Addresses, p.Node)
+		current, trace, moved := current.Load(), d.traceOf(p), d.addresses.movesLive(p.Addresses, asker)
 		switch {
 		case trace != "" && d.Record(forkPrefix+trace).Epoch != 0:
 			done(ErrForked)

@@ -17,6 +17,9 @@ type Welcome struct {
 	Cluster uint64
 	Node    keyspace.NodeID
 	Records []command.Record // enough to reach the other nodes
+
+	Seed     keyspace.NodeID      // the member that answers
+	Reformed *keyspace.Descriptor // as in its Profile
 }
 
 // Save keeps a welcome's records where Open will find them.
@@ -74,7 +77,7 @@ func (d *Directory) readmit(p Profile, done func(Welcome, error)) {
 		done(d.welcome(p.Node), nil)
 		return
 	}
-	d.vet(p, func(err error) {
+	d.vet(p, p.Node, func(err error) {
 		if err != nil {
 			done(Welcome{}, err)
 			return
@@ -110,23 +113,24 @@ func (d *Directory) predecessor(p Profile) (last Node, found bool) {
 }
 
 func (d *Directory) welcome(id keyspace.NodeID) Welcome {
-	return Welcome{Cluster: d.cfg.Cluster, Node: id, Records: d.Records("")}
+	return Welcome{Cluster: d.cfg.Cluster, Node: id, Records: d.Records(""), Seed: d.cfg.Self.ID, Reformed: d.cfg.Reformed()}
 }
 
 // Greet takes what is news in a welcome to a node that was a member already, unless it comes from a cluster of copies.
 func (d *Directory) Greet(w Welcome) {
-	told := Profile{Node: d.cfg.Self.ID} // what this node would be, if it believed that
+	seed, _ := w.Fleet().Node(w.Seed)
+	told := Profile{Node: w.Seed, Addr: seed.Addr, Store: seed.Store, Reformed: w.Reformed}
 	for _, rec := range w.Records {
 		told.Version = max(told.Version, rec.Version)
 		if _, ok := parseAddress(rec); ok {
 			told.Addresses = append(told.Addresses, rec)
 		}
 	}
-	if _, listed := d.Fleet().Node(told.Node); !listed { // it has lost its list of nodes, and has nothing to compare with
+	if _, listed := d.Fleet().Node(d.cfg.Self.ID); !listed { // it has lost its list of nodes, and has nothing to compare with
 		d.believe(w)
 		return
 	}
-	d.vet(told, func(err error) {
+	d.vet(told, d.cfg.Self.ID, func(err error) {
 		if err == nil {
 			d.believe(w)
 		}

@@ -281,6 +281,9 @@ var bugs = []bug{
 	{name: "seed-admits-another-history", edits: []edit{
 		{"cluster/directory/forks.go", `case trace != "" && current:`, `case current && false:`},
 	}},
+	{name: "welcome-omits-reform", edits: []edit{
+		{"cluster/directory/join.go", ", Reformed: w.Reformed}", "}"},
+	}},
 	{name: "fork-is-forgotten", edits: []edit{
 		{"cluster/directory/forks.go", "d.Record(forkPrefix+trace).Epoch != 0:", "false:"},
 	}},

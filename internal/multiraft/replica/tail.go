@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"fmt"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchkv/larch/internal/storage/raftlog"
@@ -42,6 +44,9 @@ func (r *Replica) offerTail(request *Message) {
 	m.Raft = &pb.Message{
 		Type: pb.MsgApp.Enum(), Term: &last.Term, Index: &after, LogTerm: &term, Commit: new(r.log.Commit),
 		Entries: r.log.Entries(after+1, last.Index+1, maxMessageBytes),
+	}
+	if raftlog.NeedFetch(m.Raft.Entries) {
+		panic(fmt.Sprintf("%v: the entries after %d are not committed, and yet are not in memory", r.desc, after))
 	}
 	r.host.Send(m)
 }

@@ -312,7 +312,7 @@ func (s service) Recover(ctx context.Context, request *adminpb.RecoverRequest) (
 		adminpb.RecoverRequest_REFORM:   func(done func(error)) { m.Host.Reform(d.ID, d.End, generation, done) },
 		adminpb.RecoverRequest_RECREATE: func(done func(error)) { m.Host.Recreate(d, generation, done) },
 	}[request.Step]
-	if step == nil || d.ID == 0 {
+	if step == nil || d == nil {
 		return nil, refusal(errors.New("this node does not know that request: use the larch command of its own release"))
 	}
 	if err := await(ctx, step); err != nil {

@@ -24,7 +24,10 @@ func (c *Client) Join(ctx context.Context, addr string, self directory.Profile) 
 		return directory.Welcome{}, explain(addr, err)
 	}
 	records, err := adminpb.DecodeRecords(reply.Records)
-	return directory.Welcome{Cluster: reply.Cluster, Node: keyspace.NodeID(reply.Node), Records: records}, explain(addr, err)
+	return directory.Welcome{
+		Cluster: reply.Cluster, Node: keyspace.NodeID(reply.Node), Records: records,
+		Seed: keyspace.NodeID(reply.Seed), Reformed: adminpb.DecodeBounds(reply.Reformed),
+	}, explain(addr, err)
 }
 
 // Address returns where a node listens, as the first seed to answer knows it.

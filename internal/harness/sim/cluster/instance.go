@@ -136,6 +136,9 @@ func (l *instance) askToJoin() {
 			return
 		}
 		asked, seeds := l.cluster.Any(), l.machine.seeds
+		if asked == l.machine { // a real node leaves itself out of its seeds
+			asked = l.cluster.Machines[int(asked.ID)%len(l.cluster.Machines)]
+		}
 		if seeds != nil && l.cluster.Chance(0.9) {
 			asked = world.Pick(l.cluster.World, seeds...)
 		}

@@ -7,7 +7,9 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/harness/sim/disk"
+	"github.com/larchkv/larch/internal/server/core"
 )
 
 // FirstBox names the hardware on which every node begins.
@@ -102,6 +104,16 @@ func (c *Cluster) Misjoin(id keyspace.NodeID, seeds ...*Machine) {
 			m.Start()
 		}
 	}
+}
+
+// Ask has a member ask one seed, once.
+func (m *Machine) Ask(seed *Machine) {
+	l := m.instance
+	l.main.Submit(sched.Func(func() {
+		if profile, err := l.node.Profile(); err == nil {
+			seed.Do(func(handler *core.Member) { handler.Directory.Admit(profile, l.onAdmitted) })
+		}
+	}))
 }
 
 func (m *Machine) staged() bool { return m.seeds != nil }

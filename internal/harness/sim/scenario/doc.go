@@ -49,6 +49,7 @@
 //	readdress n1... | swap-addresses n1 n2  kill them, and give them other addresses
 //	stage n1... [join=n2]                   until heal, run copies at other addresses, with each other for seeds
 //	misjoin n1 join=n2                      stop those copies, and start n1's again with that seed; see also "reform staged"
+//	ask-copy n1                             have a member ask the first of those copies, as if its --join named that
 //	fall-back n1 [to=a]                     kill it, and return to the folder and marks that it left there
 //
 //	run D                                   let time pass

@@ -52,6 +52,7 @@ var verbs = map[string]func(*story, line) string{
 	"readdress":      each(func(s *story, m *cluster.Machine) { s.Readdress(m) }),
 	"swap-addresses": func(s *story, l line) string { s.SwapAddresses(s.machine(l, 0), s.machine(l, 1)); return "" },
 	"stage":          (*story).stage,
+	"ask-copy":       func(s *story, l line) string { s.machine(l, 0).Ask(s.Staged[0]); return "" },
 	"misjoin":        func(s *story, l line) string { s.Misjoin(s.machine(l, 0).ID, s.named(arg(l, "join", ""))); return "" },
 	"superseded":     func(s *story, l line) string { return fmt.Sprint(s.machine(l, 0).Superseded, " times") },
 	"fail-sync":      each(failSync),

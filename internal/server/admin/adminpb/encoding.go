@@ -14,9 +14,7 @@ func EncodeProfile(p directory.Profile) *Profile {
 	m := &Profile{
 		Addr: p.Addr, Zone: p.Zone, Disk: p.Store.Disk, Incarnation: uint64(p.Store.Incarnation),
 		Cluster: p.Cluster, Node: uint32(p.Node), IdWindowNs: int64(p.IDWindow), Version: p.Version,
-	}
-	if p.Reformed != nil {
-		m.Reformed = EncodeRange(p.Reformed)
+		Reformed: EncodeRange(p.Reformed),
 	}
 	// A bootstrap plan names all of the first nodes, and matters only until the node is a member.
 	if p.Prepared != nil && p.Cluster == 0 {
@@ -30,9 +28,7 @@ func DecodeProfile(m *Profile) (directory.Profile, error) {
 	p := directory.Profile{
 		Addr: m.GetAddr(), Zone: m.GetZone(), Store: keyspace.StoreID{Disk: m.GetDisk(), Incarnation: keyspace.Incarnation(m.GetIncarnation())},
 		Cluster: m.GetCluster(), Node: keyspace.NodeID(m.GetNode()), IDWindow: time.Duration(m.GetIdWindowNs()), Version: m.GetVersion(),
-	}
-	if m.GetReformed() != nil {
-		p.Reformed = DecodeBounds(m.Reformed)
+		Reformed: DecodeBounds(m.GetReformed()),
 	}
 	if len(m.GetPrepared()) == 0 {
 		return p, nil
@@ -69,8 +65,11 @@ func DecodeRecords(encoded [][]byte) (records []command.Record, _ error) {
 	return records, nil
 }
 
-// EncodeRange converts a descriptor.
+// EncodeRange converts a descriptor, which may be nil.
 func EncodeRange(d *keyspace.Descriptor) *Range {
+	if d == nil {
+		return nil
+	}
 	r := &Range{Id: uint64(d.ID), Epoch: d.Epoch, Start: []byte(d.Start), End: []byte(d.End)}
 	for _, m := range d.Members {
 		r.Members = append(r.Members, &Member{Replica: uint64(m.Replica), Node: uint32(m.Node), Learner: m.Learner})
@@ -78,8 +77,11 @@ func EncodeRange(d *keyspace.Descriptor) *Range {
 	return r
 }
 
-// DecodeBounds returns a range's descriptor, without its members.
+// DecodeBounds returns a range's descriptor, without its members, or nil if there is no range.
 func DecodeBounds(r *Range) *keyspace.Descriptor {
+	if r == nil {
+		return nil
+	}
 	span := keyspace.Span{Start: string(r.GetStart()), End: string(r.GetEnd())}
 	return &keyspace.Descriptor{ID: keyspace.RangeID(r.GetId()), Epoch: r.GetEpoch(), Span: span}
 }

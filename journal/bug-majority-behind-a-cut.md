@@ -1,0 +1,14 @@
+# Open: nodes that `larch recover` gave up, but that were only cut off, lose the writes that they go on taking
+
+**How it showed.** One node of three is cut off, and `recover` is run on its side. The other two go on acknowledging writes. When the cut heals, the reformed side wins.
+
+**Cause.** The two are a majority, and hear nothing of the reform. The same holds of a majority that returns on its old folders, until it reaches a node that knows.
+
+**Why no fix is possible.** To the two, this is one node that has died, and they must serve. To the third and to the operator, it is two nodes that have died, which is what `recover` is for.
+No message passes between the sides, so each must act as in its twin, and both acknowledge writes to one key. Only one history can then stand.
+
+**Tried.** `recover` refuses if any node that it reaches is [in touch with the others](bug-recover-overrules-live-leader.md). The losing side writes its state to `aside/` if there is room.
+
+**What to do.** Make sure that the missing nodes are down before you confirm.
+
+**Test.** The scenario `known-issue-majority-behind-a-cut` is expected to fail.

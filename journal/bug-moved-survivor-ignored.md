@@ -1,0 +1,14 @@
+# Open: lost nodes that return ignore a survivor that was recovered at a new address, and serve their old counts
+
+**How it showed.** Two nodes of three are lost. The third is moved to a new address, and `recover` is run there. The two return together on their old folders, elect leaders, and take the survivor for a stray copy. Each side logs an error, and serves.
+
+**Cause.** They know the survivor only at its old address, and believe no move that comes with [a reform which their majority never heard of](bug-staging-folder-rewrites-production.md).
+
+**Why no fix is possible.** In the twin, [a staging cluster is made from a copy of one folder](bug-staging-from-one-folder.md), whose original has not run since, and is given production's `--join`. The two see the same
+folder at the same new address with the same reform. To give way here is to be erased there. Of the two mistakes, this one erases nothing.
+
+**Tried and failed.** Believing the move is what Larch did before, and it lost production's counts.
+
+**What to do.** Recover the survivor at its old address, or empty the lost nodes' folders before they start. One of them that returns alone does believe the survivor.
+
+**Test.** The scenario `known-issue-moved-survivor-ignored` is expected to fail. The twin is in `forked-copy-reformed`.
