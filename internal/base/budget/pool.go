@@ -3,6 +3,7 @@ package budget
 import (
 	"container/list"
 	"sync"
+	"sync/atomic"
 )
 
 // Pool is memory that is granted in the order asked for, so that a large claim is not
@@ -11,11 +12,11 @@ import (
 // Its queue has no bound of its own: each connection or peer has only a few claims in it.
 type Pool struct {
 	limit int
+	turns atomic.Uint64
 
 	mu      sync.Mutex
 	used    int
 	waiting list.List // of *Claim
-	turns   uint64
 }
 
 // Claim is a part of a Pool, or a place in its queue.
@@ -49,11 +50,7 @@ func (p *Pool) Waiting() int {
 }
 
 // Turns counts the claims that have been granted after a wait. While it grows, the queue is moving.
-func (p *Pool) Turns() uint64 {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.turns
-}
+func (p *Pool) Turns() uint64 { return p.turns.Load() }
 
 // Ask returns a claim, which may have been granted at once. If not, granted is called
 // when it is. That happens under the locks of whoever released memory, so it may only signal.
@@ -117,7 +114,8 @@ func (c *Claim) Keep(bytes int) {
 			return
 		}
 		p.waiting.Remove(next.place)
-		p.used, next.place, p.turns = p.used+next.bytes, nil, p.turns+1
+		p.used, next.place = p.used+next.bytes, nil
+		p.turns.Add(1)
 		next.granted()
 	}
 }

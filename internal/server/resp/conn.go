@@ -153,6 +153,7 @@ func (c *conn) linger() error {
 // collect takes in answers, and encodes the replies that are due.
 func (c *conn) collect() {
 	c.pipeline.now = time.Now()
+	c.pipeline.followPool()
 	c.inbox.mu.Lock()
 	c.settled, c.inbox.queues = c.inbox.queues, c.settled[:0]
 	c.inbox.mu.Unlock()

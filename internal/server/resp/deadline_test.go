@@ -61,7 +61,8 @@ func TestOneDeadlineRunsThroughEveryQueue(t *testing.T) {
 		"gets of one key":    {ample, append(slices.Repeat([]string{"GET down"}, 24), "SET well v"), "OK"},
 		"gets of many keys":  {ample, append(numbered("GET down%d", 24), "GET none"), "nil"},
 		"memory for a value": {starved, []string{"SET k " + large, "SET k " + large, "PING"}, "PONG"},
-		"memory for a reply": {starved, []string{"GET large", "GET large"}, "-TRYAGAIN"},
+		"memory for a reply": {starved, []string{"INCR m", "GET large", "GET large"}, "-TRYAGAIN"},
+		"a lone reader":      {starved, []string{"GET large"}, "-TRYAGAIN"},
 	}
 	for name, test := range tests {
 		c, input := test.server.dial(t), encode(test.commands...)

@@ -277,10 +277,14 @@ func (p *pipeline) settle(q *keyQueue) {
 		p.settleUnknown(q)
 		return
 	}
-	if p.goesAgain(q) {
+	ranOut := p.ranOut(q)
+	if p.goesAgain(q, ranOut) {
 		q.retries, p.getWindow = q.retries+1, p.getWindow/2
 		p.again = append(p.again, q)
 		return
+	}
+	if ranOut && p.mayReadLarge() && p.budget.Contended() {
+		p.servedAt = p.now // a flood is the likely cause, so the reads behind this one need not share its fate
 	}
 	q.retries, q.Reason = 0, strings.Clone(q.Reason)
 	for ; q.inFlight > 0; q.inFlight-- {
@@ -310,13 +314,12 @@ func (p *pipeline) settle(q *keyQueue) {
 }
 
 // goesAgain reports whether q's call is a read that failed for a reason which should only slow it.
-func (p *pipeline) goesAgain(q *keyQueue) bool {
-	ranOut := p.ranOut(q)
+func (p *pipeline) goesAgain(q *keyQueue, ranOut bool) bool {
 	switch {
 	case q.Status == command.Done || q.MaxReplyBytes() == 0 || q.Writes():
 		return false
 	case ranOut: // the replies before it have moved meanwhile
-		return p.due(q.head.task.arrived, false).After(q.due) && p.readsLarge
+		return p.readsLarge && q.head.task != p.head && p.due(q.head.task.arrived, false).After(q.due)
 	}
 	return q.Status == command.Overloaded && q.Cause != command.NodeLoad && q.retries < maxRetries
 }

@@ -198,21 +198,34 @@ func (p *pipeline) claimFor(t *task) bool {
 	return p.endsWait(t)
 }
 
-// endsWait reports whether the oldest task's turn in the pool has come, or its deadline. A pipeline that only reads moves with the pool's queue.
-func (p *pipeline) endsWait(t *task) bool {
-	granted, turns := p.reply.Granted(), p.budget.Replies.Turns()
-	if p.queued && turns != p.turns {
+func (p *pipeline) mayReadLarge() bool { return p.readsLarge || !p.sized && p.gets > 0 }
+
+// followPool has a pipeline whose values are large, or may be, move with the node's queue for large replies. That is what slows it.
+func (p *pipeline) followPool() {
+	turns := p.budget.Replies.Turns()
+	if turns != p.turns && (p.queued || p.mayReadLarge()) {
 		p.servedAt = p.now
 	}
-	p.queued, p.turns = !granted && !p.late(t), turns
-	if p.queued {
+	p.turns = turns
+}
+
+// endsWait reports whether the oldest task's turn in the pool has come, or its deadline. Either way, the reads behind it have a turn of their own.
+func (p *pipeline) endsWait(t *task) bool {
+	granted := p.reply.Granted()
+	if !granted && !p.late(t) {
+		p.queued = true
 		p.wakeBy(p.due(t.arrived, false))
-		p.wakeBy(p.now.Add(p.timeout / 8))
-	} else if !granted {
+		p.wakeBy(p.now.Add(p.timeout / 8)) // to followPool
+		return false
+	}
+	if p.queued {
+		p.servedAt, p.queued = p.now, false
+	}
+	if !granted {
 		p.reply.Release()
 		p.reply, t.problem = nil, tryAgain+tooLate
 	}
-	return !p.queued
+	return true
 }
 
 func (q *connQuota) tooLarge(advice string) string {
