@@ -5,7 +5,7 @@
 **Cause.** It allowed one `GET` to be refused for every ten served, whatever the reason. But a node must refuse a read that its leader has not answered by the
 deadline, and how many do that depends on the machine alone: on two cores shared with six busy loops, 0, 0 and 196 of 3,000. The other crowds were only counted.
 
-**Fix.** The test keeps its load and its bound, and leaves out the refusals on a connection that has been kept waiting for 2 s for one reply. On a machine where none
+**Fix.** The test keeps its load and its bound, and leaves out the refusals on a connection that has been kept waiting for 1.5 s for one reply. On a machine where none
 waits so long, that is the old test. A crowd of which nothing was served now comes again, and the test fails if it is never served.
 
 **Test.** That a reader is slowed beyond the deadline, and not refused, is held without a flood by `TestAPipelineThatOnlyReadsIsSlowedAndNotRefused` and

@@ -3,8 +3,8 @@
 **Cause.** A new connection may have four `GET`s out, and each four waited 5 s of their own.
 
 **Fix.** They share [one deadline](bug-refusal-outlasts-library-timeout.md). So that they do not use up that of the commands behind them, the window widens
-sixteenfold after each second without an outcome, unless memory is short.
+sixteenfold after each quarter of that without an outcome, unless memory is short.
 
 **Test.** `TestOneDeadlineRunsThroughEveryQueue`, in its two cases of `GET`s.
 
-**Cost.** A leader that is silent for a second is asked for more values at once.
+**Cost.** A leader that is silent for that long is asked for more values at once.

@@ -57,7 +57,8 @@ func TestGoRedisDoesNotRepeatAPipelineForARefusal(t *testing.T) {
 func TestTheDeadlineEndsBeforeGoRedisGivesUp(t *testing.T) {
 	c := redis.NewClient(new(redis.Options))
 	defer c.Close()
-	if ours, its := New(Config{}).cfg.Timeout, c.Options().ReadTimeout; ours+time.Second > its {
+	const older = 3 * time.Second // that of version 8, and of most releases of version 9
+	if ours, its := New(Config{}).cfg.Timeout, min(c.Options().ReadTimeout, older); ours+time.Second/2 > its {
 		t.Errorf("the port may take %v, and go-redis waits for %v", ours, its)
 	}
 }

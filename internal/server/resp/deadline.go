@@ -6,7 +6,7 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 )
 
-// A library that has waited five seconds for a pipeline's replies sends all of it again, with what was applied. So a
+// A library that has waited a few seconds for a pipeline's replies sends all of it again, with what was applied. So a
 // command has one deadline, which runs from its arrival through every queue: the socket, the waits for memory, its key's
 // queue and the router. Whatever comes to its turn later than that is refused untried.
 //
@@ -39,19 +39,36 @@ type deadlines struct {
 
 	wrote    bool      // a write has been admitted since the client last had all its replies, and had sent nothing more
 	servedAt time.Time // when a pipeline that only reads last moved
+	lastDue  time.Time // the latest of the calls that have gone since the pipeline was last empty
 	serving  int       // replies that moved it, and that the client has yet to take
 }
 
-// due returns the deadline of a command that arrived at that time.
-func (d *deadlines) due(arrived time.Time, writes bool) time.Time {
+// dueIfRead returns the deadline of a read that arrived at that time.
+func (d *deadlines) dueIfRead(arrived time.Time) time.Time {
 	switch {
-	case writes || d.wrote:
+	case d.wrote:
 	case d.serving > 0:
 		arrived = d.now
 	default:
 		arrived = later(arrived, d.servedAt)
 	}
 	return arrived.Add(d.timeout)
+}
+
+// due returns t's deadline. Where nothing is written, listings and large values have half as long again.
+func (p *pipeline) due(t *task) time.Time {
+	switch {
+	case p.wrote || t.writes():
+		return t.arrived.Add(p.timeout)
+	case t.lists() || p.readsLarge:
+		return p.dueIfRead(t.arrived).Add(p.timeout / 2)
+	}
+	return p.dueIfRead(t.arrived)
+}
+
+// wouldOutstay reports whether t is a write whose reply could be kept well past its deadline, by reads that were sent with a later one.
+func (p *pipeline) wouldOutstay(t *task) bool {
+	return t.writes() && p.head != nil && p.lastDue.Sub(p.due(t)) > p.timeout/16
 }
 
 // expired reports whether a deadline has passed, and notes it if so.
@@ -65,7 +82,7 @@ func (d *deadlines) expired(due time.Time) bool {
 	return true
 }
 
-func (d *deadlines) late(t *task) bool { return d.expired(d.due(t.arrived, t.writes())) }
+func (p *pipeline) late(t *task) bool { return p.expired(p.due(t)) }
 
 // ranOut reports whether a call failed for want of time. The router keeps that by a clock of its own, hence the slack.
 func (d *deadlines) ranOut(q *keyQueue) bool {
@@ -108,7 +125,7 @@ func (b *backlog) overflowed() bool {
 
 // outlasted reports whether the backlog has been overdue for so long that a client which is still sending is no impatient library.
 func (d *deadlines) outlasted() bool {
-	return !d.overdueAt.IsZero() && d.now.Sub(d.overdueAt) > d.timeout/4
+	return !d.overdueAt.IsZero() && d.now.Sub(d.overdueAt) > d.timeout/2
 }
 
 // served notes a reply that shows the pipeline to be moving.

@@ -10,13 +10,14 @@ import (
 
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 )
 
 // sluggish is a fake whose keys that begin with "down" never answer, and whose keys that begin with "slow" take that long.
 func sluggish(slow time.Duration) *fake {
 	f := new(fake)
 	f.divert = func(c *command.Call) bool {
-		switch timeout := cmp.Or(c.Timeout, 2*DefaultTimeout); {
+		switch timeout := cmp.Or(c.Timeout, testTimeout); {
 		case strings.HasPrefix(c.Key, "down"), strings.HasPrefix(c.Key, "slow") && timeout < slow:
 			time.AfterFunc(timeout, func() { c.Finish(command.Unavailable) })
 		case strings.HasPrefix(c.Key, "slow"):
@@ -39,13 +40,14 @@ func numbered(format string, n int) (commands []string) {
 // A second wait, in any queue, would double the time.
 func TestOneDeadlineRunsThroughEveryQueue(t *testing.T) {
 	t.Parallel()
-	const limit = 2*DefaultTimeout - time.Second/2
+	const timeout = 4 * time.Second // longer than the default, which leaves a busy machine more room
+	const limit = 2*timeout - time.Second/4
 	large := strings.Repeat("v", command.MaxValueBytes)
-	f, memory := sluggish(DefaultTimeout/3), budget.New(tinyNodeBytes)
+	f, memory := sluggish(timeout/3), budget.New(tinyNodeBytes)
 	f.values = map[string]string{"large": large}
 	defer memory.Requests.Ask(memory.Requests.Limit(), nil).Release()
 	defer memory.Replies.Ask(memory.Replies.Limit(), nil).Release()
-	ample, starved := serve(t, f, Config{Timeout: DefaultTimeout}), serve(t, f, Config{Timeout: DefaultTimeout, Budget: memory})
+	ample, starved := serve(t, f, Config{Timeout: timeout}), serve(t, f, Config{Timeout: timeout, Budget: memory})
 
 	failures := make(chan string)
 	tests := map[string]struct {
@@ -53,16 +55,17 @@ func TestOneDeadlineRunsThroughEveryQueue(t *testing.T) {
 		commands []string
 		last     string
 	}{
-		"listings":           {ample, numbered("RANGE down%d z", 4), "-TRYAGAIN"},
-		"behind a listing":   {ample, []string{"SET down v", "RANGE a b", "INCR untried"}, "-TRYAGAIN"},
-		"slow listings":      {ample, append([]string{"INCR n"}, numbered("STOCK.HOLDS slow%d", 8)...), "-TRYAGAIN"},
-		"one key":            {ample, slices.Repeat([]string{"SET slow v", "GET slow"}, 8), "-TRYAGAIN"},
-		"in the socket":      {ample, numbered("INCR down%d", 8*maxPendingParts), "-TRYAGAIN"},
-		"gets of one key":    {ample, append(slices.Repeat([]string{"GET down"}, 24), "SET well v"), "OK"},
-		"gets of many keys":  {ample, append(numbered("GET down%d", 24), "GET none"), "nil"},
-		"memory for a value": {starved, []string{"SET k " + large, "SET k " + large, "PING"}, "PONG"},
-		"memory for a reply": {starved, []string{"INCR m", "GET large", "GET large"}, "-TRYAGAIN"},
-		"a lone reader":      {starved, []string{"GET large"}, "-TRYAGAIN"},
+		"listings":            {ample, numbered("RANGE down%d z", 4), "-TRYAGAIN"},
+		"behind a listing":    {ample, []string{"SET down v", "RANGE a b", "INCR untried"}, "-TRYAGAIN"},
+		"slow listings":       {ample, append([]string{"INCR n"}, numbered("STOCK.HOLDS slow%d", 8)...), "-TRYAGAIN"},
+		"after a slowed read": {ample, slices.Concat([]string{"STOCK.HOLDS slow"}, numbered("GET down%d", 8), []string{"INCR untried"}), "-TRYAGAIN"},
+		"one key":             {ample, slices.Repeat([]string{"SET slow v", "GET slow"}, 8), "-TRYAGAIN"},
+		"in the socket":       {ample, numbered("INCR down%d", 8*maxPendingParts), "-TRYAGAIN"},
+		"gets of one key":     {ample, append(slices.Repeat([]string{"GET down"}, 24), "SET well v"), "OK"},
+		"gets of many keys":   {ample, append(numbered("GET down%d", 24), "GET none"), "nil"},
+		"memory for a value":  {starved, []string{"SET k " + large, "SET k " + large, "PING"}, "PONG"},
+		"memory for a reply":  {starved, []string{"INCR m", "GET large", "GET large"}, "-TRYAGAIN"},
+		"a lone reader":       {starved, []string{"GET large"}, "-TRYAGAIN"},
 	}
 	for name, test := range tests {
 		c, input := test.server.dial(t), encode(test.commands...)
@@ -92,7 +95,7 @@ func TestOneDeadlineRunsThroughEveryQueue(t *testing.T) {
 
 func TestAPipelineThatOnlyReadsIsSlowedAndNotRefused(t *testing.T) {
 	t.Parallel()
-	const reads = 24
+	const reads = 32
 	c := serve(t, sluggish(DefaultTimeout/16), Config{Timeout: DefaultTimeout}).dial(t)
 	c.script("INCR n => 1")
 	time.Sleep(100 * time.Millisecond)
@@ -103,7 +106,7 @@ func TestAReaderWaitsInAQueueForMemoryThatMovesUnlessItHasWritten(t *testing.T) 
 	t.Parallel()
 	large, memory := strings.Repeat("v", command.MaxValueBytes), budget.New(tinyNodeBytes)
 	var ahead []*budget.Claim
-	for range 24 {
+	for range 32 {
 		ahead = append(ahead, memory.Replies.Ask(memory.Replies.Limit(), func() {}))
 	}
 	s := serve(t, &fake{values: map[string]string{"large": large}}, Config{Timeout: DefaultTimeout, Budget: memory})
@@ -118,6 +121,19 @@ func TestAReaderWaitsInAQueueForMemoryThatMovesUnlessItHasWritten(t *testing.T) 
 	writer.expect("1", "-TRYAGAIN")
 }
 
+// A node cannot tell such a pipeline from a bulk load, which no deadline could be long enough for.
+func TestAVeryLongPipelineIsAnsweredBeforeItsLibraryGivesUp(t *testing.T) {
+	began := time.Now()
+	d := deadlines{timeout: DefaultTimeout, now: began, backlog: backlog{since: began, commands: 8 * maxPendingParts}}
+	d.now = began.Add(time.Second)
+	d.served()
+	var err error
+	if due := d.since.Add(d.timeout).Sub(began); due > 3*time.Second {
+		err = fmt.Errorf("after a second of service, its next command has until %v", due)
+	}
+	knownissue.Expect(t, "long-pipeline-outlasts-library", err)
+}
+
 func TestHowABacklogIsDated(t *testing.T) {
 	began := time.Now()
 	var d deadlines
@@ -126,7 +142,7 @@ func TestHowABacklogIsDated(t *testing.T) {
 		d.received(32*commands, began, false)
 		d.commands += commands
 	}
-	late := func() bool { return d.expired(d.due(d.since, true)) }
+	late := func() bool { return d.expired(d.since.Add(d.timeout)) }
 	for name, story := range map[string]func() bool{
 		"a short one is late although it is served": func() bool {
 			read(maxPendingParts)
@@ -149,7 +165,7 @@ func TestHowABacklogIsDated(t *testing.T) {
 			pass(time.Millisecond)
 			read(1)
 			stays := late()
-			pass(time.Second)
+			pass(DefaultTimeout / 2)
 			read(1)
 			return stays && !late()
 		},

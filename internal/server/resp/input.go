@@ -96,7 +96,7 @@ func (c *conn) claimCommand() (ready bool, problem string) {
 	if !c.claimed || p.request.Granted() {
 		return true, ""
 	}
-	due := p.due(p.since, false)
+	due := p.dueIfRead(p.since)
 	if p.expired(due) {
 		return false, tryAgain + tooLate
 	}

@@ -181,8 +181,8 @@ func (p *pipeline) dispatch(calls []*command.Call, waitOnOverload bool) []*comma
 			continue
 		}
 		q.pack()
-		q.due = p.due(q.head.task.arrived, q.Writes())
-		q.Timeout = q.due.Sub(p.now)
+		q.due = p.due(q.head.task)
+		q.Timeout, p.lastDue = q.due.Sub(p.now), later(p.lastDue, q.due)
 		q.WaitOnOverload = waitOnOverload || !q.Writes() && (p.readsLarge || !p.sized && q.MaxReplyBytes() > 0)
 		calls = append(calls, &q.Call)
 	}
@@ -319,7 +319,7 @@ func (p *pipeline) goesAgain(q *keyQueue, ranOut bool) bool {
 	case q.Status == command.Done || q.MaxReplyBytes() == 0 || q.Writes():
 		return false
 	case ranOut: // the replies before it have moved meanwhile
-		return p.readsLarge && q.head.task != p.head && p.due(q.head.task.arrived, false).After(q.due)
+		return p.readsLarge && q.head.task != p.head && p.due(q.head.task).After(q.due)
 	}
 	return q.Status == command.Overloaded && q.Cause != command.NodeLoad && q.retries < maxRetries
 }
@@ -399,7 +399,7 @@ func (p *pipeline) answer(out []byte, held *replyMemory) []byte {
 	t, before := p.head, len(out)
 	p.head = t.next
 	if p.head == nil {
-		p.tail = nil
+		p.tail, p.lastDue = nil, time.Time{}
 	}
 	if t.valueBytes > p.maxAnswer {
 		t.problem = p.tooLarge("ask for fewer keys at once")

@@ -74,7 +74,7 @@ func (p *pipeline) admit(t *task) bool {
 		t.refuse(tryAgain + tooLate)
 	}
 	full := p.parts >= maxPendingParts || p.bytes >= maxPendingBytes
-	if p.head != nil && (full || t.lists() || p.head.lists()) || p.unwritten >= maxUnwrittenBytes {
+	if p.head != nil && (full || t.lists() || p.head.lists()) || p.unwritten >= maxUnwrittenBytes || p.wouldOutstay(t) {
 		return false
 	}
 	bytes, gets := t.measure()
@@ -214,7 +214,7 @@ func (p *pipeline) endsWait(t *task) bool {
 	granted := p.reply.Granted()
 	if !granted && !p.late(t) {
 		p.queued = true
-		p.wakeBy(p.due(t.arrived, false))
+		p.wakeBy(p.due(t))
 		p.wakeBy(p.now.Add(p.timeout / 8)) // to followPool
 		return false
 	}

@@ -29,8 +29,8 @@ import (
 const (
 	DefaultMaxConnections = 10_000
 	DefaultMaxAnswerBytes = 32 << 20
-	// DefaultTimeout is a second less than that of go-redis and redis-py.
-	DefaultTimeout = 4 * time.Second
+	// DefaultTimeout ends before the three seconds for which most versions of go-redis wait.
+	DefaultTimeout = 2500 * time.Millisecond
 )
 
 // Node is the parts of a member of a cluster that the port uses.

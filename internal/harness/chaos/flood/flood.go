@@ -18,7 +18,7 @@ const Keys = 16
 const loadRetry = 100 * time.Millisecond
 
 // longWait is a silence that shows a node to be near the Redis port's deadline. A client that is itself held up sees less than all of that.
-const longWait = 2 * time.Second
+const longWait = 1500 * time.Millisecond
 
 // Kind is what each connection of a flood does, again and again.
 type Kind string
