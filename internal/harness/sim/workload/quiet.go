@@ -37,8 +37,8 @@ func (w *Workload) Quiet() time.Duration {
 			at := world.Pick(w.c.World, 0, brief) + world.Pick(w.c.World, 0, window, window, 2*window) + w.near()
 			visit(at, world.Pick(w.c.World, k.read(), first[0], first[1], sale))
 		}
-		// Only the range knows where its Grains end, so these fall anywhere in one.
-		at := idle + calendar.Grain + w.c.Between(0, lapsingHolds*calendar.Grain)
+		// A hold outlasts its ttl by a margin, and only the range knows where its Grains end, so these fall anywhere in one.
+		at := idle + 3*calendar.Grain + w.c.Between(0, lapsingHolds*calendar.Grain)
 		last := first[len(first)-1].ID
 		visit(at, world.Pick(w.c.World, k.read(), command.Command{Op: command.StockAdd, ID: w.newID(), N: 1},
 			command.Command{Op: command.Commit, ID: last}, command.Command{Op: command.Extend, ID: last, M: 1}), k.read())
