@@ -13,4 +13,5 @@ same two nodes get on with others.
 
 **Cost.** What really was lost is sent again later, by a round trip and, for entries, a heartbeat. Snapshots have two new messages, in wire format 7.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** At first the follower still took 44 to 56 s. The answer to an empty append made raft run ahead, so that the next entries left a gap and were
+sent in vain: 32 MB in one run. Raft is now set back whenever a message is acknowledged.

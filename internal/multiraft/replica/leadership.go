@@ -164,7 +164,10 @@ func (l *leadership) observe(m *Message) {
 	case kind == pb.MsgAppResp && m.Raft.GetIndex() > f.match:
 		f.match, f.acked = m.Raft.GetIndex(), true
 		f.silentSince, l.idleTicks = 0, 0
-		f.catchUp.acknowledged(m.Raft.GetIndex())
+		if f.catchUp.acknowledged(m.Raft.GetIndex()) {
+			// A late answer to an empty append may have set raft going, and it takes what we withheld since for sent.
+			l.r.rawNode().ReportUnreachable(uint64(f.Replica))
+		}
 	case kind == pb.MsgAppResp && f.catchUp.acknowledged(m.Raft.GetIndex()):
 		// It had the fetched entries already, which is no news to raft. That may be waiting
 		// for the answer to an append that we withheld, and only a heartbeat's would move it.
