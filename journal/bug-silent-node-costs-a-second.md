@@ -14,7 +14,7 @@
 marks no range as leaderless that has served a later copy. Once another node has served the range, a copy is waited for for 200 ms and not a second.
 
 **Test.** `TestAReadWaitsForASlowVoterButNotForOneThatWasSilentAlready`, `TestCallsThatWaitedForAnElectionDoNotReturnToTheOldLeader` and
-`TestACopyIsNotAwaitedFromANodeWhoseRangeAnotherServes`. The simulator's test keeps its limit and its seeds. Over seeds 0 to 799 its slowest command now takes 0.79 s.
+`TestACopyIsNotAwaitedFromANodeWhoseRangeAnotherServes`. The simulator's test keeps its limit and its seeds. Over 2,220 seeds its slowest command now takes 0.79 s.
 
 **Cost.** None measured.
 

@@ -11,6 +11,7 @@ the times that it always had, and nobody waits for a candidate whose node has di
 A replica with a stalled disk stands after 3 s without a leader. No leadership is passed to a node within 10 s of a stall, except by one that is shutting down.
 
 **Test.** `TestAnElectionEndsOnSlowDisks`, `TestAStalledReplicaLeadsIfNoOtherCan`, `TestNoLeadershipGoesToADiskThatStallsOnAndOff` and `TestAClusterWhoseDisksAreAllSlowGoesOnServing`.
+The third also passes without the 10 s, so that part has only the reproduction to show for it.
 
 **Cost.** After several elections in a row have lost their messages, the next comes later than it did: 16 s at most, where it was 3.2 s.
 
