@@ -11,4 +11,5 @@ waits so long, that is the old test. A crowd of which nothing was served now com
 **Test.** That a reader is slowed beyond the deadline, and not refused, is held without a flood by `TestAPipelineThatOnlyReadsIsSlowedAndNotRefused` and
 `TestAReaderWaitsInAQueueForMemoryThatMovesUnlessItHasWritten`.
 
-**Cost.** None.
+**Cost.** None of its own. But [the shorter deadline](bug-refusal-outlasts-library-timeout.md) refuses more on those starved cores: 619, 927 and 1,060 of the 3,000.
+So there the old bound could not be met. The new test passed all three times.

@@ -17,6 +17,7 @@ for the slowed, `TestAPipelineThatOnlyReadsIsSlowedAndNotRefused` and `TestARead
 
 **Cost.** Availability. An outage of 2.5 to 5 s now shows as errors. Commands for healthy ranges are refused if they sat behind a listing, or behind 4,096 parts,
 for one that is down. A listing has 3.75 s in all. A bulk load that meets an outage, or whose first 16,000 commands take over 2.5 s, is refused for up to 1.25 s.
+On starved cores, [a fifth to a third](bug-flood-test-fails-on-busy-cores.md) of a flood's large reads are refused, where under a tenth had been.
 
 **Not covered.** [A very long pipeline](bug-long-pipeline-outlasts-library.md). And no deadline helps a node that stands still.
 

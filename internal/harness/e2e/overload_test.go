@@ -15,7 +15,8 @@ import (
 
 func TestHoldsBeyondTheirMemoryAreSpilledAndNotRefused(t *testing.T) {
 	t.Parallel()
-	const batch, rounds = 500, 160 // their names alone are over half of the node's memory
+	// Their names alone are over half of the node's memory. A batch, even if it is sent twice, is fewer calls than a starved node may refuse for its load.
+	const batch, rounds = 125, 640
 	c := start(t, devcluster.Config{Nodes: 1, MemoryBytes: node.MinMemoryBytes})
 	shop, err := client.Dial(bounded(t), c.Addrs())
 	must(t, err)
