@@ -78,11 +78,12 @@ func must(t *testing.T, err error) {
 // inTime runs a test that has to stage something within a limit. If the machine was too slow for that, the test has
 // judged nothing yet, so it is run with twice the limit and is not skipped.
 func inTime(t *testing.T, limit time.Duration, test func(*testing.T, time.Duration) (staged bool)) {
-	for staged := false; !staged && !t.Failed(); limit *= 2 {
+	for again := true; again && !t.Failed(); limit *= 2 {
 		if limit > waitLimit {
 			t.Fatalf("the machine was too slow to stage this within %v", limit/2)
 		}
-		t.Run(limit.String(), func(t *testing.T) { staged = test(t, limit) })
+		again = false // as it stays if the test is skipped
+		t.Run(limit.String(), func(t *testing.T) { again = !test(t, limit) })
 	}
 }
 
