@@ -88,6 +88,7 @@ func inTime(t *testing.T, limit time.Duration, test func(*testing.T, time.Durati
 }
 
 func bounded(t *testing.T) context.Context {
+	devtest.Binary(t) // the limit is on larch, and not on the compiler
 	ctx, cancel := context.WithTimeout(t.Context(), waitLimit)
 	t.Cleanup(cancel)
 	return ctx
