@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -130,7 +131,9 @@ func (c *recovery) advance() {
 	}
 	heardAll := len(c.unheard()) == 0 && !c.hopeless()
 	if heardAll && s.rejoinAt == 0 {
-		s.rejoinAt = r.now + time.Duration(r.Runtime.Random()%uint64(r.RejoinSpread+1))
+		// Multiples of the golden ratio spread any run of ids evenly, where random times would bunch.
+		delay, _ := bits.Mul64(uint64(r.desc.ID)*0x9e3779b97f4a7c15, uint64(r.RejoinSpread))
+		s.rejoinAt = r.now + time.Duration(delay)
 	}
 	switch {
 	case heardAll && r.now < s.rejoinAt && c.othersSuffice():
