@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -266,15 +265,22 @@ func (l *leadership) reviewFollowers() {
 
 func (l *leadership) quiesced() bool { return l.tickAt == 0 }
 
-// mayQuiesce reports whether all is applied, and every follower in reach knows that it is committed.
+// mayQuiesce reports whether all is applied, and the followers in reach make a majority, and all know that it is committed.
 func (l *leadership) mayQuiesce() bool {
 	last := l.r.log.Last().Index
 	if !l.quorate || l.transferring() || l.heartbeatSoon || l.r.applied.Index < last {
 		return false
 	}
-	return !slices.ContainsFunc(l.followers, func(f follower) bool {
-		return f.reachable() && (f.match < last || f.commit < last)
-	})
+	voters := 1
+	for _, f := range l.followers {
+		if f.reachable() && (f.match < last || f.commit < last) {
+			return false
+		}
+		if f.reachable() && !f.Learner {
+			voters++
+		}
+	}
+	return voters >= l.r.desc.Majority() // or else raft must be ticked, to step down
 }
 
 func (l *leadership) unquiesce() {

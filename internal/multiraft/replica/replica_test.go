@@ -148,3 +148,20 @@ func TestTheLogKeepsWhatIsUnflushedAndWhatAFollowerLacks(t *testing.T) {
 	g.nodes[2].cutOff = false
 	truncated("once it has that", start.Last+1)
 }
+
+// Otherwise larch status would call its range available, and larch recover would leave it alone.
+func TestAnIdleLeaderStepsDownOnceItsMajorityIsLost(t *testing.T) {
+	bothWays(t, func(g *group) {
+		leader := g.nodes[0]
+		for _, lost := range g.nodes[1:] { // their nodes stay live
+			leader.SnapshotEnded(lost.self, false, true)
+		}
+		for range 5 * time.Second / time.Millisecond {
+			g.world.Run(time.Millisecond)
+			leader.runStep()
+		}
+		if leader.Status().Leading {
+			g.Error("it still leads")
+		}
+	})
+}
