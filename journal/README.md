@@ -3,6 +3,8 @@
 Each entry records one decision: the problem, what was tried, the numbers, and what we got wrong. Entries are history. Some have been
 superseded, and most use [earlier names](the-house.md#old-and-new-names) for things. [The architecture](../docs/architecture.md) says what is true today.
 
+[Bugs](bugs.md) have entries of their own: how each showed, its cause, its fix and what that cost.
+
 ## Raft, storage and time
 
 | Decision | What we got wrong |
