@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchkv/larch/internal/network/certs"
@@ -80,11 +82,24 @@ func (n *node) newHTTPServer() *http.Server {
 	all.Handle("GET /servingz", probe(n.notServing))
 	all.Handle("/", n.cfg.guardHost(fewAtOnce(mux)))
 	return &http.Server{
-		Handler: n.guardHTTP(all), ConnState: (&httpConns{limit: n.limits.http}).track, MaxHeaderBytes: maxHeaderBytes,
+		Handler: n.guardHTTP(all), ConnState: (&httpConns{limit: n.limits.http}).track, ConnContext: noteRequests, MaxHeaderBytes: maxHeaderBytes,
 		ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
 		// Most of these are failed handshakes, with which a stranger could fill the log.
 		ErrorLog: slog.NewLogLogger(n.cfg.Logger.Handler(), slog.LevelDebug),
 	}
+}
+
+type askedKey struct{}
+
+// noteRequests returns a connection's context, for isFirstRequest.
+func noteRequests(ctx context.Context, _ net.Conn) context.Context {
+	return context.WithValue(ctx, askedKey{}, new(atomic.Bool))
+}
+
+// isFirstRequest is true once for each connection.
+func isFirstRequest(r *http.Request) bool {
+	asked, ok := r.Context().Value(askedKey{}).(*atomic.Bool)
+	return ok && !asked.Swap(true)
 }
 
 // guardHost keeps web pages out of a port that only loopback protects. A site can have its name lead

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -131,6 +132,27 @@ func TestStrangersOnTheHTTPPortTakeTurns(t *testing.T) {
 		}
 		if took := time.Since(began); took.Truncate(100*time.Millisecond) != time.Second {
 			t.Errorf("2,020 requests took %v", took)
+		}
+	})
+}
+
+func TestStrangersThatHaveGoneKeepNoProbeWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		guarded := new(security).guardHTTP(http.NotFoundHandler())
+		probe := func(connection context.Context) time.Duration {
+			began := time.Now()
+			guarded.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(connection, "GET", "/healthz", nil))
+			return time.Since(began)
+		}
+		var flood sync.WaitGroup
+		defer flood.Wait()
+		for range 10 * maxHTTPConnections {
+			flood.Go(func() { probe(t.Context()) })
+		}
+		synctest.Wait()
+		connection := noteRequests(t.Context(), nil)
+		if first, second := probe(connection), probe(connection); first != 0 || second != maxHTTPConnections*strangerInterval {
+			t.Errorf("a connection's first request waited for %v, and its second for %v", first, second)
 		}
 	})
 }

@@ -32,7 +32,7 @@ import (
 const (
 	// reloadPeriod is how often the folder of certificates is read again.
 	reloadPeriod = 2 * time.Second
-	// strangerInterval lies between the HTTP requests that need no token, or lack one. A probe waits that long for each connection at most.
+	// strangerInterval lies between the HTTP requests that need no token, or lack one. Each waits that long for each connection at most.
 	strangerInterval = 500 * time.Microsecond
 )
 
@@ -194,12 +194,17 @@ func permit(session auth.Session) clientapi.Permit {
 // guardHTTP leaves the probes open, shows metrics to any token, and keeps all else for admins.
 // A browser gives its token as the password of basic authentication.
 func (s *security) guardHTTP(next http.Handler) http.Handler {
-	var strangers slowclient.Throttle
+	strangers := slowclient.Throttle{MaxWait: maxHTTPConnections * strangerInterval}
+	takeTurn := func(r *http.Request) {
+		if !isFirstRequest(r) { // a probe that waited could be displaced meanwhile
+			strangers.Wait(strangerInterval)
+		}
+	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		needs := auth.Admin
 		switch r.URL.Path {
 		case "/healthz", "/readyz", "/servingz":
-			strangers.Wait(strangerInterval)
+			takeTurn(r)
 			next.ServeHTTP(w, r)
 			return
 		case "/metrics":
@@ -211,7 +216,7 @@ func (s *security) guardHTTP(next http.Handler) http.Handler {
 		}
 		_, grant, err := s.login(r.TLS, token)
 		if err != nil {
-			strangers.Wait(strangerInterval)
+			takeTurn(r)
 		}
 		if errors.Is(err, auth.ErrUnsure) {
 			http.Error(w, "TRYAGAIN "+err.Error(), http.StatusServiceUnavailable)

@@ -8,6 +8,9 @@ import (
 // Throttle has the strangers on a port take turns, where each has a goroutine. Go shares the processors
 // out by goroutine, so a few hundred that are always busy would leave Raft nothing. The zero Throttle is ready.
 type Throttle struct {
+	// MaxWait, unless it is zero, bounds the queue, in which strangers that have gone would otherwise keep their turns without end.
+	MaxWait time.Duration
+
 	mu   sync.Mutex
 	next time.Time // when all that has been asked for is over
 }
@@ -18,6 +21,9 @@ func (t *Throttle) Wait(interval time.Duration) {
 	t.mu.Lock()
 	now := time.Now()
 	wait := max(t.next.Sub(now), 0)
+	if t.MaxWait != 0 {
+		wait = min(wait, t.MaxWait)
+	}
 	t.next = now.Add(wait + interval)
 	t.mu.Unlock()
 	if wait >= shortestSleep {
