@@ -22,7 +22,6 @@ const (
 
 	// processorsPerHandshake divides the processors into the number of a port's handshakes that are computed at once.
 	processorsPerHandshake = 4
-	maxHandshakeWait       = 10 * time.Second
 
 	recordHeaderBytes, handshakeRecord = 5, 22
 	bufferBytes                        = 4 << 10
@@ -35,15 +34,12 @@ var (
 )
 
 // Server is the listening end of TLS on one port. It is the only way by which a node takes TLS from anyone.
-type Server struct {
-	computing  chan struct{} // a semaphore
-	waiting    atomic.Int64  // for that
-	maxWaiting int64
-}
+type Server struct{ turns }
 
-// NewServer returns a Server on which so many handshakes may wait to be computed. Any more fail.
+// NewServer returns a Server on which so many handshakes may wait to be computed; see turns.
 func NewServer(maxWaiting int) *Server {
-	return &Server{computing: make(chan struct{}, max(runtime.GOMAXPROCS(0)/processorsPerHandshake, 1)), maxWaiting: int64(maxWaiting)}
+	places := max(runtime.GOMAXPROCS(0)/processorsPerHandshake, 1)
+	return &Server{turns{computing: make(chan struct{}, places), maxWaiting: int64(maxWaiting), lines: map[line][]chan struct{}{}}}
 }
 
 // Conn is a connection to a Server. Handshake must have returned before it is read or written.
@@ -86,6 +82,7 @@ type records struct {
 	bytes  int // passed on since data last came out, or in the handshake
 
 	handshaking bool
+	answered    time.Time   // when the server first wrote
 	computing   atomic.Bool // it has the Server's semaphore
 
 	empty      int // records, since emptySince
@@ -141,16 +138,8 @@ func (r *records) broughtData() {
 }
 
 func (r *records) startComputing() bool {
-	if r.computing.Load() {
-		return true
-	}
-	defer r.server.waiting.Add(-1)
-	if r.server.waiting.Add(1) <= r.server.maxWaiting {
-		select {
-		case r.server.computing <- struct{}{}:
-			r.computing.Store(true)
-		case <-time.After(maxHandshakeWait):
-		}
+	if !r.computing.Load() {
+		r.computing.Store(r.server.take(line{hostOf(r.RemoteAddr()), !r.answered.IsZero()}))
 	}
 	return r.computing.Load()
 }
@@ -163,6 +152,9 @@ func (r *records) stopComputing() {
 }
 
 func (r *records) Write(b []byte) (int, error) {
+	if r.answered.IsZero() { // only in the handshake
+		r.answered = time.Now()
+	}
 	r.stopComputing()
 	return r.Conn.Write(b)
 }
