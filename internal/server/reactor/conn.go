@@ -37,7 +37,7 @@ type Conn struct {
 	*sched.Serial
 
 	reactor *Reactor
-	lane    atomic.Pointer[lane] // for its next turn, or nil
+	lane    atomic.Pointer[lane] // for its next turn
 
 	mu               sync.Mutex // held for a turn
 	protocol         Protocol
@@ -51,6 +51,7 @@ type Conn struct {
 func newConn(ctx context.Context, socket net.Conn, r *Reactor) *Conn {
 	c := &Conn{Socket: poller.NewConn(socket), reactor: r}
 	c.Stream, c.Serial = c.Socket, sched.NewSerial(turns{c}, c.turn)
+	c.lane.Store(&r.ordinary)
 	c.Context, c.HangUp = context.WithCancel(ctx)
 	return c
 }
@@ -58,13 +59,7 @@ func newConn(ctx context.Context, socket net.Conn, r *Reactor) *Conn {
 // turns is the sched.Pool of one connection.
 type turns struct{ conn *Conn }
 
-func (p turns) Submit(t sched.Task) {
-	if l := p.conn.lane.Load(); l != nil {
-		l.Submit(t)
-	} else {
-		p.conn.reactor.Submit(t)
-	}
-}
+func (p turns) Submit(t sched.Task) { p.conn.lane.Load().Submit(t) }
 
 // chooseLane follows a turn, which may have been used up.
 func (c *Conn) chooseLane(usedUp bool) {
@@ -74,7 +69,7 @@ func (c *Conn) chooseLane(usedUp bool) {
 	case usedUp:
 		c.lane.Store(&c.reactor.busy)
 	default:
-		c.lane.Store(nil)
+		c.lane.Store(&c.reactor.ordinary)
 	}
 }
 

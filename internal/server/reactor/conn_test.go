@@ -163,3 +163,22 @@ func TestATurnReadsFewRecordsOfTLS(t *testing.T) {
 		t.Errorf("a turn read %d records, and ended with %v", n, err)
 	}
 }
+
+func TestFewTurnsOfAnyLengthAreAheadOfRaft(t *testing.T) {
+	var workers queue
+	r := newReactor(t, &workers)
+	var sockets []*socket
+	for len(sockets) < 2*maxTurns {
+		sockets = append(sockets, crowd(t, r, false)...)
+	}
+	for ; len(workers) > 0; workers.runOne() {
+		if len(workers) > maxTurns+maxLongTurns {
+			t.Fatalf("%d turns are in the main pool", len(workers))
+		}
+	}
+	for _, sock := range sockets {
+		if sock.arrived.Len() > 0 {
+			t.Fatal("a connection was left unread")
+		}
+	}
+}

@@ -4,8 +4,8 @@
 // In a turn it writes the replies that are ready, and then serves what it can read. It never waits: while it has no
 // memory for more it does not read, and TCP holds the client back. The Go client's streams and the Redis port are Protocols.
 //
-// Raft shares the pool, so a turn's work is bounded, and so is the number of long turns that can be ahead of it. A connection that
-// has used up its turn queues in a lane for the next. One without a valid token has its turns off the pool, one at a time.
+// Raft shares the pool, so a turn's work is bounded, and so is the number of turns that can be ahead of it. A connection that
+// has used up its turn queues in a narrower lane for the next. One without a valid token has its turns off the pool, one at a time.
 package reactor
 
 import (
@@ -26,8 +26,9 @@ import (
 const (
 	// greetingTimeout keeps a client that never finishes its handshake from holding a connection.
 	greetingTimeout = 10 * time.Second
-	// maxLongTurns is how many connections that have used up their last turn may be in the main pool at once.
-	maxLongTurns = 32
+	// maxLongTurns is how many connections that have used up their last turn may be in the main pool at once, and
+	// maxTurns how many others. Those need a bound too, since a turn that is just short of the limits takes as long.
+	maxLongTurns, maxTurns = 32, 128
 )
 
 // Protocol is what is spoken on one connection. Its methods are never called at the same time, and only Greet may wait.
@@ -56,7 +57,7 @@ type Reactor struct {
 	rounds atomic.Pointer[rounds]
 	tls    *certs.Server
 
-	busy, strangers lane
+	ordinary, busy, strangers lane
 }
 
 type rounds struct {
@@ -72,6 +73,7 @@ func (goroutines) Submit(t sched.Task) { go t.Run() }
 // New returns a Reactor that knows no rounds until Open.
 func New(stalls *slowclient.Watcher) *Reactor {
 	r := &Reactor{stalls: stalls, tls: certs.NewServer(math.MaxInt)} // a connection keeps its place while it waits
+	r.ordinary.pool, r.ordinary.free = r, maxTurns
 	r.busy.pool, r.busy.free = r, maxLongTurns
 	r.strangers.pool, r.strangers.free = goroutines{}, 1
 	r.Open(goroutines{}, new(pace.Ticker))

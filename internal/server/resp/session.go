@@ -202,6 +202,13 @@ func (c *conn) commands(args []string) ([]byte, error) {
 	default:
 		return nil, errSyntax
 	}
+	return verbList, nil
+}
+
+// verbList is the reply to COMMAND. It is shared like ok, since to make it costs far more than to ask.
+var verbList []byte
+
+func listVerbs() []byte {
 	b := redcon.AppendArray(nil, len(verbs))
 	for _, name := range slices.Sorted(maps.Keys(verbs)) {
 		v := verbs[name]
@@ -212,7 +219,7 @@ func (c *conn) commands(args []string) ([]byte, error) {
 		b = redcon.AppendInt(appendTexts(redcon.AppendArray(b, 6), strings.ToLower(name)), arity)
 		b = append(b, "*0\r\n:0\r\n:0\r\n:0\r\n"...)
 	}
-	return b, nil
+	return b
 }
 
 // cluster answers in the words by which clients recognise a server that needs no redirections.

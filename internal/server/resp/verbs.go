@@ -65,6 +65,7 @@ func init() {
 		"COMMAND": {usage: "[COUNT | DOCS]", max: many, local: (*conn).commands},
 		"CLUSTER": {max: many, local: (*conn).cluster},
 	}
+	verbList = listVerbs()
 }
 
 // longestVerb is more than the length of any name in the table.

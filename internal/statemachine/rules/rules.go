@@ -98,8 +98,9 @@ func WritePlain(c *command.Command, row *Row) command.Result {
 func increment(by int64, row *Row) command.Result {
 	var n int64
 	if row.Kind == Plain {
+		const longest = len("-9223372036854775808") // ParseInt would copy a megabyte into its error
 		var err error
-		n, err = strconv.ParseInt(row.Value, 10, 64)
+		n, err = strconv.ParseInt(row.Value[:min(len(row.Value), longest)], 10, 64)
 		// Like Redis, accept only the one way of writing each number.
 		if err != nil || strconv.FormatInt(n, 10) != row.Value {
 			return command.Result{Code: command.NotInteger}

@@ -3,6 +3,8 @@ package rules
 import (
 	"fmt"
 	"math"
+	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -169,4 +171,15 @@ func run(c *cmd, row *Row, outcome *Outcome) string {
 		return fmt.Sprint(r.Found)
 	}
 	return fmt.Sprint(r.N)
+}
+
+func TestAnIncrementDoesNotCopyALongValue(t *testing.T) {
+	row := Row{Kind: Plain, Value: strings.Repeat("1", command.MaxValueBytes)}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	code := increment(1, &row).Code
+	runtime.ReadMemStats(&after)
+	if bytes := after.TotalAlloc - before.TotalAlloc; code != command.NotInteger || bytes >= command.MaxValueBytes {
+		t.Errorf("it answered %d, and allocated %d bytes", code, bytes)
+	}
 }
