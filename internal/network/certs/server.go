@@ -63,6 +63,9 @@ func (c *Conn) Handshake() error {
 	return err
 }
 
+// Answered returns when the server began its part of the handshake. No data can have been sent before that.
+func (c *Conn) Answered() time.Time { return c.records.answered }
+
 // Read implements net.Conn.
 func (c *Conn) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)

@@ -7,6 +7,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/network/certs"
@@ -31,6 +32,8 @@ type Conn struct {
 	Socket *poller.Conn
 	// Stream is the Socket, unless Greet has had it made Secure. After Greet it never waits.
 	Stream net.Conn
+	// Secured is the earliest that anything can have been sent through TLS, or zero.
+	Secured time.Time
 	// Any goroutine may HangUp, which ends the Context, or Wake the connection for a turn. Neither waits.
 	Context context.Context
 	HangUp  context.CancelFunc
@@ -78,7 +81,7 @@ func (c *Conn) Secure(config *tls.Config) (tls.ConnectionState, error) {
 	secured := c.reactor.tls.Accept(c.Socket, config)
 	err := secured.Handshake()
 	if err == nil {
-		c.Stream = securedStream{secured, c}
+		c.Stream, c.Secured = securedStream{secured, c}, secured.Answered()
 	}
 	return secured.ConnectionState(), err
 }

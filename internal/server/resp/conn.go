@@ -74,6 +74,7 @@ func (c *conn) Greet() bool {
 		} else if err != nil {
 			return false
 		}
+		c.pipeline.dryAt = c.Secured // a command that came with the handshake is not as old as its connection
 	}
 	c.login, _ = cfg.Gate.Login(&state, "")
 	return true

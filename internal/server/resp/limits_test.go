@@ -297,3 +297,17 @@ func TestWhatWaitsUnderTLSKeepsItsAllowanceForAPause(t *testing.T) {
 		c.expect(append(append([]string{"OK", "[]"}, slices.Repeat([]string{"PONG"}, pings)...), "OK")...)
 	}
 }
+
+func TestACommandThatComesWithALateHandshakeIsNotLate(t *testing.T) {
+	authority, folder := t.TempDir(), t.TempDir()
+	err := errors.Join(certs.NewAuthority(authority, time.Hour), certs.IssueNode(authority, folder, []string{"127.0.0.1"}, time.Hour))
+	ring, openErr := certs.Open(folder, "127.0.0.1")
+	if err := errors.Join(err, openErr); err != nil {
+		t.Fatal(err)
+	}
+	c := serve(t, new(fake), Config{TLS: ring.API(), Timeout: DefaultTimeout}).dial(t)
+	time.Sleep(DefaultTimeout + DefaultTimeout/8)
+	c.Conn = tls.Client(corked{c.Conn, bufio.NewWriter(c.Conn)}, &tls.Config{InsecureSkipVerify: true})
+	c.r.Reset(c.Conn)
+	c.script("SET k v => OK")
+}
