@@ -97,7 +97,7 @@ func TestALateCopyOfACreationDoesNotUndoARevocation(t *testing.T) {
 	c.awaitAnswer(c.token("till --role admin"), "+OK")
 }
 
-// A node judges a call by its headers, and the thief sends the rest only after the revocation.
+// The thief sends a call's headers before the revocation, and the rest after it.
 func TestARevokedTokenCreatesNoOther(t *testing.T) {
 	t.Parallel()
 	c := startSecure(t)
