@@ -115,3 +115,23 @@ func TestInputThatAwaitedAcceptKeepsItsAge(t *testing.T) {
 		t.Errorf("it is timestamped %v after it was sent", got-sent)
 	}
 }
+
+// Input is timestamped too early by up to a pulse. A busy machine may hold up some, but not all.
+func TestThePulseComesFourTimesASecondAtLeast(t *testing.T) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	g, pulses := Guard(l, NoLimit), make(chan time.Time, 1000)
+	defer g.Close()
+	g.SetClock(func() (time.Duration, bool) { pulses <- time.Now(); return 0, true })
+	end := time.After(20 * time.Second)
+	for seen := []time.Time{}; len(seen) < 9 || seen[len(seen)-1].Sub(seen[len(seen)-9]) > 2*time.Second; {
+		select {
+		case at := <-pulses:
+			seen = append(seen, at)
+		case <-end:
+			t.Fatalf("there have been %d pulses", len(seen))
+		}
+	}
+}
