@@ -168,6 +168,12 @@ var bugs = []bug{
 	{name: "slow-range-loses-time", edits: []edit{
 		{"multiraft/replica/clock.go", "if now < c.slowUntil {", "if false {"},
 	}},
+	{name: "long-margin-kept", edits: []edit{
+		{"statemachine/apply/refund.go", "if m.margin <= keptMargin {", "if true {"},
+	}},
+	{name: "whole-margin-refunded", edits: []edit{
+		{"multiraft/replica/clock.go", "return at - e.written", "return 0"},
+	}},
 	{name: "idle-clock-not-recorded", edits: []edit{
 		{"statemachine/apply/machine.go", "recordPeriod = time.Second", "recordPeriod = time.Hour"},
 	}},

@@ -171,7 +171,7 @@ func (a *applier) apply(w *replica.Work, entries []*pb.Entry) error {
 			h.cfg.Observer.Took(observe.Apply, h.cfg.Runtime.Now()-w.Committed)
 		}
 	}
-	w.Due, w.AppliedAt, w.Proposals = a.machine.Due(), h.cfg.Runtime.Now(), nil
+	w.Due, w.Refunds, w.AppliedAt, w.Proposals = a.machine.Due(), a.machine.TakeRefunds(), h.cfg.Runtime.Now(), nil
 	a.showProgress()
 	g.applied(w)
 	return nil

@@ -80,6 +80,16 @@ func (c *rangeClock) handover() Handover {
 	return Handover{c.stampedAt, c.waiting[0].limit - c.reading}
 }
 
+// waited returns no less than how long an entry waited that took effect at a time, and has yet to be passed to tookEffect.
+func (c *rangeClock) waited(index uint64, at time.Duration) time.Duration {
+	for _, e := range c.waiting {
+		if e.index == index && e.margin != 0 {
+			return at - e.written
+		}
+	}
+	return entry.MaxMargin
+}
+
 // tookEffect notes that the entries up to an index had taken effect by a time.
 func (c *rangeClock) tookEffect(index uint64, at time.Duration) {
 	n := 0

@@ -201,7 +201,7 @@ func (l *leadership) advance() {
 		return
 	}
 	l.advanceTransfer()
-	if l.mayTellTime() && (l.restamp || r.now >= r.due) && len(r.proposer.writes) == 0 {
+	if l.mayTellTime() && (l.restamp || r.now >= r.due || len(r.proposer.refunds) > 0) && len(r.proposer.writes) == 0 {
 		r.proposer.proposeWrites()
 	}
 	switch {

@@ -45,6 +45,10 @@ type proposer struct {
 
 	proposals []Proposal // in the log, not yet dispatched; ascending
 	admin     []adminProposal
+
+	// A follower keeps these for a while too, since the leader may not last to propose them.
+	refunds []entry.Refund
+	owedAt  []time.Duration // when each was applied
 }
 
 // Proposal is an entry of writes, and the calls that wait for it.
@@ -81,6 +85,22 @@ func (p *proposer) refuseQueued(why command.Status) {
 }
 
 func (p *proposer) deposed() { p.deposedAt = p.r.now }
+
+// owe takes the refunds for entries that were applied at a time, and drops those that are too old to be worth anything.
+func (p *proposer) owe(refunds []entry.Refund, at time.Duration) {
+	old, _ := slices.BinarySearch(p.owedAt, at-entry.MaxMargin)
+	p.dropRefunds(old)
+	for _, f := range refunds {
+		f.Wait = min(f.Wait, p.r.clock.waited(f.Index, at))
+		p.refunds, p.owedAt = append(p.refunds, f), append(p.owedAt, at)
+	}
+}
+
+func (p *proposer) dropRefunds(n int) {
+	if p.refunds, p.owedAt = p.refunds[n:], p.owedAt[n:]; len(p.refunds) == 0 {
+		p.refunds, p.owedAt = nil, nil
+	}
+}
 
 // waiting reports whether any caller is waiting for something that may never come.
 func (p *proposer) waiting() bool {
@@ -163,17 +183,21 @@ func (p *proposer) refusePastDeadline() {
 // proposeWrites makes one entry of as many queued writes as fit, or of none, which only advances the range's clock.
 func (p *proposer) proposeWrites() bool {
 	const stampBytes = 36
-	r, n, size := p.r, 0, stampBytes
+	r, n, refunds, size := p.r, 0, 0, stampBytes
+	for ; refunds < len(p.refunds) && size < entryBytes/2; refunds++ {
+		size += p.refunds[refunds].Size()
+	}
 	for ; n < len(p.writes) && size < entryBytes; n++ {
 		size += p.writes[n].Size()
 	}
 	calls := p.writes[:n:n]
-	data := entry.AppendWrites(make([]byte, 0, size), p.stamp(), calls)
+	data := entry.AppendWrites(make([]byte, 0, size), p.stamp(), calls, p.refunds[:refunds]...)
 	fast := r.leaderFast.admitsNext()
 	if !fast && r.raft.Propose(data) != nil {
 		return false
 	}
 	id := p.claimNext()
+	p.dropRefunds(refunds)
 	r.mayBeReady = !fast
 	if fast {
 		r.leaderFast.propose(data)

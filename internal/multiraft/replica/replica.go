@@ -333,6 +333,7 @@ func (r *Replica) Applied(w *Work) {
 	last := w.Entries[len(w.Entries)-1]
 	r.applied, r.due = raftlog.EntryID{Index: last.GetIndex(), Term: last.GetTerm()}, w.Due
 	r.checkMarks()
+	r.proposer.owe(w.Refunds, w.AppliedAt)
 	r.clock.tookEffect(r.applied.Index, w.AppliedAt)
 	for _, d := range w.Ranges {
 		r.adopt(d)

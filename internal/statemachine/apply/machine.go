@@ -67,6 +67,8 @@ type Machine struct {
 	clockAt  time.Duration // the local time at which meta.Clock was last advanced
 	tokenAt  time.Duration // by the range's clock, no token has a later timestamp
 
+	refunds []entry.Refund // see TakeRefunds
+
 	name, payload []byte // scratch
 	replayed      command.Call
 }
@@ -131,6 +133,11 @@ func (m *Machine) Apply(raw *pb.Entry, calls []*command.Call) (Effect, error) {
 	m.advanceTime(e.Stamp)
 	if e.Kind != entry.Writes {
 		return m.applyAdmin(&e.AdminCommand)
+	}
+	for _, f := range e.Refunds {
+		if err := m.refund(f); err != nil {
+			return Effect{}, err
+		}
 	}
 	return Effect{}, m.writeAll(&e.Requests, calls)
 }

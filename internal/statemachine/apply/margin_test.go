@@ -44,3 +44,19 @@ func TestAnIDIsRememberedForItsWindowBeyondItsMargin(t *testing.T) {
 		t.Errorf("the repeat left %d", got)
 	}
 }
+
+func TestARefundLeavesWhatAnotherEntryNeeds(t *testing.T) {
+	const margin = 8 * time.Second
+	extend := command.Command{Op: command.Extend, ID: "h", M: 1000}
+	for i, whose := range []string{"reserve", "extension"} { // the other may have waited for its whole margin
+		n := newNode(t, 1<<20)
+		n.commitLate(margin, command.Command{Op: command.StockAdd, N: 5, ID: "a"}, command.Command{Op: command.Reserve, ID: "h", N: 1, M: 1000})
+		n.commitLate(margin, extend)
+		m := n.owner("k")
+		n.commit(m, entry.AppendWrites(nil, n.stamp(m), nil, m.TakeRefunds()[i]), nil)
+		n.pass(time.Second + margin)
+		if got := n.send(n.request("k", extend)).Results[0].Code; got != command.OK {
+			t.Errorf("after the refund for its %s, the hold is %v", whose, got)
+		}
+	}
+}

@@ -242,14 +242,16 @@ func (m *Machine) writeStock(key string, c *command.Command, row *rules.Row, sen
 	case c.Op == command.Extend && result.Code == command.OK:
 		after.Deadline = rules.Deadline(c, m.meta.Clock, before.Deadline)
 		after.Margin = max(m.margin, before.Expiry()-after.Deadline)
+		after.Entry = m.awaitRefund(key, c.ID, before.Expiry())
 		m.putHold(after)
-		err = m.holds.Postpone(key, row, before, after)
+		err = m.holds.Move(key, row, before, after)
 	case after.Outcome.Op == 0: // the answer shows that the id is unused, and it stays so
 		err = m.dedup.Revoke(m.name)
 	case after == before:
 		m.event(observe.RepeatAnswered)
 	case after.Outcome.Fate == rules.Live:
 		after.Deadline, after.Margin = rules.Deadline(c, m.meta.Clock, 0), m.margin
+		after.Entry = m.awaitRefund(key, c.ID, 0)
 		m.putHold(after)
 		err = m.holds.Add(key, row, after)
 	default:

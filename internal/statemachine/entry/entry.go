@@ -41,6 +41,8 @@ const (
 	Change                   // Epoch, Change
 	Checksum                 // Asker, Awaited
 	Resize                   // Epoch, Bytes
+
+	refundsAndWrites // decodes as Writes
 )
 
 // AdminCommand is an entry about the range itself. One made for another Epoch is refused.
@@ -63,8 +65,21 @@ func (c *AdminCommand) ChangesDescriptor() bool { return c.Kind == Split || c.Ki
 type Entry struct {
 	Stamp
 	AdminCommand
+	Refunds  []Refund    // for Writes, which they precede
 	Requests wire.Reader // for Writes: encoded requests, to the end
 }
+
+// Refund takes back from a hold the part of a long margin that its entry did not use. That entry had taken effect when this one was stamped.
+type Refund struct {
+	Key, ID string
+	Index   uint64        // of the entry that made or extended the hold
+	Clock   time.Duration // the range's, as of that entry
+	Wait    time.Duration // no less than it took to take effect
+	Floor   time.Duration // the hold's expiry before it
+}
+
+// Size is no less than the length of the encoding.
+func (f *Refund) Size() int { return len(f.Key) + len(f.ID) + 48 }
 
 func header(b []byte, kind Kind, s Stamp) []byte {
 	b = wire.Int(wire.Int(append(b, byte(kind)), s.Elapsed), s.Margin.Milliseconds())
@@ -72,8 +87,15 @@ func header(b []byte, kind Kind, s Stamp) []byte {
 }
 
 // AppendWrites encodes an entry of write requests.
-func AppendWrites(b []byte, s Stamp, calls []*command.Call) []byte {
-	b = header(b, Writes, s)
+func AppendWrites(b []byte, s Stamp, calls []*command.Call, refunds ...Refund) []byte {
+	if len(refunds) == 0 {
+		b = header(b, Writes, s)
+	} else {
+		b = wire.Len(header(b, refundsAndWrites, s), len(refunds))
+	}
+	for _, f := range refunds {
+		b = wire.Int(wire.Int(wire.Int(wire.Uint(wire.Bytes(wire.Bytes(b, f.Key), f.ID), f.Index), f.Clock), f.Wait), f.Floor)
+	}
 	for _, c := range calls {
 		b = c.Request.Append(b)
 	}
@@ -102,7 +124,7 @@ func TellsOnlyTime(e *pb.Entry) bool {
 		return true
 	}
 	decoded, err := Decode(e)
-	return err == nil && decoded.Kind == Writes && !decoded.Requests.More()
+	return err == nil && decoded.Kind == Writes && len(decoded.Refunds) == 0 && !decoded.Requests.More()
 }
 
 // CreatesChild reports whether e is the split that makes child.
@@ -138,6 +160,11 @@ func Decode(e *pb.Entry) (Entry, error) {
 	switch out.Kind {
 	case Writes:
 		out.Requests = r
+	case refundsAndWrites:
+		for n := r.Len(); n > 0 && r.Err() == nil; n-- {
+			out.Refunds = append(out.Refunds, Refund{r.Text(), r.Text(), r.Uint(), time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int())})
+		}
+		out.Kind, out.Requests = Writes, r
 	case Split, Change, Checksum, Resize:
 		out.Epoch, out.Key, out.Child = r.Uint(), r.Text(), keyspace.RangeID(r.Uint())
 		out.Change = keyspace.Change{Step: keyspace.Step(r.Uint()), Node: keyspace.NodeID(r.Uint()), Store: keyspace.ReadStoreID(&r)}

@@ -27,6 +27,7 @@ type Hold struct {
 	Outcome  rules.Outcome
 	Deadline time.Duration // by the range's clock, in whole milliseconds
 	Margin   time.Duration // by which it outlasts that, since its entry may have taken effect late
+	Entry    uint64        // that entry's index, while some of the margin may yet be refunded; otherwise zero
 }
 
 // Expiry is the last moment at which h is live.
@@ -34,7 +35,11 @@ func (h Hold) Expiry() time.Duration { return calendar.Round(h.Deadline + h.Marg
 
 // Append encodes a live hold as a payload, whose timestamp is to be its Expiry.
 func (h Hold) Append(b []byte) []byte {
-	return wire.Uint(h.Outcome.Append(b), uint64((h.Expiry() - h.Deadline).Milliseconds()))
+	b = wire.Uint(h.Outcome.Append(b), uint64((h.Expiry() - h.Deadline).Milliseconds()))
+	if h.Entry != 0 {
+		b = wire.Uint(b, h.Entry)
+	}
+	return b
 }
 
 // Decode reads a dedup record's payload, as it stands at a time of the range's clock.
@@ -44,6 +49,9 @@ func Decode(timestamp time.Duration, payload []byte, clock time.Duration) (Hold,
 	if h.Outcome.Fate == rules.Live {
 		h.Margin = time.Duration(r.Uint()) * time.Millisecond
 		h.Deadline = timestamp - h.Margin
+		if r.More() {
+			h.Entry = r.Uint()
+		}
 		if timestamp < clock {
 			h.Outcome.Fate = rules.Expired
 		}
@@ -135,12 +143,12 @@ func (x *Index) Remove(key string, row *rules.Row, h Hold) (err error) {
 	return err
 }
 
-// Postpone replaces a live hold with one that differs only in its deadline.
-func (x *Index) Postpone(key string, row *rules.Row, old, later Hold) error {
+// Move replaces a live hold with one that differs only in its expiry, which has not passed.
+func (x *Index) Move(key string, row *rules.Row, old, moved Hold) error {
 	row.Held -= old.Outcome.N
 	err := x.Remove(key, row, old)
-	row.Held += later.Outcome.N
-	return cmp.Or(err, x.Add(key, row, later))
+	row.Held += moved.Outcome.N
+	return cmp.Or(err, x.Add(key, row, moved))
 }
 
 func (x *Index) change(key string, expiry time.Duration, by int64) error {
