@@ -57,13 +57,15 @@ type options struct {
 	maxPending int
 }
 
-// WithTLS encrypts every connection. Without it they are in the clear.
+// WithTLS encrypts every connection. Without it they are in the clear, as a node on loopback expects.
+// Use it, and WithToken, if the nodes have certificates. It cost them nothing that could be measured: see journal/security.md.
 func WithTLS(config *tls.Config) Option { return func(o *options) { o.tls = config } }
 
 // WithToken presents a token to every node.
 func WithToken(token string) Option { return func(o *options) { o.token = token } }
 
 // WithClusterID names the cluster, as `larch status` does. Addresses that belong to another are then passed over.
+// It is off since only the caller can know the id: use it wherever there is a second cluster. There is no gain to measure. See journal/identity.md.
 func WithClusterID(id string) Option { return func(o *options) { o.clusterID = id } }
 
 // WithTimeout sets how long to keep trying when there is no context, or it has no deadline.

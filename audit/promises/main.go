@@ -32,8 +32,10 @@ var (
 	skip       = flag.String("skip", "", "all but these faults")
 	bulk       = flag.Int("bulk", 4, "callers that each add to about 2,500 tallies a second")
 	trialNames = flag.String("trials", "all", "the trials that follow the faults, separated by commas, or all, or none")
-	withTLS    = flag.Bool("tls", false, "put the load and the faults on a cluster with TLS and tokens")
-	extra      = flag.String("flags", "", "more flags for every node")
+	// withTLS judges the ports as production has them: give it to some runs of each check. It is off since the trials of access
+	// use TLS anyway. Its gain was not measured, and the journal has no entry on it.
+	withTLS = flag.Bool("tls", false, "put the load and the faults on a cluster with TLS and tokens")
+	extra   = flag.String("flags", "", "more flags for every node")
 )
 
 func main() {

@@ -24,9 +24,11 @@ type benchCmd struct {
 	Keys      int64  `group:"Catalogue" help:"Number of stock keys." default:"1000000"`
 	Ranges    int    `group:"Catalogue" help:"Split the keys into this many ranges before loading. By default 48, and for larchmont at least one for 500,000 keys."`
 	Catalogue string `group:"Catalogue" help:"The keys' prefix. By default each run makes a new one, and larchmont uses its own name." placeholder:"NAME"`
-	LoadOnly  bool   `group:"Catalogue" help:"Load the catalogue, and stop." xor:"load"`
-	Reuse     bool   `group:"Catalogue" help:"Do not split or load: an earlier run left this --catalogue of as many --keys." xor:"load"`
-	Audit     string `group:"Catalogue" help:"Which keys to read back at the end: ${enum}. For larchmont, always those written." enum:"all,written" default:"all"`
+	// LoadOnly and Reuse let many runs share one load, which takes minutes; the saving was not measured apart. They are off since
+	// a run should need nothing from an earlier one. Turn them on for a large catalogue. See journal/the-shop.md.
+	LoadOnly bool   `group:"Catalogue" help:"Load the catalogue, and stop." xor:"load"`
+	Reuse    bool   `group:"Catalogue" help:"Do not split or load: an earlier run left this --catalogue of as many --keys." xor:"load"`
+	Audit    string `group:"Catalogue" help:"Which keys to read back at the end: ${enum}. For larchmont, always those written." enum:"all,written" default:"all"`
 
 	Profile    string        `group:"Traffic" help:"One of ${enum}." enum:"larchmont,ordinary,uniform,sale,hot" default:"ordinary"`
 	SalePeriod time.Duration `group:"Traffic" help:"How long a sale stays on the same keys." default:"30s"`
@@ -37,30 +39,38 @@ type benchCmd struct {
 	From       float64       `group:"Traffic" help:"The first rate of a search." default:"50000"`
 	Probe      time.Duration `group:"Traffic" help:"Length of a search's short trials. With 0 it walks from --from in long ones." default:"5s"`
 
-	Ledger      string        `group:"The larchmont profile" help:"Carry the counts from run to run in this file, so that all are checked alike. Loading empties it." type:"path" placeholder:"FILE"`
-	TimeScale   float64       `group:"The larchmont profile" help:"Shorten ttl, thinking and the id window so many times." default:"1"`
-	Fill        string        `group:"The larchmont profile" help:"What to make before each trial, as many as a long run would have: none, holds, or all with ids. By default all if time is scaled." enum:",none,holds,all" default:""`
-	ExtraHolds  int64         `group:"The larchmont profile" help:"Keep so many more holds alive." placeholder:"N"`
-	HoldsTTL    time.Duration `group:"The larchmont profile" help:"The ttl of those, and of the holds that make up for the time scale. By default they outlast the run." name:"holds-ttl"`
-	AwaitExpiry bool          `group:"The larchmont profile" help:"At the end, watch them expire in place of releasing them."`
-	NoExtend    bool          `group:"The larchmont profile" help:"Repeat a reserve in place of each extend, for nodes that have none."`
-	Clients     int           `group:"The larchmont profile" help:"Go clients, on all shards together. The default is 48."`
-	Deadline    time.Duration `group:"The larchmont profile" help:"How long a caller of the Go client waits for each attempt. The default is 250ms, which the report counts by in any case."`
-	Note        string        `group:"The larchmont profile" help:"Text for the report, about what the nodes cannot tell."`
+	Ledger     string        `group:"The larchmont profile" help:"Carry the counts from run to run in this file, so that all are checked alike. Loading empties it." type:"path" placeholder:"FILE"`
+	TimeScale  float64       `group:"The larchmont profile" help:"Shorten ttl, thinking and the id window so many times." default:"1"`
+	Fill       string        `group:"The larchmont profile" help:"What to make before each trial, as many as a long run would have: none, holds, or all with ids. By default all if time is scaled." enum:",none,holds,all" default:""`
+	ExtraHolds int64         `group:"The larchmont profile" help:"Keep so many more holds alive." placeholder:"N"`
+	HoldsTTL   time.Duration `group:"The larchmont profile" help:"The ttl of those, and of the holds that make up for the time scale. By default they outlast the run." name:"holds-ttl"`
+	// AwaitExpiry checks that many holds expire on time: with 20 million it found 907 late, of 110,078 probed. It is off since
+	// the run must outlast their ttl. Turn it on, with a short --holds-ttl, to test expiry. See journal/shop-on-vms.md.
+	AwaitExpiry bool `group:"The larchmont profile" help:"At the end, watch them expire in place of releasing them."`
+	// NoExtend lets the shop run on builds from before STOCK.EXTEND. It is off since it changes the mix: turn it on only to
+	// compare with those. Its effect was not measured. journal/extend-and-delete.md is on that command.
+	NoExtend bool          `group:"The larchmont profile" help:"Repeat a reserve in place of each extend, for nodes that have none."`
+	Clients  int           `group:"The larchmont profile" help:"Go clients, on all shards together. The default is 48."`
+	Deadline time.Duration `group:"The larchmont profile" help:"How long a caller of the Go client waits for each attempt. The default is 250ms, which the report counts by in any case."`
+	Note     string        `group:"The larchmont profile" help:"Text for the report, about what the nodes cannot tell."`
 
 	Via         string        `group:"Generator" help:"The Go client, plain gRPC calls, or the Redis port with or without pipelining: ${enum}." enum:"client,grpc,redis,redis-unpipelined" default:"client"`
 	Connections int           `group:"Generator" help:"Connections for gRPC or Redis. The default is 48 for gRPC, 16 a node for Redis, or 2,000 in all unpipelined."`
 	Lanes       int           `group:"Generator" help:"Goroutines that make and check traffic. The default is one for two cores."`
 	Tick        time.Duration `group:"Generator" help:"How long due commands may gather, which counts as latency. By default it grows with the rate, from 100us to 1ms."`
-	Quiet       bool          `group:"Generator" help:"Print no line for each interval."`
-	Interval    time.Duration `group:"Generator" help:"How often to print a line. By default 1s, and for larchmont 10s."`
+	// Quiet leaves only the report: turn it on in scripts. It is off since the lines show when a stall came.
+	// Nothing was measured, and the journal has no entry on it.
+	Quiet    bool          `group:"Generator" help:"Print no line for each interval."`
+	Interval time.Duration `group:"Generator" help:"How often to print a line. By default 1s, and for larchmont 10s."`
 
 	Shard   int           `group:"Several machines" help:"This machine's number, from 0."`
 	Shards  int           `group:"Several machines" help:"How many machines share the load. Rates are for all of them together." default:"1"`
 	StartAt int64         `group:"Several machines" help:"When all begin their first trial, in Unix seconds." placeholder:"TIME"`
 	Gap     time.Duration `group:"Several machines" help:"The time between their trials, in which all must get ready for the next." default:"5s"`
-	Merge   bool          `group:"Several machines" help:"Send nothing; join the shards' JSON reports into one."`
-	Reports []string      `arg:"" optional:"" help:"The files to --merge." type:"existingfile"`
+	// Merge gives one report of a load from several machines: turn it on when they have ended. It is off since it
+	// runs no trial. There is no gain to measure. See journal/load-generator.md.
+	Merge   bool     `group:"Several machines" help:"Send nothing; join the shards' JSON reports into one."`
+	Reports []string `arg:"" optional:"" help:"The files to --merge." type:"existingfile"`
 }
 
 const (

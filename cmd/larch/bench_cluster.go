@@ -19,7 +19,9 @@ import (
 // benchClusterFlags choose the cluster that is measured: --addr, --cluster or --local.
 type benchClusterFlags struct {
 	clusterFlags
-	Cluster  string        `group:"Cluster" help:"Use the cluster on this machine that a cluster.json describes." type:"existingfile" placeholder:"FILE" xor:"cluster"`
+	Cluster string `group:"Cluster" help:"Use the cluster on this machine that a cluster.json describes." type:"existingfile" placeholder:"FILE" xor:"cluster"`
+	// Local saves setting up a cluster: turn it on to compare builds on one machine. It is off since the nodes then share a
+	// disk and have no network between them. Its gain was not measured. journal/separate-machines.md has figures without it.
 	Local    bool          `group:"Cluster" help:"Start a cluster on this machine, each node on cores of its own." xor:"cluster"`
 	Nodes    int           `group:"Cluster" help:"Nodes of a --local cluster." default:"3"`
 	Cores    int           `group:"Cluster" help:"Cores for each of them." default:"4"`

@@ -16,10 +16,13 @@ import (
 
 // clusterFlags are embedded by every verb that talks to a cluster.
 type clusterFlags struct {
-	Addr      []string    `help:"Addresses of some of the cluster's nodes." default:"127.0.0.1:7400" placeholder:"HOST:PORT"`
-	ClusterID clusterID   `help:"Refuse any cluster but this one. larch status shows the id." name:"cluster-id" placeholder:"ID"`
-	Certs     certsFolder `help:"Use TLS, with this folder's ca.crt and any node's or admin's certificate in it." placeholder:"DIR"`
-	Token     string      `help:"Token to present; it needs --certs. The variable keeps it out of the process list."`
+	Addr []string `help:"Addresses of some of the cluster's nodes." default:"127.0.0.1:7400" placeholder:"HOST:PORT"`
+	// ClusterID keeps a verb from acting on the wrong cluster. It is off since the id must be looked up first: set
+	// it in scripts. There is no gain to measure. See journal/identity.md.
+	ClusterID clusterID `help:"Refuse any cluster but this one. larch status shows the id." name:"cluster-id" placeholder:"ID"`
+	// Certs and Token are off since a node on loopback has neither: give them if the nodes have --certs, where the cost is stated. See journal/security.md.
+	Certs certsFolder `help:"Use TLS, with this folder's ca.crt and any node's or admin's certificate in it." placeholder:"DIR"`
+	Token string      `help:"Token to present; it needs --certs. The variable keeps it out of the process list."`
 	outputFlags
 }
 
@@ -66,6 +69,8 @@ func (f *certsFolder) UnmarshalText(text []byte) (err error) {
 
 // outputFlags are embedded by every verb that prints a result.
 type outputFlags struct {
+	// JSON gives output that can be parsed: turn it on in scripts. It is off since people read tables more easily.
+	// Nothing was measured, and the journal has no entry on it.
 	JSON bool `help:"Print JSON, for programs." name:"json"`
 }
 

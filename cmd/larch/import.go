@@ -21,7 +21,9 @@ func init() {
 type importCmd struct {
 	File string `arg:"" help:"Rows of key,on_hand; or - for standard input."`
 	clusterFlags
-	Ranges   int           `help:"Split the keys into this many ranges first. By default it follows from the rows and nodes."`
+	Ranges int `help:"Split the keys into this many ranges first. By default it follows from the rows and nodes."`
+	// Again makes a file count a second time. It is off since that undoes every sale since the first: turn it on for a new
+	// stock-take with the same contents. There is no gain to measure. See journal/import.md.
 	Again    bool          `help:"Set every count afresh, although these contents were imported before. An unfinished import goes on instead."`
 	IDWindow time.Duration `help:"Ignored, since the cluster says what its window is." hidden:"" name:"id-window"`
 }

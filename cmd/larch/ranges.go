@@ -15,6 +15,8 @@ func init() {
 
 type rangesCmd struct {
 	clusterFlags
+	// Directory is off so that the list tiles the user's keys: turn it on to see where the directory lives.
+	// Nothing was measured. journal/directory.md is on that range.
 	Directory bool `help:"List the directory range too, which holds no user key."`
 }
 

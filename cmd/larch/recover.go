@@ -21,9 +21,12 @@ const confirmation = "recover"
 
 type recoverCmd struct {
 	clusterFlags
-	Range  []uint64 `help:"Consider only these ranges." placeholder:"ID"`
-	DryRun bool     `help:"Show the plan, and neither ask nor act." xor:"consent"`
-	// A forgotten variable must not be able to give consent.
+	Range []uint64 `help:"Consider only these ranges." placeholder:"ID"`
+	// DryRun shows what could be lost, at no risk. It is off since recover asks before it acts anyway: turn it on where
+	// nobody is there to answer. There is no gain to measure. See journal/admin-verbs.md.
+	DryRun bool `help:"Show the plan, and neither ask nor act." xor:"consent"`
+	// Yes lets a script recover. It is off since writes may be lost, and a forgotten variable must not be able to give consent.
+	// Turn it on once the plan has been read. There is no gain to measure. See journal/admin-verbs.md.
 	Yes bool `help:"Act without asking. Acknowledged writes may be lost." xor:"consent" env:"-"`
 }
 

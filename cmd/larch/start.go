@@ -24,26 +24,38 @@ const minIDWindow = time.Second
 const maxIDWindow = 30 * 24 * time.Hour
 
 type startCmd struct {
-	Data      string    `help:"Folder for the node's data; created if need be." required:"" placeholder:"DIR"`
-	Listen    string    `help:"Address for other nodes, Go and gRPC clients, and the larch command." default:"127.0.0.1:7400"`
-	Resp      string    `help:"Address for Redis clients." default:"127.0.0.1:7401"`
-	HTTP      string    `help:"Address for the console, health probes, metrics and profiles." default:"127.0.0.1:7402" name:"http"`
-	Advertise string    `help:"Address at which others reach --listen, if it differs." placeholder:"HOST:PORT"`
-	Join      []string  `help:"Nodes to ask for admission to their cluster." placeholder:"HOST:PORT"`
+	Data      string   `help:"Folder for the node's data; created if need be." required:"" placeholder:"DIR"`
+	Listen    string   `help:"Address for other nodes, Go and gRPC clients, and the larch command." default:"127.0.0.1:7400"`
+	Resp      string   `help:"Address for Redis clients." default:"127.0.0.1:7401"`
+	HTTP      string   `help:"Address for the console, health probes, metrics and profiles." default:"127.0.0.1:7402" name:"http"`
+	Advertise string   `help:"Address at which others reach --listen, if it differs." placeholder:"HOST:PORT"`
+	Join      []string `help:"Nodes to ask for admission to their cluster." placeholder:"HOST:PORT"`
+	// ClusterID keeps a new node out of another cluster that a wrong --join names. It is off since the id exists only
+	// after larch init: set it from then on. There is no gain to measure. See journal/bug-stranger-answers-first.md.
 	ClusterID clusterID `help:"Refuse to belong to any cluster but this one. larch status shows the id." name:"cluster-id" placeholder:"ID"`
 	Zone      string    `help:"Failure zone; a range's replicas are spread over zones." placeholder:"NAME"`
 	Memory    byteSize  `help:"Memory budget, such as 8GiB. The default is a quarter of the machine's." placeholder:"SIZE"`
 	Cores     int       `help:"Cores to use. The default is all that the process may." placeholder:"N"`
-	Certs     string    `help:"Folder made by 'larch cert node'. Every port then uses TLS, and clients need tokens." placeholder:"DIR"`
-	Insecure  bool      `help:"Serve off loopback without TLS or tokens."`
-	Marks     string    `help:"Folder for the proof that the disk is current. It should outlive the process, and not a reboot. The default is in /dev/shm." placeholder:"DIR"`
+	// Certs keeps strangers out. It is off so that a node on loopback needs no set-up: set it on any other address. It cost nothing
+	// that could be measured: 9.0 µs a command against 9.7 without, at 300,000 a second, tokens aside. See journal/security.md.
+	Certs string `help:"Folder made by 'larch cert node'. Every port then uses TLS, and clients need tokens." placeholder:"DIR"`
+	// Insecure saves making certificates and tokens, and by those figures no CPU. It is off since whoever reaches a port can then
+	// change any count. Turn it on only for trials, on a network that nobody else can reach. See journal/security.md.
+	Insecure bool   `help:"Serve off loopback without TLS or tokens."`
+	Marks    string `help:"Folder for the proof that the disk is current. It should outlive the process, and not a reboot. The default is in /dev/shm." placeholder:"DIR"`
 	policyFlags
 
+	// NoFastPath leaves all replication to the Raft library, which others have tested too. It is off since the fast paths save a fifth of the CPU: 22.7 to
+	// 25.2 µs a command against 28.7 to 31.8, at 225,000 a second. Turn it on to rule them out as the cause of a fault. See journal/without-raft.md.
 	NoFastPath bool `help:"Replicate through the Raft library alone. It costs CPU, and changes no answer."`
 
 	LogLevel slog.Level `help:"Least level to log: debug, info, warn or error." default:"info"`
-	LogJSON  bool       `help:"Log in JSON." name:"log-json"`
+	// LogJSON lets a collector parse the log: turn it on where one does. It is off since people read text more easily.
+	// Nothing was measured, and the journal has no entry on it.
+	LogJSON bool `help:"Log in JSON." name:"log-json"`
 
+	// Tune makes rare events common. It is off since no value but the default is meant for a server: use it in tests, and to
+	// reproduce a fault. Its gain was not measured. journal/separate-machines.md has runs with it.
 	Tune map[string]string `help:"Set an internal size or period, for tests." hidden:"" placeholder:"NAME=VALUE"`
 }
 

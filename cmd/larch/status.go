@@ -17,6 +17,8 @@ func init() {
 
 // troublesFlags limit a list that one dead node can make thousands of lines long.
 type troublesFlags struct {
+	// All is off so that a large outage fits a screen: turn it on to look for one range.
+	// Nothing was measured. journal/admin-verbs.md is on the verb.
 	All bool `help:"List every troubled range, not only the first 50."`
 }
 
@@ -30,6 +32,8 @@ func (f troublesFlags) limit() int {
 type statusCmd struct {
 	clusterFlags
 	troublesFlags
+	// Wait makes status the gate between two restarts: set it in any roll. It is off so that status answers
+	// at once in an outage. There is no gain to measure. See journal/readiness.md.
 	Wait time.Duration `help:"Wait up to this long for every node to be live and no range troubled, and fail otherwise." placeholder:"DURATION"`
 }
 

@@ -52,7 +52,9 @@ func (c *getCmd) Run(ctx context.Context) error {
 type putCmd struct {
 	dataFlags
 	keyArg
-	Value     string  `arg:"" help:"The value; - reads it from standard input."`
+	Value string `arg:"" help:"The value; - reads it from standard input."`
+	// These are SET's NX and XX, for a write that must not replace a value, or must not make one. They are off as in Redis.
+	// There is no gain to measure, and the journal has no entry on them.
 	IfAbsent  bool    `help:"Only if the key has no value." xor:"condition"`
 	IfPresent bool    `help:"Only if the key has a value." xor:"condition"`
 	IfEq      *string `help:"Only if the key has this value." xor:"condition" placeholder:"VALUE"`

@@ -24,7 +24,8 @@ type loadVerb struct {
 	Warmup   time.Duration `help:"Untimed traffic before each trial." default:"1s"`
 	Duration time.Duration `help:"The length of a trial." default:"15s"`
 	Patience time.Duration `help:"How long a connection's commands may gather behind unanswered ones." default:"3ms"`
-	JSON     bool          `help:"Print each trial as JSON."`
+	// JSON is for the comparison, which parses it. It is off since people read text more easily. Nothing was measured, and the journal has no entry on it.
+	JSON bool `help:"Print each trial as JSON."`
 }
 
 const (

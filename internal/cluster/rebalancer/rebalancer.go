@@ -47,7 +47,9 @@ type Tuning struct {
 	VerifyPeriod      time.Duration
 	VerifyBytesPerSec int64
 
-	Still bool // make no move or transfer for the sake of balance
+	// Still makes no move or transfer for the sake of balance, so that ranges stay where a test has put them. It is off since nodes
+	// then stay uneven: turn it on only in such tests. Its gain was not measured. journal/balance.md is on what it turns off.
+	Still bool
 }
 
 // DefaultTuning suits a server.

@@ -77,8 +77,12 @@ type Tuning struct {
 
 	Outliers liveness.Tuning
 
-	NoFastPath bool // replicate through raft alone
-	CrossCheck bool // ask raft whether it agrees with all that is done without it; too slow for a server
+	// NoFastPath replicates through raft alone. It is off since the fast paths save a fifth of the CPU.
+	// Turn it on to rule them out as the cause of a fault. See journal/without-raft.md.
+	NoFastPath bool
+	// CrossCheck asks raft whether it agrees with all that is done without it, so that a fast path's mistake is a panic. It is off since it does
+	// the work that they save; neither its cost nor its gain was measured. Turn it on in tests, as the simulator does. journal/without-raft.md is on what it checks.
+	CrossCheck bool
 }
 
 // DefaultTuning suits a node with that many cores and that much memory.

@@ -60,7 +60,7 @@ type Settings struct {
 	ApplyBytes       int64         // dispatched to the apply worker and not yet applied
 	FollowerPatience time.Duration // how long entries are kept for an absent follower
 	RejoinSpread     time.Duration // the time over which recovering replicas rejoin their ranges
-	NoFastPath       bool          // everything goes through raft
+	NoFastPath       bool          // everything goes through raft; host.Tuning says when to set this and the next
 	CrossCheck       bool          // see fastpath_check.go
 }
 

@@ -27,8 +27,10 @@ type Config struct {
 	Rebalancer   rebalancer.Tuning
 	SegmentBytes int64 // of the log; zero for the default
 
-	MarksDir      string // see datadir.MachineMarks
-	FreeBytesFile string // for tests; see limitedDisk
+	MarksDir string // see datadir.MachineMarks
+	// FreeBytesFile lets a test fill a disk without root; see limitedDisk. It is off since a server must go by its real
+	// disk: set it only in such tests. There is no gain to measure. journal/full-disks.md is on what they test.
+	FreeBytesFile string
 
 	Version string
 	Logger  *slog.Logger
