@@ -161,12 +161,12 @@ func (l *leadership) observe(m *Message) {
 		f.silentSince, l.probing = 0, true
 		f.catchUp.rejected(m.Raft.GetIndex(), l.r.now)
 	case kind == pb.MsgAppResp && m.Raft.GetIndex() > f.match:
-		f.match, f.acked = m.Raft.GetIndex(), true
-		f.silentSince, l.idleTicks = 0, 0
 		if f.catchUp.acknowledged(m.Raft.GetIndex()) {
 			// A late answer to an empty append may have set raft going, and it takes what we withheld since for sent.
 			l.r.rawNode().ReportUnreachable(uint64(f.Replica))
 		}
+		f.match, f.acked = m.Raft.GetIndex(), true // only now, since rawNode reports no match that the fast path has not counted
+		f.silentSince, l.idleTicks = 0, 0
 	case kind == pb.MsgAppResp && f.catchUp.acknowledged(m.Raft.GetIndex()):
 		// It had the fetched entries already, which is no news to raft. That may be waiting
 		// for the answer to an append that we withheld, and only a heartbeat's would move it.

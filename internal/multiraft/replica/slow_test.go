@@ -83,3 +83,15 @@ func TestEntriesThatAreSlowAreNotSentAgainAndThoseThatAreLostAre(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAcknowledgementThatEndsACatchUpMayCommitAnEntryOfTheFastPath(t *testing.T) {
+	bothWays(t, func(g *group) {
+		leader := g.nodes[0]
+		g.nodes[1].syncTime, g.nodes[2].syncsHeld = 20*time.Millisecond, true
+		before := leader.log.Last().Index
+		w := leader.submitWrite()
+		g.run(10 * time.Millisecond)
+		leader.leadership.follower(g.nodes[1].self).catchUp = catchUp{out: true, after: before}
+		g.expect(w, "once a follower has synced", command.Done)
+	})
+}

@@ -42,6 +42,8 @@ func TestAStoreWithLimitedCompactionsGivesSpaceBack(t *testing.T) {
 	for range ranges {
 		compactAll(t, s, Policy{QuotaBytes: whole / 4, Scarce: true, TreeBytes: DefaultTreeBytes})
 		must(t, errors.Join(s.Flush(), s.Reclaim()))
+		s.db.TestOnlyWaitForCleaning() // Pebble deletes in the background, and only Reclaim counts its files
+		must(t, s.Reclaim())
 	}
 	if left := s.Bytes(); left > whole*3/4 {
 		t.Errorf("%d bytes are left of %d", left, whole)
