@@ -10,7 +10,7 @@ It was one of nine bugs in a design that nobody had attacked. This page tells of
 - The survivor gets a new replica id and epoch, in a later *generation*. Replica ids only rise, so the old side can prove nothing of it, by any of the four ways in which a removal is learnt.
 - The generation is the operator's clock in seconds, or one more than any that was seen. A second `recover`, from a node that never heard of the first, is then still the later.
 - A halted replica is amnesiac, so it makes no majority with a node that returns. Halting discards nothing.
-- A split in the survivor's log may never have been committed, so its child is reformed with the parent.
+- A split in the survivor's log may never have been committed, so its child is born in the new generation: see [a crash in the middle](bug-half-a-reform.md).
 - A reformed directory takes all the records that its node has cached, under new versions, and skips the blocks of range ids that the lost majority may have given out.
 - A replica that is removed by a later generation, and was not halted, is first written to `aside/` if there is room.
 

@@ -235,7 +235,17 @@ var bugs = []bug{
 		{"multiraft/host/registry.go", "if keyspace.GenerationOf(d.Epoch) == 0 ||", "if true ||"},
 	}},
 	{name: "reform-takes-living-childs-keys", edits: []edit{
-		{"multiraft/host/reform.go", "if f.end > d.Start &&", "if false &&"},
+		{"multiraft/host/reform.go", "if end > d.Start &&", "if false &&"},
+	}},
+	{name: "crash-parts-reform-from-its-log", edits: []edit{
+		{"multiraft/host/lifecycle.go", "orphan != nil && meta.Halted != 0 &&", "orphan != nil && meta.Halted != 0 && !h.flusher.idle() &&"},
+		before("multiraft/host/flusher.go", "// soon is like", "func (f *flusher) idle() bool { return f.flushes.Load() == 0 }"),
+	}},
+	{name: "cache-hears-of-unsaved-reform", edits: []edit{
+		before("multiraft/host/reform.go", "open := sched.Func(", "_, _ = apply.Open(&h.env, *m.Meta())"),
+	}},
+	{name: "reform-refuses-inherited-split", edits: []edit{
+		{"statemachine/apply/admin.go", "inherited := cmd.Kind", "inherited := false && cmd.Kind"},
 	}},
 	{name: "earlier-reform-wins", edits: []edit{
 		{"base/keyspace/reform.go", "max(least, GenerationOf(d.Epoch)+1)", "GenerationOf(d.Epoch) + 1"},

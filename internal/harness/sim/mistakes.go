@@ -75,7 +75,12 @@ func (r *run) recoverHastily() {
 		r.faults++
 		r.Logf("FAULT: the operator recovers r%d, without %v", id, absent)
 		r.recovered, r.recoveringUntil = append(r.recovered, d), r.Now()+cluster.HaltPatience
-		sure := func(halted []*cluster.Machine) bool { return r.allButOneHalted(id, halted, absent) }
+		sure := func(halted []*cluster.Machine) bool {
+			if r.injecting && r.Chance(0.3) {
+				r.trap(cluster.DiskOp, r.IntN(30), r.crash) // in the middle of the reform
+			}
+			return r.allButOneHalted(id, halted, absent)
+		}
 		r.ReformIf(sure, id, without(r.Machines, []*cluster.Machine{absent}), r.traceOutcome("recover r%d", id))
 	})
 }

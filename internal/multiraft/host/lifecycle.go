@@ -73,6 +73,10 @@ func (h *Host) register(m *apply.Machine, self keyspace.ReplicaID, recovery raft
 	g.applier.group, g.applier.machine = g, m
 	g.applier.serial = sched.NewSerial(&g.applier, g.applier.run)
 	h.ranges.add(g, meta.Range, from, func(orphan *raftlog.Range) *raftlog.Range {
+		if orphan != nil && meta.Halted != 0 && orphan.Replica == meta.Halted {
+			orphan.Replica, orphan.Vote, orphan.Recovery = self, 0, recovery // see Reform
+			orphan.Append(nil, nil)
+		}
 		if orphan == nil || orphan.Replica < self {
 			return h.cfg.Store.Log.NewRange(g.id, self, meta.Applied, recovery)
 		}

@@ -14,6 +14,9 @@ import (
 
 // This file is what larch recover asks of a node. It halts every replica of a range that it can reach, and then reforms
 // the range around the one with the best log. That begins a new keyspace.Generation, with which all the others are removed.
+//
+// A reform is one batch, which gives the state its new descriptor, so a crash leaves all of it or none. Nothing uncommitted is applied
+// before that. The new replica takes over the halted one's log, and commits the rest of it as any leader would.
 
 // Halt is replica.Replica.Halt. Once it has succeeded, the replica's log stays as it is.
 func (h *Host) Halt(id keyspace.RangeID, heard []keyspace.NodeID, done func(error)) {
@@ -31,35 +34,22 @@ func (h *Host) Reform(id keyspace.RangeID, end string, least keyspace.Generation
 			done(replica.ErrNotHalted)
 			return
 		}
-		g.reform(&reform{had: r.Range().Span, end: end, least: least, done: done})
+		h.cfg.Logger.Warn("reforming a range around this replica alone", "range", id, "keys", r.Range().Span.String())
+		g.stop(func(r *replica.Replica) { r.Retire(0) })
+		g.enter(replacing)
+		g.applier.do(func() error { return g.reformState(end, least, done) })
 	})
 }
 
-// reform is a Reform under way.
-type reform struct {
-	had   keyspace.Span // by the halted replica
-	end   string
-	least keyspace.Generation
-	done  func(error)
-}
-
-// reform runs in the step of a group that is running.
-func (g *group) reform(f *reform) {
-	g.host.cfg.Logger.Warn("reforming a range around this replica alone", "range", g.id, "keys", g.replica.Range().Span.String())
-	g.stop((*replica.Replica).ForceCommit)
-	g.enter(replacing)
-	g.applier.do(func() error { return g.reformState(f) })
-}
-
-// reformState runs on the apply worker, which has applied the whole log.
-func (g *group) reformState(f *reform) error {
+// reformState runs on the apply worker.
+func (g *group) reformState(end string, least keyspace.Generation, done func(error)) error {
 	h, m := g.host, g.applier.machine
 	if m == nil {
 		return nil
 	}
-	d := m.Meta().Range.Reformed(h.self.Node, h.self.Store, f.least)
-	if f.end > d.Start && d.Contains(f.end) && !d.IsDirectory() {
-		d.End = f.end
+	d := m.Meta().Range.Reformed(h.self.Node, h.self.Store, least)
+	if end > d.Start && d.Contains(end) && !d.IsDirectory() {
+		d.End = end
 		view, err := m.View()
 		if err != nil {
 			return err
@@ -67,26 +57,9 @@ func (g *group) reformState(f *reform) error {
 		g.keepAside(view, "this replica gives up keys that it had kept since before a split")
 	}
 	g.applier.machine = nil
-	return h.startReformed(m, d, func() {
+	return h.startReformed(m, d, g.self, func() {
 		g.post(func() { g.enter(gone) })
-		h.reformChildAt(d.End, f)
-	})
-}
-
-// reformChildAt goes on with a child that the halted replica's log has just made. That split may never have been
-// committed, so the child must not be left in a generation in which other splits were. It has been recovering since its birth.
-func (h *Host) reformChildAt(key string, f *reform) {
-	if key == "" || key == f.end || !f.had.Contains(key) {
-		f.done(nil)
-		return
-	}
-	child := h.ranges.groupAt(key)
-	within(child, f.done, func(r *replica.Replica) {
-		if len(r.Status().Waiting) > 0 {
-			child.reform(f)
-		} else {
-			f.done(nil)
-		}
+		done(nil)
 	})
 }
 
@@ -115,28 +88,27 @@ func (h *Host) Recreate(lost *keyspace.Descriptor, least keyspace.Generation, do
 	h.pools.install.Submit(sched.Func(func() {
 		m, err := h.ingest(h.cfg.Store.State.Stage(statedb.Meta{Range: d, Applied: statedb.InitialApplied}))
 		if !h.failed(err) {
-			h.failed(h.startReformed(m, d, func() { in.Cancel(); done(nil) }))
+			h.failed(h.startReformed(m, d, 0, func() { in.Cancel(); done(nil) }))
 		}
 	}))
 }
 
-// startReformed gives a machine a reformed descriptor and, once that is durable, a group and a log of its own.
-// After a crash in between, the state is found with the log of an earlier replica, and gets a new one just the same.
-func (h *Host) startReformed(m *apply.Machine, d *keyspace.Descriptor, started func()) error {
+// startReformed gives a machine a reformed descriptor and, once that is durable, a group. Until then nothing
+// may hear of the new generation, not even the cache of the directory, which is fed as the machine is opened.
+func (h *Host) startReformed(m *apply.Machine, d *keyspace.Descriptor, halted keyspace.ReplicaID, started func()) error {
 	var records []command.Record
 	if d.IsDirectory() {
 		records = h.cfg.Salvage()
 	}
-	if err := m.Reform(d, records); err != nil {
+	if err := m.Reform(d, halted, records); err != nil {
 		return err
 	}
-	m, err := apply.Open(&h.env, *m.Meta())
-	if err != nil {
-		return err
-	}
-	h.flusher.soon(func() {
-		h.register(m, d.Members[0].Replica, raftlog.Normal, nil).start(true, false)
-		started()
+	open := sched.Func(func() {
+		if m, err := apply.Open(&h.env, *m.Meta()); !h.failed(err) {
+			h.register(m, d.Members[0].Replica, raftlog.Normal, nil).start(true, false)
+			started()
+		}
 	})
+	h.flusher.soon(func() { h.pools.install.Submit(open) })
 	return nil
 }

@@ -156,7 +156,7 @@ type split struct {
 
 // add registers a group with a descriptor's keys. logFor, which is called with the registry locked, is given the range's
 // orphan log, if any, and returns the group's. If the group is the child of a split, its parent shrinks at the
-// same moment, so that the child's keys never look free. If it is reformed, it likewise takes the place of the group that it comes of.
+// same moment, so that the child's keys never look free. If it is reformed, it likewise takes the place, and the log, of the group that it comes of.
 func (r *registry) add(g *group, d *keyspace.Descriptor, from *split, logFor func(orphan *raftlog.Range) *raftlog.Range) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -165,7 +165,7 @@ func (r *registry) add(g *group, d *keyspace.Descriptor, from *split, logFor fun
 			panic(fmt.Sprintf("%v: the range is here already", d))
 		}
 		r.freeKeys(old)
-		old.log.Drop()
+		r.orphans[g.id] = old.log
 	}
 	g.log = logFor(r.orphans[g.id])
 	g.adopted, g.tombstone = g.log == r.orphans[g.id], r.tombstones[g.id]

@@ -28,7 +28,7 @@
 //
 // The last two are Larch's own replication, and carry nearly every write. Each file
 // argues why its path is safe. Settings.NoFastPath turns both off. Beyond those, the commit index
-// moves without a leader's word only in election.learnCommit, Retire and ForceCommit.
+// moves without a leader's word only in election.learnCommit and Retire.
 //
 // # Its roles
 //
@@ -40,7 +40,7 @@
 //	                                               │  ▼  └───────────── │  ▼
 //	                                             fast path            fast path
 //
-// A candidate counts as following. Stop, Retire and ForceCommit end a replica in any role.
+// A candidate counts as following. Stop and Retire end a replica in any role.
 //
 // # Its state
 //

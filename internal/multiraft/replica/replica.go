@@ -319,15 +319,6 @@ func (r *Replica) Retire(child keyspace.RangeID) {
 	r.dispatcher.dispatchAll(min(r.log.Commit, r.lastDescriptorChange))
 }
 
-// ForceCommit stops the replica, and has every entry in its log applied, committed
-// or not. It is for an operator who has given up on the range's majority.
-func (r *Replica) ForceCommit() {
-	r.processReady()
-	r.Stop()
-	r.log.Commit = r.log.Last().Index
-	r.dispatcher.dispatchAll(r.log.Commit)
-}
-
 // Applied takes back a Work that has been applied.
 func (r *Replica) Applied(w *Work) {
 	last := w.Entries[len(w.Entries)-1]

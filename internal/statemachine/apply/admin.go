@@ -11,16 +11,18 @@ import (
 // applyAdmin carries out an admin command, or refuses one that no longer fits the range.
 func (m *Machine) applyAdmin(cmd *entry.AdminCommand) (Effect, error) {
 	d := m.meta.Range
+	// A split in the log that a reformed range has taken over may have been committed, and writes refused for it.
+	inherited := cmd.Kind == entry.Split && keyspace.GenerationOf(cmd.Epoch) < keyspace.GenerationOf(d.Epoch)
 	switch {
 	case cmd.Kind == entry.Checksum:
 		view, err := m.View()
 		return Effect{View: view, Asker: cmd.Asker}, err
-	case cmd.Epoch != d.Epoch: // the descriptor has changed since it was proposed
+	case cmd.Epoch != d.Epoch && !inherited: // the descriptor has changed since it was proposed
 	case cmd.Kind == entry.Split && !d.IsDirectory() && d.Contains(cmd.Key) && cmd.Key != d.Start:
 		return m.split(cmd)
 	case cmd.Kind == entry.Change:
 		if next, err := d.With(cmd.Change); err == nil {
-			m.meta.Range, m.meta.Child = next, 0
+			m.meta.Range, m.meta.Child, m.meta.Halted = next, 0, 0
 			return Effect{Range: next}, m.Save()
 		}
 	case cmd.Kind == entry.Resize && m.meta.Estimated:
@@ -48,7 +50,7 @@ func (m *Machine) split(cmd *entry.AdminCommand) (Effect, error) {
 	right := left
 	left.Range, right.Range = m.meta.Range.Split(cmd.Key, cmd.Child)
 	right.Range = right.Range.CreatedOn(cmd.Stores)
-	left.Child, right.Child = cmd.Child, 0
+	left.Child, right.Child, right.Halted = cmd.Child, 0, 0
 	right.Applied = statedb.InitialApplied
 	right.Bytes /= 2
 	left.Bytes -= right.Bytes
@@ -66,11 +68,11 @@ func (m *Machine) split(cmd *entry.AdminCommand) (Effect, error) {
 }
 
 // Reform replaces the range's descriptor outside the log, saves it, and closes the machine. The new one may give up keys at its end.
-// It is the operator's last resort, for a range that will not come back by itself.
+// It is the operator's last resort, for a range that will not come back by itself. halted is the replica that had the machine, if any.
 //
 // The directory also takes records, unless it has later ones. Their versions, and all from now on, are
 // of the new generation, so that every cache fetches them, whatever it has seen of the abandoned history.
-func (m *Machine) Reform(d *keyspace.Descriptor, records []command.Record) error {
+func (m *Machine) Reform(d *keyspace.Descriptor, halted keyspace.ReplicaID, records []command.Record) error {
 	if d.IsDirectory() {
 		m.meta.Version = max(m.meta.Version, d.Epoch)
 		if err := m.restore(records); err != nil {
@@ -78,7 +80,7 @@ func (m *Machine) Reform(d *keyspace.Descriptor, records []command.Record) error
 		}
 	}
 	had := m.meta.Range.Span
-	m.meta.Range, m.meta.Child, m.meta.Estimated = d, 0, m.meta.Estimated || d.Span != had
+	m.meta.Range, m.meta.Child, m.meta.Halted, m.meta.Estimated = d, 0, halted, m.meta.Estimated || d.Span != had
 	m.Close()
 	return m.trees.SaveFrom(had, &m.meta)
 }

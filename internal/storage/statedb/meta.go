@@ -20,6 +20,8 @@ type Meta struct {
 	Applied raftlog.EntryID
 	// Child is the right half of the range's last split, until the descriptor changes again. Otherwise it is zero.
 	Child keyspace.RangeID
+	// Halted is the replica whose state this was before a reform, and whose log leads on from it. It is zero once members are added.
+	Halted keyspace.ReplicaID
 
 	// Clock is the range's own time, by which holds expire and dedup records age. Each
 	// entry advances it by no more than the real time since the entry before.
@@ -48,7 +50,7 @@ func (m *Meta) Append(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(m.Range.Append(b), m.Applied.Index), m.Applied.Term), m.Child)
 	b = m.Expiries.Append(wire.Int(wire.Int(wire.Int(b, m.Clock), m.Forgotten), m.Revoked))
 	b = wire.Int(wire.Int(wire.Int(b, m.Now), m.Horizon), m.Window)
-	return wire.Uint(wire.Bool(wire.Int(b, m.Bytes), m.Estimated), m.Version)
+	return wire.Uint(wire.Uint(wire.Bool(wire.Int(b, m.Bytes), m.Estimated), m.Version), m.Halted)
 }
 
 // ReadMeta decodes a Meta, which shares no memory with the input.
@@ -56,6 +58,6 @@ func ReadMeta(r *wire.Reader) Meta {
 	m := Meta{Range: keyspace.ReadDescriptor(r), Applied: raftlog.EntryID{Index: r.Uint(), Term: r.Uint()}, Child: keyspace.RangeID(r.Uint())}
 	m.Clock, m.Forgotten, m.Revoked, m.Expiries = time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int()), calendar.Read(r)
 	m.Now, m.Horizon, m.Window = time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int())
-	m.Bytes, m.Estimated, m.Version = r.Int(), r.Bool(), r.Uint()
+	m.Bytes, m.Estimated, m.Version, m.Halted = r.Int(), r.Bool(), r.Uint(), keyspace.ReplicaID(r.Uint())
 	return m
 }

@@ -27,7 +27,7 @@
 //	change n4 step=add|promote|demote|remove [background]
 //	verify | remove-node n1                 as an operator would
 //	drain | activate n4 [via=n1]            likewise, but only ask, and only once
-//	reform n1...                            larch recover, by an operator who reaches only these; without key=, of all their ranges
+//	reform n1... [background]               larch recover, by an operator who reaches only these; without key=, of all their ranges
 //
 //	kill n1... | shut-down n1 | power-off n1... | start n1... | pause n1 | resume n1
 //	suspend n1|client | wake n1|client      a pause in which the clock stands still too

@@ -313,7 +313,9 @@ func (s *story) reform(l line) string {
 			}
 		})
 	}
-	s.Require("larch recover ends", limit, func() bool { return open == 0 })
+	if !l.HasArg("background") {
+		s.Require("larch recover ends", limit, func() bool { return open == 0 })
+	}
 	return strings.Join(slices.Sorted(maps.Keys(refusals)), "\n")
 }
 
