@@ -7,7 +7,7 @@ committed, and the caller's repeat applied again. A hold of 3 s whose syncs hung
 
 **Fix.** The clock now stops once it is a *margin* past an entry that has not taken effect (`replica/clock.go`). The stamp declares the margin, and the entry's holds last
 that much longer. Ids had such a pad already, `dedup.Tolerance`, which nothing else needs now. A leader goes by when it applied an entry, since reads miss it until then.
-A follower goes by when it heard of the commit, and a replica that starts takes all of its unapplied log to be waiting.
+A follower goes by [when it heard of that](bug-hold-behind-stalled-leader.md), and a replica that starts takes its log to be waiting.
 
 The margin is 250 ms. After a slow entry it is twice that entry's wait, but at most doubles each time, so a range whose disks always take 400 ms keeps time.
 
@@ -18,5 +18,3 @@ beyond the margin lengthens its holds and ids by the excess. An entry has two mo
 
 **Tried and failed.** A margin of 550 ms, which gave a new leader an allowance of its own, made names outlast what the scenario `forgotten-stays-forgotten` allows. A follower
 now allows nothing for any entry but the last.
-
-**What is left.** If a leader's apply worker is stalled on the last entry and the leader is then replaced, its successor counts from the commit. That was seen by reading only.

@@ -183,6 +183,12 @@ var bugs = []bug{
 	{name: "no-witness-needed", edits: []edit{
 		{"network/liveness/witness.go", "t.cfg.Clock.Leap(min(t.doubt.silence, t.self.IDWindow))", ""},
 	}},
+	{name: "one-witness-is-enough", edits: []edit{
+		{"network/liveness/witness.go", "witnesses+1 > len(t.links)-witnesses", "witnesses > 0"},
+	}},
+	{name: "follower-counts-from-commit", edits: []edit{
+		{"multiraft/replica/ready.go", "tookEffect(min(r.log.Commit, r.leaderApplied),", "tookEffect(r.log.Commit,"},
+	}},
 	{name: "idle-cluster-time-not-recorded", edits: []edit{
 		{"statemachine/apply/machine.go", "case m.meta.Range.IsDirectory():", "case false:"},
 	}},

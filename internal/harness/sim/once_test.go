@@ -48,6 +48,24 @@ func TestNoWriteAppliesTwiceThroughSuspensions(t *testing.T) {
 	}
 }
 
+// A node that starts meets its neighbours one by one, and has too few witnesses at first.
+func TestARestartDoesNotMakeClusterTimeLeap(t *testing.T) {
+	t.Parallel()
+	w := newTimeWarp(1)
+	defer w.Close()
+	m, other := w.Machines[0], w.Machines[1].Member().Clock
+	began := other.Now()
+	m.Kill()
+	for _, late := range w.Machines[2:] {
+		w.After(time.Second, w.Net.Hold(late.ID, m.ID))
+	}
+	m.Start()
+	w.Run(3 * time.Second)
+	if other.LeaptSince(began) {
+		t.Errorf("in 3 s, cluster time has moved by %v", other.Now()-began)
+	}
+}
+
 // warpWindow is the id window. Half of it lets a caller time out once, and repeat its id.
 const warpWindow = 8 * time.Second
 

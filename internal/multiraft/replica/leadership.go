@@ -20,7 +20,7 @@ const (
 
 // leadership is what only a leader knows, and lasts for one term. It follows each follower's progress
 // beside raft, since the fast path needs that too. It ticks raft only while there is something to wait for,
-// and otherwise quiesces: that needs every follower in reach to know all that has been committed.
+// and otherwise quiesces: that needs every follower in reach to know that all has been committed, and applied here.
 type leadership struct {
 	r         *Replica
 	followers []follower
@@ -265,7 +265,7 @@ func (l *leadership) reviewFollowers() {
 
 func (l *leadership) quiesced() bool { return l.tickAt == 0 }
 
-// mayQuiesce reports whether all is applied, and the followers in reach make a majority, and all know that it is committed.
+// mayQuiesce reports whether all is applied, and the followers in reach make a majority, and all know that.
 func (l *leadership) mayQuiesce() bool {
 	last := l.r.log.Last().Index
 	if !l.quorate || l.transferring() || l.heartbeatSoon || l.r.applied.Index < last {

@@ -17,7 +17,7 @@ type Kind uint8
 
 // Each kind lists the fields of Message that it uses.
 const (
-	Raft             Kind = iota + 1 // Raft; from a leader also its Boot, Needed, and Number, up to which followers may trim
+	Raft             Kind = iota + 1 // Raft; from a leader also its Boot, Applied, Needed, and Number, up to which followers may trim
 	Missing                          // the replica addressed has no state on its node
 	Removed                          // Descriptor, which proves that the recipient has been removed from the range
 	RecoveryRequest                  // Number, to be echoed, or zero for no response; End, which I have applied; Term, to move to first
@@ -40,6 +40,7 @@ type Message struct {
 	Raft       *pb.Message
 	Number     uint64
 	Boot       uint64
+	Applied    uint64 // up to which reads see the entries
 	Term       uint64
 	End        raftlog.EntryID
 	Descriptor *keyspace.Descriptor
@@ -89,7 +90,7 @@ func (m *Message) Append(b []byte) []byte {
 	b = wire.Uint(m.Incarnations.Append(m.Stamp.Append(b)), m.Number)
 	switch m.Kind {
 	case Raft, Tail:
-		return appendRaft(wire.Bool(wire.Uint(b, m.Boot), m.Needed), m.Raft)
+		return appendRaft(wire.Bool(wire.Uint(wire.Uint(b, m.Boot), m.Applied), m.Needed), m.Raft)
 	case RecoveryResponse:
 		b = wire.Uint(wire.Uint(wire.Uint(b, m.Term), m.End.Index), m.End.Term)
 		return wire.Bool(m.Descriptor.Append(b), m.Normal)
@@ -145,7 +146,7 @@ func Decode(from keyspace.NodeID, data []byte) (*Message, error) {
 	m.Stamp, m.Incarnations, m.Number = fence.ReadStamp(&r), fence.ReadIncarnations(&r), r.Uint()
 	switch m.Kind {
 	case Raft, Tail:
-		m.Boot, m.Needed = r.Uint(), r.Bool()
+		m.Boot, m.Applied, m.Needed = r.Uint(), r.Uint(), r.Bool()
 		d.readRaft(&r, len(data))
 	case RecoveryResponse:
 		m.Term, m.End.Index, m.End.Term, m.Descriptor = r.Uint(), r.Uint(), r.Uint(), keyspace.ReadDescriptor(&r)

@@ -90,8 +90,8 @@ func (r *Replica) processReady() {
 	}
 	r.mayBeReady = false
 	r.publish()
-	if r.leadership == nil { // the leader has applied them, however long we take
-		r.clock.tookEffect(r.log.Commit, r.now)
+	if r.leadership == nil { // however long we take to apply them ourselves
+		r.clock.tookEffect(min(r.log.Commit, r.leaderApplied), r.now)
 	}
 	r.dispatcher.dispatchCommitted()
 }
@@ -169,9 +169,9 @@ func (r *Replica) wrap(m *pb.Message) Message {
 	out.Raft = m
 	switch m.GetType() {
 	case pb.MsgHeartbeatResp:
-		m.Commit = new(r.log.Commit) // so that the leader knows when it may quiesce
+		m.Commit = new(min(r.log.Commit, r.leaderApplied)) // so that the leader knows when it may quiesce
 	case pb.MsgApp, pb.MsgHeartbeat:
-		out.Number, out.Boot = r.trimmer.floor, r.Boot
+		out.Number, out.Boot, out.Applied = r.trimmer.floor, r.Boot, r.applied.Index
 		out.Needed = r.leadership.shortOfSpace()
 	}
 	return out

@@ -85,6 +85,8 @@ type Replica struct {
 
 	log   *raftlog.Range
 	clock rangeClock
+	// leaderApplied is the last entry that a leader is known to have applied. Reads may miss any later one, though it is committed.
+	leaderApplied uint64
 	// lastDescriptorChange is the last entry that is, or may be, a split or a change of members.
 	lastDescriptorChange uint64
 	handover             Handover // as of that
@@ -161,7 +163,7 @@ func New(settings *Settings, host Host, s Start) *Replica {
 	r.log.Commit = max(r.log.Commit, s.Applied.Index) // commit is saved lazily
 	r.lastDescriptorChange = r.log.Last().Index
 	r.clock.inherit(r.log.Last().Index, now)
-	r.clock.tookEffect(s.Applied.Index, now)
+	r.clock.tookEffect(r.log.Base().Index, now) // we may have applied more than the leader has
 	r.clock.stampedAt = max(s.Clock.stampedAt, now-s.Clock.margin)
 	r.election, r.proposer, r.recovery = election{r: r}, proposer{r: r}, recovery{r: r}
 	r.dispatcher, r.trimmer = dispatcher{r: r, last: s.Applied.Index}, trimmer{r: r, durable: r.log.Base().Index}
@@ -325,7 +327,9 @@ func (r *Replica) Applied(w *Work) {
 	r.applied, r.due = raftlog.EntryID{Index: last.GetIndex(), Term: last.GetTerm()}, w.Due
 	r.checkMarks()
 	r.proposer.owe(w.Refunds, w.AppliedAt)
-	r.clock.tookEffect(r.applied.Index, w.AppliedAt)
+	if r.leadership != nil {
+		r.clock.tookEffect(r.applied.Index, w.AppliedAt)
+	}
 	for _, d := range w.Ranges {
 		r.adopt(d)
 	}

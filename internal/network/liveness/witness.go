@@ -10,8 +10,9 @@ import (
 
 // A suspended machine's clock stands still, and it learns of that only when it hears a later cluster time. But nodes
 // that were down meanwhile have lost as much of that time, and would hide as much of the standstill. So when this node meets a
-// run of another that it did not know, the timestamps that it has given are in doubt until a *witness* has answered: a run
-// that it knew before. Failing that, the clock leaps by as long as the other may have been down, and they are that much older.
+// run of another that it did not know, the timestamps that it has given are in doubt until *witnesses* have answered: runs
+// that it knew before. Some may have been suspended with it, so they must make a majority of its neighbourhood.
+// Failing that, the clock leaps by as long as the other may have been down, and the timestamps are that much older.
 
 // run is the latest run of another node's process that has been met.
 type run struct {
@@ -20,11 +21,12 @@ type run struct {
 	witness bool // it was met before the present doubt, if there is one
 }
 
-// doubt is the wait for a witness.
+// doubt is the wait for witnesses.
 type doubt struct {
 	open    bool
-	since   time.Duration // when a new run was last met
-	silence time.Duration // the longest before one
+	since   time.Duration            // when a new run was last met
+	silence time.Duration            // the longest before one
+	heard   map[keyspace.NodeID]bool // the witnesses that have answered since
 }
 
 // Meet notes that a run of a node has been heard from, in any way. It must come before any write is sent to that run.
@@ -41,7 +43,7 @@ func (t *Tracker) meet(node keyspace.NodeID, boot uint64, report Report, now tim
 	if first || old.boot == boot {
 		return
 	}
-	t.doubt = doubt{true, now, max(t.doubt.silence, now-old.heardAt)}
+	t.doubt = doubt{true, now, max(t.doubt.silence, now-old.heardAt), map[keyspace.NodeID]bool{}}
 	t.cfg.Clock.Doubt()
 	for _, node := range slices.Sorted(maps.Keys(t.links)) {
 		if l := t.links[node]; t.mayWitness(l, now) {
@@ -56,24 +58,35 @@ func (t *Tracker) mayWitness(l *link, now time.Duration) bool {
 	return r.witness && now < r.heardAt+gapLimit
 }
 
-// hearWitness ends the doubt if a heartbeat was sent by a witness since it began. Its time has been observed, and its run met.
+// hearWitness counts a heartbeat that a witness has sent since the doubt began. Its time has been observed, and its run met.
 func (t *Tracker) hearWitness(node keyspace.NodeID, b *heartbeat) {
 	if t.doubt.open && t.runs[node].witness && b.echoBoot == t.boot && b.echo >= t.doubt.since {
-		t.endDoubt()
+		if t.doubt.heard[node] = true; t.enough(len(t.doubt.heard)) {
+			t.endDoubt()
+		}
 	}
 }
 
-// reviewDoubt ends the doubt if no witness can be expected.
+// enough reports whether so many witnesses, and this node, outnumber its other neighbours.
+func (t *Tracker) enough(witnesses int) bool { return witnesses+1 > len(t.links)-witnesses }
+
+// reviewDoubt ends the doubt if too few witnesses can be expected.
 func (t *Tracker) reviewDoubt(now time.Duration) {
 	if !t.doubt.open {
 		return
 	}
+	expected := 0
 	for _, l := range t.links {
-		if t.mayWitness(l, now) && now < t.doubt.since+echoLimit {
-			return
+		if t.mayWitness(l, now) {
+			expected++
 		}
 	}
-	t.cfg.Clock.Leap(min(t.doubt.silence, t.self.IDWindow))
+	if expected > 0 && t.enough(expected) && now < t.doubt.since+echoLimit {
+		return
+	}
+	if t.doubt.silence > t.self.IDWindow/4 { // ranges remember ids for long enough to allow for less
+		t.cfg.Clock.Leap(min(t.doubt.silence, t.self.IDWindow))
+	}
 	t.endDoubt()
 }
 
