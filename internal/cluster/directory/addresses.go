@@ -104,7 +104,11 @@ func (a *addresses) tick() {
 			live = append(live, id)
 		}
 	}
-	unpublished := slices.DeleteFunc(a.d.Addresses(), func(rec command.Record) bool { return rec.Version != 0 })
+	unpublished := slices.DeleteFunc(a.d.Addresses(), func(rec command.Record) bool {
+		moved, _ := parseAddress(rec)
+		n, _ := a.d.Fleet().Node(moved.node)
+		return rec.Version != 0 || n.State == Removed
+	})
 	if len(unpublished) > 0 && len(live) > 0 {
 		to := live[a.d.cfg.Runtime.Random()%uint64(len(live))]
 		a.d.cfg.Network.Send(to, peer.Directory, appendRecords([]byte{addressMessage, 0}, unpublished))
@@ -153,15 +157,8 @@ func (a *addresses) hear(records []command.Record) {
 	a.d.applyUnversioned(news...)
 }
 
-// Addresses returns the record of each node that has ever moved, unless it has since been removed.
-func (c *Cache) Addresses() []command.Record {
-	fleet := c.Fleet()
-	return slices.DeleteFunc(c.Records(addressPrefix), func(rec command.Record) bool {
-		a, _ := parseAddress(rec)
-		n, _ := fleet.Node(a.node)
-		return n.State == Removed
-	})
-}
+// Addresses returns the record of each node that has ever moved. That of one which has since been removed may be all that gives a cluster of copies away.
+func (c *Cache) Addresses() []command.Record { return c.Records(addressPrefix) }
 
 // Address returns where a node is, with an epoch that is greater for each later address.
 func (c *Cache) Address(id keyspace.NodeID) (addr string, epoch int64) {

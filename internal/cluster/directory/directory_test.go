@@ -107,6 +107,7 @@ func (c *testCluster) Submit(calls []*command.Call) {
 				return
 			}
 			if !call.Writes() {
+				call.Results = make([]command.Result, 1)
 				call.Finish(command.Done)
 				return
 			}
@@ -384,6 +385,42 @@ func TestAnOldCopyDrawsNoTraffic(t *testing.T) {
 	c.run(3 * time.Second)
 	if n, _ := c.nodes[2].Fleet().Node(1); n.Addr != later.Addr {
 		t.Errorf("n2 still looks for n1 at %s", n.Addr)
+	}
+}
+
+func TestNodesThatWereGivenUpBelieveOneThatHasJoinedSince(t *testing.T) {
+	const reformed = 1 << 32
+	moved := []command.Record{address{node: 3, addr: "elsewhere", incarnation: 1}.record(1)}
+	for name, want := range map[string]struct {
+		survivorHeard bool
+		version       uint64
+		ours, theirs  []command.Record
+		err           error
+	}{
+		"the directory was reformed on a member that is away": {version: reformed},
+		"that member had moved before":                        {version: reformed, ours: moved, theirs: moved},
+		"it was never reformed":                               {version: 1, err: ErrForked},
+		"every member has been heard":                         {version: reformed, survivorHeard: true, err: ErrForked},
+		"it was reformed on a copy":                           {version: reformed, theirs: moved, err: ErrForked},
+		"it was reformed on a copy, since removed":            {version: reformed, theirs: append(moved, Node{ID: 3, State: Removed}.record(2)), err: ErrForked},
+		"it was reformed on a folder that was left behind":    {version: reformed, ours: moved, err: ErrForked},
+	} {
+		c := newTestCluster(t, 3)
+		c.nodes[3].dead = !want.survivorHeard
+		returned := c.start(c.nodes[1].cfg.Self, c.nodes[1].files)
+		returned.applyUnversioned(want.ours...)
+		returned.cfg.Liveness.Watch(2)
+		returned.cfg.Liveness.Watch(3)
+		c.run(time.Second)
+		theirs := NewCache()
+		theirs.applyUnversioned(want.theirs...)
+		got := errors.New("no answer")
+		newcomer := Profile{Addr: "new", Cluster: testClusterID, Node: 4, Version: want.version, Addresses: theirs.Addresses()}
+		returned.Admit(newcomer, func(_ Welcome, err error) { got = err })
+		c.run(5 * time.Second)
+		if !errors.Is(got, want.err) {
+			t.Errorf("%s: the answer is %v, and not %v", name, got, want.err)
+		}
 	}
 }
 

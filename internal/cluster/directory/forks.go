@@ -31,6 +31,7 @@ var ErrForked = errors.New("the data folder has run in another cluster, made of 
 //     That is proof, and is remembered for a day when the cluster cannot.
 //
 // A trace alone proves nothing while we have no majority, since it is we who may have been away. We then believe it, as we must to find the others again.
+// Nor does a majority prove anything if it may be one that larch recover has given up.
 func (d *Directory) vet(p Profile, asker keyspace.NodeID, done func(error)) {
 	var current atomic.Bool
 	if d.traceOf(p) != "" {
@@ -42,7 +43,7 @@ func (d *Directory) vet(p Profile, asker keyspace.NodeID, done func(error)) {
 	}
 	var look func(wait time.Duration)
 	look = func(wait time.Duration) {
-		current, trace, moved := current.Load(), d.traceOf(p), d.addresses.movesLive(p.Addresses, asker)
+		current, trace, moved := current.Load() && !d.mayBeGivenUp(p), d.traceOf(p), d.addresses.movesLive(p.Addresses, asker)
 		switch {
 		case trace != "" && d.Record(forkPrefix+trace).Epoch != 0:
 			done(ErrForked)
@@ -79,6 +80,27 @@ func (d *Directory) traceOf(p Profile) string {
 		return fmt.Sprintf("reform/%d/%d", p.Node, keyspace.GenerationOf(r.Epoch))
 	}
 	return ""
+}
+
+// mayBeGivenUp reports whether a member's directory may be ours, reformed while we were down. It is of a later generation; it has every
+// node that we know where we have it, unlike a cluster of copies; and we have yet to hear from a member that it could have gone on from.
+func (d *Directory) mayBeGivenUp(p Profile) bool {
+	ours := d.Range(keyspace.DirectoryRange)
+	if ours == nil || keyspace.GenerationOf(p.Version) <= keyspace.GenerationOf(d.Version()) {
+		return false
+	}
+	movedTo := map[keyspace.NodeID]string{}
+	for _, rec := range p.Addresses {
+		told, _ := parseAddress(rec)
+		movedTo[told.node] = told.addr
+	}
+	elsewhere := func(n Node) bool {
+		known, _ := parseAddress(d.Record(addressName(n.ID)))
+		return known.addr != movedTo[n.ID]
+	}
+	unheard := func(m keyspace.Member) bool { return m.Node != d.cfg.Self.ID && d.cfg.Liveness.Get(m.Node).Boot == 0 }
+	_, member := ours.On(d.cfg.Self.ID) // or else we need not hear its members
+	return member && !slices.ContainsFunc(d.Fleet().Nodes, elsewhere) && slices.ContainsFunc(ours.Members, unheard)
 }
 
 // knowsOf reports whether the cache has some of a range's keys in its generation, or in a later one.
