@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/larchkv/larch/internal/harness/devcluster"
 	"github.com/larchkv/larch/internal/server/adminclient"
@@ -63,5 +64,27 @@ func TestRecoverAsksANodeThatItsSeedHasNotHeardOf(t *testing.T) {
 		return nil
 	})
 	larch(t, "", "recover", "--yes", "--addr", stale.Addr).prints()
+	c.script("STOCK.GET k -> [3 0]")
+}
+
+func TestRecoverWaitsForANodeThatHasYetToFindItsSeed(t *testing.T) {
+	t.Parallel()
+	c := start(t, devcluster.Config{})
+	c.script("STOCK.ADD k 10 delivery -> 10")
+	c.verify()
+	stale := c.Node(2)
+	stale.Kill()
+	added, err := c.Add(bounded(t))
+	must(t, err)
+	c.verb(fmt.Sprint("node drain ", stale.ID())).prints()
+	c.script("STOCK.ADD k -7 sale -> 3")
+	c.verify()
+	c.Node(0).Kill()
+	c.Node(1).Kill()
+	added.Pause() // as if it were between two searches
+	spawn(t, stale)
+	awaitLog(t, stale, "started")
+	defer time.AfterFunc(3*time.Second, added.Resume).Stop()
+	larch(t, "", "recover", "--yes", "--addr", stale.Addr).prints(fmt.Sprintf("keeps n%d's log", added.ID()))
 	c.script("STOCK.GET k -> [3 0]")
 }

@@ -140,6 +140,8 @@ func TestRecoveryPlans(t *testing.T) {
 	reformed.Range.Epoch, reformed.Leading = 1<<32, true
 	inTouch := rosterOf(3, 1, 2)
 	inTouch.present[3].InTouch = []uint32{1}
+	movedChild, nearChild := bounded(3, "m", "", 4), rosterOf(4, 2, 3, 4)
+	movedChild.Epoch, movedChild.Members, nearChild.present[1].InTouch = child.Epoch+1, movedChild.Members[1:], []uint32{4}
 	emptied := func(r *roster, nodes ...uint32) *roster { r.emptied = setOf(nodes); return r }
 	recovering := replicaOf(three, 2, 1, 5)
 	recovering.Waiting = []uint32{3}
@@ -193,6 +195,10 @@ func TestRecoveryPlans(t *testing.T) {
 		"the survivor missed a split whose child is lost, and takes back its keys": {
 			roster: rosterOf(3, 2, 3), known: []*adminpb.Range{parent, child},
 			replicas: []*adminpb.Replica{replicaOf(three, 1, 1, 5)}, want: Reform, on: []keyspace.NodeID{1},
+		},
+		"the survivor missed a split whose child is on a node that only we cannot reach": {
+			roster: nearChild, known: []*adminpb.Range{parent, movedChild},
+			replicas: []*adminpb.Replica{replicaOf(three, 1, 1, 5)}, want: Nothing, end: "m",
 		},
 		"a child that has been reclaimed is not brought back": {
 			roster: rosterOf(3, 2), replicas: []*adminpb.Replica{reformed, replicaOf(child, 3, 1, 5)},

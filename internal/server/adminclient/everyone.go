@@ -7,9 +7,15 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 )
+
+// SearchPeriod is the longest that a node with a silent neighbour goes without asking its seeds.
+const SearchPeriod = 10 * time.Second
 
 // An inquiry is what came of asking an address for its copy of the directory.
 type inquiry struct {
@@ -49,6 +55,29 @@ func (c *Client) fetchEveryone(ctx context.Context) (*roster, error) {
 	}
 	r.callRoll(ctx, seedTimeout) // taking a slow node for a dead one is dearer here than anywhere else
 	return r, ctx.Err()
+}
+
+// awaitNewcomers waits until no node has only just started, if the directory has lost its majority, and reports whether it has waited.
+// Such a node may have been away while others joined and took its place. It hears of those only when they next ask it.
+func (r *roster) awaitNewcomers(ctx context.Context) bool {
+	const madeKnown = SearchPeriod + 5*time.Second // it takes a seed two seconds to believe a node that it has not heard of
+	known, _ := r.published(ctx, nil)              // a failure will show again
+	directory := &adminpb.ReplicaFilter{Ranges: []uint64{uint64(keyspace.DirectoryRange)}}
+	views := r.gather(ctx, known, func(uint32) *adminpb.ReplicaFilter { return directory })
+	if len(views) == 0 || !isDirectory(views[0].Range) || views[0].leader != nil || conditionOf(views[0]) != majorityLost {
+		return false
+	}
+	var waited atomic.Bool
+	inParallel(r.present, func(node uint32, _ *adminpb.Summary) {
+		if who, err := r.client.Identify(ctx, r.nodes[node].Addr); err == nil && who.Uptime < madeKnown {
+			waited.Store(true)
+			select {
+			case <-time.After(madeKnown - who.Uptime):
+			case <-ctx.Done():
+			}
+		}
+	})
+	return waited.Load()
 }
 
 // inquireEverywhere asks the seeds, and then each address that any answer names.

@@ -73,10 +73,13 @@ type Remedy struct {
 }
 
 // PlanRecovery lists every range that has no leader, with what can be done for it. It changes nothing.
-// While some may be about to have a leader, it first gives them time to.
+// While some may be about to have a leader, it first gives them time to, and so it does nodes that have yet to be heard of.
 func (c *Client) PlanRecovery(ctx context.Context) ([]Remedy, error) {
 	const patience, period = 7 * time.Second, 250 * time.Millisecond // it takes a replica five seconds to call itself stranded
 	r, err := c.fetchEveryone(ctx)
+	if err == nil && r.awaitNewcomers(ctx) {
+		r, err = c.fetchEveryone(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -140,11 +143,11 @@ func (r *roster) plan(views []*view) []Remedy {
 		}
 		remedy := Remedy{Label: labelOf(v.Range), Why: r.diagnose(v).Why, Action: Nothing, view: v}
 		if witness, hidden := r.hiddenMember(v); witness != 0 {
-			remedy.Risk = fmt.Sprintf("n%d is running, since n%d is in touch with it: run larch recover from where it can be reached, or stop it", hidden, witness)
+			remedy.Risk = outOfReach(witness, hidden)
 		} else if len(v.replicas) == 0 {
 			r.planRecreation(&remedy, views[:i])
 		} else {
-			i += planReform(&remedy, views[i+1:])
+			i += r.planReform(&remedy, views[i+1:])
 		}
 		plan = append(plan, remedy)
 	}
@@ -163,6 +166,10 @@ func (r *roster) hiddenMember(v *view) (witness, hidden uint32) {
 	return 0, 0
 }
 
+func outOfReach(witness, hidden uint32) string {
+	return fmt.Sprintf("n%d is running, since n%d is in touch with it: run larch recover from where it can be reached, or stop it", hidden, witness)
+}
+
 func byLog(a, b *adminpb.Replica) int {
 	return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.Last, b.Last))
 }
@@ -173,7 +180,7 @@ func (v *view) best() *adminpb.Replica {
 
 // planReform goes on from the best log. If that has missed splits, its range takes back the keys of the
 // children that have no replica left, up to the first that has one. It returns how many of the later ranges those are.
-func planReform(remedy *Remedy, later []*view) (reclaimed int) {
+func (r *roster) planReform(remedy *Remedy, later []*view) (reclaimed int) {
 	v := remedy.view
 	best := v.best()
 	remedy.Action, remedy.On, remedy.KeptIndex = Reform, []keyspace.NodeID{keyspace.NodeID(best.Node)}, best.Last
@@ -195,6 +202,10 @@ func planReform(remedy *Remedy, later []*view) (reclaimed int) {
 		if len(child.replicas) > 0 {
 			remedy.End = string(child.Start)
 			break
+		}
+		if witness, hidden := r.hiddenMember(child); witness != 0 { // it may be serving those keys
+			*remedy = Remedy{Label: labelOf(v.Range), Why: remedy.Why, Action: Nothing, Risk: outOfReach(witness, hidden), view: v}
+			return 0
 		}
 		remedy.Risk += fmt.Sprintf("; so are those to %s, which has no replica left, and whose keys go back to what that log says", labelOf(child.Range).Name())
 		reclaimed++

@@ -19,7 +19,7 @@ const (
 	// a seed has answered, and up to maxSearchDelay while a member only misses a neighbour.
 	minJoinDelay   = 50 * time.Millisecond
 	maxJoinDelay   = time.Second
-	maxSearchDelay = 10 * time.Second
+	maxSearchDelay = adminclient.SearchPeriod // larch recover counts on that
 	// joinQuiet is how long a node waits to be admitted before it says so.
 	joinQuiet = 10 * time.Second
 	// hedgeDelay is how long one seed may take before the next is asked too. An old address may never answer.
@@ -80,10 +80,10 @@ func (n *node) search(ctx context.Context) {
 		if time.Now().Before(due) {
 			continue
 		}
+		delay, due = min(2*delay, maxSearchDelay), time.Now().Add(delay/2+rand.N(delay/2))
 		// A failure most likely means that the network is down, and the next round will do.
 		_, _ = n.askSeeds(ctx, n.cfg.withoutSelf(n.cfg.Join))
 		_, _ = n.askSeeds(ctx, n.someOthers(m))
-		delay, due = min(2*delay, maxSearchDelay), time.Now().Add(delay/2+rand.N(delay/2))
 	}
 }
 
