@@ -173,9 +173,7 @@ func TestLargeRequestsWaitTheirTurn(t *testing.T) {
 
 func TestRefusedCallsLeaveNothingBehind(t *testing.T) {
 	const calls, mostBytesEach = 10_000, 100
-	api := larchpb.NewLarchClient(dial(t, setup{node: newNode(t, nil), guard: func(ctx context.Context, _ *tap.Info) (context.Context, error) {
-		return ctx, status.Error(codes.Unauthenticated, "NOAUTH")
-	}}.listen(t)))
+	api := larchpb.NewLarchClient(dial(t, setup{node: newNode(t, nil), guard: refuseAll, stallTimeout: time.Hour}.listen(t))) // one connection makes them all
 	live := func() int {
 		var stats runtime.MemStats
 		runtime.GC()

@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"net"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -206,8 +207,30 @@ func listen(t testing.TB, cfg Config, patience time.Duration) testServer {
 // rawClient shows replies as text: an error as its code, a list in brackets.
 type rawClient struct {
 	net.Conn
-	t *testing.T
-	r *bufio.Reader
+	socket *socket
+	t      *testing.T
+	r      *bufio.Reader
+}
+
+// socket fails when it has moved nothing for its timeout, however long a busy machine has taken over the test.
+type socket struct {
+	*net.TCPConn
+	timeout time.Duration
+}
+
+func (s *socket) Read(b []byte) (int, error) {
+	s.SetReadDeadline(time.Now().Add(s.timeout))
+	return s.TCPConn.Read(b)
+}
+
+func (s *socket) Write(b []byte) (written int, _ error) {
+	for {
+		s.SetWriteDeadline(time.Now().Add(s.timeout))
+		n, err := s.TCPConn.Write(b[written:])
+		if written += n; n == 0 || !os.IsTimeout(err) {
+			return written, err
+		}
+	}
 }
 
 func (s testServer) dial(t *testing.T) *rawClient {
@@ -216,8 +239,8 @@ func (s testServer) dial(t *testing.T) *rawClient {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { conn.Close() })
-	conn.SetDeadline(time.Now().Add(testTimeout))
-	return &rawClient{conn, t, bufio.NewReader(conn)}
+	sock := &socket{conn.(*net.TCPConn), testTimeout}
+	return &rawClient{sock, sock, t, bufio.NewReader(sock)}
 }
 
 // encode splits each command at its spaces; "" stands for an empty argument.

@@ -61,7 +61,7 @@ func TestSkippingTakesNoMemory(t *testing.T) {
 func TestRepliesFollowAHalfClose(t *testing.T) {
 	c := serve(t, new(fake), Config{}).dial(t)
 	c.send("INCR a", "INCR a")
-	c.Conn.(*net.TCPConn).CloseWrite()
+	c.socket.CloseWrite()
 	c.expect("1", "2", "closed")
 }
 
@@ -196,7 +196,7 @@ func FuzzConnection(f *testing.F) {
 		c := s.dial(t)
 		go func() {
 			c.Write(input)
-			c.Conn.(*net.TCPConn).CloseWrite()
+			c.socket.CloseWrite()
 		}()
 		if _, err := io.Copy(io.Discard, c); errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Error("the connection never ended")

@@ -107,7 +107,7 @@ func TestPipelineEqualsOneAtATime(t *testing.T) {
 			commands[i] = strings.Replace(commands[i], "K", fmt.Sprint("k", rand.N(1+rand.N(30))), 1)
 		}
 	}
-	pipelined, serial := serve(t, shuffling, Config{}).dial(t), serve(t, new(fake), Config{}).dial(t)
+	pipelined, serial := serve(t, shuffling, Config{Timeout: time.Hour}).dial(t), serve(t, new(fake), Config{}).dial(t)
 	pipelined.send(commands...)
 	for i, line := range commands {
 		serial.send(line)

@@ -3,7 +3,6 @@ package resp
 import (
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -17,9 +16,9 @@ import (
 func TestANodeThatHasNotJoinedAnswersOnlyWhatItIsAsked(t *testing.T) {
 	s := serveUnopened(t, Config{})
 	c := s.dial(t)
-	c.SetReadDeadline(time.Now().Add(200 * time.Millisecond))
+	c.socket.timeout = 200 * time.Millisecond
 	c.expect("timeout")
-	c.SetReadDeadline(time.Now().Add(testTimeout))
+	c.socket.timeout = testTimeout
 	c.script("AUTH token => -TRYAGAIN", "INCR a => -TRYAGAIN", "RANGE a b => -TRYAGAIN")
 	s.open(new(fake))
 	c.script("INCR a => 1")
@@ -69,7 +68,7 @@ func converse(t *testing.T, c *rawClient) int {
 	go func() {
 		c.Write(append(input, ending[0]...))
 		if ending[0] == "" {
-			c.Conn.(*net.TCPConn).CloseWrite()
+			c.socket.CloseWrite()
 		}
 	}()
 	// With so short a timeout the server may close at any point, with or without an error first.
