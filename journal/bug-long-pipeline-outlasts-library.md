@@ -1,11 +1,19 @@
 # Open: a very long pipeline can outlast its library's timeout
 
-**How it shows.** A pipeline of more than about 16,000 commands, or 16 MiB, is served for longer than its library waits, or is served for a while and then meets
-a range that is down. go-redis or redis-py at their defaults then send all of it again, and its plain writes apply twice. This follows from the rule below; it was not staged with a library.
+**How it shows.** go-redis or redis-py at their defaults time out, and send all of a pipeline again, so its plain writes apply twice or more. Stock commands have ids, and are not harmed.
+[The common case is mended](bug-long-pipeline-counts-four-times.md). Two are left:
 
-**Cause.** [The deadline](bug-refusal-outlasts-library-timeout.md) of such a pipeline begins again with each reply that is served.
+- A pipeline so long that there is no time to refuse the rest of it, or no memory for the refusals, which the library does not read until it has sent everything.
+  With go-redis on three cores, 315,000 commands were answered within a timeout of 5 s, but not of 3 s, and 630,000 within neither.
+- One of over 16,000 commands or 16 MiB from a version that does not send `CLIENT SETINFO`, such as go-redis 8. It is slowed like a bulk load.
 
-**Why it is open.** Until the library hangs up, the node receives just what it would from `redis-cli --pipe` with a file that takes a minute. To answer the one
-in time is to refuse every row of the other after 2.5 s. Redis itself lets a long pipeline time out. Stock commands have ids, and are not harmed.
+**Found by.** Its developer, by reading.
+
+**Why it is open.** Nothing marks the end of a pipeline, and a repeat comes on a new connection, with nothing to tell it from new commands. A node must apply a command without waiting for what may follow it,
+and what follows can take longer than any timeout merely to be received. Redis itself has the same limit.
+
+A nameless library sends just what `redis-cli --pipe` would, with a file that takes a minute. To answer the one in time is to refuse every row of the other after 2.5 s.
+
+**Thought through, and dropped.** Applying nothing until the pipeline has all been read, and refusing one that is too long whole. A library writes in pieces, so a dry socket is no end, and every command would have to wait out a silence.
 
 **Test.** `TestAVeryLongPipelineIsAnsweredBeforeItsLibraryGivesUp`, which is expected to fail.

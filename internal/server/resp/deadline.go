@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"strings"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
@@ -11,7 +12,8 @@ import (
 // queue and the router. Whatever comes to its turn later than that is refused untried.
 //
 // Two kinds of pipeline are slowed instead, for as long as they are being served: one that only reads, since to repeat it
-// does no harm, and one that is longer than a node can be expected to serve in that time, as a bulk load is.
+// does no harm, and one that is longer than a node can be expected to serve in that time, as a bulk load is, unless it is
+// known to come from such a library.
 
 const (
 	// A backlog is long if it has more than this, at partBytes for each command besides its text.
@@ -22,7 +24,28 @@ const (
 	tooLate = "this waited for too long behind other commands, or for memory"
 )
 
-// backlog dates a connection's input. It is all that has been read since the socket last ran dry between two commands.
+// habit is how a client library uses a connection.
+type habit int
+
+const (
+	unknownHabit habit = iota
+	resends            // it sends one pipeline at a time, and all of it again if the replies take long
+	shares             // its callers' commands go in one stream, and it sends none again for being slow
+)
+
+// habitOf goes by the name that a library gives in CLIENT SETINFO, to which it may add details in brackets.
+func habitOf(library string) habit {
+	switch name, _, _ := strings.Cut(library, "("); name {
+	case "go-redis", "redis-py":
+		return resends
+	case "ioredis", "node-redis", "Lettuce", "SE.Redis", "rueidis":
+		return shares
+	}
+	return unknownHabit
+}
+
+// backlog dates a connection's input. It is all that has been read since the client last had nothing waiting to be sent:
+// since the socket ran dry between two commands, or had long had room.
 type backlog struct {
 	since           time.Time // when the commands that are now being read count as having arrived
 	bytes, commands int
@@ -30,9 +53,27 @@ type backlog struct {
 	overdueAt       time.Time // when one of its commands first ran out of time
 }
 
+// fullness follows how much input lies in a socket together.
+type fullness struct {
+	arrived time.Time
+	bytes   int       // that have been read, of those that came no earlier than that
+	fullAt  time.Time // when such bytes were last enough to have filled it
+}
+
+func (f *fullness) read(bytes int, arrived, now time.Time) {
+	if arrived.After(f.arrived) {
+		f.arrived, f.bytes = arrived, 0
+	}
+	if f.bytes += bytes; f.bytes >= fullSocketBytes {
+		f.fullAt = now
+	}
+}
+
 // deadlines is what decides when a connection's commands are due.
 type deadlines struct {
 	backlog
+	socket  fullness
+	habit   habit
 	timeout time.Duration
 	now     time.Time // as of this turn
 	wakeAt  time.Time // when the connection needs a turn, if nothing else gives it one
@@ -105,14 +146,20 @@ func (d *deadlines) ranDry() {
 
 // received takes bytes that came no earlier than arrived.
 func (d *deadlines) received(bytes int, arrived time.Time, midCommand bool) {
+	// A connection that many callers share may never run dry. But what comes to a socket that has long had room has waited nowhere else.
+	fresh := arrived.After(d.since) && (d.habit == shares || arrived.Sub(d.socket.fullAt) > d.timeout/8)
+	d.socket.read(bytes, arrived, d.now)
 	switch {
+	case fresh && (d.dryAt.IsZero() || !d.overdueAt.IsZero()):
+		d.backlog = backlog{since: arrived}
 	case d.dryAt.IsZero():
 	case midCommand: // the backlog goes on, but the time that the client took does not count
 		d.since = d.since.Add(d.now.Sub(d.dryAt))
 	case !d.overflowed() || d.outlasted():
 		d.backlog = backlog{since: later(d.dryAt, arrived)}
 	}
-	if d.outlasted() {
+	// Less than this fits in the sockets, and so may all have been sent at the start, however long it has taken to refuse.
+	if d.outlasted() && d.bytes > longBacklogBytes && d.habit != resends {
 		d.since, d.overdueAt = d.now, time.Time{}
 	}
 	d.bytes, d.dryAt = d.bytes+bytes, time.Time{}
@@ -131,7 +178,7 @@ func (d *deadlines) outlasted() bool {
 // served notes a reply that shows the pipeline to be moving.
 func (d *deadlines) served() {
 	d.serving++
-	if d.overdueAt.IsZero() && d.bytes+partBytes*d.commands > longBacklogBytes {
+	if d.overdueAt.IsZero() && d.bytes+partBytes*d.commands > longBacklogBytes && d.habit != resends {
 		d.since = d.now
 	}
 }

@@ -2,11 +2,16 @@ package resp
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/redis/go-redis/v9"
 
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/command"
@@ -60,7 +65,6 @@ func TestOneDeadlineRunsThroughEveryQueue(t *testing.T) {
 		"slow listings":       {ample, append([]string{"INCR n"}, numbered("STOCK.HOLDS slow%d", 8)...), "-TRYAGAIN"},
 		"after a slowed read": {ample, slices.Concat([]string{"STOCK.HOLDS slow"}, numbered("GET down%d", 8), []string{"INCR untried"}), "-TRYAGAIN"},
 		"one key":             {ample, slices.Repeat([]string{"SET slow v", "GET slow"}, 8), "-TRYAGAIN"},
-		"in the socket":       {ample, numbered("INCR down%d", 8*maxPendingParts), "-TRYAGAIN"},
 		"gets of one key":     {ample, append(slices.Repeat([]string{"GET down"}, 24), "SET well v"), "OK"},
 		"gets of many keys":   {ample, append(numbered("GET down%d", 24), "GET none"), "nil"},
 		"memory for a value":  {starved, []string{"SET k " + large, "SET k " + large, "PING"}, "PONG"},
@@ -93,6 +97,64 @@ func TestOneDeadlineRunsThroughEveryQueue(t *testing.T) {
 	ample.dial(t).script("GET untried => nil")
 }
 
+// What follows the first calls lies in the sockets until those have used up its time. A busy machine is slow to refuse it, but tries none of it.
+func TestWhatWaitedInTheSocketGetsNoSecondDeadline(t *testing.T) {
+	t.Parallel()
+	const commands, timeout = 8 * maxPendingParts, 2 * time.Second
+	var first sync.Once
+	var due time.Time
+	var tried atomic.Int64
+	f := sluggish(0)
+	down := f.divert
+	f.divert = func(c *command.Call) bool {
+		first.Do(func() { due = time.Now().Add(c.Timeout) })
+		if time.Now().After(due) && c.Timeout > timeout/2 {
+			tried.Add(1)
+		}
+		return down(c)
+	}
+	c := serve(t, f, Config{Timeout: timeout}).dial(t)
+	go c.Write(encode(numbered("INCR down%d", commands)...))
+	c.expect(slices.Repeat([]string{"-TRYAGAIN"}, commands)...)
+	if n := tried.Load(); n > 0 {
+		t.Errorf("%d commands were given time anew", n)
+	}
+}
+
+// Its callers each await their reply, but some command is always in the socket.
+func TestABusySharedConnectionIsNotTakenForOneLongPipeline(t *testing.T) {
+	t.Parallel()
+	const callers, timeout = 8, 4 * time.Second
+	c := serve(t, sluggish(10*time.Millisecond), Config{Timeout: timeout}).dial(t)
+	for range callers {
+		c.send("STOCK.HOLDS slow", "SET k v")
+	}
+	for began := time.Now(); time.Since(began) < timeout+timeout/8; {
+		c.expect("[]", "OK")
+		c.send("STOCK.HOLDS slow", "SET k v")
+	}
+}
+
+// The pipeline is long enough for a bulk load before its first reply, and is served steadily for longer than its deadline.
+func TestGoRedisIsAnsweredInTimeHoweverLongItsPipeline(t *testing.T) {
+	t.Parallel()
+	const timeout, listings = time.Second, 16
+	f, ctx := sluggish(timeout/8), t.Context()
+	c := redis.NewClient(&redis.Options{Addr: serve(t, f, Config{Timeout: timeout}).address, ReadTimeout: time.Hour})
+	defer c.Close()
+	pipe := c.Pipeline()
+	for range longBacklogBytes / partBytes {
+		pipe.Do(ctx, "PING")
+	}
+	for range listings {
+		pipe.Do(ctx, "STOCK.HOLDS", "slow")
+	}
+	last := pipe.Incr(ctx, "n")
+	if pipe.Exec(ctx); !strings.HasPrefix(fmt.Sprint(last.Err()), "TRYAGAIN") {
+		t.Errorf("after twice its time, the last command ended as %v", last)
+	}
+}
+
 func TestAPipelineThatOnlyReadsIsSlowedAndNotRefused(t *testing.T) {
 	t.Parallel()
 	const reads = 32
@@ -121,7 +183,7 @@ func TestAReaderWaitsInAQueueForMemoryThatMovesUnlessItHasWritten(t *testing.T) 
 	writer.expect("1", "-TRYAGAIN")
 }
 
-// A node cannot tell such a pipeline from a bulk load, which no deadline could be long enough for.
+// If its library does not name itself, a node cannot tell such a pipeline from a bulk load, which no deadline could be long enough for.
 func TestAVeryLongPipelineIsAnsweredBeforeItsLibraryGivesUp(t *testing.T) {
 	began := time.Now()
 	d := deadlines{timeout: DefaultTimeout, now: began, backlog: backlog{since: began, commands: 8 * maxPendingParts}}
@@ -132,6 +194,21 @@ func TestAVeryLongPipelineIsAnsweredBeforeItsLibraryGivesUp(t *testing.T) {
 		err = fmt.Errorf("after a second of service, its next command has until %v", due)
 	}
 	knownissue.Expect(t, "long-pipeline-outlasts-library", err)
+}
+
+// Until it is refused, such a connection looks just like one long pipeline whose rest waits on the client's machine.
+func TestASharedConnectionThatKeepsItsSocketFullIsNeverLate(t *testing.T) {
+	began := time.Now()
+	d := deadlines{timeout: DefaultTimeout, now: began, backlog: backlog{since: began}}
+	for d.now.Sub(began) < 2*DefaultTimeout {
+		d.now = d.now.Add(DefaultTimeout / 100)
+		d.received(fullSocketBytes, d.now, false)
+	}
+	var err error
+	if d.expired(d.since.Add(d.timeout)) {
+		err = errors.New("a command that has just come is late")
+	}
+	knownissue.Expect(t, "full-shared-connection-refused", err)
 }
 
 func TestHowABacklogIsDated(t *testing.T) {
@@ -165,6 +242,7 @@ func TestHowABacklogIsDated(t *testing.T) {
 			pass(time.Millisecond)
 			read(1)
 			stays := late()
+			d.ranDry()
 			pass(DefaultTimeout / 2)
 			read(1)
 			return stays && !late()
@@ -174,6 +252,44 @@ func TestHowABacklogIsDated(t *testing.T) {
 			d.ranDry()
 			pass(DefaultTimeout)
 			late()
+			d.received(1, d.now, false)
+			return !late()
+		},
+		"one that fits in the sockets stays overdue, however long it takes to refuse": func() bool {
+			read(8 * maxPendingParts)
+			pass(DefaultTimeout)
+			late()
+			pass(DefaultTimeout)
+			read(1)
+			d.received(1, d.now, false)
+			return late()
+		},
+		"a bulk load goes on after a while, unless its library would send it again": func() bool {
+			read(longBacklogBytes / 32)
+			pass(DefaultTimeout)
+			late()
+			pass(DefaultTimeout)
+			d.habit = resends
+			read(1)
+			stays := late()
+			d.habit = unknownHabit
+			read(1)
+			return stays && !late()
+		},
+		"what follows a full socket is as old, until that has long had room": func() bool {
+			read(16)
+			pass(DefaultTimeout)
+			read(maxPendingParts)
+			d.received(1, d.now, false)
+			stays := late()
+			pass(DefaultTimeout / 4)
+			d.received(1, d.now, false)
+			return stays && !late()
+		},
+		"on a connection that is known to be shared, it is only as old as its arrival": func() bool {
+			d.habit = habitOf("Lettuce(spring-data-redis)")
+			pass(DefaultTimeout)
+			read(maxPendingParts)
 			d.received(1, d.now, false)
 			return !late()
 		},
