@@ -189,6 +189,9 @@ func (r *Replica) persist(entries []*pb.Entry, voted bool, responses []*pb.Messa
 			case onlyTellsTerm(m):
 				// We refuse that leader's term checks already, so it must hear why, even if our disk never syncs again.
 				r.host.Send(r.wrap(m))
+			case m.GetType() == pb.MsgPreVoteResp && !r.host.Health().Stalled:
+				// It promises nothing. If it waited for a slow sync, we might stand meanwhile, and split the vote.
+				r.host.Send(r.wrap(m))
 			default:
 				w.Messages = append(w.Messages, r.wrap(m))
 			}
