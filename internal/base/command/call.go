@@ -229,6 +229,8 @@ type Call struct {
 	Timeout time.Duration
 	// WaitOnOverload asks a router to wait out an overload, for a caller that would rather be slowed than refused.
 	WaitOnOverload bool
+	// Forward asks a node that would redirect this copy to pass it on instead, since its sender cannot reach the leader.
+	Forward bool
 }
 
 // PastDeadline reports whether c's Deadline has passed. It reads the clock only if there is one.

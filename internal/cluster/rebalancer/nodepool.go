@@ -72,7 +72,7 @@ func (l *nodePool) buildView() *placement.View {
 			upsets++
 		}
 		if load, ok := readLoad(n.Load); ok || !n.Fit() {
-			v.Nodes[id] = &placement.Node{Down: !n.Fit(), Closed: n.Leaving || n.Full || l.justBack(id), Slow: n.Slow != "", Load: load}
+			v.Nodes[id] = &placement.Node{Down: !n.Fit(), Closed: n.Leaving || n.Full || l.justBack(id), Slow: n.Hampered(), Load: load}
 		}
 	}
 	if upsets > 1 {
@@ -82,7 +82,7 @@ func (l *nodePool) buildView() *placement.View {
 		l.noteSplits(v.Ranges-l.view.Ranges, v.Ranges)
 	}
 	l.noteRate()
-	v.Nodes[v.Self] = &placement.Node{Closed: !l.receiver.open(), Slow: l.cfg.Host.Stats().Slow != "", Load: l.receiver.current}
+	v.Nodes[v.Self] = &placement.Node{Closed: !l.receiver.open(), Slow: l.cfg.Host.Stats().Hampered(), Load: l.receiver.current}
 	return v
 }
 

@@ -142,7 +142,7 @@ func (r *receiver) consider(o message) message {
 	if (o.role == take || o.role == lead) && !r.open() || o.role == take && !r.fitsBudget(bytes, o.yes) {
 		return answer
 	}
-	if h := r.cfg.Host.Stats(); o.role == lead && (h.Slow != "" || h.ApplyBacklogBytes > behindBytes) {
+	if h := r.cfg.Host.Stats(); o.role == lead && (h.Hampered() || h.ApplyBacklogBytes > behindBytes) {
 		return answer
 	}
 	p := promise{role: o.role, weight: o.weight, until: r.now() + restTime}

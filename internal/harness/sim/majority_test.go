@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/server/core"
 )
@@ -72,30 +70,33 @@ func TestAFollowerCatchesUpAcrossADeadLink(t *testing.T) {
 		w.Run(time.Second / testRanges)
 	}
 	w.Run(100 * time.Millisecond)
-	var err error
 	for _, d := range w.Ranges() {
 		_, leading := w.Leader(d.ID)
 		if s, _ := b.Replica(d.ID); s.Last+10 < leading.Last {
-			err = fmt.Errorf("after a minute, %v has %d of the %d entries of r%d", b, s.Last, leading.Last, d.ID)
+			t.Errorf("after a minute, %v has %d of the %d entries of r%d", b, s.Last, leading.Last, d.ID)
 		}
 	}
-	knownissue.Expect(t, "one-dead-link", err)
 }
 
 func TestAClientIsServedThoughItCannotReachTheLeader(t *testing.T) {
 	t.Parallel()
 	w := newTestCluster(t, 1)
-	q := w.next(command.StockGet)
-	leader, _ := w.Leader(w.RangeOf(q.Key).ID)
+	leader, _ := w.Leader(w.RangeOf("0").ID)
 	w.client.CutOffFrom(leader)
-	err := errors.New("no answer")
-	w.attempt(q, 10*time.Second, func(s command.Status, _ time.Duration) {
-		if s == command.Done {
-			err = nil
+	served := 0
+	for _, op := range []command.Op{command.StockGet, command.StockAdd} {
+		for range testRanges {
+			w.attempt(w.next(op), 2*time.Second, func(s command.Status, _ time.Duration) {
+				if s == command.Done {
+					served++
+				}
+			})
 		}
-	})
-	w.Run(11 * time.Second)
-	knownissue.Expect(t, "one-dead-link", err)
+	}
+	w.Run(3 * time.Second)
+	if served != 2*testRanges {
+		t.Errorf("%d of %d commands were served", served, 2*testRanges)
+	}
 }
 
 func TestNoLeadershipGoesToADiskThatStallsOnAndOff(t *testing.T) {
@@ -133,6 +134,24 @@ func TestAClusterWhoseDisksAreAllSlowGoesOnServing(t *testing.T) {
 			if slowest > 8*sync {
 				t.Errorf("a write took %v", slowest)
 			}
+		})
+	}
+}
+
+func TestASlowVoterDoesNotSplitTheVote(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			w := newTestCluster(t, seed)
+			dead, _ := w.Leader(w.RangeOf("0").ID)
+			w.Machines[int(dead.ID)%3].SlowSync = 800 * time.Millisecond
+			dead.Kill()
+			w.Require("every range has a leader", 8*time.Second, func() bool {
+				return !slices.ContainsFunc(w.Ranges(), func(d *keyspace.Descriptor) bool {
+					leader, _ := w.Leader(d.ID)
+					return leader == nil
+				})
+			})
 		})
 	}
 }

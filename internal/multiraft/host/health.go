@@ -25,6 +25,7 @@ const (
 func (h *Host) Health() health.State {
 	s := h.cfg.Liveness.Health()
 	s.Leaving, s.Stalled, s.Full, s.ReserveExhausted = h.health.leaving.Load(), h.health.stalled.Load(), h.disk.isFull(), h.disk.get().ReserveExhausted()
+	s.DeadLink = h.health.deadLink.Load()
 	return s
 }
 
@@ -40,8 +41,8 @@ func (h *Host) Vitals() (v liveness.Vitals) {
 
 // localHealth finds a stalled disk, and has an ailing node transfer its leaderships, whatever ails it.
 type localHealth struct {
-	host             *Host
-	leaving, stalled atomic.Bool
+	host                       *Host
+	leaving, stalled, deadLink atomic.Bool
 
 	// These belong to look.
 	was           health.State
@@ -64,6 +65,7 @@ func (l *localHealth) look() {
 	h := l.host
 	stuck, now := h.cfg.Store.Log.Stuck(), h.cfg.Runtime.Now()
 	l.stalled.Store(l.flushStalled() || stuck > stallLimit || stuck > hurtingStallLimit && (l.was.Stalled || h.admission.Delay() > hurtingStallLimit))
+	l.deadLink.Store(len(h.cfg.DeadLinks()) > 0)
 	is := h.Health()
 	l.report(is)
 	if is.Ailing() && h.counts.leaders.Load() > 0 && (is != l.was || now >= l.transferredAt+transferPeriod) {

@@ -41,6 +41,8 @@ type Config struct {
 
 	// CPUTime returns the processor time that the process has used. It must not block.
 	CPUTime func() time.Duration
+	// DeadLinks returns the nodes that answer only through another. It must not block.
+	DeadLinks func() []keyspace.NodeID
 	// StoreOf returns a node's store as the directory has it. It must not block.
 	StoreOf func(keyspace.NodeID) keyspace.StoreID
 	// RangeOf returns a range as the directory has it, or nil. It must not block.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -56,16 +57,19 @@ func (l *leadership) beginTransfer(f *follower) {
 	}
 }
 
-// seekTransferee picks a follower that had better lead, if this node is unfit, short of disk space or slow. The order differs
-// from range to range. Space comes before speed, and no node transfers to its like, so leaderships cannot go round.
+// seekTransferee picks a follower that had better lead, if this node is unfit, short of disk space, cut off from a member or slow.
+// The order differs from range to range. Space comes before links, and links before speed, and no node transfers to its like,
+// so leaderships cannot go round.
 func (l *leadership) seekTransferee() {
 	r, own := l.r, l.r.host.Health()
 	if !own.Ailing() {
 		return
 	}
+	cutOff := own.DeadLink && slices.ContainsFunc(l.followers, func(f follower) bool { return !f.live })
 	for i := range l.followers {
 		f := &l.followers[(i+int(r.desc.ID%8))%len(l.followers)]
-		better := own.Unfit() || l.compareDisk(f) > 0 || own.Slow != "" && r.host.Neighbour(f.Node).Slow == ""
+		n := r.host.Neighbour(f.Node)
+		better := own.Unfit() || l.compareDisk(f) > 0 || cutOff && !n.DeadLink || own.Slow != "" && !n.Hampered()
 		if better && l.eligible(f) {
 			l.beginTransfer(f)
 			return

@@ -42,7 +42,7 @@ type Client struct {
 
 // NewClient returns a Client with no calls. Its tags start at random, so that a reply meant for an earlier one matches nothing.
 func NewClient(cfg ClientConfig) *Client {
-	first := cfg.Runtime.Random() >> 1
+	first := cfg.Runtime.Random() >> 2
 	return &Client{cfg: cfg, first: first, unsent: first}
 }
 
@@ -116,7 +116,11 @@ func (c *Client) encode(b []byte) []byte {
 	header.Deadline = lastDeadline(calls[:n])
 	b = appendHeader(b, header)
 	for _, call := range calls[:n] {
-		b = call.Request.Append(wire.Uint(b, c.unsent))
+		tag := c.unsent
+		if call.Forward {
+			tag |= forwardBit
+		}
+		b = call.Request.Append(wire.Uint(b, tag))
 		c.unsent++
 	}
 	c.unsentBytes, c.pinging = c.unsentBytes-bytes, false
@@ -142,7 +146,7 @@ func (c *Client) Settle(m Replies, settled []*command.Call) ([]*command.Call, er
 	c.offset.Hear(m.Clock, c.cfg.Runtime.Now())
 	r := wire.Read(m.Entries)
 	for r.More() {
-		tag := r.Uint()
+		tag := r.Uint() &^ forwardBit
 		if r.Err() != nil {
 			break
 		}

@@ -24,6 +24,8 @@ const (
 	MaxBytes = fullBytes + command.MaxRequestBytes + 128
 	// keptBytes is the largest buffer that is used again, and the most that waits for a round.
 	keptBytes = 32 << 10
+	// forwardBit is set in the tag of a call that has Forward.
+	forwardBit = 1 << 63
 )
 
 // Requests is a Client's message. One without entries is a ping.

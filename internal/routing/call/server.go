@@ -147,6 +147,7 @@ func (s *Server) Serve(m *Requests, maxBytes int) error {
 	for r.More() && len(m.Entries)-len(r.Rest()) < maxBytes {
 		c := spareCalls.Get().(*command.Call)
 		c.Caller, c.Tag = m.pinned, r.Uint()
+		c.Forward = c.Tag&forwardBit != 0
 		c.Request.Read(&r)
 		capReplyLimit(c)
 		calls, bytes = append(calls, c), bytes+weight(c)

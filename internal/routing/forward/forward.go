@@ -79,6 +79,37 @@ func (l *Links) Send(node keyspace.NodeID, calls []*command.Call) {
 	}
 }
 
+// Submit serves the Go client's calls from the ranges led here. One that has Forward goes on to its leader: once,
+// and as it is, so that what becomes of it is still the fate of one copy.
+func (l *Links) Submit(calls []*command.Call) {
+	for _, c := range calls {
+		if c.Forward {
+			c.Caller = onward{l, c.Caller}
+		}
+	}
+	l.cfg.Host.Submit(calls)
+}
+
+// onward stands in for the caller of a call that has Forward.
+type onward struct {
+	links  *Links
+	caller command.Caller
+}
+
+// Answer takes the call back from the host, and then from the leader.
+func (o onward) Answer(c *command.Call) {
+	if c.Forward && c.Status == command.Redirect && c.Leader != 0 {
+		c.Forward = false
+		o.links.Send(c.Leader, []*command.Call{c})
+		return
+	}
+	if c.Cause == command.Unreachable {
+		c.Cause = command.NoCause // or the client would take it to be said of this node
+	}
+	c.Caller = o.caller
+	c.Caller.Answer(c)
+}
+
 func (l *Links) link(node keyspace.NodeID) *link {
 	k, known := l.links.Load(node)
 	if !known {

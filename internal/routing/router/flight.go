@@ -66,6 +66,7 @@ type flight struct {
 	due     time.Duration // if not out: when to send the next copy
 	awaits  *node         // if not nil, it is a large write in that one's queue
 	hint    keyspace.NodeID
+	forward bool // hint is not the leader, and is to pass the copy on
 	tries   int
 	retries int // after refusals
 	inDoubt bool
@@ -196,10 +197,11 @@ func (r *Router) dispatch(w *work, f *flight) {
 	commands := append(a.Commands[:0], f.call.Commands...)
 	a.Request, a.Reply = f.call.Request, command.Reply{Results: a.Results[:0]}
 	a.Commands, a.Resent, a.Deadline = commands, f.inDoubt, r.deadlineOf(w, f)
+	a.Forward = f.forward && n.id == f.hint
 	a.flight, a.node, a.target, a.sent = f, n, to, r.now(w)
 	a.ahead, a.large = n.window.open, f.largeBytes()
 	n.window.open, n.window.largeOut = a.ahead+1, n.window.largeOut+a.large
-	f.out, f.sent, f.hint = true, a.sent, 0
+	f.out, f.sent, f.hint, f.forward = true, a.sent, 0, false
 	f.tries++
 	if !n.owes {
 		n.owes, n.askedAt = true, a.sent
@@ -320,7 +322,7 @@ func (r *Router) judge(w *work, f *flight, a *attempt) {
 		if a.Cause == command.Memory { // no other node would do better
 			r.pause(w, f)
 		} else {
-			r.retry(w, f, r.redirect(f, a))
+			r.retry(w, f, r.redirect(w, f, a))
 		}
 	}
 }
@@ -364,7 +366,7 @@ func (r *Router) judgeStale(w *work, f *flight) {
 
 // redirect learns what it can from a node that did not serve a copy, and
 // returns the range as it is now known.
-func (r *Router) redirect(f *flight, a *attempt) *target {
+func (r *Router) redirect(w *work, f *flight, a *attempt) *target {
 	if a.Range != nil {
 		r.table.learn(a.Range)
 	}
@@ -377,8 +379,10 @@ func (r *Router) redirect(f *flight, a *attempt) *target {
 	to := r.table.find(&a.Request)
 	switch {
 	case to == nil:
-	case f.hint != 0 && !r.nodes.get(f.hint).avoided:
+	case f.hint != 0 && r.usable(w, f.hint) != nil:
 		to.leader = f.hint
+	case f.hint != 0 && !a.Forward && r.nodes.get(f.hint).cutOff(r.now(w)):
+		f.hint, f.forward = a.node.id, true
 	default:
 		to.passOver(a.node.id)
 	}

@@ -24,6 +24,8 @@ const (
 	patiencePerByte = time.Microsecond
 
 	probePeriod = 100 * time.Millisecond
+	// cutOffAfter is longer than followers go on naming a leader that is dead.
+	cutOffAfter = 1500 * time.Millisecond
 )
 
 // node is what we believe about a node's health.
@@ -46,6 +48,11 @@ type node struct {
 // resigned reports whether a node seems to have given up all its leaderships, as a slow one does.
 // Asking it about each range in turn would make a command on every one of them late.
 func (n *node) resigned() bool { return n.redirects >= 2 }
+
+// cutOff reports whether a node that others name as their leader has been silent for so long that the fault must be in our link to it.
+func (n *node) cutOff(now time.Duration) bool {
+	return n.avoided && n.owes && now-n.askedAt >= cutOffAfter
+}
 
 type nodes struct {
 	all  []keyspace.NodeID

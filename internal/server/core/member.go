@@ -45,6 +45,7 @@ type Member struct {
 	Directory  *directory.Directory
 	Readiness  *readiness.Probe
 	Router     *router.Router // runs calls wherever their ranges are led
+	Links      *forward.Links // carries them there
 	Relay      *relay.Network // takes them round dead links
 
 	rt         sched.Runtime
@@ -73,10 +74,11 @@ func assemble(cfg Config, s *datadir.Store) (*Member, error) {
 	cfg.Host.IDWindow = idWindow(cfg, s)
 	m.Timestamps = clustertime.Receiver{Boot: m.Liveness.Boot(), Clock: m.Clock, Window: cfg.Host.IDWindow}
 	m.Relay = relay.New(relay.Config{Self: m.Node, Runtime: rt, Network: network, Mux: cfg.Mux, Neighbours: m.Liveness})
-	m.Router = router.New(router.Config{Runtime: rt, Clock: m.Clock, Window: m.Timestamps.Window, AwaitTime: true, Links: forward.New(forward.Config{
+	m.Links = forward.New(forward.Config{
 		Self: m.Node, Runtime: rt, Workers: m.Workers, Rounds: m.Rounds, Timestamps: m.Timestamps, Budget: cfg.Budget,
 		Network: m.Relay, Mux: &m.Relay.Mux, Host: local{m}, Locate: local{m}.locate, Removed: m.Removed, Meet: m.Liveness.Meet,
-	})})
+	})
+	m.Router = router.New(router.Config{Runtime: rt, Clock: m.Clock, Window: m.Timestamps.Window, AwaitTime: true, Links: m.Links})
 	if err := m.openHost(cfg, s, network); err != nil {
 		return nil, err
 	}
@@ -125,7 +127,7 @@ func idWindow(cfg Config, s *datadir.Store) time.Duration {
 func (m *Member) openHost(cfg Config, s *datadir.Store, network peer.Network) (err error) {
 	m.Host, err = host.Open(host.Config{
 		Store: s, Runtime: m.rt, Workers: m.Workers, Clock: m.Clock, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Fence: m.fence,
-		Observer: cfg.Observer, Logger: cfg.Logger, Tuning: cfg.Host, CPUTime: cfg.CPUTime,
+		Observer: cfg.Observer, Logger: cfg.Logger, Tuning: cfg.Host, CPUTime: cfg.CPUTime, DeadLinks: m.Relay.DeadLinks,
 		StoreOf: m.storeOf, RangeOf: m.Directory.Range, OnRange: m.Router.Learn, OnRecords: m.Directory.Apply, Salvage: m.Directory.Salvage,
 	})
 	if err != nil {

@@ -202,7 +202,7 @@ func (n *node) becomeMember(m *core.Member) {
 	n.watchProblems(m)
 	n.metrics.registry.MustRegister(gauges{n, m})
 	n.api.Store(&clientapi.Node{
-		Cluster: m.Cluster, ID: m.Node, Host: m.Host, Runtime: n.runtime, Rounds: m.Rounds,
+		Cluster: m.Cluster, ID: m.Node, Host: m.Links, Runtime: n.runtime, Rounds: m.Rounds,
 		Router: m.Router, Directory: m.Directory.Cache, Timestamps: m.Timestamps,
 	})
 	n.cfg.Logger.Info("member of a cluster", "cluster", fmt.Sprintf("%x", m.Cluster), "node", m.Node)

@@ -83,7 +83,7 @@ func (s *streams) Send(node keyspace.NodeID, calls []*command.Call) {
 		c.Net.LastRequest = max(c.Net.LastRequest, c.Now()+delay)
 		header := s.offsets[l].Header(s.Clock, s.Runtime)
 		header.Deadline = call.Deadline
-		l.process.Post(delay, func() { l.member.Host.Submit(l.member.Timestamps.Receive(header, []*command.Call{sent})) })
+		l.process.Post(delay, func() { l.member.Links.Submit(l.member.Timestamps.Receive(header, []*command.Call{sent})) })
 		if c.Chance(c.Net.Loss) {
 			s.lose(l, x) // the connection breaks, though the request is on its way
 		}
@@ -98,7 +98,7 @@ func (s *streams) hear(l *instance, run uint64, reading time.Duration) {
 }
 
 func copyOf(call *command.Call, answer command.CallerFunc) *command.Call {
-	sent := &command.Call{Request: call.Request, Caller: answer}
+	sent := &command.Call{Request: call.Request, Forward: call.Forward, Caller: answer}
 	sent.Commands = slices.Clone(call.Commands)
 	return sent
 }
