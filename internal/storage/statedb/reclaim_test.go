@@ -73,6 +73,23 @@ func TestForgottenIDsGiveTheirSpaceBackUntouched(t *testing.T) {
 	}
 }
 
+func TestARecordThatLastsDoesNotKeepForgottenIDsOnAFullDisk(t *testing.T) {
+	const ids = 30_000
+	s, d := open(t, disk.New()), describe(2, "", "")
+	r := treesOf(t, s, d)
+	r.Put(IDs, Name(nil, "!", "a load of the first keys"), AppendTimestamp(nil, 30*24*time.Hour))
+	for i := range ids {
+		r.Put(IDs, Name(nil, fmt.Sprint(i), "id"), AppendTimestamp(nil, time.Duration(1+i)*time.Millisecond))
+	}
+	must(t, r.Save(&Meta{Range: d}))
+	compactAll(t, s, eager)
+	must(t, r.Save(&Meta{Range: d, Forgotten: time.Hour}))
+	compactAll(t, s, Policy{QuotaBytes: s.folder.Bytes() / 4, Scarce: true, TreeBytes: DefaultTreeBytes})
+	if left := sum(r.trees[IDs].current()).pairs; left != 1 {
+		t.Errorf("%d records are left", left)
+	}
+}
+
 func TestFilesThatHoldOnlyGarbageGoThoughThereIsNoQuota(t *testing.T) {
 	const pairs = 30_000 // too many for a save to merge
 	s, d := open(t, disk.New()), describe(2, "", "")

@@ -36,7 +36,8 @@ type tree struct {
 // layer is a run in its tree.
 type layer struct {
 	*sortedrun.Run
-	// halfLife is about the median of the times in a run of the IDs, and life about the latest.
+	// halfLife is about the median of the times in a run of the IDs, and life their upper quartile.
+	// The latest would not do: it may be that of a load's record, of which a run has few, and which last for weeks.
 	halfLife, life time.Duration
 	// Only a run in memory has a firstSave and journalBytes.
 	firstSave, lastSave uint64
@@ -230,7 +231,7 @@ func (o *output) finish() (made []layer, err error) {
 	}
 	slices.Sort(o.times)
 	if len(o.times) > 0 {
-		l.halfLife, l.life = o.times[len(o.times)/2], o.times[len(o.times)-1]
+		l.halfLife, l.life = o.times[len(o.times)/2], o.times[len(o.times)*3/4]
 	}
 	return []layer{l}, nil
 }
