@@ -9,7 +9,7 @@ that were still in memory, at each heartbeat. Snapshots did it with their chunks
 question is an empty append (`replica.catchUp`), and a large append that raft repeats goes that way too. For a chunk it is an `enquiry`. A snapshot is not given up while the
 same two nodes get on with others.
 
-**Test.** `TestEntriesThatAreSlowAreNotSentAgainAndThoseThatAreLostAre` and `TestANarrowLinkCarriesEachChunkOnce`.
+**Test.** `TestEntriesThatAreSlowAreNotSentAgainAndThoseThatAreLostAre`, `TestALateAnswerLeavesNoGapInWhatIsSentNext` and `TestANarrowLinkCarriesEachChunkOnce`.
 
 **Cost.** What really was lost is sent again later, by a round trip and, for entries, a heartbeat. Snapshots have two new messages, in wire format 7.
 

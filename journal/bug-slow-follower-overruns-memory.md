@@ -7,11 +7,12 @@ seconds after it was let run: 79 MB were runs in memory, and 64 MB were Pebble's
 was taken, until the runs in memory had twice their share. The 32 MiB that could wait for the log's sync did not shrink with the memory either.
 
 **Fix.** A run is journalled in pieces of 64 KiB, under consecutive numbers and in one batch. A follower puts off entries that are already committed while compactions are behind, as
-a leader does bulk loads. What waits for the log has a thirty-second of the memory, from 8 to 32 MiB.
+a leader does bulk loads, [unless the range needs it](bug-needed-follower-puts-off-entries.md). What waits for the log has a thirty-second of the memory, from 8 to 32 MiB.
 
 The three nodes now peak at 221 to 234 MiB.
 
-**Test.** `TestALargeRunIsJournalledInPieces` and `TestARunThatLacksAPieceIsNotLoaded`. The two limits on appends have no test of their own.
+**Test.** `TestALargeRunIsJournalledInPieces` and `TestARunThatLacksAPieceIsNotLoaded`. The two limits on appends have
+`TestCatchingUpWaitsForCompactionsUnlessTheRangeWaitsForIt` and `TestWhatWaitsForTheLogShrinksWithTheMemory`. Each of the four was seen to fail without its part of the fix.
 
 **Cost.** The journal's pieces are part of disk format 6. A follower whose compactions are behind catches up a little later.
 

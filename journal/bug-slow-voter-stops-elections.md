@@ -11,7 +11,7 @@ the times that it always had, and nobody waits for a candidate whose node has di
 A replica with a stalled disk stands after 3 s without a leader. No leadership is passed to a node within 10 s of a stall, except by one that is shutting down.
 
 **Test.** `TestAnElectionEndsOnSlowDisks`, `TestAStalledReplicaLeadsIfNoOtherCan`, `TestNoLeadershipGoesToADiskThatStallsOnAndOff` and `TestAClusterWhoseDisksAreAllSlowGoesOnServing`.
-The third also passes without the 10 s, so that part has only the reproduction to show for it.
+The third at first passed without the 10 s, since its slow node never had every entry. It now asks for the transfer just when that node looks well.
 
 **Cost.** After several elections in a row have lost their messages, the next comes later than it did: 16 s at most, where it was 3.2 s.
 

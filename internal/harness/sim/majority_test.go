@@ -3,12 +3,14 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
+	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/server/core"
 )
 
@@ -104,15 +106,19 @@ func TestNoLeadershipGoesToADiskThatStallsOnAndOff(t *testing.T) {
 	w := newTestCluster(t, 1)
 	leader, _ := w.Leader(w.RangeOf("0").ID)
 	slow, slowest := w.Machines[int(leader.ID)%3], time.Duration(0)
-	slow.SlowSync = 1200 * time.Millisecond
-	for i := range 200 {
-		w.insist(w.next(command.StockAdd), 10*time.Second, w.Now(), &slowest)
-		if i > 50 {
-			leader.Do(func(m *core.Member) { m.Host.Transfer(w.RangeOf("0").ID, slow.ID) })
+	write := func() { w.insist(w.next(command.StockAdd), 10*time.Second, w.Now(), &slowest) }
+	slow.SlowSync = 1500 * time.Millisecond
+	for range 5 {
+		write()
+		w.Run(2 * time.Second) // the disk stalls, and then looks well, and its node has every entry
+		leader.Do(func(m *core.Member) { m.Host.Transfer(w.RangeOf("0").ID, slow.ID) })
+		w.Run(time.Millisecond)
+		for range testRanges {
+			write()
 		}
-		w.Run(100 * time.Millisecond)
+		w.Run(4 * time.Second)
 	}
-	if slowest > time.Second {
+	if slowest > 100*time.Millisecond { // even a transfer that is given up holds writes for longer
 		t.Errorf("a write took %v", slowest)
 	}
 }
@@ -154,4 +160,44 @@ func TestASlowVoterDoesNotSplitTheVote(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestCatchingUpWaitsForCompactionsUnlessTheRangeWaitsForIt(t *testing.T) {
+	t.Parallel()
+	tuning := host.DefaultTuning(1, 64<<20)
+	tuning.JournalBytes, tuning.SaveBytes = 4<<20, 1
+	w, slowest := tunedTestCluster(t, 1, tuning), time.Duration(0)
+	id := w.RangeOf("0").ID
+	leader, _ := w.Leader(id)
+	late, other := w.Machines[leader.ID%3], w.Machines[(leader.ID+1)%3]
+	set := func(prefix string, bytes int) {
+		q := w.next(command.Set)
+		q.Key, q.Commands[0].ID, q.Commands[0].Value = prefix+q.Key, "", strings.Repeat("v", bytes)
+		w.insist(q, time.Second, w.Now(), &slowest)
+		w.Run(100 * time.Millisecond)
+	}
+	for _, pool := range late.Process().Pools() {
+		if strings.HasPrefix(pool.Name, "compact") {
+			defer pool.Stall()()
+		}
+	}
+	for !late.Member().Host.Stats().CompactionBehind {
+		set("1", 512<<10)
+	}
+	mend := w.Isolate(late)
+	set("0", 600<<10) // too large to share a message with a later entry
+	set("0", 1)
+	mend()
+	w.Run(3 * time.Second)
+	_, led := w.Leader(id)
+	if s, _ := late.Replica(id); s.Last >= led.Last {
+		t.Error("the follower caught up while its compactions were behind")
+	}
+
+	other.Kill()
+	set("0", 1)
+	w.Require("the follower catches up once it is needed", 3*time.Second, func() bool {
+		s, _ := late.Replica(id)
+		return s.Committed > led.Last
+	})
 }

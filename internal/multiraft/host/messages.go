@@ -63,7 +63,7 @@ func (h *Host) deliver(m *replica.Message) {
 		return
 	}
 	weight := raftlog.Weight(m.Raft.GetEntries())
-	if weight > 0 && (h.shouldDropAppends(g) || h.shouldPutOff(m) || h.disk.declines(g.desc.Load(), m)) {
+	if weight > 0 && (h.shouldDropAppends(g) || h.shouldPutOff(g.desc.Load(), m) || h.disk.declines(g.desc.Load(), m)) {
 		return
 	}
 	g.mu.Lock()
@@ -89,11 +89,21 @@ func (h *Host) shouldDropAppends(g *group) bool {
 	return full || h.cfg.Store.State.WriteStalled() && !h.disk.isFull() || (behind || pinsLog) && g.applier.busy() || h.logBacklogged()
 }
 
-// shouldPutOff reports whether an append had better come again later. Catching up is work in bulk, for which
-// nobody waits: it comes as fast as it is taken, and would keep the store's memory at its utmost.
-func (h *Host) shouldPutOff(m *replica.Message) bool {
+// shouldPutOff reports whether an append had better come again later. Catching up is work in bulk: it comes as fast as it is
+// taken, and would keep the store's memory at its utmost. Nobody waits for it, so long as the others make a majority.
+func (h *Host) shouldPutOff(d *keyspace.Descriptor, m *replica.Message) bool {
 	committed := m.Raft.GetIndex()+uint64(len(m.Raft.Entries)) <= m.Raft.GetCommit()
-	return committed && h.cfg.Store.State.CompactionBehind() && !h.disk.isFull()
+	return committed && h.cfg.Store.State.CompactionBehind() && !h.disk.isFull() && h.othersSuffice(d)
+}
+
+func (h *Host) othersSuffice(d *keyspace.Descriptor) bool {
+	fit := 0
+	for _, m := range d.Members {
+		if !m.Learner && m.Node != h.self.Node && h.cfg.Liveness.Get(m.Node).Fit() {
+			fit++
+		}
+	}
+	return fit >= d.Majority()
 }
 
 func (a *applier) busy() bool {

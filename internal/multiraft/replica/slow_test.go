@@ -95,3 +95,24 @@ func TestAnAcknowledgementThatEndsACatchUpMayCommitAnEntryOfTheFastPath(t *testi
 		g.expect(w, "once a follower has synced", command.Done)
 	})
 }
+
+func TestALateAnswerLeavesNoGapInWhatIsSentNext(t *testing.T) {
+	const missed = 100
+	g := newGroup(t, Settings{}, 3, 0)
+	leader, late := g.nodes[0], g.nodes[2]
+	late.cutOff = true
+	for range missed {
+		leader.submitBulky()
+		g.run(10 * time.Millisecond)
+	}
+	// The first entries are slow enough to be asked after, and the answer comes while the second are on their way.
+	late.cutOff, leader.catchUpTime = false, catchUpTimeout*3/2
+	for leader.caughtUp == 0 {
+		g.run(time.Millisecond)
+	}
+	leader.catchUpTime = catchUpTimeout * 8 / 10
+	g.run(15 * time.Second)
+	if late.log.Last() != leader.log.Last() || leader.caughtUp > missed {
+		t.Errorf("the follower has %v of %v, and %d entries were fetched for the %d that it missed", late.log.Last(), leader.log.Last(), leader.caughtUp, missed)
+	}
+}

@@ -30,7 +30,7 @@ func TestALargeRunIsJournalledInPieces(t *testing.T) {
 		saveNoise(t, s, fmt.Sprint(i), bytes)
 	}
 	must(t, s.each(journalPrefix, func(key, value []byte) error {
-		if len(value) > pieceBytes+journalKeyBytes {
+		if len(value) > 64<<10+journalKeyBytes {
 			return fmt.Errorf("a pair of %d bytes, of which Pebble's compactions may hold a hundred", len(value))
 		}
 		return nil
