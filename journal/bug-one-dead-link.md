@@ -9,12 +9,19 @@ a live neighbour. While only the detour answers, whole messages go that way, unr
 its age and the truth of "never sent" are as on a direct link. A node that is simply dead answers neither way, and is refused as before.
 A node with a detour lists the problem `dead-link`, and `larch status` names both ends.
 
-**Still open.** Raft's messages are not relayed. A follower that cannot reach its leader stays behind until the link is mended or the range is led elsewhere,
-and the range has its majority meanwhile. And a Go client has no detour: it is refused the ranges of a leader that it cannot reach, since a node serves a stream only from
-the ranges that it leads. Neither was attempted. `TestAFollowerCatchesUpAcrossADeadLink` and `TestAClientIsServedThoughItCannotReachTheLeader` are expected to fail.
+Raft's messages are not relayed, so at first a follower still stayed behind a leader that it could not reach. A node with a detour now says so in its health (`DeadLink`).
+It passes each range that has a silent follower to a voter without one, as a slow node does, and the rebalancer gives it no leaderships.
 
-**Test.** `TestEveryNodeServesEveryRangeAcrossADeadLink`, with links that are cut both ways and one way.
+And a Go client was still refused the ranges of a leader that it could not reach. When a follower names a leader that has been silent to the client for 1.5 s, longer than
+a dead one is named, the client sends that follower another copy with `Forward`. The follower passes it on once, over its own link, and does not retry. So the reply is still the fate of
+one copy, and the write's age crosses each link as it would any other. The wish is one bit of the call's tag, which an older node gives back unread.
 
-**Cost.** A new topic in wire format 7. A silent neighbour is sent five small messages a second. A relayed command crosses two links, and takes memory from the outbox of the node between.
+**What is left.** If every voter of a range has a dead link, which takes two at least, a follower can stay behind. So it can if the only other voter is stalled or shorter of space. The range has its majority meanwhile.
+
+**Test.** `TestEveryNodeServesEveryRangeAcrossADeadLink`, with links that are cut both ways and one way; `TestAFollowerCatchesUpAcrossADeadLink`; `TestAClientIsServedThoughItCannotReachTheLeader`;
+`TestACallIsPassedOnOnlyOnceAndOnlyIfItAsks`. The simulator's seeds cut both kinds of link, and leave some cut until every range has served.
+
+**Cost.** A new topic and a bit of health in wire format 7. A silent neighbour is sent five small messages a second. A relayed command crosses two links, and takes memory from the outbox of the node between.
+Among three nodes, one leads every range for as long as a link is dead. A client's command that is passed on takes three round trips.
 
 **Tried and failed.** Nothing.

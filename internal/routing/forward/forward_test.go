@@ -255,3 +255,49 @@ func TestLargeRepliesToAPeerWaitForMemory(t *testing.T) {
 		t.Errorf("%d of %d were answered", answered, len(calls))
 	}
 }
+
+func TestACallIsPassedOnOnlyOnceAndOnlyIfItAsks(t *testing.T) {
+	a, b := meet(t, newNode(1), newNode(2))
+	redirect := func(n *node, to keyspace.NodeID) {
+		for _, c := range n.hosted {
+			c.Leader = to
+			c.Finish(command.Redirect)
+		}
+		n.hosted = nil
+	}
+	submit := func(forward bool) *command.Call {
+		c := &command.Call{Forward: forward, Caller: command.CallerFunc(func(c *command.Call) { c.Tag++ })}
+		c.Key, c.Commands = "k", []command.Command{{Op: command.Del}}
+		a.Links.Submit([]*command.Call{c})
+		redirect(a, b.id)
+		a.deliver(t, b)
+		redirect(b, 3)
+		b.deliver(t, a)
+		return c
+	}
+	if c := submit(false); c.Tag != 1 || c.Leader != b.id {
+		t.Errorf("an ordinary call was answered %d times: %+v", c.Tag, c.Reply)
+	}
+	if c := submit(true); c.Tag != 1 || c.Status != command.Redirect || c.Leader != 3 {
+		t.Errorf("one that asks was answered %d times: %+v", c.Tag, c.Reply)
+	}
+	a.refuse = true
+	if c := submit(true); c.Status != command.Unavailable || c.Cause == command.Unreachable {
+		t.Errorf("one that could not be passed on: %+v", c.Reply)
+	}
+}
+
+func TestAMessageCarriesTheWishToBePassedOn(t *testing.T) {
+	a, b := newNode(1), newNode(2)
+	answered := false
+	c := &command.Call{Forward: true, Caller: command.CallerFunc(func(*command.Call) { answered = true })}
+	c.Key, c.Commands = "k", []command.Command{{Op: command.Exists}}
+	a.Send(b.id, []*command.Call{c})
+	a.deliver(t, b)
+	carried := b.hosted[0].Forward
+	b.answer()
+	b.deliver(t, a)
+	if !carried || !answered {
+		t.Errorf("carried: %v; answered: %v", carried, answered)
+	}
+}

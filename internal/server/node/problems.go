@@ -51,7 +51,7 @@ func diskChecks(m *core.Member) []problem.Check {
 func linkCheck(m *core.Member) problem.Check {
 	return problem.Check{
 		Kind:    "dead-link",
-		Why:     "commands take a detour, and replicas may fall behind, since other nodes reach a node that this one cannot",
+		Why:     "commands take a detour, and leaderships go elsewhere, since other nodes reach a node that this one cannot",
 		Advice:  "check the firewall and the route between the two, in both directions",
 		Lasting: 2 * time.Second,
 		Present: func() bool { return len(m.Relay.DeadLinks()) > 0 },

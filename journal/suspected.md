@@ -1,0 +1,28 @@
+# What became of the suspicions
+
+The reviews of `3ab6a5b` also listed what they suspected and had not reproduced.
+
+| Suspicion | Outcome |
+|---|---|
+| A leader with a hung disk never steps down if no follower is eligible | [Mended](bug-hung-leader-keeps-leading.md). The simulator's seeds now hang disks, and leave some hung. |
+| A full follower counts a lost member as having space | [Mended](bug-full-follower-counts-lost-member.md) |
+| Snapshots ignore the quota until the disk is full | [Mended](bug-snapshots-ignore-quota.md) |
+| A disk error in a compaction or a flush does not stop the node | [Mended](bug-disk-error-does-not-stop-node.md) |
+| A suspended machine wakes sure of its tokens | [Mended](bug-suspended-machine-trusts-revoked-token.md) |
+| A node that waits with a corrupt store serves gRPC with no limits | [Mended](bug-corrupt-node-serves-without-limits.md) |
+| A ghost range would block that node's rebuild | [Mended with the ghost](bug-recover-leaves-ghost-range.md), by reading: the node waits on the operator's list of ranges, which leaves out those that were reclaimed. The two were not staged together. |
+| `recover` has no remedy for a parent whose survivor missed a split, if the child lives elsewhere | [Mended](bug-recover-leaves-ghost-range.md): the parent gives up the child's keys. |
+| `node activate` through a stale seed may succeed without writing | [Mended](bug-activate-through-stale-node.md) |
+| `ms_left` overstates by the lag of applying | [Mended](bug-ms-left-overstates.md) |
+| `WithTimeout(math.MaxInt64)` overflows | [Mended](bug-longest-timeout-overflows.md) |
+| `GoAll` with a nil callback can block a stream's reader | [Mended](bug-callback-retry-overflows.md) |
+| An import's records inflate what a compaction claims (suspected later) | [Mended](bug-load-record-keeps-forgotten-ids.md) |
+
+They also named four things that this journal had never explained.
+
+| Sighting | Outcome |
+|---|---|
+| [Five calls returned up to 3.3 s after their context ended](audits.md) | Not examined. The program that saw it is not in the repository. |
+| [One reply that nobody asked for](redis-port.md) | Not examined again. One way to it was found and mended at the time, but the audit did not note the reply, so it cannot be shown to be that one. |
+| [A pair of nodes stayed apart after a reboot](separate-machines.md#a-link-that-did-not-come-back) | Not examined again. Such a pair now [goes on serving, and is named in `larch status`](bug-one-dead-link.md). |
+| [Commands given up after nodes had moved](../docs/faults.md) | Not examined. |
