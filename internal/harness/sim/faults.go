@@ -20,7 +20,7 @@ var faultKinds = []func(*run){
 	(*run).isolate, (*run).cutOneWay, (*run).cutAtRandom, (*run).resetLink, (*run).degradeNetwork, (*run).leaveBehind,
 	(*run).holdUp, (*run).flushLate, (*run).moveFolder, (*run).depose, (*run).readdress, (*run).rebootInTurn,
 	(*run).stutter, (*run).slowLinks, (*run).sale, (*run).surge, (*run).shortenTimeouts, (*run).stage, (*run).forgetMounts,
-	(*run).recoverHastily,
+	(*run).recoverHastily, (*run).hangDisk, (*run).crawlingDisk, (*run).cutLink, (*run).cutOffClients, (*run).cutPowerDuringChange,
 }
 
 // crashPoints lie between two steps that recovery must reconcile.
@@ -116,9 +116,29 @@ func (r *run) crashAtEvent() { r.trap(world.Pick(r.World, crashPoints...), r.Int
 // blackout cuts every machine's power, after which only what was synced is left anywhere.
 func (r *run) blackout() {
 	for _, m := range r.Machines {
-		r.restart(m, "is in a blackout")
-		world.Pick(r.World, m.LosePower, m.LoseUnsynced)()
+		r.cutPower(m)
 	}
+}
+
+func (r *run) cutPower(m *cluster.Machine) {
+	r.restart(m, "is in a blackout")
+	world.Pick(r.World, m.LosePower, m.LoseUnsynced)()
+}
+
+// cutPowerDuringChange moves a range, and cuts the power of all machines or of some when one has applied a step of that.
+func (r *run) cutPowerDuringChange() {
+	r.trap(observe.MembersChanged, r.IntN(4), func(*cluster.Machine) error {
+		share := world.Pick(r.World, 0.5, 1, 1)
+		r.later(r.Spread(10*time.Microsecond, 20*time.Millisecond), func() {
+			for _, m := range r.Machines {
+				if r.Chance(share) {
+					r.cutPower(m)
+				}
+			}
+		})
+		return nil
+	})
+	r.relocate()
 }
 
 // rebootInTurn is an operator who waits for each node to be ready. Other faults go on meanwhile.
@@ -237,6 +257,22 @@ func (r *run) slowDisk() {
 	r.fault(func() { m.SlowSync = 0 }, "%v's syncs take %v", m, m.SlowSync)
 }
 
+func (r *run) crawlingDisk() {
+	m := r.victim()
+	r.fault(r.crawl(m), "%v's disk crawls", m)
+}
+
+// crawl makes a disk so slow that it counts as stalled on and off.
+func (r *run) crawl(m *cluster.Machine) (mend func()) {
+	m.SlowSync = r.Between(time.Second, 4*time.Second)
+	return func() { m.SlowSync = 0 }
+}
+
+func (r *run) hangDisk() {
+	m := r.victim()
+	r.fault(m.HangDisk(), "%v's disk hangs", m)
+}
+
 // surge offers a machine more than it can do. The crowd's reads are of keys that nobody writes, and stay out of the history.
 func (r *run) surge() {
 	const waves, crowd, gap = 40, 30, 20 * time.Millisecond
@@ -324,6 +360,25 @@ func (r *run) cutOneWay() {
 	m, deaf := r.victim(), r.Chance(0.5)
 	mend := r.Cut(func(from, to *cluster.Machine) bool { return deaf && to == m || !deaf && from == m })
 	r.fault(mend, "%v is cut off one way", m)
+}
+
+func (r *run) cutLink() {
+	m := r.victim()
+	r.fault(r.cutOneLink(m), "one of %v's links is dead", m)
+}
+
+func (r *run) cutOffClients() {
+	m := r.victim()
+	r.load.CutOffFrom(m)
+	r.fault(func() { r.load.CutOffFrom(nil) }, "the Go clients cannot reach %v", m)
+}
+
+// cutOneLink cuts a link of m's, both ways or one.
+func (r *run) cutOneLink(m *cluster.Machine) (mend func()) {
+	other, bothWays := world.Pick(r.World, without(r.Machines, []*cluster.Machine{m})...), r.Chance(0.7)
+	return r.Cut(func(from, to *cluster.Machine) bool {
+		return from == m && to == other || bothWays && from == other && to == m
+	})
 }
 
 func (r *run) cutAtRandom() {

@@ -129,7 +129,7 @@ func (r *run) harm(m *cluster.Machine, old *disk.Disk) {
 		}
 		fallthrough
 	default:
-		m.Disk = old.Copy()
+		m.PutBack(old.Copy())
 		m.Disk.Free = m.Disk.Size / 2
 		r.Logf("FAULT: %v's disk is put back to an old copy", m)
 	}
@@ -176,9 +176,9 @@ func (r *run) recoverIfNeeded() {
 			if len(s.Waiting) > 0 && m != r.harmed {
 				waiting[id] = m
 			}
-			// A halted replica passes that on to the children of the splits that it applies.
+			// A halted replica passes that on to the children of the splits that it applies, or replays after a restart.
 			excused[id] = excused[id] || slices.ContainsFunc(r.recovered, func(d *keyspace.Descriptor) bool {
-				return d.IsDirectory() == s.Range.IsDirectory() && d.Overlaps(s.Range.Span)
+				return d.IsDirectory() == s.Range.IsDirectory() && (d.Overlaps(s.Range.Span) || d.End != "" && d.End == s.Range.Start)
 			})
 			if r.harmed != nil { // by any replica's account, since the one that waits may be behind
 				_, member := s.Range.On(r.harmed.ID)

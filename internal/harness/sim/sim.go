@@ -8,11 +8,10 @@
 //
 // A run begins with a fault phase, in which traffic, admin commands and faults are
 // all drawn at random. Then every fault is undone, and the cluster must recover,
-// repair itself and pass the last checks, each within a limit of simulated time.
+// repair itself, serve beside one fault that lasts, and pass the last checks, each within a limit of simulated time.
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -86,6 +85,9 @@ func Run(seed uint64, trace io.Writer) Result {
 	recovery := r.Now() - r.healedAt
 	r.Settle(r.Now()+repairLimit, r.NeedsRepair)
 	r.Require("every node is ready", repairLimit, r.AllReady)
+	if r.Config.Replicas > 1 && r.Chance(0.3) {
+		r.endure()
+	}
 	r.inspect()
 	r.requireNoneDisplaced()
 
@@ -159,31 +161,38 @@ func (r *run) when(limit time.Duration, ready func() bool, f func()) {
 
 // recover requires that within recoveryLimit every range takes a new write, and every replica applies it.
 func (r *run) recover() {
-	client, written := r.NewClient(), map[keyspace.RangeID]bool{}
-	writing := 0
+	write := r.probe(r.NewClient(), command.Del)
 	r.Settle(r.healedAt+recoveryLimit, func() error {
 		r.recoverIfNeeded()
 		if err := r.Lagging(); err != nil {
 			return err
 		}
+		return write()
+	})
+}
+
+// probe returns a function that sends a command to each range which has yet to answer one, and fails until all have.
+func (r *run) probe(via command.Submitter, op command.Op) func() error {
+	asked, open := map[keyspace.RangeID]bool{}, 0
+	return func() error {
 		for _, d := range r.Ranges() {
-			if d.IsDirectory() || written[d.ID] {
+			if d.IsDirectory() || asked[d.ID] {
 				continue
 			}
-			written[d.ID] = true
-			writing++
+			asked[d.ID] = true
+			open++
 			// The probe leaves nothing behind that a scan would see.
-			probe := command.Request{Key: d.Start + "\x00", Commands: []command.Command{{Op: command.Del}}}
-			client.Submit([]*command.Call{{Request: probe, Caller: command.CallerFunc(func(c *command.Call) {
-				written[d.ID] = c.Status == command.Done
-				writing--
+			probe := command.Request{Key: d.Start + "\x00", Commands: []command.Command{{Op: op}}}
+			via.Submit([]*command.Call{{Request: probe, Caller: command.CallerFunc(func(c *command.Call) {
+				asked[d.ID] = c.Status == command.Done
+				open--
 			})}})
 		}
-		if writing > 0 {
-			return errors.New("not every range has taken a new write")
+		if open > 0 {
+			return fmt.Errorf("not every range has answered a new %v", op)
 		}
 		return nil
-	})
+	}
 }
 
 // inspect puts a healthy cluster through what checks are left.

@@ -48,7 +48,7 @@ func (c *Client) SubmitWithin(call *command.Call, d time.Duration) {
 	c.streams.cluster.After(d, func() { c.Cancel(ticket) })
 }
 
-// CutOffFrom has the client's connections to a machine refused from now on.
+// CutOffFrom has the client's connections to a machine refused from now on, or to none if m is nil.
 func (c *Client) CutOffFrom(m *Machine) { c.streams.cutOff = m }
 
 // streams is a client's router.Links.

@@ -136,6 +136,29 @@ func (m *Machine) Stutter(spell time.Duration) (mend func()) {
 	return func() { mended = true }
 }
 
+// PutBack replaces the disk by an old copy. Its store may be an earlier one, and is not to be taken for one that has just been begun.
+func (m *Machine) PutBack(old *disk.Disk) { m.Disk, m.store = old, 0 }
+
+// diskPools are those whose tasks wait for the disk, besides the log's.
+var diskPools = []string{flushPool, "fetch", "catch-up", "compact", "compact-behind", "install", "snapshots-in", "snapshots-out", "fence", "directory"}
+
+// HangDisk keeps the log's next sync from returning, and the process from any other work on its disk, until mend is called.
+func (m *Machine) HangDisk() (mend func()) {
+	var mends []func()
+	mends = append(mends, m.Set(&Trap{Event: LogSync, Spring: func() error {
+		m.cluster.Wait(func(wake func()) { mends = append(mends, wake) })
+		return nil
+	}}))
+	if p := m.Process(); p != nil {
+		for _, pool := range p.Pools() {
+			if slices.Contains(diskPools, pool.Name) {
+				mends = append(mends, pool.Stall())
+			}
+		}
+	}
+	return func() { together(mends)() }
+}
+
 // Kill ends the process at this very instruction. The page cache and the marks stay.
 func (m *Machine) Kill() {
 	if m.instance != nil {

@@ -260,3 +260,10 @@ func (w *Workload) newID() string {
 	w.serial++
 	return "i" + strconv.FormatUint(w.serial, 10)
 }
+
+// CutOffFrom is cluster.Client's, for all the customers who use the Go client.
+func (w *Workload) CutOffFrom(m *cluster.Machine) {
+	for _, client := range w.clients {
+		client.CutOffFrom(m)
+	}
+}
