@@ -79,7 +79,7 @@ BAD = [(command, WRONGTYPE) for command in (
     "STOCK.RESERVE p c 1 1000", "STOCK.COMMIT p x", "STOCK.RELEASE p x", "STOCK.HOLDS p",
     "STOCK.EXTEND p x 1000", "STOCK.DEL p d",
 )] + [(command, ERR) for command in (
-    "NONSENSE", "MULTI", "SELECT 1", "GET", "GET ''", "SET '' v", "SET p", "SET p 1 NX XX", "SET p 1 IFEQ",
+    "NONSENSE", "EXEC", "SELECT 1", "GET", "GET ''", "SET '' v", "SET p", "SET p 1 NX XX", "SET p 1 IFEQ",
     "SET p 1 EX 10", "INCRBY p one", "INCRBY p 1.5", f"INCRBY p {MOST + 1}", "DEL", "MGET", "DEL p ''",
     ("SET", "K" * 1025, "v"), ("SET", "p", "v" * (MIB + 1)), ("STOCK.ADD", "s", 1, "i" * 129),
     "STOCK.GET", "STOCK.GET s s", "STOCK.ADD s 1", "STOCK.ADD s 1 ''", "STOCK.ADD s one x", f"STOCK.ADD s {MOST} y",
@@ -89,7 +89,7 @@ BAD = [(command, WRONGTYPE) for command in (
     "STOCK.HOLDS s AFTER", "RANGE a", "RANGE a b LIMIT", "RANGE a b LIMIT -1",
     "STOCK.EXTEND s later", "STOCK.EXTEND s later 0", f"STOCK.EXTEND s later {MOST}", "STOCK.DEL s", "STOCK.DEL s ''",
 )]
-NOTHING_CHANGED = [("STOCK.GET s", [5, 1]), ("GET p", "-7"), ("STOCK.ADD s 1 x", 6), ("STOCK.ADD s -1 z", 5)]
+NOTHING_CHANGED = [("MULTI", OK), ("INCR p", ERR), ("DISCARD", OK), ("STOCK.GET s", [5, 1]), ("GET p", "-7"), ("STOCK.ADD s 1 x", 6), ("STOCK.ADD s -1 z", 5)]
 REFUSALS_STAND = [
     ("DEL p", 1), ("STOCK.ADD p 1 a", WRONGTYPE), ("STOCK.SET p 1 b", WRONGTYPE), ("STOCK.RESERVE p c 1 1000", WRONGTYPE),
     ("STOCK.DEL p d", WRONGTYPE), ("STOCK.ADD p 2 a", CONFLICT), ("SET p -7 NX", OK),

@@ -10,7 +10,7 @@ before the node had joined, or while it could judge no token.
 
 **Test.** `TestNothingOfARefusedTransactionRuns`.
 
-**Cost.** A client that sees `MULTI` refused, and keeps the connection without `DISCARD`, has its later commands on keys refused. The error says what to send.
+**Cost.** A client that keeps the connection without `EXEC` or `DISCARD` has its later commands refused. The error says what to send, and [`MULTI` itself now succeeds](bug-refused-multi-shifts-replies.md).
 
 **Tried and failed.** No rule can spare that client. One that sends `MULTI`, is held up for a second and then sends the rest unread, puts the same bytes
 on the wire at the same times, so any timeout would apply a part of its transaction. To close the connection would make Lettuce and ioredis send the rest again on a new one.

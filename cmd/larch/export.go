@@ -3,10 +3,12 @@ package main
 import (
 	"bufio"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/cmd/larch/internal/bulk"
@@ -34,17 +36,12 @@ func (c *exportCmd) Run(ctx context.Context) error {
 		_, err := c.write(ctx, cluster, dataOut())
 		return err
 	}
-	// The file gets its name last, so that half an export is never taken for a whole one.
-	partial, err := os.Create(c.File + ".partial")
+	var rows int64
+	err = writeWhole(c.File, func(to io.Writer) (err error) {
+		rows, err = c.write(ctx, cluster, to)
+		return err
+	})
 	if err != nil {
-		return err
-	}
-	defer os.Remove(partial.Name())
-	rows, err := c.write(ctx, cluster, partial)
-	if err := errors.Join(err, partial.Sync(), partial.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(partial.Name(), c.File); err != nil {
 		return err
 	}
 	return c.print(map[string]int64{"rows": rows}, func() { fmt.Printf("Exported %s rows.\n", bench.Grouped(rows)) })
@@ -54,4 +51,24 @@ func (c *exportCmd) write(ctx context.Context, cluster *client.Client, to io.Wri
 	buffered := bufio.NewWriterSize(to, 256<<10)
 	rows, err := bulk.Export(buffered, cluster.Scan(ctx, c.Start, c.End, 0))
 	return rows, errors.Join(err, buffered.Flush())
+}
+
+// writeWhole gives a file its name last, so that half an export is never taken for a whole one. Until then it has a name that no other run has.
+func writeWhole(path string, write func(io.Writer) error) error {
+	partial, err := os.OpenFile(fmt.Sprintf("%s.%.8s.partial", path, rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	if err != nil {
+		return err
+	}
+	defer os.Remove(partial.Name())
+	if err := errors.Join(write(partial), partial.Sync(), partial.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(partial.Name(), path); err != nil {
+		return err
+	}
+	folder, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
 }

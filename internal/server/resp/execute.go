@@ -10,7 +10,7 @@ import (
 
 const (
 	notJoined      = tryAgain + "this node is not part of a cluster yet: run larch init, or start it with --join"
-	noTransactions = "ERR Larch has no transactions, and runs nothing from MULTI until EXEC or DISCARD; send these commands in a plain pipeline"
+	noTransactions = "Larch has no transactions, and runs nothing from MULTI until EXEC or DISCARD; send these commands in a plain pipeline"
 )
 
 func (c *conn) newTask() *task {
@@ -22,8 +22,8 @@ func (c *conn) newTask() *task {
 // execute fills in a command's task.
 func (c *conn) execute(t *task, name string, args []string) *task {
 	switch v := findVerb(name); {
-	case v == nil && c.boundsTransaction(name): // first, so that no other refusal lets the commands behind it through
-		t.refuse(noTransactions)
+	case c.inMulti && !strings.EqualFold(name, "QUIT") || v == nil && strings.EqualFold(name, "MULTI"):
+		c.abortTransaction(t, name) // first, so that no other refusal lets the commands behind it through
 	case v == nil && (strings.EqualFold(name, "POST") || strings.EqualFold(name, "Host:")):
 		// A web page is trying to smuggle commands to us in the body of a request.
 		c.quitting = true
@@ -46,8 +46,6 @@ func (c *conn) execute(t *task, name string, args []string) *task {
 		} else if err != nil {
 			t.refuse(err.Error())
 		}
-	case c.inMulti:
-		t.refuse(noTransactions)
 	default:
 		if problem := c.prepare(t, v, name, args); problem != "" {
 			t.refuse(problem)
@@ -60,15 +58,20 @@ func (c *conn) execute(t *task, name string, args []string) *task {
 
 func (v *verb) help(name string) string { return "usage: " + strings.ToUpper(name) + " " + v.usage }
 
-// boundsTransaction reports whether a verb begins or ends a transaction, and notes which. Clients send one without
-// waiting to hear that MULTI failed, and a pause in it proves nothing, so all of it is refused, however late it comes.
-func (c *conn) boundsTransaction(name string) bool {
-	begins := strings.EqualFold(name, "MULTI")
-	if !begins && !strings.EqualFold(name, "EXEC") && !strings.EqualFold(name, "DISCARD") {
-		return false
+// abortTransaction answers a command of a transaction as Redis does one that is doomed. A pause proves nothing, so all
+// of it is refused, however late it comes. MULTI itself is not, or go-redis would leave the later replies for its next caller.
+func (c *conn) abortTransaction(t *task, name string) {
+	switch {
+	case !c.inMulti:
+		c.inMulti, t.text = true, ok
+	case strings.EqualFold(name, "DISCARD"):
+		c.inMulti, t.text = false, ok
+	case strings.EqualFold(name, "EXEC"):
+		c.inMulti = false
+		t.refuse("EXECABORT " + noTransactions)
+	default:
+		t.refuse("ERR " + noTransactions)
 	}
-	c.inMulti = begins
-	return true
 }
 
 // prepare gives t its parts, or says what is wrong with any of them.

@@ -35,20 +35,21 @@ func TestBadInputChangesNothing(t *testing.T) {
 	} {
 		c.script(bad + " => -ERR")
 	}
-	c.script("MULTI => -ERR", "INCR a => -ERR", "EXEC => -ERR", "PING => PONG")
+	c.script("EXEC => -ERR", "DISCARD => -ERR", "PING => PONG")
 }
 
 func TestNothingOfARefusedTransactionRuns(t *testing.T) {
 	s := serveUnopened(t, Config{})
 	early := s.dial(t)
-	early.script("MULTI => -ERR")
+	early.script("MULTI => OK")
 	s.open(new(fake))
-	early.script("INCR n => -ERR", "EXEC => -ERR")
+	early.script("INCR n => -ERR", "EXEC => -EXECABORT")
 
 	c := s.dial(t)
-	for _, end := range []string{"EXEC", "discard"} {
-		for _, line := range []string{"multi", "INCR n", "INCR n", end} { // the socket runs dry after each
-			c.script(line + " => -ERR")
+	for _, end := range []string{"EXEC => -EXECABORT", "discard => OK"} {
+		// The socket runs dry after each.
+		for _, line := range []string{"multi => OK", "INCR n => -ERR", "MULTI => -ERR", "PING => -ERR", "INCR n => -ERR", end} {
+			c.script(line)
 		}
 		c.script("GET n => nil")
 	}
