@@ -1,12 +1,19 @@
-# Open: a copy that was recovered at its original's address, on a network of its own, overrules the cluster if it is put in the original's place
+# Open: a copy that was recovered at its original's address overrules nodes that have not seen the original go further
 
-**How it showed.** A folder is copied, and `recover` is run on the copy where it has the same address and can reach nobody. Later it is started in the original's place, and the cluster's replicas are replaced by its own.
+**How it showed.** A folder is copied, and `recover` is run on the copy where it has the same address and can reach nobody. Later the original is stopped, the other nodes are restarted, and the copy is started in the original's place.
+The cluster's replicas are replaced by its own.
 
-**Cause.** [Copies are checked when they move](bug-staging-folder-rewrites-production.md), and this one has not. It is heard like any node that restarts.
+**Found by.** An independent attack on the fixes for [copies of folders](bug-staging-folder-rewrites-production.md).
 
-**Why it is open.** If the original has not run since the copy was made, this is exactly [a `recover` behind a cut](bug-majority-behind-a-cut.md), and one side must win. If it has, a record of each node's progress, checked on
-every connection, could tell the two apart. Larch keeps none, and that has not been tried. The replaced replicas are written to `aside/` if there is room.
+**Cause.** [Such a copy is known](bug-recovered-copy-overrules-cluster.md) only by a process that has seen the original go further, or once a majority has recorded that. One node that believes it tells all the others.
+
+**Why no fix is possible.** In the twin every node was lost, the operator went on from a backup, and the others have now returned. They have the same folders, have just started, and hear the same words, and they must be rebuilt.
+Only the order of the reform and their last writes differs, and no message connects the two. If the original has not run since the copy was made, it is [a `recover` behind a cut](bug-majority-behind-a-cut.md).
+
+A node that remembers nothing could first ask others, of which some may. But in the twin it is one of a majority that was given up, and what that acknowledges while it waits for answers is lost.
+
+**Tried.** The record of each node's progress closed the case in which the others have kept running. The replaced replicas are written to `aside/` if there is room.
 
 **What to do.** Never start a folder on which `recover` was run in a cluster that did not need it.
 
-**Test.** The scenario `known-issue-fork-at-own-address` is expected to fail.
+**Test.** The scenario `known-issue-fork-at-own-address` is expected to fail. The twin is `recover-from-old-copy`.

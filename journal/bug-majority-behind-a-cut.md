@@ -8,6 +8,7 @@
 No message passes between the sides, so each must act as in its twin, and both acknowledge writes to one key. Only one history can then stand.
 
 **Tried.** `recover` refuses if any node that it reaches is [in touch with the others](bug-recover-overrules-live-leader.md). The losing side writes its state to `aside/` if there is room.
+[The record of each node's progress](bug-recovered-copy-overrules-cluster.md) lets the majority win if the survivor was an old copy, but says nothing against one that was current.
 
 **What to do.** Make sure that the missing nodes are down before you confirm.
 

@@ -7,7 +7,8 @@
 **Why no fix is possible.** In the twin, [a staging cluster is made from a copy of one folder](bug-staging-from-one-folder.md), whose original has not run since, and is given production's `--join`. The two see the same
 folder at the same new address with the same reform. To give way here is to be erased there. Of the two mistakes, this one erases nothing.
 
-**Tried and failed.** Believing the move is what Larch did before, and it lost production's counts.
+**Tried and failed.** Believing the move is what Larch did before, and it lost production's counts. [The record of each node's progress](bug-recovered-copy-overrules-cluster.md) does not help:
+it can show that a folder is not the latest, but here it is the latest in both twins.
 
 **What to do.** Recover the survivor at its old address, or empty the lost nodes' folders before they start. One of them that returns alone does believe the survivor.
 

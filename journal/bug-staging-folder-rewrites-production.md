@@ -15,6 +15,6 @@
 **Cost.** A node that has been away while others moved or joined, and cannot reach its directory, believes them two seconds later than it did.
 A survivor that was moved and then recovered [looks like a copy too](bug-moved-survivor-ignored.md).
 
-**What is left.** [A seed without a majority](bug-fork-meets-lone-seed.md), and [a copy that never moved](bug-fork-at-own-address.md).
+**What is left.** A seed without a majority, and a copy that never moved: see [the next fix](bug-recovered-copy-overrules-cluster.md).
 
 **Tried and failed.** Going by live addresses alone misses a copy of one folder, which has moved nobody else.

@@ -3,6 +3,7 @@ package fence
 import (
 	"testing"
 
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
 )
 
@@ -41,6 +42,25 @@ func TestWhatWaitsForAStalledDiskIsBounded(t *testing.T) {
 		f.Learn(2, 2)
 		if !f.WhenSaved(bytes, count) {
 			t.Error("a save did not release the waiters' bytes")
+		}
+	}
+}
+
+func TestAHistoryLacksOnlyWhatAnotherCopyHasDone(t *testing.T) {
+	var h History
+	for i := range keyspace.Incarnation(maxHistory + 1) {
+		h = h.With(Position{Incarnation: 10 * (i + 1), Syncs: 100})
+	}
+	for seen, want := range map[Position]bool{
+		{}:         false,
+		{10, 1000}: false, // too long ago to tell
+		{30, 100}:  false,
+		{30, 101}:  true,
+		{35, 1}:    true,
+		{1000, 1}:  true,
+	} {
+		if h.Lacks(seen) != want {
+			t.Errorf("that it lacks %v should be %v", seen, want)
 		}
 	}
 }

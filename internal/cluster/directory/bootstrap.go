@@ -32,9 +32,9 @@ type Profile struct {
 	IDWindow   time.Duration   // that it would bootstrap a cluster with
 
 	// The rest is a member's, and shows what history it has had.
-	Addresses []command.Record     // of the nodes that have moved, itself included
-	Version   uint64               // of its cache
-	Reformed  *keyspace.Descriptor // of one of its replicas in the latest generation, if that is not the first
+	Addresses []command.Record // of the nodes that have moved, itself included
+	Version   uint64           // of its cache
+	Past
 }
 
 // Listening returns the profile with which a member asks a node that is not its seed. That gives no address, and so teaches nothing.

@@ -44,8 +44,8 @@ type Config struct {
 	Fence    *fence.Fence
 	Files    Files
 	Logger   *slog.Logger
-	// Reformed returns what the node's Profile has under that name. Nil means that it has no replicas.
-	Reformed func() *keyspace.Descriptor
+	// Past returns the node's. Nil means that it has no replicas.
+	Past func() Past
 }
 
 // Directory is a node's cache of the directory, and its way of writing to it.
@@ -70,8 +70,8 @@ type Directory struct {
 
 // Open loads what the node saved, and registers with Mux.
 func Open(cfg Config) (*Directory, error) {
-	if cfg.Reformed == nil {
-		cfg.Reformed = func() *keyspace.Descriptor { return nil }
+	if cfg.Past == nil {
+		cfg.Past = func() Past { return Past{} }
 	}
 	d := &Directory{Cache: NewCache(), cfg: cfg}
 	d.writer.cache = d.Cache

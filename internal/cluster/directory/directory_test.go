@@ -154,7 +154,7 @@ func (c *testCluster) start(self Node, f files) *testNode {
 	}
 	tracker.Start(liveness.Self{
 		Report: func() liveness.Report { return liveness.Report{Directory: n.Version()} },
-		Vitals: func() liveness.Vitals { return liveness.Vitals{} }, Syncing: func() time.Duration { return 0 },
+		Vitals: func() liveness.Vitals { return liveness.Vitals{} }, Syncs: func() uint64 { return 0 }, Syncing: func() time.Duration { return 0 },
 	})
 	n.Start(c)
 	return n

@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/fence"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/wire"
 )
 
 // forkPrefix begins the name of a record that remembers a trace of another history, once that is proven to be one.
@@ -19,16 +21,68 @@ const forkPrefix = "fork/"
 var ErrForked = errors.New("the data folder has run in another cluster, made of copies of this one's folders, so nothing in it can be trusted here; " +
 	"mend --join, or empty the folder")
 
+// ErrOutrun turns away a member for good: larch recover was run on a copy of its folder, while the cluster went on with the original.
+var ErrOutrun = errors.New("larch recover was run on this data folder, which is an old copy: the cluster has run on with a later one; " +
+	"start the node on its own folder, or on an empty one")
+
+// Past is what a member shows of where its folder has been.
+type Past struct {
+	Reformed *keyspace.Descriptor // of one of its replicas in the latest generation, if that is not the first
+	History  fence.History
+}
+
+// Encode returns nothing unless there has been a reform, since the rest then does not matter.
+func (p Past) Encode() []byte {
+	if p.Reformed == nil {
+		return nil
+	}
+	return p.History.Append(p.Reformed.Append(nil))
+}
+
+// DecodePast undoes Encode.
+func DecodePast(b []byte) (Past, error) {
+	if len(b) == 0 {
+		return Past{}, nil
+	}
+	r := wire.Read(b)
+	p := Past{keyspace.ReadDescriptor(&r), fence.ReadHistory(&r)}
+	if r.Err() != nil {
+		return Past{}, r.Err()
+	}
+	return p, nil
+}
+
+// VetPast refuses a node that brings a reform which we have not heard of, made on a folder that lacks something which we have seen that node do.
+//
+// The folder may be a stray copy. Or it may be a backup, from which an operator went on when all else seemed lost, and then we must give way.
+// But that is only for nodes that were down. So what we have seen is kept in memory alone: a process that has it was running at the time of
+// the reform, or else has heard the original since.
+func (d *Directory) VetPast(node keyspace.NodeID, p Past) error {
+	if p.Reformed == nil {
+		return nil
+	}
+	if (p.History.Lacks(d.cfg.Liveness.Seen(node)) || d.Record(forkPrefix+outrunTrace(node, p)).Epoch != 0) && !d.knowsOf(p.Reformed) {
+		return fmt.Errorf("larch recover was run on an old copy of n%d's folder, while this node was running; stop that copy, "+
+			"or restart this node if the copy is to replace the cluster's data", node)
+	}
+	return nil
+}
+
+func outrunTrace(node keyspace.NodeID, p Past) string {
+	return fmt.Sprintf("outrun/%d/%d", node, keyspace.GenerationOf(p.Reformed.Epoch))
+}
+
 // vet decides whether a member that asks us as its seed, or answers us as ours, shares our history. Only then may it teach us anything.
 // asker is whichever of the two has asked, and so may be about to hear, or to say, that it has moved.
 //
 // Copies that run apart keep the cluster's id, and their logs and incarnations look later than the real ones.
-// They can be heard only by being taken for nodes that have moved, so this is the one place where they can be stopped. Two things give them away:
+// Unless one takes its original's address, they can be heard only by being taken for nodes that have moved. Three things give them away:
 //
 //   - They have had dealings with a node at one address, which we hear at another. One of us is wrong about that node, and it
 //     may be we. So this lasts only while we hear it, and if it is an old copy it will find out from its own seeds.
 //   - They bear a trace of a decision that the cluster never took, though the cluster goes on deciding without them.
 //     That is proof, and is remembered for a day when the cluster cannot.
+//   - They have been reformed from a state that we have seen their node leave behind. That needs no majority, and every connection is checked for it: see VetPast.
 //
 // A trace alone proves nothing while we have no majority, since it is we who may have been away. We then believe it, as we must to find the others again.
 // Nor does a majority prove anything if it may be one that larch recover has given up.
@@ -44,14 +98,20 @@ func (d *Directory) vet(p Profile, asker keyspace.NodeID, done func(error)) {
 	var look func(wait time.Duration)
 	look = func(wait time.Duration) {
 		current, trace, moved := current.Load() && !d.mayBeGivenUp(p), d.traceOf(p), d.addresses.movesLive(p.Addresses, asker)
+		outrun, verdict := d.VetPast(p.Node, p.Past), ErrForked
+		if outrun != nil {
+			verdict = ErrOutrun
+		}
 		switch {
 		case trace != "" && d.Record(forkPrefix+trace).Epoch != 0:
-			done(ErrForked)
+			done(verdict)
 		case trace != "" && current:
 			d.cfg.Logger.Error("ignoring a node whose folder has run in a cluster of copies; check every node's --join", "trace", trace, "addr", p.Addr)
-			d.writer.publish(command.Record{Name: forkPrefix + trace, Epoch: 1}, func(error) { done(ErrForked) })
+			d.writer.publish(command.Record{Name: forkPrefix + trace, Epoch: 1}, func(error) { done(verdict) })
 		case wait > 0 && (trace != "" || moved != 0):
 			d.cfg.Runtime.After(movePoll, func() { look(wait - movePoll) })
+		case outrun != nil:
+			done(outrun)
 		case moved != 0:
 			done(fmt.Errorf("%s has n%d at another address than the one at which it is running; if its folder has run in a cluster of copies, mend --join", p.Addr, moved))
 		default:
@@ -78,6 +138,9 @@ func (d *Directory) traceOf(p Profile) string {
 	// At its own address, it is the node itself that an operator has gone on from.
 	if r := p.Reformed; r != nil && known.Addr != p.Addr && !d.knowsOf(r) {
 		return fmt.Sprintf("reform/%d/%d", p.Node, keyspace.GenerationOf(r.Epoch))
+	}
+	if d.VetPast(p.Node, p.Past) != nil {
+		return outrunTrace(p.Node, p.Past)
 	}
 	return ""
 }

@@ -18,8 +18,8 @@ type Welcome struct {
 	Node    keyspace.NodeID
 	Records []command.Record // enough to reach the other nodes
 
-	Seed     keyspace.NodeID      // the member that answers
-	Reformed *keyspace.Descriptor // as in its Profile
+	Seed keyspace.NodeID // the member that answers
+	Past                 // of that member
 }
 
 // Save keeps a welcome's records where Open will find them.
@@ -113,13 +113,13 @@ func (d *Directory) predecessor(p Profile) (last Node, found bool) {
 }
 
 func (d *Directory) welcome(id keyspace.NodeID) Welcome {
-	return Welcome{Cluster: d.cfg.Cluster, Node: id, Records: d.Records(""), Seed: d.cfg.Self.ID, Reformed: d.cfg.Reformed()}
+	return Welcome{Cluster: d.cfg.Cluster, Node: id, Records: d.Records(""), Seed: d.cfg.Self.ID, Past: d.cfg.Past()}
 }
 
 // Greet takes what is news in a welcome to a node that was a member already, unless it comes from a cluster of copies.
 func (d *Directory) Greet(w Welcome) {
 	seed, _ := w.Fleet().Node(w.Seed)
-	told := Profile{Node: w.Seed, Addr: seed.Addr, Store: seed.Store, Reformed: w.Reformed}
+	told := Profile{Node: w.Seed, Addr: seed.Addr, Store: seed.Store, Past: w.Past}
 	for _, rec := range w.Records {
 		told.Version = max(told.Version, rec.Version)
 		if _, ok := parseAddress(rec); ok {

@@ -49,9 +49,9 @@ func (p *pair) start(id keyspace.NodeID, replicas func() []host.Status) *readine
 	port := p.net.Port(id, rt, mux)
 	tracker := liveness.New(liveness.Config{Runtime: rt, Clock: clustertime.NewClock(rt), Network: port, Mux: mux, Fence: fence.New(fence.Config{Runtime: rt})})
 	tracker.Start(liveness.Self{
-		Report:  func() liveness.Report { return liveness.Report{} },
-		Vitals:  func() liveness.Vitals { return liveness.Vitals{} },
-		Syncing: func() time.Duration { return 0 },
+		Report: func() liveness.Report { return liveness.Report{} },
+		Vitals: func() liveness.Vitals { return liveness.Vitals{} },
+		Syncs:  func() uint64 { return 0 }, Syncing: func() time.Duration { return 0 },
 	})
 	tracker.Watch(3 - id)
 	sched.Every(rt, time.Second, func() { tracker.Watch(3 - id) })

@@ -256,6 +256,40 @@ func TestANodeThatJoinedAClusterOfCopiesIsTurnedAway(t *testing.T) {
 	c.requireNoneDisplaced()
 }
 
+func TestARecoveredCopyInItsOriginalsPlaceIsTurnedAway(t *testing.T) {
+	t.Parallel()
+	c := start(t, devcluster.Config{})
+	c.script("STOCK.ADD k 1 a -> 1")
+	c.verify()
+	for _, n := range c.Nodes() {
+		n.Kill()
+	}
+	n3 := c.Node(2)
+	original, copied := n3.Spec, elsewhere(t, n3)
+	n3.Spec = copied
+	spawn(t, n3)
+	awaitLog(t, n3, "started")
+	larch(t, "", "recover", "--yes", "--addr", n3.Addr).prints()
+	n3.Kill()
+	n3.Spec = original
+	spawn(t, c.Nodes()...)
+	c.script("STOCK.ADD k 1 b -> 2")
+	c.verify()
+	n3.Kill()
+	n3.Spec = copied
+	spawn(t, n3)
+	eventually(t, func() error {
+		if n3.Running() || !strings.Contains(n3.LogTail(), "the cluster has run on with a later one") {
+			return errors.New("the copy has not been told to stop")
+		}
+		return nil
+	})
+	n3.Spec = original
+	must(t, n3.Start(bounded(t)))
+	c.script("STOCK.ADD k 1 c -> 3")
+	c.verify()
+}
+
 func TestNodesThatStartedWithoutTheirDisksServeOnceTheyHaveThem(t *testing.T) {
 	t.Parallel()
 	c := start(t, devcluster.Config{})

@@ -304,7 +304,13 @@ var bugs = []bug{
 		{"cluster/directory/forks.go", `case trace != "" && current:`, `case current && false:`},
 	}},
 	{name: "welcome-omits-reform", edits: []edit{
-		{"cluster/directory/join.go", ", Reformed: w.Reformed}", "}"},
+		{"cluster/directory/join.go", ", Past: w.Past}", "}"},
+	}},
+	{name: "outrun-folder-is-heard", edits: []edit{
+		{"cluster/directory/forks.go", "p.History.Lacks(d.cfg.Liveness.Seen(node)) ||", ""},
+	}},
+	{name: "outrun-folder-is-forgotten", edits: []edit{
+		{"cluster/directory/forks.go", "d.Record(forkPrefix+outrunTrace(node, p)).Epoch != 0", "false"},
 	}},
 	{name: "fork-is-forgotten", edits: []edit{
 		{"cluster/directory/forks.go", "d.Record(forkPrefix+trace).Epoch != 0:", "false:"},

@@ -78,6 +78,7 @@ type Self struct {
 	Report   func() Report
 	Vitals   func() Vitals
 	Syncing  func() time.Duration // for how long the log's present sync has been going
+	Syncs    func() uint64        // how many the log has had
 	IDWindow time.Duration
 }
 
@@ -97,6 +98,7 @@ type Tracker struct {
 	detector detector
 	lastTick time.Duration
 	runs     map[keyspace.NodeID]run
+	seen     map[keyspace.NodeID]fence.Position
 	doubt    doubt
 }
 
@@ -120,6 +122,7 @@ type link struct {
 type heartbeat struct {
 	Report
 	incarnations   fence.Stamp
+	syncs          uint64
 	boot, echoBoot uint64
 	stamp, echo    time.Duration
 	cluster        time.Duration
@@ -135,6 +138,7 @@ type heartbeat struct {
 // New returns a Tracker that is silent until Start.
 func New(cfg Config) *Tracker {
 	t := &Tracker{cfg: cfg, boot: cfg.Runtime.Random()>>(64-clustertime.BootBits) | 1, links: map[keyspace.NodeID]*link{}, runs: map[keyspace.NodeID]run{}}
+	t.seen = map[keyspace.NodeID]fence.Position{}
 	t.detector = detector{Tuning: cfg.Tuning, self: vitals{next: 1}}
 	t.health.Store(new(health.State))
 	t.publish()
@@ -172,6 +176,13 @@ func (t *Tracker) Get(node keyspace.NodeID) Neighbour { return (*t.known.Load())
 
 // All returns every neighbour. The map must not be changed.
 func (t *Tracker) All() map[keyspace.NodeID]Neighbour { return *t.known.Load() }
+
+// Seen returns the furthest that this process has known a node's folder to have come. That too is no hint.
+func (t *Tracker) Seen(node keyspace.NodeID) fence.Position {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.seen[node]
+}
 
 // Echo is a neighbour's answer to one of our heartbeats. Unlike Live it is no hint, and makes no allowance for pauses.
 type Echo struct {
@@ -272,7 +283,7 @@ func review(links []*link, now time.Duration, paused bool) (died []keyspace.Node
 // send completes a heartbeat that has its report, its stamp and its reason.
 func (t *Tracker) send(l *link, b heartbeat) {
 	b.incarnations, b.boot, b.cluster, b.era = t.cfg.Fence.Stamp(l.node), t.boot, t.cfg.Clock.Now(), t.cfg.Clock.Era()
-	b.echoBoot, b.echo, b.watching = l.Boot, l.theirStamp, b.stamp <= l.wantedUntil
+	b.echoBoot, b.echo, b.watching, b.syncs = l.Boot, l.theirStamp, b.stamp <= l.wantedUntil, t.self.Syncs()
 	t.cfg.Network.Send(l.node, peer.Heartbeat, b.append(make([]byte, 0, 128)))
 }
 
@@ -297,6 +308,9 @@ func (t *Tracker) receive(from keyspace.NodeID, message []byte) error {
 	before := l.Neighbour
 	t.meet(from, b.boot, report, now)
 	t.hearWitness(from, &b)
+	if seen := t.seen[from]; cmp.Or(cmp.Compare(b.incarnations.From, seen.Incarnation), cmp.Compare(b.syncs, seen.Syncs)) > 0 {
+		t.seen[from] = fence.Position{Incarnation: b.incarnations.From, Syncs: b.syncs}
+	}
 	if b.boot != l.Boot || b.stamp >= l.theirStamp { // or it has been overtaken
 		t.hear(l, &b, now)
 	}
@@ -358,7 +372,7 @@ func (t *Tracker) announce(nodes ...keyspace.NodeID) {
 }
 
 func (b *heartbeat) append(out []byte) []byte {
-	out = wire.Fixed(wire.Fixed(b.incarnations.Append(out), b.boot), b.echoBoot)
+	out = wire.Fixed(wire.Fixed(wire.Uint(b.incarnations.Append(out), b.syncs), b.boot), b.echoBoot)
 	out = wire.Uint(wire.Int(wire.Int(wire.Int(out, b.stamp), b.echo), b.cluster), b.era)
 	out = b.Store.Append(wire.Bool(wire.Bool(out, b.watching), b.hurry))
 	out = wire.Int(wire.Uint(b.probe.append(b.State.Append(out)), b.answered), b.syncing)
@@ -367,7 +381,7 @@ func (b *heartbeat) append(out []byte) []byte {
 
 func readHeartbeat(message []byte) (heartbeat, error) {
 	r := wire.Read(message)
-	b := heartbeat{incarnations: fence.ReadStamp(&r), boot: r.Fixed(), echoBoot: r.Fixed()}
+	b := heartbeat{incarnations: fence.ReadStamp(&r), syncs: r.Uint(), boot: r.Fixed(), echoBoot: r.Fixed()}
 	b.stamp, b.echo, b.cluster, b.era = time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int()), r.Uint()
 	b.watching, b.hurry, b.Store = r.Bool(), r.Bool(), keyspace.ReadStoreID(&r)
 	b.State, b.probe, b.answered, b.syncing = health.Read(&r), readProbe(&r), r.Uint(), time.Duration(r.Int())

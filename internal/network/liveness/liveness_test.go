@@ -45,7 +45,7 @@ func (p *pair) start(id keyspace.NodeID) *node {
 	port := p.net.Port(id, n.process, mux)
 	n.Tracker = New(Config{Runtime: n.process, Clock: clustertime.NewClock(n.process), Network: port, Mux: mux, Fence: fence.New(fence.Config{Runtime: n.process})})
 	n.OnChange(func(keyspace.NodeID) { n.changes++ })
-	n.Start(Self{Report: func() Report { return n.says }, Vitals: func() (none Vitals) { return }, Syncing: func() time.Duration { return 0 }})
+	n.Start(Self{Report: func() Report { return n.says }, Vitals: func() (none Vitals) { return }, Syncs: func() uint64 { return 0 }, Syncing: func() time.Duration { return 0 }})
 	port.Listen()
 	sched.Every(n.process, heartbeatPeriod, func() {
 		if n.watching {

@@ -51,7 +51,7 @@ func newTrio() *trio {
 			Runtime: n.process, Clock: clustertime.NewClock(n.process), Network: port, Mux: mux,
 			Fence: fence.New(fence.Config{Runtime: n.process}), Tuning: DefaultTuning(),
 		})
-		n.Start(Self{Report: func() Report { return Report{State: health.State{Slow: n.Slow()}} }, Vitals: n.read, Syncing: func() time.Duration { return n.syncing }})
+		n.Start(Self{Report: func() Report { return Report{State: health.State{Slow: n.Slow()}} }, Vitals: n.read, Syncs: func() uint64 { return 0 }, Syncing: func() time.Duration { return n.syncing }})
 		port.Listen()
 		sched.Every(n.process, heartbeatPeriod, func() { n.Watch(id%3 + 1) })
 		c.nodes[id] = n

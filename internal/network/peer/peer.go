@@ -6,7 +6,7 @@
 // itself. Package transport carries them over TCP; the simulator has its own.
 //
 // A node is heard only by those who have it on record at the address where it listens.
-// A sender anywhere else may be running on a copy of its folder.
+// A sender anywhere else may be running on a copy of its folder. So may one whose past they refuse: see Registry.
 package peer
 
 import "github.com/larchkv/larch/internal/base/keyspace"
@@ -62,6 +62,16 @@ type Network interface {
 	// that node, or it is known to be unreachable, the message is dropped and Send
 	// returns false. True promises nothing.
 	Send(to keyspace.NodeID, topic Topic, message []byte) bool
+}
+
+// A Registry tells a Network where the nodes are, and which of them to hear. Its methods do not block.
+type Registry interface {
+	// Address returns where a node listens, or "" if that is not known.
+	Address(keyspace.NodeID) string
+	// Past returns what this node says of its folder whenever it connects.
+	Past() []byte
+	// VetPast says why a node that connects with that past must not be heard, if it must not.
+	VetPast(from keyspace.NodeID, past []byte) error
 }
 
 // Buffered is a Network that holds what it is sent for a while.

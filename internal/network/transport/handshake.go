@@ -25,7 +25,7 @@ const (
 	// format is the version of everything that nodes say to each other.
 	format = 7
 
-	maxHelloBytes = 1 << 10
+	maxHelloBytes = 3 << 10 // a past may have two keys in it
 	// paddingBytes follow the last hello. They fill a packet, even a jumbo one.
 	paddingBytes     = 10 << 10
 	handshakeTimeout = 3 * time.Second
@@ -37,11 +37,12 @@ type hello struct {
 	cluster  uint64
 	from, to keyspace.NodeID
 	address  string // where from listens
+	past     string // see peer.Registry
 }
 
 func (h hello) append(b []byte) []byte {
 	b = wire.Fixed(wire.Bool(wire.Uint(b, h.format), h.secure), h.cluster)
-	return wire.Bytes(wire.Uint(wire.Uint(b, h.from), h.to), h.address)
+	return wire.Bytes(wire.Bytes(wire.Uint(wire.Uint(b, h.from), h.to), h.address), h.past)
 }
 
 // readHello decodes no more than the number of a format that it does not know.
@@ -54,7 +55,7 @@ func readHello(from io.Reader) (hello, error) {
 	h := hello{format: r.Uint()}
 	if h.format == format {
 		h.secure, h.cluster = r.Bool(), r.Fixed()
-		h.from, h.to, h.address = keyspace.NodeID(r.Uint()), keyspace.NodeID(r.Uint()), r.Text()
+		h.from, h.to, h.address, h.past = keyspace.NodeID(r.Uint()), keyspace.NodeID(r.Uint()), r.Text(), r.Text()
 	}
 	return h, r.Err()
 }
@@ -100,6 +101,9 @@ func (n *Network) greet(conn net.Conn, to keyspace.NodeID, address string) (net.
 	conn.SetDeadline(time.Now().Add(handshakeTimeout))
 	defer conn.SetDeadline(time.Time{})
 	h := hello{format: format, cluster: n.cfg.Cluster, from: n.cfg.Node, to: to, address: n.cfg.Advertise}
+	if n.cfg.Past != nil {
+		h.past = string(n.cfg.Past())
+	}
 	if n.cfg.TLS == nil {
 		return conn, offer(conn, magic, h)
 	}
@@ -186,6 +190,10 @@ func (n *Network) checkIdentity(h hello) refusal {
 	case h.address != onRecord:
 		return refusal(fmt.Sprintf("the dialler is node %d at %s, but the listener knows that node at %s: if it has moved, this passes "+
 			"once its --join names a node that stayed, and if it runs on a copy of that node's folder, stop it", h.from, h.address, onRecord))
+	case n.cfg.VetPast != nil:
+		if err := n.cfg.VetPast(h.from, []byte(h.past)); err != nil {
+			return refusal(err.Error())
+		}
 	}
 	return ""
 }

@@ -48,8 +48,12 @@ type Config struct {
 	Advertise string // where others can reach this node
 	// Address says where a node listens, or "" if it does not know. A dialler that gives any other address is refused.
 	Address func(keyspace.NodeID) string
-	Mux     *peer.Mux
-	Logger  *slog.Logger
+	// Past and VetPast, if set, are those of a peer.Registry.
+	Past    func() []byte
+	VetPast func(keyspace.NodeID, []byte) error
+
+	Mux    *peer.Mux
+	Logger *slog.Logger
 
 	// Budget has the memory for what waits to be sent. Nil means that of an ample node.
 	Budget *budget.Budget

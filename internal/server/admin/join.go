@@ -30,7 +30,7 @@ func (s membership) Join(ctx context.Context, request *adminpb.Profile) (*adminp
 	err = await(ctx, func(done func(error)) {
 		m.Directory.Admit(profile, func(w directory.Welcome, err error) {
 			reply.Cluster, reply.Node, reply.Records = w.Cluster, uint32(w.Node), adminpb.EncodeRecords(w.Records)
-			reply.Seed, reply.Reformed = uint32(w.Seed), adminpb.EncodeRange(w.Reformed)
+			reply.Seed, reply.Past = uint32(w.Seed), w.Past.Encode()
 			done(err)
 		})
 	})

@@ -80,7 +80,7 @@ func toStatus(err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case errors.Is(err, directory.ErrOtherCluster), errors.Is(err, directory.ErrRemoved), errors.Is(err, directory.ErrNoNode),
+	case errors.Is(err, directory.ErrOtherCluster), errors.Is(err, directory.ErrRemoved), errors.Is(err, directory.ErrNoNode), errors.Is(err, directory.ErrOutrun),
 		errors.Is(err, errTokenExists), errors.Is(err, errNoSuchToken), errors.Is(err, auth.ErrBadToken):
 		return refusal(err)
 	default:

@@ -42,7 +42,7 @@ func serveAlone(t *testing.T) service {
 			Fatal: func(err error) { panic(err) }, MemoryBytes: memoryBytes, SegmentBytes: 1 << 20,
 		},
 		Host: host.DefaultTuning(1, memoryBytes), Rebalancer: rebalancer.DefaultTuning(), Mux: new(peer.Mux),
-		Connect:  func(datadir.Identity, func(keyspace.NodeID) string) peer.Network { return alone{} },
+		Connect:  func(datadir.Identity, peer.Registry) peer.Network { return alone{} },
 		OnMember: func(*core.Member) {},
 	})
 	must(t, err)

@@ -24,10 +24,11 @@ func (c *Client) Join(ctx context.Context, addr string, self directory.Profile) 
 		return directory.Welcome{}, explain(addr, err)
 	}
 	records, err := adminpb.DecodeRecords(reply.Records)
+	past, malformed := directory.DecodePast(reply.Past)
 	return directory.Welcome{
 		Cluster: reply.Cluster, Node: keyspace.NodeID(reply.Node), Records: records,
-		Seed: keyspace.NodeID(reply.Seed), Reformed: adminpb.DecodeBounds(reply.Reformed),
-	}, explain(addr, err)
+		Seed: keyspace.NodeID(reply.Seed), Past: past,
+	}, explain(addr, cmp.Or(err, malformed))
 }
 
 // Address returns where a node listens, as the first seed to answer knows it.

@@ -42,8 +42,7 @@ type Config struct {
 	Mux    *peer.Mux
 	// Connect returns the node's network, once it knows who it is. The network
 	// must take messages at once, and must deliver none until OnMember.
-	// address returns "" for a node that the directory does not know.
-	Connect func(self datadir.Identity, address func(keyspace.NodeID) string) peer.Network
+	Connect func(self datadir.Identity, nodes peer.Registry) peer.Network
 	// OnMember is called once, from Open, Bootstrap or Join, when every handler is registered with Mux.
 	OnMember func(*Member)
 	// OnSuperseded is told that another copy of this folder has run since this one did. The
@@ -124,7 +123,7 @@ func (c *Core) profile() (directory.Profile, error) {
 	p := directory.Profile{Addr: c.cfg.Addr, Zone: c.cfg.Zone, Store: id.Store, Cluster: id.Cluster, Node: id.Node, Prepared: prepared}
 	p.IDWindow = c.cfg.Host.IDWindow
 	if m := c.Member(); m != nil {
-		p.Addresses, p.Version, p.Reformed = m.Directory.Addresses(), m.Directory.Version(), m.Host.Reformed()
+		p.Addresses, p.Version, p.Past = m.Directory.Addresses(), m.Directory.Version(), m.past()
 	}
 	return p, err
 }

@@ -34,7 +34,7 @@ func FuzzPeerMessages(f *testing.F) {
 			Fatal: func(err error) { panic(err) }, MemoryBytes: memoryBytes, SegmentBytes: 1 << 20,
 		},
 		Host: host.DefaultTuning(1, memoryBytes), Rebalancer: rebalancer.DefaultTuning(), Mux: mux,
-		Connect:  func(datadir.Identity, func(keyspace.NodeID) string) peer.Network { return nowhere{} },
+		Connect:  func(datadir.Identity, peer.Registry) peer.Network { return nowhere{} },
 		OnMember: func(*core.Member) {},
 	})
 	if err == nil {

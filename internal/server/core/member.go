@@ -50,6 +50,7 @@ type Member struct {
 
 	rt         sched.Runtime
 	started    time.Duration
+	history    fence.History
 	fence      *fence.Fence
 	rebalancer *rebalancer.Rebalancer
 
@@ -59,9 +60,9 @@ type Member struct {
 
 func assemble(cfg Config, s *datadir.Store) (*Member, error) {
 	rt := cfg.Runtime
-	m := &Member{Identity: s.Identity(), Clock: clustertime.NewClock(rt), rt: rt}
+	m := &Member{Identity: s.Identity(), Clock: clustertime.NewClock(rt), rt: rt, history: s.History()}
 	m.Workers, m.Rounds = rt.MainPool("step", max(2, cfg.Host.Cores)), pace.NewNode(rt, m.Clock, cfg.Host.BusyRate)
-	network := cfg.Connect(m.Identity, m.address)
+	network := cfg.Connect(m.Identity, registry{m})
 	m.fence = fence.New(fence.Config{
 		Runtime: rt, Node: m.Node, Incarnation: m.Store.Incarnation, Known: s.Incarnations(), Save: s.SaveIncarnations, Superseded: cfg.OnSuperseded,
 	})
@@ -98,7 +99,7 @@ func assemble(cfg Config, s *datadir.Store) (*Member, error) {
 		m.learnRange(d)
 	}
 	m.started = rt.Now()
-	m.Liveness.Start(liveness.Self{Report: m.report, Vitals: m.Host.Vitals, Syncing: s.Log.Stuck, IDWindow: cfg.Host.IDWindow})
+	m.Liveness.Start(liveness.Self{Report: m.report, Vitals: m.Host.Vitals, Syncing: s.Log.Stuck, Syncs: s.Syncs, IDWindow: cfg.Host.IDWindow})
 	m.Directory.Start(m.Router)
 	m.rebalancer.Start()
 	m.awaitTime()
@@ -109,7 +110,7 @@ func (m *Member) openDirectory(cfg Config, s *datadir.Store, network peer.Networ
 	m.Directory, err = directory.Open(directory.Config{
 		Cluster: m.Cluster, Self: directory.Node{ID: m.Node, Addr: cfg.Addr, Zone: cfg.Zone, Store: m.Store},
 		Runtime: m.rt, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Fence: m.fence, Files: s, Logger: cfg.Logger,
-		Reformed: func() *keyspace.Descriptor { return m.Host.Reformed() },
+		Past: m.past,
 	})
 	return err
 }
@@ -147,6 +148,22 @@ type local struct{ *Member }
 func (l local) Submit(calls []*command.Call) { l.Host.Submit(calls) }
 
 func (l local) locate(q *command.Request) *keyspace.Descriptor { return l.Router.Locate(q) }
+
+// registry is a peer.Registry. The network is made before the directory that it asks.
+type registry struct{ *Member }
+
+func (r registry) Address(id keyspace.NodeID) string { return r.address(id) }
+
+func (r registry) Past() []byte { return r.past().Encode() }
+
+func (r registry) VetPast(from keyspace.NodeID, past []byte) error {
+	p, err := directory.DecodePast(past)
+	return cmp.Or(err, r.Directory.VetPast(from, p))
+}
+
+func (m *Member) past() directory.Past {
+	return directory.Past{Reformed: m.Host.Reformed(), History: m.history}
+}
 
 func (m *Member) learn(records []command.Record) {
 	m.learnNodes()

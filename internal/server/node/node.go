@@ -22,7 +22,6 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/larchkv/larch/internal/base/budget"
-	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/network/pauseguard"
@@ -173,9 +172,9 @@ func (n *node) open(startAnew bool, superseded func()) (err error) {
 			OpenFiles: n.limits.tables,
 		},
 		Zone: cfg.Zone, Cluster: cfg.Cluster, Host: cfg.Host, Rebalancer: cfg.Rebalancer, Mux: mux, Budget: n.budget, CPUTime: cpuTime,
-		Connect: func(self datadir.Identity, address func(keyspace.NodeID) string) peer.Network {
+		Connect: func(self datadir.Identity, nodes peer.Registry) peer.Network {
 			n.network = transport.New(transport.Config{
-				Cluster: self.Cluster, Node: self.Node, Advertise: cfg.Advertise, Address: address,
+				Cluster: self.Cluster, Node: self.Node, Advertise: cfg.Advertise, Address: nodes.Address, Past: nodes.Past, VetPast: nodes.VetPast,
 				Mux: mux, Logger: cfg.Logger, Defer: n.runtime.Defer, TLS: n.peerTLS, Budget: n.budget,
 			})
 			return n.network

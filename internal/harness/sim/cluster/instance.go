@@ -80,12 +80,12 @@ func (l *instance) open() {
 			OpenFiles: c.Config.OpenFiles,
 		},
 		Zone: m.zone, Host: c.Config.Host, Rebalancer: c.Config.Rebalancer, Mux: mux, CPUTime: l.cpuTime,
-		Connect: func(self datadir.Identity, addrOf func(keyspace.NodeID) string) peer.Network {
+		Connect: func(self datadir.Identity, nodes peer.Registry) peer.Network {
 			if self.Node != m.ID {
 				c.Failf("%v came up as n%d", m, self.Node)
 			}
 			port = c.Net.Port(m.ID, l.process, mux)
-			port.AddrOf, port.Addr = addrOf, m.Addr
+			port.AddrOf, port.Addr, port.Nodes = nodes.Address, m.Addr, nodes
 			return port
 		},
 		OnSuperseded: l.renew,
@@ -145,7 +145,9 @@ func (l *instance) askToJoin() {
 		if seeds != nil && !slices.Contains(seeds, asked) {
 			profile = profile.Listening()
 		}
-		asked.Do(func(handler *core.Member) { handler.Directory.Admit(profile, l.onAdmitted) })
+		if !l.cluster.Net.Parted(l.machine.ID, asked.ID) {
+			asked.Do(func(handler *core.Member) { handler.Directory.Admit(profile, l.onAdmitted) })
+		}
 	}))
 }
 

@@ -68,7 +68,10 @@ type Port struct {
 	AddrOf func(keyspace.NodeID) string
 	// Addr is where the process says that it listens.
 	Addr string
+	// Nodes, if set, has the past of each process vetted before that is first heard.
+	Nodes peer.Registry
 
+	vetted   [MaxNodes + 1]*Port
 	network  *Network
 	node     keyspace.NodeID
 	process  *world.Process
@@ -125,6 +128,9 @@ func (n *Network) Cut(from, to keyspace.NodeID) (mend func()) {
 	return func() { n.links[from][to].cuts-- }
 }
 
+// Parted reports whether the link between two nodes is cut in either direction, so that no call gets an answer.
+func (n *Network) Parted(a, b keyspace.NodeID) bool { return n.links[a][b].cuts+n.links[b][a].cuts > 0 }
+
 // Slow delays all that a node sends to its peers, until mend is called.
 func (n *Network) Slow(node keyspace.NodeID, by time.Duration) (mend func()) {
 	n.slow[node] += by
@@ -180,7 +186,7 @@ func (p *Port) Send(to keyspace.NodeID, topic peer.Topic, message []byte) bool {
 	}
 	if r := receiver(); r != nil && r.refusing {
 		return false
-	} else if r != nil && r.AddrOf(p.node) != p.Addr {
+	} else if r != nil && !r.hears(p) {
 		return true
 	}
 	message = slices.Clone(message)
@@ -200,6 +206,17 @@ func (p *Port) Send(to keyspace.NodeID, topic peer.Topic, message []byte) bool {
 		w.After(w.Spread(n.Delay, n.StraggleFor), deliver)
 	}
 	return true
+}
+
+// hears stands for the handshake.
+func (p *Port) hears(from *Port) bool {
+	if p.AddrOf(from.node) != from.Addr {
+		return false
+	}
+	if p.vetted[from.node] != from && (p.Nodes == nil || p.Nodes.VetPast(from.node, from.Nodes.Past()) == nil) {
+		p.vetted[from.node] = from
+	}
+	return p.vetted[from.node] == from
 }
 
 // route reports whether a node is where p thinks, and returns how to find the process that is there when a message arrives.

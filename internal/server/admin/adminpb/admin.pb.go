@@ -121,7 +121,7 @@ type Profile struct {
 	Addresses     [][]byte               `protobuf:"bytes,8,rep,name=addresses,proto3" json:"addresses,omitempty"`                        // records, in package command's encoding; only to Join
 	IdWindowNs    int64                  `protobuf:"varint,9,opt,name=id_window_ns,json=idWindowNs,proto3" json:"id_window_ns,omitempty"` // that the node would bootstrap a cluster with
 	Version       uint64                 `protobuf:"varint,10,opt,name=version,proto3" json:"version,omitempty"`                          // of its copy of the directory
-	Reformed      *Range                 `protobuf:"bytes,11,opt,name=reformed,proto3" json:"reformed,omitempty"`                         // one of its replicas' in the latest generation, if that is not the first
+	Past          []byte                 `protobuf:"bytes,11,opt,name=past,proto3" json:"past,omitempty"`                                 // in package directory's encoding
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,9 +226,9 @@ func (x *Profile) GetVersion() uint64 {
 	return 0
 }
 
-func (x *Profile) GetReformed() *Range {
+func (x *Profile) GetPast() []byte {
 	if x != nil {
-		return x.Reformed
+		return x.Past
 	}
 	return nil
 }
@@ -401,9 +401,9 @@ type Welcome struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Cluster       uint64                 `protobuf:"fixed64,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Node          uint32                 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
-	Records       [][]byte               `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`   // in package command's encoding
-	Seed          uint32                 `protobuf:"varint,4,opt,name=seed,proto3" json:"seed,omitempty"`        // the node that answers
-	Reformed      *Range                 `protobuf:"bytes,5,opt,name=reformed,proto3" json:"reformed,omitempty"` // as in its Profile
+	Records       [][]byte               `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"` // in package command's encoding
+	Seed          uint32                 `protobuf:"varint,4,opt,name=seed,proto3" json:"seed,omitempty"`      // the node that answers
+	Past          []byte                 `protobuf:"bytes,5,opt,name=past,proto3" json:"past,omitempty"`       // as in its Profile
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -466,9 +466,9 @@ func (x *Welcome) GetSeed() uint32 {
 	return 0
 }
 
-func (x *Welcome) GetReformed() *Range {
+func (x *Welcome) GetPast() []byte {
 	if x != nil {
-		return x.Reformed
+		return x.Past
 	}
 	return nil
 }
@@ -2185,7 +2185,7 @@ var File_admin_proto protoreflect.FileDescriptor
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\x0elarch.admin.v1\"\a\n" +
-	"\x05Empty\"\xbe\x02\n" +
+	"\x05Empty\"\x9f\x02\n" +
 	"\aProfile\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x12\n" +
@@ -2198,8 +2198,8 @@ const file_admin_proto_rawDesc = "" +
 	"\fid_window_ns\x18\t \x01(\x03R\n" +
 	"idWindowNs\x12\x18\n" +
 	"\aversion\x18\n" +
-	" \x01(\x04R\aversion\x121\n" +
-	"\breformed\x18\v \x01(\v2\x15.larch.admin.v1.RangeR\breformed\"\xa1\x01\n" +
+	" \x01(\x04R\aversion\x12\x12\n" +
+	"\x04past\x18\v \x01(\fR\x04past\"\xa1\x01\n" +
 	"\bIdentity\x121\n" +
 	"\aprofile\x18\x01 \x01(\v2\x17.larch.admin.v1.ProfileR\aprofile\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x03R\x03pid\x12\x14\n" +
@@ -2210,13 +2210,13 @@ const file_admin_proto_rawDesc = "" +
 	"\x0ePrepareRequest\x12\x12\n" +
 	"\x04plan\x18\x01 \x01(\fR\x04plan\",\n" +
 	"\x10BootstrapRequest\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\x06R\acluster\"\x98\x01\n" +
+	"\acluster\x18\x01 \x01(\x06R\acluster\"y\n" +
 	"\aWelcome\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x18\n" +
 	"\arecords\x18\x03 \x03(\fR\arecords\x12\x12\n" +
-	"\x04seed\x18\x04 \x01(\rR\x04seed\x121\n" +
-	"\breformed\x18\x05 \x01(\v2\x15.larch.admin.v1.RangeR\breformed\"K\n" +
+	"\x04seed\x18\x04 \x01(\rR\x04seed\x12\x12\n" +
+	"\x04past\x18\x05 \x01(\fR\x04past\"K\n" +
 	"\x10DirectoryRequest\x12\x1f\n" +
 	"\vwith_ranges\x18\x01 \x01(\bR\n" +
 	"withRanges\x12\x16\n" +
@@ -2442,61 +2442,59 @@ var file_admin_proto_goTypes = []any{
 	nil,                      // 34: larch.admin.v1.PutTokenReply.RemovedAtEntry
 }
 var file_admin_proto_depIdxs = []int32{
-	10, // 0: larch.admin.v1.Profile.reformed:type_name -> larch.admin.v1.Range
-	2,  // 1: larch.admin.v1.Identity.profile:type_name -> larch.admin.v1.Profile
-	10, // 2: larch.admin.v1.Welcome.reformed:type_name -> larch.admin.v1.Range
-	9,  // 3: larch.admin.v1.DirectoryReply.nodes:type_name -> larch.admin.v1.Node
-	10, // 4: larch.admin.v1.DirectoryReply.ranges:type_name -> larch.admin.v1.Range
-	11, // 5: larch.admin.v1.Range.members:type_name -> larch.admin.v1.Member
-	10, // 6: larch.admin.v1.Summary.troubled:type_name -> larch.admin.v1.Range
-	13, // 7: larch.admin.v1.Summary.problems:type_name -> larch.admin.v1.Problem
-	16, // 8: larch.admin.v1.ReplicaList.replicas:type_name -> larch.admin.v1.Replica
-	10, // 9: larch.admin.v1.Replica.range:type_name -> larch.admin.v1.Range
-	18, // 10: larch.admin.v1.TrafficReport.keys:type_name -> larch.admin.v1.HotKey
-	19, // 11: larch.admin.v1.TrafficReport.latencies:type_name -> larch.admin.v1.Bucket
-	24, // 12: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
-	10, // 13: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
-	32, // 14: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
-	0,  // 15: larch.admin.v1.RecoverRequest.step:type_name -> larch.admin.v1.RecoverRequest.Step
-	10, // 16: larch.admin.v1.RecoverRequest.range:type_name -> larch.admin.v1.Range
-	16, // 17: larch.admin.v1.RecoverReply.replica:type_name -> larch.admin.v1.Replica
-	29, // 18: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
-	33, // 19: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
-	9,  // 20: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
-	34, // 21: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
-	1,  // 22: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
-	4,  // 23: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
-	5,  // 24: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
-	7,  // 25: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
-	1,  // 26: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.Empty
-	14, // 27: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
-	1,  // 28: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
-	20, // 29: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
-	22, // 30: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
-	25, // 31: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoverRequest
-	27, // 32: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
-	1,  // 33: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
-	30, // 34: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
-	2,  // 35: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
-	3,  // 36: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
-	1,  // 37: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
-	1,  // 38: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
-	8,  // 39: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
-	12, // 40: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
-	15, // 41: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
-	17, // 42: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
-	21, // 43: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
-	23, // 44: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
-	26, // 45: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.RecoverReply
-	1,  // 46: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.Empty
-	28, // 47: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
-	31, // 48: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
-	6,  // 49: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
-	36, // [36:50] is the sub-list for method output_type
-	22, // [22:36] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	2,  // 0: larch.admin.v1.Identity.profile:type_name -> larch.admin.v1.Profile
+	9,  // 1: larch.admin.v1.DirectoryReply.nodes:type_name -> larch.admin.v1.Node
+	10, // 2: larch.admin.v1.DirectoryReply.ranges:type_name -> larch.admin.v1.Range
+	11, // 3: larch.admin.v1.Range.members:type_name -> larch.admin.v1.Member
+	10, // 4: larch.admin.v1.Summary.troubled:type_name -> larch.admin.v1.Range
+	13, // 5: larch.admin.v1.Summary.problems:type_name -> larch.admin.v1.Problem
+	16, // 6: larch.admin.v1.ReplicaList.replicas:type_name -> larch.admin.v1.Replica
+	10, // 7: larch.admin.v1.Replica.range:type_name -> larch.admin.v1.Range
+	18, // 8: larch.admin.v1.TrafficReport.keys:type_name -> larch.admin.v1.HotKey
+	19, // 9: larch.admin.v1.TrafficReport.latencies:type_name -> larch.admin.v1.Bucket
+	24, // 10: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
+	10, // 11: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
+	32, // 12: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
+	0,  // 13: larch.admin.v1.RecoverRequest.step:type_name -> larch.admin.v1.RecoverRequest.Step
+	10, // 14: larch.admin.v1.RecoverRequest.range:type_name -> larch.admin.v1.Range
+	16, // 15: larch.admin.v1.RecoverReply.replica:type_name -> larch.admin.v1.Replica
+	29, // 16: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
+	33, // 17: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
+	9,  // 18: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
+	34, // 19: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
+	1,  // 20: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
+	4,  // 21: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
+	5,  // 22: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
+	7,  // 23: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
+	1,  // 24: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.Empty
+	14, // 25: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
+	1,  // 26: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
+	20, // 27: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
+	22, // 28: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
+	25, // 29: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoverRequest
+	27, // 30: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
+	1,  // 31: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
+	30, // 32: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
+	2,  // 33: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
+	3,  // 34: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
+	1,  // 35: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
+	1,  // 36: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
+	8,  // 37: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
+	12, // 38: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
+	15, // 39: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
+	17, // 40: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
+	21, // 41: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
+	23, // 42: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
+	26, // 43: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.RecoverReply
+	1,  // 44: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.Empty
+	28, // 45: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
+	31, // 46: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
+	6,  // 47: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
+	34, // [34:48] is the sub-list for method output_type
+	20, // [20:34] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }

@@ -14,7 +14,7 @@ func EncodeProfile(p directory.Profile) *Profile {
 	m := &Profile{
 		Addr: p.Addr, Zone: p.Zone, Disk: p.Store.Disk, Incarnation: uint64(p.Store.Incarnation),
 		Cluster: p.Cluster, Node: uint32(p.Node), IdWindowNs: int64(p.IDWindow), Version: p.Version,
-		Reformed: EncodeRange(p.Reformed),
+		Past: p.Past.Encode(),
 	}
 	// A bootstrap plan names all of the first nodes, and matters only until the node is a member.
 	if p.Prepared != nil && p.Cluster == 0 {
@@ -25,13 +25,14 @@ func EncodeProfile(p directory.Profile) *Profile {
 
 // DecodeProfile undoes EncodeProfile.
 func DecodeProfile(m *Profile) (directory.Profile, error) {
+	past, err := directory.DecodePast(m.GetPast())
 	p := directory.Profile{
 		Addr: m.GetAddr(), Zone: m.GetZone(), Store: keyspace.StoreID{Disk: m.GetDisk(), Incarnation: keyspace.Incarnation(m.GetIncarnation())},
 		Cluster: m.GetCluster(), Node: keyspace.NodeID(m.GetNode()), IDWindow: time.Duration(m.GetIdWindowNs()), Version: m.GetVersion(),
-		Reformed: DecodeBounds(m.GetReformed()),
+		Past: past,
 	}
-	if len(m.GetPrepared()) == 0 {
-		return p, nil
+	if err != nil || len(m.GetPrepared()) == 0 {
+		return p, err
 	}
 	plan, err := DecodePlan(m.Prepared)
 	p.Prepared = &plan
@@ -65,11 +66,8 @@ func DecodeRecords(encoded [][]byte) (records []command.Record, _ error) {
 	return records, nil
 }
 
-// EncodeRange converts a descriptor, which may be nil.
+// EncodeRange converts a descriptor.
 func EncodeRange(d *keyspace.Descriptor) *Range {
-	if d == nil {
-		return nil
-	}
 	r := &Range{Id: uint64(d.ID), Epoch: d.Epoch, Start: []byte(d.Start), End: []byte(d.End)}
 	for _, m := range d.Members {
 		r.Members = append(r.Members, &Member{Replica: uint64(m.Replica), Node: uint32(m.Node), Learner: m.Learner})
