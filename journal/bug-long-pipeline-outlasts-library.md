@@ -3,8 +3,7 @@
 **How it shows.** go-redis or redis-py at their defaults time out, and send all of a pipeline again, so its plain writes apply twice or more. Stock commands have ids, and are not harmed.
 [The common case is mended](bug-long-pipeline-counts-four-times.md). Two are left:
 
-- A pipeline so long that there is no time to refuse the rest of it, or no memory for the refusals, which the library does not read until it has sent everything.
-  With go-redis on three cores, 315,000 commands were answered within a timeout of 5 s, but not of 3 s, and 630,000 within neither.
+- A pipeline so long that there is no time to refuse the rest of it. With go-redis on three cores, 630,000 commands were answered in time, and 2,100,000 were not.
 - One of over 16,000 commands or 16 MiB from a version that does not send `CLIENT SETINFO`, such as go-redis 8. It is slowed like a bulk load.
 
 **Found by.** Its developer, by reading.

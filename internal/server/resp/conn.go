@@ -119,10 +119,12 @@ func (c *conn) setAlarm() {
 func (c *conn) admit() (err error) {
 	for parts := 0; parts < turnParts; {
 		switch {
-		case c.next != nil && !c.pipeline.admit(c.next):
-			return nil
 		case c.next != nil:
-			c.next, parts = nil, parts+max(len(c.next.parts), 1)
+			parts += max(len(c.next.parts), 1)
+			if !c.pipeline.admit(c.next) {
+				return nil
+			}
+			c.next = nil
 		case c.quitting:
 			return c.linger()
 		default:
@@ -169,6 +171,7 @@ func (c *conn) answer() {
 	for c.pipeline.answerable() {
 		c.out = c.pipeline.answer(c.out, &c.outMemory)
 	}
+	c.out = c.pipeline.payOwed(c.out, &c.outMemory)
 }
 
 // submit sends the calls that may now go.

@@ -155,6 +155,39 @@ func TestGoRedisIsAnsweredInTimeHoweverLongItsPipeline(t *testing.T) {
 	}
 }
 
+// Like go-redis, the client reads nothing until it has sent everything. Both the replies and what follows them are more than the sockets hold.
+func TestAPipelineIsReadToItsEndThoughItsRepliesFindNoRoom(t *testing.T) {
+	t.Parallel()
+	const gets, sets = 12, 3000
+	large := strings.Repeat("v", command.MaxValueBytes)
+	s := serve(t, &fake{values: map[string]string{"large": large}}, Config{Timeout: 4 * time.Second, Budget: budget.New(tinyNodeBytes)})
+	input := encode(slices.Concat([]string{"INCR n"}, slices.Repeat([]string{"GET large"}, gets),
+		[]string{"SET k " + large + " IFEQ " + large}, slices.Repeat([]string{"SET k " + large[:1<<10]}, sets))...)
+	c := s.dial(t)
+	c.socket.SetWriteBuffer(64 << 10)
+	if _, err := c.Write(input); err != nil {
+		t.Fatal(err)
+	}
+	c.expect("1")
+	for range gets {
+		if got := c.reply(); got != large && got != "-TRYAGAIN" {
+			t.Fatalf("a GET was answered %.20q", got)
+		}
+	}
+	c.expect(slices.Repeat([]string{"-TRYAGAIN"}, sets+1)...)
+	c.script("ECHO end => end")
+}
+
+func TestAClientThatReadsNothingIsNotReadWithoutEnd(t *testing.T) {
+	p := pipeline{deadlines: deadlines{timeout: DefaultTimeout, now: time.Now()}, connQuota: connQuota{unwritten: maxUnwrittenBytes}}
+	p.account = budget.New(tinyNodeBytes).TryPool.Open(allowanceBytes)
+	early := p.admit(new(task).refuse(tryAgain + tooLate))
+	p.now = p.now.Add(DefaultTimeout)
+	if later := p.admit(new(task).refuse(tryAgain + tooLate)); !early || later {
+		t.Errorf("a late command is taken at first: %v, and after a timeout: %v", early, later)
+	}
+}
+
 func TestAPipelineThatOnlyReadsIsSlowedAndNotRefused(t *testing.T) {
 	t.Parallel()
 	const reads = 32

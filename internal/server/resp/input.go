@@ -88,7 +88,7 @@ func (c *conn) claimCommand() (ready bool, problem string) {
 	case p.account.Try(bytes - c.bytes):
 		c.bytes = bytes
 	case !p.idle():
-		return false, ""
+		return false, p.awaitMemory()
 	default: // it could not wait again while it held this, so it asks for all that the command may come to
 		p.request, c.claimed = p.budget.Requests.Ask(most, p.granted), true
 	}
@@ -96,12 +96,17 @@ func (c *conn) claimCommand() (ready bool, problem string) {
 	if !c.claimed || p.request.Granted() {
 		return true, ""
 	}
+	return false, p.awaitMemory()
+}
+
+// awaitMemory has the command that is being read wait until its deadline, and then returns its refusal.
+func (p *pipeline) awaitMemory() (problem string) {
 	due := p.dueIfRead(p.since)
 	if p.expired(due) {
-		return false, tryAgain + tooLate
+		return tryAgain + tooLate
 	}
 	p.wakeBy(due)
-	return false, ""
+	return ""
 }
 
 // unclaimCommand gives back the memory of a command that is no longer kept.

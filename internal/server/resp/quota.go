@@ -23,6 +23,7 @@ const (
 	partBytes = 1 << 10
 
 	valuesGrew = tryAgain + "the values grew while they were being read, and the node has no memory to spare"
+	lateReply  = "-" + tryAgain + tooLate + "\r\n"
 )
 
 // connQuota is the memory that a connection has claimed; see package budget.
@@ -41,6 +42,8 @@ type connQuota struct {
 	queued         bool          // reply has yet to be put to use
 	turns          uint64        // of its pool, when last looked at
 	unwritten      int           // bytes of replies
+	owed           int           // refusals of late commands, which follow the last task and take no memory
+	owedSince      time.Time
 }
 
 // replyMemory is the memory that some replies hold until they have been written.
@@ -66,13 +69,48 @@ func (q *connQuota) releaseClaims() {
 }
 
 // idle reports whether every task has been answered, and every answer written.
-func (p *pipeline) idle() bool { return p.head == nil && p.unwritten == 0 }
+func (p *pipeline) idle() bool { return p.head == nil && p.unwritten == 0 && p.owed == 0 }
 
-// admit adds t if there is memory for it. A connection that is idle always has: t's input was claimed as it was read.
+// admit takes t, unless that must wait.
+//
+// A library reads no reply until it has sent its whole pipeline, so the memory that t waits for may never come free. What is late is
+// therefore only counted, and reading goes on. That lasts for one more timeout, or a client could keep its memory by sending without end.
 func (p *pipeline) admit(t *task) bool {
 	if len(t.parts) > 0 && p.late(t) {
 		t.refuse(tryAgain + tooLate)
 	}
+	if p.owed == 0 {
+		if p.enter(t) {
+			return true
+		}
+		p.owedSince = p.now
+	}
+	if string(t.text) == lateReply && p.now.Sub(p.owedSince) < p.timeout {
+		p.owed++
+		p.account.Release(t.bytes)
+		t.release()
+		return true
+	}
+	if len(t.parts) > 0 {
+		p.wakeBy(p.due(t))
+	}
+	return false
+}
+
+// payOwed appends some of the refusals that were only counted, once all earlier replies have been written.
+func (p *pipeline) payOwed(out []byte, held *replyMemory) []byte {
+	if p.owed == 0 || p.head != nil || p.unwritten > 0 {
+		return out
+	}
+	for range min(p.owed, turnParts) {
+		out, p.owed, p.unwritten = append(out, lateReply...), p.owed-1, p.unwritten+len(lateReply)
+	}
+	held.bytes += p.unwritten
+	return out
+}
+
+// enter adds t if there is memory for it. A connection that is idle always has: t's input was claimed as it was read.
+func (p *pipeline) enter(t *task) bool {
 	full := p.parts >= maxPendingParts || p.bytes >= maxPendingBytes
 	if p.head != nil && (full || t.lists() || p.head.lists()) || p.unwritten >= maxUnwrittenBytes || p.wouldOutstay(t) {
 		return false
