@@ -2,10 +2,15 @@ package clientapi_test
 
 import (
 	"context"
+	"net"
+	"runtime"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
@@ -14,6 +19,7 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/server/auth"
 	"github.com/larchkv/larch/internal/server/clientapi"
+	"github.com/larchkv/larch/internal/server/slowclient"
 	larchpb "github.com/larchkv/larch/proto"
 )
 
@@ -61,6 +67,66 @@ func TestStrangersShareAFewReads(t *testing.T) {
 	c.begin(calls, "none", 0)
 	if c.connected() && time.Since(began) < calls*time.Second/mostPerSecond {
 		t.Errorf("%d calls were refused in %v", calls, time.Since(began))
+	}
+}
+
+// flood is a listener whose connections are in a channel, and each have frames without end.
+type flood struct {
+	net.Listener
+	conns chan net.Conn
+	reads atomic.Int64
+}
+
+func (f *flood) Accept() (net.Conn, error) {
+	select {
+	case c := <-f.conns:
+		return c, nil
+	default:
+		return f.Listener.Accept()
+	}
+}
+
+type floodingConn struct {
+	net.Conn
+	from    *flood
+	pending []byte
+}
+
+func (c *floodingConn) Write(b []byte) (int, error) { return len(b), nil }
+
+func (c *floodingConn) Read(b []byte) (int, error) {
+	if len(c.pending) == 0 {
+		c.pending = []byte{0, 0, 5, byte(http2.FramePriority), 0, 0, 0, 0, 1, 0, 0, 0, 0, 0}
+	}
+	n := copy(b, c.pending)
+	c.pending = c.pending[n:]
+	c.from.reads.Add(1)
+	return n, c.SetDeadline(time.Time{}) // which fails once it is closed
+}
+
+// The test's goroutine stands for Raft's, and counts the frames that are read each time that it makes way.
+func TestFewBusyConnectionsAreAheadOfRaft(t *testing.T) {
+	const connections, mostFrames = 32, 512
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	f, memory := &flood{Listener: listener, conns: make(chan net.Conn, connections)}, budget.New(smallNodeBytes)
+	for range connections {
+		end, _ := net.Pipe()
+		f.conns <- &floodingConn{end, f, append([]byte(http2.ClientPreface), 0, 0, 0, byte(http2.FrameSettings), 0, 0, 0, 0, 0)}
+	}
+	server := grpc.NewServer(clientapi.ServerOptions(nil)...)
+	defer server.Stop()
+	go server.Serve(clientapi.Meter(f, memory, slowclient.NewWatcher(memory, time.Hour)))
+	eventually(t, "they are all busy", func() bool { return len(f.conns) == 0 && f.reads.Load() > connections*mostFrames })
+	frames := make([]int64, 9)
+	for i := range frames {
+		f.reads.Store(0)
+		runtime.Gosched()
+		frames[i] = f.reads.Load()
+	}
+	if slices.Sort(frames); frames[len(frames)/2] > mostFrames {
+		t.Errorf("so many frames went first: %d", frames)
 	}
 }
 

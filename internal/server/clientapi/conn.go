@@ -27,11 +27,13 @@ const (
 	// share one read in each readInterval, and one byte that must be decoded in each byteInterval.
 	freeReads                  = 64
 	readInterval, byteInterval = 25 * time.Microsecond, 200 * time.Nanosecond
+	// turnWork, counted likewise, is what any connection may read before it makes way.
+	turnWork = 128 * readInterval
 )
 
 // Meter has l's connections claim their memory from b, and closes those whose clients stall.
 func Meter(l net.Listener, b *budget.Budget, stalls *slowclient.Watcher) net.Listener {
-	return &listener{Listener: l, budget: b, stalls: stalls}
+	return &listener{Listener: l, budget: b, stalls: stalls, turnstile: slowclient.NewTurnstile()}
 }
 
 type listener struct {
@@ -39,6 +41,7 @@ type listener struct {
 	budget    *budget.Budget
 	stalls    *slowclient.Watcher
 	strangers slowclient.Throttle
+	turnstile slowclient.Turnstile
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -46,7 +49,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{Conn: raw, input: pauseguard.InputOf(raw), strangers: &l.strangers, account: l.budget.Calls.Open(allowanceBytes), calls: map[uint32]*grpcCall{}}
+	c := &conn{Conn: raw, input: pauseguard.InputOf(raw), strangers: &l.strangers, turnstile: l.turnstile, account: l.budget.Calls.Open(allowanceBytes), calls: map[uint32]*grpcCall{}}
 	c.requests, c.replies = newQuota(&l.budget.Requests), newQuota(&l.budget.Replies)
 	c.unwatch = l.stalls.Watch(raw, c.look, func() { raw.Close() })
 	return c, nil
@@ -63,6 +66,8 @@ type conn struct {
 	stranger      atomic.Bool // its latest call was refused at its headers, or it needs a token and has made none
 	strangerReads int         // since it became one; only its reader uses this
 	strangers     *slowclient.Throttle
+	work          time.Duration // in this turn; likewise
+	turnstile     slowclient.Turnstile
 
 	mu       sync.Mutex
 	account  budget.Account
@@ -100,13 +105,18 @@ func (c *conn) Close() error {
 
 // throttle follows each read, which brought so many bytes to decode.
 func (c *conn) throttle(bytes int) {
+	work := readInterval + time.Duration(bytes)*byteInterval
+	if c.work += work; c.work >= turnWork {
+		c.work = 0
+		c.turnstile.Pass()
+	}
 	switch {
 	case !c.stranger.Load():
 		c.strangerReads = 0
 	case c.strangerReads < freeReads:
 		c.strangerReads++
 	default:
-		c.strangers.Wait(readInterval + time.Duration(bytes)*byteInterval)
+		c.strangers.Wait(work)
 	}
 }
 

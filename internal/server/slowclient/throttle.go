@@ -1,6 +1,7 @@
 package slowclient
 
 import (
+	"runtime"
 	"sync"
 	"time"
 )
@@ -29,4 +30,18 @@ func (t *Throttle) Wait(interval time.Duration) {
 	if wait >= shortestSleep {
 		time.Sleep(wait)
 	}
+}
+
+// Turnstile does the like for clients that are welcome, and so may have all the time that nothing else wants.
+// However many are busy, only a few of their goroutines are ever ahead of Raft's.
+type Turnstile chan struct{}
+
+// NewTurnstile returns one with a place for each processor.
+func NewTurnstile() Turnstile { return make(Turnstile, runtime.GOMAXPROCS(0)) }
+
+// Pass ends a turn. It waits for a place, and there lets all go first that is ready to run.
+func (t Turnstile) Pass() {
+	t <- struct{}{}
+	runtime.Gosched()
+	<-t
 }
