@@ -233,9 +233,10 @@ func (r *Record) troubled(from, to time.Duration) time.Duration {
 
 // A Range is one element of `larch ranges --json`.
 type Range struct {
-	ID, Leader int
-	Start, End string
-	Replicas   []Replica
+	ID, Leader   int
+	Start, End   string
+	Bytes, Holds int64
+	Replicas     []Replica
 }
 
 type Replica struct{ Node, Commit, Applied int }

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"bufio"
 	"fmt"
 	"strings"
 	"testing"
@@ -104,10 +105,22 @@ func TestTheOtherChecksCanFail(t *testing.T) {
 		"fields":   has(`[{"id": 1}]`) && !has(`{"name": 1}`) && !has(""),
 		"memory":   fits("VmHWM:\t 570000 kB") && !fits("VmHWM:\t 580000 kB"),
 		"crash":    !alarm.MatchString("level=INFO") && alarm.MatchString("x\npanic: y"),
+		"space":    freed([]Range{{Start: "h", Bytes: 9}}, "h", "i", 100) && !freed([]Range{{Start: "h", Bytes: 10}}, "h", "i", 100) && !freed([]Range{{Start: "h", Holds: 1}}, "h", "i", 100) && !freed(nil, "h", "i", 100),
+		"problems": problems(`{"problems": []}`) == 0 && problems(`{"problems": ["On n1"]}`) == 1 && problems("{}") == -1 && problems("no answer") == -1,
+		"usage":    fmt.Sprint(usage([]Range{{Start: "a", Bytes: 9}, {Start: "h", Bytes: 1, Holds: 2}, {Start: "h/5", Bytes: 3}, {Start: "i", Holds: 9}}, "h", "i")) == "2 4 2",
 		"import":   wrongRows("key,on_hand\na,1\n", map[string]int{"a": 1}) == 0 && wrongRows("a,9\n", map[string]int{"a": 1, "b": 2}) == 2,
 	} {
 		if !works {
 			t.Errorf("the check of %s passes a doctored record, or fails a sound one", check)
+		}
+	}
+}
+
+func TestBothProtocolsGiveOneFormOfReply(t *testing.T) {
+	c := redisConn{in: bufio.NewReader(strings.NewReader("%1\r\n$5\r\nproto\r\n:3\r\n_\r\n$-1\r\n*2\r\n:5\r\n:1\r\n"))}
+	for _, want := range []string{"[proto 3]", "nil", "nil", "[5 1]"} {
+		if reply, err := c.read(); err != nil || flat(reply) != want {
+			t.Errorf("read %v, %v, and not %s", reply, err, want)
 		}
 	}
 }

@@ -218,6 +218,7 @@ func (t *Trial) otherFormat() {
 	t.kill(n)
 	t.expect("folder-changed", maps.Equal(before, contents(n.data)))
 	os.WriteFile(file, own, 0o600)
+	n.supervised.Store(false)
 	t.start(n)
 	t.audit()
 }

@@ -52,14 +52,14 @@ func (c redisConn) read() (any, error) {
 	switch rest := strings.TrimSpace(line[1:]); {
 	case line[0] == ':':
 		return ":" + rest, nil
-	case rest == "-1":
+	case rest == "-1", line[0] == '_':
 		return "nil", nil
 	case line[0] == '$':
 		value := make([]byte, num(rest)+2)
 		_, err := io.ReadFull(c.in, value)
 		return "$" + shrink(string(value[:len(value)-2])), err
-	case line[0] == '*':
-		list := make([]any, num(rest))
+	case line[0] == '*', line[0] == '%':
+		list := make([]any, num(rest)*map[byte]int64{'*': 1, '%': 2}[line[0]])
 		for i := 0; i < len(list) && err == nil; i++ {
 			list[i], err = c.read()
 		}
@@ -145,12 +145,13 @@ func (n *Node) ask(words ...string) string {
 // answerWithin is "about 5 s".
 const answerWithin = 7 * time.Second
 
-var pipelines atomic.Int64
+var pipelines, connections atomic.Int64
 
-// redis sends the commands as one pipeline, unless it is too late by then, and waits up to a minute for each reply.
+// redis sends the commands as one pipeline, unless it is too late by then, and waits up to a minute for each reply. Every other connection speaks RESP3.
 func (n *Node) redis(sendBy time.Duration, commands ...[]string) (ops []*Op, replies []any) {
 	var c redisConn
 	var err error
+	var hello []byte
 	select {
 	case c = <-n.idle:
 	default:
@@ -158,15 +159,20 @@ func (n *Node) redis(sendBy time.Duration, commands ...[]string) (ops []*Op, rep
 			c.close()
 			return nil, nil
 		}
+		if connections.Add(1)%2 == 0 {
+			hello = encode([]string{"HELLO", "3"})
+		}
 	}
-	out, harms := encode(commands...), n.harmed()
+	out, harms := append(hello, encode(commands...)...), n.harmed()
 	call, pipe := now(), int(pipelines.Add(1))
 	if call > sendBy {
 		c.Close()
 		return nil, nil
 	}
 	c.SetDeadline(time.Now().Add(time.Minute))
-	_, err = c.Write(out)
+	if _, err = c.Write(out); err == nil && hello != nil {
+		_, err = c.read()
+	}
 	for i, words := range commands {
 		var reply any
 		if err == nil {
@@ -181,7 +187,8 @@ func (n *Node) redis(sendBy time.Duration, commands ...[]string) (ops []*Op, rep
 		o := &Op{Words: words, Call: call, Ret: now(), Via: "redis-" + n.name}
 		if len(commands) > 1 {
 			o.Pipe, o.Seq = pipe, i+1
-		} else if n.undisturbed(harms) {
+		}
+		if n.undisturbed(harms) {
 			o.Due = call + answerWithin
 		}
 		if _, list := reply.([]any); !list || !o.is("RANGE", "MGET") {
@@ -296,6 +303,32 @@ func viaGRPC(ctx context.Context, c pb.LarchClient, o *Op) string {
 	case "GET":
 		r, err := c.Get(ctx, &pb.KeyRequest{Key: key})
 		return or(found(r.GetFound(), "$"+shrink(string(r.GetValue()))), err)
+	case "EXISTS":
+		r, err := c.Exists(ctx, &pb.KeyRequest{Key: key})
+		return or(flag01(r.GetFound()), err)
+	case "SET":
+		request := &pb.SetRequest{Key: key, Value: []byte(expand(w[2]))}
+		if len(w) > 4 {
+			request.Condition = &pb.SetRequest_IfEqual{IfEqual: []byte(w[4])}
+		} else if len(w) > 3 {
+			request.Condition = &pb.SetRequest_IfExists{IfExists: w[3] == "XX"}
+		}
+		r, err := c.Set(ctx, request)
+		return or(found(r.GetStored(), "OK"), err)
+	case "STOCK.SET":
+		request := &pb.StockSetRequest{Key: key, Count: num(w[2]), Id: name}
+		if len(w) > 4 {
+			onHand := num(w[5])
+			request.IfOnHand = &onHand
+		}
+		return done(c.StockSet(ctx, request))
+	case "STOCK.HOLDS":
+		r, err := c.Holds(ctx, &pb.HoldsRequest{Key: key})
+		var live []string
+		for _, h := range r.GetHolds() {
+			live = append(live, fmt.Sprint(string(h.Hold), "=", h.Quantity))
+		}
+		return or(fmt.Sprint(live), err)
 	case "DEL":
 		r, err := c.Delete(ctx, &pb.KeyRequest{Key: key})
 		return or(flag01(r.GetFound()), err)

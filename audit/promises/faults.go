@@ -29,7 +29,11 @@ func (s Stage) wait(lo, hi float64) {
 // serves requires that every range takes a write, through a node of the majority, while the fault lasts.
 func (s Stage) serves(promises, fault string) {
 	left := s.unserved(s.rest[0], s.before, now()+20*time.Second)
-	s.judge(promises, "majority-waits-in-"+fault, left == nil, "at %v, %d ranges had taken no write for 20 s: %q", now(), len(left), left[:min(len(left), 3)])
+	at, status := now(), ""
+	if left != nil {
+		status, _ = s.larch("status")
+	}
+	s.judge(promises, "majority-waits-in-"+fault, left == nil, "at %v, %d ranges had taken no write for 20 s: %q\n%s", at, len(left), left[:min(len(left), 3)], status)
 }
 
 // reboot takes from stopped nodes what a machine's restart would: the marks, and the monotonic clock's reading.
@@ -286,7 +290,7 @@ var faults = []Fault{
 		s.ready(n)
 		s.witnessAway(func(...*Node) { s.restoreMachine(n) })
 	}},
-	{"old-disk-with-its-mark", "P12 P49", func(s Stage) { // as when a virtual machine is reverted to an image that includes its memory
+	{"old-disk-with-its-mark", "P12 P49", func(s Stage) { // the mark is put back too, as a copy; an image of the memory would keep the very file
 		for _, n := range s.few {
 			s.kill(n)
 			shell(fmt.Sprintf("rm -rf %s.old; cp -a %[1]s %[1]s.old; cp -a %[1]s.marks %[1]s.marks.old", n.data))
@@ -334,11 +338,7 @@ var faults = []Fault{
 			out, removed = s.larch(removal...)
 		}
 		s.judge("P60", "remove", removed, "at %v: %s", now(), out)
-		s.kill(n)
-		s.mu.Lock()
-		s.nodes = s.nodes[:len(s.nodes)-1]
-		s.mu.Unlock()
-		os.RemoveAll(n.data)
+		s.retire(n)
 	}},
 	{"import", "P40", Stage.imports},
 	{"late-commit", "P40", Stage.lateCommit},
@@ -355,14 +355,23 @@ var faults = []Fault{
 	}},
 	{"slow-disks", "P40", func(s Stage) { // an election must end though every vote is slow
 		s.kill(s.few...)
-		end := s.delaySyncs(between(s.r, 50*time.Millisecond, 800*time.Millisecond), s.rest[0])
+		delay := between(s.r, 50*time.Millisecond, 800*time.Millisecond)
+		say("   each sync of %s takes %v longer", s.rest[0].name, delay.Round(time.Millisecond))
+		end := s.delaySyncs(delay, s.rest[0])
 		s.serves("P39", "slow-disks")
 		end()
 		s.start(s.few...)
 	}},
+	{"lossy-links", "P6", Stage.lossyLinks},
+	{"narrow-links", "P6", Stage.narrowLinks},
+	{"reset-links", "P6", Stage.resetLinks},
+	{"detour", "P6", Stage.detour},
+	{"cut-off", "P6", Stage.cutOff},
+	{"run-twice", "P33 P50", Stage.runTwice},
 }
 
 // imports kills an import part-way, sells from the rows that have arrived, some of them to the last unit, and runs it again.
+// One that was only suspended wakes after that, and after more sales.
 func (s Stage) imports() {
 	const rows = 100_000
 	prefix, file, want := fmt.Sprint("import", now().Milliseconds(), "/"), s.dir+"/import.csv", map[string]int{}
@@ -378,20 +387,30 @@ func (s Stage) imports() {
 	must(first.Start() == nil, "import")
 	for end := now() + time.Minute; ask("STOCK.GET", row(0)) != "[5 0]" && now() < end; {
 	}
-	first.Process.Signal(pick(s.r, syscall.SIGKILL, syscall.SIGKILL, syscall.SIGINT))
-	first.Wait()
+	how := pick(s.r, syscall.SIGKILL, syscall.SIGKILL, syscall.SIGINT, syscall.SIGSTOP, syscall.SIGSTOP)
+	if first.Process.Signal(how); how != syscall.SIGSTOP {
+		first.Wait()
+	}
 	s.wait(1, 2)
-	arrived := 0
-	for i := 0; i < rows; i += 499 {
-		if sold := 1 + i%5; ask("STOCK.GET", row(i)) == "[5 0]" {
-			arrived++
-			for want[row(i)] -= sold; ask("STOCK.ADD", row(i), fmt.Sprint(-sold), "sale")[0] != ':'; {
+	sell := func() (arrived int) {
+		for i := 0; i < rows; i += 499 {
+			if sold := 1 + i%5; ask("STOCK.GET", row(i)) == "[5 0]" {
+				arrived++
+				for want[row(i)] -= sold; ask("STOCK.ADD", row(i), fmt.Sprint(-sold), "sale")[0] != ':'; {
+				}
 			}
 		}
+		return arrived
 	}
-	say("   the import was stopped when %d of %d watched rows had arrived", arrived, rows/499+1)
+	say("   the import was stopped by signal %d when %d of %d watched rows had arrived", how, sell(), rows/499+1)
 	time.Sleep(pick(s.r, time.Second, 15*time.Second, 25*time.Second))
 	out, _ := s.larch("import", file)
+	if how == syscall.SIGSTOP {
+		sell()
+		time.Sleep(s.window() * 12 / 10)
+		first.Process.Signal(syscall.SIGCONT)
+		first.Wait()
+	}
 	exported, ok := s.larch("export", "--start", prefix, "--end", prefix+"~")
 	wrong := wrongRows(exported, want)
 	if s.judge("P56", "export", ok, "%s", exported) {

@@ -117,7 +117,10 @@ func (l *Load) send(way string, n *Node, timeout, sendBy time.Duration, words []
 	if way == "go" && o.Call < sendBy {
 		o.Reply, o.Due = viaGo(ctx, l.client, o), o.Call+timeout+2*time.Second
 	} else if way == "grpc" && o.Call+timeout < sendBy { // its library may hold a call back
-		o.Via, o.Reply = "grpc-"+n.name, viaGRPC(ctx, n.grpc, o)
+		harms := n.harmed()
+		if o.Via, o.Reply = "grpc-"+n.name, viaGRPC(ctx, n.grpc, o); n.undisturbed(harms) {
+			o.Due = o.Call + answerWithin
+		}
 	}
 	if o.Ret = now(); o.Reply == "" {
 		ops, _ := n.redis(sendBy, words)

@@ -61,13 +61,13 @@ func main() {
 	os.Exit(1)
 }
 
-// isolate starts the program again in a network namespace of its own, so that its ports and its firewall touch nothing else.
+// isolate starts the program again in namespaces of its own, so that its ports, its firewall and its mounts touch nothing else.
 func isolate() {
 	const inside = "PROMISES_ISOLATED"
 	if os.Getenv(inside) == "" {
 		unshare, err := exec.LookPath("unshare")
 		must(err == nil && os.Geteuid() == 0, "this needs root, unshare, ip, nft and strace")
-		must(false, syscall.Exec(unshare, append([]string{unshare, "--net"}, os.Args...), append(os.Environ(), inside+"=1")))
+		must(false, syscall.Exec(unshare, append([]string{unshare, "--net", "--mount"}, os.Args...), append(os.Environ(), inside+"=1")))
 	}
 	shell(`ip link set lo up; nft 'add table ip check; add chain ip check leaving { type filter hook output priority 0; };'`)
 }
@@ -138,6 +138,9 @@ func (l *Load) round(r *rand.Rand, f Fault, lane int) bool {
 	l.calm.Store(false)
 	say("%s: %d ranges; the minority is %s, and then come %s", f.name, len(stage.before), names(stage.few), names(stage.rest))
 	f.run(stage)
+	if len(stage.before)*l.replicas >= 500*len(nodes) && slices.Contains(l.flags, "trim-entries=50") {
+		f.promises += " P8"
+	}
 	return l.heal(f.name, f.promises, stage.few[0])
 }
 

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -166,18 +167,16 @@ func (s Stage) delaySyncs(by time.Duration, nodes ...*Node) (end func()) {
 	}
 }
 
-// damage harms a stopped node's files of rows or its log, and starts it whenever it exits, as a supervisor would, until its replicas agree with the others.
+// damage harms a stopped node's files of rows, its log or its other files, and starts it whenever it exits, as a supervisor would, until its replicas agree with the others.
 func (s Stage) damage() {
 	n := s.few[0]
 	s.kill(n)
 	s.readLog(n, alarm)
 	defer s.readLog(n, crash)
 	os.RemoveAll(n.data + "/aside")
-	pattern, how := "/state/runs/*", pick(s.r, "flip", "flip", "shorten", "remove", "exchange", "flip-log")
-	if how == "flip-log" {
-		pattern = "/log/*"
-	}
-	files, _ := filepath.Glob(n.data + pattern)
+	how := pick(s.r, "flip", "flip", "shorten", "remove", "exchange", "flip-log", "flip-manifest", "flip-table", "flip-directory")
+	others := map[string]string{"flip-log": "/log/*", "flip-manifest": "/state/MANIFEST*", "flip-table": "/state/*.sst", "flip-directory": "/directory*"}
+	files, _ := filepath.Glob(n.data + cmp.Or(others[how], "/state/runs/*"))
 	say("   %s, among %d files", how, len(files))
 	for _, i := range s.r.Perm(len(files))[:(len(files)+3)/4] {
 		bytes, _ := os.ReadFile(files[i])

@@ -50,6 +50,12 @@ var trials = []struct {
 	{"hostile", "P41 P59", (*Trial).hostile},
 	{"replies", "P14 P25 P31", (*Trial).replies},
 	{"verbs", "P35", (*Trial).verbs},
+	{"diverged", "P44", (*Trial).diverged},
+	{"unasked", "P64", (*Trial).unasked},
+	{"one-window", "P18", (*Trial).oneWindow},
+	{"full-disks", "P45", (*Trial).fullDisks},
+	{"files", "P56", (*Trial).files},
+	{"handshakes", "P41 P59", (*Trial).handshakes},
 }
 
 // runTrials runs those that are asked for, two at a time.
@@ -198,6 +204,13 @@ func (t *Trial) close() {
 	}
 	os.WriteFile(t.dir+"/ledger.txt", lines, 0o644)
 	t.checkLedger(t.promises, t.name, t.ledger, t.excused)
+	t.Record.mu.Lock()
+	defer t.Record.mu.Unlock()
+	for _, c := range append(t.others, t.Cluster) {
+		if len(t.Broken) == 0 { // or the trials together would take many gigabytes
+			os.RemoveAll(c.dir)
+		}
+	}
 }
 
 // checkLedger requires that each delivery counts once at most, and is there for good once it is acknowledged, unless that was at an excused time.
