@@ -1,17 +1,32 @@
-# A voter with a slow disk stood against the candidate that it was about to vote for
+# With a slow disk in a bare majority, some ranges held election after election
 
-**How it showed.** With one node dead and another's syncs taking 800 ms, some ranges went through four or five terms before they had a leader. The promise check
-once found a range that took no write for 20 s while disks were slow. That run cannot be repeated exactly, so this is its likely cause, and not a proven one.
+**How it showed.** A minority was dead, and one of the other nodes took 750 ms over each sync. Among five nodes, a tenth of 300 ranges took no write for 20 s, and some for over a minute,
+while the same nodes committed writes in the rest.
 
-**Found by.** An independent attack on [the fix for slow elections](bug-slow-voter-stops-elections.md).
+**Found by.** The promise check, and an independent attack on [the fix for slow elections](bug-slow-voter-stops-elections.md).
 
-**Cause.** The answer to a pre-vote waited for the log's sync, like every other response. Meanwhile the voter's own turn came. Both then had their pre-votes, both voted for
-themselves, and each such round was given longer than the last.
+**Cause.** There were three.
 
-**Fix.** That answer leaves at once. It changes no term and no vote, so there is nothing to make durable. A node whose disk has stalled still holds it back, since its vote would not follow.
+- The answer to a pre-vote waited for the log's sync. So the slow node's answers to all rivals left together, and they all stood at once and split the vote.
+- The slow node stood for election while its vote for another was still being synced, and so deposed the winner as that vote arrived.
+- Leaderships were transferred as usual, for balance or away from the slow node. Each such election took seconds, and the ranges that were in one upset the balance again.
 
-**Test.** `TestASlowVoterDoesNotSplitTheVote`.
+**Fix.** The answer to a pre-vote leaves at once, since it promises nothing. A node whose disk has stalled still holds it back, as its vote would not follow.
+A replica does not stand until its last vote has left. And a transfer goes ahead only if its last entry is committed within the transfer's limit, which shows that a majority
+syncs promptly, or if it rids the range of an unfit node that the others can do without.
 
-**Cost.** None.
+**Test.** `TestASlowVoterDoesNotSplitTheVote`, `TestAVoterDoesNotStandWhileItsVoteIsBeingSynced` and `TestNoLeadershipIsPassedOnWhileAnElectionWouldNeedASlowDisk`.
+
+In the simulator, with 60 ranges on five nodes, the longest time without a write was:
+
+| Each sync takes | With the first fix alone | With all three |
+|---|---|---|
+| 750 ms | 19.5 s | 5.3 s |
+| 1.2 s | 21.6 s | 7.2 s |
+| 2 s | 34 s | 16 s |
+
+**Cost.** While a range's majority needs a slow disk, its leadership stays where it is, though that be unbalanced or on a node that is being drained. Each attempt to move it holds its writes for 200 ms.
+
+**What is left.** A candidate cannot tell a slow vote from a lost one, so it still gives up two or three elections before it waits long enough. After a split vote it waits its time out, though every answer is in.
 
 **Tried and failed.** Nothing.

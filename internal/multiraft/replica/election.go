@@ -50,6 +50,7 @@ type election struct {
 	votedIn            uint64 // a term
 	votedAt, votedTill time.Duration
 	patience           time.Duration // for the next
+	unsynced           int           // votes of ours that have yet to leave; to stand meanwhile would only undo them
 
 	votes     []origin // that we have been given in votesTerm
 	votesTerm uint64
@@ -262,6 +263,7 @@ func (e *election) advance() {
 	case self.Learner || !e.mayLead():
 		e.announceLeaderless() // so that we hear from a leader, or of our removal
 		r.askForTail()
+	case e.unsynced > 0:
 	case e.majorityInReach():
 		_ = r.raft.Campaign() // it cannot fail
 		r.mayBeReady = true
@@ -295,6 +297,12 @@ func (e *election) awaitVotes() {
 	if r.now >= e.campaignAt && r.now < e.votedTill && (candidate == r.self || r.host.Neighbour(r.nodeOf(candidate)).Live) {
 		e.campaignAt = min(e.votedTill, r.now+maxBackoff)
 	}
+}
+
+// voteSynced gives an election time to end, now that our part in it has left.
+func (e *election) voteSynced() {
+	e.unsynced--
+	e.campaignAt = max(e.campaignAt, e.r.now+sched.Jitter(e.r.Runtime, campaignGap))
 }
 
 // needsStallingDisk reports whether the voters in reach make a majority only with some that have stalled lately.

@@ -30,10 +30,11 @@ type LogWrite struct {
 	own      []*pb.Message   // and to ourselves
 	raft     *raft.RawNode   // for which own is meant
 	end      raftlog.EntryID // of its entries, if a leader wrote them
+	voted    bool            // it has a vote of ours
 }
 
 // Awaited reports whether the replica needs w back.
-func (w *LogWrite) Awaited() bool { return len(w.own) > 0 || w.end.Index != 0 }
+func (w *LogWrite) Awaited() bool { return len(w.own) > 0 || w.end.Index != 0 || w.voted }
 
 // Synced implements raftlog.Waiter.
 func (w *LogWrite) Synced() { w.Replica.host.Synced(w) }
@@ -181,7 +182,10 @@ func (r *Replica) wrap(m *pb.Message) Message {
 func (r *Replica) persist(entries []*pb.Entry, voted bool, responses []*pb.Message) {
 	var waiter raftlog.Waiter
 	if len(responses) > 0 {
-		w := &LogWrite{Replica: r, own: responses[:0], raft: r.raft}
+		w := &LogWrite{Replica: r, own: responses[:0], raft: r.raft, voted: voted && r.log.Vote != 0}
+		if w.voted {
+			r.election.unsynced++
+		}
 		for _, m := range responses {
 			switch {
 			case m.GetTo() == uint64(r.self):
@@ -232,6 +236,9 @@ func (r *Replica) write(entries []*pb.Entry, voted bool, waiter raftlog.Waiter) 
 
 // LogSynced takes back a LogWrite whose messages have been sent.
 func (r *Replica) LogSynced(w *LogWrite) {
+	if w.voted {
+		r.election.voteSynced()
+	}
 	ours := r.leadership != nil && w.end.Term == r.log.Term
 	if ours {
 		r.leadership.noteSynced(w.end.Index)

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/larchkv/larch/internal/base/command"
 )
 
@@ -114,5 +116,33 @@ func TestALateAnswerLeavesNoGapInWhatIsSentNext(t *testing.T) {
 	g.run(15 * time.Second)
 	if late.log.Last() != leader.log.Last() || leader.caughtUp > missed {
 		t.Errorf("the follower has %v of %v, and %d entries were fetched for the %d that it missed", late.log.Last(), leader.log.Last(), leader.caughtUp, missed)
+	}
+}
+
+func TestAVoterDoesNotStandWhileItsVoteIsBeingSynced(t *testing.T) {
+	g := newGroup(t, Settings{}, 3, 0)
+	slow := g.nodes[2]
+	g.nodes[0].cutOff, slow.syncTime = true, 2*time.Second
+	for slow.log.Vote != uint64(g.nodes[1].self) {
+		slow.election.campaignAt = slow.now + time.Second // so that the other is first
+		g.run(time.Millisecond)
+	}
+	g.nodes[1].election.campaignAt, slow.sent = time.Hour, nil
+	g.run(slow.syncTime + tick)
+	if slices.Contains(slow.sent, pb.MsgPreVote) || g.nodes[1].leadership == nil {
+		t.Errorf("the voter sent %v, and the candidate follows %d", slow.sent, g.nodes[1].leader)
+	}
+}
+
+func TestNoLeadershipIsPassedOnWhileAnElectionWouldNeedASlowDisk(t *testing.T) {
+	g := newGroup(t, Settings{}, 5, 0)
+	leader := g.nodes[0]
+	g.nodes[2].syncTime, g.nodes[3].cutOff, g.nodes[4].cutOff = 750*time.Millisecond, true, true
+	g.run(time.Second)
+	term := leader.term
+	leader.Transfer(g.nodes[1].id)
+	g.run(3 * time.Second)
+	if leader.term != term {
+		t.Errorf("the term has gone from %d to %d", term, leader.term)
 	}
 }

@@ -92,12 +92,19 @@ func (l *leadership) advanceTransfer() {
 		if r.raft.BasicStatus().LeadTransferee == 0 {
 			*t = transfer{} // raft has given up
 		}
-	case f != nil && f.match == r.log.Last().Index:
+	case f != nil && f.match == r.log.Last().Index && l.electionIsWorthIt():
 		r.rawNode().TransferLeader(uint64(t.to))
 		t.raftTold, r.mayBeReady = true, true
 	case r.now > t.since+limit:
 		*t = transfer{}
 	}
+}
+
+// electionIsWorthIt reports whether a transfer may go ahead. If its last entry has not been committed in time, the majority
+// needs a slow disk, and so would the election. That is worth its seconds only if it rids the range of an unfit node.
+func (l *leadership) electionIsWorthIt() bool {
+	r := l.r
+	return r.log.Commit == r.log.Last().Index || r.host.Health().Unfit() && l.othersSuffice()
 }
 
 // holdsUpOthers reports whether our stalled disk has long kept the range from moving, while the other voters could make a
@@ -109,13 +116,17 @@ func (l *leadership) holdsUpOthers() bool {
 		return false
 	}
 	l.stuckAt = cmp.Or(l.stuckAt, r.now)
+	return l.othersSuffice() && r.now > l.stuckAt+abdicateAfter
+}
+
+func (l *leadership) othersSuffice() bool {
 	fit := 0
 	for i := range l.followers {
-		if f := &l.followers[i]; !f.Learner && !f.lost && r.host.Neighbour(f.Node).Fit() {
+		if f := &l.followers[i]; !f.Learner && !f.lost && l.r.host.Neighbour(f.Node).Fit() {
 			fit++
 		}
 	}
-	return fit >= r.desc.Majority() && r.now > l.stuckAt+abdicateAfter
+	return fit >= l.r.desc.Majority()
 }
 
 // abdicate ends our term, and tells the followers, who would otherwise trust a live node for long.
