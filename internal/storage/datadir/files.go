@@ -23,8 +23,11 @@ type Folder struct {
 
 // WriteFile durably and atomically replaces a small file of the node's own.
 func (d Folder) WriteFile(name string, data []byte) error {
-	sum := crc32.ChecksumIEEE(data)
-	return d.writeFile(name, binary.LittleEndian.AppendUint32(append([]byte(nil), data...), sum))
+	return d.writeFile(name, withChecksum(data))
+}
+
+func withChecksum(data []byte) []byte {
+	return binary.LittleEndian.AppendUint32(slices.Clone(data), crc32.ChecksumIEEE(data))
 }
 
 // ReadFile returns what WriteFile wrote, or nil if it never did or the file is damaged.
