@@ -61,6 +61,21 @@ func TestEveryNodeServesEveryRangeAcrossADeadLink(t *testing.T) {
 	}
 }
 
+func TestOnlyANodeThatIsCutOffSaysSo(t *testing.T) {
+	t.Parallel()
+	w := newTestCluster(t, 1)
+	lone := w.Machines[0]
+	w.Isolate(lone)
+	for range 6 {
+		w.Run(10 * time.Second)
+		for _, m := range w.Machines {
+			if is := m.Member().CutOff(); is != (m == lone) {
+				t.Fatalf("with %v cut off, %v says %v", lone, m, is)
+			}
+		}
+	}
+}
+
 func TestAFollowerCatchesUpAcrossADeadLink(t *testing.T) {
 	t.Parallel()
 	w := newTestCluster(t, 1)

@@ -283,6 +283,17 @@ func (m *Member) Silent() (nodes []keyspace.NodeID) {
 	return nodes
 }
 
+// CutOff reports whether this node and the neighbours that it hears are no majority among them all.
+func (m *Member) CutOff() bool {
+	heard := 0
+	for id, n := range m.Liveness.All() {
+		if n.Live && n.Boot != 0 && m.belongs(id) {
+			heard++
+		}
+	}
+	return len(m.Silent()) > heard
+}
+
 // Split divides the range that holds key, if it is led here; see host.Host.Split.
 func (m *Member) Split(key string, done func(error)) {
 	m.Directory.NewRangeID(func(child keyspace.RangeID, err error) {

@@ -18,7 +18,7 @@ func (n *node) watchProblems(m *core.Member) {
 	n.problems.Add(diskChecks(m)...)
 	n.problems.Add(n.loadChecks(m)...)
 	n.problems.Add(slowChecks(m)...)
-	n.problems.Add(linkCheck(m))
+	n.problems.Add(linkCheck(m), cutOffCheck(m))
 	sched.Every(n.runtime, problem.Period, func() { n.problems.Look(n.runtime.Now()) })
 }
 
@@ -61,6 +61,16 @@ func linkCheck(m *core.Member) problem.Check {
 			}
 			return links
 		},
+	}
+}
+
+func cutOffCheck(m *core.Member) problem.Check {
+	return problem.Check{
+		Kind:    "cut-off",
+		Why:     "most of the nodes that this one works with cannot be heard, so it refuses the commands that need them",
+		Advice:  "start them if they are down; otherwise check this node's firewall and routes, and send its clients to another",
+		Lasting: 3 * time.Second,
+		Present: m.CutOff,
 	}
 }
 
