@@ -8,6 +8,6 @@
 
 **Test.** `TestRecoverAsksANodeThatItsSeedHasNotHeardOf`.
 
-**Cost.** None. A node that nobody who answers has heard of, and that has none of them in its `--join`, must still be named in `--addr`.
+**Cost.** None. That left [a node that had yet to ask](bug-recover-outruns-newcomer.md).
 
 **Tried and failed.** Listing such a member without that check lets a staging cluster's new node in.

@@ -178,7 +178,11 @@ func (c *Cache) applyUnversioned(records ...command.Record) {
 // put keeps rec unless it is no news.
 func (c *Cache) put(rec command.Record) bool {
 	old := c.get(rec.Name)
-	if rec.Epoch < old.Epoch || rec.Epoch == old.Epoch && rec.Version <= old.Version {
+	order := cmp.Or(cmp.Compare(rec.Epoch, old.Epoch), cmp.Compare(rec.Version, old.Version))
+	if rec.Version != 0 && ofOneGeneration(rec.Name) {
+		order = cmp.Or(cmp.Compare(keyspace.GenerationOf(rec.Version), keyspace.GenerationOf(old.Version)), order)
+	}
+	if order <= 0 {
 		return false
 	}
 	c.byVersion.Delete(old.Version)

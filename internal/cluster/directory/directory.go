@@ -143,6 +143,10 @@ func (d *Directory) announce(done func()) {
 		return
 	}
 	self := d.cfg.Self
+	if own, ok := d.Fleet().Node(self.ID); ok && d.givenUp(d.NodeVersion(self.ID)) { // the directory was reformed on a node that had not heard of us
+		d.writer.publish(own.record(1), func(error) { done() })
+		return
+	}
 	d.UpdateNode(self.ID, func(n *Node) {
 		n.Zone, n.Store, n.Gone = self.Zone, self.Store, false
 	}, func(error) { done() })

@@ -424,6 +424,79 @@ func TestNodesThatWereGivenUpBelieveOneThatHasJoinedSince(t *testing.T) {
 	}
 }
 
+// reform stands for larch recover on one node: the range goes on with what that node knew, in a new generation.
+func (c *testCluster) reform(survivor *testNode) {
+	c.directoryNode, c.version, c.records = survivor.id, 1<<32, map[string]command.Record{}
+	for _, rec := range survivor.Salvage() {
+		c.publish(rec)
+	}
+}
+
+// ask has a member ask a seed, as it does when it starts.
+func (c *testCluster) ask(n, seed *testNode) error {
+	got, self := errors.New("no answer"), n.cfg.Self
+	p := Profile{Addr: self.Addr, Store: self.Store, Cluster: testClusterID, Node: self.ID, Version: n.Version()}
+	seed.Admit(p, func(w Welcome, err error) {
+		if got = err; err == nil {
+			n.Greet(w)
+		}
+	})
+	c.run(5 * time.Second)
+	return got
+}
+
+// divide has n1 go on without n3, which is then recovered.
+func (c *testCluster) divide(meanwhile func(n1 *testNode)) (n1, n3 *testNode) {
+	n1, n3 = c.nodes[1], c.nodes[3]
+	n3.dead, c.nodes[2].dead, c.directoryNode = true, true, 1
+	meanwhile(n1)
+	c.run(10 * time.Second)
+	for _, n := range c.nodes {
+		n.dead = true
+	}
+	n3 = c.start(n3.cfg.Self, n3.files)
+	c.reform(n3)
+	return n1, n3
+}
+
+func TestARemovalThatWasGivenUpDoesNotStopTheSurvivor(t *testing.T) {
+	c := newTestCluster(t, 3)
+	n1, n3 := c.divide(func(n1 *testNode) { n1.UpdateNode(3, func(n *Node) { n.State = Removed }, func(error) {}) })
+	n1 = c.start(n1.cfg.Self, n1.files)
+	if err := c.ask(n3, n1); err != nil {
+		t.Fatal(err)
+	}
+	for _, n := range []*testNode{n1, n3} {
+		if entry, _ := n.Fleet().Node(3); entry.State != Active {
+			t.Errorf("n%d has the survivor for %v", n.id, entry.State)
+		}
+	}
+}
+
+func TestANodeThatTheSurvivorNeverHeardOfReturns(t *testing.T) {
+	late := Node{ID: 4, Addr: "late", Store: keyspace.StoreID{Disk: 4}}
+	for _, reused := range []bool{false, true} {
+		c := newTestCluster(t, 3)
+		_, n3 := c.divide(func(n1 *testNode) {
+			c.publish(late.record(1))
+			f := files{}
+			_ = n1.welcome(late.ID).Save(f)
+			c.start(late, f)
+		})
+		if reused {
+			c.publish(Node{ID: 4, Addr: "later", Store: keyspace.StoreID{Disk: 5}}.record(1))
+		}
+		n4 := c.start(late, c.nodes[4].files)
+		if n4.Overlooks(n3.welcome(4)) == reused {
+			t.Errorf("that the survivor overlooks it should be %v", !reused)
+		}
+		err := c.ask(n4, n3)
+		if listed, _ := ParseNode(c.records[nodeName(4)]); reused && !errors.Is(err, ErrRemoved) || !reused && (err != nil || listed != late) {
+			t.Errorf("with its id used again (%v), the answer is %v, and the directory has %+v", reused, err, listed)
+		}
+	}
+}
+
 func TestWhoIsRefused(t *testing.T) {
 	c := newTestCluster(t, 3)
 	expect := func(want error) func(error) {

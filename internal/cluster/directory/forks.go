@@ -123,12 +123,12 @@ func (d *Directory) vet(p Profile, asker keyspace.NodeID, done func(error)) {
 
 // traceOf names something that a member shows to have been decided, and that the cache lacks. It is empty if there is nothing.
 func (d *Directory) traceOf(p Profile) string {
+	if d.givenUp(p.Version) {
+		return "" // it is about to hear so
+	}
 	known, ok := d.Fleet().Node(p.Node)
 	if !ok {
 		return fmt.Sprintf("node/%d/%x", p.Node, p.Store.Disk)
-	}
-	if keyspace.GenerationOf(p.Version) < keyspace.GenerationOf(d.Version()) {
-		return "" // what it knows was given up by larch recover, and it is about to hear so
 	}
 	for _, rec := range p.Addresses {
 		if rec.Version != 0 && rec.Epoch > d.Record(rec.Name).Epoch {
@@ -145,11 +145,20 @@ func (d *Directory) traceOf(p Profile) string {
 	return ""
 }
 
+// givenUp reports whether a version of the directory is from before larch recover last reformed it.
+func (d *Directory) givenUp(version uint64) bool {
+	return keyspace.GenerationOf(version) < keyspace.GenerationOf(d.Version())
+}
+
+func (d *Directory) laterThanOurs(version uint64) bool {
+	return keyspace.GenerationOf(version) > keyspace.GenerationOf(d.Version())
+}
+
 // mayBeGivenUp reports whether a member's directory may be ours, reformed while we were down. It is of a later generation; it has every
 // node that we know where we have it, unlike a cluster of copies; and we have yet to hear from a member that it could have gone on from.
 func (d *Directory) mayBeGivenUp(p Profile) bool {
 	ours := d.Range(keyspace.DirectoryRange)
-	if ours == nil || keyspace.GenerationOf(p.Version) <= keyspace.GenerationOf(d.Version()) {
+	if ours == nil || !d.laterThanOurs(p.Version) {
 		return false
 	}
 	movedTo := map[keyspace.NodeID]string{}

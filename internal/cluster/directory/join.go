@@ -3,6 +3,7 @@ package directory
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/larchkv/larch/internal/base/command"
@@ -32,6 +33,14 @@ func (w Welcome) Fleet() *Fleet {
 	c := NewCache()
 	c.applyUnversioned(w.Records...)
 	return c.Fleet()
+}
+
+// version is that of the latest record, which shows the generation of the seed's directory.
+func (w Welcome) version() (version uint64) {
+	for _, rec := range w.Records {
+		version = max(version, rec.Version)
+	}
+	return version
 }
 
 // joinHandler gives ids to the nodes that ask this one, in turn.
@@ -69,12 +78,18 @@ func (d *Directory) Admit(p Profile, done func(Welcome, error)) {
 }
 
 func (d *Directory) readmit(p Profile, done func(Welcome, error)) {
-	if n, _ := d.Fleet().Node(p.Node); n.State == Removed {
+	n, known := d.Fleet().Node(p.Node)
+	// It is we who have been given up, if larch recover has gone on from a node that never heard of its removal.
+	survivor := n.Addr == p.Addr && (d.laterThanOurs(p.Version) || p.Reformed != nil && !d.knowsOf(p.Reformed))
+	switch {
+	case n.State == Removed && !survivor:
 		done(Welcome{}, fmt.Errorf("%w; empty its data folder to add it as a new node", ErrRemoved))
 		return
-	}
-	if p.Addr == "" {
+	case p.Addr == "":
 		done(d.welcome(p.Node), nil)
+		return
+	case known && d.givenUp(p.Version) && n.Addr != p.Addr && n.Store.Disk != p.Store.Disk:
+		done(Welcome{}, fmt.Errorf("%w by larch recover, and another now has its id; empty its data folder to add it as a new node", ErrRemoved))
 		return
 	}
 	d.vet(p, p.Node, func(err error) {
@@ -119,9 +134,8 @@ func (d *Directory) welcome(id keyspace.NodeID) Welcome {
 // Greet takes what is news in a welcome to a node that was a member already, unless it comes from a cluster of copies.
 func (d *Directory) Greet(w Welcome) {
 	seed, _ := w.Fleet().Node(w.Seed)
-	told := Profile{Node: w.Seed, Addr: seed.Addr, Store: seed.Store, Past: w.Past}
+	told := Profile{Node: w.Seed, Addr: seed.Addr, Store: seed.Store, Version: w.version(), Past: w.Past}
 	for _, rec := range w.Records {
-		told.Version = max(told.Version, rec.Version)
 		if _, ok := parseAddress(rec); ok {
 			told.Addresses = append(told.Addresses, rec)
 		}
@@ -137,14 +151,33 @@ func (d *Directory) Greet(w Welcome) {
 	})
 }
 
+// Overlooks reports whether a welcome is from a member that has yet to hear of this node, and may be told
+// of it though it is no seed: it has each node where we have it, so we are not in a cluster of copies.
+func (d *Directory) Overlooks(w Welcome) bool {
+	ours, theirs := d.Fleet(), w.Fleet()
+	_, listed := theirs.Node(d.cfg.Self.ID)
+	return !listed && !slices.ContainsFunc(theirs.Nodes, func(n Node) bool {
+		known, ok := ours.Node(n.ID)
+		return ok && known.Addr != n.Addr
+	})
+}
+
 func (d *Directory) believe(w Welcome) {
+	var news []command.Record
+	givenUp := d.givenUp(w.version())
 	for _, rec := range w.Records {
+		if !ofOneGeneration(rec.Name) || !givenUp || d.Record(rec.Name).Epoch == 0 {
+			news = append(news, rec)
+		}
 		// The cache may prefer our own address, by its epoch, where the others go by its incarnation.
 		if a, ok := parseAddress(rec); ok && a.node == d.cfg.Self.ID {
 			d.cfg.Fence.Learn(a.node, a.incarnation)
 		}
 	}
-	d.applyUnversioned(w.Records...)
+	d.applyUnversioned(news...)
+	if d.laterThanOurs(w.version()) {
+		d.cfg.Liveness.Watch(w.Seed) // from which gossip then pulls the rest
+	}
 	d.addresses.claim()
 }
 

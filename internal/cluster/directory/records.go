@@ -119,6 +119,12 @@ func essential(name string) bool {
 	return !strings.HasPrefix(name, rangePrefix) || name == directoryRangeName
 }
 
+// ofOneGeneration reports whether a record is the directory's own decision about the nodes. What an earlier generation
+// of the directory decided has been given up, whatever its epoch: it may even have removed the survivor.
+func ofOneGeneration(name string) bool {
+	return strings.HasPrefix(name, nodePrefix) || name == copysetsName
+}
+
 var directoryRangeName = rangeName(keyspace.DirectoryRange)
 
 // Copyset is nodes that may hold a range together, in ascending order.

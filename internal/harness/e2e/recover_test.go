@@ -76,6 +76,9 @@ func TestRecoverWaitsForANodeThatHasYetToFindItsSeed(t *testing.T) {
 	stale.Kill()
 	added, err := c.Add(bounded(t))
 	must(t, err)
+	added.Kill()
+	added.Join = c.Addrs()[:1] // which leaves out the stale node
+	must(t, added.Start(bounded(t)))
 	c.verb(fmt.Sprint("node drain ", stale.ID())).prints()
 	c.script("STOCK.ADD k -7 sale -> 3")
 	c.verify()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/larchkv/larch/internal/cluster/directory"
@@ -67,7 +68,7 @@ func (n *node) join(ctx context.Context) error {
 }
 
 // search runs until ctx ends. While a neighbour is silent, it exchanges addresses with a seed, and asks
-// some other node what it knows. The neighbour may have moved; or a copy of this folder may have given the cluster
+// some other nodes what they know. The neighbour may have moved; or a copy of this folder may have given the cluster
 // another address, and then we hear nothing, not even of that copy, until we ask.
 func (n *node) search(ctx context.Context) {
 	const lookPeriod = 500 * time.Millisecond
@@ -83,19 +84,28 @@ func (n *node) search(ctx context.Context) {
 		delay, due = min(2*delay, maxSearchDelay), time.Now().Add(delay/2+rand.N(delay/2))
 		// A failure most likely means that the network is down, and the next round will do.
 		_, _ = n.askSeeds(ctx, n.cfg.withoutSelf(n.cfg.Join))
-		_, _ = n.askSeeds(ctx, n.someOthers(m))
+		var asking sync.WaitGroup
+		for _, other := range n.someOthers(m) { // each, since one that does not know us is not the likeliest to answer first
+			asking.Go(func() { _, _ = n.askSeeds(ctx, []string{other}) })
+		}
+		asking.Wait()
 	}
 }
 
+// someOthers draws first among the nodes that we do not hear.
 func (n *node) someOthers(m *core.Member) []string {
-	var addrs []string
-	for _, other := range m.Directory.Fleet().Nodes {
-		if other.ID != m.Node && other.State != directory.Removed {
-			addrs = append(addrs, other.Addr)
+	var unheard, heard []string
+	nodes := m.Directory.Fleet().Nodes
+	for _, i := range rand.Perm(len(nodes)) {
+		switch other := nodes[i]; {
+		case other.ID == m.Node || other.State == directory.Removed:
+		case m.Liveness.Get(other.ID).Live:
+			heard = append(heard, other.Addr)
+		default:
+			unheard = append(unheard, other.Addr)
 		}
 	}
-	addrs = n.cfg.withoutSelf(addrs)
-	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
+	addrs := n.cfg.withoutSelf(append(unheard, heard...))
 	return addrs[:min(len(addrs), searchWidth)]
 }
 
@@ -122,6 +132,9 @@ func (n *node) askSeeds(ctx context.Context, seeds []string) (final bool, err er
 		if len(unasked) > 0 {
 			go func(seed string) {
 				welcome, err := client.Join(ctx, seed, n.profileFor(seed, self))
+				if m := n.core.Member(); err == nil && m != nil && m.Directory.Overlooks(welcome) {
+					welcome, err = client.Join(ctx, seed, self)
+				}
 				answers <- answer{welcome, err}
 			}(seeds[unasked[0]])
 			unasked, open, hedge = unasked[1:], open+1, time.After(hedgeDelay)
