@@ -11,6 +11,9 @@ package peer
 
 import "github.com/larchkv/larch/internal/base/keyspace"
 
+// Format is the version of everything that nodes say to each other.
+const Format = 7
+
 // MaxMessageBytes bounds one message.
 const MaxMessageBytes = 16 << 20
 

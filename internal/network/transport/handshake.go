@@ -13,6 +13,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
+	"github.com/larchkv/larch/internal/network/peer"
 )
 
 // A dialler sends the magic and a hello, and is answered with a frame that is
@@ -21,9 +22,8 @@ import (
 // node explain a mismatch of formats or of TLS, which TLS itself could not.
 const (
 	// magic begins differently from HTTP/2, TLS and stream.Magic.
-	magic = "larch\n"
-	// format is the version of everything that nodes say to each other.
-	format = 7
+	magic  = "larch\n"
+	format = peer.Format
 
 	maxHelloBytes = 3 << 10 // a past may have two keys in it
 	// paddingBytes follow the last hello. They fill a packet, even a jumbo one.

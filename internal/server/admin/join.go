@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/network/peer"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 	"github.com/larchkv/larch/internal/server/core"
 )
@@ -18,6 +19,9 @@ func (s membership) Join(ctx context.Context, request *adminpb.Profile) (*adminp
 	m, err := member(ctx, s.core)
 	if err != nil {
 		return nil, err
+	}
+	if request.Format != peer.Format {
+		return nil, refusal(adminpb.ErrOtherFormat)
 	}
 	profile, err := adminpb.DecodeProfile(request)
 	if err == nil {

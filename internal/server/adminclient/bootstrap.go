@@ -27,6 +27,7 @@ type Identity struct {
 	PID   int
 	Ready bool // it is a member, and takes commands
 
+	Format    uint64        // see peer.Format
 	Uptime    time.Duration // of the process
 	MovedFrom string        // where its folder had last run, if the process began at another address
 }
@@ -38,21 +39,29 @@ func (c *Client) Identify(ctx context.Context, addr string) (Identity, error) {
 		return Identity{}, err
 	}
 	profile, err := adminpb.DecodeProfile(reply.Profile)
-	return Identity{Profile: profile, PID: int(reply.Pid), Ready: reply.Ready, Uptime: time.Duration(reply.UptimeNs), MovedFrom: reply.MovedFrom}, err
+	return Identity{
+		Profile: profile, PID: int(reply.Pid), Ready: reply.Ready,
+		Format: reply.Profile.GetFormat(), Uptime: time.Duration(reply.UptimeNs), MovedFrom: reply.MovedFrom,
+	}, err
 }
 
-// AwaitListening waits until each of the client's nodes answers, member or not.
+// AwaitListening waits until each of the client's nodes answers, member or not. They must be of one format.
 func (c *Client) AwaitListening(ctx context.Context) error {
+	formats := map[uint64]bool{}
 	for _, addr := range c.seeds {
 		for {
-			_, err := c.Identify(ctx, addr)
+			who, err := c.Identify(ctx, addr)
 			if err == nil {
+				formats[who.Format] = true
 				break
 			}
 			if errors.Is(err, ErrRefused) || pause(ctx) != nil {
 				return err
 			}
 		}
+	}
+	if len(formats) > 1 {
+		return adminpb.ErrOtherFormat
 	}
 	return nil
 }

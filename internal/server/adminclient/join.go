@@ -3,14 +3,23 @@ package adminclient
 import (
 	"cmp"
 	"context"
+	"fmt"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/network/peer"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 )
 
 // Join asks the member at addr to admit the node that self describes. Only a node may call it, after FindCluster.
 func (c *Client) Join(ctx context.Context, addr string, self directory.Profile) (directory.Welcome, error) {
+	if self.Cluster == 0 { // a seed of an older format would admit us without a look at ours
+		if who, err := c.Identify(ctx, addr); err != nil {
+			return directory.Welcome{}, err
+		} else if who.Format != peer.Format {
+			return directory.Welcome{}, fmt.Errorf("%s %w: %w", addr, ErrRefused, adminpb.ErrOtherFormat)
+		}
+	}
 	conn, err := c.conn(addr)
 	if err != nil {
 		return directory.Welcome{}, err

@@ -122,6 +122,7 @@ type Profile struct {
 	IdWindowNs    int64                  `protobuf:"varint,9,opt,name=id_window_ns,json=idWindowNs,proto3" json:"id_window_ns,omitempty"` // that the node would bootstrap a cluster with
 	Version       uint64                 `protobuf:"varint,10,opt,name=version,proto3" json:"version,omitempty"`                          // of its copy of the directory
 	Past          []byte                 `protobuf:"bytes,11,opt,name=past,proto3" json:"past,omitempty"`                                 // in package directory's encoding
+	Format        uint64                 `protobuf:"varint,12,opt,name=format,proto3" json:"format,omitempty"`                            // of what it says to other nodes; zero if that is 6 or older
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,6 +232,13 @@ func (x *Profile) GetPast() []byte {
 		return x.Past
 	}
 	return nil
+}
+
+func (x *Profile) GetFormat() uint64 {
+	if x != nil {
+		return x.Format
+	}
+	return 0
 }
 
 type Identity struct {
@@ -2185,7 +2193,7 @@ var File_admin_proto protoreflect.FileDescriptor
 const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"\vadmin.proto\x12\x0elarch.admin.v1\"\a\n" +
-	"\x05Empty\"\x9f\x02\n" +
+	"\x05Empty\"\xb7\x02\n" +
 	"\aProfile\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x12\n" +
@@ -2199,7 +2207,8 @@ const file_admin_proto_rawDesc = "" +
 	"idWindowNs\x12\x18\n" +
 	"\aversion\x18\n" +
 	" \x01(\x04R\aversion\x12\x12\n" +
-	"\x04past\x18\v \x01(\fR\x04past\"\xa1\x01\n" +
+	"\x04past\x18\v \x01(\fR\x04past\x12\x16\n" +
+	"\x06format\x18\f \x01(\x04R\x06format\"\xa1\x01\n" +
 	"\bIdentity\x121\n" +
 	"\aprofile\x18\x01 \x01(\v2\x17.larch.admin.v1.ProfileR\aprofile\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x03R\x03pid\x12\x14\n" +

@@ -1,20 +1,25 @@
 package adminpb
 
 import (
+	"errors"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/network/peer"
 )
+
+// ErrOtherFormat keeps out a node that could become a member, and then talk to no other.
+var ErrOtherFormat = errors.New("the nodes speak different wire formats: run the same release of Larch on all")
 
 // EncodeProfile leaves out the profile's addresses, which only Join sends.
 func EncodeProfile(p directory.Profile) *Profile {
 	m := &Profile{
 		Addr: p.Addr, Zone: p.Zone, Disk: p.Store.Disk, Incarnation: uint64(p.Store.Incarnation),
 		Cluster: p.Cluster, Node: uint32(p.Node), IdWindowNs: int64(p.IDWindow), Version: p.Version,
-		Past: p.Past.Encode(),
+		Past: p.Past.Encode(), Format: peer.Format,
 	}
 	// A bootstrap plan names all of the first nodes, and matters only until the node is a member.
 	if p.Prepared != nil && p.Cluster == 0 {
