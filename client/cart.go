@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
 )
 
 // Line is one product in a cart.
@@ -37,7 +39,7 @@ func (c *Client) ReserveCart(ctx context.Context, hold string, ttl time.Duration
 		}
 		seen[l.Key] = true
 	}
-	errs := c.eachLine(ctx, cart, func(l Line) Op { return Reserve(l.Key, cart.Hold, l.Quantity, ttl) })
+	errs := eachLine(ctx, cart, c.run, func(l Line) Op { return Reserve(l.Key, cart.Hold, l.Quantity, ttl) })
 	err := errors.Join(errs...)
 	if err == nil {
 		return cart, nil
@@ -87,7 +89,7 @@ func (c *Client) commitCart(ctx context.Context, cart Cart, grace time.Duration)
 	if err != nil && !begun {
 		return err
 	}
-	sold := c.eachLine(context.WithoutCancel(ctx), cart, func(l Line) Op { return Commit(l.Key, cart.Hold) })
+	sold := eachLine(context.WithoutCancel(ctx), cart, c.insist, func(l Line) Op { return Commit(l.Key, cart.Hold) })
 	err = errors.Join(sold...)
 	if err != nil && (begun || slices.Contains(sold, nil)) {
 		return errors.Join(ErrPartlySold, err)
@@ -101,7 +103,7 @@ func (c *Client) extendCart(ctx context.Context, cart Cart, grace time.Duration)
 	const attempts = 3
 	for range attempts {
 		began := time.Now()
-		err := errors.Join(c.eachLine(ctx, cart, func(l Line) Op { return Extend(l.Key, cart.Hold, grace) })...)
+		err := errors.Join(eachLine(ctx, cart, c.run, func(l Line) Op { return Extend(l.Key, cart.Hold, grace) })...)
 		// The monotonic clock stands still while a machine sleeps, and the wall clock can be set back.
 		if took := max(time.Since(began), time.Since(began.Round(0))); err != nil || took < grace/10 {
 			return err
@@ -112,14 +114,15 @@ func (c *Client) extendCart(ctx context.Context, cart Cart, grace time.Duration)
 
 // ReleaseCart gives up every line. It is safe to repeat.
 func (c *Client) ReleaseCart(ctx context.Context, cart Cart) error {
-	return errors.Join(c.eachLine(ctx, cart, func(l Line) Op { return Release(l.Key, cart.Hold) })...)
+	return errors.Join(eachLine(ctx, cart, c.insist, func(l Line) Op { return Release(l.Key, cart.Hold) })...)
 }
 
-func (c *Client) eachLine(ctx context.Context, cart Cart, op func(Line) Op) []error {
+// eachLine sends a command for each line. Those that finish a cart insist, or the load that has failed it would fail its releases too.
+func eachLine(ctx context.Context, cart Cart, send func(context.Context, Op) (command.Result, error), op func(Line) Op) []error {
 	errs := make([]error, len(cart.Lines))
 	var running sync.WaitGroup
 	for i, l := range cart.Lines {
-		running.Go(func() { _, errs[i] = c.Do(ctx, op(l)) })
+		running.Go(func() { _, errs[i] = send(ctx, op(l)) })
 	}
 	running.Wait()
 	return errs

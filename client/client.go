@@ -190,7 +190,17 @@ func (c *Client) GoAll(ops []Op, done func(i int, res Result, err error)) {
 }
 
 func (c *Client) run(ctx context.Context, op Op) (command.Result, error) {
+	return c.await(ctx, newPending(op))
+}
+
+// insist is run, for a command that waits out an overload.
+func (c *Client) insist(ctx context.Context, op Op) (command.Result, error) {
 	p := newPending(op)
+	p.WaitOnOverload = true
+	return c.await(ctx, p)
+}
+
+func (c *Client) await(ctx context.Context, p *pending) (command.Result, error) {
 	defer p.release()
 	if err := ctx.Err(); err != nil {
 		p.Status = command.Unavailable

@@ -381,3 +381,22 @@ func BenchmarkGoAll(b *testing.B) {
 		underWay <- struct{}{}
 	}
 }
+
+func TestACartsReleasesAndSalesWaitOutAnOverload(t *testing.T) {
+	const refusals = 8 // more than any other command is tried
+	var tries atomic.Int64
+	f := newFake(t, func(_ keyspace.NodeID, c *command.Call) {
+		ends := c.Commands[0].Op == command.Release || c.Commands[0].Op == command.Commit
+		if c.Key == "refused" || ends && tries.Add(1) <= refusals {
+			c.Finish(command.Overloaded)
+		} else {
+			answer(c, command.Result{})
+		}
+	})
+	c, lines := f.dial(t), []client.Line{{Key: "a", Quantity: 1}, {Key: "refused", Quantity: 1}}
+	_, err := c.ReserveCart(t.Context(), "", time.Minute, lines...)
+	if wantKinds(t, err, client.ErrTryAgain); tries.Swap(0) <= refusals {
+		t.Errorf("a line was left held: %v", err)
+	}
+	check(t, c.CommitCart(t.Context(), client.Cart{Hold: "h", Lines: lines[:1]}))
+}

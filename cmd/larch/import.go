@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 	"time"
@@ -78,11 +79,32 @@ func (c *importCmd) check(ctx context.Context) (source *bulk.Source, err error) 
 		}
 	}
 	defer file.Close()
-	source, err = bulk.Check(ctx, file)
+	var rows io.Reader = file
+	if info, err := file.Stat(); err == nil && !info.Mode().IsRegular() {
+		rows = &wholeLines{Reader: file}
+	}
+	source, err = bulk.Check(ctx, rows)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w; nothing was imported", c.File, err)
 	}
 	return source, nil
+}
+
+// wholeLines fails if its input ends within a line. Whatever fed a pipe may have died in the middle of a count.
+type wholeLines struct {
+	io.Reader
+	midLine bool
+}
+
+func (r *wholeLines) Read(b []byte) (int, error) {
+	n, err := r.Reader.Read(b)
+	if n > 0 {
+		r.midLine = b[n-1] != '\n'
+	}
+	if err == io.EOF && r.midLine {
+		err = errors.New("the last line has no end, so it may have been cut short")
+	}
+	return n, err
 }
 
 // split gives every node several ranges to work on, and leaves each range room to grow.

@@ -64,6 +64,7 @@ func TestImportAndExport(t *testing.T) {
 	c := start(t, devcluster.Config{Nodes: 1})
 	const rows = "key,on_hand\napples,3\npears,0\nplums,7\n"
 	c.feed(rows+"quinces,many\n", "import -").fails("line 5", "nothing was imported")
+	c.feed(rows+"quinces,12", "import -").fails("cut short", "nothing was imported")
 	c.feed(rows, "import -").prints("Imported 3 of 3 rows")
 	if got := c.verb("export").prints().stdout; got != rows {
 		t.Errorf("exported %q", got)
