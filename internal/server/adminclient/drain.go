@@ -90,10 +90,11 @@ func (c *Client) drainProgress(ctx context.Context, node keyspace.NodeID) (Drain
 		return slices.ContainsFunc(d.Members, func(m *adminpb.Member) bool { return m.Node == id })
 	}
 	// The directory may be behind the replicas either way, so both are asked, and the later epoch counts.
-	published = slices.DeleteFunc(published, func(d *adminpb.Range) bool { return !isMember(d) })
 	filter := &adminpb.ReplicaFilter{SharedWith: []uint32{id}}
 	for _, d := range published {
-		filter.Ranges = append(filter.Ranges, d.Id)
+		if isMember(d) {
+			filter.Ranges = append(filter.Ranges, d.Id)
+		}
 	}
 	views := r.gather(ctx, published, func(uint32) *adminpb.ReplicaFilter { return filter })
 	for _, v := range views {

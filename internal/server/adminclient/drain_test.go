@@ -42,3 +42,27 @@ func TestADrainThatMovesNothingEndsAtItsTimeout(t *testing.T) {
 		})
 	}
 }
+
+func TestADrainEndsThoughTheNodeCannotEraseWhatHasLeftIt(t *testing.T) {
+	before, after := bounded(2, "", "", 4), bounded(2, "", "", 3)
+	after.Epoch++
+	dir := &adminpb.DirectoryReply{Cluster: 1, Replicas: 3, Ranges: []*adminpb.Range{after}}
+	for id := uint32(1); id <= 4; id++ {
+		dir.Nodes = append(dir.Nodes, &adminpb.Node{Id: id, Addr: fmt.Sprint("n", id), State: "active"})
+	}
+	synctest.Test(t, func(t *testing.T) {
+		client := New([]string{"n1"}, grpc.WithUnaryInterceptor(func(_ context.Context, method string, _, reply any, _ *grpc.ClientConn, _ grpc.UnaryInvoker, _ ...grpc.CallOption) error {
+			switch method {
+			case adminpb.Admin_ListReplicas_FullMethodName:
+				proto.Merge(reply.(proto.Message), &adminpb.ReplicaList{Replicas: []*adminpb.Replica{replicaOf(before, 4, 1, 1)}})
+			case adminpb.Admin_Directory_FullMethodName:
+				proto.Merge(reply.(proto.Message), dir)
+			}
+			return nil
+		}))
+		defer client.Close()
+		if err := client.Drain(t.Context(), 4, func(DrainProgress) {}); err != nil {
+			t.Error(err)
+		}
+	})
+}
