@@ -1,6 +1,7 @@
 package host
 
 import (
+	"errors"
 	"log/slog"
 	"runtime"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/storage/datadir"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
@@ -67,5 +69,45 @@ func TestANodeThatCannotFlushIsStalledThoughItsDiskHasSpace(t *testing.T) {
 	noInodes.Store(false)
 	if err := <-flushed; err != nil || !during || stalled() {
 		t.Errorf("stalled was %v during the failures, and %v after them (%v)", during, stalled(), err)
+	}
+}
+
+func TestANodeWithOneReadThatHangsIsStalledThoughOthersEnd(t *testing.T) {
+	var hangNext atomic.Bool
+	hanging, release := make(chan struct{}), make(chan struct{})
+	h := hostOn(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".run") && hangNext.Swap(false) {
+			close(hanging)
+			<-release
+		}
+		return nil
+	})), datadir.Space{})
+	state, meta := h.cfg.Store.State, statedb.Meta{Range: &keyspace.Descriptor{ID: 2, Epoch: 1}}
+	if err := state.Stage(meta).Install(); err != nil {
+		t.Fatal(err)
+	}
+	r := state.Range(2)
+	r.Put(statedb.Rows, []byte("k"), []byte("row"))
+	err := r.Save(&meta)
+	state.SetPolicy(statedb.Policy{QuotaBytes: 1 << 20, TreeBytes: 1})
+	for c, ended := state.NextCompaction(), false; err == nil && !ended; {
+		ended, err = c.Step()
+	}
+	read := func() error { return r.SavedRow([]byte("k"), true, func([]byte) error { return nil }) }
+	stalled := func() (is bool) {
+		for range 2 * readStallLimit / healthPeriod {
+			is, err = h.health.readStalled(), errors.Join(err, read())
+		}
+		return is
+	}
+	before, ended := stalled(), make(chan error)
+	hangNext.Store(true)
+	go func() { ended <- read() }()
+	<-hanging
+	during := stalled()
+	close(release)
+	err = errors.Join(err, <-ended)
+	if after := stalled(); err != nil || before || !during || after {
+		t.Errorf("stalled was %v before the read, %v during it and %v after it (%v)", before, during, after, err)
 	}
 }

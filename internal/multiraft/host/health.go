@@ -16,7 +16,9 @@ const (
 	hurtingStallLimit = 400 * time.Millisecond
 	// flushStallLimit is how long a flush of the state may get nowhere. Commands do not wait for it at first.
 	flushStallLimit = 2 * time.Second
-	healthPeriod    = hurtingStallLimit / 3
+	// readStallLimit is how long one read of the state may take. It may hold up a range's applying.
+	readStallLimit = 2 * time.Second
+	healthPeriod   = hurtingStallLimit / 3
 	// transferPeriod is how often an ailing node's leaders look for transferees, since one that found none quiesces again.
 	transferPeriod = 500 * time.Millisecond
 )
@@ -49,6 +51,8 @@ type localHealth struct {
 	transferredAt time.Duration
 	flushProgress uint64
 	flushStuck    time.Duration
+	readRound     uint64
+	readStuck     time.Duration
 }
 
 // flushStalled reports whether the state cannot be saved. A disk that is known to be out of space is ranked by that instead.
@@ -61,10 +65,20 @@ func (l *localHealth) flushStalled() bool {
 	return l.flushStuck > flushStallLimit && !l.host.disk.get().ReserveExhausted()
 }
 
+// readStalled reports whether a read of the state hangs, as one of a bad sector can while writes go on.
+func (l *localHealth) readStalled() bool {
+	l.readStuck += healthPeriod
+	if round := l.host.cfg.Store.State.ReadRound(); round != l.readRound {
+		l.readRound, l.readStuck = round, 0
+	}
+	return l.readStuck > readStallLimit
+}
+
 func (l *localHealth) look() {
 	h := l.host
 	stuck, now := h.cfg.Store.Log.Stuck(), h.cfg.Runtime.Now()
-	l.stalled.Store(l.flushStalled() || stuck > stallLimit || stuck > hurtingStallLimit && (l.was.Stalled || h.admission.Delay() > hurtingStallLimit))
+	flush, read := l.flushStalled(), l.readStalled()
+	l.stalled.Store(flush || read || stuck > stallLimit || stuck > hurtingStallLimit && (l.was.Stalled || h.admission.Delay() > hurtingStallLimit))
 	l.deadLink.Store(len(h.cfg.DeadLinks()) > 0)
 	is := h.Health()
 	l.report(is)

@@ -36,6 +36,9 @@ type Folder struct {
 	number atomic.Uint64 // the highest in use
 	bytes  atomic.Int64
 	waits  pread.Waits
+	// reading counts the reads under way that began in even rounds, and in odd ones; see ReadRound.
+	reading [2]atomic.Int64
+	round   atomic.Uint64
 
 	mu                   sync.Mutex
 	descriptors, indexes clock
@@ -115,6 +118,15 @@ func (f *Folder) Bytes() int64 { return f.bytes.Load() }
 
 // DiskReads counts the reads that the page cache could not serve, and their time.
 func (f *Folder) DiskReads() (count uint64, took time.Duration) { return f.waits.Total() }
+
+// ReadRound returns a number that grows with each call, unless a read is still under way from before it last did.
+// So one read that hangs stops it, however many others end. Calls must not overlap.
+func (f *Folder) ReadRound() uint64 {
+	if f.reading[(f.round.Load()+1)%2].Load() == 0 {
+		f.round.Add(1)
+	}
+	return f.round.Load()
+}
 
 // openFile returns a descriptor of a run's file, which the caller must release. The folder keeps it too, unless it has come too late.
 func (f *Folder) openFile(r *Run) (*descriptor, error) {

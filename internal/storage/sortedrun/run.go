@@ -176,6 +176,11 @@ func (r *Run) read(p []byte, offset int64, wait bool) error {
 		return err
 	}
 	defer d.release()
+	if wait {
+		reading := &r.folder.reading[r.folder.round.Load()%2]
+		reading.Add(1)
+		defer reading.Add(-1)
+	}
 	switch {
 	case d.fd == vfs.InvalidFd && wait:
 		_, err = d.file.ReadAt(p, offset)

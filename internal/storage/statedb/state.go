@@ -267,6 +267,9 @@ func (s *Store) Flush() error {
 	return nil
 }
 
+// ReadRound is that of the runs' sortedrun.Folder.
+func (s *Store) ReadRound() uint64 { return s.folder.ReadRound() }
+
 // DiskReads counts the reads of runs that the page cache could not serve, those of compactions included, and their time.
 func (s *Store) DiskReads() (count uint64, took time.Duration) { return s.folder.DiskReads() }
 
