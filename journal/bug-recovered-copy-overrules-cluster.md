@@ -8,7 +8,7 @@ Either way the cluster's replicas were replaced by the copy's.
 **Cause.** A copy was checked only when it moved, and only a majority could prove anything against it.
 
 **Fix.** A folder records where each of its last 16 incarnations ended, in syncs of its log (`fence.History`), and heartbeats say how far the present one has come. A node that has a reformed replica shows that
-history whenever it connects, asks a seed or answers as one. It is refused if the reform is news and the history lacks something that the listener has seen that node do (`Directory.VetPast`).
+history whenever it connects, asks a seed or answers as one. It is refused if the reform is news and the history lacks something that the listener has seen that node do (`Directory.vetPast`).
 A majority writes that in the directory, and tells the copy to exit.
 
 What was seen is kept **in memory only**, because of the twin: an operator has lost everything but a backup, and recovers from that. The nodes that return have seen more than the backup has, and must give way all the same.

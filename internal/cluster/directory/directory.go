@@ -60,6 +60,7 @@ type Directory struct {
 	blocks      blocks
 	joins       joinHandler
 	addresses   addresses
+	inquiry     inquiry
 	replaceable sync.Map // by an empty folder's disk id, until when it may succeed its node without further reads
 
 	plan *BootstrapPlan // if the node was named to init
@@ -74,7 +75,7 @@ func Open(cfg Config) (*Directory, error) {
 		cfg.Past = func() Past { return Past{} }
 	}
 	d := &Directory{Cache: NewCache(), cfg: cfg}
-	d.writer.cache = d.Cache
+	d.writer.cache, d.inquiry.strangerAt = d.Cache, cfg.Runtime.Now()
 	d.gossip.d, d.saver.d, d.blocks.d, d.joins.d, d.addresses.d = d, d, d, d, d
 	if err := d.saver.load(); err != nil {
 		return nil, err

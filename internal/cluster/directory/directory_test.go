@@ -497,6 +497,25 @@ func TestANodeThatTheSurvivorNeverHeardOfReturns(t *testing.T) {
 	}
 }
 
+func TestACacheIsCurrentOnlyWhenNobodyMayKnowBetter(t *testing.T) {
+	c := newTestCluster(t, 1)
+	n := c.nodes[1]
+	expect := func(want bool, when string) {
+		t.Helper()
+		if n.Current() != want {
+			t.Errorf("%s, that it is current should be %v", when, want)
+		}
+	}
+	expect(false, "before the seeds have answered")
+	n.SeedsAnswered(n.Version() + 1)
+	expect(false, "while a seed is ahead")
+	c.publish(command.Record{Name: "news", Epoch: 1})
+	_ = n.Dialled(2, Past{})
+	expect(false, "when a stranger has just dialled")
+	c.run(strangersWithin)
+	expect(true, "once that has stopped")
+}
+
 func TestWhoIsRefused(t *testing.T) {
 	c := newTestCluster(t, 3)
 	expect := func(want error) func(error) {

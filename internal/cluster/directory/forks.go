@@ -52,12 +52,20 @@ func DecodePast(b []byte) (Past, error) {
 	return p, nil
 }
 
-// VetPast refuses a node that brings a reform which we have not heard of, made on a folder that lacks something which we have seen that node do.
+// Dialled is told of each node of the cluster that connects, at whatever address, and says why it must not be heard, if its past is the reason.
+func (d *Directory) Dialled(node keyspace.NodeID, p Past) error {
+	if _, known := d.Fleet().Node(node); !known {
+		d.noteStranger()
+	}
+	return d.vetPast(node, p)
+}
+
+// vetPast refuses a node that brings a reform which we have not heard of, made on a folder that lacks something which we have seen that node do.
 //
 // The folder may be a stray copy. Or it may be a backup, from which an operator went on when all else seemed lost, and then we must give way.
 // But that is only for nodes that were down. So what we have seen is kept in memory alone: a process that has it was running at the time of
 // the reform, or else has heard the original since.
-func (d *Directory) VetPast(node keyspace.NodeID, p Past) error {
+func (d *Directory) vetPast(node keyspace.NodeID, p Past) error {
 	if p.Reformed == nil {
 		return nil
 	}
@@ -82,7 +90,7 @@ func outrunTrace(node keyspace.NodeID, p Past) string {
 //     may be we. So this lasts only while we hear it, and if it is an old copy it will find out from its own seeds.
 //   - They bear a trace of a decision that the cluster never took, though the cluster goes on deciding without them.
 //     That is proof, and is remembered for a day when the cluster cannot.
-//   - They have been reformed from a state that we have seen their node leave behind. That needs no majority, and every connection is checked for it: see VetPast.
+//   - They have been reformed from a state that we have seen their node leave behind. That needs no majority, and every connection is checked for it: see vetPast.
 //
 // A trace alone proves nothing while we have no majority, since it is we who may have been away. We then believe it, as we must to find the others again.
 // Nor does a majority prove anything if it may be one that larch recover has given up.
@@ -98,7 +106,7 @@ func (d *Directory) vet(p Profile, asker keyspace.NodeID, done func(error)) {
 	var look func(wait time.Duration)
 	look = func(wait time.Duration) {
 		current, trace, moved := current.Load() && !d.mayBeGivenUp(p), d.traceOf(p), d.addresses.movesLive(p.Addresses, asker)
-		outrun, verdict := d.VetPast(p.Node, p.Past), ErrForked
+		outrun, verdict := d.vetPast(p.Node, p.Past), ErrForked
 		if outrun != nil {
 			verdict = ErrOutrun
 		}
@@ -139,7 +147,7 @@ func (d *Directory) traceOf(p Profile) string {
 	if r := p.Reformed; r != nil && known.Addr != p.Addr && !d.knowsOf(r) {
 		return fmt.Sprintf("reform/%d/%d", p.Node, keyspace.GenerationOf(r.Epoch))
 	}
-	if d.VetPast(p.Node, p.Past) != nil {
+	if d.vetPast(p.Node, p.Past) != nil {
 		return outrunTrace(p.Node, p.Past)
 	}
 	return ""

@@ -12,6 +12,7 @@ import (
 
 	"github.com/larchkv/larch/internal/harness/devcluster"
 	"github.com/larchkv/larch/internal/harness/devcluster/devtest"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/server/adminclient"
 )
 
@@ -288,6 +289,50 @@ func TestARecoveredCopyInItsOriginalsPlaceIsTurnedAway(t *testing.T) {
 	must(t, n3.Start(bounded(t)))
 	c.script("STOCK.ADD k 1 c -> 3")
 	c.verify()
+}
+
+// restoredFounder grows a cluster from one node, sells out, and puts that node back to when it was alone. It has yet to be started.
+func restoredFounder(t *testing.T) *cluster {
+	c := connect(t, devtest.Launch(t, devcluster.Config{Nodes: 1}))
+	c.verb("init --replicas 3").prints()
+	c.script("STOCK.ADD k 10 delivery -> 10")
+	founder := c.Node(0)
+	founder.Kill()
+	backup := elsewhere(t, founder)
+	backup.Join = nil // so that all it hears of the others is their dialling
+	must(t, founder.Start(bounded(t)))
+	for range 2 {
+		_, err := c.Add(bounded(t))
+		must(t, err)
+	}
+	c.verb("status --wait 1m").prints()
+	c.script("STOCK.ADD k -10 sale -> 0")
+	founder.Kill()
+	founder.Spec = backup
+	return c
+}
+
+func TestAFounderOnItsFirstBackupCatchesUpBeforeItAnswers(t *testing.T) {
+	t.Parallel()
+	c := restoredFounder(t)
+	must(t, c.Node(0).Start(bounded(t)))
+	c.script("STOCK.GET k -> [0 0]")
+	c.verify()
+}
+
+func TestAFounderOnItsFirstBackupWaitsForNodesThatAreDown(t *testing.T) {
+	t.Parallel()
+	c := restoredFounder(t)
+	c.Node(1).Kill()
+	c.Node(2).Kill()
+	must(t, c.Node(0).Spawn())
+	var shown error
+	for ctx := bounded(t); shown == nil && ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		if reply, err := c.ports[0].Do(ctx, "STOCK.GET", "k").Result(); err == nil {
+			shown = fmt.Errorf("it shows %v of what was sold out", reply)
+		}
+	}
+	knownissue.Expect(t, "lone-backup-without-seeds", shown)
 }
 
 func TestNodesThatStartedWithoutTheirDisksServeOnceTheyHaveThem(t *testing.T) {

@@ -48,7 +48,11 @@ type cluster struct {
 
 func start(t *testing.T, cfg devcluster.Config) *cluster {
 	t.Helper()
-	c := &cluster{Cluster: devtest.Start(t, cfg), t: t}
+	return connect(t, devtest.Start(t, cfg))
+}
+
+func connect(t *testing.T, started *devcluster.Cluster) *cluster {
+	c := &cluster{Cluster: started, t: t}
 	for _, n := range c.Nodes() {
 		// The tests do their own retrying, so that they know what was sent twice.
 		port := redis.NewClient(&redis.Options{Addr: n.Resp, MaxRetries: -1, DialerRetries: 1, ReadTimeout: waitLimit, WriteTimeout: waitLimit})

@@ -257,7 +257,7 @@ var bugs = []bug{
 		{"base/keyspace/reform.go", "max(least, GenerationOf(d.Epoch)+1)", "GenerationOf(d.Epoch) + 1"},
 	}},
 	{name: "lone-replica-hides-its-wait", edits: []edit{
-		{"multiraft/replica/recovery.go", "if len(nodes) == 0 && c.hopeless() {", "if false {"},
+		{"multiraft/replica/recovery.go", "if len(nodes) == 0 && (c.hopeless() || c.survey.unsure) {", "if false {"},
 	}},
 
 	// Trusting a disk.
@@ -311,6 +311,9 @@ var bugs = []bug{
 	}},
 	{name: "outrun-folder-is-forgotten", edits: []edit{
 		{"cluster/directory/forks.go", "d.Record(forkPrefix+outrunTrace(node, p)).Epoch != 0", "false"},
+	}},
+	{name: "only-member-trusts-its-disk", edits: []edit{
+		{"multiraft/replica/recovery.go", "s.unsure = !current", "_ = current"},
 	}},
 	{name: "fork-is-forgotten", edits: []edit{
 		{"cluster/directory/forks.go", "d.Record(forkPrefix+trace).Epoch != 0:", "false:"},

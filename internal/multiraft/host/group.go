@@ -244,6 +244,12 @@ func (g *group) LatestIncarnation(node keyspace.NodeID) keyspace.Incarnation {
 	return g.host.cfg.Fence.Latest(node)
 }
 
+// Published implements replica.Host.
+func (g *group) Published() (d *keyspace.Descriptor, current bool) {
+	current = g.host.cfg.DirectoryCurrent()
+	return g.host.cfg.RangeOf(g.id), current
+}
+
 // EntryCacheFull implements replica.Host.
 func (g *group) EntryCacheFull() bool {
 	return g.host.cfg.Store.Log.CachedBytes() > g.host.cfg.MemoryBytes/entriesShare

@@ -220,6 +220,7 @@ func (n *node) Publish(term uint64, _ keyspace.NodeID, reads *ReadState) {
 	n.term, n.reads = term, reads
 }
 func (n *node) Apply(w *Work)                                          { n.work = append(n.work, w) }
+func (n *node) Published() (*keyspace.Descriptor, bool)                { return nil, true }
 func (n *node) LatestIncarnation(keyspace.NodeID) keyspace.Incarnation { return 0 }
 func (n *node) Health() health.State                                   { return health.State{Stalled: n.stalled} }
 func (n *node) EntryCacheFull() bool                                   { return false }

@@ -69,6 +69,8 @@ type survey struct {
 	// rejoinAt is when it may end once all have answered, if the range can do without us until then. That deposes the leader, and
 	// thousands of elections at once would each take as long as all of them together.
 	rejoinAt time.Duration
+	// unsure means that it knows of no other member, and cannot yet rule out that its disk is from before the range had any.
+	unsure bool
 	// haltedUntil is for how long it takes no response: see Halt.
 	haltedUntil time.Duration
 }
@@ -126,10 +128,18 @@ func (c *recovery) advance() {
 	if r.desc.Epoch > s.members.Epoch {
 		s.members = r.desc
 	}
+	if s.unsure = false; len(s.members.Members) == 1 {
+		published, current := r.host.Published()
+		if published != nil && published.Epoch > s.members.Epoch && len(published.Members) > 1 {
+			s.members = published
+		} else {
+			s.unsure = !current
+		}
+	}
 	if s.beyond == 0 && r.now >= s.awaitAllUntil && c.majorityAnswered() {
 		s.beyond, s.askAt = s.term+1, r.now
 	}
-	heardAll := len(c.unheard()) == 0 && !c.hopeless()
+	heardAll := len(c.unheard()) == 0 && !c.hopeless() && !s.unsure
 	if heardAll && s.rejoinAt == 0 {
 		// Multiples of the golden ratio spread any run of ids evenly, where random times would bunch.
 		delay, _ := bits.Mul64(uint64(r.desc.ID)*0x9e3779b97f4a7c15, uint64(r.RejoinSpread))
@@ -279,13 +289,13 @@ func (c *recovery) stranded() bool {
 	return r.leader == 0 && !c.mayVoteFor(r.log.Last()) && r.Runtime.Now() > r.election.leaderlessAt+after
 }
 
-// waitingFor lists the nodes without which the recovery cannot go on. That is our own, if only what it has lost would do.
+// waitingFor lists the nodes without which the recovery cannot go on. That is our own, if it has nobody to ask.
 func (c *recovery) waitingFor() (nodes []keyspace.NodeID) {
 	if c.survey != nil {
 		for _, m := range c.unheard() {
 			nodes = append(nodes, m.Node)
 		}
-		if len(nodes) == 0 && c.hopeless() {
+		if len(nodes) == 0 && (c.hopeless() || c.survey.unsure) {
 			nodes = append(nodes, c.r.nodeOf(c.r.self))
 		}
 	} else if c.stranded() {

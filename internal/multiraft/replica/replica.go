@@ -24,6 +24,8 @@ type Host interface {
 	Neighbour(keyspace.NodeID) liveness.Neighbour
 	// LatestIncarnation is the latest that a node is known to have had.
 	LatestIncarnation(keyspace.NodeID) keyspace.Incarnation
+	// Published returns the range as the directory has it, or nil, and whether that is known to be up to date.
+	Published() (d *keyspace.Descriptor, current bool)
 	// Health is this node's.
 	Health() health.State
 	// EntryCacheFull reports whether the node has too many entries in memory.

@@ -176,7 +176,7 @@ func (n *Network) checkCompatible(h hello) refusal {
 }
 
 func (n *Network) checkIdentity(h hello) refusal {
-	switch onRecord := n.cfg.Address(h.from); {
+	switch {
 	case h.cluster != n.cfg.Cluster:
 		return refusal(fmt.Sprintf("the dialler belongs to cluster %016x and the listener to %016x: "+
 			"give one of them another address, or empty its data folder and join it again", h.cluster, n.cfg.Cluster))
@@ -185,15 +185,18 @@ func (n *Network) checkIdentity(h hello) refusal {
 			"this passes if they have just moved, and otherwise means that two nodes have the same --advertise", h.to, n.cfg.Node))
 	case h.from == 0:
 		return "the dialler gave no node id: it must join first"
+	}
+	if n.cfg.VetPast != nil {
+		if err := n.cfg.VetPast(h.from, []byte(h.past)); err != nil {
+			return refusal(err.Error())
+		}
+	}
+	switch onRecord := n.cfg.Address(h.from); {
 	case onRecord == "":
 		return refusal(fmt.Sprintf("the listener has yet to hear of node %d: this passes if that has just joined", h.from))
 	case h.address != onRecord:
 		return refusal(fmt.Sprintf("the dialler is node %d at %s, but the listener knows that node at %s: if it has moved, this passes "+
 			"once its --join names a node that stayed, and if it runs on a copy of that node's folder, stop it", h.from, h.address, onRecord))
-	case n.cfg.VetPast != nil:
-		if err := n.cfg.VetPast(h.from, []byte(h.past)); err != nil {
-			return refusal(err.Error())
-		}
 	}
 	return ""
 }

@@ -129,7 +129,8 @@ func (m *Member) openHost(cfg Config, s *datadir.Store, network peer.Network) (e
 	m.Host, err = host.Open(host.Config{
 		Store: s, Runtime: m.rt, Workers: m.Workers, Clock: m.Clock, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Fence: m.fence,
 		Observer: cfg.Observer, Logger: cfg.Logger, Tuning: cfg.Host, CPUTime: cfg.CPUTime, DeadLinks: m.Relay.DeadLinks,
-		StoreOf: m.storeOf, RangeOf: m.Directory.Range, OnRange: m.Router.Learn, OnRecords: m.Directory.Apply, Salvage: m.Directory.Salvage,
+		StoreOf: m.storeOf, RangeOf: m.Directory.Range, DirectoryCurrent: m.Directory.Current,
+		OnRange: m.Router.Learn, OnRecords: m.Directory.Apply, Salvage: m.Directory.Salvage,
 	})
 	if err != nil {
 		return err
@@ -158,7 +159,7 @@ func (r registry) Past() []byte { return r.past().Encode() }
 
 func (r registry) VetPast(from keyspace.NodeID, past []byte) error {
 	p, err := directory.DecodePast(past)
-	return cmp.Or(err, r.Directory.VetPast(from, p))
+	return cmp.Or(err, r.Directory.Dialled(from, p))
 }
 
 func (m *Member) past() directory.Past {

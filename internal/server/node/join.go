@@ -74,6 +74,9 @@ func (n *node) search(ctx context.Context) {
 	const lookPeriod = 500 * time.Millisecond
 	for delay, due := lookPeriod, time.Now(); sleep(ctx, lookPeriod); {
 		m := n.core.Member()
+		if m != nil && m.Directory.AwaitsSeeds() {
+			n.pollSeeds(ctx, m)
+		}
 		if m == nil || len(m.Silent()) == 0 {
 			delay, due = lookPeriod, time.Now()
 			continue
@@ -90,6 +93,23 @@ func (n *node) search(ctx context.Context) {
 		}
 		asking.Wait()
 	}
+}
+
+// pollSeeds tells the directory how far the seeds have come, if all of them answer. One that is of no cluster, or of another, is not ahead.
+func (n *node) pollSeeds(ctx context.Context, m *core.Member) {
+	var latest uint64
+	for _, seed := range n.cfg.withoutSelf(n.cfg.Join) {
+		client := n.adminClient(seed)
+		who, err := client.Identify(ctx, seed)
+		client.Close()
+		if err != nil {
+			return
+		}
+		if who.Cluster == m.Cluster {
+			latest = max(latest, who.Version)
+		}
+	}
+	m.Directory.SeedsAnswered(latest)
 }
 
 // someOthers draws first among the nodes that we do not hear.

@@ -126,6 +126,9 @@ func tame(o *pebble.Options) {
 // All machines are each other's seeds, but a staged copy has its own, and tells its address only to those.
 func (l *instance) askToJoin() {
 	l.process.After(joinRetry, l.askToJoin)
+	if l.member != nil && l.member.Directory.AwaitsSeeds() {
+		l.pollSeeds()
+	}
 	if l.member != nil && len(l.member.Silent()) == 0 && l.member.Directory.Fleet().Replicas > 0 {
 		return
 	}
@@ -149,6 +152,21 @@ func (l *instance) askToJoin() {
 			asked.Do(func(handler *core.Member) { handler.Directory.Admit(profile, l.onAdmitted) })
 		}
 	}))
+}
+
+// pollSeeds stands for a call to each of the seeds.
+func (l *instance) pollSeeds() {
+	var latest uint64
+	for _, seed := range l.cluster.Machines {
+		switch {
+		case seed.ID == l.machine.ID || l.machine.staged():
+		case seed.Process() == nil || l.cluster.Net.Parted(l.machine.ID, seed.ID):
+			return
+		case seed.Member() != nil:
+			latest = max(latest, seed.Member().Directory.Version())
+		}
+	}
+	l.member.Directory.SeedsAnswered(latest)
 }
 
 func (l *instance) onAdmitted(w directory.Welcome, err error) {

@@ -210,13 +210,11 @@ func (p *Port) Send(to keyspace.NodeID, topic peer.Topic, message []byte) bool {
 
 // hears stands for the handshake.
 func (p *Port) hears(from *Port) bool {
-	if p.AddrOf(from.node) != from.Addr {
+	if p.vetted[from.node] != from && p.Nodes != nil && p.Nodes.VetPast(from.node, from.Nodes.Past()) != nil || p.AddrOf(from.node) != from.Addr {
 		return false
 	}
-	if p.vetted[from.node] != from && (p.Nodes == nil || p.Nodes.VetPast(from.node, from.Nodes.Past()) == nil) {
-		p.vetted[from.node] = from
-	}
-	return p.vetted[from.node] == from
+	p.vetted[from.node] = from
+	return true
 }
 
 // route reports whether a node is where p thinks, and returns how to find the process that is there when a message arrives.

@@ -25,6 +25,7 @@
 //	split KEY [background] | split-many N   divide a range, or N times
 //	lead n1 [background]                    transfer a range's leadership
 //	change n4 step=add|promote|demote|remove [background]
+//	grow                                    start one more machine, and wait until it has joined
 //	verify | remove-node n1                 as an operator would
 //	drain | activate n4 [via=n1]            likewise, but only ask, and only once
 //	reform n1... [background]               larch recover, by an operator who reaches only these; without key=, of all their ranges

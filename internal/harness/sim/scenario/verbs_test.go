@@ -31,6 +31,8 @@ var verbs = map[string]func(*story, line) string{
 	"drain":  setState(directory.Draining), "activate": setState(directory.Active),
 	"remove-node": each((*story).removeNode),
 
+	"grow": (*story).grow,
+
 	"shut-down": each((*story).shutDown),
 	"kill":      each(func(_ *story, m *cluster.Machine) { m.Kill() }),
 	"power-off": each(func(_ *story, m *cluster.Machine) { m.LoseUnsynced() }),
@@ -57,7 +59,7 @@ var verbs = map[string]func(*story, line) string{
 	"superseded":     func(s *story, l line) string { return fmt.Sprint(s.machine(l, 0).Superseded, " times") },
 	"fail-sync":      each(failSync),
 	"copy-disk":      each(func(s *story, m *cluster.Machine) { s.copies[m] = m.Disk.Copy() }),
-	"restore-disk":   each(func(s *story, m *cluster.Machine) { m.Disk = s.copies[m] }),
+	"restore-disk":   each(func(s *story, m *cluster.Machine) { m.Disk = s.copies[m].Copy() }),
 	"empty-disk":     each(func(_ *story, m *cluster.Machine) { m.Disk = disk.New() }),
 	"fill-disk":      each(func(_ *story, m *cluster.Machine) { m.Disk.Free = 1 << 20 }),
 	"exhaust-disk":   each(func(_ *story, m *cluster.Machine) { m.Disk.Free = 0 }),
@@ -317,6 +319,13 @@ func (s *story) reform(l line) string {
 		s.Require("larch recover ends", limit, func() bool { return open == 0 })
 	}
 	return strings.Join(slices.Sorted(maps.Keys(refusals)), "\n")
+}
+
+func (s *story) grow(line) string {
+	m := s.Add()
+	m.Start()
+	s.Require("the machine joins", limit, func() bool { return m.Member() != nil })
+	return ""
 }
 
 // setState makes a verb that asks one node, once, to give another a state.
