@@ -119,6 +119,9 @@ func (p *pipeline) enter(t *task) bool {
 	if gets > 0 && p.gets >= leastGets+p.getWindow && !p.widensForGets() {
 		return false
 	}
+	if len(t.parts) == 0 && p.bytes+p.unwritten+bytes > allowanceBytes && !p.idle() && !t.login.Welcome() {
+		return false // a stranger has its allowance, and nothing of what others could use
+	}
 	replyBytes := p.guess.ReplyBytes()
 	switch ample := bytes + gets*(replyBytes-budget.MinReplyBytes); {
 	case t.claimed:

@@ -87,6 +87,17 @@ func TestARevokedTokenClaimsNoMemory(t *testing.T) {
 	c.expect("-NOAUTH")
 }
 
+func TestAStrangerHasOnlyItsAllowance(t *testing.T) {
+	memory := budget.New(tinyNodeBytes)
+	p := pipeline{connQuota: connQuota{account: memory.TryPool.Open(allowanceBytes)}}
+	for admitted := true; admitted && memory.Used() == 0; {
+		admitted = p.admit(new(task).refuse("NOAUTH"))
+	}
+	if memory.Used() > 0 || p.parts == 0 {
+		t.Errorf("its %d unread replies have %d bytes of the pool", p.parts, memory.Used())
+	}
+}
+
 func TestAConnectionWhoseTokenIsRevokedIsClosed(t *testing.T) {
 	var records tokenRecords
 	c := serveImpatiently(t, new(fake), Config{Gate: records.gate()}, 2*time.Second).dial(t)
