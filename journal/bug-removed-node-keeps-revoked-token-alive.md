@@ -8,7 +8,7 @@
 silent node's removal. Nodes remember the latest version of the directory that each neighbour has shown, which is the evidence that it has.
 
 Two removed nodes that are cut off from everyone look exactly like two that were thrown away, so to wait for them would make `revoke` fail for ever in any
-cluster that has replaced two machines. They hold no range, and now the members refuse every client's command that a removed node forwards.
+cluster that has replaced two machines. They hold no range, and now the members refuse every client's command that a removed node forwards. They also [become unsure by themselves](bug-removed-nodes-trust-each-other.md).
 
 **Test.** `TestARevocationSucceedsOnlyWhenNoNodeCanAcceptTheToken`, `TestOnlyAMemberThatKnowsNoMoreKeepsANodeSure`, `TestCallsThroughARemovedNodeAreRefused`.
 

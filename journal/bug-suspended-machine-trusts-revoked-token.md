@@ -5,7 +5,7 @@
 **Cause.** The five seconds were measured on a clock that stands still while the machine is suspended.
 
 **Fix.** They have passed if either that clock or the wall clock says so. The wall clock can only make a node unsure sooner. A machine on which no clock
-shows the suspension cannot tell; it is unsure five seconds after it wakes, unless it has the news by then.
+shows the suspension is [another bug](bug-unseen-suspension-applies-revoked-writes.md).
 
 **Test.** `TestASuspendedMachineWakesUnsure`.
 

@@ -28,6 +28,9 @@ type Token struct{ Sender, Serial uint64 }
 type Request struct {
 	Key      string
 	Commands []Command
+	// TrustEnds, unless it is zero, is the cluster time after which its caller's token may have been revoked
+	// unknown to the node that judged it. Package call carries it between nodes; the log has no need of it.
+	TrustEnds time.Duration
 
 	// The rest matters only for writes.
 

@@ -113,6 +113,18 @@ func (c *Cache) Ranges() []*keyspace.Descriptor {
 	return all
 }
 
+// AnyRange reports whether the descriptor of any user range is wanted. That function must not use the Cache.
+func (c *Cache) AnyRange(wanted func(*keyspace.Descriptor) bool) bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	for _, rec := range c.ranges {
+		if d, ok := ParseRange(rec); ok && wanted(d) {
+			return true
+		}
+	}
+	return false
+}
+
 // everything returns all records in no order, and the version that they cover.
 func (c *Cache) everything() ([]command.Record, uint64) {
 	c.mu.RLock()

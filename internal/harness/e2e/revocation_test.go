@@ -3,8 +3,10 @@ package e2e
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,7 +15,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
+	"github.com/larchkv/larch/internal/server/adminclient"
 	"github.com/larchkv/larch/internal/server/auth"
 )
 
@@ -121,14 +125,47 @@ func TestARevokedTokenCreatesNoOther(t *testing.T) {
 
 func TestRunningNodesAcceptTokensWithoutTheDirectory(t *testing.T) {
 	t.Parallel()
+	c := startSecureWith(t, 5, 3)
+	token := c.token("kept --role admin")
+	c.verb("split a b c d e f g h i j k l m n o p q r s t u v w x --certs " + c.admin).prints()
+	asked, neighbour := c.Node(1).ID(), keyspace.NodeID(0)
+	eventually(t, func() error {
+		var ranges []adminclient.Range
+		c.verb("ranges --directory --json --certs " + c.admin).decode(&ranges)
+		for _, n := range c.Nodes() {
+			neighbour = n.ID()
+			lacksPair := func(r adminclient.Range) bool {
+				return len(r.Replicas) != 3 || len(slices.DeleteFunc(slices.Clone(r.Replicas), func(m adminclient.Replica) bool { return m.Node != asked && m.Node != neighbour })) < 2
+			}
+			if len(ranges[0].Replicas) == 3 && lacksPair(ranges[0]) && len(slices.DeleteFunc(slices.Clone(ranges), lacksPair)) > 1 {
+				return nil
+			}
+		}
+		return errors.New("no two nodes are a majority of some ranges, and not of the directory")
+	})
+	time.Sleep(time.Second) // for the map to reach every node
+	for _, n := range c.Nodes() {
+		if n.ID() != asked && n.ID() != neighbour {
+			n.Kill()
+		}
+	}
+	time.Sleep(auth.Trust * 3 / 2)
+	if got := c.offer(token); got != "+OK" {
+		t.Errorf("a node that still has a range answers %q", got)
+	}
+}
+
+// The rest may be running, and have removed them.
+func TestTwoNodesThatCanServeNothingBecomeUnsureOfTheirTokens(t *testing.T) {
+	t.Parallel()
 	c := startSecureOf(t, 5)
 	token := c.token("kept --role admin")
 	for _, n := range c.Nodes()[2:] {
 		n.Kill()
 	}
-	time.Sleep(auth.Trust * 3 / 2)
-	if got := c.offer(token); got != "+OK" {
-		t.Errorf("a node that still has a neighbour answers %q", got)
+	time.Sleep(auth.Trust + auth.TrustMargin)
+	if got := c.offer(token); got != "TRYAGAIN -TRYAGAIN" {
+		t.Errorf("one answers %q", got)
 	}
 }
 

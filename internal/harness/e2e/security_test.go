@@ -39,7 +39,9 @@ type secureCluster struct {
 func startSecure(t *testing.T) secureCluster { return startSecureOf(t, 3) }
 
 // startSecureOf gives every range a replica on each of the nodes.
-func startSecureOf(t *testing.T, nodes int) secureCluster {
+func startSecureOf(t *testing.T, nodes int) secureCluster { return startSecureWith(t, nodes, nodes) }
+
+func startSecureWith(t *testing.T, nodes, replicas int) secureCluster {
 	dir := t.TempDir()
 	c := secureCluster{ca: filepath.Join(dir, "ca"), node: filepath.Join(dir, "node"), admin: filepath.Join(dir, "admin")}
 	larch(t, "", "cert", "ca", "--ca", c.ca).prints()
@@ -47,7 +49,7 @@ func startSecureOf(t *testing.T, nodes int) secureCluster {
 	larch(t, "", "cert", "admin", "--ca", c.ca, "--out", c.admin, "ann").prints()
 	c.cluster = &cluster{t: t, Cluster: devtest.Launch(t, devcluster.Config{Nodes: nodes, Certs: c.node})}
 	c.verb("init --certs " + c.admin).fails("only a node's certificate")
-	c.verb(fmt.Sprint("init --replicas ", nodes, " --certs ", c.node)).prints("Initialized")
+	c.verb(fmt.Sprint("init --replicas ", replicas, " --certs ", c.node)).prints("Initialized")
 	must(t, c.Init(bounded(t)))
 	return c
 }

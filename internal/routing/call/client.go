@@ -42,7 +42,7 @@ type Client struct {
 
 // NewClient returns a Client with no calls. Its tags start at random, so that a reply meant for an earlier one matches nothing.
 func NewClient(cfg ClientConfig) *Client {
-	first := cfg.Runtime.Random() >> 2
+	first := cfg.Runtime.Random() >> 3
 	return &Client{cfg: cfg, first: first, unsent: first}
 }
 
@@ -120,7 +120,11 @@ func (c *Client) encode(b []byte) []byte {
 		if call.Forward {
 			tag |= forwardBit
 		}
-		b = call.Request.Append(wire.Uint(b, tag))
+		if call.TrustEnds == 0 {
+			b = call.Request.Append(wire.Uint(b, tag))
+		} else {
+			b = wire.Int(call.Request.Append(wire.Uint(b, tag|trustBit)), call.TrustEnds)
+		}
 		c.unsent++
 	}
 	c.unsentBytes, c.pinging = c.unsentBytes-bytes, false
@@ -146,7 +150,7 @@ func (c *Client) Settle(m Replies, settled []*command.Call) ([]*command.Call, er
 	c.offset.Hear(m.Clock, c.cfg.Runtime.Now())
 	r := wire.Read(m.Entries)
 	for r.More() {
-		tag := r.Uint() &^ forwardBit
+		tag := r.Uint() &^ (forwardBit | trustBit)
 		if r.Err() != nil {
 			break
 		}

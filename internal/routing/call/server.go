@@ -2,6 +2,7 @@ package call
 
 import (
 	"sync"
+	"time"
 
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/clustertime"
@@ -149,6 +150,9 @@ func (s *Server) Serve(m *Requests, maxBytes int) error {
 		c.Caller, c.Tag = m.pinned, r.Uint()
 		c.Forward = c.Tag&forwardBit != 0
 		c.Request.Read(&r)
+		if c.Tag&trustBit != 0 {
+			c.TrustEnds = time.Duration(r.Int())
+		}
 		capReplyLimit(c)
 		calls, bytes = append(calls, c), bytes+weight(c)
 	}

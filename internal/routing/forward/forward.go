@@ -7,6 +7,7 @@ package forward
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -73,7 +74,7 @@ func New(cfg Config) *Links {
 func (l *Links) Send(node keyspace.NodeID, calls []*command.Call) {
 	l.cfg.Rounds.Count(len(calls))
 	if node == l.cfg.Self {
-		l.cfg.Host.Submit(calls)
+		l.cfg.Host.Submit(slices.DeleteFunc(calls, l.refusesUntrusted))
 	} else {
 		l.link(node).client.Submit(calls)
 	}
@@ -110,6 +111,22 @@ func (o onward) Answer(c *command.Call) {
 	c.Caller.Answer(c)
 }
 
+const untrusted = "the node that was asked has been out of touch, and may have missed the revocation of a token"
+
+// trustEnded is judged where a call is to run, since the clock of a machine that was suspended may not show it.
+func (c *Config) trustEnded(q *command.Request) bool {
+	return q.TrustEnds != 0 && c.Timestamps.Clock.Now() > q.TrustEnds
+}
+
+func (l *Links) refusesUntrusted(c *command.Call) bool {
+	ended := l.cfg.trustEnded(&c.Request)
+	if ended {
+		c.Reason = untrusted
+		c.Finish(command.Unavailable)
+	}
+	return ended
+}
+
 func (l *Links) link(node keyspace.NodeID) *link {
 	k, known := l.links.Load(node)
 	if !known {
@@ -132,6 +149,9 @@ func newLink(cfg *Config, node keyspace.NodeID) *link {
 func (k *link) permit(q *command.Request) (command.Status, string) {
 	if k.cfg.Removed != nil && k.cfg.Removed(k.node) && !q.System() {
 		return command.Unavailable, "this node was removed from the cluster; use another"
+	}
+	if k.cfg.trustEnded(q) {
+		return command.Unavailable, untrusted
 	}
 	return command.Done, ""
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/larchkv/larch/internal/network/pace"
 	"github.com/larchkv/larch/internal/network/peer"
 	"github.com/larchkv/larch/internal/routing/forward"
+	"github.com/larchkv/larch/internal/routing/router"
 )
 
 // node is Links with a runtime, network and host that do nothing until told.
@@ -138,6 +139,26 @@ func TestCallsThroughARemovedNodeAreRefused(t *testing.T) {
 	a.deliver(t, b)
 	b.deliver(t, a)
 	want(t, got, 1, command.Unavailable)
+}
+
+// The first node has been suspended for a minute, which it learns from the refusal.
+func TestACallRunsNowhereOnceItsTokenMayHaveBeenRevoked(t *testing.T) {
+	a, b := newNode(1), newNode(2)
+	b.clock.Observe(time.Minute)
+	r := router.New(router.Config{Runtime: a, Clock: a.clock, Links: a, Window: time.Hour})
+	r.SetNodes([]keyspace.NodeID{b.id})
+	for _, ends := range []time.Duration{time.Second, time.Hour} {
+		r.SetTrust(func() time.Duration { return ends })
+		r.Submit([]*command.Call{{Request: command.Request{Key: "k", Commands: []command.Command{{Op: command.Exists}}}}})
+		for range 2 {
+			a.deliver(t, b)
+			b.deliver(t, a)
+		}
+		a.Send(a.id, []*command.Call{{Request: command.Request{TrustEnds: ends}, Caller: command.CallerFunc(func(*command.Call) {})}})
+		if runs := ends > time.Minute; len(a.hosted) > 0 != runs || len(b.hosted) > 0 != runs {
+			t.Errorf("with trust until %v, %d calls ran at its own node and %d at the other", ends, len(a.hosted), len(b.hosted))
+		}
+	}
 }
 
 func TestAWriteFromALaterTimeIsTurnedBack(t *testing.T) {

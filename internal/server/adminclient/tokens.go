@@ -19,8 +19,6 @@ const (
 	// confirmationTimeout is one round of asking for a revocation. There are maxRounds while nodes come and go.
 	confirmationTimeout = 2 * time.Second
 	maxRounds           = 4
-	// trustMargin allows for the nodes' clocks being slower than ours.
-	trustMargin = auth.Trust / 5
 )
 
 // ErrUnconfirmed reports a revocation that has been made, but that some nodes may go on without.
@@ -79,7 +77,7 @@ func (c *Client) RevokeToken(ctx context.Context, name string) (behind []keyspac
 			return nodeIDs(append(company, now...), func(node uint32) bool { return !change.removed(node) || slices.Contains(company, node) }), ErrUnconfirmed
 		}
 		select {
-		case <-time.After(auth.Trust + trustMargin):
+		case <-time.After(auth.Trust + auth.TrustMargin):
 			before = now
 		case <-ctx.Done():
 			return change.members(now), ctx.Err()

@@ -63,6 +63,9 @@ func StatusOf(err error) command.Status {
 // Trust is how long a node that hears from no other goes by the tokens that it knows.
 const Trust = 5 * time.Second
 
+// TrustMargin is how much longer a revocation waits for such a node, whose clock may be slower.
+const TrustMargin = Trust / 5
+
 // Grant is what a caller may do.
 type Grant struct {
 	Role   Role

@@ -61,7 +61,7 @@ func (n *node) secure() (err error) {
 	if s.ring == nil || err != nil {
 		return err
 	}
-	s.tokens = newTokens(n.runtime)
+	s.tokens = newTokens()
 	s.gate, s.apiTLS, s.peerTLS = &auth.Gate{Record: s.tokens.record, Sure: s.tokens.sure}, s.ring.API(), s.ring.Peer
 	n.metrics.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "larch_certificate_expiry_timestamp_seconds", Help: "When this node's certificate runs out.",

@@ -1,7 +1,9 @@
 package node
 
 import (
+	"cmp"
 	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -27,30 +29,33 @@ const (
 // A node may have missed a revocation while it was down, frozen or cut off. So it becomes sure of its tokens only by catching
 // up with the directory. It stays sure for auth.Trust from any moment after which some member has shown that it knows
 // nothing more, and so a running cluster does not depend on the directory's majority. adminclient.RevokeToken rests on this.
+//
+// Those members, with the node itself, must be a majority of some range. Fewer can serve nothing, and may all have been removed unawares.
 type tokens struct {
-	clock   func() moment
+	clock   func() moment // is set before the node is first assured
 	records sync.Map
 	assured atomic.Pointer[moment] // the latest such moment; nil before the first
 
 	mu         sync.Mutex
 	version    uint64                            // of the directory, that records has
 	echoes     map[keyspace.NodeID]liveness.Echo // that wait for that to reach theirs
+	level      map[keyspace.NodeID]moment        // after which each member has shown that it knows nothing more
 	heard      map[uint32]uint64                 // see adminpb.TokenList
 	listened   moment                            // the latest time
 	woke       time.Duration                     // when the machine was last found to have been suspended; earlier echoes are older than they look
 	catchingUp bool
 }
 
-// moment is a reading of two clocks. The node's own stands still while its machine is suspended, and the wall's may be set back.
-type moment struct{ own, wall time.Duration }
+// moment is a reading of three clocks. The node's own stands still while its machine is suspended, and the wall's may
+// too, or be set back. The cluster's makes up for a suspension, but only once another node has been heard.
+type moment struct{ own, wall, cluster time.Duration }
 
 func (m moment) since(earlier moment) time.Duration {
-	return max(m.own-earlier.own, m.wall-earlier.wall)
+	return max(m.own-earlier.own, m.wall-earlier.wall, m.cluster-earlier.cluster)
 }
 
-func newTokens(rt sched.Runtime) *tokens {
-	clock := func() moment { return moment{rt.Now(), time.Duration(time.Now().UnixNano())} }
-	return &tokens{clock: clock, echoes: map[keyspace.NodeID]liveness.Echo{}, heard: map[uint32]uint64{}}
+func newTokens() *tokens {
+	return &tokens{echoes: map[keyspace.NodeID]liveness.Echo{}, level: map[keyspace.NodeID]moment{}, heard: map[uint32]uint64{}}
 }
 
 func (t *tokens) record(name string) string {
@@ -65,6 +70,16 @@ func (t *tokens) sure() bool { return t == nil || t.assuredWithin(auth.Trust) }
 func (t *tokens) assuredWithin(d time.Duration) bool {
 	assured := t.assured.Load()
 	return assured != nil && t.clock().since(*assured) < d
+}
+
+// trustEnds gives a call that begins now its command.Request.TrustEnds. A node that knows itself
+// to be unsure has only the calls of those with certificates. But a leap may have come since a token was judged.
+func (t *tokens) trustEnds() time.Duration {
+	assured, now := t.assured.Load(), t.clock()
+	if assured == nil || now.own-assured.own >= auth.Trust+auth.TrustMargin {
+		return 0
+	}
+	return assured.cluster + auth.Trust + auth.TrustMargin
 }
 
 // report is for admin.Node.
@@ -84,6 +99,8 @@ func (t *tokens) report(cache *directory.Cache) (version uint64, heard map[uint3
 // follow runs for as long as the node does.
 func (t *tokens) follow(rt sched.Runtime, m *core.Member) {
 	cache := m.Directory.Cache
+	t.clock = func() moment { return moment{rt.Now(), time.Duration(time.Now().UnixNano()), m.Clock.Now()} }
+	m.Router.SetTrust(t.trustEnds)
 	m.Directory.OnChange(func(records []command.Record) {
 		t.mu.Lock()
 		defer t.mu.Unlock()
@@ -91,7 +108,7 @@ func (t *tokens) follow(rt sched.Runtime, m *core.Member) {
 	})
 	renew := func() {
 		if isMember(cache, m.Node) {
-			t.listen(cache, m.Liveness.Echoes())
+			t.listen(cache, m.Node, m.Liveness.Echoes())
 		}
 		t.catchUp(cache, m.Directory.CatchUp)
 	}
@@ -116,7 +133,7 @@ func (t *tokens) mirrorAll(cache *directory.Cache) {
 }
 
 // listen keeps a node sure, if it is. It reads the clock first, so that a pause within it extends nothing.
-func (t *tokens) listen(cache *directory.Cache, echoes []liveness.Echo) {
+func (t *tokens) listen(cache *directory.Cache, self keyspace.NodeID, echoes []liveness.Echo) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := t.clock()
@@ -126,8 +143,8 @@ func (t *tokens) listen(cache *directory.Cache, echoes []liveness.Echo) {
 	t.listened = now
 	t.mirrorAll(cache)
 	take := func(e liveness.Echo) {
-		if isMember(cache, e.Node) && e.Sent >= t.woke && t.sure() {
-			t.assure(moment{e.Sent, now.wall - (now.own - e.Sent)})
+		if isMember(cache, e.Node) && e.Sent >= t.woke {
+			t.level[e.Node] = moment{e.Sent, now.wall - (now.own - e.Sent), now.cluster - (now.own - e.Sent)}
 		}
 	}
 	for node, e := range t.echoes {
@@ -143,6 +160,26 @@ func (t *tokens) listen(cache *directory.Cache, echoes []liveness.Echo) {
 		} else if !waiting { // while the directory is busy, the latest echo may always be ahead
 			t.echoes[e.Node] = e
 		}
+	}
+	if t.sure() {
+		t.assureByLevel(cache, self)
+	}
+}
+
+// assureByLevel goes by the members that have been level with the node since it was last assured, if they are enough.
+func (t *tokens) assureByLevel(cache *directory.Cache, self keyspace.NodeID) {
+	maps.DeleteFunc(t.level, func(_ keyspace.NodeID, at moment) bool { return at.own <= t.assured.Load().own })
+	enough := func(d *keyspace.Descriptor) bool {
+		voters := 0
+		for _, m := range d.Members {
+			if _, level := t.level[m.Node]; !m.Learner && (level || m.Node == self) {
+				voters++
+			}
+		}
+		return voters >= d.Majority()
+	}
+	if len(t.level) > 0 && cache.AnyRange(enough) {
+		t.assure(slices.MinFunc(slices.Collect(maps.Values(t.level)), func(a, b moment) int { return cmp.Compare(a.own, b.own) }))
 	}
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -9,13 +10,15 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/network/liveness"
 	"github.com/larchkv/larch/internal/server/auth"
 )
 
-const member, removed keyspace.NodeID = 2, 3
+const self, member, removed, third keyspace.NodeID = 1, 2, 3, 4
 
-// listener is a node's tokens, on clocks that a test moves. It begins sure, at version 10 of the directory.
+// listener is a node's tokens, on clocks that a test moves. It begins sure, at version 10 of the directory,
+// and shares a range with all the others but third.
 type listener struct {
 	*tokens
 	cache *directory.Cache
@@ -23,16 +26,18 @@ type listener struct {
 }
 
 func newListener(t *testing.T) *listener {
-	l := &listener{tokens: newTokens(nil), cache: directory.NewCache(), now: moment{time.Hour, 2 * time.Hour}}
+	l := &listener{tokens: newTokens(), cache: directory.NewCache(), now: moment{time.Hour, 2 * time.Hour, 3 * time.Hour}}
 	l.clock = func() moment { return l.now }
-	for id, state := range map[keyspace.NodeID]directory.State{member: directory.Active, removed: directory.Removed} {
+	for id, state := range map[keyspace.NodeID]directory.State{member: directory.Active, third: directory.Active, removed: directory.Removed} {
 		value := keyspace.StoreID{}.Append(wire.Bytes(wire.Bytes(wire.Uint(nil, id), "address"), "zone"))
 		value = wire.Bool(wire.Uint(value, state), false)
 		l.cache.Apply([]command.Record{{Name: fmt.Sprint("node/", uint32(id)), Epoch: 1, Version: uint64(id), Value: string(value)}}, 10)
 	}
-	l.listen(l.cache, nil)
+	shared := keyspace.Initial(2, []keyspace.Member{{Node: self}, {Node: member}, {Node: removed}})
+	l.cache.Apply([]command.Record{{Name: "range/2", Epoch: 1, Version: 5, Value: string(shared.Append(nil))}}, 10)
+	l.listen(l.cache, self, nil)
 	l.catchUp(l.cache, func(done func(error)) { done(nil) })
-	if !l.sure() || len(l.cache.Fleet().Nodes) != 2 {
+	if !l.sure() || len(l.cache.Fleet().Nodes) != 3 {
 		t.Fatal("it has not caught up")
 	}
 	return l
@@ -41,8 +46,8 @@ func newListener(t *testing.T) *listener {
 // hear lets time pass, and brings an echo in each period.
 func (l *listener) hear(d time.Duration, echo func() liveness.Echo) {
 	for range d / renewalPeriod {
-		l.now = moment{l.now.own + renewalPeriod, l.now.wall + renewalPeriod}
-		l.listen(l.cache, []liveness.Echo{echo()})
+		l.now = moment{l.now.own + renewalPeriod, l.now.wall + renewalPeriod, l.now.cluster + renewalPeriod}
+		l.listen(l.cache, self, []liveness.Echo{echo()})
 	}
 }
 
@@ -61,6 +66,7 @@ func TestOnlyAMemberThatKnowsNoMoreKeepsANodeSure(t *testing.T) {
 		{"has news that never comes", func() liveness.Echo { return liveness.Echo{Node: member, Sent: l.now.own, Directory: 11} }, false},
 		{"has fallen silent", func() liveness.Echo { return liveness.Echo{Node: member, Sent: time.Hour, Directory: 10} }, false},
 		{"was removed", func() liveness.Echo { return liveness.Echo{Node: removed, Sent: l.now.own, Directory: 10} }, false},
+		{"is no majority of any range with it", func() liveness.Echo { return liveness.Echo{Node: third, Sent: l.now.own, Directory: 10} }, false},
 	} {
 		l = newListener(t)
 		l.hear(auth.Trust, c.echo)
@@ -98,4 +104,39 @@ func TestASuspendedMachineWakesUnsure(t *testing.T) {
 	if l.hear(auth.Trust/2, func() liveness.Echo { return last }); l.sure() {
 		t.Error("an echo from before a short suspension counts from after it")
 	}
+}
+
+func TestASuspensionThatOnlyTheClustersTimeShowsEndsTrust(t *testing.T) {
+	l := newListener(t)
+	ends, last := l.trustEnds(), liveness.Echo{Node: member, Sent: l.now.own + 1, Directory: 10}
+	if wait := ends - l.now.cluster; wait != auth.Trust+auth.TrustMargin {
+		t.Errorf("a call may begin for %v", wait)
+	}
+	l.now.cluster += time.Minute
+	if l.hear(time.Second, func() liveness.Echo { return last }); l.sure() || l.trustEnds() != ends {
+		t.Errorf("being sure is %v, and a call whose token has just been judged has %v longer", l.sure(), l.trustEnds()-ends)
+	}
+	if l.hear(auth.Trust, func() liveness.Echo { return last }); l.trustEnds() != 0 {
+		t.Error("a node that is unsure refuses certificates")
+	}
+}
+
+// It is in just the state of a node that was never suspended.
+func TestAMachineThatWakesAloneWithItsClocksStoppedIsUnsure(t *testing.T) {
+	l := newListener(t)
+	var shown error
+	if l.hear(renewalPeriod, func() liveness.Echo { return liveness.Echo{} }); l.sure() {
+		shown = errors.New("it goes by the tokens from before")
+	}
+	knownissue.Expect(t, "unseen-suspension-trusts-token", shown)
+}
+
+// The cluster has recovered their range without them, and removed them. They see what they would if the rest were down.
+func TestTwoRemovedNodesThatWereAMajorityBecomeUnsure(t *testing.T) {
+	l := newListener(t)
+	var shown error
+	if l.hear(time.Minute, func() liveness.Echo { return liveness.Echo{Node: member, Sent: l.now.own, Directory: 10} }); l.sure() {
+		shown = errors.New("they keep each other sure")
+	}
+	knownissue.Expect(t, "removed-majority-trusts-token", shown)
 }
