@@ -11,10 +11,10 @@ A follower goes by [when it heard of that](bug-hold-behind-stalled-leader.md), a
 
 The margin is 250 ms. After a slow entry it is twice that entry's wait, but at most doubles each time, so a range whose disks always take 400 ms keeps time.
 
-**Test.** Scenarios `late-commit` and `late-hold`, which catch the mutants `clock-runs-past-a-waiting-entry`, `follower-forgets-what-waits`, `hold-has-no-margin` and `slow-range-loses-time`.
+**Test.** Scenarios `late-commit` and `late-hold`, which catch the mutants `clock-runs-past-a-waiting-entry`, `follower-forgets-what-waits` and `hold-has-no-margin`.
 
 **Cost.** Holds end 250 ms later on a busy range, and 50 ms sooner than before on an idle one, whose slack fell from 500 to 200 ms. A stall of a range's writes
-beyond the margin lengthens its holds and ids by the excess. An entry has two more bytes, and a hold one; both are changes of the disk format.
+beyond the margin lengthened its holds and ids by the excess, [until that was regained](bug-hiccups-add-up-in-holds.md). An entry has two more bytes, and a hold one; both are changes of the disk format.
 
 **Tried and failed.** A margin of 550 ms, which gave a new leader an allowance of its own, made names outlast what the scenario `forgotten-stays-forgotten` allows. A follower
 now allows nothing for any entry but the last.

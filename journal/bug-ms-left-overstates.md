@@ -1,11 +1,13 @@
 # `ms_left` could promise more than a hold had
 
-**How it showed.** By reading. `STOCK.HOLDS` took the range's clock to have stood still from an entry's stamp until it was applied, so it overstated by that wait.
+**How it showed.** `STOCK.HOLDS` took the range's clock to have stood still from an entry's stamp until it was applied, so it overstated by that wait.
 
-**Fix.** [The margin](bug-late-commit-forgets-id.md) bounds what the clock gains in that wait. A hold lasts a margin beyond its deadline, and `ms_left` leaves out the greater of that and the last entry's.
+**Found by.** An independent review.
 
-**Test.** `TestMillisLeftAllowsForTheLastEntrysWait`.
+**Fix.** The replica tells the state machine when the last entry was stamped, and `ms_left` counts from there (`apply.Machine.Backdate`). It leaves out the hold's margin.
 
-**Cost.** None.
+**Test.** `TestMillisLeftAllowsForTheLastEntrysWait` and `TestTheStateIsToldWhenItsLastEntryWasStamped`.
 
-**What is left.** A leader that has just been elected reckons from when it applied the last entry as a follower, which is about 200 ms later than the commit.
+**Cost.** A hold whose own entry waited shows too little, until the next entry has postponed it.
+
+**Tried and failed.** Taking the last entry's margin off. That missed the wait of a follower which was then elected, and [the time that is regained](bug-hiccups-add-up-in-holds.md).

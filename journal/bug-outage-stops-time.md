@@ -1,12 +1,27 @@
-# Holds and ids last longer by the time for which their range was down
+# Open: holds and ids last longer by the time for which all of their range's machines were off
 
-**This is open.** Scenario `known-issue-outage-stops-time` shows it, and is expected to fail.
+**This is open** where every machine of a range reboots. Scenario `known-issue-outage-stops-time` shows that, and is expected to fail. Other outages are mended.
 
-**How it shows.** Every node is down for a minute. Afterwards a hold of 10 s is still live, and a name that is past its window of 8 s still gets its first answer.
+**How it showed.** Every node was down for a minute. Afterwards a hold of 10 s was still live, and a name that was past its window of 8 s still got its first answer.
 
-**Cause.** A range's clock counts only what a running replica has measured.
+**Found by.** The promise check.
 
-**Why it is not mended.** After a reboot only a wall clock can say how long a machine was off. Take two clusters, one that was off for an hour and one that was off for a second and whose
+**Cause.** A range's clock counted only what a running replica had measured. And it [stopped for any entry that waited](bug-hiccups-add-up-in-holds.md), as a busy range's last ones do through an outage.
+
+**Fix.** Each of a range's records in the log says when its newest stamp came, by the machine's raw clock, and up to which entry all had taken effect by then. A start believes that time only if the
+folder is at its mark, which a reboot, a move or another time namespace takes away; any other start voids it (`datadir/time.go`). A rebooted replica learns it from the answer to its recovery request, if another
+machine has stayed up and has the same log. The next leader's first entry regains the time, and reads wait for that. Whatever the later entries began is postponed by as much, and so counts from the end of the outage.
+
+**Test.** Scenario `outage-is-counted`, which catches the mutants `lost-time-not-regained`, `late-names-not-postponed`, `survivor-keeps-time-to-itself` and `clock-trusted-after-reboot`.
+The scenarios that need time to be lost now cut the power, or suspend machines, where they had killed processes.
+
+**Cost.** About ten bytes in each record of the log, and in a recovery response. One more entry for each range after an outage. An id is now forgotten during an outage that is longer than its window, as the documents always said that it may be.
+
+**Why the rest cannot be mended.** After a reboot only a wall clock can say how long a machine was off. Take two clusters, one that was off for an hour and one that was off for a second and whose
 wall clocks then jumped by an hour. Their nodes see the same. To expire the first's holds is to end the second's early and forget its ids, which sells stock twice. Late is the safe error.
 
-Where processes restart without a reboot, the machine's raw clock could measure the gap. That would narrow the bug, and has not been built.
+**What else is left.** All of it makes holds late, and none early.
+
+- An entry that is not known to have taken effect before the outage is taken to have waited through it. The log says that it has only with the next record: within a second while a hold is live, and otherwise ten.
+  To know at once would take a second sync before each answer.
+- Time is not regained if over 1 MiB of entries waited, or they have left memory, or if the only machine that stayed up has another log than the next leader.

@@ -3,6 +3,8 @@
 **How it showed.** In an independent check, one node was dead and another's syncs took up to 0.8 s. A hold of 500 ms that was granted just after that ended
 was still held 7 s later, on a healthy cluster.
 
+**Found by.** The promise check.
+
 **Cause.** The fix of [late-commit-forgets-id](bug-late-commit-forgets-id.md). A slow range gives an entry a margin of twice the last wait, up to 10 s, and
 a hold kept all of it, however soon its entry took effect.
 

@@ -7,7 +7,7 @@ the third woke two windows later. Each counted twice. The Go client did the same
 
 **Fix.** The loss is now bounded, and allowed for.
 
-- The directory's range records cluster time four times in a window, so an idle spell sets it back by little.
+- [Each node records](bug-time-without-directory.md) cluster time four times in a window, so an idle spell sets it back by little.
 - A node that meets a restarted one holds its earlier writes until *witnesses*, nodes that have not restarted, have answered a heartbeat (`liveness/witness.go`).
   If there are [too few](bug-suspended-together.md), its clock leaps by as long as the other was silent, up to a window.
 - Nodes share an *era*, which is new if all have restarted. A Go client that hears of a new one leaps by the time since it was last served.
@@ -24,4 +24,4 @@ Heartbeats carry the era, which changes the nodes' wire format. The client's str
 **Tried and failed.** Timestamping from when a peer was last heard made a lone survivor refuse every write. Leaping by a whole window every time was safe, but refused the first write after
 any restart of a majority, and failed many scenarios.
 
-**What is left**, by reading. While the directory has no majority, the time is recorded only by ranges that have ids or holds.
+**What is left.** [A client that sleeps after the nodes have](bug-client-sleeps-in-turn.md).

@@ -10,7 +10,7 @@ repeated the delivery through them, and the two woke two windows later. It count
 **Fix.** The witnesses and the node must be a majority of its neighbourhood, dead neighbours included (`liveness/witness.go`). Where every node has every range, nothing can
 have been served while so many slept. With three nodes one witness still does, and with two there never was one.
 
-**Test.** Scenario `suspended-together`, which catches the mutant `one-witness-is-enough`.
+**Test.** Scenario `suspended-together`. Since a restart [no longer loses time](bug-time-without-directory.md), it is `suspended-in-turn` that catches the mutant `one-witness-is-enough`.
 
 **Cost.** When a node returns after a long absence, and half of a neighbour's neighbours are down or as new, cluster time leaps. After an absence of a window, the writes in hand get `TRYAGAIN` or `UNKNOWN`.
 

@@ -6,15 +6,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// rawClock returns a clock that starts at zero, and that no time daemon adjusts. Where there is none, it returns the other.
+// MachineTime reads a clock that no time daemon adjusts, and that all processes share until the machine reboots. It is zero if there is none.
+func MachineTime() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &now)
+	return time.Duration(now.Nano())
+}
+
+// rawClock returns MachineTime from zero. Where there is none, it returns the other clock.
 func rawClock(other func() time.Duration) func() time.Duration {
-	var start unix.Timespec
-	if unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &start) != nil {
+	start := MachineTime()
+	if start == 0 {
 		return other
 	}
-	return func() time.Duration {
-		var now unix.Timespec
-		_ = unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &now) // it has worked before
-		return time.Duration(now.Nano() - start.Nano())
-	}
+	return func() time.Duration { return MachineTime() - start }
 }

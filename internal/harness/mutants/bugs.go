@@ -165,9 +165,6 @@ var bugs = []bug{
 	{name: "hold-has-no-margin", edits: []edit{
 		{"statemachine/holds/holds.go", "h.Deadline + h.Margin", "h.Deadline"},
 	}},
-	{name: "slow-range-loses-time", edits: []edit{
-		{"multiraft/replica/clock.go", "if now < c.slowUntil {", "if false {"},
-	}},
 	{name: "long-margin-kept", edits: []edit{
 		{"statemachine/apply/refund.go", "if m.margin <= keptMargin {", "if true {"},
 	}},
@@ -190,7 +187,22 @@ var bugs = []bug{
 		{"multiraft/replica/ready.go", "tookEffect(min(r.log.Commit, r.leaderApplied),", "tookEffect(r.log.Commit,"},
 	}},
 	{name: "idle-cluster-time-not-recorded", edits: []edit{
-		{"statemachine/apply/machine.go", "case m.meta.Range.IsDirectory():", "case false:"},
+		{"storage/datadir/time.go", "if now >= s.Log.Reading().Cluster+period {", "if false {"},
+	}},
+	{name: "only-restarts-are-doubted", edits: []edit{
+		{"network/liveness/witness.go", "(l == nil || l.Live ||", "(true || l.Live ||"},
+	}},
+	{name: "lost-time-not-regained", edits: []edit{
+		{"multiraft/replica/proposer.go", "owed > 0 {", "false {"},
+	}},
+	{name: "late-names-not-postponed", edits: []edit{
+		{"statemachine/apply/postpone.go", "if !m.meta.Range.Contains(n.Key) {", "if true {"},
+	}},
+	{name: "clock-trusted-after-reboot", edits: []edit{
+		{"storage/datadir/time.go", "if sameClock {", "if true {"},
+	}},
+	{name: "survivor-keeps-time-to-itself", edits: []edit{
+		{"multiraft/replica/recovery.go", "r.clock.recall(r.now-m.Age, m.Applied)", ""},
 	}},
 	{name: "client-ignores-eras", edits: []edit{
 		{"base/clustertime/timestamps.go", "f.Clock.Leap(min(f.Runtime.Now()-time.Duration(f.servedAt.Load()), window))", ""},

@@ -39,8 +39,9 @@ func TestNoWriteAppliesTwiceThroughSuspensions(t *testing.T) {
 	}
 	for seed := range seeds {
 		w := newTimeWarp(seed)
-		w.sleepThroughOutage()
-		w.sleepThroughOutage()
+		w.sleepThroughOutage((*cluster.Machine).Kill)
+		w.sleepThroughOutage((*cluster.Machine).Kill)
+		w.sleepThroughOutage((*cluster.Machine).LosePower)
 		if err := w.judge(); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
@@ -96,10 +97,14 @@ func (w *timeWarp) run() error {
 	defer w.Close()
 	for range 3 {
 		w.Run(w.upTo(10))
-		world.Pick(w.World, w.outage, w.outage, w.holdOne, w.pauseOne)()
+		restart := func() { w.outage((*cluster.Machine).Kill) }
+		world.Pick(w.World, restart, restart, w.holdOne, w.pauseOne)()
 		w.Run(2 * time.Second)
 		w.volley()
 	}
+	w.outage((*cluster.Machine).LosePower) // only a reboot loses the time for which a node was down
+	w.Run(2 * time.Second)
+	w.volley()
 	return w.judge()
 }
 
@@ -124,13 +129,13 @@ func (w *timeWarp) undoWithin(windows time.Duration, undo func()) {
 }
 
 // outage restarts every machine, or all but one, which the others then do not hear for long.
-func (w *timeWarp) outage() {
+func (w *timeWarp) outage(stop func(*cluster.Machine)) {
 	survivor := world.Pick(w.World, nil, w.Any())
 	for _, m := range w.Machines {
 		if m == survivor {
 			w.hold(m)
 		} else {
-			m.Kill()
+			stop(m)
 		}
 	}
 	w.Run(w.upTo(4))
@@ -140,7 +145,7 @@ func (w *timeWarp) outage() {
 }
 
 // sleepThroughOutage suspends a node that has writes in hand, at the end of the others' outage. They may restart again before it wakes.
-func (w *timeWarp) sleepThroughOutage() {
+func (w *timeWarp) sleepThroughOutage(stop func(*cluster.Machine)) {
 	w.Run(w.upTo(5))
 	sleeper := w.Any()
 	others := func(do func(*cluster.Machine)) {
@@ -150,7 +155,7 @@ func (w *timeWarp) sleepThroughOutage() {
 			}
 		}
 	}
-	others((*cluster.Machine).Kill)
+	others(stop)
 	w.Run(w.upTo(world.Pick[time.Duration](w.World, 0, 1, 5)))
 	w.volley()
 	w.Run(w.Between(time.Millisecond, time.Second))

@@ -171,6 +171,7 @@ func (a *applier) apply(w *replica.Work, entries []*pb.Entry) error {
 			h.cfg.Observer.Took(observe.Apply, h.cfg.Runtime.Now()-w.Committed)
 		}
 	}
+	a.machine.Backdate(w.StampedAt)
 	w.Due, w.Refunds, w.AppliedAt, w.Proposals = a.machine.Due(), a.machine.TakeRefunds(), h.cfg.Runtime.Now(), nil
 	a.showProgress()
 	g.applied(w)
@@ -207,7 +208,7 @@ func (a *applier) showProgress() {
 	a.bytes.Store(meta.Bytes)
 	a.estimated.Store(meta.Estimated)
 	a.holds.Store(int64(a.machine.Holds()))
-	a.group.host.cfg.Clock.Observe(meta.Now) // this is how cluster time survives a restart of every node
+	a.group.host.cfg.Clock.Observe(meta.Now)
 }
 
 // size is what the range counts as for splitting and moving: its rows, holds and ids.

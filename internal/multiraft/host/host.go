@@ -209,7 +209,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 	h := &Host{
 		cfg: cfg, self: cfg.Store.Identity(), ranges: newRegistry(cfg.Store.Logs, tombstones),
 		settings: replica.Settings{
-			Runtime: rt, Clock: cfg.Clock, Observer: cfg.Observer, Boot: cfg.Liveness.Boot(),
+			Runtime: rt, Clock: cfg.Clock, Observer: cfg.Observer, Boot: cfg.Liveness.Boot(), Origin: cfg.Store.Origin,
 			Window: cfg.IDWindow, TrimEntries: cfg.TrimEntries, FollowerPatience: cfg.FollowerPatience, ApplyBytes: cfg.ApplyBytes,
 			RejoinSpread: time.Duration(len(cfg.Store.Logs)) * electionGap, NoFastPath: cfg.NoFastPath, CrossCheck: cfg.CrossCheck,
 		},

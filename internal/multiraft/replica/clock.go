@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/statemachine/entry"
+	"github.com/larchkv/larch/internal/storage/raftlog"
 )
 
 const (
@@ -12,6 +13,8 @@ const (
 	leastMargin = 250 * time.Millisecond
 	// slownessLasts is for how long after a slow entry the next are given more, so that a slow range's clock keeps time.
 	slownessLasts = 2 * time.Second
+	// notableLoss is the least that is regained at once. Less waits for the clock to run again, so that a stall is regained in few pieces.
+	notableLoss = 500 * time.Millisecond
 )
 
 // rangeClock measures the intervals of which the range's clock is the sum. Each can only be too short.
@@ -20,10 +23,18 @@ const (
 // waits for a majority, and then for the apply worker. So the clock runs no further than a margin past an entry
 // that has yet to take effect, and there it stops. The entry's stamp declares its margin, and the state machine
 // adds that to whatever the entry begins. Without margins a busy range's clock would hardly run at all.
+//
+// The next stamp *regains* the time for which the clock stood, and that for which no process ran. It names all that
+// the entries which waited meanwhile may have begun, and the state machine postpones those by as much.
 type rangeClock struct {
 	// reading is the clock as of the newest stamped entry, from an origin of our own. It has run on since stampedAt.
 	reading, stampedAt time.Duration
 	waiting            []waitingEntry // ascending, by index and by limit
+
+	// since is stampedAt, less the time that is lost and may be regained.
+	since time.Duration
+	// The entries up to effective have taken effect, and those up to settled did so before any of that was lost.
+	effective, settled uint64
 
 	slowMargin, slowUntil time.Duration
 }
@@ -34,14 +45,25 @@ type waitingEntry struct {
 	limit time.Duration // of the reading
 
 	written, margin time.Duration // zero for another leader's
+	since           time.Duration // the clock's, until it was written
 }
 
-// elapsed returns how far the clock has run since the newest stamp. Time beyond a limit is lost for good.
+// elapsed returns how far the clock has run since the newest stamp. Time beyond a limit is lost, unless the next stamp regains it.
 func (c *rangeClock) elapsed(now time.Duration) time.Duration {
 	if len(c.waiting) > 0 {
 		c.stampedAt = max(c.stampedAt, now-(c.waiting[0].limit-c.reading))
 	}
 	return now - c.stampedAt
+}
+
+// owed returns how much a stamp should regain now.
+func (c *rangeClock) owed(now time.Duration) time.Duration {
+	elapsed := c.elapsed(now)
+	lost := c.stampedAt - c.since
+	if lost < notableLoss && len(c.waiting) > 0 && c.reading+elapsed >= c.waiting[0].limit {
+		return 0
+	}
+	return lost
 }
 
 // margin is that of an entry that is stamped now.
@@ -58,15 +80,41 @@ func (c *rangeClock) margin(now time.Duration) time.Duration {
 
 // propose notes an entry that we have just stamped.
 func (c *rangeClock) propose(index uint64, now time.Duration) {
-	margin := c.margin(now)
+	margin, owed := c.margin(now), c.owed(now)
+	carried := c.stampedAt - c.since - owed
 	c.reading, c.stampedAt = c.reading+c.elapsed(now), now
-	c.waiting = append(c.waiting, waitingEntry{index, c.reading + margin, now, margin})
+	c.waiting = append(c.waiting, waitingEntry{index, c.reading + margin, now, margin, c.since})
+	if c.since = now - carried; carried == 0 {
+		c.settled = c.effective
+	}
 }
 
 // inherit notes that the log now ends with another leader's entries. Those before the last may have used up their margins.
 func (c *rangeClock) inherit(index uint64, now time.Duration) {
-	c.stampedAt = now
+	c.stampedAt, c.since, c.settled = now, now, c.effective
 	c.waiting = append(c.waiting[:0], waitingEntry{index: index - 1, limit: c.reading}, waitingEntry{index: index, limit: c.reading + leastMargin})
+}
+
+// recall takes word, from an earlier process or another replica, that the newest stamp is older than we knew.
+func (c *rangeClock) recall(since time.Duration, settled uint64) {
+	if since < c.since {
+		c.since, c.settled = since, min(c.settled, settled)
+	}
+}
+
+// record prepares the log's next record. origin is the machine's time at our zero, and is not exact.
+func (c *rangeClock) record(s *raftlog.State, origin time.Duration) {
+	const slack = 5 * time.Millisecond
+	s.StampedAt, s.Settled = (origin + c.since + slack).Truncate(time.Millisecond), c.settled
+}
+
+// runsFrom returns the time from which the first stamp after an entry counts, at the earliest. Only a leader knows.
+func (c *rangeClock) runsFrom(index uint64) time.Duration {
+	since := c.since
+	for i := len(c.waiting) - 1; i >= 0 && c.waiting[i].index > index && c.waiting[i].margin != 0; i-- {
+		since = c.waiting[i].since
+	}
+	return since
 }
 
 // Handover is how a parent's clock stood at a split. The child's runs on from there, so that splits cost holds no time.
@@ -92,6 +140,10 @@ func (c *rangeClock) waited(index uint64, at time.Duration) time.Duration {
 
 // tookEffect notes that the entries up to an index had taken effect by a time.
 func (c *rangeClock) tookEffect(index uint64, at time.Duration) {
+	c.elapsed(at)
+	if c.effective = max(c.effective, index); c.stampedAt == c.since {
+		c.settled = c.effective
+	}
 	n := 0
 	for n < len(c.waiting) && c.waiting[n].index <= index {
 		n++
@@ -99,7 +151,6 @@ func (c *rangeClock) tookEffect(index uint64, at time.Duration) {
 	if n == 0 {
 		return
 	}
-	c.elapsed(at)
 	if e := c.waiting[0]; e.margin != 0 { // one stall does no more than double the margin
 		c.slowMargin = min(2*min(at-e.written, e.margin), entry.MaxMargin)
 		c.slowUntil = at + slownessLasts

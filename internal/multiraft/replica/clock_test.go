@@ -1,8 +1,11 @@
 package replica
 
 import (
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
 )
 
 func TestFollowersHearOfALateApplyBeforeTheLeaderQuiesces(t *testing.T) {
@@ -19,4 +22,59 @@ func TestFollowersHearOfALateApplyBeforeTheLeaderQuiesces(t *testing.T) {
 			}
 		}
 	})
+}
+
+// keepBusy has the leader write each 10 ms.
+func (g *group) keepBusy(d time.Duration) {
+	for range d / (10 * time.Millisecond) {
+		g.nodes[0].submitWrite()
+		g.run(10 * time.Millisecond)
+	}
+}
+
+func TestHiccupsCostARangesClockNothing(t *testing.T) {
+	for name, held := range map[string]func(*node) *bool{
+		"syncs": func(n *node) *bool { return &n.syncsHeld }, "applies": func(n *node) *bool { return &n.appliesHeld },
+	} {
+		g := newGroup(t, Settings{}, 3, 0)
+		for range 10 {
+			for _, hold := range []bool{true, false} {
+				for _, n := range g.nodes {
+					*held(n) = hold
+				}
+				g.keepBusy(450 * time.Millisecond)
+			}
+		}
+		if lost := g.world.Now() - g.nodes[0].told; lost < 0 || lost > 30*time.Millisecond {
+			t.Errorf("with hiccups of its %s, the clock is %v behind", name, lost)
+		}
+	}
+}
+
+func TestASlowRangeKeepsTimeThoughItsEntriesAreTooLargeToName(t *testing.T) {
+	g := newGroup(t, Settings{}, 3, 0)
+	for _, n := range g.nodes {
+		n.syncTime = 400 * time.Millisecond
+	}
+	large := command.Request{Key: "k", Commands: []command.Command{{Op: command.Set, Value: strings.Repeat("v", 1<<20)}}}
+	for range 10 {
+		g.nodes[0].Submit([]*command.Call{{Request: large, Caller: new(write)}})
+		g.run(500 * time.Millisecond)
+	}
+	if lost := g.world.Now() - g.nodes[0].told; lost > time.Second {
+		t.Errorf("the clock is %v behind", lost)
+	}
+}
+
+func TestTheStateIsToldWhenItsLastEntryWasStamped(t *testing.T) {
+	g := newGroup(t, Settings{}, 3, 0)
+	leader, began := g.nodes[0], g.world.Now()
+	leader.appliesHeld, g.nodes[1].syncsHeld, g.nodes[2].syncsHeld = true, true, true
+	leader.submitWrite()
+	g.run(400 * time.Millisecond)
+	g.nodes[1].syncsHeld = false
+	g.run(10 * time.Millisecond)
+	if at := leader.work[0].StampedAt; at < began || at > began+time.Millisecond {
+		t.Errorf("an entry of %v is said to be of %v", began, at)
+	}
 }

@@ -22,7 +22,8 @@ type Work struct {
 	Leading   bool
 	Recovery  raftlog.Recovery // a split's child inherits it
 	Committed time.Duration
-	Clock     Handover // for the child of a split among the entries
+	Clock     Handover      // for the child of a split among the entries
+	StampedAt time.Duration // see apply.Machine.Backdate
 
 	// The apply worker fills in the rest.
 
@@ -79,6 +80,7 @@ func (d *dispatcher) next(index uint64) *Work {
 	w.Weight = raftlog.Weight(entries)
 	d.bytes += w.Weight
 	d.last = entries[len(entries)-1].GetIndex()
+	w.StampedAt = r.clock.runsFrom(d.last)
 	return w
 }
 

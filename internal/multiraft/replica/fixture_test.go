@@ -15,6 +15,7 @@ import (
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/network/liveness"
+	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/storage/raftlog"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
@@ -47,6 +48,7 @@ type node struct {
 	work    []*Work
 	sent    []pb.MessageType
 	applied []raftlog.EntryID
+	told    time.Duration // the range's clock, by the entries that were applied from memory
 	term    uint64
 	reads   *ReadState
 }
@@ -133,10 +135,14 @@ func take[T any](s *[]T) []T {
 func (n *node) apply(w *Work) {
 	for _, e := range w.Entries {
 		n.applied = append(n.applied, raftlog.EntryID{Index: e.GetIndex(), Term: e.GetTerm()})
+		if decoded, err := entry.Decode(e); err == nil {
+			n.told += decoded.Elapsed
+		}
 	}
 	for _, p := range w.Proposals {
 		n.Refuse(p.Calls, command.Done)
 	}
+	w.AppliedAt = n.Runtime.Now()
 	n.Applied(w)
 }
 

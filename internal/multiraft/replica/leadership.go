@@ -40,6 +40,7 @@ type leadership struct {
 	busy          bool          // something was proposed since the last tick
 	probing       bool          // a follower's answer needs an append, even an empty one
 	restamp       bool          // a follower's idea of the range's time is out of date
+	stamped       bool          // we have proposed something
 
 	transfer transfer
 	movedTo  raftlog.EntryID // the applied entry, when holdsUpOthers last looked
@@ -139,8 +140,11 @@ func (l *leadership) readState() *ReadState {
 
 func (l *leadership) noteSynced(index uint64) { l.synced = index }
 
-func (l *leadership) noteProposal() {
-	l.busy, l.restamp = true, false
+func (l *leadership) noteProposal(index uint64) {
+	if l.owesTime() {
+		l.raiseReadBarrier(index) // or reads would show holds that ran out before the election
+	}
+	l.busy, l.restamp, l.stamped = true, false, true
 	l.unquiesce()
 }
 
@@ -201,7 +205,8 @@ func (l *leadership) advance() {
 		return
 	}
 	l.advanceTransfer()
-	if l.mayTellTime() && (l.restamp || r.now >= r.due || len(r.proposer.refunds) > 0) && len(r.proposer.writes) == 0 {
+	due := l.restamp || r.now >= r.due || len(r.proposer.refunds) > 0
+	if (due && l.mayTellTime() || l.owesTime()) && len(r.proposer.writes) == 0 {
 		r.proposer.proposeWrites()
 	}
 	switch {
@@ -212,6 +217,11 @@ func (l *leadership) advance() {
 	case !l.quiesced() && r.now >= l.tickAt:
 		l.onTick()
 	}
+}
+
+// owesTime reports whether we have just been elected, and have more time to regain than can wait for a write.
+func (l *leadership) owesTime() bool {
+	return !l.stamped && !l.pastReadBarrier() && l.r.clock.owed(l.r.now) >= notableLoss
 }
 
 // mayTellTime reports whether the state is waiting for time to pass, and no entry is on its way to tell it.

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 	"sync"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -21,7 +22,7 @@ const (
 	Missing                          // the replica addressed has no state on its node
 	Removed                          // Descriptor, which proves that the recipient has been removed from the range
 	RecoveryRequest                  // Number, to be echoed, or zero for no response; End, which I have applied; Term, to move to first
-	RecoveryResponse                 // Number, Term, End, Descriptor, Normal
+	RecoveryResponse                 // Number, Term, End, Descriptor, Normal, Age, Applied
 	Checksum                         // Number is the sum of the state at End
 	Diverged                         // the recipient's state differs from the majority's
 	TailRequest                      // End, my last entry; Number, my commit index
@@ -40,7 +41,8 @@ type Message struct {
 	Raft       *pb.Message
 	Number     uint64
 	Boot       uint64
-	Applied    uint64 // up to which reads see the entries
+	Applied    uint64        // up to which reads see the entries
+	Age        time.Duration // the least, of the newest stamp up to End; the entries up to Applied were settled then
 	Term       uint64
 	End        raftlog.EntryID
 	Descriptor *keyspace.Descriptor
@@ -93,7 +95,7 @@ func (m *Message) Append(b []byte) []byte {
 		return appendRaft(wire.Bool(wire.Uint(wire.Uint(b, m.Boot), m.Applied), m.Needed), m.Raft)
 	case RecoveryResponse:
 		b = wire.Uint(wire.Uint(wire.Uint(b, m.Term), m.End.Index), m.End.Term)
-		return wire.Bool(m.Descriptor.Append(b), m.Normal)
+		return wire.Uint(wire.Int(wire.Bool(m.Descriptor.Append(b), m.Normal), m.Age), m.Applied)
 	case RecoveryRequest, TailRequest:
 		return wire.Uint(wire.Uint(wire.Uint(b, m.Term), m.End.Index), m.End.Term)
 	case Checksum:
@@ -150,7 +152,7 @@ func Decode(from keyspace.NodeID, data []byte) (*Message, error) {
 		d.readRaft(&r, len(data))
 	case RecoveryResponse:
 		m.Term, m.End.Index, m.End.Term, m.Descriptor = r.Uint(), r.Uint(), r.Uint(), keyspace.ReadDescriptor(&r)
-		m.Normal = r.Bool()
+		m.Normal, m.Age, m.Applied = r.Bool(), time.Duration(r.Int()), r.Uint()
 	case RecoveryRequest, TailRequest:
 		m.Term, m.End.Index, m.End.Term = r.Uint(), r.Uint(), r.Uint()
 	case Checksum:

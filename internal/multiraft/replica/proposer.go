@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -219,14 +220,33 @@ func (p *proposer) proposeWrites() bool {
 
 func (p *proposer) stamp() entry.Stamp {
 	r := p.r
-	return entry.Stamp{Elapsed: r.clock.elapsed(r.now), Margin: r.clock.margin(r.now), Now: r.Clock.Now(), Window: r.Window, Full: p.diskFull}
+	s := entry.Stamp{Elapsed: r.clock.elapsed(r.now), Margin: r.clock.margin(r.now), Now: r.Clock.Now(), Window: r.Window, Full: p.diskFull}
+	if owed := r.clock.owed(r.now).Truncate(time.Millisecond); owed > 0 {
+		if names, ok := p.unsettled(); ok {
+			s.Elapsed, s.Regained, s.Late = s.Elapsed+owed, owed, names
+		}
+	}
+	return s
+}
+
+// unsettled returns the names for whose sake the clock has stood, if their entries are at hand.
+func (p *proposer) unsettled() ([]entry.Name, bool) {
+	log, settled := p.r.log, p.r.clock.settled
+	if !log.HasFewAfter(settled) {
+		return nil, false
+	}
+	entries := log.Entries(settled+1, log.Last().Index+1, math.MaxUint64)
+	if raftlog.NeedFetch(entries) {
+		return nil, false
+	}
+	return entry.Names(entries)
 }
 
 // claimNext returns the place of the entry that is about to be appended.
 func (p *proposer) claimNext() raftlog.EntryID {
 	id := raftlog.EntryID{Index: p.r.log.Last().Index + 1, Term: p.r.log.Term}
 	p.abandon(id.Index) // anything of ours that was there has been overwritten, but may live on elsewhere
-	p.r.leadership.noteProposal()
+	p.r.leadership.noteProposal(id.Index)
 	return id
 }
 

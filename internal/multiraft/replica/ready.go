@@ -91,10 +91,16 @@ func (r *Replica) processReady() {
 	}
 	r.mayBeReady = false
 	r.publish()
-	if r.leadership == nil { // however long we take to apply them ourselves
+	r.updateClock()
+	r.dispatcher.dispatchCommitted()
+}
+
+// updateClock tells a follower's clock what the leader has applied, and has the log's next record say how the clock stands.
+func (r *Replica) updateClock() {
+	if r.leadership == nil {
 		r.clock.tookEffect(min(r.log.Commit, r.leaderApplied), r.now)
 	}
-	r.dispatcher.dispatchCommitted()
+	r.clock.record(&r.log.State, r.Origin)
 }
 
 func (r *Replica) handleReady(rd raft.Ready) {
@@ -227,6 +233,7 @@ func (r *Replica) write(entries []*pb.Entry, voted bool, waiter raftlog.Waiter) 
 	default:
 		r.clock.inherit(entries[len(entries)-1].GetIndex(), r.now)
 	}
+	r.updateClock()
 	if len(entries) > 0 || voted {
 		r.log.Append(entries, waiter)
 	} else if waiter != nil {

@@ -232,13 +232,14 @@ func (c *recovery) sendResponses() {
 	if r.log.HasChange(r.applied.Index, r.log.Commit) {
 		return // our descriptor may lack a member who alone has what was forgotten; they will ask again
 	}
-	end := r.log.Last()
+	end, age := r.log.Last(), r.now-r.clock.since
 	if !c.mayVoteFor(end) {
-		end = c.bound.end
+		end, age = c.bound.end, 0
 	}
 	for i := range responses {
 		m := &responses[i]
 		m.Term, m.End, m.Descriptor, m.Normal = r.log.Term, end, r.desc, r.log.Recovery == raftlog.Normal
+		m.Age, m.Applied = age, r.clock.settled
 	}
 	// A record advances the machine's mark, so no copy of the folder that predates the asker's incarnation looks current.
 	r.log.Append(nil, &LogWrite{Replica: r, Messages: responses})
@@ -248,6 +249,9 @@ func (c *recovery) takeResponse(m *Message) {
 	s := c.survey
 	if s == nil || m.Number != s.nonce || c.r.Halted() {
 		return
+	}
+	if r := c.r; m.End == r.log.Last() { // a machine that has not rebooted knows for how long we were away
+		r.clock.recall(r.now-m.Age, m.Applied)
 	}
 	s.term = max(s.term, m.Term)
 	if s.answered[m.From].Before(m.End) {

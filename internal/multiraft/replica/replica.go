@@ -57,6 +57,7 @@ type Settings struct {
 	Clock            *clustertime.Clock
 	Observer         observe.Observer
 	Boot             uint64        // of this process; see liveness.Neighbour
+	Origin           time.Duration // what the machine's clock read when Runtime's read zero
 	Window           time.Duration // the id window
 	TrimEntries      uint64        // the log is trimmed when this many can go
 	ApplyBytes       int64         // dispatched to the apply worker and not yet applied
@@ -165,8 +166,12 @@ func New(settings *Settings, host Host, s Start) *Replica {
 	r.log.Commit = max(r.log.Commit, s.Applied.Index) // commit is saved lazily
 	r.lastDescriptorChange = r.log.Last().Index
 	r.clock.inherit(r.log.Last().Index, now)
-	r.clock.tookEffect(r.log.Base().Index, now) // we may have applied more than the leader has
+	r.clock.tookEffect(max(r.log.Base().Index, r.log.Settled), now) // we may have applied more than the leader has
 	r.clock.stampedAt = max(s.Clock.stampedAt, now-s.Clock.margin)
+	r.clock.since = r.clock.stampedAt
+	if r.log.StampedAt != 0 {
+		r.clock.recall(r.log.StampedAt-r.Origin, r.log.Settled)
+	}
 	r.election, r.proposer, r.recovery = election{r: r}, proposer{r: r}, recovery{r: r}
 	r.dispatcher, r.trimmer = dispatcher{r: r, last: s.Applied.Index}, trimmer{r: r, durable: r.log.Base().Index}
 	r.leaderFast, r.followerFast = leaderFastPath{r: r}, followerFastPath{r: r}

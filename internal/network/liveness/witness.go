@@ -9,9 +9,9 @@ import (
 )
 
 // A suspended machine's clock stands still, and it learns of that only when it hears a later cluster time. But nodes
-// that were down meanwhile have lost as much of that time, and would hide as much of the standstill. So when this node meets a
-// run of another that it did not know, the timestamps that it has given are in doubt until *witnesses* have answered: runs
-// that it knew before. Some may have been suspended with it, so they must make a majority of its neighbourhood.
+// that were off or suspended before have lost as much of that time, and would hide as much of the standstill. So when this node meets a
+// run of another that it did not know, or had long given up, the timestamps that it has given are in doubt until *witnesses* have answered: runs
+// that it knew all along. Some may have been suspended with it, so they must make a majority of its neighbourhood.
 // Failing that, the clock leaps by as long as the other may have been down, and the timestamps are that much older.
 
 // run is the latest run of another node's process that has been met.
@@ -39,8 +39,10 @@ func (t *Tracker) Meet(node keyspace.NodeID, boot uint64) {
 
 func (t *Tracker) meet(node keyspace.NodeID, boot uint64, report Report, now time.Duration) {
 	old, first := t.runs[node], len(t.runs) == 0 // a node takes no write before it has heard another, unless it can do without them
-	t.runs[node] = run{boot, now, first || old.boot == boot && old.witness}
-	if first || old.boot == boot {
+	l := t.links[node]
+	known := old.boot == boot && (l == nil || l.Live || now < max(l.Since, old.heardAt)+t.self.IDWindow/2)
+	t.runs[node] = run{boot, now, first || known && old.witness}
+	if first || known {
 		return
 	}
 	t.doubt = doubt{true, now, max(t.doubt.silence, now-old.heardAt), map[keyspace.NodeID]bool{}}

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/clustertime"
@@ -37,7 +38,7 @@ type Config struct {
 	Mux        *peer.Mux
 	Host       command.Submitter // serves the ranges led here
 	Budget     *budget.Budget    // nil means that of an ample node
-	// Meet is told of each run of a node that replies, before any write can be sent to it. It may be nil.
+	// Meet is told of each run of a node that replies, and again after any long silence, before any write can be sent to it. It may be nil.
 	Meet func(node keyspace.NodeID, boot uint64)
 	// Locate is router.Router's; see call.ServerConfig.
 	Locate func(*command.Request) *keyspace.Descriptor
@@ -58,6 +59,7 @@ type link struct {
 	client *call.Client
 	server *call.Server
 	boot   atomic.Uint64 // of the last reply
+	metAt  atomic.Int64  // when Meet was last told
 }
 
 // New registers with Mux, so it must be called before the network starts.
@@ -185,9 +187,11 @@ func (k *link) settle(message []byte) error {
 		return err
 	}
 	k.cfg.Timestamps.Clock.Observe(m.Clock)
-	if boot, _ := clustertime.SplitRun(m.Boot); k.boot.Load() != boot && k.cfg.Meet != nil {
+	boot, _ := clustertime.SplitRun(m.Boot)
+	if now := k.cfg.Runtime.Now(); k.cfg.Meet != nil && (k.boot.Load() != boot || now > time.Duration(k.metAt.Load())+k.cfg.Timestamps.Window/4) {
 		k.cfg.Meet(k.node, boot)
 		k.boot.Store(boot)
+		k.metAt.Store(int64(now))
 	}
 	calls, err := k.client.Settle(m, make([]*command.Call, 0, 128))
 	for _, c := range calls {

@@ -61,6 +61,7 @@ type Member struct {
 func assemble(cfg Config, s *datadir.Store) (*Member, error) {
 	rt := cfg.Runtime
 	m := &Member{Identity: s.Identity(), Clock: clustertime.NewClock(rt), rt: rt, history: s.History()}
+	m.Clock.Observe(s.ClusterTime())
 	m.Workers, m.Rounds = rt.MainPool("step", max(2, cfg.Host.Cores)), pace.NewNode(rt, m.Clock, cfg.Host.BusyRate)
 	network := cfg.Connect(m.Identity, registry{m})
 	m.fence = fence.New(fence.Config{

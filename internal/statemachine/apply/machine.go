@@ -65,6 +65,7 @@ type Machine struct {
 	diskFull bool          // as the entry being applied says
 	margin   time.Duration // likewise
 	clockAt  time.Duration // the local time at which meta.Clock was last advanced
+	runsFrom time.Duration // and that from which it has run on since; see Backdate
 	tokenAt  time.Duration // by the range's clock, no token has a later timestamp
 
 	refunds []entry.Refund // see TakeRefunds
@@ -84,7 +85,7 @@ func Open(env *Env, meta statedb.Meta) (*Machine, error) {
 
 func newMachine(env *Env, meta statedb.Meta, trees *statedb.Range, owner rowcache.Owner) *Machine {
 	m := &Machine{env: env, meta: meta, saved: meta.Applied.Index, trees: trees, clockAt: env.Runtime.Now(), tokenAt: meta.Clock + entry.MaxMargin}
-	m.meta.Expiries = slices.Clone(meta.Expiries)
+	m.meta.Expiries, m.runsFrom = slices.Clone(meta.Expiries), m.clockAt
 	m.holds, m.dedup = holds.NewIndex(trees, &m.meta), dedup.NewTable(trees, &m.meta)
 	m.shared = &Shared{env: env, trees: trees, owner: owner}
 	m.shared.clock.Store(int64(meta.Clock))
@@ -130,6 +131,11 @@ func (m *Machine) Apply(raw *pb.Entry, calls []*command.Call) (Effect, error) {
 	if err != nil {
 		return Effect{}, m.unreadable(err)
 	}
+	for _, n := range e.Late {
+		if err := m.postpone(n, e.Regained); err != nil {
+			return Effect{}, err
+		}
+	}
 	m.advanceTime(e.Stamp)
 	if e.Kind != entry.Writes {
 		return m.applyAdmin(&e.AdminCommand)
@@ -153,7 +159,7 @@ func (m *Machine) advanceTime(s entry.Stamp) {
 		panic(fmt.Sprintf("r%d: entry %d turns the clock back by %v", m.meta.Range.ID, m.meta.Applied.Index, -s.Elapsed))
 	}
 	m.diskFull, m.margin, m.clockAt = s.Full, s.Margin, m.env.Runtime.Now()
-	m.meta.Clock += s.Elapsed
+	m.meta.Clock, m.runsFrom = m.meta.Clock+s.Elapsed, m.clockAt
 	m.meta.Window = max(m.meta.Window, s.Window)
 	m.meta.Now = max(s.Now, m.meta.Now+s.Elapsed)
 	m.meta.Horizon = max(m.meta.Horizon, m.meta.Now-m.meta.Window)
@@ -163,8 +169,11 @@ func (m *Machine) advanceTime(s entry.Stamp) {
 	m.shared.clock.Store(int64(m.meta.Clock))
 }
 
-// recordPeriod is how often an idle range records its clock while a hold is live; for ids it is ten times as long. A replica that restarts, and
-// then leads, has lost what was not recorded. A node's ranges all do it at once, and so share frames and syncs.
+// Backdate says from what local time the next stamp may count. The clock ran on while the last one waited to be applied.
+func (m *Machine) Backdate(at time.Duration) { m.runsFrom = at }
+
+// recordPeriod is how often an idle range records its clock while a hold is live; for ids it is ten times as long. If all
+// its machines reboot, they have lost what was not recorded. A node's ranges all do it at once, and so share frames and syncs.
 const recordPeriod = time.Second
 
 // Due returns the local time by which the range needs another entry, even an empty
@@ -173,8 +182,6 @@ func (m *Machine) Due() (at time.Duration) {
 	// Waiting a little lets one entry expire many holds, and a busy range needs none at all.
 	const slack = 200 * time.Millisecond
 	switch {
-	case m.meta.Range.IsDirectory(): // so that a restart of every node sets cluster time back by far less than a window
-		at = m.clockAt + m.env.Window/4
 	case !m.trees.HasIDs():
 	case m.dedup.Forgetting():
 		at = m.clockAt + min(m.env.Window/2, 10*recordPeriod)
@@ -182,7 +189,7 @@ func (m *Machine) Due() (at time.Duration) {
 		at = m.clockAt + max(m.env.Window/2, time.Hour)
 	}
 	if expiry, ok := m.meta.Expiries.Next(m.meta.Clock); ok {
-		at = min(cmp.Or(at, math.MaxInt64), m.clockAt+expiry-m.meta.Clock+slack, (m.clockAt + recordPeriod).Truncate(recordPeriod))
+		at = min(cmp.Or(at, math.MaxInt64), max(m.runsFrom+expiry-m.meta.Clock+slack, 1), (m.clockAt + recordPeriod).Truncate(recordPeriod))
 	}
 	return at
 }

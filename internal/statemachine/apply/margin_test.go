@@ -30,8 +30,9 @@ func TestMillisLeftAllowsForTheLastEntrysWait(t *testing.T) {
 		t.Errorf("a new hold of 10 s has %d ms left", ms)
 	}
 	n.commitLate(4 * time.Second)
+	n.owner("k").Backdate(n.env.Runtime.Now() - 3*time.Second)
 	if ms := left(); ms > 7100 {
-		t.Errorf("when the clock may have run 3 s of it, it has %d ms left", ms)
+		t.Errorf("when the clock has run 3 s of it, it has %d ms left", ms)
 	}
 }
 

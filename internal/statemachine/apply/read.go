@@ -130,11 +130,7 @@ func (m *Machine) listHolds(key string, c *command.Command) (command.Result, err
 	return p.Result, errors.Join(err, malformed)
 }
 
-// millisLeft is how long a hold is sure to last. The range's clock ran on, by up to a margin, before the last entry was applied.
+// millisLeft is how long a hold is sure to last. Its margin may be refunded, and does not count.
 func (m *Machine) millisLeft(h holds.Hold) int64 {
-	expiry := h.Expiry()
-	if h.Entry != 0 && h.Entry != m.meta.Applied.Index { // its own margin may be refunded, and the last entry may have waited longer
-		expiry = h.Deadline
-	}
-	return rules.MillisLeft(min(h.Deadline, expiry-m.margin), m.meta.Clock+m.env.Runtime.Now()-m.clockAt)
+	return rules.MillisLeft(h.Deadline, m.meta.Clock+m.env.Runtime.Now()-m.runsFrom)
 }

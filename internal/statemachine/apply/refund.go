@@ -45,16 +45,19 @@ func (m *Machine) refund(f entry.Refund) error {
 		return err
 	}
 	wait := min(f.Wait, m.meta.Clock-f.Clock)
-	expiry := min(before.Expiry(), max(before.Deadline+wait, f.Floor, m.meta.Clock))
-	after := holds.Hold{Outcome: before.Outcome, Deadline: before.Deadline, Margin: expiry - before.Deadline}
-	m.putHold(after)
+	expiry := min(before.Expiry(), max(before.Deadline+max(wait, f.Floor), m.meta.Clock))
+	return m.moveHold(f.Key, before, holds.Hold{Outcome: before.Outcome, Deadline: before.Deadline, Margin: expiry - before.Deadline})
+}
 
-	old, err := m.row(f.Key)
+// moveHold gives the live hold under m.name another expiry.
+func (m *Machine) moveHold(key string, before, after holds.Hold) error {
+	m.putHold(after)
+	old, err := m.row(key)
 	if err != nil {
 		return err
 	}
 	row := old
-	err = m.holds.Move(f.Key, &row, before, after)
-	m.putRow(f.Key, old, row)
+	err = m.holds.Move(key, &row, before, after)
+	m.putRow(key, old, row)
 	return err
 }

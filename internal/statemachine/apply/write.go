@@ -242,7 +242,7 @@ func (m *Machine) writeStock(key string, c *command.Command, row *rules.Row, sen
 	case c.Op == command.Extend && result.Code == command.OK:
 		after.Deadline = rules.Deadline(c, m.meta.Clock, before.Deadline)
 		after.Margin = max(m.margin, before.Expiry()-after.Deadline)
-		after.Entry = m.awaitRefund(key, c.ID, before.Expiry())
+		after.Entry = m.awaitRefund(key, c.ID, before.Expiry()-after.Deadline)
 		m.putHold(after)
 		err = m.holds.Move(key, row, before, after)
 	case after.Outcome.Op == 0: // the answer shows that the id is unused, and it stays so

@@ -120,6 +120,19 @@ func (t *Table) Keep(name, payload []byte, longer time.Duration) {
 	t.put(name, payload, roundUp(t.meta.Clock+longer))
 }
 
+// Postpone makes the record under name, if there is one, look that much younger, and returns its new timestamp.
+func (t *Table) Postpone(name []byte, by time.Duration) (time.Duration, error) {
+	r, err := t.since(name, 0)
+	if r.Payload == nil {
+		return 0, err
+	}
+	if r.Timestamp <= t.latest { // or it is one of Keep's
+		t.latest = max(t.latest, r.Timestamp+by)
+	}
+	t.put(name, r.Payload, r.Timestamp+by)
+	return r.Timestamp + by, nil
+}
+
 // Forgetting reports whether the range's clock should go on being advanced, so that records give their space back.
 func (t *Table) Forgetting() bool { return t.meta.Forgotten <= t.latest }
 

@@ -26,6 +26,50 @@ type Stamp struct {
 	Window time.Duration // the id window
 	// Full says that no majority of the range has free disk space. Writes that would only leave a dedup record are then refused.
 	Full bool
+	// Regained is the part of Elapsed for which the clock had stood still, in whole milliseconds.
+	// It stood for the sake of Late, each of which is listed once, and lasts that much longer.
+	Regained time.Duration
+	Late     []Name
+}
+
+// Name is an id of a key's or, without one, a token.
+type Name struct {
+	Key, ID string
+	Token   command.Token
+}
+
+// maxNamesBytes bounds a Stamp's Late.
+const maxNamesBytes = 256 << 10
+
+// Names returns all that some entries may have had remembered, unless that is too much for a Stamp.
+func Names(entries []*pb.Entry) (names []Name, ok bool) {
+	seen, size := map[Name]bool{}, 0
+	add := func(n Name) {
+		if !seen[n] {
+			seen[n], names, size = true, append(names, n), size+len(n.Key)+len(n.ID)+24
+		}
+	}
+	for _, raw := range entries {
+		if len(raw.Data) == 0 {
+			continue
+		}
+		e, err := Decode(raw)
+		for err == nil && e.Requests.More() && size <= maxNamesBytes {
+			var q command.Request
+			q.Read(&e.Requests)
+			add(Name{Key: q.Key, Token: q.Token})
+			for _, c := range q.Commands {
+				if c.Op.Writes() && !c.Op.Plain() {
+					add(Name{Key: q.Key, ID: c.ID})
+				}
+			}
+			err = e.Requests.Err()
+		}
+		if err != nil || size > maxNamesBytes {
+			return nil, false
+		}
+	}
+	return names, true
 }
 
 // MaxMargin bounds a Stamp's Margin.
@@ -75,7 +119,7 @@ type Refund struct {
 	Index   uint64        // of the entry that made or extended the hold
 	Clock   time.Duration // the range's, as of that entry
 	Wait    time.Duration // no less than it took to take effect
-	Floor   time.Duration // the hold's expiry before it
+	Floor   time.Duration // how far the hold's expiry before it lay beyond the deadline that it set
 }
 
 // Size is no less than the length of the encoding.
@@ -83,7 +127,15 @@ func (f *Refund) Size() int { return len(f.Key) + len(f.ID) + 48 }
 
 func header(b []byte, kind Kind, s Stamp) []byte {
 	b = wire.Int(wire.Int(append(b, byte(kind)), s.Elapsed), s.Margin.Milliseconds())
-	return wire.Bool(wire.Int(wire.Int(b, s.Now), s.Window.Milliseconds()), s.Full)
+	b = wire.Bool(wire.Int(wire.Int(b, s.Now), s.Window.Milliseconds()), s.Full)
+	if b = wire.Int(b, s.Regained.Milliseconds()); s.Regained == 0 {
+		return b
+	}
+	b = wire.Len(b, len(s.Late))
+	for _, n := range s.Late {
+		b = wire.Uint(wire.Fixed(wire.Bytes(wire.Bytes(b, n.Key), n.ID), n.Token.Sender), n.Token.Serial)
+	}
+	return b
 }
 
 // AppendWrites encodes an entry of write requests.
@@ -124,7 +176,7 @@ func TellsOnlyTime(e *pb.Entry) bool {
 		return true
 	}
 	decoded, err := Decode(e)
-	return err == nil && decoded.Kind == Writes && len(decoded.Refunds) == 0 && !decoded.Requests.More()
+	return err == nil && decoded.Kind == Writes && len(decoded.Refunds)+len(decoded.Late) == 0 && !decoded.Requests.More()
 }
 
 // CreatesChild reports whether e is the split that makes child.
@@ -157,6 +209,11 @@ func Decode(e *pb.Entry) (Entry, error) {
 	out.Kind = Kind(r.Byte())
 	out.Elapsed, out.Margin = time.Duration(r.Int()), time.Duration(r.Int())*time.Millisecond
 	out.Now, out.Window, out.Full = time.Duration(r.Int()), time.Duration(r.Int())*time.Millisecond, r.Bool()
+	if out.Regained = time.Duration(r.Int()) * time.Millisecond; out.Regained != 0 {
+		for n := r.Len(); n > 0 && r.Err() == nil; n-- {
+			out.Late = append(out.Late, Name{r.Text(), r.Text(), command.Token{Sender: r.Fixed(), Serial: r.Uint()}})
+		}
+	}
 	switch out.Kind {
 	case Writes:
 		out.Requests = r

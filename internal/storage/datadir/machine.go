@@ -6,12 +6,14 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
 )
 
 // MachineMarks keeps marks in dir, or with an empty name in the default folder.
@@ -94,7 +96,8 @@ func seal(f *os.File) uint64 {
 	var info unix.Stat_t
 	_ = unix.Fstat(int(f.Fd()), &info) // openOwn has seen it succeed
 	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	return xxh3.Hash(fmt.Append(boot, info.Ino, info.Ctim))
+	offsets, _ := os.ReadFile("/proc/self/timens_offsets") // another time namespace has another clock, as after a reboot
+	return xxh3.Hash(fmt.Append(append(boot, offsets...), info.Ino, info.Ctim))
 }
 
 // mappedMark is a file mapped into memory, so that advancing it costs no system call.
@@ -163,5 +166,7 @@ func (m *mappedMark) Set(p Progress) {
 	m.erasures.Store(p.Erasures)
 	m.incarnation.Store(uint64(p.Incarnation))
 }
+
+func (*mappedMark) Now() time.Duration { return sched.MachineTime() }
 
 func (m *mappedMark) Close() error { return errors.Join(unix.Munmap(m.memory), m.file.Close()) }

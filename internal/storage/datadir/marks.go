@@ -1,6 +1,10 @@
 package datadir
 
-import "github.com/larchkv/larch/internal/base/keyspace"
+import (
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+)
 
 // Marks is the machine's memory of its stores: kept outside the data folder, and lost at reboot.
 type Marks interface {
@@ -12,6 +16,8 @@ type Marks interface {
 type Mark interface {
 	Get() Progress
 	Set(Progress)
+	// Now reads the machine's clock. That runs on between processes, never too fast, for as long as the mark lasts.
+	Now() time.Duration
 	Close() error
 }
 

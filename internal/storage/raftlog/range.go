@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -36,6 +37,11 @@ type State struct {
 	Replica            keyspace.ReplicaID
 	Term, Vote, Commit uint64
 	Recovery           Recovery
+
+	// StampedAt is a time, by the machine's clock, after which no stamped entry was appended. It is
+	// in whole milliseconds, and zero if none is known. The entries up to Settled had taken effect in time.
+	StampedAt time.Duration
+	Settled   uint64
 }
 
 // Range is one replica's part of the log: the entries after its base.
@@ -104,6 +110,19 @@ func (r *Range) HasChange(after, upTo uint64) bool {
 	return slices.ContainsFunc(r.slots[after-r.base.Index:upTo-r.base.Index], func(s slot) bool { return s.size&changeBit != 0 })
 }
 
+// HasFewAfter reports whether the log has all the entries after an index, and they are few enough to be kept in memory for a while.
+func (r *Range) HasFewAfter(index uint64) bool {
+	const fewEntries, fewBytes = 4096, 1 << 20
+	if index < r.base.Index || index+fewEntries < r.Last().Index {
+		return false
+	}
+	size := 0
+	for i := index + 1; i <= r.Last().Index; i++ {
+		size += r.slot(i).length()
+	}
+	return size <= fewBytes
+}
+
 // Append records State and entries, which replace any that they overlap. The
 // range shows them at once; w, if not nil, is told when they are durable.
 func (r *Range) Append(entries []*pb.Entry, w Waiter) {
@@ -132,7 +151,7 @@ func (r *Range) Trim(index uint64) {
 // which must be committed. It forgets a vote only by moving to a later term.
 func (r *Range) Reset(base EntryID) {
 	r.cut(r.base.Index + 1)
-	r.base, r.Commit = base, base.Index
+	r.base, r.Commit, r.StampedAt, r.Settled = base, base.Index, 0, 0
 	if r.Term < base.Term {
 		r.Term, r.Vote = base.Term, 0
 	}

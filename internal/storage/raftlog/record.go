@@ -3,6 +3,7 @@ package raftlog
 import (
 	"fmt"
 	"hash/crc32"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -13,7 +14,7 @@ import (
 
 // A record is one range's whole State and base, then any entries:
 //
-//	kind range replica term vote commit recovery base.index base.term
+//	kind range replica term vote commit recovery stampedAt settled base.index base.term
 //	count [first.index {term isChange data}...]
 //
 // Repeating the state costs a dozen bytes. In return a range needs nothing from
@@ -25,6 +26,7 @@ const (
 	extend  recordKind = iota + 1 // its entries replace any suffix that they overlap
 	replace                       // earlier records of the range no longer count
 	drop                          // the range is gone
+	reading                       // of no range: a Reading, and nothing else
 )
 
 // write appends a record, and notes where its entries lie.
@@ -32,7 +34,8 @@ func (r *Range) write(kind recordKind, entries []*pb.Entry, w Waiter) {
 	b := r.log.lock()
 	out := wire.Uint(wire.Uint(append(b.data, byte(kind)), r.id), r.Replica)
 	out = wire.Uint(wire.Uint(wire.Uint(out, r.Term), r.Vote), r.Commit)
-	out = wire.Uint(wire.Uint(append(out, byte(r.Recovery)), r.base.Index), r.base.Term)
+	out = wire.Uint(wire.Int(append(out, byte(r.Recovery)), r.StampedAt.Milliseconds()), r.Settled)
+	out = wire.Uint(wire.Uint(out, r.base.Index), r.base.Term)
 	out = wire.Len(out, len(entries))
 	if len(entries) > 0 {
 		out = wire.Uint(out, entries[0].GetIndex())
@@ -50,6 +53,30 @@ func (r *Range) write(kind recordKind, entries []*pb.Entry, w Waiter) {
 	if invariants.Enabled {
 		r.assertConsistent()
 	}
+}
+
+// Reading is cluster time, and the machine's clock at that moment.
+type Reading struct{ Cluster, Machine time.Duration }
+
+// Reading returns the latest that has been recorded.
+func (l *Log) Reading() Reading {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.reading
+}
+
+// Record appends a reading. w, if not nil, is told when it is durable.
+func (l *Log) Record(r Reading, w Waiter) {
+	b := l.lock()
+	l.reading = r
+	l.appendReading(b)
+	l.unlock(w)
+}
+
+func (l *Log) appendReading(b *batch) {
+	had := len(b.data)
+	b.data = wire.Int(wire.Int(append(b.data, byte(reading)), l.reading.Cluster), l.reading.Machine)
+	l.backlog.Add(int64(len(b.data) - had))
 }
 
 // push indexes the entry after the last, whose data ends at end.
@@ -71,7 +98,7 @@ func (r *Range) push(term uint64, change bool, data []byte, end position) {
 // catches up with them.
 func (r *Range) replay(in *wire.Reader, end position) {
 	r.Replica, r.Term, r.Vote, r.Commit = keyspace.ReplicaID(in.Uint()), in.Uint(), in.Uint(), in.Uint()
-	r.Recovery = Recovery(in.Byte())
+	r.Recovery, r.StampedAt, r.Settled = Recovery(in.Byte()), time.Duration(in.Int())*time.Millisecond, in.Uint()
 	base := EntryID{Index: in.Uint(), Term: in.Uint()}
 	r.newest = end.segment()
 	if base.Index > r.base.Index {
@@ -99,7 +126,7 @@ func (r *Range) replayEntries(in *wire.Reader, count int, end position) {
 }
 
 // finishRecovery checks the replayed range, and reads in the entries that are
-// not known to be committed: those always stay in memory, so that they can be carried.
+// not known to be committed: those always stay in memory, so that they can be carried. So do those that are not settled, if they are few.
 func (r *Range) finishRecovery() error {
 	last := r.Last().Index
 	if r.base.Index != r.recordedBase || r.Commit < r.base.Index || r.Commit > last {
@@ -107,7 +134,11 @@ func (r *Range) finishRecovery() error {
 			ErrDamaged, r.id, r.base.Index, last, r.recordedBase, r.Commit)
 	}
 	r.repin()
-	entries, err := r.fetchFrom(r.Commit + 1).Load()
+	from := r.Commit
+	if r.Settled < from && r.HasFewAfter(r.Settled) {
+		from = r.Settled
+	}
+	entries, err := r.fetchFrom(from + 1).Load()
 	r.cache(entries)
 	return err
 }

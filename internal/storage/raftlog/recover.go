@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -181,7 +182,12 @@ func batchAt(data, salt []byte) []byte {
 func (rec *recovery) replayBatch(start position, b []byte) error {
 	in := wire.Read(b[headerBytes:])
 	for in.More() {
-		kind, id := recordKind(in.Byte()), keyspace.RangeID(in.Uint())
+		kind := recordKind(in.Byte())
+		if kind == reading {
+			rec.log.reading = Reading{time.Duration(in.Int()), time.Duration(in.Int())}
+			continue
+		}
+		id := keyspace.RangeID(in.Uint())
 		if kind < extend || kind > drop {
 			return wire.ErrMalformed
 		}

@@ -268,27 +268,38 @@ func (m *Machine) reach(e observe.Event, id keyspace.RangeID) error {
 }
 
 // marks is a machine's memory of its stores.
-type marks map[uint64]*datadir.Progress
+type marks map[uint64]*marked
+
+type marked struct {
+	progress datadir.Progress
+	ahead    time.Duration // the machine's clock, of the world's, while there is no process
+}
 
 // mark is one process's handle on one of them.
 type mark struct {
-	value   *datadir.Progress
+	value   *marked
 	process *world.Process
+	origin  time.Duration
 }
 
-func (m mark) Get() datadir.Progress { return *m.value }
+func (m mark) Get() datadir.Progress { return m.value.progress }
+func (m mark) Now() time.Duration    { return m.origin + m.process.Now() }
 func (mark) Close() error            { return nil }
 
 func (m mark) Set(p datadir.Progress) {
 	if m.process.Alive() {
-		*m.value = p
+		m.value.progress = p
 	}
 }
 
-// Open implements datadir.Marks.
+// Open implements datadir.Marks. Each new mark has a clock that is ahead of all before it, which is the worst to mistake for theirs.
 func (l *instance) Open(disk uint64) (datadir.Mark, error) {
+	c := l.cluster
 	if l.machine.marks[disk] == nil {
-		l.machine.marks[disk] = new(datadir.Progress)
+		l.machine.marks[disk] = &marked{ahead: time.Hour + 1000*c.Now()}
 	}
-	return mark{l.machine.marks[disk], l.process}, nil
+	value := l.machine.marks[disk]
+	m := mark{value, l.process, c.Now() + value.ahead - l.process.Now()}
+	l.onExit = append(l.onExit, func() { value.ahead = m.Now() - c.Now() })
+	return m, nil
 }
