@@ -6,7 +6,7 @@
 
 **Fix.** The replica tells the state machine when the last entry was stamped, and `ms_left` counts from there (`apply.Machine.Backdate`). It leaves out the hold's margin.
 
-**Test.** `TestMillisLeftAllowsForTheLastEntrysWait` and `TestTheStateIsToldWhenItsLastEntryWasStamped`.
+**Test.** The last story of scenario `late-hold`, `TestMillisLeftAllowsForTheLastEntrysWait` and `TestTheStateIsToldWhenItsLastEntryWasStamped`.
 
 **Cost.** A hold whose own entry waited shows too little, until the next entry has postponed it.
 

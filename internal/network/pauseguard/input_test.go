@@ -86,6 +86,27 @@ func TestInputBehindAFullSocketIsAsOldAsTheBacklog(t *testing.T) {
 	d.expect("what comes once the sender has caught up", 10, d.send(10))
 }
 
+func TestASmallSocketThatIsLeftUnreadMayBeFull(t *testing.T) {
+	d := startDated(t)
+	sent := d.send(stuckBytes)
+	d.pulses(2, longestPulse)
+	d.expect("the backlog", stuckBytes, sent)
+	d.send(10)
+	d.expect("what may have waited at the sender", 10, sent+longestPulse) // it takes a second look to tell
+}
+
+func TestABacklogCountsThoughItsReaderWakesBeforeThePulse(t *testing.T) {
+	d := startDated(t)
+	sent := d.send(fullBytes)
+	d.expect("the backlog", fullBytes, sent)
+	d.pulses(1, time.Hour)
+	for range settlingLooks - 1 {
+		d.send(10)
+		d.expect("what may have waited at the sender", 10, sent)
+		d.pulses(1, longestPulse)
+	}
+}
+
 func TestWhatComesFirstAfterAStandstillMayHaveBeenSentDuringIt(t *testing.T) {
 	d := startDated(t)
 	before := d.now
@@ -93,6 +114,9 @@ func TestWhatComesFirstAfterAStandstillMayHaveBeenSentDuringIt(t *testing.T) {
 	d.pulses(100, longestPulse)
 	d.send(10)
 	d.expect("what TCP may have sent again", 10, before)
+	d.pulses(1, longestPulse)
+	d.send(10)
+	d.expect("the rest of that", 10, before)
 	d.pulses(resendingLooks, longestPulse)
 	d.expect("the next", 10, d.send(10))
 }

@@ -15,6 +15,7 @@
 //	extend | commit | release-hold id=X     the rest of a hold's life
 //	del                                     STOCK.DEL
 //	get [via=n1]                            STOCK.GET
+//	holds                                   STOCK.HOLDS, to the nearest second
 //	  ... background                        with any of these: do not wait; see answers
 //	  ... door=n1                           with any of these: have that node route it, as for a Redis client
 //	  ... within=D                          with any of these, or converge: fail if it takes longer

@@ -23,7 +23,7 @@ var verbs = map[string]func(*story, line) string{
 	"cluster": func(*story, line) string { return "" },
 	"add":     (*story).add, "reserve": (*story).reserve, "get": (*story).get, "answers": (*story).answers,
 	"commit": onHold(command.Commit), "release-hold": onHold(command.Release), "extend": onHold(command.Extend), "del": (*story).del,
-	"add-everywhere": (*story).addEverywhere, "flood": (*story).flood,
+	"add-everywhere": (*story).addEverywhere, "flood": (*story).flood, "holds": (*story).listHolds,
 	"split": (*story).split, "split-many": (*story).splitMany, "lead": (*story).lead, "change": (*story).change,
 
 	"verify": func(s *story, l line) string { s.Verify(s.rangeID(l), func(bool) {}); return "" },
@@ -152,6 +152,8 @@ func (s *story) del(l line) string {
 
 func (s *story) get(l line) string { return s.send(l, command.Command{Op: command.StockGet}) }
 
+func (s *story) listHolds(l line) string { return s.send(l, command.Command{Op: command.Holds, N: 10}) }
+
 func (s *story) send(l line, c command.Command) string {
 	answer := new(string)
 	call := &command.Call{Request: command.Request{Key: l.key(), Commands: []command.Command{c}}}
@@ -187,6 +189,12 @@ func describe(c *command.Call) string {
 		return "OK"
 	case c.Commands[0].Op == command.Reserve:
 		return fmt.Sprint("available=", c.Results[0].N)
+	case c.Commands[0].Op == command.Holds:
+		var left []time.Duration
+		for _, item := range c.Results[0].Items {
+			left = append(left, (time.Duration(item.M) * time.Millisecond).Round(time.Second))
+		}
+		return fmt.Sprint("left=", left)
 	case c.Commands[0].Op == command.StockGet && c.Results[0].Held > 0:
 		return fmt.Sprint("on_hand=", c.Results[0].N, " held=", c.Results[0].Held)
 	}
