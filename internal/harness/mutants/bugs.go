@@ -469,6 +469,9 @@ var bugs = []bug{
 	{name: "slow-entries-sent-again", unit: "multiraft/replica", edits: []edit{
 		{"multiraft/replica/catchup.go", "\tif c.out {", "if c.out && len(m.Entries) == 0 {"},
 	}},
+	{name: "needless-fetch-holds-up-writes", edits: []edit{
+		{"multiraft/replica/leadership.go", "l.r.step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(),", "_ = (&pb.Message{Type: pb.MsgHeartbeatResp.Enum(),"},
+	}},
 	{name: "slow-chunk-sent-again", unit: "multiraft/snapshot", edits: []edit{
 		{"multiraft/snapshot/sender.go", "o.reminder())", "o.message)"},
 	}},
