@@ -104,7 +104,7 @@ var bugs = []bug{
 
 	// Splits and members.
 	{name: "ids-lost-in-split", edits: []edit{
-		{"storage/statedb/range.go", "child.push(b, t, layers)", "if t == Rows { child.push(b, t, layers) }"},
+		{"storage/statedb/range.go", "child.push(b, t, inherited)", "if t == Rows { child.push(b, t, inherited) }"},
 	}},
 	{name: "load-passes-the-end", edits: []edit{
 		{"statemachine/apply/load.go", "!m.meta.Range.Contains(key)", "false"},
@@ -396,7 +396,7 @@ var bugs = []bug{
 		{"storage/sortedrun/folder.go", ", syncDir(f.folder.fs, f.folder.dir)", ""},
 	}},
 	{name: "split-takes-no-reference", edits: []edit{
-		{"storage/statedb/range.go", "layers[i].Ref()", ""},
+		{"storage/statedb/range.go", "l.Ref()", ""},
 	}},
 	{name: "partial-merge-drops-deletions", edits: []edit{
 		{"storage/statedb/compaction.go", "!m.whole || m.tree.counts", "m.tree.counts"},

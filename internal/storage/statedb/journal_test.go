@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/harness/sim/disk"
 )
 
@@ -60,5 +61,34 @@ func TestARunThatLacksAPieceIsNotLoaded(t *testing.T) {
 		if _, err := Open(config(d.Mount(nil))); !errors.Is(err, errPieces) {
 			t.Errorf("without piece %d: %v", lost, err)
 		}
+	}
+}
+
+func TestSplitsDoNotJournalTheWholeParentForEachChild(t *testing.T) {
+	const rows, rowBytes = 256, 2 << 10
+	platter := disk.New()
+	s, key := open(t, platter), func(i int) string { return fmt.Sprintf("k%03d", i) }
+	for i := range rows {
+		saveNoise(t, s, key(i), rowBytes+i)
+	}
+	before, d := s.journalBytes.Load(), describe(2, "", "")
+	for i := rows - 1; i > 0; i-- {
+		right := describe(keyspace.RangeID(2+i), key(i), d.End)
+		d = describe(2, "", key(i))
+		_, err := s.Range(2).Split(&Meta{Range: d, Applied: InitialApplied}, &Meta{Range: right})
+		must(t, err)
+	}
+	if after := s.journalBytes.Load(); after > 3*before {
+		t.Errorf("the journal has grown from %d bytes to %d", before, after)
+	}
+	must(t, s.Flush())
+	s = open(t, platter.Copy())
+	for i := range rows {
+		must(t, s.Range(keyspace.RangeID(2+i)).Get(Rows, []byte(key(i)), func(value []byte) error {
+			if len(value) != rowBytes+i {
+				return fmt.Errorf("%s has %d bytes", key(i), len(value))
+			}
+			return nil
+		}))
 	}
 }

@@ -230,17 +230,18 @@ func (r *Range) Split(left, right *Meta) (*Range, error) {
 	r.stage(b, left)
 	for t := range trees {
 		tree := &r.trees[t]
-		layers := slices.Clone(tree.current())
-		for i := range layers {
-			layers[i].busy = false
-			layers[i].Ref()
-		}
-		child.push(b, t, layers)
+		layers := tree.current()
+		inherited, err := inherit(t, layers, t.Bounds(right.Range.Span))
+		b.note(err)
+		child.push(b, t, inherited)
 		live, leftShare := float64(sum(layers).logical-tree.garbage), shareOfFirst(layers, t.Bounds(left.Range.Span), t.Bounds(right.Range.Span))
-		child.trees[t].garbage = tree.garbage + int64(math.Ceil(live*leftShare))
+		child.trees[t].garbage = max(0, sum(inherited).logical-int64(live*(1-leftShare)))
 		tree.garbage += int64(math.Ceil(live * (1 - leftShare)))
 		if len(layers) > 0 {
-			tree.splits, child.trees[t].splits = tree.splits+1, 1
+			tree.splits++
+		}
+		if len(inherited) > 0 {
+			child.trees[t].splits = 1
 		}
 	}
 	child.stage(b, right)
@@ -250,6 +251,26 @@ func (r *Range) Split(left, right *Meta) (*Range, error) {
 	r.mu.Unlock()
 	r.store.add(child)
 	return child, err
+}
+
+// inherit returns a child's layers, each with a reference. It shares its parent's files. What is
+// in memory it must journal again, so it takes only its own part of that, or many splits would fill the disk.
+func inherit(t Tree, parents []layer, bounds Bounds) (layers []layer, _ error) {
+	for _, l := range parents {
+		if l.InFile() {
+			l.Ref()
+			l.busy = false
+			layers = append(layers, l)
+			continue
+		}
+		m := merge{output: newOutput(t, false, l.Pairs), inputs: []layer{l}, bounds: bounds}
+		if _, err := m.advance(math.MaxInt, math.MaxInt); err != nil {
+			return layers, err
+		}
+		part, _ := m.finish()
+		layers = append(layers, part...)
+	}
+	return layers, nil
 }
 
 // shareOfFirst estimates how the bytes of some layers divide between two bounds. Room for a compaction is claimed by that.

@@ -260,3 +260,19 @@ func TestAnyFlippedBitOfTheManifestIsSurvivedOrCalledCorruption(t *testing.T) {
 		t.Errorf("%d flips were corruption, and a missing table gives %v", corrupt, err)
 	}
 }
+
+func TestATableThatIsCutShortIsCorruption(t *testing.T) {
+	platter := disk.New()
+	s := open(t, platter)
+	fill(t, s, describe(2, "", ""), "value", 1)
+	must(t, s.Flush())
+	files, fs := platter.Files(), platter.Copy().Mount(nil)
+	table := files[slices.IndexFunc(files, func(name string) bool { return strings.HasSuffix(name, ".sst") })]
+	f, err := fs.Create(table, vfs.WriteCategoryUnspecified)
+	must(t, err)
+	_, err = f.Write(platter.Contents(table)[:10])
+	must(t, err)
+	if _, _, err := Peek(config(fs)); !Corrupt(err) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -25,6 +25,7 @@ import (
 	"log/slog"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -132,6 +133,8 @@ func Peek(cfg Config) ([]Meta, map[keyspace.RangeID]keyspace.ReplicaID, error) {
 	db, err := pebble.Open(cfg.Dir, options)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = errors.Join(err, checkManifest(cfg))
+	} else if err != nil && strings.Contains(err.Error(), "object size mismatch") { // a table is synced before the manifest lists it
+		err = errors.Join(err, pebble.ErrCorruption)
 	}
 	if err != nil {
 		return nil, nil, err
