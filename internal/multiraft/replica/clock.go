@@ -66,6 +66,12 @@ func (c *rangeClock) owed(now time.Duration) time.Duration {
 	return lost
 }
 
+// carried returns the rest of what is lost, which is left for a later stamp.
+func (c *rangeClock) carried(now time.Duration) time.Duration {
+	owed := c.owed(now)
+	return c.stampedAt - c.since - owed
+}
+
 // margin is that of an entry that is stamped now.
 func (c *rangeClock) margin(now time.Duration) time.Duration {
 	margin := leastMargin
@@ -80,8 +86,7 @@ func (c *rangeClock) margin(now time.Duration) time.Duration {
 
 // propose notes an entry that we have just stamped.
 func (c *rangeClock) propose(index uint64, now time.Duration) {
-	margin, owed := c.margin(now), c.owed(now)
-	carried := c.stampedAt - c.since - owed
+	margin, carried := c.margin(now), c.carried(now)
 	c.reading, c.stampedAt = c.reading+c.elapsed(now), now
 	c.waiting = append(c.waiting, waitingEntry{index, c.reading + margin, now, margin, c.since})
 	if c.since = now - carried; carried == 0 {

@@ -48,6 +48,9 @@ func TestHiccupsCostARangesClockNothing(t *testing.T) {
 		if lost := g.world.Now() - g.nodes[0].told; lost < 0 || lost > 30*time.Millisecond {
 			t.Errorf("with hiccups of its %s, the clock is %v behind", name, lost)
 		}
+		if ahead := g.nodes[0].toldNow - g.settings.Clock.Now(); ahead > 0 {
+			t.Errorf("with hiccups of its %s, cluster time would leap by %v", name, ahead)
+		}
 	}
 }
 

@@ -49,6 +49,7 @@ type node struct {
 	sent    []pb.MessageType
 	applied []raftlog.EntryID
 	told    time.Duration // the range's clock, by the entries that were applied from memory
+	toldNow time.Duration // and its cluster time
 	term    uint64
 	reads   *ReadState
 }
@@ -136,7 +137,7 @@ func (n *node) apply(w *Work) {
 	for _, e := range w.Entries {
 		n.applied = append(n.applied, raftlog.EntryID{Index: e.GetIndex(), Term: e.GetTerm()})
 		if decoded, err := entry.Decode(e); err == nil {
-			n.told += decoded.Elapsed
+			n.told, n.toldNow = n.told+decoded.Elapsed, max(n.toldNow+decoded.Elapsed, decoded.Now)
 		}
 	}
 	for _, p := range w.Proposals {

@@ -221,6 +221,7 @@ func (p *proposer) proposeWrites() bool {
 func (p *proposer) stamp() entry.Stamp {
 	r := p.r
 	s := entry.Stamp{Elapsed: r.clock.elapsed(r.now), Margin: r.clock.margin(r.now), Now: r.Clock.Now(), Window: r.Window, Full: p.diskFull}
+	s.Now -= r.clock.carried(r.now) // the range's cluster time will regain that too, and would then be ahead
 	if owed := r.clock.owed(r.now).Truncate(time.Millisecond); owed > 0 {
 		if names, ok := p.unsettled(); ok {
 			s.Elapsed, s.Regained, s.Late = s.Elapsed+owed, owed, names
