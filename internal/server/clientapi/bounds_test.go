@@ -24,6 +24,7 @@ import (
 // These tests spell out the numbers of docs/security.md.
 
 func TestAConnectionHasFewCallsWithSmallHeaders(t *testing.T) {
+	const most, excess = 1024, 16
 	address := setup{node: newNode(t, nil)}.listen(t)
 	conn, err := net.Dial("tcp", address)
 	check(t, err)
@@ -31,11 +32,26 @@ func TestAConnectionHasFewCallsWithSmallHeaders(t *testing.T) {
 	io.WriteString(conn, http2.ClientPreface)
 	frame, err := http2.NewFramer(nil, conn).ReadFrame()
 	check(t, err)
-	for setting, want := range map[http2.SettingID]uint32{http2.SettingMaxConcurrentStreams: 128, http2.SettingMaxHeaderListSize: 16 << 10} {
+	for setting, want := range map[http2.SettingID]uint32{http2.SettingMaxConcurrentStreams: 0, http2.SettingMaxHeaderListSize: 16 << 10} {
 		if got, _ := frame.(*http2.SettingsFrame).Value(setting); got != want {
 			t.Errorf("%v is %d", setting, got)
 		}
 	}
+
+	// These calls send no request, so none ends. A client that was holding some back would never return from opening them.
+	shared, refused := dial(t, address), atomic.Int64{}
+	for range most + excess {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		call, err := shared.NewStream(ctx, &grpc.StreamDesc{}, larchpb.Larch_Exists_FullMethodName)
+		check(t, err)
+		go func() {
+			if status.Code(call.RecvMsg(&larchpb.FoundResponse{})) == codes.Aborted {
+				refused.Add(1)
+			}
+		}()
+	}
+	eventually(t, "just the excess is refused", func() bool { return refused.Load() == excess })
 }
 
 func TestAStreamsHelloAndMessagesAreBounded(t *testing.T) {

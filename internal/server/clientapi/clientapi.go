@@ -30,9 +30,10 @@ import (
 )
 
 const (
-	// maxStreamsPerConnection makes a client queue its further calls for itself.
-	maxStreamsPerConnection = 128
-	maxMessageBytes         = call.MaxBytes + 1<<10
+	// Calls beyond maxCallsPerConnection are refused. A client that was told of the limit would
+	// hold them back instead, for any length of time, and they would then look new.
+	maxCallsPerConnection = 1024
+	maxMessageBytes       = call.MaxBytes + 1<<10
 	// A fixed window turns off gRPC's bandwidth probing, which costs a ping for each frame of thin
 	// traffic. The connection's bounds nothing, since gRPC opens it again at once; see windowBytes.
 	connWindowBytes = 4 << 20
@@ -86,7 +87,6 @@ func ServerOptions(guard tap.ServerInHandle) []grpc.ServerOption {
 		grpc.StatsHandler(events{}),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.ConnectionTimeout(handshakeTimeout),
-		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
 		grpc.StaticStreamWindowSize(windowBytes),
 		grpc.StaticConnWindowSize(connWindowBytes),
 		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: idleTimeout, Time: 30 * time.Second, Timeout: 20 * time.Second}),

@@ -87,7 +87,7 @@ func admit(guard tap.ServerInHandle) tap.ServerInHandle {
 			k.bytes += window - k.window
 		}
 		k.window = window
-		if c.calls == nil || !c.account.Try(k.bytes) {
+		if c.calls == nil || len(c.calls) >= maxCallsPerConnection || !c.account.Try(k.bytes) {
 			return ctx, failure(command.Overloaded, "the node has no memory for so many calls at once")
 		}
 		c.calls[c.latest] = k
