@@ -8,6 +8,6 @@ answer afresh each time, and `INCR` had the whole value copied into an error, on
 
 **Fix.** The other turns have a lane too, of 128 places. `COMMAND`'s answer is made once, and `INCR` reads only as much as a number can have. The slowest writes now take 0.3 s and 0.4 s.
 
-**Test.** `TestFewTurnsOfAnyLengthAreAheadOfRaft`, `TestAnIncrementDoesNotCopyALongValue`.
+**Test.** `TestFewTurnsOfAnyLengthAreAheadOfRaft`, `TestAnIncrementDoesNotCopyALongValue`, `TestTheListOfCommandsIsNotMadeForEachCaller`.
 
 **Cost.** A lock and a small allocation for each turn. With more than 128 connections ready at once, their commands may leave in smaller batches.

@@ -10,8 +10,11 @@ through that wait, and a refusal needed memory like any other reply.
 **Fix.** The wait ends at the deadline. A late command that finds no room is only counted, and its refusal is written when the earlier replies have gone. That pipeline is now answered in 2.55 s, and counts once.
 Counting stops after another 2.5 s, so that a client which never reads cannot keep its memory by sending.
 
-**Test.** `TestAPipelineIsReadToItsEndThoughItsRepliesFindNoRoom`, `TestAClientThatReadsNothingIsNotReadWithoutEnd`.
+**Test.** `TestAPipelineIsReadToItsEndThoughItsRepliesFindNoRoom`, `TestWhatIsCountedAsRefusedHasChangedNothingAndHasAnEnd`.
 
 **Cost.** None: the commands that now get `TRYAGAIN` used to time out.
 
-**Not covered.** A command that is answered in the port itself, such as `PING` or one with a mistake, has a reply of its own, and still waits for room.
+**Tried and failed.** Counting only commands on keys: one `PING` among them brought the jam back. And a pipeline that had yet to write was never late, so for go-redis and redis-py,
+a read's time now runs while their replies lie untaken.
+
+**Not covered.** A command that changes the session, such as `AUTH` or `MULTI`, needs its own reply, and still waits for room. So does `ECHO`, with which `redis-cli --pipe` ends.

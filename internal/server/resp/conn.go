@@ -128,8 +128,11 @@ func (c *conn) admit() (err error) {
 		case c.quitting:
 			return c.linger()
 		default:
+			before := c.session
 			c.next, err = c.parse()
-			if c.next == nil && !c.quitting {
+			if c.next != nil {
+				c.next.binding = c.next.binding || len(c.next.parts) == 0 && c.session != before
+			} else if !c.quitting {
 				return err
 			}
 		}

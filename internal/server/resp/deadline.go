@@ -88,7 +88,7 @@ type deadlines struct {
 func (d *deadlines) dueIfRead(arrived time.Time) time.Time {
 	switch {
 	case d.wrote:
-	case d.serving > 0:
+	case d.serving > 0 && d.habit != resends: // which takes no reply while it is still sending
 		arrived = d.now
 	default:
 		arrived = later(arrived, d.servedAt)

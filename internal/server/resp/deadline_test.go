@@ -158,33 +158,39 @@ func TestGoRedisIsAnsweredInTimeHoweverLongItsPipeline(t *testing.T) {
 // Like go-redis, the client reads nothing until it has sent everything. Both the replies and what follows them are more than the sockets hold.
 func TestAPipelineIsReadToItsEndThoughItsRepliesFindNoRoom(t *testing.T) {
 	t.Parallel()
-	const gets, sets = 12, 3000
+	const gets, sets = 12, 1500
 	large := strings.Repeat("v", command.MaxValueBytes)
-	s := serve(t, &fake{values: map[string]string{"large": large}}, Config{Timeout: 4 * time.Second, Budget: budget.New(tinyNodeBytes)})
-	input := encode(slices.Concat([]string{"INCR n"}, slices.Repeat([]string{"GET large"}, gets),
-		[]string{"SET k " + large + " IFEQ " + large}, slices.Repeat([]string{"SET k " + large[:1<<10]}, sets))...)
-	c := s.dial(t)
-	c.socket.SetWriteBuffer(64 << 10)
-	if _, err := c.Write(input); err != nil {
-		t.Fatal(err)
+	for _, first := range []string{"SET n 1", "CLIENT SETINFO LIB-NAME go-redis"} {
+		t.Run(first, func(t *testing.T) {
+			t.Parallel()
+			memory := budget.New(tinyNodeBytes)
+			others := memory.TryPool.Open(0)
+			others.Force(tinyNodeBytes)
+			defer others.Close()
+			c := serve(t, &fake{values: map[string]string{"large": large}}, Config{Timeout: 4 * time.Second, Budget: memory}).dial(t)
+			c.socket.SetWriteBuffer(64 << 10)
+			if _, err := c.Write(encode(slices.Concat([]string{first}, slices.Repeat([]string{"GET large"}, gets),
+				[]string{"SET k " + large + " IFEQ " + large}, slices.Repeat([]string{"SET k " + large[:2<<10], "PING", "NONSENSE"}, sets), []string{"ECHO end"})...)); err != nil {
+				t.Fatal(err)
+			}
+			c.expect("OK")
+			for _, inTime := range slices.Concat(slices.Repeat([]string{large}, gets), []string{"-TRYAGAIN"}, slices.Repeat([]string{"-TRYAGAIN", "PONG", "-ERR"}, sets)) {
+				if got := c.reply(); got != inTime && got != "-TRYAGAIN" {
+					t.Fatalf("got %.20q, want %.20q", got, inTime)
+				}
+			}
+			c.expect("end")
+		})
 	}
-	c.expect("1")
-	for range gets {
-		if got := c.reply(); got != large && got != "-TRYAGAIN" {
-			t.Fatalf("a GET was answered %.20q", got)
-		}
-	}
-	c.expect(slices.Repeat([]string{"-TRYAGAIN"}, sets+1)...)
-	c.script("ECHO end => end")
 }
 
-func TestAClientThatReadsNothingIsNotReadWithoutEnd(t *testing.T) {
+func TestWhatIsCountedAsRefusedHasChangedNothingAndHasAnEnd(t *testing.T) {
 	p := pipeline{deadlines: deadlines{timeout: DefaultTimeout, now: time.Now()}, connQuota: connQuota{unwritten: maxUnwrittenBytes}}
 	p.account = budget.New(tinyNodeBytes).TryPool.Open(allowanceBytes)
-	early := p.admit(new(task).refuse(tryAgain + tooLate))
+	early, binding := p.admit(new(task)), p.admit(&task{binding: true})
 	p.now = p.now.Add(DefaultTimeout)
-	if later := p.admit(new(task).refuse(tryAgain + tooLate)); !early || later {
-		t.Errorf("a late command is taken at first: %v, and after a timeout: %v", early, later)
+	if later := p.admit(new(task)); !early || binding || later {
+		t.Errorf("a late command is taken at first: %v; if it changed the session: %v; after a timeout: %v", early, binding, later)
 	}
 }
 

@@ -58,6 +58,13 @@ func TestSkippingTakesNoMemory(t *testing.T) {
 	}
 }
 
+func TestTheListOfCommandsIsNotMadeForEachCaller(t *testing.T) {
+	c := new(conn)
+	if allocations := testing.AllocsPerRun(10, func() { c.commands(nil) }); allocations > 0 {
+		t.Errorf("COMMAND makes %v allocations", allocations)
+	}
+}
+
 func TestRepliesFollowAHalfClose(t *testing.T) {
 	c := serve(t, new(fake), Config{}).dial(t)
 	c.send("INCR a", "INCR a")

@@ -35,6 +35,7 @@ type task struct {
 	issuedAt time.Duration // the earliest cluster time at which it can have been sent
 	login    auth.Session  // under which it was sent
 	resp3    bool
+	binding  bool                       // no refusal can stand for its reply, as when it has changed the session
 	lenient  bool                       // a key of the wrong type counts as missing, as it does for MGET in Redis
 	render   func([]byte, *task) []byte // if nil, the reply is text
 	text     []byte

@@ -85,14 +85,14 @@ func (p *pipeline) admit(t *task) bool {
 		}
 		p.owedSince = p.now
 	}
-	if string(t.text) == lateReply && p.now.Sub(p.owedSince) < p.timeout {
+	if !t.binding && p.late(t) && p.now.Sub(p.owedSince) < p.timeout {
 		p.owed++
 		p.account.Release(t.bytes)
 		t.release()
 		return true
 	}
-	if len(t.parts) > 0 {
-		p.wakeBy(p.due(t))
+	if due := p.due(t); due.After(p.now) {
+		p.wakeBy(due)
 	}
 	return false
 }
