@@ -16,7 +16,7 @@ And a Go client was still refused the ranges of a leader that it could not reach
 a dead one is named, the client sends that follower another copy with `Forward`. The follower passes it on once, over its own link, and does not retry. So the reply is still the fate of
 one copy, and the write's age crosses each link as it would any other. The wish is one bit of the call's tag, which an older node gives back unread.
 
-**What is left.** If every voter of a range has a dead link, which takes two at least, a follower can stay behind. So it can if the only other voter is stalled or shorter of space. The range has its majority meanwhile.
+**What is left.** If every voter of a range has a dead link, which takes two at least, a follower can stay behind. So it can if the only other voter is stalled, or [full](bug-full-disk-beside-dead-link.md), and then writes wait or are refused.
 
 **Test.** `TestEveryNodeServesEveryRangeAcrossADeadLink`, with links that are cut both ways and one way; `TestAFollowerCatchesUpAcrossADeadLink`; `TestAClientIsServedThoughItCannotReachTheLeader`;
 `TestACallIsPassedOnOnlyOnceAndOnlyIfItAsks`. The simulator's seeds cut both kinds of link, and leave some cut until every range has served.
@@ -24,4 +24,5 @@ one copy, and the write's age crosses each link as it would any other. The wish 
 **Cost.** A new topic and a bit of health in wire format 7. A silent neighbour is sent five small messages a second. A relayed command crosses two links, and takes memory from the outbox of the node between.
 Among three nodes, one leads every range for as long as a link is dead. A client's command that is passed on takes three round trips.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** At first a client's probes did not count as questions. So a leader that fell silent just after an answer never seemed to owe one, and five clients of eight never asked
+for forwarding. An independent attack found that; `TestALeaderThatFallsSilentJustAfterAnAnswerIsReachedThroughAFollower` holds it.

@@ -29,4 +29,5 @@ In the simulator, with 60 ranges on five nodes, the longest time without a write
 
 **What is left.** A candidate cannot tell a slow vote from a lost one, so it still gives up two or three elections before it waits long enough. After a split vote it waits its time out, though every answer is in.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** At first "the others" were those that the leader could hear. An independent attack hung a leader's disk and cut one of its links, and it kept its ranges for good.
+A leader with a dead link now counts its silent voters too: `TestAHungLeaderGivesWayThoughItCannotReachTheWholeMajority`.

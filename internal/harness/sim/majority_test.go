@@ -9,6 +9,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/server/core"
@@ -93,6 +94,45 @@ func TestAFollowerCatchesUpAcrossADeadLink(t *testing.T) {
 			t.Errorf("after a minute, %v has %d of the %d entries of r%d", b, s.Last, leading.Last, d.ID)
 		}
 	}
+}
+
+func TestAHungLeaderGivesWayThoughItCannotReachTheWholeMajority(t *testing.T) {
+	t.Parallel()
+	w := newTestCluster(t, 1)
+	a, _ := w.Leader(w.RangeOf("0").ID)
+	b, c := w.Machines[a.ID%3], w.Machines[(a.ID+1)%3]
+	defer a.HangDisk()()
+	w.Cut(func(from, to *cluster.Machine) bool { return from == a && to == b || from == b && to == a })
+	w.refusals(c, command.StockAdd)
+	w.Run(5 * time.Second)
+	if refused := w.refusals(c, command.StockAdd); refused > 0 {
+		t.Errorf("%d ranges refused a write", refused)
+	}
+}
+
+func TestWritesAreTakenWhenOnlyAFullNodeReachesBothOthers(t *testing.T) {
+	t.Parallel()
+	w := newTestCluster(t, 1)
+	a, b, c := w.Machines[0], w.Machines[1], w.Machines[2]
+	require := func(commands ...command.Command) {
+		w.attempt(command.Request{Key: "0", Commands: commands}, time.Second, func(s command.Status, _ time.Duration) {
+			if s != command.Done {
+				t.Errorf("%v: %v", commands[0].Op, s)
+			}
+		})
+		w.Run(2 * time.Second)
+	}
+	require(command.Command{Op: command.StockAdd, N: 1, ID: "id"}, command.Command{Op: command.Reserve, N: 1, M: 600_000, ID: "hold"})
+	w.Cut(func(from, to *cluster.Machine) bool { return from == a && to == b || from == b && to == a })
+	w.Run(5 * time.Second)
+	c.Disk.Free = 900 << 20
+	w.Run(10 * time.Second)
+	require(command.Command{Op: command.Commit, ID: "hold"})
+	var err error
+	if refused := w.refusals(c, command.StockAdd); refused > 0 {
+		err = fmt.Errorf("%d ranges refused a delivery", refused)
+	}
+	knownissue.Expect(t, "full-disk-beside-dead-link", err)
 }
 
 func TestAClientIsServedThoughItCannotReachTheLeader(t *testing.T) {

@@ -119,10 +119,11 @@ func (l *leadership) holdsUpOthers() bool {
 	return l.othersSuffice() && r.now > l.stuckAt+abdicateAfter
 }
 
+// othersSuffice reports whether the other voters may make a majority. If we have a dead link, one that is silent may be so only to us.
 func (l *leadership) othersSuffice() bool {
-	fit := 0
+	fit, deadLink := 0, l.r.host.Health().DeadLink
 	for i := range l.followers {
-		if f := &l.followers[i]; !f.Learner && !f.lost && l.r.host.Neighbour(f.Node).Fit() {
+		if f := &l.followers[i]; !f.Learner && !f.lost && (l.r.host.Neighbour(f.Node).Fit() || deadLink && !f.live) {
 			fit++
 		}
 	}

@@ -206,9 +206,7 @@ func (r *Router) dispatch(w *work, f *flight) {
 	n.window.open, n.window.largeOut = a.ahead+1, n.window.largeOut+a.large
 	f.out, f.sent, f.hint, f.forward = true, a.sent, 0, false
 	f.tries++
-	if !n.owes {
-		n.owes, n.askedAt = true, a.sent
-	}
+	n.ask(a.sent)
 	w.send(n.id, &a.Call)
 }
 

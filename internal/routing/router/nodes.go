@@ -45,6 +45,13 @@ type node struct {
 	window window
 }
 
+// ask notes that the node has been sent a copy, or a probe.
+func (n *node) ask(now time.Duration) {
+	if !n.owes {
+		n.owes, n.askedAt = true, now
+	}
+}
+
 // resigned reports whether a node seems to have given up all its leaderships, as a slow one does.
 // Asking it about each range in turn would make a command on every one of them late.
 func (n *node) resigned() bool { return n.redirects >= 2 }
@@ -86,6 +93,7 @@ func (r *Router) usable(w *work, id keyspace.NodeID) *node {
 		probe := r.newAttempt()
 		probe.node, probe.sent, probe.Key = n, now, "\x00"
 		n.window.open++
+		n.ask(now)
 		probe.Commands = append(probe.Commands, command.Command{Op: command.Exists})
 		w.send(id, &probe.Call)
 	}

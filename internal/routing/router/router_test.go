@@ -162,6 +162,24 @@ func TestARedirectIsFollowedAtOnceAndRemembered(t *testing.T) {
 	w.wantPath(t, 1, 3, 3)
 }
 
+func TestALeaderThatFallsSilentJustAfterAnAnswerIsReachedThroughAFollower(t *testing.T) {
+	cut := false
+	w := newWorld(router.Config{}, func(n keyspace.NodeID, c *command.Call) {
+		switch {
+		case n == 1 && (cut || c.Writes()):
+		case c.Forward:
+			done(c)
+		default:
+			led(1, n, c)
+		}
+	})
+	write := w.submit("a", command.Incr)
+	w.submit("a", command.Get).want(t, command.Done)
+	cut = true
+	w.pass(3 * time.Second)
+	write.want(t, command.Done)
+}
+
 func TestARedirectTeachesASplit(t *testing.T) {
 	w := newWorld(router.Config{}, func(n keyspace.NodeID, c *command.Call) {
 		if c.Key < "m" {
