@@ -23,6 +23,5 @@ A reformed range's epoch and replica ids take nine bytes each in a message, and 
 The same holds of a majority that returns, for as long as it takes to hear from any node that knows of the reform. In three runs on loopback, with readers waiting at both nodes, it gave no stale answer.
 
 **What is left.** A survivor that was an old copy can be told so by a node that returns. Its ranges that have no second member yet then wait for another `recover`, which loses nothing (`recover-from-old-copy`).
-Keys whose range was lost before the directory had heard of it are listed, and have no remedy.
 
 **Tried and failed.** Comparing epochs where a descriptor is learnt passes the reproduction. By reading, it leaves the other proofs of removal: a member's word, and a message or a snapshot for a later replica on the node.

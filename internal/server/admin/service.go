@@ -310,7 +310,7 @@ func (s service) Recover(ctx context.Context, request *adminpb.RecoverRequest) (
 	step := map[adminpb.RecoverRequest_Step]func(done func(error)){
 		adminpb.RecoverRequest_HALT:     func(done func(error)) { m.Host.Halt(d.ID, heard, done) },
 		adminpb.RecoverRequest_REFORM:   func(done func(error)) { m.Host.Reform(d.ID, d.End, generation, done) },
-		adminpb.RecoverRequest_RECREATE: func(done func(error)) { m.Host.Recreate(d, generation, done) },
+		adminpb.RecoverRequest_RECREATE: func(done func(error)) { m.Recreate(d, generation, done) },
 	}[request.Step]
 	if step == nil || d == nil {
 		return nil, refusal(errors.New("this node does not know that request: use the larch command of its own release"))

@@ -214,6 +214,25 @@ func TestRecoveryPlans(t *testing.T) {
 	}
 }
 
+func TestALostRangeLeavesItsKeysToChildrenThatTheDirectoryHasMissed(t *testing.T) {
+	led := func(d *adminpb.Range) *adminpb.Replica {
+		r := replicaOf(d, 1, 1, 5)
+		r.Leading = true
+		return r
+	}
+	lost, child, cut := bounded(2, "", "", 2), bounded(3, "m", "t", 1), bounded(2, "", "m", 1)
+	lost.Members, child.Epoch, cut.Epoch = lost.Members[1:], lost.Epoch+2, 1<<32
+	r, running := rosterOf(2, 2), []*adminpb.Replica{led(bounded(1, "", "", 1)), led(child)}
+	r.emptied = setOf([]uint32{2})
+	for _, want := range []Label{{Range: 2, End: "m"}, {Start: "t"}} {
+		plan := r.plan(assemble([]*adminpb.Range{lost}, running))
+		if len(plan) != 1 || plan[0].Action != Recreate || plan[0].Label != want {
+			t.Errorf("the plan is %+v, and not to create %+v", plan, want)
+		}
+		running = append(running, led(cut))
+	}
+}
+
 func TestProblemsSayWhereAndWhyOnce(t *testing.T) {
 	if got := rosterOf(3).status(nil, nil).Problems; got == nil || len(got) > 0 {
 		t.Errorf("a healthy cluster has the problems %#v", got)

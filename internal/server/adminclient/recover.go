@@ -77,13 +77,17 @@ type Remedy struct {
 func (c *Client) PlanRecovery(ctx context.Context) ([]Remedy, error) {
 	const patience, period = 7 * time.Second, 250 * time.Millisecond // it takes a replica five seconds to call itself stranded
 	r, err := c.fetchEveryone(ctx)
-	if err == nil && r.awaitNewcomers(ctx) {
-		r, err = c.fetchEveryone(ctx)
-	}
 	if err != nil {
 		return nil, err
 	}
+	stale := r.awaitNewcomers(ctx)
 	for deadline := time.Now().Add(patience); ; time.Sleep(period) {
+		if stale { // a range that has moved to a node which has just joined would seem lost
+			if r, err = c.fetchEveryone(ctx); err != nil {
+				return nil, err
+			}
+		}
+		stale = true
 		views, err := r.everything(ctx)
 		if err != nil {
 			return nil, err
@@ -112,17 +116,12 @@ func gaps(views []*view) (troubles []Trouble) {
 	return slices.DeleteFunc(checkTiling(bounds), func(t Trouble) bool { return t.Range != 0 })
 }
 
-// withoutRemedy lists the keys that are not served, although no majority is known to be missing or waiting.
+// withoutRemedy lists the ranges that are not served, although no majority is known to be missing or waiting.
 func (r *roster) withoutRemedy(views []*view) (plan []Remedy) {
 	for _, v := range views {
 		if v.leader == nil && conditionOf(v) == electing {
 			risk := fmt.Sprintf("a majority is there and may vote: check that %s can reach each other, and that their disks work", someNames(v.voters()))
 			plan = append(plan, Remedy{Label: labelOf(v.Range), Why: r.diagnose(v).Why, Action: Nothing, Risk: risk})
-		}
-	}
-	for _, gap := range gaps(views) {
-		if !slices.ContainsFunc(views, func(v *view) bool { return v.holds(gap.Start) }) {
-			plan = append(plan, Remedy{Label: gap.Label, Why: "no range is known to hold them", Action: Nothing, Risk: "they are lost unless a node that has them returns"})
 		}
 	}
 	return plan
@@ -145,9 +144,34 @@ func (r *roster) plan(views []*view) []Remedy {
 		if witness, hidden := r.hiddenMember(v); witness != 0 {
 			remedy.Risk = outOfReach(witness, hidden)
 		} else if len(v.replicas) == 0 {
+			remedy.End = v.endBefore(views[i+1:])
 			r.planRecreation(&remedy, views[:i])
 		} else {
 			i += r.planReform(&remedy, views[i+1:])
+		}
+		plan = append(plan, remedy)
+	}
+	return append(plan, r.planGaps(views)...)
+}
+
+// endBefore returns where a range that has no replica ends. The directory may have missed its splits, and the children keep their keys.
+func (v *view) endBefore(later []*view) string {
+	if !isDirectory(v.Range) && len(later) > 0 && spanOf(v.Range).Contains(string(later[0].Start)) {
+		return string(later[0].Start)
+	}
+	return string(v.End)
+}
+
+// planGaps deals with keys whose range was lost before the directory had heard of it. They get a new one, whose id the directory must give.
+func (r *roster) planGaps(views []*view) (plan []Remedy) {
+	for _, gap := range gaps(views) {
+		if slices.ContainsFunc(views, func(v *view) bool { return v.holds(gap.Start) }) {
+			continue
+		}
+		unknown := &view{Range: &adminpb.Range{Start: []byte(gap.Start), End: []byte(gap.End)}}
+		remedy := Remedy{Label: gap.Label, Why: "no range is known to hold them", Action: Nothing, Risk: "the directory comes first", view: unknown}
+		if len(views) > 0 && isDirectory(views[0].Range) && views[0].leader != nil {
+			r.planRecreation(&remedy, nil)
 		}
 		plan = append(plan, remedy)
 	}
@@ -247,9 +271,9 @@ func (c *Client) Recover(ctx context.Context, confirmed []Remedy) error {
 	if err != nil {
 		return err
 	}
-	current := map[keyspace.RangeID]Remedy{}
+	current := map[Label]Remedy{}
 	for _, remedy := range r.plan(views) {
-		current[remedy.Range] = remedy
+		current[remedy.Label] = remedy
 	}
 	generation := nextGeneration(views, time.Now())
 	failures := make([]error, len(confirmed))
@@ -257,7 +281,7 @@ func (c *Client) Recover(ctx context.Context, confirmed []Remedy) error {
 	all.SetLimit(recoverParallelism)
 	for i, remedy := range confirmed {
 		all.Go(func() error {
-			if err := r.apply(ctx, remedy, current[remedy.Range], generation); err != nil {
+			if err := r.apply(ctx, remedy, current[remedy.Label], generation); err != nil {
 				failures[i] = fmt.Errorf("%s: %w", remedy.Name(), err)
 			}
 			return nil
@@ -282,7 +306,7 @@ func nextGeneration(views []*view, now time.Time) uint32 {
 var errChanged = errors.New("left alone, because its state has changed; run larch recover again")
 
 func (r *roster) apply(ctx context.Context, confirmed, current Remedy, generation uint32) error {
-	if current.Action != confirmed.Action || current.Label != confirmed.Label || !slices.Equal(current.On, confirmed.On) || current.KeptIndex < confirmed.KeptIndex {
+	if current.Action != confirmed.Action || !slices.Equal(current.On, confirmed.On) || current.KeptIndex < confirmed.KeptIndex {
 		return errChanged
 	}
 	v := current.view

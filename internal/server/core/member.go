@@ -307,6 +307,21 @@ func (m *Member) Split(key string, done func(error)) {
 	})
 }
 
+// Recreate is host.Host.Recreate. If it is not known which range had the keys, it first gives lost a new id.
+func (m *Member) Recreate(lost *keyspace.Descriptor, least keyspace.Generation, done func(error)) {
+	if lost.ID != 0 {
+		m.Host.Recreate(lost, least, done)
+		return
+	}
+	m.Directory.NewRangeID(func(id keyspace.RangeID, err error) {
+		if lost.ID = id; err != nil {
+			done(err)
+			return
+		}
+		m.Host.Recreate(lost, least, done)
+	})
+}
+
 // SetState records an operator's wish that any node be drained, removed or active again.
 func (m *Member) SetState(node keyspace.NodeID, state directory.State, done func(error)) {
 	// A stale cache could show the node in that state already, and nothing would be written.
