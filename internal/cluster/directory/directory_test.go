@@ -473,6 +473,20 @@ func TestARemovalThatWasGivenUpDoesNotStopTheSurvivor(t *testing.T) {
 	}
 }
 
+func TestARemovedNodeHearsOfTheReformThatGaveItUp(t *testing.T) {
+	c := newTestCluster(t, 3)
+	n1, n3 := c.divide(func(*testNode) {})
+	n3.UpdateNode(1, func(n *Node) { n.State = Removed }, func(error) {})
+	c.run(time.Second)
+	n1 = c.start(n1.cfg.Self, n1.files)
+	if err := c.ask(n1, n3); err != nil || n1.Version() != n3.Version() {
+		t.Errorf("the answer is %v, and its directory is at %d of %d", err, n1.Version(), n3.Version())
+	}
+	if err := c.ask(n1, n3); !errors.Is(err, ErrRemoved) {
+		t.Errorf("once it knows, the answer is %v", err)
+	}
+}
+
 func TestANodeThatTheSurvivorNeverHeardOfReturns(t *testing.T) {
 	late := Node{ID: 4, Addr: "late", Store: keyspace.StoreID{Disk: 4}}
 	for _, reused := range []bool{false, true} {

@@ -82,7 +82,7 @@ func (d *Directory) readmit(p Profile, done func(Welcome, error)) {
 	// It is we who have been given up, if larch recover has gone on from a node that never heard of its removal.
 	survivor := n.Addr == p.Addr && (d.laterThanOurs(p.Version) || p.Reformed != nil && !d.knowsOf(p.Reformed))
 	switch {
-	case n.State == Removed && !survivor:
+	case n.State == Removed && !survivor && !d.givenUp(p.Version): // one that has been given up must first hear that, or it would go on with others that were
 		done(Welcome{}, fmt.Errorf("%w; empty its data folder to add it as a new node", ErrRemoved))
 		return
 	case p.Addr == "":
