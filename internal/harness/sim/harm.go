@@ -160,38 +160,35 @@ func (r *run) harmRun(m *cluster.Machine, file string) {
 	}
 }
 
-// recoverIfNeeded acts as the operator in the two cases that need one. One is a larch recover that was left half done.
-// The other is that a machine which lost power cannot know that its disk is current until its peers
-// answer its recovery requests, and one whose disk was harmed may never be able to. Its earlier
-// answers are passed on in the others' responses, so a replica may be waiting for it through another.
+// recoverIfNeeded acts as the operator, for a range that has no leader and in which some replica needs one.
 func (r *run) recoverIfNeeded() {
 	const operatorDelay = 20 * time.Second
 	if r.Now() < max(r.healedAt+operatorDelay, r.recoveringUntil) {
 		return
 	}
-	excused, waiting := map[keyspace.RangeID]bool{}, map[keyspace.RangeID]*cluster.Machine{}
+	waiting := map[keyspace.RangeID]*cluster.Machine{}
 	for _, m := range r.Machines {
 		for _, s := range m.Replicas() {
-			id := s.Range.ID
-			if len(s.Waiting) > 0 && m != r.harmed {
-				waiting[id] = m
-			}
-			// A halted replica passes that on to the children of the splits that it applies, or replays after a restart.
-			excused[id] = excused[id] || slices.ContainsFunc(r.recovered, func(d *keyspace.Descriptor) bool {
-				return d.IsDirectory() == s.Range.IsDirectory() && (d.Overlaps(s.Range.Span) || d.End != "" && d.End == s.Range.Start)
-			})
-			if r.harmed != nil { // by any replica's account, since the one that waits may be behind
-				_, member := s.Range.On(r.harmed.ID)
-				excused[id] = excused[id] || member || m != r.harmed && slices.Contains(s.Waiting, r.harmed.ID)
+			if slices.ContainsFunc(s.Waiting, func(id keyspace.NodeID) bool { return r.mayNeverAnswer(r.Machine(id), m, s.Range) }) {
+				waiting[s.Range.ID] = m
 			}
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(waiting)) {
-		if leader, _ := r.Leader(id); leader == nil && excused[id] {
+		if leader, _ := r.Leader(id); leader == nil {
 			r.Logf("the operator recovers r%d, in which %v waits", id, waiting[id])
 			waiting[id].Events[OperatorNeeded]++
 			r.recoveringUntil = r.Now() + cluster.HaltPatience
 			r.Reform(id, r.Machines, r.traceOutcome("recover r%d", id))
 		}
 	}
+}
+
+// mayNeverAnswer reports whether a machine can rightly keep another's replica waiting for good: its disk was harmed, or a larch
+// recover that halted it was left half done. A halted replica passes that on to the children of the splits that it applies.
+func (r *run) mayNeverAnswer(awaited, waiter *cluster.Machine, d *keyspace.Descriptor) bool {
+	return awaited == r.harmed && waiter != r.harmed || slices.ContainsFunc(awaited.Halted, func(halted *keyspace.Descriptor) bool {
+		sameKeys := halted.IsDirectory() == d.IsDirectory() && halted.Overlaps(d.Span)
+		return sameKeys && keyspace.GenerationOf(halted.Epoch) == keyspace.GenerationOf(d.Epoch)
+	})
 }

@@ -35,7 +35,7 @@ func (r *run) forgetMounts() {
 	victims := r.shuffled(r.Machines)[r.Config.Replicas/2:]
 	// An empty folder at an address that some seed has not heard of would be a new node. So would one of a machine that has yet to join.
 	unknown := func(m *cluster.Machine) bool { return m.Readdressed || !m.Joined }
-	if r.harmed != nil || r.unmounted != nil || len(r.recovered) > 0 || slices.ContainsFunc(victims, unknown) {
+	if r.harmed != nil || r.unmounted != nil || r.recovered || slices.ContainsFunc(victims, unknown) {
 		return
 	}
 	r.unmounted = victims
@@ -74,7 +74,7 @@ func (r *run) recoverHastily() {
 		id := d.ID
 		r.faults++
 		r.Logf("FAULT: the operator recovers r%d, without %v", id, absent)
-		r.recovered, r.recoveringUntil = append(r.recovered, d), r.Now()+cluster.HaltPatience
+		r.recovered, r.recoveringUntil = true, r.Now()+cluster.HaltPatience
 		sure := func(halted []*cluster.Machine) bool {
 			if r.injecting && r.Chance(0.3) {
 				r.trap(cluster.DiskOp, r.IntN(30), r.crash) // in the middle of the reform

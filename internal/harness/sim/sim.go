@@ -68,7 +68,7 @@ type run struct {
 	saleEnds   time.Duration
 	// recoveringUntil is until when they are busy with larch recover.
 	recoveringUntil time.Duration
-	recovered       []*keyspace.Descriptor // the ranges on which they have run it without need
+	recovered       bool // they have run it without need
 }
 
 // Run runs one seed. If trace is not nil, the story of the run is written to it.

@@ -28,6 +28,8 @@ type Machine struct {
 	store   uint64 // the disk id of the store that was last opened, or zero if that failed
 	// Joined means that one of its processes has been a member.
 	Joined bool
+	// Halted has the replicas that an operator has asked it to halt, unless it refused.
+	Halted []*keyspace.Descriptor
 	// Scrapped means that the machine will never start again.
 	Scrapped bool
 	// SlowSync, unless zero, is how long a sync of the log takes.

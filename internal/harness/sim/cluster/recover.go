@@ -59,7 +59,14 @@ func (f *reform) halt(left []*Machine) {
 		return
 	}
 	left[0].Do(func(m *core.Member) {
+		s, here := m.Host.Replica(f.id)
+		if here {
+			left[0].Halted = append(left[0].Halted, s.Range)
+		}
 		m.Host.Halt(f.id, f.heard, func(err error) {
+			if i := slices.Index(left[0].Halted, s.Range); err != nil && i >= 0 {
+				left[0].Halted = slices.Delete(left[0].Halted, i, i+1)
+			}
 			switch {
 			case err == nil:
 				f.c.After(0, func() { f.halt(left[1:]) })
