@@ -18,10 +18,16 @@ import (
 // A reform is one batch, which gives the state its new descriptor, so a crash leaves all of it or none. Nothing uncommitted is applied
 // before that. The new replica takes over the halted one's log, and commits the rest of it as any leader would.
 
-// Halt is replica.Replica.Halt. Once it has succeeded, the replica's log stays as it is.
-func (h *Host) Halt(id keyspace.RangeID, heard []keyspace.NodeID, done func(error)) {
+// Halt is replica.Replica.Halt, for the range as the operator saw it. Once it has succeeded, the replica's log stays as it is.
+func (h *Host) Halt(seen *keyspace.Descriptor, heard []keyspace.NodeID, done func(error)) {
 	done = h.later(done)
-	within(h.ranges.group(id), done, func(r *replica.Replica) { r.Halt(heard, done) })
+	within(h.ranges.group(seen.ID), done, func(r *replica.Replica) {
+		if keyspace.GenerationOf(r.Range().Epoch) > keyspace.GenerationOf(seen.Epoch) {
+			done(errors.New("this replica has been reformed meanwhile"))
+			return
+		}
+		r.Halt(heard, done)
+	})
 }
 
 // Reform is an operator's decision that a halted replica shall be its range's only member, with whatever its log holds.

@@ -308,7 +308,7 @@ func (s service) Recover(ctx context.Context, request *adminpb.RecoverRequest) (
 		heard[i] = keyspace.NodeID(node)
 	}
 	step := map[adminpb.RecoverRequest_Step]func(done func(error)){
-		adminpb.RecoverRequest_HALT:     func(done func(error)) { m.Host.Halt(d.ID, heard, done) },
+		adminpb.RecoverRequest_HALT:     func(done func(error)) { m.Host.Halt(d, heard, done) },
 		adminpb.RecoverRequest_REFORM:   func(done func(error)) { m.Host.Reform(d.ID, d.End, generation, done) },
 		adminpb.RecoverRequest_RECREATE: func(done func(error)) { m.Recreate(d, generation, done) },
 	}[request.Step]

@@ -40,12 +40,14 @@ func (c *Cluster) ReformIf(sure func(halted []*Machine) bool, id keyspace.RangeI
 		done(host.ErrNoReplica)
 		return
 	}
+	f.seen = newest
 	f.halt(f.holders)
 }
 
 type reform struct {
 	c        *Cluster
 	id       keyspace.RangeID
+	seen     *keyspace.Descriptor
 	heard    []keyspace.NodeID
 	holders  []*Machine
 	deadline time.Duration
@@ -63,7 +65,7 @@ func (f *reform) halt(left []*Machine) {
 		if here {
 			left[0].Halted = append(left[0].Halted, s.Range)
 		}
-		m.Host.Halt(f.id, f.heard, func(err error) {
+		m.Host.Halt(f.seen, f.heard, func(err error) {
 			if i := slices.Index(left[0].Halted, s.Range); err != nil && i >= 0 {
 				left[0].Halted = slices.Delete(left[0].Halted, i, i+1)
 			}
