@@ -4,9 +4,9 @@
 
 **Cause.** A node hears only peers that it knows, and this one had nobody to ask.
 
-**Fix.** A member that has no seeds, and still knows no node ten seconds after its start, exits and asks for `--join`.
+**Fix.** A member that has no seeds, and still knows no node ten seconds after its start, exits and asks for `--join`. Since [a later fix](bug-recover-outruns-newcomer.md), a node that misses it mostly finds it before that.
 
-**Test.** `TestANodeThatHasLostItsListOfNodesAsksForSeeds`.
+**Test.** `TestANodeThatHasLostItsListOfNodesAsksForSeeds`, which therefore pauses the other node.
 
 **Cost.** None.
 

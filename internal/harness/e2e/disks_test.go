@@ -50,9 +50,11 @@ func TestANodeThatHasLostItsListOfNodesAsksForSeeds(t *testing.T) {
 	}
 	seeds := slices.Clone(n.Join)
 	n.Join = nil
+	c.Node(0).Pause() // or it would miss the node, and find it
 	must(t, n.Spawn())
 	awaitLogged(t, n, "start it again with --join")
 	n.Kill()
+	c.Node(0).Resume()
 	n.Join = seeds
 	must(t, n.Start(bounded(t)))
 }
