@@ -12,10 +12,10 @@ a hold kept all of it, however soon its entry took effect.
 keep the refunds too, in case they come to lead. A hold names the entry that last timed it, so a refund cannot undo another entry's extension.
 
 **Test.** Scenario `hold-after-slow-disks`, which failed before; mutants `long-margin-kept` and `whole-margin-refunded`;
-`TestARefundLeavesWhatAnotherEntryNeeds`; and `TestReplicasAgreeWithAModel` now draws refunds.
+`TestARefundLeavesWhatAnotherEntryNeeds`; and `TestReplicasAgreeWithAModel` now draws refunds. In the run of the promise check that found it, no hold that is granted after a slow spell is late any more.
 
 **Cost.** On a slow range each hold is written twice. There is a new kind of entry, and such a hold has a few more bytes; both are changes of the disk format.
 
 **Not tried.** A lower bound on margins. A range whose entries wait for longer than that would lose time, and every live hold would be late by the loss.
 
-**What is left**, by reading. A refund is lost if the key goes to a child first, if the hold is extended first, or if the next leader has restarted meanwhile. That hold is late by up to its margin.
+**What is left** is [a known issue](bug-expiry-needs-an-entry.md). A refund is lost if the key goes to a child first, if the hold is extended first, or if the next leader has restarted meanwhile. That hold is late by up to its margin.

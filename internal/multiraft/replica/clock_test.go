@@ -81,3 +81,16 @@ func TestTheStateIsToldWhenItsLastEntryWasStamped(t *testing.T) {
 		t.Errorf("an entry of %v is said to be of %v", began, at)
 	}
 }
+
+func TestWritesThatAreRefusedDoNotKeepTheTimeFromBeingTold(t *testing.T) {
+	g := newGroup(t, Settings{}, 3, 0)
+	leader := g.nodes[0]
+	leader.due = g.world.Now()
+	for range 100 {
+		leader.Submit([]*command.Call{{Request: command.Request{Key: "k", Commands: []command.Command{{Op: command.Del}}}, Deadline: 1, Caller: new(write)}})
+		g.run(time.Millisecond)
+	}
+	if leader.told == 0 {
+		t.Error("no entry has told the time")
+	}
+}

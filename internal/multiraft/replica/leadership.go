@@ -205,10 +205,6 @@ func (l *leadership) advance() {
 		return
 	}
 	l.advanceTransfer()
-	due := l.restamp || r.now >= r.due || len(r.proposer.refunds) > 0
-	if (due && l.mayTellTime() || l.owesTime()) && len(r.proposer.writes) == 0 {
-		r.proposer.proposeWrites()
-	}
 	switch {
 	case r.now >= l.heartbeatBy || l.heartbeatSoon && r.now >= l.heartbeatAt+tick/2:
 		l.heartbeat()
@@ -216,6 +212,17 @@ func (l *leadership) advance() {
 		l.unquiesce()
 	case !l.quiesced() && r.now >= l.tickAt:
 		l.onTick()
+	}
+}
+
+// tellTime makes an empty entry, if one is due. It follows the writes, which may all have been refused. l may be nil.
+func (l *leadership) tellTime() {
+	if l == nil || len(l.r.proposer.writes) > 0 {
+		return
+	}
+	r := l.r
+	if due := l.restamp || r.now >= r.due || len(r.proposer.refunds) > 0; due && l.mayTellTime() || l.owesTime() {
+		r.proposer.proposeWrites()
 	}
 }
 

@@ -248,6 +248,7 @@ func (r *Replica) Advance() time.Duration {
 	}
 	r.processReady()
 	r.proposer.advance()
+	r.leadership.tellTime()
 	r.recovery.sendResponses()
 	r.followerFast.tryEnter()
 	r.trimmer.advance()
