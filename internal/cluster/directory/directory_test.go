@@ -516,12 +516,14 @@ func TestACacheIsCurrentOnlyWhenNobodyMayKnowBetter(t *testing.T) {
 	n := c.nodes[1]
 	expect := func(want bool, when string) {
 		t.Helper()
-		if n.Current() != want {
+		if n.Current(false) != want {
 			t.Errorf("%s, that it is current should be %v", when, want)
 		}
 	}
 	expect(false, "before the seeds have answered")
-	n.SeedsAnswered(n.Version() + 1)
+	n.HearSeeds(0, false)
+	expect(false, "while a seed is silent")
+	n.HearSeeds(n.Version()+1, true)
 	expect(false, "while a seed is ahead")
 	c.publish(command.Record{Name: "news", Epoch: 1})
 	_ = n.Dialled(2, Past{})

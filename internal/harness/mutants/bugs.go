@@ -75,7 +75,7 @@ var bugs = []bug{
 		{"multiraft/replica/ready.go", "candidacy = append(candidacy, m)", "r.host.Send(r.wrap(m))"},
 	}},
 	{name: "voter-skips-recovery", edits: []edit{
-		{"multiraft/replica/replica.go", "r.recovery.start(s.After)", "r.log.Recovery = raftlog.Normal"},
+		{"multiraft/replica/replica.go", "r.recovery.start(s)", "r.log.Recovery = raftlog.Normal"},
 	}},
 	{name: "recovery-response-hides-new-member", edits: []edit{
 		{"multiraft/replica/recovery.go", "if r.log.HasChange(", "if false && r.log.HasChange("},

@@ -100,10 +100,10 @@ func (h *Host) announce(d *keyspace.Descriptor) {
 }
 
 // start runs a replica on the machine, which nothing else may be using.
-// flushed says that its state is durable; campaign, that it should stand for election.
-func (g *group) start(flushed, campaign bool) {
+// flushed says that its state is durable; fresh, that it has just been made, and should stand for election.
+func (g *group) start(flushed, fresh bool) {
 	h, m := g.host, g.applier.machine
-	start := replica.Start{Range: m.Meta().Range, Applied: m.Meta().Applied, Due: m.Due(), Log: g.log}
+	start := replica.Start{Range: m.Meta().Range, Applied: m.Meta().Applied, Due: m.Due(), Log: g.log, Fresh: fresh}
 	start.Clock, g.handover = g.handover, replica.Handover{}
 	rows := m.Shared()
 	g.applier.shared.Store(rows)
@@ -125,7 +125,7 @@ func (g *group) start(flushed, campaign bool) {
 			start.After, g.stopped = g.stopped, nil
 			g.rows, g.replica = rows, replica.New(&h.settings, g, start)
 			g.enter(running)
-			if campaign {
+			if fresh {
 				g.replica.Campaign()
 			}
 			// Word of its removal may have come while there was no replica to take it, and does not come twice.

@@ -111,7 +111,7 @@ func (h *Host) startReformed(m *apply.Machine, d *keyspace.Descriptor, halted ke
 	}
 	open := sched.Func(func() {
 		if m, err := apply.Open(&h.env, *m.Meta()); !h.failed(err) {
-			h.register(m, d.Members[0].Replica, raftlog.Normal, nil).start(true, false)
+			h.register(m, d.Members[0].Replica, raftlog.Normal, nil).start(true, true)
 			started()
 		}
 	})

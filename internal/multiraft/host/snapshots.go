@@ -115,8 +115,8 @@ func (h *Host) ingest(st *statedb.Staging) (*apply.Machine, error) {
 	return apply.Open(&h.env, st.Meta)
 }
 
-func (in *incomingSnapshot) startGroup(m *apply.Machine, campaign bool) {
-	in.host.register(m, in.self.Replica, in.host.cfg.Store.RecoveryOfNew(in.self), nil).start(true, campaign)
+func (in *incomingSnapshot) startGroup(m *apply.Machine, fresh bool) {
+	in.host.register(m, in.self.Replica, in.host.cfg.Store.RecoveryOfNew(in.self), nil).start(true, fresh)
 }
 
 // replaceState runs in the group's step.

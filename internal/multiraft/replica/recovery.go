@@ -80,14 +80,18 @@ type response struct {
 	term, epoch uint64
 }
 
-// start begins a survey if the log needs one. previous is the replica that was stopped for a snapshot, if any.
-func (c *recovery) start(previous *Replica) {
-	r := c.r
-	if previous != nil && previous.recovery.bound != nil {
-		c.bound = previous.recovery.bound // a snapshot forgets nothing
+// start begins a survey if the log needs one. So does a range's only member, since no other would tell it if a later copy of it has run.
+func (c *recovery) start(s Start) {
+	switch r := c.r; {
+	case s.After != nil && s.After.recovery.bound != nil:
+		c.bound = s.After.recovery.bound // a snapshot forgets nothing
 		c.finishIfCaughtUp()
-	} else if r.log.Recovery != raftlog.Normal {
+	case r.log.Recovery != raftlog.Normal:
 		c.beginSurvey()
+	case len(r.desc.Members) == 1 && !s.Fresh:
+		if _, current := r.host.Published(); !current {
+			c.beginSurvey()
+		}
 	}
 }
 

@@ -148,6 +148,7 @@ type Start struct {
 	Due     time.Duration
 	Clock   Handover       // for a child that has just been made, its Work's; otherwise zero
 	Log     *raftlog.Range // its base must not be beyond Applied
+	Fresh   bool           // it has just been made, by a leader or an operator, and so is no old copy
 	After   *Replica       // the one that was stopped to replace the state, if any
 }
 
@@ -179,7 +180,7 @@ func New(settings *Settings, host Host, s Start) *Replica {
 
 	r.startRaft()
 	r.election.awaitLeader()
-	r.recovery.start(s.After)
+	r.recovery.start(s)
 	return r
 }
 

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/server/adminclient"
 	"github.com/larchkv/larch/internal/server/core"
@@ -25,6 +27,8 @@ const (
 	joinQuiet = 10 * time.Second
 	// hedgeDelay is how long one seed may take before the next is asked too. An old address may never answer.
 	hedgeDelay = 250 * time.Millisecond
+	// pollTimeout is how long the seeds have to say how far they have come.
+	pollTimeout = 2 * time.Second
 	// searchWidth is how many nodes a search may ask, besides the seeds.
 	searchWidth = 3
 )
@@ -95,21 +99,26 @@ func (n *node) search(ctx context.Context) {
 	}
 }
 
-// pollSeeds tells the directory how far the seeds have come, if all of them answer. One that is of no cluster, or of another, is not ahead.
+// pollSeeds tells the directory how far the seeds have come. One that is of no cluster, or of another, is not ahead.
 func (n *node) pollSeeds(ctx context.Context, m *core.Member) {
-	var latest uint64
-	for _, seed := range n.cfg.withoutSelf(n.cfg.Join) {
-		client := n.adminClient(seed)
-		who, err := client.Identify(ctx, seed)
-		client.Close()
-		if err != nil {
-			return
-		}
-		if who.Cluster == m.Cluster {
-			latest = max(latest, who.Version)
-		}
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	seeds := n.cfg.withoutSelf(n.cfg.Join)
+	client := n.adminClient(seeds...)
+	defer client.Close()
+	versions := make([]uint64, len(seeds)+1)
+	var all errgroup.Group
+	for i, seed := range seeds {
+		all.Go(func() error {
+			who, err := client.Identify(ctx, seed)
+			if err == nil && who.Cluster == m.Cluster {
+				versions[i] = who.Version
+			}
+			return err
+		})
 	}
-	m.Directory.SeedsAnswered(latest)
+	err := all.Wait()
+	m.Directory.HearSeeds(slices.Max(versions), err == nil)
 }
 
 // someOthers draws first among the nodes that we do not hear.

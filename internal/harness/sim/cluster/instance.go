@@ -156,17 +156,17 @@ func (l *instance) askToJoin() {
 
 // pollSeeds stands for a call to each of the seeds.
 func (l *instance) pollSeeds() {
-	var latest uint64
+	latest, all := uint64(0), true
 	for _, seed := range l.cluster.Machines {
 		switch {
 		case seed.ID == l.machine.ID || l.machine.staged():
 		case seed.Process() == nil || l.cluster.Net.Parted(l.machine.ID, seed.ID):
-			return
+			all = false
 		case seed.Member() != nil:
 			latest = max(latest, seed.Member().Directory.Version())
 		}
 	}
-	l.member.Directory.SeedsAnswered(latest)
+	l.member.Directory.HearSeeds(latest, all)
 }
 
 func (l *instance) onAdmitted(w directory.Welcome, err error) {
