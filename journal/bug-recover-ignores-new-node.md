@@ -6,7 +6,7 @@
 
 **Fix.** `recover` asks every address that any answer names. A seed without a majority lists a member that it has not heard of, once that has [passed the check for copies](bug-staging-folder-rewrites-production.md).
 
-**Test.** `TestRecoverAsksANodeThatItsSeedHasNotHeardOf`.
+**Test.** `TestRecoverAsksANodeThatItsSeedHasNotHeardOf` for the seed, and `TestRecoverAsksEveryNodeThatAnyNodeKnowsOf` for `recover`.
 
 **Cost.** None. That left [a node that had yet to ask](bug-recover-outruns-newcomer.md).
 

@@ -1,0 +1,52 @@
+package adminclient
+
+import (
+	"context"
+	"net"
+	"testing"
+
+	"google.golang.org/grpc"
+
+	"github.com/larchkv/larch/internal/server/admin/adminpb"
+)
+
+// laggard is a node that knows of none beyond the next.
+type laggard struct {
+	adminpb.UnimplementedAdminServer
+	id    uint32
+	fleet []*adminpb.Node
+}
+
+func (n laggard) Directory(context.Context, *adminpb.DirectoryRequest) (*adminpb.DirectoryReply, error) {
+	return &adminpb.DirectoryReply{Cluster: 1, Node: n.id, Version: uint64(n.id), Nodes: n.fleet[:min(int(n.id)+1, len(n.fleet))]}, nil
+}
+
+func (laggard) Summarize(context.Context, *adminpb.Empty) (*adminpb.Summary, error) {
+	return &adminpb.Summary{}, nil
+}
+
+func TestRecoverAsksEveryNodeThatAnyNodeKnowsOf(t *testing.T) {
+	fleet, listeners := make([]*adminpb.Node, 4), make([]net.Listener, 4)
+	for i := range fleet {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		fleet[i], listeners[i] = &adminpb.Node{Id: uint32(i + 1), Addr: l.Addr().String()}, l
+	}
+	for i, n := range fleet {
+		server := grpc.NewServer()
+		adminpb.RegisterAdminServer(server, laggard{id: n.Id, fleet: fleet})
+		go server.Serve(listeners[i])
+		defer server.Stop()
+	}
+	c := New([]string{fleet[0].Addr})
+	defer c.Close()
+	r, err := c.fetchEveryone(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(r.present) != len(fleet) {
+		t.Errorf("%d of %d nodes were asked", len(r.present), len(fleet))
+	}
+}
