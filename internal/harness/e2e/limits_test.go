@@ -47,6 +47,7 @@ func TestAFloodOfLargeValuesIsSlowedAndFitsInMemory(t *testing.T) {
 		f.Values, f.Rounds = values, 1
 		crowds.Go(func() {
 			// A slow machine may make any number time out, but nobody may be cut off, and every crowd must have its turn.
+			// That of the readers is one in which few are refused for any reason.
 			for served := false; !served && !t.Failed(); time.Sleep(time.Second) {
 				got := f.Run(ctx, targets...)
 				t.Logf("%s: %+v", f.Kind, got)
@@ -56,7 +57,7 @@ func TestAFloodOfLargeValuesIsSlowedAndFitsInMemory(t *testing.T) {
 				if f.Kind == flood.RedisGet && got.Hasty > got.Served/10 {
 					t.Errorf("readers were refused, and not slowed")
 				}
-				served = got.Served > 0
+				served = got.Served > 0 && (f.Kind != flood.RedisGet || got.Refused <= got.Served/10)
 			}
 		})
 	}

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -8,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/net/http2"
 
 	"github.com/larchkv/larch/internal/harness/devcluster"
 )
@@ -69,9 +72,17 @@ func TestAPauseIsJudgedByTheClustersIDWindow(t *testing.T) {
 	must(t, err)
 	defer conn.Close()
 	fmt.Fprint(conn, "STOCK.ADD sku 5 delivery\r\nQUIT\r\n")
+	operator, err := net.Dial("tcp", n.Addr) // whose calls have no timestamp
+	must(t, err)
+	defer operator.Close()
+	fmt.Fprint(operator, http2.ClientPreface)
 	time.Sleep(window)
 	n.Resume()
 	must(t, conn.SetDeadline(time.Now().Add(waitLimit)))
 	expectTryAgain(t, conn)
+	must(t, operator.SetDeadline(time.Now().Add(waitLimit)))
+	if n, err := operator.Read(make([]byte, 1)); n > 0 || errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("the connection to the main port was not closed unread: %v", err)
+	}
 	c.script("STOCK.GET sku -> [0 0]")
 }
