@@ -1,0 +1,45 @@
+# The tests that changed with the fixes
+
+An independent review read every change since `3ab6a5b` to a test, a scenario, the simulator's checks, chaos, the audit and the mutants, and
+those to tests that were new since then. It asked whether a real failure would now pass. *Tried* means that it put a bug in, and the test failed.
+Changes that only follow a renamed function or a new format, or only add cases, are left out.
+
+## Weakened, and mended
+
+| Test | What changed, and why | Verdict |
+|---|---|---|
+| `TestAPauseIsJudgedByTheClustersIDWindow`, `TestCommandsThatWaitedThroughAPauseAreDropped` | They expect `TRYAGAIN` and not a closed connection, which libraries would answer by sending again. | Right for the Redis port, but all the pause tests then passed with a main port that never closed. The first now requires that too. Tried. |
+| Scenario `needless-catch-up` | A link is cut, so that the leader stays. Before that, a fix of catching up had changed what its steps lead to. | It passed with its bug put back. It is staged anew, and has the mutant `needless-fetch-holds-up-writes`. |
+| [The flood test](bug-flood-test-fails-on-busy-cores.md) | Refusals after a wait of 1.5 s no longer counted, since starved cores cause them. | With a bug put in, it excused 2,183 of 2,317 refusals. The readers must now also meet the old bound, in one round of as many as fit. Tried. |
+| The simulator's operator | It runs `larch recover`, and came to do so for any range on or just after one that had been recovered without need. | Too wide. It now steps in only where a replica waits for a harmed or a halted one, which is narrower than at first. |
+
+## As strict as before, or stricter
+
+| Test | What changed, and why | Verdict |
+|---|---|---|
+| `harness/check`, `rules`, the models, `audit/contract.py`, `audit/shelves` | A refusal for the wrong type or for overflow is remembered, as the contract now says. | Stricter. |
+| `TestKilledImportKeepsSales` | It allows no row in doubt, and adds a row that sold out, one that was deleted and a run that wakes. | Stricter. Tried. |
+| `FuzzRecovery` | [A whole batch that is not understood](bug-make-fuzz-fails.md) is no damage, and must be left alone. | The old test was wrong. Nothing else is excused. |
+| `TestFind` | One seed of two is no longer believed, so its cases have two. | The old case was the bug. Tried. |
+| `TestErrorCodes` | [A `DEL` of both kinds](bug-del-of-both-kinds.md) gives its count. `UNKNOWN` is still required where a key is out of reach. | The old case was the bug. |
+| `TestNothingOfARefusedTransactionRuns`, `TestBadInputChangesNothing` | `MULTI` answers `OK`, and `EXEC` refuses. | Still nothing may run. |
+| `TestRecoveryPlans`, scenario `lost-for-good` | A reform is the one remedy left. The scenario now requires repair too. | As strict. |
+| Scenario `recover-crashes` | A sole member that has rebooted needs the operator again. | Its mutant is still caught. |
+| Scenario `late-look-up` | Messages are held where a link was cut. | Tried. |
+| Scenario `late-commit` | The repeat goes through a node, since [a Go client's first write after a long outage](bug-suspended-node-after-outage.md) is now refused. | A recorded cost. Its mutants are still caught. |
+| Scenarios `known-issue-fork-…`, `known-issue-outage-stops-time`, `forgotten-stays-forgotten` | They restart or reboot more machines, since the milder stories are mended. One now shows a wrong count where it showed `TRYAGAIN`. | Each still requires an exact output. |
+| `old-disk-beside-new-disk`, `TestRecoverARangeThatHasNoReplicaLeft`, `TestANodeThatHasLostItsListOfNodesAsksForSeeds` | They await an event, still the rebalancer and pause a node, so that their stories take place. | The verdicts are unchanged. |
+| `TestNoWriteAppliesTwiceWhileClocksDisagree` | It gains a reboot, since a restart no longer loses time. | Tried: 8 seeds of 40 fail, and 10 did. |
+| The simulator's `Damaged`, `Machine.PutBack`, `awaitExpiry` | Only corruption excuses a stop, until a new store is begun; an old copy is not one. A late stop excuses no hold. | Stricter. |
+| The simulator's audit, seeds and `forgetMounts` | Terms count within a generation. A node asks neither itself nor across a cut. No mount is forgotten on a machine that has moved and come back. | They follow the real node. New faults shift every seed's story, so `failed-seeds` replays none of its failures. |
+| Chaos, `devcluster`, the bench's outage test, `inTime` | [Excuses and skips are gone](bug-checks-that-could-not-fail.md). `inTime` repeats only a set-up, and never a verdict. | Stricter. |
+| `resp`'s `fake_test.go` and `TestPipelineEqualsOneAtATime` | The server's deadline is long, and the client's is for each read and write. | The port had no deadline of its own when these were written. The package passes with the default one too. |
+| `resp`'s limits | A command too large to keep is skipped at any length. Timestamps come from `pauseguard`, whose `Lag` and its test are gone. | `TestInputKeepsItsAgeHoweverTheProcessRuns` and the test of the pulse hold the same. |
+| `TestWhatWaitedInTheSocketGetsNoSecondDeadline` | It counts the commands that were given time anew, where a case had timed the last reply. | Tried. It no longer bounds how long refusing takes. |
+| `TestRefusedCallsLeaveNothingBehind` | Its one connection is not closed for lack of a token. | As strict: closing would free what it looks for. |
+| `TestAConnectionHasFewCallsWithSmallHeaders` | Calls beyond 1,024 are refused, where those beyond 128 were held back. | Tried, with a limit too low and too high. |
+| `TestRunningNodesAcceptTokensWithoutTheDirectory` | It leaves two nodes that hold a range's majority. | [The old story was a bug](bug-removed-nodes-trust-each-other.md), and now must be refused. Tried. |
+| `TestHoldsBeyondTheirMemoryAreSpilledAndNotRefused` | [As many holds, in batches of 125](bug-holds-test-fails-under-load.md) and not 500. | The old test forbade a refusal for load that is allowed. It still allows none. |
+| `TestAStoreWithLimitedCompactionsGivesSpaceBack` | It waits for Pebble's deletions. | The bound is unchanged. |
+| `TestNoLeadershipGoesToADiskThatStallsOnAndOff` | It asks for the transfer when the disk looks well, and allows a tenth of the wait. | Stricter. Tried. |
+| Mutants | `slow-range-loses-time` went since no scenario shows it now, and `manifest-does-not-wait-for-room` since its test ends in a panic. | A unit test fails for each. Tried. |
