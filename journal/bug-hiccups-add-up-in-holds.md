@@ -18,4 +18,3 @@ nothing has changed, and the rest keep real time. The hold above now ends 0.4 s 
 
 **What is left.** If over 1 MiB of entries or 256 KiB of names have waited, the time is lost as before. Longer margins keep that small on a range that is always slow.
 A hold still expires by an entry, which may wait for two syncs. With every sync 0.8 s slow, holds were seen up to 2.2 s past their ttl, where it had been 3.8.
-What a parent's clock loses while its split waits is not regained by the child.

@@ -123,14 +123,17 @@ func (c *rangeClock) runsFrom(index uint64) time.Duration {
 }
 
 // Handover is how a parent's clock stood at a split. The child's runs on from there, so that splits cost holds no time.
-type Handover struct{ stampedAt, margin time.Duration }
+type Handover struct {
+	stampedAt, margin time.Duration
+	settled           bool // nothing waited but the split, so the child may regain the rest of that wait, and has nothing to name
+}
 
 // handover is for the entry that has just been proposed or inherited.
 func (c *rangeClock) handover() Handover {
 	if len(c.waiting) == 0 { // raft's own change of members has no stamp
 		return Handover{}
 	}
-	return Handover{c.stampedAt, c.waiting[0].limit - c.reading}
+	return Handover{c.stampedAt, c.waiting[0].limit - c.reading, c.settled+1 >= c.waiting[len(c.waiting)-1].index}
 }
 
 // waited returns no less than how long an entry waited that took effect at a time, and has yet to be passed to tookEffect.

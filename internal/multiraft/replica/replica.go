@@ -170,6 +170,9 @@ func New(settings *Settings, host Host, s Start) *Replica {
 	r.clock.tookEffect(max(r.log.Base().Index, r.log.Settled), now) // we may have applied more than the leader has
 	r.clock.stampedAt = max(s.Clock.stampedAt, now-s.Clock.margin)
 	r.clock.since = r.clock.stampedAt
+	if s.Clock.settled {
+		r.clock.since = s.Clock.stampedAt
+	}
 	if r.log.StampedAt != 0 {
 		r.clock.recall(r.log.StampedAt-r.Origin, r.log.Settled)
 	}
