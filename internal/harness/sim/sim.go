@@ -199,6 +199,7 @@ func (r *run) probe(via command.Submitter, op command.Op) func() error {
 func (r *run) inspect() {
 	idle := func() bool { return r.load.Open() == 0 }
 	for r.Failure() == nil && r.load.Answered < minCommands {
+		r.Require("every request ends", recoveryLimit, idle) // a burst sends nothing while those that the faults lost fill the workload
 		before := r.load.Answered
 		r.load.Burst(20)
 		r.Run(2 * time.Millisecond)
