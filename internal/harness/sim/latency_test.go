@@ -32,10 +32,14 @@ func newTestCluster(t *testing.T, seed uint64) *testCluster {
 }
 
 func tunedTestCluster(t *testing.T, seed uint64, host host.Tuning) *testCluster {
+	return sizedTestCluster(t, seed, host, 3, 3)
+}
+
+func sizedTestCluster(t *testing.T, seed uint64, host host.Tuning, nodes, replicas int) *testCluster {
 	balancing := rebalancer.DefaultTuning()
 	balancing.Still, balancing.VerifyPeriod, balancing.SplitRate = true, 0, 0
 	c := cluster.Bootstrap(world.New(seed, nil), cluster.Config{
-		Nodes: 3, Replicas: 3, Zones: 1, Host: host, Rebalancer: balancing, SegmentBytes: 1 << 20,
+		Nodes: nodes, Replicas: replicas, Zones: 1, Host: host, Rebalancer: balancing, SegmentBytes: 1 << 20,
 		Conditions: network.Conditions{Delay: time.Millisecond}, Latency: 50 * time.Microsecond, SyncTime: time.Millisecond,
 	})
 	t.Cleanup(func() {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/multiraft/host"
@@ -133,6 +135,42 @@ func TestWritesAreTakenWhenOnlyAFullNodeReachesBothOthers(t *testing.T) {
 		err = fmt.Errorf("%d ranges refused a delivery", refused)
 	}
 	knownissue.Expect(t, "full-disk-beside-dead-link", err)
+}
+
+func TestADrainEndsThoughALeaderCannotReachTheNodeThatIsToTakeOver(t *testing.T) {
+	t.Parallel()
+	w := sizedTestCluster(t, 1, host.DefaultTuning(1, 64<<20), 4, 3)
+	d := w.RangeOf("0")
+	leader, _ := w.Leader(d.ID)
+	var drained, outsider *cluster.Machine
+	for _, m := range w.Machines {
+		if _, member := d.On(m.ID); !member {
+			outsider = m
+		} else if m != leader {
+			drained = m
+		}
+	}
+	w.Cut(func(from, to *cluster.Machine) bool {
+		return from == leader && to == outsider || from == outsider && to == leader
+	})
+	drained.Do(func(m *core.Member) { m.SetState(drained.ID, directory.Draining, func(error) {}) })
+	w.Require("the node is drained", time.Minute, func() bool { return len(drained.Replicas()) == 0 })
+}
+
+func TestAClientIsServedThoughItReachesNoMemberOfTheRange(t *testing.T) {
+	t.Parallel()
+	w := sizedTestCluster(t, 1, host.DefaultTuning(1, 64<<20), 3, 1)
+	q := w.next(command.StockGet)
+	leader, _ := w.Leader(w.RangeOf(q.Key).ID)
+	w.client.CutOffFrom(leader)
+	err := errors.New("no answer")
+	w.attempt(q, 10*time.Second, func(s command.Status, _ time.Duration) {
+		if s == command.Done {
+			err = nil
+		}
+	})
+	w.Run(11 * time.Second)
+	knownissue.Expect(t, "client-reaches-no-member", err)
 }
 
 func TestAClientIsServedThoughItCannotReachTheLeader(t *testing.T) {

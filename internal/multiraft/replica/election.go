@@ -104,6 +104,9 @@ func (e *election) leaderChanging(leader keyspace.ReplicaID) {
 	if leader == 0 && r.leader != 0 {
 		e.leaderlessAt, e.backoff = r.now, campaignGap
 		switch {
+		case r.leadership != nil && r.leadership.transfer.slowDisk:
+			// The transferee's term can reach us before its request for a vote. Its election takes two syncs, and the transfer took one.
+			e.campaignIn(2*campaignGap + min(3*(r.now-r.leadership.transfer.since), maxPatience/2))
 		case r.log.Vote != 0 && r.log.Vote != uint64(r.leader):
 			// We have just voted, or stand ourselves. That election needs time.
 			e.campaignIn(2 * campaignGap)

@@ -146,3 +146,12 @@ func TestNoLeadershipIsPassedOnWhileAnElectionWouldNeedASlowDisk(t *testing.T) {
 		t.Errorf("the term has gone from %d to %d", term, leader.term)
 	}
 }
+
+func TestATransferEndsThoughEveryDiskIsSlow(t *testing.T) {
+	g := newGroup(t, Settings{}, 3, 0)
+	for _, n := range g.nodes {
+		n.syncTime = 2 * transferLimit
+	}
+	g.nodes[0].Transfer(g.nodes[1].id)
+	g.awaitLeader(10 * time.Second)
+}

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -11,7 +10,7 @@ import (
 const (
 	// transferLimit is how long writes are held back for a transferee that is not quite current.
 	transferLimit = 200 * time.Millisecond
-	// slowTransferLimit replaces it on a slow node, which might otherwise never hear from the transferee in time.
+	// slowTransferLimit replaces it on a slow node, or one whose own disk is slow, which might otherwise never hear from the transferee in time.
 	slowTransferLimit = time.Second
 	// abdicateAfter is how long a leader whose disk has stalled may get nothing applied, and find no transferee.
 	abdicateAfter = 3 * time.Second
@@ -22,6 +21,7 @@ type transfer struct {
 	to       keyspace.ReplicaID // zero if there is none
 	since    time.Duration
 	raftTold bool // as it is once the transferee has every entry
+	slowDisk bool // our own had not synced them half way through transferLimit, so the transferee's may be no better
 }
 
 // Transfer begins to pass the leadership to the voter on a node, if that is keeping up.
@@ -57,7 +57,7 @@ func (l *leadership) beginTransfer(f *follower) {
 	}
 }
 
-// seekTransferee picks a follower that had better lead, if this node is unfit, short of disk space, cut off from a member or slow.
+// seekTransferee picks a follower that had better lead, if this node is unfit, short of disk space, at one end of a dead link, or slow.
 // The order differs from range to range. Space comes before links, and links before speed, and no node transfers to its like,
 // so leaderships cannot go round.
 func (l *leadership) seekTransferee() {
@@ -65,11 +65,10 @@ func (l *leadership) seekTransferee() {
 	if !own.Ailing() {
 		return
 	}
-	cutOff := own.DeadLink && slices.ContainsFunc(l.followers, func(f follower) bool { return !f.live })
 	for i := range l.followers {
 		f := &l.followers[(i+int(r.desc.ID%8))%len(l.followers)]
 		n := r.host.Neighbour(f.Node)
-		better := own.Unfit() || l.compareDisk(f) > 0 || cutOff && !n.DeadLink || own.Slow != "" && !n.Hampered()
+		better := own.Unfit() || l.compareDisk(f) > 0 || own.DeadLink && !n.DeadLink || own.Slow != "" && !n.Hampered()
 		if better && l.eligible(f) {
 			l.beginTransfer(f)
 			return
@@ -80,7 +79,8 @@ func (l *leadership) seekTransferee() {
 // advanceTransfer carries a transfer forward, and starts one if this node should not lead.
 func (l *leadership) advanceTransfer() {
 	r, t, limit := l.r, &l.transfer, transferLimit
-	if r.host.Health().Slow != "" {
+	t.slowDisk = t.slowDisk || l.transferring() && r.now >= t.since+transferLimit/2 && l.synced < r.log.Last().Index
+	if r.host.Health().Slow != "" || t.slowDisk {
 		limit = slowTransferLimit
 	}
 	if !l.transferring() {
