@@ -10,6 +10,7 @@ Changes that only follow a renamed function or a new format, or only add cases, 
 |---|---|---|
 | `TestAPauseIsJudgedByTheClustersIDWindow`, `TestCommandsThatWaitedThroughAPauseAreDropped` | They expect `TRYAGAIN` and not a closed connection, which libraries would answer by sending again. | Right for the Redis port, but all the pause tests then passed with a main port that never closed. The first now requires that too. Tried. |
 | Scenario `needless-catch-up` | A link is cut, so that the leader stays. Before that, a fix of catching up had changed what its steps lead to. | It passed with its bug put back. It is staged anew, and has the mutant `needless-fetch-holds-up-writes`. |
+| Scenario `forgotten-vote` | Nothing in it. But its candidate had come to stand again on waking, before it read the vote. | The mutant `forgotten-vote-counts` survived. The candidate's clock now stands too, and six seeds of six catch it. |
 | [The flood test](bug-flood-test-fails-on-busy-cores.md) | Refusals after a wait of 1.5 s no longer counted, since starved cores cause them. | With a bug put in, it excused 2,183 of 2,317 refusals. The readers must now also meet the old bound, in one round of as many as fit. Tried. |
 | The simulator's operator | It runs `larch recover`, and came to do so for any range on or just after one that had been recovered without need. | Too wide. It now steps in only where a replica waits for a harmed or a halted one, which is narrower than at first. |
 
@@ -32,6 +33,7 @@ Changes that only follow a renamed function or a new format, or only add cases, 
 | `TestNoWriteAppliesTwiceWhileClocksDisagree` | It gains a reboot, since a restart no longer loses time. | Tried: 8 seeds of 40 fail, and 10 did. |
 | The simulator's `Damaged`, `Machine.PutBack`, `awaitExpiry` | Only corruption excuses a stop, until a new store is begun; an old copy is not one. A late stop excuses no hold. | Stricter. |
 | The simulator's audit, seeds and `forgetMounts` | Terms count within a generation. A node asks neither itself nor across a cut. No mount is forgotten on a machine that has moved and come back. | They follow the real node. New faults shift every seed's story, so `failed-seeds` replays none of its failures. |
+| The simulator's last burst | [It first waits for open requests to end](bug-seed-sends-nothing.md), or it might send nothing. | The old check was wrong. They must end, and the burst be answered, each within the old limit. |
 | Chaos, `devcluster`, the bench's outage test, `inTime` | [Excuses and skips are gone](bug-checks-that-could-not-fail.md). `inTime` repeats only a set-up, and never a verdict. | Stricter. |
 | `resp`'s `fake_test.go` and `TestPipelineEqualsOneAtATime` | The server's deadline is long, and the client's is for each read and write. | The port had no deadline of its own when these were written. The package passes with the default one too. |
 | `resp`'s limits | A command too large to keep is skipped at any length. Timestamps come from `pauseguard`, whose `Lag` and its test are gone. | `TestInputKeepsItsAgeHoweverTheProcessRuns` and the test of the pulse hold the same. |
