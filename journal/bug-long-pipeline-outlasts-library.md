@@ -1,10 +1,11 @@
 # Open: a very long pipeline can outlast its library's timeout
 
 **How it shows.** go-redis or redis-py at their defaults time out, and send all of a pipeline again, so its plain writes apply twice or more. Stock commands have ids, and are not harmed.
-[The common case is mended](bug-long-pipeline-counts-four-times.md). Two are left:
+[The common case is mended](bug-long-pipeline-counts-four-times.md). Three are left:
 
 - A pipeline so long that there is no time to refuse the rest of it. With go-redis on three cores, 630,000 commands were answered in time, and 2,100,000 were not.
 - One of over 16,000 commands or 16 MiB from a version that does not send `CLIENT SETINFO`, such as go-redis 8. It is slowed like a bulk load.
+- One with `AUTH`, `HELLO` or `MULTI` in its middle, [behind more replies than there is room for](bug-unread-replies-jam-pipeline.md). No library puts them there by itself.
 
 **Found by.** Its developer, by reading.
 

@@ -14,7 +14,7 @@ Counting stops after another 2.5 s, so that a client which never reads cannot ke
 
 **Cost.** None: the commands that now get `TRYAGAIN` used to time out.
 
-**Tried and failed.** Counting only commands on keys: one `PING` among them brought the jam back. And a pipeline that had yet to write was never late, so for go-redis and redis-py,
+**Tried and failed.** Counting only commands on keys: one `PING`, `ECHO` or `CLIENT SETNAME` among them brought the jam back. And a pipeline that had yet to write was never late, so for go-redis and redis-py,
 a read's time now runs while their replies lie untaken.
 
-**Not covered.** A command that changes the session, such as `AUTH` or `MULTI`, needs its own reply, and still waits for room. So does `ECHO`, with which `redis-cli --pipe` ends.
+**Not covered.** A command that changes the session, such as `AUTH` or `MULTI`, needs its own reply, and still waits for room, so it can jam a pipeline in whose middle it stands. So does `ECHO`, with which `redis-cli --pipe` ends, unless it is from go-redis or redis-py.

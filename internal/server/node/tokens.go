@@ -51,7 +51,12 @@ type tokens struct {
 type moment struct{ own, wall, cluster time.Duration }
 
 func (m moment) since(earlier moment) time.Duration {
-	return max(m.own-earlier.own, m.wall-earlier.wall, m.cluster-earlier.cluster)
+	return max(m.sinceLocally(earlier), m.cluster-earlier.cluster)
+}
+
+// sinceLocally leaves out the cluster's clock, which also leaps when nobody can vouch for it.
+func (m moment) sinceLocally(earlier moment) time.Duration {
+	return max(m.own-earlier.own, m.wall-earlier.wall)
 }
 
 func newTokens() *tokens {
@@ -132,7 +137,7 @@ func (t *tokens) mirrorAll(cache *directory.Cache) {
 	}
 }
 
-// listen keeps a node sure, if it is. It reads the clock first, so that a pause within it extends nothing.
+// listen keeps a node sure, if it is or would be but for a leap of cluster time. It reads the clock first, so that a pause within it extends nothing.
 func (t *tokens) listen(cache *directory.Cache, self keyspace.NodeID, echoes []liveness.Echo) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -161,7 +166,7 @@ func (t *tokens) listen(cache *directory.Cache, self keyspace.NodeID, echoes []l
 			t.echoes[e.Node] = e
 		}
 	}
-	if t.sure() {
+	if assured := t.assured.Load(); assured != nil && t.clock().sinceLocally(*assured) < auth.Trust {
 		t.assureByLevel(cache, self)
 	}
 }

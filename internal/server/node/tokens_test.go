@@ -121,6 +121,15 @@ func TestASuspensionThatOnlyTheClustersTimeShowsEndsTrust(t *testing.T) {
 	}
 }
 
+func TestNeighboursMakeUpForALeapOfClusterTime(t *testing.T) {
+	l := newListener(t)
+	l.now.cluster += time.Minute
+	l.hear(time.Second, func() liveness.Echo { return liveness.Echo{Node: member, Sent: l.now.own, Directory: 10} })
+	if left := l.trustEnds() - l.now.cluster; !l.sure() || left < auth.Trust {
+		t.Errorf("being sure is %v, and a call has %v", l.sure(), left)
+	}
+}
+
 // It is in just the state of a node that was never suspended.
 func TestAMachineThatWakesAloneWithItsClocksStoppedIsUnsure(t *testing.T) {
 	l := newListener(t)

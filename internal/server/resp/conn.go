@@ -30,8 +30,9 @@ type conn struct {
 	session
 	input
 
-	next      *task // has been parsed, and waits for the pipeline to admit it
-	lingering bool  // it has quit, and has been sent all its replies
+	next      *task  // has been parsed, and waits for the pipeline to admit it
+	oldName   string // from before next, to go back to if that is refused after all
+	lingering bool   // it has quit, and has been sent all its replies
 	pipeline  pipeline
 	loader    loader
 	resendAt  time.Time // when the pipeline's calls that are to go again will, if it has any
@@ -121,8 +122,12 @@ func (c *conn) admit() (err error) {
 		switch {
 		case c.next != nil:
 			parts += max(len(c.next.parts), 1)
+			owed := c.pipeline.owed
 			if !c.pipeline.admit(c.next) {
 				return nil
+			}
+			if c.pipeline.owed > owed {
+				c.name = c.oldName
 			}
 			c.next = nil
 		case c.quitting:
@@ -130,6 +135,7 @@ func (c *conn) admit() (err error) {
 		default:
 			before := c.session
 			c.next, err = c.parse()
+			c.oldName, before.name = before.name, c.name
 			if c.next != nil {
 				c.next.binding = c.next.binding || len(c.next.parts) == 0 && c.session != before
 			} else if !c.quitting {

@@ -160,7 +160,7 @@ func TestAPipelineIsReadToItsEndThoughItsRepliesFindNoRoom(t *testing.T) {
 	t.Parallel()
 	const gets, sets = 12, 1500
 	large := strings.Repeat("v", command.MaxValueBytes)
-	for _, first := range []string{"SET n 1", "CLIENT SETINFO LIB-NAME go-redis"} {
+	for first, local := range map[string]string{"SET n 1": "CLIENT SETNAME late", "CLIENT SETINFO LIB-NAME go-redis": "ECHO OK"} {
 		t.Run(first, func(t *testing.T) {
 			t.Parallel()
 			memory := budget.New(tinyNodeBytes)
@@ -170,16 +170,18 @@ func TestAPipelineIsReadToItsEndThoughItsRepliesFindNoRoom(t *testing.T) {
 			c := serve(t, &fake{values: map[string]string{"large": large}}, Config{Timeout: 4 * time.Second, Budget: memory}).dial(t)
 			c.socket.SetWriteBuffer(64 << 10)
 			if _, err := c.Write(encode(slices.Concat([]string{first}, slices.Repeat([]string{"GET large"}, gets),
-				[]string{"SET k " + large + " IFEQ " + large}, slices.Repeat([]string{"SET k " + large[:2<<10], "PING", "NONSENSE"}, sets), []string{"ECHO end"})...)); err != nil {
+				[]string{"SET k " + large + " IFEQ " + large}, slices.Repeat([]string{"SET k " + large[:2<<10], local, "NONSENSE"}, sets), []string{"ECHO end"})...)); err != nil {
 				t.Fatal(err)
 			}
 			c.expect("OK")
-			for _, inTime := range slices.Concat(slices.Repeat([]string{large}, gets), []string{"-TRYAGAIN"}, slices.Repeat([]string{"-TRYAGAIN", "PONG", "-ERR"}, sets)) {
+			for _, inTime := range slices.Concat(slices.Repeat([]string{large}, gets), []string{"-TRYAGAIN"}, slices.Repeat([]string{"-TRYAGAIN", "OK", "-ERR"}, sets)) {
 				if got := c.reply(); got != inTime && got != "-TRYAGAIN" {
 					t.Fatalf("got %.20q, want %.20q", got, inTime)
 				}
 			}
-			c.expect("end")
+			if got := c.reply(); got != "end" && first == "SET n 1" {
+				t.Errorf("redis-cli --pipe would never see its end, but %q", got)
+			}
 		})
 	}
 }

@@ -41,7 +41,7 @@ func (c *conn) execute(t *task, name string, args []string) *task {
 	case v.local != nil:
 		var err error
 		t.text, err = v.local(c, args)
-		t.binding = strings.EqualFold(name, "ECHO") // by which redis-cli --pipe finds the end of its replies
+		t.binding = c.pipeline.habit != resends && strings.EqualFold(name, "ECHO") // by which redis-cli --pipe finds the end of its replies
 		if err == errSyntax {
 			t.refuse("ERR syntax error; " + v.help(name))
 		} else if err != nil {
