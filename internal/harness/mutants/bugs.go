@@ -193,10 +193,13 @@ var bugs = []bug{
 		{"network/liveness/witness.go", "(l == nil || l.Live ||", "(true || l.Live ||"},
 	}},
 	{name: "lost-time-not-regained", edits: []edit{
-		{"multiraft/replica/proposer.go", "owed > 0 {", "false {"},
+		{"multiraft/replica/proposer.go", "s.Regain(owed, waited)", ""},
 	}},
 	{name: "late-names-not-postponed", edits: []edit{
 		{"statemachine/apply/postpone.go", "if !m.meta.Range.Contains(n.Key) {", "if true {"},
+	}},
+	{name: "stall-uses-up-a-window", edits: []edit{
+		{"statemachine/dedup/dedup.go", "if settled <= s.To {", "if false {"},
 	}},
 	{name: "clock-trusted-after-reboot", edits: []edit{
 		{"storage/datadir/time.go", "if sameClock {", "if true {"},

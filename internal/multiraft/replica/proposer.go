@@ -222,25 +222,12 @@ func (p *proposer) stamp() entry.Stamp {
 	r := p.r
 	s := entry.Stamp{Elapsed: r.clock.elapsed(r.now), Margin: r.clock.margin(r.now), Now: r.Clock.Now(), Window: r.Window, Full: p.diskFull}
 	s.Now -= r.clock.carried(r.now) // the range's cluster time will regain that too, and would then be ahead
-	if owed := r.clock.owed(r.now).Truncate(time.Millisecond); owed > 0 {
-		if names, ok := p.unsettled(); ok {
-			s.Elapsed, s.Regained, s.Late = s.Elapsed+owed, owed, names
+	if owed := r.clock.owed(r.now).Truncate(time.Millisecond); owed > 0 && r.log.HasFewAfter(r.clock.settled) {
+		if waited := r.log.Entries(r.clock.settled+1, r.log.Last().Index+1, math.MaxUint64); !raftlog.NeedFetch(waited) {
+			s.Regain(owed, waited)
 		}
 	}
 	return s
-}
-
-// unsettled returns the names for whose sake the clock has stood, if their entries are at hand.
-func (p *proposer) unsettled() ([]entry.Name, bool) {
-	log, settled := p.r.log, p.r.clock.settled
-	if !log.HasFewAfter(settled) {
-		return nil, false
-	}
-	entries := log.Entries(settled+1, log.Last().Index+1, math.MaxUint64)
-	if raftlog.NeedFetch(entries) {
-		return nil, false
-	}
-	return entry.Names(entries)
 }
 
 // claimNext returns the place of the entry that is about to be appended.

@@ -16,6 +16,7 @@
 package dedup
 
 import (
+	"slices"
 	"time"
 
 	"github.com/larchkv/larch/internal/storage/statedb"
@@ -46,9 +47,45 @@ func (t *Table) lifetime() time.Duration {
 	return window + Tolerance(window) + window/1000
 }
 
+// oldest returns the earliest timestamp that counts as of a time.
+func (t *Table) oldest(asOf time.Duration) time.Duration {
+	settled := asOf - t.lifetime()
+	oldest := settled
+	for _, s := range t.meta.Stalls {
+		if settled <= s.To {
+			oldest = min(oldest, s.From)
+		}
+	}
+	return oldest
+}
+
+// maxStalls bounds Meta.Stalls. Beyond it the two closest are joined, and the ids between them last longer.
+const maxStalls = 32
+
+// NoteStall is for an entry that regains time, before Advance. A hold that fell due since a time of the range's clock ends only with that entry.
+func (t *Table) NoteStall(from time.Duration) {
+	stalls := append(slices.Clone(t.meta.Stalls), statedb.Stall{From: from, To: t.settled()})
+	if len(stalls) > maxStalls {
+		joined := func(i int) statedb.Stall {
+			return statedb.Stall{From: min(stalls[i].From, stalls[i+1].From), To: max(stalls[i].To, stalls[i+1].To)}
+		}
+		best := 0
+		for i := range len(stalls) - 1 {
+			if joined(i).To-joined(i).From < joined(best).To-joined(best).From {
+				best = i
+			}
+		}
+		stalls = slices.Replace(stalls, best, best+2, joined(best))
+	}
+	t.meta.Stalls = stalls
+}
+
 // Advance forgets what no request can find any more. It must follow each advance of the range's clock.
 func (t *Table) Advance() {
-	t.meta.Forgotten = max(t.meta.Forgotten, t.meta.Clock-t.meta.Window-t.lifetime())
+	t.meta.Forgotten = max(t.meta.Forgotten, t.oldest(t.meta.Clock-t.meta.Window))
+	for len(t.meta.Stalls) > 0 && t.meta.Stalls[0].To < t.meta.Forgotten {
+		t.meta.Stalls = t.meta.Stalls[1:]
+	}
 }
 
 // Record is what has been stored under a name.
@@ -61,12 +98,12 @@ type Record struct {
 
 // Find returns what is stored under name, if that still counted at the range time asOf.
 func (t *Table) Find(name []byte, asOf time.Duration) (Record, error) {
-	return t.since(name, asOf-t.lifetime())
+	return t.since(name, t.oldest(asOf))
 }
 
 // Counts reports whether what was stored at one time of the range's clock could be found as of another.
 func (t *Table) Counts(stored, asOf time.Duration) bool {
-	return stored+time.Millisecond >= asOf-t.lifetime()
+	return stored+time.Millisecond >= t.oldest(asOf)
 }
 
 func (t *Table) since(name []byte, oldest time.Duration) (r Record, err error) {
@@ -97,7 +134,7 @@ func (t *Table) Revoke(name []byte) error {
 
 // Revoked reports whether Find would have found something, had it not been revoked.
 func (t *Table) Revoked(name []byte, asOf time.Duration) (bool, error) {
-	if t.meta.Revoked <= max(asOf-t.lifetime(), 0) {
+	if t.meta.Revoked <= max(t.oldest(asOf), 0) {
 		return false, nil
 	}
 	r, err := t.Find(name, asOf)
@@ -105,8 +142,11 @@ func (t *Table) Revoked(name []byte, asOf time.Duration) (bool, error) {
 }
 
 // Put records a payload under name, as settled now.
-func (t *Table) Put(name, payload []byte) {
-	t.PutAt(name, payload, roundUp(t.meta.Clock+max(t.Margin-Tolerance(t.meta.Window), 0)))
+func (t *Table) Put(name, payload []byte) { t.PutAt(name, payload, t.settled()) }
+
+// settled is when the entry that is being applied counts as having taken effect.
+func (t *Table) settled() time.Duration {
+	return roundUp(t.meta.Clock + max(t.Margin-Tolerance(t.meta.Window), 0))
 }
 
 // PutAt records a payload under name, as settled at a whole millisecond of the range's clock.

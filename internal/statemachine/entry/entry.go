@@ -30,6 +30,8 @@ type Stamp struct {
 	// It stood for the sake of Late, each of which is listed once, and lasts that much longer.
 	Regained time.Duration
 	Late     []Name
+	// Unsettled is then the Elapsed of the entries that waited. Reads have missed the holds that those expired.
+	Unsettled time.Duration
 }
 
 // Name is an id of a key's or, without one, a token.
@@ -41,8 +43,10 @@ type Name struct {
 // maxNamesBytes bounds a Stamp's Late.
 const maxNamesBytes = 256 << 10
 
-// Names returns all that some entries may have had remembered, unless that is too much for a Stamp.
-func Names(entries []*pb.Entry) (names []Name, ok bool) {
+// Regain adds lost time to the stamp, unless the entries that waited meanwhile have too many names.
+func (s *Stamp) Regain(lost time.Duration, entries []*pb.Entry) {
+	var names []Name
+	var unsettled time.Duration
 	seen, size := map[Name]bool{}, 0
 	add := func(n Name) {
 		if !seen[n] {
@@ -54,6 +58,7 @@ func Names(entries []*pb.Entry) (names []Name, ok bool) {
 			continue
 		}
 		e, err := Decode(raw)
+		unsettled += e.Elapsed
 		for err == nil && e.Requests.More() && size <= maxNamesBytes {
 			var q command.Request
 			q.Read(&e.Requests)
@@ -66,10 +71,10 @@ func Names(entries []*pb.Entry) (names []Name, ok bool) {
 			err = e.Requests.Err()
 		}
 		if err != nil || size > maxNamesBytes {
-			return nil, false
+			return
 		}
 	}
-	return names, true
+	s.Elapsed, s.Regained, s.Late, s.Unsettled = s.Elapsed+lost, lost, names, unsettled
 }
 
 // MaxMargin bounds a Stamp's Margin.
@@ -131,7 +136,7 @@ func header(b []byte, kind Kind, s Stamp) []byte {
 	if b = wire.Int(b, s.Regained.Milliseconds()); s.Regained == 0 {
 		return b
 	}
-	b = wire.Len(b, len(s.Late))
+	b = wire.Len(wire.Int(b, s.Unsettled), len(s.Late))
 	for _, n := range s.Late {
 		b = wire.Uint(wire.Fixed(wire.Bytes(wire.Bytes(b, n.Key), n.ID), n.Token.Sender), n.Token.Serial)
 	}
@@ -170,13 +175,13 @@ func MayChangeDescriptor(e *pb.Entry) bool {
 	return e.GetType() == pb.EntryConfChange || len(e.Data) > 0 && Kind(e.Data[0]) == Split
 }
 
-// TellsOnlyTime reports whether e has no request or admin command in it.
+// TellsOnlyTime reports whether e has no request or admin command in it. It may still move some holds and ids, which earlier entries made.
 func TellsOnlyTime(e *pb.Entry) bool {
 	if len(e.Data) == 0 {
 		return true
 	}
 	decoded, err := Decode(e)
-	return err == nil && decoded.Kind == Writes && len(decoded.Refunds)+len(decoded.Late) == 0 && !decoded.Requests.More()
+	return err == nil && decoded.Kind == Writes && !decoded.Requests.More()
 }
 
 // CreatesChild reports whether e is the split that makes child.
@@ -210,6 +215,7 @@ func Decode(e *pb.Entry) (Entry, error) {
 	out.Elapsed, out.Margin = time.Duration(r.Int()), time.Duration(r.Int())*time.Millisecond
 	out.Now, out.Window, out.Full = time.Duration(r.Int()), time.Duration(r.Int())*time.Millisecond, r.Bool()
 	if out.Regained = time.Duration(r.Int()) * time.Millisecond; out.Regained != 0 {
+		out.Unsettled = time.Duration(r.Int())
 		for n := r.Len(); n > 0 && r.Err() == nil; n-- {
 			out.Late = append(out.Late, Name{r.Text(), r.Text(), command.Token{Sender: r.Fixed(), Serial: r.Uint()}})
 		}

@@ -30,6 +30,8 @@ type Meta struct {
 	Forgotten time.Duration
 	// Revoked is later than the timestamp of any dedup record that has been revoked.
 	Revoked time.Duration
+	// Stalls are the latest in which holds may have been seen live after they were due. The slice is replaced, never changed.
+	Stalls []Stall
 	// Expiries has the times of that clock at which live holds expire.
 	Expiries calendar.Calendar
 
@@ -45,11 +47,18 @@ type Meta struct {
 	Version   uint64 // in the directory: of the newest record
 }
 
+// Stall is a stretch of a range's clock. A dedup record that has its timestamp there counts as settled at the end.
+type Stall struct{ From, To time.Duration }
+
 // Append encodes m.
 func (m *Meta) Append(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(m.Range.Append(b), m.Applied.Index), m.Applied.Term), m.Child)
 	b = m.Expiries.Append(wire.Int(wire.Int(wire.Int(b, m.Clock), m.Forgotten), m.Revoked))
 	b = wire.Int(wire.Int(wire.Int(b, m.Now), m.Horizon), m.Window)
+	b = wire.Len(b, len(m.Stalls))
+	for _, s := range m.Stalls {
+		b = wire.Int(wire.Int(b, s.From), s.To)
+	}
 	return wire.Uint(wire.Uint(wire.Bool(wire.Int(b, m.Bytes), m.Estimated), m.Version), m.Halted)
 }
 
@@ -58,6 +67,9 @@ func ReadMeta(r *wire.Reader) Meta {
 	m := Meta{Range: keyspace.ReadDescriptor(r), Applied: raftlog.EntryID{Index: r.Uint(), Term: r.Uint()}, Child: keyspace.RangeID(r.Uint())}
 	m.Clock, m.Forgotten, m.Revoked, m.Expiries = time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int()), calendar.Read(r)
 	m.Now, m.Horizon, m.Window = time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int())
+	for n := r.Len(); n > 0 && r.Err() == nil; n-- {
+		m.Stalls = append(m.Stalls, Stall{time.Duration(r.Int()), time.Duration(r.Int())})
+	}
 	m.Bytes, m.Estimated, m.Version, m.Halted = r.Int(), r.Bool(), r.Uint(), keyspace.ReplicaID(r.Uint())
 	return m
 }

@@ -1,0 +1,15 @@
+# A hold that ran out during a stall had its name forgotten early
+
+**How it showed.** A range's disks hung for longer than the id window, and its reads showed a hold throughout. A second after they had recovered, `COMMIT` said `NOHOLD`, and the repeated `RESERVE` took a new hold.
+
+**Found by.** An independent attempt on the fix of [hiccups-add-up-in-holds](bug-hiccups-add-up-in-holds.md).
+
+**Cause.** That fix. The clock regained the stall, so the hold had ended long ago, and its window with it. To a caller it ended only with the entry that regained the time.
+
+**Fix.** Such holds cannot be listed cheaply, so the range remembers the stretch of its clock that was regained or had waited (`Meta.Stalls`). A record whose timestamp is there counts as settled at its end.
+
+**Test.** Scenario `outage-is-counted`, which catches the mutant `stall-uses-up-a-window`; `TestStallsWithoutEndNeitherShortenAWindowNorStopTheForgetting`; and the model has the rule.
+
+**Cost.** Up to 32 stretches in a range's state. With more in two windows, the closest are joined, and the ids between them last a little longer.
+
+**Tried and failed.** Nothing.
