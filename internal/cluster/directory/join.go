@@ -175,7 +175,7 @@ func (d *Directory) believe(w Welcome) {
 		}
 	}
 	d.applyUnversioned(news...)
-	if d.laterThanOurs(w.version()) {
+	if d.laterThanOurs(w.version()) && w.Seed != d.cfg.Self.ID { // a copy may ask its original
 		d.cfg.Liveness.Watch(w.Seed) // from which gossip then pulls the rest
 	}
 	d.addresses.claim()

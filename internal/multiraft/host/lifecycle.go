@@ -80,8 +80,9 @@ func (h *Host) register(m *apply.Machine, self keyspace.ReplicaID, recovery raft
 		if orphan == nil || orphan.Replica < self {
 			return h.cfg.Store.Log.NewRange(g.id, self, meta.Applied, recovery)
 		}
-		if orphan.Recovery < recovery && from != nil {
-			orphan.Recovery = recovery // a split replayed by a recovering parent
+		// A recovering parent replays a split. If it is amnesiac only because it has been halted since, that says nothing of the child's log.
+		if doubt := min(recovery, h.cfg.Store.RecoveryOfNew(keyspace.Member{})); orphan.Recovery < doubt && from != nil {
+			orphan.Recovery = doubt
 			orphan.Append(nil, nil)
 		}
 		return orphan
