@@ -11,6 +11,7 @@ Changes that only follow a renamed function or a new format, or only add cases, 
 | `TestAPauseIsJudgedByTheClustersIDWindow`, `TestCommandsThatWaitedThroughAPauseAreDropped` | They expect `TRYAGAIN` and not a closed connection, which libraries would answer by sending again. | Right for the Redis port, but all the pause tests then passed with a main port that never closed. The first now requires that too. Tried. |
 | Scenario `needless-catch-up` | A link is cut, so that the leader stays. Before that, a fix of catching up had changed what its steps lead to. | It passed with its bug put back. It is staged anew, and has the mutant `needless-fetch-holds-up-writes`. |
 | Scenario `forgotten-vote` | Nothing in it. But its candidate had come to stand again on waking, before it read the vote. | The mutant `forgotten-vote-counts` survived. The candidate's clock now stands too, and six seeds of six catch it. |
+| Scenarios `state-goes-back` and `compaction-meets-snapshot` | Nothing in them, but their draws had shifted. | The mutant `mark-ignores-tombstones` survived them, and so did a snapshot that the fast path drops. Each has a seed that reaches its case again, and a mutant that shows when it does not. |
 | [The flood test](bug-flood-test-fails-on-busy-cores.md) | Refusals after a wait of 1.5 s no longer counted, since starved cores cause them. | With a bug put in, it excused 2,183 of 2,317 refusals. The readers must now also meet the old bound, in one round of as many as fit. Tried. |
 | The simulator's operator | It runs `larch recover`, and came to do so for any range on or just after one that had been recovered without need. | Too wide. It now steps in only where a replica waits for a harmed or a halted one, which is narrower than at first. |
 

@@ -53,6 +53,9 @@ var bugs = []bug{
 	{name: "fast-follower-takes-any-term", edits: []edit{
 		{"multiraft/replica/fastpath_follower.go", "if m.From != r.leader || in.GetTerm() != r.log.Term {", "if r == nil {"},
 	}},
+	{name: "fast-leader-drops-snapshot", edits: []edit{
+		{"multiraft/replica/fastpath_leader.go", "if m.GetType() == pb.MsgSnap {", "if false {"},
+	}},
 	{name: "fast-leader-counts-learners", edits: []edit{
 		{"multiraft/replica/fastpath_leader.go", "!f.Learner && f.match > log.Commit", "f.match > log.Commit"},
 	}},
