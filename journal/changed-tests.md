@@ -13,6 +13,7 @@ Changes that only follow a renamed function or a new format, or only add cases, 
 | Scenario `forgotten-vote` | Nothing in it. But its candidate had come to stand again on waking, before it read the vote. | The mutant `forgotten-vote-counts` survived. The candidate's clock now stands too, and six seeds of six catch it. |
 | Scenarios `state-goes-back` and `compaction-meets-snapshot` | Nothing in them, but their draws had shifted. | The mutant `mark-ignores-tombstones` survived them, and so did a snapshot that the fast path drops. Each has a seed that reaches its case again, and a mutant that shows when it does not. |
 | [The flood test](bug-flood-test-fails-on-busy-cores.md) | Refusals after a wait of 1.5 s no longer counted, since starved cores cause them. | With a bug put in, it excused 2,183 of 2,317 refusals. The readers must now also meet the old bound, in one round of as many as fit. Tried. |
+| `TestAPipelineIsReadToItsEndThoughItsRepliesFindNoRoom` | Other local commands took the place of its `PING`. | That had been a bug of its own, and is back beside them. |
 | The simulator's operator | It runs `larch recover`, and came to do so for any range on or just after one that had been recovered without need. | Too wide. It now steps in only where a replica waits for a harmed or a halted one, which is narrower than at first. |
 
 ## As strict as before, or stricter
@@ -46,3 +47,5 @@ Changes that only follow a renamed function or a new format, or only add cases, 
 | `TestAStoreWithLimitedCompactionsGivesSpaceBack` | It waits for Pebble's deletions. | The bound is unchanged. |
 | `TestNoLeadershipGoesToADiskThatStallsOnAndOff` | It asks for the transfer when the disk looks well, and allows a tenth of the wait. | Stricter. Tried. |
 | Mutants | `slow-range-loses-time` went since no scenario shows it now, and `manifest-does-not-wait-for-room` since its test ends in a panic. | A unit test fails for each. Tried. |
+
+A scenario can stop reaching its case without a line of it changing, and then passes. Only `make mutants` shows that, so run it after any change to timing or to the draws.

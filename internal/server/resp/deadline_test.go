@@ -170,11 +170,11 @@ func TestAPipelineIsReadToItsEndThoughItsRepliesFindNoRoom(t *testing.T) {
 			c := serve(t, &fake{values: map[string]string{"large": large}}, Config{Timeout: 4 * time.Second, Budget: memory}).dial(t)
 			c.socket.SetWriteBuffer(64 << 10)
 			if _, err := c.Write(encode(slices.Concat([]string{first}, slices.Repeat([]string{"GET large"}, gets),
-				[]string{"SET k " + large + " IFEQ " + large}, slices.Repeat([]string{"SET k " + large[:2<<10], local, "NONSENSE"}, sets), []string{"ECHO end"})...)); err != nil {
+				[]string{"SET k " + large + " IFEQ " + large}, slices.Repeat([]string{"SET k " + large[:2<<10], "PING", local, "NONSENSE"}, sets), []string{"ECHO end"})...)); err != nil {
 				t.Fatal(err)
 			}
 			c.expect("OK")
-			for _, inTime := range slices.Concat(slices.Repeat([]string{large}, gets), []string{"-TRYAGAIN"}, slices.Repeat([]string{"-TRYAGAIN", "OK", "-ERR"}, sets)) {
+			for _, inTime := range slices.Concat(slices.Repeat([]string{large}, gets), []string{"-TRYAGAIN"}, slices.Repeat([]string{"-TRYAGAIN", "PONG", "OK", "-ERR"}, sets)) {
 				if got := c.reply(); got != inTime && got != "-TRYAGAIN" {
 					t.Fatalf("got %.20q, want %.20q", got, inTime)
 				}
