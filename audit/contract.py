@@ -89,7 +89,7 @@ BAD = [(command, WRONGTYPE) for command in (
     "STOCK.HOLDS s AFTER", "RANGE a", "RANGE a b LIMIT", "RANGE a b LIMIT -1",
     "STOCK.EXTEND s later", "STOCK.EXTEND s later 0", f"STOCK.EXTEND s later {MOST}", "STOCK.DEL s", "STOCK.DEL s ''",
 )]
-NOTHING_CHANGED = [("MULTI", OK), ("INCR p", ERR), ("DISCARD", OK), ("STOCK.GET s", [5, 1]), ("GET p", "-7"), ("STOCK.ADD s 1 x", 6), ("STOCK.ADD s -1 z", 5)]
+NOTHING_CHANGED = [("STOCK.GET s", [5, 1]), ("GET p", "-7"), ("STOCK.ADD s 1 x", 6), ("STOCK.ADD s -1 z", 5)]
 REFUSALS_STAND = [
     ("DEL p", 1), ("STOCK.ADD p 1 a", WRONGTYPE), ("STOCK.SET p 1 b", WRONGTYPE), ("STOCK.RESERVE p c 1 1000", WRONGTYPE),
     ("STOCK.DEL p d", WRONGTYPE), ("STOCK.ADD p 2 a", CONFLICT), ("SET p -7 NX", OK),
@@ -132,6 +132,8 @@ def check_commands(cluster, verdicts):
         for address in (node.addr, node.http):
             with dial(address) as sock:
                 sock.sendall(garbage * 100)
+    calls = exchange(node.resp, [("MULTI",), ("INCR", "p"), ("EXEC",)], [])
+    verdicts.expect("contract", [call.code for call in calls[1:]] == ["ERR", "EXECABORT"], "a transaction", calls)
     play(cluster, verdicts, NOTHING_CHANGED)
     calls = exchange(node.resp, [("INCR", f"pipelined{i % 3}") for i in range(6000)], [], timeout=60)
     verdicts.expect("contract", [call.reply for call in calls] == [i // 3 + 1 for i in range(6000)], "a long pipeline")

@@ -4,6 +4,15 @@ Independent reviews reproduced about seventy bugs in commit `3ab6a5b`, on which 
 while those were mended, and by attacks on the fixes. Each entry says how the bug showed, its cause, its fix, its test, and what the fix cost.
 
 Together the fixes raised the disk format from 5 to 6 and the nodes' wire format from 6 to 7. A folder or a node of the older kind is refused.
+Other pages say what became of [the documented limits](limits.md), of [the suspicions](suspected.md) and of [the tests that changed](changed-tests.md).
+
+They cost about 3% of a node's CPU. The two builds took turns three times on an otherwise idle VM with 32 AMD EPYC cores, under
+`larch bench --local --rate 100000 --duration 20s`. The highest rate that holds was not measured again.
+
+| | CPU µs a command | p99 of reads, ms | p99 of writes, ms | Rows loaded, in thousands a second |
+|---|---|---|---|---|
+| `3ab6a5b` | 35.8, 36.0, 36.0 | 5.1, 4.2, 4.2 | 6.0, 5.2, 5.1 | 373, 746, 765 |
+| `c8e8eab`, with nearly all the fixes | 36.1, 37.1, 37.5 | 4.2, 4.6, 4.6 | 5.2, 5.5, 5.5 | 684, 714, 707 |
 
 ## Open
 
