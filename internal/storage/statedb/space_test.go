@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/harness/sim/disk"
 	"github.com/larchkv/larch/internal/storage/room"
 )
@@ -117,6 +118,21 @@ func TestCompactionsThatFitOneByOneDoNotFailTogether(t *testing.T) {
 	if failures := compactOnDisk(t, s, familyBytes*3/4); failures > 0 || s.folder.Bytes() > ranges*familyBytes*11/20 {
 		t.Errorf("%d compactions failed, and %d bytes are left of %d", failures, s.folder.Bytes(), ranges*familyBytes)
 	}
+}
+
+func TestDeletesFreeSpaceInARangeThatIsLargerThanTheRoomLeft(t *testing.T) {
+	s := families(t, 1, 1)
+	r := s.Range(0)
+	for i := 0; i < familyRows; i += 2 {
+		r.Put(Rows, fmt.Appendf(nil, "v%05d", i), nil)
+		r.Free(familyRowBytes)
+	}
+	must(t, r.Save(&Meta{Range: describe(0, "", "")}))
+	var err error
+	if compactOnDisk(t, s, familyBytes/4); s.folder.Bytes() > familyBytes*3/4 {
+		err = fmt.Errorf("%d bytes of rows still take %d", familyBytes/2, s.folder.Bytes())
+	}
+	knownissue.Expect(t, "one-range-wedges-full-disks", err)
 }
 
 func TestASnapshotWritesNoMoreThanItsRoom(t *testing.T) {
