@@ -119,12 +119,20 @@ func (d *Directory) InitialRanges() (mine []*keyspace.Descriptor) {
 // Established reports whether the directory range has been seen to take writes.
 func (d *Directory) Established() bool { return d.Record(settingsName).Version > 0 }
 
-// Salvage returns the records with which a reformed directory is to go on: all that this node has, in order of name.
+// Salvage returns the records with which a reformed directory is to go on: all that this node has, in order of name, but
+// with the user ranges last. Other caches drop their tokens at the first page of the new generation, and that should bring them back.
 func (d *Directory) Salvage() []command.Record {
 	records, _ := d.everything()
 	records = slices.DeleteFunc(records, func(rec command.Record) bool { return rec.Name == blocksName })
 	records = append(records, d.blocks.skipLost())
-	slices.SortFunc(records, func(a, b command.Record) int { return strings.Compare(a.Name, b.Name) })
+	slices.SortFunc(records, func(a, b command.Record) int {
+		if essential(a.Name) == essential(b.Name) {
+			return strings.Compare(a.Name, b.Name)
+		} else if essential(a.Name) {
+			return -1
+		}
+		return 1
+	})
 	return records
 }
 

@@ -487,6 +487,55 @@ func TestARemovedNodeHearsOfTheReformThatGaveItUp(t *testing.T) {
 	}
 }
 
+func TestTokensThatWereGivenUpDoNotComeBack(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.publish(command.Record{Name: "token/changed", Epoch: 1, Value: "kept"})
+	c.run(time.Second)
+	n1, n3 := c.divide(func(*testNode) {
+		c.publish(command.Record{Name: "token/changed", Epoch: 2, Value: "given up"})
+		c.publish(command.Record{Name: "token/new", Epoch: 1, Value: "given up"})
+	})
+	n1 = c.start(n1.cfg.Self, n1.files)
+	told := map[string]bool{}
+	n1.OnChange(func(records []command.Record) {
+		for _, rec := range records {
+			told[rec.Name] = true
+		}
+	})
+	old := n1.Records("token/")
+	if err := c.ask(n3, n1); err != nil {
+		t.Fatal(err)
+	}
+	n1.Apply(old, 0) // as its replica of the old directory might
+	for _, n := range []*testNode{n1, n3} {
+		if got := n.Records("token/"); len(got) != 1 || got[0].Value != "kept" || !told["token/new"] {
+			t.Errorf("n%d has %v, and n1's listeners were told of %v", n.id, got, told)
+		}
+	}
+}
+
+func TestAnOlderCopyIsStillKnownAfterTheClustersOwnReform(t *testing.T) {
+	for whole, want := range map[bool]error{false: ErrForked, true: nil} {
+		c := newTestCluster(t, 3)
+		_, n3 := c.divide(func(*testNode) {})
+		c.version = 2 << 32
+		ranges := n3.Ranges()
+		for _, r := range ranges {
+			if r.IsDirectory() || whole { // then the copy can overrule nothing
+				c.publish(rangeRecord(r.Reformed(3, keyspace.StoreID{}, 2)))
+			}
+		}
+		got := errors.New("no answer")
+		copied := Profile{Addr: "staging", Store: c.nodes[1].cfg.Self.Store, Cluster: testClusterID, Node: 1, Version: 1 << 32}
+		copied.Reformed = ranges[0].Reformed(1, keyspace.StoreID{}, 1)
+		n3.Admit(copied, func(_ Welcome, err error) { got = err })
+		c.run(5 * time.Second)
+		if !errors.Is(got, want) {
+			t.Errorf("with every range reformed (%v), the answer is %v", whole, got)
+		}
+	}
+}
+
 func TestANodeThatTheSurvivorNeverHeardOfReturns(t *testing.T) {
 	late := Node{ID: 4, Addr: "late", Store: keyspace.StoreID{Disk: 4}}
 	for _, reused := range []bool{false, true} {

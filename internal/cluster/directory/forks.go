@@ -69,7 +69,7 @@ func (d *Directory) vetPast(node keyspace.NodeID, p Past) error {
 	if p.Reformed == nil {
 		return nil
 	}
-	if (p.History.Lacks(d.cfg.Liveness.Seen(node)) || d.Record(forkPrefix+outrunTrace(node, p)).Epoch != 0) && !d.knowsOf(p.Reformed) {
+	if (p.History.Lacks(d.cfg.Liveness.Seen(node)) || d.Record(forkPrefix+outrunTrace(node, p)).Epoch != 0) && d.isNews(p.Reformed) {
 		return fmt.Errorf("larch recover was run on an old copy of n%d's folder, while this node was running; stop that copy, "+
 			"or restart this node if the copy is to replace the cluster's data", node)
 	}
@@ -131,8 +131,8 @@ func (d *Directory) vet(p Profile, asker keyspace.NodeID, done func(error)) {
 
 // traceOf names something that a member shows to have been decided, and that the cache lacks. It is empty if there is nothing.
 func (d *Directory) traceOf(p Profile) string {
-	if d.givenUp(p.Version) {
-		return "" // it is about to hear so
+	if d.givenUp(p.Version) && !d.isNews(p.Reformed) {
+		return "" // it is about to hear so, and brings nothing that could overrule the ranges which were not reformed
 	}
 	known, ok := d.Fleet().Node(p.Node)
 	if !ok {
@@ -144,18 +144,13 @@ func (d *Directory) traceOf(p Profile) string {
 		}
 	}
 	// At its own address, it is the node itself that an operator has gone on from.
-	if r := p.Reformed; r != nil && known.Addr != p.Addr && !d.knowsOf(r) {
+	if r := p.Reformed; known.Addr != p.Addr && d.isNews(r) {
 		return fmt.Sprintf("reform/%d/%d", p.Node, keyspace.GenerationOf(r.Epoch))
 	}
 	if d.vetPast(p.Node, p.Past) != nil {
 		return outrunTrace(p.Node, p.Past)
 	}
 	return ""
-}
-
-// givenUp reports whether a version of the directory is from before larch recover last reformed it.
-func (d *Directory) givenUp(version uint64) bool {
-	return keyspace.GenerationOf(version) < keyspace.GenerationOf(d.Version())
 }
 
 func (d *Directory) laterThanOurs(version uint64) bool {
@@ -183,11 +178,20 @@ func (d *Directory) mayBeGivenUp(p Profile) bool {
 	return member && !slices.ContainsFunc(d.Fleet().Nodes, elsewhere) && slices.ContainsFunc(ours.Members, unheard)
 }
 
-// knowsOf reports whether the cache has some of a range's keys in its generation, or in a later one.
-func (d *Directory) knowsOf(r *keyspace.Descriptor) bool {
-	return slices.ContainsFunc(d.Ranges(), func(known *keyspace.Descriptor) bool {
-		return known.IsDirectory() == r.IsDirectory() && known.Overlaps(r.Span) && keyspace.GenerationOf(known.Epoch) >= keyspace.GenerationOf(r.Epoch)
-	})
+// isNews reports whether a replica, if there is one, is of a reform that the cache has no range of, and that is later than
+// some range. It stands for all that were reformed with it, and those may have other keys.
+func (d *Directory) isNews(reformed *keyspace.Descriptor) (overrules bool) {
+	if reformed == nil {
+		return false
+	}
+	for _, known := range d.Ranges() {
+		order := cmp.Compare(keyspace.GenerationOf(known.Epoch), keyspace.GenerationOf(reformed.Epoch))
+		if order == 0 {
+			return false
+		}
+		overrules = overrules || order < 0
+	}
+	return overrules
 }
 
 // readOfReformed returns a read that shows whether the keys which a member has reformed are served without it.

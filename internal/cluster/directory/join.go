@@ -80,7 +80,7 @@ func (d *Directory) Admit(p Profile, done func(Welcome, error)) {
 func (d *Directory) readmit(p Profile, done func(Welcome, error)) {
 	n, known := d.Fleet().Node(p.Node)
 	// It is we who have been given up, if larch recover has gone on from a node that never heard of its removal.
-	survivor := n.Addr == p.Addr && (d.laterThanOurs(p.Version) || p.Reformed != nil && !d.knowsOf(p.Reformed))
+	survivor := n.Addr == p.Addr && (d.laterThanOurs(p.Version) || d.isNews(p.Reformed))
 	switch {
 	case n.State == Removed && !survivor && !d.givenUp(p.Version): // one that has been given up must first hear that, or it would go on with others that were
 		done(Welcome{}, fmt.Errorf("%w; empty its data folder to add it as a new node", ErrRemoved))
@@ -166,7 +166,10 @@ func (d *Directory) believe(w Welcome) {
 	var news []command.Record
 	givenUp := d.givenUp(w.version())
 	for _, rec := range w.Records {
-		if !ofOneGeneration(rec.Name) || !givenUp || d.Record(rec.Name).Epoch == 0 {
+		switch {
+		case lapses(rec.Name) && d.givenUp(rec.Version):
+		case ofOneGeneration(rec.Name) && givenUp && d.Record(rec.Name).Epoch != 0:
+		default:
 			news = append(news, rec)
 		}
 		// The cache may prefer our own address, by its epoch, where the others go by its incarnation.

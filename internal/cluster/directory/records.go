@@ -119,10 +119,16 @@ func essential(name string) bool {
 	return !strings.HasPrefix(name, rangePrefix) || name == directoryRangeName
 }
 
-// ofOneGeneration reports whether a record is the directory's own decision about the nodes. What an earlier generation
-// of the directory decided has been given up, whatever its epoch: it may even have removed the survivor.
+// ofOneGeneration reports whether a record is the directory's own decision, and not a range's or a node's. What an earlier
+// generation of the directory decided has been given up, whatever its epoch: it may even have removed the survivor.
 func ofOneGeneration(name string) bool {
-	return strings.HasPrefix(name, nodePrefix) || name == copysetsName
+	return strings.HasPrefix(name, nodePrefix) || name == copysetsName || lapses(name)
+}
+
+// lapses reports whether a record goes with its generation, even if the next has none in its place. A token does. A node's entry is still needed to reach it.
+func lapses(name string) bool {
+	kept := func(prefix string) bool { return strings.HasPrefix(name, prefix) }
+	return !slices.ContainsFunc([]string{rangePrefix, nodePrefix, addressPrefix, settingsName, copysetsName, blocksName}, kept)
 }
 
 var directoryRangeName = rangeName(keyspace.DirectoryRange)
