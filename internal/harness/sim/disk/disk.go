@@ -44,11 +44,17 @@ func (d *Disk) Unmount() {
 
 // Copy returns a disk with the same contents, synced and unsynced.
 func (d *Disk) Copy() *Disk {
-	if d.mounted != nil {
-		d.mounted.mu.Lock()
-		defer d.mounted.mu.Unlock()
-	}
+	defer d.lock()()
 	return &Disk{Size: d.Size, Free: d.Free, root: d.root.clone(map[*inode]*inode{})}
+}
+
+// lock keeps out Pebble's cleaner, if the disk is mounted.
+func (d *Disk) lock() (unlock func()) {
+	if d.mounted == nil {
+		return func() {}
+	}
+	d.mounted.mu.Lock()
+	return d.mounted.mu.Unlock
 }
 
 // LosePower drops or tears what was not synced. The disk must not be mounted.
@@ -57,8 +63,9 @@ func (d *Disk) LosePower(seed uint64) { d.root.losePower("/", seed) }
 // LoseUnsynced is the power cut that keeps nothing it need not.
 func (d *Disk) LoseUnsynced() { d.root.losePower("/", 0) }
 
-// Files lists the paths of all files that are not empty, in order. The disk must not be mounted.
+// Files lists the paths of all files that are not empty, in order.
 func (d *Disk) Files() []string {
+	defer d.lock()()
 	var paths []string
 	var walk func(string, *inode)
 	walk = func(at string, n *inode) {
@@ -75,6 +82,7 @@ func (d *Disk) Files() []string {
 
 // FlipBit damages one of Files, somewhere before any zeroes at its end.
 func (d *Disk) FlipBit(file string, seed uint64) {
+	defer d.lock()()
 	n := d.root.lookup(file)
 	used := len(n.data)
 	for used > 1 && n.data[used-1] == 0 {
@@ -88,10 +96,14 @@ func (d *Disk) FlipBit(file string, seed uint64) {
 }
 
 // Contents returns what one of Files holds.
-func (d *Disk) Contents(file string) []byte { return d.root.lookup(file).data }
+func (d *Disk) Contents(file string) []byte {
+	defer d.lock()()
+	return d.root.lookup(file).data
+}
 
 // Lose deletes one of Files for good.
 func (d *Disk) Lose(file string) {
+	defer d.lock()()
 	dir := d.root.lookup(path.Dir(file))
 	dir.change(rename{from: path.Base(file)})
 	dir.sync()
