@@ -48,8 +48,9 @@ type Config struct {
 
 // Links is a node's router.Links. It also serves the Links of other nodes.
 type Links struct {
-	cfg   Config
-	links sync.Map // keyspace.NodeID to *link
+	cfg       Config
+	links     sync.Map // keyspace.NodeID to *link
+	trustEnds func() time.Duration
 }
 
 // link is our dealings with one other node, both ways.
@@ -65,7 +66,7 @@ type link struct {
 // New registers with Mux, so it must be called before the network starts.
 func New(cfg Config) *Links {
 	cfg.Budget = cmp.Or(cfg.Budget, budget.New(budget.AmpleBytes))
-	l := &Links{cfg: cfg}
+	l := &Links{cfg: cfg, trustEnds: func() time.Duration { return 0 }}
 	cfg.Mux.Handle(peer.Request, func(from keyspace.NodeID, message []byte) error { return l.link(from).serve(message) })
 	cfg.Mux.Handle(peer.Reply, func(from keyspace.NodeID, message []byte) error { return l.link(from).settle(message) })
 	cfg.Mux.OnReset(func(node keyspace.NodeID) { l.link(node).client.Reset() })
@@ -82,12 +83,15 @@ func (l *Links) Send(node keyspace.NodeID, calls []*command.Call) {
 	}
 }
 
+// SetTrust is router.Router's, for the calls that Submit passes on. It must come before any.
+func (l *Links) SetTrust(ends func() time.Duration) { l.trustEnds = ends }
+
 // Submit serves the Go client's calls from the ranges led here. One that has Forward goes on to its leader: once,
 // and as it is, so that what becomes of it is still the fate of one copy.
 func (l *Links) Submit(calls []*command.Call) {
 	for _, c := range calls {
 		if c.Forward {
-			c.Caller = onward{l, c.Caller}
+			c.Caller, c.TrustEnds = onward{l, c.Caller}, l.trustEnds()
 		}
 	}
 	l.cfg.Host.Submit(calls)

@@ -161,6 +161,15 @@ func TestACallRunsNowhereOnceItsTokenMayHaveBeenRevoked(t *testing.T) {
 	}
 }
 
+func TestACallThatIsPassedOnHasItsNodesTrustAndNotItsClients(t *testing.T) {
+	a := newNode(1)
+	a.SetTrust(func() time.Duration { return time.Second })
+	a.Links.Submit([]*command.Call{{Request: command.Request{TrustEnds: time.Hour}, Forward: true}})
+	if ends := a.hosted[0].TrustEnds; ends != time.Second {
+		t.Errorf("its trust ends at %v", ends)
+	}
+}
+
 func TestAWriteFromALaterTimeIsTurnedBack(t *testing.T) {
 	a, b := meet(t, newNode(1), newNode(2))
 	a.clock.Observe(time.Hour)

@@ -3,6 +3,7 @@ package clientapi_test
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"net"
 	"strings"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/routing/stream"
 	larchpb "github.com/larchkv/larch/proto"
 )
@@ -91,6 +93,36 @@ func TestCallsBeyondTheirShareAreRefused(t *testing.T) {
 	if share := 16 << 20 / 16; len(kept) < 2 || len(kept) > 2+share/(16<<10) {
 		t.Errorf("%d calls were let in", len(kept))
 	}
+}
+
+func TestScansWithTheLongestBoundsDoNotBreakAFullConnection(t *testing.T) {
+	const calls = 128
+	kept, failures := make(chan *command.Call, 4*calls), make(chan error, calls)
+	api := larchpb.NewLarchClient(dial(t, setup{node: newNode(t, func(c *command.Call) { kept <- c }), memory: budget.New(16 << 20)}.listen(t)))
+	for range calls {
+		go func() {
+			_, err := api.Scan(t.Context(), &larchpb.ScanRequest{Start: []byte(strings.Repeat("a", 1<<10)), End: []byte(strings.Repeat("b", 1<<10))})
+			failures <- err
+		}()
+	}
+	for range calls / 4 {
+		if err := <-failures; status.Code(err) != codes.Aborted {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestAConnectionThatOnlyResetsItsCallsIsClosed(t *testing.T) {
+	c := newCaller(t, setup{node: newNode(t, nil)}.listen(t))
+	for range 2048 {
+		c.begin(1, "", 0)
+		_ = c.framer.WriteRSTStream(2*c.calls-1, http2.ErrCodeCancel) // if it fails, the connection is closed
+	}
+	var shown error
+	if c.connected() {
+		shown = errors.New("all of it was read")
+	}
+	knownissue.Expect(t, "flood-outlasts-flooder", shown)
 }
 
 func TestOneUnfinishedCallEndsABusyConnection(t *testing.T) {

@@ -77,8 +77,11 @@ func admit(guard tap.ServerInHandle) tap.ServerInHandle {
 		}
 		k, window := &grpcCall{conn: c, bytes: callBytes, window: smallBytes, size: unknownSize, begun: make(chan struct{})}, smallBytes
 		k.sent = c.input.Sent()
-		if info.FullMethodName == larchpb.Larch_Set_FullMethodName {
+		switch info.FullMethodName { // any valid request must fit
+		case larchpb.Larch_Set_FullMethodName:
 			window = windowBytes
+		case larchpb.Larch_Scan_FullMethodName:
+			window = 2 * smallBytes
 		}
 		c.mu.Lock()
 		defer c.mu.Unlock()

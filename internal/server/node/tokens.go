@@ -106,6 +106,7 @@ func (t *tokens) follow(rt sched.Runtime, m *core.Member) {
 	cache := m.Directory.Cache
 	t.clock = func() moment { return moment{rt.Now(), time.Duration(time.Now().UnixNano()), m.Clock.Now()} }
 	m.Router.SetTrust(t.trustEnds)
+	m.Links.SetTrust(t.trustEnds)
 	m.Directory.OnChange(func(records []command.Record) {
 		t.mu.Lock()
 		defer t.mu.Unlock()

@@ -130,6 +130,15 @@ func TestNeighboursMakeUpForALeapOfClusterTime(t *testing.T) {
 	}
 }
 
+func TestANodeThatKeptRunningStaysSureThroughALeap(t *testing.T) {
+	l := newListener(t)
+	var shown error
+	if l.now.cluster += auth.Trust; !l.sure() {
+		shown = errors.New("it refuses tokens until its neighbours have answered")
+	}
+	knownissue.Expect(t, "leap-refuses-tokens", shown)
+}
+
 // It is in just the state of a node that was never suspended.
 func TestAMachineThatWakesAloneWithItsClocksStoppedIsUnsure(t *testing.T) {
 	l := newListener(t)

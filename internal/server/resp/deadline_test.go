@@ -196,6 +196,19 @@ func TestWhatIsCountedAsRefusedHasChangedNothingAndHasAnEnd(t *testing.T) {
 	}
 }
 
+func TestAPauseInALibrarysPipelineDoesNotHideItsWrite(t *testing.T) {
+	t.Parallel()
+	const reads = 24
+	c := serve(t, sluggish(DefaultTimeout/16), Config{Timeout: DefaultTimeout}).dial(t)
+	c.script("CLIENT SETINFO LIB-NAME go-redis => OK", "INCR n => 1")
+	time.Sleep(50 * time.Millisecond)
+	c.send(numbered("STOCK.HOLDS slow%d", reads)...)
+	for range reads - 1 {
+		c.reply()
+	}
+	c.expect("-TRYAGAIN")
+}
+
 func TestAPipelineThatOnlyReadsIsSlowedAndNotRefused(t *testing.T) {
 	t.Parallel()
 	const reads = 32

@@ -69,7 +69,8 @@ func (c *conn) fill() error {
 		return err
 	}
 	midCommand := c.parser.midCommand()
-	p.wrote = p.wrote && (p.dryAt.IsZero() || midCommand || !p.idle())
+	paused := p.habit == resends && p.now.Sub(p.dryAt) < p.timeout // so this may be more of the same pipeline
+	p.wrote = p.wrote && (p.dryAt.IsZero() || midCommand || !p.idle() || paused)
 	p.received(n, c.Socket.Arrived(), midCommand)
 	c.parser.filled(n)
 	c.joined, c.issuedAt = c.server.node.Load() != nil, c.Socket.Input.Sent()
