@@ -19,6 +19,9 @@ const (
 // GenerationOf returns the generation of an epoch, of a replica id, or of a version of the directory.
 func GenerationOf[N ~uint64](n N) Generation { return Generation(n >> generationShift) }
 
+// FirstIncarnation is later than those of nodes that joined in earlier generations, which lie more seconds apart than nodes reboot.
+func (g Generation) FirstIncarnation() Incarnation { return Incarnation(g) << generationShift }
+
 // Reformed returns d with one member, under a new replica id, in a later generation that is at least the one given.
 func (d *Descriptor) Reformed(node NodeID, store StoreID, least Generation) *Descriptor {
 	generation := max(least, GenerationOf(d.Epoch)+1)

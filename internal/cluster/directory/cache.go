@@ -167,9 +167,11 @@ func (c *Cache) Apply(records []command.Record, through uint64) {
 			changed = append(changed, rec)
 		}
 	}
-	c.fleet.Store(c.Fleet().with(changed))
 	if keyspace.GenerationOf(through) > keyspace.GenerationOf(c.Version()) {
 		changed = append(changed, c.dropLapsed(keyspace.GenerationOf(through))...)
+		c.fleet.Store(new(Fleet).with(c.essentials.Values()))
+	} else {
+		c.fleet.Store(c.Fleet().with(changed))
 	}
 	c.version.Store(max(c.Version(), through))
 	listeners := c.listeners
@@ -184,7 +186,7 @@ func (c *Cache) Apply(records []command.Record, through uint64) {
 // dropLapsed removes the records that end as a generation begins, and returns them empty.
 func (c *Cache) dropLapsed(begun keyspace.Generation) (dropped []command.Record) {
 	for _, rec := range c.essentials.Values() {
-		if lapses(rec.Name) && keyspace.GenerationOf(rec.Version) < begun {
+		if lapses(rec) && keyspace.GenerationOf(rec.Version) < begun {
 			c.essentials.Delete(rec.Name)
 			c.byVersion.Delete(rec.Version)
 			dropped = append(dropped, command.Record{Name: rec.Name})
@@ -211,10 +213,10 @@ func (c *Cache) applyUnversioned(records ...command.Record) {
 func (c *Cache) put(rec command.Record) bool {
 	old := c.get(rec.Name)
 	order := cmp.Or(cmp.Compare(rec.Epoch, old.Epoch), cmp.Compare(rec.Version, old.Version))
-	if rec.Version != 0 && ofOneGeneration(rec.Name) {
+	if rec.Version != 0 && (ofOneGeneration(rec.Name) || lapses(old)) {
 		order = cmp.Or(cmp.Compare(keyspace.GenerationOf(rec.Version), keyspace.GenerationOf(old.Version)), order)
 	}
-	if order <= 0 || rec.Version != 0 && c.givenUp(rec.Version) && lapses(rec.Name) {
+	if order <= 0 || rec.Version != 0 && c.givenUp(rec.Version) && lapses(rec) {
 		return false
 	}
 	c.byVersion.Delete(old.Version)

@@ -536,6 +536,28 @@ func TestAnOlderCopyIsStillKnownAfterTheClustersOwnReform(t *testing.T) {
 	}
 }
 
+func TestAnIDThatIsGivenOutAgainInheritsNothingFromTheNodeThatWasGivenUp(t *testing.T) {
+	c := newTestCluster(t, 3)
+	old := Node{ID: 4, Addr: "old", Store: keyspace.StoreID{Disk: 4, Incarnation: 1<<32 - 1}}
+	c.nodes[2].dead = true
+	c.publish(address{node: 2, addr: "second"}.record(1))
+	c.run(time.Second)
+	n1, n3 := c.divide(func(*testNode) {
+		c.publish(address{node: 2, addr: "third"}.record(2))
+		c.publish(old.record(1))
+		c.publish(address{node: 4, addr: "moved"}.record(1))
+	})
+	c.publish(Node{ID: 4, Addr: "new", Store: keyspace.StoreID{Disk: 5}}.record(1))
+	if first := n3.welcome(4).Predecessor().Incarnation; first < old.Store.Incarnation {
+		t.Errorf("the new node's incarnations begin after %d", first)
+	}
+	n1 = c.start(n1.cfg.Self, n1.files)
+	c.run(10 * time.Second)
+	if n, _ := n1.Fleet().Node(4); n.Addr != "new" || !slices.Equal(n1.Addresses(), n3.Addresses()) {
+		t.Errorf("the node that has returned has n4 at %s, and the moves %v", n.Addr, n1.Addresses())
+	}
+}
+
 func TestANodeThatTheSurvivorNeverHeardOfReturns(t *testing.T) {
 	late := Node{ID: 4, Addr: "late", Store: keyspace.StoreID{Disk: 4}}
 	for _, reused := range []bool{false, true} {

@@ -35,6 +35,14 @@ func (w Welcome) Fleet() *Fleet {
 	return c.Fleet()
 }
 
+// Predecessor returns the store that an admitted node's incarnation must come after. A directory that has been
+// reformed may not know who had the id before, or how far that node came, so it counts from its generation.
+func (w Welcome) Predecessor() keyspace.StoreID {
+	n, _ := w.Fleet().Node(w.Node)
+	n.Store.Incarnation = max(n.Store.Incarnation, keyspace.GenerationOf(w.version()).FirstIncarnation())
+	return n.Store
+}
+
 // version is that of the latest record, which shows the generation of the seed's directory.
 func (w Welcome) version() (version uint64) {
 	for _, rec := range w.Records {
@@ -167,7 +175,7 @@ func (d *Directory) believe(w Welcome) {
 	givenUp := d.givenUp(w.version())
 	for _, rec := range w.Records {
 		switch {
-		case lapses(rec.Name) && d.givenUp(rec.Version):
+		case lapses(rec) && d.givenUp(rec.Version):
 		case ofOneGeneration(rec.Name) && givenUp && d.Record(rec.Name).Epoch != 0:
 		default:
 			news = append(news, rec)

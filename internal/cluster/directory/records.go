@@ -119,16 +119,21 @@ func essential(name string) bool {
 	return !strings.HasPrefix(name, rangePrefix) || name == directoryRangeName
 }
 
-// ofOneGeneration reports whether a record is the directory's own decision, and not a range's or a node's. What an earlier
+// ofOneGeneration reports whether a record is the directory's own decision about the nodes. What an earlier
 // generation of the directory decided has been given up, whatever its epoch: it may even have removed the survivor.
 func ofOneGeneration(name string) bool {
-	return strings.HasPrefix(name, nodePrefix) || name == copysetsName || lapses(name)
+	return hasPrefix(name, nodePrefix, copysetsName)
 }
 
-// lapses reports whether a record goes with its generation, even if the next has none in its place. A token does. A node's entry is still needed to reach it.
-func lapses(name string) bool {
-	kept := func(prefix string) bool { return strings.HasPrefix(name, prefix) }
-	return !slices.ContainsFunc([]string{rangePrefix, nodePrefix, addressPrefix, settingsName, copysetsName, blocksName}, kept)
+// lapses reports whether a record goes with its generation, even if the next has none in its place. A token does. So does a published address,
+// since its id may have been given out again, and its node claims it anew otherwise. A node's entry is still needed to reach it.
+func lapses(rec command.Record) bool {
+	return !hasPrefix(rec.Name, rangePrefix, nodePrefix, addressPrefix, settingsName, copysetsName, blocksName) ||
+		hasPrefix(rec.Name, addressPrefix) && rec.Version != 0
+}
+
+func hasPrefix(name string, prefixes ...string) bool {
+	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 }
 
 var directoryRangeName = rangeName(keyspace.DirectoryRange)

@@ -173,9 +173,7 @@ func (c *Core) Join(w directory.Welcome) error {
 	if err := w.Save(c.store); err != nil {
 		return err
 	}
-	fleet := w.Fleet()
-	previous, _ := fleet.Node(w.Node)
-	return c.adopt(w.Cluster, w.Node, previous.Store, fleet.Settings)
+	return c.adopt(w.Cluster, w.Node, w.Predecessor(), w.Fleet().Settings)
 }
 
 func (c *Core) adopt(cluster uint64, id keyspace.NodeID, previous keyspace.StoreID, settings directory.Settings) error {
