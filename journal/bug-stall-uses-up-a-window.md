@@ -12,4 +12,5 @@
 
 **Cost.** Up to 32 stretches in a range's state. With more in two windows, the closest are joined, and the ids between them last a little longer.
 
-**Tried and failed.** Nothing.
+**Tried and failed.** At first only time that was regained counted as a stall. A second independent tester paused every node while no entry waited, so that the clock ran on, and the name
+was forgotten as before. An entry that comes half a second after it was due now declares a stall too (`Stamp.Unseen`). That is the scenario's last story.

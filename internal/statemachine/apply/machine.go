@@ -164,8 +164,8 @@ func (m *Machine) advanceTime(s entry.Stamp) {
 	m.meta.Now = max(s.Now, m.meta.Now+s.Elapsed)
 	m.meta.Horizon = max(m.meta.Horizon, m.meta.Now-m.meta.Window)
 	m.meta.Expiries.Pass(m.meta.Clock)
-	if m.dedup.Margin = s.Margin; s.Regained > 0 {
-		m.dedup.NoteStall(m.meta.Clock - s.Elapsed - s.Unsettled)
+	if m.dedup.Margin = s.Margin; s.Unseen > 0 {
+		m.dedup.NoteStall(m.meta.Clock - s.Unseen)
 	}
 	m.dedup.Advance()
 	m.shared.clock.Store(int64(m.meta.Clock))

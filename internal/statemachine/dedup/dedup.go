@@ -62,7 +62,7 @@ func (t *Table) oldest(asOf time.Duration) time.Duration {
 // maxStalls bounds Meta.Stalls. Beyond it the two closest are joined, and the ids between them last longer.
 const maxStalls = 32
 
-// NoteStall is for an entry that regains time, before Advance. A hold that fell due since a time of the range's clock ends only with that entry.
+// NoteStall is for an entry that comes late or regains time, before Advance. A hold that fell due since a time of the range's clock ends only with that entry.
 func (t *Table) NoteStall(from time.Duration) {
 	stalls := append(slices.Clone(t.meta.Stalls), statedb.Stall{From: from, To: t.settled()})
 	if len(stalls) > maxStalls {

@@ -30,8 +30,9 @@ type Stamp struct {
 	// It stood for the sake of Late, each of which is listed once, and lasts that much longer.
 	Regained time.Duration
 	Late     []Name
-	// Unsettled is then the Elapsed of the entries that waited. Reads have missed the holds that those expired.
-	Unsettled time.Duration
+	// Unseen is how far back from the new reading of the clock there may be expiries that reads have missed.
+	// It is zero if the range has kept up with its clock, and covers any time that is regained.
+	Unseen time.Duration
 }
 
 // Name is an id of a key's or, without one, a token.
@@ -74,7 +75,8 @@ func (s *Stamp) Regain(lost time.Duration, entries []*pb.Entry) {
 			return
 		}
 	}
-	s.Elapsed, s.Regained, s.Late, s.Unsettled = s.Elapsed+lost, lost, names, unsettled
+	s.Elapsed, s.Regained, s.Late = s.Elapsed+lost, lost, names
+	s.Unseen = s.Elapsed + unsettled
 }
 
 // MaxMargin bounds a Stamp's Margin.
@@ -133,10 +135,10 @@ func (f *Refund) Size() int { return len(f.Key) + len(f.ID) + 48 }
 func header(b []byte, kind Kind, s Stamp) []byte {
 	b = wire.Int(wire.Int(append(b, byte(kind)), s.Elapsed), s.Margin.Milliseconds())
 	b = wire.Bool(wire.Int(wire.Int(b, s.Now), s.Window.Milliseconds()), s.Full)
-	if b = wire.Int(b, s.Regained.Milliseconds()); s.Regained == 0 {
+	if b = wire.Int(b, s.Unseen); s.Unseen == 0 {
 		return b
 	}
-	b = wire.Len(wire.Int(b, s.Unsettled), len(s.Late))
+	b = wire.Len(wire.Int(b, s.Regained.Milliseconds()), len(s.Late))
 	for _, n := range s.Late {
 		b = wire.Uint(wire.Fixed(wire.Bytes(wire.Bytes(b, n.Key), n.ID), n.Token.Sender), n.Token.Serial)
 	}
@@ -214,8 +216,8 @@ func Decode(e *pb.Entry) (Entry, error) {
 	out.Kind = Kind(r.Byte())
 	out.Elapsed, out.Margin = time.Duration(r.Int()), time.Duration(r.Int())*time.Millisecond
 	out.Now, out.Window, out.Full = time.Duration(r.Int()), time.Duration(r.Int())*time.Millisecond, r.Bool()
-	if out.Regained = time.Duration(r.Int()) * time.Millisecond; out.Regained != 0 {
-		out.Unsettled = time.Duration(r.Int())
+	if out.Unseen = time.Duration(r.Int()); out.Unseen != 0 {
+		out.Regained = time.Duration(r.Int()) * time.Millisecond
 		for n := r.Len(); n > 0 && r.Err() == nil; n-- {
 			out.Late = append(out.Late, Name{r.Text(), r.Text(), command.Token{Sender: r.Fixed(), Serial: r.Uint()}})
 		}
