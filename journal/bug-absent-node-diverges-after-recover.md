@@ -10,3 +10,5 @@ Placement used to leave a range as it was while every copyset had a node down. I
 **Test.** The scenarios `recover-shuts-out-absent` and `recover-ends-waits`, and the mutant `halted-replica-votes`.
 
 **Cost.** Ending a wait now copies the range to its other members, where it used to take an election. Until the first copy has been made, writes are on one disk.
+
+**Found by.** An independent review.

@@ -9,3 +9,5 @@
 **Test.** The scenario `activate-through-stale-node`.
 
 **Cost.** One read of the directory.
+
+**Found by.** An independent review.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tried and failed.** Nothing.
+
+**Found by.** An independent review.

@@ -11,3 +11,5 @@ The review also suspected `GoAll` with a nil callback. It was right: the command
 **Test.** `TestACallbackThatRetriesDoesNotDeepenTheStack` and `TestANilCallbackHoldsUpNoOtherAnswer`. Both failed without the fix.
 
 **Cost.** Two atomic additions for each `GoAll`, and a goroutine for each such failure. **Tried and failed.** Nothing.
+
+**Found by.** An independent review.

@@ -9,3 +9,5 @@
 **Test.** `TestAListingThatQuitsLeavesItsPageToTheRouter`, which failed under the race detector without the fix.
 
 **Cost.** None. **Tried and failed.** Nothing.
+
+**Found by.** An independent review.

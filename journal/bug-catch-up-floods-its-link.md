@@ -15,3 +15,5 @@ same two nodes get on with others.
 
 **Tried and failed.** At first the follower still took 44 to 56 s. The answer to an empty append made raft run ahead, so that the next entries left a gap and were
 sent in vain: 32 MB in one run. Raft is now set back whenever a message is acknowledged.
+
+**Found by.** An independent review.

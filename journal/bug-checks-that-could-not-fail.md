@@ -16,3 +16,5 @@
 **Cost.** One more build of the dependencies in `make test`.
 
 **Tried and failed.** Nothing.
+
+**Found by.** An independent review.

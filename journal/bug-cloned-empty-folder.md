@@ -12,3 +12,5 @@ So clones differ before they are named to `init` or ask to join, and nothing has
 **Cost.** One more field in the label, in format 6. A node whose address is changed in the middle of an interrupted `init` is no longer the one that it named.
 
 **Tried and failed.** An independent review had `init` refuse equal ids, which misses clones that join later. Drawing a new id at every start was rejected: an `init` that a restart had cut off could not be finished.
+
+**Found by.** An independent review.

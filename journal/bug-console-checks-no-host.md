@@ -9,3 +9,5 @@
 **Test.** `TestAnOpenConsoleOnLoopbackAnswersOnlyToItsOwnNames`.
 
 **Cost.** A proxy in front of such a port must not pass its own name on.
+
+**Found by.** An independent review.

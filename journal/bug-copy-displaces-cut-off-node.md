@@ -12,3 +12,5 @@ goes on, in a later incarnation, and catches up as an old disk does. The copy fi
 **Cost.** One call a second from a process that has moved, to its old address. If either process is restarted meanwhile, the move stands.
 
 **Tried and failed.** Keeping the old address on disk, by reading: a cluster that had really moved would then give way to its old machines, at its next restart.
+
+**Found by.** An independent review.

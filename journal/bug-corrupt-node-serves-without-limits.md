@@ -9,3 +9,5 @@
 **Test.** `TestANodeWithACorruptStoreBoundsItsCallers`.
 
 **Cost.** None.
+
+**Found by.** An independent review.

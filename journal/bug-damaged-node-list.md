@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Tried and failed.** Nothing. Believing the peers that dial it was rejected: copies of their folders dial too.
+
+**Found by.** An independent review.

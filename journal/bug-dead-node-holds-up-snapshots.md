@@ -11,3 +11,5 @@
 **Cost.** A node that sends to several at once may hold up to twice as many chunks of 128 KiB.
 
 **Tried and failed.** Nothing.
+
+**Found by.** An independent review.

@@ -10,3 +10,5 @@ To look at every key first would not do, since a key can change its kind between
 **Test.** `TestADeleteOfBothKindsCountsThePlainKeys`. `TestErrorCodes` had required the `UNKNOWN`, and now does so only if a key is out of reach.
 
 **Cost.** None.
+
+**Found by.** An independent review.

@@ -11,3 +11,5 @@
 **Cost.** A node exits at one passing error, as it always has for its log.
 
 **Tried and failed.** Nothing.
+
+**Found by.** An independent review.

@@ -13,3 +13,5 @@ A request that has a `SET` is still refused whole, since its value would take a 
 **Cost.** One more code, in the new disk and wire formats. Commands that wait behind a refusal are now tried in turn.
 
 **Tried and failed.** The review tried refusing the whole request if any of it would waste space. That refused the sale of a live hold whenever it was pipelined with the release of an unknown one.
+
+**Found by.** An independent review.

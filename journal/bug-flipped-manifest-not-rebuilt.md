@@ -12,3 +12,5 @@ since a table is deleted only after the record that gives it up has been synced.
 **Cost.** None.
 
 **Tried and failed.** Nothing.
+
+**Found by.** An independent review.

@@ -10,3 +10,5 @@
 **Test.** `TestStrangersThatHaveGoneKeepNoProbeWaiting`.
 
 **Cost.** None.
+
+**Found by.** An independent review.

@@ -15,3 +15,5 @@ waits so long, that is the old test. A crowd of which nothing was served now com
 So there the old bound could not be met. The new test passed all three times.
 
 **Since then.** [An independent review](changed-tests.md) found that this excused too much. The readers now come again until a round meets the old bound. On such starved cores their first did, three times of three.
+
+**Found by.** An independent review.

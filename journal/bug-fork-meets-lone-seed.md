@@ -13,3 +13,5 @@ A record on disk would not help a node that has restarted, since the real surviv
 **What to do.** Make staging clusters with `larch export` and `larch import`, and give them a certificate authority of their own.
 
 **Test.** The scenario `known-issue-fork-meets-lone-seed` is expected to fail. The twin is the last story of `forked-copy-reformed`.
+
+**Found by.** Its developer, while mending other bugs.

@@ -11,3 +11,5 @@
 **Cost.** One byte in each Raft message, in wire format 7. While a range has one full member and another that is stalled or awaits a snapshot, it takes only deletes and the ends of holds.
 
 **Tried and failed.** Nothing.
+
+**Found by.** An independent review.

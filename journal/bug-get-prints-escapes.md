@@ -9,3 +9,5 @@
 **Test.** `TestKeysAndValuesCannotDriveATerminal`.
 
 **Cost.** None.
+
+**Found by.** An independent review.

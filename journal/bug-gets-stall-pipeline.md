@@ -8,3 +8,5 @@ sixteenfold after each quarter of that without an outcome, unless memory is shor
 **Test.** `TestOneDeadlineRunsThroughEveryQueue`, in its two cases of `GET`s.
 
 **Cost.** A leader that is silent for that long is asked for more values at once.
+
+**Found by.** An independent review.

@@ -10,3 +10,5 @@ brings no data may have 512 bytes, and [there may be only a few](bug-key-updates
 **Test.** `TestEveryPortBoundsAHandshake`, `TestAPeersHandshakeIsBounded`, `TestTLSGathersNoMessageAfterItsHandshake`.
 
 **Cost.** A client whose hello and certificates exceed 16 KiB is refused.
+
+**Found by.** An independent review.

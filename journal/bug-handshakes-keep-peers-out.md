@@ -15,3 +15,5 @@ do not wait behind those that have yet to begin. The restarted node now serves i
 **Cost.** While a host sends more handshakes than can be computed, its oldest fail.
 
 **Not mended.** A stranger at a peer's own address cannot be told from it until the work is done.
+
+**Found by.** An independent review.

@@ -16,3 +16,5 @@ The mutant is `held-recount`, which the simulator now catches too: see [the gap 
 **Cost.** A few comparisons for each row that is written. If another bug ever breaks the counts, it stops every replica that meets it, where it used to give a wrong answer.
 
 **Tried and failed.** Nothing.
+
+**Found by.** An independent review.

@@ -14,3 +14,5 @@
 **Tried and failed.** With an entry every 200 ms, simulated clusters never came to rest.
 
 **What is left.** A reboot of all a range's machines still loses up to a second, and [the outage itself](bug-outage-stops-time.md).
+
+**Found by.** An independent review.

@@ -8,3 +8,5 @@ it has given up waiting for one copy of a write, and the next is refused. That a
 **Fix.** The test makes as many holds, and still allows no refusal, in batches of 125. It then passed under that load, in one run.
 
 **Cost.** None.
+
+**Found by.** An independent review.

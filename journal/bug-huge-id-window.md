@@ -12,3 +12,5 @@ The router's deadline had the same mistake, for a Go client with `WithTimeout(ma
 **Cost.** Windows between 30 days and a century, which worked, are refused too.
 
 **Tried and failed.** Nothing.
+
+**Found by.** An independent review.

@@ -12,3 +12,5 @@ But its answer to the leader's heartbeats, which would have ended the old term, 
 **Cost.** One election in each range that this befalls.
 
 **Tried and failed.** Nothing.
+
+**Found by.** An independent review.

@@ -11,3 +11,5 @@
 **Cost.** The writes that it had proposed end in doubt, and are sent again.
 
 **Tried and failed.** Nothing.
+
+**Found by.** An independent review.

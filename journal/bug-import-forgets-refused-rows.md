@@ -12,3 +12,5 @@ Every later run names them again and fails, even one that has nothing left to se
 **Cost.** The record can grow to about half a megabyte, and is written every 64 blocks. With `--json` the rows go to standard error, `earlier` no longer counts refused rows, and there are two more fields.
 
 **Tried and failed.** Nothing.
+
+**Found by.** An independent review.

@@ -14,3 +14,5 @@ and strangers share 40,000 reads a second on gRPC and 2,000 requests a second on
 `TestStrangersShareAFewReads`, `TestStrangersOnTheHTTPPortTakeTurns`.
 
 **Cost.** A buffer of 4 KiB for each TLS connection, and up to two reads of the socket for a full record. A crowd of new connections gets a quarter of the processors for its handshakes. Speed was not measured.
+
+**Found by.** An independent review.

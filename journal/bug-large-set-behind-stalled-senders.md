@@ -8,3 +8,5 @@ The stalled senders that are still in the queue leave it in the same way, so the
 **Test.** `TestOneDeadlineRunsThroughEveryQueue`, in its cases of memory.
 
 **Cost.** In a flood of large writes, those that would have waited for over 2.5 s are refused.
+
+**Found by.** An independent review.

@@ -12,3 +12,5 @@ No sync of a file that is in use is ever tried twice.
 **Cost.** None. A node that waits to start serves nothing. On a file system that reports a want of space only at a sync, a node still exits, and then waits at its next start.
 
 **Tried and failed.** Nothing.
+
+**Found by.** An independent review.

@@ -16,3 +16,5 @@ other calls find the new leader sooner. A link still forgets a copy after 3 to 6
 
 **Tried and failed.** Taking every late `Done`. The first copy of a lone stock command stores no token, so a `COMMIT` was answered `NOHOLD`, and its second
 copy then sold the hold, which had been made meanwhile. Seed 35 of the simulator found that, and `TestALateAnswerThatLeftNoTraceIsNotTaken` keeps it.
+
+**Found by.** An independent review.

@@ -18,3 +18,5 @@ beyond the margin lengthened its holds and ids by the excess, [until that was re
 
 **Tried and failed.** A margin of 550 ms, which gave a new leader an allowance of its own, made names outlast what the scenario `forgotten-stays-forgotten` allows. A follower
 now allows nothing for any entry but the last.
+
+**Found by.** An independent review.

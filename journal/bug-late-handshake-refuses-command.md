@@ -10,3 +10,5 @@ last message. An idle node answered `TRYAGAIN`, five times of five. It came with
 **Test.** `TestACommandThatComesWithALateHandshakeIsNotLate`.
 
 **Cost.** None.
+
+**Found by.** An independent review.

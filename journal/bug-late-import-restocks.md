@@ -22,3 +22,5 @@ The client's stream is as it was, since an older node refuses that condition.
 A run retries a block for a minute even where the id window is short.
 
 **Tried and failed.** The review tried keeping every load's record for 60 days. That kept each loaded range writing entries, so that simulated clusters never settled, and it refused nothing that came later still.
+
+**Found by.** An independent review.

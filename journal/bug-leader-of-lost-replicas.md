@@ -10,3 +10,5 @@ that could commit nothing, and `status --wait` failed.
 **Test.** `TestAnIdleLeaderStepsDownOnceItsMajorityIsLost`.
 
 **Cost.** None.
+
+**Found by.** Its developer, while mending other bugs.

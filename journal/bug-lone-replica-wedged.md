@@ -9,3 +9,5 @@
 **Test.** The scenario `recover-lone-replica`, and the mutant `lone-replica-hides-its-wait`.
 
 **Cost.** None.
+
+**Found by.** An independent review.

@@ -7,3 +7,5 @@
 **Fix.** The option is cut to a year, as a context's deadline already was.
 
 **Test.** `TestTheLongestTimeoutDoesNotOverflow`, which failed without the fix. **Cost.** None.
+
+**Found by.** An independent review.

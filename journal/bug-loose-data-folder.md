@@ -11,3 +11,5 @@
 **Cost.** On a loose volume that belongs to another user, `--data` must name a folder inside it.
 
 **Tried and failed.** Nothing.
+
+**Found by.** An independent review.

@@ -10,3 +10,5 @@ So it does that only when every node answers, or an empty folder does at its add
 **Test.** `TestRecoverARangeThatHasNoReplicaLeft` and `TestRecoveryPlans`.
 
 **Cost.** None. A disk that was only unmounted, and comes back afterwards, has its replicas written to `aside/`.
+
+**Found by.** An independent review.

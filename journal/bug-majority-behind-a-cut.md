@@ -13,3 +13,5 @@ No message passes between the sides, so each must act as in its twin, and both a
 **What to do.** Make sure that the missing nodes are down before you confirm.
 
 **Test.** The scenario `known-issue-majority-behind-a-cut` is expected to fail.
+
+**Found by.** Its developer, while mending other bugs.

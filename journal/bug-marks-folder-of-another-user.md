@@ -11,3 +11,5 @@
 **Cost.** Whoever makes the default folder first keeps the node from starting, until it is removed or `--marks` names one in `/run`, as the systemd unit does.
 
 **Tried and failed.** Nothing.
+
+**Found by.** An independent review.

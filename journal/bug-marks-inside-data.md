@@ -5,3 +5,5 @@
 **Cause**, **fix**, **test** and **cost** are those of [any mark that is rolled back](bug-old-disk-with-its-mark.md). Such a `--marks` is now safe, and so is not refused.
 
 **Tried and failed.** An independent review refused the flag by comparing paths. That misses a symbolic link, a bind mount, and a folder beside the data on the same volume.
+
+**Found by.** An independent review.

@@ -12,3 +12,5 @@ The first is one pause and one crash, after which B and C must serve. So they se
 **What was mended.** Every way of putting a mark back [short of that](bug-old-disk-with-its-mark.md).
 
 **Test.** `TestAMachineThatIsResumedFromAnImageOfItsMemoryIsNotTrusted`, which is expected to fail.
+
+**Found by.** An independent review.

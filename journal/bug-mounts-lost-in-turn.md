@@ -9,3 +9,5 @@
 **What to do.** `larch recover` ends the wait. Have the service manager require the mount before it starts a node, as `deploy/larch.service` does.
 
 **Test.** The scenario `known-issue-mounts-lost-in-turn` is expected to fail.
+
+**Found by.** An independent review.

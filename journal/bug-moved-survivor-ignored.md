@@ -14,3 +14,5 @@ it can show that a folder is not the latest, but here it is the latest in both t
 **What to do.** Keep the survivor at its old address for as long as the lost nodes may return, or empty the lost nodes' folders before they start. One of them that returns alone does believe the survivor.
 
 **Test.** The scenario `known-issue-moved-survivor-ignored` is expected to fail. The twin is in `forked-copy-reformed`.
+
+**Found by.** Its developer, while mending other bugs.

@@ -9,3 +9,5 @@
 **Test.** `TestNumbersAndFlagsAreReadAsRedisReadsThem`.
 
 **Cost.** A program that pads its numbers with zeros now gets `ERR`.
+
+**Found by.** An independent review.

@@ -21,3 +21,5 @@ the process, as in most containers; and always on a system without tmpfs.
 
 **Tried and failed.** An independent review tied the mark to its inode alone, which misses an overwrite and a volume's snapshot.
 A machine that is resumed from an image of its memory is [still open](bug-memory-image.md).
+
+**Found by.** An independent review.

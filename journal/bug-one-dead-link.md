@@ -30,3 +30,5 @@ Among three nodes, one leads every range for as long as a link is dead. A client
 
 And a client's probes did not count as questions. So a leader that fell silent just after an answer never seemed to owe one, and five clients of eight never asked
 for forwarding. An independent attack found that; `TestALeaderThatFallsSilentJustAfterAnAnswerIsReachedThroughAFollower` holds it.
+
+**Found by.** An independent review.

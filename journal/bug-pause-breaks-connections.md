@@ -9,3 +9,5 @@
 **Test.** `TestCommandsThatWaitedThroughAPauseAreDropped` and `TestAPauseIsJudgedByTheClustersIDWindow` required a closed connection. They now require the refusal, and that nothing was applied.
 
 **Cost.** None.
+
+**Found by.** An independent review.

@@ -11,3 +11,5 @@
 **Cost.** Two new kinds of message, in wire format 7.
 
 **Tried and failed.** Having the leader send a learner only what is on its own disk was tried by an independent review, and left some ranges stranded.
+
+**Found by.** An independent review.

@@ -12,3 +12,5 @@ a firewall are equally silent. A longer wait only moves the moment at which the 
 **Fix, in part.** Whoever runs the roll can see all the nodes. `deploy/roll.sh` now runs `larch status --wait` after each machine. An orchestrator that goes by `/readyz` alone is still exposed. No answer is wrong either way.
 
 **Test.** The scenario `known-issue-ready-while-cut-off` is expected to fail. The twin is `ready-without-the-others`.
+
+**Found by.** An independent review.

@@ -12,3 +12,5 @@ A right answer counts for more than availability, so the wait stays.
 **What to do.** `larch recover` ends the wait. After replacing a disk, reboot nothing until `larch status --wait` succeeds.
 
 **Test.** The scenario `known-issue-reboot-after-new-disk` is expected to fail.
+
+**Found by.** An independent review.

@@ -12,3 +12,5 @@ A right answer counts for more than availability, so the wait stays.
 **What to do.** Bring the absent node back. If you know that the disk was not rolled back, `larch recover` ends the wait. Reboot only after `larch status --wait`.
 
 **Test.** The scenario `known-issue-reboot-while-one-away` is expected to fail. The twin is in `old-disk`.
+
+**Found by.** An independent review.

@@ -9,3 +9,5 @@
 **Test.** The scenario `recover-keeps-best-log`, and `TestRecoveryPlans`.
 
 **Cost.** See [the bug of the absent node](bug-absent-node-diverges-after-recover.md).
+
+**Found by.** An independent review.

@@ -11,3 +11,5 @@
 **Cost.** None. That left [a node that had yet to ask](bug-recover-outruns-newcomer.md).
 
 **Tried and failed.** Listing such a member without that check lets a staging cluster's new node in.
+
+**Found by.** An independent review.

@@ -10,3 +10,5 @@ The plan says beforehand whose keys go back. If the child still has a replica, t
 **Test.** The scenarios `recover-reclaims-child` and `recover-spares-living-child`, the mutants `reclaimed-child-lives-on` and `reform-takes-living-childs-keys`, and `TestRecoveryPlans`.
 
 **Cost.** The child's record stays in the directory range, unused.
+
+**Found by.** An independent review.

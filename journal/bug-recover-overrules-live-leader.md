@@ -10,3 +10,5 @@ A refusal makes it ask after that leader, so one that has stepped down holds `re
 **Test.** The scenario `recover-meets-live-leader`, the mutant `reform-overrules-leader`, and `TestRecoveryPlans`.
 
 **Cost.** A node that sends heartbeats but does not answer the operator must be stopped before its ranges can be recovered.
+
+**Found by.** An independent review.

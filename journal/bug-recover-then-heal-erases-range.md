@@ -25,3 +25,5 @@ The same holds of a majority that returns, for as long as it takes to hear from 
 **What is left.** A survivor that was an old copy can be told so by a node that returns. Its ranges that have no second member yet then wait for another `recover`, which loses nothing (`recover-from-old-copy`).
 
 **Tried and failed.** Comparing epochs where a descriptor is learnt passes the reproduction. By reading, it leaves the other proofs of removal: a member's word, and a message or a snapshot for a later replica on the node.
+
+**Found by.** An independent review.

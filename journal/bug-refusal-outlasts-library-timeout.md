@@ -23,3 +23,5 @@ On starved cores, [a fifth to a third](bug-flood-test-fails-on-busy-cores.md) of
 
 **Tried and failed.** Counting a reader's wait for memory against its deadline: on a slow machine 772 of a flood's 3,000 `GET`s were refused, where none had been.
 Dating input by when it reached this machine: the rest of a long pipeline waits on the client's, and got a new deadline after each refusal.
+
+**Found by.** An independent review.

@@ -11,3 +11,5 @@ A command that is being skipped keeps nothing, and claims nothing.
 **Test.** `TestWaitingCommandsKeepNoMoreThanTheyHaveClaimed`.
 
 **Cost.** A small allocation for each string of a Redis command. It was not measured.
+
+**Found by.** An independent review.

@@ -14,3 +14,5 @@ before the node had joined, or while it could judge no token.
 
 **Tried and failed.** No rule can spare that client. One that sends `MULTI`, is held up for a second and then sends the rest unread, puts the same bytes
 on the wire at the same times, so any timeout would apply a part of its transaction. To close the connection would make Lettuce and ioredis send the rest again on a new one.
+
+**Found by.** An independent review.

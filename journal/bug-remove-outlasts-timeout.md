@@ -9,3 +9,5 @@
 **Test.** `TestADrainThatMovesNothingEndsAtItsTimeout`.
 
 **Cost.** If one replica takes longer than the timeout to move, the verb fails, and says to run it again. The node goes on draining.
+
+**Found by.** An independent review.

@@ -14,3 +14,5 @@ cluster that has replaced two machines. They hold no range, and now the members 
 
 **Cost.** Once a removed node has been stopped, every `revoke` takes 10 s to return; it takes effect as soon as before. With a member down as well, it fails if all that
 heard that member since the removal have restarted. A removed node that is left running is not ready, and answers `TRYAGAIN`, where it used to serve.
+
+**Found by.** An independent review.

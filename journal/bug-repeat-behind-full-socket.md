@@ -12,3 +12,5 @@ It ends once the socket has been clear for five looks.
 **Cost.** A client that keeps a backlog standing, and gets less than 8 MiB through in an id window, has writes refused with `TRYAGAIN` until the backlog clears. At the default window that is 14 kB/s.
 
 **Tried and failed.** Nothing.
+
+**Found by.** An independent review.

@@ -10,3 +10,5 @@ A quarter of the simulator's seeds now end with a quiet spell (`workload.Quiet`)
 and are visited at and beside the ends of their ttls and windows. A customer cannot know the range's clock to the millisecond, so the visits are many, and fall anywhere in a tenth of a second.
 
 **Cost.** About 30 s of processor time in the tests. A seed is about three simulated seconds longer, on average.
+
+**Found by.** An independent review.

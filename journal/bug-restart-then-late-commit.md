@@ -4,3 +4,5 @@ It has the cause and the fix of [late-commit-forgets-id](bug-late-commit-forgets
 a restart lost it. A replica now starts by taking every entry that it has not applied to be waiting.
 
 **Test.** The second and third stories of the scenario `late-commit`; the mutant `follower-forgets-what-waits` fails it.
+
+**Found by.** An independent review.

@@ -8,3 +8,5 @@ It writes the child to `aside/` before it erases it.
 **Test.** The scenario `recover-reclaims-child`, and the mutant `reclaimed-child-lives-on`.
 
 **Cost.** Disk space in `aside/`.
+
+**Found by.** An independent review.

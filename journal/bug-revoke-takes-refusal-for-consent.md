@@ -12,3 +12,5 @@ its trust from the others' confirmation, and then asks them all again.
 **Test.** `TestARevocationSucceedsOnlyWhenNoNodeCanAcceptTheToken`.
 
 **Cost.** The admin API's `PutToken` and `ListTokens` have new fields, so the command line must be of the nodes' release. A node that needs over 2 s to confirm makes `revoke` take 8 s.
+
+**Found by.** An independent review.

@@ -10,3 +10,5 @@ The Redis port also takes back the claim of such a connection's unfinished comma
 **Test.** `TestARevokedTokenClaimsNoMemory`, and for the closing, `TestAConnectionWhoseTokenIsRevokedIsClosed` and `TestAStreamWhoseTokenIsRevokedIsClosed`.
 
 **Cost.** None.
+
+**Found by.** An independent review.

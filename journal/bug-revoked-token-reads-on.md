@@ -11,3 +11,5 @@ A call that the router already has may go on until its deadline: 5 s at most.
 **Test.** `TestATokenIsJudgedWhenItsCommandRuns`, `TestAWriteInDoubtIsNotSentAgainOnceItsTokenIsRevoked`.
 
 **Cost.** Two more look-ups of the token in each turn.
+
+**Found by.** An independent review.

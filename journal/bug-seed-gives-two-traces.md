@@ -7,3 +7,5 @@
 **Fix.** Only the last manifest and the last options are drawn. Damage to the others harmed nothing. A table that a compaction has only just replaced could still be there or not; that has not been seen.
 
 **Test.** The one that failed. **Cost.** None.
+
+**Found by.** The project's own tests.

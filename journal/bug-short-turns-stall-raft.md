@@ -11,3 +11,5 @@ answer afresh each time, and `INCR` had the whole value copied into an error, on
 **Test.** `TestFewTurnsOfAnyLengthAreAheadOfRaft`, `TestAnIncrementDoesNotCopyALongValue`, `TestTheListOfCommandsIsNotMadeForEachCaller`.
 
 **Cost.** A lock and a small allocation for each turn. With more than 128 connections ready at once, their commands may leave in smaller batches.
+
+**Found by.** An independent review.

@@ -19,3 +19,5 @@ marks no range as leaderless that has served a later copy. Once another node has
 **Cost.** None measured.
 
 **Tried and failed.** Nothing.
+
+**Found by.** An independent review.

@@ -12,3 +12,5 @@ The error is under a millisecond, and does not add up. A timer that fires early 
 **Cost.** At most a hundred system calls a second. Other systems than Linux use Go's clock as before.
 
 **Tried and failed.** Nothing.
+
+**Found by.** An independent review.

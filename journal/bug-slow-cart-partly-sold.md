@@ -10,3 +10,5 @@ Otherwise all are extended again. After three slow attempts it fails with `ErrTr
 **Test.** `TestACartsLinesAreExtendedAgainIfOneKeptTheOthersWaiting`, which failed with the check taken out.
 
 **Cost.** One more round of extensions after a wait of 30 s. **Tried and failed.** Nothing.
+
+**Found by.** An independent review.

@@ -17,3 +17,5 @@ The three nodes now peak at 221 to 234 MiB.
 **Cost.** The journal's pieces are part of disk format 6. A follower whose compactions are behind catches up a little later.
 
 **Tried and failed.** The pieces alone brought the peak from 329 to 248 MiB, but left 160 MB live, which is where the collector's limit begins to give way.
+
+**Found by.** An independent review.

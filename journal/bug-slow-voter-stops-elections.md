@@ -17,3 +17,5 @@ The third at first passed without the 10 s, since its slow node never had every 
 
 **Tried and failed.** Longer elections alone, with each new one starting from the shortest time: three of 21 ranges were still without a leader after a minute.
 The slow node looks well between two syncs, so it could be given leaderships, which it then had to pass back.
+
+**Found by.** An independent review.

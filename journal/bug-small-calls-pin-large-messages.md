@@ -11,3 +11,5 @@ it keeps its claims after it is closed, for as long as calls are out. While thos
 **Test.** `TestAMessageIsClaimedForAsLongAsACallLiesInIt`.
 
 **Cost.** One small allocation for each message, and one for each request of more than two commands. A stream has fewer large writes under way on a node with little memory.
+
+**Found by.** An independent review.

@@ -11,3 +11,5 @@
 **Cost.** A nearly full node refuses a snapshot that it would have taken, and that replica stays behind until there is room.
 
 **Tried and failed.** Nothing.
+
+**Found by.** An independent review.

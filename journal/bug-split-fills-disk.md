@@ -19,3 +19,5 @@ A tree whose compaction has failed goes behind the others. Files are deleted by 
 
 **Tried and failed.** At first each family was compared with the quota alone, and each split was taken to be even, so that the last parts
 of eight claimed far less than they wrote. That left the first test stuck, with half of the parts copied.
+
+**Found by.** An independent review.

@@ -18,3 +18,5 @@ A survivor that was moved and then recovered [looks like a copy too](bug-moved-s
 **What is left.** A seed without a majority, and a copy that never moved: see [the next fix](bug-recovered-copy-overrules-cluster.md).
 
 **Tried and failed.** Going by live addresses alone misses a copy of one folder, which has moved nobody else.
+
+**Found by.** An independent review.

@@ -5,3 +5,5 @@
 **Cause**, **Fix** and **Cost** are those of [the copy that rewrote production](bug-staging-folder-rewrites-production.md). Its traces are its address, which its own directory has committed, and the reform itself.
 
 **Test.** The scenario `forked-copy-reformed`, and the mutants `seed-admits-another-history` and `fork-is-forgotten`.
+
+**Found by.** An independent review.

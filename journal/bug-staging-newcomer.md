@@ -5,3 +5,5 @@
 **Cause**, **Fix** and **Cost** are those of [the copy that rewrote production](bug-staging-folder-rewrites-production.md). It has both a node id that production never gave out, and another address for the seed.
 
 **Test.** `TestANodeThatJoinedAClusterOfCopiesIsTurnedAway`.
+
+**Found by.** An independent review.

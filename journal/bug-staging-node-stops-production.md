@@ -5,3 +5,5 @@
 **Cause**, **Fix** and **Cost** are those of [the copy that rewrote production](bug-staging-folder-rewrites-production.md). A seed never takes a caller's word for where it is itself.
 
 **Test.** The scenario `forked-copy`, and the mutant `seed-believes-news-of-live-nodes`.
+
+**Found by.** An independent review.

@@ -4,3 +4,5 @@ A plain gRPC call was timestamped when its handler ran, though it had lain in it
 It now gets its connection's timestamp, as [two-pauses-count-twice](bug-two-pauses-count-twice.md) tells.
 
 **Test.** The case "starvation" of `TestInputKeepsItsAgeHoweverTheProcessRuns`. `TestAGRPCRepeatThatWaitedThroughAShortPauseIsKnown` shows that gRPC calls get that timestamp.
+
+**Found by.** An independent review.

@@ -15,3 +15,5 @@ cluster, as when they are other names for its nodes, old addresses, or nodes tha
 The admin service's directory has one more field, for the addresses of removed nodes.
 
 **Tried and failed.** An independent review waited 3 s, which a slower cluster outlasts. Demanding that most seeds *answer* was rejected, since it would refuse `larch recover` when it is needed.
+
+**Found by.** An independent review.

@@ -9,3 +9,5 @@
 **Test.** `TestNoLineCostsMuchMoreThanItsLength`; `TestInlineCommands` holds the rules.
 
 **Cost.** None.
+
+**Found by.** An independent review.

@@ -12,3 +12,5 @@ reserve is ranked by that instead, so that some node still leads when all are fu
 **Cost.** None.
 
 **Tried and failed.** An independent review watched only for a flush that had failed, which misses one that hangs.
+
+**Found by.** An independent review.

@@ -10,3 +10,5 @@ So a neighbour that has the news cannot keep it sure without passing that on.
 **Test.** `TestANodeThatStuttersAloneBecomesUnsureOfItsTokens`, `TestOnlyAMemberThatKnowsNoMoreKeepsANodeSure`, `TestPausesProlongNoEcho`.
 
 **Cost.** A node that is cut off refuses tokens about a second sooner.
+
+**Found by.** An independent review.

@@ -10,3 +10,5 @@ shows the suspension is [another bug](bug-unseen-suspension-applies-revoked-writ
 **Test.** `TestASuspendedMachineWakesUnsure`.
 
 **Cost.** One more reading of a clock for each check of a token. If the wall clock is set forward by five seconds or more, the node answers `TRYAGAIN` until it has asked the directory.
+
+**Found by.** An independent review.

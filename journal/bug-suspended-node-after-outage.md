@@ -25,3 +25,5 @@ Heartbeats carry the era, which changes the nodes' wire format. The client's str
 any restart of a majority, and failed many scenarios.
 
 **What is left.** [A client that sleeps after the nodes have](bug-client-sleeps-in-turn.md).
+
+**Found by.** An independent review.

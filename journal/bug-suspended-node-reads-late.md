@@ -13,3 +13,5 @@ to two minutes after it wakes. So after cluster time has moved by over a second 
 **Cost.** After a leap of a whole window, the first writes on each open connection get `TRYAGAIN`, if they come within two minutes.
 
 **Tried and failed.** A mend that took each leap for a pause closed the connections of nodes that had never stood still, on which libraries repeat commands.
+
+**Found by.** An independent review.

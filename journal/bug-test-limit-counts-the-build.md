@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Tried and failed.** Nothing.
+
+**Found by.** The project's own tests.

@@ -10,3 +10,5 @@
 `TestAStreamWhoseTokenIsRevokedIsClosed`, `TestAConnectionWithoutAValidTokenIsClosed`, `TestStrangersAreClosedInTime`.
 
 **Cost.** One more check of the token for each turn and each gRPC call. While others wait for memory, a new Redis client has 5 s to log in.
+
+**Found by.** An independent review.

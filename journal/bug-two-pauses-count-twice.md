@@ -13,3 +13,5 @@ reading, whatever happens to the process or its clock. A command gets the last r
 **Cost.** A system call for each connection five times a second, and a lock for each read. Timestamps are up to 200 ms early, so a name can seem to be remembered for that much longer.
 
 **Tried and failed.** Nothing else was built. A mend that lifts the cap proved the cause, and leaves the other three.
+
+**Found by.** An independent review.

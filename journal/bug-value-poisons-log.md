@@ -12,3 +12,5 @@ uses again. At the next restart all three nodes took them for whole batches afte
 **Cost.** The disk format goes from 5 to 6. A folder of format 5 is refused with a message that says so, and is left as it was.
 
 **Tried and failed.** Nothing. Keeping the disk's id from clients would not do, since it is in every descriptor.
+
+**Found by.** An independent review.

@@ -14,3 +14,5 @@ commands to a key that holds a plain value, and repeat them; the mutant is `wron
 **Cost.** A dedup record for each such refusal. A caller that mends the cause must use a new id. An older log would replay differently, so the disk format is raised.
 
 **Tried and failed.** Nothing.
+
+**Found by.** An independent review.

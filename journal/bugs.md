@@ -18,18 +18,28 @@ They cost about 3% of a node's CPU. The two builds took turns three times on an 
 
 The README's [known issues](../README.md#known-issues) say what to do about these.
 
-- [A copy that was recovered at its original's address, on a network of its own, overrules the cluster if it is put in the original's place](bug-fork-at-own-address.md)
-- [A recovered copy is believed by a node that first meets it without a majority](bug-fork-meets-lone-seed.md)
+- [A Go client that reaches none of a range's replicas is refused its keys](bug-client-reaches-no-member.md)
+- [A suspension of every node can hide one of a Go client](bug-client-sleeps-in-turn.md)
+- [A hold is seen late while its range is slow to write](bug-expiry-needs-an-entry.md)
+- [A flood of gRPC calls that are reset outlasts its sender](bug-flood-outlasts-flooder.md)
+- [A copy that was recovered at its original's address overrules nodes that have not seen the original go further](bug-fork-at-own-address.md)
+- [A recovered copy is believed by a node that has no majority, and has not seen the original go further](bug-fork-meets-lone-seed.md)
+- [A full disk beside a dead link refuses writes, though two nodes have space](bug-full-disk-beside-dead-link.md)
+- [A shared Redis connection whose socket is always full is refused every few seconds](bug-full-shared-connection-refused.md)
+- [A node's return can make the others refuse tokens for a moment](bug-leap-refuses-tokens.md)
+- [A backup from when a node was alone serves its old counts, if it has no `--join` and nobody dials it](bug-lone-backup-without-seeds.md)
 - [A very long pipeline can outlast its library's timeout](bug-long-pipeline-outlasts-library.md)
 - [Nodes that `larch recover` gave up, but that were only cut off, lose the writes that they go on taking](bug-majority-behind-a-cut.md)
-- [A machine that is resumed from an image of its memory trusts its old disk](bug-memory-image.md)
 - [Two nodes that start without their disks, one after the other, leave their ranges waiting](bug-mounts-lost-in-turn.md)
-- [Lost nodes that return ignore a survivor that was recovered at a new address, and serve their old counts](bug-moved-survivor-ignored.md)
-- [Holds and ids last longer by the time for which their range was down](bug-outage-stops-time.md)
+- [Lost nodes that return ignore a survivor that has a new address, and serve their old counts](bug-moved-survivor-ignored.md)
+- [On small disks that were filled through one range, deletes can free no space](bug-one-range-wedges-full-disks.md)
+- [Holds and ids last longer by the time for which all of their range's machines were off](bug-outage-stops-time.md)
 - [`/readyz` passes on a node that has heard from nobody](bug-ready-while-cut-off.md)
 - [A reboot just after a new disk has been admitted leaves its ranges waiting](bug-reboot-after-disk-replaced.md)
 - [A reboot just after another node has lost its disk leaves their ranges waiting](bug-reboot-after-new-disk.md)
 - [A reboot while another machine is away leaves their ranges waiting](bug-reboot-while-one-away.md)
+- [Removed nodes that were a range's majority go on accepting a revoked token](bug-removed-majority-trusts-token.md)
+- [A machine that wakes alone with all its clocks stopped trusts its old tokens for five seconds](bug-unseen-suspension-trusts-token.md)
 
 ## Mended
 
@@ -38,97 +48,156 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [The audit's relays fell behind on busy cores, and it blamed the nodes](bug-audit-relay-starves.md)
 - [A callback that retried a refusal killed its program with a stack overflow](bug-callback-retry-overflows.md)
 - [A cancelled scan read its page's request while the router wrote to it](bug-cancelled-scan-races.md)
+- [In a rush, a cart that had failed left its lines held](bug-cart-under-rush.md)
 - [A follower behind a narrow link was sent the same entries again and again](bug-catch-up-floods-its-link.md)
 - [Several checks excused what they should have caught](bug-checks-that-could-not-fail.md)
 - [Machines that were cloned before `init` shared a disk id](bug-cloned-empty-folder.md)
 - [A web page could read the console of a node on loopback](bug-console-checks-no-host.md)
 - [A copy took the place of a member that was only cut off, for good](bug-copy-displaces-cut-off-node.md)
 - [A node that waited with a corrupt store served gRPC with no limits](bug-corrupt-node-serves-without-limits.md)
+- [The leader's fast path reported a match that it had not counted](bug-cross-check-meets-catch-up.md)
+- [A node that was cut off from all its peers refused every command, and no problem was listed](bug-cut-off-node-not-listed.md)
 - [A node that had lost its list of nodes stayed cut off in silence](bug-damaged-node-list.md)
 - [Snapshots for a dead node kept those for a live one waiting](bug-dead-node-holds-up-snapshots.md)
 - [A DEL of a plain value and a stock record answered UNKNOWN](bug-del-of-both-kinds.md)
 - [On full disks, deletes freed no space](bug-deletes-free-no-space.md)
 - [`larch dev` did not resume a cluster that had lost a node or a folder](bug-dev-cannot-resume.md)
 - [A disk error in a flush, a compaction or a snapshot did not stop the node](bug-disk-error-does-not-stop-node.md)
+- [No leadership could be transferred while every disk was slow](bug-drain-on-slow-disks.md)
 - [On full disks, writes that were pipelined with an extension used up the reserve](bug-extend-drains-reserve.md)
 - [One flipped bit in Pebble's manifest made a node exit at every start](bug-flipped-manifest-not-rebuilt.md)
+- [Strangers that had gone kept the probes waiting](bug-flood-outlasts-its-probes.md)
 - [The flood test failed on busy cores, and passed a crowd that was wholly refused](bug-flood-test-fails-on-busy-cores.md)
 - [A full follower left the entries to a member that was lost](bug-full-follower-counts-lost-member.md)
 - [`larch get` let a value drive the terminal](bug-get-prints-escapes.md)
 - [GETs of a key that was down held up their pipeline for 30 s](bug-gets-stall-pipeline.md)
+- [A node that returned after `larch recover` brought back the tokens of the directory that had been given up](bug-given-up-token-returns.md)
+- [A token for one prefix stalled a node through gRPC](bug-grpc-flood-stalls-node.md)
+- [Repeats that gRPC's limit on calls held back were applied again](bug-grpc-limit-holds-repeats-back.md)
+- [A crash in the middle of `larch recover` left a replica that had applied uncommitted entries](bug-half-a-reform.md)
 - [Unfinished TLS messages took a node to three times its memory](bug-half-handshakes-exhaust-memory.md)
+- [A crash after `larch recover` had halted a replica left its earlier child waiting too](bug-halt-spreads-to-child.md)
+- [A stranger's handshakes kept peers, probes and clients out](bug-handshakes-keep-peers-out.md)
 - [A quiet product with holds of mixed ttls could be oversold, with no fault](bug-held-recount.md)
+- [Short stalls of a range added up in all of its holds](bug-hiccups-add-up-in-holds.md)
+- [A hold was cut short if its leader stalled before applying it, and was then replaced](bug-hold-behind-stalled-leader.md)
 - [A restart made holds late by far more than the outage](bug-hold-outlasts-restart.md)
 - [The test of spilled holds failed under heavy load, once with UNKNOWN](bug-holds-test-fails-under-load.md)
 - [The longest id window remembered nothing](bug-huge-id-window.md)
 - [A follower with a hung disk stopped reads beside a healthy majority](bug-hung-disk-vetoes-reads.md)
 - [A leader with a hung disk never stepped down if no follower could take over](bug-hung-leader-keeps-leading.md)
+- [`larch node drain` of a node with a hung disk never ended](bug-hung-node-never-drains.md)
+- [A node whose reads hung, while its syncs went on, kept its ranges](bug-hung-reads-keep-leading.md)
 - [Rows that an import had refused before it was killed were never reported](bug-import-forgets-refused-rows.md)
+- [An import took half a count from a pipe whose writer had died](bug-import-of-a-cut-stream.md)
 - [A killed import, run again after half the id window, brought back stock that had sold out](bug-import-undoes-sold-out.md)
 - [A stranger stalled the cluster by asking TLS for new keys](bug-key-updates-stall-cluster.md)
 - [A large SET waited for minutes behind senders that had stalled](bug-large-set-behind-stalled-senders.md)
 - [A node without a free byte exited, and could not start](bug-last-byte-stops-node.md)
 - [A command whose answer took half a second was never answered](bug-late-answers.md)
 - [A write that committed long after it was stamped had its id forgotten at once, and its hold cut short](bug-late-commit-forgets-id.md)
+- [A command that came with a late handshake was refused as too old](bug-late-handshake-refuses-command.md)
 - [An import that was resumed or woken late undid sales, or left rows unset and succeeded](bug-late-import-restocks.md)
 - [A killed import, run again after half the id window, left rows unset and succeeded](bug-late-import-skips-rows.md)
+- [Nodes that had joined while the survivor was down never accepted `larch recover`, and served their old counts for good](bug-late-joiners-ignore-recover.md)
 - [An idle leader whose followers had both lost their replicas went on looking well, and `larch recover` passed it over](bug-leader-of-lost-replicas.md)
+- [On a full disk, one record of an import kept a whole file of forgotten ids](bug-load-record-keeps-forgotten-ids.md)
 - [A lone replica with a damaged log served nothing, and there was "nothing to recover"](bug-lone-replica-wedged.md)
+- [A long pipeline from go-redis timed out, and counted four times](bug-long-pipeline-counts-four-times.md)
+- [Scans with the longest bounds closed their gRPC connection](bug-long-scan-closes-connection.md)
 - [A Go client with the longest timeout gave up at the first refusal](bug-longest-timeout-overflows.md)
 - [A data folder that already existed kept a loose mode](bug-loose-data-folder.md)
 - [A range that had lost every replica blocked its keys, and the new disk, for ever](bug-lost-range-blocks-new-disk.md)
 - [`make fuzz` failed within a second of reaching `FuzzRecovery`](bug-make-fuzz-fails.md)
 - [Another user could make a node overwrite any of its files](bug-marks-folder-of-another-user.md)
 - [A mark inside the data folder went back with it](bug-marks-inside-data.md)
+- [A machine that is resumed from an image of its memory trusts its old disk](bug-memory-image.md)
 - [`ms_left` could promise more than a hold had](bug-ms-left-overstates.md)
+- [A follower put off catching up though its range could not commit without it](bug-needed-follower-puts-off-entries.md)
+- [A node was admitted to a cluster of another format, and could talk to nobody](bug-new-build-joins-old-cluster.md)
+- [Nodes that `larch recover` had given up took a node that had joined since for a stray copy](bug-newcomer-called-a-fork.md)
 - [Numbers and flags were not read as Redis reads them](bug-numbers-unlike-redis.md)
+- [A founder that was restored from a backup of when it was alone served its old counts, for good](bug-old-disk-of-only-member.md)
 - [A mark that was rolled back with its disk was believed](bug-old-disk-with-its-mark.md)
-- [One dead link made two nodes refuse a third of the keys for good](bug-one-dead-link.md) (in part)
+- [One dead link made two nodes refuse a third of the keys for good](bug-one-dead-link.md)
+- [Two exports to one file left it damaged, and the first succeeded](bug-overlapping-exports.md)
 - [A node that had stood still broke its Redis connections, on which libraries repeat what was applied](bug-pause-breaks-connections.md)
+- [A pause in a pipeline hid its write, and go-redis sent it again](bug-pause-hides-write.md)
 - [After a power cut, ranges with two voters and a learner never elected a leader](bug-power-cut-strands-two-voters.md)
+- [A reboot beside a disk that was full to the last byte stopped every range](bug-reboot-beside-full-disk.md)
+- [Once production had been recovered, an older staging copy was no longer known for one](bug-recover-disarms-fork-check.md)
 - [`larch recover` said that it kept the best log, and lost it](bug-recover-drops-best-log.md)
 - [`larch recover` went on from a stale node, though a running one had every write](bug-recover-ignores-new-node.md)
 - [A child that the survivor had never seen stayed in the directory after `larch recover`](bug-recover-leaves-ghost-range.md)
+- [`larch recover` went on from a stale node that had just started, before a newer member had found it](bug-recover-outruns-newcomer.md)
 - [`larch recover` from behind a firewall reformed ranges that had leaders](bug-recover-overrules-live-leader.md)
+- [`larch recover` took back the keys of a child that was running where only the operator could not reach it](bug-recover-reclaims-hidden-child.md)
 - [`larch recover` behind a cut had every replica of a range erased when the cut healed](bug-recover-then-heal-erases-range.md)
+- [A copy on which `larch recover` had been run overruled nodes that had gone on with its original](bug-recovered-copy-overrules-cluster.md)
+- [A survivor that the lost majority had removed exited with the only copy](bug-recovered-survivor-was-removed.md)
+- [`larch recover` created a lost range anew over its children, which had leaders and were erased](bug-recreate-erases-live-children.md)
 - [A refusal came later than go-redis's timeout, so it sent the pipeline again](bug-refusal-outlasts-library-timeout.md)
 - [Commands that waited in a pipeline kept memory that nothing counted](bug-refused-commands-exhaust-memory.md)
+- [After a refused `MULTI`, go-redis gave one key's count for another](bug-refused-multi-shifts-replies.md)
 - [A transaction was refused, and yet applied in part](bug-refused-transaction-applies.md)
+- [Writes that were refused kept a range's holds from expiring](bug-refused-writes-stop-expiry.md)
+- [After a restart on disks with no room, a range could not be read](bug-regain-on-full-disks.md)
 - [The replicas of a rebooted node could rejoin in bunches](bug-rejoining-replicas-bunch.md)
 - [`larch node remove` outlasted its `--timeout`](bug-remove-outlasts-timeout.md)
+- [Lost nodes that had been removed served their old counts for good, though their seeds knew better](bug-removed-majority-serves-on.md)
 - [A removed node kept a cut-off member sure of a revoked token](bug-removed-node-keeps-revoked-token-alive.md)
+- [Two removed nodes kept each other sure of a revoked token](bug-removed-nodes-trust-each-other.md)
 - [A repeat that waited on the caller's machine, behind a socket that the node did not read, was applied again](bug-repeat-behind-full-socket.md)
 - [No test aimed at the moments at which a hold or an id changes](bug-replicas-agree-with-a-model.md)
 - [A write that committed late was applied again if its leader had restarted meanwhile](bug-restart-then-late-commit.md)
 - [Nodes that returned after `larch recover` led a child beside the parent that had taken its keys back](bug-returning-nodes-own-keys-twice.md)
+- [A node that returned after `larch recover` told two new ones that they were old copies](bug-reused-id-inherits-past.md)
 - [`token revoke` took any refusal for a confirmation](bug-revoke-takes-refusal-for-consent.md)
 - [A revoked token kept its connections, and the memory for large requests](bug-revoked-token-blocks-large-writes.md)
 - [A revoked token went on reading and writing through the Redis port](bug-revoked-token-reads-on.md)
+- [Of two runs of `larch recover` at once, the slower halted the replica that the other had just reformed](bug-second-recover-halts-survivor.md)
 - [One seed could give two runs of the simulator](bug-seed-gives-two-traces.md)
+- [A seed failed for want of answers to commands that it had never sent](bug-seed-sends-nothing.md)
+- [A Redis connection that many callers shared was refused every few seconds](bug-shared-connection-refused.md)
+- [A table of Pebble's that was cut short made a node exit at every start](bug-short-table-not-rebuilt.md)
+- [A token for one prefix kept Raft waiting with cheap commands](bug-short-turns-stall-raft.md)
 - [A leader that was cut off could cost a command more than a second](bug-silent-node-costs-a-second.md)
 - [Holds ended early while a time daemon slewed the clock](bug-slewed-clock-ends-hold.md)
 - [CommitCart sold part of a cart whose line had lapsed while another was awaited](bug-slow-cart-partly-sold.md)
 - [A follower of 256 MiB took 341 while it caught up with large values](bug-slow-follower-overruns-memory.md)
+- [A node that was slow to refuse a pipeline gave the rest of it a second deadline](bug-slow-refusals-renew-deadline.md)
+- [A hold that was granted as slow disks recovered ran seconds late](bug-slow-spell-lengthens-holds.md)
+- [With a slow disk in a bare majority, some ranges held election after election](bug-slow-voter-splits-the-vote.md)
 - [No election ended while a voter that it needed had a slow disk](bug-slow-voter-stops-elections.md)
 - [A small call kept its whole message in memory, uncounted](bug-small-calls-pin-large-messages.md)
 - [Snapshots could take the whole reserve](bug-snapshots-ignore-quota.md)
 - [Splits used up half-full disks, and deletes then freed nothing](bug-split-fills-disk.md)
 - [Each split made the holds of its right half a few milliseconds late](bug-splits-delay-expiry.md)
+- [Splitting under a megabyte of rows filled empty disks, for good](bug-splits-journal-the-parent-again.md)
 - [One staging node with production's `--join` replaced production's counts with its own](bug-staging-folder-rewrites-production.md)
 - [A staging cluster made from one folder with `larch recover` replaced production's counts](bug-staging-from-one-folder.md)
 - [A node that was added to a staging copy stopped production](bug-staging-newcomer.md)
 - [One staging node with production's `--join` stopped production for good](bug-staging-node-stops-production.md)
+- [A hold that ran out during a stall had its name forgotten early](bug-stall-uses-up-a-window.md)
 - [A starved node applied timely gRPC repeats again](bug-starved-grpc-counts-twice.md)
 - [Another cluster was believed when the right seeds were slow](bug-stranger-answers-first.md)
 - [Lines of spaces from a stranger stopped every write](bug-stranger-stalls-cluster.md)
+- [Strangers took the memory with which clients work ahead](bug-strangers-take-shared-memory.md)
 - [A node that could not save its state kept its ranges](bug-stuck-state-keeps-leading.md)
 - [A node that was cut off and swapping stayed sure of its tokens](bug-stuttering-node-trusts-revoked-token.md)
+- [One suspension hid another, and what the second sleeper held was applied again](bug-suspended-in-turn.md)
 - [A suspended machine woke sure of its tokens](bug-suspended-machine-trusts-revoked-token.md)
 - [An outage hid a suspension, and what the sleeper held was applied again](bug-suspended-node-after-outage.md)
 - [Commands that lay in a suspended node's sockets were timestamped after its clock had caught up](bug-suspended-node-reads-late.md)
+- [A witness that had been suspended too vouched for a sleeper's clock](bug-suspended-together.md)
 - [A test's time limit included building the binary](bug-test-limit-counts-the-build.md)
+- [A test listed a simulated disk while Pebble's cleaner changed it](bug-test-lists-a-mounted-disk.md)
+- [A test of disk space counted files that Pebble was about to delete](bug-test-outruns-pebbles-cleaner.md)
+- [Cluster time went unrecorded while the directory had no majority, and a sleeper's write then applied twice](bug-time-without-directory.md)
 - [Streams and gRPC judged a token before a command waited, and kept its connection](bug-token-judged-too-early.md)
 - [Input that waited through two pauses in a row looked younger than it was](bug-two-pauses-count-twice.md)
+- [A short pipeline and the node waited for each other, until go-redis sent it again](bug-unread-replies-jam-pipeline.md)
+- [A machine whose clocks had all stopped applied the writes of a revoked token](bug-unseen-suspension-applies-revoked-writes.md)
 - [A stored value could pass for a batch of the log](bug-value-poisons-log.md)
 - [A suspended import that woke after another run had finished undid sales](bug-woken-import-undoes-sales.md)
 - [A delivery that was refused for the wrong type, or for overflow, applied when a late copy came](bug-wrongtype-forgotten.md)

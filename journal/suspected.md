@@ -26,3 +26,15 @@ They also named four things that this journal had never explained.
 | [One reply that nobody asked for](redis-port.md) | Not examined again. One way to it was found and mended at the time, but the audit did not note the reply, so it cannot be shown to be that one. |
 | [A pair of nodes stayed apart after a reboot](separate-machines.md#a-link-that-did-not-come-back) | Not examined again. Such a pair now [goes on serving, and is named in `larch status`](bug-one-dead-link.md). |
 | [Commands given up after nodes had moved](../docs/faults.md) | Not examined. |
+
+These were suspected while the bugs were mended, by reading. None has been reproduced, and none has a test.
+
+| Suspicion | Outcome |
+|---|---|
+| A staging copy from before production's own `larch recover`, which never ran it, is known only if it has moved a live node | Not staged |
+| A node that falls back to a folder from when it was a range's only voter, beside a learner, is not checked as [an only member](bug-old-disk-of-only-member.md) is | Not staged |
+| With more nodes than replicas, a node that is suspended with most of its neighbours can [apply a write again](bug-client-sleeps-in-turn.md) | Not staged |
+| A draining node accepts a replica that is offered to it | Not examined |
+| Leaders go on sending entries to a follower whose disk is full: 5.5 MB a second was seen on an idle cluster | Not examined |
+| A blocked standard error stops the check of health, which logs | Not examined |
+| The holder of a token who takes every gRPC place keeps an admin from revoking it | Not examined |
