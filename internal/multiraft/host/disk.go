@@ -41,13 +41,13 @@ func (s *diskSpace) spare() int64 { return 2 * (s.lastsUntil.Load() - s.host.cfg
 
 func (s *diskSpace) isFull() bool {
 	latest := s.latest.Load()
-	return latest != nil && (s.full.Load() || s.spare() < latest.Reserve)
+	return latest != nil && (s.full.Load() || s.spare()-latest.Kept < latest.Reserve)
 }
 
 // tight reports whether the disk could soon be full.
 func (s *diskSpace) tight() bool {
 	now := s.get()
-	return now.Free-now.Promised < 3*now.Reserve
+	return now.Free-now.Promised-now.Kept < 3*now.Reserve
 }
 
 // check measures the disk, and returns how large the log may be.
@@ -61,7 +61,7 @@ func (s *diskSpace) check() (logBytes int64) {
 	s.lastsUntil.Store(cfg.Store.Log.Written() + (now.Free-now.Promised)/2) // what is logged is then stored as well
 	s.latest.Store(&now)
 	// A disk stays full until it is well clear, or leaderships would come and go with every flush.
-	was, free := s.full.Load(), now.Free-now.Promised
+	was, free := s.full.Load(), now.Free-now.Promised-now.Kept
 	full := free < now.Reserve || was && free < now.Reserve*5/4
 	s.full.Store(full)
 	switch {
@@ -93,7 +93,7 @@ func (s *diskSpace) declines(d *keyspace.Descriptor, m *replica.Message) bool {
 		return false
 	}
 	now, spare := s.get(), s.spare()
-	return spare < now.Floor || spare < now.Reserve/2 && !d.IsDirectory() && !m.Needed
+	return spare < now.Floor || spare-now.Kept < now.Reserve/2 && !d.IsDirectory() && !m.Needed
 }
 
 // claim sets aside the space for a snapshot of that size, in place of a group's state if g is not nil, or returns nil.
@@ -103,7 +103,7 @@ func (s *diskSpace) claim(bytes int64, g *group) *room.Claim {
 	if g != nil {
 		growth -= g.applier.size()
 	}
-	if growth >= 0 && (s.full.Load() || growth+now.Reserve/2-2*now.Floor > quota.Unclaimed()) {
+	if growth >= 0 && (s.full.Load() || growth+now.Kept+now.Reserve/2-2*now.Floor > quota.Unclaimed()) {
 		return nil
 	}
 	return quota.Claim(bytes)

@@ -75,7 +75,8 @@ func (j *janitor) pass() {
 
 	// Segments are freed some at a time: every idle range that is in the way must be rewritten.
 	stride := max(2, log.Segments(budget/16))
-	if now >= j.flushedAt+h.cfg.FlushPeriod || head >= j.flushedHead+stride || overBudget && now >= j.flushedAt+h.cfg.SavePeriod/2 {
+	fillsDisk := h.disk.full.Load() && head > log.Tail()+1 // writes may be refused for want of these segments
+	if fillsDisk || now >= j.flushedAt+h.cfg.FlushPeriod || head >= j.flushedHead+stride || overBudget && now >= j.flushedAt+h.cfg.SavePeriod/2 {
 		j.flushedAt, j.flushedHead = now, head
 		h.flusher.serial.Wake()
 	}

@@ -28,6 +28,9 @@ type Space struct {
 	Free, Total    int64
 	Reserve, Floor int64
 	Promised       int64 // of Free, to what the state has yet to flush
+	// Kept is what the state needs to drop its garbage, beyond what half of the reserve allows.
+	// It raises every threshold but the Floor, so that a node's own data never take that room.
+	Kept int64
 }
 
 // ReserveExhausted reports whether the reserve is used up.
@@ -38,6 +41,7 @@ func (s Space) ReserveExhausted() bool { return s.Free < s.Floor }
 func (s *Store) CheckSpace() (Space, error) {
 	space, err := s.adjustBallast()
 	space.Promised = s.State.Unflushed()
+	space.Kept = max(0, s.State.RoomNeeded()+2*space.Floor-space.Reserve/2)
 	return space, err
 }
 

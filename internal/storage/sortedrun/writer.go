@@ -81,6 +81,9 @@ func (w *Writer) Last() []byte { return w.builder.Key() }
 // Buffered is how many bytes the Writer holds.
 func (w *Writer) Buffered() int { return len(w.buffer) }
 
+// Drainable is how many of those a File's Drain would write. It leaves the page that has not ended.
+func (w *Writer) Drainable() int { return w.start }
+
 func (w *Writer) endPage() {
 	w.ends = append(w.ends, pageEnd{w.drained + int64(len(w.buffer)), crc32.Checksum(w.buffer[w.start:], castagnoli)})
 	w.start, w.pairs = len(w.buffer), 0

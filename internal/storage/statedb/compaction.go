@@ -159,6 +159,10 @@ func (r *Range) compact(t Tree, evict bool) *Compaction {
 	case !evict && r.needsFullCompaction(t):
 		n, needed = free, r.liveBytes(t)
 	case evict && n > 0:
+		// A merge that has no room must not keep runs in the journal, which would grow until it had none to shrink in.
+		for quota := r.store.quota.Unclaimed(); free > n && sum(layers[:free]).bytes > quota; {
+			free--
+		}
 		n = max(n, t.bySize(layers, free))
 		needed = sum(layers[:n]).bytes
 	default:

@@ -37,6 +37,7 @@ type planner struct {
 	journalBytes atomic.Int64 // of all trees
 	deletedBytes atomic.Int64 // from the journal, since Pebble was last compacted
 	pebbleBytes  atomic.Int64 // on disk, at the last Reclaim
+	familyBytes  atomic.Int64 // live in the largest family, when the list was last made
 	outdated     atomic.Bool  // the list must be made again
 
 	listMu sync.Mutex
@@ -64,6 +65,10 @@ func (s *Store) SetPolicy(p Policy) {
 
 // Quota returns what is left of the policy's.
 func (s *Store) Quota() *room.Quota { return &s.quota }
+
+// RoomNeeded returns the quota without which some garbage could not be dropped. A tree's goes only when all that
+// lives in it has been copied, with the trees that share its oldest file, and the journal's likewise.
+func (s *Store) RoomNeeded() int64 { return max(s.familyBytes.Load(), s.journalBytes.Load()) }
 
 func (s *Store) journalMemory() int64 {
 	return cmp.Or(s.policy.Load().JournalBytes, max(s.cfg.MemoryBytes/journalShare, 4<<20))
@@ -125,12 +130,17 @@ func (s *Store) candidates() []candidate {
 	if s.journalBytes.Load() > s.journalBudget() {
 		smallest = s.journalBytes.Load() / int64(len(ranges)*int(trees)+1)
 	}
+	families, largest := map[uint64]int64{}, int64(0)
 	for _, r := range ranges {
 		r.mu.Lock()
 		for t := range trees {
 			layers := r.trees[t].current()
 			c := candidate{Range: r, tree: t, journalBytes: sum(layers[:leading(layers, true)]).journalBytes}
 			excess += c.journalBytes
+			if n := len(layers); n > 0 && layers[n-1].InFile() {
+				families[layers[n-1].Number] += r.liveBytes(t)
+				largest = max(largest, families[layers[n-1].Number])
+			}
 			if r.needsFullCompaction(t) {
 				c.files, c.needed, c.failures = filesOf(layers), r.liveBytes(t), r.trees[t].failures
 				wasteful = append(wasteful, c)
@@ -140,6 +150,7 @@ func (s *Store) candidates() []candidate {
 		}
 		r.mu.Unlock()
 	}
+	s.familyBytes.Store(largest)
 	wasteful, putOff := choose(wasteful, s.quota.Unclaimed())
 	for _, c := range putOff {
 		if c.journalBytes >= min(smallest, treeBytes) {

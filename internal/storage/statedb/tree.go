@@ -202,7 +202,7 @@ func (o *output) add(key, value []byte) {
 // spill writes what has gathered to the output's file, which it makes if need be.
 func (o *output) spill(folder *sortedrun.Folder) (err error) {
 	if o.claim != nil {
-		err = o.claim.Spend(o.writer.Buffered())
+		err = o.claim.Spend(o.writer.Drainable())
 	}
 	if err == nil && o.file == nil {
 		o.file, err = folder.Create(o.writer)
