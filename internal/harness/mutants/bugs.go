@@ -437,6 +437,15 @@ var bugs = []bug{
 	{name: "split-begins-without-room-to-end", unit: "storage/statedb", edits: []edit{
 		{"storage/statedb/policy.go", "if familyGrowth[family] <= left {", "if true {"},
 	}},
+	{name: "no-room-kept-to-compact", unit: "multiraft/host", edits: []edit{
+		{"storage/datadir/space.go", "s.State.RoomNeeded()+", ""},
+	}},
+	{name: "unwritten-page-charged", unit: "storage/statedb", edits: []edit{
+		{"storage/statedb/tree.go", "o.writer.Drainable()", "o.writer.Buffered()"},
+	}},
+	{name: "journal-waits-for-large-merge", unit: "storage/statedb", edits: []edit{
+		{"storage/statedb/compaction.go", "sum(layers[:free]).bytes > quota", "quota < 0"},
+	}},
 	{name: "split-taken-for-even", unit: "storage/statedb", edits: []edit{
 		{"storage/statedb/range.go", "float64(a) / float64(a+b)", "0.5"},
 	}},

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"crypto/rand"
 	"errors"
 	"log/slog"
 	"runtime"
@@ -11,8 +12,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/harness/sim/world"
+	"github.com/larchkv/larch/internal/multiraft/replica"
 	"github.com/larchkv/larch/internal/storage/datadir"
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
@@ -40,6 +45,50 @@ func TestSnapshotsLeaveHalfOfTheReserve(t *testing.T) {
 	first.Release()
 	if h.disk.claim(101, nil) != nil || h.disk.claim(100, nil) == nil {
 		t.Error("the largest snapshot should be of 100 bytes")
+	}
+}
+
+// measuredFS has the free space that a test says.
+type measuredFS struct {
+	vfs.FS
+	vfs.DiskUsage
+}
+
+func (fs *measuredFS) GetDiskUsage(string) (vfs.DiskUsage, error) { return fs.DiskUsage, nil }
+
+func TestADiskIsFullWhileItsLargestRangeCanStillBeCompacted(t *testing.T) {
+	const rangeBytes, diskBytes = 1 << 20, 4 << 20
+	fs, logger := &measuredFS{vfs.NewMem(), vfs.DiskUsage{TotalBytes: diskBytes, AvailBytes: diskBytes - rangeBytes}}, slog.New(slog.DiscardHandler)
+	store, err := datadir.Open(datadir.Config{
+		FS: fs, Dir: "/data", Marks: datadir.MachineMarks(t.TempDir()), Runtime: world.New(1, nil).Spawn(0),
+		Observer: observe.Nobody{}, Logger: logger, SegmentBytes: 4 << 10,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer store.Close()
+	h := &Host{cfg: Config{Store: store, Logger: logger}}
+	h.disk.host = h
+	meta := statedb.Meta{Range: &keyspace.Descriptor{ID: 2, Epoch: 1}}
+	if err := store.State.Stage(meta).Install(); err != nil {
+		t.Fatal(err)
+	}
+	row := make([]byte, rangeBytes)
+	rand.Read(row)
+	store.State.Range(2).Put(statedb.Rows, []byte("k"), row)
+	if err := errors.Join(store.State.Range(2).Save(&meta), store.State.Flush()); err != nil {
+		t.Fatal(err)
+	}
+	if h.disk.check(); h.disk.isFull() {
+		t.Fatal("full, with three quarters free")
+	}
+	write := replica.Message{Raft: &pb.Message{Entries: []*pb.Entry{{Data: row}}}}
+	for !h.disk.declines(meta.Range, &write) {
+		fs.AvailBytes -= 4 << 10
+		h.disk.check()
+	}
+	if quota := h.disk.policy().QuotaBytes; quota < rangeBytes-8<<10 {
+		t.Errorf("it took entries until compactions had only %d bytes", quota)
 	}
 }
 

@@ -132,7 +132,46 @@ func TestDeletesFreeSpaceInARangeThatIsLargerThanTheRoomLeft(t *testing.T) {
 	if compactOnDisk(t, s, familyBytes/4); s.folder.Bytes() > familyBytes*3/4 {
 		err = fmt.Errorf("%d bytes of rows still take %d", familyBytes/2, s.folder.Bytes())
 	}
-	knownissue.Expect(t, "one-range-wedges-full-disks", err)
+	knownissue.Expect(t, "range-larger-than-room-left", err)
+}
+
+// saveRows adds so many rows of that size to the first range.
+func saveRows(t *testing.T, s *Store, rows, bytes int) {
+	m := &Meta{Range: describe(0, "", "")}
+	r := treesOf(t, s, m.Range)
+	for i := range rows {
+		value := make([]byte, bytes)
+		rand.Read(value)
+		r.Put(Rows, fmt.Appendf(nil, "w%05d", i), value)
+	}
+	must(t, r.Save(m))
+}
+
+func TestACompactionOfLargeRowsNeedsNoMoreRoomThanItWrites(t *testing.T) {
+	const rows, bytes = 32, 40 << 10
+	s := open(t, disk.New())
+	saveRows(t, s, rows, bytes)
+	compactAll(t, s, Policy{QuotaBytes: rows * bytes * 21 / 20, TreeBytes: 1})
+	if s.folder.Bytes() < rows*bytes {
+		t.Errorf("the files have %d bytes", s.folder.Bytes())
+	}
+}
+
+func TestRunsLeaveTheJournalThoughTheirMergeHasNoRoom(t *testing.T) {
+	s := families(t, 1, 1)
+	saveRows(t, s, familyRows/4, familyRowBytes)
+	compactAll(t, s, Policy{QuotaBytes: familyBytes / 2, TreeBytes: 1})
+	if left := s.journalBytes.Load(); left > 0 {
+		t.Errorf("%d bytes are still in the journal", left)
+	}
+}
+
+func TestTheRoomNeededIsThatOfTheLargestFamily(t *testing.T) {
+	s := families(t, 3, 4)
+	compactAll(t, s, Policy{TreeBytes: DefaultTreeBytes})
+	if room := s.RoomNeeded(); room < familyBytes || room > familyBytes*11/10 {
+		t.Errorf("%d bytes are needed for families of %d", room, familyBytes)
+	}
 }
 
 func TestASnapshotWritesNoMoreThanItsRoom(t *testing.T) {
