@@ -221,7 +221,7 @@ func (p *proposer) proposeWrites() bool {
 func (p *proposer) stamp() entry.Stamp {
 	r := p.r
 	s := entry.Stamp{Elapsed: r.clock.elapsed(r.now), Margin: r.clock.margin(r.now), Now: r.Clock.Now(), Window: r.Window, Full: p.diskFull}
-	s.Now -= r.clock.carried(r.now) // the range's cluster time will regain that too, and would then be ahead
+	s.Now -= r.clock.carried(r.now)                               // the range's cluster time will regain that too, and would then be ahead
 	if late := r.now - r.due; r.due != 0 && late >= notableLoss { // the clock runs on through a pause, and no entry tells it
 		s.Unseen = min(s.Elapsed, late+notableLoss)
 	}
