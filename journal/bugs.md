@@ -32,8 +32,8 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [Nodes that `larch recover` gave up, but that were only cut off, lose the writes that they go on taking](bug-majority-behind-a-cut.md)
 - [Two nodes that start without their disks, one after the other, leave their ranges waiting](bug-mounts-lost-in-turn.md)
 - [Lost nodes that return ignore a survivor that has a new address, and serve their old counts](bug-moved-survivor-ignored.md)
-- [On small disks that were filled through one range, deletes can free no space](bug-one-range-wedges-full-disks.md)
 - [Holds and ids last longer by the time for which all of their range's machines were off](bug-outage-stops-time.md)
+- [If something else takes the room that a range needs, deletes in it free no space](bug-range-larger-than-room-left.md)
 - [`/readyz` passes on a node that has heard from nobody](bug-ready-while-cut-off.md)
 - [A reboot just after a new disk has been admitted leaves its ranges waiting](bug-reboot-after-disk-replaced.md)
 - [A reboot just after another node has lost its disk leaves their ranges waiting](bug-reboot-after-new-disk.md)
@@ -120,6 +120,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A founder that was restored from a backup of when it was alone served its old counts, for good](bug-old-disk-of-only-member.md)
 - [A mark that was rolled back with its disk was believed](bug-old-disk-with-its-mark.md)
 - [One dead link made two nodes refuse a third of the keys for good](bug-one-dead-link.md)
+- [On small disks that were filled through one range, deletes freed no space](bug-one-range-wedges-full-disks.md)
 - [Two exports to one file left it damaged, and the first succeeded](bug-overlapping-exports.md)
 - [A node that had stood still broke its Redis connections, on which libraries repeat what was applied](bug-pause-breaks-connections.md)
 - [A pause in a pipeline hid its write, and go-redis sent it again](bug-pause-hides-write.md)
