@@ -16,6 +16,7 @@ import (
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	larchpb "github.com/larchkv/larch/proto"
 )
 
 // wantKinds checks that err matches those kinds of error, and no other.
@@ -399,4 +400,15 @@ func TestACartsReleasesAndSalesWaitOutAnOverload(t *testing.T) {
 		t.Errorf("a line was left held: %v", err)
 	}
 	check(t, c.CommitCart(t.Context(), client.Cart{Hold: "h", Lines: lines[:1]}))
+}
+
+func TestWhatLarchRecoverGaveUpDoesNotKeepANodeFromAClient(t *testing.T) {
+	c := newFake(t, func(keyspace.NodeID, *command.Call) {}).dial(t)
+	givenUp := &larchpb.TopologyResponse{Version: 9, Nodes: []*larchpb.Node{{Id: 1, Removed: true}, {Id: 2, Address: "moved", AddressEpoch: 5}}}
+	for version, want := range map[uint64]string{10: "map[2:moved]", 1 << 32: "map[1:survivor 2:first]"} {
+		later := &larchpb.TopologyResponse{Version: version, Nodes: []*larchpb.Node{{Id: 1, Address: "survivor"}, {Id: 2, Address: "first"}}}
+		if got := fmt.Sprint(client.NodesAfter(c, givenUp, later)); got != want {
+			t.Errorf("at version %d it has %s", version, got)
+		}
+	}
 }

@@ -1,4 +1,18 @@
 package client
 
+import (
+	"github.com/larchkv/larch/internal/base/keyspace"
+	larchpb "github.com/larchkv/larch/proto"
+)
+
 // CommitCartWithin is CommitCart with a grace that a test can outwait.
 var CommitCartWithin = (*Client).commitCart
+
+// NodesAfter returns the addresses that a client has once it has taken some pages of the topology.
+func NodesAfter(c *Client, pages ...*larchpb.TopologyResponse) map[keyspace.NodeID]string {
+	t := topology{client: c, nodes: map[keyspace.NodeID]string{}, epochs: map[keyspace.NodeID]int64{}}
+	for _, page := range pages {
+		t.take(page)
+	}
+	return t.nodes
+}

@@ -165,6 +165,9 @@ func (t *topology) take(page *larchpb.TopologyResponse) {
 	c.idWindow.Store(page.GetIdWindowNs())
 	c.follower.Hear(page.GetEra(), time.Duration(page.GetClusterTimeNs()), c.IDWindow())
 	c.router.SetWindow(c.IDWindow())
+	if keyspace.GenerationOf(page.GetVersion()) > keyspace.GenerationOf(t.version) {
+		clear(t.epochs) // larch recover may have given up moves and removals
+	}
 	t.version = page.GetVersion()
 	t.takeNodes(page.GetNodes())
 	for _, r := range page.GetRanges() {

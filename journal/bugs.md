@@ -51,6 +51,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [In a rush, a cart that had failed left its lines held](bug-cart-under-rush.md)
 - [A follower behind a narrow link was sent the same entries again and again](bug-catch-up-floods-its-link.md)
 - [Several checks excused what they should have caught](bug-checks-that-could-not-fail.md)
+- [A running Go client kept the removals and moves that `larch recover` had given up](bug-client-ignores-recover.md)
 - [Machines that were cloned before `init` shared a disk id](bug-cloned-empty-folder.md)
 - [A web page could read the console of a node on loopback](bug-console-checks-no-host.md)
 - [A copy took the place of a member that was only cut off, for good](bug-copy-displaces-cut-off-node.md)

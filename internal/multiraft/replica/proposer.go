@@ -10,6 +10,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/statemachine/dedup"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/storage/raftlog"
 )
@@ -222,8 +223,9 @@ func (p *proposer) stamp() entry.Stamp {
 	r := p.r
 	s := entry.Stamp{Elapsed: r.clock.elapsed(r.now), Margin: r.clock.margin(r.now), Now: r.Clock.Now(), Window: r.Window, Full: p.diskFull}
 	s.Now -= r.clock.carried(r.now) // the range's cluster time will regain that too, and would then be ahead
-	if late := r.now - r.due; r.due != 0 && late >= notableLoss {
-		s.Unseen = min(s.Elapsed, late+notableLoss) // the clock runs on through a pause, and no entry tells it
+	// Reads show a hold until an entry that expires it is applied. This one may be overdue, as after a pause, or may wait long.
+	if r.due != 0 && r.now >= r.due+notableLoss || s.Margin > dedup.Tolerance(r.Window) {
+		s.Unseen = s.Elapsed
 	}
 	if owed := r.clock.owed(r.now).Truncate(time.Millisecond); owed > 0 && r.log.HasFewAfter(r.clock.settled) {
 		if waited := r.log.Entries(r.clock.settled+1, r.log.Last().Index+1, math.MaxUint64); !raftlog.NeedFetch(waited) {

@@ -8,6 +8,7 @@ package clientapi
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"google.golang.org/grpc"
@@ -164,7 +165,9 @@ func (s *service) Topology(ctx context.Context, in *larchpb.TopologyRequest) (*l
 		ClusterTimeNs: int64(a.Timestamps.Clock.Now()), Era: a.Timestamps.Clock.Era(),
 		IdWindowNs: int64(a.Timestamps.Window),
 	}
-	if !out.More {
+	// A caller that knows of a later generation must not hear what was given up. One that only asks who we are gives the highest version.
+	givenUp := in.GetSince() < math.MaxInt64 && keyspace.GenerationOf(in.GetSince()) > keyspace.GenerationOf(a.Directory.Version())
+	if !out.More && !givenUp {
 		// A node that has just been bootstrapped, or has just moved, is known before its record has a version.
 		for _, n := range a.Directory.Fleet().Nodes {
 			addr, epoch := a.Directory.Address(n.ID)
