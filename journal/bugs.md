@@ -33,12 +33,14 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [Two nodes that start without their disks, one after the other, leave their ranges waiting](bug-mounts-lost-in-turn.md)
 - [Lost nodes that return ignore a survivor that has a new address, and serve their old counts](bug-moved-survivor-ignored.md)
 - [Holds and ids last longer by the time for which all of their range's machines were off](bug-outage-stops-time.md)
+- [A small disk with one large range counts as full with half of it free](bug-overwrites-fill-small-disk.md)
 - [If something else takes the room that a range needs, deletes in it free no space](bug-range-larger-than-room-left.md)
 - [`/readyz` passes on a node that has heard from nobody](bug-ready-while-cut-off.md)
 - [A reboot just after a new disk has been admitted leaves its ranges waiting](bug-reboot-after-disk-replaced.md)
 - [A reboot just after another node has lost its disk leaves their ranges waiting](bug-reboot-after-new-disk.md)
 - [A reboot while another machine is away leaves their ranges waiting](bug-reboot-while-one-away.md)
 - [Removed nodes that were a range's majority go on accepting a revoked token](bug-removed-majority-trusts-token.md)
+- [After `larch recover`, an older staging copy that was never reformed is admitted](bug-unreformed-copy-after-recover.md)
 - [A machine that wakes alone with all its clocks stopped trusts its old tokens for five seconds](bug-unseen-suspension-trusts-token.md)
 
 ## Mended

@@ -31,7 +31,6 @@ These were suspected while the bugs were mended, by reading. None has been repro
 
 | Suspicion | Outcome |
 |---|---|
-| A staging copy from before production's own `larch recover`, which never ran it, is known only if it has moved a live node | Not staged |
 | A node that falls back to a folder from when it was a range's only voter, beside a learner, is not checked as [an only member](bug-old-disk-of-only-member.md) is | Not staged |
 | With more nodes than replicas, a node that is suspended with most of its neighbours can [apply a write again](bug-client-sleeps-in-turn.md) | Not staged |
 | A draining node accepts a replica that is offered to it | Not examined |

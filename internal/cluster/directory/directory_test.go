@@ -14,6 +14,7 @@ import (
 	"github.com/larchkv/larch/internal/base/fence"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/network/liveness"
 	"github.com/larchkv/larch/internal/network/peer"
 )
@@ -534,6 +535,23 @@ func TestAnOlderCopyIsStillKnownAfterTheClustersOwnReform(t *testing.T) {
 			t.Errorf("with every range reformed (%v), the answer is %v", whole, got)
 		}
 	}
+}
+
+// It shows what a node would that had moved without the survivor's knowledge, and was given up.
+func TestACopyThatWasNeverReformedIsStillKnownAfterTheClustersReform(t *testing.T) {
+	c := newTestCluster(t, 3)
+	_, n3 := c.divide(func(*testNode) {})
+	moved := address{node: 2, addr: "staging-2"}.record(1)
+	moved.Version = 9
+	got := errors.New("no answer")
+	copied := Profile{Addr: "staging-1", Store: c.nodes[1].cfg.Self.Store, Cluster: testClusterID, Node: 1, Version: 9, Addresses: []command.Record{moved}}
+	n3.Admit(copied, func(_ Welcome, err error) { got = err })
+	c.run(5 * time.Second)
+	var shown error
+	if got == nil {
+		shown = errors.New("it is admitted")
+	}
+	knownissue.Expect(t, "unreformed-copy-after-recover", shown)
 }
 
 func TestAnIDThatIsGivenOutAgainInheritsNothingFromTheNodeThatWasGivenUp(t *testing.T) {

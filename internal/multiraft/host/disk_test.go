@@ -16,6 +16,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/multiraft/replica"
 	"github.com/larchkv/larch/internal/storage/datadir"
@@ -82,6 +83,15 @@ func TestADiskIsFullWhileItsLargestRangeCanStillBeCompacted(t *testing.T) {
 	if h.disk.check(); h.disk.isFull() {
 		t.Fatal("full, with three quarters free")
 	}
+	for !h.disk.isFull() { // as when a compaction takes the room that was kept for it
+		fs.AvailBytes -= 4 << 10
+		h.disk.check()
+	}
+	fs.AvailBytes += 8 << 10
+	var latched error
+	if h.disk.check(); h.disk.isFull() {
+		latched = errors.New("it stays full when the compaction has given that back")
+	}
 	write := replica.Message{Raft: &pb.Message{Entries: []*pb.Entry{{Data: row}}}}
 	for !h.disk.declines(meta.Range, &write) {
 		fs.AvailBytes -= 4 << 10
@@ -90,6 +100,7 @@ func TestADiskIsFullWhileItsLargestRangeCanStillBeCompacted(t *testing.T) {
 	if quota := h.disk.policy().QuotaBytes; quota < rangeBytes-8<<10 {
 		t.Errorf("it took entries until compactions had only %d bytes", quota)
 	}
+	t.Run("overwrites", func(t *testing.T) { knownissue.Expect(t, "overwrites-fill-small-disk", latched) })
 }
 
 func TestANodeThatCannotFlushIsStalledThoughItsDiskHasSpace(t *testing.T) {
