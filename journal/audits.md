@@ -1,8 +1,20 @@
 # An independent audit is repeated as Larch changes, and every run is kept on record
 
-[Guarantees](../docs/guarantees.md#what-was-run) has the audit of `4f1d1d7`. This entry has those before it, the latest first.
+[Guarantees](../docs/guarantees.md#what-was-run) has the latest audit. This entry has those before it, the latest first.
 
 ## Since the serving path was rewritten
+
+**The whole audit passed on `4f1d1d7`.** Independent reviews afterwards found [some seventy bugs](bugs.md) that it had missed.
+
+| Check | What it covered | Result |
+|---|---|---|
+| The audit, seed 7, and its scenarios of full disks | All 17 scenarios: 2,122,410 linearizable answers, 10,209,507 about loaded rows, 5,001 splits, 6,226 snapshots and 16,705 compactions | Passed; the slowest recovery took 17.3 s. The two of full disks had no violation |
+| The simulator | 20,000 new seeds, with the costly assertions on | All passed |
+| The mutants, before the last change to the router | All 89 | All were caught |
+| An independent attack on the Redis port, before the packages were regrouped | 163 faults, 11.3 million replies and 27,159 repeats | No wrong answer. Large requests waited for minutes behind stalled senders, which is now a stated limit |
+| [Faults on separate machines](../docs/faults.md), under `larch bench`, mostly on that build or just before | Freezes, cuts, slow nodes and disks, kills, new addresses and 13 power losses, mostly at 110,000 commands a second | No wrong answer. Several goals for latency were missed |
+
+The hour's soak, and wrong clocks on real machines, both passed on earlier builds. Neither has been repeated since rows were kept in files.
 
 **On `8d5032a`**, 20,000 seeds passed. All 89 mutants were caught, one of them after its own text had been mended, since it no longer compiled. The audit, with seed 7, **failed** in five scenarios, each because a node's port was in use:
 that VM gave outgoing connections ports from 16,384, as had happened once before. The audit and `larch dev` now draw theirs from below that (`d308fdd`), a change that an independent review checked. The seed stayed the same. A run on that commit was stopped when the router changed again.

@@ -94,6 +94,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [Rows that an import had refused before it was killed were never reported](bug-import-forgets-refused-rows.md)
 - [An import took half a count from a pipe whose writer had died](bug-import-of-a-cut-stream.md)
 - [A killed import, run again after half the id window, brought back stock that had sold out](bug-import-undoes-sold-out.md)
+- [A stored row with impossible counts was shown, or made the node panic](bug-impossible-counts-in-snapshot.md)
 - [A stranger stalled the cluster by asking TLS for new keys](bug-key-updates-stall-cluster.md)
 - [A large SET waited for minutes behind senders that had stalled](bug-large-set-behind-stalled-senders.md)
 - [A node without a free byte exited, and could not start](bug-last-byte-stops-node.md)

@@ -15,12 +15,13 @@ func (m *Machine) assertNext(id raftlog.EntryID) {
 	}
 }
 
-// assertRow checks a row that has been settled or is about to be written: it is the range's own, it holds no more than is on
+// checkRow checks a row that has been settled or is about to be written: it is the range's own, it holds no more than is on
 // hand, and it says when its holds expire only if it has any. Every build checks, since going on would sell what is not there.
-func (m *Machine) assertRow(key string, row rules.Row) {
+func (m *Machine) checkRow(key string, row rules.Row) error {
 	counts := 0 <= row.Held && row.Held <= row.OnHand
 	expiry := row.Held > 0 && row.Due >= m.meta.Clock || row.Held == 0 && row.Due == 0 && !row.Indexed
 	if !m.meta.Range.Contains(key) || !counts || !expiry {
-		panic(fmt.Sprintf("r%d %v: entry %d leaves %q = %+v at %v", m.meta.Range.ID, m.meta.Range.Span, m.meta.Applied.Index, key, row, m.meta.Clock))
+		return fmt.Errorf("r%d %v: entry %d leaves %q = %+v at %v", m.meta.Range.ID, m.meta.Range.Span, m.meta.Applied.Index, key, row, m.meta.Clock)
 	}
+	return nil
 }

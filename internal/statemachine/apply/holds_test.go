@@ -12,8 +12,10 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/statemachine/entry"
+	"github.com/larchkv/larch/internal/statemachine/holds"
 	"github.com/larchkv/larch/internal/statemachine/rules"
 	"github.com/larchkv/larch/internal/storage/calendar"
+	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
 // liveHold is all that a plain model need know of one.
@@ -301,4 +303,33 @@ func TestOnFullDisksEachCommandOfARequestIsJudgedByItself(t *testing.T) {
 	send(3, false, "[done disk full]", extend, unknown) // the first copy, which its caller was told would never apply
 	n.expect(n.request("k", command.Command{Op: command.Commit, ID: unknown.ID}), "NOHOLD")
 	n.expect(n.request("k", counts), "0")
+}
+
+func TestARowThatWasStoredWithImpossibleCountsIsAnError(t *testing.T) {
+	for _, row := range []rules.Row{
+		{Kind: rules.Stock, OnHand: -1},
+		{Kind: rules.Stock, OnHand: 5, Held: 6, Due: time.Hour},
+		{Kind: rules.Stock, OnHand: -25, Held: 24},
+	} {
+		n := newNode(t, 1<<20)
+		m := n.machines[0]
+		m.meta.Clock = time.Second
+		m.trees.Put(statedb.Rows, []byte("k"), row.Append(nil))
+		if got, err := m.row("k"); err == nil {
+			t.Errorf("%+v was read as %+v", row, got)
+		}
+	}
+}
+
+func TestAnIndexThatHoldsMoreThanItsRowIsAnError(t *testing.T) {
+	m := newNode(t, 1<<20).machines[0]
+	row := rules.Row{Kind: rules.Stock, OnHand: 5, Held: 2, Due: time.Millisecond, Indexed: true}
+	hold := holds.Hold{Outcome: rules.Outcome{Op: command.Reserve, N: 3, Fate: rules.Live}, Deadline: time.Millisecond}
+	if err := m.holds.Add("k", &row, hold); err != nil {
+		t.Fatal(err)
+	}
+	m.meta.Clock = time.Hour
+	if got, err := m.settle("k", row); err == nil {
+		t.Errorf("the row was settled as %+v", got)
+	}
 }

@@ -41,7 +41,7 @@ func (m *Machine) settle(key string, row rules.Row) (rules.Row, error) {
 	}
 	settled, err := m.holds.Settle(key, row)
 	if err == nil && settled.Held != row.Held {
-		m.assertRow(key, settled)
+		err = m.checkRow(key, settled) // not a panic: the row and its index may have come in a snapshot
 		m.event(observe.HoldExpired)
 	}
 	return settled, err
@@ -55,7 +55,9 @@ func (m *Machine) putRow(key string, old, row rules.Row) {
 
 // changeRow is putRow without the cache, which the caller must then have forget the key.
 func (m *Machine) changeRow(key string, old, row rules.Row) {
-	m.assertRow(key, row)
+	if err := m.checkRow(key, row); err != nil {
+		panic(err)
+	}
 	m.shared.current.Load().noteChange(tag(key))
 	growth := row.Size(key) - old.Size(key)
 	m.meta.Bytes += growth

@@ -37,6 +37,9 @@ func DecodeRow(data []byte) (row Row, err error) {
 	if row.Held != 0 {
 		row.Due, row.Indexed = time.Duration(r.Uint())*time.Millisecond, r.Bool()
 	}
+	if row.Held < 0 || row.Held > row.OnHand {
+		r.Fail()
+	}
 	return row, r.Err()
 }
 

@@ -1,0 +1,16 @@
+# A stored row with impossible counts was shown, or made the node panic
+
+**How it showed.** `FuzzSnapshot` installed a snapshot with a row that had -25 on hand and 24 held. Reading it panicked. Such a row whose holds were not yet due was shown as it stood.
+No node writes such a row, and checksums catch damage, so it takes a peer that forges a snapshot. It has not been seen on real processes.
+
+**Cause.** Counts were checked when a row was written or when settling changed it, but not when it was read. And [the check on settling](bug-held-recount.md) panicked, though what it judges may have come from another node.
+
+**Fix.** `rules.DecodeRow` refuses a row unless `0 <= held <= on_hand`. Settling returns an error if the row and its index disagree. Either error stops the node, as any unreadable state does.
+
+**Test.** `TestARowThatWasStoredWithImpossibleCountsIsAnError`, `TestAnIndexThatHoldsMoreThanItsRowIsAnError`, and the input `impossible-counts` of `FuzzSnapshot`. Each failed without the fix. No independent review has tried to break it yet.
+
+**Cost.** Two comparisons for each stock row that is decoded. It was not measured.
+
+**Tried and failed.** Nothing.
+
+**Found by.** The project's own fuzzer.
