@@ -7,7 +7,9 @@ No node writes such a row, and checksums catch damage, so it takes a peer that f
 
 **Fix.** `rules.DecodeRow` refuses a row unless `0 <= held <= on_hand`. Settling returns an error if the row and its index disagree. Either error stops the node, as any unreadable state does.
 
-**Test.** `TestARowThatWasStoredWithImpossibleCountsIsAnError`, `TestAnIndexThatHoldsMoreThanItsRowIsAnError`, and the input `impossible-counts` of `FuzzSnapshot`. Each failed without the fix. No independent review has tried to break it yet.
+**Test.** `TestARowThatWasStoredWithImpossibleCountsIsAnError`, `TestAnIndexThatHoldsMoreThanItsRowIsAnError`, and the input `impossible-counts` of `FuzzSnapshot`. Each failed without the fix.
+An independent review found no way to break it, in 2.7 million commands and 51 restarts. From reading alone, it suspects that a forged hold which is larger than its row's `held`
+still stops the node by a panic when it is ended.
 
 **Cost.** Two comparisons for each stock row that is decoded. It was not measured.
 

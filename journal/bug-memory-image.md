@@ -1,4 +1,4 @@
-# A machine that is resumed from an image of its memory trusts its old disk
+# Open: a machine that is resumed from an image of its memory trusts its old disk
 
 **This is open.**
 

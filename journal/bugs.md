@@ -30,6 +30,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A backup from when a node was alone serves its old counts, if it has no `--join` and nobody dials it](bug-lone-backup-without-seeds.md)
 - [A very long pipeline can outlast its library's timeout](bug-long-pipeline-outlasts-library.md)
 - [Nodes that `larch recover` gave up, but that were only cut off, lose the writes that they go on taking](bug-majority-behind-a-cut.md)
+- [A machine that is resumed from an image of its memory trusts its old disk](bug-memory-image.md)
 - [Two nodes that start without their disks, one after the other, leave their ranges waiting](bug-mounts-lost-in-turn.md)
 - [Lost nodes that return ignore a survivor that has a new address, and serve their old counts](bug-moved-survivor-ignored.md)
 - [Holds and ids last longer by the time for which all of their range's machines were off](bug-outage-stops-time.md)
@@ -115,7 +116,6 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [`make fuzz` failed within a second of reaching `FuzzRecovery`](bug-make-fuzz-fails.md)
 - [Another user could make a node overwrite any of its files](bug-marks-folder-of-another-user.md)
 - [A mark inside the data folder went back with it](bug-marks-inside-data.md)
-- [A machine that is resumed from an image of its memory trusts its old disk](bug-memory-image.md)
 - [`ms_left` could promise more than a hold had](bug-ms-left-overstates.md)
 - [A follower put off catching up though its range could not commit without it](bug-needed-follower-puts-off-entries.md)
 - [A node was admitted to a cluster of another format, and could talk to nobody](bug-new-build-joins-old-cluster.md)
