@@ -29,7 +29,10 @@ type Cart struct {
 //
 // The error joins those of the lines that failed. The releases go on even if ctx
 // has ended, for up to the Client's timeout; a hold that they miss expires by
-// itself. After an error the hold's name is spent: try again under another.
+// itself. After any error the hold's name is spent: try again under another.
+//
+// A repeat under the same name succeeds only if every line is still held, or if
+// the cart's sale has begun, which CommitCart then finishes.
 func (c *Client) ReserveCart(ctx context.Context, hold string, ttl time.Duration, lines ...Line) (Cart, error) {
 	cart := Cart{Hold: orNewID(hold), Lines: slices.Clone(lines)}
 	seen := make(map[string]bool, len(lines))
@@ -39,24 +42,42 @@ func (c *Client) ReserveCart(ctx context.Context, hold string, ttl time.Duration
 		}
 		seen[l.Key] = true
 	}
+	named := hold != "" // so an earlier call may have used it
 	errs := eachLine(ctx, cart, c.run, func(l Line) Op { return Reserve(l.Key, cart.Hold, l.Quantity, ttl) })
 	err := errors.Join(errs...)
+	if named && !errors.Is(err, ErrRefused) {
+		// A repeat gets its first answer even if the hold has ended. An extension tells, and this one adds nothing.
+		granted := cart.where(errs, func(err error) bool { return err == nil })
+		ended := errors.Join(eachLine(ctx, granted, c.run, func(l Line) Op { return Extend(l.Key, cart.Hold, time.Millisecond) })...)
+		if errors.Is(ended, ErrCommitted) {
+			return cart, nil
+		}
+		err = errors.Join(err, ended)
+	}
 	if err == nil {
 		return cart, nil
 	}
 	// A line whose outcome is unknown is released too, which stops it even if it
 	// is still on its way. One that was refused is not: the hold may be another's.
-	undo := Cart{Hold: cart.Hold}
-	for i, l := range lines {
-		if errs[i] == nil || errors.Is(errs[i], ErrUnknown) || errors.Is(errs[i], ErrStale) {
-			undo.Lines = append(undo.Lines, l)
-		}
-	}
+	undo := cart.where(errs, func(err error) bool {
+		return err == nil || errors.Is(err, ErrUnknown) || errors.Is(err, ErrStale) || named && errors.Is(err, ErrTryAgain)
+	})
 	if undoErr := c.ReleaseCart(context.WithoutCancel(ctx), undo); undoErr != nil {
 		// Not wrapped: errors.Is should say why the cart failed.
 		err = fmt.Errorf("%w\nsome lines may stay held until they expire: %v", err, undoErr)
 	}
 	return Cart{}, err
+}
+
+// where returns the part of a cart whose lines' errors match.
+func (cart Cart) where(errs []error, match func(error) bool) Cart {
+	part := Cart{Hold: cart.Hold}
+	for i, l := range cart.Lines {
+		if match(errs[i]) {
+			part.Lines = append(part.Lines, l)
+		}
+	}
+	return part
 }
 
 // CartGrace is how long the holds of a cart last, at least, once CommitCart has

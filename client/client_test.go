@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -199,6 +200,46 @@ func TestAFailedCartReleasesWhatItMayHold(t *testing.T) {
 	slices.Sort(released)
 	if !slices.Equal(slices.Compact(released), []string{"good", "lost"}) {
 		t.Fatalf("released %q", released)
+	}
+}
+
+func TestACartThatIsReservedAgainIsWholeOrReleased(t *testing.T) {
+	for _, c := range []struct {
+		name, keys, released string
+		want                 error
+	}{
+		{name: "all is still held", keys: "held"},
+		{name: "the first call gave a line up", keys: "held released", released: "held released", want: client.ErrReleased},
+		{name: "the first call may hold a line that is away", keys: "away held", released: "away held", want: client.ErrTryAgain},
+		{name: "its sale has begun", keys: "away held sold"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			var released []string
+			f := newFake(t, func(_ keyspace.NodeID, call *command.Call) {
+				switch op := call.Commands[0].Op; {
+				case op == command.Release:
+					released = append(released, call.Key)
+					answer(call, command.Result{})
+				case call.Key == "away":
+					call.Finish(command.Overloaded)
+				case op == command.Extend:
+					answer(call, command.Result{Code: map[string]command.Code{"released": command.Released, "sold": command.Committed}[call.Key]})
+				default:
+					answer(call, command.Result{})
+				}
+			})
+			var lines []client.Line
+			for key := range strings.FieldsSeq(c.keys) {
+				lines = append(lines, client.Line{Key: key, Quantity: 1})
+			}
+			_, err := f.dial(t).ReserveCart(t.Context(), "cart", time.Minute, lines...)
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			slices.Sort(released)
+			if !errors.Is(err, c.want) || strings.Join(slices.Compact(released), " ") != c.released {
+				t.Errorf("got %v, and released %q", err, released)
+			}
+		})
 	}
 }
 
