@@ -59,7 +59,7 @@ type Balancer struct {
 	*View
 	heldUnit, ledUnit Weight
 	meanRate          float64   // that a node serves
-	open              []Copyset // whose nodes are all known to accept replicas
+	open              []Copyset // whose nodes are all in order
 	oneCopyOnly       bool      // it makes no move of more than one copy
 }
 
@@ -68,13 +68,12 @@ func NewBalancer(v *View) *Balancer {
 	b := &Balancer{View: v}
 	var rates []float64
 	for _, id := range slices.Sorted(maps.Keys(v.Nodes)) {
-		if !v.accepts(id) {
-			continue
+		if v.accepts(id) {
+			rates = append(rates, v.Nodes[id].Led[Rate])
+			b.heldUnit, b.ledUnit = b.heldUnit.Plus(1, v.Nodes[id].Held), b.ledUnit.Plus(1, v.Nodes[id].Led)
 		}
-		rates = append(rates, v.Nodes[id].Led[Rate])
-		b.heldUnit, b.ledUnit = b.heldUnit.Plus(1, v.Nodes[id].Held), b.ledUnit.Plus(1, v.Nodes[id].Led)
 		for _, set := range v.Of(id) {
-			if set[0] == id && !slices.ContainsFunc(set, func(id keyspace.NodeID) bool { return !v.accepts(id) }) {
+			if set[0] == id && !slices.ContainsFunc(set, func(id keyspace.NodeID) bool { return !v.inOrder(id) }) {
 				b.open = append(b.open, set)
 			}
 		}
@@ -193,6 +192,10 @@ func (b *Balancer) bestSet(r *Range, oneCopy bool) (best Copyset) {
 	parties := make([]Party, 0, 2*maxReplicas)
 	for _, set := range b.open {
 		parties = r.parties(parties[:0], set, func(id keyspace.NodeID) Weight { return b.Nodes[id].Held })
+		// Only the newcomers need room. Otherwise one new node could never relieve full ones.
+		if slices.ContainsFunc(parties, func(p Party) bool { return p.Takes && b.refuses(p.Node) }) {
+			continue
+		}
 		if g := b.moveGain(r.Weight, parties); g > bestGain && (!oneCopy || len(parties) == 2) {
 			best, bestGain = set, g
 		}

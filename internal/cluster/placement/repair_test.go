@@ -114,3 +114,14 @@ func TestNothingGoesToANodeThatCannotTakeIt(t *testing.T) {
 		}
 	}
 }
+
+func TestOneNewNodeRelievesFullOnes(t *testing.T) {
+	v := viewOf(nil, Copyset{1, 2, 3}, Copyset{1, 2, 4})
+	for _, id := range (ids{1, 2, 3}) {
+		v.Nodes[id].Held[Count], v.Nodes[id].Closed = 100, true
+	}
+	r := &Range{Descriptor: on(2, ids{1, 2, 3}), Weight: Weight{Count: 1}}
+	if to := NewBalancer(v).Move(r); !slices.Equal(to, Copyset{1, 2, 4}) {
+		t.Errorf("the range moves to %v", to)
+	}
+}

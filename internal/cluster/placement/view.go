@@ -124,11 +124,14 @@ func (v *View) refuses(id keyspace.NodeID) bool {
 	return n != nil && (n.Down || n.Closed)
 }
 
-// accepts reports whether a node is known to be able to take on more, and is meant to.
-func (v *View) accepts(id keyspace.NodeID) bool {
+// inOrder reports whether a node is known to be able to keep what it has, and is meant to.
+func (v *View) inOrder(id keyspace.NodeID) bool {
 	entry, _ := v.Fleet.Node(id)
-	return v.Nodes[id] != nil && !v.refuses(id) && !v.Nodes[id].Slow && entry.InService()
+	return v.Nodes[id] != nil && !v.down(id) && !v.Nodes[id].Slow && entry.InService()
 }
+
+// accepts reports whether a node is known to be able to take on more, and is meant to.
+func (v *View) accepts(id keyspace.NodeID) bool { return v.inOrder(id) && !v.refuses(id) }
 
 // Range is a range as its leader sees it.
 type Range struct {
