@@ -43,6 +43,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [Removed nodes that were a range's majority go on accepting a revoked token](bug-removed-majority-trusts-token.md)
 - [After `larch recover`, an older staging copy that was never reformed is admitted](bug-unreformed-copy-after-recover.md)
 - [A machine that wakes alone with all its clocks stopped trusts its old tokens for five seconds](bug-unseen-suspension-trusts-token.md)
+- [A zone that fails while a replica moves within it stops that range](bug-zone-lost-during-move.md)
 
 ## Mended
 
@@ -119,6 +120,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [`ms_left` could promise more than a hold had](bug-ms-left-overstates.md)
 - [A follower put off catching up though its range could not commit without it](bug-needed-follower-puts-off-entries.md)
 - [A node was admitted to a cluster of another format, and could talk to nobody](bug-new-build-joins-old-cluster.md)
+- [A node that was added to a full cluster got no replica](bug-new-node-relieves-no-full-one.md)
 - [Nodes that `larch recover` had given up took a node that had joined since for a stray copy](bug-newcomer-called-a-fork.md)
 - [Numbers and flags were not read as Redis reads them](bug-numbers-unlike-redis.md)
 - [A founder that was restored from a backup of when it was alone served its old counts, for good](bug-old-disk-of-only-member.md)
@@ -153,6 +155,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A removed node kept a cut-off member sure of a revoked token](bug-removed-node-keeps-revoked-token-alive.md)
 - [Two removed nodes kept each other sure of a revoked token](bug-removed-nodes-trust-each-other.md)
 - [A repeat that waited on the caller's machine, behind a socket that the node did not read, was applied again](bug-repeat-behind-full-socket.md)
+- [`ReserveCart` reported a cart as held though one line was not](bug-repeated-cart-half-held.md)
 - [No test aimed at the moments at which a hold or an id changes](bug-replicas-agree-with-a-model.md)
 - [A write that committed late was applied again if its leader had restarted meanwhile](bug-restart-then-late-commit.md)
 - [Nodes that returned after `larch recover` led a child beside the parent that had taken its keys back](bug-returning-nodes-own-keys-twice.md)

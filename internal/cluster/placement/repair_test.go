@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 )
 
 type ids = []keyspace.NodeID
@@ -124,4 +125,22 @@ func TestOneNewNodeRelievesFullOnes(t *testing.T) {
 	if to := NewBalancer(v).Move(r); !slices.Equal(to, Copyset{1, 2, 4}) {
 		t.Errorf("the range moves to %v", to)
 	}
+}
+
+func TestAMovingRangeCanLoseAnyOneZone(t *testing.T) {
+	v, r, to := viewOf(nil), &Range{Descriptor: on(2, ids{1, 2, 3})}, Copyset{1, 2, 6}
+	v.Fleet = fleetOf(3, 2, 2, 2) // n3 and n6 share a zone
+	var shown error
+	for a := v.Next(r, to); a.Verb == Change; a = v.Next(r, to) {
+		r.Descriptor, _ = r.With(keyspace.Change{Step: a.Step, Node: a.Node})
+		voters := map[string]int{}
+		for _, m := range r.Members {
+			if n, _ := v.Fleet.Node(m.Node); !m.Learner {
+				if voters[n.Zone]++; r.Voters()-voters[n.Zone] < r.Majority() {
+					shown = fmt.Errorf("%v has no majority without zone %s", r.Descriptor, n.Zone)
+				}
+			}
+		}
+	}
+	knownissue.Expect(t, "zone-lost-during-move", shown)
 }
