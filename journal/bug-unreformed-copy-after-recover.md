@@ -1,4 +1,4 @@
-# Open: after `larch recover`, an older staging copy that was never reformed is admitted
+# After `larch recover`, an older staging copy that was never reformed was admitted
 
 **How it showed.** A staging cluster was made from copies of four folders of six, with no `recover`. Production later had some of its ranges recovered, and its directory. A staging node was then given production's
 `--join` while its original was stopped. It was admitted, two times of two, and in one `larch verify` then failed on three ranges.
@@ -6,10 +6,13 @@ With two such nodes together, one or two keys of 20 took staging's values, two t
 
 **Found by.** An independent attack on the fix for [an older copy that had been reformed](bug-recover-disarms-fork-check.md).
 
-**Cause.** A node whose directory has been given up bears no trace, since it may rightly have seen moves that the survivor missed. But its logs still count in the ranges that were not reformed.
+**Cause.** A node whose directory had been given up bore no [trace](bug-staging-folder-rewrites-production.md), since it may rightly have seen moves that the survivor missed. But its logs still count in the ranges that were not reformed.
 
-**Why it is open.** It was found too late to try a fix. Such a node could be admitted only as an empty one, at the cost of the ranges of which it has the last replica.
+**Fix.** Such a move is a trace all the same, unless every range has been reformed, or the node is at the address on record. An id that the survivor never gave out is still none.
 
-**What to do.** Empty the folders of staging clusters of copies after any `recover`, or make them with `larch export` and `larch import`.
+**Test.** `TestACopyThatWasNeverReformedIsStillKnownAfterTheClustersReform`.
 
-**Test.** `TestACopyThatWasNeverReformedIsStillKnownAfterTheClustersReform` is expected to fail.
+**Cost.** While any range is unreformed, a node that was really given up is turned away if it has seen a move that the survivor missed, and has itself moved or joined without the survivor's knowledge.
+That ends when any node which was given up returns at its old address, and vouches for the moves. Otherwise empty its folder.
+
+**Tried and failed.** By reading: letting it in when its ranges are not served without it would let in two copies whose originals are both stopped, which is the case that changed counts.

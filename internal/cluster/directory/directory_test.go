@@ -14,7 +14,6 @@ import (
 	"github.com/larchkv/larch/internal/base/fence"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/network/liveness"
 	"github.com/larchkv/larch/internal/network/peer"
 )
@@ -537,21 +536,38 @@ func TestAnOlderCopyIsStillKnownAfterTheClustersOwnReform(t *testing.T) {
 	}
 }
 
-// It shows what a node would that had moved without the survivor's knowledge, and was given up.
+// It shows what a node would that was given up, and had seen a move which the survivor missed.
 func TestACopyThatWasNeverReformedIsStillKnownAfterTheClustersReform(t *testing.T) {
-	c := newTestCluster(t, 3)
-	_, n3 := c.divide(func(*testNode) {})
-	moved := address{node: 2, addr: "staging-2"}.record(1)
-	moved.Version = 9
-	got := errors.New("no answer")
-	copied := Profile{Addr: "staging-1", Store: c.nodes[1].cfg.Self.Store, Cluster: testClusterID, Node: 1, Version: 9, Addresses: []command.Record{moved}}
-	n3.Admit(copied, func(_ Welcome, err error) { got = err })
-	c.run(5 * time.Second)
-	var shown error
-	if got == nil {
-		shown = errors.New("it is admitted")
+	for name, want := range map[string]struct {
+		node  keyspace.NodeID
+		addr  string
+		whole bool
+		err   error
+	}{
+		"a copy":                       {node: 1, addr: "staging-1", err: ErrForked},
+		"a node that joined the copy":  {node: 4, addr: "staging-4", err: ErrForked},
+		"a node at its own address":    {node: 1, addr: "a00"},
+		"with every range reformed":    {node: 1, addr: "elsewhere", whole: true},
+		"a late joiner, with the same": {node: 4, addr: "late", whole: true},
+	} {
+		c := newTestCluster(t, 3)
+		_, n3 := c.divide(func(*testNode) {})
+		for _, r := range n3.Ranges() {
+			if r.IsDirectory() || want.whole {
+				c.publish(rangeRecord(r.Reformed(3, keyspace.StoreID{}, 1)))
+			}
+		}
+		moved := address{node: 2, addr: "staging-2"}.record(1)
+		moved.Version = 9
+		got := errors.New("no answer")
+		known, _ := n3.Fleet().Node(want.node)
+		p := Profile{Addr: want.addr, Store: known.Store, Cluster: testClusterID, Node: want.node, Version: 9, Addresses: []command.Record{moved}}
+		n3.Admit(p, func(_ Welcome, err error) { got = err })
+		c.run(5 * time.Second)
+		if !errors.Is(got, want.err) {
+			t.Errorf("%s: the answer is %v, and not %v", name, got, want.err)
+		}
 	}
-	knownissue.Expect(t, "unreformed-copy-after-recover", shown)
 }
 
 func TestAnIDThatIsGivenOutAgainInheritsNothingFromTheNodeThatWasGivenUp(t *testing.T) {

@@ -131,11 +131,15 @@ func (d *Directory) vet(p Profile, asker keyspace.NodeID, done func(error)) {
 
 // traceOf names something that a member shows to have been decided, and that the cache lacks. It is empty if there is nothing.
 func (d *Directory) traceOf(p Profile) string {
-	if d.givenUp(p.Version) && !d.isNews(p.Reformed) {
-		return "" // it is about to hear so, and brings nothing that could overrule the ranges which were not reformed
-	}
+	// One that has been given up may rightly know what the survivor missed. But so does an older copy seem
+	// to, whose logs would count in any range that was not reformed. Such a copy has always moved.
 	known, ok := d.Fleet().Node(p.Node)
-	if !ok {
+	givenUp := d.givenUp(p.Version) && !d.isNews(p.Reformed)
+	unreformed := func(r *keyspace.Descriptor) bool { return d.givenUp(r.Epoch) }
+	if givenUp && (known.Addr == p.Addr || !slices.ContainsFunc(d.Ranges(), unreformed)) {
+		return ""
+	}
+	if !ok && !givenUp {
 		return fmt.Sprintf("node/%d/%x", p.Node, p.Store.Disk)
 	}
 	for _, rec := range p.Addresses {
