@@ -9,12 +9,12 @@ It showed 10 for 20 products that were sold out, reserved them, and turned the o
 
 **Fix.** Such a replica goes by the directory, and first waits until its copy of that is known to be the latest (`Directory.Current`): every node in `--join` has answered, the cache has all that they and the neighbours have, and no
 unknown node of the cluster has dialled for 3 s. If the directory then shows other members, it asks those. Meanwhile the node has no majority, and so believes the nodes that it has not heard of.
-With a valid mark it does the same, but does not wait for seeds that are silent.
+With a valid mark [it does the same](bug-only-voter-trusts-its-mark.md).
 
 **Test.** The scenario `old-disk-of-only-member`, with the mutant `only-member-trusts-its-disk`, `TestACacheIsCurrentOnlyWhenNobodyMayKnowBetter` and `TestAFounderOnItsFirstBackupCatchesUpBeforeItAnswers`.
 
-**Cost.** After any restart, a range with one member serves 3 s later, and after a reboot not while any node in `--join` is silent. That is [the wait after any reboot](bug-reboot-while-one-away.md): `larch status` names it, and `larch recover` ends it.
-So a survivor that reboots before it has been given new members needs `recover` again. With `--replicas 1` nothing has changed.
+**Cost.** After any restart, a range with one member serves 3 s later, and not while any node in `--join` is silent. That is [the wait after any reboot](bug-reboot-while-one-away.md): `larch status` names it, and `larch recover` ends it.
+So a survivor that restarts before it has been given new members needs `recover` again. With `--replicas 1` nothing has changed.
 
 **What is left.** [A node with no `--join`, which nobody dials](bug-lone-backup-without-seeds.md).
 

@@ -10,34 +10,34 @@ const strangersWithin = 3 * time.Second
 
 // inquiry finds out whether the cache is the cluster's latest, for a node that has no majority to ask.
 //
-// A range with one member has nobody to answer its recovery request, or to tell it of a later incarnation. But its folder may be from before the range
+// A range with one voter has nobody to answer its recovery request, or to tell it of a later incarnation. But its folder may be from before the range
 // grew, and then all that knows better is nodes that this one has never heard of. Those are among its seeds, or have it among their neighbours.
 type inquiry struct {
-	mu              sync.Mutex
-	wanted          bool          // see AwaitsSeeds
-	asked, answered bool          // the seeds have been asked, and every one has answered
-	caughtUp        bool          // with all that has been heard of
-	version         uint64        // the latest of that
-	strangerAt      time.Duration // when a node that we do not know last dialled, or else when we started
+	mu         sync.Mutex
+	wanted     bool          // see AwaitsSeeds
+	answered   bool          // every seed has
+	caughtUp   bool          // with all that has been heard of
+	version    uint64        // the latest of that
+	strangerAt time.Duration // when a node that we do not know last dialled, or else when we started
 }
 
-// Current reports whether the seeds have been asked, the cache has all that they and the neighbours have, and no stranger has dialled
-// lately. Unless the caller's disk is proven by its mark, every seed must have answered. With one replica of each range there is nobody to know better.
-func (d *Directory) Current(proven bool) bool {
+// Current reports whether every seed has answered, the cache has all that they and the neighbours have, and no stranger has dialled lately.
+// A mark does not spare a node this, since it may be on a machine that the node has left. With one replica of each range there is nobody to know better.
+func (d *Directory) Current() bool {
 	q := &d.inquiry
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if d.Fleet().Replicas == 1 {
 		return true
 	}
-	if !q.caughtUp && q.asked && d.cfg.Runtime.Now() >= q.strangerAt+strangersWithin {
+	if !q.caughtUp && q.answered && d.cfg.Runtime.Now() >= q.strangerAt+strangersWithin {
 		for _, n := range d.cfg.Liveness.All() {
 			q.version = max(q.version, n.Directory)
 		}
 		q.caughtUp = d.Version() >= q.version
 	}
-	q.wanted = q.wanted || !q.asked || !proven && !q.answered
-	return q.caughtUp && (proven || q.answered)
+	q.wanted = !q.answered
+	return q.caughtUp
 }
 
 // AwaitsSeeds reports whether HearSeeds has been wanted since it was last called.
@@ -52,7 +52,7 @@ func (d *Directory) HearSeeds(version uint64, all bool) {
 	q := &d.inquiry
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.wanted, q.asked, q.answered = false, true, q.answered || all
+	q.wanted, q.answered = false, q.answered || all
 	q.version, q.caughtUp = max(q.version, version), q.caughtUp && version <= d.Version()
 }
 

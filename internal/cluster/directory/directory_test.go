@@ -621,7 +621,7 @@ func TestACacheIsCurrentOnlyWhenNobodyMayKnowBetter(t *testing.T) {
 	n := c.nodes[1]
 	expect := func(want bool, when string) {
 		t.Helper()
-		if n.Current(false) != want {
+		if n.Current() != want {
 			t.Errorf("%s, that it is current should be %v", when, want)
 		}
 	}

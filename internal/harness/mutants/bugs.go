@@ -331,7 +331,10 @@ var bugs = []bug{
 		{"cluster/directory/forks.go", "d.Record(forkPrefix+outrunTrace(node, p)).Epoch != 0", "false"},
 	}},
 	{name: "only-member-trusts-its-disk", edits: []edit{
-		{"multiraft/replica/recovery.go", "s.unsure = !current", "_ = current"},
+		{"multiraft/replica/recovery.go", "s.unsure = !current", "_ = !current"},
+	}},
+	{name: "only-voter-trusts-its-mark", edits: []edit{
+		{"multiraft/replica/recovery.go", "case c.onlyVoterOf(r.desc) &&", "case len(r.desc.Members) == 1 &&"},
 	}},
 	{name: "fork-is-forgotten", edits: []edit{
 		{"cluster/directory/forks.go", "d.Record(forkPrefix+trace).Epoch != 0:", "false:"},

@@ -246,7 +246,7 @@ func (g *group) LatestIncarnation(node keyspace.NodeID) keyspace.Incarnation {
 
 // Published implements replica.Host.
 func (g *group) Published() (d *keyspace.Descriptor, current bool) {
-	current = g.host.cfg.DirectoryCurrent(g.log.Recovery == raftlog.Normal)
+	current = g.host.cfg.DirectoryCurrent()
 	return g.host.cfg.RangeOf(g.id), current
 }
 

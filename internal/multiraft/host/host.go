@@ -47,8 +47,8 @@ type Config struct {
 	StoreOf func(keyspace.NodeID) keyspace.StoreID
 	// RangeOf returns a range as the directory has it, or nil. It must not block.
 	RangeOf func(keyspace.RangeID) *keyspace.Descriptor
-	// DirectoryCurrent reports whether RangeOf is known to be up to date, well enough for a disk that is proven or not. It must not block.
-	DirectoryCurrent func(proven bool) bool
+	// DirectoryCurrent reports whether RangeOf is known to be up to date. It must not block.
+	DirectoryCurrent func() bool
 	// OnRange is told the descriptor of a local replica whenever one opens or changes.
 	OnRange func(*keyspace.Descriptor)
 	// OnRecords is fed by the local replica of the directory, if there is one,

@@ -69,7 +69,7 @@ type survey struct {
 	// rejoinAt is when it may end once all have answered, if the range can do without us until then. That deposes the leader, and
 	// thousands of elections at once would each take as long as all of them together.
 	rejoinAt time.Duration
-	// unsure means that it knows of no other member, and cannot yet rule out that its disk is from before the range had any.
+	// unsure means that it knows of no other voter, and cannot yet rule out that its disk is from before the range had any.
 	unsure bool
 	// haltedUntil is for how long it takes no response: see Halt.
 	haltedUntil time.Duration
@@ -80,7 +80,7 @@ type response struct {
 	term, epoch uint64
 }
 
-// start begins a survey if the log needs one. So does a range's only member, since no other would tell it if a later copy of it has run.
+// start begins a survey if the log needs one. So does a range's only voter, since it would need nobody who could tell it that a later copy of it has run.
 func (c *recovery) start(s Start) {
 	switch r := c.r; {
 	case s.After != nil && s.After.recovery.bound != nil:
@@ -88,11 +88,16 @@ func (c *recovery) start(s Start) {
 		c.finishIfCaughtUp()
 	case r.log.Recovery != raftlog.Normal:
 		c.beginSurvey()
-	case len(r.desc.Members) == 1 && !s.Fresh:
+	case c.onlyVoterOf(r.desc) && !s.Fresh:
 		if _, current := r.host.Published(); !current {
 			c.beginSurvey()
 		}
 	}
+}
+
+func (c *recovery) onlyVoterOf(d *keyspace.Descriptor) bool {
+	self, _ := d.Member(c.r.self)
+	return d.Voters() == 1 && !self.Learner
 }
 
 func (c *recovery) beginSurvey() {
@@ -132,13 +137,12 @@ func (c *recovery) advance() {
 	if r.desc.Epoch > s.members.Epoch {
 		s.members = r.desc
 	}
-	if s.unsure = false; len(s.members.Members) == 1 {
+	if s.unsure = false; c.onlyVoterOf(s.members) {
 		published, current := r.host.Published()
 		if published != nil && published.Epoch > s.members.Epoch && len(published.Members) > 1 {
 			s.members = published
-		} else {
-			s.unsure = !current
 		}
+		s.unsure = !current && c.onlyVoterOf(s.members)
 	}
 	if s.beyond == 0 && r.now >= s.awaitAllUntil && c.majorityAnswered() {
 		s.beyond, s.askAt = s.term+1, r.now
@@ -164,9 +168,7 @@ func (c *recovery) advance() {
 // hopeless reports whether nothing can restore what is known to be lost: there is no answer, or there
 // are only learners and we were a majority by ourselves. That is for an operator to accept.
 func (c *recovery) hopeless() bool {
-	r, s := c.r, c.survey
-	self, _ := s.members.Member(r.self)
-	return r.log.Recovery == raftlog.Amnesiac && (len(s.answered) == 0 || s.members.Voters() == 1 && !self.Learner)
+	return c.r.log.Recovery == raftlog.Amnesiac && (len(c.survey.answered) == 0 || c.onlyVoterOf(c.survey.members))
 }
 
 // othersSuffice reports whether a majority of the voters seem able to serve without us.
