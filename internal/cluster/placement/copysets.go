@@ -119,6 +119,12 @@ func candidates(f *directory.Fleet) []directory.Node {
 	return serving
 }
 
+// Spares reports whether an operator wants a node empty, and the others can do without it.
+func Spares(f *directory.Fleet, id keyspace.NodeID) bool {
+	n, _ := f.Node(id)
+	return n.State != directory.Active && !slices.Contains(candidates(f), n)
+}
+
 // adopt keeps what it can of each old set, and fills the gaps.
 func (d *draft) adopt(old []Copyset) {
 	var partial []Copyset

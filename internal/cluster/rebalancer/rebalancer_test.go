@@ -331,6 +331,27 @@ func TestADrainedNodeEmptiesAndFillsAgain(t *testing.T) {
 	f.within(30*time.Second, f.without(2))
 }
 
+func TestAMoveThatWasAgreedBeforeADrainLeavesTheNodeEmpty(t *testing.T) {
+	f := newFleet(t, 3, 1, func(c *cluster.Config) { c.Replicas = 1 })
+	f.split(12)
+	f.within(time.Minute, f.even())
+	leader, drained := f.Machine(2), f.Machine(3)
+	leader.SlowSync = 5 * time.Second // so its moves are agreed, and go no further
+	f.setState(leader.ID, directory.Draining)
+	f.Run(1500 * time.Millisecond)
+	leader.Process().Pause()
+	f.setState(drained.ID, directory.Draining)
+	f.Require("the node is empty", 30*time.Second, func() bool { return len(drained.Replicas()) == 0 })
+	leader.SlowSync = 0
+	leader.Process().Resume()
+	f.Require("the leader is empty too", 30*time.Second, func() bool {
+		if replicas := drained.Replicas(); len(replicas) > 0 {
+			t.Fatalf("a node that could have been stopped has %v", replicas[0].Range)
+		}
+		return len(leader.Replicas()) == 0
+	})
+}
+
 func TestLargeRangesSplit(t *testing.T) {
 	const splitBytes, values = 64 << 10, 200
 	f := newFleet(t, 3, 1, func(c *cluster.Config) { c.Rebalancer.SplitBytes = splitBytes })

@@ -45,6 +45,8 @@ type Config struct {
 	DeadLinks func() []keyspace.NodeID
 	// StoreOf returns a node's store as the directory has it. It must not block.
 	StoreOf func(keyspace.NodeID) keyspace.StoreID
+	// Spared reports whether this node is to be given no new replica. It must not block.
+	Spared func() bool
 	// RangeOf returns a range as the directory has it, or nil. It must not block.
 	RangeOf func(keyspace.RangeID) *keyspace.Descriptor
 	// DirectoryCurrent reports whether RangeOf is known to be up to date. It must not block.

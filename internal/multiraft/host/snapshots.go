@@ -50,6 +50,10 @@ func (r *snapshotReceiver) Reserve(d *keyspace.Descriptor, id keyspace.ReplicaID
 	if self.Node != h.self.Node || self.Store.Disk != h.self.Store.Disk {
 		return nil, snapshot.Lost
 	}
+	// The move may have been agreed before a drain, which has since found this node empty and said that it can be stopped.
+	if self.Learner && h.ranges.group(d.ID) == nil && h.cfg.Spared() {
+		return nil, snapshot.Lost
+	}
 	in := &incomingSnapshot{host: h, desc: d, self: self}
 	fits := func() bool {
 		in.room = h.disk.claim(bytes, in.group)

@@ -13,6 +13,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/cluster/placement"
 	"github.com/larchkv/larch/internal/cluster/readiness"
 	"github.com/larchkv/larch/internal/cluster/rebalancer"
 	"github.com/larchkv/larch/internal/multiraft/host"
@@ -130,7 +131,7 @@ func (m *Member) openHost(cfg Config, s *datadir.Store, network peer.Network) (e
 	m.Host, err = host.Open(host.Config{
 		Store: s, Runtime: m.rt, Workers: m.Workers, Clock: m.Clock, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Fence: m.fence,
 		Observer: cfg.Observer, Logger: cfg.Logger, Tuning: cfg.Host, CPUTime: cfg.CPUTime, DeadLinks: m.Relay.DeadLinks,
-		StoreOf: m.storeOf, RangeOf: m.Directory.Range, DirectoryCurrent: m.Directory.Current,
+		StoreOf: m.storeOf, Spared: m.spared, RangeOf: m.Directory.Range, DirectoryCurrent: m.Directory.Current,
 		OnRange: m.Router.Learn, OnRecords: m.Directory.Apply, Salvage: m.Directory.Salvage,
 	})
 	if err != nil {
@@ -215,6 +216,8 @@ func (m *Member) belongs(id keyspace.NodeID) bool {
 	n, known := m.Directory.Fleet().Node(id)
 	return known && n.State != directory.Removed
 }
+
+func (m *Member) spared() bool { return placement.Spares(m.Directory.Fleet(), m.Node) }
 
 func (m *Member) storeOf(id keyspace.NodeID) keyspace.StoreID {
 	n, _ := m.Directory.Fleet().Node(id)
