@@ -1,18 +1,19 @@
-# Open: a copy that was recovered at its original's address overrules nodes that have not seen the original go further
+# Open: a copy that was recovered at its original's address overrules nodes that stopped within seconds of that
 
-**How it showed.** A folder is copied, and `recover` is run on the copy where it has the same address and can reach nobody. Later the original is stopped, the other nodes are restarted, and the copy is started in the original's place.
-The cluster's replicas are replaced by its own.
+**How it showed.** A folder is copied, and `recover` is run on the copy where it has the same address and can reach nobody. The original runs on for less than 5 s, the other nodes are restarted, and the copy is started in the original's place.
+The cluster's replicas are replaced by its own. A node that has never been the original's neighbour believes the copy too, and one that believes it tells all the others.
 
 **Found by.** An independent attack on the fixes for [copies of folders](bug-staging-folder-rewrites-production.md).
 
-**Cause.** [Such a copy is known](bug-recovered-copy-overrules-cluster.md) only by a process that has seen the original go further, or once a majority has recorded that. One node that believes it tells all the others.
+**Cause.** [Such a copy is known](bug-recovered-copy-overrules-cluster.md) only by a node that has heard the original go further after the reform, or once a majority has recorded that.
 
-**Why no fix is possible.** In the twin every node was lost, the operator went on from a backup, and the others have now returned. They have the same folders, have just started, and hear the same words, and they must be rebuilt.
-Only the order of the reform and their last writes differs, and no message connects the two. If the original has not run since the copy was made, it is [a `recover` behind a cut](bug-majority-behind-a-cut.md).
+**Why no fix is possible.** In the twin every node was lost a moment before the reform, the operator went on from a backup, and the others have now returned. They have the same folders, have just started, and hear the same words.
+If the original has not run at all since the reform, this is the twin, or [a `recover` behind a cut](bug-majority-behind-a-cut.md).
 
-A node that remembers nothing could first ask others, of which some may. But in the twin it is one of a majority that was given up, and what that acknowledges while it waits for answers is lost.
+To refuse in both would not save the writes. The copy is a cluster by itself, serves its own counts to whoever reaches it, and takes writes. One of the two histories must go, and `recover` has said which.
 
-**Tried.** The record of each node's progress closed the case in which the others have kept running. The replaced replicas are written to `aside/` if there is room.
+**Tried.** What a node has heard is now [saved, with its date](bug-restart-forgets-original.md), which closed the case in which the cluster had run on for longer. To save it before each acknowledgement would double the syncs, and still leave the clocks' error.
+The replaced replicas are written to `aside/` if there is room.
 
 **What to do.** Never start a folder on which `recover` was run in a cluster that did not need it.
 

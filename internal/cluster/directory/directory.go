@@ -11,6 +11,7 @@
 package directory
 
 import (
+	"errors"
 	"log/slog"
 	"slices"
 	"strings"
@@ -46,6 +47,8 @@ type Config struct {
 	Logger   *slog.Logger
 	// Past returns the node's. Nil means that it has no replicas.
 	Past func() Past
+	// Date returns the generation that a reform would begin now, by this machine's clock. Nil means that it has none.
+	Date func() keyspace.Generation
 }
 
 // Directory is a node's cache of the directory, and its way of writing to it.
@@ -61,6 +64,7 @@ type Directory struct {
 	joins       joinHandler
 	addresses   addresses
 	inquiry     inquiry
+	sightings   sightings
 	replaceable sync.Map // by an empty folder's disk id, until when it may succeed its node without further reads
 
 	plan *BootstrapPlan // if the node was named to init
@@ -74,10 +78,13 @@ func Open(cfg Config) (*Directory, error) {
 	if cfg.Past == nil {
 		cfg.Past = func() Past { return Past{} }
 	}
+	if cfg.Date == nil {
+		cfg.Date = func() keyspace.Generation { return 0 }
+	}
 	d := &Directory{Cache: NewCache(), cfg: cfg}
 	d.writer.cache, d.inquiry.strangerAt = d.Cache, cfg.Runtime.Now()
-	d.gossip.d, d.saver.d, d.blocks.d, d.joins.d, d.addresses.d = d, d, d, d, d
-	if err := d.saver.load(); err != nil {
+	d.gossip.d, d.saver.d, d.blocks.d, d.joins.d, d.addresses.d, d.sightings.d = d, d, d, d, d, d
+	if err := errors.Join(d.saver.load(), d.sightings.load()); err != nil {
 		return nil, err
 	}
 	plan, err := PreparedPlan(cfg.Files)
@@ -139,6 +146,7 @@ func (d *Directory) Salvage() []command.Record {
 func (d *Directory) upkeep() {
 	d.gossip.tick()
 	d.addresses.tick()
+	d.sightings.tick()
 	d.announcing.run(d.announce)
 }
 

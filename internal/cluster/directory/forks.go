@@ -63,15 +63,16 @@ func (d *Directory) Dialled(node keyspace.NodeID, p Past) error {
 // vetPast refuses a node that brings a reform which we have not heard of, made on a folder that lacks something which we have seen that node do.
 //
 // The folder may be a stray copy. Or it may be a backup, from which an operator went on when all else seemed lost, and then we must give way.
-// But that is only for nodes that were down. So what we have seen is kept in memory alone: a process that has it was running at the time of
-// the reform, or else has heard the original since.
+// But that is only for nodes that were down. A process that has seen more was running at the time of the reform, or else has heard the original since.
+// What an earlier process saw counts only if it is dated after the reform, when no operator could have thought the original lost.
 func (d *Directory) vetPast(node keyspace.NodeID, p Past) error {
 	if p.Reformed == nil {
 		return nil
 	}
-	if (p.History.Lacks(d.cfg.Liveness.Seen(node)) || d.Record(forkPrefix+outrunTrace(node, p)).Epoch != 0) && d.isNews(p.Reformed) {
-		return fmt.Errorf("larch recover was run on an old copy of n%d's folder, while this node was running; stop that copy, "+
-			"or restart this node if the copy is to replace the cluster's data", node)
+	earlier := d.sightings.after(node, keyspace.GenerationOf(p.Reformed.Epoch))
+	if (p.History.Lacks(d.cfg.Liveness.Seen(node)) || p.History.Lacks(earlier) || d.Record(forkPrefix+outrunTrace(node, p)).Epoch != 0) && d.isNews(p.Reformed) {
+		return fmt.Errorf("larch recover was run on an old copy of n%d's folder, while this node was running or has since run with a later one; stop that copy, "+
+			"or if it is to replace the cluster's data, restart this node, and failing that empty its folder", node)
 	}
 	return nil
 }

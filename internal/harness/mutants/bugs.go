@@ -327,6 +327,12 @@ var bugs = []bug{
 	{name: "outrun-folder-is-heard", edits: []edit{
 		{"cluster/directory/forks.go", "p.History.Lacks(d.cfg.Liveness.Seen(node)) ||", ""},
 	}},
+	{name: "restart-forgets-the-original", edits: []edit{
+		{"cluster/directory/sightings.go", "seen.date > reform", "false"},
+	}},
+	{name: "backup-is-shunned", edits: []edit{
+		{"cluster/directory/sightings.go", "seen.date > reform", "true"},
+	}},
 	{name: "outrun-folder-is-forgotten", edits: []edit{
 		{"cluster/directory/forks.go", "d.Record(forkPrefix+outrunTrace(node, p)).Epoch != 0", "false"},
 	}},

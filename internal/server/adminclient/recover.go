@@ -294,9 +294,7 @@ func (c *Client) Recover(ctx context.Context, confirmed []Remedy) error {
 // nextGeneration is later than any that was heard of. An earlier recover may have gone on from a node that is now
 // away, and that must not win when it returns. Only the operator's clock can know that this one is the later.
 func nextGeneration(views []*view, now time.Time) uint32 {
-	const latest = 1 << 30 // however wrong that clock is, epochs still have room
-	seconds := now.Unix() - time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC).Unix()
-	next := uint32(min(max(seconds, 1), latest))
+	next := uint32(keyspace.GenerationAt(now))
 	for _, v := range views {
 		next = max(next, uint32(keyspace.GenerationOf(v.Epoch))+1)
 	}

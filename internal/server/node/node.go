@@ -22,6 +22,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/larchkv/larch/internal/base/budget"
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/network/pauseguard"
@@ -179,6 +180,7 @@ func (n *node) open(startAnew bool, superseded func()) (err error) {
 			})
 			return n.network
 		},
+		Date:     func() keyspace.Generation { return keyspace.GenerationAt(time.Now()) },
 		OnMember: n.becomeMember, OnSuperseded: superseded, StandBy: n.standBy,
 	})
 	return err

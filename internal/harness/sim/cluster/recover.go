@@ -95,10 +95,13 @@ func (f *reform) finish() {
 		f.done(host.ErrNoReplica)
 		return
 	}
-	end, generation := f.firstLivingChild(s.Range), keyspace.Generation(f.c.Now()/time.Millisecond)
+	end, generation := f.firstLivingChild(s.Range), f.c.date()
 	f.c.Logf("the operator reforms r%d around %v", f.id, best)
 	best.Do(func(m *core.Member) { m.Host.Reform(f.id, end, generation, f.done) })
 }
+
+// date is keyspace.GenerationAt, for a world in which one reform may follow another within a second.
+func (c *Cluster) date() keyspace.Generation { return keyspace.Generation(c.Now() / time.Millisecond) }
 
 // firstLivingChild returns where the first range begins that was split from d, and of which a replica was heard.
 func (f *reform) firstLivingChild(d *keyspace.Descriptor) string {
