@@ -10,7 +10,8 @@ The cluster's replicas are replaced by its own. A node that has never been the o
 **Why no fix is possible.** In the twin every node was lost a moment before the reform, the operator went on from a backup, and the others have now returned. They have the same folders, have just started, and hear the same words.
 If the original has not run at all since the reform, this is the twin, or [a `recover` behind a cut](bug-majority-behind-a-cut.md).
 
-To refuse in both would not save the writes. The copy is a cluster by itself, serves its own counts to whoever reaches it, and takes writes. One of the two histories must go, and `recover` has said which.
+A node that has saved nothing against the folder cannot even tell that it is a backup. So to refuse in both is to refuse every node that returns after any `recover`, though each is a live replica, and is promised to catch up within 60 s.
+Nor would it keep the answers right, since the copy is a cluster by itself, and serves whoever reaches it.
 
 **Tried.** What a node has heard is now [saved, with its date](bug-restart-forgets-original.md), which closed the case in which the cluster had run on for longer. To save it before each acknowledgement would double the syncs, and still leave the clocks' error.
 The replaced replicas are written to `aside/` if there is room.
