@@ -1,9 +1,13 @@
-# Open: a node's return can make the others refuse tokens for a moment
+# A node's return made the others refuse tokens for a moment
 
-**How it shows.** One node of three is cut off for over a quarter of the id window, and returns. Its cluster time leaps, and the others' with it. For up to 0.3 s they answer valid tokens with `TRYAGAIN`, and close new Redis connections at `AUTH`. No answer is wrong.
+**How it showed.** One node of three was cut off for over a quarter of the id window, and returned. Its cluster time leapt, and the others' with it. For up to 0.3 s they answered valid tokens with `TRYAGAIN`, and closed new Redis connections at `AUTH`. No answer was wrong.
 
 **Found by.** An independent tester of the ports.
 
-**Why it is open.** A node that hears a later time cannot tell that from [having been suspended itself](bug-unseen-suspension-applies-revoked-writes.md), until its neighbours have answered again. That bug was worse, so its fix stays.
+**Cause.** Cluster time had been made to [end a node's trust in its tokens](bug-unseen-suspension-applies-revoked-writes.md), and a node that hears a later time cannot tell a leap from a suspension of its own.
 
-**Test.** `TestANodeThatKeptRunningStaysSureThroughALeap`, which is expected to fail.
+**Fix.** Tokens no longer go by cluster time. [A second node vouches for each use](bug-unseen-suspension-trusts-token.md), and refuses only a token that it knows to be revoked. The tester's script, with three returns, now sees no refusal.
+
+**Test.** `TestTokensAreAcceptedThroughALeapOfClusterTime`.
+
+**Cost.** None of its own.

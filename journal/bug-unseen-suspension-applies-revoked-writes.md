@@ -6,15 +6,13 @@
 
 **Cause.** Only the node that was asked judged how long its tokens could be trusted, and [by its own two clocks](bug-suspended-machine-trusts-revoked-token.md).
 
-**Fix.** A call carries the cluster time at which its node's trust ends, six seconds after that node was last assured, and the node that is to run it refuses it after that. Every copy has the same, so a retry gains nothing.
-Cluster time is also a third clock, by which the sleeper is unsure as soon as it hears anyone. None of those writes is applied now.
+**Fix.** The node that is to run a forwarded call [vouches for its token](bug-unseen-suspension-trusts-token.md). None of those writes is applied now.
 
-**Test.** `TestACallRunsNowhereOnceItsTokenMayHaveBeenRevoked`, `TestASuspensionThatOnlyTheClustersTimeShowsEndsTrust`, `TestNeighboursMakeUpForALeapOfClusterTime`, `TestACallThatIsPassedOnHasItsNodesTrustAndNotItsClients`.
+**Test.** `TestAForwardedCallIsVouchedForByItsLeader`.
 
-**Cost.** With tokens, about seven bytes for each forwarded call, and three readings of a clock for each call. After cluster time has leapt by five seconds, calls in hand are refused, and so are tokens until the node has heard from its neighbours again.
+**Cost.** With tokens, a forwarded call carries its token's name.
 
-**Tried and failed.** Setting that time only in the router: an independent tester had writes applied through a stream, which passes calls on without one. Letting only the directory make a node sure after a leap. An independent tester showed that a node which returns while the directory is down makes the clock leap, and the running nodes then refused every token.
+**Tried and failed.** At first a call carried the cluster time at which its node's trust ended, and cluster time was a third clock by which a node became unsure. That left out the ranges that the sleeper led, and [refused good tokens after a leap](bug-leap-refuses-tokens.md).
+Setting that time only in the router: an independent tester had writes applied through a stream, which passes calls on without one.
 
 **Thought through, and dropped.** The third clock alone: commands in the socket are read before any other node is heard.
-
-**Not covered.** [What the node can answer alone](bug-unseen-suspension-trusts-token.md).

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/wire"
 )
 
 // Limits on one request.
@@ -19,6 +20,37 @@ const (
 // at random and count Serial up.
 type Token struct{ Sender, Serial uint64 }
 
+// Credential names an access token by its record in the directory. It is revoked once that has a later epoch. The zero Credential is none.
+//
+// One node's word for it is not enough. A machine can be suspended without any of its clocks showing it, and a revocation waits for
+// all nodes but one. So a command runs only when a second node, asked after it came, knows of no revocation either.
+type Credential struct {
+	Record string
+	Epoch  int64
+}
+
+// Revoked is the Reason with which that second node refuses.
+const Revoked = "the token has been revoked"
+
+// Given reports whether there is a token.
+func (c Credential) Given() bool { return c.Record != "" }
+
+// Append encodes c.
+func (c Credential) Append(b []byte) []byte {
+	if b = wire.Bytes(b, c.Record); c.Given() {
+		b = wire.Int(b, c.Epoch)
+	}
+	return b
+}
+
+// ReadCredential decodes a Credential, which lies in the input.
+func ReadCredential(r *wire.Reader) (c Credential) {
+	if c.Record = wire.View(r.Bytes()); c.Given() {
+		c.Epoch = r.Int()
+	}
+	return c
+}
+
 // Request is commands on one key that take effect together and in order.
 //
 // Most requests hold one command. A repeat of a longer one finds the answers remembered
@@ -28,9 +60,9 @@ type Token struct{ Sender, Serial uint64 }
 type Request struct {
 	Key      string
 	Commands []Command
-	// TrustEnds, unless it is zero, is the cluster time after which its caller's token may have been revoked
-	// unknown to the node that judged it. Package call carries it between nodes; the log has no need of it.
-	TrustEnds time.Duration
+	// Credential is the access token by which one node has let the request in, until a second has vouched for it.
+	// Package call carries it between nodes; the log has no need of it.
+	Credential Credential
 
 	// The rest matters only for writes.
 

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -188,6 +189,18 @@ func TestANodeThatStuttersAloneBecomesUnsureOfItsTokens(t *testing.T) {
 	token := c.token("kept --role admin")
 	c.awaitAnswer(token, "+OK")
 	alone := c.Node(1)
+	port, err := tls.Dial("tcp", alone.Resp, c.tls(c.ca))
+	must(t, err)
+	defer port.Close()
+	ask := func(command string) string {
+		must(t, port.SetDeadline(time.Now().Add(waitLimit)))
+		fmt.Fprintf(port, "%s\r\n", command)
+		reply, _ := bufio.NewReader(port).ReadString('\n')
+		return reply
+	}
+	if got := ask("AUTH " + token); got != "+OK\r\n" {
+		t.Fatalf("it answers %q", got)
+	}
 	alone.Pause()
 	c.Node(0).Pause()
 	c.Node(2).Pause()
@@ -198,6 +211,9 @@ func TestANodeThatStuttersAloneBecomesUnsureOfItsTokens(t *testing.T) {
 		alone.Pause()
 	}
 	alone.Resume()
+	if got := ask("PING"); !strings.HasPrefix(got, "-TRYAGAIN") { // which needs no second node
+		t.Errorf("it answers %q", got)
+	}
 	if got := c.offer(token); got != "TRYAGAIN -TRYAGAIN" {
 		t.Errorf("it answers %q", got)
 	}

@@ -34,6 +34,7 @@ var spareColdReads = sync.Pool{New: func() any { return new(coldRead) }}
 func (g *group) readCold(call *command.Call, r *readState) readindex.Read {
 	c := spareColdReads.Get().(*coldRead)
 	c.group, c.state, c.call, c.standIn.Caller = g, r, call, c
+	c.standIn.Credential = call.Credential
 	c.awaited.Store(2)
 	g.host.pools.fetch.Submit(c)
 	return readindex.Read{Call: &c.standIn, State: r.ReadState}
@@ -59,6 +60,7 @@ func (c *coldRead) Answer(*command.Call) {
 	if c.dropped {
 		status = command.Unavailable
 	}
+	call.Reason, c.standIn = c.standIn.Reason, command.Call{}
 	c.group, c.state, c.call = nil, nil, nil
 	spareColdReads.Put(c)
 	if status == command.Done && !found {

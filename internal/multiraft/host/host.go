@@ -49,6 +49,9 @@ type Config struct {
 	Spared func() bool
 	// RangeOf returns a range as the directory has it, or nil. It must not block.
 	RangeOf func(keyspace.RangeID) *keyspace.Descriptor
+	// Removed and Revoked report whether the directory has it that a node has left, and that a token is gone. They must not block.
+	Removed func(keyspace.NodeID) bool
+	Revoked func(command.Credential) bool
 	// DirectoryCurrent reports whether RangeOf is known to be up to date. It must not block.
 	DirectoryCurrent func() bool
 	// OnRange is told the descriptor of a local replica whenever one opens or changes.
@@ -231,7 +234,10 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 	h.catchUp = catchUp{host: h, line: sched.NewQueue(rt.Pool("catch-up", 1)), pacer: sched.Pacer{BytesPerSec: cfg.SnapshotBytesPerSec}}
 	h.readIndex = readindex.New(readindex.Config{
 		Runtime: rt, Network: cfg.Network, Mux: cfg.Mux, Fence: cfg.Fence, Observer: cfg.Observer,
-		Check: h.ranges.checkTerms, Denied: h.denied, Live: h.isLive,
+		Check: func(b []byte, checks []readindex.TermCheck) []byte {
+			return h.ranges.checkTerms(b, checks, cfg.Revoked)
+		},
+		Denied: h.denied, Live: h.isLive, Vouchers: h.vouchers,
 	})
 	h.snapshots = snapshot.New(snapshot.Config{
 		Runtime: rt, Network: cfg.Network, Mux: cfg.Mux, Fence: cfg.Fence, Store: cfg.Store.State, Receiver: (*snapshotReceiver)(h),

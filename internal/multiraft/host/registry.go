@@ -135,7 +135,7 @@ func (r *registry) nodes() []keyspace.NodeID {
 }
 
 // checkTerms answers another node's leaders: see package readindex.
-func (r *registry) checkTerms(b []byte, checks []readindex.TermCheck) []byte {
+func (r *registry) checkTerms(b []byte, checks []readindex.TermCheck, revoked func(command.Credential) bool) []byte {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	for _, c := range checks {
@@ -143,7 +143,14 @@ func (r *registry) checkTerms(b []byte, checks []readindex.TermCheck) []byte {
 		if g := r.groups[c.Range]; g != nil && g.self == c.Replica {
 			term = g.term.Load()
 		}
-		b = append(b, byte(c.Judge(term)))
+		switch {
+		case revoked(c.Credential):
+			b = append(b, byte(readindex.Revoked))
+		case c.Replica == 0:
+			b = append(b, byte(readindex.Confirmed))
+		default:
+			b = append(b, byte(c.Judge(term)))
+		}
 	}
 	return b
 }

@@ -87,7 +87,7 @@ func (g *group) redirect(c *command.Call) {
 }
 
 // serve sends a call on its way. A read of one row seldom visits the range's workers:
-// it is returned to be confirmed, with its results unless the row must come from the disk.
+// it is returned to be confirmed, with its results unless the row must come from the disk. So is a write that has yet to be vouched for.
 func (g *group) serve(c *command.Call) readindex.Read {
 	r, writes := g.reads.Load(), c.Writes()
 	mayRead := r != nil && r.Range.Contains(c.Key)
@@ -109,6 +109,9 @@ func (g *group) serve(c *command.Call) readindex.Read {
 		return g.readCold(c, r)
 	case mayRead && !writes:
 		g.applier.queue(job{read: readindex.Read{Call: c, State: r.ReadState}})
+	case mayRead && c.Credential.Given():
+		c.Caller = &unvouchedWrite{g, c.Caller}
+		return readindex.Read{Call: c, State: r.ReadState}
 	default:
 		g.enqueue(c)
 	}

@@ -12,6 +12,8 @@
 //
 // The term checks of a whole round, whatever their ranges, travel in one message to each node,
 // and are answered there by the network reader: no replica is stepped.
+//
+// A check also names its call's command.Credential, so a voter that confirms it has vouched for that too.
 package readindex
 
 import (
@@ -45,11 +47,12 @@ type Read struct {
 	State *replica.ReadState
 }
 
-// TermCheck is a leader's question to one voter.
+// TermCheck is a leader's question to one voter. One without a Replica asks any node, and only about the Credential.
 type TermCheck struct {
-	Range   keyspace.RangeID
-	Replica keyspace.ReplicaID
-	Term    uint64
+	Range      keyspace.RangeID
+	Replica    keyspace.ReplicaID
+	Term       uint64
+	Credential command.Credential
 }
 
 // Result is a voter's answer to a TermCheck. The numbers are part of the wire format.
@@ -62,6 +65,8 @@ const (
 	Confirmed
 	// Superseded means that the voter is in a later term. The read is then refused, without waiting for the others.
 	Superseded
+	// Revoked means that the voter knows the Credential to be so. That too refuses the call at once.
+	Revoked
 )
 
 // Judge returns the answer of a replica that is in a term. Zero stands for a replica that cannot answer.
@@ -88,6 +93,8 @@ type Config struct {
 	Denied func(keyspace.RangeID)
 	// Live reports whether a node can be expected to answer.
 	Live func(keyspace.NodeID) bool
+	// Vouchers stands in for the State of a call that has a Credential, and no other voter to vouch for it.
+	Vouchers func() *replica.ReadState
 }
 
 // Service asks and answers the questions.
@@ -120,7 +127,14 @@ func (s *Service) Confirm(reads []Read) {
 	}
 	r := newRound(s.cfg.Runtime.Now())
 	defer r.release()
+	var vouchers *replica.ReadState
 	for _, read := range reads {
+		if len(read.State.Voters) == 0 && read.Call.Credential.Given() {
+			if vouchers == nil {
+				vouchers = s.cfg.Vouchers()
+			}
+			read.State = vouchers
+		}
 		if read.State.Need == 0 {
 			read.Call.Finish(command.Done)
 		} else {
@@ -170,7 +184,7 @@ func (s *Service) receive(from keyspace.NodeID, message []byte) error {
 	x := spareExchanges.Get().(*exchange)
 	defer spareExchanges.Put(x)
 	for x.checks = x.checks[:0]; in.More(); {
-		x.checks = append(x.checks, TermCheck{keyspace.RangeID(in.Uint()), keyspace.ReplicaID(in.Uint()), in.Uint()})
+		x.checks = append(x.checks, TermCheck{keyspace.RangeID(in.Uint()), keyspace.ReplicaID(in.Uint()), in.Uint(), command.ReadCredential(&in)})
 	}
 	if in.Err() == nil {
 		x.reply = s.cfg.Check(s.header(x.reply[:0], answer, number), x.checks)
@@ -200,6 +214,10 @@ func (s *Service) handleAnswer(from keyspace.NodeID, number uint64, results []by
 		s.cfg.Denied(read.State.Range.ID)
 		read.Call.Finish(command.Unavailable)
 	}
+	for _, call := range a.revoked {
+		call.Reason = command.Revoked
+		call.Finish(command.Unauthenticated)
+	}
 }
 
 // count takes one node's answers. If they were awaited, it returns their round, held, and what they decide.
@@ -214,8 +232,7 @@ func (s *Service) count(from keyspace.NodeID, number uint64, results []byte) (*r
 	if a == nil || a.answered || len(a.reads) != len(results) {
 		return nil, nil // a repeat must not count twice
 	}
-	r.hold().decide(a, results)
-	s.waiting.Add(-int64(len(a.confirmed) + len(a.denied)))
+	s.waiting.Add(-int64(r.hold().decide(a, results)))
 	if r.open == 0 {
 		delete(s.rounds, number)
 		r.release()

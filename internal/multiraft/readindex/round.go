@@ -38,6 +38,7 @@ type nodeQuery struct {
 	answered  bool
 	confirmed []*command.Call
 	denied    []Read
+	revoked   []*command.Call
 }
 
 var spareRounds = sync.Pool{New: func() any { return new(round) }}
@@ -69,7 +70,7 @@ func (r *round) add(read Read) {
 			a = r.begin(voter.Node)
 		}
 		a.reads = append(a.reads, int32(len(r.reads)))
-		a.message = wire.Uint(wire.Uint(wire.Uint(a.message, state.Range.ID), voter.Replica), state.Term)
+		a.message = read.Call.Credential.Append(wire.Uint(wire.Uint(wire.Uint(a.message, state.Range.ID), voter.Replica), state.Term))
 	}
 	r.reads = append(r.reads, pending{Read: read, need: int32(state.Need), unheard: int32(len(state.Voters))})
 }
@@ -92,8 +93,8 @@ func (r *round) queryOf(node keyspace.NodeID) *nodeQuery {
 	return nil
 }
 
-// decide counts a node's results, and moves the reads that they decide to a.
-func (r *round) decide(a *nodeQuery, results []byte) {
+// decide counts a node's results, and moves the reads that they decide to a. It returns how many those are.
+func (r *round) decide(a *nodeQuery, results []byte) (decided int) {
 	for i, read := range a.reads {
 		p := &r.reads[read]
 		result := Result(results[i])
@@ -103,12 +104,15 @@ func (r *round) decide(a *nodeQuery, results []byte) {
 		}
 		if p.Call != nil && p.need == 0 {
 			a.confirmed, p.Call = append(a.confirmed, p.Call), nil
+		} else if p.Call != nil && result == Revoked {
+			a.revoked, p.Call = append(a.revoked, p.Call), nil
 		} else if p.Call != nil && (p.need > p.unheard || result == Superseded) {
 			a.denied, p.Call = append(a.denied, p.Read), nil
 		}
 	}
-	a.answered = true
-	r.open -= len(a.confirmed) + len(a.denied)
+	a.answered, decided = true, len(a.confirmed)+len(a.denied)+len(a.revoked)
+	r.open -= decided
+	return decided
 }
 
 // refuse finishes the open reads of a round that is not listed.

@@ -72,7 +72,7 @@ func (p *proposer) queue(calls []*command.Call) {
 		p.queuedAt = p.r.now
 	}
 	for _, c := range calls {
-		if c.Writes() {
+		if c.Writes() && !c.Credential.Given() { // or it needs a ReadState first, to be vouched for
 			p.writes = append(p.writes, c)
 		} else {
 			p.reads = append(p.reads, c)

@@ -120,10 +120,10 @@ func (c *Client) encode(b []byte) []byte {
 		if call.Forward {
 			tag |= forwardBit
 		}
-		if call.TrustEnds == 0 {
-			b = call.Request.Append(wire.Uint(b, tag))
+		if call.Credential.Given() {
+			b = call.Credential.Append(call.Request.Append(wire.Uint(b, tag|credentialBit)))
 		} else {
-			b = wire.Int(call.Request.Append(wire.Uint(b, tag|trustBit)), call.TrustEnds)
+			b = call.Request.Append(wire.Uint(b, tag))
 		}
 		c.unsent++
 	}
@@ -150,7 +150,7 @@ func (c *Client) Settle(m Replies, settled []*command.Call) ([]*command.Call, er
 	c.offset.Hear(m.Clock, c.cfg.Runtime.Now())
 	r := wire.Read(m.Entries)
 	for r.More() {
-		tag := r.Uint() &^ (forwardBit | trustBit)
+		tag := r.Uint() &^ (forwardBit | credentialBit)
 		if r.Err() != nil {
 			break
 		}

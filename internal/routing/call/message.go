@@ -26,8 +26,8 @@ const (
 	keptBytes = 32 << 10
 	// forwardBit is set in the tag of a call that has Forward.
 	forwardBit = 1 << 63
-	// trustBit is set in that of a call whose TrustEnds follows its request.
-	trustBit = 1 << 62
+	// credentialBit is set in that of a call whose Credential follows its request.
+	credentialBit = 1 << 62
 )
 
 // Requests is a Client's message. One without entries is a ping.

@@ -2,7 +2,6 @@ package call
 
 import (
 	"sync"
-	"time"
 
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/clustertime"
@@ -150,8 +149,8 @@ func (s *Server) Serve(m *Requests, maxBytes int) error {
 		c.Caller, c.Tag = m.pinned, r.Uint()
 		c.Forward = c.Tag&forwardBit != 0
 		c.Request.Read(&r)
-		if c.Tag&trustBit != 0 {
-			c.TrustEnds = time.Duration(r.Int())
+		if c.Tag&credentialBit != 0 {
+			c.Credential = command.ReadCredential(&r)
 		}
 		capReplyLimit(c)
 		calls, bytes = append(calls, c), bytes+weight(c)

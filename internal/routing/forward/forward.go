@@ -7,7 +7,6 @@ package forward
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -44,13 +43,14 @@ type Config struct {
 	Locate func(*command.Request) *keyspace.Descriptor
 	// Removed reports a node that has left the cluster. Nobody waits for such a node to hear of a revocation, so its clients' calls are refused.
 	Removed func(keyspace.NodeID) bool
+	// Revoked reports whether this node knows that a token is gone.
+	Revoked func(command.Credential) bool
 }
 
 // Links is a node's router.Links. It also serves the Links of other nodes.
 type Links struct {
-	cfg       Config
-	links     sync.Map // keyspace.NodeID to *link
-	trustEnds func() time.Duration
+	cfg   Config
+	links sync.Map // keyspace.NodeID to *link
 }
 
 // link is our dealings with one other node, both ways.
@@ -66,7 +66,7 @@ type link struct {
 // New registers with Mux, so it must be called before the network starts.
 func New(cfg Config) *Links {
 	cfg.Budget = cmp.Or(cfg.Budget, budget.New(budget.AmpleBytes))
-	l := &Links{cfg: cfg, trustEnds: func() time.Duration { return 0 }}
+	l := &Links{cfg: cfg}
 	cfg.Mux.Handle(peer.Request, func(from keyspace.NodeID, message []byte) error { return l.link(from).serve(message) })
 	cfg.Mux.Handle(peer.Reply, func(from keyspace.NodeID, message []byte) error { return l.link(from).settle(message) })
 	cfg.Mux.OnReset(func(node keyspace.NodeID) { l.link(node).client.Reset() })
@@ -77,21 +77,18 @@ func New(cfg Config) *Links {
 func (l *Links) Send(node keyspace.NodeID, calls []*command.Call) {
 	l.cfg.Rounds.Count(len(calls))
 	if node == l.cfg.Self {
-		l.cfg.Host.Submit(slices.DeleteFunc(calls, l.refusesUntrusted))
+		l.cfg.Host.Submit(calls)
 	} else {
 		l.link(node).client.Submit(calls)
 	}
 }
-
-// SetTrust is router.Router's, for the calls that Submit passes on. It must come before any.
-func (l *Links) SetTrust(ends func() time.Duration) { l.trustEnds = ends }
 
 // Submit serves the Go client's calls from the ranges led here. One that has Forward goes on to its leader: once,
 // and as it is, so that what becomes of it is still the fate of one copy.
 func (l *Links) Submit(calls []*command.Call) {
 	for _, c := range calls {
 		if c.Forward {
-			c.Caller, c.TrustEnds = onward{l, c.Caller}, l.trustEnds()
+			c.Caller = onward{l, c.Caller}
 		}
 	}
 	l.cfg.Host.Submit(calls)
@@ -117,22 +114,6 @@ func (o onward) Answer(c *command.Call) {
 	c.Caller.Answer(c)
 }
 
-const untrusted = "the node that was asked has been out of touch, and may have missed the revocation of a token"
-
-// trustEnded is judged where a call is to run, since the clock of a machine that was suspended may not show it.
-func (c *Config) trustEnded(q *command.Request) bool {
-	return q.TrustEnds != 0 && c.Timestamps.Clock.Now() > q.TrustEnds
-}
-
-func (l *Links) refusesUntrusted(c *command.Call) bool {
-	ended := l.cfg.trustEnded(&c.Request)
-	if ended {
-		c.Reason = untrusted
-		c.Finish(command.Unavailable)
-	}
-	return ended
-}
-
 func (l *Links) link(node keyspace.NodeID) *link {
 	k, known := l.links.Load(node)
 	if !known {
@@ -156,9 +137,10 @@ func (k *link) permit(q *command.Request) (command.Status, string) {
 	if k.cfg.Removed != nil && k.cfg.Removed(k.node) && !q.System() {
 		return command.Unavailable, "this node was removed from the cluster; use another"
 	}
-	if k.cfg.trustEnded(q) {
-		return command.Unavailable, untrusted
+	if k.cfg.Revoked(q.Credential) {
+		return command.Unauthenticated, command.Revoked
 	}
+	q.Credential = command.Credential{} // we are the second node
 	return command.Done, ""
 }
 

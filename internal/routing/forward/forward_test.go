@@ -30,6 +30,7 @@ type node struct {
 	tasks   []sched.Task
 	refuse  bool
 	removed keyspace.NodeID
+	revoked string
 	outbox  []message
 	hosted  []*command.Call
 }
@@ -49,6 +50,7 @@ func newNode(id keyspace.NodeID) *node {
 		Timestamps: clustertime.Receiver{Boot: n.Random() | 1, Clock: n.clock, Window: time.Minute}, Network: network{n}, Mux: &n.mux, Host: host{n},
 		Locate:  func(*command.Request) *keyspace.Descriptor { return known },
 		Removed: func(id keyspace.NodeID) bool { return id == n.removed },
+		Revoked: func(c command.Credential) bool { return c.Given() && c.Record == n.revoked },
 	})
 	return n
 }
@@ -141,32 +143,23 @@ func TestCallsThroughARemovedNodeAreRefused(t *testing.T) {
 	want(t, got, 1, command.Unavailable)
 }
 
-// The first node has been suspended for a minute, which it learns from the refusal.
-func TestACallRunsNowhereOnceItsTokenMayHaveBeenRevoked(t *testing.T) {
-	a, b := newNode(1), newNode(2)
-	b.clock.Observe(time.Minute)
-	r := router.New(router.Config{Runtime: a, Clock: a.clock, Links: a, Window: time.Hour})
-	r.SetNodes([]keyspace.NodeID{b.id})
-	for _, ends := range []time.Duration{time.Second, time.Hour} {
-		r.SetTrust(func() time.Duration { return ends })
-		r.Submit([]*command.Call{{Request: command.Request{Key: "k", Commands: []command.Command{{Op: command.Exists}}}}})
-		for range 2 {
-			a.deliver(t, b)
-			b.deliver(t, a)
+// Only the second node has heard of the revocation.
+func TestAForwardedCallIsVouchedForByItsLeader(t *testing.T) {
+	for token, runs := range map[string]bool{"stolen": false, "good": true} {
+		a, b := newNode(1), newNode(2)
+		b.revoked = "stolen"
+		r := router.New(router.Config{Runtime: a, Clock: a.clock, Links: a, Window: time.Hour})
+		r.SetNodes([]keyspace.NodeID{b.id})
+		c := &command.Call{Caller: command.CallerFunc(func(*command.Call) {})}
+		c.Key, c.Commands, c.Credential = "k", []command.Command{{Op: command.Exists}}, command.Credential{Record: token, Epoch: 1}
+		r.Submit([]*command.Call{c})
+		a.deliver(t, b)
+		b.deliver(t, a)
+		if len(b.hosted) > 0 != runs || !runs && c.Status != command.Unauthenticated {
+			t.Errorf("with the %s token, %d calls ran, and the status is %v", token, len(b.hosted), c.Status)
+		} else if runs && b.hosted[0].Credential.Given() {
+			t.Error("the leader would ask a third node")
 		}
-		a.Send(a.id, []*command.Call{{Request: command.Request{TrustEnds: ends}, Caller: command.CallerFunc(func(*command.Call) {})}})
-		if runs := ends > time.Minute; len(a.hosted) > 0 != runs || len(b.hosted) > 0 != runs {
-			t.Errorf("with trust until %v, %d calls ran at its own node and %d at the other", ends, len(a.hosted), len(b.hosted))
-		}
-	}
-}
-
-func TestACallThatIsPassedOnHasItsNodesTrustAndNotItsClients(t *testing.T) {
-	a := newNode(1)
-	a.SetTrust(func() time.Duration { return time.Second })
-	a.Links.Submit([]*command.Call{{Request: command.Request{TrustEnds: time.Hour}, Forward: true}})
-	if ends := a.hosted[0].TrustEnds; ends != time.Second {
-		t.Errorf("its trust ends at %v", ends)
 	}
 }
 

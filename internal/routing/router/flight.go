@@ -137,9 +137,6 @@ func (r *Router) admit(w *work, f *flight, quota *admission.Quota) {
 	if c.Deadline != 0 {
 		f.dueAfter = c.Deadline - r.cfg.Clock.Now()
 	}
-	if r.trustEnds != nil && !c.System() {
-		c.TrustEnds = r.trustEnds()
-	}
 	if c.Writes() && c.Token == (command.Token{}) {
 		r.token.Serial++
 		c.Token = r.token

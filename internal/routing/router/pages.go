@@ -34,11 +34,12 @@ type Source interface {
 //
 // Each page is linearizable. Together they are not one atomic read, nor read in order.
 type Listing struct {
-	Source   Source
-	Key      string
-	Command  command.Command
-	Timeout  time.Duration // for each page
-	Deadline time.Duration // as in a Call
+	Source     Source
+	Key        string
+	Command    command.Command
+	Timeout    time.Duration      // for each page
+	Deadline   time.Duration      // as in a Call
+	Credential command.Credential // likewise
 	// MaxReplyBytes is the bytes shared by all pages that have yet to be yielded. The caller may lower it by what it keeps.
 	MaxReplyBytes int
 
@@ -93,7 +94,7 @@ func (l *Listing) ask() {
 	start := func(at int, key, end string) {
 		replyBytes := max(min(share(), free), 1)
 		p := &page{done: make(chan struct{})}
-		p.Key, p.Commands, p.Caller, p.Deadline = key, []command.Command{l.Command}, p, l.Deadline
+		p.Key, p.Commands, p.Caller, p.Deadline, p.Credential = key, []command.Command{l.Command}, p, l.Deadline, l.Credential
 		p.Commands[0].End, p.Commands[0].M = end, int64(replyBytes)
 		p.WaitOnOverload = l.begun // or a listing of many pages would never get through an overload
 		p.ticket = l.Source.Start(&p.Call, l.Timeout)
@@ -172,7 +173,7 @@ func FirstReplyBytes(s Source, key string, c *command.Command, least, most int) 
 // limit, at the end, or before the item that would take it past maxBytes, whose size it then Needs.
 // Unless it reached the end, More is set, and for a Scan, Value is the key to go on from.
 func Gather(s Source, c *command.Call, maxBytes int, quit <-chan struct{}) {
-	l := Listing{Source: s, Key: c.Key, Command: c.Commands[0], Timeout: DefaultTimeout, Deadline: c.Deadline, MaxReplyBytes: maxBytes}
+	l := Listing{Source: s, Key: c.Key, Command: c.Commands[0], Timeout: DefaultTimeout, Deadline: c.Deadline, Credential: c.Credential, MaxReplyBytes: maxBytes}
 	var items []command.Item
 	for p := range l.Pages(quit) {
 		c.Reply = p.Reply

@@ -78,7 +78,6 @@ type Router struct {
 	flights   []*flight             // every unfinished call
 	bytes     int                   // in them
 	admission *admission.Controller // nil in a client
-	trustEnds func() time.Duration  // nil in a client, and without tokens
 	closed    bool
 	// earliest is the first timestamp that the clock is known to have given rightly.
 	earliest time.Duration
@@ -114,13 +113,6 @@ func (r *Router) SetAdmission(c *admission.Controller) {
 	r.mu.Lock()
 	defer r.unlock()
 	r.admission = c
-}
-
-// SetTrust has a node's Router ask for each user's call, as it begins, what the TrustEnds of all its copies is.
-func (r *Router) SetTrust(ends func() time.Duration) {
-	r.mu.Lock()
-	defer r.unlock()
-	r.trustEnds = ends
 }
 
 // TimeHeard ends AwaitTime, except for writes that were timestamped long before now.

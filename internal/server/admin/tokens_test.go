@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/larchkv/larch/internal/base/command"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -73,7 +74,7 @@ func TestTheDirectoryRefusesACreationByARevokedToken(t *testing.T) {
 	}
 	token, stolen := issue("stolen")
 	must(t, put(t.Context(), "stolen", stolen))
-	session, err := (&auth.Gate{Record: func(string) string { return stolen }}).Login(nil, token)
+	session, err := (&auth.Gate{Record: func(string) command.Record { return command.Record{Value: stolen} }}).Login(nil, token)
 	must(t, err)
 	thief := auth.WithSession(t.Context(), session)
 

@@ -9,7 +9,7 @@ import (
 
 func TestTokenLife(t *testing.T) {
 	records := map[string]string{}
-	gate, want := &Gate{Record: func(name string) string { return records[name] }}, Grant{Role: Write, Prefix: "s1/"}
+	gate, want := &Gate{Record: func(name string) command.Record { return command.Record{Value: records[name]} }}, Grant{Role: Write, Prefix: "s1/"}
 	token, record, err := Issue("till", want)
 	if secret := token[strings.LastIndex(token, ".")+1:]; err != nil || strings.Contains(record, secret) {
 		t.Fatalf("the record holds the secret, or: %v", err)
@@ -90,7 +90,7 @@ func FuzzLogin(f *testing.F) {
 	f.Add(token[:len(token)-13], record)
 	f.Add("larch.a.", "")
 	f.Fuzz(func(t *testing.T, token, record string) {
-		gate := &Gate{Record: func(string) string { return record }}
+		gate := &Gate{Record: func(string) command.Record { return command.Record{Value: record} }}
 		if _, err := gate.Login(nil, token); err == nil {
 			t.Errorf("%q was let in by %q", token, record)
 		}

@@ -75,10 +75,12 @@ func readRecord(record string) (g Grant, hash []byte) {
 
 // Gate checks tokens. A nil Gate is an open one: it lets everyone do everything.
 type Gate struct {
-	// Record returns the value of a directory record, or "". It must be cheap.
-	Record func(name string) string
+	// Record returns a directory record, which is zero if there is none. It must be cheap.
+	Record func(name string) command.Record
 	// Sure, if not nil, reports whether the records are recent enough to go by. It must be cheap too.
 	Sure func() bool
+	// Vouch, if not nil, asks whether a second node goes by a token too. It does not block, and done must not.
+	Vouch func(token command.Credential, done func(vouched bool))
 }
 
 // unsure must be asked before Record, so that a record from before catching up is never believed.
@@ -109,7 +111,8 @@ func (g *Gate) checkToken(token string) (Session, error) {
 		return Session{}, ErrUnsure
 	}
 	s := Session{gate: g, name: RecordPrefix + name}
-	s.record = g.Record(s.name)
+	record := g.Record(s.name)
+	s.record, s.epoch = record.Value, record.Epoch
 	grant, want := readRecord(s.record)
 	if got := sha256.Sum256([]byte(token)); subtle.ConstantTimeCompare(got[:], want) != 1 {
 		return Session{}, ErrBadToken
@@ -123,6 +126,42 @@ type Session struct {
 	grant        Grant
 	gate         *Gate // nil if the session does not rest on a token
 	name, record string
+	epoch        int64
+}
+
+// Credential is for each request that s lets in.
+func (s Session) Credential() command.Credential {
+	return command.Credential{Record: s.name, Epoch: s.epoch}
+}
+
+// Vouch precedes an answer that no request is made for. It calls done with nil once a second node has vouched for s, if that takes one.
+func (s Session) Vouch(done func(error)) {
+	if s.gate == nil || s.gate.Vouch == nil {
+		done(nil)
+		return
+	}
+	s.gate.Vouch(s.Credential(), func(vouched bool) {
+		switch {
+		case s.Revoked(): // only then, since a revocation takes this error to mean that the news has come here
+			done(ErrBadToken)
+		case !vouched:
+			done(ErrUnsure)
+		default:
+			done(nil)
+		}
+	})
+}
+
+// AwaitVouch is Vouch for a caller that may block.
+func (s Session) AwaitVouch(ctx context.Context) error {
+	verdict := make(chan error, 1)
+	s.Vouch(func(err error) { verdict <- err })
+	select {
+	case err := <-verdict:
+		return err
+	case <-ctx.Done():
+		return ErrUnsure
+	}
 }
 
 // Record returns the directory record on which s rests, or nothing if it rests on no token.
@@ -132,7 +171,7 @@ func (s Session) Record() (name, value string) { return s.name, s.record }
 func (s Session) Welcome() bool { return s.grant.Role != 0 && !s.Revoked() }
 
 // Revoked reports whether s rests on a token that is known to be gone.
-func (s Session) Revoked() bool { return s.gate != nil && s.gate.Record(s.name) != s.record }
+func (s Session) Revoked() bool { return s.gate != nil && s.gate.Record(s.name).Value != s.record }
 
 type sessionKey struct{}
 

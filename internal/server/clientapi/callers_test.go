@@ -32,7 +32,7 @@ func TestAConnectionWithoutAValidTokenIsClosed(t *testing.T) {
 	check(t, err)
 	var current atomic.Value
 	current.Store(record)
-	gate := &auth.Gate{Record: func(string) string { return current.Load().(string) }}
+	gate := &auth.Gate{Record: func(string) command.Record { return command.Record{Value: current.Load().(string)} }}
 	admitted := make(chan struct{}, 1)
 	address := setup{node: newNode(t, nil), stallTimeout: 300 * time.Millisecond, guard: func(ctx context.Context, call *tap.Info) (context.Context, error) {
 		session, err := gate.Login(nil, call.Header.Get("authorization")[0])

@@ -64,7 +64,7 @@ type Node struct {
 }
 
 // Permit judges one request: command.Done lets it in, and any other
-// status keeps it out, for the reason given. The request is valid.
+// status keeps it out, for the reason given. The request is valid. One that is let in by a token is given its Credential.
 type Permit func(*command.Request) (status command.Status, reason string)
 
 // Config is what the gRPC service needs.
@@ -134,6 +134,7 @@ func (a access) check(q *command.Request) (status command.Status, reason string)
 	if q.System() {
 		return command.Forbidden, "only nodes may address the directory"
 	}
+	q.Credential = command.Credential{} // whatever the client said
 	if a.permit == nil {
 		return command.Done, ""
 	}

@@ -61,15 +61,12 @@ func (st *session) Greet() bool {
 	return true
 }
 
-// nothing is a request that any valid token allows.
-var nothing command.Request
-
 // Welcome implements reactor.Protocol.
 func (st *session) Welcome() bool {
 	if st.permit == nil {
 		return true
 	}
-	status, _ := st.permit(&nothing)
+	status, _ := st.permit(new(command.Request)) // which any valid token allows
 	return status != command.Unauthenticated
 }
 

@@ -79,7 +79,7 @@ func assemble(cfg Config, s *datadir.Store) (*Member, error) {
 	m.Relay = relay.New(relay.Config{Self: m.Node, Runtime: rt, Network: network, Mux: cfg.Mux, Neighbours: m.Liveness})
 	m.Links = forward.New(forward.Config{
 		Self: m.Node, Runtime: rt, Workers: m.Workers, Rounds: m.Rounds, Timestamps: m.Timestamps, Budget: cfg.Budget,
-		Network: m.Relay, Mux: &m.Relay.Mux, Host: local{m}, Locate: local{m}.locate, Removed: m.Removed, Meet: m.Liveness.Meet,
+		Network: m.Relay, Mux: &m.Relay.Mux, Host: local{m}, Locate: local{m}.locate, Removed: m.Removed, Revoked: m.revoked, Meet: m.Liveness.Meet,
 	})
 	m.Router = router.New(router.Config{Runtime: rt, Clock: m.Clock, Window: m.Timestamps.Window, AwaitTime: true, Links: m.Links})
 	if err := m.openHost(cfg, s, network); err != nil {
@@ -131,7 +131,7 @@ func (m *Member) openHost(cfg Config, s *datadir.Store, network peer.Network) (e
 	m.Host, err = host.Open(host.Config{
 		Store: s, Runtime: m.rt, Workers: m.Workers, Clock: m.Clock, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Fence: m.fence,
 		Observer: cfg.Observer, Logger: cfg.Logger, Tuning: cfg.Host, CPUTime: cfg.CPUTime, DeadLinks: m.Relay.DeadLinks,
-		StoreOf: m.storeOf, Spared: m.spared, RangeOf: m.Directory.Range, DirectoryCurrent: m.Directory.Current,
+		StoreOf: m.storeOf, Spared: m.spared, RangeOf: m.Directory.Range, Removed: m.Removed, Revoked: m.revoked, DirectoryCurrent: m.Directory.Current,
 		OnRange: m.Router.Learn, OnRecords: m.Directory.Apply, Salvage: m.Directory.Salvage,
 	})
 	if err != nil {
@@ -209,6 +209,10 @@ func (m *Member) address(id keyspace.NodeID) string {
 func (m *Member) Removed(id keyspace.NodeID) bool {
 	n, _ := m.Directory.Fleet().Node(id)
 	return n.State == directory.Removed
+}
+
+func (m *Member) revoked(c command.Credential) bool {
+	return c.Given() && m.Directory.Record(c.Record).Epoch > c.Epoch
 }
 
 // belongs reports whether a node is in the cluster, as far as we know.

@@ -27,6 +27,7 @@ import (
 	"github.com/larchkv/larch/internal/server/clientapi"
 	"github.com/larchkv/larch/internal/server/core"
 	"github.com/larchkv/larch/internal/server/slowclient"
+	larchpb "github.com/larchkv/larch/proto"
 )
 
 const (
@@ -62,7 +63,7 @@ func (n *node) secure() (err error) {
 		return err
 	}
 	s.tokens = newTokens()
-	s.gate, s.apiTLS, s.peerTLS = &auth.Gate{Record: s.tokens.record, Sure: s.tokens.sure}, s.ring.API(), s.ring.Peer
+	s.gate, s.apiTLS, s.peerTLS = &auth.Gate{Record: s.tokens.record, Sure: s.tokens.sure, Vouch: s.tokens.vouch}, s.ring.API(), s.ring.Peer
 	n.metrics.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "larch_certificate_expiry_timestamp_seconds", Help: "When this node's certificate runs out.",
 	}, func() float64 { return float64(s.ring.Expires().Unix()) }))
@@ -121,6 +122,11 @@ func (s *security) streamGuard() func(*tls.ConnectionState, string) (clientapi.P
 	}
 	return func(state *tls.ConnectionState, token string) (clientapi.Permit, error) {
 		session, grant, err := s.login(state, token)
+		if err == nil {
+			ctx, cancel := context.WithTimeout(context.Background(), auth.Trust) // in case the node is stopping
+			defer cancel()
+			err = session.AwaitVouch(ctx)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -155,9 +161,14 @@ func (n *node) admitCall(ctx context.Context, call *tap.Info) (context.Context, 
 	return auth.WithSession(ctx, session), nil
 }
 
-// judgeAgain precedes a call's handler, since its body may come long after its headers.
-func judgeAgain(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	if _, err := auth.SessionOf(ctx).Grant(); err != nil {
+// judgeAgain precedes a call's handler, since its body may come long after its headers. A command is vouched for on its way to its range.
+func judgeAgain(ctx context.Context, request any, call *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	session := auth.SessionOf(ctx)
+	_, err := session.Grant()
+	if err == nil && (roleFor(call.FullMethod) != auth.Read || call.FullMethod == larchpb.Larch_Topology_FullMethodName) {
+		err = session.AwaitVouch(ctx)
+	}
+	if err != nil {
 		return nil, refuseCaller(err)
 	}
 	return handler(ctx, request)
@@ -187,6 +198,7 @@ func permit(session auth.Session) clientapi.Permit {
 		if err := grant.PermitRequest(q); err != nil {
 			return command.Forbidden, err.Error()
 		}
+		q.Credential = session.Credential()
 		return command.Done, ""
 	}
 }
@@ -214,7 +226,10 @@ func (s *security) guardHTTP(next http.Handler) http.Handler {
 		if !basic {
 			token = strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
 		}
-		_, grant, err := s.login(r.TLS, token)
+		session, grant, err := s.login(r.TLS, token)
+		if err == nil {
+			err = session.AwaitVouch(r.Context())
+		}
 		if err != nil {
 			takeTurn(r)
 		}

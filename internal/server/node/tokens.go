@@ -13,6 +13,7 @@ import (
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/network/liveness"
 	"github.com/larchkv/larch/internal/server/auth"
 	"github.com/larchkv/larch/internal/server/core"
@@ -33,6 +34,7 @@ const (
 // Those members, with the node itself, must be a majority of some range. Fewer can serve nothing, and may all have been removed unawares.
 type tokens struct {
 	clock   func() moment // is set before the node is first assured
+	host    *host.Host    // likewise
 	records sync.Map
 	assured atomic.Pointer[moment] // the latest such moment; nil before the first
 
@@ -46,16 +48,11 @@ type tokens struct {
 	catchingUp bool
 }
 
-// moment is a reading of three clocks. The node's own stands still while its machine is suspended, and the wall's may
-// too, or be set back. The cluster's makes up for a suspension, but only once another node has been heard.
-type moment struct{ own, wall, cluster time.Duration }
+// moment is a reading of two clocks. The node's own stands still while its machine is suspended, and the wall's may
+// too, or be set back. For a suspension that neither shows, see command.Credential.
+type moment struct{ own, wall time.Duration }
 
 func (m moment) since(earlier moment) time.Duration {
-	return max(m.sinceLocally(earlier), m.cluster-earlier.cluster)
-}
-
-// sinceLocally leaves out the cluster's clock, which also leaps when nobody can vouch for it.
-func (m moment) sinceLocally(earlier moment) time.Duration {
 	return max(m.own-earlier.own, m.wall-earlier.wall)
 }
 
@@ -63,10 +60,10 @@ func newTokens() *tokens {
 	return &tokens{echoes: map[keyspace.NodeID]liveness.Echo{}, level: map[keyspace.NodeID]moment{}, heard: map[uint32]uint64{}}
 }
 
-func (t *tokens) record(name string) string {
+func (t *tokens) record(name string) command.Record {
 	stored, _ := t.records.Load(name)
-	value, _ := stored.(string)
-	return value
+	rec, _ := stored.(command.Record)
+	return rec
 }
 
 // sure is always so for a node without certificates, which has no tokens to be unsure of.
@@ -77,15 +74,7 @@ func (t *tokens) assuredWithin(d time.Duration) bool {
 	return assured != nil && t.clock().since(*assured) < d
 }
 
-// trustEnds gives a call that begins now its command.Request.TrustEnds. A node that knows itself
-// to be unsure has only the calls of those with certificates. But a leap may have come since a token was judged.
-func (t *tokens) trustEnds() time.Duration {
-	assured, now := t.assured.Load(), t.clock()
-	if assured == nil || now.own-assured.own >= auth.Trust+auth.TrustMargin {
-		return 0
-	}
-	return assured.cluster + auth.Trust + auth.TrustMargin
-}
+func (t *tokens) vouch(token command.Credential, done func(bool)) { t.host.Vouch(token, done) }
 
 // report is for admin.Node.
 func (t *tokens) report(cache *directory.Cache) (version uint64, heard map[uint32]uint64, _ error) {
@@ -104,9 +93,8 @@ func (t *tokens) report(cache *directory.Cache) (version uint64, heard map[uint3
 // follow runs for as long as the node does.
 func (t *tokens) follow(rt sched.Runtime, m *core.Member) {
 	cache := m.Directory.Cache
-	t.clock = func() moment { return moment{rt.Now(), time.Duration(time.Now().UnixNano()), m.Clock.Now()} }
-	m.Router.SetTrust(t.trustEnds)
-	m.Links.SetTrust(t.trustEnds)
+	t.clock = func() moment { return moment{rt.Now(), time.Duration(time.Now().UnixNano())} }
+	t.host = m.Host
 	m.Directory.OnChange(func(records []command.Record) {
 		t.mu.Lock()
 		defer t.mu.Unlock()
@@ -125,7 +113,7 @@ func (t *tokens) follow(rt sched.Runtime, m *core.Member) {
 func (t *tokens) mirror(cache *directory.Cache, records []command.Record) {
 	for _, rec := range records {
 		if strings.HasPrefix(rec.Name, auth.RecordPrefix) {
-			t.records.Store(rec.Name, cache.Record(rec.Name).Value) // news may come out of order
+			t.records.Store(rec.Name, cache.Record(rec.Name)) // news may come out of order
 		}
 	}
 }
@@ -138,7 +126,7 @@ func (t *tokens) mirrorAll(cache *directory.Cache) {
 	}
 }
 
-// listen keeps a node sure, if it is or would be but for a leap of cluster time. It reads the clock first, so that a pause within it extends nothing.
+// listen keeps a node sure, if it is. It reads the clock first, so that a pause within it extends nothing.
 func (t *tokens) listen(cache *directory.Cache, self keyspace.NodeID, echoes []liveness.Echo) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -150,7 +138,7 @@ func (t *tokens) listen(cache *directory.Cache, self keyspace.NodeID, echoes []l
 	t.mirrorAll(cache)
 	take := func(e liveness.Echo) {
 		if isMember(cache, e.Node) && e.Sent >= t.woke {
-			t.level[e.Node] = moment{e.Sent, now.wall - (now.own - e.Sent), now.cluster - (now.own - e.Sent)}
+			t.level[e.Node] = moment{e.Sent, now.wall - (now.own - e.Sent)}
 		}
 	}
 	for node, e := range t.echoes {
@@ -167,7 +155,7 @@ func (t *tokens) listen(cache *directory.Cache, self keyspace.NodeID, echoes []l
 			t.echoes[e.Node] = e
 		}
 	}
-	if assured := t.assured.Load(); assured != nil && t.clock().sinceLocally(*assured) < auth.Trust {
+	if t.sure() {
 		t.assureByLevel(cache, self)
 	}
 }

@@ -1,18 +1,30 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
+
+	"google.golang.org/grpc"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/cluster/rebalancer"
 	"github.com/larchkv/larch/internal/harness/knownissue"
+	"github.com/larchkv/larch/internal/harness/sim/cluster"
+	"github.com/larchkv/larch/internal/harness/sim/world"
+	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/network/liveness"
+	"github.com/larchkv/larch/internal/server/admin/adminpb"
 	"github.com/larchkv/larch/internal/server/auth"
+	"github.com/larchkv/larch/internal/server/core"
+	larchpb "github.com/larchkv/larch/proto"
 )
 
 const self, member, removed, third keyspace.NodeID = 1, 2, 3, 4
@@ -26,7 +38,7 @@ type listener struct {
 }
 
 func newListener(t *testing.T) *listener {
-	l := &listener{tokens: newTokens(), cache: directory.NewCache(), now: moment{time.Hour, 2 * time.Hour, 3 * time.Hour}}
+	l := &listener{tokens: newTokens(), cache: directory.NewCache(), now: moment{time.Hour, 2 * time.Hour}}
 	l.clock = func() moment { return l.now }
 	for id, state := range map[keyspace.NodeID]directory.State{member: directory.Active, third: directory.Active, removed: directory.Removed} {
 		value := keyspace.StoreID{}.Append(wire.Bytes(wire.Bytes(wire.Uint(nil, id), "address"), "zone"))
@@ -46,7 +58,7 @@ func newListener(t *testing.T) *listener {
 // hear lets time pass, and brings an echo in each period.
 func (l *listener) hear(d time.Duration, echo func() liveness.Echo) {
 	for range d / renewalPeriod {
-		l.now = moment{l.now.own + renewalPeriod, l.now.wall + renewalPeriod, l.now.cluster + renewalPeriod}
+		l.now = moment{l.now.own + renewalPeriod, l.now.wall + renewalPeriod}
 		l.listen(l.cache, self, []liveness.Echo{echo()})
 	}
 }
@@ -106,47 +118,50 @@ func TestASuspendedMachineWakesUnsure(t *testing.T) {
 	}
 }
 
-func TestASuspensionThatOnlyTheClustersTimeShowsEndsTrust(t *testing.T) {
-	l := newListener(t)
-	ends, last := l.trustEnds(), liveness.Echo{Node: member, Sent: l.now.own + 1, Directory: 10}
-	if wait := ends - l.now.cluster; wait != auth.Trust+auth.TrustMargin {
-		t.Errorf("a call may begin for %v", wait)
-	}
-	l.now.cluster += time.Minute
-	if l.hear(time.Second, func() liveness.Echo { return last }); l.sure() || l.trustEnds() != ends {
-		t.Errorf("being sure is %v, and a call whose token has just been judged has %v longer", l.sure(), l.trustEnds()-ends)
-	}
-	if l.hear(auth.Trust, func() liveness.Echo { return last }); l.trustEnds() != 0 {
-		t.Error("a node that is unsure refuses certificates")
+func TestTokensAreAcceptedThroughALeapOfClusterTime(t *testing.T) {
+	c := cluster.Bootstrap(world.New(1, nil), cluster.Config{
+		Nodes: 3, Replicas: 3, Zones: 1, Host: host.DefaultTuning(1, 64<<20), Rebalancer: rebalancer.DefaultTuning(), SegmentBytes: 1 << 20,
+	})
+	defer c.Close()
+	m, tokens := c.Machines[0], newTokens()
+	m.Do(func(member *core.Member) { tokens.follow(m.Process(), member) })
+	c.Require("it is sure", time.Minute, tokens.sure)
+	if m.Member().Clock.Leap(time.Minute); !tokens.sure() {
+		t.Error("it refuses tokens")
 	}
 }
 
-func TestNeighboursMakeUpForALeapOfClusterTime(t *testing.T) {
-	l := newListener(t)
-	l.now.cluster += time.Minute
-	l.hear(time.Second, func() liveness.Echo { return liveness.Echo{Node: member, Sent: l.now.own, Directory: 10} })
-	if left := l.trustEnds() - l.now.cluster; !l.sure() || left < auth.Trust {
-		t.Errorf("being sure is %v, and a call has %v", l.sure(), left)
+// The node is sure of the token, as it would be on waking with all its clocks stopped.
+func TestNothingIsAnsweredOnOneNodesWordForAToken(t *testing.T) {
+	token, record, _ := auth.Issue("ann", auth.Grant{Role: auth.Admin})
+	for _, vouched := range []bool{true, false} {
+		s := &security{gate: &auth.Gate{
+			Record: func(string) command.Record { return command.Record{Epoch: 3, Value: record} },
+			Vouch:  func(_ command.Credential, done func(bool)) { done(vouched) },
+		}}
+		session, _ := s.gate.Login(nil, token)
+		answered := map[string]bool{}
+		for _, method := range []string{larchpb.Larch_Topology_FullMethodName, adminpb.Admin_Summarize_FullMethodName} {
+			_, err := judgeAgain(auth.WithSession(t.Context(), session), nil, &grpc.UnaryServerInfo{FullMethod: method}, func(context.Context, any) (any, error) { return nil, nil })
+			answered[method] = err == nil
+		}
+		_, err := s.streamGuard()(nil, token)
+		answered["a stream"] = err == nil
+		r := httptest.NewRequest("GET", "/metrics", nil)
+		r.SetBasicAuth("", token)
+		w := httptest.NewRecorder()
+		s.guardHTTP(http.NotFoundHandler()).ServeHTTP(w, r)
+		answered["HTTP"] = w.Code == http.StatusNotFound
+		for what, was := range answered {
+			if was != vouched {
+				t.Errorf("with vouched %v, that %s is answered is %v", vouched, what, was)
+			}
+		}
+		var q command.Request
+		if permit(session)(&q); q.Credential != (command.Credential{Record: auth.RecordPrefix + "ann", Epoch: 3}) {
+			t.Errorf("a command has the credential %v", q.Credential)
+		}
 	}
-}
-
-func TestANodeThatKeptRunningStaysSureThroughALeap(t *testing.T) {
-	l := newListener(t)
-	var shown error
-	if l.now.cluster += auth.Trust; !l.sure() {
-		shown = errors.New("it refuses tokens until its neighbours have answered")
-	}
-	knownissue.Expect(t, "leap-refuses-tokens", shown)
-}
-
-// It is in just the state of a node that was never suspended.
-func TestAMachineThatWakesAloneWithItsClocksStoppedIsUnsure(t *testing.T) {
-	l := newListener(t)
-	var shown error
-	if l.hear(renewalPeriod, func() liveness.Echo { return liveness.Echo{} }); l.sure() {
-		shown = errors.New("it goes by the tokens from before")
-	}
-	knownissue.Expect(t, "unseen-suspension-trusts-token", shown)
 }
 
 // The cluster has recovered their range without them, and removed them. They see what they would if the rest were down.

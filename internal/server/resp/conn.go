@@ -30,9 +30,10 @@ type conn struct {
 	session
 	input
 
-	next      *task  // has been parsed, and waits for the pipeline to admit it
-	oldName   string // from before next, to go back to if that is refused after all
-	lingering bool   // it has quit, and has been sent all its replies
+	next      *task      // has been parsed, and waits for the pipeline to admit it
+	vouching  chan error // not nil while next has given a token, and waits for the verdict of a second node
+	oldName   string     // from before next, to go back to if that is refused after all
+	lingering bool       // it has quit, and has been sent all its replies
 	pipeline  pipeline
 	loader    loader
 	resendAt  time.Time // when the pipeline's calls that are to go again will, if it has any
@@ -120,6 +121,10 @@ func (c *conn) setAlarm() {
 func (c *conn) admit() (err error) {
 	for parts := 0; parts < turnParts; {
 		switch {
+		case c.vouching != nil:
+			if !c.vouched() {
+				return nil
+			}
 		case c.next != nil:
 			parts += max(len(c.next.parts), 1)
 			owed := c.pipeline.owed

@@ -247,8 +247,8 @@ func (p *pipeline) redispatch(calls []*command.Call) []*command.Call {
 // Reads with no write between them see one state, so equal ones share a command.
 func (q *keyQueue) pack() {
 	clear(q.Commands)
-	q.Request = command.Request{Key: q.Key, Commands: q.Commands[:0], IssuedAt: q.head.task.issuedAt}
 	q.login = q.head.task.login
+	q.Request = command.Request{Key: q.Key, Commands: q.Commands[:0], Credential: q.login.Credential(), IssuedAt: q.head.task.issuedAt}
 	writable, reads, bytes := true, 0, 0 // reads is where those since the last write start
 	for part := q.head; part != nil && part.needs == 0 && part.task.login == q.login && len(q.Commands) < command.MaxCommands; part = part.next {
 		op := part.command.Op

@@ -107,7 +107,27 @@ func (c *conn) auth(args []string) ([]byte, error) {
 	}
 	c.login = login
 	c.grant, c.denied = login.Grant()
+	verdict := make(chan error, 1)
+	c.vouching = verdict
+	login.Vouch(func(err error) {
+		verdict <- err
+		c.Wake()
+	})
 	return ok, nil
+}
+
+// vouched reports whether the command that gave a token may be answered. If no second node would vouch for that, the connection ends.
+func (c *conn) vouched() bool {
+	select {
+	case err := <-c.vouching:
+		if c.vouching = nil; err != nil {
+			c.login, c.denied, c.quitting = auth.Session{}, err, true
+			c.next.refuse(denial(err))
+		}
+		return true
+	default:
+		return false
+	}
 }
 
 func (c *conn) setName(name string) { c.name = strings.Clone(name[:min(len(name), maxNameBytes)]) }

@@ -15,9 +15,9 @@ import (
 type tokenRecords struct{ sync.Map }
 
 func (r *tokenRecords) gate() *auth.Gate {
-	return &auth.Gate{Record: func(name string) string {
+	return &auth.Gate{Record: func(name string) command.Record {
 		record, _ := r.LoadOrStore(name, "")
-		return record.(string)
+		return command.Record{Epoch: 1, Value: record.(string)}
 	}}
 }
 
@@ -104,4 +104,26 @@ func TestAConnectionWhoseTokenIsRevokedIsClosed(t *testing.T) {
 	c.script("AUTH " + records.issue(t, "stolen", auth.Grant{Role: auth.Read}) + " => OK")
 	records.revoke("stolen")
 	c.expect("closed")
+}
+
+func TestASecondNodeVouchesForAuthAndIsAskedOfEachCommand(t *testing.T) {
+	var records tokenRecords
+	f, gate := new(fake), records.gate()
+	gate.Vouch = func(token command.Credential, done func(bool)) { go done(token.Record == auth.RecordPrefix+"good") }
+	held := f.hold(func(*command.Call) bool { return true })
+	s := serve(t, f, Config{Gate: gate})
+	for _, login := range []string{"AUTH ", "HELLO 2 AUTH default "} {
+		c := s.dial(t)
+		c.send(login+records.issue(t, "stolen", auth.Grant{Role: auth.Write}), "SET k v")
+		c.expect("-TRYAGAIN", "closed")
+	}
+	c := s.dial(t)
+	c.send("AUTH "+records.issue(t, "good", auth.Grant{Role: auth.Write}), "SET k v", "RANGE a z")
+	for range 2 {
+		call := next(t, held)
+		if call.Credential != (command.Credential{Record: auth.RecordPrefix + "good", Epoch: 1}) {
+			t.Errorf("%v has the credential %v", call.Commands[0].Op, call.Credential)
+		}
+		f.finish(call)
+	}
 }

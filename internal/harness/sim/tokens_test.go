@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/harness/sim/cluster"
+	"github.com/larchkv/larch/internal/multiraft/host"
+	"github.com/larchkv/larch/internal/server/core"
+)
+
+var stolen, good = command.Credential{Record: "token/stolen", Epoch: 1}, command.Credential{Record: "token/good", Epoch: 1}
+
+// vouched reports whether a node finds a second to vouch for a token.
+func (w *testCluster) vouched(m *cluster.Machine, token command.Credential) (vouched bool) {
+	ended := false
+	m.Do(func(m *core.Member) { m.Host.Vouch(token, func(v bool) { vouched, ended = v, true }) })
+	w.Require("a verdict", 2*time.Second, func() bool { return ended })
+	return vouched
+}
+
+// One node has not heard of a revocation, and nothing tells it so. It hands on a range that it leads, and is given it back.
+func TestALeaderThatSleptThroughARevocationRunsNothingForTheToken(t *testing.T) {
+	t.Parallel()
+	for _, replicas := range []int{3, 1} {
+		t.Run(fmt.Sprint(replicas), func(t *testing.T) {
+			w := sizedTestCluster(t, 1, host.DefaultTuning(1, 64<<20), 3, replicas)
+			d := w.RangeOf("0")
+			if first := w.Machines[0]; replicas == 1 { // the directory's only voter cannot have missed a revocation, so the ranges must spread
+				first.Do(func(m *core.Member) { m.SetState(first.ID, directory.Draining, func(error) {}) })
+				w.Require("the first node is drained", time.Minute, func() bool { return len(first.Replicas()) == 0 })
+				keeper, _ := w.Leader(keyspace.DirectoryRange)
+				ranges := w.Ranges()
+				d = ranges[slices.IndexFunc(ranges, func(d *keyspace.Descriptor) bool { return d.Members[0].Node != keeper.ID })]
+			}
+			sleeper, _ := w.Leader(d.ID)
+			for _, m := range w.Machines {
+				if m != sleeper { // without a version, it is not passed on
+					m.Do(func(m *core.Member) { m.Directory.Apply([]command.Record{{Name: stolen.Record, Epoch: 2}}, 0) })
+				}
+			}
+			served, sent := map[command.Credential]int{}, 0
+			call := func(op command.Op, token command.Credential) []*command.Call {
+				q := w.next(op)
+				if q.Key, q.Credential = d.Start+"/"+q.Key, token; op == command.Holds {
+					q.Commands[0].N = 1
+				}
+				return []*command.Call{{Request: q, Caller: command.CallerFunc(func(c *command.Call) {
+					if c.Status == command.Done {
+						served[token]++
+					}
+				})}}
+			}
+			send := func(m *core.Member) {
+				for _, op := range []command.Op{command.StockAdd, command.StockGet, command.Holds} {
+					m.Router.Submit(append(call(op, stolen), call(op, good)...))
+					sent++
+				}
+				streamed := call(command.StockAdd, stolen) // which no redirect keeps away during the election
+				streamed[0].IssuedAt = m.Clock.Now()
+				m.Host.Submit(streamed)
+			}
+			for _, to := range []*cluster.Machine{w.Machines[sleeper.ID%3], sleeper} {
+				leader, _ := w.Leader(d.ID)
+				leader.Do(func(m *core.Member) { m.Host.Transfer(d.ID, to.ID) })
+				for range 30 {
+					sleeper.Do(send)
+					w.Run(time.Millisecond)
+				}
+				w.Run(2 * time.Second)
+			}
+			if served[stolen] > 0 || served[good] != sent {
+				t.Errorf("of %d commands with each token, these were served: %v", sent, served)
+			}
+			if w.vouched(sleeper, stolen) || !w.vouched(sleeper, good) {
+				t.Error("the others should vouch for the good token, and only for that")
+			}
+			if w.Isolate(sleeper); w.vouched(sleeper, good) {
+				t.Error("a node that hears nobody goes by its own word")
+			}
+		})
+	}
+}

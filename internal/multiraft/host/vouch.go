@@ -1,0 +1,69 @@
+package host
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/multiraft/readindex"
+	"github.com/larchkv/larch/internal/multiraft/replica"
+)
+
+// maxVouchers are asked about a token, of whom one must answer.
+const maxVouchers = 3
+
+// unvouchedWrite stands in for the caller of a write, while a term check asks about its command.Credential.
+// Its append could not ask: an entry that is in the leader's log may be committed whatever a follower says.
+type unvouchedWrite struct {
+	group  *group
+	caller command.Caller
+}
+
+// Answer implements command.Caller.
+func (w *unvouchedWrite) Answer(c *command.Call) {
+	if c.Caller = w.caller; c.Status != command.Done {
+		w.group.Refuse([]*command.Call{c}, c.Status)
+		return
+	}
+	c.Credential = command.Credential{}
+	w.group.enqueue(c)
+}
+
+// Vouch asks other nodes about a token, for what this one would answer by itself. It reports whether one knew of no revocation.
+func (h *Host) Vouch(token command.Credential, done func(vouched bool)) {
+	c := &command.Call{Caller: command.CallerFunc(func(c *command.Call) { done(c.Status == command.Done) })}
+	c.Credential = token
+	h.reads.add([]readindex.Read{{Call: c, State: new(replica.ReadState)}})
+}
+
+// vouchers returns a few members that are likely to answer. The directory's only voter needs none, since no token is revoked without it.
+func (h *Host) vouchers() *replica.ReadState {
+	s := &replica.ReadState{Range: new(keyspace.Descriptor)}
+	if g := h.ranges.group(keyspace.DirectoryRange); g != nil {
+		d := g.desc.Load()
+		if self, member := d.Member(g.self); member && !self.Learner && d.Voters() == 1 {
+			return s
+		}
+	}
+	neighbours := h.cfg.Liveness.All()
+	for node, n := range neighbours {
+		if n.Live && !h.cfg.Removed(node) {
+			s.Voters = append(s.Voters, keyspace.Member{Node: node})
+		}
+	}
+	// One that has never been heard has no Boot, and is only presumed live.
+	slices.SortFunc(s.Voters, func(a, b keyspace.Member) int {
+		return cmp.Or(cmp.Compare(neighbours[b.Node].Boot, neighbours[a.Node].Boot), cmp.Compare(a.Node, b.Node))
+	})
+	s.Voters, s.Need = s.Voters[:min(len(s.Voters), maxVouchers)], 1
+	if d := h.cfg.RangeOf(keyspace.DirectoryRange); d != nil && len(s.Voters) == 0 { // a node without replicas may have no neighbour
+		for _, m := range d.Members {
+			if m.Node != h.self.Node && !h.cfg.Removed(m.Node) {
+				h.cfg.Liveness.Watch(m.Node)
+				s.Voters = append(s.Voters, keyspace.Member{Node: m.Node})
+			}
+		}
+	}
+	return s
+}
