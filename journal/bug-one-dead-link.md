@@ -17,7 +17,7 @@ a dead one is named, the client sends that follower another copy with `Forward`.
 one copy, and the write's age crosses each link as it would any other. The wish is one bit of the call's tag, which an older node gives back unread.
 
 **What is left.** If every voter of a range has a dead link, which takes two at least, a follower can stay behind. So it can if the only other voter is stalled, or [full](bug-full-disk-beside-dead-link.md), and then writes wait or are refused.
-A client must [reach some member](bug-client-reaches-no-member.md) of the range.
+A client that reaches no member of the range was [mended later](bug-client-reaches-no-member.md).
 
 **Test.** `TestEveryNodeServesEveryRangeAcrossADeadLink`, with links that are cut both ways and one way; `TestAFollowerCatchesUpAcrossADeadLink`; `TestAClientIsServedThoughItCannotReachTheLeader`;
 `TestACallIsPassedOnOnlyOnceAndOnlyIfItAsks`. The simulator's seeds cut both kinds of link, and leave some cut until every range has served.

@@ -264,6 +264,8 @@ type Call struct {
 	Timeout time.Duration
 	// WaitOnOverload asks a router to wait out an overload, for a caller that would rather be slowed than refused.
 	WaitOnOverload bool
+	// Impatient asks a router to refuse rather than wait for a leader, for a caller that does such waiting itself.
+	Impatient bool
 	// Forward asks a node that would redirect this copy to pass it on instead, since its sender cannot reach the leader.
 	Forward bool
 }

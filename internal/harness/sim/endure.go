@@ -31,7 +31,7 @@ func (r *run) endure() {
 		r.Logf("FAULT that lasts: the Go clients cannot reach %v", m)
 		client.CutOffFrom(m)
 		r.load.CutOffFrom(m)
-		mend = func() { r.load.CutOffFrom(nil) }
+		mend = func() { r.load.CutOffFrom() }
 	default:
 		r.Logf("FAULT that lasts: one of %v's links is dead", m)
 		mend, deadLink = r.cutOneLink(m), true

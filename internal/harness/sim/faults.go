@@ -370,7 +370,7 @@ func (r *run) cutLink() {
 func (r *run) cutOffClients() {
 	m := r.victim()
 	r.load.CutOffFrom(m)
-	r.fault(func() { r.load.CutOffFrom(nil) }, "the Go clients cannot reach %v", m)
+	r.fault(func() { r.load.CutOffFrom() }, "the Go clients cannot reach %v", m)
 }
 
 // cutOneLink cuts a link of m's, both ways or one.

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -157,20 +156,42 @@ func TestADrainEndsThoughALeaderCannotReachTheNodeThatIsToTakeOver(t *testing.T)
 	w.Require("the node is drained", time.Minute, func() bool { return len(drained.Replicas()) == 0 })
 }
 
+// The client may also reach one member, which reaches no other.
 func TestAClientIsServedThoughItReachesNoMemberOfTheRange(t *testing.T) {
 	t.Parallel()
-	w := sizedTestCluster(t, 1, host.DefaultTuning(1, 64<<20), 3, 1)
-	q := w.next(command.StockGet)
-	leader, _ := w.Leader(w.RangeOf(q.Key).ID)
-	w.client.CutOffFrom(leader)
-	err := errors.New("no answer")
-	w.attempt(q, 10*time.Second, func(s command.Status, _ time.Duration) {
-		if s == command.Done {
-			err = nil
-		}
-	})
-	w.Run(11 * time.Second)
-	knownissue.Expect(t, "client-reaches-no-member", err)
+	for reached := range 2 {
+		t.Run(fmt.Sprint(reached), func(t *testing.T) {
+			w := sizedTestCluster(t, 1, host.DefaultTuning(1, 64<<20), 5, 3)
+			var members []*cluster.Machine
+			for _, m := range w.RangeOf("0").Members {
+				members = append(members, w.Machine(m.Node))
+			}
+			w.Isolate(members[:reached]...)
+			w.client.CutOffFrom(members[reached:]...)
+			require := func(want command.Status, c command.Command) (n int64) {
+				t.Helper()
+				call := &command.Call{Request: command.Request{Key: "0", Commands: []command.Command{c}}, Caller: command.CallerFunc(func(c *command.Call) { c.Tag++ })}
+				w.client.SubmitWithin(call, 3*time.Second)
+				if w.Require("it ends", time.Minute, func() bool { return call.Tag > 0 }); call.Status != want {
+					t.Fatalf("%v ended %v", c.Op, call.Status)
+				} else if want == command.Done {
+					n = call.Results[0].N
+				}
+				return n
+			}
+			for i := range int64(20) {
+				if n := require(command.Done, command.Command{Op: command.Incr, N: 1}); n != i+1 {
+					t.Fatalf("increment %d made %d", i+1, n)
+				}
+			}
+			require(command.Done, command.Command{Op: command.Exists})
+			for _, m := range members {
+				m.Kill()
+			}
+			w.Run(time.Second)
+			require(command.Unavailable, command.Command{Op: command.Incr, N: 1}) // and not Unknown
+		})
+	}
 }
 
 func TestAClientIsServedThoughItCannotReachTheLeader(t *testing.T) {

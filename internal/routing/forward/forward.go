@@ -41,6 +41,8 @@ type Config struct {
 	Meet func(node keyspace.NodeID, boot uint64)
 	// Locate is router.Router's; see call.ServerConfig.
 	Locate func(*command.Request) *keyspace.Descriptor
+	// Router is the node's, for a client's call that must be passed on to a range of which Host knows nothing.
+	Router func([]*command.Call)
 	// Removed reports a node that has left the cluster. Nobody waits for such a node to hear of a revocation, so its clients' calls are refused.
 	Removed func(keyspace.NodeID) bool
 	// Revoked reports whether this node knows that a token is gone.
@@ -83,8 +85,8 @@ func (l *Links) Send(node keyspace.NodeID, calls []*command.Call) {
 	}
 }
 
-// Submit serves the Go client's calls from the ranges led here. One that has Forward goes on to its leader: once,
-// and as it is, so that what becomes of it is still the fate of one copy.
+// Submit serves the Go client's calls from the ranges led here. One that has Forward goes on to its leader: once and as it is,
+// or through the router if the range has no replica here. Either way, what becomes of it is still the fate of one copy.
 func (l *Links) Submit(calls []*command.Call) {
 	for _, c := range calls {
 		if c.Forward {
@@ -105,6 +107,11 @@ func (o onward) Answer(c *command.Call) {
 	if c.Forward && c.Status == command.Redirect && c.Leader != 0 {
 		c.Forward = false
 		o.links.Send(c.Leader, []*command.Call{c})
+		return
+	}
+	if c.Forward && c.Status == command.Redirect && c.Range == nil {
+		c.Timeout, c.Impatient = router.AttemptLimit, true
+		o.links.cfg.Router([]*command.Call{c})
 		return
 	}
 	if c.Cause == command.Unreachable {

@@ -2,6 +2,7 @@ package router
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
@@ -114,7 +115,9 @@ func (r *Router) newFlight(c *command.Call, timeout time.Duration) *flight {
 }
 
 // resumes reports whether c is a write that has been submitted before.
-func resumes(c *command.Call) bool { return c.Writes() && (c.Resent || c.Token != command.Token{}) }
+func resumes(c *command.Call) bool {
+	return c.Writes() && (c.Resent || c.Token != command.Token{} && !c.Forward)
+}
 
 func (r *Router) admit(w *work, f *flight, quota *admission.Quota) {
 	c := f.call
@@ -179,12 +182,12 @@ func (r *Router) retire(f *flight) {
 func (r *Router) dispatch(w *work, f *flight) {
 	to := r.table.find(&f.call.Request)
 	if r.cfg.Clock.InDoubt(f.call.IssuedAt) && f.call.Writes() && !f.call.System() || to != nil && !to.admits(r.now(w)) {
-		r.pause(w, f)
+		r.awaitLeader(w, f)
 		return
 	}
 	n := r.choose(w, f, to)
 	if n == nil {
-		r.pause(w, f)
+		r.awaitLeader(w, f)
 		return
 	}
 	if r.holdBack(w, f, n) {
@@ -291,6 +294,9 @@ func (r *Router) judge(w *work, f *flight, a *attempt) {
 		a.node.redirects = 0
 		if a.target != nil {
 			a.target.noteServed(a.node.id, a.sent)
+			if a.Forward && !a.target.has(a.node.id) { // it would never say when the leader is in reach again
+				a.target.passOver(a.node.id)
+			}
 		}
 		f.call.Results = append(f.call.Results[:0], a.Results...)
 		r.complete(w, f, outcome{status: command.Done})
@@ -355,7 +361,7 @@ func (r *Router) judgeStale(w *work, f *flight) {
 	case f.age == young, f.resumed && whenSent == young:
 		// Only a copy that was sent after the window takes the range's time past the timestamps of all the others.
 		r.retry(w, f, nil)
-	case f.age == old, f.resumed:
+	case f.age == old && !f.call.Forward, f.resumed:
 		r.complete(w, f, outcome{status: command.Stale})
 	default:
 		r.giveUp(w, f) // we may neither give it a new timestamp nor forbid the caller to retry
@@ -379,12 +385,21 @@ func (r *Router) redirect(w *work, f *flight, a *attempt) *target {
 	case to == nil:
 	case f.hint != 0 && r.usable(w, f.hint) != nil:
 		to.leader = f.hint
-	case f.hint != 0 && !a.Forward && r.nodes.get(f.hint).cutOff(r.now(w)):
+	case !a.Forward && r.needsForwarding(w, a, to):
 		f.hint, f.forward = a.node.id, true
 	default:
 		to.passOver(a.node.id)
 	}
 	return to
+}
+
+// needsForwarding reports whether the leader that a node has named is cut off from us. One without a replica names none, and any member may lead.
+func (r *Router) needsForwarding(w *work, a *attempt, to *target) bool {
+	cutOff := func(m keyspace.Member) bool { return r.nodes.get(m.Node).cutOff(r.now(w)) }
+	if a.Leader != 0 {
+		return a.Leader != a.node.id && cutOff(keyspace.Member{Node: a.Leader})
+	}
+	return a.Status == command.Redirect && !to.has(a.node.id) && slices.ContainsFunc(to.Members, cutOff)
 }
 
 func (r *Router) retry(w *work, f *flight, to *target) {
@@ -397,8 +412,20 @@ func (r *Router) retry(w *work, f *flight, to *target) {
 	default:
 		if to != nil {
 			// The range's guess has taken in the hint, and will be the fresher after the pause.
-			f.hint, to.leaderless = 0, to.leaderless || to.servedAt <= f.sent
+			to.leaderless = to.leaderless || to.servedAt <= f.sent
+			if !f.forward {
+				f.hint = 0
+			}
 		}
+		r.awaitLeader(w, f)
+	}
+}
+
+// awaitLeader is for when there is nobody to ask just now.
+func (r *Router) awaitLeader(w *work, f *flight) {
+	if f.call.Impatient {
+		r.giveUp(w, f)
+	} else {
 		r.pause(w, f)
 	}
 }

@@ -155,6 +155,8 @@ func (r *Router) Locate(q *command.Request) *keyspace.Descriptor {
 // If it ends Unknown it is handed back with its Token, IssuedAt and Resent set, and
 // otherwise with them cleared. Submitting it again as it is therefore
 // carries on where it stopped, and cannot apply it twice.
+//
+// A call that has Forward is one copy of a client's, and keeps its Token. Since it too is refused only if all the copies that are made of it were, it ends as one copy would.
 func (r *Router) Submit(calls []*command.Call) {
 	w := r.begin()
 	quota := r.admission.Open(admission.Routing, int64(len(r.flights)))

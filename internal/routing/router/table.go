@@ -32,6 +32,11 @@ func (t *target) noteServed(node keyspace.NodeID, sent time.Duration) {
 	}
 }
 
+func (t *target) has(node keyspace.NodeID) bool {
+	_, member := t.On(node)
+	return member
+}
+
 // admits reports whether a copy may be sent now.
 func (t *target) admits(now time.Duration) bool {
 	if t.leaderless {
@@ -104,7 +109,7 @@ func succeed(before *target, d *keyspace.Descriptor) *target {
 	if before != nil {
 		to.leader = before.leader
 	}
-	if _, member := d.On(to.leader); !member {
+	if !to.has(to.leader) {
 		to.passOver(to.leader)
 	}
 	return to

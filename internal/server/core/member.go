@@ -79,7 +79,8 @@ func assemble(cfg Config, s *datadir.Store) (*Member, error) {
 	m.Relay = relay.New(relay.Config{Self: m.Node, Runtime: rt, Network: network, Mux: cfg.Mux, Neighbours: m.Liveness})
 	m.Links = forward.New(forward.Config{
 		Self: m.Node, Runtime: rt, Workers: m.Workers, Rounds: m.Rounds, Timestamps: m.Timestamps, Budget: cfg.Budget,
-		Network: m.Relay, Mux: &m.Relay.Mux, Host: local{m}, Locate: local{m}.locate, Removed: m.Removed, Revoked: m.revoked, Meet: m.Liveness.Meet,
+		Network: m.Relay, Mux: &m.Relay.Mux, Host: local{m}, Locate: local{m}.locate, Router: local{m}.route,
+		Removed: m.Removed, Revoked: m.revoked, Meet: m.Liveness.Meet,
 	})
 	m.Router = router.New(router.Config{Runtime: rt, Clock: m.Clock, Window: m.Timestamps.Window, AwaitTime: true, Links: m.Links})
 	if err := m.openHost(cfg, s, network); err != nil {
@@ -149,6 +150,8 @@ func (m *Member) openHost(cfg Config, s *datadir.Store, network peer.Network) (e
 type local struct{ *Member }
 
 func (l local) Submit(calls []*command.Call) { l.Host.Submit(calls) }
+
+func (l local) route(calls []*command.Call) { l.Router.Submit(calls) }
 
 func (l local) locate(q *command.Request) *keyspace.Descriptor { return l.Router.Locate(q) }
 

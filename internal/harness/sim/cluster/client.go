@@ -48,14 +48,14 @@ func (c *Client) SubmitWithin(call *command.Call, d time.Duration) {
 	c.streams.cluster.After(d, func() { c.Cancel(ticket) })
 }
 
-// CutOffFrom has the client's connections to a machine refused from now on, or to none if m is nil.
-func (c *Client) CutOffFrom(m *Machine) { c.streams.cutOff = m }
+// CutOffFrom has the client's connections to these machines refused from now on, and to no other.
+func (c *Client) CutOffFrom(machines ...*Machine) { c.streams.cutOff = machines }
 
 // streams is a client's router.Links.
 type streams struct {
 	clustertime.Follower
 	cluster *Cluster
-	cutOff  *Machine
+	cutOff  []*Machine
 	offsets map[*instance]*clustertime.Offset
 	open    map[*instance][]*exchange // unanswered
 }
@@ -67,7 +67,7 @@ func (s *streams) Send(node keyspace.NodeID, calls []*command.Call) {
 	c := s.cluster
 	l := c.Machine(node).instance
 	for _, call := range calls {
-		if l == nil || l.member == nil || l.machine == s.cutOff {
+		if l == nil || l.member == nil || slices.Contains(s.cutOff, l.machine) {
 			c.After(c.Net.Transit(), func() { router.Unsent(call) })
 			continue
 		}

@@ -262,8 +262,8 @@ func (w *Workload) newID() string {
 }
 
 // CutOffFrom is cluster.Client's, for all the customers who use the Go client.
-func (w *Workload) CutOffFrom(m *cluster.Machine) {
+func (w *Workload) CutOffFrom(machines ...*cluster.Machine) {
 	for _, client := range w.clients {
-		client.CutOffFrom(m)
+		client.CutOffFrom(machines...)
 	}
 }
