@@ -129,6 +129,31 @@ func TestAWriteIsTimestampedByTheClockOfTheNodeThatGetsIt(t *testing.T) {
 	}
 }
 
+// Nodes that were silent may have lost the time by which a suspension of the client would show.
+func TestAnIdleClientHearsOfSilentNodesAndAgesItsWriteOnMeetingOne(t *testing.T) {
+	var f *fake
+	f = newFake(t, func(node keyspace.NodeID, c *command.Call) {
+		answer(c, command.Result{N: int64(f.clocks[node].Now() - c.IssuedAt)})
+	})
+	for _, clock := range f.clocks {
+		clock.Observe(time.Hour)
+	}
+	var surveys atomic.Int64
+	f.apart = func() map[keyspace.NodeID]time.Duration {
+		surveys.Add(1)
+		return map[keyspace.NodeID]time.Duration{1: time.Hour, 2: time.Hour, 3: time.Hour}
+	}
+	c := f.dial(t)
+	for before, began := surveys.Load(), time.Now(); surveys.Load() < before+2; time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > 20*time.Second {
+			t.Fatal("an idle client has asked for no news in five id windows")
+		}
+	}
+	if age, err := c.Increment(t.Context(), "k", 1); err != nil || time.Duration(age) < c.IDWindow() {
+		t.Fatalf("the write looked %v old: %v", time.Duration(age), err)
+	}
+}
+
 func TestEveryWriteAppliesOnceThroughALeadersDeath(t *testing.T) {
 	const writes = 20_000
 	applied, leader, dying := map[command.Token]int64{}, keyspace.NodeID(2), make(chan struct{})

@@ -35,6 +35,7 @@ const fakeToken = "sesame"
 
 // fake is the real client APIs of three nodes, in front of a script.
 type fake struct {
+	apart   func() map[keyspace.NodeID]time.Duration // may be replaced before the first dial
 	addrs   []string
 	servers []*grpc.Server                         // to stop one is to close its port, and so its streams
 	clocks  map[keyspace.NodeID]*clustertime.Clock // the first node's is an hour ahead
@@ -70,6 +71,7 @@ func (h fakeHost) Submit(calls []*command.Call) {
 func newFake(t testing.TB, script func(keyspace.NodeID, *command.Call)) *fake {
 	rt := sched.NewSystem()
 	f := &fake{script: script, time: fakeTime{Runtime: rt}, clocks: map[keyspace.NodeID]*clustertime.Clock{}}
+	f.apart = func() map[keyspace.NodeID]time.Duration { return nil }
 	for id := range keyspace.NodeID(3) {
 		f.clocks[id+1] = clustertime.NewClock(&f.time)
 	}
@@ -92,6 +94,7 @@ func newFake(t testing.TB, script func(keyspace.NodeID, *command.Call)) *fake {
 		node := &clientapi.Node{
 			ID: m.Node, Runtime: rt, Rounds: pace.NewNode(rt, timestamps.Clock, pace.DefaultBusyRate),
 			Host: fakeHost{f, m.Node}, Directory: cache, Timestamps: timestamps, Router: router.New(router.Config{Runtime: rt}),
+			Apart: func() map[keyspace.NodeID]time.Duration { return f.apart() },
 		}
 		member := func() *clientapi.Node { return node }
 		clientapi.Register(server, clientapi.Config{Node: member, Authorize: authorize})

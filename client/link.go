@@ -129,7 +129,7 @@ func (s *link) receive(in *stream.Reader, calls []*command.Call) ([]*command.Cal
 		return nil, err
 	}
 	_, era := clustertime.SplitRun(m.Boot)
-	s.client.follower.Hear(era, m.Clock, s.client.IDWindow())
+	s.client.follower.Hear(era, m.Clock, s.client.IDWindow(), s.node)
 	s.client.rounds.Hear(m.Period, s.client.runtime.Now())
 	s.heard.Add(1)
 	calls, err = s.calls.Settle(m, calls)

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/larchkv/larch/internal/base/clustertime"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/routing/seeds"
@@ -23,7 +24,7 @@ import (
 
 const (
 	// Redirects correct a route as soon as it matters, so the topology is fetched
-	// rarely, and otherwise only when a node is unknown or out of reach.
+	// rarely, and otherwise only when a node is unknown or out of reach. It also says which nodes keep time.
 	refreshPeriod = 30 * time.Second
 	refreshGap    = 200 * time.Millisecond
 	pageTimeout   = 2 * time.Second
@@ -117,7 +118,7 @@ func (t *topology) follow() {
 	for c.ctx.Err() == nil {
 		select {
 		case <-c.refresh:
-		case <-time.After(sched.Jitter(c.runtime, refreshPeriod)):
+		case <-time.After(sched.Jitter(c.runtime, min(refreshPeriod, clustertime.SurveyPeriod(c.IDWindow())/2))):
 		case <-c.ctx.Done():
 			return
 		}
@@ -163,7 +164,15 @@ func (t *topology) fetch(ctx context.Context, addr string) error {
 func (t *topology) take(page *larchpb.TopologyResponse) {
 	c := t.client
 	c.idWindow.Store(page.GetIdWindowNs())
-	c.follower.Hear(page.GetEra(), time.Duration(page.GetClusterTimeNs()), c.IDWindow())
+	var inStep []keyspace.NodeID
+	for _, n := range page.GetNodes() {
+		if id := keyspace.NodeID(n.GetId()); n.GetApartNs() != 0 {
+			c.follower.Miss(id, time.Duration(n.GetApartNs()))
+		} else {
+			inStep = append(inStep, id)
+		}
+	}
+	c.follower.Hear(page.GetEra(), time.Duration(page.GetClusterTimeNs()), c.IDWindow(), inStep...)
 	c.router.SetWindow(c.IDWindow())
 	if keyspace.GenerationOf(page.GetVersion()) > keyspace.GenerationOf(t.version) {
 		clear(t.epochs) // larch recover may have given up moves and removals

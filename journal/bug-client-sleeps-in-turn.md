@@ -1,15 +1,23 @@
-# Open: a suspension of every node can hide one of a Go client
+# A suspension of the nodes hid one of a Go client, or of most other nodes
 
-**This is open.** Scenario `known-issue-client-sleeps-in-turn` shows it, and is expected to fail.
-
-**How it shows.** Every node is suspended, clock and all, for three id windows. A client then begins a write, and is suspended with it in hand. The nodes apply another caller's repeat, and forget its id.
-When the client wakes its clock agrees with theirs, and the write counts twice.
+**How it showed.** Every node was suspended, clock and all, for three id windows. A client then began a write, and was suspended with it in hand. The nodes applied another caller's repeat, and forgot its id.
+When the client woke its clock agreed with theirs, and the write counted twice. It did so too if only the range's majority had slept, while the client heard from the third node.
+And among five nodes, the write of one that slept with two others counted twice, after the remaining two had lost a window.
 
 **Found by.** Its developer, while mending [the same for nodes](bug-suspended-in-turn.md).
 
-**Why it is not mended.** A node knows that its neighbours have been silent, since it expects heartbeats. A client expects nothing. If it sleeps before its first sending, then it and the nodes see just what they see when an idle client writes
-to a healthy cluster: no clock that they have has measured either standstill. The nodes' rule would refuse the first write after every idle spell.
+**Cause.** A client expected no word from the nodes, so their silence meant nothing to it, and it allowed for one lead over them all. A node took a majority of its neighbours for witnesses enough, though the rest could serve a range.
 
-**Not tried.** Heartbeats from idle clients, which would keep every connection open. Taking a step of the wall clock for a suspension, which helps only once something has set that clock.
+**Fix.** A client already fetched the topology every 30 to 60 s. It now does so at least eight times in a window, and the answer vouches for every node but those that are *apart*: silent, and enough to serve a range.
+When it hears of a node after a quarter of a window without, its clock leaps by that silence. It keeps its lead over each node by itself (`clustertime/follower.go`).
+A node's witnesses must leave the other neighbours no range's majority (`liveness/witness.go`).
 
-**Of the same kind**, by reading: in a cluster with more nodes than replicas, a node that sleeps together with most of its neighbours, after the others have lost a window.
+**Test.** Scenario `suspended-client-in-turn` and the last story of `suspended-in-turn`, which catch the mutants `client-ignores-silence`, `minority-vouches-for-all` and `a-majority-of-witnesses-is-enough`;
+`TestAnIdleClientHearsOfSilentNodesAndAgesItsWriteOnMeetingOne`. The simulator's client now hears of the nodes while it is idle, as the real one does.
+
+**Cost.** At the default window a client sends nothing more; below 8 minutes it fetches the topology more often. The topology has a new field. While a neighbour is silent, a node looks through its map of ranges for each answer.
+After a client has been cut off for about a window, or a range has been without its majority for as long, the client's writes in hand get `TRYAGAIN` or `UNKNOWN`, whatever their ranges. So do those of nodes.
+
+**Tried and failed.** With a lead for each node, the delays of single readings would add up in the clock, which also times a client's rounds. So a lead counts only in whole steps of 120 ms.
+
+**What is left.** [Nodes that are not each other's neighbours](bug-distant-nodes-sleep-in-turn.md).

@@ -1477,7 +1477,9 @@ type Node struct {
 	// It has left the cluster for good.
 	Removed bool `protobuf:"varint,3,opt,name=removed,proto3" json:"removed,omitempty"`
 	// Of two addresses for one node, the one with the higher epoch is the newer.
-	AddressEpoch  int64 `protobuf:"varint,4,opt,name=address_epoch,json=addressEpoch,proto3" json:"address_epoch,omitempty"`
+	AddressEpoch int64 `protobuf:"varint,4,opt,name=address_epoch,json=addressEpoch,proto3" json:"address_epoch,omitempty"`
+	// For how long it has not been heard, if it is one of enough such nodes to serve a range. Their cluster time may differ.
+	ApartNs       int64 `protobuf:"varint,5,opt,name=apart_ns,json=apartNs,proto3" json:"apart_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1536,6 +1538,13 @@ func (x *Node) GetRemoved() bool {
 func (x *Node) GetAddressEpoch() int64 {
 	if x != nil {
 		return x.AddressEpoch
+	}
+	return 0
+}
+
+func (x *Node) GetApartNs() int64 {
+	if x != nil {
+		return x.ApartNs
 	}
 	return 0
 }
@@ -1714,12 +1723,13 @@ const file_larch_proto_rawDesc = "" +
 	"\fid_window_ns\x18\x06 \x01(\x03R\n" +
 	"idWindowNs\x12\x18\n" +
 	"\acluster\x18\a \x01(\x06R\acluster\x12\x10\n" +
-	"\x03era\x18\b \x01(\x04R\x03era\"o\n" +
+	"\x03era\x18\b \x01(\x04R\x03era\"\x8a\x01\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x18\n" +
 	"\aremoved\x18\x03 \x01(\bR\aremoved\x12#\n" +
-	"\raddress_epoch\x18\x04 \x01(\x03R\faddressEpoch\"m\n" +
+	"\raddress_epoch\x18\x04 \x01(\x03R\faddressEpoch\x12\x19\n" +
+	"\bapart_ns\x18\x05 \x01(\x03R\aapartNs\"m\n" +
 	"\x05Range\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x14\n" +

@@ -15,9 +15,6 @@
 package clustertime
 
 import (
-	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
@@ -122,53 +119,4 @@ func refuseWrites(calls []*command.Call) []*command.Call {
 		}
 	}
 	return rest
-}
-
-// leadPeriod is long enough for a client to hear from every node that it uses.
-const leadPeriod = 5 * time.Second
-
-// Follower keeps a client's clock in step with the cluster's, so that it leaps
-// if the client's machine has stood still. Nodes do not adopt a client's time,
-// so one that has outlived an outage stays ahead of them, and must allow for that.
-type Follower struct {
-	Runtime sched.Runtime
-	Clock   *Clock
-
-	servedAt atomic.Int64
-
-	mu          sync.Mutex
-	lead, least time.Duration // over every reading: of the last period, and of this one
-	periodEnds  time.Duration
-	eras        []uint64 // that it has heard of
-}
-
-// Served notes that a range has answered a command. The cluster was keeping time then.
-func (f *Follower) Served() { f.servedAt.Store(int64(f.Runtime.Now())) }
-
-// Hear takes a node's reading, and that node's Era. A new era may have lost all the time since the client was last served, and would
-// hide as long a standstill of the client's machine. So the clock leaps by that, and the writes in hand are that much older.
-func (f *Follower) Hear(era uint64, reading, window time.Duration) {
-	f.mu.Lock()
-	if era != 0 && !slices.Contains(f.eras, era) {
-		if f.eras = append(f.eras, era); len(f.eras) > 1 {
-			f.Clock.Observe(reading + f.lead)
-			f.Clock.Leap(min(f.Runtime.Now()-time.Duration(f.servedAt.Load()), window))
-			f.lead = f.Clock.Now() - reading
-			f.least, f.periodEnds = f.lead, f.Runtime.Now()+leadPeriod
-		}
-	}
-	f.mu.Unlock()
-	f.Observe(reading)
-}
-
-// Observe takes a node's reading.
-func (f *Follower) Observe(reading time.Duration) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.Clock.Observe(reading + f.lead)
-	lead := f.Clock.Now() - reading
-	f.least = min(f.least, lead)
-	if now := f.Runtime.Now(); now >= f.periodEnds {
-		f.lead, f.least, f.periodEnds = f.least, lead, now+leadPeriod
-	}
 }

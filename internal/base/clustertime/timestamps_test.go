@@ -31,14 +31,14 @@ func newLink(clientReads, nodeReads time.Duration) *link {
 	l := new(link)
 	l.follower.Runtime, l.follower.Clock = &l.client, clustertime.NewClock(&l.client)
 	l.receiver = clustertime.Receiver{Clock: clustertime.NewClock(&l.node), Window: window}
-	l.follower.Observe(clientReads)
+	l.follower.Clock.Observe(clientReads)
 	l.receiver.Clock.Observe(nodeReads)
 	l.hear()
 	return l
 }
 
 func (l *link) hear() {
-	l.follower.Observe(l.receiver.Clock.Now())
+	l.follower.Hear(0, l.receiver.Clock.Now(), 0, 1) // with no window, no silence makes it leap
 	l.offset.Hear(l.receiver.Clock.Now(), l.client.now)
 }
 
@@ -102,6 +102,20 @@ func TestAClientThatStoodStillFindsOutEvenIfItWasAhead(t *testing.T) {
 	l.hear()
 	if age, _ := l.send(command.Incr, issuedAt)(); age != time.Hour {
 		t.Fatalf("a write that was frozen for an hour looked %v old", age)
+	}
+}
+
+func TestAClientThatStoodStillFindsOutThoughRebootsHaveJustLostAsMuchTime(t *testing.T) {
+	l := newLink(time.Hour, time.Hour)
+	l.follower.Hear(1, time.Hour, window, 1)
+	for era := range uint64(4) {
+		l.pass(time.Second)
+		l.follower.Hear(era+2, time.Hour-time.Duration(era+1)*window/4, window, 1)
+	}
+	issuedAt := l.follower.Clock.Now()
+	l.follower.Hear(5, time.Hour, window, 1)
+	if age := l.follower.Clock.Now() - issuedAt; age < window-time.Second {
+		t.Fatalf("a write that was frozen for %v looked %v old", window, age)
 	}
 }
 

@@ -184,7 +184,10 @@ var bugs = []bug{
 		{"network/liveness/witness.go", "t.cfg.Clock.Leap(min(t.doubt.silence, t.self.IDWindow))", ""},
 	}},
 	{name: "one-witness-is-enough", edits: []edit{
-		{"network/liveness/witness.go", "witnesses+1 > len(t.links)-witnesses", "witnesses > 0"},
+		{"network/liveness/witness.go", "len(witnesses)+1 > len(t.links)-len(witnesses) && !hidden()", "len(witnesses) > 0 || hidden == nil"},
+	}},
+	{name: "a-majority-of-witnesses-is-enough", edits: []edit{
+		{"network/liveness/witness.go", "t.self.CanServe != nil &&", "false &&"},
 	}},
 	{name: "follower-counts-from-commit", edits: []edit{
 		{"multiraft/replica/ready.go", "tookEffect(min(r.log.Commit, r.leaderApplied),", "tookEffect(r.log.Commit,"},
@@ -210,8 +213,14 @@ var bugs = []bug{
 	{name: "survivor-keeps-time-to-itself", edits: []edit{
 		{"multiraft/replica/recovery.go", "r.clock.recall(r.now-m.Age, m.Applied)", ""},
 	}},
-	{name: "client-ignores-eras", edits: []edit{
-		{"base/clustertime/timestamps.go", "f.Clock.Leap(min(f.Runtime.Now()-time.Duration(f.servedAt.Load()), window))", ""},
+	{name: "client-ignores-eras", unit: "base/clustertime", edits: []edit{
+		{"base/clustertime/follower.go", "lost = now - time.Duration(f.servedAt.Load())", ""},
+	}},
+	{name: "client-ignores-silence", edits: []edit{
+		{"base/clustertime/follower.go", "lost = max(lost, silence)", ""},
+	}},
+	{name: "minority-vouches-for-all", edits: []edit{
+		{"server/core/member.go", "if len(apart) == 0 ||", "if true ||"},
 	}},
 	{name: "delete-ignores-holds", edits: []edit{
 		{"statemachine/rules/rules.go", "command.StockDel && row.Held == 0", "command.StockDel"},

@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/cluster/rebalancer"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/harness/sim/network"
 	"github.com/larchkv/larch/internal/harness/sim/world"
@@ -65,6 +66,78 @@ func TestARestartDoesNotMakeClusterTimeLeap(t *testing.T) {
 	if other.LeaptSince(began) {
 		t.Errorf("in 3 s, cluster time has moved by %v", other.Now()-began)
 	}
+}
+
+// A node expects no heartbeats from those that are not its neighbours, and so does not know that they have been silent.
+func TestNoWriteAppliesTwiceThoughItsNodeSleepsAfterDistantOnes(t *testing.T) {
+	t.Parallel()
+	var twice error
+	for seed := uint64(0); seed < 30 && twice == nil; seed++ { // it is a race, which about half of them lose
+		if countAfterDistantSleep(t, seed) == 2 {
+			twice = fmt.Errorf("seed %d: the write counted twice", seed)
+		}
+	}
+	knownissue.Expect(t, "distant-nodes-sleep-in-turn", twice)
+}
+
+func countAfterDistantSleep(t *testing.T, seed uint64) int64 {
+	w := newTimeWarp(seed)
+	defer w.Close()
+	w.StallRebalancers() // so that the range stays where it is
+	for range 11 {
+		m := w.Add()
+		m.Start()
+		w.Require("a node joins", recoveryLimit, func() bool { return m.Member() != nil })
+	}
+	w.Run(20 * time.Second)
+	var sleeper *cluster.Machine
+	var distant []*cluster.Machine // a majority of the range
+	for i := 0; len(distant) < 2; i++ {
+		if i == len(w.Machines) {
+			return 1 // they all happen to be neighbours
+		}
+		sleeper, distant = w.Machines[i], nil
+		for _, m := range w.RangeOf("k").Members {
+			if m.Node != sleeper.ID && !sleeper.Member().Liveness.Get(m.Node).Live {
+				distant = append(distant, w.Machine(m.Node))
+			}
+		}
+	}
+	for _, m := range distant {
+		sleeper.Member().Liveness.Meet(m.ID, m.Member().Liveness.Boot()) // as by forwarding to it once
+	}
+	suspend := func(machines ...*cluster.Machine) (wake func()) {
+		for _, m := range machines {
+			m.Process().Pause()
+			m.Process().FreezeClock(true)
+		}
+		return func() {
+			for _, m := range machines {
+				m.Process().FreezeClock(false)
+				m.Process().Resume()
+			}
+		}
+	}
+	b := &bump{Request: command.Request{Key: "k", Commands: []command.Command{{Op: command.StockAdd, N: 1, ID: "id"}}}}
+
+	heal, wake := w.Isolate(distant...), suspend(distant...)
+	w.Run(3 * warpWindow)
+	sleeper.Router().Submit([]*command.Call{{Request: b.Request, Caller: command.CallerFunc(func(*command.Call) {})}})
+	w.Run(300 * time.Millisecond)
+	wake()
+	wake = suspend(sleeper)
+	w.Isolate(append(distant, sleeper)...)
+	w.Run(3 * time.Second)
+	w.ask(distant[0].Router(), b.Request)
+	w.Run(2 * warpWindow)
+	heal()
+	wake()
+	w.Run(warpWindow)
+	n := w.count(b)
+	if n == 0 || w.Failure() != nil {
+		t.Fatalf("seed %d: the count is %d: %v", seed, n, w.Failure())
+	}
+	return n
 }
 
 // warpWindow is the id window. Half of it lets a caller time out once, and repeat its id.

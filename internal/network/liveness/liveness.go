@@ -80,6 +80,8 @@ type Self struct {
 	Syncing  func() time.Duration // for how long the log's present sync has been going
 	Syncs    func() uint64        // how many the log has had
 	IDWindow time.Duration
+	// CanServe, if set, reports whether some nodes are the majority of any range.
+	CanServe func(among func(keyspace.NodeID) bool) bool
 }
 
 // Tracker exchanges heartbeats with the nodes that are watched, or that watch us.

@@ -11,7 +11,7 @@ import (
 // A suspended machine's clock stands still, and it learns of that only when it hears a later cluster time. But nodes
 // that were off or suspended before have lost as much of that time, and would hide as much of the standstill. So when this node meets a
 // run of another that it did not know, or had long given up, the timestamps that it has given are in doubt until *witnesses* have answered: runs
-// that it knew all along. Some may have been suspended with it, so they must make a majority of its neighbourhood.
+// that it knew all along. Some may have been suspended with it, so they must make a majority of its neighbourhood, and leave the rest no range to serve.
 // Failing that, the clock leaps by as long as the other may have been down, and the timestamps are that much older.
 
 // run is the latest run of another node's process that has been met.
@@ -63,30 +63,37 @@ func (t *Tracker) mayWitness(l *link, now time.Duration) bool {
 // hearWitness counts a heartbeat that a witness has sent since the doubt began. Its time has been observed, and its run met.
 func (t *Tracker) hearWitness(node keyspace.NodeID, b *heartbeat) {
 	if t.doubt.open && t.runs[node].witness && b.echoBoot == t.boot && b.echo >= t.doubt.since {
-		if t.doubt.heard[node] = true; t.enough(len(t.doubt.heard)) {
+		if t.doubt.heard[node] = true; t.enough(t.doubt.heard) {
 			t.endDoubt()
 		}
 	}
 }
 
-// enough reports whether so many witnesses, and this node, outnumber its other neighbours.
-func (t *Tracker) enough(witnesses int) bool { return witnesses+1 > len(t.links)-witnesses }
+// enough reports whether these witnesses, and this node, outnumber its other neighbours, and those can have served nothing without them.
+func (t *Tracker) enough(witnesses map[keyspace.NodeID]bool) bool {
+	other := func(node keyspace.NodeID) bool { return t.links[node] != nil && !witnesses[node] }
+	hidden := func() bool { return t.longSilence() && t.self.CanServe != nil && t.self.CanServe(other) }
+	return len(witnesses)+1 > len(t.links)-len(witnesses) && !hidden()
+}
+
+// longSilence reports whether the doubt is worth a leap. Ranges remember ids for long enough to allow for less.
+func (t *Tracker) longSilence() bool { return t.doubt.silence > t.self.IDWindow/4 }
 
 // reviewDoubt ends the doubt if too few witnesses can be expected.
 func (t *Tracker) reviewDoubt(now time.Duration) {
 	if !t.doubt.open {
 		return
 	}
-	expected := 0
+	expected := map[keyspace.NodeID]bool{}
 	for _, l := range t.links {
 		if t.mayWitness(l, now) {
-			expected++
+			expected[l.node] = true
 		}
 	}
-	if expected > 0 && t.enough(expected) && now < t.doubt.since+echoLimit {
+	if len(expected) > 0 && t.enough(expected) && now < t.doubt.since+echoLimit {
 		return
 	}
-	if t.doubt.silence > t.self.IDWindow/4 { // ranges remember ids for long enough to allow for less
+	if t.longSilence() {
 		t.cfg.Clock.Leap(min(t.doubt.silence, t.self.IDWindow))
 	}
 	t.endDoubt()

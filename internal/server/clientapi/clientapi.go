@@ -61,6 +61,7 @@ type Node struct {
 	Router     *router.Router
 	Directory  *directory.Cache
 	Timestamps clustertime.Receiver
+	Apart      func() map[keyspace.NodeID]time.Duration // see core.Member.Apart
 }
 
 // Permit judges one request: command.Done lets it in, and any other
@@ -169,10 +170,13 @@ func (s *service) Topology(ctx context.Context, in *larchpb.TopologyRequest) (*l
 	// A caller that knows of a later generation must not hear what was given up. One that only asks who we are gives the highest version.
 	givenUp := in.GetSince() < math.MaxInt64 && keyspace.GenerationOf(in.GetSince()) > keyspace.GenerationOf(a.Directory.Version())
 	if !out.More && !givenUp {
+		apart := a.Apart()
 		// A node that has just been bootstrapped, or has just moved, is known before its record has a version.
 		for _, n := range a.Directory.Fleet().Nodes {
 			addr, epoch := a.Directory.Address(n.ID)
-			out.Nodes = append(out.Nodes, &larchpb.Node{Id: uint32(n.ID), Address: addr, AddressEpoch: epoch, Removed: n.State == directory.Removed})
+			out.Nodes = append(out.Nodes, &larchpb.Node{
+				Id: uint32(n.ID), Address: addr, AddressEpoch: epoch, Removed: n.State == directory.Removed, ApartNs: int64(apart[n.ID]),
+			})
 		}
 	}
 	for _, rec := range records {

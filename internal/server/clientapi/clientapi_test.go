@@ -56,7 +56,7 @@ func newNode(t *testing.T, h host) *clientapi.Node {
 	rt := sched.NewSystem()
 	t.Cleanup(rt.Stop)
 	n := &clientapi.Node{Host: h, Directory: directory.NewCache(), Timestamps: clustertime.Receiver{Clock: clustertime.NewClock(rt), Window: time.Hour}}
-	n.Runtime = rt
+	n.Runtime, n.Apart = rt, func() map[keyspace.NodeID]time.Duration { return nil }
 	n.Rounds = pace.NewNode(rt, n.Timestamps.Clock, pace.DefaultBusyRate)
 	n.Timestamps.Clock.Observe(time.Hour)
 

@@ -102,7 +102,9 @@ func assemble(cfg Config, s *datadir.Store) (*Member, error) {
 		m.learnRange(d)
 	}
 	m.started = rt.Now()
-	m.Liveness.Start(liveness.Self{Report: m.report, Vitals: m.Host.Vitals, Syncing: s.Log.Stuck, Syncs: s.Syncs, IDWindow: cfg.Host.IDWindow})
+	m.Liveness.Start(liveness.Self{
+		Report: m.report, Vitals: m.Host.Vitals, Syncing: s.Log.Stuck, Syncs: s.Syncs, IDWindow: cfg.Host.IDWindow, CanServe: m.canServe,
+	})
 	m.Directory.Start(m.Router)
 	m.rebalancer.Start()
 	m.awaitTime()
@@ -293,6 +295,34 @@ func (m *Member) Silent() (nodes []keyspace.NodeID) {
 	}
 	slices.Sort(nodes)
 	return nodes
+}
+
+// Apart returns the neighbours that this node has given up, and for how long, if they are the majority of a range.
+// They may then be serving it by a clock that has lost time.
+func (m *Member) Apart() map[keyspace.NodeID]time.Duration {
+	apart := map[keyspace.NodeID]time.Duration{}
+	for id, n := range m.Liveness.All() {
+		if !n.Live {
+			apart[id] = max(m.rt.Now()-n.Since, 1)
+		}
+	}
+	if len(apart) == 0 || !m.canServe(func(id keyspace.NodeID) bool { return apart[id] != 0 }) {
+		return nil
+	}
+	return apart
+}
+
+// canServe reports whether some nodes are the majority of any range.
+func (m *Member) canServe(among func(keyspace.NodeID) bool) bool {
+	return m.Directory.AnyRange(func(d *keyspace.Descriptor) bool {
+		voters := 0
+		for _, member := range d.Members {
+			if !member.Learner && among(member.Node) {
+				voters++
+			}
+		}
+		return voters >= d.Majority()
+	})
 }
 
 // CutOff reports whether this node and the neighbours that it hears are no majority among them all.

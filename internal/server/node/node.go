@@ -204,7 +204,7 @@ func (n *node) becomeMember(m *core.Member) {
 	n.metrics.registry.MustRegister(gauges{n, m})
 	n.api.Store(&clientapi.Node{
 		Cluster: m.Cluster, ID: m.Node, Host: m.Links, Runtime: n.runtime, Rounds: m.Rounds,
-		Router: m.Router, Directory: m.Directory.Cache, Timestamps: m.Timestamps,
+		Router: m.Router, Directory: m.Directory.Cache, Timestamps: m.Timestamps, Apart: m.Apart,
 	})
 	n.cfg.Logger.Info("member of a cluster", "cluster", fmt.Sprintf("%x", m.Cluster), "node", m.Node)
 }

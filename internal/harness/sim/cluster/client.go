@@ -7,6 +7,7 @@ import (
 	"github.com/larchkv/larch/internal/base/clustertime"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/routing/router"
 	"github.com/larchkv/larch/internal/server/core"
@@ -26,10 +27,16 @@ func (c *Cluster) NewClient() *Client {
 	var nodes []keyspace.NodeID
 	for _, m := range c.Machines {
 		nodes = append(nodes, m.ID)
-		if m.Member() != nil {
-			s.Hear(m.Member().Clock.Era(), m.Member().Clock.Now(), c.Config.Host.IDWindow)
-		}
+		s.survey(m)
 	}
+	turn := 0
+	sched.Every(process, clustertime.SurveyPeriod(c.Config.Host.IDWindow), func() {
+		for range c.Machines {
+			if turn++; s.survey(c.Machines[turn%len(c.Machines)]) {
+				return
+			}
+		}
+	})
 	router.SetNodes(nodes)
 	return &Client{router, process, s}
 }
@@ -58,6 +65,25 @@ type streams struct {
 	cutOff  []*Machine
 	offsets map[*instance]*clustertime.Offset
 	open    map[*instance][]*exchange // unanswered
+}
+
+// survey takes from a machine what the Go client learns of the time with its topology, and reports whether that answered.
+func (s *streams) survey(from *Machine) bool {
+	m := from.Member()
+	if m == nil || !from.Process().Running() || slices.Contains(s.cutOff, from) {
+		return false
+	}
+	var inStep []keyspace.NodeID
+	apart := m.Apart()
+	for _, n := range m.Directory.Fleet().Nodes {
+		if apart[n.ID] != 0 {
+			s.Miss(n.ID, apart[n.ID])
+		} else {
+			inStep = append(inStep, n.ID)
+		}
+	}
+	s.Hear(m.Clock.Era(), m.Clock.Now(), s.cluster.Config.Host.IDWindow, inStep...)
+	return true
 }
 
 // exchange is one sending of a call. The router uses the same call again for the next.
@@ -92,7 +118,7 @@ func (s *streams) Send(node keyspace.NodeID, calls []*command.Call) {
 
 func (s *streams) hear(l *instance, run uint64, reading time.Duration) {
 	_, era := clustertime.SplitRun(run)
-	s.Hear(era, reading, s.cluster.Config.Host.IDWindow)
+	s.Hear(era, reading, s.cluster.Config.Host.IDWindow, l.machine.ID)
 	s.offsets[l].Meet(run)
 	s.offsets[l].Hear(reading, s.Runtime.Now())
 }
