@@ -25,4 +25,6 @@ and one of more than 3.2 GiB nothing. With a larger split size, a node keeps as 
 
 **Tried and failed.** The other three changes, without the room that is kept, left three runs of four stuck.
 
-**What is left.** [Room that something else has taken](bug-range-larger-than-room-left.md) cannot be kept.
+**Since then.** The room that was kept for a range [made small disks full](bug-overwrites-fill-small-disk.md), and [could be taken by something else](bug-range-larger-than-room-left.md).
+Rows are now rewritten a file at a time, so room is kept only for the journal. That took away the cost above, and `TestTheRoomNeededIsThatOfTheLargestFamily`.
+The first test is now `TestADiskIsFullWhileItsJournalCanStillBeCompacted`.

@@ -1,14 +1,20 @@
-# Open: if something else takes the room that a range needs, deletes in it free no space
+# If something else took the room that a range needed, deletes in it freed no space
 
-**How it showed.** In a test of the store alone. Half of a range's rows are deleted while the room left is less than the other half, and the files stay as they are.
+**How it showed.** Half of a range's rows were deleted while the room left was less than the other half, and the files stayed as they were. Another program could take that room, and so could a large snapshot.
 
-**Found by.** Its developer, as what is left of [the disks that one range filled](bug-one-range-wedges-full-disks.md).
+**Found by.** Its developer, as what was left of [the disks that one range filled](bug-one-range-wedges-full-disks.md). An independent tester showed the snapshot.
 
-**Cause.** A deleted row's space comes back only when all its range's runs are merged, which needs room for all the rows that remain. A node keeps that room from its own writes,
-but not from another program. Space then comes back when that program frees some, or when so much of a range is deleted that the rest fits.
+**Cause.** A deleted row's space came back only when all its range's runs were merged, which needs room for all the rows that remain.
 
-An independent tester showed, once, that a large snapshot can take it too. That is admitted by the room that the node needs today, and not by what the new range will need.
+**Fix.** A run of the rows is cut into files of 4 MiB, whether a merge or a snapshot writes it. Where there is no room for the merge, a *pass* rewrites each file by itself, without the pairs that
+a newer run hides or another range owns. No step changes what the tree holds, so each is an ordinary compaction with one commit point. The parts of a split rewrite a file that they share together.
 
-**Why it is left.** A compaction that frees its inputs piece by piece needs runs of several files, which was not tried. No answer is wrong.
+**Test.** `TestDeletesFreeSpaceInARangeThatIsLargerThanTheRoomLeft`, `TestThePartsOfASplitFreeSpaceThoughTheirParentIsLargerThanTheRoomLeft` and the mutant `rows-in-one-file`.
+The tests against a model and of a crash at each use of the disk now run passes too. The first test's range now has sixteen files, and is left half of the room that it was.
 
-**Test.** `TestDeletesFreeSpaceInARangeThatIsLargerThanTheRoomLeft` is expected to fail.
+**Cost.** One more file, with its two syncs, for each 4 MiB of rows. A look-up compares its key with the bounds of each file in turn, and a pass looks each pair up in the newer runs. Neither was timed.
+
+The format is still 6. A file's index ends with its first and last keys, and several files may have one number in their tree. Earlier builds of that format ignore the first, and need no order among the second.
+A large file that such a build wrote needs room for itself, once. A pass needs 4 MiB beyond what is left for the log.
+
+**Tried and failed.** On paper, a merge that frees its inputs as it goes. An input that it has half passed needs a bound of its own on disk, or a row that was deleted comes back.

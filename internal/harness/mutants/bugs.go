@@ -458,6 +458,18 @@ var bugs = []bug{
 	{name: "no-room-kept-to-compact", unit: "multiraft/host", edits: []edit{
 		{"storage/datadir/space.go", "s.State.RoomNeeded()+", ""},
 	}},
+	{name: "rows-in-one-file", unit: "storage/statedb", edits: []edit{
+		{"storage/statedb/tree.go", "err = o.endFile()", "_ = o.endFile"},
+	}},
+	{name: "pass-drops-needed-deletions", unit: "storage/statedb", edits: []edit{
+		{"storage/statedb/pass.go", "return anyHas(m.older, key)", "return false, nil"},
+	}},
+	{name: "overwrites-begin-no-pass", unit: "multiraft/host", edits: []edit{
+		{"storage/statedb/policy.go", "if r.outgrown(quota) {", "if false {"},
+	}},
+	{name: "merge-makes-disk-full", unit: "multiraft/host", edits: []edit{
+		{"multiraft/host/disk.go", "if !s.full.Load() { // merges", "if false { // merges"},
+	}},
 	{name: "unwritten-page-charged", unit: "storage/statedb", edits: []edit{
 		{"storage/statedb/tree.go", "o.writer.Drainable()", "o.writer.Buffered()"},
 	}},

@@ -82,6 +82,9 @@ func (s *diskSpace) policy() statedb.Policy {
 	p := statedb.Policy{QuotaBytes: math.MaxInt64, Scarce: s.reclaiming.Load(), TreeBytes: s.host.cfg.TreeBytes, JournalBytes: s.host.cfg.JournalBytes}
 	if now := s.latest.Load(); now != nil {
 		p.QuotaBytes = now.Free - now.Promised - 2*now.Floor
+		if !s.full.Load() { // merges leave it well clear of that, except for small ones
+			p.ReservedBytes = max(0, min(now.Kept+now.Reserve*5/4-2*now.Floor, p.QuotaBytes-now.Reserve/8))
+		}
 	}
 	return p
 }

@@ -3,6 +3,7 @@ package host
 import (
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"log/slog"
 	"runtime"
 	"strings"
@@ -16,7 +17,6 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/multiraft/replica"
 	"github.com/larchkv/larch/internal/storage/datadir"
@@ -57,9 +57,8 @@ type measuredFS struct {
 
 func (fs *measuredFS) GetDiskUsage(string) (vfs.DiskUsage, error) { return fs.DiskUsage, nil }
 
-func TestADiskIsFullWhileItsLargestRangeCanStillBeCompacted(t *testing.T) {
-	const rangeBytes, diskBytes = 1 << 20, 4 << 20
-	fs, logger := &measuredFS{vfs.NewMem(), vfs.DiskUsage{TotalBytes: diskBytes, AvailBytes: diskBytes - rangeBytes}}, slog.New(slog.DiscardHandler)
+func measuredHost(t *testing.T, total, free uint64) (*Host, *measuredFS) {
+	fs, logger := &measuredFS{vfs.NewMem(), vfs.DiskUsage{TotalBytes: total, AvailBytes: free}}, slog.New(slog.DiscardHandler)
 	store, err := datadir.Open(datadir.Config{
 		FS: fs, Dir: "/data", Marks: datadir.MachineMarks(t.TempDir()), Runtime: world.New(1, nil).Spawn(0),
 		Observer: observe.Nobody{}, Logger: logger, SegmentBytes: 4 << 10,
@@ -67,9 +66,16 @@ func TestADiskIsFullWhileItsLargestRangeCanStillBeCompacted(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer store.Close()
+	t.Cleanup(func() { store.Close() })
 	h := &Host{cfg: Config{Store: store, Logger: logger}}
 	h.disk.host = h
+	return h, fs
+}
+
+func TestADiskIsFullWhileItsJournalCanStillBeCompacted(t *testing.T) {
+	const rangeBytes, diskBytes = 1 << 20, 4 << 20
+	h, fs := measuredHost(t, diskBytes, diskBytes-rangeBytes)
+	store := h.cfg.Store
 	meta := statedb.Meta{Range: &keyspace.Descriptor{ID: 2, Epoch: 1}}
 	if err := store.State.Stage(meta).Install(); err != nil {
 		t.Fatal(err)
@@ -83,15 +89,6 @@ func TestADiskIsFullWhileItsLargestRangeCanStillBeCompacted(t *testing.T) {
 	if h.disk.check(); h.disk.isFull() {
 		t.Fatal("full, with three quarters free")
 	}
-	for !h.disk.isFull() { // as when a compaction takes the room that was kept for it
-		fs.AvailBytes -= 4 << 10
-		h.disk.check()
-	}
-	fs.AvailBytes += 8 << 10
-	var latched error
-	if h.disk.check(); h.disk.isFull() {
-		latched = errors.New("it stays full when the compaction has given that back")
-	}
 	write := replica.Message{Raft: &pb.Message{Entries: []*pb.Entry{{Data: row}}}}
 	for !h.disk.declines(meta.Range, &write) {
 		fs.AvailBytes -= 4 << 10
@@ -100,7 +97,42 @@ func TestADiskIsFullWhileItsLargestRangeCanStillBeCompacted(t *testing.T) {
 	if quota := h.disk.policy().QuotaBytes; quota < rangeBytes-8<<10 {
 		t.Errorf("it took entries until compactions had only %d bytes", quota)
 	}
-	t.Run("overwrites", func(t *testing.T) { knownissue.Expect(t, "overwrites-fill-small-disk", latched) })
+}
+
+func TestOverwritesNeverFillADiskThatHasRoomForTheirRows(t *testing.T) {
+	const rows, rowBytes, diskBytes = 512, 4 << 10, 5 << 20
+	h, fs := measuredHost(t, diskBytes, diskBytes)
+	state, err := statedb.Open(statedb.Config{FS: vfs.NewMem(), Dir: "state", Logger: h.cfg.Logger, FileBytes: 64 << 10})
+	if err := errors.Join(err, h.cfg.Store.State.Close()); err != nil {
+		t.Fatal(err)
+	}
+	h.cfg.Store.State, h.cfg.TreeBytes = state, 1
+	meta := statedb.Meta{Range: &keyspace.Descriptor{ID: 2, Epoch: 1}}
+	err = state.Stage(meta).Install()
+	measure := func(i int) {
+		fs.AvailBytes = uint64(diskBytes - state.Bytes())
+		if h.disk.check(); h.disk.isFull() || err != nil {
+			t.Fatalf("after %d writes, %d bytes of rows leave only %d free (%v)", i, rows*rowBytes, fs.AvailBytes, err)
+		}
+	}
+	for i := range 4 * rows {
+		row := make([]byte, rowBytes)
+		rand.Read(row)
+		state.Range(2).Put(statedb.Rows, fmt.Append(nil, i*37%rows), row)
+		if i%8 < 7 {
+			continue
+		}
+		err = state.Range(2).Save(&meta)
+		state.SetPolicy(h.disk.policy())
+		for c := state.NextCompaction(); c != nil && err == nil; c = state.NextCompaction() {
+			for ended := false; !ended; {
+				ended, err = c.Step()
+			}
+		}
+		measure(i) // the inputs are still there
+		err = errors.Join(state.Flush(), state.Sweep())
+		measure(i)
+	}
 }
 
 func TestANodeThatCannotFlushIsStalledThoughItsDiskHasSpace(t *testing.T) {

@@ -28,7 +28,7 @@ type Space struct {
 	Free, Total    int64
 	Reserve, Floor int64
 	Promised       int64 // of Free, to what the state has yet to flush
-	// Kept is what the state needs to drop its garbage, beyond what half of the reserve allows.
+	// Kept is what the state needs to drop its journal's garbage, beyond what half of the reserve allows.
 	// It raises every threshold but the Floor, so that a node's own data never take that room.
 	Kept int64
 }

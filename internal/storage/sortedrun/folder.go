@@ -116,6 +116,9 @@ func syncDir(fs vfs.FS, path string) error {
 // Bytes is the size of the folder's finished files.
 func (f *Folder) Bytes() int64 { return f.bytes.Load() }
 
+// LastNumber is that of the newest file. Any that is begun later has a higher one.
+func (f *Folder) LastNumber() uint64 { return f.number.Load() }
+
 // DiskReads counts the reads that the page cache could not serve, and their time.
 func (f *Folder) DiskReads() (count uint64, took time.Duration) { return f.waits.Total() }
 
@@ -224,7 +227,7 @@ func (f *File) Drain() error { return f.writer.drain(f.file.Write) }
 // Finish makes the file and its name durable, and returns its run, with one reference.
 func (f *File) Finish() (*Run, error) {
 	defer f.writer.release()
-	encoded := bytes.Clone(f.writer.finish())
+	encoded := bytes.Clone(f.writer.finish(true))
 	err := errors.Join(f.Drain(), f.file.Sync(), f.file.Close(), syncDir(f.folder.fs, f.folder.dir))
 	f.file = nil
 	if err != nil {

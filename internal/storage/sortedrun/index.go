@@ -60,6 +60,8 @@ type index struct {
 	prefix  []byte
 	entries []byte // for each page, the head of its separator, where the page ends, where the separator's tail does, and the page's checksum
 	tails   []byte // what the heads have no room for
+	// first and last are the run's keys, by which it is passed over unread. One that was made in memory has neither.
+	first, last []byte
 }
 
 const entryBytes, headBytes = 24, 7
@@ -86,12 +88,20 @@ func (x *index) addPage(separator []byte, end pageEnd) {
 }
 
 func (x *index) append(b []byte) []byte {
-	return wire.Bytes(wire.Bytes(wire.Bytes(wire.Bytes(b, []byte(x.filter)), x.prefix), x.entries), x.tails)
+	b = wire.Bytes(wire.Bytes(wire.Bytes(wire.Bytes(b, []byte(x.filter)), x.prefix), x.entries), x.tails)
+	if len(x.last) == 0 {
+		return b
+	}
+	return wire.Bytes(wire.Bytes(b, x.first), x.last)
 }
 
 func readIndex(data []byte) index {
 	r := wire.Read(data)
-	return index{r.Bytes(), r.Bytes(), r.Bytes(), r.Bytes()}
+	x := index{filter: r.Bytes(), prefix: r.Bytes(), entries: r.Bytes(), tails: r.Bytes()}
+	if r.More() {
+		x.first, x.last = r.Bytes(), r.Bytes()
+	}
+	return x
 }
 
 func (x *index) pages() int { return len(x.entries) / entryBytes }
@@ -125,9 +135,9 @@ func (x *index) tail(page int) []byte {
 func (x *index) locate(key []byte) (page int, possible bool) {
 	rest, possible := bytes.CutPrefix(key, x.prefix)
 	switch {
-	case !possible && bytes.Compare(key, x.prefix) > 0:
+	case !possible && bytes.Compare(key, x.prefix) > 0, len(x.last) > 0 && bytes.Compare(key, x.last) > 0:
 		return x.pages(), false
-	case !possible || x.pages() == 0:
+	case !possible || x.pages() == 0 || bytes.Compare(key, x.first) < 0:
 		return 0, false
 	}
 	head, tail := headOf(rest)

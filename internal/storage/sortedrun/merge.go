@@ -21,11 +21,23 @@ type cursor struct {
 	page   int    // the next to be opened
 	loaded []byte // it, and any that follow
 	buffer []byte
-	ahead  int // the pages to read next time
+	ahead  int  // the pages to read next time
+	unread bool // it is at the run's first pair, and has only the Key of that
+}
+
+// read completes the pair at which an unread cursor is.
+func (c *cursor) read() (more bool, err error) {
+	c.unread = false
+	return c.next()
 }
 
 // next moves to the next pair, and reports whether there is one.
 func (c *cursor) next() (more bool, err error) {
+	if c.unread {
+		if more, err := c.read(); !more {
+			return false, err
+		}
+	}
 	for !c.Next() {
 		if c.Err() != nil || c.page == c.rd.pages() {
 			return false, c.Err()
@@ -67,6 +79,10 @@ func (c *cursor) seek(key []byte) (more bool, err error) {
 	c.rd, err = c.run.open(true)
 	if err != nil {
 		return false, err
+	}
+	if bytes.Compare(key, c.rd.first) < 0 { // a short scan may never come so far
+		c.Key, c.unread = bytes.Clone(c.rd.first), true
+		return true, nil
 	}
 	c.page, _ = c.rd.locate(key)
 	for more, err = c.next(); more && bytes.Compare(c.Key, key) < 0; {
@@ -138,7 +154,7 @@ func (m *Merge) Next() bool {
 		n = len(m.waiting) - 1
 		c, m.waiting = m.waiting[n], m.waiting[:n]
 	}
-	if c == nil || m.err != nil || len(m.upper) > 0 && bytes.Compare(c.Key, m.upper) >= 0 {
+	if c == nil || m.err != nil || len(m.upper) > 0 && bytes.Compare(c.Key, m.upper) >= 0 || c.unread && !m.note(c.read()) {
 		m.current, m.waiting = nil, nil
 		return false
 	}

@@ -75,8 +75,8 @@ func (w *Writer) Add(key, value []byte) {
 	}
 }
 
-// Last returns the last key that was added.
-func (w *Writer) Last() []byte { return w.builder.Key() }
+// Drained is how many bytes have gone to a File.
+func (w *Writer) Drained() int64 { return w.drained }
 
 // Buffered is how many bytes the Writer holds.
 func (w *Writer) Buffered() int { return len(w.buffer) }
@@ -98,8 +98,11 @@ func (w *Writer) drain(write func([]byte) (int, error)) error {
 }
 
 // finish adds the index, which it returns, to the buffer.
-func (w *Writer) finish() (encoded []byte) {
-	x := index{filter: w.filter, prefix: w.first[:page.Shared(w.first, w.Last())]}
+func (w *Writer) finish(inFile bool) (encoded []byte) {
+	x := index{filter: w.filter, prefix: w.first[:page.Shared(w.first, w.builder.Key())]}
+	if inFile {
+		x.first, x.last = w.first, w.builder.Key()
+	}
 	if w.pairs > 0 {
 		w.endPage()
 		x.entries = make([]byte, 0, len(w.ends)*entryBytes)
@@ -119,7 +122,7 @@ func (w *Writer) finish() (encoded []byte) {
 
 // InMemory ends a Writer that no File has drained.
 func (w *Writer) InMemory() *Run {
-	w.finish()
+	w.finish(false)
 	defer w.release()
 	return InMemory(w.summary, bytes.Clone(w.buffer))
 }

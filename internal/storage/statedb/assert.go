@@ -25,12 +25,12 @@ func (r *Range) assertSplit(left, right *Meta) {
 	r.assertFollows(left, keyspace.Span{Start: left.Range.Start, End: right.Range.End})
 }
 
-// assertOrdered checks that the layers' save numbers fall from the newest to the oldest. A restart
+// assertOrdered checks that the layers' save numbers fall from the newest run to the oldest. A restart
 // puts the layers in order by those numbers, and in any other order an old value would hide a newer one.
 func (t *tree) assertOrdered() {
 	layers := t.current()
 	for i := 1; i < len(layers); i++ {
-		if newer, older := layers[i-1], layers[i]; newer.lastSave <= older.lastSave {
+		if newer, older := layers[i-1], layers[i]; newer.lastSave <= older.lastSave && !sameRun(&newer, &older) {
 			panic(fmt.Sprintf("the layer of save %d lies above that of save %d", newer.lastSave, older.lastSave))
 		}
 	}

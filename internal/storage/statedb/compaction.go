@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
+	"github.com/larchkv/larch/internal/storage/room"
 	"github.com/larchkv/larch/internal/storage/sortedrun"
 )
 
@@ -14,7 +15,8 @@ import (
 // tree thus has a few runs, and a pair is rewritten a few times. Only a merge that takes in the oldest run
 // can drop deletions and forgotten ids, since any other would uncover what they hide.
 //
-// Small merges are part of a save, and stay in memory. The others are Compactions, and write a file.
+// Small merges are part of a save, and stay in memory. The others are Compactions, and write files.
+// Where there is no room to merge all the rows, a pass takes the place of that.
 
 const (
 	// A save merges no more than this, which takes about a millisecond.
@@ -30,11 +32,13 @@ func (t total) small() bool { return t.bytes <= smallBytes && t.pairs <= smallPa
 // bySize returns how many of a tree's newest layers should be merged, among those that may be.
 func (t Tree) bySize(layers []layer, allowed int) (n int) {
 	var newer int64
-	for i, l := range layers[:allowed] {
-		if newer >= l.Bytes || t == Rows && i == len(layers)-1 && l.InFile() && newer >= l.Bytes/baseShare {
-			n = i + 1
+	for from := 0; from < allowed; {
+		to := from + runLength(layers[from:])
+		bytes := sum(layers[from:to]).bytes
+		if to <= allowed && (newer >= bytes || t == Rows && to == len(layers) && layers[from].InFile() && newer >= bytes/baseShare) {
+			n = to
 		}
-		newer += l.Bytes
+		newer, from = newer+bytes, to
 	}
 	return n
 }
@@ -63,6 +67,9 @@ type merge struct {
 	bounds    Bounds
 	forgotten time.Duration
 	reader    *sortedrun.Merge
+	// newer and older are the tree's other runs, if the merge is part of a pass.
+	newer, older []*sortedrun.Run
+	inPass       bool
 }
 
 // newMerge begins a merge of a tree's newest layers. The range must be locked.
@@ -72,7 +79,12 @@ func (r *Range) newMerge(t Tree, n int) *merge {
 	if m.whole {
 		m.garbage, m.splits = r.trees[t].garbage, r.trees[t].splits
 	}
-	m.output = newOutput(t, m.whole, sum(m.inputs).pairs)
+	in, fileBytes := sum(m.inputs), r.store.fileBytes(t)
+	if fileBytes > 0 && in.bytes > fileBytes { // each file has a filter of its own
+		in.pairs = 1 + in.pairs*fileBytes/in.bytes*9/8
+	}
+	m.output = newOutput(t, m.whole, in.pairs)
+	m.fileBytes = fileBytes
 	return m
 }
 
@@ -85,7 +97,13 @@ func (m *merge) advance(pairs, bytes int) (more bool, err error) {
 		if !in.Next() {
 			return false, in.Err()
 		}
-		if !m.whole || m.tree.counts(in.Value, m.forgotten) {
+		keep := !m.whole || m.tree.counts(in.Value, m.forgotten)
+		if m.inPass {
+			if keep, err = m.matters(in.Key, in.Value); err != nil {
+				return false, err
+			}
+		}
+		if keep {
 			m.add(in.Key, in.Value)
 		}
 	}
@@ -124,16 +142,30 @@ func (r *Range) mergeInMemory(b *batch, t Tree) error {
 		made[0].firstSave, made[0].lastSave, made[0].journalBytes = layers[n-1].firstSave, layers[0].lastSave, in.journalBytes
 	}
 	tree.replace(0, n, made...)
-	if in.files > 0 || m.garbage+m.splits > 0 {
-		tree.garbage, tree.splits = tree.garbage-m.garbage, tree.splits-m.splits
+	if tree.noteMerged(m, made); in.files > 0 || m.garbage+m.splits > 0 {
 		r.stageFiles(b)
 	}
 	return nil
 }
 
-// Compaction merges some of a tree's runs into a file, beside the range's commands.
+// noteMerged accounts for a merge whose output has replaced its inputs.
+func (t *tree) noteMerged(m *merge, made []layer) {
+	t.garbage, t.splits = t.garbage-m.garbage, t.splits-m.splits
+	if m.inPass {
+		dropped := min(sum(m.inputs).logical-sum(made).logical, t.pass.garbage)
+		t.garbage, t.pass.garbage = t.garbage-dropped, t.pass.garbage-dropped
+	}
+	if m.whole {
+		t.pass, t.passedBytes = pass{}, 0
+	} else if t.pass.begun() && !slices.ContainsFunc(t.current(), t.pass.awaits) {
+		t.garbage, t.splits, t.failures = t.garbage-t.pass.garbage, t.splits-t.pass.splits, 0
+		t.pass, t.passedBytes = pass{}, sum(t.current()).bytes
+	}
+}
+
+// Compaction merges some of a tree's runs into files, beside the range's commands.
 //
-// It has one commit point. The file and its name are synced, and only then does a batch put it in the place
+// It has one commit point. The files and their names are synced, and only then does a batch put them in the place
 // of its inputs. Their files are deleted once that batch is durable, and their last readers have gone.
 // A crash at any moment therefore leaves either the inputs or the output named, and whole.
 //
@@ -158,9 +190,12 @@ func (r *Range) compact(t Tree, evict bool) *Compaction {
 	switch {
 	case !evict && r.needsFullCompaction(t):
 		n, needed = free, r.liveBytes(t)
+		if needed > r.store.mergeQuota() {
+			return nil
+		}
 	case evict && n > 0:
 		// A merge that has no room must not keep runs in the journal, which would grow until it had none to shrink in.
-		for quota := r.store.quota.Unclaimed(); free > n && sum(layers[:free]).bytes > quota; {
+		for quota := r.store.mergeQuota(); free > n && sum(layers[:free]).bytes > quota; {
 			free--
 		}
 		n = max(n, t.bySize(layers, free))
@@ -172,12 +207,19 @@ func (r *Range) compact(t Tree, evict bool) *Compaction {
 	if claim == nil {
 		return nil
 	}
-	c := &Compaction{merge: r.newMerge(t, n), owner: r}
-	c.claim = claim
-	ref(runsOf(c.inputs))
-	r.markBusy(t, c.inputs, true)
-	return c
+	return r.begin(r.newMerge(t, n), claim)
 }
+
+// begin makes a merge a Compaction. The range must be locked.
+func (r *Range) begin(m *merge, claim *room.Claim) *Compaction {
+	m.claim = claim
+	ref(m.runs())
+	r.markBusy(m.tree, m.inputs, true)
+	return &Compaction{merge: m, owner: r}
+}
+
+// runs returns all that the merge reads.
+func (m *merge) runs() []*sortedrun.Run { return slices.Concat(m.newer, runsOf(m.inputs), m.older) }
 
 // liveBytes estimates what a merge of all a tree's runs would write. Garbage and forgotten
 // ids need no space, and a full disk depends on that. The range must be locked.
@@ -219,7 +261,7 @@ func (c *Compaction) Step() (ended bool, err error) {
 	if err == nil && more {
 		return false, nil
 	}
-	defer unref(runsOf(c.inputs))
+	defer unref(c.runs())
 	defer c.claim.Release()
 	var made []layer
 	if err == nil {
@@ -265,7 +307,12 @@ func (c *Compaction) commit(made []layer) error {
 		made[i].lastSave = c.inputs[0].lastSave
 	}
 	tree.replace(from, from+len(c.inputs), made...)
-	tree.garbage, tree.splits, tree.failures = tree.garbage-c.garbage, tree.splits-c.splits, 0
+	tree.noteMerged(c.merge, made)
+	if c.inPass {
+		r.store.outdated.Store(true) // the next file need not wait for a Policy
+	} else {
+		tree.failures = 0
+	}
 	r.stageFiles(b)
 	return b.commit()
 }

@@ -82,6 +82,14 @@ func (f eventFunc) Event(e observe.Event, _ keyspace.RangeID) { f.do(e) }
 func TestACrashAtAnyUseOfTheDiskLeavesTheStateBeforeOrAfter(t *testing.T) {
 	changes := maps.Clone(wholeRangeChanges)
 	changes["only compactions"] = func(*shop, *Meta) {}
+	changes["a pass"] = func(s *shop, m *Meta) {
+		s.cfg.FileBytes = tightFileBytes
+		r := s.Range(m.Range.ID)
+		r.beginPass()
+		if compactAll(s.t, s.Store, Policy{QuotaBytes: math.MaxInt64, TreeBytes: math.MaxInt64}); r.trees[Rows].passedBytes == 0 {
+			s.t.Error("the pass has not ended")
+		}
+	}
 	for name, change := range changes {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

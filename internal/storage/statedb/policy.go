@@ -14,11 +14,16 @@ import (
 // DefaultTreeBytes suits a server. It bounds what a split copies.
 const DefaultTreeBytes = 1 << 20
 
+// defaultFileBytes is the size at which a run of the rows is cut, and so the room that a pass needs.
+const defaultFileBytes = 4 << 20
+
 // Policy is what the store's compactions may take, and must achieve.
 type Policy struct {
 	// QuotaBytes is how many bytes compactions and snapshots may write, until the next Policy. One that
 	// needs more is put off, which leaves the last of the disk to flushes and the log.
 	QuotaBytes int64
+	// ReservedBytes of those are not for merges, which would make the disk count as full while they lasted.
+	ReservedBytes int64
 	// Scarce says that even a little garbage is worth a compaction.
 	Scarce bool
 	// TreeBytes is the size in the journal at which a tree's runs go to a file, whatever memory there is.
@@ -37,7 +42,6 @@ type planner struct {
 	journalBytes atomic.Int64 // of all trees
 	deletedBytes atomic.Int64 // from the journal, since Pebble was last compacted
 	pebbleBytes  atomic.Int64 // on disk, at the last Reclaim
-	familyBytes  atomic.Int64 // live in the largest family, when the list was last made
 	outdated     atomic.Bool  // the list must be made again
 
 	listMu sync.Mutex
@@ -49,10 +53,11 @@ type candidate struct {
 	tree         Tree
 	journalBytes int64
 	evict        bool
+	file         uint64 // to be rewritten in a pass, or zero
+	needed       int64  // for that, or for a wasteful tree
 
 	// These are for a wasteful tree.
 	files    []layer
-	needed   int64
 	failures int
 }
 
@@ -66,9 +71,18 @@ func (s *Store) SetPolicy(p Policy) {
 // Quota returns what is left of the policy's.
 func (s *Store) Quota() *room.Quota { return &s.quota }
 
-// RoomNeeded returns the quota without which some garbage could not be dropped. A tree's goes only when all that
-// lives in it has been copied, with the trees that share its oldest file, and the journal's likewise.
-func (s *Store) RoomNeeded() int64 { return max(s.familyBytes.Load(), s.journalBytes.Load()) }
+func (s *Store) mergeQuota() int64 { return max(0, s.quota.Unclaimed()-s.policy.Load().ReservedBytes) }
+
+// fileBytes returns the size at which a tree's runs are cut, or zero. The IDs need no pass, since their runs are forgotten in time.
+func (s *Store) fileBytes(t Tree) int64 {
+	if t != Rows {
+		return 0
+	}
+	return cmp.Or(s.cfg.FileBytes, defaultFileBytes)
+}
+
+// RoomNeeded returns the quota without which the journal's garbage could not be dropped. It goes only when all that lives there has been copied.
+func (s *Store) RoomNeeded() int64 { return s.journalBytes.Load() }
 
 func (s *Store) journalMemory() int64 {
 	return cmp.Or(s.policy.Load().JournalBytes, max(s.cfg.MemoryBytes/journalShare, 4<<20))
@@ -112,14 +126,21 @@ func (s *Store) NextCompaction() *Compaction {
 		last := len(s.list) - 1
 		next := s.list[last]
 		s.list = slices.Delete(s.list, last, last+1)
-		if c := next.compact(next.tree, next.evict); c != nil {
+		if c := next.start(); c != nil {
 			return c
 		}
 	}
 }
 
-// candidates lists the trees that are wasteful, and then those that must leave memory for the
-// journal to fit its budget. Those are the largest, so that each file is worth its syncs.
+func (c candidate) start() *Compaction {
+	if c.file != 0 {
+		return c.rewrite(c.file, c.needed)
+	}
+	return c.compact(c.tree, c.evict)
+}
+
+// candidates lists the next file of the passes, the trees that are wasteful, and then those that must leave memory
+// for the journal to fit its budget. Those are the largest, so that each file is worth its syncs.
 func (s *Store) candidates() []candidate {
 	s.mu.Lock()
 	ranges := slices.Clone(s.ranges)
@@ -130,29 +151,39 @@ func (s *Store) candidates() []candidate {
 	if s.journalBytes.Load() > s.journalBudget() {
 		smallest = s.journalBytes.Load() / int64(len(ranges)*int(trees)+1)
 	}
-	families, largest := map[uint64]int64{}, int64(0)
+	quota := s.mergeQuota()
+	var mayPass []*Range
 	for _, r := range ranges {
 		r.mu.Lock()
 		for t := range trees {
 			layers := r.trees[t].current()
 			c := candidate{Range: r, tree: t, journalBytes: sum(layers[:leading(layers, true)]).journalBytes}
 			excess += c.journalBytes
-			if n := len(layers); n > 0 && layers[n-1].InFile() {
-				families[layers[n-1].Number] += r.liveBytes(t)
-				largest = max(largest, families[layers[n-1].Number])
-			}
 			if r.needsFullCompaction(t) {
 				c.files, c.needed, c.failures = filesOf(layers), r.liveBytes(t), r.trees[t].failures
+				if t == Rows && c.failures > 0 { // they may be larger than they look, and a pass is sure to end
+					c.needed = sum(layers).bytes
+				}
 				wasteful = append(wasteful, c)
 			} else if c.journalBytes >= min(smallest, treeBytes) {
 				inMemory = append(inMemory, c)
 			}
 		}
+		if r.outgrown(quota) {
+			r.beginPass()
+		}
+		if rows := &r.trees[Rows]; rows.splits > 0 || rows.pass.begun() || r.needsFullCompaction(Rows) {
+			mayPass = append(mayPass, r)
+		}
 		r.mu.Unlock()
 	}
-	s.familyBytes.Store(largest)
-	wasteful, putOff := choose(wasteful, s.quota.Unclaimed())
+	wasteful, putOff := choose(wasteful, quota)
 	for _, c := range putOff {
+		if c.tree == Rows {
+			c.mu.Lock()
+			c.beginPass()
+			c.mu.Unlock()
+		}
 		if c.journalBytes >= min(smallest, treeBytes) {
 			inMemory = append(inMemory, c)
 		}
@@ -163,7 +194,7 @@ func (s *Store) candidates() []candidate {
 		first--
 		inMemory[first].evict, excess = true, excess-inMemory[first].journalBytes
 	}
-	return append(wasteful, inMemory[first:]...)
+	return slices.Concat(nextOfPasses(mayPass, quota), wasteful, inMemory[first:])
 }
 
 // choose returns the wasteful trees to compact next, the first last, and those that there is no room for.

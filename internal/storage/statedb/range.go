@@ -171,11 +171,16 @@ func (r *Range) push(b *batch, t Tree, layers []layer) {
 	}
 }
 
-// number makes each of some layers a tree's next save, and has a batch write those that are in memory to the journal.
+// number makes each run of some layers a tree's next save, and has a batch write those that are in memory to the journal.
 func (r *Range) number(b *batch, t Tree, layers []layer) {
+	var older layer // as it came
 	for i := range slices.Backward(layers) {
 		l, tree := &layers[i], &r.trees[t]
-		l.firstSave, l.lastSave = tree.saves+1, tree.saves+1
+		save := tree.saves + 1
+		if older.Run != nil && sameRun(l, &older) {
+			save = tree.saves
+		}
+		older, l.firstSave, l.lastSave = *l, save, save
 		if !l.InFile() {
 			r.journal(b, t, l)
 		}

@@ -28,7 +28,11 @@ type shop struct {
 	metas   []*Meta
 	want    [trees]map[string]string
 	running []*Compaction
+	// tight says that the runs are cut into small files, that merges have little room, and that passes never rest.
+	tight bool
 }
+
+const tightFileBytes = 16 << 10
 
 const shopKeys = 30_000
 
@@ -107,9 +111,20 @@ func (s *shop) reinstall(m *Meta, erase bool) {
 
 // advance begins a compaction, if one is due, and takes a step of each. Some find no quota.
 func (s *shop) advance() {
-	s.SetPolicy(Policy{QuotaBytes: math.MaxInt64, Scarce: s.random.IntN(4) == 0, TreeBytes: 1 << s.random.IntN(18)})
-	if c := s.NextCompaction(); c != nil {
-		s.running = append(s.running, c)
+	p := Policy{QuotaBytes: math.MaxInt64, Scarce: s.random.IntN(4) == 0, TreeBytes: 1 << s.random.IntN(18)}
+	s.SetPolicy(p)
+	if s.tight {
+		s.cfg.FileBytes, p.ReservedBytes = tightFileBytes<<s.random.IntN(5), s.quota.Unclaimed()-1<<(10+s.random.IntN(10))
+		s.SetPolicy(p)
+		for _, r := range s.ranges {
+			r.beginPass()
+		}
+	}
+	for tries := 0; tries == 0 || s.tight && tries < 3; tries++ {
+		s.outdated.Store(true)
+		if c := s.NextCompaction(); c != nil {
+			s.running = append(s.running, c)
+		}
 	}
 	if s.random.IntN(10) == 0 {
 		s.SetPolicy(Policy{TreeBytes: 1})
@@ -179,10 +194,11 @@ func TestPairsAreTheSameHoweverTheyAreStored(t *testing.T) {
 	if testing.Short() {
 		seeds = 2
 	}
-	for seed := range seeds {
+	for seed := range seeds * 3 / 2 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s, most := newShop(t, seed), []int{2000, 20}[seed%2]
+			s.tight = seed >= seeds
 			for step := range 500 {
 				switch m, luck := s.metas[s.random.IntN(len(s.metas))], s.random.IntN(100); {
 				case luck < 40:

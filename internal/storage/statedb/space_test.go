@@ -17,7 +17,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/harness/sim/disk"
 	"github.com/larchkv/larch/internal/storage/room"
 )
@@ -120,21 +119,6 @@ func TestCompactionsThatFitOneByOneDoNotFailTogether(t *testing.T) {
 	}
 }
 
-func TestDeletesFreeSpaceInARangeThatIsLargerThanTheRoomLeft(t *testing.T) {
-	s := families(t, 1, 1)
-	r := s.Range(0)
-	for i := 0; i < familyRows; i += 2 {
-		r.Put(Rows, fmt.Appendf(nil, "v%05d", i), nil)
-		r.Free(familyRowBytes)
-	}
-	must(t, r.Save(&Meta{Range: describe(0, "", "")}))
-	var err error
-	if compactOnDisk(t, s, familyBytes/4); s.folder.Bytes() > familyBytes*3/4 {
-		err = fmt.Errorf("%d bytes of rows still take %d", familyBytes/2, s.folder.Bytes())
-	}
-	knownissue.Expect(t, "range-larger-than-room-left", err)
-}
-
 // saveRows adds so many rows of that size to the first range.
 func saveRows(t *testing.T, s *Store, rows, bytes int) {
 	m := &Meta{Range: describe(0, "", "")}
@@ -163,14 +147,6 @@ func TestRunsLeaveTheJournalThoughTheirMergeHasNoRoom(t *testing.T) {
 	compactAll(t, s, Policy{QuotaBytes: familyBytes / 2, TreeBytes: 1})
 	if left := s.journalBytes.Load(); left > 0 {
 		t.Errorf("%d bytes are still in the journal", left)
-	}
-}
-
-func TestTheRoomNeededIsThatOfTheLargestFamily(t *testing.T) {
-	s := families(t, 3, 4)
-	compactAll(t, s, Policy{TreeBytes: DefaultTreeBytes})
-	if room := s.RoomNeeded(); room < familyBytes || room > familyBytes*11/10 {
-		t.Errorf("%d bytes are needed for families of %d", room, familyBytes)
 	}
 }
 

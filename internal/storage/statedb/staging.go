@@ -10,7 +10,7 @@ import (
 )
 
 // Staging is a snapshot on its way in. Each tree becomes one run, which goes to
-// a file as it comes unless it is small. Nothing in the store changes until Install.
+// files as it comes unless it is small. Nothing in the store changes until Install.
 type Staging struct {
 	Meta Meta
 	Room *room.Claim // if set before the first chunk, the files draw on it
@@ -18,6 +18,7 @@ type Staging struct {
 	store   *Store
 	outputs [trees]*output
 	made    [trees][]layer
+	last    [trees][]byte // key
 }
 
 // Stage prepares to receive a range.
@@ -48,15 +49,16 @@ func (st *Staging) add(t Tree, pairs int64, data []byte) error {
 	const mostFiltered = 1 << 24 // more only make the filter err more often
 	if st.outputs[t] == nil {
 		st.outputs[t] = newOutput(t, true, min(max(pairs, 1), mostFiltered))
-		st.outputs[t].claim = st.Room
+		st.outputs[t].claim, st.outputs[t].fileBytes = st.Room, st.store.fileBytes(t)
 	}
 	o, bounds := st.outputs[t], t.Bounds(st.Meta.Range.Span)
 	var c page.Cursor
 	for c.Open(data); c.Next(); {
-		if o.added == 0 && !bounds.contain(c.Key) || o.added > 0 && bytes.Compare(c.Key, o.writer.Last()) <= 0 {
+		if first := o.added+len(o.files) == 0; first && !bounds.contain(c.Key) || !first && bytes.Compare(c.Key, st.last[t]) <= 0 {
 			return ErrBadSnapshot
 		}
 		o.add(c.Key, c.Value)
+		st.last[t] = append(st.last[t][:0], c.Key...)
 	}
 	switch {
 	case c.Err() != nil || len(data) > 0 && !bounds.contain(c.Key):

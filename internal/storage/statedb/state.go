@@ -50,6 +50,7 @@ type Config struct {
 	MustExist   bool  // a store that has gone missing is an error, not an empty one
 	MemoryBytes int64 // the node's whole budget
 	OpenFiles   int   // the most descriptors to use, or zero for no limit
+	FileBytes   int64 // unless it is zero, it replaces defaultFileBytes, which tests have too little data to reach
 	Observer    observe.Observer
 	Logger      *slog.Logger
 	Fatal       func(error) // told of failures in the background

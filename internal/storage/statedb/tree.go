@@ -17,6 +17,8 @@ import (
 //
 // Saves are numbered, and a run stands for some consecutive ones. While it is in memory, the journal has those.
 // A save that the journal has in several pieces takes a number for each.
+//
+// A large run of the rows is cut into several files. Each is a layer, with the same number as the others and no key in common.
 type tree struct {
 	memtable memtable                // belongs to the range's owner
 	layers   atomic.Pointer[[]layer] // any goroutine may read it; it is replaced, never changed
@@ -31,6 +33,9 @@ type tree struct {
 	splits int64
 	// failures counts the compactions that have failed since one last succeeded.
 	failures int
+	pass     pass
+	// passedBytes is the size of the runs at the end of the last pass, unless they have all been merged since.
+	passedBytes int64
 }
 
 // layer is a run in its tree.
@@ -135,6 +140,16 @@ func leading(layers []layer, files bool) (n int) {
 	return n
 }
 
+// runLength counts the layers of the newest run.
+func runLength(layers []layer) (n int) {
+	for n < len(layers) && (n == 0 || sameRun(&layers[0], &layers[n])) {
+		n++
+	}
+	return n
+}
+
+func sameRun(a, b *layer) bool { return a.InFile() && b.InFile() && a.lastSave == b.lastSave }
+
 func filesOf(layers []layer) []layer {
 	return slices.DeleteFunc(slices.Clone(layers), func(l layer) bool { return !l.InFile() })
 }
@@ -166,10 +181,14 @@ type output struct {
 	writer *sortedrun.Writer // nil once it is finished
 	file   *sortedrun.File
 	claim  *room.Claim // on which the file draws, if any
+	keys   int64       // that the writer's filter suits, if it has one
+
+	fileBytes int64   // at which a file ends and the next begins, or zero
+	files     []layer // those that have ended
 
 	// times is those of every so many pairs.
 	times       []time.Duration
-	added, skip int
+	added, skip int // added counts from the end of the last file
 }
 
 const (
@@ -182,11 +201,11 @@ const (
 // newOutput begins a run of about so many pairs. The oldest run of the rows gets no filter:
 // that would be a third as large as the rows, and a look-up that comes so far is mostly for a key that is there.
 func newOutput(t Tree, oldest bool, pairs int64) *output {
-	o := &output{tree: t, skip: int(pairs/timeSamples + 1)}
+	o := &output{tree: t, keys: pairs, skip: int(pairs/timeSamples + 1)}
 	if oldest && t == Rows {
-		pairs = 0
+		o.keys = 0
 	}
-	o.writer = sortedrun.NewWriter(pairs)
+	o.writer = sortedrun.NewWriter(o.keys)
 	return o
 }
 
@@ -207,20 +226,32 @@ func (o *output) spill(folder *sortedrun.Folder) (err error) {
 	if err == nil && o.file == nil {
 		o.file, err = folder.Create(o.writer)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		err = o.file.Drain()
 	}
-	return o.file.Drain()
+	if err == nil && o.fileBytes > 0 && (o.writer.Drained() >= o.fileBytes || o.keys > 0 && int64(o.added) > o.keys) {
+		err = o.endFile()
+	}
+	return err
 }
 
-// finish returns the output as a layer, or as none if it is empty. Only one that has been spilled can fail.
+func (o *output) endFile() error {
+	made, err := o.finish()
+	if err == nil {
+		o.files, o.writer, o.added = made, sortedrun.NewWriter(o.keys), 0
+	}
+	return err
+}
+
+// finish returns the output as layers, or as none if it is empty. Only one that has been spilled can fail, and must then be abandoned.
 func (o *output) finish() (made []layer, err error) {
 	var l layer
 	writer, file := o.writer, o.file
 	o.writer, o.file = nil, nil
 	switch {
 	case o.added == 0:
-		return nil, nil
+		made, o.files = o.files, nil
+		return made, nil
 	case file == nil:
 		l.Run = writer.InMemory()
 	default:
@@ -233,14 +264,16 @@ func (o *output) finish() (made []layer, err error) {
 	if len(o.times) > 0 {
 		l.halfLife, l.life = o.times[len(o.times)/2], o.times[len(o.times)*3/4]
 	}
-	return []layer{l}, nil
+	made, o.files = append([]layer{l}, o.files...), nil
+	return made, nil
 }
 
 func (o *output) abandon() {
 	if o.file != nil {
 		o.file.Abandon()
-		o.file = nil
 	}
+	unref(runsOf(o.files))
+	o.file, o.files = nil, nil
 }
 
 // counts reports whether a pair is part of its tree's contents, and not a deletion or a forgotten id.

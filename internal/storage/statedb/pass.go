@@ -1,0 +1,127 @@
+package statedb
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/larchkv/larch/internal/storage/sortedrun"
+)
+
+// pass rewrites each file of a range's rows by itself, without the pairs that no longer matter. It gives back
+// what a merge of all the runs would, and needs room for only one file. A restart forgets it, and begins another.
+//
+// No step changes what the tree holds. A pair goes only if a newer run has its key, and a deletion
+// also if no older one has. So a key's newest pair is always its last to go, even if two steps overlap.
+type pass struct {
+	upTo            uint64 // the files that have no higher number are still to be rewritten
+	garbage, splits int64  // the part of the tree's that will be gone at the end
+}
+
+func (p *pass) begun() bool { return p.upTo != 0 }
+
+func (p *pass) awaits(l layer) bool { return l.InFile() && l.Number <= p.upTo }
+
+// outgrown reports whether the rows are due a merge of all their runs for their size, and have no
+// room for it. Nobody knows how much of that growth is overwritten rows. The range must be locked.
+func (r *Range) outgrown(quota int64) bool {
+	layers := r.trees[Rows].current()
+	all := sum(layers)
+	if all.files == 0 || all.bytes <= quota {
+		return false
+	}
+	oldest := slices.IndexFunc(layers, func(l layer) bool { return l.lastSave == layers[len(layers)-1].lastSave })
+	base := max(sum(layers[oldest:]).bytes, r.trees[Rows].passedBytes)
+	return all.bytes > base+base/baseShare
+}
+
+// beginPass does so unless one has begun, or a compaction is writing files that it would miss. The range must be locked.
+func (r *Range) beginPass() {
+	t := &r.trees[Rows]
+	if layers := t.current(); !t.pass.begun() && sum(layers).files > 0 && leading(layers, true) == len(layers) {
+		t.pass = pass{upTo: r.store.folder.LastNumber(), garbage: t.garbage, splits: t.splits}
+	}
+}
+
+// nextOfPasses picks the oldest file that there is room to rewrite, and returns a candidate for each range that has it.
+// The parts of a split free a file only together, so one waits until all are ready. All that may share files must be among the ranges.
+func nextOfPasses(ranges []*Range, quota int64) []candidate {
+	type holder struct {
+		candidate
+		run    *sortedrun.Run
+		shared bool
+		bounds Bounds
+	}
+	ready, held := map[uint64][]holder{}, map[uint64]bool{}
+	for _, r := range ranges {
+		r.mu.Lock()
+		t, bounds := &r.trees[Rows], Rows.Bounds(r.span)
+		for _, l := range filesOf(t.current()) {
+			if t.pass.awaits(l) && !l.busy {
+				ready[l.Number] = append(ready[l.Number], holder{candidate{Range: r, file: l.Number, needed: l.Bytes}, l.Run, t.splits > 0, bounds})
+			} else {
+				held[l.Number] = true
+			}
+		}
+		r.mu.Unlock()
+	}
+	for _, number := range slices.Sorted(maps.Keys(ready)) {
+		if held[number] {
+			continue
+		}
+		var next []candidate
+		var needed int64
+		for _, h := range ready[number] {
+			if h.shared {
+				h.needed = h.run.BytesWithin(h.bounds.Lower, h.bounds.Upper)
+			}
+			next, needed = append(next, h.candidate), needed+h.needed
+		}
+		if needed <= quota {
+			return next
+		}
+	}
+	return nil
+}
+
+// rewrite begins the step of a pass for one file. Its small neighbours join it, lest the files become ever more.
+func (r *Range) rewrite(number uint64, needed int64) *Compaction {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	t := &r.trees[Rows]
+	layers := t.current()
+	from := slices.IndexFunc(layers, func(l layer) bool { return l.Number == number && !l.busy })
+	if from < 0 {
+		return nil
+	}
+	to, most := from+1, min(r.store.fileBytes(Rows), r.store.mergeQuota())
+	joins := func(l layer) bool { return t.splits == 0 && l.InFile() && !l.busy && needed+l.Bytes <= most }
+	for ; from > 0 && joins(layers[from-1]); from-- {
+		needed += layers[from-1].Bytes
+	}
+	for ; to < len(layers) && joins(layers[to]); to++ {
+		needed += layers[to].Bytes
+	}
+	claim := r.store.quota.Claim(needed)
+	if claim == nil {
+		return nil
+	}
+	m := &merge{inputs: layers[from:to], bounds: Rows.Bounds(r.span), inPass: true, newer: runsOf(layers[:from]), older: runsOf(layers[to:])}
+	m.output = newOutput(Rows, runLength(layers[from:]) == len(layers[from:]), sum(m.inputs).pairs)
+	return r.begin(m, claim)
+}
+
+// matters reports whether a pass must keep a pair.
+func (m *merge) matters(key, value []byte) (bool, error) {
+	if hidden, err := anyHas(m.newer, key); hidden || err != nil || len(value) > 0 {
+		return !hidden, err
+	}
+	return anyHas(m.older, key)
+}
+
+func anyHas(runs []*sortedrun.Run, key []byte) (found bool, err error) {
+	hash := sortedrun.Hash(key)
+	for i := 0; i < len(runs) && !found && err == nil; i++ {
+		found, err = runs[i].Get(key, hash, true, func([]byte) error { return nil })
+	}
+	return found, err
+}

@@ -1,0 +1,131 @@
+package statedb
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/harness/sim/disk"
+)
+
+// The large range has sixteen files, and the room that is left is for two.
+const largeRows, largeFileBytes = 2 * familyRows, drainBytes
+const largeBytes, roomLeft = largeRows * familyRowBytes, 2 * largeFileBytes
+
+func largeKey(i int) string { return fmt.Sprintf("v%05d", i) }
+
+func openWithSmallFiles(t *testing.T, d *disk.Disk, hook disk.Hook) *Store {
+	cfg := config(d.Mount(hook))
+	cfg.FileBytes = largeFileBytes / 2 // a file ends only with a step
+	return openWith(t, cfg)
+}
+
+// setRows gives that size to every so many of a range's rows, from one on. Zero deletes them.
+func setRows(t *testing.T, s *Store, d *keyspace.Descriptor, first, stride, bytes int) {
+	r := treesOf(t, s, d)
+	for i := first; i < largeRows; i += stride {
+		if value := make([]byte, bytes); d.Contains(largeKey(i)) {
+			rand.Read(value)
+			r.Put(Rows, []byte(largeKey(i)), value)
+			r.Free(int64(familyRowBytes - bytes))
+		}
+	}
+	must(t, r.Save(&Meta{Range: d}))
+}
+
+func largeRange(t *testing.T, platter *disk.Disk, hook disk.Hook) (*Store, *keyspace.Descriptor) {
+	s, d := openWithSmallFiles(t, platter, hook), describe(0, "", "")
+	setRows(t, s, d, 0, 1, familyRowBytes)
+	compactAll(t, s, eager)
+	must(t, errors.Join(s.Flush(), s.Reclaim()))
+	return s, d
+}
+
+func requireFilesOf(t *testing.T, s *Store, rowBytes int64) {
+	t.Helper()
+	if requireNoLeaks(t, s); s.folder.Bytes() > rowBytes*21/20 {
+		t.Errorf("%d bytes of rows still take %d", rowBytes, s.folder.Bytes())
+	}
+}
+
+func TestDeletesFreeSpaceInARangeThatIsLargerThanTheRoomLeft(t *testing.T) {
+	for how, prepare := range map[string]func(*Store, *disk.Disk) *Store{
+		"as it was written": func(s *Store, _ *disk.Disk) *Store { return s },
+		"after a restart":   func(_ *Store, d *disk.Disk) *Store { return openWithSmallFiles(t, d.Copy(), nil) },
+		"from a snapshot": func(s *Store, _ *disk.Disk) *Store {
+			to := openWithSmallFiles(t, disk.New(), nil)
+			must(t, stage(t, s.Range(0).View(&Meta{Range: describe(0, "", "")}), to, 8<<10).Install())
+			return to
+		},
+		"that seems to be all garbage": func(s *Store, _ *disk.Disk) *Store {
+			s.Range(0).Free(largeBytes)
+			return s
+		},
+	} {
+		t.Run(how, func(t *testing.T) {
+			platter := disk.New()
+			s, d := largeRange(t, platter, nil)
+			s = prepare(s, platter)
+			setRows(t, s, d, 0, 2, 0)
+			compactOnDisk(t, s, roomLeft)
+			requireFilesOf(t, s, largeBytes/2)
+			if s.SetPolicy(Policy{QuotaBytes: roomLeft, Scarce: true, TreeBytes: DefaultTreeBytes}); s.NextCompaction() != nil {
+				t.Error("compactions go on with nothing to gain")
+			}
+		})
+	}
+}
+
+func TestThePartsOfASplitFreeSpaceThoughTheirParentIsLargerThanTheRoomLeft(t *testing.T) {
+	const parts = 21
+	s, d := largeRange(t, disk.New(), nil)
+	setRows(t, s, d, 0, 20, familyRowBytes) // a file that every part has rows in
+	compactAll(t, s, eager)
+	var all []*keyspace.Descriptor
+	for part := 1; part < parts; part++ {
+		left, right := d.Split(largeKey(part*largeRows/parts), keyspace.RangeID(part))
+		_, err := s.Range(left.ID).Split(&Meta{Range: left}, &Meta{Range: right})
+		must(t, err)
+		all, d = append(all, left), right
+	}
+	for _, d := range append(all, d) {
+		setRows(t, s, d, 1, 4, 0)
+	}
+	compactOnDisk(t, s, roomLeft)
+	requireFilesOf(t, s, largeBytes*3/4)
+}
+
+func TestOverwritesNeitherFillTheRoomLeftNorMakeEverMoreFiles(t *testing.T) {
+	s, d := largeRange(t, disk.New(), nil)
+	const size = largeBytes*5/4 + roomLeft
+	for round := range 150 {
+		setRows(t, s, d, round%7, 23+round%20, familyRowBytes)
+		for range 4 {
+			compactAll(t, s, Policy{QuotaBytes: size - s.folder.Bytes(), TreeBytes: 1})
+			must(t, errors.Join(s.Flush(), s.Sweep()))
+		}
+		if files := len(runFiles(t, s)); s.journalBytes.Load() > 0 || files > 3*largeBytes/largeFileBytes {
+			t.Fatalf("after %d rounds there are %d files of %d bytes, and %d bytes find no room", round, files, s.folder.Bytes(), s.journalBytes.Load())
+		}
+	}
+}
+
+func TestALookUpOrAShortScanReadsOnlyTheFileThatHasItsKeys(t *testing.T) {
+	var read map[string]bool
+	s, _ := largeRange(t, disk.New(), func(op disk.Op, path string) error {
+		if op == disk.Read && strings.Contains(path, RunsDir) && read != nil {
+			read[path] = true
+		}
+		return nil
+	})
+	read = map[string]bool{}
+	r, key := s.Range(0), []byte(largeKey(largeRows/2+5))
+	must(t, r.Get(Rows, key, func([]byte) error { return nil }))
+	must(t, r.Scan(Rows, Bounds{Lower: key}, func(_, _ []byte) bool { return false }))
+	if files := len(runFiles(t, s)); len(read) != 1 || files < 8 {
+		t.Errorf("of %d files, it read %v", files, read)
+	}
+}
