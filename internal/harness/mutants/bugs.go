@@ -470,6 +470,9 @@ var bugs = []bug{
 	{name: "merge-makes-disk-full", unit: "multiraft/host", edits: []edit{
 		{"multiraft/host/disk.go", "if !s.full.Load() { // merges", "if false { // merges"},
 	}},
+	{name: "aside-takes-room-to-rebuild", unit: "multiraft/host", edits: []edit{
+		{"multiraft/host/disk.go", "bytes+s.stateBytes-state+", "bytes+"},
+	}},
 	{name: "unwritten-page-charged", unit: "storage/statedb", edits: []edit{
 		{"storage/statedb/tree.go", "o.writer.Drainable()", "o.writer.Buffered()"},
 	}},

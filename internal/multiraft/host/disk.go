@@ -1,8 +1,11 @@
 package host
 
 import (
+	"errors"
+	"io"
 	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -27,6 +30,10 @@ type diskSpace struct {
 	full, reclaiming atomic.Bool
 	// lastsUntil is how far the log can get on the space that the last check found. A small disk can fill before the next.
 	lastsUntil atomic.Int64
+
+	mu sync.Mutex
+	// stateBytes is the most that the state has been when a copy was to be kept aside. It will be so again, once the replicas are rebuilt.
+	stateBytes int64
 }
 
 func (s *diskSpace) get() datadir.Space {
@@ -83,10 +90,31 @@ func (s *diskSpace) policy() statedb.Policy {
 	if now := s.latest.Load(); now != nil {
 		p.QuotaBytes = now.Free - now.Promised - 2*now.Floor
 		if !s.full.Load() { // merges leave it well clear of that, except for small ones
-			p.ReservedBytes = max(0, min(now.Kept+now.Reserve*5/4-2*now.Floor, p.QuotaBytes-now.Reserve/8))
+			p.ReservedBytes = max(0, min(wellClear(*now), p.QuotaBytes-now.Reserve/8))
 		}
 	}
 	return p
+}
+
+// wellClear is the quota of a disk that has only just ceased to count as full.
+func wellClear(s datadir.Space) int64 { return s.Kept + s.Reserve*5/4 - 2*s.Floor }
+
+// keepAside writes a copy of about that size, and returns its path. It leaves the room to rebuild the replicas that have been erased.
+func (s *diskSpace) keepAside(name string, bytes int64, fill func(io.Writer) error) (string, error) {
+	store := s.host.cfg.Store
+	s.mu.Lock()
+	state, quota := store.State.Bytes(), store.State.Quota()
+	s.stateBytes = max(s.stateBytes, state)
+	var claim *room.Claim
+	if bytes+s.stateBytes-state+wellClear(s.get()) <= quota.Unclaimed() {
+		claim = quota.Claim(bytes)
+	}
+	s.mu.Unlock()
+	if claim == nil {
+		return "", errors.New("there is no room for a copy")
+	}
+	defer claim.Release()
+	return store.KeepAside(name, func(w io.Writer) error { return fill(claim.Writer(w)) })
 }
 
 // declines reports whether a follower of d should not take a message's entries, for want of space.

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"runtime"
 	"strings"
@@ -132,6 +133,46 @@ func TestOverwritesNeverFillADiskThatHasRoomForTheirRows(t *testing.T) {
 		measure(i) // the inputs are still there
 		err = errors.Join(state.Flush(), state.Sweep())
 		measure(i)
+	}
+}
+
+func TestCopiesThatAreKeptAsideLeaveRoomToRebuildTheirReplicas(t *testing.T) {
+	const ranges, rangeBytes, diskBytes = 10, 100 << 10, 2 << 20
+	h, fs := measuredHost(t, diskBytes, diskBytes)
+	state, row := h.cfg.Store.State, make([]byte, rangeBytes)
+	must := func(errs ...error) {
+		if err := errors.Join(errs...); err != nil {
+			t.Fatal(err)
+		}
+	}
+	state.SetPolicy(statedb.Policy{QuotaBytes: diskBytes, TreeBytes: 1})
+	for id := range keyspace.RangeID(ranges) {
+		meta := statedb.Meta{Range: &keyspace.Descriptor{ID: id, Epoch: 1}}
+		must(state.Stage(meta).Install())
+		state.Range(id).Put(statedb.Rows, []byte("k"), row)
+		must(state.Range(id).Save(&meta))
+		for c, ended, err := state.NextCompaction(), false, error(nil); !ended; must(err) {
+			ended, err = c.Step()
+		}
+	}
+	var kept int64
+	for id := range keyspace.RangeID(ranges) {
+		must(state.Flush(), state.Sweep())
+		fs.AvailBytes = uint64(diskBytes - state.Bytes() - kept*rangeBytes)
+		h.disk.check()
+		state.SetPolicy(h.disk.policy())
+		if _, err := h.disk.keepAside(fmt.Sprint(id), rangeBytes, func(w io.Writer) error { _, err := w.Write(row); return err }); err == nil {
+			kept++
+		}
+		must(state.Range(id).Erase(1))
+	}
+	if free := diskBytes - (ranges+kept)*rangeBytes; kept < ranges/2 || free < h.disk.get().Reserve {
+		t.Errorf("%d copies were kept, which leave %d bytes once all is rebuilt", kept, free)
+	}
+	// One that is far larger than it seemed stops at the quota.
+	_, err := h.disk.keepAside("large", 0, func(w io.Writer) error { _, err := w.Write(make([]byte, diskBytes)); return err })
+	if files, _ := fs.List("/data/aside"); err == nil || int64(len(files)) != kept {
+		t.Errorf("it ends with %v, and leaves %v", err, files)
 	}
 }
 

@@ -154,21 +154,21 @@ func (g *group) remove(later keyspace.ReplicaID) {
 	if g.phase != running {
 		return
 	}
-	h, unheard := g.host, keyspace.GenerationOf(later) > keyspace.GenerationOf(g.self) && !g.replica.Halted()
+	unheard := keyspace.GenerationOf(later) > keyspace.GenerationOf(g.self) && !g.replica.Halted()
 	g.stop(func(r *replica.Replica) { r.Retire(0) })
-	if unheard && g.applier.size() < h.disk.policy().QuotaBytes {
+	if unheard {
 		g.applier.view(func(view *statedb.View) { g.keepAside(view, "larch recover has gone on without this replica") })
 	}
 	g.erase(true)
 }
 
-// keepAside writes out a state that is about to be discarded, for people to study, and closes the view of it.
+// keepAside writes out a state that is about to be discarded, for people to study, if there is room. It closes the view of it.
 func (g *group) keepAside(view *statedb.View, why string) {
 	if view == nil {
 		return
 	}
 	defer view.Close()
-	path, err := g.host.cfg.Store.KeepAside(fmt.Sprintf("r%d-replica%d-at%d.state", g.id, g.self, view.Meta.Applied.Index), view.Dump)
+	path, err := g.host.disk.keepAside(fmt.Sprintf("r%d-replica%d-at%d.state", g.id, g.self, view.Meta.Applied.Index), g.applier.size(), view.Dump)
 	g.host.cfg.Logger.Error(why, "range", g.id, "kept", path, "error", err)
 }
 

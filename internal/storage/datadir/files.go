@@ -74,13 +74,17 @@ func (d Folder) create(path string, fill func(io.Writer) error) error {
 	return errors.Join(fill(f), f.Sync(), f.Close())
 }
 
-// KeepAside writes a file for people to study, and returns its path.
+// KeepAside writes a file for people to study, and returns its path. It leaves no part of one.
 func (d Folder) KeepAside(name string, fill func(io.Writer) error) (string, error) {
 	path := d.path(asideDir, name)
 	if err := d.FS.MkdirAll(d.path(asideDir), 0o750); err != nil {
-		return path, err
+		return "", err
 	}
-	return path, d.create(path, fill)
+	if err := d.create(path, fill); err != nil {
+		_ = d.FS.Remove(path) // it may never have been made
+		return "", err
+	}
+	return path, nil
 }
 
 // setAside moves those of the named folders that exist to where people can study them.

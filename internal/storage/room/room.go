@@ -5,6 +5,7 @@ package room
 
 import (
 	"errors"
+	"io"
 	"sync"
 	"syscall"
 	"time"
@@ -79,6 +80,21 @@ func (c *Claim) Spend(bytes int) error {
 	}
 	q.left, q.claimed, c.left = q.left-n, q.claimed-own, c.left-own
 	return nil
+}
+
+// Writer returns one that spends the claim on all that it passes to w.
+func (c *Claim) Writer(w io.Writer) io.Writer { return spender{c, w} }
+
+type spender struct {
+	claim *Claim
+	w     io.Writer
+}
+
+func (s spender) Write(p []byte) (int, error) {
+	if err := s.claim.Spend(len(p)); err != nil {
+		return 0, err
+	}
+	return s.w.Write(p)
 }
 
 // Release gives up what has not been spent. It may be called again, and on nil.
