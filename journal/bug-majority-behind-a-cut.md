@@ -7,6 +7,8 @@
 **Why no fix is possible.** To the two, this is one node that has died, and they must serve. To the third and to the operator, it is two nodes that have died, which is what `recover` is for.
 No message passes between the sides, so each must act as in its twin, and both acknowledge writes to one key. Only one history can then stand.
 
+Neither side can refuse instead. The two are promised to serve when a minority has died, and a survivor that refused would be no `recover` at all. Nor can the healing be made safe: by then both have answered.
+
 **Tried.** `recover` refuses if any node that it reaches is [in touch with the others](bug-recover-overrules-live-leader.md). The losing side writes its state to `aside/` if there is room.
 [The record of each node's progress](bug-recovered-copy-overrules-cluster.md) lets the majority win if the survivor was an old copy, but says nothing against one that was current.
 

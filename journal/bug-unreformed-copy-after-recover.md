@@ -9,10 +9,11 @@ With two such nodes together, one or two keys of 20 took staging's values, two t
 **Cause.** A node whose directory had been given up bore no [trace](bug-staging-folder-rewrites-production.md), since it may rightly have seen moves that the survivor missed. But its logs still count in the ranges that were not reformed.
 
 **Fix.** Such a move is a trace all the same, unless every range has been reformed, or the node is at the address on record. An id that the survivor never gave out is still none.
+The node is answered, but teaches nothing. If it believes the answer it stands by, since it may really have been given up, and would serve old counts with others like it.
 
 **Test.** `TestACopyThatWasNeverReformedIsStillKnownAfterTheClustersReform`.
 
-**Cost.** While any range is unreformed, a node that was really given up is turned away if it has seen a move that the survivor missed, and has itself moved or joined without the survivor's knowledge.
-That ends when any node which was given up returns at its old address, and vouches for the moves. Otherwise empty its folder.
+**Cost.** While any range is unreformed, a node that was really given up stands by if it has seen a move that the survivor missed, and has itself moved or joined without the survivor's knowledge.
+So may lost nodes that return together at new addresses, and record those before they are admitted. Empty the folder, or start it at its old address.
 
 **Tried and failed.** By reading: letting it in when its ranges are not served without it would let in two copies whose originals are both stopped, which is the case that changed counts.

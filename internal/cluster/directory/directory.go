@@ -47,6 +47,8 @@ type Config struct {
 	Logger   *slog.Logger
 	// Past returns the node's. Nil means that it has no replicas.
 	Past func() Past
+	// StandBy is told why the node may have been given up, and cannot be rebuilt. It must then be stopped, and its folder kept as it is.
+	StandBy func(error)
 	// Date returns the generation that a reform would begin now, by this machine's clock. Nil means that it has none.
 	Date func() keyspace.Generation
 }

@@ -42,11 +42,12 @@ type timer struct {
 type testNode struct {
 	sched.Runtime // for what a directory does not use
 	*Directory
-	c     *testCluster
-	id    keyspace.NodeID
-	mux   *peer.Mux
-	files files
-	dead  bool
+	c        *testCluster
+	id       keyspace.NodeID
+	mux      *peer.Mux
+	files    files
+	dead     bool
+	standsBy error
 }
 
 type files map[string][]byte
@@ -147,7 +148,7 @@ func (c *testCluster) start(self Node, f files) *testNode {
 	var err error
 	n.Directory, err = Open(Config{
 		Cluster: testClusterID, Self: self, Runtime: n, Network: n, Mux: n.mux, Liveness: tracker, Fence: incarnations, Files: f,
-		Logger: slog.New(slog.DiscardHandler),
+		Logger: slog.New(slog.DiscardHandler), StandBy: func(why error) { n.standsBy = why },
 	})
 	if err != nil {
 		c.t.Fatal(err)
@@ -435,7 +436,7 @@ func (c *testCluster) reform(survivor *testNode) {
 // ask has a member ask a seed, as it does when it starts.
 func (c *testCluster) ask(n, seed *testNode) error {
 	got, self := errors.New("no answer"), n.cfg.Self
-	p := Profile{Addr: self.Addr, Store: self.Store, Cluster: testClusterID, Node: self.ID, Version: n.Version()}
+	p := Profile{Addr: self.Addr, Store: self.Store, Cluster: testClusterID, Node: self.ID, Version: n.Version(), Addresses: n.Addresses()}
 	seed.Admit(p, func(w Welcome, err error) {
 		if got = err; err == nil {
 			n.Greet(w)
@@ -536,36 +537,37 @@ func TestAnOlderCopyIsStillKnownAfterTheClustersOwnReform(t *testing.T) {
 	}
 }
 
-// It shows what a node would that was given up, and had seen a move which the survivor missed.
+// It shows what a node would that was given up, and had seen a move which the survivor missed. So it must not serve on, either.
 func TestACopyThatWasNeverReformedIsStillKnownAfterTheClustersReform(t *testing.T) {
 	for name, want := range map[string]struct {
-		node  keyspace.NodeID
-		addr  string
-		whole bool
-		err   error
+		node           keyspace.NodeID
+		addr           string
+		whole, shunned bool
 	}{
-		"a copy":                       {node: 1, addr: "staging-1", err: ErrForked},
-		"a node that joined the copy":  {node: 4, addr: "staging-4", err: ErrForked},
+		"a copy":                       {node: 1, addr: "staging-1", shunned: true},
+		"a node that joined the copy":  {node: 4, addr: "staging-4", shunned: true},
 		"a node at its own address":    {node: 1, addr: "a00"},
 		"with every range reformed":    {node: 1, addr: "elsewhere", whole: true},
 		"a late joiner, with the same": {node: 4, addr: "late", whole: true},
 	} {
 		c := newTestCluster(t, 3)
-		_, n3 := c.divide(func(*testNode) {})
+		n1, n3 := c.divide(func(*testNode) {
+			c.publish(address{node: 2, addr: "staging-2"}.record(1))
+			c.publish(Node{ID: 4, Addr: want.addr}.record(1))
+		})
 		for _, r := range n3.Ranges() {
 			if r.IsDirectory() || want.whole {
 				c.publish(rangeRecord(r.Reformed(3, keyspace.StoreID{}, 1)))
 			}
 		}
-		moved := address{node: 2, addr: "staging-2"}.record(1)
-		moved.Version = 9
-		got := errors.New("no answer")
-		known, _ := n3.Fleet().Node(want.node)
-		p := Profile{Addr: want.addr, Store: known.Store, Cluster: testClusterID, Node: want.node, Version: 9, Addresses: []command.Record{moved}}
-		n3.Admit(p, func(_ Welcome, err error) { got = err })
-		c.run(5 * time.Second)
-		if !errors.Is(got, want.err) {
-			t.Errorf("%s: the answer is %v, and not %v", name, got, want.err)
+		self, _ := n1.Fleet().Node(want.node)
+		self.Addr = want.addr
+		n := c.start(self, n1.files)
+		n.dead = true // as no peer is heard until it is on record
+		err := c.ask(n, n3)
+		moved, _ := n3.Fleet().Node(2)
+		if believed := moved.Addr == "staging-2"; err != nil || believed == want.shunned || (n.standsBy != nil) != want.shunned {
+			t.Errorf("%s: the answer is %v, the survivor has n2 at %s, and the reason to stand by is %v", name, err, moved.Addr, n.standsBy)
 		}
 	}
 }

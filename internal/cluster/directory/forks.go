@@ -17,6 +17,9 @@ import (
 // forkPrefix begins the name of a record that remembers a trace of another history, once that is proven to be one.
 const forkPrefix = "fork/"
 
+// inDoubt is the value of such a record if there is no telling which of the two histories is the copy.
+const inDoubt = "in doubt"
+
 // ErrForked turns away a member whose folder has run in a second cluster, made of copies of this one's.
 var ErrForked = errors.New("the data folder has run in another cluster, made of copies of this one's folders, so nothing in it can be trusted here; " +
 	"mend --join, or empty the folder")
@@ -94,7 +97,8 @@ func outrunTrace(node keyspace.NodeID, p Past) string {
 //   - They have been reformed from a state that we have seen their node leave behind. That needs no majority, and every connection is checked for it: see vetPast.
 //
 // A trace alone proves nothing while we have no majority, since it is we who may have been away. We then believe it, as we must to find the others again.
-// Nor does a majority prove anything if it may be one that larch recover has given up.
+// Nor does a majority prove anything if it may be one that larch recover has given up. If the survivor would then have
+// moved, it looks just like a copy. To give way could lose all that we have, and to go on could serve old counts, so we do neither.
 func (d *Directory) vet(p Profile, asker keyspace.NodeID, done func(error)) {
 	var current atomic.Bool
 	if d.traceOf(p) != "" {
@@ -113,10 +117,15 @@ func (d *Directory) vet(p Profile, asker keyspace.NodeID, done func(error)) {
 		}
 		switch {
 		case trace != "" && d.Record(forkPrefix+trace).Epoch != 0:
+			d.heedDoubt(d.Record(forkPrefix+trace), p)
 			done(verdict)
 		case trace != "" && current:
 			d.cfg.Logger.Error("ignoring a node whose folder has run in a cluster of copies; check every node's --join", "trace", trace, "addr", p.Addr)
-			d.writer.publish(command.Record{Name: forkPrefix + trace, Epoch: 1}, func(error) { done(verdict) })
+			proof := command.Record{Name: forkPrefix + trace, Epoch: 1}
+			if outrun == nil && moved == 0 && d.movedSurvivor(p) != 0 {
+				proof.Value = inDoubt
+			}
+			d.writer.publish(proof, func(error) { done(verdict) })
 		case wait > 0 && (trace != "" || moved != 0):
 			d.cfg.Runtime.After(movePoll, func() { look(wait - movePoll) })
 		case outrun != nil:
@@ -135,7 +144,7 @@ func (d *Directory) traceOf(p Profile) string {
 	// One that has been given up may rightly know what the survivor missed. But so does an older copy seem
 	// to, whose logs would count in any range that was not reformed. Such a copy has always moved.
 	known, ok := d.Fleet().Node(p.Node)
-	givenUp := d.givenUp(p.Version) && !d.isNews(p.Reformed)
+	givenUp := d.overruled(p)
 	unreformed := func(r *keyspace.Descriptor) bool { return d.givenUp(r.Epoch) }
 	if givenUp && (known.Addr == p.Addr || !slices.ContainsFunc(d.Ranges(), unreformed)) {
 		return ""
@@ -143,10 +152,8 @@ func (d *Directory) traceOf(p Profile) string {
 	if !ok && !givenUp {
 		return fmt.Sprintf("node/%d/%x", p.Node, p.Store.Disk)
 	}
-	for _, rec := range p.Addresses {
-		if rec.Version != 0 && rec.Epoch > d.Record(rec.Name).Epoch {
-			return fmt.Sprintf("%s/%d", rec.Name, rec.Epoch)
-		}
+	if move := d.lackedMove(p.Addresses); move != "" {
+		return move
 	}
 	// At its own address, it is the node itself that an operator has gone on from.
 	if r := p.Reformed; known.Addr != p.Addr && d.isNews(r) {
@@ -157,6 +164,19 @@ func (d *Directory) traceOf(p Profile) string {
 	}
 	return ""
 }
+
+// lackedMove names an address that some directory has committed, and that c lacks, if there is one.
+func (c *Cache) lackedMove(addresses []command.Record) string {
+	for _, rec := range addresses {
+		if rec.Version != 0 && rec.Epoch > c.Record(rec.Name).Epoch {
+			return fmt.Sprintf("%s/%d", rec.Name, rec.Epoch)
+		}
+	}
+	return ""
+}
+
+// overruled reports whether a member's directory has been given up, and it brings no reform of its own.
+func (d *Directory) overruled(p Profile) bool { return d.givenUp(p.Version) && !d.isNews(p.Reformed) }
 
 func (d *Directory) laterThanOurs(version uint64) bool {
 	return keyspace.GenerationOf(version) > keyspace.GenerationOf(d.Version())
@@ -181,6 +201,31 @@ func (d *Directory) mayBeGivenUp(p Profile) bool {
 	unheard := func(m keyspace.Member) bool { return m.Node != d.cfg.Self.ID && d.cfg.Liveness.Get(m.Node).Boot == 0 }
 	_, member := ours.On(d.cfg.Self.ID) // or else we need not hear its members
 	return member && !slices.ContainsFunc(d.Fleet().Nodes, elsewhere) && slices.ContainsFunc(ours.Members, unheard)
+}
+
+// movedSurvivor finds a member of our directory that a later one has at another address, and that this process has never heard.
+func (d *Directory) movedSurvivor(p Profile) keyspace.NodeID {
+	ours := d.Range(keyspace.DirectoryRange)
+	if ours == nil || !d.laterThanOurs(p.Version) {
+		return 0
+	}
+	for _, rec := range p.Addresses {
+		told, _ := parseAddress(rec)
+		_, member := ours.On(told.node)
+		if addr, _ := d.Address(told.node); member && addr != told.addr && d.cfg.Liveness.Seen(told.node) == (fence.Position{}) {
+			return told.node
+		}
+	}
+	return 0
+}
+
+// heedDoubt stands by once the directory has passed the proof on. A node that is left without its majority would otherwise believe the other side.
+func (d *Directory) heedDoubt(proof command.Record, p Profile) {
+	id := d.movedSurvivor(p)
+	if _, missed := d.cfg.Liveness.All()[id]; missed && proof.Value == inDoubt && proof.Version != 0 {
+		d.cfg.StandBy(fmt.Errorf("larch recover has been run on n%d's folder, which is now at another address, so this node waits and takes no part; "+
+			"if the cluster goes on from there, empty this node's folder, and if that is a stray copy, stop %s and start this node again", id, p.Addr))
+	}
 }
 
 // isNews reports whether a replica, if there is one, is of a reform that the cache has no range of, and that is later than

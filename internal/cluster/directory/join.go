@@ -101,7 +101,10 @@ func (d *Directory) readmit(p Profile, done func(Welcome, error)) {
 		return
 	}
 	d.vet(p, p.Node, func(err error) {
-		if err != nil {
+		if errors.Is(err, ErrForked) && d.overruled(p) { // it teaches us nothing, but must hear that it was given up: see believe
+			done(d.welcome(p.Node), nil)
+			return
+		} else if err != nil {
 			done(Welcome{}, err)
 			return
 		}
@@ -170,7 +173,20 @@ func (d *Directory) Overlooks(w Welcome) bool {
 	})
 }
 
+// shunnedBy reports whether a welcome is from a later directory, which does not have this node where it is, and lacks a move that ours has decided.
+func (d *Directory) shunnedBy(w Welcome) bool {
+	theirs := NewCache()
+	theirs.applyUnversioned(w.Records...)
+	addr, _ := theirs.Address(d.cfg.Self.ID)
+	return d.laterThanOurs(w.version()) && addr != d.cfg.Self.Addr && theirs.lackedMove(d.Addresses()) != ""
+}
+
 func (d *Directory) believe(w Welcome) {
+	if d.shunnedBy(w) {
+		d.cfg.StandBy(errors.New("larch recover has gone on without this folder, which has seen nodes move since and cannot be told from a stray copy, " +
+			"so this node waits and takes no part; empty its folder, or if it has a range's last replica, start it at the address that larch status gives it"))
+		return
+	}
 	var news []command.Record
 	givenUp := d.givenUp(w.version())
 	for _, rec := range w.Records {

@@ -336,6 +336,9 @@ var bugs = []bug{
 	{name: "outrun-folder-is-heard", edits: []edit{
 		{"cluster/directory/forks.go", "p.History.Lacks(d.cfg.Liveness.Seen(node)) ||", ""},
 	}},
+	{name: "doubt-is-ignored", edits: []edit{
+		{"cluster/directory/forks.go", "proof.Value = inDoubt", ""},
+	}},
 	{name: "restart-forgets-the-original", edits: []edit{
 		{"cluster/directory/sightings.go", "seen.date > reform", "false"},
 	}},

@@ -49,6 +49,8 @@ type Config struct {
 	// OnSuperseded is told that another copy of this folder has run since this one did. The
 	// member then takes part in nothing, and must be stopped. Opened again, it catches up.
 	OnSuperseded func()
+	// OnStandBy is told why the member must take no further part. It is to be stopped, and opened again with that for StandBy.
+	OnStandBy func(error)
 	// StandBy, if set, is why the folder must take no part in its cluster. The Core then never becomes a Member.
 	StandBy error
 }

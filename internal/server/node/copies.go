@@ -24,7 +24,11 @@ const (
 type tenure struct {
 	began     time.Time
 	movedFrom string // where the folder had last run, if the process began at another address
+	standBy   error  // why it is to take no further part
 }
+
+// standingBy ends a run, after which the node only says why it waits.
+type standingBy struct{ error }
 
 // findOriginal returns an error if the node that the folder belongs to is running, at the address that the folder remembers or
 // where the seeds say. We have yet to listen, so that is another process. Whatever is wrong with the folder is left for the store to find.

@@ -98,7 +98,7 @@ func run(parent context.Context, cfg Config, tenure *tenure, startAnew, supersed
 	if copied != nil && superseded {
 		return fmt.Errorf("%w: stop one of the two", copied)
 	}
-	n.standBy = adviseCopy(copied)
+	n.standBy = cmp.Or(tenure.standBy, adviseCopy(copied))
 	if err := n.listen(); err != nil {
 		return err
 	}
@@ -110,7 +110,7 @@ func run(parent context.Context, cfg Config, tenure *tenure, startAnew, supersed
 		MaxConnections: n.limits.redis, Budget: n.budget,
 		MaxAnswerBytes: int(min(cfg.Host.MemoryBytes/answerShare, resp.DefaultMaxAnswerBytes)),
 	})
-	if err := n.open(startAnew, func() { end(errSuperseded) }); err != nil {
+	if err := n.open(startAnew, end); err != nil {
 		n.closeListeners()
 		return err
 	}
@@ -160,7 +160,7 @@ func (n *node) closeListeners() {
 	}
 }
 
-func (n *node) open(startAnew bool, superseded func()) (err error) {
+func (n *node) open(startAnew bool, end func(cause error)) (err error) {
 	cfg, mux := &n.cfg, &peer.Mux{}
 	if err := datadir.MakePrivate(cfg.Dir); err != nil {
 		return err
@@ -180,8 +180,9 @@ func (n *node) open(startAnew bool, superseded func()) (err error) {
 			})
 			return n.network
 		},
-		Date:     func() keyspace.Generation { return keyspace.GenerationAt(time.Now()) },
-		OnMember: n.becomeMember, OnSuperseded: superseded, StandBy: n.standBy,
+		Date:         func() keyspace.Generation { return keyspace.GenerationAt(time.Now()) },
+		OnSuperseded: func() { end(errSuperseded) }, OnStandBy: func(why error) { end(standingBy{why}) },
+		OnMember: n.becomeMember, StandBy: n.standBy,
 	})
 	return err
 }

@@ -47,6 +47,8 @@ func Run(ctx context.Context, cfg Config) error {
 			superseded, startAnew = superseded+1, false
 		case errors.Is(err, errSuperseded):
 			return fmt.Errorf("%w, and seems to be running still: stop one of the two", err)
+		case errors.As(err, new(standingBy)):
+			tenure.standBy, startAnew = err, false
 		case errors.Is(err, datadir.ErrCorrupt) && !startAnew:
 			if err := awaitServedByOthers(ctx, cfg, err); err != nil {
 				return err

@@ -88,7 +88,7 @@ func (l *instance) open() {
 			port.AddrOf, port.Addr, port.Nodes = nodes.Address, m.Addr, nodes
 			return port
 		},
-		OnSuperseded: l.renew,
+		OnSuperseded: l.renew, OnStandBy: l.standBy,
 		OnMember: func(member *core.Member) {
 			if l.process.Alive() {
 				l.member, m.Joined = member, true
@@ -188,6 +188,12 @@ func (l *instance) renew() {
 		m.Kill()
 		l.cluster.After(l.cluster.Between(time.Millisecond, 500*time.Millisecond), m.Start)
 	}
+}
+
+// standBy leaves the machine down. A real process first lets the answers in flight go out.
+func (l *instance) standBy(why error) {
+	l.cluster.Logf("%v stands by: %v", l.machine, why)
+	l.process.After(300*time.Millisecond, l.machine.Kill)
 }
 
 // fatal stops the process, which something restarts after a while, as a service manager would.
