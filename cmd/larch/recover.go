@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"strings"
@@ -38,7 +39,7 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 		return err
 	}
 	plan = c.chosen(plan)
-	if err := c.print(plan, func() { printPlan(plan) }); err != nil || c.DryRun {
+	if err := c.print(plan, func() { printPlan(os.Stdout, plan) }); err != nil || c.DryRun {
 		return err
 	}
 	// A range that comes back may bring others to light, which need the same decision.
@@ -51,9 +52,10 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 			return err
 		}
 		plan = c.chosen(plan)
-		if len(feasible(plan)) > 0 && !c.JSON {
-			fmt.Println("\nThat has brought more ranges to light:")
-			printPlan(plan)
+		if len(feasible(plan)) > 0 {
+			out := map[bool]io.Writer{false: os.Stdout, true: os.Stderr}[c.JSON] // the output is one document
+			fmt.Fprintln(out, "\nThat has brought more ranges to light:")
+			printPlan(out, plan)
 		}
 	}
 	if len(plan) > 0 {
@@ -81,9 +83,9 @@ func (c *recoverCmd) carryOut(ctx context.Context, cluster *adminclient.Client, 
 	return nil
 }
 
-func printPlan(plan []adminclient.Remedy) {
+func printPlan(out io.Writer, plan []adminclient.Remedy) {
 	if len(plan) == 0 {
-		fmt.Println("Every range has a leader. There is nothing to recover.")
+		fmt.Fprintln(out, "Every range has a leader. There is nothing to recover.")
 	}
 	for _, r := range plan {
 		remedy := map[adminclient.Action]string{
@@ -94,7 +96,7 @@ func printPlan(plan []adminclient.Remedy) {
 		if len(r.Waiting) > 0 {
 			remedy = "stop waiting on " + nodeNames(r.Waiting) + "; " + remedy
 		}
-		fmt.Printf("%s\n  state:  %s\n  remedy: %s\n  risk:   %s\n", r.Name(), r.Why, remedy, r.Risk)
+		fmt.Fprintf(out, "%s\n  state:  %s\n  remedy: %s\n  risk:   %s\n", r.Name(), r.Why, remedy, r.Risk)
 	}
 }
 

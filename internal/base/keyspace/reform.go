@@ -41,6 +41,13 @@ func (d *Descriptor) Reformed(node NodeID, store StoreID, least Generation) *Des
 	}
 }
 
+// A Piece is keys that a reformed replica has had since before a split, and cannot keep, since a child that lives on lies in between.
+// It becomes a range of its own.
+type Piece struct {
+	ID RangeID
+	Span
+}
+
 // Reclaims reports whether d proves that another range is no more. A range keeps its
 // first key for life, unless an ancestor is reformed around a replica that missed the split.
 func (d *Descriptor) Reclaims(other *Descriptor) bool {

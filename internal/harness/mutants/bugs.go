@@ -39,7 +39,7 @@ var bugs = []bug{
 	{name: "child-saved-before-parent", edits: []edit{
 		{"storage/statedb/range.go", "child.stage(b, right)", "alone := r.store.newBatch(); child.stage(alone, right); _ = alone.commit()"},
 		{"statemachine/apply/admin.go", "m.event(observe.SplitStaged)", ""},
-		{"storage/statedb/range.go", "\terr := b.commit()\n\tr.mu.Unlock()", "r.mu.Unlock(); r.event(observe.SplitStaged); err := b.commit()"},
+		{"storage/statedb/range.go", "\terr := b.commit()\n\tr.mu.Unlock()\n\tr.store.add", "r.mu.Unlock(); r.event(observe.SplitStaged); err := b.commit(); r.store.add"},
 	}},
 
 	// Durability.
@@ -269,6 +269,9 @@ var bugs = []bug{
 	}},
 	{name: "reform-takes-living-childs-keys", edits: []edit{
 		{"multiraft/host/reform.go", "if end > d.Start &&", "if false &&"},
+	}},
+	{name: "reform-drops-keys-beyond-child", edits: []edit{
+		{"multiraft/host/reform.go", "m.Reform(d, pieces,", "m.Reform(d, nil,"},
 	}},
 	{name: "crash-parts-reform-from-its-log", edits: []edit{
 		{"multiraft/host/lifecycle.go", "orphan != nil && meta.Halted != 0 &&", "orphan != nil && meta.Halted != 0 && !h.flusher.idle() &&"},

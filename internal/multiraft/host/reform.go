@@ -2,6 +2,8 @@ package host
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -31,8 +33,8 @@ func (h *Host) Halt(seen *keyspace.Descriptor, heard []keyspace.NodeID, done fun
 }
 
 // Reform is an operator's decision that a halted replica shall be its range's only member, with whatever its log holds.
-// Acknowledged writes may be lost. If the replica has the key end, it gives up the keys from there on.
-func (h *Host) Reform(id keyspace.RangeID, end string, least keyspace.Generation, done func(error)) {
+// Acknowledged writes may be lost. If the replica has the key end, it gives up the keys from there on, some of them to pieces, which are in order.
+func (h *Host) Reform(id keyspace.RangeID, end string, pieces []keyspace.Piece, least keyspace.Generation, done func(error)) {
 	done = h.later(done)
 	g := h.ranges.group(id)
 	within(g, done, func(r *replica.Replica) {
@@ -40,15 +42,21 @@ func (h *Host) Reform(id keyspace.RangeID, end string, least keyspace.Generation
 			done(replica.ErrNotHalted)
 			return
 		}
+		for _, p := range pieces {
+			if d := r.Range(); end == "" || p.Start < end || !d.Contains(p.Start) || p.End != d.End && (p.End <= p.Start || !d.Contains(p.End)) || h.ranges.group(p.ID) != nil {
+				done(fmt.Errorf("this replica cannot give %v to r%d", p.Span, p.ID))
+				return
+			}
+		}
 		h.cfg.Logger.Warn("reforming a range around this replica alone", "range", id, "keys", r.Range().Span.String())
 		g.stop(func(r *replica.Replica) { r.Retire(0) })
 		g.enter(replacing)
-		g.applier.do(func() error { return g.reformState(end, least, done) })
+		g.applier.do(func() error { return g.reformState(end, pieces, least, done) })
 	})
 }
 
 // reformState runs on the apply worker.
-func (g *group) reformState(end string, least keyspace.Generation, done func(error)) error {
+func (g *group) reformState(end string, pieces []keyspace.Piece, least keyspace.Generation, done func(error)) error {
 	h, m := g.host, g.applier.machine
 	if m == nil {
 		return nil
@@ -63,7 +71,7 @@ func (g *group) reformState(end string, least keyspace.Generation, done func(err
 		g.keepAside(view, "this replica gives up keys that it had kept since before a split")
 	}
 	g.applier.machine = nil
-	return h.startReformed(m, d, g.self, func() {
+	return h.startReformed(m, d, pieces, g, func() {
 		g.post(func() { g.enter(gone) })
 		done(nil)
 	})
@@ -94,22 +102,35 @@ func (h *Host) Recreate(lost *keyspace.Descriptor, least keyspace.Generation, do
 	h.pools.install.Submit(sched.Func(func() {
 		m, err := h.ingest(h.cfg.Store.State.Stage(statedb.Meta{Range: d, Applied: statedb.InitialApplied}))
 		if !h.failed(err) {
-			h.failed(h.startReformed(m, d, 0, func() { in.Cancel(); done(nil) }))
+			h.failed(h.startReformed(m, d, nil, nil, func() { in.Cancel(); done(nil) }))
 		}
 	}))
 }
 
 // startReformed gives a machine a reformed descriptor and, once that is durable, a group. Until then nothing
 // may hear of the new generation, not even the cache of the directory, which is fed as the machine is opened.
-func (h *Host) startReformed(m *apply.Machine, d *keyspace.Descriptor, halted keyspace.ReplicaID, started func()) error {
+// from is the group that had the machine, if any.
+func (h *Host) startReformed(m *apply.Machine, d *keyspace.Descriptor, pieces []keyspace.Piece, from *group, started func()) error {
+	var halted keyspace.ReplicaID
+	if from != nil {
+		halted = from.self
+	}
 	var records []command.Record
 	if d.IsDirectory() {
 		records = h.cfg.Salvage()
 	}
-	if err := m.Reform(d, halted, records); err != nil {
+	children, err := m.Reform(d, pieces, halted, records)
+	if err != nil {
 		return err
 	}
 	open := sched.Func(func() {
+		for _, meta := range slices.Backward(children) { // each is split from the end, so its keys never look free
+			left := *from.desc.Load()
+			left.End = meta.Range.Start
+			if child, err := apply.Open(&h.env, meta); !h.failed(err) {
+				h.register(child, d.Members[0].Replica, raftlog.Normal, &split{from, &left}).start(true, true)
+			}
+		}
 		if m, err := apply.Open(&h.env, *m.Meta()); !h.failed(err) {
 			h.register(m, d.Members[0].Replica, raftlog.Normal, nil).start(true, true)
 			started()

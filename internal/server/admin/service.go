@@ -307,9 +307,14 @@ func (s service) Recover(ctx context.Context, request *adminpb.RecoverRequest) (
 	for i, node := range request.Heard {
 		heard[i] = keyspace.NodeID(node)
 	}
+	var pieces []keyspace.Piece
+	for _, piece := range request.Pieces {
+		p := adminpb.DecodeBounds(piece)
+		pieces = append(pieces, keyspace.Piece{ID: p.ID, Span: p.Span})
+	}
 	step := map[adminpb.RecoverRequest_Step]func(done func(error)){
 		adminpb.RecoverRequest_HALT:     func(done func(error)) { m.Host.Halt(d, heard, done) },
-		adminpb.RecoverRequest_REFORM:   func(done func(error)) { m.Host.Reform(d.ID, d.End, generation, done) },
+		adminpb.RecoverRequest_REFORM:   func(done func(error)) { m.Reform(d.ID, d.End, pieces, generation, done) },
 		adminpb.RecoverRequest_RECREATE: func(done func(error)) { m.Recreate(d, generation, done) },
 	}[request.Step]
 	if step == nil || d == nil {

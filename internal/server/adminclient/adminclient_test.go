@@ -214,6 +214,24 @@ func TestRecoveryPlans(t *testing.T) {
 	}
 }
 
+func TestASurvivorThatMissedSplitsKeepsTheKeysBeyondAChildThatLives(t *testing.T) {
+	var known []*adminpb.Range
+	replicas := []*adminpb.Replica{replicaOf(bounded(2, "", "", 3), 1, 1, 5)}
+	for i, bounds := range []string{"-c", "c-e", "e-g", "g-i", "i-k", "k-m", "m-o", "q-"} { // the directory has missed o-q
+		start, end, _ := strings.Cut(bounds, "-")
+		d := bounded(uint64(2+i), start, end, 3)
+		d.Epoch++
+		if known = append(known, d); start == "c" || start == "i" || start == "m" {
+			replicas = append(replicas, replicaOf(d, 2, 1, 5))
+		}
+	}
+	plan := rosterOf(3, 3).plan(assemble(known, replicas))
+	want := []Label{{4, "e", "i"}, {7, "k", "m"}, {0, "o", ""}}
+	if got := plan[0]; got.End != "c" || !slices.Equal(got.Pieces, want) || len(plan) != 4 {
+		t.Errorf("the plan is %+v", plan)
+	}
+}
+
 func TestALostRangeLeavesItsKeysToChildrenThatTheDirectoryHasMissed(t *testing.T) {
 	led := func(d *adminpb.Range) *adminpb.Replica {
 		r := replicaOf(d, 1, 1, 5)

@@ -65,6 +65,8 @@ type Remedy struct {
 	On     []keyspace.NodeID `json:"on"` // the node that will be its only member
 	// Waiting is the nodes whose replicas wait for the answer to a recovery request, and would do so no longer.
 	Waiting []keyspace.NodeID `json:"waiting,omitempty"`
+	// Pieces are keys that the same replica has beyond a child that lives on. Each becomes a range.
+	Pieces []Label `json:"pieces,omitempty"`
 	// KeptIndex is the end of the best log that is left. Any later entry is lost.
 	KeptIndex uint64 `json:"kept_index"`
 	Risk      string `json:"risk"`
@@ -135,9 +137,9 @@ func (v *view) holds(key string) bool {
 // plan has a remedy for each range that lacks a majority that may vote.
 func (r *roster) plan(views []*view) []Remedy {
 	plan := []Remedy{}
-	for i := 0; i < len(views); i++ {
-		v := views[i]
-		if v.leader != nil || conditionOf(v) == electing {
+	var reclaimed []*view
+	for i, v := range views {
+		if v.leader != nil || conditionOf(v) == electing || slices.Contains(reclaimed, v) {
 			continue
 		}
 		remedy := Remedy{Label: labelOf(v.Range), Why: r.diagnose(v).Why, Action: Nothing, view: v}
@@ -147,7 +149,7 @@ func (r *roster) plan(views []*view) []Remedy {
 			remedy.End = v.endBefore(views[i+1:])
 			r.planRecreation(&remedy, views[:i])
 		} else {
-			i += r.planReform(&remedy, views[i+1:])
+			reclaimed = append(reclaimed, r.planReform(&remedy, views[i+1:])...)
 		}
 		plan = append(plan, remedy)
 	}
@@ -202,9 +204,9 @@ func (v *view) best() *adminpb.Replica {
 	return slices.MaxFunc(v.replicas, func(a, b *adminpb.Replica) int { return cmp.Or(byLog(a, b), cmp.Compare(b.Node, a.Node)) })
 }
 
-// planReform goes on from the best log. If that has missed splits, its range takes back the keys of the
-// children that have no replica left, up to the first that has one. It returns how many of the later ranges those are.
-func (r *roster) planReform(remedy *Remedy, later []*view) (reclaimed int) {
+// planReform goes on from the best log. If that has missed splits, it takes back all keys but those of the
+// children that have a replica left. It returns the other children.
+func (r *roster) planReform(remedy *Remedy, later []*view) (reclaimed []*view) {
 	v := remedy.view
 	best := v.best()
 	remedy.Action, remedy.On, remedy.KeptIndex = Reform, []keyspace.NodeID{keyspace.NodeID(best.Node)}, best.Last
@@ -216,25 +218,52 @@ func (r *roster) planReform(remedy *Remedy, later []*view) (reclaimed int) {
 		}
 	}
 	if isDirectory(v.Range) {
-		return 0
+		return nil
 	}
-	remedy.End = string(best.Range.End)
+	kept := []Label{labelOf(best.Range)}
 	for _, child := range later {
-		if !spanOf(best.Range).Contains(string(child.Start)) {
+		rest, start := &kept[len(kept)-1], string(child.Start)
+		if !spanOf(best.Range).Contains(start) {
 			break
 		}
 		if len(child.replicas) > 0 {
-			remedy.End = string(child.Start)
-			break
+			kept = append(kept[:len(kept)-1], rest.without(spanOf(child.best().Range))...)
+			continue
+		}
+		if !rest.span().Contains(start) { // a replica of an earlier child has its keys
+			continue
 		}
 		if witness, hidden := r.hiddenMember(child); witness != 0 { // it may be serving those keys
 			*remedy = Remedy{Label: labelOf(v.Range), Why: remedy.Why, Action: Nothing, Risk: outOfReach(witness, hidden), view: v}
-			return 0
+			return nil
+		}
+		if start == rest.Start {
+			rest.Range = keyspace.RangeID(child.Id)
 		}
 		remedy.Risk += fmt.Sprintf("; so are those to %s, which has no replica left, and whose keys go back to what that log says", labelOf(child.Range).Name())
-		reclaimed++
+		reclaimed = append(reclaimed, child)
+	}
+	remedy.End, remedy.Pieces = kept[0].End, kept[1:]
+	for _, piece := range remedy.Pieces {
+		remedy.Risk += fmt.Sprintf("; %s will be a range of its own, which keeps that log only up to index %d", piece.Name(), best.Applied)
 	}
 	return reclaimed
+}
+
+func (l Label) span() keyspace.Span { return keyspace.Span{Start: l.Start, End: l.End} }
+
+// without returns what is left of l's keys before a span, and after it. The part after it is of no range yet.
+func (l Label) without(s keyspace.Span) (left []Label) {
+	if !l.span().Overlaps(s) {
+		return []Label{l}
+	}
+	if s.Start > l.Start {
+		left = append(left, Label{l.Range, l.Start, s.Start})
+	}
+	if s.End != "" && l.span().Contains(s.End) {
+		left = append(left, Label{Start: s.End, End: l.End})
+	}
+	return left
 }
 
 // planRecreation deals with a range of which no replica was heard. From behind a cut, a range that is well looks just so.
@@ -244,7 +273,7 @@ func (r *roster) planRecreation(remedy *Remedy, earlier []*view) {
 	unanswered := slices.DeleteFunc(slices.Sorted(maps.Keys(r.absent)), func(node uint32) bool { return r.emptied[node] })
 	switch {
 	case slices.ContainsFunc(earlier, func(parent *view) bool { return parent.holds(remedy.Start) }):
-		remedy.Risk = "a replica of the range that it was split from still has its keys, and that comes first"
+		remedy.Risk = "a replica of the range that it was split from still has its keys, and that comes first; if it is not the one that is kept, they are all lost"
 	case len(unanswered) > 0 || len(r.present) == 0:
 		remedy.Risk = fmt.Sprintf("no replica is left: its keys are lost unless one of its nodes returns; "+
 			"if the disks are gone for good, start %s on empty folders and run larch recover again", names(unanswered))
@@ -304,7 +333,7 @@ func nextGeneration(views []*view, now time.Time) uint32 {
 var errChanged = errors.New("left alone, because its state has changed; run larch recover again")
 
 func (r *roster) apply(ctx context.Context, confirmed, current Remedy, generation uint32) error {
-	if current.Action != confirmed.Action || !slices.Equal(current.On, confirmed.On) || current.KeptIndex < confirmed.KeptIndex {
+	if current.Action != confirmed.Action || !slices.Equal(current.On, confirmed.On) || !slices.Equal(current.Pieces, confirmed.Pieces) || current.KeptIndex < confirmed.KeptIndex {
 		return errChanged
 	}
 	v := current.view
@@ -317,6 +346,9 @@ func (r *roster) apply(ctx context.Context, confirmed, current Remedy, generatio
 			return err
 		}
 		request.Step = adminpb.RecoverRequest_REFORM
+		for _, p := range current.Pieces {
+			request.Pieces = append(request.Pieces, &adminpb.Range{Id: uint64(p.Range), Start: []byte(p.Start), End: []byte(p.End)})
+		}
 	}
 	_, err := ask(ctx, r, uint32(current.On[0]), callTimeout, adminpb.AdminClient.Recover, request)
 	return err

@@ -237,7 +237,7 @@ func labelOf(r *adminpb.Range) Label {
 
 // Name names the range for a person.
 func (l Label) Name() string {
-	switch span := (keyspace.Span{Start: l.Start, End: l.End}); l.Range {
+	switch span := l.span(); l.Range {
 	case 0:
 		return "keys " + span.String()
 	case keyspace.DirectoryRange:

@@ -362,6 +362,22 @@ func (m *Member) Recreate(lost *keyspace.Descriptor, least keyspace.Generation, 
 	})
 }
 
+// Reform is host.Host.Reform. It likewise gives new ids to the pieces that have none.
+func (m *Member) Reform(id keyspace.RangeID, end string, pieces []keyspace.Piece, least keyspace.Generation, done func(error)) {
+	i := slices.IndexFunc(pieces, func(p keyspace.Piece) bool { return p.ID == 0 })
+	if i < 0 {
+		m.Host.Reform(id, end, pieces, least, done)
+		return
+	}
+	m.Directory.NewRangeID(func(child keyspace.RangeID, err error) {
+		if pieces[i].ID = child; err != nil {
+			done(err)
+			return
+		}
+		m.Reform(id, end, pieces, least, done)
+	})
+}
+
 // SetState records an operator's wish that any node be drained, removed or active again.
 func (m *Member) SetState(node keyspace.NodeID, state directory.State, done func(error)) {
 	// A stale cache could show the node in that state already, and nothing would be written.

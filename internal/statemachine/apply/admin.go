@@ -68,19 +68,26 @@ func (m *Machine) split(cmd *entry.AdminCommand) (Effect, error) {
 }
 
 // Reform replaces the range's descriptor outside the log, saves it, and closes the machine. The new one may give up keys at its end.
+// Pieces of those become ranges of their own, with what has been applied to them.
 // It is the operator's last resort, for a range that will not come back by itself. halted is the replica that had the machine, if any.
 //
 // The directory also takes records, unless it has later ones. Their versions, and all from now on, are
 // of the new generation, so that every cache fetches them, whatever it has seen of the abandoned history.
-func (m *Machine) Reform(d *keyspace.Descriptor, halted keyspace.ReplicaID, records []command.Record) error {
+func (m *Machine) Reform(d *keyspace.Descriptor, pieces []keyspace.Piece, halted keyspace.ReplicaID, records []command.Record) ([]statedb.Meta, error) {
 	if d.IsDirectory() {
 		m.meta.Version = max(m.meta.Version, d.Epoch)
 		if err := m.restore(records); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	had := m.meta.Range.Span
 	m.meta.Range, m.meta.Child, m.meta.Halted, m.meta.Estimated = d, 0, halted, m.meta.Estimated || d.Span != had
 	m.Close()
-	return m.trees.SaveFrom(had, &m.meta)
+	children := make([]statedb.Meta, len(pieces))
+	for i, p := range pieces {
+		child := *d
+		child.ID, child.Span, children[i] = p.ID, p.Span, m.meta
+		children[i].Range, children[i].Applied, children[i].Halted = &child, statedb.InitialApplied, 0
+	}
+	return children, m.trees.Divide(had, &m.meta, children)
 }

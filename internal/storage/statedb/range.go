@@ -128,13 +128,10 @@ func (r *Range) IDBytes() int64 {
 }
 
 // Save writes the memtables and a Meta in one batch.
-func (r *Range) Save(meta *Meta) error { return r.SaveFrom(meta.Range.Span, meta) }
-
-// SaveFrom is Save for a range that has had a span, and gives up what the Meta's lacks of it.
-func (r *Range) SaveFrom(span keyspace.Span, meta *Meta) error {
+func (r *Range) Save(meta *Meta) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.assertFollows(meta, span)
+	r.assertFollows(meta, meta.Range.Span)
 	b := r.store.newBatch()
 	r.stage(b, meta)
 	for t := range trees {
@@ -229,10 +226,36 @@ func (r *Range) stageFiles(b *batch) {
 
 // Split saves the range as the left half, and in the same batch makes the right. No file is written.
 func (r *Range) Split(left, right *Meta) (*Range, error) {
-	child, b := r.store.newRange(right.Range.ID), r.store.newBatch()
+	b := r.store.newBatch()
 	r.mu.Lock()
 	r.assertSplit(left, right)
 	r.stage(b, left)
+	child := r.stageChild(b, left, right)
+	err := b.commit()
+	r.mu.Unlock()
+	r.store.add(child)
+	return child, err
+}
+
+// Divide saves a range that has had a span, and gives up what the Meta's lacks of it. In the same batch, it makes new ranges of parts of that.
+func (r *Range) Divide(span keyspace.Span, meta *Meta, parts []Meta) error {
+	b, children := r.store.newBatch(), make([]*Range, len(parts))
+	r.mu.Lock()
+	r.assertFollows(meta, span)
+	r.stage(b, meta)
+	for i := range parts {
+		children[i] = r.stageChild(b, meta, &parts[i])
+	}
+	err := b.commit()
+	r.mu.Unlock()
+	for _, child := range children {
+		r.store.add(child)
+	}
+	return err
+}
+
+func (r *Range) stageChild(b *batch, left, right *Meta) *Range {
+	child := r.store.newRange(right.Range.ID)
 	for t := range trees {
 		tree := &r.trees[t]
 		layers := tree.current()
@@ -252,10 +275,7 @@ func (r *Range) Split(left, right *Meta) (*Range, error) {
 	child.stage(b, right)
 	child.stageFiles(b)
 	r.stageFiles(b)
-	err := b.commit()
-	r.mu.Unlock()
-	r.store.add(child)
-	return child, err
+	return child
 }
 
 // inherit returns a child's layers, each with a reference. It shares its parent's files. What is

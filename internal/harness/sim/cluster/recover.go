@@ -95,21 +95,27 @@ func (f *reform) finish() {
 		f.done(host.ErrNoReplica)
 		return
 	}
-	end, generation := f.firstLivingChild(s.Range), f.c.date()
+	end, pieces := f.sparingLivingChildren(s.Range)
+	generation := f.c.date()
 	f.c.Logf("the operator reforms r%d around %v", f.id, best)
-	best.Do(func(m *core.Member) { m.Host.Reform(f.id, end, generation, f.done) })
+	best.Do(func(m *core.Member) { m.Reform(f.id, end, pieces, generation, f.done) })
 }
 
 // date is keyspace.GenerationAt, for a world in which one reform may follow another within a second.
 func (c *Cluster) date() keyspace.Generation { return keyspace.Generation(c.Now() / time.Millisecond) }
 
-// firstLivingChild returns where the first range begins that was split from d, and of which a replica was heard.
-func (f *reform) firstLivingChild(d *keyspace.Descriptor) string {
+// sparingLivingChildren returns where the first range begins that was split from d, and of which a replica was heard; and the others beyond it.
+func (f *reform) sparingLivingChildren(d *keyspace.Descriptor) (end string, pieces []keyspace.Piece) {
+	end = d.End
 	for _, child := range f.c.Ranges() {
 		living := func(id keyspace.NodeID) bool { _, ok := f.c.Machine(id).Replica(child.ID); return ok }
-		if child.Start > d.Start && d.Contains(child.Start) && slices.ContainsFunc(f.heard, living) {
-			return child.Start
+		switch lives := slices.ContainsFunc(f.heard, living); {
+		case child.Start <= d.Start || !d.Contains(child.Start):
+		case lives && end == d.End:
+			end = child.Start
+		case !lives && end != d.End:
+			pieces = append(pieces, keyspace.Piece{ID: child.ID, Span: child.Span})
 		}
 	}
-	return d.End
+	return end, pieces
 }

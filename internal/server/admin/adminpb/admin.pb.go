@@ -1789,6 +1789,7 @@ type RecoverRequest struct {
 	Range         *Range                 `protobuf:"bytes,4,opt,name=range,proto3" json:"range,omitempty"` // with the bounds that it is to have
 	Heard         []uint32               `protobuf:"varint,5,rep,packed,name=heard,proto3" json:"heard,omitempty"`
 	Generation    uint32                 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
+	Pieces        []*Range               `protobuf:"bytes,7,rep,name=pieces,proto3" json:"pieces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1849,6 +1850,13 @@ func (x *RecoverRequest) GetGeneration() uint32 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *RecoverRequest) GetPieces() []*Range {
+	if x != nil {
+		return x.Pieces
+	}
+	return nil
 }
 
 type RecoverReply struct {
@@ -2337,14 +2345,15 @@ const file_admin_proto_rawDesc = "" +
 	"\x04sums\x18\x04 \x03(\v2!.larch.admin.v1.Verdict.SumsEntryR\x04sums\x1a7\n" +
 	"\tSumsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xf1\x01\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xa0\x02\n" +
 	"\x0eRecoverRequest\x127\n" +
 	"\x04step\x18\x03 \x01(\x0e2#.larch.admin.v1.RecoverRequest.StepR\x04step\x12+\n" +
 	"\x05range\x18\x04 \x01(\v2\x15.larch.admin.v1.RangeR\x05range\x12\x14\n" +
 	"\x05heard\x18\x05 \x03(\rR\x05heard\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x06 \x01(\rR\n" +
-	"generation\"7\n" +
+	"generation\x12-\n" +
+	"\x06pieces\x18\a \x03(\v2\x15.larch.admin.v1.RangeR\x06pieces\"7\n" +
 	"\x04Step\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\b\n" +
 	"\x04HALT\x10\x01\x12\n" +
@@ -2466,44 +2475,45 @@ var file_admin_proto_depIdxs = []int32{
 	32, // 12: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
 	0,  // 13: larch.admin.v1.RecoverRequest.step:type_name -> larch.admin.v1.RecoverRequest.Step
 	10, // 14: larch.admin.v1.RecoverRequest.range:type_name -> larch.admin.v1.Range
-	16, // 15: larch.admin.v1.RecoverReply.replica:type_name -> larch.admin.v1.Replica
-	29, // 16: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
-	33, // 17: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
-	9,  // 18: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
-	34, // 19: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
-	1,  // 20: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
-	4,  // 21: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
-	5,  // 22: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
-	7,  // 23: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
-	1,  // 24: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.Empty
-	14, // 25: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
-	1,  // 26: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
-	20, // 27: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
-	22, // 28: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
-	25, // 29: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoverRequest
-	27, // 30: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
-	1,  // 31: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
-	30, // 32: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
-	2,  // 33: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
-	3,  // 34: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
-	1,  // 35: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
-	1,  // 36: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
-	8,  // 37: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
-	12, // 38: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
-	15, // 39: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
-	17, // 40: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
-	21, // 41: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
-	23, // 42: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
-	26, // 43: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.RecoverReply
-	1,  // 44: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.Empty
-	28, // 45: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
-	31, // 46: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
-	6,  // 47: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
-	34, // [34:48] is the sub-list for method output_type
-	20, // [20:34] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	10, // 15: larch.admin.v1.RecoverRequest.pieces:type_name -> larch.admin.v1.Range
+	16, // 16: larch.admin.v1.RecoverReply.replica:type_name -> larch.admin.v1.Replica
+	29, // 17: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
+	33, // 18: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
+	9,  // 19: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
+	34, // 20: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
+	1,  // 21: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
+	4,  // 22: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
+	5,  // 23: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
+	7,  // 24: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
+	1,  // 25: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.Empty
+	14, // 26: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
+	1,  // 27: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
+	20, // 28: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
+	22, // 29: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
+	25, // 30: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoverRequest
+	27, // 31: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
+	1,  // 32: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
+	30, // 33: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
+	2,  // 34: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
+	3,  // 35: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
+	1,  // 36: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
+	1,  // 37: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
+	8,  // 38: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
+	12, // 39: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
+	15, // 40: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
+	17, // 41: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
+	21, // 42: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
+	23, // 43: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
+	26, // 44: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.RecoverReply
+	1,  // 45: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.Empty
+	28, // 46: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
+	31, // 47: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
+	6,  // 48: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
+	35, // [35:49] is the sub-list for method output_type
+	21, // [21:35] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
