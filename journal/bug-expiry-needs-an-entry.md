@@ -1,16 +1,20 @@
-# Open: a hold is seen late while its range is slow to write
+# A hold was seen late while its range was slow to write
 
-**This is open.** Scenario `known-issue-expiry-needs-an-entry` shows it, and is expected to fail. A hold is late, and never early.
-
-**How it shows.** With every sync 0.8 s slow, reads showed holds up to 2.2 s past their ttl, while `status` had no problem. While a range's writes stall altogether, its reads show a hold until they go on.
+**How it showed.** With every sync 0.8 s slow, reads showed holds up to 2.2 s past their ttl, while `status` had no problem. While a range's writes stalled altogether, its reads showed a hold until they went on.
 
 **Found by.** The promise check.
 
-**Cause.** A hold that has been seen expired must stay so under any later leader. So it expires only by an entry, which may wait for the one before it, and then for its own syncs.
-The [refund of a long margin](bug-slow-spell-lengthens-holds.md) is an entry too. It is lost if the hold is extended or goes to a child first, or if the next leader has restarted, and that hold is late by up to 10 s.
+**Cause.** A hold that has been seen expired must stay so under any later leader. So it expires only by an entry, which may wait for the one before it, and then for its own syncs. Reads did not wait for that.
 
-**Tried.** The clock now [regains what it loses in a stall](bug-hiccups-add-up-in-holds.md), and the entry is due by the last stamp's time, not by when that was applied. That brought 3.8 s down to 2.2, and with syncs of 0.45 s
-all holds are on time.
+**Fix.** A read that would show a hold which was 400 ms overdue when the read arrived now waits for the next entries, and is refused after 3 s (`apply/read.go`, `host/applier.go`). The row says when its first hold is due,
+so other reads look at no holds. While [a long margin](bug-slow-spell-lengthens-holds.md) has been awaiting its refund for 400 ms, a hold that is due within 10 s counts as overdue too.
 
-**Not tried.** Having reads wait while an expiry is overdue. That is the only way to bound it, and a range that cannot write, as when its disks are full or hung, would then serve no reads either.
-Finding the reads of just the keys concerned would put a look at their holds on every read's path.
+**Test.** Scenario `overdue-hold`, which catches the mutant `overdue-hold-shown`; `TestReadsOfABusyKeyOnSlowDisksAreAnsweredAndShowNoHoldLate`; `TestAScanDoesNotShowAnOverdueHold`.
+In `hold-after-slow-disks` and `outage-is-counted`, two reads that had shown a late hold now wait, and see it expired.
+
+**Cost.** Availability. A range that can commit nothing refuses reads of the keys with overdue holds, and any scan or export that reaches one. Its other keys are read as before. Full disks still take the entry
+that expires a hold, unless not a byte is free. A read of a key that has holds takes one more reading of the clock.
+
+**Tried and failed.** Without the rule for refunds, a short hold on disks that took 0.9 s was still shown 2.04 s late. With it the worst was under 1.5 s.
+
+**What is left.** [A refund that is lost](bug-lost-refund.md).

@@ -17,4 +17,4 @@ nothing has changed, and the rest keep real time. The hold above now ends 0.4 s 
 **Tried and failed.** Regaining whole tenths of a second, the grain of expiries, still lost half of one at each stall. And time that was carried over to a later stamp was at first counted twice in cluster time, which leapt at each stall.
 
 **What is left.** If over 1 MiB of entries or 256 KiB of names have waited, the time is lost as before. Longer margins keep that small on a range that is always slow.
-A hold still expires by an entry, which may wait for two syncs. With every sync 0.8 s slow, holds were seen up to 2.2 s past their ttl, where it had been 3.8.
+A hold still expires by an entry, which may wait for two syncs. With every sync 0.8 s slow, holds were seen up to 2.2 s past their ttl, where it had been 3.8. [Reads now wait](bug-expiry-needs-an-entry.md) for that entry.

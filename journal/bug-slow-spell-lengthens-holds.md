@@ -18,4 +18,4 @@ keep the refunds too, in case they come to lead. A hold names the entry that las
 
 **Not tried.** A lower bound on margins. A range whose entries wait for longer than that would lose time, and every live hold would be late by the loss.
 
-**What is left** is [a known issue](bug-expiry-needs-an-entry.md). A refund is lost if the key goes to a child first, if the hold is extended first, or if the next leader has restarted meanwhile. That hold is late by up to its margin.
+**What is left** is [a known issue](bug-lost-refund.md). A refund is lost if the key goes to a child first, if the hold is extended first, or if the next leader has restarted meanwhile. That hold is late by up to its margin.

@@ -177,6 +177,9 @@ var bugs = []bug{
 	{name: "idle-clock-not-recorded", edits: []edit{
 		{"statemachine/apply/machine.go", "recordPeriod = time.Second", "recordPeriod = time.Hour"},
 	}},
+	{name: "overdue-hold-shown", edits: []edit{
+		{"statemachine/apply/read.go", "if overdue && err == nil {", "if overdue && false {"},
+	}},
 	{name: "child-clock-starts-anew", edits: []edit{
 		{"multiraft/host/applier.go", "child.handover = w.Clock", ""},
 	}},

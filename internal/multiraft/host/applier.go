@@ -1,8 +1,10 @@
 package host
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -29,6 +31,8 @@ type applier struct {
 	machine   *apply.Machine // nil once erased, or after a failure
 	spare     []job
 	read      []readindex.Read
+	overdue   []job  // reads that wait for an entry to expire a hold
+	rereadSet bool   // an alarm will try those again
 	saveSet   bool   // an alarm will save the machine
 	announced uint64 // the saved index that the flusher knows of
 
@@ -42,9 +46,14 @@ type applier struct {
 
 // job is committed entries, a read that the cache could not answer, or a task.
 type job struct {
-	work *replica.Work
-	read readindex.Read
-	task func() error
+	work  *replica.Work
+	read  readindex.Read
+	began time.Duration // of the read
+	task  func() error
+}
+
+func (a *applier) queueRead(read readindex.Read) {
+	a.queue(job{read: read, began: a.group.host.cfg.Runtime.Now()})
 }
 
 func (a *applier) queue(j job) {
@@ -101,7 +110,7 @@ func (a *applier) run() {
 		case j.task != nil:
 			err = j.task()
 		default:
-			err = a.answer(j.read)
+			err = a.answer(j)
 		}
 		if err == nil && a.machine != nil {
 			err = a.tidy()
@@ -114,17 +123,21 @@ func (a *applier) run() {
 	a.read, a.spare = emptied(a.read), emptied(jobs)
 }
 
-func (a *applier) answer(read readindex.Read) error {
-	g, call := a.group, read.Call
+func (a *applier) answer(j job) error {
+	g, read, call := a.group, j.read, j.read.Call
 	if !g.stillReads(read.State) { // only this worker changes the state, so it can ask beforehand
 		g.Reroute([]*command.Call{call})
 		return nil
 	}
 	call.Status = command.Redirect
 	if a.machine != nil {
-		if err := a.machine.Read(call); err != nil {
+		if err := a.machine.Read(call, j.began); err != nil {
 			return err
 		}
+	}
+	if call.Status == command.Unavailable {
+		a.awaitExpiry(j)
+		return nil
 	}
 	g.release(call)
 	if call.Status == command.Done {
@@ -133,6 +146,37 @@ func (a *applier) answer(read readindex.Read) error {
 		g.host.reroute(g, call)
 	}
 	return nil
+}
+
+// awaitExpiry keeps a read until the next entries have been applied, or refuses it. A new
+// copy would begin later, and on a slow range a busy key always has some hold that is overdue.
+func (a *applier) awaitExpiry(j job) {
+	const limit, period = 3 * time.Second, 250 * time.Millisecond
+	h := a.group.host
+	now := h.cfg.Runtime.Now()
+	if now > j.began+limit || j.read.Call.PastDeadline(h.cfg.Clock) {
+		a.group.Refuse([]*command.Call{j.read.Call}, command.Unavailable)
+		return
+	}
+	a.overdue = append(a.overdue, j)
+	if !a.rereadSet {
+		a.rereadSet = true
+		h.wheel.At(now+period, sched.Func(func() {
+			a.do(func() error {
+				a.rereadSet = false
+				return a.reread()
+			})
+		}))
+	}
+}
+
+func (a *applier) reread() (err error) {
+	jobs := a.overdue
+	a.overdue = nil
+	for _, j := range jobs {
+		err = cmp.Or(err, a.answer(j))
+	}
+	return err
 }
 
 // work applies committed entries, if there is still a machine to apply them to.
@@ -175,7 +219,7 @@ func (a *applier) apply(w *replica.Work, entries []*pb.Entry) error {
 	w.Due, w.Refunds, w.AppliedAt, w.Proposals = a.machine.Due(), a.machine.TakeRefunds(), h.cfg.Runtime.Now(), nil
 	a.showProgress()
 	g.applied(w)
-	return nil
+	return a.reread()
 }
 
 func (a *applier) carryOut(w *replica.Work, e *pb.Entry, effect apply.Effect) {

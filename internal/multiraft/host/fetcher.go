@@ -64,7 +64,7 @@ func (c *coldRead) Answer(*command.Call) {
 	c.group, c.state, c.call = nil, nil, nil
 	spareColdReads.Put(c)
 	if status == command.Done && !found {
-		g.applier.queue(job{read: readindex.Read{Call: call, State: r.ReadState}})
+		g.applier.queueRead(readindex.Read{Call: call, State: r.ReadState})
 		return
 	}
 	g.release(call)

@@ -108,7 +108,7 @@ func (g *group) serve(c *command.Call) readindex.Read {
 	case outcome == apply.NeedsDisk:
 		return g.readCold(c, r)
 	case mayRead && !writes:
-		g.applier.queue(job{read: readindex.Read{Call: c, State: r.ReadState}})
+		g.applier.queueRead(readindex.Read{Call: c, State: r.ReadState})
 	case mayRead && c.Credential.Given():
 		c.Caller = &unvouchedWrite{g, c.Caller}
 		return readindex.Read{Call: c, State: r.ReadState}

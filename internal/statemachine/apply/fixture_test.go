@@ -154,7 +154,7 @@ func (n *node) sendTo(m *Machine, q command.Request) command.Reply {
 	if q.Writes() {
 		n.commit(m, entry.AppendWrites(nil, n.stamp(m), calls), calls)
 	} else {
-		must(n.t, m.Read(calls[0]))
+		must(n.t, m.Read(calls[0], -time.Hour)) // so long ago that no hold is overdue
 	}
 	return calls[0].Reply
 }

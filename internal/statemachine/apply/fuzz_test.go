@@ -72,7 +72,7 @@ func (s *subject) run(q command.Request) []byte {
 		_, err := s.Apply(raftlog.NewEntry(id, false, data), calls)
 		s.must(err)
 	} else {
-		s.must(s.Read(call))
+		s.must(s.Read(call, 0))
 	}
 	if call.Status == command.Done && len(call.Results) != len(q.Commands) {
 		s.Fatalf("%+v got %+v", q, call.Results)
@@ -129,7 +129,7 @@ func FuzzRequests(f *testing.F) {
 			restless.reopen()
 
 			stock := &command.Call{Request: command.Request{Key: q.Key, Commands: []c{{Op: command.StockGet}}}}
-			steady.must(steady.Read(stock))
+			steady.must(steady.Read(stock, 0))
 			if stock.Results[0].Held < 0 || stock.Results[0].Held > stock.Results[0].N {
 				t.Fatalf("%+v left %+v", q, stock.Results[0])
 			}
@@ -170,7 +170,7 @@ func FuzzSnapshot(f *testing.F) {
 			return
 		}
 		for _, op := range []command.Op{command.Scan, command.Holds, command.Get} {
-			m.Read(&command.Call{Request: command.Request{Key: "k", Commands: []command.Command{{Op: op, N: 100}}}})
+			m.Read(&command.Call{Request: command.Request{Key: "k", Commands: []command.Command{{Op: op, N: 100}}}}, 0)
 		}
 		data := entry.AppendWrites(nil, entry.Stamp{Elapsed: time.Hour, Window: fuzzWindow}, nil)
 		m.Apply(raftlog.NewEntry(raftlog.EntryID{Index: meta.Applied.Index + 1, Term: meta.Applied.Term}, false, data), nil)

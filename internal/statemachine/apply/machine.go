@@ -69,6 +69,7 @@ type Machine struct {
 	tokenAt  time.Duration // by the range's clock, no token has a later timestamp
 
 	refunds []entry.Refund // see TakeRefunds
+	lentAt  time.Duration  // the local time at which the last became due
 
 	name, payload []byte // scratch
 	replayed      command.Call
@@ -85,10 +86,11 @@ func Open(env *Env, meta statedb.Meta) (*Machine, error) {
 
 func newMachine(env *Env, meta statedb.Meta, trees *statedb.Range, owner rowcache.Owner) *Machine {
 	m := &Machine{env: env, meta: meta, saved: meta.Applied.Index, trees: trees, clockAt: env.Runtime.Now(), tokenAt: meta.Clock + entry.MaxMargin}
-	m.meta.Expiries, m.runsFrom = slices.Clone(meta.Expiries), m.clockAt
+	m.meta.Expiries, m.runsFrom, m.lentAt = slices.Clone(meta.Expiries), m.clockAt, math.MinInt64
 	m.holds, m.dedup = holds.NewIndex(trees, &m.meta), dedup.NewTable(trees, &m.meta)
 	m.shared = &Shared{env: env, trees: trees, owner: owner}
 	m.shared.clock.Store(int64(meta.Clock))
+	m.shared.origin.Store(math.MaxInt64 / 2) // no read comes before the first Backdate
 	m.shared.current.Store(&interval{desc: meta.Range})
 	return m
 }
@@ -172,7 +174,17 @@ func (m *Machine) advanceTime(s entry.Stamp) {
 }
 
 // Backdate says from what local time the next stamp may count. The clock ran on while the last one waited to be applied.
-func (m *Machine) Backdate(at time.Duration) { m.runsFrom = at }
+func (m *Machine) Backdate(at time.Duration) {
+	m.runsFrom = at
+	m.shared.origin.Store(int64(at - m.meta.Clock))
+	if len(m.refunds) > 0 {
+		m.lentAt = m.env.Runtime.Now()
+	}
+	if at >= m.lentAt { // so the entry that was stamped then has brought all the refunds
+		at = math.MaxInt64
+	}
+	m.shared.refundedTo.Store(int64(at))
+}
 
 // recordPeriod is how often an idle range records its clock while a hold is live; for ids it is ten times as long. If all
 // its machines reboot, they have lost what was not recorded. A node's ranges all do it at once, and so share frames and syncs.

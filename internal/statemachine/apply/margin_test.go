@@ -36,6 +36,19 @@ func TestMillisLeftAllowsForTheLastEntrysWait(t *testing.T) {
 	}
 }
 
+func TestAScanDoesNotShowAnOverdueHold(t *testing.T) {
+	n := newNode(t, 1<<20)
+	n.commitLate(0, command.Command{Op: command.StockAdd, N: 5, ID: "a"}, command.Command{Op: command.Reserve, N: 1, M: 1000, ID: "h"})
+	m := n.owner("k")
+	m.Backdate(time.Hour)
+	for began, want := range map[time.Duration]command.Status{time.Second: command.Done, 2 * time.Second: command.Unavailable} {
+		call := &command.Call{Request: n.request("a", command.Command{Op: command.Scan, N: 10})}
+		if must(t, m.Read(call, time.Hour+began)); call.Status != want {
+			t.Errorf("%v after a hold of a second, a scan ended %v", began, call.Status)
+		}
+	}
+}
+
 func TestAnIDIsRememberedForItsWindowBeyondItsMargin(t *testing.T) {
 	n := newNode(t, 1<<20)
 	add := command.Command{Op: command.StockAdd, N: 5, ID: "a"}

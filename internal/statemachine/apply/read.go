@@ -3,6 +3,7 @@ package apply
 import (
 	"errors"
 	"strings"
+	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -14,27 +15,54 @@ import (
 // Read gives a call of reads its Status and Results from the applied state,
 // checking the range's bounds as it does. Whether that state is recent enough
 // to be shown is for the caller to establish.
-func (m *Machine) Read(call *command.Call) error {
+//
+// Only an entry can expire a hold, or a later leader might show it again. So a call that would show one which was
+// overdue when it began, by local time, ends Unavailable. It may be tried again after the next entry.
+func (m *Machine) Read(call *command.Call, began time.Duration) (err error) {
 	call.Status, call.Results = command.Done, call.Results[:0]
 	if !m.owns(call) {
 		call.Status = command.Redirect
 		return nil
 	}
 	var result command.Result
-	var err error
 	switch c := &call.Commands[0]; c.Op {
 	case command.Scan:
-		result, err = m.scan(call.Key, c)
+		result, err = m.scan(call.Key, c, began)
 	case command.Holds:
-		result, err = m.listHolds(call.Key, c)
+		result, err = m.listHolds(call.Key, c, began)
 	case command.Lookup:
 		result, err = m.lookUp(call.Key)
 	default:
-		row, err := m.row(call.Key)
-		call.Results = readRow(call.Results, call.Commands, row)
-		return err
+		var row rules.Row
+		if row, err = m.shownRow(call.Key, began); err == nil {
+			call.Results = readRow(call.Results, call.Commands, row)
+			return nil
+		}
+	}
+	if errors.Is(err, errOverdue) {
+		call.Status = command.Unavailable
+		return nil
 	}
 	call.Results = append(call.Results, result)
+	return err
+}
+
+var errOverdue = errors.New("a hold should have expired")
+
+// shownRow is row, for a read that began at a local time.
+func (m *Machine) shownRow(key string, began time.Duration) (rules.Row, error) {
+	row, err := m.row(key)
+	if err != nil {
+		return row, err
+	}
+	return row, m.checkOverdue(key, row, began)
+}
+
+func (m *Machine) checkOverdue(key string, row rules.Row, began time.Duration) error {
+	overdue, err := m.holds.ExpiresBefore(key, row, m.shared.overdue(began))
+	if overdue && err == nil {
+		return errOverdue
+	}
 	return err
 }
 
@@ -65,7 +93,7 @@ func (p *page) add(item command.Item) bool {
 // Each takes a search of the ids, for which the range's writes must wait.
 const maxSettled = 256
 
-func (m *Machine) scan(start string, c *command.Command) (command.Result, error) {
+func (m *Machine) scan(start string, c *command.Command, began time.Duration) (command.Result, error) {
 	d := m.meta.Range
 	span := keyspace.Span{Start: start, End: c.End}
 	beyond := d.End != "" && (c.End == "" || c.End > d.End)
@@ -77,7 +105,7 @@ func (m *Machine) scan(start string, c *command.Command) (command.Result, error)
 	err := m.trees.Scan(statedb.Rows, statedb.Rows.Bounds(span), func(key, value []byte) bool {
 		p.Value = string(key)
 		row, err := rules.DecodeRow(value)
-		if _, settled := holds.Settled(row, m.meta.Clock); !settled {
+		if _, settled := holds.Settled(row, max(m.meta.Clock, m.shared.overdue(began))); !settled {
 			searches++
 		}
 		if searches > maxSettled {
@@ -86,6 +114,9 @@ func (m *Machine) scan(start string, c *command.Command) (command.Result, error)
 		}
 		if err == nil {
 			row, err = m.settle(p.Value, row)
+		}
+		if err == nil {
+			err = m.checkOverdue(p.Value, row, began)
 		}
 		failure = err
 		return err == nil && p.add(command.Item{Key: p.Value, Stock: row.Kind == rules.Stock, Value: row.Value, N: row.OnHand, M: row.Held})
@@ -102,8 +133,8 @@ func (m *Machine) scan(start string, c *command.Command) (command.Result, error)
 // maxListed is how many of a key's ids one page of its holds looks through. Most may have ended.
 const maxListed = 2 * command.MaxPageItems
 
-func (m *Machine) listHolds(key string, c *command.Command) (command.Result, error) {
-	row, err := m.row(key)
+func (m *Machine) listHolds(key string, c *command.Command, began time.Duration) (command.Result, error) {
+	row, err := m.shownRow(key, began)
 	if err != nil || row.Kind == rules.Plain {
 		return command.Result{Code: command.WrongType}, err
 	}

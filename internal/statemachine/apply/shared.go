@@ -32,6 +32,10 @@ type Shared struct {
 	owner   rowcache.Owner
 	clock   atomic.Int64             // the range's, which advances before an entry's writes are made
 	current atomic.Pointer[interval] // nil once the machine is closed
+
+	// These are local times; see Machine.Backdate.
+	origin     atomic.Int64 // at which the range's clock, run on from its last stamp, would have read zero
+	refundedTo atomic.Int64 // a hold that was timed since may have a long margin that it does not need
 }
 
 // interval is the time from one save to the next, in which the saved rows stand still.
@@ -87,7 +91,7 @@ type Outcome uint8
 const (
 	Found        Outcome = iota
 	NeedsDisk            // it was not to wait
-	NeedsMachine         // the row is changing, or some of its holds have expired
+	NeedsMachine         // the row is changing, or some of its holds have expired, or should have
 )
 
 // Read answers a call of reads OfOneRow from the applied state, if it can. wait says whether it may wait for the disk.
@@ -99,11 +103,23 @@ func (s *Shared) Read(call *command.Call, wait bool) (Outcome, error) {
 		return outcome, err
 	}
 	row, settled := holds.Settled(row, clock)
-	if !settled {
+	if !settled || row.Held > 0 && row.Due < s.overdue(s.env.Runtime.Now()) {
 		return NeedsMachine, nil
 	}
 	call.Results = readRow(call.Results[:0], call.Commands, row)
 	return Found, nil
+}
+
+// expiryGrace is for how long past its expiry a read may show a hold. The entry that expires it normally takes half as long.
+const expiryGrace = 400 * time.Millisecond
+
+// overdue returns the time, by the range's clock, before which a read that began at a local time must show no hold to expire.
+func (s *Shared) overdue(began time.Duration) time.Duration {
+	overdue := began - expiryGrace - time.Duration(s.origin.Load())
+	if began-expiryGrace > time.Duration(s.refundedTo.Load()) {
+		overdue += entry.MaxMargin
+	}
+	return overdue
 }
 
 // Fetch returns a key's applied row, as it was last settled, and leaves it in the cache.

@@ -108,6 +108,19 @@ func (x *Index) Settle(key string, row rules.Row) (rules.Row, error) {
 	return row, err
 }
 
+// ExpiresBefore reports whether a settled row counts a hold that expires before a time.
+func (x *Index) ExpiresBefore(key string, row rules.Row, t time.Duration) (expires bool, err error) {
+	if expires = row.Held > 0 && row.Due < t; !expires || !row.Indexed {
+		return expires, nil
+	}
+	err = x.trees.Scan(statedb.IDs, statedb.ExpiryBounds(key, row.Due), func(_, value []byte) bool { // Due may be too early
+		expiry, _ := readQuantity(value)
+		expires = expiry < t
+		return false
+	})
+	return expires, err
+}
+
 func readQuantity(value []byte) (expiry time.Duration, quantity int64) {
 	expiry, rest := statedb.SplitTimestamp(value)
 	r := wire.Read(rest)
