@@ -36,4 +36,4 @@ These were suspected while the bugs were mended, by reading. None has been repro
 | With more nodes than replicas, a node that is suspended with most of its neighbours can [apply a write again](bug-client-sleeps-in-turn.md) | Staged, and mended among neighbours. [Distant nodes](bug-distant-nodes-sleep-in-turn.md) are left. |
 | Leaders go on sending entries to a follower whose disk is full: 5.5 MB a second was seen on an idle cluster | Not examined |
 | A blocked standard error stops the check of health, which logs | Not examined |
-| The holder of a token who takes every gRPC place keeps an admin from revoking it | Not examined |
+| The holder of a token who takes every gRPC place keeps an admin from revoking it | [Reproduced, and mended](bug-token-keeps-admin-out.md) |

@@ -17,9 +17,11 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/harness/devcluster"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 	"github.com/larchkv/larch/internal/server/adminclient"
 	"github.com/larchkv/larch/internal/server/auth"
+	larchpb "github.com/larchkv/larch/proto"
 )
 
 // offer shows a token to the second node by gRPC and by Redis, and returns the first word of each answer.
@@ -235,4 +237,27 @@ func TestACallWhoseBodyComesAfterARevocationIsRefused(t *testing.T) {
 	if err := call.RecvMsg(&adminpb.Summary{}); status.Code(err) != codes.Unauthenticated {
 		t.Errorf("it was answered %v", err)
 	}
+}
+
+func TestATokenThatHasTakenEveryPlaceCanBeRevoked(t *testing.T) {
+	t.Parallel()
+	const places = 126
+	c := startSecureAs(t, devcluster.Config{Nodes: 1, Binary: withOpenFiles(t, 1024)}, 1)
+	token, n := c.token("hog --role read"), c.Node(0)
+	connect := func() error {
+		conn, err := grpc.NewClient(n.Addr, adminclient.Credentials(c.tls(c.ca), token)...)
+		must(t, err)
+		if _, err = larchpb.NewLarchClient(conn).Topology(bounded(t), &larchpb.TopologyRequest{}); err != nil {
+			conn.Close()
+		}
+		t.Cleanup(func() { conn.Close() })
+		return err
+	}
+	for range places {
+		eventually(t, connect)
+	}
+	if connect() == nil {
+		t.Fatal("a token has one place too many")
+	}
+	c.verb("token revoke hog --certs " + c.admin).prints("Revoked")
 }

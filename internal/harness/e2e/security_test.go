@@ -42,12 +42,17 @@ func startSecure(t *testing.T) secureCluster { return startSecureOf(t, 3) }
 func startSecureOf(t *testing.T, nodes int) secureCluster { return startSecureWith(t, nodes, nodes) }
 
 func startSecureWith(t *testing.T, nodes, replicas int) secureCluster {
+	return startSecureAs(t, devcluster.Config{Nodes: nodes}, replicas)
+}
+
+func startSecureAs(t *testing.T, cfg devcluster.Config, replicas int) secureCluster {
 	dir := t.TempDir()
 	c := secureCluster{ca: filepath.Join(dir, "ca"), node: filepath.Join(dir, "node"), admin: filepath.Join(dir, "admin")}
 	larch(t, "", "cert", "ca", "--ca", c.ca).prints()
 	larch(t, "", "cert", "node", "--ca", c.ca, "--out", c.node, "127.0.0.1").prints()
 	larch(t, "", "cert", "admin", "--ca", c.ca, "--out", c.admin, "ann").prints()
-	c.cluster = &cluster{t: t, Cluster: devtest.Launch(t, devcluster.Config{Nodes: nodes, Certs: c.node})}
+	cfg.Certs = c.node
+	c.cluster = &cluster{t: t, Cluster: devtest.Launch(t, cfg)}
 	c.verb("init --certs " + c.admin).fails("only a node's certificate")
 	c.verb(fmt.Sprint("init --replicas ", replicas, " --certs ", c.node)).prints("Initialized")
 	must(t, c.Init(bounded(t)))

@@ -18,13 +18,15 @@ type Limits struct {
 	Strangers int
 	// Clients are what the two listeners yield, together. Any more are closed.
 	Clients int
+	// Spare places are for gRPC once those are taken, so that no client can keep out the operator who would revoke its token: see Spare.
+	Spare int
 }
 
 // StreamPrefix is the first byte of a connection from the Go client. It differs from that of HTTP/2, of TLS and of a peer's greeting.
 const StreamPrefix = 's'
 
 // DefaultLimits suit a process with plenty of file descriptors.
-var DefaultLimits = Limits{Strangers: 2048, Clients: 10_000}
+var DefaultLimits = Limits{Strangers: 2048, Clients: 10_000, Spare: 64}
 
 // Port lets peers, the Go client's streams and gRPC share one address. Connections from
 // peers go to the Network that was started on it; until there is one they are refused.
@@ -33,6 +35,7 @@ type Port struct {
 	network       atomic.Pointer[Network]
 	streams, grpc chan net.Conn
 	clients       chan struct{} // a semaphore
+	spares        spares
 	closed        chan struct{}
 	once          sync.Once
 
@@ -43,7 +46,7 @@ type Port struct {
 func Split(l net.Listener, limits Limits) *Port {
 	p := &Port{
 		inner: l, streams: make(chan net.Conn), grpc: make(chan net.Conn),
-		clients: make(chan struct{}, limits.Clients), closed: make(chan struct{}),
+		clients: make(chan struct{}, limits.Clients), spares: spares{limit: limits.Spare}, closed: make(chan struct{}),
 	}
 	go p.run(make([]*stranger, limits.Strangers))
 	return p
@@ -126,19 +129,23 @@ func (p *Port) sort(conn net.Conn, known func()) {
 		return
 	}
 	conn.SetDeadline(time.Time{})
-	select {
-	case p.clients <- struct{}{}:
-	default:
-		p.turnedAway.Add(1)
-		conn.Close()
-		return
-	}
-	sorted := p.grpc
+	c, sorted := &client{Conn: conn, unread: first}, p.grpc
 	if first[0] == StreamPrefix {
 		sorted = p.streams
 	}
 	select {
-	case sorted <- &client{Conn: conn, unread: first, leave: sync.OnceFunc(func() { <-p.clients })}:
+	case p.clients <- struct{}{}:
+		c.leave = sync.OnceFunc(func() { <-p.clients })
+	default:
+		c.spare = &Spare{port: p, conn: conn}
+		if c.leave = c.spare.leave; sorted == p.streams || !p.spares.take(c.spare) {
+			p.turnedAway.Add(1)
+			conn.Close()
+			return
+		}
+	}
+	select {
+	case sorted <- c:
 	case <-p.closed:
 		conn.Close()
 	}
@@ -166,6 +173,7 @@ type client struct {
 	net.Conn
 	unread []byte
 	leave  func()
+	spare  *Spare // nil if it has an ordinary place
 }
 
 func (c *client) Close() error {

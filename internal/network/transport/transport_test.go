@@ -466,3 +466,35 @@ func FuzzFrames(f *testing.F) {
 		}
 	})
 }
+
+// from is a connection from a host.
+type from struct {
+	net.Conn
+	host   byte
+	closed bool
+}
+
+func (f *from) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(10, 0, 0, f.host)} }
+func (f *from) Close() error         { f.closed = true; return nil }
+
+func TestAFloodDisplacesOnlyItsOwnFromTheSparePlaces(t *testing.T) {
+	p := &Port{spares: spares{limit: 4}}
+	come := func(host byte) (*from, *Spare) {
+		conn := &from{host: host}
+		s := &Spare{port: p, conn: conn}
+		if !p.spares.take(s) {
+			t.Fatal("it was given no place")
+		}
+		return conn, s
+	}
+	elsewhere, _ := come(1)
+	operator, place := come(2)
+	place.Keep()
+	first, _ := come(2)
+	for range 100 {
+		come(2)
+	}
+	if elsewhere.closed || operator.closed || !first.closed || len(p.spares.taken) != 4 {
+		t.Errorf("closed: another host's %v, an operator's %v, the flood's first %v; %d are open", elsewhere.closed, operator.closed, first.closed, len(p.spares.taken))
+	}
+}

@@ -40,6 +40,7 @@ type Listing struct {
 	Timeout    time.Duration      // for each page
 	Deadline   time.Duration      // as in a Call
 	Credential command.Credential // likewise
+	Impatient  bool               // likewise
 	// MaxReplyBytes is the bytes shared by all pages that have yet to be yielded. The caller may lower it by what it keeps.
 	MaxReplyBytes int
 
@@ -96,6 +97,7 @@ func (l *Listing) ask() {
 		p := &page{done: make(chan struct{})}
 		p.Key, p.Commands, p.Caller, p.Deadline, p.Credential = key, []command.Command{l.Command}, p, l.Deadline, l.Credential
 		p.Commands[0].End, p.Commands[0].M = end, int64(replyBytes)
+		p.Impatient = l.Impatient
 		p.WaitOnOverload = l.begun // or a listing of many pages would never get through an overload
 		p.ticket = l.Source.Start(&p.Call, l.Timeout)
 		l.asked, free = slices.Insert(l.asked, at, p), free-replyBytes
@@ -171,14 +173,14 @@ func FirstReplyBytes(s Source, key string, c *command.Command, least, most int) 
 
 // Gather runs a Scan or a Holds, and gives c one result for all its pages. It stops at the command's
 // limit, at the end, or before the item that would take it past maxBytes, whose size it then Needs.
-// Unless it reached the end, More is set, and for a Scan, Value is the key to go on from.
-func Gather(s Source, c *command.Call, maxBytes int, quit <-chan struct{}) {
-	l := Listing{Source: s, Key: c.Key, Command: c.Commands[0], Timeout: DefaultTimeout, Deadline: c.Deadline, Credential: c.Credential, MaxReplyBytes: maxBytes}
+// Unless it reached the end, More is set, and for a Scan, Value is the key to go on from. It returns the key of its last page.
+func Gather(s Source, c *command.Call, maxBytes int, quit <-chan struct{}) (reached string) {
+	l := Listing{Source: s, Key: c.Key, Command: c.Commands[0], Timeout: DefaultTimeout, Deadline: c.Deadline, Credential: c.Credential, Impatient: c.Impatient, MaxReplyBytes: maxBytes}
 	var items []command.Item
 	for p := range l.Pages(quit) {
-		c.Reply = p.Reply
+		c.Reply, reached = p.Reply, p.Key
 		if p.Status != command.Done {
-			return
+			break
 		}
 		res := &c.Results[0]
 		for i := range res.Items {
@@ -187,7 +189,8 @@ func Gather(s Source, c *command.Call, maxBytes int, quit <-chan struct{}) {
 		items = append(items, res.Items...)
 		res.Items = items
 		if res.Needs() > l.MaxReplyBytes {
-			return
+			break
 		}
 	}
+	return reached
 }

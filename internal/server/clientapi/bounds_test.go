@@ -1,13 +1,14 @@
 package clientapi_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
-	"errors"
 	"io"
 	"net"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -15,11 +16,13 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
 
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/command"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/routing/stream"
+	"github.com/larchkv/larch/internal/server/clientapi"
+	"github.com/larchkv/larch/internal/server/slowclient"
 	larchpb "github.com/larchkv/larch/proto"
 )
 
@@ -112,17 +115,91 @@ func TestScansWithTheLongestBoundsDoNotBreakAFullConnection(t *testing.T) {
 	}
 }
 
-func TestAConnectionThatOnlyResetsItsCallsIsClosed(t *testing.T) {
-	c := newCaller(t, setup{node: newNode(t, nil)}.listen(t))
-	for range 2048 {
-		c.begin(1, "", 0)
-		_ = c.framer.WriteRSTStream(2*c.calls-1, http2.ErrCodeCancel) // if it fails, the connection is closed
+// deserted is a connection whose client has gone, leaving input without end. Like a socket, it shows that only to the second write.
+type deserted struct {
+	net.Conn
+	t      *testing.T
+	gone   atomic.Bool
+	writes atomic.Int64 // since then
+	left   bytes.Buffer
+	calls  uint32
+}
+
+func (c *deserted) Write(b []byte) (int, error) {
+	if c.gone.Load() && c.writes.Add(1) > 1 {
+		return 0, syscall.EPIPE
 	}
-	var shown error
-	if c.connected() {
-		shown = errors.New("all of it was read")
+	return len(b), nil
+}
+
+func (c *deserted) Read(b []byte) (int, error) {
+	if c.left.Len() == 0 {
+		flooder := caller{t: c.t, framer: http2.NewFramer(&c.left, nil), calls: c.calls}
+		flooder.begin(1, "", 0)
+		flooder.framer.WriteRSTStream(2*c.calls+1, http2.ErrCodeCancel)
+		c.calls++
 	}
-	knownissue.Expect(t, "flood-outlasts-flooder", shown)
+	n, _ := c.left.Read(b)
+	return n, c.SetDeadline(time.Time{}) // which fails once it is closed
+}
+
+func TestAFloodOfResetCallsEndsWhenItsSenderHasGone(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	f, memory := &flood{Listener: listener, conns: make(chan net.Conn, 1)}, budget.New(smallNodeBytes)
+	end, _ := net.Pipe()
+	c := &deserted{Conn: end, t: t}
+	c.left.Write(append([]byte(http2.ClientPreface), 0, 0, 0, byte(http2.FrameSettings), 0, 0, 0, 0, 0))
+	f.conns <- c
+	var calls atomic.Int64
+	server := grpc.NewServer(clientapi.ServerOptions(func(ctx context.Context, _ *tap.Info) (context.Context, error) {
+		c.gone.Store(calls.Add(1) > 2048)
+		return ctx, nil
+	})...)
+	defer server.Stop()
+	clientapi.Register(server, clientapi.Config{Node: func() *clientapi.Node { return nil }})
+	go server.Serve(clientapi.Meter(f, memory, slowclient.NewWatcher(memory, time.Hour)))
+	eventually(t, "it is closed, or far too much is read", func() bool { return c.SetDeadline(time.Time{}) != nil || calls.Load() > 4096 })
+	if after := calls.Load() - 2048; after <= 0 || after > 256 {
+		t.Errorf("%d calls were read after the client had gone", after)
+	}
+}
+
+func TestReadsOfARangeThatIsDownHoldNoMemory(t *testing.T) {
+	const waiting = 40
+	var down atomic.Bool
+	down.Store(true)
+	value := command.Result{Found: true, Value: strings.Repeat("v", 100_000)}
+	node := newNode(t, func(c *command.Call) {
+		switch {
+		case c.Key == "down" && down.Load():
+			c.Finish(command.Unavailable)
+		case c.Commands[0].Op == command.Get && c.Commands[0].Fits(len(value.Value)):
+			answer(c, value)
+		case c.Commands[0].Op == command.Get:
+			answer(c, command.Result{More: true, N: int64(len(value.Value))})
+		default:
+			answer(c, command.Result{})
+		}
+	})
+	var begun atomic.Int64
+	api := larchpb.NewLarchClient(dial(t, setup{node: node, memory: budget.New(smallNodeBytes), authorize: func(context.Context) (clientapi.Permit, error) {
+		begun.Add(1)
+		return nil, nil
+	}}.listen(t)))
+	ended := make(chan error, waiting)
+	for range waiting {
+		go func() { _, err := api.Get(t.Context(), &larchpb.KeyRequest{Key: []byte("down")}); ended <- err }()
+	}
+	eventually(t, "they have all come", func() bool { return begun.Load() == waiting })
+	_, err := api.Get(t.Context(), &larchpb.KeyRequest{Key: []byte("up")})
+	if check(t, err); len(ended) > 0 {
+		t.Fatal("a read of a healthy range waited until others had been given up")
+	}
+	down.Store(false)
+	for range waiting {
+		check(t, <-ended)
+	}
 }
 
 func TestOneUnfinishedCallEndsABusyConnection(t *testing.T) {

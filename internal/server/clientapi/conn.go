@@ -103,11 +103,11 @@ func (c *conn) Close() error {
 	return c.Conn.Close()
 }
 
-// throttle follows each read, which brought so many bytes to decode.
-func (c *conn) throttle(bytes int) {
+// throttle follows each read, which brought so many bytes to decode. It reports whether that ended a turn.
+func (c *conn) throttle(bytes int) (turnOver bool) {
 	work := readInterval + time.Duration(bytes)*byteInterval
 	if c.work += work; c.work >= turnWork {
-		c.work = 0
+		c.work, turnOver = 0, true
 		c.turnstile.Pass()
 	}
 	switch {
@@ -118,6 +118,7 @@ func (c *conn) throttle(bytes int) {
 	default:
 		c.strangers.Wait(work)
 	}
+	return turnOver
 }
 
 func (c *conn) frameIn(f http2.FrameHeader) {

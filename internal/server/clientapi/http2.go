@@ -4,8 +4,10 @@ import (
 	"bufio"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"math"
 	"net"
+	"sync"
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
@@ -13,6 +15,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/larchkv/larch/internal/network/certs"
+	"github.com/larchkv/larch/internal/network/transport"
 )
 
 // gRPC says neither how large a request will be before it reads it, nor when a
@@ -20,28 +23,45 @@ import (
 
 const readBufferBytes = 8 << 10
 
+var errNoPlace = errors.New("all places for clients are taken")
+
+// ping is a whole frame.
+var ping = append([]byte{0, 0, 8, byte(http2.FramePing), 0, 0, 0, 0, 0}, "anybody?"...)
+
 // Creds is grpc.Creds for a server with ServerOptions. Frames can be tracked only once they are decrypted. config is nil without TLS.
 func Creds(config *tls.Config) grpc.ServerOption {
 	creds := trackingCreds{TransportCredentials: insecure.NewCredentials()}
 	if config != nil {
 		creds.tls, creds.config = certs.NewServer(math.MaxInt), certs.Offering(config, http2.NextProtoTLS) // a connection keeps its place while it waits
+		creds.spareTLS = certs.NewServer(transport.DefaultLimits.Spare)                                    // unless that is a spare one
 	}
 	return grpc.Creds(creds)
 }
 
 type trackingCreds struct {
 	credentials.TransportCredentials
-	tls    *certs.Server
-	config *tls.Config
+	tls, spareTLS *certs.Server
+	config        *tls.Config
 }
 
 func (t trackingCreds) secure(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	if t.config == nil {
 		return t.TransportCredentials.ServerHandshake(raw)
 	}
-	secured := t.tls.Accept(raw, t.config)
+	server, spare := t.tls, transport.SpareOf(raw.(*conn).Conn)
+	if spare != nil {
+		server = t.spareTLS
+	}
+	secured := server.Accept(raw, t.config)
 	err := secured.Handshake()
-	return secured, credentials.TLSInfo{State: secured.ConnectionState()}, err
+	state := secured.ConnectionState()
+	if err == nil && spare != nil {
+		if holder := certs.Holder(&state); holder != certs.Admin && holder != certs.Node {
+			return nil, nil, errNoPlace // before its client takes the connection for a good one, and tries no other node
+		}
+		spare.Keep()
+	}
+	return secured, credentials.TLSInfo{State: state}, err
 }
 
 func (t trackingCreds) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
@@ -63,23 +83,55 @@ type trackedConn struct {
 	net.Conn
 	owner    *conn
 	buffered *bufio.Reader
-	in, out  frameTracker
+	in       frameTracker
+
+	writing sync.Mutex
+	out     frameTracker
+	begun   bool // gRPC has written its settings, which must come first
+	quiet   bool // and nothing since the last turn ended
 }
 
 func (c *trackedConn) Read(p []byte) (int, error) {
 	n, err := c.buffered.Read(p)
 	c.in.track(p[:n])
+	decoded := n
 	if c.in.frame.Type == http2.FrameData { // a stranger's is thrown away
-		c.owner.throttle(0)
-	} else {
-		c.owner.throttle(n)
+		decoded = 0
+	}
+	if turnOver := c.owner.throttle(decoded); turnOver {
+		c.probe()
 	}
 	return n, err
 }
 
+// probe follows a turn, and sees that something has been written in it. Only a write shows that a client
+// has gone, for as long as there is input left, and megabytes of that may ask for no answer.
+func (c *trackedConn) probe() {
+	if !c.writing.TryLock() {
+		return
+	}
+	defer c.writing.Unlock()
+	if c.quiet && c.out.betweenFrames() {
+		c.write(ping)
+	}
+	c.quiet = c.begun
+}
+
 func (c *trackedConn) Write(p []byte) (int, error) {
+	c.writing.Lock()
+	defer c.writing.Unlock()
 	c.out.track(p)
-	return c.Conn.Write(p)
+	c.begun, c.quiet = true, false
+	return c.write(p)
+}
+
+// write closes the socket if it fails. gRPC would leave that to its reader, at the end of the input.
+func (c *trackedConn) write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	if err != nil {
+		c.owner.Conn.Close()
+	}
+	return n, err
 }
 
 // frameTracker reports the frames that go one way.
@@ -92,6 +144,12 @@ type frameTracker struct {
 	frame   http2.FrameHeader
 	left    int // of the frame's payload
 	padding int // at the end of that
+}
+
+// betweenFrames reports whether another frame may come next. None may within a block of headers.
+func (t *frameTracker) betweenFrames() bool {
+	headers := t.frame.Type == http2.FrameHeaders || t.frame.Type == http2.FrameContinuation
+	return t.left == 0 && t.filled == 0 && (!headers || t.frame.Flags.Has(http2.FlagHeadersEndHeaders))
 }
 
 func (t *frameTracker) track(p []byte) {

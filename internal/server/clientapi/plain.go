@@ -36,10 +36,12 @@ func (s *service) run(ctx context.Context, key []byte, cmd command.Command) (com
 	if c.Writes() {
 		c.IssuedAt = callOf(ctx).sent
 	}
-	return a.route(ctx, c)
+	res, _, err := a.route(ctx, c)
+	return res, err
 }
 
 // read runs a call whose reply may be large, and repeats it with a higher reply size limit until the reply fits.
+// It waits for no leader while it holds a claim, which the reads of other ranges may need.
 func (a access) read(ctx context.Context, c *command.Call) (command.Result, error) {
 	k, cmd, replyBytes := callOf(ctx), &c.Commands[0], smallBytes
 	if cmd.Op == command.Get {
@@ -47,6 +49,7 @@ func (a access) read(ctx context.Context, c *command.Call) (command.Result, erro
 	} else {
 		replyBytes = router.FirstReplyBytes(a.Router, c.Key, cmd, smallBytes, gatherBytes)
 	}
+	var giveUpAt time.Time // on a leader
 	for {
 		var held *reservation
 		if replyBytes > smallBytes {
@@ -59,8 +62,18 @@ func (a access) read(ctx context.Context, c *command.Call) (command.Result, erro
 			held.release()
 			return command.Result{}, failure(verdict, reason)
 		}
-		cmd.M = int64(replyBytes)
-		res, err := a.route(ctx, c)
+		cmd.M, c.Impatient = int64(replyBytes), held != nil
+		res, key, err := a.route(ctx, c)
+		if held != nil && ctx.Err() == nil && c.Status == command.Unavailable {
+			held.release()
+			if giveUpAt.IsZero() {
+				giveUpAt = time.Now().Add(router.DefaultTimeout)
+			}
+			if !a.awaitLeader(ctx, c, key, time.Until(giveUpAt)) {
+				return command.Result{}, err
+			}
+			continue
+		}
 		if cmd.Op == command.Get && err == nil {
 			k.conn.sawValue(max(len(res.Value), res.Needs()))
 		}
@@ -79,30 +92,43 @@ func (a access) read(ctx context.Context, c *command.Call) (command.Result, erro
 	}
 }
 
-func (a access) route(ctx context.Context, c *command.Call) (command.Result, error) {
+// awaitLeader reports whether the range of a key, which has refused c, serves a small read in time.
+func (a access) awaitLeader(ctx context.Context, c *command.Call, key string, timeout time.Duration) bool {
+	if timeout <= 0 {
+		return false
+	}
+	probe := &command.Call{Deadline: c.Deadline, Timeout: timeout}
+	probe.Key, probe.Commands = max(key, "\x00"), []command.Command{{Op: command.Exists}}
+	_, _, err := a.route(ctx, probe)
+	return err == nil
+}
+
+// route also returns the key that it came to, which for a scan may lie in a later range.
+func (a access) route(ctx context.Context, c *command.Call) (_ command.Result, key string, _ error) {
+	key = c.Key
 	if cmd := &c.Commands[0]; cmd.Op == command.Scan || cmd.Op == command.Holds {
-		router.Gather(a.Router, c, int(cmd.M), ctx.Done())
+		key = router.Gather(a.Router, c, int(cmd.M), ctx.Done())
 		if ctx.Err() != nil {
-			return command.Result{}, status.FromContextError(ctx.Err()).Err()
+			return command.Result{}, key, status.FromContextError(ctx.Err()).Err()
 		}
 	} else {
 		done := make(chan struct{})
 		c.Caller = command.CallerFunc(func(*command.Call) { close(done) })
-		ticket := a.Router.Start(c, router.DefaultTimeout)
+		ticket := a.Router.Start(c, cmp.Or(c.Timeout, router.DefaultTimeout))
 		select {
 		case <-done:
 		case <-ctx.Done():
 			a.Router.Cancel(ticket)
-			return command.Result{}, status.FromContextError(ctx.Err()).Err()
+			return command.Result{}, key, status.FromContextError(ctx.Err()).Err()
 		}
 	}
 	if c.Status != command.Done {
-		return command.Result{}, failure(c.Status, c.Reason)
+		return command.Result{}, key, failure(c.Status, c.Reason)
 	}
 	if code := c.Results[0].Code; code != command.OK {
-		return command.Result{}, refusal(code)
+		return command.Result{}, key, refusal(code)
 	}
-	return c.Results[0], nil
+	return c.Results[0], key, nil
 }
 
 func (s *service) StockGet(ctx context.Context, in *larchpb.KeyRequest) (*larchpb.Stock, error) {

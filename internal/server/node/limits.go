@@ -17,8 +17,8 @@ const (
 	// otherFiles is for snapshots on their way in, Pebble's flushes and compactions, the listeners and the runtime.
 	otherFiles = 64
 
-	// The rest is shared in thirty-seconds. Eight are left for other nodes, each of which may take six descriptors.
-	tablesParts, redisParts, grpcParts, strangersParts, httpParts = 8, 7, 6, 2, 1
+	// The rest is shared in thirty-seconds. Seven are left for other nodes, each of which may take six descriptors.
+	tablesParts, redisParts, grpcParts, spareParts, strangersParts, httpParts = 8, 7, 6, 1, 2, 1
 
 	// maxHTTPConnections is ample for probes, scrapers and people.
 	maxHTTPConnections = 256
@@ -55,6 +55,7 @@ func shareOut(openFiles int, memoryBytes int64) (limits, error) {
 		port: transport.Limits{
 			Strangers: min(strangersParts*part, int(memoryBytes/bytesPerStranger), transport.DefaultLimits.Strangers),
 			Clients:   min(grpcParts*part, int(memoryBytes/bytesPerGRPCConnection), transport.DefaultLimits.Clients),
+			Spare:     min(spareParts*part, transport.DefaultLimits.Spare),
 		},
 		redis: min(redisParts*part, int(memoryBytes/bytesPerRedisConnection), resp.DefaultMaxConnections),
 		http:  min(httpParts*part, maxHTTPConnections),

@@ -88,6 +88,9 @@ func run(parent context.Context, cfg Config, tenure *tenure, startAnew, supersed
 	if err != nil {
 		return err
 	}
+	if cfg.Certs == "" {
+		limits.port.Spare = 0 // nothing would tell an operator from a client
+	}
 	ctx, end := context.WithCancelCause(parent)
 	defer end(nil)
 	n := &node{cfg: cfg, tenure: tenure, runtime: sched.NewSystem(), metrics: newMetrics(cfg.Version), limits: limits, budget: budget.New(cfg.Host.MemoryBytes - slackBytes)}

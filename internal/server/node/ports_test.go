@@ -76,9 +76,9 @@ func TestANodeWithACorruptStoreBoundsItsCallers(t *testing.T) {
 }
 
 func TestTheNumbersOfConnections(t *testing.T) {
-	for memory, want := range map[int64][4]int{512 << 20: {1024, 1365, 682, 256}, 64 << 30: {2048, 10_000, 10_000, 256}} {
+	for memory, want := range map[int64][5]int{512 << 20: {1024, 1365, 682, 64, 256}, 64 << 30: {2048, 10_000, 10_000, 64, 256}} {
 		l, err := shareOut(1<<20, memory)
-		if got := [4]int{l.port.Strangers, l.redis, l.port.Clients, l.http}; got != want || err != nil {
+		if got := [5]int{l.port.Strangers, l.redis, l.port.Clients, l.port.Spare, l.http}; got != want || err != nil {
 			t.Errorf("%d MiB allow %v, %v", memory>>20, got, err)
 		}
 	}
