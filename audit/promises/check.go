@@ -33,7 +33,7 @@ func (r *Record) check() (suspects []string) {
 	}
 	wg.Wait()
 	for key, t := range r.Tallies {
-		r.judge(tallyPromises(key), "count", t.Acked <= t.Final && t.Final <= t.Acked+t.Unknown, "%s: %+v", key, *t)
+		r.judge(tallyPromises(key), "count", t.sound(), "%s: %+v", key, *t)
 	}
 	return suspects
 }
@@ -72,6 +72,7 @@ func (r *Record) checkOrder(key string, ops []*Op) bool {
 			"P27":    o.answered() && !strings.HasPrefix(o.Via, "redis"),
 			"P28":    o.Pipe != 0 && o.Reply != "TRYAGAIN",
 			"P30":    o.Reply == "TRYAGAIN" && !o.read(),
+			"P56":    o.is("EXPORTED"),
 		} {
 			if applies {
 				r.judge(promises, "", true, "")
@@ -154,7 +155,7 @@ func (r *Record) checkNames(ops []*Op) bool {
 	return ok
 }
 
-// checkExpiry requires that no count holds, and no EXTEND finds, what was due more than 2 s before.
+// checkExpiry requires that no count holds, no listing shows, and no EXTEND or first COMMIT finds, what was due more than 2 s before.
 // Only time in which the key's range may have had no leader with a majority is not counted: it would take a wall clock to measure that.
 func (r *Record) checkExpiry(ops []*Op) bool {
 	reserves, extends, ok := map[string]*Op{}, map[string][]*Op{}, true
@@ -171,7 +172,8 @@ func (r *Record) checkExpiry(ops []*Op) bool {
 	silences := r.silences(ops)
 	for _, o := range ops {
 		_, held, isCount := counts(o)
-		if !isCount && !(o.is("STOCK.EXTEND") && o.Reply == "OK") {
+		shown := shownLive(o, ops)
+		if !isCount && shown == nil {
 			continue
 		}
 		keeps := func(grant *Op) bool {
@@ -185,7 +187,7 @@ func (r *Record) checkExpiry(ops []*Op) bool {
 		kind := ""
 		for name, reserve := range reserves {
 			switch {
-			case !isCount && name != o.name():
+			case !isCount && !slices.Contains(shown, name):
 			case keeps(reserve), slices.ContainsFunc(extends[name], func(e *Op) bool { return e != o && e.Call <= o.Ret && keeps(e) }):
 				live += num(reserve.Words[3])
 			case r.calmSince(o) == never:
@@ -201,6 +203,21 @@ func (r *Record) checkExpiry(ops []*Op) bool {
 		}
 	}
 	return ok
+}
+
+// shownLive names the holds that an answer shows to be live. A COMMIT does so only if no other can have sold the hold before it.
+func shownLive(o *Op, ops []*Op) (names []string) {
+	switch {
+	case o.is("STOCK.HOLDS") && o.Reply[0] == '[':
+		for hold := range strings.FieldsSeq(strings.Trim(o.Reply, "[]")) {
+			name, _, _ := strings.Cut(hold, "=")
+			names = append(names, name)
+		}
+	case o.Reply != "OK":
+	case o.is("STOCK.EXTEND"), o.is("STOCK.COMMIT") && !slices.ContainsFunc(ops, func(c *Op) bool { return c != o && c.Call <= o.Ret && c.is("STOCK.COMMIT") && c.name() == o.name() }):
+		names = []string{o.name()}
+	}
+	return names
 }
 
 // silences lists, latest first, the times in which faults lasted for over half a second and no command on the key was both sent and answered.

@@ -40,6 +40,9 @@ var doctored = []struct{ breaks, history string }{
 	{"P21 hold-outlasts-a-fault", "0 1 STOCK.ADD k 5 i = :5; 97 97 STOCK.RESERVE k h 1 1000 = :4; 97.4 97.4 STOCK.GET k = [5_1]; 97.8 97.8 STOCK.GET k = [5_1]; 99 99 STOCK.GET k = TRYAGAIN; 102.1 102.1 STOCK.GET k = [5_1]; 102.3 102.3 SEEN k = [5_0]|[5_1]"},
 	{"P21 late-during-a-fault", "0 1 STOCK.ADD k 5 i = :5; 2 2 STOCK.RESERVE k h 1 1 = :4; 2.5 2.5 EXISTS k = :1; 3 3 EXISTS k = :1; 3.5 3.5 EXISTS k = :1; 4 4 STOCK.GET k = [5_1]; 4.5 4.5 STOCK.GET k = [5_0]|[5_1]"},
 	{"P21 late-expiry", "100 101 STOCK.ADD k 5 i = :5; 101 101 STOCK.RESERVE k h 1 1000 = UNKNOWN; 102 102 STOCK.RESERVE k h 1 1000 = :4; 106 107 STOCK.EXTEND k h 9000 = EXPIRED|OK"},
+	{"P21 late-expiry", "100 101 STOCK.ADD k 5 i = :5; 102 102 STOCK.RESERVE k h 1 1000 = :4; 106 107 STOCK.HOLDS k = []|[h=1]"},
+	{"P21 late-expiry", "100 101 STOCK.ADD k 5 i = :5; 102 102 STOCK.RESERVE k h 1 1000 = :4; 106 107 STOCK.COMMIT k h = EXPIRED|OK"},
+	{"P2 no-order", "0 1 STOCK.ADD k 5 i = :5; 2 3 STOCK.ADD k 1 j = :6; 4 5 EXPORTED k = :6|:5"},
 	{"P28 no-order", "+0 1 SET k a = OK; +0 1 SET k b = OK; 2 3 GET k = $b|$a"},
 	{"P28 no-order", "+0 1 SET k a = UNKNOWN; +0 1 SET k b = OK; 2 3 GET k = $b|$a"},
 	{"P30 no-order", "0 1 SET k a = TRYAGAIN; 2 3 GET k = nil|$a"},
@@ -88,6 +91,12 @@ func TestTheOtherChecksCanFail(t *testing.T) {
 		r.checkLedger("P62", "", []*Op{{Words: []string{"STOCK.ADD", "k"}, Reply: ":1", Call: 3, Ret: 4}, {Words: []string{"STOCK.GET", "k"}, Reply: read, Call: 8, Ret: 9}}, excused)
 		return len(r.Broken) == 0
 	}
+	summed := func(sums ...int32) bool { return (&Tally{Acked: 2, Unknown: 1, Final: 3, sums: sums}).sound() }
+	settled := func(second string) bool {
+		r, get := newRecord(time.Second), []string{"STOCK.GET", "k"}
+		r.checkLedger("P62", "", []*Op{{Words: get, Reply: "[1 0]", Call: 6, Ret: 7}, {Words: get, Reply: second, Call: 8, Ret: 9}}, []Span{{2, 5}})
+		return len(r.Broken) == 0
+	}
 	fits := func(status string) bool { _, ok := peakMiB(status); return ok }
 	has := func(text string) bool { _, ok := hasFields([]byte(text), "id"); return ok }
 	ranges := func(applied int, end string) []Range {
@@ -96,6 +105,9 @@ func TestTheOtherChecksCanFail(t *testing.T) {
 	good, keys := ranges(9, "m"), strings.Fields
 	for check, works := range map[string]bool{
 		"counts":   counted(5) && counted(6) && !counted(4) && !counted(7),
+		"sums":     summed(3, 1) && !summed(2, 2) && !summed(1, 4) && !summed(0, 1),
+		"settled":  settled("[1 0]") && !settled("[0 0]"),
+		"cleared":  cleared(":3", ":0") && cleared("TRYAGAIN", ":3") && cleared("UNKNOWN", ":1") && !cleared("TRYAGAIN", ":2") && !cleared(":2", ":0") && !cleared(":3", ":1"),
 		"catch-up": behind(good, good) == "" && behind(good, ranges(8, "m")) != "",
 		"tiling":   tiles(good, keys("m")) && !tiles(good, keys("n")) && !tiles(ranges(9, "l"), nil) && !tiles(ranges(9, "n"), nil) && !tiles(good[:1], nil),
 		"listing":  listed(keys("a b"), "a", "c", 2) && !listed(keys("b a"), "a", "c", 0) && !listed(keys("a a"), "a", "c", 0) && !listed(keys("c"), "a", "c", 0) && !listed(keys("a b"), "a", "c", 1),

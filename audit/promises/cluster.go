@@ -31,6 +31,7 @@ type Node struct {
 	cluster        *Cluster
 	port           int
 	listen         atomic.Int64 // its port for other nodes, which can change
+	files          int          // its limit of file descriptors, if it has one of its own
 	join           string       // its seeds, if they are not its cluster's nodes
 	uptime         int          // how far its machine's monotonic clock is ahead, in seconds
 	logRead        int
@@ -153,6 +154,9 @@ func (c *Cluster) start(nodes ...*Node) {
 		cmd := exec.Command("unshare", append([]string{"--time", "--monotonic", fmt.Sprint(n.uptime), *program, "start", "--data", n.data, "--marks", n.data + ".marks",
 			"--listen", n.addr(0), "--resp", n.addr(1), "--http", n.addr(2), "--join", cmp.Or(n.join, c.addrs()), "--memory", fmt.Sprint(memoryMiB, "MiB"), "--cores", "2",
 			"--tune", "free-bytes-file=" + n.data + ".free"}, c.flags...)...)
+		if n.files > 0 {
+			cmd = exec.Command("prlimit", append([]string{fmt.Sprint("--nofile=", n.files)}, cmd.Args...)...)
+		}
 		log, err := os.OpenFile(n.data+".log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
 		must(err == nil, err)
 		cmd.Stderr, cmd.Env = log, c.env()
@@ -238,11 +242,13 @@ func (c *Cluster) command(args ...string) *exec.Cmd {
 	return cmd
 }
 
+// env leaves out the collector's settings, which would overrule a node's --memory.
 func (c *Cluster) env() []string {
+	env := append(os.Environ(), "GOMEMLIMIT=", "GOGC=")
 	if c.certs == "" {
-		return os.Environ()
+		return env
 	}
-	return append(os.Environ(), "LARCH_CERTS="+c.certs)
+	return append(env, "LARCH_CERTS="+c.certs)
 }
 
 // larch runs a verb, and returns its output, with its complaint if it failed.
@@ -349,6 +355,7 @@ func (c *Cluster) heal(fault, promises string, via *Node) bool {
 	if !c.judge("P40", "not-whole-after-"+fault, whole, "%s", out) {
 		return false
 	}
+	c.judge("P40", "slow-to-be-whole-after-"+fault, now()-start <= time.Minute, "%v after %v", now()-start, start)
 	say("   %s: caught up after %.1f s, and whole after %.1f s", fault, (caughtUp - start).Seconds(), (now() - start).Seconds())
 	return true
 }

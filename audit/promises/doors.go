@@ -43,6 +43,10 @@ type redisConn struct {
 	in *bufio.Reader
 }
 
+// errTurnedAway is what a connection gets beyond a node's limit, as when many have waited through its pause.
+// Its commands count as never sent, so any effect of theirs is an alarm.
+var errTurnedAway = errors.New("the node has too many connections")
+
 // read returns a reply, or a list of them.
 func (c redisConn) read() (any, error) {
 	line, err := c.in.ReadString('\n')
@@ -52,6 +56,8 @@ func (c redisConn) read() (any, error) {
 	switch rest := strings.TrimSpace(line[1:]); {
 	case line[0] == ':':
 		return ":" + rest, nil
+	case strings.HasPrefix(line, "-ERR max number of clients"):
+		return nil, errTurnedAway
 	case rest == "-1", line[0] == '_':
 		return "nil", nil
 	case line[0] == '$':
@@ -179,7 +185,10 @@ func (n *Node) redis(sendBy time.Duration, commands ...[]string) (ops []*Op, rep
 			c.SetDeadline(time.Now().Add(time.Minute))
 			reply, err = c.read()
 		}
-		if errors.Is(err, os.ErrDeadlineExceeded) {
+		if errors.Is(err, errTurnedAway) && i == 0 {
+			c.Close()
+			return nil, nil
+		} else if errors.Is(err, os.ErrDeadlineExceeded) {
 			reply = "SILENT"
 		} else if err != nil {
 			reply = "BROKEN"

@@ -368,6 +368,9 @@ var faults = []Fault{
 	{"detour", "P6", Stage.detour},
 	{"cut-off", "P6", Stage.cutOff},
 	{"run-twice", "P33 P50", Stage.runTwice},
+	{"wrong-clocks", "P40", Stage.wrongClocks},
+	{"disk-errors", "P40", Stage.diskErrors},
+	{"mid-split", "P9 P40", Stage.midSplit},
 }
 
 // imports kills an import part-way, sells from the rows that have arrived, some of them to the last unit, and runs it again.

@@ -220,6 +220,9 @@ func (l *Load) pipeline(r *rand.Rand, n *Node) {
 				values[listed[j]] = flat(row.([]any)[1])
 			}
 			l.seen(o, lane, lo, hi, limit, listed, values)
+		default:
+			l.judge("P26", "listing-refused", !o.answered(), "%v", o)
+			l.checkReplies([]*Op{o})
 		}
 	}
 	if ops == nil {
@@ -312,13 +315,7 @@ func (l *Load) bulk(r *rand.Rand, way string) {
 		if reply[0] != ':' && (&Op{Reply: reply}).answered() {
 			l.judge("P2", "tally-refused", false, "%s at %v: %s", key, now(), reply)
 		}
-		l.tally(key, func(t *Tally) {
-			if reply[0] == ':' {
-				t.Acked++
-			} else if reply != "TRYAGAIN" {
-				t.Unknown++
-			}
-		})
+		l.tally(key, func(t *Tally) { t.count(reply) })
 	}
 	var wg sync.WaitGroup
 	var commands [][]string
@@ -332,12 +329,12 @@ func (l *Load) bulk(r *rand.Rand, way string) {
 			continue
 		}
 		wg.Add(1)
-		l.client.Go(op, func(_ client.Result, err error) {
+		l.client.Go(op, func(result client.Result, err error) {
 			defer wg.Done()
 			if err != nil {
 				count(key, goError(err))
 			} else {
-				count(key, ":")
+				count(key, integer(result.N))
 			}
 		})
 	}
@@ -395,6 +392,10 @@ func (l *Load) start(seed uint64, bulk int) {
 	every(100*time.Millisecond, detached(l.quietProduct))
 	every(100*time.Millisecond, detached(l.transaction))
 	every(100*time.Millisecond, detached(l.checkout))
+	every(100*time.Millisecond, detached(l.scan))
+	every(time.Second, l.export)
+	every(200*time.Millisecond, detached(l.countdown))
+	every(100*time.Millisecond, detached(l.clearance))
 	for i := range bulk {
 		every(30*time.Millisecond, func(r *rand.Rand) { l.bulk(r, []string{"go", "redis"}[i%2]) })
 	}

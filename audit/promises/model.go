@@ -62,12 +62,14 @@ func num(s string) int64     { n, _ := strconv.ParseInt(s, 10, 64); return n }
 func integer(n int64) string { return ":" + strconv.FormatInt(n, 10) }
 func flag01(b bool) string   { return map[bool]string{false: ":0", true: ":1"}[b] }
 
-// apply runs one command. SEEN is what a RANGE showed of the key.
+// apply runs one command. SEEN is what a RANGE showed of the key, and EXPORTED what an export did.
 func (s state) apply(o *Op) (state, string) {
 	w := o.Words
 	switch {
 	case w[0] == "EXISTS":
 		return s, flag01(s.kind != "")
+	case w[0] == "EXPORTED":
+		return s, found(s.kind == "stock", integer(s.onHand))
 	case w[0] == "SEEN" && s.kind == "stock", w[0] == "STOCK.GET" && s.kind != "plain":
 		return s, fmt.Sprintf("[%d %d]", s.onHand, s.held())
 	case w[0] == "SEEN", w[0] == "MGET", w[0] == "GET" && s.kind != "stock":

@@ -56,7 +56,7 @@ func (s Stage) lateCommit() {
 	time.Sleep(50 * time.Millisecond)
 	for _, words := range s.deliveries(40) {
 		callers.Go(func() {
-			tally := Tally{Unknown: 2} // unless it is answered in time
+			tally := Tally{Unknown: 1}
 			for ; tally.Acked == 0 && now() < time.Duration(back.Load())+s.window(); time.Sleep(100 * time.Millisecond) {
 				if ops, _ := door.redis(time.Duration(back.Load())+s.window(), words); ops != nil && ops[0].Reply[0] == ':' {
 					tally = Tally{Acked: 1}
@@ -145,14 +145,19 @@ func (s Stage) backlog() {
 	}
 }
 
+// trace has strace tamper with some of a node's system calls, until it is killed.
+func (n *Node) trace(calls, tampering string) *exec.Cmd {
+	cmd := exec.Command("strace", "-f", "-qq", "-o", "/dev/null", "-e", "trace="+calls, "-e", "inject="+calls+":"+tampering, "-p", fmt.Sprint(n.process.Pid))
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	must(cmd.Start() == nil, "this needs strace")
+	return cmd
+}
+
 // delaySyncs makes each sync of the nodes take that much longer, until the function that it returns is called.
 func (s Stage) delaySyncs(by time.Duration, nodes ...*Node) (end func()) {
 	var tracers []*exec.Cmd
 	for _, n := range nodes {
-		cmd := exec.Command("strace", "-f", "-qq", "-o", "/dev/null", "-e", "trace=fdatasync,fsync",
-			"-e", fmt.Sprint("inject=fdatasync,fsync:delay_enter=", by.Microseconds()), "-p", fmt.Sprint(n.process.Pid))
-		cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-		must(cmd.Start() == nil, "this needs strace")
+		cmd := n.trace("fdatasync,fsync", fmt.Sprint("delay_enter=", by.Microseconds()))
 		n.harms.Add(1)
 		n.traced.Store(true) // which slows all its system calls
 		tracers = append(tracers, cmd)

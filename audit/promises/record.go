@@ -28,7 +28,9 @@ func (o *Op) is(verbs ...string) bool { return slices.Contains(verbs, o.Words[0]
 func (o *Op) args() string            { return strings.Join(o.Words, " ") }
 func (o *Op) named() bool             { return o.is("STOCK.ADD", "STOCK.SET", "STOCK.DEL", "STOCK.RESERVE") }
 func (o *Op) idempotent() bool        { return o.named() || o.is("STOCK.COMMIT", "STOCK.RELEASE") }
-func (o *Op) read() bool              { return o.is("GET", "MGET", "EXISTS", "SEEN", "STOCK.GET", "STOCK.HOLDS") }
+func (o *Op) read() bool {
+	return o.is("GET", "MGET", "EXISTS", "SEEN", "EXPORTED", "STOCK.GET", "STOCK.HOLDS")
+}
 func (o *Op) ttl() time.Duration {
 	return time.Duration(num(o.Words[len(o.Words)-1])) * time.Millisecond
 }
@@ -72,7 +74,27 @@ func (o *Op) String() string {
 }
 
 // A Tally is a key to which ones are added, in bulk.
-type Tally struct{ Acked, Unknown, Final int64 }
+type Tally struct {
+	Acked, Unknown, Final int64
+	sums                  []int32 // what the additions were answered, if their caller keeps that
+}
+
+// count notes the reply to an addition.
+func (t *Tally) count(reply string) {
+	if reply[0] == ':' {
+		t.Acked, t.sums = t.Acked+1, append(t.sums, int32(num(reply[1:])))
+	} else if reply != "TRYAGAIN" {
+		t.Unknown++
+	}
+}
+
+// sound says whether the final count is one that the additions can have made, and no two of them made the same sum.
+// Without the sums, a lost addition would hide one that was applied twice.
+func (t *Tally) sound() bool {
+	sums := slices.Compact(slices.Sorted(slices.Values(t.sums)))
+	return t.Acked <= t.Final && t.Final <= t.Acked+t.Unknown &&
+		len(sums) == len(t.sums) && (sums == nil || sums[0] > 0 && int64(sums[len(sums)-1]) <= t.Final)
+}
 
 type Span struct{ From, To time.Duration }
 

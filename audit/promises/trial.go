@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -56,6 +57,10 @@ var trials = []struct {
 	{"full-disks", "P45", (*Trial).fullDisks},
 	{"files", "P56", (*Trial).files},
 	{"handshakes", "P41 P59", (*Trial).handshakes},
+	{"descriptors", "P59", (*Trial).descriptors},
+	{"holds-through-outage", "P21", (*Trial).holdsThroughOutage},
+	{"many-behind", "P7 P8", func(t *Trial) { t.farBehind(500, "--tune trim-entries=100 --tune follower-patience=2s") }},
+	{"far-behind", "P7", func(t *Trial) { t.farBehind(1, "--tune follower-patience=2s") }},
 }
 
 // runTrials runs those that are asked for, two at a time.
@@ -221,11 +226,28 @@ func (r *Record) checkLedger(promises, trial string, ledger []*Op, excused []Spa
 			acked[o.Words[1]] = o
 		}
 	}
+	r.checkSettled(promises, trial, ledger, excused)
 	for _, o := range ledger {
 		if ack := acked[o.Words[1]]; o.Reply == "[0 0]" {
 			r.judge(promises, trial+"/delivery-lost", ack == nil || o.Call < ack.Ret, "%v\n\t\t%v", ack, o)
 		} else if o.answered() {
 			r.judge(promises, trial+"/wrong-count", o.Reply == ":1" || o.Reply == "[1 0]", "%v", o)
+		}
+	}
+}
+
+// checkSettled requires that a delivery which may have been lost is lost for good or kept for good, once its excuse has ended.
+func (r *Record) checkSettled(promises, trial string, ledger []*Op, excused []Span) {
+	var after time.Duration
+	for _, s := range excused {
+		after = max(after, s.To)
+	}
+	firsts := map[string]*Op{}
+	for _, o := range ledger { // a key is read only once its delivery has been answered
+		if o.is("STOCK.GET") && o.answered() && o.Call > after {
+			first := cmp.Or(firsts[o.Words[1]], o)
+			firsts[o.Words[1]] = first
+			r.judge(promises, trial+"/count-wavers", first.Reply == o.Reply, "%v\n\t\t%v", first, o)
 		}
 	}
 }

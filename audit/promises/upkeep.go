@@ -6,6 +6,8 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -252,4 +254,133 @@ func (t *Trial) handshakes() {
 	}
 	t.mu.Unlock()
 	t.audit()
+}
+
+// descriptors gives every node the fewest that it accepts, and holds thousands of connections to each while ranges split and are written to files.
+func (t *Trial) descriptors() {
+	t.flags = strings.Fields(tinyFlags)
+	t.open(3)
+	var links []redisConn
+	for _, n := range t.all() {
+		t.kill(n)
+		n.files = 1024
+		t.start(n)
+		t.settle()
+	}
+	var strangers sync.WaitGroup
+	end := time.Now().Add(20 * time.Second)
+	for _, n := range t.all() {
+		link, err := n.dial()
+		t.need("no-connection", err == nil && link.ask("PING") == "PONG", n.name)
+		defer link.close()
+		links = append(links, link)
+		for i := range 2400 {
+			strangers.Go(func() { pour(n.addr(i%3), [][]byte{nil, encode([]string{"PING"})}[i%2], false, true, end) })
+		}
+	}
+	for i := 0; time.Now().Before(end); i++ {
+		key := fmt.Sprint("z/", t.r.IntN(2000))
+		t.expect("open-connection-not-served", soon(10*time.Second, func() bool { return links[i%3].ask("SET", key, "B1:20000") == "OK" }), key)
+	}
+	strangers.Wait()
+	t.audit()
+}
+
+// holdsThroughOutage stops every node, while the machines stay up. Once the cluster is whole, no hold may be more than 2 s late, or early.
+func (t *Trial) holdsThroughOutage() {
+	t.open(3)
+	for round, how := range []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM, syscall.SIGSTOP} {
+		var holds []*Op
+		for i := range 4 * lanes {
+			key := fmt.Sprint(t.key(i%lanes, i), "~hold", round)
+			ops, _ := t.few[0].redis(never, []string{"STOCK.SET", key, "1", "count"}, []string{"STOCK.RESERVE", key, "h", "1", fmt.Sprint(5000 + 1000*i)})
+			t.need("not-held", ops != nil && ops[1].Reply == ":0", ops)
+			holds = append(holds, ops[1])
+		}
+		if t.wait(2, 3); how == syscall.SIGSTOP {
+			t.pause(true, t.all()...)
+			t.wait(6, 12)
+			t.pause(false, t.all()...)
+		} else {
+			t.stop(how, t.all()...)
+			t.wait(6, 12)
+			t.start(t.all()...)
+		}
+		t.settle()
+		for last := holds[len(holds)-1]; now() < last.Ret+last.ttl()+3*time.Second; time.Sleep(100 * time.Millisecond) {
+			for _, h := range holds {
+				if ops, _ := pick(t.r, t.all()...).redis(never, []string{"STOCK.GET", h.Words[1]}); ops != nil && ops[0].answered() {
+					o := ops[0]
+					t.expect("late", o.Reply == "[1 0]" || o.Call <= h.Ret+h.ttl()+2*time.Second, how, h, o)
+					t.judge("P20", "early-after-outage", o.Reply == "[1 1]" || o.Ret >= h.Call+h.ttl(), "%v\n\t\t%v", h, o)
+				}
+			}
+		}
+	}
+	t.audit()
+}
+
+// farBehind pauses a node in the midst of its work, until some ranges have together gone on by 200,000 entries. It must catch up by snapshots, and then be of use.
+func (t *Trial) farBehind(ranges int, flags string) {
+	t.flags = strings.Fields(flags)
+	t.open(3)
+	var keys []string
+	var commands [][]string
+	for i := range ranges {
+		keys = append(keys, fmt.Sprintf("h/%03d", i))
+		commands = append(commands, []string{"INCR", keys[i]})
+	}
+	t.do(append([]string{"split", "--timeout", "2m"}, keys...)...)
+	t.settle()
+	committed := func() (entries int) {
+		for _, r := range t.listing("--addr", t.rest[0].addr(0)) {
+			if slices.Contains(keys, r.Start) {
+				entries += slices.MaxFunc(append(r.Replicas, Replica{}), func(a, b Replica) int { return a.Commit - b.Commit }).Commit
+			}
+		}
+		return entries
+	}
+	counts := newRecord(0)
+	load := func(length time.Duration) {
+		var callers sync.WaitGroup
+		for i := range max(1, 8/ranges) {
+			callers.Go(func() {
+				for end := now() + length; now() < end; {
+					ops, _ := t.rest[i%2].redis(never, commands...)
+					for _, o := range ops {
+						counts.tally(o.Words[1], func(tally *Tally) { tally.count(o.Reply) })
+					}
+				}
+			})
+		}
+		callers.Wait()
+	}
+	t.door.Store(t.rest[0])
+	time.AfterFunc(time.Second, func() { t.pause(true, t.few...) })
+	load(3 * time.Second)
+	goal := committed() + 200_000
+	t.need("too-few-entries", soon(10*time.Minute, func() bool { load(10 * time.Second); return committed() >= goal }))
+	t.pause(false, t.few...)
+	load(time.Second)
+	t.settle()
+	t.expect("no-snapshot", t.few[0].events("snapshot-installed") >= ranges, t.few[0].events("snapshot-installed"))
+	t.kill(t.rest[1])
+	t.expect("not-served", t.servedBy(t.few[0], 30*time.Second))
+	for key, tally := range counts.Tallies {
+		tally.Final = num(t.few[0].ask("GET", key)[1:])
+		t.expect("count", tally.sound(), key, tally.Acked, tally.Unknown, tally.Final)
+	}
+	t.start(t.rest[1])
+	t.audit()
+}
+
+// events says how often the metrics of a node without TLS have counted one.
+func (n *Node) events(name string) (count int) {
+	if reply, err := http.Get("http://" + n.addr(2) + "/metrics"); err == nil {
+		defer reply.Body.Close()
+		page, _ := io.ReadAll(reply.Body)
+		_, rest, _ := strings.Cut(string(page), `larch_events_total{event="`+name+`"} `)
+		fmt.Sscan(rest, &count)
+	}
+	return count
 }
