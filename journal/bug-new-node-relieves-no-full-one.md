@@ -1,6 +1,7 @@
 # A node that was added to a full cluster got no replica
 
 **How it showed.** Three nodes were filled until writes were refused, and a fourth was added, as `larch status` advises. After 90 s it had no replica, and writes were still refused. Three at once worked.
+Likewise when one of four nodes was away until its replicas had been rebuilt on the others, and had filled them: it came back empty, and stayed so.
 
 **Found by.** An independent tester of the operator's tools.
 

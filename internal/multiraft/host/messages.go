@@ -202,7 +202,7 @@ type catchUp struct {
 }
 
 // CatchUp implements replica.Host.
-func (g *group) CatchUp(m replica.Message, fetch *raftlog.Fetch) {
+func (g *group) CatchUp(m replica.Message, fetch *raftlog.Fetch, pacedBytes int) {
 	c, rt, sender := &g.host.catchUp, g.host.cfg.Runtime, g.replica
 	send := func() {
 		entries, err := fetch.Load()
@@ -219,6 +219,6 @@ func (g *group) CatchUp(m replica.Message, fetch *raftlog.Fetch) {
 		c.host.cfg.Network.Send(m.Node, peer.CatchUp, c.host.encode(nil, &m))
 	}
 	c.line.Do(func() {
-		rt.After(c.pacer.Delay(rt.Now(), int(raftlog.Weight(m.Raft.Entries))), func() { c.line.Do(send) })
+		rt.After(c.pacer.Delay(rt.Now(), pacedBytes), func() { c.line.Do(send) })
 	})
 }

@@ -26,6 +26,7 @@ type catchUp struct {
 	out      bool // entries have been given to it, and nothing is known of their fate
 	after    uint64
 	last     raftlog.EntryID // they are those from after to here
+	end      uint64          // of the log, when they were given
 
 	awaitUntil time.Duration
 	askedAt    time.Duration // when the first empty append was sent after them; zero if none was
@@ -52,20 +53,25 @@ func (c *catchUp) takes(m *pb.Message) bool {
 
 // send sends an append, or the empty one in its place.
 func (c *catchUp) send(r *Replica, m *pb.Message) {
+	var gain []*pb.Entry
 	if c.out {
 		m = &pb.Message{Type: m.Type, To: m.To, Term: m.Term, Commit: m.Commit, Index: new(c.last.Index), LogTerm: new(c.last.Term)}
 		if c.askedAt == 0 {
 			c.askedAt = r.now
 		}
 	} else {
-		last := m.Entries[len(m.Entries)-1]
-		c.out, c.after, c.last, c.askedAt = true, m.GetIndex(), raftlog.EntryID{Index: last.GetIndex(), Term: last.GetTerm()}, 0
+		// Only the ground that the follower gains is paced, or writes as fast as the pace would keep it behind for ever.
+		end, last := r.log.Last().Index, m.Entries[len(m.Entries)-1]
+		if gain = m.Entries; c.end != 0 && m.GetIndex() == c.last.Index {
+			gain = gain[min(end-c.end, uint64(len(gain))):]
+		}
+		c.out, c.after, c.last, c.end, c.askedAt = true, m.GetIndex(), raftlog.EntryID{Index: last.GetIndex(), Term: last.GetTerm()}, end, 0
 	}
 	if raftlog.NeedFetch(m.Entries) {
 		r.event(observe.LogFetched)
 	}
 	c.fetching = true
-	r.host.CatchUp(r.wrap(m), r.log.Fetch(m.Entries))
+	r.host.CatchUp(r.wrap(m), r.log.Fetch(m.Entries), int(raftlog.Weight(gain)))
 }
 
 // CaughtUp reports that the host is sending what CatchUp was given.

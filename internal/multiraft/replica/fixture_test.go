@@ -43,6 +43,8 @@ type node struct {
 	catchUpTime time.Duration // that a message from CatchUp takes to arrive
 	caughtUp    int           // the entries in those
 
+	timePerPacedByte time.Duration
+
 	inbox   []*Message
 	synced  []*LogWrite
 	work    []*Work
@@ -190,11 +192,11 @@ func (n *node) Send(m Message) {
 	}
 }
 
-func (n *node) CatchUp(m Message, fetch *raftlog.Fetch) {
+func (n *node) CatchUp(m Message, fetch *raftlog.Fetch, pacedBytes int) {
 	if n.fetchesHeld {
 		return
 	}
-	n.Runtime.After(0, func() {
+	n.Runtime.After(time.Duration(pacedBytes)*n.timePerPacedByte, func() {
 		m.Raft.Entries, _ = fetch.Load() // from memory
 		n.caughtUp += len(m.Raft.Entries)
 		n.CaughtUp(m.To)

@@ -36,8 +36,8 @@ type Host interface {
 	Publish(term uint64, leader keyspace.NodeID, reads *ReadState)
 	// Send keeps nothing of the message.
 	Send(Message)
-	// CatchUp sends an append whose entries must first be fetched, and calls CaughtUp.
-	CatchUp(Message, *raftlog.Fetch)
+	// CatchUp sends an append whose entries must first be fetched, and calls CaughtUp. Only pacedBytes count against its rate.
+	CatchUp(m Message, fetch *raftlog.Fetch, pacedBytes int)
 	// SendSnapshot sends the applied state to a member, and then calls SnapshotEnded.
 	SendSnapshot(keyspace.Member)
 	// Synced runs on the log's writer. It sends w.Messages, and passes w to LogSynced if it is Awaited.

@@ -86,6 +86,29 @@ func TestEntriesThatAreSlowAreNotSentAgainAndThoseThatAreLostAre(t *testing.T) {
 	}
 }
 
+func TestAFollowerGainsAtThePaceHoweverFastWritesCome(t *testing.T) {
+	const missed, period = 100, 100 * time.Millisecond
+	g := newGroup(t, Settings{}, 3, 0)
+	leader, late := g.nodes[0], g.nodes[2]
+	leader.timePerPacedByte = period / bulkyBytes
+	write := func(entries int) (behind uint64) {
+		for range entries {
+			leader.submitBulky()
+			g.run(period)
+		}
+		return leader.log.Last().Index - late.log.Last().Index
+	}
+	late.cutOff = true
+	write(missed)
+	late.cutOff = false
+	if behind := write(missed / 2); behind < missed/3 {
+		t.Errorf("half-way it is only %d entries behind", behind)
+	}
+	if behind := write(missed); behind > 1 {
+		t.Errorf("it is still %d entries behind", behind)
+	}
+}
+
 func TestAnAcknowledgementThatEndsACatchUpMayCommitAnEntryOfTheFastPath(t *testing.T) {
 	bothWays(t, func(g *group) {
 		leader := g.nodes[0]
