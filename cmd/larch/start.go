@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
 	"os"
@@ -96,9 +97,11 @@ func (c *startCmd) Run(ctx context.Context) error {
 	} else if memory < node.MinMemoryBytes {
 		return fmt.Errorf("--memory %v is too little: give at least %v", c.Memory, byteSize(node.MinMemoryBytes))
 	}
+	logger, flushLog := c.logger(os.Stderr)
+	defer flushLog()
 	cfg := node.Config{
 		Dir: c.Data, Listen: c.Listen, Resp: c.Resp, HTTP: c.HTTP, Advertise: c.Advertise, Join: c.Join, Cluster: c.ClusterID.id,
-		Zone: c.Zone, Certs: c.Certs, Insecure: c.Insecure, MarksDir: c.Marks, Version: version(), Logger: c.logger(),
+		Zone: c.Zone, Certs: c.Certs, Insecure: c.Insecure, MarksDir: c.Marks, Version: version(), Logger: logger, FlushLog: flushLog,
 		Rebalancer: rebalancer.DefaultTuning(),
 	}
 	cfg.Host = node.FitProcess(c.Cores, memory, cfg.Logger)
@@ -110,12 +113,16 @@ func (c *startCmd) Run(ctx context.Context) error {
 	return node.Run(ctx, cfg)
 }
 
-func (c *startCmd) logger() *slog.Logger {
-	options := &slog.HandlerOptions{Level: c.LogLevel}
+func (c *startCmd) logger(stderr io.Writer) (_ *slog.Logger, flush func()) {
+	options, queue := &slog.HandlerOptions{Level: c.LogLevel}, newLogQueue()
+	logger := slog.New(slog.NewTextHandler(queue, options))
 	if c.LogJSON {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+		logger = slog.New(slog.NewJSONHandler(queue, options))
 	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options))
+	go queue.copyTo(stderr, func(lines int64) {
+		logger.Error("standard error was blocked, and some of this log was dropped", "lines", lines)
+	})
+	return logger, queue.flush
 }
 
 // tune applies --tune, with which tests make rare events common.

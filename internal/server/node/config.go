@@ -32,8 +32,9 @@ type Config struct {
 	// disk: set it only in such tests. There is no gain to measure. journal/full-disks.md is on what they test.
 	FreeBytesFile string
 
-	Version string
-	Logger  *slog.Logger
+	Version  string
+	Logger   *slog.Logger
+	FlushLog func() // if set, it is called before a failure of the store ends the process
 }
 
 // A listenAddr is one of the node's addresses, and the flag that sets it.

@@ -193,6 +193,9 @@ func (n *node) open(startAnew bool, end func(cause error)) (err error) {
 // fatal ends the process at once: after a failed sync, nothing more may be acknowledged.
 func (n *node) fatal(err error) {
 	n.cfg.Logger.Error("stopping, since the store cannot go on; mend the cause, then start the node again", "dir", n.cfg.Dir, "error", err)
+	if n.cfg.FlushLog != nil {
+		n.cfg.FlushLog()
+	}
 	os.Exit(1)
 }
 
