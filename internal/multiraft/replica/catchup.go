@@ -15,6 +15,8 @@ const (
 	catchUpTimeout = time.Second
 	// bulkyBytes is the weight from which an append is too costly to repeat with every heartbeat.
 	bulkyBytes = 32 << 10
+	// maxFullBackoff is the longest between two tries of the same entries at a follower whose disk is full.
+	maxFullBackoff = 10 * time.Second
 )
 
 // catchUp sends a follower the entries that it has missed, one message at a time, through Host.CatchUp. Meanwhile it gets no others.
@@ -99,6 +101,28 @@ func (c *catchUp) rejected(index uint64, now time.Duration) {
 	case index == c.last.Index && c.askedAt != 0:
 		c.out, c.lag = false, min(now-c.askedAt, quiescedHeartbeatPeriod)
 	}
+}
+
+// fullBackoff spaces out the repeats of an append to a follower whose disk is full, since it drops what it has no room for.
+type fullBackoff struct {
+	after       uint64 // the entry that the append follows
+	shortage    int    // the follower's
+	needed      bool   // as the append says
+	wait, until time.Duration
+}
+
+// allows reports whether an append may go now, and cuts a repeat down to its first entry. Whatever may change the follower's mind ends the wait.
+func (b *fullBackoff) allows(m *pb.Message, shortage int, needed bool, now time.Duration) bool {
+	switch {
+	case m.GetIndex() != b.after || shortage != b.shortage || needed != b.needed:
+		*b = fullBackoff{after: m.GetIndex(), shortage: shortage, needed: needed}
+	case now < b.until:
+		return false
+	default:
+		b.wait = min(max(2*b.wait, tick), maxFullBackoff)
+		b.until, m.Entries = now+b.wait, m.Entries[:1]
+	}
+	return true
 }
 
 // doubt stops waiting, since the follower's node has fallen silent or come back. Unless it has restarted, the link may only be full.

@@ -37,11 +37,12 @@ type node struct {
 
 	cutOff, syncsHeld, appliesHeld bool
 
-	stalled, fetchesHeld, losesEntries bool
+	stalled, full, fetchesHeld, losesEntries bool
 
 	syncTime    time.Duration // added to each
 	catchUpTime time.Duration // that a message from CatchUp takes to arrive
 	caughtUp    int           // the entries in those
+	lost        int           // the messages whose entries it has lost
 
 	timePerPacedByte time.Duration
 
@@ -189,6 +190,8 @@ func (n *node) Send(m Message) {
 	}
 	if to := n.group.nodes[m.Node-1]; n.Neighbour(m.Node).Live && (!to.losesEntries || len(m.Raft.GetEntries()) == 0) {
 		to.inbox = append(to.inbox, received)
+	} else if to.losesEntries {
+		to.lost++
 	}
 }
 
@@ -231,7 +234,7 @@ func (n *node) Publish(term uint64, _ keyspace.NodeID, reads *ReadState) {
 func (n *node) Apply(w *Work)                                          { n.work = append(n.work, w) }
 func (n *node) Published() (*keyspace.Descriptor, bool)                { return nil, true }
 func (n *node) LatestIncarnation(keyspace.NodeID) keyspace.Incarnation { return 0 }
-func (n *node) Health() health.State                                   { return health.State{Stalled: n.stalled} }
+func (n *node) Health() health.State                                   { return health.State{Stalled: n.stalled, Full: n.full} }
 func (n *node) EntryCacheFull() bool                                   { return false }
 func (n *node) SendSnapshot(keyspace.Member)                           { n.group.Error("a snapshot was needed") }
 func (n *node) Reroute([]*command.Call)                                {}

@@ -59,6 +59,7 @@ type follower struct {
 	lost          bool          // it can never work again; see Follower.Lost
 
 	catchUp catchUp
+	backoff fullBackoff
 }
 
 func (f *follower) reachable() bool { return f.live && !f.lost }
@@ -187,6 +188,9 @@ func (l *leadership) sendAppend(m *pb.Message) {
 	// Raft announces every commit, which would double the messages of a write. The
 	// next append or heartbeat will do, except that a split's child needs its followers now.
 	if len(m.Entries) == 0 && !l.probing && l.pastReadBarrier() {
+		return
+	}
+	if r := l.r; f.full && !f.catchUp.out && len(m.Entries) > 0 && !f.backoff.allows(m, r.host.Neighbour(f.Node).Shortage(), l.shortOfSpace(), r.now) {
 		return
 	}
 	if !f.catchUp.takes(m) {

@@ -178,3 +178,27 @@ func TestATransferEndsThoughEveryDiskIsSlow(t *testing.T) {
 	g.nodes[0].Transfer(g.nodes[1].id)
 	g.awaitLeader(10 * time.Second)
 }
+
+func TestAFullFollowerIsSentTheSameEntriesOnlyNowAndThen(t *testing.T) {
+	for _, submit := range []func(*node){(*node).submitBulky, func(n *node) { n.submitWrite() }} {
+		// It takes entries again with a little more room, with plenty, or once it is needed.
+		for mend, within := range map[string]time.Duration{"a little": maxFullBackoff, "plenty": 0, "needed": 0} {
+			g := newGroup(t, Settings{}, 3, 0)
+			leader, full := g.nodes[0], g.nodes[2]
+			full.full, full.losesEntries = true, true
+			submit(leader)
+			g.run(3 * maxFullBackoff)
+			full.lost = 0
+			if g.run(3 * maxFullBackoff); full.lost > 3 {
+				t.Errorf("the entries were sent %d times in %v", full.lost, 3*maxFullBackoff)
+			}
+			for lost := full.lost; full.lost == lost; {
+				g.run(tick)
+			}
+			full.full, full.losesEntries, g.nodes[1].cutOff = mend != "plenty", false, mend == "needed"
+			if g.run(within + 3*time.Second); full.log.Last() != leader.log.Last() {
+				t.Errorf("%s: the follower has %v of %v", mend, full.log.Last(), leader.log.Last())
+			}
+		}
+	}
+}
