@@ -12,6 +12,6 @@
 
 **Cost.** One small file. Nothing changes on a disk that has room.
 
-**What is left.** The answer also needs a record in the log. A node whose last segment is used up, or whose file system copies on write, has a stalled disk, and is as good as [away](bug-reboot-while-one-away.md).
+**What is left.** The answer also needs a record in the log. A node whose last segment is used up, or whose file system copies on write, [still cannot give it](bug-reboot-beside-unwritable-disk.md).
 
 **Tried and failed.** Nothing.

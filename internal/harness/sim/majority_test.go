@@ -258,6 +258,34 @@ func TestAClusterWhoseDisksAreAllSlowGoesOnServing(t *testing.T) {
 	}
 }
 
+func TestADrainEndsThoughEveryDiskIsSlow(t *testing.T) {
+	t.Parallel()
+	drain := func(t *testing.T, sync time.Duration) error {
+		w := sizedTestCluster(t, 1, host.DefaultTuning(1, 64<<20), 4, 3)
+		drained, _ := w.Leader(w.RangeOf("0").ID)
+		for _, m := range w.Machines {
+			m.SlowSync = sync
+		}
+		var asked bool
+		drained.Do(func(m *core.Member) {
+			m.SetState(drained.ID, directory.Draining, func(err error) { asked = err == nil })
+		})
+		w.Require("the drain is recorded", time.Minute, func() bool { return asked })
+		for range 180 {
+			if w.Run(time.Second); len(drained.Replicas()) == 0 {
+				return nil
+			}
+		}
+		return fmt.Errorf("with syncs of %v, %d replicas are left after three minutes", sync, len(drained.Replicas()))
+	}
+	t.Run("under a second", func(t *testing.T) {
+		if err := drain(t, 700*time.Millisecond); err != nil {
+			t.Error(err)
+		}
+	})
+	t.Run("over a second", func(t *testing.T) { knownissue.Expect(t, "drain-on-stalled-disks", drain(t, 1300*time.Millisecond)) })
+}
+
 func TestASlowVoterDoesNotSplitTheVote(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
