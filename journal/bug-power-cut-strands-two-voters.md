@@ -8,6 +8,9 @@
 
 **Test.** The scenario `learner-has-best-log`, and the mutant `voters-wait-for-a-learner`.
 
+The reproduction in which `larch recover` had to free those ranges can no longer strand any, since this fix frees them first. Voters are still stranded if the learner dies
+before they have its log. The scenario `recover-frees-stranded` holds that `recover` frees them, and `TestRecoveryPlans` that it goes on from the learner if that answers.
+
 **Cost.** Two new kinds of message, in wire format 7.
 
 **Tried and failed.** Having the leader send a learner only what is on its own disk was tried by an independent review, and left some ranges stranded.

@@ -43,7 +43,9 @@ func (h *Host) Reform(id keyspace.RangeID, end string, pieces []keyspace.Piece, 
 			return
 		}
 		for _, p := range pieces {
-			if d := r.Range(); end == "" || p.Start < end || !d.Contains(p.Start) || p.End != d.End && (p.End <= p.Start || !d.Contains(p.End)) || h.ranges.group(p.ID) != nil {
+			d := r.Range()
+			within := !d.IsDirectory() && d.Contains(p.Start) && (p.End == d.End || p.End > p.Start && d.Contains(p.End))
+			if !within || end <= d.Start || p.Start < end || h.ranges.group(p.ID) != nil {
 				done(fmt.Errorf("this replica cannot give %v to r%d", p.Span, p.ID))
 				return
 			}

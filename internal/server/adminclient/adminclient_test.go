@@ -145,6 +145,13 @@ func TestRecoveryPlans(t *testing.T) {
 	emptied := func(r *roster, nodes ...uint32) *roster { r.emptied = setOf(nodes); return r }
 	recovering := replicaOf(three, 2, 1, 5)
 	recovering.Waiting = []uint32{3}
+	learning := bounded(2, "", "", 3)
+	learning.Members[2].Learner = true
+	stranded := func(node uint32) *adminpb.Replica {
+		r := replicaOf(learning, node, 1, 5)
+		r.Waiting = []uint32{3}
+		return r
+	}
 	leading := func(lagging ...uint32) *adminpb.Replica {
 		r := replicaOf(three, 1, 1, 5)
 		r.Leading, r.Lagging = true, lagging
@@ -175,6 +182,10 @@ func TestRecoveryPlans(t *testing.T) {
 		},
 		"a leader that reaches a node which we cannot needs no help": {
 			roster: rosterOf(3, 3), replicas: []*adminpb.Replica{leading(2), recovering},
+		},
+		"voters that hold out for a learner's log go on from that": {
+			roster: rosterOf(3), replicas: []*adminpb.Replica{stranded(1), stranded(2), replicaOf(learning, 3, 1, 6)},
+			want: Reform, on: []keyspace.NodeID{3},
 		},
 		"nobody is left": {
 			roster: rosterOf(3, 1, 2, 3), known: []*adminpb.Range{three}, want: Nothing,

@@ -110,7 +110,7 @@ func (f *reform) sparingLivingChildren(d *keyspace.Descriptor) (end string, piec
 	for _, child := range f.c.Ranges() {
 		living := func(id keyspace.NodeID) bool { _, ok := f.c.Machine(id).Replica(child.ID); return ok }
 		switch lives := slices.ContainsFunc(f.heard, living); {
-		case child.Start <= d.Start || !d.Contains(child.Start):
+		case d.IsDirectory() || child.Start <= d.Start || !d.Contains(child.Start):
 		case lives && end == d.End:
 			end = child.Start
 		case !lives && end != d.End:

@@ -1,0 +1,91 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/harness/sim/cluster"
+	"github.com/larchkv/larch/internal/harness/sim/disk"
+	"github.com/larchkv/larch/internal/harness/sim/world"
+	"github.com/larchkv/larch/internal/server/core"
+)
+
+// A survivor misses writes and splits, and then the majority is lost. The others return later, on their old folders or on empty ones.
+// Only what was acknowledged between the survivor's last being current and the recovery may be lost.
+func TestRecoveringALostMajorityLosesOnlyWhatTheSurvivorMissed(t *testing.T) {
+	for seed := range uint64(30) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := newTestCluster(t, seed)
+			survivor, kept, atRisk := c.Any(), map[string]bool{}, false
+			lost := without(c.Machines, []*cluster.Machine{survivor})
+			traffic := func(d time.Duration) {
+				for end := c.Now() + d; c.Now() < end && c.Failure() == nil; c.Run(c.Spread(time.Millisecond, 200*time.Millisecond)) {
+					q, safe := c.next(command.StockAdd), !atRisk
+					c.client.Submit([]*command.Call{{Request: q, Caller: command.CallerFunc(func(call *command.Call) {
+						if call.Status == command.Done && safe && !atRisk {
+							kept[q.Key] = true
+						}
+					})}})
+					if leader, _ := c.Leader(c.RangeOf(q.Key).ID); leader != nil && c.Chance(0.05) {
+						leader.Do(func(m *core.Member) { m.Split(q.Key, func(error) {}) })
+					}
+				}
+			}
+			crash := func(m *cluster.Machine) { world.Pick(c.World, m.Kill, m.LosePower, m.LoseUnsynced)() }
+
+			traffic(time.Second)
+			atRisk = true
+			c.Settle(c.Now()+recoveryLimit, c.Lagging)
+			crash(survivor)
+			traffic(c.Spread(time.Millisecond, 3*time.Second))
+			crash(lost[0])
+			crash(lost[1])
+			survivor.Start()
+			c.Run(3 * time.Second)
+			if c.Chance(0.3) {
+				c.After(c.Spread(time.Millisecond, 50*time.Millisecond), func() { crash(survivor); survivor.Start() })
+			}
+			c.Settle(c.Now()+recoveryLimit, func() error {
+				for _, s := range survivor.Replicas() {
+					if !s.Leading {
+						c.Reform(s.Range.ID, []*cluster.Machine{survivor}, func(error) {})
+					}
+				}
+				c.Run(time.Second)
+				return c.Lagging()
+			})
+
+			atRisk = false
+			for _, m := range lost {
+				traffic(c.Spread(time.Millisecond, 3*time.Second))
+				if c.Chance(0.3) {
+					m.Disk = disk.New()
+				}
+				m.Start()
+				if c.Chance(0.3) {
+					traffic(c.Spread(time.Millisecond, time.Second))
+					crash(m)
+					m.Start()
+				}
+			}
+			traffic(3 * time.Second)
+			atRisk = true
+			c.Settle(c.Now()+repairLimit, c.NeedsRepair)
+			c.VerifyAll(c.Now() + recoveryLimit)
+			for _, key := range slices.Sorted(maps.Keys(kept)) {
+				var read *command.Call
+				q := command.Request{Key: key, Commands: []command.Command{{Op: command.StockGet}}}
+				c.client.Submit([]*command.Call{{Request: q, Caller: command.CallerFunc(func(call *command.Call) { read = call })}})
+				c.Require("a read", recoveryLimit, func() bool { return read != nil })
+				if c.Failure() == nil && (read.Status != command.Done || read.Results[0].N != 1) {
+					t.Fatalf("%s was given 1, and reads %+v", key, read.Reply)
+				}
+			}
+		})
+	}
+}
