@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/harness/devcluster"
 	"github.com/larchkv/larch/internal/server/adminclient"
 )
@@ -87,7 +88,7 @@ func (s *injection) forgottenMount() (err error) {
 }
 
 // recover has a minority of the nodes away, and often reboots another, so that ranges wait. It then runs larch recover, whether
-// or not any does, and again when the others are back. A majority of intact disks is heard throughout, so nothing may be lost.
+// or not any does, and again when the others are back. A majority of intact disks is heard throughout, so nothing may be lost. Or see loseMajority.
 func (s *injection) recover() error {
 	members := s.aimed()
 	if !s.claim(members...) {
@@ -98,6 +99,9 @@ func (s *injection) recover() error {
 	for _, m := range absent {
 		m.Kill()
 	}
+	if s.random.IntN(2) == 0 {
+		return s.loseMajority(absent, rebooted)
+	}
 	if s.random.IntN(4) > 0 {
 		if err := reboot(rebooted); err != nil {
 			return err
@@ -105,21 +109,62 @@ func (s *injection) recover() error {
 		s.start(rebooted)
 	}
 	s.linger()
-	s.runRecover()
+	s.runRecover(false)
 	s.linger()
 	s.startAndAwait(absent...)
-	s.runRecover() // other faults may have cut the first short
+	s.runRecover(false) // other faults may have cut the first short
 	return nil
 }
 
-// runRecover confirms every remedy but those for a lost majority, which is no more than away.
-func (s *injection) runRecover() {
+// loseMajority destroys one more disk, once every node that is left has all that the absent ones helped to commit.
+// So larch recover is needed, and still may lose nothing. The absent ones then return on their old folders.
+func (s *injection) loseMajority(absent []*member, last *member) error {
+	if !s.awaitLevel(absent) {
+		return nil
+	}
+	last.Kill()
+	last.harmed.Store(true)
+	if err := wipe(last); err != nil {
+		return err
+	}
+	s.linger()
+	s.runRecover(true)
+	s.linger()
+	s.startAndAwait(append(slices.Clone(absent), last)...)
+	s.runRecover(false)
+	return nil
+}
+
+// awaitLevel reports whether, in good time, every range had a leader and all its replicas but the absent had applied what that had committed.
+func (s *injection) awaitLevel(absent []*member) bool {
+	ctx, cancel := context.WithTimeout(s.ctx, 2*maxLength)
+	defer cancel()
+	committed := map[keyspace.RangeID]uint64{}
+	return nil == insist(ctx, func() error {
+		ranges, err := s.admin.AllRanges(ctx)
+		for _, r := range ranges {
+			if i := slices.IndexFunc(r.Replicas, func(x adminclient.Replica) bool { return x.Node == r.Leader }); i >= 0 && committed[r.ID] == 0 {
+				committed[r.ID] = r.Replicas[i].Commit
+			}
+			for _, x := range r.Replicas {
+				away := slices.ContainsFunc(absent, func(m *member) bool { return m.ID() == x.Node })
+				if r.Leader == 0 || !away && x.Applied < committed[r.ID] {
+					err = errors.New("a replica is behind")
+				}
+			}
+		}
+		return err
+	})
+}
+
+// runRecover confirms every reform. Unless a majority is lost, it leaves out those for one that is no more than away.
+func (s *injection) runRecover(lost bool) {
 	ctx, cancel := context.WithTimeout(s.ctx, catchUpLimit)
 	defer cancel()
 	_ = insist(ctx, func() error { // what is left undone, the round's judges will find
 		plan, err := s.admin.PlanRecovery(ctx)
 		plan = slices.DeleteFunc(plan, func(r adminclient.Remedy) bool {
-			return r.Action != adminclient.Reform || strings.HasPrefix(r.Why, "no majority")
+			return r.Action != adminclient.Reform || !lost && strings.HasPrefix(r.Why, "no majority")
 		})
 		if err != nil || len(plan) == 0 {
 			return err
