@@ -4,7 +4,7 @@
 
 **Cause.** The node could not tell how old the unread commands were.
 
-**Fix.** [Now it can](bug-two-pauses-count-twice.md), so the connections stay open, and a command that is too old gets `TRYAGAIN`. The gRPC port still closes its own, since an operator's calls have no timestamp.
+**Fix.** [Now it can](bug-two-pauses-count-twice.md), so the connections stay open, and a command that is too old gets `TRYAGAIN`. The gRPC port [now keeps its own too](bug-grpc-resends-after-pause.md), but for operators', whose calls have no timestamp.
 
 **Test.** `TestCommandsThatWaitedThroughAPauseAreDropped` and `TestAPauseIsJudgedByTheClustersIDWindow` required a closed connection. They now require the refusal, and that nothing was applied.
 

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/larchkv/larch/internal/harness/devcluster"
+	"github.com/larchkv/larch/internal/server/admin/adminpb"
 	larchpb "github.com/larchkv/larch/proto"
 )
 
@@ -208,6 +209,47 @@ func repeatByGRPCThroughAShortPause(t *testing.T, window time.Duration) (staged 
 		c.script("STOCK.GET sku -> [5 0]")
 	}
 	return staged
+}
+
+// If the node closed the connection, gRPC would send what had waited behind its full socket on a new one.
+func TestGRPCCallsBehindAFullSocketAreNotAppliedAfterAPause(t *testing.T) {
+	t.Parallel()
+	const window = 4 * time.Second
+	c := start(t, devcluster.Config{Flags: []string{"--id-window", window.String()}})
+	connect := func() *grpc.ClientConn {
+		conn, err := grpc.NewClient(c.Node(0).Addr, grpc.WithTransportCredentials(insecure.NewCredentials()))
+		must(t, err)
+		t.Cleanup(func() { conn.Close() })
+		eventually(t, func() error {
+			_, err := larchpb.NewLarchClient(conn).StockGet(bounded(t), &larchpb.KeyRequest{Key: []byte("sku")})
+			return err
+		})
+		return conn
+	}
+	plain, admin := larchpb.NewLarchClient(connect()), adminpb.NewAdminClient(connect())
+
+	c.Node(0).Pause()
+	time.Sleep(time.Second) // for the signal to land
+	var calls sync.WaitGroup
+	for range 90 {
+		calls.Go(func() {
+			_, _ = plain.Set(bounded(t), &larchpb.SetRequest{Key: []byte("large"), Value: make([]byte, 60_000)})
+		})
+	}
+	time.Sleep(time.Second) // for those to fill the socket
+	calls.Go(func() {
+		_, _ = plain.StockAdd(bounded(t), &larchpb.StockAddRequest{Key: []byte("sku"), Delta: 5, Id: []byte("delivery")})
+	})
+	calls.Go(func() {
+		if _, err := admin.Identify(bounded(t), &adminpb.Empty{}); err == nil {
+			t.Error("an operator's call was served after the pause")
+		}
+	})
+	time.Sleep(window)
+	c.Node(0).Resume()
+	calls.Wait()
+	eventually(t, func() error { return c.ports[0].Ping(t.Context()).Err() })
+	c.script("STOCK.GET sku -> [0 0]")
 }
 
 // A connection that has used up its quota may be read long after a pause.

@@ -3,6 +3,7 @@ package pauseguard
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -18,7 +19,8 @@ const (
 	settlingLooks = 5
 
 	// What was sent to a machine that stood still for longer than leastStandstill may have been lost. TCP sends
-	// it again after about as long, or longestResend, and resendingLooks are allowed for all of it to come.
+	// it again after about as long, or longestResend. Or a library has kept it until its handshake was answered.
+	// From the first command, resendingLooks are allowed for all of it to come.
 	leastStandstill = time.Second
 	longestResend   = 2 * time.Minute
 	resendingLooks  = 2
@@ -31,7 +33,11 @@ const (
 // Each pulse reads the clock, and then asks the kernel how many bytes have come. The rest come later, whatever happens to
 // the process or its clock in between or afterwards. They were also sent later, unless they were waiting at the sender.
 type Input struct {
-	from *Listener
+	from   *Listener
+	pauses uint64 // the listener's, when the connection was accepted
+
+	spared    atomic.Bool // see Spare
+	commanded atomic.Bool // since the last look
 
 	mu    sync.Mutex
 	read  uint64
@@ -40,7 +46,8 @@ type Input struct {
 
 	received    uint64        // at the last look
 	doubtful    int           // for so many more looks, bytes may be waiting at the sender
-	resendUntil time.Duration // or until then, unless some come first
+	resendUntil time.Duration // or until then, unless a command comes first
+	stoodAt     uint64        // what had been received by the end of the last standstill
 }
 
 // mark says that all but the first so many bytes were sent after a time.
@@ -82,6 +89,32 @@ func (in *Input) NoteRead(bytes int) {
 	in.marks, in.read = append(in.marks[:0], in.marks[passed:]...), in.read+uint64(bytes)
 }
 
+// NoteCommand says that what was read has a command on a key in it, and so is no mere handshake.
+func (in *Input) NoteCommand() {
+	if in != nil && !in.commanded.Load() {
+		in.commanded.Store(true)
+	}
+}
+
+// Spare keeps the connection open through pauses, for a reader that goes by Sent.
+// If it were closed, a library would send what was waiting behind it on a new one, where that would look new.
+func (in *Input) Spare() {
+	if in != nil {
+		in.spared.Store(true)
+	}
+}
+
+// EndSparing undoes Spare, and reports whether the connection has lived through a pause already.
+func (in *Input) EndSparing() (paused bool) {
+	if in == nil {
+		return false
+	}
+	in.spared.Store(false)
+	return in.paused()
+}
+
+func (in *Input) paused() bool { return !in.spared.Load() && in.from.count() != in.pauses }
+
 // Sent returns a time before which none of what was last read had been sent. It is zero only for a nil Input.
 func (in *Input) Sent() time.Duration {
 	if in == nil {
@@ -99,13 +132,19 @@ func (in *Input) look(socket syscall.RawConn, now, gap time.Duration) (open bool
 	return socket.Control(func(fd uintptr) { in.note(rawconn.Received(fd, in.read), now, gap) }) == nil
 }
 
+// awaitResend follows a standstill of some length.
+func (in *Input) awaitResend(now, gap time.Duration) {
+	in.resendUntil = max(in.resendUntil, now+min(gap, longestResend))
+}
+
 func (in *Input) note(received uint64, now, gap time.Duration) {
 	backlog, stoodStill := received-min(in.read, received), gap > leastStandstill
-	switch {
+	switch commanded := in.commanded.Swap(false); {
 	case stoodStill:
-		in.resendUntil = max(in.resendUntil, now+min(gap, longestResend))
+		in.awaitResend(now, gap)
+		in.stoodAt = received
 		backlog = max(backlog, received-in.received) // the reader may have been quicker to wake
-	case received > in.received && now < in.resendUntil:
+	case commanded && received > in.stoodAt && now < in.resendUntil:
 		in.resendUntil, in.doubtful = 0, max(in.doubtful, resendingLooks)
 	}
 	in.doubtful = max(in.doubtful-1, 0)

@@ -111,9 +111,11 @@ func TestWhatComesFirstAfterAStandstillMayHaveBeenSentDuringIt(t *testing.T) {
 	d := startDated(t)
 	before := d.now
 	d.pulses(1, time.Hour)
+	InputOf(d.server).NoteCommand() // one that had been read before
 	d.pulses(100, longestPulse)
 	d.send(10)
 	d.expect("what TCP may have sent again", 10, before)
+	InputOf(d.server).NoteCommand()
 	d.pulses(1, longestPulse)
 	d.send(10)
 	d.expect("the rest of that", 10, before)
@@ -137,6 +139,36 @@ func TestInputThatAwaitedAcceptKeepsItsAge(t *testing.T) {
 	c.Read(make([]byte, 1))
 	if got := InputOf(c).Sent(); got > sent {
 		t.Errorf("it is timestamped %v after it was sent", got-sent)
+	}
+}
+
+func TestACommandThatAwaitedALateHandshakeIsAsOldAsThat(t *testing.T) {
+	for name, connect := range map[string]func(*dated){
+		"accepted before a standstill": func(*dated) {},
+		"accepted after one": func(d *dated) {
+			d.client = d.dial("")
+			for !rawconn.Pending(d.inner) {
+				time.Sleep(time.Millisecond)
+			}
+			d.server, _ = d.Accept()
+		},
+	} {
+		d := startDated(t)
+		before := d.now
+		d.emptyAt, d.emptyHeard = before, true
+		d.pulses(1, time.Hour)
+		connect(d)
+		for range 3 {
+			d.send(10)
+			d.expect("a handshake", 10, before)
+			d.pulses(5, longestPulse)
+		}
+		d.send(10)
+		d.expect("the first command of a connection that was "+name, 10, before)
+		InputOf(d.server).NoteCommand()
+		d.pulses(1+resendingLooks, longestPulse)
+		d.expect("a later one", 10, d.send(10))
+		d.server.Close()
 	}
 }
 

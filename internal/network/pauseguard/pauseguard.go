@@ -5,7 +5,7 @@
 // So each connection of a guarded listener has an Input, which knows the earliest that its bytes can have been sent.
 //
 // An operator's call has no timestamp at all. So after a long pause a listener can also
-// close every connection that was open, or awaiting accept, at the time.
+// close every connection that was open, or awaiting accept, at the time, unless it is spared.
 package pauseguard
 
 import (
@@ -110,8 +110,9 @@ type Listener struct {
 	heard    bool
 
 	// These belong to Accept.
-	drained uint64        // the pauses that the accept queue has been emptied for
-	emptyAt time.Duration // the cluster time at which it was last found empty
+	drained    uint64        // the pauses that the accept queue has been emptied for
+	emptyAt    time.Duration // the cluster time at which it was last found empty
+	emptyHeard bool          // and whether that had been heard from the others
 }
 
 func (l *Listener) pulse() {
@@ -169,8 +170,8 @@ func (l *Listener) Accept() (net.Conn, error) {
 	for {
 		l.inner.SetDeadline(time.Time{})
 		l.drain()
-		if now, _ := l.clusterTime(); !rawconn.Pending(l.inner) {
-			l.emptyAt = now
+		if now, heard := l.clusterTime(); !rawconn.Pending(l.inner) {
+			l.emptyAt, l.emptyHeard = now, heard
 		}
 		c, err := l.inner.Accept()
 		l.notice()
@@ -189,7 +190,10 @@ func (l *Listener) Accept() (net.Conn, error) {
 }
 
 func (l *Listener) adopt(socket *net.TCPConn) *conn {
-	c := &conn{Conn: rawconn.Wrap(socket), socket: socket, input: &Input{from: l, sent: l.emptyAt}, pauses: l.drained}
+	c := &conn{Conn: rawconn.Wrap(socket), socket: socket, input: &Input{from: l, sent: l.emptyAt, pauses: l.drained}}
+	if now, _ := l.clusterTime(); l.emptyHeard && now-l.emptyAt > leastStandstill {
+		c.input.awaitResend(now, now-l.emptyAt)
+	}
 	if raw, err := socket.SyscallConn(); err == nil {
 		c.input.Follow(raw)
 	}
@@ -239,7 +243,6 @@ type conn struct {
 	net.Conn
 	socket syscall.Conn
 	input  *Input
-	pauses uint64 // when it was accepted
 }
 
 // SyscallConn implements syscall.Conn.
@@ -249,7 +252,7 @@ func (c *conn) SyscallConn() (syscall.RawConn, error) { return c.socket.SyscallC
 func (c *conn) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
 	c.input.NoteRead(n)
-	if c.input.from.count() != c.pauses {
+	if c.input.paused() {
 		c.Close()
 		return 0, ErrPaused
 	}

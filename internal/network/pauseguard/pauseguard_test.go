@@ -81,6 +81,21 @@ func TestOpenConnection(t *testing.T) {
 	}
 }
 
+func TestASparedConnectionOutlastsAPauseButKnowsOfIt(t *testing.T) {
+	f := start(t)
+	f.dial("a")
+	c, err := f.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	InputOf(c).Spare()
+	f.clock.Add(int64(limit + 1))
+	if n, err := c.Read(make([]byte, 8)); n != 1 || !InputOf(c).EndSparing() {
+		t.Errorf("read %d bytes, and the pause went unnoticed: %v", n, err)
+	}
+}
+
 func TestConnectionsAwaitingAccept(t *testing.T) {
 	f := start(t)
 	old := []net.Conn{f.dial("o"), f.dial("o"), f.dial("o")}

@@ -3,6 +3,7 @@ package clientapi
 import (
 	"context"
 	"encoding/binary"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/network/pauseguard"
 	"github.com/larchkv/larch/internal/server/auth"
 	larchpb "github.com/larchkv/larch/proto"
 )
@@ -58,6 +60,9 @@ type grpcCall struct {
 	idleLooks int
 }
 
+// dataService begins the names of the methods whose writes are timestamped.
+var dataService = "/" + larchpb.Larch_ServiceDesc.ServiceName + "/"
+
 type callKey struct{}
 
 func callOf(ctx context.Context) *grpcCall { return ctx.Value(callKey{}).(*grpcCall) }
@@ -68,6 +73,12 @@ func admit(guard tap.ServerInHandle) tap.ServerInHandle {
 	return func(ctx context.Context, info *tap.Info) (_ context.Context, err error) {
 		ctx = timerless{Context: ctx}
 		c := connOf(ctx)
+		if strings.HasPrefix(info.FullMethodName, dataService) {
+			c.input.NoteCommand()
+		} else if c.input.EndSparing() { // an operator's call has no timestamp
+			c.Conn.Close()
+			return ctx, status.Error(codes.Unavailable, pauseguard.ErrPaused.Error())
+		}
 		if guard != nil {
 			ctx, err = guard(ctx, info)
 			c.noteCaller(auth.SessionOf(ctx), err)

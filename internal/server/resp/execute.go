@@ -48,6 +48,7 @@ func (c *conn) execute(t *task, name string, args []string) *task {
 			t.refuse(err.Error())
 		}
 	default:
+		c.Socket.Input.NoteCommand()
 		if problem := c.prepare(t, v, name, args); problem != "" {
 			t.refuse(problem)
 		} else if p := &t.parts[0]; isListing(p.command.Op) {
