@@ -15,6 +15,7 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/routing/router"
+	"github.com/larchkv/larch/internal/routing/seeds"
 	"github.com/larchkv/larch/internal/routing/stream"
 	"github.com/larchkv/larch/internal/sys/rawconn"
 )
@@ -119,7 +120,12 @@ func (c *Client) connect(addr string) (*grpc.ClientConn, error) {
 	if c.tls != nil {
 		security = credentials.NewTLS(c.tls)
 	}
-	return grpc.NewClient("passthrough:///"+addr, grpc.WithTransportCredentials(security), grpc.WithDisableRetry())
+	options := []grpc.DialOption{grpc.WithTransportCredentials(security), grpc.WithDisableRetry()}
+	given, _ := seeds.Split(addr)
+	if given != addr {
+		options = append(options, grpc.WithContextDialer(seeds.Dialler(addr)))
+	}
+	return grpc.NewClient("passthrough:///"+given, options...)
 }
 
 func (c *Client) withToken(ctx context.Context) context.Context {

@@ -122,7 +122,7 @@ func (t *topology) follow() {
 		case <-c.ctx.Done():
 			return
 		}
-		if !slices.ContainsFunc(t.sources(), func(addr string) bool { return t.fetch(c.ctx, addr) == nil }) {
+		if !slices.ContainsFunc(t.sources(), t.fetchFromAnyHost) {
 			c.refreshSoon()
 		}
 		sleep(c.ctx, sched.Jitter(c.runtime, refreshGap))
@@ -136,6 +136,11 @@ func (t *topology) sources() []string {
 	rand.Shuffle(len(given), func(i, j int) { given[i], given[j] = given[j], given[i] })
 	known := slices.AppendSeq(slices.Clone(given), maps.Values(t.nodes))
 	return append([]string{known[rand.IntN(len(known))]}, given[:min(len(given), maxSeeds)]...)
+}
+
+func (t *topology) fetchFromAnyHost(addr string) bool {
+	ctx := t.client.ctx
+	return slices.ContainsFunc(seeds.Expand(ctx, []string{addr}), func(host string) bool { return t.fetch(ctx, host) == nil })
 }
 
 func (c *Client) refreshSoon() { signal(c.refresh) }

@@ -39,17 +39,17 @@ type Seed struct {
 	New     bool     // it has yet to join a cluster, and counts as no seed
 }
 
-// Find asks all of addrs, of which there must be some, which cluster they belong to. It returns
+// Find asks every host of addrs, of which there must be some, which cluster they belong to. It returns
 // the first that is of the cluster wanted or, if that is zero, of the cluster that they agree on.
 // Any error but ErrOtherCluster may pass.
 func Find(ctx context.Context, addrs []string, wanted uint64, ask func(ctx context.Context, addr string) (Seed, error)) (Seed, error) {
+	addrs = slices.Compact(slices.Sorted(slices.Values(Expand(ctx, addrs))))
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
 		Seed
 		err error
 	}
-	addrs = slices.Compact(slices.Sorted(slices.Values(addrs)))
 	answers := make(chan answer, len(addrs))
 	for _, addr := range addrs {
 		go func() {
@@ -96,7 +96,10 @@ func Find(ctx context.Context, addrs []string, wanted uint64, ask func(ctx conte
 // believe returns the first of some seeds of one cluster, if most of addrs are that cluster's.
 func believe(agreed []Seed, addrs []string) (Seed, error) {
 	unknown := slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool {
-		return slices.ContainsFunc(agreed, func(s Seed) bool { return s.Addr == addr || slices.Contains(s.Nodes, addr) })
+		given, dialled := Split(addr)
+		return slices.ContainsFunc(agreed, func(s Seed) bool {
+			return s.Addr == addr || slices.Contains(s.Nodes, given) || slices.Contains(s.Nodes, dialled)
+		})
 	})
 	if 2*len(unknown) < len(addrs) {
 		return agreed[0], nil

@@ -77,3 +77,30 @@ func TestAStrangerIsNotBelievedHoweverLongTheRightSeedsAreAway(t *testing.T) {
 		})
 	}
 }
+
+func TestEveryHostOfANameIsASeed(t *testing.T) {
+	defer func(real func(context.Context, string) ([]string, error)) { LookupHost = real }(LookupHost)
+	for _, c := range []struct {
+		hosts string
+		found uint64
+		err   error
+	}{
+		{"b a.1 a.2", 0, ErrOtherCluster},
+		{"silent a.1 a.2", 0xa, nil},
+		{"a.1 a.2 ::1 ::2", 0xa, nil}, // the same two machines
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			hosts := strings.Fields(c.hosts)
+			LookupHost = func(context.Context, string) ([]string, error) { return hosts, nil }
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			seed, err := Find(ctx, []string{"all:7400"}, 0, func(ctx context.Context, addr string) (Seed, error) {
+				_, dialled := Split(addr)
+				return ask(ctx, strings.Replace(strings.TrimSuffix(dialled, ":7400"), "all", hosts[0], 1))
+			})
+			if given, _ := Split(seed.Addr); seed.Cluster != c.found || !errors.Is(err, c.err) || err == nil && given != "all:7400" {
+				t.Errorf("%s: found %+v, %v", c.hosts, seed, err)
+			}
+		})
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -64,7 +65,6 @@ func New(addrs []string, options ...grpc.DialOption) *Client {
 	defaults := []grpc.DialOption{
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithNoProxy(),
-		grpc.WithContextDialer(dialAny),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxReplyBytes)),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: 250 * time.Millisecond},
@@ -135,7 +135,8 @@ func (c *Client) conn(addr string) (*grpc.ClientConn, error) {
 	if conn := c.conns[addr]; conn != nil {
 		return conn, nil
 	}
-	conn, err := grpc.NewClient("passthrough:///"+addr, c.options...)
+	given, _ := seeds.Split(addr)
+	conn, err := grpc.NewClient("passthrough:///"+given, append(slices.Clip(c.options), grpc.WithContextDialer(seeds.Dialler(addr)))...)
 	if err != nil {
 		return nil, fmt.Errorf("%q is not an address: write it as HOST:PORT", addr)
 	}
@@ -171,15 +172,16 @@ func callAny[Request, Reply any](ctx context.Context, c *Client, timeout time.Du
 		reply Reply
 		err   error
 	}
-	outcomes := make(chan outcome, len(c.seeds))
+	hosts := seeds.Expand(ctx, c.seeds)
+	outcomes := make(chan outcome, len(hosts))
 	var failures []error
-	for asked := 0; len(failures) < len(c.seeds); {
+	for asked := 0; len(failures) < len(hosts); {
 		var hedge <-chan time.Time
-		if asked < len(c.seeds) {
+		if asked < len(hosts) {
 			go func(addr string) {
 				reply, err := call(ctx, c, addr, timeout, m, request)
 				outcomes <- outcome{reply, err}
-			}(c.seeds[asked])
+			}(hosts[asked])
 			asked++
 			hedge = time.After(hedgeDelay)
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/routing/seeds"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 )
 
@@ -30,7 +31,8 @@ func (c *Client) fetchEveryone(ctx context.Context) (*roster, error) {
 	if err := c.FindCluster(ctx); err != nil {
 		return nil, err
 	}
-	byAddr := c.inquireEverywhere(ctx)
+	hosts := seeds.Expand(ctx, c.seeds)
+	byAddr := c.inquireEverywhere(ctx, hosts)
 	var dirs []*adminpb.DirectoryReply
 	for _, addr := range slices.Sorted(maps.Keys(byAddr)) {
 		if answer := byAddr[addr]; answer.err == nil {
@@ -38,7 +40,7 @@ func (c *Client) fetchEveryone(ctx context.Context) (*roster, error) {
 		}
 	}
 	if len(dirs) == 0 {
-		return nil, byAddr[c.seeds[0]].err
+		return nil, byAddr[hosts[0]].err
 	}
 	slices.SortStableFunc(dirs, func(a, b *adminpb.DirectoryReply) int { return cmp.Compare(b.Version, a.Version) })
 	r := c.newRoster(dirs[0])
@@ -81,7 +83,7 @@ func (r *roster) awaitNewcomers(ctx context.Context) bool {
 }
 
 // inquireEverywhere asks the seeds, and then each address that any answer names.
-func (c *Client) inquireEverywhere(ctx context.Context) map[string]inquiry {
+func (c *Client) inquireEverywhere(ctx context.Context, hosts []string) map[string]inquiry {
 	var mu sync.Mutex
 	var all sync.WaitGroup
 	byAddr := map[string]inquiry{}
@@ -102,7 +104,7 @@ func (c *Client) inquireEverywhere(ctx context.Context) map[string]inquiry {
 		})
 	}
 	mu.Lock()
-	for _, seed := range c.seeds {
+	for _, seed := range hosts {
 		visit(seed)
 	}
 	mu.Unlock()

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/routing/seeds"
 	"github.com/larchkv/larch/internal/server/adminclient"
 	"github.com/larchkv/larch/internal/server/core"
 )
@@ -103,7 +104,7 @@ func (n *node) search(ctx context.Context) {
 func (n *node) pollSeeds(ctx context.Context, m *core.Member) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	seeds := n.cfg.withoutSelf(n.cfg.Join)
+	seeds := n.cfg.otherHosts(ctx, n.cfg.Join)
 	client := n.adminClient(seeds...)
 	defer client.Close()
 	versions := make([]uint64, len(seeds)+1)
@@ -140,6 +141,7 @@ func (n *node) someOthers(m *core.Member) []string {
 
 // askSeeds makes one round. One seed's refusal is final only if no other admits the node.
 func (n *node) askSeeds(ctx context.Context, seeds []string) (final bool, err error) {
+	seeds = n.cfg.otherHosts(ctx, seeds)
 	client := n.adminClient(seeds...) // anew each round, since the certificates may have been mended
 	defer client.Close()
 	self, err := n.core.Profile()
@@ -185,7 +187,7 @@ func (n *node) askSeeds(ctx context.Context, seeds []string) (final bool, err er
 // profileFor keeps the addresses that we know from a node that --join leaves out. If this folder is a copy, the
 // nodes that it remembers are its original's, and must not hear of it. Without --join, they are all the seeds there are.
 func (n *node) profileFor(asked string, self directory.Profile) directory.Profile {
-	if len(n.cfg.Join) > 0 && !slices.Contains(n.cfg.Join, asked) && self.Cluster != 0 {
+	if given, _ := seeds.Split(asked); len(n.cfg.Join) > 0 && !slices.Contains(n.cfg.Join, given) && self.Cluster != 0 {
 		return self.Listening()
 	}
 	return self

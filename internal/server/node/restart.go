@@ -15,6 +15,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/cluster/directory"
+	"github.com/larchkv/larch/internal/routing/seeds"
 	"github.com/larchkv/larch/internal/server/admin"
 	"github.com/larchkv/larch/internal/server/adminclient"
 	"github.com/larchkv/larch/internal/server/clientapi"
@@ -132,5 +133,13 @@ func (s *security) serveCorrupt(l net.Listener, places int) (stop func()) {
 
 func (c *Config) withoutSelf(addrs []string) []string {
 	addrs = slices.Compact(slices.Sorted(slices.Values(addrs)))
-	return slices.DeleteFunc(addrs, func(addr string) bool { return addr == c.Advertise || addr == c.Listen })
+	return slices.DeleteFunc(addrs, func(addr string) bool {
+		_, dialled := seeds.Split(addr)
+		return dialled == c.Advertise || dialled == c.Listen
+	})
+}
+
+// otherHosts is withoutSelf for names that may lead to several nodes.
+func (c *Config) otherHosts(ctx context.Context, addrs []string) []string {
+	return c.withoutSelf(seeds.Expand(ctx, c.withoutSelf(addrs)))
 }
