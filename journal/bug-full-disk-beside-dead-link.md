@@ -1,13 +1,19 @@
-# Open: a full disk beside a dead link refuses writes, though two nodes have space
+# A full disk beside a dead link refused writes, though two nodes had space
 
 **How it showed.** The link between two of three nodes was dead, so the third led. Then its disk filled. It passed its ranges to the other two, and each refused every write but deletes and the ends of holds.
+And if every voter of a range had a dead link, a follower stayed behind for good.
 
 **Found by.** An independent attack on [the fix for a dead link](bug-one-dead-link.md).
 
-**Cause.** Raft's messages are not relayed, so the only majority that either can reach includes the full node.
+**Cause.** Only forwarded commands were relayed. So the only majority that either end could reach included the full node.
 
-**Why it is left.** The full node could go on leading, and commit through both others. But a leader logs every write, and stops only when its reserve is gone. The range would take
-writes for a little longer, and then refuse sales and deletes too, which the reserve is kept for. That was reasoned, and not tried. The real mend is to relay Raft's messages,
-snapshots and heartbeats, which was not attempted. No answer is wrong.
+**Fix.** Package `relay` lies beneath all that nodes say to each other. Once a detour has lasted for ten seconds, heartbeats, Raft's messages, term checks and snapshots take it too, each in its own lane. The two ends then count each other live.
+They still say that they have a dead link, so leaderships stay away from them where that can be.
 
-**Test.** `TestWritesAreTakenWhenOnlyAFullNodeReachesBothOthers` is expected to fail. It does require that holds can still be ended.
+A detour must not let in a node that a connection's handshake would refuse, such as a recovered copy. So each ping shows its sender's address and past, which are checked as in the handshake, and the other messages are taken only from a run whose latest ping passed.
+
+**Test.** `TestWritesAreTakenWhenOnlyAFullNodeReachesBothOthers`, `TestAFollowerCatchesUpThoughEveryVoterHasADeadLink`, `TestRaftsMessagesTakeNoDetourRoundAHandshake`.
+
+**Cost.** Two more topics and a longer ping, in wire format 7. One look-up in a map for each message that a node sends. Across a dead link, the node between carries the replication of the two ends.
+
+**Thought through, and dropped.** Letting the full node go on leading. It logs every write, so it would use up the reserve that is kept for sales and deletes.

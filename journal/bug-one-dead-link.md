@@ -9,14 +9,14 @@ a live neighbour. While only the detour answers, whole messages go that way, unr
 its age and the truth of "never sent" are as on a direct link. A node that is simply dead answers neither way, and is refused as before.
 A node with a detour lists the problem `dead-link`, and `larch status` names both ends.
 
-Raft's messages are not relayed, so at first a follower still stayed behind a leader that it could not reach. A node with a detour to a silent neighbour now says so in its health (`DeadLink`).
+At first Raft's messages were not relayed, so a follower still stayed behind a leader that it could not reach. A node with a detour to a silent neighbour now says so in its health (`DeadLink`).
 It passes its ranges to voters without one, as a slow node does, and the rebalancer gives it no leaderships.
 
 And a Go client was still refused the ranges of a leader that it could not reach. When a follower names a leader that has been silent to the client for 1.5 s, longer than
 a dead one is named, the client sends that follower another copy with `Forward`. The follower passes it on once, over its own link, and does not retry. So the reply is still the fate of
 one copy, and the write's age crosses each link as it would any other. The wish is one bit of the call's tag, which an older node gives back unread.
 
-**What is left.** If every voter of a range has a dead link, which takes two at least, a follower can stay behind. So it can if the only other voter is stalled, or [full](bug-full-disk-beside-dead-link.md), and then writes wait or are refused.
+**What was left.** If every voter of a range had a dead link, or the only other voter was stalled or full, a follower still stayed behind. [Raft's messages are now relayed too](bug-full-disk-beside-dead-link.md).
 A client that reaches no member of the range was [mended later](bug-client-reaches-no-member.md).
 
 **Test.** `TestEveryNodeServesEveryRangeAcrossADeadLink`, with links that are cut both ways and one way; `TestAFollowerCatchesUpAcrossADeadLink`; `TestAClientIsServedThoughItCannotReachTheLeader`;

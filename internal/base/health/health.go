@@ -16,7 +16,7 @@ type State struct {
 	Slow Slowness
 	// Starved means that it is kept from running for much of the time, whether or not the others are too.
 	Starved bool
-	// DeadLink means that some neighbour answers it only through another. Raft's messages take no such detour.
+	// DeadLink means that some neighbour answers it only through another. Raft's messages take that detour only after some seconds.
 	DeadLink bool
 }
 

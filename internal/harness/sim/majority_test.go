@@ -129,11 +129,33 @@ func TestWritesAreTakenWhenOnlyAFullNodeReachesBothOthers(t *testing.T) {
 	c.Disk.Free = 900 << 20
 	w.Run(10 * time.Second)
 	require(command.Command{Op: command.Commit, ID: "hold"})
-	var err error
 	if refused := w.refusals(c, command.StockAdd); refused > 0 {
-		err = fmt.Errorf("%d ranges refused a delivery", refused)
+		t.Errorf("%d ranges refused a delivery", refused)
 	}
-	knownissue.Expect(t, "full-disk-beside-dead-link", err)
+}
+
+// The range has no voter that reaches both the others, and its follower will need a snapshot.
+func TestAFollowerCatchesUpThoughEveryVoterHasADeadLink(t *testing.T) {
+	t.Parallel()
+	tuning := host.DefaultTuning(1, 64<<20)
+	tuning.TrimEntries, tuning.FollowerPatience, tuning.SavePeriod, tuning.FlushPeriod = 10, time.Second, time.Second, time.Second
+	w, slowest := sizedTestCluster(t, 1, tuning, 4, 3), time.Duration(0)
+	d := w.RangeOf("0")
+	late := w.Machine(d.Members[0].Node)
+	w.Cut(func(from, to *cluster.Machine) bool {
+		_, a := d.On(from.ID)
+		_, b := d.On(to.ID)
+		return a && b && (from == late || to == late)
+	})
+	for range 30 * testRanges {
+		w.insist(w.next(command.StockAdd), time.Second, w.Now(), &slowest)
+		w.Run(time.Second / testRanges)
+	}
+	w.Run(time.Second)
+	_, leading := w.Leader(d.ID)
+	if s, _ := late.Replica(d.ID); s.Last != leading.Last {
+		t.Errorf("%v has %d of the %d entries", late, s.Last, leading.Last)
+	}
 }
 
 func TestADrainEndsThoughALeaderCannotReachTheNodeThatIsToTakeOver(t *testing.T) {

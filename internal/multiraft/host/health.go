@@ -1,12 +1,10 @@
 package host
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/health"
-	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/network/liveness"
 )
@@ -81,8 +79,7 @@ func (l *localHealth) look() {
 	stuck, now := h.cfg.Store.Log.Stuck(), h.cfg.Runtime.Now()
 	flush, read := l.flushStalled(), l.readStalled()
 	l.stalled.Store(flush || read || stuck > stallLimit || stuck > hurtingStallLimit && (l.was.Stalled || h.admission.Delay() > hurtingStallLimit))
-	// A link that is only crowded may have a detour too, but it still carries heartbeats.
-	l.deadLink.Store(slices.ContainsFunc(h.cfg.DeadLinks(), func(node keyspace.NodeID) bool { return !h.isLive(node) }))
+	l.deadLink.Store(h.cfg.HasDeadLink())
 	is := h.Health()
 	l.report(is)
 	if is.Ailing() && h.counts.leaders.Load() > 0 && (is != l.was || now >= l.transferredAt+transferPeriod) {

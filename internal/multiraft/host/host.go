@@ -41,8 +41,8 @@ type Config struct {
 
 	// CPUTime returns the processor time that the process has used. It must not block.
 	CPUTime func() time.Duration
-	// DeadLinks returns the nodes that answer only through another. It must not block.
-	DeadLinks func() []keyspace.NodeID
+	// HasDeadLink reports whether some neighbour answers only through another. It must not block.
+	HasDeadLink func() bool
 	// StoreOf returns a node's store as the directory has it. It must not block.
 	StoreOf func(keyspace.NodeID) keyspace.StoreID
 	// Spared reports whether this node is to be given no new replica. It must not block.

@@ -22,17 +22,19 @@ type Topic uint8
 
 // The topics.
 const (
-	Heartbeat Topic = iota + 1 // node liveness
-	Replica                    // between the replicas of one range
-	ReadIndex                  // a leader checks, for its reads, that it still leads
-	Snapshot                   // a range's state, in chunks
-	Directory                  // changes to the directory, passed from node to node
-	Placement                  // a receiver's consent to a move
-	Request                    // commands forwarded to a leader
-	Reply                      // and their answers
-	CatchUp                    // like Replica, for old entries that a follower missed
-	Readiness                  // a node that has started asks whether it has caught up
-	Relay                      // requests and replies that go round a dead link
+	Heartbeat      Topic = iota + 1 // node liveness
+	Replica                         // between the replicas of one range
+	ReadIndex                       // a leader checks, for its reads, that it still leads
+	Snapshot                        // a range's state, in chunks
+	Directory                       // changes to the directory, passed from node to node
+	Placement                       // a receiver's consent to a move
+	Request                         // commands forwarded to a leader
+	Reply                           // and their answers
+	CatchUp                         // like Replica, for old entries that a follower missed
+	Readiness                       // a node that has started asks whether it has caught up
+	Relay                           // requests and replies that go round a dead link
+	RelayConsensus                  // and likewise the messages of the other two lanes
+	RelayBulk
 	topics
 )
 
@@ -50,7 +52,7 @@ const (
 // Lane returns the lane on which t travels.
 func (t Topic) Lane() Lane {
 	switch t {
-	case Snapshot, Directory, CatchUp:
+	case Snapshot, Directory, CatchUp, RelayBulk:
 		return Bulk
 	case Request, Reply, Relay:
 		return Forward

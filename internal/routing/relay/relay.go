@@ -1,18 +1,22 @@
-// Package relay takes forwarded calls round a dead link, one hop through a node that reaches both ends.
+// Package relay takes messages round a dead link, one hop through a node that reaches both ends.
 //
-// It lies beneath package forward, and passes on whole messages without reading them. So the two ends deal with each
+// It lies beneath all that nodes say to each other, and passes on whole messages without reading them. So the two ends deal with each
 // other as over a link of their own: a write keeps its token, and its age is counted as ever, however long the detour takes.
 // A message takes one way only, and is never repeated.
 //
 // When a node seems silent, it is pinged both directly and through a neighbour. Requests take the detour only while
 // that answers and the direct link does not, so a node that is simply dead is refused as promptly as without it.
 // Replies go back the way that the last request came.
+//
+// All else, heartbeats and Raft's messages included, follows once the link has been dead for severedAfter. It must not get round the checks of
+// a connection's handshake. So each ping repeats that handshake, and those messages are taken only from the run whose ping has passed it.
 package relay
 
 import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -27,9 +31,14 @@ const (
 	pingPeriod = 200 * time.Millisecond
 	// A detour that has brought no pong for doubtAfter is tried against others, and after detourLasts it is given up.
 	doubtAfter, detourLasts = 3 * pingPeriod, 2 * time.Second
+	// severedAfter leaves time for a link to mend, and for leaderships to leave its ends, which is all that most ranges need.
+	severedAfter = 10 * time.Second
 )
 
-// A message on the topic peer.Relay is a leg, a node, a kind and a body.
+// topics has the one that is used in each lane.
+var topics = [peer.Lanes]peer.Topic{peer.Consensus: peer.RelayConsensus, peer.Bulk: peer.RelayBulk, peer.Forward: peer.Relay}
+
+// A message on those is a leg, a node, a kind and a body.
 const (
 	onward  byte = iota + 1 // the node is the one that it is for
 	arrived                 // the node is the one that it is from
@@ -40,39 +49,47 @@ type kind byte
 const (
 	request kind = iota + 1
 	reply
-	ping
-	pong
+	ping  // its sender's run, address and past
+	pong  // the run that pinged
+	other // its sender's run, a topic and a message
 )
 
 // Neighbours is what a liveness.Tracker knows.
 type Neighbours interface {
 	All() map[keyspace.NodeID]liveness.Neighbour
 	OnChange(func(keyspace.NodeID))
+	Boot() uint64 // this node's own run
 }
 
 // Config is what a Network needs.
 type Config struct {
-	Self       keyspace.NodeID
-	Runtime    sched.Runtime
-	Network    peer.Network
-	Mux        *peer.Mux
-	Neighbours Neighbours
+	Self     keyspace.NodeID
+	Runtime  sched.Runtime
+	Network  peer.Network
+	Mux      *peer.Mux
+	Addr     string // where this node listens
+	Registry peer.Registry
 }
 
-// Network is a peer.Network for the topics Request and Reply.
+// Network is a peer.Network.
 type Network struct {
-	Mux peer.Mux // gets what arrives on those, by either way
+	// Mux gets the topics Request, Reply and Heartbeat, by either way, and only the resets of links that are in use. Other topics go to the Config's.
+	Mux peer.Mux
 
-	cfg    Config
-	routes sync.Map // keyspace.NodeID to *route
+	cfg        Config
+	neighbours Neighbours
+	routes     sync.Map // keyspace.NodeID to *route
 }
 
 // route is how we deal with one node. A way is the node in between, or zero for the direct link.
 type route struct {
-	node keyspace.NodeID
+	node    keyspace.NodeID
+	severed atomic.Bool   // every topic takes the detour
+	vetted  atomic.Uint64 // its run whose latest ping passed the handshake
 
 	mu       sync.Mutex
 	detour   keyspace.NodeID // see way
+	foundAt  time.Duration   // since when there has been one
 	provenAt time.Duration   // when the detour last brought a pong
 	back     keyspace.NodeID // the way that its last request came
 	asked    debt            // a reply, by any way
@@ -103,15 +120,23 @@ func (r *route) way(now time.Duration) keyspace.NodeID {
 	return r.detour
 }
 
-// New registers with Mux and Neighbours, so it must be called before they start.
+// New registers with Mux, so it must be called before that starts.
 func New(cfg Config) *Network {
 	n := &Network{cfg: cfg}
 	cfg.Mux.Handle(peer.Request, func(from keyspace.NodeID, message []byte) error { return n.take(from, 0, request, message) })
 	cfg.Mux.Handle(peer.Reply, func(from keyspace.NodeID, message []byte) error { return n.take(from, 0, reply, message) })
-	cfg.Mux.Handle(peer.Relay, n.receive)
+	cfg.Mux.Handle(peer.Heartbeat, func(from keyspace.NodeID, message []byte) error { return n.Mux.Deliver(from, peer.Heartbeat, message) })
+	for _, topic := range topics {
+		cfg.Mux.Handle(topic, func(from keyspace.NodeID, message []byte) error { return n.receive(from, topic, message) })
+	}
 	cfg.Mux.OnReset(n.reset)
-	cfg.Neighbours.OnChange(n.neighbourChanged)
 	return n
+}
+
+// Follow must come before the neighbours start.
+func (n *Network) Follow(neighbours Neighbours) {
+	n.neighbours = neighbours
+	neighbours.OnChange(n.neighbourChanged)
 }
 
 func (n *Network) route(node keyspace.NodeID) *route {
@@ -124,6 +149,9 @@ func (n *Network) route(node keyspace.NodeID) *route {
 
 // Send implements peer.Network.
 func (n *Network) Send(to keyspace.NodeID, topic peer.Topic, message []byte) bool {
+	if topic.Lane() != peer.Forward {
+		return n.sendOther(n.route(to), topic, message)
+	}
 	r, now := n.route(to), n.cfg.Runtime.Now()
 	r.mu.Lock()
 	way, k, doubted := r.back, reply, false
@@ -140,6 +168,22 @@ func (n *Network) Send(to keyspace.NodeID, topic peer.Topic, message []byte) boo
 		return n.cfg.Network.Send(to, topic, message)
 	}
 	return n.send(to, way, k, message)
+}
+
+func (n *Network) sendOther(r *route, topic peer.Topic, message []byte) bool {
+	var way keyspace.NodeID
+	if r.severed.Load() {
+		n.ping(r)
+		r.mu.Lock()
+		way = r.way(n.cfg.Runtime.Now())
+		r.severed.Store(way != 0 && r.severed.Load())
+		r.mu.Unlock()
+	}
+	if way == 0 {
+		return n.cfg.Network.Send(r.node, topic, message)
+	}
+	b := append(wire.Fixed(encode(onward, r.node, other, nil), n.neighbours.Boot()), byte(topic))
+	return n.cfg.Network.Send(way, topics[topic.Lane()], append(b, message...))
 }
 
 // AfterSending implements peer.Buffered, for replies.
@@ -170,14 +214,14 @@ func encode(leg byte, node keyspace.NodeID, k kind, body []byte) []byte {
 
 var errMalformed = errors.New("a relayed message is malformed")
 
-func (n *Network) receive(from keyspace.NodeID, message []byte) error {
+func (n *Network) receive(from keyspace.NodeID, topic peer.Topic, message []byte) error {
 	in := wire.Read(message)
 	leg, node, k := in.Byte(), keyspace.NodeID(in.Uint()), kind(in.Byte())
 	switch {
 	case in.Err() != nil || node == 0 || node == n.cfg.Self:
 		return errMalformed
 	case leg == onward:
-		n.cfg.Network.Send(node, peer.Relay, encode(arrived, from, k, in.Rest()))
+		n.cfg.Network.Send(node, topic, encode(arrived, from, k, in.Rest()))
 		return nil
 	case node == from:
 		return n.take(node, 0, k, in.Rest())
@@ -187,16 +231,33 @@ func (n *Network) receive(from keyspace.NodeID, message []byte) error {
 
 // take deals with a message that has come from a node by some way.
 func (n *Network) take(from, way keyspace.NodeID, k kind, body []byte) error {
-	n.route(from).hear(way, k, n.cfg.Runtime)
+	r, in := n.route(from), wire.Read(body)
 	switch k {
 	case request:
+		r.hear(way, k, n.cfg.Runtime)
 		return n.Mux.Deliver(from, peer.Request, body)
 	case reply:
+		r.hear(way, k, n.cfg.Runtime)
 		return n.Mux.Deliver(from, peer.Reply, body)
 	case ping:
-		n.send(from, way, pong, nil)
+		run, addr, past := in.Fixed(), in.Text(), in.Bytes()
+		if in.Err() != nil || way != 0 && (n.cfg.Registry.VetPast(from, past) != nil || addr != n.cfg.Registry.Address(from)) {
+			r.vetted.CompareAndSwap(run, 0)
+			break
+		}
+		r.vetted.Store(run)
+		n.send(from, way, pong, wire.Fixed(nil, run))
+	case pong:
+		if in.Fixed() == n.neighbours.Boot() {
+			r.hear(way, k, n.cfg.Runtime)
+		}
+	case other:
+		run, topic := in.Fixed(), peer.Topic(in.Byte())
+		if run != 0 && run == r.vetted.Load() && in.Err() == nil && !slices.Contains(topics[:], topic) {
+			return n.cfg.Mux.Deliver(from, topic, in.Rest())
+		}
 	}
-	return nil
+	return in.Err()
 }
 
 func (r *route) hear(way keyspace.NodeID, k kind, rt sched.Runtime) {
@@ -209,8 +270,14 @@ func (r *route) hear(way keyspace.NodeID, k kind, rt sched.Runtime) {
 		r.asked = debt{}
 	case k == pong && way == 0:
 		r.detour, r.pinged = 0, debt{}
+		r.severed.Store(false)
 	case k == pong && r.pinged.overdue(rt.Now()):
-		r.detour, r.provenAt = way, rt.Now()
+		now := rt.Now()
+		if r.way(now) == 0 {
+			r.foundAt = now
+		}
+		r.detour, r.provenAt = way, now
+		r.severed.Store(now >= r.foundAt+severedAfter)
 	}
 }
 
@@ -230,20 +297,21 @@ func (n *Network) ping(r *route) {
 	if !due {
 		return
 	}
-	n.send(r.node, 0, ping, nil)
+	greeting := wire.Bytes(wire.Bytes(wire.Fixed(nil, n.neighbours.Boot()), n.cfg.Addr), n.cfg.Registry.Past())
+	n.send(r.node, 0, ping, greeting)
 	if detour == 0 {
 		detour = n.anyNeighbour(r.node)
 	}
 	if detour != 0 {
-		n.send(r.node, detour, ping, nil)
+		n.send(r.node, detour, ping, greeting)
 	}
 }
 
-// anyNeighbour draws a live one, or returns zero.
+// anyNeighbour draws one whose own link is live, or returns zero.
 func (n *Network) anyNeighbour(but keyspace.NodeID) keyspace.NodeID {
 	var live []keyspace.NodeID
-	for node, neighbour := range n.cfg.Neighbours.All() {
-		if neighbour.Live && node != but {
+	for node, neighbour := range n.neighbours.All() {
+		if neighbour.Live && node != but && !n.route(node).severed.Load() {
 			live = append(live, node)
 		}
 	}
@@ -268,7 +336,7 @@ func (n *Network) neighbourChanged(node keyspace.NodeID) {
 
 func (n *Network) watch(r *route) {
 	r.mu.Lock()
-	neighbour, known := n.cfg.Neighbours.All()[r.node]
+	neighbour, known := n.neighbours.All()[r.node]
 	silent := known && !neighbour.Live
 	r.watched = silent
 	r.mu.Unlock()
@@ -301,4 +369,11 @@ func (n *Network) DeadLinks() (nodes []keyspace.NodeID) {
 	}
 	slices.Sort(nodes)
 	return nodes
+}
+
+// HasDeadLink leaves out the links that are only crowded. Those may have a detour too, but they still carry heartbeats.
+func (n *Network) HasDeadLink() bool {
+	return slices.ContainsFunc(n.DeadLinks(), func(node keyspace.NodeID) bool {
+		return n.route(node).severed.Load() || !n.neighbours.All()[node].Live
+	})
 }

@@ -47,7 +47,7 @@ type Member struct {
 	Readiness  *readiness.Probe
 	Router     *router.Router // runs calls wherever their ranges are led
 	Links      *forward.Links // carries them there
-	Relay      *relay.Network // takes them round dead links
+	Relay      *relay.Network // takes every message round dead links
 
 	rt         sched.Runtime
 	started    time.Duration
@@ -64,11 +64,13 @@ func assemble(cfg Config, s *datadir.Store) (*Member, error) {
 	m := &Member{Identity: s.Identity(), Clock: clustertime.NewClock(rt), rt: rt, history: s.History()}
 	m.Clock.Observe(s.ClusterTime())
 	m.Workers, m.Rounds = rt.MainPool("step", max(2, cfg.Host.Cores)), pace.NewNode(rt, m.Clock, cfg.Host.BusyRate)
-	network := cfg.Connect(m.Identity, registry{m})
+	m.Relay = relay.New(relay.Config{Self: m.Node, Runtime: rt, Network: cfg.Connect(m.Identity, registry{m}), Mux: cfg.Mux, Addr: cfg.Addr, Registry: registry{m}})
+	network := m.Relay
 	m.fence = fence.New(fence.Config{
 		Runtime: rt, Node: m.Node, Incarnation: m.Store.Incarnation, Known: s.Incarnations(), Save: s.SaveIncarnations, Superseded: cfg.OnSuperseded,
 	})
-	m.Liveness = liveness.New(liveness.Config{Runtime: rt, Clock: m.Clock, Network: network, Mux: cfg.Mux, Fence: m.fence, Tuning: cfg.Host.Outliers})
+	m.Liveness = liveness.New(liveness.Config{Runtime: rt, Clock: m.Clock, Network: network, Mux: &m.Relay.Mux, Fence: m.fence, Tuning: cfg.Host.Outliers})
+	m.Relay.Follow(m.Liveness)
 	m.Liveness.OnChange(m.logSilences(cfg.Logger))
 	if err := m.openDirectory(cfg, s, network); err != nil {
 		return nil, err
@@ -76,7 +78,6 @@ func assemble(cfg Config, s *datadir.Store) (*Member, error) {
 	// A range forgets ids by its leader's window, so one node's own would do for all that it leads.
 	cfg.Host.IDWindow = idWindow(cfg, s)
 	m.Timestamps = clustertime.Receiver{Boot: m.Liveness.Boot(), Clock: m.Clock, Window: cfg.Host.IDWindow}
-	m.Relay = relay.New(relay.Config{Self: m.Node, Runtime: rt, Network: network, Mux: cfg.Mux, Neighbours: m.Liveness})
 	m.Links = forward.New(forward.Config{
 		Self: m.Node, Runtime: rt, Workers: m.Workers, Rounds: m.Rounds, Timestamps: m.Timestamps, Budget: cfg.Budget,
 		Network: m.Relay, Mux: &m.Relay.Mux, Host: local{m}, Locate: local{m}.locate, Router: local{m}.route,
@@ -133,7 +134,7 @@ func idWindow(cfg Config, s *datadir.Store) time.Duration {
 func (m *Member) openHost(cfg Config, s *datadir.Store, network peer.Network) (err error) {
 	m.Host, err = host.Open(host.Config{
 		Store: s, Runtime: m.rt, Workers: m.Workers, Clock: m.Clock, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Fence: m.fence,
-		Observer: cfg.Observer, Logger: cfg.Logger, Tuning: cfg.Host, CPUTime: cfg.CPUTime, DeadLinks: m.Relay.DeadLinks,
+		Observer: cfg.Observer, Logger: cfg.Logger, Tuning: cfg.Host, CPUTime: cfg.CPUTime, HasDeadLink: m.Relay.HasDeadLink,
 		StoreOf: m.storeOf, Spared: m.spared, RangeOf: m.Directory.Range, Removed: m.Removed, Revoked: m.revoked, DirectoryCurrent: m.Directory.Current,
 		OnRange: m.Router.Learn, OnRecords: m.Directory.Apply, Salvage: m.Directory.Salvage,
 	})

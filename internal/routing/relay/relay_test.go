@@ -1,0 +1,77 @@
+package relay
+
+import (
+	"errors"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/network/liveness"
+	"github.com/larchkv/larch/internal/network/peer"
+)
+
+// trio is three nodes, of which only the second reaches both others. Messages arrive at once.
+type trio struct {
+	sched.Runtime
+	now     time.Duration
+	muxes   [4]peer.Mux
+	address string // of the first, as the others have it
+	refusal error  // of its past
+}
+
+func (w *trio) Now() time.Duration                    { return w.now }
+func (*trio) Random() uint64                          { return rand.Uint64() }
+func (w *trio) Address(keyspace.NodeID) string        { return w.address }
+func (*trio) Past() []byte                            { return nil }
+func (w *trio) VetPast(keyspace.NodeID, []byte) error { return w.refusal }
+func (*trio) Boot() uint64                            { return 1 }
+func (*trio) OnChange(func(keyspace.NodeID))          {}
+func (*trio) All() map[keyspace.NodeID]liveness.Neighbour {
+	return map[keyspace.NodeID]liveness.Neighbour{2: {Live: true}}
+}
+
+type port struct {
+	*trio
+	node keyspace.NodeID
+}
+
+func (p port) Send(to keyspace.NodeID, topic peer.Topic, message []byte) bool {
+	return (p.node == 2 || to == 2) && p.muxes[to].Deliver(p.node, topic, message) == nil
+}
+
+func (w *trio) start(node keyspace.NodeID) *Network {
+	n := New(Config{Self: node, Runtime: w, Network: port{w, node}, Mux: &w.muxes[node], Addr: "here", Registry: w})
+	n.Follow(w)
+	return n
+}
+
+func TestRaftsMessagesTakeNoDetourRoundAHandshake(t *testing.T) {
+	for name, refuse := range map[string]func(*trio){
+		"its past is refused":           func(w *trio) { w.refusal = errors.New("it is a copy") },
+		"it is on record as elsewhere":  func(w *trio) { w.address = "there" },
+		"the listener restarts with it": func(w *trio) { w.address = "there"; w.start(3) },
+	} {
+		w, heard := &trio{address: "here"}, 0
+		first := w.start(1)
+		w.start(2)
+		w.start(3)
+		w.muxes[3].Handle(peer.Replica, func(keyspace.NodeID, []byte) error { heard++; return nil })
+		talk := func(d time.Duration) int {
+			heard = 0
+			for range d / pingPeriod {
+				w.now += pingPeriod
+				first.Send(3, peer.Request, nil)
+				first.Send(3, peer.Replica, nil)
+			}
+			return heard
+		}
+		if early, later := talk(severedAfter), talk(time.Second); early > 0 || later == 0 {
+			t.Fatalf("%d messages were heard early, and %d later", early, later)
+		}
+		if refuse(w); talk(time.Minute) > 0 {
+			t.Errorf("it is heard though %s", name)
+		}
+	}
+}
