@@ -16,3 +16,6 @@ func NodesAfter(c *Client, pages ...*larchpb.TopologyResponse) map[keyspace.Node
 	}
 	return t.nodes
 }
+
+// Readdress has a client dial the nodes elsewhere, until their records change.
+func Readdress(c *Client, addresses map[keyspace.NodeID]string) { c.links.setAddresses(addresses) }

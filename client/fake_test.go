@@ -36,6 +36,7 @@ const fakeToken = "sesame"
 // fake is the real client APIs of three nodes, in front of a script.
 type fake struct {
 	apart   func() map[keyspace.NodeID]time.Duration // may be replaced before the first dial
+	unsure  atomic.Uint32                            // a node that refuses every token just now
 	addrs   []string
 	servers []*grpc.Server                         // to stop one is to close its port, and so its streams
 	clocks  map[keyspace.NodeID]*clustertime.Clock // the first node's is an hour ahead
@@ -101,7 +102,7 @@ func newFake(t testing.TB, script func(keyspace.NodeID, *command.Call)) *fake {
 		memory := budget.New(budget.AmpleBytes)
 		port, stalls := transport.Split(listener, transport.DefaultLimits), slowclient.NewWatcher(memory, slowclient.DefaultTimeout)
 		go server.Serve(clientapi.Meter(port.GRPC(), memory, stalls))
-		clients, streams := reactor.New(stalls), &clientapi.Streams{Node: member, Authorize: authorizeStream, Budget: memory}
+		clients, streams := reactor.New(stalls), &clientapi.Streams{Node: member, Authorize: f.authorizeStream(m.Node), Budget: memory}
 		clients.Open(rt.Pool("main", 1), &node.Rounds.Ticker)
 		go func() {
 			defer clients.Close()
@@ -120,11 +121,18 @@ func authorize(ctx context.Context) (clientapi.Permit, error) {
 	return nil, nil
 }
 
-func authorizeStream(_ *tls.ConnectionState, token string) (clientapi.Permit, error) {
-	if token != fakeToken {
-		return nil, errors.New("no such token")
+func (f *fake) authorizeStream(node keyspace.NodeID) func(*tls.ConnectionState, string) (clientapi.Permit, error) {
+	return func(_ *tls.ConnectionState, token string) (clientapi.Permit, error) {
+		if token != fakeToken {
+			return nil, errors.New("no such token")
+		}
+		return func(*command.Request) (command.Status, string) {
+			if f.unsure.Load() == uint32(node) {
+				return command.Unavailable, "unsure"
+			}
+			return command.Done, ""
+		}, nil
 	}
-	return nil, nil
 }
 
 func (f *fake) dial(t testing.TB) *client.Client {

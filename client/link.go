@@ -18,12 +18,13 @@ import (
 	"github.com/larchkv/larch/internal/routing/call"
 	"github.com/larchkv/larch/internal/routing/router"
 	"github.com/larchkv/larch/internal/routing/stream"
+	"github.com/larchkv/larch/internal/sys/rawconn"
 )
 
 const (
 	// A stream is looked at each watchPeriod, and pinged if it has been silent for one.
 	watchPeriod = time.Second
-	// It is closed once the node has said nothing for nodeSilence, or it has had no command for idleLimit.
+	// It is closed once the node has said nothing for nodeSilence while the link was not crawling, or it has had no command for idleLimit.
 	nodeSilence = 4 * time.Second
 	idleLimit   = 5 * time.Minute
 
@@ -50,12 +51,16 @@ type link struct {
 	used, heard atomic.Uint64 // batches of calls, and messages
 	heardBefore uint64        // at the watchdog's last look
 
+	socket         atomic.Pointer[net.Conn] // nil until it has connected
+	receiving      atomic.Bool              // a message has partly come
+	moved, crawled atomic.Uint64            // bytes, when it was last asked whether it crawls, and the times that it did
+
 	guess budget.Guess // of the size of the node's values
 }
 
 func newLink(c *Client, node keyspace.NodeID) *link {
 	s := &link{client: c, node: node, alarm: pace.NewAlarm()}
-	s.calls = call.NewClient(call.ClientConfig{Runtime: c.runtime, Clock: c.follower.Clock, Rounds: &c.rounds.Ticker, Wake: s.alarm})
+	s.calls = call.NewClient(call.ClientConfig{Runtime: c.runtime, Clock: c.follower.Clock, Rounds: &c.rounds.Ticker, Wake: s.alarm, Crawled: &s.crawled})
 	return s
 }
 
@@ -95,15 +100,31 @@ func (s *link) checkSilence() (progress uint64, timeout time.Duration) {
 		s.calls.Ping()
 	}
 	s.heardBefore = heard
-	return heard, nodeSilence
+	s.crawls()
+	return heard + s.crawled.Load(), nodeSilence
+}
+
+// crawls is router.Narrow's. A frozen node's kernel takes bytes too, but only those that need not wait.
+func (s *link) crawls() bool {
+	socket := s.socket.Load()
+	if socket == nil {
+		return false
+	}
+	moved := rawconn.Moved(*socket)
+	crawls := s.moved.Swap(moved) != moved && (s.receiving.Load() || rawconn.Unsent(*socket) > 0)
+	if crawls {
+		s.crawled.Add(1)
+	}
+	return crawls
 }
 
 // greet opens a stream, which lasts until ctx ends.
 func (s *link) greet(ctx context.Context, addr string) (*stream.Reader, net.Conn, error) {
-	conn, err := s.client.connectStream(ctx, addr)
+	conn, socket, err := s.client.connectStream(ctx, addr)
 	if err != nil {
 		return nil, nil, err
 	}
+	s.socket.Store(&socket)
 	if _, err := conn.Write(stream.Hello{Token: s.client.token}.Append(nil)); err != nil {
 		return nil, nil, err
 	}
@@ -120,7 +141,12 @@ func (s *link) greet(ctx context.Context, addr string) (*stream.Reader, net.Conn
 }
 
 func (s *link) receive(in *stream.Reader, calls []*command.Call) ([]*command.Call, error) {
+	if _, err := in.Size(); err != nil {
+		return nil, err
+	}
+	s.receiving.Store(true)
 	message, err := in.Message()
+	s.receiving.Store(false)
 	if err != nil {
 		return nil, err
 	}

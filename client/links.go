@@ -46,6 +46,14 @@ func (l *links) Send(node keyspace.NodeID, calls []*command.Call) {
 	}
 }
 
+// Crawls implements router.Narrow.
+func (l *links) Crawls(node keyspace.NodeID) bool {
+	l.mu.RLock()
+	s := l.streams[node]
+	l.mu.RUnlock()
+	return s != nil && s.crawls()
+}
+
 // open returns the stream to a node, which may not have connected yet, or nil if there can be none.
 func (l *links) open(node keyspace.NodeID) *link {
 	l.mu.Lock()
@@ -95,23 +103,23 @@ func (l *links) close() {
 	l.client.cancel()
 }
 
-// connectStream returns a connection that is ready for a stream.Hello, and is closed when ctx ends.
-func (c *Client) connectStream(ctx context.Context, addr string) (net.Conn, error) {
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+// connectStream returns a connection that is ready for a stream.Hello, and is closed when ctx ends, and its socket.
+func (c *Client) connectStream(ctx context.Context, addr string) (conn, socket net.Conn, err error) {
+	socket, err = new(net.Dialer).DialContext(ctx, "tcp", addr)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	context.AfterFunc(ctx, func() { socket.Close() })
-	conn := rawconn.Wrap(socket)
+	conn = rawconn.Wrap(socket)
 	if _, err := io.WriteString(conn, stream.Magic); err != nil || c.tls == nil {
-		return conn, err
+		return conn, socket, err
 	}
 	config := c.tls.Clone()
 	config.NextProtos = nil
 	if config.ServerName == "" {
 		config.ServerName, _, _ = net.SplitHostPort(addr)
 	}
-	return tls.Client(conn, config), nil
+	return tls.Client(conn, config), socket, nil
 }
 
 // connect makes a gRPC connection for one use, since a kept one would impose gRPC's own, slower back-off.

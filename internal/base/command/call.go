@@ -215,7 +215,7 @@ const (
 	Memory
 	// Storage means that the node's store is behind with compacting.
 	Storage
-	// Unreachable means that the reply is a link's own: no node made it.
+	// Unreachable means that the reply is a link's own, or that of a node which takes no calls at all from this caller just now.
 	Unreachable
 )
 

@@ -1,7 +1,9 @@
 package call
 
 import (
+	"cmp"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/clustertime"
@@ -21,6 +23,8 @@ type ClientConfig struct {
 	Clock   *clustertime.Clock // which timestamped the calls
 	Rounds  *pace.Ticker
 	Wake    sched.Waker // must lead to a Flush
+	// Crawled, if set, counts the times that the link was found crawling: see router.Narrow. Routers wait longer while it does.
+	Crawled *atomic.Uint64
 }
 
 // Client is the calls to one node that await their replies. Any goroutine may use it. Its lock is
@@ -42,6 +46,7 @@ type Client struct {
 
 // NewClient returns a Client with no calls. Its tags start at random, so that a reply meant for an earlier one matches nothing.
 func NewClient(cfg ClientConfig) *Client {
+	cfg.Crawled = cmp.Or(cfg.Crawled, new(atomic.Uint64))
 	first := cfg.Runtime.Random() >> 3
 	return &Client{cfg: cfg, first: first, unsent: first}
 }
@@ -194,7 +199,12 @@ func (c *Client) takeAll(from, to uint64) (calls []*command.Call) {
 
 // sweepLater gives up on the calls before a tag, once no router can be waiting for them. It goes on for as long as any are open.
 func (c *Client) sweepLater(before uint64) {
+	crawled := c.cfg.Crawled.Load()
 	c.cfg.Runtime.After(router.AttemptLimit, func() {
+		if c.cfg.Crawled.Load() != crawled {
+			c.sweepLater(before)
+			return
+		}
 		c.mu.Lock()
 		overdue := c.takeAll(c.first, before)
 		c.sweeping = len(c.open) > 0

@@ -32,6 +32,8 @@ type ServerConfig struct {
 	Locate func(*command.Request) *keyspace.Descriptor
 	// Permit, if set, lets a request in with command.Done, and keeps it out with any other status.
 	Permit func(*command.Request) (status command.Status, reason string)
+	// Unsure is the Cause of a refusal as Unavailable by Permit.
+	Unsure command.Cause
 
 	// Pool has the memory for large replies, of which this Server takes no more once it holds PoolBytes.
 	Pool      *budget.Pool
@@ -178,6 +180,9 @@ func (s *Server) Serve(m *Requests, maxBytes int) error {
 func (s *Server) permit(c *command.Call) bool {
 	if s.cfg.Permit != nil {
 		c.Status, c.Reason = s.cfg.Permit(&c.Request)
+	}
+	if c.Status == command.Unavailable {
+		c.Cause = s.cfg.Unsure
 	}
 	permitted := c.Status == command.Done
 	if !permitted {

@@ -83,15 +83,16 @@ type flight struct {
 // call may end, and its caller reuse it, while a slow link still has the copy.
 type attempt struct {
 	command.Call
-	router *Router
-	flight *flight // nil for a probe, or once the flight has stopped waiting for it
-	late   Ticket  // in that case the flight, which its answer may still end
-	node   *node
-	target *target // nil if the range is unknown
-	sent   time.Duration
-	ahead  int // copies that were out to the node when it was sent
-	large  int // bytes of the node's window
-	event  event
+	router    *Router
+	flight    *flight // nil for a probe, or once the flight has stopped waiting for it
+	late      Ticket  // in that case the flight, which its answer may still end
+	node      *node
+	target    *target // nil if the range is unknown
+	sent      time.Duration
+	waitsFrom time.Duration // sent, but later for the time in which its link has crawled
+	ahead     int           // copies that were out to the node when it was sent
+	large     int           // bytes of the node's window
+	event     event
 
 	oneCommand [1]command.Command
 	oneResult  [1]command.Result
@@ -201,7 +202,7 @@ func (r *Router) dispatch(w *work, f *flight) {
 	a.Request, a.Reply = f.call.Request, command.Reply{Results: a.Results[:0]}
 	a.Commands, a.Resent, a.Deadline = commands, f.inDoubt, r.deadlineOf(w, f)
 	a.Forward = f.forward && n.id == f.hint
-	a.flight, a.node, a.target, a.sent = f, n, to, r.now(w)
+	a.flight, a.node, a.target, a.sent, a.waitsFrom = f, n, to, r.now(w), r.now(w)
 	a.ahead, a.large = n.window.open, f.largeBytes()
 	n.window.open, n.window.largeOut = a.ahead+1, n.window.largeOut+a.large
 	f.out, f.sent, f.hint, f.forward = true, a.sent, 0, false

@@ -22,6 +22,8 @@ const (
 	AttemptLimit = 3 * time.Second
 	// patiencePerByte gives a large write the time to cross a narrow link before a second copy competes with it.
 	patiencePerByte = time.Microsecond
+	// A link that has been crawling may stand still for as long, up to crawlGrace, as when a packet is lost.
+	crawlGrace = 2 * time.Second
 
 	probePeriod = 100 * time.Millisecond
 	// cutOffAfter is longer than followers go on naming a leader that is dead.
@@ -41,6 +43,8 @@ type node struct {
 	askedAt time.Duration
 	// redirects counts the copies that it has sent on, for ranges that it had led, since it last served one.
 	redirects int
+	// crawled is for how long its link had been crawling, when that was last asked.
+	crawled, lookedAt time.Duration
 
 	window window
 }
@@ -151,6 +155,9 @@ func (r *Router) tick(at time.Duration) {
 func (r *Router) watch(w *work, f *flight, excused bool) {
 	a, now := f.attempt, r.now(w)
 	n := a.node
+	if crawled := r.crawled(n, now); crawled > 0 { // the copy or its answer may be on the way, and another would only queue behind it
+		a.waitsFrom, excused = min(a.waitsFrom+2*crawled, now+crawlGrace), true
+	}
 	if excused {
 		n.heard = now
 	}
@@ -171,14 +178,25 @@ func (r *Router) watch(w *work, f *flight, excused bool) {
 	}
 }
 
+// crawled returns for how long a node's link has been crawling since the last tick.
+func (r *Router) crawled(n *node, now time.Duration) time.Duration {
+	if links, ok := r.cfg.Links.(Narrow); ok && n.lookedAt != now {
+		if n.crawled = 0; links.Crawls(n.id) {
+			n.crawled = min(now-n.lookedAt, watchPeriod)
+		}
+		n.lookedAt = now
+	}
+	return n.crawled
+}
+
 // overdue reports whether another copy would stand a better chance than a.
 func (a *attempt) overdue(now, patience time.Duration) bool {
-	n, to, waited := a.node, a.target, now-a.sent
+	n, to, waited := a.node, a.target, now-a.waitsFrom
 	// A link that refuses new calls may still answer old ones, so avoidance alone is not enough.
 	silent := n.avoided && now-n.heard >= answerLimit
 	switch {
 	case to != nil && to.served != n.id && to.servedAt > a.sent: // another node has served a later call
-		return silent || waited >= answerLimit/2
+		return silent || now-a.sent >= answerLimit/2
 	case waited < patience:
 		return false
 	}

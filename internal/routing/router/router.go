@@ -44,6 +44,12 @@ type Links interface {
 	Send(node keyspace.NodeID, calls []*command.Call)
 }
 
+// Narrow is Links that can tell a link that is slow from a node that is.
+type Narrow interface {
+	// Crawls reports whether bytes have crossed the link to a node since it was last asked, and more are waiting to. It must not call the Router.
+	Crawls(node keyspace.NodeID) bool
+}
+
 // Unsent finishes a call that never left this process.
 func Unsent(c *command.Call) { c.Fail(command.Unavailable, command.Unreachable) }
 

@@ -54,7 +54,8 @@ func (st *session) Greet() bool {
 	rawconn.LimitUnsent(c.Socket, unsentBytes)
 	st.rounds, st.server = a.Rounds, call.NewServer(call.ServerConfig{
 		Runtime: a.Runtime, Timestamps: a.Timestamps, Rounds: a.Rounds, Host: a.Host, Locate: a.Router.Locate, Permit: a.check,
-		Pool: &s.Budget.Replies, PoolBytes: s.Budget.Replies.Limit() / quotaDivisor, Wake: c,
+		Unsure: command.Unreachable, // so that the client goes through another node, as it would if its stream had been refused
+		Pool:   &s.Budget.Replies, PoolBytes: s.Budget.Replies.Limit() / quotaDivisor, Wake: c,
 	})
 	st.permit = a.permit
 	st.rounds.Enter()

@@ -11,6 +11,8 @@ const askUnread = 0x4004667f // FIONREAD on macOS and the BSDs
 
 func moved(int) uint64 { return 0 }
 
+func unsent(int) int { return 0 }
+
 func received(int) (bytes uint64, ok bool) { return 0, false }
 
 // LimitUnsent does nothing.

@@ -22,6 +22,12 @@ func Moved(c net.Conn) (bytes uint64) {
 	return bytes
 }
 
+// Unsent returns how many bytes have been written to c, and wait for the network to have room. It is zero if the kernel does not say.
+func Unsent(c net.Conn) (bytes int) {
+	control(c, func(fd int) { bytes = unsent(fd) })
+	return bytes
+}
+
 // Unread returns how many bytes could be read from c at once. It is zero unless c is an open socket.
 func Unread(c net.Conn) (bytes int) {
 	control(c, func(fd int) { bytes, _ = unix.IoctlGetInt(fd, askUnread) })

@@ -18,6 +18,11 @@ func moved(fd int) uint64 {
 	return info.Bytes_acked + info.Bytes_received
 }
 
+func unsent(fd int) int {
+	bytes, _ := unix.IoctlGetInt(fd, unix.SIOCOUTQNSD)
+	return bytes
+}
+
 func received(fd int) (bytes uint64, ok bool) {
 	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {

@@ -1,0 +1,95 @@
+package client_test
+
+import (
+	"context"
+	"net"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/client"
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+)
+
+func TestALeaderThatIsUnsureOfItsTokensIsReachedThroughAFollower(t *testing.T) {
+	t.Parallel()
+	f := newFake(t, func(node keyspace.NodeID, c *command.Call) {
+		if node == 1 || c.Forward {
+			answer(c, command.Result{})
+		} else {
+			c.Leader = 1
+			c.Finish(command.Redirect)
+		}
+	})
+	c := f.dial(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	for _, unsure := range []uint32{0, 1} {
+		f.unsure.Store(unsure)
+		_, err := c.Exists(ctx, "k")
+		check(t, err)
+	}
+}
+
+// narrow returns an address that leads to another at 200 KB a second, each way.
+func narrow(t *testing.T, address string) string {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	t.Cleanup(func() { l.Close() })
+	trickle := func(to, from net.Conn) {
+		defer to.Close()
+		for buffer := make([]byte, 4<<10); ; time.Sleep(20 * time.Millisecond) {
+			n, err := from.Read(buffer)
+			if _, failed := to.Write(buffer[:n]); err != nil || failed != nil {
+				return
+			}
+		}
+	}
+	go func() {
+		for near, err := l.Accept(); err == nil; near, err = l.Accept() {
+			far, err := net.Dial("tcp", address)
+			if err != nil {
+				return
+			}
+			go trickle(near, far)
+			go trickle(far, near)
+		}
+	}()
+	return l.Addr().String()
+}
+
+// The value takes five seconds, which is longer than a silent stream is kept, or a copy awaited.
+func TestALargeValueCrossesANarrowLinkOnce(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux says what a socket has moved")
+	}
+	t.Parallel()
+	var copies atomic.Int64
+	value := strings.Repeat("v", command.MaxValueBytes)
+	f := newFake(t, func(_ keyspace.NodeID, c *command.Call) {
+		switch get := &c.Commands[0]; {
+		case get.Op != command.Get:
+			answer(c, command.Result{})
+		case get.Fits(len(value)):
+			copies.Add(1)
+			answer(c, command.Result{Found: true, Value: value})
+		default:
+			answer(c, command.Result{More: true, N: int64(len(value))})
+		}
+	})
+	c := f.dial(t)
+	addresses := map[keyspace.NodeID]string{}
+	for i, address := range f.addrs {
+		addresses[keyspace.NodeID(i+1)] = narrow(t, address)
+	}
+	client.Readdress(c, addresses)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	_, _, err := c.Get(ctx, "k")
+	if check(t, err); copies.Load() != 1 {
+		t.Errorf("the value was sent %d times", copies.Load())
+	}
+}
