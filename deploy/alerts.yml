@@ -8,6 +8,13 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Some keys have no leader."}
 
+      # A node without a majority refuses tokens, Prometheus's too, so an outage may leave no other series.
+      - alert: LarchMostNodesDown
+        expr: avg by (job) (up{job="larch"}) <= 0.5
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Half of the nodes or more do not answer Prometheus."}
+
       - alert: LarchReplicasDiffer
         expr: increase(larch_events_total{event="checksum-mismatch"}[1h]) > 0
         labels: {severity: page}

@@ -15,6 +15,19 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'up{job="larch",instance="a"}', values: 0+0x65}
+      - {series: 'up{job="larch",instance="b"}', values: 1+0x4 0+0x60}
+      - {series: 'up{job="larch",instance="c"}', values: 1+0x4 0+0x60}
+    alert_rule_test:
+      - {alertname: LarchMostNodesDown, eval_time: 4m}
+      - alertname: LarchMostNodesDown
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {job: larch, severity: page}
+            exp_annotations: {summary: "Half of the nodes or more do not answer Prometheus."}
+
+  - interval: 1m
+    input_series:
       - {series: 'larch_events_total{job="larch",instance="a",event="checksum-mismatch"}', values: 0+0x4 1+0x60}
     alert_rule_test:
       - {alertname: LarchReplicasDiffer, eval_time: 4m}

@@ -37,7 +37,12 @@ func tool(t *testing.T, stdin, name string, args ...string) string {
 
 // fetch returns a reply's status, followed by its body.
 func (c secureCluster) fetch(n *devcluster.Node, path, token string) string {
-	web := &http.Client{Transport: &http.Transport{TLSClientConfig: c.tls(c.ca), DisableKeepAlives: true}, Timeout: waitLimit}
+	return c.fetchAs(c.ca, n, path, token)
+}
+
+// fetchAs shows the certificate in a folder, if that has one.
+func (c secureCluster) fetchAs(dir string, n *devcluster.Node, path, token string) string {
+	web := &http.Client{Transport: &http.Transport{TLSClientConfig: c.tls(dir), DisableKeepAlives: true}, Timeout: waitLimit}
 	reply, err := web.Get("https://:" + token + "@" + n.HTTP + path)
 	must(c.t, err)
 	defer reply.Body.Close()
@@ -96,6 +101,8 @@ func TestMetricsFeedTheAlerts(t *testing.T) {
 
 	c.Node(1).Kill()
 	c.Node(2).Kill()
+	shows(t, metrics, `^503\n`) // which is for LarchMostNodesDown
+	metrics = func() string { return strings.TrimPrefix(c.fetchAs(c.admin, survivor, "/metrics", ""), "200\n") }
 	shows(t, metrics, `\nlarch_replicas_leaderless 3\n`, `\nlarch_neighbours_silent 2\n`)
 	tool(t, metrics(), "promtool", "check", "metrics")
 }
