@@ -1,6 +1,7 @@
 package adminclient
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -90,6 +91,9 @@ func (all findings) round(ctx context.Context, r *roster, progress func(compared
 			work[v.leader.Node] = append(work[v.leader.Node], v)
 		}
 	}
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	go func() { end(r.awaitAbsence(ctx, max(r.client.ProgressTimeout, rosterTimeout))) }()
 	var mu sync.Mutex
 	inParallel(work, func(node uint32, views []*view) {
 		for len(views) > 0 {
@@ -98,7 +102,7 @@ func (all findings) round(ctx context.Context, r *roster, progress func(compared
 			mu.Lock()
 			for i, v := range views[:len(request.Ranges)] {
 				if err != nil {
-					all.record(v.Range, &adminpb.Verdict{Error: err.Error()})
+					all.record(v.Range, &adminpb.Verdict{Error: cmp.Or(context.Cause(ctx), err).Error()})
 				} else {
 					all.record(v.Range, reply.Verdicts[i])
 				}
@@ -114,6 +118,22 @@ func (all findings) round(ctx context.Context, r *roster, progress func(compared
 			views = views[len(request.Ranges):]
 		}
 	})
+}
+
+// awaitAbsence returns once a node that was present has not answered within a timeout. A checksum may rightly take far longer.
+func (r *roster) awaitAbsence(ctx context.Context, timeout time.Duration) error {
+	again := *r
+	again.absent = maps.Clone(r.absent)
+	for len(again.absent) == len(r.absent) {
+		select {
+		case <-time.After(timeout / 4):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		again.present = map[uint32]*adminpb.Summary{}
+		again.callRoll(ctx, timeout)
+	}
+	return fmt.Errorf("no answer from %s", names(slices.Sorted(maps.Keys(again.absent))))
 }
 
 func nextBatch(views []*view) *adminpb.VerifyRequest {
