@@ -41,6 +41,8 @@ func (c *devCmd) Run(ctx context.Context) error {
 		Dir: c.Dir, Nodes: c.Nodes, Replicas: c.Replicas, BasePort: c.BasePort,
 		MemoryBytes: int64(c.Memory), Cores: c.Cores, Flags: append(c.args(), c.StartFlags...),
 		Customize: func(index int, spec *devcluster.Spec) {
+			// A copy of the whole folder is then on machines of its own, and does not make the original look old.
+			spec.Flags = append([]string{"--marks", filepath.Join(filepath.Dir(spec.Data), "marks")}, spec.Flags...)
 			if c.Zones > 0 {
 				spec.Zone = fmt.Sprintf("zone%d", index%c.Zones+1)
 			}

@@ -265,6 +265,21 @@ func TestDevResumesWithoutARemovedNodeAndWithAnEmptiedFolder(t *testing.T) {
 	interrupt(t, dev)
 }
 
+func TestDevResumesAFolderAndItsCopyInTurn(t *testing.T) {
+	t.Parallel()
+	original, copied := t.TempDir(), t.TempDir()
+	deliver := func(dir, want string) {
+		dev, manifest := startDev(t, dir)
+		larch(t, "", "stock", "add", "k", "3", "--addr", manifest.Nodes[0].Addr).prints(want)
+		interrupt(t, dev)
+	}
+	deliver(original, "3 on hand")
+	must(t, os.CopyFS(copied, os.DirFS(original)))
+	deliver(copied, "6 on hand")
+	deliver(original, "6 on hand")
+	deliver(copied, "9 on hand")
+}
+
 func TestDevLeavesADeadNodeDeadAndResumes(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
