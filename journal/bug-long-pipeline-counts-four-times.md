@@ -12,4 +12,4 @@
 
 **Cost.** Through those two libraries, what a pipeline has not begun after 2.5 s gets `TRYAGAIN`, even if it is of stock commands, or the library's timeout has been raised. Send shorter pipelines, or use `larch import`.
 
-**Not covered.** [Still longer pipelines, and versions that give no name](bug-long-pipeline-outlasts-library.md).
+**Not covered.** [Still longer pipelines](bug-long-pipeline-outlasts-library.md). [Versions that give no name](bug-pipeline-deadline-begins-again.md) have since been mended.

@@ -10,4 +10,4 @@
 
 **Test.** `TestAPauseInALibrarysPipelineDoesNotHideItsWrite`.
 
-**Cost.** On such a connection, a pipeline of reads that soon follows a write is refused after 2.5 s, and not slowed. A library that gives no name is [not covered](bug-long-pipeline-outlasts-library.md).
+**Cost.** On such a connection, a pipeline of reads that soon follows a write is refused after 2.5 s, and not slowed. A library that is not recognised is [not covered](bug-long-pipeline-outlasts-library.md).

@@ -31,6 +31,7 @@ const (
 	unknownHabit habit = iota
 	resends            // it sends one pipeline at a time, and all of it again if the replies take long
 	shares             // its callers' commands go in one stream, and it sends none again for being slow
+	waits              // it sends none again for being slow, and is otherwise unknown
 )
 
 // habitOf goes by the name that a library gives in CLIENT SETINFO, to which it may add details in brackets.
@@ -40,6 +41,18 @@ func habitOf(library string) habit {
 		return resends
 	case "ioredis", "node-redis", "Lettuce", "SE.Redis", "rueidis":
 		return shares
+	}
+	return unknownHabit
+}
+
+// habitBySpelling is for a library that has given no name. Older versions of go-redis and ioredis show by their
+// verbs in lower case, and the latter asks for INFO first. Only a plain write does harm if it is sent again.
+func habitBySpelling(verb string) habit {
+	switch verb {
+	case "info":
+		return waits
+	case "set", "setnx", "del", "incr", "decr", "incrby", "decrby":
+		return resends
 	}
 	return unknownHabit
 }
@@ -78,10 +91,11 @@ type deadlines struct {
 	now     time.Time // as of this turn
 	wakeAt  time.Time // when the connection needs a turn, if nothing else gives it one
 
-	wrote    bool      // a write has been admitted since the client last had all its replies, and had sent nothing more
-	servedAt time.Time // when a pipeline that only reads last moved
-	lastDue  time.Time // the latest of the calls that have gone since the pipeline was last empty
-	serving  int       // replies that moved it, and that the client has yet to take
+	unanswered bool      // some command was, when input last came
+	wrote      bool      // a write has been admitted since the client last had all its replies, and had sent nothing more
+	servedAt   time.Time // when a pipeline that only reads last moved
+	lastDue    time.Time // the latest of the calls that have gone since the pipeline was last empty
+	serving    int       // replies that moved it, and that the client has yet to take
 }
 
 // dueIfRead returns the deadline of a read that arrived at that time.
@@ -150,6 +164,7 @@ func (d *deadlines) received(bytes int, arrived time.Time, midCommand bool) {
 	fresh := arrived.After(d.since) && (d.habit == shares || arrived.Sub(d.socket.fullAt) > d.timeout/8)
 	d.socket.read(bytes, arrived, d.now)
 	switch {
+	case d.habit == resends && d.unanswered: // it is the same pipeline, and its library's time runs on
 	case fresh && (d.dryAt.IsZero() || !d.overdueAt.IsZero()):
 		d.backlog = backlog{since: arrived}
 	case d.dryAt.IsZero():

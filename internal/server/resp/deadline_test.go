@@ -155,6 +155,26 @@ func TestGoRedisIsAnsweredInTimeHoweverLongItsPipeline(t *testing.T) {
 	}
 }
 
+func TestGoRedisIsAnsweredInTimeThoughItGivesNoName(t *testing.T) {
+	t.Parallel()
+	const timeout, listings = time.Second, 16
+	f, ctx := sluggish(timeout/8), t.Context()
+	c := redis.NewClient(&redis.Options{Addr: serve(t, f, Config{Timeout: timeout}).address, ReadTimeout: time.Hour, DisableIdentity: true})
+	defer c.Close()
+	pipe := c.Pipeline()
+	pipe.Incr(ctx, "n")
+	for range longBacklogBytes / partBytes {
+		pipe.Do(ctx, "PING")
+	}
+	for range listings {
+		pipe.Do(ctx, "STOCK.HOLDS", "slow")
+	}
+	last := pipe.Incr(ctx, "n")
+	if pipe.Exec(ctx); !strings.HasPrefix(fmt.Sprint(last.Err()), "TRYAGAIN") {
+		t.Errorf("after twice its time, the last command ended as %v", last)
+	}
+}
+
 // Like go-redis, the client reads nothing until it has sent everything. Both the replies and what follows them are more than the sockets hold.
 func TestAPipelineIsReadToItsEndThoughItsRepliesFindNoRoom(t *testing.T) {
 	t.Parallel()
@@ -237,7 +257,7 @@ func TestAReaderWaitsInAQueueForMemoryThatMovesUnlessItHasWritten(t *testing.T) 
 	writer.expect("1", "-TRYAGAIN")
 }
 
-// If its library does not name itself, a node cannot tell such a pipeline from a bulk load, which no deadline could be long enough for.
+// If its library shows neither by name nor by spelling, a node cannot tell such a pipeline from a bulk load, which no deadline could be long enough for.
 func TestAVeryLongPipelineIsAnsweredBeforeItsLibraryGivesUp(t *testing.T) {
 	began := time.Now()
 	d := deadlines{timeout: DefaultTimeout, now: began, backlog: backlog{since: began, commands: 8 * maxPendingParts}}
@@ -308,6 +328,18 @@ func TestHowABacklogIsDated(t *testing.T) {
 			late()
 			d.received(1, d.now, false)
 			return !late()
+		},
+		"a library's goes on, however dry, while any of it is unanswered": func() bool {
+			d.habit, d.unanswered = resends, true
+			read(16)
+			d.ranDry()
+			pass(DefaultTimeout)
+			d.received(1, d.now, false)
+			stays := late()
+			d.ranDry()
+			d.unanswered = false
+			d.received(1, d.now, false)
+			return stays && !late()
 		},
 		"one that fits in the sockets stays overdue, however long it takes to refuse": func() bool {
 			read(8 * maxPendingParts)

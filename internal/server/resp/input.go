@@ -49,6 +49,9 @@ func (c *conn) parse() (*task, error) {
 			return nil, nil
 		case len(c.args) > 0:
 			name, args := c.args[0], c.args[1:]
+			if c.pipeline.habit == unknownHabit && c.parser.array {
+				c.pipeline.habit = habitBySpelling(name)
+			}
 			return c.execute(c.endCommand(), name, args), nil
 		}
 		if err := c.fill(); err != nil {
@@ -71,6 +74,7 @@ func (c *conn) fill() error {
 	midCommand := c.parser.midCommand()
 	paused := p.habit == resends && p.now.Sub(p.dryAt) < p.timeout // so this may be more of the same pipeline
 	p.wrote = p.wrote && (p.dryAt.IsZero() || midCommand || !p.idle() || paused)
+	p.unanswered = p.head != nil || p.owed > 0
 	p.received(n, c.Socket.Arrived(), midCommand)
 	c.parser.filled(n)
 	c.joined, c.issuedAt = c.server.node.Load() != nil, c.Socket.Input.Sent()
