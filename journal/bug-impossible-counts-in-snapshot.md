@@ -8,8 +8,12 @@ No node writes such a row, and checksums catch damage, so it takes a peer that f
 **Fix.** `rules.DecodeRow` refuses a row unless `0 <= held <= on_hand`. Settling returns an error if the row and its index disagree. Either error stops the node, as any unreadable state does.
 
 **Test.** `TestARowThatWasStoredWithImpossibleCountsIsAnError`, `TestAnIndexThatHoldsMoreThanItsRowIsAnError`, and the input `impossible-counts` of `FuzzSnapshot`. Each failed without the fix.
-An independent review found no way to break it, in 2.7 million commands and 51 restarts. From reading alone, it suspects that a forged hold which is larger than its row's `held`
-still stops the node by a panic when it is ended.
+An independent review found no way to break it, in 2.7 million commands and 51 restarts. From reading alone, it suspected three more, which are mended too:
+
+- A live hold that is larger than its row's `held` made the node panic when it was ended. That takes forgery as well, and is now an error (`TestAStoredHoldThatIsLargerThanItsRowIsAnError`).
+- A row of an unknown kind was read as a plain value, and one that held something with no time due as holding nothing. Both take forgery, since another format is refused at the start, and both are now
+  errors (`TestARowOfAnUnknownKindIsAnError`). A time that is wrong but possible cannot be told from the row.
+- A hold that was postponed or refunded had its row written though its index could not be read, as on a failing disk. That did no harm, and so has no test: the counts are unchanged, and the node stops without saving.
 
 **Cost.** Two comparisons for each stock row that is decoded. It was not measured.
 

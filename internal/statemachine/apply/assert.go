@@ -3,6 +3,7 @@ package apply
 import (
 	"fmt"
 
+	"github.com/larchkv/larch/internal/statemachine/holds"
 	"github.com/larchkv/larch/internal/statemachine/rules"
 	"github.com/larchkv/larch/internal/storage/raftlog"
 )
@@ -13,6 +14,14 @@ func (m *Machine) assertNext(id raftlog.EntryID) {
 	if applied := m.meta.Applied; id.Index != applied.Index+1 || id.Term < applied.Term {
 		panic(fmt.Sprintf("r%d: entry %+v follows applied %+v", m.meta.Range.ID, id, applied))
 	}
+}
+
+// checkHold checks a stored hold against its settled row. Both may have come in a snapshot, so that is no matter for a panic.
+func (m *Machine) checkHold(key string, row rules.Row, h holds.Hold) error {
+	if n := h.Outcome.N; h.Outcome.Fate == rules.Live && (n <= 0 || n > row.Held) {
+		return fmt.Errorf("r%d: entry %d finds a live hold of %d on %q = %+v", m.meta.Range.ID, m.meta.Applied.Index, n, key, row)
+	}
+	return nil
 }
 
 // checkRow checks a row that has been settled or is about to be written: it is the range's own, it holds no more than is on

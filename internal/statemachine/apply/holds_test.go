@@ -310,6 +310,7 @@ func TestARowThatWasStoredWithImpossibleCountsIsAnError(t *testing.T) {
 		{Kind: rules.Stock, OnHand: -1},
 		{Kind: rules.Stock, OnHand: 5, Held: 6, Due: time.Hour},
 		{Kind: rules.Stock, OnHand: -25, Held: 24},
+		{Kind: rules.Stock, OnHand: 5, Held: 2},
 	} {
 		n := newNode(t, 1<<20)
 		m := n.machines[0]
@@ -317,6 +318,28 @@ func TestARowThatWasStoredWithImpossibleCountsIsAnError(t *testing.T) {
 		m.trees.Put(statedb.Rows, []byte("k"), row.Append(nil))
 		if got, err := m.row("k"); err == nil {
 			t.Errorf("%+v was read as %+v", row, got)
+		}
+	}
+}
+
+func TestARowOfAnUnknownKindIsAnError(t *testing.T) {
+	for _, kind := range []rules.Kind{rules.Missing, rules.Stock + 1} {
+		if row, err := rules.DecodeRow([]byte{byte(kind), 2, 0}); err == nil {
+			t.Errorf("it was read as %+v", row)
+		}
+	}
+}
+
+func TestAStoredHoldThatIsLargerThanItsRowIsAnError(t *testing.T) {
+	for _, op := range []command.Op{command.Commit, command.Release, command.Extend} {
+		n := newNode(t, 1<<20)
+		n.send(n.request("k", add("restock", 5)))
+		n.send(n.request("k", command.Command{Op: command.Reserve, ID: "h", N: 2, M: time.Hour.Milliseconds()}))
+		m := n.machines[0]
+		m.name = statedb.Name(nil, "k", "h")
+		m.putHold(holds.Hold{Outcome: rules.Outcome{Op: command.Reserve, N: 3, Fate: rules.Live}, Deadline: m.meta.Clock + time.Hour})
+		if err := m.write(&command.Call{Request: n.request("k", command.Command{Op: op, ID: "h", M: 1})}); err == nil {
+			t.Errorf("%v took it as it stood", op)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
@@ -53,11 +54,13 @@ func (m *Machine) refund(f entry.Refund) error {
 func (m *Machine) moveHold(key string, before, after holds.Hold) error {
 	m.putHold(after)
 	old, err := m.row(key)
-	if err != nil {
+	if err := cmp.Or(err, m.checkHold(key, old, before)); err != nil {
 		return err
 	}
 	row := old
-	err = m.holds.Move(key, &row, before, after)
+	if err := m.holds.Move(key, &row, before, after); err != nil {
+		return err
+	}
 	m.putRow(key, old, row)
-	return err
+	return nil
 }

@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -233,7 +234,7 @@ func (m *Machine) putToken(call *command.Call) {
 func (m *Machine) writeStock(key string, c *command.Command, row *rules.Row, sent time.Duration) (command.Result, error) {
 	m.name = statedb.Name(m.name[:0], key, c.ID)
 	before, err := m.findOutcome(sent)
-	if err != nil {
+	if err := cmp.Or(err, m.checkHold(key, *row, before)); err != nil {
 		return command.Result{}, err
 	}
 	after := before

@@ -29,7 +29,7 @@ func DecodeRow(data []byte) (row Row, err error) {
 	}
 	r := wire.Read(data)
 	row.Kind = Kind(r.Byte())
-	if row.Kind != Stock {
+	if row.Kind == Plain {
 		row.Value = string(r.Rest())
 		return row, nil
 	}
@@ -37,7 +37,7 @@ func DecodeRow(data []byte) (row Row, err error) {
 	if row.Held != 0 {
 		row.Due, row.Indexed = time.Duration(r.Uint())*time.Millisecond, r.Bool()
 	}
-	if row.Held < 0 || row.Held > row.OnHand {
+	if row.Kind != Stock || row.Held < 0 || row.Held > row.OnHand || row.Held > 0 && row.Due <= 0 {
 		r.Fail()
 	}
 	return row, r.Err()
