@@ -1,8 +1,9 @@
 # A long pipeline's deadline began again, and go-redis sent it twice
 
 **How it showed.** With no fault, go-redis 8 at its defaults sent an `INCR` and 400,000 `SET`s in one pipeline, and the count was 2. Once that library was recognised, it still happened now and then with 600,000.
+With [a pause in it](bug-pause-hides-write.md), a pipeline of only 6,501 commands counted four times.
 
-**Found by.** Its developer, while trying to mend [the longest pipelines](bug-long-pipeline-outlasts-library.md).
+**Found by.** Its developer, while trying to mend [the longest pipelines](bug-long-pipeline-outlasts-library.md); the short one by an independent tester of the clients.
 
 **Cause.** That version gives no name, so it was slowed like a bulk load. And for any library, a socket that ran dry between two commands began a new deadline, in one run after 2.3 s of the old.
 
