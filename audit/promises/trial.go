@@ -59,7 +59,7 @@ var trials = []struct {
 	{"handshakes", "P41 P59", (*Trial).handshakes},
 	{"descriptors", "P59", (*Trial).descriptors},
 	{"holds-through-outage", "P21", (*Trial).holdsThroughOutage},
-	{"many-behind", "P7 P8", func(t *Trial) { t.farBehind(500, "--tune trim-entries=100 --tune follower-patience=2s") }},
+	{"many-behind", "P7 P8", func(t *Trial) { t.farBehind(500, tinyFlags) }}, // only what is flushed is trimmed
 	{"far-behind", "P7", func(t *Trial) { t.farBehind(1, "--tune follower-patience=2s") }},
 }
 
