@@ -5,8 +5,10 @@ and for their own metrics and console. The members refuse whatever comes through
 
 **Found by.** Its developer, while mending [the case without `recover`](bug-removed-nodes-trust-each-other.md).
 
-**Why it is open.** They see just what they would if all the others were down, and must then serve their range. To the others they look just like two machines that were thrown away, for which `revoke` cannot wait for ever.
-The only way out is for every node to refuse all tokens whenever the directory has been down for five seconds, so that the loss of two machines would stop the whole shop. It is the same mistake of the operator's that
-[loses their writes](bug-majority-behind-a-cut.md).
+**Why it is open.** No fix is possible, on either side. The two see just what they would if all the others were down, and must then serve their range, with the tokens that they know. They [vouch](bug-unseen-suspension-trusts-token.md) for each other as they would then.
+To the others they look just like two machines that were thrown away. If `revoke` waited for those it would never succeed again, unless an operator swore that they were down, which is what the confirmation of `larch recover` already is.
+
+**Thought through, and dropped.** Having every node refuse all tokens once the directory has been down for some time. The loss of two machines would then stop the whole shop. Nor would it be enough, since the two may be the directory's old majority too, and so a whole cluster to themselves.
+It is the same mistake of the operator's that [loses their writes](bug-majority-behind-a-cut.md).
 
 **Test.** `TestTwoRemovedNodesThatWereAMajorityBecomeUnsure`, which is expected to fail.

@@ -16,4 +16,4 @@ That is always so for a library that is known by its name to share connections, 
 
 **Tried and failed.** Ending only those backlogs that had never reached 32 KiB: after one burst, the connection was refused as before.
 
-**Not covered.** [A nameless client that keeps its socket full](bug-full-shared-connection-refused.md).
+**Mended later.** [A nameless client that keeps its socket full](bug-full-shared-connection-refused.md).

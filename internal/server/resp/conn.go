@@ -41,6 +41,7 @@ type conn struct {
 	alarmAt   time.Time
 
 	out                      []byte      // replies that the reactor has yet to take
+	withheld                 bool        // out is not to be taken yet
 	outMemory, writingMemory replyMemory // held by those, and by the ones that the reactor is writing
 
 	settled []*keyQueue // swapped with the inbox's
@@ -61,6 +62,13 @@ func (in *inbox) put(q *keyQueue) {
 	defer in.mu.Unlock()
 	in.queues, in.inFlight = append(in.queues, q), in.inFlight-1
 	in.onAnswer()
+}
+
+// busy reports whether a call is out, or its answer has yet to be taken. Either will lead to a turn.
+func (in *inbox) busy() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.inFlight > 0 || len(in.queues) > 0
 }
 
 // Greet sets up TLS, and lets the client in if the gate is open or its certificate is enough.
@@ -91,13 +99,16 @@ func (c *conn) Read() error {
 	c.collect()
 	c.submit()
 	c.answer() // what was refused instead
+	withheld := c.withheld
+	// Once all has been read, or nothing more can be done without writing, there is no more to learn.
+	c.withheld = (err == poller.ErrTurnOver || err == nil && c.inbox.busy()) && c.pipeline.withholds()
 	c.setAlarm()
 	if p := &c.pipeline; len(p.queues) > 0 {
 		c.widest = max(c.widest, len(p.queues))
 	} else if c.widest > turnParts { // no budget counts these, and they never shrink
 		c.widest, p.queues, p.ready, c.calls, c.settled, c.inbox.queues = 0, map[string]*keyQueue{}, nil, nil, nil, nil
 	}
-	if len(c.out) > before {
+	if len(c.out) > before || withheld && !c.withheld {
 		c.Wake() // to write those, or to use the memory that they have freed
 	}
 	return err
@@ -220,6 +231,10 @@ func (c *conn) submit() {
 // Replies implements reactor.Protocol.
 func (c *conn) Replies(buffer []byte) (replies []byte) {
 	c.collect()
+	if c.withheld {
+		c.writingMemory = replyMemory{}
+		return buffer
+	}
 	replies, c.out, c.writingMemory, c.outMemory = c.out, buffer, c.outMemory, replyMemory{}
 	return replies
 }

@@ -20,6 +20,8 @@ const (
 	longBacklogBytes = 16 << 20
 	// Behind a backlog of fullSocketBytes, more may be waiting on the client's machine.
 	fullSocketBytes = 32 << 10
+	// maxWithheldBytes of replies take no time to send, and so may be withheld.
+	maxWithheldBytes = 1 << 20
 
 	tooLate = "this waited for too long behind other commands, or for memory"
 )
@@ -149,6 +151,17 @@ func (d *deadlines) wakeBy(at time.Time) {
 	if d.wakeAt.IsZero() || at.Before(d.wakeAt) {
 		d.wakeAt = at
 	}
+}
+
+// withholds reports whether replies should wait, to tell callers who share the connection and keep its socket full from one long pipeline.
+// They send no more until they are answered, so their backlog ends. It goes on sending regardless, and has its replies well within its time.
+func (p *pipeline) withholds() bool {
+	from, until := p.since.Add(p.timeout/2), p.since.Add(p.timeout*3/4)
+	if p.habit != unknownHabit || !p.wrote || p.backlog.bytes < fullSocketBytes || p.unwritten > maxWithheldBytes || p.now.Before(from) || !p.now.Before(until) {
+		return false
+	}
+	p.wakeBy(until)
+	return true
 }
 
 // ranDry notes that the socket has nothing more.

@@ -2,7 +2,6 @@ package resp
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -270,19 +269,17 @@ func TestAVeryLongPipelineIsAnsweredBeforeItsLibraryGivesUp(t *testing.T) {
 	knownissue.Expect(t, "long-pipeline-outlasts-library", err)
 }
 
-// Until it is refused, such a connection looks just like one long pipeline whose rest waits on the client's machine.
 func TestASharedConnectionThatKeepsItsSocketFullIsNeverLate(t *testing.T) {
-	began := time.Now()
-	d := deadlines{timeout: DefaultTimeout, now: began, backlog: backlog{since: began}}
-	for d.now.Sub(began) < 2*DefaultTimeout {
-		d.now = d.now.Add(DefaultTimeout / 100)
-		d.received(fullSocketBytes, d.now, false)
+	t.Parallel()
+	const callers, timeout = 16, 4 * time.Second
+	c, set := serve(t, sluggish(2*time.Millisecond), Config{Timeout: timeout}).dial(t), "SET k "+strings.Repeat("v", 6<<10)
+	for range callers {
+		c.send("STOCK.HOLDS slow", set)
 	}
-	var err error
-	if d.expired(d.since.Add(d.timeout)) {
-		err = errors.New("a command that has just come is late")
+	for began := time.Now(); time.Since(began) < timeout+timeout/8; {
+		c.expect("[]", "OK")
+		c.send("STOCK.HOLDS slow", set)
 	}
-	knownissue.Expect(t, "full-shared-connection-refused", err)
 }
 
 func TestHowABacklogIsDated(t *testing.T) {
