@@ -1,10 +1,15 @@
 package certs
 
 import (
+	"bufio"
+	"bytes"
+	"cmp"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net"
+	"runtime"
 	"testing"
 	"time"
 )
@@ -54,5 +59,23 @@ func TestHandshakesAreComputedAFewAtATime(t *testing.T) {
 	<-stopped
 	if err := <-begin(honest); err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestThereIsAPlaceToComputeForEveryFourProcessors(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
+	if places := cap(NewServer(1).computing); places != 2 {
+		t.Errorf("eight processors have %d", places)
+	}
+}
+
+func TestARecordThatBringsNoDataIsSmall(t *testing.T) {
+	for size, want := range map[int]error{512: io.EOF, 513: errEmptyRecords} {
+		record := make([]byte, size)
+		binary.BigEndian.PutUint16(record[3:], uint16(size-recordHeaderBytes))
+		r := &records{in: bufio.NewReader(bytes.NewReader(record))}
+		if _, err := io.ReadAll(r); cmp.Or(err, io.EOF) != want {
+			t.Errorf("one of %d bytes ended with %v", size, err)
+		}
 	}
 }

@@ -98,6 +98,22 @@ func TestCallsBeyondTheirShareAreRefused(t *testing.T) {
 	}
 }
 
+// Each has yet to say how large it is, and may send a whole window unasked.
+func TestASetThatMayBeLargeTakesFiveTimesTheShareOfACall(t *testing.T) {
+	const calls, share = 128, 16 << 20 / 16
+	shared, refused := dial(t, setup{node: newNode(t, nil), memory: budget.New(16 << 20)}.listen(t)), atomic.Int64{}
+	for range calls {
+		call, err := shared.NewStream(t.Context(), &grpc.StreamDesc{}, larchpb.Larch_Set_FullMethodName)
+		check(t, err)
+		go func() {
+			if status.Code(call.RecvMsg(&larchpb.SetResponse{})) == codes.Aborted {
+				refused.Add(1)
+			}
+		}()
+	}
+	eventually(t, "the excess is refused", func() bool { return calls-refused.Load() <= 2+share/(80<<10) })
+}
+
 func TestScansWithTheLongestBoundsDoNotBreakAFullConnection(t *testing.T) {
 	const calls = 128
 	kept, failures := make(chan *command.Call, 4*calls), make(chan error, calls)

@@ -28,6 +28,9 @@ const (
 	bytesPerRedisConnection = 384 << 10
 	bytesPerGRPCConnection  = 768 << 10
 	bytesPerStranger        = 512 << 10
+
+	// answerShare divides the memory into the most that one Redis answer may take.
+	answerShare = 8
 )
 
 // limits is how many files and connections each part of a node may have.
@@ -60,4 +63,8 @@ func shareOut(openFiles int, memoryBytes int64) (limits, error) {
 		redis: min(redisParts*part, int(memoryBytes/bytesPerRedisConnection), resp.DefaultMaxConnections),
 		http:  min(httpParts*part, maxHTTPConnections),
 	}, nil
+}
+
+func maxAnswerBytes(memoryBytes int64) int {
+	return int(min(memoryBytes/answerShare, resp.DefaultMaxAnswerBytes))
 }

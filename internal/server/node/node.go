@@ -45,8 +45,6 @@ const (
 	drainPeriod = 300 * time.Millisecond
 	// stopTimeout bounds a stop, which a stalled disk could otherwise hold up for ever.
 	stopTimeout = 10 * time.Second
-	// answerShare divides the memory into the most that one Redis answer may take.
-	answerShare = 8
 )
 
 type node struct {
@@ -111,7 +109,7 @@ func run(parent context.Context, cfg Config, tenure *tenure, startAnew, supersed
 	n.redis = resp.New(resp.Config{
 		Gate: n.gate, TLS: n.apiTLS, Version: cfg.Version,
 		MaxConnections: n.limits.redis, Budget: n.budget,
-		MaxAnswerBytes: int(min(cfg.Host.MemoryBytes/answerShare, resp.DefaultMaxAnswerBytes)),
+		MaxAnswerBytes: maxAnswerBytes(cfg.Host.MemoryBytes),
 	})
 	if err := n.open(startAnew, end); err != nil {
 		n.closeListeners()

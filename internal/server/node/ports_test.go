@@ -156,3 +156,9 @@ func TestStrangersThatHaveGoneKeepNoProbeWaiting(t *testing.T) {
 		}
 	})
 }
+
+func TestARedisAnswerTakesAnEighthOfASmallNode(t *testing.T) {
+	if got := maxAnswerBytes(128 << 20); got != 16<<20 {
+		t.Errorf("it may take %d bytes", got)
+	}
+}

@@ -38,7 +38,7 @@ func TestCommandThatIsTooLargeIsSkipped(t *testing.T) {
 	c, large := serve(t, new(fake), Config{}).dial(t), strings.Repeat("v", maxCommandBytes/2)
 	for i, command := range []string{
 		"SET a " + strings.Repeat(large, 4), "SET a " + large + " IFEQ " + large + " NX", "DEL" + strings.Repeat(" n", maxArguments),
-		"SET a " + strings.Repeat(large, 33),
+		"SET a " + strings.Repeat(large, 33), "ECHO " + large + large,
 	} {
 		c.send("INCR n", command, "GET a", "INCR n")
 		c.expect(fmt.Sprint(2*i+1), "-ERR", "nil", fmt.Sprint(2*i+2))
