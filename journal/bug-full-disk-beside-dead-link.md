@@ -14,6 +14,6 @@ A detour must not let in a node that a connection's handshake would refuse, such
 
 **Test.** `TestWritesAreTakenWhenOnlyAFullNodeReachesBothOthers`, `TestAFollowerCatchesUpThoughEveryVoterHasADeadLink`, `TestRaftsMessagesTakeNoDetourRoundAHandshake`.
 
-**Cost.** Two more topics and a longer ping, in wire format 7. One look-up in a map for each message that a node sends. Across a dead link, the node between carries the replication of the two ends.
+**Cost.** Two more topics and a longer ping, in wire format 8. One look-up in a map for each message that a node sends. Across a dead link, the node between carries the replication of the two ends.
 
 **Thought through, and dropped.** Letting the full node go on leading. It logs every write, so it would use up the reserve that is kept for sales and deletes.

@@ -14,7 +14,6 @@ The tests against a model and of a crash at each use of the disk now run passes 
 
 **Cost.** One more file, with its two syncs, for each 4 MiB of rows. A look-up compares its key with the bounds of each file in turn, and a pass looks each pair up in the newer runs. Neither was timed.
 
-The format is still 6. A file's index ends with its first and last keys, and several files may have one number in their tree. Earlier builds of that format ignore the first, and need no order among the second.
-A large file that such a build wrote needs room for itself, once. A pass needs 4 MiB beyond what is left for the log.
+A file's index ends with its first and last keys, and several files may have one number in their tree. That is [disk format 7](bug-formats-changed-unannounced.md). A pass needs 4 MiB beyond what is left for the log.
 
 **Tried and failed.** On paper, a merge that frees its inputs as it goes. An input that it has half passed needs a bound of its own on disk, or a row that was deleted comes back.

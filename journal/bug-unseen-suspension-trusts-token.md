@@ -14,7 +14,7 @@ No clock is involved, so [the end of trust in cluster time](bug-unseen-suspensio
 
 **Test.** `TestALeaderThatSleptThroughARevocationRunsNothingForTheToken`, `TestAForwardedCallIsVouchedForByItsLeader`, `TestNothingIsAnsweredOnOneNodesWordForAToken`, `TestASecondNodeVouchesForAuthAndIsAskedOfEachCommand`.
 
-**Cost.** Nothing without tokens but a byte in each term check. With them, calls and term checks carry the token's name, in wire format 7. A write that comes straight to its leader, as the Go client's do, takes one more round trip, with no sync.
+**Cost.** Nothing without tokens but a byte in each term check. With them, calls and term checks carry the token's name, in wire format 8. A write that comes straight to its leader, as the Go client's do, takes one more round trip, with no sync.
 So do a login, an HTTP request, an operator's call, and any command on a range with one replica.
 With a token, three nodes on three cores spent 70 µs on a command at 30,000 a second, and 68 before; at 2,000 a second, 585 and 502. That was one run of each.
 A node that hears nobody refuses tokens at once, and not after five seconds.

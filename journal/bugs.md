@@ -3,7 +3,7 @@
 Independent reviews reproduced about seventy bugs in commit `3ab6a5b`, on which `make test`, the simulator and the soak all passed. More were found
 while those were mended, and by attacks on the fixes. Each entry says how the bug showed, its cause, its fix, its test, and what the fix cost.
 
-Together the fixes raised the disk format from 5 to 6 and the nodes' wire format from 6 to 7. A folder or a node of the older kind is refused.
+Together the fixes raised the disk format from 5 to 7 and the nodes' wire format from 6 to 8. A folder or a node of an older kind is refused.
 Other pages say what became of [the documented limits](limits.md), of [the suspicions](suspected.md) and of [the tests that changed](changed-tests.md).
 
 They cost about 3% of a node's CPU. The two builds took turns three times on an otherwise idle VM with 32 AMD EPYC cores, under
@@ -18,44 +18,40 @@ They cost about 3% of a node's CPU. The two builds took turns three times on an 
 
 The README's [known issues](../README.md#known-issues) say what to do about these.
 
-- [A Go client that reaches none of a range's replicas is refused its keys](bug-client-reaches-no-member.md)
-- [A suspension of every node can hide one of a Go client](bug-client-sleeps-in-turn.md)
-- [A hold is seen late while its range is slow to write](bug-expiry-needs-an-entry.md)
-- [A flood of gRPC calls that are reset outlasts its sender](bug-flood-outlasts-flooder.md)
-- [A copy that was recovered at its original's address overrules nodes that have not seen the original go further](bug-fork-at-own-address.md)
+- [In a large cluster, a suspension of distant nodes can hide another](bug-distant-nodes-sleep-in-turn.md)
+- [A drain does not end while every disk takes over a second to sync](bug-drain-on-stalled-disks.md)
+- [A copy that was recovered at its original's address overrules nodes that stopped within seconds of that](bug-fork-at-own-address.md)
 - [A recovered copy is believed by a node that has no majority, and has not seen the original go further](bug-fork-meets-lone-seed.md)
-- [A full disk beside a dead link refuses writes, though two nodes have space](bug-full-disk-beside-dead-link.md)
-- [A shared Redis connection whose socket is always full is refused every few seconds](bug-full-shared-connection-refused.md)
-- [A node's return can make the others refuse tokens for a moment](bug-leap-refuses-tokens.md)
 - [A backup from when a node was alone serves its old counts, if it has no `--join` and nobody dials it](bug-lone-backup-without-seeds.md)
 - [A very long pipeline can outlast its library's timeout](bug-long-pipeline-outlasts-library.md)
+- [A hold that was granted on slow disks can keep a margin that it did not need](bug-lost-refund.md)
 - [Nodes that `larch recover` gave up, but that were only cut off, lose the writes that they go on taking](bug-majority-behind-a-cut.md)
 - [A machine that is resumed from an image of its memory trusts its old disk](bug-memory-image.md)
 - [Two nodes that start without their disks, one after the other, leave their ranges waiting](bug-mounts-lost-in-turn.md)
-- [Lost nodes that return ignore a survivor that has a new address, and serve their old counts](bug-moved-survivor-ignored.md)
 - [Holds and ids last longer by the time for which all of their range's machines were off](bug-outage-stops-time.md)
-- [A small disk with one large range counts as full with half of it free](bug-overwrites-fill-small-disk.md)
-- [If something else takes the room that a range needs, deletes in it free no space](bug-range-larger-than-room-left.md)
 - [`/readyz` passes on a node that has heard from nobody](bug-ready-while-cut-off.md)
 - [A reboot just after a new disk has been admitted leaves its ranges waiting](bug-reboot-after-disk-replaced.md)
 - [A reboot just after another node has lost its disk leaves their ranges waiting](bug-reboot-after-new-disk.md)
+- [A reboot beside a disk that can write nothing leaves their ranges waiting](bug-reboot-beside-unwritable-disk.md)
 - [A reboot while another machine is away leaves their ranges waiting](bug-reboot-while-one-away.md)
 - [Removed nodes that were a range's majority go on accepting a revoked token](bug-removed-majority-trusts-token.md)
-- [After `larch recover`, an older staging copy that was never reformed is admitted](bug-unreformed-copy-after-recover.md)
-- [A machine that wakes alone with all its clocks stopped trusts its old tokens for five seconds](bug-unseen-suspension-trusts-token.md)
 - [A zone that fails while a replica moves within it stops that range](bug-zone-lost-during-move.md)
 
 ## Mended
 
 - [A node that returned after `larch recover` undid later writes, and differed from the others](bug-absent-node-diverges-after-recover.md)
 - [`larch node activate` through a node that was behind succeeded, and changed nothing](bug-activate-through-stale-node.md)
+- [Copies in `aside/` filled the disks of nodes that returned after `larch recover`](bug-aside-fills-disk.md)
 - [The audit's relays fell behind on busy cores, and it blamed the nodes](bug-audit-relay-starves.md)
+- [A node whose standard error was blocked stopped looking after its disk](bug-blocked-log-stops-node.md)
 - [A callback that retried a refusal killed its program with a stack overflow](bug-callback-retry-overflows.md)
 - [A cancelled scan read its page's request while the router wrote to it](bug-cancelled-scan-races.md)
 - [In a rush, a cart that had failed left its lines held](bug-cart-under-rush.md)
 - [A follower behind a narrow link was sent the same entries again and again](bug-catch-up-floods-its-link.md)
 - [Several checks excused what they should have caught](bug-checks-that-could-not-fail.md)
 - [A running Go client kept the removals and moves that `larch recover` had given up](bug-client-ignores-recover.md)
+- [A Go client that reached none of a range's replicas was refused its keys](bug-client-reaches-no-member.md)
+- [A suspension of the nodes hid one of a Go client, or of most other nodes](bug-client-sleeps-in-turn.md)
 - [Machines that were cloned before `init` shared a disk id](bug-cloned-empty-folder.md)
 - [A web page could read the console of a node on loopback](bug-console-checks-no-host.md)
 - [A copy took the place of a member that was only cut off, for good](bug-copy-displaces-cut-off-node.md)
@@ -67,21 +63,33 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A DEL of a plain value and a stock record answered UNKNOWN](bug-del-of-both-kinds.md)
 - [On full disks, deletes freed no space](bug-deletes-free-no-space.md)
 - [`larch dev` did not resume a cluster that had lost a node or a folder](bug-dev-cannot-resume.md)
+- [A copy of a `larch dev` folder kept the original, and then itself, from resuming](bug-dev-copy-stops-both.md)
 - [A disk error in a flush, a compaction or a snapshot did not stop the node](bug-disk-error-does-not-stop-node.md)
+- [Reads of a range that was down starved those of healthy ranges, over gRPC](bug-down-range-starves-grpc-reads.md)
 - [No leadership could be transferred while every disk was slow](bug-drain-on-slow-disks.md)
+- [A node that had been drained was given a range's only replica](bug-drained-node-takes-replica.md)
+- [A hold was seen late while its range was slow to write](bug-expiry-needs-an-entry.md)
 - [On full disks, writes that were pipelined with an extension used up the reserve](bug-extend-drains-reserve.md)
 - [One flipped bit in Pebble's manifest made a node exit at every start](bug-flipped-manifest-not-rebuilt.md)
+- [A flood of gRPC calls that were reset outlasted its sender](bug-flood-outlasts-flooder.md)
 - [Strangers that had gone kept the probes waiting](bug-flood-outlasts-its-probes.md)
 - [The flood test failed on busy cores, and passed a crowd that was wholly refused](bug-flood-test-fails-on-busy-cores.md)
+- [Under large writes a follower took minutes to catch up](bug-follower-never-gains.md)
+- [Fixes changed both formats, and left their numbers as they were](bug-formats-changed-unannounced.md)
+- [A full disk beside a dead link refused writes, though two nodes had space](bug-full-disk-beside-dead-link.md)
 - [A full follower left the entries to a member that was lost](bug-full-follower-counts-lost-member.md)
+- [Leaders sent a full follower the same entries again and again](bug-full-follower-is-flooded.md)
+- [A shared Redis connection whose socket was always full was refused every few seconds](bug-full-shared-connection-refused.md)
 - [`larch get` let a value drive the terminal](bug-get-prints-escapes.md)
 - [GETs of a key that was down held up their pipeline for 30 s](bug-gets-stall-pipeline.md)
 - [A node that returned after `larch recover` brought back the tokens of the directory that had been given up](bug-given-up-token-returns.md)
 - [A token for one prefix stalled a node through gRPC](bug-grpc-flood-stalls-node.md)
 - [Repeats that gRPC's limit on calls held back were applied again](bug-grpc-limit-holds-repeats-back.md)
+- [A woken node closed its gRPC connections, and the repeats behind them came again as new](bug-grpc-resends-after-pause.md)
 - [A crash in the middle of `larch recover` left a replica that had applied uncommitted entries](bug-half-a-reform.md)
 - [Unfinished TLS messages took a node to three times its memory](bug-half-handshakes-exhaust-memory.md)
 - [A crash after `larch recover` had halted a replica left its earlier child waiting too](bug-halt-spreads-to-child.md)
+- [A repeat that waited for a stopped node to answer its handshake counted twice](bug-handshake-holds-repeat.md)
 - [A stranger's handshakes kept peers, probes and clients out](bug-handshakes-keep-peers-out.md)
 - [A quiet product with holds of mixed ttls could be oversold, with no fault](bug-held-recount.md)
 - [Short stalls of a range added up in all of its holds](bug-hiccups-add-up-in-holds.md)
@@ -107,6 +115,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A killed import, run again after half the id window, left rows unset and succeeded](bug-late-import-skips-rows.md)
 - [Nodes that had joined while the survivor was down never accepted `larch recover`, and served their old counts for good](bug-late-joiners-ignore-recover.md)
 - [An idle leader whose followers had both lost their replicas went on looking well, and `larch recover` passed it over](bug-leader-of-lost-replicas.md)
+- [A node's return made the others refuse tokens for a moment](bug-leap-refuses-tokens.md)
 - [On a full disk, one record of an import kept a whole file of forgotten ids](bug-load-record-keeps-forgotten-ids.md)
 - [A lone replica with a damaged log served nothing, and there was "nothing to recover"](bug-lone-replica-wedged.md)
 - [A long pipeline from go-redis timed out, and counted four times](bug-long-pipeline-counts-four-times.md)
@@ -117,7 +126,9 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [`make fuzz` failed within a second of reaching `FuzzRecovery`](bug-make-fuzz-fails.md)
 - [Another user could make a node overwrite any of its files](bug-marks-folder-of-another-user.md)
 - [A mark inside the data folder went back with it](bug-marks-inside-data.md)
+- [Lost nodes that returned ignored a survivor that had a new address, and served their old counts](bug-moved-survivor-ignored.md)
 - [`ms_left` could promise more than a hold had](bug-ms-left-overstates.md)
+- [Behind a narrow link, the Go client never finished what gRPC did](bug-narrow-link-starves-client.md)
 - [A follower put off catching up though its range could not commit without it](bug-needed-follower-puts-off-entries.md)
 - [A node was admitted to a cluster of another format, and could talk to nobody](bug-new-build-joins-old-cluster.md)
 - [A node that was added to a full cluster got no replica](bug-new-node-relieves-no-full-one.md)
@@ -126,14 +137,21 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A founder that was restored from a backup of when it was alone served its old counts, for good](bug-old-disk-of-only-member.md)
 - [A mark that was rolled back with its disk was believed](bug-old-disk-with-its-mark.md)
 - [One dead link made two nodes refuse a third of the keys for good](bug-one-dead-link.md)
+- [One DNS name for all the nodes counted as one seed](bug-one-name-one-seed.md)
 - [On small disks that were filled through one range, deletes freed no space](bug-one-range-wedges-full-disks.md)
+- [An old folder from when its node was a range's only voter served its old counts](bug-only-voter-trusts-its-mark.md)
+- [The loss of most nodes paged nobody](bug-outage-pages-nobody.md)
 - [Two exports to one file left it damaged, and the first succeeded](bug-overlapping-exports.md)
+- [A small disk with one large range counted as full with half of it free](bug-overwrites-fill-small-disk.md)
 - [A node that had stood still broke its Redis connections, on which libraries repeat what was applied](bug-pause-breaks-connections.md)
 - [A pause in a pipeline hid its write, and go-redis sent it again](bug-pause-hides-write.md)
+- [A long pipeline's deadline began again, and go-redis sent it twice](bug-pipeline-deadline-begins-again.md)
 - [After a power cut, ranges with two voters and a learner never elected a leader](bug-power-cut-strands-two-voters.md)
+- [If something else took the room that a range needed, deletes in it freed no space](bug-range-larger-than-room-left.md)
 - [A reboot beside a disk that was full to the last byte stopped every range](bug-reboot-beside-full-disk.md)
 - [Once production had been recovered, an older staging copy was no longer known for one](bug-recover-disarms-fork-check.md)
 - [`larch recover` said that it kept the best log, and lost it](bug-recover-drops-best-log.md)
+- [`larch recover` emptied keys that the survivor had, and no plan said so](bug-recover-empties-kept-keys.md)
 - [`larch recover` went on from a stale node, though a running one had every write](bug-recover-ignores-new-node.md)
 - [A child that the survivor had never seen stayed in the directory after `larch recover`](bug-recover-leaves-ghost-range.md)
 - [`larch recover` went on from a stale node that had just started, before a newer member had found it](bug-recover-outruns-newcomer.md)
@@ -157,6 +175,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A repeat that waited on the caller's machine, behind a socket that the node did not read, was applied again](bug-repeat-behind-full-socket.md)
 - [`ReserveCart` reported a cart as held though one line was not](bug-repeated-cart-half-held.md)
 - [No test aimed at the moments at which a hold or an id changes](bug-replicas-agree-with-a-model.md)
+- [A node that had restarted took a recovered copy for the survivor](bug-restart-forgets-original.md)
 - [A write that committed late was applied again if its leader had restarted meanwhile](bug-restart-then-late-commit.md)
 - [Nodes that returned after `larch recover` led a child beside the parent that had taken its keys back](bug-returning-nodes-own-keys-twice.md)
 - [A node that returned after `larch recover` told two new ones that they were old copies](bug-reused-id-inherits-past.md)
@@ -203,9 +222,14 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A test of disk space counted files that Pebble was about to delete](bug-test-outruns-pebbles-cleaner.md)
 - [Cluster time went unrecorded while the directory had no majority, and a sleeper's write then applied twice](bug-time-without-directory.md)
 - [Streams and gRPC judged a token before a command waited, and kept its connection](bug-token-judged-too-early.md)
+- [A token that had taken every place could not be revoked](bug-token-keeps-admin-out.md)
 - [Input that waited through two pauses in a row looked younger than it was](bug-two-pauses-count-twice.md)
 - [A short pipeline and the node waited for each other, until go-redis sent it again](bug-unread-replies-jam-pipeline.md)
+- [After `larch recover`, an older staging copy that was never reformed was admitted](bug-unreformed-copy-after-recover.md)
 - [A machine whose clocks had all stopped applied the writes of a revoked token](bug-unseen-suspension-applies-revoked-writes.md)
+- [A machine that woke with all its clocks stopped trusted its old tokens for five seconds](bug-unseen-suspension-trusts-token.md)
+- [A running Go client was refused the ranges of a leader that was unsure of its tokens](bug-unsure-leader-refuses-client.md)
 - [A stored value could pass for a batch of the log](bug-value-poisons-log.md)
+- [`larch verify` ran for minutes beyond its timeout](bug-verify-ignores-timeout.md)
 - [A suspended import that woke after another run had finished undid sales](bug-woken-import-undoes-sales.md)
 - [A delivery that was refused for the wrong type, or for overflow, applied when a late copy came](bug-wrongtype-forgotten.md)
