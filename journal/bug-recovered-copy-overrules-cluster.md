@@ -18,7 +18,6 @@ But they have been down. A process that remembers was running at the time of the
 The simulator used to let a node ask its seeds across a cut, and no longer does.
 
 **Cost.** A few bytes in each heartbeat. If the survivor was a backup, a node that was given up but only cut off or paused stays apart until it is restarted, or hears of the reform from another; and a majority of such nodes wins.
-Until the copy has been told to exit, which takes it a second or two, it answers the clients that reach it.
 
 **What is left.** Listeners that have restarted: see [the next fix](bug-restart-forgets-original.md).
 

@@ -40,19 +40,19 @@ func (d *Directory) Current() bool {
 	return q.caughtUp
 }
 
-// AwaitsSeeds reports whether HearSeeds has been wanted since it was last called.
+// AwaitsSeeds reports whether HearSeeds is wanted.
 func (d *Directory) AwaitsSeeds() bool {
 	d.inquiry.mu.Lock()
 	defer d.inquiry.mu.Unlock()
 	return d.inquiry.wanted
 }
 
-// HearSeeds is told the latest version among the seeds that have answered, and whether all did.
-func (d *Directory) HearSeeds(version uint64, all bool) {
+// HearSeeds is told the latest version among the seeds, once every one has answered and none has turned this node away.
+func (d *Directory) HearSeeds(version uint64) {
 	q := &d.inquiry
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.wanted, q.answered = false, q.answered || all
+	q.wanted, q.answered = false, true
 	q.version, q.caughtUp = max(q.version, version), q.caughtUp && version <= d.Version()
 }
 

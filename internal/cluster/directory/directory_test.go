@@ -628,9 +628,9 @@ func TestACacheIsCurrentOnlyWhenNobodyMayKnowBetter(t *testing.T) {
 		}
 	}
 	expect(false, "before the seeds have answered")
-	n.HearSeeds(0, false)
+	c.run(strangersWithin)
 	expect(false, "while a seed is silent")
-	n.HearSeeds(n.Version()+1, true)
+	n.HearSeeds(n.Version() + 1)
 	expect(false, "while a seed is ahead")
 	c.publish(command.Record{Name: "news", Epoch: 1})
 	_ = n.Dialled(2, Past{})

@@ -257,9 +257,9 @@ func TestANodeThatJoinedAClusterOfCopiesIsTurnedAway(t *testing.T) {
 	c.requireNoneDisplaced()
 }
 
-func TestARecoveredCopyInItsOriginalsPlaceIsTurnedAway(t *testing.T) {
-	t.Parallel()
-	c := start(t, devcluster.Config{})
+// outrunCopy recovers a copy of the third node's folder at its own address, and then has the cluster go on with the original.
+func outrunCopy(t *testing.T) (c *cluster, copied devcluster.Spec) {
+	c = start(t, devcluster.Config{})
 	c.script("STOCK.ADD k 1 a -> 1")
 	c.verify()
 	for _, n := range c.Nodes() {
@@ -276,6 +276,28 @@ func TestARecoveredCopyInItsOriginalsPlaceIsTurnedAway(t *testing.T) {
 	spawn(t, c.Nodes()...)
 	c.script("STOCK.ADD k 1 b -> 2")
 	c.verify()
+	return c, copied
+}
+
+func TestARecoveredCopyThatIsTurnedAwayServesNothing(t *testing.T) {
+	t.Parallel()
+	c, copied := outrunCopy(t)
+	n1, n3 := c.Node(0), c.Node(2)
+	c.Node(1).Kill() // so no majority tells it to exit
+	n3.Kill()
+	n3.Spec = copied
+	n3.Join = []string{n1.Addr}
+	spawn(t, n3)
+	awaitLog(t, n3, "started")
+	time.Sleep(5 * time.Second) // it waits for three in any case
+	larch(t, "", "status", "--addr", n3.Addr).prints("waits to be welcomed")
+}
+
+func TestARecoveredCopyInItsOriginalsPlaceIsTurnedAway(t *testing.T) {
+	t.Parallel()
+	c, copied := outrunCopy(t)
+	n3 := c.Node(2)
+	original := n3.Spec
 	n3.Kill()
 	n3.Spec = copied
 	spawn(t, n3)

@@ -247,7 +247,7 @@ func (r *roster) memberTrouble(v *view, m *adminpb.Member) string {
 	case replica == nil:
 		return "has no replica"
 	case slices.Contains(replica.Waiting, m.Node):
-		return "has lost writes that no other member can have, or has restarted as the only voter and waits for every node in its --join"
+		return "has lost writes that no other member can have, or has restarted as the only voter and waits to be welcomed by every node in its --join"
 	case len(replica.Waiting) > 0:
 		return "cannot prove that its disk is current, and waits for " + names(replica.Waiting) + " to answer its recovery request"
 	case replica.Recovering:

@@ -101,12 +101,18 @@ func (n *node) search(ctx context.Context) {
 }
 
 // pollSeeds tells the directory how far the seeds have come. One that is of no cluster, or of another, is not ahead.
+// One that turns us away has not answered: its history is not ours, so its version says nothing.
 func (n *node) pollSeeds(ctx context.Context, m *core.Member) {
+	self, err := n.core.Profile()
+	if err != nil {
+		return // we are asked again
+	}
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	seeds := n.cfg.otherHosts(ctx, n.cfg.Join)
 	client := n.adminClient(seeds...)
 	defer client.Close()
+	client.Pin(m.Cluster)
 	versions := make([]uint64, len(seeds)+1)
 	var all errgroup.Group
 	for i, seed := range seeds {
@@ -114,12 +120,14 @@ func (n *node) pollSeeds(ctx context.Context, m *core.Member) {
 			who, err := client.Identify(ctx, seed)
 			if err == nil && who.Cluster == m.Cluster {
 				versions[i] = who.Version
+				_, err = client.Join(ctx, seed, self)
 			}
 			return err
 		})
 	}
-	err := all.Wait()
-	m.Directory.HearSeeds(slices.Max(versions), err == nil)
+	if all.Wait() == nil {
+		m.Directory.HearSeeds(slices.Max(versions))
+	}
 }
 
 // someOthers draws first among the nodes that we do not hear.

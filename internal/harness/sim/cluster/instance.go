@@ -127,7 +127,7 @@ func tame(o *pebble.Options) {
 func (l *instance) askToJoin() {
 	l.process.After(joinRetry, l.askToJoin)
 	if l.member != nil && l.member.Directory.AwaitsSeeds() {
-		l.pollSeeds()
+		l.main.Submit(sched.Func(l.pollSeeds))
 	}
 	if l.member != nil && len(l.member.Silent()) == 0 && l.member.Directory.Fleet().Replicas > 0 {
 		return
@@ -154,19 +154,37 @@ func (l *instance) askToJoin() {
 	}))
 }
 
-// pollSeeds stands for a call to each of the seeds.
+// pollSeeds stands for a call to each of the seeds. If one is silent or turns the node away, nothing is heard.
 func (l *instance) pollSeeds() {
-	latest, all := uint64(0), true
+	var members []*Machine
 	for _, seed := range l.cluster.Machines {
 		switch {
 		case seed.ID == l.machine.ID || l.machine.staged():
 		case seed.Process() == nil || l.cluster.Net.Parted(l.machine.ID, seed.ID):
-			all = false
+			return
 		case seed.Member() != nil:
-			latest = max(latest, seed.Member().Directory.Version())
+			members = append(members, seed)
 		}
 	}
-	l.member.Directory.HearSeeds(latest, all)
+	profile, err := l.node.Profile()
+	if err != nil {
+		l.fatal(err)
+		return
+	}
+	latest, open := uint64(0), len(members)+1
+	welcomed := func(_ directory.Welcome, err error) {
+		if err != nil {
+			return
+		}
+		if open--; open == 0 {
+			l.member.Directory.HearSeeds(latest)
+		}
+	}
+	for _, seed := range members {
+		latest = max(latest, seed.Member().Directory.Version())
+		seed.Do(func(handler *core.Member) { handler.Directory.Admit(profile, welcomed) })
+	}
+	welcomed(directory.Welcome{}, nil)
 }
 
 func (l *instance) onAdmitted(w directory.Welcome, err error) {
