@@ -90,6 +90,7 @@ func printPlan(out io.Writer, plan []adminclient.Remedy) {
 	for _, r := range plan {
 		remedy := map[adminclient.Action]string{
 			adminclient.Reform:   "make " + nodeNames(r.On) + " its only member, then rebuild the others",
+			adminclient.Carve:    "make ranges of those keys on " + nodeNames(r.On),
 			adminclient.Recreate: "create it anew on " + nodeNames(r.On),
 			adminclient.Nothing:  "none",
 		}[r.Action]

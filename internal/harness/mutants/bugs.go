@@ -281,7 +281,7 @@ var bugs = []bug{
 		before("multiraft/host/flusher.go", "// soon is like", "func (f *flusher) idle() bool { return f.flushes.Load() == 0 }"),
 	}},
 	{name: "cache-hears-of-unsaved-reform", edits: []edit{
-		before("multiraft/host/reform.go", "open := sched.Func(", "_, _ = apply.Open(&h.env, *m.Meta())"),
+		before("multiraft/host/reform.go", "h.afterFlush(func() {\n\t\tfrom.", "_, _ = apply.Open(&h.env, *m.Meta())"),
 	}},
 	{name: "reform-refuses-inherited-split", edits: []edit{
 		{"statemachine/apply/admin.go", "inherited := cmd.Kind", "inherited := false && cmd.Kind"},

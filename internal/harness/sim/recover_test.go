@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -8,11 +9,67 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/harness/sim/disk"
 	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/server/core"
 )
+
+func TestAReplicaThatIsCarvedLeavesOnlyItsPieces(t *testing.T) {
+	t.Parallel()
+	for _, crashes := range []bool{false, true} {
+		carve(t, crashes)
+	}
+}
+
+func carve(t *testing.T, crashes bool) {
+	c := newTestCluster(t, 1)
+	survivor, parent, q := c.Machine(3), c.RangeOf("5"), command.Request{Key: "5/kept", Commands: []command.Command{{Op: command.StockAdd, N: 1, ID: "id"}}}
+	await := func(start func(m *core.Member, done func(error))) {
+		var outcome *error
+		survivor.Do(func(m *core.Member) { start(m, func(err error) { outcome = &err }) })
+		if c.Require("an answer", recoveryLimit, func() bool { return outcome != nil }); outcome == nil || *outcome != nil {
+			t.Fatal(outcome, c.Describe())
+		}
+	}
+	add := func(want int64) {
+		await(func(m *core.Member, done func(error)) {
+			m.Router.Submit([]*command.Call{{Request: q, Caller: command.CallerFunc(func(call *command.Call) {
+				if call.Status != command.Done || call.Results[0].N != want {
+					t.Errorf("%+v, and not %d", call.Reply, want)
+				}
+				done(nil)
+			})}})
+		})
+	}
+	add(1)
+	c.Run(time.Second)
+	c.Machine(1).Kill()
+	c.Machine(2).Kill()
+	c.Run(5 * time.Second)
+	await(func(m *core.Member, done func(error)) { m.Host.Halt(parent, nil, done) })
+	await(func(m *core.Member, done func(error)) {
+		m.Carve(parent.ID, []keyspace.Piece{{ID: 1000, Span: keyspace.Span{Start: "5/"}}}, 1, done)
+	})
+	if crashes { // before the erasure is durable
+		survivor.Kill()
+		survivor.Start()
+	}
+	c.Machine(1).Start()
+	c.Machine(2).Start()
+	c.Settle(c.Now()+repairLimit, func() error {
+		if s, has := survivor.Replica(parent.ID); has && s.Range.Epoch == parent.Epoch {
+			t.Fatalf("it still has %v", s.Range)
+		}
+		if leader, _ := c.Leader(1000); leader == nil {
+			return errors.New("the piece has no leader")
+		}
+		return nil
+	})
+	q.Commands[0].ID = "another"
+	add(2)
+}
 
 // A survivor misses writes and splits, and then the majority is lost. The others return later, on their old folders or on empty ones.
 // Only what was acknowledged between the survivor's last being current and the recovery may be lost.

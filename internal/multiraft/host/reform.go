@@ -36,6 +36,40 @@ func (h *Host) Halt(seen *keyspace.Descriptor, heard []keyspace.NodeID, done fun
 // Acknowledged writes may be lost. If the replica has the key end, it gives up the keys from there on, some of them to pieces, which are in order.
 func (h *Host) Reform(id keyspace.RangeID, end string, pieces []keyspace.Piece, least keyspace.Generation, done func(error)) {
 	done = h.later(done)
+	h.takeHalted(id, end, pieces, done, func(g *group) error {
+		h.cfg.Logger.Warn("reforming a range around this replica alone", "range", id, "keys", g.desc.Load().Span.String())
+		return g.reformState(end, pieces, least, done)
+	})
+}
+
+// Carve is an operator's decision that a halted replica, which its range can do without, shall give some of its keys to pieces.
+// The rest of it is then erased. It is saved as having been removed, so a crash cannot bring it back with bounds that no log accounts for.
+func (h *Host) Carve(id keyspace.RangeID, pieces []keyspace.Piece, least keyspace.Generation, done func(error)) {
+	done = h.later(done)
+	if len(pieces) == 0 {
+		done(errors.New("name some pieces"))
+		return
+	}
+	h.takeHalted(id, pieces[0].Start, pieces, done, func(g *group) error {
+		m := g.applier.machine
+		h.cfg.Logger.Warn("making ranges of keys that this replica has kept since before a split", "range", id, "pieces", len(pieces))
+		left := *m.Meta().Range
+		left.End = pieces[0].Start
+		left.Members = slices.DeleteFunc(slices.Clone(left.Members), func(m keyspace.Member) bool { return m.Replica == g.self })
+		children, err := m.Divide(&left, left.Reformed(h.self.Node, h.self.Store, least), pieces)
+		if err == nil {
+			h.afterFlush(func() {
+				g.startPieces(children)
+				g.post(func() { g.erase(true) })
+				done(nil)
+			})
+		}
+		return err
+	})
+}
+
+// takeHalted stops a halted replica that has the pieces, all from end on, and has the apply worker run replace.
+func (h *Host) takeHalted(id keyspace.RangeID, end string, pieces []keyspace.Piece, done func(error), replace func(*group) error) {
 	g := h.ranges.group(id)
 	within(g, done, func(r *replica.Replica) {
 		if !r.Halted() {
@@ -50,19 +84,20 @@ func (h *Host) Reform(id keyspace.RangeID, end string, pieces []keyspace.Piece, 
 				return
 			}
 		}
-		h.cfg.Logger.Warn("reforming a range around this replica alone", "range", id, "keys", r.Range().Span.String())
 		g.stop(func(r *replica.Replica) { r.Retire(0) })
 		g.enter(replacing)
-		g.applier.do(func() error { return g.reformState(end, pieces, least, done) })
+		g.applier.do(func() error {
+			if g.applier.machine == nil {
+				return nil
+			}
+			return replace(g)
+		})
 	})
 }
 
 // reformState runs on the apply worker.
 func (g *group) reformState(end string, pieces []keyspace.Piece, least keyspace.Generation, done func(error)) error {
 	h, m := g.host, g.applier.machine
-	if m == nil {
-		return nil
-	}
 	d := m.Meta().Range.Reformed(h.self.Node, h.self.Store, least)
 	if end > d.Start && d.Contains(end) && !d.IsDirectory() {
 		d.End = end
@@ -125,19 +160,25 @@ func (h *Host) startReformed(m *apply.Machine, d *keyspace.Descriptor, pieces []
 	if err != nil {
 		return err
 	}
-	open := sched.Func(func() {
-		for _, meta := range slices.Backward(children) { // each is split from the end, so its keys never look free
-			left := *from.desc.Load()
-			left.End = meta.Range.Start
-			if child, err := apply.Open(&h.env, meta); !h.failed(err) {
-				h.register(child, d.Members[0].Replica, raftlog.Normal, &split{from, &left}).start(true, true)
-			}
-		}
+	h.afterFlush(func() {
+		from.startPieces(children)
 		if m, err := apply.Open(&h.env, *m.Meta()); !h.failed(err) {
 			h.register(m, d.Members[0].Replica, raftlog.Normal, nil).start(true, true)
 			started()
 		}
 	})
-	h.flusher.soon(func() { h.pools.install.Submit(open) })
 	return nil
+}
+
+func (h *Host) afterFlush(f func()) { h.flusher.soon(func() { h.pools.install.Submit(sched.Func(f)) }) }
+
+// startPieces splits each from g's end, so that its keys never look free.
+func (g *group) startPieces(pieces []statedb.Meta) {
+	for _, meta := range slices.Backward(pieces) {
+		h, left := g.host, *g.desc.Load()
+		left.End = meta.Range.Start
+		if m, err := apply.Open(&h.env, meta); !h.failed(err) {
+			h.register(m, meta.Range.Members[0].Replica, raftlog.Normal, &split{g, &left}).start(true, true)
+		}
+	}
 }

@@ -315,13 +315,14 @@ func (s service) Recover(ctx context.Context, request *adminpb.RecoverRequest) (
 	step := map[adminpb.RecoverRequest_Step]func(done func(error)){
 		adminpb.RecoverRequest_HALT:     func(done func(error)) { m.Host.Halt(d, heard, done) },
 		adminpb.RecoverRequest_REFORM:   func(done func(error)) { m.Reform(d.ID, d.End, pieces, generation, done) },
+		adminpb.RecoverRequest_CARVE:    func(done func(error)) { m.Carve(d.ID, pieces, generation, done) },
 		adminpb.RecoverRequest_RECREATE: func(done func(error)) { m.Recreate(d, generation, done) },
 	}[request.Step]
 	if step == nil || d == nil {
 		return nil, refusal(errors.New("this node does not know that request: use the larch command of its own release"))
 	}
-	if err := await(ctx, step); err != nil {
-		return nil, err
+	if err := await(ctx, step); err != nil || request.Step == adminpb.RecoverRequest_CARVE { // which leaves no replica
+		return &adminpb.RecoverReply{}, err
 	}
 	r, here := m.Host.Replica(d.ID)
 	if !here {

@@ -243,6 +243,23 @@ func TestASurvivorThatMissedSplitsKeepsTheKeysBeyondAChildThatLives(t *testing.T
 	}
 }
 
+func TestAReplicaThatWouldBeDiscardedIsBetterThanNone(t *testing.T) {
+	stale, parent, child := bounded(2, "", "", 3), bounded(2, "", "m", 4), bounded(3, "m", "", 3)
+	parent.Epoch, child.Epoch = 5, 2
+	r, known := rosterOf(4, 2, 3), []*adminpb.Range{parent, child}
+	for _, members := range [][]*adminpb.Member{parent.Members, parent.Members[1:]} { // n1 is behind, and then removed
+		parent.Members = members
+		plan := r.plan(assemble(known, []*adminpb.Replica{replicaOf(stale, 1, 1, 5), replicaOf(parent, 4, 1, 9)}))
+		if len(plan) != 2 || plan[0].On[0] != 4 || plan[0].view.on(1) != nil || plan[1].Action != Carve || !slices.Equal(plan[1].Pieces, []Label{{3, "m", ""}}) {
+			t.Errorf("with %d members, the plan is %+v", len(members), plan)
+		}
+	}
+	plan := r.plan(assemble(known, []*adminpb.Replica{replicaOf(stale, 1, 1, 5)}))
+	if len(plan) != 1 || plan[0].Action != Reform || plan[0].End != "" {
+		t.Errorf("with nothing else left, the plan is %+v", plan)
+	}
+}
+
 func TestALostRangeLeavesItsKeysToChildrenThatTheDirectoryHasMissed(t *testing.T) {
 	led := func(d *adminpb.Range) *adminpb.Replica {
 		r := replicaOf(d, 1, 1, 5)

@@ -51,6 +51,8 @@ type Action string
 const (
 	// Reform makes the replica with the best log the range's only member. Others are then added as usual.
 	Reform Action = "reform"
+	// Carve makes ranges of the keys of lost children, which only a replica of their parent has that would otherwise be discarded.
+	Carve Action = "carve"
 	// Recreate begins a range again with no rows.
 	Recreate Action = "recreate"
 	// Nothing can be done, or safely done; Risk says why.
@@ -131,7 +133,7 @@ func (r *roster) withoutRemedy(views []*view) (plan []Remedy) {
 
 // holds reports whether any replica that was heard has a key, even one that has yet to apply a split.
 func (v *view) holds(key string) bool {
-	return !isDirectory(v.Range) && slices.ContainsFunc(v.replicas, func(r *adminpb.Replica) bool { return spanOf(r.Range).Contains(key) })
+	return !isDirectory(v.Range) && slices.ContainsFunc(slices.Concat(v.replicas, v.removed), func(r *adminpb.Replica) bool { return spanOf(r.Range).Contains(key) })
 }
 
 // plan has a remedy for each range that lacks a majority that may vote.
@@ -139,21 +141,37 @@ func (r *roster) plan(views []*view) []Remedy {
 	plan := []Remedy{}
 	var reclaimed []*view
 	for i, v := range views {
-		if v.leader != nil || conditionOf(v) == electing || slices.Contains(reclaimed, v) {
+		if slices.Contains(reclaimed, v) {
 			continue
 		}
-		remedy := Remedy{Label: labelOf(v.Range), Why: r.diagnose(v).Why, Action: Nothing, view: v}
-		if witness, hidden := r.hiddenMember(v); witness != 0 {
-			remedy.Risk = outOfReach(witness, hidden)
-		} else if len(v.replicas) == 0 {
-			remedy.End = v.endBefore(views[i+1:])
-			r.planRecreation(&remedy, views[:i])
-		} else {
-			reclaimed = append(reclaimed, r.planReform(&remedy, views[i+1:])...)
+		kept, discarded := v.usable(), v.removed
+		if v.leader == nil && conditionOf(v) != electing {
+			remedy := Remedy{Label: labelOf(v.Range), Why: r.diagnose(v).Why, Action: Nothing, view: kept}
+			if witness, hidden := r.hiddenMember(v); witness != 0 {
+				remedy.Risk = outOfReach(witness, hidden)
+			} else if len(kept.replicas) == 0 {
+				remedy.End = v.endBefore(views[i+1:])
+				r.planRecreation(&remedy, views[:i])
+			} else {
+				reclaimed = append(reclaimed, r.planReform(&remedy, views[i+1:])...)
+			}
+			if plan = append(plan, remedy); remedy.Action != Reform {
+				continue
+			}
+			discarded = slices.Concat(v.replicas, v.removed)
 		}
-		plan = append(plan, remedy)
+		carvings, children := r.planCarvings(kept, discarded, views[i+1:])
+		plan, reclaimed = append(plan, carvings...), append(reclaimed, children...)
 	}
 	return append(plan, r.planGaps(views)...)
+}
+
+// usable returns a view of the replicas that a range can go on from. One that was removed is better than none.
+func (v *view) usable() *view {
+	if len(v.replicas) == 0 {
+		return &view{Range: v.Range, replicas: v.removed}
+	}
+	return &view{Range: v.Range, replicas: v.replicas}
 }
 
 // endBefore returns where a range that has no replica ends. The directory may have missed its splits, and the children keep their keys.
@@ -220,14 +238,42 @@ func (r *roster) planReform(remedy *Remedy, later []*view) (reclaimed []*view) {
 	if isDirectory(v.Range) {
 		return nil
 	}
-	kept := []Label{labelOf(best.Range)}
+	return r.takeBack(remedy, best, []Label{labelOf(best.Range)}, later)
+}
+
+// planCarvings looks among replicas that are about to be discarded for keys that the one which stays no longer has, and whose children
+// have no replica left. The latest comes first. Those that are carved leave v.
+func (r *roster) planCarvings(v *view, discarded []*adminpb.Replica, later []*view) (plan []Remedy, reclaimed []*view) {
+	parent := labelOf(v.best().Range)
+	for _, stale := range slices.Backward(slices.SortedStableFunc(slices.Values(discarded), byLog)) {
+		beyond := labelOf(stale.Range).without(parent.span())
+		if len(beyond) == 0 {
+			continue
+		}
+		remedy := Remedy{
+			Label: parent, Why: fmt.Sprintf("n%d has missed a split, and still has keys that have no other replica left", stale.Node),
+			Action: Carve, On: []keyspace.NodeID{keyspace.NodeID(stale.Node)}, KeptIndex: stale.Last,
+			Risk: fmt.Sprintf("writes that n%d missed are lost", stale.Node), view: &view{Range: v.Range, replicas: []*adminpb.Replica{stale}},
+		}
+		if children := r.takeBack(&remedy, stale, append([]Label{parent}, beyond...), later); len(remedy.Pieces) > 0 {
+			plan, reclaimed = append(plan, remedy), append(reclaimed, children...)
+			v.replicas = slices.DeleteFunc(slices.Clone(v.replicas), func(other *adminpb.Replica) bool { return other == stale })
+		}
+		parent.End = string(stale.Range.End)
+	}
+	return plan, reclaimed
+}
+
+// takeBack divides what a replica has among ranges. kept is that, with the part that stays with the parent first. It returns the children that are given up.
+func (r *roster) takeBack(remedy *Remedy, best *adminpb.Replica, kept []Label, later []*view) (reclaimed []*view) {
+	v := remedy.view
 	for _, child := range later {
 		rest, start := &kept[len(kept)-1], string(child.Start)
 		if !spanOf(best.Range).Contains(start) {
 			break
 		}
-		if len(child.replicas) > 0 {
-			kept = append(kept[:len(kept)-1], rest.without(spanOf(child.best().Range))...)
+		if living := child.usable(); len(living.replicas) > 0 {
+			kept = append(kept[:len(kept)-1], rest.without(spanOf(living.best().Range))...)
 			continue
 		}
 		if !rest.span().Contains(start) { // a replica of an earlier child has its keys
@@ -300,25 +346,42 @@ func (c *Client) Recover(ctx context.Context, confirmed []Remedy) error {
 	if err != nil {
 		return err
 	}
-	current := map[Label]Remedy{}
+	current := map[remedyKey]Remedy{}
 	for _, remedy := range r.plan(views) {
-		current[remedy.Label] = remedy
+		current[remedy.key()] = remedy
 	}
 	generation := nextGeneration(views, time.Now())
-	failures := make([]error, len(confirmed))
-	var all errgroup.Group
-	all.SetLimit(recoverParallelism)
-	for i, remedy := range confirmed {
-		all.Go(func() error {
-			if err := r.apply(ctx, remedy, current[remedy.Label], generation); err != nil {
-				failures[i] = fmt.Errorf("%s: %w", remedy.Name(), err)
+	applyAll := func(carvings bool) error {
+		failures := make([]error, len(confirmed))
+		var all errgroup.Group
+		all.SetLimit(recoverParallelism)
+		for i, remedy := range confirmed {
+			if (remedy.Action == Carve) != carvings {
+				continue
 			}
-			return nil
-		})
+			all.Go(func() error {
+				if err := r.apply(ctx, remedy, current[remedy.key()], generation); err != nil {
+					failures[i] = fmt.Errorf("%s: %w", remedy.Name(), err)
+				}
+				return nil
+			})
+		}
+		all.Wait()
+		return errors.Join(failures...)
 	}
-	all.Wait()
-	return errors.Join(failures...)
+	// A range that has a leader again has the replicas that it has left out erased.
+	if err := applyAll(true); err != nil {
+		return err
+	}
+	return applyAll(false)
 }
+
+type remedyKey struct {
+	Label
+	Action
+}
+
+func (r Remedy) key() remedyKey { return remedyKey{r.Label, r.Action} }
 
 // nextGeneration is later than any that was heard of. An earlier recover may have gone on from a node that is now
 // away, and that must not win when it returns. Only the operator's clock can know that this one is the later.
@@ -341,11 +404,11 @@ func (r *roster) apply(ctx context.Context, confirmed, current Remedy, generatio
 		Step: adminpb.RecoverRequest_RECREATE, Generation: generation,
 		Range: &adminpb.Range{Id: v.Id, Epoch: v.Epoch, Start: v.Start, End: []byte(current.End)},
 	}
-	if current.Action == Reform {
+	if current.Action != Recreate {
 		if err := r.halt(ctx, v); err != nil {
 			return err
 		}
-		request.Step = adminpb.RecoverRequest_REFORM
+		request.Step = map[Action]adminpb.RecoverRequest_Step{Reform: adminpb.RecoverRequest_REFORM, Carve: adminpb.RecoverRequest_CARVE}[current.Action]
 		for _, p := range current.Pieces {
 			request.Pieces = append(request.Pieces, &adminpb.Range{Id: uint64(p.Range), Start: []byte(p.Start), End: []byte(p.End)})
 		}

@@ -138,6 +138,7 @@ type view struct {
 	*adminpb.Range                    // the newest that anyone gave
 	replicas       []*adminpb.Replica // of those members that were heard from
 	leader         *adminpb.Replica   // or nil
+	removed        []*adminpb.Replica // that have yet to hear of it
 }
 
 // assemble returns views in key order, after that of the directory range. Ranges that have been reclaimed have none.
@@ -157,7 +158,8 @@ func assemble(known []*adminpb.Range, replicas []*adminpb.Replica) []*view {
 	for _, r := range replicas {
 		v := byID[r.Range.Id]
 		if !slices.ContainsFunc(v.Members, func(m *adminpb.Member) bool { return m.Replica == r.Id && m.Node == r.Node }) {
-			continue // removed, and yet to hear of it
+			v.removed = append(v.removed, r)
+			continue
 		}
 		v.replicas = append(v.replicas, r)
 		if r.Leading && r.Term >= v.leader.GetTerm() {

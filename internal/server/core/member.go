@@ -365,17 +365,26 @@ func (m *Member) Recreate(lost *keyspace.Descriptor, least keyspace.Generation, 
 
 // Reform is host.Host.Reform. It likewise gives new ids to the pieces that have none.
 func (m *Member) Reform(id keyspace.RangeID, end string, pieces []keyspace.Piece, least keyspace.Generation, done func(error)) {
+	m.number(pieces, done, func() { m.Host.Reform(id, end, pieces, least, done) })
+}
+
+// Carve is host.Host.Carve, with the same.
+func (m *Member) Carve(id keyspace.RangeID, pieces []keyspace.Piece, least keyspace.Generation, done func(error)) {
+	m.number(pieces, done, func() { m.Host.Carve(id, pieces, least, done) })
+}
+
+func (m *Member) number(pieces []keyspace.Piece, failed func(error), then func()) {
 	i := slices.IndexFunc(pieces, func(p keyspace.Piece) bool { return p.ID == 0 })
 	if i < 0 {
-		m.Host.Reform(id, end, pieces, least, done)
+		then()
 		return
 	}
-	m.Directory.NewRangeID(func(child keyspace.RangeID, err error) {
-		if pieces[i].ID = child; err != nil {
-			done(err)
+	m.Directory.NewRangeID(func(id keyspace.RangeID, err error) {
+		if pieces[i].ID = id; err != nil {
+			failed(err)
 			return
 		}
-		m.Reform(id, end, pieces, least, done)
+		m.number(pieces, failed, then)
 	})
 }
 

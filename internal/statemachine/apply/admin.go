@@ -80,12 +80,18 @@ func (m *Machine) Reform(d *keyspace.Descriptor, pieces []keyspace.Piece, halted
 			return nil, err
 		}
 	}
+	m.meta.Halted = halted
+	return m.Divide(d, d, pieces)
+}
+
+// Divide saves the range as d, makes ranges of pieces of the keys that it gives up, and closes the machine. They have the epoch and the members of like.
+func (m *Machine) Divide(d, like *keyspace.Descriptor, pieces []keyspace.Piece) ([]statedb.Meta, error) {
 	had := m.meta.Range.Span
-	m.meta.Range, m.meta.Child, m.meta.Halted, m.meta.Estimated = d, 0, halted, m.meta.Estimated || d.Span != had
+	m.meta.Range, m.meta.Child, m.meta.Estimated = d, 0, m.meta.Estimated || d.Span != had
 	m.Close()
 	children := make([]statedb.Meta, len(pieces))
 	for i, p := range pieces {
-		child := *d
+		child := *like
 		child.ID, child.Span, children[i] = p.ID, p.Span, m.meta
 		children[i].Range, children[i].Applied, children[i].Halted = &child, statedb.InitialApplied, 0
 	}

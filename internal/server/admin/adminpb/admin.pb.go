@@ -28,6 +28,7 @@ const (
 	RecoverRequest_HALT     RecoverRequest_Step = 1
 	RecoverRequest_REFORM   RecoverRequest_Step = 2
 	RecoverRequest_RECREATE RecoverRequest_Step = 3
+	RecoverRequest_CARVE    RecoverRequest_Step = 4
 )
 
 // Enum value maps for RecoverRequest_Step.
@@ -37,12 +38,14 @@ var (
 		1: "HALT",
 		2: "REFORM",
 		3: "RECREATE",
+		4: "CARVE",
 	}
 	RecoverRequest_Step_value = map[string]int32{
 		"UNKNOWN":  0,
 		"HALT":     1,
 		"REFORM":   2,
 		"RECREATE": 3,
+		"CARVE":    4,
 	}
 )
 
@@ -1782,7 +1785,7 @@ func (x *Verdict) GetSums() map[uint32]uint64 {
 	return nil
 }
 
-// RecoverRequest has the arguments of package host's Halt, Reform and Recreate.
+// RecoverRequest has the arguments of package host's Halt, Reform, Carve and Recreate.
 type RecoverRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Step          RecoverRequest_Step    `protobuf:"varint,3,opt,name=step,proto3,enum=larch.admin.v1.RecoverRequest_Step" json:"step,omitempty"`
@@ -2345,7 +2348,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x04sums\x18\x04 \x03(\v2!.larch.admin.v1.Verdict.SumsEntryR\x04sums\x1a7\n" +
 	"\tSumsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xa0\x02\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xab\x02\n" +
 	"\x0eRecoverRequest\x127\n" +
 	"\x04step\x18\x03 \x01(\x0e2#.larch.admin.v1.RecoverRequest.StepR\x04step\x12+\n" +
 	"\x05range\x18\x04 \x01(\v2\x15.larch.admin.v1.RangeR\x05range\x12\x14\n" +
@@ -2353,13 +2356,14 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x06 \x01(\rR\n" +
 	"generation\x12-\n" +
-	"\x06pieces\x18\a \x03(\v2\x15.larch.admin.v1.RangeR\x06pieces\"7\n" +
+	"\x06pieces\x18\a \x03(\v2\x15.larch.admin.v1.RangeR\x06pieces\"B\n" +
 	"\x04Step\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\b\n" +
 	"\x04HALT\x10\x01\x12\n" +
 	"\n" +
 	"\x06REFORM\x10\x02\x12\f\n" +
-	"\bRECREATE\x10\x03J\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"A\n" +
+	"\bRECREATE\x10\x03\x12\t\n" +
+	"\x05CARVE\x10\x04J\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"A\n" +
 	"\fRecoverReply\x121\n" +
 	"\areplica\x18\x01 \x01(\v2\x17.larch.admin.v1.ReplicaR\areplica\"<\n" +
 	"\x10NodeStateRequest\x12\x12\n" +
