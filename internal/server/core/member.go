@@ -227,7 +227,11 @@ func (m *Member) belongs(id keyspace.NodeID) bool {
 	return known && n.State != directory.Removed
 }
 
-func (m *Member) spared() bool { return placement.Spares(m.Directory.Fleet(), m.Node) }
+// spared matters only if a replica is a range's only one. Among several, a learner must take its snapshot to answer those that recover.
+func (m *Member) spared() bool {
+	fleet := m.Directory.Fleet()
+	return fleet.Replicas == 1 && placement.Spares(fleet, m.Node)
+}
 
 func (m *Member) storeOf(id keyspace.NodeID) keyspace.StoreID {
 	n, _ := m.Directory.Fleet().Node(id)
