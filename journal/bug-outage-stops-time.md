@@ -24,7 +24,10 @@ wall clocks then jumped by an hour. Their nodes see the same. To expire the firs
 
 - An entry that is not known to have taken effect before the outage is taken to have waited through it. The log says that it has only with the next record: within a second while a hold is live, and otherwise ten.
   To know at once would take a second sync before each answer.
-- A hold is postponed by any write that names it and waits, even a repeat or an extension that changes nothing (the third story). Telling those apart by their ttl has not been tried.
+- A hold is postponed by any write that names it and waits, even a repeat or an extension that changes nothing (the third story). Their ttl cannot tell those apart: a repeat has the same as a first copy.
+  The state could, since a hold whose deadline less its ttl lies before the waiting entries was not made by them. But it must also know that none of them was an extension, and a stamp's names do not say so.
+  That changes what a log means, and has not been built.
 - A child regains the wait of its split only if no write waited with it, and its replica did not restart meanwhile: what it would have to name is in its parent's log. Its holds are otherwise late by that wait, as
-  the scenario's second story shows. An independent tester found this. Handing those names over has not been tried.
+  the scenario's second story shows. An independent tester found this. Handing those names over has not been built: each later leader of the child would need them until the time was regained,
+  and one that lacked a name would end that hold early.
 - Time is not regained if over 1 MiB of entries waited, or they have left memory, or if the only machine that stayed up has another log than the next leader.
