@@ -4,7 +4,7 @@
 [The common case is mended](bug-long-pipeline-counts-four-times.md), and [two more](bug-pipeline-deadline-begins-again.md). These are left:
 
 - A pipeline so long that there is no time to refuse the rest of it. With go-redis on three cores, 630,000 commands were answered in time, and 2,100,000 were not.
-- One of over 16,000 commands or 16 MiB, or a shorter one with [a pause between its writes and many reads](bug-pause-hides-write.md), from a go-redis that gives no name, if it spells its plain writes in capitals through `Do`, or has asked for `INFO` on that connection first. It is slowed like a bulk load.
+- One of over 16,000 commands or 16 MiB, or a shorter one with [a pause between its writes and many reads](bug-pause-hides-write.md), from go-redis 8, if it spells its plain writes in capitals through `Do`, or has asked for `INFO` on that connection first. It is slowed like a bulk load.
 - One with `AUTH`, `HELLO` or `MULTI` in its middle, [behind more replies than there is room for](bug-unread-replies-jam-pipeline.md). No library puts them there by itself.
 
 **Found by.** Its developer, by reading.

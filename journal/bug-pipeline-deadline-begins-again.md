@@ -12,7 +12,7 @@ A library that sends one pipeline at a time cannot have begun another while a co
 
 **Test.** `TestGoRedisIsAnsweredInTimeThoughItGivesNoName`, and a case of `TestHowABacklogIsDated`. With go-redis 8, pipelines of 300,000 to 1,000,000 commands then counted once.
 
-**Cost.** A file for `redis-cli --pipe` that has its plain writes in lower case, in arrays, gets `TRYAGAIN` after 2.5 s. One in capitals, or of inline commands, is slowed as before.
-So does the end of a pipeline that go-redis or redis-py takes longer than that to send, whatever its timeout.
+**Cost.** A file for `redis-cli --pipe` that has its plain writes in lower case, in arrays, gets `TRYAGAIN` [after 0.8 s](bug-ruby-gives-up-first.md). One in capitals, or of inline commands, is slowed as before.
+The end of a pipeline that go-redis or redis-py takes over 2.5 s to send gets `TRYAGAIN` too, whatever its timeout.
 
 **Tried and failed.** Nothing.

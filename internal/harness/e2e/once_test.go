@@ -252,6 +252,48 @@ func TestGRPCCallsBehindAFullSocketAreNotAppliedAfterAPause(t *testing.T) {
 	c.script("STOCK.GET sku -> [0 0]")
 }
 
+// A library sends again what a closed connection has left unanswered.
+func TestANodeThatIsToldToStopAnswersEveryWriteThatItHasApplied(t *testing.T) {
+	t.Parallel()
+	c := start(t, devcluster.Config{})
+	var callers sync.WaitGroup
+	var done, unknown atomic.Int64
+	for range 32 {
+		conn, err := net.Dial("tcp", c.Node(0).Resp)
+		must(t, err)
+		defer conn.Close()
+		callers.Go(func() {
+			for replies := bufio.NewReader(conn); ; {
+				fmt.Fprint(conn, "INCR n\r\n")
+				switch reply, err := replies.ReadString('\n'); {
+				case err != nil:
+					return
+				case strings.HasPrefix(reply, ":"):
+					done.Add(1)
+				case strings.HasPrefix(reply, "-UNKNOWN"):
+					unknown.Add(1)
+				}
+			}
+		})
+	}
+	eventually(t, func() error {
+		if done.Load() < 100 {
+			return fmt.Errorf("%d writes have been answered", done.Load())
+		}
+		return nil
+	})
+	c.Node(0).Stop()
+	callers.Wait()
+	var count int64
+	eventually(t, func() (err error) {
+		count, err = c.ports[1].Get(t.Context(), "n").Int64()
+		return err
+	})
+	if count > done.Load()+unknown.Load() {
+		t.Errorf("the count is %d, but %d writes were done and %d unknown", count, done.Load(), unknown.Load())
+	}
+}
+
 // A connection that has used up its quota may be read long after a pause.
 func TestARepeatThatIsReadLongAfterAShortPauseIsKnown(t *testing.T) {
 	t.Parallel()

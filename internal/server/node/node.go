@@ -309,6 +309,7 @@ func (n *node) transferLeaderships() {
 }
 
 func (n *node) closeAPIs() {
+	n.redis.Drain()
 	n.grpc.Stop()
 	n.http.Close()
 	n.console.Close()

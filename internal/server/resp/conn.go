@@ -34,6 +34,7 @@ type conn struct {
 	vouching  chan error // not nil while next has given a token, and waits for the verdict of a second node
 	oldName   string     // from before next, to go back to if that is refused after all
 	lingering bool       // it has quit, and has been sent all its replies
+	writer    bool       // it is one of the server's writers
 	pipeline  pipeline
 	loader    loader
 	resendAt  time.Time // when the pipeline's calls that are to go again will, if it has any
@@ -103,6 +104,7 @@ func (c *conn) Read() error {
 	// Once all has been read, or nothing more can be done without writing, there is no more to learn.
 	c.withheld = (err == poller.ErrTurnOver || err == nil && c.inbox.busy()) && c.pipeline.withholds()
 	c.setAlarm()
+	c.countAsWriter(c.pipeline.writes > 0)
 	if p := &c.pipeline; len(p.queues) > 0 {
 		c.widest = max(c.widest, len(p.queues))
 	} else if c.widest > turnParts { // no budget counts these, and they never shrink
@@ -112,6 +114,15 @@ func (c *conn) Read() error {
 		c.Wake() // to write those, or to use the memory that they have freed
 	}
 	return err
+}
+
+func (c *conn) countAsWriter(is bool) {
+	if is && !c.writer {
+		c.server.writers.Add(1)
+	} else if !is && c.writer {
+		c.server.writers.Add(-1)
+	}
+	c.writer = is
 }
 
 // setAlarm has the connection woken when its pipeline asked to be.
@@ -263,6 +274,7 @@ func (c *conn) Stall(reading, writing bool) slowclient.Stall {
 func (c *conn) Close() {
 	c.server.connections.Add(-1)
 	c.loader.count(&c.server.loaders, false)
+	c.countAsWriter(false)
 	if c.alarm != nil {
 		c.alarm.Stop()
 	}

@@ -47,16 +47,23 @@ func habitOf(library string) habit {
 	return unknownHabit
 }
 
-// habitBySpelling is for a library that has given no name. Older versions of go-redis and ioredis show by their
-// verbs in lower case, and the latter asks for INFO first. Only a plain write does harm if it is sent again.
-func habitBySpelling(verb string) habit {
-	switch verb {
-	case "info":
-		return waits
-	case "set", "setnx", "del", "incr", "decr", "incrby", "decrby":
-		return resends
+// learnHabit sees each command, even one that is refused: a library gives its name once, and goes on whatever the answer.
+// Some that give none show by their verbs in lower case. Only a plain write does harm if it is sent again.
+func (d *deadlines) learnHabit(verb string, args []string) {
+	if len(args) == 3 && strings.EqualFold(verb, "CLIENT") && strings.EqualFold(args[0], "SETINFO") && strings.EqualFold(args[1], "LIB-NAME") {
+		d.habit = habitOf(args[2])
 	}
-	return unknownHabit
+	if d.habit != unknownHabit {
+		return
+	}
+	switch verb {
+	case "info": // ioredis begins so
+		d.habit = waits
+	case "hello": // and go-redis 9
+		d.habit = resends
+	case "set", "setnx", "del", "incr", "decr", "incrby", "decrby": // go-redis 8, or redis-rb, which waits for only a second
+		d.habit, d.timeout = resends, d.timeout/3
+	}
 }
 
 // backlog dates a connection's input. It is all that has been read since the client last had nothing waiting to be sent:

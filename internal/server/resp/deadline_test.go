@@ -174,6 +174,57 @@ func TestGoRedisIsAnsweredInTimeThoughItGivesNoName(t *testing.T) {
 	}
 }
 
+func TestALibrarysHabitShowsByItsNameOrItsSpelling(t *testing.T) {
+	for commands, want := range map[string]deadlines{
+		"INCR n":              {habit: unknownHabit, timeout: DefaultTimeout},
+		"get n,incr n,incr n": {habit: resends, timeout: DefaultTimeout / 3},
+		"hello 3,incr n":      {habit: resends, timeout: DefaultTimeout},
+		"info,incr n":         {habit: waits, timeout: DefaultTimeout},
+		"hello 3,client SETINFO LIB-NAME ioredis,incr n": {habit: shares, timeout: DefaultTimeout},
+	} {
+		d := deadlines{timeout: DefaultTimeout}
+		for command := range strings.SplitSeq(commands, ",") {
+			words := strings.Fields(command)
+			d.learnHabit(words[0], words[1:])
+		}
+		if d != want {
+			t.Errorf("after %s, the habit is %d, with %v for a command", commands, d.habit, d.timeout)
+		}
+	}
+}
+
+// timeouts returns a node that answers at once, and tells how long it was given for each call.
+func timeouts() (*fake, <-chan time.Duration) {
+	f, given := new(fake), make(chan time.Duration, 16)
+	f.divert = func(c *command.Call) bool {
+		given <- c.Timeout
+		return false
+	}
+	return f, given
+}
+
+func TestAWriteThatIsSpeltAsByRedisRbHasAThirdOfTheTime(t *testing.T) {
+	f, given := timeouts()
+	c := serve(t, f, Config{Timeout: time.Hour}).dial(t)
+	c.send("incr n")
+	if d := <-given; d > time.Hour/3 {
+		t.Errorf("it was given %v of an hour", d)
+	}
+}
+
+func TestALibraryThatGaveItsNameBeforeTheNodeHadJoinedIsKnown(t *testing.T) {
+	f, given := timeouts()
+	s := serveUnopened(t, Config{Timeout: time.Hour})
+	c := s.dial(t)
+	c.send("client setinfo lib-name go-redis")
+	c.expect("-TRYAGAIN")
+	s.open(f)
+	c.send("incr n")
+	if d := <-given; d <= time.Hour/3 {
+		t.Errorf("its write was given %v of an hour, as if it had no name", d)
+	}
+}
+
 // Like go-redis, the client reads nothing until it has sent everything. Both the replies and what follows them are more than the sockets hold.
 func TestAPipelineIsReadToItsEndThoughItsRepliesFindNoRoom(t *testing.T) {
 	t.Parallel()

@@ -51,6 +51,8 @@ func (c *conn) execute(t *task, name string, args []string) *task {
 		c.Socket.Input.NoteCommand()
 		if problem := c.prepare(t, v, name, args); problem != "" {
 			t.refuse(problem)
+		} else if t.writes() && c.server.draining.Load() {
+			t.refuse(tryAgain + "this node is shutting down")
 		} else if p := &t.parts[0]; isListing(p.command.Op) {
 			p.command.M = int64(router.FirstReplyBytes(c.server.node.Load().Router, p.key, &p.command, firstListingBytes, c.pipeline.maxAnswer))
 		}

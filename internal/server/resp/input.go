@@ -49,8 +49,8 @@ func (c *conn) parse() (*task, error) {
 			return nil, nil
 		case len(c.args) > 0:
 			name, args := c.args[0], c.args[1:]
-			if c.pipeline.habit == unknownHabit && c.parser.array {
-				c.pipeline.habit = habitBySpelling(name)
+			if c.parser.array {
+				c.pipeline.learnHabit(name, args)
 			}
 			return c.execute(c.endCommand(), name, args), nil
 		}

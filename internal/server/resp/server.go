@@ -66,6 +66,8 @@ type Server struct {
 	accepted, connections atomic.Int64
 	turnedAway            atomic.Uint64
 	loaders               atomic.Int32 // connections; see loader
+	writers               atomic.Int32 // connections with a write that has yet to be answered
+	draining              atomic.Bool
 }
 
 // New returns a Server with no connections.
@@ -79,6 +81,20 @@ func New(cfg Config) *Server {
 
 // Open lets commands through. Until then each is answered TRYAGAIN.
 func (s *Server) Open(n Node) { s.node.Store(&n) }
+
+// Drain refuses further writes, and returns once those under way have been answered. It precedes
+// the closing of the connections, after which libraries send again whatever they have no answer to.
+func (s *Server) Drain() {
+	const period = 50 * time.Millisecond
+	s.draining.Store(true)
+	// Two quiet looks leave time for a turn that has missed the news, and for clients to read their replies.
+	for quiet, end := 0, time.Now().Add(s.cfg.Timeout+4*period); quiet < 2 && s.Connections() > 0 && time.Now().Before(end); {
+		if quiet++; s.writers.Load() > 0 {
+			quiet = 0
+		}
+		time.Sleep(period)
+	}
+}
 
 // Accept is for a reactor.Reactor to Serve, from one listener.
 func (s *Server) Accept(client *reactor.Conn) reactor.Protocol {

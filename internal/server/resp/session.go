@@ -187,9 +187,6 @@ func (c *conn) client(args []string) ([]byte, error) {
 	case sub == "SETNAME" && len(args) == 2:
 		c.setName(args[1])
 		return ok, nil
-	case sub == "SETINFO" && len(args) == 3 && strings.EqualFold(args[1], "LIB-NAME"):
-		c.pipeline.habit = habitOf(args[2])
-		return ok, nil
 	case sub == "SETINFO", sub == "NO-EVICT", sub == "NO-TOUCH", sub == "TRACKING" && containsFold(args, "OFF"):
 		return ok, nil
 	case sub == "TRACKING":
