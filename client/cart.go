@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,12 +28,12 @@ type Cart struct {
 // ReserveCart reserves every line, or fails and releases them all. Each key may
 // appear once. An empty hold stands for a new one.
 //
-// The error joins those of the lines that failed. The releases go on even if ctx
-// has ended, for up to the Client's timeout; a hold that they miss expires by
-// itself. After any error the hold's name is spent: try again under another.
+// The error joins those of the lines that failed. Once they have been sent, it goes
+// on even if ctx has ended, for up to twice the Client's timeout; a hold that the releases
+// miss expires by itself. After any error the hold's name is spent: try again under another.
 //
-// A repeat under the same name succeeds only if every line is still held, or if
-// the cart's sale has begun, which CommitCart then finishes.
+// A repeat under the same name succeeds only if every line is still held, or one is found sold.
+// But once CommitCart has begun, repeat only that: if the sold lines are out of reach, this releases the rest.
 func (c *Client) ReserveCart(ctx context.Context, hold string, ttl time.Duration, lines ...Line) (Cart, error) {
 	cart := Cart{Hold: orNewID(hold), Lines: slices.Clone(lines)}
 	seen := make(map[string]bool, len(lines))
@@ -45,39 +46,31 @@ func (c *Client) ReserveCart(ctx context.Context, hold string, ttl time.Duration
 	named := hold != "" // so an earlier call may have used it
 	errs := eachLine(ctx, cart, c.run, func(l Line) Op { return Reserve(l.Key, cart.Hold, l.Quantity, ttl) })
 	err := errors.Join(errs...)
+	// A line whose outcome is unknown may be held too, and a release stops it even if
+	// it is still on its way. One that was refused is left alone: the hold may be another's.
+	ours := Cart{Hold: cart.Hold}
+	for i, l := range lines {
+		if errs[i] == nil || errors.Is(errs[i], ErrUnknown) || errors.Is(errs[i], ErrStale) || named && errors.Is(errs[i], ErrTryAgain) {
+			ours.Lines = append(ours.Lines, l)
+		}
+	}
+	ctx = context.WithoutCancel(ctx)
 	if named && !errors.Is(err, ErrRefused) {
 		// A repeat gets its first answer even if the hold has ended. An extension tells, and this one adds nothing.
-		granted := cart.where(errs, func(err error) bool { return err == nil })
-		ended := errors.Join(eachLine(ctx, granted, c.run, func(l Line) Op { return Extend(l.Key, cart.Hold, time.Millisecond) })...)
+		ended := errors.Join(eachLine(ctx, ours, c.insist, func(l Line) Op { return Extend(l.Key, cart.Hold, time.Millisecond) })...)
 		if errors.Is(ended, ErrCommitted) {
 			return cart, nil
 		}
-		err = errors.Join(err, ended)
+		err = cmp.Or(err, ended)
 	}
 	if err == nil {
 		return cart, nil
 	}
-	// A line whose outcome is unknown is released too, which stops it even if it
-	// is still on its way. One that was refused is not: the hold may be another's.
-	undo := cart.where(errs, func(err error) bool {
-		return err == nil || errors.Is(err, ErrUnknown) || errors.Is(err, ErrStale) || named && errors.Is(err, ErrTryAgain)
-	})
-	if undoErr := c.ReleaseCart(context.WithoutCancel(ctx), undo); undoErr != nil {
+	if undoErr := c.ReleaseCart(ctx, ours); undoErr != nil {
 		// Not wrapped: errors.Is should say why the cart failed.
 		err = fmt.Errorf("%w\nsome lines may stay held until they expire: %v", err, undoErr)
 	}
 	return Cart{}, err
-}
-
-// where returns the part of a cart whose lines' errors match.
-func (cart Cart) where(errs []error, match func(error) bool) Cart {
-	part := Cart{Hold: cart.Hold}
-	for i, l := range cart.Lines {
-		if match(errs[i]) {
-			part.Lines = append(part.Lines, l)
-		}
-	}
-	return part
 }
 
 // CartGrace is how long the holds of a cart last, at least, once CommitCart has

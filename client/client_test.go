@@ -232,11 +232,13 @@ func TestACartThatIsReservedAgainIsWholeOrReleased(t *testing.T) {
 	for _, c := range []struct {
 		name, keys, released string
 		want                 error
+		cancelled            bool
 	}{
 		{name: "all is still held", keys: "held"},
 		{name: "the first call gave a line up", keys: "held released", released: "held released", want: client.ErrReleased},
-		{name: "the first call may hold a line that is away", keys: "away held", released: "away held", want: client.ErrTryAgain},
+		{name: "the first call may hold a line that was away", keys: "away held", released: "away held", want: client.ErrTryAgain},
 		{name: "its sale has begun", keys: "away held sold"},
+		{name: "and the caller has given up", keys: "held sold", cancelled: true},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			var released []string
@@ -245,7 +247,7 @@ func TestACartThatIsReservedAgainIsWholeOrReleased(t *testing.T) {
 				case op == command.Release:
 					released = append(released, call.Key)
 					answer(call, command.Result{})
-				case call.Key == "away":
+				case call.Key == "away" && op == command.Reserve:
 					call.Finish(command.Overloaded)
 				case op == command.Extend:
 					answer(call, command.Result{Code: map[string]command.Code{"released": command.Released, "sold": command.Committed}[call.Key]})
@@ -257,7 +259,12 @@ func TestACartThatIsReservedAgainIsWholeOrReleased(t *testing.T) {
 			for key := range strings.FieldsSeq(c.keys) {
 				lines = append(lines, client.Line{Key: key, Quantity: 1})
 			}
-			_, err := f.dial(t).ReserveCart(t.Context(), "cart", time.Minute, lines...)
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			if c.cancelled {
+				cancel()
+			}
+			_, err := f.dial(t).ReserveCart(ctx, "cart", time.Minute, lines...)
 			f.mu.Lock()
 			defer f.mu.Unlock()
 			slices.Sort(released)
