@@ -170,10 +170,10 @@ func (n *Network) Send(to keyspace.NodeID, topic peer.Topic, message []byte) boo
 	return n.send(to, way, k, message)
 }
 
+// sendOther leaves the pings to watch. They ask the Registry, and its callers may hold locks of the node's.
 func (n *Network) sendOther(r *route, topic peer.Topic, message []byte) bool {
 	var way keyspace.NodeID
 	if r.severed.Load() {
-		n.ping(r)
 		r.mu.Lock()
 		way = r.way(n.cfg.Runtime.Now())
 		r.severed.Store(way != 0 && r.severed.Load())
@@ -337,7 +337,7 @@ func (n *Network) neighbourChanged(node keyspace.NodeID) {
 func (n *Network) watch(r *route) {
 	r.mu.Lock()
 	neighbour, known := n.neighbours.All()[r.node]
-	silent := known && !neighbour.Live
+	silent := known && (!neighbour.Live || r.severed.Load())
 	r.watched = silent
 	r.mu.Unlock()
 	if silent {
