@@ -2,6 +2,7 @@ package directory
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
@@ -24,6 +25,20 @@ func (d *Directory) CatchUp(done func(error)) {
 	})
 	d.writer.router.Submit([]*command.Call{call})
 }
+
+// Inform is a CatchUp that, if it succeeds, makes the node Informed.
+func (d *Directory) Inform(done func(error)) {
+	d.CatchUp(func(err error) {
+		if err == nil && !d.informed.Swap(true) {
+			d.saver.schedule(new(atomic.Bool), 0, d.saver.saveInformed)
+		}
+		done(err)
+	})
+}
+
+// Informed reports whether the node has caught up in its present incarnation. Until then its folder
+// may be an old copy, and the cache may lack what the node has once confirmed, such as a revocation.
+func (d *Directory) Informed() bool { return d.informed.Load() }
 
 func (d *Directory) awaitVersion(version uint64, deadline time.Duration, done func(error)) {
 	switch {

@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
@@ -67,6 +68,7 @@ type Directory struct {
 	addresses   addresses
 	inquiry     inquiry
 	sightings   sightings
+	informed    atomic.Bool
 	replaceable sync.Map // by an empty folder's disk id, until when it may succeed its node without further reads
 
 	plan *BootstrapPlan // if the node was named to init

@@ -16,8 +16,10 @@ const (
 	// essentialsFile is small and written promptly: it is how a restarted node finds its peers.
 	essentialsFile = "directory-nodes"
 	// wholeFile only spares a restarted node some pulling and some redirects.
-	wholeFile  = "directory"
-	fileFormat = 1
+	wholeFile = "directory"
+	// informedFile has no records, and in place of a version the incarnation in which the node was last Informed.
+	informedFile = "directory-informed"
+	fileFormat   = 1
 
 	essentialsDelay = 50 * time.Millisecond
 	// The whole cache is saved after a delay that grows with its size, which bounds the bytes written a second.
@@ -70,7 +72,9 @@ func (s *saver) load() error {
 			s.d.Apply(saved.records, saved.version)
 		}
 	}
-	return nil
+	saved, err := readFile(s.d.cfg.Files, informedFile)
+	s.d.informed.Store(saved.cluster == s.d.cfg.Cluster && saved.version == uint64(s.d.cfg.Self.Store.Incarnation))
+	return err
 }
 
 func (s *saver) start() {
@@ -100,6 +104,13 @@ func (s *saver) schedule(due *atomic.Bool, delay time.Duration, save func() erro
 
 func (s *saver) saveEssentials() error {
 	return s.d.cfg.Files.WriteFile(essentialsFile, encodeFile(s.d.cfg.Cluster, 0, s.d.Records("")))
+}
+
+func (s *saver) saveInformed() error {
+	if err := s.saveEssentials(); err != nil {
+		return err
+	}
+	return s.d.cfg.Files.WriteFile(informedFile, encodeFile(s.d.cfg.Cluster, uint64(s.d.cfg.Self.Store.Incarnation), nil))
 }
 
 func (s *saver) saveWhole() error {

@@ -16,6 +16,15 @@ import (
 
 var stolen, good = command.Credential{Record: "token/stolen", Epoch: 1}, command.Credential{Record: "token/good", Epoch: 1}
 
+// inform has nodes catch up with the directory, as those with tokens do when they start.
+func (w *testCluster) inform(machines ...*cluster.Machine) {
+	for _, m := range machines {
+		m.Do(func(m *core.Member) { m.Directory.Inform(func(error) {}) })
+		w.Require("it is informed", time.Minute, m.Member().Directory.Informed)
+	}
+	w.Run(time.Second)
+}
+
 // vouched reports whether a node finds a second to vouch for a token.
 func (w *testCluster) vouched(m *cluster.Machine, token command.Credential) (vouched bool) {
 	ended := false
@@ -39,6 +48,7 @@ func TestALeaderThatSleptThroughARevocationRunsNothingForTheToken(t *testing.T) 
 				d = ranges[slices.IndexFunc(ranges, func(d *keyspace.Descriptor) bool { return d.Members[0].Node != keeper.ID })]
 			}
 			sleeper, _ := w.Leader(d.ID)
+			w.inform(w.Machines...)
 			for _, m := range w.Machines {
 				if m != sleeper { // without a version, it is not passed on
 					m.Do(func(m *core.Member) { m.Directory.Apply([]command.Record{{Name: stolen.Record, Epoch: 2}}, 0) })
@@ -84,5 +94,31 @@ func TestALeaderThatSleptThroughARevocationRunsNothingForTheToken(t *testing.T) 
 				t.Error("a node that hears nobody goes by its own word")
 			}
 		})
+	}
+}
+
+// The third node is down, so the second cannot find out what it may have forgotten.
+func TestANodeThatMayHaveAnOldDiskVouchesForNoToken(t *testing.T) {
+	t.Parallel()
+	w := newTestCluster(t, 1)
+	asker, second := w.Machines[0], w.Machines[1]
+	w.inform(w.Machines...)
+	w.Machines[2].Kill()
+	for _, c := range []struct {
+		after   string
+		stop    func()
+		vouches bool
+	}{{"a restart", second.Kill, true}, {"a reboot", second.LosePower, false}, {"a restart since then", second.Kill, false}} {
+		c.stop()
+		second.Start()
+		if w.Run(3 * time.Second); w.vouched(asker, good) != c.vouches {
+			t.Errorf("after %s, that it vouches is %v", c.after, !c.vouches)
+		}
+	}
+	w.Machines[2].Start()
+	w.Run(5 * time.Second)
+	w.inform(second)
+	if w.Machines[2].Kill(); !w.vouched(asker, good) {
+		t.Error("it does not vouch once it has caught up")
 	}
 }

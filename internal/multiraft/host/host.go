@@ -49,9 +49,10 @@ type Config struct {
 	Spared func() bool
 	// RangeOf returns a range as the directory has it, or nil. It must not block.
 	RangeOf func(keyspace.RangeID) *keyspace.Descriptor
-	// Removed and Revoked report whether the directory has it that a node has left, and that a token is gone. They must not block.
+	// Removed reports whether the directory has it that a node has left. It must not block.
 	Removed func(keyspace.NodeID) bool
-	Revoked func(command.Credential) bool
+	// Vouch judges a token for another node: Done, Unauthenticated if it is revoked, or Unavailable if this one cannot say. It must not block.
+	Vouch func(command.Credential) command.Status
 	// DirectoryCurrent reports whether RangeOf is known to be up to date. It must not block.
 	DirectoryCurrent func() bool
 	// OnRange is told the descriptor of a local replica whenever one opens or changes.
@@ -235,7 +236,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 	h.readIndex = readindex.New(readindex.Config{
 		Runtime: rt, Network: cfg.Network, Mux: cfg.Mux, Fence: cfg.Fence, Observer: cfg.Observer,
 		Check: func(b []byte, checks []readindex.TermCheck) []byte {
-			return h.ranges.checkTerms(b, checks, cfg.Revoked)
+			return h.ranges.checkTerms(b, checks, cfg.Vouch)
 		},
 		Denied: h.denied, Live: h.isLive, Vouchers: h.vouchers,
 	})

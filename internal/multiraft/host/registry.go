@@ -135,7 +135,7 @@ func (r *registry) nodes() []keyspace.NodeID {
 }
 
 // checkTerms answers another node's leaders: see package readindex.
-func (r *registry) checkTerms(b []byte, checks []readindex.TermCheck, revoked func(command.Credential) bool) []byte {
+func (r *registry) checkTerms(b []byte, checks []readindex.TermCheck, vouch func(command.Credential) command.Status) []byte {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	for _, c := range checks {
@@ -143,9 +143,11 @@ func (r *registry) checkTerms(b []byte, checks []readindex.TermCheck, revoked fu
 		if g := r.groups[c.Range]; g != nil && g.self == c.Replica {
 			term = g.term.Load()
 		}
-		switch {
-		case revoked(c.Credential):
+		switch verdict := vouch(c.Credential); {
+		case verdict == command.Unauthenticated:
 			b = append(b, byte(readindex.Revoked))
+		case verdict != command.Done:
+			b = append(b, byte(readindex.Abstained))
 		case c.Replica == 0:
 			b = append(b, byte(readindex.Confirmed))
 		default:

@@ -59,7 +59,7 @@ type TermCheck struct {
 type Result byte
 
 const (
-	// Abstained is the answer of a replica that is missing, or does not trust its disk.
+	// Abstained is the answer of a replica that is missing, does not trust its disk, or cannot vouch for the Credential.
 	Abstained Result = iota
 	// Confirmed means that the voter is in no later term.
 	Confirmed

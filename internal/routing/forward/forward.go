@@ -45,8 +45,8 @@ type Config struct {
 	Router func([]*command.Call)
 	// Removed reports a node that has left the cluster. Nobody waits for such a node to hear of a revocation, so its clients' calls are refused.
 	Removed func(keyspace.NodeID) bool
-	// Revoked reports whether this node knows that a token is gone.
-	Revoked func(command.Credential) bool
+	// Vouch judges a token for another node: Done, Unauthenticated if it is revoked, or Unavailable if this one cannot say.
+	Vouch func(command.Credential) command.Status
 }
 
 // Links is a node's router.Links. It also serves the Links of other nodes.
@@ -144,8 +144,11 @@ func (k *link) permit(q *command.Request) (command.Status, string) {
 	if k.cfg.Removed != nil && k.cfg.Removed(k.node) && !q.System() {
 		return command.Unavailable, "this node was removed from the cluster; use another"
 	}
-	if k.cfg.Revoked(q.Credential) {
-		return command.Unauthenticated, command.Revoked
+	switch verdict := k.cfg.Vouch(q.Credential); verdict {
+	case command.Unauthenticated:
+		return verdict, command.Revoked
+	case command.Unavailable:
+		return verdict, "the range's leader may have an old disk, and vouches for no token until it has heard from the cluster's directory"
 	}
 	q.Credential = command.Credential{} // we are the second node
 	return command.Done, ""

@@ -50,7 +50,12 @@ func newNode(id keyspace.NodeID) *node {
 		Timestamps: clustertime.Receiver{Boot: n.Random() | 1, Clock: n.clock, Window: time.Minute}, Network: network{n}, Mux: &n.mux, Host: host{n},
 		Locate:  func(*command.Request) *keyspace.Descriptor { return known },
 		Removed: func(id keyspace.NodeID) bool { return id == n.removed },
-		Revoked: func(c command.Credential) bool { return c.Given() && c.Record == n.revoked },
+		Vouch: func(c command.Credential) command.Status {
+			if c.Given() && c.Record == n.revoked {
+				return command.Unauthenticated
+			}
+			return command.Done
+		},
 	})
 	return n
 }

@@ -81,7 +81,7 @@ func assemble(cfg Config, s *datadir.Store) (*Member, error) {
 	m.Links = forward.New(forward.Config{
 		Self: m.Node, Runtime: rt, Workers: m.Workers, Rounds: m.Rounds, Timestamps: m.Timestamps, Budget: cfg.Budget,
 		Network: m.Relay, Mux: &m.Relay.Mux, Host: local{m}, Locate: local{m}.locate, Router: local{m}.route,
-		Removed: m.Removed, Revoked: m.revoked, Meet: m.Liveness.Meet,
+		Removed: m.Removed, Vouch: m.vouch, Meet: m.Liveness.Meet,
 	})
 	m.Router = router.New(router.Config{Runtime: rt, Clock: m.Clock, Window: m.Timestamps.Window, AwaitTime: true, Links: m.Links})
 	if err := m.openHost(cfg, s, network); err != nil {
@@ -135,7 +135,7 @@ func (m *Member) openHost(cfg Config, s *datadir.Store, network peer.Network) (e
 	m.Host, err = host.Open(host.Config{
 		Store: s, Runtime: m.rt, Workers: m.Workers, Clock: m.Clock, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Fence: m.fence,
 		Observer: cfg.Observer, Logger: cfg.Logger, Tuning: cfg.Host, CPUTime: cfg.CPUTime, HasDeadLink: m.Relay.HasDeadLink,
-		StoreOf: m.storeOf, Spared: m.spared, RangeOf: m.Directory.Range, Removed: m.Removed, Revoked: m.revoked, DirectoryCurrent: m.Directory.Current,
+		StoreOf: m.storeOf, Spared: m.spared, RangeOf: m.Directory.Range, Removed: m.Removed, Vouch: m.vouch, DirectoryCurrent: m.Directory.Current,
 		OnRange: m.Router.Learn, OnRecords: m.Directory.Apply, Salvage: m.Directory.Salvage,
 	})
 	if err != nil {
@@ -217,8 +217,16 @@ func (m *Member) Removed(id keyspace.NodeID) bool {
 	return n.State == directory.Removed
 }
 
-func (m *Member) revoked(c command.Credential) bool {
-	return c.Given() && m.Directory.Record(c.Record).Epoch > c.Epoch
+// vouch is this node's word as the second on a token: Done, Unauthenticated if it is revoked, or Unavailable if the node cannot say.
+func (m *Member) vouch(c command.Credential) command.Status {
+	switch {
+	case !c.Given():
+	case !m.Directory.Informed(): // first, so that a record from before is never believed
+		return command.Unavailable
+	case m.Directory.Record(c.Record).Epoch > c.Epoch:
+		return command.Unauthenticated
+	}
+	return command.Done
 }
 
 // belongs reports whether a node is in the cluster, as far as we know.

@@ -104,7 +104,7 @@ func (t *tokens) follow(rt sched.Runtime, m *core.Member) {
 		if isMember(cache, m.Node) {
 			t.listen(cache, m.Node, m.Liveness.Echoes())
 		}
-		t.catchUp(cache, m.Directory.CatchUp)
+		t.catchUp(cache, m.Directory.Inform)
 	}
 	renew()
 	sched.Every(rt, renewalPeriod, renew)
