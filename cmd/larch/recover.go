@@ -38,8 +38,9 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	stuck := len(plan)
 	plan = c.chosen(plan)
-	if err := c.print(plan, func() { printPlan(os.Stdout, plan) }); err != nil || c.DryRun {
+	if err := c.print(plan, func() { printPlan(os.Stdout, plan, stuck) }); err != nil || c.DryRun {
 		return err
 	}
 	// A range that comes back may bring others to light, which need the same decision.
@@ -51,11 +52,12 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		stuck = len(plan)
 		plan = c.chosen(plan)
 		if len(feasible(plan)) > 0 {
 			out := map[bool]io.Writer{false: os.Stdout, true: os.Stderr}[c.JSON] // the output is one document
 			fmt.Fprintln(out, "\nThat has brought more ranges to light:")
-			printPlan(out, plan)
+			printPlan(out, plan, stuck)
 		}
 	}
 	if len(plan) > 0 {
@@ -83,9 +85,12 @@ func (c *recoverCmd) carryOut(ctx context.Context, cluster *adminclient.Client, 
 	return nil
 }
 
-func printPlan(out io.Writer, plan []adminclient.Remedy) {
-	if len(plan) == 0 {
+// printPlan shows the remedies that were chosen, of so many.
+func printPlan(out io.Writer, plan []adminclient.Remedy, stuck int) {
+	if stuck == 0 {
 		fmt.Fprintln(out, "Every range has a leader. There is nothing to recover.")
+	} else if stuck > len(plan) {
+		fmt.Fprintf(out, "--range leaves out %s that cannot come back unaided.\n", plural(stuck-len(plan), "range"))
 	}
 	for _, r := range plan {
 		remedy := map[adminclient.Action]string{
