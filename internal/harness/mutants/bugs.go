@@ -467,6 +467,12 @@ var bugs = []bug{
 	{name: "no-room-kept-to-compact", unit: "multiraft/host", edits: []edit{
 		{"storage/datadir/space.go", "s.State.RoomNeeded()+", ""},
 	}},
+	{name: "full-follower-offered-no-snapshot", unit: "harness/sim", edits: []edit{
+		{"multiraft/replica/leadership.go", "if f.backoff.wait == maxFullBackoff {", "if false {"},
+	}},
+	{name: "full-follower-rebuilt-for-nothing", unit: "harness/sim", edits: []edit{
+		{"multiraft/host/disk.go", "bytes < old-old/8", "bytes < old"},
+	}},
 	{name: "rows-in-one-file", unit: "storage/statedb", edits: []edit{
 		{"storage/statedb/tree.go", "err = o.endFile()", "_ = o.endFile"},
 	}},

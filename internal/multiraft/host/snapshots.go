@@ -25,6 +25,7 @@ func (g *group) SendSnapshot(to keyspace.Member) {
 			g.do(func(r *replica.Replica) {
 				if r == sender {
 					r.SnapshotEnded(to.Replica, outcome == snapshot.Installed, outcome == snapshot.Lost)
+					r.NoteRoom(to.Replica, outcome == snapshot.NoRoomForBoth)
 				}
 			})
 		},
@@ -54,9 +55,13 @@ func (r *snapshotReceiver) Reserve(d *keyspace.Descriptor, id keyspace.ReplicaID
 	if self.Learner && h.ranges.group(d.ID) == nil && h.cfg.Spared() {
 		return nil, snapshot.Lost
 	}
-	in := &incomingSnapshot{host: h, desc: d, self: self}
+	in, refusal := &incomingSnapshot{host: h, desc: d, self: self}, snapshot.Failed
 	fits := func() bool {
 		in.room = h.disk.claim(bytes, in.group)
+		// Other snapshots give their room back.
+		if in.room == nil && in.group != nil && h.snapshots.Receiving() == 0 && h.disk.fitsOnlyInstead(bytes, in.group.applier.size()) {
+			refusal = snapshot.NoRoomForBoth
+		}
 		return in.room != nil
 	}
 	switch h.ranges.reserve(in, fits) {
@@ -70,7 +75,7 @@ func (r *snapshotReceiver) Reserve(d *keyspace.Descriptor, id keyspace.ReplicaID
 		h.cfg.Observer.Event(observe.SnapshotOverlapped, d.ID)
 		h.Learn(d) // it may have reclaimed what is in its way
 	}
-	return nil, snapshot.Failed
+	return nil, refusal
 }
 
 // Cancel implements snapshot.Reservation.

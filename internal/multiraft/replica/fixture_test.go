@@ -222,6 +222,14 @@ func (n *node) Synced(w *LogWrite) {
 	}
 }
 
+// SendSnapshot allows only the offer to a full follower whose entries are still in the log. It is refused, as one that saves no room is.
+func (n *node) SendSnapshot(to keyspace.Member) {
+	if f := n.group.nodes[to.Node-1]; !f.full || f.log.Last().Index < n.log.Base().Index {
+		n.group.Error("a snapshot was needed")
+	}
+	n.Runtime.After(tick, func() { n.SnapshotEnded(to.Replica, false, false) })
+}
+
 func (n *node) Refuse(calls []*command.Call, why command.Status) {
 	for _, c := range calls {
 		c.Finish(why)
@@ -236,5 +244,4 @@ func (n *node) Published() (*keyspace.Descriptor, bool)                { return 
 func (n *node) LatestIncarnation(keyspace.NodeID) keyspace.Incarnation { return 0 }
 func (n *node) Health() health.State                                   { return health.State{Stalled: n.stalled, Full: n.full} }
 func (n *node) EntryCacheFull() bool                                   { return false }
-func (n *node) SendSnapshot(keyspace.Member)                           { n.group.Error("a snapshot was needed") }
 func (n *node) Reroute([]*command.Call)                                {}

@@ -57,6 +57,7 @@ type follower struct {
 	silentSince   time.Duration // of the oldest heartbeat unanswered; zero if none
 	acked         bool          // since the last tick
 	lost          bool          // it can never work again; see Follower.Lost
+	noRoom        refusals      // of snapshots, since it last took anything; see NoteRoom
 
 	catchUp catchUp
 	backoff fullBackoff
@@ -171,7 +172,7 @@ func (l *leadership) observe(m *Message) {
 			l.r.rawNode().ReportUnreachable(uint64(f.Replica))
 		}
 		f.match, f.acked = m.Raft.GetIndex(), true // only now, since rawNode reports no match that the fast path has not counted
-		f.silentSince, l.idleTicks = 0, 0
+		f.silentSince, f.noRoom, l.idleTicks = 0, refusals{}, 0
 	case kind == pb.MsgAppResp && f.catchUp.acknowledged(m.Raft.GetIndex()):
 		// It had the fetched entries already, which is no news to raft. That may be waiting
 		// for the answer to an append that we withheld, and only a heartbeat's would move it.
@@ -190,8 +191,13 @@ func (l *leadership) sendAppend(m *pb.Message) {
 	if len(m.Entries) == 0 && !l.probing && l.pastReadBarrier() {
 		return
 	}
-	if r := l.r; f.full && !f.catchUp.out && len(m.Entries) > 0 && !f.backoff.allows(m, r.host.Neighbour(f.Node).Shortage(), l.shortOfSpace(), r.now) {
-		return
+	if r := l.r; f.full && !f.catchUp.out && len(m.Entries) > 0 {
+		if !f.backoff.allows(m, r.host.Neighbour(f.Node).Shortage(), l.shortOfSpace(), r.now) {
+			return
+		}
+		if f.backoff.wait == maxFullBackoff {
+			r.sendSnapshot(f.Replica) // deletes may lie beyond the entries that it declines, and it takes only one that is smaller than its state
+		}
 	}
 	if !f.catchUp.takes(m) {
 		l.r.host.Send(l.r.wrap(m))

@@ -52,6 +52,27 @@ func (l *leadership) snapshotEnded(f *follower, installed, lost bool) {
 	l.r.rawNode().ReportSnapshot(uint64(f.Replica), status)
 }
 
+// NoteRoom reports whether a snapshot was refused only for want of room beside the member's old state. The member may not drop that,
+// since it votes. So if this lasts it counts as Lost: the range removes it, if a majority works without it, and may then add it anew.
+func (r *Replica) NoteRoom(to keyspace.ReplicaID, lacking bool) {
+	const patience = 5 * time.Second // a compaction may be about to end
+	switch f := r.leadership.follower(to); {
+	case f == nil:
+	case !lacking:
+		f.noRoom = refusals{}
+	case f.noRoom.since == 0:
+		f.noRoom.since = r.now
+	default:
+		f.noRoom.lasting = r.now >= f.noRoom.since+patience
+	}
+}
+
+// refusals is an unbroken series of them.
+type refusals struct {
+	since   time.Duration
+	lasting bool
+}
+
 func (l *leadership) sendingSnapshot() bool {
 	return slices.ContainsFunc(l.followers, func(f follower) bool { return f.live && l.r.snapshots[f.Replica] })
 }

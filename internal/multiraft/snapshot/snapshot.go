@@ -54,6 +54,8 @@ const (
 	Installed
 	// Lost means that the member can never take a snapshot: its disk or its replica is gone.
 	Lost
+	// NoRoomForBoth is like Failed, but the snapshot would fit if the state that it is to replace were gone.
+	NoRoomForBoth
 )
 
 // Receiver is the node at the receiving end.

@@ -1,0 +1,133 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/harness/sim/cluster"
+	"github.com/larchkv/larch/internal/multiraft/host"
+)
+
+// smallDisk is a cluster with one range of 100 rows, which take most of one follower's disk. That has a reserve of 41 rows.
+type smallDisk struct {
+	*testCluster
+	t             *testing.T
+	small, other  *cluster.Machine
+	first         keyspace.Member // the range's replica on small
+	rowsThatFit   int64
+	slowestAnswer time.Duration
+}
+
+const smallDiskRowBytes = 10 << 10
+
+func newSmallDisk(t *testing.T, keepsLog bool) *smallDisk {
+	tuning := host.DefaultTuning(1, 64<<20)
+	tuning.TreeBytes = 1 // or room is kept for the journal
+	if !keepsLog {
+		tuning.TrimEntries, tuning.FollowerPatience, tuning.SavePeriod, tuning.FlushPeriod = 1, time.Second, time.Second, time.Second
+	}
+	w := &smallDisk{testCluster: sizedTestCluster(t, 1, tuning, 3, 3), t: t, rowsThatFit: 200}
+	leader, _ := w.Leader(w.RangeOf("0").ID)
+	w.small, w.other = w.Machines[leader.ID%3], w.Machines[(leader.ID+1)%3]
+	w.first, _ = w.RangeOf("0").On(w.small.ID)
+	w.write(command.Set, 0, 100)
+	w.run(time.Minute) // until all is flushed
+	w.small.Disk.Size = 2 << 20
+	return w
+}
+
+func (w *smallDisk) write(op command.Op, from, to int) {
+	c := command.Command{Op: op}
+	if op == command.Set {
+		c.Value = string(make([]byte, smallDiskRowBytes))
+	}
+	for i := from; i < to; i++ {
+		w.insist(command.Request{Key: fmt.Sprint("0/", i), Commands: []command.Command{c}}, time.Second, w.Now(), &w.slowestAnswer)
+		w.Run(10 * time.Millisecond)
+	}
+}
+
+// run lets time pass, in which the small disk's free space follows what is on it.
+func (w *smallDisk) run(d time.Duration) {
+	for end := w.Now() + d; w.Now() < end; w.Run(100 * time.Millisecond) {
+		if w.small.Disk.Size == 2<<20 {
+			s, _ := w.small.Replica(w.RangeOf("0").ID)
+			w.small.Disk.Free = uint64(max(0, w.rowsThatFit*smallDiskRowBytes-s.Bytes))
+		}
+	}
+}
+
+// fill has the follower decline some writes, behind which some rows are deleted.
+func (w *smallDisk) fill(deleted int) {
+	w.rowsThatFit = 120
+	w.run(2 * time.Second)
+	w.write(command.Set, 30, 100)
+	w.write(command.Del, 0, deleted)
+}
+
+func (w *smallDisk) requireReplica(same bool) {
+	w.t.Helper()
+	if now, _ := w.RangeOf("0").On(w.small.ID); (now.Replica == w.first.Replica) != same {
+		w.t.Errorf("it had replica %d, and has %d", w.first.Replica, now.Replica)
+	}
+}
+
+func (w *smallDisk) requireWhole() {
+	w.Settle(w.Now()+time.Second, w.Lagging)
+	w.Settle(w.Now()+time.Second, w.NeedsRepair)
+	w.VerifyAll(w.Now() + time.Minute)
+}
+
+func TestAFullFollowerCatchesUpWithTheDeletesThatItHasMissed(t *testing.T) {
+	t.Parallel()
+	for _, keepsLog := range []bool{false, true} {
+		for _, deleted := range []int{40, 95} { // after 95, the snapshot fits beside the old state
+			t.Run(fmt.Sprint(keepsLog, deleted), func(t *testing.T) {
+				w := newSmallDisk(t, keepsLog)
+				w.fill(deleted)
+				w.run(time.Minute)
+				w.requireWhole()
+				w.requireReplica(deleted == 95)
+			})
+		}
+	}
+}
+
+func TestAFollowerCatchesUpThoughItsRangeIsLargerThanTheRoomLeft(t *testing.T) {
+	t.Parallel()
+	w := newSmallDisk(t, false)
+	w.rowsThatFit = 180
+	mend := w.Isolate(w.small)
+	w.write(command.Set, 100, 105)
+	w.run(10 * time.Second)
+	mend()
+	w.run(30 * time.Second)
+	w.requireWhole()
+}
+
+func TestAFullFollowerKeepsItsStateIfLittleWouldBeGained(t *testing.T) {
+	t.Parallel()
+	w := newSmallDisk(t, false)
+	w.fill(5)
+	w.run(time.Minute)
+	w.requireReplica(true)
+}
+
+func TestAFullFollowerKeepsItsStateWhileNoMajorityWorksWithoutIt(t *testing.T) {
+	t.Parallel()
+	w := newSmallDisk(t, false)
+	w.fill(40)
+	w.run(3 * time.Second)
+	w.other.Kill()
+	w.run(time.Minute)
+	w.requireReplica(true)
+
+	w.rowsThatFit = 200
+	w.run(15 * time.Second)
+	if refused := w.refusals(w.small, command.StockAdd); refused > 0 {
+		t.Errorf("once it has been given room, %d ranges refuse a write", refused)
+	}
+}
