@@ -11,6 +11,6 @@ And a node that had yet to join refused `CLIENT SETINFO`. Libraries ignore that,
 
 **Test.** `TestAWriteThatIsSpeltAsByRedisRbHasAThirdOfTheTime`, `TestALibraryThatGaveItsNameBeforeTheNodeHadJoinedIsKnown`, `TestALibrarysHabitShowsByItsNameOrItsSpelling`.
 
-**Cost.** Availability. Those two libraries, and `redis-cli` with a plain write in lower case, get `TRYAGAIN` or `UNKNOWN` after 0.8 s, so an election can show as errors.
+**Cost.** Availability. Those two libraries, and any other nameless client with a plain write in lower case, `redis-cli` for one, get `TRYAGAIN` or `UNKNOWN` after 0.8 s, so an election can show as errors.
 
 **Tried and failed.** Nothing.

@@ -224,6 +224,7 @@ func TestGRPCCallsBehindAFullSocketAreNotAppliedAfterAPause(t *testing.T) {
 			_, err := larchpb.NewLarchClient(conn).StockGet(bounded(t), &larchpb.KeyRequest{Key: []byte("sku")})
 			return err
 		})
+		_ = conn.Invoke(bounded(t), "/grpc.health.v1.Health/Check", &adminpb.Empty{}, &adminpb.Empty{}) // which is no operator's call
 		return conn
 	}
 	plain, admin := larchpb.NewLarchClient(connect()), adminpb.NewAdminClient(connect())

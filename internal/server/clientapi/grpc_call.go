@@ -16,6 +16,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/network/pauseguard"
+	"github.com/larchkv/larch/internal/server/admin/adminpb"
 	"github.com/larchkv/larch/internal/server/auth"
 	larchpb "github.com/larchkv/larch/proto"
 )
@@ -60,8 +61,11 @@ type grpcCall struct {
 	idleLooks int
 }
 
-// dataService begins the names of the methods whose writes are timestamped.
-var dataService = "/" + larchpb.Larch_ServiceDesc.ServiceName + "/"
+// These begin the names of the methods whose writes are timestamped, and of those whose changes are not.
+var (
+	dataService  = "/" + larchpb.Larch_ServiceDesc.ServiceName + "/"
+	adminService = "/" + adminpb.Admin_ServiceDesc.ServiceName + "/"
+)
 
 type callKey struct{}
 
@@ -75,7 +79,7 @@ func admit(guard tap.ServerInHandle) tap.ServerInHandle {
 		c := connOf(ctx)
 		if strings.HasPrefix(info.FullMethodName, dataService) {
 			c.input.NoteCommand()
-		} else if c.input.EndSparing() { // an operator's call has no timestamp
+		} else if strings.HasPrefix(info.FullMethodName, adminService) && c.input.EndSparing() { // an operator's call has no timestamp
 			c.Conn.Close()
 			return ctx, status.Error(codes.Unavailable, pauseguard.ErrPaused.Error())
 		}

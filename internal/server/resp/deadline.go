@@ -184,7 +184,8 @@ func (d *deadlines) received(bytes int, arrived time.Time, midCommand bool) {
 	fresh := arrived.After(d.since) && (d.habit == shares || arrived.Sub(d.socket.fullAt) > d.timeout/8)
 	d.socket.read(bytes, arrived, d.now)
 	switch {
-	case d.habit == resends && d.unanswered: // it is the same pipeline, and its library's time runs on
+	case d.habit == resends && d.unanswered && d.now.Sub(d.socket.fullAt) < d.timeout/2:
+		// It is the same pipeline, and its library's time runs on. A socket that stays roomy may be shared, whatever the spelling.
 	case fresh && (d.dryAt.IsZero() || !d.overdueAt.IsZero()):
 		d.backlog = backlog{since: arrived}
 	case d.dryAt.IsZero():

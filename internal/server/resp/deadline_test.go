@@ -377,11 +377,26 @@ func TestHowABacklogIsDated(t *testing.T) {
 			d.received(1, d.now, false)
 			return !late()
 		},
-		"a library's goes on, however dry, while any of it is unanswered": func() bool {
+		"a connection whose socket stays roomy is not taken for one pipeline, though some command is always unanswered": func() bool {
+			read(1)
 			d.habit, d.unanswered = resends, true
-			read(16)
+			read(maxPendingParts)
+			for range 20 {
+				d.ranDry()
+				pass(DefaultTimeout / 10)
+				if d.received(1, d.now, false); late() {
+					return false
+				}
+			}
+			return true
+		},
+		"a library's goes on through a dry moment, while any of it is unanswered": func() bool {
+			read(1)
+			d.habit, d.unanswered = resends, true
+			pass(DefaultTimeout * 3 / 4)
+			read(maxPendingParts)
 			d.ranDry()
-			pass(DefaultTimeout)
+			pass(DefaultTimeout / 4)
 			d.received(1, d.now, false)
 			stays := late()
 			d.ranDry()
