@@ -69,6 +69,7 @@ type Directory struct {
 	inquiry     inquiry
 	sightings   sightings
 	informed    atomic.Bool
+	apart       sync.Map // nodes; see ranApart
 	replaceable sync.Map // by an empty folder's disk id, until when it may succeed its node without further reads
 
 	plan *BootstrapPlan // if the node was named to init

@@ -32,14 +32,16 @@ var ErrOutrun = errors.New("larch recover was run on this data folder, which is 
 type Past struct {
 	Reformed *keyspace.Descriptor // of one of its replicas in the latest generation, if that is not the first
 	History  fence.History
+	Listener keyspace.Incarnation // of the node that it dials, as the folder had it when it was opened
 }
 
-// Encode returns nothing unless there has been a reform, since the rest then does not matter.
+// Encode encodes p.
 func (p Past) Encode() []byte {
-	if p.Reformed == nil {
-		return nil
+	b := wire.Bool(wire.Uint(p.History.Append(nil), p.Listener), p.Reformed != nil)
+	if p.Reformed != nil {
+		b = p.Reformed.Append(b)
 	}
-	return p.History.Append(p.Reformed.Append(nil))
+	return b
 }
 
 // DecodePast undoes Encode.
@@ -48,7 +50,10 @@ func DecodePast(b []byte) (Past, error) {
 		return Past{}, nil
 	}
 	r := wire.Read(b)
-	p := Past{keyspace.ReadDescriptor(&r), fence.ReadHistory(&r)}
+	p := Past{History: fence.ReadHistory(&r), Listener: keyspace.Incarnation(r.Uint())}
+	if r.Bool() {
+		p.Reformed = keyspace.ReadDescriptor(&r)
+	}
 	if r.Err() != nil {
 		return Past{}, r.Err()
 	}
@@ -60,7 +65,22 @@ func (d *Directory) Dialled(node keyspace.NodeID, p Past) error {
 	if _, known := d.Fleet().Node(node); !known {
 		d.noteStranger()
 	}
+	if d.ranApart(node, p) {
+		return ErrForked
+	}
 	return d.vetPast(node, p)
+}
+
+// ranApart finds a copy that has taken its original's address: we have run with another folder of its node, and it with another of ours.
+// It may then learn our true incarnation and no longer show that, so we remember until the node has a folder that is not an old one.
+func (d *Directory) ranApart(node keyspace.NodeID, p Past) bool {
+	if !p.History.Lacks(d.cfg.Liveness.Seen(node)) && !p.History.Lacks(d.sightings.after(node, 0)) {
+		d.apart.Delete(node)
+	} else if d.cfg.Past().History.Lacks(fence.Position{Incarnation: p.Listener}) {
+		d.apart.Store(node, true)
+	}
+	_, apart := d.apart.Load(node)
+	return apart
 }
 
 // vetPast refuses a node that brings a reform which we have not heard of, made on a folder that lacks something which we have seen that node do.
@@ -100,6 +120,10 @@ func outrunTrace(node keyspace.NodeID, p Past) string {
 // Nor does a majority prove anything if it may be one that larch recover has given up. If the survivor would then have
 // moved, it looks just like a copy. To give way could lose all that we have, and to go on could serve old counts, so we do neither.
 func (d *Directory) vet(p Profile, asker keyspace.NodeID, done func(error)) {
+	if d.ranApart(p.Node, p.Past) {
+		done(ErrForked)
+		return
+	}
 	var current atomic.Bool
 	if d.traceOf(p) != "" {
 		d.CatchUp(func(err error) {
