@@ -14,4 +14,4 @@ each has then run with another folder of the other (`Directory.ranApart`).
 
 **Cost.** The greeting of a connection is longer, in wire format 8. If one node has gone back to an old folder, and another is later put back to a backup from before that, the first refuses the second until it has been emptied.
 
-**What is left.** It takes a listener that has heard the original. And one that has restarted since it refused the copy believes it, if the copy has restarted too, and has meanwhile learnt a later incarnation of the listener.
+**What is left.** [Listeners that were not copied, or have restarted](bug-copies-come-home.md) since they last heard the original.

@@ -3,13 +3,14 @@
 **How it showed.** A staging cluster is made from one folder with `recover`. It is given production's `--join` while its original and another of production's three nodes are both down. The third takes it for the survivor, and its replicas are replaced by staging's.
 
 **Cause.** A node [proves that there are two clusters](bug-staging-folder-rewrites-production.md) by a read of its own directory, which needs a majority. Or it does by [having seen the original go further](bug-recovered-copy-overrules-cluster.md).
-That leaves an original that had written nothing more by its last heartbeat, a node that was never its neighbour, and one that has restarted and [had heard it for less than 5 s after the reform](bug-restart-forgets-original.md).
+That leaves a node that has restarted since, and an original that had written nothing more by its last heartbeat.
 
 **Why no fix is possible.** In the twin the lone node is one that was given up, and the other is the real survivor, which has moved and been recovered. The lone node has the same folder and hears the same words, and must be rebuilt.
-To refuse in both would shut out every node that comes back alone to a cluster whose nodes have moved, which needs no `recover` and no mistake, and is promised to catch up within 60 s.
-To refuse only those that bring a reform would leave the twin's second node to return, and make a majority with old counts.
+A record on disk would not help a node that has restarted, since the real survivor may be a backup.
 
-**Tried.** A proof is remembered, so a copy that was ever turned away stays so. A copy that has moved the seed itself, or a node that it hears, is turned away without a majority. The replaced replicas are written to `aside/` if there is room.
+To refuse in both would shut out every node that returns alone to a survivor that has moved, though it is promised to catch up within 60 s. The twin's second node would then return too, and the two serve old counts.
+
+**Tried.** A dated record on disk was [built, and undone](bug-fork-at-own-address.md). A proof is remembered, so a copy that was ever turned away stays so. A copy that has moved the seed itself, or a node that it hears, is turned away without a majority. The replaced replicas are written to `aside/` if there is room.
 
 **What to do.** Make staging clusters with `larch export` and `larch import`, and give them a certificate authority of their own.
 

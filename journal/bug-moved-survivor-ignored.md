@@ -1,19 +1,21 @@
-# Lost nodes that returned ignored a survivor that had a new address, and served their old counts
+# Open: lost nodes that return ignore a survivor that has a new address, and serve their old counts
 
-**How it showed.** Two nodes of three were lost. The third was moved to a new address, and `recover` was run there, or it was moved at any time after `recover`. The two returned together on their old folders, elected leaders, and took the survivor for a stray copy. Each side logged an error, and served.
-
-**Found by.** Its developer, while mending other bugs. It was thought that no fix was possible.
+**How it showed.** Two nodes of three are lost. The third is moved to a new address, and `recover` is run there, or it is moved at any time after `recover`. The two return together on their old folders, elect leaders, and take the survivor for a stray copy. Each side logs an error, and serves.
 
 **Cause.** They know the survivor only at its old address, and believe no move that comes with [a reform which their majority never heard of](bug-staging-folder-rewrites-production.md).
-In the twin, [a staging cluster is made from a copy of one folder](bug-staging-from-one-folder.md), and is given production's `--join` when production has restarted without its original. To give way there is to be erased.
 
-**Fix.** They neither give way nor serve. A majority records the other history as before, but *in doubt* if it has a later directory, in which a member of ours has moved that this process has never heard.
-A node that is then shown that history stands by, as a copy of a running node does, and says what to do in either case. It waits until the record has been passed on, or the one that it left without a majority would believe the other side.
+**Why no fix is possible.** In the twin, [a staging cluster is made from a copy of one folder](bug-staging-from-one-folder.md), whose original has not run since, and is given production's `--join`. The two see the same
+folder at the same new address with the same reform. To give way here is to be erased there. Of the two mistakes, this one erases nothing.
+That the reform was made at the address which they know would not settle it. So it is for a staging copy on a network of its own, which must then move in order to reach production.
 
-**Test.** The scenario `recover-moved-survivor`, whose last story is the twin, the mutant `doubt-is-ignored`, and `TestLostNodesStandByWhenTheyHearOfASurvivorThatHasMoved`.
+**Tried and failed.** Believing the move is what Larch did before, and it lost production's counts. [The record of each node's progress](bug-recovered-copy-overrules-cluster.md) does not help:
+it can show that a folder is not the latest, but here it is the latest in both twins.
 
-**Cost.** The lost nodes are not rebuilt until their folders are emptied. In the twin, production's seeds stop until the copy has been stopped and they have been restarted; nothing is lost.
+**Tried and undone.** Refusing in both: a node that was shown a moved survivor which it had never heard recorded its doubt, and stood by. An independent attack then let one staging node stop a seed of production's.
+That left the other without a majority, so it believed the next staging node, and 22 replicas of 22 were replaced. Nor did the doubt last through a restart, or arise unless one side's `--join` named the other.
 
-**What is left.** Until the survivor or one of its new nodes has reached them, which takes a few seconds if either's `--join` names the other, they are [a majority behind a cut](bug-majority-behind-a-cut.md).
+**What to do.** Keep the survivor at its old address for as long as the lost nodes may return, or empty the lost nodes' folders before they start. One of them that returns alone does believe the survivor.
 
-**Tried and failed.** Believing the move is what Larch did before, and it lost production's counts. By reading: dates cannot settle it, since production may have been down while the copy was recovered.
+**Test.** The scenario `known-issue-moved-survivor-ignored` is expected to fail. The twin is in `forked-copy-reformed`.
+
+**Found by.** Its developer, while mending other bugs.

@@ -1,9 +1,6 @@
 package keyspace
 
-import (
-	"slices"
-	"time"
-)
+import "slices"
 
 // A Generation orders the histories of some keys. It is zero until an operator reforms a range that holds them,
 // which abandons whatever the range's other members have done, or may yet do.
@@ -21,12 +18,6 @@ const (
 
 // GenerationOf returns the generation of an epoch, of a replica id, or of a version of the directory.
 func GenerationOf[N ~uint64](n N) Generation { return Generation(n >> generationShift) }
-
-// GenerationAt returns the least generation that a reform begins at some time of day. Only a clock can order what no message connects.
-func GenerationAt(now time.Time) Generation {
-	const latest = 1 << 30 // however wrong the clock is, epochs still have room
-	return Generation(min(max(now.Unix()-time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC).Unix(), 1), latest))
-}
 
 // FirstIncarnation is later than those of nodes that joined in earlier generations, which lie more seconds apart than nodes reboot.
 func (g Generation) FirstIncarnation() Incarnation { return Incarnation(g) << generationShift }

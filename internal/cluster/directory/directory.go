@@ -11,7 +11,6 @@
 package directory
 
 import (
-	"errors"
 	"log/slog"
 	"slices"
 	"strings"
@@ -50,8 +49,6 @@ type Config struct {
 	Past func() Past
 	// StandBy is told why the node may have been given up, and cannot be rebuilt. It must then be stopped, and its folder kept as it is.
 	StandBy func(error)
-	// Date returns the generation that a reform would begin now, by this machine's clock. Nil means that it has none.
-	Date func() keyspace.Generation
 }
 
 // Directory is a node's cache of the directory, and its way of writing to it.
@@ -67,7 +64,6 @@ type Directory struct {
 	joins       joinHandler
 	addresses   addresses
 	inquiry     inquiry
-	sightings   sightings
 	informed    atomic.Bool
 	apart       sync.Map // nodes; see ranApart
 	replaceable sync.Map // by an empty folder's disk id, until when it may succeed its node without further reads
@@ -83,13 +79,10 @@ func Open(cfg Config) (*Directory, error) {
 	if cfg.Past == nil {
 		cfg.Past = func() Past { return Past{} }
 	}
-	if cfg.Date == nil {
-		cfg.Date = func() keyspace.Generation { return 0 }
-	}
 	d := &Directory{Cache: NewCache(), cfg: cfg}
 	d.writer.cache, d.inquiry.strangerAt = d.Cache, cfg.Runtime.Now()
-	d.gossip.d, d.saver.d, d.blocks.d, d.joins.d, d.addresses.d, d.sightings.d = d, d, d, d, d, d
-	if err := errors.Join(d.saver.load(), d.sightings.load()); err != nil {
+	d.gossip.d, d.saver.d, d.blocks.d, d.joins.d, d.addresses.d = d, d, d, d, d
+	if err := d.saver.load(); err != nil {
 		return nil, err
 	}
 	plan, err := PreparedPlan(cfg.Files)
@@ -151,7 +144,6 @@ func (d *Directory) Salvage() []command.Record {
 func (d *Directory) upkeep() {
 	d.gossip.tick()
 	d.addresses.tick()
-	d.sightings.tick()
 	d.announcing.run(d.announce)
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/larchkv/larch/internal/base/fence"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/network/liveness"
 	"github.com/larchkv/larch/internal/network/peer"
 )
@@ -566,10 +567,27 @@ func TestACopyThatWasNeverReformedIsStillKnownAfterTheClustersReform(t *testing.
 		n.dead = true // as no peer is heard until it is on record
 		err := c.ask(n, n3)
 		moved, _ := n3.Fleet().Node(2)
-		if believed := moved.Addr == "staging-2"; err != nil || believed == want.shunned || (n.standsBy != nil) != want.shunned {
+		asker, _ := n3.Fleet().Node(want.node)
+		if believed := moved.Addr == "staging-2"; err != nil || believed == want.shunned || (asker.Addr == want.addr) == want.shunned || (n.standsBy != nil) != want.shunned {
 			t.Errorf("%s: the answer is %v, the survivor has n2 at %s, and the reason to stand by is %v", name, err, moved.Addr, n.standsBy)
 		}
 	}
+}
+
+func TestACopyIsNotHeardAtItsOriginalsAddress(t *testing.T) {
+	c := newTestCluster(t, 3)
+	moved, self, got := address{node: 2, addr: "staging-2"}.record(1), c.nodes[1].cfg.Self, errors.New("no answer")
+	moved.Version = 99
+	copied := Profile{Addr: self.Addr, Store: self.Store, Cluster: testClusterID, Node: 1, Version: 99, Addresses: []command.Record{moved}}
+	c.nodes[3].Admit(copied, func(_ Welcome, err error) { got = err })
+	if c.run(5 * time.Second); !errors.Is(got, ErrForked) {
+		t.Fatalf("a seed's answer is %v", got)
+	}
+	var shown error
+	if c.nodes[3].Dialled(1, copied.Past) == nil {
+		shown = errors.New("its connections are accepted all the same")
+	}
+	knownissue.Expect(t, "copies-come-home", shown)
 }
 
 func TestAnIDThatIsGivenOutAgainInheritsNothingFromTheNodeThatWasGivenUp(t *testing.T) {

@@ -17,9 +17,6 @@ import (
 // forkPrefix begins the name of a record that remembers a trace of another history, once that is proven to be one.
 const forkPrefix = "fork/"
 
-// inDoubt is the value of such a record if there is no telling which of the two histories is the copy.
-const inDoubt = "in doubt"
-
 // ErrForked turns away a member whose folder has run in a second cluster, made of copies of this one's.
 var ErrForked = errors.New("the data folder has run in another cluster, made of copies of this one's folders, so nothing in it can be trusted here; " +
 	"mend --join, or empty the folder")
@@ -74,7 +71,7 @@ func (d *Directory) Dialled(node keyspace.NodeID, p Past) error {
 // ranApart finds a copy that has taken its original's address: we have run with another folder of its node, and it with another of ours.
 // It may then learn our true incarnation and no longer show that, so we remember until the node has a folder that is not an old one.
 func (d *Directory) ranApart(node keyspace.NodeID, p Past) bool {
-	if !p.History.Lacks(d.cfg.Liveness.Seen(node)) && !p.History.Lacks(d.sightings.after(node, 0)) {
+	if !p.History.Lacks(d.cfg.Liveness.Seen(node)) {
 		d.apart.Delete(node)
 	} else if d.cfg.Past().History.Lacks(fence.Position{Incarnation: p.Listener}) {
 		d.apart.Store(node, true)
@@ -86,16 +83,15 @@ func (d *Directory) ranApart(node keyspace.NodeID, p Past) bool {
 // vetPast refuses a node that brings a reform which we have not heard of, made on a folder that lacks something which we have seen that node do.
 //
 // The folder may be a stray copy. Or it may be a backup, from which an operator went on when all else seemed lost, and then we must give way.
-// But that is only for nodes that were down. A process that has seen more was running at the time of the reform, or else has heard the original since.
-// What an earlier process saw counts only if it is dated after the reform, when no operator could have thought the original lost.
+// But that is only for nodes that were down. So what we have seen is kept in memory alone: a process that has it was running at the time of
+// the reform, or else has heard the original since.
 func (d *Directory) vetPast(node keyspace.NodeID, p Past) error {
 	if p.Reformed == nil {
 		return nil
 	}
-	earlier := d.sightings.after(node, keyspace.GenerationOf(p.Reformed.Epoch))
-	if (p.History.Lacks(d.cfg.Liveness.Seen(node)) || p.History.Lacks(earlier) || d.Record(forkPrefix+outrunTrace(node, p)).Epoch != 0) && d.isNews(p.Reformed) {
-		return fmt.Errorf("larch recover was run on an old copy of n%d's folder, while this node was running or has since run with a later one; stop that copy, "+
-			"or if it is to replace the cluster's data, restart this node, and failing that empty its folder", node)
+	if (p.History.Lacks(d.cfg.Liveness.Seen(node)) || d.Record(forkPrefix+outrunTrace(node, p)).Epoch != 0) && d.isNews(p.Reformed) {
+		return fmt.Errorf("larch recover was run on an old copy of n%d's folder, while this node was running; stop that copy, "+
+			"or restart this node if the copy is to replace the cluster's data", node)
 	}
 	return nil
 }
@@ -117,8 +113,7 @@ func outrunTrace(node keyspace.NodeID, p Past) string {
 //   - They have been reformed from a state that we have seen their node leave behind. That needs no majority, and every connection is checked for it: see vetPast.
 //
 // A trace alone proves nothing while we have no majority, since it is we who may have been away. We then believe it, as we must to find the others again.
-// Nor does a majority prove anything if it may be one that larch recover has given up. If the survivor would then have
-// moved, it looks just like a copy. To give way could lose all that we have, and to go on could serve old counts, so we do neither.
+// Nor does a majority prove anything if it may be one that larch recover has given up.
 func (d *Directory) vet(p Profile, asker keyspace.NodeID, done func(error)) {
 	if d.ranApart(p.Node, p.Past) {
 		done(ErrForked)
@@ -141,15 +136,10 @@ func (d *Directory) vet(p Profile, asker keyspace.NodeID, done func(error)) {
 		}
 		switch {
 		case trace != "" && d.Record(forkPrefix+trace).Epoch != 0:
-			d.heedDoubt(d.Record(forkPrefix+trace), p)
 			done(verdict)
 		case trace != "" && current:
 			d.cfg.Logger.Error("ignoring a node whose folder has run in a cluster of copies; check every node's --join", "trace", trace, "addr", p.Addr)
-			proof := command.Record{Name: forkPrefix + trace, Epoch: 1}
-			if outrun == nil && moved == 0 && d.movedSurvivor(p) != 0 {
-				proof.Value = inDoubt
-			}
-			d.writer.publish(proof, func(error) { done(verdict) })
+			d.writer.publish(command.Record{Name: forkPrefix + trace, Epoch: 1}, func(error) { done(verdict) })
 		case wait > 0 && (trace != "" || moved != 0):
 			d.cfg.Runtime.After(movePoll, func() { look(wait - movePoll) })
 		case outrun != nil:
@@ -225,31 +215,6 @@ func (d *Directory) mayBeGivenUp(p Profile) bool {
 	unheard := func(m keyspace.Member) bool { return m.Node != d.cfg.Self.ID && d.cfg.Liveness.Get(m.Node).Boot == 0 }
 	_, member := ours.On(d.cfg.Self.ID) // or else we need not hear its members
 	return member && !slices.ContainsFunc(d.Fleet().Nodes, elsewhere) && slices.ContainsFunc(ours.Members, unheard)
-}
-
-// movedSurvivor finds a member of our directory that a later one has at another address, and that this process has never heard.
-func (d *Directory) movedSurvivor(p Profile) keyspace.NodeID {
-	ours := d.Range(keyspace.DirectoryRange)
-	if ours == nil || !d.laterThanOurs(p.Version) {
-		return 0
-	}
-	for _, rec := range p.Addresses {
-		told, _ := parseAddress(rec)
-		_, member := ours.On(told.node)
-		if addr, _ := d.Address(told.node); member && addr != told.addr && d.cfg.Liveness.Seen(told.node) == (fence.Position{}) {
-			return told.node
-		}
-	}
-	return 0
-}
-
-// heedDoubt stands by once the directory has passed the proof on. A node that is left without its majority would otherwise believe the other side.
-func (d *Directory) heedDoubt(proof command.Record, p Profile) {
-	id := d.movedSurvivor(p)
-	if _, missed := d.cfg.Liveness.All()[id]; missed && proof.Value == inDoubt && proof.Version != 0 {
-		d.cfg.StandBy(fmt.Errorf("larch recover has been run on n%d's folder, which is now at another address, so this node waits and takes no part; "+
-			"if the cluster goes on from there, empty this node's folder, and if that is a stray copy, stop %s and start this node again", id, p.Addr))
-	}
 }
 
 // isNews reports whether a replica, if there is one, is of a reform that the cache has no range of, and that is later than

@@ -347,33 +347,6 @@ func TestARecoveredCopyInItsOriginalsPlaceIsTurnedAway(t *testing.T) {
 	c.verify()
 }
 
-func TestLostNodesStandByWhenTheyHearOfASurvivorThatHasMoved(t *testing.T) {
-	t.Parallel()
-	c := start(t, devcluster.Config{})
-	c.script("STOCK.ADD k 1 a -> 1")
-	c.verify()
-	for _, n := range c.Nodes() {
-		n.Kill()
-	}
-	lost, survivor := c.Nodes()[:2], cloneOf(t, c.Node(2))
-	spawn(t, survivor)
-	awaitLog(t, survivor, "started")
-	larch(t, "", "recover", "--yes", "--addr", survivor.Addr).prints()
-	survivor.Kill()
-	spawn(t, lost...)
-	c.script("STOCK.GET k -> [1 0]") // they are a majority before they hear of it
-	spawn(t, survivor)
-	eventually(t, func() error {
-		if !slices.ContainsFunc(lost, func(n *devcluster.Node) bool { return strings.Contains(n.LogTail(), "takes no part") }) {
-			return errors.New("both serve on")
-		}
-		return nil
-	})
-	if reply, err := c.ports[0].Do(bounded(t), "STOCK.GET", "k").Result(); err == nil {
-		t.Errorf("they still answer %v", reply)
-	}
-}
-
 // restoredFounder grows a cluster from one node, sells out, and puts that node back to when it was alone. It has yet to be started.
 func restoredFounder(t *testing.T) *cluster {
 	c := connect(t, devtest.Launch(t, devcluster.Config{Nodes: 1}))

@@ -342,15 +342,6 @@ var bugs = []bug{
 	{name: "outrun-folder-is-heard", edits: []edit{
 		{"cluster/directory/forks.go", "p.History.Lacks(d.cfg.Liveness.Seen(node)) ||", ""},
 	}},
-	{name: "doubt-is-ignored", edits: []edit{
-		{"cluster/directory/forks.go", "proof.Value = inDoubt", ""},
-	}},
-	{name: "restart-forgets-the-original", edits: []edit{
-		{"cluster/directory/sightings.go", "seen.date > reform", "false"},
-	}},
-	{name: "backup-is-shunned", edits: []edit{
-		{"cluster/directory/sightings.go", "seen.date > reform", "true"},
-	}},
 	{name: "outrun-folder-is-forgotten", edits: []edit{
 		{"cluster/directory/forks.go", "d.Record(forkPrefix+outrunTrace(node, p)).Epoch != 0", "false"},
 	}},
@@ -382,7 +373,7 @@ var bugs = []bug{
 		{"storage/datadir/lifecycle.go", "s.label.DrawnAt != s.cfg.Addr", "false"},
 	}},
 	{name: "lone-stranger-believed", unit: "routing/seeds", edits: []edit{
-		{"routing/seeds/seeds.go", "if 2*len(unknown) < len(addrs) {", "if true {"},
+		{"routing/seeds/seeds.go", "if 2*len(unknown) < len(lead) {", "if true {"},
 	}},
 	{name: "flipped-manifest-not-corrupt", unit: "storage/statedb", edits: []edit{
 		{"storage/statedb/state.go", "err = errors.Join(err, checkManifest(cfg))", ""},

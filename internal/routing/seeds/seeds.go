@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -94,14 +95,20 @@ func Find(ctx context.Context, addrs []string, wanted uint64, ask func(ctx conte
 }
 
 // believe returns the first of some seeds of one cluster, if most of addrs are that cluster's.
+// A name is if half of its hosts are, since it may be of one machine with two addresses.
 func believe(agreed []Seed, addrs []string) (Seed, error) {
-	unknown := slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool {
+	lead := map[string]int{} // by name, of its own hosts over the others
+	for _, addr := range addrs {
 		given, dialled := Split(addr)
-		return slices.ContainsFunc(agreed, func(s Seed) bool {
+		lead[given]--
+		if slices.ContainsFunc(agreed, func(s Seed) bool {
 			return s.Addr == addr || slices.Contains(s.Nodes, given) || slices.Contains(s.Nodes, dialled)
-		})
-	})
-	if 2*len(unknown) < len(addrs) {
+		}) {
+			lead[given] += 2
+		}
+	}
+	unknown := slices.DeleteFunc(slices.Sorted(maps.Keys(lead)), func(given string) bool { return lead[given] >= 0 })
+	if 2*len(unknown) < len(lead) {
 		return agreed[0], nil
 	}
 	return Seed{}, fmt.Errorf("%s is of cluster %x, which may be a stranger: it has no node at %s, and none answers there; "+

@@ -87,6 +87,7 @@ func TestEveryHostOfANameIsASeed(t *testing.T) {
 	}{
 		{"b a.1 a.2", 0, ErrOtherCluster},
 		{"silent a.1 a.2", 0xa, nil},
+		{"a dead", 0xa, nil},          // one machine, which listens on one of its addresses
 		{"a.1 a.2 ::1 ::2", 0xa, nil}, // the same two machines
 	} {
 		synctest.Test(t, func(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/cluster/directory"
-	"github.com/larchkv/larch/internal/routing/seeds"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 )
 
@@ -49,7 +48,7 @@ func (c *Client) Identify(ctx context.Context, addr string) (Identity, error) {
 // AwaitListening waits until each of the client's nodes answers, member or not. They must be of one format.
 func (c *Client) AwaitListening(ctx context.Context) error {
 	formats := map[uint64]bool{}
-	for _, addr := range seeds.Expand(ctx, c.seeds) {
+	for _, addr := range c.seeds {
 		for {
 			who, err := c.Identify(ctx, addr)
 			if err == nil {
@@ -70,7 +69,7 @@ func (c *Client) AwaitListening(ctx context.Context) error {
 // Init bootstraps a cluster on the client's nodes, or finishes a bootstrap that was interrupted.
 func (c *Client) Init(ctx context.Context, replicas int) (directory.BootstrapPlan, error) {
 	var nodes []directory.Bootstrapper
-	for _, addr := range seeds.Expand(ctx, c.seeds) {
+	for _, addr := range c.seeds {
 		nodes = append(nodes, remoteNode{ctx, c, addr})
 	}
 	return directory.Init(nodes, directory.Settings{Replicas: replicas}, rand.Uint64())

@@ -351,12 +351,12 @@ func (c *Client) Recover(ctx context.Context, confirmed []Remedy) error {
 		current[remedy.key()] = remedy
 	}
 	generation := nextGeneration(views, time.Now())
-	applyAll := func(carvings bool) error {
+	applyAll := func(first bool) error {
 		failures := make([]error, len(confirmed))
 		var all errgroup.Group
 		all.SetLimit(recoverParallelism)
 		for i, remedy := range confirmed {
-			if (remedy.Action == Carve) != carvings {
+			if (remedy.Action == Carve || remedy.Range == keyspace.DirectoryRange) != first {
 				continue
 			}
 			all.Go(func() error {
@@ -369,7 +369,7 @@ func (c *Client) Recover(ctx context.Context, confirmed []Remedy) error {
 		all.Wait()
 		return errors.Join(failures...)
 	}
-	// A range that has a leader again has the replicas that it has left out erased.
+	// A range that has a leader again has the replicas that it has left out erased, so those are carved first. That may need ids from the directory.
 	if err := applyAll(true); err != nil {
 		return err
 	}
@@ -386,7 +386,9 @@ func (r Remedy) key() remedyKey { return remedyKey{r.Label, r.Action} }
 // nextGeneration is later than any that was heard of. An earlier recover may have gone on from a node that is now
 // away, and that must not win when it returns. Only the operator's clock can know that this one is the later.
 func nextGeneration(views []*view, now time.Time) uint32 {
-	next := uint32(keyspace.GenerationAt(now))
+	const latest = 1 << 30 // however wrong that clock is, epochs still have room
+	seconds := now.Unix() - time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC).Unix()
+	next := uint32(min(max(seconds, 1), latest))
 	for _, v := range views {
 		next = max(next, uint32(keyspace.GenerationOf(v.Epoch))+1)
 	}

@@ -36,8 +36,7 @@ type Config struct {
 	Host       host.Tuning
 	Rebalancer rebalancer.Tuning
 
-	CPUTime func() time.Duration       // that the process has used; nil if that is not known
-	Date    func() keyspace.Generation // see directory.Config
+	CPUTime func() time.Duration // that the process has used; nil if that is not known
 
 	Budget *budget.Budget // which the APIs share; nil means that of an ample node
 	Mux    *peer.Mux

@@ -117,7 +117,7 @@ func (m *Member) openDirectory(cfg Config, s *datadir.Store, network peer.Networ
 	m.Directory, err = directory.Open(directory.Config{
 		Cluster: m.Cluster, Self: directory.Node{ID: m.Node, Addr: cfg.Addr, Zone: cfg.Zone, Store: m.Store},
 		Runtime: m.rt, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Fence: m.fence, Files: s, Logger: cfg.Logger,
-		Past: m.past, Date: cfg.Date, StandBy: cfg.OnStandBy,
+		Past: m.past, StandBy: cfg.OnStandBy,
 	})
 	return err
 }

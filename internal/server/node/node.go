@@ -22,7 +22,6 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/larchkv/larch/internal/base/budget"
-	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/network/pauseguard"
@@ -181,7 +180,6 @@ func (n *node) open(startAnew bool, end func(cause error)) (err error) {
 			})
 			return n.network
 		},
-		Date:         func() keyspace.Generation { return keyspace.GenerationAt(time.Now()) },
 		OnSuperseded: func() { end(errSuperseded) }, OnStandBy: func(why error) { end(standingBy{why}) },
 		OnMember: n.becomeMember, StandBy: n.standBy,
 	})

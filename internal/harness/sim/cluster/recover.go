@@ -96,13 +96,10 @@ func (f *reform) finish() {
 		return
 	}
 	end, pieces := f.sparingLivingChildren(s.Range)
-	generation := f.c.date()
+	generation := keyspace.Generation(f.c.Now() / time.Millisecond)
 	f.c.Logf("the operator reforms r%d around %v", f.id, best)
 	best.Do(func(m *core.Member) { m.Reform(f.id, end, pieces, generation, f.done) })
 }
-
-// date is keyspace.GenerationAt, for a world in which one reform may follow another within a second.
-func (c *Cluster) date() keyspace.Generation { return keyspace.Generation(c.Now() / time.Millisecond) }
 
 // sparingLivingChildren returns where the first range begins that was split from d, and of which a replica was heard; and the others beyond it.
 func (f *reform) sparingLivingChildren(d *keyspace.Descriptor) (end string, pieces []keyspace.Piece) {
