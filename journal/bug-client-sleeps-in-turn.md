@@ -17,8 +17,10 @@ A node's witnesses must leave the other neighbours no range's majority (`livenes
 
 **Cost.** At the default window a client sends nothing more; below 8 minutes it fetches the topology more often. The topology has a new field. While a neighbour is silent, a node looks through its map of ranges for each answer.
 After a client has been cut off for about a window, or a range has been without its majority for as long, the client's writes in hand get `TRYAGAIN` or `UNKNOWN`, whatever their ranges. So do those of nodes.
-A client that was itself stopped for over a quarter of a window leaps for each node that answers before the topology has come, so the writes that it begins on waking can be refused too.
+A client that was itself stopped for over a quarter of a window leaps by up to a few times that, since old replies in its sockets look like clocks that have lost time. Writes that it begins on waking can then be refused too.
 
 **Tried and failed.** With a lead for each node, the delays of single readings would add up in the clock, which also times a client's rounds. So a lead counts only in whole steps of 120 ms.
+At first a client that had been stopped leapt once for each node, and refused writes that were begun after it woke; an independent tester found that. One leap now covers the nodes that were silent
+as long and whose clocks agree (`TestAClientLeapsOnceForASilenceOfAllNodesUnlessTheirClocksDiffer`).
 
 **What is left.** [Nodes that are not each other's neighbours](bug-distant-nodes-sleep-in-turn.md).

@@ -9,7 +9,10 @@
 **Fix.** That doubt now lasts until the first command on a key, or the first gRPC call. A connection that has awaited accept for over a second has it too (`pauseguard/input.go`).
 
 **Test.** `TestACommandThatAwaitedALateHandshakeIsAsOldAsThat`. `TestWhatComesFirstAfterAStandstillMayHaveBeenSentDuringIt` now says which of its bytes are a command.
+`TestConnectionsAwaitingAccept` and `TestAPauseIsJudgedByTheClustersIDWindow` required such connections to be closed unread; they now require that nothing is read, and that no operator's call is served.
 
 **Cost.** After a pause of a whole window, a connection that was made meanwhile has its first writes refused with `TRYAGAIN`, if they come within two minutes.
 
-**Tried and failed.** Nothing. A library that cannot connect at all, and keeps a command until it can, delays that in its own process, where no node can see it.
+**Tried and failed.** At first the main port still closed the connections that had awaited accept, and a gRPC call that waits for its channel went on a new one; an independent tester found that.
+They are now accepted, and closed only if they are not gRPC's (`TestGRPCCallsBehindAFullSocketAreNotAppliedAfterAPause`). A library that has no connection when the node wakes, as such a channel between two attempts,
+and keeps a command until it has, delays that in its own process, where no node can see it.

@@ -32,6 +32,15 @@ type Follower struct {
 	nodes  map[keyspace.NodeID]*followed
 	latest followed // of the node that was last heard of; a new one is taken to be like it
 	eras   []uint64 // that it has heard of
+	leap   leap     // the last
+}
+
+// leap allowed for the time from since until at, and left the clock so far ahead of its reading.
+type leap struct{ since, at, lead time.Duration }
+
+// covers reports whether l has allowed for a node's silence too, and that node keeps the same time. So it is after a pause of the client's own.
+func (l leap) covers(heardAt, lead, now, slack time.Duration) bool {
+	return heardAt >= l.since-slack && now <= l.at+slack && (lead-l.lead).Abs() <= slack
 }
 
 // followed is how the client's clock stands to one node's.
@@ -57,27 +66,31 @@ func (f *Follower) Hear(era uint64, reading, window time.Duration, nodes ...keys
 			lost = now - time.Duration(f.servedAt.Load())
 		}
 	}
+	anew := lost > 0 // the leads that were known of these nodes no longer count
 	for _, id := range nodes {
 		n := f.node(id, now)
 		f.Clock.Observe(reading + n.lead.Truncate(leadGrain))
 		if silence := now - n.heardAt; silence > window/4 { // ranges remember ids for long enough to allow for less
-			lost = max(lost, silence)
+			if anew = true; !f.leap.covers(n.heardAt, f.Clock.Now()-reading, now, window/8) {
+				lost = max(lost, silence)
+			}
 		}
 	}
-	if lost = min(lost, window); lost > 0 {
-		f.Clock.Leap(lost)
+	if by := min(lost, window); by > 0 {
+		f.Clock.Leap(by)
+		f.leap = leap{now - lost, now, f.Clock.Now() - reading}
 		for _, n := range f.nodes {
-			n.lead, n.least = n.lead+lost, n.least+lost
+			n.lead, n.least = n.lead+by, n.least+by
 		}
 	}
 	lead := f.Clock.Now() - reading
 	for _, id := range nodes {
 		n := f.nodes[id]
 		n.heardAt, n.least = now, min(n.least, lead)
-		if lost > 0 {
+		if anew {
 			n.least = lead
 		}
-		if lost > 0 || now >= n.periodEnds {
+		if anew || now >= n.periodEnds {
 			n.lead, n.least, n.periodEnds = n.least, lead, now+leadPeriod
 		}
 		f.latest = *n

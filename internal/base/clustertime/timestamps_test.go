@@ -119,6 +119,22 @@ func TestAClientThatStoodStillFindsOutThoughRebootsHaveJustLostAsMuchTime(t *tes
 	}
 }
 
+func TestAClientLeapsOnceForASilenceOfAllNodesUnlessTheirClocksDiffer(t *testing.T) {
+	const silence = window / 2
+	for behind, leaps := range map[time.Duration]time.Duration{0: 1, silence: 2} {
+		l := newLink(time.Hour, time.Hour)
+		l.follower.Hear(0, time.Hour, window, 1, 2, 3)
+		l.pass(silence)
+		before := l.follower.Clock.Now()
+		l.follower.Hear(0, before, window, 1)
+		l.follower.Hear(0, before, window, 2)
+		l.follower.Hear(0, before-behind, window, 3)
+		if leapt := l.follower.Clock.Now() - before; leapt != leaps*silence {
+			t.Errorf("after %v, with one node %v behind, it leapt by %v", silence, behind, leapt)
+		}
+	}
+}
+
 func TestAReadingFromAnotherRunTimestampsNoWrite(t *testing.T) {
 	l := newLink(time.Hour, time.Hour)
 	issuedAt := l.follower.Clock.Now()

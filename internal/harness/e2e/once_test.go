@@ -241,6 +241,11 @@ func TestGRPCCallsBehindAFullSocketAreNotAppliedAfterAPause(t *testing.T) {
 	calls.Go(func() {
 		_, _ = plain.StockAdd(bounded(t), &larchpb.StockAddRequest{Key: []byte("sku"), Delta: 5, Id: []byte("delivery")})
 	})
+	calls.Go(func() { // this one waits for its connection to be accepted
+		conn, _ := grpc.NewClient(c.Node(0).Addr, grpc.WithTransportCredentials(insecure.NewCredentials()))
+		defer conn.Close()
+		_, _ = larchpb.NewLarchClient(conn).StockAdd(bounded(t), &larchpb.StockAddRequest{Key: []byte("sku"), Delta: 7, Id: []byte("other")}, grpc.WaitForReady(true))
+	})
 	calls.Go(func() {
 		if _, err := admin.Identify(bounded(t), &adminpb.Empty{}); err == nil {
 			t.Error("an operator's call was served after the pause")

@@ -1,7 +1,7 @@
 package e2e
 
 import (
-	"errors"
+	"context"
 	"fmt"
 	"net"
 	"os"
@@ -10,9 +10,13 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/net/http2"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
 
 	"github.com/larchkv/larch/internal/harness/devcluster"
+	"github.com/larchkv/larch/internal/server/admin/adminpb"
 )
 
 func (c *cluster) restartWithWindow(n *devcluster.Node, window string) {
@@ -75,14 +79,16 @@ func TestAPauseIsJudgedByTheClustersIDWindow(t *testing.T) {
 	operator, err := net.Dial("tcp", n.Addr) // whose calls have no timestamp
 	must(t, err)
 	defer operator.Close()
-	fmt.Fprint(operator, http2.ClientPreface)
 	time.Sleep(window)
 	n.Resume()
 	must(t, conn.SetDeadline(time.Now().Add(waitLimit)))
 	expectTryAgain(t, conn)
-	must(t, operator.SetDeadline(time.Now().Add(waitLimit)))
-	if n, err := operator.Read(make([]byte, 1)); n > 0 || errors.Is(err, os.ErrDeadlineExceeded) {
-		t.Errorf("the connection to the main port was not closed unread: %v", err)
+	dial := func(context.Context, string) (net.Conn, error) { return operator, nil }
+	channel, err := grpc.NewClient(n.Addr, grpc.WithContextDialer(dial), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	must(t, err)
+	defer channel.Close()
+	if _, err := adminpb.NewAdminClient(channel).Identify(bounded(t), &adminpb.Empty{}); status.Code(err) != codes.Unavailable {
+		t.Errorf("an operator's call on a connection from before the pause ended with %v", err)
 	}
 	c.script("STOCK.GET sku -> [0 0]")
 }

@@ -29,8 +29,6 @@ const (
 	pulsesPerLimit = 8
 	// longestPulse is about how much too early input is timestamped on a node that keeps up.
 	longestPulse = 200 * time.Millisecond
-	// maxBacklog is beyond any kernel's accept queue. It ends a drain that a flood would keep going.
-	maxBacklog = 1 << 17
 	// acceptRetry is the wait after a failed accept, which usually means that file descriptors ran out.
 	acceptRetry = 50 * time.Millisecond
 )
@@ -110,8 +108,8 @@ type Listener struct {
 	heard    bool
 
 	// These belong to Accept.
-	drained    uint64        // the pauses that the accept queue has been emptied for
-	emptyAt    time.Duration // the cluster time at which it was last found empty
+	drained    atomic.Uint64 // the pauses so far, when the accept queue was last found empty
+	emptyAt    time.Duration // the cluster time then
 	emptyHeard bool          // and whether that had been heard from the others
 }
 
@@ -169,9 +167,10 @@ func (l *Listener) notice() {
 func (l *Listener) Accept() (net.Conn, error) {
 	for {
 		l.inner.SetDeadline(time.Time{})
-		l.drain()
+		pauses := l.count()
 		if now, heard := l.clusterTime(); !rawconn.Pending(l.inner) {
 			l.emptyAt, l.emptyHeard = now, heard
+			l.drained.Store(pauses)
 		}
 		c, err := l.inner.Accept()
 		l.notice()
@@ -181,8 +180,6 @@ func (l *Listener) Accept() (net.Conn, error) {
 			return nil, err
 		case err != nil:
 			time.Sleep(acceptRetry)
-		case l.pauses.Load() != l.drained:
-			c.Close()
 		default:
 			return l.adopt(c.(*net.TCPConn)), nil
 		}
@@ -190,7 +187,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 }
 
 func (l *Listener) adopt(socket *net.TCPConn) *conn {
-	c := &conn{Conn: rawconn.Wrap(socket), socket: socket, input: &Input{from: l, sent: l.emptyAt, pauses: l.drained}}
+	c := &conn{Conn: rawconn.Wrap(socket), socket: socket, input: &Input{from: l, sent: l.emptyAt, pauses: l.drained.Load()}}
 	if now, _ := l.clusterTime(); l.emptyHeard && now-l.emptyAt > leastStandstill {
 		c.input.awaitResend(now, now-l.emptyAt)
 	}
@@ -198,36 +195,6 @@ func (l *Listener) adopt(socket *net.TCPConn) *conn {
 		c.input.Follow(raw)
 	}
 	return c
-}
-
-// drain closes the connections that were awaiting accept during a pause. It
-// goes to the socket itself, since only that can say that the queue is empty.
-func (l *Listener) drain() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.drained == l.pauses.Load() {
-		return
-	}
-	raw, err := l.inner.SyscallConn()
-	if err != nil {
-		return
-	}
-	raw.Control(func(fd uintptr) {
-		for range maxBacklog {
-			waiting, _, err := syscall.Accept(int(fd))
-			switch err {
-			case nil:
-				syscall.Close(waiting)
-			case syscall.EINTR, syscall.ECONNABORTED:
-			case syscall.EAGAIN:
-				l.drained = l.pauses.Load()
-				return
-			default:
-				return // out of descriptors, most likely; Accept goes on refusing until a drain succeeds
-			}
-		}
-		l.drained = l.pauses.Load()
-	})
 }
 
 // Addr implements net.Listener.

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/larchkv/larch/internal/sys/rawconn"
 )
 
 const limit = time.Minute
@@ -43,12 +45,12 @@ func (f *fixture) dial(text string) net.Conn {
 func (f *fixture) serveOne() <-chan string {
 	first := make(chan string, 1)
 	go func() {
-		b := make([]byte, 1)
+		b, n := make([]byte, 1), 0
 		if c, err := f.Accept(); err == nil {
-			c.Read(b)
+			n, _ = c.Read(b)
 			c.Close()
 		}
-		first <- string(b)
+		first <- string(b[:n])
 	}()
 	return first
 }
@@ -100,13 +102,19 @@ func TestConnectionsAwaitingAccept(t *testing.T) {
 	f := start(t)
 	old := []net.Conn{f.dial("o"), f.dial("o"), f.dial("o")}
 	f.clock.Add(int64(limit + 1))
-	first := f.serveOne()
+	for !rawconn.Pending(f.inner) {
+		time.Sleep(time.Millisecond)
+	}
 	for _, c := range old {
+		if got := <-f.serveOne(); got != "" {
+			t.Fatalf("read %q from before the pause", got)
+		}
 		var e net.Error
 		if _, err := io.ReadAll(c); errors.As(err, &e) && e.Timeout() {
 			t.Fatal("a connection from before the pause stayed open")
 		}
 	}
+	first := f.serveOne()
 	f.awaitDrain()
 	f.dial("n")
 	if got := <-first; got != "n" {
@@ -128,9 +136,7 @@ func TestFirstCallerAfterAQuietPauseIsServed(t *testing.T) {
 }
 
 func (f *fixture) awaitDrain() {
-	for drained := false; !drained; time.Sleep(time.Millisecond) {
-		f.mu.Lock()
-		drained = f.drained == 1
-		f.mu.Unlock()
+	for f.drained.Load() != 1 {
+		time.Sleep(time.Millisecond)
 	}
 }

@@ -50,7 +50,6 @@ func (l *listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	c := &conn{Conn: raw, input: pauseguard.InputOf(raw), strangers: &l.strangers, turnstile: l.turnstile, account: l.budget.Calls.Open(allowanceBytes), calls: map[uint32]*grpcCall{}}
-	c.input.Spare()
 	c.requests, c.replies = newQuota(&l.budget.Requests), newQuota(&l.budget.Replies)
 	c.unwatch = l.stalls.Watch(raw, c.look, func() { raw.Close() })
 	return c, nil
