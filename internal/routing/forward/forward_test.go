@@ -329,3 +329,19 @@ func TestAMessageCarriesTheWishToBePassedOn(t *testing.T) {
 		t.Errorf("carried: %v; answered: %v", carried, answered)
 	}
 }
+
+// The client's node has not heard of the revocation, and the leader has.
+func TestACallThatIsPassedOnIsVouchedForByItsLeader(t *testing.T) {
+	a, b := newNode(1), newNode(2)
+	b.revoked = "stolen"
+	c := &command.Call{Forward: true, Caller: command.CallerFunc(func(*command.Call) {})}
+	c.Key, c.Commands, c.Credential = "k", []command.Command{{Op: command.Exists}}, command.Credential{Record: b.revoked, Epoch: 1}
+	a.Links.Submit([]*command.Call{c})
+	c.Leader = b.id
+	c.Finish(command.Redirect)
+	a.deliver(t, b)
+	b.deliver(t, a)
+	if len(b.hosted) > 0 || c.Status != command.Unauthenticated {
+		t.Errorf("%d calls ran, and the status is %v", len(b.hosted), c.Status)
+	}
+}

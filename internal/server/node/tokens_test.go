@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/cluster/rebalancer"
@@ -20,6 +22,7 @@ import (
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/multiraft/host"
+	"github.com/larchkv/larch/internal/network/certs"
 	"github.com/larchkv/larch/internal/network/liveness"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 	"github.com/larchkv/larch/internal/server/auth"
@@ -160,6 +163,48 @@ func TestNothingIsAnsweredOnOneNodesWordForAToken(t *testing.T) {
 		var q command.Request
 		if permit(session)(&q); q.Credential != (command.Credential{Record: auth.RecordPrefix + "ann", Epoch: 3}) {
 			t.Errorf("a command has the credential %v", q.Credential)
+		}
+	}
+}
+
+// The node's own gate, on clocks that stand still, so that it stays sure while the others hear of a revocation.
+func TestANodeThatIsSureOfATokenStillAsksASecond(t *testing.T) {
+	n := &node{runtime: sched.NewSystem(), metrics: newMetrics("")}
+	defer n.runtime.Stop()
+	authority := t.TempDir()
+	n.cfg.Certs, n.cfg.Advertise = t.TempDir(), "localhost:1"
+	if err := cmp.Or(certs.NewAuthority(authority, time.Hour), certs.IssueNode(authority, n.cfg.Certs, []string{"localhost"}, time.Hour)); err != nil {
+		t.Fatal(err)
+	}
+	c := cluster.Bootstrap(world.New(1, nil), cluster.Config{
+		Nodes: 3, Replicas: 3, Zones: 1, Host: host.DefaultTuning(1, 64<<20), Rebalancer: rebalancer.DefaultTuning(), SegmentBytes: 1 << 20,
+	})
+	defer c.Close()
+	if err := n.secure(); err != nil {
+		t.Fatal(err)
+	}
+	for _, m := range c.Machines {
+		m.Do(func(m *core.Member) { m.Directory.Inform(func(error) {}) })
+		c.Require("it is informed", time.Minute, m.Member().Directory.Informed)
+	}
+	token, record, _ := auth.Issue("ann", auth.Grant{Role: auth.Admin})
+	n.tokens.clock, n.tokens.host = func() moment { return moment{} }, c.Machines[0].Member().Host
+	n.tokens.assure(moment{})
+	n.tokens.records.Store(auth.RecordPrefix+"ann", command.Record{Epoch: 1, Value: record})
+	session, err := n.gate.Login(nil, token)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range []error{nil, auth.ErrUnsure} {
+		var verdicts []error
+		c.Machines[0].Do(func(*core.Member) { session.Vouch(func(err error) { verdicts = append(verdicts, err) }) })
+		if c.Require("there is a verdict", time.Minute, func() bool { return len(verdicts) > 0 }); verdicts[0] != want {
+			t.Errorf("the verdict is %v, not %v", verdicts[0], want)
+		}
+		for _, m := range c.Machines[1:] {
+			m.Do(func(m *core.Member) {
+				m.Directory.Apply([]command.Record{{Name: auth.RecordPrefix + "ann", Epoch: 2}}, 0)
+			})
 		}
 	}
 }
