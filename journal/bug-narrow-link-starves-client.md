@@ -7,7 +7,7 @@
 **Cause.** Only whole messages counted as progress. So the client closed a stream that was moving bytes after 4 s, sent another copy behind the first every 3 s, and dropped the first's answer if it came later than that.
 
 **Fix.** A link *crawls* while its socket moves bytes and more are waiting: unsent in the kernel, or as the rest of a message. The router does not count that time against a copy or its node, and neither the stream nor its open calls are given up meanwhile.
-A frozen node's kernel takes only bytes that need not wait, so it is found out as soon as before. All the tester's cases now finish.
+A frozen node's kernel takes only bytes that need not wait, so it is found out as soon as before. All the tester's cases now finish. At first the client then [stayed on a narrow link that it could have gone round](bug-client-stays-on-narrow-link.md).
 
 **Test.** `TestALargeValueCrossesANarrowLinkOnce`.
 

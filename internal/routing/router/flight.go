@@ -191,6 +191,9 @@ func (r *Router) dispatch(w *work, f *flight) {
 		r.awaitLeader(w, f)
 		return
 	}
+	if n.jammed(r.now(w)) {
+		n = cmp.Or(r.wayRound(w, f, to), n)
+	}
 	if r.holdBack(w, f, n) {
 		return
 	}
@@ -201,7 +204,7 @@ func (r *Router) dispatch(w *work, f *flight) {
 	commands := append(a.Commands[:0], f.call.Commands...)
 	a.Request, a.Reply = f.call.Request, command.Reply{Results: a.Results[:0]}
 	a.Commands, a.Resent, a.Deadline = commands, f.inDoubt, r.deadlineOf(w, f)
-	a.Forward = f.forward && n.id == f.hint
+	a.Forward = f.forward && n.id == f.hint || r.goesRound(n, to)
 	a.flight, a.node, a.target, a.sent, a.waitsFrom = f, n, to, r.now(w), r.now(w)
 	a.ahead, a.large = n.window.open, f.largeBytes()
 	n.window.open, n.window.largeOut = a.ahead+1, n.window.largeOut+a.large

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"slices"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
@@ -8,7 +9,7 @@ import (
 )
 
 const (
-	// One timer serves all calls. It runs at watchPeriod while any is unfinished,
+	// One timer serves all calls. It runs at watchPeriod while any is unfinished or a link is jammed,
 	// and at retryPeriod while any is pausing.
 	watchPeriod = 50 * time.Millisecond
 	retryPeriod = 10 * time.Millisecond
@@ -45,6 +46,8 @@ type node struct {
 	redirects int
 	// crawled is for how long its link had been crawling, when that was last asked.
 	crawled, lookedAt time.Duration
+	// jammedUntil is set once a copy has waited cutOffAfter on its crawling link, and kept ahead for as long as that crawls.
+	jammedUntil time.Duration
 
 	window window
 }
@@ -65,9 +68,13 @@ func (n *node) cutOff(now time.Duration) bool {
 	return n.avoided && n.owes && now-n.askedAt >= cutOffAfter
 }
 
+// jammed reports whether new copies should go round the node's link.
+func (n *node) jammed(now time.Duration) bool { return now < n.jammedUntil }
+
 type nodes struct {
-	all  []keyspace.NodeID
-	byID map[keyspace.NodeID]*node
+	all    []keyspace.NodeID
+	byID   map[keyspace.NodeID]*node
+	jammed []*node // at the last tick
 }
 
 func (ns *nodes) get(id keyspace.NodeID) *node {
@@ -114,6 +121,31 @@ func (r *Router) anyNode(w *work) *node {
 	return nil
 }
 
+// wayRound returns a node that could pass f on and is not jammed, or nil. Each try begins with another.
+func (r *Router) wayRound(w *work, f *flight, to *target) *node {
+	if to == nil {
+		return nil
+	}
+	ids := r.nodes.all
+	if len(to.Members) > 1 {
+		ids = nil
+		for _, m := range to.Members {
+			ids = append(ids, m.Node)
+		}
+	}
+	for i := range ids {
+		if n := r.usable(w, ids[(f.tries+i)%len(ids)]); n != nil && !n.jammed(r.now(w)) {
+			return n
+		}
+	}
+	return nil
+}
+
+// goesRound reports whether a copy for n should be passed on if n does not lead, because the link to another member is jammed.
+func (r *Router) goesRound(n *node, to *target) bool {
+	return to != nil && slices.ContainsFunc(r.nodes.jammed, func(j *node) bool { return j != n && to.has(j.id) })
+}
+
 // tickBy makes sure of a tick no later than at.
 func (r *Router) tickBy(w *work, at time.Duration) {
 	if r.ticking && r.tickAt <= at {
@@ -133,6 +165,12 @@ func (r *Router) tick(at time.Duration) {
 	now := r.now(w)
 	// If this process was the one that stood still, the silence is not the nodes' fault.
 	stoodStill := now-at > answerLimit/2
+	r.nodes.jammed = slices.DeleteFunc(r.nodes.jammed, func(n *node) bool {
+		if r.crawled(n, now) > 0 {
+			n.jammedUntil = now + crawlGrace
+		}
+		return !n.jammed(now)
+	})
 	// Backwards, because a flight that completes is replaced by the last one.
 	for i := len(r.flights) - 1; i >= 0; i-- {
 		switch f := r.flights[i]; {
@@ -146,7 +184,7 @@ func (r *Router) tick(at time.Duration) {
 			r.tickBy(w, now+retryPeriod)
 		}
 	}
-	if len(r.flights) > 0 {
+	if len(r.flights) > 0 || len(r.nodes.jammed) > 0 {
 		r.tickBy(w, now+watchPeriod)
 	}
 }
@@ -157,6 +195,9 @@ func (r *Router) watch(w *work, f *flight, excused bool) {
 	n := a.node
 	if crawled := r.crawled(n, now); crawled > 0 { // the copy or its answer may be on the way, and another would only queue behind it
 		a.waitsFrom, excused = min(a.waitsFrom+2*crawled, now+crawlGrace), true
+		if now-a.sent >= cutOffAfter && !n.jammed(now) {
+			n.jammedUntil, r.nodes.jammed = now+crawlGrace, append(r.nodes.jammed, n)
+		}
 	}
 	if excused {
 		n.heard = now
@@ -168,7 +209,7 @@ func (r *Router) watch(w *work, f *flight, excused bool) {
 	if now-max(since, n.heard) >= answerLimit {
 		n.avoided = true
 	}
-	if a.overdue(now, f.patience) {
+	if a.overdue(now, f.patience) || n.jammed(now) && a.cheap() && r.wayRound(w, f, a.target) != nil {
 		if a.target != nil {
 			a.target.passOver(n.id)
 		}
@@ -189,13 +230,18 @@ func (r *Router) crawled(n *node, now time.Duration) time.Duration {
 	return n.crawled
 }
 
+// cheap reports whether a is only held up by what jams its link, and so costs little to repeat. A read's answer may be large.
+func (a *attempt) cheap() bool { return a.large == 0 && (a.Writes() || a.node.window.largeOut > 0) }
+
 // overdue reports whether another copy would stand a better chance than a.
 func (a *attempt) overdue(now, patience time.Duration) bool {
 	n, to, waited := a.node, a.target, now-a.waitsFrom
 	// A link that refuses new calls may still answer old ones, so avoidance alone is not enough.
 	silent := n.avoided && now-n.heard >= answerLimit
+	// If the way round crawls too, the narrow part is one that the links share, and more copies would only fill it.
+	shared := a.Forward && now < a.waitsFrom
 	switch {
-	case to != nil && to.served != n.id && to.servedAt > a.sent: // another node has served a later call
+	case to != nil && to.served != n.id && to.servedAt > a.sent && !shared: // another node has served a later call
 		return silent || now-a.sent >= answerLimit/2
 	case waited < patience:
 		return false

@@ -103,3 +103,79 @@ func TestALateAnswerThatLeftNoTraceIsNotTaken(t *testing.T) {
 	w.pass(time.Second)
 	o.want(t, command.Done)
 }
+
+// Crawls implements router.Narrow.
+func (w *world) Crawls(node keyspace.NodeID) bool { return slices.Contains(w.narrow, node) }
+
+// narrowTo is a world in which n1 leads, and nothing gets to the end of the links to some nodes, though their bytes move.
+func narrowTo(nodes ...keyspace.NodeID) (w *world) {
+	w = newWorld(router.Config{Timeout: time.Minute}, func(n keyspace.NodeID, c *command.Call) {
+		switch {
+		case w.Crawls(n):
+		case c.Forward:
+			done(c)
+		default:
+			led(1, n, c)
+		}
+	})
+	w.narrow = nodes
+	return w
+}
+
+func (w *world) submitLarge() *outcome {
+	o := w.call("a", command.Set)
+	o.Commands[0].Value = strings.Repeat("v", 100<<10)
+	w.Submit([]*command.Call{&o.Call})
+	return o
+}
+
+func TestALeaderBehindANarrowLinkIsReachedThroughAnotherNode(t *testing.T) {
+	for _, members := range [][]keyspace.NodeID{{1, 2, 3}, {1}} {
+		for _, op := range []command.Op{command.Incr, command.Get} {
+			w := narrowTo(1)
+			w.Learn(span(2, 2, "", "", members...))
+			large := w.submitLarge()
+			w.pass(100 * time.Millisecond)
+			behind := w.submit("a", op)
+			w.pass(2 * time.Second)
+			behind.want(t, command.Done)
+			large.want(t, command.Done)
+
+			w.pass(time.Second)
+			w.copies = nil
+			if w.submitLarge().want(t, command.Done); len(w.copies) != 1 {
+				t.Errorf("a later value was sent %d times", len(w.copies))
+			}
+
+			w.narrow = nil
+			w.pass(3 * time.Second)
+			w.submit("a", op)
+			w.copies = nil
+			w.submit("a", op).want(t, command.Done)
+			w.wantPath(t, 1)
+		}
+	}
+}
+
+// The narrow part is one that all links share, so a small call overtakes a value on whichever link it takes.
+func TestAValueGoesRoundANarrowLinkOnlyOnce(t *testing.T) {
+	w := narrowTo()
+	w.serve = func(n keyspace.NodeID, c *command.Call) {
+		if c.Commands[0].Op == command.Set {
+			w.narrow = append(w.narrow, n)
+		} else if !w.Crawls(n) {
+			done(c)
+		}
+	}
+	w.submitLarge()
+	if w.pass(10 * time.Second); len(w.narrow) != 1 {
+		t.Errorf("alone, it was sent to %v", w.narrow)
+	}
+	for range 200 {
+		w.submit("a", command.Incr)
+		w.pass(100 * time.Millisecond)
+	}
+	if len(w.narrow) > 2 {
+		t.Errorf("it was sent to %v", w.narrow)
+	}
+}

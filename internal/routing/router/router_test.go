@@ -27,6 +27,7 @@ type world struct {
 
 	serve  func(keyspace.NodeID, *command.Call) // may leave the call unanswered
 	copies []sent
+	narrow []keyspace.NodeID // whose links crawl
 }
 
 type timer struct {
