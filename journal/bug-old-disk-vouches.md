@@ -13,4 +13,4 @@ for as long as it was watched, and with one replica took its writes too.
 
 **Cost.** One more small file in a folder of disk format 7. If a machine reboots while the directory has no majority, then until it has, commands with tokens are refused for the ranges that it leads, or in which it is the only other voter in reach.
 
-**Not covered.** A node whose disk could save nothing for all the seconds that `revoke` waited, and that then restarts without the directory, has forgotten the revocation too. That was not staged.
+**Afterwards.** A node whose disk was full [could forget a revocation too](bug-full-disk-forgets-revocation.md).

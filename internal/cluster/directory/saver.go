@@ -33,6 +33,13 @@ type saver struct {
 	pool                    sched.Pool
 	essentialsDue, wholeDue atomic.Bool
 	wholeRecords            atomic.Int64
+	essentials              atomic.Pointer[[]command.Record] // as they are on disk
+}
+
+// Saved reports whether a restart would bring back all of Records(prefix) as they are.
+func (d *Directory) Saved(prefix string) bool {
+	saved := slices.DeleteFunc(slices.Clone(*d.saver.essentials.Load()), func(rec command.Record) bool { return !strings.HasPrefix(rec.Name, prefix) })
+	return slices.EqualFunc(saved, d.Records(prefix), func(a, b command.Record) bool { return a.Name == b.Name && a.Epoch == b.Epoch })
 }
 
 // SavedNodes returns a folder's cluster and the nodes that it last knew of, without opening its store.
@@ -72,6 +79,8 @@ func (s *saver) load() error {
 			s.d.Apply(saved.records, saved.version)
 		}
 	}
+	records := s.d.Records("")
+	s.essentials.Store(&records)
 	saved, err := readFile(s.d.cfg.Files, informedFile)
 	s.d.informed.Store(saved.cluster == s.d.cfg.Cluster && saved.version == uint64(s.d.cfg.Self.Store.Incarnation))
 	return err
@@ -103,7 +112,12 @@ func (s *saver) schedule(due *atomic.Bool, delay time.Duration, save func() erro
 }
 
 func (s *saver) saveEssentials() error {
-	return s.d.cfg.Files.WriteFile(essentialsFile, encodeFile(s.d.cfg.Cluster, 0, s.d.Records("")))
+	records := s.d.Records("")
+	err := s.d.cfg.Files.WriteFile(essentialsFile, encodeFile(s.d.cfg.Cluster, 0, records))
+	if err == nil {
+		s.essentials.Store(&records)
+	}
+	return err
 }
 
 func (s *saver) saveInformed() error {

@@ -110,7 +110,7 @@ func (n *node) grpcGuard() ([]grpc.ServerOption, func(context.Context) (clientap
 		return clientapi.ServerOptions(nil), nil
 	}
 	// A tap sees a call's headers before anything is spent on its body; an interceptor does not.
-	return append(clientapi.ServerOptions(n.admitCall), clientapi.Creds(n.apiTLS), grpc.UnaryInterceptor(judgeAgain)), func(ctx context.Context) (clientapi.Permit, error) {
+	return append(clientapi.ServerOptions(n.admitCall), clientapi.Creds(n.apiTLS), grpc.UnaryInterceptor(n.judgeAgain)), func(ctx context.Context) (clientapi.Permit, error) {
 		return permit(auth.SessionOf(ctx)), nil
 	}
 }
@@ -153,7 +153,7 @@ func (n *node) admitCall(ctx context.Context, call *tap.Info) (context.Context, 
 		return ctx, status.Error(codes.Aborted, "TRYAGAIN "+core.ErrNotMember.Error())
 	}
 	if err != nil {
-		return ctx, refuseCaller(err)
+		return ctx, n.refuseCaller(call.FullMethodName, err)
 	}
 	if err := grant.Require(roleFor(call.FullMethodName)); err != nil {
 		return ctx, status.Error(codes.PermissionDenied, "NOPERM "+err.Error())
@@ -162,19 +162,23 @@ func (n *node) admitCall(ctx context.Context, call *tap.Info) (context.Context, 
 }
 
 // judgeAgain precedes a call's handler, since its body may come long after its headers. A command is vouched for on its way to its range.
-func judgeAgain(ctx context.Context, request any, call *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+func (s *security) judgeAgain(ctx context.Context, request any, call *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 	session := auth.SessionOf(ctx)
 	_, err := session.Grant()
 	if err == nil && (roleFor(call.FullMethod) != auth.Read || call.FullMethod == larchpb.Larch_Topology_FullMethodName) {
 		err = session.AwaitVouch(ctx)
 	}
 	if err != nil {
-		return nil, refuseCaller(err)
+		return nil, s.refuseCaller(call.FullMethod, err)
 	}
 	return handler(ctx, request)
 }
 
-func refuseCaller(err error) error {
+// refuseCaller is like tokens.report for ListTokens, whose refusal confirms a revocation to a caller that has revoked its own token.
+func (s *security) refuseCaller(method string, err error) error {
+	if method == adminpb.Admin_ListTokens_FullMethodName && !errors.Is(err, auth.ErrNoToken) && !(s.tokens.sure() && s.tokens.saved()) {
+		err = auth.ErrUnsure
+	}
 	if errors.Is(err, auth.ErrUnsure) {
 		return status.Error(codes.Aborted, "TRYAGAIN "+err.Error())
 	}

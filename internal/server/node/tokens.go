@@ -35,6 +35,7 @@ const (
 type tokens struct {
 	clock   func() moment // is set before the node is first assured
 	host    *host.Host    // likewise
+	saved   func() bool   // likewise
 	records sync.Map
 	assured atomic.Pointer[moment] // the latest such moment; nil before the first
 
@@ -76,7 +77,7 @@ func (t *tokens) assuredWithin(d time.Duration) bool {
 
 func (t *tokens) vouch(token command.Credential, done func(bool)) { t.host.Vouch(token, done) }
 
-// report is for admin.Node.
+// report is for admin.Node. Its version confirms revocations, so there is none while a restart would forget one.
 func (t *tokens) report(cache *directory.Cache) (version uint64, heard map[uint32]uint64, _ error) {
 	if t == nil {
 		return cache.Version(), nil, nil
@@ -87,6 +88,9 @@ func (t *tokens) report(cache *directory.Cache) (version uint64, heard map[uint3
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.mirrorAll(cache)
+	if !t.saved() {
+		return 0, maps.Clone(t.heard), nil
+	}
 	return t.version, maps.Clone(t.heard), nil
 }
 
@@ -94,7 +98,7 @@ func (t *tokens) report(cache *directory.Cache) (version uint64, heard map[uint3
 func (t *tokens) follow(rt sched.Runtime, m *core.Member) {
 	cache := m.Directory.Cache
 	t.clock = func() moment { return moment{rt.Now(), time.Duration(time.Now().UnixNano())} }
-	t.host = m.Host
+	t.host, t.saved = m.Host, func() bool { return m.Directory.Saved(auth.RecordPrefix) }
 	m.Directory.OnChange(func(records []command.Record) {
 		t.mu.Lock()
 		defer t.mu.Unlock()

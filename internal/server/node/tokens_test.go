@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -145,7 +147,7 @@ func TestNothingIsAnsweredOnOneNodesWordForAToken(t *testing.T) {
 		session, _ := s.gate.Login(nil, token)
 		answered := map[string]bool{}
 		for _, method := range []string{larchpb.Larch_Topology_FullMethodName, adminpb.Admin_Summarize_FullMethodName} {
-			_, err := judgeAgain(auth.WithSession(t.Context(), session), nil, &grpc.UnaryServerInfo{FullMethod: method}, func(context.Context, any) (any, error) { return nil, nil })
+			_, err := s.judgeAgain(auth.WithSession(t.Context(), session), nil, &grpc.UnaryServerInfo{FullMethod: method}, func(context.Context, any) (any, error) { return nil, nil })
 			answered[method] = err == nil
 		}
 		_, err := s.streamGuard()(nil, token)
@@ -206,6 +208,38 @@ func TestANodeThatIsSureOfATokenStillAsksASecond(t *testing.T) {
 				m.Directory.Apply([]command.Record{{Name: auth.RecordPrefix + "ann", Epoch: 2}}, 0)
 			})
 		}
+	}
+}
+
+func TestARevocationIsConfirmedOnlyOnceItIsSaved(t *testing.T) {
+	c := cluster.Bootstrap(world.New(1, nil), cluster.Config{
+		Nodes: 3, Replicas: 3, Zones: 1, Host: host.DefaultTuning(1, 64<<20), Rebalancer: rebalancer.DefaultTuning(), SegmentBytes: 1 << 20,
+	})
+	defer c.Close()
+	m, s := c.Machines[0], &security{tokens: newTokens()}
+	m.Do(func(member *core.Member) { s.tokens.follow(m.Process(), member) })
+	c.Require("it is sure", time.Minute, s.tokens.sure)
+	confirms := func() (toAnother, toItsHolder bool) {
+		version, _, _ := s.tokens.report(m.Member().Directory.Cache)
+		return version != 0, status.Code(s.refuseCaller(adminpb.Admin_ListTokens_FullMethodName, auth.ErrBadToken)) == codes.Unauthenticated
+	}
+	m.Do(func(m *core.Member) {
+		m.Directory.Apply([]command.Record{{Name: auth.RecordPrefix + "ann", Epoch: 2}}, 0)
+	})
+	knows := func() bool { return m.Member().Directory.Record(auth.RecordPrefix+"ann").Epoch == 2 }
+	c.Require("it has the news", time.Minute, knows)
+	if toAnother, toItsHolder := confirms(); toAnother || toItsHolder {
+		t.Errorf("before it is saved, it is confirmed to another: %v; to the token's holder: %v", toAnother, toItsHolder)
+	}
+	c.Require("it is confirmed", time.Minute, func() bool {
+		toAnother, toItsHolder := confirms()
+		return toAnother && toItsHolder
+	})
+	m.Kill()
+	m.Start()
+	c.Require("it has started", time.Minute, func() bool { return m.Member() != nil })
+	if !knows() {
+		t.Error("a restart has forgotten it")
 	}
 }
 
