@@ -21,4 +21,5 @@ A node that hears nobody refuses tokens at once, and not after five seconds.
 
 **Thought through, and dropped.** Having followers refuse the append. The entry is by then in the leader's log, and if that is the only log that can win an election, it must be committed in the end.
 
-**What is left.** On a connection that was already open, the sleeper still answers `PING`, `INFO` and the like, and redirects.
+**What is left.** Until it hears the news, and for five seconds at most, the sleeper still gives answers that hold no data. On a connection that was already open those are `PING`, `INFO` and the like, redirects and refusals;
+on a new one, gRPC's reflection. Two ways in which the second node could have forgotten the revocation were mended later: [an old disk](bug-old-disk-vouches.md) and [a full one](bug-full-disk-forgets-revocation.md).
