@@ -8,7 +8,7 @@
 
 **Fix.** That doubt now lasts until the first command on a key, or the first gRPC call. A connection that has awaited accept for over a second has it too (`pauseguard/input.go`).
 
-**Test.** `TestACommandThatAwaitedALateHandshakeIsAsOldAsThat`. `TestWhatComesFirstAfterAStandstillMayHaveBeenSentDuringIt` now says which of its bytes are a command.
+**Test.** `TestACommandThatAwaitedALateHandshakeIsAsOldAsThat`, `TestOnlyTheFirstCommandsAfterAStandstillAreAsOldAsThat`. `TestWhatComesFirstAfterAStandstillMayHaveBeenSentDuringIt` now says which of its bytes are a command.
 `TestConnectionsAwaitingAccept` and `TestAPauseIsJudgedByTheClustersIDWindow` required such connections to be closed unread; they now require that nothing is read, and that no operator's call is served.
 
 **Cost.** After a pause of a whole window, a connection that was made meanwhile has its first writes refused with `TRYAGAIN`, if they come within two minutes.

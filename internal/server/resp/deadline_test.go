@@ -459,3 +459,30 @@ func TestHowABacklogIsDated(t *testing.T) {
 		}
 	}
 }
+
+// After a standstill, input is in doubt for two minutes, unless a command on a key ends that.
+func TestOnlyTheFirstCommandsAfterAStandstillAreAsOldAsThat(t *testing.T) {
+	t.Parallel()
+	f, issuedAt := new(fake), make(chan time.Duration, 1)
+	f.divert = func(c *command.Call) bool {
+		issuedAt <- c.IssuedAt
+		return false
+	}
+	s := serve(t, f, Config{})
+	c := s.dial(t)
+	write := func() time.Duration {
+		c.send("SET k v")
+		c.expect("OK")
+		return <-issuedAt
+	}
+	await := func(what string, least time.Duration) {
+		for began := time.Now(); write() < least; time.Sleep(20 * time.Millisecond) {
+			if time.Since(began) > time.Minute {
+				t.Fatalf("a minute after %s, writes are still as old as that", what)
+			}
+		}
+	}
+	await("the start", s.now()) // so the guard has looked at the socket
+	s.guard.SetClock(func() (time.Duration, bool) { return s.now() + time.Hour, true })
+	await("a standstill", time.Hour)
+}
