@@ -11,6 +11,6 @@ for as long as it was watched, and with one replica took its writes too.
 
 **Test.** `TestANodeThatMayHaveAnOldDiskVouchesForNoToken`.
 
-**Cost.** One more small file in a folder of disk format 7. If a machine reboots while the directory has no majority, then until it has, commands with tokens are refused for the ranges that it leads, or in which it is the only other voter in reach.
+**Cost.** One more small file in a folder of disk format 7. If a machine reboots while the directory has no majority, then until it has, commands with tokens are refused for the ranges in which it is the only other voter in reach, and at first also for [those that it led](bug-uninformed-leader-blocks-range.md).
 
 **Afterwards.** A node whose disk was full [could forget a revocation too](bug-full-disk-forgets-revocation.md).

@@ -18,6 +18,8 @@ type State struct {
 	Starved bool
 	// DeadLink means that some neighbour answers it only through another. Raft's messages take that detour only after some seconds.
 	DeadLink bool
+	// Uninformed means that it can vouch for no token yet, so that a range which it led would refuse them.
+	Uninformed bool
 }
 
 // Slowness is why a node is slow. Its value is its name in metrics and logs, and is empty for a node that is not.
@@ -37,7 +39,7 @@ func (s State) Unfit() bool { return s.Leaving || s.Stalled }
 func (s State) Ailing() bool { return s.Unfit() || s.Full || s.Hampered() }
 
 // Hampered reports whether the node would lead worse than others, though it can store as well.
-func (s State) Hampered() bool { return s.DeadLink || s.Slow != "" }
+func (s State) Hampered() bool { return s.Uninformed || s.DeadLink || s.Slow != "" }
 
 // Shortage ranks nodes by their lack of free disk space. It is zero for one that has plenty.
 func (s State) Shortage() int {
@@ -53,13 +55,14 @@ func (s State) Shortage() int {
 // Append encodes s.
 func (s State) Append(b []byte) []byte {
 	b = wire.Bool(wire.Bool(wire.Bool(b, s.Leaving), s.Stalled), s.Full)
-	return wire.Bool(wire.Bool(wire.Bytes(wire.Bool(b, s.ReserveExhausted), s.Slow), s.Starved), s.DeadLink)
+	b = wire.Bool(wire.Bytes(wire.Bool(b, s.ReserveExhausted), s.Slow), s.Starved)
+	return wire.Bool(wire.Bool(b, s.DeadLink), s.Uninformed)
 }
 
 // Read decodes a State, which shares no memory with the input.
 func Read(r *wire.Reader) State {
 	return State{
 		Leaving: r.Bool(), Stalled: r.Bool(), Full: r.Bool(), ReserveExhausted: r.Bool(),
-		Slow: Slowness(r.Bytes()), Starved: r.Bool(), DeadLink: r.Bool(),
+		Slow: Slowness(r.Bytes()), Starved: r.Bool(), DeadLink: r.Bool(), Uninformed: r.Bool(),
 	}
 }

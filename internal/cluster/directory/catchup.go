@@ -28,6 +28,7 @@ func (d *Directory) CatchUp(done func(error)) {
 
 // Inform is a CatchUp that, if it succeeds, makes the node Informed.
 func (d *Directory) Inform(done func(error)) {
+	d.informing.Store(true)
 	d.CatchUp(func(err error) {
 		if err == nil && !d.informed.Swap(true) {
 			d.saver.schedule(new(atomic.Bool), 0, d.saver.saveInformed)
@@ -39,6 +40,9 @@ func (d *Directory) Inform(done func(error)) {
 // Informed reports whether the node has caught up in its present incarnation. Until then its folder
 // may be an old copy, and the cache may lack what the node has once confirmed, such as a revocation.
 func (d *Directory) Informed() bool { return d.informed.Load() }
+
+// Uninformed reports whether the node needs to be Informed, as one with tokens does, and is not.
+func (d *Directory) Uninformed() bool { return d.informing.Load() && !d.Informed() }
 
 func (d *Directory) awaitVersion(version uint64, deadline time.Duration, done func(error)) {
 	switch {

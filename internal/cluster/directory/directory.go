@@ -65,8 +65,9 @@ type Directory struct {
 	addresses   addresses
 	inquiry     inquiry
 	informed    atomic.Bool
-	apart       sync.Map // nodes; see ranApart
-	replaceable sync.Map // by an empty folder's disk id, until when it may succeed its node without further reads
+	informing   atomic.Bool // Inform has been called
+	apart       sync.Map    // nodes; see ranApart
+	replaceable sync.Map    // by an empty folder's disk id, until when it may succeed its node without further reads
 
 	plan *BootstrapPlan // if the node was named to init
 	// unpublished is the plan's records, until the directory is known to have them.

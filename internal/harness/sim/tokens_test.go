@@ -122,3 +122,23 @@ func TestANodeThatMayHaveAnOldDiskVouchesForNoToken(t *testing.T) {
 		t.Error("it does not vouch once it has caught up")
 	}
 }
+
+// The node asks the directory just once, in vain, which stands for a directory that stays down.
+func TestANodeThatCannotVouchHandsOnItsLeaderships(t *testing.T) {
+	t.Parallel()
+	w := newTestCluster(t, 1)
+	uninformed, id, failed := w.Machines[0], w.RangeOf("0").ID, false
+	w.inform(w.Machines[1:]...)
+	mend := w.Isolate(uninformed)
+	w.Run(5 * time.Second)
+	uninformed.Do(func(m *core.Member) { m.Directory.Inform(func(err error) { failed = err != nil }) })
+	w.Require("it has failed to catch up", time.Minute, func() bool { return failed })
+	mend()
+	w.Run(10 * time.Second)
+	leader, before := w.Leader(id)
+	leader.Do(func(m *core.Member) { m.Host.Transfer(id, uninformed.ID) })
+	w.Run(2 * time.Second)
+	if leader, after := w.Leader(id); leader == nil || leader == uninformed || after.Term != before.Term+2 {
+		t.Errorf("it was given the range in term %d, and in term %d the leader is %v", before.Term+1, after.Term, leader)
+	}
+}

@@ -27,7 +27,7 @@ const (
 func (h *Host) Health() health.State {
 	s := h.cfg.Liveness.Health()
 	s.Leaving, s.Stalled, s.Full, s.ReserveExhausted = h.health.leaving.Load(), h.health.stalled.Load(), h.disk.isFull(), h.disk.get().ReserveExhausted()
-	s.DeadLink = h.health.deadLink.Load()
+	s.DeadLink, s.Uninformed = h.health.deadLink.Load(), h.cfg.Uninformed()
 	return s
 }
 

@@ -43,6 +43,8 @@ type Config struct {
 	CPUTime func() time.Duration
 	// HasDeadLink reports whether some neighbour answers only through another. It must not block.
 	HasDeadLink func() bool
+	// Uninformed is for health.State. It must be cheap.
+	Uninformed func() bool
 	// StoreOf returns a node's store as the directory has it. It must not block.
 	StoreOf func(keyspace.NodeID) keyspace.StoreID
 	// Spared reports whether this node is to be given no new replica. It must not block.

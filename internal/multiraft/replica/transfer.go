@@ -57,8 +57,8 @@ func (l *leadership) beginTransfer(f *follower) {
 	}
 }
 
-// seekTransferee picks a follower that had better lead, if this node is unfit, short of disk space, at one end of a dead link, or slow.
-// The order differs from range to range. Space comes before links, and links before speed, and no node transfers to its like,
+// seekTransferee picks a follower that had better lead, if this node is unfit, short of disk space, uninformed, at one end of a dead link, or slow.
+// The order differs from range to range. Those reasons count in that order, and no node transfers to its like,
 // so leaderships cannot go round.
 func (l *leadership) seekTransferee() {
 	r, own := l.r, l.r.host.Health()
@@ -68,7 +68,7 @@ func (l *leadership) seekTransferee() {
 	for i := range l.followers {
 		f := &l.followers[(i+int(r.desc.ID%8))%len(l.followers)]
 		n := r.host.Neighbour(f.Node)
-		better := own.Unfit() || l.compareDisk(f) > 0 || own.DeadLink && !n.DeadLink || own.Slow != "" && !n.Hampered()
+		better := own.Unfit() || l.compareDisk(f) > 0 || !n.Uninformed && (own.Uninformed || own.DeadLink && !n.DeadLink) || own.Slow != "" && !n.Hampered()
 		if better && l.eligible(f) {
 			l.beginTransfer(f)
 			return
