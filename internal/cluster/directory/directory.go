@@ -66,7 +66,6 @@ type Directory struct {
 	inquiry     inquiry
 	informed    atomic.Bool
 	informing   atomic.Bool // Inform has been called
-	apart       sync.Map    // nodes; see ranApart
 	replaceable sync.Map    // by an empty folder's disk id, until when it may succeed its node without further reads
 
 	plan *BootstrapPlan // if the node was named to init

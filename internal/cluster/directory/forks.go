@@ -29,16 +29,14 @@ var ErrOutrun = errors.New("larch recover was run on this data folder, which is 
 type Past struct {
 	Reformed *keyspace.Descriptor // of one of its replicas in the latest generation, if that is not the first
 	History  fence.History
-	Listener keyspace.Incarnation // of the node that it dials, as the folder had it when it was opened
 }
 
-// Encode encodes p.
+// Encode returns nothing unless there has been a reform, since the rest then does not matter.
 func (p Past) Encode() []byte {
-	b := wire.Bool(wire.Uint(p.History.Append(nil), p.Listener), p.Reformed != nil)
-	if p.Reformed != nil {
-		b = p.Reformed.Append(b)
+	if p.Reformed == nil {
+		return nil
 	}
-	return b
+	return p.History.Append(p.Reformed.Append(nil))
 }
 
 // DecodePast undoes Encode.
@@ -47,10 +45,7 @@ func DecodePast(b []byte) (Past, error) {
 		return Past{}, nil
 	}
 	r := wire.Read(b)
-	p := Past{History: fence.ReadHistory(&r), Listener: keyspace.Incarnation(r.Uint())}
-	if r.Bool() {
-		p.Reformed = keyspace.ReadDescriptor(&r)
-	}
+	p := Past{keyspace.ReadDescriptor(&r), fence.ReadHistory(&r)}
 	if r.Err() != nil {
 		return Past{}, r.Err()
 	}
@@ -62,22 +57,7 @@ func (d *Directory) Dialled(node keyspace.NodeID, p Past) error {
 	if _, known := d.Fleet().Node(node); !known {
 		d.noteStranger()
 	}
-	if d.ranApart(node, p) {
-		return ErrForked
-	}
 	return d.vetPast(node, p)
-}
-
-// ranApart finds a copy that has taken its original's address: we have run with another folder of its node, and it with another of ours.
-// It may then learn our true incarnation and no longer show that, so we remember until the node has a folder that is not an old one.
-func (d *Directory) ranApart(node keyspace.NodeID, p Past) bool {
-	if !p.History.Lacks(d.cfg.Liveness.Seen(node)) {
-		d.apart.Delete(node)
-	} else if d.cfg.Past().History.Lacks(fence.Position{Incarnation: p.Listener}) {
-		d.apart.Store(node, true)
-	}
-	_, apart := d.apart.Load(node)
-	return apart
 }
 
 // vetPast refuses a node that brings a reform which we have not heard of, made on a folder that lacks something which we have seen that node do.
@@ -115,10 +95,6 @@ func outrunTrace(node keyspace.NodeID, p Past) string {
 // A trace alone proves nothing while we have no majority, since it is we who may have been away. We then believe it, as we must to find the others again.
 // Nor does a majority prove anything if it may be one that larch recover has given up.
 func (d *Directory) vet(p Profile, asker keyspace.NodeID, done func(error)) {
-	if d.ranApart(p.Node, p.Past) {
-		done(ErrForked)
-		return
-	}
 	var current atomic.Bool
 	if d.traceOf(p) != "" {
 		d.CatchUp(func(err error) {

@@ -74,7 +74,7 @@ type Registry interface {
 	// Address returns where a node listens, or "" if that is not known.
 	Address(keyspace.NodeID) string
 	// Past returns what this node says of its folder whenever it connects.
-	Past(to keyspace.NodeID) []byte
+	Past() []byte
 	// VetPast says why a node that connects with that past must not be heard, if it must not. It is asked even of one that is not known.
 	VetPast(from keyspace.NodeID, past []byte) error
 }

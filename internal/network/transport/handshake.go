@@ -102,7 +102,7 @@ func (n *Network) greet(conn net.Conn, to keyspace.NodeID, address string) (net.
 	defer conn.SetDeadline(time.Time{})
 	h := hello{format: format, cluster: n.cfg.Cluster, from: n.cfg.Node, to: to, address: n.cfg.Advertise}
 	if n.cfg.Past != nil {
-		h.past = string(n.cfg.Past(to))
+		h.past = string(n.cfg.Past())
 	}
 	if n.cfg.TLS == nil {
 		return conn, offer(conn, magic, h)

@@ -297,7 +297,7 @@ func (n *Network) ping(r *route) {
 	if !due {
 		return
 	}
-	greeting := wire.Bytes(wire.Bytes(wire.Fixed(nil, n.neighbours.Boot()), n.cfg.Addr), n.cfg.Registry.Past(r.node))
+	greeting := wire.Bytes(wire.Bytes(wire.Fixed(nil, n.neighbours.Boot()), n.cfg.Addr), n.cfg.Registry.Past())
 	n.send(r.node, 0, ping, greeting)
 	if detour == 0 {
 		detour = n.anyNeighbour(r.node)

@@ -52,7 +52,6 @@ type Member struct {
 	rt         sched.Runtime
 	started    time.Duration
 	history    fence.History
-	opened     fence.Incarnations // that the folder had then
 	fence      *fence.Fence
 	rebalancer *rebalancer.Rebalancer
 
@@ -62,7 +61,7 @@ type Member struct {
 
 func assemble(cfg Config, s *datadir.Store) (*Member, error) {
 	rt := cfg.Runtime
-	m := &Member{Identity: s.Identity(), Clock: clustertime.NewClock(rt), rt: rt, history: s.History(), opened: s.Incarnations()}
+	m := &Member{Identity: s.Identity(), Clock: clustertime.NewClock(rt), rt: rt, history: s.History()}
 	m.Clock.Observe(s.ClusterTime())
 	m.Workers, m.Rounds = rt.MainPool("step", max(2, cfg.Host.Cores)), pace.NewNode(rt, m.Clock, cfg.Host.BusyRate)
 	m.Relay = relay.New(relay.Config{Self: m.Node, Runtime: rt, Network: cfg.Connect(m.Identity, registry{m}), Mux: cfg.Mux, Addr: cfg.Addr, Registry: registry{m}})
@@ -164,11 +163,7 @@ type registry struct{ *Member }
 
 func (r registry) Address(id keyspace.NodeID) string { return r.address(id) }
 
-func (r registry) Past(to keyspace.NodeID) []byte {
-	p := r.past()
-	p.Listener = r.opened[to]
-	return p.Encode()
-}
+func (r registry) Past() []byte { return r.past().Encode() }
 
 func (r registry) VetPast(from keyspace.NodeID, past []byte) error {
 	p, err := directory.DecodePast(past)

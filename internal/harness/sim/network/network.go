@@ -210,7 +210,7 @@ func (p *Port) Send(to keyspace.NodeID, topic peer.Topic, message []byte) bool {
 
 // hears stands for the handshake.
 func (p *Port) hears(from *Port) bool {
-	if p.vetted[from.node] != from && p.Nodes != nil && p.Nodes.VetPast(from.node, from.Nodes.Past(p.node)) != nil || p.AddrOf(from.node) != from.Addr {
+	if p.vetted[from.node] != from && p.Nodes != nil && p.Nodes.VetPast(from.node, from.Nodes.Past()) != nil || p.AddrOf(from.node) != from.Addr {
 		return false
 	}
 	p.vetted[from.node] = from
