@@ -18,9 +18,10 @@ They cost about 3% of a node's CPU. The two builds took turns three times on an 
 
 The README's [known issues](../README.md#known-issues) say what to do about these.
 
+- [Folders from a cluster of copies are heard at their originals' addresses](bug-copies-come-home.md)
 - [In a large cluster, a suspension of distant nodes can hide another](bug-distant-nodes-sleep-in-turn.md)
 - [A drain does not end while every disk takes over a second to sync](bug-drain-on-stalled-disks.md)
-- [A copy that was recovered at its original's address overrules nodes that stopped within seconds of that](bug-fork-at-own-address.md)
+- [A copy that was recovered at its original's address overrules nodes that have not seen the original go further](bug-fork-at-own-address.md)
 - [A recovered copy is believed by a node that has no majority, and has not seen the original go further](bug-fork-meets-lone-seed.md)
 - [A backup from when a node was alone serves its old counts, if it has no `--join` and nobody dials it](bug-lone-backup-without-seeds.md)
 - [A very long pipeline can outlast its library's timeout](bug-long-pipeline-outlasts-library.md)
@@ -28,10 +29,13 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [Nodes that `larch recover` gave up, but that were only cut off, lose the writes that they go on taking](bug-majority-behind-a-cut.md)
 - [A machine that is resumed from an image of its memory trusts its old disk](bug-memory-image.md)
 - [Two nodes that start without their disks, one after the other, leave their ranges waiting](bug-mounts-lost-in-turn.md)
+- [Lost nodes that return ignore a survivor that has a new address, and serve their old counts](bug-moved-survivor-ignored.md)
+- [A range's only voter waits for silent seeds, though only its process has restarted](bug-only-voter-restart-waits.md)
 - [Holds and ids last longer by the time for which all of their range's machines were off](bug-outage-stops-time.md)
 - [`/readyz` passes on a node that has heard from nobody](bug-ready-while-cut-off.md)
 - [A reboot just after a new disk has been admitted leaves its ranges waiting](bug-reboot-after-disk-replaced.md)
 - [A reboot just after another node has lost its disk leaves their ranges waiting](bug-reboot-after-new-disk.md)
+- [A reboot beside a full node that has missed a split leaves the children waiting](bug-reboot-beside-missed-split.md)
 - [A reboot beside a disk that can write nothing leaves their ranges waiting](bug-reboot-beside-unwritable-disk.md)
 - [A reboot while another machine is away leaves their ranges waiting](bug-reboot-while-one-away.md)
 - [Removed nodes that were a range's majority go on accepting a revoked token](bug-removed-majority-trusts-token.md)
@@ -52,6 +56,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A running Go client kept the removals and moves that `larch recover` had given up](bug-client-ignores-recover.md)
 - [A Go client that reached none of a range's replicas was refused its keys](bug-client-reaches-no-member.md)
 - [A suspension of the nodes hid one of a Go client, or of most other nodes](bug-client-sleeps-in-turn.md)
+- [The Go client stayed on a narrow link to a leader that it could have gone round](bug-client-stays-on-narrow-link.md)
 - [Machines that were cloned before `init` shared a disk id](bug-cloned-empty-folder.md)
 - [A web page could read the console of a node on loopback](bug-console-checks-no-host.md)
 - [A copy took the place of a member that was only cut off, for good](bug-copy-displaces-cut-off-node.md)
@@ -77,6 +82,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [Under large writes a follower took minutes to catch up](bug-follower-never-gains.md)
 - [Fixes changed both formats, and left their numbers as they were](bug-formats-changed-unannounced.md)
 - [A full disk beside a dead link refused writes, though two nodes had space](bug-full-disk-beside-dead-link.md)
+- [A node with a full disk confirmed a revocation, and forgot it](bug-full-disk-forgets-revocation.md)
 - [A full follower left the entries to a member that was lost](bug-full-follower-counts-lost-member.md)
 - [Leaders sent a full follower the same entries again and again](bug-full-follower-is-flooded.md)
 - [A shared Redis connection whose socket was always full was refused every few seconds](bug-full-shared-connection-refused.md)
@@ -108,6 +114,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A stranger stalled the cluster by asking TLS for new keys](bug-key-updates-stall-cluster.md)
 - [A large SET waited for minutes behind senders that had stalled](bug-large-set-behind-stalled-senders.md)
 - [A node without a free byte exited, and could not start](bug-last-byte-stops-node.md)
+- [The simulator expected a range to serve with two replicas of three out](bug-lasting-fault-meets-damage.md)
 - [A command whose answer took half a second was never answered](bug-late-answers.md)
 - [A write that committed long after it was stamped had its id forgotten at once, and its hold cut short](bug-late-commit-forgets-id.md)
 - [A command that came with a late handshake was refused as too old](bug-late-handshake-refuses-command.md)
@@ -126,15 +133,16 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [`make fuzz` failed within a second of reaching `FuzzRecovery`](bug-make-fuzz-fails.md)
 - [Another user could make a node overwrite any of its files](bug-marks-folder-of-another-user.md)
 - [A mark inside the data folder went back with it](bug-marks-inside-data.md)
-- [Lost nodes that returned ignored a survivor that had a new address, and served their old counts](bug-moved-survivor-ignored.md)
 - [`ms_left` could promise more than a hold had](bug-ms-left-overstates.md)
 - [Behind a narrow link, the Go client never finished what gRPC did](bug-narrow-link-starves-client.md)
 - [A follower put off catching up though its range could not commit without it](bug-needed-follower-puts-off-entries.md)
 - [A node was admitted to a cluster of another format, and could talk to nobody](bug-new-build-joins-old-cluster.md)
 - [A node that was added to a full cluster got no replica](bug-new-node-relieves-no-full-one.md)
 - [Nodes that `larch recover` had given up took a node that had joined since for a stray copy](bug-newcomer-called-a-fork.md)
+- [A full follower never caught up, though the deletes that it had missed would have left it half empty](bug-no-room-for-snapshot.md)
 - [Numbers and flags were not read as Redis reads them](bug-numbers-unlike-redis.md)
 - [A founder that was restored from a backup of when it was alone served its old counts, for good](bug-old-disk-of-only-member.md)
+- [A node on an old disk vouched for a revoked token](bug-old-disk-vouches.md)
 - [A mark that was rolled back with its disk was believed](bug-old-disk-with-its-mark.md)
 - [One dead link made two nodes refuse a third of the keys for good](bug-one-dead-link.md)
 - [One DNS name for all the nodes counted as one seed](bug-one-name-one-seed.md)
@@ -155,7 +163,9 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [`larch recover` went on from a stale node, though a running one had every write](bug-recover-ignores-new-node.md)
 - [A child that the survivor had never seen stayed in the directory after `larch recover`](bug-recover-leaves-ghost-range.md)
 - [`larch recover` went on from a stale node that had just started, before a newer member had found it](bug-recover-outruns-newcomer.md)
+- [`larch recover` said that no replica was left of keys which a running node had](bug-recover-overlooks-stale-parent.md)
 - [`larch recover` from behind a firewall reformed ranges that had leaders](bug-recover-overrules-live-leader.md)
+- [`larch recover --range` said that every range had a leader, during an outage](bug-recover-range-says-all-is-well.md)
 - [`larch recover` took back the keys of a child that was running where only the operator could not reach it](bug-recover-reclaims-hidden-child.md)
 - [`larch recover` behind a cut had every replica of a range erased when the cut healed](bug-recover-then-heal-erases-range.md)
 - [A copy on which `larch recover` had been run overruled nodes that had gone on with its original](bug-recovered-copy-overrules-cluster.md)
@@ -163,6 +173,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [`larch recover` created a lost range anew over its children, which had leaders and were erased](bug-recreate-erases-live-children.md)
 - [A refusal came later than go-redis's timeout, so it sent the pipeline again](bug-refusal-outlasts-library-timeout.md)
 - [Commands that waited in a pipeline kept memory that nothing counted](bug-refused-commands-exhaust-memory.md)
+- [A recovered copy that the cluster had turned away served its old counts](bug-refused-copy-serves.md)
 - [After a refused `MULTI`, go-redis gave one key's count for another](bug-refused-multi-shifts-replies.md)
 - [A transaction was refused, and yet applied in part](bug-refused-transaction-applies.md)
 - [Writes that were refused kept a range's holds from expiring](bug-refused-writes-stop-expiry.md)
@@ -175,13 +186,13 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A repeat that waited on the caller's machine, behind a socket that the node did not read, was applied again](bug-repeat-behind-full-socket.md)
 - [`ReserveCart` reported a cart as held though one line was not](bug-repeated-cart-half-held.md)
 - [No test aimed at the moments at which a hold or an id changes](bug-replicas-agree-with-a-model.md)
-- [A node that had restarted took a recovered copy for the survivor](bug-restart-forgets-original.md)
 - [A write that committed late was applied again if its leader had restarted meanwhile](bug-restart-then-late-commit.md)
 - [Nodes that returned after `larch recover` led a child beside the parent that had taken its keys back](bug-returning-nodes-own-keys-twice.md)
 - [A node that returned after `larch recover` told two new ones that they were old copies](bug-reused-id-inherits-past.md)
 - [`token revoke` took any refusal for a confirmation](bug-revoke-takes-refusal-for-consent.md)
 - [A revoked token kept its connections, and the memory for large requests](bug-revoked-token-blocks-large-writes.md)
 - [A revoked token went on reading and writing through the Redis port](bug-revoked-token-reads-on.md)
+- [redis-rb gave up before the deadline, and a library could lose its name](bug-ruby-gives-up-first.md)
 - [Of two runs of `larch recover` at once, the slower halted the replica that the other had just reformed](bug-second-recover-halts-survivor.md)
 - [One seed could give two runs of the simulator](bug-seed-gives-two-traces.md)
 - [A seed failed for want of answers to commands that it had never sent](bug-seed-sends-nothing.md)
@@ -207,6 +218,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [One staging node with production's `--join` stopped production for good](bug-staging-node-stops-production.md)
 - [A hold that ran out during a stall had its name forgotten early](bug-stall-uses-up-a-window.md)
 - [A starved node applied timely gRPC repeats again](bug-starved-grpc-counts-twice.md)
+- [A node that was told to stop left writes unanswered, which libraries send again](bug-stop-leaves-writes-unanswered.md)
 - [Another cluster was believed when the right seeds were slow](bug-stranger-answers-first.md)
 - [Lines of spaces from a stranger stopped every write](bug-stranger-stalls-cluster.md)
 - [Strangers took the memory with which clients work ahead](bug-strangers-take-shared-memory.md)
@@ -224,6 +236,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [Streams and gRPC judged a token before a command waited, and kept its connection](bug-token-judged-too-early.md)
 - [A token that had taken every place could not be revoked](bug-token-keeps-admin-out.md)
 - [Input that waited through two pauses in a row looked younger than it was](bug-two-pauses-count-twice.md)
+- [A rebooted node led ranges for which it could accept no token](bug-uninformed-leader-blocks-range.md)
 - [A short pipeline and the node waited for each other, until go-redis sent it again](bug-unread-replies-jam-pipeline.md)
 - [After `larch recover`, an older staging copy that was never reformed was admitted](bug-unreformed-copy-after-recover.md)
 - [A machine whose clocks had all stopped applied the writes of a revoked token](bug-unseen-suspension-applies-revoked-writes.md)

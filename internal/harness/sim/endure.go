@@ -2,9 +2,11 @@ package sim
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/harness/sim/cluster"
 )
 
 // servingLimit is how long one sick node, or one dead link, may keep a range from answering.
@@ -17,6 +19,11 @@ func (r *run) endure() {
 	var via command.Submitter = client
 	var mend func()
 	deadLink := false
+	// Damage from the fault phase may not have been read yet. If it costs another node its store now, that is a second fault.
+	damaged := slices.DeleteFunc(slices.Clone(r.Machines), func(other *cluster.Machine) bool { return other == m || !other.Damaged })
+	secondFault := func() bool {
+		return slices.ContainsFunc(damaged, func(other *cluster.Machine) bool { return !other.Damaged })
+	}
 	r.load.Burst(r.plan.burst)
 	r.Run(r.Spread(100*time.Microsecond, 20*time.Millisecond))
 	r.faults++
@@ -44,7 +51,12 @@ func (r *run) endure() {
 		r.Run(r.Spread(10*time.Millisecond, time.Second))
 	}
 	write, read := r.probe(via, command.Del), r.probe(via, command.Exists)
-	r.Settle(r.Now()+servingLimit, func() error { return cmp.Or(write(), read()) })
+	r.Settle(r.Now()+servingLimit, func() error {
+		if secondFault() {
+			return nil
+		}
+		return cmp.Or(write(), read())
+	})
 	if deadLink {
 		r.Settle(r.Now()+recoveryLimit, r.Lagging)
 	}
