@@ -14,4 +14,4 @@ None of the 8,000 fails now, nor any of the 200 large writes beside them, at 16 
 
 **Cost.** When all links share the narrow part, some values cross it twice. At 2 Mbit/s, 30 `Get`s of 100 KB took 16.5 s, and 12.5 s over gRPC; 30 `Set`s took 24.7 s.
 
-**What is left.** A large write, or a read that is behind no large write, stays on the jammed link if its range has no later call.
+**What is left.** [A value whose range has no later call](bug-lone-value-stays-on-narrow-link.md).

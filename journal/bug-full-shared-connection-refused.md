@@ -14,4 +14,4 @@ A pipeline goes on regardless. The replies leave as soon as all has been read, o
 
 **Cost.** Every 1.25 s, such callers wait up to twice as long as usual for one reply. Some replies to a nameless pipeline that takes over 1.25 s to read come up to 0.6 s later.
 
-**What is left.** Callers whose commands in hand take longer than 0.6 s to serve, or have over 1 MiB of replies, are still taken for a pipeline.
+**What is left.** [Callers who are slow to serve](bug-slow-shared-connection-refused.md).

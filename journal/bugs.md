@@ -18,12 +18,14 @@ They cost about 3% of a node's CPU. The two builds took turns three times on an 
 
 The README's [known issues](../README.md#known-issues) say what to do about these.
 
+- [A token that has taken every place keeps out an admin who has no certificate](bug-admin-token-kept-out.md)
 - [Folders from a cluster of copies are heard at their originals' addresses](bug-copies-come-home.md)
 - [In a large cluster, a suspension of distant nodes can hide another](bug-distant-nodes-sleep-in-turn.md)
 - [A drain does not end while every disk takes over a second to sync](bug-drain-on-stalled-disks.md)
 - [A copy that was recovered at its original's address overrules nodes that have not seen the original go further](bug-fork-at-own-address.md)
 - [A recovered copy is believed by a node that has no majority, and has not seen the original go further](bug-fork-meets-lone-seed.md)
 - [A backup from when a node was alone serves its old counts, if it has no `--join` and nobody dials it](bug-lone-backup-without-seeds.md)
+- [A Go client's lone large value stays on a narrow link](bug-lone-value-stays-on-narrow-link.md)
 - [A very long pipeline can outlast its library's timeout](bug-long-pipeline-outlasts-library.md)
 - [A hold that was granted on slow disks can keep a margin that it did not need](bug-lost-refund.md)
 - [Nodes that `larch recover` gave up, but that were only cut off, lose the writes that they go on taking](bug-majority-behind-a-cut.md)
@@ -39,6 +41,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A reboot beside a disk that can write nothing leaves their ranges waiting](bug-reboot-beside-unwritable-disk.md)
 - [A reboot while another machine is away leaves their ranges waiting](bug-reboot-while-one-away.md)
 - [Removed nodes that were a range's majority go on accepting a revoked token](bug-removed-majority-trusts-token.md)
+- [A shared Redis connection is still taken for a pipeline if its callers are slow to serve](bug-slow-shared-connection-refused.md)
 - [A zone that fails while a replica moves within it stops that range](bug-zone-lost-during-move.md)
 
 ## Mended

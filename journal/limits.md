@@ -4,7 +4,7 @@ At `3ab6a5b` the documents admitted nineteen limits that narrowed a promise. An 
 
 | The documents admitted | Now |
 |---|---|
-| A held-up copy is applied again after a suspension, if the other nodes have lost as much time | [Mended for nodes](bug-suspended-node-after-outage.md); [open](bug-client-sleeps-in-turn.md) for a Go client that sleeps after all of them have |
+| A held-up copy is applied again after a suspension, if the other nodes have lost as much time | [Mended for nodes](bug-suspended-node-after-outage.md) and [the Go client](bug-client-sleeps-in-turn.md); [open](bug-distant-nodes-sleep-in-turn.md) among more than a dozen nodes |
 | A repeat behind a paused node's full socket counts as new | [Mended](bug-repeat-behind-full-socket.md) |
 | An import that is run again late sets rows again, or leaves some out | [Mended](bug-late-import-restocks.md) |
 | A reboot just after another node's new disk leaves ranges waiting | [Open](bug-reboot-after-new-disk.md): to go on could lose a write |
@@ -13,7 +13,7 @@ At `3ab6a5b` the documents admitted nineteen limits that narrowed a promise. An 
 | A clock that gains more than 0.1% ends a hold early | [Mended](bug-slewed-clock-ends-hold.md) for time daemons. A faulty oscillator still does. |
 | An image of a machine's memory defeats the check for old disks | [Open](bug-memory-image.md) |
 | Only one old or empty disk at a time, though a minority of five is two | The limit was narrower than the code: scenario `two-bad-disks-of-five` |
-| Rebuilding a disk has no deadline; a dead link is never mended | The first stays, since it takes as long as the data takes to send. The second is [mended](bug-one-dead-link.md), but for two known issues. |
+| Rebuilding a disk has no deadline; a dead link is never mended | The first stays, since it takes as long as the data takes to send. The second is [mended](bug-one-dead-link.md). |
 | A `DEL` of both kinds of key answers `UNKNOWN` | [Mended](bug-del-of-both-kinds.md) |
 | A name is remembered for longer than its window, by an outage | As for holds |
 | A copy that starts while its original is out of reach counts as that node | [Mended](bug-copy-displaces-cut-off-node.md) |

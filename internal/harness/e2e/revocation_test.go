@@ -18,6 +18,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/harness/devcluster"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 	"github.com/larchkv/larch/internal/server/adminclient"
 	"github.com/larchkv/larch/internal/server/auth"
@@ -243,7 +244,8 @@ func TestATokenThatHasTakenEveryPlaceCanBeRevoked(t *testing.T) {
 	t.Parallel()
 	const places = 126
 	c := startSecureAs(t, devcluster.Config{Nodes: 1, Binary: withOpenFiles(t, 1024)}, 1)
-	token, n := c.token("hog --role read"), c.Node(0)
+	token, admin, n := c.token("hog --role read"), c.token("ann --role admin"), c.Node(0)
+	c.verb("token list --certs " + c.ca + " --token " + admin).prints("hog")
 	connect := func() error {
 		conn, err := grpc.NewClient(n.Addr, adminclient.Credentials(c.tls(c.ca), token)...)
 		must(t, err)
@@ -259,5 +261,6 @@ func TestATokenThatHasTakenEveryPlaceCanBeRevoked(t *testing.T) {
 	if connect() == nil {
 		t.Fatal("a token has one place too many")
 	}
+	knownissue.Expect(t, "admin-token-kept-out", c.verb("token list --certs "+c.ca+" --token "+admin).err)
 	c.verb("token revoke hog --certs " + c.admin).prints("Revoked")
 }

@@ -1,6 +1,7 @@
 package router_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/routing/router"
 )
 
@@ -158,6 +160,16 @@ func TestALeaderBehindANarrowLinkIsReachedThroughAnotherNode(t *testing.T) {
 }
 
 // The narrow part is one that all links share, so a small call overtakes a value on whichever link it takes.
+func TestALoneValueGoesRoundANarrowLink(t *testing.T) {
+	w := narrowTo(1)
+	large := w.submitLarge()
+	var shown error
+	if w.pass(30 * time.Second); large.answers == 0 {
+		shown = errors.New("after 30 s it is still on the one narrow link")
+	}
+	knownissue.Expect(t, "lone-value-stays-on-narrow-link", shown)
+}
+
 func TestAValueGoesRoundANarrowLinkOnlyOnce(t *testing.T) {
 	w := narrowTo()
 	w.serve = func(n keyspace.NodeID, c *command.Call) {

@@ -333,6 +333,22 @@ func TestASharedConnectionThatKeepsItsSocketFullIsNeverLate(t *testing.T) {
 	}
 }
 
+func TestASharedConnectionWhoseCallersAreSlowToServeIsNeverLate(t *testing.T) {
+	t.Parallel()
+	const callers, timeout = 64, 4 * time.Second // a round of them takes a third of that
+	c, set := serve(t, sluggish(20*time.Millisecond), Config{Timeout: timeout}).dial(t), "SET k "+strings.Repeat("v", 1500)
+	for range callers {
+		c.send("STOCK.HOLDS slow", set)
+	}
+	var shown error
+	for began := time.Now(); shown == nil && time.Since(began) < 4*timeout; c.send("STOCK.HOLDS slow", set) {
+		if got := c.reply() + " " + c.reply(); strings.Contains(got, "TRYAGAIN") {
+			shown = fmt.Errorf("after %v a caller got %q", time.Since(began), got)
+		}
+	}
+	knownissue.Expect(t, "slow-shared-connection-refused", shown)
+}
+
 func TestHowABacklogIsDated(t *testing.T) {
 	began := time.Now()
 	var d deadlines
