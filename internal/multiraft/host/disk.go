@@ -51,6 +51,12 @@ func (s *diskSpace) isFull() bool {
 	return latest != nil && (s.full.Load() || s.spare()-latest.Kept < latest.Reserve)
 }
 
+// exhausted is like Space.ReserveExhausted, but counts what has been logged since the last check.
+func (s *diskSpace) exhausted() bool {
+	latest := s.latest.Load()
+	return latest != nil && s.spare() < latest.Exhaustion()
+}
+
 // tight reports whether the disk could soon be full.
 func (s *diskSpace) tight() bool {
 	now := s.get()
@@ -88,7 +94,7 @@ func (s *diskSpace) check() (logBytes int64) {
 func (s *diskSpace) policy() statedb.Policy {
 	p := statedb.Policy{QuotaBytes: math.MaxInt64, Scarce: s.reclaiming.Load(), TreeBytes: s.host.cfg.TreeBytes, JournalBytes: s.host.cfg.JournalBytes}
 	if now := s.latest.Load(); now != nil {
-		p.QuotaBytes = now.Free - now.Promised - 2*now.Floor
+		p.QuotaBytes, p.LastBytes = now.Free-now.Promised-2*now.Floor, now.Exhaustion()-2*now.Floor
 		if !s.full.Load() { // merges leave it well clear of that, except for small ones
 			p.ReservedBytes = max(0, min(wellClear(*now), p.QuotaBytes-now.Reserve/8))
 		}

@@ -244,3 +244,37 @@ func TestANodeWithOneReadThatHangsIsStalledThoughOthersEnd(t *testing.T) {
 		t.Errorf("stalled was %v before the read, %v during it and %v after it (%v)", before, during, after, err)
 	}
 }
+
+func TestDeletesStopWhileThereIsRoomToCompactThem(t *testing.T) {
+	h, fs := measuredHost(t, 1<<20, 1<<20)
+	state, meta := h.cfg.Store.State, statedb.Meta{Range: &keyspace.Descriptor{ID: 2, Epoch: 1}}
+	deletes := replica.Message{Needed: true, Raft: &pb.Message{Entries: []*pb.Entry{{Data: make([]byte, 400)}}}}
+	for h.disk.check(); !h.disk.exhausted(); h.disk.check() {
+		fs.AvailBytes -= 256
+	}
+	now := h.disk.get()
+	if quota := h.disk.policy().QuotaBytes; quota < now.Floor-256 || h.disk.declines(meta.Range, &deletes) {
+		t.Fatalf("they stop at a quota of %d, or those under way are declined", quota)
+	}
+
+	// Nor may their deletions and ids take that room, by leaving the journal.
+	h.cfg.TreeBytes = 1
+	err := state.Stage(meta).Install()
+	state.Range(2).Put(statedb.Rows, make([]byte, 400), []byte("row"))
+	if err := errors.Join(err, state.Range(2).Save(&meta), state.Flush()); err != nil {
+		t.Fatal(err)
+	}
+	if state.SetPolicy(h.disk.policy()); state.NextCompaction() != nil {
+		t.Fatal("a run leaves the journal")
+	}
+	fs.AvailBytes += uint64(now.Floor)
+	h.disk.check()
+	state.SetPolicy(h.disk.policy())
+	c := state.NextCompaction()
+	if c == nil {
+		t.Fatal("it stays there though there is room")
+	}
+	for ended := false; !ended; {
+		ended, _ = c.Step()
+	}
+}

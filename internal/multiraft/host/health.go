@@ -26,7 +26,7 @@ const (
 // Health returns the node's. It is cheap.
 func (h *Host) Health() health.State {
 	s := h.cfg.Liveness.Health()
-	s.Leaving, s.Stalled, s.Full, s.ReserveExhausted = h.health.leaving.Load(), h.health.stalled.Load(), h.disk.isFull(), h.disk.get().ReserveExhausted()
+	s.Leaving, s.Stalled, s.Full, s.ReserveExhausted = h.health.leaving.Load(), h.health.stalled.Load(), h.disk.isFull(), h.disk.exhausted()
 	s.DeadLink, s.Uninformed = h.health.deadLink.Load(), h.cfg.Uninformed()
 	return s
 }

@@ -51,6 +51,7 @@ type follower struct {
 	keyspace.Member
 	match, commit uint64
 	live, full    bool
+	exhausted     bool // its reserve is
 	stalled       bool
 	boot          uint64
 	liveAt        time.Duration // when its node was last seen live, and not held back by a full disk
@@ -192,7 +193,7 @@ func (l *leadership) sendAppend(m *pb.Message) {
 		return
 	}
 	if r := l.r; f.full && !f.catchUp.out && len(m.Entries) > 0 {
-		if !f.backoff.allows(m, r.host.Neighbour(f.Node).Shortage(), l.shortOfSpace(), r.now) {
+		if !f.backoff.allows(m, r.host.Neighbour(f.Node).Shortage(), l.needs(f.Replica), r.now) {
 			return
 		}
 		if f.backoff.wait == maxFullBackoff {
@@ -248,22 +249,37 @@ func (l *leadership) mayTellTime() bool {
 
 // shortOfSpace reports whether nothing can commit without a member whose disk is full. l may be nil.
 func (l *leadership) shortOfSpace() bool {
-	if l == nil {
-		return false
-	}
-	anyFull, withSpace := l.r.host.Health().Full, 0
-	if !anyFull {
+	return l != nil && l.dependsOn(l.r.host.Health().Full, func(f *follower) bool { return f.full })
+}
+
+// outOfSpace reports whether nothing can commit without a member whose reserve is exhausted.
+func (l *leadership) outOfSpace() bool {
+	return l.dependsOn(l.r.host.Health().ReserveExhausted, func(f *follower) bool { return f.exhausted })
+}
+
+// dependsOn reports whether some members are short, and the others make no majority.
+func (l *leadership) dependsOn(selfShort bool, short func(*follower) bool) bool {
+	anyShort, withSpace := selfShort, 0
+	if !selfShort {
 		withSpace++
 	}
 	for i := range l.followers {
 		switch f := &l.followers[i]; {
-		case f.full:
-			anyFull = true
+		case short(f):
+			anyShort = true
 		case !f.Learner && f.reachable() && !f.stalled && !l.r.snapshots[f.Replica]:
 			withSpace++
 		}
 	}
-	return anyFull && withSpace < l.r.desc.Majority()
+	return anyShort && withSpace < l.r.desc.Majority()
+}
+
+// needs reports whether a follower should take entries though its disk is full. l may be nil.
+func (l *leadership) needs(id keyspace.ReplicaID) bool {
+	if f := l.follower(id); f != nil && f.exhausted {
+		return l.outOfSpace()
+	}
+	return l.shortOfSpace()
 }
 
 // reviewFollowers takes in what liveness says of the followers' nodes.
@@ -282,7 +298,7 @@ func (l *leadership) reviewFollowers() {
 			f.catchUp.doubt(n.Boot != f.boot)
 			l.heartbeatSoon, l.restamp, l.idleTicks = l.heartbeatSoon || n.Live, l.restamp || n.Live, 0
 		}
-		f.live, f.full, f.stalled, f.boot = n.Live, n.Full, n.Stalled, n.Boot
+		f.live, f.full, f.exhausted, f.stalled, f.boot = n.Live, n.Full, n.ReserveExhausted, n.Stalled, n.Boot
 		if f.live && !f.Learner {
 			liveVoters++
 		}

@@ -159,8 +159,9 @@ func (p *proposer) refuseForSpace(l *leadership) {
 		return
 	}
 	var kept, refused []*command.Call
+	exhausted := own.ReserveExhausted || l.outOfSpace()
 	for _, c := range p.writes {
-		if own.ReserveExhausted || !c.MayFree() {
+		if exhausted || !c.MayFree() {
 			refused = append(refused, c)
 		} else {
 			kept = append(kept, c)

@@ -179,7 +179,7 @@ func (r *Replica) wrap(m *pb.Message) Message {
 		m.Commit = new(min(r.log.Commit, r.leaderApplied)) // so that the leader knows when it may quiesce
 	case pb.MsgApp, pb.MsgHeartbeat:
 		out.Number, out.Boot, out.Applied = r.trimmer.floor, r.Boot, r.applied.Index
-		out.Needed = r.leadership.shortOfSpace()
+		out.Needed = r.leadership.needs(keyspace.ReplicaID(m.GetTo()))
 	}
 	return out
 }

@@ -23,18 +23,24 @@ const (
 //	2 × Reserve   the log keeps only what the node itself needs
 //	Reserve       the disk counts as full
 //	Reserve / 2   followers take no entries that their ranges can commit without them
-//	Floor         they take none at all
+//	3 × Floor     the reserve is exhausted: leaders count on the node for no write, and compactions must give their room back
+//	2 × Floor     there are no compactions
+//	Floor         followers take no entries at all
 type Space struct {
 	Free, Total    int64
 	Reserve, Floor int64
 	Promised       int64 // of Free, to what the state has yet to flush
 	// Kept is what the state needs to drop its journal's garbage, beyond what half of the reserve allows.
-	// It raises every threshold but the Floor, so that a node's own data never take that room.
+	// It raises every threshold that names the Reserve, so that a node's own data never take that room.
 	Kept int64
 }
 
-// ReserveExhausted reports whether the reserve is used up.
-func (s Space) ReserveExhausted() bool { return s.Free < s.Floor }
+// ReserveExhausted reports whether the reserve is used up. A delete takes room too, until it is compacted and its id forgotten.
+// So room remains for that, and for the entries that are under way: no time passes until they have been taken.
+func (s Space) ReserveExhausted() bool { return s.Free-s.Promised < s.Exhaustion() }
+
+// Exhaustion is the free space below which it is.
+func (s Space) Exhaustion() int64 { return 3 * s.Floor }
 
 // CheckSpace measures the disk, and lets the ballast go or makes it again.
 // It waits for the disk, and calls must not overlap.

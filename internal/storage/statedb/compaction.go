@@ -193,7 +193,7 @@ func (r *Range) compact(t Tree, evict bool) *Compaction {
 		if needed > r.store.mergeQuota() {
 			return nil
 		}
-	case evict && n > 0:
+	case evict && n > 0 && sum(layers[:n]).bytes <= r.store.quota.Unclaimed()-r.store.policy.Load().LastBytes:
 		// A merge that has no room must not keep runs in the journal, which would grow until it had none to shrink in.
 		for quota := r.store.mergeQuota(); free > n && sum(layers[:free]).bytes > quota; {
 			free--

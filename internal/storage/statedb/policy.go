@@ -24,6 +24,8 @@ type Policy struct {
 	QuotaBytes int64
 	// ReservedBytes of those are not for merges, which would make the disk count as full while they lasted.
 	ReservedBytes int64
+	// LastBytes of those are only for what gives its room back. Runs that leave the journal do not, until Pebble has been compacted.
+	LastBytes int64
 	// Scarce says that even a little garbage is worth a compaction.
 	Scarce bool
 	// TreeBytes is the size in the journal at which a tree's runs go to a file, whatever memory there is.
@@ -94,7 +96,7 @@ func (s *Store) journalBudget() int64 {
 }
 
 // CompactionUrgent reports whether compactions should no longer yield to other work.
-func (s *Store) CompactionUrgent() bool { return s.journalBytes.Load() > s.journalMemory()*9/8 }
+func (s *Store) CompactionUrgent() bool { return s.journalBytes.Load() > s.journalBudget()*9/8 }
 
 // CompactionBehind reports whether compactions are so far behind that work in bulk should wait.
 func (s *Store) CompactionBehind() bool { return s.journalBytes.Load() > s.journalMemory()*3/2 }

@@ -307,3 +307,14 @@ func TestATableThatIsCutShortIsCorruption(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+// Pebble gives space back only while there is as much free as lives in it.
+func TestCompactionsAreUrgentBeforeTheJournalOutgrowsTheRoomLeft(t *testing.T) {
+	s := families(t, 1, 1)
+	saveRows(t, s, 100, 20<<10)
+	for quota, urgent := range map[int64]bool{4 << 20: true, 1 << 30: false} {
+		if s.SetPolicy(Policy{QuotaBytes: quota, TreeBytes: DefaultTreeBytes}); s.CompactionUrgent() != urgent {
+			t.Errorf("with a quota of %d, urgent is not %v", quota, urgent)
+		}
+	}
+}
