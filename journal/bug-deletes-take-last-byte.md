@@ -18,7 +18,7 @@ Followers still take what is under way, down to the floor. Runs that leave the j
 **Test.** The scenario `full-followers-keep-time`, `TestDeletesStopWhileThereIsRoomToCompactThem` and `TestCompactionsAreUrgentBeforeTheJournalOutgrowsTheRoomLeft`.
 On real disks that were left 36, 40 and 44 MiB, a client that repeated refused deletes freed rows in all three runs. One ended well, one was slow, and in the one with 36 MiB [two disks stayed exhausted](bug-journal-larger-than-room-left.md).
 
-**Cost.** Deletes and the ends of holds are refused with up to 48 MiB free, where it was 16. A node that is short of disk compacts at the expense of commands sooner.
+**Cost.** Deletes and the ends of holds are refused with up to 36 MiB free, where it was 16; the floor is now at most 12 MiB, to keep that low. A node that is short of disk compacts at the expense of commands sooner.
 
 A follower that something else takes below the floor, with an entry on its way, still stops its range's time if the range needs it, until it is given room.
 

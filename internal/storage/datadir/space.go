@@ -15,6 +15,8 @@ const (
 	minReserveBytes, maxReserveBytes = 256 << 20, 1 << 30
 	// ballastSegments bounds the ballast, in segments of the log.
 	ballastSegments = 4
+	// maxFloorBytes has room for a few of the files that a pass rewrites, and leaves much of the ballast for deletes.
+	maxFloorBytes = 12 << 20
 )
 
 // Space is the free space on a store's disk. As it runs out, a node passes these thresholds in turn:
@@ -59,7 +61,7 @@ func (s *Store) adjustBallast() (Space, error) {
 	space := Space{Free: int64(usage.AvailBytes), Total: int64(usage.TotalBytes)}
 	space.Reserve = min(max(space.Total/10, minReserveBytes), maxReserveBytes, space.Total/5)
 	size := min(space.Reserve/2, ballastSegments*s.cfg.SegmentBytes)
-	space.Floor = size / 4
+	space.Floor = min(size/4, maxFloorBytes)
 	switch {
 	case space.Free < size && s.exists(ballastFile):
 		s.ballasted = false
