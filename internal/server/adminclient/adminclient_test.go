@@ -260,6 +260,23 @@ func TestAReplicaThatWouldBeDiscardedIsBetterThanNone(t *testing.T) {
 	}
 }
 
+func TestLostKeysThatTwoStaleReplicasHaveGoToTheLaterAlone(t *testing.T) {
+	parent, child, lost := bounded(2, "", "m", 4), bounded(3, "m", "t", 4), bounded(4, "t", "", 4)
+	parent.Epoch, child.Epoch, lost.Epoch = 5, 6, 6
+	replicas := []*adminpb.Replica{replicaOf(bounded(2, "", "", 4), 1, 1, 5), replicaOf(bounded(3, "m", "", 4), 2, 1, 5), replicaOf(child, 4, 1, 9)}
+	for name, replicas := range map[string][]*adminpb.Replica{"reformed": replicas, "carved": append(replicas, replicaOf(parent, 4, 1, 9))} {
+		var takers []keyspace.NodeID
+		for _, remedy := range rosterOf(4, 3).plan(assemble([]*adminpb.Range{parent, child, lost}, replicas)) {
+			if slices.ContainsFunc(append(remedy.Pieces, remedy.Label), func(l Label) bool { return l.span().Contains("t") }) {
+				takers = append(takers, remedy.On...)
+			}
+		}
+		if !slices.Equal(takers, []keyspace.NodeID{2}) {
+			t.Errorf("if the stale parent is %s, the lost keys go to %v", name, takers)
+		}
+	}
+}
+
 func TestALostRangeLeavesItsKeysToChildrenThatTheDirectoryHasMissed(t *testing.T) {
 	led := func(d *adminpb.Range) *adminpb.Replica {
 		r := replicaOf(d, 1, 1, 5)

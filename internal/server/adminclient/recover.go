@@ -145,7 +145,7 @@ func (r *roster) plan(views []*view) []Remedy {
 			continue
 		}
 		kept, discarded := v.usable(), v.removed
-		if v.leader == nil && conditionOf(v) != electing {
+		if v.stuck() {
 			remedy := Remedy{Label: labelOf(v.Range), Why: r.diagnose(v).Why, Action: Nothing, view: kept}
 			if witness, hidden := r.hiddenMember(v); witness != 0 {
 				remedy.Risk = outOfReach(witness, hidden)
@@ -164,6 +164,22 @@ func (r *roster) plan(views []*view) []Remedy {
 		plan, reclaimed = append(plan, carvings...), append(reclaimed, children...)
 	}
 	return append(plan, r.planGaps(views)...)
+}
+
+func (v *view) stuck() bool { return v.leader == nil && conditionOf(v) != electing }
+
+// reach returns the keys that a range with a replica left goes on with, or is carved for. Its replicas have them as they were later than any of an ancestor does.
+func (v *view) reach() keyspace.Span {
+	widest, carved := spanOf(v.usable().best().Range), v.removed
+	if v.stuck() {
+		carved = slices.Concat(v.replicas, v.removed)
+	}
+	for _, replica := range carved {
+		if s := spanOf(replica.Range); widest.End != "" && s.Contains(widest.End) {
+			widest = s
+		}
+	}
+	return widest
 }
 
 // usable returns a view of the replicas that a range can go on from. One that was removed is better than none.
@@ -272,8 +288,8 @@ func (r *roster) takeBack(remedy *Remedy, best *adminpb.Replica, kept []Label, l
 		if !spanOf(best.Range).Contains(start) {
 			break
 		}
-		if living := child.usable(); len(living.replicas) > 0 {
-			kept = append(kept[:len(kept)-1], rest.without(spanOf(living.best().Range))...)
+		if len(child.usable().replicas) > 0 {
+			kept = append(kept[:len(kept)-1], rest.without(child.reach())...)
 			continue
 		}
 		if !rest.span().Contains(start) { // a replica of an earlier child has its keys
