@@ -10,13 +10,17 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
+	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/command"
@@ -216,6 +220,30 @@ func TestReadsOfARangeThatIsDownHoldNoMemory(t *testing.T) {
 	for range waiting {
 		check(t, <-ended)
 	}
+}
+
+func TestOnlyAConnectionThatNeverCallsIsEndedForBeingIdle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, l := budget.New(budget.AmpleBytes), bufconn.Listen(1<<16)
+		server := grpc.NewServer(clientapi.ServerOptions(nil)...)
+		defer time.Sleep(time.Minute) // for the watcher to end
+		defer server.Stop()
+		clientapi.Register(server, clientapi.Config{Node: func() *clientapi.Node { return nil }})
+		go server.Serve(clientapi.Meter(l, memory, slowclient.NewWatcher(memory, slowclient.DefaultTimeout)))
+		for _, calls := range []bool{true, false} {
+			conn, err := grpc.NewClient("passthrough:///node", grpc.WithTransportCredentials(insecure.NewCredentials()),
+				grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return l.DialContext(ctx) }))
+			check(t, err)
+			if conn.Connect(); calls {
+				larchpb.NewLarchClient(conn).Topology(t.Context(), &larchpb.TopologyRequest{})
+			}
+			time.Sleep(map[bool]time.Duration{true: 20 * time.Minute, false: 35 * time.Second}[calls])
+			if state := conn.GetState(); (state == connectivity.Ready) != calls {
+				t.Errorf("it has called: %v, and is %v", calls, state)
+			}
+			conn.Close()
+		}
+	})
 }
 
 func TestOneUnfinishedCallEndsABusyConnection(t *testing.T) {

@@ -41,7 +41,6 @@ const (
 
 	// These keep a client that never makes a call from holding a connection, or much memory.
 	handshakeTimeout = 10 * time.Second
-	idleTimeout      = time.Minute
 	maxHeaderBytes   = 16 << 10
 
 	topologyPageBytes = 512 << 10
@@ -91,7 +90,8 @@ func ServerOptions(guard tap.ServerInHandle) []grpc.ServerOption {
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.StaticStreamWindowSize(windowBytes),
 		grpc.StaticConnWindowSize(connWindowBytes),
-		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: idleTimeout, Time: 30 * time.Second, Timeout: 20 * time.Second}),
+		// No connection is told to go away for being idle. After a pause it only seems so, and its client would send what was on its way anew.
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 20 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	}
 }

@@ -167,7 +167,7 @@ func (c *conn) dataOut(stream uint32, p []byte) {
 func (c *conn) look() (stall slowclient.Stall, moved uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.calls) == 0 && (c.unknown || c.caller.Revoked()) {
+	if len(c.calls) == 0 && (c.latest == 0 || c.unknown || c.caller.Revoked()) {
 		return slowclient.Unwelcome, c.moved
 	}
 	for _, k := range c.calls {

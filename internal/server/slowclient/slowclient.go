@@ -33,7 +33,7 @@ const (
 	None    Stall = iota // nothing
 	Private              // it delays nobody else
 	Shared               // it keeps a claim on a budget.Pool
-	// Unwelcome is a wait for a valid token, which the client has never had, or has lost. No bytes that it moves count.
+	// Unwelcome is a wait for a first call, or for a valid token, which the client has never had, or has lost. No bytes that it moves count.
 	Unwelcome
 )
 
