@@ -24,6 +24,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A drain does not end while every disk takes over a second to sync](bug-drain-on-stalled-disks.md)
 - [A copy that was recovered at its original's address overrules nodes that have not seen the original go further](bug-fork-at-own-address.md)
 - [A recovered copy is believed by a node that has no majority, and has not seen the original go further](bug-fork-meets-lone-seed.md)
+- [A disk that something else has nearly filled can stay exhausted after a burst of deletes](bug-journal-larger-than-room-left.md)
 - [A backup from when a node was alone serves its old counts, if it has no `--join` and nobody dials it](bug-lone-backup-without-seeds.md)
 - [A Go client's lone large value stays on a narrow link](bug-lone-value-stays-on-narrow-link.md)
 - [A very long pipeline can outlast its library's timeout](bug-long-pipeline-outlasts-library.md)
@@ -41,6 +42,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A reboot beside a disk that can write nothing leaves their ranges waiting](bug-reboot-beside-unwritable-disk.md)
 - [A reboot while another machine is away leaves their ranges waiting](bug-reboot-while-one-away.md)
 - [Removed nodes that were a range's majority go on accepting a revoked token](bug-removed-majority-trusts-token.md)
+- [Redis-rb is taken for ioredis if its first command is `info`](bug-ruby-taken-for-ioredis.md)
 - [A shared Redis connection is still taken for a pipeline if its callers are slow to serve](bug-slow-shared-connection-refused.md)
 - [A zone that fails while a replica moves within it stops that range](bug-zone-lost-during-move.md)
 
@@ -70,6 +72,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [Snapshots for a dead node kept those for a live one waiting](bug-dead-node-holds-up-snapshots.md)
 - [A DEL of a plain value and a stock record answered UNKNOWN](bug-del-of-both-kinds.md)
 - [On full disks, deletes freed no space](bug-deletes-free-no-space.md)
+- [A burst of deletes on full disks took the room that was needed to compact them](bug-deletes-take-last-byte.md)
 - [`larch dev` did not resume a cluster that had lost a node or a folder](bug-dev-cannot-resume.md)
 - [A copy of a `larch dev` folder kept the original, and then itself, from resuming](bug-dev-copy-stops-both.md)
 - [A disk error in a flush, a compaction or a snapshot did not stop the node](bug-disk-error-does-not-stop-node.md)
@@ -110,6 +113,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A leader with a hung disk never stepped down if no follower could take over](bug-hung-leader-keeps-leading.md)
 - [`larch node drain` of a node with a hung disk never ended](bug-hung-node-never-drains.md)
 - [A node whose reads hung, while its syncs went on, kept its ranges](bug-hung-reads-keep-leading.md)
+- [After a long pause a node had gRPC clients send their calls anew, and repeats counted twice](bug-idle-goaway-repeats-calls.md)
 - [Rows that an import had refused before it was killed were never reported](bug-import-forgets-refused-rows.md)
 - [An import took half a count from a pipe whose writer had died](bug-import-of-a-cut-stream.md)
 - [A killed import, run again after half the id window, brought back stock that had sold out](bug-import-undoes-sold-out.md)
@@ -160,6 +164,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [After a power cut, ranges with two voters and a learner never elected a leader](bug-power-cut-strands-two-voters.md)
 - [If something else took the room that a range needed, deletes in it freed no space](bug-range-larger-than-room-left.md)
 - [A reboot beside a disk that was full to the last byte stopped every range](bug-reboot-beside-full-disk.md)
+- [`larch recover` gave one lost range's keys to two nodes](bug-recover-carves-twice.md)
 - [Once production had been recovered, an older staging copy was no longer known for one](bug-recover-disarms-fork-check.md)
 - [`larch recover` said that it kept the best log, and lost it](bug-recover-drops-best-log.md)
 - [`larch recover` emptied keys that the survivor had, and no plan said so](bug-recover-empties-kept-keys.md)

@@ -104,7 +104,7 @@ func (c *conn) Read() error {
 	// Once all has been read, or nothing more can be done without writing, there is no more to learn.
 	c.withheld = (err == poller.ErrTurnOver || err == nil && c.inbox.busy()) && c.pipeline.withholds()
 	c.setAlarm()
-	c.countAsWriter(c.pipeline.writes > 0)
+	c.countAsWriter(c.pipeline.wrote && c.pipeline.head != nil) // for want of any reply, a library repeats all of a pipeline
 	if p := &c.pipeline; len(p.queues) > 0 {
 		c.widest = max(c.widest, len(p.queues))
 	} else if c.widest > turnParts { // no budget counts these, and they never shrink

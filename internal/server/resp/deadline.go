@@ -57,12 +57,17 @@ func (d *deadlines) learnHabit(verb string, args []string) {
 		return
 	}
 	switch verb {
+	case "auth", "select", "client":
 	case "info": // ioredis begins so
-		d.habit = waits
+		if !d.greeted {
+			d.habit = waits
+		}
 	case "hello": // and go-redis 9
 		d.habit = resends
 	case "set", "setnx", "del", "incr", "decr", "incrby", "decrby": // go-redis 8, or redis-rb, which waits for only a second
 		d.habit, d.timeout = resends, d.timeout/3
+	default:
+		d.greeted = true
 	}
 }
 
@@ -100,6 +105,7 @@ type deadlines struct {
 	now     time.Time // as of this turn
 	wakeAt  time.Time // when the connection needs a turn, if nothing else gives it one
 
+	greeted    bool      // a library of unknown habit has gone beyond its handshake
 	unanswered bool      // some command was, when input last came
 	wrote      bool      // a write has been admitted since the client last had all its replies, and had sent nothing more
 	servedAt   time.Time // when a pipeline that only reads last moved

@@ -179,6 +179,7 @@ func TestALibrarysHabitShowsByItsNameOrItsSpelling(t *testing.T) {
 		"INCR n":              {habit: unknownHabit, timeout: DefaultTimeout},
 		"get n,incr n,incr n": {habit: resends, timeout: DefaultTimeout / 3},
 		"hello 3,incr n":      {habit: resends, timeout: DefaultTimeout},
+		"get n,info,incr n":   {habit: resends, timeout: DefaultTimeout / 3},
 		"info,incr n":         {habit: waits, timeout: DefaultTimeout},
 		"hello 3,client SETINFO LIB-NAME ioredis,incr n": {habit: shares, timeout: DefaultTimeout},
 	} {
@@ -187,9 +188,42 @@ func TestALibrarysHabitShowsByItsNameOrItsSpelling(t *testing.T) {
 			words := strings.Fields(command)
 			d.learnHabit(words[0], words[1:])
 		}
-		if d != want {
+		if d.habit != want.habit || d.timeout != want.timeout {
 			t.Errorf("after %s, the habit is %d, with %v for a command", commands, d.habit, d.timeout)
 		}
+	}
+}
+
+func TestRedisRbIsKnownThoughItBeginsWithInfo(t *testing.T) {
+	d := deadlines{timeout: DefaultTimeout}
+	d.learnHabit("info", nil)
+	var shown error
+	if d.learnHabit("incr", []string{"n"}); d.timeout >= time.Second {
+		shown = fmt.Errorf("its write has %v", d.timeout)
+	}
+	knownissue.Expect(t, "ruby-taken-for-ioredis", shown)
+}
+
+func TestAStoppingPortAnswersAllOfAPipelineThatHasWritten(t *testing.T) {
+	t.Parallel()
+	var answered atomic.Bool
+	f, read := new(fake), make(chan *command.Call, 1)
+	f.divert = func(c *command.Call) bool {
+		if c.Key == "slow" {
+			read <- c
+		}
+		return c.Key == "slow"
+	}
+	s := serve(t, f, Config{})
+	c := s.dial(t)
+	c.send("INCR n", "GET slow")
+	c.expect("1")
+	time.AfterFunc(500*time.Millisecond, func() {
+		answered.Store(true)
+		f.finish(<-read)
+	})
+	if s.Drain(); !answered.Load() {
+		t.Error("it would have closed before the read was answered")
 	}
 }
 

@@ -121,7 +121,6 @@ type pipeline struct {
 	again      []*keyQueue // whose calls are to be submitted again, after a pause
 
 	parts, bytes int
-	writes       int // tasks
 	short        int // parts that need more memory for their replies
 	unknownBytes int
 	stranded     bool // such a write's token has been revoked, so nothing can settle it
@@ -143,9 +142,6 @@ func (p *pipeline) add(t *task) {
 	p.tail, t.waiting = t, len(t.parts)
 	p.parts += max(len(t.parts), 1)
 	p.bytes += t.bytes
-	if t.writes() {
-		p.writes++
-	}
 	for i := range t.parts {
 		p.enqueue(&t.parts[i])
 	}
@@ -403,9 +399,6 @@ func (p *pipeline) answerable() bool { return p.head != nil && p.head.waiting ==
 func (p *pipeline) answer(out []byte, held *replyMemory) []byte {
 	t, before := p.head, len(out)
 	p.head = t.next
-	if t.writes() {
-		p.writes--
-	}
 	if p.head == nil {
 		p.tail, p.lastDue = nil, time.Time{}
 	}

@@ -66,7 +66,7 @@ type Server struct {
 	accepted, connections atomic.Int64
 	turnedAway            atomic.Uint64
 	loaders               atomic.Int32 // connections; see loader
-	writers               atomic.Int32 // connections with a write that has yet to be answered
+	writers               atomic.Int32 // connections that have written, and have yet to be answered in full
 	draining              atomic.Bool
 }
 
