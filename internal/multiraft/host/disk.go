@@ -148,8 +148,9 @@ func (s *diskSpace) claim(bytes int64, g *group) *room.Claim {
 
 // fitsOnlyInstead reports whether a snapshot of that size has no room beside a state of the old size, but would have in its place.
 // A full node must gain an eighth by it, or it would fall behind again at once, and be rebuilt for ever.
+// And it must be full no longer without that state, or it would not be given the replica again.
 func (s *diskSpace) fitsOnlyInstead(bytes, old int64) bool {
 	now := s.get()
 	free := now.Free - now.Promised
-	return bytes > free-2*now.Floor && free-now.Kept+old-bytes >= now.Reserve/2 && (!s.full.Load() || bytes < old-old/8)
+	return bytes > free-2*now.Floor && free-now.Kept+old-bytes >= now.Reserve/2 && (!s.full.Load() || bytes < old-old/8 && free-now.Kept+old >= now.Reserve*5/4)
 }

@@ -278,3 +278,15 @@ func TestDeletesStopWhileThereIsRoomToCompactThem(t *testing.T) {
 		ended, _ = c.Step()
 	}
 }
+
+func TestAFullFollowerIsReplacedOnlyIfItCanBeAddedAgain(t *testing.T) {
+	const mib = 1 << 20
+	var s diskSpace
+	s.latest.Store(&datadir.Space{Free: 36 * mib, Reserve: 80 * mib, Floor: 10 * mib})
+	s.full.Store(true)
+	for old, want := range map[int64]bool{45 * mib: false, 115 * mib: true} {
+		if got := s.fitsOnlyInstead(old*3/4, old); got != want {
+			t.Errorf("with a state of %d MiB: %v", old/mib, got)
+		}
+	}
+}
