@@ -19,6 +19,7 @@ They cost about 3% of a node's CPU. The two builds took turns three times on an 
 The README's [known issues](../README.md#known-issues) say what to do about these.
 
 - [A token that has taken every place keeps out an admin who has no certificate](bug-admin-token-kept-out.md)
+- [What a standstill held up looks new after a second on a link of under 2 Mbit/s](bug-backlog-crosses-slow-link.md)
 - [Folders from a cluster of copies are heard at their originals' addresses](bug-copies-come-home.md)
 - [In a large cluster, a suspension of distant nodes can hide another](bug-distant-nodes-sleep-in-turn.md)
 - [A drain does not end while every disk takes over a second to sync](bug-drain-on-stalled-disks.md)
@@ -52,6 +53,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [`larch node activate` through a node that was behind succeeded, and changed nothing](bug-activate-through-stale-node.md)
 - [Copies in `aside/` filled the disks of nodes that returned after `larch recover`](bug-aside-fills-disk.md)
 - [The audit's relays fell behind on busy cores, and it blamed the nodes](bug-audit-relay-starves.md)
+- [Repeats that waited behind a paused node's socket looked new after a narrow link](bug-backlog-outlasts-doubt.md)
 - [A node whose standard error was blocked stopped looking after its disk](bug-blocked-log-stops-node.md)
 - [A callback that retried a refusal killed its program with a stack overflow](bug-callback-retry-overflows.md)
 - [A cancelled scan read its page's request while the router wrote to it](bug-cancelled-scan-races.md)

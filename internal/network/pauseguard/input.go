@@ -48,6 +48,7 @@ type Input struct {
 	doubtful    int           // for so many more looks, bytes may be waiting at the sender
 	resendUntil time.Duration // or until then, unless a command comes first
 	stoodAt     uint64        // what had been received by the end of the last standstill
+	heldUpTo    uint64        // and what may have been sent by then
 }
 
 // mark says that all but the first so many bytes were sent after a time.
@@ -142,13 +143,15 @@ func (in *Input) note(received uint64, now, gap time.Duration) {
 	switch commanded := in.commanded.Swap(false); {
 	case stoodStill:
 		in.awaitResend(now, gap)
-		in.stoodAt = received
+		in.stoodAt, in.heldUpTo = received, received+senderBytes
 		backlog = max(backlog, received-in.received) // the reader may have been quicker to wake
 	case commanded && received > in.stoodAt && now < in.resendUntil:
 		in.resendUntil, in.doubtful = 0, max(in.doubtful, resendingLooks)
 	}
+	// What was held up comes no faster than its link allows, so it need not fill the socket again.
+	draining := in.doubtful > 0 && received < in.heldUpTo && received-in.received >= fullBytes
 	in.doubtful = max(in.doubtful-1, 0)
-	if backlog >= fullBytes || backlog >= stuckBytes && in.read < in.received {
+	if draining || backlog >= fullBytes || backlog >= stuckBytes && in.read < in.received {
 		in.doubtful = settlingLooks
 	}
 	in.received = received

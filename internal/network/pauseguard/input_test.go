@@ -1,11 +1,13 @@
 package pauseguard
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"testing"
 	"time"
 
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/sys/rawconn"
 )
 
@@ -121,6 +123,37 @@ func TestWhatComesFirstAfterAStandstillMayHaveBeenSentDuringIt(t *testing.T) {
 	d.expect("the rest of that", 10, before)
 	d.pulses(resendingLooks, longestPulse)
 	d.expect("the next", 10, d.send(10))
+}
+
+// drain has a full socket stand still, and then has so many bytes come in each pulse. It returns how much too young the last look.
+func (d *dated) drain(bytes int) time.Duration {
+	sent := d.send(fullBytes)
+	d.pulses(1, time.Hour)
+	d.expect("what filled the socket", fullBytes, sent)
+	for range 4 * settlingLooks {
+		d.send(bytes)
+		if _, err := io.ReadFull(d.server, make([]byte, bytes)); err != nil {
+			d.Fatal(err)
+		}
+		InputOf(d.server).NoteCommand()
+		d.pulses(1, longestPulse)
+	}
+	return InputOf(d.server).Sent() - sent
+}
+
+func TestWhatAStandstillHeldUpKeepsItsAgeWhileItCrossesANarrowLink(t *testing.T) {
+	d := startDated(t)
+	if off := d.drain(fullBytes); off > 0 {
+		t.Errorf("it is timestamped %v after it can have been sent", off)
+	}
+	d.pulses(settlingLooks, longestPulse)
+	d.expect("what comes after a lull", 10, d.send(10))
+
+	var shown error
+	if off := startDated(t).drain(fullBytes / 4); off > 0 {
+		shown = fmt.Errorf("on a still narrower link it is timestamped %v too late", off)
+	}
+	knownissue.Expect(t, "backlog-crosses-slow-link", shown)
 }
 
 func TestInputThatAwaitedAcceptKeepsItsAge(t *testing.T) {
