@@ -16,7 +16,7 @@ Splitting the full range made it worse. [The first reproduction](bug-deletes-fre
 is added to every threshold but the last, so the disk counts as full while it can still be compacted. A compaction is charged for what it writes.
 Runs leave the journal by as large a merge as there is room for. A full node flushes at once while its log has more than two segments.
 
-**Test.** `TestADiskIsFullWhileItsLargestRangeCanStillBeCompacted`, `TestTheRoomNeededIsThatOfTheLargestFamily`, `TestACompactionOfLargeRowsNeedsNoMoreRoomThanItWrites`,
+**Test.** `TestADiskIsFullWhileItsJournalCanStillBeCompacted`, `TestACompactionOfLargeRowsNeedsNoMoreRoomThanItWrites`,
 `TestRunsLeaveTheJournalThoughTheirMergeHasNoRoom` and the scenario `full-disk-frees-its-log`.
 On real processes, filled until they had refused writes for 14 s, 14 runs of 14 recovered, five of them after splits. Without the fix, one of four did.
 

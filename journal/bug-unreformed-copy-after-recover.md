@@ -14,6 +14,7 @@ The node is answered, but teaches nothing. If it believes the answer it stands b
 **Test.** `TestACopyThatWasNeverReformedIsStillKnownAfterTheClustersReform`.
 
 **Cost.** While any range is unreformed, a node that was really given up stands by if it has seen a move that the survivor missed, and has itself moved or joined without the survivor's knowledge.
+An independent attack saw one stand by with every range reformed too, when its `--join` did not name the survivor. It had not served before the fix either.
 So may lost nodes that return together at new addresses, and record those before they are admitted. Empty the folder, or start it at its old address.
 
 **Tried and failed.** By reading: letting it in when its ranges are not served without it would let in two copies whose originals are both stopped, which is the case that changed counts.

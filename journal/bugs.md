@@ -14,6 +14,9 @@ They cost about 3% of a node's CPU. The two builds took turns three times on an 
 | `3ab6a5b` | 35.8, 36.0, 36.0 | 5.1, 4.2, 4.2 | 6.0, 5.2, 5.1 | 373, 746, 765 |
 | `c8e8eab`, with nearly all the fixes | 36.1, 37.1, 37.5 | 4.2, 4.6, 4.6 | 5.2, 5.5, 5.5 | 684, 714, 707 |
 
+A later sitting, in the same way, gave 35.3, 34.0 and 34.3 µs for `3ab6a5b`, and 35.3, 35.2 and 35.1 for `9761f8c`; the p99 was the same within the runs' spread. That is without tokens, which
+[now cost a round trip](bug-unseen-suspension-trusts-token.md), and with a catalogue too small to show [the smaller files](bug-range-larger-than-room-left.md).
+
 ## Open
 
 The README's [known issues](../README.md#known-issues) say what to do about these.
@@ -25,6 +28,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A drain does not end while every disk takes over a second to sync](bug-drain-on-stalled-disks.md)
 - [A copy that was recovered at its original's address overrules nodes that have not seen the original go further](bug-fork-at-own-address.md)
 - [A recovered copy is believed by a node that has no majority, and has not seen the original go further](bug-fork-meets-lone-seed.md)
+- [A replica that was removed to make room for itself may not get that room](bug-freed-room-is-taken.md)
 - [A disk that something else has nearly filled can stay exhausted after a burst of deletes](bug-journal-larger-than-room-left.md)
 - [A backup from when a node was alone serves its old counts, if it has no `--join` and nobody dials it](bug-lone-backup-without-seeds.md)
 - [A Go client's lone large value stays on a narrow link](bug-lone-value-stays-on-narrow-link.md)

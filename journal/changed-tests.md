@@ -56,12 +56,13 @@ Those who attacked each later fix also judged the tests that it changed.
 |---|---|---|
 | Four tests of trust in cluster time | [That mechanism is gone](bug-unseen-suspension-trusts-token.md), and tests of vouching took their place. | Weaker at first: two bugs of six passed. Each of those now has a test. |
 | `TestTheRoomNeededIsThatOfTheLargestFamily` | Removed, with [the room that it held](bug-overwrites-fill-small-disk.md). | Nothing as strict took its place, and two bugs came of that: see [the first](bug-no-room-for-snapshot.md), which has tests of its own. |
-| `TestACopyThatWasNeverReformedIsStillKnownAfterTheClustersReform` | An expected failure became an ordinary test. | Slightly weaker at first. It now checks the copy's own address too. |
+| `TestACopyThatWasNeverReformedIsStillKnownAfterTheClustersReform` | An expected failure became an ordinary test. | Slightly weaker at first. It now checks the copy's own address too, and is stricter. Two conditions of `shunnedBy` can be dropped without failing it. |
 | Scenario `old-disk-of-only-member` | Its last story expects a wait. | Stricter about old counts, but it reverses a check of service. That is [a known issue](bug-only-voter-restart-waits.md) with a test. |
 | Scenarios `hold-after-slow-disks`, `outage-is-counted` | A read that had expected a late hold expects it expired. | As strict. Tried. |
 | The expected failures for deletes in a large range, overwrites, a client that sleeps, a client that reaches no member, a full disk beside a dead link, a flood of resets and a full shared connection | They became ordinary tests, or were replaced by some. | As strict, or stricter. Tried. The flood's no longer requires that a client which is still there is closed. |
 | `TestWhatComesFirstAfterAStandstillMayHaveBeenSentDuringIt` | Doubt ends with the first command, and not the first bytes. | As strict. Tried. The Redis port's part had no test, and now has. |
 | `TestMetricsFeedTheAlerts` | [It had read in the five seconds before tokens were refused](bug-outage-pages-nobody.md). | As strict, and it now requires the refusal. |
+| The fixture of `replica` | It allows a snapshot to be offered to a full follower. | As strict for any other. Nothing holds the 13 s for which that offer waits. |
 | `audit/promises` | Six excuses are gone. A connection that was turned away counts as never sent, and the trial of many lagging replicas flushes often. | As strict, or stricter. |
 
 A scenario can stop reaching its case without a line of it changing, and then passes. Only `make mutants` shows that, so run it after any change to timing or to the draws.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/multiraft/host"
 )
@@ -114,6 +115,25 @@ func TestAFullFollowerKeepsItsStateIfLittleWouldBeGained(t *testing.T) {
 	w.fill(5)
 	w.run(time.Minute)
 	w.requireReplica(true)
+}
+
+func TestAFollowerThatIsReplacedKeepsTheRoomThatItHasFreed(t *testing.T) {
+	t.Parallel()
+	w := newSmallDisk(t, false)
+	w.fill(40)
+	votes := func() bool { m, ok := w.RangeOf("0").On(w.small.ID); return ok && !m.Learner }
+	for end := w.Now() + time.Minute; votes(); w.run(100 * time.Millisecond) {
+		if w.Now() > end {
+			t.Fatal("it was never replaced")
+		}
+	}
+	w.rowsThatFit = 30 // as if another range had caught up
+	w.run(time.Minute)
+	var shown error
+	if !votes() {
+		shown = fmt.Errorf("%v cannot lose another node", w.RangeOf("0"))
+	}
+	knownissue.Expect(t, "freed-room-is-taken", shown)
 }
 
 func TestAFullFollowerKeepsItsStateWhileNoMajorityWorksWithoutIt(t *testing.T) {
