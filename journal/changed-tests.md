@@ -62,7 +62,9 @@ Those who attacked each later fix also judged the tests that it changed.
 | The expected failures for deletes in a large range, overwrites, a client that sleeps, a client that reaches no member, a full disk beside a dead link, a flood of resets and a full shared connection | They became ordinary tests, or were replaced by some. | As strict, or stricter. Tried. The flood's no longer requires that a client which is still there is closed. |
 | `TestWhatComesFirstAfterAStandstillMayHaveBeenSentDuringIt` | Doubt ends with the first command, and not the first bytes. | As strict. Tried. The Redis port's part had no test, and now has. |
 | `TestMetricsFeedTheAlerts` | [It had read in the five seconds before tokens were refused](bug-outage-pages-nobody.md). | As strict, and it now requires the refusal. |
-| The fixture of `replica` | It allows a snapshot to be offered to a full follower. | As strict for any other. Nothing holds the 13 s for which that offer waits. |
+| The fixture of `replica` | It allows a snapshot to be offered to a full follower. | As strict for any other. Nothing bounded those offers at first; now the test of a full follower does. |
+| `TestConnectionsAwaitingAccept`, `TestAPauseIsJudgedByTheClustersIDWindow` | Connections that waited through a pause are accepted, and closed once it is known whose they are. | As strict for an operator's calls. Tried. The second now covers streams and joins too. Nothing holds that a peer's connection is closed. |
+| The simulator's lasting fault | [It requires no service once earlier damage is a second fault](bug-lasting-fault-meets-damage.md). | The old check was wrong. The excuse was used in none of 2,000 seeds, though it is a little wider than it need be. Tried. |
 | `audit/promises` | Six excuses are gone. A connection that was turned away counts as never sent, and the trial of many lagging replicas flushes often. | As strict, or stricter. |
 
 A scenario can stop reaching its case without a line of it changing, and then passes. Only `make mutants` shows that, so run it after any change to timing or to the draws.

@@ -37,3 +37,19 @@ These were suspected while the bugs were mended, by reading. None has been repro
 | The holder of a token who takes every gRPC place keeps an admin from revoking it | [Reproduced, and mended](bug-token-keeps-admin-out.md) |
 | Leaders go on sending entries to a follower whose disk is full: 5.5 MB a second was seen on an idle cluster | [Mended](bug-full-follower-is-flooded.md) |
 | A blocked standard error stops the check of health, which logs | [Mended](bug-blocked-log-stops-node.md) |
+
+The attacks on the later fixes left these.
+
+| Suspicion | Outcome |
+|---|---|
+| A request to join that waited through a pause is served | True, and mended: its connection is closed like an operator's (`TestAPauseIsJudgedByTheClustersIDWindow`) |
+| The three slacks by which a Go client spares itself a second leap add up to more than ranges allow for | Not staged. They now add up to just that. |
+| A library whose connection attempt was lost in a standstill connects afterwards, and its command looks new | Not staged |
+| A full leader hands its range to a node that can vouch for no token | Not staged |
+| `larch recover` must be run twice if a piece needs a new id while the directory is being reformed | Not staged |
+| The files of one run change their order at a restart, so that the parts of a split no longer compact together | Not examined |
+| Large gRPC `Set`s and scans of a range that is down starve other calls, as `Get`s did | Not staged |
+| `Dial` never ends on a slow link to a large cluster, since a page of the topology has 2 s | Not staged |
+| Many gRPC calls at once with keys that are too long close their connection, and get no `ERR` | Seen by a tester, and not examined |
+| Catching up sends 512 KiB in a round trip, which is too little between distant zones | Not staged |
+| A hedged change of a node's state lands late; `larch node remove` three times at once passes the check for too few nodes | Not examined. The second was seen, and no range lost a replica. |

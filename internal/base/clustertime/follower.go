@@ -71,7 +71,7 @@ func (f *Follower) Hear(era uint64, reading, window time.Duration, nodes ...keys
 		n := f.node(id, now)
 		f.Clock.Observe(reading + n.lead.Truncate(leadGrain))
 		if silence := now - n.heardAt; silence > window/4 { // ranges remember ids for long enough to allow for less
-			if anew = true; !f.leap.covers(n.heardAt, f.Clock.Now()-reading, now, window/8) {
+			if anew = true; !f.leap.covers(n.heardAt, f.Clock.Now()-reading, now, window/12) { // the three slacks add up to that
 				lost = max(lost, silence)
 			}
 		}

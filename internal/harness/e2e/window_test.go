@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/larchkv/larch/internal/harness/devcluster"
+	"github.com/larchkv/larch/internal/routing/stream"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 )
 
@@ -76,19 +77,31 @@ func TestAPauseIsJudgedByTheClustersIDWindow(t *testing.T) {
 	must(t, err)
 	defer conn.Close()
 	fmt.Fprint(conn, "STOCK.ADD sku 5 delivery\r\nQUIT\r\n")
-	operator, err := net.Dial("tcp", n.Addr) // whose calls have no timestamp
-	must(t, err)
-	defer operator.Close()
+	connect := func() net.Conn {
+		conn, err := net.Dial("tcp", n.Addr)
+		must(t, err)
+		t.Cleanup(func() { conn.Close() })
+		return conn
+	}
+	// These calls have no timestamp.
+	callers, goClient := map[string]net.Conn{adminpb.Admin_Identify_FullMethodName: connect(), adminpb.Membership_Join_FullMethodName: connect()}, connect()
+	goClient.Write(stream.Hello{}.Append([]byte(stream.Magic)))
 	time.Sleep(window)
 	n.Resume()
 	must(t, conn.SetDeadline(time.Now().Add(waitLimit)))
 	expectTryAgain(t, conn)
-	dial := func(context.Context, string) (net.Conn, error) { return operator, nil }
-	channel, err := grpc.NewClient(n.Addr, grpc.WithContextDialer(dial), grpc.WithTransportCredentials(insecure.NewCredentials()))
-	must(t, err)
-	defer channel.Close()
-	if _, err := adminpb.NewAdminClient(channel).Identify(bounded(t), &adminpb.Empty{}); status.Code(err) != codes.Unavailable {
-		t.Errorf("an operator's call on a connection from before the pause ended with %v", err)
+	for method, caller := range callers {
+		dial := func(context.Context, string) (net.Conn, error) { return caller, nil }
+		channel, err := grpc.NewClient(n.Addr, grpc.WithContextDialer(dial), grpc.WithTransportCredentials(insecure.NewCredentials()))
+		must(t, err)
+		defer channel.Close()
+		if err := channel.Invoke(bounded(t), method, &adminpb.Empty{}, &adminpb.Empty{}); status.Code(err) != codes.Unavailable {
+			t.Errorf("%s on a connection from before the pause ended with %v", method, err)
+		}
+	}
+	must(t, goClient.SetDeadline(time.Now().Add(waitLimit)))
+	if read, _ := goClient.Read(make([]byte, 1)); read > 0 {
+		t.Error("a stream from before the pause was greeted")
 	}
 	c.script("STOCK.GET sku -> [0 0]")
 }

@@ -45,6 +45,7 @@ type node struct {
 	lost        int           // the messages whose entries it has lost
 
 	timePerPacedByte time.Duration
+	offers           int // of snapshots
 
 	inbox   []*Message
 	synced  []*LogWrite
@@ -227,6 +228,7 @@ func (n *node) SendSnapshot(to keyspace.Member) {
 	if f := n.group.nodes[to.Node-1]; !f.full || f.log.Last().Index < n.log.Base().Index {
 		n.group.Error("a snapshot was needed")
 	}
+	n.offers++
 	n.Runtime.After(tick, func() { n.SnapshotEnded(to.Replica, false, false) })
 }
 

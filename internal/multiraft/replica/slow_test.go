@@ -189,8 +189,8 @@ func TestAFullFollowerIsSentTheSameEntriesOnlyNowAndThen(t *testing.T) {
 			submit(leader)
 			g.run(3 * maxFullBackoff)
 			full.lost = 0
-			if g.run(3 * maxFullBackoff); full.lost > 3 {
-				t.Errorf("the entries were sent %d times in %v", full.lost, 3*maxFullBackoff)
+			if g.run(3 * maxFullBackoff); full.lost > 3 || leader.offers > 6 {
+				t.Errorf("the entries were sent %d times in %v, and a snapshot offered %d times in all", full.lost, 3*maxFullBackoff, leader.offers)
 			}
 			for lost := full.lost; full.lost == lost; {
 				g.run(tick)

@@ -63,8 +63,8 @@ type grpcCall struct {
 
 // These begin the names of the methods whose writes are timestamped, and of those whose changes are not.
 var (
-	dataService  = "/" + larchpb.Larch_ServiceDesc.ServiceName + "/"
-	adminService = "/" + adminpb.Admin_ServiceDesc.ServiceName + "/"
+	dataService   = "/" + larchpb.Larch_ServiceDesc.ServiceName + "/"
+	adminServices = "/" + strings.TrimSuffix(adminpb.Admin_ServiceDesc.ServiceName, "Admin") // and Membership
 )
 
 type callKey struct{}
@@ -79,7 +79,7 @@ func admit(guard tap.ServerInHandle) tap.ServerInHandle {
 		c := connOf(ctx)
 		if strings.HasPrefix(info.FullMethodName, dataService) {
 			c.input.NoteCommand()
-		} else if strings.HasPrefix(info.FullMethodName, adminService) && c.input.EndSparing() { // an operator's call has no timestamp
+		} else if strings.HasPrefix(info.FullMethodName, adminServices) && c.input.EndSparing() { // an operator's call has no timestamp
 			c.Conn.Close()
 			return ctx, status.Error(codes.Unavailable, pauseguard.ErrPaused.Error())
 		}
