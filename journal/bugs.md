@@ -40,6 +40,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [Lost nodes that return ignore a survivor that has a new address, and serve their old counts](bug-moved-survivor-ignored.md)
 - [A range's only voter waits for silent seeds, though only its process has restarted](bug-only-voter-restart-waits.md)
 - [Holds and ids last longer by the time for which all of their range's machines were off](bug-outage-stops-time.md)
+- [Many gRPC calls with overlong keys close their connection](bug-overlong-key-closes-connection.md)
 - [`/readyz` passes on a node that has heard from nobody](bug-ready-while-cut-off.md)
 - [A reboot just after a new disk has been admitted leaves its ranges waiting](bug-reboot-after-disk-replaced.md)
 - [A reboot just after another node has lost its disk leaves their ranges waiting](bug-reboot-after-new-disk.md)

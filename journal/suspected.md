@@ -50,6 +50,5 @@ The attacks on the later fixes left these.
 | The files of one run change their order at a restart, so that the parts of a split no longer compact together | Not examined |
 | Large gRPC `Set`s and scans of a range that is down starve other calls, as `Get`s did | Not staged |
 | `Dial` never ends on a slow link to a large cluster, since a page of the topology has 2 s | Not staged |
-| Many gRPC calls at once with keys that are too long close their connection, and get no `ERR` | Seen by a tester, and not examined |
 | Catching up sends 512 KiB in a round trip, which is too little between distant zones | Not staged |
 | A hedged change of a node's state lands late; `larch node remove` three times at once passes the check for too few nodes | Not examined. The second was seen, and no range lost a replica. |

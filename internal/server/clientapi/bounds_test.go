@@ -24,6 +24,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/budget"
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/routing/stream"
 	"github.com/larchkv/larch/internal/server/clientapi"
 	"github.com/larchkv/larch/internal/server/slowclient"
@@ -244,6 +245,21 @@ func TestOnlyAConnectionThatNeverCallsIsEndedForBeingIdle(t *testing.T) {
 			conn.Close()
 		}
 	})
+}
+
+func TestAnOverlongKeyGetsAnErrorThoughCallsHaveNoMemoryLeft(t *testing.T) {
+	memory, begun := budget.New(budget.AmpleBytes), make(chan *command.Call, 8)
+	others := memory.Calls.Open(0)
+	others.Force(budget.AmpleBytes)
+	defer others.Release(budget.AmpleBytes)
+	api := larchpb.NewLarchClient(dial(t, setup{node: newNode(t, func(c *command.Call) { begun <- c }), memory: memory}.listen(t)))
+	go api.StockGet(t.Context(), &larchpb.KeyRequest{Key: []byte("k")})
+	defer answer(<-begun, command.Result{})
+	_, err := api.StockGet(t.Context(), &larchpb.KeyRequest{Key: make([]byte, 3000)})
+	if status.Code(err) != codes.Unavailable {
+		err = nil
+	}
+	knownissue.Expect(t, "overlong-key-closes-connection", err)
 }
 
 func TestOneUnfinishedCallEndsABusyConnection(t *testing.T) {
