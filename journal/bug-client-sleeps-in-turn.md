@@ -12,7 +12,7 @@ And among five nodes, the write of one that slept with two others counted twice,
 When it hears of a node after a quarter of a window without, its clock leaps by that silence. It keeps its lead over each node by itself (`clustertime/follower.go`).
 A node's witnesses must leave the other neighbours no range's majority (`liveness/witness.go`).
 
-**Test.** Scenario `suspended-client-in-turn` and the last story of `suspended-in-turn`, which catch the mutants `minority-vouches-for-all` and `a-majority-of-witnesses-is-enough`;
+**Test.** Scenario `suspended-client-in-turn` and the last story of `suspended-in-turn`, which catch the mutants `client-ignores-silence`, `minority-vouches-for-all` and `a-majority-of-witnesses-is-enough`;
 `TestAnIdleClientHearsOfSilentNodesAndAgesItsWriteOnMeetingOne`. The simulator's client now hears of the nodes while it is idle, as the real one does.
 
 **Cost.** At the default window a client sends nothing more; below 8 minutes it fetches the topology more often. The topology has a new field. While a neighbour is silent, a node looks through its map of ranges for each answer.

@@ -145,8 +145,7 @@ var bugs = []bug{
 		{"multiraft/host/registry.go", "if tombstone != 0 {", "if tombstone != 0 || g.self == 0 {"},
 	}},
 	{name: "leader-quiesces-on-laggard", edits: []edit{ // trap 19
-		{"multiraft/replica/leadership.go", "l.heartbeatSoon || n.Live, l.restamp || n.Live,", "l.heartbeatSoon, l.restamp,"},
-		{"multiraft/replica/leadership.go", "case l.quiesced() && !l.mayQuiesce():", "case l.quiesced() && l.r.applied.Index < l.r.log.Last().Index:"},
+		{"multiraft/replica/leadership.go", "l.heartbeatSoon || n.Live,", "l.heartbeatSoon,"},
 		{"multiraft/replica/leadership.go", "quiescedHeartbeatPeriod = 15 * time.Second", "quiescedHeartbeatPeriod = time.Hour"},
 		{"multiraft/replica/election.go", "electionTimeout = 35 * time.Second", "electionTimeout = time.Hour"},
 		{"multiraft/replica/leadership.go", "if kind == pb.MsgPreVote {", "if false {"},
@@ -220,7 +219,10 @@ var bugs = []bug{
 	{name: "client-ignores-eras", unit: "base/clustertime", edits: []edit{
 		{"base/clustertime/follower.go", "lost = now - time.Duration(f.servedAt.Load())", ""},
 	}},
-	{name: "client-ignores-silence", unit: "base/clustertime", edits: []edit{
+	{name: "client-ignores-silence", edits: []edit{
+		{"base/clustertime/follower.go", "silence > window/4 {", "false && silence > window/4 {"},
+	}},
+	{name: "client-does-not-leap-for-silence", unit: "base/clustertime", edits: []edit{
 		{"base/clustertime/follower.go", "lost = max(lost, silence)", ""},
 	}},
 	{name: "minority-vouches-for-all", edits: []edit{

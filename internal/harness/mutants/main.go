@@ -27,7 +27,7 @@ import (
 const patience = 30 * time.Minute
 
 var (
-	seeds = flag.Int("seeds", 1000, "how many seeds a bug may survive")
+	seeds = flag.Int("seeds", 3000, "how many seeds a bug may survive")
 	// both shows which bugs the seeds would find by themselves. It is off since seeds take far longer than a scenario:
 	// turn it on after changing how they are drawn. The time was not measured. See journal/sharper-seeds.md.
 	both = flag.Bool("both", false, "try the seeds even on a bug that a scenario catches")
