@@ -251,6 +251,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [Streams and gRPC judged a token before a command waited, and kept its connection](bug-token-judged-too-early.md)
 - [A token that had taken every place could not be revoked](bug-token-keeps-admin-out.md)
 - [Input that waited through two pauses in a row looked younger than it was](bug-two-pauses-count-twice.md)
+- [Two tests failed now and then on busy cores](bug-two-tests-race-their-set-up.md)
 - [A rebooted node led ranges for which it could accept no token](bug-uninformed-leader-blocks-range.md)
 - [A short pipeline and the node waited for each other, until go-redis sent it again](bug-unread-replies-jam-pipeline.md)
 - [After `larch recover`, an older staging copy that was never reformed was admitted](bug-unreformed-copy-after-recover.md)

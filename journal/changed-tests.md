@@ -65,7 +65,8 @@ Those who attacked each later fix also judged the tests that it changed.
 | The fixture of `replica` | It allows a snapshot to be offered to a full follower. | As strict for any other. Nothing bounded those offers at first; now the test of a full follower does. |
 | `TestConnectionsAwaitingAccept`, `TestAPauseIsJudgedByTheClustersIDWindow` | Connections that waited through a pause are accepted, and closed once it is known whose they are. | As strict for an operator's calls. Tried. The second now covers streams and joins too. Nothing holds that a peer's connection is closed. |
 | The simulator's lasting fault | [It requires no service once earlier damage is a second fault](bug-lasting-fault-meets-damage.md). | The old check was wrong. The excuse was used in none of 2,000 seeds, though it is a little wider than it need be. Tried. |
-| Mutants `fast-leader-drops-snapshot`, `client-ignores-silence`, `leader-quiesces-on-laggard` | All three had come to survive. The first's scenario has a seed that reaches its case again, and a unit test catches the second. The third had left two other ways for a leader to wake, and now takes those out too. | Each is caught again, the third only by a seed. These changes have had no independent check. |
+| Mutants `fast-leader-drops-snapshot`, `client-ignores-silence`, `leader-quiesces-on-laggard` | All three had come to survive. The first's scenario has a seed that reaches its case again. The second had become only half of its bug. The third is first caught by seed 1388, so the hunt goes on for 3,000. | As strict. Our first changes to the last two were weaker, and these are the review's. |
+| `TestALateCopyOfACreationDoesNotUndoARevocation`, `TestACartsSaleBeginsOnlyIfEveryLineIsKnownLiveAndThenGoesOn`, `TestKindsOfError` | [They could fail on busy cores](bug-two-tests-race-their-set-up.md). | Their verdicts are unchanged. These changes have had no independent check. |
 | `audit/promises` | Six excuses are gone. A connection that was turned away counts as never sent, and the trial of many lagging replicas flushes often. | As strict, or stricter. |
 
 A scenario can stop reaching its case without a line of it changing, and then passes. Only `make mutants` shows that, so run it after any change to timing or to the draws.
