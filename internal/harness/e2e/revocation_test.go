@@ -98,7 +98,9 @@ func TestALateCopyOfACreationDoesNotUndoARevocation(t *testing.T) {
 	_, err = node.PutToken(bounded(t), request)
 	must(t, err)
 	for _, addr := range c.Addrs() { // a refusal confirms nothing from a node that never knew the token
-		eventually(t, func() error { return larch(t, "", "token", "list", "--addr", addr, "--certs", c.ca, "--token", token).err })
+		eventually(t, func() error {
+			return larch(t, "", "token", "list", "--addr", addr, "--certs", c.ca, "--token", token).err
+		})
 	}
 	c.awaitAnswer(token, "+OK")
 	larch(t, "", "token", "revoke", "till", "--addr", c.Node(1).Addr, "--certs", c.ca, "--token", token).prints("Revoked")
