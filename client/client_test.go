@@ -61,9 +61,6 @@ func TestKindsOfError(t *testing.T) {
 		"secret": {client.ErrForbidden}, "lost": {client.ErrUnknown}, "busy": {client.ErrTryAgain},
 	} {
 		r, err := c.Reserve(t.Context(), key, "", 1, time.Minute)
-		if key == "stale" && errors.Is(err, client.ErrTryAgain) { // a second of starvation moves it too
-			r, err = c.Reserve(t.Context(), key, "", 1, time.Minute)
-		}
 		// On a starved machine a node may seem silent, and then a refusal of the next copy says nothing of the first.
 		for range 3 {
 			if _, inDoubt := resent.Load(key); inDoubt && errors.Is(err, client.ErrUnknown) && (key == "secret" || key == "busy") {
@@ -294,14 +291,7 @@ func TestACartsSaleBeginsOnlyIfEveryLineIsKnownLiveAndThenGoesOn(t *testing.T) {
 	})
 	c := f.dial(t)
 	f.time.setBack.Store(int64(time.Minute)) // as in TestKindsOfError
-	commit := func() error {
-		return c.CommitCart(ctx, client.Cart{Hold: "h", Lines: []client.Line{{Key: "a"}, {Key: "stale"}}})
-	}
-	err := commit()
-	if errors.Is(err, client.ErrTryAgain) { // likewise
-		err = commit()
-	}
-	wantKinds(t, err, client.ErrStale)
+	wantKinds(t, c.CommitCart(ctx, client.Cart{Hold: "h", Lines: []client.Line{{Key: "a"}, {Key: "stale"}}}), client.ErrStale)
 	if ctx.Err() != nil {
 		t.Fatal("a line was sold while another may have lapsed")
 	}

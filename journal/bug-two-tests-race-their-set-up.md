@@ -5,10 +5,11 @@
 **Found by.** Its developer, by repeating the suite.
 
 **Cause.** The first revoked a token before every node had heard of it, and a refusal rightly confirms nothing from such a node. On busy cores it failed 8 runs of 84.
-In the second, the client's clock had leapt, and a write is then rightly not called stale. A late reading does that, and so does a second of starvation under the test's short window. It did not recur in 102 runs, so which it was is not known.
+In the second, the client's clock reached the window some microseconds before its own timer did, probably because a reading had moved it. A write is then rightly not called stale. An independent review saw that in 2 runs of 200.
 
-**Fix.** The first waits until every node takes the token, and then failed in none of 84. The second keeps readings from moving the clock, as `TestKindsOfError` does, and both ask once more after `ErrTryAgain`.
+**Fix.** The first waits until every node takes the token, and then failed in none of 84. The second keeps readings from moving the clock, as `TestKindsOfError` does, and then failed in none of 200.
+It still fails if its whole process is stopped for over a second, since the client's clock then leaps.
 
 **Test.** `TestALateCopyOfACreationDoesNotUndoARevocation`, `TestACartsSaleBeginsOnlyIfEveryLineIsKnownLiveAndThenGoesOn`.
 
-**Cost.** None. **Tried and failed.** Nothing.
+**Cost.** None. **Tried and failed.** Asking once more after `ErrTryAgain`. That let a bug pass, and did not help after such a stop.

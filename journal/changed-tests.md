@@ -66,7 +66,7 @@ Those who attacked each later fix also judged the tests that it changed.
 | `TestConnectionsAwaitingAccept`, `TestAPauseIsJudgedByTheClustersIDWindow` | Connections that waited through a pause are accepted, and closed once it is known whose they are. | As strict for an operator's calls. Tried. The second now covers streams and joins too. Nothing holds that a peer's connection is closed. |
 | The simulator's lasting fault | [It requires no service once earlier damage is a second fault](bug-lasting-fault-meets-damage.md). | The old check was wrong. The excuse was used in none of 2,000 seeds, though it is a little wider than it need be. Tried. |
 | Mutants `fast-leader-drops-snapshot`, `client-ignores-silence`, `leader-quiesces-on-laggard` | All three had come to survive. The first's scenario has a seed that reaches its case again. The second had become only half of its bug. The third is first caught by seed 1388, so the hunt goes on for 3,000. | As strict. Our first changes to the last two were weaker, and these are the review's. |
-| `TestALateCopyOfACreationDoesNotUndoARevocation`, `TestACartsSaleBeginsOnlyIfEveryLineIsKnownLiveAndThenGoesOn`, `TestKindsOfError` | [They could fail on busy cores](bug-two-tests-race-their-set-up.md). | Their verdicts are unchanged. These changes have had no independent check. |
+| `TestALateCopyOfACreationDoesNotUndoARevocation`, `TestACartsSaleBeginsOnlyIfEveryLineIsKnownLiveAndThenGoesOn` | [They could fail on busy cores](bug-two-tests-race-their-set-up.md). | The first is as strict. Tried. A retry had made the second weaker, and is gone again; only its set-up differs. |
 | `audit/promises` | Six excuses are gone. A connection that was turned away counts as never sent, and the trial of many lagging replicas flushes often. | As strict, or stricter. |
 
 A scenario can stop reaching its case without a line of it changing, and then passes. Only `make mutants` shows that, so run it after any change to timing or to the draws.
