@@ -13,6 +13,7 @@ import (
 	"os/signal"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 
@@ -59,6 +60,9 @@ func newParser() *kong.Kong {
 		kong.WithHyphenPrefixedParameters(true),
 		kong.KindMapper(reflect.String, kong.MapperFunc(verbatim)),
 	}
+	for kind := reflect.Int; kind <= reflect.Uint64; kind++ {
+		options = append(options, kong.KindMapper(kind, kong.MapperFunc(decimal)))
+	}
 	slices.SortStableFunc(verbs, func(a, b verb) int { return cmp.Compare(a.group, b.group) })
 	for _, v := range verbs {
 		options = append(options, kong.DynamicCommand(v.name, v.help, groupTitles[v.group], v.flags))
@@ -74,6 +78,28 @@ func verbatim(ctx *kong.DecodeContext, target reflect.Value) error {
 		target.SetString(token.String())
 	}
 	return err
+}
+
+// decimal reads an integer in base ten. Kong's own way would take 0100 for 64.
+func decimal(ctx *kong.DecodeContext, target reflect.Value) error {
+	token, err := ctx.Scan.PopValue("int")
+	if err != nil {
+		return err
+	}
+	text, bits := token.String(), target.Type().Bits()
+	if target.CanInt() {
+		var n int64
+		n, err = strconv.ParseInt(text, 10, bits)
+		target.SetInt(n)
+	} else {
+		var n uint64
+		n, err = strconv.ParseUint(text, 10, bits)
+		target.SetUint(n)
+	}
+	if err != nil {
+		return fmt.Errorf("%q is not a decimal %s", text, target.Kind())
+	}
+	return nil
 }
 
 func main() {

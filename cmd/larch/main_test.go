@@ -1,7 +1,9 @@
 package main
 
 import (
+	"fmt"
 	"math"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -40,6 +42,34 @@ func TestNegativeNumbersAreArguments(t *testing.T) {
 		}
 		if _, err := parser.Parse(args); err != nil {
 			t.Errorf("%q: %v", given, err)
+		}
+	}
+}
+
+func TestNumbersAreDecimal(t *testing.T) {
+	// The last argument's value; "" if it is refused.
+	for given, want := range map[string]string{
+		"stock set k 0100":                "100",
+		"stock add k -012":                "-12",
+		"stock set k 1 --if-eq 019":       "19",
+		"recover --range 010,7":           "[10 7]",
+		"stock set k 0x10":                "",
+		"stock set k 1_0":                 "",
+		"stock set k 9223372036854775808": "",
+		"recover --range=-1":              "",
+	} {
+		parser, got := newParser(), ""
+		if chosen, err := parser.Parse(allowNegatives(parser.Model, strings.Fields(given))); err == nil {
+			for _, step := range chosen.Path {
+				if step.Flag != nil {
+					got = fmt.Sprint(reflect.Indirect(step.Flag.Target))
+				} else if step.Positional != nil {
+					got = fmt.Sprint(step.Positional.Target)
+				}
+			}
+		}
+		if got != want {
+			t.Errorf("%q gave %q, not %q", given, got, want)
 		}
 	}
 }
