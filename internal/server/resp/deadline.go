@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	fullSocketBytes = 32 << 10
 	// maxWithheldBytes of replies take no time to send, and so may be withheld.
 	maxWithheldBytes = 1 << 20
+	// impatience divides the timeout of what may be redis-rb, which waits for only a second.
+	impatience = 3
 
 	tooLate = "this waited for too long behind other commands, or for memory"
 )
@@ -33,7 +36,8 @@ const (
 	unknownHabit habit = iota
 	resends            // it sends one pipeline at a time, and all of it again if the replies take long
 	shares             // its callers' commands go in one stream, and it sends none again for being slow
-	waits              // it sends none again for being slow, and is otherwise unknown
+	asked              // it began with INFO, as ioredis does and any other may, and has sent no plain write
+	listens            // and now has, so it may be redis-rb, which sends all again after a second without any reply
 )
 
 // habitOf goes by the name that a library gives in CLIENT SETINFO, to which it may add details in brackets.
@@ -53,19 +57,23 @@ func (d *deadlines) learnHabit(verb string, args []string) {
 	if len(args) == 3 && strings.EqualFold(verb, "CLIENT") && strings.EqualFold(args[0], "SETINFO") && strings.EqualFold(args[1], "LIB-NAME") {
 		d.habit = habitOf(args[2])
 	}
-	if d.habit != unknownHabit {
+	if d.habit != unknownHabit && d.habit != asked {
 		return
 	}
 	switch verb {
 	case "auth", "select", "client":
-	case "info": // ioredis begins so
+	case "info":
 		if !d.greeted {
-			d.habit = waits
+			d.habit = asked
 		}
-	case "hello": // and go-redis 9
-		d.habit = resends
-	case "set", "setnx", "del", "incr", "decr", "incrby", "decrby": // go-redis 8, or redis-rb, which waits for only a second
-		d.habit, d.timeout = resends, d.timeout/3
+	case "hello": // go-redis 9 begins so
+		d.habit = cmp.Or(d.habit, resends)
+	case "set", "setnx", "del", "incr", "decr", "incrby", "decrby": // redis-rb, or else go-redis 8 or ioredis
+		if d.timeout /= impatience; d.habit == asked {
+			d.habit = listens
+		} else {
+			d.habit = resends
+		}
 	default:
 		d.greeted = true
 	}
@@ -111,12 +119,27 @@ type deadlines struct {
 	servedAt   time.Time // when a pipeline that only reads last moved
 	lastDue    time.Time // the latest of the calls that have gone since the pipeline was last empty
 	serving    int       // replies that moved it, and that the client has yet to take
+	takenAt    time.Time // when it last took some
+}
+
+// dueIfWrite returns the deadline of a command that arrived at that time, in a pipeline that writes. A library that listens
+// minds only a silence, so each reply that is served begins its time again, up to what any other library would have.
+func (d *deadlines) dueIfWrite(arrived time.Time) time.Time {
+	if d.habit != listens || !d.overdueAt.IsZero() {
+		return arrived.Add(d.timeout)
+	}
+	heard := later(arrived, d.takenAt)
+	if d.serving > 0 {
+		heard = d.now
+	}
+	return arrived.Add(min(heard.Sub(arrived)+d.timeout, impatience*d.timeout))
 }
 
 // dueIfRead returns the deadline of a read that arrived at that time.
 func (d *deadlines) dueIfRead(arrived time.Time) time.Time {
 	switch {
 	case d.wrote:
+		return d.dueIfWrite(arrived)
 	case d.serving > 0 && d.habit != resends: // which takes no reply while it is still sending
 		arrived = d.now
 	default:
@@ -129,7 +152,7 @@ func (d *deadlines) dueIfRead(arrived time.Time) time.Time {
 func (p *pipeline) due(t *task) time.Time {
 	switch {
 	case p.wrote || t.writes():
-		return t.arrived.Add(p.timeout)
+		return p.dueIfWrite(t.arrived)
 	case t.lists() || p.readsLarge:
 		return p.dueIfRead(t.arrived).Add(p.timeout / 2)
 	}
@@ -228,7 +251,8 @@ func (d *deadlines) served() {
 // taken notes that the client has so many of those.
 func (d *deadlines) taken(replies int) {
 	if replies > 0 {
-		d.serving, d.servedAt = d.serving-replies, time.Now()
+		d.serving, d.takenAt = d.serving-replies, time.Now()
+		d.servedAt = d.takenAt
 	}
 }
 

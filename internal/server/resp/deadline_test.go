@@ -180,7 +180,8 @@ func TestALibrarysHabitShowsByItsNameOrItsSpelling(t *testing.T) {
 		"get n,incr n,incr n": {habit: resends, timeout: DefaultTimeout / 3},
 		"hello 3,incr n":      {habit: resends, timeout: DefaultTimeout},
 		"get n,info,incr n":   {habit: resends, timeout: DefaultTimeout / 3},
-		"info,incr n":         {habit: waits, timeout: DefaultTimeout},
+		"info,get n":          {habit: asked, timeout: DefaultTimeout},
+		"info,incr n,incr n":  {habit: listens, timeout: DefaultTimeout / 3},
 		"hello 3,client SETINFO LIB-NAME ioredis,incr n": {habit: shares, timeout: DefaultTimeout},
 	} {
 		d := deadlines{timeout: DefaultTimeout}
@@ -195,13 +196,40 @@ func TestALibrarysHabitShowsByItsNameOrItsSpelling(t *testing.T) {
 }
 
 func TestRedisRbIsKnownThoughItBeginsWithInfo(t *testing.T) {
-	d := deadlines{timeout: DefaultTimeout}
-	d.learnHabit("info", nil)
-	var shown error
-	if d.learnHabit("incr", []string{"n"}); d.timeout >= time.Second {
-		shown = fmt.Errorf("its write has %v", d.timeout)
+	f, given := timeouts()
+	c := serve(t, f, Config{Timeout: time.Hour}).dial(t)
+	c.send("info")
+	c.reply()
+	c.send("incr n")
+	if d := <-given; d > time.Hour/3 {
+		t.Errorf("its write was given %v of an hour", d)
 	}
-	knownissue.Expect(t, "ruby-taken-for-ioredis", shown)
+}
+
+// Such a connection may be ioredis's, whose pipelines are not to be refused while they move.
+func TestWhatBeganWithInfoHasItsTimeFromItsLastReply(t *testing.T) {
+	const short = DefaultTimeout / 3
+	arrived := time.Now().Add(-short / 2)
+	d := deadlines{timeout: DefaultTimeout, now: arrived}
+	d.learnHabit("info", nil)
+	d.learnHabit("incr", []string{"n"})
+	expect := func(what string, want time.Time) {
+		if got := d.dueIfWrite(arrived); !got.Equal(want) {
+			t.Errorf("%s, a write has %v and not %v", what, got.Sub(arrived), want.Sub(arrived))
+		}
+	}
+	d.servedAt = arrived.Add(short)
+	expect("while only the queue for memory moves", arrived.Add(short))
+	d.served()
+	d.now = arrived.Add(short)
+	expect("while a reply waits for the client", d.now.Add(short))
+	d.now = arrived.Add(time.Hour)
+	expect("however long that takes", arrived.Add(3*short))
+	d.taken(1)
+	arrived = d.takenAt.Add(-short)
+	expect("once it has been taken", d.takenAt.Add(short))
+	d.overdueAt = d.now
+	expect("behind a command that ran out of time", arrived.Add(short))
 }
 
 func TestAStoppingPortAnswersAllOfAPipelineThatHasWritten(t *testing.T) {
