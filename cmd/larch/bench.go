@@ -264,7 +264,7 @@ func (c *benchCmd) merge() error {
 
 // conclude prints a report. A wrong answer is a failure; a rate that did not hold is only a result.
 func (c *benchCmd) conclude(r bench.Report) error {
-	return errors.Join(c.print(r, func() { r.Print(os.Stdout) }), r.Ledger.Err())
+	return errors.Join(c.print(r, func() { r.Print(stdout) }), r.Ledger.Err())
 }
 
 func readJSON(path string, v any) error {

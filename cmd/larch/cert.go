@@ -33,7 +33,7 @@ func (c *certAuthorityCmd) Run() error {
 	if err := certs.NewAuthority(c.CA, time.Duration(c.Days)*day); err != nil {
 		return err
 	}
-	fmt.Printf("Made an authority in %s. Give ca.crt to clients. Keep ca.key secret, and off the nodes.\n", c.CA)
+	fmt.Fprintf(stdout, "Made an authority in %s. Give ca.crt to clients. Keep ca.key secret, and off the nodes.\n", c.CA)
 	return nil
 }
 
@@ -52,7 +52,7 @@ func (c *certNodeCmd) Run() error {
 	if err := certs.IssueNode(c.CA, c.Out, c.Hosts, time.Duration(c.Days)*day); err != nil {
 		return err
 	}
-	fmt.Printf("Made a certificate for %s in %s. Give that folder to larch start as --certs.\n", strings.Join(c.Hosts, ", "), c.Out)
+	fmt.Fprintf(stdout, "Made a certificate for %s in %s. Give that folder to larch start as --certs.\n", strings.Join(c.Hosts, ", "), c.Out)
 	return nil
 }
 
@@ -65,6 +65,6 @@ func (c *certAdminCmd) Run() error {
 	if err := certs.IssueAdmin(c.CA, c.Out, c.Name, time.Duration(c.Days)*day); err != nil {
 		return err
 	}
-	fmt.Printf("Made an admin's certificate in %s. Give that folder to larch's verbs as --certs.\n", c.Out)
+	fmt.Fprintf(stdout, "Made an admin's certificate in %s. Give that folder to larch's verbs as --certs.\n", c.Out)
 	return nil
 }

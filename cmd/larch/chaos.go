@@ -74,5 +74,5 @@ func (c *chaosCmd) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	return errors.Join(c.print(report, func() { report.Print(os.Stdout) }), report.Err())
+	return errors.Join(c.print(report, func() { report.Print(stdout) }), report.Err())
 }

@@ -33,9 +33,9 @@ complete -c larch -f -a '(__larch)'`,
 
 func (c *completionCmd) Run(k *kong.Context) error {
 	if len(c.Words) == 0 {
-		fmt.Println(completionScripts[c.Shell])
+		fmt.Fprintln(stdout, completionScripts[c.Shell])
 	} else {
-		fmt.Println(strings.Join(complete(k.Model.Node, c.Words), "\n"))
+		fmt.Fprintln(stdout, strings.Join(complete(k.Model.Node, c.Words), "\n"))
 	}
 	return nil
 }

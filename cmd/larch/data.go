@@ -35,7 +35,7 @@ func (d dataFlags) do(ctx context.Context, op client.Op, show func(client.Result
 			return err
 		}
 		forPrograms, forPeople := show(result)
-		return d.print(forPrograms, func() { fmt.Println(forPeople) })
+		return d.print(forPrograms, func() { fmt.Fprintln(stdout, forPeople) })
 	})
 }
 

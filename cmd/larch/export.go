@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -10,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/cmd/larch/internal/bulk"
 	"github.com/larchkv/larch/internal/harness/bench"
 )
@@ -32,25 +32,21 @@ func (c *exportCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Close()
+	scan := cluster.Scan(ctx, c.Start, c.End, 0)
 	if c.File == "-" {
-		_, err := c.write(ctx, cluster, dataOut())
+		_, err := bulk.Export(dataOut(), scan)
 		return err
 	}
 	var rows int64
 	err = writeWhole(c.File, func(to io.Writer) (err error) {
-		rows, err = c.write(ctx, cluster, to)
-		return err
+		buffered := bufio.NewWriterSize(to, 256<<10)
+		rows, err = bulk.Export(buffered, scan)
+		return cmp.Or(err, buffered.Flush())
 	})
 	if err != nil {
 		return err
 	}
-	return c.print(map[string]int64{"rows": rows}, func() { fmt.Printf("Exported %s rows.\n", bench.Grouped(rows)) })
-}
-
-func (c *exportCmd) write(ctx context.Context, cluster *client.Client, to io.Writer) (int64, error) {
-	buffered := bufio.NewWriterSize(to, 256<<10)
-	rows, err := bulk.Export(buffered, cluster.Scan(ctx, c.Start, c.End, 0))
-	return rows, errors.Join(err, buffered.Flush())
+	return c.print(map[string]int64{"rows": rows}, func() { fmt.Fprintf(stdout, "Exported %s rows.\n", bench.Grouped(rows)) })
 }
 
 // writeWhole gives a file its name last, so that half an export is never taken for a whole one. Until then it has a name that no other run has.

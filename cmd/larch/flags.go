@@ -78,7 +78,7 @@ type outputFlags struct {
 func (f outputFlags) print(v any, forPeople func()) error {
 	if !f.JSON {
 		forPeople()
-		return nil
+		return stdout.err
 	}
 	out := json.NewEncoder(dataOut())
 	out.SetEscapeHTML(false)

@@ -42,7 +42,7 @@ func (c *importCmd) Run(ctx context.Context) error {
 	defer cluster.Close()
 
 	bar := newProgressBar(source.Rows)
-	problems := os.Stdout
+	var problems io.Writer = stdout
 	if c.JSON {
 		problems = os.Stderr
 	}
@@ -57,9 +57,9 @@ func (c *importCmd) Run(ctx context.Context) error {
 	}
 	switch {
 	case errors.Is(err, client.ErrForbidden), errors.Is(err, adminclient.ErrForbidden): // the same command would fare no better
-	case err != nil && c.Again && outcome.Settled() == source.Rows:
-		// The record may say that it has finished, and the same command would then start afresh.
-		err = fmt.Errorf("%w; every row was sent, so run it without --again to record that", err)
+	case err != nil && c.Again && outcome.Begun:
+		// This run or another may have finished it, and the same command would then start afresh.
+		err = fmt.Errorf("%w; run it without --again to go on", err)
 	case err != nil:
 		err = fmt.Errorf("%w; run the same command again to go on", err)
 	case outcome.Doubtful > 0:
@@ -90,19 +90,19 @@ func (c *importCmd) check(ctx context.Context) (source *bulk.Source, err error) 
 	return source, nil
 }
 
-// wholeLines fails if its input ends within a line. Whatever fed a pipe may have died in the middle of a count.
+// wholeLines fails unless its input ends with a line's end. Whatever fed a pipe may have died in the middle of a count, or before its first.
 type wholeLines struct {
 	io.Reader
-	midLine bool
+	ended bool
 }
 
 func (r *wholeLines) Read(b []byte) (int, error) {
 	n, err := r.Reader.Read(b)
 	if n > 0 {
-		r.midLine = b[n-1] != '\n'
+		r.ended = b[n-1] == '\n'
 	}
-	if err == io.EOF && r.midLine {
-		err = errors.New("the last line has no end, so it may have been cut short")
+	if err == io.EOF && !r.ended {
+		err = errors.New("the input is empty or its last line has no end, so it may have been cut short")
 	}
 	return n, err
 }
@@ -132,18 +132,18 @@ func (c *importCmd) split(ctx context.Context, source *bulk.Source) error {
 
 func printImport(o bulk.Outcome, rate float64) {
 	if o.Unlisted > 0 {
-		fmt.Printf("%s more rows were not set, and were named by the run that sent them.\n", bench.Grouped(o.Unlisted))
+		fmt.Fprintf(stdout, "%s more rows were not set, and were named by the run that sent them.\n", bench.Grouped(o.Unlisted))
 	}
-	fmt.Printf("Imported %s of %s rows", bench.Grouped(o.Imported), bench.Grouped(o.Rows))
+	fmt.Fprintf(stdout, "Imported %s of %s rows", bench.Grouped(o.Imported), bench.Grouped(o.Rows))
 	if rate > 0 {
-		fmt.Printf(", %s a second", bench.Grouped(rate))
+		fmt.Fprintf(stdout, ", %s a second", bench.Grouped(rate))
 	}
-	fmt.Println(".")
+	fmt.Fprintln(stdout, ".")
 	switch {
 	case o.FinishedEarlier && o.Rows > 0:
-		fmt.Println("These contents were imported before. To set every count afresh, add --again.")
+		fmt.Fprintln(stdout, "These contents were imported before. To set every count afresh, add --again.")
 	case o.Earlier > 0:
-		fmt.Printf("An earlier, unfinished run had done %s, which were not set again.\n", bench.Grouped(o.Earlier))
+		fmt.Fprintf(stdout, "An earlier, unfinished run had done %s, which were not set again.\n", bench.Grouped(o.Earlier))
 	}
 }
 

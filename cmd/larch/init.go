@@ -47,10 +47,10 @@ func (c *initCmd) Run(ctx context.Context) error {
 		IDWindow time.Duration `json:"id_window_ns"`
 	}{fmt.Sprintf("%x", plan.Cluster), len(plan.Nodes), plan.Settings.Replicas, plan.Settings.IDWindow}
 	return c.print(created, func() {
-		fmt.Printf("Initialized cluster %s on %s, with %s of each range and an id window of %v.\n",
+		fmt.Fprintf(stdout, "Initialized cluster %s on %s, with %s of each range and an id window of %v.\n",
 			created.Cluster, plural(created.Nodes, "node"), plural(created.Replicas, "replica"), created.IDWindow)
 		if created.Nodes < created.Replicas {
-			fmt.Printf("Ranges are short of replicas until more nodes start with --join %s.\n", c.Addr[0])
+			fmt.Fprintf(stdout, "Ranges are short of replicas until more nodes start with --join %s.\n", c.Addr[0])
 		}
 	})
 }

@@ -114,7 +114,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 	chosen.BindTo(ctx, (*context.Context)(nil))
-	if err := chosen.Run(); err != nil {
+	if err := cmp.Or(chosen.Run(), stdout.err); err != nil {
 		// The client's errors name the program already.
 		fmt.Fprintln(os.Stderr, "larch:", strings.TrimPrefix(err.Error(), "larch: "))
 		os.Exit(1)

@@ -43,7 +43,7 @@ type nodeFlags struct {
 func (f nodeFlags) id() keyspace.NodeID { return keyspace.NodeID(f.Node) }
 
 func (f nodeFlags) conclude(state directory.State, words string) error {
-	return f.print(map[string]any{"node": f.id(), "state": state.String()}, func() { fmt.Println(nodeName(f.id()), words) })
+	return f.print(map[string]any{"node": f.id(), "state": state.String()}, func() { fmt.Fprintln(stdout, nodeName(f.id()), words) })
 }
 
 type drainFlags struct {

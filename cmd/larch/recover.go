@@ -40,7 +40,7 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	}
 	stuck := len(plan)
 	plan = c.chosen(plan)
-	if err := c.print(plan, func() { printPlan(os.Stdout, plan, stuck) }); err != nil || c.DryRun {
+	if err := c.print(plan, func() { printPlan(stdout, plan, stuck) }); err != nil || c.DryRun {
 		return err
 	}
 	// A range that comes back may bring others to light, which need the same decision.
@@ -55,7 +55,7 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 		stuck = len(plan)
 		plan = c.chosen(plan)
 		if len(feasible(plan)) > 0 {
-			out := map[bool]io.Writer{false: os.Stdout, true: os.Stderr}[c.JSON] // the output is one document
+			out := map[bool]io.Writer{false: stdout, true: os.Stderr}[c.JSON] // the output is one document
 			fmt.Fprintln(out, "\nThat has brought more ranges to light:")
 			printPlan(out, plan, stuck)
 		}

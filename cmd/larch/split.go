@@ -30,7 +30,7 @@ func (c *splitCmd) Run(ctx context.Context) error {
 	}
 	took := time.Since(began).Round(time.Millisecond)
 	return c.print(map[string]any{"keys": len(keys), "seconds": took.Seconds()}, func() {
-		fmt.Printf("Split at %s in %v.\n", plural(len(keys), "key"), took)
+		fmt.Fprintf(stdout, "Split at %s in %v.\n", plural(len(keys), "key"), took)
 	})
 }
 

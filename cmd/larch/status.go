@@ -52,12 +52,12 @@ func (c *statusCmd) Run(ctx context.Context) error {
 		return err
 	}
 	return c.print(s, func() {
-		fmt.Printf("Cluster %s, with an id window of %v.\n\n", s.Cluster, s.IDWindow)
+		fmt.Fprintf(stdout, "Cluster %s, with an id window of %v.\n\n", s.Cluster, s.IDWindow)
 		printNodes(s.Nodes)
-		fmt.Printf("\n%d of %s live. %s: %d unavailable, %d under-replicated.\n",
+		fmt.Fprintf(stdout, "\n%d of %s live. %s: %d unavailable, %d under-replicated.\n",
 			s.Live(), plural(len(s.Nodes), "node"), plural(s.Ranges, "range"), s.Unavailable, s.UnderReplicated)
 		for _, problem := range s.Problems {
-			fmt.Printf("PROBLEM: %s\n", problem)
+			fmt.Fprintf(stdout, "PROBLEM: %s\n", problem)
 		}
 		worstFirst := slices.Concat(
 			slices.DeleteFunc(slices.Clone(s.Troubled), func(t adminclient.Trouble) bool { return !t.Unavailable }),
@@ -79,7 +79,7 @@ func printNodes(nodes []adminclient.NodeStatus) {
 	t.flush()
 	for _, n := range nodes {
 		if n.Note != "" {
-			fmt.Printf("  %s: %s\n", nodeName(n.ID), n.Note)
+			fmt.Fprintf(stdout, "  %s: %s\n", nodeName(n.ID), n.Note)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -16,9 +17,21 @@ func isTerminal(f *os.File) bool {
 // dataOut is standard output for keys and values, which anyone may have chosen. A pipe or a file gets their exact bytes.
 func dataOut() io.Writer {
 	if isTerminal(os.Stdout) {
-		return escaping{os.Stdout}
+		return escaping{stdout}
 	}
-	return os.Stdout
+	return stdout
+}
+
+// stdout is where verbs print. One whose output was lost fails, whether or not it has looked at each write.
+var stdout = &watched{}
+
+// watched is standard output, and remembers its first error.
+type watched struct{ err error }
+
+func (w *watched) Write(text []byte) (int, error) {
+	n, err := os.Stdout.Write(text)
+	w.err = cmp.Or(w.err, err)
+	return n, err
 }
 
 // escaping spells out what could drive a terminal. It leaves JSON valid.

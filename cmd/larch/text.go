@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"os"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -18,7 +17,7 @@ import (
 type table struct{ w *tabwriter.Writer }
 
 func newTable(headings ...any) table {
-	t := table{tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)}
+	t := table{tabwriter.NewWriter(stdout, 0, 0, 2, ' ', 0)}
 	t.row(headings...)
 	return t
 }
@@ -55,16 +54,16 @@ func legible(s string) string {
 // printTroubles lists up to limit ranges with what is wrong, and then each distinct piece of advice.
 func printTroubles(troubles []adminclient.Trouble, limit int) {
 	for _, t := range troubles[:min(limit, len(troubles))] {
-		fmt.Println(" ", t)
+		fmt.Fprintln(stdout, " ", t)
 	}
 	if len(troubles) > limit {
-		fmt.Printf("  and %d more; --all lists them\n", len(troubles)-limit)
+		fmt.Fprintf(stdout, "  and %d more; --all lists them\n", len(troubles)-limit)
 	}
 	given := map[string]bool{"": true}
 	for _, t := range troubles {
 		if !given[t.Advice] {
 			given[t.Advice] = true
-			fmt.Printf("\nWhat to do: %s.\n", t.Advice)
+			fmt.Fprintf(stdout, "\nWhat to do: %s.\n", t.Advice)
 		}
 	}
 }

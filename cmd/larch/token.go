@@ -42,7 +42,7 @@ func (c *tokenCreateCmd) Run(ctx context.Context) error {
 		fmt.Fprintln(os.Stderr, "This cluster runs without --certs, so it lets everyone in, token or not.")
 	}
 	warnBehind(behind, "may refuse the token until back in touch with the cluster")
-	return c.print(fields{"name": c.Name, "role": c.Role, "prefix": c.Prefix, "token": token}, func() { fmt.Println(token) })
+	return c.print(fields{"name": c.Name, "role": c.Role, "prefix": c.Prefix, "token": token}, func() { fmt.Fprintln(stdout, token) })
 }
 
 func warnBehind(nodes []keyspace.NodeID, consequence string) {
@@ -87,5 +87,5 @@ func (c *tokenRevokeCmd) Run(ctx context.Context) error {
 		return err
 	}
 	warnBehind(behind, "accepts no token until it has heard of this")
-	return c.print(fields{"name": c.Name, "unconfirmed": append([]keyspace.NodeID{}, behind...)}, func() { fmt.Printf("Revoked %s.\n", c.Name) })
+	return c.print(fields{"name": c.Name, "unconfirmed": append([]keyspace.NodeID{}, behind...)}, func() { fmt.Fprintf(stdout, "Revoked %s.\n", c.Name) })
 }

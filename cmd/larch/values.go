@@ -84,7 +84,7 @@ func (c *putCmd) Run(ctx context.Context) (err error) {
 		} else if !stored {
 			return errors.New("not stored: the condition does not hold")
 		}
-		return c.print(fields{"stored": true}, func() { fmt.Println("stored") })
+		return c.print(fields{"stored": true}, func() { fmt.Fprintln(stdout, "stored") })
 	})
 }
 
@@ -145,7 +145,7 @@ func (c *scanCmd) Run(ctx context.Context) error {
 			} else {
 				withBytes(f, "value", row.Value)
 			}
-			if err := c.print(f, func() { fmt.Printf("%s\t%s\n", legible(row.Key), text) }); err != nil {
+			if err := c.print(f, func() { fmt.Fprintf(stdout, "%s\t%s\n", legible(row.Key), text) }); err != nil {
 				return err
 			}
 		}

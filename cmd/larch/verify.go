@@ -36,7 +36,7 @@ func (c *verifyCmd) Run(ctx context.Context) error {
 	}
 	err = c.print(v, func() {
 		if v.OK {
-			fmt.Printf("Verified %s and %s: all checksums are equal, and the ranges tile the key space.\n",
+			fmt.Fprintf(stdout, "Verified %s and %s: all checksums are equal, and the ranges tile the key space.\n",
 				plural(v.Ranges, "range"), plural(v.Replicas, "replica"))
 		}
 		printTroubles(v.Problems, c.limit())

@@ -16,7 +16,7 @@ func (c *versionCmd) Run() error {
 		Go       string `json:"go"`
 		Platform string `json:"platform"`
 	}{version(), runtime.Version(), runtime.GOOS + "/" + runtime.GOARCH}
-	return c.print(v, func() { fmt.Printf("larch %s (%s, %s)\n", v.Version, v.Go, v.Platform) })
+	return c.print(v, func() { fmt.Fprintf(stdout, "larch %s (%s, %s)\n", v.Version, v.Go, v.Platform) })
 }
 
 // version is what the Go tool stamped into the binary: a tag, or a commit and its date.

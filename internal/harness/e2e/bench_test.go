@@ -2,12 +2,16 @@ package e2e
 
 import (
 	"fmt"
+	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/larchkv/larch/internal/harness/bench"
 	"github.com/larchkv/larch/internal/harness/devcluster"
+	"github.com/larchkv/larch/internal/harness/devcluster/devtest"
 )
 
 const shortTrial = " --keys 5000 --rate 2000 --warmup 0s --duration 2s --json"
@@ -65,6 +69,7 @@ func TestImportAndExport(t *testing.T) {
 	const rows = "key,on_hand\napples,3\npears,0\nplums,7\n"
 	c.feed(rows+"quinces,many\n", "import -").fails("line 5", "nothing was imported")
 	c.feed(rows+"quinces,12", "import -").fails("cut short", "nothing was imported")
+	c.feed("", "import -").fails("cut short", "nothing was imported")
 	c.feed(rows, "import -").prints("Imported 3 of 3 rows")
 	if got := c.verb("export").prints().stdout; got != rows {
 		t.Errorf("exported %q", got)
@@ -72,4 +77,52 @@ func TestImportAndExport(t *testing.T) {
 	c.script("STOCK.ADD apples -1 sale -> 2")
 	c.feed(rows, "import -").prints("imported before")
 	c.script("STOCK.GET apples -> [2 0]")
+}
+
+// The first run hangs in naming refused rows to a pipe that nobody reads, and a second finishes its work.
+func TestAStockTakeThatWasTakenOverDoesNotAdviseAnother(t *testing.T) {
+	t.Parallel()
+	c := start(t, devcluster.Config{Nodes: 1})
+	var rows strings.Builder
+	for i := range 1000 {
+		key := fmt.Sprintf("a%0200d", i)
+		c.send("SET", key, "plain")
+		fmt.Fprintf(&rows, "%s,1\n", key)
+	}
+	for i := range 140_000 {
+		fmt.Fprintf(&rows, "k%06d,100\n", i)
+	}
+	first := exec.CommandContext(t.Context(), devtest.Binary(t), "import", "-", "--again", "--ranges", "1", "--addr", c.Addrs()[0])
+	var advice strings.Builder
+	first.Stdin, first.Stderr = strings.NewReader(rows.String()), &advice
+	named, err := first.StdoutPipe()
+	must(t, err)
+	must(t, first.Start())
+	_, err = named.Read(make([]byte, 1))
+	must(t, err)
+	c.feed(rows.String(), "import - --again --ranges 1").fails("1000 rows were refused")
+	c.script("STOCK.ADD k000000 -60 sale -> 40")
+	io.Copy(io.Discard, named)
+	if first.Wait() == nil || !strings.Contains(advice.String(), "run it without --again") {
+		t.Errorf("the first run said: %s", &advice)
+	}
+	c.feed(rows.String(), "import -").fails("imported before")
+	c.script("STOCK.GET k000000 -> [40 0]")
+}
+
+func TestAVerbWhoseOutputIsLostFails(t *testing.T) {
+	t.Parallel()
+	c := start(t, devcluster.Config{Nodes: 1})
+	c.script("SET k v -> OK")
+	unwritable, err := os.Open(os.Args[0])
+	must(t, err)
+	defer unwritable.Close()
+	for _, line := range []string{"token create till --role read", "token list", "get k", "scan", "export", "status"} {
+		verb := exec.CommandContext(t.Context(), devtest.Binary(t), append(strings.Fields(line), "--addr", c.Addrs()[0])...)
+		var said strings.Builder
+		verb.Stdout, verb.Stderr = unwritable, &said
+		if verb.Run() == nil || !strings.Contains(said.String(), "write /dev/stdout") {
+			t.Errorf("larch %s, with nowhere to print, succeeded or said %q", line, &said)
+		}
+	}
 }

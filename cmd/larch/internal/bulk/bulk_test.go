@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -407,5 +408,49 @@ func TestQuotedKeyKeepsItsLineEnds(t *testing.T) {
 	want := []row{{client.Count{Key: "a\n,\"b", OnHand: 2}, 5}, {client.Count{Key: "a\r\n,\"b", OnHand: 1}, 2}}
 	if got := rowsOf(t, s, s.blocks[0]); !slices.Equal(got, want) {
 		t.Errorf("got %#v", got)
+	}
+}
+
+// eachWrite shows a function all that has been written, after every write.
+type eachWrite struct {
+	text string
+	see  func(text string, latest int)
+}
+
+func (w *eachWrite) Write(b []byte) (int, error) {
+	w.text += string(b)
+	w.see(w.text, len(b))
+	return len(b), nil
+}
+
+func TestNoPartOfAnExportPassesForTheWhole(t *testing.T) {
+	keys := awkwardKeys()
+	for i := range 20 { // the longest rows that there are
+		keys = append(keys, fmt.Sprintf("%02d%s", i, strings.Repeat(`"`, 1022)), strings.Repeat("long", 10*i+1))
+	}
+	for _, failure := range []error{nil, errors.New("a range is down")} {
+		whole := 0
+		out := &eachWrite{see: func(text string, latest int) {
+			if latest > 4096 {
+				t.Errorf("a pipe may take a part of %d bytes", latest)
+			}
+			if source, err := Check(t.Context(), strings.NewReader(text)); err == nil {
+				if whole++; failure != nil || source.Rows != int64(len(keys)) {
+					t.Errorf("%d rows of %d can be imported, from an export that ends with %v", source.Rows, len(keys), failure)
+				}
+				source.Close()
+			}
+		}}
+		_, err := Export(out, func(yield func(client.Row, error) bool) {
+			for _, key := range keys {
+				yield(client.Row{Key: key, Stock: &client.Stock{OnHand: math.MaxInt64}}, nil)
+			}
+			if failure != nil {
+				yield(client.Row{}, failure)
+			}
+		})
+		if err != failure || failure == nil && whole != 1 {
+			t.Errorf("an export ended with %v, and was whole %d times", err, whole)
+		}
 	}
 }

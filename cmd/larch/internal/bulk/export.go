@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"bytes"
 	"encoding/csv"
 	"io"
 	"iter"
@@ -9,10 +10,17 @@ import (
 	"github.com/larchkv/larch/client"
 )
 
+// writeBytes and one more row fit in the 4 KiB that a pipe takes whole or not at all.
+const writeBytes = 2000
+
 // Export writes the stock records of a scan in the form that Import reads, and
 // counts them. Plain values and holds are left out.
+//
+// Every write but the last ends just after a comma. So however an export fails or is killed,
+// what it has written ends in a row without a count, and no import takes it for the whole.
 func Export(w io.Writer, scan iter.Seq2[client.Row, error]) (rows int64, err error) {
-	out := csv.NewWriter(w)
+	var unsent bytes.Buffer
+	out := csv.NewWriter(&unsent)
 	if err := out.Write(header); err != nil {
 		return 0, err
 	}
@@ -27,7 +35,13 @@ func Export(w io.Writer, scan iter.Seq2[client.Row, error]) (rows int64, err err
 			return rows, err
 		}
 		rows++
+		if out.Flush(); unsent.Len() >= writeBytes {
+			if _, err := w.Write(unsent.Next(bytes.LastIndexByte(unsent.Bytes(), ',') + 1)); err != nil {
+				return rows, err
+			}
+		}
 	}
 	out.Flush()
-	return rows, out.Error()
+	_, err = unsent.WriteTo(w)
+	return rows, err
 }

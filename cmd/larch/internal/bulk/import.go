@@ -51,6 +51,8 @@ type Outcome struct {
 	Unlisted int64 `json:"unlisted"`
 	// FinishedEarlier says that an earlier run had dealt with every row, so that this one sent nothing.
 	FinishedEarlier bool `json:"finished_earlier"`
+	// Begun says that the cluster may have a record of this stock-take, from this run or an earlier one.
+	Begun bool `json:"-"`
 	// Problems lists some of the doubtful and refused rows.
 	Problems []LineError `json:"problems"`
 }
@@ -91,7 +93,7 @@ func Import(ctx context.Context, cluster *client.Client, source *Source, opts Op
 func (m *importer) recall() error {
 	rec := m.record
 	m.outcome = Outcome{Rows: m.source.Rows, Earlier: -rec.Unlisted, Refused: rec.Unlisted, Unlisted: rec.Unlisted, Problems: []LineError{}}
-	m.outcome.FinishedEarlier = rec.Done == rec.Blocks
+	m.outcome.Begun, m.outcome.FinishedEarlier = rec.Claimed > 0, rec.Done == rec.Blocks
 	for _, b := range m.source.blocks[:rec.Done] {
 		m.outcome.Earlier += int64(b.rows)
 	}
@@ -114,6 +116,7 @@ func (m *importer) run(ctx context.Context) error {
 			return err
 		}
 	}
+	m.outcome.Begun = true
 	if rec.Done < rec.Claimed {
 		// An earlier run that is still alive must not give back, as never sent, what we are about to send.
 		if err := rec.save(); err != nil {

@@ -1,0 +1,13 @@
+# A part of an export was imported as the whole
+
+**How it showed.** In `larch export | larch import -`, the export failed after 10 rows of 200. The import said "10 of 10 rows", and the pipeline succeeded. A second run had other contents, so it set those ten again and undid their sales.
+
+**Found by.** An independent tester of the operator's tools.
+
+**Cause.** An import knows a cut pipe by a last line without an end, but a failing export wrote out its last whole line.
+
+**Fix.** Every write of an export but the last ends just after a comma, and is small enough for a pipe to take whole. What a failed or killed export leaves is then refused, from a pipe or a file. So is an empty pipe.
+
+**Test.** `TestNoPartOfAnExportPassesForTheWhole` and `TestImportAndExport`, which failed before. In the tester's case no row now arrives until the second run.
+
+**Cost.** An export to standard output makes a system call for every 2 KB, where it was 256 KB. **Tried and failed.** Nothing.
