@@ -379,6 +379,26 @@ func TestNodesThatStartedWithoutTheirDisksServeOnceTheyHaveThem(t *testing.T) {
 	c.requireNoneDisplaced()
 }
 
+func TestANodeThatWaitsToJoinFoundsNoCluster(t *testing.T) {
+	t.Parallel()
+	c := start(t, devcluster.Config{})
+	c.script("STOCK.ADD k 50 a -> 50")
+	n1, n2, n3 := c.Node(0), c.Node(1), c.Node(2)
+	n1.Kill()
+	n2.Kill() // so that n1 goes on waiting
+	mounted := n1.Data
+	n1.Data = t.TempDir()
+	spawn(t, n1)
+	larch(t, "", "init", "--addr", n1.Addr).fails("without larch init")
+	awaitLog(t, n1, "if its disk is not mounted")
+	n3.Kill()
+	larch(t, "", "init", "--addr", n1.Addr).fails("has led it to a cluster")
+	n1.Kill()
+	n1.Data = mounted
+	spawn(t, c.Nodes()...)
+	c.await("STOCK.GET k", "[50 0]")
+}
+
 // corrupt damages the tables of a stopped node.
 func corrupt(t *testing.T, n *devcluster.Node) {
 	for _, table := range tablesOf(n) {

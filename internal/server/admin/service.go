@@ -37,6 +37,7 @@ type Node struct {
 	Began      time.Time // the process
 	MovedFrom  string    // where its folder had last run, if that was at another address
 	Ready      func() bool
+	MayFound   func(ctx context.Context, cluster uint64) error // says why the node must not help to found that cluster
 	Problems   *problem.Watch
 	Traffic    func(*host.Host) *adminpb.TrafficReport
 
@@ -124,8 +125,11 @@ func (s service) Identify(context.Context, *adminpb.Empty) (*adminpb.Identity, e
 	}, toStatus(err)
 }
 
-func (s service) Prepare(_ context.Context, request *adminpb.PrepareRequest) (*adminpb.Empty, error) {
+func (s service) Prepare(ctx context.Context, request *adminpb.PrepareRequest) (*adminpb.Empty, error) {
 	plan, err := adminpb.DecodePlan(request.Plan)
+	if err == nil {
+		err = s.MayFound(ctx, plan.Cluster)
+	}
 	if err != nil {
 		return nil, refusal(err)
 	}

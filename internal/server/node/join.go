@@ -72,6 +72,30 @@ func (n *node) join(ctx context.Context) error {
 	}
 }
 
+// mayFound keeps a node from founding a second cluster while it waits to join the first, as one with a new or unmounted disk does.
+// Clients would find no stock there, and lose their writes. A seed that has never answered is taken for one that has yet to be started.
+func (n *node) mayFound(ctx context.Context, cluster uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	seeds := n.cfg.otherHosts(ctx, n.cfg.Join)
+	client := n.adminClient(seeds...)
+	defer client.Close()
+	var all errgroup.Group
+	for _, seed := range seeds {
+		all.Go(func() error {
+			const advice = "it joins that one without larch init; to found another, start it again with a --join that names no member"
+			switch who, err := client.Identify(ctx, seed); {
+			case err == nil && who.Cluster != 0 && who.Cluster != cluster:
+				return fmt.Errorf("the --join of %s names %s, which is of cluster %x: %s", n.cfg.Advertise, seed, who.Cluster, advice)
+			case err != nil && n.sought.Load() && n.core.Member() == nil:
+				return fmt.Errorf("the --join of %s has led it to a cluster: %s", n.cfg.Advertise, advice)
+			}
+			return nil
+		})
+	}
+	return all.Wait()
+}
+
 // search runs until ctx ends. While a neighbour is silent, it exchanges addresses with a seed, and asks
 // some other nodes what they know. The neighbour may have moved; or a copy of this folder may have given the cluster
 // another address, and then we hear nothing, not even of that copy, until we ask.
@@ -160,6 +184,7 @@ func (n *node) askSeeds(ctx context.Context, seeds []string) (final bool, err er
 	if err := client.FindClusterToJoin(ctx); err != nil {
 		return errors.Is(err, adminclient.ErrOtherCluster) || errors.Is(err, adminclient.ErrRefused), fmt.Errorf("cannot go by --join: %w", err)
 	}
+	n.sought.Store(true)
 	type answer struct {
 		directory.Welcome
 		err error

@@ -75,6 +75,7 @@ type node struct {
 	api     atomic.Pointer[clientapi.Node]
 
 	leaving atomic.Bool
+	sought  atomic.Bool // --join has led to a cluster
 	sample  sample
 }
 
@@ -234,7 +235,7 @@ func (n *node) serve() {
 	clientapi.Register(n.grpc, clientapi.Config{Node: n.api.Load, Authorize: authorize})
 	admin.Register(n.grpc, admin.Node{
 		Core: n.core, Resp: n.advertised(n.listeners.resp), HTTP: n.advertised(n.listeners.http), Problems: &n.problems,
-		Began: n.tenure.began, MovedFrom: n.tenure.movedFrom,
+		Began: n.tenure.began, MovedFrom: n.tenure.movedFrom, MayFound: n.mayFound,
 		Ready: func() bool { return n.unready() == nil }, Traffic: console.NewMeter(n.runtime, n.metrics.latencies).Report,
 		Tokens: n.tokens.report,
 	})
