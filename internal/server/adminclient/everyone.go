@@ -44,12 +44,15 @@ func (c *Client) fetchEveryone(ctx context.Context) (*roster, error) {
 	}
 	slices.SortStableFunc(dirs, func(a, b *adminpb.DirectoryReply) int { return cmp.Compare(b.Version, a.Version) })
 	r := c.newRoster(dirs[0])
-	r.latest, r.emptied = dirs[0].Node, map[uint32]bool{}
+	r.emptied = map[uint32]bool{}
 	answering, err := ownEntries(dirs)
 	if err != nil {
 		return nil, err
 	}
 	maps.Copy(r.nodes, answering)
+	if i := slices.IndexFunc(dirs, func(dir *adminpb.DirectoryReply) bool { return answering[dir.Node] != nil }); i >= 0 {
+		r.latest = dirs[i].Node // not one that knows of its own removal, which is on no roster
+	}
 	for id, n := range r.nodes {
 		if answer := byAddr[n.Addr]; answering[id] == nil && answer.err != nil {
 			r.absent[id], r.emptied[id] = answer.err, answer.emptied

@@ -2,10 +2,12 @@ package adminclient
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"testing"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 )
@@ -48,5 +50,25 @@ func TestRecoverAsksEveryNodeThatAnyNodeKnowsOf(t *testing.T) {
 	}
 	if len(r.present) != len(fleet) {
 		t.Errorf("%d of %d nodes were asked", len(r.present), len(fleet))
+	}
+}
+
+func TestRecoverPlansThoughARemovedNodeHasTheLatestDirectory(t *testing.T) {
+	answer := func(_ context.Context, _ string, _, reply any, conn *grpc.ClientConn, _ grpc.UnaryInvoker, _ ...grpc.CallOption) error {
+		if dir, asked := reply.(*adminpb.DirectoryReply); asked {
+			proto.Merge(dir, &adminpb.DirectoryReply{Cluster: 1, Nodes: []*adminpb.Node{{Id: 2, Addr: "n2"}}, RemovedAddrs: []string{"n1"}})
+			fmt.Sscanf(conn.Target(), "passthrough:///n%d", &dir.Node)
+			dir.Version = uint64(10 - dir.Node)
+		}
+		return nil
+	}
+	c := New([]string{"n1", "n2"}, grpc.WithUnaryInterceptor(answer))
+	defer c.Close()
+	r, err := c.fetchEveryone(t.Context())
+	if err == nil {
+		_, err = r.everything(t.Context())
+	}
+	if err != nil || r.latest != 2 {
+		t.Errorf("the roster is %+v, and the error %v", r, err)
 	}
 }
