@@ -1,10 +1,14 @@
-# Open: what a standstill held up looks new after a second on a link of under 2 Mbit/s
+# Open: what a standstill held up looks new if it takes over two minutes to cross its link
 
-**How it shows.** As in [the faster case](bug-backlog-outlasts-doubt.md): a repeat waits on its caller's machine while a node stands still for an id window, and then counts twice. At 1.5 Mbit/s, 20 of 20 did.
+**How it shows.** As in [the quicker case](bug-backlog-on-narrower-link.md): a repeat waits on its caller's machine while a node stands still for an id window, and then counts twice. What is ahead of it must take over two minutes
+to come, as 4 MiB do at 280 kbit/s, or ten times as long as the standstill. Or its link must all but stop for a second on the way.
 
-**Found by.** Its developer, while mending that. An independent attack showed it on real processes.
+**Found by.** Its developer, while mending that.
 
-**Why it is open.** The node cannot tell such a backlog from a client that is sending new commands at the same rate. To doubt every trickle for 8 MiB would refuse a modest client's writes for many minutes after each long pause.
-Closing such a connection is no better, since libraries then send what was waiting on a new one. A lower threshold is the one fix that is left, and has not been tried.
+**Why no node can close it.** Take a backlog that comes at some pace, and a client that begins to send the same commands at that pace once the node has woken. The node gets the same packets at the same times, and Redis's protocol has no way to ask
+a client when it sent something. So whenever the node begins to serve the second, it applies the first. To go on doubting would refuse a modest client's writes for hours.
+Closing the connection is no better, since libraries then send what was waiting on a new one.
 
-**Test.** The last part of `TestWhatAStandstillHeldUpKeepsItsAgeWhileItCrossesANarrowLink` is expected to fail.
+**Tried.** A lower threshold, with the size of the segments to spare most new commands. It [mended links down to 100 kbit/s](bug-backlog-on-narrower-link.md), which was the narrowest that was run.
+
+**Test.** `TestABacklogKeepsItsAgeHoweverLongItTakesToCross`, which is expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost.** After a standstill of an id window, a connection that never lets up can have its writes refused for up to 35 s, where it was about one.
 
-**What is left.** [Still narrower links](bug-backlog-crosses-slow-link.md).
+**What is left.** [Still narrower links](bug-backlog-on-narrower-link.md), which were mended later.

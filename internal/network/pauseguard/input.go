@@ -25,6 +25,13 @@ const (
 	longestResend   = 2 * time.Minute
 	resendingLooks  = 2
 
+	// On a narrow link, what was held up may bring as little as trickleBytes in a pulse. It shows by its segments, into which
+	// TCP packs what has had to wait: they average packedBytes or more. New commands can come so too, and only time ends
+	// that doubt. It lasts for crossingFactor times the standstill, or longestCrossing.
+	trickleBytes, packedBytes = 1 << 10, 200
+	crossingFactor            = 10
+	longestCrossing           = 2 * time.Minute
+
 	maxMarks = 64
 )
 
@@ -45,10 +52,12 @@ type Input struct {
 	marks []mark        // ascending, by both fields
 
 	received    uint64        // at the last look
+	segments    uint32        // likewise
 	doubtful    int           // for so many more looks, bytes may be waiting at the sender
 	resendUntil time.Duration // or until then, unless a command comes first
 	stoodAt     uint64        // what had been received by the end of the last standstill
 	heldUpTo    uint64        // and what may have been sent by then
+	crossing    time.Duration // for how much longer that may trickle in
 }
 
 // mark says that all but the first so many bytes were sent after a time.
@@ -130,35 +139,51 @@ func (in *Input) Sent() time.Duration {
 func (in *Input) look(socket syscall.RawConn, now, gap time.Duration) (open bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	return socket.Control(func(fd uintptr) { in.note(rawconn.Received(fd, in.read), now, gap) }) == nil
+	return socket.Control(func(fd uintptr) {
+		received, segments := rawconn.Received(fd, in.read)
+		in.note(received, segments, now, gap)
+	}) == nil
 }
 
-// awaitResend follows a standstill of some length.
-func (in *Input) awaitResend(now, gap time.Duration) {
+// awaitResend follows a standstill of some length, by whose end so many bytes had come.
+func (in *Input) awaitResend(received uint64, now, gap time.Duration) {
 	in.resendUntil = max(in.resendUntil, now+min(gap, longestResend))
+	in.crossing = max(in.crossing, crossingFactor*min(gap, longestCrossing/crossingFactor))
+	in.stoodAt, in.heldUpTo = received, received+senderBytes
 }
 
-func (in *Input) note(received uint64, now, gap time.Duration) {
+// draining reports whether what has come since the last look may be more of what a standstill held up.
+// That comes no faster than its link allows, so it need not fill the socket again.
+func (in *Input) draining(received uint64, segments uint32) bool {
+	bytes := received - in.received
+	packed := bytes >= max(trickleBytes, packedBytes*uint64(segments-in.segments))
+	return in.doubtful > 0 && received < in.heldUpTo && (bytes >= fullBytes || packed && in.crossing > 0)
+}
+
+func (in *Input) note(received uint64, segments uint32, now, gap time.Duration) {
 	backlog, stoodStill := received-min(in.read, received), gap > leastStandstill
 	switch commanded := in.commanded.Swap(false); {
 	case stoodStill:
-		in.awaitResend(now, gap)
-		in.stoodAt, in.heldUpTo = received, received+senderBytes
+		in.awaitResend(received, now, gap)
 		backlog = max(backlog, received-in.received) // the reader may have been quicker to wake
 	case commanded && received > in.stoodAt && now < in.resendUntil:
 		in.resendUntil, in.doubtful = 0, max(in.doubtful, resendingLooks)
 	}
-	// What was held up comes no faster than its link allows, so it need not fill the socket again.
-	draining := in.doubtful > 0 && received < in.heldUpTo && received-in.received >= fullBytes
+	draining := in.draining(received, segments)
+	if in.doubtful > 0 && !stoodStill {
+		in.crossing -= gap
+	}
 	in.doubtful = max(in.doubtful-1, 0)
 	if draining || backlog >= fullBytes || backlog >= stuckBytes && in.read < in.received {
 		in.doubtful = settlingLooks
 	}
-	in.received = received
+	in.received, in.segments = received, segments
 
 	m := mark{received, now}
 	if in.doubtful > 0 || now < in.resendUntil {
 		m.bytes += senderBytes
+	} else {
+		in.crossing = 0
 	}
 	n := min(len(in.marks), maxMarks-1) // to drop a mark only makes bytes look older
 	for n > 0 && in.marks[n-1].bytes >= m.bytes {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"runtime"
 	"testing"
 	"time"
 
@@ -125,33 +126,78 @@ func TestWhatComesFirstAfterAStandstillMayHaveBeenSentDuringIt(t *testing.T) {
 	d.expect("the next", 10, d.send(10))
 }
 
-// drain has a full socket stand still, and then has so many bytes come in each pulse. It returns how much too young the last look.
-func (d *dated) drain(bytes int) time.Duration {
+// standStill has a full socket stand still, and returns the time before that.
+func (d *dated) standStill(gap time.Duration) time.Duration {
 	sent := d.send(fullBytes)
-	d.pulses(1, time.Hour)
+	d.pulses(1, gap)
 	d.expect("what filled the socket", fullBytes, sent)
-	for range 4 * settlingLooks {
-		d.send(bytes)
+	return sent
+}
+
+// drain has so many bytes come in each of some pulses, in so many writes. It returns the timestamp of the last.
+func (d *dated) drain(pulses, bytes, writes int) time.Duration {
+	for range pulses {
+		for range writes {
+			d.send(bytes / writes)
+		}
 		if _, err := io.ReadFull(d.server, make([]byte, bytes)); err != nil {
 			d.Fatal(err)
 		}
 		InputOf(d.server).NoteCommand()
 		d.pulses(1, longestPulse)
 	}
-	return InputOf(d.server).Sent() - sent
+	return InputOf(d.server).Sent()
 }
 
 func TestWhatAStandstillHeldUpKeepsItsAgeWhileItCrossesANarrowLink(t *testing.T) {
+	for _, bytes := range []int{fullBytes, fullBytes / 4, trickleBytes} {
+		d := startDated(t)
+		sent := d.standStill(time.Hour)
+		if off := d.drain(4*settlingLooks, bytes, 1) - sent; off > 0 {
+			t.Errorf("at %d bytes a pulse, it is timestamped %v after it can have been sent", bytes, off)
+		}
+		d.pulses(settlingLooks, longestPulse)
+		d.expect("what comes after a lull", 10, d.send(10))
+	}
+}
+
+func TestABacklogKeepsItsAgeThoughItsConnectionAwaitedAccept(t *testing.T) {
 	d := startDated(t)
-	if off := d.drain(fullBytes); off > 0 {
+	d.client = d.dial("")
+	for !rawconn.Pending(d.inner) {
+		time.Sleep(time.Millisecond)
+	}
+	sent := d.now
+	d.emptyAt, d.emptyHeard = sent, true
+	d.pulses(1, time.Hour)
+	d.server, _ = d.Accept()
+	defer d.server.Close()
+	if off := d.drain(4*settlingLooks, fullBytes, 1) - sent; off > 0 {
 		t.Errorf("it is timestamped %v after it can have been sent", off)
 	}
-	d.pulses(settlingLooks, longestPulse)
-	d.expect("what comes after a lull", 10, d.send(10))
+}
 
+func TestASteadyClientIsNotTakenForABacklogForLong(t *testing.T) {
+	const brief = 2 * leastStandstill
+	d := startDated(t)
+	if sent := d.standStill(brief); d.drain(int(crossingFactor*brief/longestPulse)+2*settlingLooks, trickleBytes, 1) == sent {
+		t.Error("long after a brief standstill, its commands are still as old as that")
+	}
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux counts segments")
+	}
+	d = startDated(t)
+	if sent := d.standStill(time.Hour); d.drain(2*settlingLooks, trickleBytes, 16) == sent {
+		t.Error("commands that came one by one are as old as the standstill")
+	}
+}
+
+func TestABacklogKeepsItsAgeHoweverLongItTakesToCross(t *testing.T) {
+	d := startDated(t)
+	sent := d.standStill(time.Hour)
 	var shown error
-	if off := startDated(t).drain(fullBytes / 4); off > 0 {
-		shown = fmt.Errorf("on a still narrower link it is timestamped %v too late", off)
+	if off := d.drain(int(longestCrossing/longestPulse)+2*settlingLooks, trickleBytes, 1) - sent; off > 0 {
+		shown = fmt.Errorf("its end is timestamped %v too late", off)
 	}
 	knownissue.Expect(t, "backlog-crosses-slow-link", shown)
 }

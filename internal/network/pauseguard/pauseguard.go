@@ -189,7 +189,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 func (l *Listener) adopt(socket *net.TCPConn) *conn {
 	c := &conn{Conn: rawconn.Wrap(socket), socket: socket, input: &Input{from: l, sent: l.emptyAt, pauses: l.drained.Load()}}
 	if now, _ := l.clusterTime(); l.emptyHeard && now-l.emptyAt > leastStandstill {
-		c.input.awaitResend(now, now-l.emptyAt)
+		c.input.awaitResend(0, now, now-l.emptyAt)
 	}
 	if raw, err := socket.SyscallConn(); err == nil {
 		c.input.Follow(raw)

@@ -34,14 +34,14 @@ func Unread(c net.Conn) (bytes int) {
 	return bytes
 }
 
-// Received returns how many bytes have come to a socket, of which so many have been read.
-// Where the kernel does not count them, it misses those of a read that is just returning.
-func Received(fd uintptr, read uint64) uint64 {
-	if bytes, ok := received(int(fd)); ok {
-		return bytes
+// Received returns how many bytes have come to a socket, of which so many have been read, and in how many segments.
+// Where the kernel does not count them, it misses those of a read that is just returning, and gives no segments.
+func Received(fd uintptr, read uint64) (bytes uint64, segments uint32) {
+	if bytes, segments = received(int(fd)); bytes > 0 {
+		return bytes, segments
 	}
 	unread, _ := unix.IoctlGetInt(int(fd), askUnread)
-	return read + uint64(unread)
+	return read + uint64(unread), 0
 }
 
 // Pending reports whether a connection may be awaiting accept.
