@@ -44,6 +44,7 @@ func (c *Client) ReserveCart(ctx context.Context, hold string, ttl time.Duration
 		seen[l.Key] = true
 	}
 	named := hold != "" // so an earlier call may have used it
+	began := time.Now()
 	errs := eachLine(ctx, cart, c.run, func(l Line) Op { return Reserve(l.Key, cart.Hold, l.Quantity, ttl) })
 	err := errors.Join(errs...)
 	// A line whose outcome is unknown may be held too, and a release stops it even if
@@ -55,8 +56,9 @@ func (c *Client) ReserveCart(ctx context.Context, hold string, ttl time.Duration
 		}
 	}
 	ctx = context.WithoutCancel(ctx)
-	if named && !errors.Is(err, ErrRefused) {
-		// A repeat gets its first answer even if the hold has ended. An extension tells, and this one adds nothing.
+	if named && !errors.Is(err, ErrRefused) || err == nil && since(began) >= ttl {
+		// A repeat gets its first answer even if the hold has ended, and a line can lapse while another
+		// is awaited. An extension tells, and this one adds nothing.
 		ended := errors.Join(eachLine(ctx, ours, c.insist, func(l Line) Op { return Extend(l.Key, cart.Hold, time.Millisecond) })...)
 		if errors.Is(ended, ErrCommitted) {
 			return cart, nil
@@ -118,13 +120,15 @@ func (c *Client) extendCart(ctx context.Context, cart Cart, grace time.Duration)
 	for range attempts {
 		began := time.Now()
 		err := errors.Join(eachLine(ctx, cart, c.run, func(l Line) Op { return Extend(l.Key, cart.Hold, grace) })...)
-		// The monotonic clock stands still while a machine sleeps, and the wall clock can be set back.
-		if took := max(time.Since(began), time.Since(began.Round(0))); err != nil || took < grace/10 {
+		if err != nil || since(began) < grace/10 {
 			return err
 		}
 	}
 	return fmt.Errorf("larch: extending the lines of %q took too long to be sure that they are live: %w", cart.Hold, ErrTryAgain)
 }
+
+// since goes by both clocks: the monotonic one stands still while a machine sleeps, and the wall clock can be set back.
+func since(t time.Time) time.Duration { return max(time.Since(t), time.Since(t.Round(0))) }
 
 // ReleaseCart gives up every line. It is safe to repeat.
 func (c *Client) ReleaseCart(ctx context.Context, cart Cart) error {

@@ -275,6 +275,56 @@ func TestACartThatIsReservedAgainIsWholeOrReleased(t *testing.T) {
 	}
 }
 
+func TestACartIsNotReservedIfALineLapsedWhileAnotherWasAwaited(t *testing.T) {
+	const ttl = 50 * time.Millisecond
+	var released atomic.Int32
+	f := newFake(t, func(_ keyspace.NodeID, c *command.Call) {
+		switch op := c.Commands[0].Op; {
+		case op == command.Reserve && c.Key == "slow":
+			time.AfterFunc(ttl, func() { answer(c, command.Result{}) })
+		case op == command.Extend && c.Key == "a":
+			answer(c, command.Result{Code: command.Expired})
+		case op == command.Release:
+			released.Add(1)
+			fallthrough
+		default:
+			answer(c, command.Result{})
+		}
+	})
+	_, err := f.dial(t).ReserveCart(t.Context(), "", ttl, client.Line{Key: "a", Quantity: 1}, client.Line{Key: "slow", Quantity: 1})
+	if !errors.Is(err, client.ErrExpired) || released.Load() < 2 {
+		t.Errorf("got %v, after %d releases", err, released.Load())
+	}
+}
+
+func TestAScanOutlastsALeapOfClusterTime(t *testing.T) {
+	var f *fake
+	f = newFake(t, func(node keyspace.NodeID, c *command.Call) {
+		if c.PastDeadline(f.clocks[node]) {
+			c.Finish(command.Unavailable)
+			return
+		}
+		page := command.Result{Items: []command.Item{{Key: c.Key}}}
+		if c.Key == "a" {
+			page.More, page.Value = true, "b"
+			for _, clock := range f.clocks {
+				clock.Observe(3 * time.Hour)
+			}
+		}
+		answer(c, page)
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	var keys string
+	for row, err := range f.dial(t).Scan(ctx, "a", "", 0) {
+		check(t, err)
+		keys += row.Key
+	}
+	if keys != "ab" {
+		t.Errorf("listed %q", keys)
+	}
+}
+
 func TestACartsSaleBeginsOnlyIfEveryLineIsKnownLiveAndThenGoesOn(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()

@@ -163,7 +163,8 @@ func list[T any](ctx context.Context, c *Client, first Op, limit int, convert fu
 	first.command.N = cmp.Or(int64(limit), math.MaxInt64)
 	return func(yield func(T, error) bool) {
 		l := router.Listing{Source: c.router, Key: first.key, Command: first.command, MaxReplyBytes: listingBytes}
-		l.Timeout, l.Deadline = c.timeFor(ctx)
+		l.Timeout, _ = c.timeFor(ctx)
+		l.Deadline = func() time.Duration { _, deadline := c.timeFor(ctx); return deadline }
 		for page := range l.Pages(ctx.Done()) {
 			if err := c.failure(page, ctx.Err()); err != nil {
 				yield(*new(T), err)

@@ -38,9 +38,10 @@ type Listing struct {
 	Key        string
 	Command    command.Command
 	Timeout    time.Duration      // for each page
-	Deadline   time.Duration      // as in a Call
-	Credential command.Credential // likewise
+	Credential command.Credential // as in a Call
 	Impatient  bool               // likewise
+	// Deadline, if set, gives each page its own as it starts, since cluster time may have leapt after the last.
+	Deadline func() time.Duration
 	// MaxReplyBytes is the bytes shared by all pages that have yet to be yielded. The caller may lower it by what it keeps.
 	MaxReplyBytes int
 
@@ -95,7 +96,10 @@ func (l *Listing) ask() {
 	start := func(at int, key, end string) {
 		replyBytes := max(min(share(), free), 1)
 		p := &page{done: make(chan struct{})}
-		p.Key, p.Commands, p.Caller, p.Deadline, p.Credential = key, []command.Command{l.Command}, p, l.Deadline, l.Credential
+		p.Key, p.Commands, p.Caller, p.Credential = key, []command.Command{l.Command}, p, l.Credential
+		if l.Deadline != nil {
+			p.Deadline = l.Deadline()
+		}
 		p.Commands[0].End, p.Commands[0].M = end, int64(replyBytes)
 		p.Impatient = l.Impatient
 		p.WaitOnOverload = l.begun // or a listing of many pages would never get through an overload
@@ -175,7 +179,8 @@ func FirstReplyBytes(s Source, key string, c *command.Command, least, most int) 
 // limit, at the end, or before the item that would take it past maxBytes, whose size it then Needs.
 // Unless it reached the end, More is set, and for a Scan, Value is the key to go on from. It returns the key of its last page.
 func Gather(s Source, c *command.Call, maxBytes int, quit <-chan struct{}) (reached string) {
-	l := Listing{Source: s, Key: c.Key, Command: c.Commands[0], Timeout: DefaultTimeout, Deadline: c.Deadline, Credential: c.Credential, Impatient: c.Impatient, MaxReplyBytes: maxBytes}
+	l := Listing{Source: s, Key: c.Key, Command: c.Commands[0], Timeout: DefaultTimeout, Credential: c.Credential, Impatient: c.Impatient, MaxReplyBytes: maxBytes}
+	l.Deadline = func() time.Duration { return c.Deadline }
 	var items []command.Item
 	for p := range l.Pages(quit) {
 		c.Reply, reached = p.Reply, p.Key

@@ -150,6 +150,7 @@ func TestInlineCommands(t *testing.T) {
 	for line, want := range map[string]string{
 		`  a  b `: `["a" "b"]`, `a "b c" '' 'd"'`: `["a" "b c" "" "d\""]`, `"\n\"\\" a\n`: `["\n\"\\" "a\\n"]`,
 		`a"b"`: "error", `"a"b`: "error", `"a\"`: "error", `'a\`: "error",
+		`"caf\xc3\xA9" "\xg1\x4" "\a\b"`: `["café" "xg1x4" "\a\b"]`, `'C:\new\\x41\"\''`: `["C:\\new\\\\x41\\\"'"]`, "\ta\t'b'\t5\t": `["a" "b" "5"]`,
 	} {
 		if got := parseAll(t, []byte(line+"\r\n"), 1); len(got) != 1 || got[0] != want {
 			t.Errorf("%s was read as %s", line, got)
@@ -160,7 +161,7 @@ func TestInlineCommands(t *testing.T) {
 // Memory stands for work here, since it does not depend on the machine.
 func TestNoLineCostsMuchMoreThanItsLength(t *testing.T) {
 	const lines = 100
-	for _, word := range []string{" ", "a ", `"" `, `"\n" `} {
+	for _, word := range []string{" ", "a ", `"" `, `"\n" `, `"\xgg" `} {
 		line := strings.Repeat(word, (maxInlineBytes-1)/len(word)) + "\n"
 		p := parser{buf: []byte(strings.Repeat(line, lines))}
 		var before, after runtime.MemStats

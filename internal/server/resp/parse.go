@@ -2,6 +2,7 @@ package resp
 
 import (
 	"bytes"
+	"encoding/hex"
 	"fmt"
 	"math"
 	"strings"
@@ -227,8 +228,7 @@ func (p *parser) inline() (whole bool, err error) {
 	case end < 0:
 		return false, nil
 	}
-	line := bytes.TrimSuffix(p.buf[:end], []byte("\r"))
-	for line = bytes.TrimLeft(line, " "); len(line) > 0; line = bytes.TrimLeft(line, " ") {
+	for line := bytes.TrimLeft(p.buf[:end], blanks); len(line) > 0; line = bytes.TrimLeft(line, blanks) {
 		word, rest, ok := cutWord(line)
 		if !ok {
 			return false, protocolError("unbalanced quotes in request")
@@ -239,26 +239,45 @@ func (p *parser) inline() (whole bool, err error) {
 	return true, nil
 }
 
+// blanks part the words of an inline command.
+const blanks = " \t\r"
+
 // cutWord returns the word with which a line begins, and what follows it. Quotes must enclose a whole word.
 func cutWord(line []byte) (word, rest []byte, ok bool) {
 	quote := line[0]
 	if quote != '"' && quote != '\'' {
-		word, rest, _ = bytes.Cut(line, []byte(" "))
-		return word, rest, !bytes.ContainsAny(word, `"'`)
+		word = line
+		if end := bytes.IndexAny(line, blanks); end >= 0 {
+			word = line[:end]
+		}
+		return word, line[len(word):], !bytes.ContainsAny(word, `"'`)
 	}
-	for i := 1; i < len(line); i++ {
-		b := line[i]
+	for rest = line[1:]; len(rest) > 0; {
+		b, width := rest[0], 1
 		if b == quote {
-			return word, line[i+1:], i+1 == len(line) || line[i+1] == ' '
+			return word, rest[1:], len(rest) == 1 || strings.IndexByte(blanks, rest[1]) >= 0
 		}
-		if b == '\\' && i+1 < len(line) {
-			i++
-			b = line[i]
-			if at := strings.IndexByte("nrt", b); at >= 0 {
-				b = "\n\r\t"[at]
-			}
+		if b == '\\' && len(rest) > 1 {
+			b, width = unescape(rest, quote)
 		}
-		word = append(word, b)
+		word, rest = append(word, b), rest[width:]
 	}
 	return nil, nil, false
+}
+
+// unescape returns the byte that a backslash and what follows it stand for, as in Redis, and how many bytes that takes.
+func unescape(text []byte, quote byte) (b byte, width int) {
+	if quote == '\'' && text[1] != quote {
+		return '\\', 1
+	}
+	var decoded [1]byte
+	if text[1] == 'x' && len(text) >= 4 {
+		if _, err := hex.Decode(decoded[:], text[2:4]); err == nil {
+			return decoded[0], 4
+		}
+	}
+	if at := strings.IndexByte("nrtba", text[1]); at >= 0 {
+		return "\n\r\t\b\a"[at], 2
+	}
+	return text[1], 2
 }
