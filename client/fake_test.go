@@ -38,6 +38,7 @@ type fake struct {
 	apart   func() map[keyspace.NodeID]time.Duration // may be replaced before the first dial
 	unsure  atomic.Uint32                            // a node that refuses every token just now
 	addrs   []string
+	publish func(name string, value []byte)        // to the directory
 	servers []*grpc.Server                         // to stop one is to close its port, and so its streams
 	clocks  map[keyspace.NodeID]*clustertime.Clock // the first node's is an hour ahead
 	time    fakeTime                               // which they all run on
@@ -78,18 +79,18 @@ func newFake(t testing.TB, script func(keyspace.NodeID, *command.Call)) *fake {
 	}
 	f.clocks[1].Observe(time.Hour)
 	cache := directory.NewCache()
-	publish := func(name string, value []byte) {
+	f.publish = func(name string, value []byte) {
 		version := cache.Version() + 1
 		cache.Apply([]command.Record{{Name: name, Epoch: 1, Version: version, Value: string(value)}}, version)
 	}
 	members := []keyspace.Member{{Node: 1}, {Node: 2}, {Node: 3}}
-	publish("range/2", keyspace.Initial(keyspace.FirstRange, members).Append(nil))
+	f.publish("range/2", keyspace.Initial(keyspace.FirstRange, members).Append(nil))
 	for _, m := range members {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		check(t, err)
 		addr, server := listener.Addr().String(), grpc.NewServer(clientapi.ServerOptions(nil)...)
 		entry := m.Store.Append(wire.Bytes(wire.Bytes(wire.Uint(nil, m.Node), addr), "zone"))
-		publish(fmt.Sprint("node/", m.Node), wire.Bool(wire.Uint(entry, directory.Active), false))
+		f.publish(fmt.Sprint("node/", m.Node), wire.Bool(wire.Uint(entry, directory.Active), false))
 
 		timestamps := clustertime.Receiver{Clock: f.clocks[m.Node], Window: 4 * time.Second}
 		node := &clientapi.Node{

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"runtime"
 	"strings"
@@ -59,6 +60,23 @@ func narrow(t *testing.T, address string) string {
 		}
 	}()
 	return l.Addr().String()
+}
+
+// The ranges fill a page of the topology, which takes over two seconds.
+func TestDialCrossesANarrowLinkToALargeCluster(t *testing.T) {
+	t.Parallel()
+	f := newFake(t, func(_ keyspace.NodeID, c *command.Call) { answer(c, command.Result{}) })
+	for i := range 250 {
+		d := keyspace.Initial(keyspace.RangeID(3+i), []keyspace.Member{{Node: 1}})
+		d.Start, d.End = fmt.Sprintf("%01000d", i), fmt.Sprintf("%01000d", i+1)
+		f.publish(fmt.Sprint("range/", d.ID), d.Append(nil))
+	}
+	c, err := client.Dial(t.Context(), []string{narrow(t, f.addrs[0])}, client.WithToken(fakeToken), client.WithTimeout(30*time.Second))
+	check(t, err)
+	defer c.Close()
+	if c.IDWindow() == 0 {
+		t.Error("it has not heard the time")
+	}
 }
 
 // The value takes five seconds, which is longer than a silent stream is kept, or a copy awaited.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
@@ -128,12 +129,23 @@ func (c *Client) connect(addr string) (*grpc.ClientConn, error) {
 	if c.tls != nil {
 		security = credentials.NewTLS(c.tls)
 	}
-	options := []grpc.DialOption{grpc.WithTransportCredentials(security), grpc.WithDisableRetry()}
-	given, _ := seeds.Split(addr)
-	if given != addr {
-		options = append(options, grpc.WithContextDialer(seeds.Dialler(addr)))
+	given, dialled := seeds.Split(addr)
+	dial := func(ctx context.Context, _ string) (net.Conn, error) {
+		socket, err := (&net.Dialer{Timeout: pageTimeout}).DialContext(ctx, "tcp", dialled)
+		if err != nil {
+			return nil, err
+		}
+		return watchedConn{socket}, nil
 	}
-	return grpc.NewClient("passthrough:///"+given, options...)
+	return grpc.NewClient("passthrough:///"+given, grpc.WithTransportCredentials(security), grpc.WithDisableRetry(), grpc.WithContextDialer(dial))
+}
+
+// watchedConn fails, and so ends its calls, once nothing has come for pageTimeout.
+type watchedConn struct{ net.Conn }
+
+func (c watchedConn) Read(b []byte) (int, error) {
+	c.SetReadDeadline(time.Now().Add(pageTimeout))
+	return c.Conn.Read(b)
 }
 
 func (c *Client) withToken(ctx context.Context) context.Context {

@@ -27,7 +27,8 @@ const (
 	// rarely, and otherwise only when a node is unknown or out of reach. It also says which nodes keep time.
 	refreshPeriod = 30 * time.Second
 	refreshGap    = 200 * time.Millisecond
-	pageTimeout   = 2 * time.Second
+	// A node is given up after pageTimeout of silence. On a narrow link a page may keep coming for longestPage.
+	pageTimeout, longestPage = 2 * time.Second, time.Minute
 )
 
 // topology keeps a Client's nodes and ranges up to date.
@@ -86,7 +87,7 @@ func (c *Client) clusterAt(ctx context.Context, addr string) (seeds.Seed, error)
 
 // page asks for what has changed since a version, and puts any failure in words for a person.
 func (c *Client) page(ctx context.Context, conn *grpc.ClientConn, since uint64) (*larchpb.TopologyResponse, error) {
-	ctx, cancel := context.WithTimeout(c.withToken(ctx), pageTimeout)
+	ctx, cancel := context.WithTimeout(c.withToken(ctx), longestPage)
 	defer cancel()
 	page, err := larchpb.NewLarchClient(conn).Topology(ctx, &larchpb.TopologyRequest{Since: since})
 	switch words := status.Convert(err).Message(); {
@@ -94,7 +95,7 @@ func (c *Client) page(ctx context.Context, conn *grpc.ClientConn, since uint64) 
 		return page, nil
 	case status.Code(err) == codes.Unauthenticated:
 		return nil, fmt.Errorf("%w: %s", ErrUnauthenticated, words)
-	case c.tls == nil && strings.Contains(words, "server preface"):
+	case c.tls == nil && strings.Contains(words, "server preface") && !strings.Contains(words, "timeout"):
 		return nil, fmt.Errorf("%s; is that a node's --listen address, and does it want TLS?", words)
 	default:
 		return nil, errors.New(words)
@@ -153,6 +154,7 @@ func (t *topology) fetch(ctx context.Context, addr string) error {
 	}
 	defer conn.Close()
 	for more := true; more; {
+		asked := time.Now()
 		page, err := t.client.page(ctx, conn, t.version)
 		if err != nil {
 			return err
@@ -160,13 +162,20 @@ func (t *topology) fetch(ctx context.Context, addr string) error {
 		if page.GetCluster() != t.client.cluster {
 			return errWrongNode
 		}
+		// What a slow page says of the time is out of date. The next has nothing else to bring, and so is quick.
+		slow := time.Since(asked) > pageTimeout
+		if !slow {
+			t.takeTime(page)
+		} else if page.GetVersion() == t.version {
+			return errNoAnswer
+		}
 		t.take(page)
-		more = page.GetMore()
+		more = page.GetMore() || slow
 	}
 	return nil
 }
 
-func (t *topology) take(page *larchpb.TopologyResponse) {
+func (t *topology) takeTime(page *larchpb.TopologyResponse) {
 	c := t.client
 	c.idWindow.Store(page.GetIdWindowNs())
 	var inStep []keyspace.NodeID
@@ -179,6 +188,10 @@ func (t *topology) take(page *larchpb.TopologyResponse) {
 	}
 	c.follower.Hear(page.GetEra(), time.Duration(page.GetClusterTimeNs()), c.IDWindow(), inStep...)
 	c.router.SetWindow(c.IDWindow())
+}
+
+func (t *topology) take(page *larchpb.TopologyResponse) {
+	c := t.client
 	if keyspace.GenerationOf(page.GetVersion()) > keyspace.GenerationOf(t.version) {
 		clear(t.epochs) // larch recover may have given up moves and removals
 	}
