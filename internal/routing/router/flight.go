@@ -416,7 +416,7 @@ func (r *Router) retry(w *work, f *flight, to *target) {
 	default:
 		if to != nil {
 			// The range's guess has taken in the hint, and will be the fresher after the pause.
-			to.leaderless = to.leaderless || to.servedAt <= f.sent
+			to.noteUnserved(f.sent, r.now(w))
 			if !f.forward {
 				f.hint = 0
 			}
@@ -426,8 +426,9 @@ func (r *Router) retry(w *work, f *flight, to *target) {
 }
 
 // awaitLeader is for when there is nobody to ask just now.
+// On a node, a large write holds memory that those of other ranges need, so it does not wait for one that is down.
 func (r *Router) awaitLeader(w *work, f *flight) {
-	if f.call.Impatient {
+	if f.call.Impatient || r.admission != nil && f.largeBytes() > 0 && r.table.find(&f.call.Request).down(r.now(w)) {
 		r.giveUp(w, f)
 	} else {
 		r.pause(w, f)

@@ -9,7 +9,9 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/sched"
 	"github.com/larchkv/larch/internal/harness/knownissue"
+	"github.com/larchkv/larch/internal/multiraft/admission"
 	"github.com/larchkv/larch/internal/routing/router"
 )
 
@@ -129,6 +131,54 @@ func (w *world) submitLarge() *outcome {
 	o.Commands[0].Value = strings.Repeat("v", 100<<10)
 	w.Submit([]*command.Call{&o.Call})
 	return o
+}
+
+// atOnce is a pool that is never busy.
+type atOnce struct{}
+
+func (atOnce) Submit(t sched.Task) { t.Run() }
+
+func TestANodesLargeWriteWaitsOutAnElectionButNotARangeThatIsDown(t *testing.T) {
+	var w *world
+	var ledFrom time.Duration
+	w = newWorld(router.Config{}, func(n keyspace.NodeID, c *command.Call) {
+		if w.now < ledFrom {
+			c.Finish(command.Unavailable)
+		} else {
+			led(1, n, c)
+		}
+	})
+	ledFrom = w.now + 4*time.Second
+	inClient := w.submitLarge()
+	w.pass(router.DefaultTimeout)
+	inClient.want(t, command.Done)
+
+	w.SetAdmission(admission.New(admission.Config{Runtime: w, Main: atOnce{}}))
+	ledFrom = w.now + 1500*time.Millisecond
+	inElection := w.submitLarge()
+	w.pass(2 * time.Second)
+	inElection.want(t, command.Done)
+
+	ledFrom = w.now + 10*time.Second
+	first, small := w.submitLarge(), w.submit("a", command.Incr)
+	w.pass(3 * time.Second)
+	first.want(t, command.Unavailable)
+	for range 100 {
+		next := w.submitLarge()
+		w.pass(time.Millisecond)
+		next.want(t, command.Unavailable)
+	}
+	if small.answers > 0 {
+		t.Error("a small write was given up early")
+	}
+
+	w.pass(time.Minute) // nobody has seen the range come back
+	ledFrom = w.now + time.Second
+	later := []*outcome{w.submitLarge(), w.submitLarge()}
+	w.pass(2 * time.Second)
+	for _, o := range later {
+		o.want(t, command.Done)
+	}
 }
 
 func TestALeaderBehindANarrowLinkIsReachedThroughAnotherNode(t *testing.T) {

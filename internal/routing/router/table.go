@@ -11,6 +11,9 @@ import (
 // leaderlessPeriod is how often a leaderless range is asked whether it has a leader again.
 const leaderlessPeriod = 20 * time.Millisecond
 
+// A range is down once calls have asked around in vain for downAfter, which is longer than an election, and for downLasts after the last did.
+const downAfter, downLasts = 2 * time.Second, 200 * time.Millisecond
+
 // target is a range, and our guess at its leader.
 type target struct {
 	*keyspace.Descriptor
@@ -23,6 +26,23 @@ type target struct {
 	// only one call goes out in each leaderlessPeriod, so an election is not buried in retries.
 	leaderless bool
 	retryAt    time.Duration
+	// Those calls began to fail at failingFrom, and have not let up for long until failedAt.
+	failingFrom, failedAt time.Duration
+}
+
+// noteUnserved takes a call that has asked around in vain, the last time with a copy that was sent at a time.
+func (t *target) noteUnserved(sent, now time.Duration) {
+	if sent < t.servedAt {
+		return
+	}
+	if !t.leaderless || now-t.failedAt > downAfter {
+		t.failingFrom = now
+	}
+	t.leaderless, t.failedAt = true, now
+}
+
+func (t *target) down(now time.Duration) bool {
+	return t != nil && t.leaderless && t.failedAt-t.failingFrom >= downAfter && now-t.failedAt < downLasts
 }
 
 // noteServed takes the answer to a copy that was sent at a time. A late one says nothing of who leads now.
