@@ -23,4 +23,4 @@ A client that was itself stopped for over a quarter of a window leaps by up to a
 At first a client that had been stopped leapt once for each node, and refused writes that were begun after it woke; an independent tester found that. One leap now covers the nodes that were silent
 as long and whose clocks agree (`TestAClientLeapsOnceForASilenceOfAllNodesUnlessTheirClocksDiffer`).
 
-**What is left.** [Nodes that are not each other's neighbours](bug-distant-nodes-sleep-in-turn.md).
+**What was left.** [Nodes that are not each other's neighbours](bug-distant-nodes-sleep-in-turn.md), which has since been mended.

@@ -24,6 +24,6 @@ Heartbeats carry the era, which changes the nodes' wire format. The client's str
 **Tried and failed.** Timestamping from when a peer was last heard made a lone survivor refuse every write. Leaping by a whole window every time was safe, but refused the first write after
 any restart of a majority, and failed many scenarios.
 
-**What is left.** [A client that sleeps after the nodes have](bug-client-sleeps-in-turn.md) has since been mended; [distant nodes](bug-distant-nodes-sleep-in-turn.md) have not.
+**What is left.** [A client that sleeps after the nodes have](bug-client-sleeps-in-turn.md) has since been mended, and so have [distant nodes](bug-distant-nodes-sleep-in-turn.md).
 
 **Found by.** An independent review.

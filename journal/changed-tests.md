@@ -72,3 +72,5 @@ Those who attacked each later fix also judged the tests that it changed.
 | `TestWhatAStandstillHeldUpKeepsItsAgeWhileItCrossesANarrowLink` | Its expected failure became an ordinary part, and it has [a narrower link still](bug-backlog-on-narrower-link.md). | Not yet reviewed. |
 
 A scenario can stop reaching its case without a line of it changing, and then passes. Only `make mutants` shows that, so run it after any change to timing or to the draws.
+
+`TestNoWriteAppliesTwiceThoughItsNodeSleepsAfterDistantOnes` was an expected failure, and is now an ordinary test of the same thirty seeds; a short run takes two.

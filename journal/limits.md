@@ -4,7 +4,7 @@ At `3ab6a5b` the documents admitted nineteen limits that narrowed a promise. An 
 
 | The documents admitted | Now |
 |---|---|
-| A held-up copy is applied again after a suspension, if the other nodes have lost as much time | [Mended for nodes](bug-suspended-node-after-outage.md) and [the Go client](bug-client-sleeps-in-turn.md); [open](bug-distant-nodes-sleep-in-turn.md) among more than a dozen nodes |
+| A held-up copy is applied again after a suspension, if the other nodes have lost as much time | [Mended for nodes](bug-suspended-node-after-outage.md) and [the Go client](bug-client-sleeps-in-turn.md), and [among distant nodes](bug-distant-nodes-sleep-in-turn.md) |
 | A repeat behind a paused node's full socket counts as new | [Mended](bug-repeat-behind-full-socket.md) |
 | An import that is run again late sets rows again, or leaves some out | [Mended](bug-late-import-restocks.md) |
 | A reboot just after another node's new disk leaves ranges waiting | [Open](bug-reboot-after-new-disk.md): to go on could lose a write |

@@ -33,7 +33,7 @@ These were suspected while the bugs were mended, by reading. None has been repro
 |---|---|
 | A node that falls back to a folder from when it was a range's only voter, beside a learner, is not checked as [an only member](bug-old-disk-of-only-member.md) is | [Staged and mended](bug-only-voter-trusts-its-mark.md) |
 | A draining node accepts a replica that is offered to it | [Staged and mended](bug-drained-node-takes-replica.md) |
-| With more nodes than replicas, a node that is suspended with most of its neighbours can [apply a write again](bug-client-sleeps-in-turn.md) | Staged, and mended among neighbours. [Distant nodes](bug-distant-nodes-sleep-in-turn.md) are left. |
+| With more nodes than replicas, a node that is suspended with most of its neighbours can [apply a write again](bug-client-sleeps-in-turn.md) | Staged, and mended among neighbours. [Distant nodes](bug-distant-nodes-sleep-in-turn.md) were mended later. |
 | The holder of a token who takes every gRPC place keeps an admin from revoking it | [Reproduced, and mended](bug-token-keeps-admin-out.md) |
 | Leaders go on sending entries to a follower whose disk is full: 5.5 MB a second was seen on an idle cluster | [Mended](bug-full-follower-is-flooded.md) |
 | A blocked standard error stops the check of health, which logs | [Mended](bug-blocked-log-stops-node.md) |

@@ -216,6 +216,9 @@ var bugs = []bug{
 	{name: "survivor-keeps-time-to-itself", edits: []edit{
 		{"multiraft/replica/recovery.go", "r.clock.recall(r.now-m.Age, m.Applied)", ""},
 	}},
+	{name: "distant-nodes-trusted", unit: "base/clustertime", edits: []edit{
+		{"base/clustertime/readings.go", "k.since <= timestamp &&", ""},
+	}},
 	{name: "client-ignores-eras", unit: "base/clustertime", edits: []edit{
 		{"base/clustertime/follower.go", "lost = now - time.Duration(f.servedAt.Load())", ""},
 	}},

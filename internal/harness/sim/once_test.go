@@ -2,13 +2,13 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/cluster/rebalancer"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/harness/sim/network"
 	"github.com/larchkv/larch/internal/harness/sim/world"
@@ -68,21 +68,45 @@ func TestARestartDoesNotMakeClusterTimeLeap(t *testing.T) {
 	}
 }
 
-// A node expects no heartbeats from those that are not its neighbours, and so does not know that they have been silent.
+// A node gets no heartbeats from those that are not its neighbours, and must still know that they have been silent.
 func TestNoWriteAppliesTwiceThoughItsNodeSleepsAfterDistantOnes(t *testing.T) {
 	t.Parallel()
-	var twice error
-	for seed := uint64(0); seed < 30 && twice == nil; seed++ { // it is a race, which about half of them lose
-		if countAfterDistantSleep(t, seed) == 2 {
-			twice = fmt.Errorf("seed %d: the write counted twice", seed)
+	seeds := uint64(30) // it is a race, which about half of them would lose
+	if testing.Short() {
+		seeds = 2
+	}
+	for seed := range seeds {
+		if countAfterDistantSleep(t, seed, false) == 2 {
+			t.Fatalf("seed %d: the write counted twice", seed)
 		}
 	}
-	knownissue.Expect(t, "distant-nodes-sleep-in-turn", twice)
 }
 
-func countAfterDistantSleep(t *testing.T, seed uint64) int64 {
-	w := newTimeWarp(seed)
+// So must a client that can ask only such a node.
+func TestNoWriteAppliesTwiceThoughItsClientSleepsAfterDistantNodes(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(2) {
+		if countAfterDistantSleep(t, seed, true) == 2 {
+			t.Fatalf("seed %d: the write counted twice", seed)
+		}
+	}
+}
+
+func TestAnIdleNodeIsNotRefusedByDistantOnes(t *testing.T) {
+	t.Parallel()
+	w := newWideTimeWarp(0)
 	defer w.Close()
+	w.Run(2 * warpWindow)
+	for _, m := range w.Machines {
+		if c := w.ask(m.Router(), command.Request{Key: "k", Commands: []command.Command{{Op: command.Incr, N: 1}}}); c.Status != command.Done {
+			t.Errorf("a write through n%d ended %v: %s", m.ID, c.Status, c.Reason)
+		}
+	}
+}
+
+// newWideTimeWarp has too many nodes for all to be neighbours.
+func newWideTimeWarp(seed uint64) *timeWarp {
+	w := newTimeWarp(seed)
 	w.StallRebalancers() // so that the range stays where it is
 	for range 11 {
 		m := w.Add()
@@ -90,6 +114,12 @@ func countAfterDistantSleep(t *testing.T, seed uint64) int64 {
 		w.Require("a node joins", recoveryLimit, func() bool { return m.Member() != nil })
 	}
 	w.Run(20 * time.Second)
+	return w
+}
+
+func countAfterDistantSleep(t *testing.T, seed uint64, byClient bool) int64 {
+	w := newWideTimeWarp(seed)
+	defer w.Close()
 	var sleeper *cluster.Machine
 	var distant []*cluster.Machine // a majority of the range
 	for i := 0; len(distant) < 2; i++ {
@@ -106,31 +136,47 @@ func countAfterDistantSleep(t *testing.T, seed uint64) int64 {
 	for _, m := range distant {
 		sleeper.Member().Liveness.Meet(m.ID, m.Member().Liveness.Boot()) // as by forwarding to it once
 	}
-	suspend := func(machines ...*cluster.Machine) (wake func()) {
-		for _, m := range machines {
-			m.Process().Pause()
-			m.Process().FreezeClock(true)
+	suspend := func(processes ...*world.Process) (wake func()) {
+		for _, p := range processes {
+			p.Pause()
+			p.FreezeClock(true)
 		}
 		return func() {
-			for _, m := range machines {
-				m.Process().FreezeClock(false)
-				m.Process().Resume()
+			for _, p := range processes {
+				p.FreezeClock(false)
+				p.Resume()
 			}
 		}
 	}
+	var via command.Submitter = sleeper.Router()
+	asleep, reach := sleeper.Process(), func(...*cluster.Machine) {}
+	if byClient {
+		c := w.NewClient()
+		via, asleep, reach = c, c.Process, func(machines ...*cluster.Machine) {
+			c.CutOffFrom(slices.DeleteFunc(slices.Clone(w.Machines), func(m *cluster.Machine) bool { return slices.Contains(machines, m) })...)
+		}
+	}
+	var majority []*world.Process
+	for _, m := range distant {
+		majority = append(majority, m.Process())
+	}
 	b := &bump{Request: command.Request{Key: "k", Commands: []command.Command{{Op: command.StockAdd, N: 1, ID: "id"}}}}
 
-	heal, wake := w.Isolate(distant...), suspend(distant...)
+	reach(sleeper)
+	heal, wake := w.Isolate(distant...), suspend(majority...)
 	w.Run(3 * warpWindow)
-	sleeper.Router().Submit([]*command.Call{{Request: b.Request, Caller: command.CallerFunc(func(*command.Call) {})}})
+	via.Submit([]*command.Call{{Request: b.Request, Caller: command.CallerFunc(func(*command.Call) {})}})
 	w.Run(300 * time.Millisecond)
 	wake()
-	wake = suspend(sleeper)
+	wake = suspend(asleep)
+	reach(distant...)
 	w.Isolate(append(distant, sleeper)...)
 	w.Run(3 * time.Second)
 	w.ask(distant[0].Router(), b.Request)
 	w.Run(2 * warpWindow)
-	heal()
+	if !byClient { // or the nodes would hear of the time that they had lost
+		heal()
+	}
 	wake()
 	w.Run(warpWindow)
 	n := w.count(b)

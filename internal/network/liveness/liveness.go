@@ -5,7 +5,7 @@
 // recent ones, so a link that works one way only counts as dead at both ends. Under traffic the heartbeats come faster
 // and are answered at once, as probes, by which a node that is slow is found out.
 //
-// All of this is a hint: it decides when to hold an election, never who may win one.
+// Heartbeats also carry cluster time, and pass on what is known of each node's clock. The rest is a hint: it decides when to hold an election, never who may win one.
 package liveness
 
 import (
@@ -86,6 +86,9 @@ type Self struct {
 
 // Tracker exchanges heartbeats with the nodes that are watched, or that watch us.
 type Tracker struct {
+	// Readings has what heartbeats have told of every node's clock, neighbour or not.
+	Readings clustertime.Readings
+
 	cfg       Config
 	boot      uint64
 	self      Self
@@ -115,6 +118,7 @@ type link struct {
 	heardAt     time.Duration // or later, if it is being given time
 	resetAt     time.Duration // echoes of heartbeats sent before this prove nothing
 	echo        Echo
+	told        uint64 // the version of the Readings that it has been sent
 
 	history      *history // nil unless it is probed
 	opinion      probe    // its latest
@@ -129,6 +133,7 @@ type heartbeat struct {
 	stamp, echo    time.Duration
 	cluster        time.Duration
 	era            uint64
+	readings       []clustertime.Reading
 	watching       bool
 	hurry          bool // the sender does not yet count us live: answer at once
 
@@ -159,6 +164,7 @@ func (t *Tracker) OnChange(f func(keyspace.NodeID)) { t.listeners = append(t.lis
 // Start begins to send heartbeats, before the network starts.
 func (t *Tracker) Start(self Self) {
 	t.self, t.lastTick = self, t.cfg.Runtime.Now()
+	t.Readings.Clock, t.Readings.Window = t.cfg.Clock, self.IDWindow
 	t.cfg.Runtime.After(heartbeatPeriod, t.tick)
 }
 
@@ -284,6 +290,10 @@ func review(links []*link, now time.Duration, paused bool) (died []keyspace.Node
 
 // send completes a heartbeat that has its report, its stamp and its reason.
 func (t *Tracker) send(l *link, b heartbeat) {
+	if !l.Live { // it may have missed any
+		l.told = 0
+	}
+	b.readings, l.told = t.Readings.News(l.told) // first, so that none is later than our own
 	b.incarnations, b.boot, b.cluster, b.era = t.cfg.Fence.Stamp(l.node), t.boot, t.cfg.Clock.Now(), t.cfg.Clock.Era()
 	b.echoBoot, b.echo, b.watching, b.syncs = l.Boot, l.theirStamp, b.stamp <= l.wantedUntil, t.self.Syncs()
 	t.cfg.Network.Send(l.node, peer.Heartbeat, b.append(make([]byte, 0, 128)))
@@ -302,6 +312,10 @@ func (t *Tracker) receive(from keyspace.NodeID, message []byte) error {
 			t.send(&link{node: from, wantedUntil: -1}, heartbeat{Report: report, stamp: t.cfg.Runtime.Now()})
 		}
 		return nil
+	}
+	t.Readings.Hear(clustertime.Reading{Node: from, Time: b.cluster})
+	for _, r := range b.readings {
+		t.Readings.Hear(r)
 	}
 
 	t.mu.Lock()
@@ -336,6 +350,9 @@ func (t *Tracker) receive(from keyspace.NodeID, message []byte) error {
 func (t *Tracker) hear(l *link, b *heartbeat, now time.Duration) {
 	if l.Stalled && !b.Stalled {
 		l.SteadyAt = now + steadyAfter
+	}
+	if l.Boot != b.boot {
+		l.told = 0
 	}
 	l.Report, l.Boot, l.theirStamp = b.Report, b.boot, b.stamp
 	l.heardAt, l.Overdue = max(l.heardAt, now), false
@@ -378,7 +395,11 @@ func (b *heartbeat) append(out []byte) []byte {
 	out = wire.Uint(wire.Int(wire.Int(wire.Int(out, b.stamp), b.echo), b.cluster), b.era)
 	out = b.Store.Append(wire.Bool(wire.Bool(out, b.watching), b.hurry))
 	out = wire.Int(wire.Uint(b.probe.append(b.State.Append(out)), b.answered), b.syncing)
-	return wire.Bytes(wire.Uint(out, b.Directory), b.Load)
+	out = wire.Len(wire.Bytes(wire.Uint(out, b.Directory), b.Load), len(b.readings))
+	for _, r := range b.readings {
+		out = wire.Int(wire.Uint(out, r.Node), b.cluster-r.Time)
+	}
+	return out
 }
 
 func readHeartbeat(message []byte) (heartbeat, error) {
@@ -388,5 +409,8 @@ func readHeartbeat(message []byte) (heartbeat, error) {
 	b.watching, b.hurry, b.Store = r.Bool(), r.Bool(), keyspace.ReadStoreID(&r)
 	b.State, b.probe, b.answered, b.syncing = health.Read(&r), readProbe(&r), r.Uint(), time.Duration(r.Int())
 	b.Directory, b.Load = r.Uint(), string(r.Bytes())
+	for n := r.Len(); n > 0 && r.Err() == nil; n-- {
+		b.readings = append(b.readings, clustertime.Reading{Node: keyspace.NodeID(r.Uint()), Time: b.cluster - time.Duration(r.Int())})
+	}
 	return b, r.Err()
 }

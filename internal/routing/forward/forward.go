@@ -39,6 +39,8 @@ type Config struct {
 	Budget     *budget.Budget    // nil means that of an ample node
 	// Meet is told of each run of a node that replies, and again after any long silence, before any write can be sent to it. It may be nil.
 	Meet func(node keyspace.NodeID, boot uint64)
+	// Readings, if set, is told of the clock in each reply.
+	Readings *clustertime.Readings
 	// Locate is router.Router's; see call.ServerConfig.
 	Locate func(*command.Request) *keyspace.Descriptor
 	// Router is the node's, for a client's call that must be passed on to a range of which Host knows nothing.
@@ -183,6 +185,9 @@ func (k *link) settle(message []byte) error {
 		return err
 	}
 	k.cfg.Timestamps.Clock.Observe(m.Clock)
+	if k.cfg.Readings != nil {
+		k.cfg.Readings.Hear(clustertime.Reading{Node: k.node, Time: m.Clock})
+	}
 	boot, _ := clustertime.SplitRun(m.Boot)
 	if now := k.cfg.Runtime.Now(); k.cfg.Meet != nil && (k.boot.Load() != boot || now > time.Duration(k.metAt.Load())+k.cfg.Timestamps.Window/4) {
 		k.cfg.Meet(k.node, boot)

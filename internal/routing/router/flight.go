@@ -204,6 +204,9 @@ func (r *Router) dispatch(w *work, f *flight) {
 	commands := append(a.Commands[:0], f.call.Commands...)
 	a.Request, a.Reply = f.call.Request, command.Reply{Results: a.Results[:0]}
 	a.Commands, a.Resent, a.Deadline = commands, f.inDoubt, r.deadlineOf(w, f)
+	if !r.inStep(n, to, f.call) {
+		a.IssuedAt = 0 // it may be of any age. The copy still goes, since its answer brings the node's clock.
+	}
 	a.Forward = f.forward && n.id == f.hint || r.goesRound(n, to)
 	a.flight, a.node, a.target, a.sent, a.waitsFrom = f, n, to, r.now(w), r.now(w)
 	a.ahead, a.large = n.window.open, f.largeBytes()
@@ -212,6 +215,16 @@ func (r *Router) dispatch(w *work, f *flight) {
 	f.tries++
 	n.ask(a.sent)
 	w.send(n.id, &a.Call)
+}
+
+func (r *Router) inStep(n *node, to *target, c *command.Call) bool {
+	if r.cfg.InStep == nil || !c.Writes() || c.System() {
+		return true
+	}
+	if to == nil {
+		return r.cfg.InStep(n.id, nil, c.IssuedAt)
+	}
+	return r.cfg.InStep(n.id, to.Descriptor, c.IssuedAt)
 }
 
 // deadlineOf returns the Deadline for f's next copy. Its caller waits no less because cluster time has leapt.
@@ -305,7 +318,7 @@ func (r *Router) judge(w *work, f *flight, a *attempt) {
 		f.call.Results = append(f.call.Results[:0], a.Results...)
 		r.complete(w, f, outcome{status: command.Done})
 	case command.Stale:
-		r.judgeStale(w, f)
+		r.judgeStale(w, f, a)
 	case command.Invalid:
 		r.complete(w, f, outcomeOf(a))
 	case command.Unauthenticated, command.Forbidden:
@@ -357,11 +370,13 @@ func (r *Router) ageOf(w *work, f *flight) age {
 }
 
 // judgeStale deals with a copy that was refused for its age. A link may have made it look older than the call is.
-func (r *Router) judgeStale(w *work, f *flight) {
+func (r *Router) judgeStale(w *work, f *flight, a *attempt) {
 	whenSent := f.age
 	f.age = r.ageOf(w, f)
 	f.refusal = ageUnknown
 	switch {
+	case f.age == young && a.IssuedAt == 0 && !f.resumed: // no later copy would do better
+		r.giveUp(w, f)
 	case f.age == young, f.resumed && whenSent == young:
 		// Only a copy that was sent after the window takes the range's time past the timestamps of all the others.
 		r.retry(w, f, nil)

@@ -65,6 +65,8 @@ type Config struct {
 	// AwaitTime has users' writes refused until TimeHeard. A node that has just started may be any amount behind
 	// the cluster's time, and what it timestamped then would be taken for a command that had been held up.
 	AwaitTime bool
+	// InStep, if set, reports whether a node can be trusted to tell the age of a write for a range, which is nil if it is unknown.
+	InStep func(node keyspace.NodeID, d *keyspace.Descriptor, issuedAt time.Duration) bool
 
 	Timeout time.Duration // how long Submit keeps trying
 	// Beyond this many unfinished calls, or bytes in them, new ones end Overloaded.

@@ -81,9 +81,9 @@ func assemble(cfg Config, s *datadir.Store) (*Member, error) {
 	m.Links = forward.New(forward.Config{
 		Self: m.Node, Runtime: rt, Workers: m.Workers, Rounds: m.Rounds, Timestamps: m.Timestamps, Budget: cfg.Budget,
 		Network: m.Relay, Mux: &m.Relay.Mux, Host: local{m}, Locate: local{m}.locate, Router: local{m}.route,
-		Removed: m.Removed, Vouch: m.vouch, Meet: m.Liveness.Meet,
+		Removed: m.Removed, Vouch: m.vouch, Meet: m.Liveness.Meet, Readings: &m.Liveness.Readings,
 	})
-	m.Router = router.New(router.Config{Runtime: rt, Clock: m.Clock, Window: m.Timestamps.Window, AwaitTime: true, Links: m.Links})
+	m.Router = router.New(router.Config{Runtime: rt, Clock: m.Clock, Window: m.Timestamps.Window, AwaitTime: true, InStep: m.inStep, Links: m.Links})
 	if err := m.openHost(cfg, s, network); err != nil {
 		return nil, err
 	}
@@ -310,13 +310,31 @@ func (m *Member) Silent() (nodes []keyspace.NodeID) {
 	return nodes
 }
 
-// Apart returns the neighbours that this node has given up, and for how long, if they are the majority of a range.
-// They may then be serving it by a clock that has lost time.
+// inStep is router.Config's. A range's members know of each other's silences, and have witnesses for those: see package liveness.
+func (m *Member) inStep(node keyspace.NodeID, d *keyspace.Descriptor, issuedAt time.Duration) bool {
+	if d != nil {
+		_, we := d.On(m.Node)
+		if _, they := d.On(node); we && they {
+			return true
+		}
+	}
+	return node == m.Node || m.Liveness.Readings.InStep(node, issuedAt)
+}
+
+// Apart returns the neighbours that this node has given up and the other nodes of which it has long heard nothing, and for
+// how long, if they are the majority of a range. They may then be serving it by a clock that has lost time.
 func (m *Member) Apart() map[keyspace.NodeID]time.Duration {
 	apart := map[keyspace.NodeID]time.Duration{}
+	for _, node := range m.Directory.Fleet().Nodes {
+		if lag := m.Liveness.Readings.Lag(node.ID); node.ID != m.Node && node.State != directory.Removed && lag > m.Timestamps.Window/4 {
+			apart[node.ID] = lag
+		}
+	}
 	for id, n := range m.Liveness.All() {
 		if !n.Live {
-			apart[id] = max(m.rt.Now()-n.Since, 1)
+			apart[id] = max(apart[id], m.rt.Now()-n.Since, 1)
+		} else if n.Boot != 0 {
+			delete(apart, id)
 		}
 	}
 	if len(apart) == 0 || !m.canServe(func(id keyspace.NodeID) bool { return apart[id] != 0 }) {

@@ -1,0 +1,61 @@
+package clustertime_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/clustertime"
+)
+
+func TestOnlyWhatWasHeardBeforeAWriteBeganVouchesForIt(t *testing.T) {
+	m := &machine{}
+	r := clustertime.Readings{Clock: clustertime.NewClock(m), Window: window}
+	hear := func(age time.Duration) { r.Hear(clustertime.Reading{Node: 1, Time: m.now - age}) }
+	want := func(inStep bool, timestamp time.Duration, what string) {
+		t.Helper()
+		if r.InStep(1, timestamp) != inStep {
+			t.Errorf("%s: in step is %v", what, !inStep)
+		}
+	}
+	m.now = time.Hour
+	want(false, m.now, "never heard of")
+	hear(0)
+	early := m.now
+	for range 8 {
+		m.now += window / 4
+		want(true, m.now, "heard of lately")
+		hear(0)
+	}
+	want(true, early, "heard of all along")
+
+	m.now += window
+	want(false, m.now, "silent")
+	hear(window * 3 / 4)
+	want(false, m.now, "after old news")
+	inHand := m.now
+	m.now++
+	hear(0)
+	want(false, inHand, "heard of only afterwards")
+	want(true, m.now, "heard of again")
+}
+
+func TestAReadingIsNewsOnceAndNotForLong(t *testing.T) {
+	m := &machine{}
+	r := clustertime.Readings{Clock: clustertime.NewClock(m), Window: window}
+	m.now = time.Hour
+	r.Hear(clustertime.Reading{Node: 1, Time: m.now})
+	news, version := r.News(0)
+	if !slices.Equal(news, []clustertime.Reading{{Node: 1, Time: m.now}}) {
+		t.Errorf("the first news is %v", news)
+	}
+	m.now += time.Second
+	r.Hear(clustertime.Reading{Node: 1, Time: m.now})
+	if news, _ := r.News(version); news != nil {
+		t.Errorf("a second later it is %v", news)
+	}
+	m.now += window
+	if news, _ := r.News(0); news != nil {
+		t.Errorf("a window later, a new neighbour is told %v", news)
+	}
+}
