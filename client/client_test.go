@@ -36,7 +36,7 @@ func wantKinds(t *testing.T, err error, want ...error) {
 
 func TestKindsOfError(t *testing.T) {
 	var resent sync.Map // the keys for which the client has given up waiting for a copy
-	f := newFake(t, func(_ keyspace.NodeID, c *command.Call) {
+	c := dialSteady(t, func(_ keyspace.NodeID, c *command.Call) {
 		if c.Resent {
 			resent.Store(c.Key, true)
 		}
@@ -53,9 +53,6 @@ func TestKindsOfError(t *testing.T) {
 			c.Finish(command.Overloaded)
 		}
 	})
-	c := f.dial(t)
-	// From now on no reading can move the client's clock. A write is not called stale if that has moved under it.
-	f.time.setBack.Store(int64(time.Minute))
 	for key, want := range map[string][]error{
 		"short": {client.ErrRefused, client.ErrInsufficient}, "stale": {client.ErrStale}, "": {client.ErrInvalid},
 		"secret": {client.ErrForbidden}, "lost": {client.ErrUnknown}, "busy": {client.ErrTryAgain},
@@ -151,6 +148,27 @@ func TestAnIdleClientHearsOfSilentNodesAndAgesItsWriteOnMeetingOne(t *testing.T)
 	}
 	if age, err := c.Increment(t.Context(), "k", 1); err != nil || time.Duration(age) < c.IDWindow() {
 		t.Fatalf("the write looked %v old: %v", time.Duration(age), err)
+	}
+}
+
+// A busy machine makes some surveys late, so one that is prompt will do.
+func TestAClientHearsOfItsNodesEightTimesInTheShortestWindow(t *testing.T) {
+	const window = time.Second
+	f := newFakeWithWindow(t, window, nil)
+	var last atomic.Int64
+	var prompt atomic.Bool
+	f.apart = func() map[keyspace.NodeID]time.Duration {
+		now := f.time.Now()
+		prompt.Store(now-time.Duration(last.Swap(int64(now))) <= window/8)
+		return nil
+	}
+	f.dial(t)
+	last.Store(0) // the dial asks twice
+	prompt.Store(false)
+	for began := time.Now(); !prompt.Load(); time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > 20*time.Second {
+			t.Fatal("every survey was late")
+		}
 	}
 }
 
@@ -328,7 +346,7 @@ func TestAScanOutlastsALeapOfClusterTime(t *testing.T) {
 func TestACartsSaleBeginsOnlyIfEveryLineIsKnownLiveAndThenGoesOn(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	f := newFake(t, func(_ keyspace.NodeID, c *command.Call) {
+	c := dialSteady(t, func(_ keyspace.NodeID, c *command.Call) {
 		switch {
 		case c.Key == "stale":
 			c.Finish(command.Stale)
@@ -339,8 +357,6 @@ func TestACartsSaleBeginsOnlyIfEveryLineIsKnownLiveAndThenGoesOn(t *testing.T) {
 			answer(c, command.Result{})
 		}
 	})
-	c := f.dial(t)
-	f.time.setBack.Store(int64(time.Minute)) // as in TestKindsOfError
 	wantKinds(t, c.CommitCart(ctx, client.Cart{Hold: "h", Lines: []client.Line{{Key: "a"}, {Key: "stale"}}}), client.ErrStale)
 	if ctx.Err() != nil {
 		t.Fatal("a line was sold while another may have lapsed")

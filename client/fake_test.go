@@ -70,7 +70,22 @@ func (h fakeHost) Submit(calls []*command.Call) {
 	}
 }
 
+const fakeWindow = 4 * time.Second
+
 func newFake(t testing.TB, script func(keyspace.NodeID, *command.Call)) *fake {
+	return newFakeWithWindow(t, fakeWindow, script)
+}
+
+// dialSteady returns a client whose clock does not move under a write, even if the process is stopped. It would then rightly not call that stale.
+func dialSteady(t testing.TB, script func(keyspace.NodeID, *command.Call)) *client.Client {
+	f := newFakeWithWindow(t, time.Hour, script) // so that no silence is long
+	c := f.dial(t)
+	f.time.setBack.Store(int64(time.Minute)) // and no reading is ahead
+	client.SetStaleAfter(c, fakeWindow)
+	return c
+}
+
+func newFakeWithWindow(t testing.TB, window time.Duration, script func(keyspace.NodeID, *command.Call)) *fake {
 	rt := sched.NewSystem()
 	f := &fake{script: script, time: fakeTime{Runtime: rt}, clocks: map[keyspace.NodeID]*clustertime.Clock{}}
 	f.apart = func() map[keyspace.NodeID]time.Duration { return nil }
@@ -92,7 +107,7 @@ func newFake(t testing.TB, script func(keyspace.NodeID, *command.Call)) *fake {
 		entry := m.Store.Append(wire.Bytes(wire.Bytes(wire.Uint(nil, m.Node), addr), "zone"))
 		f.publish(fmt.Sprint("node/", m.Node), wire.Bool(wire.Uint(entry, directory.Active), false))
 
-		timestamps := clustertime.Receiver{Clock: f.clocks[m.Node], Window: 4 * time.Second}
+		timestamps := clustertime.Receiver{Clock: f.clocks[m.Node], Window: window}
 		node := &clientapi.Node{
 			ID: m.Node, Runtime: rt, Rounds: pace.NewNode(rt, timestamps.Clock, pace.DefaultBusyRate),
 			Host: fakeHost{f, m.Node}, Directory: cache, Timestamps: timestamps, Router: router.New(router.Config{Runtime: rt}),

@@ -116,17 +116,20 @@ func (e *dialError) Unwrap() []error { return []error{ErrTryAgain, e.cause} }
 // follow refreshes the topology until the Client closes.
 func (t *topology) follow() {
 	c := t.client
-	for c.ctx.Err() == nil {
+	for gap := time.Duration(0); c.ctx.Err() == nil; gap = refreshGap {
+		// The gap is part of the period. Were a survey any later, its nodes would seem to have been silent, and the clock would leap.
+		period := min(refreshPeriod, clustertime.SurveyPeriod(c.IDWindow())/2)
+		due := time.After(sched.Jitter(c.runtime, period))
+		sleep(c.ctx, sched.Jitter(c.runtime, min(gap, period)))
 		select {
 		case <-c.refresh:
-		case <-time.After(sched.Jitter(c.runtime, min(refreshPeriod, clustertime.SurveyPeriod(c.IDWindow())/2))):
+		case <-due:
 		case <-c.ctx.Done():
 			return
 		}
 		if !slices.ContainsFunc(t.sources(), t.fetchFromAnyHost) {
 			c.refreshSoon()
 		}
-		sleep(c.ctx, sched.Jitter(c.runtime, refreshGap))
 	}
 }
 

@@ -8,7 +8,7 @@
 In the second, the client's clock reached the window some microseconds before its own timer did, probably because a reading had moved it. A write is then rightly not called stale. An independent review saw that in 2 runs of 200.
 
 **Fix.** The first waits until every node takes the token, and then failed in none of 84. The second keeps readings from moving the clock, as `TestKindsOfError` does, and then failed in none of 200.
-It still fails if its whole process is stopped for over a second, since the client's clock then leaps.
+It still failed if its whole process was stopped, since the client's clock [then leaps](bug-late-survey-makes-client-leap.md); its nodes now have a window in which no stop is long.
 
 **Test.** `TestALateCopyOfACreationDoesNotUndoARevocation`, `TestACartsSaleBeginsOnlyIfEveryLineIsKnownLiveAndThenGoesOn`.
 

@@ -74,3 +74,6 @@ Those who attacked each later fix also judged the tests that it changed.
 A scenario can stop reaching its case without a line of it changing, and then passes. Only `make mutants` shows that, so run it after any change to timing or to the draws.
 
 `TestNoWriteAppliesTwiceThoughItsNodeSleepsAfterDistantOnes` was an expected failure, and is now an ordinary test of the same thirty seeds; a short run takes two.
+
+`TestKindsOfError` and `TestACartsSaleBeginsOnlyIfEveryLineIsKnownLiveAndThenGoesOn` demand the same errors as before. Their fake nodes now have a window of an hour, and only the router keeps that of 4 s,
+so that [a stop of the process](bug-late-survey-makes-client-leap.md) does not make the clock leap. They passed with stops of 0.5 to 6 s, where four runs of eight had failed.

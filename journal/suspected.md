@@ -52,4 +52,4 @@ The attacks on the later fixes left these.
 | `Dial` never ends on a slow link to a large cluster, since a page of the topology has 2 s | [Staged and mended](bug-dial-on-narrow-link.md) |
 | Catching up sends 512 KiB in a round trip, which is too little between distant zones | Not staged |
 | A hedged change of a node's state lands late; `larch node remove` three times at once passes the check for too few nodes | Not examined. The second was seen, and no range lost a replica. |
-| One pause makes a Go client's clock leap a second time, up to 2 s later | Seen only with fake nodes that were paused too |
+| One pause makes a Go client's clock leap a second time, up to 2 s later | [Reproduced, and mended](bug-late-survey-makes-client-leap.md) |
