@@ -1,16 +1,22 @@
-# Open: folders from a cluster of copies are heard at their originals' addresses
+# Open: folders from a cluster of copies are heard at their originals' addresses by a node that can prove nothing
 
-**How it shows.** A staging cluster is made from four folders of six. Two of them are later started at their originals' addresses, while those are stopped. Production read staging's values in 3 keys of 20.
-One folder of three, from copies that ran on a network of their own with the same addresses, told the other two that they were old copies, and every range waited.
+**How it shows.** Folders from a staging cluster of copies are started at their originals' addresses. [Most are now kept out](bug-copy-in-originals-place.md), by a stay that only the copies' directory has recorded. Three cases are left.
 
-**Found by.** An independent attack on the fix for [a copy that had moved](bug-unreformed-copy-after-recover.md).
+- A listener has not heard the original go further since it started, and the directory or one of that node's ranges has no majority. It believes the copy, and passes on what it learns.
+- The copies ran without their directory's majority, or before production's directory was last reformed, or before the node's last 32 reboots and moves. They then show nothing that could be checked.
+- The copies keep their machines' marks, as when staging's machines take over production's addresses without a reboot. Where they are a range's majority, they serve staging's values to clients that reach them until they hear of a proof.
+  If they are the directory's majority, none is ever made: that was seen in 4 keys of 20. Production's other nodes do not hear them.
 
-**Cause.** A seed would turn them away, for the moves that they have seen. But a node at the address on record needs no seed, and a connection's greeting does not show those moves.
+**Found by.** An independent attack on the fix for [a copy that had moved](bug-unreformed-copy-after-recover.md), and the developer of the fix above.
 
-**Tried and undone.** The greeting showed a folder's history, and the incarnation that it had of the listener. It was refused if each side had run with a folder that the other lacked. That kept out a copy among three nodes.
-But it is just as true of two nodes that are put back to backups in turn, and an independent attack left such a cluster short of a node: see the scenario `old-disks-in-turn`.
-Showing the moves in the greeting would need a read of the directory before each such connection is heard, and would miss copies that have never moved. That has not been tried.
+**Why they are open.** Each has a twin that must be served.
+
+- The listener has the same folder, and hears the same words, if it was away while the node rebooted and the directory then lost its majority. Or the directory's replicas were all put back to earlier backups than that node was.
+- A node that really ran while the directory was down, or on the side that `recover` gave up, shows the same. So does a backup of that age.
+- Nodes that have really moved away and back have those marks and that majority. Only the word of a minority is against them, and if that could stop a node, one stray copy could stop production.
+
+**Tried.** The fix above, and the attempt that it lists as undone.
 
 **What to do.** Make staging clusters with `larch export` and `larch import`, and never put one's folder on a machine of production's.
 
-**Test.** `TestACopyIsNotHeardAtItsOriginalsAddress` is expected to fail.
+**Test.** `TestACopyIsNotHeardByANodeThatKnowsNothingAgainstIt` is expected to fail. Its twins are the two tests that follow it.

@@ -56,7 +56,7 @@ Those who attacked each later fix also judged the tests that it changed.
 |---|---|---|
 | Four tests of trust in cluster time | [That mechanism is gone](bug-unseen-suspension-trusts-token.md), and tests of vouching took their place. | Weaker at first: two bugs of six passed. Each of those now has a test. |
 | `TestTheRoomNeededIsThatOfTheLargestFamily` | Removed, with [the room that it held](bug-overwrites-fill-small-disk.md). | Nothing as strict took its place, and two bugs came of that: see [the first](bug-no-room-for-snapshot.md), which has tests of its own. |
-| `TestACopyThatWasNeverReformedIsStillKnownAfterTheClustersReform` | An expected failure became an ordinary test. | Slightly weaker at first. It now checks the copy's own address too, and is stricter. Two conditions of `shunnedBy` can be dropped without failing it. |
+| `TestACopyThatWasNeverReformedIsStillKnownAfterTheClustersReform` | An expected failure became an ordinary test. | Slightly weaker at first. It now checks the copy's own address too, and is stricter. Each condition of `shunnedBy` has since been given a test. |
 | Scenario `old-disk-of-only-member` | Its last story expects a wait. | Stricter about old counts, but it reverses a check of service. That is [a known issue](bug-only-voter-restart-waits.md) with a test. |
 | Scenarios `hold-after-slow-disks`, `outage-is-counted` | A read that had expected a late hold expects it expired. | As strict. Tried. |
 | The expected failures for deletes in a large range, overwrites, a client that sleeps, a client that reaches no member, a full disk beside a dead link, a flood of resets and a full shared connection | They became ordinary tests, or were replaced by some. | As strict, or stricter. Tried. The flood's no longer requires that a client which is still there is closed. |
@@ -67,6 +67,8 @@ Those who attacked each later fix also judged the tests that it changed.
 | The simulator's lasting fault | [It requires no service once earlier damage is a second fault](bug-lasting-fault-meets-damage.md). | The old check was wrong. The excuse was used in none of 2,000 seeds, though it is a little wider than it need be. Tried. |
 | Mutants `fast-leader-drops-snapshot`, `client-ignores-silence`, `leader-quiesces-on-laggard` | All three had come to survive. The first's scenario has a seed that reaches its case again. The second had become only half of its bug. The third is first caught by seed 1388, so the hunt goes on for 3,000. | As strict. Our first changes to the last two were weaker, and these are the review's. |
 | `TestALateCopyOfACreationDoesNotUndoARevocation`, `TestACartsSaleBeginsOnlyIfEveryLineIsKnownLiveAndThenGoesOn` | [They could fail on busy cores](bug-two-tests-race-their-set-up.md). | The first is as strict. Tried. A retry had made the second weaker, and is gone again; only its set-up differs. |
+| Scenario `recover-frees-stranded` | The learner's answers are held until it is dead. The story had reached its case only because one voter's log had not synced the demotion, and [one more write to the directory](bug-copy-in-originals-place.md) changed that. | It expects the same, and now holds for 60 seeds of 60. |
+| `TestACopyIsNotHeardAtItsOriginalsAddress` | An expected failure became an ordinary test, in which the copy has really run. | What is left of the bug has an expected failure of its own. |
 | `audit/promises` | Six excuses are gone. A connection that was turned away counts as never sent, and the trial of many lagging replicas flushes often. | As strict, or stricter. |
 | `TestALibrarysHabitShowsByItsNameOrItsSpelling`, `TestRedisRbIsKnownThoughItBeginsWithInfo` | A plain write after `info` has [the shorter deadline](bug-ruby-taken-for-ioredis.md). The expected failure became an ordinary test, on a connection. | Not yet reviewed. |
 | `TestWhatAStandstillHeldUpKeepsItsAgeWhileItCrossesANarrowLink` | Its expected failure became an ordinary part, and it has [a narrower link still](bug-backlog-on-narrower-link.md). | Not yet reviewed. |

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -14,14 +15,19 @@ const (
 )
 
 // CatchUp succeeds once the cache has every change that was made before the call. It needs the directory range's majority.
-func (d *Directory) CatchUp(done func(error)) {
-	call := &command.Call{Request: command.Request{Key: settingsName, Commands: []command.Command{{Op: command.Lookup}}}}
+func (d *Directory) CatchUp(done func(error)) { d.catchUp(settingsName, done) }
+
+// catchUp also takes one record from the directory itself. Gossip leaves out those that its source has unversioned, or that have changed again.
+func (d *Directory) catchUp(name string, done func(error)) {
+	call := &command.Call{Request: command.Request{Key: name, Commands: []command.Command{{Op: command.Lookup}}}}
 	call.Caller = command.CallerFunc(func(c *command.Call) {
 		if c.Status != command.Done {
 			done(fmt.Errorf("%w (%v)", ErrUnavailable, c.Status))
 			return
 		}
-		d.awaitVersion(uint64(c.Results[0].Held), d.cfg.Runtime.Now()+catchUpTimeout, done)
+		found := c.Results[0]
+		d.applyUnversioned(command.Record{Name: name, Epoch: found.N, Value: strings.Clone(found.Value)})
+		d.awaitVersion(uint64(found.Held), d.cfg.Runtime.Now()+catchUpTimeout, done)
 	})
 	d.writer.router.Submit([]*command.Call{call})
 }

@@ -63,7 +63,9 @@ type Directory struct {
 	blocks      blocks
 	joins       joinHandler
 	addresses   addresses
+	stays       stays
 	inquiry     inquiry
+	hearings    sync.Map // by the name of a stay, its *hearing; a node adds at most one each time that it starts
 	informed    atomic.Bool
 	informing   atomic.Bool // Inform has been called
 	replaceable sync.Map    // by an empty folder's disk id, until when it may succeed its node without further reads
@@ -81,7 +83,7 @@ func Open(cfg Config) (*Directory, error) {
 	}
 	d := &Directory{Cache: NewCache(), cfg: cfg}
 	d.writer.cache, d.inquiry.strangerAt = d.Cache, cfg.Runtime.Now()
-	d.gossip.d, d.saver.d, d.blocks.d, d.joins.d, d.addresses.d = d, d, d, d, d
+	d.gossip.d, d.saver.d, d.blocks.d, d.joins.d, d.addresses.d, d.stays.d = d, d, d, d, d, d
 	if err := d.saver.load(); err != nil {
 		return nil, err
 	}
@@ -145,6 +147,7 @@ func (d *Directory) upkeep() {
 	d.gossip.tick()
 	d.addresses.tick()
 	d.announcing.run(d.announce)
+	d.stays.tick()
 }
 
 // announce publishes one thing that the directory should have from this node but lacks.

@@ -14,7 +14,6 @@ import (
 	"github.com/larchkv/larch/internal/base/fence"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/network/liveness"
 	"github.com/larchkv/larch/internal/network/peer"
 )
@@ -31,6 +30,7 @@ type testCluster struct {
 	version       uint64
 	directoryNode keyspace.NodeID // holds the only replica
 	down          bool            // the range takes no writes
+	othersDown    bool            // no other range answers
 	lostRate      float64         // of its answers
 	distance      time.Duration   // to every range
 }
@@ -104,12 +104,12 @@ func (c *testCluster) run(d time.Duration) {
 func (c *testCluster) Submit(calls []*command.Call) {
 	for _, call := range calls {
 		c.after(c.distance+c.delay(), func() {
-			if c.down {
+			if c.down || c.othersDown && call.Commands[0].Op == command.Exists {
 				call.Finish(command.Unavailable)
 				return
 			}
 			if !call.Writes() {
-				call.Results = make([]command.Result, 1)
+				call.Results = []command.Result{{N: c.records[call.Key].Epoch, Value: c.records[call.Key].Value}}
 				call.Finish(command.Done)
 				return
 			}
@@ -156,7 +156,7 @@ func (c *testCluster) start(self Node, f files) *testNode {
 	}
 	tracker.Start(liveness.Self{
 		Report: func() liveness.Report { return liveness.Report{Directory: n.Version()} },
-		Vitals: func() liveness.Vitals { return liveness.Vitals{} }, Syncs: func() uint64 { return 0 }, Syncing: func() time.Duration { return 0 },
+		Vitals: func() liveness.Vitals { return liveness.Vitals{} }, Syncs: func() uint64 { return 1 }, Syncing: func() time.Duration { return 0 },
 	})
 	n.Start(c)
 	return n
@@ -437,7 +437,7 @@ func (c *testCluster) reform(survivor *testNode) {
 // ask has a member ask a seed, as it does when it starts.
 func (c *testCluster) ask(n, seed *testNode) error {
 	got, self := errors.New("no answer"), n.cfg.Self
-	p := Profile{Addr: self.Addr, Store: self.Store, Cluster: testClusterID, Node: self.ID, Version: n.Version(), Addresses: n.Addresses()}
+	p := Profile{Addr: self.Addr, Store: self.Store, Cluster: testClusterID, Node: self.ID, Version: n.Version(), Addresses: n.Addresses(), Past: Past{Stay: n.Stay()}}
 	seed.Admit(p, func(w Welcome, err error) {
 		if got = err; err == nil {
 			n.Greet(w)
@@ -574,20 +574,33 @@ func TestACopyThatWasNeverReformedIsStillKnownAfterTheClustersReform(t *testing.
 	}
 }
 
-func TestACopyIsNotHeardAtItsOriginalsAddress(t *testing.T) {
-	c := newTestCluster(t, 3)
-	moved, self, got := address{node: 2, addr: "staging-2"}.record(1), c.nodes[1].cfg.Self, errors.New("no answer")
-	moved.Version = 99
-	copied := Profile{Addr: self.Addr, Store: self.Store, Cluster: testClusterID, Node: 1, Version: 99, Addresses: []command.Record{moved}}
-	c.nodes[3].Admit(copied, func(_ Welcome, err error) { got = err })
-	if c.run(5 * time.Second); !errors.Is(got, ErrForked) {
-		t.Fatalf("a seed's answer is %v", got)
+func TestOnlyALaterDirectoryThatHasItElsewhereAndLacksItsMovesShunsANode(t *testing.T) {
+	const reformed = 1 << 32
+	moved := address{node: 2, addr: "moved"}.record(1)
+	for name, want := range map[string]struct {
+		version        uint64
+		addr           string
+		moves, shunned bool
+	}{
+		"all three":                      {version: reformed, addr: "elsewhere", shunned: true},
+		"a seed that is only behind":     {version: 1, addr: "elsewhere"},
+		"a seed that has it where it is": {version: reformed, addr: "a00"},
+		"a seed that has the move":       {version: reformed, addr: "elsewhere", moves: true},
+	} {
+		c := newTestCluster(t, 3)
+		c.nodes[2].dead, c.directoryNode = true, 1
+		c.publish(moved)
+		entry := Node{ID: 1, Addr: want.addr}.record(1)
+		entry.Version = want.version
+		w := Welcome{Seed: 3, Records: []command.Record{entry}}
+		if want.moves {
+			w.Records = append(w.Records, moved)
+		}
+		n := c.nodes[1]
+		if n.believe(w); (n.standsBy != nil) != want.shunned {
+			t.Errorf("%s: the reason to stand by is %v", name, n.standsBy)
+		}
 	}
-	var shown error
-	if c.nodes[3].Dialled(1, copied.Past) == nil {
-		shown = errors.New("its connections are accepted all the same")
-	}
-	knownissue.Expect(t, "copies-come-home", shown)
 }
 
 func TestAnIDThatIsGivenOutAgainInheritsNothingFromTheNodeThatWasGivenUp(t *testing.T) {

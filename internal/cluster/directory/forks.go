@@ -29,14 +29,16 @@ var ErrOutrun = errors.New("larch recover was run on this data folder, which is 
 type Past struct {
 	Reformed *keyspace.Descriptor // of one of its replicas in the latest generation, if that is not the first
 	History  fence.History
+	Stay     Stay
 }
 
-// Encode returns nothing unless there has been a reform, since the rest then does not matter.
+// Encode encodes p.
 func (p Past) Encode() []byte {
-	if p.Reformed == nil {
-		return nil
+	b := wire.Bool(wire.Uint(wire.Uint(p.History.Append(nil), p.Stay.ID), p.Stay.Version), p.Reformed != nil)
+	if p.Reformed != nil {
+		b = p.Reformed.Append(b)
 	}
-	return p.History.Append(p.Reformed.Append(nil))
+	return b
 }
 
 // DecodePast undoes Encode.
@@ -45,7 +47,10 @@ func DecodePast(b []byte) (Past, error) {
 		return Past{}, nil
 	}
 	r := wire.Read(b)
-	p := Past{keyspace.ReadDescriptor(&r), fence.ReadHistory(&r)}
+	p := Past{History: fence.ReadHistory(&r), Stay: Stay{r.Uint(), r.Uint()}}
+	if r.Bool() {
+		p.Reformed = keyspace.ReadDescriptor(&r)
+	}
 	if r.Err() != nil {
 		return Past{}, r.Err()
 	}
@@ -54,10 +59,49 @@ func DecodePast(b []byte) (Past, error) {
 
 // Dialled is told of each node of the cluster that connects, at whatever address, and says why it must not be heard, if its past is the reason.
 func (d *Directory) Dialled(node keyspace.NodeID, p Past) error {
-	if _, known := d.Fleet().Node(node); !known {
+	n, known := d.Fleet().Node(node)
+	if !known {
 		d.noteStranger()
 	}
-	return d.vetPast(node, p)
+	if err := d.vetPast(node, p); err != nil || !known {
+		return err
+	}
+	return d.vetStay(n, p)
+}
+
+// vetStay keeps out a node with a stay that the cache lacks, until that has come or vet has found nothing against the node. It dials again meanwhile.
+func (d *Directory) vetStay(n Node, p Past) error {
+	trace := d.lackedStay(n.ID, p.Stay)
+	if trace == "" {
+		return nil
+	} else if d.Record(forkPrefix+trace).Epoch != 0 {
+		return ErrForked
+	}
+	found, _ := d.hearings.LoadOrStore(trace, new(hearing))
+	h := found.(*hearing)
+	if h.passed.Load() {
+		return nil
+	}
+	d.noteStranger() // as it may know better than the cache
+	h.vetting.run(func(done func()) {
+		d.cfg.Runtime.After(0, func() {
+			d.vet(Profile{Addr: n.Addr, Node: n.ID, Version: p.Stay.Version, Past: p}, n.ID, func(err error) {
+				h.passed.Store(err == nil)
+				done()
+			})
+		})
+	})
+	return errUnknownStay(n.ID)
+}
+
+func errUnknownStay(node keyspace.NodeID) error {
+	return fmt.Errorf("n%d's folder has run somewhere that this node has not heard of; that passes if this one has been away, "+
+		"but not if the folder has run in a cluster of copies", node)
+}
+
+// outran reports whether this process has seen a node do something that a folder of it lacks.
+func (d *Directory) outran(node keyspace.NodeID, p Past) bool {
+	return p.History.Lacks(d.cfg.Liveness.Seen(node))
 }
 
 // vetPast refuses a node that brings a reform which we have not heard of, made on a folder that lacks something which we have seen that node do.
@@ -69,7 +113,7 @@ func (d *Directory) vetPast(node keyspace.NodeID, p Past) error {
 	if p.Reformed == nil {
 		return nil
 	}
-	if (p.History.Lacks(d.cfg.Liveness.Seen(node)) || d.Record(forkPrefix+outrunTrace(node, p)).Epoch != 0) && d.isNews(p.Reformed) {
+	if (d.outran(node, p) || d.Record(forkPrefix+outrunTrace(node, p)).Epoch != 0) && d.isNews(p.Reformed) {
 		return fmt.Errorf("larch recover was run on an old copy of n%d's folder, while this node was running; stop that copy, "+
 			"or restart this node if the copy is to replace the cluster's data", node)
 	}
@@ -84,22 +128,23 @@ func outrunTrace(node keyspace.NodeID, p Past) string {
 // asker is whichever of the two has asked, and so may be about to hear, or to say, that it has moved.
 //
 // Copies that run apart keep the cluster's id, and their logs and incarnations look later than the real ones.
-// Unless one takes its original's address, they can be heard only by being taken for nodes that have moved. Three things give them away:
+// Four things give them away:
 //
 //   - They have had dealings with a node at one address, which we hear at another. One of us is wrong about that node, and it
 //     may be we. So this lasts only while we hear it, and if it is an old copy it will find out from its own seeds.
 //   - They bear a trace of a decision that the cluster never took, though the cluster goes on deciding without them.
 //     That is proof, and is remembered for a day when the cluster cannot.
 //   - They have been reformed from a state that we have seen their node leave behind. That needs no majority, and every connection is checked for it: see vetPast.
+//   - They have had a stay that the cache lacks, and we have seen their node go on without them. That likewise: see vetStay.
 //
 // A trace alone proves nothing while we have no majority, since it is we who may have been away. We then believe it, as we must to find the others again.
 // Nor does a majority prove anything if it may be one that larch recover has given up.
 func (d *Directory) vet(p Profile, asker keyspace.NodeID, done func(error)) {
 	var current atomic.Bool
 	if d.traceOf(p) != "" {
-		d.CatchUp(func(err error) {
+		d.catchUp(staysName(p.Node), func(err error) {
 			if err == nil {
-				d.readAll(readOfReformed(p), func() { current.Store(true) })
+				d.readAll(d.readsAgainst(p), func() { current.Store(true) })
 			}
 		})
 	}
@@ -120,6 +165,8 @@ func (d *Directory) vet(p Profile, asker keyspace.NodeID, done func(error)) {
 			d.cfg.Runtime.After(movePoll, func() { look(wait - movePoll) })
 		case outrun != nil:
 			done(outrun)
+		case d.lackedStay(p.Node, p.Stay) != "" && d.outran(p.Node, p.Past):
+			done(errUnknownStay(p.Node))
 		case moved != 0:
 			done(fmt.Errorf("%s has n%d at another address than the one at which it is running; if its folder has run in a cluster of copies, mend --join", p.Addr, moved))
 		default:
@@ -152,7 +199,7 @@ func (d *Directory) traceOf(p Profile) string {
 	if d.vetPast(p.Node, p.Past) != nil {
 		return outrunTrace(p.Node, p.Past)
 	}
-	return ""
+	return d.lackedStay(p.Node, p.Stay)
 }
 
 // lackedMove names an address that some directory has committed, and that c lacks, if there is one.
@@ -209,8 +256,14 @@ func (d *Directory) isNews(reformed *keyspace.Descriptor) (overrules bool) {
 	return overrules
 }
 
-// readOfReformed returns a read that shows whether the keys which a member has reformed are served without it.
-func readOfReformed(p Profile) []command.Request {
+// readsAgainst returns the reads that must be answered without a member, before its trace is proof.
+//
+// One is of the keys that it has reformed. And a stay is also missing from a directory whose replicas were all put back to earlier backups than
+// the member was. So unless we have seen its node go on without that folder, no range may have need of it.
+func (d *Directory) readsAgainst(p Profile) []command.Request {
+	if stay := d.lackedStay(p.Node, p.Stay); stay != "" && stay == d.traceOf(p) && !d.outran(p.Node, p.Past) {
+		return d.readsOf(p.Node)
+	}
 	if p.Reformed == nil || p.Reformed.IsDirectory() {
 		return nil
 	}

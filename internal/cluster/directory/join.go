@@ -29,10 +29,12 @@ func (w Welcome) Save(files Files) error {
 }
 
 // Fleet returns the cluster as the node that handled the join knew it. The node in it has the store that it had before, if any.
-func (w Welcome) Fleet() *Fleet {
+func (w Welcome) Fleet() *Fleet { return w.cache().Fleet() }
+
+func (w Welcome) cache() *Cache {
 	c := NewCache()
 	c.applyUnversioned(w.Records...)
-	return c.Fleet()
+	return c
 }
 
 // Predecessor returns the store that an admitted node's incarnation must come after. A directory that has been
@@ -101,7 +103,7 @@ func (d *Directory) readmit(p Profile, done func(Welcome, error)) {
 		return
 	}
 	d.vet(p, p.Node, func(err error) {
-		if errors.Is(err, ErrForked) && d.overruled(p) { // it teaches us nothing, but must hear that it was given up: see believe
+		if errors.Is(err, ErrForked) && (d.overruled(p) || d.disowns(p.Node, p.Addr, p.Stay)) { // it teaches us nothing, but must hear that: see believe
 			done(d.welcome(p.Node), nil)
 			return
 		} else if err != nil {
@@ -175,8 +177,7 @@ func (d *Directory) Overlooks(w Welcome) bool {
 
 // shunnedBy reports whether a welcome is from a later directory, which does not have this node where it is, and lacks a move that ours has decided.
 func (d *Directory) shunnedBy(w Welcome) bool {
-	theirs := NewCache()
-	theirs.applyUnversioned(w.Records...)
+	theirs := w.cache()
 	addr, _ := theirs.Address(d.cfg.Self.ID)
 	return d.laterThanOurs(w.version()) && addr != d.cfg.Self.Addr && theirs.lackedMove(d.Addresses()) != ""
 }
@@ -185,6 +186,11 @@ func (d *Directory) believe(w Welcome) {
 	if d.shunnedBy(w) {
 		d.cfg.StandBy(errors.New("larch recover has gone on without this folder, which has seen nodes move since and cannot be told from a stray copy, " +
 			"so this node waits and takes no part; empty its folder, or if it has a range's last replica, start it at the address that larch status gives it"))
+		return
+	}
+	if w.cache().disowns(d.cfg.Self.ID, d.cfg.Self.Addr, d.Stay()) { // clients look for the true node here, and other such copies could give us a majority
+		d.cfg.StandBy(errors.New("this data folder has run in a cluster of copies, and is now at its original's address, " +
+			"so this node waits and takes no part; start it on its own folder, or on an empty one"))
 		return
 	}
 	var news []command.Record

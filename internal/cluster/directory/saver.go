@@ -19,7 +19,9 @@ const (
 	wholeFile = "directory"
 	// informedFile has no records, and in place of a version the incarnation in which the node was last Informed.
 	informedFile = "directory-informed"
-	fileFormat   = 1
+	// stayFile has the folder's latest Stay, as one record whose epoch is its id.
+	stayFile   = "directory-stay"
+	fileFormat = 1
 
 	essentialsDelay = 50 * time.Millisecond
 	// The whole cache is saved after a delay that grows with its size, which bounds the bytes written a second.
@@ -32,6 +34,8 @@ type saver struct {
 	d                       *Directory
 	pool                    sched.Pool
 	essentialsDue, wholeDue atomic.Bool
+	stayDue                 atomic.Bool
+	stay                    atomic.Pointer[Stay] // that is to be saved
 	wholeRecords            atomic.Int64
 	essentials              atomic.Pointer[[]command.Record] // as they are on disk
 }
@@ -81,7 +85,14 @@ func (s *saver) load() error {
 	}
 	records := s.d.Records("")
 	s.essentials.Store(&records)
-	saved, err := readFile(s.d.cfg.Files, informedFile)
+	saved, err := readFile(s.d.cfg.Files, stayFile)
+	if err != nil {
+		return err
+	}
+	if saved.cluster == s.d.cfg.Cluster && len(saved.records) == 1 && saved.records[0].Name == staysName(s.d.cfg.Self.ID) {
+		s.d.stays.opened = Stay{uint64(saved.records[0].Epoch), saved.version}
+	}
+	saved, err = readFile(s.d.cfg.Files, informedFile)
 	s.d.informed.Store(saved.cluster == s.d.cfg.Cluster && saved.version == uint64(s.d.cfg.Self.Store.Incarnation))
 	return err
 }
@@ -125,6 +136,17 @@ func (s *saver) saveInformed() error {
 		return err
 	}
 	return s.d.cfg.Files.WriteFile(informedFile, encodeFile(s.d.cfg.Cluster, uint64(s.d.cfg.Self.Store.Incarnation), nil))
+}
+
+func (s *saver) keepStay(stay Stay) {
+	s.stay.Store(&stay)
+	s.schedule(&s.stayDue, 0, s.saveStay)
+}
+
+func (s *saver) saveStay() error {
+	stay := s.stay.Load()
+	rec := command.Record{Name: staysName(s.d.cfg.Self.ID), Epoch: int64(stay.ID)}
+	return s.d.cfg.Files.WriteFile(stayFile, encodeFile(s.d.cfg.Cluster, stay.Version, []command.Record{rec}))
 }
 
 func (s *saver) saveWhole() error {

@@ -257,6 +257,49 @@ func TestANodeThatJoinedAClusterOfCopiesIsTurnedAway(t *testing.T) {
 	c.requireNoneDisplaced()
 }
 
+func TestAFolderFromAClusterOfCopiesIsNotHeardInItsOriginalsPlace(t *testing.T) {
+	t.Parallel()
+	c := start(t, devcluster.Config{})
+	c.script("STOCK.ADD k 1 a -> 1")
+	c.verify()
+	swap := func(specs ...devcluster.Spec) (were []devcluster.Spec) {
+		for i, n := range c.Nodes() {
+			n.Kill()
+			were, n.Spec = append(were, n.Spec), specs[i]
+		}
+		spawn(t, c.Nodes()...)
+		for _, n := range c.Nodes() {
+			must(t, n.AwaitReady(bounded(t)))
+		}
+		c.verify()
+		return were
+	}
+	for _, n := range c.Nodes() {
+		n.Kill()
+	}
+	n3 := c.Node(2)
+	originals := swap(elsewhere(t, c.Node(0)), elsewhere(t, c.Node(1)), elsewhere(t, n3))
+	c.script("STOCK.ADD k 100 staging -> 101")
+	eventually(t, func() error {
+		before, _ := os.ReadFile(filepath.Join(originals[2].Data, "directory-stay"))
+		if now, _ := os.ReadFile(filepath.Join(n3.Data, "directory-stay")); slices.Equal(now, before) {
+			return errors.New("the copy has yet to save its stay")
+		}
+		return nil
+	})
+	copies := swap(originals...)
+	c.script("STOCK.ADD k 1 b -> 2")
+	n3.Kill()
+	n3.Spec = copies[2]
+	spawn(t, n3)
+	awaitLog(t, n3, "is now at its original's address")
+	n3.Kill()
+	n3.Spec = originals[2]
+	must(t, n3.Start(bounded(t)))
+	c.script("STOCK.ADD k 1 c -> 3")
+	c.verify()
+}
+
 // outrunCopy recovers a copy of the third node's folder at its own address, and then has the cluster go on with the original.
 func outrunCopy(t *testing.T) (c *cluster, copied devcluster.Spec) {
 	c = start(t, devcluster.Config{})

@@ -346,7 +346,7 @@ var bugs = []bug{
 		{"cluster/directory/join.go", ", Past: w.Past}", "}"},
 	}},
 	{name: "outrun-folder-is-heard", edits: []edit{
-		{"cluster/directory/forks.go", "p.History.Lacks(d.cfg.Liveness.Seen(node)) ||", ""},
+		{"cluster/directory/forks.go", "d.outran(node, p) ||", ""},
 	}},
 	{name: "outrun-folder-is-forgotten", edits: []edit{
 		{"cluster/directory/forks.go", "d.Record(forkPrefix+outrunTrace(node, p)).Epoch != 0", "false"},

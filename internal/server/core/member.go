@@ -171,7 +171,7 @@ func (r registry) VetPast(from keyspace.NodeID, past []byte) error {
 }
 
 func (m *Member) past() directory.Past {
-	return directory.Past{Reformed: m.Host.Reformed(), History: m.history}
+	return directory.Past{Reformed: m.Host.Reformed(), History: m.history, Stay: m.Directory.Stay()}
 }
 
 func (m *Member) learn(records []command.Record) {

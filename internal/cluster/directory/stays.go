@@ -1,0 +1,113 @@
+package directory
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"sync/atomic"
+
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/wire"
+)
+
+const (
+	staysPrefix = "stays/"
+	// maxStays bounds the stays on record for a node. Of earlier ones the directory says nothing.
+	maxStays = 32
+)
+
+// A Stay is a node's time in one incarnation at one address, as a directory has recorded it.
+//
+// A backup has only stays that its cluster recorded. A folder that has run in a cluster of copies has one that only the copies'
+// directory did, even if they all had their originals' addresses. That still gives it away when it is back at its original's.
+type Stay struct {
+	ID      uint64 // the later of that incarnation and that address's epoch, both of which are partly random; zero if there is none
+	Version uint64 // of a record that has it
+}
+
+func staysName(id keyspace.NodeID) string { return staysPrefix + strconv.FormatUint(uint64(id), 10) }
+
+// parseStays returns the ids in a record's value, oldest first.
+func parseStays(value string) (ids []uint64) {
+	r := wire.ReadString(value)
+	for n := r.Len(); n > 0 && r.Err() == nil; n-- {
+		ids = append(ids, r.Uint())
+	}
+	return ids
+}
+
+func withStay(value string, id uint64) string {
+	ids := parseStays(value)
+	if slices.Contains(ids, id) {
+		return value
+	}
+	ids = append(ids[max(0, len(ids)+1-maxStays):], id)
+	b := wire.Len(nil, len(ids))
+	for _, id := range ids {
+		b = wire.Uint(b, id)
+	}
+	return string(b)
+}
+
+// stays has the node's present stay recorded, and then keeps it in the folder.
+// It has a file of its own, since a copy's cache may take the true record from the cluster that refuses it.
+type stays struct {
+	d *Directory
+
+	opened    Stay // the folder's latest when it was opened; the present one would often be news to a listener
+	kept      Stay // the latest to be given to the saver
+	recording singleFlight
+}
+
+// Stay returns the one that the node shows to others.
+func (d *Directory) Stay() Stay { return d.stays.opened }
+
+func (s *stays) tick() {
+	d, self := s.d, s.d.cfg.Self
+	// Only a cache that has had our entry from the directory is surely of its generation, and so cannot overwrite a later list.
+	if n, _ := d.Fleet().Node(self.ID); n.Store != self.Store || n.Addr != self.Addr || d.NodeVersion(self.ID) == 0 {
+		return
+	}
+	_, move := d.Address(self.ID)
+	id, rec := max(uint64(self.Store.Incarnation), uint64(move)), d.Record(staysName(self.ID))
+	switch stay := (Stay{id, rec.Version}); {
+	case !slices.Contains(parseStays(rec.Value), id):
+		s.recording.run(func(done func()) {
+			d.Update(staysName(self.ID), func(value string) (string, error) { return withStay(value, id), nil }, func(error) { done() })
+		})
+	case rec.Version != 0 && stay != s.kept:
+		s.kept = stay
+		d.saver.keepStay(stay)
+	}
+}
+
+// lackedStay names a node's stay if c has no record of it, and would have if it were current and the stay were its cluster's.
+func (c *Cache) lackedStay(node keyspace.NodeID, s Stay) string {
+	if s.ID == 0 || keyspace.GenerationOf(s.Version) != keyspace.GenerationOf(c.Version()) { // larch recover may have lost it
+		return ""
+	}
+	if ids := c.staysOf(node); slices.Contains(ids, s.ID) || len(ids) == maxStays && s.ID < ids[0] {
+		return ""
+	}
+	return stayTrace(node, s)
+}
+
+func (c *Cache) staysOf(node keyspace.NodeID) []uint64 {
+	return parseStays(c.Record(staysName(node)).Value)
+}
+
+func stayTrace(node keyspace.NodeID, s Stay) string {
+	return fmt.Sprintf("%s/%d", staysName(node), s.ID)
+}
+
+// disowns reports whether c has a node at an address, and has proof against the stay that it shows there.
+func (c *Cache) disowns(node keyspace.NodeID, addr string, s Stay) bool {
+	known, _ := c.Address(node)
+	return known == addr && c.Record(forkPrefix+stayTrace(node, s)).Epoch != 0 && !slices.Contains(c.staysOf(node), s.ID)
+}
+
+// A hearing is one vetting of a node that has dialled with a stay which the cache lacks.
+type hearing struct {
+	vetting singleFlight
+	passed  atomic.Bool
+}

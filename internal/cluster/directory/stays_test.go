@@ -1,0 +1,141 @@
+package directory
+
+import (
+	"errors"
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/larchkv/larch/internal/base/fence"
+	"github.com/larchkv/larch/internal/harness/knownissue"
+)
+
+// restart keeps a node's incarnation, and forgets what it has heard.
+func (c *testCluster) restart(n *testNode) *testNode { return c.start(n.cfg.Self, n.files) }
+
+// reboot has a node run for a while in a new incarnation, and then restarts it, so that it shows that stay.
+func (c *testCluster) reboot(n *testNode) *testNode {
+	self := n.cfg.Self
+	self.Store.Incarnation = self.Store.Incarnation.Next(c.rand.Uint64())
+	n = c.start(self, n.files)
+	c.run(2 * time.Second)
+	return c.restart(n)
+}
+
+// pastOf returns what a folder shows that is older than what n3 has heard of its node, if n3 has heard anything.
+func pastOf(n *testNode) Past { return Past{History: fence.History{{}}, Stay: n.Stay()} }
+
+// dial has n1 dial n3 until it is heard, and reports whether that came to pass, and when.
+func (c *testCluster) dial(p Past) (heard bool, after time.Duration) {
+	for began := c.now; after < 20*time.Second; after = c.now - began {
+		if c.nodes[3].Dialled(1, p) == nil {
+			return true, after
+		}
+		c.run(100 * time.Millisecond)
+	}
+	return false, after
+}
+
+// withStagedCopy returns a cluster whose n1 has stopped, and n1 of another that began alike and had the same addresses.
+func withStagedCopy(t *testing.T) (c *testCluster, copied *testNode) {
+	c, staging := newTestCluster(t, 3), newTestCluster(t, 3)
+	c.nodes[3].cfg.Liveness.Watch(1)
+	c.run(time.Second)
+	c.nodes[1].dead = true
+	return c, staging.reboot(staging.nodes[1])
+}
+
+func TestACopyIsNotHeardAtItsOriginalsAddress(t *testing.T) {
+	for name, is := range map[string]struct{ down, othersDown, restarted bool }{
+		"with nothing amiss":            {},
+		"without the directory":         {down: true},
+		"without its original's ranges": {othersDown: true},
+		"by a node that has restarted":  {restarted: true},
+	} {
+		c, copied := withStagedCopy(t)
+		if c.down, c.othersDown = is.down, is.othersDown; is.restarted {
+			c.restart(c.nodes[3])
+		}
+		if heard, _ := c.dial(pastOf(copied)); heard {
+			t.Errorf("%s, it is heard", name)
+		}
+		if is.down {
+			continue
+		}
+		c.down = true
+		c.restart(c.nodes[3])
+		if heard, _ := c.dial(pastOf(copied)); heard {
+			t.Errorf("%s, the proof is forgotten", name)
+		}
+	}
+}
+
+// Its twins are the two tests that follow.
+func TestACopyIsNotHeardByANodeThatKnowsNothingAgainstIt(t *testing.T) {
+	c, copied := withStagedCopy(t)
+	c.down = true
+	c.restart(c.nodes[3])
+	var shown error
+	if heard, _ := c.dial(pastOf(copied)); heard {
+		shown = errors.New("its connections are accepted")
+	}
+	knownissue.Expect(t, "copies-come-home", shown)
+}
+
+func TestANodeThatWasAwayHearsOneThatHasRebootedMeanwhile(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.directoryNode, c.nodes[3].dead = 2, true
+	n1 := c.reboot(c.nodes[1])
+	c.down, n1.dead, c.nodes[2].dead = true, true, true
+	c.restart(c.nodes[3])
+	if heard, after := c.dial(pastOf(n1)); !heard || after == 0 || after > moveWait+time.Second {
+		t.Errorf("that it is heard is %v, after %v", heard, after)
+	}
+}
+
+func TestADirectoryThatWasPutBackHearsALaterFolderThatARangeNeeds(t *testing.T) {
+	c, later := withStagedCopy(t)
+	c.othersDown = true
+	c.restart(c.nodes[3])
+	if heard, _ := c.dial(pastOf(later)); !heard {
+		t.Error("it is not heard")
+	}
+}
+
+func TestEveryBackupIsHeardAtOnce(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.nodes[3].cfg.Liveness.Watch(1)
+	var backups []Past
+	for range 2 * maxStays {
+		backups = append(backups, pastOf(c.reboot(c.nodes[1])))
+	}
+	for i, p := range backups {
+		if err := c.nodes[3].Dialled(1, p); err != nil || p.Stay.ID == 0 {
+			t.Errorf("backup %d shows %+v, and the answer is %v", i, p.Stay, err)
+		}
+	}
+}
+
+func TestAStayThatRecoverHasLostIsNoTrace(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.run(2 * wholeDelay)
+	var lost *testNode
+	c.divide(func(n1 *testNode) { lost = c.reboot(n1) })
+	if err := c.nodes[3].Dialled(1, pastOf(lost)); err != nil || lost.Stay().ID == 0 {
+		t.Errorf("it shows %+v, and the answer is %v", lost.Stay(), err)
+	}
+}
+
+func TestACopyStandsByOnlyAtItsOriginalsAddress(t *testing.T) {
+	for _, addr := range []string{"a00", "staging"} {
+		c, copied := withStagedCopy(t)
+		c.dial(pastOf(copied))
+		self := copied.cfg.Self
+		self.Addr = addr
+		copied = copied.c.start(self, maps.Clone(copied.files))
+		copied.believe(c.nodes[3].welcome(1))
+		if err := c.ask(copied, c.nodes[3]); (err == nil) != (addr == "a00") || (copied.standsBy != nil) != (addr == "a00") {
+			t.Errorf("at %s the answer is %v, and the reason to stand by is %v", addr, err, copied.standsBy)
+		}
+	}
+}
