@@ -17,7 +17,7 @@ The rebalancer then removes it, only while a majority works without it, and adds
 The fixture of `replica`, which allowed no snapshot at all, now allows that offer, and refuses it.
 On real processes the small node was current within 12 s of the deletes, with 120 MiB free, both with the log and without it.
 
-**Cost.** The range has one voter fewer until the node, or another, has been sent it. [That can last](bug-freed-room-is-taken.md).
+**Cost.** The range has one voter fewer until the node, or another, has been sent it. [The room is kept for it meanwhile](bug-freed-room-is-taken.md).
 Should one of the two voters then be lost for good, it takes `larch recover`, where before it took room on the full disk. No write is lost by that, since both had each.
 
 The answer is a new outcome of a snapshot, in wire format 8. A sender that does not know it takes it for a failure.

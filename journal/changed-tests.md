@@ -69,6 +69,7 @@ Those who attacked each later fix also judged the tests that it changed.
 | `TestALateCopyOfACreationDoesNotUndoARevocation`, `TestACartsSaleBeginsOnlyIfEveryLineIsKnownLiveAndThenGoesOn` | [They could fail on busy cores](bug-two-tests-race-their-set-up.md). | The first is as strict. Tried. A retry had made the second weaker, and is gone again; only its set-up differs. |
 | Scenario `recover-frees-stranded` | The learner's answers are held until it is dead. The story had reached its case only because one voter's log had not synced the demotion, and [one more write to the directory](bug-copy-in-originals-place.md) changed that. | It expects the same, and now holds for 60 seeds of 60. |
 | `TestACopyIsNotHeardAtItsOriginalsAddress` | An expected failure became an ordinary test, in which the copy has really run. | What is left of the bug has an expected failure of its own. |
+| `TestAFollowerThatIsReplacedKeepsTheRoomThatItHasFreed` | An expected failure became an ordinary test. It had made the disk smaller to stand for a second range, which no node could prevent. Now a second range really catches up. | Not yet reviewed. It fails without [the fix](bug-freed-room-is-taken.md). |
 | `audit/promises` | Six excuses are gone. A connection that was turned away counts as never sent, and the trial of many lagging replicas flushes often. | As strict, or stricter. |
 | `TestALibrarysHabitShowsByItsNameOrItsSpelling`, `TestRedisRbIsKnownThoughItBeginsWithInfo` | A plain write after `info` has [the shorter deadline](bug-ruby-taken-for-ioredis.md). The expected failure became an ordinary test, on a connection. | Not yet reviewed. |
 | `TestWhatAStandstillHeldUpKeepsItsAgeWhileItCrossesANarrowLink` | Its expected failure became an ordinary part, and it has [a narrower link still](bug-backlog-on-narrower-link.md). | Not yet reviewed. |

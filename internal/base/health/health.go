@@ -4,7 +4,10 @@
 // All of it is a hint. It decides who had better lead, never who may.
 package health
 
-import "github.com/larchkv/larch/internal/base/wire"
+import (
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/wire"
+)
 
 // State is a node's health. The zero State is well.
 type State struct {
@@ -20,6 +23,8 @@ type State struct {
 	DeadLink bool
 	// Uninformed means that it can vouch for no token yet, so that a range which it led would refuse them.
 	Uninformed bool
+	// Awaits is a range for which it keeps room, and of which it takes a replica even if it is Full. Zero is none.
+	Awaits keyspace.RangeID
 }
 
 // Slowness is why a node is slow. Its value is its name in metrics and logs, and is empty for a node that is not.
@@ -56,13 +61,13 @@ func (s State) Shortage() int {
 func (s State) Append(b []byte) []byte {
 	b = wire.Bool(wire.Bool(wire.Bool(b, s.Leaving), s.Stalled), s.Full)
 	b = wire.Bool(wire.Bytes(wire.Bool(b, s.ReserveExhausted), s.Slow), s.Starved)
-	return wire.Bool(wire.Bool(b, s.DeadLink), s.Uninformed)
+	return wire.Uint(wire.Bool(wire.Bool(b, s.DeadLink), s.Uninformed), s.Awaits)
 }
 
 // Read decodes a State, which shares no memory with the input.
 func Read(r *wire.Reader) State {
 	return State{
 		Leaving: r.Bool(), Stalled: r.Bool(), Full: r.Bool(), ReserveExhausted: r.Bool(),
-		Slow: Slowness(r.Bytes()), Starved: r.Bool(), DeadLink: r.Bool(), Uninformed: r.Bool(),
+		Slow: Slowness(r.Bytes()), Starved: r.Bool(), DeadLink: r.Bool(), Uninformed: r.Bool(), Awaits: keyspace.RangeID(r.Uint()),
 	}
 }

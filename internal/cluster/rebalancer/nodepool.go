@@ -72,7 +72,7 @@ func (l *nodePool) buildView() *placement.View {
 			upsets++
 		}
 		if load, ok := readLoad(n.Load); ok || !n.Fit() {
-			v.Nodes[id] = &placement.Node{Down: !n.Fit(), Closed: n.Leaving || n.Full || l.justBack(id), Slow: n.Hampered(), Load: load}
+			v.Nodes[id] = &placement.Node{Down: !n.Fit(), Closed: n.Leaving || n.Full || l.justBack(id), Slow: n.Hampered(), Awaits: n.Awaits, Load: load}
 		}
 	}
 	if upsets > 1 {

@@ -139,10 +139,12 @@ func (r *receiver) consider(o message) message {
 	answer := message{kind: consent, rangeID: o.rangeID, role: o.role, store: r.cfg.Store}
 	answer.load = placement.Load{Held: r.current.Held, Led: r.current.Led}
 	bytes := o.weight[placement.Bytes]
-	if (o.role == take || o.role == lead) && !r.open() || o.role == take && !r.fitsBudget(bytes, o.yes) {
+	h := r.cfg.Host.Stats()
+	awaited := h.Awaits == o.rangeID && !h.Unfit()
+	if o.role == take && (!r.open() && !awaited || !r.fitsBudget(bytes, o.yes)) {
 		return answer
 	}
-	if h := r.cfg.Host.Stats(); o.role == lead && (h.Hampered() || h.ApplyBacklogBytes > behindBytes) {
+	if o.role == lead && (!r.open() || h.Hampered() || h.ApplyBacklogBytes > behindBytes) {
 		return answer
 	}
 	p := promise{role: o.role, weight: o.weight, until: r.now() + restTime}

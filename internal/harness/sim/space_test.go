@@ -7,7 +7,6 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/multiraft/host"
 )
@@ -18,35 +17,39 @@ type smallDisk struct {
 	t             *testing.T
 	small, other  *cluster.Machine
 	first         keyspace.Member // the range's replica on small
+	rowBytes      int64
 	rowsThatFit   int64
 	slowestAnswer time.Duration
 }
 
-const smallDiskRowBytes = 10 << 10
+func newSmallDisk(t *testing.T, keepsLog bool) *smallDisk { return scaledSmallDisk(t, keepsLog, 1) }
 
-func newSmallDisk(t *testing.T, keepsLog bool) *smallDisk {
+// scaledSmallDisk makes the disk and its rows that many times larger. At 8, one message of entries is a small part of the reserve, as on a real disk.
+func scaledSmallDisk(t *testing.T, keepsLog bool, scale int64) *smallDisk {
 	tuning := host.DefaultTuning(1, 64<<20)
 	tuning.TreeBytes = 1 // or room is kept for the journal
 	if !keepsLog {
 		tuning.TrimEntries, tuning.FollowerPatience, tuning.SavePeriod, tuning.FlushPeriod = 1, time.Second, time.Second, time.Second
 	}
-	w := &smallDisk{testCluster: sizedTestCluster(t, 1, tuning, 3, 3), t: t, rowsThatFit: 200}
+	w := &smallDisk{testCluster: sizedTestCluster(t, 1, tuning, 3, 3), t: t, rowBytes: scale * 10 << 10, rowsThatFit: 200}
 	leader, _ := w.Leader(w.RangeOf("0").ID)
 	w.small, w.other = w.Machines[leader.ID%3], w.Machines[(leader.ID+1)%3]
 	w.first, _ = w.RangeOf("0").On(w.small.ID)
 	w.write(command.Set, 0, 100)
 	w.run(time.Minute) // until all is flushed
-	w.small.Disk.Size = 2 << 20
+	w.small.Disk.Size = uint64(scale) * 2 << 20
 	return w
 }
 
-func (w *smallDisk) write(op command.Op, from, to int) {
+func (w *smallDisk) write(op command.Op, from, to int) { w.writeUnder("0/", op, from, to) }
+
+func (w *smallDisk) writeUnder(prefix string, op command.Op, from, to int) {
 	c := command.Command{Op: op}
 	if op == command.Set {
-		c.Value = string(make([]byte, smallDiskRowBytes))
+		c.Value = string(make([]byte, w.rowBytes))
 	}
 	for i := from; i < to; i++ {
-		w.insist(command.Request{Key: fmt.Sprint("0/", i), Commands: []command.Command{c}}, time.Second, w.Now(), &w.slowestAnswer)
+		w.insist(command.Request{Key: fmt.Sprint(prefix, i), Commands: []command.Command{c}}, time.Second, w.Now(), &w.slowestAnswer)
 		w.Run(10 * time.Millisecond)
 	}
 }
@@ -54,9 +57,10 @@ func (w *smallDisk) write(op command.Op, from, to int) {
 // run lets time pass, in which the small disk's free space follows what is on it.
 func (w *smallDisk) run(d time.Duration) {
 	for end := w.Now() + d; w.Now() < end; w.Run(100 * time.Millisecond) {
-		if w.small.Disk.Size == 2<<20 {
-			s, _ := w.small.Replica(w.RangeOf("0").ID)
-			w.small.Disk.Free = uint64(max(0, w.rowsThatFit*smallDiskRowBytes-s.Bytes))
+		if w.small.Disk.Size < 1<<30 {
+			first, _ := w.small.Replica(w.RangeOf("0").ID)
+			second, _ := w.small.Replica(w.RangeOf("1").ID)
+			w.small.Disk.Free = uint64(max(0, w.rowsThatFit*w.rowBytes-first.Bytes-second.Bytes))
 		}
 	}
 }
@@ -117,23 +121,52 @@ func TestAFullFollowerKeepsItsStateIfLittleWouldBeGained(t *testing.T) {
 	w.requireReplica(true)
 }
 
-func TestAFollowerThatIsReplacedKeepsTheRoomThatItHasFreed(t *testing.T) {
-	t.Parallel()
-	w := newSmallDisk(t, false)
-	w.fill(40)
-	votes := func() bool { m, ok := w.RangeOf("0").On(w.small.ID); return ok && !m.Learner }
-	for end := w.Now() + time.Minute; votes(); w.run(100 * time.Millisecond) {
+func (w *smallDisk) votes() bool {
+	m, ok := w.RangeOf("0").On(w.small.ID)
+	return ok && !m.Learner
+}
+
+func (w *smallDisk) holdsFirst() bool { return !w.RangeOf("0").Removed(w.first.Replica) }
+
+func (w *smallDisk) awaitRemoval() {
+	for end := w.Now() + time.Minute; w.holdsFirst(); w.run(100 * time.Millisecond) {
 		if w.Now() > end {
-			t.Fatal("it was never replaced")
+			w.t.Fatal("it was never replaced")
 		}
 	}
-	w.rowsThatFit = 30 // as if another range had caught up
-	w.run(time.Minute)
-	var shown error
-	if !votes() {
-		shown = fmt.Errorf("%v cannot lose another node", w.RangeOf("0"))
+}
+
+func TestAFollowerThatIsReplacedKeepsTheRoomThatItHasFreed(t *testing.T) {
+	t.Parallel()
+	for _, keepsLog := range []bool{false, true} { // the other range would catch up by a snapshot, or by entries
+		t.Run(fmt.Sprint(keepsLog), func(t *testing.T) {
+			w := scaledSmallDisk(t, keepsLog, 8)
+			w.fill(40)
+			w.writeUnder("1/", command.Set, 0, 70)
+			w.awaitRemoval()
+			release := w.StallRebalancers() // the other range has a head start
+			w.run(20 * time.Second)
+			release()
+			w.run(time.Minute)
+			w.requireReplica(false)
+			if !w.votes() {
+				t.Errorf("%v cannot lose another node", w.RangeOf("0"))
+			}
+		})
 	}
-	knownissue.Expect(t, "freed-room-is-taken", shown)
+}
+
+func TestRoomIsNotKeptForEverForAReplicaThatDoesNotCome(t *testing.T) {
+	t.Parallel()
+	w := scaledSmallDisk(t, true, 8)
+	w.fill(40)
+	w.writeUnder("1/", command.Set, 0, 70)
+	w.awaitRemoval()
+	defer w.StallRebalancers()()
+	w.run(90 * time.Second)
+	if s, _ := w.small.Replica(w.RangeOf("1").ID); w.votes() || s.Bytes < 70*w.rowBytes {
+		t.Errorf("the first range is %v, and the second has %d bytes here", w.RangeOf("0"), s.Bytes)
+	}
 }
 
 func TestAFullFollowerKeepsItsStateWhileNoMajorityWorksWithoutIt(t *testing.T) {

@@ -24,7 +24,8 @@ import (
 // safely can. A range refuses writes only once no majority of it has space, and even then
 // takes those that free space or end a hold. Half of the reserve is kept for those.
 type diskSpace struct {
-	host *Host
+	host     *Host
+	rebuilds rebuilds
 
 	latest           atomic.Pointer[datadir.Space] // nil if the file system cannot say
 	full, reclaiming atomic.Bool
@@ -71,6 +72,7 @@ func (s *diskSpace) check() (logBytes int64) {
 		s.latest.Store(nil)
 		return cfg.LogBytes
 	}
+	now.Kept += s.rebuilds.review(now.Free - now.Promised - now.Exhaustion())
 	s.lastsUntil.Store(cfg.Store.Log.Written() + (now.Free-now.Promised)/2) // what is logged is then stored as well
 	s.latest.Store(&now)
 	// A disk stays full until it is well clear, or leaderships would come and go with every flush.
@@ -130,17 +132,25 @@ func (s *diskSpace) declines(d *keyspace.Descriptor, m *replica.Message) bool {
 		return false
 	}
 	now, spare := s.get(), s.spare()
+	if s.rebuilds.underWay(d.ID) && !s.exhausted() {
+		return false
+	}
 	return spare < now.Floor || spare-now.Kept < now.Reserve/2 && !d.IsDirectory() && !m.Needed
 }
 
-// claim sets aside the space for a snapshot of that size, in place of a group's state if g is not nil, or returns nil.
+// claim sets aside the space for a range's snapshot of that size, in place of a group's state if g is not nil, or returns nil.
 // One that is smaller than what it replaces may draw on the reserve: the node may have missed the very deletions that would save it.
-func (s *diskSpace) claim(bytes int64, g *group) *room.Claim {
+// So may one whose replica has been erased to make room for it.
+func (s *diskSpace) claim(id keyspace.RangeID, bytes int64, g *group) *room.Claim {
 	quota, growth, now := s.host.cfg.Store.State.Quota(), bytes, s.get()
 	if g != nil {
 		growth -= g.applier.size()
 	}
-	if growth >= 0 && (s.full.Load() || growth+now.Kept+now.Reserve/2-2*now.Floor > quota.Unclaimed()) {
+	full, left := s.full.Load(), now.Kept+now.Reserve/2
+	if s.rebuilds.underWay(id) {
+		full, left = false, now.Exhaustion()
+	}
+	if growth >= 0 && (full || growth+left-2*now.Floor > quota.Unclaimed()) {
 		return nil
 	}
 	return quota.Claim(bytes)

@@ -40,12 +40,12 @@ func hostOn(t *testing.T, fs vfs.FS, space datadir.Space) *Host {
 
 func TestSnapshotsLeaveHalfOfTheReserve(t *testing.T) {
 	h := hostOn(t, vfs.NewMem(), datadir.Space{Free: 150, Reserve: 100, Floor: 10})
-	first := h.disk.claim(60, nil)
-	if first == nil || h.disk.claim(60, nil) != nil {
+	first := h.disk.claim(2, 60, nil)
+	if first == nil || h.disk.claim(2, 60, nil) != nil {
 		t.Fatal("one snapshot of 60 bytes should fit, and two should not")
 	}
 	first.Release()
-	if h.disk.claim(101, nil) != nil || h.disk.claim(100, nil) == nil {
+	if h.disk.claim(2, 101, nil) != nil || h.disk.claim(2, 100, nil) == nil {
 		t.Error("the largest snapshot should be of 100 bytes")
 	}
 }

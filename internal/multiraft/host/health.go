@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/health"
+	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/network/liveness"
 )
@@ -28,6 +29,7 @@ func (h *Host) Health() health.State {
 	s := h.cfg.Liveness.Health()
 	s.Leaving, s.Stalled, s.Full, s.ReserveExhausted = h.health.leaving.Load(), h.health.stalled.Load(), h.disk.isFull(), h.disk.exhausted()
 	s.DeadLink, s.Uninformed = h.health.deadLink.Load(), h.cfg.Uninformed()
+	s.Awaits = keyspace.RangeID(h.disk.rebuilds.awaited.Load())
 	return s
 }
 

@@ -234,6 +234,7 @@ func newHost(cfg Config, tombstones map[keyspace.RangeID]keyspace.ReplicaID) *Ho
 	h.flusher.start(h)
 	h.compactor.start(h)
 	h.disk.host, h.health.host = h, h
+	h.disk.rebuilds.host, h.disk.rebuilds.all = h, map[keyspace.RangeID]rebuild{}
 	h.catchUp = catchUp{host: h, line: sched.NewQueue(rt.Pool("catch-up", 1)), pacer: sched.Pacer{BytesPerSec: cfg.SnapshotBytesPerSec}}
 	h.readIndex = readindex.New(readindex.Config{
 		Runtime: rt, Network: cfg.Network, Mux: cfg.Mux, Fence: cfg.Fence, Observer: cfg.Observer,

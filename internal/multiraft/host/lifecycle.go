@@ -179,6 +179,7 @@ func (g *group) keepAside(view *statedb.View, why string) {
 func (g *group) erase(forGood bool) {
 	g.enter(erasing)
 	h, a := g.host, &g.applier
+	h.disk.rebuilds.noteErasure(g.id)
 	var tombstone keyspace.ReplicaID
 	if forGood {
 		// A state that has applied its own removal no longer says which replica it was. The log does.

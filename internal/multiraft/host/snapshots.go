@@ -57,15 +57,17 @@ func (r *snapshotReceiver) Reserve(d *keyspace.Descriptor, id keyspace.ReplicaID
 	}
 	in, refusal := &incomingSnapshot{host: h, desc: d, self: self}, snapshot.Failed
 	fits := func() bool {
-		in.room = h.disk.claim(bytes, in.group)
-		// Other snapshots give their room back.
-		if in.room == nil && in.group != nil && h.snapshots.Receiving() == 0 && h.disk.fitsOnlyInstead(bytes, in.group.applier.size()) {
-			refusal = snapshot.NoRoomForBoth
+		in.room = h.disk.claim(d.ID, bytes, in.group)
+		if in.room == nil && in.group != nil && h.snapshots.Receiving() == 0 { // other snapshots give their room back
+			if old := in.group.applier.size(); h.disk.fitsOnlyInstead(bytes, old) && h.disk.rebuilds.ask(d, self, bytes, bytes > old) {
+				refusal = snapshot.NoRoomForBoth
+			}
 		}
 		return in.room != nil
 	}
 	switch h.ranges.reserve(in, fits) {
 	case reserved:
+		h.disk.rebuilds.noteSnapshot(d.ID, bytes)
 		return in, snapshot.Installed
 	case tooOld:
 		return nil, snapshot.Lost

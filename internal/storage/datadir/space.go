@@ -33,7 +33,7 @@ type Space struct {
 	Reserve, Floor int64
 	Promised       int64 // of Free, to what the state has yet to flush
 	// Kept is what the state needs to drop its journal's garbage, beyond what half of the reserve allows.
-	// It raises every threshold that names the Reserve, so that a node's own data never take that room.
+	// It raises every threshold that names the Reserve, so that a node's own data never take that room. The host adds what it keeps for rebuilds.
 	Kept int64
 }
 
