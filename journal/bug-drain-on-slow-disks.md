@@ -12,6 +12,6 @@ transfer leaves the election three times as long as the transfer took.
 
 **Test.** `TestATransferEndsThoughEveryDiskIsSlow`, which fails without either part.
 
-**Cost.** On such disks a transfer can hold a range's writes for a second, and its election for a few more. Where every sync takes a second or more, [a drain still does not end](bug-drain-on-stalled-disks.md).
+**Cost.** On such disks a transfer can hold a range's writes for a second, and its election for a few more. Where every sync took a second or more, [a drain still did not end](bug-drain-on-stalled-disks.md).
 
 **Tried and failed.** The longer limit alone, as above.

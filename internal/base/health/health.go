@@ -5,6 +5,8 @@
 package health
 
 import (
+	"time"
+
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 )
@@ -25,6 +27,8 @@ type State struct {
 	Uninformed bool
 	// Awaits is a range for which it keeps room, and of which it takes a replica even if it is Full. Zero is none.
 	Awaits keyspace.RangeID
+	// SlowSync is about how long the last sync of its log took, if that was a good part of a second. Otherwise it is zero.
+	SlowSync time.Duration
 }
 
 // Slowness is why a node is slow. Its value is its name in metrics and logs, and is empty for a node that is not.
@@ -61,13 +65,15 @@ func (s State) Shortage() int {
 func (s State) Append(b []byte) []byte {
 	b = wire.Bool(wire.Bool(wire.Bool(b, s.Leaving), s.Stalled), s.Full)
 	b = wire.Bool(wire.Bytes(wire.Bool(b, s.ReserveExhausted), s.Slow), s.Starved)
-	return wire.Uint(wire.Bool(wire.Bool(b, s.DeadLink), s.Uninformed), s.Awaits)
+	b = wire.Bool(wire.Bool(b, s.DeadLink), s.Uninformed)
+	return wire.Int(wire.Uint(b, s.Awaits), s.SlowSync)
 }
 
 // Read decodes a State, which shares no memory with the input.
 func Read(r *wire.Reader) State {
 	return State{
 		Leaving: r.Bool(), Stalled: r.Bool(), Full: r.Bool(), ReserveExhausted: r.Bool(),
-		Slow: Slowness(r.Bytes()), Starved: r.Bool(), DeadLink: r.Bool(), Uninformed: r.Bool(), Awaits: keyspace.RangeID(r.Uint()),
+		Slow: Slowness(r.Bytes()), Starved: r.Bool(), DeadLink: r.Bool(), Uninformed: r.Bool(),
+		Awaits: keyspace.RangeID(r.Uint()), SlowSync: time.Duration(r.Int()),
 	}
 }

@@ -66,13 +66,14 @@ func (l *nodePool) buildView() *placement.View {
 			v.Nodes[id] = &t.Node
 		}
 	}
-	upsets := 0
+	upsets, own := 0, l.cfg.Host.Stats()
 	for id, n := range l.cfg.Liveness.All() {
 		if l.view != nil && l.view.Nodes[id] != nil && l.view.Nodes[id].Down == n.Fit() {
 			upsets++
 		}
 		if load, ok := readLoad(n.Load); ok || !n.Fit() {
-			v.Nodes[id] = &placement.Node{Down: !n.Fit(), Closed: n.Leaving || n.Full || l.justBack(id), Slow: n.Hampered(), Awaits: n.Awaits, Load: load}
+			slow := n.Hampered() || n.SlowSync > 0 && own.SlowSync > 0 // among such disks, an election costs a range seconds
+			v.Nodes[id] = &placement.Node{Down: !n.Fit(), Closed: n.Leaving || n.Full || l.justBack(id), Slow: slow, Awaits: n.Awaits, Load: load}
 		}
 	}
 	if upsets > 1 {
@@ -82,7 +83,7 @@ func (l *nodePool) buildView() *placement.View {
 		l.noteSplits(v.Ranges-l.view.Ranges, v.Ranges)
 	}
 	l.noteRate()
-	v.Nodes[v.Self] = &placement.Node{Closed: !l.receiver.open(), Slow: l.cfg.Host.Stats().Hampered(), Load: l.receiver.current}
+	v.Nodes[v.Self] = &placement.Node{Closed: !l.receiver.open(), Slow: own.Hampered(), Load: l.receiver.current}
 	return v
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/cluster/directory"
-	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/multiraft/host"
 	"github.com/larchkv/larch/internal/server/core"
@@ -282,30 +281,50 @@ func TestAClusterWhoseDisksAreAllSlowGoesOnServing(t *testing.T) {
 
 func TestADrainEndsThoughEveryDiskIsSlow(t *testing.T) {
 	t.Parallel()
-	drain := func(t *testing.T, sync time.Duration) error {
-		w := sizedTestCluster(t, 1, host.DefaultTuning(1, 64<<20), 4, 3)
-		drained, _ := w.Leader(w.RangeOf("0").ID)
-		for _, m := range w.Machines {
-			m.SlowSync = sync
-		}
-		var asked bool
-		drained.Do(func(m *core.Member) {
-			m.SetState(drained.ID, directory.Draining, func(err error) { asked = err == nil })
-		})
-		w.Require("the drain is recorded", time.Minute, func() bool { return asked })
-		for range 180 {
-			if w.Run(time.Second); len(drained.Replicas()) == 0 {
-				return nil
+	for _, sync := range []time.Duration{700 * time.Millisecond, 1300 * time.Millisecond, 2 * time.Second} {
+		t.Run(sync.String(), func(t *testing.T) {
+			w := sizedTestCluster(t, 1, host.DefaultTuning(1, 64<<20), 4, 3)
+			drained, _ := w.Leader(w.RangeOf("0").ID)
+			for _, m := range w.Machines {
+				m.SlowSync = sync
 			}
-		}
-		return fmt.Errorf("with syncs of %v, %d replicas are left after three minutes", sync, len(drained.Replicas()))
+			var asked bool
+			drained.Do(func(m *core.Member) {
+				m.SetState(drained.ID, directory.Draining, func(err error) { asked = err == nil })
+			})
+			w.Require("the drain is recorded", time.Minute, func() bool { return asked })
+			w.Require("the drain ends", 3*time.Minute, func() bool { return len(drained.Replicas()) == 0 })
+		})
 	}
-	t.Run("under a second", func(t *testing.T) {
-		if err := drain(t, 700*time.Millisecond); err != nil {
-			t.Error(err)
+}
+
+func TestADiskHasStalledOnlyIfItIsSlowerThanItsNeighbours(t *testing.T) {
+	t.Parallel()
+	const sync = 1500 * time.Millisecond
+	w, slowest := newTestCluster(t, 1), time.Duration(0)
+	first := w.Machines[0]
+	stallsWithin := func(d time.Duration) (stalled bool) {
+		for end := w.Now() + d; w.Now() < end; w.Run(100 * time.Millisecond) {
+			w.insist(w.next(command.StockAdd), 10*time.Second, w.Now(), &slowest)
+			stalled = stalled || first.Member().Host.Health().Stalled
 		}
+		return stalled
+	}
+	for i, m := range w.Machines {
+		m.SlowSync = sync
+		stallsWithin(10 * time.Second)
+		if stalled := stallsWithin(5 * time.Second); stalled != (i < 2) {
+			t.Errorf("with %d slow disks of three, stalled is %v", i+1, stalled)
+		}
+	}
+	w.Require("the operator is still told", 10*time.Second, func() bool {
+		w.insist(w.next(command.StockAdd), 10*time.Second, w.Now(), &slowest)
+		return first.Member().Host.Stats().Overdue
 	})
-	t.Run("over a second", func(t *testing.T) { knownissue.Expect(t, "drain-on-stalled-disks", drain(t, 1300*time.Millisecond)) })
+	defer first.HangDisk()()
+	if !stallsWithin(2*sync + 1500*time.Millisecond) {
+		t.Error("a disk that hangs among slow ones is not found")
+	}
 }
 
 func TestASlowVoterDoesNotSplitTheVote(t *testing.T) {

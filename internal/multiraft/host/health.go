@@ -1,6 +1,7 @@
 package host
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -11,8 +12,12 @@ import (
 )
 
 const (
-	// stallLimit is how long one sync may take before the node gives up its leaderships.
+	// stallLimit is how much longer than usualSync one sync may take before the node gives up its leaderships.
 	stallLimit = time.Second
+	// A sync counts as slow from leastSlowSync, in steps of a fifth of that. Beyond maxUsualSync no election could end.
+	leastSlowSync, maxUsualSync = 500 * time.Millisecond, 4 * time.Second
+	// flushSyncs is about how many syncs a flush takes, in which it shows no progress.
+	flushSyncs = 4
 	// hurtingStallLimit replaces it if the workers are held up as well, as they are by reads from the same disk.
 	hurtingStallLimit = 400 * time.Millisecond
 	// flushStallLimit is how long a flush of the state may get nowhere. Commands do not wait for it at first.
@@ -30,6 +35,7 @@ func (h *Host) Health() health.State {
 	s.Leaving, s.Stalled, s.Full, s.ReserveExhausted = h.health.leaving.Load(), h.health.stalled.Load(), h.disk.isFull(), h.disk.exhausted()
 	s.DeadLink, s.Uninformed = h.health.deadLink.Load(), h.cfg.Uninformed()
 	s.Awaits = keyspace.RangeID(h.disk.rebuilds.awaited.Load())
+	s.SlowSync = time.Duration(h.health.slowSync.Load())
 	return s
 }
 
@@ -47,9 +53,11 @@ func (h *Host) Vitals() (v liveness.Vitals) {
 type localHealth struct {
 	host                       *Host
 	leaving, stalled, deadLink atomic.Bool
+	slowSync                   atomic.Int64
 
 	// These belong to look.
 	was           health.State
+	usual         time.Duration // see usualSync
 	transferredAt time.Duration
 	flushProgress uint64
 	flushStuck    time.Duration
@@ -64,7 +72,7 @@ func (l *localHealth) flushStalled() bool {
 	if !pending || progress != l.flushProgress {
 		l.flushProgress, l.flushStuck = progress, 0
 	}
-	return l.flushStuck > flushStallLimit && !l.host.disk.get().ReserveExhausted()
+	return l.flushStuck > flushStallLimit+flushSyncs*l.usual && !l.host.disk.get().ReserveExhausted()
 }
 
 // readStalled reports whether a read of the state hangs, as one of a bad sector can while writes go on.
@@ -76,9 +84,33 @@ func (l *localHealth) readStalled() bool {
 	return l.readStuck > readStallLimit
 }
 
+// usualSync returns how long a sync takes both here and at most of the live neighbours, or zero if that is not long.
+// So much of a wait is no stall, since no other node would do better. A disk that is slow alone gains nothing by it.
+func (l *localHealth) usualSync() time.Duration {
+	own := l.host.cfg.Store.Log.LastWrite().Truncate(leastSlowSync / 5)
+	if own < leastSlowSync {
+		own = 0
+	}
+	if l.slowSync.Store(int64(own)); own == 0 {
+		return 0
+	}
+	var others []time.Duration
+	for _, n := range l.host.cfg.Liveness.All() {
+		if n.Live {
+			others = append(others, n.SlowSync)
+		}
+	}
+	if len(others) == 0 {
+		return 0
+	}
+	slices.Sort(others)
+	return min(own, others[(len(others)-1)/2], maxUsualSync)
+}
+
 func (l *localHealth) look() {
 	h := l.host
-	stuck, now := h.cfg.Store.Log.Stuck(), h.cfg.Runtime.Now()
+	l.usual = l.usualSync()
+	stuck, now := h.cfg.Store.Log.Stuck()-l.usual, h.cfg.Runtime.Now()
 	flush, read := l.flushStalled(), l.readStalled()
 	l.stalled.Store(flush || read || stuck > stallLimit || stuck > hurtingStallLimit && (l.was.Stalled || h.admission.Delay() > hurtingStallLimit))
 	l.deadLink.Store(h.cfg.HasDeadLink())

@@ -64,6 +64,8 @@ type Stats struct {
 	// With either of these, followers are dropping entries, for their leaders to send again.
 	ApplyBehind, LogBehind bool
 	CompactionBehind       bool // the store is behind with compacting
+	// Overdue is Stalled, and also holds while a sync takes as long on a disk that is no slower than the neighbours'.
+	Overdue bool
 
 	// Calls are under way. New ones are refused if too many are while tasks wait for longer than they should.
 	Calls      int64
@@ -86,8 +88,9 @@ func (h *Host) Stats() Stats {
 	disk := h.disk.get()
 	behind, full := h.backlogged()
 	diskReads, _ := h.cfg.Store.State.DiskReads()
+	own := h.Health()
 	return Stats{
-		State:       h.Health(),
+		State: own, Overdue: own.Stalled || h.cfg.Store.Log.Stuck() > stallLimit,
 		ApplyBehind: behind || full, LogBehind: h.janitor.logOverBudget.Load() || h.logBacklogged(),
 		CompactionBehind: h.cfg.Store.State.CompactionBehind(),
 		Calls:            h.underWay(), QueueDelay: h.admission.Delay(),

@@ -21,6 +21,7 @@ type transfer struct {
 	to       keyspace.ReplicaID // zero if there is none
 	since    time.Duration
 	raftTold bool // as it is once the transferee has every entry
+	stalled  bool // our disk had, at the start
 	slowDisk bool // our own had not synced them half way through transferLimit, so the transferee's may be no better
 }
 
@@ -53,7 +54,7 @@ func (l *leadership) compareDisk(f *follower) int {
 func (l *leadership) beginTransfer(f *follower) {
 	// A last entry flushes the queue, and gives the transferee a fresh reading of the range's clock.
 	if l.r.proposer.proposeWrites() {
-		l.transfer = transfer{to: f.Replica, since: l.r.now}
+		l.transfer = transfer{to: f.Replica, since: l.r.now, stalled: l.r.host.Health().Stalled}
 	}
 }
 
@@ -86,7 +87,12 @@ func (l *leadership) advanceTransfer() {
 	if !l.transferring() {
 		l.seekTransferee()
 	}
-	switch f := l.follower(t.to); {
+	f := l.follower(t.to)
+	// The last entry waits for the sync that is under way, and then for its own. But to flee a stall for a disk as slow is not worth that.
+	if f != nil && t.slowDisk && !t.stalled {
+		limit += 2 * min(r.host.Health().SlowSync, r.host.Neighbour(f.Node).SlowSync)
+	}
+	switch {
 	case !l.transferring():
 	case t.raftTold:
 		if r.raft.BasicStatus().LeadTransferee == 0 {

@@ -57,7 +57,7 @@ func (g gauges) host(out scrape) {
 	out.gauge("disk_free_bytes", "Free space on the data folder's file system.", h.DiskFreeBytes)
 	out.gauge("disk_size_bytes", "Size of that file system.", h.DiskBytes)
 	out.gauge("disk_full", "Whether the disk is down to its reserve.", one(h.Full))
-	out.gauge("disk_stalled", "Whether a sync of the log is overdue.", one(h.Stalled))
+	out.gauge("disk_stalled", "Whether a sync of the log is overdue.", one(h.Overdue))
 
 	out.gauge("memory_budget_bytes", "The node's --memory.", g.node.cfg.Host.MemoryBytes)
 	out.gauge("machine_memory_bytes", "Memory of the machine, or of the node's container.", MachineMemory())

@@ -32,7 +32,7 @@ func diskChecks(m *core.Member) []problem.Check {
 		Kind:    "disk-stalled",
 		Why:     "the disk has stalled, so commands wait until other nodes lead their ranges",
 		Advice:  "find what holds the disk up, or drain the node and replace it",
-		Present: func() bool { return m.Host.Health().Stalled },
+		Present: func() bool { return m.Host.Stats().Overdue },
 	}, {
 		Kind:    "compaction-behind",
 		Why:     "the store is far behind with compacting, so bulk loads are held back and reads from disk are slow",
