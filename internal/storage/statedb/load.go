@@ -41,9 +41,9 @@ func (s *Store) treeOf(id keyspace.RangeID, t Tree) (*tree, error) {
 	return &r.trees[t], nil
 }
 
-// restore puts a layer in its place in a tree that is being loaded.
+// restore puts a layer in its place in a tree that is being loaded. The files of one run keep the order in which they come.
 func (t *tree) restore(l layer) {
-	i, _ := slices.BinarySearchFunc(t.current(), l, func(a, b layer) int { return cmp.Compare(b.lastSave, a.lastSave) })
+	i, _ := slices.BinarySearchFunc(t.current(), l, func(a, b layer) int { return cmp.Or(cmp.Compare(b.lastSave, a.lastSave), -1) })
 	t.replace(i, i, l)
 	t.saves = max(t.saves, l.lastSave)
 }

@@ -129,3 +129,26 @@ func TestALookUpOrAShortScanReadsOnlyTheFileThatHasItsKeys(t *testing.T) {
 		t.Errorf("of %d files, it read %v", files, read)
 	}
 }
+
+// A family is known by its oldest file. If only one part names its files again between two restarts, both must still agree on that.
+func TestThePartsOfASplitAreOneFamilyAfterRestarts(t *testing.T) {
+	platter := disk.New()
+	s, d := largeRange(t, platter, nil)
+	restart := func() {
+		must(t, s.Flush())
+		platter = platter.Copy()
+		s = openWithSmallFiles(t, platter, nil)
+	}
+	left, right := d.Split(largeKey(largeRows/2), 1)
+	_, err := s.Range(left.ID).Split(&Meta{Range: left}, &Meta{Range: right})
+	must(t, err)
+	restart()
+	setRows(t, s, left, 0, 100, 0)
+	restart()
+	family := func(d *keyspace.Descriptor) uint64 {
+		return candidate{files: filesOf(s.Range(d.ID).trees[Rows].current())}.family()
+	}
+	if family(left) != family(right) {
+		t.Errorf("their oldest files are %d and %d", family(left), family(right))
+	}
+}
