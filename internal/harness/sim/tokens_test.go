@@ -142,3 +142,34 @@ func TestANodeThatCannotVouchHandsOnItsLeaderships(t *testing.T) {
 		t.Errorf("it was given the range in term %d, and in term %d the leader is %v", before.Term+1, after.Term, leader)
 	}
 }
+
+func TestAFullNodeLeadsIfNoOtherCanVouch(t *testing.T) {
+	t.Parallel()
+	w := newTestCluster(t, 1)
+	full, uninformed := w.Machines[0], w.Machines[1:]
+	w.inform(full)
+	for _, m := range uninformed {
+		mend, failed := w.Isolate(m), false
+		w.Run(5 * time.Second)
+		m.Do(func(m *core.Member) { m.Directory.Inform(func(err error) { failed = err != nil }) })
+		w.Require("it has failed to catch up", time.Minute, func() bool { return failed })
+		mend()
+		w.Run(10 * time.Second)
+	}
+	requireLeader := func(when string) {
+		w.Run(10 * time.Second)
+		for _, d := range w.Ranges() {
+			if leader, _ := w.Leader(d.ID); leader != full {
+				t.Fatalf("%s, %v leads %v", when, leader, d)
+			}
+		}
+	}
+	full.Disk.Free = 900 << 20
+	requireLeader("once it is full")
+	full.Kill()
+	w.Run(5 * time.Second)
+	full.Start()
+	w.Run(5 * time.Second)
+	w.inform(full)
+	requireLeader("after its restart")
+}

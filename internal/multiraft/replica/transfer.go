@@ -43,7 +43,9 @@ func (l *leadership) eligible(f *follower) bool {
 	abreast := f.match+2*maxUncommitted >= r.log.Commit && !f.catchUp.busy(r.now)
 	// On a disk that stalls on and off its election would take seconds, and it would soon pass the leadership back.
 	steady := r.now >= n.SteadyAt || r.host.Health().Leaving
-	return !f.Learner && n.Fit() && steady && !n.Leaving && l.current(f) && abreast && (r.host.Health().Unfit() || l.compareDisk(f) >= 0)
+	own := r.host.Health()
+	noWorse := own.Unfit() || own.Uninformed && !n.Uninformed || l.compareDisk(f) >= 0
+	return !f.Learner && n.Fit() && steady && !n.Leaving && l.current(f) && abreast && noWorse
 }
 
 // compareDisk is positive if a follower is less short of disk space than we are.
@@ -58,7 +60,7 @@ func (l *leadership) beginTransfer(f *follower) {
 	}
 }
 
-// seekTransferee picks a follower that had better lead, if this node is unfit, short of disk space, uninformed, at one end of a dead link, or slow.
+// seekTransferee picks a follower that had better lead, if this node is unfit, uninformed, short of disk space, at one end of a dead link, or slow.
 // The order differs from range to range. Those reasons count in that order, and no node transfers to its like,
 // so leaderships cannot go round.
 func (l *leadership) seekTransferee() {
@@ -69,7 +71,8 @@ func (l *leadership) seekTransferee() {
 	for i := range l.followers {
 		f := &l.followers[(i+int(r.desc.ID%8))%len(l.followers)]
 		n := r.host.Neighbour(f.Node)
-		better := own.Unfit() || l.compareDisk(f) > 0 || !n.Uninformed && (own.Uninformed || own.DeadLink && !n.DeadLink) || own.Slow != "" && !n.Hampered()
+		better := own.Unfit() || (own.Uninformed || !n.Uninformed) && l.compareDisk(f) > 0 ||
+			!n.Uninformed && (own.Uninformed || own.DeadLink && !n.DeadLink) || own.Slow != "" && !n.Hampered()
 		if better && l.eligible(f) {
 			l.beginTransfer(f)
 			return
