@@ -39,6 +39,12 @@ const (
 	CompactionCommitted Event = "compaction-committed" // a batch names it, which has yet to be flushed
 )
 
+// One of these comes just before CompactionCommitted, if it is so.
+const (
+	RunCut        Event = "run-cut"        // the compaction has made several files
+	FileRewritten Event = "file-rewritten" // it was a step of a pass
+)
+
 // Snapshots.
 const (
 	SnapshotSent        Event = "snapshot-sent"

@@ -56,6 +56,16 @@ func drawPlan(w *world.World) plan {
 	return p
 }
 
+// cutRuns gives two seeds in ten files of a few rows each, and one of them no room to merge many. It draws nothing, so that a seed keeps its settings.
+func (p *plan) cutRuns(seed uint64) {
+	switch fileBytes := []int64{1, 30, 200}[seed/10%3]; seed % 10 {
+	case 3:
+		p.FileBytes = fileBytes
+	case 7:
+		p.FileBytes, p.Host.MergeBytes = fileBytes, []int64{300, 900}[seed/30%2]
+	}
+}
+
 // drawHost draws thresholds so small that saves, flushes, trims and snapshots collide all the time.
 func drawHost(w *world.World) host.Tuning {
 	t := host.DefaultTuning(world.Pick(w, 1, 2, 4), world.Pick[int64](w, 4<<10, 256<<10))

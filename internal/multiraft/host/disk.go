@@ -94,7 +94,8 @@ func (s *diskSpace) check() (logBytes int64) {
 
 // policy tells the store how much of the disk its compactions and snapshots may take.
 func (s *diskSpace) policy() statedb.Policy {
-	p := statedb.Policy{QuotaBytes: math.MaxInt64, Scarce: s.reclaiming.Load(), TreeBytes: s.host.cfg.TreeBytes, JournalBytes: s.host.cfg.JournalBytes}
+	t := &s.host.cfg.Tuning
+	p := statedb.Policy{QuotaBytes: math.MaxInt64, Scarce: s.reclaiming.Load(), TreeBytes: t.TreeBytes, JournalBytes: t.JournalBytes, MergeBytes: t.MergeBytes}
 	if now := s.latest.Load(); now != nil {
 		p.QuotaBytes, p.LastBytes = now.Free-now.Promised-2*now.Floor, now.Exhaustion()-2*now.Floor
 		if !s.full.Load() { // merges leave it well clear of that, except for small ones

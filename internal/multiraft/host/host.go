@@ -84,6 +84,7 @@ type Tuning struct {
 	DeferFlushCommands  uint64 // a node that serves this many in half a second puts off flushes for moves, to share them
 	TreeBytes           int64  // see statedb.Policy
 	JournalBytes        int64  // likewise
+	MergeBytes          int64  // likewise
 	SnapshotChunkBytes  int
 	SnapshotBytesPerSec int64 // and, separately, for followers catching up from the log
 

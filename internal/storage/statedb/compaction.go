@@ -254,8 +254,8 @@ func (c *Compaction) Range() keyspace.RangeID { return c.owner.id }
 func (c *Compaction) Step() (ended bool, err error) {
 	const pairsPerStep = 4096
 	r := c.owner
-	more, err := c.advance(pairsPerStep, drainBytes+c.writer.Buffered())
-	if err == nil && c.added > 0 && (!more || c.writer.Buffered() >= drainBytes) {
+	more, err := c.advance(pairsPerStep, c.spillBytes()+c.writer.Buffered())
+	if err == nil && c.added > 0 && (!more || c.writer.Buffered() >= c.spillBytes()) {
 		err = c.spill(r.store.folder)
 	}
 	if err == nil && more {
@@ -277,6 +277,11 @@ func (c *Compaction) Step() (ended bool, err error) {
 	err = c.commit(made)
 	if err != nil {
 		r.store.cfg.Fatal(err) // memory shows what the store does not
+	}
+	if len(made) > 1 {
+		r.event(observe.RunCut)
+	} else if c.inPass {
+		r.event(observe.FileRewritten)
 	}
 	r.event(observe.CompactionCommitted)
 	return true, err

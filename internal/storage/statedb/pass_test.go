@@ -19,7 +19,7 @@ func largeKey(i int) string { return fmt.Sprintf("v%05d", i) }
 
 func openWithSmallFiles(t *testing.T, d *disk.Disk, hook disk.Hook) *Store {
 	cfg := config(d.Mount(hook))
-	cfg.FileBytes = largeFileBytes / 2 // a file ends only with a step
+	cfg.FileBytes = largeFileBytes - 1 // so a file ends with each step
 	return openWith(t, cfg)
 }
 

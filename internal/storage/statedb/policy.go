@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -32,6 +33,8 @@ type Policy struct {
 	TreeBytes int64
 	// JournalBytes, unless it is zero, replaces the journal's share of memory. Tests have too little data to fill that.
 	JournalBytes int64
+	// MergeBytes, unless it is zero, bounds a merge as a full disk would. Tests have too little data to need a pass.
+	MergeBytes int64
 }
 
 // planner is how a Store chooses its compactions.
@@ -73,7 +76,10 @@ func (s *Store) SetPolicy(p Policy) {
 // Quota returns what is left of the policy's.
 func (s *Store) Quota() *room.Quota { return &s.quota }
 
-func (s *Store) mergeQuota() int64 { return max(0, s.quota.Unclaimed()-s.policy.Load().ReservedBytes) }
+func (s *Store) mergeQuota() int64 {
+	p := s.policy.Load()
+	return min(max(0, s.quota.Unclaimed()-p.ReservedBytes), cmp.Or(p.MergeBytes, math.MaxInt64))
+}
 
 // fileBytes returns the size at which a tree's runs are cut, or zero. The IDs need no pass, since their runs are forgotten in time.
 func (s *Store) fileBytes(t Tree) int64 {

@@ -63,7 +63,7 @@ func (st *Staging) add(t Tree, pairs int64, data []byte) error {
 	switch {
 	case c.Err() != nil || len(data) > 0 && !bounds.contain(c.Key):
 		return ErrBadSnapshot
-	case int64(o.writer.Buffered()) >= min(drainBytes, st.store.policy.Load().TreeBytes):
+	case int64(o.writer.Buffered()) >= min(int64(o.spillBytes()), st.store.policy.Load().TreeBytes):
 		return o.spill(st.store.folder)
 	}
 	return nil

@@ -1,6 +1,7 @@
 package statedb
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync/atomic"
@@ -218,6 +219,9 @@ func (o *output) add(key, value []byte) {
 	o.added++
 }
 
+// spillBytes is how much should gather before a spill.
+func (o *output) spillBytes() int { return int(min(cmp.Or(o.fileBytes, drainBytes), drainBytes)) }
+
 // spill writes what has gathered to the output's file, which it makes if need be.
 func (o *output) spill(folder *sortedrun.Folder) (err error) {
 	if o.claim != nil {
@@ -229,7 +233,7 @@ func (o *output) spill(folder *sortedrun.Folder) (err error) {
 	if err == nil {
 		err = o.file.Drain()
 	}
-	if err == nil && o.fileBytes > 0 && (o.writer.Drained() >= o.fileBytes || o.keys > 0 && int64(o.added) > o.keys) {
+	if err == nil && o.fileBytes > 0 && (o.writer.Drained() >= o.fileBytes || o.fileBytes < drainBytes || o.keys > 0 && int64(o.added) > o.keys) {
 		err = o.endFile()
 	}
 	return err

@@ -26,7 +26,8 @@ type Config struct {
 	Host         host.Tuning
 	Rebalancer   rebalancer.Tuning
 	SegmentBytes int64
-	OpenFiles    int // see statedb.Config
+	OpenFiles    int   // see statedb.Config
+	FileBytes    int64 // likewise
 
 	Conditions network.Conditions
 	Latency    time.Duration // see world.Process
