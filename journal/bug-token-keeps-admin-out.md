@@ -13,4 +13,4 @@ Until then a newcomer displaces the oldest from the host that has the most. Thei
 
 **Cost.** A full node computes a handshake for a gRPC client that it then turns away, on up to a quarter of its processors. Other nodes have a thirty-second less of a small limit on descriptors.
 
-**Not covered.** [An admin who has only a token](bug-admin-token-kept-out.md).
+**Not covered.** [An admin who has only a token](bug-admin-token-kept-out.md), which was mended later.

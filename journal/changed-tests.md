@@ -73,6 +73,7 @@ Those who attacked each later fix also judged the tests that it changed.
 | `audit/promises` | Six excuses are gone. A connection that was turned away counts as never sent, and the trial of many lagging replicas flushes often. | As strict, or stricter. |
 | `TestALibrarysHabitShowsByItsNameOrItsSpelling`, `TestRedisRbIsKnownThoughItBeginsWithInfo` | A plain write after `info` has [the shorter deadline](bug-ruby-taken-for-ioredis.md). The expected failure became an ordinary test, on a connection. | Not yet reviewed. |
 | `TestWhatAStandstillHeldUpKeepsItsAgeWhileItCrossesANarrowLink` | Its expected failure became an ordinary part, and it has [a narrower link still](bug-backlog-on-narrower-link.md). | Not yet reviewed. |
+| `TestATokenThatHasTakenEveryPlaceCanBeRevoked` | Its expected failure [became an ordinary check](bug-admin-token-kept-out.md). An admin's token then takes the spare places too, before the certificate revokes. | Not yet reviewed. |
 
 A scenario can stop reaching its case without a line of it changing, and then passes. Only `make mutants` shows that, so run it after any change to timing or to the draws.
 

@@ -18,7 +18,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/harness/devcluster"
-	"github.com/larchkv/larch/internal/harness/knownissue"
+	"github.com/larchkv/larch/internal/network/transport"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 	"github.com/larchkv/larch/internal/server/adminclient"
 	"github.com/larchkv/larch/internal/server/auth"
@@ -266,6 +266,17 @@ func TestATokenThatHasTakenEveryPlaceCanBeRevoked(t *testing.T) {
 	if connect() == nil {
 		t.Fatal("a token has one place too many")
 	}
-	knownissue.Expect(t, "admin-token-kept-out", c.verb("token list --certs "+c.ca+" --token "+admin).err)
+	c.verb("token list --certs " + c.ca + " --token " + admin).prints("hog")
+	plain, err := tls.Dial("tcp", n.Addr, &tls.Config{RootCAs: c.tls(c.ca).RootCAs, NextProtos: []string{"h2"}})
+	if err == nil {
+		defer plain.Close()
+		if _, err := plain.Read(make([]byte, 1)); err == nil {
+			t.Error("an ordinary client was greeted, and so would try no other node")
+		}
+	}
+	token = admin // which now takes every spare place too
+	for range transport.DefaultLimits.Spare {
+		eventually(t, connect)
+	}
 	c.verb("token revoke hog --certs " + c.admin).prints("Revoked")
 }

@@ -90,12 +90,15 @@ func (r *Ring) Peer() *tls.Config {
 	return c
 }
 
-// Offering returns settings from API that also name the protocol which is spoken over TLS.
-func Offering(api *tls.Config, protocol string) *tls.Config {
+// OperatorProtocol is HTTP/2 by another name, with which a client says in its handshake that it will show an admin's token.
+const OperatorProtocol = "larch-admin"
+
+// Offering returns settings from API that also name the protocols which are spoken over TLS, the preferred first.
+func Offering(api *tls.Config, protocols ...string) *tls.Config {
 	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		c, err := api.GetConfigForClient(hello)
 		if err == nil {
-			c.NextProtos = []string{protocol}
+			c.NextProtos = protocols
 		}
 		return c, err
 	}}

@@ -6,8 +6,8 @@ import (
 	"sync"
 )
 
-// Spare is a place beyond those for clients. Its connection must be closed unless its certificate is an operator's,
-// and may be displaced until that is known.
+// Spare is a place beyond those for clients. Its connection must be closed unless its certificate or its token is an operator's,
+// and may be displaced until a certificate has shown that.
 type Spare struct {
 	port *Port
 	conn net.Conn
@@ -23,7 +23,7 @@ func SpareOf(conn net.Conn) *Spare {
 	return nil
 }
 
-// Keep says that the connection is an operator's.
+// Keep says that the connection has an operator's certificate.
 func (s *Spare) Keep() {
 	s.port.spares.mu.Lock()
 	defer s.port.spares.mu.Unlock()

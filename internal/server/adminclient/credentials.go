@@ -6,6 +6,8 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+
+	"github.com/larchkv/larch/internal/network/certs"
 )
 
 // Credentials returns the options with which a Client reaches a secure cluster.
@@ -14,11 +16,13 @@ func Credentials(config *tls.Config, token string) []grpc.DialOption {
 	if config == nil {
 		return nil
 	}
-	options := []grpc.DialOption{grpc.WithTransportCredentials(credentials.NewTLS(config))}
+	var options []grpc.DialOption
 	if token != "" {
+		config = config.Clone()
+		config.NextProtos = []string{certs.OperatorProtocol} // gRPC adds the usual one
 		options = append(options, grpc.WithPerRPCCredentials(bearer(token)))
 	}
-	return options
+	return append(options, grpc.WithTransportCredentials(credentials.NewTLS(config)))
 }
 
 type bearer string

@@ -16,6 +16,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/network/pauseguard"
+	"github.com/larchkv/larch/internal/network/transport"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 	"github.com/larchkv/larch/internal/server/auth"
 	larchpb "github.com/larchkv/larch/proto"
@@ -89,6 +90,10 @@ func admit(guard tap.ServerInHandle) tap.ServerInHandle {
 			if err != nil {
 				return ctx, err
 			}
+			if !c.serves(auth.SessionOf(ctx)) {
+				c.Conn.Close()
+				return ctx, status.Error(codes.Unavailable, errNoPlace.Error())
+			}
 		}
 		k, window := &grpcCall{conn: c, bytes: callBytes, window: smallBytes, size: unknownSize, begun: make(chan struct{})}, smallBytes
 		k.sent = c.input.Sent()
@@ -114,6 +119,16 @@ func admit(guard tap.ServerInHandle) tap.ServerInHandle {
 		}
 		return context.WithValue(ctx, callKey{}, k), nil
 	}
+}
+
+// serves reports whether a caller may use this connection. A spare place is only for an operator. One who has just
+// a token can still be displaced from it, or a stolen token could keep out the certificate that would revoke it.
+func (c *conn) serves(caller auth.Session) bool {
+	if transport.SpareOf(c.Conn) == nil {
+		return true
+	}
+	grant, err := caller.Grant()
+	return err == nil && grant.Require(auth.Admin) == nil
 }
 
 // noteCaller takes the guard's verdict on the latest call.

@@ -32,8 +32,9 @@ var ping = append([]byte{0, 0, 8, byte(http2.FramePing), 0, 0, 0, 0, 0}, "anybod
 func Creds(config *tls.Config) grpc.ServerOption {
 	creds := trackingCreds{TransportCredentials: insecure.NewCredentials()}
 	if config != nil {
-		creds.tls, creds.config = certs.NewServer(math.MaxInt), certs.Offering(config, http2.NextProtoTLS) // a connection keeps its place while it waits
-		creds.spareTLS = certs.NewServer(transport.DefaultLimits.Spare)                                    // unless that is a spare one
+		creds.config = certs.Offering(config, certs.OperatorProtocol, http2.NextProtoTLS)
+		creds.tls = certs.NewServer(math.MaxInt)                        // a connection keeps its place while it waits
+		creds.spareTLS = certs.NewServer(transport.DefaultLimits.Spare) // unless that is a spare one
 	}
 	return grpc.Creds(creds)
 }
@@ -56,10 +57,12 @@ func (t trackingCreds) secure(raw net.Conn) (net.Conn, credentials.AuthInfo, err
 	err := secured.Handshake()
 	state := secured.ConnectionState()
 	if err == nil && spare != nil {
-		if holder := certs.Holder(&state); holder != certs.Admin && holder != certs.Node {
+		switch holder := certs.Holder(&state); {
+		case holder == certs.Admin, holder == certs.Node:
+			spare.Keep()
+		case state.NegotiatedProtocol != certs.OperatorProtocol: // or its first call decides; see conn.serves
 			return nil, nil, errNoPlace // before its client takes the connection for a good one, and tries no other node
 		}
-		spare.Keep()
 	}
 	return secured, credentials.TLSInfo{State: state}, err
 }
