@@ -4,6 +4,9 @@
 
 **Found by.** Its developer, while mending [the same for small commands](bug-client-stays-on-narrow-link.md).
 
-**Why it is open.** Only a later call shows that another link is wider. If the narrow part is the client's own, a second copy makes the first twice as slow. Sending a small probe first has not been tried.
+**Why it is open.** Only a later call shows that another link is wider. If the narrow part is the client's own, a second copy makes the first twice as slow.
+
+**Thought through, and dropped.** Sending a small probe by another node first. It overtakes the value on a shared narrow part too, as the small calls of `TestAValueGoesRoundANarrowLinkOnlyOnce` do, so every lone value would cross such a part twice.
+A probe that is large enough to measure the other link has not been tried.
 
 **Test.** `TestALoneValueGoesRoundANarrowLink`, which is expected to fail.

@@ -247,15 +247,29 @@ func TestOnlyAConnectionThatNeverCallsIsEndedForBeingIdle(t *testing.T) {
 	})
 }
 
-func TestAnOverlongKeyGetsAnErrorThoughCallsHaveNoMemoryLeft(t *testing.T) {
+// overlongKey sends one beside some other calls, to a node that had so many bytes left for calls.
+func overlongKey(t *testing.T, beside, leftBytes int) error {
 	memory, begun := budget.New(budget.AmpleBytes), make(chan *command.Call, 8)
 	others := memory.Calls.Open(0)
-	others.Force(budget.AmpleBytes)
-	defer others.Release(budget.AmpleBytes)
+	others.Force(budget.AmpleBytes/16 - leftBytes)
+	defer others.Close()
 	api := larchpb.NewLarchClient(dial(t, setup{node: newNode(t, func(c *command.Call) { begun <- c }), memory: memory}.listen(t)))
-	go api.StockGet(t.Context(), &larchpb.KeyRequest{Key: []byte("k")})
-	defer answer(<-begun, command.Result{})
+	for range beside {
+		go api.StockGet(t.Context(), &larchpb.KeyRequest{Key: []byte("k")})
+		defer answer(<-begun, command.Result{})
+	}
 	_, err := api.StockGet(t.Context(), &larchpb.KeyRequest{Key: make([]byte, 3000)})
+	return err
+}
+
+func TestAnOverlongKeyNeedsNoWholeWindowToGetItsError(t *testing.T) {
+	if err := overlongKey(t, 2, 128<<10); status.Code(err) != codes.InvalidArgument {
+		t.Errorf("it got %v", err)
+	}
+}
+
+func TestAnOverlongKeyGetsAnErrorThoughCallsHaveNoMemoryLeft(t *testing.T) {
+	err := overlongKey(t, 1, 0)
 	if status.Code(err) != codes.Unavailable {
 		err = nil
 	}

@@ -30,6 +30,8 @@ const (
 	smallBytes = 2 << 10
 	// callBytes is what a plain call takes, its goroutine included.
 	callBytes = 16 << 10
+	// A call that sends more than any valid one claims overlongCopies times that, since gRPC rounds its buffers up.
+	overlongCopies = 4
 
 	prefixBytes = 5 // before each gRPC message: a flag and the length
 	unknownSize = -1
@@ -172,7 +174,7 @@ func (k *grpcCall) receive(p []byte) bool {
 		}
 		p = p[n:]
 	}
-	return k.received <= k.window || k.resize(windowBytes)
+	return k.received <= k.window || k.resize(min(overlongCopies*k.received, windowBytes))
 }
 
 // begin takes the size of the first request, unless that is known.
