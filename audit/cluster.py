@@ -89,7 +89,9 @@ class Node:
 
     def reboot(self):
         """Has the next start find no mark of the disk, as after a reboot."""
-        self.argv[self.argv.index("--marks") + 1] += f"-{self.index}"
+        for at, word in enumerate(self.argv):  # larch dev names a folder too, and the last one counts.
+            if word == "--marks":
+                self.argv[at + 1] += f"-{self.index}"
 
     def copy_disk(self):
         self.stop()

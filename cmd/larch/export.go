@@ -51,6 +51,14 @@ func (c *exportCmd) Run(ctx context.Context) error {
 
 // writeWhole gives a file its name last, so that half an export is never taken for a whole one. Until then it has a name that no other run has.
 func writeWhole(path string, write func(io.Writer) error) error {
+	if _, err := os.Lstat(path); err == nil { // a rename would replace a link, a pipe or a device itself
+		if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
+			return fmt.Errorf("%s is not a file, nor a link to one; leave it out to write to standard output", path)
+		}
+		if path, err = filepath.EvalSymlinks(path); err != nil {
+			return err
+		}
+	}
 	partial, err := os.OpenFile(fmt.Sprintf("%s.%.8s.partial", path, rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
 	if err != nil {
 		return err

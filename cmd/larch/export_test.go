@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/rand"
 	"errors"
 	"io"
 	"os"
@@ -23,5 +24,25 @@ func TestAnExportThatFailsSpoilsNoOtherToTheSameFile(t *testing.T) {
 	files, _ := os.ReadDir(folder)
 	if err != nil || string(got) != "apples,3\npears,0\n" || len(files) != 1 {
 		t.Errorf("the first ended with %v, and left %q in %v", err, got, files)
+	}
+}
+
+func TestAnExportReplacesNothingButAFile(t *testing.T) {
+	t.Chdir(t.TempDir())
+	if err := os.WriteFile("counts.csv", []byte("apples,99\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for _, target := range []string{"counts.csv", ".", "unmounted/counts.csv"} {
+		link := rand.Text()
+		if err := os.Symlink(target, link); err != nil {
+			t.Fatal(err)
+		}
+		err := writeWhole(link, func(to io.Writer) error { _, err := io.WriteString(to, "apples,3\n"); return err })
+		if still, _ := os.Readlink(link); still != target || (err == nil) != (target == "counts.csv") {
+			t.Errorf("a link to %s now leads to %q, after %v", target, still, err)
+		}
+	}
+	if got, _ := os.ReadFile("counts.csv"); string(got) != "apples,3\n" {
+		t.Errorf("the link's file holds %q", got)
 	}
 }

@@ -86,6 +86,21 @@ func TestNodesAndClientsFollowNewAddressesOverTLS(t *testing.T) {
 	c.moveAbout(client.WithTLS(c.tls(c.admin)))
 }
 
+func TestANewDiskIsAdmittedThoughOneOfItsTwoOtherSeedsHasMoved(t *testing.T) {
+	t.Parallel()
+	c := start(t, devcluster.Config{})
+	c.script("STOCK.ADD k 50 a -> 50")
+	emptied, moved := c.Node(0), c.Node(1)
+	moved.Kill()
+	moved.Addr = spareNodes(t, 1)[0].Addr
+	must(t, moved.Start(bounded(t)))
+	c.awaitAddresses()
+	emptied.Kill()
+	emptied.Data = t.TempDir()
+	must(t, emptied.Start(bounded(t)))
+	c.verify()
+}
+
 func TestAnEmptyFolderOnALiveNodesOldAddressIsANewNode(t *testing.T) {
 	t.Parallel()
 	c := start(t, devcluster.Config{})

@@ -38,6 +38,7 @@ type Seed struct {
 	Cluster uint64
 	Nodes   []string // the addresses of the cluster's nodes, be they dead or removed
 	New     bool     // it has yet to join a cluster, and counts as no seed
+	Expects bool     // the asker is a node, and its own address is among those: that counts as one more seed of the cluster's
 }
 
 // Find asks every host of addrs, of which there must be some, which cluster they belong to. It returns
@@ -108,7 +109,11 @@ func believe(agreed []Seed, addrs []string) (Seed, error) {
 		}
 	}
 	unknown := slices.DeleteFunc(slices.Sorted(maps.Keys(lead)), func(given string) bool { return lead[given] >= 0 })
-	if 2*len(unknown) < len(lead) {
+	known := len(lead) - len(unknown)
+	if slices.ContainsFunc(agreed, func(s Seed) bool { return s.Expects }) {
+		known++
+	}
+	if known > len(unknown) {
 		return agreed[0], nil
 	}
 	return Seed{}, fmt.Errorf("%s is of cluster %x, which may be a stranger: it has no node at %s, and none answers there; "+

@@ -84,15 +84,17 @@ func (c *Client) Pin(cluster uint64) { c.cluster.Store(cluster) }
 // From then on, a node of any other refuses the client's calls.
 func (c *Client) FindCluster(ctx context.Context) error { return c.find(ctx, c.clusterAt) }
 
-// FindClusterToJoin is FindCluster for a node, whose seeds may be mostly other nodes that are waiting to join.
-func (c *Client) FindClusterToJoin(ctx context.Context) error {
+// FindClusterToJoin is FindCluster for the node at an address, whose seeds may be mostly other nodes that are waiting to join.
+func (c *Client) FindClusterToJoin(ctx context.Context, own string) error {
 	return c.find(ctx, func(ctx context.Context, addr string) (seeds.Seed, error) {
 		if c.cluster.Load() == 0 {
 			if who, err := c.Identify(ctx, addr); err != nil || who.Cluster == 0 {
 				return seeds.Seed{New: true}, err
 			}
 		}
-		return c.clusterAt(ctx, addr)
+		seed, err := c.clusterAt(ctx, addr)
+		seed.Expects = slices.Contains(seed.Nodes, own)
+		return seed, err
 	})
 }
 

@@ -181,7 +181,7 @@ func (n *node) askSeeds(ctx context.Context, seeds []string) (final bool, err er
 		return true, err
 	}
 	client.Pin(cmp.Or(self.Cluster, n.cfg.Cluster))
-	if err := client.FindClusterToJoin(ctx); err != nil {
+	if err := client.FindClusterToJoin(ctx, n.cfg.Advertise); err != nil {
 		return errors.Is(err, adminclient.ErrOtherCluster) || errors.Is(err, adminclient.ErrRefused), fmt.Errorf("cannot go by --join: %w", err)
 	}
 	n.sought.Store(true)
