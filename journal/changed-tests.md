@@ -63,7 +63,7 @@ Those who attacked each later fix also judged the tests that it changed.
 | `TestWhatComesFirstAfterAStandstillMayHaveBeenSentDuringIt` | Doubt ends with the first command, and not the first bytes. | As strict. Tried. The Redis port's part had no test, and now has. |
 | `TestMetricsFeedTheAlerts` | [It had read in the five seconds before tokens were refused](bug-outage-pages-nobody.md). | As strict, and it now requires the refusal. |
 | The fixture of `replica` | It allows a snapshot to be offered to a full follower. | As strict for any other. Nothing bounded those offers at first; now the test of a full follower does. |
-| `TestConnectionsAwaitingAccept`, `TestAPauseIsJudgedByTheClustersIDWindow` | Connections that waited through a pause are accepted, and closed once it is known whose they are. | As strict for an operator's calls. Tried. The second now covers streams and joins too. Nothing holds that a peer's connection is closed. |
+| `TestConnectionsAwaitingAccept`, `TestAPauseIsJudgedByTheClustersIDWindow` | Connections that waited through a pause are accepted, and closed once it is known whose they are. | As strict for an operator's calls. Tried. The second now covers streams and joins too. A peer's connection has since been given a test of its own. |
 | The simulator's lasting fault | [It requires no service once earlier damage is a second fault](bug-lasting-fault-meets-damage.md). | The old check was wrong. The excuse was used in none of 2,000 seeds, though it is a little wider than it need be. Tried. |
 | Mutants `fast-leader-drops-snapshot`, `client-ignores-silence`, `leader-quiesces-on-laggard` | All three had come to survive. The first's scenario has a seed that reaches its case again. The second had become only half of its bug. The third is first caught by seed 1388, so the hunt goes on for 3,000. | As strict. Our first changes to the last two were weaker, and these are the review's. |
 | `TestALateCopyOfACreationDoesNotUndoARevocation`, `TestACartsSaleBeginsOnlyIfEveryLineIsKnownLiveAndThenGoesOn` | [They could fail on busy cores](bug-two-tests-race-their-set-up.md). | The first is as strict. Tried. A retry had made the second weaker, and is gone again; only its set-up differs. |
