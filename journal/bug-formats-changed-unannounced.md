@@ -8,6 +8,7 @@
 
 **Fix.** The wire format is 8 and the disk format 7. A node or a folder of an older one is refused, with a message that says so.
 
-**Test.** Those of the refusals, `TestANodeJoinsNoClusterOfAnotherFormat` among them. No test notices a message that changes under the same number.
+**Test.** Those of the refusals, `TestANodeJoinsNoClusterOfAnotherFormat` among them. `TestNoFormatChangesUnnoticed` lists the fields that each decoder reads, and fails when they change.
+It does not notice a field that only means something else, as the store's files did.
 
 **Cost.** Data of `99f762c` must be exported and imported. **Tried and failed.** Keeping the numbers.

@@ -1,2 +1,2 @@
-// Package layers holds no code, only the test that imports run downwards.
+// Package layers holds no code, only tests of the source: that imports run downwards, and that no format changes unnoticed.
 package layers
