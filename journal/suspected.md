@@ -46,7 +46,7 @@ The attacks on the later fixes left these.
 | The three slacks by which a Go client spares itself a second leap add up to more than ranges allow for | Not staged. They now add up to just that. |
 | A library whose connection attempt was lost in a standstill connects afterwards, and its command looks new | True: with an id window of 5 s, ioredis kept a repeat for 8 s while it tried to connect, and that counted twice. So it did when only the link was cut, and the node never stood still. No byte of the command leaves its caller until after the window, and the node sees just what it would of a new caller. It is [a delay in the caller's own process](../docs/guarantees.md). To doubt all new connections after a standstill would refuse for minutes those who connect for each command, and would not help after a cut or a restart. That was not built. |
 | A full leader hands its range to a node that can vouch for no token | [Staged and mended](bug-full-leader-yields-to-uninformed.md) |
-| `larch recover` must be run twice if a piece needs a new id while the directory is being reformed | Not staged |
+| `larch recover` must be run twice if a piece needs a new id while the directory is being reformed | [Staged with fake nodes, and mended](bug-recover-needs-two-runs.md) |
 | The files of one run change their order at a restart, so that the parts of a split no longer compact together | [Staged and mended](bug-run-files-change-order.md) |
 | Large gRPC `Set`s and scans of a range that is down starve other calls, as `Get`s did | `Set`s did, and [are mended](bug-down-range-starves-large-writes.md). Scans do not: beside 40 of them, no call for a healthy range took 40 ms. |
 | `Dial` never ends on a slow link to a large cluster, since a page of the topology has 2 s | [Staged and mended](bug-dial-on-narrow-link.md) |

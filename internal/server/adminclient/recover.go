@@ -367,12 +367,12 @@ func (c *Client) Recover(ctx context.Context, confirmed []Remedy) error {
 		current[remedy.key()] = remedy
 	}
 	generation := nextGeneration(views, time.Now())
-	applyAll := func(first bool) error {
+	applyAll := func(phase int) error {
 		failures := make([]error, len(confirmed))
 		var all errgroup.Group
 		all.SetLimit(recoverParallelism)
 		for i, remedy := range confirmed {
-			if (remedy.Action == Carve || remedy.Range == keyspace.DirectoryRange) != first {
+			if remedy.phase() != phase {
 				continue
 			}
 			all.Go(func() error {
@@ -385,11 +385,26 @@ func (c *Client) Recover(ctx context.Context, confirmed []Remedy) error {
 		all.Wait()
 		return errors.Join(failures...)
 	}
-	// A range that has a leader again has the replicas that it has left out erased, so those are carved first. That may need ids from the directory.
-	if err := applyAll(true); err != nil {
-		return err
+	for phase := range phases {
+		if err := applyAll(phase); err != nil {
+			return err
+		}
 	}
-	return applyAll(false)
+	return nil
+}
+
+// phases is how many sets of remedies are applied, each when the one before has ended.
+const phases = 3
+
+// phase puts carvings before other ranges, since one that has a leader again has the replicas that it has left out erased. Those that need ids wait for the directory.
+func (r Remedy) phase() int {
+	switch {
+	case r.Range == keyspace.DirectoryRange:
+		return 0
+	case r.Action == Carve:
+		return count(slices.ContainsFunc(r.Pieces, func(piece Label) bool { return piece.Range == 0 }))
+	}
+	return phases - 1
 }
 
 type remedyKey struct {
