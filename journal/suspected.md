@@ -51,5 +51,5 @@ The attacks on the later fixes left these.
 | Large gRPC `Set`s and scans of a range that is down starve other calls, as `Get`s did | `Set`s did, and [are mended](bug-down-range-starves-large-writes.md). Scans do not: beside 40 of them, no call for a healthy range took 40 ms. |
 | `Dial` never ends on a slow link to a large cluster, since a page of the topology has 2 s | [Staged and mended](bug-dial-on-narrow-link.md) |
 | Catching up sends 512 KiB in a round trip, which is too little between distant zones | Not staged |
-| A hedged change of a node's state lands late; `larch node remove` three times at once passes the check for too few nodes | Not examined. The second was seen, and no range lost a replica. |
+| A hedged change of a node's state lands late; `larch node remove` three times at once passes the check for too few nodes | [Staged and mended](bug-state-changes-race.md) |
 | One pause makes a Go client's clock leap a second time, up to 2 s later | [Reproduced, and mended](bug-late-survey-makes-client-leap.md) |

@@ -119,8 +119,13 @@ func (d *Directory) update(guard Guard, name string, change func(string) (string
 
 // UpdateNode changes a node's entry, unless the node was removed.
 func (d *Directory) UpdateNode(id keyspace.NodeID, change func(*Node), done func(error)) {
+	d.UpdateNodeIf(Guard{}, id, change, done)
+}
+
+// UpdateNodeIf is UpdateNode under a guard.
+func (d *Directory) UpdateNodeIf(guard Guard, id keyspace.NodeID, change func(*Node), done func(error)) {
 	name := nodeName(id)
-	d.Update(name, func(value string) (string, error) {
+	d.UpdateIf(guard, name, func(value string) (string, error) {
 		old, known := ParseNode(command.Record{Name: name, Value: value})
 		if !known {
 			return "", ErrNoNode
@@ -133,6 +138,33 @@ func (d *Directory) UpdateNode(id keyspace.NodeID, change func(*Node), done func
 		return n.record(0).Value, nil
 	}, done)
 }
+
+// A Turn puts operators' changes of nodes' states in one order. Each takes the next turn, and writes under that turn's guard.
+// So once a turn has been taken, every earlier change has either happened or never will, however late a copy of it comes.
+type Turn struct {
+	Number int64
+	Node   keyspace.NodeID
+	State  State
+}
+
+// Guard holds until a later turn is taken.
+func (t Turn) Guard() Guard {
+	return Guard{turnName, fmt.Sprintf("%d: n%d is to be %v", t.Number, t.Node, t.State)}
+}
+
+// TakeTurn is safe to repeat. It fails with ErrConflict if another change has had that turn. Otherwise the cache then has all earlier changes.
+func (d *Directory) TakeTurn(t Turn, done func(error)) {
+	d.writer.publish(command.Record{Name: turnName, Epoch: t.Number, Value: t.Guard().Value}, func(err error) {
+		if err != nil {
+			done(err)
+			return
+		}
+		d.CatchUp(done)
+	})
+}
+
+// NextTurn returns the number of the first turn that is not known to have been taken.
+func (c *Cache) NextTurn() int64 { return c.Record(turnName).Epoch + 1 }
 
 // PublishCopysets replaces the copysets, unless they are no longer those in the cache.
 func (d *Directory) PublishCopysets(sets []Copyset, done func(error)) {

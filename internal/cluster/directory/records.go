@@ -20,6 +20,7 @@ const (
 	settingsName = "settings"
 	copysetsName = "copysets"
 	blocksName   = "range-ids"
+	turnName     = "turn"
 	nodePrefix   = "node/"
 	rangePrefix  = "range/"
 )

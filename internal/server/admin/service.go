@@ -75,6 +75,11 @@ func member(ctx context.Context, c *core.Core) (*core.Member, error) {
 	return m, nil
 }
 
+var (
+	errUnknownRequest = errors.New("this node does not know that request: use the larch command of its own release")
+	errTooFewNodes    = errors.New("too few nodes would be left")
+)
+
 func refusal(err error) error { return status.Error(codes.FailedPrecondition, err.Error()) }
 
 func toStatus(err error) error {
@@ -82,7 +87,7 @@ func toStatus(err error) error {
 	case err == nil:
 		return nil
 	case errors.Is(err, directory.ErrOtherCluster), errors.Is(err, directory.ErrRemoved), errors.Is(err, directory.ErrNoNode), errors.Is(err, directory.ErrOutrun),
-		errors.Is(err, errTokenExists), errors.Is(err, errNoSuchToken), errors.Is(err, auth.ErrBadToken):
+		errors.Is(err, errTooFewNodes), errors.Is(err, errTokenExists), errors.Is(err, errNoSuchToken), errors.Is(err, auth.ErrBadToken):
 		return refusal(err)
 	default:
 		return status.Error(codes.Unavailable, err.Error())
@@ -323,7 +328,7 @@ func (s service) Recover(ctx context.Context, request *adminpb.RecoverRequest) (
 		adminpb.RecoverRequest_RECREATE: func(done func(error)) { m.Recreate(d, generation, done) },
 	}[request.Step]
 	if step == nil || d == nil {
-		return nil, refusal(errors.New("this node does not know that request: use the larch command of its own release"))
+		return nil, refusal(errUnknownRequest)
 	}
 	if err := await(ctx, step); err != nil || request.Step == adminpb.RecoverRequest_CARVE { // which leaves no replica
 		return &adminpb.RecoverReply{}, err
@@ -335,7 +340,7 @@ func (s service) Recover(ctx context.Context, request *adminpb.RecoverRequest) (
 	return &adminpb.RecoverReply{Replica: encodeReplica(m.Node, r)}, nil
 }
 
-func (s service) SetNodeState(ctx context.Context, request *adminpb.NodeStateRequest) (*adminpb.Empty, error) {
+func (s service) SetNodeState(ctx context.Context, request *adminpb.NodeStateRequest) (*adminpb.NodeStateReply, error) {
 	m, err := member(ctx, s.Core)
 	if err != nil {
 		return nil, err
@@ -343,9 +348,50 @@ func (s service) SetNodeState(ctx context.Context, request *adminpb.NodeStateReq
 	if request.State > uint32(directory.Removed) {
 		return nil, refusal(fmt.Errorf("there is no node state %d", request.State))
 	}
-	return &adminpb.Empty{}, await(ctx, func(done func(error)) {
-		m.SetState(keyspace.NodeID(request.Node), directory.State(request.State), done)
+	if request.Turn <= 0 {
+		return nil, refusal(errUnknownRequest)
+	}
+	turn, reply := directory.Turn{Number: request.Turn, Node: keyspace.NodeID(request.Node), State: directory.State(request.State)}, &adminpb.NodeStateReply{}
+	err = await(ctx, func(done func(error)) {
+		setState(m, turn, func(err error) {
+			if errors.Is(err, directory.ErrConflict) || errors.Is(err, directory.ErrGuard) {
+				reply.NextTurn, err = m.Directory.NextTurn(), nil
+			}
+			done(err)
+		})
 	})
+	if err != nil {
+		return nil, err
+	}
+	return reply, nil
+}
+
+// setState checks for too few nodes within the turn, since drains that begin together have each passed the caller's check.
+func setState(m *core.Member, turn directory.Turn, done func(error)) {
+	m.Directory.TakeTurn(turn, func(err error) {
+		if err == nil && turn.State == directory.Draining {
+			err = shortage(m.Directory.Fleet(), turn.Node)
+		}
+		if err != nil {
+			done(err)
+			return
+		}
+		m.SetStateIf(turn.Guard(), turn.Node, turn.State, done)
+	})
+}
+
+// shortage says why the other nodes cannot take over from an active one, if they cannot.
+func shortage(fleet *directory.Fleet, leaver keyspace.NodeID) error {
+	others := 0
+	for _, n := range fleet.Nodes {
+		if n.ID != leaver && n.State == directory.Active {
+			others++
+		}
+	}
+	if n, known := fleet.Node(leaver); !known || n.State != directory.Active || others >= fleet.Replicas {
+		return nil
+	}
+	return fmt.Errorf("%w: each range needs %d, and only %d besides n%d are active; add a node first", errTooFewNodes, fleet.Replicas, others, leaver)
 }
 
 func encodeReplica(node keyspace.NodeID, s host.Status) *adminpb.Replica {

@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -253,8 +254,18 @@ func pause(ctx context.Context) error {
 
 // SetNodeState records that a node is to be drained, removed or active again. It does not wait for the moves.
 func (c *Client) SetNodeState(ctx context.Context, node keyspace.NodeID, state directory.State) error {
-	_, err := callAny(ctx, c, callTimeout, adminpb.AdminClient.SetNodeState, &adminpb.NodeStateRequest{Node: uint32(node), State: uint32(state)})
-	return err
+	// Changes that are made at once take each other's turns, so each waits longer, at random, after every loss.
+	for turn, patience := int64(1), time.Millisecond; ; patience = min(2*patience, seedTimeout) {
+		reply, err := callAny(ctx, c, callTimeout, adminpb.AdminClient.SetNodeState, &adminpb.NodeStateRequest{Node: uint32(node), State: uint32(state), Turn: turn})
+		if turn = reply.GetNextTurn(); err != nil || turn == 0 {
+			return err
+		}
+		select {
+		case <-time.After(rand.N(patience)):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }
 
 // Remove removes a node from the cluster for good.

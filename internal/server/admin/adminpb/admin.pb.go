@@ -1910,6 +1910,7 @@ type NodeStateRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	State         uint32                 `protobuf:"varint,2,opt,name=state,proto3" json:"state,omitempty"` // as in package directory
+	Turn          int64                  `protobuf:"varint,3,opt,name=turn,proto3" json:"turn,omitempty"`   // among all changes of a state; a caller first tries 1
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1958,6 +1959,57 @@ func (x *NodeStateRequest) GetState() uint32 {
 	return 0
 }
 
+func (x *NodeStateRequest) GetTurn() int64 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
+}
+
+type NodeStateReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NextTurn      int64                  `protobuf:"varint,1,opt,name=next_turn,json=nextTurn,proto3" json:"next_turn,omitempty"` // if not zero, another change has had that turn, and this is the one to try
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeStateReply) Reset() {
+	*x = NodeStateReply{}
+	mi := &file_admin_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeStateReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeStateReply) ProtoMessage() {}
+
+func (x *NodeStateReply) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeStateReply.ProtoReflect.Descriptor instead.
+func (*NodeStateReply) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *NodeStateReply) GetNextTurn() int64 {
+	if x != nil {
+		return x.NextTurn
+	}
+	return 0
+}
+
 type TokenList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tokens        []*Token               `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
@@ -1969,7 +2021,7 @@ type TokenList struct {
 
 func (x *TokenList) Reset() {
 	*x = TokenList{}
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2033,7 @@ func (x *TokenList) String() string {
 func (*TokenList) ProtoMessage() {}
 
 func (x *TokenList) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2046,7 @@ func (x *TokenList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenList.ProtoReflect.Descriptor instead.
 func (*TokenList) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{27}
+	return file_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TokenList) GetTokens() []*Token {
@@ -2029,7 +2081,7 @@ type Token struct {
 
 func (x *Token) Reset() {
 	*x = Token{}
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +2093,7 @@ func (x *Token) String() string {
 func (*Token) ProtoMessage() {}
 
 func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +2106,7 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Token.ProtoReflect.Descriptor instead.
 func (*Token) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{28}
+	return file_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Token) GetName() string {
@@ -2088,7 +2140,7 @@ type PutTokenRequest struct {
 
 func (x *PutTokenRequest) Reset() {
 	*x = PutTokenRequest{}
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +2152,7 @@ func (x *PutTokenRequest) String() string {
 func (*PutTokenRequest) ProtoMessage() {}
 
 func (x *PutTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,7 +2165,7 @@ func (x *PutTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTokenRequest.ProtoReflect.Descriptor instead.
 func (*PutTokenRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{29}
+	return file_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PutTokenRequest) GetName() string {
@@ -2143,7 +2195,7 @@ type PutTokenReply struct {
 
 func (x *PutTokenReply) Reset() {
 	*x = PutTokenReply{}
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2207,7 @@ func (x *PutTokenReply) String() string {
 func (*PutTokenReply) ProtoMessage() {}
 
 func (x *PutTokenReply) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[30]
+	mi := &file_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2220,7 @@ func (x *PutTokenReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutTokenReply.ProtoReflect.Descriptor instead.
 func (*PutTokenReply) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{30}
+	return file_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PutTokenReply) GetVersion() uint64 {
@@ -2365,10 +2417,13 @@ const file_admin_proto_rawDesc = "" +
 	"\bRECREATE\x10\x03\x12\t\n" +
 	"\x05CARVE\x10\x04J\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"A\n" +
 	"\fRecoverReply\x121\n" +
-	"\areplica\x18\x01 \x01(\v2\x17.larch.admin.v1.ReplicaR\areplica\"<\n" +
+	"\areplica\x18\x01 \x01(\v2\x17.larch.admin.v1.ReplicaR\areplica\"P\n" +
 	"\x10NodeStateRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\rR\x05state\"\xca\x01\n" +
+	"\x05state\x18\x02 \x01(\rR\x05state\x12\x12\n" +
+	"\x04turn\x18\x03 \x01(\x03R\x04turn\"-\n" +
+	"\x0eNodeStateReply\x12\x1b\n" +
+	"\tnext_turn\x18\x01 \x01(\x03R\bnextTurn\"\xca\x01\n" +
 	"\tTokenList\x12-\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x15.larch.admin.v1.TokenR\x06tokens\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12:\n" +
@@ -2392,7 +2447,7 @@ const file_admin_proto_rawDesc = "" +
 	"removed_at\x18\x04 \x03(\v2,.larch.admin.v1.PutTokenReply.RemovedAtEntryR\tremovedAt\x1a<\n" +
 	"\x0eRemovedAtEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\x92\a\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\x9b\a\n" +
 	"\x05Admin\x12;\n" +
 	"\bIdentify\x12\x15.larch.admin.v1.Empty\x1a\x18.larch.admin.v1.Identity\x12@\n" +
 	"\aPrepare\x12\x1e.larch.admin.v1.PrepareRequest\x1a\x15.larch.admin.v1.Empty\x12D\n" +
@@ -2403,8 +2458,8 @@ const file_admin_proto_rawDesc = "" +
 	"\rReportTraffic\x12\x15.larch.admin.v1.Empty\x1a\x1d.larch.admin.v1.TrafficReport\x12A\n" +
 	"\x05Split\x12\x1c.larch.admin.v1.SplitRequest\x1a\x1a.larch.admin.v1.SplitReply\x12D\n" +
 	"\x06Verify\x12\x1d.larch.admin.v1.VerifyRequest\x1a\x1b.larch.admin.v1.VerifyReply\x12G\n" +
-	"\aRecover\x12\x1e.larch.admin.v1.RecoverRequest\x1a\x1c.larch.admin.v1.RecoverReply\x12G\n" +
-	"\fSetNodeState\x12 .larch.admin.v1.NodeStateRequest\x1a\x15.larch.admin.v1.Empty\x12>\n" +
+	"\aRecover\x12\x1e.larch.admin.v1.RecoverRequest\x1a\x1c.larch.admin.v1.RecoverReply\x12P\n" +
+	"\fSetNodeState\x12 .larch.admin.v1.NodeStateRequest\x1a\x1e.larch.admin.v1.NodeStateReply\x12>\n" +
 	"\n" +
 	"ListTokens\x12\x15.larch.admin.v1.Empty\x1a\x19.larch.admin.v1.TokenList\x12J\n" +
 	"\bPutToken\x12\x1f.larch.admin.v1.PutTokenRequest\x1a\x1d.larch.admin.v1.PutTokenReply2F\n" +
@@ -2425,7 +2480,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_admin_proto_goTypes = []any{
 	(RecoverRequest_Step)(0), // 0: larch.admin.v1.RecoverRequest.Step
 	(*Empty)(nil),            // 1: larch.admin.v1.Empty
@@ -2455,13 +2510,14 @@ var file_admin_proto_goTypes = []any{
 	(*RecoverRequest)(nil),   // 25: larch.admin.v1.RecoverRequest
 	(*RecoverReply)(nil),     // 26: larch.admin.v1.RecoverReply
 	(*NodeStateRequest)(nil), // 27: larch.admin.v1.NodeStateRequest
-	(*TokenList)(nil),        // 28: larch.admin.v1.TokenList
-	(*Token)(nil),            // 29: larch.admin.v1.Token
-	(*PutTokenRequest)(nil),  // 30: larch.admin.v1.PutTokenRequest
-	(*PutTokenReply)(nil),    // 31: larch.admin.v1.PutTokenReply
-	nil,                      // 32: larch.admin.v1.Verdict.SumsEntry
-	nil,                      // 33: larch.admin.v1.TokenList.HeardEntry
-	nil,                      // 34: larch.admin.v1.PutTokenReply.RemovedAtEntry
+	(*NodeStateReply)(nil),   // 28: larch.admin.v1.NodeStateReply
+	(*TokenList)(nil),        // 29: larch.admin.v1.TokenList
+	(*Token)(nil),            // 30: larch.admin.v1.Token
+	(*PutTokenRequest)(nil),  // 31: larch.admin.v1.PutTokenRequest
+	(*PutTokenReply)(nil),    // 32: larch.admin.v1.PutTokenReply
+	nil,                      // 33: larch.admin.v1.Verdict.SumsEntry
+	nil,                      // 34: larch.admin.v1.TokenList.HeardEntry
+	nil,                      // 35: larch.admin.v1.PutTokenReply.RemovedAtEntry
 }
 var file_admin_proto_depIdxs = []int32{
 	2,  // 0: larch.admin.v1.Identity.profile:type_name -> larch.admin.v1.Profile
@@ -2476,15 +2532,15 @@ var file_admin_proto_depIdxs = []int32{
 	19, // 9: larch.admin.v1.TrafficReport.latencies:type_name -> larch.admin.v1.Bucket
 	24, // 10: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
 	10, // 11: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
-	32, // 12: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
+	33, // 12: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
 	0,  // 13: larch.admin.v1.RecoverRequest.step:type_name -> larch.admin.v1.RecoverRequest.Step
 	10, // 14: larch.admin.v1.RecoverRequest.range:type_name -> larch.admin.v1.Range
 	10, // 15: larch.admin.v1.RecoverRequest.pieces:type_name -> larch.admin.v1.Range
 	16, // 16: larch.admin.v1.RecoverReply.replica:type_name -> larch.admin.v1.Replica
-	29, // 17: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
-	33, // 18: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
+	30, // 17: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
+	34, // 18: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
 	9,  // 19: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
-	34, // 20: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
+	35, // 20: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
 	1,  // 21: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
 	4,  // 22: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
 	5,  // 23: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
@@ -2497,7 +2553,7 @@ var file_admin_proto_depIdxs = []int32{
 	25, // 30: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoverRequest
 	27, // 31: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
 	1,  // 32: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
-	30, // 33: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
+	31, // 33: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
 	2,  // 34: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
 	3,  // 35: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
 	1,  // 36: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
@@ -2509,9 +2565,9 @@ var file_admin_proto_depIdxs = []int32{
 	21, // 42: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
 	23, // 43: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
 	26, // 44: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.RecoverReply
-	1,  // 45: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.Empty
-	28, // 46: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
-	31, // 47: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
+	28, // 45: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
+	29, // 46: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
+	32, // 47: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
 	6,  // 48: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
 	35, // [35:49] is the sub-list for method output_type
 	21, // [21:35] is the sub-list for method input_type
@@ -2531,7 +2587,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -60,7 +60,8 @@ type AdminClient interface {
 	Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (*VerifyReply, error)
 	// Recover takes one step of larch recover, for one range. It can lose acknowledged writes.
 	Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*RecoverReply, error)
-	SetNodeState(ctx context.Context, in *NodeStateRequest, opts ...grpc.CallOption) (*Empty, error)
+	// SetNodeState is safe to repeat, and does nothing once a later turn has been taken.
+	SetNodeState(ctx context.Context, in *NodeStateRequest, opts ...grpc.CallOption) (*NodeStateReply, error)
 	// ListTokens reads the node's copy, and so says which tokens this node accepts.
 	ListTokens(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*TokenList, error)
 	// PutToken is safe to repeat. It never replaces one token by another.
@@ -175,9 +176,9 @@ func (c *adminClient) Recover(ctx context.Context, in *RecoverRequest, opts ...g
 	return out, nil
 }
 
-func (c *adminClient) SetNodeState(ctx context.Context, in *NodeStateRequest, opts ...grpc.CallOption) (*Empty, error) {
+func (c *adminClient) SetNodeState(ctx context.Context, in *NodeStateRequest, opts ...grpc.CallOption) (*NodeStateReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Empty)
+	out := new(NodeStateReply)
 	err := c.cc.Invoke(ctx, Admin_SetNodeState_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -231,7 +232,8 @@ type AdminServer interface {
 	Verify(context.Context, *VerifyRequest) (*VerifyReply, error)
 	// Recover takes one step of larch recover, for one range. It can lose acknowledged writes.
 	Recover(context.Context, *RecoverRequest) (*RecoverReply, error)
-	SetNodeState(context.Context, *NodeStateRequest) (*Empty, error)
+	// SetNodeState is safe to repeat, and does nothing once a later turn has been taken.
+	SetNodeState(context.Context, *NodeStateRequest) (*NodeStateReply, error)
 	// ListTokens reads the node's copy, and so says which tokens this node accepts.
 	ListTokens(context.Context, *Empty) (*TokenList, error)
 	// PutToken is safe to repeat. It never replaces one token by another.
@@ -276,7 +278,7 @@ func (UnimplementedAdminServer) Verify(context.Context, *VerifyRequest) (*Verify
 func (UnimplementedAdminServer) Recover(context.Context, *RecoverRequest) (*RecoverReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Recover not implemented")
 }
-func (UnimplementedAdminServer) SetNodeState(context.Context, *NodeStateRequest) (*Empty, error) {
+func (UnimplementedAdminServer) SetNodeState(context.Context, *NodeStateRequest) (*NodeStateReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetNodeState not implemented")
 }
 func (UnimplementedAdminServer) ListTokens(context.Context, *Empty) (*TokenList, error) {
