@@ -225,3 +225,22 @@ func TestAnOperatorsChecksumDoesNotQueueBehindRoutineOnes(t *testing.T) {
 	w.Verify(w.RangeOf("1").ID, func(complete bool) { compared = complete })
 	w.Require("all checksums come", time.Second, func() bool { return compared })
 }
+
+func TestAChecksumIsGivenUpIfItsRangeTakesNoEntries(t *testing.T) {
+	t.Parallel()
+	w := newTestCluster(t, 1)
+	id := w.RangeOf("1").ID
+	leader, _ := w.Leader(id)
+	for _, m := range w.Machines {
+		if m != leader {
+			m.Disk.Free = 0
+		}
+	}
+	w.Run(time.Second)
+	ended, compared := false, false
+	w.Verify(id, func(complete bool) { ended, compared = true, complete })
+	w.Require("it ends", 11*time.Second, func() bool { return ended })
+	if compared {
+		t.Error("the range took its entry")
+	}
+}

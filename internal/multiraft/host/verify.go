@@ -1,6 +1,7 @@
 package host
 
 import (
+	"errors"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -11,8 +12,10 @@ import (
 	"github.com/larchkv/larch/internal/storage/statedb"
 )
 
-// verifyTimeout is how long the other replicas have after the leader has its own checksum.
+// verifyTimeout is how long a checksum's entry has to commit, and how long the other replicas have after the leader has its own checksum.
 const verifyTimeout = 10 * time.Second
+
+var errUncommitted = errors.New("the range takes no entries just now; see larch status")
 
 // Verdict is the outcome of Verify.
 type Verdict struct {
@@ -40,12 +43,21 @@ func (h *Host) Verify(id keyspace.RangeID, awaited bool, done func(Verdict, erro
 				fail(err)
 			}
 		})
-		if v.Index != 0 {
-			if g.verifications == nil {
-				g.verifications = map[uint64]*verification{}
-			}
-			g.verifications[v.Index] = v
+		if v.Index == 0 {
+			return
 		}
+		if g.verifications == nil {
+			g.verifications = map[uint64]*verification{}
+		}
+		g.verifications[v.Index] = v
+		h.wheel.At(h.cfg.Runtime.Now()+verifyTimeout, sched.Func(func() {
+			g.do(func(r *replica.Replica) {
+				if g.verifications[v.Index] == v && r.Status().Committed < v.Index {
+					delete(g.verifications, v.Index)
+					fail(errUncommitted)
+				}
+			})
+		}))
 	})
 }
 
