@@ -28,7 +28,10 @@ func (c *conn) execute(t *task, name string, args []string) *task {
 		// A web page is trying to smuggle commands to us in the body of a request.
 		c.quitting = true
 		t.refuse(protocolError("this is the Redis port, not the HTTP port").Error())
-	case !c.joined: // so it knows no tokens either
+	case !c.joined && (strings.EqualFold(name, "HELLO") || strings.EqualFold(name, "AUTH")):
+		c.quitting = c.server.cfg.Gate != nil // it knows no tokens, and a library would not send its own again
+		t.refuse(loginAgain(notJoined))
+	case !c.joined:
 		t.refuse(notJoined)
 	case c.denied == auth.ErrUnsure && (v == nil || !v.open):
 		t.refuse(denial(c.denied))

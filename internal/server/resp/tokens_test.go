@@ -106,6 +106,27 @@ func TestAConnectionWhoseTokenIsRevokedIsClosed(t *testing.T) {
 	c.expect("closed")
 }
 
+func TestAHandshakeThatCannotBeJudgedIsNotTakenForAWrongPassword(t *testing.T) {
+	var records tokenRecords
+	token, unsure, unvouched := records.issue(t, "app", auth.Grant{Role: auth.Write}), records.gate(), records.gate()
+	unsure.Sure = func() bool { return false }
+	unvouched.Vouch = func(_ command.Credential, done func(bool)) { done(false) }
+	for name, s := range map[string]testServer{
+		"has not joined":     serveUnopened(t, Config{Gate: records.gate()}),
+		"is unsure":          serve(t, new(fake), Config{Gate: unsure}),
+		"has no second node": serve(t, new(fake), Config{Gate: unvouched}),
+	} {
+		for _, login := range []string{"AUTH ", "HELLO 3 AUTH default "} {
+			c := s.dial(t)
+			c.send(login+token, "INCR n")
+			if reply, _ := c.r.ReadString('\n'); !strings.HasPrefix(reply, "-TRYAGAIN ") {
+				t.Errorf("a node that %s answers %q", name, reply)
+			}
+			c.expect("closed")
+		}
+	}
+}
+
 func TestASecondNodeVouchesForAuthAndIsAskedOfEachCommand(t *testing.T) {
 	var records tokenRecords
 	f, gate := new(fake), records.gate()
