@@ -1,12 +1,16 @@
 package certs
 
 import (
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
 	"errors"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -116,6 +120,37 @@ func TestReload(t *testing.T) {
 	}
 	_, err = shake(t, client(t, second), api)
 	must(t, err)
+}
+
+func TestARenewedIntermediateIsLoadedAndCountsForTheExpiry(t *testing.T) {
+	const day = 24 * time.Hour
+	dir := t.TempDir()
+	authority := func(name string, parent *tls.Certificate) *tls.Certificate {
+		certificate, key := filepath.Join(dir, name+".crt"), filepath.Join(dir, name+".key")
+		must(t, create(certificate, key, &x509.Certificate{Subject: pkix.Name{CommonName: name}, KeyUsage: x509.KeyUsageCertSign, IsCA: true}, parent, 100*day))
+		pair, err := tls.LoadX509KeyPair(certificate, key)
+		must(t, err)
+		return &pair
+	}
+	root := authority("root", nil)
+	between := authority("ca", root)
+	node := &Ring{dir: t.TempDir(), host: host}
+	must(t, IssueNode(dir, node.dir, []string{host}, 10*day))
+	must(t, os.Rename(filepath.Join(dir, "root.crt"), filepath.Join(node.dir, authorityFile)))
+	leaf, err := os.ReadFile(filepath.Join(node.dir, "node.crt"))
+	must(t, err)
+	for _, lasts := range []time.Duration{day, 2 * day} {
+		between.Leaf.NotAfter = time.Now().Add(lasts).Truncate(time.Second)
+		renewed, err := x509.CreateCertificate(rand.Reader, between.Leaf, root.Leaf, between.Leaf.PublicKey, root.PrivateKey)
+		must(t, err)
+		must(t, os.WriteFile(filepath.Join(node.dir, "node.crt"), slices.Concat(leaf, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: renewed})), 0o644))
+		if changed, err := node.Reload(); !changed || err != nil {
+			t.Fatalf("with an intermediate for %v: %v, %v", lasts, changed, err)
+		}
+		if !node.Expires().Equal(between.Leaf.NotAfter) {
+			t.Errorf("it expires at %v, and its intermediate at %v", node.Expires(), between.Leaf.NotAfter)
+		}
+	}
 }
 
 func TestMistakesAreExplained(t *testing.T) {

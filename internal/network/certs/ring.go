@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -17,8 +18,9 @@ type Ring struct {
 }
 
 type keys struct {
-	own   tls.Certificate
-	roots *x509.CertPool
+	own     tls.Certificate
+	roots   *x509.CertPool
+	expires time.Time // set by check
 }
 
 // Open reads the folder of the node that others reach at host.
@@ -40,7 +42,7 @@ func (r *Ring) Reload() (changed bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if old := r.current.Load(); old != nil && old.roots.Equal(k.roots) && bytes.Equal(old.own.Leaf.Raw, k.own.Leaf.Raw) {
+	if old := r.current.Load(); old != nil && old.roots.Equal(k.roots) && slices.EqualFunc(old.own.Certificate, k.own.Certificate, bytes.Equal) {
 		return false, nil
 	}
 	if err := k.check(r.host); err != nil {
@@ -64,15 +66,28 @@ func (k *keys) check(host string) error {
 	}
 	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
 		options := x509.VerifyOptions{DNSName: host, Roots: k.roots, Intermediates: between, KeyUsages: []x509.ExtKeyUsage{usage}}
-		if _, err := k.own.Leaf.Verify(options); err != nil {
+		chains, err := k.own.Leaf.Verify(options)
+		if err != nil {
 			return err
 		}
+		k.expires = lastsUntil(chains)
 	}
 	return nil
 }
 
-// Expires returns when the node's certificate runs out.
-func (r *Ring) Expires() time.Time { return r.current.Load().own.Leaf.NotAfter }
+// lastsUntil returns when the last of some chains runs out. Each does with its first certificate to.
+func lastsUntil(chains [][]*x509.Certificate) (last time.Time) {
+	for _, chain := range chains {
+		first := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+		if first.NotAfter.After(last) {
+			last = first.NotAfter
+		}
+	}
+	return last
+}
+
+// Expires returns when the node's certificate runs out, or one on which it rests.
+func (r *Ring) Expires() time.Time { return r.current.Load().expires }
 
 // config has no resumption, so each connection is judged by the authorities of its own time.
 func (r *Ring) config() *tls.Config {

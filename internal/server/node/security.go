@@ -65,7 +65,7 @@ func (n *node) secure() (err error) {
 	s.tokens = newTokens()
 	s.gate, s.apiTLS, s.peerTLS = &auth.Gate{Record: s.tokens.record, Sure: s.tokens.sure, Vouch: s.tokens.vouch}, s.ring.API(), s.ring.Peer
 	n.metrics.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "larch_certificate_expiry_timestamp_seconds", Help: "When this node's certificate runs out.",
+		Name: "larch_certificate_expiry_timestamp_seconds", Help: "When this node's certificate runs out, or one on which it rests.",
 	}, func() float64 { return float64(s.ring.Expires().Unix()) }))
 
 	failures := 0

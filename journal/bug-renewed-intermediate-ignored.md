@@ -1,0 +1,15 @@
+# A renewed intermediate certificate was ignored
+
+**How it showed.** With an authority of one's own, `node.crt` was given a renewed intermediate behind the same certificate. Nothing was logged, and when the old one ran out no client could connect to any node.
+
+**Found by.** An independent tester of the clients.
+
+**Cause.** A reload compared only the node's own certificate. The metric of expiry went by that alone too, so it gave no warning.
+
+**Fix.** A reload compares the whole chain. The metric gives the earliest expiry in it, the authority's included (`certs/ring.go`).
+
+**Test.** `TestARenewedIntermediateIsLoadedAndCountsForTheExpiry`, which failed before. The tester's case passes on real processes.
+
+**Cost.** None.
+
+**Tried and failed.** Nothing.
