@@ -270,7 +270,7 @@ var bugs = []bug{
 		{"multiraft/replica/halt.go", "r.objectToHalt(heard); err != nil {", "r.objectToHalt(heard); err != nil && r.leadership != nil {"},
 	}},
 	{name: "halted-replica-votes", edits: []edit{
-		before("multiraft/replica/halt.go", "r.moveToTerm(r.log.Term + 1)", "if r.recovery.survey == nil { done(nil); return }"),
+		before("multiraft/replica/halt.go", "r.withdraw(r.now+haltLasts,", "if r.recovery.survey == nil { done(nil); return }"),
 		{"multiraft/host/reform.go", "if !r.Halted() {", "if false {"},
 	}},
 	{name: "reclaimed-child-lives-on", edits: []edit{
@@ -288,6 +288,12 @@ var bugs = []bug{
 	}},
 	{name: "cache-hears-of-unsaved-reform", edits: []edit{
 		before("multiraft/host/reform.go", "h.afterFlush(func() {\n\t\tfrom.", "_, _ = apply.Open(&h.env, *m.Meta())"),
+	}},
+	{name: "unsaved-reform-is-silent", edits: []edit{
+		{"multiraft/host/messages.go", "h.warnOfReforms(m)", ""},
+	}},
+	{name: "unsaved-reform-spares-children", edits: []edit{
+		{"multiraft/host/unsaved.go", "h.ranges.wouldReclaim(d)", "[]*group{}"},
 	}},
 	{name: "reform-refuses-inherited-split", edits: []edit{
 		{"statemachine/apply/admin.go", "inherited := cmd.Kind", "inherited := false && cmd.Kind"},

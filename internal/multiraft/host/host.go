@@ -123,6 +123,7 @@ type Host struct {
 	self     datadir.Identity
 	settings replica.Settings
 	env      apply.Env
+	unsaved  unsavedReforms
 
 	pools  pools
 	wheel  *sched.Wheel

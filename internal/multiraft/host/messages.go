@@ -57,6 +57,7 @@ func (h *Host) receive(from keyspace.NodeID, data []byte) error {
 }
 
 func (h *Host) deliver(m *replica.Message) {
+	h.warnOfReforms(m)
 	g := h.ranges.group(m.Range)
 	if g == nil || g.self != m.To {
 		h.deliverToMissing(m, g)
@@ -144,6 +145,8 @@ func (g *group) take(m *replica.Message) {
 	case m.Kind == replica.Removed:
 		g.remove(m.Descriptor.NextReplica)
 		g.host.Learn(m.Descriptor)
+	case m.Kind == replica.Reforming:
+		g.host.awaitReform(m.Descriptor)
 	case r.Range().Removed(m.From):
 		if m.ExpectsReply() {
 			g.Send(m.ReplyRemoved(r.Range()))

@@ -19,6 +19,9 @@ import (
 //
 // A reform is one batch, which gives the state its new descriptor, so a crash leaves all of it or none. Nothing uncommitted is applied
 // before that. The new replica takes over the halted one's log, and commits the rest of it as any leader would.
+//
+// A full or stalled disk can take any time to save that batch, long after the operator has given up. The decision cannot be taken back
+// meanwhile, so the replicas that it would remove are kept from serving: see unsaved.go.
 
 // Halt is replica.Replica.Halt, for the range as the operator saw it. Once it has succeeded, the replica's log stays as it is.
 func (h *Host) Halt(seen *keyspace.Descriptor, heard []keyspace.NodeID, done func(error)) {
@@ -36,7 +39,11 @@ func (h *Host) Halt(seen *keyspace.Descriptor, heard []keyspace.NodeID, done fun
 // Acknowledged writes may be lost. If the replica has the key end, it gives up the keys from there on, some of them to pieces, which are in order.
 func (h *Host) Reform(id keyspace.RangeID, end string, pieces []keyspace.Piece, least keyspace.Generation, done func(error)) {
 	done = h.later(done)
-	h.takeHalted(id, end, pieces, done, func(g *group) error {
+	outcome := func(halted *keyspace.Descriptor) []*keyspace.Descriptor {
+		d := h.reformed(halted, end, least)
+		return append(piecesOf(d, pieces), d)
+	}
+	h.takeHalted(id, end, pieces, outcome, done, func(g *group, done func(error)) error {
 		h.cfg.Logger.Warn("reforming a range around this replica alone", "range", id, "keys", g.desc.Load().Span.String())
 		return g.reformState(end, pieces, least, done)
 	})
@@ -50,7 +57,10 @@ func (h *Host) Carve(id keyspace.RangeID, pieces []keyspace.Piece, least keyspac
 		done(errors.New("name some pieces"))
 		return
 	}
-	h.takeHalted(id, pieces[0].Start, pieces, done, func(g *group) error {
+	outcome := func(halted *keyspace.Descriptor) []*keyspace.Descriptor {
+		return piecesOf(h.reformed(halted, "", least), pieces)
+	}
+	h.takeHalted(id, pieces[0].Start, pieces, outcome, done, func(g *group, done func(error)) error {
 		m := g.applier.machine
 		h.cfg.Logger.Warn("making ranges of keys that this replica has kept since before a split", "range", id, "pieces", len(pieces))
 		left := *m.Meta().Range
@@ -68,8 +78,9 @@ func (h *Host) Carve(id keyspace.RangeID, pieces []keyspace.Piece, least keyspac
 	})
 }
 
-// takeHalted stops a halted replica that has the pieces, all from end on, and has the apply worker run replace.
-func (h *Host) takeHalted(id keyspace.RangeID, end string, pieces []keyspace.Piece, done func(error), replace func(*group) error) {
+// takeHalted stops a halted replica that has the pieces, all from end on, and has the apply worker run replace. outcome says which ranges will come of that.
+func (h *Host) takeHalted(id keyspace.RangeID, end string, pieces []keyspace.Piece, outcome func(halted *keyspace.Descriptor) []*keyspace.Descriptor,
+	done func(error), replace func(g *group, done func(error)) error) {
 	g := h.ranges.group(id)
 	within(g, done, func(r *replica.Replica) {
 		if !r.Halted() {
@@ -84,23 +95,32 @@ func (h *Host) takeHalted(id keyspace.RangeID, end string, pieces []keyspace.Pie
 				return
 			}
 		}
+		saved := h.unsaved.until(outcome(r.Range()), done)
 		g.stop(func(r *replica.Replica) { r.Retire(0) })
 		g.enter(replacing)
 		g.applier.do(func() error {
 			if g.applier.machine == nil {
 				return nil
 			}
-			return replace(g)
+			return replace(g, saved)
 		})
 	})
+}
+
+// reformed returns a halted replica's next descriptor.
+func (h *Host) reformed(halted *keyspace.Descriptor, end string, least keyspace.Generation) *keyspace.Descriptor {
+	d := halted.Reformed(h.self.Node, h.self.Store, least)
+	if end > d.Start && d.Contains(end) && !d.IsDirectory() {
+		d.End = end
+	}
+	return d
 }
 
 // reformState runs on the apply worker.
 func (g *group) reformState(end string, pieces []keyspace.Piece, least keyspace.Generation, done func(error)) error {
 	h, m := g.host, g.applier.machine
-	d := m.Meta().Range.Reformed(h.self.Node, h.self.Store, least)
-	if end > d.Start && d.Contains(end) && !d.IsDirectory() {
-		d.End = end
+	d := h.reformed(m.Meta().Range, end, least)
+	if d.End != m.Meta().Range.End {
 		view, err := m.View()
 		if err != nil {
 			return err
@@ -135,6 +155,7 @@ func (h *Host) Recreate(lost *keyspace.Descriptor, least keyspace.Generation, do
 		done(errors.New("this node has a replica with some of those keys"))
 		return
 	}
+	done = h.unsaved.until([]*keyspace.Descriptor{d}, done)
 	h.cfg.Logger.Warn("creating an empty range in the place of one that has no replica left", "range", d.ID, "keys", d.Span.String())
 	h.pools.install.Submit(sched.Func(func() {
 		m, err := h.ingest(h.cfg.Store.State.Stage(statedb.Meta{Range: d, Applied: statedb.InitialApplied}))

@@ -75,6 +75,17 @@ func (r *registry) reclaimedBy(d *keyspace.Descriptor) (groups []*group) {
 	if known, _ := r.reformed.Find(d.Start); known == nil || known.Epoch < d.Epoch {
 		r.reformed.Put(d.Span, d)
 	}
+	return r.within(d)
+}
+
+// wouldReclaim is reclaimedBy for a descriptor that may never be.
+func (r *registry) wouldReclaim(d *keyspace.Descriptor) []*group {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.within(d)
+}
+
+func (r *registry) within(d *keyspace.Descriptor) (groups []*group) {
 	for _, g := range r.byKey.Overlapping(d.Span) {
 		if d.Reclaims(g.desc.Load()) {
 			groups = append(groups, g)

@@ -28,12 +28,24 @@ func (r *Replica) Halt(heard []keyspace.NodeID, done func(error)) {
 		done(err)
 		return
 	}
+	r.withdraw(r.now+haltLasts, func() { done(nil) })
+}
+
+// AwaitReform takes the replica out of its range's elections too, since a reform that may yet be saved would erase all that it went on to acknowledge.
+// It discards nothing, for that reform may also be lost, and the disk with it.
+func (r *Replica) AwaitReform() {
+	if r.processReady(); r.recovery.survey == nil || r.log.Recovery != raftlog.Amnesiac {
+		r.withdraw(0, func() {})
+	}
+}
+
+func (r *Replica) withdraw(haltedUntil time.Duration, saved func()) {
 	r.moveToTerm(r.log.Term + 1)
 	r.log.Recovery = raftlog.Amnesiac
 	r.recovery.beginSurvey()
-	r.recovery.survey.haltedUntil = r.now + haltLasts
+	r.recovery.survey.haltedUntil = haltedUntil
 	r.publish()
-	r.log.Append(nil, raftlog.WaiterFunc(func() { done(nil) }))
+	r.log.Append(nil, raftlog.WaiterFunc(saved))
 }
 
 func (r *Replica) objectToHalt(heard []keyspace.NodeID) error {

@@ -27,6 +27,7 @@ const (
 	Diverged                         // the recipient's state differs from the majority's
 	TailRequest                      // End, my last entry; Number, my commit index
 	Tail                             // Raft, an append of entries that no leader sends: see offerTail
+	Reforming                        // Descriptor, which the sender will have once its disk has saved a reform
 )
 
 // Message goes from one replica of a range to another.
@@ -100,7 +101,7 @@ func (m *Message) Append(b []byte) []byte {
 		return wire.Uint(wire.Uint(wire.Uint(b, m.Term), m.End.Index), m.End.Term)
 	case Checksum:
 		return wire.Uint(b, m.End.Index)
-	case Removed:
+	case Removed, Reforming:
 		return m.Descriptor.Append(b)
 	}
 	return b
@@ -157,7 +158,7 @@ func Decode(from keyspace.NodeID, data []byte) (*Message, error) {
 		m.Term, m.End.Index, m.End.Term = r.Uint(), r.Uint(), r.Uint()
 	case Checksum:
 		m.End.Index = r.Uint()
-	case Removed:
+	case Removed, Reforming:
 		m.Descriptor = keyspace.ReadDescriptor(&r)
 	case Missing, Diverged:
 	default:

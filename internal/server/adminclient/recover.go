@@ -446,8 +446,10 @@ func (r *roster) apply(ctx context.Context, confirmed, current Remedy, generatio
 			request.Pieces = append(request.Pieces, &adminpb.Range{Id: uint64(p.Range), Start: []byte(p.Start), End: []byte(p.End)})
 		}
 	}
-	_, err := ask(ctx, r, uint32(current.On[0]), callTimeout, adminpb.AdminClient.Recover, request)
-	return err
+	if _, err := ask(ctx, r, uint32(current.On[0]), callTimeout, adminpb.AdminClient.Recover, request); err != nil {
+		return fmt.Errorf("%w; if n%d's disk is full or stalled, the remedy may yet take effect, and the range waits until then", err, current.On[0])
+	}
+	return nil
 }
 
 // halt halts every replica that was heard, and fails unless the log that was the best still is.
