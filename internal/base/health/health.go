@@ -50,15 +50,25 @@ func (s State) Ailing() bool { return s.Unfit() || s.Full || s.Hampered() }
 // Hampered reports whether the node would lead worse than others, though it can store as well.
 func (s State) Hampered() bool { return s.Uninformed || s.DeadLink || s.Slow != "" }
 
-// Shortage ranks nodes by their lack of free disk space. It is zero for one that has plenty.
-func (s State) Shortage() int {
+// Shortage ranks nodes by their lack of free disk space. The numbers are part of the wire format.
+type Shortage int64
+
+// The shortages, from the least.
+const (
+	NoShortage  Shortage = iota
+	OnlyReserve          // the node is Full
+	NoReserve            // its ReserveExhausted
+)
+
+// Shortage returns the node's.
+func (s State) Shortage() Shortage {
 	switch {
 	case s.ReserveExhausted:
-		return 2
+		return NoReserve
 	case s.Full:
-		return 1
+		return OnlyReserve
 	}
-	return 0
+	return NoShortage
 }
 
 // Append encodes s.

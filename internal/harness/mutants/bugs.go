@@ -468,7 +468,7 @@ var bugs = []bug{
 		{"storage/statedb/policy.go", "if familyGrowth[family] <= left {", "if true {"},
 	}},
 	{name: "no-room-kept-to-compact", unit: "multiraft/host", edits: []edit{
-		{"storage/datadir/space.go", "s.State.RoomNeeded()+", ""},
+		{"storage/datadir/space.go", "space.Journal+", ""},
 	}},
 	{name: "full-follower-offered-no-snapshot", unit: "harness/sim", edits: []edit{
 		{"multiraft/replica/leadership.go", "if f.backoff.wait == maxFullBackoff {", "if false {"},

@@ -40,6 +40,7 @@ type applier struct {
 	applied      atomic.Uint64
 	child        atomic.Uint64 // see statedb.Meta
 	bytes, holds atomic.Int64
+	unsaved      atomic.Int64 // bytes
 	shared       atomic.Pointer[apply.Shared]
 	estimated    atomic.Bool
 }
@@ -272,6 +273,7 @@ func (a *applier) tidy() error {
 			return err
 		}
 	}
+	a.unsaved.Store(int64(m.UnsavedBytes()))
 	if !m.Idle() && !a.saveSet {
 		a.saveSet = true
 		at := h.cfg.Runtime.Now() + sched.Jitter(h.cfg.Runtime, h.cfg.SavePeriod/2)

@@ -10,6 +10,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/larchkv/larch/internal/base/health"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/multiraft/replica"
 	"github.com/larchkv/larch/internal/statemachine/entry"
@@ -72,6 +73,9 @@ func (s *diskSpace) check() (logBytes int64) {
 		s.latest.Store(nil)
 		return cfg.LogBytes
 	}
+	if s.tight() {
+		now.Promised += s.host.unsavedBytes()
+	}
 	now.Kept += s.rebuilds.review(now.Free - now.Promised - now.Exhaustion())
 	s.lastsUntil.Store(cfg.Store.Log.Written() + (now.Free-now.Promised)/2) // what is logged is then stored as well
 	s.latest.Store(&now)
@@ -89,6 +93,7 @@ func (s *diskSpace) check() (logBytes int64) {
 	// A store that has only just ceased to be full goes on, or it would be full again at once.
 	s.reclaiming.Store(full || plenty < 0 && s.reclaiming.Load())
 	cfg.Store.Log.KeepSpares(plenty > cfg.LogBytes)
+	cfg.Store.Log.MakeSpares(free > now.Reserve)
 	return min(cfg.LogBytes, now.Total/4, max(0, cfg.Store.Log.Bytes()+plenty))
 }
 
@@ -97,7 +102,10 @@ func (s *diskSpace) policy() statedb.Policy {
 	t := &s.host.cfg.Tuning
 	p := statedb.Policy{QuotaBytes: math.MaxInt64, Scarce: s.reclaiming.Load(), TreeBytes: t.TreeBytes, JournalBytes: t.JournalBytes, MergeBytes: t.MergeBytes}
 	if now := s.latest.Load(); now != nil {
-		p.QuotaBytes, p.LastBytes = now.Free-now.Promised-2*now.Floor, now.Exhaustion()-2*now.Floor
+		p.QuotaBytes, p.JournalOverdraftBytes = now.Free-now.Promised-2*now.Floor, 2*now.Floor-now.Floor/4
+		if now.Exhaustion() == 3*now.Floor { // or else it is the journal that must shrink, and it will have the room to
+			p.LastBytes = now.Floor
+		}
 		if !s.full.Load() { // merges leave it well clear of that, except for small ones
 			p.ReservedBytes = max(0, min(wellClear(*now), p.QuotaBytes-now.Reserve/8))
 		}
@@ -133,10 +141,15 @@ func (s *diskSpace) declines(d *keyspace.Descriptor, m *replica.Message) bool {
 		return false
 	}
 	now, spare := s.get(), s.spare()
-	if s.rebuilds.underWay(d.ID) && !s.exhausted() {
+	switch {
+	case spare < now.Floor:
+		return true
+	case d.IsDirectory():
 		return false
+	case s.exhausted():
+		return m.Needed < health.NoReserve
 	}
-	return spare < now.Floor || spare-now.Kept < now.Reserve/2 && !d.IsDirectory() && !m.Needed
+	return spare-now.Kept < now.Reserve/2 && m.Needed < health.OnlyReserve && !s.rebuilds.underWay(d.ID)
 }
 
 // claim sets aside the space for a range's snapshot of that size, in place of a group's state if g is not nil, or returns nil.

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/larchkv/larch/internal/base/health"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/harness/sim/world"
@@ -248,7 +249,7 @@ func TestANodeWithOneReadThatHangsIsStalledThoughOthersEnd(t *testing.T) {
 func TestDeletesStopWhileThereIsRoomToCompactThem(t *testing.T) {
 	h, fs := measuredHost(t, 1<<20, 1<<20)
 	state, meta := h.cfg.Store.State, statedb.Meta{Range: &keyspace.Descriptor{ID: 2, Epoch: 1}}
-	deletes := replica.Message{Needed: true, Raft: &pb.Message{Entries: []*pb.Entry{{Data: make([]byte, 400)}}}}
+	deletes := replica.Message{Needed: health.NoReserve, Raft: &pb.Message{Entries: []*pb.Entry{{Data: make([]byte, 400)}}}}
 	for h.disk.check(); !h.disk.exhausted(); h.disk.check() {
 		fs.AvailBytes -= 256
 	}

@@ -41,6 +41,15 @@ func (h *Host) shareMemory() {
 	h.memory.saveBytes.Store(min(int64(h.cfg.SaveBytes), max(unsaved, leastSaveBytes)))
 }
 
+// unsavedBytes is about how much has been logged, and has yet to reach the store. It visits every range.
+func (h *Host) unsavedBytes() int64 {
+	bytes := h.memory.applyBacklog.Load()
+	for _, g := range h.ranges.all() {
+		bytes += g.applier.unsaved.Load()
+	}
+	return bytes
+}
+
 // backlogged reports whether the apply queues have half their share, and whether they or the inboxes have all of theirs.
 // What each replica may have waiting is bounded too, but a node has thousands.
 func (h *Host) backlogged() (behind, full bool) {

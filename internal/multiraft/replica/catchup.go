@@ -5,6 +5,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/larchkv/larch/internal/base/health"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/storage/raftlog"
@@ -105,14 +106,14 @@ func (c *catchUp) rejected(index uint64, now time.Duration) {
 
 // fullBackoff spaces out the repeats of an append to a follower whose disk is full, since it drops what it has no room for.
 type fullBackoff struct {
-	after       uint64 // the entry that the append follows
-	shortage    int    // the follower's
-	needed      bool   // as the append says
+	after       uint64          // the entry that the append follows
+	shortage    health.Shortage // the follower's
+	needed      health.Shortage // as the append says
 	wait, until time.Duration
 }
 
 // allows reports whether an append may go now, and cuts a repeat down to its first entry. Whatever may change the follower's mind ends the wait.
-func (b *fullBackoff) allows(m *pb.Message, shortage int, needed bool, now time.Duration) bool {
+func (b *fullBackoff) allows(m *pb.Message, shortage, needed health.Shortage, now time.Duration) bool {
 	switch {
 	case m.GetIndex() != b.after || shortage != b.shortage || needed != b.needed:
 		*b = fullBackoff{after: m.GetIndex(), shortage: shortage, needed: needed}

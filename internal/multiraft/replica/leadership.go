@@ -5,6 +5,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/larchkv/larch/internal/base/health"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/storage/raftlog"
 )
@@ -23,6 +24,7 @@ const (
 // and otherwise quiesces: that needs every follower in reach to know that all has been committed, and applied here.
 type leadership struct {
 	r         *Replica
+	began     time.Duration
 	followers []follower
 	quorate   bool // a majority's nodes are live
 
@@ -68,7 +70,7 @@ func (f *follower) reachable() bool { return f.live && !f.lost }
 
 // newLeadership begins a term, whose first entry has been appended at an index.
 func newLeadership(r *Replica, first uint64) *leadership {
-	l := &leadership{r: r, readBarrier: first, busy: true, quorate: true}
+	l := &leadership{r: r, began: r.now, readBarrier: first, busy: true, quorate: true}
 	l.scheduleHeartbeat()
 	l.syncFollowers()
 	l.unquiesce()
@@ -274,12 +276,31 @@ func (l *leadership) dependsOn(selfShort bool, short func(*follower) bool) bool 
 	return anyShort && withSpace < l.r.desc.Majority()
 }
 
-// needs reports whether a follower should take entries though its disk is full. l may be nil.
-func (l *leadership) needs(id keyspace.ReplicaID) bool {
-	if f := l.follower(id); f != nil && f.exhausted {
-		return l.outOfSpace()
+// needs returns the worst shortage at which a follower should still take entries. l may be nil.
+//
+// What is left to one whose reserve is exhausted is for the entries that are under way. All that it has missed could take the room that it needs to compact.
+func (l *leadership) needs(id keyspace.ReplicaID) health.Shortage {
+	switch f := l.follower(id); {
+	case f != nil && l.outOfSpace() && !l.goesOnWithout(f):
+		return health.NoReserve
+	case l.shortOfSpace():
+		return health.OnlyReserve
 	}
-	return l.shortOfSpace()
+	return health.NoShortage
+}
+
+// goesOnWithout reports whether a follower has missed entries, which a majority has taken that is still keeping up.
+func (l *leadership) goesOnWithout(f *follower) bool {
+	ahead := 1
+	for i := range l.followers {
+		other := &l.followers[i]
+		declines := other.backoff.after == other.match && other.backoff.wait == maxFullBackoff
+		unheard := other != f && other.match == 0 && other.reachable() && l.r.now < l.began+quorumTicks*tick
+		if !other.Learner && (unheard || other.match > f.match && l.current(other) && !other.stalled && !declines) {
+			ahead++
+		}
+	}
+	return f.match < l.r.log.Commit && ahead >= l.r.desc.Majority()
 }
 
 // reviewFollowers takes in what liveness says of the followers' nodes.

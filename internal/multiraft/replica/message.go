@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/larchkv/larch/internal/base/fence"
+	"github.com/larchkv/larch/internal/base/health"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 	"github.com/larchkv/larch/internal/storage/raftlog"
@@ -47,8 +48,8 @@ type Message struct {
 	Term       uint64
 	End        raftlog.EntryID
 	Descriptor *keyspace.Descriptor
-	Needed     bool // no majority can do without those whose disks are full
-	Normal     bool // the sender is not recovering itself
+	Needed     health.Shortage // the worst at which the recipient should still take the entries
+	Normal     bool            // the sender is not recovering itself
 
 	decoded *decoded // that it is part of, if any
 }
@@ -93,7 +94,7 @@ func (m *Message) Append(b []byte) []byte {
 	b = wire.Uint(m.Incarnations.Append(m.Stamp.Append(b)), m.Number)
 	switch m.Kind {
 	case Raft, Tail:
-		return appendRaft(wire.Bool(wire.Uint(wire.Uint(b, m.Boot), m.Applied), m.Needed), m.Raft)
+		return appendRaft(wire.Int(wire.Uint(wire.Uint(b, m.Boot), m.Applied), m.Needed), m.Raft)
 	case RecoveryResponse:
 		b = wire.Uint(wire.Uint(wire.Uint(b, m.Term), m.End.Index), m.End.Term)
 		return wire.Uint(wire.Int(wire.Bool(m.Descriptor.Append(b), m.Normal), m.Age), m.Applied)
@@ -149,7 +150,7 @@ func Decode(from keyspace.NodeID, data []byte) (*Message, error) {
 	m.Stamp, m.Incarnations, m.Number = fence.ReadStamp(&r), fence.ReadIncarnations(&r), r.Uint()
 	switch m.Kind {
 	case Raft, Tail:
-		m.Boot, m.Applied, m.Needed = r.Uint(), r.Uint(), r.Bool()
+		m.Boot, m.Applied, m.Needed = r.Uint(), r.Uint(), health.Shortage(r.Int())
 		d.readRaft(&r, len(data))
 	case RecoveryResponse:
 		m.Term, m.End.Index, m.End.Term, m.Descriptor = r.Uint(), r.Uint(), r.Uint(), keyspace.ReadDescriptor(&r)

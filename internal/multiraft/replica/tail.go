@@ -5,6 +5,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/larchkv/larch/internal/base/health"
 	"github.com/larchkv/larch/internal/storage/raftlog"
 )
 
@@ -40,7 +41,7 @@ func (r *Replica) offerTail(request *Message) {
 	}
 	term, _ := r.log.TermAt(after)
 	m := request.Reply(Tail)
-	m.Needed = true // no leader can be elected without these
+	m.Needed = health.NoReserve // no leader can be elected without these
 	m.Raft = &pb.Message{
 		Type: pb.MsgApp.Enum(), Term: &last.Term, Index: &after, LogTerm: &term, Commit: new(r.log.Commit),
 		Entries: r.log.Entries(after+1, last.Index+1, maxMessageBytes),

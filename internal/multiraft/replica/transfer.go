@@ -50,7 +50,7 @@ func (l *leadership) eligible(f *follower) bool {
 
 // compareDisk is positive if a follower is less short of disk space than we are.
 func (l *leadership) compareDisk(f *follower) int {
-	return l.r.host.Health().Shortage() - l.r.host.Neighbour(f.Node).Shortage()
+	return cmp.Compare(l.r.host.Health().Shortage(), l.r.host.Neighbour(f.Node).Shortage())
 }
 
 func (l *leadership) beginTransfer(f *follower) {

@@ -32,7 +32,8 @@ type Space struct {
 	Free, Total    int64
 	Reserve, Floor int64
 	Promised       int64 // of Free, to what the state has yet to flush
-	// Kept is what the state needs to drop its journal's garbage, beyond what half of the reserve allows.
+	Journal        int64 // what the state needs to drop its journal's garbage
+	// Kept is as much of that as is beyond what half of the reserve allows.
 	// It raises every threshold that names the Reserve, so that a node's own data never take that room. The host adds what it keeps for rebuilds.
 	Kept int64
 }
@@ -41,15 +42,24 @@ type Space struct {
 // So room remains for that, and for the entries that are under way: no time passes until they have been taken.
 func (s Space) ReserveExhausted() bool { return s.Free-s.Promised < s.Exhaustion() }
 
-// Exhaustion is the free space below which it is.
-func (s Space) Exhaustion() int64 { return 3 * s.Floor }
+// Exhaustion is the free space below which it is. A delete must not take the room to copy the journal, which would then keep its garbage for good.
+// If that room has gone already, deletes are all that can bring it back.
+func (s Space) Exhaustion() int64 {
+	if !s.JournalFits() {
+		return 3 * s.Floor
+	}
+	return 2*s.Floor + max(s.Floor, s.Journal)
+}
+
+// JournalFits reports whether the disk has room for a copy of the journal.
+func (s Space) JournalFits() bool { return s.Journal <= s.Free-s.Floor/4 }
 
 // CheckSpace measures the disk, and lets the ballast go or makes it again.
 // It waits for the disk, and calls must not overlap.
 func (s *Store) CheckSpace() (Space, error) {
 	space, err := s.adjustBallast()
-	space.Promised = s.State.Unflushed()
-	space.Kept = max(0, s.State.RoomNeeded()+2*space.Floor-space.Reserve/2)
+	space.Promised, space.Journal = s.State.Unflushed(), s.State.RoomNeeded()
+	space.Kept = max(0, space.Journal+2*space.Floor-space.Reserve/2)
 	return space, err
 }
 

@@ -246,6 +246,22 @@ func TestSegmentsAreRecycledAndReadAsEmpty(t *testing.T) {
 	}
 }
 
+func TestTheLogGoesOnWithoutSparesAndTakesNoRoomAhead(t *testing.T) {
+	f, r := started(t)
+	r.log.MakeSpares(false)
+	f.fill(r, 100)
+	f.run(time.Second)
+	if head, next := r.log.Head(), r.log.segments.next(); head < 3 || next != head+1 {
+		t.Errorf("the log is at segment %d, and has made all before %d", head, next)
+	}
+	want := twinsOf(t, f.sorted()).String()
+	f.kill()
+	f.mustOpen()
+	if got := twinsOf(t, f.sorted()).String(); got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
 func TestAReadingOutlastsItsSegment(t *testing.T) {
 	f, r := started(t)
 	want := Reading{Cluster: time.Hour, Machine: time.Minute}

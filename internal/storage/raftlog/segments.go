@@ -29,9 +29,10 @@ type segments struct {
 	dir      vfs.File
 	recycler *sched.Serial
 
-	writing  atomic.Uint32 // the segment that the writer has reached
-	released atomic.Uint32 // those before it are no longer needed
-	oneSpare atomic.Bool   // only one spare is kept
+	writing    atomic.Uint32 // the segment that the writer has reached
+	released   atomic.Uint32 // those before it are no longer needed
+	oneSpare   atomic.Bool   // only one spare is kept
+	noNewSpare atomic.Bool   // and none is made
 
 	mu    sync.Mutex // never held across I/O
 	first uint32     // the number of files[0]
@@ -164,7 +165,7 @@ func (s *segments) recycle() error {
 			return err
 		}
 	}
-	if s.next() > s.writing.Load()+1 {
+	if s.next() > s.writing.Load()+1 || s.noNewSpare.Load() {
 		return nil
 	}
 	if err := s.zero(s.sparePath()); err != nil {

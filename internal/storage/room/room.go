@@ -34,38 +34,49 @@ type Quota struct {
 	claimed int64 // and not yet written
 }
 
-// Set says how many bytes may be written from now on, those that are claimed included.
+// Set says how many bytes may be written from now on, those that are claimed included. It may be negative.
 func (q *Quota) Set(bytes int64) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.left = max(bytes, 0)
+	q.left = bytes
 }
 
 // Unclaimed returns the most that could be claimed now.
 func (q *Quota) Unclaimed() int64 {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.unclaimed()
+	return q.unclaimed(0)
 }
 
-func (q *Quota) unclaimed() int64 { return max(q.left-q.claimed, 0) }
+func (q *Quota) unclaimed(overdraft int64) int64 { return max(q.left+overdraft-q.claimed, 0) }
 
 // Claim sets bytes aside for one task, or returns nil if there are too few.
-func (q *Quota) Claim(bytes int64) *Claim {
+func (q *Quota) Claim(bytes int64) *Claim { return q.Overdraw(bytes, 0) }
+
+// Overdraw is Claim for a task that may go that far beyond the quota.
+func (q *Quota) Overdraw(bytes, overdraft int64) *Claim {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	bytes = max(bytes, 0)
-	if bytes > q.unclaimed() {
+	if bytes > q.unclaimed(overdraft) {
 		return nil
 	}
 	q.claimed += bytes
-	return &Claim{q, bytes}
+	return &Claim{q, bytes, overdraft}
 }
 
 // Claim is one task's share of a Quota.
 type Claim struct {
-	quota *Quota
-	left  int64
+	quota     *Quota
+	left      int64
+	overdraft int64
+}
+
+// Left returns what has not been spent.
+func (c *Claim) Left() int64 {
+	c.quota.mu.Lock()
+	defer c.quota.mu.Unlock()
+	return c.left
 }
 
 // Spend is told of a write beforehand, and refuses it if the room has gone. A task
@@ -75,7 +86,7 @@ func (c *Claim) Spend(bytes int) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	own := min(n, c.left)
-	if n > q.left || n-own > q.unclaimed() {
+	if n > max(q.left+c.overdraft, 0) || n-own > q.unclaimed(c.overdraft) {
 		return syscall.ENOSPC
 	}
 	q.left, q.claimed, c.left = q.left-n, q.claimed-own, c.left-own

@@ -27,6 +27,8 @@ type Policy struct {
 	ReservedBytes int64
 	// LastBytes of those are only for what gives its room back. Runs that leave the journal do not, until Pebble has been compacted.
 	LastBytes int64
+	// JournalOverdraftBytes beyond the quota are for Pebble's compaction alone, which gives back at once all that it takes.
+	JournalOverdraftBytes int64
 	// Scarce says that even a little garbage is worth a compaction.
 	Scarce bool
 	// TreeBytes is the size in the journal at which a tree's runs go to a file, whatever memory there is.
@@ -90,7 +92,17 @@ func (s *Store) fileBytes(t Tree) int64 {
 }
 
 // RoomNeeded returns the quota without which the journal's garbage could not be dropped. It goes only when all that lives there has been copied.
-func (s *Store) RoomNeeded() int64 { return s.journalBytes.Load() }
+func (s *Store) RoomNeeded() int64 {
+	if claim := s.pebbleClaim.Load(); claim != nil {
+		return claim.Left()
+	}
+	return s.journalBytes.Load()
+}
+
+// claimForPebble sets aside the room for a copy of the journal, or returns nil.
+func (s *Store) claimForPebble() *room.Claim {
+	return s.quota.Overdraw(s.journalBytes.Load(), s.policy.Load().JournalOverdraftBytes)
+}
 
 func (s *Store) journalMemory() int64 {
 	return cmp.Or(s.policy.Load().JournalBytes, max(s.cfg.MemoryBytes/journalShare, 4<<20))
@@ -264,10 +276,12 @@ func (s *Store) Reclaim() error {
 	err := s.Sweep()
 	live, deleted := s.journalBytes.Load(), s.deletedBytes.Load()
 	worthwhile := max(live, 32<<20)
-	if s.policy.Load().Scarce {
-		worthwhile = max(live/4, 64<<10)
+	if p := s.policy.Load(); p.Scarce {
+		worthwhile = max(min(live, p.QuotaBytes)/4, 64<<10)
 	}
-	if deleted > worthwhile && live < s.quota.Unclaimed() && err == nil {
+	claim := s.claimForPebble()
+	claim.Release() // Pebble makes its own
+	if deleted > worthwhile && claim != nil && err == nil {
 		err = s.db.Compact(context.Background(), []byte{0}, []byte{0xff}, false)
 		if err == nil {
 			s.deletedBytes.Add(-deleted)

@@ -103,7 +103,7 @@ func Open(cfg Config) (*Store, error) {
 	options := newOptions(cfg, yieldingFS{cfg.FS, s})
 	events := options.EventListener
 	events.FlushBegin, events.FlushEnd = s.flushes.begin, s.flushes.end
-	events.CompactionBegin = func(pebble.CompactionInfo) { s.pebbleClaim.Swap(s.quota.Claim(s.journalBytes.Load())).Release() }
+	events.CompactionBegin = func(pebble.CompactionInfo) { s.pebbleClaim.Swap(s.claimForPebble()).Release() }
 	events.CompactionEnd = func(pebble.CompactionInfo) { s.pebbleClaim.Swap(nil).Release() }
 	events.BackgroundError = func(err error) {
 		options.Logger.Errorf("background error: %v", err)
