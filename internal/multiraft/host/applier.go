@@ -264,6 +264,14 @@ func (a *applier) size() int64 {
 	return 0
 }
 
+// packedSize is what a snapshot of the range takes on disk.
+func (a *applier) packedSize() int64 {
+	if shared := a.shared.Load(); shared != nil {
+		return shared.Packed(a.bytes.Load())
+	}
+	return 0
+}
+
 // tidy saves the machine if it has gathered enough, sets an alarm if it has gathered
 // anything, and has the next flush report what has been saved.
 func (a *applier) tidy() error {

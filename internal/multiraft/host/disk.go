@@ -158,7 +158,7 @@ func (s *diskSpace) declines(d *keyspace.Descriptor, m *replica.Message) bool {
 func (s *diskSpace) claim(id keyspace.RangeID, bytes int64, g *group) *room.Claim {
 	quota, growth, now := s.host.cfg.Store.State.Quota(), bytes, s.get()
 	if g != nil {
-		growth -= g.applier.size()
+		growth -= g.applier.packedSize()
 	}
 	full, left := s.full.Load(), now.Kept+now.Reserve/2
 	if s.rebuilds.underWay(id) {

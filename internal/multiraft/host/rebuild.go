@@ -102,7 +102,7 @@ func (r *rebuilds) review(fits int64) (kept int64) {
 		}
 		var come int64
 		if g != nil && g.self > b.old {
-			come = g.applier.size()
+			come = g.applier.packedSize()
 		} else if awaited == 0 && b.bytes <= fits {
 			awaited = id
 		}

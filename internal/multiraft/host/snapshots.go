@@ -17,7 +17,7 @@ import (
 func (g *group) SendSnapshot(to keyspace.Member) {
 	sender := g.replica
 	g.host.snapshots.Send(snapshot.Transfer{
-		Range: g.desc.Load(), To: to, Bytes: g.applier.size(), Capture: g.applier.view,
+		Range: g.desc.Load(), To: to, Bytes: g.applier.packedSize(), Capture: g.applier.view,
 		Done: func(outcome snapshot.Outcome) {
 			if outcome == snapshot.Installed {
 				g.host.cfg.Observer.Event(observe.SnapshotSent, g.id)
@@ -59,7 +59,7 @@ func (r *snapshotReceiver) Reserve(d *keyspace.Descriptor, id keyspace.ReplicaID
 	fits := func() bool {
 		in.room = h.disk.claim(d.ID, bytes, in.group)
 		if in.room == nil && in.group != nil && h.snapshots.Receiving() == 0 { // other snapshots give their room back
-			if old := in.group.applier.size(); h.disk.fitsOnlyInstead(bytes, old) && h.disk.rebuilds.ask(d, self, bytes, bytes > old) {
+			if old := in.group.applier.packedSize(); h.disk.fitsOnlyInstead(bytes, old) && h.disk.rebuilds.ask(d, self, bytes, bytes > old) {
 				refusal = snapshot.NoRoomForBoth
 			}
 		}

@@ -15,7 +15,7 @@ import (
 type Transfer struct {
 	Range *keyspace.Descriptor
 	To    keyspace.Member
-	Bytes int64 // about
+	Bytes int64 // about, on disk
 	// Capture passes the range's present state to use, or nil if there is none.
 	Capture func(use func(*statedb.View))
 	Done    func(Outcome)

@@ -78,6 +78,11 @@ func (m *Machine) Shared() *Shared { return m.shared }
 // IDBytes estimates the size of the range's holds and dedup records.
 func (s *Shared) IDBytes() int64 { return s.trees.IDBytes() }
 
+// Packed estimates the disk space of the range, if its rows have that size.
+func (s *Shared) Packed(rowBytes int64) int64 {
+	return s.trees.Packed(statedb.Rows, rowBytes) + s.trees.Packed(statedb.IDs, s.IDBytes())
+}
+
 // OfOneRow reports whether all that a call needs of the rows is its key's.
 func OfOneRow(call *command.Call) bool {
 	op := call.Commands[0].Op

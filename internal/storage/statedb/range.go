@@ -16,7 +16,7 @@ import (
 // ErrWouldWait ends a look-up that must not wait for the disk, and would have had to.
 var ErrWouldWait = sortedrun.ErrWouldWait
 
-// Range is the trees of one replica. It has one owner, who alone may use it but for SavedRow and
+// Range is the trees of one replica. It has one owner, who alone may use it but for SavedRow, Packed and
 // IDBytes. Compactions change its runs meanwhile, and never what they hold.
 //
 // After a split both halves have the parent's runs, with keys beyond their own spans in them.
@@ -125,6 +125,15 @@ func (r *Range) IDBytes() int64 {
 		r.mu.Unlock()
 	}
 	return r.idBytes.Load()
+}
+
+// Packed estimates the space that so many logical bytes of a tree take in runs. Keys that share much take little.
+func (r *Range) Packed(t Tree, logical int64) int64 {
+	all := sum(r.trees[t].current())
+	if all.bytes >= all.logical {
+		return logical
+	}
+	return int64(float64(logical) * float64(all.bytes) / float64(all.logical))
 }
 
 // Save writes the memtables and a Meta in one batch.
