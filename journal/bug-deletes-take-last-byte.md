@@ -16,7 +16,7 @@ Where another program had left the disks about 40 MiB, it showed in both runs, a
 Followers still take what is under way, down to the floor. Runs that leave the journal spare the last of the quota, and compactions are urgent once the journal is over its budget.
 
 **Test.** The scenario `full-followers-keep-time`, `TestDeletesStopWhileThereIsRoomToCompactThem` and `TestCompactionsAreUrgentBeforeTheJournalOutgrowsTheRoomLeft`.
-On real disks that were left 36, 40 and 44 MiB, a client that repeated refused deletes freed rows in all three runs. One ended well, one was slow, and in the one with 36 MiB [two disks stayed exhausted](bug-journal-larger-than-room-left.md).
+On real disks that were left 36, 40 and 44 MiB, a client that repeated refused deletes freed rows in all three runs. One ended well, one was slow, and in the one with 36 MiB [two disks stayed exhausted](bug-deletes-wedge-squeezed-disk.md).
 
 **Cost.** Deletes and the ends of holds are refused with up to 36 MiB free, where it was 16; the floor is now at most 12 MiB, to keep that low. A node that is short of disk compacts at the expense of commands sooner.
 

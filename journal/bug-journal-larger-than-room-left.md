@@ -1,15 +1,14 @@
-# Open: a disk that something else has nearly filled can stay exhausted after a burst of deletes
+# Open: a journal that is larger than all the room left gives none of its garbage back
 
-**How it shows.** Another program left three disks of 400 MiB with 36 MiB each, and a client deleted keys of 400 bytes as fast as it could. The rows shrank from 57 to 38 MiB,
-but two disks stayed at 22 and 29 MiB free, at which their range refuses even deletes. No answer is wrong.
+**How it shows.** Only in a staged store, so far. Another program takes so much of a disk, and so suddenly, that less is free than lives in the journal, even once the ballast has gone.
+Deletes are taken until the reserve is exhausted. If they free less than their deletions and ids take, the range then refuses even deletes. No answer is wrong.
 
-**Found by.** Its developer, while mending [the deletes that took the last byte](bug-deletes-take-last-byte.md).
+**Found by.** Its developer. It is what is left of [the deletes on disks that were nearly full](bug-deletes-wedge-squeezed-disk.md). A node no longer gets there by itself.
 
-**Cause.** Probably the journal; that run's store was not examined. Pebble gives space back only if all that lives in it fits the quota, and a run that leaves it lowers both alike.
-An earlier run was stuck in that way, with 14 MiB alive in 25 and a quota of 7.
+**Cause.** Pebble gives space back only by copying all that lives in it, and a run that leaves it takes as much room as it spares that copy.
 
-**Tried and failed.** Making compactions urgent sooner, which is kept, did not prevent it. Refusing deletes whenever the journal exceeds the quota was not tried: on a large disk that
-something else has filled, it would refuse the ends of holds from the start. Pebble would have to be compacted a part at a time.
+**Tried and failed.** On paper, compacting a part at a time. Each flush makes a table that spans all the keys, so any part draws in the rest.
+Refusing deletes at once would refuse the ends of holds, and the deletes of large values that do bring the room back. A ballast as large as the journal was not tried. It would help only if the other program then stopped.
 
 **What to do.** Free some space on the disks.
 

@@ -2,12 +2,14 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
+	"github.com/larchkv/larch/internal/harness/sim/disk"
 	"github.com/larchkv/larch/internal/multiraft/host"
 )
 
@@ -182,5 +184,62 @@ func TestAFullFollowerKeepsItsStateWhileNoMajorityWorksWithoutIt(t *testing.T) {
 	w.run(15 * time.Second)
 	if refused := w.refusals(w.small, command.StockAdd); refused > 0 {
 		t.Errorf("once it has been given room, %d ranges refuse a write", refused)
+	}
+}
+
+func TestASnapshotNeedsOnlyTheRoomThatItTakesOnDisk(t *testing.T) {
+	t.Parallel()
+	w, slowest := newTestCluster(t, 1), time.Duration(0)
+	key := strings.Repeat("0", 1000) // which each id's name begins with
+	for i := range 2000 {
+		w.insist(command.Request{Key: key, Commands: []command.Command{{Op: command.StockAdd, N: 1, ID: fmt.Sprint(i)}}}, time.Second, w.Now(), &slowest)
+		w.Run(time.Millisecond)
+	}
+	w.Run(20 * time.Second)
+	replaced := w.Machines[0]
+	replaced.Kill()
+	replaced.Disk = disk.New()
+	replaced.Disk.Size, replaced.Disk.Free = 1<<20, 1<<20
+	replaced.Start()
+	w.Run(10 * time.Second)
+	w.Settle(w.Now()+time.Minute, w.NeedsRepair)
+}
+
+func TestAnExhaustedFollowerTakesWhatItHasMissedOnlyIfItMust(t *testing.T) {
+	t.Parallel()
+	for _, must := range []bool{false, true} {
+		t.Run(fmt.Sprint(must), func(t *testing.T) {
+			w := newSmallDisk(t, true)
+			w.fill(0)
+			applied := func() uint64 { s, _ := w.small.Replica(w.RangeOf("0").ID); return s.Applied }
+			w.rowsThatFit = 112
+			w.run(2 * time.Second)
+			before := applied()
+			for _, m := range w.Machines {
+				if m == w.other && must {
+					m.Kill()
+				} else if m != w.small && !must {
+					m.Disk.Free = 5 << 19 // between the floor and the end of the reserve
+				}
+			}
+			if w.run(30 * time.Second); (applied() != before) != must {
+				t.Errorf("it went from entry %d to %d", before, applied())
+			}
+		})
+	}
+}
+
+func TestWhatIsNotYetSavedCountsAgainstTheDisk(t *testing.T) {
+	t.Parallel()
+	tuning := host.DefaultTuning(1, 64<<20)
+	tuning.SavePeriod = time.Hour
+	w := &smallDisk{testCluster: sizedTestCluster(t, 1, tuning, 3, 3), rowBytes: 10 << 10}
+	m := w.Machines[0]
+	w.write(command.Set, 0, 8)
+	m.Disk.Size, m.Disk.Free = 2<<20, uint64(115*w.rowBytes)
+	w.Run(2 * time.Second)
+	m.Disk.Free = uint64(45 * w.rowBytes)
+	if w.Run(600 * time.Millisecond); !m.Member().Host.Health().Full {
+		t.Error("it is not full, though the rows that it has yet to save will take it below its reserve")
 	}
 }

@@ -103,6 +103,7 @@ func (s *diskSpace) policy() statedb.Policy {
 	p := statedb.Policy{QuotaBytes: math.MaxInt64, Scarce: s.reclaiming.Load(), TreeBytes: t.TreeBytes, JournalBytes: t.JournalBytes, MergeBytes: t.MergeBytes}
 	if now := s.latest.Load(); now != nil {
 		p.QuotaBytes, p.JournalOverdraftBytes = now.Free-now.Promised-2*now.Floor, 2*now.Floor-now.Floor/4
+		p.Exhausted = now.ReserveExhausted()
 		if now.Exhaustion() == 3*now.Floor { // or else it is the journal that must shrink, and it will have the room to
 			p.LastBytes = now.Floor
 		}

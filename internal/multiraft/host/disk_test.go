@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -69,7 +70,7 @@ func measuredHost(t *testing.T, total, free uint64) (*Host, *measuredFS) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { store.Close() })
-	h := &Host{cfg: Config{Store: store, Logger: logger}}
+	h := &Host{cfg: Config{Store: store, Logger: logger}, ranges: new(registry)}
 	h.disk.host = h
 	return h, fs
 }
@@ -288,6 +289,88 @@ func TestAFullFollowerIsReplacedOnlyIfItCanBeAddedAgain(t *testing.T) {
 	for old, want := range map[int64]bool{45 * mib: false, 115 * mib: true} {
 		if got := s.fitsOnlyInstead(old*3/4, old); got != want {
 			t.Errorf("with a state of %d MiB: %v", old/mib, got)
+		}
+	}
+}
+
+func TestAnExhaustedDiskCompactsHoweverLittleWasDeleted(t *testing.T) {
+	h, fs := measuredHost(t, 64<<20, 32<<20)
+	state, meta := h.cfg.Store.State, statedb.Meta{Range: &keyspace.Descriptor{ID: 2, Epoch: 1}}
+	err := state.Stage(meta).Install()
+	r := state.Range(2)
+	for i := range 100 {
+		r.Put(statedb.Rows, fmt.Append(nil, i), []byte("row"))
+	}
+	h.cfg.TreeBytes, err = 1, errors.Join(err, r.Save(&meta))
+	compacts := func(free int64) bool {
+		fs.AvailBytes = uint64(free)
+		h.disk.check()
+		state.SetPolicy(h.disk.policy())
+		c := state.NextCompaction()
+		for ended := c == nil; !ended && err == nil; {
+			ended, err = c.Step()
+		}
+		return c != nil
+	}
+	compacts(32 << 20) // into a file
+	r.Put(statedb.Rows, []byte("0"), nil)
+	r.Free(4)
+	h.cfg.TreeBytes, err = 1<<20, errors.Join(err, r.Save(&meta), state.Flush())
+	end := h.disk.get().Exhaustion()
+	if before, after := compacts(2*end), compacts(end-1); before || !after || err != nil {
+		t.Errorf("it compacts before its reserve is exhausted: %v; and after: %v (%v)", before, after, err)
+	}
+}
+
+// journalled returns a host whose journal is many times its floor, and has as much garbage.
+func journalled(t *testing.T) (*Host, *measuredFS) {
+	const rowBytes = 256 << 10
+	h, fs := measuredHost(t, 64<<20, 32<<20)
+	state := h.cfg.Store.State
+	for id := range keyspace.RangeID(2) {
+		meta, row := statedb.Meta{Range: &keyspace.Descriptor{ID: id, Epoch: 1}}, make([]byte, rowBytes)
+		err := state.Stage(meta).Install()
+		rand.Read(row)
+		state.Range(id).Put(statedb.Rows, []byte("k"), row)
+		if err := errors.Join(err, state.Range(id).Save(&meta), state.Flush()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := errors.Join(state.Range(0).Erase(0), state.Flush()); err != nil {
+		t.Fatal(err)
+	}
+	return h, fs
+}
+
+func TestDeletesStopWhileThereIsRoomToCopyTheJournal(t *testing.T) {
+	h, fs := journalled(t)
+	fs.AvailBytes = 1 << 20
+	for h.disk.check(); !h.disk.exhausted(); h.disk.check() {
+		fs.AvailBytes -= 1 << 10
+	}
+	if now := h.disk.get(); now.Free < now.Journal+now.Floor {
+		t.Errorf("they stop with %d bytes free, beside a journal of %d", now.Free, now.Journal)
+	}
+	fs.AvailBytes /= 2
+	if h.disk.check(); h.disk.exhausted() {
+		t.Error("once something else has taken that room, nothing can be deleted to bring it back")
+	}
+}
+
+func TestTheJournalIsCopiedInTheLastOfTheDisk(t *testing.T) {
+	h, fs := journalled(t)
+	state := h.cfg.Store.State
+	h.disk.check()
+	now := h.disk.get()
+	fs.AvailBytes = uint64(now.Journal + now.Floor*7/4)
+	h.disk.check()
+	state.SetPolicy(h.disk.policy())
+	if err := state.Reclaim(); err != nil {
+		t.Fatal(err)
+	}
+	for deadline := time.Now().Add(30 * time.Second); state.Bytes() > now.Journal*3/2; time.Sleep(time.Millisecond) { // Pebble deletes in the background
+		if err := state.Reclaim(); err != nil || time.Now().After(deadline) {
+			t.Fatalf("a journal of %d bytes takes %d (%v)", now.Journal, state.Bytes(), err)
 		}
 	}
 }

@@ -23,10 +23,10 @@ const (
 //
 //	3 × Reserve   the files that compactions have replaced are deleted promptly
 //	2 × Reserve   the log keeps only what the node itself needs
-//	Reserve       the disk counts as full
+//	Reserve       the disk counts as full, and the log makes no new spare
 //	Reserve / 2   followers take no entries that their ranges can commit without them
-//	3 × Floor     the reserve is exhausted: leaders count on the node for no write, and compactions must give their room back
-//	2 × Floor     there are no compactions
+//	Exhaustion    the reserve is exhausted: leaders count on the node for no write, and compactions must give their room back
+//	2 × Floor     there are no compactions but Pebble's
 //	Floor         followers take no entries at all
 type Space struct {
 	Free, Total    int64

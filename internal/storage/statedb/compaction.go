@@ -16,7 +16,7 @@ import (
 // can drop deletions and forgotten ids, since any other would uncover what they hide.
 //
 // Small merges are part of a save, and stay in memory. The others are Compactions, and write files.
-// Where there is no room to merge all the rows, a pass takes the place of that.
+// Where there is no room to merge all of a tree, a pass takes the place of that.
 
 const (
 	// A save merges no more than this, which takes about a millisecond.
@@ -45,16 +45,19 @@ func (t Tree) bySize(layers []layer, allowed int) (n int) {
 
 // wasteful reports whether so much of a tree is garbage, or another's, that all its runs should be merged. The range must be locked.
 func (r *Range) wasteful(t Tree) bool {
-	layers, garbage, share := r.trees[t].current(), r.trees[t].garbage, int64(4)
-	if r.store.policy.Load().Scarce {
-		share = 16
+	layers, garbage, p := r.trees[t].current(), r.trees[t].garbage, r.store.policy.Load()
+	bearable := sum(layers).logical / 4
+	if p.Exhausted {
+		bearable = 0
+	} else if p.Scarce {
+		bearable /= 4
 	}
 	for _, l := range layers {
 		if t == IDs && l.halfLife < r.forgotten {
 			garbage += l.Logical/2 + 1
 		}
 	}
-	return (garbage > sum(layers).logical/share || r.trees[t].splits > 0) && len(layers) > 0 && leading(layers, true) == len(layers)
+	return (garbage > bearable || r.trees[t].splits > 0) && len(layers) > 0 && leading(layers, true) == len(layers)
 }
 
 // merge is some of a tree's layers on their way into one.
@@ -79,8 +82,8 @@ func (r *Range) newMerge(t Tree, n int) *merge {
 	if m.whole {
 		m.garbage, m.splits = r.trees[t].garbage, r.trees[t].splits
 	}
-	in, fileBytes := sum(m.inputs), r.store.fileBytes(t)
-	if fileBytes > 0 && in.bytes > fileBytes { // each file has a filter of its own
+	in, fileBytes := sum(m.inputs), r.store.fileBytes()
+	if in.bytes > fileBytes { // each file has a filter of its own
 		in.pairs = 1 + in.pairs*fileBytes/in.bytes*9/8
 	}
 	m.output = newOutput(t, m.whole, in.pairs)

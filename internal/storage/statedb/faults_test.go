@@ -85,7 +85,7 @@ func TestACrashAtAnyUseOfTheDiskLeavesTheStateBeforeOrAfter(t *testing.T) {
 	changes["a pass"] = func(s *shop, m *Meta) {
 		s.cfg.FileBytes = tightFileBytes
 		r := s.Range(m.Range.ID)
-		r.beginPass()
+		r.beginPass(Rows)
 		if compactAll(s.t, s.Store, Policy{QuotaBytes: math.MaxInt64, TreeBytes: math.MaxInt64}); r.trees[Rows].passedBytes == 0 {
 			s.t.Error("the pass has not ended")
 		}

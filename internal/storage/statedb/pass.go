@@ -7,10 +7,10 @@ import (
 	"github.com/larchkv/larch/internal/storage/sortedrun"
 )
 
-// pass rewrites each file of a range's rows by itself, without the pairs that no longer matter. It gives back
+// pass rewrites each file of a tree by itself, without the pairs that no longer matter. It gives back
 // what a merge of all the runs would, and needs room for only one file. A restart forgets it, and begins another.
 //
-// No step changes what the tree holds. A pair goes only if a newer run has its key, and a deletion
+// No step changes what the tree holds. A pair goes only if a newer run has its key, and a deletion or a forgotten id
 // also if no older one has. So a key's newest pair is always its last to go, even if two steps overlap.
 type pass struct {
 	upTo            uint64 // the files that have no higher number are still to be rewritten
@@ -35,16 +35,24 @@ func (r *Range) outgrown(quota int64) bool {
 }
 
 // beginPass does so unless one has begun, or a compaction is writing files that it would miss. The range must be locked.
-func (r *Range) beginPass() {
-	t := &r.trees[Rows]
+func (r *Range) beginPass(tree Tree) {
+	t := &r.trees[tree]
 	if layers := t.current(); !t.pass.begun() && sum(layers).files > 0 && leading(layers, true) == len(layers) {
-		t.pass = pass{upTo: r.store.folder.LastNumber(), garbage: t.garbage, splits: t.splits}
+		t.pass, t.passedAt = pass{upTo: r.store.folder.LastNumber(), garbage: t.garbage, splits: t.splits}, r.forgotten
 	}
 }
 
+// gainsByPass reports whether a pass would do a wasteful tree any good. A run of forgotten ids that is in memory outlasts one. The range must be locked.
+func (r *Range) gainsByPass(tree Tree) bool {
+	t := &r.trees[tree]
+	return tree == Rows || t.splits > 0 || slices.ContainsFunc(t.current(), func(l layer) bool {
+		return l.halfLife < r.forgotten && (l.InFile() || l.halfLife >= t.passedAt)
+	})
+}
+
 // nextOfPasses picks the oldest file that there is room to rewrite, and returns a candidate for each range that has it.
-// The parts of a split free a file only together, so one waits until all are ready. All that may share files must be among the ranges.
-func nextOfPasses(ranges []*Range, quota int64) []candidate {
+// The parts of a split free a file only together, so one waits until all are ready. All that may share files must be among the trees.
+func nextOfPasses(trees []candidate, quota int64) []candidate {
 	type holder struct {
 		candidate
 		run    *sortedrun.Run
@@ -52,12 +60,13 @@ func nextOfPasses(ranges []*Range, quota int64) []candidate {
 		bounds Bounds
 	}
 	ready, held := map[uint64][]holder{}, map[uint64]bool{}
-	for _, r := range ranges {
+	for _, c := range trees {
+		r := c.Range
 		r.mu.Lock()
-		t, bounds := &r.trees[Rows], Rows.Bounds(r.span)
+		t, bounds := &r.trees[c.tree], c.tree.Bounds(r.span)
 		for _, l := range filesOf(t.current()) {
 			if t.pass.awaits(l) && !l.busy {
-				ready[l.Number] = append(ready[l.Number], holder{candidate{Range: r, file: l.Number, needed: l.Bytes}, l.Run, t.splits > 0, bounds})
+				ready[l.Number] = append(ready[l.Number], holder{candidate{Range: r, tree: c.tree, file: l.Number, needed: l.Bytes}, l.Run, t.splits > 0, bounds})
 			} else {
 				held[l.Number] = true
 			}
@@ -84,16 +93,16 @@ func nextOfPasses(ranges []*Range, quota int64) []candidate {
 }
 
 // rewrite begins the step of a pass for one file. Its small neighbours join it, lest the files become ever more.
-func (r *Range) rewrite(number uint64, needed int64) *Compaction {
+func (r *Range) rewrite(tree Tree, number uint64, needed int64) *Compaction {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	t := &r.trees[Rows]
+	t := &r.trees[tree]
 	layers := t.current()
 	from := slices.IndexFunc(layers, func(l layer) bool { return l.Number == number && !l.busy })
 	if from < 0 {
 		return nil
 	}
-	to, most := from+1, min(r.store.fileBytes(Rows), r.store.mergeQuota())
+	to, most := from+1, min(r.store.fileBytes(), r.store.mergeQuota())
 	joins := func(l layer) bool { return t.splits == 0 && l.InFile() && !l.busy && needed+l.Bytes <= most }
 	for ; from > 0 && joins(layers[from-1]); from-- {
 		needed += layers[from-1].Bytes
@@ -105,14 +114,15 @@ func (r *Range) rewrite(number uint64, needed int64) *Compaction {
 	if claim == nil {
 		return nil
 	}
-	m := &merge{inputs: layers[from:to], bounds: Rows.Bounds(r.span), inPass: true, newer: runsOf(layers[:from]), older: runsOf(layers[to:])}
-	m.output = newOutput(Rows, runLength(layers[from:]) == len(layers[from:]), sum(m.inputs).pairs)
+	m := &merge{inputs: layers[from:to], bounds: tree.Bounds(r.span), forgotten: r.forgotten, inPass: true}
+	m.newer, m.older = runsOf(layers[:from]), runsOf(layers[to:])
+	m.output = newOutput(tree, runLength(layers[from:]) == len(layers[from:]), sum(m.inputs).pairs)
 	return r.begin(m, claim)
 }
 
 // matters reports whether a pass must keep a pair.
 func (m *merge) matters(key, value []byte) (bool, error) {
-	if hidden, err := anyHas(m.newer, key); hidden || err != nil || len(value) > 0 {
+	if hidden, err := anyHas(m.newer, key); hidden || err != nil || m.tree.counts(value, m.forgotten) {
 		return !hidden, err
 	}
 	return anyHas(m.older, key)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/harness/sim/disk"
@@ -150,5 +151,52 @@ func TestThePartsOfASplitAreOneFamilyAfterRestarts(t *testing.T) {
 	}
 	if family(left) != family(right) {
 		t.Errorf("their oldest files are %d and %d", family(left), family(right))
+	}
+}
+
+// A few of many long holds end, and their records are then forgotten. Those must outlast the holds that they hide.
+func TestHoldsThatEndFreeSpaceThoughTheirRangeIsLargerThanTheRoomLeft(t *testing.T) {
+	const holds, holdBytes, oneIn = 16 << 10, 128, 20
+	for how, treeBytes := range map[string]int64{"in files": 1, "in memory": DefaultTreeBytes} {
+		t.Run(how, func(t *testing.T) {
+			s, m := openWithSmallFiles(t, disk.New(), nil), &Meta{Range: describe(0, "", "")}
+			r, names := treesOf(t, s, m.Range), make([][]byte, holds)
+			for i := range names {
+				id := make([]byte, holdBytes)
+				rand.Read(id)
+				names[i] = Name(nil, "sku", string(id))
+				r.Put(IDs, names[i], AppendTimestamp(nil, 24*time.Hour))
+			}
+			must(t, r.Save(m))
+			compactAll(t, s, eager)
+			must(t, errors.Join(s.Flush(), s.Sweep()))
+			before := s.folder.Bytes()
+			for _, name := range names[:holds/oneIn] {
+				r.Put(IDs, name, AppendTimestamp(nil, time.Second))
+			}
+			must(t, r.Save(m))
+			compactAll(t, s, Policy{QuotaBytes: 2 * roomLeft, TreeBytes: treeBytes})
+			m.Forgotten = time.Minute
+			must(t, r.Save(m))
+			tight := Policy{QuotaBytes: roomLeft, LastBytes: roomLeft, Exhausted: true, TreeBytes: DefaultTreeBytes}
+			for range 100 {
+				compactAll(t, s, tight)
+				must(t, errors.Join(s.Flush(), s.Sweep()))
+			}
+			if s.folder.Bytes() > before-before/oneIn*3/4 {
+				t.Errorf("the files had %d bytes, and have %d", before, s.folder.Bytes())
+			}
+			if s.SetPolicy(tight); s.NextCompaction() != nil {
+				t.Error("the passes never end")
+			}
+			for i, name := range names {
+				must(t, r.Get(IDs, name, func(value []byte) error {
+					if live := IDs.counts(value, m.Forgotten); live != (i >= holds/oneIn) {
+						return fmt.Errorf("hold %d is live: %v", i, live)
+					}
+					return nil
+				}))
+			}
+		})
 	}
 }

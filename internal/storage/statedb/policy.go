@@ -15,7 +15,7 @@ import (
 // DefaultTreeBytes suits a server. It bounds what a split copies.
 const DefaultTreeBytes = 1 << 20
 
-// defaultFileBytes is the size at which a run of the rows is cut, and so the room that a pass needs.
+// defaultFileBytes is the size at which a run is cut, and so the room that a pass needs.
 const defaultFileBytes = 4 << 20
 
 // Policy is what the store's compactions may take, and must achieve.
@@ -31,6 +31,8 @@ type Policy struct {
 	JournalOverdraftBytes int64
 	// Scarce says that even a little garbage is worth a compaction.
 	Scarce bool
+	// Exhausted says that any is. Nothing more will be deleted until there is more room.
+	Exhausted bool
 	// TreeBytes is the size in the journal at which a tree's runs go to a file, whatever memory there is.
 	TreeBytes int64
 	// JournalBytes, unless it is zero, replaces the journal's share of memory. Tests have too little data to fill that.
@@ -83,13 +85,8 @@ func (s *Store) mergeQuota() int64 {
 	return min(max(0, s.quota.Unclaimed()-p.ReservedBytes), cmp.Or(p.MergeBytes, math.MaxInt64))
 }
 
-// fileBytes returns the size at which a tree's runs are cut, or zero. The IDs need no pass, since their runs are forgotten in time.
-func (s *Store) fileBytes(t Tree) int64 {
-	if t != Rows {
-		return 0
-	}
-	return cmp.Or(s.cfg.FileBytes, defaultFileBytes)
-}
+// fileBytes returns the size at which runs are cut.
+func (s *Store) fileBytes() int64 { return cmp.Or(s.cfg.FileBytes, defaultFileBytes) }
 
 // RoomNeeded returns the quota without which the journal's garbage could not be dropped. It goes only when all that lives there has been copied.
 func (s *Store) RoomNeeded() int64 {
@@ -154,7 +151,7 @@ func (s *Store) NextCompaction() *Compaction {
 
 func (c candidate) start() *Compaction {
 	if c.file != 0 {
-		return c.rewrite(c.file, c.needed)
+		return c.rewrite(c.tree, c.file, c.needed)
 	}
 	return c.compact(c.tree, c.evict)
 }
@@ -172,16 +169,24 @@ func (s *Store) candidates() []candidate {
 		smallest = s.journalBytes.Load() / int64(len(ranges)*int(trees)+1)
 	}
 	quota := s.mergeQuota()
-	var mayPass []*Range
+	var mayPass []candidate
 	for _, r := range ranges {
 		r.mu.Lock()
+		if r.outgrown(quota) {
+			r.beginPass(Rows)
+		}
 		for t := range trees {
 			layers := r.trees[t].current()
 			c := candidate{Range: r, tree: t, journalBytes: sum(layers[:leading(layers, true)]).journalBytes}
 			excess += c.journalBytes
-			if r.needsFullCompaction(t) {
+			due := r.needsFullCompaction(t)
+			if due || r.trees[t].splits > 0 || r.trees[t].pass.begun() {
+				mayPass = append(mayPass, c)
+			}
+			if due {
 				c.files, c.needed, c.failures = filesOf(layers), r.liveBytes(t), r.trees[t].failures
-				if t == Rows && c.failures > 0 { // they may be larger than they look, and a pass is sure to end
+				// They may be larger than they look, and a pass is sure to end. But ids that are all forgotten need less room than that.
+				if c.failures > 0 && (t == Rows || quota > 2*s.fileBytes()) {
 					c.needed = sum(layers).bytes
 				}
 				wasteful = append(wasteful, c)
@@ -189,21 +194,15 @@ func (s *Store) candidates() []candidate {
 				inMemory = append(inMemory, c)
 			}
 		}
-		if r.outgrown(quota) {
-			r.beginPass()
-		}
-		if rows := &r.trees[Rows]; rows.splits > 0 || rows.pass.begun() || r.needsFullCompaction(Rows) {
-			mayPass = append(mayPass, r)
-		}
 		r.mu.Unlock()
 	}
 	wasteful, putOff := choose(wasteful, quota)
 	for _, c := range putOff {
-		if c.tree == Rows {
-			c.mu.Lock()
-			c.beginPass()
-			c.mu.Unlock()
+		c.mu.Lock()
+		if c.gainsByPass(c.tree) {
+			c.beginPass(c.tree)
 		}
+		c.mu.Unlock()
 		if c.journalBytes >= min(smallest, treeBytes) {
 			inMemory = append(inMemory, c)
 		}
@@ -276,8 +275,10 @@ func (s *Store) Reclaim() error {
 	err := s.Sweep()
 	live, deleted := s.journalBytes.Load(), s.deletedBytes.Load()
 	worthwhile := max(live, 32<<20)
-	if p := s.policy.Load(); p.Scarce {
-		worthwhile = max(min(live, p.QuotaBytes)/4, 64<<10)
+	if p := s.policy.Load(); p.Exhausted {
+		worthwhile = 64 << 10
+	} else if p.Scarce {
+		worthwhile = max(live/4, 64<<10)
 	}
 	claim := s.claimForPebble()
 	claim.Release() // Pebble makes its own

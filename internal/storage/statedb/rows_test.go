@@ -117,7 +117,8 @@ func (s *shop) advance() {
 		s.cfg.FileBytes, p.ReservedBytes = tightFileBytes<<s.random.IntN(5), s.quota.Unclaimed()-1<<(10+s.random.IntN(10))
 		s.SetPolicy(p)
 		for _, r := range s.ranges {
-			r.beginPass()
+			r.beginPass(Rows)
+			r.beginPass(IDs)
 		}
 	}
 	for tries := 0; tries == 0 || s.tight && tries < 3; tries++ {

@@ -46,10 +46,10 @@ func (st *Staging) Add(chunk []byte, last bool) (err error) {
 }
 
 func (st *Staging) add(t Tree, pairs int64, data []byte) error {
-	const mostFiltered = 1 << 24 // more only make the filter err more often
+	const pairBytes = 32 // about; each file has a filter of its own, and ends sooner if that is full
 	if st.outputs[t] == nil {
-		st.outputs[t] = newOutput(t, true, min(max(pairs, 1), mostFiltered))
-		st.outputs[t].claim, st.outputs[t].fileBytes = st.Room, st.store.fileBytes(t)
+		st.outputs[t] = newOutput(t, true, max(min(pairs, st.store.fileBytes()/pairBytes), 1))
+		st.outputs[t].claim, st.outputs[t].fileBytes = st.Room, st.store.fileBytes()
 	}
 	o, bounds := st.outputs[t], t.Bounds(st.Meta.Range.Span)
 	var c page.Cursor

@@ -19,7 +19,7 @@ import (
 // Saves are numbered, and a run stands for some consecutive ones. While it is in memory, the journal has those.
 // A save that the journal has in several pieces takes a number for each.
 //
-// A large run of the rows is cut into several files. Each is a layer, with the same number as the others and no key in common.
+// A large run is cut into several files. Each is a layer, with the same number as the others and no key in common.
 type tree struct {
 	memtable memtable                // belongs to the range's owner
 	layers   atomic.Pointer[[]layer] // any goroutine may read it; it is replaced, never changed
@@ -37,6 +37,7 @@ type tree struct {
 	pass     pass
 	// passedBytes is the size of the runs at the end of the last pass, unless they have all been merged since.
 	passedBytes int64
+	passedAt    time.Duration // what was forgotten when the last pass began
 }
 
 // layer is a run in its tree.
@@ -242,7 +243,7 @@ func (o *output) spill(folder *sortedrun.Folder) (err error) {
 func (o *output) endFile() error {
 	made, err := o.finish()
 	if err == nil {
-		o.files, o.writer, o.added = made, sortedrun.NewWriter(o.keys), 0
+		o.files, o.writer, o.added, o.times = made, sortedrun.NewWriter(o.keys), 0, nil
 	}
 	return err
 }
