@@ -17,4 +17,4 @@ that expires a hold, unless not a byte is free. A read of a key that has holds t
 
 **Tried and failed.** Without the rule for refunds, a short hold on disks that took 0.9 s was still shown 2.04 s late. With it the worst was under 1.5 s.
 
-**What is left.** [A refund that is lost](bug-lost-refund.md).
+**What was left.** [A refund that is lost](bug-lost-refund.md), which has since been mended.

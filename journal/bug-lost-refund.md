@@ -1,14 +1,22 @@
-# Open: a hold that was granted on slow disks can keep a margin that it did not need
+# A hold that was granted on slow disks could keep a margin that it did not need
 
-**This is open.** Scenario `known-issue-lost-refund` shows it, and is expected to fail. A hold is late, and never early.
-
-**How it shows.** A range's entries take over a quarter of a second, so a new hold is lent [a long margin](bug-slow-spell-lengthens-holds.md). Before the next entry has refunded it,
-the hold is extended or goes to a child, or a leader is elected that has just restarted. The hold is late by up to twice what the range's entries had been taking, and at most 10 s.
+**How it showed.** A range's entries took over a quarter of a second, so a new hold was lent [a long margin](bug-slow-spell-lengthens-holds.md). Before the next entry had refunded it,
+the hold was extended or went to a child, or a leader was elected that had just restarted. The hold was late by up to twice what the range's entries had been taking, and at most 10 s.
 
 **Found by.** Its developer, while mending that bug.
+
+**Cause.** Only the processes that had applied the entry remembered the loan. And a refund named one entry, so any other that had timed the hold made it void.
+
+**Fix.** A range's state lists its *pending* entries, with the holds that each has made or extended (`apply/pending.go`). The list goes through saves, snapshots and splits. Each stamp says up to which entry all have
+taken effect, and how long ago. The state then refunds those itself, and a hold lasts until the latest that any of its reserve and extensions needs. Entries no longer carry refunds or names.
+
+**Test.** Scenario `refund-is-not-lost`, each of whose three stories failed before; `TestAHoldThatIsExtendedBeforeItsRefundGetsBoth`; `TestReplicasAgreeWithAModel`.
+`TestHoldsAndIDsCountFromTheLastReadThatMissedThem` requires, under stalls, splits and restarts, that nothing ends early.
+The old expected failure could never have passed: the scenarios' `extend` ignored its `ttl`, and asked for an hour.
+
+**Cost.** The disk format is 8. About seven more bytes in each entry. Each replica copies the key and name of every reserve and extension, and saves those of the last few entries with the range's state.
 
 **Tried and failed.** Lending nothing: margins of at most 500 ms, with the rest of each wait [regained](bug-hiccups-add-up-in-holds.md). A hold is then postponed by time that was lost after it had taken effect,
 and with syncs of 0.9 s it was shown 2.2 s late, though nothing else had gone wrong.
 
-**Why it is open.** Only the process that applied the entry knows how long that waited. A row does not say that its hold has a loan, so [reads cannot wait](bug-expiry-needs-an-entry.md) for one that nobody remembers.
-To keep the loans in a range's state, and the leader's applied index in each stamp, would let any replica refund them. That changes both formats, and has not been built.
+**What is left.** The list is bounded. See [what happens](bug-outage-stops-time.md) if over 1 MiB of holds wait in one range.

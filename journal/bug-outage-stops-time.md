@@ -20,14 +20,16 @@ The scenarios that need time to be lost now cut the power, or suspend machines, 
 **Why the rest cannot be mended.** After a reboot only a wall clock can say how long a machine was off. Take two clusters, one that was off for an hour and one that was off for a second and whose
 wall clocks then jumped by an hour. Their nodes see the same. To expire the first's holds is to end the second's early and forget its ids, which sells stock twice. Late is the safe error.
 
+**Mended later.** A stamp used to name all that the waiting entries might have begun, which the leader read from its log. So a repeat or a needless extension postponed its hold; a child regained nothing if a write had waited
+with its split, or its replica had restarted; and nothing was regained if the entries were over 1 MiB, or had left memory. The state now [lists the holds that pending entries have timed](bug-lost-refund.md), and postpones just
+those, by just what each needs. Ids need no list: all that settled since the first waiting entry count from the end of the stall. Scenario `only-what-waited-is-postponed` catches the mutants `late-ids-not-postponed` and
+`child-forgets-what-waited`; six of its seven stories failed before. So did `TestAStallIsRegainedThoughLargeEntriesWaited`.
+
 **What else is left.** All of it makes holds late, and none early.
 
-- An entry that is not known to have taken effect before the outage is taken to have waited through it. The log says that it has only with the next record: within a second while a hold is live, and otherwise ten.
-  To know at once would take a second sync before each answer.
-- A hold is postponed by any write that names it and waits, even a repeat or an extension that changes nothing (the third story). Their ttl cannot tell those apart: a repeat has the same as a first copy.
-  The state could, since a hold whose deadline less its ttl lies before the waiting entries was not made by them. But it must also know that none of them was an extension, and a stamp's names do not say so.
-  That changes what a log means, and has not been built.
-- A child regains the wait of its split only if no write waited with it, and its replica did not restart meanwhile: what it would have to name is in its parent's log. Its holds are otherwise late by that wait, as
-  the scenario's second story shows. An independent tester found this. Handing those names over has not been built: each later leader of the child would need them until the time was regained,
-  and one that lacked a name would end that hold early.
-- Time is not regained if over 1 MiB of entries waited, or they have left memory, or if the only machine that stayed up has another log than the next leader.
+- An entry that is not known to have taken effect before the outage is taken to have waited through it, as the scenario's second story shows. The log says that it has only with the next record: within a second while a hold is live, and
+  otherwise ten. We tried asking for that record at once, with an empty entry after each reserve. The story still failed, since the answer leaves first. The disks are the same just before the answer and just after,
+  and a caller who is answered only after the outage must get the whole ttl. So the answer, and any read of the hold, would have to wait for a second round of replication. That doubles what every reserve takes, and has not been built.
+- A hold whose entry took effect during a stall, or while a split waited, is postponed by all that the next stamp regains.
+- Time is not regained if the only machine that stayed up has a shorter log than the next leader. It knows when its own last entry came, and not how much later the others' did. Only their wall clocks could say.
+- If over 1 MiB of holds' keys and names wait in one range, some twenty thousand, the state drops its list. Those holds keep their margins, and no time is regained until they have taken effect.

@@ -8,7 +8,7 @@ was still held 7 s later, on a healthy cluster.
 **Cause.** The fix of [late-commit-forgets-id](bug-late-commit-forgets-id.md). A slow range gives an entry a margin of twice the last wait, up to 10 s, and
 a hold kept all of it, however soon its entry took effect.
 
-**Fix.** A margin of over 500 ms is only lent. The leader measures the entry's wait, and its next entry *refunds* the rest (`apply/refund.go`). Followers
+**Fix.** A margin of over 500 ms is only lent. The leader measures the entry's wait, and its next entry *refunds* the rest. Followers
 keep the refunds too, in case they come to lead. A hold names the entry that last timed it, so a refund cannot undo another entry's extension.
 
 **Test.** Scenario `hold-after-slow-disks`, which failed before; mutants `long-margin-kept` and `whole-margin-refunded`;
@@ -18,4 +18,4 @@ keep the refunds too, in case they come to lead. A hold names the entry that las
 
 **Not tried.** A lower bound on margins. A range whose entries wait for longer than that would lose time, and every live hold would be late by the loss.
 
-**What is left** is [a known issue](bug-lost-refund.md). A refund is lost if the key goes to a child first, if the hold is extended first, or if the next leader has restarted meanwhile. That hold is late by up to its margin.
+**What was left.** A refund was lost if the key went to a child first, if the hold was extended first, or if the next leader had restarted meanwhile. [The state now keeps the loans](bug-lost-refund.md).

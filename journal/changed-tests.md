@@ -83,3 +83,11 @@ A scenario can stop reaching its case without a line of it changing, and then pa
 
 `TestKindsOfError` and `TestACartsSaleBeginsOnlyIfEveryLineIsKnownLiveAndThenGoesOn` demand the same errors as before. Their fake nodes now have a window of an hour, and only the router keeps that of 4 s,
 so that [a stop of the process](bug-late-survey-makes-client-leap.md) does not make the clock leap. They passed with stops of 0.5 to 6 s, where four runs of eight had failed.
+
+With [the list of pending entries](bug-lost-refund.md):
+
+- The scenarios' `extend` now heeds its `ttl`. `known-issue-lost-refund`, and the second and third stories of `known-issue-outage-stops-time`, became ordinary stories with the same lines.
+- `TestReplicasAgreeWithAModel` draws which entries a stamp calls settled and effective, where it drew names and refunds. Its model keeps every ttl of a hold.
+- `TestARefundLeavesWhatAnotherEntryNeeds` gives its refunds by stamps, and also requires that the hold is not late.
+- `TestASlowRangeKeepsTimeWithoutRegainingIt` was `TestASlowRangeKeepsTimeThoughItsEntriesAreTooLargeToName`. Large entries no longer keep time from being regained, so it does not count what is.
+- `rules.Deadline` no longer takes the old deadline, and the check of that is gone. The model, and the mutant `extension-shortens`, hold that an extension shortens nothing.

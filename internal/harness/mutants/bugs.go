@@ -153,11 +153,10 @@ var bugs = []bug{
 
 	// Stock.
 	{name: "extension-shortens", edits: []edit{
-		{"statemachine/rules/rules.go", "max(old, (now", "max(0, (now"},
-		{"statemachine/apply/write.go", "max(m.margin, before.Expiry()-after.Deadline)", "m.margin"},
+		{"statemachine/apply/pending.go", "h.Deadline = max(h.Deadline, t.Deadline)", "h.Deadline, t.Floor = t.Deadline, 0"},
 	}},
 	{name: "extension-ignored", edits: []edit{
-		before("statemachine/rules/rules.go", "ttl := time.Duration(c.M)", "if old != 0 { return old }"),
+		before("statemachine/apply/pending.go", "t.Key, t.ID = strings.Clone", "if t.Floor != 0 { return }"),
 	}},
 	{name: "clock-runs-past-a-waiting-entry", edits: []edit{
 		{"multiraft/replica/clock.go", "if len(c.waiting) > 0 {", "if false {"},
@@ -169,10 +168,10 @@ var bugs = []bug{
 		{"statemachine/holds/holds.go", "h.Deadline + h.Margin", "h.Deadline"},
 	}},
 	{name: "long-margin-kept", edits: []edit{
-		{"statemachine/apply/refund.go", "if m.margin <= keptMargin {", "if true {"},
+		{"statemachine/apply/pending.go", "p.Margin > keptMargin &&", "false &&"},
 	}},
 	{name: "whole-margin-refunded", edits: []edit{
-		{"multiraft/replica/clock.go", "return at - e.written", "return 0"},
+		{"multiraft/replica/clock.go", "max(now-c.tookEffectAt, 0)", "entry.MaxMargin"},
 	}},
 	{name: "idle-clock-not-recorded", edits: []edit{
 		{"statemachine/apply/machine.go", "recordPeriod = time.Second", "recordPeriod = time.Hour"},
@@ -202,10 +201,16 @@ var bugs = []bug{
 		{"network/liveness/witness.go", "(l == nil || l.Live ||", "(true || l.Live ||"},
 	}},
 	{name: "lost-time-not-regained", edits: []edit{
-		{"multiraft/replica/proposer.go", "s.Regain(owed, waited)", ""},
+		{"multiraft/replica/clock.go", "Regained: c.owed(now).Truncate(time.Millisecond),", ""},
 	}},
 	{name: "late-names-not-postponed", edits: []edit{
-		{"statemachine/apply/postpone.go", "if !m.meta.Range.Contains(n.Key) {", "if true {"},
+		{"statemachine/apply/pending.go", "p.Late += s.Regained", ""},
+	}},
+	{name: "late-ids-not-postponed", edits: []edit{
+		{"statemachine/apply/pending.go", "stalled = pending[waited].From", "stalled += s.Elapsed"},
+	}},
+	{name: "child-forgets-what-waited", edits: []edit{
+		{"multiraft/replica/replica.go", "r.clock.recall(s.Clock.stampedAt, 0)", "r.clock.recall(s.Clock.stampedAt, r.applied.Index)"},
 	}},
 	{name: "stall-uses-up-a-window", edits: []edit{
 		{"statemachine/dedup/dedup.go", "if settled <= s.To {", "if false {"},
@@ -214,7 +219,7 @@ var bugs = []bug{
 		{"storage/datadir/time.go", "if sameClock {", "if true {"},
 	}},
 	{name: "survivor-keeps-time-to-itself", edits: []edit{
-		{"multiraft/replica/recovery.go", "r.clock.recall(r.now-m.Age, m.Applied)", ""},
+		{"multiraft/replica/recovery.go", "r.recall(r.now-m.Age, m.Applied)", ""},
 	}},
 	{name: "distant-nodes-trusted", unit: "base/clustertime", edits: []edit{
 		{"base/clustertime/readings.go", "k.since <= timestamp &&", ""},

@@ -217,7 +217,7 @@ func (a *applier) apply(w *replica.Work, entries []*pb.Entry) error {
 		}
 	}
 	a.machine.Backdate(w.StampedAt)
-	w.Due, w.Refunds, w.AppliedAt, w.Proposals = a.machine.Due(), a.machine.TakeRefunds(), h.cfg.Runtime.Now(), nil
+	w.Due, w.AppliedAt, w.Proposals = a.machine.Due(), h.cfg.Runtime.Now(), nil
 	a.showProgress()
 	g.applied(w)
 	return a.reread()

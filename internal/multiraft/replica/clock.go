@@ -24,8 +24,8 @@ const (
 // that has yet to take effect, and there it stops. The entry's stamp declares its margin, and the state machine
 // adds that to whatever the entry begins. Without margins a busy range's clock would hardly run at all.
 //
-// The next stamp *regains* the time for which the clock stood, and that for which no process ran. It names all that
-// the entries which waited meanwhile may have begun, and the state machine postpones those by as much.
+// The next stamp *regains* the time for which the clock stood, and that for which no process ran. It says which
+// entries waited meanwhile, and the state machine postpones by as much whatever they began.
 type rangeClock struct {
 	// reading is the clock as of the newest stamped entry, from an origin of our own. It has run on since stampedAt.
 	reading, stampedAt time.Duration
@@ -35,6 +35,9 @@ type rangeClock struct {
 	since time.Duration
 	// The entries up to effective have taken effect, and those up to settled did so before any of that was lost.
 	effective, settled uint64
+	// The last stamped entry among the former, and a time by which it had.
+	lastStamped  uint64
+	tookEffectAt time.Duration
 
 	slowMargin, slowUntil time.Duration
 }
@@ -84,6 +87,15 @@ func (c *rangeClock) margin(now time.Duration) time.Duration {
 	return (margin + time.Millisecond - 1).Truncate(time.Millisecond)
 }
 
+// stamp returns the clock's part of the Stamp of an entry that is proposed now.
+func (c *rangeClock) stamp(now time.Duration) entry.Stamp {
+	s := entry.Stamp{Margin: c.margin(now), Regained: c.owed(now).Truncate(time.Millisecond), Settled: c.settled}
+	if s.Elapsed = c.elapsed(now) + s.Regained; c.carried(now) == 0 {
+		s.Effective, s.Ago = c.lastStamped, max(now-c.tookEffectAt, 0)
+	}
+	return s
+}
+
 // propose notes an entry that we have just stamped.
 func (c *rangeClock) propose(index uint64, now time.Duration) {
 	margin, carried := c.margin(now), c.carried(now)
@@ -107,6 +119,14 @@ func (c *rangeClock) recall(since time.Duration, settled uint64) {
 	}
 }
 
+// recall is rangeClock's. It holds for the child of any split in the log too.
+func (r *Replica) recall(since time.Duration, settled uint64) {
+	r.clock.recall(since, settled)
+	if r.handover.stampedAt > since {
+		r.handover = Handover{stampedAt: since}
+	}
+}
+
 // record prepares the log's next record. origin is the machine's time at our zero, and is not exact.
 func (c *rangeClock) record(s *raftlog.State, origin time.Duration) {
 	const slack = 5 * time.Millisecond
@@ -123,27 +143,14 @@ func (c *rangeClock) runsFrom(index uint64) time.Duration {
 }
 
 // Handover is how a parent's clock stood at a split. The child's runs on from there, so that splits cost holds no time.
-type Handover struct {
-	stampedAt, margin time.Duration
-	settled           bool // nothing waited but the split, so the child may regain the rest of that wait, and has nothing to name
-}
+type Handover struct{ stampedAt, margin time.Duration }
 
 // handover is for the entry that has just been proposed or inherited.
 func (c *rangeClock) handover() Handover {
 	if len(c.waiting) == 0 { // raft's own change of members has no stamp
 		return Handover{}
 	}
-	return Handover{c.stampedAt, c.waiting[0].limit - c.reading, c.settled+1 >= c.waiting[len(c.waiting)-1].index}
-}
-
-// waited returns no less than how long an entry waited that took effect at a time, and has yet to be passed to tookEffect.
-func (c *rangeClock) waited(index uint64, at time.Duration) time.Duration {
-	for _, e := range c.waiting {
-		if e.index == index && e.margin != 0 {
-			return at - e.written
-		}
-	}
-	return entry.MaxMargin
+	return Handover{c.stampedAt, c.waiting[0].limit - c.reading}
 }
 
 // tookEffect notes that the entries up to an index had taken effect by a time.
@@ -163,5 +170,6 @@ func (c *rangeClock) tookEffect(index uint64, at time.Duration) {
 		c.slowMargin = min(2*min(at-e.written, e.margin), entry.MaxMargin)
 		c.slowUntil = at + slownessLasts
 	}
+	c.lastStamped, c.tookEffectAt = c.waiting[n-1].index, at
 	c.waiting = slices.Delete(c.waiting, 0, n)
 }

@@ -54,7 +54,8 @@ func TestHiccupsCostARangesClockNothing(t *testing.T) {
 	}
 }
 
-func TestASlowRangeKeepsTimeThoughItsEntriesAreTooLargeToName(t *testing.T) {
+// Time cannot be regained while too many holds wait.
+func TestASlowRangeKeepsTimeWithoutRegainingIt(t *testing.T) {
 	g := newGroup(t, Settings{}, 3, 0)
 	for _, n := range g.nodes {
 		n.syncTime = 400 * time.Millisecond
@@ -64,7 +65,21 @@ func TestASlowRangeKeepsTimeThoughItsEntriesAreTooLargeToName(t *testing.T) {
 		g.nodes[0].Submit([]*command.Call{{Request: large, Caller: new(write)}})
 		g.run(500 * time.Millisecond)
 	}
-	if lost := g.world.Now() - g.nodes[0].told; lost > time.Second {
+	if lost := g.world.Now() - g.nodes[0].told + g.nodes[0].regained; lost > time.Second {
+		t.Errorf("the clock has stood for %v", lost)
+	}
+}
+
+func TestAStallIsRegainedThoughLargeEntriesWaited(t *testing.T) {
+	g := newGroup(t, Settings{}, 3, 0)
+	leader := g.nodes[0]
+	leader.appliesHeld = true
+	large := command.Request{Key: "k", Commands: []command.Command{{Op: command.Set, Value: strings.Repeat("v", 1<<20)}}}
+	leader.Submit([]*command.Call{{Request: large, Caller: new(write)}})
+	g.run(5 * time.Second)
+	leader.appliesHeld = false
+	g.keepBusy(time.Second)
+	if lost := g.world.Now() - leader.told; lost < 0 || lost > 30*time.Millisecond {
 		t.Errorf("the clock is %v behind", lost)
 	}
 }

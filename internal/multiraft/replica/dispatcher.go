@@ -30,7 +30,6 @@ type Work struct {
 	Ranges    []*keyspace.Descriptor // each new descriptor, in order
 	Refused   []uint64               // the indexes of refused admin commands
 	Due       time.Duration          // see apply.Machine.Due
-	Refunds   []entry.Refund         // see apply.Machine.TakeRefunds
 	AppliedAt time.Duration
 }
 

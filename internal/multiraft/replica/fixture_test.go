@@ -47,15 +47,16 @@ type node struct {
 	timePerPacedByte time.Duration
 	offers           int // of snapshots
 
-	inbox   []*Message
-	synced  []*LogWrite
-	work    []*Work
-	sent    []pb.MessageType
-	applied []raftlog.EntryID
-	told    time.Duration // the range's clock, by the entries that were applied from memory
-	toldNow time.Duration // and its cluster time
-	term    uint64
-	reads   *ReadState
+	inbox    []*Message
+	synced   []*LogWrite
+	work     []*Work
+	sent     []pb.MessageType
+	applied  []raftlog.EntryID
+	told     time.Duration // the range's clock, by the entries that were applied from memory
+	toldNow  time.Duration // and its cluster time
+	regained time.Duration // of told
+	term     uint64
+	reads    *ReadState
 }
 
 // bothWays runs a test with the fast paths, and without.
@@ -142,6 +143,7 @@ func (n *node) apply(w *Work) {
 		n.applied = append(n.applied, raftlog.EntryID{Index: e.GetIndex(), Term: e.GetTerm()})
 		if decoded, err := entry.Decode(e); err == nil {
 			n.told, n.toldNow = n.told+decoded.Elapsed, max(n.toldNow+decoded.Elapsed, decoded.Now)
+			n.regained += decoded.Regained
 		}
 	}
 	for _, p := range w.Proposals {

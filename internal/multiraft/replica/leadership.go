@@ -234,7 +234,7 @@ func (l *leadership) tellTime() {
 		return
 	}
 	r := l.r
-	if due := l.restamp || r.now >= r.due || len(r.proposer.refunds) > 0; due && l.mayTellTime() || l.owesTime() {
+	if due := l.restamp || r.now >= r.due; due && l.mayTellTime() || l.owesTime() {
 		r.proposer.proposeWrites()
 	}
 }

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"math"
 	"slices"
 	"time"
 
@@ -47,10 +46,6 @@ type proposer struct {
 
 	proposals []Proposal // in the log, not yet dispatched; ascending
 	admin     []adminProposal
-
-	// A follower keeps these for a while too, since the leader may not last to propose them.
-	refunds []entry.Refund
-	owedAt  []time.Duration // when each was applied
 }
 
 // Proposal is an entry of writes, and the calls that wait for it.
@@ -87,22 +82,6 @@ func (p *proposer) refuseQueued(why command.Status) {
 }
 
 func (p *proposer) deposed() { p.deposedAt = p.r.now }
-
-// owe takes the refunds for entries that were applied at a time, and drops those that are too old to be worth anything.
-func (p *proposer) owe(refunds []entry.Refund, at time.Duration) {
-	old, _ := slices.BinarySearch(p.owedAt, at-entry.MaxMargin)
-	p.dropRefunds(old)
-	for _, f := range refunds {
-		f.Wait = min(f.Wait, p.r.clock.waited(f.Index, at))
-		p.refunds, p.owedAt = append(p.refunds, f), append(p.owedAt, at)
-	}
-}
-
-func (p *proposer) dropRefunds(n int) {
-	if p.refunds, p.owedAt = p.refunds[n:], p.owedAt[n:]; len(p.refunds) == 0 {
-		p.refunds, p.owedAt = nil, nil
-	}
-}
 
 // waiting reports whether any caller is waiting for something that may never come.
 func (p *proposer) waiting() bool {
@@ -185,22 +164,18 @@ func (p *proposer) refusePastDeadline() {
 
 // proposeWrites makes one entry of as many queued writes as fit, or of none, which only advances the range's clock.
 func (p *proposer) proposeWrites() bool {
-	const stampBytes = 36
-	r, n, refunds, size := p.r, 0, 0, stampBytes
-	for ; refunds < len(p.refunds) && size < entryBytes/2; refunds++ {
-		size += p.refunds[refunds].Size()
-	}
+	const stampBytes = 48
+	r, n, size := p.r, 0, stampBytes
 	for ; n < len(p.writes) && size < entryBytes; n++ {
 		size += p.writes[n].Size()
 	}
 	calls := p.writes[:n:n]
-	data := entry.AppendWrites(make([]byte, 0, size), p.stamp(), calls, p.refunds[:refunds]...)
+	data := entry.AppendWrites(make([]byte, 0, size), p.stamp(), calls)
 	fast := r.leaderFast.admitsNext()
 	if !fast && r.raft.Propose(data) != nil {
 		return false
 	}
 	id := p.claimNext()
-	p.dropRefunds(refunds)
 	r.mayBeReady = !fast
 	if fast {
 		r.leaderFast.propose(data)
@@ -222,17 +197,11 @@ func (p *proposer) proposeWrites() bool {
 
 func (p *proposer) stamp() entry.Stamp {
 	r := p.r
-	s := entry.Stamp{Elapsed: r.clock.elapsed(r.now), Margin: r.clock.margin(r.now), Now: r.Clock.Now(), Window: r.Window, Full: p.diskFull}
-	s.Now -= r.clock.carried(r.now) // the range's cluster time will regain that too, and would then be ahead
+	s := r.clock.stamp(r.now)
+	s.Window, s.Full = r.Window, p.diskFull
+	s.Now = r.Clock.Now() - r.clock.carried(r.now) // the range's cluster time will regain that too, and would then be ahead
 	// Reads show a hold until an entry that expires it is applied. This one may be overdue, as after a pause, or may wait long.
-	if r.due != 0 && r.now >= r.due+notableLoss || s.Margin > dedup.Tolerance(r.Window) {
-		s.Unseen = s.Elapsed
-	}
-	if owed := r.clock.owed(r.now).Truncate(time.Millisecond); owed > 0 && r.log.HasFewAfter(r.clock.settled) {
-		if waited := r.log.Entries(r.clock.settled+1, r.log.Last().Index+1, math.MaxUint64); !raftlog.NeedFetch(waited) {
-			s.Regain(owed, waited)
-		}
-	}
+	s.Unseen = r.due != 0 && r.now >= r.due+notableLoss || s.Margin > dedup.Tolerance(r.Window)
 	return s
 }
 

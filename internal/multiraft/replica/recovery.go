@@ -257,7 +257,7 @@ func (c *recovery) takeResponse(m *Message) {
 		return
 	}
 	if r := c.r; m.End == r.log.Last() { // a machine that has not rebooted knows for how long we were away
-		r.clock.recall(r.now-m.Age, m.Applied)
+		r.recall(r.now-m.Age, m.Applied)
 	}
 	s.term = max(s.term, m.Term)
 	if s.answered[m.From].Before(m.End) {

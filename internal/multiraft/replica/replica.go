@@ -170,11 +170,12 @@ func New(settings *Settings, host Host, s Start) *Replica {
 	r.clock.tookEffect(max(r.log.Base().Index, r.log.Settled), now) // we may have applied more than the leader has
 	r.clock.stampedAt = max(s.Clock.stampedAt, now-s.Clock.margin)
 	r.clock.since = r.clock.stampedAt
-	if s.Clock.settled {
-		r.clock.since = s.Clock.stampedAt
+	if s.Clock != (Handover{}) { // all that was pending at the split has waited with it
+		r.clock.recall(s.Clock.stampedAt, 0)
 	}
+	r.handover = Handover{stampedAt: now}
 	if r.log.StampedAt != 0 {
-		r.clock.recall(r.log.StampedAt-r.Origin, r.log.Settled)
+		r.recall(r.log.StampedAt-r.Origin, r.log.Settled)
 	}
 	r.election, r.proposer, r.recovery = election{r: r}, proposer{r: r}, recovery{r: r}
 	r.dispatcher, r.trimmer = dispatcher{r: r, last: s.Applied.Index}, trimmer{r: r, durable: r.log.Base().Index}
@@ -338,7 +339,6 @@ func (r *Replica) Applied(w *Work) {
 	last := w.Entries[len(w.Entries)-1]
 	r.applied, r.due = raftlog.EntryID{Index: last.GetIndex(), Term: last.GetTerm()}, w.Due
 	r.checkMarks()
-	r.proposer.owe(w.Refunds, w.AppliedAt)
 	if r.leadership != nil {
 		r.clock.tookEffect(r.applied.Index, w.AppliedAt)
 	}

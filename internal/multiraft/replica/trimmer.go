@@ -44,9 +44,6 @@ func (t *trimmer) advance() {
 			}
 		}
 	}
-	if settled := r.clock.settled; settled < evictTo && r.log.HasFewAfter(settled) {
-		evictTo = settled // the next stamp may have to name what is in the rest
-	}
 	if r.host.EntryCacheFull() {
 		evictTo = r.log.Commit
 	}

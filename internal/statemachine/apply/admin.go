@@ -52,6 +52,8 @@ func (m *Machine) split(cmd *entry.AdminCommand) (Effect, error) {
 	right.Range = right.Range.CreatedOn(cmd.Stores)
 	left.Child, right.Child, right.Halted = cmd.Child, 0, 0
 	right.Applied = statedb.InitialApplied
+	left.Pending = pendingIn(m.meta.Pending, left.Range.Span, left.Applied.Index)
+	right.Pending = pendingIn(m.meta.Pending, right.Range.Span, right.Applied.Index)
 	right.Bytes /= 2
 	left.Bytes -= right.Bytes
 
@@ -63,7 +65,7 @@ func (m *Machine) split(cmd *entry.AdminCommand) (Effect, error) {
 	m.noteSaved(&left)
 	m.event(observe.SplitCommitted)
 
-	m.meta = left
+	m.meta, m.pendingBytes = left, sizeOf(left.Pending)
 	return Effect{Range: left.Range, Child: newMachine(m.env, right, trees, m.shared.owner)}, nil
 }
 
@@ -94,6 +96,8 @@ func (m *Machine) Divide(d, like *keyspace.Descriptor, pieces []keyspace.Piece) 
 		child := *like
 		child.ID, child.Span, children[i] = p.ID, p.Span, m.meta
 		children[i].Range, children[i].Applied, children[i].Halted = &child, statedb.InitialApplied, 0
+		children[i].Pending = pendingIn(m.meta.Pending, p.Span, statedb.InitialApplied.Index)
 	}
+	m.meta.Pending = pendingIn(m.meta.Pending, d.Span, m.meta.Applied.Index)
 	return children, m.trees.Divide(had, &m.meta, children)
 }

@@ -86,6 +86,7 @@ func (t traffic) entry(n int) *pb.Entry {
 		calls[i].IssuedAt = stamp.Now
 	}
 	id := raftlog.EntryID{Index: statedb.InitialApplied.Index + 1 + uint64(n/t.ranges), Term: 6}
+	stamp.Effective = id.Index - 2
 	return raftlog.NewEntry(id, false, entry.AppendWrites(nil, stamp, calls))
 }
 

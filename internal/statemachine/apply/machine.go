@@ -68,8 +68,7 @@ type Machine struct {
 	runsFrom time.Duration // and that from which it has run on since; see Backdate
 	tokenAt  time.Duration // by the range's clock, no token has a later timestamp
 
-	refunds []entry.Refund // see TakeRefunds
-	lentAt  time.Duration  // the local time at which the last became due
+	pendingBytes int // see sizeOf
 
 	name, payload []byte // scratch
 	replayed      command.Call
@@ -86,7 +85,9 @@ func Open(env *Env, meta statedb.Meta) (*Machine, error) {
 
 func newMachine(env *Env, meta statedb.Meta, trees *statedb.Range, owner rowcache.Owner) *Machine {
 	m := &Machine{env: env, meta: meta, saved: meta.Applied.Index, trees: trees, clockAt: env.Runtime.Now(), tokenAt: meta.Clock + entry.MaxMargin}
-	m.meta.Expiries, m.runsFrom, m.lentAt = slices.Clone(meta.Expiries), m.clockAt, math.MinInt64
+	m.meta.Expiries, m.runsFrom = slices.Clone(meta.Expiries), m.clockAt
+	m.meta.Pending = pendingIn(meta.Pending, meta.Range.Span, meta.Applied.Index)
+	m.pendingBytes = sizeOf(m.meta.Pending)
 	m.holds, m.dedup = holds.NewIndex(trees, &m.meta), dedup.NewTable(trees, &m.meta)
 	m.shared = &Shared{env: env, trees: trees, owner: owner}
 	m.shared.clock.Store(int64(meta.Clock))
@@ -133,19 +134,11 @@ func (m *Machine) Apply(raw *pb.Entry, calls []*command.Call) (Effect, error) {
 	if err != nil {
 		return Effect{}, m.unreadable(err)
 	}
-	for _, n := range e.Late {
-		if err := m.postpone(n, e.Regained); err != nil {
-			return Effect{}, err
-		}
+	if err := m.advanceTime(e.Stamp); err != nil {
+		return Effect{}, err
 	}
-	m.advanceTime(e.Stamp)
 	if e.Kind != entry.Writes {
 		return m.applyAdmin(&e.AdminCommand)
-	}
-	for _, f := range e.Refunds {
-		if err := m.refund(f); err != nil {
-			return Effect{}, err
-		}
 	}
 	return Effect{}, m.writeAll(&e.Requests, calls)
 }
@@ -156,7 +149,12 @@ func (m *Machine) unreadable(err error) error {
 }
 
 // advanceTime is all that it takes to expire holds and to forget ids.
-func (m *Machine) advanceTime(s entry.Stamp) {
+func (m *Machine) advanceTime(s entry.Stamp) error {
+	from := m.meta.Clock
+	stalled, err := m.takeStamp(&s)
+	if err != nil {
+		return err
+	}
 	if invariants.Enabled && s.Elapsed < 0 {
 		panic(fmt.Sprintf("r%d: entry %d turns the clock back by %v", m.meta.Range.ID, m.meta.Applied.Index, -s.Elapsed))
 	}
@@ -166,21 +164,20 @@ func (m *Machine) advanceTime(s entry.Stamp) {
 	m.meta.Now = max(s.Now, m.meta.Now+s.Elapsed)
 	m.meta.Horizon = max(m.meta.Horizon, m.meta.Now-m.meta.Window)
 	m.meta.Expiries.Pass(m.meta.Clock)
-	if m.dedup.Margin = s.Margin; s.Unseen > 0 {
-		m.dedup.NoteStall(m.meta.Clock - s.Unseen)
+	if m.dedup.Margin = s.Margin; s.Unseen || s.Regained > 0 {
+		m.dedup.NoteStall(stalled)
 	}
 	m.dedup.Advance()
+	m.notePending(from)
 	m.shared.clock.Store(int64(m.meta.Clock))
+	return nil
 }
 
 // Backdate says from what local time the next stamp may count. The clock ran on while the last one waited to be applied.
 func (m *Machine) Backdate(at time.Duration) {
 	m.runsFrom = at
 	m.shared.origin.Store(int64(at - m.meta.Clock))
-	if len(m.refunds) > 0 {
-		m.lentAt = m.env.Runtime.Now()
-	}
-	if at >= m.lentAt { // so the entry that was stamped then has brought all the refunds
+	if !m.awaitsRefund() {
 		at = math.MaxInt64
 	}
 	m.shared.refundedTo.Store(int64(at))
@@ -191,11 +188,13 @@ func (m *Machine) Backdate(at time.Duration) {
 const recordPeriod = time.Second
 
 // Due returns the local time by which the range needs another entry, even an empty
-// one, to record its clock, expire a hold or forget old ids. It is zero if it needs none.
+// one, to record its clock, refund a margin, expire a hold or forget old ids. It is zero if it needs none.
 func (m *Machine) Due() (at time.Duration) {
 	// Waiting a little lets one entry expire many holds, and a busy range needs none at all.
 	const slack = 200 * time.Millisecond
 	switch {
+	case m.awaitsRefund():
+		return max(m.clockAt, 1)
 	case !m.trees.HasIDs():
 	case m.dedup.Forgetting():
 		at = m.clockAt + min(m.env.Window/2, 10*recordPeriod)

@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -59,18 +60,79 @@ func TestAnIDIsRememberedForItsWindowBeyondItsMargin(t *testing.T) {
 	}
 }
 
+// tell applies an entry that has only a stamp.
+func (n *node) tell(change func(*entry.Stamp)) {
+	m := n.owner("k")
+	s := n.stamp(m)
+	change(&s)
+	n.commit(m, entry.AppendWrites(nil, s, nil), nil)
+}
+
+func (n *node) held() int64 {
+	n.tell(func(*entry.Stamp) {})
+	return n.send(n.request("k", command.Command{Op: command.StockGet})).Results[0].Held
+}
+
 func TestARefundLeavesWhatAnotherEntryNeeds(t *testing.T) {
 	const margin = 8 * time.Second
-	extend := command.Command{Op: command.Extend, ID: "h", M: 1000}
-	for i, whose := range []string{"reserve", "extension"} { // the other may have waited for its whole margin
+	for _, c := range []struct {
+		waits string        // for its whole margin
+		first time.Duration // the reserve's wait
+		ttl   int64         // of the extension
+		lasts time.Duration
+	}{{"reserve", margin, 1, margin + time.Second}, {"extension", 0, 1000, margin + time.Second}} {
 		n := newNode(t, 1<<20)
+		began := n.now
 		n.commitLate(margin, command.Command{Op: command.StockAdd, N: 5, ID: "a"}, command.Command{Op: command.Reserve, ID: "h", N: 1, M: 1000})
-		n.commitLate(margin, extend)
-		m := n.owner("k")
-		n.commit(m, entry.AppendWrites(nil, n.stamp(m), nil, m.TakeRefunds()[i]), nil)
-		n.pass(time.Second + margin)
-		if got := n.send(n.request("k", extend)).Results[0].Code; got != command.OK {
-			t.Errorf("after the refund for its %s, the hold is %v", whose, got)
+		n.commitLate(margin, command.Command{Op: command.Extend, ID: "h", M: c.ttl})
+		extension := n.owner("k").Meta().Applied.Index
+		n.now += c.first
+		n.tell(func(s *entry.Stamp) { s.Effective = extension - 1 })
+		if c.waits == "reserve" {
+			n.tell(func(s *entry.Stamp) { s.Effective, s.Ago = extension, margin })
 		}
+		if n.now = began + c.lasts; n.held() != 1 {
+			t.Errorf("a refund has taken what its %s needed", c.waits)
+		}
+		if n.now += 200 * time.Millisecond; n.held() != 0 {
+			t.Errorf("after its %s had waited, the hold is late", c.waits)
+		}
+	}
+}
+
+func TestAHoldThatIsExtendedBeforeItsRefundGetsBoth(t *testing.T) {
+	n := newNode(t, 1<<20)
+	n.commitLate(8*time.Second, command.Command{Op: command.StockAdd, N: 5, ID: "a"}, command.Command{Op: command.Reserve, ID: "h", N: 1, M: 2000})
+	n.commitLate(8*time.Second, command.Command{Op: command.Extend, ID: "h", M: 1000})
+	extension := n.owner("k").Meta().Applied.Index
+	n.tell(func(s *entry.Stamp) { s.Effective = extension - 1 })
+	n.tell(func(s *entry.Stamp) { s.Effective = extension })
+	if n.now += 2 * time.Second; n.held() != 1 {
+		t.Error("it has ended early")
+	}
+	if n.now += 200 * time.Millisecond; n.held() != 0 {
+		t.Error("it is late")
+	}
+}
+
+func TestNoTimeIsRegainedWhileHoldsWaitThatWereTooManyToList(t *testing.T) {
+	n := newNode(t, 1<<20)
+	n.commitLate(0, command.Command{Op: command.StockAdd, N: 1 << 20, ID: "a"})
+	var made int64
+	for bytes := 0; bytes <= maxPendingBytes; bytes += 100 * 128 {
+		var reserves []command.Command
+		for range 100 {
+			made++
+			reserves = append(reserves, command.Command{Op: command.Reserve, ID: fmt.Sprintf("%0128d", made), N: 1, M: 1000})
+		}
+		n.commitLate(0, reserves...)
+	}
+	m := n.owner("k")
+	if bytes := sizeOf(m.Meta().Pending); bytes > maxPendingBytes {
+		t.Errorf("%d bytes are pending", bytes)
+	}
+	n.tell(func(s *entry.Stamp) { s.Elapsed, s.Regained = time.Minute, time.Minute })
+	if held := n.held(); held != made {
+		t.Errorf("of %d holds that waited, %d are left", made, held)
 	}
 }

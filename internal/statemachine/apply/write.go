@@ -241,9 +241,7 @@ func (m *Machine) writeStock(key string, c *command.Command, row *rules.Row, sen
 	result := rules.WriteStock(c, row, &after.Outcome)
 	switch {
 	case c.Op == command.Extend && result.Code == command.OK:
-		after.Deadline = rules.Deadline(c, m.meta.Clock, before.Deadline)
-		after.Margin = max(m.margin, before.Expiry()-after.Deadline)
-		after.Entry = m.awaitRefund(key, c.ID, before.Expiry()-after.Deadline)
+		m.timeHold(statedb.Timing{Key: key, ID: c.ID, Deadline: rules.Deadline(c, m.meta.Clock), Floor: before.Expiry()}, &after)
 		m.putHold(after)
 		err = m.holds.Move(key, row, before, after)
 	case after.Outcome.Op == 0: // the answer shows that the id is unused, and it stays so
@@ -251,8 +249,7 @@ func (m *Machine) writeStock(key string, c *command.Command, row *rules.Row, sen
 	case after == before:
 		m.event(observe.RepeatAnswered)
 	case after.Outcome.Fate == rules.Live:
-		after.Deadline, after.Margin = rules.Deadline(c, m.meta.Clock, 0), m.margin
-		after.Entry = m.awaitRefund(key, c.ID, 0)
+		m.timeHold(statedb.Timing{Key: key, ID: c.ID, Deadline: rules.Deadline(c, m.meta.Clock)}, &after)
 		m.putHold(after)
 		err = m.holds.Add(key, row, after)
 	default:

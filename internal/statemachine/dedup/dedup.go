@@ -62,7 +62,8 @@ func (t *Table) oldest(asOf time.Duration) time.Duration {
 // maxStalls bounds Meta.Stalls. Beyond it the two closest are joined, and the ids between them last longer.
 const maxStalls = 32
 
-// NoteStall is for an entry that comes late or regains time, before Advance. A hold that fell due since a time of the range's clock ends only with that entry.
+// NoteStall is for an entry that comes late or regains time, before Advance. A hold that fell due since a time of the range's clock,
+// or a command that was applied since then, counts as settled only with that entry.
 func (t *Table) NoteStall(from time.Duration) {
 	stalls := append(slices.Clone(t.meta.Stalls), statedb.Stall{From: from, To: t.settled()})
 	if len(stalls) > maxStalls {
@@ -158,19 +159,6 @@ func (t *Table) PutAt(name, payload []byte, timestamp time.Duration) {
 // Keep is Put of a record that is to last much longer. Such records are few, and not worth Forgetting.
 func (t *Table) Keep(name, payload []byte, longer time.Duration) {
 	t.put(name, payload, roundUp(t.meta.Clock+longer))
-}
-
-// Postpone makes the record under name, if there is one, look that much younger, and returns its new timestamp.
-func (t *Table) Postpone(name []byte, by time.Duration) (time.Duration, error) {
-	r, err := t.since(name, 0)
-	if r.Payload == nil {
-		return 0, err
-	}
-	if r.Timestamp <= t.latest { // or it is one of Keep's
-		t.latest = max(t.latest, r.Timestamp+by)
-	}
-	t.put(name, r.Payload, r.Timestamp+by)
-	return r.Timestamp + by, nil
 }
 
 // Forgetting reports whether the range's clock should go on being advanced, so that records give their space back.

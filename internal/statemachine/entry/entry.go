@@ -27,56 +27,14 @@ type Stamp struct {
 	// Full says that no majority of the range has free disk space. Writes that would only leave a dedup record are then refused.
 	Full bool
 	// Regained is the part of Elapsed for which the clock had stood still, in whole milliseconds.
-	// It stood for the sake of Late, each of which is listed once, and lasts that much longer.
+	// It stood for the sake of the entries after Settled, whose holds and ids last that much longer.
 	Regained time.Duration
-	Late     []Name
-	// Unseen is how far back from the new reading of the clock there may be expiries that reads have missed.
-	// It is zero if the range has kept up with its clock, and covers any time that is regained.
-	Unseen time.Duration
-}
-
-// Name is an id of a key's or, without one, a token.
-type Name struct {
-	Key, ID string
-	Token   command.Token
-}
-
-// maxNamesBytes bounds a Stamp's Late.
-const maxNamesBytes = 256 << 10
-
-// Regain adds lost time to the stamp, unless the entries that waited meanwhile have too many names.
-func (s *Stamp) Regain(lost time.Duration, entries []*pb.Entry) {
-	var names []Name
-	var unsettled time.Duration
-	seen, size := map[Name]bool{}, 0
-	add := func(n Name) {
-		if !seen[n] {
-			seen[n], names, size = true, append(names, n), size+len(n.Key)+len(n.ID)+24
-		}
-	}
-	for _, raw := range entries {
-		if len(raw.Data) == 0 {
-			continue
-		}
-		e, err := Decode(raw)
-		unsettled += e.Elapsed
-		for err == nil && e.Requests.More() && size <= maxNamesBytes {
-			var q command.Request
-			q.Read(&e.Requests)
-			add(Name{Key: q.Key, Token: q.Token})
-			for _, c := range q.Commands {
-				if c.Op.Writes() && !c.Op.Plain() {
-					add(Name{Key: q.Key, ID: c.ID})
-				}
-			}
-			err = e.Requests.Err()
-		}
-		if err != nil || size > maxNamesBytes {
-			return
-		}
-	}
-	s.Elapsed, s.Regained, s.Late = s.Elapsed+lost, lost, names
-	s.Unseen = s.Elapsed + unsettled
+	Settled  uint64
+	// The entries up to Effective had taken effect, at least Ago before this stamp. No later one regains time for which they waited.
+	Effective uint64
+	Ago       time.Duration // in whole milliseconds
+	// Unseen says that the range has not kept up with its clock, so that reads may have missed expiries since the previous stamp.
+	Unseen bool
 }
 
 // MaxMargin bounds a Stamp's Margin.
@@ -92,8 +50,6 @@ const (
 	Change                   // Epoch, Change
 	Checksum                 // Asker, Awaited
 	Resize                   // Epoch, Bytes
-
-	refundsAndWrites // decodes as Writes
 )
 
 // AdminCommand is an entry about the range itself. One made for another Epoch is refused.
@@ -116,45 +72,22 @@ func (c *AdminCommand) ChangesDescriptor() bool { return c.Kind == Split || c.Ki
 type Entry struct {
 	Stamp
 	AdminCommand
-	Refunds  []Refund    // for Writes, which they precede
 	Requests wire.Reader // for Writes: encoded requests, to the end
 }
 
-// Refund takes back from a hold the part of a long margin that its entry did not use. That entry had taken effect when this one was stamped.
-type Refund struct {
-	Key, ID string
-	Index   uint64        // of the entry that made or extended the hold
-	Clock   time.Duration // the range's, as of that entry
-	Wait    time.Duration // no less than it took to take effect
-	Floor   time.Duration // how far the hold's expiry before it lay beyond the deadline that it set
-}
-
-// Size is no less than the length of the encoding.
-func (f *Refund) Size() int { return len(f.Key) + len(f.ID) + 48 }
-
 func header(b []byte, kind Kind, s Stamp) []byte {
 	b = wire.Int(wire.Int(append(b, byte(kind)), s.Elapsed), s.Margin.Milliseconds())
-	b = wire.Bool(wire.Int(wire.Int(b, s.Now), s.Window.Milliseconds()), s.Full)
-	if b = wire.Int(b, s.Unseen); s.Unseen == 0 {
-		return b
-	}
-	b = wire.Len(wire.Int(b, s.Regained.Milliseconds()), len(s.Late))
-	for _, n := range s.Late {
-		b = wire.Uint(wire.Fixed(wire.Bytes(wire.Bytes(b, n.Key), n.ID), n.Token.Sender), n.Token.Serial)
+	b = wire.Bool(wire.Bool(wire.Int(wire.Int(b, s.Now), s.Window.Milliseconds()), s.Full), s.Unseen)
+	b = wire.Int(wire.Int(wire.Uint(b, s.Effective), s.Ago.Milliseconds()), s.Regained.Milliseconds())
+	if s.Regained.Milliseconds() != 0 {
+		b = wire.Uint(b, s.Settled)
 	}
 	return b
 }
 
 // AppendWrites encodes an entry of write requests.
-func AppendWrites(b []byte, s Stamp, calls []*command.Call, refunds ...Refund) []byte {
-	if len(refunds) == 0 {
-		b = header(b, Writes, s)
-	} else {
-		b = wire.Len(header(b, refundsAndWrites, s), len(refunds))
-	}
-	for _, f := range refunds {
-		b = wire.Int(wire.Int(wire.Int(wire.Uint(wire.Bytes(wire.Bytes(b, f.Key), f.ID), f.Index), f.Clock), f.Wait), f.Floor)
-	}
+func AppendWrites(b []byte, s Stamp, calls []*command.Call) []byte {
+	b = header(b, Writes, s)
 	for _, c := range calls {
 		b = c.Request.Append(b)
 	}
@@ -177,7 +110,7 @@ func MayChangeDescriptor(e *pb.Entry) bool {
 	return e.GetType() == pb.EntryConfChange || len(e.Data) > 0 && Kind(e.Data[0]) == Split
 }
 
-// TellsOnlyTime reports whether e has no request or admin command in it. It may still move some holds and ids, which earlier entries made.
+// TellsOnlyTime reports whether e has no request or admin command in it. It may still move some holds, which earlier entries made.
 func TellsOnlyTime(e *pb.Entry) bool {
 	if len(e.Data) == 0 {
 		return true
@@ -216,20 +149,13 @@ func Decode(e *pb.Entry) (Entry, error) {
 	out.Kind = Kind(r.Byte())
 	out.Elapsed, out.Margin = time.Duration(r.Int()), time.Duration(r.Int())*time.Millisecond
 	out.Now, out.Window, out.Full = time.Duration(r.Int()), time.Duration(r.Int())*time.Millisecond, r.Bool()
-	if out.Unseen = time.Duration(r.Int()); out.Unseen != 0 {
-		out.Regained = time.Duration(r.Int()) * time.Millisecond
-		for n := r.Len(); n > 0 && r.Err() == nil; n-- {
-			out.Late = append(out.Late, Name{r.Text(), r.Text(), command.Token{Sender: r.Fixed(), Serial: r.Uint()}})
-		}
+	out.Unseen, out.Effective, out.Ago = r.Bool(), r.Uint(), time.Duration(r.Int())*time.Millisecond
+	if out.Regained = time.Duration(r.Int()) * time.Millisecond; out.Regained != 0 {
+		out.Settled = r.Uint()
 	}
 	switch out.Kind {
 	case Writes:
 		out.Requests = r
-	case refundsAndWrites:
-		for n := r.Len(); n > 0 && r.Err() == nil; n-- {
-			out.Refunds = append(out.Refunds, Refund{r.Text(), r.Text(), r.Uint(), time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int())})
-		}
-		out.Kind, out.Requests = Writes, r
 	case Split, Change, Checksum, Resize:
 		out.Epoch, out.Key, out.Child = r.Uint(), r.Text(), keyspace.RangeID(r.Uint())
 		out.Change = keyspace.Change{Step: keyspace.Step(r.Uint()), Node: keyspace.NodeID(r.Uint()), Store: keyspace.ReadStoreID(&r)}

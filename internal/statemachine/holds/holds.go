@@ -27,7 +27,6 @@ type Hold struct {
 	Outcome  rules.Outcome
 	Deadline time.Duration // by the range's clock, in whole milliseconds
 	Margin   time.Duration // by which it outlasts that, since its entry may have taken effect late
-	Entry    uint64        // that entry's index, while some of the margin may yet be refunded; otherwise zero
 }
 
 // Expiry is the last moment at which h is live.
@@ -35,11 +34,7 @@ func (h Hold) Expiry() time.Duration { return calendar.Round(h.Deadline + h.Marg
 
 // Append encodes a live hold as a payload, whose timestamp is to be its Expiry.
 func (h Hold) Append(b []byte) []byte {
-	b = wire.Uint(h.Outcome.Append(b), uint64((h.Expiry() - h.Deadline).Milliseconds()))
-	if h.Entry != 0 {
-		b = wire.Uint(b, h.Entry)
-	}
-	return b
+	return wire.Uint(h.Outcome.Append(b), uint64((h.Expiry() - h.Deadline).Milliseconds()))
 }
 
 // Decode reads a dedup record's payload, as it stands at a time of the range's clock.
@@ -49,9 +44,6 @@ func Decode(timestamp time.Duration, payload []byte, clock time.Duration) (Hold,
 	if h.Outcome.Fate == rules.Live {
 		h.Margin = time.Duration(r.Uint()) * time.Millisecond
 		h.Deadline = timestamp - h.Margin
-		if r.More() {
-			h.Entry = r.Uint()
-		}
 		if timestamp < clock {
 			h.Outcome.Fate = rules.Expired
 		}

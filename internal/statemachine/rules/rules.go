@@ -208,10 +208,10 @@ const (
 )
 
 // Deadline returns the whole millisecond until which a hold must last, after a Reserve
-// or an Extend at the time now. It is never earlier than the old one, which is zero for a new hold.
-func Deadline(c *command.Command, now, old time.Duration) time.Duration {
+// or an Extend at the time now.
+func Deadline(c *command.Command, now time.Duration) time.Duration {
 	ttl := time.Duration(c.M) * time.Millisecond
-	return max(old, (now + ttl + min(ttl/driftParts, maxAllowance) + time.Millisecond - 1).Truncate(time.Millisecond))
+	return (now + ttl + min(ttl/driftParts, maxAllowance) + time.Millisecond - 1).Truncate(time.Millisecond)
 }
 
 // MillisLeft is how long a hold is sure to last. It is never more than the ttl that set its deadline.

@@ -134,15 +134,12 @@ func TestADeadlineIsNeverEarlyAndNeverMovesBack(t *testing.T) {
 	const now = time.Hour
 	for _, millis := range []int64{1, 999, 1001, 999_999, 1_000_001, command.MaxTTLMillis} {
 		c, ttl := cmd{Op: command.Extend, M: millis}, time.Duration(millis)*time.Millisecond
-		deadline := Deadline(&c, now, 0)
+		deadline := Deadline(&c, now)
 		if deadline <= now+ttl || deadline > now+ttl+time.Second || MillisLeft(deadline, now) != millis || MillisLeft(deadline, deadline+now) != 0 {
 			t.Errorf("a ttl of %v ends after %v, with %d ms left at first", ttl, deadline-now, MillisLeft(deadline, now))
 		}
-		if left := MillisLeft(Deadline(&c, now+1, 0), now+1); left != millis {
+		if left := MillisLeft(Deadline(&c, now+1), now+1); left != millis {
 			t.Errorf("a ttl of %v has %d ms left at first, when its deadline is rounded up most", ttl, left)
-		}
-		if Deadline(&c, now, deadline+1) != deadline+1 {
-			t.Errorf("a ttl of %v shortens a hold", ttl)
 		}
 	}
 }

@@ -110,19 +110,6 @@ func (r *Range) HasChange(after, upTo uint64) bool {
 	return slices.ContainsFunc(r.slots[after-r.base.Index:upTo-r.base.Index], func(s slot) bool { return s.size&changeBit != 0 })
 }
 
-// HasFewAfter reports whether the log has all the entries after an index, and they are few enough to be kept in memory for a while.
-func (r *Range) HasFewAfter(index uint64) bool {
-	const fewEntries, fewBytes = 4096, 1 << 20
-	if index < r.base.Index || index+fewEntries < r.Last().Index {
-		return false
-	}
-	size := 0
-	for i := index + 1; i <= r.Last().Index; i++ {
-		size += r.slot(i).length()
-	}
-	return size <= fewBytes
-}
-
 // Append records State and entries, which replace any that they overlap. The
 // range shows them at once; w, if not nil, is told when they are durable.
 func (r *Range) Append(entries []*pb.Entry, w Waiter) {

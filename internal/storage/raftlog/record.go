@@ -126,7 +126,7 @@ func (r *Range) replayEntries(in *wire.Reader, count int, end position) {
 }
 
 // finishRecovery checks the replayed range, and reads in the entries that are
-// not known to be committed: those always stay in memory, so that they can be carried. So do those that are not settled, if they are few.
+// not known to be committed: those always stay in memory, so that they can be carried.
 func (r *Range) finishRecovery() error {
 	last := r.Last().Index
 	if r.base.Index != r.recordedBase || r.Commit < r.base.Index || r.Commit > last {
@@ -134,11 +134,7 @@ func (r *Range) finishRecovery() error {
 			ErrDamaged, r.id, r.base.Index, last, r.recordedBase, r.Commit)
 	}
 	r.repin()
-	from := r.Commit
-	if r.Settled < from && r.HasFewAfter(r.Settled) {
-		from = r.Settled
-	}
-	entries, err := r.fetchFrom(from + 1).Load()
+	entries, err := r.fetchFrom(r.Commit + 1).Load()
 	r.cache(entries)
 	return err
 }

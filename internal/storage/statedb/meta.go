@@ -32,6 +32,8 @@ type Meta struct {
 	Revoked time.Duration
 	// Stalls are the latest in which holds may have been seen live after they were due. The slice is replaced, never changed.
 	Stalls []Stall
+	// Pending are the last entries, in order, of which no stamp has said that they took effect.
+	Pending []Pending
 	// Expiries has the times of that clock at which live holds expire.
 	Expiries calendar.Calendar
 
@@ -50,6 +52,41 @@ type Meta struct {
 // Stall is a stretch of a range's clock. A dedup record that has its timestamp there counts as settled at the end.
 type Stall struct{ From, To time.Duration }
 
+// Pending is an entry that may yet turn out to have waited. Its times are by the range's clock.
+type Pending struct {
+	Index       uint64
+	From, Clock time.Duration // before its stamp, and after
+	Margin      time.Duration
+	Late        time.Duration // the time that has been regained while it waited
+	Partial     bool          // it stands for earlier entries too, whose holds are left out
+	Holds       []Timing
+}
+
+// Timing is a reserve or an extension of a hold.
+type Timing struct {
+	Key, ID  string
+	Deadline time.Duration // that it asked for
+	Floor    time.Duration // the hold's expiry before it; zero for a reserve
+}
+
+func (p *Pending) append(b []byte) []byte {
+	b = wire.Int(wire.Int(wire.Int(wire.Int(wire.Uint(b, p.Index), p.From), p.Clock), p.Margin), p.Late)
+	b = wire.Len(wire.Bool(b, p.Partial), len(p.Holds))
+	for _, t := range p.Holds {
+		b = wire.Int(wire.Int(wire.Bytes(wire.Bytes(b, t.Key), t.ID), t.Deadline), t.Floor)
+	}
+	return b
+}
+
+func readPending(r *wire.Reader) Pending {
+	p := Pending{Index: r.Uint(), From: time.Duration(r.Int()), Clock: time.Duration(r.Int())}
+	p.Margin, p.Late, p.Partial = time.Duration(r.Int()), time.Duration(r.Int()), r.Bool()
+	for n := r.Len(); n > 0 && r.Err() == nil; n-- {
+		p.Holds = append(p.Holds, Timing{string(r.Bytes()), string(r.Bytes()), time.Duration(r.Int()), time.Duration(r.Int())})
+	}
+	return p
+}
+
 // Append encodes m.
 func (m *Meta) Append(b []byte) []byte {
 	b = wire.Uint(wire.Uint(wire.Uint(m.Range.Append(b), m.Applied.Index), m.Applied.Term), m.Child)
@@ -58,6 +95,10 @@ func (m *Meta) Append(b []byte) []byte {
 	b = wire.Len(b, len(m.Stalls))
 	for _, s := range m.Stalls {
 		b = wire.Int(wire.Int(b, s.From), s.To)
+	}
+	b = wire.Len(b, len(m.Pending))
+	for i := range m.Pending {
+		b = m.Pending[i].append(b)
 	}
 	return wire.Uint(wire.Uint(wire.Bool(wire.Int(b, m.Bytes), m.Estimated), m.Version), m.Halted)
 }
@@ -69,6 +110,9 @@ func ReadMeta(r *wire.Reader) Meta {
 	m.Now, m.Horizon, m.Window = time.Duration(r.Int()), time.Duration(r.Int()), time.Duration(r.Int())
 	for n := r.Len(); n > 0 && r.Err() == nil; n-- {
 		m.Stalls = append(m.Stalls, Stall{time.Duration(r.Int()), time.Duration(r.Int())})
+	}
+	for n := r.Len(); n > 0 && r.Err() == nil; n-- {
+		m.Pending = append(m.Pending, readPending(r))
 	}
 	m.Bytes, m.Estimated, m.Version, m.Halted = r.Int(), r.Bool(), r.Uint(), keyspace.ReplicaID(r.Uint())
 	return m

@@ -139,7 +139,7 @@ func onHold(op command.Op) func(*story, line) string {
 	return func(s *story, l line) string {
 		c := command.Command{Op: op, ID: arg(l, "id", "hold")}
 		if op == command.Extend {
-			c.M = time.Hour.Milliseconds()
+			c.M = l.duration("ttl", time.Hour).Milliseconds()
 		}
 		return s.send(l, c)
 	}
