@@ -390,7 +390,7 @@ var bugs = []bug{
 		{"storage/datadir/lifecycle.go", "s.label.DrawnAt != s.cfg.Addr", "false"},
 	}},
 	{name: "lone-stranger-believed", unit: "routing/seeds", edits: []edit{
-		{"routing/seeds/seeds.go", "if 2*len(unknown) < len(lead) {", "if true {"},
+		{"routing/seeds/seeds.go", "if known > len(unknown) {", "if true {"},
 	}},
 	{name: "flipped-manifest-not-corrupt", unit: "storage/statedb", edits: []edit{
 		{"storage/statedb/state.go", "err = errors.Join(err, checkManifest(cfg))", ""},
