@@ -65,6 +65,7 @@ type Directory struct {
 	addresses   addresses
 	stays       stays
 	inquiry     inquiry
+	absence     absence
 	hearings    sync.Map // by the name of a stay, its *hearing; a node adds at most one each time that it starts
 	informed    atomic.Bool
 	informing   atomic.Bool // Inform has been called
@@ -83,7 +84,7 @@ func Open(cfg Config) (*Directory, error) {
 	}
 	d := &Directory{Cache: NewCache(), cfg: cfg}
 	d.writer.cache, d.inquiry.strangerAt = d.Cache, cfg.Runtime.Now()
-	d.gossip.d, d.saver.d, d.blocks.d, d.joins.d, d.addresses.d, d.stays.d = d, d, d, d, d, d
+	d.gossip.d, d.saver.d, d.blocks.d, d.joins.d, d.addresses.d, d.stays.d, d.absence.d = d, d, d, d, d, d, d
 	if err := d.saver.load(); err != nil {
 		return nil, err
 	}
@@ -104,6 +105,11 @@ func (d *Directory) Start(router command.Submitter) {
 	d.writer.router = router
 	d.saver.start()
 	d.addresses.claim()
+	now := d.cfg.Runtime.Now()
+	if d.Established() { // or its cluster is only being founded
+		d.absence.end(now)
+	}
+	d.absence.ranAt.Store(int64(now))
 	d.cfg.Runtime.After(0, func() {
 		d.upkeep()
 		sched.Every(d.cfg.Runtime, upkeepPeriod, d.upkeep)
@@ -144,6 +150,7 @@ func (d *Directory) Salvage() []command.Record {
 }
 
 func (d *Directory) upkeep() {
+	d.absence.tick()
 	d.gossip.tick()
 	d.addresses.tick()
 	d.announcing.run(d.announce)

@@ -300,6 +300,12 @@ var bugs = []bug{
 	{name: "unsaved-reform-spares-children", edits: []edit{
 		{"multiraft/host/unsaved.go", "h.ranges.wouldReclaim(d)", "[]*group{}"},
 	}},
+	{name: "returning-pair-serves-at-once", edits: []edit{
+		{"cluster/directory/directory.go", "if d.Established() {", "if false {"},
+	}},
+	{name: "thawed-pair-serves-at-once", edits: []edit{
+		{"cluster/directory/absence.go", "notableAbsence = 2 * time.Second", "notableAbsence = time.Hour"},
+	}},
 	{name: "reform-refuses-inherited-split", edits: []edit{
 		{"statemachine/apply/admin.go", "inherited := cmd.Kind", "inherited := false && cmd.Kind"},
 	}},

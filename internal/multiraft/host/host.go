@@ -57,6 +57,8 @@ type Config struct {
 	Vouch func(command.Credential) command.Status
 	// DirectoryCurrent reports whether RangeOf is known to be up to date. It must not block.
 	DirectoryCurrent func() bool
+	// Abreast reports whether the node would have heard by now, had larch recover given it up while it was away. It must be cheap.
+	Abreast func() bool
 	// OnRange is told the descriptor of a local replica whenever one opens or changes.
 	OnRange func(*keyspace.Descriptor)
 	// OnRecords is fed by the local replica of the directory, if there is one,

@@ -16,14 +16,14 @@ func (h *Host) Submit(calls []*command.Call) {
 	const batch = 256
 	var groups [batch]*group
 	reads := make([]readindex.Read, 0, batch/2) // on the stack
-	quota := h.admission.Open(admission.Serving, h.underWay())
+	quota, abreast := h.admission.Open(admission.Serving, h.underWay()), h.cfg.Abreast()
 	for len(calls) > 0 {
 		n := min(len(calls), batch)
 		h.ranges.locate(calls[:n], groups[:n])
 		var readCount, writeCount uint64
 		for i, c := range calls[:n] {
 			g := groups[i]
-			if !h.accept(g, c, &quota) {
+			if !h.accept(g, c, &quota, abreast) {
 				continue
 			}
 			g.traffic.count(c)
@@ -49,7 +49,7 @@ func (h *Host) underWay() int64 {
 }
 
 // accept reports whether a call has business with g. If not, it finishes the call.
-func (h *Host) accept(g *group, c *command.Call, quota *admission.Quota) bool {
+func (h *Host) accept(g *group, c *command.Call, quota *admission.Quota, abreast bool) bool {
 	switch err := c.Validate(); {
 	case err != nil:
 		c.Reason = err.Error()
@@ -61,7 +61,7 @@ func (h *Host) accept(g *group, c *command.Call, quota *admission.Quota) bool {
 		g.redirect(c)
 	case h.cfg.Store.State.CompactionBehind() && !h.takesDespiteCompactions(c):
 		h.admission.Refuse(c, command.Overloaded, command.Storage)
-	case c.PastDeadline(h.cfg.Clock):
+	case !abreast || c.PastDeadline(h.cfg.Clock):
 		h.admission.Refuse(c, command.Unavailable, command.NoCause)
 	case quota.Take(c):
 		return true

@@ -1,0 +1,24 @@
+package directory
+
+import (
+	"testing"
+	"time"
+)
+
+func TestANodeThatWasAwayIsAbreastOnlyOnceItHasItsNeighboursNews(t *testing.T) {
+	for silent, within := range map[bool]time.Duration{false: time.Second, true: newsWait + time.Second} {
+		c := newTestCluster(t, 3)
+		c.nodes[1].dead, c.nodes[2].dead = true, silent
+		c.nodes[3].PublishRanges(manyRanges(2000), func() {})
+		c.run(5 * time.Second)
+		n, began := c.restart(c.nodes[1]), c.now
+		n.cfg.Liveness.Watch(2)
+		n.cfg.Liveness.Watch(3)
+		for !n.Abreast() && c.now < began+time.Minute {
+			c.run(time.Millisecond)
+		}
+		if took := c.now - began; n.Version() != c.version || took > within || silent && took < newsWait {
+			t.Errorf("with a silent neighbour (%v), it is abreast after %v, at version %d of %d", silent, took, n.Version(), c.version)
+		}
+	}
+}
