@@ -44,7 +44,7 @@ The attacks on the later fixes left these.
 |---|---|
 | A request to join that waited through a pause is served | True, and mended: its connection is closed like an operator's (`TestAPauseIsJudgedByTheClustersIDWindow`) |
 | The three slacks by which a Go client spares itself a second leap add up to more than ranges allow for | Not staged. They now add up to just that. |
-| A library whose connection attempt was lost in a standstill connects afterwards, and its command looks new | True: with an id window of 5 s, ioredis kept a repeat for 8 s while it tried to connect, and that counted twice. So it did when only the link was cut, and the node never stood still. No byte of the command leaves its caller until after the window, and the node sees just what it would of a new caller. It is [a delay in the caller's own process](../docs/guarantees.md). To doubt all new connections after a standstill would refuse for minutes those who connect for each command, and would not help after a cut or a restart. That was not built. |
+| A library whose connection attempt was lost in a standstill connects afterwards, and its command looks new | True: with an id window of 5 s, ioredis kept a repeat for 8 s while it tried to connect, and that counted twice. So it did when only the link was cut, and the node never stood still. No byte of the command leaves its caller until after the window, and the node sees just what it would of a new caller. It is [a delay in the caller's own process](../docs/guarantees.md). To doubt all new connections after a standstill would refuse for minutes those who connect for each command, and would not help after a cut or a restart. That was not built, except [after refused handshakes](bug-refused-handshakes-hold-repeat.md). The rest is [a known issue](bug-library-resends-after-window.md). |
 | A full leader hands its range to a node that can vouch for no token | [Staged and mended](bug-full-leader-yields-to-uninformed.md) |
 | `larch recover` must be run twice if a piece needs a new id while the directory is being reformed | [Staged with fake nodes, and mended](bug-recover-needs-two-runs.md) |
 | The files of one run change their order at a restart, so that the parts of a split no longer compact together | [Staged and mended](bug-run-files-change-order.md) |

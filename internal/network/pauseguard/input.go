@@ -106,6 +106,18 @@ func (in *Input) NoteCommand() {
 	}
 }
 
+// Backdate says that the connection's first commands may have been kept waiting for that long before it was made, as if by a standstill.
+func (in *Input) Backdate(by time.Duration) {
+	if in == nil || by <= 0 {
+		return
+	}
+	now, _ := in.from.clusterTime()
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.sent, in.marks = in.sent-by, nil
+	in.awaitResend(in.received, now, by)
+}
+
 // Spare keeps the connection open through pauses, for a reader that goes by Sent.
 // If it were closed, a library would send what was waiting behind it on a new one, where that would look new.
 func (in *Input) Spare() {

@@ -30,8 +30,11 @@ func (c *conn) execute(t *task, name string, args []string) *task {
 		t.refuse(protocolError("this is the Redis port, not the HTTP port").Error())
 	case !c.joined && (strings.EqualFold(name, "HELLO") || strings.EqualFold(name, "AUTH")):
 		c.quitting = c.server.cfg.Gate != nil // it knows no tokens, and a library would not send its own again
-		t.refuse(loginAgain(notJoined))
+		t.refuse(c.refuseHandshake(notJoined))
 	case !c.joined:
+		if strings.EqualFold(name, "INFO") { // which is all of ioredis's handshake before version 6
+			c.server.lockout.refused(c.pipeline.now)
+		}
 		t.refuse(notJoined)
 	case c.denied == auth.ErrUnsure && (v == nil || !v.open):
 		t.refuse(denial(c.denied))

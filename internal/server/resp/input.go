@@ -19,6 +19,7 @@ type input struct {
 	claimed bool     // it has the connQuota's request claim instead
 
 	issuedAt time.Duration // the earliest cluster time at which its last bytes can have been sent
+	dated    bool          // the server's lockout has been allowed for
 	joined   bool          // the server was open by then
 }
 
@@ -77,7 +78,11 @@ func (c *conn) fill() error {
 	p.unanswered = p.head != nil || p.owed > 0
 	p.received(n, c.Socket.Arrived(), midCommand)
 	c.parser.filled(n)
-	c.joined, c.issuedAt = c.server.node.Load() != nil, c.Socket.Input.Sent()
+	if c.joined = c.server.node.Load() != nil; c.joined && !c.dated {
+		c.dated = true
+		c.Socket.Input.Backdate(c.server.lockout.held(p.now))
+	}
+	c.issuedAt = c.Socket.Input.Sent()
 	return nil
 }
 

@@ -41,8 +41,16 @@ func denial(err error) string {
 	return (&part{status: auth.StatusOf(err), reason: err.Error()}).failure()
 }
 
-// loginAgain words a refusal for a handshake. Bun's client takes any for a wrong password, and never connects again, unless it is TRYAGAIN and a space.
-func loginAgain(refusal string) string { return strings.Replace(refusal, tryAgain, "TRYAGAIN ", 1) }
+// refuseHandshake notes that the client is kept out, and words a refusal for it. Bun's client
+// takes any for a wrong password, and never connects again, unless it is TRYAGAIN and a space.
+func (c *conn) refuseHandshake(refusal string) string {
+	reason, passing := strings.CutPrefix(refusal, tryAgain)
+	if !passing {
+		return refusal
+	}
+	c.server.lockout.refused(c.pipeline.now)
+	return "TRYAGAIN " + reason
+}
 
 // ok is shared by all replies, and never changed.
 var ok = redcon.AppendOK(nil)
@@ -103,7 +111,7 @@ func (c *conn) auth(args []string) ([]byte, error) {
 	login, err := c.server.cfg.Gate.Login(nil, args[len(args)-1])
 	if err == auth.ErrUnsure {
 		c.quitting = true // a library sends its token once for each connection, and may go on whatever the answer
-		return nil, errors.New(loginAgain(denial(err)))
+		return nil, errors.New(c.refuseHandshake(denial(err)))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("NOAUTH %w", err)
@@ -125,7 +133,7 @@ func (c *conn) vouched() bool {
 	case err := <-c.vouching:
 		if c.vouching = nil; err != nil {
 			c.login, c.denied, c.quitting = auth.Session{}, err, true
-			c.next.refuse(loginAgain(denial(err)))
+			c.next.refuse(c.refuseHandshake(denial(err)))
 		}
 		return true
 	default:
