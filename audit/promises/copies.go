@@ -233,15 +233,18 @@ func (t *Trial) allDamaged() {
 	t.stop(syscall.SIGTERM, t.all()...)
 	files, _ := filepath.Glob(t.dir + "/*/state/runs/*")
 	t.need("no-files", len(files) > 0)
-	flip := func() {
-		for _, file := range files {
-			if bytes, _ := os.ReadFile(file); len(bytes) > 0 {
-				bytes[len(bytes)/3] ^= 4
-				os.WriteFile(file, bytes, 0o600)
-			}
+	flip := func(file string) [sha256.Size]byte {
+		bytes, _ := os.ReadFile(file)
+		if len(bytes) > 0 {
+			bytes[len(bytes)/3] ^= 4
+			os.WriteFile(file, bytes, 0o600)
 		}
+		return sha256.Sum256(bytes)
 	}
-	flip()
+	damaged := map[string][sha256.Size]byte{}
+	for _, file := range files {
+		damaged[file] = flip(file)
+	}
 	for range 4 {
 		for _, n := range t.all() {
 			n.supervised.Store(true)
@@ -251,7 +254,11 @@ func (t *Trial) allDamaged() {
 		t.wait(2, 3)
 		t.kill(t.all()...)
 	}
-	flip()
+	for file, sum := range damaged { // one that the stop left unfinished is removed, and a sound one may have taken its name
+		if bytes, _ := os.ReadFile(file); sha256.Sum256(bytes) == sum {
+			flip(file)
+		}
+	}
 	for _, n := range t.all() {
 		t.readLog(n, crash)
 		os.Remove(n.data + "/DAMAGED")
