@@ -128,6 +128,23 @@ func TestTheOtherChecksCanFail(t *testing.T) {
 	}
 }
 
+func TestAChainNeverGoesBackOrShowsARefusedLink(t *testing.T) {
+	var sets []*Op
+	for i, reply := range []string{"UNKNOWN", "OK", "TRYAGAIN", "BROKEN", "BROKEN"} {
+		sets = append(sets, &Op{Words: []string{"SET", "k", fmt.Sprint(i + 1)}, Reply: reply, Ret: 1})
+	}
+	for replies, sound := range map[string]bool{"$2 $4 TRYAGAIN $5": true, "$1": false, "nil": false, "$3": false, "$5 $4": false, "$6": false} {
+		var reads []*Op
+		for i, reply := range strings.Fields(replies) {
+			reads = append(reads, &Op{Words: []string{"GET", "k"}, Reply: reply, Call: time.Duration(2 + i), Ret: time.Duration(2 + i)})
+		}
+		r := newRecord(time.Second)
+		if r.checkChain(sets, reads); (len(r.Broken) == 0) != sound {
+			t.Errorf("%s gave %v", replies, r.Broken)
+		}
+	}
+}
+
 func TestBothProtocolsGiveOneFormOfReply(t *testing.T) {
 	c := redisConn{in: bufio.NewReader(strings.NewReader("%1\r\n$5\r\nproto\r\n:3\r\n_\r\n$-1\r\n*2\r\n:5\r\n:1\r\n"))}
 	for _, want := range []string{"[proto 3]", "nil", "nil", "[5 1]"} {
@@ -139,13 +156,15 @@ func TestBothProtocolsGiveOneFormOfReply(t *testing.T) {
 
 func TestACartIsJudgedByWhatItsCallsSaid(t *testing.T) {
 	for k, sound := range map[Checkout]bool{
-		{lines: 2, sold: 2}:                                  true,
-		{lines: 2, sold: 1, held: 1}:                         false,
-		{lines: 2, sold: 2, lapsed: true}:                    false,
-		{lines: 2, held: 1, commit: client.ErrExpired}:       true,
-		{lines: 2, sold: 1, commit: client.ErrExpired}:       false,
-		{lines: 2, reserve: client.ErrInsufficient}:          true,
-		{lines: 2, held: 1, reserve: client.ErrInsufficient}: false,
+		{lines: 2, sold: 2}:                                     true,
+		{lines: 2, sold: 1, held: 1}:                            false,
+		{lines: 2, sold: 2, lapsed: true}:                       false,
+		{lines: 2, held: 1, commit: client.ErrExpired}:          true,
+		{lines: 2, sold: 1, commit: client.ErrExpired}:          false,
+		{lines: 2, repeated: true, reserve: client.ErrReleased}: true,
+		{lines: 2, repeated: true, commit: client.ErrReleased}:  false,
+		{lines: 2, reserve: client.ErrInsufficient}:             true,
+		{lines: 2, held: 1, reserve: client.ErrInsufficient}:    false,
 	} {
 		if k.sound() != sound {
 			t.Errorf("%+v was judged wrongly", k)

@@ -34,6 +34,8 @@ type Node struct {
 	files          int          // its limit of file descriptors, if it has one of its own
 	join           string       // its seeds, if they are not its cluster's nodes
 	uptime         int          // how far its machine's monotonic clock is ahead, in seconds
+	flags          []string     // beyond its cluster's
+	sleeper        *Sleeper     // if its machine can be suspended
 	logRead        int
 	process        *os.Process
 	gone           chan bool
@@ -153,7 +155,7 @@ func (c *Cluster) start(nodes ...*Node) {
 	for _, n := range nodes {
 		cmd := exec.Command("unshare", append([]string{"--time", "--monotonic", fmt.Sprint(n.uptime), *program, "start", "--data", n.data, "--marks", n.data + ".marks",
 			"--listen", n.addr(0), "--resp", n.addr(1), "--http", n.addr(2), "--join", cmp.Or(n.join, c.addrs()), "--memory", fmt.Sprint(memoryMiB, "MiB"), "--cores", "2",
-			"--tune", "free-bytes-file=" + n.data + ".free"}, c.flags...)...)
+			"--tune", "free-bytes-file=" + n.data + ".free"}, slices.Concat(c.flags, n.flags)...)...)
 		if n.files > 0 {
 			cmd = exec.Command("prlimit", append([]string{fmt.Sprint("--nofile=", n.files)}, cmd.Args...)...)
 		}
@@ -161,8 +163,13 @@ func (c *Cluster) start(nodes ...*Node) {
 		must(err == nil, err)
 		cmd.Stderr, cmd.Env = log, c.env()
 		cmd.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Gid: uint32(n.port)}, Pdeathsig: syscall.SIGKILL}
-		must(cmd.Start() == nil, "could not start", n.name)
 		gone := make(chan bool)
+		if n.sleeper == nil {
+			err = cmd.Start()
+		} else {
+			err = n.sleeper.start(cmd, n.uptime, gone)
+		}
+		must(err == nil, "could not start", n.name)
 		n.process, n.gone = cmd.Process, gone
 		n.mayExit.Store(false)
 		go func() {

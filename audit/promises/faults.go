@@ -371,6 +371,16 @@ var faults = []Fault{
 	{"wrong-clocks", "P40", Stage.wrongClocks},
 	{"disk-errors", "P40", Stage.diskErrors},
 	{"mid-split", "P9 P40", Stage.midSplit},
+	{"suspended", "P40", Stage.suspended},
+	{"suspended-in-turn", "P40", Stage.suspendedInTurn},
+	{"remove-dead", "P60", Stage.removeDead},
+	{"mixed-paths", "P40 P64", Stage.mixedPaths},
+	{"stop-majority", "P40", func(s Stage) { // each hands its leaderships to others that are stopping too
+		some := pick(s.r, s.rest, s.all())
+		s.stop(syscall.SIGTERM, some...)
+		s.wait(0, 3)
+		s.start(some...)
+	}},
 }
 
 // imports kills an import part-way, sells from the rows that have arrived, some of them to the last unit, and runs it again.

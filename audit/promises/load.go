@@ -387,7 +387,8 @@ func (l *Load) start(seed uint64, bulk int) {
 	}
 	for _, n := range l.all() {
 		library := redis.NewClient(&redis.Options{Addr: n.addr(1), TLSConfig: l.trust(), Password: l.token})
-		every(300*time.Millisecond, detached(func(r *rand.Rand) { l.library(r, n, library) }))
+		every(300*time.Millisecond, detached(func(r *rand.Rand) { l.library(r, n, library, 1) }))
+		every(10*time.Second, detached(func(r *rand.Rand) { l.library(r, n, library, 1000) }))
 	}
 	every(100*time.Millisecond, detached(l.quietProduct))
 	every(100*time.Millisecond, detached(l.transaction))
@@ -396,6 +397,10 @@ func (l *Load) start(seed uint64, bulk int) {
 	every(time.Second, l.export)
 	every(200*time.Millisecond, detached(l.countdown))
 	every(100*time.Millisecond, detached(l.clearance))
+	every(300*time.Millisecond, detached(l.visitor))
+	every(time.Second, detached(l.operator))
+	every(300*time.Millisecond, detached(l.chain))
+	every(200*time.Millisecond, detached(l.loader))
 	for i := range bulk {
 		every(30*time.Millisecond, func(r *rand.Rand) { l.bulk(r, []string{"go", "redis"}[i%2]) })
 	}

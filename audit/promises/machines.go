@@ -26,6 +26,7 @@ type Clock struct {
 	wall  int64 // seconds by which the wall clock is ahead
 	gain  int64 // the monotonic clock gains one part in this many, or loses it if this is negative
 	since int64 // its reading, in nanoseconds, when that began
+	lost  int64 // nanoseconds for which it has stood still
 }
 
 // code is a clock_gettime for x86-64 that asks the kernel, and falsifies those two clocks.
@@ -39,26 +40,35 @@ func (c Clock) code() []byte {
 	slew := slices.Concat(
 		op("4c690600ca9a3b 4c034608 4c89c0"),  // rax = r8 = nanoseconds
 		rcx(c.gain), op("4899 48f7f9 4c01c0"), // rax = rax/rcx + r8
-		rcx(-c.since/c.gain), op("4801c8"), // so that it does not leap
+		rcx(-c.since/c.gain-c.lost), op("4801c8"), // so that it does not leap
 		op("31d2 b900ca9a3b 48f7f1 488906 48895608 31c0")) // store it
 	return slices.Concat(op("b8e4000000 0f05"), unless(unix.CLOCK_REALTIME, step), unless(unix.CLOCK_MONOTONIC, slew), op("c3"))
 }
 
-// setClock puts the code into a node's own copy of the vDSO, so that no other process is touched. It lasts until the node exits.
-func (s Stage) setClock(n *Node, c Clock) {
-	s.pause(true, n)
-	defer s.pause(false, n)
-	time.Sleep(50 * time.Millisecond)
-	memory, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", n.process.Pid), os.O_RDWR, 0)
-	must(err == nil, err)
-	defer memory.Close()
-	var from, to int64
-	mappings, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", n.process.Pid))
+// vdsoOf gives the addresses between which a process has its vDSO.
+func vdsoOf(pid int) (from, to int64) {
+	mappings, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", pid))
 	for line := range strings.Lines(string(mappings)) {
 		if strings.Contains(line, "[vdso]") {
 			fmt.Sscanf(line, "%x-%x", &from, &to)
 		}
 	}
+	return from, to
+}
+
+func (s Stage) setClock(n *Node, c Clock) {
+	s.pause(true, n)
+	defer s.pause(false, n)
+	time.Sleep(50 * time.Millisecond)
+	patchClock(n, c)
+}
+
+// patchClock puts the code into a paused node's own copy of the vDSO, so that no other process is touched. It lasts until the node exits.
+func patchClock(n *Node, c Clock) {
+	memory, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", n.process.Pid), os.O_RDWR, 0)
+	must(err == nil, err)
+	defer memory.Close()
+	from, to := vdsoOf(n.process.Pid)
 	image := make([]byte, to-from)
 	memory.ReadAt(image, from)
 	vdso, err := elf.NewFile(bytes.NewReader(image))
@@ -87,13 +97,13 @@ func (s Stage) wrongClocks() {
 	for _, n := range s.all() {
 		var monotonic unix.Timespec
 		unix.ClockGettime(unix.CLOCK_MONOTONIC, &monotonic)
-		clocks[n] = Clock{pick(s.r, steps...), pick[int64](s.r, 12, 12, -12), monotonic.Nano() + int64(n.uptime)*1e9}
+		clocks[n] = Clock{wall: pick(s.r, steps...), gain: pick[int64](s.r, 12, 12, -12), since: monotonic.Nano() + int64(n.uptime)*1e9}
 		s.setClock(n, clocks[n])
 	}
 	for range 8 {
 		s.wait(1, 4)
 		n := pick(s.r, s.all()...)
-		s.setClock(n, Clock{pick(s.r, steps...), clocks[n].gain, clocks[n].since})
+		s.setClock(n, Clock{wall: pick(s.r, steps...), gain: clocks[n].gain, since: clocks[n].since})
 	}
 	s.serves("P39", "wrong-clocks")
 	for _, n := range s.all() {

@@ -120,12 +120,15 @@ func (quiet) Printf(context.Context, string, ...any) {}
 
 func init() { redis.SetLogger(quiet{}) }
 
-// library sends a pipeline of increments through go-redis at its defaults. That repeats them if its node is stopped or paused,
+// library sends a pipeline of increments, so many to each of four keys, through go-redis at its defaults. That repeats them if its node is stopped or paused,
 // which is no fault of Larch's. Otherwise each applies once at most, whatever befalls the other nodes.
-func (l *Load) library(r *rand.Rand, n *Node, library *redis.Client) {
+func (l *Load) library(r *rand.Rand, n *Node, library *redis.Client, each int) {
 	harms, pipe := n.harmed(), library.Pipeline()
 	for range 4 {
-		pipe.Incr(context.Background(), l.fresh(r, "#library"))
+		key := l.fresh(r, "#library")
+		for range each {
+			pipe.Incr(context.Background(), key)
+		}
 	}
 	commands, _ := pipe.Exec(context.Background())
 	undisturbed := n.undisturbed(harms)
@@ -148,6 +151,7 @@ type Checkout struct {
 	key             string
 	reserve, commit error
 	lapsed          bool // a line was released before the sale
+	repeated        bool // and the cart was then reserved again
 	lines           int
 	sold, held      int
 }
@@ -157,8 +161,9 @@ func unsure(err error) bool {
 }
 
 // checkout reserves a cart across ranges and sells it. A line may be out of stock, lapse first, or have been sold by an earlier attempt.
+// The reservation may be given up by its context, or repeated under its name.
 func (l *Load) checkout(r *rand.Rand) {
-	ctx, twist := context.Background(), pick(r, "", "", "short", "lapse", "begun")
+	ctx, twist := context.Background(), pick(r, "", "", "short", "lapse", "begun", "hurry", "repeat")
 	var lines []client.Line
 	for range 2 + r.IntN(3) {
 		line := client.Line{Key: l.fresh(r, "~cart"), Quantity: 1}
@@ -171,7 +176,21 @@ func (l *Load) checkout(r *rand.Rand) {
 	}
 	start, k := now(), Checkout{key: lines[0].Key, lines: len(lines), lapsed: twist == "lapse"}
 	ttl := map[bool]time.Duration{true: time.Hour, false: between(r, time.Millisecond, time.Second)}[twist != ""]
-	cart, err := l.client.ReserveCart(ctx, "", ttl, lines...)
+	patience, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if twist == "hurry" {
+		time.AfterFunc(between(r, 0, 10*time.Millisecond), cancel)
+	}
+	cart, err := l.client.ReserveCart(patience, pick(r, "", "named"), ttl, lines...)
+	if twist == "repeat" && err == nil {
+		if l.client.Release(ctx, k.key, cart.Hold) != nil {
+			return
+		}
+		if _, err = l.client.ReserveCart(ctx, cart.Hold, ttl, lines...); now() > start+l.Window {
+			return // the release may have been forgotten
+		}
+		k.repeated = true
+	}
 	if k.reserve = err; err == nil {
 		time.Sleep(between(r, 0, time.Second))
 		if twist == "lapse" && l.client.Release(ctx, k.key, cart.Hold) != nil || twist == "begun" && l.client.Commit(ctx, k.key, cart.Hold) != nil {
@@ -201,6 +220,8 @@ func (k Checkout) sound() bool {
 	switch {
 	case k.reserve != nil:
 		return k.sold == 0 && (k.held == 0 || strings.Contains(k.reserve.Error(), "may stay held"))
+	case k.repeated:
+		return false
 	case k.commit != nil:
 		return k.sold == 0 && !errors.Is(k.commit, client.ErrPartlySold)
 	}
@@ -209,6 +230,6 @@ func (k Checkout) sound() bool {
 
 // tallyPromises gives those that a tally's count bears on, by the caller that adds to it.
 func tallyPromises(key string) string {
-	kinds := [][2]string{{"#incr", "P1 P10 P13 P25"}, {"#multi", "P10 P31"}, {"#library", "P10 P29"}, {"#late", "P10 P18 P19"}, {"", "P1 P10 P13 P54"}}
+	kinds := [][2]string{{"#incr", "P1 P10 P13 P25"}, {"#multi", "P10 P31"}, {"#library", "P10 P29"}, {"#verb", "P10 P35"}, {"#late", "P10 P18 P19"}, {"", "P1 P10 P13 P54"}}
 	return kinds[slices.IndexFunc(kinds, func(k [2]string) bool { return strings.Contains(key, k[0]) })][1]
 }

@@ -61,6 +61,10 @@ var trials = []struct {
 	{"holds-through-outage", "P21", (*Trial).holdsThroughOutage},
 	{"many-behind", "P7 P8", func(t *Trial) { t.farBehind(500, tinyFlags) }}, // only what is flushed is trimmed
 	{"far-behind", "P7", func(t *Trial) { t.farBehind(1, "--tune follower-patience=2s") }},
+	{"zones", "P39", (*Trial).zones},
+	{"new-fleet", "P60", (*Trial).newFleet},
+	{"no-inodes", "P45", (*Trial).noInodes},
+	{"one-replica", "P1 P13", (*Trial).oneReplica},
 }
 
 // runTrials runs those that are asked for, two at a time.
