@@ -14,6 +14,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/larchkv/larch/internal/harness/knownissue"
 )
 
 const host = "127.0.0.1"
@@ -97,6 +99,17 @@ func TestOnlyANodePassesForANode(t *testing.T) {
 	if _, err := shake(t, stranger, node.Peer()); err == nil {
 		t.Error("another authority's node was let in")
 	}
+}
+
+func TestAForeignCertificateLeavesItsHolderToBeJudgedByAToken(t *testing.T) {
+	authority := newAuthority(t)
+	config, foreign := client(t, authority), newNode(t, newAuthority(t)).Peer().Certificates[0]
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &foreign, nil } // as OpenSSL does
+	holder, err := shake(t, config, newNode(t, authority).API())
+	if holder != Nobody {
+		t.Errorf("it was taken for %q", holder)
+	}
+	knownissue.Expect(t, "foreign-certificate-bars-token", err)
 }
 
 func TestReload(t *testing.T) {
