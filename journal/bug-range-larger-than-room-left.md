@@ -10,7 +10,7 @@
 a newer run hides or another range owns. No step changes what the tree holds, so each is an ordinary compaction with one commit point. The parts of a split rewrite a file that they share together.
 
 **Test.** `TestDeletesFreeSpaceInARangeThatIsLargerThanTheRoomLeft`, `TestThePartsOfASplitFreeSpaceThoughTheirParentIsLargerThanTheRoomLeft` and the mutant `rows-in-one-file`.
-The tests against a model and of a crash at each use of the disk now run passes too, and so do the simulator's seeds that end in 7. The first test's range now has sixteen files, and is left half of the room that it was.
+The tests against a model and of a crash at each use of the disk now run passes too, and so do the simulator's seeds that end in 7. Three of the first 30 of those catch `pass-drops-needed-deletions`. The first test's range now has sixteen files, and is left half of the room that it was.
 On real disks of 600 MiB, another program left 87 MiB free beside 250 MiB under one prefix. Writes were taken again as soon as half of the keys had been deleted, also after 40 splits. Without the fix, they were still refused 40 s later.
 
 **Cost.** One more file, with its two syncs, for each 4 MiB of rows. A look-up compares its key with the bounds of each file in turn, and a pass looks each pair up in the newer runs. Neither was timed.

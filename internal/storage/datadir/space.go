@@ -45,14 +45,14 @@ func (s Space) ReserveExhausted() bool { return s.Free-s.Promised < s.Exhaustion
 // Exhaustion is the free space below which it is. A delete must not take the room to copy the journal, which would then keep its garbage for good.
 // If that room has gone already, deletes are all that can bring it back.
 func (s Space) Exhaustion() int64 {
-	if !s.JournalFits() {
+	if !s.journalFits() {
 		return 3 * s.Floor
 	}
 	return 2*s.Floor + max(s.Floor, s.Journal)
 }
 
-// JournalFits reports whether the disk has room for a copy of the journal.
-func (s Space) JournalFits() bool { return s.Journal <= s.Free-s.Floor/4 }
+// journalFits reports whether the disk has room for a copy of the journal.
+func (s Space) journalFits() bool { return s.Journal <= s.Free-s.Floor/4 }
 
 // CheckSpace measures the disk, and lets the ballast go or makes it again.
 // It waits for the disk, and calls must not overlap.
