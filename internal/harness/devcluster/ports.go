@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"syscall"
+	"time"
 )
 
 // Free ports are drawn from below those that the kernel gives to outgoing
@@ -99,12 +101,13 @@ func (c *Cluster) claim(addr string) bool {
 	return err == nil
 }
 
+// unused does not try listening: a child that was starting just then would keep the port until it had begun its program.
 func unused(addr string) bool {
-	l, err := net.Listen("tcp", addr)
+	conn, err := net.DialTimeout("tcp", addr, time.Second)
 	if err == nil {
-		l.Close()
+		conn.Close()
 	}
-	return err == nil
+	return errors.Is(err, syscall.ECONNREFUSED)
 }
 
 func loopback(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
