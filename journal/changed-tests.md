@@ -76,7 +76,7 @@ Those who attacked each later fix also judged the tests that it changed.
 | `TestWhatAStandstillHeldUpKeepsItsAgeWhileItCrossesANarrowLink` | Its expected failure became an ordinary part, and it has [a narrower link still](bug-backlog-on-narrower-link.md). | Not yet reviewed. |
 | `TestATokenThatHasTakenEveryPlaceCanBeRevoked` | Its expected failure [became an ordinary check](bug-admin-token-kept-out.md). An admin's token then takes the spare places too, before the certificate revokes. | Not yet reviewed. |
 | `TestAnOverlongKeyGetsAnErrorThoughCallsHaveNoMemoryLeft` | Its set-up is shared with [a new test](bug-overlong-key-closes-connection.md). It expects the same failure. | Not yet reviewed. |
-| The audit's reboot | It changed the first `--marks` of two, and so [rebooted nothing](bug-audit-reboots-nothing.md). | Not yet reviewed. |
+| The audit's reboot | It changed the first `--marks` of two, and so [rebooted nothing](bug-audit-reboots-nothing.md). | Stricter. |
 
 A scenario can stop reaching its case without a line of it changing, and then passes. Only `make mutants` shows that, so run it after any change to timing or to the draws.
 
