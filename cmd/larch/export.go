@@ -51,15 +51,11 @@ func (c *exportCmd) Run(ctx context.Context) error {
 
 // writeWhole gives a file its name last, so that half an export is never taken for a whole one. Until then it has a name that no other run has.
 func writeWhole(path string, write func(io.Writer) error) error {
-	if _, err := os.Lstat(path); err == nil { // a rename would replace a link, a pipe or a device itself
-		if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() {
-			return fmt.Errorf("%s is not a file, nor a link to one; leave it out to write to standard output", path)
-		}
-		if path, err = filepath.EvalSymlinks(path); err != nil {
-			return err
-		}
+	path, mode, err := replaceable(path)
+	if err != nil {
+		return err
 	}
-	partial, err := os.OpenFile(fmt.Sprintf("%s.%.8s.partial", path, rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	partial, err := os.OpenFile(fmt.Sprintf("%s.%.8s.partial", path, rand.Text()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return err
 	}
@@ -75,4 +71,18 @@ func writeWhole(path string, write func(io.Writer) error) error {
 		return err
 	}
 	return errors.Join(folder.Sync(), folder.Close())
+}
+
+// replaceable returns the file that a path leads to, and its mode. A rename would replace a link, a pipe or a device itself.
+func replaceable(path string) (string, os.FileMode, error) {
+	if _, err := os.Lstat(path); err != nil {
+		return path, 0o666, nil
+	}
+	output, _ := os.Stdout.Stat()
+	info, err := os.Stat(path)
+	if err != nil || !info.Mode().IsRegular() || os.SameFile(info, output) {
+		return "", 0, fmt.Errorf("%s is not a file that can be replaced; leave it out to write to standard output", path)
+	}
+	path, err = filepath.EvalSymlinks(path)
+	return path, info.Mode().Perm(), err
 }

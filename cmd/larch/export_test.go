@@ -45,4 +45,7 @@ func TestAnExportReplacesNothingButAFile(t *testing.T) {
 	if got, _ := os.ReadFile("counts.csv"); string(got) != "apples,3\n" {
 		t.Errorf("the link's file holds %q", got)
 	}
+	if info, _ := os.Stat("counts.csv"); info.Mode() != 0o600 {
+		t.Errorf("its mode has become %v", info.Mode())
+	}
 }

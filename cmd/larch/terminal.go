@@ -28,8 +28,14 @@ var stdout = &watched{}
 // watched is standard output, and remembers its first error.
 type watched struct{ err error }
 
+// Write takes back from a file what a full disk has cut short, since that could end within a count.
 func (w *watched) Write(text []byte) (int, error) {
 	n, err := os.Stdout.Write(text)
+	if err != nil && n > 0 {
+		if end, err := os.Stdout.Seek(0, io.SeekCurrent); err == nil && os.Stdout.Truncate(end-int64(n)) == nil {
+			n = 0
+		}
+	}
 	w.err = cmp.Or(w.err, err)
 	return n, err
 }

@@ -126,3 +126,21 @@ func TestAVerbWhoseOutputIsLostFails(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExportThatRunsOutOfRoomCannotBeImported(t *testing.T) {
+	t.Parallel()
+	c := start(t, devcluster.Config{Nodes: 1})
+	var rows strings.Builder
+	for i := range 1000 {
+		fmt.Fprintf(&rows, "%03d,1234567890123456\n", i)
+	}
+	c.feed(rows.String(), "import -").prints()
+	file := filepath.Join(t.TempDir(), "counts.csv")
+	for blocks := 8; blocks < 12; blocks++ {
+		script := fmt.Sprintf(`ulimit -f %d && exec "$0" export --addr %s > "$1"`, blocks, c.Addrs()[0])
+		if exec.CommandContext(t.Context(), "sh", "-c", script, devtest.Binary(t), file).Run() == nil {
+			t.Fatal("the export had room")
+		}
+		c.verb("import "+file).fails("the count must be", "nothing was imported")
+	}
+}
