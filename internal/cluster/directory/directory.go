@@ -67,6 +67,7 @@ type Directory struct {
 	inquiry     inquiry
 	absence     absence
 	hearings    sync.Map // by the name of a stay, its *hearing; a node adds at most one each time that it starts
+	shunned     sync.Map // by node: see Shunned
 	informed    atomic.Bool
 	informing   atomic.Bool // Inform has been called
 	replaceable sync.Map    // by an empty folder's disk id, until when it may succeed its node without further reads

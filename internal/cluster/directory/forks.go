@@ -71,7 +71,7 @@ func (d *Directory) Dialled(node keyspace.NodeID, p Past) error {
 
 // vetStay keeps out a node with a stay that the cache lacks, until that has come or vet has found nothing against the node. It dials again meanwhile.
 func (d *Directory) vetStay(n Node, p Past) error {
-	trace := d.lackedStay(n.ID, p.Stay)
+	trace := d.doubtedStay(n.ID, p)
 	if trace == "" {
 		return nil
 	} else if d.Record(forkPrefix+trace).Epoch != 0 {
@@ -140,6 +140,12 @@ func outrunTrace(node keyspace.NodeID, p Past) string {
 // A trace alone proves nothing while we have no majority, since it is we who may have been away. We then believe it, as we must to find the others again.
 // Nor does a majority prove anything if it may be one that larch recover has given up.
 func (d *Directory) vet(p Profile, asker keyspace.NodeID, done func(error)) {
+	refuse := func(err error) {
+		if len(p.History) > 0 {
+			d.shunned.Store(p.Node, p.History[len(p.History)-1].Incarnation)
+		}
+		done(err)
+	}
 	var current atomic.Bool
 	if d.traceOf(p) != "" {
 		d.catchUp(staysName(p.Node), func(err error) {
@@ -150,23 +156,23 @@ func (d *Directory) vet(p Profile, asker keyspace.NodeID, done func(error)) {
 	}
 	var look func(wait time.Duration)
 	look = func(wait time.Duration) {
-		current, trace, moved := current.Load() && !d.mayBeGivenUp(p), d.traceOf(p), d.addresses.movesLive(p.Addresses, asker)
+		current, trace, moved := current.Load() && !d.mayBeGivenUp(p) && !(d.restsOnStay(p) && d.laterThanOurs(p.Stay.Version)), d.traceOf(p), d.addresses.movesLive(p.Addresses, asker)
 		outrun, verdict := d.vetPast(p.Node, p.Past), ErrForked
 		if outrun != nil {
 			verdict = ErrOutrun
 		}
 		switch {
 		case trace != "" && d.Record(forkPrefix+trace).Epoch != 0:
-			done(verdict)
+			refuse(verdict)
 		case trace != "" && current:
 			d.cfg.Logger.Error("ignoring a node whose folder has run in a cluster of copies; check every node's --join", "trace", trace, "addr", p.Addr)
-			d.writer.publish(command.Record{Name: forkPrefix + trace, Epoch: 1}, func(error) { done(verdict) })
+			d.writer.publish(command.Record{Name: forkPrefix + trace, Epoch: 1}, func(error) { refuse(verdict) })
 		case wait > 0 && (trace != "" || moved != 0):
 			d.cfg.Runtime.After(movePoll, func() { look(wait - movePoll) })
 		case outrun != nil:
-			done(outrun)
+			refuse(outrun)
 		case d.lackedStay(p.Node, p.Stay) != "" && d.outran(p.Node, p.Past):
-			done(errUnknownStay(p.Node))
+			refuse(errUnknownStay(p.Node))
 		case moved != 0:
 			done(fmt.Errorf("%s has n%d at another address than the one at which it is running; if its folder has run in a cluster of copies, mend --join", p.Addr, moved))
 		default:
@@ -174,6 +180,17 @@ func (d *Directory) vet(p Profile, asker keyspace.NodeID, done func(error)) {
 		}
 	}
 	look(moveWait)
+}
+
+// Shunned returns the incarnation in which each node was last refused for its history, unless it has been heard in that since.
+func (d *Directory) Shunned() fence.Incarnations {
+	shunned := fence.Incarnations{}
+	for key, value := range d.shunned.Range {
+		if node, incarnation := key.(keyspace.NodeID), value.(keyspace.Incarnation); d.cfg.Liveness.Seen(node).Incarnation != incarnation {
+			shunned[node] = incarnation
+		}
+	}
+	return shunned
 }
 
 // traceOf names something that a member shows to have been decided, and that the cache lacks. It is empty if there is nothing.
@@ -199,7 +216,7 @@ func (d *Directory) traceOf(p Profile) string {
 	if d.vetPast(p.Node, p.Past) != nil {
 		return outrunTrace(p.Node, p.Past)
 	}
-	return d.lackedStay(p.Node, p.Stay)
+	return d.doubtedStay(p.Node, p.Past)
 }
 
 // lackedMove names an address that some directory has committed, and that c lacks, if there is one.
@@ -256,12 +273,18 @@ func (d *Directory) isNews(reformed *keyspace.Descriptor) (overrules bool) {
 	return overrules
 }
 
+// restsOnStay reports whether all that we have against a member is a stay that the cache lacks. One of a later generation then proves nothing, since a survivor's is the same.
+func (d *Directory) restsOnStay(p Profile) bool {
+	stay := d.lackedStay(p.Node, p.Stay)
+	return stay != "" && stay == d.traceOf(p) && !d.outran(p.Node, p.Past)
+}
+
 // readsAgainst returns the reads that must be answered without a member, before its trace is proof.
 //
 // One is of the keys that it has reformed. And a stay is also missing from a directory whose replicas were all put back to earlier backups than
 // the member was. So unless we have seen its node go on without that folder, no range may have need of it.
 func (d *Directory) readsAgainst(p Profile) []command.Request {
-	if stay := d.lackedStay(p.Node, p.Stay); stay != "" && stay == d.traceOf(p) && !d.outran(p.Node, p.Past) {
+	if d.restsOnStay(p) {
 		return d.readsOf(p.Node)
 	}
 	if p.Reformed == nil || p.Reformed.IsDirectory() {

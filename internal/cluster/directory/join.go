@@ -102,6 +102,9 @@ func (d *Directory) readmit(p Profile, done func(Welcome, error)) {
 		done(Welcome{}, fmt.Errorf("%w by larch recover, and another now has its id; empty its data folder to add it as a new node", ErrRemoved))
 		return
 	}
+	if known && n.Addr == p.Addr { // a copy may never dial us, if it has us at another address
+		_ = d.vetStay(n, p.Past) // for the proof, which a later answer will show it
+	}
 	d.vet(p, p.Node, func(err error) {
 		if errors.Is(err, ErrForked) && (d.overruled(p) || d.disowns(p.Node, p.Addr, p.Stay)) { // it teaches us nothing, but must hear that: see believe
 			done(d.welcome(p.Node), nil)

@@ -83,7 +83,7 @@ func (s *stays) tick() {
 
 // lackedStay names a node's stay if c has no record of it, and would have if it were current and the stay were its cluster's.
 func (c *Cache) lackedStay(node keyspace.NodeID, s Stay) string {
-	if s.ID == 0 || keyspace.GenerationOf(s.Version) != keyspace.GenerationOf(c.Version()) { // larch recover may have lost it
+	if s.ID == 0 || c.givenUp(s.Version) { // larch recover may have lost it
 		return ""
 	}
 	if ids := c.staysOf(node); slices.Contains(ids, s.ID) || len(ids) == maxStays && s.ID < ids[0] {
@@ -98,6 +98,16 @@ func (c *Cache) staysOf(node keyspace.NodeID) []uint64 {
 
 func stayTrace(node keyspace.NodeID, s Stay) string {
 	return fmt.Sprintf("%s/%d", staysName(node), s.ID)
+}
+
+// doubtedStay is lackedStay, but for a later generation's stay when we have only just come back and know nothing against it.
+// We may then have been given up, and must hear of that before we serve: see absence.
+func (d *Directory) doubtedStay(node keyspace.NodeID, p Past) string {
+	trace := d.lackedStay(node, p.Stay)
+	if d.laterThanOurs(p.Stay.Version) && !d.Abreast() && !d.outran(node, p) && d.Record(forkPrefix+trace).Epoch == 0 {
+		return ""
+	}
+	return trace
 }
 
 // disowns reports whether c has a node at an address, and has proof against the stay that it shows there.

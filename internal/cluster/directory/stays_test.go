@@ -23,7 +23,9 @@ func (c *testCluster) reboot(n *testNode) *testNode {
 }
 
 // pastOf returns what a folder shows that is older than what n3 has heard of its node, if n3 has heard anything.
-func pastOf(n *testNode) Past { return Past{History: fence.History{{}}, Stay: n.Stay()} }
+func pastOf(n *testNode) Past {
+	return Past{History: fence.History{{}, {Incarnation: 1}}, Stay: n.Stay()}
+}
 
 // dial has n1 dial n3 until it is heard, and reports whether that came to pass, and when.
 func (c *testCluster) dial(p Past) (heard bool, after time.Duration) {
@@ -67,6 +69,51 @@ func TestACopyIsNotHeardAtItsOriginalsAddress(t *testing.T) {
 		if heard, _ := c.dial(pastOf(copied)); heard {
 			t.Errorf("%s, the proof is forgotten", name)
 		}
+	}
+}
+
+func TestACopyWhoseDirectoryWasReformedIsNotHeardEither(t *testing.T) {
+	c, copied := withStagedCopy(t)
+	p := pastOf(copied)
+	p.Stay.Version = 1 << 32
+	c.nodes[3].cfg.Liveness.Watch(2)
+	c.restart(c.nodes[2]) // so that it has to wait for n3's proof
+	c.run(2 * newsWait)
+	if err := c.nodes[2].Dialled(1, p); err == nil {
+		t.Error("a node that never heard the original hears it at once")
+	}
+	if heard, _ := c.dial(p); heard || len(c.nodes[3].Shunned()) != 1 || !errors.Is(c.nodes[2].Dialled(1, p), ErrForked) {
+		t.Errorf("that n3 hears it is %v, and n2's answer is %v", heard, c.nodes[2].Dialled(1, p))
+	}
+}
+
+func TestNodesThatWereGivenUpHearASurvivorThatHasRebooted(t *testing.T) {
+	for _, justBack := range []bool{true, false} {
+		c, survivor := withStagedCopy(t)
+		p := pastOf(survivor)
+		p.Stay.Version = 1 << 32
+		if c.restart(c.nodes[3]); !justBack {
+			c.run(2 * newsWait)
+		}
+		if heard, after := c.dial(p); !heard || justBack && after > 0 {
+			t.Errorf("just after their return (%v), that it is heard is %v, after %v", justBack, heard, after)
+		}
+	}
+}
+
+func TestACopyThatDialsOnlyOtherCopiesStandsByAtItsOriginalsAddress(t *testing.T) {
+	c, copied := withStagedCopy(t)
+	copied.c.nodes[2].dead, copied.c.directoryNode = true, 1
+	copied.c.publish(address{node: 2, addr: "staging"}.record(1))
+	_ = c.ask(copied, c.nodes[3])
+	p := Profile{Addr: "a00", Cluster: testClusterID, Node: 1, Addresses: copied.Addresses(), Past: pastOf(copied)}
+	c.nodes[3].Admit(p, func(w Welcome, err error) {
+		if err == nil {
+			copied.believe(w)
+		}
+	})
+	if c.run(5 * time.Second); copied.standsBy == nil {
+		t.Error("it does not")
 	}
 }
 

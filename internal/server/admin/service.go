@@ -153,6 +153,10 @@ func (s service) Directory(ctx context.Context, request *adminpb.DirectoryReques
 	fleet := m.Directory.Fleet()
 	reply := &adminpb.DirectoryReply{Cluster: m.Cluster, Replicas: uint32(fleet.Replicas), IdWindowNs: int64(m.Timestamps.Window)}
 	reply.Node, reply.Version = uint32(m.Node), m.Directory.Version()
+	reply.Shunned = map[uint32]uint64{}
+	for node, incarnation := range m.Directory.Shunned() {
+		reply.Shunned[uint32(node)] = uint64(incarnation)
+	}
 	for _, n := range fleet.Nodes {
 		if n.State != directory.Removed {
 			reply.Nodes = append(reply.Nodes, encodeNode(n))

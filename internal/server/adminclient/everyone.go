@@ -46,6 +46,9 @@ func (c *Client) fetchEveryone(ctx context.Context) (*roster, error) {
 	r := c.newRoster(dirs[0])
 	r.emptied = map[uint32]bool{}
 	answering, err := ownEntries(dirs)
+	if err == nil {
+		err = c.checkOneHistory(ctx, dirs, answering)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -140,4 +143,21 @@ func ownEntries(dirs []*adminpb.DirectoryReply) (map[uint32]*adminpb.Node, error
 		entries[dir.Node] = dir.Nodes[i]
 	}
 	return entries, nil
+}
+
+// checkOneHistory fails if one node that answers has refused another for its history. Their logs cannot be compared, and a copy's often looks the better.
+func (c *Client) checkOneHistory(ctx context.Context, dirs []*adminpb.DirectoryReply, answering map[uint32]*adminpb.Node) error {
+	for _, dir := range dirs {
+		for node, incarnation := range dir.Shunned {
+			if answering[node] == nil {
+				continue
+			}
+			if who, err := c.Identify(ctx, answering[node].Addr); err != nil {
+				return err
+			} else if uint64(who.Store.Incarnation) == incarnation {
+				return fmt.Errorf("n%d does not hear n%d, since one of their folders has run in a cluster of copies: see their logs, and stop that one", dir.Node, node)
+			}
+		}
+	}
+	return nil
 }

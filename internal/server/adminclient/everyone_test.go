@@ -9,6 +9,8 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/cluster/directory"
 	"github.com/larchkv/larch/internal/server/admin/adminpb"
 )
 
@@ -70,5 +72,28 @@ func TestRecoverPlansThoughARemovedNodeHasTheLatestDirectory(t *testing.T) {
 	}
 	if err != nil || r.latest != 2 {
 		t.Errorf("the roster is %+v, and the error %v", r, err)
+	}
+}
+
+func TestRecoverComparesNoLogsOfTwoHistories(t *testing.T) {
+	const copied, original = 7, 8
+	for _, running := range []keyspace.Incarnation{copied, original} {
+		answer := func(_ context.Context, _ string, _, reply any, conn *grpc.ClientConn, _ grpc.UnaryInvoker, _ ...grpc.CallOption) error {
+			switch reply := reply.(type) {
+			case *adminpb.DirectoryReply:
+				reply.Cluster, reply.Nodes = 1, []*adminpb.Node{{Id: 1, Addr: "n1"}, {Id: 2, Addr: "n2"}}
+				if fmt.Sscanf(conn.Target(), "passthrough:///n%d", &reply.Node); reply.Node == 1 {
+					reply.Shunned = map[uint32]uint64{2: copied}
+				}
+			case *adminpb.Identity:
+				reply.Profile = adminpb.EncodeProfile(directory.Profile{Store: keyspace.StoreID{Incarnation: running}})
+			}
+			return nil
+		}
+		c := New([]string{"n1"}, grpc.WithUnaryInterceptor(answer))
+		defer c.Close()
+		if _, err := c.fetchEveryone(t.Context()); (err != nil) != (running == copied) {
+			t.Errorf("with n2 in incarnation %d, the error is %v", running, err)
+		}
 	}
 }

@@ -543,9 +543,10 @@ type DirectoryReply struct {
 	Nodes         []*Node                `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`        // removed ones are left out
 	Ranges        []*Range               `protobuf:"bytes,4,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	IdWindowNs    int64                  `protobuf:"varint,5,opt,name=id_window_ns,json=idWindowNs,proto3" json:"id_window_ns,omitempty"`
-	RemovedAddrs  []string               `protobuf:"bytes,6,rep,name=removed_addrs,json=removedAddrs,proto3" json:"removed_addrs,omitempty"` // of the nodes that are left out
-	Node          uint32                 `protobuf:"varint,7,opt,name=node,proto3" json:"node,omitempty"`                                    // that answers
-	Version       uint64                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`                              // up to which its copy has followed the directory
+	RemovedAddrs  []string               `protobuf:"bytes,6,rep,name=removed_addrs,json=removedAddrs,proto3" json:"removed_addrs,omitempty"`                                               // of the nodes that are left out
+	Node          uint32                 `protobuf:"varint,7,opt,name=node,proto3" json:"node,omitempty"`                                                                                  // that answers
+	Version       uint64                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`                                                                            // up to which its copy has followed the directory
+	Shunned       map[uint32]uint64      `protobuf:"bytes,9,rep,name=shunned,proto3" json:"shunned,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by node, an incarnation that this one has refused for its history
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -634,6 +635,13 @@ func (x *DirectoryReply) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *DirectoryReply) GetShunned() map[uint32]uint64 {
+	if x != nil {
+		return x.Shunned
+	}
+	return nil
 }
 
 type Node struct {
@@ -2292,7 +2300,7 @@ const file_admin_proto_rawDesc = "" +
 	"\x10DirectoryRequest\x12\x1f\n" +
 	"\vwith_ranges\x18\x01 \x01(\bR\n" +
 	"withRanges\x12\x16\n" +
-	"\x06except\x18\x02 \x03(\x04R\x06except\"\x96\x02\n" +
+	"\x06except\x18\x02 \x03(\x04R\x06except\"\x99\x03\n" +
 	"\x0eDirectoryReply\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\x06R\acluster\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\rR\breplicas\x12*\n" +
@@ -2302,7 +2310,11 @@ const file_admin_proto_rawDesc = "" +
 	"idWindowNs\x12#\n" +
 	"\rremoved_addrs\x18\x06 \x03(\tR\fremovedAddrs\x12\x12\n" +
 	"\x04node\x18\a \x01(\rR\x04node\x12\x18\n" +
-	"\aversion\x18\b \x01(\x04R\aversion\"T\n" +
+	"\aversion\x18\b \x01(\x04R\aversion\x12E\n" +
+	"\ashunned\x18\t \x03(\v2+.larch.admin.v1.DirectoryReply.ShunnedEntryR\ashunned\x1a:\n" +
+	"\fShunnedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"T\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x12\n" +
@@ -2480,7 +2492,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_admin_proto_goTypes = []any{
 	(RecoverRequest_Step)(0), // 0: larch.admin.v1.RecoverRequest.Step
 	(*Empty)(nil),            // 1: larch.admin.v1.Empty
@@ -2515,65 +2527,67 @@ var file_admin_proto_goTypes = []any{
 	(*Token)(nil),            // 30: larch.admin.v1.Token
 	(*PutTokenRequest)(nil),  // 31: larch.admin.v1.PutTokenRequest
 	(*PutTokenReply)(nil),    // 32: larch.admin.v1.PutTokenReply
-	nil,                      // 33: larch.admin.v1.Verdict.SumsEntry
-	nil,                      // 34: larch.admin.v1.TokenList.HeardEntry
-	nil,                      // 35: larch.admin.v1.PutTokenReply.RemovedAtEntry
+	nil,                      // 33: larch.admin.v1.DirectoryReply.ShunnedEntry
+	nil,                      // 34: larch.admin.v1.Verdict.SumsEntry
+	nil,                      // 35: larch.admin.v1.TokenList.HeardEntry
+	nil,                      // 36: larch.admin.v1.PutTokenReply.RemovedAtEntry
 }
 var file_admin_proto_depIdxs = []int32{
 	2,  // 0: larch.admin.v1.Identity.profile:type_name -> larch.admin.v1.Profile
 	9,  // 1: larch.admin.v1.DirectoryReply.nodes:type_name -> larch.admin.v1.Node
 	10, // 2: larch.admin.v1.DirectoryReply.ranges:type_name -> larch.admin.v1.Range
-	11, // 3: larch.admin.v1.Range.members:type_name -> larch.admin.v1.Member
-	10, // 4: larch.admin.v1.Summary.troubled:type_name -> larch.admin.v1.Range
-	13, // 5: larch.admin.v1.Summary.problems:type_name -> larch.admin.v1.Problem
-	16, // 6: larch.admin.v1.ReplicaList.replicas:type_name -> larch.admin.v1.Replica
-	10, // 7: larch.admin.v1.Replica.range:type_name -> larch.admin.v1.Range
-	18, // 8: larch.admin.v1.TrafficReport.keys:type_name -> larch.admin.v1.HotKey
-	19, // 9: larch.admin.v1.TrafficReport.latencies:type_name -> larch.admin.v1.Bucket
-	24, // 10: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
-	10, // 11: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
-	33, // 12: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
-	0,  // 13: larch.admin.v1.RecoverRequest.step:type_name -> larch.admin.v1.RecoverRequest.Step
-	10, // 14: larch.admin.v1.RecoverRequest.range:type_name -> larch.admin.v1.Range
-	10, // 15: larch.admin.v1.RecoverRequest.pieces:type_name -> larch.admin.v1.Range
-	16, // 16: larch.admin.v1.RecoverReply.replica:type_name -> larch.admin.v1.Replica
-	30, // 17: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
-	34, // 18: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
-	9,  // 19: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
-	35, // 20: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
-	1,  // 21: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
-	4,  // 22: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
-	5,  // 23: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
-	7,  // 24: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
-	1,  // 25: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.Empty
-	14, // 26: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
-	1,  // 27: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
-	20, // 28: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
-	22, // 29: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
-	25, // 30: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoverRequest
-	27, // 31: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
-	1,  // 32: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
-	31, // 33: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
-	2,  // 34: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
-	3,  // 35: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
-	1,  // 36: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
-	1,  // 37: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
-	8,  // 38: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
-	12, // 39: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
-	15, // 40: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
-	17, // 41: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
-	21, // 42: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
-	23, // 43: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
-	26, // 44: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.RecoverReply
-	28, // 45: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
-	29, // 46: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
-	32, // 47: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
-	6,  // 48: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
-	35, // [35:49] is the sub-list for method output_type
-	21, // [21:35] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	33, // 3: larch.admin.v1.DirectoryReply.shunned:type_name -> larch.admin.v1.DirectoryReply.ShunnedEntry
+	11, // 4: larch.admin.v1.Range.members:type_name -> larch.admin.v1.Member
+	10, // 5: larch.admin.v1.Summary.troubled:type_name -> larch.admin.v1.Range
+	13, // 6: larch.admin.v1.Summary.problems:type_name -> larch.admin.v1.Problem
+	16, // 7: larch.admin.v1.ReplicaList.replicas:type_name -> larch.admin.v1.Replica
+	10, // 8: larch.admin.v1.Replica.range:type_name -> larch.admin.v1.Range
+	18, // 9: larch.admin.v1.TrafficReport.keys:type_name -> larch.admin.v1.HotKey
+	19, // 10: larch.admin.v1.TrafficReport.latencies:type_name -> larch.admin.v1.Bucket
+	24, // 11: larch.admin.v1.VerifyReply.verdicts:type_name -> larch.admin.v1.Verdict
+	10, // 12: larch.admin.v1.Verdict.range:type_name -> larch.admin.v1.Range
+	34, // 13: larch.admin.v1.Verdict.sums:type_name -> larch.admin.v1.Verdict.SumsEntry
+	0,  // 14: larch.admin.v1.RecoverRequest.step:type_name -> larch.admin.v1.RecoverRequest.Step
+	10, // 15: larch.admin.v1.RecoverRequest.range:type_name -> larch.admin.v1.Range
+	10, // 16: larch.admin.v1.RecoverRequest.pieces:type_name -> larch.admin.v1.Range
+	16, // 17: larch.admin.v1.RecoverReply.replica:type_name -> larch.admin.v1.Replica
+	30, // 18: larch.admin.v1.TokenList.tokens:type_name -> larch.admin.v1.Token
+	35, // 19: larch.admin.v1.TokenList.heard:type_name -> larch.admin.v1.TokenList.HeardEntry
+	9,  // 20: larch.admin.v1.PutTokenReply.nodes:type_name -> larch.admin.v1.Node
+	36, // 21: larch.admin.v1.PutTokenReply.removed_at:type_name -> larch.admin.v1.PutTokenReply.RemovedAtEntry
+	1,  // 22: larch.admin.v1.Admin.Identify:input_type -> larch.admin.v1.Empty
+	4,  // 23: larch.admin.v1.Admin.Prepare:input_type -> larch.admin.v1.PrepareRequest
+	5,  // 24: larch.admin.v1.Admin.Bootstrap:input_type -> larch.admin.v1.BootstrapRequest
+	7,  // 25: larch.admin.v1.Admin.Directory:input_type -> larch.admin.v1.DirectoryRequest
+	1,  // 26: larch.admin.v1.Admin.Summarize:input_type -> larch.admin.v1.Empty
+	14, // 27: larch.admin.v1.Admin.ListReplicas:input_type -> larch.admin.v1.ReplicaFilter
+	1,  // 28: larch.admin.v1.Admin.ReportTraffic:input_type -> larch.admin.v1.Empty
+	20, // 29: larch.admin.v1.Admin.Split:input_type -> larch.admin.v1.SplitRequest
+	22, // 30: larch.admin.v1.Admin.Verify:input_type -> larch.admin.v1.VerifyRequest
+	25, // 31: larch.admin.v1.Admin.Recover:input_type -> larch.admin.v1.RecoverRequest
+	27, // 32: larch.admin.v1.Admin.SetNodeState:input_type -> larch.admin.v1.NodeStateRequest
+	1,  // 33: larch.admin.v1.Admin.ListTokens:input_type -> larch.admin.v1.Empty
+	31, // 34: larch.admin.v1.Admin.PutToken:input_type -> larch.admin.v1.PutTokenRequest
+	2,  // 35: larch.admin.v1.Membership.Join:input_type -> larch.admin.v1.Profile
+	3,  // 36: larch.admin.v1.Admin.Identify:output_type -> larch.admin.v1.Identity
+	1,  // 37: larch.admin.v1.Admin.Prepare:output_type -> larch.admin.v1.Empty
+	1,  // 38: larch.admin.v1.Admin.Bootstrap:output_type -> larch.admin.v1.Empty
+	8,  // 39: larch.admin.v1.Admin.Directory:output_type -> larch.admin.v1.DirectoryReply
+	12, // 40: larch.admin.v1.Admin.Summarize:output_type -> larch.admin.v1.Summary
+	15, // 41: larch.admin.v1.Admin.ListReplicas:output_type -> larch.admin.v1.ReplicaList
+	17, // 42: larch.admin.v1.Admin.ReportTraffic:output_type -> larch.admin.v1.TrafficReport
+	21, // 43: larch.admin.v1.Admin.Split:output_type -> larch.admin.v1.SplitReply
+	23, // 44: larch.admin.v1.Admin.Verify:output_type -> larch.admin.v1.VerifyReply
+	26, // 45: larch.admin.v1.Admin.Recover:output_type -> larch.admin.v1.RecoverReply
+	28, // 46: larch.admin.v1.Admin.SetNodeState:output_type -> larch.admin.v1.NodeStateReply
+	29, // 47: larch.admin.v1.Admin.ListTokens:output_type -> larch.admin.v1.TokenList
+	32, // 48: larch.admin.v1.Admin.PutToken:output_type -> larch.admin.v1.PutTokenReply
+	6,  // 49: larch.admin.v1.Membership.Join:output_type -> larch.admin.v1.Welcome
+	36, // [36:50] is the sub-list for method output_type
+	22, // [22:36] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -2587,7 +2601,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
