@@ -12,6 +12,6 @@
 
 **Cost.** `init` takes up to 2 s longer for each node that has a seed which gives no answer. A node whose `--join` names a stranger must be started again without it before it can found a cluster.
 
-**What is left.** If no seed has answered since the node started, it is just like the first node of a new cluster whose others are yet to be started. `init` must work there.
+**What is left.** [A node none of whose seeds has answered](bug-init-without-seeds.md).
 
 **Tried and failed.** Nothing.

@@ -67,9 +67,9 @@ Those who attacked each later fix also judged the tests that it changed.
 | The simulator's lasting fault | [It requires no service once earlier damage is a second fault](bug-lasting-fault-meets-damage.md). | The old check was wrong. The excuse was used in none of 2,000 seeds, though it is a little wider than it need be. Tried. |
 | Mutants `fast-leader-drops-snapshot`, `client-ignores-silence`, `leader-quiesces-on-laggard` | All three had come to survive. The first's scenario has a seed that reaches its case again. The second had become only half of its bug. The third is first caught by seed 1388, so the hunt goes on for 3,000. | As strict. Our first changes to the last two were weaker, and these are the review's. |
 | `TestALateCopyOfACreationDoesNotUndoARevocation`, `TestACartsSaleBeginsOnlyIfEveryLineIsKnownLiveAndThenGoesOn` | [They could fail on busy cores](bug-two-tests-race-their-set-up.md). | The first is as strict. Tried. A retry had made the second weaker, and is gone again; only its set-up differs. |
-| Scenario `recover-frees-stranded` | The learner's answers are held until it is dead. The story had reached its case only because one voter's log had not synced the demotion, and [one more write to the directory](bug-copy-in-originals-place.md) changed that. | It expects the same, and now holds for 60 seeds of 60. |
+| Scenario `recover-frees-stranded` | The learner's answers are held until it is dead. The story had reached its case only because one voter's log had not synced the demotion, and [one more write to the directory](bug-copy-in-originals-place.md) changed that. | As strict. It expects the same, and now holds for 60 seeds of 60. |
 | Scenario `forked-copy` | It has a third story, since [stays](bug-copy-in-originals-place.md) now keep out the second's copy too, and `seed-believes-news-of-live-nodes` had come to survive. | Stricter. |
-| `TestACopyIsNotHeardAtItsOriginalsAddress` | An expected failure became an ordinary test, in which the copy has really run. | What is left of the bug has an expected failure of its own. |
+| `TestACopyIsNotHeardAtItsOriginalsAddress` | An expected failure became an ordinary test, in which the copy has really run. | Weaker at first: it had lost the case of a seed and a copy that had seen moves. That has a test of its own again, as has what is left of the bug. |
 | `TestAFollowerThatIsReplacedKeepsTheRoomThatItHasFreed` | An expected failure became an ordinary test. It had made the disk smaller to stand for a second range, which no node could prevent. Now a second range really catches up. | Not yet reviewed. It fails without [the fix](bug-freed-room-is-taken.md). |
 | `audit/promises` | Six excuses are gone. A connection that was turned away counts as never sent, and the trial of many lagging replicas flushes often. | As strict, or stricter. |
 | `TestALibrarysHabitShowsByItsNameOrItsSpelling`, `TestRedisRbIsKnownThoughItBeginsWithInfo` | A plain write after `info` has [the shorter deadline](bug-ruby-taken-for-ioredis.md). The expected failure became an ordinary test, on a connection. | Not yet reviewed. |

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/fence"
 	"github.com/larchkv/larch/internal/harness/knownissue"
 )
@@ -72,6 +73,60 @@ func TestACopyIsNotHeardAtItsOriginalsAddress(t *testing.T) {
 	}
 }
 
+func TestASeedRefusesACopyThatHasSeenMovesThoughItIsAtItsOriginalsAddress(t *testing.T) {
+	c := newTestCluster(t, 3)
+	moved, self, got := address{node: 2, addr: "staging-2"}.record(1), c.nodes[1].cfg.Self, errors.New("no answer")
+	moved.Version = 99
+	copied := Profile{Addr: self.Addr, Store: self.Store, Cluster: testClusterID, Node: 1, Version: 99, Addresses: []command.Record{moved}}
+	c.nodes[3].Admit(copied, func(_ Welcome, err error) { got = err })
+	if c.run(5 * time.Second); !errors.Is(got, ErrForked) {
+		t.Errorf("its answer is %v", got)
+	}
+}
+
+func TestACopyThatHasMovedInItsOriginalsIncarnationIsNotHeard(t *testing.T) {
+	c, staging := newTestCluster(t, 3), newTestCluster(t, 3)
+	c.reboot(c.nodes[1]).dead = true
+	self := c.nodes[1].cfg.Self
+	self.Addr = "staging"
+	copied := staging.start(self, staging.nodes[1].files)
+	staging.run(5 * time.Second)
+	if heard, _ := c.dial(pastOf(staging.restart(copied))); heard {
+		t.Error("it is heard")
+	}
+}
+
+func TestAStayThatGossipHasLeftOutIsNoProof(t *testing.T) {
+	c, n1 := withStagedCopy(t)
+	c.records[staysName(1)] = n1.Record(staysName(1)) // which no cache is told of
+	if heard, _ := c.dial(pastOf(n1)); !heard {
+		t.Error("the node is not heard")
+	}
+}
+
+func TestAProofAgainstAStayEndsWhenThatIsOnRecord(t *testing.T) {
+	c, n1 := withStagedCopy(t)
+	c.dial(pastOf(n1))
+	c.publish(n1.Record(staysName(1)))
+	n1.believe(c.nodes[3].welcome(1))
+	if err := c.nodes[3].Dialled(1, pastOf(n1)); err != nil || n1.standsBy != nil {
+		t.Errorf("the answer is %v, and the reason to stand by is %v", err, n1.standsBy)
+	}
+}
+
+func TestANodeRecordsNoStayUntilItsCacheHasHeardFromTheDirectory(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.run(2 * wholeDelay)
+	self := c.nodes[1].cfg.Self
+	self.Store.Incarnation = self.Store.Incarnation.Next(0)
+	c.nodes[2].dead, c.nodes[3].dead = true, true // so its writes are answered, but no gossip comes
+	before := c.records[staysName(1)]
+	c.start(self, c.nodes[1].files)
+	if c.run(5 * time.Second); c.records[staysName(1)] != before {
+		t.Error("it has recorded one")
+	}
+}
+
 func TestACopyWhoseDirectoryWasReformedIsNotHeardEither(t *testing.T) {
 	c, copied := withStagedCopy(t)
 	p := pastOf(copied)
@@ -90,9 +145,11 @@ func TestACopyWhoseDirectoryWasReformedIsNotHeardEither(t *testing.T) {
 func TestNodesThatWereGivenUpHearASurvivorThatHasRebooted(t *testing.T) {
 	for _, justBack := range []bool{true, false} {
 		c, survivor := withStagedCopy(t)
-		p := pastOf(survivor)
-		p.Stay.Version = 1 << 32
-		if c.restart(c.nodes[3]); !justBack {
+		p := Past{Stay: Stay{survivor.Stay().ID, 1 << 32}}
+		if n3 := c.restart(c.nodes[3]); !justBack { // and they had heard every member of their directory
+			c.restart(c.nodes[1])
+			n3.cfg.Liveness.Watch(1)
+			n3.cfg.Liveness.Watch(2)
 			c.run(2 * newsWait)
 		}
 		if heard, after := c.dial(p); !heard || justBack && after > 0 {

@@ -442,6 +442,20 @@ func TestANodeThatWaitsToJoinFoundsNoCluster(t *testing.T) {
 	c.await("STOCK.GET k", "[50 0]")
 }
 
+func TestANewDiskWithoutSeedsFoundsNoSecondCluster(t *testing.T) {
+	t.Parallel()
+	c := start(t, devcluster.Config{})
+	n1 := c.Node(0)
+	n1.Kill()
+	n1.Data, n1.Join = t.TempDir(), nil
+	spawn(t, n1)
+	var shown error
+	if larch(t, "", "init", "--addr", n1.Addr).err == nil {
+		shown = errors.New("larch init succeeds")
+	}
+	knownissue.Expect(t, "init-without-seeds", shown)
+}
+
 // corrupt damages the tables of a stopped node.
 func corrupt(t *testing.T, n *devcluster.Node) {
 	for _, table := range tablesOf(n) {
