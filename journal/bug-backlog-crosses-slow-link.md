@@ -2,6 +2,7 @@
 
 **How it shows.** As in [the quicker case](bug-backlog-on-narrower-link.md): a repeat waits on its caller's machine while a node stands still for an id window, and then counts twice. What is ahead of it must take over two minutes
 to come, as 4 MiB do at 280 kbit/s, or ten times as long as the standstill. Or its link must all but stop for a second on the way.
+After [a standstill of under four fifths of the window](bug-brief-pause-refuses-batches.md), a backlog is known only at 2 Mbit/s or more. Its link must then use up the rest of the window.
 
 **Found by.** Its developer, while mending that.
 

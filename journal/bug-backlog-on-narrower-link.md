@@ -7,7 +7,7 @@ So they could at 8 Mbit/s, if the connection had been made during the standstill
 
 **Cause.** Only its rate told a backlog from new commands. And a connection that had awaited accept was never looked at for one.
 
-**Fix.** The kernel counts segments too, and TCP packs what has had to wait. After a standstill, the doubt goes on while some pulse in each second brings 1 KiB, in segments that average 200 bytes or more.
+**Fix.** The kernel counts segments too, and TCP packs what has had to wait. After a standstill of [most of an id window](bug-brief-pause-refuses-batches.md), the doubt goes on while some pulse in each second brings 1 KiB, in segments that average 200 bytes or more.
 That is far less than a full segment, since Linux packs only 17 small writes into one if the sender writes to other sockets in between. A connection that awaited accept is treated alike (`pauseguard/input.go`).
 
 **Test.** `TestWhatAStandstillHeldUpKeepsItsAgeWhileItCrossesANarrowLink` and `TestABacklogKeepsItsAgeThoughItsConnectionAwaitedAccept`, which failed before, and `TestASteadyClientIsNotTakenForABacklogForLong`.

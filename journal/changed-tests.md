@@ -72,11 +72,14 @@ Those who attacked each later fix also judged the tests that it changed.
 | `TestACopyIsNotHeardAtItsOriginalsAddress` | An expected failure became an ordinary test, in which the copy has really run. | Weaker at first: it had lost the case of a seed and a copy that had seen moves. That has a test of its own again, as has what is left of the bug. |
 | `TestAFollowerThatIsReplacedKeepsTheRoomThatItHasFreed` | An expected failure became an ordinary test. It had made the disk smaller to stand for a second range, which no node could prevent. Now a second range really catches up. | Not yet reviewed. It fails without [the fix](bug-freed-room-is-taken.md). |
 | `audit/promises` | Six excuses are gone. A connection that was turned away counts as never sent, and the trial of many lagging replicas flushes often. | As strict, or stricter. |
-| `TestALibrarysHabitShowsByItsNameOrItsSpelling`, `TestRedisRbIsKnownThoughItBeginsWithInfo` | A plain write after `info` has [the shorter deadline](bug-ruby-taken-for-ioredis.md). The expected failure became an ordinary test, on a connection. | Not yet reviewed. |
-| `TestWhatAStandstillHeldUpKeepsItsAgeWhileItCrossesANarrowLink` | Its expected failure became an ordinary part, and it has [a narrower link still](bug-backlog-on-narrower-link.md). | Not yet reviewed. |
-| `TestATokenThatHasTakenEveryPlaceCanBeRevoked` | Its expected failure [became an ordinary check](bug-admin-token-kept-out.md). An admin's token then takes the spare places too, before the certificate revokes. | Not yet reviewed. |
-| `TestAnOverlongKeyGetsAnErrorThoughCallsHaveNoMemoryLeft` | Its set-up is shared with [a new test](bug-overlong-key-closes-connection.md). It expects the same failure. | Not yet reviewed. |
+| `TestALibrarysHabitShowsByItsNameOrItsSpelling`, `TestRedisRbIsKnownThoughItBeginsWithInfo` | A plain write after `info` has [the shorter deadline](bug-ruby-taken-for-ioredis.md). The expected failure became an ordinary test, on a connection. | As strict, but they missed [a case](bug-ruby-blocked-in-write.md). |
+| `TestWhatAStandstillHeldUpKeepsItsAgeWhileItCrossesANarrowLink` | Its expected failure became an ordinary part, and it has [a narrower link still](bug-backlog-on-narrower-link.md). | Stricter. |
+| `TestATokenThatHasTakenEveryPlaceCanBeRevoked` | Its expected failure [became an ordinary check](bug-admin-token-kept-out.md). An admin's token then takes the spare places too, before the certificate revokes. | Stricter. Tried. |
+| `TestAnOverlongKeyGetsAnErrorThoughCallsHaveNoMemoryLeft` | Its set-up is shared with [a new test](bug-overlong-key-closes-connection.md). It expects the same failure. | As strict. |
 | The audit's reboot | It changed the first `--marks` of two, and so [rebooted nothing](bug-audit-reboots-nothing.md). | Stricter. |
+| The audit's reboot | It changed the first `--marks` of two, and so [rebooted nothing](bug-audit-reboots-nothing.md). | Not yet reviewed. |
+| `TestWhatBeganWithInfoHasItsTimeFromItsLastReply` | A reply that waits for the client [no longer gives a write more time](bug-ruby-blocked-in-write.md). It had demanded the bug. | Not yet reviewed. |
+| `TestWhatARefusedHandshakeHeldUpIsAsOldAsThat`, `TestWhatALibraryKeptThroughARestartIsAsOldAsThat`, `TestALockoutIsSoonOver`, `TestASteadyClientIsNotTakenForABacklogForLong` | The first two make their hour by [a standstill](bug-lockout-forgets-pause.md), and no longer by setting fields. The third moved with the lockout. The last has a window as short as its standstill, so that it still reaches the doubt. They demand the same. | Not yet reviewed. |
 
 A scenario can stop reaching its case without a line of it changing, and then passes. Only `make mutants` shows that, so run it after any change to timing or to the draws.
 

@@ -2,6 +2,7 @@ package pauseguard
 
 import (
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -27,7 +28,8 @@ const (
 
 	// On a narrow link, what was held up may bring as little as trickleBytes in a pulse. It shows by its segments, into which
 	// TCP packs what has had to wait: they average packedBytes or more. New commands can come so too, and only time ends
-	// that doubt. It lasts for crossingFactor times the standstill, or longestCrossing.
+	// that doubt. It lasts for crossingFactor times the standstill, or longestCrossing. It follows only standstills that
+	// have used up four fifths of the id window, or the doubt itself would be what makes a steady client's commands too old.
 	trickleBytes, packedBytes = 1 << 10, 200
 	crossingFactor            = 10
 	longestCrossing           = 2 * time.Minute
@@ -106,18 +108,6 @@ func (in *Input) NoteCommand() {
 	}
 }
 
-// Backdate says that the connection's first commands may have been kept waiting for that long before it was made, as if by a standstill.
-func (in *Input) Backdate(by time.Duration) {
-	if in == nil || by <= 0 {
-		return
-	}
-	now, _ := in.from.clusterTime()
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.sent, in.marks = in.sent-by, nil
-	in.awaitResend(in.received, now, by)
-}
-
 // Spare keeps the connection open through pauses, for a reader that goes by Sent.
 // If it were closed, a library would send what was waiting behind it on a new one, where that would look new.
 func (in *Input) Spare() {
@@ -160,8 +150,20 @@ func (in *Input) look(socket syscall.RawConn, now, gap time.Duration) (open bool
 // awaitResend follows a standstill of some length, by whose end so many bytes had come.
 func (in *Input) awaitResend(received uint64, now, gap time.Duration) {
 	in.resendUntil = max(in.resendUntil, now+min(gap, longestResend))
-	in.crossing = max(in.crossing, crossingFactor*min(gap, longestCrossing/crossingFactor))
+	if window := time.Duration(in.from.window.Load()); now-in.nextSent() >= window-window/5 {
+		in.crossing = max(in.crossing, crossingFactor*min(gap, longestCrossing/crossingFactor))
+	}
 	in.stoodAt, in.heldUpTo = received, received+senderBytes
+}
+
+// nextSent returns the timestamp of the first byte to come after the last look.
+func (in *Input) nextSent() time.Duration {
+	for _, m := range slices.Backward(in.marks) {
+		if m.bytes <= in.received {
+			return m.after
+		}
+	}
+	return in.sent
 }
 
 // draining reports whether what has come since the last look may be more of what a standstill held up.

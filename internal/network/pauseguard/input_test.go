@@ -12,6 +12,8 @@ import (
 	"github.com/larchkv/larch/internal/sys/rawconn"
 )
 
+const window = 30 * time.Second
+
 // dated is a guarded connection whose cluster time and pulses the test has in hand.
 type dated struct {
 	*fixture
@@ -21,7 +23,7 @@ type dated struct {
 
 func startDated(t *testing.T) *dated {
 	d := &dated{fixture: start(t), now: time.Hour}
-	d.SetClock(func() (time.Duration, bool) { return d.now, true })
+	d.SetClock(func() (time.Duration, bool) { return d.now, true }, window)
 	d.client = d.dial("")
 	var err error
 	if d.server, err = d.Accept(); err != nil {
@@ -180,6 +182,7 @@ func TestABacklogKeepsItsAgeThoughItsConnectionAwaitedAccept(t *testing.T) {
 func TestASteadyClientIsNotTakenForABacklogForLong(t *testing.T) {
 	const brief = 2 * leastStandstill
 	d := startDated(t)
+	d.window.Store(int64(brief))
 	if sent := d.standStill(brief); d.drain(int(crossingFactor*brief/longestPulse)+2*settlingLooks, trickleBytes, 1) == sent {
 		t.Error("long after a brief standstill, its commands are still as old as that")
 	}
@@ -189,6 +192,20 @@ func TestASteadyClientIsNotTakenForABacklogForLong(t *testing.T) {
 	d = startDated(t)
 	if sent := d.standStill(time.Hour); d.drain(2*settlingLooks, trickleBytes, 16) == sent {
 		t.Error("commands that came one by one are as old as the standstill")
+	}
+}
+
+func TestTheDoubtAfterABriefStandstillMakesNoCommandTooOld(t *testing.T) {
+	d := startDated(t)
+	d.standStill(window * 2 / 3)
+	if sent := d.drain(int(window/2/longestPulse), trickleBytes, 1); d.now-sent >= window {
+		t.Errorf("a steady client's commands look %v old", d.now-sent)
+	}
+	d = startDated(t)
+	sent := d.standStill(window * 2 / 3)
+	d.pulses(1, window*2/3)
+	if off := d.drain(4*settlingLooks, trickleBytes, 1) - sent; off > 0 {
+		t.Errorf("after two in a row, a backlog is timestamped %v after it can have been sent", off)
 	}
 }
 
@@ -259,7 +276,7 @@ func TestThePulseComesFourTimesASecondAtLeast(t *testing.T) {
 	}
 	g, pulses := Guard(l, NoLimit), make(chan time.Time, 1000)
 	defer g.Close()
-	g.SetClock(func() (time.Duration, bool) { pulses <- time.Now(); return 0, true })
+	g.SetClock(func() (time.Duration, bool) { pulses <- time.Now(); return 0, true }, window)
 	end := time.After(20 * time.Second)
 	for seen := []time.Time{}; len(seen) < 9 || seen[len(seen)-1].Sub(seen[len(seen)-9]) > 2*time.Second; {
 		select {

@@ -47,6 +47,7 @@ func Guard(l net.Listener, limit time.Duration) *Listener {
 
 func guard(l *net.TCPListener, limit time.Duration, now func() time.Duration) *Listener {
 	g := &Listener{inner: l, ticker: time.NewTicker(longestPulse), now: now, hurry: make(chan struct{}, 1), closed: make(chan struct{})}
+	g.lockout.quiet, g.lockout.unrefused = 2*longestReconnect, 2*longestReconnect // none has begun
 	g.SetLimit(limit)
 	return g
 }
@@ -64,8 +65,9 @@ func (l *Listener) SetLimit(limit time.Duration) {
 // Clock returns cluster time, and whether the node has heard that from the others.
 type Clock func() (now time.Duration, heard bool)
 
-// SetClock says by what to timestamp input. Until then all of it is as old as can be.
-func (l *Listener) SetClock(c Clock) {
+// SetClock says by what to timestamp input, and gives the id window. Until then all input is as old as can be.
+func (l *Listener) SetClock(c Clock, window time.Duration) {
+	l.window.Store(int64(window))
 	l.clock.Store(&c)
 	l.Hurry()
 }
@@ -101,7 +103,9 @@ type Listener struct {
 	pauses   atomic.Uint64
 
 	clock   atomic.Pointer[Clock]
+	window  atomic.Int64
 	sockets sync.Map // syscall.RawConn to *Input
+	lockout lockout
 
 	// These belong to the pulse.
 	lookedAt time.Duration
@@ -131,6 +135,7 @@ func (l *Listener) pulse() {
 func (l *Listener) interruptAccept() { l.inner.SetDeadline(time.Unix(1, 0)) }
 
 func (l *Listener) lookAtSockets() {
+	l.lockLockout().mu.Unlock()
 	now, heard := l.clusterTime()
 	var gap time.Duration
 	if l.heard { // or the clock has merely been set

@@ -224,7 +224,7 @@ func (n *node) timestampInput(m *core.Member) {
 		guard.SetClock(func() (time.Duration, bool) {
 			heard := m.Clock.Era() != 0 // first, since the clock is set before it joins an era
 			return m.Clock.Now(), heard
-		})
+		}, m.Timestamps.Window)
 	}
 }
 

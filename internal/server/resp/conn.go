@@ -88,7 +88,6 @@ func (c *conn) Greet() bool {
 		c.pipeline.dryAt = c.Secured // a command that came with the handshake is not as old as its connection
 	}
 	c.login, _ = cfg.Gate.Login(&state, "")
-	c.dated = cfg.Gate != nil && c.login.Welcome() // a certificate is never locked out of a member
 	return true
 }
 

@@ -123,15 +123,13 @@ type deadlines struct {
 }
 
 // dueIfWrite returns the deadline of a command that arrived at that time, in a pipeline that writes. A library that listens
-// minds only a silence, so each reply that is served begins its time again, up to what any other library would have.
+// minds only a silence, so each reply that it takes begins its time again, up to what any other library would have.
+// One that waits for it does not: redis-rb takes none while it is sending, and then times out on that.
 func (d *deadlines) dueIfWrite(arrived time.Time) time.Time {
 	if d.habit != listens || !d.overdueAt.IsZero() {
 		return arrived.Add(d.timeout)
 	}
 	heard := later(arrived, d.takenAt)
-	if d.serving > 0 {
-		heard = d.now
-	}
 	return arrived.Add(min(heard.Sub(arrived)+d.timeout, impatience*d.timeout))
 }
 

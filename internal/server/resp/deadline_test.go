@@ -222,10 +222,10 @@ func TestWhatBeganWithInfoHasItsTimeFromItsLastReply(t *testing.T) {
 	expect("while only the queue for memory moves", arrived.Add(short))
 	d.served()
 	d.now = arrived.Add(short)
-	expect("while a reply waits for the client", d.now.Add(short))
-	d.now = arrived.Add(time.Hour)
-	expect("however long that takes", arrived.Add(3*short))
+	expect("while a reply waits for a client that is still sending", arrived.Add(short))
 	d.taken(1)
+	arrived = d.takenAt.Add(-time.Hour)
+	expect("however late that is taken", arrived.Add(3*short))
 	arrived = d.takenAt.Add(-short)
 	expect("once it has been taken", d.takenAt.Add(short))
 	d.overdueAt = d.now
@@ -561,6 +561,6 @@ func TestOnlyTheFirstCommandsAfterAStandstillAreAsOldAsThat(t *testing.T) {
 		}
 	}
 	await("the start", s.now()) // so the guard has looked at the socket
-	s.guard.SetClock(func() (time.Duration, bool) { return s.now() + time.Hour, true })
+	s.guard.SetClock(func() (time.Duration, bool) { return s.now() + time.Hour, true }, time.Minute)
 	await("a standstill", time.Hour)
 }

@@ -33,7 +33,7 @@ func (c *conn) execute(t *task, name string, args []string) *task {
 		t.refuse(c.refuseHandshake(notJoined))
 	case !c.joined:
 		if strings.EqualFold(name, "INFO") { // which is all of ioredis's handshake before version 6
-			c.server.lockout.refused(c.pipeline.now)
+			c.Socket.Input.NoteRefusal()
 		}
 		t.refuse(notJoined)
 	case c.denied == auth.ErrUnsure && (v == nil || !v.open):

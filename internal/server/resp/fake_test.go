@@ -186,7 +186,7 @@ func listen(t testing.TB, cfg Config, patience time.Duration) testServer {
 	}
 	s, rt := New(cfg), sched.NewSystem()
 	guard := pauseguard.Guard(l, time.Hour)
-	guard.SetClock(func() (time.Duration, bool) { return rt.Now(), true })
+	guard.SetClock(func() (time.Duration, bool) { return rt.Now(), true }, time.Minute)
 	l = guard
 	clients := reactor.New(slowclient.NewWatcher(s.cfg.Budget, patience))
 	clients.Open(rt.MainPool("main", 2), new(pace.Ticker))

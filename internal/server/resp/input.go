@@ -19,7 +19,7 @@ type input struct {
 	claimed bool     // it has the connQuota's request claim instead
 
 	issuedAt time.Duration // the earliest cluster time at which its last bytes can have been sent
-	dated    bool          // the server's lockout has been allowed for
+	dated    bool          // a lockout has been allowed for
 	joined   bool          // the server was open by then
 }
 
@@ -80,7 +80,7 @@ func (c *conn) fill() error {
 	c.parser.filled(n)
 	if c.joined = c.server.node.Load() != nil; c.joined && !c.dated {
 		c.dated = true
-		c.Socket.Input.Backdate(c.server.lockout.held(p.now))
+		c.Socket.Input.AllowForLockout()
 	}
 	c.issuedAt = c.Socket.Input.Sent()
 	return nil

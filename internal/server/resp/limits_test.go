@@ -279,7 +279,7 @@ func TestWhatWaitsUnderTLSKeepsItsAllowanceForAPause(t *testing.T) {
 	f, s := new(fake), serveUnopened(t, Config{TLS: ring.API()})
 	held := f.hold(func(c *command.Call) bool { return c.Writes() })
 	var timestamp atomic.Int64
-	s.guard.SetClock(func() (time.Duration, bool) { return time.Duration(timestamp.Load()), false })
+	s.guard.SetClock(func() (time.Duration, bool) { return time.Duration(timestamp.Load()), false }, time.Minute)
 	s.open(f)
 	for _, pings := range []int{0, 1000} {
 		before := time.Duration(timestamp.Add(int64(time.Hour)))

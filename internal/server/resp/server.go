@@ -62,7 +62,6 @@ type Server struct {
 	cfg     Config
 	node    atomic.Pointer[Node] // nil until Open
 	started time.Time
-	lockout lockout
 
 	accepted, connections atomic.Int64
 	turnedAway            atomic.Uint64

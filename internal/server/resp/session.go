@@ -48,7 +48,7 @@ func (c *conn) refuseHandshake(refusal string) string {
 	if !passing {
 		return refusal
 	}
-	c.server.lockout.refused(c.pipeline.now)
+	c.Socket.Input.NoteRefusal()
 	return "TRYAGAIN " + reason
 }
 
