@@ -32,8 +32,12 @@ type Cart struct {
 // on even if ctx has ended, for up to twice the Client's timeout; a hold that the releases
 // miss expires by itself. After any error the hold's name is spent: try again under another.
 //
-// A repeat under the same name succeeds only if every line is still held, or one is found sold.
-// But once CommitCart has begun, repeat only that: if the sold lines are out of reach, this releases the rest.
+// With a name it does not heed ctx at all, and may take three times that timeout: if it succeeds
+// and the cart is no longer wanted, release it. A repeat under the same name succeeds only if
+// every line is still held, or one is found sold.
+// One with another quantity fails with ErrConflict, and releases the cart unless a line is sold or all of them conflict.
+// Once CommitCart has begun, repeat only that: if the sold lines are out of reach, this releases the rest.
+// Nor begin it while a call under that name is running, or has failed: each line goes to the sale or the release, whichever comes first.
 func (c *Client) ReserveCart(ctx context.Context, hold string, ttl time.Duration, lines ...Line) (Cart, error) {
 	cart := Cart{Hold: orNewID(hold), Lines: slices.Clone(lines)}
 	seen := make(map[string]bool, len(lines))
@@ -44,6 +48,10 @@ func (c *Client) ReserveCart(ctx context.Context, hold string, ttl time.Duration
 		seen[l.Key] = true
 	}
 	named := hold != "" // so an earlier call may have used it
+	if named {
+		// Or another may be using it now. To give up would release lines from under that one's sale.
+		ctx = context.WithoutCancel(ctx)
+	}
 	began := time.Now()
 	errs := eachLine(ctx, cart, c.run, func(l Line) Op { return Reserve(l.Key, cart.Hold, l.Quantity, ttl) })
 	err := errors.Join(errs...)
@@ -55,12 +63,21 @@ func (c *Client) ReserveCart(ctx context.Context, hold string, ttl time.Duration
 			ours.Lines = append(ours.Lines, l)
 		}
 	}
+	// But if some lines are to go, so are those that an earlier call made with other quantities, or half its cart would stay.
+	changed := named && len(ours.Lines) > 0 && errors.Is(err, ErrConflict)
+	for i, l := range lines {
+		if changed && errors.Is(errs[i], ErrConflict) {
+			ours.Lines = append(ours.Lines, l)
+		}
+	}
 	ctx = context.WithoutCancel(ctx)
-	if named && !errors.Is(err, ErrRefused) || err == nil && since(began) >= ttl {
+	if changed || named && !errors.Is(err, ErrRefused) || err == nil && since(began) >= ttl {
 		// A repeat gets its first answer even if the hold has ended, and a line can lapse while another
 		// is awaited. An extension tells, and this one adds nothing.
 		ended := errors.Join(eachLine(ctx, ours, c.insist, func(l Line) Op { return Extend(l.Key, cart.Hold, time.Millisecond) })...)
-		if errors.Is(ended, ErrCommitted) {
+		if sold := errors.Is(ended, ErrCommitted); sold && changed {
+			return Cart{}, err
+		} else if sold {
 			return cart, nil
 		}
 		err = cmp.Or(err, ended)

@@ -257,6 +257,10 @@ func TestACartThatIsReservedAgainIsWholeOrReleased(t *testing.T) {
 		{name: "the first call may hold a line that was away", keys: "away held", released: "away held", want: client.ErrTryAgain},
 		{name: "its sale has begun", keys: "away held sold"},
 		{name: "and the caller has given up", keys: "held sold", cancelled: true},
+		{name: "another call may be about to sell it", keys: "held", cancelled: true},
+		{name: "a quantity has changed", keys: "changed held", released: "changed held", want: client.ErrConflict},
+		{name: "though its sale has begun", keys: "changed held sold", want: client.ErrConflict},
+		{name: "all of it may be another's", keys: "changed", want: client.ErrConflict},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			var released []string
@@ -267,6 +271,8 @@ func TestACartThatIsReservedAgainIsWholeOrReleased(t *testing.T) {
 					answer(call, command.Result{})
 				case call.Key == "away" && op == command.Reserve:
 					call.Finish(command.Overloaded)
+				case call.Key == "changed" && op == command.Reserve:
+					answer(call, command.Result{Code: command.Conflict})
 				case op == command.Extend:
 					answer(call, command.Result{Code: map[string]command.Code{"released": command.Released, "sold": command.Committed}[call.Key]})
 				default:
