@@ -494,7 +494,7 @@ var bugs = []bug{
 		{"storage/statedb/pass.go", "return anyHas(m.older, key)", "return false, nil"},
 	}},
 	{name: "overwrites-begin-no-pass", unit: "multiraft/host", edits: []edit{
-		{"storage/statedb/policy.go", "if r.outgrown(quota) {", "if false {"},
+		{"storage/statedb/policy.go", "if r.outgrown(t, quota) {", "if false {"},
 	}},
 	{name: "merge-makes-disk-full", unit: "multiraft/host", edits: []edit{
 		{"multiraft/host/disk.go", "if !s.full.Load() { // merges", "if false { // merges"},

@@ -53,8 +53,12 @@ func (r *Range) wasteful(t Tree) bool {
 		bearable /= 4
 	}
 	for _, l := range layers {
-		if t == IDs && l.halfLife < r.forgotten {
+		switch {
+		case t == Rows:
+		case l.halfLife < r.forgotten:
 			garbage += l.Logical/2 + 1
+		case l.shortLife < r.forgotten && p.Scarce: // the rest may be long holds
+			garbage += l.Logical/8 + 1
 		}
 	}
 	return (garbage > bearable || r.trees[t].splits > 0) && len(layers) > 0 && leading(layers, true) == len(layers)

@@ -3,6 +3,7 @@ package statedb
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/larchkv/larch/internal/storage/sortedrun"
 )
@@ -21,16 +22,20 @@ func (p *pass) begun() bool { return p.upTo != 0 }
 
 func (p *pass) awaits(l layer) bool { return l.InFile() && l.Number <= p.upTo }
 
-// outgrown reports whether the rows are due a merge of all their runs for their size, and have no
-// room for it. Nobody knows how much of that growth is overwritten rows. The range must be locked.
-func (r *Range) outgrown(quota int64) bool {
-	layers := r.trees[Rows].current()
+// outgrown reports whether a tree has grown by enough to be rewritten, and has no room for a merge of all its runs.
+// Nobody knows how much of that growth is overwritten rows or holds. The range must be locked.
+func (r *Range) outgrown(tree Tree, quota int64) bool {
+	t := &r.trees[tree]
+	layers := t.current()
 	all := sum(layers)
+	if tree == IDs && r.store.policy.Load().Exhausted { // a full disk still extends holds, so that may be all that has taken the reserve
+		return !t.passedAll && runLength(layers) < len(layers)
+	}
 	if all.files == 0 || all.bytes <= quota {
 		return false
 	}
 	oldest := slices.IndexFunc(layers, func(l layer) bool { return l.lastSave == layers[len(layers)-1].lastSave })
-	base := max(sum(layers[oldest:]).bytes, r.trees[Rows].passedBytes)
+	base := max(sum(layers[oldest:]).bytes, t.passedBytes)
 	return all.bytes > base+base/baseShare
 }
 
@@ -39,6 +44,7 @@ func (r *Range) beginPass(tree Tree) {
 	t := &r.trees[tree]
 	if layers := t.current(); !t.pass.begun() && sum(layers).files > 0 && leading(layers, true) == len(layers) {
 		t.pass, t.passedAt = pass{upTo: r.store.folder.LastNumber(), garbage: t.garbage, splits: t.splits}, r.forgotten
+		t.passedAll = true
 	}
 }
 
@@ -46,7 +52,8 @@ func (r *Range) beginPass(tree Tree) {
 func (r *Range) gainsByPass(tree Tree) bool {
 	t := &r.trees[tree]
 	return tree == Rows || t.splits > 0 || slices.ContainsFunc(t.current(), func(l layer) bool {
-		return l.halfLife < r.forgotten && (l.InFile() || l.halfLife >= t.passedAt)
+		gains := func(at time.Duration) bool { return at < r.forgotten && (l.InFile() || at >= t.passedAt) }
+		return gains(l.shortLife) || gains(l.halfLife)
 	})
 }
 

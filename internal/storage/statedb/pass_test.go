@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	mathrand "math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -198,5 +199,80 @@ func TestHoldsThatEndFreeSpaceThoughTheirRangeIsLargerThanTheRoomLeft(t *testing
 				}))
 			}
 		})
+	}
+}
+
+// longHolds is a range whose ids are day-long holds, in files. It is much larger than roomLeft.
+type longHolds struct {
+	*Store
+	t     *testing.T
+	meta  *Meta
+	names [][]byte
+}
+
+// newLongHolds gives the holds that short picks a second instead.
+func newLongHolds(t *testing.T, platter *disk.Disk, short func(i int) bool) *longHolds {
+	h := &longHolds{Store: openWithSmallFiles(t, platter, nil), t: t, meta: &Meta{Range: describe(0, "", "")}}
+	r, random := treesOf(t, h.Store, h.meta.Range), mathrand.NewChaCha8([32]byte{})
+	for i := range 16 << 10 {
+		id, ttl := make([]byte, 128), 24*time.Hour
+		if random.Read(id); short(i) {
+			ttl = time.Second
+		}
+		h.names = append(h.names, Name(nil, "sku", string(id)))
+		r.Put(IDs, h.names[i], AppendTimestamp(nil, ttl))
+	}
+	must(t, r.Save(h.meta))
+	h.settle(eager)
+	return h
+}
+
+// settle compacts until nothing is due, and returns the size of the files.
+func (h *longHolds) settle(p Policy) int64 {
+	for range 100 {
+		compactAll(h.t, h.Store, p)
+		must(h.t, errors.Join(h.Flush(), h.Sweep()))
+	}
+	if h.SetPolicy(p); h.NextCompaction() != nil {
+		h.t.Fatal("the passes never end")
+	}
+	return h.folder.Bytes()
+}
+
+func TestExtendedHoldsGiveBackTheRoomOfTheirOldRecords(t *testing.T) {
+	for oneIn, exhausted := range map[int]bool{4: false, 20: true} {
+		h := newLongHolds(t, disk.New(), func(int) bool { return false })
+		r, before, extended := h.Range(0), h.folder.Bytes(), h.names[:len(h.names)/oneIn]
+		for _, until := range []time.Duration{25 * time.Hour, 26 * time.Hour} {
+			for _, name := range extended {
+				r.Put(IDs, name, AppendTimestamp(nil, until))
+			}
+			must(t, r.Save(h.meta))
+			compactAll(t, h.Store, Policy{QuotaBytes: before / 3, TreeBytes: 1})
+			if after := h.settle(Policy{QuotaBytes: roomLeft, Scarce: true, Exhausted: exhausted, TreeBytes: 1}); after > before*51/50 {
+				t.Errorf("with one in %d extended, the files went from %d bytes to %d", oneIn, before, after)
+			}
+			for _, name := range extended {
+				must(t, r.Get(IDs, name, func(value []byte) error {
+					if at, _ := SplitTimestamp(value); at != until {
+						return fmt.Errorf("a hold lasts until %v", at)
+					}
+					return nil
+				}))
+			}
+		}
+	}
+}
+
+func TestHoldsThatExpireAmongLongOnesGiveTheirRoomBack(t *testing.T) {
+	for _, quota := range []int64{roomLeft, 1 << 30} {
+		platter := disk.New()
+		h := newLongHolds(t, platter, func(i int) bool { return i%8 == 0 })
+		before := h.folder.Bytes()
+		h.Store, h.meta.Forgotten = openWithSmallFiles(t, platter.Copy(), nil), time.Minute
+		must(t, h.Range(0).Save(h.meta))
+		if after := h.settle(Policy{QuotaBytes: quota, Scarce: true, TreeBytes: DefaultTreeBytes}); after > before*9/10 {
+			t.Errorf("with room for %d bytes, the files went from %d to %d", quota, before, after)
+		}
 	}
 }

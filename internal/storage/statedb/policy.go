@@ -172,10 +172,10 @@ func (s *Store) candidates() []candidate {
 	var mayPass []candidate
 	for _, r := range ranges {
 		r.mu.Lock()
-		if r.outgrown(quota) {
-			r.beginPass(Rows)
-		}
 		for t := range trees {
+			if r.outgrown(t, quota) {
+				r.beginPass(t)
+			}
 			layers := r.trees[t].current()
 			c := candidate{Range: r, tree: t, journalBytes: sum(layers[:leading(layers, true)]).journalBytes}
 			excess += c.journalBytes

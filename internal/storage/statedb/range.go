@@ -174,6 +174,7 @@ func (r *Range) push(b *batch, t Tree, layers []layer) {
 	if len(layers) > 0 {
 		r.number(b, t, layers)
 		r.trees[t].replace(0, 0, layers...)
+		r.trees[t].passedAll = false
 	}
 }
 

@@ -38,14 +38,15 @@ type tree struct {
 	// passedBytes is the size of the runs at the end of the last pass, unless they have all been merged since.
 	passedBytes int64
 	passedAt    time.Duration // what was forgotten when the last pass began
+	passedAll   bool          // nothing has been saved since then
 }
 
 // layer is a run in its tree.
 type layer struct {
 	*sortedrun.Run
-	// halfLife is about the median of the times in a run of the IDs, and life their upper quartile.
+	// shortLife is the earliest of a sample of the times in a run of the IDs, halfLife its median, and life its upper quartile.
 	// The latest would not do: it may be that of a load's record, of which a run has few, and which last for weeks.
-	halfLife, life time.Duration
+	shortLife, halfLife, life time.Duration
 	// Only a run in memory has a firstSave and journalBytes.
 	firstSave, lastSave uint64
 	journalBytes        int64
@@ -54,12 +55,12 @@ type layer struct {
 }
 
 func (l *layer) append(b []byte) []byte {
-	return wire.Uint(wire.Int(wire.Int(l.Summary.Append(b), l.halfLife), l.life), l.lastSave)
+	return wire.Uint(wire.Int(wire.Int(wire.Int(l.Summary.Append(b), l.shortLife), l.halfLife), l.life), l.lastSave)
 }
 
 // readLayer returns a layer that still lacks its run.
 func readLayer(r *wire.Reader) (sortedrun.Summary, layer) {
-	return sortedrun.ReadSummary(r), layer{halfLife: time.Duration(r.Int()), life: time.Duration(r.Int()), lastSave: r.Uint()}
+	return sortedrun.ReadSummary(r), layer{shortLife: time.Duration(r.Int()), halfLife: time.Duration(r.Int()), life: time.Duration(r.Int()), lastSave: r.Uint()}
 }
 
 func (t *tree) current() []layer {
@@ -267,7 +268,7 @@ func (o *output) finish() (made []layer, err error) {
 	}
 	slices.Sort(o.times)
 	if len(o.times) > 0 {
-		l.halfLife, l.life = o.times[len(o.times)/2], o.times[len(o.times)*3/4]
+		l.shortLife, l.halfLife, l.life = o.times[0], o.times[len(o.times)/2], o.times[len(o.times)*3/4]
 	}
 	made, o.files = append([]layer{l}, o.files...), nil
 	return made, nil
