@@ -12,7 +12,7 @@ A transfer between two such disks is allowed two of their syncs more. So a disk 
 **Test.** `TestADrainEndsThoughEveryDiskIsSlow`, whose expected failure at 1.3 s is now an ordinary case, beside one at 2 s. `TestADiskHasStalledOnlyIfItIsSlowerThanItsNeighbours` holds the limits.
 On real processes, with every sync delayed by 1.3 s, a drain ended in 42 s. Without the fix it gave up, for want of nodes that could take over.
 
-**Cost.** A byte in each heartbeat, in wire format 9. A disk that hangs among slow ones keeps its ranges for one usual sync longer, which is at most 4 s. Each transfer on such disks leaves its range without a leader for some seconds.
+**Cost.** A byte in each heartbeat, in wire format 9. A disk that hangs among slow ones is found one usual sync later, which is at most 4 s. At first it then [kept its ranges](bug-hung-disk-among-slow-keeps-ranges.md). Each transfer on such disks leaves its range without a leader for some seconds.
 
 **Tried and failed.** With a stall at 3 s, the drain still did not end. With 4 s for a transfer as well, it did. But that only moves the limit, and a leader whose disk has really hung would keep its ranges two seconds longer.
 

@@ -384,3 +384,37 @@ func TestCatchingUpWaitsForCompactionsUnlessTheRangeWaitsForIt(t *testing.T) {
 		return s.Committed > led.Last
 	})
 }
+
+func TestADiskThatHangsAmongSlowOnesGivesUpItsRanges(t *testing.T) {
+	t.Parallel()
+	const slow = 1300 * time.Millisecond
+	for _, own := range []time.Duration{slow, 0} {
+		t.Run(fmt.Sprint(own), func(t *testing.T) {
+			w, slowest := newTestCluster(t, 1), time.Duration(0)
+			write := func(d time.Duration) {
+				for end := w.Now() + d; w.Now() < end; w.Run(100 * time.Millisecond) {
+					w.insist(w.next(command.StockAdd), 10*time.Second, w.Now(), &slowest)
+				}
+			}
+			hung, _ := w.Leader(w.RangeOf("0").ID)
+			for _, m := range w.Machines {
+				m.SlowSync = slow
+			}
+			hung.SlowSync = own
+			write(20 * time.Second)
+			waiting := func() []*keyspace.Descriptor {
+				return slices.DeleteFunc(w.Ranges(), func(d *keyspace.Descriptor) bool {
+					leader, _ := w.Leader(d.ID)
+					return leader != nil && leader != hung
+				})
+			}
+			defer hung.HangDisk()()
+			if write(18 * time.Second); own == slow && len(waiting()) > testRanges/2 { // some votes are split
+				t.Errorf("after 18 s, no other node leads %v", waiting())
+			}
+			if write(time.Minute); len(waiting()) > 0 {
+				t.Errorf("a minute later, no other node leads %v", waiting())
+			}
+		})
+	}
+}

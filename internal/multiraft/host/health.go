@@ -96,7 +96,11 @@ func (l *localHealth) usualSync() time.Duration {
 	}
 	var others []time.Duration
 	for _, n := range l.host.cfg.Liveness.All() {
-		if n.Live {
+		switch {
+		case !n.Live:
+		case n.Stalled: // however quick its last sync was
+			others = append(others, maxUsualSync)
+		default:
 			others = append(others, n.SlowSync)
 		}
 	}

@@ -308,12 +308,16 @@ func (e *election) voteSynced() {
 	e.campaignAt = max(e.campaignAt, e.r.now+sched.Jitter(e.r.Runtime, campaignGap))
 }
 
-// needsStallingDisk reports whether the voters in reach make a majority only with some that have stalled lately.
+// needsStallingDisk reports whether the voters in reach make a majority only with some that have stalled lately, or take as long over every sync.
 func (e *election) needsStallingDisk() bool {
 	r, steady := e.r, 0
 	for _, m := range r.desc.Members {
 		n := r.host.Neighbour(m.Node)
-		if !m.Learner && (m.Replica == r.self && !r.host.Health().Stalled || m.Replica != r.self && n.Fit() && r.now >= n.SteadyAt) {
+		prompt := n.Fit() && r.now >= n.SteadyAt && n.SlowSync < time.Second
+		if own := r.host.Health(); m.Replica == r.self {
+			prompt = !own.Stalled && own.SlowSync < time.Second
+		}
+		if prompt && !m.Learner {
 			steady++
 		}
 	}

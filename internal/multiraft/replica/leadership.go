@@ -44,9 +44,10 @@ type leadership struct {
 	restamp       bool          // a follower's idea of the range's time is out of date
 	stamped       bool          // we have proposed something
 
-	transfer transfer
-	movedTo  raftlog.EntryID // the applied entry, when holdsUpOthers last looked
-	stuckAt  time.Duration   // since when that has not moved on a stalled disk; zero if it has
+	transfer  transfer
+	movedTo   raftlog.EntryID // the applied entry, when holdsUpOthers last looked
+	stuckAt   time.Duration   // since when that has not moved on a stalled disk; zero if it has
+	fleeingAt time.Duration   // when a transfer first began on a stalled disk that has synced nothing since; or zero
 }
 
 type follower struct {
@@ -143,7 +144,7 @@ func (l *leadership) readState() *ReadState {
 	return l.reads
 }
 
-func (l *leadership) noteSynced(index uint64) { l.synced = index }
+func (l *leadership) noteSynced(index uint64) { l.synced, l.fleeingAt = index, 0 }
 
 func (l *leadership) noteProposal(index uint64) {
 	if l.owesTime() {

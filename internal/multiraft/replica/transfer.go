@@ -57,6 +57,9 @@ func (l *leadership) beginTransfer(f *follower) {
 	// A last entry flushes the queue, and gives the transferee a fresh reading of the range's clock.
 	if l.r.proposer.proposeWrites() {
 		l.transfer = transfer{to: f.Replica, since: l.r.now, stalled: l.r.host.Health().Stalled}
+		if l.transfer.stalled {
+			l.fleeingAt = cmp.Or(l.fleeingAt, l.r.now)
+		}
 	}
 }
 
@@ -91,8 +94,12 @@ func (l *leadership) advanceTransfer() {
 		l.seekTransferee()
 	}
 	f := l.follower(t.to)
-	// The last entry waits for the sync that is under way, and then for its own. But to flee a stall for a disk as slow is not worth that.
-	if f != nil && t.slowDisk && !t.stalled {
+	// The last entry waits for the sync that is under way, and then for its own. To flee a stall for a disk as slow is worth that only if it lasts.
+	switch {
+	case f == nil:
+	case l.fleeingAt != 0 && r.now > l.fleeingAt+abdicateAfter:
+		limit += 2 * r.host.Neighbour(f.Node).SlowSync
+	case t.slowDisk && !t.stalled:
 		limit += 2 * min(r.host.Health().SlowSync, r.host.Neighbour(f.Node).SlowSync)
 	}
 	switch {
