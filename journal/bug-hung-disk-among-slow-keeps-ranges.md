@@ -13,6 +13,6 @@
 **Fix.** A leader that has tried to leave for three seconds, and synced nothing, allows for two of the transferee's syncs. A stalled neighbour counts as slow, whatever its last sync took.
 An election that needs a disk whose syncs take a second is given time from the start.
 
-**Test.** `TestADiskThatHangsAmongSlowOnesGivesUpItsRanges` fails without any one of the three.
+**Test.** `TestADiskThatHangsAmongSlowOnesGivesUpItsRanges` fails without any one of the three. On real processes the hung node led nothing after 15 s, and all ranges had other leaders after 30 s, in two runs. Writes still often ran out of their 2.5 s, as they did before the disk hung.
 
 **Cost.** Each of those ranges has no leader for some seconds. With syncs so slow the two that are left often split their votes, and each split takes several more. With syncs of 2 s, one range of seven still had no leader after 45 s.
