@@ -15,6 +15,7 @@ taken effect, and how long ago. The state then refunds those itself, and a hold 
 The old expected failure could never have passed: the scenarios' `extend` ignored its `ttl`, and asked for an hour.
 
 **Cost.** The disk format is 8. About seven more bytes in each entry. Each replica copies the key and name of every reserve and extension, and saves those of the last few entries with the range's state.
+In `BenchmarkApply` that is one or two more allocations for a command; any change in its time was within the noise of a busy machine.
 
 **Tried and failed.** Lending nothing: margins of at most 500 ms, with the rest of each wait [regained](bug-hiccups-add-up-in-holds.md). A hold is then postponed by time that was lost after it had taken effect,
 and with syncs of 0.9 s it was shown 2.2 s late, though nothing else had gone wrong.

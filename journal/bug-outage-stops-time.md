@@ -31,5 +31,6 @@ those, by just what each needs. Ids need no list: all that settled since the fir
   otherwise ten. We tried asking for that record at once, with an empty entry after each reserve. The story still failed, since the answer leaves first. The disks are the same just before the answer and just after,
   and a caller who is answered only after the outage must get the whole ttl. So the answer, and any read of the hold, would have to wait for a second round of replication. That doubles what every reserve takes, and has not been built.
 - A hold whose entry took effect during a stall, or while a split waited, is postponed by all that the next stamp regains.
-- Time is not regained if the only machine that stayed up has a shorter log than the next leader. It knows when its own last entry came, and not how much later the others' did. Only their wall clocks could say.
+- Time is not regained if no replica that knows of it has the next leader's log, [or all but its pending entries](bug-paused-followers-lose-time.md). One that is further behind cannot say whether the time was lost before
+  the later holds were granted, or after.
 - If over 1 MiB of holds' keys and names wait in one range, some twenty thousand, the state drops its list. Those holds keep their margins, and no time is regained until they have taken effect.

@@ -95,3 +95,6 @@ With [the list of pending entries](bug-lost-refund.md):
 - `TestARefundLeavesWhatAnotherEntryNeeds` gives its refunds by stamps, and also requires that the hold is not late.
 - `TestASlowRangeKeepsTimeWithoutRegainingIt` was `TestASlowRangeKeepsTimeThoughItsEntriesAreTooLargeToName`. Large entries no longer keep time from being regained, so it does not count what is.
 - `rules.Deadline` no longer takes the old deadline, and the check of that is gone. The model, and the mutant `extension-shortens`, hold that an extension shortens nothing.
+
+The mutant `survivor-keeps-time-to-itself` now takes the survivor's time out of [its vote](bug-paused-followers-lose-time.md) as well as its recovery response, since in the scenarios the vote alone is enough.
+No scenario now needs the response alone, as a learner's or a slow voter's would be.

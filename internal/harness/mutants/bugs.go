@@ -171,7 +171,7 @@ var bugs = []bug{
 		{"statemachine/apply/pending.go", "p.Margin > keptMargin &&", "false &&"},
 	}},
 	{name: "whole-margin-refunded", edits: []edit{
-		{"multiraft/replica/clock.go", "max(now-c.tookEffectAt, 0)", "entry.MaxMargin"},
+		{"multiraft/replica/clock.go", "max(now-e.at, 0)", "entry.MaxMargin"},
 	}},
 	{name: "idle-clock-not-recorded", edits: []edit{
 		{"statemachine/apply/machine.go", "recordPeriod = time.Second", "recordPeriod = time.Hour"},
@@ -209,6 +209,15 @@ var bugs = []bug{
 	{name: "late-ids-not-postponed", edits: []edit{
 		{"statemachine/apply/pending.go", "stalled = pending[waited].From", "stalled += s.Elapsed"},
 	}},
+	{name: "gap-not-regained", edits: []edit{
+		{"multiraft/replica/ready.go", "case entries[0].GetIndex() > r.log.Last().Index:", "case false:"},
+	}},
+	{name: "voter-keeps-time-to-itself", edits: []edit{
+		{"multiraft/replica/election.go", "r.hearAge(m)", ""},
+	}},
+	{name: "gap-regained-past-a-hold", edits: []edit{
+		{"multiraft/replica/clock.go", "err != nil || e.Effective > settled {", "err != nil {"},
+	}},
 	{name: "child-forgets-what-waited", edits: []edit{
 		{"multiraft/replica/replica.go", "r.clock.recall(s.Clock.stampedAt, 0)", "r.clock.recall(s.Clock.stampedAt, r.applied.Index)"},
 	}},
@@ -219,7 +228,8 @@ var bugs = []bug{
 		{"storage/datadir/time.go", "if sameClock {", "if true {"},
 	}},
 	{name: "survivor-keeps-time-to-itself", edits: []edit{
-		{"multiraft/replica/recovery.go", "r.recall(r.now-m.Age, m.Applied)", ""},
+		{"multiraft/replica/recovery.go", "c.r.hearAge(m)", ""},
+		{"multiraft/replica/election.go", "r.hearAge(m)", ""},
 	}},
 	{name: "distant-nodes-trusted", unit: "base/clustertime", edits: []edit{
 		{"base/clustertime/readings.go", "k.since <= timestamp &&", ""},

@@ -57,7 +57,7 @@ func (w *timeWarp) splitAnywhere() {
 // delayEntries keeps entries waiting for some seconds, in one way or another.
 func (w *timeWarp) delayEntries() {
 	var undo []func()
-	kind, sync := w.IntN(5), w.Between(100*time.Millisecond, 950*time.Millisecond)
+	kind, sync := w.IntN(7), w.Between(100*time.Millisecond, 950*time.Millisecond)
 	for _, m := range w.Machines {
 		switch {
 		case kind == 0 || kind == 1:
@@ -68,11 +68,21 @@ func (w *timeWarp) delayEntries() {
 			undo = append(undo, m.Start)
 		case kind == 3:
 			undo = append(undo, w.Net.Hold(w.Any().ID, m.ID), w.Net.Hold(w.Any().ID, m.ID))
+		case kind == 4, kind == 5:
+			p := m.Process()
+			p.Pause()
+			p.FreezeClock(kind == 5 && w.Chance(0.5))
+			undo = append(undo, func() { p.FreezeClock(false); p.Resume() })
 		default:
 			undo = append(undo, stallApplies(m)...)
 		}
 	}
 	w.Run(w.Between(300*time.Millisecond, 5*time.Second))
+	if m := w.Any(); w.Chance(0.5) { // so that another may have to lead
+		defer m.Start()
+		defer w.Run(time.Second)
+		defer m.Kill()
+	}
 	for _, f := range undo {
 		f()
 	}

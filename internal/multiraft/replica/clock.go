@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/storage/raftlog"
 )
@@ -35,11 +37,16 @@ type rangeClock struct {
 	since time.Duration
 	// The entries up to effective have taken effect, and those up to settled did so before any of that was lost.
 	effective, settled uint64
-	// The last stamped entry among the former, and a time by which it had.
-	lastStamped  uint64
-	tookEffectAt time.Duration
+	// latest is the last stamped entry that has taken effect, and shared the last of which a majority has heard that.
+	latest, shared effect
 
 	slowMargin, slowUntil time.Duration
+}
+
+// effect is an entry, and a time by which it had taken effect.
+type effect struct {
+	index uint64
+	at    time.Duration
 }
 
 // waitingEntry is a stamped entry that is not known to have taken effect.
@@ -49,6 +56,7 @@ type waitingEntry struct {
 
 	written, margin time.Duration // zero for another leader's
 	since           time.Duration // the clock's, until it was written
+	latest          effect        // likewise
 }
 
 // elapsed returns how far the clock has run since the newest stamp. Time beyond a limit is lost, unless the next stamp regains it.
@@ -88,10 +96,17 @@ func (c *rangeClock) margin(now time.Duration) time.Duration {
 }
 
 // stamp returns the clock's part of the Stamp of an entry that is proposed now.
-func (c *rangeClock) stamp(now time.Duration) entry.Stamp {
+//
+// Entries stay pending until a majority knows that they took effect, so that the next leader
+// can regain a gap. But a refund cannot wait for that, nor can a split.
+func (c *rangeClock) stamp(now time.Duration, splits bool) entry.Stamp {
 	s := entry.Stamp{Margin: c.margin(now), Regained: c.owed(now).Truncate(time.Millisecond), Settled: c.settled}
 	if s.Elapsed = c.elapsed(now) + s.Regained; c.carried(now) == 0 {
-		s.Effective, s.Ago = c.lastStamped, max(now-c.tookEffectAt, 0)
+		e := c.shared
+		if splits || s.Margin > leastMargin {
+			e = c.latest
+		}
+		s.Effective, s.Ago = e.index, max(now-e.at, 0)
 	}
 	return s
 }
@@ -100,7 +115,7 @@ func (c *rangeClock) stamp(now time.Duration) entry.Stamp {
 func (c *rangeClock) propose(index uint64, now time.Duration) {
 	margin, carried := c.margin(now), c.carried(now)
 	c.reading, c.stampedAt = c.reading+c.elapsed(now), now
-	c.waiting = append(c.waiting, waitingEntry{index, c.reading + margin, now, margin, c.since})
+	c.waiting = append(c.waiting, waitingEntry{index, c.reading + margin, now, margin, c.since, c.latest})
 	if c.since = now - carried; carried == 0 {
 		c.settled = c.effective
 	}
@@ -110,6 +125,47 @@ func (c *rangeClock) propose(index uint64, now time.Duration) {
 func (c *rangeClock) inherit(index uint64, now time.Duration) {
 	c.stampedAt, c.since, c.settled = now, now, c.effective
 	c.waiting = append(c.waiting[:0], waitingEntry{index: index - 1, limit: c.reading}, waitingEntry{index: index, limit: c.reading + leastMargin})
+}
+
+// follow is inherit, for entries that add to the log. They may be read long after they were stamped, as when we were paused.
+func (c *rangeClock) follow(entries []*pb.Entry, now time.Duration) {
+	since, settled := c.since, c.settled
+	c.inherit(entries[len(entries)-1].GetIndex(), now)
+	if since, ok := c.gap(since, settled, entries); ok {
+		c.recall(since, settled)
+	}
+}
+
+// gap takes how a clock stood before the last entries of our log, and returns the since that follows, if that is notably before ours.
+//
+// The time that those entries do not account for may be regained. For what was settled, that is as if they had
+// never come. Anything later may have taken effect after the gap, and so must still be pending, to be postponed.
+func (c *rangeClock) gap(since time.Duration, settled uint64, entries []*pb.Entry) (_ time.Duration, ok bool) {
+	for _, raw := range entries {
+		if len(raw.Data) == 0 || since > c.since-notableLoss {
+			continue
+		}
+		e, err := entry.Decode(raw)
+		if since += e.Elapsed; err != nil || e.Effective > settled {
+			return 0, false
+		}
+	}
+	return since, since <= c.since-notableLoss
+}
+
+// hearAge takes another replica's word on how its clock stands. It may know of time that we have missed, if our log leads on from its.
+func (r *Replica) hearAge(m *Message) {
+	if !r.logHas(m.End) {
+		return
+	}
+	last := r.log.Last().Index
+	entries := r.log.Entries(m.End.Index+1, last+1, maxInflightBytes)
+	if raftlog.NeedFetch(entries) || m.End.Index+uint64(len(entries)) < last {
+		return
+	}
+	if since, ok := r.clock.gap(r.now-m.Age, m.Applied, entries); ok {
+		r.recall(since, m.Applied)
+	}
 }
 
 // recall takes word, from an earlier process or another replica, that the newest stamp is older than we knew.
@@ -170,6 +226,9 @@ func (c *rangeClock) tookEffect(index uint64, at time.Duration) {
 		c.slowMargin = min(2*min(at-e.written, e.margin), entry.MaxMargin)
 		c.slowUntil = at + slownessLasts
 	}
-	c.lastStamped, c.tookEffectAt = c.waiting[n-1].index, at
+	last := c.waiting[n-1]
+	if c.latest = (effect{last.index, at}); last.margin != 0 {
+		c.shared = last.latest
+	}
 	c.waiting = slices.Delete(c.waiting, 0, n)
 }

@@ -155,6 +155,9 @@ func (e *election) observe(m *Message) bool {
 		e.transferTerm, e.transferUntil = m.Raft.GetTerm(), r.now+quorumTicks*tick
 		return e.mayLead()
 	case pb.MsgVoteResp:
+		if r.leader == 0 {
+			r.hearAge(m)
+		}
 		return e.countVote(m)
 	case pb.MsgPreVote, pb.MsgVote:
 		// Raft ignores candidates while it knows a leader, and never forgets one by itself.

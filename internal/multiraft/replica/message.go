@@ -19,7 +19,7 @@ type Kind uint8
 
 // Each kind lists the fields of Message that it uses.
 const (
-	Raft             Kind = iota + 1 // Raft; from a leader also its Boot, Applied, Needed, and Number, up to which followers may trim
+	Raft             Kind = iota + 1 // Raft; from a leader also its Boot, Applied, Needed, and Number, up to which followers may trim; with a vote, End, Age and Applied
 	Missing                          // the replica addressed has no state on its node
 	Removed                          // Descriptor, which proves that the recipient has been removed from the range
 	RecoveryRequest                  // Number, to be echoed, or zero for no response; End, which I have applied; Term, to move to first
@@ -94,7 +94,10 @@ func (m *Message) Append(b []byte) []byte {
 	b = wire.Uint(m.Incarnations.Append(m.Stamp.Append(b)), m.Number)
 	switch m.Kind {
 	case Raft, Tail:
-		return appendRaft(wire.Int(wire.Uint(wire.Uint(b, m.Boot), m.Applied), m.Needed), m.Raft)
+		b = appendRaft(wire.Int(wire.Uint(wire.Uint(b, m.Boot), m.Applied), m.Needed), m.Raft)
+		if m.Raft.GetType() == pb.MsgVoteResp {
+			b = wire.Int(wire.Uint(wire.Uint(b, m.End.Index), m.End.Term), m.Age)
+		}
 	case RecoveryResponse:
 		b = wire.Uint(wire.Uint(wire.Uint(b, m.Term), m.End.Index), m.End.Term)
 		return wire.Uint(wire.Int(wire.Bool(m.Descriptor.Append(b), m.Normal), m.Age), m.Applied)
@@ -151,7 +154,9 @@ func Decode(from keyspace.NodeID, data []byte) (*Message, error) {
 	switch m.Kind {
 	case Raft, Tail:
 		m.Boot, m.Applied, m.Needed = r.Uint(), r.Uint(), health.Shortage(r.Int())
-		d.readRaft(&r, len(data))
+		if d.readRaft(&r, len(data)); d.kind == pb.MsgVoteResp {
+			m.End.Index, m.End.Term, m.Age = r.Uint(), r.Uint(), time.Duration(r.Int())
+		}
 	case RecoveryResponse:
 		m.Term, m.End.Index, m.End.Term, m.Descriptor = r.Uint(), r.Uint(), r.Uint(), keyspace.ReadDescriptor(&r)
 		m.Normal, m.Age, m.Applied = r.Bool(), time.Duration(r.Int()), r.Uint()

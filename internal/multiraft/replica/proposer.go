@@ -170,7 +170,7 @@ func (p *proposer) proposeWrites() bool {
 		size += p.writes[n].Size()
 	}
 	calls := p.writes[:n:n]
-	data := entry.AppendWrites(make([]byte, 0, size), p.stamp(), calls)
+	data := entry.AppendWrites(make([]byte, 0, size), p.stamp(false), calls)
 	fast := r.leaderFast.admitsNext()
 	if !fast && r.raft.Propose(data) != nil {
 		return false
@@ -195,9 +195,9 @@ func (p *proposer) proposeWrites() bool {
 	return true
 }
 
-func (p *proposer) stamp() entry.Stamp {
+func (p *proposer) stamp(splits bool) entry.Stamp {
 	r := p.r
-	s := r.clock.stamp(r.now)
+	s := r.clock.stamp(r.now, splits)
 	s.Window, s.Full = r.Window, p.diskFull
 	s.Now = r.Clock.Now() - r.clock.carried(r.now) // the range's cluster time will regain that too, and would then be ahead
 	// Reads show a hold until an entry that expires it is applied. This one may be overdue, as after a pause, or may wait long.
@@ -237,7 +237,7 @@ func (p *proposer) proposeAdmin(c *entry.AdminCommand, done func(error)) (index 
 	case c.Kind != entry.Checksum && c.Epoch != r.desc.Epoch:
 		return 0, ErrChanged
 	}
-	data := c.Append(nil, p.stamp())
+	data := c.Append(nil, p.stamp(c.Kind == entry.Split))
 	if c.Kind == entry.Change {
 		err = r.rawNode().ProposeConfChange(&pb.ConfChange{Context: data})
 	} else {

@@ -177,6 +177,8 @@ func (r *Replica) wrap(m *pb.Message) Message {
 	switch m.GetType() {
 	case pb.MsgHeartbeatResp:
 		m.Commit = new(min(r.log.Commit, r.leaderApplied)) // so that the leader knows when it may quiesce
+	case pb.MsgVoteResp:
+		out.End, out.Age, out.Applied = r.log.Last(), r.now-r.clock.since, r.clock.settled
 	case pb.MsgApp, pb.MsgHeartbeat:
 		out.Number, out.Boot, out.Applied = r.trimmer.floor, r.Boot, r.applied.Index
 		out.Needed = r.leadership.needs(keyspace.ReplicaID(m.GetTo()))
@@ -230,6 +232,8 @@ func (r *Replica) write(entries []*pb.Entry, voted bool, waiter raftlog.Waiter) 
 	case !slices.ContainsFunc(entries, func(e *pb.Entry) bool { return len(e.Data) > 0 }):
 	case r.leadership != nil:
 		r.clock.propose(entries[len(entries)-1].GetIndex(), r.now)
+	case entries[0].GetIndex() > r.log.Last().Index:
+		r.clock.follow(entries, r.now)
 	default:
 		r.clock.inherit(entries[len(entries)-1].GetIndex(), r.now)
 	}

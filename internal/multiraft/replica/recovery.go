@@ -256,9 +256,7 @@ func (c *recovery) takeResponse(m *Message) {
 	if s == nil || m.Number != s.nonce || c.r.Halted() {
 		return
 	}
-	if r := c.r; m.End == r.log.Last() { // a machine that has not rebooted knows for how long we were away
-		r.recall(r.now-m.Age, m.Applied)
-	}
+	c.r.hearAge(m) // a machine that has not rebooted knows for how long we were away
 	s.term = max(s.term, m.Term)
 	if s.answered[m.From].Before(m.End) {
 		s.answered[m.From] = m.End
