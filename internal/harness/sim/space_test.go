@@ -8,6 +8,7 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/base/observe"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/harness/sim/disk"
 	"github.com/larchkv/larch/internal/multiraft/host"
@@ -242,4 +243,28 @@ func TestWhatIsNotYetSavedCountsAgainstTheDisk(t *testing.T) {
 	if w.Run(600 * time.Millisecond); !m.Member().Host.Health().Full {
 		t.Error("it is not full, though the rows that it has yet to save will take it below its reserve")
 	}
+}
+
+func TestARebuiltReplicaThatFallsBehindBeforeItVotesIsSentAgain(t *testing.T) {
+	t.Parallel()
+	w := newSmallDisk(t, false)
+	w.fill(40)
+	w.awaitRemoval()
+	w.rowsThatFit = 100
+	w.small.Disk.Free = uint64(w.rowsThatFit * w.rowBytes)
+	before := w.small.Events[observe.SnapshotIngested]
+	for end := w.Now() + time.Minute; w.small.Events[observe.SnapshotIngested] == before && w.Now() < end; {
+		w.Run(100 * time.Microsecond)
+	}
+	mend, release := w.Isolate(w.small), w.StallRebalancers()
+	w.write(command.Set, 40, 45)
+	w.run(10 * time.Second)
+	if m, _ := w.RangeOf("0").On(w.small.ID); !m.Learner || !w.small.Member().Host.Health().Full {
+		t.Fatalf("it should be a learner of %v, and full", w.RangeOf("0"))
+	}
+	mend()
+	w.run(2 * time.Second)
+	release()
+	w.run(30 * time.Second)
+	w.requireWhole()
 }

@@ -172,10 +172,10 @@ func (s *diskSpace) claim(id keyspace.RangeID, bytes int64, g *group) *room.Clai
 }
 
 // fitsOnlyInstead reports whether a snapshot of that size has no room beside a state of the old size, but would have in its place.
-// A full node must gain an eighth by it, or it would fall behind again at once, and be rebuilt for ever.
+// A full node must gain an eighth by it, or it would fall behind again at once, and be rebuilt for ever. A learner need not: it is of no use until it has caught up.
 // And it must be full no longer without that state, or it would not be given the replica again.
-func (s *diskSpace) fitsOnlyInstead(bytes, old int64) bool {
+func (s *diskSpace) fitsOnlyInstead(bytes, old int64, learner bool) bool {
 	now := s.get()
 	free := now.Free - now.Promised
-	return bytes > free-2*now.Floor && free-now.Kept+old-bytes >= now.Reserve/2 && (!s.full.Load() || bytes < old-old/8 && free-now.Kept+old >= now.Reserve*5/4)
+	return bytes > free-2*now.Floor && free-now.Kept+old-bytes >= now.Reserve/2 && (!s.full.Load() || (learner || bytes < old-old/8) && free-now.Kept+old >= now.Reserve*5/4)
 }
