@@ -70,7 +70,8 @@ Those who attacked each later fix also judged the tests that it changed.
 | Scenario `recover-frees-stranded` | The learner's answers are held until it is dead. The story had reached its case only because one voter's log had not synced the demotion, and [one more write to the directory](bug-copy-in-originals-place.md) changed that. | As strict. It expects the same, and now holds for 60 seeds of 60. |
 | Scenario `forked-copy` | It has a third story, since [stays](bug-copy-in-originals-place.md) now keep out the second's copy too, and `seed-believes-news-of-live-nodes` had come to survive. | Stricter. |
 | `TestACopyIsNotHeardAtItsOriginalsAddress` | An expected failure became an ordinary test, in which the copy has really run. | Weaker at first: it had lost the case of a seed and a copy that had seen moves. That has a test of its own again, as has what is left of the bug. |
-| `TestAFollowerThatIsReplacedKeepsTheRoomThatItHasFreed` | An expected failure became an ordinary test. It had made the disk smaller to stand for a second range, which no node could prevent. Now a second range really catches up. | Not yet reviewed. It fails without [the fix](bug-freed-room-is-taken.md). |
+| `TestAFollowerThatIsReplacedKeepsTheRoomThatItHasFreed` | An expected failure became an ordinary test. It had made the disk smaller to stand for a second range, which no node could prevent. Now a second range really catches up. | A fair replacement; it fails without [the kept room](bug-freed-room-is-taken.md). |
+| `TestADrainEndsThoughEveryDiskIsSlow` | Its expected failure at 1.3 s became an ordinary case, with [the fix](bug-drain-on-stalled-disks.md). | Stricter. |
 | `audit/promises` | Six excuses are gone. A connection that was turned away counts as never sent, and the trial of many lagging replicas flushes often. | As strict, or stricter. |
 | `TestALibrarysHabitShowsByItsNameOrItsSpelling`, `TestRedisRbIsKnownThoughItBeginsWithInfo` | A plain write after `info` has [the shorter deadline](bug-ruby-taken-for-ioredis.md). The expected failure became an ordinary test, on a connection. | As strict, but they missed [a case](bug-ruby-blocked-in-write.md). |
 | `TestWhatAStandstillHeldUpKeepsItsAgeWhileItCrossesANarrowLink` | Its expected failure became an ordinary part, and it has [a narrower link still](bug-backlog-on-narrower-link.md). | Stricter. |

@@ -268,3 +268,19 @@ func TestARebuiltReplicaThatFallsBehindBeforeItVotesIsSentAgain(t *testing.T) {
 	w.run(30 * time.Second)
 	w.requireWhole()
 }
+
+func TestAFullNodeIsOfferedTheRangeThatItKeepsRoomFor(t *testing.T) {
+	t.Parallel()
+	w := newSmallDisk(t, false)
+	w.fill(40)
+	w.awaitRemoval()
+	release := w.StallRebalancers()
+	w.rowsThatFit = 100
+	w.run(20 * time.Second)
+	if _, member := w.RangeOf("0").On(w.small.ID); member || !w.small.Member().Host.Health().Full {
+		t.Fatalf("it should be full, and no member of %v", w.RangeOf("0"))
+	}
+	release()
+	w.run(20 * time.Second)
+	w.requireWhole()
+}

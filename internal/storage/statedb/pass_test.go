@@ -276,3 +276,17 @@ func TestHoldsThatExpireAmongLongOnesGiveTheirRoomBack(t *testing.T) {
 		}
 	}
 }
+
+func TestEachFileOfIDsHasItsOwnTimes(t *testing.T) {
+	s, m := openWithSmallFiles(t, disk.New(), nil), &Meta{Range: describe(0, "", "")}
+	r := treesOf(t, s, m.Range)
+	for i := range 4 << 10 {
+		r.Put(IDs, Name(nil, largeKey(i), rand.Text()), append(AppendTimestamp(nil, time.Duration(i)*time.Second), strings.Repeat(rand.Text(), 8)...))
+	}
+	must(t, r.Save(m))
+	compactAll(t, s, eager)
+	files := filesOf(r.trees[IDs].current())
+	if len(files) < 2 || files[0].shortLife <= files[1].life {
+		t.Errorf("the later of %d files should have only later times: %+v", len(files), files)
+	}
+}
