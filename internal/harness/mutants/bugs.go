@@ -304,6 +304,9 @@ var bugs = []bug{
 	{name: "cache-hears-of-unsaved-reform", edits: []edit{
 		before("multiraft/host/reform.go", "h.afterFlush(func() {\n\t\tfrom.", "_, _ = apply.Open(&h.env, *m.Meta())"),
 	}},
+	{name: "reform-overlooks-returned-members", edits: []edit{
+		{"multiraft/host/reform.go", "!n.Live || n.Boot == 0", "true || n.Boot == 0"},
+	}},
 	{name: "unsaved-reform-is-silent", edits: []edit{
 		{"multiraft/host/messages.go", "h.warnOfReforms(m)", ""},
 	}},

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -50,7 +51,7 @@ func carve(t *testing.T, crashes bool) {
 	c.Run(5 * time.Second)
 	await(func(m *core.Member, done func(error)) { m.Host.Halt(parent, nil, done) })
 	await(func(m *core.Member, done func(error)) {
-		m.Carve(parent.ID, []keyspace.Piece{{ID: 1000, Span: keyspace.Span{Start: "5/"}}}, 1, done)
+		m.Carve(parent.ID, []keyspace.Piece{{ID: 1000, Span: keyspace.Span{Start: "5/"}}}, 1, nil, done)
 	})
 	if crashes { // before the erasure is durable
 		survivor.Kill()
@@ -144,5 +145,24 @@ func TestRecoveringALostMajorityLosesOnlyWhatTheSurvivorMissed(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// The operator has heard only a node that has no replica. Those that have one are back by the last step.
+func TestARangeIsNotRecreatedIfItsMembersHaveReturned(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1)
+	lost, heard := c.RangeOf("5"), []keyspace.NodeID{4}
+	m := c.Add()
+	m.Start()
+	c.Require("the machine joins", recoveryLimit, func() bool { return m.Member() != nil })
+	c.Run(2 * time.Second)
+	var outcome *error
+	m.Do(func(m *core.Member) {
+		m.Recreate(&keyspace.Descriptor{ID: lost.ID, Epoch: lost.Epoch, Span: lost.Span}, 1, heard, func(err error) { outcome = &err })
+	})
+	c.Require("an answer", recoveryLimit, func() bool { return outcome != nil })
+	if outcome == nil || *outcome == nil || !strings.Contains((*outcome).Error(), "in touch with") {
+		t.Fatal("it was not refused for that", c.Describe())
 	}
 }

@@ -51,6 +51,8 @@ type Config struct {
 	Spared func() bool
 	// RangeOf returns a range as the directory has it, or nil. It must not block.
 	RangeOf func(keyspace.RangeID) *keyspace.Descriptor
+	// AnyRange reports whether the directory has a user range that is wanted.
+	AnyRange func(wanted func(*keyspace.Descriptor) bool) bool
 	// Removed reports whether the directory has it that a node has left. It must not block.
 	Removed func(keyspace.NodeID) bool
 	// Vouch judges a token for another node: Done, Unauthenticated if it is revoked, or Unavailable if this one cannot say. It must not block.

@@ -3,6 +3,7 @@ package host
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/larchkv/larch/internal/base/command"
@@ -37,13 +38,13 @@ func (h *Host) Halt(seen *keyspace.Descriptor, heard []keyspace.NodeID, done fun
 
 // Reform is an operator's decision that a halted replica shall be its range's only member, with whatever its log holds.
 // Acknowledged writes may be lost. If the replica has the key end, it gives up the keys from there on, some of them to pieces, which are in order.
-func (h *Host) Reform(id keyspace.RangeID, end string, pieces []keyspace.Piece, least keyspace.Generation, done func(error)) {
+func (h *Host) Reform(id keyspace.RangeID, end string, pieces []keyspace.Piece, least keyspace.Generation, heard []keyspace.NodeID, done func(error)) {
 	done = h.later(done)
 	outcome := func(halted *keyspace.Descriptor) []*keyspace.Descriptor {
 		d := h.reformed(halted, end, least)
 		return append(piecesOf(d, pieces), d)
 	}
-	h.takeHalted(id, end, pieces, outcome, done, func(g *group, done func(error)) error {
+	h.takeHalted(id, end, pieces, outcome, heard, done, func(g *group, done func(error)) error {
 		h.cfg.Logger.Warn("reforming a range around this replica alone", "range", id, "keys", g.desc.Load().Span.String())
 		return g.reformState(end, pieces, least, done)
 	})
@@ -51,7 +52,7 @@ func (h *Host) Reform(id keyspace.RangeID, end string, pieces []keyspace.Piece, 
 
 // Carve is an operator's decision that a halted replica, which its range can do without, shall give some of its keys to pieces.
 // The rest of it is then erased. It is saved as having been removed, so a crash cannot bring it back with bounds that no log accounts for.
-func (h *Host) Carve(id keyspace.RangeID, pieces []keyspace.Piece, least keyspace.Generation, done func(error)) {
+func (h *Host) Carve(id keyspace.RangeID, pieces []keyspace.Piece, least keyspace.Generation, heard []keyspace.NodeID, done func(error)) {
 	done = h.later(done)
 	if len(pieces) == 0 {
 		done(errors.New("name some pieces"))
@@ -60,7 +61,7 @@ func (h *Host) Carve(id keyspace.RangeID, pieces []keyspace.Piece, least keyspac
 	outcome := func(halted *keyspace.Descriptor) []*keyspace.Descriptor {
 		return piecesOf(h.reformed(halted, "", least), pieces)
 	}
-	h.takeHalted(id, pieces[0].Start, pieces, outcome, done, func(g *group, done func(error)) error {
+	h.takeHalted(id, pieces[0].Start, pieces, outcome, heard, done, func(g *group, done func(error)) error {
 		m := g.applier.machine
 		h.cfg.Logger.Warn("making ranges of keys that this replica has kept since before a split", "range", id, "pieces", len(pieces))
 		left := *m.Meta().Range
@@ -80,7 +81,7 @@ func (h *Host) Carve(id keyspace.RangeID, pieces []keyspace.Piece, least keyspac
 
 // takeHalted stops a halted replica that has the pieces, all from end on, and has the apply worker run replace. outcome says which ranges will come of that.
 func (h *Host) takeHalted(id keyspace.RangeID, end string, pieces []keyspace.Piece, outcome func(halted *keyspace.Descriptor) []*keyspace.Descriptor,
-	done func(error), replace func(g *group, done func(error)) error) {
+	heard []keyspace.NodeID, done func(error), replace func(g *group, done func(error)) error) {
 	g := h.ranges.group(id)
 	within(g, done, func(r *replica.Replica) {
 		if !r.Halted() {
@@ -95,7 +96,12 @@ func (h *Host) takeHalted(id keyspace.RangeID, end string, pieces []keyspace.Pie
 				return
 			}
 		}
-		saved := h.unsaved.until(outcome(r.Range()), done)
+		ranges := outcome(r.Range())
+		if err := h.objectToRemedy(r.Range(), ranges, heard); err != nil {
+			done(err)
+			return
+		}
+		saved := h.unsaved.until(ranges, done)
 		g.stop(func(r *replica.Replica) { r.Retire(0) })
 		g.enter(replacing)
 		g.applier.do(func() error {
@@ -105,6 +111,32 @@ func (h *Host) takeHalted(id keyspace.RangeID, end string, pieces []keyspace.Pie
 			return replace(g, saved)
 		})
 	})
+}
+
+// objectToRemedy refuses to put ranges in the place of old, if a node that has it, or any of their keys, has returned since the operator looked.
+// That can be long ago, since a halt waits for the disk, and such nodes may have served meanwhile. Any that return later are told to wait.
+func (h *Host) objectToRemedy(old *keyspace.Descriptor, ranges []*keyspace.Descriptor, heard []keyspace.NodeID) error {
+	neighbours := h.cfg.Liveness.All()
+	for _, node := range slices.Sorted(maps.Keys(neighbours)) {
+		if n := neighbours[node]; !n.Live || n.Boot == 0 || slices.Contains(heard, node) {
+			continue
+		}
+		has := func(d *keyspace.Descriptor) bool {
+			if d == nil {
+				return false
+			}
+			_, member := d.On(node)
+			return member
+		}
+		loses := func(d *keyspace.Descriptor) bool {
+			return has(d) && slices.ContainsFunc(ranges, func(next *keyspace.Descriptor) bool { return next.Reclaims(d) })
+		}
+		published := func(next *keyspace.Descriptor) bool { return has(h.cfg.RangeOf(next.ID)) }
+		if has(old) || slices.ContainsFunc(ranges, published) || h.cfg.AnyRange(loses) {
+			return fmt.Errorf("left alone, because this node is in touch with n%d, which the operator has not heard", node)
+		}
+	}
+	return nil
 }
 
 // reformed returns a halted replica's next descriptor.
@@ -147,9 +179,13 @@ func (h *Host) Reformed() (latest *keyspace.Descriptor) {
 
 // Recreate is an operator's decision that a range of which no replica is left shall begin again here, with no rows.
 // The directory begins with what this node remembers of it.
-func (h *Host) Recreate(lost *keyspace.Descriptor, least keyspace.Generation, done func(error)) {
+func (h *Host) Recreate(lost *keyspace.Descriptor, least keyspace.Generation, heard []keyspace.NodeID, done func(error)) {
 	done = h.later(done)
 	d := lost.Reformed(h.self.Node, h.self.Store, least)
+	if err := h.objectToRemedy(lost, []*keyspace.Descriptor{d}, heard); err != nil {
+		done(err)
+		return
+	}
 	in := &incomingSnapshot{host: h, desc: d, self: d.Members[0]}
 	if h.ranges.reserve(in, func() bool { return true }) != reserved {
 		done(errors.New("this node has a replica with some of those keys"))

@@ -327,9 +327,9 @@ func (s service) Recover(ctx context.Context, request *adminpb.RecoverRequest) (
 	}
 	step := map[adminpb.RecoverRequest_Step]func(done func(error)){
 		adminpb.RecoverRequest_HALT:     func(done func(error)) { m.Host.Halt(d, heard, done) },
-		adminpb.RecoverRequest_REFORM:   func(done func(error)) { m.Reform(d.ID, d.End, pieces, generation, done) },
-		adminpb.RecoverRequest_CARVE:    func(done func(error)) { m.Carve(d.ID, pieces, generation, done) },
-		adminpb.RecoverRequest_RECREATE: func(done func(error)) { m.Recreate(d, generation, done) },
+		adminpb.RecoverRequest_REFORM:   func(done func(error)) { m.Reform(d.ID, d.End, pieces, generation, heard, done) },
+		adminpb.RecoverRequest_CARVE:    func(done func(error)) { m.Carve(d.ID, pieces, generation, heard, done) },
+		adminpb.RecoverRequest_RECREATE: func(done func(error)) { m.Recreate(d, generation, heard, done) },
 	}[request.Step]
 	if step == nil || d == nil {
 		return nil, refusal(errUnknownRequest)

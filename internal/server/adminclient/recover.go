@@ -434,7 +434,7 @@ func (r *roster) apply(ctx context.Context, confirmed, current Remedy, generatio
 	}
 	v := current.view
 	request := &adminpb.RecoverRequest{
-		Step: adminpb.RecoverRequest_RECREATE, Generation: generation,
+		Step: adminpb.RecoverRequest_RECREATE, Generation: generation, Heard: slices.Collect(maps.Keys(r.present)),
 		Range: &adminpb.Range{Id: v.Id, Epoch: v.Epoch, Start: v.Start, End: []byte(current.End)},
 	}
 	if current.Action != Recreate {
@@ -447,7 +447,7 @@ func (r *roster) apply(ctx context.Context, confirmed, current Remedy, generatio
 		}
 	}
 	if _, err := ask(ctx, r, uint32(current.On[0]), callTimeout, adminpb.AdminClient.Recover, request); err != nil {
-		return fmt.Errorf("%w; if n%d's disk is full or stalled, the remedy may yet take effect, and the range waits until then", err, current.On[0])
+		return fmt.Errorf("%w; if n%d's disk is full or stalled, the remedy may yet take effect, and the range waits until then; if that node restarts first, run larch recover again", err, current.On[0])
 	}
 	return nil
 }

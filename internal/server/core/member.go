@@ -136,7 +136,7 @@ func (m *Member) openHost(cfg Config, s *datadir.Store, network peer.Network) (e
 		Store: s, Runtime: m.rt, Workers: m.Workers, Clock: m.Clock, Network: network, Mux: cfg.Mux, Liveness: m.Liveness, Fence: m.fence,
 		Observer: cfg.Observer, Logger: cfg.Logger, Tuning: cfg.Host, CPUTime: cfg.CPUTime, HasDeadLink: m.Relay.HasDeadLink, Uninformed: m.Directory.Uninformed,
 		StoreOf: m.storeOf, Spared: m.spared, RangeOf: m.Directory.Range, Removed: m.Removed, Vouch: m.vouch, DirectoryCurrent: m.Directory.Current,
-		Abreast: m.Directory.Abreast, OnRange: m.Router.Learn, OnRecords: m.Directory.Apply, Salvage: m.Directory.Salvage,
+		AnyRange: m.Directory.AnyRange, Abreast: m.Directory.Abreast, OnRange: m.Router.Learn, OnRecords: m.Directory.Apply, Salvage: m.Directory.Salvage,
 	})
 	if err != nil {
 		return err
@@ -379,9 +379,9 @@ func (m *Member) Split(key string, done func(error)) {
 }
 
 // Recreate is host.Host.Recreate. If it is not known which range had the keys, it first gives lost a new id.
-func (m *Member) Recreate(lost *keyspace.Descriptor, least keyspace.Generation, done func(error)) {
+func (m *Member) Recreate(lost *keyspace.Descriptor, least keyspace.Generation, heard []keyspace.NodeID, done func(error)) {
 	if lost.ID != 0 {
-		m.Host.Recreate(lost, least, done)
+		m.Host.Recreate(lost, least, heard, done)
 		return
 	}
 	m.Directory.NewRangeID(func(id keyspace.RangeID, err error) {
@@ -389,18 +389,18 @@ func (m *Member) Recreate(lost *keyspace.Descriptor, least keyspace.Generation, 
 			done(err)
 			return
 		}
-		m.Host.Recreate(lost, least, done)
+		m.Host.Recreate(lost, least, heard, done)
 	})
 }
 
 // Reform is host.Host.Reform. It likewise gives new ids to the pieces that have none.
-func (m *Member) Reform(id keyspace.RangeID, end string, pieces []keyspace.Piece, least keyspace.Generation, done func(error)) {
-	m.number(pieces, done, func() { m.Host.Reform(id, end, pieces, least, done) })
+func (m *Member) Reform(id keyspace.RangeID, end string, pieces []keyspace.Piece, least keyspace.Generation, heard []keyspace.NodeID, done func(error)) {
+	m.number(pieces, done, func() { m.Host.Reform(id, end, pieces, least, heard, done) })
 }
 
 // Carve is host.Host.Carve, with the same.
-func (m *Member) Carve(id keyspace.RangeID, pieces []keyspace.Piece, least keyspace.Generation, done func(error)) {
-	m.number(pieces, done, func() { m.Host.Carve(id, pieces, least, done) })
+func (m *Member) Carve(id keyspace.RangeID, pieces []keyspace.Piece, least keyspace.Generation, heard []keyspace.NodeID, done func(error)) {
+	m.number(pieces, done, func() { m.Host.Carve(id, pieces, least, heard, done) })
 }
 
 func (m *Member) number(pieces []keyspace.Piece, failed func(error), then func()) {

@@ -98,7 +98,7 @@ func (f *reform) finish() {
 	end, pieces := f.sparingLivingChildren(s.Range)
 	generation := keyspace.Generation(f.c.Now() / time.Millisecond)
 	f.c.Logf("the operator reforms r%d around %v", f.id, best)
-	best.Do(func(m *core.Member) { m.Reform(f.id, end, pieces, generation, f.done) })
+	best.Do(func(m *core.Member) { m.Reform(f.id, end, pieces, generation, f.heard, f.done) })
 }
 
 // sparingLivingChildren returns where the first range begins that was split from d, and of which a replica was heard; and the others beyond it.
