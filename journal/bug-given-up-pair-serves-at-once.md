@@ -15,7 +15,7 @@ The tester's three cases then gave no old count and lost nothing, in two runs ea
 
 **Cost.** While any neighbour is silent, a range whose leader has just started or thawed waits for up to two seconds. Otherwise it waits for a heartbeat and a pull of the directory. Each batch of calls reads the clock once more.
 
-**What is left.** A pair that hears no such news in those two seconds is [behind a cut](bug-majority-behind-a-cut.md), for all it can tell. So is one whose machines were suspended, since their clocks show no standstill.
+**What is left.** A pair that had been unplugged [still served at once](bug-unplugged-pair-serves-at-once.md). A pair that hears no such news in those two seconds is [behind a cut](bug-majority-behind-a-cut.md), for all it can tell. So is one whose machines were suspended, since their clocks show no standstill.
 A write that a leader had taken before it froze can still be acknowledged as it thaws.
 
 **Tried and failed.** By reading: to hold back votes and entries too would make every range that needs a restarted follower wait as long.

@@ -2,7 +2,7 @@
 
 **How it showed.** One node of three is cut off, and `recover` is run on its side. The other two go on acknowledging writes. When the cut heals, the reformed side wins.
 
-**Cause.** The two are a majority, and hear nothing of the reform. The same holds of a majority that returns on its old folders, until it reaches a node that knows. It [waits two seconds for that](bug-given-up-pair-serves-at-once.md), unless its machines were only suspended.
+**Cause.** The two are a majority, and hear nothing of the reform. The same holds of a majority that returns on its old folders, until it reaches a node that knows. It [waits two seconds for that](bug-given-up-pair-serves-at-once.md), unless its machines were only suspended, or its leader [ran on in touch with some other node](bug-unplugged-pair-serves-at-once.md).
 
 **Why no fix is possible.** To the two, this is one node that has died, and they must serve. To the third and to the operator, it is two nodes that have died, which is what `recover` is for.
 No message passes between the sides, so each must act as in its twin, and both acknowledge writes to one key. Only one history can then stand.

@@ -11,12 +11,14 @@ import (
 const (
 	// notableAbsence is less than larch recover takes to give up a node that stands still.
 	notableAbsence = 2 * time.Second
-	// newsWait is how long a node that has been away waits for its neighbours to answer. One that has not may be dead.
+	// newsWait is how long a node that has been away waits for its neighbours to answer, once one has. One that has not may be dead.
 	newsWait = 2 * time.Second
 	newsPoll = 20 * time.Millisecond
+	// notableSilence is how long after its last neighbour was given up a node counts as away. That makes about a notableAbsence.
+	notableSilence = time.Second
 )
 
-// absence has a node ask for news after a start or a standstill, before it serves.
+// absence has a node ask for news after a start, a standstill or a time out of everybody's reach, before it serves.
 //
 // larch recover may have given it up meanwhile, with others that return at the same moment. They are a majority
 // of their old ranges, and need nobody else to serve them. The directory has the descriptors that remove them.
@@ -25,32 +27,48 @@ type absence struct {
 
 	ranAt  atomic.Int64 // when the node was last seen to run; it moves only after asking has
 	asking atomic.Bool
+	alone  atomic.Bool // it has heard nobody for long enough to serve what needs nobody
 
 	mu       sync.Mutex
 	since    time.Duration // when it came back
+	heardAt  time.Duration // when the first neighbour answered, from which the others have their time; or zero
 	answered bool          // every neighbour has, or has had its time
 	latest   uint64        // the version that those had
 	caughtUp bool          // at the last look
 }
 
 // Abreast reports whether the node knows what its neighbours did while it was away, as far as they have answered. It is cheap.
-func (d *Directory) Abreast() bool {
+// A node that hears nobody is never abreast, except for what it would do byItself, since it may hear nobody for good.
+func (d *Directory) Abreast(byItself bool) bool {
 	a := &d.absence
-	return d.cfg.Runtime.Now()-time.Duration(a.ranAt.Load()) <= notableAbsence && !a.asking.Load()
+	return d.cfg.Runtime.Now()-time.Duration(a.ranAt.Load()) <= notableAbsence && (!a.asking.Load() || byItself && a.alone.Load())
 }
 
 func (a *absence) tick() {
 	now := a.d.cfg.Runtime.Now()
 	if now-time.Duration(a.ranAt.Load()) > notableAbsence {
-		a.end(now)
+		a.end(now, false)
+	} else if !a.asking.Load() && a.cutOff(now) {
+		a.end(now, true)
 	}
 	a.ranAt.Store(int64(now))
 }
 
-func (a *absence) end(now time.Duration) {
+func (a *absence) cutOff(now time.Duration) bool {
+	neighbours := a.d.cfg.Liveness.All()
+	for _, n := range neighbours {
+		if n.Live || now < n.Since+notableSilence {
+			return false
+		}
+	}
+	return len(neighbours) > 0
+}
+
+func (a *absence) end(now time.Duration, alone bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.since, a.answered, a.latest, a.caughtUp = now, false, 0, false
+	a.since, a.heardAt, a.answered, a.latest, a.caughtUp = now, 0, false, 0, false
+	a.alone.Store(alone)
 	if !a.asking.Swap(true) {
 		a.d.cfg.Runtime.After(newsPoll, a.look)
 	}
@@ -65,13 +83,19 @@ func (a *absence) look() {
 		return
 	}
 	if !a.answered {
-		heard := map[keyspace.NodeID]bool{}
+		now, heard := cfg.Runtime.Now(), map[keyspace.NodeID]bool{}
 		for _, echo := range cfg.Liveness.Echoes() {
 			heard[echo.Node], a.latest = echo.Sent >= a.since, max(a.latest, echo.Directory)
+			if heard[echo.Node] && a.heardAt == 0 {
+				a.heardAt = now
+			}
+		}
+		if a.heardAt == 0 && now >= a.since+newsWait {
+			a.alone.Store(true)
 		}
 		a.answered = true
 		for id := range cfg.Liveness.All() {
-			a.answered = a.answered && (heard[id] || cfg.Runtime.Now() >= a.since+newsWait)
+			a.answered = a.answered && (heard[id] || a.heardAt != 0 && now >= a.heardAt+newsWait)
 		}
 	}
 	a.caughtUp = a.answered

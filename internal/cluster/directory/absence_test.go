@@ -14,7 +14,7 @@ func TestANodeThatWasAwayIsAbreastOnlyOnceItHasItsNeighboursNews(t *testing.T) {
 		n, began := c.restart(c.nodes[1]), c.now
 		n.cfg.Liveness.Watch(2)
 		n.cfg.Liveness.Watch(3)
-		for !n.Abreast() && c.now < began+time.Minute {
+		for !n.Abreast(false) && c.now < began+time.Minute {
 			c.run(time.Millisecond)
 		}
 		if took := c.now - began; n.Version() != c.version || took > within || silent && took < newsWait {

@@ -108,7 +108,7 @@ func (d *Directory) Start(router command.Submitter) {
 	d.addresses.claim()
 	now := d.cfg.Runtime.Now()
 	if d.Established() { // or its cluster is only being founded
-		d.absence.end(now)
+		d.absence.end(now, false)
 	}
 	d.absence.ranAt.Store(int64(now))
 	d.cfg.Runtime.After(0, func() {

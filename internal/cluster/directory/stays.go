@@ -104,7 +104,7 @@ func stayTrace(node keyspace.NodeID, s Stay) string {
 // We may then have been given up, and must hear of that before we serve: see absence.
 func (d *Directory) doubtedStay(node keyspace.NodeID, p Past) string {
 	trace := d.lackedStay(node, p.Stay)
-	if d.laterThanOurs(p.Stay.Version) && !d.Abreast() && !d.outran(node, p) && d.Record(forkPrefix+trace).Epoch == 0 {
+	if d.laterThanOurs(p.Stay.Version) && !d.Abreast(true) && !d.outran(node, p) && d.Record(forkPrefix+trace).Epoch == 0 {
 		return ""
 	}
 	return trace

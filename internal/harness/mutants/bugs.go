@@ -316,6 +316,9 @@ var bugs = []bug{
 	{name: "returning-pair-serves-at-once", edits: []edit{
 		{"cluster/directory/directory.go", "if d.Established() {", "if false {"},
 	}},
+	{name: "unplugged-pair-serves-at-once", edits: []edit{
+		{"cluster/directory/absence.go", "notableSilence = time.Second", "notableSilence = time.Hour"},
+	}},
 	{name: "thawed-pair-serves-at-once", edits: []edit{
 		{"cluster/directory/absence.go", "notableAbsence = 2 * time.Second", "notableAbsence = time.Hour"},
 	}},

@@ -60,7 +60,8 @@ type Config struct {
 	// DirectoryCurrent reports whether RangeOf is known to be up to date. It must not block.
 	DirectoryCurrent func() bool
 	// Abreast reports whether the node would have heard by now, had larch recover given it up while it was away. It must be cheap.
-	Abreast func() bool
+	// byItself asks for a range that has no other voter.
+	Abreast func(byItself bool) bool
 	// OnRange is told the descriptor of a local replica whenever one opens or changes.
 	OnRange func(*keyspace.Descriptor)
 	// OnRecords is fed by the local replica of the directory, if there is one,

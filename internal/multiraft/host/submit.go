@@ -16,7 +16,7 @@ func (h *Host) Submit(calls []*command.Call) {
 	const batch = 256
 	var groups [batch]*group
 	reads := make([]readindex.Read, 0, batch/2) // on the stack
-	quota, abreast := h.admission.Open(admission.Serving, h.underWay()), h.cfg.Abreast()
+	quota, abreast := h.admission.Open(admission.Serving, h.underWay()), h.cfg.Abreast(false)
 	for len(calls) > 0 {
 		n := min(len(calls), batch)
 		h.ranges.locate(calls[:n], groups[:n])
@@ -61,7 +61,7 @@ func (h *Host) accept(g *group, c *command.Call, quota *admission.Quota, abreast
 		g.redirect(c)
 	case h.cfg.Store.State.CompactionBehind() && !h.takesDespiteCompactions(c):
 		h.admission.Refuse(c, command.Overloaded, command.Storage)
-	case !abreast || c.PastDeadline(h.cfg.Clock):
+	case !abreast && !h.cfg.Abreast(g.desc.Load().Voters() == 1) || c.PastDeadline(h.cfg.Clock):
 		h.admission.Refuse(c, command.Unavailable, command.NoCause)
 	case quota.Take(c):
 		return true
