@@ -31,6 +31,9 @@ type Header struct {
 	Deadline time.Duration // the last of the calls', by the clock that gave the timestamps; zero if any has none
 }
 
+// RangeLag bounds how far the cluster time in an entry's stamp is behind the clock of the node that proposes it.
+const RangeLag = 500 * time.Millisecond
+
 // drift is twice the part by which a monotonic clock may be wrong.
 const drift = 500
 

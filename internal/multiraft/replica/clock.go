@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/larchkv/larch/internal/base/clustertime"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 	"github.com/larchkv/larch/internal/storage/raftlog"
 )
@@ -16,7 +17,7 @@ const (
 	// slownessLasts is for how long after a slow entry the next are given more, so that a slow range's clock keeps time.
 	slownessLasts = 2 * time.Second
 	// notableLoss is the least that is regained at once. Less waits for the clock to run again, so that a stall is regained in few pieces.
-	notableLoss = 500 * time.Millisecond
+	notableLoss = clustertime.RangeLag
 )
 
 // rangeClock measures the intervals of which the range's clock is the sum. Each can only be too short.

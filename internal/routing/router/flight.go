@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/larchkv/larch/internal/base/clustertime"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/sched"
@@ -360,8 +361,12 @@ const (
 )
 
 func (r *Router) ageOf(w *work, f *flight) age {
+	lasts := r.cfg.Window
+	if f.inDoubt { // a refusal speaks for one copy, and the range may take another for this much longer
+		lasts += clustertime.RangeLag
+	}
 	switch issuedAt := f.call.IssuedAt; {
-	case r.cfg.Clock.Now()-issuedAt < r.cfg.Window:
+	case r.cfg.Clock.Now()-issuedAt < lasts:
 		return young
 	case r.cfg.Clock.LeaptSince(issuedAt) || r.now(w)-f.started < r.cfg.Window:
 		return perhapsOld

@@ -361,6 +361,26 @@ func TestStaleIsBelievedOnlyOnceTheWindowHasPassed(t *testing.T) {
 	}
 }
 
+// A range refuses a copy without a timestamp whatever its own time is. That may be behind, and still take an earlier copy.
+func TestAWriteInDoubtIsNotSettledWhileItsRangeWouldTakeAnEarlierCopy(t *testing.T) {
+	const window = 2 * time.Second
+	var w *world
+	var horizon time.Duration
+	outOfStep := func(keyspace.NodeID, *keyspace.Descriptor, time.Duration) bool { return false }
+	w = newWorld(router.Config{Window: window, InStep: outOfStep}, func(_ keyspace.NodeID, c *command.Call) {
+		horizon = w.clock.Now() - (clustertime.RangeLag - 1) - window
+		c.Finish(command.Stale)
+	})
+	o, first := w.call("a", command.Set), w.clock.Now()
+	o.Token, o.IssuedAt, o.Resent = command.Token{Sender: 1, Serial: 1}, first, true
+	w.Submit([]*command.Call{&o.Call})
+	w.pass(2 * window)
+	o.want(t, command.Stale)
+	if first >= horizon {
+		t.Errorf("the write was settled %v before its range would refuse the first copy", first-horizon)
+	}
+}
+
 func TestNoWriteIsTimestampedByAClockThatHasNotBeenSet(t *testing.T) {
 	w := newWorld(router.Config{AwaitTime: true}, func(_ keyspace.NodeID, c *command.Call) { done(c) })
 	w.submit("a", command.Incr).want(t, command.Unavailable)
