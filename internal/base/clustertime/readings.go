@@ -86,3 +86,9 @@ func (r *Readings) InStep(node keyspace.NodeID, timestamp time.Duration) bool {
 	k := r.get(node)
 	return k.since <= timestamp && timestamp <= k.time+r.slack()
 }
+
+// Steady reports whether a node is in step for every timestamp of the last window. Ranges refuse earlier ones.
+func (r *Readings) Steady(node keyspace.NodeID) bool {
+	now := r.Clock.Now()
+	return r.InStep(node, max(now-r.Window-RangeLag, 0)) && r.InStep(node, now)
+}

@@ -9,10 +9,12 @@ import (
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/cluster/rebalancer"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/harness/sim/cluster"
 	"github.com/larchkv/larch/internal/harness/sim/network"
 	"github.com/larchkv/larch/internal/harness/sim/world"
 	"github.com/larchkv/larch/internal/multiraft/host"
+	"github.com/larchkv/larch/internal/server/core"
 )
 
 // An ordinary seed is short and never idle, so its processes seldom disagree about
@@ -102,6 +104,46 @@ func TestAnIdleNodeIsNotRefusedByDistantOnes(t *testing.T) {
 			t.Errorf("a write through n%d ended %v: %s", m.ID, c.Status, c.Reason)
 		}
 	}
+}
+
+// When ranges split or move, a node meets several others at once, and has too few witnesses for them.
+func TestNewNeighboursDoNotMakeClusterTimeLeap(t *testing.T) {
+	t.Parallel()
+	w := newWideTimeWarp(0)
+	defer w.Close()
+	if err := w.meetAll(w.Machines[len(w.Machines)-1]); err != nil {
+		t.Error(err)
+	}
+}
+
+// A node that has run for less than a window has heard too little of them.
+func TestTheNewNeighboursOfAYoungNodeDoNotMakeClusterTimeLeap(t *testing.T) {
+	t.Parallel()
+	w := newWideTimeWarp(0)
+	defer w.Close()
+	m := w.Machines[len(w.Machines)-1]
+	m.Kill()
+	m.Start()
+	w.Run(warpWindow * 3 / 4)
+	knownissue.Expect(t, "new-neighbours-make-time-leap", w.meetAll(m))
+}
+
+// meetAll makes every node a neighbour of one, and says whether cluster time leapt.
+func (w *timeWarp) meetAll(m *cluster.Machine) error {
+	clock := w.Machines[0].Member().Clock
+	began := clock.Now()
+	m.Do(func(member *core.Member) {
+		for _, other := range w.Machines {
+			if other != m {
+				member.Liveness.Watch(other.ID)
+			}
+		}
+	})
+	w.Run(2 * time.Second)
+	if clock.LeaptSince(began) {
+		return fmt.Errorf("in 2 s, cluster time has moved by %v", clock.Now()-began)
+	}
+	return nil
 }
 
 // newWideTimeWarp has too many nodes for all to be neighbours.

@@ -45,7 +45,11 @@ func (t *Tracker) meet(node keyspace.NodeID, boot uint64, report Report, now tim
 	if first || known {
 		return
 	}
-	t.doubt = doubt{true, now, max(t.doubt.silence, now-old.heardAt), map[keyspace.NodeID]bool{}}
+	silence := now - old.heardAt
+	if (l == nil || l.Boot == 0) && t.Readings.Steady(node) { // it was no neighbour, but others have told of it
+		silence = 0
+	}
+	t.doubt = doubt{true, now, max(t.doubt.silence, silence), map[keyspace.NodeID]bool{}}
 	t.cfg.Clock.Doubt()
 	for _, node := range slices.Sorted(maps.Keys(t.links)) {
 		if l := t.links[node]; t.mayWitness(l, now) {
