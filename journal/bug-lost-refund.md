@@ -20,4 +20,4 @@ In `BenchmarkApply` that is one or two more allocations for a command; any chang
 **Tried and failed.** Lending nothing: margins of at most 500 ms, with the rest of each wait [regained](bug-hiccups-add-up-in-holds.md). A hold is then postponed by time that was lost after it had taken effect,
 and with syncs of 0.9 s it was shown 2.2 s late, though nothing else had gone wrong.
 
-**What is left.** The list is bounded. See [what happens](bug-outage-stops-time.md) if over 1 MiB of holds wait in one range.
+**What is left.** The list is bounded. If over 1 MiB of holds wait in one range, which is about a thousand with keys of 1 KB, [they lose their refund](bug-outage-stops-time.md).

@@ -25,7 +25,7 @@ with its split, or its replica had restarted; and nothing was regained if the en
 those, by just what each needs. Ids need no list: all that settled since the first waiting entry count from the end of the stall. Scenario `only-what-waited-is-postponed` catches the mutants `late-ids-not-postponed` and
 `child-forgets-what-waited`; six of its seven stories failed before. So did `TestAStallIsRegainedThoughLargeEntriesWaited`.
 
-**What else is left.** All of it makes holds late, and none early.
+**What else is left.** All of it makes holds late, and none early. The same scenario has a story for each of the first three.
 
 - An entry that is not known to have taken effect before the outage is taken to have waited through it, as the scenario's second story shows. The log says that it has only with the next record: within a second while a hold is live, and
   otherwise ten. We tried asking for that record at once, with an empty entry after each reserve. The story still failed, since the answer leaves first. The disks are the same just before the answer and just after,
@@ -33,4 +33,6 @@ those, by just what each needs. Ids need no list: all that settled since the fir
 - A hold whose entry took effect during a stall, or while a split waited, is postponed by all that the next stamp regains.
 - Time is not regained if no replica that knows of it has the next leader's log, [or all but its pending entries](bug-paused-followers-lose-time.md). One that is further behind cannot say whether the time was lost before
   the later holds were granted, or after.
-- If over 1 MiB of holds' keys and names wait in one range, some twenty thousand, the state drops its list. Those holds keep their margins, and no time is regained until they have taken effect.
+- If over 1 MiB of holds' keys and names wait in one range, the state drops its list. That is some twenty thousand holds, but only about a thousand with keys of 1 KB.
+  No time is regained until they have taken effect. They also lose [their refund](bug-lost-refund.md), and so can be up to 10 s late on slow disks.
+  `TestAnOlderHoldEndsOnTimeThoughTooManyToListHaveWaited` and `TestHoldsThatWereTooManyToListGetTheirRefund` are expected to fail.

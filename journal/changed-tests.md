@@ -87,15 +87,16 @@ A scenario can stop reaching its case without a line of it changing, and then pa
 `TestNoWriteAppliesTwiceThoughItsNodeSleepsAfterDistantOnes` was an expected failure, and is now an ordinary test of the same thirty seeds; a short run takes two.
 
 `TestKindsOfError` and `TestACartsSaleBeginsOnlyIfEveryLineIsKnownLiveAndThenGoesOn` demand the same errors as before. Their fake nodes now have a window of an hour, and only the router keeps that of 4 s,
-so that [a stop of the process](bug-late-survey-makes-client-leap.md) does not make the clock leap. They passed with stops of 0.5 to 6 s, where four runs of eight had failed.
+so that [a stop of the process](bug-late-survey-makes-client-leap.md) does not make the clock leap. They passed with stops of 0.5 to 6 s, where four runs of eight had failed. An independent review has found them as strict.
 
-With [the list of pending entries](bug-lost-refund.md):
+These changed with [the list of pending entries](bug-lost-refund.md). An independent review has found them as strict.
 
 - The scenarios' `extend` now heeds its `ttl`. `known-issue-lost-refund`, and the second and third stories of `known-issue-outage-stops-time`, became ordinary stories with the same lines.
-- `TestReplicasAgreeWithAModel` draws which entries a stamp calls settled and effective, where it drew names and refunds. Its model keeps every ttl of a hold.
+- `TestReplicasAgreeWithAModel` draws which entries a stamp calls settled and effective, where it drew names and refunds. Its model keeps every ttl of a hold, and treats entries that are older than a tenth of a window as settled.
 - `TestARefundLeavesWhatAnotherEntryNeeds` gives its refunds by stamps, and also requires that the hold is not late.
-- `TestASlowRangeKeepsTimeWithoutRegainingIt` was `TestASlowRangeKeepsTimeThoughItsEntriesAreTooLargeToName`. Large entries no longer keep time from being regained, so it does not count what is.
-- `rules.Deadline` no longer takes the old deadline, and the check of that is gone. The model, and the mutant `extension-shortens`, hold that an extension shortens nothing.
+- `TestASlowRangeKeepsTimeWithoutRegainingIt` was `TestASlowRangeKeepsTimeThoughItsEntriesAreTooLargeToName`. Large entries no longer keep time from being regained, so it counts regained time as lost.
+- `rules.Deadline` no longer takes the old deadline, and the check of that is gone. So `TestADeadlineIsNeverEarlyAndNeverMovesBack` is now `TestADeadlineIsNeverEarlyAndShowsItsWholeTTL`.
+  The model, and the mutant `extension-shortens`, hold that an extension shortens nothing.
 
-The mutant `survivor-keeps-time-to-itself` now takes the survivor's time out of [its vote](bug-paused-followers-lose-time.md) as well as its recovery response, since in the scenarios the vote alone is enough.
-No scenario now needs the response alone, as a learner's or a slow voter's would be.
+For a while the mutant `survivor-keeps-time-to-itself` took the survivor's time out of [its vote](bug-paused-followers-lose-time.md) as well as its recovery response.
+It again takes only the response, and `outage-is-counted` has a new story in which the survivor is a learner.

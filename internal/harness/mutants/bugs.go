@@ -229,7 +229,6 @@ var bugs = []bug{
 	}},
 	{name: "survivor-keeps-time-to-itself", edits: []edit{
 		{"multiraft/replica/recovery.go", "c.r.hearAge(m)", ""},
-		{"multiraft/replica/election.go", "r.hearAge(m)", ""},
 	}},
 	{name: "distant-nodes-trusted", unit: "base/clustertime", edits: []edit{
 		{"base/clustertime/readings.go", "k.since <= timestamp &&", ""},

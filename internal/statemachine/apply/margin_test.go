@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	"github.com/larchkv/larch/internal/statemachine/entry"
 )
 
@@ -115,18 +116,23 @@ func TestAHoldThatIsExtendedBeforeItsRefundGetsBoth(t *testing.T) {
 	}
 }
 
-func TestNoTimeIsRegainedWhileHoldsWaitThatWereTooManyToList(t *testing.T) {
-	n := newNode(t, 1<<20)
-	n.commitLate(0, command.Command{Op: command.StockAdd, N: 1 << 20, ID: "a"})
-	var made int64
+// reserveTooManyToList makes holds of a second, and returns how many.
+func (n *node) reserveTooManyToList(margin time.Duration) (made int64) {
 	for bytes := 0; bytes <= maxPendingBytes; bytes += 100 * 128 {
 		var reserves []command.Command
 		for range 100 {
 			made++
 			reserves = append(reserves, command.Command{Op: command.Reserve, ID: fmt.Sprintf("%0128d", made), N: 1, M: 1000})
 		}
-		n.commitLate(0, reserves...)
+		n.commitLate(margin, reserves...)
 	}
+	return made
+}
+
+func TestNoTimeIsRegainedWhileHoldsWaitThatWereTooManyToList(t *testing.T) {
+	n := newNode(t, 1<<20)
+	n.commitLate(0, command.Command{Op: command.StockAdd, N: 1 << 20, ID: "a"})
+	made := n.reserveTooManyToList(0)
 	m := n.owner("k")
 	if bytes := sizeOf(m.Meta().Pending); bytes > maxPendingBytes {
 		t.Errorf("%d bytes are pending", bytes)
@@ -135,4 +141,31 @@ func TestNoTimeIsRegainedWhileHoldsWaitThatWereTooManyToList(t *testing.T) {
 	if held := n.held(); held != made {
 		t.Errorf("of %d holds that waited, %d are left", made, held)
 	}
+}
+
+func TestAnOlderHoldEndsOnTimeThoughTooManyToListHaveWaited(t *testing.T) {
+	n := newNode(t, 1<<20)
+	n.commitLate(0, command.Command{Op: command.StockAdd, N: 1 << 20, ID: "a"}, command.Command{Op: command.Reserve, ID: "old", N: 1, M: 10_000})
+	old := n.owner("k").Meta().Applied.Index
+	n.tell(func(s *entry.Stamp) { s.Effective = old })
+	made := n.reserveTooManyToList(0)
+	n.tell(func(s *entry.Stamp) { s.Elapsed, s.Regained, s.Settled = time.Minute, time.Minute, old })
+	knownissue.Expect(t, "outage-stops-time", n.lateBeyond(made))
+}
+
+func TestHoldsThatWereTooManyToListGetTheirRefund(t *testing.T) {
+	n := newNode(t, 1<<20)
+	n.commitLate(0, command.Command{Op: command.StockAdd, N: 1 << 20, ID: "a"})
+	n.reserveTooManyToList(8 * time.Second)
+	last := n.owner("k").Meta().Applied.Index
+	n.tell(func(s *entry.Stamp) { s.Effective = last })
+	n.pass(2 * time.Second)
+	knownissue.Expect(t, "outage-stops-time", n.lateBeyond(0))
+}
+
+func (n *node) lateBeyond(live int64) error {
+	if held := n.send(n.request("k", command.Command{Op: command.StockGet})).Results[0].Held; held > live {
+		return fmt.Errorf("%d holds are late", held-live)
+	}
+	return nil
 }

@@ -130,7 +130,7 @@ func TestStories(t *testing.T) {
 	}
 }
 
-func TestADeadlineIsNeverEarlyAndNeverMovesBack(t *testing.T) {
+func TestADeadlineIsNeverEarlyAndShowsItsWholeTTL(t *testing.T) {
 	const now = time.Hour
 	for _, millis := range []int64{1, 999, 1001, 999_999, 1_000_001, command.MaxTTLMillis} {
 		c, ttl := cmd{Op: command.Extend, M: millis}, time.Duration(millis)*time.Millisecond
