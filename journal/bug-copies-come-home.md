@@ -2,7 +2,7 @@
 
 **How it shows.** Folders from a staging cluster of copies are started at their originals' addresses. [Most are now kept out](bug-copy-in-originals-place.md), by a stay that only the copies' directory has recorded. Three cases are left.
 
-- A listener has not heard the original go further since it started, and the directory or one of that node's ranges has no majority. It believes the copy, and passes on what it learns.
+- The directory has no majority. Or one of that node's ranges has none, and the listener has not heard the original go further since it started. It believes the copy, and passes on what it learns. `larch recover` may then go on from the copy.
 - The copies ran without their directory's majority, or before production's directory was last reformed, or before the node's last 32 reboots and moves. They then show nothing that could be checked.
 - The copies keep their machines' marks, as when staging's machines take over production's addresses without a reboot. Where they are a range's majority, they serve staging's values to clients that reach them until they hear of a proof.
   If they are the directory's majority, none is ever made: that was seen in 4 keys of 20. Production's other nodes do not hear them.
@@ -11,12 +11,12 @@
 
 **Why they are open.** Each has a twin that must be served.
 
-- The listener has the same folder, and hears the same words, if it was away while the node rebooted and the directory then lost its majority. Or the directory's replicas were all put back to earlier backups than that node was.
+- The listener has the same folder, and hears the same words, if it was away while the node rebooted or was restored, and the directory then lost its majority. Or the directory's replicas were all put back to earlier backups than that node was.
 - A node that really ran while the directory was down, or on the side that `recover` gave up, shows the same. So does a backup of that age.
 - Nodes that have really moved away and back have those marks and that majority. Only the word of a minority is against them, and if that could stop a node, one stray copy could stop production.
 
-**Tried.** The fix above, and the attempt that it lists as undone.
+**Tried.** The fix above, and the attempt that it lists as undone. To refuse without a majority, for having seen the original go further, [turned away a restored node](bug-restored-node-shunned.md).
 
 **What to do.** Make staging clusters with `larch export` and `larch import`, and never put one's folder on a machine of production's.
 
-**Test.** `TestACopyIsNotHeardByANodeThatKnowsNothingAgainstIt` is expected to fail. Its twins are the two tests that follow it.
+**Test.** `TestACopyIsNotHeardByANodeThatKnowsNothingAgainstIt` is expected to fail. Its twins are the two tests that follow it. So is `TestACopyIsNotHeardWithoutTheDirectory`, whose twin follows it too.

@@ -12,13 +12,12 @@ Every backup shows one that is on the list. A copy shows one that only the copie
 
 A listener whose cache lacks the stay does not hear the node, and treats that as it does [any other trace](bug-staging-folder-rewrites-production.md) (`Directory.vetStay`):
 
-- If it has seen the node go further than that folder, it refuses for as long as it lacks the stay. That needs no majority.
-- It reads the directory. If the stay is not there, that is proof, and is recorded. A listener that has seen nothing must also find the node's ranges served without it, since the directory itself may have been put back.
-- With neither, it believes the node after two seconds. It may be the one that was away.
+- It reads the directory. If the stay is not there, that is proof, and is recorded. A listener that has not seen the node go further than that folder must also find the node's ranges served without it, since the directory itself may have been put back.
+- Without proof, it believes the node after two seconds. It may be the one that was away.
 
 A copy that finds the proof in a welcome, and is at its original's address, stands by.
 
-**Test.** `TestACopyIsNotHeardAtItsOriginalsAddress` and the others in its file, and `TestAFolderFromAClusterOfCopiesIsNotHeardInItsOriginalsPlace`. On real processes both cases now read only production's values, and the originals
+**Test.** `TestACopyIsNotHeardAtItsOriginalsAddress` and the others in its file, and `TestAFolderFromAClusterOfCopiesIsNotHeardInItsOriginalsPlace`. On real processes both cases then read only production's values, and the originals
 return to a healthy cluster. Backups restored singly, in turn and all together, and moves of one node or of all, worked among three nodes and among six.
 
 **Cost.** The wire format is 9. Each reboot or move costs one more write to the directory, and a small file. A node that was away, or is on a backup, hears those that have rebooted and restarted meanwhile up to two seconds later.
@@ -28,5 +27,7 @@ If all the directory's replicas are put back to backups, and serve every range o
 
 **Tried and undone.** The greeting showed a folder's history, and the incarnation that it had of the listener. It was refused if each side had run with a folder that the other lacked.
 But that is just as true of two nodes that are put back to backups in turn: see the scenario `old-disks-in-turn`. The list remembers the folders that those have replaced.
+
+A listener that had seen the node go further also refused it without a majority, which [was undone too](bug-restored-node-shunned.md).
 
 **Tried and failed.** By reading: to record every start, and refuse where two lists differ, would need no read. But backups that are taken in turn would then differ too, once they were all restored.

@@ -91,12 +91,8 @@ func (d *Directory) vetStay(n Node, p Past) error {
 			})
 		})
 	})
-	return errUnknownStay(n.ID)
-}
-
-func errUnknownStay(node keyspace.NodeID) error {
 	return fmt.Errorf("n%d's folder has run somewhere that this node has not heard of; that passes if this one has been away, "+
-		"but not if the folder has run in a cluster of copies", node)
+		"but not if the folder has run in a cluster of copies", n.ID)
 }
 
 // outran reports whether this process has seen a node do something that a folder of it lacks.
@@ -135,7 +131,7 @@ func outrunTrace(node keyspace.NodeID, p Past) string {
 //   - They bear a trace of a decision that the cluster never took, though the cluster goes on deciding without them.
 //     That is proof, and is remembered for a day when the cluster cannot.
 //   - They have been reformed from a state that we have seen their node leave behind. That needs no majority, and every connection is checked for it: see vetPast.
-//   - They have had a stay that the cache lacks, and we have seen their node go on without them. That likewise: see vetStay.
+//   - They have had a stay that the directory lacks. That is a trace, and every connection is checked for it too: see vetStay.
 //
 // A trace alone proves nothing while we have no majority, since it is we who may have been away. We then believe it, as we must to find the others again.
 // Nor does a majority prove anything if it may be one that larch recover has given up.
@@ -146,9 +142,9 @@ func (d *Directory) vet(p Profile, asker keyspace.NodeID, done func(error)) {
 		}
 		done(err)
 	}
-	var current atomic.Bool
+	var current, recorded atomic.Bool
 	if d.traceOf(p) != "" {
-		d.catchUp(staysName(p.Node), func(err error) {
+		d.catchUp(staysName(p.Node), func(value string) { recorded.Store(!p.Stay.missingFrom(parseStays(value))) }, func(err error) {
 			if err == nil {
 				d.readAll(d.readsAgainst(p), func() { current.Store(true) })
 			}
@@ -156,7 +152,12 @@ func (d *Directory) vet(p Profile, asker keyspace.NodeID, done func(error)) {
 	}
 	var look func(wait time.Duration)
 	look = func(wait time.Duration) {
-		current, trace, moved := current.Load() && !d.mayBeGivenUp(p) && !(d.restsOnStay(p) && d.laterThanOurs(p.Stay.Version)), d.traceOf(p), d.addresses.movesLive(p.Addresses, asker)
+		current, p := current.Load(), p
+		if recorded.Load() {
+			p.Stay = Stay{}
+		}
+		current = current && !d.mayBeGivenUp(p) && !(d.restsOnStay(p) && d.laterThanOurs(p.Stay.Version))
+		trace, moved := d.traceOf(p), d.addresses.movesLive(p.Addresses, asker)
 		outrun, verdict := d.vetPast(p.Node, p.Past), ErrForked
 		if outrun != nil {
 			verdict = ErrOutrun
@@ -171,8 +172,6 @@ func (d *Directory) vet(p Profile, asker keyspace.NodeID, done func(error)) {
 			d.cfg.Runtime.After(movePoll, func() { look(wait - movePoll) })
 		case outrun != nil:
 			refuse(outrun)
-		case d.lackedStay(p.Node, p.Stay) != "" && d.outran(p.Node, p.Past):
-			refuse(errUnknownStay(p.Node))
 		case moved != 0:
 			done(fmt.Errorf("%s has n%d at another address than the one at which it is running; if its folder has run in a cluster of copies, mend --join", p.Addr, moved))
 		default:

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"sync/atomic"
 
+	"github.com/larchkv/larch/internal/base/fence"
 	"github.com/larchkv/larch/internal/base/keyspace"
 	"github.com/larchkv/larch/internal/base/wire"
 )
@@ -83,13 +84,15 @@ func (s *stays) tick() {
 
 // lackedStay names a node's stay if c has no record of it, and would have if it were current and the stay were its cluster's.
 func (c *Cache) lackedStay(node keyspace.NodeID, s Stay) string {
-	if s.ID == 0 || c.givenUp(s.Version) { // larch recover may have lost it
-		return ""
-	}
-	if ids := c.staysOf(node); slices.Contains(ids, s.ID) || len(ids) == maxStays && s.ID < ids[0] {
+	if s.ID == 0 || c.givenUp(s.Version) || !s.missingFrom(c.staysOf(node)) { // larch recover may have lost one that is given up
 		return ""
 	}
 	return stayTrace(node, s)
+}
+
+// missingFrom reports whether a list lacks s, and is not too short to have it.
+func (s Stay) missingFrom(ids []uint64) bool {
+	return !slices.Contains(ids, s.ID) && (len(ids) < maxStays || s.ID >= ids[0])
 }
 
 func (c *Cache) staysOf(node keyspace.NodeID) []uint64 {
@@ -102,7 +105,14 @@ func stayTrace(node keyspace.NodeID, s Stay) string {
 
 // doubtedStay is lackedStay, but for a later generation's stay when we have only just come back and know nothing against it.
 // We may then have been given up, and must hear of that before we serve: see absence.
+//
+// Nor is a folder doubted that the cluster has taken in since that stay, which a directory that was put back may never list.
 func (d *Directory) doubtedStay(node keyspace.NodeID, p Past) string {
+	n, _ := d.Fleet().Node(node)
+	onRecord := func(end fence.Position) bool { return end.Incarnation == n.Store.Incarnation }
+	if uint64(n.Store.Incarnation) >= p.Stay.ID && slices.ContainsFunc(p.History, onRecord) {
+		return ""
+	}
 	trace := d.lackedStay(node, p.Stay)
 	if d.laterThanOurs(p.Stay.Version) && !d.Abreast(true) && !d.outran(node, p) && d.Record(forkPrefix+trace).Epoch == 0 {
 		return ""
