@@ -6,7 +6,7 @@
 
 **Cause.** It writes another file and renames that, whatever has the name.
 
-**Fix.** A link to a file is followed. Anything else that is not a file is refused, as is a link that leads nowhere, and the file to which standard output goes. The new file is no more open to others than the old.
+**Fix.** A link to a file is followed. Anything else that is not a file is refused, as is a link that leads nowhere, and the file to which standard output goes. The new file has the old one's mode, less the umask, and belongs to whoever ran the export.
 
 **Test.** `TestAnExportReplacesNothingButAFile`, which failed before.
 

@@ -3,7 +3,7 @@
 Independent reviews reproduced about seventy bugs in commit `3ab6a5b`, on which `make test`, the simulator and the soak all passed. More were found
 while those were mended, and by attacks on the fixes. Each entry says how the bug showed, its cause, its fix, its test, and what the fix cost.
 
-Together the fixes raised the disk format from 5 to 7 and the nodes' wire format from 6 to 8. A folder or a node of an older kind is refused.
+Together the fixes raised the disk format from 5 to 8 and the nodes' wire format from 6 to 9. A folder or a node of an older kind is refused.
 Other pages say what became of [the documented limits](limits.md), of [the suspicions](suspected.md) and of [the tests that changed](changed-tests.md).
 
 They cost about 3% of a node's CPU. The two builds took turns three times on an otherwise idle VM with 32 AMD EPYC cores, under

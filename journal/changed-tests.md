@@ -79,9 +79,8 @@ Those who attacked each later fix also judged the tests that it changed.
 | `TestATokenThatHasTakenEveryPlaceCanBeRevoked` | Its expected failure [became an ordinary check](bug-admin-token-kept-out.md). An admin's token then takes the spare places too, before the certificate revokes. | Stricter. Tried. |
 | `TestAnOverlongKeyGetsAnErrorThoughCallsHaveNoMemoryLeft` | Its set-up is shared with [a new test](bug-overlong-key-closes-connection.md). It expects the same failure. | As strict. |
 | The audit's reboot | It changed the first `--marks` of two, and so [rebooted nothing](bug-audit-reboots-nothing.md). | Stricter. |
-| The audit's reboot | It changed the first `--marks` of two, and so [rebooted nothing](bug-audit-reboots-nothing.md). | Not yet reviewed. |
-| `TestWhatBeganWithInfoHasItsTimeFromItsLastReply` | A reply that waits for the client [no longer gives a write more time](bug-ruby-blocked-in-write.md). It had demanded the bug. | Not yet reviewed. |
-| `TestWhatARefusedHandshakeHeldUpIsAsOldAsThat`, `TestWhatALibraryKeptThroughARestartIsAsOldAsThat`, `TestALockoutIsSoonOver`, `TestASteadyClientIsNotTakenForABacklogForLong` | The first two make their hour by [a standstill](bug-lockout-forgets-pause.md), and no longer by setting fields. The third moved with the lockout. The last has a window as short as its standstill, so that it still reaches the doubt. They demand the same. | Not yet reviewed. |
+| `TestWhatBeganWithInfoHasItsTimeFromItsLastReply` | A reply that waits for the client [no longer gives a write more time](bug-ruby-blocked-in-write.md). It had demanded the bug. | Stricter. Tried. |
+| `TestWhatARefusedHandshakeHeldUpIsAsOldAsThat`, `TestWhatALibraryKeptThroughARestartIsAsOldAsThat`, `TestALockoutIsSoonOver`, `TestASteadyClientIsNotTakenForABacklogForLong` | The first two make their hour by [a standstill](bug-lockout-forgets-pause.md), and no longer by setting fields. The third moved with the lockout. The last has a window as short as its standstill, so that it still reaches the doubt. They demand the same. | As strict. Tried. |
 
 A scenario can stop reaching its case without a line of it changing, and then passes. Only `make mutants` shows that, so run it after any change to timing or to the draws.
 
