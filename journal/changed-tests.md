@@ -100,3 +100,7 @@ These changed with [the list of pending entries](bug-lost-refund.md). An indepen
 
 For a while the mutant `survivor-keeps-time-to-itself` took the survivor's time out of [its vote](bug-paused-followers-lose-time.md) as well as its recovery response.
 It again takes only the response, and `outage-is-counted` has a new story in which the survivor is a learner.
+
+`TestHoldsAndIDsCountFromTheLastReadThatMissedThem` has gained [more kinds of fault](bug-paused-followers-lose-time.md), so its six seeds draw other stories. It loosens no check.
+
+The simulator's Pebble [no longer flushes by itself](bug-simulated-pebble-flushes.md).

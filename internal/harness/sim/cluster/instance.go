@@ -119,7 +119,7 @@ func tame(o *pebble.Options) {
 	o.DisableAutomaticCompactions, o.DisableTableStats = true, true
 	o.CompactionConcurrencyRange = func() (int, int) { return 1, 1 }
 	o.L0StopWritesThreshold = math.MaxInt32
-	o.MemTableSize = 64 << 20 // memtables start small whatever this is, and half of it would start a flush
+	o.MemTableSize = 1 << 30 // memtables start small whatever this is, and half of it would start a flush
 }
 
 // askToJoin asks any node to admit this one, until it is a member that knows its cluster; and then while it misses a neighbour.
