@@ -2,7 +2,7 @@
 
 **How it shows.** Folders from a staging cluster of copies are started at their originals' addresses. [Most are now kept out](bug-copy-in-originals-place.md), by a stay that only the copies' directory has recorded. Three cases are left.
 
-- The directory has no majority. Or one of that node's ranges has none, and the listener has not heard the original go further since it started. It believes the copy, and passes on what it learns. `larch recover` may then go on from the copy.
+- The directory does not answer within six seconds. Or no listener that makes a proof in time has heard the original go further since it started. A listener then believes the copy, and passes on what it learns. `larch recover` may then go on from the copy.
 - The copies ran without their directory's majority, or before production's directory was last reformed, or before the node's last 32 reboots and moves. They then show nothing that could be checked.
 - The copies keep their machines' marks, as when staging's machines take over production's addresses without a reboot. Where they are a range's majority, they serve staging's values to clients that reach them until they hear of a proof.
   If they are the directory's majority, none is ever made: that was seen in 4 keys of 20. Production's other nodes do not hear them.

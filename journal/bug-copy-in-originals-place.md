@@ -12,8 +12,8 @@ Every backup shows one that is on the list. A copy shows one that only the copie
 
 A listener whose cache lacks the stay does not hear the node, and treats that as it does [any other trace](bug-staging-folder-rewrites-production.md) (`Directory.vetStay`):
 
-- It reads the directory. If the stay is not there, that is proof, and is recorded. A listener that has not seen the node go further than that folder must also find the node's ranges served without it, since the directory itself may have been put back.
-- Without proof, it believes the node after two seconds. It may be the one that was away.
+- It reads the directory. If the stay is not there, and it has seen the node go further than that folder, that is proof, and is recorded. Otherwise [the directory itself may have been put back](bug-later-backups-disowned.md).
+- Without proof, it believes the node after two seconds, or six if it has seen it go further. It may be the one that was away.
 
 A copy that finds the proof in a welcome, and is at its original's address, stands by.
 
@@ -21,7 +21,6 @@ A copy that finds the proof in a welcome, and is at its original's address, stan
 return to a healthy cluster. Backups restored singly, in turn and all together, and moves of one node or of all, worked among three nodes and among six.
 
 **Cost.** The wire format is 9. Each reboot or move costs one more write to the directory, and a small file. A node that was away, or is on a backup, hears those that have rebooted and restarted meanwhile up to two seconds later.
-If all the directory's replicas are put back to backups, and serve every range of some node without it, that node stands by if it has rebooted since those were made. Empty its folder.
 
 **What is left.** [Listeners that can prove nothing, and copies that no directory recorded](bug-copies-come-home.md).
 

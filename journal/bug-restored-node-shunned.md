@@ -7,9 +7,10 @@ It did not hear the restored node, `recover` refused, and the logs blamed that n
 
 **Cause.** A listener refused a stay that it lacked, with no majority, if it had seen the node go further than that folder. But a restored node has left the same behind, and a listener that was away lacks its new stay.
 
-**Fix.** That rule is gone. A stay keeps a node out for more than two seconds only on proof from the directory.
+**Fix.** That rule is gone. A stay keeps a node out for more than six seconds only on proof from the directory.
+Two were too few, as an independent attack showed: a leader that is just back from a cut waits that long for news before it answers, and a copy was believed meanwhile.
 
-**Test.** `TestANodeThatWasCutOffHearsOneThatWasRestoredMeanwhile`.
+**Test.** `TestANodeThatWasCutOffHearsOneThatWasRestoredMeanwhile`, and a case of `TestACopyIsNotHeardAtItsOriginalsAddress`.
 
 **Cost.** [A copy that arrives while the directory has no majority](bug-copies-come-home.md) is believed again, and `recover` may go on from it. On real processes a stock of 49 then became 1,050.
 

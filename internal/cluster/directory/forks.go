@@ -146,7 +146,7 @@ func (d *Directory) vet(p Profile, asker keyspace.NodeID, done func(error)) {
 	if d.traceOf(p) != "" {
 		d.catchUp(staysName(p.Node), func(value string) { recorded.Store(!p.Stay.missingFrom(parseStays(value))) }, func(err error) {
 			if err == nil {
-				d.readAll(d.readsAgainst(p), func() { current.Store(true) })
+				d.readAll(readsAgainst(p), func() { current.Store(true) })
 			}
 		})
 	}
@@ -156,7 +156,7 @@ func (d *Directory) vet(p Profile, asker keyspace.NodeID, done func(error)) {
 		if recorded.Load() {
 			p.Stay = Stay{}
 		}
-		current = current && !d.mayBeGivenUp(p) && !(d.restsOnStay(p) && d.laterThanOurs(p.Stay.Version))
+		current = current && !d.mayBeGivenUp(p) && !d.restsOnStay(p)
 		trace, moved := d.traceOf(p), d.addresses.movesLive(p.Addresses, asker)
 		outrun, verdict := d.vetPast(p.Node, p.Past), ErrForked
 		if outrun != nil {
@@ -178,7 +178,11 @@ func (d *Directory) vet(p Profile, asker keyspace.NodeID, done func(error)) {
 			done(nil)
 		}
 	}
-	look(moveWait)
+	wait := moveWait
+	if d.lackedStay(p.Node, p.Stay) != "" && d.outran(p.Node, p.Past) {
+		wait += 2 * newsWait // a leader that is just back answers no read until it has waited for this very node
+	}
+	look(wait)
 }
 
 // Shunned returns the incarnation in which each node was last refused for its history, unless it has been heard in that since.
@@ -272,20 +276,15 @@ func (d *Directory) isNews(reformed *keyspace.Descriptor) (overrules bool) {
 	return overrules
 }
 
-// restsOnStay reports whether all that we have against a member is a stay that the cache lacks. One of a later generation then proves nothing, since a survivor's is the same.
+// restsOnStay reports whether all that we have against a member is a stay that the cache lacks. That proves nothing, unless we have seen its node go on without
+// that folder: a survivor's is the same, and so is a backup's that is later than the directory's.
 func (d *Directory) restsOnStay(p Profile) bool {
 	stay := d.lackedStay(p.Node, p.Stay)
 	return stay != "" && stay == d.traceOf(p) && !d.outran(p.Node, p.Past)
 }
 
-// readsAgainst returns the reads that must be answered without a member, before its trace is proof.
-//
-// One is of the keys that it has reformed. And a stay is also missing from a directory whose replicas were all put back to earlier backups than
-// the member was. So unless we have seen its node go on without that folder, no range may have need of it.
-func (d *Directory) readsAgainst(p Profile) []command.Request {
-	if d.restsOnStay(p) {
-		return d.readsOf(p.Node)
-	}
+// readsAgainst returns the reads that must be answered without a member, before its trace is proof: one of the keys that it has reformed.
+func readsAgainst(p Profile) []command.Request {
 	if p.Reformed == nil || p.Reformed.IsDirectory() {
 		return nil
 	}

@@ -49,15 +49,16 @@ func withStagedCopy(t *testing.T) (c *testCluster, copied *testNode) {
 }
 
 func TestACopyIsNotHeardAtItsOriginalsAddress(t *testing.T) {
-	for name, is := range map[string]struct{ othersDown, restarted bool }{
+	for name, is := range map[string]struct {
+		othersDown bool
+		distance   time.Duration
+	}{
 		"with nothing amiss":            {},
 		"without its original's ranges": {othersDown: true},
-		"by a node that has restarted":  {restarted: true},
+		"while a leader waits for news": {distance: newsWait + time.Second},
 	} {
 		c, copied := withStagedCopy(t)
-		if c.othersDown = is.othersDown; is.restarted {
-			c.restart(c.nodes[3])
-		}
+		c.othersDown, c.distance = is.othersDown, is.distance
 		if heard, _ := c.dial(pastOf(copied)); heard {
 			t.Errorf("%s, it is heard", name)
 		}
@@ -158,8 +159,9 @@ func TestACopyThatDialsOnlyOtherCopiesStandsByAtItsOriginalsAddress(t *testing.T
 	c, copied := withStagedCopy(t)
 	copied.c.nodes[2].dead, copied.c.directoryNode = true, 1
 	copied.c.publish(address{node: 2, addr: "staging"}.record(1))
-	_ = c.ask(copied, c.nodes[3])
 	p := Profile{Addr: "a00", Cluster: testClusterID, Node: 1, Addresses: copied.Addresses(), Past: pastOf(copied)}
+	c.nodes[3].Admit(p, func(Welcome, error) {})
+	c.run(5 * time.Second)
 	c.nodes[3].Admit(p, func(w Welcome, err error) {
 		if err == nil {
 			copied.believe(w)
@@ -173,7 +175,6 @@ func TestACopyThatDialsOnlyOtherCopiesStandsByAtItsOriginalsAddress(t *testing.T
 // Its twins are the two tests that follow.
 func TestACopyIsNotHeardByANodeThatKnowsNothingAgainstIt(t *testing.T) {
 	c, copied := withStagedCopy(t)
-	c.down = true
 	c.restart(c.nodes[3])
 	var shown error
 	if heard, _ := c.dial(pastOf(copied)); heard {
@@ -193,9 +194,8 @@ func TestANodeThatWasAwayHearsOneThatHasRebootedMeanwhile(t *testing.T) {
 	}
 }
 
-func TestADirectoryThatWasPutBackHearsALaterFolderThatARangeNeeds(t *testing.T) {
+func TestADirectoryThatWasPutBackHearsALaterFolder(t *testing.T) {
 	c, later := withStagedCopy(t)
-	c.othersDown = true
 	c.restart(c.nodes[3])
 	if heard, _ := c.dial(pastOf(later)); !heard {
 		t.Error("it is not heard")
