@@ -292,3 +292,26 @@ func TestACopyStandsByOnlyAtItsOriginalsAddress(t *testing.T) {
 		}
 	}
 }
+
+func TestALaterGenerationsStayIsDoubtedOnReturnIfAnythingIsKnownAgainstIt(t *testing.T) {
+	c, copied := withStagedCopy(t)
+	p := pastOf(copied)
+	p.Stay.Version = 1 << 32
+	c.nodes[3].absence.asking.Store(true)
+	if c.nodes[3].Dialled(1, p) == nil {
+		t.Error("a node that has heard the original hears it")
+	}
+	c.dial(p)
+	if err := c.restart(c.nodes[3]).Dialled(1, p); !errors.Is(err, ErrForked) {
+		t.Errorf("the answer of a node that has proof is %v", err)
+	}
+}
+
+func TestANodeIsNotShunnedOnceItHasBeenHeard(t *testing.T) {
+	c, _ := withStagedCopy(t)
+	n3 := c.nodes[3]
+	n3.shunned.Store(c.nodes[1].id, n3.cfg.Liveness.Seen(1).Incarnation)
+	if shunned := n3.Shunned(); len(shunned) != 0 {
+		t.Errorf("n3 shuns %v", shunned)
+	}
+}
