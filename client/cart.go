@@ -32,10 +32,11 @@ type Cart struct {
 // on even if ctx has ended, for up to twice the Client's timeout; a hold that the releases
 // miss expires by itself. After any error the hold's name is spent: try again under another.
 //
-// With a name it does not heed ctx at all, and may take three times that timeout: if it succeeds
+// With a name it heeds only a deadline that is longer than that timeout, and may take three times the timeout: if it succeeds
 // and the cart is no longer wanted, release it. A repeat under the same name succeeds only if
 // every line is still held, or one is found sold.
 // One with another quantity fails with ErrConflict, and releases the cart unless a line is sold or all of them conflict.
+// One that is refused and finds a line sold releases nothing, not even lines that it has added.
 // Once CommitCart has begun, repeat only that: if the sold lines are out of reach, this releases the rest.
 // Nor begin it while a call under that name is running, or has failed: each line goes to the sale or the release, whichever comes first.
 func (c *Client) ReserveCart(ctx context.Context, hold string, ttl time.Duration, lines ...Line) (Cart, error) {
@@ -50,7 +51,12 @@ func (c *Client) ReserveCart(ctx context.Context, hold string, ttl time.Duration
 	named := hold != "" // so an earlier call may have used it
 	if named {
 		// Or another may be using it now. To give up would release lines from under that one's sale.
-		ctx = context.WithoutCancel(ctx)
+		end, _ := ctx.Deadline()
+		if ctx = context.WithoutCancel(ctx); time.Until(end) > c.timeout {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithDeadline(ctx, end)
+			defer cancel()
+		}
 	}
 	began := time.Now()
 	errs := eachLine(ctx, cart, c.run, func(l Line) Op { return Reserve(l.Key, cart.Hold, l.Quantity, ttl) })
@@ -71,11 +77,11 @@ func (c *Client) ReserveCart(ctx context.Context, hold string, ttl time.Duration
 		}
 	}
 	ctx = context.WithoutCancel(ctx)
-	if changed || named && !errors.Is(err, ErrRefused) || err == nil && since(began) >= ttl {
+	if named || err == nil && since(began) >= ttl {
 		// A repeat gets its first answer even if the hold has ended, and a line can lapse while another
 		// is awaited. An extension tells, and this one adds nothing.
 		ended := errors.Join(eachLine(ctx, ours, c.insist, func(l Line) Op { return Extend(l.Key, cart.Hold, time.Millisecond) })...)
-		if sold := errors.Is(ended, ErrCommitted); sold && changed {
+		if sold := errors.Is(ended, ErrCommitted); sold && errors.Is(err, ErrRefused) {
 			return Cart{}, err
 		} else if sold {
 			return cart, nil

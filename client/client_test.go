@@ -17,6 +17,7 @@ import (
 	"github.com/larchkv/larch/client"
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
+	"github.com/larchkv/larch/internal/harness/knownissue"
 	larchpb "github.com/larchkv/larch/proto"
 )
 
@@ -260,6 +261,7 @@ func TestACartThatIsReservedAgainIsWholeOrReleased(t *testing.T) {
 		{name: "another call may be about to sell it", keys: "held", cancelled: true},
 		{name: "a quantity has changed", keys: "changed held", released: "changed held", want: client.ErrConflict},
 		{name: "though its sale has begun", keys: "changed held sold", want: client.ErrConflict},
+		{name: "a line that is short was added to its sale", keys: "held short sold", want: client.ErrInsufficient},
 		{name: "all of it may be another's", keys: "changed", want: client.ErrConflict},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -271,6 +273,8 @@ func TestACartThatIsReservedAgainIsWholeOrReleased(t *testing.T) {
 					answer(call, command.Result{})
 				case call.Key == "away" && op == command.Reserve:
 					call.Finish(command.Overloaded)
+				case call.Key == "short" && op == command.Reserve:
+					answer(call, command.Result{Code: command.Insufficient})
 				case call.Key == "changed" && op == command.Reserve:
 					answer(call, command.Result{Code: command.Conflict})
 				case op == command.Extend:
@@ -297,6 +301,87 @@ func TestACartThatIsReservedAgainIsWholeOrReleased(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestANamedCartHasAllOfALongDeadline(t *testing.T) {
+	t.Parallel()
+	const timeout = time.Second
+	f := newFakeWithWindow(t, time.Hour, func(_ keyspace.NodeID, c *command.Call) {
+		if c.Commands[0].Op == command.Reserve {
+			time.AfterFunc(timeout*3/2, func() { answer(c, command.Result{}) })
+		} else {
+			answer(c, command.Result{})
+		}
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	c, err := client.Dial(ctx, f.addrs[:1], client.WithToken(fakeToken), client.WithTimeout(timeout))
+	check(t, err)
+	defer c.Close()
+	_, err = c.ReserveCart(ctx, "cart", time.Minute, client.Line{Key: "a", Quantity: 1})
+	check(t, err)
+}
+
+func TestARefusedRepeatOfASoldCartReleasesTheLineThatItAdded(t *testing.T) {
+	var released atomic.Bool
+	f := newFakeWithWindow(t, time.Hour, func(_ keyspace.NodeID, c *command.Call) {
+		switch op := c.Commands[0].Op; {
+		case op == command.Reserve && c.Key == "changed":
+			answer(c, command.Result{Code: command.Conflict})
+		case op == command.Extend && c.Key == "changed":
+			answer(c, command.Result{Code: command.Committed})
+		default:
+			released.CompareAndSwap(false, op == command.Release)
+			answer(c, command.Result{})
+		}
+	})
+	_, err := f.dial(t).ReserveCart(t.Context(), "cart", time.Minute, client.Line{Key: "changed", Quantity: 2}, client.Line{Key: "added", Quantity: 1})
+	wantKinds(t, err, client.ErrRefused, client.ErrConflict)
+	var shown error
+	if !released.Load() {
+		shown = errors.New("the added line is still held")
+	}
+	knownissue.Expect(t, "refused-repeat-keeps-added-line", shown)
+}
+
+func TestACartIsSoldWholeThoughAnEarlierReserveIsStillFailing(t *testing.T) {
+	var away, released atomic.Bool
+	away.Store(true)
+	slow := make(chan *command.Call, 1) // the first call's release of b
+	f := newFakeWithWindow(t, time.Hour, func(_ keyspace.NodeID, c *command.Call) {
+		switch op := c.Commands[0].Op; {
+		case op == command.Reserve && c.Key == "a" && away.Load():
+			c.Finish(command.Overloaded)
+		case op == command.Release && c.Key == "a": // which never gets there
+			c.Finish(command.Overloaded)
+		case op == command.Release && away.Swap(false):
+			slow <- c
+		case op == command.Commit && c.Key == "b" && released.Load():
+			answer(c, command.Result{Code: command.Released})
+		default:
+			answer(c, command.Result{})
+		}
+	})
+	lines, first := []client.Line{{Key: "a", Quantity: 1}, {Key: "b", Quantity: 1}}, f.dial(t)
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		first.ReserveCart(t.Context(), "cart", time.Minute, lines...)
+	}()
+	select {
+	case release := <-slow:
+		released.Store(true) // it lands between the sale's extension and its commit
+		defer func() { answer(release, command.Result{}); first.Close(); <-ended }()
+	case <-ended:
+		away.Store(false)
+	}
+	second := f.dial(t)
+	cart, err := second.ReserveCart(t.Context(), "cart", time.Minute, lines...)
+	check(t, err)
+	if err = second.CommitCart(t.Context(), cart); !errors.Is(err, client.ErrPartlySold) {
+		check(t, err)
+	}
+	knownissue.Expect(t, "failed-reserve-meets-sale", err)
 }
 
 func TestACartIsNotReservedIfALineLapsedWhileAnotherWasAwaited(t *testing.T) {
