@@ -13,3 +13,5 @@ The leap of cluster time that follows a partition is not added to a lockout for 
 **Test.** `TestTheDoubtAfterABriefStandstillMakesNoCommandTooOld`, which failed before, and `TestALockoutAndItsLeapDoNotAddUpToALongDoubt`. On real processes nothing was refused after the pause, and only the first writes after the lockout.
 
 **Cost.** After a shorter standstill, a backlog on a link of under 2 Mbit/s looks new again after a second. It can [count twice](bug-backlog-crosses-slow-link.md) if that link delays it for the rest of the window, as it could with no standstill at all.
+
+**What is left.** [Large batches](bug-brief-pause-refuses-large-batches.md).

@@ -11,3 +11,5 @@
 **Test.** `TestWhatBeganWithInfoHasItsTimeFromItsLastReply`, which now fails without it. On real processes the counter was 1 in all three runs, and the late commands got `TRYAGAIN`.
 
 **Cost.** An ioredis that gives no name, and has written a plain value, gets `TRYAGAIN` for commands that wait for 0.8 s behind a reply which it is slow to take.
+
+**What is left.** [A reply that only its machine has taken](bug-ruby-socket-takes-reply.md), which was mended later.

@@ -209,6 +209,19 @@ func TestTheDoubtAfterABriefStandstillMakesNoCommandTooOld(t *testing.T) {
 	}
 }
 
+func TestABriefStandstillMakesNoLargeBatchTooOld(t *testing.T) {
+	d := startDated(t)
+	sent := d.standStill(2 * leastStandstill)
+	for end := d.now + window; d.now < end; d.pulses(settlingLooks-2, longestPulse) {
+		sent = d.drain(1, fullBytes, 1)
+	}
+	var shown error
+	if d.now-sent >= window {
+		shown = fmt.Errorf("a steady client's commands look %v old", d.now-sent)
+	}
+	knownissue.Expect(t, "brief-pause-refuses-large-batches", shown)
+}
+
 func TestABacklogKeepsItsAgeHoweverLongItTakesToCross(t *testing.T) {
 	d := startDated(t)
 	sent := d.standStill(time.Hour)

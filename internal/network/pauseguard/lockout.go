@@ -1,6 +1,7 @@
 package pauseguard
 
 import (
+	"slices"
 	"sync"
 	"time"
 )
@@ -19,7 +20,11 @@ type lockout struct {
 	leapt     time.Duration // of that, what only cluster time showed: a suspension, or a leap that followed a partition
 	quiet     time.Duration // since its last refusal or standstill
 	unrefused time.Duration // since the last refusal, standstills apart
+	recent    []standstill  // those since then that a refusal now would be near, oldest first
 }
+
+// standstill is the lockout's fields as they were when one began.
+type standstill struct{ lasted, leapt, unrefused time.Duration }
 
 // lockLockout brings the lockout up to date, since its caller may have woken before the pulse. That caller must unlock it.
 func (l *Listener) lockLockout() *lockout {
@@ -35,9 +40,11 @@ func (l *Listener) lockLockout() *lockout {
 	k.local, k.cluster, k.heard = local, cluster, heard
 	if gap > leastStandstill {
 		k.extend(gap)
+		k.recent = append(k.recent, standstill{k.lasted - gap, k.leapt, k.unrefused})
 		k.leapt += gap - passed
 	} else {
 		k.quiet, k.unrefused = k.quiet+gap, k.unrefused+gap
+		k.recent = slices.DeleteFunc(k.recent, func(s standstill) bool { return k.unrefused-s.unrefused > longestReconnect })
 	}
 	return k
 }
@@ -57,8 +64,12 @@ func (in *Input) NoteRefusal() {
 	}
 	k := in.from.lockLockout()
 	defer k.mu.Unlock()
+	if k.unrefused > longestReconnect && len(k.recent) > 0 {
+		// Whoever was kept out before that has since had time to get in.
+		k.lasted, k.leapt = k.lasted-k.recent[0].lasted, k.leapt-k.recent[0].leapt
+	}
 	k.extend(0)
-	k.unrefused = 0
+	k.unrefused, k.recent = 0, nil
 }
 
 // AllowForLockout makes a new connection's first commands as old as the lockout, if it may be that of a library which was refused.

@@ -77,3 +77,16 @@ func TestALockoutAndItsLeapDoNotAddUpToALongDoubt(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyStandstillsNearARefusalAddUpToALockout(t *testing.T) {
+	const brief, between = 2 * time.Second, 4
+	d := startDated(t)
+	for _, gap := range []time.Duration{time.Hour, brief, brief, time.Minute, brief} {
+		d.pulses(1, gap)
+		d.pulses(between, time.Second)
+	}
+	d.refuse(1)
+	if age, want := d.newcomersAge(), time.Minute+brief+(2*between+1)*time.Second; age != want {
+		t.Errorf("a new connection looks %v old, and not %v", age, want)
+	}
+}

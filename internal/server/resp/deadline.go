@@ -119,12 +119,12 @@ type deadlines struct {
 	servedAt   time.Time // when a pipeline that only reads last moved
 	lastDue    time.Time // the latest of the calls that have gone since the pipeline was last empty
 	serving    int       // replies that moved it, and that the client has yet to take
-	takenAt    time.Time // when it last took some
+	takenAt    time.Time // when it last took some, with nothing left to send
 }
 
 // dueIfWrite returns the deadline of a command that arrived at that time, in a pipeline that writes. A library that listens
 // minds only a silence, so each reply that it takes begins its time again, up to what any other library would have.
-// One that waits for it does not: redis-rb takes none while it is sending, and then times out on that.
+// None does while more of its input waits: redis-rb takes none while it is sending, and then times out on that.
 func (d *deadlines) dueIfWrite(arrived time.Time) time.Time {
 	if d.habit != listens || !d.overdueAt.IsZero() {
 		return arrived.Add(d.timeout)
@@ -249,8 +249,10 @@ func (d *deadlines) served() {
 // taken notes that the client has so many of those.
 func (d *deadlines) taken(replies int) {
 	if replies > 0 {
-		d.serving, d.takenAt = d.serving-replies, time.Now()
-		d.servedAt = d.takenAt
+		d.serving, d.servedAt = d.serving-replies, time.Now()
+		if !d.dryAt.IsZero() { // or it may still be sending, and only its machine has them
+			d.takenAt = d.servedAt
+		}
 	}
 }
 

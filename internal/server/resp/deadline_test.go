@@ -224,6 +224,10 @@ func TestWhatBeganWithInfoHasItsTimeFromItsLastReply(t *testing.T) {
 	d.now = arrived.Add(short)
 	expect("while a reply waits for a client that is still sending", arrived.Add(short))
 	d.taken(1)
+	expect("once only that client's machine has it", arrived.Add(short))
+	d.ranDry()
+	d.served()
+	d.taken(1)
 	arrived = d.takenAt.Add(-time.Hour)
 	expect("however late that is taken", arrived.Add(3*short))
 	arrived = d.takenAt.Add(-short)
@@ -326,6 +330,21 @@ func TestWhatIsCountedAsRefusedHasChangedNothingAndHasAnEnd(t *testing.T) {
 	if later := p.admit(new(task)); !early || binding || later {
 		t.Errorf("a late command is taken at first: %v; if it changed the session: %v; after a timeout: %v", early, binding, later)
 	}
+}
+
+func TestAPauseAfterInfoDoesNotHideAWrite(t *testing.T) {
+	t.Parallel()
+	const reads = 32
+	c := serve(t, sluggish(DefaultTimeout/16), Config{Timeout: impatience * DefaultTimeout / 2}).dial(t)
+	c.send("info")
+	c.reply()
+	c.script("incr n => 1")
+	time.Sleep(50 * time.Millisecond)
+	c.send(numbered("STOCK.HOLDS slow%d", reads)...)
+	for range reads - 1 {
+		c.reply()
+	}
+	c.expect("-TRYAGAIN")
 }
 
 func TestAPauseInALibrarysPipelineDoesNotHideItsWrite(t *testing.T) {

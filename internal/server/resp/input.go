@@ -73,7 +73,7 @@ func (c *conn) fill() error {
 		return err
 	}
 	midCommand := c.parser.midCommand()
-	paused := p.habit == resends && p.now.Sub(p.dryAt) < p.timeout // so this may be more of the same pipeline
+	paused := (p.habit == resends || p.habit == listens) && p.now.Sub(p.dryAt) < p.timeout // so this may be more of the same pipeline
 	p.wrote = p.wrote && (p.dryAt.IsZero() || midCommand || !p.idle() || paused)
 	p.unanswered = p.head != nil || p.owed > 0
 	p.received(n, c.Socket.Arrived(), midCommand)

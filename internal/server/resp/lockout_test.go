@@ -103,6 +103,41 @@ func lockOutCertificate(t *testing.T, handshake string) {
 	}
 }
 
+// resendAfterFullNode has a node turn a library away for an hour. It returns how old the write looks with which that library then begins.
+func resendAfterFullNode(t *testing.T, gate *auth.Gate, greeting string) time.Duration {
+	f := new(fake)
+	s := serve(t, f, Config{Gate: gate, MaxConnections: 1})
+	set, ages := clockedWrites(t, s, f)
+	other := s.dial(t)
+	other.script(greeting)
+	for _, now := range []time.Duration{time.Hour, 2 * time.Hour} {
+		set(now)
+		s.dial(t).expect("-ERR", "closed")
+	}
+	other.Close()
+	eventually(t, "a place is free", func() bool { return s.Connections() == 0 })
+	s.dial(t).script(greeting, "SET k v => OK")
+	return <-ages
+}
+
+func TestWhatALibraryKeptWhileANodeWasFullIsAsOldAsThat(t *testing.T) {
+	t.Parallel()
+	if age := resendAfterFullNode(t, nil, "PING => PONG"); age < time.Hour {
+		t.Errorf("it looks %v old", age)
+	}
+}
+
+// A fix must not let a stranger who fills the node have others' writes refused.
+func TestWhatALibraryKeptWhileANodeWithTokensWasFullIsAsOldAsThat(t *testing.T) {
+	t.Parallel()
+	var records tokenRecords
+	var shown error
+	if age := resendAfterFullNode(t, records.gate(), "AUTH "+records.issue(t, "app", auth.Grant{Role: auth.Write})+" => OK"); age < time.Hour {
+		shown = fmt.Errorf("it looks %v old", age)
+	}
+	knownissue.Expect(t, "full-node-holds-repeat", shown)
+}
+
 func TestWhatALibraryKeptThroughARestartIsAsOldAsThat(t *testing.T) {
 	t.Parallel()
 	var shown error
