@@ -32,6 +32,8 @@ type known struct {
 	time    time.Duration
 	since   time.Duration // from when, by our clock, it has been within slack of that
 	version uint64
+
+	lapsed, resumed time.Duration // it was not, for timestamps between these; lapses within a window count as one
 }
 
 // slack is how late a timestamp may be. Ranges allow for a window, and a node that reboots may lose a quarter of one.
@@ -47,12 +49,18 @@ func (r *Readings) Hear(heard Reading) {
 	defer r.mu.Unlock()
 	k := r.nodes[heard.Node]
 	if now := r.Clock.Now(); now-k.time > r.slack() {
-		k.since = now
+		if k.since = now; k.time != 0 {
+			if k.resumed == 0 || now-k.resumed > r.Window+RangeLag {
+				k.lapsed = k.time + r.slack()
+			}
+			k.resumed = now
+		}
 	}
 	if r.version++; r.nodes == nil {
 		r.nodes = map[keyspace.NodeID]known{}
 	}
-	r.nodes[heard.Node] = known{max(k.time, heard.Time), k.since, r.version}
+	k.time, k.version = max(k.time, heard.Time), r.version
+	r.nodes[heard.Node] = k
 }
 
 func (r *Readings) get(node keyspace.NodeID) known {
@@ -85,6 +93,13 @@ func (r *Readings) Lag(node keyspace.NodeID) time.Duration { return r.Clock.Now(
 func (r *Readings) InStep(node keyspace.NodeID, timestamp time.Duration) bool {
 	k := r.get(node)
 	return k.since <= timestamp && timestamp <= k.time+r.slack()
+}
+
+// Behind reports whether the last that had been heard of a node's clock was far behind a timestamp when ours gave it.
+// Unlike InStep, it holds nothing against the time before the node was first heard of, or before a lapse.
+func (r *Readings) Behind(node keyspace.NodeID, timestamp time.Duration) bool {
+	k := r.get(node)
+	return timestamp > k.time+r.slack() || k.lapsed < timestamp && timestamp < k.resumed
 }
 
 // Steady reports whether a node is in step for every timestamp of the last window. Ranges refuse earlier ones.

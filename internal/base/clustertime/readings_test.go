@@ -40,6 +40,41 @@ func TestOnlyWhatWasHeardBeforeAWriteBeganVouchesForIt(t *testing.T) {
 	want(true, m.now, "heard of again")
 }
 
+func TestANodeIsBehindOnlyForWritesThatBeganInALapse(t *testing.T) {
+	m := &machine{}
+	r := clustertime.Readings{Clock: clustertime.NewClock(m), Window: window}
+	pass := func(by, age time.Duration) {
+		m.now += by
+		r.Hear(clustertime.Reading{Node: 1, Time: m.now - age})
+	}
+	want := func(behind bool, timestamp time.Duration, what string) {
+		t.Helper()
+		if r.Behind(1, timestamp) != behind {
+			t.Errorf("%s: behind is %v", what, !behind)
+		}
+	}
+	m.now = time.Hour
+	pass(0, 0)
+	want(false, m.now-time.Second, "before it was first heard of")
+	before := m.now
+	pass(window*3/4, window*5/8)
+	inHand := m.now
+	want(true, inHand, "heard, with a slow clock")
+	pass(time.Second, 0)
+	want(false, before, "before the lapse")
+	want(true, inHand, "caught up only afterwards")
+	want(false, m.now, "caught up")
+	pass(window*3/4, 0)
+	want(true, inHand, "after a second lapse")
+
+	for range 8 {
+		pass(window/4, 0)
+	}
+	before = m.now
+	pass(window*3/4, 0)
+	want(false, before, "between lapses that are far apart")
+}
+
 func TestAReadingIsNewsOnceAndNotForLong(t *testing.T) {
 	m := &machine{}
 	r := clustertime.Readings{Clock: clustertime.NewClock(m), Window: window}

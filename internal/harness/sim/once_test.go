@@ -94,6 +94,55 @@ func TestNoWriteAppliesTwiceThoughItsClientSleepsAfterDistantNodes(t *testing.T)
 	}
 }
 
+// A node that hears the others, and is not heard, finds no silence in them. Their clocks can be far behind all the same.
+func TestNoWriteAppliesTwiceThoughItsNodeSleepsUnheard(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		w := newTimeWarp(seed)
+		defer w.Close()
+		sleeper := w.Machine(w.RangeOf("k").Members[0].Node)
+		var others []*world.Process
+		var heals []func()
+		for _, m := range w.Machines {
+			if m != sleeper {
+				others, heals = append(others, m.Process()), append(heals, w.Net.Hold(sleeper.ID, m.ID))
+			}
+		}
+		wake := suspend(others...)
+		w.Run(3 * warpWindow)
+		wake()
+		w.Run(3 * time.Second)
+
+		b := &bump{Request: command.Request{Key: "k", Commands: []command.Command{{Op: command.StockAdd, N: 1, ID: "id"}}}}
+		sleeper.Router().Submit([]*command.Call{{Request: b.Request, Caller: command.CallerFunc(func(*command.Call) {})}})
+		w.Run(300 * time.Millisecond)
+		wake = suspend(sleeper.Process())
+		w.ask(w.Machine(w.RangeOf("k").Members[1].Node).Router(), b.Request)
+		w.Run(warpWindow * 5 / 2)
+		wake()
+		for _, heal := range heals {
+			heal()
+		}
+		w.Run(warpWindow)
+		if n := w.count(b); n != 1 || w.Failure() != nil {
+			t.Errorf("seed %d: the count is %d: %v", seed, n, w.Failure())
+		}
+	}
+}
+
+func suspend(processes ...*world.Process) (wake func()) {
+	for _, p := range processes {
+		p.Pause()
+		p.FreezeClock(true)
+	}
+	return func() {
+		for _, p := range processes {
+			p.FreezeClock(false)
+			p.Resume()
+		}
+	}
+}
+
 func TestAnIdleNodeIsNotRefusedByDistantOnes(t *testing.T) {
 	t.Parallel()
 	w := newWideTimeWarp(0)
@@ -177,18 +226,6 @@ func countAfterDistantSleep(t *testing.T, seed uint64, byClient bool) int64 {
 	}
 	for _, m := range distant {
 		sleeper.Member().Liveness.Meet(m.ID, m.Member().Liveness.Boot()) // as by forwarding to it once
-	}
-	suspend := func(processes ...*world.Process) (wake func()) {
-		for _, p := range processes {
-			p.Pause()
-			p.FreezeClock(true)
-		}
-		return func() {
-			for _, p := range processes {
-				p.FreezeClock(false)
-				p.Resume()
-			}
-		}
 	}
 	var via command.Submitter = sleeper.Router()
 	asleep, reach := sleeper.Process(), func(...*cluster.Machine) {}

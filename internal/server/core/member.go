@@ -311,11 +311,12 @@ func (m *Member) Silent() (nodes []keyspace.NodeID) {
 }
 
 // inStep is router.Config's. A range's members know of each other's silences, and have witnesses for those: see package liveness.
+// But clocks can part without a silence. So those that were behind when the write began must be too few to have served the range by themselves.
 func (m *Member) inStep(node keyspace.NodeID, d *keyspace.Descriptor, issuedAt time.Duration) bool {
 	if d != nil {
 		_, we := d.On(m.Node)
 		if _, they := d.On(node); we && they {
-			return true
+			return !isMajority(d, func(id keyspace.NodeID) bool { return id != m.Node && m.Liveness.Readings.Behind(id, issuedAt) })
 		}
 	}
 	return node == m.Node || m.Liveness.Readings.InStep(node, issuedAt)
@@ -345,15 +346,17 @@ func (m *Member) Apart() map[keyspace.NodeID]time.Duration {
 
 // canServe reports whether some nodes are the majority of any range.
 func (m *Member) canServe(among func(keyspace.NodeID) bool) bool {
-	return m.Directory.AnyRange(func(d *keyspace.Descriptor) bool {
-		voters := 0
-		for _, member := range d.Members {
-			if !member.Learner && among(member.Node) {
-				voters++
-			}
+	return m.Directory.AnyRange(func(d *keyspace.Descriptor) bool { return isMajority(d, among) })
+}
+
+func isMajority(d *keyspace.Descriptor, among func(keyspace.NodeID) bool) bool {
+	voters := 0
+	for _, member := range d.Members {
+		if !member.Learner && among(member.Node) {
+			voters++
 		}
-		return voters >= d.Majority()
-	})
+	}
+	return voters >= d.Majority()
 }
 
 // CutOff reports whether this node and the neighbours that it hears are no majority among them all.
