@@ -306,6 +306,10 @@ var bugs = []bug{
 	{name: "reform-overlooks-returned-members", edits: []edit{
 		{"multiraft/host/reform.go", "!n.Live || n.Boot == 0", "true || n.Boot == 0"},
 	}},
+	{name: "thawed-survivor-reforms-at-once", edits: []edit{
+		{"multiraft/host/reform.go", "if !h.cfg.Abreast(true) {", "if false {"},
+		{"multiraft/host/reform.go", "if h.cfg.Abreast(true) ||", "if true ||"},
+	}},
 	{name: "unsaved-reform-is-silent", edits: []edit{
 		{"multiraft/host/messages.go", "h.warnOfReforms(m)", ""},
 	}},

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/larchkv/larch/internal/base/command"
 	"github.com/larchkv/larch/internal/base/keyspace"
@@ -116,6 +117,9 @@ func (h *Host) takeHalted(id keyspace.RangeID, end string, pieces []keyspace.Pie
 // objectToRemedy refuses to put ranges in the place of old, if a node that has it, or any of their keys, has returned since the operator looked.
 // That can be long ago, since a halt waits for the disk, and such nodes may have served meanwhile. Any that return later are told to wait.
 func (h *Host) objectToRemedy(old *keyspace.Descriptor, ranges []*keyspace.Descriptor, heard []keyspace.NodeID) error {
+	if !h.cfg.Abreast(true) { // so it may take nodes for dead that have long been back
+		return errors.New("left alone, because this node has stood still, and has yet to hear who else is running; run larch recover again")
+	}
 	neighbours := h.cfg.Liveness.All()
 	for _, node := range slices.Sorted(maps.Keys(neighbours)) {
 		if n := neighbours[node]; !n.Live || n.Boot == 0 || slices.Contains(heard, node) {
@@ -137,6 +141,22 @@ func (h *Host) objectToRemedy(old *keyspace.Descriptor, ranges []*keyspace.Descr
 		}
 	}
 	return nil
+}
+
+// OnceAbreast runs a remedy when the node knows who is running, which it does not just after a start or a standstill.
+// If that takes too long, the remedy is run so as to be refused.
+func (h *Host) OnceAbreast(remedy func()) {
+	const patience, poll = 5 * time.Second, 50 * time.Millisecond
+	deadline := h.cfg.Runtime.Now() + patience
+	var look func()
+	look = func() {
+		if h.cfg.Abreast(true) || h.cfg.Runtime.Now() > deadline {
+			remedy()
+			return
+		}
+		h.cfg.Runtime.After(poll, look)
+	}
+	look()
 }
 
 // reformed returns a halted replica's next descriptor.

@@ -383,8 +383,9 @@ func (m *Member) Split(key string, done func(error)) {
 
 // Recreate is host.Host.Recreate. If it is not known which range had the keys, it first gives lost a new id.
 func (m *Member) Recreate(lost *keyspace.Descriptor, least keyspace.Generation, heard []keyspace.NodeID, done func(error)) {
+	recreate := func() { m.Host.Recreate(lost, least, heard, done) }
 	if lost.ID != 0 {
-		m.Host.Recreate(lost, least, heard, done)
+		m.Host.OnceAbreast(recreate)
 		return
 	}
 	m.Directory.NewRangeID(func(id keyspace.RangeID, err error) {
@@ -392,7 +393,7 @@ func (m *Member) Recreate(lost *keyspace.Descriptor, least keyspace.Generation, 
 			done(err)
 			return
 		}
-		m.Host.Recreate(lost, least, heard, done)
+		m.Host.OnceAbreast(recreate)
 	})
 }
 
@@ -409,7 +410,7 @@ func (m *Member) Carve(id keyspace.RangeID, pieces []keyspace.Piece, least keysp
 func (m *Member) number(pieces []keyspace.Piece, failed func(error), then func()) {
 	i := slices.IndexFunc(pieces, func(p keyspace.Piece) bool { return p.ID == 0 })
 	if i < 0 {
-		then()
+		m.Host.OnceAbreast(then)
 		return
 	}
 	m.Directory.NewRangeID(func(id keyspace.RangeID, err error) {
