@@ -21,23 +21,26 @@ A later sitting, in the same way, gave 35.3, 34.0 and 34.3 µs for `3ab6a5b`, an
 
 The README's [known issues](../README.md#known-issues) say what to do about these.
 
-- [A token that has taken every place keeps out an admin who has no certificate](bug-admin-token-kept-out.md)
-- [What a standstill held up looks new after a second on a link of under 2 Mbit/s](bug-backlog-crosses-slow-link.md)
-- [Folders from a cluster of copies are heard at their originals' addresses](bug-copies-come-home.md)
-- [In a large cluster, a suspension of distant nodes can hide another](bug-distant-nodes-sleep-in-turn.md)
-- [A drain does not end while every disk takes over a second to sync](bug-drain-on-stalled-disks.md)
+- [What a standstill held up looks new if it takes over two minutes to cross its link](bug-backlog-crosses-slow-link.md)
+- [With a short id window, a brief pause can have large batches refused for minutes](bug-brief-pause-refuses-large-batches.md)
+- [Folders from a cluster of copies are heard at their originals' addresses by a node that can prove nothing](bug-copies-come-home.md)
+- [A `ReserveCart` that fails can release lines from under a sale](bug-failed-reserve-meets-sale.md)
+- [A client with a good token is turned away if it shows another authority's certificate](bug-foreign-certificate-bars-token.md)
 - [A copy that was recovered at its original's address overrules nodes that have not seen the original go further](bug-fork-at-own-address.md)
 - [A recovered copy is believed by a node that has no majority, and has not seen the original go further](bug-fork-meets-lone-seed.md)
-- [A replica that was removed to make room for itself may not get that room](bug-freed-room-is-taken.md)
-- [A disk that something else has nearly filled can stay exhausted after a burst of deletes](bug-journal-larger-than-room-left.md)
+- [What ioredis keeps while a full node with tokens turns it away can count twice](bug-full-node-holds-repeat.md)
+- [`larch init` on a new disk founds a second cluster, if no seed has answered](bug-init-without-seeds.md)
+- [A journal that is larger than all the room left gives none of its garbage back](bug-journal-larger-than-room-left.md)
+- [A library can keep a command through an outage, and send it again after the id window](bug-library-resends-after-window.md)
 - [A backup from when a node was alone serves its old counts, if it has no `--join` and nobody dials it](bug-lone-backup-without-seeds.md)
 - [A Go client's lone large value stays on a narrow link](bug-lone-value-stays-on-narrow-link.md)
 - [A very long pipeline can outlast its library's timeout](bug-long-pipeline-outlasts-library.md)
-- [A hold that was granted on slow disks can keep a margin that it did not need](bug-lost-refund.md)
+- [A reform that a restart has lost leaves its range waiting, though every node is up](bug-lost-reform-leaves-all-waiting.md)
 - [Nodes that `larch recover` gave up, but that were only cut off, lose the writes that they go on taking](bug-majority-behind-a-cut.md)
 - [A machine that is resumed from an image of its memory trusts its old disk](bug-memory-image.md)
 - [Two nodes that start without their disks, one after the other, leave their ranges waiting](bug-mounts-lost-in-turn.md)
 - [Lost nodes that return ignore a survivor that has a new address, and serve their old counts](bug-moved-survivor-ignored.md)
+- [New neighbours can make cluster time leap, and writes are refused](bug-new-neighbours-make-time-leap.md)
 - [A range's only voter waits for silent seeds, though only its process has restarted](bug-only-voter-restart-waits.md)
 - [Holds and ids last longer by the time for which all of their range's machines were off](bug-outage-stops-time.md)
 - [Many gRPC calls with overlong keys close their connection](bug-overlong-key-closes-connection.md)
@@ -47,8 +50,9 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A reboot beside a full node that has missed a split leaves the children waiting](bug-reboot-beside-missed-split.md)
 - [A reboot beside a disk that can write nothing leaves their ranges waiting](bug-reboot-beside-unwritable-disk.md)
 - [A reboot while another machine is away leaves their ranges waiting](bug-reboot-while-one-away.md)
+- [A refused repeat of a cart that is being sold keeps the lines that it added](bug-refused-repeat-keeps-added-line.md)
 - [Removed nodes that were a range's majority go on accepting a revoked token](bug-removed-majority-trusts-token.md)
-- [Redis-rb is taken for ioredis if its first command is `info`](bug-ruby-taken-for-ioredis.md)
+- [Nodes that keep standing still or losing touch serve nothing while a neighbour is dead](bug-repeated-stalls-never-serve.md)
 - [A shared Redis connection is still taken for a pipeline if its callers are slow to serve](bug-slow-shared-connection-refused.md)
 - [A zone that fails while a replica moves within it stops that range](bug-zone-lost-during-move.md)
 
@@ -56,22 +60,29 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 
 - [A node that returned after `larch recover` undid later writes, and differed from the others](bug-absent-node-diverges-after-recover.md)
 - [`larch node activate` through a node that was behind succeeded, and changed nothing](bug-activate-through-stale-node.md)
+- [A token that had taken every place kept out an admin who had no certificate](bug-admin-token-kept-out.md)
 - [Copies in `aside/` filled the disks of nodes that returned after `larch recover`](bug-aside-fills-disk.md)
+- [The audit's reboot left the node its mark](bug-audit-reboots-nothing.md)
 - [The audit's relays fell behind on busy cores, and it blamed the nodes](bug-audit-relay-starves.md)
+- [What a standstill held up looked new after a second on a link of under 2 Mbit/s](bug-backlog-on-narrower-link.md)
 - [Repeats that waited behind a paused node's socket looked new after a narrow link](bug-backlog-outlasts-doubt.md)
 - [A node whose standard error was blocked stopped looking after its disk](bug-blocked-log-stops-node.md)
+- [A brief pause had a steady client refused for a minute](bug-brief-pause-refuses-batches.md)
 - [A callback that retried a refusal killed its program with a stack overflow](bug-callback-retry-overflows.md)
 - [A cancelled scan read its page's request while the router wrote to it](bug-cancelled-scan-races.md)
 - [In a rush, a cart that had failed left its lines held](bug-cart-under-rush.md)
 - [A follower behind a narrow link was sent the same entries again and again](bug-catch-up-floods-its-link.md)
 - [Several checks excused what they should have caught](bug-checks-that-could-not-fail.md)
+- [The command line read a number with a leading zero as octal](bug-cli-reads-octal.md)
 - [A running Go client kept the removals and moves that `larch recover` had given up](bug-client-ignores-recover.md)
 - [A Go client that reached none of a range's replicas was refused its keys](bug-client-reaches-no-member.md)
 - [A suspension of the nodes hid one of a Go client, or of most other nodes](bug-client-sleeps-in-turn.md)
 - [The Go client stayed on a narrow link to a leader that it could have gone round](bug-client-stays-on-narrow-link.md)
+- [A node trusted a range's other members though their clocks were far behind](bug-clocks-part-without-silence.md)
 - [Machines that were cloned before `init` shared a disk id](bug-cloned-empty-folder.md)
 - [A web page could read the console of a node on loopback](bug-console-checks-no-host.md)
 - [A copy took the place of a member that was only cut off, for good](bug-copy-displaces-cut-off-node.md)
+- [Folders from a cluster of copies were heard at their originals' addresses](bug-copy-in-originals-place.md)
 - [A node that waited with a corrupt store served gRPC with no limits](bug-corrupt-node-serves-without-limits.md)
 - [The leader's fast path reported a match that it had not counted](bug-cross-check-meets-catch-up.md)
 - [A node that was cut off from all its peers refused every command, and no problem was listed](bug-cut-off-node-not-listed.md)
@@ -80,27 +91,40 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A DEL of a plain value and a stock record answered UNKNOWN](bug-del-of-both-kinds.md)
 - [On full disks, deletes freed no space](bug-deletes-free-no-space.md)
 - [A burst of deletes on full disks took the room that was needed to compact them](bug-deletes-take-last-byte.md)
+- [A burst of deletes could leave a disk that something else had nearly filled exhausted for good](bug-deletes-wedge-squeezed-disk.md)
 - [`larch dev` did not resume a cluster that had lost a node or a folder](bug-dev-cannot-resume.md)
 - [A copy of a `larch dev` folder kept the original, and then itself, from resuming](bug-dev-copy-stops-both.md)
+- [`Dial` never ended on a narrow link to a large cluster](bug-dial-on-narrow-link.md)
 - [A disk error in a flush, a compaction or a snapshot did not stop the node](bug-disk-error-does-not-stop-node.md)
+- [In a large cluster, a suspension of distant nodes could hide another](bug-distant-nodes-sleep-in-turn.md)
 - [Reads of a range that was down starved those of healthy ranges, over gRPC](bug-down-range-starves-grpc-reads.md)
+- [Large writes to a range that was down starved those of healthy ranges](bug-down-range-starves-large-writes.md)
 - [No leadership could be transferred while every disk was slow](bug-drain-on-slow-disks.md)
+- [A drain did not end while every disk took over a second to sync](bug-drain-on-stalled-disks.md)
 - [A node that had been drained was given a range's only replica](bug-drained-node-takes-replica.md)
+- [Holds that expired among longer ones gave no space back](bug-expired-holds-keep-space.md)
 - [A hold was seen late while its range was slow to write](bug-expiry-needs-an-entry.md)
+- [`larch export` replaced a link, a pipe or a device with a file](bug-export-replaces-link.md)
 - [On full disks, writes that were pipelined with an extension used up the reserve](bug-extend-drains-reserve.md)
+- [Extending holds used up the reserve of full disks for good](bug-extensions-wedge-full-disks.md)
+- [A part of an export was imported as the whole](bug-failed-export-imports-as-whole.md)
+- [A `larch recover` that had failed erased later writes, once its survivor's disk had room](bug-failed-recover-strikes-later.md)
 - [One flipped bit in Pebble's manifest made a node exit at every start](bug-flipped-manifest-not-rebuilt.md)
 - [A flood of gRPC calls that were reset outlasted its sender](bug-flood-outlasts-flooder.md)
 - [Strangers that had gone kept the probes waiting](bug-flood-outlasts-its-probes.md)
 - [The flood test failed on busy cores, and passed a crowd that was wholly refused](bug-flood-test-fails-on-busy-cores.md)
 - [Under large writes a follower took minutes to catch up](bug-follower-never-gains.md)
 - [Fixes changed both formats, and left their numbers as they were](bug-formats-changed-unannounced.md)
+- [A replica that was removed to make room for itself did not always get that room](bug-freed-room-is-taken.md)
 - [A full disk beside a dead link refused writes, though two nodes had space](bug-full-disk-beside-dead-link.md)
 - [A node with a full disk confirmed a revocation, and forgot it](bug-full-disk-forgets-revocation.md)
 - [A full follower left the entries to a member that was lost](bug-full-follower-counts-lost-member.md)
 - [Leaders sent a full follower the same entries again and again](bug-full-follower-is-flooded.md)
+- [A full leader handed its ranges to nodes that could accept no token](bug-full-leader-yields-to-uninformed.md)
 - [A shared Redis connection whose socket was always full was refused every few seconds](bug-full-shared-connection-refused.md)
 - [`larch get` let a value drive the terminal](bug-get-prints-escapes.md)
 - [GETs of a key that was down held up their pipeline for 30 s](bug-gets-stall-pipeline.md)
+- [Two nodes that `larch recover` had given up served before they heard of it, with no cut](bug-given-up-pair-serves-at-once.md)
 - [A node that returned after `larch recover` brought back the tokens of the directory that had been given up](bug-given-up-token-returns.md)
 - [A token for one prefix stalled a node through gRPC](bug-grpc-flood-stalls-node.md)
 - [Repeats that gRPC's limit on calls held back were applied again](bug-grpc-limit-holds-repeats-back.md)
@@ -116,15 +140,19 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A restart made holds late by far more than the outage](bug-hold-outlasts-restart.md)
 - [The test of spilled holds failed under heavy load, once with UNKNOWN](bug-holds-test-fails-under-load.md)
 - [The longest id window remembered nothing](bug-huge-id-window.md)
+- [A disk that hung among slow ones kept its ranges](bug-hung-disk-among-slow-keeps-ranges.md)
 - [A follower with a hung disk stopped reads beside a healthy majority](bug-hung-disk-vetoes-reads.md)
 - [A leader with a hung disk never stepped down if no follower could take over](bug-hung-leader-keeps-leading.md)
 - [`larch node drain` of a node with a hung disk never ended](bug-hung-node-never-drains.md)
 - [A node whose reads hung, while its syncs went on, kept its ranges](bug-hung-reads-keep-leading.md)
 - [After a long pause a node had gRPC clients send their calls anew, and repeats counted twice](bug-idle-goaway-repeats-calls.md)
+- [A stock-take that had been taken over advised a command that undid sales](bug-import-advises-another-stock-take.md)
 - [Rows that an import had refused before it was killed were never reported](bug-import-forgets-refused-rows.md)
 - [An import took half a count from a pipe whose writer had died](bug-import-of-a-cut-stream.md)
 - [A killed import, run again after half the id window, brought back stock that had sold out](bug-import-undoes-sold-out.md)
 - [A stored row with impossible counts was shown, or made the node panic](bug-impossible-counts-in-snapshot.md)
+- [`larch init` on a machine with a new disk founded a second cluster](bug-init-on-a-new-disk.md)
+- [An inline command stored other bytes than it does in Redis](bug-inline-quotes-store-other-bytes.md)
 - [A stranger stalled the cluster by asking TLS for new keys](bug-key-updates-stall-cluster.md)
 - [A large SET waited for minutes behind senders that had stalled](bug-large-set-behind-stalled-senders.md)
 - [A node without a free byte exited, and could not start](bug-last-byte-stops-node.md)
@@ -135,22 +163,31 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [An import that was resumed or woken late undid sales, or left rows unset and succeeded](bug-late-import-restocks.md)
 - [A killed import, run again after half the id window, left rows unset and succeeded](bug-late-import-skips-rows.md)
 - [Nodes that had joined while the survivor was down never accepted `larch recover`, and served their old counts for good](bug-late-joiners-ignore-recover.md)
+- [A Go client heard of its nodes too seldom, and its clock leapt for nothing](bug-late-survey-makes-client-leap.md)
+- [At a restore of all nodes, those with the later backups were taken for copies](bug-later-backups-disowned.md)
 - [An idle leader whose followers had both lost their replicas went on looking well, and `larch recover` passed it over](bug-leader-of-lost-replicas.md)
 - [A node's return made the others refuse tokens for a moment](bug-leap-refuses-tokens.md)
 - [On a full disk, one record of an import kept a whole file of forgotten ids](bug-load-record-keeps-forgotten-ids.md)
+- [What ioredis kept counted twice if its node was paused, or if it had a certificate](bug-lockout-forgets-pause.md)
 - [A lone replica with a damaged log served nothing, and there was "nothing to recover"](bug-lone-replica-wedged.md)
+- [Holds that ended freed no space, if their range's ids were larger than the room left](bug-long-holds-wedge-full-disks.md)
+- [A disk that was nine tenths free refused a snapshot of 33 MiB](bug-long-key-blocks-snapshot.md)
 - [A long pipeline from go-redis timed out, and counted four times](bug-long-pipeline-counts-four-times.md)
 - [Scans with the longest bounds closed their gRPC connection](bug-long-scan-closes-connection.md)
 - [A Go client with the longest timeout gave up at the first refusal](bug-longest-timeout-overflows.md)
 - [A data folder that already existed kept a loose mode](bug-loose-data-folder.md)
+- [Verbs succeeded though their output was lost](bug-lost-output-succeeds.md)
 - [A range that had lost every replica blocked its keys, and the new disk, for ever](bug-lost-range-blocks-new-disk.md)
+- [A hold that was granted on slow disks could keep a margin that it did not need](bug-lost-refund.md)
 - [`make fuzz` failed within a second of reaching `FuzzRecovery`](bug-make-fuzz-fails.md)
 - [Another user could make a node overwrite any of its files](bug-marks-folder-of-another-user.md)
 - [A mark inside the data folder went back with it](bug-marks-inside-data.md)
 - [`ms_left` could promise more than a hold had](bug-ms-left-overstates.md)
+- [A named `ReserveCart` lost its deadline, and could still release part of a sale](bug-named-cart-loses-deadline.md)
 - [Behind a narrow link, the Go client never finished what gRPC did](bug-narrow-link-starves-client.md)
 - [A follower put off catching up though its range could not commit without it](bug-needed-follower-puts-off-entries.md)
 - [A node was admitted to a cluster of another format, and could talk to nobody](bug-new-build-joins-old-cluster.md)
+- [A node with a new disk took its own cluster for a stranger](bug-new-disk-distrusts-its-cluster.md)
 - [A node that was added to a full cluster got no replica](bug-new-node-relieves-no-full-one.md)
 - [Nodes that `larch recover` had given up took a node that had joined since for a stray copy](bug-newcomer-called-a-fork.md)
 - [A full follower never caught up, though the deletes that it had missed would have left it half empty](bug-no-room-for-snapshot.md)
@@ -167,28 +204,39 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A small disk with one large range counted as full with half of it free](bug-overwrites-fill-small-disk.md)
 - [A node that had stood still broke its Redis connections, on which libraries repeat what was applied](bug-pause-breaks-connections.md)
 - [A pause in a pipeline hid its write, and go-redis sent it again](bug-pause-hides-write.md)
+- [Holds were late by a pause of the followers, if their leader died meanwhile](bug-paused-followers-lose-time.md)
 - [A long pipeline's deadline began again, and go-redis sent it twice](bug-pipeline-deadline-begins-again.md)
 - [After a power cut, ranges with two voters and a learner never elected a leader](bug-power-cut-strands-two-voters.md)
+- [A test's node could find its own port in use](bug-probe-keeps-its-port.md)
 - [If something else took the room that a range needed, deletes in it freed no space](bug-range-larger-than-room-left.md)
 - [A reboot beside a disk that was full to the last byte stopped every range](bug-reboot-beside-full-disk.md)
+- [A rebuilt replica that fell behind before it voted stayed a learner](bug-rebuilt-replica-stays-learner.md)
 - [`larch recover` gave one lost range's keys to two nodes](bug-recover-carves-twice.md)
 - [Once production had been recovered, an older staging copy was no longer known for one](bug-recover-disarms-fork-check.md)
 - [`larch recover` said that it kept the best log, and lost it](bug-recover-drops-best-log.md)
 - [`larch recover` emptied keys that the survivor had, and no plan said so](bug-recover-empties-kept-keys.md)
+- [`larch recover` went on from a copy that the cluster had turned away](bug-recover-goes-on-from-copy.md)
 - [`larch recover` went on from a stale node, though a running one had every write](bug-recover-ignores-new-node.md)
 - [A child that the survivor had never seen stayed in the directory after `larch recover`](bug-recover-leaves-ghost-range.md)
+- [`larch recover` could have to be run twice, if a piece needed an id](bug-recover-needs-two-runs.md)
 - [`larch recover` went on from a stale node that had just started, before a newer member had found it](bug-recover-outruns-newcomer.md)
 - [`larch recover` said that no replica was left of keys which a running node had](bug-recover-overlooks-stale-parent.md)
 - [`larch recover` from behind a firewall reformed ranges that had leaders](bug-recover-overrules-live-leader.md)
+- [`larch recover` panicked if a removed node was still running](bug-recover-panics-on-removed-node.md)
 - [`larch recover --range` said that every range had a leader, during an outage](bug-recover-range-says-all-is-well.md)
 - [`larch recover` took back the keys of a child that was running where only the operator could not reach it](bug-recover-reclaims-hidden-child.md)
 - [`larch recover` behind a cut had every replica of a range erased when the cut healed](bug-recover-then-heal-erases-range.md)
 - [A copy on which `larch recover` had been run overruled nodes that had gone on with its original](bug-recovered-copy-overrules-cluster.md)
 - [A survivor that the lost majority had removed exited with the only copy](bug-recovered-survivor-was-removed.md)
 - [`larch recover` created a lost range anew over its children, which had leaders and were erased](bug-recreate-erases-live-children.md)
+- [`larch recover` erased the writes of members that had returned while it waited for a halt](bug-reform-after-slow-halt.md)
+- [A survivor that had stood still erased the writes of members that had returned meanwhile](bug-reform-after-standstill.md)
+- [A folder from copies whose directory had been reformed was heard at its original's address](bug-reformed-staging-comes-home.md)
 - [A refusal came later than go-redis's timeout, so it sent the pipeline again](bug-refusal-outlasts-library-timeout.md)
 - [Commands that waited in a pipeline kept memory that nothing counted](bug-refused-commands-exhaust-memory.md)
 - [A recovered copy that the cluster had turned away served its old counts](bug-refused-copy-serves.md)
+- [One restart of its node ended Bun's Redis client for good](bug-refused-handshake-ends-client.md)
+- [What ioredis kept while its handshakes were refused counted twice](bug-refused-handshakes-hold-repeat.md)
 - [After a refused `MULTI`, go-redis gave one key's count for another](bug-refused-multi-shifts-replies.md)
 - [A transaction was refused, and yet applied in part](bug-refused-transaction-applies.md)
 - [Writes that were refused kept a range's holds from expiring](bug-refused-writes-stop-expiry.md)
@@ -198,24 +246,36 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [Lost nodes that had been removed served their old counts for good, though their seeds knew better](bug-removed-majority-serves-on.md)
 - [A removed node kept a cut-off member sure of a revoked token](bug-removed-node-keeps-revoked-token-alive.md)
 - [Two removed nodes kept each other sure of a revoked token](bug-removed-nodes-trust-each-other.md)
+- [A renewed intermediate certificate was ignored](bug-renewed-intermediate-ignored.md)
 - [A repeat that waited on the caller's machine, behind a socket that the node did not read, was applied again](bug-repeat-behind-full-socket.md)
 - [`ReserveCart` reported a cart as held though one line was not](bug-repeated-cart-half-held.md)
+- [A repeated `ReserveCart` released part of a cart](bug-repeated-cart-releases-part.md)
 - [No test aimed at the moments at which a hold or an id changes](bug-replicas-agree-with-a-model.md)
 - [A write that committed late was applied again if its leader had restarted meanwhile](bug-restart-then-late-commit.md)
+- [A node that had been restored from its own backup was shunned, and `larch recover` refused to act](bug-restored-node-shunned.md)
+- [After a restore from backups of different ages, nodes were taken for copies on their own folders](bug-restored-nodes-disowned.md)
 - [Nodes that returned after `larch recover` led a child beside the parent that had taken its keys back](bug-returning-nodes-own-keys-twice.md)
 - [A node that returned after `larch recover` told two new ones that they were old copies](bug-reused-id-inherits-past.md)
 - [`token revoke` took any refusal for a confirmation](bug-revoke-takes-refusal-for-consent.md)
 - [A revoked token kept its connections, and the memory for large requests](bug-revoked-token-blocks-large-writes.md)
 - [A revoked token went on reading and writing through the Redis port](bug-revoked-token-reads-on.md)
+- [redis-rb sent a pipeline twice while replies waited for it](bug-ruby-blocked-in-write.md)
 - [redis-rb gave up before the deadline, and a library could lose its name](bug-ruby-gives-up-first.md)
+- [redis-rb sent a pipeline twice after its machine had taken a reply](bug-ruby-socket-takes-reply.md)
+- [redis-rb was taken for ioredis if its first command was `info`](bug-ruby-taken-for-ioredis.md)
+- [The files of one run changed their order at a restart](bug-run-files-change-order.md)
+- [A Go client's scan was refused for good after an outage](bug-scan-stuck-after-leap.md)
 - [Of two runs of `larch recover` at once, the slower halted the replica that the other had just reformed](bug-second-recover-halts-survivor.md)
 - [One seed could give two runs of the simulator](bug-seed-gives-two-traces.md)
 - [A seed failed for want of answers to commands that it had never sent](bug-seed-sends-nothing.md)
+- [A write in doubt was taken for settled while its range could still apply it](bug-settled-before-its-range.md)
 - [A Redis connection that many callers shared was refused every few seconds](bug-shared-connection-refused.md)
 - [A table of Pebble's that was cut short made a node exit at every start](bug-short-table-not-rebuilt.md)
 - [A token for one prefix kept Raft waiting with cheap commands](bug-short-turns-stall-raft.md)
 - [A leader that was cut off could cost a command more than a second](bug-silent-node-costs-a-second.md)
+- [A seed failed once in fifty runs](bug-simulated-pebble-flushes.md)
 - [Holds ended early while a time daemon slewed the clock](bug-slewed-clock-ends-hold.md)
+- [`ReserveCart` succeeded though a line had lapsed while another was awaited](bug-slow-cart-has-lapsed-line.md)
 - [CommitCart sold part of a cart whose line had lapsed while another was awaited](bug-slow-cart-partly-sold.md)
 - [A follower of 256 MiB took 341 while it caught up with large values](bug-slow-follower-overruns-memory.md)
 - [A node that was slow to refuse a pipeline gave the rest of it a second deadline](bug-slow-refusals-renew-deadline.md)
@@ -232,7 +292,9 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A node that was added to a staging copy stopped production](bug-staging-newcomer.md)
 - [One staging node with production's `--join` stopped production for good](bug-staging-node-stops-production.md)
 - [A hold that ran out during a stall had its name forgotten early](bug-stall-uses-up-a-window.md)
+- [Brief stalls added up to a lockout](bug-stalls-add-up-to-lockout.md)
 - [A starved node applied timely gRPC repeats again](bug-starved-grpc-counts-twice.md)
+- [Changes of nodes' states could land late, or pass the check for too few nodes together](bug-state-changes-race.md)
 - [A node that was told to stop left writes unanswered, which libraries send again](bug-stop-leaves-writes-unanswered.md)
 - [Another cluster was believed when the right seeds were slow](bug-stranger-answers-first.md)
 - [Lines of spaces from a stranger stopped every write](bug-stranger-stalls-cluster.md)
@@ -250,9 +312,11 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [Cluster time went unrecorded while the directory had no majority, and a sleeper's write then applied twice](bug-time-without-directory.md)
 - [Streams and gRPC judged a token before a command waited, and kept its connection](bug-token-judged-too-early.md)
 - [A token that had taken every place could not be revoked](bug-token-keeps-admin-out.md)
+- [What ioredis kept while a full node turned it away counted twice](bug-turned-away-holds-repeat.md)
 - [Input that waited through two pauses in a row looked younger than it was](bug-two-pauses-count-twice.md)
 - [Two tests failed now and then on busy cores](bug-two-tests-race-their-set-up.md)
 - [A rebooted node led ranges for which it could accept no token](bug-uninformed-leader-blocks-range.md)
+- [Two nodes that `larch recover` had given up served before they heard of it, if they had been unplugged](bug-unplugged-pair-serves-at-once.md)
 - [A short pipeline and the node waited for each other, until go-redis sent it again](bug-unread-replies-jam-pipeline.md)
 - [After `larch recover`, an older staging copy that was never reformed was admitted](bug-unreformed-copy-after-recover.md)
 - [A machine whose clocks had all stopped applied the writes of a revoked token](bug-unseen-suspension-applies-revoked-writes.md)
@@ -260,5 +324,6 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A running Go client was refused the ranges of a leader that was unsure of its tokens](bug-unsure-leader-refuses-client.md)
 - [A stored value could pass for a batch of the log](bug-value-poisons-log.md)
 - [`larch verify` ran for minutes beyond its timeout](bug-verify-ignores-timeout.md)
+- [`larch verify` ran for five minutes in silence if a range could take no entry](bug-verify-waits-on-full-disks.md)
 - [A suspended import that woke after another run had finished undid sales](bug-woken-import-undoes-sales.md)
 - [A delivery that was refused for the wrong type, or for overflow, applied when a late copy came](bug-wrongtype-forgotten.md)

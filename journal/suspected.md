@@ -53,3 +53,14 @@ The attacks on the later fixes left these.
 | Catching up sends 512 KiB in a round trip, which is too little between distant zones | Not staged |
 | A hedged change of a node's state lands late; `larch node remove` three times at once passes the check for too few nodes | [Staged and mended](bug-state-changes-race.md) |
 | One pause makes a Go client's clock leap a second time, up to 2 s later | [Reproduced, and mended](bug-late-survey-makes-client-leap.md) |
+
+The latest attacks left these.
+
+| Suspicion | Outcome |
+|---|---|
+| After most of a range's disks were restored from earlier backups than the rest, a replica from a later one stays "catching up after a reboot", and `larch recover` finds nothing to do | Seen, on older builds too. It has committed beyond its leader. Only a minority of old disks is promised for. Emptying that node was not tried. |
+| A seed that has seen a node go further takes 6 s to admit its restored folder while the directory is down, and the node asks for only 5 | Seen in a unit test, and not on real nodes |
+| Nodes that were given up take 6 s to hear a survivor that came from a backup and has rebooted since, and serve meanwhile | Likewise |
+| A leader that is just back waits without a limit for a page of the directory, which may be behind a snapshot on a narrow link | Not staged |
+| Snapshots go at 64 MiB a second from each sender, so a node with over about 8 GB may miss the 60 s | Not staged |
+| `larch status` does not notice keys that no range holds | Not staged. `larch verify` does. |
