@@ -83,6 +83,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A web page could read the console of a node on loopback](bug-console-checks-no-host.md)
 - [A copy took the place of a member that was only cut off, for good](bug-copy-displaces-cut-off-node.md)
 - [Folders from a cluster of copies were heard at their originals' addresses](bug-copy-in-originals-place.md)
+- [A node that had just restarted believed a copy before the others could prove it one](bug-copy-outruns-proof.md)
 - [A node that waited with a corrupt store served gRPC with no limits](bug-corrupt-node-serves-without-limits.md)
 - [The leader's fast path reported a match that it had not counted](bug-cross-check-meets-catch-up.md)
 - [A node that was cut off from all its peers refused every command, and no problem was listed](bug-cut-off-node-not-listed.md)

@@ -70,6 +70,21 @@ func TestACopyIsNotHeardAtItsOriginalsAddress(t *testing.T) {
 	}
 }
 
+func TestANodeThatIsJustBackWaitsForAnothersProof(t *testing.T) {
+	c, copied := withStagedCopy(t)
+	c.distance = newsWait / 2 // a read and a write then take as long as a leader that is just back would
+	c.nodes[3].cfg.Liveness.Watch(2)
+	n2 := c.restart(c.nodes[2])
+	n2.cfg.Liveness.Watch(1)
+	n2.cfg.Liveness.Watch(3)
+	c.run(newsWait / 4)
+	for end := c.now + 4*newsWait; c.now < end; c.run(100 * time.Millisecond) {
+		if c.nodes[3].Dialled(1, pastOf(copied)) == nil || n2.Dialled(1, pastOf(copied)) == nil {
+			t.Fatal("the copy is heard")
+		}
+	}
+}
+
 func TestASeedRefusesACopyThatHasSeenMovesThoughItIsAtItsOriginalsAddress(t *testing.T) {
 	c := newTestCluster(t, 3)
 	moved, self, got := address{node: 2, addr: "staging-2"}.record(1), c.nodes[1].cfg.Self, errors.New("no answer")
