@@ -107,3 +107,7 @@ It again takes only the response, and `outage-is-counted` has a new story in whi
 `TestWhatBeganWithInfoHasItsTimeFromItsLastReply` and `TestACartThatIsReservedAgainIsWholeOrReleased` have each gained a case.
 
 The simulator's Pebble [no longer flushes by itself](bug-simulated-pebble-flushes.md).
+
+Four mutants had come to survive, since fixes shifted the simulator's draws and timing: `fast-leader-drops-snapshot`,
+`fast-follower-passes-a-change`, `leader-quiesces-on-laggard` and `needless-fetch-holds-up-writes`. Their edits and their scenarios
+are unchanged. Each is now caught by a new test in the replica's package, which forces its case.

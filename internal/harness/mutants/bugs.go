@@ -53,7 +53,7 @@ var bugs = []bug{
 	{name: "fast-follower-takes-any-term", edits: []edit{
 		{"multiraft/replica/fastpath_follower.go", "if m.From != r.leader || in.GetTerm() != r.log.Term {", "if r == nil {"},
 	}},
-	{name: "fast-leader-drops-snapshot", edits: []edit{
+	{name: "fast-leader-drops-snapshot", unit: "multiraft/replica", edits: []edit{
 		{"multiraft/replica/fastpath_leader.go", "if m.GetType() == pb.MsgSnap {", "if false {"},
 	}},
 	{name: "fast-leader-counts-learners", edits: []edit{
@@ -71,7 +71,7 @@ var bugs = []bug{
 	{name: "fast-follower-answers-before-sync", edits: []edit{
 		{"multiraft/replica/fastpath_follower.go", "p.acknowledge(end))", "raftlog.WaiterFunc(func() {})); p.acknowledge(end).Synced()"},
 	}},
-	{name: "fast-follower-passes-a-change", edits: []edit{
+	{name: "fast-follower-passes-a-change", unit: "multiraft/replica", edits: []edit{
 		{"multiraft/replica/fastpath_follower.go", " && r.applied.Index >= r.lastDescriptorChange", ""},
 	}},
 	{name: "early-vote", edits: []edit{
@@ -144,7 +144,7 @@ var bugs = []bug{
 		{"multiraft/host/lifecycle.go", "g.log.Replica, g.tombstone)", "g.tombstone)"},
 		{"multiraft/host/registry.go", "if tombstone != 0 {", "if tombstone != 0 || g.self == 0 {"},
 	}},
-	{name: "leader-quiesces-on-laggard", edits: []edit{ // trap 19
+	{name: "leader-quiesces-on-laggard", unit: "multiraft/replica", edits: []edit{ // trap 19
 		{"multiraft/replica/leadership.go", "l.heartbeatSoon || n.Live,", "l.heartbeatSoon,"},
 		{"multiraft/replica/leadership.go", "quiescedHeartbeatPeriod = 15 * time.Second", "quiescedHeartbeatPeriod = time.Hour"},
 		{"multiraft/replica/election.go", "electionTimeout = 35 * time.Second", "electionTimeout = time.Hour"},
@@ -565,7 +565,7 @@ var bugs = []bug{
 	{name: "slow-entries-sent-again", unit: "multiraft/replica", edits: []edit{
 		{"multiraft/replica/catchup.go", "\tif c.out {", "if c.out && len(m.Entries) == 0 {"},
 	}},
-	{name: "needless-fetch-holds-up-writes", edits: []edit{
+	{name: "needless-fetch-holds-up-writes", unit: "multiraft/replica", edits: []edit{
 		{"multiraft/replica/leadership.go", "l.r.step(&pb.Message{Type: pb.MsgHeartbeatResp.Enum(),", "_ = (&pb.Message{Type: pb.MsgHeartbeatResp.Enum(),"},
 	}},
 	{name: "slow-chunk-sent-again", unit: "multiraft/snapshot", edits: []edit{

@@ -39,6 +39,9 @@ type node struct {
 
 	stalled, full, fetchesHeld, losesEntries bool
 
+	suspicious    bool // it takes the others for dead, and they do not notice
+	needsSnapshot bool
+
 	syncTime    time.Duration // added to each
 	catchUpTime time.Duration // that a message from CatchUp takes to arrive
 	caughtUp    int           // the entries in those
@@ -182,7 +185,7 @@ func (g *group) expect(w *write, when string, ends ...command.Status) {
 
 func (n *node) Neighbour(id keyspace.NodeID) liveness.Neighbour {
 	other := n.group.nodes[id-1]
-	return liveness.Neighbour{Report: liveness.Report{State: other.Health()}, Live: !n.cutOff && !other.cutOff, Boot: 1}
+	return liveness.Neighbour{Report: liveness.Report{State: other.Health()}, Live: !n.cutOff && !other.cutOff && !n.suspicious, Boot: 1}
 }
 
 func (n *node) Send(m Message) {
@@ -225,9 +228,10 @@ func (n *node) Synced(w *LogWrite) {
 	}
 }
 
-// SendSnapshot allows only the offer to a full follower whose entries are still in the log. It is refused, as one that saves no room is.
+// SendSnapshot allows only the offer to a full follower whose entries are still in the log, or to one that needsSnapshot.
+// It is refused, as one that saves no room is.
 func (n *node) SendSnapshot(to keyspace.Member) {
-	if f := n.group.nodes[to.Node-1]; !f.full || f.log.Last().Index < n.log.Base().Index {
+	if f := n.group.nodes[to.Node-1]; !f.needsSnapshot && (!f.full || f.log.Last().Index < n.log.Base().Index) {
 		n.group.Error("a snapshot was needed")
 	}
 	n.offers++

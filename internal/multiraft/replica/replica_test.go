@@ -110,6 +110,77 @@ func TestAnIdleRangeSendsNothing(t *testing.T) {
 	})
 }
 
+func TestAQuiescedLeaderAnswersAFollowerThatHasLostIt(t *testing.T) {
+	bothWays(t, func(g *group) {
+		leader, lost := g.nodes[0], g.nodes[2]
+		lost.suspicious = true
+		g.run(time.Second)
+		if lost.leader != 0 || !leader.leadership.quiesced() {
+			g.Fatalf("the follower follows %d, and the leader is quiesced: %v", lost.leader, leader.leadership.quiesced())
+		}
+		lost.suspicious = false
+		lost.NeighbourChanged()
+		if g.run(2 * time.Second); lost.leader != leader.self {
+			g.Errorf("the follower follows %d", lost.leader)
+		}
+	})
+}
+
+func TestAQuiescedLeaderSendsAHeartbeatEveryFifteenSeconds(t *testing.T) {
+	g := newGroup(t, Settings{}, 3, 0)
+	for range 2 {
+		g.nodes[0].sent = nil
+		if g.run(15 * time.Second); !slices.Contains(g.nodes[0].sent, pb.MsgHeartbeat) {
+			t.Fatalf("it sent %v", g.nodes[0].sent)
+		}
+	}
+}
+
+func TestASnapshotThatRaftAsksForDuringAReportIsSent(t *testing.T) {
+	g := newGroup(t, Settings{CrossCheck: true}, 3, 0)
+	leader, late := g.nodes[0], g.nodes[2]
+	late.syncsHeld, late.needsSnapshot = true, true
+	g.expect(leader.submitWrite(), "with one follower", command.Done)
+	leader.Flushed(leader.log.Last().Index)
+	if err := leader.Vacate(0, true); err != nil {
+		t.Fatal(err)
+	}
+	// Raft goes back to the follower's match, and finds that trimmed when it hears of the next entry.
+	late.cutOff = true
+	g.run(5 * time.Millisecond)
+	leader.submitWrite()
+	if g.run(5 * time.Millisecond); !leader.leaderFast.active() || leader.offers != 0 {
+		t.Fatalf("the fast path is in use: %v, and %d snapshots were sent", leader.leaderFast.active(), leader.offers)
+	}
+	if leader.leaderFast.leave(); leader.offers != 1 {
+		t.Errorf("%d snapshots were sent", leader.offers)
+	}
+}
+
+// It would count the votes of the old members.
+func TestAFollowerDoesNotStandBeforeItHasAppliedAChangeOfMembers(t *testing.T) {
+	bothWays(t, func(g *group) {
+		leader, next := g.nodes[0], g.nodes[1]
+		next.appliesHeld = true
+		change := leader.ProposeAdmin(entry.AdminCommand{Kind: entry.Change, Epoch: leader.desc.Epoch}, func(error) {})
+		if g.run(time.Second); change == 0 || next.dispatcher.last != change {
+			g.Fatalf("the change is entry %d, and the follower has dispatched %d", change, next.dispatcher.last)
+		}
+		timeoutNow := func() {
+			leader.Send(leader.wrap(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), To: new(uint64(next.self)), Term: new(leader.term)}))
+			g.run(50 * time.Millisecond)
+		}
+		if timeoutNow(); slices.Contains(next.sent, pb.MsgVote) {
+			g.Fatal("it stood with the change unapplied")
+		}
+		next.appliesHeld = false
+		g.run(time.Second)
+		if timeoutNow(); !next.Status().Leading {
+			g.Error("it does not lead once it has applied the change")
+		}
+	})
+}
+
 func TestARebootedReplicaTakesNoPartUntilEveryMemberHasAnswered(t *testing.T) {
 	bothWays(t, func(g *group) {
 		rebooted, absent := g.nodes[1], g.nodes[0]

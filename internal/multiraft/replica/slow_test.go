@@ -121,6 +121,29 @@ func TestAnAcknowledgementThatEndsACatchUpMayCommitAnEntryOfTheFastPath(t *testi
 	})
 }
 
+func TestAFollowerThatHadTheFetchedEntriesIsSentTheNextAtOnce(t *testing.T) {
+	g := newGroup(t, Settings{NoFastPath: true}, 3, 0)
+	leader, needed := g.nodes[0], g.nodes[2]
+	fetched := leader.log.Last().Index
+	g.expect(leader.submitWrite(), "with both followers", command.Done)
+	g.run(time.Second)
+
+	// An entry that it has is on its way to it, so raft's one probe is withheld.
+	g.nodes[1].syncsHeld, leader.sent = true, nil
+	leader.leadership.follower(needed.self).catchUp = catchUp{fetching: true, out: true, after: fetched - 1}
+	leader.CaughtUp(needed.self)
+	w := leader.submitWrite()
+	g.run(10 * time.Millisecond)
+	if needed.log.Last() == leader.log.Last() {
+		t.Fatal("the next entry was not withheld")
+	}
+	needed.Send(needed.wrap(&pb.Message{Type: appendResponse, To: new(uint64(leader.self)), Term: new(leader.term), Index: &fetched}))
+	g.expect(w, "once the follower has answered", command.Done)
+	if slices.Contains(leader.sent, pb.MsgHeartbeat) {
+		t.Error("it took a heartbeat")
+	}
+}
+
 func TestALateAnswerLeavesNoGapInWhatIsSentNext(t *testing.T) {
 	const missed = 100
 	g := newGroup(t, Settings{}, 3, 0)
