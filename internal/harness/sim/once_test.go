@@ -130,6 +130,90 @@ func TestNoWriteAppliesTwiceThoughItsNodeSleepsUnheard(t *testing.T) {
 	}
 }
 
+// A lag that is too small to be held against the others still hides as much of a suspension.
+func TestALateRepeatIsKnownThoughItsNodeSleepsUnheard(t *testing.T) {
+	t.Parallel()
+	w := newTimeWarp(0)
+	defer w.Close()
+	members := w.RangeOf("k").Members
+	sleeper := w.Machine(members[0].Node)
+	var others []*world.Process
+	var heals []func()
+	for _, m := range w.Machines {
+		if m != sleeper {
+			others, heals = append(others, m.Process()), append(heals, w.Net.Hold(sleeper.ID, m.ID))
+		}
+	}
+	wake := suspend(others...)
+	w.Run(warpWindow * 3 / 8)
+	wake()
+	w.Run(3 * time.Second)
+
+	b := &bump{Request: command.Request{Key: "k", Commands: []command.Command{{Op: command.StockAdd, N: 1, ID: "id"}}}}
+	w.ask(w.Machine(members[1].Node).Router(), b.Request)
+	w.Run(warpWindow * 7 / 8)
+	sleeper.Router().Submit([]*command.Call{{Request: b.Request, Caller: command.CallerFunc(func(*command.Call) {})}})
+	w.Run(100 * time.Millisecond)
+	wake = suspend(sleeper.Process())
+	w.Run(warpWindow / 2)
+	wake()
+	for _, heal := range heals {
+		heal()
+	}
+	w.Run(warpWindow)
+	knownissue.Expect(t, "lag-hides-suspension", w.countedOnce(b))
+}
+
+// A node that has just started cannot tell how far behind the members are that it has yet to hear.
+func TestNoWriteAppliesTwiceThoughItsNodeRestartsAndSleeps(t *testing.T) {
+	t.Parallel()
+	var err error
+	for seed := uint64(0); seed < 8 && err == nil; seed++ {
+		err = restartAndSleep(seed)
+	}
+	knownissue.Expect(t, "lag-hides-suspension", err)
+}
+
+func restartAndSleep(seed uint64) error {
+	w := newWideTimeWarp(seed)
+	defer w.Close()
+	d := w.RangeOf("k")
+	sleeper := w.Machine(d.Members[0].Node)
+	side, others := []*cluster.Machine{sleeper}, []*world.Process{}
+	for _, m := range w.Machines {
+		if _, member := d.On(m.ID); !member && len(side) == 1 && sleeper.Member().Liveness.Get(m.ID).Live {
+			side = append(side, m)
+		} else if m != sleeper {
+			others = append(others, m.Process())
+		}
+	}
+	heal, wake := w.Isolate(side...), suspend(others...)
+	w.Run(4 * warpWindow)
+	wake()
+	w.Run(3 * time.Second)
+	sleeper.Kill()
+	sleeper.Start()
+	w.Run(1200 * time.Millisecond)
+
+	b := &bump{Request: command.Request{Key: "k", Commands: []command.Command{{Op: command.StockAdd, N: 1, ID: "id"}}}}
+	sleeper.Router().Submit([]*command.Call{{Request: b.Request, Caller: command.CallerFunc(func(*command.Call) {})}})
+	w.Run(100 * time.Millisecond)
+	wake = suspend(sleeper.Process(), side[len(side)-1].Process())
+	w.ask(w.Machine(d.Members[1].Node).Router(), b.Request)
+	w.Run(warpWindow * 5 / 2)
+	heal()
+	wake()
+	w.Run(warpWindow)
+	return w.countedOnce(b)
+}
+
+func (w *timeWarp) countedOnce(b *bump) error {
+	if n := w.count(b); n != 1 {
+		return fmt.Errorf("the count is %d", n)
+	}
+	return nil
+}
+
 func suspend(processes ...*world.Process) (wake func()) {
 	for _, p := range processes {
 		p.Pause()
