@@ -32,7 +32,7 @@ type Cart struct {
 // on even if ctx has ended, for up to twice the Client's timeout; a hold that the releases
 // miss expires by itself. After any error the hold's name is spent: try again under another.
 //
-// With a name it heeds only a deadline that is longer than that timeout, and may take three times the timeout: if it succeeds
+// With a name it does not give up when ctx ends, and may go on for three times that timeout: if it succeeds
 // and the cart is no longer wanted, release it. A repeat under the same name succeeds only if
 // every line is still held, or one is found sold.
 // One with another quantity fails with ErrConflict, and releases the cart unless a line is sold or all of them conflict.
@@ -51,12 +51,9 @@ func (c *Client) ReserveCart(ctx context.Context, hold string, ttl time.Duration
 	named := hold != "" // so an earlier call may have used it
 	if named {
 		// Or another may be using it now. To give up would release lines from under that one's sale.
-		end, _ := ctx.Deadline()
-		if ctx = context.WithoutCancel(ctx); time.Until(end) > c.timeout {
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithDeadline(ctx, end)
-			defer cancel()
-		}
+		var cancel context.CancelFunc
+		ctx, cancel = outlast(ctx, c.timeout)
+		defer cancel()
 	}
 	began := time.Now()
 	errs := eachLine(ctx, cart, c.run, func(l Line) Op { return Reserve(l.Key, cart.Hold, l.Quantity, ttl) })
@@ -96,6 +93,18 @@ func (c *Client) ReserveCart(ctx context.Context, hold string, ttl time.Duration
 		err = fmt.Errorf("%w\nsome lines may stay held until they expire: %v", err, undoErr)
 	}
 	return Cart{}, err
+}
+
+// outlast returns a context for commands that have a timeout whatever becomes of ctx. They have
+// its deadline if that is later, but no more than another timeout once it has been cancelled.
+func outlast(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	end, _ := ctx.Deadline()
+	if time.Until(end) <= timeout {
+		return context.WithoutCancel(ctx), func() {}
+	}
+	longer, cancel := context.WithDeadline(context.WithoutCancel(ctx), end)
+	stop := context.AfterFunc(ctx, func() { time.AfterFunc(timeout, cancel) })
+	return longer, func() { stop(); cancel() }
 }
 
 // CartGrace is how long the holds of a cart last, at least, once CommitCart has

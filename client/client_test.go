@@ -322,6 +322,25 @@ func TestANamedCartHasAllOfALongDeadline(t *testing.T) {
 	check(t, err)
 }
 
+func TestACancelledCartDoesNotWaitOutALongDeadline(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	f := newFakeWithWindow(t, time.Hour, func(_ keyspace.NodeID, c *command.Call) {
+		if c.Commands[0].Op == command.Reserve {
+			cancel()
+		} else {
+			answer(c, command.Result{})
+		}
+	})
+	c, err := client.Dial(t.Context(), f.addrs[:1], client.WithToken(fakeToken), client.WithTimeout(time.Second))
+	check(t, err)
+	defer c.Close()
+	if _, err = c.ReserveCart(ctx, "cart", time.Minute, client.Line{Key: "a", Quantity: 1}); !errors.Is(err, context.Canceled) {
+		t.Errorf("it ended with %v", err)
+	}
+}
+
 func TestARefusedRepeatOfASoldCartReleasesTheLineThatItAdded(t *testing.T) {
 	var released atomic.Bool
 	f := newFakeWithWindow(t, time.Hour, func(_ keyspace.NodeID, c *command.Call) {

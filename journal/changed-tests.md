@@ -104,7 +104,7 @@ It again takes only the response, and `outage-is-counted` has a new story in whi
 
 `TestHoldsAndIDsCountFromTheLastReadThatMissedThem` has gained [more kinds of fault](bug-paused-followers-lose-time.md), so its six seeds draw other stories. It loosens no check.
 
-`TestWhatBeganWithInfoHasItsTimeFromItsLastReply` and `TestACartThatIsReservedAgainIsWholeOrReleased` have each gained a case.
+`TestWhatBeganWithInfoHasItsTimeFromItsLastReply` and `TestACartThatIsReservedAgainIsWholeOrReleased` have each gained a case. An independent review has found them as strict.
 
 The simulator's Pebble [no longer flushes by itself](bug-simulated-pebble-flushes.md).
 

@@ -347,6 +347,39 @@ func TestAPauseAfterInfoDoesNotHideAWrite(t *testing.T) {
 	c.expect("-TRYAGAIN")
 }
 
+func TestAnOldWriteDoesNotHurryTheReadsOfABusyConnection(t *testing.T) {
+	t.Parallel()
+	const reads, short = 32, DefaultTimeout / 2
+	c := serve(t, sluggish(DefaultTimeout/16), Config{Timeout: impatience * short}).dial(t)
+	c.send("info")
+	c.reply()
+	c.script("incr n => 1")
+	for range 12 {
+		time.Sleep(short / 10)
+		c.script("ping => PONG")
+	}
+	c.send(numbered("STOCK.HOLDS slow%d", reads)...)
+	for range reads {
+		if reply := fmt.Sprint(c.reply()); strings.Contains(reply, "TRYAGAIN") {
+			t.Fatal(reply)
+		}
+	}
+}
+
+func TestAPipelineThatMayBeIoredissHasItsTimeWhileRepliesAreTaken(t *testing.T) {
+	arrived := time.Now().Add(-DefaultTimeout / 6)
+	d := deadlines{timeout: DefaultTimeout, now: arrived}
+	d.learnHabit("info", nil)
+	d.learnHabit("set", []string{"k", "v"})
+	d.served()
+	d.taken(1) // before the node has read the rest
+	var shown error
+	if has := d.dueIfWrite(arrived).Sub(arrived); has <= DefaultTimeout/impatience {
+		shown = fmt.Errorf("it has only %v", has)
+	}
+	knownissue.Expect(t, "old-ioredis-pipeline-refused", shown)
+}
+
 func TestAPauseInALibrarysPipelineDoesNotHideItsWrite(t *testing.T) {
 	t.Parallel()
 	const reads = 24
