@@ -317,6 +317,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [Input that waited through two pauses in a row looked younger than it was](bug-two-pauses-count-twice.md)
 - [Two tests failed now and then on busy cores](bug-two-tests-race-their-set-up.md)
 - [A rebooted node led ranges for which it could accept no token](bug-uninformed-leader-blocks-range.md)
+- [Two nodes that had been unplugged took a survivor that had rebooted for a copy, and served before they heard it](bug-unplugged-pair-doubts-survivor.md)
 - [Two nodes that `larch recover` had given up served before they heard of it, if they had been unplugged](bug-unplugged-pair-serves-at-once.md)
 - [A short pipeline and the node waited for each other, until go-redis sent it again](bug-unread-replies-jam-pipeline.md)
 - [After `larch recover`, an older staging copy that was never reformed was admitted](bug-unreformed-copy-after-recover.md)

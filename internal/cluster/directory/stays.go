@@ -114,7 +114,7 @@ func (d *Directory) doubtedStay(node keyspace.NodeID, p Past) string {
 		return ""
 	}
 	trace := d.lackedStay(node, p.Stay)
-	if d.laterThanOurs(p.Stay.Version) && !d.Abreast(true) && !d.outran(node, p) && d.Record(forkPrefix+trace).Epoch == 0 {
+	if d.laterThanOurs(p.Stay.Version) && !d.Abreast(false) && !d.outran(node, p) && d.Record(forkPrefix+trace).Epoch == 0 {
 		return ""
 	}
 	return trace

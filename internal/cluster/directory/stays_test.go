@@ -170,6 +170,35 @@ func TestNodesThatWereGivenUpHearASurvivorThatHasRebooted(t *testing.T) {
 	}
 }
 
+func TestNodesThatWereUnpluggedHearASurvivorThatHasRebootedAtOnce(t *testing.T) {
+	c, survivor := withStagedCopy(t)
+	c.nodes[2].dead = true
+	n3 := c.restart(c.nodes[3])
+	n3.cfg.Liveness.Watch(2)
+	if c.run(2 * newsWait); !n3.Abreast(true) || n3.Abreast(false) {
+		t.Fatal("n3 is not alone")
+	}
+	if heard, after := c.dial(Past{Stay: Stay{survivor.Stay().ID, 1 << 32}}); !heard || after > 0 {
+		t.Errorf("that it is heard is %v, after %v", heard, after)
+	}
+}
+
+func TestALaterGenerationDoesNotWaitForTheEndOfAWaitForNews(t *testing.T) {
+	c, _ := withStagedCopy(t)
+	c.down = true
+	n3 := c.restart(c.nodes[3])
+	n3.cfg.Liveness.Watch(1)
+	n3.cfg.Liveness.Watch(2)
+	if c.run(newsWait / 4); !n3.absence.awaitsSome() {
+		t.Fatal("n3 awaits nobody")
+	}
+	believed := false
+	n3.vet(Profile{Addr: "newcomer", Node: 9, Version: 1 << 32}, 9, func(err error) { believed = err == nil })
+	if c.run(moveWait + 2*movePoll); !believed {
+		t.Error("a node that has joined the survivor is not yet believed")
+	}
+}
+
 func TestACopyThatDialsOnlyOtherCopiesStandsByAtItsOriginalsAddress(t *testing.T) {
 	c, copied := withStagedCopy(t)
 	copied.c.nodes[2].dead, copied.c.directoryNode = true, 1
