@@ -31,6 +31,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [What ioredis keeps while a full node with tokens turns it away can count twice](bug-full-node-holds-repeat.md)
 - [`larch init` on a new disk founds a second cluster, if no seed has answered](bug-init-without-seeds.md)
 - [A journal that is larger than all the room left gives none of its garbage back](bug-journal-larger-than-room-left.md)
+- [Clocks that are behind can still hide a suspension](bug-lag-hides-suspension.md)
 - [A library can keep a command through an outage, and send it again after the id window](bug-library-resends-after-window.md)
 - [A backup from when a node was alone serves its old counts, if it has no `--join` and nobody dials it](bug-lone-backup-without-seeds.md)
 - [A Go client's lone large value stays on a narrow link](bug-lone-value-stays-on-narrow-link.md)
@@ -41,6 +42,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [Two nodes that start without their disks, one after the other, leave their ranges waiting](bug-mounts-lost-in-turn.md)
 - [Lost nodes that return ignore a survivor that has a new address, and serve their old counts](bug-moved-survivor-ignored.md)
 - [New neighbours can make cluster time leap, and writes are refused](bug-new-neighbours-make-time-leap.md)
+- [A long pipeline with a plain write is refused, if its ioredis gives no name](bug-old-ioredis-pipeline-refused.md)
 - [A range's only voter waits for silent seeds, though only its process has restarted](bug-only-voter-restart-waits.md)
 - [Holds and ids last longer by the time for which all of their range's machines were off](bug-outage-stops-time.md)
 - [Many gRPC calls with overlong keys close their connection](bug-overlong-key-closes-connection.md)
@@ -69,6 +71,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A node whose standard error was blocked stopped looking after its disk](bug-blocked-log-stops-node.md)
 - [A brief pause had a steady client refused for a minute](bug-brief-pause-refuses-batches.md)
 - [A callback that retried a refusal killed its program with a stack overflow](bug-callback-retry-overflows.md)
+- [A named `ReserveCart` that was cancelled waited out its whole deadline](bug-cancelled-cart-waits.md)
 - [A cancelled scan read its page's request while the router wrote to it](bug-cancelled-scan-races.md)
 - [In a rush, a cart that had failed left its lines held](bug-cart-under-rush.md)
 - [A follower behind a narrow link was sent the same entries again and again](bug-catch-up-floods-its-link.md)
@@ -196,6 +199,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A founder that was restored from a backup of when it was alone served its old counts, for good](bug-old-disk-of-only-member.md)
 - [A node on an old disk vouched for a revoked token](bug-old-disk-vouches.md)
 - [A mark that was rolled back with its disk was believed](bug-old-disk-with-its-mark.md)
+- [One old write had a busy connection's reads refused](bug-old-write-hurries-reads.md)
 - [One dead link made two nodes refuse a third of the keys for good](bug-one-dead-link.md)
 - [One DNS name for all the nodes counted as one seed](bug-one-name-one-seed.md)
 - [On small disks that were filled through one range, deletes freed no space](bug-one-range-wedges-full-disks.md)

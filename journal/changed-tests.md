@@ -72,8 +72,8 @@ Those who attacked each later fix also judged the tests that it changed.
 | `TestACopyIsNotHeardAtItsOriginalsAddress` | An expected failure became an ordinary test, in which the copy has really run. | Weaker at first: it had lost the case of a seed and a copy that had seen moves. That has a test of its own again, as has what is left of the bug. |
 | `TestAFollowerThatIsReplacedKeepsTheRoomThatItHasFreed` | An expected failure became an ordinary test. It had made the disk smaller to stand for a second range, which no node could prevent. Now a second range really catches up. | A fair replacement; it fails without [the kept room](bug-freed-room-is-taken.md). |
 | `TestADrainEndsThoughEveryDiskIsSlow` | Its expected failure at 1.3 s became an ordinary case, with [the fix](bug-drain-on-stalled-disks.md). | Stricter. |
-| `TestACopyIsNotHeardAtItsOriginalsAddress`, again | Its case without the directory is now an expected failure, since [the rule that met it was undone](bug-restored-node-shunned.md). | Weaker, and a known issue. Not yet reviewed. |
-| The same, and `TestADirectoryThatWasPutBackHearsALaterFolder` | The case of a listener that has restarted went to the expected failure, since [its rule was undone too](bug-later-backups-disowned.md). The second no longer has a range that needs the folder. The copy that dials only other copies now shows its history when it first asks, as a real one does. | The first is weaker, and a known issue. The second is stricter. Not yet reviewed. |
+| `TestACopyIsNotHeardAtItsOriginalsAddress`, again | Its case without the directory is now an expected failure, since [the rule that met it was undone](bug-restored-node-shunned.md). | Weaker, and a known issue. A review agrees. |
+| The same, and `TestADirectoryThatWasPutBackHearsALaterFolder` | The case of a listener that has restarted went to the expected failure, since [its rule was undone too](bug-later-backups-disowned.md). The second no longer has a range that needs the folder. The copy that dials only other copies now shows its history when it first asks, as a real one does. | The first is weaker, and a known issue. The second is stricter. A review agrees. |
 | `audit/promises` | Six excuses are gone. A connection that was turned away counts as never sent, and the trial of many lagging replicas flushes often. | As strict, or stricter. |
 | `TestALibrarysHabitShowsByItsNameOrItsSpelling`, `TestRedisRbIsKnownThoughItBeginsWithInfo` | A plain write after `info` has [the shorter deadline](bug-ruby-taken-for-ioredis.md). The expected failure became an ordinary test, on a connection. | As strict, but they missed [a case](bug-ruby-blocked-in-write.md). |
 | `TestWhatAStandstillHeldUpKeepsItsAgeWhileItCrossesANarrowLink` | Its expected failure became an ordinary part, and it has [a narrower link still](bug-backlog-on-narrower-link.md). | Stricter. |

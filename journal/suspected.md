@@ -64,3 +64,8 @@ The latest attacks left these.
 | A leader that is just back waits without a limit for a page of the directory, which may be behind a snapshot on a narrow link | Not staged |
 | Snapshots go at 64 MiB a second from each sender, so a node with over about 8 GB may miss the 60 s | Not staged |
 | `larch status` does not notice keys that no range holds | Not staged. `larch verify` does. |
+| `Readings.Behind` goes by a range's present members, so replacing one while a node is suspended may hide the lag | Tried, but the drain did not end in time |
+| A write in doubt that was not resumed can end `STALE` on the answer to a copy that was sent while it was young | Not staged |
+| Nodes that were given up serve for up to 2 s if only a node that they have never heard of has the news | Not staged |
+
+No test fails if any of these is taken out: the check of reclaimed ranges in `objectToRemedy`, `refuse(outrun)` in `vet`, `splits` in `rangeClock.stamp`, or the host's call of `MakeSpares`. Nor does one if `Readings.Steady` is always true.
