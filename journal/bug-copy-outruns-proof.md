@@ -1,13 +1,12 @@
-# A node that had just restarted believed a copy before the others could prove it one
+# Open: a node that has just restarted believes a copy before the others can prove it one
 
-**How it showed.** A staging folder was started at its original's address just as one of the two other nodes restarted. That one heard it, and every range then refused commands.
+**How it shows.** A staging folder is started at its original's address just as one of the two other nodes restarts. That one hears it, and every range then refuses commands.
 
-**Found by.** An independent attack on [the narrower proof](bug-later-backups-disowned.md), which also gave the fix.
+**Found by.** An independent attack on [the narrower proof](bug-later-backups-disowned.md).
 
-**Cause.** A node believes a folder if no proof has come in two seconds. But a leader that is just back [answers no read](bug-given-up-pair-serves-at-once.md) for as long, so none could come.
+**Cause.** A node believes a folder if no proof has come in two seconds. But a leader that is just back [answers no read](bug-given-up-pair-serves-at-once.md) for as long, so none can come.
 
-**Fix.** The two seconds do not run while the listener is itself waiting for a silent neighbour.
+**Tried and undone.** The two seconds did not run while the listener was itself waiting for a silent neighbour. That kept the copy out, but nodes that `larch recover` had given up then
+[served before they heard the others](bug-pair-doubts-rebooted-nodes.md), and lost writes in 3 runs of 3. A longer wait for every listener kept a rebooted node out for too long.
 
-**Test.** `TestANodeThatIsJustBackWaitsForAnothersProof`, which failed before. On real processes the copy was heard in 5 runs of 5 before, and in none of 4 after.
-
-**Cost.** A node that has just come back hears one with unknown traces up to two seconds later. **Tried and failed.** A longer wait for every listener, which kept a rebooted node out for too long.
+**Test.** `TestANodeThatIsJustBackWaitsForAnothersProof`, which is expected to fail.

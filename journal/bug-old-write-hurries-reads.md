@@ -1,13 +1,13 @@
-# One old write had a busy connection's reads refused
+# Open: one old write has a busy connection's reads refused
 
-**How it showed.** With no fault, an ioredis that gave no name sent one `SET`, and then a `GET` every 0.3 s. Later, up to 739 of 1,000 reads in a pipeline got `TRYAGAIN`.
+**How it shows.** With no fault, an ioredis that gives no name sends one `SET`, and then a `GET` every 0.3 s. Later, up to 739 of 1,000 large reads in a pipeline get `TRYAGAIN`. No answer is wrong.
 
-**Found by.** An independent attack on [the fix for redis-rb](bug-ruby-socket-takes-reply.md), which caused it. It also gave this fix.
+**Found by.** An independent attack on [the fix for redis-rb](bug-ruby-socket-takes-reply.md), whose cost this is.
 
-**Cause.** A write counted until the connection had been silent for 0.8 s, which a busy one never is.
+**Cause.** A write counts until the connection has been silent for 0.8 s, which a busy one never is.
 
-**Fix.** That time runs from the write.
+**Tried and undone.** That time ran from the write. A redis-rb that took longer than that to send one pipeline then had an `INCR` count twice, in 4 runs of 6.
 
-**Test.** `TestAnOldWriteDoesNotHurryTheReadsOfABusyConnection`, which failed before. On real processes nothing was refused, and redis-rb counted twice in none of 15 pipelines.
+**Left to try.** A write could count for as long as 4 KiB follow it in each 0.8 s. In a trial nothing then counted twice in six runs. Nobody has attacked that, so it is not in the code.
 
-**Cost.** None. **Tried and failed.** Nothing.
+**Test.** `TestAnOldWriteDoesNotHurryTheReadsOfABusyConnection`, which is expected to fail.

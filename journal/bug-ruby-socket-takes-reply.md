@@ -7,7 +7,7 @@
 **Cause.** The first replies came late, and fitted in the sockets. They counted as heard, though redis-rb was still blocked in its write.
 And if it was held up just after its `INCR`, [that pause hid the write](bug-pause-hides-write.md), so the reads had longer.
 
-**Fix.** A reply begins the time again only if the node has read all that the client has sent. A write counts for 0.8 s, whatever pauses there are.
+**Fix.** A reply begins the time again only if the node has read all that the client has sent. A write counts until the connection has been silent for 0.8 s.
 
 **Test.** `TestWhatBeganWithInfoHasItsTimeFromItsLastReply`, and `TestAPauseAfterInfoDoesNotHideAWrite`, which fail without it.
 With the first part, none of 36 counted twice under the same load, but 7 of 24 did on starved cores. With both, none of 48 did there.

@@ -17,6 +17,8 @@ They cost about 3% of a node's CPU. The two builds took turns three times on an 
 A later sitting, in the same way, gave 35.3, 34.0 and 34.3 µs for `3ab6a5b`, and 35.3, 35.2 and 35.1 for `9761f8c`; the p99 was the same within the runs' spread. That is without tokens, which
 [now cost a round trip](bug-unseen-suspension-trusts-token.md), and with a catalogue too small to show [the smaller files](bug-range-larger-than-room-left.md).
 
+A third gave 35.3, 33.6 and 35.3 µs for `3ab6a5b`, and 35.2, 36.4 and 35.3 for `1c65fba`.
+
 ## Open
 
 The README's [known issues](../README.md#known-issues) say what to do about these.
@@ -24,7 +26,9 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [What a standstill held up looks new if it takes over two minutes to cross its link](bug-backlog-crosses-slow-link.md)
 - [With a short id window, a brief pause can have large batches refused for minutes](bug-brief-pause-refuses-large-batches.md)
 - [Folders from a cluster of copies are heard at their originals' addresses by a node that can prove nothing](bug-copies-come-home.md)
+- [A node that has just restarted believes a copy before the others can prove it one](bug-copy-outruns-proof.md)
 - [A `ReserveCart` that fails can release lines from under a sale](bug-failed-reserve-meets-sale.md)
+- [A node panics if its disk fails just as the store syncs its folder](bug-folder-sync-panics.md)
 - [A client with a good token is turned away if it shows another authority's certificate](bug-foreign-certificate-bars-token.md)
 - [A copy that was recovered at its original's address overrules nodes that have not seen the original go further](bug-fork-at-own-address.md)
 - [A recovered copy is believed by a node that has no majority, and has not seen the original go further](bug-fork-meets-lone-seed.md)
@@ -35,6 +39,7 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A library can keep a command through an outage, and send it again after the id window](bug-library-resends-after-window.md)
 - [A backup from when a node was alone serves its old counts, if it has no `--join` and nobody dials it](bug-lone-backup-without-seeds.md)
 - [A Go client's lone large value stays on a narrow link](bug-lone-value-stays-on-narrow-link.md)
+- [After a pause of an id window, a connection that brings batches is refused for two minutes](bug-long-pause-refuses-batches.md)
 - [A very long pipeline can outlast its library's timeout](bug-long-pipeline-outlasts-library.md)
 - [A reform that a restart has lost leaves its range waiting, though every node is up](bug-lost-reform-leaves-all-waiting.md)
 - [Nodes that `larch recover` gave up, but that were only cut off, lose the writes that they go on taking](bug-majority-behind-a-cut.md)
@@ -43,9 +48,11 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [Lost nodes that return ignore a survivor that has a new address, and serve their old counts](bug-moved-survivor-ignored.md)
 - [New neighbours can make cluster time leap, and writes are refused](bug-new-neighbours-make-time-leap.md)
 - [A long pipeline with a plain write is refused, if its ioredis gives no name](bug-old-ioredis-pipeline-refused.md)
+- [One old write has a busy connection's reads refused](bug-old-write-hurries-reads.md)
 - [A range's only voter waits for silent seeds, though only its process has restarted](bug-only-voter-restart-waits.md)
 - [Holds and ids last longer by the time for which all of their range's machines were off](bug-outage-stops-time.md)
 - [Many gRPC calls with overlong keys close their connection](bug-overlong-key-closes-connection.md)
+- [Nodes that were given up can serve for a moment while they doubt those that have rebooted since](bug-pair-doubts-rebooted-nodes.md)
 - [`/readyz` passes on a node that has heard from nobody](bug-ready-while-cut-off.md)
 - [A reboot just after a new disk has been admitted leaves its ranges waiting](bug-reboot-after-disk-replaced.md)
 - [A reboot just after another node has lost its disk leaves their ranges waiting](bug-reboot-after-new-disk.md)
@@ -86,7 +93,6 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A web page could read the console of a node on loopback](bug-console-checks-no-host.md)
 - [A copy took the place of a member that was only cut off, for good](bug-copy-displaces-cut-off-node.md)
 - [Folders from a cluster of copies were heard at their originals' addresses](bug-copy-in-originals-place.md)
-- [A node that had just restarted believed a copy before the others could prove it one](bug-copy-outruns-proof.md)
 - [A node that waited with a corrupt store served gRPC with no limits](bug-corrupt-node-serves-without-limits.md)
 - [The leader's fast path reported a match that it had not counted](bug-cross-check-meets-catch-up.md)
 - [A node that was cut off from all its peers refused every command, and no problem was listed](bug-cut-off-node-not-listed.md)
@@ -199,7 +205,6 @@ The README's [known issues](../README.md#known-issues) say what to do about thes
 - [A founder that was restored from a backup of when it was alone served its old counts, for good](bug-old-disk-of-only-member.md)
 - [A node on an old disk vouched for a revoked token](bug-old-disk-vouches.md)
 - [A mark that was rolled back with its disk was believed](bug-old-disk-with-its-mark.md)
-- [One old write had a busy connection's reads refused](bug-old-write-hurries-reads.md)
 - [One dead link made two nodes refuse a third of the keys for good](bug-one-dead-link.md)
 - [One DNS name for all the nodes counted as one seed](bug-one-name-one-seed.md)
 - [On small disks that were filled through one range, deletes freed no space](bug-one-range-wedges-full-disks.md)

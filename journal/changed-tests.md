@@ -111,3 +111,5 @@ The simulator's Pebble [no longer flushes by itself](bug-simulated-pebble-flushe
 Four mutants had come to survive, since fixes shifted the simulator's draws and timing: `fast-leader-drops-snapshot`,
 `fast-follower-passes-a-change`, `leader-quiesces-on-laggard` and `needless-fetch-holds-up-writes`. Their edits and their scenarios
 are unchanged. Each is now caught by a new test in the replica's package, which forces its case.
+
+Two fixes were undone, for [lost writes](bug-copy-outruns-proof.md) and [a double count](bug-old-write-hurries-reads.md). Their new tests are now expected to fail, and one that held an exception to the first has gone with it.

@@ -44,13 +44,6 @@ func (d *Directory) Abreast(byItself bool) bool {
 	return d.cfg.Runtime.Now()-time.Duration(a.ranAt.Load()) <= notableAbsence && (!a.asking.Load() || byItself && a.alone.Load())
 }
 
-// awaitsSome reports whether some neighbours have answered, and the others are having their time.
-func (a *absence) awaitsSome() bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.heardAt != 0 && !a.answered
-}
-
 func (a *absence) tick() {
 	now := a.d.cfg.Runtime.Now()
 	if now-time.Duration(a.ranAt.Load()) > notableAbsence {

@@ -168,8 +168,6 @@ func (d *Directory) vet(p Profile, asker keyspace.NodeID, done func(error)) {
 		case trace != "" && current:
 			d.cfg.Logger.Error("ignoring a node whose folder has run in a cluster of copies; check every node's --join", "trace", trace, "addr", p.Addr)
 			d.writer.publish(command.Record{Name: forkPrefix + trace, Epoch: 1}, func(error) { refuse(verdict) })
-		case trace != "" && d.absence.awaitsSome() && !d.laterThanOurs(p.Version): // leaders that came back with us answer no read yet; but this may be the news
-			d.cfg.Runtime.After(movePoll, func() { look(moveWait) })
 		case wait > 0 && (trace != "" || moved != 0):
 			d.cfg.Runtime.After(movePoll, func() { look(wait - movePoll) })
 		case outrun != nil:

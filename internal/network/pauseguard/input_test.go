@@ -232,6 +232,15 @@ func TestABacklogKeepsItsAgeHoweverLongItTakesToCross(t *testing.T) {
 	knownissue.Expect(t, "backlog-crosses-slow-link", shown)
 }
 
+func TestASteadyClientsBatchesAreNewAMinuteAfterALongStandstill(t *testing.T) {
+	d := startDated(t)
+	var shown error
+	if sent := d.standStill(time.Hour); d.drain(int(time.Minute/longestPulse), trickleBytes, 1) <= sent {
+		shown = fmt.Errorf("they are still timestamped %v", sent)
+	}
+	knownissue.Expect(t, "long-pause-refuses-batches", shown)
+}
+
 func TestInputThatAwaitedAcceptKeepsItsAge(t *testing.T) {
 	d := startDated(t)
 	d.client = d.dial("a")

@@ -116,7 +116,6 @@ type deadlines struct {
 	greeted    bool      // a library of unknown habit has gone beyond its handshake
 	unanswered bool      // some command was, when input last came
 	wrote      bool      // a write has been admitted since the client last had all its replies, and had sent nothing more
-	wroteAt    time.Time // when the last was
 	servedAt   time.Time // when a pipeline that only reads last moved
 	lastDue    time.Time // the latest of the calls that have gone since the pipeline was last empty
 	serving    int       // replies that moved it, and that the client has yet to take

@@ -73,8 +73,7 @@ func (c *conn) fill() error {
 		return err
 	}
 	midCommand := c.parser.midCommand()
-	// This may be more of the same pipeline. But ioredis may never be silent, so its time runs from the write.
-	paused := p.habit == resends && p.now.Sub(p.dryAt) < p.timeout || p.habit == listens && p.now.Sub(p.wroteAt) < p.timeout
+	paused := (p.habit == resends || p.habit == listens) && p.now.Sub(p.dryAt) < p.timeout // so this may be more of the same pipeline
 	p.wrote = p.wrote && (p.dryAt.IsZero() || midCommand || !p.idle() || paused)
 	p.unanswered = p.head != nil || p.owed > 0
 	p.received(n, c.Socket.Arrived(), midCommand)

@@ -143,9 +143,7 @@ func (p *pipeline) enter(t *task) bool {
 	if t.lists() {
 		p.markShort(&t.parts[0], int(t.parts[0].command.M))
 	}
-	if p.gets += gets; t.writes() {
-		p.wrote, p.wroteAt = true, p.now
-	}
+	p.gets, p.wrote = p.gets+gets, p.wrote || t.writes()
 	p.add(t)
 	return true
 }

@@ -230,6 +230,29 @@ func TestADiskErrorInAFlushStopsTheNodeAndAShortageDoesNot(t *testing.T) {
 	}
 }
 
+func TestADiskErrorInSyncingTheFolderIsNoPanic(t *testing.T) {
+	var marked atomic.Bool
+	cfg := config(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if strings.Contains(op.Path, "marker.") {
+			marked.Store(true)
+		} else if op.Kind == errorfs.OpFileSync && marked.Load() {
+			return syscall.EIO
+		}
+		return nil
+	})))
+	cfg.Fatal = func(error) {}
+	defer func() {
+		var shown error
+		if cause := recover(); cause != nil {
+			shown = fmt.Errorf("it panics: %v", cause)
+		}
+		knownissue.Expect(t, "folder-sync-panics", shown)
+	}()
+	if _, err := Open(cfg); err == nil {
+		t.Error("the store has opened")
+	}
+}
+
 func TestAFlushThatKeepsFailingMakesNoProgress(t *testing.T) {
 	f := failFlush(t, errorfs.OpFileSyncData, ".sst", syscall.ENOSPC)
 	before, _ := f.Flushing()
