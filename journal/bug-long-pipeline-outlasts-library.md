@@ -19,3 +19,5 @@ an `INCR` before 3,000,000 commands then counted once, and not four times. But b
 **Thought through, and dropped.** Applying nothing until the pipeline has all been read, and refusing one that is too long whole. A library writes in pieces, so a dry socket is no end, and every command would have to wait out a silence.
 
 **Test.** `TestAVeryLongPipelineIsAnsweredBeforeItsLibraryGivesUp`, which is expected to fail.
+
+An independent attack later had an `INCR` count twice in a pipeline of 400,000 commands, from a redis-rb that had begun with `info`.

@@ -32,6 +32,7 @@ type absence struct {
 	mu       sync.Mutex
 	since    time.Duration // when it came back
 	heardAt  time.Duration // when the first neighbour answered, from which the others have their time; or zero
+	heldTill time.Duration // they have until then too, within another newsWait
 	answered bool          // every neighbour has, or has had its time
 	latest   uint64        // the version that those had
 	caughtUp bool          // at the last look
@@ -42,6 +43,13 @@ type absence struct {
 func (d *Directory) Abreast(byItself bool) bool {
 	a := &d.absence
 	return d.cfg.Runtime.Now()-time.Duration(a.ranAt.Load()) <= notableAbsence && (!a.asking.Load() || byItself && a.alone.Load())
+}
+
+// prolong gives time to a neighbour that we are keeping out, and will soon believe. It must dial again before it can tell us anything.
+func (a *absence) prolong() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.heldTill = a.d.cfg.Runtime.Now() + newsWait/2
 }
 
 func (a *absence) tick() {
@@ -95,7 +103,7 @@ func (a *absence) look() {
 		}
 		a.answered = true
 		for id := range cfg.Liveness.All() {
-			a.answered = a.answered && (heard[id] || a.heardAt != 0 && now >= a.heardAt+newsWait)
+			a.answered = a.answered && (heard[id] || a.heardAt != 0 && now >= a.heardAt+newsWait && now >= min(a.heldTill, a.heardAt+2*newsWait))
 		}
 	}
 	a.caughtUp = a.answered

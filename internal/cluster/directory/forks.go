@@ -169,6 +169,9 @@ func (d *Directory) vet(p Profile, asker keyspace.NodeID, done func(error)) {
 			d.cfg.Logger.Error("ignoring a node whose folder has run in a cluster of copies; check every node's --join", "trace", trace, "addr", p.Addr)
 			d.writer.publish(command.Record{Name: forkPrefix + trace, Epoch: 1}, func(error) { refuse(verdict) })
 		case wait > 0 && (trace != "" || moved != 0):
+			if trace != "" && !d.mayYetProve(p) {
+				d.absence.prolong()
+			}
 			d.cfg.Runtime.After(movePoll, func() { look(wait - movePoll) })
 		case outrun != nil:
 			refuse(outrun)
@@ -183,6 +186,25 @@ func (d *Directory) vet(p Profile, asker keyspace.NodeID, done func(error)) {
 		wait += 2 * newsWait // a leader that is just back answers no read until it has waited for this very node
 	}
 	look(wait)
+}
+
+// mayYetProve reports whether proof against a member can come from the nodes that we hear. If not, it may be bringing the news that we were given up.
+func (d *Directory) mayYetProve(p Profile) bool {
+	ours := d.Range(keyspace.DirectoryRange)
+	if ours == nil || d.laterThanOurs(p.Version) {
+		return false
+	}
+	lead := 0
+	for _, m := range ours.Members {
+		switch {
+		case m.Learner:
+		case m.Node == d.cfg.Self.ID || d.cfg.Liveness.Get(m.Node).Live && d.cfg.Liveness.Get(m.Node).Boot != 0:
+			lead++
+		default:
+			lead--
+		}
+	}
+	return lead > 0
 }
 
 // Shunned returns the incarnation in which each node was last refused for its history, unless it has been heard in that since.

@@ -185,7 +185,7 @@ func TestNodesThatWereUnpluggedHearASurvivorThatHasRebootedAtOnce(t *testing.T) 
 	}
 }
 
-func TestANodeThatIsJustBackServesNothingWhileItDoubtsAnother(t *testing.T) {
+func TestANodeThatHearsMostOfItsDirectoryServesNothingWhileItDoubtsAnother(t *testing.T) {
 	c := newTestCluster(t, 3)
 	c.run(time.Second)
 	c.down, c.nodes[1].dead = true, true
@@ -201,6 +201,22 @@ func TestANodeThatIsJustBackServesNothingWhileItDoubtsAnother(t *testing.T) {
 		}
 	}
 	knownissue.Expect(t, "pair-doubts-rebooted-nodes", shown)
+}
+
+func TestANodeThatIsJustBackServesNothingWhileItDoubtsAnother(t *testing.T) {
+	c := newTestCluster(t, 5) // the directory is on n1, n3 and n5
+	c.run(time.Second)
+	c.down, c.nodes[1].dead, c.nodes[5].dead = true, true, true
+	c.nodes[2].cfg.Liveness.Watch(3)
+	n3 := c.restart(c.nodes[3])
+	n3.cfg.Liveness.Watch(1)
+	n3.cfg.Liveness.Watch(2)
+	rebooted := Past{Stay: Stay{1 << 62, n3.Version()}}
+	for c.run(newsWait / 4); n3.Dialled(1, rebooted) != nil; c.run(movePoll) {
+		if n3.Abreast(false) {
+			t.Fatal("it serves, and has yet to hear n1")
+		}
+	}
 }
 
 func TestACopyThatDialsOnlyOtherCopiesStandsByAtItsOriginalsAddress(t *testing.T) {
