@@ -61,9 +61,13 @@ type measuredFS struct {
 func (fs *measuredFS) GetDiskUsage(string) (vfs.DiskUsage, error) { return fs.DiskUsage, nil }
 
 func measuredHost(t *testing.T, total, free uint64) (*Host, *measuredFS) {
+	return measuredHostIn(t, world.New(1, nil), total, free)
+}
+
+func measuredHostIn(t *testing.T, w *world.World, total, free uint64) (*Host, *measuredFS) {
 	fs, logger := &measuredFS{vfs.NewMem(), vfs.DiskUsage{TotalBytes: total, AvailBytes: free}}, slog.New(slog.DiscardHandler)
 	store, err := datadir.Open(datadir.Config{
-		FS: fs, Dir: "/data", Marks: datadir.MachineMarks(t.TempDir()), Runtime: world.New(1, nil).Spawn(0),
+		FS: fs, Dir: "/data", Marks: datadir.MachineMarks(t.TempDir()), Runtime: w.Spawn(0),
 		Observer: observe.Nobody{}, Logger: logger, SegmentBytes: 4 << 10,
 	})
 	if err != nil {
@@ -372,5 +376,26 @@ func TestTheJournalIsCopiedInTheLastOfTheDisk(t *testing.T) {
 		if err := state.Reclaim(); err != nil || time.Now().After(deadline) {
 			t.Fatalf("a journal of %d bytes takes %d (%v)", now.Journal, state.Bytes(), err)
 		}
+	}
+}
+
+func TestTheLogMakesNoSpareOutOfTheReserve(t *testing.T) {
+	segments := func(free uint64) int {
+		w := world.New(1, nil)
+		defer w.Close()
+		h, fs := measuredHostIn(t, w, 64<<20, free)
+		h.disk.check()
+		if err := h.cfg.Store.Log.Start(func(uint64) {}); err != nil {
+			t.Fatal(err)
+		}
+		w.Run(time.Second)
+		names, err := fs.List("/data/log")
+		if err != nil {
+			t.Fatal(err)
+		}
+		return len(names)
+	}
+	if roomy, full := segments(32<<20), segments(1<<20); full != roomy-1 {
+		t.Errorf("the log has %d files on a disk with room, and %d on a full one", roomy, full)
 	}
 }

@@ -109,3 +109,15 @@ func TestWritesThatAreRefusedDoNotKeepTheTimeFromBeingTold(t *testing.T) {
 		t.Error("no entry has told the time")
 	}
 }
+
+func TestOnlyASplitCallsAnEntryEffectiveBeforeAMajorityHasHeard(t *testing.T) {
+	var c rangeClock
+	c.propose(1, 0)
+	c.tookEffect(1, 5*time.Millisecond)
+	if s := c.stamp(8*time.Millisecond, false); s.Effective != 0 {
+		t.Errorf("a write is stamped %+v", s)
+	}
+	if s := c.stamp(8*time.Millisecond, true); s.Effective != 1 || s.Ago != 3*time.Millisecond {
+		t.Errorf("a split is stamped %+v", s)
+	}
+}
