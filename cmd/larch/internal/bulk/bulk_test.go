@@ -250,6 +250,22 @@ func TestInterruptedStockTakeGoesOn(t *testing.T) {
 	}
 }
 
+func TestAStockTakeThatEndsBeforeItsFirstRowGoesOn(t *testing.T) {
+	t.Parallel()
+	s, text := openShop(t), catalogue("k", 10)
+	source := checked(t, text)
+	s.importAll(source, false)
+	_, err := s.Do(t.Context(), client.StockAdd("k000000", -1, ""))
+	s.must(err)
+	first, err := Import(t.Context(), s.Client, source, Options{Again: true, Prepare: func(context.Context) error { return context.Canceled }})
+	if err == nil || !first.Begun {
+		t.Errorf("%+v, %v", first, err)
+	}
+	if o := s.importAll(source, false); o.Imported != o.Rows || s.export() != text {
+		t.Errorf("the stock-take was dropped: %+v", o)
+	}
+}
+
 func TestKilledImportKeepsSales(t *testing.T) {
 	t.Parallel()
 	s, text := openShop(t), catalogue("k", 3*blockRows)

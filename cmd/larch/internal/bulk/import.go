@@ -85,6 +85,7 @@ func Import(ctx context.Context, cluster *client.Client, source *Source, opts Op
 	if err == nil && !m.outcome.FinishedEarlier {
 		err = m.run(ctx)
 	}
+	m.outcome.Begun = !rec.unsent
 	slices.SortFunc(m.outcome.Problems, func(a, b LineError) int { return cmp.Compare(a.Line, b.Line) })
 	return m.outcome, err
 }
@@ -93,7 +94,7 @@ func Import(ctx context.Context, cluster *client.Client, source *Source, opts Op
 func (m *importer) recall() error {
 	rec := m.record
 	m.outcome = Outcome{Rows: m.source.Rows, Earlier: -rec.Unlisted, Refused: rec.Unlisted, Unlisted: rec.Unlisted, Problems: []LineError{}}
-	m.outcome.Begun, m.outcome.FinishedEarlier = rec.Claimed > 0, rec.Done == rec.Blocks
+	m.outcome.FinishedEarlier = rec.Done == rec.Blocks
 	for _, b := range m.source.blocks[:rec.Done] {
 		m.outcome.Earlier += int64(b.rows)
 	}
@@ -111,17 +112,17 @@ func (m *importer) recall() error {
 // run settles the blocks that were left in doubt, under their old deadline, and then sends the others under a new one.
 func (m *importer) run(ctx context.Context) error {
 	rec := m.record
+	// From here on, whoever runs the import goes on with this stock-take. And an
+	// earlier run that is still alive cannot give back, as never sent, what we are about to send.
+	if err := rec.save(); err != nil {
+		return err
+	}
 	if m.Prepare != nil {
 		if err := m.Prepare(ctx); err != nil {
 			return err
 		}
 	}
-	m.outcome.Begun = true
 	if rec.Done < rec.Claimed {
-		// An earlier run that is still alive must not give back, as never sent, what we are about to send.
-		if err := rec.save(); err != nil {
-			return err
-		}
 		if err := m.sendUpTo(ctx, rec.Claimed, true); err != nil || rec.Done == rec.Blocks {
 			return err
 		}

@@ -60,6 +60,7 @@ type record struct {
 	cluster *client.Client
 	key     string
 	stored  []byte // nil if there is none
+	unsent  bool   // the stock-take is new, and the cluster has surely taken no word of it
 }
 
 // recordKey names the record of a file with these sorted blocks. It does not depend on who imports the file.
@@ -86,7 +87,7 @@ func openRecord(ctx context.Context, cluster *client.Client, source *Source, aga
 	unreadable := json.Unmarshal(res.Value, &r.progress) != nil || r.Done < 0 || r.ID == "" || r.Run == ""
 	switch {
 	case !res.Found, again && !unreadable && r.Done >= r.Blocks:
-		r.progress = progress{ID: client.NewID(), Blocks: len(source.blocks)}
+		r.progress, r.unsent = progress{ID: client.NewID(), Blocks: len(source.blocks)}, true
 	case unreadable || !r.fits(source.blocks):
 		return nil, fmt.Errorf("%q is not a record that this version can go on from: delete that key to set every count afresh", r.key)
 	}
@@ -118,6 +119,7 @@ func (r *record) save() error {
 	}
 	for began := time.Now(); ; time.Sleep(retryDelay) {
 		res, err := r.cluster.Do(context.Background(), client.SetIf(r.key, value, condition))
+		r.unsent = r.unsent && errors.Is(err, client.ErrTryAgain)
 		if err == nil && !res.Found { // an earlier attempt of ours may be what changed it
 			res, err = r.cluster.Do(context.Background(), client.Get(r.key))
 			if err == nil && string(res.Value) != string(value) {
