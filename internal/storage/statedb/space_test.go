@@ -240,16 +240,17 @@ func TestADiskErrorInSyncingTheFolderIsNoPanic(t *testing.T) {
 		}
 		return nil
 	})))
-	cfg.Fatal = func(error) {}
-	defer func() {
-		var shown error
-		if cause := recover(); cause != nil {
-			shown = fmt.Errorf("it panics: %v", cause)
-		}
-		knownissue.Expect(t, "folder-sync-panics", shown)
+	stopped := make(chan error, 1)
+	cfg.Fatal = func(err error) {
+		stopped <- err
+		runtime.Goexit() // as a node's does not return
+	}
+	go func() {
+		_, err := Open(cfg)
+		stopped <- fmt.Errorf("the node went on, with %v", err)
 	}()
-	if _, err := Open(cfg); err == nil {
-		t.Error("the store has opened")
+	if err := <-stopped; !errors.Is(err, syscall.EIO) {
+		t.Error(err)
 	}
 }
 

@@ -1,6 +1,7 @@
 package statedb
 
 import (
+	"fmt"
 	"strings"
 	"syscall"
 	"time"
@@ -51,6 +52,28 @@ func (fs yieldingFS) Create(name string, category vfs.DiskWriteCategory) (f vfs.
 		return nil, pauseIfFull(err)
 	}
 	return &yieldingFile{File: f, flushes: &fs.store.flushes, compaction: claim, sliceEnds: time.Now().Add(timeSlice)}, nil
+}
+
+func (fs yieldingFS) OpenDir(name string) (vfs.File, error) {
+	f, err := fs.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return folderFile{f, fs.store.cfg.Fatal}, nil
+}
+
+// folderFile stops the node if a sync fails, since Pebble may panic at that, and a second try can falsely succeed.
+type folderFile struct {
+	vfs.File
+	fatal func(error)
+}
+
+func (f folderFile) Sync() error {
+	err := f.File.Sync()
+	if err != nil {
+		f.fatal(fmt.Errorf("state store: %w", err))
+	}
+	return err
 }
 
 // manifestFile waits for room, since Pebble cannot go on after any failure to write it.
