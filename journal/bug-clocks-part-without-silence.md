@@ -11,7 +11,7 @@ But clocks can part without either. Heartbeats that come one way are no silence,
 **Fix.** Members too go by [what had been heard of the clocks](bug-distant-nodes-sleep-in-turn.md) when the write began. If a majority of the range's voters were then half a window behind (`Readings.Behind`), the copy goes as one of any age, and is refused.
 That holds for the node's own replica too. Otherwise each majority that can have served the range has a voter that was near, and the others have taken its time. So one member that is down or behind changes nothing.
 
-**Test.** `TestNoWriteAppliesTwiceThoughItsNodeSleepsUnheard`, which failed before, and `TestANodeIsBehindOnlyForWritesThatBeganInALapse`. The tester's cases now count each delivery once. [Two narrower ones are open](bug-lag-hides-suspension.md).
+**Test.** `TestNoWriteAppliesTwiceThoughItsNodeSleepsUnheard`, which failed before, and `TestANodeIsBehindOnlyForWritesThatBeganInALapse`. The tester's cases now count each delivery once. [Two narrower ones](bug-lag-hides-suspension.md) were mended later.
 
 **Cost.** A write gets `TRYAGAIN` or `UNKNOWN` if it began when its node had heard nothing of the range's majority for half a window, even if they return in time. After a node has been paused for as long, or cluster time has leapt by as much, that lasts until the next heartbeats.
 Three nodes under load were killed, restarted and paused, alone and together, with a window of 10 s. No write was refused for its age, before the fix or after.

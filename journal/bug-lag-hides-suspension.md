@@ -1,4 +1,4 @@
-# Open: clocks that are behind can still hide a suspension
+# Clocks that were behind by little, or had not been heard, hid a suspension
 
 **How it showed.** In both cases a node was cut off, the others' clocks were behind its own, and it was suspended with deliveries in hand.
 
@@ -7,10 +7,19 @@
 
 **Found by.** An independent tester, who attacked [the fix for a larger lag](bug-clocks-part-without-silence.md).
 
-**Cause.** `Readings.Behind` holds nothing against the time before a node was first heard of, and the witnesses count its silence only from our own start.
-And a lag of under half a window is allowed. A first copy can afford that. But it makes a repeat look as much later, and so shortens the window for it.
+**Cause.** `Readings.Behind` held nothing against the time before a node was first heard of, and the witnesses count its silence only from our own start.
+And a lag of under half a window was allowed. A first copy can afford that. But it makes a repeat look as much later, and so shortens the window for it.
 
-**Test.** `TestNoWriteAppliesTwiceThoughItsNodeRestartsAndSleeps` and `TestALateRepeatIsKnownThoughItsNodeSleepsUnheard`, which are expected to fail.
+**Fix.** The time before a node is first heard of is a lapse like any other. A node that restarts hears of all the others in its first heartbeat, and takes no write before that.
 
-**Left to try.** Neither of these has been built. The time from a node's start until it first hears of a member could count as a lapse. That must not refuse the first writes after an ordinary restart.
-And a range could remember ids for longer by the lag that is allowed, or a copy be made older by the lag that was known when it began.
+A copy is also made older by the *lead* that its node's clock had when the write began (`Readings.Timestamp`). A node with a replica takes the lead over a majority of the voters, and any other that over the node to which it sends.
+The lead is measured from the last reading that was heard, and grows with our own leaps. A silence adds nothing to it, so an ordinary outage ages no write. Nor does a lead of up to 120 ms, which every id outlasts its window by.
+
+**Test.** `TestNoWriteAppliesTwiceThoughItsNodeRestartsAndSleeps` and `TestALateRepeatIsKnownThoughItsNodeSleepsUnheard` failed before. The second now has a smaller lag too, a later repeat, and a node without a replica.
+`TestACopyIsOlderByTheLeadThatWasKnownWhenItBegan`. The tester's two cases, on real processes, now count each delivery once.
+
+**Cost.** A write gets `TRYAGAIN` or `UNKNOWN` if it began before its node had heard of the range's majority, even if they start in time.
+A write that began with a lead can find a name that is past its window by as much, and get its first answer. So it is for a heartbeat or so after a leap or a pause.
+News of a distant node takes up to 200 ms for each hop, and that looks like a lead too, unless that node has just answered. No format has changed.
+
+**Thought through, and dropped.** A range could remember every id for longer, by the lag that is allowed. But a name is promised to be free again after the window.

@@ -13,7 +13,7 @@ With the default window, on nodes that had run for five minutes, 11% were refuse
 **Fix.** A node that was no neighbour has not been silent, if its clock is known to have been near ours throughout the last window (`Readings.Steady`).
 That is the proof by which a node without a replica would send it any of those writes.
 
-**Test.** `TestNewNeighboursDoNotMakeClusterTimeLeap`, which failed before. The tester's case had 19 leaps before, and 7 with the default window. Both now have none, and no refusal.
+**Test.** `TestNewNeighboursDoNotMakeClusterTimeLeap`, which failed before, and `TestANodeIsSteadyOnlyIfItWasNearForAWholeWindow`. The tester's case had 19 leaps before, and 7 with the default window. Both now have none, and no refusal.
 
 **Why the rest is open.** A node that has started, or has leapt, has heard too little to vouch for the whole of the last window. To leave out the leap there could let a write apply twice.
 The new neighbour could be refused just the timestamps that nothing vouches for. But it must then be no witness for those either, and that has not been built.

@@ -55,7 +55,10 @@ func TestANodeIsBehindOnlyForWritesThatBeganInALapse(t *testing.T) {
 	}
 	m.now = time.Hour
 	pass(0, 0)
-	want(false, m.now-time.Second, "before it was first heard of")
+	want(true, m.now-time.Second, "before it was first heard of")
+	for range 8 {
+		pass(window/4, 0)
+	}
 	before := m.now
 	pass(window*3/4, window*5/8)
 	inHand := m.now
@@ -73,6 +76,61 @@ func TestANodeIsBehindOnlyForWritesThatBeganInALapse(t *testing.T) {
 	before = m.now
 	pass(window*3/4, 0)
 	want(false, before, "between lapses that are far apart")
+}
+
+func TestACopyIsOlderByTheLeadThatWasKnownWhenItBegan(t *testing.T) {
+	m := &machine{}
+	r := clustertime.Readings{Clock: clustertime.NewClock(m), Window: window}
+	pass := func(by, age time.Duration) {
+		m.now += by
+		r.Hear(clustertime.Reading{Node: 1, Time: r.Clock.Now() - age})
+	}
+	want := func(older, timestamp time.Duration, what string) {
+		t.Helper()
+		if got := timestamp - r.Timestamp(1, timestamp); got != older {
+			t.Errorf("%s: it is older by %v, and not %v", what, got, older)
+		}
+	}
+	pass(time.Hour, 0)
+	pass(time.Second, 50*time.Millisecond)
+	want(0, r.Clock.Now(), "a message's delay")
+	m.now += window / 4
+	silent := r.Clock.Now()
+	want(0, silent, "a silence")
+	pass(time.Second, 0)
+
+	inHand := r.Clock.Now()
+	r.Clock.Leap(window / 8)
+	want(0, inHand, "before a leap")
+	want(window/8, r.Clock.Now(), "after it")
+	pass(time.Second, window/8)
+	ahead := r.Clock.Now()
+	want(window/8, ahead, "heard, with a slow clock")
+	pass(time.Second, 0)
+	want(0, r.Clock.Now(), "caught up")
+	for range 3 {
+		pass(window/4, 0)
+		want(window/8, ahead, "caught up only afterwards")
+		want(0, silent, "before all that")
+	}
+}
+
+func TestANodeIsSteadyOnlyIfItWasNearForAWholeWindow(t *testing.T) {
+	m := &machine{}
+	r := clustertime.Readings{Clock: clustertime.NewClock(m), Window: window}
+	m.now = time.Hour
+	for _, after := range []string{"it was first heard of", "a lapse"} {
+		for quarters := range 7 {
+			r.Hear(clustertime.Reading{Node: 1, Time: m.now})
+			if r.Steady(1) != (quarters > 4) {
+				t.Errorf("%d quarters of a window after %s, steady is %v", quarters, after, r.Steady(1))
+			}
+			m.now += window / 4
+		}
+		if m.now += window / 2; r.Steady(1) {
+			t.Error("it is steady though it is silent")
+		}
+	}
 }
 
 func TestAReadingIsNewsOnceAndNotForLong(t *testing.T) {

@@ -231,7 +231,7 @@ var bugs = []bug{
 		{"multiraft/replica/recovery.go", "c.r.hearAge(m)", ""},
 	}},
 	{name: "distant-nodes-trusted", unit: "base/clustertime", edits: []edit{
-		{"base/clustertime/readings.go", "k.since <= timestamp &&", ""},
+		{"base/clustertime/readings.go", "k.resumed <= timestamp &&", ""},
 	}},
 	{name: "client-ignores-eras", unit: "base/clustertime", edits: []edit{
 		{"base/clustertime/follower.go", "lost = now - time.Duration(f.servedAt.Load())", ""},

@@ -133,10 +133,23 @@ func TestNoWriteAppliesTwiceThoughItsNodeSleepsUnheard(t *testing.T) {
 // A lag that is too small to be held against the others still hides as much of a suspension.
 func TestALateRepeatIsKnownThoughItsNodeSleepsUnheard(t *testing.T) {
 	t.Parallel()
+	for _, hasReplica := range []bool{true, false} {
+		for _, lag := range []time.Duration{warpWindow * 3 / 16, warpWindow * 3 / 8} {
+			if err := repeatLateAndSleep(hasReplica, lag); err != nil {
+				t.Errorf("with a replica: %v, and a lag of %v: %v", hasReplica, lag, err)
+			}
+		}
+	}
+}
+
+func repeatLateAndSleep(hasReplica bool, lag time.Duration) error {
 	w := newTimeWarp(0)
 	defer w.Close()
-	members := w.RangeOf("k").Members
-	sleeper := w.Machine(members[0].Node)
+	d := w.RangeOf("k")
+	sleeper := w.Machines[slices.IndexFunc(w.Machines, func(m *cluster.Machine) bool {
+		_, member := d.On(m.ID)
+		return member == hasReplica
+	})]
 	var others []*world.Process
 	var heals []func()
 	for _, m := range w.Machines {
@@ -145,13 +158,13 @@ func TestALateRepeatIsKnownThoughItsNodeSleepsUnheard(t *testing.T) {
 		}
 	}
 	wake := suspend(others...)
-	w.Run(warpWindow * 3 / 8)
+	w.Run(lag)
 	wake()
 	w.Run(3 * time.Second)
 
 	b := &bump{Request: command.Request{Key: "k", Commands: []command.Command{{Op: command.StockAdd, N: 1, ID: "id"}}}}
-	w.ask(w.Machine(members[1].Node).Router(), b.Request)
-	w.Run(warpWindow * 7 / 8)
+	w.ask(w.Machine(d.Members[1].Node).Router(), b.Request)
+	w.Run(warpWindow * 31 / 32)
 	sleeper.Router().Submit([]*command.Call{{Request: b.Request, Caller: command.CallerFunc(func(*command.Call) {})}})
 	w.Run(100 * time.Millisecond)
 	wake = suspend(sleeper.Process())
@@ -161,17 +174,17 @@ func TestALateRepeatIsKnownThoughItsNodeSleepsUnheard(t *testing.T) {
 		heal()
 	}
 	w.Run(warpWindow)
-	knownissue.Expect(t, "lag-hides-suspension", w.countedOnce(b))
+	return w.countedOnce(b)
 }
 
 // A node that has just started cannot tell how far behind the members are that it has yet to hear.
 func TestNoWriteAppliesTwiceThoughItsNodeRestartsAndSleeps(t *testing.T) {
 	t.Parallel()
-	var err error
-	for seed := uint64(0); seed < 8 && err == nil; seed++ {
-		err = restartAndSleep(seed)
+	for seed := range uint64(8) {
+		if err := restartAndSleep(seed); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
 	}
-	knownissue.Expect(t, "lag-hides-suspension", err)
 }
 
 func restartAndSleep(seed uint64) error {

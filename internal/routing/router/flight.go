@@ -205,9 +205,7 @@ func (r *Router) dispatch(w *work, f *flight) {
 	commands := append(a.Commands[:0], f.call.Commands...)
 	a.Request, a.Reply = f.call.Request, command.Reply{Results: a.Results[:0]}
 	a.Commands, a.Resent, a.Deadline = commands, f.inDoubt, r.deadlineOf(w, f)
-	if !r.inStep(n, to, f.call) {
-		a.IssuedAt = 0 // it may be of any age. The copy still goes, since its answer brings the node's clock.
-	}
+	a.IssuedAt = r.timestamp(n, to, f.call) // a copy of any age still goes, since its answer brings the node's clock
 	a.Forward = f.forward && n.id == f.hint || r.goesRound(n, to)
 	a.flight, a.node, a.target, a.sent, a.waitsFrom = f, n, to, r.now(w), r.now(w)
 	a.ahead, a.large = n.window.open, f.largeBytes()
@@ -218,14 +216,14 @@ func (r *Router) dispatch(w *work, f *flight) {
 	w.send(n.id, &a.Call)
 }
 
-func (r *Router) inStep(n *node, to *target, c *command.Call) bool {
-	if r.cfg.InStep == nil || !c.Writes() || c.System() {
-		return true
+func (r *Router) timestamp(n *node, to *target, c *command.Call) time.Duration {
+	if r.cfg.Timestamp == nil || !c.Writes() || c.System() {
+		return c.IssuedAt
 	}
 	if to == nil {
-		return r.cfg.InStep(n.id, nil, c.IssuedAt)
+		return r.cfg.Timestamp(n.id, nil, c.IssuedAt)
 	}
-	return r.cfg.InStep(n.id, to.Descriptor, c.IssuedAt)
+	return r.cfg.Timestamp(n.id, to.Descriptor, c.IssuedAt)
 }
 
 // deadlineOf returns the Deadline for f's next copy. Its caller waits no less because cluster time has leapt.

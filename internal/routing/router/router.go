@@ -3,7 +3,7 @@
 // One Router serves the Go client, a node's own APIs and the simulator, so the
 // rules that make our retries safe exist once:
 //
-//   - Every copy of a write has the same Token and the same IssuedAt, which Links must carry by package clustertime.
+//   - Every copy of a write has the same Token, and no later IssuedAt than the write, which Links must carry by package clustertime.
 //   - A copy that was not definitely refused is in doubt. Later copies say so,
 //     and the call can then end only Done, Stale or Unknown.
 //
@@ -65,8 +65,9 @@ type Config struct {
 	// AwaitTime has users' writes refused until TimeHeard. A node that has just started may be any amount behind
 	// the cluster's time, and what it timestamped then would be taken for a command that had been held up.
 	AwaitTime bool
-	// InStep, if set, reports whether a node can be trusted to tell the age of a write for a range, which is nil if it is unknown.
-	InStep func(node keyspace.NodeID, d *keyspace.Descriptor, issuedAt time.Duration) bool
+	// Timestamp, if set, returns that of a write's copy for a node and a range, which is nil if it is unknown. It is
+	// earlier than the write's if their clocks were behind, and zero if they cannot be trusted to tell its age.
+	Timestamp func(node keyspace.NodeID, d *keyspace.Descriptor, issuedAt time.Duration) time.Duration
 
 	Timeout time.Duration // how long Submit keeps trying
 	// Beyond this many unfinished calls, or bytes in them, new ones end Overloaded.

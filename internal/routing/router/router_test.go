@@ -366,8 +366,8 @@ func TestAWriteInDoubtIsNotSettledWhileItsRangeWouldTakeAnEarlierCopy(t *testing
 	const window = 2 * time.Second
 	var w *world
 	var horizon time.Duration
-	outOfStep := func(keyspace.NodeID, *keyspace.Descriptor, time.Duration) bool { return false }
-	w = newWorld(router.Config{Window: window, InStep: outOfStep}, func(_ keyspace.NodeID, c *command.Call) {
+	outOfStep := func(keyspace.NodeID, *keyspace.Descriptor, time.Duration) time.Duration { return 0 }
+	w = newWorld(router.Config{Window: window, Timestamp: outOfStep}, func(_ keyspace.NodeID, c *command.Call) {
 		horizon = w.clock.Now() - (clustertime.RangeLag - 1) - window
 		c.Finish(command.Stale)
 	})

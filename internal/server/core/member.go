@@ -83,7 +83,7 @@ func assemble(cfg Config, s *datadir.Store) (*Member, error) {
 		Network: m.Relay, Mux: &m.Relay.Mux, Host: local{m}, Locate: local{m}.locate, Router: local{m}.route,
 		Removed: m.Removed, Vouch: m.vouch, Meet: m.Liveness.Meet, Readings: &m.Liveness.Readings,
 	})
-	m.Router = router.New(router.Config{Runtime: rt, Clock: m.Clock, Window: m.Timestamps.Window, AwaitTime: true, InStep: m.inStep, Links: m.Links})
+	m.Router = router.New(router.Config{Runtime: rt, Clock: m.Clock, Window: m.Timestamps.Window, AwaitTime: true, Timestamp: m.timestamp, Links: m.Links})
 	if err := m.openHost(cfg, s, network); err != nil {
 		return nil, err
 	}
@@ -310,16 +310,36 @@ func (m *Member) Silent() (nodes []keyspace.NodeID) {
 	return nodes
 }
 
-// inStep is router.Config's. A range's members know of each other's silences, and have witnesses for those: see package liveness.
-// But clocks can part without a silence. So those that were behind when the write began must be too few to have served the range by themselves.
-func (m *Member) inStep(node keyspace.NodeID, d *keyspace.Descriptor, issuedAt time.Duration) bool {
+// timestamp is router.Config's. A range's members know of each other's silences, and have witnesses for those: see package liveness.
+// But clocks can part without a silence. So the voters that were behind the copy's timestamp when the write began must be too few to have served the range by themselves.
+func (m *Member) timestamp(node keyspace.NodeID, d *keyspace.Descriptor, issuedAt time.Duration) time.Duration {
+	readings := &m.Liveness.Readings
 	if d != nil {
 		_, we := d.On(m.Node)
 		if _, they := d.On(node); we && they {
-			return !isMajority(d, func(id keyspace.NodeID) bool { return id != m.Node && m.Liveness.Readings.Behind(id, issuedAt) })
+			vouched := make([]time.Duration, 0, 8)
+			for _, member := range d.Members {
+				switch {
+				case member.Learner:
+				case member.Node == m.Node:
+					vouched = append(vouched, issuedAt)
+				case readings.Behind(member.Node, issuedAt):
+					vouched = append(vouched, 0)
+				default:
+					vouched = append(vouched, readings.Timestamp(member.Node, issuedAt))
+				}
+			}
+			slices.Sort(vouched)
+			return vouched[d.Majority()-1]
 		}
 	}
-	return node == m.Node || m.Liveness.Readings.InStep(node, issuedAt)
+	switch {
+	case node == m.Node:
+		return issuedAt
+	case readings.InStep(node, issuedAt):
+		return readings.Timestamp(node, issuedAt)
+	}
+	return 0
 }
 
 // Apart returns the neighbours that this node has given up and the other nodes of which it has long heard nothing, and for
