@@ -12,4 +12,4 @@
 
 **Cost.** Availability. If such a node has turned someone away in every 10 s for an id window, new connections have their first writes refused until 10 s after that ends. For a client that connects for each request, that is all of them.
 
-**What is left.** [A node with tokens](bug-full-node-holds-repeat.md).
+**What is left.** [A node with tokens](bug-full-node-holds-repeat.md), which was mended later.

@@ -116,3 +116,5 @@ Two fixes were undone, for [lost writes](bug-copy-outruns-proof.md) and [a doubl
 
 `TestANodeIsBehindOnlyForWritesThatBeganInALapse` now requires that a node [is behind until it is first heard of](bug-lag-hides-suspension.md), where it required the opposite. That is a lapse, so the test waits two windows before its next.
 `TestALateRepeatIsKnownThoughItsNodeSleepsUnheard` repeats later, and has more cases.
+
+`TestWhatALibraryKeptWhileANodeWithTokensWasFullIsAsOldAsThat` is now an ordinary test, with the same check. Its comment asked that a fix let no stranger have others' writes refused. [The fix does let one, and says why](bug-full-node-holds-repeat.md).

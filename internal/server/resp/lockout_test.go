@@ -127,15 +127,12 @@ func TestWhatALibraryKeptWhileANodeWasFullIsAsOldAsThat(t *testing.T) {
 	}
 }
 
-// A fix must not let a stranger who fills the node have others' writes refused.
 func TestWhatALibraryKeptWhileANodeWithTokensWasFullIsAsOldAsThat(t *testing.T) {
 	t.Parallel()
 	var records tokenRecords
-	var shown error
 	if age := resendAfterFullNode(t, records.gate(), "AUTH "+records.issue(t, "app", auth.Grant{Role: auth.Write})+" => OK"); age < time.Hour {
-		shown = fmt.Errorf("it looks %v old", age)
+		t.Errorf("it looks %v old", age)
 	}
-	knownissue.Expect(t, "full-node-holds-repeat", shown)
 }
 
 func TestWhatALibraryKeptThroughARestartIsAsOldAsThat(t *testing.T) {
