@@ -7,5 +7,6 @@
 **Cause.** 48 KiB in a pulse is taken for a backlog after any standstill, until 8 MiB have come. That can take three minutes, so it does not reach the default window.
 
 **Thought through, and dropped.** Doubting large batches only after a long standstill. A real backlog could then count twice, and a right answer comes first.
+[Withholding replies](bug-long-pause-refuses-batches.md), to see whether the client waits for them, was tried after a long pause, and had repeats count twice.
 
 **Test.** `TestABriefStandstillMakesNoLargeBatchTooOld`, which is expected to fail.

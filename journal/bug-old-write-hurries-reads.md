@@ -8,6 +8,8 @@
 
 **Tried and undone.** That time ran from the write. A redis-rb that took longer than that to send one pipeline then had an `INCR` count twice, in 4 runs of 6.
 
-**Left to try.** A write could count for as long as 4 KiB follow it in each 0.8 s. In a trial nothing then counted twice in six runs. Nobody has attacked that, so it is not in the code.
+**Tried and failed.** A write counted for as long as 4 KiB followed it in each 0.8 s. A redis-rb that was slowed to a command in 10 ms, for the first 1.5 s of a pipeline, then had an `INCR` count twice in 6 runs of 6. Without the change none did.
 
-**Test.** `TestAnOldWriteDoesNotHurryTheReadsOfABusyConnection`, which is expected to fail.
+**Why no such rule can do.** Whatever the pace of the busy ioredis, a redis-rb can send one pipeline at that pace. Its machine takes the small replies, so the node gets the same bytes at the same times.
+
+**Test.** `TestAnOldWriteDoesNotHurryTheReadsOfABusyConnection`, which is expected to fail. `TestAWriteCountsForAsLongAsItsPipelineKeepsComing` is redis-rb's side of it, and fails with either of those changes.

@@ -347,6 +347,31 @@ func TestAPauseAfterInfoDoesNotHideAWrite(t *testing.T) {
 	c.expect("-TRYAGAIN")
 }
 
+// The node gets what it does in the next test. But this is redis-rb, which is slow to send one pipeline, and would send all of it again.
+func TestAWriteCountsForAsLongAsItsPipelineKeepsComing(t *testing.T) {
+	t.Parallel()
+	const reads, short = 32, DefaultTimeout / 2
+	c := serve(t, sluggish(DefaultTimeout/16), Config{Timeout: impatience * short}).dial(t)
+	c.send("info")
+	c.reply()
+	var wrote, sent time.Time
+	for wrote.IsZero() || sent.Sub(wrote) < short+short/8 {
+		time.Sleep(short / 50)
+		last := sent
+		sent = time.Now()
+		c.script("ping => PONG")
+		if time.Since(last) > short/2 { // at first, and if a busy machine has left a silence
+			c.script("set k v => OK")
+			wrote = time.Now()
+		}
+	}
+	c.send(numbered("STOCK.HOLDS slow%d", reads)...)
+	for range reads - 1 {
+		c.reply()
+	}
+	c.expect("-TRYAGAIN")
+}
+
 func TestAnOldWriteDoesNotHurryTheReadsOfABusyConnection(t *testing.T) {
 	t.Parallel()
 	const reads, short = 32, DefaultTimeout / 2
